@@ -1,0 +1,143 @@
+// Package backend is Afloat's storage contract, and the canonical form of what
+// is stored under it.
+//
+// A backend keeps three things for each group: one [State] record, a run of
+// consecutive [Entry] values, and blobs that hold snapshot bytes. It does not
+// interpret them. Copying, verifying and switching are written once, above this
+// contract, so any backend can mirror any other. Package backendtest checks an
+// implementation, crashes included.
+package backend
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// ChunkBytes is the size of every chunk of a blob but its last.
+const ChunkBytes = 1 << 20
+
+var (
+	// ErrDamaged reports stored bytes that are missing or fail their checksum.
+	ErrDamaged = errors.New("stored data is damaged")
+	// ErrNotFound reports a read of entries or chunks that are not, or no longer, stored.
+	ErrNotFound = errors.New("not stored")
+)
+
+// Driver names a kind of backend and opens instances of it.
+type Driver struct {
+	// Name is recorded in STORE, and is what operators type.
+	Name string
+	// Open recovers an instance, and syncs what it recovered before it returns.
+	// It cuts a torn tail, and returns ErrDamaged for harm before a later sync.
+	Open func(Options) (Backend, error)
+}
+
+// Options say where an instance lives and how it reaches its disk.
+type Options struct {
+	// Dir belongs to this instance alone.
+	Dir string
+	// Instance is stored on creation. Opening another instance's folder fails.
+	Instance uint64
+	// Create makes a new instance in an empty or absent Dir. Without it, a
+	// missing instance is ErrDamaged, never a fresh start.
+	Create bool
+	// ReadOnly opens without changing a byte.
+	ReadOnly bool
+	// FS is for the I/O that Apply, Sync and Entries wait for.
+	FS disk.FS
+	// Bulk is the same file system, paced by the disk's budget. It is for
+	// blobs, reclaiming space and deletion. A call may sleep, so no lock that
+	// Apply, Sync or Entries needs may be held across one.
+	Bulk disk.FS
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Backend is one open instance.
+//
+// Apply and Sync are called by one goroutine at a time, and so is Reclaim. All
+// other calls may overlap with them and with each other, except calls that
+// change the same blob. After Apply or Sync has failed, both fail for good. No
+// I/O error may panic or end the process: the instance may be only a mirror.
+type Backend interface {
+	// Apply stores a batch, and makes it visible to reads. After a crash some
+	// prefix of the applied batches is present, each whole, and it includes
+	// all that were synced. Apply keeps no reference to the entries.
+	Apply(Batch) error
+	// Sync makes every applied batch durable.
+	Sync() error
+
+	// Sequence returns that of the last batch applied, or 0.
+	Sequence() uint64
+	// Replicas returns every group's record, tombstones included, by group.
+	Replicas() ([]Replica, error)
+	// Replica returns one group's record, or ErrNotFound.
+	Replica(GroupID) (Replica, error)
+	// Entries returns the entries from first to last inclusive, stopping early,
+	// but not before the first, once their Size adds up to maxBytes. It checks
+	// their checksums. It returns ErrNotFound unless the whole range is stored.
+	Entries(group GroupID, first, last uint64, maxBytes int) ([]Entry, error)
+
+	// AppendChunk adds chunk n, counted from 0, to a blob that has n chunks,
+	// creating the blob if n is 0. The chunk is not empty, and is durable on
+	// return. A crash leaves a blob with a prefix of its chunks.
+	AppendChunk(blob BlobID, n int, chunk []byte) error
+	// Chunk returns chunk n of a blob after checking its checksum.
+	Chunk(blob BlobID, n int) ([]byte, error)
+	// Blobs lists the blobs by group, then number.
+	Blobs() ([]Blob, error)
+	// DeleteBlob removes a blob if it exists. A crash may bring a prefix of it back.
+	DeleteBlob(BlobID) error
+
+	// Reclaim does one bounded step of giving back the space of dropped
+	// entries, and reports whether there is more to do now. It is called often.
+	Reclaim() (more bool, err error)
+	// DiskBytes estimates the space that the instance takes.
+	DiskBytes() int64
+	// Close releases the instance. It need not sync.
+	Close() error
+}
+
+// Batch is an atomic change to any number of groups.
+type Batch struct {
+	// Sequence is the store's sync number. It is stored with the batch.
+	Sequence uint64
+	// Updates take effect in order. A group may appear more than once.
+	Updates []Update
+}
+
+// Update changes one group. Its fields take effect in the order they are declared.
+type Update struct {
+	Group GroupID
+	// Erase drops the group's state and entries, but not its blobs.
+	Erase bool
+	// Cut, unless 0, drops the entries from that index on.
+	Cut uint64
+	// State, unless nil, replaces the group's state and drops the entries up to
+	// State.Base, which never moves back without Erase. A group that is not
+	// stored must be given one, unless the update only erases.
+	State *State
+	// Entries are consecutive, and the first follows the group's last.
+	Entries []Entry
+}
+
+// Replica is what a backend knows of a group without reading its entries.
+type Replica struct {
+	State
+	// Last is the index of the last entry, or Base.Index if there is none.
+	Last uint64
+}
+
+// BlobID names the bytes of one snapshot.
+type BlobID struct {
+	Group  GroupID
+	Number uint64
+}
+
+// Blob is a stored blob, complete or not.
+type Blob struct {
+	BlobID
+	Chunks int
+}

@@ -1,0 +1,145 @@
+package backend
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+// This file is the one byte encoding of the canonical form. It is frozen: see
+// docs/formats.md. Every number is an unsigned varint.
+
+// AppendLevel appends l's canonical bytes.
+func AppendLevel(b []byte, l Level) []byte {
+	return field.AppendUint(field.AppendUint(b, l.Protocol), l.App)
+}
+
+// AppendEntry appends e's canonical bytes.
+func AppendEntry(b []byte, e *Entry) []byte {
+	b = appendPosition(b, Position{e.Index, e.Term})
+	b = AppendLevel(field.AppendUint(b, e.Kind), e.Level)
+	return field.AppendBytes(b, e.Data)
+}
+
+// AppendMembership appends the canonical bytes of ms.
+func AppendMembership(b []byte, ms Membership) []byte {
+	b = field.AppendUint(b, len(ms))
+	for _, m := range ms {
+		b = field.AppendUint(b, m.Host)
+		b = field.AppendUint(b, m.Role)
+		b = field.AppendUint(b, m.Since)
+	}
+	return b
+}
+
+// AppendSnapshot appends the canonical bytes of a snapshot's header.
+func AppendSnapshot(b []byte, s *Snapshot) []byte {
+	b = AppendMembership(appendPosition(b, s.Position), s.Members)
+	b = AppendLevel(AppendLevel(b, s.Levels.Active), s.Levels.Pending)
+	b = field.AppendUint(field.AppendUint(b, s.Blob), s.Size)
+	return append(b, s.Sum[:]...)
+}
+
+// AppendState appends the canonical bytes of s.
+func AppendState(b []byte, s *State) []byte {
+	b = field.AppendBytes(field.AppendUint(b, s.Group), s.Kind)
+	b = field.AppendUint(field.AppendUint(b, s.Since), s.Removed)
+	b = field.AppendUint(b, s.Standing)
+	b = field.AppendUint(field.AppendUint(b, s.Term), s.Vote)
+	b = AppendSnapshot(appendPosition(b, s.Base), &s.Snapshot)
+	b = field.AppendUint(b, len(s.Terms))
+	for _, p := range s.Terms {
+		b = appendPosition(b, p)
+	}
+	b = field.AppendUint(b, len(s.Changes))
+	for i := range s.Changes {
+		b = AppendEntry(b, &s.Changes[i])
+	}
+	return b
+}
+
+func appendPosition(b []byte, p Position) []byte {
+	return field.AppendUint(field.AppendUint(b, p.Index), p.Term)
+}
+
+// DecodeEntry reads one entry from the front of b, and returns what follows it.
+// The entry's data points into b.
+func DecodeEntry(b []byte) (e Entry, rest []byte, err error) {
+	r := field.NewReader(b)
+	e = readEntry(&r)
+	if err := r.Err(); err != nil {
+		return Entry{}, nil, fmt.Errorf("entry: %w", err)
+	}
+	return e, r.Rest(), nil
+}
+
+// DecodeLevel reads what AppendLevel wrote.
+func DecodeLevel(b []byte) (Level, error) { return decode("level", b, readLevel) }
+
+// DecodeMembership reads what AppendMembership wrote.
+func DecodeMembership(b []byte) (Membership, error) { return decode("membership", b, readMembership) }
+
+// DecodeSnapshot reads what AppendSnapshot wrote.
+func DecodeSnapshot(b []byte) (Snapshot, error) { return decode("snapshot header", b, readSnapshot) }
+
+// DecodeState reads what AppendState wrote. The result does not point into b.
+func DecodeState(b []byte) (State, error) { return decode("replica state", b, readState) }
+
+func decode[T any](what string, b []byte, read func(*field.Reader) T) (T, error) {
+	r := field.NewReader(b)
+	v := read(&r)
+	if err := r.End(); err != nil {
+		var zero T
+		return zero, fmt.Errorf("%s: %w", what, err)
+	}
+	return v, nil
+}
+
+func readPosition(r *field.Reader) Position { return Position{Index: r.Uint(), Term: r.Uint()} }
+
+func readLevel(r *field.Reader) Level {
+	return Level{Protocol: uint16(r.UpTo(math.MaxUint16)), App: uint16(r.UpTo(math.MaxUint16))}
+}
+
+func readEntry(r *field.Reader) Entry {
+	return Entry{
+		Index: r.Uint(), Term: r.Uint(),
+		Kind: EntryKind(r.UpTo(math.MaxUint8)), Level: readLevel(r), Data: r.Bytes(),
+	}
+}
+
+func readMembership(r *field.Reader) (ms Membership) {
+	for range r.Count(3) {
+		ms = append(ms, Member{Host: HostID(r.Uint()), Role: Role(r.UpTo(uint64(Outgoing))), Since: r.Uint()})
+	}
+	return ms
+}
+
+func readSnapshot(r *field.Reader) Snapshot {
+	s := Snapshot{
+		Position: readPosition(r), Members: readMembership(r),
+		Levels: Levels{Active: readLevel(r), Pending: readLevel(r)},
+		Blob:   r.Uint(), Size: int64(r.UpTo(math.MaxInt64 - ChunkBytes)),
+	}
+	copy(s.Sum[:], r.Take(len(s.Sum)))
+	return s
+}
+
+func readState(r *field.Reader) State {
+	s := State{
+		Group: GroupID(r.Uint()), Kind: string(r.Bytes()), Since: r.Uint(), Removed: r.Uint(),
+		Standing: Standing(r.UpTo(uint64(Proven))), Term: r.Uint(), Vote: HostID(r.Uint()),
+		Base: readPosition(r), Snapshot: readSnapshot(r),
+	}
+	for range r.Count(2) {
+		s.Terms = append(s.Terms, readPosition(r))
+	}
+	for range r.Count(6) {
+		e := readEntry(r)
+		e.Data = bytes.Clone(e.Data)
+		s.Changes = append(s.Changes, e)
+	}
+	return s
+}

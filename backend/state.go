@@ -1,0 +1,163 @@
+package backend
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math"
+)
+
+// HostID names a host within its cluster. 0 is nobody.
+type HostID uint64
+
+// GroupID names a group within its cluster. It is never used for a second group.
+type GroupID uint64
+
+// Position names a log entry.
+type Position struct{ Index, Term uint64 }
+
+// Level is a pair of feature levels: Afloat's own and the application's. Both start at 1.
+type Level struct {
+	Protocol uint16 `json:"protocol"`
+	App      uint16 `json:"app"`
+}
+
+// FirstLevel is where every group starts, and what every release can read.
+var FirstLevel = Level{Protocol: 1, App: 1}
+
+// Covers reports whether l is at least other in both parts.
+func (l Level) Covers(other Level) bool { return l.Protocol >= other.Protocol && l.App >= other.App }
+
+// Join returns the lowest level that covers both.
+func (l Level) Join(other Level) Level {
+	return Level{max(l.Protocol, other.Protocol), max(l.App, other.App)}
+}
+
+func (l Level) String() string { return fmt.Sprintf("%d.%d", l.Protocol, l.App) }
+
+// Levels is a group's level state. Pending equals Active unless a raise is under way.
+type Levels struct{ Active, Pending Level }
+
+// EntryKind says how to read an entry's data. Backends and dialects carry any value.
+type EntryKind uint8
+
+// The kinds of entry.
+const (
+	EntryCommand    EntryKind = iota // a request id and a command for the state machine
+	EntryNoop                        // a new leader's first entry
+	EntryMembers                     // the group's new Membership
+	EntryRejoin                      // a host and a boot id: that replica has caught up
+	EntryPropose                     // a Level that the group should move to
+	EntryActivate                    // a Level that every voter has pinned
+	EntryDissolve                    // the end of the group
+	EntryCompressed                  // as EntryCommand, with the command compressed; protocol level 2
+)
+
+// Entry is one log entry. Its data is never changed once it is made.
+type Entry struct {
+	Index, Term uint64
+	Kind        EntryKind
+	// Level is what a replica must support to store the entry.
+	Level Level
+	Data  []byte
+}
+
+// Size is what the entry counts for in limits: its data and a fixed overhead.
+func (e *Entry) Size() int { return len(e.Data) + 32 }
+
+// Standing is how far a replica's stored promises can be trusted.
+type Standing uint8
+
+// The standings, from least to most trusted.
+const (
+	// Stale replicas are known to have lost state, or are new. They never count.
+	Stale Standing = iota
+	// Unproven replicas have a disk that nothing vouches for. Quorums need one more of them.
+	Unproven
+	// Proven replicas count as in plain Raft.
+	Proven
+)
+
+func (s Standing) String() string { return [...]string{"stale", "unproven", "proven"}[min(s, Proven)] }
+
+// Role is a member's part in quorums.
+type Role uint8
+
+// The roles. Incoming and Outgoing exist only during joint consensus.
+const (
+	Learner  Role = iota
+	Voter         // votes in the old and the new configuration
+	Incoming      // votes in the new configuration only
+	Outgoing      // votes in the old configuration only
+)
+
+func (r Role) String() string {
+	return [...]string{"learner", "voter", "incoming", "outgoing"}[min(r, Outgoing)]
+}
+
+// Member is one replica of a group.
+type Member struct {
+	Host HostID
+	Role Role
+	// Since is the index of the entry that added it, or 0 for a founder. It
+	// tells a replica from an earlier one on the same host.
+	Since uint64
+}
+
+// Membership lists a group's replicas. It is never changed in place.
+type Membership []Member
+
+// Find returns the member on a host.
+func (ms Membership) Find(host HostID) (Member, bool) {
+	for _, m := range ms {
+		if m.Host == host {
+			return m, true
+		}
+	}
+	return Member{}, false
+}
+
+// Snapshot is a snapshot's header. Before a replica's first snapshot it has
+// index 0, no blob, and the founders as its members.
+type Snapshot struct {
+	Position
+	Members Membership
+	Levels  Levels
+	// Blob is the number of the blob with the snapshot's bytes, or 0.
+	Blob uint64
+	Size int64
+	// Sum identifies the bytes: two snapshots at one index may differ.
+	Sum [sha256.Size]byte
+}
+
+// Chunks returns the number of chunks in the snapshot's blob.
+func (s *Snapshot) Chunks() int { return int((s.Size + ChunkBytes - 1) / ChunkBytes) }
+
+// Dissolved is State.Removed for a group that has ended everywhere.
+const Dissolved = math.MaxUint64
+
+// State is all of a replica but its entries and snapshot bytes. It is never
+// changed once it has been handed to a backend or returned by one.
+type State struct {
+	Group GroupID
+	// Kind names the state machine.
+	Kind string
+	// Since is Member.Since for this replica.
+	Since uint64
+	// Removed, unless 0, makes this record a tombstone: at that committed
+	// index the host was not a member. Only Group is then set besides.
+	Removed uint64
+
+	Standing Standing
+	Term     uint64
+	Vote     HostID
+
+	// Base is the entry before the first that is stored. It is at or before Snapshot.
+	Base     Position
+	Snapshot Snapshot
+
+	// Terms has the first entry after Base of each term, and Changes has the
+	// membership and level entries after Snapshot. They repeat the log, so that
+	// a start need not read it.
+	Terms   []Position
+	Changes []Entry
+}

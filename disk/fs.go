@@ -1,0 +1,56 @@
+// Package disk is the seam between Afloat and the file system. Every byte that
+// a store or a backend keeps passes through an [FS], so that it can be paced in
+// production and lost, torn or refused in tests.
+//
+// What is assumed of a real disk: bytes written to a file are durable once
+// [File.Sync] has returned nil, and a name that was created, renamed or removed
+// is durable once [FS.SyncDir] of its folder has. Before that, a power loss may
+// keep any part of them, in any order, torn at 512-byte sectors.
+package disk
+
+import "io"
+
+// FS is a file system. Its errors match io/fs.ErrNotExist, syscall.ENOSPC and
+// their like under errors.Is. It is safe for concurrent use.
+type FS interface {
+	// Create makes an empty file for reading and writing, emptying any that exists.
+	Create(path string) (File, error)
+	// Open opens an existing file for reading.
+	Open(path string) (File, error)
+	// Edit opens an existing file for reading and writing.
+	Edit(path string) (File, error)
+	// Remove removes a file or an empty folder.
+	Remove(path string) error
+	// Rename atomically replaces to with from.
+	Rename(from, to string) error
+	// MkdirAll makes a folder and its parents, durably.
+	MkdirAll(dir string) error
+	// List returns what a folder holds, sorted by name.
+	List(dir string) ([]Info, error)
+	// SyncDir makes the names in a folder durable.
+	SyncDir(dir string) error
+	// Lock takes an exclusive lock on an existing folder without changing it,
+	// or fails at once with ErrLocked. The lock ends with the process.
+	Lock(dir string) (io.Closer, error)
+	// Free returns how many more bytes fit on the disk that holds dir.
+	Free(dir string) (int64, error)
+}
+
+// File is an open file. It is safe for concurrent use.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Sync makes the file's bytes and size durable. After a failure, what the
+	// file holds is unknown, and a second Sync proves nothing.
+	Sync() error
+	Truncate(size int64) error
+	Size() (int64, error)
+}
+
+// Info describes one name in a folder.
+type Info struct {
+	Name  string
+	Size  int64
+	IsDir bool
+}

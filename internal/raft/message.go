@@ -1,0 +1,99 @@
+package raft
+
+import (
+	"fmt"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// Type says what a message asks or answers. The numbers are on the wire.
+type Type uint8
+
+// The messages. Each comment names the fields that the type uses besides Group,
+// Term and Boot. Those that answer a leader or a candidate also carry the
+// sender's Standing, Fitness, Supports and Pinned.
+const (
+	MsgAppend         Type = iota + 1 // Entries, which follow (Index, LogTerm); Commit
+	MsgAppendReply                    // Index is synced. If Reject: Index did not match, try (Commit, LogTerm)
+	MsgHeartbeat                      // Commit; Token is the leader's read round
+	MsgHeartbeatReply                 // Token; Index is applied
+	MsgPreVote                        // the candidate's log ends at (Index, LogTerm)
+	MsgPreVoteReply                   // Reject; Token is the candidate's boot id
+	MsgVote                           // as MsgPreVote; Token is 1 if the leader asked for this election
+	MsgVoteReply                      // as MsgPreVoteReply
+	MsgTakeOver                       // campaign now; Commit
+	MsgRead                           // a follower asks for a read index; Token numbers the question
+	MsgReadReply                      // Commit answers question Token of the boot in Index
+	MsgFound                          // is this group new to you? Kind; Data is the founders
+	MsgFoundReply                     // it is; Token is the asker's boot id
+	MsgHello                          // from a non-voter that hears no leader: am I still a member?
+	MsgRemoved                        // you were not a member at the committed Index
+	MsgMissing                        // this host has no replica of the group
+	MsgInvite                         // make a stale replica of Kind, a member since Index
+	MsgSnapshot                       // pull the snapshot whose header is Data; Needs
+	MsgPull                           // send chunk Index of blob Token
+	MsgChunk                          // Data is chunk Index of blob Token; Needs
+	MsgForward                        // propose Entries[0]; Token numbers the attempt
+	MsgForwardReply                   // to attempt Token of the boot in LogTerm: outcome Commit, at Index, with Data
+
+	// LastType is the highest type that exists.
+	LastType = MsgForwardReply
+)
+
+var typeNames = [...]string{
+	"", "Append", "AppendReply", "Heartbeat", "HeartbeatReply", "PreVote", "PreVoteReply", "Vote", "VoteReply",
+	"TakeOver", "Read", "ReadReply", "Found", "FoundReply", "Hello", "Removed", "Missing", "Invite",
+	"Snapshot", "Pull", "Chunk", "Forward", "ForwardReply",
+}
+
+func (t Type) String() string {
+	if t == 0 || t > LastType {
+		return fmt.Sprintf("Type(%d)", uint8(t))
+	}
+	return typeNames[t]
+}
+
+// Fitness is how well placed a host is to lead. Lower is better. It is a
+// preference, and safety never rests on it.
+type Fitness uint8
+
+// The degrees of fitness.
+const (
+	Fit      Fitness = iota
+	Copying          // its store is being copied to another backend
+	Stalled          // its disk is, or lately was, very slow
+	Draining         // it is about to stop
+)
+
+func (f Fitness) String() string {
+	return [...]string{"fit", "copying", "stalled", "draining"}[min(f, Draining)]
+}
+
+// Message is what one replica sends to another of its group. Any may be lost,
+// delayed, reordered or duplicated. Unused fields are zero.
+type Message struct {
+	Type     Type
+	Reject   bool
+	Standing backend.Standing
+	Fitness  Fitness
+	// Supports is the highest level that the sender can read, and Pinned is the
+	// lowest that it has durably promised always to support.
+	Supports, Pinned backend.Level
+	// Needs, unless zero, is the level that the receiver must support to read
+	// Entries or Data. Kind is then set too, so that the transport can tell.
+	Needs backend.Level
+
+	Group backend.GroupID
+	// From and To are given by the connection, and are not encoded.
+	From, To backend.HostID
+	// Boot is the sender's boot id. It is the same for most replicas of a host.
+	Boot                         uint64
+	Term, Index, LogTerm, Commit uint64
+	Token                        uint64
+
+	Kind string
+	// Entries of a MsgAppend are consecutive from Index+1. The one entry of a
+	// MsgForward has index and term 0.
+	Entries []backend.Entry
+	Data    []byte
+}
