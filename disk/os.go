@@ -1,0 +1,118 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// ErrLocked reports a folder that another process, or another part of this one, has locked.
+var ErrLocked = errors.New("folder is in use by another process")
+
+// OS returns the machine's own file system. What it creates is private to the user.
+func OS() FS { return osFS{} }
+
+type osFS struct{}
+
+func (osFS) Create(path string) (File, error) { return openOS(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC) }
+func (osFS) Open(path string) (File, error)   { return openOS(path, os.O_RDONLY) }
+func (osFS) Edit(path string) (File, error)   { return openOS(path, os.O_RDWR) }
+func (osFS) Remove(path string) error         { return os.Remove(path) }
+func (osFS) Rename(from, to string) error     { return os.Rename(from, to) }
+
+func (o osFS) MkdirAll(dir string) error {
+	dir = filepath.Clean(dir)
+	parent := filepath.Dir(dir)
+	if info, err := os.Stat(dir); err == nil && info.IsDir() {
+		// A process that was killed may have made it and not synced its name.
+		// A parent that we may not read is not one in which we made it.
+		if err := o.SyncDir(parent); !errors.Is(err, fs.ErrPermission) && !errors.Is(err, unix.EINVAL) {
+			return err
+		}
+		return nil
+	}
+	if parent != dir {
+		if err := o.MkdirAll(parent); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return o.SyncDir(parent)
+}
+
+func (osFS) List(dir string) ([]Info, error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	list := make([]Info, 0, len(entries))
+	for _, e := range entries {
+		info, err := e.Info()
+		switch {
+		case errors.Is(err, fs.ErrNotExist): // removed since the folder was read
+		case err != nil:
+			return nil, err
+		case info.IsDir():
+			list = append(list, Info{Name: e.Name(), IsDir: true})
+		default:
+			list = append(list, Info{Name: e.Name(), Size: info.Size()})
+		}
+	}
+	return list, nil
+}
+
+func (osFS) SyncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+func (osFS) Lock(dir string) (io.Closer, error) {
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		f.Close()
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, fmt.Errorf("lock %s: %w", dir, err)
+	}
+	return f, nil
+}
+
+func (osFS) Free(dir string) (int64, error) {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(dir, &stat); err != nil {
+		return 0, &fs.PathError{Op: "statfs", Path: dir, Err: err}
+	}
+	return int64(stat.Bavail) * int64(stat.Bsize), nil
+}
+
+type osFile struct{ *os.File }
+
+func openOS(path string, flags int) (File, error) {
+	f, err := os.OpenFile(path, flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

@@ -1,0 +1,247 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// ErrCrashed is what a [Sim] returns through a file that was opened before a
+// crash. A fault hook returns it to stop an operation before it has any effect.
+var ErrCrashed = errors.New("the simulated process has crashed")
+
+// OpKind is a kind of operation on a [Sim].
+type OpKind uint8
+
+// The kinds of operation. Those from OpCreate on change the disk.
+const (
+	OpOpen OpKind = iota // Open or Edit
+	OpRead
+	OpSize
+	OpList
+	OpLock
+	OpFree
+	OpCreate
+	OpWrite
+	OpTruncate
+	OpSync
+	OpRemove
+	OpRename
+	OpMkdir
+	OpSyncDir
+)
+
+// Changes reports whether operations of this kind change the disk.
+func (k OpKind) Changes() bool { return k >= OpCreate }
+
+func (k OpKind) String() string {
+	return [...]string{"open", "read", "size", "list", "lock", "free", "create",
+		"write", "truncate", "sync", "remove", "rename", "mkdir", "syncdir"}[k]
+}
+
+// Op is an operation that a [Sim] is about to do.
+type Op struct {
+	Kind OpKind
+	// Path is as the caller gave it. For a rename it is the new name.
+	Path string
+	// Bytes is the length of a read or a write.
+	Bytes int
+}
+
+// Sim is a disk in memory that does the worst that the package comment allows.
+// The same seed and the same calls give the same outcome. Relative paths start
+// at its root.
+type Sim struct {
+	fault atomic.Pointer[func(Op) error]
+
+	mu       sync.Mutex
+	source   rand.PCG
+	random   *rand.Rand
+	root     *node
+	relinks  []relink // changes of name that are not durable yet, oldest first
+	life     uint64   // counts crashes; files and locks belong to one life
+	used     int64
+	capacity int64
+}
+
+// node is a folder or a file.
+type node struct {
+	content
+	// names is nil for a file. durable is what a power loss is sure to leave of it.
+	names, durable map[string]*node
+	lockedIn       uint64 // the life in which the folder is locked, or 0
+	unlinked       bool
+}
+
+func newFolder() *node { return &node{names: map[string]*node{}, durable: map[string]*node{}} }
+
+func (n *node) isFolder() bool { return n.names != nil }
+
+// NewSim returns an empty disk of 1 TiB.
+func NewSim(seed uint64) *Sim {
+	s := &Sim{root: newFolder(), life: 1, capacity: 1 << 40}
+	s.source.Seed(seed, math.MaxUint32)
+	s.random = rand.New(&s.source)
+	return s
+}
+
+// SetFault installs a hook that runs before every operation but Close, or
+// removes it if hook is nil. No lock is held, so the hook may block or call the
+// Sim. If it returns an error the operation fails with it and has no effect,
+// except for errors that match syscall.EIO, which behave as on Linux: a write
+// may be done in part, and a sync gives up some of the unsynced sectors. Those
+// either revert at once, or stay readable until the next power loss, which
+// takes them despite later syncs unless they were written again.
+func (s *Sim) SetFault(hook func(Op) error) {
+	if hook == nil {
+		s.fault.Store(nil)
+		return
+	}
+	s.fault.Store(&hook)
+}
+
+// consult asks the fault hook about an operation.
+func (s *Sim) consult(op Op) error {
+	if hook := s.fault.Load(); hook != nil {
+		return op.failed((*hook)(op))
+	}
+	return nil
+}
+
+func (op Op) failed(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &fs.PathError{Op: op.Kind.String(), Path: op.Path, Err: err}
+}
+
+// do runs an operation under the lock, unless the fault hook refuses it.
+func (s *Sim) do(op Op, run func() error) error {
+	if err := s.consult(op); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return op.failed(run())
+}
+
+// SetCapacity limits the sum of the files' sizes. Growth past it fails with syscall.ENOSPC.
+func (s *Sim) SetCapacity(bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.capacity = bytes
+}
+
+// Used returns the sum of the files' sizes.
+func (s *Sim) Used() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.used
+}
+
+// Kill is the death of the process: open files and locks end. What was not
+// synced stays visible, and stays at the mercy of a later power loss.
+func (s *Sim) Kill() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.life++
+}
+
+// PowerLoss is Kill, and keeps an arbitrary part of what was not synced.
+func (s *Sim) PowerLoss() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.life++
+	luck := drawLuck(s.random)
+	for _, r := range s.relinks {
+		if luck.holds() {
+			r.persist()
+		}
+	}
+	s.relinks, s.used = nil, 0
+	s.restart(s.root, map[*node]bool{})
+}
+
+// restart rebuilds a folder from what is durable in it.
+func (s *Sim) restart(folder *node, seen map[*node]bool) {
+	for _, name := range slices.Sorted(maps.Keys(folder.durable)) {
+		n := folder.durable[name]
+		if seen[n] { // renamed twice, and only the second rename was kept
+			delete(folder.durable, name)
+			continue
+		}
+		seen[n], n.unlinked = true, false
+		if n.isFolder() {
+			s.restart(n, seen)
+			continue
+		}
+		n.content = content{data: n.afterPowerLoss(s.random)}
+		s.used += n.size()
+	}
+	folder.names = maps.Clone(folder.durable)
+}
+
+// Clone returns an independent disk in the state that Kill would leave this
+// one in, with no fault hook. What is not synced here is not synced there.
+func (s *Sim) Clone() *Sim {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	copies := cloner{}
+	c := &Sim{source: s.source, root: copies.of(s.root), life: 1, used: s.used, capacity: s.capacity}
+	c.random = rand.New(&c.source)
+	for _, r := range s.relinks {
+		r.from.folder, r.to.folder, r.node = copies.of(r.from.folder), copies.of(r.to.folder), copies.of(r.node)
+		c.relinks = append(c.relinks, r)
+	}
+	return c
+}
+
+// cloner maps nodes to their copies.
+type cloner map[*node]*node
+
+func (c cloner) of(n *node) *node {
+	if n == nil || c[n] != nil {
+		return c[n]
+	}
+	twin := &node{content: n.content.clone(), names: maps.Clone(n.names), durable: maps.Clone(n.durable), unlinked: n.unlinked}
+	c[n] = twin
+	for _, names := range []map[string]*node{twin.names, twin.durable} {
+		for name, child := range names {
+			names[name] = c.of(child)
+		}
+	}
+	return twin
+}
+
+// FlipBit inverts the lowest bit of one byte of a file, as a decaying disk would.
+func (s *Sim) FlipBit(path string, offset int64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n, err := s.findFile(path)
+	if err == nil && (offset < 0 || offset >= n.size()) {
+		err = fs.ErrInvalid
+	}
+	if err != nil {
+		return &fs.PathError{Op: "flip a bit of", Path: path, Err: err}
+	}
+	n.data[offset] ^= 1
+	return nil
+}
+
+// luck decides which unsynced changes reach the disk. Losing all, keeping all
+// and losing very little each find bugs that a fair coin would seldom find.
+type luck struct {
+	random  *rand.Rand
+	percent int
+}
+
+func drawLuck(random *rand.Rand) luck {
+	return luck{random, [...]int{0, 0, 50, 50, 90, 100}[random.IntN(6)]}
+}
+
+func (l luck) holds() bool { return l.random.IntN(100) < l.percent }

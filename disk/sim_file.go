@@ -1,0 +1,116 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"syscall"
+)
+
+// simFile is an open file of a Sim.
+type simFile struct {
+	sim      *Sim
+	node     *node
+	path     string
+	life     uint64
+	writable bool
+	closed   bool
+}
+
+// do runs an operation under the lock and accounts for the space that it takes.
+// If the fault hook answers EIO, spoil runs in its place.
+func (f *simFile) do(kind OpKind, bytes int, run func() error, spoil func()) error {
+	op := Op{Kind: kind, Path: f.path, Bytes: bytes}
+	err := f.sim.consult(op)
+	f.sim.mu.Lock()
+	defer f.sim.mu.Unlock()
+	before := f.node.size()
+	switch {
+	case f.closed:
+		return op.failed(fs.ErrClosed)
+	case f.life != f.sim.life:
+		return op.failed(ErrCrashed)
+	case !f.writable && (kind == OpWrite || kind == OpTruncate):
+		return op.failed(syscall.EBADF)
+	case err == nil:
+		err = op.failed(run())
+	case spoil != nil && errors.Is(err, syscall.EIO):
+		spoil()
+	}
+	if !f.node.unlinked {
+		f.sim.used += f.node.size() - before
+	}
+	return err
+}
+
+// largest returns the size to which the file can grow.
+func (f *simFile) largest() int64 { return f.node.size() + max(0, f.sim.capacity-f.sim.used) }
+
+func (f *simFile) ReadAt(p []byte, offset int64) (n int, err error) {
+	err = f.do(OpRead, len(p), func() error {
+		if offset < 0 {
+			return syscall.EINVAL
+		}
+		n = copy(p, f.node.data[min(offset, f.node.size()):])
+		return nil
+	}, nil)
+	if err == nil && n < len(p) {
+		err = io.EOF
+	}
+	return n, err
+}
+
+func (f *simFile) WriteAt(p []byte, offset int64) (n int, err error) {
+	if offset < 0 {
+		return 0, Op{Kind: OpWrite, Path: f.path}.failed(syscall.EINVAL)
+	}
+	writeUpTo := func(limit int) {
+		n = int(max(0, min(int64(limit), f.largest()-offset)))
+		f.node.write(p[:n], offset)
+	}
+	err = f.do(OpWrite, len(p), func() error {
+		if writeUpTo(len(p)); n < len(p) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}, func() { writeUpTo(f.sim.random.IntN(max(1, len(p)))) })
+	return n, err
+}
+
+func (f *simFile) Truncate(size int64) error {
+	return f.do(OpTruncate, 0, func() error {
+		switch {
+		case size < 0:
+			return syscall.EINVAL
+		case size > f.largest():
+			return syscall.ENOSPC
+		}
+		f.node.truncate(size)
+		return nil
+	}, nil)
+}
+
+func (f *simFile) Sync() error {
+	return f.do(OpSync, 0, func() error {
+		f.node.sync()
+		return nil
+	}, func() { f.node.failSync(f.sim.random) })
+}
+
+func (f *simFile) Size() (size int64, err error) {
+	err = f.do(OpSize, 0, func() error {
+		size = f.node.size()
+		return nil
+	}, nil)
+	return size, err
+}
+
+func (f *simFile) Close() error {
+	f.sim.mu.Lock()
+	defer f.sim.mu.Unlock()
+	if f.closed {
+		return fs.ErrClosed
+	}
+	f.closed = true
+	return nil
+}
