@@ -1,0 +1,58 @@
+# `make demo` shows what Afloat is for, and `make test` that it works.
+# Both need only Go and make; the race detector also needs a C compiler.
+
+GO ?= go
+# The linters have a module of their own, so that they never enter ours.
+TOOL := $(GO) tool -modfile=tools/go.mod
+MODULE := github.com/afloat-raft/afloat
+
+.PHONY: build demo test test-full check format lint api api-baseline vuln bench mutants clean
+
+build: ## bin/afloat, the new release, and bin/afloat-v1, the old one
+	CGO_ENABLED=0 $(GO) build -o bin/afloat ./cmd/afloat
+	CGO_ENABLED=0 $(GO) build -tags afloat_v1 -o bin/afloat-v1 ./cmd/afloat
+
+demo: build ## roll ten hosts forward, back and forward under load, and commit
+	bin/afloat demo
+
+test: ## every test that needs no system package
+	$(GO) test -race -timeout 20m ./...
+
+test-full: ## also the long tests, and those that need redis-cli, spin or Chromium
+	.ci/install redis-cli:redis-tools spin:spin chromium:chromium
+	AFLOAT_LONG=1 $(GO) test -timeout 90m ./...
+	@if [ -f spec/Makefile ]; then $(MAKE) -C spec; fi
+
+check: format lint api vuln ## format, lint, import rules, API diff, known vulnerabilities
+	$(GO) test ./internal/layers
+
+format:
+	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; }
+
+lint:
+	$(GO) vet ./...
+	$(GO) vet -tags afloat_v1 ./cmd/afloat
+	$(TOOL) golangci-lint run
+
+api:
+	@broken=$$($(TOOL) apidiff -m -incompatible tools/api.baseline $(MODULE) 2>/dev/null) || { echo "apidiff failed"; exit 1; }; \
+	[ -z "$$broken" ] || { echo "$$broken"; echo "The public API broke. If that is meant, run: make api-baseline"; exit 1; }
+
+api-baseline: ## accept the present public API
+	$(TOOL) apidiff -m -w tools/api.baseline $(MODULE)
+
+vuln:
+	@report=$$($(TOOL) govulncheck ./... 2>&1); status=$$?; \
+	case "$$report" in \
+	*"fetching vulnerabilities"*) echo "govulncheck: SKIPPED, because its database cannot be reached" ;; \
+	*) echo "$$report"; exit $$status ;; \
+	esac
+
+bench: build ## the comparison with other libraries; writes bench/out/summary.json
+	$(MAKE) -C bench
+
+mutants: ## plant known bugs one at a time, and see each one caught
+	$(MAKE) -C mutants
+
+clean:
+	rm -rf bin bench/out

@@ -1,0 +1,78 @@
+package fleet
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+)
+
+// The protocol between a host and `afloat supervise`. The supervisor sets
+// SupervisorEnv to the names of the installed releases, separated by commas, and
+// gives the host a pipe as file descriptor 3. On it the host writes lines:
+// SupervisorUp once it serves, and SupervisorNext followed by a name to have that
+// release started after it has exited with status 0.
+const (
+	SupervisorEnv  = "AFLOAT_RELEASES"
+	SupervisorUp   = "up"
+	SupervisorNext = "next "
+	supervisorFD   = 3
+)
+
+// Supervisor is a host's line to the `afloat supervise` that started it. A nil
+// Supervisor stands for none.
+type Supervisor struct {
+	releases []string
+	pipe     *os.File
+}
+
+// Supervised returns this process's supervisor, or nil if it has none.
+func Supervised() *Supervisor { return supervisor() }
+
+var supervisor = sync.OnceValue(func() *Supervisor {
+	names := os.Getenv(SupervisorEnv)
+	if names == "" {
+		return nil
+	}
+	syscall.CloseOnExec(supervisorFD)
+	return &Supervisor{releases: strings.Split(names, ","), pipe: os.NewFile(supervisorFD, "supervisor")}
+})
+
+// Releases names those that are installed.
+func (s *Supervisor) Releases() []string {
+	if s == nil {
+		return nil
+	}
+	return slices.Clone(s.releases)
+}
+
+// Up reports that the host serves. A release that does not say so in time is
+// replaced by the one that ran before it.
+func (s *Supervisor) Up() error {
+	if s == nil {
+		return nil
+	}
+	return s.say(SupervisorUp)
+}
+
+// Ask chooses the release to run next. The host must then drain, and exit with status 0.
+func (s *Supervisor) Ask(release string) error {
+	switch {
+	case s == nil:
+		return fmt.Errorf("this host has no supervisor to start release %q: run it under `afloat supervise`, "+
+			"or give the rollout a restart command", release)
+	case !slices.Contains(s.releases, release):
+		return fmt.Errorf("release %q is not installed on this host, only %s: add it to `afloat supervise`",
+			release, strings.Join(s.releases, " and "))
+	}
+	return s.say(SupervisorNext + release)
+}
+
+func (s *Supervisor) say(line string) error {
+	if _, err := fmt.Fprintln(s.pipe, line); err != nil {
+		return fmt.Errorf("the supervisor has gone, so restart this host by hand: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,105 @@
+package supervise
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/fleet"
+)
+
+// ending says how one run of a host ended.
+type ending struct {
+	cameUp bool
+	next   Release // what it asked for, if anything
+	killed bool    // by somebody else's SIGKILL
+	err    error   // nil if it exited with status 0
+}
+
+// run starts a release and waits for it to exit. One that is on trial is killed
+// if it does not come up in time; any other has nothing better to yield to.
+func (o *Options) run(ctx context.Context, r Release, onTrial bool) ending {
+	cmd, pipe, err := o.start(ctx, r)
+	if err != nil {
+		return ending{err: fmt.Errorf("start release %s: %w", r.Name, err)}
+	}
+	defer pipe.Close()
+	o.Logger.Info("started the host", "release", r.Name, "pid", cmd.Process.Pid)
+
+	if onTrial {
+		_ = pipe.SetReadDeadline(time.Now().Add(o.UpTimeout)) // a pipe always takes a deadline
+	}
+	var end ending
+	late := errors.Is(o.listen(pipe, r, &end), os.ErrDeadlineExceeded)
+	if late {
+		_ = cmd.Process.Kill() // fails only if it has exited
+	}
+	_ = cmd.Wait() // ProcessState tells the same, without ctx's error mixed in
+
+	status, _ := cmd.ProcessState.Sys().(syscall.WaitStatus)
+	switch {
+	case late:
+		end.err = fmt.Errorf("release %s did not serve within %v", r.Name, o.UpTimeout)
+	case !cmd.ProcessState.Success():
+		end.killed = status.Signaled() && status.Signal() == syscall.SIGKILL
+		end.err = fmt.Errorf("release %s ended with %v", r.Name, cmd.ProcessState)
+	case o.PIDFile != "" && end.next == Release{}:
+		end.err = os.Remove(o.PIDFile)
+	}
+	return end
+}
+
+// start returns the running host and the pipe on which it speaks.
+func (o *Options) start(ctx context.Context, r Release) (*exec.Cmd, *os.File, error) {
+	ours, theirs, err := os.Pipe()
+	if err != nil {
+		return nil, nil, err
+	}
+	defer theirs.Close()
+	cmd := exec.CommandContext(ctx, r.Path, o.Args...)
+	cmd.Env = append(os.Environ(), fleet.SupervisorEnv+"="+o.names())
+	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, []*os.File{theirs}
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	cmd.WaitDelay = o.StopTimeout
+	if err := cmd.Start(); err != nil {
+		return nil, nil, errors.Join(err, ours.Close())
+	}
+	if o.PIDFile != "" {
+		if err := disk.ReplaceFile(disk.OS(), o.PIDFile, fmt.Appendln(nil, cmd.Process.Pid)); err != nil {
+			return nil, nil, errors.Join(err, cmd.Process.Kill(), cmd.Wait(), ours.Close())
+		}
+	}
+	return cmd, ours, nil
+}
+
+// listen records what the host says, until it exits or the pipe's deadline passes.
+func (o *Options) listen(pipe *os.File, r Release, end *ending) error {
+	lines := bufio.NewScanner(pipe)
+	for lines.Scan() {
+		if name, ok := strings.CutPrefix(lines.Text(), fleet.SupervisorNext); ok {
+			if end.next, ok = o.installed(name); !ok {
+				o.Logger.Error("the host asked for a release that is not installed", "release", name)
+				end.next = r
+			}
+		} else if lines.Text() == fleet.SupervisorUp {
+			end.cameUp = true
+			_ = pipe.SetReadDeadline(time.Time{})
+			if err := o.remember(r); err != nil {
+				o.Logger.Error("cannot remember the release", "err", err)
+			}
+		}
+	}
+	if errors.Is(lines.Err(), bufio.ErrTooLong) {
+		_, err := io.Copy(io.Discard, pipe)
+		return err
+	}
+	return lines.Err()
+}

@@ -1,0 +1,120 @@
+package supervise
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+// stage runs shell scripts as releases. Each notes its name when it starts, and
+// finds in $starts how many starts there have been, its own included.
+type stage struct {
+	Options
+	dir string
+}
+
+func newStage(t *testing.T, v1, v2 string) *stage {
+	t.Helper()
+	s := &stage{dir: t.TempDir()}
+	s.StateFile, s.PIDFile = filepath.Join(s.dir, "release"), filepath.Join(s.dir, "pid")
+	s.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+	for i, body := range []string{v1, v2} {
+		name := []string{"v1", "v2"}[i]
+		script := "#!/bin/sh\ncd " + s.dir + "\necho " + name + " >>starts\nstarts=$(($(wc -l <starts)))\n" + body + "\n"
+		if err := os.WriteFile(filepath.Join(s.dir, name), []byte(script), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		s.Releases = append(s.Releases, Release{name, filepath.Join(s.dir, name)})
+	}
+	return s
+}
+
+func (s *stage) read(name string) string {
+	b, _ := os.ReadFile(filepath.Join(s.dir, name))
+	return strings.Join(strings.Fields(string(b)), " ")
+}
+
+func TestWhichReleaseRunsNext(t *testing.T) {
+	const up, asksOnce = "echo up >&3;", "echo up >&3; [ $starts != 1 ] || echo next v2 >&3;"
+	for _, c := range []struct {
+		rule, v1, v2       string
+		adjust             func(*stage)
+		starts, remembered string
+		fails              bool
+	}{
+		{rule: "a host gets the release it asks for", v1: asksOnce, v2: up, starts: "v1 v2", remembered: "v2"},
+		{rule: "a release that exits before it is up yields to the last", v1: asksOnce, v2: "exit 1", starts: "v1 v2 v1", remembered: "v1"},
+		{
+			rule: "a release that hangs yields to the last", v1: asksOnce, v2: "exec sleep 600", starts: "v1 v2 v1", remembered: "v1",
+			adjust: func(s *stage) { s.UpTimeout = time.Second },
+		},
+		{
+			rule: "a release that is missing yields to the last", v1: asksOnce, starts: "v1 v1", remembered: "v1",
+			adjust: func(s *stage) { s.Releases[1].Path += "-missing" },
+		},
+		{rule: "a release that is not installed is never started", v1: up + "[ $starts != 1 ] || echo next /bin/true >&3", starts: "v1 v1", remembered: "v1"},
+		{rule: "a killed host stays down even if it had asked", v1: asksOnce + "kill -9 $$", starts: "v1", remembered: "v1", fails: true},
+		{rule: "a host killed on trial stays down", v1: asksOnce, v2: "kill -9 $$", starts: "v1 v2", remembered: "v1", fails: true},
+		{
+			rule: "a revived host keeps its release", v1: asksOnce, v2: up + "[ $starts != 2 ] || kill -9 $$", starts: "v1 v2 v2", remembered: "v2",
+			adjust: func(s *stage) { s.Revive = true },
+		},
+		{
+			rule: "the remembered release starts first", v2: up, starts: "v2", remembered: "v2",
+			adjust: func(s *stage) { _ = s.remember(s.Releases[1]) },
+		},
+		{
+			rule: "a chosen release that refuses is not remembered", v1: "exit 1", starts: "v1", remembered: "v2", fails: true,
+			adjust: func(s *stage) { s.Start, _ = "v1", s.remember(s.Releases[1]) },
+		},
+	} {
+		t.Run(c.rule, func(t *testing.T) {
+			s := newStage(t, c.v1, c.v2)
+			if c.adjust != nil {
+				c.adjust(s)
+			}
+			if err := Run(t.Context(), s.Options); (err != nil) != c.fails {
+				t.Errorf("Run: %v", err)
+			}
+			if starts, last := s.read("starts"), s.read("release"); starts != c.starts || last != c.remembered {
+				t.Errorf("started %q and remembered %q; want %q and %q", starts, last, c.starts, c.remembered)
+			}
+		})
+	}
+}
+
+func TestStoppingLetsTheHostDrainAndStartsNothingMore(t *testing.T) {
+	s := newStage(t, "trap 'echo yes >drained; exit 0' TERM; echo next v2 >&3; echo $$ >self; while :; do sleep 0.01; done", "")
+	ctx, stop := context.WithCancel(t.Context())
+	done := make(chan error)
+	go func() { done <- Run(ctx, s.Options) }()
+	for s.read("self") == "" || s.read("pid") == "" {
+		time.Sleep(time.Millisecond)
+	}
+	if s.read("pid") != s.read("self") {
+		t.Errorf("the pid file holds %s, but the host is %s", s.read("pid"), s.read("self"))
+	}
+	stop()
+	if err := <-done; err != nil || s.read("drained") != "yes" || s.read("starts") != "v1" {
+		t.Errorf("Run: %v; drained %q; started %q", err, s.read("drained"), s.read("starts"))
+	}
+}
+
+func TestAHostThatWillNotDrainIsKilled(t *testing.T) {
+	s := newStage(t, "trap '' TERM; echo up >&3; exec sleep 600", "")
+	s.StopTimeout = 10 * time.Millisecond
+	ctx, stop := context.WithCancel(t.Context())
+	done := make(chan error)
+	go func() { done <- Run(ctx, s.Options) }()
+	for s.read("release") == "" {
+		time.Sleep(time.Millisecond)
+	}
+	stop()
+	if err := <-done; err == nil {
+		t.Error("Run reported a clean stop")
+	}
+}
