@@ -1,0 +1,150 @@
+package certs
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+)
+
+// Credential is one party's folder, loaded. It looks at the files again at every
+// TLS handshake. While they are unreadable or do not belong together, as in the
+// middle of a renewal, it keeps what it had. Open connections are not affected.
+type Credential struct {
+	dir string
+	id  Identity
+
+	mu      sync.Mutex
+	current *material
+}
+
+// material is one consistent reading of the folder. It is never changed.
+type material struct {
+	files [][]byte
+	pair  tls.Certificate
+	roots *x509.CertPool
+	id    Identity
+}
+
+// Load reads a folder that [Authority.Issue] wrote, or one laid out like it.
+func Load(dir string) (*Credential, error) {
+	m, err := readMaterial(dir, nil)
+	if err != nil {
+		return nil, fmt.Errorf("certs: loading %s: %w", dir, err)
+	}
+	return &Credential{dir: dir, id: m.id, current: m}, nil
+}
+
+// readMaterial returns previous itself if the files have not changed.
+func readMaterial(dir string, previous *material) (_ *material, err error) {
+	m := &material{files: make([][]byte, 3), roots: x509.NewCertPool()}
+	for i, name := range []string{AuthorityFile, CertificateFile, KeyFile} {
+		if m.files[i], err = os.ReadFile(filepath.Join(dir, name)); err != nil {
+			return nil, err
+		}
+	}
+	if previous != nil && slices.EqualFunc(m.files, previous.files, bytes.Equal) {
+		return previous, nil
+	}
+	if !m.roots.AppendCertsFromPEM(m.files[0]) {
+		return nil, errors.New(AuthorityFile + " holds no certificate")
+	}
+	if m.pair, err = tls.X509KeyPair(m.files[1], m.files[2]); err != nil {
+		return nil, err
+	}
+	if m.id, err = identityOf(m.pair.Leaf); err != nil {
+		return nil, err
+	}
+	if previous != nil && m.id != previous.id {
+		return nil, fmt.Errorf("the new certificate is for %s, but this is %s", m.id, previous.id)
+	}
+	return m, nil
+}
+
+// Identity returns who the credential stands for. A renewal cannot change that.
+func (c *Credential) Identity() Identity { return c.id }
+
+// Reload reads the files now, and says why if they cannot be used. Handshakes do
+// this by themselves; call it to find out about a renewal that went wrong.
+func (c *Credential) Reload() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	m, err := readMaterial(c.dir, c.current)
+	if err != nil {
+		return fmt.Errorf("certs: reloading %s, so the last good files stay in use: %w", c.dir, err)
+	}
+	c.current = m
+	return nil
+}
+
+func (c *Credential) latest() *material {
+	_ = c.Reload() // the last good material serves
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.current
+}
+
+// PeerConfig is for a host's connections with other hosts, dialled and accepted
+// alike. The other end must be a host of the same cluster.
+func (c *Credential) PeerConfig() *tls.Config { return c.ServerConfig(Host) }
+
+// ClientConfig is for dialling any port of a host of the same cluster.
+func (c *Credential) ClientConfig() *tls.Config {
+	return c.config(tls.NoClientCert, x509.ExtKeyUsageServerAuth, Host)
+}
+
+// ServerConfig is for a port that admits only these roles of the same cluster.
+func (c *Credential) ServerConfig(admit ...Role) *tls.Config {
+	return c.config(tls.RequireAnyClientCert, x509.ExtKeyUsageClientAuth, admit...)
+}
+
+// OpenServerConfig is for a port whose callers may prove themselves in another
+// way, such as a password. A caller need not show a certificate, but one that is
+// shown must be good, so [Identify] can be believed.
+func (c *Credential) OpenServerConfig() *tls.Config {
+	config := c.config(tls.RequestClientCert, x509.ExtKeyUsageClientAuth, Host, Operator, Client)
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if len(state.PeerCertificates) == 0 {
+			return nil
+		}
+		return verify(state)
+	}
+	return config
+}
+
+func (c *Credential) config(auth tls.ClientAuthType, usage x509.ExtKeyUsage, admit ...Role) *tls.Config {
+	return &tls.Config{
+		MinVersion:           tls.VersionTLS13,
+		ClientAuth:           auth,
+		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.latest().pair, nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.latest().pair, nil },
+		// The built-in check knows only DNS names and a fixed set of authorities.
+		// VerifyConnection replaces it, and runs on every handshake, resumed or not.
+		InsecureSkipVerify: true, //nolint:gosec // see above
+		VerifyConnection:   func(state tls.ConnectionState) error { return c.verify(state, usage, admit) },
+	}
+}
+
+func (c *Credential) verify(state tls.ConnectionState, usage x509.ExtKeyUsage, admit []Role) error {
+	id, err := Identify(state)
+	if err != nil {
+		return err
+	}
+	opts := x509.VerifyOptions{Roots: c.latest().roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, cert := range state.PeerCertificates[1:] {
+		opts.Intermediates.AddCert(cert)
+	}
+	if _, err := state.PeerCertificates[0].Verify(opts); err != nil {
+		return fmt.Errorf("the certificate of %s: %w", id, err)
+	}
+	if id.Cluster != c.id.Cluster || !slices.Contains(admit, id.Role) {
+		return fmt.Errorf("the peer is %s, and only %v of cluster %q will do", id, admit, c.id.Cluster)
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+// Package certs makes and loads the certificates with which hosts, operators and
+// clients prove who they are.
+//
+// A cluster has one [Authority], which issues each party a folder of three files:
+// ca.crt, tls.crt and tls.key. [Load] turns such a folder into TLS configurations
+// that follow its files without a restart. Who a certificate stands for is in its
+// URI name, one of
+//
+//	afloat:///CLUSTER/host/ID
+//	afloat:///CLUSTER/operator/NAME
+//	afloat:///CLUSTER/client/NAME
+//
+// so any other authority that can issue such names will do as well. Parties check
+// that identity and not a DNS name, since addresses change. A certificate can
+// carry DNS names and IP addresses too, for stock Redis and HTTP clients.
+package certs
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// Role is what the holder of a certificate may do.
+type Role string
+
+// The roles. None includes another.
+const (
+	Host     Role = "host"     // replicates with other hosts, and serves
+	Operator Role = "operator" // uses the admin API
+	Client   Role = "client"   // uses the service
+)
+
+// ErrNoCredential reports a peer that showed no certificate.
+var ErrNoCredential = errors.New("the peer showed no certificate")
+
+const uriPrefix = "afloat:///"
+
+// Identity is who a certificate stands for.
+type Identity struct {
+	Role    Role
+	Cluster string
+	// Host is set for a host, and Name for anyone else.
+	Host backend.HostID
+	Name string
+}
+
+func (id Identity) String() string {
+	return fmt.Sprintf("%s %s of cluster %q", id.Role, id.subject(), id.Cluster)
+}
+
+func (id Identity) subject() string {
+	if id.Role == Host {
+		return strconv.FormatUint(uint64(id.Host), 10)
+	}
+	return id.Name
+}
+
+func (id Identity) uri() (*url.URL, error) {
+	return url.Parse(uriPrefix + url.PathEscape(id.Cluster) + "/" + string(id.Role) + "/" + url.PathEscape(id.subject()))
+}
+
+func (id Identity) check() error {
+	switch {
+	case id.Role != Host && id.Role != Operator && id.Role != Client:
+		return fmt.Errorf("unknown role %q: use host, operator or client", id.Role)
+	case id.Cluster == "":
+		return errors.New("the cluster has no name")
+	case id.Role == Host && id.Host == 0:
+		return errors.New("a host needs an id above 0")
+	case id.subject() == "":
+		return fmt.Errorf("the %s needs a name", id.Role)
+	}
+	return nil
+}
+
+// Identify returns who is at the other end of a connection. It trusts the
+// connection's configuration to have verified the certificate, as all of this
+// package's do.
+func Identify(state tls.ConnectionState) (Identity, error) {
+	if len(state.PeerCertificates) == 0 {
+		return Identity{}, ErrNoCredential
+	}
+	return identityOf(state.PeerCertificates[0])
+}
+
+func identityOf(cert *x509.Certificate) (Identity, error) {
+	var paths []string
+	for _, uri := range cert.URIs {
+		if path, ours := strings.CutPrefix(uri.String(), uriPrefix); ours {
+			paths = append(paths, path)
+		}
+	}
+	if len(paths) != 1 {
+		return Identity{}, fmt.Errorf("the certificate has %d names that begin %s, and needs exactly one", len(paths), uriPrefix)
+	}
+	id, err := parseIdentity(paths[0])
+	if err != nil {
+		return Identity{}, fmt.Errorf("the certificate's name %s%s: %w", uriPrefix, paths[0], err)
+	}
+	return id, nil
+}
+
+func parseIdentity(path string) (id Identity, err error) {
+	parts := strings.Split(path, "/")
+	if len(parts) != 3 {
+		return id, errors.New("want CLUSTER/ROLE/NAME")
+	}
+	for i, part := range parts {
+		if parts[i], err = url.PathUnescape(part); err != nil {
+			return id, err
+		}
+	}
+	id = Identity{Cluster: parts[0], Role: Role(parts[1]), Name: parts[2]}
+	if id.Role == Host {
+		number, err := strconv.ParseUint(id.Name, 10, 64)
+		if err != nil {
+			return id, err
+		}
+		id.Host, id.Name = backend.HostID(number), ""
+	}
+	return id, id.check()
+}

@@ -1,0 +1,136 @@
+package transport
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/wire"
+)
+
+// origin says which end dialled a connection.
+type origin uint8
+
+const (
+	dialled origin = iota
+	accepted
+)
+
+// writeBytes is about how much is encoded before it is written.
+const writeBytes = 256 << 10
+
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// conn is a connection whose handshake is done.
+type conn struct {
+	socket  *socket
+	stream  io.ReadWriter // the socket, or TLS on top of it
+	hello   *wire.Hello   // the peer's
+	lane    laneID
+	origin  origin
+	dialect uint16
+	decoder wire.Decoder
+
+	// writing is guarded by the peer's lock. Whoever set it owns the encoder.
+	writing bool
+	encoder wire.Encoder
+
+	// For the watchdog: the ticks at which we last wrote, the reader began to wait
+	// (or notWaiting), it began to wait for this frame, and a message last passed.
+	wroteAt, waitingSince, frameSince, activeAt atomic.Int64
+
+	closing sync.Once
+	closed  atomic.Bool
+	cause   error // why it was closed; it can be read after any call to close
+}
+
+// close never blocks: under TLS it does not stop to say goodbye.
+func (c *conn) close(cause error) {
+	c.closing.Do(func() {
+		c.cause = cause
+		c.closed.Store(true)
+		_ = c.socket.Close() // nothing more can be done with it
+	})
+}
+
+func (c *conn) isClosed() bool { return c.closed.Load() }
+
+// hungUp reports whether err says that the other end closed the connection.
+func hungUp(err error) bool {
+	return slices.ContainsFunc(
+		[]error{io.EOF, io.ErrUnexpectedEOF, io.ErrClosedPipe, syscall.ECONNRESET, syscall.EPIPE},
+		func(target error) bool { return errors.Is(err, target) })
+}
+
+// routine reports whether we closed a connection for a reason that is no news.
+func routine(err error) bool {
+	return errors.Is(err, errShut) || errors.Is(err, errReplaced) || errors.Is(err, errIdle)
+}
+
+// write sends msgs piece by piece, and waits for the socket to take each.
+func (c *conn) write(p *peer, msgs []raft.Message) {
+	for len(msgs) > 0 {
+		n := 0
+		for bytes := 0; n < len(msgs) && bytes < writeBytes; n++ {
+			bytes += wire.Size(&msgs[n])
+		}
+		c.tryWrite(p, msgs[:n])
+		c.finishWrite()
+		msgs = msgs[n:]
+	}
+}
+
+// tryWrite encodes msgs, which it may overwrite, and gives the socket the bytes.
+// It does not block. Every message passes here, and so does the check of its level.
+func (c *conn) tryWrite(p *peer, msgs []raft.Message) {
+	offered := len(msgs)
+	msgs = c.readable(msgs)
+	if len(msgs) > 0 && !c.isClosed() {
+		buf := writeBuffers.Get().(*[]byte)
+		*buf = c.encoder.Encode((*buf)[:0], msgs)
+		c.activeAt.Store(p.t.ticks.Load())
+		if c.tryWriteFrames(p, *buf) {
+			p.sent.Add(uint64(len(msgs)))
+			offered -= len(msgs)
+		}
+		writeBuffers.Put(buf)
+	}
+	if offered > 0 {
+		p.dropped.Add(uint64(offered))
+	}
+}
+
+// readable removes the messages that need more than the peer has announced.
+func (c *conn) readable(msgs []raft.Message) []raft.Message {
+	kept := 0
+	for i := range msgs {
+		if m := &msgs[i]; c.hello.Reads(m.Kind, m.Needs) {
+			if kept != i {
+				msgs[kept] = *m
+			}
+			kept++
+		}
+	}
+	return msgs[:kept]
+}
+
+func (c *conn) tryWriteFrames(p *peer, frames []byte) bool {
+	c.wroteAt.Store(p.t.ticks.Load())
+	if _, err := c.stream.Write(frames); err != nil {
+		c.close(err)
+		return false
+	}
+	p.bytesSent.Add(uint64(len(frames)))
+	return true
+}
+
+// finishWrite waits until the socket has taken all that it was given.
+func (c *conn) finishWrite() {
+	if err := c.socket.flush(); err != nil {
+		c.close(err)
+	}
+}

@@ -1,0 +1,135 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/certs"
+	"github.com/afloat-raft/afloat/internal/wire"
+)
+
+// handshake runs one end's part, which is greet or answer, against the clock. It
+// returns a connection that is ready for messages, or closes raw.
+func (t *Transport) handshake(raw net.Conn, timeout time.Duration, part func(*conn) error) (*conn, error) {
+	c := &conn{socket: &socket{Conn: raw}}
+	c.stream = c.socket
+
+	ctx, cancel := context.WithTimeout(t.ctx, timeout)
+	defer cancel()
+	disarm := context.AfterFunc(ctx, func() { c.close(ctx.Err()) })
+	err := part(c)
+	if !disarm() {
+		err = fmt.Errorf("the handshake did not finish: %w", ctx.Err())
+	}
+	if err != nil {
+		c.close(err)
+		return nil, err
+	}
+
+	dialect := wire.Choose(t.opts.Dialects, c.hello.Dialects)
+	c.dialect, c.encoder, c.decoder = dialect.Number(), dialect.NewEncoder(), dialect.NewDecoder()
+	c.socket.deferWrites()
+	now := t.ticks.Load()
+	c.wroteAt.Store(now)
+	c.activeAt.Store(now)
+	c.waitingSince.Store(notWaiting)
+	c.frameSince.Store(notWaiting)
+	return c, nil
+}
+
+// greet is the dialler's part.
+func (t *Transport) greet(c *conn, to backend.HostID, lane laneID, addr string) (err error) {
+	c.origin, c.lane = dialled, lane
+	if config := t.opts.TLS; config != nil {
+		if config.ServerName == "" && !config.InsecureSkipVerify {
+			config = config.Clone()
+			config.ServerName, _, _ = net.SplitHostPort(addr) // without one, TLS says what is wrong
+		}
+		c.stream = tls.Client(c.socket, config)
+	}
+	ours := t.hello
+	ours.To, ours.Lane = to, uint8(lane)
+	if _, err := c.stream.Write(wire.AppendHello(nil, &ours)); err != nil {
+		return err
+	}
+	if c.hello, err = wire.ReadHello(c.stream); err != nil {
+		return fmt.Errorf("no answer to our handshake (the peer's log may say why): %w", err)
+	}
+	if c.hello.Refusal != "" {
+		return fmt.Errorf("the peer refused: %.300s", c.hello.Refusal)
+	}
+	if c.hello.From != to {
+		return fmt.Errorf("host %d answered in place of host %d", c.hello.From, to)
+	}
+	return t.check(c)
+}
+
+// answer is the part of the end that accepted. It tells a dialler why it is refused,
+// since that is usually the host whose settings need mending.
+func (t *Transport) answer(c *conn) (err error) {
+	c.origin = accepted
+	if t.opts.TLS != nil {
+		c.stream = tls.Server(c.socket, t.opts.TLS)
+	}
+	if c.hello, err = wire.ReadHello(c.stream); err != nil {
+		return err
+	}
+	c.lane = laneID(c.hello.Lane)
+	ours := t.hello
+	ours.To, ours.Lane = c.hello.From, c.hello.Lane
+	refusal := t.check(c)
+	if refusal != nil {
+		ours = wire.Hello{Refusal: refusal.Error()}
+	}
+	_, err = c.stream.Write(wire.AppendHello(nil, &ours))
+	if refusal != nil {
+		return refusal
+	}
+	return err
+}
+
+// check decides whether to talk to the sender of c.hello. Both ends apply it.
+func (t *Transport) check(c *conn) error {
+	h, self := c.hello, t.opts.Host
+	if secured, ok := c.stream.(*tls.Conn); ok {
+		id, err := certs.Identify(secured.ConnectionState())
+		if err != nil {
+			return err
+		}
+		if id != (certs.Identity{Role: certs.Host, Cluster: h.Cluster, Host: h.From}) {
+			return fmt.Errorf("the certificate of %s was shown for host %d of cluster %.100q", id, h.From, h.Cluster)
+		}
+	}
+	switch p := t.peer(h.From); {
+	case h.Cluster != t.opts.Cluster:
+		return fmt.Errorf("host %d is of cluster %.100q, but host %d is of cluster %q", h.From, h.Cluster, self, t.opts.Cluster)
+	case h.To != self:
+		return fmt.Errorf("host %d wanted host %d, but this address is host %d's", h.From, h.To, self)
+	case h.From == 0 || h.From == self:
+		return fmt.Errorf("a peer of host %d cannot have the id %d", self, h.From)
+	case c.lane >= laneCount:
+		return fmt.Errorf("there is no lane %d", h.Lane)
+	case wire.Choose(t.opts.Dialects, h.Dialects) == nil:
+		return fmt.Errorf("no dialect in common: host %d speaks %.40s, and host %d speaks %v", h.From, fmt.Sprint(h.Dialects), self, t.hello.Dialects)
+	case t.ctx.Err() != nil:
+		return fmt.Errorf("host %d is stopping", self)
+	case p != nil && p.isClosed():
+		return fmt.Errorf("host %d has been removed from the cluster", h.From)
+	case p == nil && t.peerCount() >= t.limits.peers:
+		return errors.New("too many peers")
+	}
+	return nil
+}
+
+// verifiesBothEnds reports whether a certificate that gets through config can be believed.
+func verifiesBothEnds(config *tls.Config) bool {
+	if config.VerifyConnection != nil {
+		return config.ClientAuth != tls.NoClientCert
+	}
+	return config.ClientAuth == tls.RequireAndVerifyClientCert && !config.InsecureSkipVerify
+}

@@ -1,0 +1,209 @@
+package transport
+
+import (
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/wire"
+)
+
+// laneID says which of the connections between two hosts a message takes. The
+// numbers are in the handshake.
+type laneID uint8
+
+const (
+	controlLane laneID = iota
+	dataLane
+	bulkLane
+	laneCount
+)
+
+func (id laneID) String() string { return [...]string{"control", "data", "bulk"}[id] }
+
+func laneOf(t raft.Type) laneID {
+	switch t {
+	case raft.MsgAppend, raft.MsgAppendReply, raft.MsgForward, raft.MsgForwardReply:
+		return dataLane
+	case raft.MsgChunk:
+		return bulkLane
+	default:
+		return controlLane
+	}
+}
+
+// lane is one queue to a peer, and the connection that it drains into. Its fields
+// are guarded by the peer's lock, which its methods expect unless they say otherwise.
+type lane struct {
+	*peer
+	id laneID
+
+	// queue holds messages, not bytes: their dialect, and whether the peer may be sent
+	// them at all, depend on the connection that they end up on.
+	queue *batch
+
+	// conns has the connection that each end dialled. There are two only if both
+	// dialled at once; each end then sends on the one that it had first.
+	conns   [2]*conn
+	current *conn
+
+	dialling bool
+	failures int
+	retryAt  time.Time
+}
+
+// batch is a run of queued messages, with their own copy of their entries' heads.
+type batch struct {
+	msgs    []raft.Message
+	entries []backend.Entry
+	bytes   int
+}
+
+// Batches are shared by all lanes, so that a quiet lane holds no memory.
+var batches = sync.Pool{New: func() any { return new(batch) }}
+
+func (b *batch) add(m *raft.Message, size int) {
+	b.msgs = append(b.msgs, *m)
+	b.bytes += size
+	if len(m.Entries) > 0 {
+		// If this moves the slab, earlier messages keep the old one, which is as good.
+		start := len(b.entries)
+		b.entries = append(b.entries, m.Entries...)
+		b.msgs[len(b.msgs)-1].Entries = b.entries[start:]
+	}
+}
+
+func (b *batch) recycle() {
+	clear(b.msgs)
+	clear(b.entries)
+	*b = batch{msgs: b.msgs[:0], entries: b.entries[:0]}
+	batches.Put(b)
+}
+
+// enqueue reports whether there was room for m, and any hope of sending it.
+func (l *lane) enqueue(m *raft.Message) bool {
+	if l.closed || (l.current == nil && !l.startDialling()) {
+		return false
+	}
+	size := wire.Size(m)
+	if size > wire.MaxMessageBytes || !wire.KnownType(m.Type) {
+		l.t.log.warn("dropped a message that no dialect can carry", "type", m.Type, "group", m.Group, "bytes", size)
+		return false
+	}
+	if l.queue == nil {
+		l.queue = batches.Get().(*batch)
+	}
+	if l.queue.bytes >= l.t.limits.queueBytes[l.id] {
+		return false
+	}
+	l.queue.add(m, size)
+	return true
+}
+
+func (l *lane) discardQueue() {
+	if l.queue != nil {
+		l.dropped.Add(uint64(len(l.queue.msgs)))
+		l.queue.recycle()
+		l.queue = nil
+	}
+}
+
+// flush is a batch, with the sole right to write to a connection.
+type flush struct {
+	conn  *conn
+	batch *batch
+}
+
+// claim sees to it that the queue gets written. If that is quick and cannot block,
+// it leaves it to the caller, which saves waking a goroutine for each message.
+func (l *lane) claim() flush {
+	c := l.current
+	if c == nil || c.writing || !c.socket.canTry() || l.id == bulkLane || l.queue.bytes > l.t.limits.directBytes {
+		l.wake()
+		return flush{}
+	}
+	f := flush{c, l.queue}
+	c.writing, l.queue = true, nil
+	return f
+}
+
+// writeDirectly writes what claim returned. It is called without the lock.
+func (l *lane) writeDirectly(f flush) {
+	f.conn.tryWrite(l.peer, f.batch.msgs)
+	f.batch.recycle()
+	l.endWrite(f.conn)
+}
+
+// endWrite gives up the right to write to c, and leaves a writer whatever could not be
+// written at once or has been queued meanwhile. It is called without the lock.
+func (l *lane) endWrite(c *conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c.writing = false
+	if c.socket.backlogged() {
+		l.startWriter(c)
+	}
+	l.wake()
+}
+
+// wake starts a writer if there is a queue, a connection, and no writer yet.
+func (l *lane) wake() {
+	if l.queue != nil && l.current != nil {
+		l.startWriter(l.current)
+	}
+}
+
+func (l *lane) startWriter(c *conn) {
+	if !c.writing && !l.closed {
+		c.writing = true
+		l.t.running.Go(func() { l.drain(c) })
+	}
+}
+
+// drain is the writer. It lives only while c has something to write.
+func (l *lane) drain(c *conn) {
+	for {
+		c.finishWrite()
+		l.mu.Lock()
+		b := l.queue
+		if b == nil || l.current != c || c.isClosed() {
+			c.writing = false
+			l.mu.Unlock()
+			return
+		}
+		l.queue = nil
+		l.mu.Unlock()
+		c.write(l.peer, b.msgs)
+		b.recycle()
+	}
+}
+
+// adopt takes a new connection. An end dials again only once it has given up on the
+// connection that it dialled before, so that one is closed.
+func (l *lane) adopt(c *conn) {
+	old := l.conns[c.origin]
+	if old != nil {
+		old.close(errReplaced)
+	}
+	l.conns[c.origin] = c
+	if l.current == nil || l.current == old {
+		l.current = c
+	}
+	l.wake()
+}
+
+// disown forgets a closed connection. What is still queued takes the next one.
+func (l *lane) disown(c *conn) {
+	if l.conns[c.origin] == c {
+		l.conns[c.origin] = nil
+	}
+	if l.current != c {
+		return
+	}
+	l.current = l.conns[1-c.origin]
+	if l.current == nil && l.queue != nil && (l.closed || !l.startDialling()) {
+		l.discardQueue()
+	}
+	l.wake()
+}

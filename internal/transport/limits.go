@@ -1,0 +1,37 @@
+package transport
+
+import "time"
+
+// limits bounds what a peer, or the lack of one, can cost. Only tests change them.
+type limits struct {
+	// tick is the watchdog's period. The limits on an open connection are counted in
+	// ticks, so that a host that was itself paused does not blame its peers.
+	tick           time.Duration
+	keepaliveTicks int64 // say something at least this often
+	silenceTicks   int64 // a peer that says nothing for this long is cut off
+	frameTicks     int64 // so is one that takes this long over a single frame
+	idleTicks      int64 // a connection that carries no messages for this long is closed
+
+	dialTimeout   time.Duration // for connecting, and again for the dialler's handshake
+	acceptTimeout time.Duration // for the handshake of an accepted connection
+	minBackoff    time.Duration
+	maxBackoff    time.Duration
+
+	// A peer has at most two connections a lane, so these two bound the connections.
+	handshakes int // accepted connections that have yet to say who they are
+	peers      int // beyond this many, hosts that SetPeer has not named are refused
+
+	// queueBytes bounds each lane's queue by wire.Size, give or take one message.
+	queueBytes [laneCount]int
+	// directBytes is the most that Send encodes and writes by itself.
+	directBytes int
+}
+
+var defaultLimits = limits{
+	tick: 250 * time.Millisecond, keepaliveTicks: 2, silenceTicks: 8, frameTicks: 240, idleTicks: 1200,
+	dialTimeout: 2 * time.Second, acceptTimeout: 5 * time.Second,
+	minBackoff: 10 * time.Millisecond, maxBackoff: 250 * time.Millisecond,
+	handshakes: 512, peers: 4096,
+	queueBytes:  [laneCount]int{controlLane: 8 << 20, dataLane: 32 << 20, bulkLane: 16 << 20},
+	directBytes: 256 << 10,
+}

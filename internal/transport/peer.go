@@ -1,0 +1,167 @@
+package transport
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+var (
+	errShut     = errors.New("this host is stopping, or has banned the peer")
+	errReplaced = errors.New("the peer has made a newer connection")
+)
+
+// peer is all that we know of one other host.
+type peer struct {
+	t    *Transport
+	host backend.HostID
+
+	bytesSent, bytesReceived atomic.Uint64
+	sent, received, dropped  atomic.Uint64
+
+	// mu guards the rest, lanes included. It is never held over I/O or a callback.
+	// Goroutines are started only under it and while closed is false, or by one that
+	// is running, which is why Close can wait for them all.
+	mu         sync.Mutex
+	lanes      [laneCount]lane
+	address    string // from SetPeer
+	advertised string // from the peer's own handshake
+	release    string
+	dialect    uint16
+	readers    int   // connections that may still deliver
+	activeAt   int64 // the tick by which any of them had last carried a message
+	closed     bool
+}
+
+func newPeer(t *Transport, host backend.HostID) *peer {
+	p := &peer{t: t, host: host}
+	for id := range p.lanes {
+		p.lanes[id] = lane{peer: p, id: laneID(id)}
+	}
+	return p
+}
+
+// send queues msgs, and then writes out each lane that nobody else is writing.
+func (p *peer) send(msgs []raft.Message) {
+	var (
+		touched [laneCount]bool
+		direct  [laneCount]flush
+		dropped uint64
+	)
+	p.mu.Lock()
+	for i := range msgs {
+		id := laneOf(msgs[i].Type)
+		if p.lanes[id].enqueue(&msgs[i]) {
+			touched[id] = true
+		} else {
+			dropped++
+		}
+	}
+	for id := range p.lanes {
+		if touched[id] {
+			direct[id] = p.lanes[id].claim()
+		}
+	}
+	p.mu.Unlock()
+
+	if dropped > 0 {
+		p.dropped.Add(dropped)
+	}
+	for id, f := range direct {
+		if f.conn != nil {
+			p.lanes[id].writeDirectly(f)
+		}
+	}
+}
+
+func (p *peer) setAddress(addr string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.address != addr {
+		p.address = addr
+		p.forgetFailures()
+	}
+}
+
+// forgetFailures lets every lane dial at once: there is news of the peer.
+func (p *peer) forgetFailures() {
+	for id := range p.lanes {
+		p.lanes[id].failures, p.lanes[id].retryAt = 0, time.Time{}
+	}
+}
+
+// attach puts a connection that has finished its handshake to work.
+func (p *peer) attach(c *conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.attachLocked(c)
+}
+
+func (p *peer) attachLocked(c *conn) {
+	if p.closed {
+		c.close(errShut)
+		return
+	}
+	p.advertised, p.release, p.dialect = c.hello.Advertise, c.hello.Release, c.dialect
+	p.forgetFailures()
+	p.readers++
+	p.lanes[c.lane].adopt(c)
+	p.t.running.Go(func() {
+		c.close(c.read(p))
+		p.detach(c)
+	})
+}
+
+// detach runs when a connection's reader has delivered its last message.
+func (p *peer) detach(c *conn) {
+	p.mu.Lock()
+	p.lanes[c.lane].disown(c)
+	p.readers--
+	p.activeAt = max(p.activeAt, c.activeAt.Load())
+	// A process that dies closes all its connections. Only the last reader gives the
+	// hint, so that no message can follow it and make the peer seem alive again. A
+	// peer with which we had nothing to talk about has merely tidied up.
+	gone := p.readers == 0 && !p.closed && hungUp(c.cause) && p.t.ticks.Load()-p.activeAt < p.t.limits.idleTicks/2
+	p.mu.Unlock()
+
+	if gone {
+		p.t.opts.Down(p.host)
+	} else if !hungUp(c.cause) && !routine(c.cause) {
+		p.t.log.warn("closed a connection to a peer", "peer", p.host, "lane", c.lane, "reason", c.cause)
+	}
+}
+
+// shut closes the peer's connections, and makes or takes no more.
+func (p *peer) shut() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.closed = true
+	for id := range p.lanes {
+		p.lanes[id].discardQueue()
+		for _, c := range p.lanes[id].conns {
+			if c != nil {
+				c.close(errShut)
+			}
+		}
+	}
+}
+
+func (p *peer) isClosed() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.closed
+}
+
+func (p *peer) status() PeerStatus {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return PeerStatus{
+		Host: p.host, Connected: p.readers > 0, Release: p.release, Dialect: p.dialect,
+		BytesSent: p.bytesSent.Load(), BytesReceived: p.bytesReceived.Load(),
+		MessagesSent: p.sent.Load(), MessagesReceived: p.received.Load(), MessagesDropped: p.dropped.Load(),
+	}
+}

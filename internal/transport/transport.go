@@ -1,0 +1,215 @@
+// Package transport carries messages between hosts, over TCP or mutual TLS.
+//
+// Two hosts share up to three lanes, each with a connection of its own, so that
+// heartbeats and votes never wait behind entries, nor entries behind snapshots.
+// A lane connects when it first has something to send; whichever host dials, both
+// then send on that connection.
+//
+// It assumes that its caller repeats whatever matters, and so it may drop any
+// message. It guarantees that Send never blocks, that every queue is bounded, that
+// a lane keeps its order while a connection lasts, that a message is delivered
+// only from the host that it names, and that no peer is sent what it has said, on
+// that very connection, that it cannot read.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/wire"
+)
+
+// Options configures a Transport. Cluster, Host, Listener, Dialects and Deliver are needed.
+type Options struct {
+	Cluster string
+	Host    backend.HostID
+	Release string
+
+	// Listener becomes the transport's, and is closed with it.
+	Listener net.Listener
+	// Advertise is told to each peer, so that one with no address for us can dial back.
+	Advertise string
+	// Dial replaces TCP. The connection that it returns carries both directions.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+
+	// Dialects are those on offer. Each connection takes the highest in common.
+	Dialects []wire.Dialect
+	// Protocol and AppLevels are the highest levels that this release can read.
+	Protocol  uint16
+	AppLevels map[string]uint16
+
+	// TLS, unless nil, is used to dial and to accept. It must verify both ends, whose
+	// certificates must name their cluster and host as package certs does.
+	TLS *tls.Config
+
+	// Deliver is called from each connection's reader, with From and To filled in.
+	// The slice is reused afterwards, but Entries and Data may be kept. It may block,
+	// which holds up that one lane, but must return for Close to.
+	Deliver func(msgs []raft.Message)
+	// Down hints that a peer's process is gone: it closed or refused our connections.
+	// It follows the delivery of all that was read from them, and may be repeated.
+	Down func(host backend.HostID)
+
+	Logger *slog.Logger
+}
+
+// Transport is one host's end of all its connections.
+type Transport struct {
+	opts   Options
+	limits limits
+	hello  wire.Hello // ours, but for To and Lane
+	log    *throttledLog
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	ticks   atomic.Int64 // the watchdog's clock
+
+	mu    sync.RWMutex
+	peers map[backend.HostID]*peer
+}
+
+// New starts accepting connections. It dials nobody until there is something to send.
+func New(opts Options) (*Transport, error) { return start(opts, defaultLimits) }
+
+func start(opts Options, limits limits) (*Transport, error) {
+	t := &Transport{
+		opts: opts, limits: limits, peers: map[backend.HostID]*peer{},
+		log: newThrottledLog(cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))),
+		hello: wire.Hello{
+			Cluster: opts.Cluster, From: opts.Host, Release: opts.Release, Advertise: opts.Advertise,
+			Protocol: opts.Protocol, AppLevels: maps.Clone(opts.AppLevels),
+		},
+	}
+	for _, d := range opts.Dialects {
+		t.hello.Dialects = append(t.hello.Dialects, d.Number())
+	}
+	if err := t.checkOptions(); err != nil {
+		return nil, fmt.Errorf("transport: %w", err)
+	}
+	if opts.Dial == nil {
+		t.opts.Dial = dialTCP
+	}
+	if opts.Down == nil {
+		t.opts.Down = func(backend.HostID) {}
+	}
+	t.ctx, t.stop = context.WithCancel(context.Background())
+	t.running.Go(t.accept)
+	t.running.Go(t.watch)
+	return t, nil
+}
+
+func (t *Transport) checkOptions() error {
+	switch o := &t.opts; {
+	case o.Cluster == "" || o.Host == 0:
+		return errors.New("a cluster name and a host id above 0 are needed")
+	case o.Listener == nil || o.Deliver == nil || len(o.Dialects) == 0:
+		return errors.New("a listener, a receiver and at least one dialect are needed")
+	case len(wire.AppendHello(nil, &t.hello)) > wire.MaxHelloBytes/2:
+		return errors.New("the names of the cluster and of its kinds of state machine are too long for the handshake")
+	case o.TLS != nil && !verifiesBothEnds(o.TLS):
+		return errors.New("the TLS configuration does not verify both ends: use certs.Credential.PeerConfig")
+	}
+	return nil
+}
+
+// SetPeer says where a host can be dialled. Open connections to it stay.
+func (t *Transport) SetPeer(host backend.HostID, addr string) {
+	t.ensurePeer(host).setAddress(addr)
+}
+
+// Ban closes all connections with a removed host, and refuses it from now on.
+func (t *Transport) Ban(host backend.HostID) { t.ensurePeer(host).shut() }
+
+// Send queues messages for a host, and never blocks. It drops those for which
+// there is no room or no way. It keeps no reference to msgs or to their Entries
+// slices, but the bytes of every Data must never change.
+func (t *Transport) Send(to backend.HostID, msgs []raft.Message) {
+	if p := t.peer(to); p != nil {
+		p.send(msgs)
+	}
+}
+
+// PeerStatus describes the traffic with one host since this one started.
+type PeerStatus struct {
+	Host      backend.HostID `json:"host"`
+	Connected bool           `json:"connected"`
+	// Release and Dialect are those of the latest connection.
+	Release string `json:"release,omitempty"`
+	Dialect uint16 `json:"dialect,omitempty"`
+	// The bytes are those of frames, before any encryption.
+	BytesSent        uint64 `json:"bytes_sent"`
+	BytesReceived    uint64 `json:"bytes_received"`
+	MessagesSent     uint64 `json:"messages_sent"`
+	MessagesReceived uint64 `json:"messages_received"`
+	MessagesDropped  uint64 `json:"messages_dropped"`
+}
+
+// Peers describes, in order of id, each host that we have talked to or tried to.
+func (t *Transport) Peers() []PeerStatus {
+	var all []PeerStatus
+	for _, p := range t.allPeers(nil) {
+		if status := p.status(); status != (PeerStatus{Host: p.host}) {
+			all = append(all, status)
+		}
+	}
+	slices.SortFunc(all, func(a, b PeerStatus) int { return cmp.Compare(a.Host, b.Host) })
+	return all
+}
+
+// Close ends every connection, and waits until Deliver and Down will not be called
+// again. Messages still queued are lost.
+func (t *Transport) Close() error {
+	t.stop()
+	// The listener goes first, so that a peer that dials again at once is refused.
+	err := t.opts.Listener.Close()
+	for _, p := range t.allPeers(nil) {
+		p.shut()
+	}
+	t.running.Wait()
+	if errors.Is(err, net.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+func (t *Transport) peer(host backend.HostID) *peer {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.peers[host]
+}
+
+func (t *Transport) ensurePeer(host backend.HostID) *peer {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peers[host]
+	if p == nil {
+		p = newPeer(t, host)
+		p.closed = t.ctx.Err() != nil // Close may already have listed the peers
+		t.peers[host] = p
+	}
+	return p
+}
+
+func (t *Transport) peerCount() int {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return len(t.peers)
+}
+
+func (t *Transport) allPeers(dst []*peer) []*peer {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return slices.AppendSeq(dst, maps.Values(t.peers))
+}

@@ -1,0 +1,68 @@
+package transport
+
+import (
+	"errors"
+	"time"
+
+	"github.com/afloat-raft/afloat/internal/wire"
+)
+
+// TCP retries into a black hole for minutes, with ever longer pauses, so a connection
+// can stay useless long after the network has healed. Both ends therefore keep talking,
+// and one that hears nothing closes the connection; the next message dials a new one.
+// An end whose Deliver is blocked still talks, so back-pressure is not taken for death.
+
+var (
+	errSilent = errors.New("the peer has gone silent")
+	errSlow   = errors.New("the peer is taking too long over one frame")
+	errIdle   = errors.New("the connection is no longer used")
+
+	keepalive = wire.AppendKeepalive(nil)
+)
+
+// watch looks over all connections at every tick, which spares each a timer of its own.
+func (t *Transport) watch() {
+	ticker := time.NewTicker(t.limits.tick)
+	defer ticker.Stop()
+	var peers []*peer
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		now := t.ticks.Add(1)
+		peers = t.allPeers(peers[:0])
+		for _, p := range peers {
+			for _, c := range p.inspect(now) {
+				c.tryWriteFrames(p, keepalive)
+				p.lanes[c.lane].endWrite(c)
+			}
+		}
+	}
+}
+
+// inspect closes the connections that are of no more use, and returns those that are
+// due a keepalive, with the right to write to them.
+func (p *peer) inspect(now int64) (quiet []*conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	limits := &p.t.limits
+	for id := range p.lanes {
+		for _, c := range p.lanes[id].conns {
+			switch {
+			case c == nil:
+			case now-c.waitingSince.Load() > limits.silenceTicks:
+				c.close(errSilent)
+			case now-c.frameSince.Load() > limits.frameTicks:
+				c.close(errSlow)
+			case now-c.activeAt.Load() > limits.idleTicks:
+				c.close(errIdle)
+			case now-c.wroteAt.Load() >= limits.keepaliveTicks && !c.writing:
+				c.writing = true
+				quiet = append(quiet, c)
+			}
+		}
+	}
+	return quiet
+}

@@ -1,0 +1,84 @@
+// Package wire owns what every release must agree on for ever: the frame, the
+// handshake, and the interface behind which each dialect encodes messages.
+//
+// It does no I/O, and assumes a stream that keeps bytes in order. It guarantees
+// that damaged or hostile bytes give an error: never a panic, and never an
+// allocation sized by a length that was not checked. The bytes are described in
+// docs/formats/wire.md.
+package wire
+
+import (
+	"io"
+	"slices"
+
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// Dialect is one encoding of messages into frames. A release lists those that it
+// knows, and each connection speaks the highest that both ends list.
+type Dialect interface {
+	Number() uint16
+	NewEncoder() Encoder
+	NewDecoder() Decoder
+}
+
+// Encoder writes one direction of one connection. It may remember what it has
+// written, so all of its output must reach one Decoder, in order.
+type Encoder interface {
+	// Encode appends whole frames that hold msgs, each of which must be [Valid].
+	// From and To are left out. It keeps no reference to its arguments.
+	Encode(dst []byte, msgs []raft.Message) []byte
+}
+
+// Decoder reads what one Encoder wrote. After an error it must not be used again.
+type Decoder interface {
+	// Decode appends the messages of one or more whole frames at the front of src,
+	// and returns how many bytes those took: 0 if the first has not all arrived.
+	// Empty frames hold no messages. The messages never point into src, and their
+	// Entries and Data are the caller's to keep.
+	Decode(dst []raft.Message, src []byte) (msgs []raft.Message, used int, err error)
+}
+
+// DecodeAll appends the messages in src, which must end where a frame does.
+func DecodeAll(d Decoder, dst []raft.Message, src []byte) ([]raft.Message, error) {
+	for len(src) > 0 {
+		msgs, used, err := d.Decode(dst, src)
+		if err != nil {
+			return dst, err
+		}
+		if used == 0 {
+			return dst, io.ErrUnexpectedEOF
+		}
+		dst, src = msgs, src[used:]
+	}
+	return dst, nil
+}
+
+// Choose returns the highest of ours whose number is among theirs, or nil.
+func Choose(ours []Dialect, theirs []uint16) (best Dialect) {
+	for _, d := range ours {
+		if slices.Contains(theirs, d.Number()) && (best == nil || d.Number() > best.Number()) {
+			best = d
+		}
+	}
+	return best
+}
+
+// MaxMessageBytes is the largest [Size] that every dialect must carry.
+const MaxMessageBytes = 32 << 20
+
+// Size is what a message counts for in limits: about the memory that it holds.
+func Size(m *raft.Message) int {
+	size := 160 + len(m.Kind) + len(m.Data)
+	for i := range m.Entries {
+		size += m.Entries[i].Size()
+	}
+	return size
+}
+
+// KnownType reports whether t is a type of message.
+func KnownType(t raft.Type) bool { return t != 0 && t <= raft.LastType }
+
+// Valid reports whether m can be encoded. Every field of such a message comes
+// back as it was, except that an empty slice comes back nil.
+func Valid(m *raft.Message) bool { return KnownType(m.Type) && Size(m) <= MaxMessageBytes }

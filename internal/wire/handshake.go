@@ -1,0 +1,119 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+const (
+	magic = "AFLOAT\r\n"
+	// MaxHelloBytes bounds an encoded Hello, which is read before its sender is known.
+	MaxHelloBytes = 16 << 10
+)
+
+// ErrNotAfloat reports a connection that does not open with a handshake.
+var ErrNotAfloat = errors.New("no Afloat handshake: check the address, and that both hosts or neither use TLS")
+
+// Hello opens each direction of a connection: the dialler's first, then the
+// answer. Its encoding is frozen. A later release may add fields at the end,
+// which this one skips.
+type Hello struct {
+	Cluster  string
+	From, To backend.HostID
+	// Lane says which of the connections between the two hosts this is.
+	Lane uint8
+	// Release is for people to read. Nothing is decided by it.
+	Release string
+	// Advertise is the address at which the sender accepts connections.
+	Advertise string
+	Dialects  []uint16
+	// Protocol and AppLevels are the highest levels that the sender can read.
+	Protocol  uint16
+	AppLevels map[string]uint16
+	// Refusal, in an answer, says why the connection is about to be closed.
+	Refusal string
+}
+
+// Reads reports whether the sender of h can read what needs that level of that
+// kind of state machine. Everyone can read the first level.
+func (h *Hello) Reads(kind string, needs backend.Level) bool {
+	return backend.FirstLevel.Covers(needs) ||
+		backend.FirstLevel.Join(backend.Level{Protocol: h.Protocol, App: h.AppLevels[kind]}).Covers(needs)
+}
+
+// AppendHello appends h's bytes.
+func AppendHello(b []byte, h *Hello) []byte {
+	b = append(b, magic...)
+	start := len(b)
+	b = field.AppendBytes(BeginFrame(b), h.Cluster)
+	b = field.AppendUint(field.AppendUint(b, h.From), h.To)
+	b = field.AppendUint(b, h.Lane)
+	b = field.AppendBytes(field.AppendBytes(b, h.Release), h.Advertise)
+	b = field.AppendUint(b, len(h.Dialects))
+	for _, number := range h.Dialects {
+		b = field.AppendUint(b, number)
+	}
+	b = field.AppendUint(field.AppendUint(b, h.Protocol), len(h.AppLevels))
+	for _, kind := range slices.Sorted(maps.Keys(h.AppLevels)) {
+		b = field.AppendUint(field.AppendBytes(b, kind), h.AppLevels[kind])
+	}
+	b = field.AppendBytes(b, h.Refusal)
+	SealFrame(b[start:])
+	return b
+}
+
+// ReadHello reads one Hello, and not a byte more.
+func ReadHello(r io.Reader) (*Hello, error) {
+	opening := make([]byte, len(magic)+FrameHeaderBytes)
+	if _, err := io.ReadFull(r, opening); err != nil {
+		return nil, err
+	}
+	if string(opening[:len(magic)]) != magic {
+		return nil, ErrNotAfloat
+	}
+	header := opening[len(magic):]
+	size := FrameSize(header)
+	if size > int64(MaxHelloBytes-len(magic)) {
+		return nil, fmt.Errorf("%w: a handshake of %d bytes, and the limit is %d", ErrDamaged, size, MaxHelloBytes)
+	}
+	frame := make([]byte, size)
+	if _, err := io.ReadFull(r, frame[copy(frame, header):]); err != nil {
+		return nil, err
+	}
+	body, _, err := NextFrame(frame)
+	if err != nil {
+		return nil, err
+	}
+	return decodeHello(body)
+}
+
+func decodeHello(body []byte) (*Hello, error) {
+	r := field.NewReader(body)
+	h := &Hello{
+		Cluster: string(r.Bytes()), From: backend.HostID(r.Uint()), To: backend.HostID(r.Uint()),
+		Lane: uint8(r.UpTo(math.MaxUint8)), Release: string(r.Bytes()), Advertise: string(r.Bytes()),
+	}
+	for range r.Count(1) {
+		h.Dialects = append(h.Dialects, uint16(r.UpTo(math.MaxUint16)))
+	}
+	h.Protocol = uint16(r.UpTo(math.MaxUint16))
+	for range r.Count(2) {
+		if h.AppLevels == nil {
+			h.AppLevels = map[string]uint16{}
+		}
+		kind := string(r.Bytes())
+		h.AppLevels[kind] = uint16(r.UpTo(math.MaxUint16))
+	}
+	h.Refusal = string(r.Bytes())
+	if err := r.Err(); err != nil {
+		return nil, fmt.Errorf("%w: handshake: %w", ErrDamaged, err)
+	}
+	return h, nil
+}

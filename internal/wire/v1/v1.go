@@ -1,0 +1,182 @@
+// Package v1 is the first dialect: one frame for each message, with every field
+// at a fixed width. No frame depends on another. Its bytes are frozen, and are
+// described in docs/formats/wire.md.
+package v1
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/wire"
+)
+
+// A body is a head, a head for each entry, and then the bytes of Kind, of Data
+// and of each entry.
+const (
+	headBytes      = 84
+	entryHeadBytes = 25
+)
+
+var (
+	le           = binary.LittleEndian
+	errMalformed = fmt.Errorf("%w: not a message of dialect 1", wire.ErrDamaged)
+)
+
+// Dialect returns dialect 1.
+func Dialect() wire.Dialect { return dialect{} }
+
+type dialect struct{}
+
+func (dialect) Number() uint16           { return 1 }
+func (dialect) NewEncoder() wire.Encoder { return encoder{} }
+func (dialect) NewDecoder() wire.Decoder { return new(decoder) }
+
+type encoder struct{}
+
+func (encoder) Encode(dst []byte, msgs []raft.Message) []byte {
+	for i := range msgs {
+		start := len(dst)
+		dst = appendMessage(wire.BeginFrame(dst), &msgs[i])
+		wire.SealFrame(dst[start:])
+	}
+	return dst
+}
+
+func appendMessage(b []byte, m *raft.Message) []byte {
+	var reject byte
+	if m.Reject {
+		reject = 1
+	}
+	b = append(b, byte(m.Type), reject, byte(m.Standing), byte(m.Fitness))
+	b = appendLevel(appendLevel(appendLevel(b, m.Supports), m.Pinned), m.Needs)
+	b = le.AppendUint64(le.AppendUint64(b, uint64(m.Group)), m.Boot)
+	b = le.AppendUint64(le.AppendUint64(b, m.Term), m.Index)
+	b = le.AppendUint64(le.AppendUint64(b, m.LogTerm), m.Commit)
+	b = le.AppendUint64(b, m.Token)
+	b = le.AppendUint32(b, uint32(len(m.Entries)))
+	b = le.AppendUint32(le.AppendUint32(b, uint32(len(m.Kind))), uint32(len(m.Data)))
+	for i := range m.Entries {
+		e := &m.Entries[i]
+		b = le.AppendUint64(le.AppendUint64(b, e.Index), e.Term)
+		b = appendLevel(append(b, byte(e.Kind)), e.Level)
+		b = le.AppendUint32(b, uint32(len(e.Data)))
+	}
+	b = append(append(b, m.Kind...), m.Data...)
+	for i := range m.Entries {
+		b = append(b, m.Entries[i].Data...)
+	}
+	return b
+}
+
+func appendLevel(b []byte, l backend.Level) []byte {
+	return le.AppendUint16(le.AppendUint16(b, l.Protocol), l.App)
+}
+
+func readLevel(b []byte) backend.Level {
+	return backend.Level{Protocol: le.Uint16(b), App: le.Uint16(b[2:])}
+}
+
+type decoder struct {
+	kind string // the last Kind read, kept so that a repeat costs no allocation
+}
+
+// Decode checks all the whole frames first, so that one copy and one slab of
+// entries, both of the right size, serve all of their messages.
+func (d *decoder) Decode(dst []raft.Message, src []byte) ([]raft.Message, int, error) {
+	used, entries, hasPayload, err := survey(src)
+	if err != nil {
+		return dst, 0, err
+	}
+	frames := src[:used]
+	if hasPayload {
+		frames = bytes.Clone(frames)
+	}
+	slab := make([]backend.Entry, entries)
+	for len(frames) > 0 {
+		size := wire.FrameSize(frames)
+		if body := frames[wire.FrameHeaderBytes:size]; len(body) > 0 {
+			dst = append(dst, raft.Message{})
+			slab = d.readMessage(&dst[len(dst)-1], body, slab)
+		}
+		frames = frames[size:]
+	}
+	return dst, used, nil
+}
+
+// survey checks the whole frames at the front of src, and adds up what they hold.
+func survey(src []byte) (used, entries int, hasPayload bool, err error) {
+	for {
+		body, size, err := wire.NextFrame(src[used:])
+		if size == 0 {
+			return used, entries, hasPayload, err
+		}
+		used += size
+		if len(body) == 0 {
+			continue
+		}
+		if !wellFormed(body) {
+			return 0, 0, false, errMalformed
+		}
+		entries += int(le.Uint32(body[72:]))
+		hasPayload = hasPayload || len(body) > headBytes
+	}
+}
+
+// wellFormed reports whether the lengths in body add up to exactly its own, after
+// which readMessage cannot run over.
+func wellFormed(body []byte) bool {
+	if len(body) < headBytes || !wire.KnownType(raft.Type(body[0])) || body[1] > 1 {
+		return false
+	}
+	headsEnd := headBytes + uint64(le.Uint32(body[72:]))*entryHeadBytes
+	if headsEnd > uint64(len(body)) {
+		return false
+	}
+	total := headsEnd + uint64(le.Uint32(body[76:])) + uint64(le.Uint32(body[80:]))
+	for heads := body[headBytes:headsEnd]; len(heads) > 0; heads = heads[entryHeadBytes:] {
+		total += uint64(le.Uint32(heads[21:]))
+	}
+	return total == uint64(len(body))
+}
+
+// readMessage fills m from a well-formed body, and returns what is left of slab.
+func (d *decoder) readMessage(m *raft.Message, body []byte, slab []backend.Entry) []backend.Entry {
+	h := body[:headBytes]
+	m.Type, m.Reject = raft.Type(h[0]), h[1] == 1
+	m.Standing, m.Fitness = backend.Standing(h[2]), raft.Fitness(h[3])
+	m.Supports, m.Pinned, m.Needs = readLevel(h[4:]), readLevel(h[8:]), readLevel(h[12:])
+	m.Group, m.Boot = backend.GroupID(le.Uint64(h[16:])), le.Uint64(h[24:])
+	m.Term, m.Index = le.Uint64(h[32:]), le.Uint64(h[40:])
+	m.LogTerm, m.Commit = le.Uint64(h[48:]), le.Uint64(h[56:])
+	m.Token = le.Uint64(h[64:])
+
+	count := int(le.Uint32(h[72:]))
+	heads, payload := body[headBytes:], body[headBytes+count*entryHeadBytes:]
+	take := func(length []byte) (b []byte) {
+		if n := le.Uint32(length); n > 0 {
+			b, payload = payload[:n:n], payload[n:]
+		}
+		return b
+	}
+	if kind := take(h[76:]); kind != nil {
+		if string(kind) != d.kind {
+			d.kind = string(kind)
+		}
+		m.Kind = d.kind
+	}
+	m.Data = take(h[80:])
+	if count > 0 {
+		m.Entries = slab[:count:count]
+	}
+	for i := range m.Entries {
+		e := heads[i*entryHeadBytes:][:entryHeadBytes]
+		m.Entries[i] = backend.Entry{
+			Index: le.Uint64(e), Term: le.Uint64(e[8:]),
+			Kind: backend.EntryKind(e[16]), Level: readLevel(e[17:]), Data: take(e[21:]),
+		}
+	}
+	return slab[count:]
+}

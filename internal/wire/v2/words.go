@@ -1,0 +1,116 @@
+package v2
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// The words, with those that change most often first.
+const (
+	wordGroup = iota
+	wordIndex
+	wordCommit
+	wordTerm
+	wordToken
+	wordLogTerm
+	wordBoot
+	wordState
+	wordLevels
+	wordCount
+)
+
+// words is every fixed-size field of a message but its type, as numbers that can be
+// subtracted. All arithmetic on them wraps, so any value comes back as it was.
+type words [wordCount]uint64
+
+func (w *words) load(m *raft.Message) {
+	w[wordGroup], w[wordIndex], w[wordCommit] = uint64(m.Group), m.Index, m.Commit
+	w[wordTerm], w[wordToken], w[wordLogTerm] = m.Term, m.Token, m.LogTerm
+	w[wordBoot], w[wordState], w[wordLevels] = m.Boot, stateWord(m), levelsWord(m)
+	if m.Type == raft.MsgAppend {
+		// These are near Index and Term in every group, and far from another group's.
+		w[wordCommit] -= m.Index
+		w[wordLogTerm] -= m.Term
+	}
+}
+
+// store is the inverse of load. m must have its type.
+func (w *words) store(m *raft.Message) {
+	m.Group, m.Index, m.Commit = backend.GroupID(w[wordGroup]), w[wordIndex], w[wordCommit]
+	m.Term, m.Token, m.LogTerm, m.Boot = w[wordTerm], w[wordToken], w[wordLogTerm], w[wordBoot]
+	state, levels := w[wordState], w[wordLevels]
+	m.Reject, m.Standing, m.Fitness = state&1 != 0, backend.Standing(state>>8), raft.Fitness(state>>16)
+	m.Needs, m.Supports, m.Pinned = unpackLevel(state>>32), unpackLevel(levels), unpackLevel(levels>>32)
+	if m.Type == raft.MsgAppend {
+		m.Commit += m.Index
+		m.LogTerm += m.Term
+	}
+}
+
+// describe reports whether load would leave w as it is. m must not be an append.
+func (w *words) describe(m *raft.Message) bool {
+	return w[wordIndex] == m.Index && w[wordCommit] == m.Commit && w[wordToken] == m.Token &&
+		w[wordGroup] == uint64(m.Group) && w[wordTerm] == m.Term && w[wordLogTerm] == m.LogTerm &&
+		w[wordBoot] == m.Boot && w[wordState] == stateWord(m) && w[wordLevels] == levelsWord(m)
+}
+
+func stateWord(m *raft.Message) uint64 {
+	state := uint64(m.Standing)<<8 | uint64(m.Fitness)<<16 | packLevel(m.Needs)<<32
+	if m.Reject {
+		state |= 1
+	}
+	return state
+}
+
+func levelsWord(m *raft.Message) uint64 { return packLevel(m.Supports) | packLevel(m.Pinned)<<32 }
+
+func packLevel(l backend.Level) uint64 { return uint64(l.Protocol) | uint64(l.App)<<16 }
+
+func unpackLevel(w uint64) backend.Level {
+	return backend.Level{Protocol: uint16(w), App: uint16(w >> 16)}
+}
+
+// appendChanges appends a mask, made of flags and of the words in which m differs from
+// w, and then those differences. It leaves w describing m.
+func (w *words) appendChanges(b []byte, m *raft.Message, flags uint16) []byte {
+	var next words
+	next.load(m)
+	at, mask := len(b), flags
+	b = append(b, 0, 0)
+	for i := range w {
+		if next[i] != w[i] {
+			mask |= 1 << i
+			b = appendDifference(b, next[i], w[i])
+			w[i] = next[i]
+		}
+	}
+	binary.LittleEndian.PutUint16(b[at:], mask)
+	return b
+}
+
+// readChanges applies what appendChanges wrote, and returns the mask.
+func (w *words) readChanges(r *field.Reader, allowed uint16) uint16 {
+	b := r.Take(2)
+	if b == nil || binary.LittleEndian.Uint16(b)&^allowed != 0 {
+		r.Fail()
+		return 0
+	}
+	mask := binary.LittleEndian.Uint16(b)
+	for changed := mask & wordBits; changed != 0; changed &= changed - 1 {
+		w[bits.TrailingZeros16(changed)] += readDifference(r)
+	}
+	return mask
+}
+
+func appendDifference(b []byte, value, base uint64) []byte {
+	return binary.AppendVarint(b, int64(value-base))
+}
+
+func readDifference(r *field.Reader) uint64 {
+	zigzag := r.Uint()
+	return zigzag>>1 ^ -(zigzag & 1)
+}
