@@ -23,6 +23,9 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
+// Name is that of the folder, within an instance's.
+const Name = "blobs"
+
 const (
 	nameFormat  = "%d-%d-%d.blob" // group, number, chunks
 	headerBytes = 8               // a chunk's checksum and length
@@ -52,9 +55,9 @@ type file struct {
 	doubtful bool
 }
 
-// Open opens the folder "blobs" in an instance's folder, and makes it if o.Create is set.
+// Open opens an instance's blobs, and makes their folder if o.Create is set.
 func Open(o backend.Options) (*Dir, error) {
-	d := &Dir{bulk: o.Bulk, dir: filepath.Join(o.Dir, "blobs"), readOnly: o.ReadOnly, files: map[backend.BlobID]file{}}
+	d := &Dir{bulk: o.Bulk, dir: filepath.Join(o.Dir, Name), readOnly: o.ReadOnly, files: map[backend.BlobID]file{}}
 	if d.bulk == nil {
 		d.bulk = o.FS
 	}

@@ -1,0 +1,155 @@
+package flat
+
+import (
+	"fmt"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+// This file is the body of a frame in the log, and the parts of it that a checkpoint shares.
+
+const (
+	flagErase = 1 << iota
+	flagCut
+	flagState
+	allFlags = 1<<iota - 1
+
+	checksumBytes  = 4
+	minRecordBytes = checksumBytes + 6
+	// maxRecordOverhead is the most by which a record exceeds its entry's data.
+	maxRecordOverhead = checksumBytes + 33
+)
+
+// appendRecord appends an entry with a checksum of its own, so that it can be
+// read without the rest of its batch. b[0] will lie at the given offset.
+func appendRecord(b []byte, s *segment, offset uint32, e *backend.Entry) ([]byte, spot) {
+	start := len(b)
+	b = backend.AppendEntry(append(b, 0, 0, 0, 0), e)
+	at := spot{s.id, offset + uint32(start), uint32(len(b) - start)}
+	littleEndian.PutUint32(b[start:], s.salt.checksum(b[start+checksumBytes:], at.offset))
+	return b, at
+}
+
+// decodeRecord checks the record of the entry with the given index. The entry points into it.
+func decodeRecord(record []byte, s *segment, offset uint32, index uint64) (backend.Entry, error) {
+	if littleEndian.Uint32(record) == s.salt.checksum(record[checksumBytes:], offset) {
+		if e, rest, err := backend.DecodeEntry(record[checksumBytes:]); err == nil && len(rest) == 0 && e.Index == index {
+			return e, nil
+		}
+	}
+	return backend.Entry{}, damaged("entry %d, at byte %d of %s, fails its checksum", index, offset, s.path)
+}
+
+// appendHead appends all of a change but its spots.
+func appendHead(b []byte, c *change, entries int) []byte {
+	b = append(field.AppendUint(b, c.group), 0)
+	flags := len(b) - 1
+	if c.erase {
+		b[flags] |= flagErase
+	}
+	if c.cut != 0 {
+		b[flags] |= flagCut
+		b = field.AppendUint(b, c.cut)
+	}
+	if c.state != nil {
+		b[flags] |= flagState
+		var scratch [256]byte
+		b = field.AppendBytes(b, backend.AppendState(scratch[:0], c.state))
+	}
+	return field.AppendUint(b, entries)
+}
+
+// readHead reads what appendHead wrote, before entries of at least entryBytes each.
+func readHead(r *field.Reader, entryBytes int) (c change, entries int) {
+	c.group = backend.GroupID(r.Uint())
+	flags := r.UpTo(allFlags)
+	c.erase = flags&flagErase != 0
+	if flags&flagCut != 0 {
+		c.cut = r.Uint()
+	}
+	if flags&flagState != 0 {
+		state, err := backend.DecodeState(r.Bytes())
+		if err != nil {
+			r.Fail()
+		}
+		c.state = &state
+	}
+	return c, r.Count(entryBytes)
+}
+
+// encoder turns batches into frames. It reuses its memory from one to the next.
+type encoder struct {
+	frame   []byte // starts with room for the header
+	changes []change
+	spots   []spot
+}
+
+// encode prepares the frame of a batch for a place in the log.
+func (enc *encoder) encode(batch backend.Batch, s *segment, offset uint32) error {
+	b := append(enc.frame[:0], make([]byte, headerBytes)...)
+	b = field.AppendUint(b, batch.Sequence)
+	enc.changes, enc.spots = enc.changes[:0], enc.spots[:0]
+	for i := range batch.Updates {
+		u := &batch.Updates[i]
+		c := change{group: u.Group, erase: u.Erase, cut: u.Cut}
+		if u.State != nil {
+			c.state = new(*u.State)
+		}
+		b = appendHead(b, &c, len(u.Entries))
+		for j := range u.Entries {
+			if c.first = u.Entries[0].Index; u.Entries[j].Index != c.first+uint64(j) {
+				return fmt.Errorf("group %d: the entries from %d on are not consecutive", u.Group, c.first)
+			}
+			var at spot
+			b, at = appendRecord(b, s, offset, &u.Entries[j])
+			enc.spots = append(enc.spots, at)
+		}
+		c.spots = enc.spots[len(enc.spots)-len(u.Entries):]
+		enc.changes = append(enc.changes, c)
+	}
+	if enc.frame = b; len(b) > maxBatchBytes {
+		return fmt.Errorf("a batch of %d bytes is over the limit of %d", len(b), maxBatchBytes)
+	}
+	return nil
+}
+
+// replayBatch applies the body of a frame that ends at the given position.
+func (x *index) replayBatch(body []byte, end position) error {
+	r := field.NewReader(body)
+	x.sequence = r.Uint()
+	var spots []spot
+	for r.Len() > 0 {
+		c, entries := readHead(&r, minRecordBytes)
+		spots = spots[:0]
+		for i := range entries {
+			before := r.Len()
+			r.Take(checksumBytes) // the frame's checksum has covered the record
+			e, rest, err := backend.DecodeEntry(r.Rest())
+			if i == 0 {
+				c.first = e.Index
+			}
+			if err != nil || e.Index != c.first+uint64(i) {
+				return field.ErrMalformed
+			}
+			r = field.NewReader(rest)
+			spots = append(spots, spot{end.segment, end.offset - uint32(before), uint32(before - len(rest))})
+		}
+		c.spots = spots
+		if err := x.replay(&c, r.Err()); err != nil {
+			return err
+		}
+	}
+	return r.Err()
+}
+
+// replay applies a change from the disk, unless reading it failed or it does not fit.
+func (x *index) replay(c *change, err error) error {
+	if err == nil {
+		_, err = x.groups[c.group].bounds().after(c)
+	}
+	if err == nil {
+		x.apply(c)
+	}
+	return err
+}

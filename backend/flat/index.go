@@ -1,0 +1,159 @@
+package flat
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// spot is where an entry's record lies. It is all the memory that an entry costs.
+type spot struct{ segment, offset, length uint32 }
+
+func (s spot) end() uint32 { return s.offset + s.length }
+
+// change is a [backend.Update] whose entries have been given their spots.
+type change struct {
+	group backend.GroupID
+	erase bool
+	cut   uint64
+	state *backend.State
+	first uint64 // the index of the entry at spots[0]
+	spots []spot
+}
+
+// bounds is which entries a group has: those after base, up to last.
+type bounds struct {
+	stored     bool
+	base, last uint64
+}
+
+// after returns what a change would make of the bounds, if the contract allows it.
+func (b bounds) after(c *change) (bounds, error) {
+	if c.erase {
+		b = bounds{}
+	}
+	if c.cut != 0 {
+		b.last = max(b.base, min(b.last, c.cut-1))
+	}
+	if c.state != nil {
+		base := c.state.Base.Index
+		if base < b.base {
+			return b, fmt.Errorf("group %d: its base cannot move back from %d to %d", c.group, b.base, base)
+		}
+		b = bounds{true, base, max(base, b.last)}
+	}
+	switch n := uint64(len(c.spots)); {
+	case !b.stored && (n > 0 || !c.erase):
+		return b, fmt.Errorf("group %d: it is not stored, and was given no state", c.group)
+	case n > 0 && (c.first != b.last+1 || b.last+n < n):
+		return b, fmt.Errorf("group %d: entry %d cannot follow entry %d", c.group, c.first, b.last)
+	default:
+		b.last += n
+		return b, nil
+	}
+}
+
+// group is what the index knows of one group.
+type group struct {
+	id    backend.GroupID
+	state *backend.State
+	// spots has the entries after state.Base. Only Reclaim overwrites an element,
+	// so Reclaim may read a copy of the slice without the lock.
+	spots []spot
+
+	// The group's state and last index in the last checkpoint, and the index up
+	// to which the spots there are still right.
+	savedState           *backend.State
+	savedLast, savedUpTo uint64
+}
+
+func (g *group) bounds() bounds {
+	if g == nil || g.state == nil {
+		return bounds{}
+	}
+	return bounds{true, g.state.Base.Index, g.state.Base.Index + uint64(len(g.spots))}
+}
+
+func (g *group) replica() backend.Replica {
+	return backend.Replica{State: *g.state, Last: g.bounds().last}
+}
+
+// index is the outcome of all batches so far.
+type index struct {
+	sequence uint64
+	groups   map[backend.GroupID]*group
+	erased   []backend.GroupID // since the last checkpoint
+	entries  int
+	// liveBytes has, by segment, the size of the records that a spot points to. It holds no zeros.
+	liveBytes map[uint32]int64
+}
+
+func newIndex() index {
+	return index{groups: map[backend.GroupID]*group{}, liveBytes: map[uint32]int64{}}
+}
+
+// apply makes a change that [bounds.after] allows.
+func (x *index) apply(c *change) {
+	g := x.groups[c.group]
+	if c.erase && g != nil {
+		x.count(g.spots, -1)
+		delete(x.groups, c.group)
+		if g.savedState != nil {
+			x.erased = append(x.erased, c.group)
+		}
+		g = nil
+	}
+	if g == nil {
+		if c.state == nil {
+			return
+		}
+		g = &group{id: c.group, state: c.state}
+		x.groups[c.group] = g
+	}
+	if b := g.bounds(); c.cut != 0 && c.cut <= b.last {
+		keep := max(c.cut-1, b.base) - b.base
+		x.count(g.spots[keep:], -1)
+		g.spots = slices.Clip(g.spots[:keep]) // so that an append does not overwrite them
+		g.savedUpTo = min(g.savedUpTo, b.base+keep)
+	}
+	if c.state != nil {
+		drop := min(c.state.Base.Index-g.state.Base.Index, uint64(len(g.spots)))
+		x.count(g.spots[:drop], -1)
+		if g.spots = g.spots[drop:]; drop > uint64(len(g.spots)) {
+			g.spots = append([]spot(nil), g.spots...) // let go of the large array
+		}
+		g.state = c.state
+	}
+	x.count(c.spots, +1)
+	g.spots = append(g.spots, c.spots...)
+}
+
+// count adds spots to the totals, or takes them out if sign is -1.
+func (x *index) count(spots []spot, sign int) {
+	x.entries += sign * len(spots)
+	for len(spots) > 0 {
+		segment, bytes := spots[0].segment, int64(0)
+		for ; len(spots) > 0 && spots[0].segment == segment; spots = spots[1:] {
+			bytes += int64(spots[0].length)
+		}
+		if x.liveBytes[segment] += int64(sign) * bytes; sign < 0 && x.liveBytes[segment] == 0 {
+			delete(x.liveBytes, segment)
+		}
+	}
+}
+
+// relocate points an entry at a copy of its record, unless the entry has been
+// dropped or replaced since it was copied. A spot is never used twice, so an
+// entry that still has the old spot is the one that was copied.
+func (x *index) relocate(m move) {
+	g := x.groups[m.group]
+	b := g.bounds()
+	if m.index <= b.base || m.index > b.last || g.spots[m.index-b.base-1] != m.from {
+		return
+	}
+	g.spots[m.index-b.base-1] = m.to
+	g.savedUpTo = min(g.savedUpTo, m.index-1)
+	x.count([]spot{m.from}, -1)
+	x.count([]spot{m.to}, +1)
+}

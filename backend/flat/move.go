@@ -1,0 +1,165 @@
+package flat
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+const (
+	// The segments may take maxSpaceFactor times the room of their live entries,
+	// and slackSegments more, before entries are moved to free some. A lower
+	// factor would copy entries that their groups are about to drop anyway.
+	maxSpaceFactor = 3
+	slackSegments  = 2
+	// A segment with less than 1/trifle of it live is always worth emptying.
+	trifle = 64
+
+	movesPerLock = 1024
+)
+
+// move is the copying of one entry's record.
+type move struct {
+	group    backend.GroupID
+	index    uint64
+	from, to spot
+}
+
+// sparse returns the segments that the next step should empty, sparsest first.
+func (in *instance) sparse() (chosen []*segment) {
+	live := func(s *segment) int64 { return in.index.liveBytes[s.id] }
+	var excess int64 = -slackSegments * in.segmentBytes
+	var candidates, small []*segment
+	for _, s := range in.segments {
+		if !in.finished(s) || live(s) == 0 {
+			continue
+		}
+		waste := s.size.Load() - maxSpaceFactor*live(s)
+		if excess += waste; waste > 0 {
+			candidates = append(candidates, s)
+		} else if s.kind == movedKind {
+			small = append(small, s)
+		}
+	}
+	slices.SortFunc(candidates, func(a, b *segment) int {
+		return cmp.Or(cmp.Compare(live(a)*b.size.Load(), live(b)*a.size.Load()), byID(a, b))
+	})
+	var bytes int64
+	for _, s := range candidates {
+		if excess <= 0 && live(s)*trifle > s.size.Load() || bytes >= in.segmentBytes/2 {
+			break
+		}
+		chosen, bytes = append(chosen, s), bytes+live(s)
+		excess -= s.size.Load() - maxSpaceFactor*live(s)
+	}
+	// Earlier moves are merged in while that at most doubles the work, so that small files do not pile up.
+	slices.SortFunc(small, func(a, b *segment) int { return cmp.Or(cmp.Compare(live(a), live(b)), byID(a, b)) })
+	for _, s := range small {
+		if len(chosen) == 0 || live(s) > 2*bytes || bytes+live(s) > in.segmentBytes {
+			break
+		}
+		chosen, bytes = append(chosen, s), bytes+live(s)
+	}
+	return chosen
+}
+
+// moveOutOf copies the live entries of some segments to a new one.
+//
+// The log does not hear of it. The copies count only through the index, which
+// takes them only for entries that are still there, so a move can bring nothing
+// back. The originals stay until a checkpoint has recorded the new spots.
+func (in *instance) moveOutOf(sources []*segment) error {
+	handles := map[uint32]source{}
+	for _, s := range sources {
+		f, err := in.options.Bulk.Open(s.path)
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		handles[s.id] = source{s, f}
+	}
+	var moves []move
+	target, err := in.createSegment(in.options.Bulk, movedKind, func(s *segment, f disk.File) error {
+		c := copier{sources: handles, target: s, file: f}
+		for _, g := range in.groups() {
+			if err := c.copyGroup(g); err != nil {
+				return err
+			}
+		}
+		err := c.flush()
+		moves = c.moves
+		in.resize(s, int64(c.written))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	in.register(target)
+	for some := range slices.Chunk(moves, movesPerLock) {
+		in.mu.Lock()
+		for _, m := range some {
+			in.index.relocate(m)
+		}
+		in.mu.Unlock()
+	}
+	return nil
+}
+
+// source is a segment with a paced handle of its file.
+type source struct {
+	*segment
+	paced disk.File
+}
+
+// copier writes the entries that it finds in its sources to a target, group by group.
+type copier struct {
+	sources map[uint32]source
+	target  *segment
+	file    disk.File
+	written uint32
+	buffer  []byte
+	moves   []move
+}
+
+func (c *copier) copyGroup(g group) error {
+	index := g.state.Base.Index + 1
+	for spots := g.spots; len(spots) > 0; {
+		n := 1
+		if from, ok := c.sources[spots[0].segment]; ok {
+			n = neighbours(spots)
+			if err := c.copyRun(from, g.id, index, spots[:n]); err != nil {
+				return err
+			}
+		} else {
+			for n < len(spots) && spots[n].segment == spots[0].segment {
+				n++
+			}
+		}
+		spots, index = spots[n:], index+uint64(n)
+	}
+	return nil
+}
+
+func (c *copier) copyRun(from source, id backend.GroupID, first uint64, spots []spot) error {
+	entries, err := from.readEntries(nil, from.paced, spots, first)
+	if err != nil {
+		return err
+	}
+	for i := range entries {
+		m := move{group: id, index: entries[i].Index, from: spots[i]}
+		c.buffer, m.to = appendRecord(c.buffer, c.target, c.written, &entries[i])
+		c.moves = append(c.moves, m)
+	}
+	if len(c.buffer) >= maxReadBytes {
+		return c.flush()
+	}
+	return nil
+}
+
+func (c *copier) flush() error {
+	n, err := c.file.WriteAt(c.buffer, int64(c.written))
+	c.buffer, c.written = c.buffer[:0], c.written+uint32(n)
+	return err
+}

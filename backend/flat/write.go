@@ -1,0 +1,205 @@
+package flat
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+const (
+	// A frame under smallFrameBytes grows its file by up to growthStepBytes.
+	smallFrameBytes = 4 << 10
+	growthStepBytes = 64 << 10
+	// keptBufferBytes bounds the memory that one huge batch leaves behind.
+	keptBufferBytes = 16 << 20
+)
+
+// writer is the end of the log. Its lock is held across foreground I/O only.
+type writer struct {
+	sync.Mutex
+	failure error // why nothing more can be written
+
+	active *segment
+	offset uint32 // where the next frame goes
+	synced uint32 // how much of active is durable
+	// unsynced is the segment with frames that are not durable, if any. Just
+	// after a rotation it is not the active one.
+	unsynced *segment
+
+	encoder
+	pending map[backend.GroupID]bounds // as the changes checked so far leave them
+	marker  [headerBytes]byte
+}
+
+func (in *instance) Apply(batch backend.Batch) error {
+	return in.writing("write", func() error { return in.apply(batch) })
+}
+
+func (in *instance) Sync() error { return in.writing("sync", in.sync) }
+
+// writing runs a step of the writer. A failure is final: after a failed sync the
+// kernel may have dropped the data, and would report the next sync as a success.
+func (in *instance) writing(verb string, step func() error) error {
+	w := &in.writer
+	w.Lock()
+	defer w.Unlock()
+	if w.failure != nil {
+		return w.failure
+	}
+	if err := step(); errors.Is(err, syscall.ENOSPC) {
+		w.failure = fmt.Errorf("flat: the disk of %s is full; what was synced is safe, so free some space and start again: %w", in.options.Dir, err)
+	} else if err != nil {
+		w.failure = fmt.Errorf("flat: %s the log in %s: %w", verb, in.options.Dir, err)
+	}
+	return w.failure
+}
+
+func (in *instance) apply(batch backend.Batch) error {
+	w := &in.writer
+	// A segment is durable before anything is written to the next, so only the
+	// last can be torn. For a caller that syncs each batch this costs nothing.
+	if w.unsynced != nil && w.unsynced != w.active {
+		if err := in.sync(); err != nil {
+			return err
+		}
+	}
+	if err := w.encode(batch, w.active, w.offset); err != nil {
+		return err
+	}
+	if err := in.check(w.changes); err != nil {
+		return err
+	}
+	end := w.offset + uint32(len(w.frame))
+	next, err := in.successor(end)
+	if err != nil {
+		return err
+	}
+	if err := in.writeFrame(next); err != nil {
+		return err
+	}
+	w.unsynced, w.offset = w.active, end
+	if next != nil {
+		w.active, w.offset, w.synced = next, 0, 0
+	}
+	if cap(w.frame) > keptBufferBytes {
+		w.frame = nil
+	}
+
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for i := range w.changes {
+		in.index.apply(&w.changes[i])
+	}
+	in.index.sequence, in.tail = batch.Sequence, position{w.active.id, w.offset}
+	return nil
+}
+
+// check refuses a batch that breaks the contract, since no start could replay it.
+func (in *instance) check(changes []change) error {
+	pending := in.writer.pending
+	clear(pending)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for i := range changes {
+		c := &changes[i]
+		b, seen := pending[c.group]
+		if !seen {
+			b = in.index.groups[c.group].bounds()
+		}
+		b, err := b.after(c)
+		if err != nil {
+			return err
+		}
+		if i+1 < len(changes) {
+			pending[c.group] = b
+		}
+	}
+	return nil
+}
+
+// successor returns the segment that follows a frame ending at end, or nil if
+// the active one goes on. Rather than make a batch wait for a new file, the
+// active segment runs over, up to twice its size, until Reclaim has a spare ready.
+func (in *instance) successor(end uint32) (next *segment, err error) {
+	if int64(end) < in.segmentBytes {
+		return nil, nil
+	}
+	in.mu.Lock()
+	if in.hasSpare() {
+		next, in.spare = in.spare, nil
+		in.segments[next.id] = next
+	}
+	in.mu.Unlock()
+	if next != nil || int64(end) < 2*in.segmentBytes {
+		return next, nil
+	}
+	if next, err = in.createSegment(in.options.FS, logKind, nil); err == nil {
+		in.register(next)
+	}
+	return next, err
+}
+
+// hasSpare reports whether the spare can be used. Ids must rise along the log,
+// and a spare that was slow to make may have been overtaken.
+func (in *instance) hasSpare() bool { return in.spare != nil && in.spare.id > in.tail.segment }
+
+func (in *instance) register(s *segment) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.segments[s.id] = s
+}
+
+// writeFrame writes the encoded frame, as the last of its segment if next is set.
+func (in *instance) writeFrame(next *segment) error {
+	w := &in.writer
+	var nextID uint32
+	if next != nil {
+		nextID = next.id
+	}
+	w.active.salt.putHeader(w.frame, w.offset, w.synced, nextID)
+
+	// A sync that grows a file must also write the file's metadata, and takes
+	// about twice as long. Zeros after one small frame spare the next ones that.
+	needed := int64(w.offset) + int64(len(w.frame)) + headerBytes
+	if len(w.frame) < smallFrameBytes && needed > w.active.size.Load() && w.unsynced == nil && next == nil {
+		step := min(growthStepBytes, in.segmentBytes/8)
+		w.frame = append(w.frame, make([]byte, headerBytes+step-needed%step)...)
+	}
+	return in.writeAtTail(w.frame)
+}
+
+func (in *instance) writeAtTail(b []byte) error {
+	w := &in.writer
+	n, err := w.active.file.WriteAt(b, int64(w.offset))
+	if end := int64(w.offset) + int64(n); end > w.active.size.Load() {
+		in.resize(w.active, end)
+	}
+	return err
+}
+
+func (in *instance) sync() error {
+	w := &in.writer
+	if w.unsynced == nil {
+		return nil
+	}
+	if err := w.unsynced.file.Sync(); err != nil {
+		return err
+	}
+	w.unsynced, w.synced = nil, w.offset
+	return in.writeMarker()
+}
+
+// writeMarker notes that the log is durable up to its end. Without it, damage to
+// the last batch would pass for a torn write, however long ago that was synced.
+// Nothing waits for the marker to be durable, and the log is right without it.
+func (in *instance) writeMarker() error {
+	w := &in.writer
+	w.active.salt.putHeader(w.marker[:], w.offset, w.synced, 0)
+	if err := in.writeAtTail(w.marker[:]); !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	return nil
+}
