@@ -12,8 +12,10 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
+var long = os.Getenv("AFLOAT_LONG") != ""
+
 func seeds(short uint64) uint64 {
-	if os.Getenv("AFLOAT_LONG") != "" {
+	if long {
 		return 100 * short
 	}
 	return short
