@@ -20,7 +20,7 @@ func (l *lane) startDialling() bool {
 		return true
 	}
 	addr := cmp.Or(l.address, l.advertised)
-	if l.failures%2 == 1 {
+	if addr == l.failedAddress {
 		addr = cmp.Or(l.advertised, l.address) // it may have moved, and know better than we
 	}
 	if addr == "" || time.Now().Before(l.retryAt) {
@@ -45,6 +45,7 @@ func (l *lane) dial(addr string) {
 	limits := &l.t.limits
 	l.retryAt = time.Now().Add(min(limits.minBackoff<<min(l.failures, 10), limits.maxBackoff))
 	l.failures++
+	l.failedAddress = addr
 	if l.current == nil {
 		l.discardQueue()
 	}

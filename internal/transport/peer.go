@@ -26,15 +26,16 @@ type peer struct {
 	// mu guards the rest, lanes included. It is never held over I/O or a callback.
 	// Goroutines are started only under it and while closed is false, or by one that
 	// is running, which is why Close can wait for them all.
-	mu         sync.Mutex
-	lanes      [laneCount]lane
-	address    string // from SetPeer
-	advertised string // from the peer's own handshake
-	release    string
-	dialect    uint16
-	readers    int   // connections that may still deliver
-	activeAt   int64 // the tick by which any of them had last carried a message
-	closed     bool
+	mu            sync.Mutex
+	lanes         [laneCount]lane
+	address       string // from SetPeer
+	advertised    string // from the peer's own handshake
+	failedAddress string // the one at which a dial last failed
+	release       string
+	dialect       uint16
+	readers       int   // connections that may still deliver
+	activeAt      int64 // the tick by which any of them had last carried a message
+	closed        bool
 }
 
 func newPeer(t *Transport, host backend.HostID) *peer {

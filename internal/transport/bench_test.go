@@ -1,0 +1,96 @@
+package transport
+
+import (
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/wire/wiretest"
+)
+
+// BenchmarkRoundTrip has each of some shards send a batch of 128-byte appends and wait
+// for the replies, which a goroutine of the other host sends, as a real host's would.
+func BenchmarkRoundTrip(b *testing.B) {
+	for _, load := range []struct {
+		name          string
+		shards, batch int
+	}{{"single", 1, 1}, {"4x8", 4, 8}, {"4x256", 4, 256}} {
+		for _, variant := range []struct {
+			name string
+			set  setting
+		}{
+			{"v2", plain},
+			{"v2-writer", func(_ *Options, l *limits) { l.directBytes = 0 }},
+			{"v1", old},
+			{"v2-tls", secured(b, newAuthority(b))},
+		} {
+			b.Run(load.name+"/"+variant.name, func(b *testing.B) { roundTrips(b, variant.set, load.shards, load.batch) })
+		}
+	}
+}
+
+func roundTrips(b *testing.B, set setting, shards, batch int) {
+	var asked, answered []chan struct{}
+	for range shards {
+		asked, answered = append(asked, make(chan struct{}, 1)), append(answered, make(chan struct{}, 1))
+	}
+	signalling := func(shard []chan struct{}) setting {
+		return both(set, func(o *Options, _ *limits) {
+			o.Deliver = func(msgs []raft.Message) {
+				for i := range msgs {
+					if last := msgs[i].Token; last > 0 {
+						shard[last-1] <- struct{}{}
+					}
+				}
+			}
+		})
+	}
+	leader, follower := pair(b, signalling(answered), signalling(asked))
+	before := cpuTime(b)
+	b.ResetTimer()
+	var wg sync.WaitGroup
+	for shard := range shards {
+		appends := wiretest.Appends(batch, 128)
+		appends[batch-1].Token = uint64(shard + 1)
+		replies := slices.Clone(appends)
+		for i := range replies {
+			replies[i].Type, replies[i].Entries, replies[i].Commit = raft.MsgAppendReply, nil, 0
+		}
+		wg.Go(func() {
+			for range b.N {
+				leader.Send(2, appends)
+				<-answered[shard]
+			}
+		})
+		wg.Go(func() {
+			for range b.N {
+				<-asked[shard]
+				follower.Send(1, replies)
+			}
+		})
+	}
+	wg.Wait()
+	msgs := float64(2 * b.N * shards * batch)
+	b.ReportMetric(msgs/b.Elapsed().Seconds(), "msgs/s")
+	b.ReportMetric(float64(cpuTime(b)-before)/msgs, "cpu-ns/msg")
+}
+
+func cpuTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkDown times the way from kill -9 to the hint.
+func BenchmarkDown(b *testing.B) {
+	var times []time.Duration
+	for b.Loop() {
+		times = append(times, killVictim(b))
+	}
+	slices.Sort(times)
+	b.ReportMetric(float64(times[len(times)/2].Microseconds()), "median-µs")
+	b.ReportMetric(float64(times[len(times)-1].Microseconds()), "worst-µs")
+}

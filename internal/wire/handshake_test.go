@@ -1,0 +1,86 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"io"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+var sampleHello = Hello{
+	Cluster: "pay", From: 300, To: 2, Lane: 1, Release: "v2", Advertise: "h:1",
+	Dialects: []uint16{1, 2}, Protocol: 2, AppLevels: map[string]uint16{"kv": 3, "dir": 1}, Refusal: "no",
+}
+
+func TestHandshakeAndKeepaliveBytesAreFrozen(t *testing.T) {
+	const want = "41464c4f41540d0a" + "e8688e2c" + "20000000" + // magic, checksum, length
+		"03706179" + "ac02" + "02" + "01" + "027632" + "03683a31" + // cluster, from, to, lane, release, address
+		"020102" + "02" + "02" + "0364697201" + "026b7603" + "026e6f" // dialects, protocol, levels, refusal
+	if got := hex.EncodeToString(AppendHello(nil, &sampleHello)); got != want {
+		t.Errorf("handshake:\n got %s\nwant %s", got, want)
+	}
+	if got := hex.EncodeToString(AppendKeepalive(nil)); got != "c74b674800000000" {
+		t.Errorf("keepalive: got %s", got)
+	}
+}
+
+func TestHandshakeSkipsALaterReleasesFieldsAndReadsNoFurther(t *testing.T) {
+	b := append(AppendHello(nil, &sampleHello), "a field from the future"...)
+	SealFrame(b[len(magic):])
+	r := bytes.NewReader(append(b, "next"...))
+	got, err := ReadHello(r)
+	if err != nil || !reflect.DeepEqual(*got, sampleHello) || r.Len() != len("next") {
+		t.Fatalf("got %+v, %v, with %d bytes left", got, err, r.Len())
+	}
+}
+
+func TestABadHandshakeGetsAClearError(t *testing.T) {
+	good := string(AppendHello(nil, &sampleHello))
+	for input, want := range map[string]error{
+		"GET / HTTP/1.1\r\nHost: x\r\n":      ErrNotAfloat,
+		magic + "0000\xff\xff\xff\xff":       ErrDamaged,
+		good[:len(good)-1] + "!":             ErrDamaged,
+		good[:len(good)-1]:                   io.ErrUnexpectedEOF,
+		magic + string(AppendKeepalive(nil)): ErrDamaged,
+	} {
+		if _, err := ReadHello(strings.NewReader(input)); !errors.Is(err, want) {
+			t.Errorf("%q: got %v, want %v", input, err, want)
+		}
+	}
+}
+
+func TestAPeerReadsWhatItAnnouncedAndTheFirstLevel(t *testing.T) {
+	for _, c := range []struct {
+		kind          string
+		protocol, app uint16
+		want          bool
+	}{
+		{"", 0, 0, true}, {"kv", 2, 3, true}, {"kv", 3, 1, false}, {"kv", 1, 4, false},
+		{"dir", 1, 2, false}, {"unknown", 2, 1, true}, {"unknown", 1, 2, false},
+	} {
+		if got := sampleHello.Reads(c.kind, backend.Level{Protocol: c.protocol, App: c.app}); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
+func FuzzReadHello(f *testing.F) {
+	f.Add(AppendHello(nil, &sampleHello)[len(magic)+FrameHeaderBytes:])
+	f.Fuzz(func(t *testing.T, body []byte) {
+		_, _ = ReadHello(bytes.NewReader(append([]byte(magic), body...)))
+		sealed := append(BeginFrame([]byte(magic)), body...)
+		SealFrame(sealed[len(magic):])
+		h, err := ReadHello(bytes.NewReader(sealed))
+		if err != nil {
+			return
+		}
+		if again, err := ReadHello(bytes.NewReader(AppendHello(nil, h))); err != nil || !reflect.DeepEqual(h, again) {
+			t.Fatalf("%+v came back as %+v, %v", h, again, err)
+		}
+	})
+}
