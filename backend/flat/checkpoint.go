@@ -56,14 +56,20 @@ func (x *index) unsaved(complete bool) (changes []change) {
 	x.erased = nil
 	for _, g := range x.groups {
 		b := g.bounds()
-		c := change{group: g.id, state: g.state, spots: g.spots}
+		c, saved := change{group: g.id, state: g.state}, 0
 		if !complete && g.savedState != nil {
-			c.cut, c.spots = g.savedUpTo+1, g.spots[max(g.savedUpTo, b.base)-b.base:]
+			saved = int(max(g.savedUpTo, b.base) - b.base)
+			if g.savedUpTo < g.savedLast {
+				c.cut = g.savedUpTo + 1
+			}
 			if g.savedState == g.state {
 				c.state = nil
 			}
 		}
-		if c.state != nil || len(c.spots) > 0 || g.savedUpTo < g.savedLast {
+		for c.spots = range g.spots.runs(saved, g.spots.len()) {
+			changes, c = append(changes, c), change{group: g.id}
+		}
+		if c.state != nil || c.cut != 0 {
 			changes = append(changes, c)
 		}
 		g.savedState, g.savedUpTo, g.savedLast = g.state, b.last, b.last

@@ -2,15 +2,9 @@ package flat
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
 )
-
-// spot is where an entry's record lies. It is all the memory that an entry costs.
-type spot struct{ segment, offset, length uint32 }
-
-func (s spot) end() uint32 { return s.offset + s.length }
 
 // change is a [backend.Update] whose entries have been given their spots.
 type change struct {
@@ -58,9 +52,9 @@ func (b bounds) after(c *change) (bounds, error) {
 type group struct {
 	id    backend.GroupID
 	state *backend.State
-	// spots has the entries after state.Base. Only Reclaim overwrites an element,
-	// so Reclaim may read a copy of the slice without the lock.
-	spots []spot
+	// spots has the entries after state.Base. Only Reclaim overwrites a spot, so
+	// Reclaim may read a copy of the list without the lock.
+	spots spotList
 
 	// The group's state and last index in the last checkpoint, and the index up
 	// to which the spots there are still right.
@@ -72,7 +66,7 @@ func (g *group) bounds() bounds {
 	if g == nil || g.state == nil {
 		return bounds{}
 	}
-	return bounds{true, g.state.Base.Index, g.state.Base.Index + uint64(len(g.spots))}
+	return bounds{true, g.state.Base.Index, g.state.Base.Index + uint64(g.spots.len())}
 }
 
 func (g *group) replica() backend.Replica {
@@ -97,7 +91,7 @@ func newIndex() index {
 func (x *index) apply(c *change) {
 	g := x.groups[c.group]
 	if c.erase && g != nil {
-		x.count(g.spots, -1)
+		x.discount(g, 0, g.spots.len())
 		delete(x.groups, c.group)
 		if g.savedState != nil {
 			x.erased = append(x.erased, c.group)
@@ -113,20 +107,24 @@ func (x *index) apply(c *change) {
 	}
 	if b := g.bounds(); c.cut != 0 && c.cut <= b.last {
 		keep := max(c.cut-1, b.base) - b.base
-		x.count(g.spots[keep:], -1)
-		g.spots = slices.Clip(g.spots[:keep]) // so that an append does not overwrite them
+		x.discount(g, int(keep), g.spots.len())
+		g.spots.keepFirst(int(keep))
 		g.savedUpTo = min(g.savedUpTo, b.base+keep)
 	}
 	if c.state != nil {
-		drop := min(c.state.Base.Index-g.state.Base.Index, uint64(len(g.spots)))
-		x.count(g.spots[:drop], -1)
-		if g.spots = g.spots[drop:]; drop > uint64(len(g.spots)) {
-			g.spots = append([]spot(nil), g.spots...) // let go of the large array
-		}
+		drop := int(min(c.state.Base.Index-g.state.Base.Index, uint64(g.spots.len())))
+		x.discount(g, 0, drop)
+		g.spots.dropFirst(drop)
 		g.state = c.state
 	}
 	x.count(c.spots, +1)
-	g.spots = append(g.spots, c.spots...)
+	g.spots.push(c.spots)
+}
+
+func (x *index) discount(g *group, start, end int) {
+	for run := range g.spots.runs(start, end) {
+		x.count(run, -1)
+	}
 }
 
 // count adds spots to the totals, or takes them out if sign is -1.
@@ -149,10 +147,10 @@ func (x *index) count(spots []spot, sign int) {
 func (x *index) relocate(m move) {
 	g := x.groups[m.group]
 	b := g.bounds()
-	if m.index <= b.base || m.index > b.last || g.spots[m.index-b.base-1] != m.from {
+	if m.index <= b.base || m.index > b.last || *g.spots.at(int(m.index - b.base - 1)) != m.from {
 		return
 	}
-	g.spots[m.index-b.base-1] = m.to
+	*g.spots.at(int(m.index - b.base - 1)) = m.to
 	g.savedUpTo = min(g.savedUpTo, m.index-1)
 	x.count([]spot{m.from}, -1)
 	x.count([]spot{m.to}, +1)

@@ -124,12 +124,11 @@ type copier struct {
 }
 
 func (c *copier) copyGroup(g group) error {
-	index := g.state.Base.Index + 1
-	for spots := g.spots; len(spots) > 0; {
-		n := 1
+	for i := 0; i < g.spots.len(); {
+		spots, n := g.spots.from(i), 1
 		if from, ok := c.sources[spots[0].segment]; ok {
 			n = neighbours(spots)
-			if err := c.copyRun(from, g.id, index, spots[:n]); err != nil {
+			if err := c.copyRun(from, g.id, g.state.Base.Index+1+uint64(i), spots[:n]); err != nil {
 				return err
 			}
 		} else {
@@ -137,7 +136,7 @@ func (c *copier) copyGroup(g group) error {
 				n++
 			}
 		}
-		spots, index = spots[n:], index+uint64(n)
+		i += n
 	}
 	return nil
 }

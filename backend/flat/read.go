@@ -2,7 +2,6 @@ package flat
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
@@ -56,20 +55,21 @@ func (in *instance) pin(id backend.GroupID, first, last uint64, maxBytes int) (s
 	case first <= b.base || last > b.last || first > last:
 		return nil, nil, backend.ErrNotFound
 	}
-	spots = g.spots[first-b.base-1 : last-b.base]
 	overhead, leastBytes := new(backend.Entry).Size(), 0
-	for i, at := range spots {
-		if i == 0 || at.segment != spots[i-1].segment {
-			s := in.segments[at.segment]
-			s.readers.Add(1)
-			pinned = append(pinned, s)
+	for run := range g.spots.runs(int(first-b.base-1), int(last-b.base)) {
+		for i, at := range run {
+			if len(pinned) == 0 || pinned[len(pinned)-1].id != at.segment {
+				s := in.segments[at.segment]
+				s.readers.Add(1)
+				pinned = append(pinned, s)
+			}
+			if leastBytes += overhead + max(0, int(at.length)-maxRecordOverhead); leastBytes >= maxBytes {
+				return append(spots, run[:i+1]...), pinned, nil
+			}
 		}
-		if leastBytes += overhead + max(0, int(at.length)-maxRecordOverhead); leastBytes >= maxBytes {
-			spots = spots[:i+1]
-			break
-		}
+		spots = append(spots, run...)
 	}
-	return slices.Clone(spots), pinned, nil
+	return spots, pinned, nil
 }
 
 // neighbours returns how many of the first spots are worth fetching in one read.

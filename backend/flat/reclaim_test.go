@@ -91,7 +91,7 @@ func TestAFileIsNotReusedUnderAReader(t *testing.T) {
 }
 
 func TestRotationAddsNoStepToABatchWhileReclaimKeepsUp(t *testing.T) {
-	r := newRig(t, 1, 4096)
+	r := newRig(t, 1, 32<<10)
 	var steps []disk.OpKind
 	r.sim.SetFault(func(op disk.Op) error {
 		steps = append(steps, op.Kind)
@@ -99,7 +99,7 @@ func TestRotationAddsNoStepToABatchWhileReclaimKeepsUp(t *testing.T) {
 	})
 	for i := range 200 {
 		steps = nil
-		r.commit(r.compact(1, 0), r.grow(1, 1, 300))
+		r.commit(r.compact(1, 0), r.grow(1, 1, pageBytes))
 		if want := []disk.OpKind{disk.OpWrite, disk.OpSync, disk.OpWrite}; !slices.Equal(steps, want) {
 			t.Fatalf("batch %d took %v, not the frame, its sync and a marker", i, steps)
 		}
@@ -150,8 +150,9 @@ func TestReadsAndWritesAreRightWhileReclaimRuns(t *testing.T) {
 			if err == nil && !slices.Equal(got[2].Data, want[2].Data) {
 				return errors.New("an entry has changed")
 			}
-			if _, err := contents(r.instance); errors.Is(err, backend.ErrDamaged) {
-				return err
+			_, other := contents(r.instance) // may find that entries have just been dropped
+			if errors.Is(other, backend.ErrDamaged) {
+				return other
 			}
 			return err
 		},

@@ -176,7 +176,8 @@ func (in *instance) logsAfter(id uint32) []*segment {
 func (in *instance) checkSpots() error {
 	var s *segment
 	for _, g := range in.groups() {
-		for _, at := range g.spots {
+		for i := range g.spots.len() {
+			at := g.spots.at(i)
 			if s == nil || s.id != at.segment {
 				if s = in.segments[at.segment]; s == nil {
 					return damaged("segment %d, which holds entries of group %d, is missing", at.segment, g.id)

@@ -10,12 +10,14 @@ import (
 )
 
 const (
-	// A frame under smallFrameBytes grows its file by up to growthStepBytes.
-	smallFrameBytes = 4 << 10
+	// A frame under pageBytes grows its file by up to growthStepBytes.
+	pageBytes       = 4 << 10
 	growthStepBytes = 64 << 10
 	// keptBufferBytes bounds the memory that one huge batch leaves behind.
 	keptBufferBytes = 16 << 20
 )
+
+var zeros [pageBytes]byte
 
 // writer is the end of the log. Its lock is held across foreground I/O only.
 type writer struct {
@@ -161,21 +163,44 @@ func (in *instance) writeFrame(next *segment) error {
 	}
 	w.active.salt.putHeader(w.frame, w.offset, w.synced, nextID)
 
-	// A sync that grows a file must also write the file's metadata, and takes
-	// about twice as long. Zeros after one small frame spare the next ones that.
-	needed := int64(w.offset) + int64(len(w.frame)) + headerBytes
-	if len(w.frame) < smallFrameBytes && needed > w.active.size.Load() && w.unsynced == nil && next == nil {
-		step := min(growthStepBytes, in.segmentBytes/8)
-		w.frame = append(w.frame, make([]byte, headerBytes+step-needed%step)...)
+	needed := int64(w.offset) + int64(len(w.frame)) + headerBytes // with the marker
+	grows := needed > w.active.size.Load()
+	if err := in.writeActive(w.frame, int64(w.offset)); err != nil {
+		return err
 	}
-	return in.writeAtTail(w.frame)
+	if grows && len(w.frame) < pageBytes && w.unsynced == nil && next == nil {
+		step := min(growthStepBytes, in.segmentBytes/8)
+		return in.zeroUpTo(needed + step - needed%step)
+	}
+	return nil
 }
 
-func (in *instance) writeAtTail(b []byte) error {
-	w := &in.writer
-	n, err := w.active.file.WriteAt(b, int64(w.offset))
-	if end := int64(w.offset) + int64(n); end > w.active.size.Load() {
-		in.resize(w.active, end)
+// zeroUpTo grows the active segment ahead of the log. A sync that grows a file
+// must also write its metadata, and takes about twice as long as one that does
+// not. It writes a page at a time, because Linux caches one large write as one
+// large page, which every later frame would dirty as a whole.
+func (in *instance) zeroUpTo(size int64) error {
+	for at := in.writer.active.size.Load(); at < size; at = in.writer.active.size.Load() {
+		if err := in.writeActive(zeros[:min(size-at, pageBytes-at%pageBytes)], at); err != nil {
+			return unlessFull(err)
+		}
+	}
+	return nil
+}
+
+// unlessFull forgives a full disk for refusing a write that the log can do without.
+func unlessFull(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		return nil
+	}
+	return err
+}
+
+func (in *instance) writeActive(b []byte, offset int64) error {
+	active := in.writer.active
+	n, err := active.file.WriteAt(b, offset)
+	if end := offset + int64(n); end > active.size.Load() {
+		in.resize(active, end)
 	}
 	return err
 }
@@ -198,8 +223,5 @@ func (in *instance) sync() error {
 func (in *instance) writeMarker() error {
 	w := &in.writer
 	w.active.salt.putHeader(w.marker[:], w.offset, w.synced, 0)
-	if err := in.writeAtTail(w.marker[:]); !errors.Is(err, syscall.ENOSPC) {
-		return err
-	}
-	return nil
+	return unlessFull(in.writeActive(w.marker[:], int64(w.offset)))
 }
