@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"iter"
 	"math"
 
 	"github.com/afloat-raft/afloat/internal/field"
@@ -47,15 +48,23 @@ type Source interface {
 // hold the same replicas give the same bytes, whatever their kind or history.
 // The source must not change meanwhile.
 func Export(w io.Writer, src Source) error {
-	replicas, err := src.Replicas()
-	if err != nil {
-		return fmt.Errorf("export: %w", err)
-	}
+	return ExportParts(w, func(yield func(Source) bool) { yield(src) })
+}
+
+// ExportParts is [Export] for a source that comes in parts, each with higher
+// groups than the one before. A part need hold still only until the next is asked for.
+func ExportParts(w io.Writer, parts iter.Seq[Source]) error {
 	out := recordWriter{w: bufio.NewWriterSize(w, 64<<10)}
 	_, _ = out.w.WriteString(streamMagic) // a bufio.Writer repeats its first error
-	for i := range replicas {
-		if err := exportReplica(&out, src, &replicas[i]); err != nil {
-			return fmt.Errorf("export group %d: %w", replicas[i].Group, err)
+	for src := range parts {
+		replicas, err := src.Replicas()
+		if err != nil {
+			return fmt.Errorf("export: %w", err)
+		}
+		for i := range replicas {
+			if err := exportReplica(&out, src, &replicas[i]); err != nil {
+				return fmt.Errorf("export group %d: %w", replicas[i].Group, err)
+			}
 		}
 	}
 	_ = out.write(tagEnd, nil)

@@ -1,0 +1,247 @@
+package disk
+
+import (
+	"cmp"
+	"sync"
+	"time"
+)
+
+// BudgetOptions tune a [Budget]. The zero value is the default.
+type BudgetOptions struct {
+	// Off turns pacing off: bulk work then runs as fast as the disk lets it.
+	Off bool
+	// MinBytesPerSecond is the floor, so that a copy always ends. The default
+	// is 8 MiB. Four times the log's own rate is added to it.
+	MinBytesPerSecond int64
+	// MaxBytesPerSecond caps the rate, floor included. The default is 256 MiB above the floor.
+	MaxBytesPerSecond int64
+	// Slack is how much slower than twice their resting time the log's syncs
+	// may get before bulk work backs off. The default is 10 ms.
+	Slack time.Duration
+}
+
+const (
+	// budgetWindow is how often the rate is set.
+	budgetWindow = 100 * time.Millisecond
+	// budgetStart is the rate before anything is known of the disk.
+	budgetStart = 32 << 20
+	// budgetHeadroom is the default cap, above the floor.
+	budgetHeadroom = 256 << 20
+	// upkeepFactor is the bulk I/O that each byte of log brings with it: its
+	// share of a snapshot, its copy in the mirror, and reading both back. If
+	// the budget gave less, that work would fall behind without bound.
+	upkeepFactor = 4
+)
+
+// Budget shares one disk between the log, whose syncs writers wait for, and
+// bulk work, which nobody waits for. It sets the rate of bulk work from the time
+// that the log's syncs take, so it needs to know neither the speed of the disk
+// nor who else uses it. It is safe for concurrent use.
+//
+// The rate climbs by a fifth in each window that it was used in and did no
+// harm. Harm cuts it to 70% of what was really moved. It then returns quickly
+// to just below that, and probes above it by a step that grows with the time
+// since the harm. Budgets on one disk see the same harm, and equal steps up
+// with proportional cuts bring them to equal shares.
+type Budget struct {
+	options BudgetOptions
+	now     func() time.Duration
+
+	mu    sync.Mutex
+	sleep func(time.Duration) // nil while nobody is made to wait
+	// charged and paid count bytes since the start. A spender waits until all
+	// that was charged before it is paid, so spenders are served in order.
+	charged, paid float64
+	paidAt        time.Duration
+
+	// These are in bytes a second.
+	rate, logRate, bulkRate float64
+	// ceiling is the bulk rate that last did harm, or 0, and harmedAt says when.
+	ceiling  float64
+	harmedAt time.Duration
+
+	// resting is the sync latency, in seconds, while there is no bulk work.
+	resting     float64
+	syncing     bool
+	syncStarted time.Duration
+	window      window
+}
+
+// window is what has been seen since the rate was last set.
+type window struct {
+	start               time.Duration
+	logBytes, bulkBytes float64
+	// seconds and squares sum the syncs' times. Their ratio weighs each sync by
+	// its length, as the writes that arrive during it do: one long stall among
+	// many quick syncs would vanish in a plain mean.
+	seconds, squares float64
+}
+
+// NewBudget returns a budget that reads the given clock. Until
+// [Budget.Enforce] it only keeps accounts.
+func NewBudget(options BudgetOptions, now func() time.Duration) *Budget {
+	options.MinBytesPerSecond = cmp.Or(max(options.MinBytesPerSecond, 0), 8<<20)
+	options.Slack = cmp.Or(options.Slack, 10*time.Millisecond)
+	b := &Budget{options: options, now: now, paidAt: now()}
+	b.window.start = b.paidAt
+	b.rate = b.clamp(budgetStart)
+	return b
+}
+
+// Enforce makes spenders wait, by calling sleep. With nil it lets them all go.
+func (b *Budget) Enforce(sleep func(time.Duration)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.paid = b.charged; !b.options.Off {
+		b.sleep = sleep
+	}
+}
+
+// SyncStarted notes that the log has begun a write and sync.
+func (b *Budget) SyncStarted() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.syncStarted = b.advance()
+	b.syncing = true
+}
+
+// SyncEnded notes that it has finished, and returns how long it took.
+func (b *Budget) SyncEnded(bytes int) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	took := b.advance() - b.syncStarted
+	b.syncing = false
+	b.window.logBytes += float64(bytes)
+	b.window.observe(took)
+	return took
+}
+
+func (w *window) observe(took time.Duration) {
+	w.seconds += took.Seconds()
+	w.squares += took.Seconds() * took.Seconds()
+}
+
+// Charge accounts for bulk I/O without waiting. Later spenders wait for it.
+func (b *Budget) Charge(bytes int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.advance()
+	b.window.bulkBytes += float64(bytes)
+	// Work that never waits must not run up a debt that stops the rest for long.
+	b.charged = max(b.charged, min(b.charged+float64(bytes), b.paid+2*b.rate))
+}
+
+// Spend waits until earlier bulk I/O is paid for, and charges for some more.
+func (b *Budget) Spend(bytes int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.advance()
+	turn := b.charged
+	b.charged += float64(bytes)
+	for b.sleep != nil && b.paid < turn {
+		sleep, wait := b.sleep, time.Duration((turn-b.paid)/b.rate*float64(time.Second))
+		b.mu.Unlock()
+		sleep(min(wait+time.Microsecond, budgetWindow/4))
+		b.mu.Lock()
+		b.advance()
+	}
+	b.window.bulkBytes += float64(bytes)
+}
+
+// Rate returns the bytes a second that bulk work may now use, or 0 if pacing is off.
+func (b *Budget) Rate() int64 {
+	if b.options.Off {
+		return 0
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return int64(b.rate)
+}
+
+// Resting returns how long the log's syncs take when they have the disk to themselves.
+func (b *Budget) Resting() time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return time.Duration(b.resting * float64(time.Second))
+}
+
+// advance brings the accounts up to the present, which it returns.
+func (b *Budget) advance() time.Duration {
+	now := b.now()
+	rate := b.rate
+	if b.stalled(now) {
+		rate = b.clamp(0) // without waiting for the window, or the sync, to end
+	}
+	// A little credit makes up for sleeps that ran over. More would be a burst.
+	b.paid = min(b.paid+rate*(now-b.paidAt).Seconds(), b.charged+rate/200)
+	b.paidAt = now
+	if now-b.window.start >= budgetWindow {
+		if b.stalled(now) {
+			b.window.observe(now - b.syncStarted)
+		}
+		b.adjust(now)
+		b.window = window{start: now}
+	}
+	return now
+}
+
+func (b *Budget) stalled(now time.Duration) bool {
+	return b.syncing && (now-b.syncStarted).Seconds() > b.tolerated()
+}
+
+func (b *Budget) tolerated() float64 { return 2*b.resting + b.options.Slack.Seconds() }
+
+// adjust sets the rate from the window that has just ended.
+func (b *Budget) adjust(now time.Duration) {
+	w := &b.window
+	seconds := (now - w.start).Seconds()
+	weight := min(1, 3*seconds)
+	b.logRate += weight * (w.logBytes/seconds - b.logRate)
+	b.bulkRate += weight * (w.bulkBytes/seconds - b.bulkRate)
+
+	// At or below the floor the budget has nothing left to give, so whatever
+	// the latency is then, it is what this disk does.
+	modest := b.bulkRate <= 1.1*b.clamp(0)
+	harmed := false
+	if w.seconds > 0 {
+		latency := w.squares / w.seconds
+		harmed = latency > b.tolerated()
+		switch {
+		case b.resting == 0:
+			b.resting, harmed = latency, false
+		case latency < b.resting:
+			b.resting += 0.05 * (latency - b.resting)
+		case modest:
+			// Slowly, since the cause may be a neighbour's bulk work.
+			b.resting += 0.01 * (latency - b.resting)
+		}
+	}
+
+	switch {
+	case harmed && modest && b.bulkRate < b.rate/2: // not our doing
+	case harmed:
+		// One stall spans windows: the second cut would punish the same mistake.
+		if b.ceiling == 0 || now-b.harmedAt > 3*budgetWindow {
+			b.ceiling = min(b.rate, max(b.bulkRate, w.bulkBytes/seconds))
+		}
+		b.rate, b.harmedAt = 0.7*min(b.rate, b.ceiling), now
+	case b.bulkRate < b.rate/2: // unused, so there is no evidence for more
+	case b.ceiling == 0:
+		b.rate *= 1.2
+	case b.rate < 0.85*b.ceiling:
+		b.rate = min(1.1*b.rate, 0.85*b.ceiling)
+	default:
+		b.rate += min((now-b.harmedAt).Seconds()*(48<<10), b.rate/5)
+	}
+	b.rate = b.clamp(b.rate)
+}
+
+// clamp keeps a rate between the floor and the cap.
+func (b *Budget) clamp(rate float64) float64 {
+	floor := float64(b.options.MinBytesPerSecond) + upkeepFactor*b.logRate
+	limit := floor + budgetHeadroom
+	if b.options.MaxBytesPerSecond > 0 {
+		limit = float64(b.options.MaxBytesPerSecond)
+	}
+	return min(max(rate, floor), limit)
+}

@@ -1,0 +1,105 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// captureTries bounds the attempts to read a group's log between two changes to it.
+const captureTries = 20
+
+// Backup writes the store's canonical form while it serves. Each group is as it
+// was at one moment, though not all at the same one. It keeps one group's log in
+// memory at a time, so that a slow w never holds up compaction.
+func (s *Store) Backup(w io.Writer) error {
+	s.mu.Lock()
+	groups := slices.Collect(maps.Keys(s.ledger.groups))
+	s.mu.Unlock()
+	slices.Sort(groups)
+	return backend.ExportParts(w, func(yield func(backend.Source) bool) {
+		for _, g := range groups {
+			c := s.capture(g)
+			more := yield(c)
+			c.release()
+			if !more {
+				return
+			}
+		}
+	})
+}
+
+// capture is one group at one moment, as a [backend.Source].
+type capture struct {
+	extent
+	entries  []backend.Entry
+	snapshot *SnapshotReader
+	err      error
+}
+
+func (s *Store) capture(g backend.GroupID) *capture {
+	for try := 1; ; try++ {
+		c := &capture{}
+		if c.err = c.read(s, g); !errors.Is(c.err, errMoved) {
+			s.budget.Spend(entryBytes(c.entries)) // afterwards, so as to be quicker than compaction
+			return c
+		}
+		c.release()
+		if try == captureTries {
+			return &capture{err: fmt.Errorf("the log of group %d keeps being replaced; try again", g)}
+		}
+	}
+}
+
+func (c *capture) read(s *Store, g backend.GroupID) (err error) {
+	s.mu.Lock()
+	a := s.ledger.groups[g]
+	var rewrites uint64
+	if a != nil && a.state != nil {
+		c.extent, rewrites = a.extent, a.rewrites
+		c.snapshot, err = s.openSnapshot(g, c.state.Snapshot)
+	}
+	s.mu.Unlock()
+	if c.state == nil || err != nil {
+		return err
+	}
+	for next := c.state.Base.Index + 1; next <= c.last && err == nil; {
+		var entries []backend.Entry
+		entries, err = s.Entries(g, next, c.last, stepBytes)
+		c.entries = append(c.entries, entries...)
+		next += uint64(len(entries))
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for sequence := s.sequence; s.applying && s.sequence == sequence; { // the reads may have seen that batch
+		s.settled.Wait()
+	}
+	if a.rewrites != rewrites || errors.Is(err, backend.ErrNotFound) && a.state != c.state {
+		return errMoved
+	}
+	return asDamage(err)
+}
+
+func (c *capture) release() {
+	if c.snapshot != nil {
+		c.snapshot.Release()
+	}
+}
+
+func (c *capture) Replicas() ([]backend.Replica, error) {
+	if c.state == nil || c.err != nil {
+		return nil, c.err
+	}
+	return []backend.Replica{c.replica()}, nil
+}
+
+func (c *capture) Entries(_ backend.GroupID, first, _ uint64, _ int) ([]backend.Entry, error) {
+	return c.entries[first-c.entries[0].Index:], nil
+}
+
+func (c *capture) Chunk(_ backend.BlobID, n int) ([]byte, error) { return c.snapshot.Chunk(n) }

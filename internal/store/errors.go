@@ -1,0 +1,50 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// Reasons for refusing to open a store. Each comes wrapped with its remedy, and
+// leaves the folder as it was. A damaged STORE or authority is [backend.ErrDamaged].
+var (
+	ErrNotStore       = errors.New("the folder has no STORE record")
+	ErrWrongStore     = errors.New("the store belongs to another host")
+	ErrUnknownBackend = errors.New("this release lacks the backend")
+	ErrFloor          = errors.New("the store needs a newer release")
+	ErrLocked         = disk.ErrLocked
+)
+
+// Errors of a store that is open.
+var (
+	ErrClosed   = errors.New("the store is closed")
+	ErrBusy     = errors.New("the store is about to switch backends; try again shortly")
+	ErrNoMirror = errors.New("the store has no mirror")
+	ErrMismatch = errors.New("the mirror differs from the authority")
+	ErrNoSpace  = errors.New("too little free space for the mirror")
+)
+
+// mismatch says where the mirror differs from the authority. It is an [ErrMismatch].
+type mismatch string
+
+func mismatchIn(g backend.GroupID, format string, args ...any) error {
+	return mismatch(fmt.Sprintf("group %d, ", g) + fmt.Sprintf(format, args...))
+}
+
+func (m mismatch) Error() string {
+	return fmt.Sprintf("%v (%s); the authority serves on. Check the disk, then abort the migration, "+
+		"which drops the mirror, and migrate again", ErrMismatch, string(m))
+}
+
+func (m mismatch) Unwrap() error { return ErrMismatch }
+
+// asDamage is for reads of what must be there: its absence is damage.
+func asDamage(err error) error {
+	if errors.Is(err, backend.ErrNotFound) {
+		return fmt.Errorf("%w: %v", backend.ErrDamaged, err)
+	}
+	return err
+}

@@ -1,0 +1,97 @@
+package store
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// instance is an open backend, in either role. A switch swaps the roles without
+// closing anything, so a read that began before it can end after it.
+type instance struct {
+	backend.Backend
+	// isMirror makes its writes count as bulk work.
+	isMirror atomic.Bool
+	// tidying is held to reclaim space or delete blobs.
+	tidying sync.Mutex
+
+	// These are under Store.mu.
+	users   int // calls in flight that keep it from being closed
+	blobs   map[backend.BlobID]bool
+	garbage []backend.BlobID // dead blobs, not yet deleted
+}
+
+func (i *instance) inUse() bool { return i != nil && i.users > 0 }
+
+func (o *Options) driver(name string) (backend.Driver, bool) {
+	for _, d := range o.Drivers {
+		if d.Name == name {
+			return d, true
+		}
+	}
+	return backend.Driver{}, false
+}
+
+// access is the way in which an instance is opened.
+type access int
+
+const (
+	asAuthority access = iota
+	asMirror
+	readOnly
+)
+
+// openInstance opens a place, or makes it afresh if it was never completely
+// created. It returns the blobs in order besides.
+func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, error) {
+	driver, ok := s.options.driver(p.backend)
+	if !ok {
+		return nil, nil, fmt.Errorf("%w %q", ErrUnknownBackend, p.backend)
+	}
+	dir := p.dir(s.options.Dir)
+	if !p.created {
+		if err := disk.RemoveAll(s.fs, dir); err != nil {
+			return nil, nil, err
+		}
+	}
+	i := &instance{blobs: map[backend.BlobID]bool{}}
+	i.isMirror.Store(how == asMirror)
+	var err error
+	i.Backend, err = driver.Open(backend.Options{
+		Dir: dir, Instance: p.instance, Create: !p.created, ReadOnly: how == readOnly,
+		FS: disk.Metered(s.fs, s.budget, i.isMirror.Load), Bulk: s.bulk, Logger: s.log.With("backend", p.backend),
+	})
+	if err != nil {
+		return nil, nil, fmt.Errorf("open %s in %s: %w", p.backend, dir, err)
+	}
+	blobs, err := i.Blobs()
+	if err != nil {
+		_ = i.Close()
+		return nil, nil, fmt.Errorf("list the snapshots in %s: %w", dir, err)
+	}
+	for _, b := range blobs {
+		i.blobs[b.BlobID] = true
+	}
+	return i, blobs, nil
+}
+
+func (s *Store) borrowAuthority() (*instance, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.authority == nil {
+		return nil, ErrClosed
+	}
+	s.authority.users++
+	return s.authority, nil
+}
+
+func (s *Store) giveBack(i *instance) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i.users--; i.users == 0 {
+		s.settled.Broadcast()
+	}
+}

@@ -1,0 +1,156 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+)
+
+// Migrate records the intent to make the named backend the authority. The store
+// then mirrors onto it, verifies and switches by itself, across restarts too,
+// and keeps the old authority as the mirror.
+//
+// A new mirror goes in a folder under dir, or inside the store if dir is "", and
+// takes the place of any other. Naming the present mirror is the way back.
+// Naming the authority cancels a pending switch.
+func (s *Store) Migrate(to, dir string) error {
+	if _, ok := s.options.driver(to); !ok {
+		return fmt.Errorf("migrate: %w %q; upgrade the host first", ErrUnknownBackend, to)
+	}
+	if dir != "" {
+		if !filepath.IsAbs(dir) {
+			return fmt.Errorf("migrate: the mirror's folder %q must be an absolute path", dir)
+		}
+		dir = filepath.Clean(dir)
+	}
+	isMirror := func(r *record) bool { return r.mirror.backend == to && (dir == "" || dir == r.mirror.parent) }
+	if r := s.current(); r.authority.backend != to && !isMirror(r) {
+		if err := s.makeRoom(r, place{backend: to, parent: dir}); err != nil {
+			return fmt.Errorf("migrate: %w", err)
+		}
+	}
+	return s.command(func(r *record) error {
+		switch {
+		case r.authority.backend == to && !r.pending:
+			return errUnchanged
+		case r.authority.backend == to:
+			r.pending = false
+			return nil
+		case !isMirror(r):
+			r.dropMirror()
+			r.mirror = place{backend: to, instance: s.newID(), parent: dir}
+		case r.mismatch != "":
+			return mismatch(r.mismatch)
+		case r.pending && !r.paused:
+			return errUnchanged
+		}
+		r.pending, r.paused = true, false
+		return nil
+	})
+}
+
+func (s *Store) makeRoom(r *record, p place) error {
+	if p.parent != "" {
+		if err := s.fs.MkdirAll(p.parent); err != nil {
+			return err
+		}
+	}
+	authority, err := s.borrowAuthority()
+	if err != nil {
+		return err
+	}
+	s.measureSpace(authority)
+	s.giveBack(authority)
+	var freed int64
+	if r.mirror.exists() && r.mirror.parent == p.parent {
+		freed = s.Status().MirrorBytes
+	}
+	return s.checkSpace(p, freed)
+}
+
+// command amends the record, and has a failed mirror tried again at once.
+func (s *Store) command(change func(*record) error) error {
+	if err := s.amend(change); err != nil {
+		return err
+	}
+	s.ask(&s.asked.retries)
+	return nil
+}
+
+func (s *Store) ask(counter *uint64) {
+	s.mu.Lock()
+	*counter++
+	s.mu.Unlock()
+	signal(s.mirrorWake)
+}
+
+// Pause stops all work on the mirror, until Resume or Migrate. It lasts across restarts.
+func (s *Store) Pause() error { return s.setPaused(true) }
+
+// Resume undoes Pause. The mirror catches up on what it has missed.
+func (s *Store) Resume() error { return s.setPaused(false) }
+
+func (s *Store) setPaused(paused bool) error {
+	return s.command(func(r *record) error {
+		switch {
+		case !r.mirror.exists():
+			return ErrNoMirror
+		case r.paused == paused:
+			return errUnchanged
+		}
+		r.paused = paused
+		return nil
+	})
+}
+
+// Abort gives up a migration that has not switched, and drops the mirror that
+// was made for it. A mirror that is the way back is kept, unless it differs.
+func (s *Store) Abort() error {
+	return s.command(func(r *record) error {
+		switch {
+		case !r.mirror.exists():
+			return errUnchanged
+		case r.wayBack && r.mismatch == "":
+			r.pending, r.paused = false, false
+		default:
+			r.dropMirror()
+		}
+		return nil
+	})
+}
+
+// DropMirror gives up the mirror, if there is one. Its files are deleted in the background.
+func (s *Store) DropMirror() error {
+	return s.command(func(r *record) error {
+		if !r.mirror.exists() {
+			return errUnchanged
+		}
+		r.dropMirror()
+		return nil
+	})
+}
+
+// Verify forgets what was verified, an earlier mismatch included, and begins a
+// pass that reads everything back. That is over when Status.VerifyPasses has gone up.
+func (s *Store) Verify() error {
+	err := s.command(func(r *record) error {
+		_, linked := s.options.driver(r.mirror.backend)
+		switch {
+		case !r.mirror.exists():
+			return ErrNoMirror
+		case !linked:
+			return fmt.Errorf("%w %q, which the mirror is on", ErrUnknownBackend, r.mirror.backend)
+		case r.paused:
+			return errors.New("the mirror is paused; resume it first")
+		case r.mismatch == "":
+			return errUnchanged
+		}
+		r.mismatch = ""
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("verify: %w", err)
+	}
+	s.ask(&s.asked.verifies)
+	return nil
+}

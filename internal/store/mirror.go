@@ -1,0 +1,309 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// The waits before a mirror that has failed is tried again.
+const (
+	firstRetry = 2 * time.Second
+	lastRetry  = 5 * time.Minute
+)
+
+// mirror keeps the second backend. This file opens it, closes it and deals with
+// its failures; pass.go decides what to do next; reconcile.go, verify.go and
+// switch.go do it. All of it is under Store.mirrorMu, which the writer never takes.
+//
+// Nothing here is durable. What the mirror holds is found out by reading it, so
+// a first copy, a resumed one and the way back are all the same work.
+type mirror struct {
+	s *Store
+	// place is the instance that is open, or was last tried.
+	place place
+	*instance
+	// session is nil unless the instance is open and in use.
+	*session
+	// expected is what the mirror must hold when it is first opened, if that is known.
+	expected []backend.Replica
+
+	asked requests // those seen so far
+	// trouble is why the mirror is not being worked on until retryAt.
+	trouble          error
+	retryAt, backoff time.Duration
+	// spoiled is an instance that has failed a write, or 0.
+	spoiled uint64
+	sweepAt time.Duration
+	tally   tally
+}
+
+// requests counts what the operator has asked for that STORE does not record.
+type requests struct{ verifies, retries uint64 }
+
+// effort is what a step has done.
+type effort int
+
+const (
+	rested   effort = iota
+	followed        // only what is better done in batches, so the next step can wait
+	laboured
+)
+
+// writeFailure is an error after which the mirror's content is unknown. Reading
+// it back would prove nothing: the kernel keeps showing pages that it failed to write.
+type writeFailure struct{ error }
+
+func (f writeFailure) Unwrap() error { return f.error }
+
+func spoiling(err error) error {
+	if err != nil {
+		return writeFailure{err}
+	}
+	return nil
+}
+
+func (s *Store) mirrorStep() effort {
+	s.mirrorMu.Lock()
+	defer s.mirrorMu.Unlock()
+	s.mu.Lock()
+	stopped, asked := s.err != nil || s.closing, s.asked
+	s.mu.Unlock()
+	if stopped {
+		return rested
+	}
+	m := &s.mirror
+	if asked.retries != m.asked.retries || s.options.Now() >= m.retryAt {
+		m.trouble = nil
+	}
+	if asked.verifies != m.asked.verifies && m.session != nil {
+		m.startOver(true)
+	}
+	m.asked = asked
+	did, err := m.step(s.current())
+	if err != nil {
+		m.fail(err)
+		did = laboured
+	}
+	m.report()
+	return did
+}
+
+func (m *mirror) step(r *record) (effort, error) {
+	if m.session != nil && (m.place.instance != r.mirror.instance || r.mismatch != "") {
+		m.detach()
+	}
+	if m.session == nil && m.instance != nil && !m.close() {
+		return rested, nil
+	}
+	if m.sweep(r.dropping) {
+		return laboured, nil
+	}
+	_, linked := m.s.options.driver(r.mirror.backend)
+	switch {
+	case !linked || r.paused || r.mismatch != "" || m.trouble != nil:
+		return rested, nil
+	case m.spoiled == r.mirror.instance:
+		return laboured, m.replace()
+	case m.session == nil:
+		return laboured, m.attach(r.mirror)
+	}
+	return m.work(r.pending)
+}
+
+// sweep deletes a former mirror, if there is one.
+func (m *mirror) sweep(dropping []place) bool {
+	if len(dropping) == 0 || m.s.options.Now() < m.sweepAt {
+		return false
+	}
+	if err := m.s.sweep(dropping[0]); err != nil {
+		m.s.log.Warn("could not delete a former mirror; will try again", "err", err)
+		m.sweepAt = m.s.options.Now() + 10*firstRetry
+		return false
+	}
+	return true
+}
+
+// attach opens the mirror, and starts to collect the writer's changes.
+func (m *mirror) attach(p place) error {
+	s := m.s
+	m.place = p
+	if err := s.checkSpace(p, 0); err != nil {
+		return err
+	}
+	stored, blobs, err := m.open(asMirror)
+	if err != nil {
+		return err
+	}
+	if !p.created {
+		m.place.created = true
+		err = s.amend(func(r *record) error {
+			if r.mirror != p {
+				return errUnchanged
+			}
+			r.mirror.created = true
+			return nil
+		})
+	} else if m.expected != nil {
+		err = compareRecords(m.expected, stored)
+	}
+	if err != nil {
+		return err
+	}
+	m.expected = nil
+
+	m.session = &session{shadows: map[backend.GroupID]*shadow{}}
+	s.mu.Lock()
+	s.ledger.watched, m.sequence = true, s.sequence
+	for g, a := range s.ledger.groups {
+		c := m.shadow(g)
+		c.want, c.blob.id = a.extent, a.blob()
+	}
+	s.mu.Unlock()
+	if m.Sequence() > m.sequence {
+		return writeFailure{errors.New("the mirror is newer than the authority, which must have been restored")}
+	}
+	for _, replica := range stored {
+		c := m.shadow(replica.Group)
+		c.have, c.unrelated = extentOf(replica), true
+	}
+	for _, b := range blobs {
+		if c := m.shadows[b.Group]; c != nil && c.blob.id == b.BlobID {
+			c.blob.chunks = b.Chunks
+		}
+	}
+	m.startOver(false)
+	m.written = !p.created
+	return nil
+}
+
+// open opens m.place as the follower, and returns what it holds.
+func (m *mirror) open(how access) ([]backend.Replica, []backend.Blob, error) {
+	s := m.s
+	opened, blobs, err := s.openInstance(m.place, how)
+	if errors.Is(err, backend.ErrDamaged) {
+		err = mismatch(err.Error())
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	m.instance = opened
+	s.mu.Lock()
+	s.follower = opened
+	for _, b := range blobs {
+		s.review(b.BlobID)
+	}
+	s.mu.Unlock()
+	stored, err := m.records()
+	return stored, blobs, err
+}
+
+// detach stops using the mirror, and forgets what was known of it.
+func (m *mirror) detach() {
+	m.session = nil
+	m.s.mu.Lock()
+	defer m.s.mu.Unlock()
+	m.s.ledger.unwatch()
+}
+
+// close closes the instance, unless reads from its time as authority still need it.
+func (m *mirror) close() bool {
+	s := m.s
+	s.mu.Lock()
+	needed := m.inUse() || slices.ContainsFunc(slices.Collect(maps.Values(s.blobs.held)),
+		func(h *blobHold) bool { return h.home == m.instance })
+	if !needed {
+		s.follower = nil
+	}
+	s.mu.Unlock()
+	if needed {
+		return false
+	}
+	if err := m.Close(); err != nil { // what is lost by it will be found missing
+		s.log.Warn("the mirror did not close cleanly", "err", err)
+	}
+	m.instance = nil
+	return true
+}
+
+// fail sets the mirror aside. A mismatch waits for the operator, since to copy
+// again would hide a fault. Anything else is tried again.
+func (m *mirror) fail(cause error) {
+	s := m.s
+	m.detach()
+	m.backoff = min(max(2*m.backoff, firstRetry), lastRetry)
+	m.trouble, m.retryAt = cause, s.options.Now()+m.backoff
+	s.log.Error("the mirror has failed; the authority serves on", "backend", m.place.backend, "err", cause)
+
+	var err error
+	if where, ok := errors.AsType[mismatch](cause); ok {
+		err = s.amend(func(r *record) error {
+			if r.mirror.instance != m.place.instance {
+				return errUnchanged
+			}
+			r.mismatch = string(where)
+			return nil
+		})
+	} else if _, ok := errors.AsType[writeFailure](cause); ok {
+		m.spoiled = m.place.instance
+		err = m.replace()
+	}
+	if err != nil {
+		s.log.Error("could not record the mirror's failure", "err", err)
+	}
+}
+
+// replace gives up a spoiled mirror for a new instance of the same backend.
+func (m *mirror) replace() error {
+	return m.s.amend(func(r *record) error {
+		if r.mirror.instance != m.spoiled {
+			return errUnchanged
+		}
+		r.dropping = append(r.dropping, r.mirror)
+		r.mirror.instance, r.mirror.created = m.s.newID(), false
+		return nil
+	})
+}
+
+// finish brings the mirror up to date at a clean stop, as far as that is
+// cheap, and reports whether it then holds everything.
+func (m *mirror) finish() bool {
+	if m.session == nil || m.s.current().paused {
+		return false
+	}
+	m.follow()
+	if err := m.settle(); err != nil {
+		m.fail(err)
+		return false
+	}
+	return m.survey().dirty == 0
+}
+
+// checkSpace refuses a mirror that would leave its disk too full. One that is
+// yet to be made needs room for all the data, less what is about to be freed.
+func (s *Store) checkSpace(p place, freedBytes int64) error {
+	dir := p.parent
+	if dir == "" {
+		dir = s.options.Dir
+	}
+	free, err := s.fs.Free(dir)
+	if err != nil {
+		return fmt.Errorf("measure the free space in %s: %w", dir, err)
+	}
+	s.mu.Lock()
+	used := s.space.usedBytes
+	s.mu.Unlock()
+	need := reserveBytes(used)
+	if !p.created {
+		need += used + used/4 // the other backend may be less compact
+	}
+	if free+freedBytes < need {
+		return fmt.Errorf("%w: %s has %d MiB free, and needs %d MiB; free some, or put the mirror on another disk",
+			ErrNoSpace, dir, free>>20, need>>20)
+	}
+	return nil
+}

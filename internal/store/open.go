@@ -1,0 +1,280 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+const refillRemedy = "empty the folder and start the host again, and it will catch up from its peers"
+
+// Open opens the store in o.Dir, or makes one if that is empty or absent.
+//
+// A refusal ([ErrNotStore], [ErrWrongStore], [ErrUnknownBackend], [ErrFloor],
+// [ErrLocked], or [backend.ErrDamaged] for STORE) changes nothing. Otherwise
+// every standing that the mark does not vouch for has been durably lowered.
+func Open(o Options) (*Store, error) {
+	if len(o.Drivers) == 0 {
+		return nil, errors.New("open the store: the release has no backend")
+	}
+	return begin(o, true, (*Store).start)
+}
+
+// begin locks the folder, reads STORE if it is there, and calls next.
+func begin(o Options, create bool, next func(*Store) error) (*Store, error) {
+	s := newStore(o)
+	var err error
+	s.lock, err = s.fs.Lock(o.Dir)
+	if errors.Is(err, fs.ErrNotExist) && create {
+		if err = s.fs.MkdirAll(o.Dir); err == nil {
+			s.lock, err = s.fs.Lock(o.Dir)
+		}
+	}
+	switch {
+	case errors.Is(err, ErrLocked):
+		return nil, fmt.Errorf("store %s: %w; stop the host that runs on it first", o.Dir, err)
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("store %s: %w; check the path", o.Dir, ErrNotStore)
+	case err != nil:
+		return nil, fmt.Errorf("store %s: %w", o.Dir, err)
+	}
+	if err = s.readRecord(create); err == nil {
+		err = next(s)
+	}
+	if err != nil {
+		_ = s.release()
+		return nil, fmt.Errorf("store %s: %w", o.Dir, err)
+	}
+	return s, nil
+}
+
+func newStore(o Options) *Store {
+	if o.FS == nil {
+		o.FS = disk.OS()
+	}
+	if o.RuntimeFS == nil {
+		o.RuntimeFS = disk.OS()
+	}
+	if o.Now == nil {
+		began := time.Now()
+		o.Now = func() time.Duration { return time.Since(began) }
+	}
+	if o.Rand == nil {
+		o.Rand = rand.Uint64
+	}
+	if o.Supports == nil {
+		o.Supports = func(string) backend.Level { return backend.FirstLevel }
+	}
+	s := &Store{
+		options: o, rereadBytes: rereadBytes, fs: o.FS, budget: disk.NewBudget(o.Budget, o.Now),
+		log:    cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
+		ledger: ledger{groups: map[backend.GroupID]*account{}},
+		blobs:  blobHolds{held: map[backend.BlobID]*blobHold{}},
+		failed: make(chan struct{}), quit: make(chan struct{}),
+		writerWake: make(chan struct{}, 1), upkeepWake: make(chan struct{}, 1), mirrorWake: make(chan struct{}, 1),
+	}
+	s.bulk = disk.Paced(s.fs, s.budget)
+	s.settled.L = &s.mu
+	s.mirror.s = s
+	return s
+}
+
+// newID returns a random id that is not 0. Callers hold recordMu, or run alone.
+func (s *Store) newID() uint64 { return max(s.options.Rand(), 1) }
+
+// readRecord loads STORE and checks whose it is. Where there is none and create
+// is set, it makes one in memory for an authority that does not exist yet.
+func (s *Store) readRecord(create bool) error {
+	o := &s.options
+	b, err := disk.ReadFile(s.fs, filepath.Join(o.Dir, recordName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return s.inventRecord(create)
+	}
+	if err != nil {
+		return err
+	}
+	r, err := decodeRecord(b)
+	switch {
+	case errors.Is(err, backend.ErrDamaged):
+		return fmt.Errorf("%s: %w; %s", recordName, err, refillRemedy)
+	case err != nil:
+		return fmt.Errorf("%s: %w; start the release that last ran here", recordName, err)
+	}
+	if !create { // an offline tool need not know whose store it is given
+		o.Cluster, o.Host = cmp.Or(o.Cluster, r.cluster), cmp.Or(o.Host, r.host)
+	}
+	if r.cluster != o.Cluster || r.host != o.Host {
+		return fmt.Errorf("%w: it is host %d of cluster %q, not host %d of %q; check the folder and the host's id",
+			ErrWrongStore, r.host, r.cluster, o.Host, o.Cluster)
+	}
+	s.record.Store(r)
+	return nil
+}
+
+func (s *Store) inventRecord(create bool) error {
+	if !create {
+		return fmt.Errorf("%w; check the path", ErrNotStore)
+	}
+	names, err := s.fs.List(s.options.Dir)
+	if err != nil {
+		return err
+	}
+	for _, n := range names {
+		// STORE is the first thing that a store makes, so anything else here was
+		// once under a record that is now lost, or is not ours.
+		if n.Name != stagedName && n.Name != "lost+found" {
+			return fmt.Errorf("%w, but holds %q; if it is the right folder, %s", ErrNotStore, n.Name, refillRemedy)
+		}
+	}
+	s.record.Store(&record{cluster: s.options.Cluster, host: s.options.Host})
+	return nil
+}
+
+// admit refuses a store that this release cannot serve.
+func (s *Store) admit(r *record) error {
+	for _, kind := range slices.Sorted(maps.Keys(r.appFloors)) {
+		if floor, have := r.floor(kind), s.options.Supports(kind); !have.Covers(floor) {
+			return fmt.Errorf("%w: kind %q is committed to level %v, and release %q supports only %v; "+
+				"there is no way back, so start release %q", ErrFloor, kind, floor, s.options.Release, have, r.release)
+		}
+	}
+	return s.admitAuthority(r)
+}
+
+func (s *Store) admitAuthority(r *record) error {
+	if r.importing {
+		return fmt.Errorf("%w that is complete: an import did not finish; run it again", ErrNotStore)
+	}
+	if _, ok := s.options.driver(r.authority.backend); !ok && r.authority.exists() {
+		return fmt.Errorf("%w %q, which holds the data; nothing was changed. Start release %q, "+
+			"or use it to go back first: afloat store rollback --data %s",
+			ErrUnknownBackend, r.authority.backend, r.release, s.options.Dir)
+	}
+	return nil
+}
+
+// start takes a store into service. A crash between any two of its steps leaves
+// one that the next start judges no more kindly, and no more harshly, than this.
+func (s *Store) start() error {
+	if err := s.admit(s.current()); err != nil {
+		return err
+	}
+	found, err := readMark(&s.options)
+	if err != nil {
+		return err
+	}
+	if err := s.recover(); err != nil {
+		return err
+	}
+	standing, why := trust(&s.options, found, s.current(), s.authority.Sequence())
+	if err := s.lower(standing, why); err != nil {
+		return err
+	}
+	err = s.amend(func(r *record) error {
+		r.boot, r.priorBoot = s.newID(), 0
+		if found != nil && standing == backend.Proven {
+			r.priorBoot = found.boot
+		}
+		// A release that lacks the mirror's backend will not keep it in step.
+		r.authority.created, r.inStep = true, false
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	r := s.current()
+	return s.mark.open(&s.options, mark{r.boot, s.sequence, r.generation})
+}
+
+// recover opens the authority for writing, making it if the store is new.
+func (s *Store) recover() error {
+	// A killed process may have renamed STORE without syncing the folder. To act
+	// on that record, and then lose it to a power cut, would lose all since.
+	if err := s.fs.SyncDir(s.options.Dir); err != nil {
+		return err
+	}
+	if r := s.current(); !r.authority.created {
+		if err := s.found(s.options.Drivers[0].Name, false); err != nil {
+			return err
+		}
+	}
+	return s.load(asAuthority)
+}
+
+// found records the authority that a new store is about to make.
+func (s *Store) found(name string, importing bool) error {
+	if wreck := s.current().authority; wreck.exists() {
+		if err := disk.RemoveAll(s.fs, wreck.dir(s.options.Dir)); err != nil {
+			return err
+		}
+	}
+	// The folder may be the work of a start that died before syncing its name.
+	if err := s.fs.MkdirAll(s.options.Dir); err != nil {
+		return err
+	}
+	return s.amend(func(r *record) error {
+		r.authority, r.importing = place{backend: name, instance: s.newID()}, importing
+		return nil
+	})
+}
+
+// load opens the authority and learns what it holds.
+func (s *Store) load(how access) error {
+	r := s.current()
+	authority, blobs, err := s.openInstance(r.authority, how)
+	if err == nil {
+		s.authority = authority
+		s.opened, err = authority.Replicas()
+	}
+	if errors.Is(err, backend.ErrDamaged) {
+		return fmt.Errorf("%w; a mirror may lack saved writes and is no fallback, so %s", err, refillRemedy)
+	}
+	if err != nil {
+		return err
+	}
+	s.sequence = max(authority.Sequence(), r.sequence)
+	for _, replica := range s.opened {
+		s.ledger.groups[replica.Group] = &account{extent: extentOf(replica), intact: everything}
+		s.blobs.last = max(s.blobs.last, replica.Snapshot.Blob)
+	}
+	for _, b := range blobs {
+		s.blobs.last = max(s.blobs.last, b.Number)
+		s.review(b.BlobID)
+	}
+	// The mirror may keep a part of a blob that the authority has since deleted.
+	// The gap keeps that number from being used again for other bytes.
+	s.blobs.last += s.options.Rand() % (1 << 32)
+	if r.inStep {
+		s.mirror.expected = slices.Clone(s.opened)
+	}
+	s.measureSpace(authority)
+	return nil
+}
+
+// lower durably brings every replica's standing down to limit, in one batch.
+func (s *Store) lower(limit backend.Standing, why string) error {
+	var updates []backend.Update
+	for i := range s.opened {
+		if replica := &s.opened[i]; replica.Standing > limit {
+			replica.Standing = limit
+			state := replica.State
+			updates = append(updates, backend.Update{Group: state.Group, State: &state})
+		}
+	}
+	// Even with nobody to lower, the authority must come level with STORE.
+	if len(updates) == 0 && s.authority.Sequence() == s.sequence {
+		return nil
+	}
+	s.log.Warn("lowering the standing of replicas", "to", limit, "replicas", len(updates), "because", why)
+	return s.commit(s.authority, updates)
+}

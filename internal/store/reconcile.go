@@ -1,0 +1,264 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"hash"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// shadow is what is known of one group in the mirror.
+type shadow struct {
+	group backend.GroupID
+	// want is what the authority held when the mirror last looked. have is what
+	// the mirror holds, counting the batch that is not yet applied.
+	want, have extent
+	// intact and erased are the ledger's, for changes that mend has not yet passed on.
+	intact uint64
+	erased bool
+	// unrelated is set for a group that was found in the mirror, until it is
+	// known how much of it is the authority's log.
+	unrelated bool
+	// checked is the index up to which entries were read back and found equal.
+	checked uint64
+	blob    shadowBlob
+}
+
+// shadowBlob is how much of the snapshot that want names is copied and verified.
+type shadowBlob struct {
+	id              backend.BlobID
+	chunks, checked int
+	sum             hash.Hash // of the checked chunks
+}
+
+func (c *shadow) wantChunks() int {
+	if c.want.blob().Number == 0 {
+		return 0
+	}
+	return c.want.state.Snapshot.Chunks()
+}
+
+func (c *shadow) dirty() bool {
+	return c.unrelated || c.have != c.want || c.blob.chunks < c.wantChunks()
+}
+
+func (c *shadow) unchecked() bool {
+	return c.want.state != nil &&
+		(max(c.checked, c.want.state.Base.Index) < c.want.last || c.blob.checked < c.wantChunks())
+}
+
+func (m *mirror) shadow(g backend.GroupID) *shadow {
+	c := m.shadows[g]
+	if c == nil {
+		c = &shadow{group: g, intact: everything}
+		m.shadows[g] = c
+	}
+	return c
+}
+
+// follow takes the writer's changes, and adds to the batch what can be passed
+// on without reading the authority. It reports whether there were any.
+func (m *mirror) follow() bool {
+	type change struct {
+		group backend.GroupID
+		account
+	}
+	s := m.s
+	s.mu.Lock()
+	changes := make([]change, 0, len(s.ledger.changed))
+	s.ledger.collect(func(g backend.GroupID, a *account) { changes = append(changes, change{g, *a}) })
+	m.sequence = s.sequence
+	s.mu.Unlock()
+
+	for i := range changes {
+		change := &changes[i]
+		c := m.shadow(change.group)
+		c.want, c.intact, c.erased = change.extent, min(c.intact, change.intact), c.erased || change.erased
+		if id := c.want.blob(); id != c.blob.id {
+			c.blob = shadowBlob{id: id}
+		}
+		if !c.unrelated {
+			m.mend(c, change.tail)
+		}
+	}
+	return len(changes) > 0
+}
+
+// mend adds the update that makes the mirror's copy of a group a prefix of the
+// authority's, with its state, and then appends those of entries that come next.
+// Every change to the mirror's log goes through here.
+//
+// The state goes ahead of the entries and the snapshot that it speaks of. That
+// is safe because nothing is ever served from a mirror that is not complete.
+func (m *mirror) mend(c *shadow, entries []backend.Entry) {
+	u := backend.Update{Group: c.group}
+	if have := c.have.state; have != nil {
+		u.Erase = c.erased || !continues(have, c.want.state)
+		if keep := max(c.intact, have.Base.Index); !u.Erase && keep < c.have.last {
+			u.Cut = keep + 1
+		}
+	}
+	if u.Erase || c.have.state != c.want.state {
+		u.State = c.want.state
+	}
+	if c.checked = min(c.checked, c.intact); u.Erase {
+		c.checked = 0
+	}
+	if next := c.have.after(&u).last + 1; len(entries) > 0 && entries[0].Index <= next {
+		u.Entries = entries[min(next-entries[0].Index, uint64(len(entries))):]
+	}
+	c.have, c.intact, c.erased = c.have.after(&u), everything, false
+	if rewritesLog(&u) || u.State != nil || len(u.Entries) > 0 {
+		m.batch = append(m.batch, u)
+	}
+	if c.want.state == nil {
+		delete(m.shadows, c.group)
+	}
+}
+
+// continues reports whether cutting and appending can turn the replica whose
+// state is have into the one whose state is want.
+func continues(have, want *backend.State) bool {
+	return want != nil && have.Kind == want.Kind && have.Since == want.Since && have.Base.Index <= want.Base.Index
+}
+
+// copySome copies a piece of what the mirror lacks of goal.
+func (m *mirror) copySome(c *shadow, goal extent) (done bool, err error) {
+	switch {
+	case c.unrelated:
+		err = m.relate(c)
+	case c.have.state != c.want.state:
+		m.mend(c, nil)
+	case c.have.last < min(goal.last, c.want.last):
+		err = m.copyEntries(c)
+	case c.want.blob() == goal.blob() && c.blob.chunks < c.wantChunks():
+		err = m.copyChunk(c)
+	default:
+		return true, nil
+	}
+	return false, err
+}
+
+// relate finds how much of a group that was in the mirror is worth keeping.
+func (m *mirror) relate(c *shadow) error {
+	if !c.erased && continues(c.have.state, c.want.state) {
+		agreed, err := lastAgreed(c.want.state.Base.Index, min(c.have.last, c.want.last), func(index uint64) (bool, error) {
+			m.spent += turnCostBytes
+			ours, err := m.readAuthority(c.group, index, index, 1)
+			if err != nil {
+				return false, err
+			}
+			return sameTerm(m, c.group, ours)
+		})
+		if err != nil {
+			return err
+		}
+		c.intact = min(c.intact, agreed)
+	}
+	c.unrelated = false
+	m.mend(c, nil)
+	return nil
+}
+
+func sameTerm(mirror backend.Source, g backend.GroupID, ours []backend.Entry) (bool, error) {
+	theirs, err := readMirror(mirror, g, ours)
+	return err == nil && theirs[0].Term == ours[0].Term, err
+}
+
+// lastAgreed returns the last index in (base, last] at which two logs have the
+// same term, or base. By Log Matching they agree on all before it, and on
+// nothing after. It tries the end first, since they seldom differ.
+func lastAgreed(base, last uint64, agree func(index uint64) (bool, error)) (uint64, error) {
+	for index := last; base < last; index = last - (last-base)/2 {
+		same, err := agree(index)
+		switch {
+		case err != nil:
+			return 0, err
+		case same:
+			base = index
+		default:
+			last = index - 1
+		}
+	}
+	return base, nil
+}
+
+func (m *mirror) copyEntries(c *shadow) error {
+	entries, err := m.readAuthority(c.group, c.have.last+1, c.want.last, stepBytes-m.spent)
+	if err != nil {
+		return err
+	}
+	m.mend(c, entries)
+	m.copied(entryBytes(entries))
+	return nil
+}
+
+func (m *mirror) copyChunk(c *shadow) error {
+	id := c.want.blob()
+	chunk, err := m.readAuthorityChunk(id, c.blob.chunks)
+	if err == nil {
+		err = m.wrote(len(chunk))
+	}
+	if err != nil {
+		return err
+	}
+	if err := m.AppendChunk(id, c.blob.chunks, chunk); err != nil {
+		return writeFailure{err}
+	}
+	c.blob.chunks++
+	m.copied(len(chunk))
+	m.s.mu.Lock()
+	defer m.s.mu.Unlock()
+	m.blobs[id] = true
+	m.s.review(id) // it may have died meanwhile
+	return nil
+}
+
+func (m *mirror) copied(bytes int) {
+	m.tally.copiedBytes += int64(bytes)
+	m.written = true
+}
+
+// readAuthority reads entries that the authority held when the mirror last
+// looked. Were it to return some that have replaced those since, the mirror
+// could end with one log and begin with another, and comparing terms after a
+// crash would not show it.
+func (m *mirror) readAuthority(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
+	s := m.s
+	entries, err := s.authority.Entries(g, first, last, max(maxBytes, 1))
+	s.mu.Lock()
+	moved := s.ledger.rewritten(g, last) ||
+		errors.Is(err, backend.ErrNotFound) && (s.applying || s.ledger.groups[g].changed)
+	s.mu.Unlock()
+	switch {
+	case moved:
+		return nil, errMoved
+	case err != nil:
+		return nil, fmt.Errorf("read entries %d to %d of group %d from the authority: %w", first, last, g, asDamage(err))
+	}
+	bytes := entryBytes(entries)
+	m.spent += bytes
+	m.passBytes += bytes
+	m.entries += int64(len(entries))
+	m.entrySum += int64(bytes)
+	return entries, nil
+}
+
+// readAuthorityChunk does not hold the blob: once it is superseded the rest of it is not wanted.
+func (m *mirror) readAuthorityChunk(id backend.BlobID, n int) ([]byte, error) {
+	s := m.s
+	chunk, err := s.authority.Chunk(id, n)
+	s.mu.Lock()
+	named := s.ledger.names(id)
+	s.mu.Unlock()
+	switch {
+	case !named:
+		return nil, errMoved
+	case err != nil:
+		return nil, fmt.Errorf("read chunk %d of the snapshot of group %d from the authority: %w", n, id.Group, asDamage(err))
+	}
+	m.spent += len(chunk) + 8*turnCostBytes
+	m.passBytes += len(chunk)
+	return chunk, nil
+}

@@ -1,0 +1,269 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"math"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+const (
+	recordName  = "STORE"
+	stagedName  = "STORE.tmp"
+	recordMagic = "AFLOATS1"
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// record is the content of STORE, which alone says what the folder's files mean.
+// Its bytes are frozen: see docs/formats/store.md. A record that the store has
+// published is never changed: amend makes the next one.
+type record struct {
+	cluster string
+	host    backend.HostID
+	release string // the last to write
+
+	// generation counts the writes of the record. sequence is a sync number that
+	// the authority had reached before this one.
+	generation, sequence uint64
+	// boot names the last start. priorBoot is that of the mark which the start
+	// found and matched, or 0: a crash may have come before the mark was replaced.
+	boot, priorBoot uint64
+
+	authority, mirror place
+	// dropping lists former mirrors whose files are not yet all deleted.
+	dropping []place
+
+	pending   bool // the mirror is to become the authority
+	paused    bool
+	wayBack   bool // the mirror has been the authority
+	inStep    bool // the store was closed with the mirror holding everything
+	importing bool
+	mismatch  string
+
+	protocolFloor uint16
+	appFloors     map[string]uint16
+}
+
+// place names one instance of a backend. The zero place is none.
+type place struct {
+	backend  string
+	instance uint64
+	// parent holds the instance's folder. "" is the store's own folder.
+	parent string
+	// created is false until the instance is known to be complete on disk. What
+	// its folder holds before that is the wreck of an attempt, and may be wiped.
+	created bool
+}
+
+func (p place) exists() bool { return p.backend != "" }
+
+// dir is unique to the instance, so a new one never meets an old one's files.
+func (p place) dir(storeDir string) string {
+	if p.parent != "" {
+		storeDir = p.parent
+	}
+	return filepath.Join(storeDir, fmt.Sprintf("%s-%016x", p.backend, p.instance))
+}
+
+// dropMirror gives the mirror up, leaving its files to be deleted.
+func (r *record) dropMirror() {
+	if r.mirror.exists() {
+		r.dropping = append(r.dropping, r.mirror)
+	}
+	r.mirror, r.mismatch = place{}, ""
+	r.pending, r.paused, r.wayBack, r.inStep = false, false, false, false
+}
+
+func (r *record) floor(kind string) backend.Level {
+	return backend.FirstLevel.Join(backend.Level{Protocol: r.protocolFloor, App: r.appFloors[kind]})
+}
+
+func (r *record) floors() map[string]backend.Level {
+	floors := make(map[string]backend.Level, len(r.appFloors))
+	for kind := range r.appFloors {
+		floors[kind] = r.floor(kind)
+	}
+	return floors
+}
+
+func (r *record) pin(p Pin) {
+	if !r.floor(p.Kind).Covers(p.Level) {
+		level := r.floor(p.Kind).Join(p.Level)
+		r.protocolFloor, r.appFloors[p.Kind] = level.Protocol, level.App
+	}
+}
+
+func (r *record) clone() *record {
+	next := *r
+	next.dropping = slices.Clone(r.dropping)
+	next.appFloors = map[string]uint16{}
+	maps.Copy(next.appFloors, r.appFloors)
+	return &next
+}
+
+func (r *record) flags() []*bool {
+	return []*bool{&r.pending, &r.paused, &r.wayBack, &r.inStep, &r.importing}
+}
+
+func (r *record) encode() []byte {
+	b := field.AppendBytes([]byte(recordMagic), r.cluster)
+	b = field.AppendBytes(field.AppendUint(b, r.host), r.release)
+	for _, n := range []uint64{r.generation, r.sequence, r.boot, r.priorBoot} {
+		b = field.AppendUint(b, n)
+	}
+	b = appendPlace(appendPlace(b, r.authority), r.mirror)
+	b = field.AppendUint(b, len(r.dropping))
+	for _, p := range r.dropping {
+		b = appendPlace(b, p)
+	}
+	for _, flag := range r.flags() {
+		b = appendFlag(b, *flag)
+	}
+	b = field.AppendUint(field.AppendBytes(b, r.mismatch), r.protocolFloor)
+	b = field.AppendUint(b, len(r.appFloors))
+	for _, kind := range slices.Sorted(maps.Keys(r.appFloors)) {
+		b = field.AppendUint(field.AppendBytes(b, kind), r.appFloors[kind])
+	}
+	return seal(b)
+}
+
+func appendPlace(b []byte, p place) []byte {
+	b = field.AppendUint(field.AppendBytes(b, p.backend), p.instance)
+	return appendFlag(field.AppendBytes(b, p.parent), p.created)
+}
+
+func appendFlag(b []byte, flag bool) []byte {
+	if flag {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+// seal appends the checksum of b, and unseal checks and removes it and the magic.
+func seal(b []byte) []byte { return binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli)) }
+
+func unseal(b []byte, magic string) ([]byte, error) {
+	end := len(b) - crc32.Size
+	switch {
+	case end < len(magic) || crc32.Checksum(b[:end], castagnoli) != binary.BigEndian.Uint32(b[end:]):
+		return nil, fmt.Errorf("%w: it fails its checksum", backend.ErrDamaged)
+	case string(b[:len(magic)]) != magic:
+		return nil, fmt.Errorf("%w: its format is %q, not %q", ErrFloor, b[:len(magic)], magic)
+	}
+	return b[len(magic):end], nil
+}
+
+func decodeRecord(b []byte) (*record, error) {
+	body, err := unseal(b, recordMagic)
+	if err != nil {
+		return nil, err
+	}
+	in := field.NewReader(body)
+	r := &record{
+		cluster: string(in.Bytes()), host: backend.HostID(in.Uint()), release: string(in.Bytes()),
+		generation: in.Uint(), sequence: in.Uint(), boot: in.Uint(), priorBoot: in.Uint(),
+		authority: readPlace(&in), mirror: readPlace(&in), appFloors: map[string]uint16{},
+	}
+	for range in.Count(4) {
+		r.dropping = append(r.dropping, readPlace(&in))
+	}
+	for _, flag := range r.flags() {
+		*flag = in.UpTo(1) == 1
+	}
+	r.mismatch, r.protocolFloor = string(in.Bytes()), uint16(in.UpTo(math.MaxUint16))
+	for range in.Count(2) {
+		kind := string(in.Bytes())
+		r.appFloors[kind] = uint16(in.UpTo(math.MaxUint16))
+	}
+	if in.End() != nil || !r.authority.exists() {
+		return nil, fmt.Errorf("%w: its fields are malformed", backend.ErrDamaged)
+	}
+	return r, nil
+}
+
+func readPlace(in *field.Reader) place {
+	p := place{backend: string(in.Bytes()), instance: in.Uint(), parent: string(in.Bytes()), created: in.UpTo(1) == 1}
+	if strings.ContainsAny(p.backend, `/\`) { // it becomes part of a path that may be deleted
+		in.Fail()
+	}
+	return p
+}
+
+// current returns the record that is on disk.
+func (s *Store) current() *record { return s.record.Load() }
+
+// errUnchanged lets a change tell amend that there is nothing to write.
+var errUnchanged = errors.New("unchanged")
+
+// amend durably replaces the record with a changed copy, unless change fails.
+func (s *Store) amend(change func(*record) error) error {
+	s.recordMu.Lock()
+	defer s.recordMu.Unlock()
+	next, err := s.stage(change)
+	if err == nil {
+		err = s.install(next)
+	}
+	if errors.Is(err, errUnchanged) {
+		return nil
+	}
+	return err
+}
+
+// stage writes the next record beside the present one. Nothing reads it there,
+// so a failure, such as a full disk, leaves the store running. It needs recordMu.
+func (s *Store) stage(change func(*record) error) (*record, error) {
+	s.mu.Lock()
+	sequence, err := s.sequence, s.err
+	s.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	next := s.current().clone()
+	if err := change(next); err != nil {
+		return nil, err
+	}
+	next.generation++
+	next.sequence = sequence
+	if s.options.Release != "" {
+		next.release = s.options.Release
+	}
+	f, err := s.fs.Create(filepath.Join(s.options.Dir, stagedName))
+	if err == nil {
+		if _, err = f.WriteAt(next.encode(), 0); err == nil {
+			err = f.Sync()
+		}
+		err = errors.Join(err, f.Close())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("write the next %s, leaving the store as it was: %w", recordName, err)
+	}
+	return next, nil
+}
+
+// install makes the staged record the record. After a failure nobody knows
+// which of the two a restart will find, so the store stops. It needs recordMu.
+func (s *Store) install(next *record) error {
+	dir := s.options.Dir
+	err := s.fs.Rename(filepath.Join(dir, stagedName), filepath.Join(dir, recordName))
+	if err == nil {
+		err = s.fs.SyncDir(dir)
+	}
+	if err == nil {
+		err = s.mark.advance(next.sequence, next.generation)
+	}
+	if err != nil {
+		return s.stop(fmt.Errorf("replace %s: %w", recordName, err))
+	}
+	s.record.Store(next)
+	signal(s.mirrorWake)
+	return nil
+}

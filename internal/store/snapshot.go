@@ -1,0 +1,253 @@
+package store
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"hash"
+	"io"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// blobHolds tracks the blobs that are being written or read. A blob lives while
+// it is held or a durable state names it, and one that has died never lives
+// again. It is under Store.mu.
+type blobHolds struct {
+	held map[backend.BlobID]*blobHold
+	// writers counts unreleased writers. A switch waits until there are none,
+	// since their blobs are in the authority alone and may yet be named.
+	writers  int
+	last     uint64 // the last number given out
+	doubtful []backend.BlobID
+}
+
+type blobHold struct {
+	count int
+	// home has the blob. It is the authority, except for a blob that was no
+	// longer named at the time of a switch, and so was never copied.
+	home *instance
+}
+
+func (s *Store) blobLives(id backend.BlobID) bool {
+	return s.ledger.names(id) || s.blobs.held[id] != nil
+}
+
+// review hands a blob over for deletion if it has died. It needs mu.
+func (s *Store) review(id backend.BlobID) {
+	if s.blobLives(id) {
+		return
+	}
+	for _, i := range [...]*instance{s.authority, s.follower} {
+		if i != nil && i.blobs[id] {
+			delete(i.blobs, id)
+			i.garbage = append(i.garbage, id)
+			signal(s.upkeepWake)
+		}
+	}
+}
+
+// holdBlob and letGo need mu.
+func (s *Store) holdBlob(id backend.BlobID) *blobHold {
+	h := s.blobs.held[id]
+	if h == nil {
+		h = &blobHold{home: s.authority}
+		s.blobs.held[id] = h
+	}
+	h.count++
+	return h
+}
+
+func (s *Store) letGo(id backend.BlobID) {
+	h := s.blobs.held[id]
+	if h.count--; h.count == 0 {
+		delete(s.blobs.held, id)
+		s.review(id)
+	}
+}
+
+// blobHandle is one hold on a blob.
+type blobHandle struct {
+	s        *Store
+	id       backend.BlobID
+	released bool // under Store.mu
+}
+
+// use calls do with the blob's home. The call has a hold of its own, so that a
+// Release from another goroutine cannot have the blob deleted under it.
+func (b *blobHandle) use(do func(home *instance) error) error {
+	s := b.s
+	s.mu.Lock()
+	if b.released || s.authority == nil {
+		s.mu.Unlock()
+		return fmt.Errorf("snapshot of group %d was released, or %w", b.id.Group, ErrClosed)
+	}
+	home := s.holdBlob(b.id).home
+	home.users++
+	s.mu.Unlock()
+
+	err := do(home)
+
+	s.mu.Lock()
+	s.letGo(b.id)
+	s.mu.Unlock()
+	s.giveBack(home)
+	return err
+}
+
+// SnapshotWriter stores the bytes of a new snapshot.
+type SnapshotWriter struct {
+	blobHandle
+	chunk  []byte
+	chunks int
+	size   int64
+	sum    hash.Hash
+	err    error
+}
+
+// CreateSnapshot begins a snapshot, without I/O. While a switch is being
+// prepared it returns [ErrBusy], and the caller tries later.
+func (s *Store) CreateSnapshot(g backend.GroupID) (*SnapshotWriter, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err != nil {
+		return nil, s.err
+	}
+	if r := s.current(); s.hold != nil || r.pending && !r.paused && s.options.Now() < s.gateUntil {
+		return nil, ErrBusy
+	}
+	s.blobs.last++
+	s.blobs.writers++
+	id := backend.BlobID{Group: g, Number: s.blobs.last}
+	s.holdBlob(id)
+	s.authority.blobs[id] = true
+	return &SnapshotWriter{blobHandle: blobHandle{s: s, id: id}, sum: sha256.New()}, nil
+}
+
+// Write adds bytes. It waits for the disk's budget.
+func (w *SnapshotWriter) Write(p []byte) (written int, err error) {
+	for written < len(p) && w.err == nil {
+		n := min(len(p)-written, backend.ChunkBytes-len(w.chunk))
+		w.chunk = append(w.chunk, p[written:written+n]...)
+		written += n
+		if len(w.chunk) == backend.ChunkBytes {
+			w.storeChunk()
+		}
+	}
+	return written, w.err
+}
+
+func (w *SnapshotWriter) storeChunk() {
+	w.err = w.use(func(home *instance) error { return home.AppendChunk(w.id, w.chunks, w.chunk) })
+	w.sum.Write(w.chunk)
+	w.size += int64(len(w.chunk))
+	w.chunk = w.chunk[:0]
+	w.chunks++
+}
+
+// Finish makes the bytes durable, and fills in h.Blob, h.Size and h.Sum.
+func (w *SnapshotWriter) Finish(h *backend.Snapshot) error {
+	if len(w.chunk) > 0 && w.err == nil {
+		w.storeChunk()
+	}
+	if w.err != nil {
+		return w.err
+	}
+	w.chunk = nil
+	h.Blob, h.Size = w.id.Number, w.size
+	w.sum.Sum(h.Sum[:0])
+	return nil
+}
+
+// Release is called after the write whose state names the blob is done, or to
+// abandon the blob. It does no I/O.
+func (w *SnapshotWriter) Release() {
+	s := w.s
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w.released {
+		return
+	}
+	w.released = true
+	s.letGo(w.id)
+	if s.blobs.writers--; s.blobs.writers == 0 && s.current().pending {
+		signal(s.mirrorWake)
+	}
+}
+
+// SnapshotReader reads the bytes of a snapshot, which last until its Release
+// even if a newer one is taken or the store switches.
+type SnapshotReader struct {
+	blobHandle
+	header backend.Snapshot
+	next   int
+	unread []byte
+	sum    hash.Hash
+}
+
+// OpenSnapshot holds a snapshot, without I/O. It returns [backend.ErrNotFound] if that is gone.
+func (s *Store) OpenSnapshot(g backend.GroupID, h backend.Snapshot) (*SnapshotReader, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.openSnapshot(g, h)
+}
+
+func (s *Store) openSnapshot(g backend.GroupID, h backend.Snapshot) (*SnapshotReader, error) {
+	id := backend.BlobID{Group: g, Number: h.Blob}
+	switch {
+	case s.authority == nil:
+		return nil, ErrClosed
+	case h.Size > 0 && !s.blobLives(id):
+		return nil, fmt.Errorf("snapshot %d of group %d: %w", h.Index, g, backend.ErrNotFound)
+	}
+	s.holdBlob(id)
+	return &SnapshotReader{blobHandle: blobHandle{s: s, id: id}, header: h, sum: sha256.New()}, nil
+}
+
+// Chunk returns chunk n, for sending. It waits for the disk's budget.
+func (r *SnapshotReader) Chunk(n int) ([]byte, error) {
+	chunk, err := r.chunk(n)
+	r.s.budget.Spend(len(chunk))
+	return chunk, err
+}
+
+func (r *SnapshotReader) chunk(n int) (chunk []byte, err error) {
+	err = r.use(func(home *instance) (err error) {
+		chunk, err = home.Chunk(r.id, n)
+		return err
+	})
+	return chunk, err
+}
+
+// Read reads the bytes in order and at full speed, for restoring. It fails with
+// [backend.ErrDamaged] rather than give the last chunk of bytes with the wrong
+// sum, so a reader that stops short of io.EOF is told too.
+func (r *SnapshotReader) Read(p []byte) (int, error) {
+	if len(r.unread) == 0 {
+		if r.next == r.header.Chunks() {
+			return 0, io.EOF
+		}
+		chunk, err := r.chunk(r.next)
+		if err != nil {
+			return 0, fmt.Errorf("read snapshot %d of group %d: %w", r.header.Index, r.id.Group, asDamage(err))
+		}
+		r.sum.Write(chunk)
+		if r.next+1 == r.header.Chunks() && [sha256.Size]byte(r.sum.Sum(nil)) != r.header.Sum {
+			return 0, fmt.Errorf("%w: snapshot %d of group %d fails its SHA-256", backend.ErrDamaged, r.header.Index, r.id.Group)
+		}
+		r.unread = chunk
+		r.next++
+	}
+	n := copy(p, r.unread)
+	r.unread = r.unread[n:]
+	return n, nil
+}
+
+// Release lets the snapshot go. It does no I/O.
+func (r *SnapshotReader) Release() {
+	r.s.mu.Lock()
+	defer r.s.mu.Unlock()
+	if !r.released {
+		r.released = true
+		r.s.letGo(r.id)
+	}
+}

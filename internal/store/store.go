@@ -1,0 +1,284 @@
+// Package store is one host's durable state: its replicas, kept in an
+// authoritative backend, and perhaps followed by a mirror in another.
+//
+// It owns the STORE record, the mark that vouches for the disk, the writer that
+// gives all groups one sync, the life of snapshot blobs, and moving all of it to
+// another backend and back while it serves.
+//
+// It assumes the backend contract, and that a group never has two different
+// entries with one index and term (Raft's Log Matching).
+//
+// It guarantees that a write is durable in the authority before it is reported
+// done; that after any crash STORE names one backend that holds every such
+// write; that the authority changes only to a mirror that was read back and
+// found equal; and that writes wait for the mirror only during a switch, and
+// then for a bounded time. docs/storage.md has the argument.
+//
+// There are three lines of work: the writer (writer.go), the authority's upkeep
+// (upkeep.go) and the mirror (mirror.go). [Store.Run] gives each a goroutine.
+// Without it, the caller drives them with [Store.Flush] and [Store.Work].
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+const (
+	// tick is how long background work rests when it has nothing to do. It is
+	// also how long writes gather before the mirror gets them as one batch.
+	tick = 100 * time.Millisecond
+	// closePatience is how long Close waits for background work that hangs.
+	closePatience = 10 * time.Second
+)
+
+// Options say where a store is and which release opens it.
+type Options struct {
+	// Dir holds the store. RuntimeDir holds its mark, and should be on tmpfs;
+	// with "" no mark is kept.
+	Dir, RuntimeDir string
+	// FS and RuntimeFS reach those folders. They default to the real disk.
+	FS, RuntimeFS disk.FS
+	// Cluster and Host are recorded, and another's store is refused.
+	Cluster string
+	Host    backend.HostID
+
+	// Release is recorded as the last to write.
+	Release string
+	// Drivers are the release's backends. A new store is made on the first.
+	Drivers []backend.Driver
+	// Supports returns the release's highest level for a kind. The default is the first level.
+	Supports func(kind string) backend.Level
+
+	// TrustDisk keeps every standing when there is no mark.
+	TrustDisk bool
+	// Restored makes every replica stale.
+	Restored bool
+
+	Budget disk.BudgetOptions
+	// Now and Rand default to the real ones. With both set, and without Run,
+	// the same calls have the same outcome, down to the order of I/O.
+	Now  func() time.Duration
+	Rand func() uint64
+
+	// Logger and OnSync may be nil. OnSync is called by the writer after each sync.
+	Logger *slog.Logger
+	OnSync func(took time.Duration, bytes int)
+}
+
+// Store is an open store. Its methods are safe for concurrent use.
+type Store struct {
+	options Options
+	fs      disk.FS
+	bulk    disk.FS
+	budget  *disk.Budget
+	log     *slog.Logger
+	lock    io.Closer
+	mark    markFile
+	opened  []backend.Replica
+	// rereadBytes is the constant of that name, but in tests.
+	rereadBytes int64
+
+	// The locks are taken in this order. The writer needs recordMu only to raise a floor.
+	flushMu  sync.Mutex // the writer's step
+	mirrorMu sync.Mutex // the mirror's step
+	recordMu sync.Mutex // replacing STORE
+	record   atomic.Pointer[record]
+	mirror   mirror // under mirrorMu
+
+	// mu guards all that follows, and is never held across I/O or a sleep.
+	mu        sync.Mutex
+	settled   sync.Cond // the writer has finished a batch, or an instance has lost its last user
+	err       error
+	running   bool
+	closing   bool // Close has begun
+	sealed    bool // and has flushed for the last time
+	authority *instance
+	follower  *instance // the mirror, while it is open
+
+	queue    []Write
+	applying bool   // a batch is on its way to the authority
+	sequence uint64 // of the last batch synced
+	ledger   ledger
+	blobs    blobHolds
+	hold     *hold
+	// gateUntil is when new snapshots are no longer refused for a switch's sake.
+	gateUntil time.Duration
+	asked     requests
+	progress  progress
+	space     space
+
+	copying atomic.Bool
+
+	failed, quit                       chan struct{}
+	writerWake, upkeepWake, mirrorWake chan struct{}
+	writer, background                 sync.WaitGroup
+}
+
+// Boot returns the random id of this start.
+func (s *Store) Boot() uint64 { return s.current().boot }
+
+// Replicas returns the replicas as Open found them, with their standings
+// lowered, by group. Tombstones are included.
+func (s *Store) Replicas() []backend.Replica { return s.opened }
+
+// Floor returns the level below which no release can open the store.
+func (s *Store) Floor(kind string) backend.Level { return s.current().floor(kind) }
+
+// Entries reads from the authority, as [backend.Backend.Entries] does.
+func (s *Store) Entries(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
+	authority, err := s.borrowAuthority()
+	if err != nil {
+		return nil, err
+	}
+	defer s.giveBack(authority)
+	return authority.Entries(g, first, last, maxBytes)
+}
+
+// Work does one bounded step of background work, and reports whether there was any.
+func (s *Store) Work() bool {
+	kept := s.upkeep()
+	return s.mirrorStep() != rested || kept
+}
+
+// Run starts the goroutines that flush and work, and starts to pace bulk I/O.
+func (s *Store) Run() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.running || s.closing {
+		return
+	}
+	s.running = true
+	s.budget.Enforce(time.Sleep)
+	s.writer.Go(func() { s.repeat(s.Flush, s.writerWake, nil) })
+	s.background.Go(func() { s.repeat(s.upkeep, s.upkeepWake, time.Tick(2*tick)) })
+	s.background.Go(func() {
+		s.repeat(func() bool { return s.mirrorStep() == laboured }, s.mirrorWake, time.Tick(tick))
+	})
+}
+
+// repeat calls step until Close, and waits for a signal whenever it returns false.
+func (s *Store) repeat(step func() bool, wake <-chan struct{}, ticks <-chan time.Time) {
+	for {
+		for step() {
+		}
+		select {
+		case <-wake:
+		case <-ticks:
+		case <-s.quit:
+			return
+		}
+	}
+}
+
+func signal(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+// Failed is closed when an error has stopped the store.
+func (s *Store) Failed() <-chan struct{} { return s.failed }
+
+// Err returns the error that stopped the store, ErrClosed, or nil.
+func (s *Store) Err() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.err
+}
+
+// stop ends all writing for good, and returns the first error that did so.
+func (s *Store) stop(cause error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err == nil {
+		s.err = fmt.Errorf("the store in %s has stopped; check the disk and restart the host: %w", s.options.Dir, cause)
+		s.copying.Store(false)
+		close(s.failed)
+	}
+	return s.err
+}
+
+// Close finishes the writes that were submitted before it, and releases the store.
+func (s *Store) Close() error {
+	s.mu.Lock()
+	again, running := s.closing, s.running
+	s.closing = true
+	s.mu.Unlock()
+	if again {
+		return nil
+	}
+	close(s.quit)
+	s.budget.Enforce(nil)
+	s.writer.Wait()
+	s.Flush()
+	s.mu.Lock()
+	s.sealed = true
+	for s.applying {
+		s.settled.Wait()
+	}
+	s.mu.Unlock()
+	if !running {
+		return s.shutDown()
+	}
+	done := make(chan error, 1)
+	go func() {
+		s.background.Wait()
+		done <- s.shutDown()
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(closePatience):
+		return errors.New("every write is saved, but background I/O hangs; the store stays locked until that ends or the process exits")
+	}
+}
+
+func (s *Store) shutDown() error {
+	s.mirrorMu.Lock()
+	defer s.mirrorMu.Unlock()
+	var err error
+	if s.Err() == nil {
+		inStep := s.mirror.finish()
+		// The last sync number lets the next start notice an authority that has
+		// lost its tail, even if the machine has rebooted and the mark is gone.
+		err = s.amend(func(r *record) error {
+			r.inStep = inStep && r.mirror.instance == s.mirror.place.instance
+			return nil
+		})
+	}
+	return errors.Join(err, s.release())
+}
+
+// release closes whatever is open, once the reads in flight have ended.
+func (s *Store) release() error {
+	s.recordMu.Lock()
+	defer s.recordMu.Unlock()
+	s.mu.Lock()
+	if s.err == nil {
+		s.err = ErrClosed
+	}
+	authority, follower := s.authority, s.follower
+	s.authority, s.follower = nil, nil
+	for authority.inUse() || follower.inUse() {
+		s.settled.Wait()
+	}
+	s.mu.Unlock()
+	var err error
+	if follower != nil {
+		_ = follower.Close() // the next start reconciles whatever it finds
+	}
+	if authority != nil {
+		err = authority.Close()
+	}
+	return errors.Join(err, s.mark.close(), s.lock.Close())
+}

@@ -1,0 +1,94 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// spaceInterval is how often space is measured, and failed upkeep tried again.
+const spaceInterval = time.Second
+
+// space is what was last measured of the authority's disk. It is under Store.mu.
+type space struct {
+	usedBytes, freeBytes int64
+	measureAt, tidyAt    time.Duration
+}
+
+// upkeep is one step of giving back the authority's space. It has a goroutine
+// to itself, so that a mirror that hangs cannot make the disk fill.
+func (s *Store) upkeep() bool {
+	now := s.options.Now()
+	s.mu.Lock()
+	authority, last := s.authority, s.space
+	if s.err != nil || s.closing {
+		s.mu.Unlock()
+		return false
+	}
+	authority.users++
+	s.mu.Unlock()
+	defer s.giveBack(authority)
+
+	if now >= last.measureAt {
+		s.measureSpace(authority)
+	}
+	if now < last.tidyAt {
+		return false
+	}
+	more, err := s.tidy(authority)
+	if err != nil {
+		// No saved write depends on this. If the disk is gone, the writer will find out.
+		s.log.Warn("could not give back disk space; will try again", "err", err)
+		s.mu.Lock()
+		s.space.tidyAt = now + spaceInterval
+		s.mu.Unlock()
+	}
+	return more && err == nil
+}
+
+// tidy deletes one dead blob and takes one step of reclaiming. It reports
+// whether more may be left.
+func (s *Store) tidy(i *instance) (bool, error) {
+	if !i.tidying.TryLock() { // the instance has just changed roles
+		return false, nil
+	}
+	defer i.tidying.Unlock()
+	s.mu.Lock()
+	dead := slices.Clone(i.garbage[:min(1, len(i.garbage))])
+	s.mu.Unlock()
+	for _, id := range dead {
+		if err := i.DeleteBlob(id); err != nil {
+			return false, err
+		}
+		s.mu.Lock()
+		i.garbage = i.garbage[1:]
+		s.mu.Unlock()
+	}
+	more, err := i.Reclaim()
+	return more || len(dead) > 0, err
+}
+
+func (s *Store) measureSpace(authority *instance) {
+	used := authority.DiskBytes()
+	free, _ := s.fs.Free(s.current().authority.dir(s.options.Dir)) // only for show
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.space.usedBytes, s.space.freeBytes = used, free
+	s.space.measureAt = s.options.Now() + spaceInterval
+}
+
+// reserveBytes is the free space that a mirror must leave, so that the
+// authority can go on taking snapshots and starting files.
+func reserveBytes(authorityBytes int64) int64 { return max(128<<20, authorityBytes/10) }
+
+// sweep deletes the files of a former mirror, and then strikes it from STORE.
+func (s *Store) sweep(dropped place) error {
+	if err := disk.RemoveAll(s.bulk, dropped.dir(s.options.Dir)); err != nil {
+		return err
+	}
+	return s.amend(func(r *record) error {
+		r.dropping = slices.DeleteFunc(r.dropping, func(p place) bool { return p == dropped })
+		return nil
+	})
+}

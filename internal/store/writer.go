@@ -1,0 +1,165 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// Pin raises the floor of a kind.
+type Pin struct {
+	Kind  string
+	Level backend.Level
+}
+
+// Write is an atomic change to a store.
+type Write struct {
+	// Pins are synced into STORE before the updates are applied.
+	Pins    []Pin
+	Updates []backend.Update
+	// Done, unless nil, is called by the writer once the write is durable and
+	// the mark says so, or with the error that stopped the store.
+	Done func(error)
+}
+
+// Submit queues a write, which the store owns from here on. Writes take effect
+// and complete in order. It never blocks: the caller bounds the bytes outstanding.
+func (s *Store) Submit(w Write) {
+	s.mu.Lock()
+	s.queue = append(s.queue, w)
+	orphan := s.closing && s.running
+	s.mu.Unlock()
+	if orphan {
+		go s.Flush() // the writer may be gone, and Done is owed
+	}
+	signal(s.writerWake)
+}
+
+// Flush stores all queued writes with one sync, and reports whether there were any.
+func (s *Store) Flush() bool {
+	s.flushMu.Lock()
+	defer s.flushMu.Unlock()
+	s.mu.Lock()
+	if len(s.queue) == 0 {
+		s.mu.Unlock()
+		return false
+	}
+	s.awaitSwitch()
+	writes, authority, err := s.queue, s.authority, s.err
+	s.queue = make([]Write, 0, len(writes))
+	if err == nil && s.sealed {
+		err = ErrClosed
+	}
+	s.applying = err == nil
+	s.mu.Unlock()
+
+	if err == nil {
+		if err = s.save(authority, writes); err != nil {
+			err = s.stop(err)
+		}
+		s.mu.Lock()
+		s.applying = false
+		s.settled.Broadcast()
+		s.mu.Unlock()
+	}
+	for i := range writes {
+		if done := writes[i].Done; done != nil {
+			done(err)
+		}
+	}
+	return true
+}
+
+func (s *Store) save(authority *instance, writes []Write) error {
+	count, raises, floors := 0, false, s.current()
+	for i := range writes {
+		count += len(writes[i].Updates)
+		for _, p := range writes[i].Pins {
+			raises = raises || !floors.floor(p.Kind).Covers(p.Level)
+		}
+	}
+	if raises {
+		if err := s.raiseFloors(writes); err != nil {
+			return err
+		}
+	} else if count == 0 {
+		return nil
+	}
+	updates := writes[0].Updates
+	if len(writes) > 1 {
+		updates = make([]backend.Update, 0, count)
+		for i := range writes {
+			updates = append(updates, writes[i].Updates...)
+		}
+	}
+	// A pin alone still takes a sync number. Offline tools advance the record's
+	// generation, so that could not show that a copy predates the pin.
+	return s.commit(authority, updates)
+}
+
+func (s *Store) raiseFloors(writes []Write) error {
+	return s.amend(func(r *record) error {
+		for i := range writes {
+			for _, p := range writes[i].Pins {
+				r.pin(p)
+			}
+		}
+		return nil
+	})
+}
+
+// commit is the acknowledgement path: the authority, then the mark. A failure is
+// final, since a second sync can succeed without the first one's bytes.
+func (s *Store) commit(authority *instance, updates []backend.Update) error {
+	bytes, rewrites := 0, false
+	for i := range updates {
+		bytes += entryBytes(updates[i].Entries)
+		rewrites = rewrites || rewritesLog(&updates[i])
+	}
+	if rewrites {
+		s.mu.Lock()
+		s.ledger.announce(updates)
+		s.mu.Unlock()
+	}
+	sequence := s.sequence + 1 // only the writer changes it
+	s.budget.SyncStarted()
+	err := authority.Apply(backend.Batch{Sequence: sequence, Updates: updates})
+	if err == nil {
+		err = authority.Sync()
+	}
+	took := s.budget.SyncEnded(bytes)
+	if err != nil {
+		return fmt.Errorf("save a batch: %w", err)
+	}
+	if err := s.mark.advance(sequence, 0); err != nil {
+		return err
+	}
+
+	s.mu.Lock()
+	s.sequence = sequence
+	for i := range updates {
+		if superseded := s.ledger.post(&updates[i]); superseded.Number != 0 {
+			s.blobs.doubtful = append(s.blobs.doubtful, superseded)
+		}
+	}
+	// Only now: a later update of the batch may name a blob again.
+	for _, id := range s.blobs.doubtful {
+		s.review(id)
+	}
+	s.blobs.doubtful = s.blobs.doubtful[:0]
+	if s.ledger.tailBytes >= followBytes {
+		signal(s.mirrorWake)
+	}
+	s.mu.Unlock()
+	if s.options.OnSync != nil {
+		s.options.OnSync(took, bytes)
+	}
+	return nil
+}
+
+func entryBytes(entries []backend.Entry) (bytes int) {
+	for i := range entries {
+		bytes += entries[i].Size()
+	}
+	return bytes
+}

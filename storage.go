@@ -1,0 +1,169 @@
+package afloat
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/store"
+)
+
+// Reasons for which [Start] and the offline tools refuse a store. Each comes with its remedy.
+var (
+	// ErrNotStore means that the folder holds files, but no STORE record.
+	ErrNotStore = store.ErrNotStore
+	// ErrWrongStore means that the store is another host's, or another cluster's.
+	ErrWrongStore = store.ErrWrongStore
+	// ErrUnknownBackend means that this release does not link the backend.
+	ErrUnknownBackend = store.ErrUnknownBackend
+	// ErrStoreTooNew means that the store is committed to a level above this release's.
+	ErrStoreTooNew = store.ErrFloor
+	// ErrStoreLocked means that another process has the store open.
+	ErrStoreLocked = store.ErrLocked
+	// ErrStoreDamaged means that stored bytes are missing or fail their checksum.
+	ErrStoreDamaged = backend.ErrDamaged
+)
+
+// Errors of a migration. After any of them the authority serves on.
+var (
+	// ErrNoMirror means that the store has no mirror to act on.
+	ErrNoMirror = store.ErrNoMirror
+	// ErrNoSpace means that the mirror would leave its disk too full.
+	ErrNoSpace = store.ErrNoSpace
+	// ErrMismatch means that the mirror did not read back as the authority did.
+	ErrMismatch = store.ErrMismatch
+)
+
+type (
+	// StorageStatus describes a host's store, and the progress of its migration.
+	StorageStatus = store.Status
+	// StorageStage says what is being done to the mirror.
+	StorageStage = store.Stage
+	// StoreReport is what [InspectStore] finds.
+	StoreReport = store.Report
+	// StoreVerification is what [VerifyStore] has read.
+	StoreVerification = store.Verification
+)
+
+// The stages. A migration goes through copying, verifying and switching, and ends in following.
+const (
+	StorageIdle      = store.Idle
+	StorageCopying   = store.Copying
+	StorageVerifying = store.Verifying
+	StorageSwitching = store.Switching
+	StorageFollowing = store.Following
+	StoragePaused    = store.Paused
+	StorageDropping  = store.Dropping
+	StorageFailed    = store.Failed
+)
+
+// Storage moves a running host's data between backends. Its commands return
+// once the intent is durable. The host carries them out by itself, across
+// restarts too, and [Storage.Wait] waits for that.
+type Storage struct{ store *store.Store }
+
+// Storage returns the handle on the host's store.
+func (h *Host) Storage() *Storage { return &Storage{h.store} }
+
+// Status never waits for the disk.
+func (s *Storage) Status() StorageStatus { return s.store.Status() }
+
+// Migrate mirrors the store onto the named backend, verifies the mirror by
+// reading both back, and switches to it. The old backend is kept as the mirror,
+// and naming that is the way back. Naming the authority cancels a pending switch.
+//
+// A new mirror goes under dir, which may be on another disk, or with "" inside the store.
+func (s *Storage) Migrate(to, dir string) error { return s.store.Migrate(to, dir) }
+
+// Pause stops all work on the mirror, and keeps what has been copied.
+func (s *Storage) Pause() error { return s.store.Pause() }
+
+// Resume undoes Pause.
+func (s *Storage) Resume() error { return s.store.Resume() }
+
+// Abort gives up a migration that has not switched, and drops its mirror. A
+// mirror that is the way back is kept, unless it differs from the authority.
+func (s *Storage) Abort() error { return s.store.Abort() }
+
+// DropMirror deletes the mirror. To go back after that takes a whole new copy.
+func (s *Storage) DropMirror() error { return s.store.DropMirror() }
+
+// Verify begins to read all of both backends back, and compare them.
+func (s *Storage) Verify() error { return s.store.Verify() }
+
+// Wait returns once the commands so far are carried out, or the mirror has
+// failed or been paused. It calls progress, unless nil, as it goes. When ctx
+// ends only the waiting does.
+func (s *Storage) Wait(ctx context.Context, progress func(StorageStatus)) error {
+	poll := time.NewTicker(20 * time.Millisecond)
+	defer poll.Stop()
+	for {
+		status := s.Status()
+		if progress != nil {
+			progress(status)
+		}
+		switch {
+		case status.Err != nil:
+			return status.Err
+		case status.Stage == StoragePaused:
+			return errors.New("afloat: the mirror is paused; resume it to go on")
+		case status.Stage == StorageIdle, status.Stage == StorageFollowing:
+			return nil
+		}
+		select {
+		case <-poll.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Backup writes the store's canonical form, which [ImportStore] reads onto any
+// backend. Each group is as it was at one moment, but not all at the same one.
+func (s *Storage) Backup(w io.Writer) error { return s.store.Backup(w) }
+
+// InspectStore describes a stopped store, and changes nothing.
+//
+// Like the other offline tools it needs only c.Dir and c.Release, and
+// c.RuntimeDir if the host sets that. The cluster and host are read from the store.
+func InspectStore(c Config) (StoreReport, error) { return store.Inspect(c.storeOptions()) }
+
+// VerifyStore reads all of a stopped store, checks every checksum, and compares
+// the mirror with the authority. It changes nothing.
+func VerifyStore(c Config) (StoreVerification, error) { return store.VerifyOffline(c.storeOptions()) }
+
+// RollbackStore makes the named backend the authority of a stopped store, with
+// the same checks as [Storage.Migrate], and does nothing if it already is. It is
+// for a host on which the new release will not serve. With "" it switches to the
+// backend that was the authority last, so a second call would undo the first.
+func RollbackStore(c Config, to string) error { return store.Rollback(c.storeOptions(), to) }
+
+// ExportStore is [Storage.Backup] for a stopped store.
+func ExportStore(c Config, w io.Writer) error { return store.Export(c.storeOptions(), w) }
+
+// ImportStore makes a store for host c.ID in the empty folder c.Dir, from a
+// backup, on the named backend or with "" the release's first. Its replicas are
+// stale: each catches up with its group before it votes or answers.
+func ImportStore(c Config, to string, r io.Reader) error {
+	if c.ID == 0 {
+		return errors.New("afloat: a backup does not say which host it is for; set Config.ID")
+	}
+	c.Cluster = cmp.Or(c.Cluster, "afloat")
+	return store.Import(c.storeOptions(), to, r)
+}
+
+// ForgetMark deletes a stopped store's mark from the runtime folder, as a reboot
+// would. Call it before deleting a store for good.
+func ForgetMark(c Config) error { return store.ForgetMark(c.storeOptions()) }
+
+func (c *Config) storeOptions() store.Options {
+	return store.Options{
+		Dir: c.Dir, RuntimeDir: cmp.Or(c.RuntimeDir, defaultRuntimeDir()), FS: c.FS,
+		Cluster: c.Cluster, Host: c.ID, TrustDisk: c.TrustDisk,
+		Release: c.Release.Name, Drivers: c.Release.Backends, Supports: c.supports,
+		Budget: c.Budget, Logger: c.Logger, OnSync: c.Events.Sync,
+	}
+}
