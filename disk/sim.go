@@ -245,3 +245,10 @@ func drawLuck(random *rand.Rand) luck {
 }
 
 func (l luck) holds() bool { return l.random.IntN(100) < l.percent }
+
+// Reseed starts the disk's luck afresh, so that clones of one disk can differ in it.
+func (s *Sim) Reseed(seed uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.source.Seed(seed, math.MaxUint32)
+}
