@@ -1,0 +1,91 @@
+// Package roster keeps every group's record in memory for a backend that is
+// built on a key-value engine, and works out what each update means for them.
+// The engine is then left with plain writes. Callers bring their own lock.
+package roster
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// Roster holds the record of each stored group.
+type Roster map[backend.GroupID]*backend.Replica
+
+// Effect is what an update drops, once its fields are held against the record.
+type Effect struct {
+	// Erased means that a stored group lost its state and entries.
+	Erased bool
+	// Cut, unless 0, is the first stored entry dropped from the end.
+	Cut uint64
+	// Compacted means that the base of a stored group moved on.
+	Compacted bool
+}
+
+// Apply changes a group's record by one update. After an error, which means
+// that the update breaks the contract, the roster must not be used.
+func (ro Roster) Apply(u *backend.Update) (effect Effect, err error) {
+	r := ro[u.Group]
+	if u.Erase && r != nil {
+		delete(ro, u.Group)
+		r, effect.Erased = nil, true
+	}
+	if r == nil {
+		if u.State == nil {
+			if u.Erase && len(u.Entries) == 0 {
+				return effect, nil
+			}
+			return effect, fmt.Errorf("group %d is not stored, and its update has no state", u.Group)
+		}
+		r = &backend.Replica{State: *u.State}
+		ro[u.Group] = r
+	}
+	if cut := max(u.Cut, r.Base.Index+1); u.Cut != 0 && cut <= r.Last {
+		effect.Cut, r.Last = cut, cut-1
+	}
+	if s := u.State; s != nil {
+		if s.Group != u.Group || s.Base.Index < r.Base.Index {
+			return effect, fmt.Errorf("group %d, with base %d, was given a state of group %d with base %d",
+				u.Group, r.Base.Index, s.Group, s.Base.Index)
+		}
+		effect.Compacted = s.Base.Index > r.Base.Index
+		r.State, r.Last = *s, max(r.Last, s.Base.Index)
+	}
+	for i := range u.Entries {
+		if index := u.Entries[i].Index; index != r.Last+1 || index == math.MaxUint64 {
+			return effect, fmt.Errorf("group %d: entry %d cannot follow entry %d", u.Group, index, r.Last)
+		}
+		r.Last++
+	}
+	return effect, nil
+}
+
+// Replica returns one group's record, or ErrNotFound.
+func (ro Roster) Replica(group backend.GroupID) (backend.Replica, error) {
+	if r := ro[group]; r != nil {
+		return *r, nil
+	}
+	return backend.Replica{}, fmt.Errorf("group %d: %w", group, backend.ErrNotFound)
+}
+
+// Replicas returns every record, by group.
+func (ro Roster) Replicas() []backend.Replica {
+	byGroup := func(a, b *backend.Replica) int { return cmp.Compare(a.Group, b.Group) }
+	replicas := make([]backend.Replica, 0, len(ro))
+	for _, r := range slices.SortedFunc(maps.Values(ro), byGroup) {
+		replicas = append(replicas, *r)
+	}
+	return replicas
+}
+
+// Holds returns ErrNotFound unless all entries from first to last are stored.
+func (ro Roster) Holds(group backend.GroupID, first, last uint64) error {
+	if r := ro[group]; r == nil || first <= r.Base.Index || first > last || last > r.Last {
+		return fmt.Errorf("group %d, entries %d to %d: %w", group, first, last, backend.ErrNotFound)
+	}
+	return nil
+}

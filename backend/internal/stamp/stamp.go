@@ -1,0 +1,187 @@
+// Package stamp keeps two small files beside a key-value engine, for what the
+// engine cannot be trusted to notice. INSTANCE says whose folder this is, and
+// that its creation finished. SYNCED says how many commits are known to have
+// been durable, so that an engine which quietly comes back with fewer is caught.
+//
+// SYNCED is written after each sync, but is not itself synced until the close.
+// It is therefore never ahead of the truth, exact unless power was lost, and
+// costs no wait for the disk. The bytes are described in docs/formats/pebble.md.
+package stamp
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+const (
+	// Magic begins every stamp.
+	Magic = "AFLSTMP1"
+	// Bytes is the size of a stamp.
+	Bytes = len(Magic) + 8 + 8 + crc32.Size
+
+	instanceName = "INSTANCE"
+	syncedName   = "SYNCED"
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Append appends a stamp, which says that an instance has synced so many commits.
+func Append(b []byte, instance, commits uint64) []byte {
+	start := len(b)
+	b = binary.BigEndian.AppendUint64(append(b, Magic...), instance)
+	b = binary.BigEndian.AppendUint64(b, commits)
+	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b[start:], castagnoli))
+}
+
+// Decode reads the stamp at the front of b.
+func Decode(b []byte) (instance, commits uint64, ok bool) {
+	const sumAt = Bytes - crc32.Size
+	if len(b) < Bytes || string(b[:len(Magic)]) != Magic ||
+		binary.BigEndian.Uint32(b[sumAt:]) != crc32.Checksum(b[:sumAt], castagnoli) {
+		return 0, 0, false
+	}
+	return binary.BigEndian.Uint64(b[len(Magic):]), binary.BigEndian.Uint64(b[len(Magic)+8:]), true
+}
+
+// Folder is an instance's folder, claimed. It is for one goroutine at a time.
+type Folder struct {
+	options backend.Options
+	lock    io.Closer // nil if read-only
+	file    disk.File // SYNCED; nil if read-only
+	synced  uint64
+}
+
+// Claim locks the folder, unless it is only to be read, and checks that it is
+// this instance's. With o.Create, it checks that the folder is empty instead.
+func Claim(o backend.Options) (_ *Folder, err error) {
+	if o.Create {
+		if o.ReadOnly {
+			return nil, errors.New("an instance cannot be created read-only")
+		}
+		if err := o.FS.MkdirAll(o.Dir); err != nil {
+			return nil, err
+		}
+	} else if err := checkInstance(o); err != nil {
+		return nil, err
+	}
+	f := &Folder{options: o}
+	path := filepath.Join(o.Dir, syncedName)
+	defer func() {
+		if err != nil {
+			f.release()
+		}
+	}()
+	if !o.ReadOnly {
+		if f.lock, err = o.FS.Lock(o.Dir); err != nil {
+			return nil, err
+		}
+	}
+	if o.Create {
+		if list, err := o.FS.List(o.Dir); err != nil {
+			return nil, err
+		} else if len(list) > 0 {
+			return nil, fmt.Errorf("cannot create an instance in %s: it is not empty", o.Dir)
+		}
+		f.file, err = o.FS.Create(path)
+		return f, err
+	}
+	data, err := disk.ReadFile(o.FS, path)
+	if err != nil {
+		return nil, missing(err)
+	}
+	// A write that was never synced may have left anything. It proves nothing.
+	if instance, commits, ok := Decode(data); ok && instance == o.Instance {
+		f.synced = commits
+	}
+	if !o.ReadOnly {
+		if f.file, err = o.FS.Edit(path); err == nil {
+			err = o.FS.SyncDir(o.Dir) // its creator may have been killed just before this
+		}
+	}
+	return f, err
+}
+
+func checkInstance(o backend.Options) error {
+	path := filepath.Join(o.Dir, instanceName)
+	data, err := disk.ReadFile(o.FS, path)
+	if err != nil {
+		return missing(err)
+	}
+	instance, _, ok := Decode(data)
+	if !ok {
+		return fmt.Errorf("%w: %s fails its checksum", backend.ErrDamaged, path)
+	}
+	if instance != o.Instance {
+		return fmt.Errorf("%w: %s holds instance %x, not %x", backend.ErrDamaged, o.Dir, instance, o.Instance)
+	}
+	return nil
+}
+
+func missing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %v", backend.ErrDamaged, err)
+	}
+	return err
+}
+
+// Synced returns how many commits are known to have been durable.
+func (f *Folder) Synced() uint64 { return f.synced }
+
+// Raise records that so many commits are known to have been durable.
+func (f *Folder) Raise(commits uint64) error {
+	if commits <= f.synced {
+		return nil
+	}
+	f.synced = commits
+	return f.write()
+}
+
+func (f *Folder) write() error {
+	if f.file == nil {
+		return nil
+	}
+	_, err := f.file.WriteAt(Append(make([]byte, 0, Bytes), f.options.Instance, f.synced), 0)
+	return err
+}
+
+// Recovered ends an opening, in which the engine came back with so many durable
+// commits. Too few are ErrDamaged. If the instance is new, it exists from now on.
+func (f *Folder) Recovered(commits uint64) error {
+	o := f.options
+	if commits < f.synced {
+		return fmt.Errorf("%w: %s holds %d commits, but %d were synced", backend.ErrDamaged, o.Dir, commits, f.synced)
+	}
+	f.synced = commits
+	if err := f.write(); err != nil || !o.Create {
+		return err
+	}
+	if err := o.FS.SyncDir(o.Dir); err != nil {
+		return err
+	}
+	return disk.ReplaceFile(o.FS, filepath.Join(o.Dir, instanceName), Append(nil, o.Instance, 0))
+}
+
+// Close makes SYNCED durable if it can, and unlocks the folder.
+func (f *Folder) Close() {
+	if f.file != nil {
+		_ = f.file.Sync() // an older count is still a true one
+	}
+	f.release()
+}
+
+func (f *Folder) release() {
+	if f.file != nil {
+		_ = f.file.Close()
+	}
+	if f.lock != nil {
+		_ = f.lock.Close()
+	}
+}

@@ -1,0 +1,120 @@
+package pebble
+
+import (
+	"io"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// file is one of Pebble's open files.
+type file struct {
+	files *files
+	name  string
+	// compacted means that a compaction is writing the file.
+	compacted bool
+	// direct is nil if the file was never really made. paced is a second
+	// handle, opened when it is first needed.
+	direct, paced disk.File
+	size          int64 // when it was opened, which is when Pebble asks
+	offset        int64 // of the next Read or Write
+}
+
+// change picks a handle anew for each call: a compaction can become urgent midway.
+func (f *file) change(do func(disk.File) error) {
+	f.files.fuse.change(func() (err error) {
+		if !f.compacted || f.files.level0.urgent() {
+			return do(f.direct)
+		}
+		if f.paced == nil {
+			if f.paced, err = f.files.bulk.Edit(f.name); err != nil {
+				return err
+			}
+		}
+		return do(f.paced)
+	})
+}
+
+func (f *file) Write(p []byte) (int, error) {
+	f.offset += int64(len(p))
+	return f.WriteAt(p, f.offset-int64(len(p)))
+}
+
+func (f *file) WriteAt(p []byte, offset int64) (int, error) {
+	f.change(func(handle disk.File) error {
+		_, err := handle.WriteAt(p, offset)
+		return err
+	})
+	return len(p), nil
+}
+
+func (f *file) Sync() error {
+	f.change(disk.File.Sync)
+	return nil
+}
+
+func (f *file) Read(p []byte) (int, error) {
+	n, err := f.ReadAt(p, f.offset)
+	if f.offset += int64(n); n > 0 && err == io.EOF {
+		err = nil
+	}
+	return n, err
+}
+
+// ReadAt fails once the fuse has blown, which ends compactions early.
+func (f *file) ReadAt(p []byte, offset int64) (int, error) {
+	if err := f.files.fuse.err(); err != nil {
+		return 0, readError{err}
+	}
+	n, err := f.direct.ReadAt(p, offset)
+	if n == len(p) {
+		return n, nil
+	}
+	return n, refused(err)
+}
+
+func (f *file) Stat() (vfs.FileInfo, error) { return fileInfo{name: f.name, size: f.size}, nil }
+
+func (f *file) Close() error {
+	if _, open := f.files.open.LoadAndDelete(f); !open {
+		return nil
+	}
+	for _, handle := range []disk.File{f.direct, f.paced} {
+		if handle != nil {
+			_ = handle.Close() // what had to be durable was synced
+		}
+	}
+	return nil
+}
+
+func (f *file) SyncData() error                         { return f.Sync() }
+func (f *file) SyncTo(int64) (fullSync bool, err error) { return true, f.Sync() }
+func (*file) Preallocate(int64, int64) error            { return nil }
+func (*file) Prefetch(int64, int64) error               { return nil }
+func (*file) Fd() uintptr                               { return vfs.InvalidFd }
+
+// folder is an open folder, which Pebble only syncs.
+type folder struct{ *file }
+
+func (f folder) Sync() error {
+	f.files.fuse.change(func() error { return f.files.fs.SyncDir(f.name) })
+	return nil
+}
+
+type fileInfo struct {
+	name string
+	size int64
+	mode fs.FileMode
+}
+
+func (i fileInfo) Name() string         { return filepath.Base(i.name) }
+func (i fileInfo) Size() int64          { return i.size }
+func (i fileInfo) Mode() fs.FileMode    { return i.mode }
+func (i fileInfo) IsDir() bool          { return i.mode.IsDir() }
+func (fileInfo) ModTime() time.Time     { return time.Time{} }
+func (fileInfo) Sys() any               { return nil }
+func (fileInfo) DeviceID() vfs.DeviceID { return vfs.DeviceID{} }

@@ -1,0 +1,182 @@
+// Package pebble is a backend on the Pebble key-value engine.
+//
+// It owns one Pebble database, which holds states and entries, and a folder of
+// blobs. It assumes of the disk only what package disk does, and reaches it only
+// through [backend.Options]. Pebble alone would end the process on some I/O
+// errors, and open without complaint after losing synced writes to damage; here
+// the first is an error (see fuse.go) and the second is [backend.ErrDamaged]
+// (see recover.go). The bytes are described in docs/formats/pebble.md.
+package pebble
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/backend/internal/blobdir"
+	"github.com/afloat-raft/afloat/backend/internal/roster"
+	"github.com/afloat-raft/afloat/backend/internal/stamp"
+)
+
+var (
+	errClosed   = errors.New("the backend is closed")
+	errReadOnly = errors.New("the backend is open for reading only")
+)
+
+// Driver returns the driver named "pebble".
+func Driver(opts ...Option) backend.Driver {
+	s := defaultSettings
+	for _, opt := range opts {
+		opt(&s)
+	}
+	return backend.Driver{Name: "pebble", Open: func(o backend.Options) (backend.Backend, error) {
+		b, err := open(o, s)
+		if err != nil {
+			return nil, fmt.Errorf("open pebble in %s: %w", o.Dir, err)
+		}
+		return b, nil
+	}}
+}
+
+// instance is an open backend.
+type instance struct {
+	*blobdir.Dir
+	options backend.Options
+	folder  *stamp.Folder
+	files   *files
+	fuse    *fuse
+	level0  *level0
+	values  valuePolicy
+
+	// db is used only inside use. gate is held for reading by each use, and for
+	// writing to close db.
+	db        *pebble.DB
+	gate      sync.RWMutex
+	dbClosed  chan struct{}
+	closeOnce sync.Once
+
+	// mu is held across each commit, so that the fields below always agree with
+	// what a new iterator sees. It is not held across a sync or a read.
+	mu     sync.RWMutex
+	head   head
+	roster roster.Roster
+	// garbage has the groups that may have runs before their base.
+	garbage map[backend.GroupID]struct{}
+	// erasures counts erased groups, whose indexes may be used again.
+	erasures uint64
+	batch    *pebble.Batch
+	scratch  []byte
+}
+
+func open(o backend.Options, s settings) (_ *instance, err error) {
+	if o.Bulk == nil {
+		o.Bulk = o.FS
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	b := &instance{
+		options: o, fuse: newFuse(), level0: newLevel0(), dbClosed: make(chan struct{}),
+		roster: roster.Roster{}, garbage: map[backend.GroupID]struct{}{},
+	}
+	b.files = &files{dir: filepath.Join(o.Dir, "db"), fs: o.FS, bulk: o.Bulk, fuse: b.fuse, level0: b.level0}
+	if b.folder, err = stamp.Claim(o); err != nil {
+		return nil, err
+	}
+	if err = b.prepare(); err == nil {
+		err = b.use(func() (err error) {
+			b.db, err = pebble.Open(b.files.dir, b.engineOptions(s))
+			return classify(err)
+		})
+	}
+	go b.watch()
+	if err == nil {
+		err = b.use(b.load)
+	}
+	if err == nil {
+		b.Dir, err = blobdir.Open(o)
+	}
+	if err == nil {
+		err = b.folder.Recovered(b.head.commits)
+	}
+	if err != nil {
+		b.release()
+		return nil, err
+	}
+	return b, nil
+}
+
+// use runs f, which may call Pebble, unless the fuse has blown. Since Pebble is
+// not told of failed writes, f's success counts only if the fuse still holds.
+func (b *instance) use(f func() error) (err error) {
+	b.gate.RLock()
+	defer b.gate.RUnlock()
+	if err := b.fuse.err(); err != nil {
+		return err
+	}
+	defer func() {
+		if r := recover(); r != nil {
+			b.fuse.panicked.Store(true)
+			b.fuse.blow(fmt.Errorf("pebble panicked: %v", r))
+		}
+		if cause := b.fuse.err(); cause != nil {
+			err = cause
+		}
+	}()
+	return f()
+}
+
+// watch follows the shape of the tree until the fuse blows, and then closes
+// Pebble at once, which would otherwise retry its compactions for ever.
+func (b *instance) watch() {
+	defer close(b.dbClosed)
+	for b.db != nil && b.fuse.err() == nil {
+		_ = b.use(func() error {
+			metrics := b.db.Metrics()
+			b.level0.setDepth(int(metrics.Levels[0].Sublevels))
+			b.values.observe(metrics)
+			return nil
+		})
+		select {
+		case <-b.level0.stale:
+		case <-b.fuse.blown:
+		}
+	}
+	b.gate.Lock()
+	defer b.gate.Unlock()
+	// After a panic Pebble may hold its own locks, so it is abandoned instead.
+	if b.db != nil && !b.fuse.panicked.Load() {
+		_ = b.db.Close() // it no longer reaches the disk
+	}
+	b.files.closeAll()
+}
+
+// Close syncs if it can, and then stops as a kill would, which spares it the
+// wait for compactions and leaves one way to start instead of two.
+func (b *instance) Close() error {
+	b.closeOnce.Do(func() {
+		_ = b.Sync()
+		b.release()
+	})
+	return nil
+}
+
+func (b *instance) release() {
+	b.fuse.blow(errClosed)
+	<-b.dbClosed
+	b.folder.Close()
+}
+
+func (b *instance) DiskBytes() int64 {
+	total := b.Dir.DiskBytes()
+	list, _ := b.options.FS.List(b.files.dir) // it is only an estimate
+	for _, info := range list {
+		total += info.Size
+	}
+	return total
+}

@@ -1,0 +1,93 @@
+package pebble
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// reclaimGroups is how many groups one step of Reclaim looks at.
+const reclaimGroups = 256
+
+// Reclaim deletes the runs that lie wholly before their group's base. Apply
+// leaves them, because it would have to read to learn where they end. Pebble's
+// compactions then give the space back in their own time.
+func (b *instance) Reclaim() (more bool, err error) {
+	if b.options.ReadOnly {
+		return false, nil
+	}
+	err = b.write(func() error {
+		replicas, erasures, it, err := b.takeGarbage()
+		if it == nil {
+			return err
+		}
+		var kept []run
+		for i := range replicas {
+			if r, found := firstKept(it, &replicas[i]); found {
+				kept = append(kept, r)
+			}
+			if it.Error() != nil {
+				break
+			}
+		}
+		if err := it.Close(); err != nil {
+			return classify(err)
+		}
+
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		// A base never moves back, so what was garbage still is, unless its
+		// group has been erased and begun again.
+		if erasures != b.erasures {
+			for _, r := range kept {
+				b.garbage[r.group] = struct{}{}
+			}
+			kept = nil
+		}
+		if more = len(b.garbage) > 0; len(kept) == 0 {
+			return nil
+		}
+		for _, r := range kept {
+			b.dropRuns(run{group: r.group}, r)
+		}
+		return b.commit(b.head.sequence)
+	})
+	return more && err == nil, err
+}
+
+// takeGarbage returns some groups that may have garbage, and an iterator that
+// agrees with their records. The iterator is nil if there are none.
+func (b *instance) takeGarbage() (replicas []backend.Replica, erasures uint64, it *pebble.Iterator, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for group := range b.garbage {
+		if len(replicas) == reclaimGroups {
+			break
+		}
+		if delete(b.garbage, group); b.roster[group] != nil {
+			replicas = append(replicas, *b.roster[group])
+		}
+	}
+	if len(replicas) > 0 {
+		it, err = b.db.NewIter(nil)
+	}
+	return replicas, b.erasures, it, err
+}
+
+// firstKept returns where the runs that a replica needs begin, if others come before.
+func firstKept(it *pebble.Iterator, r *backend.Replica) (kept run, found bool) {
+	kept = run{group: r.Group, first: r.Base.Index + 1}
+	it.SetBounds(run{group: r.Group}.key(), run{group: r.Group, first: kept.first + 1}.key())
+	if r.Last > r.Base.Index {
+		if !it.Last() {
+			return run{}, false
+		}
+		holder, err := decodeRun(it.Key())
+		if err != nil {
+			return run{}, false // a read will report it
+		}
+		// Not its count: a cut may replace it meanwhile with a shorter run.
+		kept.first = holder.first
+	}
+	return kept, it.SeekLT(kept.key())
+}

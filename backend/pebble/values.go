@@ -1,0 +1,136 @@
+package pebble
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"math"
+	"math/bits"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// A flush writes runs to value files (Pebble calls them blob files), and
+// compactions then move only keys. Entries die in about the order of their
+// birth, so those files mostly empty by themselves.
+//
+// Pebble v2.1.7 has two panics here, both on background goroutines. Its job for
+// rewriting a value file panics on any failed read, so it is off, and ordinary
+// compactions do that work. And it panics on opening a value file that is
+// missing or has a bad footer, so it is never left to find that out for itself.
+
+const (
+	valuesSuffix      = ".blob"
+	valuesFooterBytes = 38
+	// valuesDepth is how many value files a key range may be spread over.
+	valuesDepth = 512
+)
+
+// valuePolicy decides when compactions copy values instead of pointing at them.
+type valuePolicy struct {
+	// slackBytes of dead values are tolerated however few are live.
+	slackBytes uint64
+	// checked means that checkValueFiles has passed.
+	checked  atomic.Bool
+	wasteful atomic.Bool
+}
+
+// observe turns copying on while most values are dead, as happens when slow
+// groups pin the files that busy ones have left. A copy then frees more than it writes.
+func (p *valuePolicy) observe(m *pebble.Metrics) {
+	live, all := m.BlobFiles.ReferencedValueSize, m.BlobFiles.ValueSize
+	p.wasteful.Store(all > 2*live+p.slackBytes)
+}
+
+func (p *valuePolicy) current() pebble.ValueSeparationPolicy {
+	depth := valuesDepth
+	if !p.checked.Load() {
+		depth = math.MaxInt32
+	} else if p.wasteful.Load() {
+		depth = 1
+	}
+	return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 64, MaxBlobReferenceDepth: depth, TargetGarbageRatio: 1}
+}
+
+// checkValueFiles makes sure that every value file in use exists. Compactions
+// are running, so it counts only those in use both before and after it looks.
+func (b *instance) checkValueFiles() error {
+	before, err := valueFilesInUse(b.db)
+	if err != nil {
+		return err
+	}
+	list, err := b.options.FS.List(b.files.dir)
+	if err != nil {
+		return err
+	}
+	for _, info := range list {
+		delete(before, info.Name)
+	}
+	after, err := valueFilesInUse(b.db)
+	for name := range before {
+		if after[name] {
+			return damagedValues(name, "is missing")
+		}
+	}
+	b.values.checked.Store(err == nil)
+	return err
+}
+
+func valueFilesInUse(db *pebble.DB) (map[string]bool, error) {
+	levels, err := db.SSTables()
+	numbers := map[uint64]bool{}
+	for _, tables := range levels {
+		for i := range tables {
+			for _, number := range tables[i].GetBlobReferenceFiles() {
+				numbers[uint64(number)] = true
+			}
+		}
+	}
+	names := map[string]bool{}
+	for number := range numbers {
+		names[fmt.Sprintf("%06d%s", number, valuesSuffix)] = true
+	}
+	return names, classify(err)
+}
+
+// damagedValues makes an error that Pebble takes for a failed read.
+func damagedValues(name, how string) error {
+	return readError{fmt.Errorf("%w: %s %s", backend.ErrDamaged, name, how)}
+}
+
+// valuesFile is a value file, open for reading.
+type valuesFile struct{ *file }
+
+func (fsys *files) openValues(name string) (valuesFile, error) {
+	f, err := fsys.openToRead(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return valuesFile{}, damagedValues(name, "is missing")
+	} else if err == nil && f.size < valuesFooterBytes {
+		_ = f.Close()
+		return valuesFile{}, damagedValues(name, "is cut short")
+	}
+	return valuesFile{f}, err
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// ReadAt checks the footer, which begins with its checksum, as Pebble reads it.
+func (f valuesFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.file.ReadAt(p, offset)
+	if err == io.EOF {
+		return 0, damagedValues(f.name, "is cut short")
+	}
+	if err == nil && n == valuesFooterBytes && offset == f.size-valuesFooterBytes {
+		const mask = 0xa282ead8 // as LevelDB stores its checksums
+		if bits.RotateLeft32(crc32.Checksum(p[crc32.Size:], castagnoli), -15)+mask != binary.LittleEndian.Uint32(p) {
+			return 0, damagedValues(f.name, "has a footer that fails its checksum")
+		}
+	}
+	return n, err
+}
