@@ -1,6 +1,7 @@
 package flat
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -87,10 +88,13 @@ func TestLongLivesWithManyFailuresAgreeWithTheModel(t *testing.T) {
 		for range 10 {
 			failure := []error{disk.ErrCrashed, syscall.EIO}[r.random.IntN(2)]
 			failAt(r.sim, r.random.IntN(400), failure)
-			if r.churn(80) == nil {
+			// The log may also have failed in a sync of Reclaim's, after the last batch.
+			if err := cmp.Or(r.churn(80), r.writer.failure); err == nil {
 				r.sim.SetFault(nil)
 				r.settle()
 				r.must(r.agrees(r.instance))
+			} else if !errors.Is(err, failure) {
+				t.Fatalf("seed %d: %v", seed, err)
 			}
 			moved = moved || len(r.segmentsOf(movedKind)) > 0
 			reused = reused || r.writer.active.size.Load() > int64(r.writer.offset)+r.segmentBytes/4
