@@ -1,12 +1,14 @@
 package transport
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/wire/wiretest"
 )
@@ -93,4 +95,42 @@ func BenchmarkDown(b *testing.B) {
 	slices.Sort(times)
 	b.ReportMetric(float64(times[len(times)/2].Microseconds()), "median-µs")
 	b.ReportMetric(float64(times[len(times)-1].Microseconds()), "worst-µs")
+}
+
+// BenchmarkQuietPeers weighs a host that has two lanes open to each of 120 peers.
+func BenchmarkQuietPeers(b *testing.B) {
+	const peers = 120
+	for b.Loop() {
+		hub := newHost(b, 1000)
+		for id := range backend.HostID(peers) {
+			hub.SetPeer(id+1, newHost(b, id+1).addr)
+		}
+		before := memoryInUse()
+		for id := range backend.HostID(peers) {
+			hub.Send(id+1, append(wiretest.Heartbeats(2), wiretest.Appends(1, 128)...))
+		}
+		eventually(b, "all lanes are up", func() bool {
+			return !slices.ContainsFunc(hub.Peers(), func(p PeerStatus) bool { return p.MessagesSent < 3 }) && len(hub.Peers()) == peers
+		})
+		b.ReportMetric(float64(memoryInUse()-before)/(2*2*peers), "bytes/end")
+	}
+}
+
+func memoryInUse() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc + stats.StackInuse)
+}
+
+// BenchmarkHeal times the worst case after a cut: the network is back at once, but the
+// connection has become a black hole.
+func BenchmarkHeal(b *testing.B) {
+	var network network
+	from, to := pair(b, both(network.use, func(_ *Options, l *limits) { *l = defaultLimits }), plain)
+	from.reach(b, to, raft.MsgHeartbeat)
+	for b.Loop() {
+		network.deadUpTo.Store(network.dials.Load())
+		from.reach(b, to, raft.MsgVote)
+	}
 }

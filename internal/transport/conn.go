@@ -23,7 +23,15 @@ const (
 // writeBytes is about how much is encoded before it is written.
 const writeBytes = 256 << 10
 
+// Write buffers are shared by all connections, so that a quiet one holds none.
 var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// recycleBuffer lets a huge buffer go, which steady traffic would keep alive for ever.
+func recycleBuffer(buf *[]byte) {
+	if *buf = (*buf)[:0]; cap(*buf) <= 4<<20 {
+		writeBuffers.Put(buf)
+	}
+}
 
 // conn is a connection whose handshake is done.
 type conn struct {
@@ -91,13 +99,13 @@ func (c *conn) tryWrite(p *peer, msgs []raft.Message) {
 	msgs = c.readable(msgs)
 	if len(msgs) > 0 && !c.isClosed() {
 		buf := writeBuffers.Get().(*[]byte)
-		*buf = c.encoder.Encode((*buf)[:0], msgs)
+		*buf = c.encoder.Encode(*buf, msgs)
 		c.activeAt.Store(p.t.ticks.Load())
 		if c.tryWriteFrames(p, *buf) {
 			p.sent.Add(uint64(len(msgs)))
 			offered -= len(msgs)
 		}
-		writeBuffers.Put(buf)
+		recycleBuffer(buf)
 	}
 	if offered > 0 {
 		p.dropped.Add(uint64(offered))

@@ -59,7 +59,6 @@ func (s *socket) Write(b []byte) (int, error) {
 	if len(s.attempt) > 0 {
 		if s.backlog == nil {
 			s.backlog = writeBuffers.Get().(*[]byte)
-			*s.backlog = (*s.backlog)[:0]
 		}
 		*s.backlog = append(*s.backlog, s.attempt...)
 	}
@@ -83,7 +82,7 @@ func (s *socket) flush() (err error) {
 			break
 		}
 		_, err = s.Conn.Write(*backlog)
-		writeBuffers.Put(backlog)
+		recycleBuffer(backlog)
 	}
 	return err
 }
