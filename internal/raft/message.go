@@ -19,7 +19,7 @@ const (
 	MsgHeartbeatReply                 // Token; Index is applied
 	MsgPreVote                        // the candidate's log ends at (Index, LogTerm)
 	MsgPreVoteReply                   // Reject; Token is the candidate's boot id
-	MsgVote                           // as MsgPreVote; Token is 1 if the leader asked for this election
+	MsgVote                           // as MsgPreVote
 	MsgVoteReply                      // as MsgPreVoteReply
 	MsgTakeOver                       // campaign now; Commit
 	MsgRead                           // a follower asks for a read index; Token numbers the question
@@ -96,4 +96,21 @@ type Message struct {
 	// MsgForward has index and term 0.
 	Entries []backend.Entry
 	Data    []byte
+}
+
+// FromLeader reports whether only the leader of the message's term sends this type to a node.
+func (t Type) FromLeader() bool {
+	switch t {
+	case MsgAppend, MsgHeartbeat, MsgTakeOver, MsgReadReply, MsgInvite, MsgSnapshot:
+		return true
+	default:
+		return false
+	}
+}
+
+// Require marks a message as readable only at some level of a kind.
+func (m *Message) Require(kind string, level backend.Level) {
+	if !backend.FirstLevel.Covers(level) {
+		m.Kind, m.Needs = kind, level
+	}
 }

@@ -1,0 +1,294 @@
+package raft
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// Cause is why a node campaigned.
+type Cause uint8
+
+// The causes of an election.
+const (
+	CauseStart      Cause = iota // it started, and found no leader
+	CauseTimeout                 // the leader fell silent
+	CauseLeaderDown              // the leader's connection closed
+	CauseHandover                // the leader asked
+	causes
+)
+
+func (c Cause) String() string { return [...]string{"start", "timeout", "leader_down", "handover"}[c] }
+
+// campaign is the state of elections.
+type campaign struct {
+	// quietUntil is when the first in rank may campaign. The others follow one by one.
+	quietUntil time.Duration
+	cause      Cause
+	attempts   uint8 // elections since it last knew a leader
+	retry      retry
+	yieldedIn  uint64 // the last coming term for which it stood back
+	owedVote   owedVote
+}
+
+// owedVote is a granted vote that waits for its sync.
+type owedVote struct {
+	to   backend.HostID
+	boot uint64
+}
+
+// retry paces a repeated question: every tick at first, every heartbeat in the end.
+type retry struct{ at, gap time.Duration }
+
+func (r *retry) due(h *Host) bool {
+	if h.Now < r.at {
+		return false
+	}
+	r.gap = min(max(r.gap*3/2, h.TickInterval()), h.HeartbeatInterval())
+	r.at = h.Now + r.gap
+	return true
+}
+
+// PeerDown hints that a host's process is gone. If it led, this node stops
+// defending it. A wrong hint is harmless, since the others still do.
+func (n *Node) PeerDown(host backend.HostID) {
+	if p := n.peer(host); p != nil && n.role == leader && !n.isSelf(p) {
+		p.down, p.mode = true, probing
+	}
+	if n.role == follower && n.leader == host {
+		n.becomeFollower(0)
+		n.cause = CauseLeaderDown
+		n.tickElection()
+	}
+}
+
+func (n *Node) tickElection() {
+	now := n.host.Now
+	if n.founding() {
+		n.askFounders()
+		return
+	}
+	if n.role != follower && n.retry.due(n.host) {
+		n.canvass()
+	}
+	if n.role == preCandidate || now < n.quietUntil {
+		return
+	}
+	n.setLeader(0)
+	switch {
+	case !n.mayCampaign():
+		n.checkMembership()
+	case now >= n.quietUntil+n.delay() && n.owedVote.boot == 0:
+		n.startPreVote()
+	}
+}
+
+// mayCampaign reports whether this node is a voter that counts. One whose removal
+// is not yet committed still is: the group may have nobody else to elect.
+func (n *Node) mayCampaign() bool {
+	votes := func(members backend.Membership) bool {
+		m, ok := members.Find(n.host.ID)
+		return ok && m.Role != backend.Learner
+	}
+	if n.standing == backend.Stale || len(n.members) == 0 {
+		return false
+	}
+	last := n.log.lastMembersChange()
+	return votes(n.members) || (last > n.commit && votes(n.log.membersAt(last-1)))
+}
+
+// delay is how long after the first in rank this node campaigns, so that one round is enough.
+func (n *Node) delay() time.Duration {
+	rank := n.rank(n.host.ID)
+	if n.term == 0 {
+		return time.Duration(rank) * n.host.ElectionTimeout // the first founder should win
+	}
+	if n.host.Fitness != Fit {
+		rank += len(n.members) - 1
+	}
+	return time.Duration(rank) * n.host.ElectionTimeout / 50
+}
+
+// rank orders the voters, with the last leader last. The order differs from
+// group to group, so that one host's leaderships scatter.
+func (n *Node) rank(host backend.HostID) (rank int) {
+	start := 0
+	if n.term > 0 && len(n.members) > 0 {
+		start = int((uint64(n.group) * 0x9e3779b97f4a7c15 >> 32) % uint64(len(n.members)))
+	}
+	for i := range n.members {
+		m := n.members[(start+i)%len(n.members)]
+		if m.Role == backend.Learner || m.Host == n.lastLeader {
+			continue
+		}
+		if m.Host == host {
+			break
+		}
+		rank++
+	}
+	return rank
+}
+
+// startPreVote asks whether an election would succeed, before disturbing anyone's term.
+func (n *Node) startPreVote() {
+	n.role, n.retry = preCandidate, retry{}
+	n.resetPeers()
+	if self := n.peer(n.host.ID); self != nil {
+		self.answer = granted
+	}
+	n.retry.due(n.host)
+	n.canvass()
+	n.countPreVotes()
+}
+
+// canvass asks the voters that have not said yes, or whose vote is still open.
+func (n *Node) canvass() {
+	last := n.log.lastPosition()
+	for i := range n.peers {
+		p := &n.peers[i]
+		if n.isSelf(p) || p.role == backend.Learner || (n.role == candidate && p.answer != silent) {
+			continue
+		}
+		m := n.send(p.host, MsgVote)
+		m.Index, m.LogTerm = last.Index, last.Term
+		if n.role == preCandidate {
+			m.Type, m.Term = MsgPreVote, n.term+1
+		}
+	}
+}
+
+// compareLog orders a candidate's log against this node's.
+func (n *Node) compareLog(m *Message) int {
+	last := n.log.lastPosition()
+	return cmp.Or(cmp.Compare(m.LogTerm, last.Term), cmp.Compare(m.Index, last.Index))
+}
+
+func (n *Node) onPreVote(m *Message) {
+	if m.From == n.leader && m.Term > n.term {
+		n.becomeFollower(0) // it has stepped down, or restarted
+	}
+	defends := n.role == leader || n.owedVote.boot != 0 || (n.leader != 0 && n.host.Now < n.quietUntil)
+	grant := m.Term > n.term && !defends && n.standing != backend.Stale && n.compareLog(m) >= 0
+	reply := n.reply(m.From, MsgPreVoteReply)
+	reply.Token, reply.Reject = m.Boot, !grant
+	if !grant {
+		return
+	}
+	reply.Term = m.Term
+	// Stand back, so that the vote does not split. Only once a term, since the
+	// candidate may be unable to hear anyone.
+	better := n.compareLog(m) > 0 || n.rank(m.From) < n.rank(n.host.ID)
+	if n.yieldedIn <= n.term && (n.role == follower || (n.role == preCandidate && better)) {
+		n.yieldedIn = n.term + 1
+		n.becomeFollower(max(n.host.ElectionTimeout/5, n.quietUntil-n.host.Now))
+	}
+}
+
+func (n *Node) onPreVoteReply(m *Message) {
+	p := n.peer(m.From)
+	if n.role != preCandidate || p == nil || m.Token != n.boot {
+		return
+	}
+	if m.Reject && m.Term > n.term {
+		n.enterTerm(m.Term)
+		return
+	}
+	n.observe(p, m)
+	p.knownBoot = m.Boot
+	if m.Reject {
+		p.answer = refused
+	} else if m.Term == n.term+1 {
+		p.answer = granted
+	}
+	n.countPreVotes()
+}
+
+func (n *Node) countPreVotes() {
+	n.observeSelf()
+	for i := range n.peers {
+		// Nobody leaves term 0 until every founder has agreed to found the group.
+		if n.term == 0 && n.peers[i].answer != granted {
+			return
+		}
+	}
+	if n.quorum(func(p *peer) bool { return p.answer == granted }) {
+		n.startElection()
+	}
+}
+
+// startElection enters a new term. The requests leave while its own vote syncs:
+// should it crash first, the answers name a boot that is gone.
+func (n *Node) startElection() {
+	peers := n.peers
+	n.enterTerm(n.term + 1)
+	n.role, n.peers = candidate, peers
+	n.quietUntil = n.host.Now + n.host.ElectionTimeout<<n.attempts // slow disks still finish one
+	n.attempts = min(n.attempts+1, 3)
+	for i := range n.peers {
+		n.peers[i].answer = silent
+	}
+	n.vote, n.owedVote = n.host.ID, owedVote{n.host.ID, n.boot}
+	n.host.Elections[n.cause]++
+	n.retry = retry{at: n.host.Now + n.host.HeartbeatInterval(), gap: n.host.HeartbeatInterval()}
+	n.canvass()
+}
+
+// onVote grants at most one vote a term, and never repeats it. A repeat would
+// let a former leader with a restored disk win its old term a second time.
+func (n *Node) onVote(m *Message) {
+	if n.owedVote == (owedVote{m.From, m.Boot}) {
+		return // the answer is on its way to the disk
+	}
+	if n.vote != 0 || n.leader != 0 || n.standing == backend.Stale || n.compareLog(m) < 0 {
+		reply := n.reply(m.From, MsgVoteReply)
+		reply.Token, reply.Reject = m.Boot, true
+		return
+	}
+	n.becomeFollower(n.host.ElectionTimeout)
+	n.vote, n.owedVote = m.From, owedVote{m.From, m.Boot}
+	n.promise()
+}
+
+// castVote announces a vote that is now durable.
+func (n *Node) castVote() {
+	vote := n.owedVote
+	n.owedVote = owedVote{}
+	if vote.to != n.host.ID {
+		n.reply(vote.to, MsgVoteReply).Token = vote.boot
+		n.quietUntil = n.host.Now + n.host.ElectionTimeout
+	} else if self := n.peer(vote.to); self != nil && n.role == candidate {
+		self.answer = granted
+		n.countVotes()
+	}
+}
+
+func (n *Node) onVoteReply(p *peer, m *Message) {
+	if m.Token != n.boot {
+		return
+	}
+	n.observe(p, m)
+	if !m.Reject {
+		p.answer = granted
+	} else if p.answer == silent {
+		p.answer = refused
+	}
+	n.countVotes()
+}
+
+func (n *Node) countVotes() {
+	n.observeSelf()
+	if n.quorum(func(p *peer) bool { return p.answer == granted }) {
+		n.becomeLeader()
+		return
+	}
+	open := 0
+	for i := range n.peers {
+		if p := &n.peers[i]; p.answer == silent && p.role != backend.Learner && p.host != n.lastLeader {
+			open++
+		}
+	}
+	if open == 0 { // the vote has split, so try again soon
+		n.quietUntil = min(n.quietUntil, n.host.Now+n.host.ElectionTimeout/50)
+	}
+}

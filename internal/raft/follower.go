@@ -1,0 +1,140 @@
+package raft
+
+import "github.com/afloat-raft/afloat/backend"
+
+// following is what a follower knows of its leader. It starts afresh with each
+// term and each boot.
+type following struct {
+	// matched is how far this log is known to equal the leader's. Nothing beyond
+	// it is committed here, whatever the leader says: the leader may be thinking
+	// of entries that a restored disk no longer holds.
+	matched      uint64
+	leaderCommit uint64
+	acked        uint64
+	ackWanted    bool
+	offer        *backend.Snapshot
+}
+
+func (n *Node) stepFromLeader(m *Message) {
+	if n.role == leader || (n.leader != 0 && n.leader != m.From) {
+		n.violated("hosts %d and %d both lead term %d", n.leader, m.From, n.term)
+		return
+	}
+	if n.role != follower || n.peers != nil {
+		n.becomeFollower(0)
+	}
+	n.setLeader(m.From)
+	n.quietUntil = n.host.Now + n.host.ElectionTimeout
+	n.leaderCommit = max(n.leaderCommit, m.Commit)
+
+	switch m.Type {
+	case MsgAppend:
+		n.onAppend(m)
+	case MsgSnapshot:
+		n.onSnapshot(m)
+	case MsgReadReply:
+		n.onReadReply(m)
+	case MsgHeartbeat, MsgInvite:
+		reply := n.reply(m.From, MsgHeartbeatReply)
+		reply.Token, reply.Index = m.Token, n.applied
+	default:
+	}
+	n.commit = max(n.commit, min(n.leaderCommit, n.matched))
+	if m.Type == MsgTakeOver {
+		n.onTakeOver()
+	}
+}
+
+func (n *Node) onAppend(m *Message) {
+	prev := backend.Position{Index: m.Index, Term: m.LogTerm}
+	if prev.Index >= n.log.base.Index && !n.log.has(prev) {
+		hint := max(n.log.mayAgreeUpTo(prev), n.matched)
+		reply := n.reply(m.From, MsgAppendReply)
+		reply.Reject, reply.Index, reply.Commit, reply.LogTerm = true, prev.Index, hint, n.log.term(hint)
+		return
+	}
+	entries := n.acceptable(m)
+	end := prev.Index + uint64(len(entries))
+	for len(entries) > 0 && (entries[0].Index <= n.log.base.Index || n.log.has(positionOf(&entries[0]))) {
+		entries = entries[1:]
+	}
+	if len(entries) == 0 {
+		n.ackWanted = true // a probe, or a repeat: the leader has missed an answer
+	} else {
+		first := entries[0].Index
+		if first <= n.matched {
+			n.violated("host %d would replace the matched entry %d", m.From, first)
+			return
+		}
+		if first <= n.log.last {
+			n.truncate(first)
+		}
+		n.append(entries...)
+	}
+	n.matched = max(n.matched, end)
+}
+
+// acceptable returns a message's entries up to the first that is malformed, or
+// that this release cannot read. The sender should not have sent that one.
+func (n *Node) acceptable(m *Message) []backend.Entry {
+	term := max(m.LogTerm, 1)
+	for i := range m.Entries {
+		e := &m.Entries[i]
+		ordered := e.Index == m.Index+1+uint64(i) && term <= e.Term && e.Term <= m.Term
+		if !ordered || !n.supports.Covers(e.Level) || !wellFormed(e) {
+			return m.Entries[:i]
+		}
+		term = e.Term
+	}
+	return m.Entries
+}
+
+func wellFormed(e *backend.Entry) bool {
+	switch e.Kind {
+	case backend.EntryMembers:
+		members, err := backend.DecodeMembership(e.Data)
+		return err == nil && len(members) > 0
+	case backend.EntryPropose, backend.EntryActivate:
+		_, err := backend.DecodeLevel(e.Data)
+		return err == nil
+	default:
+		return true
+	}
+}
+
+// acknowledge tells the leader how far this log is both matched and synced.
+func (n *Node) acknowledge() {
+	index := min(n.matched, n.log.synced)
+	if n.leader != 0 && (index > n.acked || n.ackWanted) && n.promiseSynced() {
+		n.acked, n.ackWanted = index, false
+		n.reply(n.leader, MsgAppendReply).Index = index
+	}
+}
+
+// append adds entries to the log, and lets them take effect.
+func (n *Node) append(entries ...backend.Entry) {
+	for i := range entries {
+		e := &entries[i]
+		n.savePin = n.savePin.Join(e.Level) // no older release may open a store that holds it
+		if e.Kind == backend.EntryRejoin {
+			n.noteRejoin(e)
+		}
+	}
+	if n.log.append(entries...) {
+		n.stateChanged()
+		n.members = n.log.membersAt(n.log.last)
+	}
+}
+
+func (n *Node) truncate(index uint64) {
+	n.log.truncate(index)
+	n.stateChanged()
+	n.members = n.log.membersAt(n.log.last)
+	if n.rejoinAt >= index {
+		n.rejoinAt = 0
+	}
+}
+
+func positionOf(e *backend.Entry) backend.Position {
+	return backend.Position{Index: e.Index, Term: e.Term}
+}

@@ -1,0 +1,72 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// Host is what the nodes that run on one goroutine share. Their owner keeps
+// Now, Fitness and Leaving up to date, and empties Outbox.
+type Host struct {
+	ID              backend.HostID
+	ElectionTimeout time.Duration
+	// CacheBytes is how much log the nodes may hold in memory after it is synced.
+	CacheBytes int
+
+	// Now only serves timers. Safety does not depend on it.
+	Now     time.Duration
+	Fitness Fitness
+	// Leaving makes leaders hand over to a follower whose host is fitter.
+	Leaving bool
+
+	Outbox Outbox
+	// Elections counts campaigns by Cause.
+	Elections [causes]uint64
+
+	cachedBytes int
+}
+
+// HeartbeatInterval is how often leaders send heartbeats.
+func (h *Host) HeartbeatInterval() time.Duration { return h.ElectionTimeout / 10 }
+
+// TickInterval is how often restless nodes are ticked.
+func (h *Host) TickInterval() time.Duration { return h.ElectionTimeout / 200 }
+
+// Outbox gathers messages by destination, so that many groups share one send.
+type Outbox struct {
+	queues map[backend.HostID]*queue
+	filled []*queue
+}
+
+type queue struct {
+	to       backend.HostID
+	messages []Message
+}
+
+// Add queues an empty message. The pointer is valid until the next call.
+func (o *Outbox) Add(to backend.HostID) *Message {
+	q := o.queues[to]
+	if q == nil {
+		if o.queues == nil {
+			o.queues = map[backend.HostID]*queue{}
+		}
+		q = &queue{to: to}
+		o.queues[to] = q
+	}
+	if len(q.messages) == 0 {
+		o.filled = append(o.filled, q)
+	}
+	q.messages = append(q.messages, Message{To: to})
+	return &q.messages[len(q.messages)-1]
+}
+
+// Drain passes each destination's messages to send, which must not keep the slice.
+func (o *Outbox) Drain(send func(to backend.HostID, messages []Message)) {
+	for _, q := range o.filled {
+		send(q.to, q.messages)
+		clear(q.messages)
+		q.messages = q.messages[:0]
+	}
+	o.filled = o.filled[:0]
+}

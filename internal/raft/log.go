@@ -1,0 +1,246 @@
+package raft
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// maxTailBytes is the most that one log keeps in memory for the sake of a slow
+// follower or a slow state machine.
+const maxTailBytes = 8 << 20
+
+// log knows the shape of the whole log, and holds its newest entries. Its slices
+// are shared with writes and messages in flight, so an element is never overwritten.
+type log struct {
+	host     *Host
+	base     backend.Position // the entry before the first
+	last     uint64
+	snapshot backend.Snapshot
+	terms    []backend.Position // the first entry of each term after base
+	changes  []backend.Entry    // membership and level entries after the snapshot
+
+	tail      []backend.Entry // ends at last, and includes all that are not synced
+	tailBytes int
+
+	saved  uint64 // entries up to here were handed to the store
+	synced uint64 // and up to here, the disk holds the same as this log
+	cut    uint64 // where the store must cut before it takes more, or 0
+	cuts   uint32 // how often entries were replaced
+}
+
+func restoreLog(host *Host, r backend.Replica) log {
+	return log{
+		host: host, base: r.Base, last: r.Last, snapshot: r.Snapshot,
+		terms: slices.Clip(r.Terms), changes: slices.Clip(r.Changes), saved: r.Last, synced: r.Last,
+	}
+}
+
+// term returns the term of an entry from base to last.
+func (l *log) term(index uint64) uint64 {
+	for i := len(l.terms) - 1; i >= 0; i-- {
+		if l.terms[i].Index <= index {
+			return l.terms[i].Term
+		}
+	}
+	return l.base.Term
+}
+
+func (l *log) lastPosition() backend.Position {
+	return backend.Position{Index: l.last, Term: l.term(l.last)}
+}
+
+func (l *log) has(p backend.Position) bool {
+	return l.base.Index <= p.Index && p.Index <= l.last && l.term(p.Index) == p.Term
+}
+
+// mayAgreeUpTo returns the highest index at which this log may equal one that
+// has an entry at p, by skipping every later term. The result may be below base.
+func (l *log) mayAgreeUpTo(p backend.Position) uint64 {
+	index := min(p.Index, l.last)
+	for i := len(l.terms) - 1; i >= 0 && l.terms[i].Term > p.Term; i-- {
+		index = min(index, l.terms[i].Index-1)
+	}
+	if l.base.Term > p.Term {
+		index = min(index, l.base.Index-1)
+	}
+	return index
+}
+
+// append adds entries after last. It reports whether the log's shape changed.
+func (l *log) append(entries ...backend.Entry) (reshaped bool) {
+	size := 0
+	for i := range entries {
+		e := &entries[i]
+		size += e.Size()
+		if len(l.terms) == 0 || l.terms[len(l.terms)-1].Term != e.Term {
+			l.terms = append(l.terms, backend.Position{Index: e.Index, Term: e.Term})
+			reshaped = true
+		}
+		if e.Kind == backend.EntryMembers || e.Kind == backend.EntryPropose || e.Kind == backend.EntryActivate {
+			change := *e
+			change.Data = bytes.Clone(e.Data) // or it would pin a whole frame
+			l.changes = append(l.changes, change)
+			reshaped = true
+		}
+	}
+	l.tail = append(l.tail, entries...)
+	l.last += uint64(len(entries))
+	l.account(size)
+	return reshaped
+}
+
+// truncate drops the entries from index on.
+func (l *log) truncate(index uint64) {
+	keep := len(l.tail) - int(min(uint64(len(l.tail)), l.last+1-index))
+	l.account(-sizeOf(l.tail[keep:]))
+	l.tail = slices.Clip(l.tail[:keep])
+	l.terms = slices.Clip(l.terms[:countBefore(l.terms, index, positionIndex)])
+	l.changes = slices.Clip(l.changes[:countBefore(l.changes, index, entryIndex)])
+	l.last = index - 1
+	l.saved, l.synced = min(l.saved, l.last), min(l.synced, l.last)
+	if l.cut == 0 || index < l.cut {
+		l.cut = index
+	}
+	l.cuts++
+}
+
+// compact adopts a snapshot of this log, and forgets the entries up to upTo.
+func (l *log) compact(s backend.Snapshot, upTo uint64) {
+	l.snapshot = s
+	l.changes = l.changes[countBefore(l.changes, s.Index+1, entryIndex):]
+	if upTo <= l.base.Index {
+		return
+	}
+	var terms []backend.Position
+	if upTo < l.last {
+		terms = append(terms, backend.Position{Index: upTo + 1, Term: l.term(upTo + 1)})
+		terms = append(terms, l.terms[countBefore(l.terms, upTo+2, positionIndex):]...)
+	}
+	l.base, l.terms = backend.Position{Index: upTo, Term: l.term(upTo)}, terms
+	l.saved = max(l.saved, upTo)
+	l.dropTail(upTo)
+}
+
+// replace empties the log, and continues it from a snapshot beyond commit.
+func (l *log) replace(s backend.Snapshot, commit uint64) {
+	l.truncate(commit + 1)
+	l.dropTail(l.last)
+	l.snapshot, l.base, l.terms, l.changes = s, s.Position, nil, nil
+	l.last, l.saved = s.Index, s.Index
+}
+
+// evict frees the synced entries that nobody is about to need, or all of them
+// if memory is short. They can be read back.
+func (l *log) evict(sent, applied uint64) {
+	if len(l.tail) == 0 {
+		return
+	}
+	upTo := l.synced
+	if l.tailBytes <= maxTailBytes && l.host.cachedBytes <= l.host.CacheBytes {
+		upTo = min(upTo, sent, applied)
+	}
+	l.dropTail(upTo)
+}
+
+func (l *log) dropTail(upTo uint64) {
+	first := l.firstInMemory()
+	if upTo < first {
+		return
+	}
+	n := upTo + 1 - first
+	l.account(-sizeOf(l.tail[:n]))
+	if l.tail = l.tail[n:]; len(l.tail) == 0 {
+		l.tail = nil
+	}
+}
+
+func (l *log) account(size int) {
+	l.tailBytes += size
+	l.host.cachedBytes += size
+}
+
+func (l *log) firstInMemory() uint64 { return l.last + 1 - uint64(len(l.tail)) }
+
+// inMemory returns the entries from first to last, cut short once they reach
+// maxBytes. It returns none if first must be read from the store.
+func (l *log) inMemory(first, last uint64, maxBytes int) []backend.Entry {
+	start := l.firstInMemory()
+	if first < start || first > last {
+		return nil
+	}
+	entries := l.tail[first-start : last+1-start]
+	if l.tailBytes > maxBytes {
+		for i := range entries {
+			if maxBytes -= entries[i].Size(); maxBytes <= 0 {
+				return slices.Clip(entries[:i+1])
+			}
+		}
+	}
+	return slices.Clip(entries)
+}
+
+// membersAt returns the membership as of an index at or after the snapshot.
+func (l *log) membersAt(index uint64) backend.Membership {
+	if e := l.membersEntry(index); e != nil {
+		members, _ := backend.DecodeMembership(e.Data) // checked before it was appended
+		return members
+	}
+	return l.snapshot.Members
+}
+
+// lastMembersChange returns the index of the newest membership entry after the snapshot, or 0.
+func (l *log) lastMembersChange() uint64 {
+	if e := l.membersEntry(l.last); e != nil {
+		return e.Index
+	}
+	return 0
+}
+
+func (l *log) membersEntry(upTo uint64) *backend.Entry {
+	for i := len(l.changes) - 1; i >= 0; i-- {
+		if e := &l.changes[i]; e.Kind == backend.EntryMembers && e.Index <= upTo {
+			return e
+		}
+	}
+	return nil
+}
+
+// levelsAt returns the level state as of an index at or after the snapshot.
+func (l *log) levelsAt(index uint64) backend.Levels {
+	levels := l.snapshot.Levels
+	for i := range l.changes {
+		if e := &l.changes[i]; e.Index <= index {
+			levels = NextLevels(levels, e)
+		}
+	}
+	return levels
+}
+
+// lastChange returns the index of the newest membership or level entry, or 0.
+func (l *log) lastChange() uint64 {
+	if len(l.changes) == 0 {
+		return 0
+	}
+	return l.changes[len(l.changes)-1].Index
+}
+
+func sizeOf(entries []backend.Entry) (size int) {
+	for i := range entries {
+		size += entries[i].Size()
+	}
+	return size
+}
+
+// countBefore returns how many of the items, which are in order, lie before index.
+func countBefore[T any](items []T, index uint64, indexOf func(T) uint64) int {
+	n := len(items)
+	for n > 0 && indexOf(items[n-1]) >= index {
+		n--
+	}
+	return n
+}
+
+func positionIndex(p backend.Position) uint64 { return p.Index }
+func entryIndex(e backend.Entry) uint64       { return e.Index }

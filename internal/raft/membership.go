@@ -1,0 +1,198 @@
+package raft
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// MaxMembers bounds a group's size.
+const MaxMembers = 32
+
+// ErrNeedsJoint refuses a change of several voters below protocol level 2.
+var ErrNeedsJoint = errors.New("changing more than one voter at a time needs protocol level 2")
+
+// Change is a change of membership.
+type Change struct {
+	// Add makes hosts learners. Promote makes learners voters, and may name hosts
+	// in Add. Remove takes out voters or learners.
+	Add, Promote, Remove []backend.HostID
+}
+
+// Progress is how far a call has brought a change.
+type Progress uint8
+
+// The degrees of progress.
+const (
+	Waiting  Progress = iota // call again later
+	Appended                 // it has taken a step; call again later
+	Done                     // it is all committed
+)
+
+// ChangeMembers takes the next step of a change. The node must be the leader.
+func (n *Node) ChangeMembers(c Change) (Progress, error) {
+	if !n.mayReconfigure() || n.joint() {
+		return Waiting, nil
+	}
+	grown := n.withLearners(c.Add)
+	target, changedVoters, err := c.applyTo(grown)
+	switch {
+	case err != nil:
+		return Waiting, err
+	case changedVoters > 1 && !n.Levels().Active.Covers(LevelJoint):
+		return Waiting, ErrNeedsJoint
+	case len(grown) > len(n.members):
+		n.appendMembers(grown, backend.FirstLevel)
+	case slices.Equal(target, n.members):
+		return Done, nil
+	case changedVoters > 0 && !n.readyFor(target):
+		return Waiting, nil
+	case changedVoters > 1:
+		n.appendMembers(target, LevelJoint)
+	default:
+		// Two configurations that differ by one voter have no disjoint majorities.
+		n.appendMembers(afterJoint(target), backend.FirstLevel)
+	}
+	return Appended, nil
+}
+
+func (n *Node) withLearners(hosts []backend.HostID) backend.Membership {
+	members := slices.Clone(n.members)
+	for _, host := range hosts {
+		if _, ok := members.Find(host); !ok {
+			members = append(members, backend.Member{Host: host, Role: backend.Learner, Since: n.log.last + 1})
+		}
+	}
+	return members
+}
+
+// applyTo returns the joint configuration that leads from members to what c asks for.
+func (c Change) applyTo(members backend.Membership) (target backend.Membership, changedVoters int, err error) {
+	for _, host := range slices.Concat(c.Add, c.Promote) {
+		if _, ok := members.Find(host); !ok || host == 0 || slices.Contains(c.Remove, host) {
+			return nil, 0, fmt.Errorf("host %d cannot be added or promoted: add it first, and do not also remove it", host)
+		}
+	}
+	voters := 0
+	for _, m := range members {
+		switch removed := slices.Contains(c.Remove, m.Host); {
+		case removed && m.Role == backend.Learner:
+			continue
+		case removed:
+			m.Role = backend.Outgoing
+			changedVoters++
+		case m.Role == backend.Learner && slices.Contains(c.Promote, m.Host):
+			m.Role = backend.Incoming
+			changedVoters++
+		}
+		if m.Role == backend.Voter || m.Role == backend.Incoming {
+			voters++
+		}
+		target = append(target, m)
+	}
+	if voters == 0 || len(members) > MaxMembers {
+		return nil, 0, fmt.Errorf("a group needs at least one voter, and at most %d members", MaxMembers)
+	}
+	return target, changedVoters, nil
+}
+
+// readyFor reports whether the group would go on serving under a configuration.
+// A new voter must have caught up, and have pinned every level in the log.
+func (n *Node) readyFor(target backend.Membership) bool {
+	level := n.log.levelsAt(n.log.last).Active
+	voters, healthy := 0, 0
+	for _, m := range target {
+		p := n.peer(m.Host)
+		if m.Role == backend.Incoming && (!n.healthy(p) || p.match < m.Since || !p.pinned.Covers(level)) {
+			return false
+		}
+		if m.Role == backend.Voter || m.Role == backend.Incoming {
+			voters++
+			if n.healthy(p) {
+				healthy++
+			}
+		}
+	}
+	return healthy > voters/2
+}
+
+func (n *Node) appendMembers(members backend.Membership, level backend.Level) {
+	n.appendOwn(backend.EntryMembers, level, backend.AppendMembership(nil, members))
+	n.alignPeers()
+}
+
+func (n *Node) joint() bool {
+	return slices.ContainsFunc(n.members, func(m backend.Member) bool { return m.Role > backend.Voter })
+}
+
+// leaveJoint ends a committed joint configuration, and reports whether there was one.
+func (n *Node) leaveJoint() bool {
+	if !n.joint() {
+		return false
+	}
+	n.appendMembers(afterJoint(n.members), backend.FirstLevel)
+	return true
+}
+
+func afterJoint(joint backend.Membership) (members backend.Membership) {
+	for _, m := range joint {
+		if m.Role == backend.Incoming {
+			m.Role = backend.Voter
+		}
+		if m.Role != backend.Outgoing {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
+// onMissing invites a member that has no replica: a new one, or one that lost its disk.
+func (n *Node) onMissing(host backend.HostID) {
+	if member, ok := n.members.Find(host); ok && n.role == leader {
+		n.peer(host).down = true
+		m := n.send(host, MsgInvite)
+		m.Kind, m.Index = n.kind, member.Since
+	}
+}
+
+// tellIfRemoved tells a host that the committed membership leaves it out.
+func (n *Node) tellIfRemoved(host backend.HostID) {
+	if n.excludes(host) && host != n.host.ID {
+		n.send(host, MsgRemoved).Index = n.commit
+	}
+}
+
+func (n *Node) excludes(host backend.HostID) bool {
+	_, member := n.log.membersAt(n.commit).Find(host)
+	return n.commit > 0 && !member
+}
+
+// onRemoved believes the news unless it is older than this replica's membership.
+func (n *Node) onRemoved(index uint64) {
+	self, _ := n.members.Find(n.host.ID)
+	if index >= max(n.since, self.Since) {
+		n.removedAt = max(n.removedAt, index)
+	}
+}
+
+// checkMembership is what a replica that may not campaign does when no leader
+// speaks to it: it finds out whether it was removed.
+func (n *Node) checkMembership() {
+	if n.excludes(n.host.ID) {
+		n.onRemoved(n.commit)
+	}
+	for _, m := range n.members {
+		if m.Host != n.host.ID && m.Host != n.lastLeader {
+			n.send(m.Host, MsgHello)
+		}
+	}
+	if n.lastLeader != 0 && n.lastLeader != n.host.ID {
+		n.send(n.lastLeader, MsgHello)
+	}
+	n.quietUntil = n.host.Now + n.host.ElectionTimeout/2
+}
+
+// Removed returns a committed index at which this replica was no longer a member, or 0.
+func (n *Node) Removed() uint64 { return n.removedAt }

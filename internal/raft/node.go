@@ -1,0 +1,277 @@
+// Package raft is the consensus protocol, as a step function: a [Node] takes a
+// message, a tick or an I/O completion, and leaves things to do. It has no I/O,
+// clock, goroutine or randomness, and it never waits.
+//
+// After any input, the caller runs [Node.Flush], stores what [Node.TakeWrite]
+// returns, and sends what is in the [Outbox]. Messages may leave at once: those
+// that vouch for something durable are only made after [Node.Synced].
+//
+// It is Raft with pre-vote, check-quorum and membership that takes effect on
+// append, plus two ideas of its own. A replica's standing says how far its disk
+// is trusted (quorum.go, standing.go). A group's level says which entries all of
+// its voters can read (level.go).
+package raft
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+type role uint8
+
+const (
+	follower role = iota
+	preCandidate
+	candidate
+	leader
+)
+
+// Options are what a node needs besides its stored state.
+type Options struct {
+	// Boot differs each time this replica starts, and is not 0.
+	Boot uint64
+	// Supports is the highest level that this release can read. Pinned is the store's floor.
+	Supports, Pinned backend.Level
+	// Unsaved says that the state is new, and not in the store yet.
+	Unsaved bool
+}
+
+// Node is one replica's part in the protocol.
+type Node struct {
+	host  *Host
+	group backend.GroupID
+	kind  string
+	boot  uint64
+	since uint64
+
+	term     uint64
+	vote     backend.HostID
+	standing backend.Standing
+	log      log
+	members  backend.Membership // the latest in the log, committed or not
+	commit   uint64
+	applied  uint64
+
+	role       role
+	leader     backend.HostID
+	lastLeader backend.HostID
+	peers      []peer // one for each member, while founding, campaigning or leading
+
+	supports, pinned backend.Level
+	rejoinAt         uint64 // the index of the Rejoin entry for this boot
+	removedAt        uint64
+	failure          error
+
+	durability
+	following
+	leading
+	campaign
+	reads
+}
+
+// New starts a node as a follower, whatever it was before.
+func New(host *Host, stored backend.Replica, o Options) *Node {
+	n := &Node{
+		host: host, group: stored.Group, kind: stored.Kind, boot: o.Boot, since: stored.Since,
+		term: stored.Term, vote: stored.Vote, standing: stored.Standing,
+		log: restoreLog(host, stored), commit: stored.Snapshot.Index,
+		supports: o.Supports, pinned: o.Pinned,
+	}
+	n.members = n.log.membersAt(n.log.last)
+	n.matched = n.commit
+	n.saveStanding, n.savePin, n.askedPin = n.standing, n.pinned, n.pinned
+	if o.Unsaved {
+		n.stateChanged()
+	}
+	n.cause = CauseStart
+	if len(n.members) != 1 && !n.founding() {
+		n.quietUntil = host.Now + 2*host.HeartbeatInterval() // time to hear of a sitting leader
+	}
+	if n.founding() {
+		n.resetPeers()
+	}
+	return n
+}
+
+// Step handles one message. It ignores any that is malformed.
+func (n *Node) Step(m *Message) {
+	if n.failure != nil || m.From == n.host.ID || n.stepWithoutTerm(m) {
+		return
+	}
+	if m.Term < n.term {
+		if m.Type.FromLeader() {
+			n.reply(m.From, MsgHeartbeatReply) // our term deposes it
+		}
+		return
+	}
+	if m.Term > n.term {
+		n.enterTerm(m.Term)
+	}
+	if m.Type.FromLeader() {
+		n.stepFromLeader(m)
+		return
+	}
+	if m.Type == MsgVote {
+		n.onVote(m)
+		return
+	}
+	switch p := n.peer(m.From); {
+	case p == nil:
+	case m.Type == MsgVoteReply && n.role == candidate:
+		n.onVoteReply(p, m)
+	case m.Type == MsgAppendReply && n.role == leader:
+		n.onAppendReply(p, m)
+	case m.Type == MsgHeartbeatReply && n.role == leader:
+		n.onHeartbeatReply(p, m)
+	case m.Type == MsgRead && n.role == leader:
+		n.queueQuestion(m.From, m.Boot, m.Token)
+	}
+}
+
+// stepWithoutTerm handles the messages whose term must not be adopted on sight.
+func (n *Node) stepWithoutTerm(m *Message) bool {
+	switch m.Type {
+	case MsgPreVote:
+		n.tellIfRemoved(m.From)
+		n.onPreVote(m)
+	case MsgPreVoteReply:
+		n.onPreVoteReply(m)
+	case MsgFound:
+		n.tellIfRemoved(m.From)
+		n.onFound(m)
+	case MsgFoundReply:
+		n.onFoundReply(m)
+	case MsgHello:
+		n.tellIfRemoved(m.From)
+	case MsgRemoved:
+		n.onRemoved(m.Index)
+	case MsgMissing:
+		n.onMissing(m.From)
+	default:
+		return false
+	}
+	return true
+}
+
+// Tick runs the timers. Call it for every node, with beat set, once each
+// heartbeat interval, and once each tick interval while the node is Restless.
+func (n *Node) Tick(beat bool) {
+	switch {
+	case n.failure != nil:
+	case n.role == leader:
+		n.tickLeader(beat)
+	default:
+		n.tickElection()
+	}
+	if beat && n.answered < n.asked {
+		n.sent = n.answered // the question or its answer may be lost
+	}
+}
+
+// Restless reports whether a timer may fire before the next heartbeat.
+func (n *Node) Restless() bool {
+	if n.role == leader {
+		return n.handover.to != 0
+	}
+	return n.failure == nil && (n.leader == 0 || n.host.Now+n.host.HeartbeatInterval() >= n.quietUntil)
+}
+
+// Flush acts on all the inputs since the last call, so that they share messages.
+func (n *Node) Flush() {
+	if n.failure != nil {
+		return
+	}
+	n.askLeader()
+	if n.role == leader {
+		n.flushLeader()
+	} else {
+		n.acknowledge()
+	}
+	n.checkRejoined()
+	n.pinPending()
+	n.log.evict(n.keepAfter(), n.applied)
+}
+
+// Stop makes the node ignore all further input. A leader names a successor as it goes.
+func (n *Node) Stop(reason error) {
+	if n.failure != nil {
+		return
+	}
+	if n.role == leader {
+		if p := n.successor(Draining + 1); p != nil {
+			n.send(p.host, MsgTakeOver).Commit = n.commit
+		}
+	}
+	n.becomeFollower(0)
+	n.failure = reason
+	n.log.evict(n.log.last, n.log.last)
+}
+
+// violated stops the node, and only it, because something that cannot happen has.
+func (n *Node) violated(format string, args ...any) {
+	n.Stop(fmt.Errorf("invariant violated in group %d: %s", n.group, fmt.Sprintf(format, args...)))
+}
+
+// Err returns why the node has stopped, or nil.
+func (n *Node) Err() error { return n.failure }
+
+// Term returns the current term.
+func (n *Node) Term() uint64 { return n.term }
+
+// Leader returns the leader of the current term, or 0.
+func (n *Node) Leader() backend.HostID { return n.leader }
+
+// Leads reports whether this node is the leader.
+func (n *Node) Leads() bool { return n.role == leader }
+
+// Commit returns the highest index known to be committed.
+func (n *Node) Commit() uint64 { return n.commit }
+
+// Standing returns the replica's durable standing.
+func (n *Node) Standing() backend.Standing { return n.standing }
+
+// Members returns the latest membership in the log.
+func (n *Node) Members() backend.Membership { return n.members }
+
+// Applied tells the node how far the state machine has come.
+func (n *Node) Applied(index uint64) { n.applied = index }
+
+func (n *Node) enterTerm(term uint64) {
+	n.term, n.vote, n.owedVote = term, 0, owedVote{}
+	n.following = following{matched: n.commit}
+	n.promise()
+	n.becomeFollower(n.host.ElectionTimeout / 4) // someone is campaigning: let them finish
+}
+
+// becomeFollower follows nobody, and does not campaign for a while.
+func (n *Node) becomeFollower(quiet time.Duration) {
+	n.role, n.peers, n.leading, n.questions = follower, nil, leading{}, nil
+	n.setLeader(0)
+	n.quietUntil, n.retry = n.host.Now+quiet, retry{}
+}
+
+func (n *Node) setLeader(host backend.HostID) {
+	if host == n.leader {
+		return
+	}
+	if n.leader = host; host != 0 {
+		n.lastLeader, n.cause, n.attempts = host, CauseTimeout, 0
+	}
+	n.sent = n.answered // ask the new leader
+}
+
+// send queues a message. The caller fills in the rest before it sends another.
+func (n *Node) send(to backend.HostID, t Type) *Message {
+	m := n.host.Outbox.Add(to)
+	m.Type, m.Group, m.From, m.Term, m.Boot = t, n.group, n.host.ID, n.term, n.boot
+	return m
+}
+
+// reply is send for the messages by which a leader or a candidate judges this replica.
+func (n *Node) reply(to backend.HostID, t Type) *Message {
+	m := n.send(to, t)
+	m.Standing, m.Fitness, m.Supports, m.Pinned = n.standing, n.host.Fitness, n.supports, n.pinned
+	return m
+}

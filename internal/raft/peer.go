@@ -1,0 +1,125 @@
+package raft
+
+import (
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// mode is how a leader is feeding a peer.
+type mode uint8
+
+const (
+	probing    mode = iota // looking for the last entry that they share
+	streaming              // sending entries without waiting for replies
+	installing             // offering a snapshot
+)
+
+type answer uint8
+
+const (
+	silent answer = iota
+	granted
+	refused
+)
+
+// peer is what a candidate or a leader knows of one member, itself included.
+type peer struct {
+	host backend.HostID
+	role backend.Role
+	// knownBoot is the boot that answered this term's pre-vote.
+	knownBoot uint64
+	heardAt   time.Duration
+	down      bool // its process is thought to be gone
+
+	// Everything below was said by one boot, and is forgotten with it.
+	boot             uint64
+	standing         backend.Standing
+	fitness          Fitness
+	supports, pinned backend.Level
+	answer           answer
+
+	mode          mode
+	match, next   uint64
+	applied       uint64
+	inFlightBytes int
+	waitingSince  time.Duration // when it last made progress, or was last prodded
+	prod          bool          // send it an empty append or a snapshot offer now
+	loading       bool          // its next entries are being read from the store
+	parked        bool          // it cannot read its next entry
+
+	readRound uint64 // the last read round that it confirmed
+	rejoinAt  uint64 // the index of the Rejoin entry for its boot
+}
+
+func (n *Node) peer(host backend.HostID) *peer {
+	for i := range n.peers {
+		if n.peers[i].host == host {
+			return &n.peers[i]
+		}
+	}
+	return nil
+}
+
+func (n *Node) isSelf(p *peer) bool { return p.host == n.host.ID }
+
+// resetPeers forgets all that the members have said.
+func (n *Node) resetPeers() {
+	n.peers = nil
+	n.alignPeers()
+}
+
+// alignPeers makes peers follow members, keeping what is known of those that stay.
+func (n *Node) alignPeers() {
+	peers := make([]peer, len(n.members))
+	for i, m := range n.members {
+		if p := n.peer(m.Host); p != nil {
+			peers[i] = *p
+		} else {
+			peers[i] = peer{host: m.Host, next: n.log.last + 1, prod: true, heardAt: n.host.Now}
+		}
+		peers[i].role = m.Role
+	}
+	n.peers = peers
+	n.observeSelf()
+}
+
+// observe notes what a reply says of its sender.
+func (n *Node) observe(p *peer, m *Message) {
+	if m.Boot != p.boot {
+		if p.boot != 0 || p.mode != streaming {
+			*p = peer{host: p.host, role: p.role, knownBoot: p.knownBoot, next: n.log.last + 1, prod: true}
+		}
+		p.boot, p.supports, p.parked = m.Boot, m.Supports, false
+	}
+	// Within one boot these only rise, and replies may overtake each other.
+	p.standing, p.pinned = max(p.standing, m.Standing), p.pinned.Join(m.Pinned)
+	p.prod = p.prod || (p.mode != streaming && !n.answers(p))
+	p.fitness, p.heardAt, p.down = m.Fitness, n.host.Now, false
+}
+
+// observeSelf is observe for this node. It counts only what it has synced.
+func (n *Node) observeSelf() {
+	if p := n.peer(n.host.ID); p != nil {
+		p.boot, p.knownBoot, p.standing, p.fitness = n.boot, n.boot, n.standing, n.host.Fitness
+		p.supports, p.pinned, p.heardAt = n.supports, n.pinned, n.host.Now
+		p.mode, p.match, p.applied, p.readRound = streaming, n.log.synced, n.applied, n.readRound
+	}
+}
+
+// canRead reports whether the peer's release is known to support a level.
+func (p *peer) canRead(level backend.Level) bool {
+	return backend.FirstLevel.Join(p.supports).Covers(level)
+}
+
+// answers reports whether the peer has been heard from lately.
+func (n *Node) answers(p *peer) bool {
+	return !p.down && n.host.Now-p.heardAt < n.host.ElectionTimeout
+}
+
+// healthy reports whether the group can rely on the peer: it counts, it answers,
+// and it has synced and applied what was committed a moment ago.
+func (n *Node) healthy(p *peer) bool {
+	return p.standing == backend.Proven && n.answers(p) && p.mode == streaming && !p.parked &&
+		p.match >= max(n.settled, n.termStart) && p.applied >= n.settled
+}

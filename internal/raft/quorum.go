@@ -1,0 +1,72 @@
+package raft
+
+import "github.com/afloat-raft/afloat/backend"
+
+// quorum reports whether enough voters agree, in both configurations if there are two.
+//
+// Enough is a majority of proven voters; or a majority plus one, counting
+// unproven voters; or all. At most one replica at a time has an old disk that
+// nobody has noticed, so the second kind still holds a majority that remembers
+// every promise it made.
+func (n *Node) quorum(agrees func(*peer) bool) bool {
+	var before, after tally
+	for i := range n.peers {
+		p := &n.peers[i]
+		if p.role == backend.Learner {
+			continue
+		}
+		weight := backend.Stale
+		if agrees(p) {
+			weight = p.weight()
+		}
+		if p.role != backend.Incoming {
+			before.add(weight)
+		}
+		if p.role != backend.Outgoing {
+			after.add(weight)
+		}
+	}
+	return before.enough() && after.enough()
+}
+
+// weight is the standing with which a peer counts.
+//
+// An unproven peer counts only if its boot answered this term's pre-vote. That
+// boot is older than the term, so whatever it has forgotten, it did not vote
+// this leader out. Without the rule, two replicas restored one after the other
+// could both vouch for a leader that they had each deposed.
+func (p *peer) weight() backend.Standing {
+	if p.standing == backend.Unproven && p.boot != p.knownBoot {
+		return backend.Stale
+	}
+	return p.standing
+}
+
+// quorumValue returns the highest value above floor that a quorum has reached, or floor.
+func (n *Node) quorumValue(floor uint64, value func(*peer) uint64) uint64 {
+	for i := range n.peers {
+		v := value(&n.peers[i])
+		if v > floor && n.quorum(func(p *peer) bool { return value(p) >= v }) {
+			floor = v
+		}
+	}
+	return floor
+}
+
+// tally counts one configuration's voters.
+type tally struct{ voters, proven, counted int }
+
+func (t *tally) add(weight backend.Standing) {
+	t.voters++
+	if weight != backend.Stale {
+		t.counted++
+	}
+	if weight == backend.Proven {
+		t.proven++
+	}
+}
+
+func (t *tally) enough() bool {
+	majority := t.voters/2 + 1
+	return t.proven >= majority || t.counted > majority || (t.counted == t.voters && t.voters > 0)
+}

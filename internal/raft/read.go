@@ -1,0 +1,91 @@
+package raft
+
+import "github.com/afloat-raft/afloat/backend"
+
+// maxQuestions bounds the read questions that a leader holds. Askers repeat theirs.
+const maxQuestions = 4096
+
+// reads finds the index that a linearizable read must wait for.
+//
+// A replica numbers its questions, and the answer to one serves all before it.
+// The leader answers with its commit index, once it has committed in its own
+// term and a quorum has replied to a heartbeat sent after the question arrived.
+// Rounds are numbered by the leader within its term, and questions by the asker
+// within its boot, so no delayed or repeated message can answer a later one.
+type reads struct {
+	asked, sent, answered uint64
+	answer                uint64
+
+	readRound uint64
+	questions []question
+}
+
+type question struct {
+	from               backend.HostID
+	boot, token, round uint64
+}
+
+// AskRead returns the number of the question that covers a read arriving now.
+func (n *Node) AskRead() uint64 {
+	n.asked++
+	return n.asked
+}
+
+// ReadAnswer returns the last question answered, and the index that reads up to it must wait for.
+func (n *Node) ReadAnswer() (question, index uint64) { return n.answered, n.answer }
+
+func (n *Node) askLeader() {
+	if n.sent >= n.asked || n.leader == 0 {
+		return
+	}
+	n.sent = n.asked
+	if n.role == leader {
+		n.queueQuestion(n.host.ID, n.boot, n.asked)
+	} else {
+		n.send(n.leader, MsgRead).Token = n.asked
+	}
+}
+
+func (n *Node) queueQuestion(from backend.HostID, boot, token uint64) {
+	if len(n.questions) < maxQuestions {
+		n.questions = append(n.questions, question{from: from, boot: boot, token: token, round: n.readRound + 1})
+	}
+}
+
+// confirmReads starts a round for new questions, and answers those whose round a quorum has confirmed.
+func (n *Node) confirmReads() {
+	if len(n.questions) == 0 {
+		return
+	}
+	if n.questions[len(n.questions)-1].round > n.readRound {
+		n.readRound++
+		n.observeSelf()
+		n.broadcastHeartbeat()
+	}
+	if !n.Established() {
+		return
+	}
+	confirmed := n.quorumValue(n.questions[0].round-1, func(p *peer) uint64 { return p.readRound })
+	done := 0
+	for ; done < len(n.questions) && n.questions[done].round <= confirmed; done++ {
+		if q := n.questions[done]; q.from == n.host.ID {
+			n.noteAnswer(q.token, n.commit)
+		} else {
+			m := n.send(q.from, MsgReadReply)
+			m.Token, m.Index, m.Commit = q.token, q.boot, n.commit
+		}
+	}
+	n.questions = append(n.questions[:0], n.questions[done:]...)
+}
+
+func (n *Node) onReadReply(m *Message) {
+	if m.Index == n.boot && m.Token <= n.asked {
+		n.noteAnswer(m.Token, m.Commit)
+	}
+}
+
+func (n *Node) noteAnswer(token, index uint64) {
+	if token > n.answered {
+		n.answered, n.answer, n.sent = token, index, max(n.sent, token)
+	}
+}

@@ -1,0 +1,175 @@
+package raft
+
+import "github.com/afloat-raft/afloat/backend"
+
+const (
+	// maxAppendBytes bounds one message, unless a single entry is larger.
+	maxAppendBytes = 512 << 10
+	// maxInFlightBytes is how far a leader runs ahead of a follower's acknowledgements.
+	maxInFlightBytes = 4 << 20
+	// LoadBytes is how much of the stored log to read at a time for a follower that
+	// is behind. Only about that much is in flight, so that catching up stays gentle.
+	LoadBytes = 256 << 10
+)
+
+// replicate sends a peer what it should have next.
+func (n *Node) replicate(p *peer) {
+	if p.next <= n.log.base.Index && p.mode != installing {
+		p.mode, p.prod = installing, true
+	}
+	if p.prod {
+		p.prod, p.waitingSince = false, n.host.Now
+		if p.mode == installing {
+			n.offerSnapshot(p)
+		} else {
+			n.sendAppend(p, nil)
+		}
+	}
+	for p.mode == streaming && p.next <= n.log.last && !p.parked && p.inFlightBytes < maxInFlightBytes {
+		entries := n.log.inMemory(p.next, n.log.last, maxAppendBytes)
+		if len(entries) == 0 {
+			return // NextLoad will ask for them
+		}
+		n.sendAppend(p, entries)
+	}
+}
+
+// sendAppend sends entries from p.next on, stopping before any that the peer cannot read.
+func (n *Node) sendAppend(p *peer, entries []backend.Entry) {
+	needs := backend.FirstLevel
+	for i := range entries {
+		if level := entries[i].Level; !needs.Covers(level) {
+			if !p.canRead(level) {
+				entries, p.parked = entries[:i], true
+				break
+			}
+			needs = needs.Join(level)
+		}
+	}
+	if p.inFlightBytes == 0 {
+		p.waitingSince = n.host.Now
+	}
+	m := n.send(p.host, MsgAppend)
+	m.Index, m.LogTerm, m.Commit, m.Entries = p.next-1, n.log.term(p.next-1), n.commit, entries
+	m.Require(n.kind, needs)
+	p.next += uint64(len(entries))
+	p.inFlightBytes += sizeOf(entries)
+}
+
+func (n *Node) onAppendReply(p *peer, m *Message) {
+	n.observe(p, m)
+	switch {
+	case m.Index > n.log.last:
+	case m.Reject:
+		n.onRejection(p, m)
+	case p.mode == streaming:
+		n.onProgress(p, m.Index)
+	default:
+		p.match = max(p.match, m.Index)
+		if p.match+1 >= p.next || (p.mode == installing && p.match >= n.log.base.Index) {
+			if p.mode == installing {
+				p.rejoinAt = 0 // the snapshot may have skipped it
+			}
+			p.mode, p.next, p.inFlightBytes, p.parked, p.prod = streaming, p.match+1, 0, false, false
+		}
+	}
+}
+
+func (n *Node) onProgress(p *peer, index uint64) {
+	if index <= p.match {
+		return
+	}
+	// Entries are taken to be of one size. The estimate is exact when it matters: at zero.
+	if sent := p.next - 1; index >= sent {
+		p.inFlightBytes, p.next = 0, index+1
+	} else {
+		p.inFlightBytes = int(uint64(p.inFlightBytes) * (sent - index) / (sent - p.match))
+	}
+	p.match, p.waitingSince = index, n.host.Now
+}
+
+// onRejection steps back to where the logs may agree, a term at a time.
+func (n *Node) onRejection(p *peer, m *Message) {
+	current := m.Index > p.match && (p.mode == streaming || (p.mode == probing && m.Index == p.next-1))
+	if !current {
+		return
+	}
+	agreed := n.log.mayAgreeUpTo(backend.Position{Index: m.Commit, Term: m.LogTerm})
+	p.mode, p.next, p.prod = probing, max(min(agreed+1, m.Index), p.match+1), true
+}
+
+// watch runs once a heartbeat. An empty append finds out whether messages to a
+// quiet peer were lost, without sending their entries twice if they were not.
+func (n *Node) watch(p *peer) {
+	switch {
+	case p.rejoinAt != 0 && p.rejoinAt <= min(n.settled, p.match) && p.standing != backend.Proven:
+		p.rejoinAt = 0 // it has missed the entry somehow
+	case n.isSelf(p):
+	case !n.answers(p):
+		if p.mode == streaming {
+			p.mode = probing
+		}
+	case p.mode != streaming:
+		p.prod = true
+	case p.match+1 < p.next && n.host.Now-p.waitingSince >= n.host.HeartbeatInterval():
+		p.prod = true
+	}
+}
+
+// keepAfter returns the index after which entries are still to be sent to someone.
+func (n *Node) keepAfter() uint64 {
+	index := n.log.last
+	for i := range n.peers {
+		if p := &n.peers[i]; n.role == leader && p.mode == streaming && !p.parked && !n.isSelf(p) {
+			index = min(index, p.next-1)
+		}
+	}
+	return index
+}
+
+// Load asks for stored entries on behalf of a follower.
+type Load struct {
+	First, Last uint64
+	host        backend.HostID
+	term        uint64
+}
+
+// WantsLoad reports whether TakeLoad has something to ask for.
+func (n *Node) WantsLoad() bool { return n.starved() != nil }
+
+// TakeLoad returns a read to make. Its outcome must go to Loaded.
+func (n *Node) TakeLoad() Load {
+	p := n.starved()
+	p.loading = true
+	return Load{First: p.next, Last: n.log.firstInMemory() - 1, host: p.host, term: n.term}
+}
+
+func (n *Node) starved() *peer {
+	if n.role != leader {
+		return nil
+	}
+	inMemory := n.log.firstInMemory()
+	for i := range n.peers {
+		p := &n.peers[i]
+		if n.log.base.Index < p.next && p.next < inMemory && p.mode == streaming &&
+			!p.loading && !p.parked && p.inFlightBytes < LoadBytes && !n.isSelf(p) {
+			return p
+		}
+	}
+	return nil
+}
+
+// Loaded sends the entries that a Load asked for, or none if the read failed. It
+// reports whether the load is still current, and so should have succeeded.
+func (n *Node) Loaded(load Load, entries []backend.Entry) (current bool) {
+	p := n.peer(load.host)
+	if n.role != leader || n.term != load.term || p == nil {
+		return false // only a leader's log stands still
+	}
+	p.loading = false
+	current = load.First > n.log.base.Index
+	if current && len(entries) > 0 && p.mode == streaming && p.next == load.First {
+		n.sendAppend(p, entries)
+	}
+	return current
+}

@@ -1,0 +1,91 @@
+package raft
+
+import "github.com/afloat-raft/afloat/backend"
+
+// Snapshot returns the header of the replica's current snapshot.
+func (n *Node) Snapshot() *backend.Snapshot { return &n.log.snapshot }
+
+// HeaderAt starts the header for a snapshot at a committed index, at or after the current one.
+func (n *Node) HeaderAt(index uint64) backend.Snapshot {
+	return backend.Snapshot{
+		Position: backend.Position{Index: index, Term: n.log.term(index)},
+		Members:  n.log.membersAt(index), Levels: n.log.levelsAt(index),
+	}
+}
+
+// Compact adopts a snapshot that this replica took, and drops the log up to
+// upTo. With spare set, a leader keeps what live followers still need, but never
+// from before its previous snapshot, so that a slow one cannot fill its disk.
+func (n *Node) Compact(s backend.Snapshot, upTo uint64, spare bool) {
+	previous := n.log.snapshot.Index
+	if n.failure != nil || s.Index < previous {
+		return
+	}
+	for i := range n.peers {
+		if p := &n.peers[i]; spare && n.role == leader && n.answers(p) && !p.parked {
+			upTo = min(upTo, max(p.match, previous))
+		}
+	}
+	n.log.compact(s, min(upTo, s.Index))
+	n.stateChanged()
+}
+
+// offerSnapshot invites a peer to pull the snapshot, if it can read it.
+func (n *Node) offerSnapshot(p *peer) {
+	s := &n.log.snapshot
+	if p.parked = !p.canRead(s.Levels.Active); !p.parked {
+		m := n.send(p.host, MsgSnapshot)
+		m.Data = backend.AppendSnapshot(nil, s)
+		m.Require(n.kind, s.Levels.Active)
+	}
+}
+
+func (n *Node) onSnapshot(m *Message) {
+	s, err := backend.DecodeSnapshot(m.Data)
+	if err != nil || s.Term > m.Term || s.Size == 0 || len(s.Members) == 0 || !n.supports.Covers(s.Levels.Active) {
+		return
+	}
+	if !n.covers(&s) {
+		n.offer = &s
+	}
+}
+
+// covers reports whether the log already holds what a snapshot does, and if so, says so to the leader.
+func (n *Node) covers(s *backend.Snapshot) bool {
+	if s.Index > n.commit && !n.log.has(s.Position) {
+		return false
+	}
+	// A snapshot is of committed entries, so every later leader has them too.
+	n.commit, n.matched = max(n.commit, s.Index), max(n.matched, s.Index)
+	n.offer, n.ackWanted = nil, true
+	return true
+}
+
+// Offer returns the header of a snapshot that the leader wants this replica to
+// pull, or nil. Pass it to Install once its bytes are durable here.
+func (n *Node) Offer() *backend.Snapshot {
+	if n.offer != nil && (n.leader == 0 || n.offer.Index <= n.commit) {
+		n.offer = nil
+	}
+	return n.offer
+}
+
+// Install replaces the log with a snapshot, unless the log has caught up meanwhile.
+func (n *Node) Install(s backend.Snapshot) {
+	if n.failure != nil || n.role == leader || n.covers(&s) {
+		return
+	}
+	if n.role != follower {
+		n.becomeFollower(0)
+	}
+	if n.rejoinAt > n.commit {
+		n.rejoinAt = 0
+	}
+	n.log.replace(s, n.commit)
+	n.stateChanged()
+	n.members, n.commit, n.matched, n.offer = s.Members, s.Index, s.Index, nil
+	n.savePin = n.savePin.Join(s.Levels.Active)
+}
+
+// Installed reports whether the current snapshot is durably part of the log.
+func (n *Node) Installed() bool { return n.log.synced >= n.log.snapshot.Index }
