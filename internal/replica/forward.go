@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// A follower passes its proposals to the leader, and repeats them when the
+// leader changes or is silent. It gives each a request id first, if the
+// application has not, so that repeating is safe.
+
+// forwarding is a proposal's passage from a follower to a leader, at either end.
+type forwarding struct {
+	// At the follower.
+	attempt uint64
+	sentAt  time.Duration
+	seq     uint64 // of the request id that this replica gave it, or 0
+
+	// At the leader: the term that it was sent to, which is never 0.
+	term uint64
+}
+
+type forwarder struct {
+	lastAttempt uint64
+	// The request ids that this replica has given out: those up to finishedSeq
+	// have ended, and open says which of the rest have not.
+	finishedSeq uint64
+	open        []bool
+	// senders has the last attempt that this leader took from each follower.
+	senders     []sender
+	sendersTerm uint64
+}
+
+type sender struct{ boot, attempt uint64 }
+
+// outcomes are what a MsgForwardReply can say, by number. The numbers are on the wire.
+var outcomes = []error{nil, ErrResultLost, ErrBusy, ErrLevel, ErrTooOld, ErrInvalid}
+
+func (p *Proposal) fromFollower() bool { return p.forward != nil && p.forward.term != 0 }
+
+func (r *replica) forwardToLeader(p *Proposal) {
+	if p.forward == nil {
+		p.forward = &forwarding{}
+	}
+	if !hasID(p.entry.Data) {
+		r.giveID(p)
+	}
+	r.lastAttempt++
+	p.forward.attempt, p.forward.sentAt = r.lastAttempt, r.shard.host.Now
+	r.forwarded = append(r.forwarded, p)
+
+	m := r.send(r.leader, raft.MsgForward)
+	m.Token, m.Entries = r.lastAttempt, []backend.Entry{p.entry}
+	m.Require(r.kind, p.entry.Level)
+}
+
+// giveID makes this boot of the replica the proposal's client.
+func (r *replica) giveID(p *Proposal) {
+	r.open = append(r.open, true)
+	p.forward.seq = r.finishedSeq + uint64(len(r.open))
+	id := RequestID{Client: r.boot, Seq: p.forward.seq, Done: r.finishedSeq + 1, After: r.node.Commit()}
+	command := p.entry.Data[1:]
+	p.entry.Data = append(appendID(make([]byte, 0, maxIDBytes+len(command)), id), command...)
+}
+
+// finishID notes that a proposal will not be sent again.
+func (r *replica) finishID(p *Proposal) {
+	if p.forward == nil || p.forward.seq == 0 {
+		return
+	}
+	r.open[p.forward.seq-r.finishedSeq-1] = false
+	for len(r.open) > 0 && !r.open[0] {
+		r.open = r.open[1:]
+		r.finishedSeq++
+	}
+}
+
+// recallForwarded holds proposals again, to be sent afresh.
+func (r *replica) recallForwarded(pick func(*Proposal) bool) {
+	r.forwarded = slices.DeleteFunc(r.forwarded, func(p *Proposal) bool {
+		if !pick(p) {
+			return false
+		}
+		p.ambiguous = true
+		r.held = append(r.held, p)
+		return true
+	})
+}
+
+// onForward takes each attempt at most once, and only in the term that it was
+// sent to. So a refusal is final even if the network repeats the message.
+func (r *replica) onForward(m *raft.Message) {
+	if !r.node.Leads() || m.Term != r.node.Term() || len(m.Entries) != 1 || !r.firstSight(m) {
+		return
+	}
+	e := m.Entries[0]
+	if (e.Kind != backend.EntryCommand && e.Kind != backend.EntryCompressed) || len(e.Data) > MaxCommandBytes+maxIDBytes {
+		return
+	}
+	from, boot, attempt := m.From, m.Boot, m.Token
+	r.admit(&Proposal{
+		group: r.group, entry: backend.Entry{Kind: e.Kind, Level: e.Level, Data: e.Data}, forward: &forwarding{term: m.Term},
+		done: func(result Result, err error) {
+			outcome := slices.IndexFunc(outcomes, func(o error) bool { return errors.Is(err, o) })
+			if outcome < 0 {
+				return // the follower will try again
+			}
+			r.shard.env.Post(func() {
+				reply := r.send(from, raft.MsgForwardReply)
+				reply.Token, reply.LogTerm = attempt, boot
+				reply.Commit, reply.Index, reply.Data = uint64(outcome), result.Index, result.Data
+			})
+		},
+	})
+}
+
+func (r *replica) firstSight(m *raft.Message) bool {
+	if r.sendersTerm != m.Term {
+		r.senders, r.sendersTerm = nil, m.Term
+	}
+	i := slices.IndexFunc(r.senders, func(s sender) bool { return s.boot == m.Boot })
+	if i < 0 {
+		i, r.senders = len(r.senders), append(r.senders, sender{boot: m.Boot})
+	}
+	if m.Token <= r.senders[i].attempt {
+		return false
+	}
+	r.senders[i].attempt = m.Token
+	return true
+}
+
+func (r *replica) onForwardReply(m *raft.Message) {
+	i, found := slices.BinarySearchFunc(r.forwarded, m.Token, func(p *Proposal, attempt uint64) int {
+		return cmp.Compare(p.forward.attempt, attempt)
+	})
+	if !found || m.LogTerm != r.boot || m.Commit >= uint64(len(outcomes)) {
+		return
+	}
+	p := r.forwarded[i]
+	copy(r.forwarded[1:], r.forwarded[:i]) // it is nearly always the first
+	r.forwarded = dropFront(r.forwarded, 1)
+	r.release(p)
+	p.answer(Result{Data: slices.Clone(m.Data), Index: m.Index}, outcomes[m.Commit])
+}
+
+// send queues a message of this layer's own.
+func (r *replica) send(to backend.HostID, t raft.Type) *raft.Message {
+	m := r.shard.host.Outbox.Add(to)
+	m.Type, m.Group, m.From, m.Term, m.Boot = t, r.group, r.shard.host.ID, r.node.Term(), r.boot
+	return m
+}

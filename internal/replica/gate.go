@@ -1,0 +1,69 @@
+package replica
+
+// A gate bounds how many replicas of a shard do one kind of slow work at a time.
+// Replicas pass in the order that they asked.
+type gate struct {
+	free    int
+	waiting []*replica
+}
+
+type gateID uint8
+
+const (
+	gateLoad     gateID = iota // reading the stored log
+	gateRestore                // opening or restoring a state machine
+	gateSnapshot               // taking a snapshot
+	gatePull                   // pulling a snapshot from a leader
+	gateCount
+)
+
+func newGates() [gateCount]gate {
+	return [gateCount]gate{gateLoad: {free: 4}, gateRestore: {free: 4}, gateSnapshot: {free: 2}, gatePull: {free: 2}}
+}
+
+// enter takes a place, or else queues the replica to be advanced when there is one.
+func (r *replica) enter(id gateID) bool {
+	g := &r.shard.gates[id]
+	if g.free > 0 && (len(g.waiting) == 0 || r.called[id]) {
+		g.free--
+		r.called[id] = false
+		return true
+	}
+	if !r.queued[id] {
+		r.queued[id] = true
+		g.waiting = append(g.waiting, r)
+	}
+	return false
+}
+
+func (r *replica) leave(id gateID) {
+	r.shard.gates[id].free++
+	r.shard.touch(r)
+}
+
+// openGates calls the first in each queue that has room, and reports whether there was any.
+func (s *Shard) openGates() bool {
+	for id := range s.gates {
+		if g := &s.gates[id]; g.free > 0 && len(g.waiting) > 0 {
+			r := g.waiting[0]
+			g.waiting[0], g.waiting = nil, g.waiting[1:]
+			r.queued[id], r.called[id] = false, true
+			s.touch(r)
+		}
+	}
+	return len(s.dirty) > 0
+}
+
+// background runs work off the shard, and then finish on it.
+func (r *replica) background(run, finish func()) {
+	r.running++
+	r.shard.env.Background(closureJob{run, func() {
+		finish()
+		r.jobEnded()
+	}})
+}
+
+type closureJob struct{ run, finish func() }
+
+func (j closureJob) Run()    { j.run() }
+func (j closureJob) Finish() { j.finish() }

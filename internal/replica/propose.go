@@ -1,0 +1,210 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// Proposal is a write on its way.
+type Proposal struct {
+	group backend.GroupID
+	// entry has a position once this host has appended it.
+	entry backend.Entry
+	done  func(Result, error)
+
+	startedAt time.Duration
+	bytes     int
+	// ambiguous means that some attempt may have been applied, or may yet be.
+	ambiguous bool
+	// barrier is the read question that must be answered before its level is refused.
+	barrier uint64
+	// forward is set once it has been passed to a leader, or if a follower passed it here.
+	forward *forwarding
+}
+
+// NewProposal encodes a request. It may be called on any goroutine.
+func NewProposal(group backend.GroupID, req Request, done func(Result, error)) (*Proposal, error) {
+	entry, err := encodeRequest(&req)
+	if err != nil {
+		return nil, err
+	}
+	return &Proposal{group: group, entry: entry, done: done}, nil
+}
+
+// Bytes is what the proposal counts for against MaxPendingBytes.
+func (p *Proposal) Bytes() int { return p.entry.Size() + 224 }
+
+// Fail ends a proposal with an error that says "not applied", and takes that back if it may have been.
+func (p *Proposal) Fail(err error) { p.answer(Result{}, err) }
+
+func (p *Proposal) answer(result Result, err error) {
+	if p.ambiguous && err != nil && err != ErrResultLost { //nolint:errorlint // it is never wrapped
+		err = unknown(err)
+	}
+	p.done(result, err)
+}
+
+// proposals are a replica's writes that have no answer yet. Each is in one list.
+type proposals struct {
+	held      []*Proposal // waiting for a leader, the end of a handover, or a level check
+	appended  []*Proposal // in this host's log, oldest first
+	forwarded []*Proposal // with the leader, by attempt
+
+	pendingBytes int
+	forwarder
+}
+
+// Propose takes on a write.
+func (s *Shard) Propose(p *Proposal) {
+	r, err := s.find(p.group)
+	if err != nil {
+		p.Fail(err)
+		return
+	}
+	r.admit(p)
+}
+
+// admit holds a proposal, or refuses it at once if too much is in flight.
+func (r *replica) admit(p *Proposal) {
+	if !r.hasRoom() || (r.shard.diskBehind() && r.node.Leads()) {
+		p.Fail(ErrBusy)
+		return
+	}
+	p.startedAt, p.bytes = r.shard.host.Now, p.Bytes()
+	r.charge(p.bytes)
+	r.held = append(r.held, p)
+}
+
+// hasRoom reports whether the replica may take another request. Busy groups
+// share half of the shard's room; the rest is kept for groups that ask for little.
+func (r *replica) hasRoom() bool {
+	used, limit := r.shard.pendingBytes, r.shard.config.MaxPendingBytes
+	return used <= limit/2 || (used <= limit && r.pendingBytes <= limit/1024)
+}
+
+func (r *replica) charge(bytes int) {
+	r.pendingBytes += bytes
+	r.shard.pendingBytes += bytes
+}
+
+// release gives back the room of a proposal that has left the lists.
+func (r *replica) release(p *Proposal) {
+	r.charge(-p.bytes)
+	r.finishID(p)
+}
+
+func (r *replica) dispatchProposals() {
+	if len(r.held) > 0 && r.leader != 0 {
+		r.held = slices.DeleteFunc(r.held, r.dispatch)
+	}
+}
+
+// proposalsMayMove reports whether a held proposal became free after they were
+// dispatched: a handover was given up, or a leader answered its own question.
+func (r *replica) proposalsMayMove() bool {
+	return len(r.held) > 0 && r.node.Accepting() &&
+		slices.ContainsFunc(r.held, func(p *Proposal) bool { return p.barrier == 0 || r.passed(p.barrier) })
+}
+
+// dispatch sends a held proposal on its way, and reports whether it could.
+func (r *replica) dispatch(p *Proposal) bool {
+	if level := p.entry.Level; !r.level.Covers(level) && !r.node.Levels().Active.Covers(level) {
+		// This replica may only be behind. Refusing now could deny a retry of a
+		// request that is already committed.
+		if p.barrier == 0 {
+			p.barrier = r.node.AskRead()
+		}
+		if !r.passed(p.barrier) {
+			return false
+		}
+		r.release(p)
+		p.Fail(ErrLevel)
+		return true
+	}
+	switch {
+	case p.fromFollower() && (!r.node.Leads() || p.forward.term != r.term):
+		r.release(p) // its follower is sending it to the new leader
+	case !r.node.Leads():
+		r.forwardToLeader(p)
+	case r.node.Accepting():
+		at := r.node.Propose(p.entry.Kind, p.entry.Level, p.entry.Data)
+		p.entry.Index, p.entry.Term = at.Index, at.Term
+		r.appended = append(r.appended, p)
+	default:
+		return false
+	}
+	return true
+}
+
+// passed reports whether this replica knows of all that was committed when a question was asked.
+func (r *replica) passed(question uint64) bool {
+	answered, index := r.node.ReadAnswer()
+	return answered >= question && r.node.Commit() >= index
+}
+
+// settle takes the proposals whose fate some committed entries decide. It adds
+// those that are among the entries to winners, and starts the others again.
+func (r *replica) settle(entries []backend.Entry, winners []*Proposal) []*Proposal {
+	first, last := entries[0].Index, &entries[len(entries)-1]
+	n := 0
+	for ; n < len(r.appended); n++ {
+		p := r.appended[n]
+		at := &p.entry
+		if at.Index > last.Index && at.Term >= last.Term {
+			break
+		}
+		if first <= at.Index && at.Index <= last.Index && entries[at.Index-first].Term == at.Term {
+			r.release(p)
+			winners = append(winners, p)
+			continue
+		}
+		// Either another entry has its place for good, or a snapshot hides what has.
+		p.ambiguous = p.ambiguous || at.Index < first
+		if at.Index < first && !hasID(at.Data) {
+			r.release(p)
+			p.Fail(ErrUnavailable)
+			continue
+		}
+		at.Index, at.Term = 0, 0
+		r.held = append(r.held, p)
+		r.shard.touch(r)
+	}
+	r.appended = dropFront(r.appended, n)
+	return winners
+}
+
+// dropFront removes a queue's first n items, reusing its space when that is cheap.
+func dropFront[T any](queue []T, n int) []T {
+	if len(queue) <= 2*n {
+		return slices.Delete(queue, 0, n)
+	}
+	clear(queue[:n])
+	return queue[n:]
+}
+
+func (r *replica) expireProposals() {
+	if r.pendingBytes == 0 {
+		return
+	}
+	s := r.shard
+	r.failProposals(ErrUnavailable, func(p *Proposal) bool { return s.host.Now-p.startedAt >= s.config.RequestTimeout })
+	r.recallForwarded(func(p *Proposal) bool { return s.host.Now-p.forward.sentAt >= s.host.ElectionTimeout })
+}
+
+// failProposals ends the proposals that pick chooses.
+func (r *replica) failProposals(err error, pick func(*Proposal) bool) {
+	sweep := func(list []*Proposal, sent bool) []*Proposal {
+		return slices.DeleteFunc(list, func(p *Proposal) bool {
+			if !pick(p) {
+				return false
+			}
+			p.ambiguous = p.ambiguous || sent
+			r.release(p)
+			p.Fail(err)
+			return true
+		})
+	}
+	r.held, r.appended, r.forwarded = sweep(r.held, false), sweep(r.appended, true), sweep(r.forwarded, true)
+}

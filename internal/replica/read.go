@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// Read is a query on its way.
+type Read struct {
+	Group backend.GroupID
+	Query []byte
+	Done  func(Result, error)
+	// Stale answers from whatever is applied, without asking anyone.
+	Stale bool
+}
+
+// Bytes is what the read counts for against MaxPendingBytes.
+func (q *Read) Bytes() int { return len(q.Query) + 128 }
+
+type waitingRead struct {
+	Read
+	startedAt time.Duration
+	// question is the one that must be answered; then it is 0, and index is what must be applied.
+	question, index uint64
+}
+
+// Read takes on a query.
+func (s *Shard) Read(q Read) {
+	r, err := s.find(q.Group)
+	switch {
+	case err != nil:
+	case q.Stale && r.node.Standing() == backend.Stale:
+		err = ErrUnavailable
+	case !r.hasRoom():
+		err = ErrBusy
+	}
+	if err != nil {
+		q.Done(Result{}, err)
+		return
+	}
+	w := waitingRead{Read: q, startedAt: s.host.Now}
+	if !q.Stale {
+		w.question = r.node.AskRead()
+	}
+	r.charge(q.Bytes())
+	r.reads = append(r.reads, w)
+}
+
+// readyReads takes the reads that may be answered once an index is applied.
+func (r *replica) readyReads(applied uint64, ready []Read) []Read {
+	if len(r.reads) == 0 || r.node.Standing() == backend.Stale {
+		return ready
+	}
+	answered, index := r.node.ReadAnswer()
+	waiting := r.reads[:0]
+	for _, w := range r.reads {
+		if w.question != 0 && w.question <= answered {
+			w.question, w.index = 0, index
+		}
+		if w.question == 0 && w.index <= applied {
+			r.charge(-w.Bytes())
+			ready = append(ready, w.Read)
+		} else {
+			waiting = append(waiting, w)
+		}
+	}
+	clear(r.reads[len(waiting):])
+	r.reads = waiting
+	return ready
+}
+
+func (r *replica) expireReads() {
+	if s := r.shard; len(r.reads) > 0 {
+		r.failReads(ErrUnavailable, func(w *waitingRead) bool { return s.host.Now-w.startedAt >= s.config.RequestTimeout })
+	}
+}
+
+func (r *replica) failReads(err error, pick func(*waitingRead) bool) {
+	r.reads = slices.DeleteFunc(r.reads, func(w waitingRead) bool {
+		if !pick(&w) {
+			return false
+		}
+		r.charge(-w.Bytes())
+		w.Done(Result{}, err)
+		return true
+	})
+}

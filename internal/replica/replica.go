@@ -1,0 +1,255 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// replica is one group on one host.
+type replica struct {
+	shard *Shard
+	node  *raft.Node
+	group backend.GroupID
+	kind  string
+	boot  uint64
+
+	dirty, restless bool
+	queued, called  [gateCount]bool
+	running         int   // jobs away from the shard
+	failure         error // why it has stopped
+	gone            bool  // it is deleted
+	// retryAt delays disk work after an error that may pass.
+	retryAt time.Duration
+
+	// The leader and term that requests were last routed by.
+	leader backend.HostID
+	term   uint64
+
+	proposals
+	reads []waitingRead
+	tasks []runningTask
+	applier
+	snapshots
+	transfer
+}
+
+func (s *Shard) start(stored backend.Replica, unsaved bool) *replica {
+	r := &replica{shard: s, group: stored.Group, kind: stored.Kind, boot: s.boot}
+	r.node = raft.New(&s.host, stored, raft.Options{
+		Boot: r.boot, Unsaved: unsaved,
+		Supports: Supports(s.config.Protocol, s.config.Kinds, r.kind), Pinned: s.store.Floor(r.kind),
+	})
+	r.machine = machine{
+		kind: findKind(s.config.Kinds, r.kind), group: r.group, sessions: &sessions{},
+		levels: backend.Levels{Active: backend.FirstLevel, Pending: backend.FirstLevel},
+	}
+	s.replicas[r.group] = r
+	s.ordered = append(s.ordered, r)
+	s.touch(r)
+	r.setLevel(stored.Snapshot.Levels.Active)
+	if r.machine.kind == nil {
+		r.fail(fmt.Errorf("kind %q is not in Config.Kinds", r.kind))
+	}
+	return r
+}
+
+func (r *replica) tick(beat bool) {
+	if r.failure != nil {
+		return
+	}
+	r.node.Tick(beat)
+	if beat {
+		r.expireProposals()
+		r.expireReads()
+		r.tickTransfer()
+	}
+}
+
+// advance does all that the replica can do without waiting. A write passes
+// through it from top to bottom: it is proposed, sent and saved, and in a later
+// round applied.
+func (r *replica) advance() {
+	if r.gone || r.failure != nil {
+		return
+	}
+	r.followLeader()
+	r.dispatchProposals()
+	r.runTasks()
+	r.node.Flush()
+	r.shard.save(r)
+
+	switch {
+	case r.node.Err() != nil:
+		r.fail(r.node.Err())
+		return
+	case r.node.Removed() != 0:
+		r.remove(r.node.Removed())
+		return
+	case r.proposalsMayMove():
+		r.shard.touch(r)
+	}
+	r.feedMachine()
+	r.loadForFollowers()
+	r.startPull()
+	r.called = [gateCount]bool{}
+	if !r.restless && (r.node.Restless() || len(r.tasks) > 0) {
+		r.restless = true
+		r.shard.restless = append(r.shard.restless, r)
+	}
+}
+
+// followLeader reacts to a change of leader.
+func (r *replica) followLeader() {
+	leader, term := r.node.Leader(), r.node.Term()
+	if leader == r.leader && (term == r.term || leader == 0) {
+		return
+	}
+	r.leader, r.term = leader, term
+	r.recallForwarded(func(*Proposal) bool { return true })
+	if on := r.shard.config.OnLeader; on != nil {
+		on(r.group, leader, term)
+	}
+}
+
+func (r *replica) setLevel(level backend.Level) {
+	if on := r.shard.config.OnLevel; on != nil && level != r.level {
+		on(r.group, level)
+	}
+	r.level = level
+}
+
+// loadForFollowers reads the stored log for followers that are behind.
+func (r *replica) loadForFollowers() {
+	for r.mayUseDisk() && r.node.WantsLoad() && r.enter(gateLoad) {
+		load := r.node.TakeLoad()
+		r.load(load.First, load.Last, raft.LoadBytes, func(entries []backend.Entry, err error) {
+			if r.node.Loaded(load, entries) && err != nil {
+				r.diskError(err)
+			}
+		})
+	}
+}
+
+// load reads entries off the shard. The caller has entered gateLoad.
+func (r *replica) load(first, last uint64, maxBytes int, then func([]backend.Entry, error)) {
+	var entries []backend.Entry
+	var err error
+	r.background(func() {
+		if entries, err = r.shard.store.Entries(r.group, first, last, maxBytes); err != nil {
+			entries, err = nil, fmt.Errorf("read entries %d to %d: %w", first, last, err)
+		}
+	}, func() {
+		r.leave(gateLoad)
+		if r.alive() {
+			then(entries, err)
+		}
+	})
+}
+
+func (r *replica) alive() bool { return !r.gone && r.failure == nil }
+
+func (r *replica) mayUseDisk() bool { return r.shard.host.Now >= r.retryAt }
+
+// diskError handles a failed read of something that should be there.
+func (r *replica) diskError(err error) {
+	if isDamage(err) {
+		r.fail(err)
+	} else {
+		r.retryLater(err)
+	}
+}
+
+func isDamage(err error) bool {
+	return errors.Is(err, backend.ErrDamaged) || errors.Is(err, backend.ErrNotFound)
+}
+
+func (r *replica) retryLater(err error) {
+	r.shard.config.Logger.Warn("disk work failed, and will be tried again", "group", r.group, "err", err)
+	r.retryAt = r.shard.host.Now + r.shard.host.ElectionTimeout
+}
+
+// fail stops this replica, and no other.
+func (r *replica) fail(err error) {
+	if !r.alive() {
+		return
+	}
+	r.shard.config.Logger.Error("the replica has stopped", "group", r.group, "err", err)
+	r.failure = err
+	r.node.Stop(err)
+	r.followLeader()
+	r.abandon(r.refusal())
+}
+
+// refusal is why a stopped replica takes no request.
+func (r *replica) refusal() error { return fmt.Errorf("%w: %w", ErrStopped, r.failure) }
+
+// abandon ends all that waits on this replica.
+func (r *replica) abandon(err error) {
+	r.failProposals(err, func(*Proposal) bool { return true })
+	r.failReads(err, func(*waitingRead) bool { return true })
+	r.failTasks(err)
+	r.cancelSnapshot()
+	r.endTransfers()
+}
+
+// receiveWhileStopped heals a damaged replica by deleting it, so that it is
+// invited afresh. It waits for a leader of its own term or later: that leader
+// holds every committed entry that this replica ever did.
+func (r *replica) receiveWhileStopped(m *raft.Message) {
+	if isDamage(r.failure) && m.Type == raft.MsgHeartbeat && m.Term >= r.node.Term() {
+		r.shard.config.Logger.Warn("the damaged replica is deleted, and will be refilled", "group", r.group, "leader", m.From)
+		r.remove(0)
+	}
+}
+
+// remove deletes the replica. Unless index is 0, it leaves a tombstone.
+func (r *replica) remove(index uint64) {
+	s := r.shard
+	update := backend.Update{Group: r.group, Erase: true}
+	if index != 0 {
+		s.tombstones[r.group], update.State = index, &backend.State{Group: r.group, Removed: index}
+	}
+	r.abandon(ErrNoReplica)
+	r.node.Stop(ErrNoReplica) // a leader names its successor
+	r.followLeader()
+	r.setLevel(backend.Level{})
+	r.node.Forget()
+	r.gone = true
+	delete(s.replicas, r.group)
+	s.ordered = slices.DeleteFunc(s.ordered, func(other *replica) bool { return other == r })
+	s.boot++
+
+	s.next.write.Updates = append(s.next.write.Updates, update)
+	s.leaving[r.group] = true
+	r.running++
+	s.afterSync(r.jobEnded)
+}
+
+// jobEnded closes a deleted replica's state machine after its last job.
+func (r *replica) jobEnded() {
+	r.shard.touch(r)
+	if r.running--; r.running == 0 && r.gone {
+		r.shard.env.Background(closureJob{
+			run:    func() { r.machine.close(true) },
+			finish: func() { delete(r.shard.leaving, r.group) },
+		})
+	}
+}
+
+// find returns the replica that a request is for, or why there is none to take it.
+func (s *Shard) find(group backend.GroupID) (*replica, error) {
+	r := s.replicas[group]
+	if r == nil {
+		return nil, ErrNoReplica
+	}
+	if r.failure != nil {
+		return nil, r.refusal()
+	}
+	s.touch(r)
+	return r, nil
+}

@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+// MaxCommandBytes is the largest command that a group accepts.
+const MaxCommandBytes = 8 << 20
+
+// levelCompressed is the protocol level that brings compressed entries.
+const levelCompressed = 2
+
+// Request is a write.
+type Request struct {
+	Command []byte
+	// ID, unless zero, makes it safe to retry.
+	ID RequestID
+	// Level is the application level that the command needs. 0 means 1.
+	Level uint16
+	// Compress stores and sends the command compressed. It needs protocol level 2.
+	Compress bool
+}
+
+// RequestID makes a write take effect once. Package afloat gives the rules.
+type RequestID struct{ Client, Seq, Done, After uint64 }
+
+// Result is an answer.
+type Result struct {
+	Data []byte
+	// Index is one that the group had committed when it answered.
+	Index uint64
+}
+
+// maxIDBytes is the most that appendID adds.
+const maxIDBytes = 1 + 8 + 3*binary.MaxVarintLen64
+
+// appendID starts a command entry's data: a 0, or a 1 and a request id.
+func appendID(b []byte, id RequestID) []byte {
+	if id.Client == 0 {
+		return append(b, 0)
+	}
+	b = binary.LittleEndian.AppendUint64(append(b, 1), id.Client)
+	return field.AppendUint(field.AppendUint(field.AppendUint(b, id.Seq), id.Seq-id.Done), id.After)
+}
+
+func hasID(data []byte) bool { return len(data) > 0 && data[0] == 1 }
+
+// encodeRequest returns the entry for a request, without a position.
+func encodeRequest(req *Request) (backend.Entry, error) {
+	if len(req.Command) > MaxCommandBytes {
+		return backend.Entry{}, fmt.Errorf("the command has %d bytes, and the limit is %d: %w",
+			len(req.Command), MaxCommandBytes, ErrInvalid)
+	}
+	if id := req.ID; id != (RequestID{}) && (id.Client == 0 || id.Seq == 0 || id.Done > id.Seq) {
+		return backend.Entry{}, fmt.Errorf("a request id needs a Client, a Seq, and a Done of at most Seq: %w", ErrInvalid)
+	}
+	e := backend.Entry{Kind: backend.EntryCommand, Level: backend.Level{Protocol: 1, App: max(1, req.Level)}}
+	command := req.Command
+	if req.Compress {
+		e.Level.Protocol = levelCompressed
+		if packed := s2.Encode(nil, command); len(packed) < len(command) {
+			e.Kind, command = backend.EntryCompressed, packed
+		}
+	}
+	var scratch [maxIDBytes]byte
+	header := appendID(scratch[:0], req.ID)
+	e.Data = append(append(make([]byte, 0, len(header)+len(command)), header...), command...)
+	return e, nil
+}
+
+// decodeRequest returns the request id and the command in an entry.
+func decodeRequest(e *backend.Entry) (id RequestID, command []byte, err error) {
+	r := field.NewReader(e.Data)
+	if r.UpTo(1) == 1 {
+		if client := r.Take(8); client != nil {
+			id.Client = binary.LittleEndian.Uint64(client)
+		}
+		id.Seq = r.Uint()
+		id.Done, id.After = id.Seq-r.UpTo(id.Seq), r.Uint()
+	}
+	if command = r.Rest(); r.Err() != nil || e.Kind != backend.EntryCompressed {
+		return id, command, r.Err()
+	}
+	if size, err := s2.DecodedLen(command); err != nil || size > MaxCommandBytes {
+		return id, nil, field.ErrMalformed
+	}
+	command, err = s2.Decode(nil, command)
+	return id, command, err
+}

@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"cmp"
+	"container/list"
+	"slices"
+
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+// These bounds decide which requests are refused, so every release must agree
+// on them: changing one needs a new protocol level.
+const (
+	maxSessions       = 4096
+	maxSessionRecords = 16384
+	maxRecords        = 65536
+)
+
+// maxResultBytes bounds the results that a group keeps. They are a cache: losing
+// one never changes whether a request runs.
+const maxResultBytes = 8 << 20
+
+// sessions remembers which requests have run, so that none runs twice.
+//
+// Memory is bounded, so it forgets; but it knows the highest index of any request
+// that it has forgotten. A request says After which index it was first sent. If it
+// ran at all, it ran later than that; so if nothing later is forgotten and it is not
+// on record, it is new. Otherwise it is refused. No clock is involved, and a client
+// need not register.
+type sessions struct {
+	byClient map[uint64]*list.Element
+	order    list.List // of *session, least recently used first
+	// forgotten is the highest index of any request in a session that was evicted.
+	forgotten   uint64
+	records     int
+	resultBytes int
+}
+
+type session struct {
+	client    uint64
+	done      uint64 // the client will not send a lower Seq again
+	forgotten uint64 // as sessions.forgotten, for this client
+	last      uint64 // the index of its newest request
+	records   []record
+}
+
+type record struct {
+	seq, index uint64
+	result     []byte
+	lost       bool
+}
+
+// once runs a request unless it has run, or may have.
+func (t *sessions) once(id RequestID, index uint64, run func() ([]byte, bool)) ([]byte, error) {
+	element := t.byClient[id.Client]
+	if element == nil {
+		if id.After < t.forgotten {
+			return nil, ErrTooOld
+		}
+		element = t.add(&session{client: id.Client, forgotten: t.forgotten})
+	}
+	s := sessionOf(element)
+	at, found := s.find(id.Seq)
+	switch {
+	case found && s.records[at].lost:
+		return nil, ErrResultLost
+	case found:
+		return s.records[at].result, nil
+	case id.Seq < s.done || id.After < s.forgotten:
+		return nil, ErrTooOld
+	}
+	result, known := run()
+	s.records = slices.Insert(s.records, at, record{seq: id.Seq, index: index, result: result, lost: !known})
+	s.last, s.done = index, max(s.done, id.Done)
+	t.records++
+	t.resultBytes += len(result)
+	t.order.MoveToBack(element)
+	t.trim(s)
+	return result, nil
+}
+
+func sessionOf(e *list.Element) *session { return e.Value.(*session) } //nolint:forcetypeassert // nothing else is listed
+
+func (t *sessions) add(s *session) *list.Element {
+	if t.byClient == nil {
+		t.byClient = map[uint64]*list.Element{}
+	}
+	element := t.order.PushBack(s)
+	t.byClient[s.client] = element
+	return element
+}
+
+func (s *session) find(seq uint64) (int, bool) {
+	if n := len(s.records); n == 0 || s.records[n-1].seq < seq {
+		return n, false
+	}
+	return slices.BinarySearchFunc(s.records, seq, func(r record, seq uint64) int { return cmp.Compare(r.seq, seq) })
+}
+
+// trim restores the bounds after a request was recorded in s.
+func (t *sessions) trim(s *session) {
+	finished := 0
+	for finished < len(s.records) && s.records[finished].seq < s.done {
+		finished++
+	}
+	t.drop(s, finished)
+	if len(s.records) > maxSessionRecords {
+		s.forgotten = max(s.forgotten, s.records[0].index)
+		t.drop(s, 1)
+	}
+	for len(t.byClient) > maxSessions || t.records > maxRecords {
+		oldest := sessionOf(t.order.Front())
+		t.forgotten = max(t.forgotten, oldest.last)
+		t.drop(oldest, len(oldest.records))
+		t.order.Remove(t.order.Front())
+		delete(t.byClient, oldest.client)
+	}
+	if t.resultBytes > maxResultBytes {
+		t.dropResults()
+	}
+}
+
+// drop forgets a session's first n records.
+func (t *sessions) drop(s *session, n int) {
+	for _, r := range s.records[:n] {
+		t.resultBytes -= len(r.result)
+	}
+	t.records -= n
+	if len(s.records) <= 8 {
+		s.records = slices.Delete(s.records, 0, n) // keeps the space for the next
+	} else {
+		clear(s.records[:n])
+		s.records = s.records[n:]
+	}
+}
+
+// dropResults frees the oldest results, until they take half of what they may.
+func (t *sessions) dropResults() {
+	for e := t.order.Front(); e != nil; e = e.Next() {
+		records := sessionOf(e).records
+		for i := 0; i < len(records) && t.resultBytes > maxResultBytes/2; i++ {
+			if r := &records[i]; len(r.result) > 0 {
+				t.resultBytes -= len(r.result)
+				r.result, r.lost = nil, true
+			}
+		}
+	}
+}
+
+// appendTo appends the table's bytes, which open every snapshot.
+func (t *sessions) appendTo(b []byte) []byte {
+	b = field.AppendUint(field.AppendUint(b, t.forgotten), len(t.byClient))
+	for e := t.order.Front(); e != nil; e = e.Next() {
+		s := sessionOf(e)
+		for _, v := range [...]uint64{s.client, s.done, s.forgotten, s.last, uint64(len(s.records))} {
+			b = field.AppendUint(b, v)
+		}
+		for _, r := range s.records {
+			if b = field.AppendUint(field.AppendUint(b, r.seq), r.index); r.lost {
+				b = append(b, 0)
+			} else {
+				b = field.AppendBytes(append(b, 1), r.result)
+			}
+		}
+	}
+	return b
+}
+
+func decodeSessions(b []byte) (*sessions, error) {
+	r := field.NewReader(b)
+	t := &sessions{forgotten: r.Uint()}
+	for range r.Count(5) {
+		s := &session{client: r.Uint(), done: r.Uint(), forgotten: r.Uint(), last: r.Uint()}
+		for range r.Count(3) {
+			rec := record{seq: r.Uint(), index: r.Uint(), lost: r.UpTo(1) == 0}
+			if !rec.lost {
+				rec.result = slices.Clone(r.Bytes())
+			}
+			s.records = append(s.records, rec)
+			t.records++
+			t.resultBytes += len(rec.result)
+		}
+		if t.byClient[s.client] != nil {
+			r.Fail()
+		}
+		t.add(s)
+	}
+	return t, r.End()
+}

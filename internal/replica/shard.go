@@ -1,0 +1,288 @@
+// Package replica runs groups on a host: it joins the protocol (package raft) to
+// the store and the state machines, and owns requests from arrival to answer.
+//
+// A [Shard] is a set of replicas that share one goroutine. It starts none of its
+// own and never blocks: whatever may take time goes out through its [Env], and
+// comes back as a call on that goroutine. So the simulator runs exactly the code
+// that production does.
+//
+// The owner works in rounds: [Shard.Advance] the clock, make any number of other
+// calls, then [Shard.Flush]. All the groups touched in a round share one write to
+// the store and one send to each peer.
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/store"
+)
+
+// Env is a shard's world. No method may block.
+type Env interface {
+	// Send sends messages, or loses them. It must not keep the slice.
+	Send(to backend.HostID, messages []raft.Message)
+	// Post has f called in a later round. It is called from any goroutine.
+	Post(f func())
+	// Apply runs jobs that call a state machine, in any order. It must not keep the slice.
+	Apply(jobs []Job)
+	// Background runs a job that waits for the disk.
+	Background(job Job)
+}
+
+// Job is work that leaves the shard. Run is called elsewhere; then Finish, in a later round.
+type Job interface {
+	Run()
+	Finish()
+}
+
+// Config is a shard's settings. Package afloat documents most of them, and
+// supplies the defaults.
+type Config struct {
+	Host backend.HostID
+	// Boot is random, not 0, and far from overflowing.
+	Boot     uint64
+	Protocol uint16
+	Kinds    []Kind
+
+	ElectionTimeout, RequestTimeout time.Duration
+	MaxPendingBytes                 int
+	// KeepLogBytes is for each replica. If it is 0, they share SharedLogBytes.
+	KeepLogBytes, SharedLogBytes int64
+
+	Logger *slog.Logger
+	// These may be nil. OnLevel is given the zero level when a replica leaves.
+	OnLeader func(group backend.GroupID, leader backend.HostID, term uint64)
+	OnLevel  func(group backend.GroupID, level backend.Level)
+	OnCommit func(took time.Duration)
+}
+
+// Shard is a set of replicas.
+type Shard struct {
+	config Config
+	env    Env
+	store  *store.Store
+	host   raft.Host
+	// boot is for the next replica. It changes whenever one is deleted, so that
+	// its successor is never taken for it.
+	boot uint64
+
+	replicas   map[backend.GroupID]*replica
+	ordered    []*replica
+	tombstones map[backend.GroupID]uint64
+	// leaving has the groups whose deleted replica still has a job running.
+	leaving map[backend.GroupID]bool
+
+	dirty, restless []*replica
+	jobs            []Job
+	gates           [gateCount]gate
+	pendingBytes    int
+	serving         int // chunks being read for peers
+
+	clock              time.Duration // the owner's, at the last Advance
+	nextTick, nextBeat time.Duration
+	draining           bool
+	disk
+}
+
+// NewShard returns a shard without replicas. Its clock starts at 0.
+func NewShard(config Config, env Env, st *store.Store) *Shard {
+	return &Shard{
+		config: config, env: env, store: st, boot: config.Boot, gates: newGates(),
+		host:     raft.Host{ID: config.Host, ElectionTimeout: config.ElectionTimeout, CacheBytes: 2 * config.MaxPendingBytes},
+		replicas: map[backend.GroupID]*replica{}, tombstones: map[backend.GroupID]uint64{}, leaving: map[backend.GroupID]bool{},
+	}
+}
+
+// Restart takes on a replica, or a tombstone, that was found in the store.
+func (s *Shard) Restart(stored backend.Replica) {
+	if stored.Removed != 0 {
+		s.tombstones[stored.Group] = stored.Removed
+	} else {
+		s.start(stored, false)
+	}
+}
+
+// Create starts to found a group, unless this host holds it or once did.
+func (s *Shard) Create(group backend.GroupID, kind string, founders []backend.HostID) error {
+	distinct := slices.Compact(slices.Sorted(slices.Values(founders)))
+	switch r := s.replicas[group]; {
+	case findKind(s.config.Kinds, kind) == nil:
+		return fmt.Errorf("kind %q is not in Config.Kinds: %w", kind, ErrInvalid)
+	case !slices.Contains(founders, s.host.ID) || distinct[0] == 0 || len(distinct) != len(founders) || len(founders) > raft.MaxMembers:
+		return fmt.Errorf("the founders must be at most %d distinct hosts, this one included: %w", raft.MaxMembers, ErrInvalid)
+	case r != nil && r.kind != kind:
+		return fmt.Errorf("group %d exists, and is of kind %q: %w", group, r.kind, ErrInvalid)
+	case r == nil && s.tombstones[group] == 0 && !s.leaving[group]:
+		s.start(raft.NewState(group, kind, 0, founders), true)
+	}
+	return nil
+}
+
+// Receive handles a message from a peer.
+func (s *Shard) Receive(m *raft.Message) {
+	r := s.replicas[m.Group]
+	if r == nil {
+		if r = s.receiveForAbsent(m); r == nil {
+			return
+		}
+	}
+	s.touch(r)
+	switch {
+	case r.failure != nil:
+		r.receiveWhileStopped(m)
+	case m.Type == raft.MsgForward:
+		r.onForward(m)
+	case m.Type == raft.MsgForwardReply:
+		r.onForwardReply(m)
+	case m.Type == raft.MsgPull:
+		r.onPull(m)
+	case m.Type == raft.MsgChunk:
+		r.onChunk(m)
+	case m.Type == raft.MsgAppend && len(m.Entries) > 0 && s.diskBehind():
+		// Dropped, so that a stalled disk cannot fill the memory. The leader will notice.
+	default:
+		r.node.Step(m)
+	}
+}
+
+// receiveForAbsent answers for a group that has no replica here. An invitation
+// makes one, but a stale one: a message never creates a voter that counts.
+func (s *Shard) receiveForAbsent(m *raft.Message) *replica {
+	answer := func(t raft.Type) *raft.Message {
+		a := s.host.Outbox.Add(m.From)
+		a.Type, a.Group, a.From = t, m.Group, s.host.ID
+		return a
+	}
+	switch removed := s.tombstones[m.Group]; {
+	case removed == backend.Dissolved:
+		if m.Type != raft.MsgRemoved {
+			answer(raft.MsgRemoved).Index = removed
+		}
+	case m.Type == raft.MsgInvite:
+		if (removed == 0 || m.Index > removed) && !s.leaving[m.Group] && findKind(s.config.Kinds, m.Kind) != nil {
+			delete(s.tombstones, m.Group)
+			return s.start(raft.NewState(m.Group, m.Kind, m.Index, nil), true)
+		}
+	case m.Type.FromLeader():
+		answer(raft.MsgMissing)
+	}
+	return nil
+}
+
+// PeerDown hints that a host's process is gone.
+func (s *Shard) PeerDown(host backend.HostID) {
+	for _, r := range s.ordered {
+		if r.failure == nil && (r.node.Leads() || r.node.Leader() == host) {
+			r.node.PeerDown(host)
+			s.touch(r)
+		}
+	}
+}
+
+// Drain gives leadership away from now on. It returns how many groups still have to.
+func (s *Shard) Drain() (leading int) {
+	s.draining = true
+	s.judgeFitness()
+	for _, r := range s.ordered {
+		if r.node.Leads() && r.node.HasOtherVoters() {
+			leading++
+			if !r.node.HandingOver() {
+				r.node.Tick(false)
+				s.touch(r)
+			}
+		}
+	}
+	return leading
+}
+
+// Undrain undoes Drain.
+func (s *Shard) Undrain() { s.draining = false }
+
+// Vouch makes every unproven replica proven.
+func (s *Shard) Vouch() {
+	for _, r := range s.ordered {
+		r.node.Vouch()
+		s.touch(r)
+	}
+}
+
+// Stop fails every request. Call Close once no job is running.
+func (s *Shard) Stop() {
+	for _, r := range s.ordered {
+		r.abandon(ErrStopped)
+	}
+}
+
+// Close closes the state machines.
+func (s *Shard) Close() {
+	for _, r := range s.ordered {
+		r.machine.close(false)
+	}
+}
+
+// Advance begins a round. After a pause the shard's own clock moves on only a
+// little, so that what waits in the network is read before any leader is given up.
+func (s *Shard) Advance(clock time.Duration) {
+	s.host.Now += min(clock-s.clock, 2*s.host.HeartbeatInterval())
+	s.clock = clock
+}
+
+// Flush ends a round. It returns the time on the owner's clock by which the next must begin.
+func (s *Shard) Flush() (wakeAt time.Duration) {
+	s.tick()
+	for len(s.dirty) > 0 || s.openGates() {
+		for i := 0; i < len(s.dirty); i++ { // a replica may touch itself again
+			r := s.dirty[i]
+			r.dirty = false
+			r.advance()
+		}
+		s.dirty = s.dirty[:0]
+	}
+	s.submit()
+	if len(s.jobs) > 0 {
+		s.env.Apply(s.jobs)
+		s.jobs = s.jobs[:0]
+	}
+	s.host.Outbox.Drain(s.env.Send)
+
+	next := s.nextBeat
+	if len(s.restless) > 0 {
+		next = min(next, s.nextTick)
+	}
+	return s.clock + max(0, next-s.host.Now)
+}
+
+func (s *Shard) tick() {
+	now := s.host.Now
+	beat := now >= s.nextBeat
+	if !beat && (now < s.nextTick || len(s.restless) == 0) {
+		return
+	}
+	s.nextTick = now + s.host.TickInterval()
+	s.judgeFitness()
+	due := s.restless
+	if beat {
+		s.nextBeat, due = now+s.host.HeartbeatInterval(), s.ordered
+	}
+	for _, r := range due {
+		r.restless = false
+		if !r.gone {
+			r.tick(beat)
+			s.touch(r)
+		}
+	}
+	s.restless = s.restless[:0]
+}
+
+// touch has a replica advanced at the end of this round.
+func (s *Shard) touch(r *replica) {
+	if !r.dirty {
+		r.dirty = true
+		s.dirty = append(s.dirty, r)
+	}
+}

@@ -1,0 +1,176 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// Task is an operation on a group that takes several rounds. A value serves one run.
+type Task struct {
+	// step is called whenever the replica advances, until it is Done or fails.
+	step func(r *replica, started bool) (raft.Progress, error)
+	// endsGroup marks the task that succeeds by the group being dissolved.
+	endsGroup bool
+}
+
+type runningTask struct {
+	Task
+	started   bool // it has had some effect
+	cancelled func() error
+	done      func(error)
+}
+
+// Run works at a task until it ends, or until cancelled returns an error. Then it calls done.
+func (s *Shard) Run(group backend.GroupID, task Task, cancelled func() error, done func(error)) {
+	r, err := s.find(group)
+	if err != nil {
+		done(err)
+		return
+	}
+	r.tasks = append(r.tasks, runningTask{Task: task, cancelled: cancelled, done: done})
+}
+
+func (r *replica) runTasks() {
+	for i := 0; i < len(r.tasks); i++ {
+		t := &r.tasks[i]
+		progress, err := raft.Waiting, t.cancelled()
+		if err == nil {
+			progress, err = t.step(r, t.started)
+		}
+		t.started = t.started || progress == raft.Appended
+		if progress == raft.Done || err != nil {
+			t.end(err)
+			r.tasks = slices.Delete(r.tasks, i, i+1)
+			i--
+		}
+	}
+}
+
+func (t *runningTask) end(err error) {
+	if err != nil && t.started {
+		err = unknown(err)
+	}
+	t.done(err)
+}
+
+func (r *replica) failTasks(err error) {
+	for i := range r.tasks {
+		if t := &r.tasks[i]; t.endsGroup && r.shard.tombstones[r.group] == backend.Dissolved {
+			t.end(nil)
+		} else {
+			t.end(err)
+		}
+	}
+	r.tasks = nil
+}
+
+func (r *replica) notLeader() error { return &NotLeaderError{Leader: r.node.Leader()} }
+
+// Transfer hands leadership to a voter, or with 0 to the best.
+func Transfer(to backend.HostID) Task {
+	return Task{step: func(r *replica, started bool) (raft.Progress, error) {
+		n, self := r.node, r.shard.host.ID
+		member, _ := n.Members().Find(to)
+		switch leader := n.Leader(); {
+		case leader != 0 && (leader == to || (to == 0 && started && leader != self)):
+			return raft.Done, nil
+		case started && (leader == 0 || n.HandingOver()):
+			return raft.Waiting, nil
+		case started:
+			return raft.Waiting, fmt.Errorf("host %d leads instead", leader)
+		case !n.Leads():
+			return raft.Waiting, r.notLeader()
+		case !n.HasOtherVoters() || (to != 0 && member.Role == backend.Learner):
+			return raft.Waiting, fmt.Errorf("only another voter can take over: %w", ErrInvalid)
+		case n.HandOver(to):
+			return raft.Appended, nil
+		}
+		return raft.Waiting, nil
+	}}
+}
+
+// ChangeMembers changes the membership.
+func ChangeMembers(c raft.Change) Task {
+	c = raft.Change{Add: slices.Clone(c.Add), Promote: slices.Clone(c.Promote), Remove: slices.Clone(c.Remove)}
+	return Task{step: func(r *replica, _ bool) (raft.Progress, error) {
+		if !r.node.Leads() {
+			return raft.Waiting, r.notLeader()
+		}
+		progress, err := r.node.ChangeMembers(c)
+		if errors.Is(err, raft.ErrNeedsJoint) {
+			return progress, fmt.Errorf("%w: %w", err, ErrLevel)
+		} else if err != nil {
+			return progress, fmt.Errorf("%w: %w", err, ErrInvalid)
+		}
+		return progress, nil
+	}}
+}
+
+// Upgrade raises the group's level.
+func Upgrade(to backend.Level) Task {
+	to = to.Join(backend.FirstLevel)
+	return Task{step: func(r *replica, started bool) (raft.Progress, error) {
+		levels := r.node.Levels()
+		switch {
+		case r.level.Covers(to):
+			return raft.Done, nil
+		case levels.Active.Covers(to):
+		case !r.node.Leads():
+			return raft.Waiting, r.notLeader()
+		case started && levels.Pending != levels.Active: // this raise or another is under way
+		case r.node.ProposeLevel(to):
+			return raft.Appended, nil
+		}
+		return raft.Waiting, nil
+	}}
+}
+
+// TakeSnapshot takes a snapshot of all that is committed now, and drops the log before it.
+func TakeSnapshot() Task {
+	var goal uint64
+	return Task{step: func(r *replica, started bool) (raft.Progress, error) {
+		if !started {
+			goal = r.node.Commit()
+			r.wanted = max(r.wanted, goal)
+		}
+		current := *r.node.Snapshot()
+		if current.Index < goal {
+			return raft.Appended, nil
+		}
+		r.node.Compact(current, current.Index, false)
+		return raft.Done, nil
+	}}
+}
+
+// Dissolve ends the group.
+func Dissolve() Task {
+	var term uint64
+	return Task{step: func(r *replica, started bool) (raft.Progress, error) {
+		switch {
+		case !r.node.Leads() || (started && r.node.Term() != term):
+			return raft.Waiting, r.notLeader()
+		case started || !r.node.Accepting():
+			return raft.Waiting, nil
+		}
+		term = r.node.Propose(backend.EntryDissolve, backend.FirstLevel, nil).Term
+		return raft.Appended, nil
+	}, endsGroup: true}
+}
+
+// Recover makes this replica the group's only member.
+func Recover() Task {
+	return Task{step: func(r *replica, started bool) (raft.Progress, error) {
+		switch {
+		case !started:
+			r.node.Recover()
+			return raft.Appended, nil
+		case r.node.Leads() && r.node.Established():
+			return raft.Done, nil
+		}
+		return raft.Waiting, nil
+	}}
+}

@@ -1,0 +1,214 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/store"
+)
+
+// A follower pulls a snapshot chunk by chunk. So it is never sent more than it
+// can write, and after a broken connection it goes on where it was.
+
+// maxServing bounds the chunks that a shard reads for its peers at a time.
+const maxServing = 16
+
+var errWrongSum = errors.New("the pulled snapshot does not match its checksum")
+
+type transfer struct {
+	pull   *pull
+	served []*served
+}
+
+// pull is a snapshot on its way here.
+type pull struct {
+	from    backend.HostID
+	header  backend.Snapshot // the sender's
+	writer  *store.SnapshotWriter
+	next    int    // the chunk to ask for
+	waiting []byte // the chunk before it, if that is not yet being written
+	writing bool
+
+	askedAt, movedAt time.Duration
+}
+
+// served is a snapshot that peers are pulling. It is held, so that they can
+// finish even if this replica takes a newer one.
+type served struct {
+	header  backend.Snapshot
+	reader  *store.SnapshotReader
+	reading int
+	usedAt  time.Duration
+}
+
+// startPull acts on the leader's offer.
+func (r *replica) startPull() {
+	offer := r.node.Offer()
+	if offer == nil {
+		return
+	}
+	if p := r.pull; p != nil {
+		switch {
+		case p.from == r.leader:
+			return
+		case p.header.Sum == offer.Sum && p.header.Position == offer.Position:
+			p.from, p.header = r.leader, *offer
+			return
+		case p.writing:
+			return
+		}
+		r.endPull()
+	}
+	if !r.mayUseDisk() || !r.enter(gatePull) {
+		return
+	}
+	if writer := r.createSnapshot(gatePull); writer != nil {
+		r.pull = &pull{from: r.leader, header: *offer, writer: writer, movedAt: r.shard.host.Now}
+		r.askForChunk()
+	}
+}
+
+func (r *replica) askForChunk() {
+	if p := r.pull; p.next < p.header.Chunks() && p.waiting == nil {
+		p.askedAt = r.shard.host.Now
+		m := r.send(p.from, raft.MsgPull)
+		m.Token, m.Index = p.header.Blob, uint64(p.next)
+	}
+}
+
+func (r *replica) onChunk(m *raft.Message) {
+	p := r.pull
+	if p == nil || m.From != p.from || m.Token != p.header.Blob || m.Index != uint64(p.next) || p.waiting != nil {
+		return
+	}
+	if len(m.Data) > 0 && int64(len(m.Data)) == min(backend.ChunkBytes, p.header.Size-int64(p.next)*backend.ChunkBytes) {
+		p.waiting, p.movedAt = m.Data, r.shard.host.Now
+		p.next++
+		r.writeChunk()
+	}
+}
+
+// writeChunk stores the waiting chunk while the next is on its way, and installs the snapshot after the last.
+func (r *replica) writeChunk() {
+	p := r.pull
+	if p.writing || p.waiting == nil {
+		return
+	}
+	chunk, header, last := p.waiting, p.header, p.next == p.header.Chunks()
+	p.waiting, p.writing = nil, true
+	r.askForChunk()
+	var err error
+	r.background(func() {
+		if _, err = p.writer.Write(chunk); err == nil && last {
+			want := header.Sum
+			if err = p.writer.Finish(&header); err == nil && header.Sum != want {
+				err = errWrongSum
+			}
+		}
+	}, func() {
+		p.writing, p.movedAt = false, r.shard.host.Now
+		switch {
+		case !r.alive():
+		case err != nil:
+			r.retryLater(fmt.Errorf("store a snapshot from host %d: %w", p.from, err))
+		case last:
+			r.node.Install(header)
+		default:
+			r.writeChunk()
+			return
+		}
+		r.endPull()
+	})
+}
+
+func (r *replica) endPull() {
+	r.shard.afterSync(r.pull.writer.Release) // by then the state names the blob, or never will
+	r.pull = nil
+	r.leave(gatePull)
+}
+
+func (r *replica) onPull(m *raft.Message) {
+	s := r.shard
+	sv := r.serve(m.Token)
+	if sv == nil || m.Index >= uint64(sv.header.Chunks()) || s.serving >= maxServing {
+		return
+	}
+	to, n := m.From, m.Index
+	s.serving++
+	sv.reading++
+	var chunk []byte
+	var err error
+	r.background(func() { chunk, err = sv.reader.Chunk(int(n)) }, func() {
+		s.serving--
+		sv.reading--
+		sv.usedAt = s.host.Now
+		switch {
+		case !r.alive():
+			r.endTransfers()
+		case err != nil:
+			r.diskError(fmt.Errorf("read the snapshot at %d: %w", sv.header.Index, err))
+		default:
+			reply := r.send(to, raft.MsgChunk)
+			reply.Token, reply.Index, reply.Data = sv.header.Blob, n, chunk
+			reply.Require(r.kind, sv.header.Levels.Active)
+		}
+	})
+}
+
+// serve returns the snapshot with a blob number, if it is current or still held.
+func (r *replica) serve(blob uint64) *served {
+	for _, sv := range r.served {
+		if sv.header.Blob == blob {
+			return sv
+		}
+	}
+	current := r.node.Snapshot()
+	if blob == 0 || current.Blob != blob {
+		return nil
+	}
+	reader, err := r.shard.store.OpenSnapshot(r.group, *current)
+	if err != nil {
+		r.diskError(fmt.Errorf("open the snapshot at %d: %w", current.Index, err))
+		return nil
+	}
+	sv := &served{header: *current, reader: reader, usedAt: r.shard.host.Now}
+	r.served = append(r.served, sv)
+	return sv
+}
+
+// tickTransfer repeats a lost request, and lets go of what has been idle for long.
+func (r *replica) tickTransfer() {
+	now, timeout := r.shard.host.Now, r.shard.host.ElectionTimeout
+	switch p := r.pull; {
+	case p == nil || p.writing:
+	case now-p.movedAt > 3*timeout || p.header.Index <= r.node.Commit():
+		r.endPull()
+	case now-p.askedAt > timeout/2:
+		r.askForChunk()
+	}
+	if len(r.served) > 0 {
+		r.releaseServed(now - 5*timeout)
+	}
+}
+
+func (r *replica) releaseServed(idleSince time.Duration) {
+	r.served = slices.DeleteFunc(r.served, func(sv *served) bool {
+		idle := sv.reading == 0 && sv.usedAt <= idleSince
+		if idle {
+			sv.reader.Release()
+		}
+		return idle
+	})
+}
+
+// endTransfers lets go of all that no job is using. The jobs see to the rest.
+func (r *replica) endTransfers() {
+	if r.pull != nil && !r.pull.writing {
+		r.endPull()
+	}
+	r.releaseServed(r.shard.host.Now)
+}

@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/store"
+)
+
+// disk is a shard's dealings with the store's writer.
+type disk struct {
+	next          batch   // this round's
+	syncing       []batch // oldest first
+	unsyncedBytes int
+	spare         []receipt
+	// The host reports a slow disk sooner than it acts on one, and for longer, so
+	// that leadership does not go round among hosts that are all slow.
+	slowUntil, stalledUntil time.Duration
+}
+
+// batch is one round's writes.
+type batch struct {
+	write    store.Write
+	receipts []receipt
+	then     []func()
+	bytes    int
+	sentAt   time.Duration
+}
+
+type receipt struct {
+	replica *replica
+	raft.Receipt
+}
+
+// save adds what a replica has changed to this round's batch.
+func (s *Shard) save(r *replica) {
+	var w raft.Write
+	if !r.node.TakeWrite(&w) {
+		return
+	}
+	b := &s.next
+	if b.receipts == nil {
+		b.receipts, s.spare = s.spare, nil
+		b.write.Updates = slices.Grow(b.write.Updates, len(s.dirty))
+	}
+	if w.Pin != (backend.Level{}) {
+		b.write.Pins = append(b.write.Pins, store.Pin{Kind: r.kind, Level: w.Pin})
+	}
+	if w.Update.State != nil || len(w.Update.Entries) > 0 {
+		b.write.Updates = append(b.write.Updates, w.Update)
+	}
+	for i := range w.Update.Entries {
+		b.bytes += w.Update.Entries[i].Size()
+	}
+	b.receipts = append(b.receipts, receipt{r, w.Receipt})
+}
+
+// afterSync runs f once all that is saved in this round is durable.
+func (s *Shard) afterSync(f func()) { s.next.then = append(s.next.then, f) }
+
+func (s *Shard) submit() {
+	b := s.next
+	if len(b.receipts) == 0 && len(b.then) == 0 {
+		return
+	}
+	s.next, b.sentAt = batch{}, s.host.Now
+	write := b.write
+	b.write = store.Write{}
+	s.syncing = append(s.syncing, b)
+	s.unsyncedBytes += b.bytes
+	write.Done = s.written
+	s.store.Submit(write)
+}
+
+// written is called by the store's writer. After a failure nothing is ever
+// acknowledged again; the shard's owner learns of it from the store.
+func (s *Shard) written(err error) {
+	if err == nil {
+		s.env.Post(s.synced)
+	}
+}
+
+func (s *Shard) synced() {
+	b := s.syncing[0]
+	s.noteDiskWait(s.host.Now - b.sentAt)
+	last := copy(s.syncing, s.syncing[1:])
+	s.syncing[last], s.syncing = batch{}, s.syncing[:last]
+	s.unsyncedBytes -= b.bytes
+	for _, rc := range b.receipts {
+		if !rc.replica.gone {
+			rc.replica.node.Synced(rc.Receipt)
+			s.touch(rc.replica)
+		}
+	}
+	clear(b.receipts)
+	s.spare = b.receipts[:0]
+	for _, f := range b.then {
+		f()
+	}
+}
+
+// diskBehind reports whether the store has as much waiting as the shard allows it.
+func (s *Shard) diskBehind() bool { return s.unsyncedBytes > 2*s.config.MaxPendingBytes }
+
+func (s *Shard) noteDiskWait(wait time.Duration) {
+	timeout := s.host.ElectionTimeout
+	if wait > timeout/4 {
+		s.slowUntil = s.host.Now + 5*timeout
+	}
+	if wait > timeout/2 {
+		s.stalledUntil = s.host.Now + timeout
+	}
+}
+
+// judgeFitness decides whether this host is a good place for a leader.
+func (s *Shard) judgeFitness() {
+	h := &s.host
+	if len(s.syncing) > 0 {
+		s.noteDiskWait(h.Now - s.syncing[0].sentAt)
+	}
+	copying := s.store.Copying()
+	switch {
+	case s.draining:
+		h.Fitness = raft.Draining
+	case h.Now < s.slowUntil:
+		h.Fitness = raft.Stalled
+	case copying:
+		h.Fitness = raft.Copying
+	default:
+		h.Fitness = raft.Fit
+	}
+	h.Leaving = s.draining || copying || h.Now < s.stalledUntil
+}
