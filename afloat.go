@@ -1,0 +1,114 @@
+// Package afloat is a multi-group Raft library that can be rebuilt while it
+// carries traffic: a new binary, a new wire dialect and a new storage backend,
+// host by host, and back again until the operator commits.
+//
+// A process runs one [Host]. It holds one replica each of any number of groups,
+// and each replica drives a [StateMachine]. Write to a group with
+// [Group.Propose], and read it with [Group.Read], on any host that holds it.
+//
+// # Guarantees
+//
+// A write that returns no error was synced by a majority, and takes effect once.
+// Every group is linearizable, and no guarantee rests on a clock. A host that
+// comes back with an old or empty disk catches up before it votes or answers.
+//
+// # Errors
+//
+// A failed write matches [ErrNotApplied] or [ErrUnknown]. After the first, the
+// same write may simply be sent again. After the second, it may be sent again
+// only if it carries a [RequestID].
+package afloat
+
+import (
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/replica"
+)
+
+type (
+	// HostID names a host within its cluster. 0 is nobody.
+	HostID = backend.HostID
+	// GroupID names a group. It must never be used for a second group.
+	GroupID = backend.GroupID
+	// Level is a pair of feature levels: Afloat's own and the application's.
+	Level = backend.Level
+
+	// StateMachine is an application's replicated state. It has four methods:
+	//
+	//	Apply(cmd Command) (result []byte)
+	//	Query(query []byte) (result []byte)
+	//	Snapshot() (write func(io.Writer) error)
+	//	Restore(r io.Reader) error
+	//
+	// They are called one at a time, so they need no locks. Apply must be
+	// deterministic, and must copy whatever it keeps of the command. Neither it
+	// nor Query may change a result after returning it. Snapshot captures the
+	// state quickly; the function that it returns is called exactly once, while
+	// Apply goes on. Restore replaces the whole state.
+	StateMachine = replica.StateMachine
+	// Command is a committed write: its Index, its Data, and the group's
+	// application Level at that index.
+	Command = replica.Command
+	// Kind is a kind of state machine: its Name, the highest application Level
+	// that this build can apply, and New to make one for a group. A state machine
+	// that keeps its own state on disk sets Open instead, which also reports the
+	// last index that it has durably applied.
+	Kind = replica.Kind
+
+	// Request is a write: a Command, and optionally an ID that makes it safe to
+	// retry, the application Level that it needs, and Compress (protocol level 2).
+	Request = replica.Request
+	// RequestID makes a write take effect once, however often it is sent.
+	// Client is random and not 0. Seq numbers that client's requests from 1.
+	// Done promises that no Seq below it will be sent again, which frees their
+	// results. After is any Result.Index of the group that the client saw before
+	// it first sent this request, or 0. A retry must repeat Client, Seq and After.
+	RequestID = replica.RequestID
+	// Result is the state machine's answer, Data, and an Index that the group
+	// had committed by then.
+	Result = replica.Result
+	// Change is a change of membership: hosts to Add as learners, learners to
+	// Promote, and members to Remove.
+	Change = raft.Change
+
+	// GroupStatus is one replica's view of its group.
+	GroupStatus = replica.Status
+	// MemberStatus is a member, and what the leader knows of it.
+	MemberStatus = raft.MemberStatus
+	// NotLeaderError says that only the leader can do this. Leader is 0 if none is known.
+	NotLeaderError = replica.NotLeaderError
+)
+
+// Every error from a write matches one of these two, or is ErrResultLost. Each
+// speaks of this call only, not of earlier calls with the same RequestID.
+var (
+	// ErrNotApplied means that the call had no effect, and never will.
+	ErrNotApplied = replica.ErrNotApplied
+	// ErrUnknown means that the call may have taken effect, or may yet.
+	ErrUnknown = replica.ErrUnknown
+	// ErrResultLost means that the request took effect earlier, but its result was not kept.
+	ErrResultLost = replica.ErrResultLost
+)
+
+// Each of these also matches ErrNotApplied, as does a NotLeaderError.
+var (
+	// ErrBusy means overload: try again shortly.
+	ErrBusy = replica.ErrBusy
+	// ErrUnavailable means that no leader, or no quorum, answered in time.
+	ErrUnavailable = replica.ErrUnavailable
+	// ErrNoReplica means that this host does not hold the group.
+	ErrNoReplica = replica.ErrNoReplica
+	// ErrLevel means that the request needs a feature level that is not active.
+	ErrLevel = replica.ErrLevel
+	// ErrTooOld means that the group no longer remembers whether it ran this
+	// RequestID, and so will not. If this was its first attempt, send it under a
+	// new Seq, with the accompanying Result.Index as After.
+	ErrTooOld = replica.ErrTooOld
+	// ErrInvalid means that the request could never succeed as it is.
+	ErrInvalid = replica.ErrInvalid
+	// ErrStopped means that this replica, or the whole host, has stopped.
+	ErrStopped = replica.ErrStopped
+)
+
+// MaxCommandBytes is the largest command that a group accepts.
+const MaxCommandBytes = replica.MaxCommandBytes

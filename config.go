@@ -1,0 +1,150 @@
+package afloat
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/replica"
+)
+
+// Config describes a host. ID, Dir, Release and Kinds are required; for every
+// other field, zero means a safe default.
+type Config struct {
+	// ID names this host. A host that lost its disk comes back under the same ID.
+	ID HostID
+	// Cluster names the cluster. Peers and stores of another are refused.
+	Cluster string
+	// Dir holds the store and nothing else.
+	Dir string
+	// Release is what this build knows: see [V1] and V2.
+	Release Release
+	// Kinds are the state machines that this host can run.
+	Kinds []Kind
+
+	// Peers gives the hosts' addresses, and may include this one. See also [Host.SetPeer].
+	Peers map[HostID]string
+	// Listen is the address to accept peers on. The default is Peers[ID].
+	Listen string
+	// Advertise is the address that peers dial. The default is Peers[ID], or else the one listened on.
+	Advertise string
+	// TLS turns on mutual TLS between hosts. Package certs makes one.
+	TLS *tls.Config
+	// Insecure allows listening beyond loopback without TLS.
+	Insecure bool
+
+	// RuntimeDir holds the mark that vouches for the disk. It must outlive the
+	// process, but never be restored along with Dir. The default is a folder in
+	// /dev/shm, or in the temporary folder where that is missing.
+	RuntimeDir string
+	// TrustDisk believes a disk that nothing vouches for, as plain Raft does. A
+	// bare majority then suffices after a blackout, but an old disk can lose writes.
+	TrustDisk bool
+
+	// ElectionTimeout is how long a silent leader is waited for. The default is
+	// 1 s. Heartbeats are ten times as frequent.
+	ElectionTimeout time.Duration
+	// RequestTimeout ends a write or read that has had no answer. The default is 5 s.
+	RequestTimeout time.Duration
+	// KeepLogBytes is how much log each replica keeps behind its snapshot. It
+	// takes a snapshot after that much new log, or as much as the last snapshot
+	// if that is more. The default shares 1 GiB among the host's replicas, and
+	// gives each between 256 KiB and 64 MiB.
+	KeepLogBytes int64
+	// MaxPendingBytes bounds the writes in flight. Beyond it they get ErrBusy. The default is 64 MiB.
+	MaxPendingBytes int
+	// Budget tunes how bulk I/O yields to the log.
+	Budget disk.BudgetOptions
+	// Shards is how many goroutines share the groups. The default follows GOMAXPROCS.
+	Shards int
+
+	// Events are told what happens.
+	Events Events
+	// Logger defaults to slog.Default. It is never given a payload.
+	Logger *slog.Logger
+
+	// Listener, Dial and FS replace the real network and disk, for tests.
+	Listener net.Listener
+	Dial     func(ctx context.Context, addr string) (net.Conn, error)
+	FS       disk.FS
+}
+
+// Events are called on the host's own goroutines, and must not block. Any may be nil.
+type Events struct {
+	// Leader is called when a replica learns of a leader, or, with 0, loses it.
+	Leader func(group GroupID, leader HostID, term uint64)
+	// Commit is called with the time that a write took to commit, for a sample of writes.
+	Commit func(took time.Duration)
+	// Sync is called after each sync of the log.
+	Sync func(took time.Duration, bytes int)
+}
+
+// withDefaults checks c and fills in what was left out.
+func (c Config) withDefaults() (Config, error) {
+	switch {
+	case c.ID == 0:
+		return c, errors.New("afloat: Config.ID must not be 0")
+	case c.Dir == "":
+		return c, errors.New("afloat: Config.Dir must name the folder for the store")
+	case len(c.Release.Backends) == 0 || len(c.Release.Dialects) == 0 || c.Release.Level == 0:
+		return c, errors.New("afloat: Config.Release is incomplete; try afloat.V2(flat.Driver())")
+	case len(c.Kinds) == 0:
+		return c, errors.New("afloat: Config.Kinds must name a state machine")
+	}
+	seen := map[string]bool{}
+	for _, k := range c.Kinds {
+		if seen[k.Name] || (k.New == nil) == (k.Open == nil) {
+			return c, fmt.Errorf("afloat: kind %q must be listed once, with either New or Open", k.Name)
+		}
+		seen[k.Name] = true
+	}
+	c.Cluster = cmp.Or(c.Cluster, "afloat")
+	c.Listen = cmp.Or(c.Listen, c.Peers[c.ID], "127.0.0.1:0")
+	c.Advertise = cmp.Or(c.Advertise, c.Peers[c.ID])
+	c.RuntimeDir = cmp.Or(c.RuntimeDir, defaultRuntimeDir())
+	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, time.Second)
+	c.RequestTimeout = cmp.Or(c.RequestTimeout, 5*time.Second)
+	c.MaxPendingBytes = cmp.Or(c.MaxPendingBytes, 64<<20)
+	c.Shards = cmp.Or(c.Shards, min(4, max(1, runtime.GOMAXPROCS(0)/3)))
+	c.Logger = cmp.Or(c.Logger, slog.Default()).With("host", c.ID)
+	if c.ElectionTimeout < 0 || c.RequestTimeout < 0 || c.MaxPendingBytes < 0 || c.Shards < 0 || c.KeepLogBytes < 0 {
+		return c, errors.New("afloat: no setting in Config may be negative")
+	}
+	return c, nil
+}
+
+func defaultRuntimeDir() string {
+	parent := "/dev/shm"
+	if _, err := os.Stat(parent); err != nil {
+		parent = os.TempDir()
+	}
+	return filepath.Join(parent, fmt.Sprintf("afloat-%d", os.Getuid()))
+}
+
+// supports returns the highest level that this host can read for a kind.
+func (c *Config) supports(kind string) Level { return replica.Supports(c.Release.Level, c.Kinds, kind) }
+
+// listen opens the peer port, and refuses to expose it by accident.
+func (c *Config) listen() (net.Listener, error) {
+	if c.Listener != nil {
+		return c.Listener, nil
+	}
+	l, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("afloat: listen for peers: %w", err)
+	}
+	if addr, ok := l.Addr().(*net.TCPAddr); ok && !addr.IP.IsLoopback() && c.TLS == nil && !c.Insecure {
+		err := fmt.Errorf("afloat: %s is reachable from other machines; set Config.TLS, or Config.Insecure", c.Listen)
+		return nil, errors.Join(err, l.Close())
+	}
+	return l, nil
+}

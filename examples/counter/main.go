@@ -1,0 +1,51 @@
+// Counter is a replicated counter on three hosts, here all in one process.
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log"
+	"os"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend/flat"
+)
+
+type counter struct{ n int }
+
+func (c *counter) Apply(afloat.Command) []byte { c.n++; return nil }
+func (c *counter) Query([]byte) []byte         { return fmt.Append(nil, c.n) }
+func (c *counter) Restore(r io.Reader) error   { _, err := fmt.Fscan(r, &c.n); return err }
+func (c *counter) Snapshot() func(io.Writer) error {
+	n := c.n // captured now, written while Apply goes on
+	return func(w io.Writer) error { _, err := fmt.Fprint(w, n); return err }
+}
+
+func main() {
+	ctx, dir := context.Background(), must(os.MkdirTemp("", "counter"))
+	defer os.RemoveAll(dir)
+	peers := map[afloat.HostID]string{1: "127.0.0.1:6901", 2: "127.0.0.1:6902", 3: "127.0.0.1:6903"}
+	kind := afloat.Kind{Name: "counter", New: func(afloat.GroupID) afloat.StateMachine { return &counter{} }}
+
+	var groups []*afloat.Group
+	for id := range peers {
+		host := must(afloat.Start(afloat.Config{
+			ID: id, Peers: peers, Dir: fmt.Sprint(dir, "/host-", id), RuntimeDir: dir + "/run",
+			Release: afloat.V2(flat.Driver()), Kinds: []afloat.Kind{kind},
+		}))
+		defer host.Close()
+		groups = append(groups, must(host.Create(1, "counter", 1, 2, 3)))
+	}
+	for _, group := range groups { // any host takes a write
+		must(group.Propose(ctx, []byte("+1")))
+	}
+	fmt.Printf("the count is %s\n", must(groups[0].Read(ctx, nil))) // and any host, a linearizable read
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return v
+}

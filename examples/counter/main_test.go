@@ -1,0 +1,6 @@
+package main
+
+func Example() {
+	main()
+	// Output: the count is 3
+}

@@ -1,0 +1,172 @@
+package afloat
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/afloat-raft/afloat/internal/replica"
+)
+
+// Group is a host's handle on one group. It is safe for concurrent use, and
+// stays valid as the host's replica comes and goes.
+type Group struct {
+	id     GroupID
+	loop   *loop
+	leader atomic.Uint64
+	level  atomic.Pointer[Level]
+}
+
+// ID returns the group's id.
+func (g *Group) ID() GroupID { return g.id }
+
+// Leader returns the leader that this host's replica knows of, or 0. It is a
+// hint for routing, and costs next to nothing.
+func (g *Group) Leader() HostID { return HostID(g.leader.Load()) }
+
+// Level returns the active level that this host's replica has applied. It may
+// lag, and is zero while the host holds no replica.
+func (g *Group) Level() Level {
+	if l := g.level.Load(); l != nil {
+		return *l
+	}
+	return Level{}
+}
+
+// Propose commits a command, and returns the state machine's result. A follower
+// passes it to the leader, and it survives a change of leader without running twice.
+func (g *Group) Propose(ctx context.Context, command []byte) ([]byte, error) {
+	res, err := g.Do(ctx, Request{Command: command})
+	return res.Data, err
+}
+
+// Do is Propose for a request with an id, a level or compression.
+func (g *Group) Do(ctx context.Context, req Request) (Result, error) {
+	return await(ctx, ErrUnknown, func(done func(Result, error)) { g.Submit(req, done) })
+}
+
+// Submit is Do without waiting. It copies the command, and calls done exactly
+// once, perhaps before it returns. done must not block. Requests in flight
+// together may take effect in any order.
+func (g *Group) Submit(req Request, done func(Result, error)) {
+	p, err := replica.NewProposal(g.id, req, done)
+	if err == nil {
+		err = g.loop.propose(p)
+	}
+	if err != nil {
+		done(Result{}, err)
+	}
+}
+
+// Read runs a query on this host's state machine, once that has applied every
+// write that was committed when Read was called. It works on followers too.
+func (g *Group) Read(ctx context.Context, query []byte) ([]byte, error) {
+	query = bytes.Clone(query) // the caller may reuse it as soon as ctx ends
+	res, err := await(ctx, ErrUnavailable, func(done func(Result, error)) { g.SubmitRead(query, done) })
+	return res.Data, err
+}
+
+// SubmitRead is Read without waiting. The query must not change until done is
+// called, which happens exactly once. done must not block.
+func (g *Group) SubmitRead(query []byte, done func(Result, error)) {
+	if err := g.loop.read(replica.Read{Group: g.id, Query: query, Done: done}); err != nil {
+		done(Result{}, err)
+	}
+}
+
+// Peek runs a query on whatever this host has applied. It needs no quorum, and
+// its answer may be arbitrarily old.
+func (g *Group) Peek(ctx context.Context, query []byte) (Result, error) {
+	query = bytes.Clone(query)
+	return await(ctx, ErrUnavailable, func(done func(Result, error)) {
+		if err := g.loop.read(replica.Read{Group: g.id, Query: query, Done: done, Stale: true}); err != nil {
+			done(Result{}, err)
+		}
+	})
+}
+
+// Status returns this host's view of the group. The leader's is the fullest.
+func (g *Group) Status(ctx context.Context) (GroupStatus, error) {
+	return ask(ctx, g.loop, func(s *replica.Shard) (GroupStatus, error) { return s.Status(g.id) })
+}
+
+// Transfer hands leadership to a voter, or with 0 to the best one, once that has
+// caught up. Writes are held meanwhile, not failed. Only the leader can do it.
+func (g *Group) Transfer(ctx context.Context, to HostID) error {
+	return g.run(ctx, replica.Transfer(to))
+}
+
+// Change changes the membership, and returns once that is committed. It waits
+// for earlier changes, and for learners to catch up before promoting them. What
+// is already so is skipped, so it is safe to repeat. Changing more than one
+// voter at a time needs protocol level 2. Only the leader can do it.
+func (g *Group) Change(ctx context.Context, change Change) error {
+	return g.run(ctx, replica.ChangeMembers(change))
+}
+
+// Upgrade raises the group's level, and returns once every voter has promised
+// never to run a release below it. There is no way back, and the raise goes on
+// even if ctx ends: Status names the voters that block it. Only the leader can do it.
+func (g *Group) Upgrade(ctx context.Context, to Level) error {
+	return g.run(ctx, replica.Upgrade(to))
+}
+
+// Snapshot has this host's replica take a snapshot now, and drop the log that
+// it covers. Replicas also do so by themselves: see Config.KeepLogBytes.
+func (g *Group) Snapshot(ctx context.Context) error {
+	return g.run(ctx, replica.TakeSnapshot())
+}
+
+// Dissolve ends the group, and deletes its data on every host. Only the leader can do it.
+func (g *Group) Dissolve(ctx context.Context) error {
+	return g.run(ctx, replica.Dissolve())
+}
+
+// Recover makes this host's replica the group's only member. It is the last
+// resort for a group whose majority is gone for good: writes that this replica
+// lacks are lost, and if the others do return, the group may split in two.
+func (g *Group) Recover(ctx context.Context) error {
+	return g.run(ctx, replica.Recover())
+}
+
+// run has the group's replica work at a task until that ends, or ctx does.
+func (g *Group) run(ctx context.Context, task replica.Task) error {
+	_, err := await(ctx, ErrUnknown, func(done func(struct{}, error)) {
+		finish := func(err error) { done(struct{}{}, err) }
+		if !g.loop.post(func() { g.loop.shard.Run(g.id, task, ctx.Err, finish) }) {
+			finish(errClosed)
+		}
+	})
+	return err
+}
+
+// await starts something, and waits for its answer. If ctx ends first, the error matches outcome.
+func await[T any](ctx context.Context, outcome error, start func(done func(T, error))) (T, error) {
+	type answer struct {
+		value T
+		err   error
+	}
+	var zero T
+	if err := ctx.Err(); err != nil {
+		return zero, fmt.Errorf("%w: %w", err, ErrNotApplied)
+	}
+	answers := make(chan answer, 1)
+	start(func(value T, err error) { answers <- answer{value, err} })
+	select {
+	case a := <-answers:
+		return a.value, a.err
+	case <-ctx.Done():
+		return zero, fmt.Errorf("%w: %w", ctx.Err(), outcome)
+	}
+}
+
+// ask runs f on a shard's goroutine.
+func ask[T any](ctx context.Context, l *loop, f func(*replica.Shard) (T, error)) (T, error) {
+	return await(ctx, ErrUnknown, func(done func(T, error)) {
+		if !l.post(func() { done(f(l.shard)) }) {
+			var zero T
+			done(zero, errClosed)
+		}
+	})
+}

@@ -1,0 +1,242 @@
+package afloat
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/replica"
+	"github.com/afloat-raft/afloat/internal/store"
+	"github.com/afloat-raft/afloat/internal/transport"
+)
+
+var errClosed = fmt.Errorf("the host is closed: %w", ErrStopped)
+
+// Host is one process's part of a cluster: one store, one port, and one replica
+// each of many groups. It is safe for concurrent use.
+type Host struct {
+	config    Config
+	boot      uint64
+	store     *store.Store
+	transport *transport.Transport
+	loops     []*loop
+	groups    sync.Map // GroupID to *Group
+
+	started  chan struct{} // closed once messages may be delivered
+	stopOnce sync.Once
+	stopped  chan struct{}
+	failure  error // why it stopped by itself; set before stopped is closed
+	closeErr error
+}
+
+// Start opens the store, and starts every replica in it. It does not wait for peers.
+func Start(config Config) (*Host, error) {
+	c, err := config.withDefaults()
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{config: c, boot: rand.Uint64()>>1 + 1, started: make(chan struct{}), stopped: make(chan struct{})}
+	if h.store, err = store.Open(c.storeOptions()); err != nil {
+		return nil, fmt.Errorf("afloat: %w", err)
+	}
+	for range c.Shards {
+		h.loops = append(h.loops, newLoop(h))
+	}
+	if err := h.connect(); err != nil {
+		return nil, errors.Join(err, h.store.Close())
+	}
+	for _, stored := range h.store.Replicas() {
+		h.loopOf(stored.Group).shard.Restart(stored)
+	}
+	h.store.Run()
+	for _, l := range h.loops {
+		go l.run()
+	}
+	close(h.started)
+	go h.watchStore()
+	return h, nil
+}
+
+func (h *Host) connect() error {
+	c := &h.config
+	listener, err := c.listen()
+	if err != nil {
+		return err
+	}
+	c.Advertise = cmp.Or(c.Advertise, listener.Addr().String())
+	appLevels := map[string]uint16{}
+	for _, k := range c.Kinds {
+		appLevels[k.Name] = c.supports(k.Name).App
+	}
+	h.transport, err = transport.New(transport.Options{
+		Cluster: c.Cluster, Host: c.ID, Release: c.Release.Name,
+		Listener: listener, Advertise: c.Advertise, Dial: c.Dial, TLS: c.TLS,
+		Dialects: c.Release.Dialects, Protocol: c.Release.Level, AppLevels: appLevels,
+		Deliver: h.deliver, Down: h.peerDown, Logger: c.Logger,
+	})
+	if err != nil {
+		return errors.Join(fmt.Errorf("afloat: %w", err), listener.Close())
+	}
+	for id, addr := range c.Peers {
+		h.SetPeer(id, addr)
+	}
+	return nil
+}
+
+func (h *Host) loopOf(group GroupID) *loop { return h.loops[uint64(group)%uint64(len(h.loops))] }
+
+// deliver hands each run of messages to the loop that owns their groups.
+func (h *Host) deliver(msgs []raft.Message) {
+	<-h.started
+	for len(msgs) > 0 {
+		l, n := h.loopOf(msgs[0].Group), 1
+		for n < len(msgs) && h.loopOf(msgs[n].Group) == l {
+			n++
+		}
+		l.deliver(msgs[:n])
+		msgs = msgs[n:]
+	}
+}
+
+func (h *Host) peerDown(peer HostID) {
+	for _, l := range h.loops {
+		l.post(func() { l.shard.PeerDown(peer) })
+	}
+}
+
+// watchStore stops the host if its store fails, so that peers replace it at once.
+func (h *Host) watchStore() {
+	select {
+	case <-h.store.Failed():
+		h.config.Logger.Error("the store failed, so the host stops", "err", h.store.Err())
+		h.stop(h.store.Err())
+	case <-h.stopped:
+	}
+}
+
+func (h *Host) stop(failure error) {
+	h.stopOnce.Do(func() {
+		for _, l := range h.loops {
+			l.stop()
+		}
+		h.closeErr = errors.Join(h.transport.Close(), h.store.Close())
+		for _, l := range h.loops {
+			l.wait()
+		}
+		h.failure = failure
+		close(h.stopped)
+	})
+}
+
+// Close stops the host. Call Drain first, so that no group has to elect a leader.
+func (h *Host) Close() error {
+	h.stop(nil)
+	return h.closeErr
+}
+
+// Done is closed once the host has stopped: by Close, or because its disk failed.
+func (h *Host) Done() <-chan struct{} { return h.stopped }
+
+// Err returns the failure that stopped the host, if any.
+func (h *Host) Err() error {
+	select {
+	case <-h.stopped:
+		return h.failure
+	default:
+		return nil
+	}
+}
+
+// ID returns the host's id.
+func (h *Host) ID() HostID { return h.config.ID }
+
+// Addr returns the address that peers dial.
+func (h *Host) Addr() string { return h.config.Advertise }
+
+// SetPeer tells the host where another is. It connects only when they share a group.
+func (h *Host) SetPeer(id HostID, addr string) {
+	if id != h.config.ID {
+		h.transport.SetPeer(id, addr)
+	}
+}
+
+// BanPeer refuses a retired host until this one restarts.
+func (h *Host) BanPeer(id HostID) { h.transport.Ban(id) }
+
+// Group returns the handle on a group, whether or not this host holds a replica of it.
+func (h *Host) Group(id GroupID) *Group {
+	g, ok := h.groups.Load(id)
+	if !ok {
+		g, _ = h.groups.LoadOrStore(id, &Group{id: id, loop: h.loopOf(id)})
+	}
+	return g.(*Group) //nolint:forcetypeassert // only *Group is stored
+}
+
+// Create founds a group of some kind. Call it with the same arguments on every
+// founder; the group starts once all of them agree that it is new, and the first
+// is its first leader. Create does not wait for that, and does nothing if this
+// host holds or once held the group, so it may be called at every start.
+//
+// A member that is added later, or that lost its disk, needs no call: the
+// leader invites it.
+func (h *Host) Create(id GroupID, kind string, founders ...HostID) (*Group, error) {
+	g := h.Group(id)
+	_, err := ask(context.Background(), g.loop, func(s *replica.Shard) (struct{}, error) {
+		return struct{}{}, s.Create(id, kind, founders)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return g, nil
+}
+
+// Drain hands over every leadership, and returns once this host leads no group
+// that has another voter. It goes on serving as a follower, and keeps giving
+// leadership away until Undrain.
+func (h *Host) Drain(ctx context.Context) error {
+	poll := time.NewTicker(2 * time.Millisecond)
+	defer poll.Stop()
+	for {
+		leading := 0
+		err := h.eachShard(context.WithoutCancel(ctx), func(s *replica.Shard) { leading += s.Drain() })
+		if err != nil || leading == 0 {
+			return err
+		}
+		select {
+		case <-poll.C:
+		case <-ctx.Done():
+			return fmt.Errorf("afloat: %d groups have no follower fit to take over: %w", leading, ctx.Err())
+		}
+	}
+}
+
+// Undrain lets the host lead again.
+func (h *Host) Undrain(ctx context.Context) error {
+	return h.eachShard(ctx, (*replica.Shard).Undrain)
+}
+
+// Vouch declares that this host's disk is the one it last ran on, so that its
+// unproven replicas count fully. It revives a group that lacks a quorum after a
+// reboot. If the disk is in fact older, acknowledged writes may be lost.
+func (h *Host) Vouch(ctx context.Context) error {
+	return h.eachShard(ctx, (*replica.Shard).Vouch)
+}
+
+// eachShard runs f on every shard in turn. After an error, f may still be running.
+func (h *Host) eachShard(ctx context.Context, f func(*replica.Shard)) error {
+	for _, l := range h.loops {
+		_, err := ask(ctx, l, func(s *replica.Shard) (struct{}, error) {
+			f(s)
+			return struct{}{}, nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

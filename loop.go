@@ -1,0 +1,261 @@
+package afloat
+
+import (
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/replica"
+)
+
+const (
+	// sharedLogBytes is the log that a host keeps by default, over all its replicas.
+	sharedLogBytes = 1 << 30
+	// maxInboxMessages is where connections stop being read until the loop catches up.
+	maxInboxMessages = 1 << 14
+)
+
+// loop is the goroutine that owns one shard, and that shard's world.
+type loop struct {
+	host     *Host
+	shard    *replica.Shard
+	maxBytes int
+	workers  workers
+	jobs     sync.WaitGroup // in the background
+	wake     chan struct{}
+	ended    chan struct{}
+
+	mu      sync.Mutex
+	emptied sync.Cond
+	inbox   inbox
+	asleep  bool
+	closed  bool
+}
+
+// inbox is what has arrived since the last round.
+type inbox struct {
+	messages     []raft.Message
+	finished     []replica.Job
+	calls        []func()
+	proposals    []*replica.Proposal
+	reads        []replica.Read
+	messageBytes int
+	requestBytes int
+}
+
+func newLoop(h *Host) *loop {
+	c := &h.config
+	l := &loop{host: h, maxBytes: c.MaxPendingBytes / c.Shards, wake: make(chan struct{}, 1), ended: make(chan struct{})}
+	l.emptied.L = &l.mu
+	l.shard = replica.NewShard(replica.Config{
+		Host: c.ID, Boot: h.boot, Protocol: c.Release.Level, Kinds: c.Kinds,
+		ElectionTimeout: c.ElectionTimeout, RequestTimeout: c.RequestTimeout, MaxPendingBytes: l.maxBytes,
+		KeepLogBytes: c.KeepLogBytes, SharedLogBytes: sharedLogBytes / int64(c.Shards),
+		Logger: c.Logger, OnCommit: c.Events.Commit,
+		OnLevel: func(group GroupID, level Level) { h.Group(group).level.Store(&level) },
+		OnLeader: func(group GroupID, leader HostID, term uint64) {
+			h.Group(group).leader.Store(uint64(leader))
+			if c.Events.Leader != nil {
+				c.Events.Leader(group, leader, term)
+			}
+		},
+	}, l, h.store)
+	return l
+}
+
+func (l *loop) run() {
+	defer close(l.ended)
+	l.workers.start(l.finish)
+	start, alarm := time.Now(), time.NewTimer(0)
+	defer alarm.Stop()
+	var round inbox
+	var alarmAt time.Duration
+	for {
+		if !l.swap(&round) {
+			select {
+			case <-l.wake:
+			case <-alarm.C:
+				alarmAt = -1
+			}
+			l.swap(&round)
+		}
+		now := time.Since(start)
+		l.shard.Advance(now)
+		round.handTo(l.shard)
+		if l.finishedClosing() {
+			l.shard.Stop()
+			return
+		}
+		if at := l.shard.Flush(); at != alarmAt {
+			alarmAt = at
+			alarm.Reset(at - time.Since(start))
+		}
+		l.workers.rescue(now)
+	}
+}
+
+// swap exchanges an empty inbox for the full one. If that is empty too, the loop counts as asleep.
+func (l *loop) swap(empty *inbox) (more bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	*empty, l.inbox = l.inbox, *empty
+	l.emptied.Broadcast()
+	more = !empty.empty() || l.closed
+	l.asleep = !more
+	return more
+}
+
+func (l *loop) finishedClosing() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.asleep = false
+	return l.closed && l.inbox.empty()
+}
+
+func (in *inbox) empty() bool {
+	return len(in.messages)+len(in.finished)+len(in.calls)+len(in.proposals)+len(in.reads) == 0
+}
+
+// handTo empties the inbox. Messages go before calls, so that the last words of
+// a dead leader do not revive it after the call that says it is gone.
+func (in *inbox) handTo(s *replica.Shard) {
+	for i := range in.messages {
+		s.Receive(&in.messages[i])
+	}
+	for _, job := range in.finished {
+		job.Finish()
+	}
+	for _, call := range in.calls {
+		call()
+	}
+	for _, p := range in.proposals {
+		s.Propose(p)
+	}
+	for _, q := range in.reads {
+		s.Read(q)
+	}
+	*in = inbox{
+		messages: emptied(in.messages), finished: emptied(in.finished), calls: emptied(in.calls),
+		proposals: emptied(in.proposals), reads: emptied(in.reads),
+	}
+}
+
+func emptied[T any](s []T) []T {
+	clear(s)
+	return s[:0]
+}
+
+// unlock releases the inbox, and wakes the loop if it sleeps.
+func (l *loop) unlock() {
+	asleep := l.asleep
+	l.asleep = false
+	l.mu.Unlock()
+	if asleep {
+		select {
+		case l.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// deliver waits while the inbox is full, which pushes back on the peer.
+func (l *loop) deliver(messages []raft.Message) {
+	bytes := 0
+	for i := range messages {
+		for j := range messages[i].Entries {
+			bytes += messages[i].Entries[j].Size()
+		}
+	}
+	l.mu.Lock()
+	defer l.unlock()
+	for !l.closed && (len(l.inbox.messages) > maxInboxMessages || l.inbox.messageBytes > l.maxBytes) {
+		l.emptied.Wait()
+	}
+	if !l.closed {
+		l.inbox.messages = append(l.inbox.messages, messages...)
+		l.inbox.messageBytes += bytes
+	}
+}
+
+// admit makes room for a request. The caller holds the lock.
+func (l *loop) admit(bytes int) error {
+	if l.closed {
+		return errClosed
+	}
+	if l.inbox.requestBytes > l.maxBytes {
+		return ErrBusy
+	}
+	l.inbox.requestBytes += bytes
+	return nil
+}
+
+func (l *loop) propose(p *replica.Proposal) error {
+	l.mu.Lock()
+	defer l.unlock()
+	err := l.admit(p.Bytes())
+	if err == nil {
+		l.inbox.proposals = append(l.inbox.proposals, p)
+	}
+	return err
+}
+
+func (l *loop) read(q replica.Read) error {
+	l.mu.Lock()
+	defer l.unlock()
+	err := l.admit(q.Bytes())
+	if err == nil {
+		l.inbox.reads = append(l.inbox.reads, q)
+	}
+	return err
+}
+
+// post has f called on the loop, unless that is closed.
+func (l *loop) post(f func()) bool {
+	l.mu.Lock()
+	defer l.unlock()
+	if !l.closed {
+		l.inbox.calls = append(l.inbox.calls, f)
+	}
+	return !l.closed
+}
+
+func (l *loop) finish(jobs ...replica.Job) {
+	l.mu.Lock()
+	defer l.unlock()
+	if !l.closed {
+		l.inbox.finished = append(l.inbox.finished, jobs...)
+	}
+}
+
+// stop ends the loop, and with it every request that no job has taken.
+func (l *loop) stop() {
+	l.mu.Lock()
+	l.closed = true
+	l.emptied.Broadcast()
+	l.unlock()
+	<-l.ended
+}
+
+// wait returns when the last job has ended, and the state machines are closed.
+func (l *loop) wait() {
+	l.workers.stop()
+	l.jobs.Wait()
+	l.shard.Close()
+}
+
+// Send implements replica.Env.
+func (l *loop) Send(to HostID, messages []raft.Message) { l.host.transport.Send(to, messages) }
+
+// Post implements replica.Env.
+func (l *loop) Post(f func()) { l.post(f) }
+
+// Apply implements replica.Env.
+func (l *loop) Apply(jobs []replica.Job) { l.workers.add(jobs) }
+
+// Background implements replica.Env. The shard bounds how many there are.
+func (l *loop) Background(job replica.Job) {
+	l.jobs.Go(func() {
+		job.Run()
+		l.finish(job)
+	})
+}
