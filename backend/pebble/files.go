@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -44,7 +45,17 @@ func refused(err error) error {
 	return readError{err}
 }
 
+// orderMarker makes earlier names durable before a marker is made or removed.
+// Pebble makes a manifest, makes the marker that names it, removes the old marker,
+// and only then syncs the folder. A power loss may keep any of the three.
+func (fsys *files) orderMarker(name string) {
+	if strings.HasPrefix(filepath.Base(name), "marker.") {
+		fsys.fuse.change(func() error { return fsys.fs.SyncDir(fsys.dir) })
+	}
+}
+
 func (fsys *files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	fsys.orderMarker(name)
 	f := &file{name: name, compacted: category == "pebble-compaction"}
 	fsys.fuse.change(func() (err error) {
 		f.direct, err = fsys.fs.Create(name)
@@ -100,6 +111,7 @@ func (fsys *files) OpenDir(name string) (vfs.File, error) {
 }
 
 func (fsys *files) Remove(name string) error {
+	fsys.orderMarker(name)
 	through := fsys.fs
 	// Pebble removes these from a goroutine that nothing waits for.
 	if ext := filepath.Ext(name); (ext == ".sst" || ext == valuesSuffix) && !fsys.level0.urgent() {
