@@ -1,0 +1,85 @@
+package kv
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// maxReplyBytes fits the topology of the largest cluster.
+const maxReplyBytes = 8 << 20
+
+// answer is what came of sending one tagged command.
+type answer struct {
+	reply   Reply
+	failure string // an error reply
+	index   uint64
+	leader  afloat.HostID
+
+	// lost is why there was no reply. Unless sent, the command never left the client.
+	lost error
+	sent bool
+}
+
+func (a *answer) err() error {
+	switch {
+	case a.failure == "":
+		return a.lost
+	case strings.HasPrefix(a.failure, "NOAUTH"), strings.HasPrefix(a.failure, "WRONGPASS"):
+		return ErrAuth
+	}
+	return errors.New(a.failure)
+}
+
+// readAnswer reads the reply to a tagged command: the tag, an index, the leader, and the reply itself.
+func readAnswer(in *bufio.Reader) (tag uint64, a answer, err error) {
+	line, err := readLine(in)
+	switch {
+	case err != nil:
+		return 0, a, err
+	case string(line) != "*4":
+		return 0, a, fmt.Errorf("%w: the server said %.80q", errProtocol, line)
+	}
+	var head [3]uint64
+	for i := range head {
+		if head[i], err = readHeader(in, ':', math.MaxUint64); err != nil {
+			return 0, a, err
+		}
+	}
+	a.index, a.leader = head[1], afloat.HostID(head[2])
+	err = a.readReply(in)
+	return head[0], a, err
+}
+
+func (a *answer) readReply(in *bufio.Reader) error {
+	line, err := readLine(in)
+	if err != nil {
+		return err
+	}
+	valid := len(line) > 1
+	switch {
+	case !valid, string(line) == "$-1":
+	case line[0] == '+':
+		a.reply.OK = true
+	case line[0] == '-':
+		a.failure = string(line[1:])
+	case line[0] == ':':
+		a.reply.N, valid = parseInt(line[1:])
+		a.reply.OK = a.reply.N != 0
+	default:
+		length, err := parseHeader(line, '$', maxReplyBytes)
+		if err != nil {
+			return err
+		}
+		a.reply = Reply{OK: true, Value: make([]byte, length)}
+		return readBody(in, a.reply.Value)
+	}
+	if !valid {
+		return fmt.Errorf("%w: a reply cannot be read", errProtocol)
+	}
+	return nil
+}

@@ -1,0 +1,236 @@
+package kv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+const (
+	// quickRetries covers a walk over a group's members without any pause, since
+	// a new leader is usually there sooner than any backoff would end.
+	quickRetries = 4
+	maxBackoff   = 50 * time.Millisecond
+)
+
+var (
+	errSilent  = errors.New("no host answered")
+	errNoRoute = errors.New("no host is known to hold the group")
+)
+
+// call is one request, over all its attempts. Its route's mutex guards it. The
+// methods that report "ended" leave it to their caller to run done, after unlocking.
+type call struct {
+	route *route
+	ctx   context.Context
+	op    Op
+	done  func(Reply, error)
+
+	seq, after     uint64
+	previous, next *call
+
+	// An attempt is open until it is answered. If it is lost instead, or answered
+	// UNKNOWN, the call is uncertain, which only the group's own answer can settle.
+	open      int
+	uncertain bool
+
+	latest   *link // where the last attempt went; nil while waiting to retry
+	sent     time.Time
+	failures int
+	silences int
+	cause    error // why the last attempt failed
+
+	ended bool
+	reply Reply
+	err   error
+}
+
+// step runs f under the lock, unless the call has ended, and reports its end if f brings that.
+func (c *call) step(f func()) {
+	c.route.mu.Lock()
+	live := !c.ended
+	if live {
+		f()
+	}
+	ended := live && c.ended
+	c.route.mu.Unlock()
+	if ended {
+		c.done(c.reply, c.err)
+	}
+}
+
+func (c *call) begin() {
+	c.step(func() {
+		c.route.enter(c)
+		c.attempt()
+	})
+}
+
+func (c *call) giveUp(why error) { c.step(func() { c.expire(why) }) }
+
+func (c *call) attempt() {
+	r := c.route
+	if why := c.overdue(); why != nil {
+		c.expire(why)
+		return
+	}
+	var id afloat.RequestID
+	if c.op.write {
+		id = afloat.RequestID{Client: r.client.id, Seq: c.seq, Done: r.first.seq, After: c.after}
+	}
+	to, err := r.pick(), errNoRoute
+	if to != nil {
+		err = to.send(&c.op, id, c)
+	}
+	if err != nil {
+		r.moveOn(to)
+		c.retry(err, false)
+		return
+	}
+	c.open++
+	c.latest, c.sent = to, time.Now()
+}
+
+func (c *call) overdue() error {
+	if c.route.client.life.Err() != nil {
+		return ErrClosed
+	}
+	return c.ctx.Err()
+}
+
+func (c *call) retry(cause error, quick bool) {
+	c.cause, c.latest = cause, nil
+	c.failures++
+	if quick && c.failures <= quickRetries {
+		c.attempt()
+		return
+	}
+	backoff := min(maxBackoff, time.Millisecond<<min(c.failures/2, 6))
+	time.AfterFunc(backoff/2+rand.N(backoff/2), func() { c.step(c.attempt) })
+}
+
+// check is the watchdog's look at a call. It reports whether that ended it.
+func (c *call) check(now time.Time) (ended bool) {
+	r := c.route
+	if why := c.overdue(); why != nil {
+		c.expire(why)
+		return true
+	}
+	if c.latest == nil {
+		return false
+	}
+	// A group that serves other calls is only slow, and more attempts would make it slower.
+	patience := r.client.options.Patience
+	if now.Sub(r.served) < patience {
+		patience *= 8
+	}
+	// An earlier attempt stays open, and may yet answer first.
+	if c.latest.suspect.Load() && c.silences == 0 || now.Sub(c.sent) >= patience<<min(c.silences, 2) {
+		c.silences++
+		c.latest.doubt(c.sent)
+		r.moveOn(c.latest)
+		c.attempt()
+	}
+	return c.ended
+}
+
+// answered takes the outcome of one attempt.
+func (c *call) answered(from *link, a answer) {
+	c.step(func() {
+		c.open--
+		c.route.index = max(c.route.index, a.index)
+		if a.failure == "" && a.lost == nil {
+			c.route.follow(from, a.leader)
+			c.end(a.reply, nil)
+			return
+		}
+		c.failed(from, &a)
+	})
+}
+
+func (c *call) failed(from *link, a *answer) {
+	r, err := c.route, a.err()
+	word, detail, _ := strings.Cut(a.failure, " ")
+	if a.lost != nil && a.sent || word == "UNKNOWN" {
+		c.uncertain = true
+	}
+	quick := true
+	switch {
+	case errors.Is(err, ErrAuth):
+		c.fail(err)
+	case a.lost != nil, word == "UNKNOWN", word == "CLUSTERDOWN":
+		r.moveOn(from)
+	case word == "TRYAGAIN":
+		quick = false
+	case word == "MOVED":
+		r.client.doubtTopology()
+		_, addr, _ := strings.Cut(detail, " ")
+		r.target = r.client.linkTo(addr)
+	case word == "TOOOLD" && !c.mayBeApplied():
+		// No attempt under the old number did or can take effect, so a new one is safe.
+		r.leave(c)
+		r.enter(c)
+	case word == "TOOOLD" && !c.uncertain:
+		// An attempt is still open, and its answer will tell.
+	case word == "RESULTLOST" && c.op.alwaysOK:
+		c.end(Reply{OK: true}, nil)
+	case word == "RESULTLOST":
+		c.end(Reply{}, fmt.Errorf("kv: %w", afloat.ErrResultLost))
+	case word == "FEATURE":
+		c.fail(fmt.Errorf("%w: %w", err, afloat.ErrLevel))
+	case word == "TOOOLD":
+		c.fail(err)
+	default:
+		// The state machine's own refusal, such as "not an integer", is the one
+		// result of this request id, whatever became of other attempts.
+		if isMachineError(a.failure) {
+			c.open, c.uncertain = 0, false
+		}
+		c.fail(fmt.Errorf("%w: %w", err, afloat.ErrInvalid))
+	}
+	// The failure of an earlier attempt starts nothing while a later one is under way.
+	if !c.ended && c.latest != nil && (from == c.latest || c.open == 0) {
+		c.retry(err, quick)
+	}
+}
+
+func isMachineError(failure string) bool {
+	reply := "-" + failure + "\r\n"
+	return reply == string(replyNotInteger) || reply == string(replyOverflow)
+}
+
+func (c *call) mayBeApplied() bool { return c.op.write && (c.uncertain || c.open > 0) }
+
+func (c *call) expire(why error) {
+	if c.cause != nil {
+		why = fmt.Errorf("%w (the last failure: %s)", why, c.cause.Error())
+	}
+	c.fail(why)
+}
+
+// fail ends the call with an error that matches exactly one of ErrUnknown and ErrNotApplied.
+func (c *call) fail(why error) {
+	switch refusal := errors.Is(why, afloat.ErrNotApplied); {
+	case c.mayBeApplied() && refusal:
+		// The refusal speaks of one attempt only, so the caller must not find it with errors.Is.
+		c.end(Reply{}, fmt.Errorf("kv: %w, since an earlier attempt got no answer; a later one got: %s", afloat.ErrUnknown, why.Error()))
+	case c.mayBeApplied():
+		c.end(Reply{}, fmt.Errorf("kv: %w: %w", why, afloat.ErrUnknown))
+	case refusal:
+		c.end(Reply{}, fmt.Errorf("kv: %w", why))
+	default:
+		c.end(Reply{}, fmt.Errorf("kv: %w: %w", why, afloat.ErrNotApplied))
+	}
+}
+
+func (c *call) end(reply Reply, err error) {
+	c.ended, c.reply, c.err = true, reply, err
+	c.op.args = nil // a silent host's connection may hold on to the call for long
+	c.route.leave(c)
+	c.route.client.inFlight.Add(-1)
+}

@@ -1,0 +1,256 @@
+package kv
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidwall/redcon"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// refreshGap is the least time between two fetches of the topology.
+const refreshGap = 500 * time.Millisecond
+
+var (
+	// ErrAuth means that a server refused the password, or wanted one.
+	ErrAuth = errors.New("the server refused the password")
+	// ErrClosed means that the client was closed.
+	ErrClosed = errors.New("the client is closed")
+)
+
+// ClientOptions describe a client. Only Addrs is required.
+type ClientOptions struct {
+	// Addrs are the client addresses of some hosts. The rest are learned from them.
+	Addrs []string
+	// TLS and Password must match the servers'.
+	TLS      *tls.Config
+	Password string
+
+	// Patience is how long a silent host is waited for before another is asked too. The default is 250 ms.
+	Patience time.Duration
+	// MaxInFlight bounds the requests under way. Beyond it they fail with afloat.ErrBusy. The default is 65,536.
+	MaxInFlight int
+
+	// Dial replaces the real network, for tests.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+}
+
+// Client is safe for concurrent use. It keeps one connection to each host that it has needed.
+//
+// It retries a request until its context ends. A write carries a request id, so
+// it takes effect at most once. A write's error matches afloat.ErrNotApplied only
+// if no attempt can have taken effect, and otherwise afloat.ErrUnknown or
+// afloat.ErrResultLost. Requests in flight together may take effect in any order.
+type Client struct {
+	options  ClientOptions
+	id       uint64
+	topology atomic.Pointer[Topology]
+	routes   []*route // one for each of the topology's groups
+	inFlight atomic.Int64
+	stale    chan struct{} // asks for the topology to be fetched again
+
+	life    context.Context
+	end     context.CancelFunc
+	mu      sync.Mutex
+	links   map[string]*link
+	running sync.WaitGroup
+}
+
+// Dial returns a client, once one of the hosts has told it the topology.
+func Dial(ctx context.Context, o ClientOptions) (*Client, error) {
+	if len(o.Addrs) == 0 {
+		return nil, errors.New("kv: ClientOptions.Addrs must name a host")
+	}
+	o.Patience = cmp.Or(o.Patience, 250*time.Millisecond)
+	o.MaxInFlight = cmp.Or(o.MaxInFlight, 1<<16)
+	if o.Dial == nil {
+		o.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}
+	}
+	c := &Client{options: o, id: rand.Uint64()>>1 + 1, stale: make(chan struct{}, 1), links: map[string]*link{}}
+	c.life, c.end = context.WithCancel(context.WithoutCancel(ctx))
+	t, err := c.fetchTopology(ctx, o.Addrs)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("kv: no host told the topology: %w", err), c.Close())
+	}
+	for range t.Groups {
+		c.routes = append(c.routes, newRoute(c))
+	}
+	c.adopt(t)
+	c.spawn(c.followTopology)
+	return c, nil
+}
+
+// Topology returns the groups and hosts as the client last heard of them. It must not be changed.
+func (c *Client) Topology() *Topology { return c.topology.Load() }
+
+// Do runs an operation, and waits for its answer.
+func (c *Client) Do(ctx context.Context, op Op) (reply Reply, err error) {
+	answered := make(chan struct{})
+	call := c.start(ctx, op, func(r Reply, e error) {
+		reply, err = r, e
+		close(answered)
+	})
+	select {
+	case <-answered:
+	case <-ctx.Done():
+		if call != nil {
+			call.giveUp(ctx.Err())
+		}
+		<-answered
+	}
+	return reply, err
+}
+
+// Submit is Do without waiting, and without a goroutine. It calls done exactly
+// once, perhaps before it returns. done must not block, but may call Submit.
+// The end of ctx is noticed within a quarter of ClientOptions.Patience.
+func (c *Client) Submit(ctx context.Context, op Op, done func(Reply, error)) { c.start(ctx, op, done) }
+
+func (c *Client) start(ctx context.Context, op Op, done func(Reply, error)) *call {
+	err := op.invalid
+	switch inFlight := c.inFlight.Add(1); {
+	case err != nil:
+	case op.count == 0:
+		err = fmt.Errorf("kv: the Op is empty: %w", afloat.ErrInvalid)
+	case ctx.Err() != nil:
+		err = fmt.Errorf("kv: %w: %w", ctx.Err(), afloat.ErrNotApplied)
+	case inFlight > int64(c.options.MaxInFlight):
+		err = fmt.Errorf("kv: %d requests are in flight: %w", c.options.MaxInFlight, afloat.ErrBusy)
+	}
+	if err != nil {
+		c.inFlight.Add(-1)
+		done(Reply{}, err)
+		return nil
+	}
+	call := &call{route: c.routes[c.Topology().IndexOf(op.slot)], ctx: ctx, op: op, done: done}
+	call.begin()
+	return call
+}
+
+// Close ends every request under way, and the connections. It must not be called from a Submit callback.
+func (c *Client) Close() error {
+	c.mu.Lock()
+	c.end()
+	c.mu.Unlock()
+	for _, r := range c.routes {
+		r.watch()
+	}
+	c.running.Wait()
+	return nil
+}
+
+// spawn runs f on a goroutine that Close waits for, unless the client is closed.
+func (c *Client) spawn(f func()) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.life.Err() != nil {
+		return false
+	}
+	c.running.Go(f)
+	return true
+}
+
+func (c *Client) linkTo(addr string) *link {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.links[addr] == nil {
+		c.links[addr] = &link{client: c, addr: addr}
+	}
+	return c.links[addr]
+}
+
+func (c *Client) doubtTopology() {
+	select {
+	case c.stale <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Client) followTopology() {
+	for {
+		select {
+		case <-c.stale:
+		case <-c.life.Done():
+			return
+		}
+		addrs := slices.Clone(c.options.Addrs)
+		for _, addr := range c.Topology().Hosts {
+			addrs = append(addrs, addr)
+		}
+		if t, err := c.fetchTopology(c.life, addrs); err == nil && len(t.Groups) == len(c.routes) {
+			c.adopt(t)
+		}
+		select {
+		case <-time.After(refreshGap):
+		case <-c.life.Done():
+		}
+	}
+}
+
+func (c *Client) adopt(t *Topology) {
+	c.topology.Store(t)
+	for i, g := range t.Groups {
+		var members []member
+		for _, id := range t.leaderFirst(g) {
+			members = append(members, member{id, c.linkTo(t.Hosts[id])})
+		}
+		c.routes[i].setMembers(members)
+	}
+}
+
+// fetchTopology asks one host after another, without giving up on the slow ones.
+func (c *Client) fetchTopology(ctx context.Context, addrs []string) (*Topology, error) {
+	ask := Op{count: 2, args: redcon.AppendBulkString(redcon.AppendBulkString(nil, "CLUSTER"), "TOPOLOGY")}
+	answers := make(chan answer, 16)
+	deliver := func(a answer) {
+		select {
+		case answers <- a:
+		default:
+		}
+	}
+	last := errSilent
+	for i, first := 0, rand.IntN(len(addrs)); ; i++ {
+		if err := c.linkTo(addrs[(first+i)%len(addrs)]).send(&ask, afloat.RequestID{}, waiterFunc(deliver)); err != nil {
+			deliver(answer{lost: err})
+		}
+		select {
+		case a := <-answers:
+			t, err := a.topology()
+			if err == nil || errors.Is(err, ErrAuth) {
+				return t, err
+			}
+			if last = err; i >= len(addrs) {
+				time.Sleep(maxBackoff)
+			}
+		case <-time.After(c.options.Patience):
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("%w; the last try: %w", ctx.Err(), last)
+		}
+	}
+}
+
+func (a *answer) topology() (*Topology, error) {
+	if err := a.err(); err != nil {
+		return nil, err
+	}
+	t := new(Topology)
+	if err := json.Unmarshal(a.reply.Value, t); err != nil || !t.usable() {
+		return nil, fmt.Errorf("%w: the topology cannot be read", errProtocol)
+	}
+	return t, nil
+}

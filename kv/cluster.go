@@ -1,0 +1,130 @@
+package kv
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidwall/redcon"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// runCluster shows each group as a Redis shard whose master is the group's leader.
+func runCluster(r *request, args [][]byte) []byte {
+	c, sub := r.conn, args[1]
+	switch {
+	case is(sub, "KEYSLOT") && len(args) == 3:
+		return c.encode(nil, Slot(args[2]))
+	case is(sub, "MYID"):
+		return c.encode(nil, nodeID(c.server.self))
+	}
+	t := c.server.view()
+	switch {
+	case t == nil && is(sub, "INFO"):
+		return c.encode(nil, "cluster_state:fail\r\ncluster_slots_assigned:0\r\n")
+	case t == nil:
+		return replyNoTopology
+	case is(sub, "SLOTS"):
+		return c.encode(nil, clusterSlots(t))
+	case is(sub, "SHARDS"):
+		return c.encode(nil, clusterShards(t))
+	case is(sub, "NODES"):
+		return c.encode(nil, clusterNodes(t, c.server.self))
+	case is(sub, "INFO"):
+		return c.encode(nil, fmt.Sprintf(
+			"cluster_state:ok\r\ncluster_slots_assigned:%d\r\ncluster_slots_ok:%[1]d\r\n"+
+				"cluster_known_nodes:%d\r\ncluster_size:%[2]d\r\n", Slots, len(t.Hosts)))
+	case is(sub, "TOPOLOGY"):
+		text, _ := json.Marshal(t) // numbers and strings cannot fail
+		return redcon.AppendBulk(nil, text)
+	}
+	return unknownSubcommand(sub)
+}
+
+// view is the topology with the leaders that this host's replicas know of.
+func (s *Server) view() *Topology {
+	given := s.options.Topology()
+	if !given.usable() {
+		return nil
+	}
+	t := &Topology{Groups: slices.Clone(given.Groups), Hosts: given.Hosts}
+	for i := range t.Groups {
+		g := &t.Groups[i]
+		if !slices.Contains(g.Members, s.self) {
+			continue
+		}
+		if g.Leader = s.replica(g.ID).Leader(); g.Leader == 0 {
+			g.Leader = s.self // this host will hold commands until there is a leader
+		}
+	}
+	return t
+}
+
+// nodeID has the 40 hexadecimal digits that clients expect.
+func nodeID(id afloat.HostID) string { return fmt.Sprintf("%040x", uint64(id)) }
+
+func splitAddress(addr string) (host string, port int) {
+	host, portText, _ := net.SplitHostPort(addr)
+	port, _ = strconv.Atoi(portText)
+	return host, port
+}
+
+func clusterSlots(t *Topology) (ranges list) {
+	for i, g := range t.Groups {
+		first, last := t.SlotRange(i)
+		entry := list{first, last}
+		for _, id := range t.leaderFirst(g) {
+			host, port := splitAddress(t.Hosts[id])
+			entry = append(entry, list{host, port, nodeID(id)})
+		}
+		if len(entry) > 2 {
+			ranges = append(ranges, entry)
+		}
+	}
+	return ranges
+}
+
+func clusterShards(t *Topology) (shards list) {
+	for i, g := range t.Groups {
+		var nodes list
+		role := "master"
+		for _, id := range t.leaderFirst(g) {
+			host, port := splitAddress(t.Hosts[id])
+			nodes = append(nodes, pairs{
+				"id", nodeID(id), "port", port, "ip", host, "endpoint", host,
+				"role", role, "replication-offset", 0, "health", "online",
+			})
+			role = "replica"
+		}
+		first, last := t.SlotRange(i)
+		shards = append(shards, pairs{"slots", list{first, last}, "nodes", nodes})
+	}
+	return shards
+}
+
+// clusterNodes lists every host as a master, since this format has no way to
+// say that a host leads some slots and follows others.
+func clusterNodes(t *Topology, self afloat.HostID) string {
+	led := map[afloat.HostID][]byte{}
+	for i, g := range t.Groups {
+		if ids := t.leaderFirst(g); len(ids) > 0 {
+			first, last := t.SlotRange(i)
+			led[ids[0]] = fmt.Appendf(led[ids[0]], " %d-%d", first, last)
+		}
+	}
+	var text strings.Builder
+	for _, id := range slices.Sorted(maps.Keys(t.Hosts)) {
+		flags := "master"
+		if id == self {
+			flags = "myself,master"
+		}
+		host, port := splitAddress(t.Hosts[id])
+		fmt.Fprintf(&text, "%s %s:%d@%[3]d %s - 0 0 %d connected%s\n", nodeID(id), host, port, flags, id, led[id])
+	}
+	return text.String()
+}

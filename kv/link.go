@@ -1,0 +1,233 @@
+package kv
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidwall/redcon"
+
+	"github.com/afloat-raft/afloat"
+)
+
+const (
+	// deadTime is how long a connection may owe answers and say nothing, and how long connecting may take.
+	deadTime = 10 * time.Second
+	// probeGap is the least time between two probes of a suspect host.
+	probeGap = 100 * time.Millisecond
+	// maxUnsentBytes bounds what waits to be written to one host.
+	maxUnsentBytes = 32 << 20
+)
+
+var (
+	errBacklog = errors.New("the host does not take requests as fast as they come")
+	ping       = Op{count: 1, args: redcon.AppendBulkString(nil, "PING")}
+	// epoch lets a monotonic time be kept in an atomic integer.
+	epoch = time.Now()
+)
+
+// waiter is told once of the outcome of what it sent, with no lock held.
+type waiter interface {
+	answered(from *link, a answer)
+}
+
+type waiterFunc func(answer)
+
+func (f waiterFunc) answered(_ *link, a answer) { f(a) }
+
+// link is a client's way to one host. It connects when there is something to send.
+type link struct {
+	client *Client
+	addr   string
+
+	// A host is suspect from when it fails or falls silent, until it next answers.
+	suspect       atomic.Bool
+	heard, probed atomic.Int64 // since epoch
+
+	mu      sync.Mutex
+	session *session
+}
+
+// session is one connection of a link. The link's mutex guards it.
+type session struct {
+	unsent  []byte
+	wake    chan struct{}
+	lastTag uint64
+	sentTag uint64 // no later one has been written
+	waiting map[uint64]waiter
+}
+
+// usable also sees to it that a suspect host gets the chance to clear itself,
+// at no cost to any request.
+func (l *link) usable() bool {
+	if !l.suspect.Load() {
+		return true
+	}
+	now, probed := time.Since(epoch), l.probed.Load()
+	if now-time.Duration(probed) >= probeGap && l.probed.CompareAndSwap(probed, int64(now)) {
+		_ = l.send(&ping, afloat.RequestID{}, waiterFunc(func(answer) {})) // if it cannot be sent, the host stays suspect
+	}
+	return false
+}
+
+// doubt suspects a host that has said nothing since some time, not even for other groups.
+func (l *link) doubt(since time.Time) {
+	if time.Duration(l.heard.Load()) < since.Sub(epoch) {
+		l.suspect.Store(true)
+	}
+}
+
+// send never blocks. After an error, nothing was sent and w is not called.
+func (l *link) send(op *Op, id afloat.RequestID, w waiter) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.session == nil {
+		s := &session{wake: make(chan struct{}, 1), waiting: map[uint64]waiter{}}
+		if !l.client.spawn(func() { l.run(s) }) {
+			return ErrClosed
+		}
+		l.session = s
+	}
+	s := l.session
+	if len(s.unsent) > maxUnsentBytes || len(s.waiting) > 2*l.client.options.MaxInFlight {
+		return errBacklog
+	}
+	if len(s.unsent) == 0 {
+		select {
+		case s.wake <- struct{}{}:
+		default:
+		}
+	}
+	s.lastTag++
+	s.waiting[s.lastTag] = w
+	s.unsent = op.appendTagged(s.unsent, s.lastTag, id)
+	return nil
+}
+
+// run is a session's life. At its end, every waiter is told at once.
+func (l *link) run(s *session) {
+	err := l.converse(s)
+	l.probed.Store(int64(time.Since(epoch)))
+	l.suspect.Store(true)
+	l.mu.Lock()
+	l.session = nil
+	l.mu.Unlock()
+	for tag, w := range s.waiting {
+		w.answered(l, answer{lost: fmt.Errorf("%s: %w", l.addr, err), sent: tag <= s.sentTag})
+	}
+}
+
+func (l *link) converse(s *session) error {
+	ctx, hangUp := context.WithCancelCause(l.client.life)
+	defer hangUp(nil)
+	slow := time.AfterFunc(deadTime, func() { hangUp(errSilent) })
+	defer slow.Stop()
+	o := &l.client.options
+	socket, err := o.Dial(ctx, l.addr)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	stream := socket
+	if o.TLS != nil {
+		config := o.TLS.Clone()
+		if config.ServerName == "" {
+			config.ServerName, _ = splitAddress(l.addr)
+		}
+		stream = tls.Client(socket, config)
+	}
+	in := bufio.NewReaderSize(stream, smallBytes)
+	if err := authenticate(stream, in, o.Password); err != nil {
+		return err
+	}
+	slow.Stop()
+
+	var helpers sync.WaitGroup
+	helpers.Go(func() { l.writeRequests(ctx, s, stream) })
+	helpers.Go(func() { hangUp(l.awaitDeath(ctx, s)) })
+	hangUp(l.readAnswers(s, in))
+	helpers.Wait()
+	return context.Cause(ctx)
+}
+
+func authenticate(stream net.Conn, in *bufio.Reader, password string) error {
+	if password == "" {
+		return nil
+	}
+	auth := redcon.AppendBulkString(redcon.AppendBulkString(redcon.AppendArray(nil, 2), "AUTH"), password)
+	if _, err := stream.Write(auth); err != nil {
+		return err
+	}
+	var a answer
+	if err := a.readReply(in); err != nil {
+		return err
+	}
+	return a.err()
+}
+
+// writeRequests leaves it to the reader to find that the connection is broken,
+// since answers may still be waiting to be read.
+func (l *link) writeRequests(ctx context.Context, s *session, stream net.Conn) {
+	var batch []byte
+	for {
+		select {
+		case <-s.wake:
+		case <-ctx.Done():
+			return
+		}
+		if cap(batch) > 4*flushBytes {
+			batch = nil
+		}
+		l.mu.Lock()
+		batch, s.unsent, s.sentTag = s.unsent, batch[:0], s.lastTag
+		l.mu.Unlock()
+		if _, err := stream.Write(batch); err != nil {
+			_ = stream.SetReadDeadline(time.Now().Add(lingerTime))
+			return
+		}
+	}
+}
+
+func (l *link) readAnswers(s *session, in *bufio.Reader) error {
+	for {
+		tag, a, err := readAnswer(in)
+		if err != nil {
+			return err
+		}
+		l.heard.Store(int64(time.Since(epoch)))
+		l.suspect.Store(false)
+		l.mu.Lock()
+		w := s.waiting[tag]
+		delete(s.waiting, tag)
+		l.mu.Unlock()
+		if w == nil {
+			return fmt.Errorf("%w: an answer to nothing that was asked", errProtocol)
+		}
+		w.answered(l, a)
+	}
+}
+
+// awaitDeath returns when the host has owed an answer, and given none, for deadTime.
+// The network may have forgotten the connection, so that only a new one can work.
+func (l *link) awaitDeath(ctx context.Context, s *session) error {
+	for owedBefore := false; ; {
+		heard := l.heard.Load()
+		select {
+		case <-time.After(deadTime):
+		case <-ctx.Done():
+			return nil
+		}
+		if owedBefore && l.heard.Load() == heard {
+			return errSilent
+		}
+		l.mu.Lock()
+		owedBefore = len(s.waiting) > 0
+		l.mu.Unlock()
+	}
+}

@@ -1,0 +1,164 @@
+// Package kv is Afloat's reference service: a linearizable key-value store that
+// speaks the Redis protocol in cluster mode. It uses only Afloat's public API.
+//
+// [Kind] is the state machine, [Server] serves one host's replicas to any Redis
+// client, and [Client] is a Go client that follows leaders and retries a write
+// without ever running it twice. docs/kv.md describes the protocol.
+//
+// It assumes that every server is given the same groups in the same order: see [Topology].
+package kv
+
+import (
+	"bytes"
+	"math"
+	"strconv"
+
+	"github.com/tidwall/redcon"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+const (
+	// KindName is the kind to create the service's groups with.
+	KindName = "kv"
+	// LevelMSet is the application level that brings MSET.
+	LevelMSet = 2
+
+	// MaxKeyBytes is the length of the longest key.
+	MaxKeyBytes = 16 << 10
+	// MaxValueBytes is the length of the longest value.
+	MaxValueBytes = 1 << 20
+)
+
+// Kind returns the state machine, for a release that supports application levels up to level.
+func Kind(level uint16) afloat.Kind {
+	return afloat.Kind{
+		Name:  KindName,
+		Level: min(level, LevelMSet),
+		New:   func(afloat.GroupID) afloat.StateMachine { return &machine{table: newTable()} },
+	}
+}
+
+// A command in the log is one of these bytes and then its arguments, each with
+// its length. The numbers are on disk, and never change.
+const (
+	opSet     = 1 // key, value
+	opSetNX   = 2 // key, value
+	opSetIfEq = 3 // key, value, old
+	opDel     = 4 // keys
+	opIncrBy  = 5 // key, amount in decimal
+	opMSet    = 6 // keys and values in turn
+)
+
+// Results are Redis replies, so that the server passes them on as they are.
+var (
+	replyOK         = []byte("+OK\r\n")
+	replyNil        = []byte("$-1\r\n")
+	replyNotInteger = errorReply("ERR value is not an integer or out of range")
+	replyOverflow   = errorReply("ERR increment or decrement would overflow")
+	replyMalformed  = errorReply("ERR the command in the log is malformed; it changed nothing")
+	replyFeature    = errorReply("FEATURE this needs level 2, which is not active; commit the rollout first")
+)
+
+func errorReply(message string) []byte { return redcon.AppendError(nil, message) }
+
+func appendCommand(b []byte, op byte, args ...[]byte) []byte {
+	b = append(b, op)
+	for _, arg := range args {
+		b = field.AppendBytes(b, arg)
+	}
+	return b
+}
+
+// machine is one replica's keys. A query is a key.
+type machine struct{ table *table }
+
+func (m *machine) Query(key []byte) []byte {
+	value, found := m.table.get(key)
+	if !found {
+		return replyNil
+	}
+	return redcon.AppendBulk(make([]byte, 0, len(value)+len("$1048576\r\n\r\n")), value)
+}
+
+// Apply decodes the whole command before it changes anything, so a command
+// takes effect entirely or not at all.
+func (m *machine) Apply(cmd afloat.Command) []byte {
+	r := field.NewReader(cmd.Data)
+	op := r.Uint()
+	args := make([][]byte, 0, 4)
+	for r.Len() > 0 {
+		args = append(args, r.Take(int(r.UpTo(MaxValueBytes))))
+	}
+	switch n := len(args); {
+	case r.Err() != nil || n == 0:
+		return replyMalformed
+	case op == opSet && n == 2:
+		return m.setAll(args)
+	case op == opSetNX && n == 2:
+		if _, found := m.table.get(args[0]); found {
+			return replyNil
+		}
+		return m.setAll(args)
+	case op == opSetIfEq && n == 3:
+		if old, found := m.table.get(args[0]); !found || !bytes.Equal(old, args[2]) {
+			return replyNil
+		}
+		return m.setAll(args[:2])
+	case op == opDel:
+		return m.deleteAll(args)
+	case op == opIncrBy && n == 2:
+		return m.incrBy(args[0], args[1])
+	case op == opMSet && cmd.Level < LevelMSet:
+		// The group's level decides, not this release's, so that all replicas agree.
+		return replyFeature
+	case op == opMSet && n%2 == 0:
+		return m.setAll(args)
+	}
+	return replyMalformed
+}
+
+func (m *machine) setAll(pairs [][]byte) []byte {
+	for ; len(pairs) > 0; pairs = pairs[2:] {
+		m.table.set(pairs[0], pairs[1])
+	}
+	return replyOK
+}
+
+func (m *machine) deleteAll(keys [][]byte) []byte {
+	var deleted int64
+	for _, key := range keys {
+		if m.table.delete(key) {
+			deleted++
+		}
+	}
+	return redcon.AppendInt(nil, deleted)
+}
+
+func (m *machine) incrBy(key, amount []byte) []byte {
+	var sum int64
+	add, ok := parseInt(amount)
+	if old, found := m.table.get(key); ok && found {
+		sum, ok = parseInt(old)
+	}
+	switch {
+	case !ok:
+		return replyNotInteger
+	case add > 0 && sum > math.MaxInt64-add, add < 0 && sum < math.MinInt64-add:
+		return replyOverflow
+	}
+	reply := redcon.AppendInt(make([]byte, 0, 24), sum+add)
+	m.table.set(key, reply[1:len(reply)-2])
+	return reply
+}
+
+// parseInt accepts only the form that INCRBY itself writes, as Redis does.
+func parseInt(b []byte) (int64, bool) {
+	var canonical [20]byte
+	if len(b) > len(canonical) {
+		return 0, false
+	}
+	n, err := strconv.ParseInt(string(b), 10, 64)
+	return n, err == nil && bytes.Equal(b, strconv.AppendInt(canonical[:0], n, 10))
+}

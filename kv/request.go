@@ -1,0 +1,165 @@
+package kv
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/tidwall/redcon"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// compressBytes is the smallest command that is worth trying to compress.
+const compressBytes = 512
+
+var (
+	replyNoTopology = errorReply("CLUSTERDOWN this host does not know the cluster's groups yet")
+	replyNoMember   = errorReply("CLUSTERDOWN no other host is known to hold this slot")
+	replyResultLost = errorReply("RESULTLOST this request was applied earlier, but its result was not kept")
+)
+
+// request is one command on its way through the server.
+type request struct {
+	conn *conn
+	// done is the method answered, made once because requests are pooled.
+	done func(afloat.Result, error)
+
+	tagged, resp3 bool
+	tag           uint64
+
+	read     bool
+	anywhere bool // a follower may take it
+	counted  bool // OK and nil are to be answered as 1 and 0
+	slot     int
+	command  []byte // for the log, or the key of a read
+	id       afloat.RequestID
+	level    uint16
+
+	topology *Topology
+	replica  replica
+	index    uint64
+	leader   afloat.HostID
+
+	// These belong to the pipeline.
+	reply            []byte
+	heldBytes        int
+	next, nextInSlot *request
+}
+
+var requests sync.Pool
+
+func (c *conn) newRequest() *request {
+	r, ok := requests.Get().(*request)
+	if !ok {
+		r = new(request)
+		r.done = r.answered
+	}
+	r.conn, r.resp3 = c, c.resp3
+	return r
+}
+
+func (r *request) recycle() {
+	if cap(r.command) > 2048 {
+		r.command = nil
+	}
+	*r = request{done: r.done, command: r.command[:0]}
+	requests.Put(r)
+}
+
+// start hands the request to its group, or redirects it.
+//
+// A follower that knows no leader takes it anyway: the library holds it until
+// there is one, which is sooner than a client that backs off would find out.
+func (r *request) start() {
+	s := r.conn.server
+	s.commands.Add(1)
+	if r.topology = s.options.Topology(); !r.topology.usable() {
+		r.conn.pipeline.finish(r, replyNoTopology, true)
+		return
+	}
+	r.replica = s.replica(r.group().ID)
+	leader, level := r.replica.Leader(), r.replica.Level()
+	switch {
+	case !r.anywhere && leader != s.self && r.topology.Hosts[leader] != "":
+		r.conn.pipeline.finish(r, r.movedTo(leader), true)
+	case r.read:
+		r.replica.SubmitRead(r.command, r.done)
+	default:
+		compress := level.Protocol >= 2 && len(r.command) >= compressBytes
+		r.replica.Submit(afloat.Request{Command: r.command, ID: r.id, Level: r.level, Compress: compress}, r.done)
+	}
+}
+
+func (r *request) group() *Group { return &r.topology.Groups[r.topology.IndexOf(r.slot)] }
+
+func (r *request) answered(result afloat.Result, err error) {
+	r.index, r.leader = result.Index, r.replica.Leader()
+	if err != nil {
+		r.conn.pipeline.finish(r, r.explain(err), !errors.Is(err, afloat.ErrLevel))
+		return
+	}
+	r.conn.pipeline.finish(r, result.Data, false)
+}
+
+// explain turns an error into a reply. Only an error that is known to mean "not
+// applied" may become a word that invites the client to send the write again.
+func (r *request) explain(err error) []byte {
+	switch {
+	case errors.Is(err, afloat.ErrResultLost):
+		return replyResultLost
+	case !r.read && !errors.Is(err, afloat.ErrNotApplied):
+		return errorReply("UNKNOWN the write may or may not be applied: " + err.Error())
+	case errors.Is(err, afloat.ErrLevel):
+		return replyFeature
+	case errors.Is(err, afloat.ErrTooOld):
+		return errorReply(fmt.Sprintf("TOOOLD %d the group cannot tell whether it ran this request id, and did not run it now", r.index))
+	case errors.Is(err, afloat.ErrInvalid):
+		return errorReply("ERR " + err.Error())
+	case errors.Is(err, afloat.ErrNoReplica), errors.Is(err, afloat.ErrStopped):
+		return r.movedToMember()
+	case errors.Is(err, afloat.ErrBusy):
+		r.conn.server.overloaded.Add(1)
+		return replyBusy
+	case errors.Is(err, afloat.ErrUnavailable):
+		return errorReply("CLUSTERDOWN " + err.Error())
+	}
+	return errorReply("TRYAGAIN " + err.Error())
+}
+
+// movedToMember picks at random. Any fixed choice could be a dead host, or one
+// that has no replica either and sends the client back here for ever.
+func (r *request) movedToMember() []byte {
+	others := slices.DeleteFunc(r.topology.leaderFirst(*r.group()),
+		func(id afloat.HostID) bool { return id == r.conn.server.self })
+	if len(others) == 0 {
+		return replyNoMember
+	}
+	return r.movedTo(others[rand.IntN(len(others))])
+}
+
+func (r *request) movedTo(host afloat.HostID) []byte {
+	r.conn.server.redirected.Add(1)
+	return errorReply(fmt.Sprintf("MOVED %d %s", r.slot, r.topology.Hosts[host]))
+}
+
+func (r *request) appendReply(out []byte) []byte {
+	if r.tagged {
+		out = redcon.AppendArray(out, 4)
+		for _, n := range [...]uint64{r.tag, r.index, uint64(r.leader)} {
+			out = redcon.AppendUint(out, n)
+		}
+	}
+	switch isNil := bytes.Equal(r.reply, replyNil); {
+	case r.counted && isNil:
+		return redcon.AppendInt(out, 0)
+	case r.counted && bytes.Equal(r.reply, replyOK):
+		return redcon.AppendInt(out, 1)
+	case r.resp3 && isNil:
+		return append(out, "_\r\n"...)
+	}
+	return append(out, r.reply...)
+}

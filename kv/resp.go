@@ -1,0 +1,178 @@
+package kv
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+)
+
+const (
+	// maxCommandBytes fits a compare-and-swap of the largest values.
+	maxCommandBytes = 2*MaxValueBytes + 2*MaxKeyBytes
+	maxArguments    = 8192
+	// maxSkipBytes is the longest argument that is skipped, rather than ending the connection.
+	maxSkipBytes = 512 << 20
+	// smallBytes is what a connection may use without asking the server's budget.
+	smallBytes = 16 << 10
+	// argumentBytes is the memory that an argument takes beyond its own length.
+	argumentBytes = 32
+)
+
+var (
+	// errProtocol means that the next command cannot be found in the stream.
+	errProtocol = errors.New("Protocol error") //nolint:staticcheck // clients match Redis's spelling
+
+	replyTooLarge = errorReply(fmt.Sprintf(
+		"ERR too large: a key may have %d bytes, a value %d, and a command %d in %d arguments",
+		MaxKeyBytes, MaxValueBytes, maxCommandBytes, maxArguments))
+	replyBusy = errorReply("TRYAGAIN the host is overloaded; nothing was applied")
+)
+
+// commandReader reads commands in bounded memory. One that is too large is
+// skipped as it arrives, and gets an error on a connection that stays usable.
+type commandReader struct {
+	in *bufio.Reader
+	// reserve asks for memory beyond smallBytes, for the command being read.
+	reserve func(bytes int) bool
+
+	args    [][]byte // valid until the next command is read
+	refusal []byte   // the reply to the command if it was skipped; args are then its first few
+	arena   []byte
+	size    int
+}
+
+func (r *commandReader) read() error {
+	r.forget()
+	line, err := readLine(r.in)
+	if err != nil {
+		return err
+	}
+	if len(line) == 0 || line[0] != '*' {
+		return r.readInline(line)
+	}
+	count, err := parseHeader(line, '*', maxSkipBytes)
+	for ; err == nil && count > 0; count-- {
+		err = r.readArgument()
+	}
+	return err
+}
+
+// forget lets go of the last command.
+func (r *commandReader) forget() {
+	clear(r.args)
+	r.args, r.refusal, r.arena, r.size = r.args[:0], nil, r.arena[:0], 0
+	if cap(r.args) > smallBytes/argumentBytes {
+		r.args = nil
+	}
+}
+
+// readInline takes a command as typed into a terminal: words, without quoting.
+func (r *commandReader) readInline(line []byte) error {
+	r.arena = append(r.arena, line...)
+	r.args = slices.AppendSeq(r.args, bytes.FieldsSeq(r.arena))
+	// A web page can make a browser send HTTP here, with commands in the body.
+	if len(r.args) > 0 && (is(r.args[0], "POST") || is(r.args[0], "HOST:")) {
+		return fmt.Errorf("%w: this port does not speak HTTP", errProtocol)
+	}
+	return nil
+}
+
+func (r *commandReader) readArgument() error {
+	header, err := readHeader(r.in, '$', maxSkipBytes)
+	if err != nil {
+		return err
+	}
+	length := int(header)
+	if r.refusal == nil {
+		r.refusal = r.admit(length)
+	}
+	if r.refusal != nil {
+		if _, err := r.in.Discard(length); err != nil {
+			return err
+		}
+		return readBody(r.in, nil)
+	}
+	var arg []byte
+	if at := len(r.arena); at+length <= smallBytes {
+		r.arena = slices.Grow(r.arena, length)[:at+length]
+		arg = r.arena[at:]
+	} else {
+		arg = make([]byte, length)
+	}
+	r.args = append(r.args, arg)
+	return readBody(r.in, arg)
+}
+
+func (r *commandReader) admit(length int) (refusal []byte) {
+	r.size += length + argumentBytes
+	switch {
+	case length > MaxValueBytes || r.size > maxCommandBytes || len(r.args) == maxArguments:
+		return replyTooLarge
+	case r.size > smallBytes && !r.reserve(length+argumentBytes):
+		return replyBusy
+	}
+	return nil
+}
+
+// readLine returns a line without its end. It is valid until the next read.
+func readLine(in *bufio.Reader) ([]byte, error) {
+	line, err := in.ReadSlice('\n')
+	if err == nil {
+		return bytes.TrimSuffix(line[:len(line)-1], []byte{'\r'}), nil
+	}
+	if errors.Is(err, bufio.ErrBufferFull) {
+		err = fmt.Errorf("%w: a line is too long", errProtocol)
+	}
+	return nil, err
+}
+
+// readHeader reads a line made of a type byte and a number from 0 to limit.
+func readHeader(in *bufio.Reader, kind byte, limit uint64) (uint64, error) {
+	line, err := readLine(in)
+	if err != nil {
+		return 0, err
+	}
+	return parseHeader(line, kind, limit)
+}
+
+func parseHeader(line []byte, kind byte, limit uint64) (uint64, error) {
+	if len(line) > 0 && line[0] == kind {
+		if n, ok := parseUint(line[1:]); ok && n <= limit {
+			return n, nil
+		}
+	}
+	return 0, fmt.Errorf("%w: expected '%c' and a number up to %d", errProtocol, kind, limit)
+}
+
+// readBody fills body, and then reads the line end that must follow.
+func readBody(in *bufio.Reader, body []byte) error {
+	if _, err := io.ReadFull(in, body); err != nil {
+		return err
+	}
+	end, err := in.Peek(2)
+	if err != nil {
+		return err
+	}
+	if string(end) != "\r\n" {
+		return fmt.Errorf("%w: a string is longer than it said", errProtocol)
+	}
+	_, err = in.Discard(2)
+	return err
+}
+
+func parseUint(b []byte) (uint64, bool) {
+	if len(b) > 20 {
+		return 0, false
+	}
+	n, err := strconv.ParseUint(string(b), 10, 64)
+	return n, err == nil
+}
+
+// is compares an argument with an upper-case word, ignoring case.
+func is(arg []byte, word string) bool {
+	return len(arg) == len(word) && bytes.EqualFold(arg, []byte(word))
+}

@@ -1,0 +1,147 @@
+package kv
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// route is a client's dealings with one group: where to send, how its requests
+// are numbered, and which are under way. Its mutex also guards those calls.
+type route struct {
+	client *Client
+
+	mu      sync.Mutex
+	members []member
+	target  *link     // the leader, as far as is known
+	served  time.Time // when the group last ran a request
+	seq     uint64    // the last one used
+	index   uint64    // the highest that the group is known to have committed
+
+	// Calls are listed in the order of their Seq, so that the first tells which are done.
+	first, last *call
+	watchdog    *time.Timer
+}
+
+type member struct {
+	id   afloat.HostID
+	link *link
+}
+
+func newRoute(c *Client) *route {
+	r := &route{client: c}
+	r.watchdog = time.AfterFunc(time.Hour, r.watch)
+	r.watchdog.Stop()
+	return r
+}
+
+func (r *route) setMembers(members []member) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.members = members
+	if r.position(r.target) < 0 && len(members) > 0 {
+		r.target = members[0].link
+	}
+}
+
+func (r *route) position(l *link) int {
+	return slices.IndexFunc(r.members, func(m member) bool { return m.link == l })
+}
+
+// pick returns the target, or if that is suspect, the next member that is not.
+// Any member will do, since it passes the request on and names the leader.
+func (r *route) pick() *link {
+	if r.target == nil || !r.target.usable() {
+		r.moveOn(r.target)
+	}
+	return r.target
+}
+
+// moveOn leaves a target that did not serve.
+func (r *route) moveOn(from *link) {
+	if r.target != from {
+		return
+	}
+	at := r.position(from)
+	for step := 1; step <= len(r.members); step++ {
+		if next := r.members[(at+step)%len(r.members)].link; next != from && next.usable() {
+			r.target = next
+			return
+		}
+	}
+	r.client.doubtTopology()
+	if len(r.members) > 0 {
+		r.target = r.members[(at+1)%len(r.members)].link
+	}
+}
+
+// follow notes that a host served the group, and which leader it named.
+func (r *route) follow(from *link, leader afloat.HostID) {
+	r.served, r.target = time.Now(), from
+	at := slices.IndexFunc(r.members, func(m member) bool { return m.id == leader })
+	switch {
+	case at >= 0 && r.members[at].link.usable():
+		r.target = r.members[at].link
+	case at < 0 && leader != 0:
+		r.client.doubtTopology()
+	}
+}
+
+// enter numbers a call, and lists it. A read takes the number of the next write, and does not send it.
+func (r *route) enter(c *call) {
+	if c.op.write {
+		r.seq++
+		c.seq, c.after = r.seq, r.index
+	} else {
+		c.seq = r.seq + 1
+	}
+	c.previous, c.next = r.last, nil
+	if r.last == nil {
+		r.first = c
+		r.watchdog.Reset(r.client.options.Patience / 4)
+	} else {
+		r.last.next = c
+	}
+	r.last = c
+}
+
+func (r *route) leave(c *call) {
+	if c.previous == nil {
+		r.first = c.next
+	} else {
+		c.previous.next = c.next
+	}
+	if c.next == nil {
+		r.last = c.previous
+	} else {
+		c.next.previous = c.previous
+	}
+	c.previous, c.next = nil, nil
+	if r.first == nil {
+		r.watchdog.Stop()
+	}
+}
+
+// watch runs while calls are under way. It ends those whose time is up, and
+// sends again those that have met silence.
+func (r *route) watch() {
+	var ended []*call
+	r.mu.Lock()
+	now := time.Now()
+	for c := r.first; c != nil; {
+		next := c.next
+		if c.check(now) {
+			ended = append(ended, c)
+		}
+		c = next
+	}
+	if r.first != nil {
+		r.watchdog.Reset(r.client.options.Patience / 4)
+	}
+	r.mu.Unlock()
+	for _, c := range ended {
+		c.done(c.reply, c.err)
+	}
+}

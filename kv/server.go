@@ -1,0 +1,208 @@
+package kv
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// ServerOptions describe a server. Only Topology is required.
+type ServerOptions struct {
+	// Topology is called for every command, so it should return a cached value,
+	// which must not change afterwards. While it returns nil, clients get CLUSTERDOWN.
+	Topology func() *Topology
+
+	// TLS, if set, is required of every client.
+	TLS *tls.Config
+	// Password, if set, must be given with AUTH or HELLO before any other command.
+	Password string
+	// Insecure allows serving beyond loopback without TLS and a credential.
+	Insecure bool
+
+	// MaxConnections defaults to 10,000.
+	MaxConnections int
+	// MaxBufferedBytes bounds the commands and replies of all connections
+	// together. Beyond it, commands get TRYAGAIN. One connection may use a
+	// quarter. The default is 256 MiB.
+	MaxBufferedBytes int
+	// StallTimeout ends a connection that takes this long to authenticate, to
+	// send one command, or to accept a reply. An idle one stays. The default is 30 s.
+	StallTimeout time.Duration
+
+	// Logger defaults to slog.Default. It is never given a key, a value or a password.
+	Logger *slog.Logger
+}
+
+// ServerStats are a server's load at present, and its counts since it started.
+type ServerStats struct {
+	Connections   int
+	BufferedBytes int64
+	// Commands counts reads and writes. Of those, Redirected got MOVED, and Overloaded were refused for load.
+	Commands, Redirected, Overloaded uint64
+}
+
+// replica is what the server needs of an *afloat.Group.
+type replica interface {
+	Leader() afloat.HostID
+	Level() afloat.Level
+	Submit(req afloat.Request, done func(afloat.Result, error))
+	SubmitRead(query []byte, done func(afloat.Result, error))
+}
+
+// Server serves one host's replicas over the Redis protocol.
+type Server struct {
+	options ServerOptions
+	self    afloat.HostID
+	replica func(afloat.GroupID) replica
+
+	bufferedBytes                    atomic.Int64
+	commands, redirected, overloaded atomic.Uint64
+
+	mu        sync.Mutex
+	stopping  bool
+	listeners []net.Listener
+	conns     map[*conn]struct{}
+	running   sync.WaitGroup // one for each of conns
+}
+
+// NewServer returns a server for the host's replicas of kind [KindName].
+func NewServer(host *afloat.Host, options ServerOptions) *Server {
+	return newServer(host.ID(), func(id afloat.GroupID) replica { return host.Group(id) }, options)
+}
+
+func newServer(self afloat.HostID, replica func(afloat.GroupID) replica, o ServerOptions) *Server {
+	o.MaxConnections = cmp.Or(o.MaxConnections, 10_000)
+	o.MaxBufferedBytes = cmp.Or(o.MaxBufferedBytes, 256<<20)
+	o.StallTimeout = cmp.Or(o.StallTimeout, 30*time.Second)
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	return &Server{options: o, self: self, replica: replica, conns: map[*conn]struct{}{}}
+}
+
+// Check returns the reason that Serve would refuse l, if there is one.
+func (s *Server) Check(l net.Listener) error {
+	o := &s.options
+	if o.Topology == nil {
+		return errors.New("kv: ServerOptions.Topology is required")
+	}
+	guarded := o.TLS != nil && (o.Password != "" || checksClients(o.TLS))
+	if addr, ok := l.Addr().(*net.TCPAddr); ok && !addr.IP.IsLoopback() && !guarded && !o.Insecure {
+		return fmt.Errorf("kv: %s is reachable from other machines; give it TLS and a password, or allow it to be insecure", addr)
+	}
+	return nil
+}
+
+func checksClients(c *tls.Config) bool {
+	return c.ClientAuth == tls.RequireAndVerifyClientCert || c.ClientAuth == tls.RequireAnyClientCert && c.VerifyConnection != nil
+}
+
+// Serve accepts clients on l, and closes it. It returns nil after Shutdown.
+func (s *Server) Serve(l net.Listener) error {
+	defer l.Close()
+	if err := s.Check(l); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.listeners = append(s.listeners, l)
+	s.mu.Unlock()
+	for !s.isStopping() {
+		socket, err := l.Accept()
+		switch {
+		case err == nil:
+			s.admit(socket)
+		case s.isStopping():
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("kv: accept clients: %w", err)
+		default: // such as too many open files, which passes
+			s.options.Logger.Warn("cannot accept a client", "err", err)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+	return nil
+}
+
+func (s *Server) isStopping() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.stopping
+}
+
+func (s *Server) admit(socket net.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stopping || len(s.conns) >= s.options.MaxConnections {
+		if !s.stopping && s.options.TLS == nil {
+			_ = socket.SetWriteDeadline(time.Now().Add(10 * time.Millisecond))
+			_, _ = socket.Write(errorReply("ERR max number of clients reached"))
+		}
+		_ = socket.Close()
+		return
+	}
+	c := newConn(s, socket)
+	s.conns[c] = struct{}{}
+	s.running.Go(func() {
+		c.serve()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.conns, c)
+	})
+}
+
+// Shutdown stops accepting and reading, answers every command that was read,
+// and closes the connections. So a command without an answer was not applied.
+// If ctx ends first, the connections are cut. Call it after Host.Drain and
+// before Host.Close.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.mu.Lock()
+	s.stopping = true
+	for _, l := range s.listeners {
+		_ = l.Close()
+	}
+	s.mu.Unlock()
+	s.eachConn((*conn).stopReading)
+	closed := make(chan struct{})
+	go func() {
+		s.running.Wait()
+		close(closed)
+	}()
+	select {
+	case <-closed:
+		return nil
+	case <-ctx.Done():
+		s.eachConn((*conn).cut)
+		return fmt.Errorf("kv: clients were cut off, perhaps without an answer: %w", ctx.Err())
+	}
+}
+
+func (s *Server) eachConn(f func(*conn)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for c := range s.conns {
+		f(c)
+	}
+}
+
+// Stats describes the server's load.
+func (s *Server) Stats() ServerStats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return ServerStats{
+		Connections: len(s.conns), BufferedBytes: s.bufferedBytes.Load(),
+		Commands: s.commands.Load(), Redirected: s.redirected.Load(), Overloaded: s.overloaded.Load(),
+	}
+}
+
+// hasRoom may let several callers past the limit at once, by one command each.
+func (s *Server) hasRoom(bytes int) bool {
+	return s.bufferedBytes.Load()+int64(bytes) <= int64(s.options.MaxBufferedBytes)
+}
+
+func (s *Server) connectionBytes() int { return s.options.MaxBufferedBytes / 4 }

@@ -1,0 +1,207 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/google/btree"
+
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+const (
+	// A page is split beyond either of these, which bounds the cost of scanning and copying it.
+	pageBytes   = 4096
+	pageRecords = 64
+	// A longer value gets an allocation of its own, so that changing its page does not copy it.
+	inlineBytes = 255
+)
+
+// table is an ordered map of bytes that can be frozen in constant time.
+//
+// Records are packed into pages, so that a small one costs two bytes beyond its
+// key and value, and gives the garbage collector no pointer to follow.
+type table struct {
+	pages *btree.BTreeG[*page]
+	// epoch is that of the pages that no frozen copy can see. Only they may change in place.
+	epoch uint64
+	probe page // the search key, kept here so that a search allocates nothing
+}
+
+// page holds the keys from its own start up to the next page's, in order.
+type page struct {
+	start []byte
+	epoch uint64
+	// records holds for each key: its length, the key, the value's length, and
+	// the value if that is at most inlineBytes long. large holds the other values.
+	records []byte
+	large   [][]byte
+	count   int
+}
+
+// record is a place in a page: where a key is, or would be put.
+type record struct {
+	key, value []byte
+	from, to   int // its bytes in records
+	largeFrom  int // its values in large: none or one
+	largeTo    int
+}
+
+func newTable() *table {
+	less := func(a, b *page) bool { return bytes.Compare(a.start, b.start) < 0 }
+	return &table{pages: btree.NewWithFreeListG(32, less, btree.NewFreeListG[*page](0))}
+}
+
+// get returns a value that is valid until the table next changes.
+func (t *table) get(key []byte) (value []byte, found bool) {
+	p := t.pageOf(key)
+	if p == nil {
+		return nil, false
+	}
+	r, found := p.find(key)
+	return r.value, found
+}
+
+// set copies key and value.
+func (t *table) set(key, value []byte) {
+	p := t.own(t.pageOf(key))
+	r, found := p.find(key)
+	if !found {
+		p.count++
+	}
+	var scratch [2 * inlineBytes]byte
+	encoded := field.AppendUint(field.AppendBytes(scratch[:0], key), len(value))
+	if len(value) <= inlineBytes {
+		p.large = splice(p.large, r.largeFrom, r.largeTo)
+		encoded = append(encoded, value...)
+	} else {
+		p.large = splice(p.large, r.largeFrom, r.largeTo, bytes.Clone(value))
+	}
+	p.records = splice(p.records, r.from, r.to, encoded...)
+	if p.count > pageRecords || (len(p.records) > pageBytes && p.count > 1) {
+		t.pages.ReplaceOrInsert(p.split())
+	}
+}
+
+func (t *table) delete(key []byte) (found bool) {
+	p := t.pageOf(key)
+	if p == nil {
+		return false
+	}
+	r, found := p.find(key)
+	switch {
+	case !found:
+	case p.count == 1:
+		t.pages.Delete(p)
+	default:
+		p = t.own(p)
+		p.records = splice(p.records, r.from, r.to)
+		p.large = splice(p.large, r.largeFrom, r.largeTo)
+		p.count--
+	}
+	return found
+}
+
+// freeze returns the present contents in key order. They can be read once, on
+// any goroutine, while the table goes on changing.
+func (t *table) freeze() iter.Seq2[[]byte, []byte] {
+	frozen := t.pages.Clone()
+	t.epoch++
+	return func(yield func(key, value []byte) bool) {
+		// Taking pages out lets go of overwritten values as the reading advances.
+		for p, ok := frozen.DeleteMin(); ok; p, ok = frozen.DeleteMin() {
+			for r := (record{}); p.next(&r); {
+				if !yield(r.key, r.value) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// pageOf returns nil for a key that comes before every page.
+func (t *table) pageOf(key []byte) (found *page) {
+	t.probe.start = key
+	t.pages.DescendLessOrEqual(&t.probe, func(p *page) bool {
+		found = p
+		return false
+	})
+	t.probe.start = nil
+	return found
+}
+
+// own returns p in a form that may be changed, or for nil a new first page.
+func (t *table) own(p *page) *page {
+	if p != nil && p.epoch == t.epoch {
+		return p
+	}
+	owned := &page{epoch: t.epoch}
+	if p != nil {
+		owned.start, owned.count = p.start, p.count
+		owned.records, owned.large = slices.Clone(p.records), slices.Clone(p.large)
+	}
+	t.pages.ReplaceOrInsert(owned)
+	return owned
+}
+
+// next moves r to the following record. The zero record comes before the first.
+func (p *page) next(r *record) bool {
+	r.from, r.largeFrom = r.to, r.largeTo
+	if r.from == len(p.records) {
+		return false
+	}
+	at, size := p.lengthAt(r.from)
+	r.key = p.records[at : at+size]
+	at, size = p.lengthAt(at + size)
+	if size <= inlineBytes {
+		r.value, r.to = p.records[at:at+size], at+size
+	} else {
+		r.value, r.to = p.large[r.largeFrom], at
+		r.largeTo++
+	}
+	return true
+}
+
+func (p *page) lengthAt(at int) (end, length int) {
+	v, n := binary.Uvarint(p.records[at:])
+	return at + n, int(v)
+}
+
+func (p *page) find(key []byte) (r record, found bool) {
+	for p.next(&r) {
+		order := bytes.Compare(r.key, key)
+		if order == 0 {
+			return r, true
+		}
+		if order > 0 {
+			break
+		}
+	}
+	return record{from: r.from, to: r.from, largeFrom: r.largeFrom, largeTo: r.largeFrom}, false
+}
+
+// split moves the upper half of p to a new page.
+func (p *page) split() *page {
+	var r record
+	keep := p.count / 2
+	for range keep + 1 {
+		p.next(&r)
+	}
+	upper := &page{
+		start: bytes.Clone(r.key), epoch: p.epoch, count: p.count - keep,
+		records: slices.Clone(p.records[r.from:]), large: slices.Clone(p.large[r.largeFrom:]),
+	}
+	p.records, p.large, p.count = slices.Clone(p.records[:r.from]), slices.Clone(p.large[:r.largeFrom]), keep
+	return upper
+}
+
+// splice is slices.Replace that never leaves much spare capacity.
+func splice[T any](s []T, from, to int, with ...T) []T {
+	size := len(s) - (to - from) + len(with)
+	if size > cap(s) || size < cap(s)*3/4 {
+		return slices.Concat(s[:from], with, s[to:])
+	}
+	return slices.Replace(s, from, to, with...)
+}
