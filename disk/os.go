@@ -88,7 +88,15 @@ func (osFS) Lock(dir string) (io.Closer, error) {
 		}
 		return nil, fmt.Errorf("lock %s: %w", dir, err)
 	}
-	return f, nil
+	return osLock{f}, nil
+}
+
+type osLock struct{ *os.File }
+
+// Close unlocks first: a child process that is just being started shares the
+// descriptor, and would keep the lock a moment longer.
+func (l osLock) Close() error {
+	return errors.Join(unix.Flock(int(l.Fd()), unix.LOCK_UN), l.File.Close())
 }
 
 func (osFS) Free(dir string) (int64, error) {
