@@ -1,0 +1,179 @@
+// Package bolt is a backend on bbolt, a copy-on-write B+tree. It is here to
+// show that the storage contract fits an engine quite unlike a log, and is kept
+// simple rather than fast: one lock covers reads, writes and syncs, and opening
+// reads the whole file.
+//
+// It owns one bbolt file, which holds states and entries, and a folder of blobs.
+// bbolt maps its file into memory, so Options.Dir must be on the machine's own
+// file system, and that file's I/O is neither paced nor simulated. bbolt has no
+// checksums on its data, so every value carries one, and the tree's structure is
+// checked before bbolt sees it. The bytes are described in docs/formats/bolt.md.
+package bolt
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"go.etcd.io/bbolt"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/backend/internal/blobdir"
+	"github.com/afloat-raft/afloat/backend/internal/roster"
+	"github.com/afloat-raft/afloat/backend/internal/stamp"
+)
+
+const fileName = "log.db"
+
+var (
+	errClosed   = errors.New("the backend is closed")
+	errReadOnly = errors.New("the backend is open for reading only")
+)
+
+// Driver returns the driver named "bolt".
+func Driver() backend.Driver {
+	return backend.Driver{Name: "bolt", Open: func(o backend.Options) (backend.Backend, error) {
+		b, err := open(o)
+		if err != nil {
+			return nil, fmt.Errorf("open bolt in %s: %w", o.Dir, err)
+		}
+		return b, nil
+	}}
+}
+
+// instance is an open backend.
+//
+// One transaction is always open. Apply writes into it, reads see through it,
+// and Sync commits it. bbolt is not safe against power loss if it commits
+// without syncing, so that is never done: unsynced batches are only in memory.
+type instance struct {
+	*blobdir.Dir
+	options backend.Options
+	path    string
+	folder  *stamp.Folder
+
+	mu      sync.Mutex
+	db      *bbolt.DB
+	tx      *bbolt.Tx
+	bucket  *bbolt.Bucket
+	failure error
+	head    head
+	roster  roster.Roster
+	// garbage has the groups that may have entries before their base.
+	garbage map[backend.GroupID]struct{}
+	// heldBytes measures what tx has yet to commit.
+	heldBytes int
+}
+
+func open(o backend.Options) (_ *instance, err error) {
+	b := &instance{
+		options: o, path: filepath.Join(o.Dir, fileName),
+		roster: roster.Roster{}, garbage: map[backend.GroupID]struct{}{},
+	}
+	if b.folder, err = stamp.Claim(o); err != nil {
+		return nil, err
+	}
+	if _, err = os.Stat(o.Dir); err != nil {
+		err = fmt.Errorf("bolt needs real files: %w", err)
+	}
+	if err == nil && !o.Create {
+		err = b.load()
+	}
+	if err == nil {
+		err = b.use(b.openEngine)
+	}
+	if err == nil {
+		b.Dir, err = blobdir.Open(o)
+	}
+	if err == nil {
+		err = b.folder.Recovered(b.head.commits)
+	}
+	if err != nil {
+		b.release()
+		return nil, err
+	}
+	return b, nil
+}
+
+func (b *instance) openEngine() (err error) {
+	b.db, err = bbolt.Open(b.path, 0o600, &bbolt.Options{
+		ReadOnly: b.options.ReadOnly, Timeout: time.Second,
+		PageSize: pageBytes, FreelistType: bbolt.FreelistMapType,
+	})
+	if err != nil {
+		return err
+	}
+	if err := b.begin(); err != nil || b.options.ReadOnly {
+		return err
+	}
+	if b.options.Create {
+		return b.commit()
+	}
+	return b.db.Sync() // a kill may have come between a commit's last write and its sync
+}
+
+func (b *instance) begin() (err error) {
+	if b.tx, err = b.db.Begin(!b.options.ReadOnly); err != nil {
+		return err
+	}
+	if b.bucket = b.tx.Bucket(bucketName); b.bucket == nil {
+		if b.bucket, err = b.tx.CreateBucket(bucketName); err != nil {
+			return err
+		}
+	}
+	b.bucket.FillPercent = 0.9 // logs grow at one end
+	return nil
+}
+
+// use runs f under the lock, unless the instance has failed. A disk that cannot
+// be read shows as a memory fault, and a page harmed since the start as a panic.
+func (b *instance) use(f func() error) (err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.failure != nil {
+		return b.failure
+	}
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if r := recover(); r != nil {
+			b.failure = fmt.Errorf("%w: bbolt panicked: %v", backend.ErrDamaged, r)
+			err = b.failure
+		}
+	}()
+	return f()
+}
+
+// Close syncs if it can.
+func (b *instance) Close() error {
+	_ = b.Sync()
+	b.release()
+	return nil
+}
+
+func (b *instance) release() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.failure == errClosed {
+		return
+	}
+	b.failure = errClosed
+	if b.tx != nil {
+		_ = b.tx.Rollback() // a failed commit has done so already
+	}
+	if b.db != nil {
+		_ = b.db.Close()
+	}
+	b.folder.Close()
+}
+
+func (b *instance) DiskBytes() int64 {
+	total := b.Dir.DiskBytes()
+	if info, err := os.Stat(b.path); err == nil {
+		total += info.Size()
+	}
+	return total
+}

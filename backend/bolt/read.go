@@ -1,0 +1,113 @@
+package bolt
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+func (b *instance) Sequence() uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.head.sequence
+}
+
+func (b *instance) Replicas() (replicas []backend.Replica, err error) {
+	err = b.use(func() error {
+		replicas = b.roster.Replicas()
+		return nil
+	})
+	return replicas, err
+}
+
+func (b *instance) Replica(group backend.GroupID) (r backend.Replica, err error) {
+	err = b.use(func() (err error) {
+		r, err = b.roster.Replica(group)
+		return err
+	})
+	return r, err
+}
+
+func (b *instance) Entries(group backend.GroupID, first, last uint64, maxBytes int) (entries []backend.Entry, err error) {
+	err = b.use(func() error {
+		if err := b.roster.Holds(group, first, last); err != nil {
+			return err
+		}
+		cursor := b.bucket.Cursor()
+		_, value := cursor.Seek(entryKey(group, first))
+		for index := first; index <= last && (maxBytes > 0 || index == first); index++ {
+			// The checksum covers the key that was wanted, so no other's value passes.
+			body, err := unseal(entryKey(group, index), bytes.Clone(value))
+			if err != nil {
+				return err
+			}
+			e, _, err := backend.DecodeEntry(body)
+			if err != nil {
+				return fmt.Errorf("%w: group %d: %v", backend.ErrDamaged, group, err)
+			}
+			entries, maxBytes = append(entries, e), maxBytes-e.Size()
+			_, value = cursor.Next()
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return entries, nil
+}
+
+// load checks the whole file, and learns the head and every group's record.
+func (b *instance) load() error {
+	f, err := b.options.FS.Open(b.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %v", backend.ErrDamaged, err)
+	} else if err != nil {
+		return err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil {
+		return err
+	}
+	var digest uint64
+	err = walk(f, size, func(key, value []byte) error {
+		body, err := unseal(key, value)
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(key, headKey) {
+			digest += sealOf(value)
+		}
+		if err := b.loadRecord(key, body); err != nil {
+			return fmt.Errorf("%w: the key %x: %v", backend.ErrDamaged, key, err)
+		}
+		return nil
+	})
+	if err == nil && (digest != b.head.digest || b.head.commits == 0) {
+		return fmt.Errorf("%w: the values do not add up to their digest", backend.ErrDamaged)
+	}
+	return err
+}
+
+// loadRecord is called in key order, so states come before entries.
+func (b *instance) loadRecord(key, body []byte) (err error) {
+	group, index, isEntry := decodeEntryKey(key)
+	switch r := b.roster[group]; {
+	case bytes.Equal(key, headKey):
+		b.head, err = decodeHead(body)
+	case !isEntry:
+		r = new(backend.Replica)
+		r.State, err = backend.DecodeState(body)
+		r.Last, b.roster[r.Group] = r.Base.Index, r
+	case r != nil && index <= r.Base.Index:
+		b.garbage[group] = struct{}{}
+	case r != nil && index == r.Last+1:
+		r.Last++
+	default:
+		err = errors.New("the entry follows no other")
+	}
+	return err
+}

@@ -1,0 +1,196 @@
+package bolt
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/fnv"
+	"io"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// bbolt trusts every offset and page number in its file. One flipped bit can
+// send it into a loop, fault on a goroutine of its own (its Check included), or
+// hand out a page that is in use. So the file is first read here, trusting nothing.
+
+// bbolt's format, version 2. Numbers are in the machine's byte order.
+const (
+	pageBytes    = 4096
+	headerBytes  = 16 // page number (8), kind (2), count (2), overflow pages (4)
+	elementBytes = 16
+
+	branchPage   = 0x01
+	leafPage     = 0x02
+	freelistPage = 0x10
+
+	maxDepth = 32
+)
+
+var native = binary.NativeEndian
+
+type walker struct {
+	file io.ReaderAt
+	// seen has a place for each page. Each must be in use or free, exactly once.
+	seen      []bool
+	seenCount int
+	lastKey   []byte
+}
+
+type visitor func(key, value []byte) error
+
+func malformed(page uint64, how string) error {
+	return fmt.Errorf("%w: page %d %s", backend.ErrDamaged, page, how)
+}
+
+// walk checks a file's structure, and visits the keys of its one bucket in order.
+func walk(file io.ReaderAt, size int64, visit visitor) error {
+	meta, err := newestMeta(file, size)
+	if err != nil {
+		return err
+	}
+	root, freelist, pages := native.Uint64(meta[16:]), native.Uint64(meta[32:]), native.Uint64(meta[40:])
+	if pages < 2 || pages > uint64(size/pageBytes) {
+		return malformed(pages, "is past the end of the file")
+	}
+	w := &walker{file: file, seen: make([]bool, pages)}
+	_ = w.claim(0, 2)
+	if err := w.freelist(freelist); err != nil {
+		return err
+	}
+	var bucket []byte
+	err = w.tree(root, nil, 0, 1, func(key, value []byte) error {
+		if bucket = value; !bytes.Equal(key, bucketName) {
+			return malformed(root, "names another bucket")
+		}
+		return nil
+	})
+	switch w.lastKey = nil; {
+	case err != nil:
+	case len(bucket) >= 16 && native.Uint64(bucket) != 0:
+		err = w.tree(native.Uint64(bucket), nil, 0, 0, visit)
+	case len(bucket) >= 16+headerBytes && native.Uint64(bucket[16:]) == 0: // small enough to lie in its parent
+		err = w.node(root, bucket[16:], nil, maxDepth, 0, visit)
+	default:
+		err = malformed(root, "has no bucket")
+	}
+	if err == nil && w.seenCount != len(w.seen) {
+		return malformed(freelist, "leaves out pages that are not in use")
+	}
+	return err
+}
+
+// newestMeta picks between the first two pages as bbolt will.
+func newestMeta(file io.ReaderAt, size int64) (newest []byte, err error) {
+	for page := int64(0); page < 2 && size >= 2*pageBytes; page++ {
+		meta := make([]byte, 64)
+		if _, err := file.ReadAt(meta, page*pageBytes+headerBytes); err != nil {
+			return nil, err
+		}
+		sum := fnv.New64a()
+		sum.Write(meta[:56])
+		if sum.Sum64() == native.Uint64(meta[56:]) && (newest == nil || native.Uint64(meta[48:]) > native.Uint64(newest[48:])) {
+			newest = meta
+		}
+	}
+	if newest == nil {
+		return nil, malformed(0, "and page 1 both fail their checksums")
+	}
+	return newest, nil
+}
+
+func (w *walker) claim(first, count uint64) error {
+	for page := first; page-first < count; page++ {
+		if page >= uint64(len(w.seen)) || w.seen[page] {
+			return malformed(page, "is out of range or used twice")
+		}
+		w.seen[page] = true
+		w.seenCount++
+	}
+	return nil
+}
+
+// read returns a page with its overflow.
+func (w *walker) read(page uint64) ([]byte, error) {
+	if err := w.claim(page, 1); err != nil {
+		return nil, err
+	}
+	b := make([]byte, pageBytes)
+	if _, err := w.file.ReadAt(b, int64(page)*pageBytes); err != nil {
+		return nil, err
+	}
+	if native.Uint64(b) != page {
+		return nil, malformed(page, "has another's number")
+	}
+	overflow := uint64(native.Uint32(b[12:]))
+	if err := w.claim(page+1, overflow); err != nil || overflow == 0 {
+		return b, err
+	}
+	b = append(b, make([]byte, overflow*pageBytes)...)
+	_, err := w.file.ReadAt(b[pageBytes:], int64(page+1)*pageBytes)
+	return b, err
+}
+
+func (w *walker) freelist(page uint64) error {
+	b, err := w.read(page)
+	if err != nil {
+		return err
+	}
+	count, numbers := uint64(native.Uint16(b[10:])), b[headerBytes:]
+	if count == 0xffff {
+		count, numbers = native.Uint64(numbers), numbers[8:]
+	}
+	if native.Uint16(b[8:]) != freelistPage || count > uint64(len(numbers)/8) {
+		return malformed(page, "is not a list of free pages")
+	}
+	for i := uint64(0); i < count && err == nil; i++ {
+		err = w.claim(native.Uint64(numbers[8*i:]), 1)
+	}
+	return err
+}
+
+// tree visits the leaves under a page. Their elements must have the given
+// flags, and the page must begin with firstKey, unless that is nil.
+func (w *walker) tree(page uint64, firstKey []byte, depth int, flags uint32, visit visitor) error {
+	b, err := w.read(page)
+	if err != nil {
+		return err
+	}
+	return w.node(page, b, firstKey, depth, flags, visit)
+}
+
+func (w *walker) node(page uint64, b, firstKey []byte, depth int, flags uint32, visit visitor) error {
+	kind, count := native.Uint16(b[8:]), int(native.Uint16(b[10:]))
+	if kind != leafPage && (kind != branchPage || depth >= maxDepth) || count == 0 || headerBytes+count*elementBytes > len(b) {
+		return malformed(page, "is not a part of the tree")
+	}
+	for i := range count {
+		element := b[headerBytes+i*elementBytes:]
+		word := func(n int) uint64 { return uint64(native.Uint32(element[4*n:])) }
+		at, keyBytes, valueBytes := word(0), word(1), uint64(0)
+		if kind == leafPage {
+			at, keyBytes, valueBytes = word(1), word(2), word(3)
+		}
+		if at+keyBytes+valueBytes > uint64(len(element)) {
+			return malformed(page, "points outside itself")
+		}
+		key := element[at : at+keyBytes]
+		if i == 0 && firstKey != nil && !bytes.Equal(key, firstKey) || bytes.Compare(key, w.lastKey) <= 0 {
+			return malformed(page, "has a key out of place")
+		}
+		var err error
+		switch {
+		case kind == branchPage:
+			err = w.tree(native.Uint64(element[8:]), key, depth+1, flags, visit)
+		case word(0) != uint64(flags):
+			err = malformed(page, "has a value of the wrong kind")
+		default:
+			w.lastKey = key
+			err = visit(key, element[at+keyBytes:][:valueBytes])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

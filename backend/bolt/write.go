@@ -1,0 +1,147 @@
+package bolt
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+const (
+	// maxHeldBytes bounds the open transaction, which is committed when it is full.
+	maxHeldBytes = 4 << 20
+	// keyBytes is what a key that is put or deleted counts for, besides its value.
+	keyBytes = 64
+	// reclaimEntries is how many entries one step of Reclaim deletes.
+	reclaimEntries = 1024
+)
+
+// write is use for changes: any error is the instance's last.
+func (b *instance) write(f func() error) error {
+	if b.options.ReadOnly {
+		return errReadOnly
+	}
+	return b.use(func() error {
+		err := f()
+		if err == nil && b.heldBytes >= maxHeldBytes {
+			err = b.commit()
+		}
+		if err != nil {
+			b.failure = fmt.Errorf("bolt has stopped: %w", err)
+		}
+		return b.failure
+	})
+}
+
+func (b *instance) Apply(batch backend.Batch) error {
+	return b.write(func() error {
+		for i := range batch.Updates {
+			if err := b.update(&batch.Updates[i]); err != nil {
+				return err
+			}
+		}
+		b.head.sequence = batch.Sequence
+		b.heldBytes += keyBytes
+		return nil
+	})
+}
+
+func (b *instance) update(u *backend.Update) error {
+	effect, err := b.roster.Apply(u)
+	if err == nil && effect.Erased {
+		err = b.delete(stateKey(u.Group))
+	}
+	if err == nil && (effect.Erased || effect.Cut != 0) {
+		from := effect.Cut
+		if effect.Erased {
+			from = 0
+		}
+		_, err = b.deleteEntries(u.Group, from, math.MaxUint64, math.MaxInt)
+	}
+	if effect.Compacted {
+		b.garbage[u.Group] = struct{}{}
+	}
+	if err == nil && u.State != nil {
+		err = b.put(stateKey(u.Group), backend.AppendState(nil, u.State))
+	}
+	for i := 0; err == nil && i < len(u.Entries); i++ {
+		e := &u.Entries[i]
+		err = b.put(entryKey(u.Group, e.Index), backend.AppendEntry(make([]byte, 0, e.Size()+8), e))
+	}
+	return err
+}
+
+// put keeps body until the commit.
+func (b *instance) put(key, body []byte) error {
+	value := seal(key, body)
+	b.head.digest += sealOf(value) - sealOf(b.bucket.Get(key))
+	b.heldBytes += keyBytes + len(value)
+	return b.bucket.Put(key, value)
+}
+
+func (b *instance) delete(key []byte) error {
+	b.head.digest -= sealOf(b.bucket.Get(key))
+	b.heldBytes += keyBytes
+	return b.bucket.Delete(key)
+}
+
+// deleteEntries deletes at most limit entries in a range, and returns how many.
+func (b *instance) deleteEntries(group backend.GroupID, first, last uint64, limit int) (n int, err error) {
+	for cursor := b.bucket.Cursor(); n < limit && err == nil; n++ {
+		// A cursor's place is undefined after a deletion, so each step seeks.
+		key, _ := cursor.Seek(entryKey(group, first))
+		owner, index, ok := decodeEntryKey(key)
+		if !ok || owner != group || index > last {
+			break
+		}
+		first, err = index, b.delete(entryKey(group, index))
+	}
+	return n, err
+}
+
+func (b *instance) Sync() error {
+	return b.write(func() error {
+		if b.heldBytes == 0 {
+			return nil
+		}
+		return b.commit()
+	})
+}
+
+func (b *instance) commit() error {
+	b.head.commits++
+	if err := b.bucket.Put(headKey, seal(headKey, b.head.append(nil))); err != nil {
+		return err
+	}
+	if err := b.tx.Commit(); err != nil {
+		return err
+	}
+	b.heldBytes = 0
+	if err := b.folder.Raise(b.head.commits); err != nil {
+		return err
+	}
+	return b.begin()
+}
+
+// Reclaim deletes entries that lie before their group's base. bbolt uses their
+// pages again, but its file never shrinks.
+func (b *instance) Reclaim() (more bool, err error) {
+	if b.options.ReadOnly {
+		return false, nil
+	}
+	err = b.write(func() error {
+		left := reclaimEntries
+		for group := range b.garbage {
+			if r := b.roster[group]; r != nil {
+				n, err := b.deleteEntries(group, 0, r.Base.Index, left)
+				if left -= n; left == 0 || err != nil {
+					more = err == nil
+					return err
+				}
+			}
+			delete(b.garbage, group)
+		}
+		return nil
+	})
+	return more && err == nil, err
+}
