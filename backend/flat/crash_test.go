@@ -198,3 +198,32 @@ func TestAnInterruptedCreationCanBeRepeatedOrIsComplete(t *testing.T) {
 		}
 	}
 }
+
+func TestAStartMakesTheCutOfATornTailDurable(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newRig(t, seed, 1<<20)
+		r.must(r.stage(r.grow(1, 1, 5000)))
+		r.must(r.writer.active.file.Sync()) // the frame reaches the disk, but torn
+		r.must(r.sim.FlipBit(r.writer.active.path, 100))
+		r.sim.Kill()
+		r.must(r.reopen())
+		r.sim.PowerLoss()
+		if size := r.files(".log")[0].Size; size > headerBytes {
+			t.Fatalf("seed %d: %d bytes came back", seed, size)
+		}
+	}
+}
+
+func TestAStartMakesTheNamesThatItFoundDurable(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newRig(t, seed, 1024)
+		// As a process leaves it that is killed just before the last step of creation.
+		r.must(r.sim.Rename(r.path(indexName), r.path(indexName+".tmp")))
+		r.must(r.sim.SyncDir(testDir))
+		r.must(r.sim.Rename(r.path(indexName+".tmp"), r.path(indexName)))
+		r.sim.Kill()
+		r.must(r.reopen())
+		r.commit(r.grow(1, 1, 10))
+		r.powerCycle()
+	}
+}

@@ -191,3 +191,17 @@ func TestTheSameCallsCauseTheSameIO(t *testing.T) {
 		t.Error("two runs differ")
 	}
 }
+
+func TestASpareThatTheLogHasOvertakenIsNotUsed(t *testing.T) {
+	r := newRig(t, 1, 1024)
+	r.commit(r.grow(1, 1, 500))
+	r.sim.SetFault(func(disk.Op) error { // Reclaim has numbered its spare, and is held up
+		r.sim.SetFault(nil)
+		r.commit(r.grow(1, 1, 3000))
+		return nil
+	})
+	r.must(r.prepareSpare())
+	r.commit(r.grow(1, 1, 1500))
+	r.commit(r.grow(1, 1, 10))
+	r.powerCycle()
+}

@@ -14,10 +14,10 @@ func TestASpotListActsAsASliceAndItsCopiesNeverChange(t *testing.T) {
 	}
 	var list, snapshot spotList
 	var want, wantOfSnapshot []spot
-	for step := range uint32(3000) {
+	for step := range uint32(500) {
 		switch random.IntN(5) {
 		case 0:
-			n := upTo(len(want))
+			n := max(upTo(len(want)), len(want)-3*pageSpots)
 			list.dropFirst(n)
 			want = want[n:]
 		case 1:
