@@ -16,11 +16,11 @@ demo: build ## roll ten hosts forward, back and forward under load, and commit
 	bin/afloat demo
 
 test: ## every test that needs no system package
-	$(GO) test -race -timeout 20m ./...
+	$(GO) test -race -count=1 -timeout 20m ./...
 
 test-full: ## also the long tests, and those that need redis-cli, spin or Chromium
 	.ci/install redis-cli:redis-tools spin:spin chromium:chromium
-	AFLOAT_LONG=1 $(GO) test -timeout 90m ./...
+	AFLOAT_LONG=1 $(GO) test -count=1 -timeout 90m ./...
 	@if [ -f spec/Makefile ]; then $(MAKE) -C spec; fi
 
 check: format lint api vuln ## format, lint, import rules, API diff, known vulnerabilities

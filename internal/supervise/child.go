@@ -16,6 +16,9 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 )
 
+// CameUp is logged each time that a host has come up, and its release is remembered.
+const CameUp = "the host came up"
+
 // ending says how one run of a host ended.
 type ending struct {
 	cameUp bool
@@ -95,6 +98,7 @@ func (o *Options) listen(pipe *os.File, r Release, end *ending) error {
 			if err := o.remember(r); err != nil {
 				o.Logger.Error("cannot remember the release", "err", err)
 			}
+			o.Logger.Info(CameUp, "release", r.Name)
 		}
 	}
 	if errors.Is(lines.Err(), bufio.ErrTooLong) {

@@ -1,0 +1,210 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/internal/load"
+	"github.com/afloat-raft/afloat/internal/local"
+	"github.com/afloat-raft/afloat/kv"
+)
+
+// demo tells the story that Afloat exists for, on real processes.
+type demo struct {
+	rate float64
+	// beat is the pause between waves. The work itself would be too quick to watch.
+	beat time.Duration
+
+	cluster *local.Cluster
+	client  *kv.Client
+	view    *demoView
+}
+
+func demoCommand() *cobra.Command {
+	var d demo
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Watch ten hosts be rebuilt under load, in about two minutes",
+		Long: `Starts ten hosts of the old release, and puts a payment load on them. It rolls
+them forward, and kills one on the way; rolls them back; rolls them forward again;
+commits; and uses a feature of the new level. Every answer is checked. It needs
+afloat and afloat-v1 side by side, as make build leaves them.`,
+		Example: "  afloat demo\n  afloat demo --rate 5000 --beat 0",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			// However often it is interrupted, and even with its output gone, it cleans up.
+			ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
+			defer stop()
+			d.view = newDemoView(cmd.OutOrStdout())
+			err := d.run(ctx)
+			if ctx.Err() != nil {
+				return errors.New("interrupted; the hosts are stopped, and their files removed")
+			}
+			return err
+		},
+	}
+	cmd.Flags().Float64Var(&d.rate, "rate", float64(min(2000, 250*runtime.NumCPU())), "requests a second")
+	cmd.Flags().DurationVar(&d.beat, "beat", 3*time.Second, "pause between waves, for the eye")
+	return cmd
+}
+
+func (d *demo) run(ctx context.Context) (err error) {
+	releases, err := local.FindReleases(thisRelease().Name)
+	if err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp("", "afloat-demo-")
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil && ctx.Err() == nil && d.cluster != nil {
+			err = fmt.Errorf("%w\nThe hosts' logs are kept in %s", err, dir)
+		} else {
+			err = errors.Join(err, os.RemoveAll(dir))
+		}
+	}()
+	d.view.say("Starting ten hosts of release v1: five zones, 64 groups, five replicas each.")
+	d.cluster, err = local.Up(ctx, local.Options{Dir: dir, Hosts: 10, Groups: 64, Releases: releases, Release: local.Old, Tied: true})
+	if err != nil {
+		return err
+	}
+	defer d.cluster.Close()
+	defer func() { err = errors.Join(err, d.cluster.Down(context.WithoutCancel(ctx))) }()
+	d.view.say("Console: http://%s/   Cluster file: %s", d.cluster.Hosts()[0].Admin, d.cluster.File())
+	if d.client, err = dialService(ctx, d.cluster.Spec(), ""); err != nil {
+		return err
+	}
+	defer d.client.Close()
+	return d.underLoad(ctx)
+}
+
+func (d *demo) underLoad(ctx context.Context) error {
+	watch := newFleetWatch(d.cluster.Fleet())
+	payments, err := load.Start(ctx, d.client, load.Options{
+		Rate: d.rate, Zipf: 0.99, Preload: true, Sizes: []load.Size{{Bytes: 1024, Weight: 1}}, OnSecond: d.view.second,
+		Watch: func(ctx context.Context) (load.Situation, error) {
+			seen, err := watch.look(ctx)
+			return d.view.situation(seen.Elections), err
+		},
+	})
+	if err != nil {
+		return err
+	}
+	d.view.say("%.0f payments a second are running, and every answer is checked.", d.rate)
+	stopDrawing := d.view.draw(ctx, d.cluster.Fleet())
+	err = d.story(ctx)
+	stopDrawing()
+	if err != nil {
+		// Requests in flight would wait out their timeout.
+		_ = d.client.Close()
+	}
+	report := payments.Stop(ctx)
+	if err != nil {
+		return err
+	}
+	return d.view.verdict(report)
+}
+
+func (d *demo) story(ctx context.Context) error {
+	operator := d.cluster.Fleet()
+	rollout := fleet.Rollout{Soak: d.beat, OnEvent: d.view.event}
+	for _, act := range []struct {
+		phase, title string
+		play         func() error
+	}{
+		{load.Rest, "At rest, on the old release and its flat log files.", func() error { return d.pause(ctx, 2) }},
+		{"forward", "Rolling forward: restart on v2, mirror to Pebble, verify, switch.", func() error { return d.forwardWithAKill(ctx, rollout) }},
+		{"on v2", "Every host runs v2, but nothing new is on until the commit.", func() error { return d.tryMSet(ctx, false) }},
+		{"back", "Second thoughts. Rolling back, onto the same flat files.", func() error { return operator.Back(ctx, rollout) }},
+		{"forward again", "Rolling forward again.", func() error { return operator.Forward(ctx, rollout) }},
+		{"commit", "Committing: the groups go to level 2, and the flat files are deleted.", func() error { return operator.Commit(ctx, rollout) }},
+		{"committed", "The way back is closed, and the new features are on.", func() error { return d.tryMSet(ctx, true) }},
+	} {
+		d.view.begin(act.phase, act.title)
+		if err := act.play(); err != nil {
+			return fmt.Errorf("%s: %w", act.phase, err)
+		}
+	}
+	return nil
+}
+
+// forwardWithAKill kills the canary halfway through. The driver then takes no
+// second replica from its groups, and goes on once it is back.
+func (d *demo) forwardWithAKill(ctx context.Context, r fleet.Rollout) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var victim afloat.HostID
+	var killer sync.WaitGroup
+	r.OnEvent = func(e fleet.Event) {
+		d.view.event(e)
+		if e.Phase == fleet.PhaseDone && victim == 0 {
+			victim = e.Host
+		}
+		if e.Phase == fleet.PhaseWave && e.Wave == 4 {
+			killer.Go(func() {
+				if err := d.killAndRevive(ctx, victim); err != nil {
+					fail(err)
+				}
+			})
+		}
+	}
+	err := d.cluster.Fleet().Forward(ctx, r)
+	killer.Wait()
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func (d *demo) killAndRevive(ctx context.Context, id afloat.HostID) error {
+	d.view.say("kill -9 on host %d. Its groups elect new leaders, and the rollout waits for it.", id)
+	d.view.mark(id, phaseKilled)
+	defer d.view.mark(id, fleet.PhaseDone)
+	if err := errors.Join(d.cluster.Kill(ctx, id), d.pause(ctx, 2)); err != nil {
+		return err
+	}
+	d.view.say("Starting host %d again.", id)
+	if err := d.cluster.Start(ctx, id, ""); err != nil {
+		return err
+	}
+	return d.cluster.AwaitCaughtUp(ctx, id)
+}
+
+// tryMSet moves money between two accounts in one step, which needs level 2.
+func (d *demo) tryMSet(ctx context.Context, committed bool) error {
+	const from, to = "{demo}alice", "{demo}bob"
+	err := d.client.MSet(ctx, map[string][]byte{from: []byte("70"), to: []byte("30")})
+	if committed && err != nil || !committed && !errors.Is(err, afloat.ErrLevel) {
+		return fmt.Errorf("MSET should work after the commit and only then, but returned: %v", err)
+	}
+	for _, key := range []string{from, to} {
+		if _, found, err := d.client.Get(ctx, key); err != nil || found != committed {
+			return errors.Join(fmt.Errorf("MSET was not all or nothing for %s", key), err)
+		}
+	}
+	if committed {
+		d.view.say("MSET %s 70 %s 30: OK, both at once.", from, to)
+	} else {
+		d.view.say("MSET %s 70 %s 30: refused whole, with FEATURE.", from, to)
+	}
+	return d.pause(ctx, 1)
+}
+
+func (d *demo) pause(ctx context.Context, beats time.Duration) error {
+	select {
+	case <-time.After(beats * d.beat):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

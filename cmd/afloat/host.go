@@ -1,0 +1,164 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/kv"
+)
+
+// hostSettings are the flags of `afloat host`.
+type hostSettings struct {
+	config afloat.Config
+	// self and cluster hold what flags say, which overrides the cluster file.
+	self        fleet.Host
+	cluster     fleet.Cluster
+	clusterFile string
+	join        []string
+
+	listenClient, listenAdmin string
+	passwordFile              string
+	dialect                   int
+	pacing                    bool
+	drainTimeout              time.Duration
+	logLevel                  slog.Level
+}
+
+func hostCommand() *cobra.Command {
+	var s hostSettings
+	var file string
+	cmd := &cobra.Command{
+		Use:   "host",
+		Short: "Run one host; its subcommands add, drain and retire hosts",
+		Long: `Runs one host of the reference service: its replicas, the Redis protocol for
+clients, and the admin API for operators.
+
+The founding hosts all take the same --cluster file, which gives their addresses.
+A later host takes --join, and its own addresses as flags. Any flag can also come
+from the --config file, a JSON object such as {"id": 3, "keep-log": "8MiB"}.
+
+On SIGTERM the host hands over its groups, answers the requests that it has read,
+and exits. It listens beyond loopback only with certificates, or with --insecure.`,
+		Example: `  afloat host --cluster cluster.json --id 3 --data /var/lib/afloat/store
+  afloat host --id 11 --zone a --data /var/lib/afloat/store --certs /etc/afloat/certs \
+      --join 10.0.0.1:7201 --raft 10.0.0.11:7101 --client 10.0.0.11:7001 --admin 10.0.0.11:7201`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := setFlagsFrom(file, cmd.Flags()); err != nil {
+				return err
+			}
+			s.config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: s.logLevel}))
+			return serve(cmd.Context(), s)
+		},
+	}
+	cmd.Flags().StringVar(&file, "config", "", "JSON `file` of flags; the command line overrides it")
+	s.declare(cmd.Flags())
+	cmd.AddCommand(hostSubcommands()...)
+	return cmd
+}
+
+func (s *hostSettings) declare(f *pflag.FlagSet) {
+	f.SortFlags = false
+	f.Uint64Var((*uint64)(&s.config.ID), "id", 0, "this host's `id`")
+	f.StringVar(&s.clusterFile, "cluster", "", "the cluster `file`")
+	f.StringSliceVar(&s.join, "join", nil, "admin `addresses` of running hosts, for a host that the cluster file does not list")
+	f.StringVar(&s.cluster.Name, "cluster-name", "", "the cluster's `name`, if there is no cluster file")
+	f.StringVar(&s.self.Zone, "zone", "", "`name` of what fails together with this host")
+	f.StringVar(&s.self.Data, "data", "", "`folder` for the store")
+	f.StringVar(&s.config.RuntimeDir, "runtime-dir", "", "`folder` that outlives the process but is never restored (default: in /dev/shm)")
+
+	f.StringVar(&s.self.Raft, "raft", "", "`address` that peers dial")
+	f.StringVar(&s.self.Client, "client", "", "`address` that clients dial")
+	f.StringVar(&s.self.Admin, "admin", "", "`address` that operators dial")
+	f.StringVar(&s.config.Listen, "listen-raft", "", "`address` to listen on, if not the one that peers dial")
+	f.StringVar(&s.listenClient, "listen-client", "", "`address` to listen on, if not the one that clients dial")
+	f.StringVar(&s.listenAdmin, "listen-admin", "", "`address` to listen on, if not the one that operators dial")
+
+	f.StringVar(&s.cluster.Certs, "certs", "", "`folder` made by afloat certs; turns on TLS on every port")
+	f.StringVar(&s.passwordFile, "password-file", "", "`file` with the password for AUTH; without one, clients need a certificate")
+	f.BoolVar(&s.cluster.Insecure, "insecure", false, "allow listening beyond loopback without certificates")
+
+	f.IntVar(&s.dialect, "dialect", 0, "speak no wire dialect above this `version`")
+	f.Var((*byteSize)(&s.config.KeepLogBytes), "keep-log", "log that each replica keeps behind its snapshot (default: a share of 1GiB)")
+	f.BoolVar(&s.pacing, "pacing", true, "make copies, snapshots and compaction yield to the log")
+	f.BoolVar(&s.config.TrustDisk, "trust-disk", false, "believe the disk after a reboot, as plain Raft does; an old disk can then lose writes")
+	f.DurationVar(&s.config.ElectionTimeout, "election-timeout", time.Second, "how long a silent leader is waited for")
+	f.DurationVar(&s.drainTimeout, "drain-timeout", 15*time.Second, "how long a stop waits for followers to take over")
+	f.IntVar(&s.config.Shards, "shards", 0, "goroutines that share the groups (default: by GOMAXPROCS)")
+	f.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+}
+
+// setFlagsFrom reads a JSON object of flags, and sets those that the command line did not.
+func setFlagsFrom(file string, flags *pflag.FlagSet) error {
+	if file == "" {
+		return nil
+	}
+	data, err := os.ReadFile(file)
+	if err != nil {
+		return err
+	}
+	var values map[string]json.RawMessage
+	if err := json.Unmarshal(data, &values); err != nil {
+		return fmt.Errorf("%s is not a JSON object of flags: %w", file, err)
+	}
+	for name, raw := range values {
+		if flags.Changed(name) {
+			continue
+		}
+		text, list := string(raw), []string(nil) // a number or a boolean is its own text
+		if json.Unmarshal(raw, &text) != nil && json.Unmarshal(raw, &list) == nil {
+			text = strings.Join(list, ",")
+		}
+		if err := flags.Set(name, text); err != nil {
+			return fmt.Errorf("%s: %w; see `afloat host --help`", file, err)
+		}
+	}
+	return nil
+}
+
+// resolve merges the cluster file into the flags.
+func (s *hostSettings) resolve() error {
+	if s.config.ID == 0 || (s.clusterFile == "" && len(s.join) == 0) {
+		return errors.New("a host needs --id, and --cluster or --join; see `afloat host --help`")
+	}
+	if s.clusterFile != "" {
+		file, err := fleet.LoadCluster(s.clusterFile)
+		if err != nil {
+			return err
+		}
+		file.Name, file.Certs = cmp.Or(s.cluster.Name, file.Name), cmp.Or(s.cluster.Certs, file.Certs)
+		file.Insecure = file.Insecure || s.cluster.Insecure
+		s.cluster = file
+	}
+	listed, _ := s.cluster.Host(s.config.ID)
+	s.self = fleet.Host{
+		ID: s.config.ID, Zone: cmp.Or(s.self.Zone, listed.Zone), Data: cmp.Or(s.self.Data, listed.Data),
+		Raft: cmp.Or(s.self.Raft, listed.Raft), Client: cmp.Or(s.self.Client, listed.Client), Admin: cmp.Or(s.self.Admin, listed.Admin),
+	}
+	for _, need := range [][2]string{{"data", s.self.Data}, {"raft", s.self.Raft}, {"client", s.self.Client}, {"admin", s.self.Admin}} {
+		if need[1] == "" {
+			return fmt.Errorf("host %d needs --%s, or a cluster file that gives its %[2]q", s.config.ID, need[0])
+		}
+	}
+	s.config.Dir, s.config.Advertise, s.config.Listen = s.self.Data, s.self.Raft, cmp.Or(s.config.Listen, s.self.Raft)
+	s.config.Insecure, s.config.Budget.Off = s.cluster.Insecure, !s.pacing
+	s.config.Release, s.config.Kinds = thisRelease(), []afloat.Kind{kv.Kind(serviceLevel)}
+	if dialects := s.config.Release.Dialects; s.dialect > 0 {
+		s.config.Release.Dialects = dialects[:min(s.dialect, len(dialects))] // they are numbered from 1
+	}
+	if s.cluster.Groups > kv.Slots {
+		return fmt.Errorf("the service has %d slots, so it cannot use %d groups", kv.Slots, s.cluster.Groups)
+	}
+	return nil
+}

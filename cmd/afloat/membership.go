@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
+)
+
+// hostSubcommands change which hosts a fleet has, and prepare one for maintenance.
+func hostSubcommands() []*cobra.Command {
+	return []*cobra.Command{
+		operateOnHost(&cobra.Command{
+			Use:   "add --host N",
+			Short: "Give a new host its share of the replicas",
+			Long:  "Start the host first, with --join. It then holds nothing until this is run.",
+			Example: `  afloat host --id 11 --zone a --join 10.0.0.1:7201 ...
+  afloat host add --cluster cluster.json --host 11`,
+		}, func(ctx context.Context, op operator, id afloat.HostID) error {
+			return op.conclude(op.AddHost(ctx, fleet.Host{ID: id}, op.printEvent), "Host %d holds its share.", id)
+		}),
+		operateOnHost(&cobra.Command{
+			Use:     "remove --host N",
+			Short:   "Move a host's replicas to the others, and retire it",
+			Long:    "The host may be dead. Once retired, it is refused if it ever returns.",
+			Example: "  afloat host remove --cluster cluster.json --host 3",
+		}, func(ctx context.Context, op operator, id afloat.HostID) error {
+			return op.conclude(op.RemoveHost(ctx, id, op.printEvent), "Host %d is retired.", id)
+		}),
+		replaceCommand(),
+		operateOnHost(&cobra.Command{
+			Use:   "vouch --host N",
+			Short: "Declare that a rebooted host's disk is the one it last ran on",
+			Long: `After a reboot nothing shows that a disk was not restored from a backup, so its
+replicas count for less until their groups confirm them. Vouching revives groups
+that lack a quorum for that reason. If the disk is in fact older, acknowledged
+writes may be lost.`,
+			Example: "  afloat host vouch --cluster cluster.json --host 3",
+		}, hostAction((*fleet.Client).Vouch, "counts fully again")),
+		operateOnHost(&cobra.Command{
+			Use:     "drain --host N",
+			Short:   "Have a host lead nothing, until it restarts or is undrained",
+			Example: "  afloat host drain --cluster cluster.json --host 3",
+		}, hostAction((*fleet.Client).Drain, "leads nothing")),
+		operateOnHost(&cobra.Command{
+			Use:     "undrain --host N",
+			Short:   "Let a drained host lead again",
+			Example: "  afloat host undrain --cluster cluster.json --host 3",
+		}, hostAction((*fleet.Client).Undrain, "may lead again")),
+		operateOnHost(&cobra.Command{
+			Use:   "safe-to-stop --host N",
+			Short: "Succeed only if every group on a host can spare it",
+			Example: `  afloat host safe-to-stop --cluster cluster.json --host 3 &&
+      ssh host3 systemctl restart afloat`,
+		}, hostAction((*fleet.Client).SafeToStop, "is safe to stop")),
+	}
+}
+
+func replaceCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "replace --host N --with M",
+		Short: "Move all of a host's replicas to a new host, and retire it",
+		Long: `Start the new host first, with --join. The old one may be dead. A host that has
+only lost its disk needs no replacing: start it again, and it heals by itself.`,
+		Example: "  afloat host replace --cluster cluster.json --host 3 --with 11",
+	}
+	with := cmd.Flags().Uint64("with", 0, "the new host's `id`")
+	require(cmd, "with")
+	return operateOnHost(cmd, func(ctx context.Context, op operator, id afloat.HostID) error {
+		err := op.ReplaceHost(ctx, id, fleet.Host{ID: afloat.HostID(*with)}, op.printEvent)
+		return op.conclude(err, "Host %d has taken over, and host %d is retired.", *with, id)
+	})
+}

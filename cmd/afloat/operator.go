@@ -1,0 +1,123 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
+)
+
+// clusterEnv names the cluster file for a command that is given no --cluster.
+const clusterEnv = "AFLOAT_CLUSTER"
+
+// operator is what a command needs to work on a running fleet.
+type operator struct {
+	*fleet.Client
+	cmd *cobra.Command
+	out io.Writer
+}
+
+// operate gives cmd the flags by which it finds the fleet, and makes run its body.
+func operate(cmd *cobra.Command, run func(ctx context.Context, op operator) error) *cobra.Command {
+	file := cmd.Flags().String("cluster", "", "the cluster `file` (default $"+clusterEnv+")")
+	certs := cmd.Flags().String("certs", "", "`folder` of certificates, in place of the cluster file's")
+	timeout := cmd.Flags().Duration("timeout", 0, "give up after this long; running the command again goes on from there")
+	cobra.CheckErr(cmd.MarkFlagFilename("cluster", "json"))
+	cmd.Args = cobra.NoArgs
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cluster, err := loadCluster(*file)
+		if err != nil {
+			return err
+		}
+		cluster.Certs = cmp.Or(*certs, cluster.Certs)
+		client, err := fleet.NewClient(cluster, fleet.ClientOptions{})
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		ctx := cmd.Context()
+		if *timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, *timeout)
+			defer cancel()
+		}
+		err = run(ctx, operator{client, cmd, cmd.OutOrStdout()})
+		if err != nil && ctx.Err() != nil {
+			return fmt.Errorf("%w\nThe command was cut short. Run it again to go on", err)
+		}
+		return err
+	}
+	return cmd
+}
+
+// operateOnHost is operate for a command about the one host that --host names.
+func operateOnHost(cmd *cobra.Command, run func(ctx context.Context, op operator, id afloat.HostID) error) *cobra.Command {
+	id := hostFlag(cmd)
+	return operate(cmd, func(ctx context.Context, op operator) error { return run(ctx, op, *id) })
+}
+
+// hostAction is the body of a command that makes one call, and then says that the host is so.
+func hostAction(call func(*fleet.Client, context.Context, afloat.HostID) error, outcome string) func(context.Context, operator, afloat.HostID) error {
+	return func(ctx context.Context, op operator, id afloat.HostID) error {
+		return op.conclude(call(op.Client, ctx, id), "Host %d %s.", id, outcome)
+	}
+}
+
+func hostFlag(cmd *cobra.Command) *afloat.HostID {
+	id := cmd.Flags().Uint64("host", 0, "the host's `id`")
+	require(cmd, "host")
+	return (*afloat.HostID)(id)
+}
+
+func loadCluster(file string) (fleet.Cluster, error) {
+	if file = cmp.Or(file, os.Getenv(clusterEnv)); file == "" {
+		return fleet.Cluster{}, errors.New("which cluster? Name its file with --cluster, or in $" + clusterEnv)
+	}
+	return fleet.LoadCluster(file)
+}
+
+// conclude returns err, or if there is none says what was achieved.
+func (op operator) conclude(err error, format string, args ...any) error {
+	if err == nil {
+		_, err = fmt.Fprintf(op.out, format+"\n", args...)
+	}
+	return err
+}
+
+func (op operator) printEvent(e fleet.Event) {
+	fmt.Fprintln(op.out, e.Time.Format("15:04:05"), e)
+}
+
+// confirm fails unless the answer to a question is yes. No answer is no.
+func (op operator) confirm(ctx context.Context, question string) error {
+	fmt.Fprintf(op.out, "%s [y/N] ", question)
+	answers := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(op.cmd.InOrStdin()).ReadString('\n')
+		answers <- strings.ToLower(strings.TrimSpace(line))
+	}()
+	select {
+	case answer := <-answers:
+		if answer == "y" || answer == "yes" {
+			return nil
+		}
+	case <-ctx.Done():
+	}
+	fmt.Fprintln(op.out)
+	return errors.New("not confirmed, so nothing was changed; answer yes, or pass --yes")
+}
+
+func isTerminal(stream any) bool {
+	f, ok := stream.(*os.File)
+	return ok && term.IsTerminal(int(f.Fd()))
+}

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// progress shows how far work on a store has come: as a bar that is redrawn on a
+// terminal, and elsewhere as a line of text or JSON for each stage and second.
+type progress struct {
+	out    io.Writer
+	asJSON bool
+	last   afloat.StorageStatus // the last one shown
+	shown  time.Time
+}
+
+func (p *progress) show(s afloat.StorageStatus) {
+	live := !p.asJSON && isTerminal(p.out)
+	if !live && s.Stage == p.last.Stage && time.Since(p.shown) < time.Second {
+		return
+	}
+	p.last, p.shown = s, time.Now()
+	switch {
+	case p.asJSON:
+		_ = json.NewEncoder(p.out).Encode(s) // a closed output must not stop the work
+	case live:
+		fmt.Fprint(p.out, "\r\x1b[K", progressLine(s))
+	default:
+		fmt.Fprintln(p.out, progressLine(s))
+	}
+}
+
+// end leaves the cursor on a line of its own.
+func (p *progress) end() {
+	if !p.asJSON && isTerminal(p.out) && !p.shown.IsZero() {
+		fmt.Fprintln(p.out)
+	}
+}
+
+func progressLine(s afloat.StorageStatus) string {
+	const width = 20
+	total := max(s.TotalBytes, s.DoneBytes)
+	if total == 0 {
+		return string(s.Stage)
+	}
+	filled := int(s.DoneBytes * width / total)
+	line := fmt.Sprintf("%-9s [%s%s] %3d%%  %s of %s", s.Stage, strings.Repeat("=", filled), strings.Repeat(" ", width-filled),
+		s.DoneBytes*100/total, bytesText(s.DoneBytes), bytesText(total))
+	if s.BytesPerSecond > 0 && s.DoneBytes < total {
+		left := time.Duration((total-s.DoneBytes)/s.BytesPerSecond+1) * time.Second
+		line += fmt.Sprintf("  %s/s  %v left", bytesText(s.BytesPerSecond), left)
+	}
+	return line
+}
+
+func bytesText(n int64) string { return humanize.IBytes(uint64(max(n, 0))) }
+
+// byteSize is a flag that takes sizes such as 64MiB.
+type byteSize int64
+
+func (b *byteSize) Set(text string) error {
+	n, err := humanize.ParseBytes(text)
+	*b = byteSize(n)
+	return err
+}
+
+func (b *byteSize) String() string { return fmt.Sprint(int64(*b)) }
+func (b *byteSize) Type() string   { return "size" }

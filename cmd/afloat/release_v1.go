@@ -1,0 +1,14 @@
+//go:build afloat_v1
+
+package main
+
+import (
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend/flat"
+)
+
+// serviceLevel is the highest level of the reference service that this release applies.
+const serviceLevel = 1
+
+// thisRelease is the old one: dialect v1, the flat backend and level 1, and nothing newer.
+func thisRelease() afloat.Release { return afloat.V1(flat.Driver()) }

@@ -1,0 +1,17 @@
+//go:build !afloat_v1
+
+package main
+
+import (
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend/bolt"
+	"github.com/afloat-raft/afloat/backend/flat"
+	"github.com/afloat-raft/afloat/backend/pebble"
+)
+
+// serviceLevel is the highest level of the reference service that this release applies.
+const serviceLevel = 2
+
+// thisRelease is the new one. Flat comes first, so that until the fleet commits
+// even a store that is made afresh can go back to the old release.
+func thisRelease() afloat.Release { return afloat.V2(flat.Driver(), pebble.Driver(), bolt.Driver()) }

@@ -1,0 +1,138 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/certs"
+	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/internal/local"
+	"github.com/afloat-raft/afloat/kv"
+)
+
+// answerTimeout is a little more than the host takes to give any request its answer.
+const answerTimeout = 6 * time.Second
+
+// serve runs a host until ctx ends, a rollout restarts it, or it fails.
+func serve(ctx context.Context, s hostSettings) error {
+	if err := s.resolve(); err != nil {
+		return err
+	}
+	defer outlastSignals()()
+	// Two stages of stopping: ctx ends the serving, and patience ends the drain.
+	patience, hurry := signal.NotifyContext(context.WithoutCancel(ctx), local.StopAtOnce)
+	defer hurry()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	context.AfterFunc(patience, stop)
+	go tuneCollector(ctx)
+
+	var topology atomic.Pointer[kv.Topology]
+	options, err := s.clientPort(topology.Load)
+	if err != nil {
+		return err
+	}
+	supervisor := fleet.Supervised()
+	agent, err := fleet.Start(s.config, fleet.Options{
+		Cluster: s.cluster, Join: s.join, Self: s.self, Listen: s.listenAdmin,
+		OnChange: func(dir *fleet.Directory) { topology.Store(topologyOf(dir)) },
+		Releases: supervisor.Releases(),
+		Restart: func(release string) error {
+			err := supervisor.Ask(release)
+			if err == nil {
+				stop()
+			}
+			return err
+		},
+	})
+	if err != nil {
+		return err
+	}
+	// The port opens only now, so that clients go elsewhere while the store recovers.
+	server := kv.NewServer(agent.Host(), options)
+	listener, err := net.Listen("tcp", cmp.Or(s.listenClient, s.self.Client))
+	if err == nil {
+		err = server.Check(listener)
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("listen for clients: %w", err), agent.Close())
+	}
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+
+	log := s.config.Logger.With("host", s.config.ID)
+	log.Info("serving", "release", s.config.Release.Name, "client", s.self.Client, "admin", s.self.Admin)
+	if err := supervisor.Up(); err != nil {
+		log.Warn("serving without a supervisor", "err", err)
+	}
+	select {
+	case <-ctx.Done():
+		drain(patience, agent.Host(), s.drainTimeout, log)
+	case <-agent.Done():
+	case err = <-served:
+	}
+	answering, cancel := context.WithTimeout(patience, answerTimeout)
+	defer cancel()
+	if err := server.Shutdown(answering); err != nil && patience.Err() == nil {
+		log.Warn("not every client got its answer", "err", err)
+	}
+	return errors.Join(err, agent.Err(), agent.Close())
+}
+
+// drain never fails a stop: a group that found no successor holds an election instead.
+func drain(ctx context.Context, host *afloat.Host, timeout time.Duration, log *slog.Logger) {
+	log.Info("stopping")
+	limited, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := host.Drain(limited); err != nil && ctx.Err() == nil {
+		log.Warn("stopping without a full handover", "err", err)
+	}
+}
+
+// clientPort says whom the Redis protocol admits. With certificates, a client
+// needs the password if there is one, and otherwise a certificate of its own.
+func (s *hostSettings) clientPort(topology func() *kv.Topology) (kv.ServerOptions, error) {
+	o := kv.ServerOptions{Topology: topology, Insecure: s.cluster.Insecure, Logger: s.config.Logger}
+	if s.passwordFile != "" {
+		password, err := os.ReadFile(s.passwordFile)
+		if err != nil {
+			return o, err
+		}
+		if o.Password = strings.TrimSpace(string(password)); o.Password == "" {
+			return o, fmt.Errorf("%s is empty; put the password in it, or leave out --password-file", s.passwordFile)
+		}
+	}
+	if s.cluster.Certs == "" {
+		return o, nil
+	}
+	credential, err := certs.Load(fleet.HostCerts(s.cluster.Certs, s.config.ID))
+	if err != nil {
+		return o, err
+	}
+	if o.TLS = credential.ServerConfig(certs.Client, certs.Operator); o.Password != "" {
+		o.TLS = credential.OpenServerConfig()
+	}
+	return o, nil
+}
+
+// topologyOf gives group n the n-th range of slots.
+func topologyOf(dir *fleet.Directory) *kv.Topology {
+	t := &kv.Topology{Hosts: make(map[afloat.HostID]string, len(dir.Hosts))}
+	for _, h := range dir.Hosts {
+		t.Hosts[h.ID] = h.Client
+	}
+	for _, p := range dir.Groups {
+		t.Groups = append(t.Groups, kv.Group{ID: p.Group, Members: p.Hosts, Leader: p.Hosts[0]})
+	}
+	return t
+}

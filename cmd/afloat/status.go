@@ -1,0 +1,116 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
+)
+
+// manyHosts is the size of fleet beyond which status lists only the hosts that stand out.
+const manyHosts = 30
+
+func statusCommand() *cobra.Command {
+	return showStatus(&cobra.Command{
+		Use:   "status",
+		Short: "Say whether the fleet is healthy, how far along it is, and what comes next",
+		Long: `Asks every host at once, and needs no leader. It fails only if no host answers:
+a script should read "healthy" from the JSON.`,
+		Example: `  afloat status --cluster cluster.json
+  afloat status --cluster cluster.json --json | jq .reversible`,
+	})
+}
+
+func showStatus(cmd *cobra.Command) *cobra.Command {
+	asJSON := jsonFlag(cmd)
+	all := cmd.Flags().Bool("all", false, "list every host, even of a large fleet")
+	return operate(cmd, func(ctx context.Context, op operator) error {
+		st, err := op.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(op.out, st)
+		}
+		if err := printSummary(op.out, st); err != nil {
+			return err
+		}
+		return printHosts(op.out, st.Hosts, *all || len(st.Hosts) <= manyHosts)
+	})
+}
+
+func printSummary(out io.Writer, st fleet.Status) error {
+	w := tabwriter.NewWriter(out, 0, 0, 3, ' ', 0)
+	if st.Healthy {
+		fmt.Fprintf(w, "Healthy\tyes: all %d hosts are up, and all %d groups have a leader\n", len(st.Hosts), st.Groups.Total)
+	} else {
+		fmt.Fprintf(w, "Healthy\tNO: %s\n", strings.Join(st.Problems, "\n\t    "))
+	}
+	var tallies []string
+	for _, t := range st.Progress {
+		tallies = append(tallies, fmt.Sprintf("%d of %d hosts run %s", t.Hosts, len(st.Hosts), t.Goal))
+	}
+	fmt.Fprintf(w, "Progress\t%s; groups are at %s\n", strings.Join(tallies, ", "), levelText(st.Groups))
+	if st.Reversible {
+		fmt.Fprintln(w, "Way back\topen")
+	} else {
+		fmt.Fprintln(w, "Way back\tclosed")
+	}
+	fmt.Fprintf(w, "Next\t%s\n\n", st.Next)
+	return w.Flush()
+}
+
+func levelText(g fleet.GroupSummary) string {
+	if g.MinProtocolLevel == g.MaxProtocolLevel {
+		return fmt.Sprint("level ", g.MinProtocolLevel)
+	}
+	return fmt.Sprintf("levels %d to %d", g.MinProtocolLevel, g.MaxProtocolLevel)
+}
+
+func printHosts(out io.Writer, hosts []fleet.HostStatus, all bool) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, "HOST\tZONE\tRELEASE\tAUTHORITY\tMIRROR\tREPLICAS\tLEADS\tSTORED\tNOTE")
+	quiet := 0
+	for _, h := range hosts {
+		switch note := hostNote(h); {
+		case !h.Up:
+			fmt.Fprintf(w, "%d\t%s\t-\t-\t-\t-\t-\t-\t%s\n", h.ID, h.Zone, note)
+		case all || note != "":
+			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n", h.ID, h.Zone, h.Release, h.Authority, cmp.Or(h.Mirror, "-"),
+				h.Replicas.Total, h.Replicas.Leading, bytesText(h.Storage.DiskBytes), note)
+		default:
+			quiet++
+		}
+	}
+	if quiet > 0 {
+		fmt.Fprintf(w, "(%d hosts have nothing to note; --all lists them)\n", quiet)
+	}
+	return w.Flush()
+}
+
+// hostNote says what is out of the ordinary on a host, or returns "".
+func hostNote(h fleet.HostStatus) string {
+	var notes []string
+	note := func(when bool, text string) {
+		if when {
+			notes = append(notes, text)
+		}
+	}
+	note(h.Phase != "", "rollout: "+string(h.Phase))
+	if !h.Up {
+		return strings.Join(append(notes, "DOWN: "+h.Error), "; ")
+	}
+	note(h.Storage.Stage != afloat.StorageIdle && h.Storage.Stage != afloat.StorageFollowing, "mirror "+progressLine(h.Storage))
+	note(h.Replicas.Draining, "drained")
+	note(h.Replicas.Stale > 0, fmt.Sprint(h.Replicas.Stale, " stale"))
+	note(h.Replicas.Unproven > 0, fmt.Sprint(h.Replicas.Unproven, " unproven"))
+	note(h.Replicas.Stopped > 0, fmt.Sprint(h.Replicas.Stopped, " stopped"))
+	return strings.Join(notes, "; ")
+}

@@ -1,0 +1,132 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/fleet"
+)
+
+func storageCommand() *cobra.Command {
+	return family(&cobra.Command{
+		Use:   "storage",
+		Short: "Change, check or back up one host's storage while it serves",
+		Long:  "These work on a running host. For a stopped one, see `afloat store`.",
+		Example: `  afloat storage migrate --cluster cluster.json --host 3 --to pebble
+  afloat storage migrate --cluster cluster.json --host 3 --to flat`,
+	},
+		migrateCommand(),
+		onStorage("pause", "Stop work on the mirror, and keep what is copied", atOnce((*fleet.Client).PauseStorage)),
+		onStorage("resume", "Go on with a paused migration", atOnce((*fleet.Client).ResumeStorage)),
+		onStorage("abort", "Give up a migration that has not switched", atOnce((*fleet.Client).AbortStorage)),
+		onStorage("verify", "Read both backends back, and compare them", (*fleet.Client).VerifyStorage),
+		backupCommand())
+}
+
+// storageWork is something that a host does to its store, with reports on the way.
+type storageWork func(c *fleet.Client, ctx context.Context, id afloat.HostID, progress func(afloat.StorageStatus)) error
+
+func atOnce(call func(*fleet.Client, context.Context, afloat.HostID) error) storageWork {
+	return func(c *fleet.Client, ctx context.Context, id afloat.HostID, _ func(afloat.StorageStatus)) error {
+		return call(c, ctx, id)
+	}
+}
+
+// onStorage makes a command that shows the work's progress, and then the state of the store.
+func onStorage(name, short string, work storageWork) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     name + " --host N",
+		Short:   short,
+		Example: "  afloat storage " + name + " --cluster cluster.json --host 3",
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print the store's state as JSON, a line at a time; the last line is the outcome")
+	return operateOnHost(cmd, func(ctx context.Context, op operator, id afloat.HostID) error {
+		bar := progress{out: op.out, asJSON: *asJSON}
+		err := work(op.Client, ctx, id, bar.show)
+		bar.end()
+		if err != nil {
+			return err
+		}
+		report, err := op.Report(ctx, id)
+		if err != nil {
+			return fmt.Errorf("that was done, but host %d has since stopped answering: %w", id, err)
+		}
+		s := report.Storage
+		if *asJSON {
+			return json.NewEncoder(op.out).Encode(s)
+		}
+		if s.Mirror == "" {
+			return op.conclude(nil, "Host %d serves from %s, and has no mirror.", id, s.Authority)
+		}
+		return op.conclude(nil, "Host %d serves from %s. Its mirror on %s is %s.", id, s.Authority, s.Mirror, s.Stage)
+	})
+}
+
+func migrateCommand() *cobra.Command {
+	var to string
+	cmd := onStorage("migrate", "Mirror a host's store onto another backend, verify it, and switch",
+		func(c *fleet.Client, ctx context.Context, id afloat.HostID, progress func(afloat.StorageStatus)) error {
+			return c.Migrate(ctx, id, to, progress)
+		})
+	cmd.Long = `The former backend stays as the mirror, so migrating to it again is quick: that
+is the way back. The host goes on by itself if this command is interrupted.`
+	cmd.Use += " --to BACKEND"
+	cmd.Example += " --to pebble"
+	cmd.Flags().StringVar(&to, "to", "", "the `backend`: pebble, bolt or flat")
+	require(cmd, "to")
+	suggest(cmd, "to", "pebble", "bolt", "flat")
+	return cmd
+}
+
+func backupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "backup --host N --out FILE",
+		Short:   "Save a running host's store in the canonical form",
+		Long:    "`afloat store import` restores it, onto any backend.",
+		Example: "  afloat storage backup --cluster cluster.json --host 3 --out host-3.backup",
+	}
+	out := outFlag(cmd)
+	return operateOnHost(cmd, func(ctx context.Context, op operator, id afloat.HostID) error {
+		return writeWhole(cmd, *out, func(w io.Writer) error { return op.Backup(ctx, id, w) })
+	})
+}
+
+func outFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().StringP("out", "o", "-", "the `file` to write, or - for standard output")
+}
+
+// writeWhole gives the file its name only once it is complete and synced, so a
+// backup that fails never replaces a good one.
+func writeWhole(cmd *cobra.Command, path string, write func(io.Writer) error) error {
+	if path == "-" {
+		if isTerminal(cmd.OutOrStdout()) {
+			return errors.New("this writes binary data: name a file with --out, or redirect the output")
+		}
+		return write(cmd.OutOrStdout())
+	}
+	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	if err := errors.Join(write(f), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	if err := disk.OS().SyncDir(filepath.Dir(path)); err != nil {
+		return err
+	}
+	cmd.Printf("Wrote %s.\n", path)
+	return nil
+}

@@ -1,0 +1,172 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/kv"
+)
+
+func storeCommand() *cobra.Command {
+	return family(&cobra.Command{
+		Use:   "store",
+		Short: "Inspect, check, roll back, export or import a stopped store",
+		Long: `These need no running host, and refuse a store that one has open. The store's
+STORE record alone says which backend is the authority.`,
+		Example: `  afloat store inspect --data /var/lib/afloat/store
+  afloat store rollback --data /var/lib/afloat/store`,
+	}, inspectCommand(), verifyCommand(), rollbackCommand(), exportCommand(), importCommand())
+}
+
+// offline gives cmd the flags that name a stopped store, and makes run its body.
+func offline(cmd *cobra.Command, run func(afloat.Config) error) *cobra.Command {
+	c := afloat.Config{Release: thisRelease(), Kinds: []afloat.Kind{kv.Kind(serviceLevel), fleet.DirectoryKind()}}
+	cmd.Flags().StringVar(&c.Dir, "data", "", "the store's `folder`")
+	cmd.Flags().StringVar(&c.RuntimeDir, "runtime-dir", "", "the host's runtime `folder`, if it sets one")
+	require(cmd, "data")
+	cobra.CheckErr(cmd.MarkFlagDirname("data"))
+	cmd.Args = cobra.NoArgs
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+		return run(c)
+	}
+	return cmd
+}
+
+func inspectCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "inspect --data DIR",
+		Short:   "Describe a store and its replicas",
+		Example: "  afloat store inspect --data /var/lib/afloat/store --json",
+	}
+	asJSON := jsonFlag(cmd)
+	return offline(cmd, func(c afloat.Config) error {
+		r, err := afloat.InspectStore(c)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), r)
+		}
+		return printStore(cmd.OutOrStdout(), r)
+	})
+}
+
+func printStore(out io.Writer, r afloat.StoreReport) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "host\t%d of cluster %s, last run by release %s\n", r.Host, r.Cluster, r.Release)
+	fmt.Fprintf(w, "authority\t%s, %s\nmirror\t%s\n", r.Authority, bytesText(r.DiskBytes), cmp.Or(r.Mirror, "none"))
+	if r.Target != "" {
+		fmt.Fprintf(w, "switching to\t%s\n", r.Target)
+	}
+	if r.Mismatch != "" {
+		fmt.Fprintf(w, "mismatch\t%s\n", r.Mismatch)
+	}
+	fmt.Fprintf(w, "protocol floor\t%d\n\n", r.ProtocolFloor)
+	fmt.Fprintln(w, "GROUP\tKIND\tSTANDING\tTERM\tVOTE\tSNAPSHOT\tLAST ENTRY")
+	for _, p := range r.Replicas {
+		if p.Removed != 0 {
+			fmt.Fprintf(w, "%d\t\tremoved\t\t\t\t\n", p.Group)
+			continue
+		}
+		fmt.Fprintf(w, "%d\t%s\t%s\t%d\t%d\t%d\t%d\n", p.Group, p.Kind, p.Standing, p.Term, p.Vote, p.Snapshot.Index, p.Last)
+	}
+	return w.Flush()
+}
+
+func verifyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "verify --data DIR",
+		Short:   "Read a whole store, check every checksum, and compare its mirror",
+		Example: "  afloat store verify --data /var/lib/afloat/store",
+	}
+	asJSON := jsonFlag(cmd)
+	return offline(cmd, func(c afloat.Config) error {
+		v, err := afloat.VerifyStore(c)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), v)
+		}
+		cmd.Printf("Read %s of %d groups on %s, and found no damage.\n", bytesText(v.Bytes), v.Groups, v.Authority)
+		if v.Mirror != "" {
+			cmd.Printf("The mirror on %s agrees. It has yet to catch up in %d groups.\n", v.Mirror, v.Behind)
+		}
+		return nil
+	})
+}
+
+func rollbackCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rollback --data DIR",
+		Short: "Switch a store back, so that the old release can run on it",
+		Long: `For a host on which the new release will not serve. Brings the mirror up to date,
+verifies it, and makes it the authority. Run it with the new release's program,
+which can read both backends. After a commit it is refused.`,
+		Example: "  afloat store rollback --data /var/lib/afloat/store",
+	}
+	to := cmd.Flags().String("to", "flat", "the `backend` to go back to")
+	return offline(cmd, func(c afloat.Config) error {
+		if err := afloat.RollbackStore(c, *to); err != nil {
+			return err
+		}
+		cmd.Printf("The store's authority is %s.\n", *to)
+		return nil
+	})
+}
+
+func exportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "export --data DIR --out FILE",
+		Short:   "Write a store in the canonical form, which is the same for every backend",
+		Example: "  afloat store export --data /var/lib/afloat/store --out host-3.backup",
+	}
+	out := outFlag(cmd)
+	return offline(cmd, func(c afloat.Config) error {
+		return writeWhole(cmd, *out, func(w io.Writer) error { return afloat.ExportStore(c, w) })
+	})
+}
+
+func importCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "import --data DIR --host N --in FILE",
+		Short: "Make a store in an empty folder from an export or a backup",
+		Long: `A backup is old, so its replicas catch up with their groups before they vote or
+answer. If no group is left to catch up with, see ` + "`afloat group recover`.",
+		Example: "  afloat store import --data /var/lib/afloat/store --cluster cluster.json --host 3 --in host-3.backup --to pebble",
+	}
+	id := hostFlag(cmd)
+	file := cmd.Flags().String("cluster", "", "the cluster `file`, for its name (default $"+clusterEnv+")")
+	in := cmd.Flags().StringP("in", "i", "-", "the `file` to read, or - for standard input")
+	to := cmd.Flags().String("to", "flat", "the new store's `backend`")
+	return offline(cmd, func(c afloat.Config) error {
+		cluster, err := loadCluster(*file)
+		if err != nil {
+			return err
+		}
+		r := cmd.InOrStdin()
+		if *in != "-" {
+			f, err := os.Open(*in)
+			if err != nil {
+				return err
+			}
+			defer f.Close()
+			r = f
+		}
+		c.ID, c.Cluster = *id, cluster.Name
+		if err := afloat.ImportStore(c, *to, r); err != nil {
+			return err
+		}
+		cmd.Printf("%s holds host %d's store, on %s.\n", c.Dir, c.ID, *to)
+		return nil
+	})
+}

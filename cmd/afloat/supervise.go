@@ -1,0 +1,79 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/afloat-raft/afloat/internal/supervise"
+)
+
+func superviseCommand() *cobra.Command {
+	var o supervise.Options
+	var installed []string
+	var tied bool
+	cmd := &cobra.Command{
+		Use:   "supervise --release NAME=PROGRAM... --state FILE -- ARGS...",
+		Short: "Run a host, and change its release when a rollout asks",
+		Long: `Runs one of the installed releases with ARGS. When a rollout wants another, the
+host drains and exits, and the supervisor starts that one. If it does not come
+up, the last one returns. Nothing but a release's name ever crosses the network.`,
+		Example: `  afloat supervise --release v1=/opt/afloat/afloat-v1 --release v2=/opt/afloat/afloat \
+      --state /var/lib/afloat/release -- host --config /etc/afloat/host.json`,
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if o.Releases, err = parseReleases(installed); err != nil {
+				return err
+			}
+			defer outlastSignals()()
+			o.Args, o.Logger = args, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			ctx, stop := context.WithCancel(cmd.Context())
+			defer stop()
+			if tied {
+				go func() {
+					_, _ = io.Copy(io.Discard, cmd.InOrStdin())
+					stop()
+				}()
+			}
+			return supervise.Run(ctx, o)
+		},
+	}
+	f := cmd.Flags()
+	f.StringArrayVar(&installed, "release", nil, "an installed release, as `NAME=PROGRAM`; the first runs until another is chosen")
+	f.StringVar(&o.StateFile, "state", "", "`file` that remembers the release")
+	f.StringVar(&o.Start, "start", "", "begin with this `release`, not the remembered one")
+	f.StringVar(&o.PIDFile, "pidfile", "", "`file` for the host's process id")
+	f.BoolVar(&o.Revive, "revive", true, "start the host again when it dies")
+	f.BoolVar(&tied, "tied", false, "stop when standard input closes, so as not to outlive a parent")
+	f.DurationVar(&o.UpTimeout, "up-timeout", 2*time.Minute, "how long a new release has to come up")
+	f.DurationVar(&o.StopTimeout, "stop-timeout", time.Minute, "how long a host has to drain before it is killed")
+	require(cmd, "release", "state")
+	return cmd
+}
+
+func parseReleases(pairs []string) ([]supervise.Release, error) {
+	var releases []supervise.Release
+	for _, pair := range pairs {
+		name, path, _ := strings.Cut(pair, "=")
+		if name == "" || path == "" || strings.ContainsAny(name, ", \n") {
+			return nil, fmt.Errorf("%q does not name a release and its program; write it like v2=/opt/afloat/afloat", pair)
+		}
+		releases = append(releases, supervise.Release{Name: name, Path: path})
+	}
+	return releases, nil
+}
+
+// outlastSignals keeps a repeated SIGTERM from cutting a drain short: a host gets
+// one from whoever stops its process group, and another from its supervisor.
+func outlastSignals() (undo func()) {
+	ignored := make(chan os.Signal, 1)
+	signal.Notify(ignored, syscall.SIGTERM)
+	return func() { signal.Stop(ignored) }
+}

@@ -1,0 +1,130 @@
+// Package layers has only tests: they hold the rules on who may import what.
+package layers
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/afloat-raft/afloat"
+
+// tiers lists the folders from the top down. A package may import its own tier
+// and those below it. A folder stands for all beneath it that is not listed itself.
+var tiers = [][]string{
+	{"cmd", "e2e", "examples", "internal/layers"},
+	{"internal/local", "internal/supervise", "internal/load", "internal/demo", "internal/torture", "internal/sim"},
+	{"kv", "fleet", "afloattest"},
+	{"."},
+	{"internal/replica", "internal/store", "internal/transport", "certs"},
+	{"internal/raft", "internal/wire", "backend"},
+	{"disk"},
+	{"internal/field"},
+}
+
+// tier returns a package's depth, or -1 if it has none.
+func tier(pkg string) int {
+	for {
+		if i := slices.IndexFunc(tiers, func(t []string) bool { return slices.Contains(t, pkg) }); i >= 0 {
+			return i
+		}
+		slash := strings.LastIndex(pkg, "/")
+		if slash < 0 {
+			return -1
+		}
+		pkg = pkg[:slash]
+	}
+}
+
+func under(pkg, folder string) bool { return pkg == folder || strings.HasPrefix(pkg, folder+"/") }
+
+// relative returns the folder of one of our packages.
+func relative(path string) (string, bool) {
+	if path == module {
+		return ".", true
+	}
+	return strings.CutPrefix(path, module+"/")
+}
+
+func list(t *testing.T, args ...string) []string {
+	t.Helper()
+	cmd := exec.Command("go", append([]string{"list"}, args...)...)
+	cmd.Stderr = t.Output()
+	out, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("go list %v: %v", args, err)
+	}
+	return strings.Split(strings.TrimSpace(string(out)), "\n")
+}
+
+// imports maps each of our packages to those of ours that it imports, tests aside.
+func imports(t *testing.T) map[string][]string {
+	graph := map[string][]string{}
+	for _, line := range list(t, "-f", `{{.ImportPath}} {{join .Imports " "}}`, module+"/...") {
+		paths := strings.Fields(line)
+		from, _ := relative(paths[0])
+		graph[from] = nil
+		for _, path := range paths[1:] {
+			if to, ours := relative(path); ours {
+				graph[from] = append(graph[from], to)
+			}
+		}
+	}
+	return graph
+}
+
+func TestImportsPointDown(t *testing.T) {
+	for from, all := range imports(t) {
+		if tier(from) < 0 {
+			t.Errorf("%s has no tier: give it one in this file", from)
+		}
+		for _, to := range all {
+			if tier(to) >= 0 && tier(to) < tier(from) {
+				t.Errorf("%s imports %s, which is above it", from, to)
+			}
+		}
+	}
+}
+
+func TestApplicationsNeedOnlyThePublicAPI(t *testing.T) {
+	for from, all := range imports(t) {
+		if !under(from, "kv") && !under(from, "fleet") && !under(from, "examples") {
+			continue
+		}
+		for _, to := range all {
+			if under(to, "internal") {
+				t.Errorf("%s imports %s, which no application could", from, to)
+			}
+		}
+	}
+}
+
+var engines = []string{"github.com/cockroachdb/pebble", "go.etcd.io/bbolt"}
+
+func forbid(t *testing.T, linked []string, folders ...string) {
+	t.Helper()
+	for _, folder := range folders {
+		if i := slices.IndexFunc(linked, func(pkg string) bool { return under(pkg, folder) }); i >= 0 {
+			t.Errorf("it links %s", linked[i])
+		}
+	}
+}
+
+func TestTheLibraryLinksNoEngineCommandLineOrWebServer(t *testing.T) {
+	linked := list(t, "-deps", module)
+	forbid(t, linked, engines...)
+	forbid(t, linked, module+"/backend/flat", "github.com/spf13", "github.com/charmbracelet", "github.com/prometheus", "net/http")
+}
+
+func TestOnlyTheNewReleaseLinksWhatIsNew(t *testing.T) {
+	novelties := append([]string{module + "/internal/wire/v2"}, engines...)
+	forbid(t, list(t, "-deps", "-tags", "afloat_v1", module+"/cmd/afloat"), novelties...)
+
+	linked := list(t, "-deps", module+"/cmd/afloat")
+	for _, folder := range novelties {
+		if !slices.ContainsFunc(linked, func(pkg string) bool { return under(pkg, folder) }) {
+			t.Errorf("the new release does not link %s, so its absence from the old one shows nothing", folder)
+		}
+	}
+}
