@@ -1,0 +1,159 @@
+package fleet
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/certs"
+)
+
+// Access says who may call an endpoint when the fleet has certificates. Without
+// them, whoever can reach the port is an operator.
+type Access int
+
+// The degrees of access.
+const (
+	OperatorsOnly Access = iota
+	HostsToo             // hosts of the fleet as well: for what they need of each other
+	Anyone               // no certificate is needed: for health probes
+)
+
+// maxConnections leaves room for the long polls of a thousand hosts, several times over.
+const maxConnections = 4096
+
+// Every request names whom it is meant for, so that an address that was reused
+// or mistyped never takes an order that was meant for another host.
+const (
+	clusterHeader = "Afloat-Cluster"
+	hostHeader    = "Afloat-Host"
+)
+
+// HostCerts returns the folder with a host's credential, within Cluster.Certs.
+func HostCerts(dir string, id afloat.HostID) string {
+	return filepath.Join(dir, fmt.Sprintf("host-%d", id))
+}
+
+// OperatorCerts returns the folder with the operator's credential, within Cluster.Certs.
+func OperatorCerts(dir string) string { return filepath.Join(dir, "operator") }
+
+// listen opens the admin port, and refuses to expose it by accident.
+func (a *Agent) listen(credential *certs.Credential) (net.Listener, error) {
+	l := a.options.Listener
+	if l == nil {
+		var err error
+		if l, err = net.Listen("tcp", cmp.Or(a.options.Listen, a.self.Admin)); err != nil {
+			return nil, fmt.Errorf("listen for operators: %w", err)
+		}
+	}
+	if addr, ok := l.Addr().(*net.TCPAddr); ok && !addr.IP.IsLoopback() && credential == nil && !a.config.Insecure {
+		err := fmt.Errorf("the admin API on %s is reachable from other machines; give the cluster certs, or set insecure", addr)
+		return nil, errors.Join(err, l.Close())
+	}
+	l = netutil.LimitListener(l, maxConnections)
+	if a.secure = credential != nil; a.secure {
+		l = tls.NewListener(l, credential.OpenServerConfig())
+	}
+	return l, nil
+}
+
+// Mount adds an endpoint to the admin API. The pattern is that of [http.ServeMux].
+func (a *Agent) Mount(pattern string, who Access, h http.Handler) {
+	a.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		if err := a.admit(r, who); err != nil {
+			reply(w, nil, err)
+			return
+		}
+		h.ServeHTTP(w, r)
+	})
+}
+
+var sameOrigin = http.NewCrossOriginProtection()
+
+func (a *Agent) admit(r *http.Request, who Access) error {
+	if err := sameOrigin.Check(r); err != nil {
+		return fmt.Errorf("%w: %w", ErrDenied, err)
+	}
+	if cluster := r.Header.Get(clusterHeader); cluster != "" && cluster != a.config.Cluster {
+		return fmt.Errorf("this address serves cluster %q, not %q", a.config.Cluster, cluster)
+	}
+	if host := r.Header.Get(hostHeader); host != "" && host != strconv.FormatUint(uint64(a.self.ID), 10) {
+		return fmt.Errorf("this address serves host %d, not host %s", a.self.ID, host)
+	}
+	switch {
+	case who == Anyone:
+		return nil
+	case !a.secure:
+		return a.checkName(r.Host)
+	}
+	caller, err := a.caller(r)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w: %w; use the operator's certificate", ErrDenied, err)
+	case caller.Role == certs.Operator:
+		return nil
+	case caller.Role != certs.Host || who != HostsToo:
+		return fmt.Errorf("%w: this needs the operator's certificate, not that of %s", ErrDenied, caller)
+	case a.edition.Load().dir.isRetired(caller.Host):
+		return retiredError(caller.Host)
+	}
+	return nil
+}
+
+func (a *Agent) caller(r *http.Request) (certs.Identity, error) {
+	if r.TLS == nil {
+		return certs.Identity{Role: certs.Operator}, nil
+	}
+	return certs.Identify(*r.TLS)
+}
+
+// checkName defeats DNS rebinding. A page from elsewhere that has pointed its own
+// name at this port passes as same-origin, but it has to send that name.
+func (a *Agent) checkName(hostport string) error {
+	name := hostName(hostport)
+	if _, err := netip.ParseAddr(name); err == nil || name == "localhost" || name == hostName(a.self.Admin) {
+		return nil
+	}
+	return fmt.Errorf("%w: this host is not known as %q; call it by its admin address or an IP address", ErrDenied, name)
+}
+
+func hostName(hostport string) string {
+	if name, _, err := net.SplitHostPort(hostport); err == nil {
+		hostport = name
+	}
+	return strings.ToLower(strings.Trim(hostport, "[]"))
+}
+
+// mayCommand lets a host tell the directory two things only: that it exists,
+// and that groups which it holds are founded.
+func (a *Agent) mayCommand(r *http.Request, cmd command) error {
+	caller, err := a.caller(r)
+	if err != nil || caller.Role == certs.Operator {
+		return err
+	}
+	dir := a.offered.Load()
+	foreign := func(group afloat.GroupID) bool {
+		p, _ := dir.Placement(group)
+		return !p.Has(caller.Host)
+	}
+	switch {
+	case cmd.Op == opEnrol && cmd.Host.ID == caller.Host:
+		return nil
+	case cmd.Op != opFounded:
+		return fmt.Errorf("%w: %s may not send this command", ErrDenied, caller)
+	case dir == nil || slices.ContainsFunc(cmd.Groups, foreign):
+		return fmt.Errorf("%s is not known here to hold those groups", caller)
+	}
+	return nil
+}

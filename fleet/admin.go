@@ -1,0 +1,142 @@
+package fleet
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// Limits on what a caller can make the admin API hold.
+const (
+	maxOrderBytes = 64 << 10
+	readTimeout   = 10 * time.Second
+	writeTimeout  = 2 * time.Minute
+	idleTimeout   = time.Minute
+)
+
+// serve starts the admin API. docs/rollout.md lists its endpoints.
+func (a *Agent) serve(l net.Listener) {
+	a.mux = http.NewServeMux()
+	get := func(path string, who Access, f func(*http.Request) (any, error)) {
+		a.Mount("GET "+path, who, answering(f))
+	}
+	get("/healthz", Anyone, func(*http.Request) (any, error) { return "ok", nil })
+	get("/readyz", Anyone, func(*http.Request) (any, error) { return "ok", a.ready() })
+	get("/v1/report", HostsToo, func(r *http.Request) (any, error) {
+		return a.report(r.Context(), r.URL.Query().Has("peers"))
+	})
+	get("/v1/groups", HostsToo, func(r *http.Request) (any, error) { return a.host.Groups(r.Context()) })
+	get("/v1/groups/{group}", HostsToo, a.groupStatus)
+	get("/v1/storage", HostsToo, func(*http.Request) (any, error) { return a.host.Storage().Status(), nil })
+	get("/v1/directory/head", HostsToo, a.readHead)
+	a.Mount("GET /v1/directory", HostsToo, http.HandlerFunc(a.serveDirectory))
+	a.Mount("POST /v1/directory", HostsToo, answering(a.serveCommand))
+
+	get("/v1/status", OperatorsOnly, func(r *http.Request) (any, error) { return a.client.Status(r.Context()) })
+	get("/v1/safe-to-stop", OperatorsOnly, func(r *http.Request) (any, error) {
+		return "ok", a.client.SafeToStop(r.Context(), a.self.ID)
+	})
+	a.Mount("GET /v1/backup", OperatorsOnly, http.HandlerFunc(a.serveBackup))
+	a.mountOrders()
+
+	a.server = &http.Server{
+		Handler: a.mux, MaxHeaderBytes: 16 << 10, ErrorLog: slog.NewLogLogger(a.log.Handler(), slog.LevelDebug),
+		ReadHeaderTimeout: readTimeout, ReadTimeout: writeTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
+	}
+	a.loops.Go(func() {
+		if err := a.server.Serve(l); !errors.Is(err, http.ErrServerClosed) {
+			a.log.Error("the admin API has stopped; the host serves on", "err", err)
+		}
+	})
+}
+
+func answering(f func(*http.Request) (any, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		value, err := f(r)
+		reply(w, value, err)
+	})
+}
+
+func reply(w http.ResponseWriter, value any, err error) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	switch {
+	case err == nil:
+	case errors.Is(err, ErrDenied), errors.Is(err, ErrRetired):
+		w.WriteHeader(http.StatusForbidden)
+	case isFinal(err):
+		w.WriteHeader(http.StatusConflict)
+	default:
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
+	if err != nil {
+		value = faultOf(err)
+	}
+	if data, ok := value.(json.RawMessage); ok {
+		_, _ = w.Write(data) // a caller that has gone away needs no telling
+		return
+	}
+	_ = json.NewEncoder(w).Encode(value)
+}
+
+// readBody insists on JSON, which no form on a web page can send.
+func readBody(r *http.Request, limit int64, into any) error {
+	if r.Header.Get("Content-Type") != "application/json" {
+		return fmt.Errorf("%w: send a JSON object, with Content-Type: application/json", ErrRefused)
+	}
+	body := json.NewDecoder(http.MaxBytesReader(nil, r.Body, limit))
+	body.DisallowUnknownFields() // half an order must never be carried out
+	if err := body.Decode(into); err != nil {
+		return fmt.Errorf("%w: the request's body: %w", ErrRefused, err)
+	}
+	return nil
+}
+
+func (a *Agent) groupStatus(r *http.Request) (any, error) {
+	id, err := strconv.ParseUint(r.PathValue("group"), 10, 64)
+	if err != nil {
+		return nil, final(err)
+	}
+	return a.host.Group(afloat.GroupID(id)).Status(r.Context())
+}
+
+func (a *Agent) readHead(r *http.Request) (any, error) {
+	data, err := a.host.Group(DirectoryGroup).Read(r.Context(), nil)
+	if err != nil {
+		return nil, err
+	}
+	return parseHead(data)
+}
+
+func (a *Agent) serveCommand(r *http.Request) (any, error) {
+	var cmd command
+	if err := readBody(r, afloat.MaxCommandBytes, &cmd); err != nil {
+		return nil, err
+	}
+	if err := a.mayCommand(r, cmd); err != nil {
+		return nil, err
+	}
+	return a.propose(r.Context(), cmd)
+}
+
+func (a *Agent) propose(ctx context.Context, cmd command) (head, error) {
+	data, err := json.Marshal(cmd)
+	if err == nil {
+		data, err = a.host.Group(DirectoryGroup).Propose(ctx, data)
+	}
+	if errors.Is(err, afloat.ErrInvalid) {
+		err = final(err)
+	}
+	if err != nil {
+		return head{}, err
+	}
+	return parseHead(data)
+}

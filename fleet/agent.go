@@ -1,0 +1,262 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/certs"
+)
+
+// Options say how a host finds its fleet. Cluster or Join is required.
+type Options struct {
+	// Cluster is the cluster file. With Join, it needs only Name, and Certs or Insecure.
+	Cluster Cluster
+	// Join has the admin addresses of some running hosts.
+	Join []string
+	// Self describes a host that the fleet does not know yet. It enrols itself,
+	// and holds nothing until [Client.AddHost] or [Client.ReplaceHost].
+	Self Host
+	// Listen is the address for the admin API. The default is the host's Admin.
+	Listen string
+	// Listener replaces Listen, for tests.
+	Listener net.Listener
+	// CacheFile keeps a copy of the directory. The default is Config.Dir + ".directory.json".
+	CacheFile string
+
+	// Releases names those that are installed. An order can ask for no other.
+	Releases []string
+	// Restart is called once the host has drained. It must return promptly, having
+	// arranged for the process to close the Agent, exit, and be started on that release.
+	Restart func(release string) error
+	// OnChange is called with each newer directory, one call at a time. If one is
+	// known at the start, it is called before Start returns.
+	OnChange func(*Directory)
+}
+
+// Agent is the fleet's part of a host process. It is safe for concurrent use.
+type Agent struct {
+	options Options
+	config  afloat.Config
+	self    Host
+	host    *afloat.Host
+	client  *Client
+	log     *slog.Logger
+
+	mux    *http.ServeMux
+	server *http.Server
+	secure bool
+
+	edition atomic.Pointer[edition]   // the newest directory that was acted on
+	offered atomic.Pointer[Directory] // the newest that was heard of
+	news    chan struct{}
+
+	orders     sync.Mutex // held while an order is checked and carried out
+	busy       atomic.Bool
+	restarting atomic.Pointer[string]
+
+	ctx      context.Context //nolint:containedctx // the agent's lifetime
+	stop     context.CancelCauseFunc
+	loops    sync.WaitGroup
+	done     chan struct{}
+	closeErr error
+}
+
+// Start starts a host as part of a fleet. It adds the directory to config.Kinds,
+// and takes Cluster, Dir, Advertise, Listen and TLS from the fleet where they are
+// zero. It waits for no other host, unless it needs one to learn its own address.
+func Start(config afloat.Config, o Options) (*Agent, error) {
+	a := &Agent{options: o, config: config, news: make(chan struct{}, 1), done: make(chan struct{})}
+	a.log = cmp.Or(config.Logger, slog.Default()).With("host", config.ID)
+	a.ctx, a.stop = context.WithCancelCause(context.Background())
+	if err := a.start(); err != nil {
+		a.stop(err)
+		if a.client != nil {
+			a.client.Close()
+		}
+		return nil, fmt.Errorf("fleet: %w", err)
+	}
+	go a.windDown()
+	return a, nil
+}
+
+func (a *Agent) start() error {
+	credential, err := a.configure()
+	if err != nil {
+		return err
+	}
+	dir, err := a.firstDirectory()
+	if err != nil {
+		return err
+	}
+	if err := a.locate(dir); err != nil {
+		return err
+	}
+	listener, err := a.listen(credential)
+	if err != nil {
+		return err
+	}
+	if a.host, err = afloat.Start(a.config); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	a.edition.Store(newEdition(&Directory{}))
+	if dir != nil {
+		a.offer(dir)
+		a.adopt(dir)
+	}
+	a.serve(listener)
+	for _, loop := range []func(){a.adoptOffers, a.refresh, a.keepFounding, a.returnLeaders} {
+		a.loops.Go(loop)
+	}
+	return nil
+}
+
+// configure fills in what the options alone decide.
+func (a *Agent) configure() (*certs.Credential, error) {
+	o, c := &a.options, &a.config
+	if len(o.Join) == 0 {
+		if err := o.Cluster.Validate(); err != nil {
+			return nil, fmt.Errorf("give a join address, or mend the cluster file: %w", err)
+		}
+	}
+	if len(c.Kinds) == 0 {
+		return nil, errors.New("Config.Kinds must name a state machine")
+	}
+	if listed, ok := o.Cluster.Host(c.ID); ok && o.Self.Admin == "" {
+		o.Self = listed
+	}
+	o.Self.ID = c.ID
+	if c.Dir = cmp.Or(c.Dir, o.Self.Data); c.Dir == "" {
+		return nil, fmt.Errorf("host %d has no folder for its store: set Config.Dir, or its data in the cluster file", c.ID)
+	}
+	o.Cluster.Name = cmp.Or(o.Cluster.Name, c.Cluster)
+	o.Cluster.Kind = cmp.Or(o.Cluster.Kind, c.Kinds[0].Name)
+	o.CacheFile = cmp.Or(o.CacheFile, filepath.Clean(c.Dir)+".directory.json")
+	c.Cluster, c.Insecure = o.Cluster.name(), c.Insecure || o.Cluster.Insecure
+	c.Kinds = append(slices.Clip(c.Kinds), registryKind(a.offer))
+
+	var credential *certs.Credential
+	if o.Cluster.Certs != "" {
+		var err error
+		if credential, err = certs.Load(HostCerts(o.Cluster.Certs, c.ID)); err != nil {
+			return nil, err
+		}
+		if c.TLS == nil {
+			c.TLS = credential.PeerConfig()
+		}
+	}
+	a.client = newClient(o.Cluster, credential, ClientOptions{})
+	return credential, nil
+}
+
+// locate fills in what the directory decides. dir may be nil.
+func (a *Agent) locate(dir *Directory) error {
+	c, born := &a.config, a.options.Cluster.Backend
+	a.self = a.options.Self.public()
+	if dir != nil {
+		if dir.isRetired(c.ID) {
+			return retiredError(c.ID)
+		}
+		if known, ok := dir.Host(c.ID); ok {
+			a.self = known
+		}
+		if dir.Commit != nil {
+			born = dir.Commit.Goal.Backend
+		}
+	}
+	if a.self.Raft == "" || a.self.Admin == "" {
+		return fmt.Errorf("the fleet has no raft and admin address for host %d: give them in the cluster file or in Options.Self", c.ID)
+	}
+	c.Advertise, c.Listen = cmp.Or(c.Advertise, a.self.Raft), cmp.Or(c.Listen, a.self.Raft)
+
+	// The order matters only to a new store. One that exists names its own backend.
+	drivers := c.Release.Backends
+	if i := slices.IndexFunc(drivers, func(d backend.Driver) bool { return d.Name == born }); i > 0 {
+		c.Release.Backends = slices.Concat(drivers[i:i+1], drivers[:i], drivers[i+1:])
+	}
+	return nil
+}
+
+// windDown stops everything, once anything has stopped.
+func (a *Agent) windDown() {
+	select {
+	case <-a.ctx.Done():
+	case <-a.host.Done():
+		a.stop(a.host.Err())
+	}
+	// Replies in flight get a moment: the one to a restart order is among them.
+	ctx, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
+	defer cancel()
+	if a.server.Shutdown(ctx) != nil {
+		_ = a.server.Close()
+	}
+	a.closeErr = a.host.Close()
+	a.loops.Wait()
+	a.client.Close()
+	close(a.done)
+}
+
+// Close stops the agent and its host. Drain the host first, so that no group has to elect a leader.
+func (a *Agent) Close() error {
+	a.stop(nil)
+	<-a.done
+	return a.closeErr
+}
+
+// Done is closed once the agent and its host have stopped.
+func (a *Agent) Done() <-chan struct{} { return a.done }
+
+// Err says why the agent stopped by itself: the host failed, or it is [ErrRetired].
+func (a *Agent) Err() error {
+	if err := context.Cause(a.ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// Host returns the running host.
+func (a *Agent) Host() *afloat.Host { return a.host }
+
+// Self returns the host's addresses, as the fleet knows them.
+func (a *Agent) Self() Host { return a.self }
+
+// Client returns a client with this host's credential. Under TLS it can only read.
+func (a *Agent) Client() *Client { return a.client }
+
+// Directory returns the newest that this host has seen, or nil if none. It may lag, and costs next to nothing.
+func (a *Agent) Directory() *Directory {
+	if dir := a.edition.Load().dir; len(dir.Hosts) > 0 {
+		return dir
+	}
+	return nil
+}
+
+// Ready waits until the host is in the directory, and knows a leader for each of its application groups.
+func (a *Agent) Ready(ctx context.Context) error { return retry(ctx, forever, a.ready) }
+
+func (a *Agent) ready() error {
+	if a.ctx.Err() != nil {
+		return final(cmp.Or(a.Err(), afloat.ErrStopped))
+	}
+	dir := a.edition.Load().dir
+	if _, ok := dir.Host(a.self.ID); !ok || dir.Version == 0 {
+		return errors.New("the host is not in the directory yet")
+	}
+	for _, p := range dir.Groups {
+		if p.Has(a.self.ID) && a.host.Group(p.Group).Leader() == 0 {
+			return fmt.Errorf("group %d has no leader", p.Group)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// Leadership goes back to its preferred host a little at a time.
+const (
+	// returnsPerRound bounds the handovers that a host starts in a quarter of an election timeout.
+	returnsPerRound = 16
+	// steadyRounds is for how many rounds a host must have been fit. It keeps
+	// leadership from a host in the moment between its restart and its copy.
+	steadyRounds = 4
+	// appliedSlack is how many entries it may have yet to apply.
+	appliedSlack = 256
+)
+
+// returnLeaders hands each group that this host leads to its preferred leader, when that is fit.
+func (a *Agent) returnLeaders() {
+	timeout := cmp.Or(a.config.ElectionTimeout, time.Second)
+	var (
+		dir    *Directory
+		held   []Placement
+		steady map[afloat.GroupID]int
+	)
+	for sleep(a.ctx, timeout/4) == nil {
+		if newest := a.edition.Load().dir; newest != dir {
+			dir, held = newest, newest.heldBy(a.self.ID)
+		}
+		last, returned := steady, 0
+		steady = map[afloat.GroupID]int{}
+		for _, p := range held {
+			g := a.host.Group(p.Group)
+			if p.Hosts[0] == a.self.ID || g.Leader() != a.self.ID || !a.fitToLead(g, p.Hosts[0]) {
+				continue
+			}
+			if steady[p.Group] = last[p.Group] + 1; steady[p.Group] < steadyRounds || returned == returnsPerRound {
+				continue
+			}
+			ctx, cancel := context.WithTimeout(a.ctx, timeout)
+			if err := g.Transfer(ctx, p.Hosts[0]); err != nil {
+				a.log.Debug("leadership could not be returned", "group", p.Group, "to", p.Hosts[0], "err", err)
+			}
+			cancel()
+			delete(steady, p.Group)
+			returned++
+		}
+	}
+}
+
+func (a *Agent) fitToLead(g *afloat.Group, host afloat.HostID) bool {
+	st, err := g.Status(a.ctx)
+	if err != nil {
+		return false
+	}
+	for _, m := range st.Members {
+		if m.Host == host {
+			return m.Role == roleVoter && m.Healthy && m.Fitness == "fit" && m.Applied+appliedSlack >= st.Commit
+		}
+	}
+	return false
+}

@@ -1,0 +1,233 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// Claim is the right to change the fleet, and what its holder is doing. The
+// directory has one. It stays there after its driver has ended.
+type Claim struct {
+	// Epoch grows whenever the claim changes hands. Every order names it.
+	Epoch  uint64 `json:"epoch"`
+	Driver string `json:"driver"`
+	// Held is false once the driver has let go. A driver that was killed never does.
+	Held bool `json:"held"`
+	// Beat grows while the driver lives. Seen is its clock at the last beat, for display only.
+	Beat uint64    `json:"beat"`
+	Seen time.Time `json:"seen"`
+
+	// Action is "forward", "back", "commit", or a change of membership.
+	Action string `json:"action"`
+	Goal   Goal   `json:"goal,omitzero"`
+	// Wave counts from 1 to Waves. Hosts are in it, and no other may be restarted.
+	Wave  int             `json:"wave,omitempty"`
+	Waves int             `json:"waves,omitempty"`
+	Hosts []afloat.HostID `json:"hosts,omitempty"`
+	// Working has the hosts that are being worked on.
+	Working map[afloat.HostID]Phase `json:"working,omitempty"`
+	Paused  bool                    `json:"paused,omitempty"`
+	// Halted says why the driver stopped short.
+	Halted string `json:"halted,omitempty"`
+}
+
+// admits checks that an order comes from the claim's present holder.
+func (c Claim) admits(epoch uint64) error {
+	if epoch != c.Epoch || !c.Held {
+		return fmt.Errorf("%w: the claim is now that of %s (%s)", ErrSuperseded, c.Driver, c.Action)
+	}
+	return nil
+}
+
+func (c Claim) taken() error {
+	return fmt.Errorf("%w: %s is running %q; let it finish, or pause the rollout", ErrClaimed, c.Driver, c.Action)
+}
+
+// driver holds the claim, and works under it.
+type driver struct {
+	*Client
+	epoch   uint64
+	onEvent func(Event)
+	halt    context.CancelCauseFunc
+	stir    chan struct{} // asks for a beat ahead of time
+
+	eventMu sync.Mutex // puts calls of onEvent in a row
+	mu      sync.Mutex
+	claim   Claim
+}
+
+// drive runs work under the claim. Its context ends if the claim is lost.
+func (c *Client) drive(ctx context.Context, action string, goal Goal, onEvent func(Event),
+	work func(context.Context, *driver) error,
+) error {
+	claim, err := c.takeClaim(ctx, Claim{Driver: driverName(), Held: true, Action: action, Goal: goal})
+	if err != nil {
+		return err
+	}
+	ctx, halt := context.WithCancelCause(ctx)
+	d := &driver{Client: c, epoch: claim.Epoch, claim: claim, onEvent: onEvent, halt: halt, stir: make(chan struct{}, 1)}
+	var beating sync.WaitGroup
+	beating.Go(func() { d.keepBeating(ctx) })
+
+	if _, err = c.Directory(ctx); err == nil { // read after the swap, so no other driver can change it
+		err = work(ctx, d)
+	}
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	halt(nil)
+	beating.Wait()
+	if err != nil {
+		d.emit(Event{Phase: PhaseHalted, Detail: err.Error()})
+	}
+	d.letGo(ctx, err)
+	return err
+}
+
+// takeClaim swaps in a claim, once the last is let go or has been silent for a
+// lease. The lease is only manners: taking over from a live driver is safe.
+func (c *Client) takeClaim(ctx context.Context, next Claim) (Claim, error) {
+	last, held, err := c.watchClaim(ctx)
+	switch {
+	case err != nil:
+		return Claim{}, err
+	case held:
+		return Claim{}, last.taken()
+	}
+	next.Beat, next.Seen = last.Beat, time.Now().UTC()
+	h, err := c.submit(ctx, command{Op: opTake, Epoch: last.Epoch, Claim: next})
+	return h.Claim, err
+}
+
+// watchClaim reports whether a live driver holds the claim.
+func (c *Client) watchClaim(ctx context.Context) (claim Claim, held bool, err error) {
+	first, err := c.head(ctx)
+	now := first
+	for start := time.Now(); err == nil && now.Claim.Held && time.Since(start) < c.lease; {
+		if now.Claim.Epoch != first.Claim.Epoch || now.Claim.Beat != first.Claim.Beat {
+			return now.Claim, true, nil
+		}
+		if err = sleep(ctx, c.lease/20); err == nil {
+			now, err = c.head(ctx)
+		}
+	}
+	return now.Claim, false, err
+}
+
+func driverName() string {
+	machine, _ := os.Hostname()
+	return fmt.Sprintf("%s/%d/%s", cmp.Or(machine, "unknown"), os.Getpid(), rand.Text()[:6])
+}
+
+func (d *driver) keepBeating(ctx context.Context) {
+	tick := time.NewTicker(d.lease / 6)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		case <-d.stir:
+		}
+		if err := d.beat(ctx, func(*Claim) {}); err != nil {
+			d.halt(err)
+			return
+		}
+	}
+}
+
+// beat changes the claim, and returns once the directory has recorded that, which
+// it does only while the claim is still this driver's.
+func (d *driver) beat(ctx context.Context, change func(*Claim)) error {
+	d.mu.Lock()
+	change(&d.claim)
+	d.claim.Beat++
+	d.claim.Seen = time.Now().UTC()
+	claim := d.claim
+	claim.Working = maps.Clone(claim.Working)
+	d.mu.Unlock()
+
+	h, err := d.submit(ctx, command{Op: opBeat, Epoch: d.epoch, Claim: claim})
+	if err == nil && h.Claim.Paused {
+		d.mu.Lock()
+		d.claim.Paused = true
+		d.mu.Unlock()
+	}
+	return err
+}
+
+// letGo frees the claim, so that the next driver need not wait out the lease.
+func (d *driver) letGo(ctx context.Context, outcome error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), d.lease)
+	defer cancel()
+	_ = d.beat(ctx, func(c *Claim) { // if this fails, the lease runs out
+		c.Held, c.Working = false, nil
+		if outcome != nil {
+			c.Halted = outcome.Error()
+		}
+	})
+}
+
+// paused returns ErrPaused once the operator has asked for a pause.
+func (d *driver) paused() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.claim.Paused {
+		return fmt.Errorf("%w; run it again to go on", ErrPaused)
+	}
+	return nil
+}
+
+// inherited returns the hosts of the claimed wave, which at first is the last driver's.
+func (d *driver) inherited() []afloat.HostID {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Clone(d.claim.Hosts)
+}
+
+// emit tells the caller of a step, and through the claim, everyone who asks for status.
+func (d *driver) emit(e Event) {
+	d.mu.Lock()
+	e.Time, e.Wave, e.Waves = time.Now(), d.claim.Wave, d.claim.Waves
+	if e.Host != 0 && d.claim.Working[e.Host] != e.Phase {
+		if d.claim.Working == nil {
+			d.claim.Working = map[afloat.HostID]Phase{}
+		}
+		if d.claim.Working[e.Host] = e.Phase; e.Phase == PhaseDone {
+			delete(d.claim.Working, e.Host)
+		}
+		nudge(d.stir)
+	}
+	d.mu.Unlock()
+
+	if d.onEvent != nil {
+		d.eventMu.Lock()
+		defer d.eventMu.Unlock()
+		d.onEvent(e)
+	}
+}
+
+// PauseRollout asks the driver to stop, and waits until it has. A host that is
+// restarting is seen through, and copies are paused. Any later run goes on.
+func (c *Client) PauseRollout(ctx context.Context) error {
+	if _, err := c.submit(ctx, command{Op: opPause}); err != nil {
+		return err
+	}
+	return retry(ctx, forever, func() error {
+		claim, held, err := c.watchClaim(ctx)
+		if held && claim.Paused {
+			return errors.New("the driver is still at work")
+		}
+		return err
+	})
+}

@@ -1,0 +1,340 @@
+package fleet
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/certs"
+)
+
+const (
+	// maxFanOut is wide enough that a whole zone of dead hosts costs one timeout, not several.
+	maxFanOut = 256
+	// callTimeout ends a call that should take one round of Raft.
+	callTimeout = 5 * time.Second
+	// maxReplyBytes is well above the largest reply: a dense host's groups.
+	maxReplyBytes = 256 << 20
+)
+
+// ClientOptions tune a client. Zero means the default.
+type ClientOptions struct {
+	// Timeout is how long a host may take to report before it counts as down. The default is 1 s.
+	Timeout time.Duration
+	// Patience is how long a step waits for the fleet to be healthy before it gives up. The default is 30 s.
+	Patience time.Duration
+	// Lease is how long a silent driver keeps the claim. The default is 2 s.
+	Lease time.Duration
+}
+
+// Client is the operator's side of the admin API. Each method waits until its
+// work is done, and can be called again after any failure. It is safe for concurrent use.
+type Client struct {
+	cluster                  Cluster
+	timeout, patience, lease time.Duration
+	http                     *http.Client
+	scheme                   string
+	known                    atomic.Pointer[Directory] // the newest seen, or nil
+	favourite                atomic.Uint64             // the directory replica that last answered
+}
+
+// NewClient makes a client. It needs only some of the hosts, and their admin addresses.
+func NewClient(c Cluster, o ClientOptions) (*Client, error) {
+	if len(c.Hosts) == 0 {
+		return nil, errors.New("fleet: the cluster file lists no hosts")
+	}
+	var credential *certs.Credential
+	if c.Certs != "" {
+		var err error
+		if credential, err = certs.Load(OperatorCerts(c.Certs)); err != nil {
+			return nil, fmt.Errorf("fleet: the operator's certificate: %w", err)
+		}
+	}
+	return newClient(c, credential, o), nil
+}
+
+func newClient(cluster Cluster, credential *certs.Credential, o ClientOptions) *Client {
+	transport := &http.Transport{
+		DialContext: (&net.Dialer{Timeout: callTimeout}).DialContext, TLSHandshakeTimeout: callTimeout,
+		MaxIdleConnsPerHost: 4, IdleConnTimeout: idleTimeout / 2,
+	}
+	c := &Client{
+		cluster: cluster, scheme: "http", http: &http.Client{Transport: transport},
+		timeout: cmp.Or(o.Timeout, time.Second), patience: cmp.Or(o.Patience, 30*time.Second), lease: cmp.Or(o.Lease, 2*time.Second),
+	}
+	if credential != nil {
+		c.scheme, transport.TLSClientConfig = "https", credential.ClientConfig()
+	}
+	return c
+}
+
+// Close drops the client's idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// call gets a path, or with a body posts to it, and decodes the reply into out unless that is nil.
+func (c *Client) call(ctx context.Context, to Host, timeout time.Duration, path string, body, out any) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	resp, err := c.open(ctx, to, path, body)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	data, err := io.ReadAll(io.LimitReader(resp.Body, maxReplyBytes))
+	if err == nil && out != nil && resp.StatusCode != http.StatusNoContent {
+		err = json.Unmarshal(data, out)
+	}
+	return to.wrap(err)
+}
+
+// open sends a request, and returns the reply if it is not an error.
+func (c *Client) open(ctx context.Context, to Host, path string, body any) (*http.Response, error) {
+	method, data := http.MethodGet, []byte(nil)
+	if body != nil {
+		var err error
+		if data, err = json.Marshal(body); err != nil {
+			return nil, err
+		}
+		method = http.MethodPost
+	}
+	req, err := http.NewRequestWithContext(ctx, method, c.scheme+"://"+to.Admin+path, bytes.NewReader(data))
+	if err != nil {
+		return nil, to.wrap(err)
+	}
+	req.Header.Set("Content-Type", "application/json")
+	req.Header.Set(clusterHeader, c.cluster.name())
+	if to.ID != 0 {
+		req.Header.Set(hostHeader, strconv.FormatUint(uint64(to.ID), 10))
+	}
+	resp, err := c.http.Do(req)
+	if plain, ok := errors.AsType[*url.Error](err); ok {
+		err = plain.Err
+	}
+	if err != nil {
+		return nil, to.wrap(err)
+	}
+	if err := checkReply(to, resp); err != nil {
+		return nil, to.wrap(errors.Join(err, resp.Body.Close()))
+	}
+	return resp, nil
+}
+
+func checkReply(from Host, resp *http.Response) error {
+	if resp.TLS != nil && from.ID != 0 {
+		if who, err := certs.Identify(*resp.TLS); err != nil || who.Host != from.ID {
+			return fmt.Errorf("%s answers with the certificate of %s", from.Admin, who)
+		}
+	}
+	if resp.StatusCode < http.StatusMultipleChoices {
+		return nil
+	}
+	f := new(fault)
+	if json.NewDecoder(io.LimitReader(resp.Body, maxOrderBytes)).Decode(f) != nil || f.Message == "" {
+		return fmt.Errorf("%s answers %s", from.Admin, resp.Status)
+	}
+	return f
+}
+
+func (h Host) wrap(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case h.ID == 0:
+		return fmt.Errorf("%s: %w", h.Admin, err)
+	}
+	return fmt.Errorf("host %d: %w", h.ID, err)
+}
+
+// find returns a host's addresses. It needs no other host if the cluster file lists it.
+func (c *Client) find(ctx context.Context, id afloat.HostID) (Host, error) {
+	dir := c.known.Load()
+	if dir != nil {
+		if h, err := dir.member(id); err == nil || errors.Is(err, ErrRetired) {
+			return h, err
+		}
+	}
+	if h, ok := c.cluster.Host(id); ok {
+		return h, nil
+	}
+	dir, err := c.Directory(ctx)
+	if err != nil {
+		return Host{}, err
+	}
+	return dir.member(id)
+}
+
+func (c *Client) get(ctx context.Context, id afloat.HostID, path string, out any) error {
+	h, err := c.find(ctx, id)
+	if err != nil {
+		return err
+	}
+	return c.call(ctx, h, max(callTimeout, c.timeout), path, nil, out)
+}
+
+// order sends an order once.
+func (c *Client) order(ctx context.Context, id afloat.HostID, what string, o order) error {
+	h, err := c.find(ctx, id)
+	if err != nil {
+		return err
+	}
+	return c.call(ctx, h, orderTimeout+callTimeout, "/v1/"+what, o, nil)
+}
+
+// learn keeps a directory if it is the newest so far, and returns the newest.
+func (c *Client) learn(dir *Directory) *Directory {
+	for {
+		last := c.known.Load()
+		if last != nil && last.Version >= dir.Version {
+			return last
+		}
+		if c.known.CompareAndSwap(last, dir) {
+			return dir
+		}
+	}
+}
+
+// Directory returns the directory as it is now, which takes a quorum of its group.
+// [Client.Status] has the newest copy that any host holds.
+func (c *Client) Directory(ctx context.Context) (*Directory, error) {
+	var dir *Directory
+	err := retry(ctx, c.patience, func() error {
+		h, err := c.headOnce(ctx)
+		if err == nil {
+			dir, err = c.directoryAt(ctx, h.Version)
+		}
+		return err
+	})
+	return dir, err
+}
+
+// directoryAt returns a version that the directory has reached, or a newer one.
+func (c *Client) directoryAt(ctx context.Context, version uint64) (*Directory, error) {
+	known := c.known.Load()
+	if known.Version >= version {
+		return known, nil
+	}
+	from, _ := known.Host(afloat.HostID(c.favourite.Load()))
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	dir, err := c.fetchDirectory(ctx, from, &Directory{Version: version - 1})
+	if err != nil || dir == nil {
+		return nil, cmp.Or(err, errors.New("the directory's replica lags"))
+	}
+	return c.learn(dir), nil
+}
+
+// discover asks a few hosts for their copies of the directory.
+func (c *Client) discover(ctx context.Context) error {
+	hosts := slices.Clone(c.cluster.Hosts)
+	if known := c.known.Load(); known != nil {
+		hosts = slices.Clone(known.Hosts)
+	}
+	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	dir, err := c.newestOf(ctx, hosts[:min(len(hosts), 5)])
+	if err == nil {
+		c.learn(dir)
+	}
+	return err
+}
+
+// askDirectory tries the directory's replicas in turn. Any of them can answer.
+func (c *Client) askDirectory(ctx context.Context, path string, body any) (head, error) {
+	if c.known.Load() == nil {
+		if err := c.discover(ctx); err != nil {
+			return head{}, err
+		}
+	}
+	dir := c.known.Load()
+	replicas := dir.Own
+	if last := afloat.HostID(c.favourite.Load()); replicas.Has(last) {
+		replicas = replicas.preferring(last)
+	}
+	var err error
+	for _, id := range replicas.Hosts {
+		var h head
+		to, _ := dir.Host(id)
+		if err = c.call(ctx, to, c.timeout, path, body, &h); err == nil || isFinal(err) {
+			c.favourite.Store(uint64(id))
+			return h, err
+		}
+	}
+	_ = c.discover(ctx) // it may have moved
+	return head{}, fmt.Errorf("the directory does not answer (%s), so the fleet cannot be changed: %w", listed("host", dir.Own.Hosts), err)
+}
+
+func (c *Client) headOnce(ctx context.Context) (head, error) {
+	return c.askDirectory(ctx, "/v1/directory/head", nil)
+}
+
+func (c *Client) head(ctx context.Context) (head, error) {
+	var h head
+	err := retry(ctx, c.patience, func() (err error) {
+		h, err = c.headOnce(ctx)
+		return err
+	})
+	return h, err
+}
+
+// submit has the directory apply a command.
+func (c *Client) submit(ctx context.Context, cmd command) (head, error) {
+	var h head
+	err := retry(ctx, c.patience, func() (err error) {
+		h, err = c.askDirectory(ctx, "/v1/directory", cmd)
+		return err
+	})
+	return h, err
+}
+
+// fanOut calls f for 0 to n-1, a bounded number at once, and waits for all.
+func fanOut(n int, f func(i int)) {
+	var g errgroup.Group
+	g.SetLimit(maxFanOut)
+	for i := range n {
+		g.Go(func() error { f(i); return nil })
+	}
+	_ = g.Wait()
+}
+
+// Report asks one host about itself.
+func (c *Client) Report(ctx context.Context, host afloat.HostID) (Report, error) {
+	var r Report
+	err := c.get(ctx, host, "/v1/report?peers", &r)
+	return r, err
+}
+
+// Groups describes every replica on one host.
+func (c *Client) Groups(ctx context.Context, host afloat.HostID) ([]afloat.GroupStatus, error) {
+	var groups []afloat.GroupStatus
+	err := c.get(ctx, host, "/v1/groups", &groups)
+	return groups, err
+}
+
+// Drain has a host give away its leaderships, until it restarts or is undrained.
+func (c *Client) Drain(ctx context.Context, host afloat.HostID) error {
+	return c.order(ctx, host, "drain", order{})
+}
+
+// Undrain lets a host lead again.
+func (c *Client) Undrain(ctx context.Context, host afloat.HostID) error {
+	return c.order(ctx, host, "undrain", order{})
+}
+
+// Vouch declares that a host's disk is the one it last ran on. See [afloat.Host.Vouch] for the risk.
+func (c *Client) Vouch(ctx context.Context, host afloat.HostID) error {
+	return c.order(ctx, host, "vouch", order{})
+}

@@ -1,0 +1,159 @@
+package fleet
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// Cluster is the cluster file. It says how the fleet is founded, and where to
+// find it. From then on the directory decides, so the file need not list every
+// host that is added later.
+type Cluster struct {
+	// Name is the cluster's. The default is "afloat".
+	Name string `json:"name,omitempty"`
+	// Kind names the groups' state machine. The default is the first of Config.Kinds.
+	Kind string `json:"kind,omitempty"`
+	// Groups is how many are founded. They are numbered from 1.
+	Groups int `json:"groups,omitempty"`
+	// Replicas is how many each group has. The default is five, or every host if there are fewer.
+	Replicas int `json:"replicas,omitempty"`
+	// Backend is where a new store is made until the fleet commits to one. The default is the release's first.
+	Backend string `json:"backend,omitempty"`
+	// Certs turns on mutual TLS everywhere. It is a folder of credentials: see HostCerts and OperatorCerts.
+	Certs string `json:"certs,omitempty"`
+	// Insecure allows listening beyond loopback without Certs.
+	Insecure bool   `json:"insecure,omitempty"`
+	Hosts    []Host `json:"hosts"`
+}
+
+// Host says where a host is.
+type Host struct {
+	ID afloat.HostID `json:"id"`
+	// Zone is what fails together. A group's replicas are spread over the zones.
+	Zone string `json:"zone"`
+	// Raft, Client and Admin are the addresses for peers, the application's clients and operators.
+	Raft   string `json:"raft,omitempty"`
+	Client string `json:"client,omitempty"`
+	Admin  string `json:"admin"`
+	// Data and Pidfile are paths on the host's own machine. The directory does not keep them.
+	Data    string `json:"data,omitempty"`
+	Pidfile string `json:"pidfile,omitempty"`
+}
+
+// LoadCluster reads a cluster file. A relative Certs is taken from the file's folder.
+func LoadCluster(path string) (Cluster, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return Cluster{}, fmt.Errorf("read the cluster file: %w", err)
+	}
+	c, err := parseCluster(data)
+	if err != nil {
+		return Cluster{}, fmt.Errorf("cluster file %s: %w", path, err)
+	}
+	if c.Certs != "" && !filepath.IsAbs(c.Certs) {
+		c.Certs, err = filepath.Abs(filepath.Join(filepath.Dir(path), c.Certs))
+	}
+	return c, err
+}
+
+func parseCluster(data []byte) (Cluster, error) {
+	var c Cluster
+	if err := json.Unmarshal(data, &c); err != nil {
+		return c, err
+	}
+	return c, c.Validate()
+}
+
+// Save replaces a cluster file in one step.
+func (c Cluster) Save(path string) error {
+	data, err := json.MarshalIndent(c, "", "  ")
+	if err != nil {
+		return err
+	}
+	return disk.ReplaceFile(disk.OS(), path, append(data, '\n'))
+}
+
+// Validate reports the first mistake in c.
+func (c Cluster) Validate() error {
+	switch {
+	case len(c.Hosts) == 0:
+		return errors.New("it lists no hosts")
+	case c.Groups < 0 || c.Groups >= int(DirectoryGroup):
+		return fmt.Errorf("groups must be from 0 to %d", DirectoryGroup-1)
+	case c.Replicas < 0 || c.Replicas > len(c.Hosts):
+		return fmt.Errorf("%d replicas a group need as many hosts, and there are %d", c.Replicas, len(c.Hosts))
+	}
+	ids, addrs := map[afloat.HostID]bool{}, map[string]afloat.HostID{}
+	for _, h := range c.Hosts {
+		if err := h.validate(); err != nil {
+			return err
+		}
+		if ids[h.ID] {
+			return fmt.Errorf("host %d is listed twice", h.ID)
+		}
+		ids[h.ID] = true
+		for _, addr := range h.addresses() {
+			if other, taken := addrs[addr]; taken {
+				return fmt.Errorf("hosts %d and %d both use %s", other, h.ID, addr)
+			}
+			addrs[addr] = h.ID
+		}
+	}
+	return nil
+}
+
+// Host finds a host by its id.
+func (c Cluster) Host(id afloat.HostID) (Host, bool) {
+	if i := slices.IndexFunc(c.Hosts, func(h Host) bool { return h.ID == id }); i >= 0 {
+		return c.Hosts[i], true
+	}
+	return Host{}, false
+}
+
+func (c Cluster) name() string { return cmp.Or(c.Name, "afloat") }
+
+// draft returns the directory that c founds. Its version is 0 until the directory group adopts it.
+func (c Cluster) draft() *Directory {
+	d := &Directory{Cluster: c.name(), Kind: c.Kind}
+	for _, h := range c.Hosts {
+		d.Hosts = append(d.Hosts, h.public())
+	}
+	slices.SortFunc(d.Hosts, byID)
+	replicas := cmp.Or(c.Replicas, min(5, len(d.Hosts)))
+	d.Own = placeDirectory(d.Hosts, min(max(replicas, 3), len(d.Hosts)))
+	d.Groups = Place(d.Hosts, c.Groups, replicas)
+	return d
+}
+
+func (h Host) validate() error {
+	if h.ID == 0 || h.Admin == "" {
+		return errors.New("every host needs an id above 0, and an admin address")
+	}
+	for _, addr := range h.addresses() {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return fmt.Errorf("host %d: %w", h.ID, err)
+		}
+	}
+	return nil
+}
+
+func (h Host) addresses() []string {
+	return slices.DeleteFunc([]string{h.Raft, h.Client, h.Admin}, func(addr string) bool { return addr == "" })
+}
+
+// public returns what other machines need to know of h.
+func (h Host) public() Host {
+	h.Data, h.Pidfile = "", ""
+	return h
+}
+
+func byID(a, b Host) int { return cmp.Compare(a.ID, b.ID) }

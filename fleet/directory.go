@@ -1,0 +1,173 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// DirectoryGroup is the group that holds the directory. The application's are numbered from 1.
+const DirectoryGroup afloat.GroupID = 1_000_000
+
+// Directory is what the fleet has agreed on. A value is never changed once it is published.
+type Directory struct {
+	// Version grows with every change. It is 0 for a fleet that is not yet founded.
+	Version uint64 `json:"version"`
+	Cluster string `json:"cluster"`
+	// Kind is the state machine of Groups.
+	Kind string `json:"kind"`
+	// Hosts are in the order of their ids.
+	Hosts []Host `json:"hosts"`
+	// Retired hosts are refused by all, and their ids are never used again.
+	Retired []afloat.HostID `json:"retired,omitempty"`
+	// Own is where the directory itself is held, and Groups[i] is where group i+1 is.
+	Own    Placement   `json:"own"`
+	Groups []Placement `json:"groups"`
+	// Commit is nil until the operator first commits.
+	Commit *Commit `json:"commit,omitempty"`
+}
+
+// Goal is where a rollout takes a host.
+type Goal struct {
+	Release string `json:"release"`
+	Backend string `json:"backend"`
+}
+
+func (g Goal) String() string { return g.Release + " on " + g.Backend }
+
+// Commit records the operator's decision never to go back.
+type Commit struct {
+	Goal Goal `json:"goal"`
+	// Levels are what the groups of each kind are raised to.
+	Levels map[string]afloat.Level `json:"levels"`
+	// Left are the goals that this commit and earlier ones left behind.
+	Left []Goal `json:"left"`
+}
+
+// allows refuses a release or a backend that was left behind. Either may be "".
+func (c *Commit) allows(g Goal) error {
+	if c == nil {
+		return nil
+	}
+	for _, left := range c.Left {
+		gone := ""
+		switch {
+		case g.Release == left.Release && g.Release != c.Goal.Release:
+			gone = g.Release
+		case g.Backend == left.Backend && g.Backend != c.Goal.Backend:
+			gone = g.Backend
+		default:
+			continue
+		}
+		return fmt.Errorf("%w to %s, so there is no way back to %s; nothing was changed", ErrCommitted, c.Goal, gone)
+	}
+	return nil
+}
+
+// Host finds a host by its id.
+func (d *Directory) Host(id afloat.HostID) (Host, bool) {
+	if i, ok := slices.BinarySearchFunc(d.Hosts, Host{ID: id}, byID); ok {
+		return d.Hosts[i], true
+	}
+	return Host{}, false
+}
+
+// Placement finds a group, which may be the directory's own.
+func (d *Directory) Placement(group afloat.GroupID) (Placement, bool) {
+	if p := d.slot(group); p != nil {
+		return *p, true
+	}
+	return Placement{}, false
+}
+
+func (d *Directory) slot(group afloat.GroupID) *Placement {
+	switch {
+	case group == DirectoryGroup:
+		return &d.Own
+	case group >= 1 && group <= afloat.GroupID(len(d.Groups)):
+		return &d.Groups[group-1]
+	}
+	return nil
+}
+
+// all returns every group, the directory's last.
+func (d *Directory) all() []Placement { return append(slices.Clip(d.Groups), d.Own) }
+
+// heldBy returns the groups that a host holds, the directory's too.
+func (d *Directory) heldBy(host afloat.HostID) []Placement {
+	var held []Placement
+	for _, p := range d.all() {
+		if p.Has(host) {
+			held = append(held, p)
+		}
+	}
+	return held
+}
+
+func (d *Directory) hostIDs() []afloat.HostID {
+	ids := make([]afloat.HostID, len(d.Hosts))
+	for i, h := range d.Hosts {
+		ids[i] = h.ID
+	}
+	return ids
+}
+
+func (d *Directory) isRetired(host afloat.HostID) bool { return slices.Contains(d.Retired, host) }
+
+// member finds a host, or says why there is none.
+func (d *Directory) member(id afloat.HostID) (Host, error) {
+	h, ok := d.Host(id)
+	switch {
+	case d.isRetired(id):
+		return h, retiredError(id)
+	case !ok:
+		return h, fmt.Errorf("%w: the fleet has no host %d", ErrRefused, id)
+	}
+	return h, nil
+}
+
+func retiredError(id afloat.HostID) error {
+	return fmt.Errorf("host %d: %w; to use its machine again, give it a new id and an empty folder", id, ErrRetired)
+}
+
+// next returns a copy to change, with the next version.
+func (d *Directory) next() *Directory {
+	next := *d
+	next.Version++
+	next.Hosts, next.Retired, next.Groups = slices.Clone(d.Hosts), slices.Clone(d.Retired), slices.Clone(d.Groups)
+	return &next
+}
+
+// validate checks what the rest of the package relies on. Every directory that
+// comes from a disk or from the network goes through it.
+func (d *Directory) validate() error {
+	for i, h := range d.Hosts {
+		if h.ID == 0 || (i > 0 && d.Hosts[i-1].ID >= h.ID) {
+			return errors.New("the directory's hosts are out of order")
+		}
+	}
+	for i, p := range d.all() {
+		want := afloat.GroupID(i + 1)
+		if i == len(d.Groups) {
+			want = DirectoryGroup
+		}
+		if p.Group != want || len(p.Hosts) == 0 {
+			return fmt.Errorf("%s is not placed", groupName(want))
+		}
+		for j, id := range p.Hosts {
+			if _, ok := d.Host(id); !ok || slices.Contains(p.Hosts[:j], id) {
+				return fmt.Errorf("%s is placed on host %d, which is unknown or named twice", groupName(want), id)
+			}
+		}
+	}
+	return nil
+}
+
+func groupName(group afloat.GroupID) string {
+	if group == DirectoryGroup {
+		return "the directory"
+	}
+	return fmt.Sprintf("group %d", group)
+}

@@ -1,0 +1,142 @@
+// Package fleet turns hosts into a cluster that one operator can run: it places
+// groups, keeps a directory of them, serves an admin API, and rolls every host
+// to a new release and backend, or back. It works for any state machine.
+//
+// Each host process calls [Start], and gets an [Agent]. Operators use a [Client].
+//
+// # What it guarantees
+//
+// Nothing here is on the data path. The directory is one ordinary group, and
+// every host keeps a copy of it on disk. While it is down, hosts restart and
+// serve, and only changes to the fleet wait.
+//
+// Whoever changes the fleet first takes the directory's one [Claim], by
+// compare-and-swap. Hosts check each order against it, so a driver that was
+// superseded cannot act, whatever the clocks do. A driver keeps no state of its
+// own: it reads the fleet and does what is missing, so it can be killed anywhere
+// and run again.
+//
+// A host is restarted only while every other voter of each of its groups is
+// healthy. No host accepts a command line or a binary: an order can only name a
+// release that was installed beforehand.
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Reasons for which an operation is refused. Each comes wrapped with its remedy.
+var (
+	// ErrClaimed means that another driver is at work.
+	ErrClaimed = errors.New("another driver is changing the fleet")
+	// ErrSuperseded means that another driver has taken over from this one.
+	ErrSuperseded = errors.New("another driver has taken over")
+	// ErrPaused means that the operator paused the rollout.
+	ErrPaused = errors.New("the rollout is paused")
+	// ErrCommitted means that the way back was closed by a commit.
+	ErrCommitted = errors.New("the fleet is committed")
+	// ErrRetired means that the host was removed from the fleet.
+	ErrRetired = errors.New("the host is retired")
+	// ErrDenied means that the credential is missing, or does not allow the request.
+	ErrDenied = errors.New("access denied")
+	// ErrRefused means that the request makes no sense as things stand.
+	ErrRefused = errors.New("refused")
+)
+
+// refusals are the errors that trying again will not mend, by their names in the admin API.
+var refusals = map[string]error{
+	"claimed": ErrClaimed, "superseded": ErrSuperseded, "paused": ErrPaused, "committed": ErrCommitted,
+	"retired": ErrRetired, "denied": ErrDenied, "refused": ErrRefused,
+}
+
+// errSlow means that an order was still being carried out when its time ran out.
+var errSlow = errors.New("still under way")
+
+const slowCode = "slow"
+
+// fault is an error as it travels between processes.
+type fault struct {
+	// Code is a key of refusals, slowCode or "". After the last two, trying again may help.
+	Code    string `json:"code,omitempty"`
+	Message string `json:"error"`
+}
+
+func (f *fault) Error() string { return f.Message }
+
+func (f *fault) Unwrap() error {
+	if f.Code == slowCode {
+		return errSlow
+	}
+	return refusals[f.Code]
+}
+
+func faultOf(err error) *fault {
+	for _, code := range sortedKeys(refusals) {
+		if errors.Is(err, refusals[code]) {
+			return &fault{Code: code, Message: err.Error()}
+		}
+	}
+	if errors.Is(err, errSlow) {
+		return &fault{Code: slowCode, Message: err.Error()}
+	}
+	return &fault{Message: err.Error()}
+}
+
+// final marks an error as a refusal, and leaves its text alone.
+func final(err error) error { return refusal{err} }
+
+type refusal struct{ error }
+
+func (r refusal) Unwrap() []error { return []error{r.error, ErrRefused} }
+
+func isFinal(err error) bool { return err != nil && refusals[faultOf(err).Code] != nil }
+
+// forever is the patience of a wait that only its context ends.
+const forever = time.Duration(1<<63 - 1)
+
+// retry calls try until it succeeds, is refused, or has failed for as long as
+// patience. It asks often at first, and less often the longer it has waited.
+func retry(ctx context.Context, patience time.Duration, try func() error) error {
+	var last error
+	for start := time.Now(); ctx.Err() == nil; _ = sleep(ctx, pollGap(start)) {
+		switch err := try(); {
+		case err == nil:
+			return nil
+		case ctx.Err() != nil: // err only says so
+		case isFinal(err) || time.Since(start) >= patience:
+			return err
+		default:
+			last = err
+		}
+	}
+	if last == nil {
+		return context.Cause(ctx)
+	}
+	return fmt.Errorf("%w: %w", context.Cause(ctx), last)
+}
+
+func pollGap(since time.Time) time.Duration {
+	return min(max(time.Since(since)/8, 10*time.Millisecond), time.Second)
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// nudge wakes whoever waits on a channel of capacity 1, without blocking.
+func nudge(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}

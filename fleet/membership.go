@@ -1,0 +1,340 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// movesAtOnce bounds the groups that are copying a replica at one time.
+const movesAtOnce = 32
+
+// AddHost gives a running host its share of replicas and leaders. If it has
+// enrolled itself, its ID is enough.
+func (c *Client) AddHost(ctx context.Context, h Host, onEvent func(Event)) error {
+	return c.drive(ctx, fmt.Sprintf("add host %d", h.ID), Goal{}, onEvent, func(ctx context.Context, d *driver) error {
+		dir, err := d.welcome(ctx, h)
+		if err != nil {
+			return err
+		}
+		groups := slices.Clone(dir.Groups)
+		newLayout(dir.Hosts, groups).fill(groups, h.ID)
+		spreadLeaders(groups)
+		return d.move(ctx, groups)
+	})
+}
+
+// RemoveHost moves a host's replicas to the others, and retires it. It need not be running.
+func (c *Client) RemoveHost(ctx context.Context, id afloat.HostID, onEvent func(Event)) error {
+	return c.drive(ctx, fmt.Sprintf("remove host %d", id), Goal{}, onEvent, func(ctx context.Context, d *driver) error {
+		s, err := d.surveyAll(ctx)
+		if err != nil {
+			return err
+		}
+		l := newLayout(slices.DeleteFunc(slices.Clone(s.dir.Hosts), func(h Host) bool {
+			return h.ID == id || s.reports[h.ID] == nil
+		}), s.dir.Groups)
+		return d.vacate(ctx, id, l.pick)
+	})
+}
+
+// ReplaceHost gives all of a host's replicas to a running one, and retires it.
+// A host that only lost its disk needs no replacing: start it again, and it heals.
+func (c *Client) ReplaceHost(ctx context.Context, old afloat.HostID, with Host, onEvent func(Event)) error {
+	if old == with.ID {
+		return fmt.Errorf("%w: to renew host %d under its own id, start it with an empty folder", ErrRefused, old)
+	}
+	return c.drive(ctx, fmt.Sprintf("replace host %d", old), Goal{}, onEvent, func(ctx context.Context, d *driver) error {
+		if _, err := d.welcome(ctx, with); err != nil {
+			return err
+		}
+		return d.vacate(ctx, old, func(p Placement) (afloat.HostID, bool) { return with.ID, !p.Has(with.ID) })
+	})
+}
+
+// AddReplica adds a voter to a group, once it has caught up.
+func (c *Client) AddReplica(ctx context.Context, group afloat.GroupID, host afloat.HostID) error {
+	return c.replace(ctx, group, host, func(p Placement) Placement { return p.with(host) })
+}
+
+// RemoveReplica takes a host out of a group. It leaves no fewer than three
+// voters, since fewer cannot outvote an old disk.
+func (c *Client) RemoveReplica(ctx context.Context, group afloat.GroupID, host afloat.HostID) error {
+	return c.replace(ctx, group, host, func(p Placement) Placement { return p.without(host) })
+}
+
+func (c *Client) replace(ctx context.Context, group afloat.GroupID, host afloat.HostID, change func(Placement) Placement) error {
+	dir, err := c.Directory(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := dir.member(host); err != nil {
+		return err
+	}
+	return c.drive(ctx, "change "+groupName(group), Goal{}, nil, func(ctx context.Context, d *driver) error {
+		p, ok := d.known.Load().Placement(group)
+		next := change(p)
+		switch {
+		case !ok:
+			return fmt.Errorf("%w: the fleet has no group %d", ErrRefused, group)
+		case len(next.Hosts) < min(3, len(p.Hosts)):
+			return fmt.Errorf("%w: %s would have fewer than three voters; add a replica first", ErrRefused, groupName(group))
+		}
+		return d.move(ctx, []Placement{next})
+	})
+}
+
+// Transfer makes a host a group's leader, and its preferred one. While the
+// directory is down it does only the first, and leadership will drift back.
+func (c *Client) Transfer(ctx context.Context, group afloat.GroupID, to afloat.HostID) error {
+	s, err := c.surveyAll(ctx)
+	if err != nil {
+		return err
+	}
+	p, _ := s.dir.Placement(group)
+	if !p.Has(to) {
+		return fmt.Errorf("%w: host %d holds no replica of %s", ErrRefused, to, groupName(group))
+	}
+	if s.leads[DirectoryGroup] != nil {
+		if _, err := c.submit(ctx, command{Op: opPrefer, Groups: []afloat.GroupID{group}, Host: Host{ID: to}}); err != nil {
+			return err
+		}
+	}
+	return retry(ctx, c.patience, func() error {
+		st, err := c.leaderOf(ctx, group, p.Hosts)
+		if err != nil || st.Leader == to {
+			return err
+		}
+		return c.order(ctx, st.Leader, "group/transfer", order{Group: group, To: to})
+	})
+}
+
+// welcome enrols a host if need be, and waits until it answers.
+func (d *driver) welcome(ctx context.Context, h Host) (*Directory, error) {
+	if h.Admin != "" {
+		if _, err := d.submit(ctx, command{Op: opEnrol, Host: h}); err != nil {
+			return nil, err
+		}
+	}
+	var dir *Directory
+	err := retry(ctx, d.patience, func() (err error) {
+		if dir, err = d.Directory(ctx); err != nil {
+			return err
+		}
+		if dir.isRetired(h.ID) {
+			return retiredError(h.ID)
+		}
+		r := d.surveyOf(ctx, []afloat.HostID{h.ID}).reports[h.ID]
+		if r == nil {
+			return fmt.Errorf("host %d does not answer; start it first, with a join address", h.ID)
+		}
+		return dir.Commit.allows(Goal{Release: r.Release})
+	})
+	return dir, err
+}
+
+// vacate gives each of a host's replicas to the heir that is picked for it, and retires the host.
+func (d *driver) vacate(ctx context.Context, id afloat.HostID, pick func(Placement) (afloat.HostID, bool)) error {
+	dir := d.known.Load()
+	if _, err := dir.member(id); err != nil && !errors.Is(err, ErrRetired) {
+		return err
+	}
+	groups := dir.all()
+	for i, p := range groups {
+		if !p.Has(id) {
+			continue
+		}
+		heir, ok := pick(p)
+		if !ok {
+			return fmt.Errorf("%w: no running host can take over from host %d in %s; add one, or remove that replica first",
+				ErrRefused, id, groupName(p.Group))
+		}
+		groups[i] = p.without(id).with(heir)
+	}
+	spreadLeaders(groups[:len(dir.Groups)])
+	if err := d.move(ctx, groups); err != nil {
+		return err
+	}
+	_, err := d.submit(ctx, command{Op: opRetire, Epoch: d.epoch, Host: Host{ID: id}})
+	if err == nil {
+		_, err = d.Directory(ctx)
+	}
+	return err
+}
+
+// move takes groups to new placements. It adds voters, records that, and only then
+// removes any, so the directory never names a host that is not a voter, and a group
+// never has fewer voters than it began with. What a killed run left over is removed too.
+func (d *driver) move(ctx context.Context, wanted []Placement) error {
+	s, err := d.surveyAll(ctx)
+	if err != nil {
+		return err
+	}
+	wanted = slices.DeleteFunc(wanted, func(p Placement) bool {
+		placed, _ := s.dir.Placement(p.Group)
+		return slices.Equal(p.Hosts, placed.Hosts) && !s.misplaced(placed)
+	})
+	done := 0
+	for batch := range slices.Chunk(wanted, movesAtOnce) {
+		d.emit(Event{Phase: PhaseMoving, Done: int64(done), Total: int64(len(wanted))})
+		if err := errors.Join(d.paused(), d.moveBatch(ctx, batch)); err != nil {
+			return err
+		}
+		done += len(batch)
+	}
+	d.emit(Event{Phase: PhaseMoving, Done: int64(done), Total: int64(len(wanted))})
+	return nil
+}
+
+func (d *driver) moveBatch(ctx context.Context, batch []Placement) error {
+	before := d.known.Load()
+	each := func(step func(context.Context, Placement, afloat.GroupStatus) error) error {
+		g, ctx := errgroup.WithContext(ctx)
+		for _, p := range batch {
+			was, _ := before.Placement(p.Group)
+			g.Go(func() error { return d.converge(ctx, p, slices.Concat(was.Hosts, p.Hosts), step) })
+		}
+		return g.Wait()
+	}
+	if err := each(d.grow); err != nil {
+		return err
+	}
+	if _, err := d.submit(ctx, command{Op: opPlace, Epoch: d.epoch, Placements: batch}); err != nil {
+		return err
+	}
+	if _, err := d.Directory(ctx); err != nil {
+		return err
+	}
+	return each(d.shrink)
+}
+
+// errAgain says that a step got somewhere, and that more are needed.
+var errAgain = errors.New("not done yet")
+
+// converge repeats a step at the group's leader until it is done. It waits
+// without limit only while the step gets somewhere.
+func (d *driver) converge(ctx context.Context, p Placement, hosts []afloat.HostID,
+	step func(context.Context, Placement, afloat.GroupStatus) error,
+) error {
+	for again := true; again; {
+		err := retry(ctx, d.patience, func() error {
+			st, err := d.leaderOf(ctx, p.Group, hosts)
+			if err == nil {
+				err = step(ctx, p, st)
+			}
+			if again = errors.Is(err, errAgain); again {
+				return nil
+			}
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("%s: %w", groupName(p.Group), err)
+		}
+	}
+	return nil
+}
+
+// grow adds the next missing voter. One at a time works at every level, so in mixed fleets too.
+func (d *driver) grow(ctx context.Context, p Placement, st afloat.GroupStatus) error {
+	for _, id := range p.Hosts {
+		i := slices.IndexFunc(st.Members, func(m afloat.MemberStatus) bool { return m.Host == id })
+		o := order{Epoch: d.epoch, Group: p.Group}
+		switch {
+		case i < 0:
+			o.Add = []afloat.HostID{id}
+		case st.Members[i].Role == roleLearner:
+			o.Promote = []afloat.HostID{id}
+		default:
+			continue
+		}
+		if r := d.surveyOf(ctx, []afloat.HostID{id}).reports[id]; r == nil {
+			return fmt.Errorf("host %d does not answer", id)
+		} else if !r.Supports[st.Kind].Covers(st.Pending) {
+			return final(fmt.Errorf("host %d runs %s, which cannot read level %s", id, r.Release, st.Pending))
+		}
+		// A large snapshot can outlast an order. The learner is up, so the wait goes on.
+		if err := d.order(ctx, st.Leader, "group/change", o); err != nil && !errors.Is(err, errSlow) {
+			return err
+		}
+		return errAgain
+	}
+	return nil
+}
+
+// shrink removes the next member that is not wanted, unless the rest would lack a healthy majority.
+func (d *driver) shrink(ctx context.Context, p Placement, st afloat.GroupStatus) error {
+	var unwanted []afloat.HostID
+	healthy := 0
+	for _, m := range st.Members {
+		if !p.Has(m.Host) {
+			unwanted = append(unwanted, m.Host)
+		} else if m.Healthy {
+			healthy++
+		}
+	}
+	var err error
+	switch {
+	case len(unwanted) == 0:
+		return nil
+	case healthy <= len(p.Hosts)/2:
+		return fmt.Errorf("only %d of the %d voters that would remain are healthy", healthy, len(p.Hosts))
+	case !p.Has(st.Leader):
+		err = d.order(ctx, st.Leader, "group/transfer", order{Epoch: d.epoch, Group: p.Group, To: firstHealthy(st, p)})
+	default:
+		err = d.order(ctx, st.Leader, "group/change", order{Epoch: d.epoch, Group: p.Group, Remove: unwanted[:1]})
+	}
+	if err != nil {
+		return err
+	}
+	return errAgain
+}
+
+func firstHealthy(st afloat.GroupStatus, p Placement) afloat.HostID {
+	for _, id := range p.Hosts {
+		if slices.ContainsFunc(st.Members, func(m afloat.MemberStatus) bool { return m.Host == id && m.Healthy }) {
+			return id
+		}
+	}
+	return 0
+}
+
+// views asks some hosts for their replicas of a group. Those that do not answer, or hold none, are left out.
+func (c *Client) views(ctx context.Context, group afloat.GroupID, hosts []afloat.HostID) map[afloat.HostID]afloat.GroupStatus {
+	hosts = slices.Compact(slices.Sorted(slices.Values(hosts)))
+	dir := c.known.Load()
+	found, errs := make([]afloat.GroupStatus, len(hosts)), make([]error, len(hosts))
+	fanOut(len(hosts), func(i int) {
+		h, _ := dir.Host(hosts[i])
+		errs[i] = c.call(ctx, h, c.timeout, fmt.Sprintf("/v1/groups/%d", group), nil, &found[i])
+	})
+	views := map[afloat.HostID]afloat.GroupStatus{}
+	for i, id := range hosts {
+		if errs[i] == nil {
+			views[id] = found[i]
+		}
+	}
+	return views
+}
+
+// leaderOf returns the leader's view of a group. The leader need not be among hosts, if they know it.
+func (c *Client) leaderOf(ctx context.Context, group afloat.GroupID, hosts []afloat.HostID) (afloat.GroupStatus, error) {
+	views := c.views(ctx, group, hosts)
+	var newest afloat.GroupStatus
+	for _, st := range views { //nolint:gocritic // a handful
+		if st.Leader != 0 && st.Term >= newest.Term {
+			newest = st
+		}
+	}
+	if newest.Leader != 0 && !slices.Contains(hosts, newest.Leader) {
+		views = c.views(ctx, group, []afloat.HostID{newest.Leader})
+	}
+	if st, ok := views[newest.Leader]; ok && st.Leader == newest.Leader {
+		return st, nil
+	}
+	return afloat.GroupStatus{}, errors.New("the group has no leader")
+}

@@ -1,0 +1,166 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// orderTimeout ends an order that has not finished. All are safe to repeat.
+const orderTimeout = 30 * time.Second
+
+// order is the body of every request that changes a host. Each uses a few of its fields.
+type order struct {
+	// Epoch is the driver's claim, or 0 for an operator's own command.
+	Epoch uint64 `json:"epoch,omitzero"`
+	// Boot, unless 0, is the only start of the host that the order is meant for.
+	Boot uint64 `json:"boot,string,omitzero"`
+
+	Release string         `json:"release,omitzero"`
+	Backend string         `json:"backend,omitzero"`
+	Dir     string         `json:"dir,omitzero"`
+	Group   afloat.GroupID `json:"group,omitzero"`
+	To      afloat.HostID  `json:"to,omitzero"`
+
+	Add     []afloat.HostID `json:"add,omitzero"`
+	Promote []afloat.HostID `json:"promote,omitzero"`
+	Remove  []afloat.HostID `json:"remove,omitzero"`
+}
+
+type action func(context.Context, order) error
+
+func (a *Agent) mountOrders() {
+	mount := func(path string, act action) {
+		a.Mount("POST /v1/"+path, OperatorsOnly, answering(func(r *http.Request) (any, error) {
+			var o order
+			if err := readBody(r, maxOrderBytes, &o); err != nil {
+				return nil, err
+			}
+			ctx, cancel := context.WithTimeout(r.Context(), orderTimeout)
+			defer cancel()
+			err := act(ctx, o)
+			if errors.Is(err, afloat.ErrInvalid) || errors.Is(err, afloat.ErrLevel) {
+				err = final(err)
+			} else if errors.Is(err, context.DeadlineExceeded) && ctx.Err() != nil {
+				err = fmt.Errorf("%w: %w", errSlow, err)
+			}
+			return "ok", err
+		}))
+	}
+	for path, act := range a.storageActions() {
+		mount("storage/"+path, a.alone(a.fenced(act)))
+	}
+	for path, act := range map[string]action{
+		"drain":   func(ctx context.Context, _ order) error { return a.host.Drain(ctx) },
+		"undrain": func(ctx context.Context, _ order) error { return a.host.Undrain(ctx) },
+		"vouch":   func(ctx context.Context, _ order) error { return a.host.Vouch(ctx) },
+		"restart": a.restart,
+	} {
+		mount(path, a.alone(a.fenced(act)))
+	}
+	for path, act := range map[string]action{
+		"upgrade":        a.upgrade,
+		"group/transfer": func(ctx context.Context, o order) error { return a.host.Group(o.Group).Transfer(ctx, o.To) },
+		"group/recover":  func(ctx context.Context, o order) error { return a.host.Group(o.Group).Recover(ctx) },
+		"group/change": func(ctx context.Context, o order) error {
+			return a.host.Group(o.Group).Change(ctx, afloat.Change{Add: o.Add, Promote: o.Promote, Remove: o.Remove})
+		},
+	} {
+		mount(path, a.fenced(act))
+	}
+}
+
+// fenced refuses the order of a driver that no longer holds the claim.
+func (a *Agent) fenced(act action) action {
+	return func(ctx context.Context, o order) error {
+		if o.Epoch != 0 {
+			h, err := a.head(ctx)
+			if err == nil {
+				err = h.Claim.admits(o.Epoch)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return act(ctx, o)
+	}
+}
+
+// head reads the directory linearizably, and lets this host's copy catch up with it.
+func (a *Agent) head(ctx context.Context) (head, error) {
+	h, err := a.client.headOnce(ctx)
+	if err == nil {
+		var dir *Directory
+		if dir, err = a.client.directoryAt(ctx, h.Version); err == nil {
+			a.offer(dir)
+		}
+	}
+	return h, err
+}
+
+// alone runs one order at a time, and reports the host as busy from before the
+// claim is checked. So an order that passed its check just before a takeover is
+// seen by the new driver, as Busy or by its effect, however long the host stalls.
+func (a *Agent) alone(act action) action {
+	return func(ctx context.Context, o order) error {
+		a.orders.Lock()
+		defer a.orders.Unlock()
+		if release := a.restarting.Load(); release != nil {
+			return fmt.Errorf("the host is restarting on %s", *release)
+		}
+		a.busy.Store(true)
+		defer a.busy.Store(false)
+		return act(ctx, o)
+	}
+}
+
+// commit returns the fleet's commit as far as this host knows, or nil.
+func (a *Agent) commit() *Commit {
+	if dir := a.offered.Load(); dir != nil {
+		return dir.Commit
+	}
+	return nil
+}
+
+// stillOpen refuses a way back that a commit has closed. A driver's order has
+// just read the directory. An operator's tries to, but does not wait for it:
+// it is the store's floor that keeps an old release out, not this.
+func (a *Agent) stillOpen(ctx context.Context, o order) error {
+	if o.Epoch == 0 {
+		ctx, cancel := context.WithTimeout(ctx, a.client.timeout)
+		defer cancel()
+		_, _ = a.head(ctx)
+	}
+	return a.commit().allows(Goal{Release: o.Release, Backend: o.Backend})
+}
+
+func (a *Agent) restart(ctx context.Context, o order) error {
+	if a.options.Restart == nil || !slices.Contains(a.options.Releases, o.Release) {
+		return notInstalled(a.self.ID, o.Release)
+	}
+	if st, err := a.host.Status(ctx); err != nil || (o.Boot != 0 && o.Boot != st.Boot) {
+		return cmp.Or(err, errors.New("the host has restarted since the order was given"))
+	}
+	if err := a.stillOpen(ctx, o); err != nil {
+		return err
+	}
+	if err := a.host.Drain(ctx); err != nil {
+		return err
+	}
+	if err := a.options.Restart(o.Release); err != nil {
+		return final(errors.Join(err, a.host.Undrain(ctx)))
+	}
+	a.restarting.Store(&o.Release)
+	return nil
+}
+
+func notInstalled(host afloat.HostID, release string) error {
+	return fmt.Errorf("%w: host %d cannot restart itself on release %q; install that under its supervisor, or give a restart command",
+		ErrRefused, host, release)
+}

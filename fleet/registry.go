@@ -1,0 +1,279 @@
+package fleet
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+)
+
+const directoryKind = "afloat.directory"
+
+// DirectoryKind is the directory's state machine. [Start] adds it by itself;
+// tools that open a stopped store need it among their kinds.
+func DirectoryKind() afloat.Kind { return registryKind(func(*Directory) {}) }
+
+func registryKind(publish func(*Directory)) afloat.Kind {
+	return afloat.Kind{Name: directoryKind, Level: 1, New: func(afloat.GroupID) afloat.StateMachine {
+		return &registry{Directory: &Directory{}, publish: publish}
+	}}
+}
+
+// registry is the directory's state machine. Replicas of every release apply
+// its commands, so a new op, or a new meaning for one, needs a new level.
+//
+// The claim is kept beside the directory and not in it: it changes several
+// times a second, and no host should fetch the placement again for that.
+type registry struct {
+	Directory *Directory `json:"directory"`
+	Claim     Claim      `json:"claim"`
+	publish   func(*Directory)
+}
+
+// The ops of a command. Each is safe to repeat.
+const (
+	opAdopt   = "adopt"   // take Directory, if it is newer: at founding, and after a recovery
+	opEnrol   = "enrol"   // add Host
+	opFounded = "founded" // mark Groups as founded
+	opPrefer  = "prefer"  // make Host the preferred leader of Groups
+	opTake    = "take"    // swap in Claim, if the present one is still at Epoch and Claim.Beat
+	opPause   = "pause"   // ask the driver to stop
+
+	// These need the claim, which Epoch proves.
+	opBeat   = "beat"   // replace the claim's progress with Claim's
+	opPlace  = "place"  // record Placements
+	opRetire = "retire" // remove Host for good
+	opCommit = "commit" // record Commit
+)
+
+type command struct {
+	Op         string           `json:"op"`
+	Epoch      uint64           `json:"epoch,omitzero"`
+	Directory  *Directory       `json:"directory,omitzero"`
+	Host       Host             `json:"host,omitzero"`
+	Groups     []afloat.GroupID `json:"groups,omitzero"`
+	Placements []Placement      `json:"placements,omitzero"`
+	Claim      Claim            `json:"claim,omitzero"`
+	Commit     *Commit          `json:"commit,omitzero"`
+}
+
+// head is the answer to every command and query: all but the bulk of the state.
+type head struct {
+	Version uint64  `json:"version"`
+	Claim   Claim   `json:"claim"`
+	Commit  *Commit `json:"commit,omitempty"`
+	Fault   *fault  `json:"fault,omitempty"`
+}
+
+func parseHead(data []byte) (head, error) {
+	var h head
+	if err := json.Unmarshal(data, &h); err != nil {
+		return h, err
+	}
+	if h.Fault != nil {
+		return h, h.Fault
+	}
+	return h, nil
+}
+
+var errNotFounded = errors.New("the fleet is not founded yet: that takes every host that the directory is placed on")
+
+func (r *registry) Apply(entry afloat.Command) []byte {
+	var cmd command
+	err := json.Unmarshal(entry.Data, &cmd)
+	if err == nil {
+		err = r.apply(cmd)
+	}
+	return r.head(err)
+}
+
+func (r *registry) Query([]byte) []byte { return r.head(nil) }
+
+func (r *registry) head(err error) []byte {
+	h := head{Version: r.Directory.Version, Claim: r.Claim, Commit: r.Directory.Commit}
+	if err == nil && h.Version == 0 {
+		err = errNotFounded
+	}
+	if err != nil {
+		h.Fault = faultOf(err)
+	}
+	data, _ := json.Marshal(h) //nolint:errchkjson // plain values
+	return data
+}
+
+func (r *registry) Snapshot() func(io.Writer) error {
+	state := *r // neither part is ever changed in place
+	return func(w io.Writer) error { return json.NewEncoder(w).Encode(state) }
+}
+
+func (r *registry) Restore(from io.Reader) error {
+	var state registry
+	if err := json.NewDecoder(from).Decode(&state); err != nil {
+		return err
+	}
+	if state.Directory == nil {
+		return errors.New("the snapshot holds no directory")
+	}
+	r.Claim = state.Claim
+	if state.Directory.Version == 0 {
+		r.Directory = &Directory{}
+		return nil
+	}
+	return r.install(state.Directory)
+}
+
+func (r *registry) apply(cmd command) error {
+	if cmd.Op == opAdopt {
+		if cmd.Directory == nil || cmd.Directory.Version <= r.Directory.Version {
+			return nil
+		}
+		return r.install(cmd.Directory)
+	}
+	if r.Directory.Version == 0 {
+		return errNotFounded
+	}
+	switch cmd.Op {
+	case opEnrol:
+		return r.enrol(cmd.Host.public())
+	case opFounded:
+		return r.edit(cmd.Groups, func(p Placement) Placement { p.Founded = true; return p })
+	case opPrefer:
+		return r.edit(cmd.Groups, func(p Placement) Placement { return p.preferring(cmd.Host.ID) })
+	case opTake:
+		return r.take(cmd.Epoch, cmd.Claim)
+	case opPause:
+		r.Claim.Paused = true
+		return nil
+	}
+	if err := r.Claim.admits(cmd.Epoch); err != nil {
+		return err
+	}
+	switch cmd.Op {
+	case opBeat:
+		if next := cmd.Claim; next.Beat > r.Claim.Beat { // a beat that was delayed must not undo a later one
+			next.Epoch, next.Driver, next.Paused = r.Claim.Epoch, r.Claim.Driver, r.Claim.Paused
+			r.Claim = next
+		}
+		return nil
+	case opPlace:
+		return r.place(cmd.Placements)
+	case opRetire:
+		return r.retire(cmd.Host.ID)
+	case opCommit:
+		return r.commit(cmd.Commit)
+	}
+	return fmt.Errorf("%w: the directory has no op %q", ErrRefused, cmd.Op)
+}
+
+func (r *registry) install(d *Directory) error {
+	if err := d.validate(); err != nil {
+		return fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	r.Directory = d
+	r.publish(d)
+	return nil
+}
+
+// take is the compare-and-swap. The new claim inherits the old one's wave, whose
+// hosts may be half done.
+func (r *registry) take(epoch uint64, next Claim) error {
+	switch {
+	case r.Claim.Epoch == epoch+1 && r.Claim.Driver == next.Driver:
+		return nil
+	case r.Claim.Epoch != epoch || r.Claim.Beat != next.Beat:
+		return r.Claim.taken()
+	}
+	next.Epoch, next.Hosts = epoch+1, r.Claim.Hosts
+	r.Claim = next
+	return nil
+}
+
+func (r *registry) enrol(h Host) error {
+	known, ok := r.Directory.Host(h.ID)
+	switch {
+	case r.Directory.isRetired(h.ID):
+		return retiredError(h.ID)
+	case ok && known == h:
+		return nil
+	case ok:
+		return fmt.Errorf("%w: the fleet has a host %d already, at %s; choose another id", ErrRefused, h.ID, known.Admin)
+	case h.Raft == "":
+		return fmt.Errorf("%w: host %d needs a raft address", ErrRefused, h.ID)
+	}
+	if err := h.validate(); err != nil {
+		return fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	next := r.Directory.next()
+	next.Hosts = append(next.Hosts, h)
+	slices.SortFunc(next.Hosts, byID)
+	return r.install(next)
+}
+
+// edit changes groups in ways that move no replica, and so need no claim. The
+// order of a group's hosts is also that of its founders, so it is fixed until then.
+func (r *registry) edit(groups []afloat.GroupID, change func(Placement) Placement) error {
+	next, changed := r.Directory.next(), false
+	for _, group := range groups {
+		slot := next.slot(group)
+		if slot == nil {
+			return fmt.Errorf("%w: the fleet has no group %d", ErrRefused, group)
+		}
+		p := change(*slot)
+		switch {
+		case len(p.Hosts) != len(slot.Hosts):
+			return fmt.Errorf("%w: host %d holds no replica of %s", ErrRefused, p.Hosts[0], groupName(group))
+		case !p.Founded:
+			return fmt.Errorf("%s is not founded yet", groupName(group))
+		}
+		changed = changed || !slot.Founded || p.Hosts[0] != slot.Hosts[0]
+		*slot = p
+	}
+	if !changed {
+		return nil
+	}
+	return r.install(next)
+}
+
+func (r *registry) place(placements []Placement) error {
+	next := r.Directory.next()
+	for _, p := range placements {
+		slot := next.slot(p.Group)
+		if slot == nil {
+			return fmt.Errorf("%w: the fleet has no group %d", ErrRefused, p.Group)
+		}
+		p.Founded = true // new members must never take themselves for founders
+		*slot = p
+	}
+	return r.install(next)
+}
+
+func (r *registry) retire(id afloat.HostID) error {
+	if r.Directory.isRetired(id) {
+		return nil
+	}
+	next := r.Directory.next()
+	next.Hosts = slices.DeleteFunc(next.Hosts, func(h Host) bool { return h.ID == id })
+	next.Retired = append(next.Retired, id)
+	return r.install(next) // which refuses while a group is placed on it
+}
+
+func (r *registry) commit(c *Commit) error {
+	last := r.Directory.Commit
+	switch {
+	case c == nil:
+		return fmt.Errorf("%w: the commit is empty", ErrRefused)
+	case last != nil && last.Goal == c.Goal:
+		return nil
+	case last != nil:
+		if err := last.allows(c.Goal); err != nil {
+			return err
+		}
+		c.Left = slices.Concat(last.Left, c.Left)
+	}
+	next := r.Directory.next()
+	next.Commit = c
+	return r.install(next)
+}

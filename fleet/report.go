@@ -1,0 +1,116 @@
+package fleet
+
+import (
+	"context"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// The roles and standings of afloat.MemberStatus that matter here.
+const (
+	roleVoter        = "voter"
+	roleLearner      = "learner"
+	standingProven   = "proven"
+	standingUnproven = "unproven"
+	standingStale    = "stale"
+)
+
+// Report is what one host says of itself. Each group appears in its leader's
+// report, and in a follower's only when something is wrong, so reports stay small.
+type Report struct {
+	afloat.HostStatus
+	// Installed are the releases that it can restart itself on.
+	Installed []string `json:"installed,omitempty"`
+	// Busy means that it is carrying out an order. Restarting names the release that it is about to restart on.
+	Busy       bool   `json:"busy,omitempty"`
+	Restarting string `json:"restarting,omitempty"`
+	// Directory is the version of its copy.
+	Directory uint64 `json:"directory"`
+	// Claim is given by the directory's replicas. It may lag.
+	Claim *Claim `json:"claim,omitempty"`
+	// Led are the groups that it leads. Adrift are its replicas that are not proven, know no leader, or have stopped.
+	Led    []Replica `json:"led,omitempty"`
+	Adrift []Replica `json:"adrift,omitempty"`
+}
+
+// Replica is a host's view of a group, in brief.
+type Replica struct {
+	Group    afloat.GroupID  `json:"group"`
+	Kind     string          `json:"kind"`
+	Leader   afloat.HostID   `json:"leader"`
+	Term     uint64          `json:"term"`
+	Standing string          `json:"standing"`
+	Stopped  string          `json:"stopped,omitempty"`
+	Level    afloat.Level    `json:"level"`
+	Pending  afloat.Level    `json:"pending"`
+	Voters   []afloat.HostID `json:"voters"`
+	Learners []afloat.HostID `json:"learners,omitempty"`
+	// Only a leader knows these: the voters that it cannot rely on, and those that block Pending.
+	Unhealthy []afloat.HostID `json:"unhealthy,omitempty"`
+	Blockers  []afloat.HostID `json:"blockers,omitempty"`
+}
+
+// Report describes this host.
+func (a *Agent) Report(ctx context.Context) (Report, error) { return a.report(ctx, true) }
+
+func (a *Agent) report(ctx context.Context, withPeers bool) (Report, error) {
+	// Busy is read first: an order that ends after this has left its effect by the time that is read.
+	r := Report{Busy: a.busy.Load(), Directory: a.edition.Load().dir.Version}
+	if release := a.restarting.Load(); release != nil {
+		r.Restarting = *release
+	}
+	if a.options.Restart != nil {
+		r.Installed = a.options.Releases
+	}
+	var err error
+	if r.HostStatus, err = a.host.Status(ctx); err != nil {
+		return r, err
+	}
+	if !withPeers {
+		r.Peers = nil
+	}
+	groups, err := a.host.Groups(ctx)
+	for i := range groups {
+		g := &groups[i]
+		switch {
+		case g.Leader == r.ID && g.Stopped == "":
+			r.Led = append(r.Led, briefly(g))
+		case g.Leader == 0 || g.Standing != standingProven || g.Stopped != "":
+			r.Adrift = append(r.Adrift, briefly(g))
+		}
+		if g.Group == DirectoryGroup {
+			r.Claim = a.peekClaim(ctx)
+		}
+	}
+	return r, err
+}
+
+func (a *Agent) peekClaim(ctx context.Context) *Claim {
+	res, err := a.host.Group(DirectoryGroup).Peek(ctx, nil)
+	if err != nil {
+		return nil
+	}
+	h, err := parseHead(res.Data)
+	if err != nil || h.Claim.Epoch == 0 {
+		return nil
+	}
+	return &h.Claim
+}
+
+func briefly(g *afloat.GroupStatus) Replica {
+	r := Replica{
+		Group: g.Group, Kind: g.Kind, Leader: g.Leader, Term: g.Term, Standing: g.Standing, Stopped: g.Stopped,
+		Level: g.Level, Pending: g.Pending, Blockers: g.Blockers,
+	}
+	for _, m := range g.Members {
+		if m.Role == roleLearner {
+			r.Learners = append(r.Learners, m.Host)
+			continue
+		}
+		r.Voters = append(r.Voters, m.Host)
+		if m.Standing != "" && !m.Healthy { // only a leader fills in standings
+			r.Unhealthy = append(r.Unhealthy, m.Host)
+		}
+	}
+	return r
+}

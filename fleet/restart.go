@@ -1,0 +1,181 @@
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"regexp"
+	"strings"
+	"text/template"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// errNotUp marks a restart after which the host did not serve.
+var errNotUp = errors.New("did not come up")
+
+// changeRelease restarts the host on the goal's release. If that does not come
+// up or catch up, the host returns to the one that it ran, and the rollout halts.
+func (j *hostJob) changeRelease(ctx context.Context) error {
+	former := j.report.Release
+	if former == j.goal.Release {
+		return nil
+	}
+	if err := j.awaitSpare(ctx); err != nil {
+		return err
+	}
+	err := j.restartOn(ctx, j.goal.Release)
+	if err == nil {
+		err = j.awaitCaughtUp(ctx)
+	}
+	if !errors.Is(err, errNotUp) {
+		return err
+	}
+	j.failing.Store(true) // no other host starts while this one returns
+	if undo := j.returnTo(ctx, former); undo != nil {
+		return fmt.Errorf("%w; nor could it be returned to %s: %w", err, former, undo)
+	}
+	return fmt.Errorf("%w; it is back on %s, and its log should say why", err, former)
+}
+
+func (j *hostJob) returnTo(ctx context.Context, release string) error {
+	err := retry(ctx, j.patience, func() error {
+		s := j.surveyOf(ctx, j.circle)
+		if j.report = s.reports[j.id]; j.report == nil && j.command == nil {
+			return errors.New("it does not answer, and its supervisor has not brought it back")
+		}
+		if j.report == nil || j.report.Release == release {
+			return nil
+		}
+		return s.spare(j.id, j.held) // it runs, so it may be part of a quorum
+	})
+	if err == nil && (j.report == nil || j.report.Release != release) {
+		err = j.restartOn(ctx, release)
+	}
+	return err
+}
+
+// restartOn returns once the host answers on a release. j.report is nil if it is down already.
+func (j *hostJob) restartOn(ctx context.Context, release string) error {
+	var boot uint64
+	if j.report != nil {
+		boot = j.report.Boot
+		if err := j.drain(ctx); err != nil {
+			_ = j.order(ctx, j.id, "undrain", order{Epoch: j.epoch})
+			return err
+		}
+	}
+	j.emit(Event{Host: j.id, Phase: PhaseRestarting, Detail: release})
+	if j.command != nil {
+		// This is the last moment at which a superseded driver can be stopped.
+		if err := j.beat(ctx, func(*Claim) {}); err != nil {
+			return err
+		}
+		if err := j.runCommand(ctx, release); err != nil {
+			_ = j.order(ctx, j.id, "undrain", order{Epoch: j.epoch})
+			return fmt.Errorf("host %d %w on %s: %w", j.id, errNotUp, release, err)
+		}
+	}
+	var refusal error
+	err := retry(ctx, j.StartTimeout, func() error {
+		r := j.surveyOf(ctx, []afloat.HostID{j.id}).reports[j.id]
+		switch {
+		case r == nil:
+			return errors.New("it does not answer")
+		case r.Boot != boot && r.Release != release:
+			return final(errors.New("it came back on " + r.Release))
+		case r.Boot != boot:
+			j.report = r
+			return nil
+		case j.command == nil && r.Restarting == "":
+			// Sent only to the process that was drained, so a lost reply never restarts the next one.
+			if refusal = j.order(ctx, j.id, "restart", order{Epoch: j.epoch, Release: release, Boot: boot}); isFinal(refusal) {
+				return refusal
+			}
+		}
+		return errors.New("it has not stopped")
+	})
+	if err != nil && ctx.Err() == nil && !isFinal(refusal) {
+		err = fmt.Errorf("host %d %w on %s: %w", j.id, errNotUp, release, err)
+	}
+	return err
+}
+
+// drain has the host give away its leaderships. That can take a while, so it
+// then looks again whether the host can be spared.
+func (j *hostJob) drain(ctx context.Context) error {
+	j.enter(PhaseDraining)
+	err := retry(ctx, j.patience, func() error { return j.order(ctx, j.id, "drain", order{Epoch: j.epoch}) })
+	if err != nil {
+		return err
+	}
+	return retry(ctx, j.patience, func() error { return j.surveyOf(ctx, j.circle).spare(j.id, j.held) })
+}
+
+func (j *hostJob) awaitCaughtUp(ctx context.Context) error {
+	j.enter(PhaseCatchingUp)
+	err := retry(ctx, j.StartTimeout, func() error {
+		s := j.surveyOf(ctx, j.circle)
+		if r := s.reports[j.id]; r != nil && r.Release != j.goal.Release {
+			return final(errors.New("it came back on " + r.Release))
+		}
+		return s.caughtUp(j.id, j.held)
+	})
+	if err != nil && ctx.Err() == nil {
+		err = fmt.Errorf("host %d %w on %s: %w", j.id, errNotUp, j.goal.Release, err)
+	}
+	return err
+}
+
+// restartFields are what a restart command can use.
+type restartFields struct {
+	Host
+	Release string
+}
+
+func parseRestartCommand(text string) (*template.Template, error) {
+	if text == "" {
+		return nil, nil //nolint:nilnil // there is none
+	}
+	t, err := template.New("restart command").Parse(text)
+	if err == nil {
+		err = t.Execute(io.Discard, restartFields{})
+	}
+	if err != nil {
+		return nil, final(err)
+	}
+	return t, nil
+}
+
+// plainWord is what may go from the directory into a shell. A host enrols itself,
+// and must not thereby run commands on the operator's machine.
+var plainWord = regexp.MustCompile(`^([A-Za-z0-9\[][A-Za-z0-9_.:/@%+=\[\]-]*)?$`)
+
+func (j *hostJob) runCommand(ctx context.Context, release string) error {
+	h, _ := j.known.Load().Host(j.id)
+	for _, word := range append(h.addresses(), h.Zone, release) {
+		if !plainWord.MatchString(word) {
+			return fmt.Errorf("%q is not safe to put in a command", word)
+		}
+	}
+	if listed, ok := j.cluster.Host(j.id); ok {
+		h.Data, h.Pidfile = listed.Data, listed.Pidfile
+	}
+	var line strings.Builder
+	if err := j.command.Execute(&line, restartFields{h, release}); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, j.StartTimeout)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, "sh", "-c", line.String()) //nolint:gosec // the operator's own command
+	cmd.WaitDelay = time.Second                                // it may leave the host running with its output open
+	out, err := cmd.CombinedOutput()
+	if err != nil && !errors.Is(err, exec.ErrWaitDelay) {
+		return fmt.Errorf("`%s`: %w: %s", line.String(), err, bytes.TrimSpace(out[max(0, len(out)-400):]))
+	}
+	return nil
+}

@@ -1,0 +1,338 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// Status is the fleet at a glance.
+type Status struct {
+	Cluster string `json:"cluster"`
+	// Healthy means that Problems is empty.
+	Healthy bool `json:"healthy"`
+	// Problems say what is wrong and what to do, the worst first.
+	Problems []string `json:"problems"`
+	// Reversible means that the fleet can still be rolled back.
+	Reversible bool `json:"reversible"`
+	// Next says what the operator would do next, or what is under way.
+	Next string `json:"next"`
+	// Progress counts the hosts that are up, by release and backend.
+	Progress []Tally `json:"progress"`
+	// Rollout is the last claim, if there ever was one.
+	Rollout *Claim  `json:"rollout,omitempty"`
+	Commit  *Commit `json:"commit,omitempty"`
+
+	Hosts  []HostStatus `json:"hosts"`
+	Groups GroupSummary `json:"groups"`
+	// DirectoryLeader is 0 while the directory has none, and the fleet cannot be changed.
+	DirectoryLeader afloat.HostID `json:"directory_leader"`
+	// Elections sums those of the hosts that are up, since each started, by cause.
+	Elections map[string]uint64 `json:"elections"`
+	// Directory is the newest copy that any host holds.
+	Directory *Directory `json:"-"`
+}
+
+// Tally counts the hosts that are at one goal.
+type Tally struct {
+	Goal
+	Hosts int `json:"hosts"`
+}
+
+// HostStatus is one host. Unless it is Up, only ID, Zone, Phase and Error are known.
+type HostStatus struct {
+	ID        afloat.HostID `json:"id"`
+	Zone      string        `json:"zone"`
+	Up        bool          `json:"up"`
+	Release   string        `json:"release"`
+	Authority string        `json:"authority"`
+	Mirror    string        `json:"mirror"`
+	// Phase is set while a driver works on the host.
+	Phase    Phase                `json:"phase,omitempty"`
+	Error    string               `json:"error,omitempty"`
+	Boot     uint64               `json:"boot,string,omitempty"`
+	Replicas afloat.ReplicaCounts `json:"replicas,omitzero"`
+	Storage  afloat.StorageStatus `json:"storage,omitzero"`
+}
+
+// GroupSummary sums up the application's groups. It leaves the directory out.
+type GroupSummary struct {
+	Total      int `json:"total"`
+	Leaderless int `json:"leaderless"`
+	// Degraded groups have a leader, and a voter that they cannot count on.
+	Degraded int `json:"degraded"`
+	// Displaced groups are led by another host than their preferred one.
+	Displaced        int    `json:"displaced"`
+	MinProtocolLevel uint16 `json:"min_protocol_level"`
+	MaxProtocolLevel uint16 `json:"max_protocol_level"`
+	MinAppLevel      uint16 `json:"min_app_level"`
+	MaxAppLevel      uint16 `json:"max_app_level"`
+	// Raising groups have a raise of their level under way, and Blockers are the voters that they wait for.
+	Raising  int             `json:"raising"`
+	Blockers []afloat.HostID `json:"level_blockers,omitempty"`
+	// NeedVouching are the groups that lack a quorum only because the hosts in VouchFor are unproven.
+	NeedVouching []afloat.GroupID `json:"need_vouching,omitempty"`
+	VouchFor     []afloat.HostID  `json:"vouch_for,omitempty"`
+}
+
+// Status asks every host at once. It needs no leader anywhere, and fails only if no host answers.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	s, err := c.surveyAll(ctx)
+	if err != nil {
+		return Status{}, err
+	}
+	return s.status(), nil
+}
+
+func (s *survey) status() Status {
+	st := Status{
+		Cluster: s.dir.Cluster, Directory: s.dir, Commit: s.dir.Commit, Rollout: s.claim(),
+		Groups: s.summary(), Elections: map[string]uint64{},
+	}
+	if lead := s.leads[DirectoryGroup]; lead != nil {
+		st.DirectoryLeader = lead.Leader
+	}
+	tallies := map[Goal]int{}
+	for _, h := range s.dir.Hosts {
+		hs := HostStatus{ID: h.ID, Zone: h.Zone}
+		if st.Rollout != nil {
+			hs.Phase = st.Rollout.Working[h.ID]
+		}
+		if r := s.reports[h.ID]; r != nil {
+			hs.Up, hs.Release, hs.Boot, hs.Replicas = true, r.Release, r.Boot, r.Replicas
+			hs.Authority, hs.Mirror, hs.Storage = r.Storage.Authority, r.Storage.Mirror, r.Storage
+			tallies[Goal{r.Release, r.Storage.Authority}]++
+			for cause, n := range r.Replicas.Elections {
+				st.Elections[cause] += n
+			}
+		} else {
+			hs.Error = s.down[h.ID].Error()
+		}
+		st.Hosts = append(st.Hosts, hs)
+	}
+	for goal, n := range tallies {
+		st.Progress = append(st.Progress, Tally{goal, n})
+	}
+	slices.SortFunc(st.Progress, func(a, b Tally) int { return cmp.Compare(a.String(), b.String()) })
+	st.Reversible = s.reversible(st.Rollout)
+	st.Problems = s.problems(st.Groups)
+	st.Healthy = len(st.Problems) == 0
+	st.Next = s.next(&st)
+	return st
+}
+
+// claim returns the newest that any replica of the directory reported.
+func (s *survey) claim() *Claim {
+	var newest *Claim
+	for _, r := range s.reports {
+		if c := r.Claim; c != nil && (newest == nil || cmp.Or(cmp.Compare(c.Epoch, newest.Epoch), cmp.Compare(c.Beat, newest.Beat)) > 0) {
+			newest = c
+		}
+	}
+	return newest
+}
+
+// reversible is false after a commit until the next rollout begins, and also once
+// anyone has raised a level by other means.
+func (s *survey) reversible(claim *Claim) bool {
+	c := s.dir.Commit
+	if c != nil && (claim == nil || claim.Action != actionForward || claim.Goal == c.Goal) && !s.anyBeyond(c) {
+		return false
+	}
+	return len(s.pinned()) == 0
+}
+
+// anyBeyond reports whether a host runs a release that came after the commit.
+func (s *survey) anyBeyond(c *Commit) bool {
+	for _, r := range s.reports {
+		if r.Release != c.Goal.Release && c.allows(Goal{Release: r.Release}) == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// pinned returns the hosts whose floor is above what the fleet has committed to. They cannot go back.
+func (s *survey) pinned() []afloat.HostID {
+	var hosts []afloat.HostID
+	for _, id := range sortedKeys(s.reports) {
+		for kind, floor := range s.reports[id].Storage.Floors {
+			if !s.dir.Commit.level(kind).Covers(floor) {
+				hosts = append(hosts, id)
+				break
+			}
+		}
+	}
+	return hosts
+}
+
+// level returns what the groups of a kind are committed to. c may be nil.
+func (c *Commit) level(kind string) afloat.Level {
+	if c == nil {
+		return backend.FirstLevel
+	}
+	return c.Levels[kind].Join(backend.FirstLevel)
+}
+
+func (s *survey) summary() GroupSummary {
+	sum := GroupSummary{Total: len(s.dir.Groups)}
+	blockers, vouch := map[afloat.HostID]bool{}, map[afloat.HostID]bool{}
+	for _, p := range s.dir.Groups {
+		view := s.leads[p.Group]
+		if view == nil {
+			sum.Leaderless++
+			if unproven := s.wantsVouching(p); len(unproven) > 0 {
+				sum.NeedVouching = append(sum.NeedVouching, p.Group)
+				mark(vouch, unproven)
+			}
+			if view = s.anyView(p); view == nil {
+				continue
+			}
+		} else {
+			if slices.ContainsFunc(view.Voters, func(id afloat.HostID) bool { return s.unreliable(view, id) != "" }) {
+				sum.Degraded++
+			}
+			if view.Leader != p.Hosts[0] {
+				sum.Displaced++
+			}
+		}
+		if view.Pending != view.Level {
+			sum.Raising++
+			mark(blockers, view.Blockers)
+		}
+		l := view.Level
+		sum.MinProtocolLevel, sum.MaxProtocolLevel = min(cmp.Or(sum.MinProtocolLevel, l.Protocol), l.Protocol), max(sum.MaxProtocolLevel, l.Protocol)
+		sum.MinAppLevel, sum.MaxAppLevel = min(cmp.Or(sum.MinAppLevel, l.App), l.App), max(sum.MaxAppLevel, l.App)
+	}
+	sum.Blockers, sum.VouchFor = sortedKeys(blockers), sortedKeys(vouch)
+	return sum
+}
+
+func mark(set map[afloat.HostID]bool, hosts []afloat.HostID) {
+	for _, id := range hosts {
+		set[id] = true
+	}
+}
+
+// anyView returns what some replica says of a group that has no leader.
+func (s *survey) anyView(p Placement) *Replica {
+	for _, id := range p.Hosts {
+		if r := s.adrift(id, p.Group); r != nil && r.Standing != standingStale {
+			return r
+		}
+	}
+	return nil
+}
+
+// wantsVouching returns a leaderless group's unproven voters, if it has no
+// quorum as they are, and would have one were they proven.
+func (s *survey) wantsVouching(p Placement) []afloat.HostID {
+	view := s.anyView(p)
+	if view == nil {
+		return nil
+	}
+	var unproven []afloat.HostID
+	proven, majority := 0, len(view.Voters)/2+1
+	for _, id := range view.Voters {
+		switch r := s.adrift(id, p.Group); {
+		case r == nil || r.Stopped != "":
+		case r.Standing == standingProven:
+			proven++
+		case r.Standing == standingUnproven:
+			unproven = append(unproven, id)
+		}
+	}
+	if present := proven + len(unproven); present != majority || present == len(view.Voters) {
+		return nil
+	}
+	return unproven
+}
+
+func (s *survey) problems(sum GroupSummary) []string {
+	problems := []string{}
+	note := func(when bool, format string, args ...any) {
+		if when {
+			problems = append(problems, fmt.Sprintf(format, args...))
+		}
+	}
+	note(s.dir.Version == 0, "%v (%s)", errNotFounded, listed("host", s.dir.Own.Hosts))
+	leaderless := slices.DeleteFunc(s.leaderless(), func(g afloat.GroupID) bool { return g == DirectoryGroup })
+	note(len(leaderless) > 0, "no leader: %s", listed("group", leaderless))
+	note(len(sum.NeedVouching) > 0, "no quorum, only for want of vouching: %s; start another of their hosts, or if the disks of %s "+
+		"were not restored from a backup, run `afloat host vouch` on them", listed("group", sum.NeedVouching), listed("host", sum.VouchFor))
+	note(s.leads[DirectoryGroup] == nil, "the directory has no leader (%s): groups serve, but the fleet cannot be changed", listed("host", s.dir.Own.Hosts))
+	if unproven := s.wantsVouching(s.dir.Own); s.leads[DirectoryGroup] == nil {
+		note(len(unproven) > 0, "the directory lacks a quorum only for want of vouching: %s", listed("host", unproven))
+	}
+	var down []afloat.HostID
+	var local []string
+	for _, h := range s.dir.Hosts {
+		if r := s.reports[h.ID]; r == nil {
+			down = append(down, h.ID)
+		} else if trouble := r.trouble(); trouble != "" {
+			local = append(local, fmt.Sprintf("host %d: %s", h.ID, trouble))
+		}
+	}
+	note(len(down) > 0, "down: %s; start or replace", listed("host", down))
+	problems = append(problems, local...)
+	note(sum.Degraded > 0, "%d groups have a voter that is down or behind", sum.Degraded)
+	var misplaced []afloat.GroupID
+	for _, p := range s.dir.all() {
+		if s.misplaced(p) {
+			misplaced = append(misplaced, p.Group)
+		}
+	}
+	note(len(misplaced) > 0, "a change of membership is unfinished in %s; if its command has ended, run it again", listed("group", misplaced))
+	note(len(sum.Blockers) > 0, "%d groups cannot raise their level until it is pinned by %s; repair or replace", sum.Raising, listed("host", sum.Blockers))
+	return problems
+}
+
+// trouble says what is wrong with a host that is up, or returns "".
+func (r *Report) trouble() string {
+	if r.Storage.Mismatch != "" {
+		return "its backends differ: " + r.Storage.Mismatch
+	}
+	if r.Storage.Error != "" {
+		return "its mirror has failed: " + r.Storage.Error
+	}
+	for _, replica := range r.Adrift {
+		if replica.Stopped != "" {
+			return fmt.Sprintf("its replica of %s has stopped: %s", groupName(replica.Group), replica.Stopped)
+		}
+	}
+	return ""
+}
+
+func (s *survey) next(st *Status) string {
+	c := cmp.Or(st.Rollout, &Claim{})
+	rollout := c.Goal != Goal{}
+	again := fmt.Sprintf("run `afloat rollout %s` again", c.Action)
+	if !rollout {
+		again = "run it again"
+	}
+	switch {
+	case c.Held && c.Waves > 0:
+		return fmt.Sprintf("%s to %s is at wave %d of %d, driven by %s; if that has died, %s", c.Action, c.Goal, c.Wave, c.Waves, c.Driver, again)
+	case c.Held:
+		return fmt.Sprintf("%s is under way, driven by %s; if that has died, %s", c.Action, c.Driver, again)
+	case c.Halted != "" && c.Paused:
+		return fmt.Sprintf("%s is paused; %s", c.Action, again)
+	case !st.Healthy:
+		return "mend this first: " + st.Problems[0]
+	case c.Halted != "":
+		return fmt.Sprintf("%s halted (%s); %s", c.Action, c.Halted, again)
+	case !st.Reversible && st.Commit != nil && len(s.belowCommit()) > 0:
+		return "run `afloat rollout commit` again, to raise the remaining groups"
+	case !st.Reversible:
+		return "nothing: the fleet is committed"
+	case len(st.Progress) > 1:
+		return "the fleet is mixed: run `afloat rollout forward`, or `afloat rollout back`"
+	case c.Action == actionForward:
+		return "run `afloat rollout commit` when you trust it, or `afloat rollout back`"
+	}
+	return "run `afloat rollout forward` when a new release is installed"
+}

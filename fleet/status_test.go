@@ -1,0 +1,113 @@
+package fleet
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// restingReports are those of a fleet in which every group is led by its preferred host.
+func restingReports(dir *Directory) map[afloat.HostID]*Report {
+	reports := map[afloat.HostID]*Report{}
+	for _, h := range dir.Hosts {
+		reports[h.ID] = &Report{Directory: dir.Version, HostStatus: afloat.HostStatus{
+			ID: h.ID, Release: "v1", Storage: afloat.StorageStatus{Authority: "flat"},
+		}}
+	}
+	for _, p := range dir.all() {
+		r := reports[p.Hosts[0]]
+		r.Led = append(r.Led, Replica{
+			Group: p.Group, Leader: r.ID, Term: 2, Standing: standingProven, Voters: p.Hosts, Level: backend.FirstLevel, Pending: backend.FirstLevel,
+		})
+	}
+	return reports
+}
+
+func TestOnlyProvenHealthyIdleVotersCountAsSpare(t *testing.T) {
+	dir := Cluster{Hosts: hostsIn(6, 5), Groups: 1}.draft().next()
+	dir.Groups[0].Hosts = []afloat.HostID{2, 3, 4, 5, 6} // host 6 is in group 1 only, and host 1 in the directory only
+	type reports = map[afloat.HostID]*Report
+	for name, c := range map[string]struct {
+		host  afloat.HostID
+		spoil func(reports)
+		want  string
+	}{
+		"at rest":                  {6, func(reports) {}, ""},
+		"itself down":              {6, func(r reports) { delete(r, 6); r[2].Led[0].Unhealthy = []afloat.HostID{6} }, ""},
+		"a stranger down":          {6, func(r reports) { delete(r, 1) }, ""},
+		"down, and not yet missed": {6, func(r reports) { delete(r, 3) }, "host 3, which does not answer"},
+		"behind":                   {6, func(r reports) { r[2].Led[0].Unhealthy = []afloat.HostID{3} }, "has not caught up"},
+		"rebooted":                 {6, func(r reports) { r[3].Adrift = []Replica{{Group: 1, Standing: "unproven"}} }, "is unproven"},
+		"under an old order":       {6, func(r reports) { r[3].Busy = true }, "about to stop"},
+		"about to exit":            {6, func(r reports) { r[3].Restarting = "v2" }, "is restarting"},
+		"no leader":                {6, func(r reports) { r[2].Led = nil }, "group 1 has no leader"},
+		"two voters":               {6, func(r reports) { r[2].Led[0].Voters = []afloat.HostID{2, 6} }, "too few voters"},
+		"the directory counts":     {1, func(r reports) { delete(r, 5) }, "the directory also needs host 5"},
+		"an unrecorded voter": {1, func(r reports) {
+			delete(r, 6)
+			r[2].Led[0].Voters = []afloat.HostID{1, 2, 3, 4, 5, 6}
+		}, "group 1 also needs host 6"},
+	} {
+		all, s := restingReports(dir), newSurvey(dir)
+		c.spoil(all)
+		for _, r := range all {
+			s.add(r)
+		}
+		if err := s.spare(c.host, s.groups()); (err == nil) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("%s: got %v, want %q", name, err, c.want)
+		}
+	}
+}
+
+// standIns serves the reports of 600 hosts, each on its own port. Every nth accepts and never answers.
+func standIns(t testing.TB, nthSilent int) Cluster {
+	c := Cluster{Hosts: hostsIn(600, 5), Groups: 4000}
+	var dir *Directory
+	var reports map[afloat.HostID]*Report
+	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		id, _ := strconv.Atoi(r.Header.Get(hostHeader))
+		switch {
+		case id%nthSilent == 0:
+			<-r.Context().Done()
+		case r.URL.Path == "/v1/report":
+			reply(w, reports[afloat.HostID(id)], nil)
+		default:
+			reply(w, dir, nil)
+		}
+	})
+	servers := make([]*httptest.Server, len(c.Hosts))
+	for i := range servers {
+		servers[i] = httptest.NewUnstartedServer(handler)
+		c.Hosts[i].Admin = servers[i].Listener.Addr().String()
+	}
+	dir = c.draft().next()
+	reports = restingReports(dir)
+	for _, server := range servers {
+		server.Start()
+		t.Cleanup(server.Close)
+	}
+	return c
+}
+
+func BenchmarkStatusOf600Hosts(b *testing.B) {
+	for _, nthSilent := range []int{601, 5} {
+		b.Run(fmt.Sprint("silent=", 600/nthSilent), func(b *testing.B) {
+			file := standIns(b, nthSilent)
+			for b.Loop() {
+				c := newClient(file, nil, ClientOptions{Timeout: time.Second}) // anew, as every command does
+				st, err := c.Status(b.Context())
+				c.Close()
+				if err != nil || st.Progress[0].Hosts != 600-600/nthSilent {
+					b.Fatal(st.Progress, err)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,199 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// Migrate moves one host's store to a backend: mirror, verify, switch. The old
+// backend is kept as the mirror, and naming it is the way back. progress may be nil.
+// If ctx ends, the host goes on by itself.
+func (c *Client) Migrate(ctx context.Context, host afloat.HostID, to string, progress func(afloat.StorageStatus)) error {
+	return c.MigrateInto(ctx, host, to, "", progress)
+}
+
+// MigrateInto is Migrate with the new backend under dir, an absolute path on the host that may be on another disk.
+func (c *Client) MigrateInto(ctx context.Context, host afloat.HostID, to, dir string, progress func(afloat.StorageStatus)) error {
+	return c.migrate(ctx, host, order{Backend: to, Dir: dir}, func(st afloat.StorageStatus) error {
+		if progress != nil {
+			progress(st)
+		}
+		return nil
+	})
+}
+
+// migrate gives the order, and follows it until it is done or watch returns an error.
+func (c *Client) migrate(ctx context.Context, host afloat.HostID, o order, watch func(afloat.StorageStatus) error) error {
+	patience := time.Duration(0) // an operator wants to hear at once of a host that is down
+	if o.Epoch != 0 {
+		patience = c.patience
+	}
+	if err := retry(ctx, patience, func() error { return c.order(ctx, host, "storage/migrate", o) }); err != nil {
+		return err
+	}
+	return c.watchStorage(ctx, host, func(st afloat.StorageStatus) (bool, error) {
+		if err := watch(st); err != nil {
+			return false, err
+		}
+		if st.Authority != o.Backend && st.Target != o.Backend {
+			return false, fmt.Errorf("host %d: someone has called off the migration to %s", host, o.Backend)
+		}
+		return settledOn(st, o.Backend), nil
+	})
+}
+
+// VerifyStorage reads a host's two backends back, and compares them. progress may be nil.
+func (c *Client) VerifyStorage(ctx context.Context, host afloat.HostID, progress func(afloat.StorageStatus)) error {
+	if err := c.order(ctx, host, "storage/verify", order{}); err != nil {
+		return err
+	}
+	return c.watchStorage(ctx, host, func(st afloat.StorageStatus) (bool, error) {
+		if progress != nil {
+			progress(st)
+		}
+		if st.Mirror == "" {
+			return false, fmt.Errorf("host %d: %w", host, afloat.ErrNoMirror)
+		}
+		return st.Stage == afloat.StorageFollowing, nil
+	})
+}
+
+// PauseStorage stops work on a host's mirror, and keeps what was copied.
+func (c *Client) PauseStorage(ctx context.Context, host afloat.HostID) error {
+	return c.order(ctx, host, "storage/pause", order{})
+}
+
+// ResumeStorage undoes PauseStorage.
+func (c *Client) ResumeStorage(ctx context.Context, host afloat.HostID) error {
+	return c.order(ctx, host, "storage/resume", order{})
+}
+
+// AbortStorage gives up a host's migration, if that has not switched.
+func (c *Client) AbortStorage(ctx context.Context, host afloat.HostID) error {
+	return c.order(ctx, host, "storage/abort", order{})
+}
+
+// DropMirror deletes a host's mirror. To go back after that takes a whole new copy.
+func (c *Client) DropMirror(ctx context.Context, host afloat.HostID) error {
+	if err := c.order(ctx, host, "storage/drop", order{}); err != nil {
+		return err
+	}
+	return c.watchStorage(ctx, host, dropped)
+}
+
+// Backup streams a running host's store in the canonical form. It fails if the stream is cut short.
+func (c *Client) Backup(ctx context.Context, host afloat.HostID, w io.Writer) error {
+	h, err := c.find(ctx, host)
+	if err != nil {
+		return err
+	}
+	resp, err := c.open(ctx, h, "/v1/backup", nil)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	_, err = io.Copy(w, resp.Body)
+	return h.wrap(err)
+}
+
+// watchStorage follows a store until done says so, or its mirror can get no further.
+// It rides out a restart of the host, which goes on by itself.
+func (c *Client) watchStorage(ctx context.Context, host afloat.HostID, done func(afloat.StorageStatus) (bool, error)) error {
+	start := time.Now()
+	for sound := start; ; {
+		var st afloat.StorageStatus
+		if err := retry(ctx, c.patience, func() error { return c.get(ctx, host, "/v1/storage", &st) }); err != nil {
+			return err
+		}
+		finished, err := done(st)
+		switch {
+		case finished || err != nil:
+			return err
+		case st.Mismatch != "":
+			return fmt.Errorf("host %d: %w", host, mismatchError(st))
+		case st.Stage == afloat.StoragePaused:
+			return fmt.Errorf("host %d: someone has paused its mirror; run this again to go on", host)
+		case st.Stage != afloat.StorageFailed:
+			sound = time.Now()
+		case time.Since(sound) > c.timeout: // the store tries again by itself
+			return fmt.Errorf("host %d: its mirror has failed, and %s serves on: %s", host, st.Authority, st.Error)
+		}
+		if err := sleep(ctx, min(pollGap(start), 250*time.Millisecond)); err != nil {
+			return err
+		}
+	}
+}
+
+func mismatchError(st afloat.StorageStatus) error {
+	return fmt.Errorf("%w: %s; %s serves on; check the disk, then run `afloat storage abort`", afloat.ErrMismatch, st.Mismatch, st.Authority)
+}
+
+func settledOn(st afloat.StorageStatus, backend string) bool {
+	return st.Authority == backend && st.Target == ""
+}
+
+func dropped(st afloat.StorageStatus) (bool, error) { return st.Stage != afloat.StorageDropping, nil }
+
+// phaseOf returns "" for a stage that is no part of a migration.
+func phaseOf(st afloat.StorageStatus) Phase {
+	return map[afloat.StorageStage]Phase{
+		afloat.StorageCopying: PhaseCopying, afloat.StorageVerifying: PhaseVerifying, afloat.StorageSwitching: PhaseSwitching,
+	}[st.Stage]
+}
+
+func (a *Agent) storageActions() map[string]action {
+	storage := a.host.Storage()
+	plain := func(f func() error) action {
+		return func(context.Context, order) error { return storageError(f()) }
+	}
+	return map[string]action{
+		"pause": plain(storage.Pause), "resume": plain(storage.Resume), "abort": plain(storage.Abort),
+		"verify": plain(storage.Verify), "drop": plain(storage.DropMirror), "shed": a.shed,
+		"migrate": func(ctx context.Context, o order) error {
+			if err := a.stillOpen(ctx, o); err != nil {
+				return err
+			}
+			return storageError(storage.Migrate(o.Backend, o.Dir))
+		},
+	}
+}
+
+// storageError marks a store's refusals as final. A store that has failed stops the host anyway.
+func storageError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return final(err)
+}
+
+func (a *Agent) serveBackup(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "application/octet-stream")
+	out := &steadyWriter{w: w, control: http.NewResponseController(w)}
+	_ = out.control.SetReadDeadline(time.Time{})
+	if err := a.host.Storage().Backup(out); err != nil && !out.begun {
+		reply(w, nil, err)
+	} else if err != nil {
+		a.log.Warn("a backup was cut short", "err", err)
+		panic(http.ErrAbortHandler) // the caller must see a broken stream, not a short one
+	}
+}
+
+// steadyWriter lets a reply take any time, as long as its reader keeps reading.
+type steadyWriter struct {
+	w       io.Writer
+	control *http.ResponseController
+	begun   bool
+}
+
+func (s *steadyWriter) Write(p []byte) (int, error) {
+	s.begun = true
+	if err := s.control.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return 0, err
+	}
+	return s.w.Write(p)
+}

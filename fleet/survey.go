@@ -1,0 +1,246 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// survey is what some hosts said at about one moment.
+type survey struct {
+	dir     *Directory
+	reports map[afloat.HostID]*Report
+	down    map[afloat.HostID]error
+	leads   map[afloat.GroupID]*Replica // by the leader of the highest term
+}
+
+func newSurvey(dir *Directory) *survey {
+	return &survey{
+		dir: dir, reports: map[afloat.HostID]*Report{}, down: map[afloat.HostID]error{}, leads: map[afloat.GroupID]*Replica{},
+	}
+}
+
+// ask adds the reports of the hosts that were not asked yet.
+func (s *survey) ask(ctx context.Context, c *Client, hosts []Host) {
+	hosts = slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return s.reports[h.ID] != nil || s.down[h.ID] != nil })
+	reports, errs := make([]Report, len(hosts)), make([]error, len(hosts))
+	fanOut(len(hosts), func(i int) { errs[i] = c.call(ctx, hosts[i], c.timeout, "/v1/report", nil, &reports[i]) })
+	for i, h := range hosts {
+		if errs[i] != nil {
+			s.down[h.ID] = errs[i]
+		} else {
+			s.add(&reports[i])
+		}
+	}
+}
+
+func (s *survey) add(r *Report) {
+	s.reports[r.ID] = r
+	for i := range r.Led {
+		if lead, last := &r.Led[i], s.leads[r.Led[i].Group]; last == nil || last.Term < lead.Term {
+			s.leads[lead.Group] = lead
+		}
+	}
+}
+
+// surveyOf asks some hosts of the known directory.
+func (c *Client) surveyOf(ctx context.Context, ids []afloat.HostID) *survey {
+	s := newSurvey(c.known.Load())
+	var hosts []Host
+	for _, id := range ids {
+		if h, ok := s.dir.Host(id); ok {
+			hosts = append(hosts, h)
+		}
+	}
+	s.ask(ctx, c, hosts)
+	return s
+}
+
+// surveyAll asks every host, by the newest copy of the directory that any of them holds. It needs no quorum.
+func (c *Client) surveyAll(ctx context.Context) (*survey, error) {
+	s := newSurvey(c.known.Load())
+	hosts := c.cluster.Hosts
+	if s.dir != nil {
+		hosts = s.dir.Hosts
+	}
+	s.ask(ctx, c, hosts)
+	if len(s.reports) == 0 {
+		return nil, fmt.Errorf("none of the %d hosts answers; is the fleet running? %w", len(hosts), s.down[hosts[0].ID])
+	}
+	best := slices.MaxFunc(hosts, func(a, b Host) int { return s.version(a.ID) - s.version(b.ID) })
+	if s.dir == nil || s.reports[best.ID].Directory > s.dir.Version {
+		dir, err := c.newestOf(ctx, []Host{best})
+		if err != nil {
+			return nil, err
+		}
+		s.dir = c.learn(dir)
+	}
+	s.ask(ctx, c, s.dir.Hosts)
+	return s, nil
+}
+
+// version is that of a host's copy of the directory, or -1.
+func (s *survey) version(host afloat.HostID) int {
+	if r := s.reports[host]; r != nil {
+		return int(r.Directory) //nolint:gosec // a count of changes
+	}
+	return -1
+}
+
+// groups returns every group with all the hosts that are placed in it or vote in
+// it. The two differ while a change of membership is half done.
+func (s *survey) groups() []Placement {
+	groups := s.dir.all()
+	for i, p := range groups {
+		if lead := s.leads[p.Group]; lead != nil {
+			for _, id := range lead.Voters {
+				groups[i] = groups[i].with(id)
+			}
+		}
+	}
+	return groups
+}
+
+// misplaced reports whether a group is known to have other members than the directory says.
+func (s *survey) misplaced(p Placement) bool {
+	lead := s.leads[p.Group]
+	return lead != nil && (len(lead.Learners) > 0 || len(lead.Voters) != len(p.Hosts) || len(except(p.Hosts, lead.Voters...)) > 0)
+}
+
+// adrift returns a host's replica of a group, if it reported something wrong with it.
+func (s *survey) adrift(host afloat.HostID, group afloat.GroupID) *Replica {
+	r := s.reports[host]
+	if r == nil {
+		return nil
+	}
+	i, ok := slices.BinarySearchFunc(r.Adrift, group, func(r Replica, g afloat.GroupID) int { return cmp.Compare(r.Group, g) })
+	if !ok {
+		return nil
+	}
+	return &r.Adrift[i]
+}
+
+// unreliable says why a group cannot count on a voter, or returns "". The
+// leader's word is not enough: it takes an election timeout to miss a host.
+func (s *survey) unreliable(lead *Replica, host afloat.HostID) string {
+	r, adrift := s.reports[host], s.adrift(host, lead.Group)
+	switch {
+	case r == nil:
+		return "does not answer"
+	case r.Restarting != "":
+		return "is restarting"
+	case adrift != nil && adrift.Stopped != "":
+		return "has stopped its replica (" + adrift.Stopped + ")"
+	case adrift != nil && adrift.Standing != standingProven:
+		return "is " + adrift.Standing
+	case adrift != nil || slices.Contains(lead.Unhealthy, host):
+		return "has not caught up"
+	}
+	return ""
+}
+
+// spare returns nil if each of a host's groups has a leader, and can count on all its other voters.
+func (s *survey) spare(host afloat.HostID, groups []Placement) error {
+	for _, p := range groups {
+		if !p.Has(host) {
+			continue
+		}
+		lead := s.leads[p.Group]
+		if lead == nil {
+			return fmt.Errorf("host %d cannot be spared: %s has no leader", host, groupName(p.Group))
+		}
+		others := except(lead.Voters, host)
+		if len(others) <= len(lead.Voters)/2 {
+			return final(fmt.Errorf("host %d cannot be spared: %s has too few voters for that; add replicas first", host, groupName(p.Group)))
+		}
+		for _, other := range others {
+			why := s.unreliable(lead, other)
+			if why == "" && (s.reports[other].Busy || s.reports[other].Replicas.Draining) {
+				why = "is drained, so it may be about to stop (undrain it if not)"
+			}
+			if why != "" {
+				return fmt.Errorf("host %d cannot be spared: %s also needs host %d, which %s", host, groupName(p.Group), other, why)
+			}
+		}
+	}
+	return nil
+}
+
+// caughtUp returns nil if each of a host's groups can count on it.
+func (s *survey) caughtUp(host afloat.HostID, groups []Placement) error {
+	r := s.reports[host]
+	if r == nil {
+		return fmt.Errorf("host %d does not answer", host)
+	}
+	for _, p := range groups {
+		lead := s.leads[p.Group]
+		if lead == nil {
+			return fmt.Errorf("%s has no leader", groupName(p.Group))
+		}
+		if why := s.unreliable(lead, host); why != "" && slices.Contains(lead.Voters, host) {
+			return fmt.Errorf("in %s, host %d %s", groupName(p.Group), host, why)
+		}
+	}
+	if r.Replicas.ApplyLag > appliedSlack*uint64(len(groups)) {
+		return fmt.Errorf("host %d has %d entries to apply", host, r.Replicas.ApplyLag)
+	}
+	return nil
+}
+
+// mismatch reports the first host whose backends differ.
+func (s *survey) mismatch() error {
+	for _, id := range sortedKeys(s.reports) {
+		if st := s.reports[id].Storage; st.Mismatch != "" {
+			return final(fmt.Errorf("host %d: %w", id, mismatchError(st)))
+		}
+	}
+	return nil
+}
+
+// leaderless returns the groups for which no host reported as leader.
+func (s *survey) leaderless() []afloat.GroupID {
+	var groups []afloat.GroupID
+	for _, p := range s.dir.all() {
+		if s.leads[p.Group] == nil {
+			groups = append(groups, p.Group)
+		}
+	}
+	return groups
+}
+
+// SafeToStop returns nil if every group of a host can spare it now, or else the reason.
+func (c *Client) SafeToStop(ctx context.Context, host afloat.HostID) error {
+	s, err := c.surveyAll(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := s.dir.member(host); err != nil && !errors.Is(err, ErrRetired) {
+		return err
+	}
+	return s.spare(host, s.groups())
+}
+
+// AwaitLeaders waits until the fleet is founded, every group has a leader, and every host that is up knows it.
+func (c *Client) AwaitLeaders(ctx context.Context) error {
+	return retry(ctx, forever, func() error {
+		s, err := c.surveyAll(ctx)
+		if err != nil {
+			return err
+		}
+		for _, p := range s.dir.all() {
+			if !p.Founded || s.leads[p.Group] == nil {
+				return fmt.Errorf("%s has no leader", groupName(p.Group))
+			}
+			for _, id := range p.Hosts {
+				if s.adrift(id, p.Group) != nil || s.version(id) == 0 {
+					return fmt.Errorf("host %d has not caught up with %s", id, groupName(p.Group))
+				}
+			}
+		}
+		return nil
+	})
+}
