@@ -151,7 +151,7 @@ func reportLatency(b *testing.B, took []time.Duration) {
 }
 
 // BenchmarkSteady times Apply and Sync at 1,250 appends a second over 33 groups,
-// from when each append was due. The control does the same to a plain file.
+// with what falls due meanwhile sharing the next commit. The control is a plain file.
 func BenchmarkSteady(b *testing.B) {
 	const entryBytes, appends, gap = 1024, 40 * 1250, time.Second / 1250
 	pace := func(b *testing.B, write func(n int)) {

@@ -1,0 +1,127 @@
+package pebble
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// With values kept in its tables, Pebble writes this load about five times over.
+func TestInterleavedAppendsAreWrittenLessThanThreeTimes(t *testing.T) {
+	l, _ := simLogs(t, small)
+	for range 400 {
+		for group := range backend.GroupID(33) {
+			l.add(group, 1, 1024)
+		}
+		check(t, l.commit())
+	}
+	if got := l.amplification(); got > 3 {
+		t.Fatalf("%.2f bytes were written for each of payload", got)
+	}
+}
+
+func TestASlowGroupDoesNotPinTheSpaceOfBusyOnes(t *testing.T) {
+	l, _ := simLogs(t, small)
+	check(t, l.churn(800))
+	// How far compactions lag at one moment depends on timing, so go on until one is good.
+	for limit := l.payload / 3; l.DiskBytes() > limit; check(t, l.churn(10)) {
+		if l.payload > 12*limit {
+			t.Fatalf("under 1 MiB of live entries take %d MiB", l.DiskBytes()>>20)
+		}
+	}
+	l.readAll()
+}
+
+func TestOnlyCompactionsBelowLevel0ArePaced(t *testing.T) {
+	l, _ := simLogs(t, small)
+	b := l.Backend.(*instance)
+	compact := func() { check(t, b.db.Compact(context.Background(), headKey, []byte{runPrefix + 1}, false)) }
+	check(t, l.churn(3), b.db.Flush(), l.churn(3))
+	if compact(); l.paced.Load() != 0 {
+		t.Fatalf("%d bytes of the log, flushes or level 0 were paced", l.paced.Load())
+	}
+	for l.paced.Load() == 0 {
+		if l.payload > 64<<20 {
+			t.Fatal("nothing was paced")
+		}
+		for group := range backend.GroupID(33) {
+			l.add(group, 1, 1024)
+		}
+		check(t, l.commit())
+	}
+}
+
+// With compactions stuck, writes must come to wait, and must not wait for ever.
+func TestAFailureWakesAWriterThatWaitsForLevel0(t *testing.T) {
+	l, sim := simLogs(t, small)
+	b := l.Backend.(*instance)
+	sim.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpRead { // only compactions and statistics read
+			<-b.fuse.blown
+		}
+		return nil
+	})
+	result := make(chan error)
+	go func() {
+		var err error
+		for err == nil {
+			l.add(1, 10, 1000)
+			l.add(2, 10, 1000)
+			err = l.commit()
+		}
+		result <- err
+	}()
+	for b.level0.depth.Load() < stopDepth {
+		time.Sleep(time.Millisecond)
+	}
+	b.fuse.blow(syscall.EIO)
+	if err := <-result; !errors.Is(err, syscall.EIO) || l.payload > 32<<20 {
+		t.Fatalf("got %v after %d MiB", err, l.payload>>20)
+	}
+}
+
+// Reclaim reads without the lock. A cut at that moment can put a shorter run
+// under the same first index, which must not be taken for garbage.
+func TestReclaimSparesWhatIsWrittenWhileItLooks(t *testing.T) {
+	entry := func(index uint64) []backend.Entry { return []backend.Entry{{Index: index, Term: 2}} }
+	for name, u := range map[string]backend.Update{
+		"cut":   {Group: 1, Cut: 6, Entries: entry(6)},
+		"erase": {Group: 1, Erase: true, State: &backend.State{Group: 1}, Entries: entry(1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, sim := simLogs(t, small)
+			l.add(1, 5, 10)
+			l.add(1, 5, 10)
+			l.batch.Updates = append(l.batch.Updates, backend.Update{Group: 1, State: &backend.State{Group: 1, Base: backend.Position{Index: 5}}})
+			db := l.Backend.(*instance).db
+			check(t, l.commit(), db.Flush())
+			for !db.Metrics().Table.InitialStatsCollectionComplete || db.Metrics().Table.PendingStatsCollectionCount > 0 {
+				time.Sleep(time.Millisecond)
+			}
+			var interfered atomic.Bool
+			interfere := sync.OnceValue(func() error { return l.Apply(backend.Batch{Updates: []backend.Update{u}}) })
+			sim.SetFault(func(op disk.Op) error {
+				if op.Kind == disk.OpRead && strings.HasSuffix(op.Path, ".sst") {
+					interfered.Store(true)
+					return interfere()
+				}
+				return nil
+			})
+			if must(l.Reclaim()); !interfered.Load() {
+				t.Fatal("Reclaim read nothing")
+			}
+			index := u.Entries[0].Index
+			if got, err := l.Entries(1, index, index, 0); err != nil || got[0].Term != 2 {
+				t.Fatalf("got %v, %v", got, err)
+			}
+		})
+	}
+}

@@ -1,0 +1,197 @@
+package pebble
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// These tests spring the traps that Pebble has when it is used bare.
+
+const simDir = "/instance"
+
+func simLogs(t *testing.T, driver backend.Driver) (*logs, *disk.Sim) {
+	sim := disk.NewSim(1)
+	return newLogs(t, driver, sim, simDir), sim
+}
+
+func openSim(sim *disk.Sim) (backend.Backend, error) {
+	return small.Open(backend.Options{Dir: simDir, Instance: 1, FS: sim, Bulk: sim})
+}
+
+// find returns Pebble's files whose names contain a word, oldest first.
+func find(sim *disk.Sim, word string) (found []disk.Info) {
+	for _, info := range must(sim.List(simDir + "/db")) {
+		if strings.Contains(info.Name, word) && !strings.HasPrefix(info.Name, "marker") {
+			info.Name = filepath.Join(simDir, "db", info.Name)
+			found = append(found, info)
+		}
+	}
+	return found
+}
+
+func newest(sim *disk.Sim, word string) disk.Info {
+	found := find(sim, word)
+	return found[len(found)-1]
+}
+
+// staysDamaged opens twice, since Pebble's own recovery destroys the evidence.
+func staysDamaged(t *testing.T, sim *disk.Sim) {
+	t.Helper()
+	for range 2 {
+		if b, err := openSim(sim); err == nil {
+			t.Fatalf("it opened at sequence %d (%v)", b.Sequence(), b.Close())
+		} else if !errors.Is(err, backend.ErrDamaged) {
+			t.Fatal(err)
+		}
+	}
+}
+
+// Bare Pebble reports success here, if its logger's Fatalf returns.
+func TestAFailedSyncOfTheLogIsReportedAndNotRetried(t *testing.T) {
+	l, sim := simLogs(t, small)
+	var syncs atomic.Int64
+	sim.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpSync && strings.HasSuffix(op.Path, ".log") && syncs.Add(1) == 1 {
+			return syscall.EIO
+		}
+		return nil
+	})
+	l.add(1, 1, 10)
+	if err := l.commit(); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("the sync gave %v", err)
+	}
+	if _, err := l.Entries(1, 1, 1, 0); err == nil || l.Sync() == nil {
+		t.Fatal("it went on")
+	}
+	if check(t, l.Close()); syncs.Load() != 1 {
+		t.Fatalf("the log was synced %d times", syncs.Load())
+	}
+}
+
+// Bare Pebble opens without the rest of the log, unless it has been reopened
+// since its creation and the log goes on into another block of 32 KiB.
+func TestDamageInTheLogBeforeALaterSyncIsReported(t *testing.T) {
+	for _, reopened := range []bool{false, true} {
+		for _, commits := range []int{10, 1000} {
+			t.Run(fmt.Sprintf("reopened=%v,commits=%d", reopened, commits), func(t *testing.T) {
+				l, sim := simLogs(t, Driver())
+				if reopened {
+					check(t, l.Close())
+					l.Backend = must(Driver().Open(l.options))
+				}
+				stale := must(disk.ReadFile(sim, simDir+"/SYNCED"))
+				for range commits {
+					l.add(1, 1, 50)
+					check(t, l.commit())
+				}
+				// The power fails, and takes every write to SYNCED with it.
+				image := sim.Clone()
+				check(t, disk.ReplaceFile(image, simDir+"/SYNCED", stale), image.FlipBit(newest(image, ".log").Name, 600))
+				staysDamaged(t, image)
+			})
+		}
+	}
+}
+
+func TestDamageInTheLastSyncIsReportedUnlessPowerWasLost(t *testing.T) {
+	l, sim := simLogs(t, small)
+	l.add(1, 1, 1000)
+	check(t, l.commit())
+	image := sim.Clone()
+	check(t, image.FlipBit(newest(image, ".log").Name, 600))
+	staysDamaged(t, image)
+}
+
+// Bare Pebble takes this for a torn manifest, and replays the newest log over
+// the tables as they were before the last flush. The head is then up to date.
+func TestDamageInTheManifestLeavesNoHole(t *testing.T) {
+	l, sim := simLogs(t, small)
+	l.add(1, 1, 10)
+	check(t, l.commit(), l.Backend.(*instance).db.Flush())
+	l.add(2, 1, 10)
+	check(t, l.commit(), l.Close())
+	logs, manifest := find(sim, ".log"), newest(sim, "MANIFEST")
+	for _, flushed := range logs[:len(logs)-1] {
+		check(t, sim.Remove(flushed.Name))
+	}
+	check(t, sim.FlipBit(manifest.Name, manifest.Size-1))
+	staysDamaged(t, sim)
+}
+
+// churn writes until a call fails. One group in three is never compacted, so
+// that value files come to be copied.
+func (l *logs) churn(batches int) error {
+	for i := range batches {
+		l.keep = 0
+		l.add(0, 1, 200)
+		l.keep = 20
+		l.add(backend.GroupID(1+i%2), 10, 2000)
+		if err := l.commit(); err != nil {
+			return err
+		}
+		if _, err := l.Reclaim(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Bare Pebble panics, exits or retries for ever, according to the file.
+func TestNoFailingFileEndsTheProcessOrHangsACaller(t *testing.T) {
+	writes := []disk.OpKind{disk.OpCreate, disk.OpWrite, disk.OpSync}
+	for word, kinds := range map[string][]disk.OpKind{
+		".log":     append(writes, disk.OpRename, disk.OpOpen, disk.OpSize),
+		".sst":     append(writes, disk.OpRemove, disk.OpOpen, disk.OpRead),
+		".blob":    append(writes, disk.OpRemove, disk.OpOpen, disk.OpRead),
+		"MANIFEST": {disk.OpWrite, disk.OpSync},
+		"db":       {disk.OpSyncDir},
+	} {
+		for _, kind := range kinds {
+			t.Run(fmt.Sprint(kind, " ", word), func(t *testing.T) {
+				l, sim := simLogs(t, small)
+				sim.SetFault(func(op disk.Op) error {
+					if op.Kind == kind && strings.Contains(filepath.Base(op.Path), word) {
+						return syscall.ENOSPC
+					}
+					return nil
+				})
+				if err := l.churn(5000); !errors.Is(err, syscall.ENOSPC) {
+					t.Fatalf("got %v", err)
+				}
+				check(t, l.Close())
+				sim.SetFault(nil)
+				sim.PowerLoss()
+				if l.Backend = must(openSim(sim)); l.Sequence()+1 < l.batch.Sequence {
+					t.Fatalf("batch %d failed, and it is back at %d", l.batch.Sequence, l.Sequence())
+				}
+				l.readAll()
+			})
+		}
+	}
+}
+
+// Bare Pebble panics on the compaction's goroutine.
+func TestACompactionThatMeetsADamagedValueFileOnlyFails(t *testing.T) {
+	for name, harm := range map[string]func(*disk.Sim, disk.Info) error{
+		"block":   func(sim *disk.Sim, f disk.Info) error { return sim.FlipBit(f.Name, 100) },
+		"footer":  func(sim *disk.Sim, f disk.Info) error { return sim.FlipBit(f.Name, f.Size-1) },
+		"empty":   func(sim *disk.Sim, f disk.Info) error { return must(sim.Create(f.Name)).Close() },
+		"missing": func(sim *disk.Sim, f disk.Info) error { return sim.Remove(f.Name) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, sim := simLogs(t, small)
+			check(t, l.churn(3), l.Backend.(*instance).db.Flush(), harm(sim, newest(sim, valuesSuffix)))
+			if err := l.churn(5000); !errors.Is(err, backend.ErrDamaged) {
+				t.Fatalf("got %v", err)
+			}
+		})
+	}
+}
