@@ -112,13 +112,9 @@ func (b *Budget) SyncEnded(bytes int) time.Duration {
 	took := b.advance() - b.syncStarted
 	b.syncing = false
 	b.window.logBytes += float64(bytes)
-	b.window.observe(took)
+	b.window.seconds += took.Seconds()
+	b.window.squares += took.Seconds() * took.Seconds()
 	return took
-}
-
-func (w *window) observe(took time.Duration) {
-	w.seconds += took.Seconds()
-	w.squares += took.Seconds() * took.Seconds()
 }
 
 // Charge accounts for bulk I/O without waiting. Later spenders wait for it.
@@ -176,9 +172,6 @@ func (b *Budget) advance() time.Duration {
 	b.paid = min(b.paid+rate*(now-b.paidAt).Seconds(), b.charged+rate/200)
 	b.paidAt = now
 	if now-b.window.start >= budgetWindow {
-		if b.stalled(now) {
-			b.window.observe(now - b.syncStarted)
-		}
 		b.adjust(now)
 		b.window = window{start: now}
 	}
@@ -202,10 +195,10 @@ func (b *Budget) adjust(now time.Duration) {
 	// At or below the floor the budget has nothing left to give, so whatever
 	// the latency is then, it is what this disk does.
 	modest := b.bulkRate <= 1.1*b.clamp(0)
-	harmed := false
+	harmed := b.stalled(now)
 	if w.seconds > 0 {
 		latency := w.squares / w.seconds
-		harmed = latency > b.tolerated()
+		harmed = harmed || latency > b.tolerated()
 		switch {
 		case b.resting == 0:
 			b.resting, harmed = latency, false

@@ -88,7 +88,7 @@ func (m *mirror) enter(p phase) {
 // work is one step: pass on the new writes, then go on with the pass.
 func (m *mirror) work(pending bool) (effort, error) {
 	did := rested
-	if m.follow() {
+	if m.follow() || m.phase != resting {
 		did = followed
 	}
 	if err := m.apply(); err != nil {

@@ -73,7 +73,7 @@ func (s *Store) awaitSwitch() {
 	for s.hold != nil && s.hold.replacing != nil {
 		s.settled.Wait()
 	}
-	s.hold = nil
+	s.hold, s.gateUntil = nil, 0
 }
 
 // intend notes whether a switch is pending.
@@ -113,7 +113,7 @@ func (m *mirror) maySwitch() bool {
 	s := m.s
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.blobs.writers == 0 && s.options.Now() >= m.approach.tryAt
+	return s.blobs.writers == 0 && s.asked.verifies == m.asked.verifies && s.options.Now() >= m.approach.tryAt
 }
 
 // nearSwitch ends a pass while a switch is pending: it switches if little is

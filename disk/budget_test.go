@@ -1,0 +1,198 @@
+package disk
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// These tests run on synctest's clock, against a model, so their times are exact.
+
+const mib = 1 << 20
+
+// quotaDisk lets through a tenth of its rate every 100 ms, as a cgroup's limit does.
+type quotaDisk struct {
+	mu        sync.Mutex
+	rate      time.Duration // bytes a second
+	latency   time.Duration
+	busyUntil time.Time
+}
+
+func (d *quotaDisk) transfer(bytes int) {
+	const period = 100 * time.Millisecond
+	d.mu.Lock()
+	if start := time.Now().Truncate(period); d.busyUntil.Before(start) {
+		d.busyUntil = start
+	}
+	d.busyUntil = d.busyUntil.Add(time.Duration(bytes) * time.Second / d.rate)
+	wait := max(time.Until(d.busyUntil.Truncate(period)), 0) + d.latency
+	d.mu.Unlock()
+	time.Sleep(wait)
+}
+
+// tenant is one host on a disk: a log that syncs all the time, and a bulk copy.
+type tenant struct {
+	budget      *Budget
+	copiedBytes atomic.Int64
+	// slow is the time spent in syncs that took over 20 ms.
+	slow atomic.Int64
+}
+
+func enforced(options BudgetOptions) *Budget {
+	began := time.Now()
+	b := NewBudget(options, func() time.Duration { return time.Since(began) })
+	b.Enforce(time.Sleep)
+	return b
+}
+
+// share runs tenants on a disk. Each starts to copy a second after the last, and all copy for a minute.
+func share(t *testing.T, d *quotaDisk, count int, options BudgetOptions, logBytes int) (tenants []*tenant) {
+	synctest.Test(t, func(*testing.T) {
+		var running sync.WaitGroup
+		from := time.Now().Add(time.Duration(count) * time.Second)
+		until := from.Add(time.Minute)
+		for i := range count {
+			h := &tenant{budget: enforced(options)}
+			tenants = append(tenants, h)
+			running.Go(func() {
+				for ; time.Now().Before(until); time.Sleep(10 * time.Millisecond) {
+					h.budget.SyncStarted()
+					d.transfer(logBytes)
+					if took := h.budget.SyncEnded(logBytes); took > 20*time.Millisecond {
+						h.slow.Add(int64(took))
+					}
+				}
+			})
+			running.Go(func() {
+				for time.Sleep(time.Duration(i+1) * time.Second); time.Now().Before(until); {
+					h.budget.Spend(mib)
+					if d.transfer(mib); time.Now().After(from) {
+						h.copiedBytes.Add(mib)
+					}
+				}
+			})
+		}
+		running.Wait()
+	})
+	return tenants
+}
+
+func (h *tenant) mibPerSecond() int64 { return h.copiedBytes.Load() / 60 / mib }
+func (h *tenant) slowPercent() float64 {
+	return 100 * float64(h.slow.Load()) / float64(time.Minute)
+}
+
+func TestTheBudgetFindsMostOfACappedDiskAndSparesTheLog(t *testing.T) {
+	run := func(options BudgetOptions) *tenant {
+		h := share(t, &quotaDisk{rate: 100 * mib, latency: time.Millisecond}, 1, options, 8<<10)[0]
+		t.Logf("%+v: %d MiB/s, the log stalled %.1f%% of the time", options, h.mibPerSecond(), h.slowPercent())
+		return h
+	}
+	if h := run(BudgetOptions{}); h.mibPerSecond() < 75 || h.slowPercent() > 3 {
+		t.Error("with pacing, the copy must get three quarters of the disk and seldom stall the log")
+	}
+	if h := run(BudgetOptions{Off: true}); h.slowPercent() < 50 {
+		t.Error("without pacing there is no harm, so the model proves nothing")
+	}
+	if h := run(BudgetOptions{MaxBytesPerSecond: 4 * mib}); h.mibPerSecond() > 4 {
+		t.Error("the cap was passed")
+	}
+}
+
+func TestBudgetsOnOneDiskShareIt(t *testing.T) {
+	var rates []int64
+	for _, h := range share(t, &quotaDisk{rate: 200 * mib, latency: time.Millisecond}, 5, BudgetOptions{}, 8<<10) {
+		t.Logf("%d MiB/s, the log stalled %.1f%% of the time", h.mibPerSecond(), h.slowPercent())
+		if rates = append(rates, h.mibPerSecond()); h.slowPercent() > 10 {
+			t.Error("together the copies stall the log")
+		}
+	}
+	if slices.Min(rates) < 20 || slices.Max(rates) > 3*slices.Min(rates) {
+		t.Errorf("the shares are %v MiB/s", rates)
+	}
+}
+
+func TestADiskThatIsSlowAtRestIsNotMistakenForHarm(t *testing.T) {
+	h := share(t, &quotaDisk{rate: 1000 * mib, latency: 15 * time.Millisecond}, 1, BudgetOptions{}, 8<<10)[0]
+	if h.mibPerSecond() < 60 { // one chunk at a time can do no more than 66
+		t.Errorf("%d MiB/s", h.mibPerSecond())
+	}
+}
+
+func TestASyncThatHangsHoldsBulkWorkToTheFloorButNeverStopsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := enforced(BudgetOptions{})
+		b.SyncStarted()
+		time.Sleep(20 * time.Millisecond)
+		began := time.Now()
+		for range 81 {
+			b.Spend(mib)
+		}
+		if took := time.Since(began); took < 9900*time.Millisecond || took > 10100*time.Millisecond {
+			t.Errorf("80 MiB took %v at a floor of 8 MiB/s", took)
+		}
+	})
+}
+
+func TestTheFloorRisesWithTheLogSoThatSnapshotsKeepUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := enforced(BudgetOptions{})
+		for i := range 50 { // 50 MiB/s, and ever slower
+			b.SyncStarted()
+			took := time.Duration(1+i*i) * time.Millisecond
+			time.Sleep(took)
+			b.SyncEnded(int(took.Seconds() * 50 * mib))
+			b.Charge(mib)
+		}
+		if b.Rate() < 100*mib {
+			t.Errorf("the budget is %d MiB/s", b.Rate()/mib)
+		}
+	})
+}
+
+func TestAPacedFileIsSyncedEveryMiBAndKeepsTheErrorOfThat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sim, unsynced := NewSim(1), 0
+		var fault error
+		sim.SetFault(func(op Op) error {
+			if op.Kind == OpSync {
+				unsynced = 0
+				return fault
+			}
+			if unsynced += op.Bytes; unsynced > mib {
+				t.Errorf("%d bytes are unsynced", unsynced)
+			}
+			return nil
+		})
+		f, _ := Paced(sim, enforced(BudgetOptions{MaxBytesPerSecond: mib})).Create("/f")
+		began := time.Now()
+		if n, err := f.WriteAt(make([]byte, 4*mib), 0); n != 4*mib || err != nil || time.Since(began) < 3*time.Second {
+			t.Fatalf("wrote %d bytes in %v: %v", n, time.Since(began), err)
+		}
+		fault = syscall.EIO
+		_, err := f.WriteAt([]byte{1}, 0)
+		if fault = nil; !errors.Is(err, syscall.EIO) || !errors.Is(f.Sync(), syscall.EIO) {
+			t.Errorf("a failed sync was forgotten: %v", err)
+		}
+	})
+}
+
+func TestAMeteredFileNeverWaitsButOthersWaitForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, began := enforced(BudgetOptions{MaxBytesPerSecond: mib}), time.Now()
+		for _, active := range []bool{false, true} {
+			f, _ := Metered(NewSim(1), b, func() bool { return active }).Create("/f")
+			if _, err := f.WriteAt(make([]byte, mib), 0); err != nil || time.Since(began) > 0 {
+				t.Fatalf("waited %v: %v", time.Since(began), err)
+			}
+			if b.Spend(0); (time.Since(began) >= time.Second) != active {
+				t.Errorf("active is %v, and the next spender waited %v", active, time.Since(began))
+			}
+		}
+	})
+}

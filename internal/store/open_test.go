@@ -1,0 +1,221 @@
+package store
+
+import (
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+func TestARefusalTouchesNothingAndStatesTheRemedy(t *testing.T) {
+	for _, tc := range []struct {
+		name   string
+		want   error
+		remedy string
+		// prepare gets a running store, and returns the options to open it with next.
+		prepare func(*rig) Options
+	}{
+		{"the old release on a switched store", ErrUnknownBackend, "afloat store rollback --data /data", func(r *rig) Options {
+			r.migrate("twin")
+			r.stopCleanly()
+			return r.oldRelease()
+		}},
+		{"a protocol floor", ErrFloor, `start release "new"`, pinned(backend.Level{Protocol: 2, App: 1})},
+		{"an application floor", ErrFloor, `kind "kv"`, pinned(backend.Level{Protocol: 1, App: 2})},
+		{"a second process", ErrLocked, "stop the host", func(r *rig) Options { return r.options }},
+		{"another host", ErrWrongStore, "host 1", func(r *rig) Options {
+			r.stopCleanly()
+			r.options.Host = 2
+			return r.options
+		}},
+		{"another cluster", ErrWrongStore, `"test"`, func(r *rig) Options {
+			r.stopCleanly()
+			r.options.Cluster = "other"
+			return r.options
+		}},
+		{"a missing record", ErrNotStore, "empty the folder", func(r *rig) Options {
+			r.stopCleanly()
+			r.must(r.disk.Remove("/data/STORE"))
+			return r.options
+		}},
+		{"a damaged record", backend.ErrDamaged, "empty the folder", func(r *rig) Options {
+			r.stopCleanly()
+			r.must(r.disk.FlipBit("/data/STORE", 12))
+			return r.options
+		}},
+		{"a missing authority beside a whole mirror", backend.ErrDamaged, "no fallback", func(r *rig) Options {
+			r.migrate("twin")
+			r.stopCleanly()
+			r.must(disk.RemoveAll(r.disk, r.current().authority.dir("/data")))
+			return r.options
+		}},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			r := started(t)
+			o := tc.prepare(r)
+			before, marks := files(t, r.disk, "/"), files(t, r.runtime, "/")
+			_, err := Open(o)
+			if r.wantErr(err, tc.want); !strings.Contains(err.Error(), tc.remedy) {
+				t.Errorf("%q does not say %q", err, tc.remedy)
+			}
+			if !maps.Equal(before, files(t, r.disk, "/")) || !maps.Equal(marks, files(t, r.runtime, "/")) {
+				t.Error("the refusal changed a file")
+			}
+		})
+	}
+}
+
+func pinned(level backend.Level) func(*rig) Options {
+	return func(r *rig) Options {
+		r.must(r.try(Write{Pins: []Pin{{"kv", level}}}))
+		r.crash(true)
+		return r.oldRelease()
+	}
+}
+
+// copyOf is a backup of the running disk, as a volume snapshot takes it.
+func (r *rig) copyOf() *disk.Sim { return r.disk.Clone() }
+
+func (r *rig) reboot() {
+	r.crash(true)
+	r.runtime = disk.NewSim(0)
+	r.options.RuntimeFS = r.runtime
+}
+
+func TestOnlyADiskThatReachesItsMarkKeepsItsStandings(t *testing.T) {
+	restoredAfter := func(since func(*rig)) func(*rig) {
+		return func(r *rig) {
+			old := r.copyOf()
+			since(r)
+			r.crash(false)
+			r.use(old)
+		}
+	}
+	pin := func(r *rig) { r.must(r.try(Write{Pins: []Pin{{"kv", backend.Level{Protocol: 2, App: 1}}}})) }
+	for _, tc := range []struct {
+		name   string
+		want   backend.Standing
+		happen func(*rig)
+	}{
+		{"a clean stop", backend.Proven, (*rig).stopCleanly},
+		{"a kill", backend.Proven, func(r *rig) { r.crash(false) }},
+		{"a kill after a switch", backend.Proven, func(r *rig) { r.migrate("twin"); r.crash(false) }},
+		{"a copy that has missed nothing", backend.Proven, restoredAfter(func(*rig) {})},
+		{"a reboot", backend.Unproven, (*rig).reboot},
+		{"a reboot and then a kill", backend.Unproven, func(r *rig) { r.reboot(); r.open(); r.crash(false) }},
+		{"a reboot with TrustDisk", backend.Proven, func(r *rig) { r.reboot(); r.options.TrustDisk = true }},
+		{"a damaged mark", backend.Unproven, func(r *rig) { r.crash(false); r.must(r.runtime.FlipBit(markPath(&r.options), 9)) }},
+		{"a forgotten mark", backend.Unproven, func(r *rig) { r.stopCleanly(); r.must(ForgetMark(r.options)) }},
+		{"a declared restore", backend.Stale, func(r *rig) { r.stopCleanly(); r.options.Restored = true }},
+		{"a copy that missed a write", backend.Stale, restoredAfter((*rig).writeSomething)},
+		{"a copy that missed a pin", backend.Stale, restoredAfter(pin)},
+		{"a copy that missed a switch", backend.Stale, restoredAfter(func(r *rig) { r.migrate("twin") })},
+		{"a copy from the last boot", backend.Stale, restoredAfter(func(r *rig) { r.crash(false); r.open() })},
+		{"an old copy with TrustDisk", backend.Stale, func(r *rig) {
+			restoredAfter((*rig).writeSomething)(r)
+			r.options.TrustDisk = true
+		}},
+		{"a copy from another line of boots that got further", backend.Stale, func(r *rig) {
+			fork := r.copyOf()
+			r.churn(10)
+			r.must(r.Migrate("twin", ""))
+			r.drain()
+			further := r.copyOf()
+			r.reboot()
+			r.use(fork)
+			r.open()
+			r.crash(false)
+			r.use(further)
+		}},
+		{"an old copy that an offline tool has worked on", backend.Stale, func(r *rig) {
+			restoredAfter(pin)(r)
+			blind := r.options
+			blind.RuntimeDir = ""
+			r.must(Rollback(blind, "twin"))
+		}},
+		{"a rollback by a tool that cannot see the mark", backend.Proven, func(r *rig) {
+			r.stopCleanly()
+			blind := r.options
+			blind.RuntimeDir = "/elsewhere"
+			r.must(Rollback(blind, "twin"))
+		}},
+		{"a copy from before an offline rollback", backend.Stale, restoredAfter(func(r *rig) {
+			r.crash(false)
+			r.must(Rollback(r.options, "twin"))
+		})},
+		{"an old STORE alone", backend.Stale, func(r *rig) {
+			r.mirrorOnly("twin")
+			old := files(r.t, r.disk, "/data")["/data/STORE"]
+			r.migrate("twin")
+			r.stopCleanly()
+			r.must(disk.ReplaceFile(r.disk, "/data/STORE", []byte(old)))
+		}},
+		{"an old authority alone, with no mark", backend.Stale, func(r *rig) {
+			old := r.copyOf()
+			r.writeSomething()
+			r.stopCleanly()
+			r.must(disk.ReplaceFile(old, "/data/STORE", []byte(files(r.t, r.disk, "/data")["/data/STORE"])))
+			r.reboot()
+			r.use(old)
+		}},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			r := started(t)
+			tc.happen(r)
+			r.open()
+			r.wantStanding(tc.want)
+			r.crash(true)
+			r.options.Restored = false
+			r.open()
+			r.wantStanding(tc.want)
+		})
+	}
+}
+
+// A start that is cut short, and then another, must come to the verdict of one that is not.
+func TestACrashDuringAStartDoesNotChangeTheVerdict(t *testing.T) {
+	for want, happen := range map[backend.Standing]func(*rig){
+		backend.Proven:   func(r *rig) { r.crash(false) },
+		backend.Unproven: (*rig).reboot,
+		backend.Stale: func(r *rig) {
+			old := r.copyOf()
+			r.writeSomething()
+			r.crash(false)
+			r.use(old)
+		},
+	} {
+		r := newRig(t, 1)
+		r.open()
+		r.write(r.create(1, 1, 1))
+		happen(r)
+		var start func(w wreck, depth int)
+		start = func(w wreck, depth int) {
+			r.use(w.disk)
+			r.runtime, r.options.RuntimeFS = w.runtime, w.runtime
+			again := wreckAt(r, 1, 0)
+			r.open()
+			wrecks := again.stop()
+			r.wantStanding(want)
+			for i := range wrecks[:min(depth, 1)*len(wrecks)] {
+				if (i+depth)%2 == 0 {
+					wrecks[i].disk.PowerLoss()
+				}
+				start(wrecks[i], depth-1)
+			}
+		}
+		start(wreck{disk: r.disk, runtime: r.runtime}, 2)
+	}
+}
+
+func TestStoresThatShareAMachineHaveTheirOwnMarks(t *testing.T) {
+	r := started(t)
+	r.stopCleanly()
+	other := r.options
+	other.Dir = "/other"
+	r.openAs(other)
+	r.stopCleanly()
+	r.open()
+	r.wantStanding(backend.Proven)
+}
