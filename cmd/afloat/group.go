@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -43,7 +45,9 @@ func recoverCommand() *cobra.Command {
 		Short: "Revive a group whose majority is gone for good; may lose writes",
 		Long: `Rebuilds a group from the best replica that is left. Writes that it lacks are
 lost, and if the lost hosts return the group may split in two. If they are only
-down, start them instead. After a reboot, try ` + "`afloat host vouch`" + ` first.`,
+down, start them instead. After a reboot, try ` + "`afloat host vouch`" + ` first.
+
+If the directory has lost its majority too, it is recovered first, in the same way.`,
 		Example: `  afloat group recover --cluster cluster.json --group 7 --dry-run
   afloat group recover --cluster cluster.json --group 7`,
 	}
@@ -51,11 +55,13 @@ down, start them instead. After a reboot, try ` + "`afloat host vouch`" + ` firs
 	dryRun := cmd.Flags().Bool("dry-run", false, "say what may be lost, and change nothing")
 	yes := cmd.Flags().Bool("yes", false, "do not ask")
 	return operate(cmd, func(ctx context.Context, op operator) error {
-		plan, err := op.PlanRecovery(ctx, *group)
+		plans, err := planRecoveries(ctx, op, *group)
 		if err != nil {
 			return err
 		}
-		fmt.Fprintln(op.out, plan)
+		for _, plan := range plans {
+			fmt.Fprintln(op.out, plan)
+		}
 		if *dryRun {
 			return nil
 		}
@@ -64,8 +70,38 @@ down, start them instead. After a reboot, try ` + "`afloat host vouch`" + ` firs
 				return err
 			}
 		}
-		return op.conclude(op.Recover(ctx, plan), "Group %d serves again. See `afloat status` for the replicas that it lacks.", *group)
+		for _, plan := range plans {
+			if err := op.Recover(ctx, plan); err != nil {
+				return err
+			}
+		}
+		return op.conclude(nil, "Group %d serves again, on fewer replicas. Give it more with `afloat group add-replica`.", *group)
 	})
+}
+
+// planRecoveries puts the directory first if that has lost its majority too,
+// since a group cannot be changed without it.
+func planRecoveries(ctx context.Context, op operator, group afloat.GroupID) ([]fleet.Recovery, error) {
+	plan, err := op.PlanRecovery(ctx, group)
+	if err != nil || group == fleet.DirectoryGroup {
+		return []fleet.Recovery{plan}, err
+	}
+	for {
+		st, err := op.Status(ctx)
+		if err != nil {
+			return nil, err
+		}
+		own := st.Directory.Own
+		up := slices.DeleteFunc(st.Hosts, func(h fleet.HostStatus) bool { return !h.Up || !own.Has(h.ID) })
+		if len(up) > len(own.Hosts)/2 {
+			return []fleet.Recovery{plan}, nil
+		}
+		if st.DirectoryLeader == 0 {
+			directory, err := op.PlanRecovery(ctx, fleet.DirectoryGroup)
+			return []fleet.Recovery{directory, plan}, err
+		}
+		time.Sleep(100 * time.Millisecond) // a leader without a majority is about to step down
+	}
 }
 
 func groupFlag(cmd *cobra.Command) *afloat.GroupID {

@@ -161,7 +161,7 @@ func create(o Options) (*Cluster, error) {
 	if _, err := s.program(s.Release); err != nil {
 		return nil, err
 	}
-	if s.Ports, err = choosePorts(o.BasePort, hosts); err != nil {
+	if s.Ports, err = ChoosePorts(o.BasePort, hosts); err != nil {
 		return nil, err
 	}
 	// A name of its own keeps this cluster's hosts and marks apart from every other's.
@@ -201,7 +201,7 @@ func (c *Cluster) matches(o Options) error {
 }
 
 func (c *Cluster) describe(id afloat.HostID, zone string) fleet.Host {
-	h := c.setup.Ports.host(id)
+	h := c.setup.Ports.Host(id)
 	h.Zone = cmp.Or(zone, zoneName((int(id)-1)%c.setup.Zones))
 	h.Data, h.Pidfile = c.file(id, ""), c.file(id, ".pid")
 	return h

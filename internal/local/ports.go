@@ -10,17 +10,17 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 )
 
-// ports gives host n three ports: Base+n for clients, and one and two strides
+// Ports gives host n three ports: Base+n for clients, and one and two strides
 // above that for peers and for operators.
-type ports struct {
+type Ports struct {
 	Base   int `json:"base"`
 	Stride int `json:"stride"`
 }
 
-// choosePorts checks that the hosts' ports are free. With base 0 it finds some,
+// ChoosePorts checks that the hosts' ports are free. With base 0 it finds some,
 // below the range from which the system gives out ports to outgoing connections.
-func choosePorts(base, hosts int) (ports, error) {
-	p := ports{Base: base, Stride: (hosts/100 + 1) * 100}
+func ChoosePorts(base, hosts int) (Ports, error) {
+	p := Ports{Base: base, Stride: (hosts/100 + 1) * 100}
 	if base != 0 {
 		return p, p.check(hosts)
 	}
@@ -34,14 +34,15 @@ func choosePorts(base, hosts int) (ports, error) {
 	return p, errors.New("found no free range of ports: stop some other clusters")
 }
 
-func (p ports) host(id afloat.HostID) fleet.Host {
+// Host returns a host with only its id and addresses.
+func (p Ports) Host(id afloat.HostID) fleet.Host {
 	addr := func(strides int) string { return fmt.Sprintf("127.0.0.1:%d", p.Base+strides*p.Stride+int(id)) }
 	return fleet.Host{ID: id, Client: addr(0), Raft: addr(1), Admin: addr(2)}
 }
 
-func (p ports) check(hosts int) error {
+func (p Ports) check(hosts int) error {
 	for id := range afloat.HostID(hosts) {
-		h := p.host(id + 1)
+		h := p.Host(id + 1)
 		for _, addr := range []string{h.Client, h.Raft, h.Admin} {
 			l, err := net.Listen("tcp", addr)
 			if err != nil {

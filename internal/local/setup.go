@@ -28,7 +28,7 @@ type setup struct {
 	Release    string                     `json:"born_on"`
 	Founders   int                        `json:"founders"`
 	Zones      int                        `json:"zones"`
-	Ports      ports                      `json:"ports"`
+	Ports      Ports                      `json:"ports"`
 	HostArgs   []string                   `json:"host_args,omitempty"`
 	ArgsByHost map[afloat.HostID][]string `json:"args_by_host,omitempty"`
 	Env        []string                   `json:"env,omitempty"`
