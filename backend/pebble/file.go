@@ -27,7 +27,7 @@ type file struct {
 // change picks a handle anew for each call: a compaction can become urgent midway.
 func (f *file) change(do func(disk.File) error) {
 	f.files.fuse.change(func() (err error) {
-		if !f.compacted || f.files.level0.urgent() {
+		if !f.compacted || f.files.scheduler.urgent() {
 			return do(f.direct)
 		}
 		if f.paced == nil {

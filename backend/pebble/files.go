@@ -17,11 +17,11 @@ import (
 // files is Pebble's view of its one folder. Changes pass through the fuse.
 // What a write can come to wait for goes to fs, and the rest to bulk.
 type files struct {
-	dir      string
-	fs, bulk disk.FS
-	fuse     *fuse
-	level0   *level0
-	open     sync.Map // of *file
+	dir       string
+	fs, bulk  disk.FS
+	fuse      *fuse
+	scheduler *scheduler
+	open      sync.Map // of *file
 }
 
 func (fsys *files) track(f *file) *file {
@@ -114,7 +114,7 @@ func (fsys *files) Remove(name string) error {
 	fsys.orderMarker(name)
 	through := fsys.fs
 	// Pebble removes these from a goroutine that nothing waits for.
-	if ext := filepath.Ext(name); (ext == ".sst" || ext == valuesSuffix) && !fsys.level0.urgent() {
+	if ext := filepath.Ext(name); (ext == ".sst" || ext == valuesSuffix) && !fsys.scheduler.urgent() {
 		through = fsys.bulk
 	}
 	fsys.fuse.change(func() error {

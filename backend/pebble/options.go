@@ -48,7 +48,7 @@ func (b *instance) engineOptions(s settings) *pebble.Options {
 		LBaseMaxBytes:              16 * memtableBytes,
 		FlushDelayDeleteRange:      time.Minute,
 		L0CompactionThreshold:      4,
-		L0StopWritesThreshold:      math.MaxInt32, // see level0
+		L0StopWritesThreshold:      math.MaxInt32, // see scheduler
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
 	}
 	for level := range o.Levels {
@@ -56,6 +56,7 @@ func (b *instance) engineOptions(s settings) *pebble.Options {
 		o.Levels[level].BlockSize = 16 << 10
 	}
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	o.Experimental.CompactionScheduler = b.scheduler
 	o.Experimental.FileCacheShards = 2
 	o.Experimental.ReadSamplingMultiplier = -1 // reading a log is no reason to rewrite it
 
@@ -77,9 +78,8 @@ func (b *instance) listener() *pebble.EventListener {
 				b.options.Logger.Error("pebble found a damaged file", "path", info.Path)
 			}
 		},
-		FlushEnd:        func(pebble.FlushInfo) { b.level0.changed() },
-		CompactionBegin: b.level0.compactionBegan,
-		CompactionEnd:   b.level0.compactionEnded,
+		CompactionBegin: b.scheduler.compactionBegan,
+		CompactionEnd:   b.scheduler.compactionEnded,
 	}
 }
 

@@ -46,12 +46,12 @@ func Driver(opts ...Option) backend.Driver {
 // instance is an open backend.
 type instance struct {
 	*blobdir.Dir
-	options backend.Options
-	folder  *stamp.Folder
-	files   *files
-	fuse    *fuse
-	level0  *level0
-	values  valuePolicy
+	options   backend.Options
+	folder    *stamp.Folder
+	files     *files
+	fuse      *fuse
+	scheduler *scheduler
+	values    valuePolicy
 
 	// db is used only inside use. gate is held for reading by each use, and for
 	// writing to close db.
@@ -81,10 +81,10 @@ func open(o backend.Options, s settings) (_ *instance, err error) {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
 	b := &instance{
-		options: o, fuse: newFuse(), level0: newLevel0(), dbClosed: make(chan struct{}),
+		options: o, fuse: newFuse(), scheduler: newScheduler(), dbClosed: make(chan struct{}),
 		roster: roster.Roster{}, garbage: map[backend.GroupID]struct{}{},
 	}
-	b.files = &files{dir: filepath.Join(o.Dir, "db"), fs: o.FS, bulk: o.Bulk, fuse: b.fuse, level0: b.level0}
+	b.files = &files{dir: filepath.Join(o.Dir, "db"), fs: o.FS, bulk: o.Bulk, fuse: b.fuse, scheduler: b.scheduler}
 	if b.folder, err = stamp.Claim(o); err != nil {
 		return nil, err
 	}
@@ -94,7 +94,6 @@ func open(o backend.Options, s settings) (_ *instance, err error) {
 			return classify(err)
 		})
 	}
-	go b.watch()
 	if err == nil {
 		err = b.use(b.load)
 	}
@@ -104,6 +103,10 @@ func open(o backend.Options, s settings) (_ *instance, err error) {
 	if err == nil {
 		err = b.folder.Recovered(b.head.commits)
 	}
+	if err != nil {
+		b.fuse.blow(err)
+	}
+	go b.watch()
 	if err != nil {
 		b.release()
 		return nil, err
@@ -131,19 +134,18 @@ func (b *instance) use(f func() error) (err error) {
 	return f()
 }
 
-// watch follows the shape of the tree until the fuse blows, and then closes
-// Pebble at once, which would otherwise retry its compactions for ever.
+// watch runs the scheduler until the fuse blows, and then closes Pebble.
 func (b *instance) watch() {
 	defer close(b.dbClosed)
-	for b.db != nil && b.fuse.err() == nil {
+	for b.fuse.err() == nil {
 		_ = b.use(func() error {
 			metrics := b.db.Metrics()
-			b.level0.setDepth(int(metrics.Levels[0].Sublevels))
 			b.values.observe(metrics)
+			b.scheduler.step(metrics)
 			return nil
 		})
 		select {
-		case <-b.level0.stale:
+		case <-b.scheduler.stale:
 		case <-b.fuse.blown:
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/wal"
@@ -22,7 +21,8 @@ import (
 // with the count that it recovers: the file SYNCED, the witnesses in the log,
 // and the tally in the head.
 
-// prepare readies the folder for Pebble, and learns how much it must recover.
+// prepare learns how much Pebble must recover. Nothing need be synced here:
+// Pebble copies what it recovers into new tables and a new manifest, and syncs those.
 func (b *instance) prepare() error {
 	o, dir := b.options, b.files.dir
 	if o.Create {
@@ -37,20 +37,8 @@ func (b *instance) prepare() error {
 	var newestLog string
 	var newest wal.NumWAL
 	for _, info := range list {
-		number, _, isLog := wal.ParseLogFilename(info.Name)
-		if isLog && number >= newest {
+		if number, _, isLog := wal.ParseLogFilename(info.Name); isLog && number >= newest {
 			newest, newestLog = number, info.Name
-		}
-		// Pebble builds on whatever it can read, and a kill may have left that unsynced.
-		if !o.ReadOnly && (isLog || strings.HasPrefix(info.Name, "MANIFEST-")) {
-			if err := syncFile(o.FS, filepath.Join(dir, info.Name)); err != nil {
-				return err
-			}
-		}
-	}
-	if !o.ReadOnly {
-		if err := o.FS.SyncDir(dir); err != nil {
-			return err
 		}
 	}
 	if newestLog == "" {
@@ -63,14 +51,6 @@ func (b *instance) prepare() error {
 		return err
 	}
 	return b.folder.Raise(commits)
-}
-
-func syncFile(fsys disk.FS, path string) error {
-	f, err := fsys.Edit(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }
 
 // lastWitness returns the most commits that any stamp in a log says were synced.

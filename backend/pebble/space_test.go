@@ -14,7 +14,6 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// With values kept in its tables, Pebble writes this load about five times over.
 func TestInterleavedAppendsAreWrittenLessThanThreeTimes(t *testing.T) {
 	l, _ := simLogs(t, small)
 	for range 400 {
@@ -72,19 +71,26 @@ func TestAFailureWakesAWriterThatWaitsForLevel0(t *testing.T) {
 	result := make(chan error)
 	go func() {
 		var err error
-		for err == nil {
+		for err == nil && l.payload < 32<<20 {
 			l.add(1, 10, 1000)
 			l.add(2, 10, 1000)
 			err = l.commit()
 		}
 		result <- err
 	}()
-	for b.level0.depth.Load() < stopDepth {
+	// Only a writer that waits takes the signal.
+	for b.scheduler.depth.Load() < stopDepth || len(b.scheduler.measured) > 0 {
+		select {
+		case err := <-result:
+			b.fuse.blow(syscall.EIO)
+			t.Fatalf("the writer never waited (%v)", err)
+		default:
+		}
 		time.Sleep(time.Millisecond)
 	}
 	b.fuse.blow(syscall.EIO)
-	if err := <-result; !errors.Is(err, syscall.EIO) || l.payload > 32<<20 {
-		t.Fatalf("got %v after %d MiB", err, l.payload>>20)
+	if err := <-result; !errors.Is(err, syscall.EIO) {
+		t.Fatalf("got %v", err)
 	}
 }
 

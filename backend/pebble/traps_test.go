@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -123,6 +124,38 @@ func TestDamageInTheManifestLeavesNoHole(t *testing.T) {
 		check(t, sim.Remove(flushed.Name))
 	}
 	check(t, sim.FlipBit(manifest.Name, manifest.Size-1))
+	staysDamaged(t, sim)
+}
+
+// Pebble changes three names to move to a new manifest, and syncs once at the end.
+func TestAPowerLossWhileTheManifestChangesLeavesOne(t *testing.T) {
+	l, sim := simLogs(t, small)
+	check(t, l.churn(1), l.Close())
+	var images []*disk.Sim
+	var mu sync.Mutex
+	sim.SetFault(func(op disk.Op) error {
+		if mu.Lock(); op.Kind == disk.OpSyncDir {
+			images = append(images, sim.Clone())
+		}
+		mu.Unlock()
+		return nil
+	})
+	check(t, must(openSim(sim)).Close())
+	for _, image := range images {
+		for seed := range uint64(20) {
+			crashed := image.Clone()
+			crashed.Reseed(seed)
+			crashed.PowerLoss()
+			b, err := openSim(crashed)
+			check(t, err)
+			check(t, b.Close())
+		}
+	}
+}
+
+func TestAMissingValueFileIsFoundAtTheStart(t *testing.T) {
+	l, sim := simLogs(t, small)
+	check(t, l.churn(1), l.Backend.(*instance).db.Flush(), l.Close(), sim.Remove(newest(sim, valuesSuffix).Name))
 	staysDamaged(t, sim)
 }
 

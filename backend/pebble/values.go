@@ -7,8 +7,10 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
-	"math"
 	"math/bits"
+	"slices"
+	"strconv"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -36,9 +38,7 @@ const (
 type valuePolicy struct {
 	// slackBytes of dead values are tolerated however few are live.
 	slackBytes uint64
-	// checked means that checkValueFiles has passed.
-	checked  atomic.Bool
-	wasteful atomic.Bool
+	wasteful   atomic.Bool
 }
 
 // observe turns copying on while most values are dead, as happens when slow
@@ -50,53 +50,34 @@ func (p *valuePolicy) observe(m *pebble.Metrics) {
 
 func (p *valuePolicy) current() pebble.ValueSeparationPolicy {
 	depth := valuesDepth
-	if !p.checked.Load() {
-		depth = math.MaxInt32
-	} else if p.wasteful.Load() {
+	if p.wasteful.Load() {
 		depth = 1
 	}
 	return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 64, MaxBlobReferenceDepth: depth, TargetGarbageRatio: 1}
 }
 
-// checkValueFiles makes sure that every value file in use exists. Compactions
-// are running, so it counts only those in use both before and after it looks.
+// checkValueFiles makes sure that every value file in use exists. It runs before
+// any write or compaction, so none is being made.
 func (b *instance) checkValueFiles() error {
-	before, err := valueFilesInUse(b.db)
-	if err != nil {
-		return err
-	}
 	list, err := b.options.FS.List(b.files.dir)
 	if err != nil {
 		return err
 	}
+	present := map[uint64]bool{}
 	for _, info := range list {
-		delete(before, info.Name)
-	}
-	after, err := valueFilesInUse(b.db)
-	for name := range before {
-		if after[name] {
-			return damagedValues(name, "is missing")
+		if number, err := strconv.ParseUint(strings.TrimSuffix(info.Name, valuesSuffix), 10, 64); err == nil {
+			present[number] = true
 		}
 	}
-	b.values.checked.Store(err == nil)
-	return err
-}
-
-func valueFilesInUse(db *pebble.DB) (map[string]bool, error) {
-	levels, err := db.SSTables()
-	numbers := map[uint64]bool{}
-	for _, tables := range levels {
-		for i := range tables {
-			for _, number := range tables[i].GetBlobReferenceFiles() {
-				numbers[uint64(number)] = true
+	levels, err := b.db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		for _, number := range table.GetBlobReferenceFiles() {
+			if !present[uint64(number)] {
+				return damagedValues(fmt.Sprintf("%06d%s", uint64(number), valuesSuffix), "is missing")
 			}
 		}
 	}
-	names := map[string]bool{}
-	for number := range numbers {
-		names[fmt.Sprintf("%06d%s", number, valuesSuffix)] = true
-	}
-	return names, classify(err)
+	return classify(err)
 }
 
 // damagedValues makes an error that Pebble takes for a failed read.

@@ -23,7 +23,7 @@ func (b *instance) write(f func() error) error {
 }
 
 func (b *instance) Apply(batch backend.Batch) error {
-	b.level0.awaitRoom(b.fuse.blown)
+	b.scheduler.awaitRoom(b.fuse.blown)
 	return b.write(func() error {
 		b.mu.Lock()
 		defer b.mu.Unlock()
