@@ -33,8 +33,8 @@ const (
 	MsgSnapshot                       // pull the snapshot whose header is Data; Needs
 	MsgPull                           // send chunk Index of blob Token
 	MsgChunk                          // Data is chunk Index of blob Token; Needs
-	MsgForward                        // propose Entries[0]; Token numbers the attempt
-	MsgForwardReply                   // to attempt Token of the boot in LogTerm: outcome Commit, at Index, with Data
+	MsgForward                        // propose Entries[0]; Index numbers the proposal, and Token the attempt
+	MsgForwardReply                   // to proposal Token of the boot in LogTerm: outcome Commit, at Index, with Data
 
 	// LastType is the highest type that exists.
 	LastType = MsgForwardReply

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/afloat-raft/afloat/backend"
 )
@@ -26,7 +27,7 @@ func refusal(why string) error { return fmt.Errorf("%s (%w)", why, ErrNotApplied
 
 // unknown keeps an error's words, but takes back its claim that nothing was applied.
 func unknown(cause error) error {
-	return fmt.Errorf("%w; the last attempt ended with: %s", ErrUnknown, cause.Error())
+	return fmt.Errorf("%s (%w)", strings.ReplaceAll(cause.Error(), " (not applied)", ""), ErrUnknown)
 }
 
 // NotLeaderError refuses what only the leader can do.

@@ -17,9 +17,9 @@ import (
 // forwarding is a proposal's passage from a follower to a leader, at either end.
 type forwarding struct {
 	// At the follower.
-	attempt uint64
-	sentAt  time.Duration
-	seq     uint64 // of the request id that this replica gave it, or 0
+	number uint64 // of its first attempt, which the answer to any attempt names
+	sentAt time.Duration
+	seq    uint64 // of the request id that this replica gave it, or 0
 
 	// At the leader: the term that it was sent to, which is never 0.
 	term uint64
@@ -44,19 +44,26 @@ var outcomes = []error{nil, ErrResultLost, ErrBusy, ErrLevel, ErrTooOld, ErrInva
 func (p *Proposal) fromFollower() bool { return p.forward != nil && p.forward.term != 0 }
 
 func (r *replica) forwardToLeader(p *Proposal) {
+	r.lastAttempt++
 	if p.forward == nil {
-		p.forward = &forwarding{}
+		p.forward = &forwarding{number: r.lastAttempt}
 	}
 	if !hasID(p.entry.Data) {
 		r.giveID(p)
 	}
-	r.lastAttempt++
-	p.forward.attempt, p.forward.sentAt = r.lastAttempt, r.shard.host.Now
-	r.forwarded = append(r.forwarded, p)
+	p.forward.sentAt = r.shard.host.Now
+	at, _ := r.findForwarded(p.forward.number)
+	r.forwarded = slices.Insert(r.forwarded, at, p)
 
 	m := r.send(r.leader, raft.MsgForward)
-	m.Token, m.Entries = r.lastAttempt, []backend.Entry{p.entry}
+	m.Token, m.Index, m.Entries = r.lastAttempt, p.forward.number, []backend.Entry{p.entry}
 	m.Require(r.kind, p.entry.Level)
+}
+
+func (r *replica) findForwarded(number uint64) (int, bool) {
+	return slices.BinarySearchFunc(r.forwarded, number, func(p *Proposal, number uint64) int {
+		return cmp.Compare(p.forward.number, number)
+	})
 }
 
 // giveID makes this boot of the replica the proposal's client.
@@ -102,7 +109,7 @@ func (r *replica) onForward(m *raft.Message) {
 	if (e.Kind != backend.EntryCommand && e.Kind != backend.EntryCompressed) || len(e.Data) > MaxCommandBytes+maxIDBytes {
 		return
 	}
-	from, boot, attempt := m.From, m.Boot, m.Token
+	from, boot, number := m.From, m.Boot, m.Index
 	r.admit(&Proposal{
 		group: r.group, entry: backend.Entry{Kind: e.Kind, Level: e.Level, Data: e.Data}, forward: &forwarding{term: m.Term},
 		done: func(result Result, err error) {
@@ -112,7 +119,7 @@ func (r *replica) onForward(m *raft.Message) {
 			}
 			r.shard.env.Post(func() {
 				reply := r.send(from, raft.MsgForwardReply)
-				reply.Token, reply.LogTerm = attempt, boot
+				reply.Token, reply.LogTerm = number, boot
 				reply.Commit, reply.Index, reply.Data = uint64(outcome), result.Index, result.Data
 			})
 		},
@@ -135,17 +142,18 @@ func (r *replica) firstSight(m *raft.Message) bool {
 }
 
 func (r *replica) onForwardReply(m *raft.Message) {
-	i, found := slices.BinarySearchFunc(r.forwarded, m.Token, func(p *Proposal, attempt uint64) int {
-		return cmp.Compare(p.forward.attempt, attempt)
-	})
+	i, found := r.findForwarded(m.Token)
 	if !found || m.LogTerm != r.boot || m.Commit >= uint64(len(outcomes)) {
 		return
 	}
-	p := r.forwarded[i]
+	p, outcome := r.forwarded[i], outcomes[m.Commit]
+	if p.ambiguous && errors.Is(outcome, ErrBusy) {
+		return // an earlier attempt may be what keeps the leader busy: ask again later
+	}
 	copy(r.forwarded[1:], r.forwarded[:i]) // it is nearly always the first
 	r.forwarded = dropFront(r.forwarded, 1)
 	r.release(p)
-	p.answer(Result{Data: slices.Clone(m.Data), Index: m.Index}, outcomes[m.Commit])
+	p.answer(Result{Data: slices.Clone(m.Data), Index: m.Index}, outcome)
 }
 
 // send queues a message of this layer's own.

@@ -50,7 +50,7 @@ func (p *Proposal) answer(result Result, err error) {
 type proposals struct {
 	held      []*Proposal // waiting for a leader, the end of a handover, or a level check
 	appended  []*Proposal // in this host's log, oldest first
-	forwarded []*Proposal // with the leader, by attempt
+	forwarded []*Proposal // with the leader, by number
 
 	pendingBytes int
 	forwarder
