@@ -1,0 +1,70 @@
+package raft
+
+import (
+	"testing"
+	"time"
+)
+
+func TestASilentLeaderIsReplacedInOneElection(t *testing.T) {
+	w := newWorld(t, 5)
+	w.elect(1)
+	w.pass(time.Second)
+	w.only(2, 3, 4, 5)
+	w.pass(1200 * time.Millisecond)
+	w.expect(w.leader() > 1 && w.at(w.leader()).term == 2, "the next term has a leader")
+	w.expect(!w.at(1).Leads(), "the old leader has stepped down")
+}
+
+func TestAClosedConnectionStartsTheElectionAtOnce(t *testing.T) {
+	w := newWorld(t, 5)
+	w.elect(1)
+	w.only(2, 3, 4, 5)
+	for host := id(2); host <= 5; host++ {
+		w.at(host).PeerDown(1)
+	}
+	w.pass(10 * time.Millisecond)
+	w.expect(w.leader() > 1 && w.at(w.leader()).term == 2, "the next term has a leader")
+}
+
+func TestAWrongHintOrACutOffFollowerDisturbsNobody(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.at(2).PeerDown(1)
+	w.pass(time.Second)
+	w.only(1, 2)
+	w.pass(5 * time.Second)
+	w.heal()
+	w.pass(time.Second)
+	w.expect(w.at(3).leader == 1 && w.at(3).term == 1, "leader and term are as they were")
+}
+
+func TestALeaderWithAStalledDiskHandsOverOnlyToAFitterHost(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	for _, m := range w.members {
+		m.host.Fitness = Stalled
+	}
+	w.pass(time.Second)
+	for _, m := range w.members {
+		m.host.Leaving = true
+	}
+	w.pass(3 * time.Second)
+	w.expect(w.at(1).Leads() && w.at(1).term == 1, "leadership does not circulate while all are slow")
+
+	w.at(1).stalled = true
+	w.propose(1, "x")
+	w.at(3).host.Fitness, w.at(3).host.Leaving = Fit, false
+	w.pass(300 * time.Millisecond)
+	w.expect(w.leader() == 3, "the healthy follower takes over")
+}
+
+func TestAHandoverThatCannotFinishLetsWritesGoOn(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.alsoHold(MsgTakeOver)
+	w.expect(w.at(1).HandOver(2), "the handover starts")
+	w.pass(20 * time.Millisecond)
+	w.expect(!w.at(1).Accepting(), "proposals are held")
+	w.pass(600 * time.Millisecond)
+	w.expect(w.at(1).Accepting(), "and are taken again")
+}

@@ -1,0 +1,108 @@
+package raft
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+func (w *world) runOldRelease(host id) {
+	w.at(host).supports = backend.FirstLevel
+	w.restart(host)
+}
+
+// change works at a change until it is done or stuck.
+func (w *world) change(host id, c Change) (progress Progress, err error) {
+	for range 5 {
+		if progress, err = w.at(host).ChangeMembers(c); err != nil || progress == Done {
+			break
+		}
+		w.beat(host)
+	}
+	return progress, err
+}
+
+func TestALevelWaitsForEveryVoterAndNamesTheOneThatBlocks(t *testing.T) {
+	w := newWorld(t, 5)
+	w.runOldRelease(5)
+	w.elect(1)
+	w.at(1).ProposeLevel(levelTwo)
+	w.beat(1)
+	st := w.at(1).Status()
+	w.expect(st.Level == backend.FirstLevel && st.Pending == levelTwo && slices.Equal(st.Blockers, []id{5}), "host 5 blocks")
+	w.expect(w.at(5).commit == w.at(1).log.last, "the old release stores the proposal")
+
+	w.at(5).supports = levelTwo
+	w.restart(5)
+	w.at(5).stalled = true
+	w.beat(1)
+	w.expect(w.at(1).Levels().Active == backend.FirstLevel, "a pin counts only once it is synced")
+	w.at(5).stalled = false
+	w.beat(1)
+	w.expect(w.at(5).Levels().Active == levelTwo, "the level is active")
+}
+
+func TestAnOldLearnerIsParkedAndNeverPromoted(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.wipe(4)
+	w.runOldRelease(4)
+	_, _ = w.change(1, Change{Add: []id{4}})
+	w.hold = func(m *Message) bool {
+		for _, e := range m.Entries {
+			w.expect(m.To != 4 || e.Level == backend.FirstLevel, "no new entry is sent to the old release")
+		}
+		return false
+	}
+	w.at(1).ProposeLevel(levelTwo)
+	w.beat(1)
+	w.expect(w.at(1).Levels().Active == levelTwo && w.at(1).Status().Members[3].Parked, "the learner is parked, and blocks nothing")
+	progress, _ := w.change(1, Change{Promote: []id{4}})
+	w.expect(progress == Waiting, "it is not promoted")
+}
+
+func TestAReceiverRefusesWhatItCannotRead(t *testing.T) {
+	w := newWorld(t, 3)
+	w.runOldRelease(2)
+	w.elect(1)
+	w.only()
+	w.deliver(Message{Type: MsgAppend, From: 1, To: 2, Term: 1, Index: 1, LogTerm: 1, Entries: []backend.Entry{{Index: 2, Term: 1, Level: levelTwo}}})
+	w.expect(w.at(2).disk.Last == 1, "the entry is not stored")
+}
+
+func TestSeveralVotersChangeInOneStepOnlyAtLevelTwo(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.wipe(4)
+	w.wipe(5)
+	swap := Change{Add: []id{4, 5}, Promote: []id{4, 5}, Remove: []id{2, 3}}
+	last := w.at(1).log.last
+	_, err := w.change(1, swap)
+	w.expect(errors.Is(err, ErrNeedsJoint) && w.at(1).log.last == last, "it is refused whole")
+
+	w.at(1).ProposeLevel(levelTwo)
+	w.beat(1)
+	_, _ = w.change(1, Change{Add: swap.Add})
+	w.only(1, 4, 5)
+	_, _ = w.change(1, swap)
+	w.expect(w.at(1).joint() && w.at(1).commit < w.at(1).log.last, "the new majority alone does not commit it")
+	w.heal()
+	progress, _ := w.change(1, swap)
+	w.expect(progress == Done && len(w.at(4).members) == 3, "both majorities do")
+	w.expect(w.at(2).Removed() != 0 && w.at(3).Removed() != 0, "the outgoing replicas are told")
+}
+
+func TestAReplicaIsToldOfItsRemovalOnlyOnceThatIsCommitted(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.beat(1)
+	w.at(2).stalled = true
+	_, _ = w.change(1, Change{Remove: []id{3}})
+	w.campaign(3)
+	w.expect(len(w.at(1).members) == 2 && w.at(3).Removed() == 0, "it stays while the removal may be lost")
+	w.at(2).stalled = false
+	w.beat(1)
+	w.expect(w.at(3).Removed() != 0, "and then goes")
+}

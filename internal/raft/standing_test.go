@@ -1,0 +1,181 @@
+package raft
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+func TestAWipedVoterDoesNotCommitForTheLeaderThatItVotedOut(t *testing.T) {
+	const a, b, c = 1, 2, 3
+	w := newWorld(t, 3)
+	w.elect(c)
+	w.only(a, b)
+	w.alsoHold(MsgVoteReply)
+	w.campaign(a)
+	oldVote := w.heldOf(MsgVoteReply)
+
+	w.wipe(b)
+	w.only(b, c)
+	w.beat(c)
+	index := w.propose(c, "x")
+	w.beat(c)
+	w.expect(w.at(b).disk.Last == index, "B has caught up from C")
+	w.expect(w.at(c).commit < index && w.at(b).standing == backend.Stale, "B does not count for C, nor heal")
+
+	w.deliver(oldVote...)
+	w.expect(w.at(a).Leads(), "A wins on B's old vote")
+	w.heal()
+	w.beat(a)
+	w.expect(w.at(b).standing == backend.Proven && w.at(b).commit == w.at(a).log.last, "B heals under A")
+}
+
+func TestARestoredLeaderDoesNotWinItsOldTermAgain(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(2)
+	backup := w.at(1).disk.clone()
+	var recorded []Message
+	w.hold = func(m *Message) bool {
+		if m.Type == MsgPreVoteReply || m.Type == MsgVoteReply {
+			recorded = append(recorded, *m)
+		}
+		return m.Type == MsgAppend // so that the voters' logs stay no newer than the backup
+	}
+	w.at(2).becomeFollower(0)
+	w.elect(1)
+	term := w.at(1).term
+
+	w.restore(1, backup)
+	w.only()
+	w.campaign(1)
+	preVotes := slices.DeleteFunc(slices.Clone(recorded), func(m Message) bool { return m.Type != MsgPreVoteReply })
+	w.deliver(preVotes...)
+	w.expect(w.at(1).role == preCandidate, "delayed answers to its earlier boot count for nothing")
+
+	// Let it pass the pre-vote, as it could have just before the others entered the term.
+	for _, m := range preVotes {
+		m.Token = w.at(1).boot
+		w.deliver(m)
+	}
+	w.expect(w.at(1).role == candidate && w.at(1).term == term, "it stands for its old term")
+	requests := w.heldOf(MsgVote)
+	w.deliver(recorded...)
+	w.expect(!w.at(1).Leads(), "delayed votes do not elect it")
+	w.heal()
+	w.at(2).becomeFollower(0) // they have stopped hearing from the leader
+	w.at(3).becomeFollower(0)
+	w.deliver(requests...)
+	w.expect(!w.at(1).Leads(), "the voters do not repeat their votes")
+}
+
+func TestTwoReplicasRestoredInTurnDoNotCommitForADeposedLeader(t *testing.T) {
+	w := newWorld(t, 5)
+	w.elect(1)
+	backups := map[id]image{3: w.at(3).disk.clone(), 4: w.at(4).disk.clone()}
+	w.only(1, 2)
+	index := w.propose(1, "lost")
+	w.only(3, 4, 5)
+	w.elect(5)
+	w.propose(5, "kept")
+
+	for _, host := range []id{3, 4} {
+		w.restore(host, backups[host])
+		w.only(1, host)
+		w.beat(1)
+		w.expect(w.at(1).peer(host).match >= index, "the restored replica acknowledges the deposed leader")
+		w.expect(w.at(1).commit < index, "the deposed leader commits nothing")
+		w.only(2, 3, 4, 5)
+		w.beat(5)
+		w.expect(w.at(host).standing == backend.Proven, "the replica heals under the new leader")
+	}
+}
+
+func TestARestoredFollowerDoesNotCommitItsOwnWrongEntries(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.only()
+	index := w.propose(1, "wrong")
+	backup := w.at(1).disk.clone()
+	w.only(2, 3)
+	w.elect(2)
+	w.heal()
+	w.beat(2)
+	w.expect(w.at(2).peer(1).match >= index, "the leader thinks that host 1 has the right entry")
+
+	w.restore(1, backup)
+	w.alsoHold(MsgAppend)
+	w.beat(2)
+	w.expect(w.at(1).leaderCommit >= index && w.at(1).commit < index, "a heartbeat alone commits nothing")
+}
+
+func TestAnUnprovenVoterDoesNotMakeABareMajority(t *testing.T) {
+	w := newWorld(t, 5)
+	w.elect(1)
+	backup := w.at(3).disk.clone()
+	w.only(1, 2, 3)
+	index := w.propose(1, "x")
+	w.expect(w.at(1).commit == index, "three commit")
+
+	w.restore(3, backup)
+	w.only(3, 4, 5)
+	w.campaign(4)
+	w.expect(!w.at(4).Leads(), "the three that lack the write cannot elect")
+}
+
+func TestAWipedVoterDoesNotElectAReplicaThatLacksACommittedWrite(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.only(1, 2)
+	w.propose(1, "x")
+	w.wipe(2)
+	w.only(2, 3)
+	w.pass(5 * time.Second)
+	w.expect(w.leader() != 3 && w.at(2).vote == 0, "nobody is elected, and the stale replica has not voted")
+}
+
+func TestAfterABlackoutFourOfFiveAreNeededUnlessVouchedFor(t *testing.T) {
+	for _, remedy := range []string{"a fourth", "vouch"} {
+		w := newWorld(t, 5)
+		w.elect(1)
+		for host, m := range w.members {
+			w.restore(host, m.disk)
+		}
+		w.only(1, 2, 3)
+		w.pass(3 * time.Second)
+		w.expect(w.leader() == 0, "three unproven voters elect nobody")
+		if remedy == "vouch" {
+			for _, host := range []id{1, 2, 3} {
+				w.at(host).Vouch()
+			}
+		} else {
+			w.only(1, 2, 3, 4)
+		}
+		w.pass(time.Second)
+		w.expect(w.leader() != 0 && w.at(3).standing == backend.Proven, remedy+" brings the group back")
+	}
+}
+
+func TestAGroupIsFoundedOnlyWhenEveryFounderSaysItIsNew(t *testing.T) {
+	w := newWorld(t, 3)
+	refound := func(host id) {
+		w.at(host).disk = image{Replica: NewState(1, "test", 0, []id{1, 2, 3})}
+		w.restart(host)
+	}
+	for host := range w.members {
+		refound(host)
+	}
+	w.only(1, 2)
+	w.pass(3 * time.Second)
+	w.expect(w.leader() == 0 && w.at(1).standing == backend.Stale, "a majority of founders is not enough")
+	w.heal()
+	w.pass(time.Second)
+	w.expect(w.leader() == 1, "the first founder leads")
+
+	w.propose(1, "x")
+	refound(2)
+	refound(3)
+	w.pass(5 * time.Second)
+	w.expect(w.leader() <= 1 && w.at(2).standing == backend.Stale, "two wiped founders do not found it again")
+}
