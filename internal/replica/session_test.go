@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// desk runs requests through a session table, and fails the test if one runs twice.
+type desk struct {
+	t     *testing.T
+	table *sessions
+	index uint64
+	ran   map[[2]uint64]bool
+}
+
+func newDesk(t *testing.T) *desk { return &desk{t: t, table: &sessions{}, ran: map[[2]uint64]bool{}} }
+
+func (d *desk) send(id RequestID, result []byte) ([]byte, error) {
+	d.index++
+	return d.table.once(id, d.index, func() ([]byte, bool) {
+		if d.ran[[2]uint64{id.Client, id.Seq}] {
+			d.t.Fatalf("%+v ran twice", id)
+		}
+		d.ran[[2]uint64{id.Client, id.Seq}] = true
+		return result, true
+	})
+}
+
+func (d *desk) expect(id RequestID, want error) {
+	d.t.Helper()
+	if _, err := d.send(id, nil); !errors.Is(err, want) {
+		d.t.Fatalf("%+v gave %v, want %v", id, err, want)
+	}
+}
+
+func TestAForgottenClientsRetryIsRefusedEvenAfterItReturns(t *testing.T) {
+	d := newDesk(t)
+	old := RequestID{Client: 1, Seq: 1}
+	d.expect(old, nil)
+	for client := range uint64(maxSessions) {
+		d.expect(RequestID{Client: client + 2, Seq: 1, After: d.index}, nil)
+	}
+	d.expect(old, ErrTooOld)
+	d.expect(RequestID{Client: 1, Seq: 2, After: d.index}, nil)
+	d.expect(old, ErrTooOld)
+}
+
+func TestAClientThatNeverSaysDoneIsBounded(t *testing.T) {
+	d := newDesk(t)
+	for seq := range uint64(2 * maxSessionRecords) {
+		d.expect(RequestID{Client: 1, Seq: seq + 1, After: d.index}, nil)
+	}
+	d.expect(RequestID{Client: 1, Seq: 1}, ErrTooOld)
+	if d.table.records != maxSessionRecords {
+		t.Fatalf("%d records are kept", d.table.records)
+	}
+}
+
+func TestLargeResultsAreDroppedButTheirRequestsStillDoNotRunAgain(t *testing.T) {
+	d := newDesk(t)
+	for seq := range uint64(20) {
+		_, _ = d.send(RequestID{Client: 1, Seq: seq + 1}, make([]byte, 1<<20))
+	}
+	d.expect(RequestID{Client: 1, Seq: 1}, ErrResultLost)
+	d.expect(RequestID{Client: 1, Seq: 20}, nil)
+	if d.table.resultBytes > maxResultBytes {
+		t.Fatalf("%d bytes of results are kept", d.table.resultBytes)
+	}
+}
+
+func TestNoRequestRunsTwiceAndASnapshotDecidesAlike(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	plain, restored := newDesk(t), newDesk(t)
+	var sent []RequestID
+	seqs, refused := map[uint64]uint64{}, 0
+	for i := range 200_000 {
+		var id RequestID
+		if len(sent) > 0 && rng.IntN(3) == 0 {
+			id = sent[len(sent)-1-rng.IntN(min(len(sent), 1<<rng.IntN(18)))]
+		} else {
+			id = RequestID{Client: 1 + rng.Uint64N(1<<rng.IntN(15)), After: plain.index - rng.Uint64N(min(plain.index, 50)+1)}
+			seqs[id.Client]++
+			id.Seq, id.Done = seqs[id.Client], seqs[id.Client]-min(seqs[id.Client], rng.Uint64N(40))
+			sent = append(sent, id)
+		}
+		a, errA := plain.send(id, []byte{byte(i)})
+		b, errB := restored.send(id, []byte{byte(i)})
+		if !bytes.Equal(a, b) || !errors.Is(errA, errB) {
+			t.Fatalf("%+v gave %v, %v, but %v, %v after a snapshot", id, a, errA, b, errB)
+		}
+		if errA != nil {
+			refused++
+		}
+		if i%20_000 == 0 {
+			var err error
+			if restored.table, err = decodeSessions(restored.table.appendTo(nil)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if plain.table.forgotten == 0 || refused == 0 {
+		t.Fatal("the table never forgot anything")
+	}
+}
+
+func TestRequestAndSessionBytesAreFrozen(t *testing.T) {
+	id := RequestID{Client: 0x0102030405060708, Seq: 300, Done: 298, After: 9}
+	plain, _ := encodeRequest(&Request{Command: []byte("hi")})
+	named, _ := encodeRequest(&Request{Command: []byte("hi"), ID: id})
+	d := newDesk(t)
+	_, _ = d.send(RequestID{Client: 5, Seq: 2, Done: 1}, []byte("ok"))
+	for want, got := range map[string][]byte{
+		"006869":                         plain.Data,
+		"010807060504030201ac0202096869": named.Data,
+		"00010501000101020101026f6b":     d.table.appendTo(nil),
+	} {
+		if hex.EncodeToString(got) != want {
+			t.Errorf("got %x, want %s", got, want)
+		}
+	}
+	// The compressor may improve; what it once wrote must stay readable.
+	packed := []byte{0, 64, 0, 'a', 0xfa, 1, 0}
+	_, command, err := decodeRequest(&backend.Entry{Kind: backend.EntryCompressed, Data: packed})
+	if err != nil || !bytes.Equal(command, bytes.Repeat([]byte("a"), 64)) {
+		t.Errorf("a compressed entry gave %q, %v", command, err)
+	}
+}
+
+func FuzzRequest(f *testing.F) {
+	e, _ := encodeRequest(&Request{Command: make([]byte, 99), ID: RequestID{Client: 1, Seq: 1}, Compress: true})
+	f.Add(e.Data)
+	f.Fuzz(func(_ *testing.T, data []byte) {
+		_, _, _ = decodeRequest(&backend.Entry{Kind: backend.EntryCompressed, Data: data})
+	})
+}
+
+func FuzzSessions(f *testing.F) {
+	f.Add([]byte("\x00\x01\x05\x01\x00\x01\x01\x02\x01\x01\x02ok"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if table, err := decodeSessions(data); err == nil {
+			if _, err := decodeSessions(table.appendTo(nil)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
