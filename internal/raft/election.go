@@ -28,7 +28,8 @@ type campaign struct {
 	cause      Cause
 	attempts   uint8 // elections since it last knew a leader
 	retry      retry
-	yieldedIn  uint64 // the last coming term for which it stood back
+	yieldedIn  uint64         // the last coming term for which it stood back
+	backed     backend.HostID // the last candidate that it stood back or voted for
 	owedVote   owedVote
 }
 
@@ -50,13 +51,17 @@ func (r *retry) due(h *Host) bool {
 	return true
 }
 
-// PeerDown hints that a host's process is gone. If it led, this node stops
-// defending it. A wrong hint is harmless, since the others still do.
+// PeerDown hints that a host's process is gone. If it led, or was about to,
+// this node stops waiting for it. A wrong hint is harmless: the others still defend it.
 func (n *Node) PeerDown(host backend.HostID) {
-	if p := n.peer(host); p != nil && n.role == leader && !n.isSelf(p) {
+	if p := n.peer(host); p != nil && !n.isSelf(p) {
 		p.down, p.mode = true, probing
+		if n.role == candidate {
+			n.countVotes()
+		}
 	}
-	if n.role == follower && n.leader == host {
+	if n.role == follower && (n.leader == host || (n.leader == 0 && n.backed == host)) {
+		n.backed = 0
 		n.becomeFollower(0)
 		n.cause = CauseLeaderDown
 		n.tickElection()
@@ -180,7 +185,7 @@ func (n *Node) onPreVote(m *Message) {
 	// candidate may be unable to hear anyone.
 	better := n.compareLog(m) > 0 || n.rank(m.From) < n.rank(n.host.ID)
 	if n.yieldedIn <= n.term && (n.role == follower || (n.role == preCandidate && better)) {
-		n.yieldedIn = n.term + 1
+		n.yieldedIn, n.backed = n.term+1, m.From
 		n.becomeFollower(max(n.host.ElectionTimeout/5, n.quietUntil-n.host.Now))
 	}
 }
@@ -246,7 +251,7 @@ func (n *Node) onVote(m *Message) {
 		return
 	}
 	n.becomeFollower(n.host.ElectionTimeout)
-	n.vote, n.owedVote = m.From, owedVote{m.From, m.Boot}
+	n.vote, n.backed, n.owedVote = m.From, m.From, owedVote{m.From, m.Boot}
 	n.promise()
 }
 
@@ -256,7 +261,9 @@ func (n *Node) castVote() {
 	n.owedVote = owedVote{}
 	if vote.to != n.host.ID {
 		n.reply(vote.to, MsgVoteReply).Token = vote.boot
-		n.quietUntil = n.host.Now + n.host.ElectionTimeout
+		if n.backed == vote.to {
+			n.quietUntil = n.host.Now + n.host.ElectionTimeout
+		}
 	} else if self := n.peer(vote.to); self != nil && n.role == candidate {
 		self.answer = granted
 		n.countVotes()
@@ -284,7 +291,7 @@ func (n *Node) countVotes() {
 	}
 	open := 0
 	for i := range n.peers {
-		if p := &n.peers[i]; p.answer == silent && p.role != backend.Learner && p.host != n.lastLeader {
+		if p := &n.peers[i]; p.answer == silent && p.role != backend.Learner && p.host != n.lastLeader && !p.down {
 			open++
 		}
 	}

@@ -68,3 +68,17 @@ func TestAHandoverThatCannotFinishLetsWritesGoOn(t *testing.T) {
 	w.pass(600 * time.Millisecond)
 	w.expect(w.at(1).Accepting(), "and are taken again")
 }
+
+func TestVotersDoNotWaitForACandidateWhoseConnectionClosed(t *testing.T) {
+	w := newWorld(t, 5)
+	w.elect(1)
+	w.only(2, 3, 4, 5)
+	w.alsoHold(MsgVoteReply)
+	w.campaign(2)
+	w.only(3, 4, 5)
+	for host := id(3); host <= 5; host++ {
+		w.at(host).PeerDown(2)
+	}
+	w.pass(100 * time.Millisecond)
+	w.expect(w.leader() > 2, "one of the rest leads")
+}

@@ -177,7 +177,7 @@ func (s *Shard) receiveForAbsent(m *raft.Message) *replica {
 // PeerDown hints that a host's process is gone.
 func (s *Shard) PeerDown(host backend.HostID) {
 	for _, r := range s.ordered {
-		if r.failure == nil && (r.node.Leads() || r.node.Leader() == host) {
+		if leader := r.node.Leader(); r.failure == nil && (r.node.Leads() || leader == host || leader == 0) {
 			r.node.PeerDown(host)
 			s.touch(r)
 		}

@@ -90,8 +90,8 @@ func (r *replica) snapshotDue() bool {
 
 // beginSnapshot reports whether the job that applies up to index should then capture the state.
 func (r *replica) beginSnapshot(index uint64) bool {
-	asked := r.wanted > r.node.Snapshot().Index && index >= r.wanted
-	if r.taking != nil || !(asked || r.snapshotDue()) || index < r.machine.kept || !r.mayUseDisk() || !r.enter(gateSnapshot) {
+	due := r.snapshotDue() || (r.wanted > r.node.Snapshot().Index && index >= r.wanted)
+	if !due || r.taking != nil || index < r.machine.kept || !r.mayUseDisk() || !r.enter(gateSnapshot) {
 		return false
 	}
 	writer := r.createSnapshot(gateSnapshot)
