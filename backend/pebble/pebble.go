@@ -1,6 +1,6 @@
 // Package pebble is a backend on the Pebble key-value engine.
 //
-// It owns one Pebble database, which holds states, entries and
+// It owns one Pebble database, which holds states and entries, and a folder of
 // blobs. It assumes of the disk only what package disk does, and reaches it only
 // through [backend.Options]. Pebble alone would end the process on some I/O
 // errors, and open without complaint after losing synced writes to damage; here
@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/backend/internal/blobdir"
 	"github.com/afloat-raft/afloat/backend/internal/roster"
 	"github.com/afloat-raft/afloat/backend/internal/stamp"
 )
@@ -44,6 +45,7 @@ func Driver(opts ...Option) backend.Driver {
 
 // instance is an open backend.
 type instance struct {
+	*blobdir.Dir
 	options   backend.Options
 	folder    *stamp.Folder
 	files     *files
@@ -94,6 +96,9 @@ func open(o backend.Options, s settings) (_ *instance, err error) {
 	}
 	if err == nil {
 		err = b.use(b.load)
+	}
+	if err == nil {
+		b.Dir, err = blobdir.Open(o)
 	}
 	if err == nil {
 		err = b.folder.Recovered(b.head.commits)
@@ -170,7 +175,7 @@ func (b *instance) release() {
 }
 
 func (b *instance) DiskBytes() int64 {
-	var total int64
+	total := b.Dir.DiskBytes()
 	list, _ := b.options.FS.List(b.files.dir) // it is only an estimate
 	for _, info := range list {
 		total += info.Size
