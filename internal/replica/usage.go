@@ -1,0 +1,27 @@
+package replica
+
+// Usage is what a shard holds of all that is bounded. At rest it is zero, so
+// anything else at rest is a leak.
+type Usage struct {
+	// Writes are with the store.
+	Writes int
+	// Places are taken in the gates.
+	Places int
+	// Chunks are being read for peers.
+	Chunks int
+	// Leaving counts the deleted replicas whose state machine is not closed yet.
+	Leaving                     int
+	PendingBytes, UnsyncedBytes int
+}
+
+// Usage returns what the shard holds now.
+func (s *Shard) Usage() Usage {
+	u := Usage{
+		Writes: len(s.syncing), Chunks: s.serving, Leaving: len(s.leaving),
+		PendingBytes: s.pendingBytes, UnsyncedBytes: s.unsyncedBytes,
+	}
+	for id, unused := range newGates() {
+		u.Places += unused.free - s.gates[id].free
+	}
+	return u
+}

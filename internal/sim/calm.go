@@ -1,0 +1,239 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/replica"
+	"github.com/afloat-raft/afloat/internal/store"
+)
+
+// healingTime is how long a cluster may take to heal once the faults have ended.
+const healingTime = 40 * time.Second
+
+// calm ends the faults, and demands that the cluster heals with no more help than its documents ask for.
+func (w *world) calm() {
+	w.tracef("the faults end")
+	for _, l := range w.links {
+		l.cutUntil = 0
+	}
+	for _, h := range w.hosts {
+		h.stepsToCrash, h.stepsToError = 0, 0
+		h.makeRoom()
+		h.startAfter(0)
+	}
+	w.await(healingTime, func() error {
+		for _, h := range w.hosts {
+			h.help()
+		}
+		return w.amiss()
+	})
+}
+
+// help is what an operator would do for a host.
+func (h *host) help() {
+	w, p := h.world, h.running
+	if w.raised && h.release == w.oldest() {
+		h.release = w.newest() // the old release blocks a raise, or cannot follow one
+	}
+	switch {
+	case p == nil:
+	case p.release != h.release:
+		p.after(0, p.stop)
+	case h.neededToVouch():
+		h.vouch()
+	default:
+		p.mendMirror()
+	}
+}
+
+// neededToVouch reports whether the host has an unproven replica in a group that
+// is paying the known price: with a lost disk among them, too few voters count.
+func (h *host) neededToVouch() bool {
+	w := h.world
+	for _, g := range w.groups {
+		if h.stored[g.id].Standing != backend.Unproven || !h.honest() {
+			continue
+		}
+		st, _ := h.running.shard.Status(g.id)
+		for _, excluded := range [...]backend.Role{backend.Incoming, backend.Outgoing} {
+			var voters, proven, counted, lost int
+			for _, m := range membersOf(&st) {
+				if m.Role == backend.Learner || m.Role == excluded {
+					continue
+				}
+				other := w.host(m.Host)
+				standing := other.standing(g)
+				voters++
+				proven += count(standing == backend.Proven)
+				counted += count(standing != backend.Stale)
+				lost += count(standing == backend.Stale && !other.honest())
+			}
+			if lost > 0 && proven <= voters/2 && counted <= voters/2+1 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// standing returns what a replica counts for. One that is missing or has stopped is as good as stale.
+func (h *host) standing(g *group) backend.Standing {
+	if h.running != nil {
+		if st, err := h.running.shard.Status(g.id); err != nil || st.Stopped != "" {
+			return backend.Stale
+		}
+	}
+	return h.stored[g.id].Standing
+}
+
+func count(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// amiss returns the first thing that has not healed.
+func (w *world) amiss() error {
+	for _, h := range w.hosts {
+		if err := h.amiss(); err != nil && !h.retired {
+			return fmt.Errorf("host %d %w", h.id, err)
+		}
+	}
+	for _, g := range w.groups {
+		if err := g.amiss(); err != nil {
+			return fmt.Errorf("group %d %w", g.id, err)
+		}
+	}
+	return nil
+}
+
+func (h *host) amiss() error {
+	p := h.running
+	if p == nil || p.release != h.release || max(h.pausedUntil, h.stalledUntil) > h.world.now {
+		return errors.New("is not up")
+	}
+	if len(p.calls) > 0 {
+		return fmt.Errorf("has not answered %s", p.calls[0].what)
+	}
+	if st := p.store.Status(); !h.flipped && st.Stage != store.Idle && (st.Stage != store.Following || st.Target != "") {
+		return fmt.Errorf("has not finished with its mirror: %+v", st)
+	}
+	for _, st := range p.shard.Statuses() {
+		if g := h.world.group(st.Group); g.canTellRemoved(h, &st) {
+			return fmt.Errorf("keeps a replica of group %d, which it is no member of", g.id)
+		}
+	}
+	return nil
+}
+
+// canTellRemoved reports whether a replica is no member, and knows somebody who can tell it so.
+// One that knows nobody is an orphan. It does no harm, and waits for an operator.
+func (g *group) canTellRemoved(h *host, st *replica.Status) bool {
+	if st.Stopped != "" || (!g.dissolved && isMember(g.head().members, h.id)) {
+		return false
+	}
+	return slices.ContainsFunc(membersOf(st), func(m backend.Member) bool {
+		if g.dissolved {
+			return g.world.host(m.Host).stored[g.id].Removed == backend.Dissolved
+		}
+		return isMember(g.head().members, m.Host)
+	})
+}
+
+func (g *group) amiss() error {
+	if g.dissolved {
+		return nil
+	}
+	leader := g.leader()
+	if leader == nil {
+		return errors.New("has no leader")
+	}
+	for _, m := range g.head().members {
+		h := g.world.host(m.Host)
+		if h.retired {
+			continue
+		}
+		if h.running == nil {
+			return fmt.Errorf("has no replica on host %d", h.id)
+		}
+		switch st, err := h.running.shard.Status(g.id); {
+		case err != nil || st.Stopped != "":
+			return fmt.Errorf("has no replica that runs on host %d", h.id)
+		case st.Standing != backend.Proven.String():
+			return fmt.Errorf("is %s on host %d", st.Standing, h.id)
+		case st.Leader != leader.id || st.Applied != g.commit() || st.Last != g.commit():
+			return fmt.Errorf("has not caught up on host %d", h.id)
+		case st.Pending != st.Level:
+			return fmt.Errorf("has not activated level %v", st.Pending)
+		case m.Role > backend.Voter:
+			return errors.New("is still in a joint configuration")
+		}
+	}
+	return nil
+}
+
+// finish makes the last checks of a cluster that has healed.
+func (w *world) finish() {
+	for _, g := range w.groups {
+		w.probe(g)
+	}
+	w.await(healingTime, func() error {
+		for _, h := range w.hosts {
+			if err := h.leak(); err != nil {
+				return fmt.Errorf("host %d %w", h.id, err)
+			}
+		}
+		return nil
+	})
+	w.checkHistory()
+	for _, h := range w.hosts { // so that every disk is held to the record once more
+		h.end(keptMarks)
+		h.start()
+	}
+}
+
+// probe demands that every replica of a group serves a write and a read.
+func (w *world) probe(g *group) {
+	for _, m := range g.head().members {
+		// A damaged disk may be found out by this very request.
+		if h := w.host(m.Host); !g.dissolved && !h.retired && !h.flipped {
+			w.awaitSuccess(w.write(g, h, replica.Request{Level: g.head().active.App}, false), h)
+			w.awaitSuccess(w.read(g, h), h)
+		}
+	}
+}
+
+func (w *world) awaitSuccess(op *operation, h *host) {
+	for deadline := w.now + healingTime; !op.ended && w.now < deadline; {
+		w.pass(5 * ms)
+	}
+	if op.answeredAt == 0 {
+		w.traceReplicas()
+		w.fail("group %d has healed, and a request to host %d failed: %v", op.group.id, h.id, op.err)
+	}
+}
+
+// leak returns something that a host at rest still holds.
+func (h *host) leak() error {
+	p := h.running
+	if p == nil {
+		return nil
+	}
+	if usage := p.shard.Usage(); usage != (replica.Usage{}) || p.captures != 0 || len(p.calls) > 0 {
+		return fmt.Errorf("holds %+v, %d captures and %d requests", usage, p.captures, len(p.calls))
+	}
+	h.spared = true
+	blobs, err := h.instances[p.store.Status().Authority].Blobs()
+	h.spared = false
+	for _, b := range blobs {
+		if h.stored[b.Group].Snapshot.Blob != b.Number && !h.flipped {
+			return fmt.Errorf("keeps blob %d of group %d, which nothing names", b.Number, b.Group)
+		}
+	}
+	return err
+}

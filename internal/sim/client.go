@@ -1,0 +1,274 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/replica"
+)
+
+const (
+	maxAttempts = 4
+	// maxOpenReads bounds the reads in flight, since Porcupine tries their subsets.
+	maxOpenReads = 12
+)
+
+// clients is all that was asked of the cluster.
+type clients struct {
+	operations []*operation
+	attempts   []*attempt // of writes, by the number in their command
+	openReads  int
+	// moment orders calls and answers more finely than the clock does.
+	moment int64
+}
+
+// operation is a write or a read, as its client sees it.
+type operation struct {
+	group   *group
+	key     byte
+	write   bool
+	value   uint64 // that no other write has
+	request replica.Request
+	session *session
+	tries   int
+
+	calledAt, answeredAt int64
+	ended                bool
+	err                  error // of the last attempt
+	// output is the register's value before a write, or at a read.
+	output    uint64
+	appliedAt uint64
+}
+
+// attempt is one call of a write. Its command names it, so that "not applied" can be held to this very call.
+type attempt struct {
+	*operation
+	refused, applied bool
+}
+
+// session is a client that gives its writes ids, and has many in flight.
+type session struct {
+	seq, after uint64
+	open       []uint64
+}
+
+func (c *clients) stamp() int64 {
+	c.moment++
+	return c.moment
+}
+
+// request sends a random request to a random replica.
+func (w *world) request() {
+	g := pick(w, w.groups...)
+	if w.openReads < maxOpenReads && w.chance(0.4) {
+		w.read(g, g.anyHost())
+		return
+	}
+	var r replica.Request
+	if w.raised || w.chance(0.1) {
+		r.Level, r.Compress = pick(w, 0, 1, 1, w.newest().appLevel), w.chance(0.2)
+	}
+	w.write(g, g.anyHost(), r, w.chance(0.5))
+}
+
+// anyHost returns the leader or a member, or now and then any host, which may only think that it is one.
+func (g *group) anyHost() *host {
+	w := g.world
+	if p := g.leader(); p != nil && w.chance(0.3) {
+		return p.host
+	}
+	if w.chance(0.15) {
+		return pick(w, w.hosts...)
+	}
+	return w.host(pick(w, g.head().members...).Host)
+}
+
+func (w *world) begin(g *group) *operation {
+	op := &operation{group: g, key: byte(w.random.IntN(keys)), calledAt: w.stamp()}
+	w.operations = append(w.operations, op)
+	return op
+}
+
+func (w *world) write(g *group, h *host, r replica.Request, withID bool) *operation {
+	op := w.begin(g)
+	op.write, op.value, op.request = true, uint64(len(w.operations)), r
+	if withID {
+		client := w.random.IntN(len(g.sessions))
+		s := &g.sessions[client]
+		s.seq++
+		s.open = append(s.open, s.seq)
+		op.session, op.request.ID = s, replica.RequestID{Client: uint64(client + 1), Seq: s.seq, After: s.after}
+	}
+	w.try(op, h)
+	return op
+}
+
+// try makes one attempt at a write.
+func (w *world) try(op *operation, h *host) {
+	op.tries++
+	p, a, r := h.running, &attempt{operation: op}, op.request
+	if p == nil {
+		w.attemptEnded(a, replica.Result{}, replica.ErrStopped)
+		return
+	}
+	r.Command = binary.LittleEndian.AppendUint64(nil, uint64(len(w.attempts)))
+	r.Command = append(r.Command, make([]byte, pick(w, 0, 0, 40, 300))...)
+	w.attempts = append(w.attempts, a)
+	if op.session != nil {
+		r.ID.Done = op.session.open[0]
+		if op.tries < maxAttempts && w.chance(0.1) { // an impatient client
+			w.retry(op)
+		}
+	}
+	needs := backend.Level{Protocol: 1, App: r.Level}
+	if r.Compress {
+		needs.Protocol = 2
+	}
+	active, leading := op.group.head().active.Covers(needs), op.group.leader() == p
+	proposal, err := replica.NewProposal(op.group.id, r, p.expect("a write", func(result replica.Result, err error) {
+		if w.Trace != nil {
+			p.tracef("answers write %d of group %d, attempt %d: index %d, %v", op.value, op.group.id, binary.LittleEndian.Uint64(r.Command), result.Index, err)
+		}
+		if active && errors.Is(err, replica.ErrLevel) {
+			w.fail("host %d refused write %d for a level that was active when it was sent", p.id, op.value)
+		}
+		if err == nil && !leading {
+			w.reach("write through a follower")
+		}
+		w.attemptEnded(a, result, err)
+	}))
+	if err != nil {
+		w.fail("a sound request was refused: %v", err)
+	}
+	p.enqueue(func() { p.shard.Propose(proposal) })
+}
+
+func (w *world) retry(op *operation) {
+	w.inStorm(w.between(ms, electionTimeout), func() {
+		if !op.ended {
+			w.try(op, op.group.anyHost())
+		}
+	})
+}
+
+func (w *world) attemptEnded(a *attempt, result replica.Result, err error) {
+	op := a.operation
+	op.err, a.refused = err, errors.Is(err, replica.ErrNotApplied)
+	switch {
+	case err == nil || errors.Is(err, replica.ErrResultLost):
+		w.acknowledge(a, result, err == nil)
+	case a.refused == errors.Is(err, replica.ErrUnknown):
+		w.fail("an error must say either not applied or unknown: %v", err)
+	case a.refused && a.applied:
+		w.fail("write %d was applied, and is reported not to be: %v", op.value, err)
+	case errors.Is(err, replica.ErrInvalid) || (errors.Is(err, replica.ErrTooOld) && !op.ended):
+		w.fail("write %d was sound, and was refused: %v", op.value, err)
+	case errors.Is(err, replica.ErrLevel):
+		w.reach("write refused below its level")
+	case errors.Is(err, replica.ErrBusy):
+		w.reach("write refused as overload")
+	case !a.refused:
+		w.reach("write with an unknown outcome")
+	}
+	if op.answeredAt == 0 && op.tries < maxAttempts && op.session != nil && w.stormy {
+		w.retry(op)
+		return
+	}
+	if op.ended = true; op.session != nil {
+		op.session.open = slices.DeleteFunc(op.session.open, func(seq uint64) bool { return seq == op.request.ID.Seq })
+	}
+}
+
+func (w *world) acknowledge(a *attempt, result replica.Result, hasOutput bool) {
+	op := a.operation
+	switch {
+	case op.appliedAt == 0 || result.Index < op.appliedAt || result.Index > op.group.commit():
+		w.fail("write %d was acknowledged at %d, and applied at %d", op.value, result.Index, op.appliedAt)
+	case hasOutput && binary.LittleEndian.Uint64(result.Data) != op.output:
+		w.fail("write %d was given another's result", op.value)
+	case !a.applied:
+		w.reach("retry is answered without running again")
+	}
+	w.reach("write acknowledged")
+	if op.answeredAt == 0 {
+		op.answeredAt = w.stamp()
+	}
+	if op.session != nil {
+		op.session.after = max(op.session.after, result.Index)
+	}
+}
+
+func (w *world) read(g *group, h *host) *operation {
+	op, p := w.begin(g), h.running
+	if p == nil {
+		op.ended, op.err = true, replica.ErrStopped
+		return op
+	}
+	committed, situation := g.commit(), "read on a follower"
+	if g.leader() == p {
+		situation = "read on a leader"
+	}
+	w.openReads++
+	done := p.expect("a read", func(result replica.Result, err error) {
+		w.openReads--
+		if op.ended, op.err = true, err; err != nil {
+			return
+		}
+		if result.Index < committed {
+			w.fail("host %d answered a read of group %d at %d, when %d was committed before it", p.id, g.id, result.Index, committed)
+		}
+		op.answeredAt, op.output = w.stamp(), binary.LittleEndian.Uint64(result.Data)
+		w.reach(situation)
+	})
+	p.enqueue(func() { p.shard.Read(replica.Read{Group: g.id, Query: []byte{op.key}, Done: done}) })
+	return op
+}
+
+// checkHistory has Porcupine check each register. A write without an answer is
+// left out if no replica ever applied it, and otherwise may take effect at any later time.
+func (w *world) checkHistory() {
+	histories := make([][]porcupine.Operation, len(w.groups)*keys)
+	for _, op := range w.operations {
+		returned := op.answeredAt
+		if returned == 0 && op.appliedAt != 0 {
+			returned = math.MaxInt64
+		}
+		if i := int(op.group.id-1)*keys + int(op.key); returned != 0 {
+			histories[i] = append(histories[i], porcupine.Operation{Input: op, Call: op.calledAt, Return: returned})
+		}
+	}
+	for i, history := range histories {
+		if err := linearizable(history); err != nil {
+			w.fail("key %d of group %d: %v", i%keys, i/keys+1, err)
+		}
+	}
+}
+
+var register = porcupine.Model{
+	Init: func() any { return uint64(0) },
+	Step: func(state, input, _ any) (bool, any) {
+		op, _ := input.(*operation)
+		if op.write {
+			return state == op.output, op.value
+		}
+		return state == op.output, state
+	},
+}
+
+func linearizable(history []porcupine.Operation) error {
+	if len(history) == 0 {
+		return nil
+	}
+	// A checker that gives up has shown nothing.
+	if verdict := porcupine.CheckOperationsTimeout(register, history, 5*time.Minute); verdict != porcupine.Ok {
+		return fmt.Errorf("Porcupine's verdict on its %d operations is %q", len(history), verdict) //nolint:staticcheck // a name
+	}
+	return nil
+}

@@ -1,0 +1,270 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/replica"
+)
+
+// group is the truth about one group, as the observer has pieced it together.
+type group struct {
+	world    *world
+	id       backend.GroupID
+	kind     string
+	founders []backend.HostID
+
+	// entries has all that were ever sent or stored. They form a tree, and
+	// committed is the one path through it that must never change.
+	entries   map[backend.Position]*entry
+	committed []*entry // by index, from an empty one at 0
+	dissolved bool
+	leaders   map[uint64]*process // by term
+	images    map[uint64]image    // the state after each command
+	// blobLevels has the level of each snapshot that was offered.
+	blobLevels map[blobOffer]backend.Level
+
+	sessions [2]session
+	changing bool // the operator is changing its members
+}
+
+type blobOffer struct {
+	host backend.HostID
+	blob uint64
+}
+
+// entry is a log entry, with the state of the log that ends in it.
+type entry struct {
+	backend.Entry
+	previous *entry
+	members  backend.Membership
+	active   backend.Level
+	syncedBy []backend.HostID
+	// committedIn is the term in which it was committed, or 0.
+	committedIn uint64
+}
+
+func (w *world) newGroup(kind string, founders []backend.HostID) *group {
+	g := &group{
+		world: w, id: backend.GroupID(len(w.groups) + 1), kind: kind, founders: founders,
+		leaders: map[uint64]*process{}, images: map[uint64]image{}, blobLevels: map[blobOffer]backend.Level{},
+	}
+	root := &entry{members: raft.NewState(g.id, kind, 0, founders).Snapshot.Members, active: backend.FirstLevel}
+	g.entries, g.committed = map[backend.Position]*entry{{}: root}, []*entry{root}
+	w.groups = append(w.groups, g)
+	w.tracef("group %d, of kind %s, is to be founded by %v", g.id, kind, founders)
+	for _, id := range founders {
+		h := w.host(id)
+		if h.founded = append(h.founded, g); h.running != nil {
+			h.running.create(g)
+		}
+	}
+	return g
+}
+
+func (g *group) commit() uint64 { return uint64(len(g.committed) - 1) }
+
+// head is the last committed entry.
+func (g *group) head() *entry { return g.committed[g.commit()] }
+
+// see checks an entry that was sent or stored after one of some term. This is
+// Log Matching: one position has one content, and one predecessor.
+func (g *group) see(e *backend.Entry, previousTerm uint64) *entry {
+	at := backend.Position{Index: e.Index, Term: e.Term}
+	previous := g.entries[backend.Position{Index: e.Index - 1, Term: previousTerm}]
+	known := g.entries[at]
+	switch {
+	case previous == nil:
+		g.world.fail("group %d: entry %v follows one of term %d that nobody made", g.id, at, previousTerm)
+	case known == nil:
+		known = g.extend(previous, e)
+		g.entries[at] = known
+	case known.previous != previous || known.Kind != e.Kind || known.Level != e.Level || !bytes.Equal(known.Data, e.Data):
+		g.world.fail("group %d has two different logs that end at %v", g.id, at)
+	}
+	return known
+}
+
+// extend checks a new entry. No voter may be left behind by a level: neither by
+// activating one that it has not pinned, nor by being promoted without the pin.
+func (g *group) extend(previous *entry, made *backend.Entry) *entry {
+	w := g.world
+	e := &entry{Entry: *made, previous: previous, members: previous.members, active: previous.active}
+	e.Data = bytes.Clone(e.Data)
+	var err error
+	switch e.Kind {
+	case backend.EntryMembers:
+		e.members, err = backend.DecodeMembership(e.Data)
+	case backend.EntryActivate:
+		e.active, err = backend.DecodeLevel(e.Data)
+	default:
+	}
+	if err != nil || !e.active.Covers(e.Level) || !e.active.Covers(previous.active) {
+		w.fail("group %d: entry %d of level %v takes level %v to %v (%v)", g.id, e.Index, e.Level, previous.active, e.active, err)
+	}
+	if e.Kind != backend.EntryMembers && e.Kind != backend.EntryActivate {
+		return e
+	}
+	for _, m := range e.members {
+		if pinned := w.host(m.Host).everPinned[g.kind]; m.Role != backend.Learner && !pinned.Covers(e.active) {
+			w.fail("group %d: at entry %d level %v is active, and voter %d has pinned only %v", g.id, e.Index, e.active, m.Host, pinned)
+		}
+	}
+	if leader := g.leaders[e.Term]; leader != nil {
+		w.ambush(leader.host)
+	}
+	return e
+}
+
+// elect notes that a process leads a term, which no other may, nor any later boot of its host.
+func (g *group) elect(p *process, term uint64) {
+	if other := g.leaders[term]; other != nil && other != p {
+		g.world.fail("group %d: term %d was won twice, by hosts %d and %d", g.id, term, other.id, p.id)
+	}
+	g.leaders[term] = p
+}
+
+func (p *process) onLeader(id backend.GroupID, leader backend.HostID, term uint64) {
+	if leader != p.id {
+		return
+	}
+	g := p.world.group(id)
+	g.elect(p, term)
+	p.leads = append(slices.DeleteFunc(p.leads, func(l lead) bool { return l.group == g }), lead{g, term})
+	p.note("election won", "group %d, term %d", id, term)
+	if p.stored[id].Standing != backend.Proven {
+		p.world.reach("election won by an unproven replica")
+	}
+	p.world.ambush(p.host)
+}
+
+// watchCommits runs after each round. Only leaders decide what is committed, so it sees every decision.
+func (p *process) watchCommits() {
+	p.leads = slices.DeleteFunc(p.leads, func(l lead) bool {
+		st, err := p.shard.Status(l.group.id)
+		if err == nil && st.Commit > l.group.commit() {
+			l.group.advance(&st, l.term)
+		}
+		return st.Leader != p.id
+	})
+}
+
+// advance checks a leader's decision to commit.
+func (g *group) advance(st *replica.Status, term uint64) {
+	w, top := g.world, g.entries[backend.Position{Index: st.Commit, Term: term}]
+	if top == nil {
+		w.fail("group %d: the leader of term %d committed index %d, which is not of its term", g.id, term, st.Commit)
+	}
+	// The leader may have appended another membership since it counted.
+	if !majority(top.members, top.syncedBy) && !majority(membersOf(st), top.syncedBy) {
+		w.fail("group %d: entry %d was committed when only hosts %v had synced it", g.id, top.Index, top.syncedBy)
+	}
+	var fresh []*entry
+	e := top
+	for ; e.Index > g.commit(); e = e.previous {
+		fresh = append(fresh, e)
+	}
+	if e != g.head() {
+		w.fail("group %d: the leader of term %d lacks the committed entry %d", g.id, term, e.Index)
+	}
+	for _, e := range slices.Backward(fresh) {
+		e.committedIn = term
+		g.committed = append(g.committed, e)
+		g.noteCommit(e)
+	}
+}
+
+func (g *group) noteCommit(e *entry) {
+	w := g.world
+	if w.Trace != nil {
+		w.tracef("group %d commits %s", g.id, describeEntry(&e.Entry))
+	}
+	switch e.Kind {
+	case backend.EntryMembers:
+		g.noteMembers(e)
+	case backend.EntryRejoin:
+		w.reach("rejoin committed")
+	case backend.EntryActivate:
+		w.reach("level activated")
+	case backend.EntryCompressed:
+		w.reach("compressed entry committed")
+	case backend.EntryDissolve:
+		w.reach("group dissolved")
+		g.dissolved = true
+	default:
+	}
+}
+
+func (g *group) noteMembers(e *entry) {
+	for _, m := range e.members {
+		before, was := e.previous.members.Find(m.Host)
+		switch {
+		case m.Role == backend.Outgoing:
+			g.world.reach("joint configuration committed")
+		case m.Role == backend.Voter && before.Role != backend.Voter:
+			g.world.reach("voter added")
+		case !was && g.world.host(m.Host).stored[g.id].Group != 0:
+			g.world.reach("replica added again on one host")
+		}
+	}
+	if len(e.members) < len(e.previous.members) {
+		g.world.reach("member removed")
+	}
+}
+
+// majority reports whether some hosts are a majority of the voters, before and after any joint change.
+func majority(members backend.Membership, hosts []backend.HostID) bool {
+	for _, excluded := range [...]backend.Role{backend.Incoming, backend.Outgoing} {
+		margin := 0
+		for _, m := range members {
+			switch {
+			case m.Role == backend.Learner || m.Role == excluded:
+			case slices.Contains(hosts, m.Host):
+				margin++
+			default:
+				margin--
+			}
+		}
+		if margin <= 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func membersOf(st *replica.Status) (members backend.Membership) {
+	for _, m := range st.Members {
+		role := backend.Learner
+		for role.String() != m.Role {
+			role++
+		}
+		members = append(members, backend.Member{Host: m.Host, Role: role})
+	}
+	return members
+}
+
+// checkApply holds a state machine to the committed log, to the other replicas, and to what clients were told.
+func (m *machine) checkApply(cmd replica.Command, a *attempt, result uint64) {
+	p, g := m.process, m.group
+	w := p.world
+	if cmd.Index > g.commit() {
+		w.fail("host %d applied entry %d of group %d, which is not committed", p.id, cmd.Index, g.id)
+	}
+	e := g.committed[cmd.Index]
+	first, applied := g.images[cmd.Index]
+	switch {
+	case e.Kind != backend.EntryCompressed && !bytes.HasSuffix(e.Data, cmd.Data):
+		w.fail("host %d applied at %d of group %d what was not committed there", p.id, cmd.Index, g.id)
+	case cmd.Level != e.active.App || a.request.Level > cmd.Level || cmd.Level > p.release.appLevel:
+		w.fail("host %d applied entry %d of group %d at level %d, where %v is active", p.id, cmd.Index, g.id, cmd.Level, e.active)
+	case applied && first != m.image:
+		w.fail("host %d differs from another replica after entry %d of group %d", p.id, cmd.Index, g.id)
+	case a.refused:
+		w.fail("write %d was reported not applied, and is applied at %d of group %d", a.value, cmd.Index, g.id)
+	case a.appliedAt != 0 && a.appliedAt != cmd.Index:
+		w.fail("write %d is applied twice, at %d and %d of group %d", a.value, a.appliedAt, cmd.Index, g.id)
+	}
+	g.images[cmd.Index], a.appliedAt, a.output, a.applied = m.image, cmd.Index, result, true
+}

@@ -1,0 +1,244 @@
+package sim
+
+import (
+	"errors"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store"
+)
+
+// host is a machine: what outlives its processes.
+type host struct {
+	world  *world
+	id     backend.HostID
+	logger *slog.Logger
+	// release is the one that it starts next.
+	release *release
+	running *process // nil while it is down
+	// life changes whenever a process ends, which voids all that was planned for it.
+	life int
+	// retired keeps it down.
+	retired bool
+	// founded has the groups that it is a founder of.
+	founded []*group
+
+	disk, runtime *disk.Sim
+	// images are what its disk-backed state machines have saved. They share the disk's fate.
+	images  map[backend.GroupID]image
+	backups []backup
+	record
+	loss
+	trouble
+}
+
+// trouble is what is wrong with a host for now.
+type trouble struct {
+	pausedUntil, stalledUntil time.Duration
+	// stepsToCrash and stepsToError count down I/O operations, unless they are 0.
+	stepsToCrash, stepsToError int
+	// dying means that the process has ended in mid-call: it can do no more I/O.
+	dying bool
+	full  bool
+	// hadError excuses a store that stops, or does not open, in this life.
+	hadError bool
+	// spared is set while the observer reads.
+	spared  bool
+	changes int // I/O operations that changed the disk
+}
+
+// ending is how a process dies.
+type ending string
+
+const (
+	killed ending = "kill"
+	// The runtime folder is on tmpfs, and goes with the power, unless it was put somewhere that lasts.
+	rebooted  ending = "power loss"
+	keptMarks ending = "power loss that keeps the mark"
+)
+
+func (w *world) newHost() *host {
+	h := &host{world: w, id: backend.HostID(len(w.hosts) + 1), release: w.newest(), record: newRecord()}
+	h.logger = slog.New(logHandler{h})
+	h.setDisk(disk.NewSim(w.random.Uint64()), map[backend.GroupID]image{})
+	h.loseMark()
+	w.hosts = append(w.hosts, h)
+	return h
+}
+
+func (h *host) setDisk(d *disk.Sim, images map[backend.GroupID]image) {
+	h.disk, h.images, h.full = d, images, false
+	d.SetCapacity(diskBytes)
+	d.SetFault(h.onDiskOp)
+}
+
+const diskBytes = 1 << 40
+
+func (h *host) loseMark() {
+	h.runtime = disk.NewSim(0)
+	h.runtime.SetFault(h.onOp)
+}
+
+// onOp ends the process at the I/O operation that was chosen for it.
+func (h *host) onOp(op disk.Op) error {
+	if h.stepsToCrash > 0 && op.Kind.Changes() {
+		h.stepsToCrash--
+		h.dying = h.stepsToCrash == 0
+	}
+	if h.dying {
+		return disk.ErrCrashed
+	}
+	return nil
+}
+
+func (h *host) onDiskOp(op disk.Op) error {
+	if h.spared {
+		return nil
+	}
+	h.world.mix(uint64(op.Kind)<<32 | uint64(op.Bytes))
+	if op.Kind.Changes() {
+		h.changes++
+	}
+	h.hadError = h.hadError || h.full
+	if err := h.onOp(op); err != nil || h.stepsToError == 0 {
+		return err
+	}
+	if h.stepsToError--; h.stepsToError > 0 {
+		return nil
+	}
+	h.hadError = true
+	h.note("EIO", "at %v %s", op.Kind, op.Path)
+	return syscall.EIO
+}
+
+func (h *host) storeOptions(r *release) store.Options {
+	w := h.world
+	return store.Options{
+		Dir: "/data", RuntimeDir: "/run", FS: h.disk, RuntimeFS: h.runtime, Cluster: "sim", Host: h.id,
+		Release: r.Name, Drivers: h.watchedDrivers(r), Supports: func(string) backend.Level { return r.supports() },
+		TrustDisk: w.trustDisk, Logger: h.logger, Now: func() time.Duration { return w.now }, Rand: w.random.Uint64,
+	}
+}
+
+func (h *host) startAfter(delay time.Duration) {
+	life := h.life
+	h.world.after(delay, func() {
+		if h.life == life && h.running == nil && !h.retired {
+			h.start()
+		}
+	})
+}
+
+func (h *host) start() {
+	if w := h.world; w.stormy && w.chance(w.ambushRate) {
+		h.stepsToCrash = 1 + w.random.IntN(20)
+	}
+	before := h.changes
+	st, err := store.Open(h.storeOptions(h.release))
+	switch {
+	case h.dying:
+		h.world.reach("crash during recovery")
+		h.crashInCall()
+	case err != nil:
+		h.refused(err, h.changes != before)
+	default:
+		h.note("start", "on release %q, backend %s", h.release.Name, st.Status().Authority)
+		h.checkRecovery(st)
+		h.run(st)
+	}
+}
+
+// refused does what an operator would about a store that does not open.
+func (h *host) refused(err error, changed bool) {
+	w := h.world
+	h.tracef("does not start: %v", err)
+	tooNew, switched := errors.Is(err, store.ErrFloor), errors.Is(err, store.ErrUnknownBackend)
+	switch {
+	case (tooNew || switched) && (changed || h.release != w.oldest()):
+		w.fail("host %d: release %q refused the store, or changed it in refusing: %v", h.id, h.release.Name, err)
+	case tooNew && !w.raised:
+		w.fail("host %d cannot go back, though no level was raised: %v", h.id, err)
+	case tooNew:
+		w.reach("old release refuses a pinned store")
+		h.release = w.newest()
+	case switched:
+		w.reach("old release refuses a switched store")
+		h.goBackOrForward()
+	case h.hadError:
+	case h.flipped:
+		w.reach("damaged store refuses to open")
+		h.wipe()
+	default:
+		w.fail("host %d does not start on a sound disk: %v", h.id, err)
+	}
+	if h.dying {
+		h.crashInCall()
+	} else {
+		h.end(killed)
+	}
+}
+
+// goBackOrForward rolls a switched store back offline, or else starts the new release again.
+func (h *host) goBackOrForward() {
+	w := h.world
+	if w.chance(0.4) {
+		h.release = w.newest()
+		return
+	}
+	o, clock := h.storeOptions(w.newest()), w.now
+	o.Now = func() time.Duration {
+		if clock += ms; clock > w.now+time.Hour {
+			w.fail("host %d: the offline rollback does not end", h.id)
+		}
+		return clock
+	}
+	switch err := store.Rollback(o, oldBackend); {
+	case err == nil:
+		h.note("offline rollback", "")
+	case !h.dying && !h.hadError && !h.flipped:
+		w.fail("host %d cannot roll back: %v", h.id, err)
+	default:
+		h.release = w.newest()
+	}
+}
+
+func (h *host) crashInCall() {
+	h.world.reach("crash at an I/O step")
+	h.crash(pick(h.world, killed, rebooted, keptMarks))
+}
+
+// crash ends the process, if there is one. The power can also fail while there is none.
+func (h *host) crash(how ending) {
+	h.note(string(how), "")
+	h.end(how)
+}
+
+// end cleans up after a process, and has the next one start.
+func (h *host) end(how ending) {
+	w, p := h.world, h.running
+	h.running, h.instances = nil, nil
+	h.life++
+	h.dying, h.hadError, h.pausedUntil = false, false, 0
+	if p != nil {
+		p.abandonCalls()
+	}
+	h.runtime.Kill()
+	switch how {
+	case killed:
+		h.disk.Kill()
+		w.closeConnections(h)
+	case rebooted:
+		h.loseMark()
+		fallthrough
+	case keptMarks:
+		h.disk.PowerLoss()
+	}
+	if w.stormy {
+		h.startAfter(w.between(4*ms, 3*electionTimeout))
+	} else {
+		h.startAfter(w.around(50 * ms))
+	}
+}

@@ -1,0 +1,163 @@
+package sim
+
+import (
+	"maps"
+	"path/filepath"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// Disks are wiped, restored and damaged within what the protocol assumes: groups
+// have three voters or more, and at most one host at a time has an old disk that
+// nobody has noticed. So that progress can be demanded, the hosts that have lost
+// anything are also always a minority.
+
+// loss is what has happened to a host's disk, and has not healed.
+type loss struct {
+	lost bool
+	// hidden means that the host may not know.
+	hidden bool
+	// replaced lasts until the next start, and flipped until the disk is replaced.
+	replaced, flipped bool
+}
+
+type backup struct {
+	disk   *disk.Sim
+	images map[backend.GroupID]image
+}
+
+// mayLose reports whether a host's disk may be tampered with now.
+func (h *host) mayLose(hidden bool) bool {
+	w, others := h.world, 0
+	for _, other := range w.hosts {
+		if other != h && !other.honest() {
+			if others++; hidden && other.hidden {
+				return false
+			}
+		}
+	}
+	return others < w.voters/2 && !(hidden && w.trustDisk)
+}
+
+// honest reports whether all that the host ever lost has healed.
+func (h *host) honest() bool {
+	if !h.lost {
+		return true
+	}
+	if h.replaced || h.flipped {
+		return false
+	}
+	for _, g := range h.world.groups {
+		standing := h.stored[g.id].Standing // stale if there is no replica
+		if standing != backend.Proven && !g.dissolved && (standing == backend.Unproven || isMember(g.head().members, h.id)) {
+			return false
+		}
+	}
+	h.loss = loss{}
+	h.note("lost disk heals", "")
+	return true
+}
+
+// judgeLoss notes what a start has made of the disk.
+func (h *host) judgeLoss(found replicas, whole bool, best backend.Standing) {
+	w := h.world
+	switch {
+	case len(found) == 0:
+	case !whole && best == backend.Stale:
+		w.reach("old disk is noticed")
+	case !whole:
+		w.reach("old disk is not noticed")
+	case best == backend.Unproven:
+		w.reach("start with unproven replicas")
+	}
+	for id, r := range found {
+		// Otherwise any crash could cost a group its quorum.
+		if r.Standing == backend.Stale && r.Removed == 0 && h.stored[id].Standing != backend.Stale && !h.lost && len(h.doubtful) == 0 {
+			w.fail("host %d took its own sound disk for an old one", h.id)
+		}
+	}
+	h.replaced, h.hidden = false, h.flipped || (h.hidden && best != backend.Stale)
+}
+
+func (h *host) wipe() {
+	h.note("disk wiped", "")
+	h.setDisk(disk.NewSim(h.world.random.Uint64()), map[backend.GroupID]image{})
+	h.loss = loss{lost: true, replaced: true}
+}
+
+func (w *world) wipeHost() {
+	if h := w.victim(); h.mayLose(false) {
+		h.crash(pick(w, killed, rebooted))
+		h.wipe()
+	}
+}
+
+func (h *host) backUp() {
+	if !h.flipped {
+		h.tracef("is backed up as %d", len(h.backups))
+		h.backups = append(h.backups, backup{h.disk.Clone(), maps.Clone(h.images)})
+	}
+}
+
+// restoreHost puts back one of a host's backups, or takes one to be put back soon.
+func (w *world) restoreHost() {
+	h := w.victim()
+	if len(h.backups) > 0 && w.chance(0.4) {
+		h.restore(w.random.IntN(len(h.backups)))
+		return
+	}
+	h.backUp()
+	if n := len(h.backups); n > 0 {
+		w.inStorm(w.between(20*ms, 4*time.Second), func() { h.restore(n - 1) })
+	}
+}
+
+func (h *host) restore(n int) {
+	w := h.world
+	if !h.mayLose(true) {
+		return
+	}
+	h.crash(pick(w, killed, rebooted, rebooted))
+	h.note("disk restored", "from backup %d", n)
+	restored := h.backups[n].disk.Clone()
+	if w.chance(0.5) { // it was taken below the page cache
+		restored.PowerLoss()
+	}
+	h.setDisk(restored, maps.Clone(h.backups[n].images))
+	h.loss = loss{lost: true, hidden: true, replaced: true}
+}
+
+// flipBit damages a file. That counts as hidden, since damage to the newest batch can pass for a torn write.
+func (w *world) flipBit() {
+	h := w.victim()
+	h.spared = true
+	files := filesUnder(h.disk, "/data")
+	h.spared = false
+	if len(files) == 0 || !h.mayLose(true) {
+		return
+	}
+	h.lost, h.hidden, h.flipped = true, true, true
+	for range pick(w, 1, 1, 4) {
+		file := pick(w, files...)
+		offset := w.random.Int64N(file.Size)
+		h.note("bit flipped", "at %d of %s", offset, file.Name)
+		if err := h.disk.FlipBit(file.Name, offset); err != nil {
+			w.fail("flip a bit: %v", err)
+		}
+	}
+}
+
+// filesUnder lists the files that are not empty, by path.
+func filesUnder(fs disk.FS, dir string) (files []disk.Info) {
+	list, _ := fs.List(dir) // a wiped disk lacks the folder
+	for _, info := range list {
+		if info.Name = filepath.Join(dir, info.Name); info.IsDir {
+			files = append(files, filesUnder(fs, info.Name)...)
+		} else if info.Size > 0 {
+			files = append(files, info)
+		}
+	}
+	return files
+}

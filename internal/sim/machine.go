@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"encoding/binary"
+	"io"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/replica"
+)
+
+// The kinds of state machine. Each has its own application level and floor.
+const (
+	memoryKind = "memory"
+	diskKind   = "disk"
+)
+
+var kinds = []string{memoryKind, diskKind}
+
+const keys = 3
+
+// image is the state of the simulated application: some registers, which a write swaps.
+type image struct {
+	Index uint64
+	// History is a hash of every command so far, so that no difference ever heals.
+	History uint64
+	Values  [keys]uint64
+}
+
+// machine is the state machine of one replica.
+type machine struct {
+	image
+	process *process
+	group   *group
+	closed  bool
+}
+
+func (p *process) kinds() []replica.Kind {
+	open := func(id backend.GroupID) *machine {
+		return &machine{image: p.images[id], process: p, group: p.world.group(id)}
+	}
+	closeMachine := func(sm replica.StateMachine, removed bool) {
+		m, _ := sm.(*machine)
+		m.use()
+		if m.closed = true; removed {
+			delete(p.images, m.group.id)
+		}
+	}
+	return []replica.Kind{{
+		Name: memoryKind, Level: p.release.appLevel, Close: closeMachine,
+		New: func(id backend.GroupID) replica.StateMachine { return open(id) },
+	}, {
+		Name: diskKind, Level: p.release.appLevel, Close: closeMachine,
+		Open: func(id backend.GroupID) (replica.StateMachine, uint64, error) {
+			m := open(id)
+			if m.Index > 0 {
+				p.world.reach("state machine opens from its own disk")
+			}
+			return m, m.Index, nil
+		},
+	}}
+}
+
+func (m *machine) use() {
+	if m.closed {
+		m.process.world.fail("host %d used the state machine of group %d after closing it", m.process.id, m.group.id)
+	}
+}
+
+// A command is the number of an attempt, and then padding.
+func (m *machine) Apply(cmd replica.Command) []byte {
+	m.use()
+	w := m.process.world
+	a := w.attempts[binary.LittleEndian.Uint64(cmd.Data)]
+	old := m.Values[a.key]
+	m.Values[a.key], m.Index, m.History = a.value, cmd.Index, mixed(m.History, cmd.Index<<32|a.value)
+	m.checkApply(cmd, a, old)
+	m.maybeSave()
+	return binary.LittleEndian.AppendUint64(nil, old)
+}
+
+func (m *machine) maybeSave() {
+	if p := m.process; m.group.kind == diskKind && !p.dying && p.world.chance(0.3) {
+		p.images[m.group.id] = m.image
+	}
+}
+
+func (m *machine) Query(query []byte) []byte {
+	m.use()
+	return binary.LittleEndian.AppendUint64(nil, m.Values[query[0]])
+}
+
+func (m *machine) Snapshot() func(io.Writer) error {
+	m.use()
+	p, captured, written := m.process, m.image, false
+	p.captures++
+	return func(w io.Writer) error {
+		if written {
+			p.world.fail("host %d wrote one capture of group %d twice", p.id, m.group.id)
+		}
+		written = true
+		p.captures--
+		b, err := binary.Append(nil, binary.LittleEndian, captured)
+		if err == nil {
+			_, err = w.Write(append(b, make([]byte, p.world.snapshotPaddedBytes)...))
+		}
+		return err
+	}
+}
+
+func (m *machine) Restore(r io.Reader) error {
+	m.use()
+	if err := binary.Read(r, binary.LittleEndian, &m.image); err != nil {
+		return err
+	}
+	m.process.world.reach("state machine restored")
+	if m.image != m.group.images[m.Index] {
+		m.process.world.fail("host %d restored group %d to a state that it never had: %+v", m.process.id, m.group.id, m.image)
+	}
+	m.maybeSave()
+	return nil
+}

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// checkMessage holds what a replica says against what its disk has synced.
+func (p *process) checkMessage(m *raft.Message) {
+	w, g, stored := p.world, p.world.group(m.Group), p.stored[m.Group]
+	if w.Messages {
+		p.tracef("sends %s", describeMessage(m))
+	}
+	if m.Type.FromLeader() {
+		g.elect(p, m.Term)
+	}
+	grant := (m.Type == raft.MsgVoteReply || m.Type == raft.MsgPreVoteReply) && !m.Reject
+	complaint := ""
+	switch {
+	case stored.Standing == backend.Stale && (grant || m.Type == raft.MsgVote || m.Type == raft.MsgPreVote || m.Type.FromLeader()):
+		complaint = "is stale"
+	case m.Standing > stored.Standing:
+		complaint = "has not synced that standing"
+	case m.Pinned != (backend.Level{}) && !p.floors[g.kind].Covers(m.Pinned):
+		complaint = "has not synced that floor"
+	case m.Type == raft.MsgVoteReply && grant && (stored.Term != m.Term || stored.Vote != m.To):
+		complaint = "has not synced that vote"
+	case m.Type == raft.MsgAppendReply && !m.Reject && (stored.Term != m.Term || stored.Last < m.Index):
+		complaint = "has not synced that much"
+	case !backend.FirstLevel.Join(m.Needs).Covers(g.levelOf(m)):
+		complaint = "has not said what level that needs"
+	}
+	if complaint != "" {
+		w.fail("host %d sent %s, and %s", p.id, describeMessage(m), complaint)
+	}
+
+	switch m.Type {
+	case raft.MsgAppend:
+		term := m.LogTerm
+		for i := range m.Entries {
+			term = g.see(&m.Entries[i], term).Term
+		}
+	case raft.MsgVoteReply, raft.MsgTakeOver, raft.MsgChunk:
+		w.ambush(pick(w, p.host, w.host(m.To)))
+	default:
+	}
+	if m.Type == raft.MsgChunk && m.Index > 0 {
+		w.reach("snapshot of several chunks sent")
+	}
+}
+
+// checkArrival makes sure that no release is given what it cannot read.
+func (p *process) checkArrival(m *raft.Message) {
+	if len(m.Entries) == 0 && len(m.Data) == 0 {
+		return
+	}
+	if level := p.world.group(m.Group).levelOf(m); !p.release.supports().Covers(level) {
+		p.world.fail("%s, of level %v, reached release %q", describeMessage(m), level, p.release.Name)
+	}
+}
+
+// levelOf returns what it takes to read a message, whatever the message claims.
+func (g *group) levelOf(m *raft.Message) backend.Level {
+	level := backend.FirstLevel
+	for i := range m.Entries {
+		level = level.Join(m.Entries[i].Level)
+	}
+	switch m.Type {
+	case raft.MsgSnapshot:
+		header, err := backend.DecodeSnapshot(m.Data)
+		if err != nil {
+			g.world.fail("host %d offered a malformed snapshot: %v", m.From, err)
+		}
+		g.checkSnapshot(m.From, &header)
+		g.blobLevels[blobOffer{m.From, header.Blob}] = header.Levels.Active
+		return header.Levels.Active
+	case raft.MsgChunk:
+		return level.Join(g.blobLevels[blobOffer{m.From, m.Token}])
+	default:
+		return level
+	}
+}

@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/wire"
+)
+
+// network does worse than the transport ever would: it repeats messages, and
+// delivers them long after either end has restarted.
+type network struct {
+	links map[route]*link
+	frame []byte
+}
+
+type route struct{ from, to *host }
+
+// link is one direction between two hosts.
+type link struct {
+	cutUntil time.Duration
+	messages int
+	// The connection is made afresh whenever either process is another.
+	from, to *process
+	dialect  wire.Dialect
+	encoder  wire.Encoder
+	decoder  wire.Decoder
+}
+
+// packet is messages that travel together.
+type packet struct {
+	from     *process
+	to       *host
+	messages []raft.Message
+}
+
+func (n *network) link(from, to *host) *link {
+	l := n.links[route{from, to}]
+	if l == nil {
+		if n.links == nil {
+			n.links = map[route]*link{}
+		}
+		l = &link{}
+		n.links[route{from, to}] = l
+	}
+	return l
+}
+
+func (w *world) send(p packet) {
+	l := w.link(p.from.host, p.to)
+	l.messages += len(p.messages)
+	for i := range p.messages {
+		p.from.checkMessage(&p.messages[i])
+	}
+	if w.now < l.cutUntil {
+		return
+	}
+	if w.stormy {
+		p.messages = slices.DeleteFunc(p.messages, func(m raft.Message) bool {
+			if w.chance(w.repeatRate) {
+				w.sendLate(p, m)
+			}
+			if w.chance(w.lateRate) {
+				w.sendLate(p, m)
+				return true
+			}
+			return w.chance(w.lossRate)
+		})
+	}
+	w.after(w.around(w.latency), func() { w.deliver(l, p) })
+}
+
+func (w *world) sendLate(p packet, m raft.Message) {
+	p.messages = []raft.Message{m}
+	w.after(w.between(ms, 6*electionTimeout), func() { w.deliver(w.link(p.from.host, p.to), p) })
+}
+
+// deliver passes messages through the dialect of the two ends, as the transport does.
+func (w *world) deliver(l *link, p packet) {
+	to := p.to.running
+	if to == nil {
+		if w.chance(0.1) {
+			w.hintDown(p.from, p.to) // the connection was refused
+		}
+		return
+	}
+	if l.from != p.from || l.to != to {
+		l.connect(p.from, to)
+	}
+	hello := wire.Hello{Protocol: to.release.Level, AppLevels: to.release.appLevels}
+	messages := slices.DeleteFunc(p.messages, func(m raft.Message) bool {
+		unreadable := !hello.Reads(m.Kind, m.Needs)
+		if unreadable {
+			w.reach("transport holds a message back from an old release")
+		}
+		return unreadable
+	})
+	w.frame = l.encoder.Encode(w.frame[:0], messages)
+	w.mix(uint64(crc32.ChecksumIEEE(w.frame)))
+	first := len(to.messages)
+	var err error
+	if to.messages, err = wire.DecodeAll(l.decoder, to.messages, w.frame); err != nil || len(to.messages)-first != len(messages) {
+		w.fail("dialect %d did not carry %d messages: %v", l.dialect.Number(), len(messages), err)
+	}
+	for i := first; i < len(to.messages); i++ {
+		m := &to.messages[i]
+		m.From, m.To = p.from.id, to.id
+		to.checkArrival(m)
+	}
+	to.wake(w.around(w.roundGap))
+}
+
+func (l *link) connect(from, to *process) {
+	var theirs []uint16
+	for _, d := range to.release.Dialects {
+		theirs = append(theirs, d.Number())
+	}
+	l.from, l.to, l.dialect = from, to, wire.Choose(from.release.Dialects, theirs)
+	l.encoder, l.decoder = l.dialect.NewEncoder(), l.dialect.NewDecoder()
+	if l.dialect.Number() > 1 {
+		to.world.reach("connection in the new dialect")
+	} else if from.release.Level != to.release.Level {
+		to.world.reach("connection between releases")
+	}
+}
+
+// closeConnections tells the peers of a killed process, as its kernel would.
+func (w *world) closeConnections(dead *host) {
+	for _, h := range w.hosts {
+		if l := w.links[route{dead, h}]; l != nil && w.now >= l.cutUntil && h.running != nil {
+			w.hintDown(h.running, dead)
+		}
+	}
+}
+
+func (w *world) hintDown(p *process, peer *host) {
+	p.after(w.around(2*w.latency), func() { p.enqueue(func() { p.shard.PeerDown(peer.id) }) })
+}
+
+// cut loses all that one host sends to another for a while.
+func (w *world) cut(from, to *host, d time.Duration) {
+	l := w.link(from, to)
+	l.cutUntil = max(l.cutUntil, w.now+d)
+}

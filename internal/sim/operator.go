@@ -1,0 +1,223 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/replica"
+	"github.com/afloat-raft/afloat/internal/store"
+)
+
+// taskTimeout is how long the operator waits for a task.
+const taskTimeout = 4 * time.Second
+
+// leader returns the live process that leads the highest term, or nil.
+func (g *group) leader() (leader *process) {
+	var term uint64
+	for _, m := range g.head().members {
+		p := g.world.host(m.Host).running
+		if p == nil {
+			continue
+		}
+		for _, l := range p.leads {
+			if l.group == g && l.term > term {
+				leader, term = p, l.term
+			}
+		}
+	}
+	return leader
+}
+
+// runTask starts a task. It must be called in a round. then may be nil.
+func (p *process) runTask(g *group, name string, task replica.Task, then func(error)) {
+	w := p.world
+	deadline := w.now + taskTimeout
+	cancelled := func() error {
+		if w.now > deadline {
+			return context.DeadlineExceeded
+		}
+		return nil
+	}
+	done := p.expect(name, func(_ replica.Result, err error) {
+		p.tracef("ends the %s of group %d: %v", name, g.id, err)
+		if err == nil {
+			w.reach(name + " succeeds")
+		}
+		if then != nil {
+			then(err)
+		}
+	})
+	p.tracef("begins a %s of group %d", name, g.id)
+	p.shard.Run(g.id, task, cancelled, func(err error) { done(replica.Result{}, err) })
+}
+
+// onAnyLeader has the leader of some group do something in a round.
+func (w *world) onAnyLeader(do func(*process, *group)) {
+	g := pick(w, w.groups...)
+	if p := g.leader(); p != nil {
+		p.enqueue(func() { do(p, g) })
+	}
+}
+
+func (w *world) transferAny() {
+	to := pick(w, 0, pick(w, w.hosts...).id)
+	w.onAnyLeader(func(p *process, g *group) { p.runTask(g, "transfer", replica.Transfer(to), nil) })
+}
+
+func (w *world) snapshotAny() {
+	if p, g := w.victim().running, pick(w, w.groups...); p != nil {
+		p.enqueue(func() { p.runTask(g, "snapshot", replica.TakeSnapshot(), nil) })
+	}
+}
+
+func (w *world) raiseAny() {
+	top := w.newest().supports()
+	to := pick(w, top, top, backend.Level{Protocol: top.Protocol, App: 1}, backend.Level{Protocol: 1, App: top.App})
+	w.onAnyLeader(func(p *process, g *group) {
+		w.raised = true
+		p.runTask(g, "raise", replica.Upgrade(to), func(err error) {
+			if err == nil && !g.head().active.Covers(to) {
+				w.fail("group %d was reported at level %v, and is at %v", g.id, to, g.head().active)
+			}
+		})
+	})
+}
+
+func (w *world) foundOrDissolve() {
+	if len(w.groups) < w.groupCount+2 && w.chance(0.6) {
+		w.reach("group founded in the storm")
+		w.newGroup(pick(w, kinds...), w.someHosts(w.voters))
+	} else if len(w.groups) > 1 {
+		w.onAnyLeader(func(p *process, g *group) {
+			if g.id > 1 { // one group is left to show progress
+				p.runTask(g, "dissolve", replica.Dissolve(), nil)
+			}
+		})
+	}
+}
+
+// changeAny changes some group's members. One change at a time, worked out from
+// its leader's own log, is what keeps the group from ever having too few voters.
+func (w *world) changeAny() {
+	w.onAnyLeader(func(p *process, g *group) {
+		st, err := p.shard.Status(g.id)
+		if err != nil || st.Leader != p.id || g.changing {
+			return
+		}
+		change := w.drawChange(membersOf(&st))
+		p.tracef("is to change group %d: %+v", g.id, change)
+		g.changing = true
+		p.runTask(g, "change", replica.ChangeMembers(change), func(err error) {
+			g.changing = false
+			if errors.Is(err, replica.ErrLevel) {
+				w.reach("joint change refused below its level")
+			}
+			if err == nil && w.chance(0.5) {
+				w.inStorm(w.between(ms, 200*ms), w.changeAny)
+			}
+		})
+	})
+}
+
+func (w *world) drawChange(members backend.Membership) (c raft.Change) {
+	voters := 0
+	for _, m := range members {
+		if m.Role == backend.Voter || m.Role == backend.Incoming {
+			voters++
+		}
+	}
+	var leaving []backend.HostID
+	for _, id := range w.someHosts(min(len(w.hosts), pick(w, 1, 1, 2, 4))) {
+		switch m, member := members.Find(id); {
+		case m.Role == backend.Voter || m.Role == backend.Incoming:
+			leaving = append(leaving, id)
+		case member && w.chance(0.3):
+			c.Remove = append(c.Remove, id)
+		case w.chance(0.2):
+			c.Add = append(c.Add, id)
+		default:
+			c.Add, c.Promote = append(c.Add, id), append(c.Promote, id)
+			voters++
+		}
+	}
+	c.Remove = append(c.Remove, leaving[:min(len(leaving), voters-w.voters)]...)
+	return c
+}
+
+// vouch is the operator's word for a disk, which is only given when it is true.
+func (h *host) vouch() {
+	if p := h.running; p != nil && h.honest() {
+		h.note("vouch", "")
+		p.enqueue(p.shard.Vouch)
+	}
+}
+
+func (w *world) drainForAWhile() {
+	if p := w.victim().running; p != nil {
+		p.drain(w.now+w.outage(), func() { p.after(w.outage(), func() { p.enqueue(p.shard.Undrain) }) })
+	}
+}
+
+// drain gives leadership away, until that is done or until a deadline.
+func (p *process) drain(deadline time.Duration, then func()) {
+	p.enqueue(func() {
+		if leading := p.shard.Drain(); leading > 0 && p.world.now < deadline {
+			p.after(50*ms, func() { p.drain(deadline, then) })
+			return
+		}
+		p.note("drain", "")
+		p.after(0, then)
+	})
+}
+
+func (w *world) changeRelease() {
+	h, r := w.victim(), pick(w, w.oldest(), w.newest(), pick(w, w.releases...))
+	if w.chance(0.5) {
+		h.restartOn(r)
+	} else {
+		h.release = r
+		h.crash(killed)
+	}
+}
+
+// restartOn is a planned restart.
+func (h *host) restartOn(r *release) {
+	h.release = r
+	if p := h.running; p != nil {
+		p.drain(h.world.now+electionTimeout, p.stop)
+	}
+}
+
+func (w *world) migrateAny() {
+	p := w.victim().running
+	if p == nil || p.release == w.oldest() {
+		return
+	}
+	other := oldBackend
+	if p.store.Status().Authority == oldBackend {
+		other = newBackend
+	}
+	if w.chance(0.75) {
+		p.command("migrate to "+other, func() error { return p.store.Migrate(other, "") })
+		return
+	}
+	commands := []func() error{p.store.Pause, p.store.Resume, p.store.Abort, p.store.DropMirror, p.store.Verify}
+	i := w.random.IntN(len(commands))
+	p.command([]string{"pause", "resume", "abort", "drop", "verify"}[i], commands[i])
+}
+
+// command gives the store an order, which it may refuse.
+func (p *process) command(name string, do func() error) {
+	p.onDisk(0, func() { p.tracef("is told to %s: %v", name, do()) })
+}
+
+// mendMirror does what a store's status asks of an operator once the disk is sound again.
+func (p *process) mendMirror() {
+	if st := p.store.Status(); slices.Contains([]store.Stage{store.Paused, store.Failed}, st.Stage) && st.Mismatch == "" {
+		p.command("resume", p.store.Resume)
+	}
+}

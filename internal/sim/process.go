@@ -1,0 +1,269 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/replica"
+	"github.com/afloat-raft/afloat/internal/store"
+)
+
+// process is one start of a host. It owns a shard as the event loop of package
+// afloat does, but every goroutine's step is an event with a delay.
+type process struct {
+	*host
+	release *release
+	store   *store.Store
+	shard   *replica.Shard
+
+	// Its clock starts at 0, and runs at so many percent of the true one.
+	startedAt time.Duration
+	speed     time.Duration
+	roundAt   time.Duration
+	flushing  bool
+
+	messages []raft.Message // for the next round
+	inbox    []func()
+	outbox   []packet
+	postedAt time.Duration
+	jobs     []replica.Job // that have not run
+	calls    []*call       // that have no answer
+	leads    []lead
+	captures int // snapshots of state machines that are not written yet
+	switches uint64
+}
+
+// lead is a term in which a process was elected.
+type lead struct {
+	group *group
+	term  uint64
+}
+
+// call is a request that is owed exactly one answer.
+type call struct {
+	what   string
+	answer func(replica.Result, error)
+}
+
+func (h *host) run(st *store.Store) {
+	w := h.world
+	p := &process{
+		host: h, release: h.release, store: st,
+		startedAt: w.now, speed: pick[time.Duration](w, 80, 100, 100, 125), roundAt: never,
+	}
+	h.running = p
+	p.shard = replica.NewShard(p.config(), p, st)
+	for _, stored := range st.Replicas() {
+		p.shard.Restart(stored)
+	}
+	for _, g := range h.founded {
+		if w.createAtEveryStart || g.commit() == 0 {
+			p.create(g)
+		}
+	}
+	p.wake(0)
+	p.work()
+}
+
+func (p *process) create(g *group) {
+	p.enqueue(func() {
+		if err := p.shard.Create(g.id, g.kind, g.founders); err != nil {
+			p.world.fail("host %d cannot create group %d: %v", p.id, g.id, err)
+		}
+	})
+}
+
+func (p *process) alive() bool { return p.running == p }
+
+// after has something happen in this process, if that lives, and once it is not paused.
+func (p *process) after(delay time.Duration, do func()) {
+	p.world.after(delay, func() {
+		switch wait := p.pausedUntil - p.world.now; {
+		case !p.alive():
+		case wait > 0:
+			p.after(wait, do)
+		default:
+			do()
+		}
+	})
+}
+
+// onDisk is after for what does I/O. The process may end in the middle of it.
+func (p *process) onDisk(delay time.Duration, do func()) {
+	p.after(delay, func() {
+		if wait := p.stalledUntil - p.world.now; wait > 0 {
+			p.onDisk(wait, do)
+			return
+		}
+		do()
+		switch err := p.store.Err(); {
+		case p.dying:
+			p.crashInCall()
+		case err == nil:
+		case p.hadError || p.flipped:
+			p.note("store stops on an I/O error", "%v", err)
+			p.stop()
+		default:
+			p.world.fail("the store of host %d stopped on a sound disk: %v", p.id, err)
+		}
+	})
+}
+
+// enqueue has f called in a round.
+func (p *process) enqueue(f func()) {
+	p.inbox = append(p.inbox, f)
+	p.wake(p.world.around(p.world.roundGap))
+}
+
+// wake makes sure of a round within some time.
+func (p *process) wake(within time.Duration) {
+	if at := p.world.now + within; at < p.roundAt {
+		p.roundAt = at
+		p.after(within, func() {
+			if p.roundAt == at {
+				p.round()
+			}
+		})
+	}
+}
+
+func (p *process) round() {
+	w := p.world
+	clock := (w.now - p.startedAt) * p.speed / 100
+	p.shard.Advance(clock)
+	p.emptyInbox()
+	wakeAt := p.shard.Flush()
+	p.roundAt = never
+	p.wake((wakeAt-clock)*100/p.speed + 2) // rounded up
+	if len(p.inbox) > 0 {
+		p.wake(w.around(w.roundGap))
+	}
+	p.watchCommits()
+	for _, packet := range p.outbox {
+		w.send(packet)
+	}
+	p.outbox = p.outbox[:0]
+	if !p.flushing && p.shard.Usage().Writes > 0 {
+		p.flushing = true
+		p.onDisk(w.lag(w.syncTime), p.flush)
+	}
+}
+
+func (p *process) emptyInbox() {
+	for i := range p.messages {
+		p.shard.Receive(&p.messages[i])
+	}
+	inbox := p.inbox
+	p.messages, p.inbox = p.messages[:0], nil
+	for _, f := range inbox {
+		f()
+	}
+}
+
+// flush is the store's writer.
+func (p *process) flush() {
+	p.flushing, p.writing = false, true
+	wrote := p.store.Flush()
+	p.writing = false
+	if wrote && p.store.Err() == nil {
+		p.noteFloors(p.store)
+	}
+}
+
+// work is the store's upkeep and its mirror.
+func (p *process) work() {
+	w := p.world
+	p.onDisk(w.around(200*ms), p.workStep)
+}
+
+func (p *process) workStep() {
+	if !p.store.Work() {
+		p.work()
+		return
+	}
+	p.watchMigration()
+	p.onDisk(p.world.lag(p.world.syncTime+2*ms), p.workStep)
+}
+
+// stop is a clean exit, which must answer every request.
+func (p *process) stop() {
+	p.emptyInbox()
+	p.shard.Stop()
+	p.flush()
+	_ = p.store.Close() // whatever it leaves is checked at the next start
+	for _, job := range p.jobs {
+		job.Run()
+	}
+	p.shard.Close()
+	if len(p.calls) > 0 {
+		p.world.fail("host %d stopped without answering %s", p.id, p.calls[0].what)
+	}
+	if p.dying {
+		p.crashInCall()
+	} else {
+		p.note("clean stop", "")
+		p.end(killed)
+	}
+}
+
+// expect returns the callback for a request. If the process dies first, answer is given errDied.
+func (p *process) expect(what string, answer func(replica.Result, error)) func(replica.Result, error) {
+	c := &call{what, answer}
+	p.calls = append(p.calls, c)
+	return func(result replica.Result, err error) {
+		i := slices.Index(p.calls, c)
+		if i < 0 {
+			p.world.fail("host %d answered %s twice", p.id, what)
+		}
+		p.calls = slices.Delete(p.calls, i, i+1)
+		answer(result, err)
+	}
+}
+
+var errDied = errors.Join(errors.New("the host died"), replica.ErrUnknown)
+
+func (p *process) abandonCalls() {
+	for _, c := range p.calls {
+		c.answer(replica.Result{}, errDied)
+	}
+}
+
+// Send implements replica.Env.
+func (p *process) Send(to backend.HostID, messages []raft.Message) {
+	p.outbox = append(p.outbox, packet{from: p, to: p.world.host(to), messages: slices.Clone(messages)})
+}
+
+// Post implements replica.Env. Posts keep their order, as they do in production.
+func (p *process) Post(f func()) {
+	w := p.world
+	p.postedAt = max(p.postedAt, w.now+w.lag(ms/20))
+	w.after(p.postedAt-w.now, func() { p.enqueue(f) })
+}
+
+// Apply implements replica.Env.
+func (p *process) Apply(jobs []replica.Job) {
+	for _, job := range jobs {
+		p.after(p.world.lag(ms/10), p.starter(job))
+	}
+}
+
+// Background implements replica.Env.
+func (p *process) Background(job replica.Job) {
+	p.onDisk(p.world.lag(2*p.world.syncTime), p.starter(job))
+}
+
+func (p *process) starter(job replica.Job) func() {
+	tracked := &trackedJob{job}
+	p.jobs = append(p.jobs, tracked)
+	return func() {
+		p.jobs = slices.DeleteFunc(p.jobs, func(j replica.Job) bool { return j == tracked })
+		job.Run()
+		p.after(p.world.lag(ms/20), func() { p.enqueue(job.Finish) })
+	}
+}
+
+// trackedJob gives a job an identity.
+type trackedJob struct{ replica.Job }

@@ -1,0 +1,288 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/store"
+)
+
+// record is what a host's disk must hold. The observer keeps it by watching the
+// store's writer, and holds every start to it, whichever backend that start finds.
+type record struct {
+	stored replicas
+	// doubtful is a batch that was applied and not synced. A start may find it or not.
+	doubtful []backend.Update
+	// floors are this disk's. everPinned is the highest that any of the host's disks had.
+	floors, everPinned map[string]backend.Level
+
+	// writing is set during the writer's step. At other times a batch is for the mirror.
+	writing   bool
+	instances map[string]backend.Backend // the last opened of each backend
+}
+
+type replicas map[backend.GroupID]backend.Replica
+
+func newRecord() record {
+	first := map[string]backend.Level{memoryKind: backend.FirstLevel, diskKind: backend.FirstLevel}
+	return record{stored: replicas{}, floors: first, everPinned: maps.Clone(first)}
+}
+
+// watched is a backend that the observer listens to.
+type watched struct {
+	backend.Backend
+	host *host
+}
+
+func (h *host) watchedDrivers(r *release) (drivers []backend.Driver) {
+	h.instances = map[string]backend.Backend{}
+	for _, d := range r.Backends {
+		drivers = append(drivers, backend.Driver{Name: d.Name, Open: func(o backend.Options) (backend.Backend, error) {
+			b, err := d.Open(o)
+			if err != nil {
+				return nil, err
+			}
+			h.instances[d.Name] = b
+			return watched{b, h}, nil
+		}})
+	}
+	return drivers
+}
+
+func (b watched) Apply(batch backend.Batch) error {
+	if b.host.writing {
+		b.host.doubtful = append(b.host.doubtful, batch.Updates...)
+	}
+	return b.Backend.Apply(batch)
+}
+
+func (b watched) Sync() error {
+	err := b.Backend.Sync()
+	if h := b.host; h.writing && err == nil {
+		for i := range h.doubtful {
+			h.checkUpdate(&h.doubtful[i])
+		}
+		h.doubtful = nil
+	}
+	return err
+}
+
+// apply is the backend contract, for all but the entries' content.
+func (rs replicas) apply(u *backend.Update) backend.Replica {
+	r := rs[u.Group]
+	if u.Erase {
+		r = backend.Replica{}
+	}
+	if u.Cut != 0 {
+		r.Last = min(r.Last, u.Cut-1)
+	}
+	if u.State != nil {
+		r.State, r.Last = *u.State, max(r.Last, u.State.Base.Index)
+	}
+	r.Last += uint64(len(u.Entries))
+	if rs[u.Group] = r; r.Group == 0 {
+		delete(rs, u.Group)
+	}
+	return r
+}
+
+// positionIn returns an entry's position, from base to last.
+func positionIn(r *backend.Replica, index uint64) backend.Position {
+	at := backend.Position{Index: index, Term: r.Base.Term}
+	for _, first := range r.Terms {
+		if first.Index <= index {
+			at.Term = first.Term
+		}
+	}
+	return at
+}
+
+// checkUpdate takes a synced update into the record.
+func (h *host) checkUpdate(u *backend.Update) {
+	w, g := h.world, h.world.group(u.Group)
+	before := h.stored[u.Group]
+	after := h.stored.apply(u)
+	if w.Messages {
+		h.tracef("syncs %s", describeReplica(&after))
+	}
+	if u.Erase {
+		h.checkErase(g, &after)
+		return
+	}
+	h.seeEntries(&after, u.Entries)
+	for index := max(u.Cut, after.Base.Index+1); u.Cut != 0 && index <= before.Last; index++ {
+		w.reach("entry replaced")
+		// A leader from before the commit may still replace it on a replica that knows no better.
+		at := positionIn(&before, index)
+		if e := g.entries[at]; e.committedIn != 0 && e.committedIn <= before.Term && (index > after.Last || positionIn(&after, index) != at) {
+			w.fail("host %d dropped the committed entry %d of group %d", h.id, index, g.id)
+		}
+	}
+	if after.Term < before.Term || (after.Term == before.Term && before.Vote != 0 && after.Vote != before.Vote) {
+		w.fail("host %d took back a term or a vote: %s became %s", h.id, describeReplica(&before), describeReplica(&after))
+	}
+	if after.Snapshot.Blob != before.Snapshot.Blob {
+		h.checkNewSnapshot(g, &before, &after)
+	}
+	if after.Standing > before.Standing && before.Term > 0 {
+		w.reach(before.Standing.String() + " replica becomes proven")
+		w.ambush(h)
+	}
+}
+
+// seeEntries checks entries that a replica has synced.
+func (h *host) seeEntries(r *backend.Replica, entries []backend.Entry) {
+	g := h.world.group(r.Group)
+	for i := range entries {
+		e := g.see(&entries[i], positionIn(r, entries[i].Index-1).Term)
+		if positionIn(r, e.Index).Term != e.Term {
+			h.world.fail("host %d has entry %d in term %d, which belies %s", h.id, e.Index, e.Term, describeReplica(r))
+		}
+		h.checkLevel(g, e.Level)
+		if !slices.Contains(e.syncedBy, h.id) {
+			e.syncedBy = append(e.syncedBy, h.id)
+		}
+	}
+}
+
+// checkLevel is for what a host stores: no release that cannot read it may open the store.
+func (h *host) checkLevel(g *group, level backend.Level) {
+	if level == backend.FirstLevel {
+		return
+	}
+	if p := h.running; p != nil {
+		h.noteFloors(p.store)
+	}
+	if !h.floors[g.kind].Covers(level) {
+		h.world.fail("host %d stores level %v of group %d above its floor of %v", h.id, level, g.id, h.floors[g.kind])
+	}
+}
+
+func (h *host) noteFloors(st *store.Store) {
+	for _, kind := range kinds {
+		floor := st.Floor(kind)
+		if floor == h.floors[kind] {
+			continue
+		}
+		h.note("floor pinned", "%s is at %v", kind, floor)
+		h.floors[kind], h.everPinned[kind] = floor, h.everPinned[kind].Join(floor)
+		if p := h.running; p != nil && !p.release.supports().Covers(floor) {
+			h.world.fail("host %d pinned %v on release %q", h.id, floor, p.release.Name)
+		}
+		h.world.ambush(h)
+	}
+}
+
+func (h *host) checkNewSnapshot(g *group, before, after *backend.Replica) {
+	s := &after.Snapshot
+	g.checkSnapshot(h.id, s)
+	h.checkLevel(g, s.Levels.Active)
+	if s.Index > before.Last {
+		h.note("snapshot installed", "group %d at %d", g.id, s.Index)
+	} else {
+		h.world.reach("snapshot taken")
+	}
+}
+
+func (g *group) checkSnapshot(holder backend.HostID, s *backend.Snapshot) {
+	e := g.entries[s.Position]
+	if e == nil || e.committedIn == 0 || e.active != s.Levels.Active || !slices.Equal(e.members, s.Members) {
+		g.world.fail("host %d has a snapshot of group %d that is not of the committed log: %+v", holder, g.id, *s)
+	}
+}
+
+// checkErase allows a replica to delete itself only if it was removed, or is damaged.
+func (h *host) checkErase(g *group, tombstone *backend.Replica) {
+	switch index := tombstone.Removed; {
+	case index == 0 && h.flipped:
+		h.note("damaged replica deletes itself", "group %d", g.id)
+	case index == backend.Dissolved && g.dissolved:
+	case index == 0 || index > g.commit() || isMember(g.committed[index].members, h.id):
+		h.world.fail("host %d deleted its replica of group %d, as of index %d, without cause", h.id, g.id, index)
+	default:
+		h.note("tombstone written", "group %d at %d", g.id, index)
+	}
+}
+
+func isMember(members backend.Membership, host backend.HostID) bool {
+	_, ok := members.Find(host)
+	return ok
+}
+
+// checkRecovery holds a store that has just opened to the record. A disk that
+// was tampered with may hold less, but then none of its replicas may be proven.
+func (h *host) checkRecovery(st *store.Store) {
+	w, found, best := h.world, replicas{}, backend.Stale
+	for _, r := range st.Replicas() {
+		found[r.Group], best = r, max(best, r.Standing)
+	}
+	withDoubtful := maps.Clone(h.stored)
+	for i := range h.doubtful {
+		withDoubtful.apply(&h.doubtful[i])
+	}
+	whole := found.recovers(h.stored) || found.recovers(withDoubtful)
+	for _, kind := range kinds {
+		whole = whole && st.Floor(kind).Covers(h.floors[kind])
+		if !h.release.supports().Covers(st.Floor(kind)) {
+			w.fail("host %d runs release %q below its floor", h.id, h.release.Name)
+		}
+	}
+	if !whole && (best == backend.Proven || !(h.replaced || h.flipped)) {
+		w.fail("host %d has lost what it had synced.\n  had:   %s\n  found: %s", h.id, describeAll(h.stored), describeAll(found))
+	}
+	h.judgeLoss(found, whole, best)
+	h.noteFloors(st)
+	if len(h.doubtful) > 0 {
+		w.reach("batch in doubt at a start")
+	}
+	h.stored, h.doubtful = found, nil
+	for _, r := range st.Replicas() {
+		h.readBack(st, &r)
+	}
+}
+
+// recovers reports whether rs is what a start may make of want: the same, with no standing higher.
+func (rs replicas) recovers(want replicas) bool {
+	return maps.EqualFunc(rs, want, func(a, b backend.Replica) bool {
+		b.Standing = min(a.Standing, b.Standing)
+		return a.Last == b.Last && bytes.Equal(backend.AppendState(nil, &a.State), backend.AppendState(nil, &b.State))
+	})
+}
+
+func (h *host) readBack(st *store.Store, r *backend.Replica) {
+	if h.world.Trace != nil {
+		h.tracef("finds %s", describeReplica(r))
+	}
+	if r.Last == r.Base.Index {
+		return
+	}
+	h.spared = true
+	entries, err := st.Entries(r.Group, r.Base.Index+1, r.Last, math.MaxInt)
+	h.spared = false
+	if errors.Is(err, backend.ErrDamaged) && h.flipped {
+		return
+	}
+	if err != nil || uint64(len(entries)) != r.Last-r.Base.Index {
+		h.world.fail("host %d cannot read back %s: %v", h.id, describeReplica(r), err)
+	}
+	h.seeEntries(r, entries)
+}
+
+// watchMigration runs after each step of the mirror's work.
+func (p *process) watchMigration() {
+	st := p.store.Status()
+	if st.Mismatch != "" && !p.flipped {
+		p.world.fail("the mirror of host %d differs on a sound disk: %s", p.id, st.Mismatch)
+	}
+	if st.Stage == store.Switching || st.Switches > p.switches {
+		p.world.ambush(p.host)
+	}
+	if st.Switches > p.switches {
+		p.switches = st.Switches
+		p.note("switch to "+st.Authority, "")
+	}
+}

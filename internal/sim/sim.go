@@ -1,0 +1,112 @@
+// Package sim is the deterministic simulator: a whole cluster on one goroutine,
+// with a clock, a network and disks that a seed decides.
+//
+// It runs the production protocol, replicas, store, flat backend and dialects,
+// and stands in only for their owner, the event loop, and for the transport. A
+// run injects faults while clients and an operator work, then ends the faults and
+// demands that everything heals. An observer that sees every message, every sync
+// and every applied command checks the promises at each step.
+//
+// It assumes that the code under test has no clock or randomness of its own. It
+// guarantees that a seed replays exactly. docs/simulator.md has the faults, the
+// checks, and what is left out.
+package sim
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// Options say what to simulate.
+type Options struct {
+	// Release is the newer of the two releases that hosts move between; the older
+	// is afloat.V1. Its backends are ignored: the simulator brings its own.
+	Release afloat.Release
+	// Trace, unless nil, is told what happens. With Messages, that includes every message.
+	Trace    io.Writer
+	Messages bool
+}
+
+// Counts says how often each situation was reached.
+type Counts map[string]int
+
+// Result is the outcome of one seed.
+type Result struct {
+	// Hash is of all that happened, so two runs with one hash were the same run.
+	Hash    uint64
+	Reached Counts
+	// Err is a *Failure, or nil.
+	Err error
+}
+
+// Failure is a broken promise.
+type Failure struct {
+	Seed   uint64
+	Reason string
+}
+
+func (f *Failure) Error() string { return fmt.Sprintf("seed %d: %s", f.Seed, f.Reason) }
+
+// Run simulates one seed.
+func Run(seed uint64, o Options) Result {
+	w := newWorld(seed, o)
+	return w.judge(func() {
+		w.populate(w.drawPlan())
+		w.storm()
+		w.calm()
+		w.finish()
+	})
+}
+
+// judge runs a script up to the first broken promise. A panic is one.
+func (w *world) judge(script func()) (result Result) {
+	defer func() {
+		result = Result{Hash: w.hash, Reached: w.reached}
+		switch cause := recover().(type) {
+		case nil:
+		case *Failure:
+			result.Err = cause
+		default:
+			result.Err = &Failure{w.seed, fmt.Sprintf("panic: %v\n%s", cause, debug.Stack())}
+		}
+	}()
+	script()
+	return result
+}
+
+// Sweep runs count seeds from first on, on some goroutines. It calls report with
+// each result, one at a time, and stops early if that returns an error.
+func Sweep(ctx context.Context, first, count uint64, workers int, o Options, report func(Result) error) error {
+	var taken atomic.Uint64
+	var reporting sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	for range workers {
+		group.Go(func() (err error) {
+			for n := taken.Add(1); n <= count && err == nil; n = taken.Add(1) {
+				result := Run(first+n-1, o)
+				reporting.Lock()
+				if err = report(result); err == nil {
+					err = ctx.Err()
+				}
+				reporting.Unlock()
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// Add adds other to c.
+func (c Counts) Add(other Counts) {
+	for situation, n := range other {
+		c[situation] += n
+	}
+}

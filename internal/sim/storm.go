@@ -1,0 +1,177 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+// action is a fault, or something that an operator does.
+type action struct {
+	name   string
+	weight int
+	do     func(*world)
+}
+
+var actions = []action{
+	{"cut", 2, (*world).cutOneWay},
+	{"isolate", 2, func(w *world) { w.isolate(w.victim()) }},
+	{"partition", 2, (*world).partition},
+	{"pause", 2, func(w *world) { w.pause(w.victim()) }},
+	{"false hint", 1, (*world).falseHint},
+	{"kill", 2, func(w *world) { w.victim().crash(killed) }},
+	{"power loss", 2, func(w *world) { w.victim().crash(pick(w, rebooted, rebooted, keptMarks)) }},
+	{"crash in I/O", 3, func(w *world) { w.victim().stepsToCrash = 1 + w.random.IntN(pick(w, 4, 30)) }},
+	{"blackout", 1, (*world).blackout},
+	{"EIO", 2, func(w *world) { w.victim().stepsToError = 1 + w.random.IntN(pick(w, 4, 30)) }},
+	{"full disk", 1, (*world).fillDisk},
+	{"stalled disk", 2, func(w *world) { w.stall(w.victim()) }},
+	{"flip", 1, (*world).flipBit},
+	{"wipe", 2, (*world).wipeHost},
+	{"restore", 4, (*world).restoreHost},
+	{"vouch", 1, func(w *world) { w.victim().vouch() }},
+	{"drain", 1, (*world).drainForAWhile},
+	{"transfer", 2, (*world).transferAny},
+	{"snapshot", 2, (*world).snapshotAny},
+	{"change members", 6, (*world).changeAny},
+	{"found or dissolve", 1, (*world).foundOrDissolve},
+	{"change release", 3, (*world).changeRelease},
+	{"migrate", 3, (*world).migrateAny},
+	{"raise level", 2, (*world).raiseAny},
+}
+
+// storm runs the clients, the operator and the faults together.
+func (w *world) storm() {
+	w.stormy = true
+	w.repeatInStorm(w.actionGap, func() { pick(w, w.actions...).do(w) })
+	w.repeatInStorm(w.requestGap, w.request)
+	w.pass(w.stormTime)
+	w.stormy = false
+}
+
+// inStorm has something happen later, unless the storm is over by then.
+func (w *world) inStorm(delay time.Duration, do func()) {
+	w.after(delay, func() {
+		if w.stormy {
+			do()
+		}
+	})
+}
+
+// repeatInStorm repeats something, about once a gap but at times in bursts.
+func (w *world) repeatInStorm(gap time.Duration, do func()) {
+	w.inStorm(w.around(pick(w, gap/20, gap, 2*gap)), func() {
+		do()
+		w.repeatInStorm(gap, do)
+	})
+}
+
+// ambush may strike a host that is at a delicate moment: just elected, just voted,
+// just pinned, about to switch. Faults at random times would seldom hit those.
+func (w *world) ambush(h *host) {
+	if !w.stormy || !w.chance(w.ambushRate) {
+		return
+	}
+	w.inStorm(pick(w, 0, w.between(ms/10, 20*ms)), func() {
+		w.reach("ambush")
+		switch w.random.IntN(7) {
+		case 0:
+			h.crash(pick(w, killed, rebooted, keptMarks))
+		case 1:
+			h.stepsToCrash = 1 + w.random.IntN(8)
+		case 2:
+			w.isolate(h)
+		case 3:
+			w.pause(h)
+		case 4:
+			w.stall(h)
+		default:
+			w.target = h
+			pick(w, w.plan.actions...).do(w)
+			w.target = nil
+		}
+	})
+}
+
+// victim returns a host to harm, with leaders preferred.
+func (w *world) victim() *host {
+	if w.target != nil {
+		return w.target
+	}
+	if p := pick(w, w.groups...).leader(); p != nil && w.chance(0.4) {
+		return p.host
+	}
+	return pick(w, w.hosts...)
+}
+
+func (w *world) outage() time.Duration { return w.between(100*ms, 5*electionTimeout) }
+
+func (w *world) cutOneWay() {
+	h, d, outward := w.victim(), w.outage(), w.chance(0.5)
+	for _, id := range w.someHosts(1 + w.random.IntN(len(w.hosts))) {
+		from, to := h, w.host(id)
+		if !outward {
+			from, to = to, from
+		}
+		from.note("one-way cut", "to host %d for %v", to.id, d)
+		w.cut(from, to, d)
+	}
+}
+
+func (w *world) isolate(h *host) { w.separate([]*host{h}) }
+
+func (w *world) partition() {
+	w.separate(slices.DeleteFunc(slices.Clone(w.hosts), func(*host) bool { return w.chance(0.5) }))
+}
+
+func (w *world) separate(side []*host) {
+	d := w.outage()
+	for _, inside := range side {
+		inside.note("partition", "for %v", d)
+		for _, outside := range w.hosts {
+			if !slices.Contains(side, outside) {
+				w.cut(inside, outside, d)
+				w.cut(outside, inside, d)
+			}
+		}
+	}
+}
+
+func (w *world) pause(h *host) {
+	h.pausedUntil = w.now + w.outage()
+	h.note("pause", "until %.3f", h.pausedUntil.Seconds())
+}
+
+func (w *world) stall(h *host) {
+	h.stalledUntil = w.now + w.outage()
+	h.note("stalled disk", "until %.3f", h.stalledUntil.Seconds())
+}
+
+func (w *world) falseHint() {
+	slandered := w.victim()
+	slandered.note("false hint", "")
+	for _, h := range w.hosts {
+		if h != slandered && h.running != nil && w.chance(0.7) {
+			w.hintDown(h.running, slandered)
+		}
+	}
+}
+
+func (w *world) blackout() {
+	w.reach("blackout")
+	for _, h := range w.hosts {
+		h.crash(rebooted)
+	}
+}
+
+func (w *world) fillDisk() {
+	h := w.victim()
+	h.note("full disk", "")
+	h.full = true
+	h.disk.SetCapacity(h.disk.Used() + w.random.Int64N(300))
+	w.after(w.outage(), h.makeRoom)
+}
+
+func (h *host) makeRoom() {
+	h.full = false
+	h.disk.SetCapacity(diskBytes)
+}

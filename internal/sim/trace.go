@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// Tracing never draws a random number, so a traced run is the same run.
+
+func (w *world) tracef(format string, args ...any) {
+	if w.Trace != nil {
+		fmt.Fprintf(w.Trace, "%10.6f  %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (h *host) tracef(format string, args ...any) {
+	if h.world.Trace != nil {
+		h.world.tracef("host %d %s", h.id, fmt.Sprintf(format, args...))
+	}
+}
+
+// note counts a situation, and traces it.
+func (h *host) note(situation, format string, args ...any) {
+	h.world.reach(situation)
+	if h.world.Trace != nil {
+		h.world.tracef("host %d: %s", h.id, strings.TrimSpace(strings.ToUpper(situation)+" "+fmt.Sprintf(format, args...)))
+	}
+}
+
+func (w *world) tracePlan() {
+	if w.Trace == nil {
+		return
+	}
+	p, names := w.plan, []string{}
+	for _, a := range slices.Compact(slices.Clone(p.actions)) {
+		names = append(names, a.name)
+	}
+	p.actions = nil
+	w.tracef("plan %+v", p)
+	w.tracef("actions: %s", strings.Join(names, ", "))
+}
+
+func (w *world) traceReplicas() {
+	for _, h := range w.hosts {
+		h.tracef("is on release %q; %+v", h.release.Name, h.loss)
+		if h.running != nil {
+			for _, st := range h.running.shard.Statuses() {
+				h.tracef("has %+v", st)
+			}
+		}
+	}
+}
+
+func describeEntry(e *backend.Entry) string {
+	names := [...]string{"command", "noop", "members", "rejoin", "propose", "activate", "dissolve", "compressed"}
+	text := fmt.Sprintf("%d/%d %s", e.Index, e.Term, names[e.Kind])
+	switch e.Kind {
+	case backend.EntryMembers:
+		members, _ := backend.DecodeMembership(e.Data)
+		return fmt.Sprint(text, " ", members)
+	case backend.EntryRejoin:
+		return fmt.Sprint(text, " of host ", e.Data[0])
+	case backend.EntryPropose, backend.EntryActivate:
+		level, _ := backend.DecodeLevel(e.Data)
+		return fmt.Sprint(text, " ", level)
+	default:
+		return text
+	}
+}
+
+func describeMessage(m *raft.Message) string {
+	text := fmt.Sprintf("%v to %d: group %d term %d boot %04x", m.Type, m.To, m.Group, m.Term, uint16(m.Boot))
+	for i, value := range []uint64{m.Index, m.LogTerm, m.Commit, uint64(uint16(m.Token))} {
+		if value != 0 {
+			text += fmt.Sprintf(" %s %d", [...]string{"index", "logterm", "commit", "token"}[i], value)
+		}
+	}
+	if m.Supports != (backend.Level{}) {
+		text += fmt.Sprintf(" %v %v pinned %v", m.Standing, m.Fitness, m.Pinned)
+	}
+	if m.Reject {
+		text += " REJECT"
+	}
+	for i := range m.Entries {
+		text += " [" + describeEntry(&m.Entries[i]) + "]"
+	}
+	return text
+}
+
+func describeReplica(r *backend.Replica) string {
+	if r.Removed != 0 {
+		return fmt.Sprintf("group %d: removed at %d", r.Group, r.Removed)
+	}
+	return fmt.Sprintf("group %d: %v, term %d, vote %d, since %d, log after %v to %d, terms %v, snapshot %d",
+		r.Group, r.Standing, r.Term, r.Vote, r.Since, r.Base, r.Last, r.Terms, r.Snapshot.Index)
+}
+
+func describeAll(rs replicas) string {
+	var all []string
+	for _, id := range slices.Sorted(maps.Keys(rs)) {
+		r := rs[id]
+		all = append(all, describeReplica(&r))
+	}
+	return strings.Join(all, "; ")
+}
+
+// logHandler traces a host's log. That is also where a replica says that it has
+// stopped, which only damage excuses.
+type logHandler struct{ host *host }
+
+func (l logHandler) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelWarn }
+func (l logHandler) WithAttrs([]slog.Attr) slog.Handler               { return l }
+func (l logHandler) WithGroup(string) slog.Handler                    { return l }
+
+func (l logHandler) Handle(_ context.Context, record slog.Record) error {
+	h := l.host
+	var attrs []slog.Attr
+	var cause error
+	record.Attrs(func(a slog.Attr) bool {
+		if err, ok := a.Value.Any().(error); ok {
+			cause = err
+		}
+		attrs = append(attrs, a)
+		return true
+	})
+	h.tracef("logs: %s %v", record.Message, attrs)
+	if record.Message == "the replica has stopped" {
+		if !h.flipped || !errors.Is(cause, backend.ErrDamaged) {
+			h.world.fail("a replica on host %d stopped: %v", h.id, attrs)
+		}
+		h.world.reach("damaged replica stops")
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+const ms = time.Millisecond
+
+// world is one run: its time, its luck, and all that lives in it.
+type world struct {
+	Options
+	plan
+	seed   uint64
+	random *rand.Rand
+
+	now    time.Duration
+	agenda agenda
+	// stormy is true while faults are injected.
+	stormy bool
+	// target, unless nil, is the host that an ambush is after.
+	target *host
+
+	releases []*release // oldest first
+	hosts    []*host    // host n is at n-1
+	groups   []*group   // and so is group n
+	network
+	clients
+	// raised is set once any group has been asked to raise its level.
+	raised bool
+
+	hash    uint64
+	reached Counts
+}
+
+func newWorld(seed uint64, o Options) *world {
+	return &world{Options: o, seed: seed, random: rand.New(rand.NewPCG(seed, 0x61666c6f6174)), reached: Counts{}}
+}
+
+func (w *world) host(id backend.HostID) *host    { return w.hosts[id-1] }
+func (w *world) group(id backend.GroupID) *group { return w.groups[id-1] }
+
+// after has something happen later. Things due at one time happen in the order that they were asked for.
+func (w *world) after(delay time.Duration, do func()) { w.agenda.push(w.now+max(0, delay), do) }
+
+// pass lets time pass.
+func (w *world) pass(d time.Duration) {
+	end := w.now + d
+	for len(w.agenda.events) > 0 && w.agenda.events[0].at <= end {
+		e := w.agenda.pop()
+		w.now = e.at
+		w.mix(uint64(e.at) + e.order)
+		e.do()
+	}
+	w.now = end
+}
+
+// await lets time pass until nothing is amiss, and fails if that takes longer than patience.
+func (w *world) await(patience time.Duration, amiss func() error) {
+	deadline := w.now + patience
+	for err := amiss(); err != nil; err = amiss() {
+		if w.now >= deadline {
+			w.traceReplicas()
+			w.fail("no progress in %v: %v", patience, err)
+		}
+		w.pass(electionTimeout / 10)
+	}
+}
+
+// mix adds to the hash of the run.
+func (w *world) mix(n uint64) { w.hash = mixed(w.hash, n) }
+
+func mixed(hash, n uint64) uint64 {
+	hash = (hash ^ n) * 0x9e3779b97f4a7c15
+	return hash ^ hash>>29
+}
+
+// fail ends the run.
+func (w *world) fail(format string, args ...any) {
+	reason := fmt.Sprintf(format, args...)
+	w.tracef("FAILED: %s", reason)
+	panic(&Failure{w.seed, fmt.Sprintf("at %.6fs, %s", w.now.Seconds(), reason)})
+}
+
+// reach counts a situation.
+func (w *world) reach(situation string) { w.reached[situation]++ }
+
+func (w *world) chance(p float64) bool { return p > 0 && w.random.Float64() < p }
+
+// around returns a time between half and one and a half of typical.
+func (w *world) around(typical time.Duration) time.Duration {
+	return typical/2 + time.Duration(w.random.Int64N(int64(typical)+1))
+}
+
+// between returns a time from a range, in which every order of magnitude is as likely as another.
+func (w *world) between(low, high time.Duration) time.Duration {
+	// Integers only, so that every machine draws the same.
+	doublings := 0
+	for low<<(doublings+1) < high {
+		doublings++
+	}
+	low <<= w.random.IntN(doublings + 1)
+	return min(high, low+time.Duration(w.random.Int64N(int64(low))))
+}
+
+// lag is how long something takes that is quick, except now and then in a storm.
+func (w *world) lag(typical time.Duration) time.Duration {
+	if w.stormy && w.chance(w.lagRate) {
+		return w.between(10*ms, 2*electionTimeout)
+	}
+	return w.around(typical)
+}
+
+func pick[T any](w *world, choices ...T) T { return choices[w.random.IntN(len(choices))] }
+
+const never = time.Duration(math.MaxInt64)
+
+type event struct {
+	at    time.Duration
+	order uint64
+	do    func()
+}
+
+func (e *event) before(other *event) bool {
+	return e.at < other.at || (e.at == other.at && e.order < other.order)
+}
+
+// agenda is a binary heap of events. container/heap would allocate for each.
+type agenda struct {
+	events []event
+	pushed uint64
+}
+
+func (a *agenda) push(at time.Duration, do func()) {
+	a.pushed++
+	a.events = append(a.events, event{at, a.pushed, do})
+	h := a.events
+	for i := len(h) - 1; i > 0 && h[i].before(&h[(i-1)/2]); i = (i - 1) / 2 {
+		h[i], h[(i-1)/2] = h[(i-1)/2], h[i]
+	}
+}
+
+func (a *agenda) pop() event {
+	first, last := a.events[0], len(a.events)-1
+	a.events[0], a.events[last] = a.events[last], event{}
+	a.events = a.events[:last]
+	for h, i := a.events, 0; ; {
+		child := 2*i + 1
+		if child+1 < last && h[child+1].before(&h[child]) {
+			child++
+		}
+		if child >= last || !h[child].before(&h[i]) {
+			return first
+		}
+		h[i], h[child], i = h[child], h[i], child
+	}
+}
