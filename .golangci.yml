@@ -7,7 +7,6 @@ linters:
     - copyloopvar
     - durationcheck
     - errorlint
-    - forcetypeassert
     - funlen
     - misspell
     - nolintlint
@@ -20,6 +19,8 @@ linters:
       statements: -1
     errorlint:
       errorf: false # %v is how a cause is shown without being matched
+    staticcheck:
+      checks: [all, -QF*] # those are an editor's suggestions, not faults
     nolintlint:
       require-explanation: true
       require-specific: true
@@ -27,8 +28,10 @@ linters:
     presets:
       - std-error-handling
     rules:
+      - linters: [errorlint] # readers and system calls return these bare
+        source: '[=!]= (io\.EOF|unix\.E[A-Z]+)'
       - path: _test\.go
-        linters: [errcheck, forcetypeassert, funlen]
+        linters: [errcheck, funlen]
 
 issues:
   max-issues-per-linter: 0

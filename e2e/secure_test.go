@@ -95,7 +95,7 @@ func TestAClusterWithCertificatesKeepsStrangersOut(t *testing.T) {
 	} {
 		o.MaxRetries = -1
 		c := redis.NewClient(o)
-		if slots, err := c.ClusterSlots(s.ctx).Result(); err == nil {
+		if slots, err := c.ClusterShards(s.ctx).Result(); err == nil {
 			t.Errorf("a client with %s was told %v", stranger, slots)
 		}
 		c.Close()

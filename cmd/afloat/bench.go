@@ -188,9 +188,10 @@ func dialService(ctx context.Context, cluster fleet.Cluster, passwordFile string
 func benchMergeCommand() *cobra.Command {
 	var s reportSettings
 	cmd := &cobra.Command{
-		Use:   "merge REPORT...",
-		Short: "Combine the JSON reports of generators that ran side by side",
-		Args:  cobra.MinimumNArgs(1),
+		Use:     "merge REPORT...",
+		Short:   "Combine the JSON reports of generators that ran side by side",
+		Example: "  afloat bench merge a.json b.json --plot both.svg",
+		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, files []string) error {
 			reports := make([]*load.Report, len(files))
 			for i, file := range files {

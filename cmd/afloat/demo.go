@@ -76,14 +76,15 @@ func (d *demo) run(ctx context.Context) (err error) {
 			err = errors.Join(err, os.RemoveAll(dir))
 		}
 	}()
-	d.view.say("Starting ten hosts of release v1: five zones, 64 groups, five replicas each.")
+	d.view.say("Starting ten v1 hosts in five zones, with 64 groups of five replicas.")
 	d.cluster, err = local.Up(ctx, local.Options{Dir: dir, Hosts: 10, Groups: 64, Releases: releases, Release: local.Old, Tied: true})
 	if err != nil {
 		return err
 	}
 	defer d.cluster.Close()
 	defer func() { err = errors.Join(err, d.cluster.Down(context.WithoutCancel(ctx))) }()
-	d.view.say("Console: http://%s/   Cluster file: %s", d.cluster.Hosts()[0].Admin, d.cluster.File())
+	d.view.say("Console: http://%s/", d.cluster.Hosts()[0].Admin)
+	d.view.say("Cluster file: %s", d.cluster.File())
 	if d.client, err = dialService(ctx, d.cluster.Spec(), ""); err != nil {
 		return err
 	}
@@ -103,7 +104,7 @@ func (d *demo) underLoad(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d.view.say("%.0f payments a second are running, and every answer is checked.", d.rate)
+	d.view.say("%.0f requests a second are running, and every answer is checked.", d.rate)
 	stopDrawing := d.view.draw(ctx, d.cluster.Fleet())
 	err = d.story(ctx)
 	stopDrawing()
@@ -167,7 +168,7 @@ func (d *demo) forwardWithAKill(ctx context.Context, r fleet.Rollout) error {
 }
 
 func (d *demo) killAndRevive(ctx context.Context, id afloat.HostID) error {
-	d.view.say("kill -9 on host %d. Its groups elect new leaders, and the rollout waits for it.", id)
+	d.view.say("kill -9 on host %d. Its groups go on, and the rollout waits for it.", id)
 	d.view.mark(id, phaseKilled)
 	defer d.view.mark(id, fleet.PhaseDone)
 	if err := errors.Join(d.cluster.Kill(ctx, id), d.pause(ctx, 2)); err != nil {
@@ -200,9 +201,9 @@ func (d *demo) tryMSet(ctx context.Context, committed bool) error {
 	return d.pause(ctx, 1)
 }
 
-func (d *demo) pause(ctx context.Context, beats time.Duration) error {
+func (d *demo) pause(ctx context.Context, beats int) error {
 	select {
-	case <-time.After(beats * d.beat):
+	case <-time.After(time.Duration(beats) * d.beat):
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"text/tabwriter"
 	"time"
 
 	"github.com/charmbracelet/lipgloss"
@@ -120,23 +121,28 @@ func (v *demoView) situation(elections uint64) load.Situation {
 
 // draw keeps the picture fresh until stop is called, and then leaves it on the screen.
 func (v *demoView) draw(ctx context.Context, operator *fleet.Client) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var drawing sync.WaitGroup
-	if v.live {
-		drawing.Go(func() {
-			for tick := time.Tick(250 * time.Millisecond); ctx.Err() == nil; <-tick {
-				if status, err := operator.Status(ctx); err == nil && ctx.Err() == nil {
-					v.mu.Lock()
-					v.status = status
-					v.show("")
-					v.mu.Unlock()
-				}
-			}
-		})
+	if !v.live {
+		return func() {}
 	}
+	refresh := func() {
+		if status, err := operator.Status(ctx); err == nil && ctx.Err() == nil {
+			v.mu.Lock()
+			defer v.mu.Unlock()
+			v.status = status
+			v.show("")
+		}
+	}
+	running, cancel := context.WithCancel(ctx)
+	var drawing sync.WaitGroup
+	drawing.Go(func() {
+		for tick := time.Tick(250 * time.Millisecond); running.Err() == nil; <-tick {
+			refresh()
+		}
+	})
 	return func() {
 		cancel()
 		drawing.Wait()
+		refresh()
 		v.mu.Lock()
 		defer v.mu.Unlock()
 		v.status, v.drawn = fleet.Status{}, 0
@@ -226,15 +232,23 @@ func sparkline(seconds []load.Second) string {
 
 // verdict passes only if every request was answered, and every answer was right.
 func (v *demoView) verdict(r *load.Report) error {
-	fmt.Fprintln(v.out)
-	if err := errors.Join(r.WriteText(v.out), r.Err()); err != nil {
+	table := tabwriter.NewWriter(v.out, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "\nphase\twrites\tp99\ttouched p99\tlongest pause\telections\t")
+	for _, p := range r.Phases {
+		touched := "-"
+		if p.Touched.Count() > 0 {
+			touched = p.Touched.Percentile(99).String()
+		}
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%d\t\n", p.Name, p.Writes.Count(), p.Writes.Percentile(99), touched, p.LongestPause, p.Elections)
+	}
+	if err := errors.Join(table.Flush(), r.Err()); err != nil {
 		return err
 	}
 	total := r.Total()
 	if total.Failed > 0 {
 		return fmt.Errorf("%d requests failed, the first with: %s", total.Failed, r.FirstFailure)
 	}
-	_, err := fmt.Fprintf(v.out, "\n%s: %d writes, and none failed, was lost or ran twice. The longest pause of any group was %s.\n",
-		bold.Foreground(newColour).Render("PASS"), total.Writes.Count(), total.LongestPause)
+	_, err := fmt.Fprintf(v.out, "\nAll %d answers were right, and all %d keys were read back.\n%s: %d writes, and none failed, was lost or ran twice.\n",
+		r.Checks.Answers, r.Checks.ReadBack, bold.Foreground(newColour).Render("PASS"), total.Writes.Count())
 	return err
 }
