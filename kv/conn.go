@@ -106,7 +106,9 @@ func (c *conn) Read(p []byte) (int, error) {
 	if c.midCommand {
 		c.setTimed(true)
 	}
-	return c.stream.Read(p)
+	n, err := c.stream.Read(p)
+	c.pipeline.inputArrived()
+	return n, err
 }
 
 func (c *conn) setTimed(timed bool) {

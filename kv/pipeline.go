@@ -1,6 +1,9 @@
 package kv
 
-import "sync"
+import (
+	"bytes"
+	"sync"
+)
 
 const (
 	// maxUnanswered is how many untagged commands a connection may have under way.
@@ -17,6 +20,10 @@ var replyBehindFailure = errorReply("TRYAGAIN an earlier command for this slot f
 // Untagged commands are answered in order. Requests in flight together may take
 // effect in any order, so each waits for the one before it in its slot; those of
 // different slots run at once. Tagged commands wait for nothing.
+//
+// A client may send a failed command again, so later ones must not overtake it:
+// those of its slot that have arrived by then are refused too. What arrives
+// afterwards cannot be told from that very retry.
 type pipeline struct {
 	server *Server
 
@@ -29,13 +36,17 @@ type pipeline struct {
 	replies     []*request // ready to be written
 	unblocked   []*request // ready to be started
 
+	// These last until more input arrives.
+	refusals   map[int][]byte // for the slots in which a command failed
+	overloaded bool           // a command was refused for load, perhaps before its key was read
+
 	heldBytes int // 0 exactly when no request is held
 	ended     bool
 	abandoned bool
 }
 
 func (p *pipeline) init(s *Server) {
-	p.server, p.lastInSlot = s, map[int]*request{}
+	p.server, p.lastInSlot, p.refusals = s, map[int]*request{}, map[int][]byte{}
 	p.room.L, p.work.L = &p.mu, &p.mu
 }
 
@@ -60,9 +71,12 @@ func (p *pipeline) allowance() int {
 // add takes a request, with its reply if that is known already.
 func (p *pipeline) add(r *request, reply []byte) {
 	p.mu.Lock()
-	if reply == nil && !p.admits(r) {
+	if reply == nil {
+		reply = p.refusal(r)
+	}
+	if bytes.Equal(reply, replyBusy) {
 		p.server.overloaded.Add(1)
-		reply = replyBusy
+		p.overloaded = p.overloaded || !r.tagged
 	}
 	if reply != nil {
 		r.command = nil
@@ -82,10 +96,28 @@ func (p *pipeline) add(r *request, reply []byte) {
 	}
 }
 
-// admits refuses tagged commands before they fill the connection's share. If the
-// reader waited for them instead, one stuck group would stop all the others.
-func (p *pipeline) admits(r *request) bool {
-	return p.server.hasRoom(requestBytes+len(r.command)) && (!r.tagged || p.heldBytes < p.server.connectionBytes()/2)
+// refusal returns nil for a request that may go to its group.
+func (p *pipeline) refusal(r *request) []byte {
+	switch {
+	case !p.server.hasRoom(requestBytes + len(r.command)):
+		return replyBusy
+	case r.tagged && p.heldBytes >= p.server.connectionBytes()/2:
+		// If the reader waited for room instead, one stuck group would stop all the others.
+		return replyBusy
+	case r.tagged:
+		return nil
+	case p.overloaded:
+		return replyBusy
+	}
+	return p.refusals[r.slot]
+}
+
+// inputArrived is called before any of that input is added.
+func (p *pipeline) inputArrived() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	clear(p.refusals)
+	p.overloaded = false
 }
 
 func (p *pipeline) enqueue(r *request) {
@@ -122,10 +154,15 @@ func (p *pipeline) finish(r *request, reply []byte, failed bool) {
 	if r.tagged {
 		return
 	}
-	// The client may send a failed command again, so later ones must not overtake it.
-	for (failed || p.abandoned) && r.nextInSlot != nil {
-		r = r.nextInSlot
-		p.settle(r, replyBehindFailure)
+	if failed || p.abandoned {
+		if !bytes.HasPrefix(reply, []byte("-MOVED ")) { // a redirection suits the rest as well
+			reply = replyBehindFailure
+		}
+		p.refusals[r.slot] = reply
+		for r.nextInSlot != nil {
+			r = r.nextInSlot
+			p.settle(r, reply)
+		}
 	}
 	if r.nextInSlot == nil {
 		delete(p.lastInSlot, r.slot)
@@ -147,10 +184,10 @@ func (p *pipeline) settle(r *request, reply []byte) {
 	p.work.Signal()
 }
 
-func (p *pipeline) charge(r *request, bytes int) {
-	r.heldBytes += bytes
-	p.heldBytes += bytes
-	p.server.bufferedBytes.Add(int64(bytes))
+func (p *pipeline) charge(r *request, size int) {
+	r.heldBytes += size
+	p.heldBytes += size
+	p.server.bufferedBytes.Add(int64(size))
 }
 
 // take waits for work for the writer, and keeps the two slices that it is given.

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
-	"strconv"
 )
 
 const (
@@ -164,12 +164,16 @@ func readBody(in *bufio.Reader, body []byte) error {
 	return err
 }
 
-func parseUint(b []byte) (uint64, bool) {
-	if len(b) > 20 {
-		return 0, false
+// parseUint runs some twenty times for each tagged write, where strconv's generality shows in a profile.
+func parseUint(b []byte) (n uint64, ok bool) {
+	for _, c := range b {
+		digit := uint64(c - '0')
+		if digit > 9 || n > (math.MaxUint64-digit)/10 {
+			return 0, false
+		}
+		n = n*10 + digit
 	}
-	n, err := strconv.ParseUint(string(b), 10, 64)
-	return n, err == nil
+	return n, len(b) > 0
 }
 
 // is compares an argument with an upper-case word, ignoring case.

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -82,6 +83,19 @@ func TestACommandDoesNotOvertakeOneThatFailed(t *testing.T) {
 	first.fail(afloat.ErrUnknown)
 	other.answer("+OK\r\n")
 	c.expect("-UNKNOWN", "-TRYAGAIN", "-TRYAGAIN", "+OK")
+}
+
+func TestACommandThatArrivedWithOneThatWasRefusedAtOnceDoesNotOvertakeIt(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	c := s.terminal(2).send("READONLY").expect("+OK")
+	c.send("SET b 1", "GET b", "GET a").expect("-MOVED", "-MOVED", "$-1")
+	c.send("GET b").expect("$-1")
+
+	s = newStage(t, ServerOptions{MaxBufferedBytes: 4096})
+	s.automatic.Store(true)
+	c = s.terminal(1).send("SET b "+strings.Repeat("x", 5000), "SET b 2").expect("-TRYAGAIN", "-TRYAGAIN")
+	c.send("SET b 3").expect("+OK")
 }
 
 func TestATaggedReplyWaitsForNoOther(t *testing.T) {
@@ -294,6 +308,18 @@ func (s *recordedSocket) Write(p []byte) (int, error)    { return s.out.Write(p)
 func (*recordedSocket) Close() error                     { return nil }
 func (*recordedSocket) SetReadDeadline(time.Time) error  { return nil }
 func (*recordedSocket) SetWriteDeadline(time.Time) error { return nil }
+
+func FuzzParseUintAgreesWithStrconv(f *testing.F) {
+	for _, seed := range []string{"", "0", "007", "+1", "1/", "1:", "18446744073709551615", "18446744073709551616"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		want, err := strconv.ParseUint(text, 10, 64)
+		if got, ok := parseUint([]byte(text)); ok != (err == nil) || ok && got != want {
+			t.Fatalf("got %d, %t", got, ok)
+		}
+	})
+}
 
 func FuzzReadAnswer(f *testing.F) {
 	for _, reply := range []string{"+OK", "$-1", "$1\r\nx", ":-5", "-MOVED 1 a:1", "$99999999999"} {
