@@ -40,6 +40,7 @@ type Generator struct {
 	halt     context.CancelFunc
 	running  sync.WaitGroup
 	inFlight sync.WaitGroup
+	behind   time.Duration // how overdue the next request was when the load stopped
 	settled  chan struct{} // closed once every request has ended
 }
 
@@ -60,7 +61,7 @@ func Start(ctx context.Context, client *kv.Client, options Options) (*Generator,
 	var life context.Context
 	life, g.halt = context.WithCancel(context.WithoutCancel(ctx))
 	g.running.Go(func() {
-		g.generate(life)
+		g.behind = g.generate(life)
 		g.inFlight.Wait()
 		close(g.settled)
 	})
@@ -78,6 +79,7 @@ func (g *Generator) Stop(ctx context.Context) *Report {
 	g.halt()
 	g.running.Wait()
 	report := g.recorder.finish(time.Now())
+	report.Behind = Millis(g.behind)
 	written := g.ledger.written()
 	confirmed, _ := g.sweep(ctx, len(written), func(i int) request { return written[i] }) // what failed is counted below
 	report.Checks = g.ledger.checks()
@@ -85,9 +87,10 @@ func (g *Generator) Stop(ctx context.Context) *Report {
 	return report
 }
 
-func (g *Generator) generate(ctx context.Context) {
+func (g *Generator) generate(ctx context.Context) (behind time.Duration) {
 	start := time.Now()
-	for due := start; ctx.Err() == nil; {
+	due := start
+	for ctx.Err() == nil {
 		if wait := time.Until(due); wait > 0 {
 			sleep(min(wait, longestSleep))
 			continue
@@ -95,6 +98,7 @@ func (g *Generator) generate(ctx context.Context) {
 		g.issue(g.workload.next(), due)
 		due = due.Add(g.workload.gap(due.Sub(start)))
 	}
+	return max(0, time.Since(due))
 }
 
 func (g *Generator) issue(r request, due time.Time) {

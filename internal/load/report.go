@@ -24,6 +24,8 @@ type Report struct {
 	Seconds []Second `json:"seconds"`
 	// FirstFailure is the error of the first request that failed.
 	FirstFailure string `json:"first_failure,omitempty"`
+	// Behind is how far the generator lagged at the end. What fell due in that time was never sent.
+	Behind Millis `json:"behind_ms"`
 	// MissedLooks counts the times that the fleet's state could not be had, so that the last one known was used.
 	MissedLooks int `json:"missed_looks"`
 }
@@ -142,6 +144,7 @@ func Merge(reports ...*Report) *Report {
 		}
 		all.Generators += r.Generators
 		all.Rate += r.Rate
+		all.Behind = max(all.Behind, r.Behind)
 		all.MissedLooks += r.MissedLooks
 		all.FirstFailure = cmp.Or(all.FirstFailure, r.FirstFailure)
 		all.Checks.merge(r.Checks)
@@ -194,6 +197,9 @@ func (r *Report) WriteText(w io.Writer) error {
 	if total.Failed > 0 {
 		fmt.Fprintf(&text, "\n%d requests failed, %d of them writes of unknown outcome. The first: %s\n",
 			total.Failed, total.Unknown, r.FirstFailure)
+	}
+	if r.Behind > Millis(100*time.Millisecond) {
+		fmt.Fprintf(&text, "\nThe generator ended %s behind, so the full rate was not offered. Share it among several.\n", r.Behind)
 	}
 	if r.MissedLooks > 0 {
 		fmt.Fprintf(&text, "\nThe fleet's state could not be had %d times, so some requests may be in the wrong phase.\n", r.MissedLooks)
