@@ -1,0 +1,28 @@
+# How a request finds its leader
+
+**Problem.** A handover takes milliseconds, so a client's backoff could easily be most of a pause. And one connection
+carries many groups: with Redis's replies in order, one paused group would stop them all.
+
+**Decisions.** Stock clients get `MOVED` and ordered replies. Our own wraps each command in `TAG`, is answered out of order,
+and may be served by any replica, which passes the write on and names the leader. The client retries four times without any
+pause, and shuns a host that failed until it has answered a `PING`, so that no request pays for finding out.
+
+**A wrong guess.** I expected being served by a follower to shorten the pause, against being redirected by one that still
+believes in a dead leader. It does not. The longest pause in three runs each of `afloat bench --rate 5000 --for 3s`, with
+10 hosts and 64 groups on one busy 32-core Xeon; the second row is the same build without `r.anywhere` for tagged commands:
+
+| | `kill -9` a host | `kill -STOP` a host |
+|---|---|---|
+| any replica serves | 7.8, 18.7, 7.8 ms | 992, 1,005, 991 ms |
+| followers redirect | 8.3, 10.7, 12.2 ms | 997, 993, 999 ms |
+
+Quick retries hide the difference, and a silent leader costs the election timeout either way. It stays because it also
+serves a client that can reach a follower but not the leader.
+
+**A bug in the first version.** Commands queued behind a failed one in their slot were refused, so that a retry could not be
+overtaken. But a command that fails at once, with `MOVED` or for load, has nothing queued behind it yet, and the next in the
+same packet ran. I found it by rereading, and a test then showed it. A failure now also refuses what has arrived and is not yet parsed.
+
+**The parser is our own.** redcon writes our replies, but its reader has no limit on a command's size. Ours skips an oversized
+command as it arrives. With the client, over loopback, and with a state machine in place of Raft, a `SET` of 100 bytes took 2.6 µs
+and 3 allocations (`go test ./kv -bench ClientAndServer -cpu 2`).
