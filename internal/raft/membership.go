@@ -149,9 +149,15 @@ func afterJoint(joint backend.Membership) (members backend.Membership) {
 }
 
 // onMissing invites a member that has no replica: a new one, or one that lost its disk.
+// It waits until the member's entry is committed: were that lost, the replica
+// would disbelieve every "removed" until the group's log had grown as long again.
 func (n *Node) onMissing(host backend.HostID) {
-	if member, ok := n.members.Find(host); ok && n.role == leader {
-		n.peer(host).down = true
+	member, ok := n.members.Find(host)
+	if !ok || n.role != leader {
+		return
+	}
+	n.peer(host).down = true
+	if member.Since <= n.commit {
 		m := n.send(host, MsgInvite)
 		m.Kind, m.Index = n.kind, member.Since
 	}
