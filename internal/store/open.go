@@ -254,11 +254,18 @@ func (s *Store) load(how access) error {
 	// The mirror may keep a part of a blob that the authority has since deleted.
 	// The gap keeps that number from being used again for other bytes.
 	s.blobs.last += s.options.Rand() % (1 << 32)
-	if r.inStep {
+	if s.stillInStep() {
 		s.mirror.expected = slices.Clone(s.opened)
 	}
 	s.measureSpace(authority)
 	return nil
+}
+
+// stillInStep reports whether the mirror must hold all that the authority, just
+// opened, does. A start that lowered standings, and then died, has ended that.
+func (s *Store) stillInStep() bool {
+	r := s.current()
+	return r.inStep && s.authority.Sequence() == r.sequence
 }
 
 // lower durably brings every replica's standing down to limit, in one batch.
