@@ -50,34 +50,40 @@ func (h *host) help() {
 	}
 }
 
-// neededToVouch reports whether the host has an unproven replica in a group that
-// is paying the known price: with a lost disk among them, too few voters count.
+// neededToVouch reports whether the host has an unproven replica in a group that pays the known price.
 func (h *host) neededToVouch() bool {
-	w := h.world
-	for _, g := range w.groups {
-		if h.stored[g.id].Standing != backend.Unproven || !h.honest() {
-			continue
-		}
-		st, _ := h.running.shard.Status(g.id)
-		for _, excluded := range [...]backend.Role{backend.Incoming, backend.Outgoing} {
-			var voters, proven, counted, lost int
-			for _, m := range membersOf(&st) {
-				if m.Role == backend.Learner || m.Role == excluded {
-					continue
-				}
-				other := w.host(m.Host)
-				standing := other.standing(g)
-				voters++
-				proven += count(standing == backend.Proven)
-				counted += count(standing != backend.Stale)
-				lost += count(standing == backend.Stale && !other.honest())
-			}
-			if lost > 0 && proven <= voters/2 && counted <= voters/2+1 {
+	return slices.ContainsFunc(h.world.groups, func(g *group) bool {
+		return h.stored[g.id].Standing == backend.Unproven && h.honest() && g.paysThePrice()
+	})
+}
+
+// paysThePrice reports whether, with a lost disk among them, too few voters count
+// in a configuration that some replica goes by.
+func (g *group) paysThePrice() bool {
+	for _, h := range g.world.hosts {
+		if h.running != nil && h.standing(g) != backend.Stale {
+			st, _ := h.running.shard.Status(g.id)
+			if members := membersOf(&st); g.tooFewCount(members, backend.Incoming) || g.tooFewCount(members, backend.Outgoing) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+func (g *group) tooFewCount(members backend.Membership, excluded backend.Role) bool {
+	var voters, proven, counted, lost int
+	for _, m := range members {
+		if m.Role != backend.Learner && m.Role != excluded {
+			h := g.world.host(m.Host)
+			standing := h.standing(g)
+			voters++
+			proven += count(standing == backend.Proven)
+			counted += count(standing != backend.Stale)
+			lost += count(standing == backend.Stale && !h.honest())
+		}
+	}
+	return lost > 0 && proven <= voters/2 && counted <= voters/2+1
 }
 
 // standing returns what a replica counts for. One that is missing or has stopped is as good as stale.
@@ -179,6 +185,10 @@ func (g *group) amiss() error {
 
 // finish makes the last checks of a cluster that has healed.
 func (w *world) finish() {
+	if w.lastLateAt+requestTimeout/10 > w.now { // a delayed message is a fault that has not ended
+		w.pass(w.lastLateAt + requestTimeout/10 - w.now)
+		w.await(healingTime, w.amiss)
+	}
 	for _, g := range w.groups {
 		w.probe(g)
 	}

@@ -36,7 +36,12 @@ func (p *process) checkMessage(m *raft.Message) {
 
 	switch m.Type {
 	case raft.MsgAppend:
+		// A leader may have made the entry before these, and have neither sent nor
+		// synced it yet. Then no follower can take them, and they are seen later.
 		term := m.LogTerm
+		if g.leaders[term] == p && g.entries[backend.Position{Index: m.Index, Term: term}] == nil {
+			break
+		}
 		for i := range m.Entries {
 			term = g.see(&m.Entries[i], term).Term
 		}

@@ -14,6 +14,8 @@ import (
 type network struct {
 	links map[route]*link
 	frame []byte
+	// lastLateAt is when the last delayed message arrives.
+	lastLateAt time.Duration
 }
 
 type route struct{ from, to *host }
@@ -74,7 +76,9 @@ func (w *world) send(p packet) {
 
 func (w *world) sendLate(p packet, m raft.Message) {
 	p.messages = []raft.Message{m}
-	w.after(w.between(ms, 6*electionTimeout), func() { w.deliver(w.link(p.from.host, p.to), p) })
+	delay := w.between(ms, 6*electionTimeout)
+	w.lastLateAt = max(w.lastLateAt, w.now+delay)
+	w.after(delay, func() { w.deliver(w.link(p.from.host, p.to), p) })
 }
 
 // deliver passes messages through the dialect of the two ends, as the transport does.

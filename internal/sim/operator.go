@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -217,7 +216,12 @@ func (p *process) command(name string, do func() error) {
 
 // mendMirror does what a store's status asks of an operator once the disk is sound again.
 func (p *process) mendMirror() {
-	if st := p.store.Status(); slices.Contains([]store.Stage{store.Paused, store.Failed}, st.Stage) && st.Mismatch == "" {
+	switch st := p.store.Status(); {
+	case st.Stage != store.Paused && st.Stage != store.Failed:
+	case st.Mismatch == "":
 		p.command("resume", p.store.Resume)
+	case unreadable(&st):
+		p.command("resume", p.store.Resume)
+		p.command("verify", p.store.Verify)
 	}
 }

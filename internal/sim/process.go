@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -169,7 +169,7 @@ func (p *process) flush() {
 	wrote := p.store.Flush()
 	p.writing = false
 	if wrote && p.store.Err() == nil {
-		p.noteFloors(p.store)
+		p.acknowledged()
 	}
 }
 
@@ -223,7 +223,7 @@ func (p *process) expect(what string, answer func(replica.Result, error)) func(r
 	}
 }
 
-var errDied = errors.Join(errors.New("the host died"), replica.ErrUnknown)
+var errDied = fmt.Errorf("the host died: %w", replica.ErrUnknown)
 
 func (p *process) abandonCalls() {
 	for _, c := range p.calls {

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
+	"syscall"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/store"
@@ -15,8 +17,9 @@ import (
 // store's writer, and holds every start to it, whichever backend that start finds.
 type record struct {
 	stored replicas
-	// doubtful is a batch that was applied and not synced. A start may find it or not.
+	// doubtful is a batch that was applied and not acknowledged. A start may find it or not.
 	doubtful []backend.Update
+	synced   int // of those updates
 	// floors are this disk's. everPinned is the highest that any of the host's disks had.
 	floors, everPinned map[string]backend.Level
 
@@ -62,13 +65,22 @@ func (b watched) Apply(batch backend.Batch) error {
 
 func (b watched) Sync() error {
 	err := b.Backend.Sync()
-	if h := b.host; h.writing && err == nil {
-		for i := range h.doubtful {
-			h.checkUpdate(&h.doubtful[i])
-		}
-		h.doubtful = nil
+	if b.host.writing && err == nil {
+		b.host.synced = len(b.host.doubtful)
 	}
 	return err
+}
+
+// acknowledged takes a batch into the record once the store has reported it done.
+func (p *process) acknowledged() {
+	if p.synced != len(p.doubtful) {
+		p.world.fail("the store of host %d acknowledged a batch that it had not synced", p.id)
+	}
+	p.noteFloors(p.store)
+	for i := range p.doubtful {
+		p.checkUpdate(&p.doubtful[i])
+	}
+	p.doubtful, p.synced = nil, 0
 }
 
 // apply is the backend contract, for all but the entries' content.
@@ -151,12 +163,6 @@ func (h *host) seeEntries(r *backend.Replica, entries []backend.Entry) {
 
 // checkLevel is for what a host stores: no release that cannot read it may open the store.
 func (h *host) checkLevel(g *group, level backend.Level) {
-	if level == backend.FirstLevel {
-		return
-	}
-	if p := h.running; p != nil {
-		h.noteFloors(p.store)
-	}
 	if !h.floors[g.kind].Covers(level) {
 		h.world.fail("host %d stores level %v of group %d above its floor of %v", h.id, level, g.id, h.floors[g.kind])
 	}
@@ -236,10 +242,14 @@ func (h *host) checkRecovery(st *store.Store) {
 	}
 	h.judgeLoss(found, whole, best)
 	h.noteFloors(st)
-	if len(h.doubtful) > 0 {
+	for _, u := range h.doubtful { // damage elsewhere in the log may keep these from being read back
 		w.reach("batch in doubt at a start")
+		r := found[u.Group]
+		h.seeEntries(&r, slices.DeleteFunc(slices.Clone(u.Entries), func(e backend.Entry) bool {
+			return e.Index <= r.Base.Index || e.Index > r.Last || positionIn(&r, e.Index).Term != e.Term
+		}))
 	}
-	h.stored, h.doubtful = found, nil
+	h.stored, h.doubtful, h.synced = found, nil, 0
 	for _, r := range st.Replicas() {
 		h.readBack(st, &r)
 	}
@@ -272,10 +282,14 @@ func (h *host) readBack(st *store.Store, r *backend.Replica) {
 	h.seeEntries(r, entries)
 }
 
+// unreadable reports whether a mirror has failed its verification by an injected
+// read error. A checksum that cannot be computed counts as a mismatch.
+func unreadable(st *store.Status) bool { return strings.HasSuffix(st.Mismatch, syscall.EIO.Error()) }
+
 // watchMigration runs after each step of the mirror's work.
 func (p *process) watchMigration() {
 	st := p.store.Status()
-	if st.Mismatch != "" && !p.flipped {
+	if st.Mismatch != "" && !p.flipped && !unreadable(&st) {
 		p.world.fail("the mirror of host %d differs on a sound disk: %s", p.id, st.Mismatch)
 	}
 	if st.Stage == store.Switching || st.Switches > p.switches {
