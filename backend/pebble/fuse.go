@@ -1,9 +1,9 @@
 package pebble
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -18,30 +18,24 @@ import (
 // kill at that moment would have left it, Pebble's work in flight runs to its
 // end, and the backend's callers get the cause.
 type fuse struct {
-	once  sync.Once
-	cause error
-	blown chan struct{}
+	context.Context // ends when the fuse blows
+	blow            context.CancelCauseFunc
 	// panicked means that Pebble's own state cannot be trusted either.
 	panicked atomic.Bool
 }
 
-func newFuse() *fuse { return &fuse{blown: make(chan struct{})} }
-
-func (f *fuse) blow(cause error) {
-	f.once.Do(func() {
-		f.cause = cause
-		close(f.blown)
-	})
+func newFuse() *fuse {
+	f := new(fuse)
+	f.Context, f.blow = context.WithCancelCause(context.Background())
+	return f
 }
 
 // err returns why the fuse blew, or nil while it holds.
 func (f *fuse) err() error {
-	select {
-	case <-f.blown:
-		return f.cause
-	default:
+	if f.Err() == nil { // which, unlike Cause, takes no lock
 		return nil
 	}
+	return context.Cause(f.Context)
 }
 
 // change makes a change to the disk while the fuse holds.

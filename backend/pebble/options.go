@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -23,10 +22,12 @@ type settings struct {
 	memoryBytes int64
 }
 
+func (s settings) memtableBytes() int64 { return s.memoryBytes / 6 }
+
 var defaultSettings = settings{memoryBytes: 96 << 20}
 
 func (b *instance) engineOptions(s settings) *pebble.Options {
-	memtableBytes := s.memoryBytes / 6
+	memtableBytes := s.memtableBytes()
 	o := &pebble.Options{
 		FS:               b.files,
 		ReadOnly:         b.options.ReadOnly,
@@ -46,7 +47,6 @@ func (b *instance) engineOptions(s settings) *pebble.Options {
 		BytesPerSync:               1 << 20,
 		FlushSplitBytes:            4 * memtableBytes,
 		LBaseMaxBytes:              16 * memtableBytes,
-		FlushDelayDeleteRange:      time.Minute,
 		L0CompactionThreshold:      4,
 		L0StopWritesThreshold:      math.MaxInt32, // see scheduler
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
@@ -60,8 +60,7 @@ func (b *instance) engineOptions(s settings) *pebble.Options {
 	o.Experimental.FileCacheShards = 2
 	o.Experimental.ReadSamplingMultiplier = -1 // reading a log is no reason to rewrite it
 
-	b.values.slackBytes = uint64(8 * memtableBytes)
-	o.Experimental.ValueSeparationPolicy = b.values.current
+	o.Experimental.ValueSeparationPolicy = b.valuePolicy
 	// States stay in tables of their own, so that a start reads no value files.
 	o.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(pebble.DefaultComparer.Compare,
 		pebble.KeyRange{Start: headKey, End: []byte{runPrefix}},

@@ -51,13 +51,13 @@ type instance struct {
 	files     *files
 	fuse      *fuse
 	scheduler *scheduler
-	values    valuePolicy
+	sweeper   sweeper
 
 	// db is used only inside use. gate is held for reading by each use, and for
 	// writing to close db.
 	db        *pebble.DB
 	gate      sync.RWMutex
-	dbClosed  chan struct{}
+	workers   sync.WaitGroup
 	closeOnce sync.Once
 
 	// mu is held across each commit, so that the fields below always agree with
@@ -81,9 +81,10 @@ func open(o backend.Options, s settings) (_ *instance, err error) {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
 	b := &instance{
-		options: o, fuse: newFuse(), scheduler: newScheduler(), dbClosed: make(chan struct{}),
+		options: o, fuse: newFuse(), scheduler: newScheduler(),
 		roster: roster.Roster{}, garbage: map[backend.GroupID]struct{}{},
 	}
+	b.sweeper.slackBytes, b.sweeper.wanted = uint64(4*s.memtableBytes()), make(chan struct{}, 1)
 	b.files = &files{dir: filepath.Join(o.Dir, "db"), fs: o.FS, bulk: o.Bulk, fuse: b.fuse, scheduler: b.scheduler}
 	if b.folder, err = stamp.Claim(o); err != nil {
 		return nil, err
@@ -106,7 +107,8 @@ func open(o backend.Options, s settings) (_ *instance, err error) {
 	if err != nil {
 		b.fuse.blow(err)
 	}
-	go b.watch()
+	b.workers.Go(b.watch)
+	b.workers.Go(b.runSweeps)
 	if err != nil {
 		b.release()
 		return nil, err
@@ -136,17 +138,16 @@ func (b *instance) use(f func() error) (err error) {
 
 // watch runs the scheduler until the fuse blows, and then closes Pebble.
 func (b *instance) watch() {
-	defer close(b.dbClosed)
 	for b.fuse.err() == nil {
 		_ = b.use(func() error {
 			metrics := b.db.Metrics()
-			b.values.observe(metrics)
+			b.sweeper.treeBytes.Store(treeBytes(metrics))
 			b.scheduler.step(metrics)
 			return nil
 		})
 		select {
 		case <-b.scheduler.stale:
-		case <-b.fuse.blown:
+		case <-b.fuse.Done():
 		}
 	}
 	b.gate.Lock()
@@ -170,7 +171,7 @@ func (b *instance) Close() error {
 
 func (b *instance) release() {
 	b.fuse.blow(errClosed)
-	<-b.dbClosed
+	b.workers.Wait()
 	b.folder.Close()
 }
 

@@ -10,8 +10,8 @@ import (
 const reclaimGroups = 256
 
 // Reclaim deletes the runs that lie wholly before their group's base. Apply
-// leaves them, because it would have to read to learn where they end. Pebble's
-// compactions then give the space back in their own time.
+// leaves them, because it would have to read to learn where they end. A sweep
+// then gives the space back, in the background.
 func (b *instance) Reclaim() (more bool, err error) {
 	if b.options.ReadOnly {
 		return false, nil
@@ -52,6 +52,11 @@ func (b *instance) Reclaim() (more bool, err error) {
 		}
 		return b.commit(b.head.sequence)
 	})
+	if err == nil && !more {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.sweeper.consider()
+	}
 	return more && err == nil, err
 }
 

@@ -89,6 +89,7 @@ func (b *instance) load() error {
 	if err := b.checkValueFiles(); err != nil {
 		return err
 	}
+	b.sweeper.sweptBytes.Store(treeBytes(b.db.Metrics()))
 	b.batch = b.db.NewBatch(pebble.WithMaxRetainedSizeBytes(4 << 20))
 	it, err := b.db.NewIter(nil)
 	if err != nil {
@@ -135,6 +136,7 @@ func (b *instance) loadRecords(it *pebble.Iterator) error {
 			}
 			r.Last = max(r.Last, last.end()-1)
 		}
+		b.sweeper.liveEntries += r.Last - r.Base.Index
 		if b.roster[r.Group] = r; r.Base.Index > 0 {
 			b.garbage[r.Group] = struct{}{}
 		}

@@ -39,6 +39,24 @@ func TestASlowGroupDoesNotPinTheSpaceOfBusyOnes(t *testing.T) {
 	l.readAll()
 }
 
+func TestAnIdleInstanceGivesBackTheSpaceOfDroppedEntries(t *testing.T) {
+	l, _ := simLogs(t, small)
+	for i := range 500 {
+		l.add(backend.GroupID(i%5), 20, 1024)
+		check(t, l.commit())
+	}
+	for group, last := range l.last {
+		l.batch.Updates = append(l.batch.Updates, backend.Update{Group: group, State: &backend.State{Group: group, Base: backend.Position{Index: last - 1}}})
+	}
+	check(t, l.commit())
+	for deadline := time.Now().Add(30 * time.Second); l.DiskBytes() > l.payload/4; time.Sleep(time.Millisecond) {
+		if must(l.Reclaim()); time.Now().After(deadline) {
+			t.Fatalf("five entries take %d KiB", l.DiskBytes()>>10)
+		}
+	}
+	l.readAll()
+}
+
 func TestOnlyCompactionsBelowLevel0ArePaced(t *testing.T) {
 	l, _ := simLogs(t, small)
 	b := l.Backend.(*instance)
@@ -64,7 +82,7 @@ func TestAFailureWakesAWriterThatWaitsForLevel0(t *testing.T) {
 	b := l.Backend.(*instance)
 	sim.SetFault(func(op disk.Op) error {
 		if op.Kind == disk.OpRead { // only compactions and statistics read
-			<-b.fuse.blown
+			<-b.fuse.Done()
 		}
 		return nil
 	})

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -23,8 +22,8 @@ import (
 // birth, so those files mostly empty by themselves.
 //
 // Pebble v2.1.7 has two panics here, both on background goroutines. Its job for
-// rewriting a value file panics on any failed read, so it is off, and ordinary
-// compactions do that work. And it panics on opening a value file that is
+// rewriting a value file panics on any failed read, so it is off, and
+// sweeps do that work. And it panics on opening a value file that is
 // missing or has a bad footer, so it is never left to find that out for itself.
 
 const (
@@ -34,23 +33,9 @@ const (
 	valuesDepth = 512
 )
 
-// valuePolicy decides when compactions copy values instead of pointing at them.
-type valuePolicy struct {
-	// slackBytes of dead values are tolerated however few are live.
-	slackBytes uint64
-	wasteful   atomic.Bool
-}
-
-// observe turns copying on while most values are dead, as happens when slow
-// groups pin the files that busy ones have left. A copy then frees more than it writes.
-func (p *valuePolicy) observe(m *pebble.Metrics) {
-	live, all := m.BlobFiles.ReferencedValueSize, m.BlobFiles.ValueSize
-	p.wasteful.Store(all > 2*live+p.slackBytes)
-}
-
-func (p *valuePolicy) current() pebble.ValueSeparationPolicy {
+func (b *instance) valuePolicy() pebble.ValueSeparationPolicy {
 	depth := valuesDepth
-	if p.wasteful.Load() {
+	if b.sweeper.copying.Load() {
 		depth = 1
 	}
 	return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 64, MaxBlobReferenceDepth: depth, TargetGarbageRatio: 1}

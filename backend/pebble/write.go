@@ -23,7 +23,7 @@ func (b *instance) write(f func() error) error {
 }
 
 func (b *instance) Apply(batch backend.Batch) error {
-	b.scheduler.awaitRoom(b.fuse.blown)
+	b.scheduler.awaitRoom(b.fuse.Done())
 	return b.write(func() error {
 		b.mu.Lock()
 		defer b.mu.Unlock()
@@ -43,6 +43,8 @@ func (b *instance) stage(u *backend.Update) error {
 	if err != nil {
 		return err
 	}
+	b.sweeper.liveEntries += uint64(len(u.Entries)) - effect.Dropped
+	b.sweeper.droppedEntries += effect.Dropped
 	if effect.Erased {
 		_ = b.batch.Delete(stateKey(u.Group), nil)
 		b.dropRuns(run{group: u.Group}, endOfRuns(u.Group))

@@ -24,6 +24,8 @@ type Effect struct {
 	Cut uint64
 	// Compacted means that the base of a stored group moved on.
 	Compacted bool
+	// Dropped is how many stored entries were lost in all these ways.
+	Dropped uint64
 }
 
 // Apply changes a group's record by one update. After an error, which means
@@ -32,7 +34,7 @@ func (ro Roster) Apply(u *backend.Update) (effect Effect, err error) {
 	r := ro[u.Group]
 	if u.Erase && r != nil {
 		delete(ro, u.Group)
-		r, effect.Erased = nil, true
+		r, effect = nil, Effect{Erased: true, Dropped: r.Last - r.Base.Index}
 	}
 	if r == nil {
 		if u.State == nil {
@@ -41,10 +43,11 @@ func (ro Roster) Apply(u *backend.Update) (effect Effect, err error) {
 			}
 			return effect, fmt.Errorf("group %d is not stored, and its update has no state", u.Group)
 		}
-		r = &backend.Replica{State: *u.State}
+		r = &backend.Replica{State: *u.State, Last: u.State.Base.Index}
 		ro[u.Group] = r
 	}
 	if cut := max(u.Cut, r.Base.Index+1); u.Cut != 0 && cut <= r.Last {
+		effect.Dropped += r.Last - cut + 1
 		effect.Cut, r.Last = cut, cut-1
 	}
 	if s := u.State; s != nil {
@@ -53,6 +56,7 @@ func (ro Roster) Apply(u *backend.Update) (effect Effect, err error) {
 				u.Group, r.Base.Index, s.Group, s.Base.Index)
 		}
 		effect.Compacted = s.Base.Index > r.Base.Index
+		effect.Dropped += min(r.Last, s.Base.Index) - r.Base.Index
 		r.State, r.Last = *s, max(r.Last, s.Base.Index)
 	}
 	for i := range u.Entries {
