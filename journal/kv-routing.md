@@ -23,6 +23,21 @@ serves a client that can reach a follower but not the leader.
 overtaken. But a command that fails at once, with `MOVED` or for load, has nothing queued behind it yet, and the next in the
 same packet ran. I found it by rereading, and a test then showed it. A failure now also refuses what has arrived and is not yet parsed.
 
+**Stock clients need true leaders.** I assumed that the directory's preferred leader was hint enough for a group that a host
+does not hold. With five hosts there is no such group, and the tests passed. With ten, and go-redis v9.24 setting keys from
+eight goroutines for 6 s, `afloat local stop` of one host gave errors for as long as it was down: every reload of the slots
+named it again. Even with five, one run in four had errors, since the host closed before the client had reloaded.
+
+| go-redis, 10 hosts | errors | slowest `SET` |
+|---|---|---|
+| planned stop, before (2 runs) | 50, 39 | 556, 557 ms |
+| planned stop, after (3 runs) | 0, 0, 0 | 21, 67, 14 ms |
+| a whole `rollout forward`, after | 0 of 103,041 | 17 ms |
+| `kill -9`, after | 8, within 0.6 s | 527 ms |
+
+Two changes made the difference, and were not measured apart. A host now asks the fleet who leads when a stock client wants the
+slots, and goes on redirecting for 500 ms before it closes if one is connected. The cost of that survey was not measured on 600 hosts.
+
 **The parser is our own.** redcon writes our replies, but its reader has no limit on a command's size. Ours skips an oversized
 command as it arrives. With the client, over loopback, and with a state machine in place of Raft, a `SET` of 100 bytes took 2.6 µs
 and 3 allocations (`go test ./kv -bench ClientAndServer -cpu 2`).

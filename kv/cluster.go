@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -23,7 +24,8 @@ func runCluster(r *request, args [][]byte) []byte {
 	case is(sub, "MYID"):
 		return c.encode(nil, nodeID(c.server.self))
 	}
-	t := c.server.view()
+	// Our own client needs no survey: it tries the other members by itself.
+	t := c.server.view(is(sub, "SLOTS") || is(sub, "SHARDS") || is(sub, "NODES"))
 	switch {
 	case t == nil && is(sub, "INFO"):
 		return c.encode(nil, "cluster_state:fail\r\ncluster_slots_assigned:0\r\n")
@@ -46,16 +48,23 @@ func runCluster(r *request, args [][]byte) []byte {
 	return unknownSubcommand(sub)
 }
 
-// view is the topology with the leaders that this host's replicas know of.
-func (s *Server) view() *Topology {
+// view is the topology with the leaders that this host's replicas know of, and
+// if surveyed, those of the other groups too.
+func (s *Server) view(surveyed bool) *Topology {
 	given := s.options.Topology()
 	if !given.usable() {
 		return nil
 	}
 	t := &Topology{Groups: slices.Clone(given.Groups), Hosts: given.Hosts}
+	var leaders map[afloat.GroupID]afloat.HostID
+	foreign := func(g Group) bool { return !slices.Contains(g.Members, s.self) }
+	if surveyed && s.options.Leaders != nil && slices.ContainsFunc(t.Groups, foreign) {
+		leaders = s.survey.take(s.options.Leaders)
+	}
 	for i := range t.Groups {
 		g := &t.Groups[i]
-		if !slices.Contains(g.Members, s.self) {
+		if foreign(*g) {
+			g.Leader = cmp.Or(leaders[g.ID], g.Leader)
 			continue
 		}
 		if g.Leader = s.replica(g.ID).Leader(); g.Leader == 0 {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,6 +28,7 @@ type conn struct {
 	socket   net.Conn
 	stream   net.Conn // socket, or TLS over it
 	pipeline pipeline
+	stock    atomic.Bool // it has sent a read or a write without a tag
 
 	// These belong to the reading goroutine.
 	commands      commandReader

@@ -10,13 +10,13 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"strconv"
 
 	"github.com/tidwall/redcon"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/internal/field"
 )
 
 const (
@@ -66,9 +66,24 @@ func errorReply(message string) []byte { return redcon.AppendError(nil, message)
 func appendCommand(b []byte, op byte, args ...[]byte) []byte {
 	b = append(b, op)
 	for _, arg := range args {
-		b = field.AppendBytes(b, arg)
+		b = appendString(b, arg)
 	}
 	return b
+}
+
+// parseCommand appends to args. A malformed command has none.
+func parseCommand(data []byte, args [][]byte) (op byte, _ [][]byte) {
+	if len(data) == 0 {
+		return 0, nil
+	}
+	for rest := data[1:]; len(rest) > 0; {
+		size, n := binary.Uvarint(rest)
+		if n <= 0 || size > uint64(min(len(rest)-n, MaxValueBytes)) {
+			return 0, nil
+		}
+		args, rest = append(args, rest[n:][:size]), rest[n:][size:]
+	}
+	return data[0], args
 }
 
 // machine is one replica's keys. A query is a key.
@@ -85,14 +100,9 @@ func (m *machine) Query(key []byte) []byte {
 // Apply decodes the whole command before it changes anything, so a command
 // takes effect entirely or not at all.
 func (m *machine) Apply(cmd afloat.Command) []byte {
-	r := field.NewReader(cmd.Data)
-	op := r.Uint()
-	args := make([][]byte, 0, 4)
-	for r.Len() > 0 {
-		args = append(args, r.Take(int(r.UpTo(MaxValueBytes))))
-	}
+	op, args := parseCommand(cmd.Data, make([][]byte, 0, 4))
 	switch n := len(args); {
-	case r.Err() != nil || n == 0:
+	case n == 0:
 		return replyMalformed
 	case op == opSet && n == 2:
 		return m.setAll(args)

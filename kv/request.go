@@ -77,6 +77,9 @@ func (r *request) recycle() {
 func (r *request) start() {
 	s := r.conn.server
 	s.commands.Add(1)
+	if !r.tagged {
+		r.conn.stock.Store(true)
+	}
 	if r.topology = s.options.Topology(); !r.topology.usable() {
 		r.conn.pipeline.finish(r, replyNoTopology, true)
 		return
@@ -130,11 +133,15 @@ func (r *request) explain(err error) []byte {
 	return errorReply("TRYAGAIN " + err.Error())
 }
 
-// movedToMember picks at random. Any fixed choice could be a dead host, or one
-// that has no replica either and sends the client back here for ever.
+// movedToMember picks at random, unless it has just heard who leads. Any lasting choice could
+// be a dead host, or one that has no replica either and sends the client back here for ever.
 func (r *request) movedToMember() []byte {
+	s := r.conn.server
+	if leader := s.survey.recent()[r.group().ID]; leader != s.self && r.topology.Hosts[leader] != "" {
+		return r.movedTo(leader)
+	}
 	others := slices.DeleteFunc(r.topology.leaderFirst(*r.group()),
-		func(id afloat.HostID) bool { return id == r.conn.server.self })
+		func(id afloat.HostID) bool { return id == s.self })
 	if len(others) == 0 {
 		return replyNoMember
 	}

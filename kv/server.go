@@ -21,6 +21,11 @@ type ServerOptions struct {
 	// which must not change afterwards. While it returns nil, clients get CLUSTERDOWN.
 	Topology func() *Topology
 
+	// Leaders, if set, finds out who leads the groups that this host does not hold.
+	// It is called only when a stock client asks where the slots are. Without it
+	// such a client is given Topology's hints, and follows them to a host that is down.
+	Leaders func(context.Context) map[afloat.GroupID]afloat.HostID
+
 	// TLS, if set, is required of every client.
 	TLS *tls.Config
 	// Password, if set, must be given with AUTH or HELLO before any other command.
@@ -37,6 +42,9 @@ type ServerOptions struct {
 	// StallTimeout ends a connection that takes this long to authenticate, to
 	// send one command, or to accept a reply. An idle one stays. The default is 30 s.
 	StallTimeout time.Duration
+	// RedirectTime is how long Shutdown goes on serving if stock clients are
+	// connected, since they learn of new leaders only from MOVED. The default is 500 ms.
+	RedirectTime time.Duration
 
 	// Logger defaults to slog.Default. It is never given a key, a value or a password.
 	Logger *slog.Logger
@@ -64,6 +72,8 @@ type Server struct {
 	self    afloat.HostID
 	replica func(afloat.GroupID) replica
 
+	survey survey
+
 	bufferedBytes                    atomic.Int64
 	commands, redirected, overloaded atomic.Uint64
 
@@ -83,6 +93,7 @@ func newServer(self afloat.HostID, replica func(afloat.GroupID) replica, o Serve
 	o.MaxConnections = cmp.Or(o.MaxConnections, 10_000)
 	o.MaxBufferedBytes = cmp.Or(o.MaxBufferedBytes, 256<<20)
 	o.StallTimeout = cmp.Or(o.StallTimeout, 30*time.Second)
+	o.RedirectTime = cmp.Or(o.RedirectTime, 500*time.Millisecond)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	return &Server{options: o, self: self, replica: replica, conns: map[*conn]struct{}{}}
 }
@@ -161,6 +172,14 @@ func (s *Server) admit(socket net.Conn) {
 // If ctx ends first, the connections are cut. Call it after Host.Drain and
 // before Host.Close.
 func (s *Server) Shutdown(ctx context.Context) error {
+	stock := false
+	s.eachConn(func(c *conn) { stock = stock || c.stock.Load() })
+	if stock {
+		select {
+		case <-time.After(s.options.RedirectTime):
+		case <-ctx.Done():
+		}
+	}
 	s.mu.Lock()
 	s.stopping = true
 	for _, l := range s.listeners {

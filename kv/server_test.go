@@ -227,6 +227,45 @@ func TestShutdownAnswersWhatWasReadAndStartsNothingElse(t *testing.T) {
 	}
 }
 
+func TestShutdownWaitsForStockClientsToBeRedirectedButNotForOurOwn(t *testing.T) {
+	s := newStage(t, ServerOptions{RedirectTime: time.Hour})
+	s.automatic.Store(true)
+	s.terminal(3).send("TAG 1 GET b").expect("*4")
+	if err := s.servers[3].Shutdown(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	c := s.terminal(2).send("GET b").expect("-MOVED")
+	ctx, cancel := context.WithCancel(t.Context())
+	stopped := make(chan error)
+	go func() { stopped <- s.servers[2].Shutdown(ctx) }()
+	for range 200 {
+		c.send("GET b").expect("-MOVED")
+	}
+	cancel()
+	_ = receive(t, stopped)
+	eventually(t, "it had closed", func() bool { return s.servers[2].Stats().Connections == 0 })
+}
+
+func TestStockClientsAreToldTheRealLeaderOfAGroupThatIsElsewhere(t *testing.T) {
+	topology := &Topology{
+		Groups: []Group{{ID: 1, Members: []afloat.HostID{2, 3}, Leader: 2}},
+		Hosts:  map[afloat.HostID]string{1: "self:1", 2: "down:2", 3: "up:3"},
+	}
+	surveys := 0
+	server := newServer(1, nil, ServerOptions{
+		Topology: func() *Topology { return topology },
+		Leaders: func(context.Context) map[afloat.GroupID]afloat.HostID {
+			surveys++
+			return map[afloat.GroupID]afloat.HostID{1: 3}
+		},
+	})
+	socket := &recordedSocket{in: strings.NewReader("CLUSTER TOPOLOGY\nCLUSTER SLOTS\n")}
+	newConn(server, socket).serve()
+	if out := socket.out.String(); !strings.Contains(out, ":16383\r\n*3\r\n$2\r\nup\r\n") || surveys != 1 {
+		t.Errorf("after %d surveys, it said %q", surveys, out)
+	}
+}
+
 func TestShutdownReturnsWhenItsContextEndsThoughAGroupIsStuck(t *testing.T) {
 	s := newStage(t, ServerOptions{})
 	s.terminal(1).send("SET b 1")

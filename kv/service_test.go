@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -39,6 +40,7 @@ func newService(t *testing.T, options ServerOptions) *service {
 		peers: map[afloat.HostID]string{}, hosts: map[afloat.HostID]*afloat.Host{}, servers: map[afloat.HostID]*Server{},
 	}
 	s.options.Topology = func() *Topology { return &s.topology }
+	s.options.RedirectTime = time.Nanosecond
 	ports := map[afloat.HostID][2]net.Listener{}
 	for id := afloat.HostID(1); id <= 4; id++ {
 		ports[id] = [2]net.Listener{listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")}

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-
-	"github.com/afloat-raft/afloat/internal/field"
 )
 
 // A snapshot is snapshotMagic; then in key order, for each key, a byte 1, the
@@ -24,7 +22,7 @@ func (m *machine) Snapshot() func(io.Writer) error {
 		w := bufio.NewWriterSize(to, 32<<10)
 		head := []byte(snapshotMagic)
 		for key, value := range contents {
-			head = field.AppendUint(field.AppendBytes(append(head, 1), key), len(value))
+			head = appendLength(appendString(append(head, 1), key), value)
 			_, _ = w.Write(head) // an error sticks, and is seen on the next line
 			if _, err := w.Write(value); err != nil {
 				return err

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"io"
 	"log/slog"
@@ -81,6 +82,7 @@ func newStage(t testing.TB, options ServerOptions) *stage {
 	s.topology = Topology{Groups: []Group{{ID: 1, Members: all}, {ID: 2, Members: all}}, Hosts: map[afloat.HostID]string{}}
 	s.leader.Store(1)
 	options.Topology, options.Logger = func() *Topology { return &s.topology }, slog.New(slog.DiscardHandler)
+	options.RedirectTime = cmp.Or(options.RedirectTime, time.Nanosecond)
 	listeners := map[afloat.HostID]net.Listener{}
 	for _, id := range all {
 		listeners[id] = listen(t, "127.0.0.1:0")

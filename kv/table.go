@@ -7,8 +7,6 @@ import (
 	"slices"
 
 	"github.com/google/btree"
-
-	"github.com/afloat-raft/afloat/internal/field"
 )
 
 const (
@@ -72,7 +70,7 @@ func (t *table) set(key, value []byte) {
 		p.count++
 	}
 	var scratch [2 * inlineBytes]byte
-	encoded := field.AppendUint(field.AppendBytes(scratch[:0], key), len(value))
+	encoded := appendLength(appendString(scratch[:0], key), value)
 	if len(value) <= inlineBytes {
 		p.large = splice(p.large, r.largeFrom, r.largeTo)
 		encoded = append(encoded, value...)
@@ -196,6 +194,10 @@ func (p *page) split() *page {
 	p.records, p.large, p.count = slices.Clone(p.records[:r.from]), slices.Clone(p.large[:r.largeFrom]), keep
 	return upper
 }
+
+func appendLength(b, of []byte) []byte { return binary.AppendUvarint(b, uint64(len(of))) }
+
+func appendString(b, s []byte) []byte { return append(appendLength(b, s), s...) }
 
 // splice is slices.Replace that never leaves much spare capacity.
 func splice[T any](s []T, from, to int, with ...T) []T {

@@ -59,6 +59,7 @@ func serve(ctx context.Context, s hostSettings) error {
 		return err
 	}
 	// The port opens only now, so that clients go elsewhere while the store recovers.
+	options.Leaders = agent.Client().Leaders
 	server := kv.NewServer(agent.Host(), options)
 	listener, err := net.Listen("tcp", cmp.Or(s.listenClient, s.self.Client))
 	if err == nil {
