@@ -244,10 +244,11 @@ func (h *host) checkRecovery(st *store.Store) {
 	h.noteFloors(st)
 	for _, u := range h.doubtful { // damage elsewhere in the log may keep these from being read back
 		w.reach("batch in doubt at a start")
-		r := found[u.Group]
-		h.seeEntries(&r, slices.DeleteFunc(slices.Clone(u.Entries), func(e backend.Entry) bool {
-			return e.Index <= r.Base.Index || e.Index > r.Last || positionIn(&r, e.Index).Term != e.Term
-		}))
+		if r, ok := found[u.Group]; ok {
+			h.seeEntries(&r, slices.DeleteFunc(slices.Clone(u.Entries), func(e backend.Entry) bool {
+				return e.Index <= r.Base.Index || e.Index > r.Last || positionIn(&r, e.Index).Term != e.Term
+			}))
+		}
 	}
 	h.stored, h.doubtful, h.synced = found, nil, 0
 	for _, r := range st.Replicas() {
