@@ -27,6 +27,8 @@ const (
 	budgetStart = 32 << 20
 	// budgetHeadroom is the default cap, above the floor.
 	budgetHeadroom = 256 << 20
+	// probeStep is added to a rate of budgetStart in each window, for each second since the last harm.
+	probeStep = 96 << 10
 	// upkeepFactor is the bulk I/O that each byte of log brings with it: its
 	// share of a snapshot, its copy in the mirror, and reading both back. If
 	// the budget gave less, that work would fall behind without bound.
@@ -41,8 +43,8 @@ const (
 // The rate climbs by a fifth in each window that it was used in and did no
 // harm. Harm cuts it to 70% of what was really moved. It then returns quickly
 // to just below that, and probes above it by a step that grows with the time
-// since the harm. Budgets on one disk see the same harm, and equal steps up
-// with proportional cuts bring them to equal shares.
+// since the harm. Budgets on one disk see the same harm. The one with the higher
+// rate is cut by more and steps up by less, which brings them to equal shares.
 type Budget struct {
 	options BudgetOptions
 	now     func() time.Duration
@@ -61,7 +63,10 @@ type Budget struct {
 	harmedAt time.Duration
 
 	// resting is the sync latency, in seconds, while there is no bulk work.
-	resting     float64
+	// noise is the length of the stalls that come whatever the rate.
+	resting, noise float64
+	stallsAtFloor  int
+
 	syncing     bool
 	syncStarted time.Duration
 	window      window
@@ -92,9 +97,12 @@ func NewBudget(options BudgetOptions, now func() time.Duration) *Budget {
 func (b *Budget) Enforce(sleep func(time.Duration)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.paid = b.charged; !b.options.Off {
+	if !b.options.Off {
 		b.sleep = sleep
 	}
+	// What went on while nobody waited says nothing of what the disk can bear.
+	b.paid, b.logRate, b.bulkRate, b.ceiling = b.charged, 0, 0, 0
+	b.rate, b.window = b.clamp(budgetStart), window{start: b.now()}
 }
 
 // SyncStarted notes that the log has begun a write and sync.
@@ -115,16 +123,6 @@ func (b *Budget) SyncEnded(bytes int) time.Duration {
 	b.window.seconds += took.Seconds()
 	b.window.squares += took.Seconds() * took.Seconds()
 	return took
-}
-
-// Charge accounts for bulk I/O without waiting. Later spenders wait for it.
-func (b *Budget) Charge(bytes int) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.advance()
-	b.window.bulkBytes += float64(bytes)
-	// Work that never waits must not run up a debt that stops the rest for long.
-	b.charged = max(b.charged, min(b.charged+float64(bytes), b.paid+2*b.rate))
 }
 
 // Spend waits until earlier bulk I/O is paid for, and charges for some more.
@@ -182,7 +180,31 @@ func (b *Budget) stalled(now time.Duration) bool {
 	return b.syncing && (now-b.syncStarted).Seconds() > b.tolerated()
 }
 
-func (b *Budget) tolerated() float64 { return 2*b.resting + b.options.Slack.Seconds() }
+func (b *Budget) tolerated() float64 { return max(2*b.resting+b.options.Slack.Seconds(), b.noise) }
+
+// learn takes in a window's latency. At the floor the budget has nothing left to
+// give, so what it sees then is what this disk does by itself.
+func (b *Budget) learn(latency float64, atFloor bool) {
+	switch {
+	case b.resting == 0:
+		b.resting = latency
+	case latency < b.resting:
+		b.resting += 0.05 * (latency - b.resting)
+	case atFloor: // slowly, since the cause may be a neighbour's bulk work
+		b.resting += 0.01 * (latency - b.resting)
+	}
+	// Stalls that go on although bulk work was cut to the floor are not its doing.
+	// A neighbour's budget would have been cut by them as well.
+	b.noise *= 0.998
+	switch {
+	case b.rate > 1.5*b.clamp(0):
+		b.stallsAtFloor = 0
+	case latency > b.tolerated():
+		if b.stallsAtFloor++; b.stallsAtFloor > 2 {
+			b.noise, b.ceiling = 1.5*b.tolerated(), 0
+		}
+	}
+}
 
 // adjust sets the rate from the window that has just ended.
 func (b *Budget) adjust(now time.Duration) {
@@ -192,22 +214,11 @@ func (b *Budget) adjust(now time.Duration) {
 	b.logRate += weight * (w.logBytes/seconds - b.logRate)
 	b.bulkRate += weight * (w.bulkBytes/seconds - b.bulkRate)
 
-	// At or below the floor the budget has nothing left to give, so whatever
-	// the latency is then, it is what this disk does.
-	modest := b.bulkRate <= 1.1*b.clamp(0)
-	harmed := b.stalled(now)
+	modest, harmed := b.bulkRate <= 1.1*b.clamp(0), b.stalled(now)
 	if w.seconds > 0 {
 		latency := w.squares / w.seconds
+		b.learn(latency, modest)
 		harmed = harmed || latency > b.tolerated()
-		switch {
-		case b.resting == 0:
-			b.resting, harmed = latency, false
-		case latency < b.resting:
-			b.resting += 0.05 * (latency - b.resting)
-		case modest:
-			// Slowly, since the cause may be a neighbour's bulk work.
-			b.resting += 0.01 * (latency - b.resting)
-		}
 	}
 
 	switch {
@@ -224,7 +235,7 @@ func (b *Budget) adjust(now time.Duration) {
 	case b.rate < 0.85*b.ceiling:
 		b.rate = min(1.1*b.rate, 0.85*b.ceiling)
 	default:
-		b.rate += min((now-b.harmedAt).Seconds()*(48<<10), b.rate/5)
+		b.rate += min((now-b.harmedAt).Seconds()*probeStep*budgetStart/b.rate, b.rate/10)
 	}
 	b.rate = b.clamp(b.rate)
 }

@@ -21,6 +21,8 @@ type quotaDisk struct {
 	rate      time.Duration // bytes a second
 	latency   time.Duration
 	busyUntil time.Time
+	// hiccups makes the last 30 ms of every half second a stall that nobody caused.
+	hiccups bool
 }
 
 func (d *quotaDisk) transfer(bytes int) {
@@ -32,6 +34,9 @@ func (d *quotaDisk) transfer(bytes int) {
 	d.busyUntil = d.busyUntil.Add(time.Duration(bytes) * time.Second / d.rate)
 	wait := max(time.Until(d.busyUntil.Truncate(period)), 0) + d.latency
 	d.mu.Unlock()
+	if left := time.Until(time.Now().Truncate(5 * period).Add(5 * period)); d.hiccups && left < 30*time.Millisecond {
+		wait += left
+	}
 	time.Sleep(wait)
 }
 
@@ -124,6 +129,13 @@ func TestADiskThatIsSlowAtRestIsNotMistakenForHarm(t *testing.T) {
 	}
 }
 
+func TestStallsThatBulkWorkDoesNotCauseDoNotPinItToTheFloor(t *testing.T) {
+	h := share(t, &quotaDisk{rate: 1000 * mib, latency: time.Millisecond, hiccups: true}, 1, BudgetOptions{}, 8<<10)[0]
+	if t.Logf("%d MiB/s", h.mibPerSecond()); h.mibPerSecond() < 50 {
+		t.Fail()
+	}
+}
+
 func TestASyncThatHangsHoldsBulkWorkToTheFloorButNeverStopsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := enforced(BudgetOptions{})
@@ -147,7 +159,6 @@ func TestTheFloorRisesWithTheLogSoThatSnapshotsKeepUp(t *testing.T) {
 			took := time.Duration(1+i*i) * time.Millisecond
 			time.Sleep(took)
 			b.SyncEnded(int(took.Seconds() * 50 * mib))
-			b.Charge(mib)
 		}
 		if b.Rate() < 100*mib {
 			t.Errorf("the budget is %d MiB/s", b.Rate()/mib)
@@ -155,7 +166,7 @@ func TestTheFloorRisesWithTheLogSoThatSnapshotsKeepUp(t *testing.T) {
 	})
 }
 
-func TestAPacedFileIsSyncedEveryMiBAndKeepsTheErrorOfThat(t *testing.T) {
+func TestAPacedFileIsSyncedAsItGoesAndKeepsTheErrorOfThat(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sim, unsynced := NewSim(1), 0
 		var fault error
@@ -164,7 +175,7 @@ func TestAPacedFileIsSyncedEveryMiBAndKeepsTheErrorOfThat(t *testing.T) {
 				unsynced = 0
 				return fault
 			}
-			if unsynced += op.Bytes; unsynced > mib {
+			if unsynced += op.Bytes; unsynced > pieceBytes {
 				t.Errorf("%d bytes are unsynced", unsynced)
 			}
 			return nil
@@ -182,16 +193,15 @@ func TestAPacedFileIsSyncedEveryMiBAndKeepsTheErrorOfThat(t *testing.T) {
 	})
 }
 
-func TestAMeteredFileNeverWaitsButOthersWaitForIt(t *testing.T) {
+func TestAPacedViewWaitsOnlyWhileItIsActive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b, began := enforced(BudgetOptions{MaxBytesPerSecond: mib}), time.Now()
-		for _, active := range []bool{false, true} {
-			f, _ := Metered(NewSim(1), b, func() bool { return active }).Create("/f")
-			if _, err := f.WriteAt(make([]byte, mib), 0); err != nil || time.Since(began) > 0 {
-				t.Fatalf("waited %v: %v", time.Since(began), err)
-			}
-			if b.Spend(0); (time.Since(began) >= time.Second) != active {
-				t.Errorf("active is %v, and the next spender waited %v", active, time.Since(began))
+		var active bool
+		f, _ := PacedWhile(NewSim(1), enforced(BudgetOptions{MaxBytesPerSecond: mib}), func() bool { return active }).Create("/f")
+		for _, active = range []bool{true, false} {
+			began := time.Now()
+			_, err := f.WriteAt(make([]byte, 2*mib), 0)
+			if err = errors.Join(err, f.Sync()); err != nil || (time.Since(began) > 0) != active {
+				t.Errorf("active is %v, and a write waited %v: %v", active, time.Since(began), err)
 			}
 		}
 	})

@@ -3,9 +3,9 @@ package disk
 import "sync"
 
 const (
-	// bulkSyncBytes is how much a paced file writes between syncs. Dirty pages
-	// that pile up are flushed all at once, and the log's sync waits behind them.
-	bulkSyncBytes = 1 << 20
+	// pieceBytes is how much a paced file reads at once, or writes between syncs.
+	// The log's sync may have to wait behind that much.
+	pieceBytes = 512 << 10
 	// opCostBytes is charged for a sync or a removal, and shrinkCostBytes for
 	// a truncation, which is how large files are deleted.
 	opCostBytes     = 32 << 10
@@ -13,71 +13,59 @@ const (
 )
 
 // Paced returns a view of fsys for bulk work. Its writes, syncs and deletions
-// wait for the budget, and its files are synced about every MiB. Reads are free
+// wait for the budget, and its files are synced every half MiB. Reads are free
 // here: a caller whose reads can wait pays for them with [Budget.Spend].
 func Paced(fsys FS, budget *Budget) FS {
-	return &chargedFS{FS: fsys, pay: budget.Spend, trickle: !budget.options.Off}
+	if budget.options.Off {
+		return fsys
+	}
+	return &pacedFS{FS: fsys, budget: budget, active: func() bool { return true }, freeReads: true}
 }
 
-// Metered returns a view of fsys that never waits, but charges the budget as
-// [Paced] does whenever active returns true. It is for a backend whose writes
-// are bulk work while it is the mirror, and the log itself once it is not.
-func Metered(fsys FS, budget *Budget, active func() bool) FS {
-	return &chargedFS{FS: fsys, pay: func(bytes int) {
-		if active() {
-			budget.Charge(bytes)
-		}
-	}}
+// PacedWhile returns a view that is fsys itself, except while active returns
+// true. Then it is like [Paced], and its reads wait too. It is for a backend all
+// of whose I/O is bulk work, but only while it is the mirror.
+func PacedWhile(fsys FS, budget *Budget, active func() bool) FS {
+	if budget.options.Off {
+		return fsys
+	}
+	return &pacedFS{FS: fsys, budget: budget, active: active}
 }
 
-type chargedFS struct {
+type pacedFS struct {
 	FS
-	pay     func(bytes int)
-	trickle bool
+	budget    *Budget
+	active    func() bool
+	freeReads bool
 }
 
-func (c *chargedFS) Create(path string) (File, error) { return c.wrap(c.FS.Create(path)) }
-func (c *chargedFS) Edit(path string) (File, error)   { return c.wrap(c.FS.Edit(path)) }
-
-func (c *chargedFS) Remove(path string) error {
-	c.pay(opCostBytes)
-	return c.FS.Remove(path)
+func (p *pacedFS) pay(bytes int) {
+	if p.active() {
+		p.budget.Spend(bytes)
+	}
 }
 
-func (c *chargedFS) wrap(f File, err error) (File, error) {
+func (p *pacedFS) Create(path string) (File, error) { return p.wrap(p.FS.Create(path)) }
+func (p *pacedFS) Open(path string) (File, error)   { return p.wrap(p.FS.Open(path)) }
+func (p *pacedFS) Edit(path string) (File, error)   { return p.wrap(p.FS.Edit(path)) }
+
+func (p *pacedFS) wrap(f File, err error) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.trickle {
-		return &trickledFile{chargedFile: chargedFile{f, c.pay}}, nil
-	}
-	return &chargedFile{f, c.pay}, nil
+	return &pacedFile{File: f, fs: p}, nil
 }
 
-type chargedFile struct {
+func (p *pacedFS) Remove(path string) error {
+	p.pay(opCostBytes)
+	return p.FS.Remove(path)
+}
+
+type pacedFile struct {
 	File
-	pay func(bytes int)
-}
+	fs *pacedFS
 
-func (f *chargedFile) WriteAt(p []byte, offset int64) (int, error) {
-	f.pay(len(p))
-	return f.File.WriteAt(p, offset)
-}
-
-func (f *chargedFile) Sync() error {
-	f.pay(opCostBytes)
-	return f.File.Sync()
-}
-
-func (f *chargedFile) Truncate(size int64) error {
-	f.pay(shrinkCostBytes)
-	return f.File.Truncate(size)
-}
-
-// trickledFile adds the syncs that keep its dirty pages few.
-type trickledFile struct {
-	chargedFile
-
+	// mu is never held while waiting for the budget.
 	mu       sync.Mutex
 	unsynced int
 	// failed is the error of a sync that the owner did not ask for. The kernel
@@ -85,37 +73,69 @@ type trickledFile struct {
 	failed error
 }
 
-func (f *trickledFile) WriteAt(p []byte, offset int64) (written int, err error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for written < len(p) && err == nil {
-		if f.unsynced >= bulkSyncBytes && f.failed == nil {
-			f.unsynced, f.failed = 0, f.File.Sync()
+func (f *pacedFile) ReadAt(p []byte, offset int64) (int, error) {
+	if !f.fs.active() {
+		return f.File.ReadAt(p, offset)
+	}
+	return inPieces(p, offset, func(piece []byte, offset int64) (int, error) {
+		if !f.fs.freeReads {
+			f.fs.pay(len(piece))
 		}
-		if f.failed != nil {
-			return written, f.failed
+		return f.File.ReadAt(piece, offset)
+	})
+}
+
+func (f *pacedFile) WriteAt(p []byte, offset int64) (int, error) {
+	if !f.fs.active() {
+		return f.File.WriteAt(p, offset)
+	}
+	return inPieces(p, offset, func(piece []byte, offset int64) (int, error) {
+		if err := f.makeWay(len(piece)); err != nil {
+			return 0, err
 		}
-		piece := p[written:]
-		if len(piece) >= 2*bulkSyncBytes {
-			piece = piece[:bulkSyncBytes]
+		f.fs.pay(len(piece))
+		return f.File.WriteAt(piece, offset)
+	})
+}
+
+// inPieces does one transfer as several, so that the log can get in between.
+func inPieces(p []byte, offset int64, transfer func([]byte, int64) (int, error)) (done int, err error) {
+	for done < len(p) && err == nil {
+		piece := p[done:]
+		if len(piece) > pieceBytes+pieceBytes/4 { // a header's worth over is not worth a piece
+			piece = piece[:pieceBytes]
 		}
 		var n int
-		n, err = f.chargedFile.WriteAt(piece, offset+int64(written))
-		written += n
-		f.unsynced += n
+		n, err = transfer(piece, offset+int64(done))
+		done += n
 	}
-	return written, err
+	return done, err
+}
+
+// makeWay syncs before a write rather than after, when the owner often does so itself.
+func (f *pacedFile) makeWay(bytes int) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.unsynced >= pieceBytes && f.failed == nil {
+		f.unsynced, f.failed = 0, f.File.Sync()
+	}
+	f.unsynced += bytes
+	return f.failed
 }
 
 // Sync pays afterwards: to wait first would leave the dirty pages lying.
-func (f *trickledFile) Sync() error {
+func (f *pacedFile) Sync() error {
+	defer f.fs.pay(opCostBytes)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.failed != nil {
 		return f.failed
 	}
 	f.unsynced = 0
-	err := f.File.Sync()
-	f.pay(opCostBytes)
-	return err
+	return f.File.Sync()
+}
+
+func (f *pacedFile) Truncate(size int64) error {
+	f.fs.pay(shrinkCostBytes)
+	return f.File.Truncate(size)
 }

@@ -63,12 +63,16 @@ func benchmarkMigration(b *testing.B, kind string, unpaced bool) {
 			}
 		}
 	}
-	l.watch(b, "rest", rest)
+	l.watch(b, "flat", rest)
 	b.ReportMetric(l.watch(b, "move", moveTo("pebble")).Seconds(), "move-s")
 	b.ReportMetric(s.Status().SwitchHold.Seconds()*1e3, "hold-ms")
-	l.watch(b, "dual", rest)
+	_ = s.Pause()
+	l.watch(b, "pebble", rest)
+	_ = s.Resume()
+	l.watch(b, "pebble+flat", rest)
 	b.ReportMetric(l.watch(b, "back", moveTo("flat")).Seconds(), "back-s")
 	b.ReportMetric(s.Status().SwitchHold.Seconds()*1e3, "back-hold-ms")
+	l.watch(b, "flat+pebble", rest)
 	b.ReportMetric(0, "ns/op")
 }
 
@@ -146,6 +150,10 @@ func (l *load) watch(b *testing.B, name string, stage func()) time.Duration {
 	began, ended := time.Now(), make(chan struct{})
 	sampling.Go(func() {
 		for stats := (runtime.MemStats{}); ; {
+			if status := l.s.Status(); testing.Verbose() {
+				b.Logf("%s %3.0fs: %s, %d of %d MiB, budget %d MiB/s", name, time.Since(began).Seconds(),
+					status.Stage, status.DoneBytes>>20, status.TotalBytes>>20, status.BudgetBytesPerSecond>>20)
+			}
 			runtime.ReadMemStats(&stats)
 			peak = max(peak, stats.HeapInuse)
 			select {

@@ -13,8 +13,8 @@ import (
 // closing anything, so a read that began before it can end after it.
 type instance struct {
 	backend.Backend
-	// isMirror makes its writes count as bulk work.
-	isMirror atomic.Bool
+	// paced makes all its I/O bulk work. It is set for a mirror, except during a hold.
+	paced atomic.Bool
 	// tidying is held to reclaim space or delete blobs.
 	tidying sync.Mutex
 
@@ -58,11 +58,11 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 		}
 	}
 	i := &instance{blobs: map[backend.BlobID]bool{}}
-	i.isMirror.Store(how == asMirror)
+	i.paced.Store(how == asMirror)
 	var err error
 	i.Backend, err = driver.Open(backend.Options{
 		Dir: dir, Instance: p.instance, Create: !p.created, ReadOnly: how == readOnly,
-		FS: disk.Metered(s.fs, s.budget, i.isMirror.Load), Bulk: s.bulk, Logger: s.log.With("backend", p.backend),
+		FS: disk.PacedWhile(s.fs, s.budget, i.paced.Load), Bulk: s.bulk, Logger: s.log.With("backend", p.backend),
 	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("open %s in %s: %w", p.backend, dir, err)

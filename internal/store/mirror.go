@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -60,11 +61,15 @@ type writeFailure struct{ error }
 
 func (f writeFailure) Unwrap() error { return f.error }
 
+// spoiling classifies the outcome of a call that writes to the mirror.
 func spoiling(err error) error {
-	if err != nil {
-		return writeFailure{err}
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, backend.ErrDamaged):
+		return mismatch(err.Error())
 	}
-	return nil
+	return writeFailure{err}
 }
 
 func (s *Store) mirrorStep() effort {
@@ -185,8 +190,8 @@ func (m *mirror) attach(p place) error {
 func (m *mirror) open(how access) ([]backend.Replica, []backend.Blob, error) {
 	s := m.s
 	opened, blobs, err := s.openInstance(m.place, how)
-	if errors.Is(err, backend.ErrDamaged) {
-		err = mismatch(err.Error())
+	if errors.Is(err, backend.ErrDamaged) || errors.Is(err, syscall.EIO) { // a recovery syncs
+		err = spoiling(err)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -223,8 +228,9 @@ func (m *mirror) close() bool {
 	if needed {
 		return false
 	}
-	if err := m.Close(); err != nil { // what is lost by it will be found missing
+	if err := m.Close(); err != nil {
 		s.log.Warn("the mirror did not close cleanly", "err", err)
+		m.spoiled = m.place.instance
 	}
 	m.instance = nil
 	return true
@@ -235,6 +241,12 @@ func (m *mirror) close() bool {
 func (m *mirror) fail(cause error) {
 	s := m.s
 	m.detach()
+	// An engine whose background write has failed may show it first by failing a read.
+	if errors.Is(cause, ErrMismatch) && m.instance != nil {
+		if failed, ok := errors.AsType[writeFailure](spoiling(m.Sync())); ok {
+			cause = failed
+		}
+	}
 	m.backoff = min(max(2*m.backoff, firstRetry), lastRetry)
 	m.trouble, m.retryAt = cause, s.options.Now()+m.backoff
 	s.log.Error("the mirror has failed; the authority serves on", "backend", m.place.backend, "err", cause)

@@ -285,7 +285,7 @@ func (a *audit) group(ours *backend.Replica) error {
 			return fmt.Errorf("the authority, group %d, entries %d to %d: %w", ours.Group, next, last, asDamage(err))
 		}
 		if next <= agreed {
-			if err := compareEntries(a.mirror, ours.Group, entries); err != nil {
+			if err := compareEntries(a.mirror, ours.Group, digestOf(entries)); err != nil {
 				return err
 			}
 		}
@@ -302,7 +302,11 @@ func (a *audit) group(ours *backend.Replica) error {
 			return fmt.Errorf("the authority, group %d, snapshot chunk %d: %w", ours.Group, n, asDamage(err))
 		}
 		if n < chunks {
-			if err := compareChunk(a.mirror, id, n, chunk); err != nil {
+			theirs, err := readMirrorChunk(a.mirror, id, n)
+			if err == nil {
+				err = compareChunks(id, n, chunk, theirs)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -339,7 +343,7 @@ func (a *audit) overlap(ours *backend.Replica) (agreed uint64, chunks int, err e
 			if err != nil {
 				return false, asDamage(err)
 			}
-			return sameTerm(a.mirror, ours.Group, entries)
+			return sameTerm(a.mirror, ours.Group, &entries[0])
 		})
 	}
 	if !same || agreed < ours.Last || chunks < ours.Snapshot.Chunks() {

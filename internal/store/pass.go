@@ -48,6 +48,7 @@ type session struct {
 	syncAt            time.Duration
 	unmeasuredBytes   int
 	spent, passBytes  int // read in this step, and in this pass
+	prepaid           int // the part of spent that the budget was charged for already
 	entries, entrySum int64
 
 	phase phase
@@ -68,7 +69,7 @@ var errMoved = errors.New("the authority has moved on")
 // startOver forgets what was verified, and begins a full pass.
 func (m *mirror) startOver(requested bool) {
 	for _, c := range m.shadows {
-		c.checked, c.blob.checked, c.blob.sum = 0, 0, nil
+		c.checked, c.digests, c.blob = 0, nil, shadowBlob{id: c.blob.id, chunks: c.blob.chunks}
 	}
 	m.full, m.requested, m.written = true, requested, true
 	m.enter(copying)
@@ -95,7 +96,7 @@ func (m *mirror) work(pending bool) (effort, error) {
 		return did, err
 	}
 	m.intend(pending)
-	m.spent = 0
+	m.spent, m.prepaid = 0, 0
 	moved, err := m.advance(pending)
 	if errors.Is(err, errMoved) {
 		did, moved, err = followed, false, nil
@@ -117,8 +118,8 @@ func (m *mirror) work(pending bool) (effort, error) {
 	}
 	// The last rounds before a switch read only what was just written. To slow
 	// them would let more be written meanwhile, and save the disk nothing.
-	if m.spent > 0 && !m.approach.close {
-		m.s.budget.Spend(m.spent)
+	if m.spent > m.prepaid && !m.approach.close {
+		m.s.budget.Spend(m.spent - m.prepaid)
 	}
 	return did, spoiling(err)
 }

@@ -22,6 +22,8 @@ type shadow struct {
 	unrelated bool
 	// checked is the index up to which entries were read back and found equal.
 	checked uint64
+	// digests are of the ranges that the copy read from the authority, in order.
+	digests []digest
 	blob    shadowBlob
 }
 
@@ -30,6 +32,8 @@ type shadowBlob struct {
 	id              backend.BlobID
 	chunks, checked int
 	sum             hash.Hash // of the checked chunks
+	// copied counts the chunks that this session's copy has read from the authority.
+	copied int
 }
 
 func (c *shadow) wantChunks() int {
@@ -103,7 +107,10 @@ func (m *mirror) mend(c *shadow, entries []backend.Entry) {
 		u.State = c.want.state
 	}
 	if c.checked = min(c.checked, c.intact); u.Erase {
-		c.checked = 0
+		c.checked, c.digests = 0, nil
+	}
+	for n := len(c.digests); n > 0 && c.digests[n-1].last > c.intact; n-- {
+		c.digests = c.digests[:n-1]
 	}
 	if next := c.have.after(&u).last + 1; len(entries) > 0 && entries[0].Index <= next {
 		u.Entries = entries[min(next-entries[0].Index, uint64(len(entries))):]
@@ -149,7 +156,7 @@ func (m *mirror) relate(c *shadow) error {
 			if err != nil {
 				return false, err
 			}
-			return sameTerm(m, c.group, ours)
+			return sameTerm(m, c.group, &ours[0])
 		})
 		if err != nil {
 			return err
@@ -161,9 +168,9 @@ func (m *mirror) relate(c *shadow) error {
 	return nil
 }
 
-func sameTerm(mirror backend.Source, g backend.GroupID, ours []backend.Entry) (bool, error) {
-	theirs, err := readMirror(mirror, g, ours)
-	return err == nil && theirs[0].Term == ours[0].Term, err
+func sameTerm(mirror backend.Source, g backend.GroupID, ours *backend.Entry) (bool, error) {
+	theirs, err := readMirror(mirror, g, ours.Index, ours.Index, ours.Size())
+	return err == nil && theirs[0].Term == ours.Term, err
 }
 
 // lastAgreed returns the last index in (base, last] at which two logs have the
@@ -185,11 +192,12 @@ func lastAgreed(base, last uint64, agree func(index uint64) (bool, error)) (uint
 }
 
 func (m *mirror) copyEntries(c *shadow) error {
-	entries, err := m.readAuthority(c.group, c.have.last+1, c.want.last, stepBytes-m.spent)
+	entries, err := m.readAuthority(c.group, c.have.last+1, min(endOfRange(c.have.last+1), c.want.last), stepBytes-m.spent)
 	if err != nil {
 		return err
 	}
 	m.mend(c, entries)
+	c.digests = append(c.digests, digestOf(entries))
 	m.copied(entryBytes(entries))
 	return nil
 }
@@ -204,9 +212,10 @@ func (m *mirror) copyChunk(c *shadow) error {
 		return err
 	}
 	if err := m.AppendChunk(id, c.blob.chunks, chunk); err != nil {
-		return writeFailure{err}
+		return spoiling(err)
 	}
 	c.blob.chunks++
+	c.blob.copied++
 	m.copied(len(chunk))
 	m.s.mu.Lock()
 	defer m.s.mu.Unlock()

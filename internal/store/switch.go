@@ -147,6 +147,8 @@ func (m *mirror) trySwitch() error {
 	if err := m.sync(); err != nil { // so that little is left to sync under the hold
 		return err
 	}
+	m.paced.Store(false)
+	defer func() { m.paced.Store(true) }() // by then it may be the old authority
 	h := s.beginHold(doubled(firstPatience, lastPatience, m.approach.tries) + 4*s.budget.Resting())
 	if h == nil {
 		return nil
@@ -278,8 +280,6 @@ func (m *mirror) swap(held time.Duration) {
 	s.mu.Lock()
 	s.authority, s.follower = s.follower, s.authority
 	m.instance = s.follower
-	s.authority.isMirror.Store(false)
-	s.follower.isMirror.Store(true)
 	for id, h := range s.blobs.held {
 		if s.authority.blobs[id] && s.ledger.names(id) {
 			h.home = s.authority

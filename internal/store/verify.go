@@ -32,48 +32,85 @@ func (m *mirror) verifySome(c *shadow, goal extent) (done bool, err error) {
 	return false, err
 }
 
+// digest stands for a range of entries as they were read from the authority.
+type digest struct {
+	first, last uint64
+	bytes       int
+	sum         [sha256.Size]byte
+}
+
+func digestOf(entries []backend.Entry) digest {
+	return digest{entries[0].Index, entries[len(entries)-1].Index, entryBytes(entries), sumEntries(entries)}
+}
+
+// verifyEntries compares the range that starts at first. If the copy has read
+// that range from the authority, it need not be read a second time. Entries that
+// came through the queue have not been read back yet, and are now.
 func (m *mirror) verifyEntries(c *shadow, first uint64) error {
-	ours, err := m.readAuthority(c.group, first, min(endOfRange(first), c.have.last), stepBytes/2)
-	if err != nil {
-		return err
+	for len(c.digests) > 0 && c.digests[0].first < first { // partly compacted since
+		c.digests = c.digests[1:]
+	}
+	var ours digest
+	if len(c.digests) > 0 && c.digests[0].first == first {
+		ours = c.digests[0]
+		m.passBytes += ours.bytes
+		m.prepaid += ours.bytes // the mirror's reads pay for themselves
+		m.spent += ours.bytes
+	} else {
+		last := min(endOfRange(first), c.have.last)
+		if len(c.digests) > 0 {
+			last = min(last, c.digests[0].first-1)
+		}
+		entries, err := m.readAuthority(c.group, first, last, stepBytes/2)
+		if err != nil {
+			return err
+		}
+		ours = digestOf(entries)
 	}
 	if err := compareEntries(m, c.group, ours); err != nil {
 		return err
 	}
-	c.checked = ours[len(ours)-1].Index
-	m.verified(entryBytes(ours))
+	c.checked = ours.last
+	m.tally.verifiedBytes += int64(ours.bytes)
 	return nil
 }
 
 func endOfRange(index uint64) uint64 { return index | (rangeEntries - 1) }
 
+// verifyChunk reads the next chunk back, and after the last checks the SHA-256
+// in the authority's header. If all the chunks were just copied, a good sum
+// vouches for both backends, and the authority is read again only to locate a fault.
 func (m *mirror) verifyChunk(c *shadow) error {
 	b := &c.blob
-	ours, err := m.readAuthorityChunk(b.id, b.checked)
+	readBoth := b.copied < c.wantChunks()
+	chunk, err := readMirrorChunk(m, b.id, b.checked)
 	if err != nil {
 		return err
 	}
-	if err := compareChunk(m, b.id, b.checked, ours); err != nil {
-		return err
+	m.spent += len(chunk) + 8*turnCostBytes
+	m.passBytes += len(chunk)
+	if readBoth {
+		ours, err := m.readAuthorityChunk(b.id, b.checked)
+		if err == nil {
+			err = compareChunks(b.id, b.checked, ours, chunk)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if b.sum == nil {
+	if b.checked == 0 {
 		b.sum = sha256.New()
 	}
-	b.sum.Write(ours)
-	m.verified(len(ours))
-	if b.checked++; b.checked < c.wantChunks() {
+	b.sum.Write(chunk)
+	m.tally.verifiedBytes += int64(len(chunk))
+	switch b.checked++; {
+	case b.checked < c.wantChunks() || bytes.Equal(b.sum.Sum(nil), c.want.state.Snapshot.Sum[:]):
 		return nil
-	}
-	sum := b.sum.Sum(nil)
-	if b.sum = nil; !bytes.Equal(sum, c.want.state.Snapshot.Sum[:]) {
+	case readBoth:
 		return mismatchIn(c.group, "snapshot: in both backends its bytes fail the SHA-256 in its header")
 	}
+	b.checked, b.copied = 0, 0
 	return nil
-}
-
-func (m *mirror) verified(bytes int) {
-	m.spent += bytes // for the second read
-	m.tally.verifiedBytes += int64(bytes)
 }
 
 // verifyRecords checks that the mirror reads back the records that it was given, and no others.
@@ -99,21 +136,20 @@ func (m *mirror) records() ([]backend.Replica, error) {
 	return stored, nil
 }
 
-// readMirror reads the mirror's entries in the place of ours. A checksum that
+// readMirror reads entries that should add up to so many bytes. A checksum that
 // cannot be computed is a mismatch.
-func readMirror(mirror backend.Source, g backend.GroupID, ours []backend.Entry) ([]backend.Entry, error) {
-	first, last := ours[0].Index, ours[len(ours)-1].Index
-	theirs, err := mirror.Entries(g, first, last, entryBytes(ours)+1)
+func readMirror(mirror backend.Source, g backend.GroupID, first, last uint64, bytes int) ([]backend.Entry, error) {
+	theirs, err := mirror.Entries(g, first, last, bytes+1)
 	if err != nil || len(theirs) == 0 {
 		return nil, mismatchIn(g, "entries %d to %d cannot be read: %v", first, last, err)
 	}
 	return theirs, nil
 }
 
-func compareEntries(mirror backend.Source, g backend.GroupID, ours []backend.Entry) error {
-	theirs, err := readMirror(mirror, g, ours)
-	if err == nil && sumEntries(theirs) != sumEntries(ours) {
-		return mismatchIn(g, "entries %d to %d", ours[0].Index, ours[len(ours)-1].Index)
+func compareEntries(mirror backend.Source, g backend.GroupID, ours digest) error {
+	theirs, err := readMirror(mirror, g, ours.first, ours.last, ours.bytes)
+	if err == nil && digestOf(theirs) != ours {
+		return mismatchIn(g, "entries %d to %d", ours.first, ours.last)
 	}
 	return err
 }
@@ -132,14 +168,16 @@ func sumEntries(entries []backend.Entry) [sha256.Size]byte {
 	return [sha256.Size]byte(sum.Sum(b[:0]))
 }
 
-// compareChunk compares the bytes themselves. The caller sums the whole snapshot.
-func compareChunk(mirror backend.Source, id backend.BlobID, n int, ours []byte) error {
-	first := n * backend.ChunkBytes
-	theirs, err := mirror.Chunk(id, n)
-	switch {
-	case err != nil:
-		return mismatchIn(id.Group, "snapshot bytes %d to %d cannot be read: %v", first, first+len(ours)-1, err)
-	case !bytes.Equal(ours, theirs):
+func readMirrorChunk(mirror backend.Source, id backend.BlobID, n int) ([]byte, error) {
+	chunk, err := mirror.Chunk(id, n)
+	if err != nil {
+		return nil, mismatchIn(id.Group, "snapshot bytes from %d cannot be read: %v", n*backend.ChunkBytes, err)
+	}
+	return chunk, nil
+}
+
+func compareChunks(id backend.BlobID, n int, ours, theirs []byte) error {
+	if first := n * backend.ChunkBytes; !bytes.Equal(ours, theirs) {
 		return mismatchIn(id.Group, "snapshot bytes %d to %d", first, first+len(ours)-1)
 	}
 	return nil

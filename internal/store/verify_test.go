@@ -45,6 +45,17 @@ func flipByte(e *backend.Entry) {
 	e.Data[0]++
 }
 
+func TestARangeThatWasReplacedAfterItWasCopiedIsNotJudgedByItsOldDigest(t *testing.T) {
+	r := newRig(t, 1)
+	r.open()
+	r.write(r.create(1, 9, 10))
+	r.must(r.Migrate("twin", ""))
+	r.workUntil("the copy", func() bool { return r.Status().CopiedBytes > 0 })
+	r.write(r.replace(1, 5, 5, 10))
+	r.reach(Following)
+	r.check()
+}
+
 // The mirror stores each of these faults with a good checksum of its own.
 func TestOneDifferenceInTheMirrorBlocksTheSwitch(t *testing.T) {
 	for _, tc := range []struct {
