@@ -169,6 +169,10 @@ func (a *Agent) locate(dir *Directory) error {
 			return retiredError(c.ID)
 		}
 		if known, ok := dir.Host(c.ID); ok {
+			if a.self.Admin != "" && a.self != known {
+				a.log.Warn("the directory describes this host differently, and it decides; to move a host, replace it",
+					"given", a.self, "directory", known)
+			}
 			a.self = known
 		}
 		if dir.Commit != nil {

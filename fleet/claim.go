@@ -117,7 +117,7 @@ func (c *Client) watchClaim(ctx context.Context) (claim Claim, held bool, err er
 		if now.Claim.Epoch != first.Claim.Epoch || now.Claim.Beat != first.Claim.Beat {
 			return now.Claim, true, nil
 		}
-		if err = sleep(ctx, c.lease/20); err == nil {
+		if err = sleep(ctx, min(c.lease/4, 50*time.Millisecond)); err == nil {
 			now, err = c.head(ctx)
 		}
 	}

@@ -52,7 +52,7 @@ func (c *Commit) allows(g Goal) error {
 		return nil
 	}
 	for _, left := range c.Left {
-		gone := ""
+		var gone string
 		switch {
 		case g.Release == left.Release && g.Release != c.Goal.Release:
 			gone = g.Release

@@ -52,15 +52,17 @@ type testFleet struct {
 	restarting map[afloat.HostID]bool
 	restarts   int
 	supervised sync.WaitGroup
-	broken     atomic.Bool // release v2 does not start
-	rotten     atomic.Bool // pebble reads back other bytes than it was given
+	broken     atomic.Bool  // release v2 does not start
+	deaf       atomic.Bool  // release v2 starts, but shares no dialect with v1
+	slow       sync.RWMutex // while it is held, pebble reads nothing back
+	rotten     atomic.Bool  // pebble reads back other bytes than it was given
 }
 
 // newFleet describes hosts in as many zones as there are replicas. It starts none.
 func newFleet(t *testing.T, hosts, groups, replicas int) *testFleet {
 	t.Helper()
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute+time.Duration(hosts)*time.Second)
 	f := &testFleet{
 		t: t, ctx: ctx, root: t.TempDir(), ip: "127.0.0.1", file: Cluster{Name: "test", Groups: groups, Replicas: replicas},
 		agents: map[afloat.HostID]*Agent{}, options: map[afloat.HostID]Options{}, restarting: map[afloat.HostID]bool{},
@@ -135,13 +137,16 @@ func (f *testFleet) config(id afloat.HostID, release string) afloat.Config {
 	kind := afloat.Kind{Name: "counter", Level: 1, New: func(afloat.GroupID) afloat.StateMachine { return new(counter) }}
 	c := afloat.Config{
 		ID: id, Dir: filepath.Join(f.root, fmt.Sprint("host-", id)), RuntimeDir: filepath.Join(f.root, fmt.Sprint("run-", id)),
-		Release: afloat.V1(flat.Driver()), Shards: 1, Logger: slog.New(slog.DiscardHandler),
+		Release: afloat.V1(flat.Driver(flat.SegmentBytes(256 << 10))), Shards: 1, Logger: slog.New(slog.DiscardHandler),
 	}
 	if os.Getenv("AFLOAT_LOG") != "" {
 		c.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
 	if release == "v2" {
-		c.Release, kind.Level = afloat.V2(flat.Driver(), f.pebble()), 2
+		c.Release, kind.Level = afloat.V2(flat.Driver(flat.SegmentBytes(256<<10)), f.pebble()), 2
+		if f.deaf.Load() {
+			c.Release.Dialects = c.Release.Dialects[1:]
+		}
 	}
 	c.Kinds = []afloat.Kind{kind}
 	return c
@@ -154,18 +159,20 @@ func (f *testFleet) pebble() backend.Driver {
 		if err != nil {
 			return nil, err
 		}
-		return rotting{b, &f.rotten}, nil
+		return spoilable{b, f}, nil
 	}}
 }
 
-type rotting struct {
+type spoilable struct {
 	backend.Backend
-	rotten *atomic.Bool
+	f *testFleet
 }
 
-func (r rotting) Entries(group afloat.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
-	entries, err := r.Backend.Entries(group, first, last, maxBytes)
-	if len(entries) > 0 && r.rotten.Load() {
+func (s spoilable) Entries(group afloat.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
+	s.f.slow.RLock()
+	defer s.f.slow.RUnlock()
+	entries, err := s.Backend.Entries(group, first, last, maxBytes)
+	if len(entries) > 0 && s.f.rotten.Load() {
 		entries[0].Data = []byte("rot")
 	}
 	return entries, err

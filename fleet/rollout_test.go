@@ -48,6 +48,29 @@ func TestForwardBackForwardCommitLosesNoWrite(t *testing.T) {
 	verify()
 }
 
+// Groups are few here, because one process holds both ends of every connection.
+func TestSixHundredHostsRollInFiveWavesAndACanary(t *testing.T) {
+	if os.Getenv("AFLOAT_LONG") == "" {
+		t.Skip("set AFLOAT_LONG=1; it needs 20,000 open files")
+	}
+	timed := func(what string, do func()) {
+		start := time.Now()
+		do()
+		t.Logf("%s: %v", what, time.Since(start).Round(time.Millisecond))
+	}
+	f := newFleet(t, 600, 120, 5)
+	timed("founding", func() { f.up("v1") })
+	verify := f.write()
+	timed("status", func() { _, err := f.newClient(ClientOptions{}).Status(f.ctx); f.must(err) })
+	waves := 0
+	timed("forward", func() { f.must(f.Forward(f.ctx, Rollout{OnEvent: func(e Event) { waves = e.Waves }})) })
+	timed("commit", func() { f.must(f.Commit(f.ctx, Rollout{})) })
+	if f.expectCommitted(); waves != 6 || f.restartCount() != 600 {
+		t.Errorf("%d waves and %d restarts", waves, f.restartCount())
+	}
+	verify()
+}
+
 func (f *testFleet) expectCommitted() {
 	f.t.Helper()
 	st := f.expectAll("v2", "pebble", "")
@@ -216,6 +239,37 @@ func TestAReleaseThatDoesNotComeUpHaltsAtTheCanary(t *testing.T) {
 		t.Errorf("%d restarts, want one", n)
 	}
 	verify()
+}
+
+func TestAReleaseThatStartsButCannotCatchUpIsTakenBack(t *testing.T) {
+	f := startFleet(t, 3, 2, 3, "v1")
+	verify := f.write()
+	f.deaf.Store(true)
+	f.mustFail(f.Forward(f.ctx, Rollout{StartTimeout: 2 * time.Second}), nil, "host 1 did not come up on v2", "back on v1")
+	f.expectAll("v1", "flat", "")
+	if n := f.restartCount(); n != 2 {
+		t.Errorf("%d restarts, want one there and one back", n)
+	}
+	verify()
+}
+
+func TestAGroupThatLosesItsSpareHaltsACopy(t *testing.T) {
+	f := startFleet(t, 3, 2, 3, "v2")
+	f.slow.Lock()
+	err := f.newClient(ClientOptions{Patience: time.Second}).Forward(f.ctx, Rollout{OnEvent: func(e Event) {
+		if e.Phase == PhaseCopying || e.Phase == PhaseVerifying {
+			f.stop(3)
+		}
+	}})
+	stage := f.agent(1).Host().Storage().Status().Stage
+	f.slow.Unlock()
+	f.mustFail(err, nil, "lost its spare replica", "host 3")
+	if stage != afloat.StoragePaused {
+		t.Errorf("the copy is %s, want it paused", stage)
+	}
+	f.must(f.start(3, "v2"))
+	f.must(f.Forward(f.ctx, Rollout{}))
+	f.expectAll("v2", "pebble", "flat")
 }
 
 func TestAChecksumThatDiffersHaltsAndTheWayBackStaysOpen(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 )
@@ -124,6 +125,8 @@ func (s *survey) adrift(host afloat.HostID, group afloat.GroupID) *Replica {
 	return &r.Adrift[i]
 }
 
+const lagging = "has not caught up"
+
 // unreliable says why a group cannot count on a voter, or returns "". The
 // leader's word is not enough: it takes an election timeout to miss a host.
 func (s *survey) unreliable(lead *Replica, host afloat.HostID) string {
@@ -138,20 +141,22 @@ func (s *survey) unreliable(lead *Replica, host afloat.HostID) string {
 	case adrift != nil && adrift.Standing != standingProven:
 		return "is " + adrift.Standing
 	case adrift != nil || slices.Contains(lead.Unhealthy, host):
-		return "has not caught up"
+		return lagging
 	}
 	return ""
 }
 
 // spare returns nil if each of a host's groups has a leader, and can count on all its other voters.
 func (s *survey) spare(host afloat.HostID, groups []Placement) error {
+	var passing error // a voter lags for a moment after every handover, so any other reason is the better one
 	for _, p := range groups {
 		if !p.Has(host) {
 			continue
 		}
 		lead := s.leads[p.Group]
 		if lead == nil {
-			return fmt.Errorf("host %d cannot be spared: %s has no leader", host, groupName(p.Group))
+			passing = fmt.Errorf("host %d cannot be spared: %s has no leader", host, groupName(p.Group))
+			continue
 		}
 		others := except(lead.Voters, host)
 		if len(others) <= len(lead.Voters)/2 {
@@ -159,15 +164,20 @@ func (s *survey) spare(host afloat.HostID, groups []Placement) error {
 		}
 		for _, other := range others {
 			why := s.unreliable(lead, other)
-			if why == "" && (s.reports[other].Busy || s.reports[other].Replicas.Draining) {
+			if r := s.reports[other]; r != nil && r.Restarting == "" && (r.Busy || r.Replicas.Draining) {
 				why = "is drained, so it may be about to stop (undrain it if not)"
 			}
-			if why != "" {
-				return fmt.Errorf("host %d cannot be spared: %s also needs host %d, which %s", host, groupName(p.Group), other, why)
+			if why == "" {
+				continue
 			}
+			err := fmt.Errorf("host %d cannot be spared: %s also needs host %d, which %s", host, groupName(p.Group), other, why)
+			if why != lagging {
+				return err
+			}
+			passing = err
 		}
 	}
-	return nil
+	return passing
 }
 
 // caughtUp returns nil if each of a host's groups can count on it.
@@ -212,16 +222,21 @@ func (s *survey) leaderless() []afloat.GroupID {
 	return groups
 }
 
+// handoverTime is how long SafeToStop insists, so that a change of leader is not taken for trouble.
+const handoverTime = 300 * time.Millisecond
+
 // SafeToStop returns nil if every group of a host can spare it now, or else the reason.
 func (c *Client) SafeToStop(ctx context.Context, host afloat.HostID) error {
-	s, err := c.surveyAll(ctx)
-	if err != nil {
-		return err
-	}
-	if _, err := s.dir.member(host); err != nil && !errors.Is(err, ErrRetired) {
-		return err
-	}
-	return s.spare(host, s.groups())
+	return retry(ctx, handoverTime, func() error {
+		s, err := c.surveyAll(ctx)
+		if err != nil {
+			return err
+		}
+		if _, err := s.dir.member(host); err != nil && !errors.Is(err, ErrRetired) {
+			return err
+		}
+		return s.spare(host, s.groups())
+	})
 }
 
 // AwaitLeaders waits until the fleet is founded, every group has a leader, and every host that is up knows it.
