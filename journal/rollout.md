@@ -1,0 +1,47 @@
+# The rollout driver
+
+**Problem.** A driver runs for days on someone's machine. It will be killed, suspended, and started twice, and must still never
+take a second replica from a group.
+
+**No state.** The driver reads each host's release and backend and does what is missing. A test kills it at every step of
+forward, back and commit, and counts the restarts: none is repeated.
+
+**Two drivers.** The options, of which only the last was built:
+
+- A lease alone. A driver that wakes from suspension acts on it, and a lease long enough to make that rare makes every rerun wait.
+- Each host remembers the highest epoch that it has seen. It forgets at the very restart that it is ordered to make, and a host
+  that the successor has not visited has seen nothing.
+- The host reads the claim from the directory, linearizably, for each order. That is one read for a handful of orders a host.
+
+So the lease is only manners, and can be 2 s. One race was left: a host passes the check, stalls, and acts after the takeover.
+Making the successor wait for every host of the old wave would let one dead host block its own replacement. Instead a host reports
+itself busy from before the check, and a busy host is no spare. A restart command cannot be fenced at all; the runbook says so.
+
+**What counts as spare.** Every other voter, not a mere majority. The leader's word is not enough, since it can take an election
+timeout to miss a host, so each of those hosts must also answer for itself.
+
+**Waves** without zones need a colouring. For 4,000 groups of five:
+
+| hosts | first fit | most constrained first (DSatur) |
+|---|---|---|
+| 600 | 37 waves | 33 |
+| 1,000 | 26 | 23 |
+
+DSatur takes 15 ms at 1,000 hosts, and each wave may cost a soak, so it stays. First fit was a throwaway test and is not in the
+history. Colouring does not find the zones by itself: given a five-zone placement of 600 hosts with the labels removed, it made 17
+waves. So the zones are tried as a colouring of their own.
+
+**Times**, on a shared 32-core Xeon VM with other work running, and nearly empty stores, so they measure the driver and not the copy:
+
+| | forward | back | commit |
+|---|---|---|---|
+| 10 processes, 64 groups, no load (`afloat local up`, then `time afloat rollout ...`) | 1.5 s | 1.6 s | 0.1 s |
+| 600 hosts in one process, 120 groups, under writes (`AFLOAT_LONG=1 GOMAXPROCS=8 go test ./fleet -v -run SixHundred`) | 28 s | | 2.0 s |
+
+**What the tests found.**
+
+- A commit held up by a dead voter blamed "a leader". It judged by a survey taken before its own orders, when no raise had begun
+  and so nobody blocked one. It now looks again before it gives up.
+- `safe-to-stop` said that a drained host "has not caught up", in 6 runs of 12 under the race detector. After a handover the new
+  leader counts nobody as healthy until they have synced its first entry. That reason now yields to any lasting one, and the
+  command insists for 300 ms before it says no.
