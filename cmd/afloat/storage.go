@@ -28,6 +28,7 @@ func storageCommand() *cobra.Command {
 		onStorage("pause", "Stop work on the mirror, and keep what is copied", atOnce((*fleet.Client).PauseStorage)),
 		onStorage("resume", "Go on with a paused migration", atOnce((*fleet.Client).ResumeStorage)),
 		onStorage("abort", "Give up a migration that has not switched", atOnce((*fleet.Client).AbortStorage)),
+		onStorage("drop", "Delete the mirror; going back then takes a whole new copy", atOnce((*fleet.Client).DropMirror)),
 		onStorage("verify", "Read both backends back, and compare them", (*fleet.Client).VerifyStorage),
 		backupCommand())
 }
