@@ -200,11 +200,35 @@ func TestASilentHostIsPassedOverAndItsLateAnswerStillCounts(t *testing.T) {
 		t.Error(reply)
 	}
 	second.answer(":8\r\n")
-	go func() { // a slow machine may have sent more attempts
-		for a := range s.asked {
-			a.answer(":8\r\n")
+	s.refuseTheRest()
+}
+
+// refuseTheRest answers the further attempts that an impatient client makes on a slow machine.
+func (s *stage) refuseTheRest() {
+	for _, server := range s.servers {
+		go func() { _ = server.Shutdown(context.Background()) }()
+		eventually(s.t, "every attempt was answered", func() bool {
+			for len(s.asked) > 0 {
+				s.next().fail(afloat.ErrBusy)
+			}
+			return server.isStopping() && server.Stats().Connections == 0
+		})
+	}
+}
+
+func TestAWriteKeepsItsNumberWhileAnAttemptIsUnanswered(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	call := background(t.Context(), s.dial(ClientOptions{Patience: 20 * time.Millisecond}), IncrBy(keyOne, 1))
+	first := s.next()
+	for range 5 {
+		a := s.next()
+		if a.fail(afloat.ErrTooOld); a.ID != first.ID {
+			t.Fatalf("%+v became %+v, so it could run twice", first.ID, a.ID)
 		}
-	}()
+	}
+	first.answer(":1\r\n")
+	s.succeeds(call)
+	s.refuseTheRest()
 }
 
 func TestTheClientFollowsTheLeaderAndConnectsOnlyAsNeeded(t *testing.T) {
