@@ -84,6 +84,16 @@ func TestALocalClusterKeepsItsContract(t *testing.T) {
 	}
 }
 
+func TestADemoThatIsKilledLeavesNoHostRunning(t *testing.T) {
+	s, dir := newShell(t), t.TempDir()
+	cmd := s.command(newProgram, "demo")
+	cmd.Env = append(os.Environ(), "TMPDIR="+dir)
+	s.killAt("Cluster file", cmd)
+	s.eventually("the hosts have stopped", func() bool { return len(s.processesIn(dir)) == 0 })
+	folders, _ := filepath.Glob(dir + "/*")
+	s.succeeds(newProgram, "local", "down", "--dir", folders[0])
+}
+
 func TestTheDemoPassesAndLeavesNothingBehindEvenIfInterrupted(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ name, interruptAt, ending string }{

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -80,14 +81,13 @@ func (r rig) rollAllTheWay() {
 	load.verify()
 }
 
-// killAt runs an operator's command, and kills it once it has printed a word.
-func (r rig) killAt(word, command string, args ...any) {
-	r.Helper()
-	cmd := r.command(newProgram, r.operatorArgs(command, args...)...)
+// killAt runs a command, and kills it once it has printed a word.
+func (s shell) killAt(word string, cmd *exec.Cmd) {
+	s.Helper()
 	out, err := cmd.StdoutPipe()
-	r.check(err)
-	cmd.Stderr = r.Output()
-	r.check(cmd.Start())
+	s.check(err)
+	cmd.Stderr = s.Output()
+	s.check(cmd.Start())
 	defer cmd.Wait()
 	defer cmd.Process.Kill()
 	for lines := bufio.NewScanner(out); lines.Scan(); {
@@ -95,17 +95,17 @@ func (r rig) killAt(word, command string, args ...any) {
 			return
 		}
 	}
-	r.Fatalf("%s ended before %q", command, word)
+	s.Fatalf("%v ended before %q", cmd, word)
 }
 
 func TestAKilledDriverGoesOnWhenItIsRunAgain(t *testing.T) {
 	r := newRig(t, local.Options{})
 	load := r.startTraffic()
 	for _, step := range []string{"draining", "restarting", "copying"} {
-		r.killAt(step, "rollout forward")
+		r.killAt(step, r.command(newProgram, r.operatorArgs("rollout forward")...))
 	}
 	r.operate("rollout forward")
-	r.killAt("committed:", "rollout commit", "--yes")
+	r.killAt("committed:", r.command(newProgram, r.operatorArgs("rollout commit", "--yes")...))
 	r.operate("rollout commit", "--yes")
 	r.expectFleet("v2", "pebble", "", 2)
 	load.verify()

@@ -25,7 +25,8 @@ func superviseCommand() *cobra.Command {
 		Short: "Run a host, and change its release when a rollout asks",
 		Long: `Runs one of the installed releases with ARGS. When a rollout wants another, the
 host drains and exits, and the supervisor starts that one. If it does not come
-up, the last one returns. Nothing but a release's name ever crosses the network.`,
+up, or soon crashes, the last one returns. Nothing but a release's name ever
+crosses the network.`,
 		Example: `  afloat supervise --release v1=/opt/afloat/afloat-v1 --release v2=/opt/afloat/afloat \
       --state /var/lib/afloat/release -- host --config /etc/afloat/host.json`,
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -52,7 +53,7 @@ up, the last one returns. Nothing but a release's name ever crosses the network.
 	f.StringVar(&o.PIDFile, "pidfile", "", "`file` for the host's process id")
 	f.BoolVar(&o.Revive, "revive", true, "start the host again when it dies")
 	f.BoolVar(&tied, "tied", false, "stop when standard input closes, so as not to outlive a parent")
-	f.DurationVar(&o.UpTimeout, "up-timeout", 2*time.Minute, "how long a new release has to come up")
+	f.DurationVar(&o.UpTimeout, "up-timeout", 2*time.Minute, "how long a new release is on trial, to come up and not crash")
 	f.DurationVar(&o.StopTimeout, "stop-timeout", time.Minute, "how long a host has to drain before it is killed")
 	require(cmd, "release", "state")
 	return cmd

@@ -4,7 +4,8 @@
 // remembers the last one that came up. It assumes that the host speaks the
 // protocol of [fleet.Supervised], and that a release which cannot use a store
 // refuses it without harm. It guarantees that at most one host runs at a time,
-// and that a release which does not come up is followed by the last one that did.
+// and that a new release which does not come up, or soon crashes, is followed by
+// the one before it.
 package supervise
 
 import (
@@ -39,7 +40,8 @@ type Options struct {
 	PIDFile string
 	// Revive starts a host again after it has crashed or been killed.
 	Revive bool
-	// UpTimeout is how long a new release has to come up. The default is 2 minutes.
+	// UpTimeout is how long a new release is on trial: by then it must have come up,
+	// and not have crashed. The default is 2 minutes.
 	UpTimeout time.Duration
 	// StopTimeout is how long a host has to drain before it is killed. The default is 1 minute.
 	StopTimeout time.Duration
@@ -63,14 +65,14 @@ func Run(ctx context.Context, o Options) error {
 	for {
 		began := time.Now()
 		end := o.run(ctx, release, fallback != Release{})
-		if end.cameUp {
+		if end.cameUp && (end.err == nil || end.killed || time.Since(began) > o.UpTimeout) {
 			fallback = Release{}
 		}
 		switch {
 		case ctx.Err() != nil, end.killed && !o.Revive:
 			return end.err
 		case fallback != Release{}:
-			o.Logger.Error("the release did not come up, so the last one returns",
+			o.Logger.Error("the release did not come up and stay up, so the last one returns",
 				"release", release.Name, "last", fallback.Name, "err", end.err)
 			release, fallback = fallback, Release{}
 		case end.err == nil && end.next != Release{}:
@@ -88,6 +90,11 @@ func Run(ctx context.Context, o Options) error {
 				return end.err
 			}
 			pause = min(2*pause, maxRevivePause)
+			// One that we fell back on may have refused a store that has switched since.
+			o.Start = ""
+			if last, err := o.first(); err == nil && !end.cameUp {
+				release = last
+			}
 		}
 	}
 }

@@ -48,6 +48,12 @@ func TestWhichReleaseRunsNext(t *testing.T) {
 	}{
 		{rule: "a host gets the release it asks for", v1: asksOnce, v2: up, starts: "v1 v2", remembered: "v2"},
 		{rule: "a release that exits before it is up yields to the last", v1: asksOnce, v2: "exit 1", starts: "v1 v2 v1", remembered: "v1"},
+		{rule: "a release that crashes soon after it is up yields to the last", v1: asksOnce, v2: up + "exit 2", starts: "v1 v2 v1", remembered: "v1"},
+		{
+			rule: "if the last release then refuses the store, the new one is revived",
+			v1:   "[ $starts = 1 ] || exit 1;" + asksOnce, v2: up + "[ $starts != 2 ] || exit 2", starts: "v1 v2 v1 v2", remembered: "v2",
+			adjust: func(s *stage) { s.Revive = true },
+		},
 		{
 			rule: "a release that hangs yields to the last", v1: asksOnce, v2: "exec sleep 600", starts: "v1 v2 v1", remembered: "v1",
 			adjust: func(s *stage) { s.UpTimeout = time.Second },
