@@ -4,6 +4,8 @@
 GO ?= go
 # The linters have a module of their own, so that they never enter ours.
 TOOL := $(GO) tool -modfile=tools/go.mod
+# Without -trimpath the baseline would hold the paths of whoever wrote it.
+APIDIFF := GOFLAGS="$$($(GO) env GOFLAGS) -trimpath" $(TOOL) apidiff
 MODULE := github.com/afloat-raft/afloat
 
 .PHONY: build demo test test-full check format lint api api-baseline vuln bench mutants clean
@@ -35,11 +37,11 @@ lint:
 	$(TOOL) golangci-lint run
 
 api:
-	@broken=$$($(TOOL) apidiff -m -incompatible tools/api.baseline $(MODULE) 2>/dev/null) || { echo "apidiff failed"; exit 1; }; \
+	@broken=$$($(APIDIFF) -m -incompatible tools/api.baseline $(MODULE) 2>/dev/null) || { echo "apidiff failed"; exit 1; }; \
 	[ -z "$$broken" ] || { echo "$$broken"; echo "The public API broke. If that is meant, run: make api-baseline"; exit 1; }
 
 api-baseline: ## accept the present public API
-	$(TOOL) apidiff -m -w tools/api.baseline $(MODULE)
+	$(APIDIFF) -m -w tools/api.baseline $(MODULE)
 
 vuln:
 	@report=$$($(TOOL) govulncheck ./... 2>&1); status=$$?; \
