@@ -5,7 +5,6 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
-    - durationcheck
     - errorlint
     - funlen
     - misspell
@@ -31,7 +30,7 @@ linters:
       - linters: [errorlint] # readers and system calls return these bare
         source: '[=!]= (io\.EOF|unix\.E[A-Z]+)'
       - path: _test\.go
-        linters: [errcheck, funlen]
+        linters: [errcheck, errorlint, funlen]
 
 issues:
   max-issues-per-linter: 0

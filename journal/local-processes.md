@@ -44,3 +44,4 @@ between waves. With `--beat 0` it takes 15 s.
 **What the end-to-end tests found.** `group recover` on a five-host fleet that had lost three waited 30 s and named no remedy,
 because the directory had lost the same three. It now plans both, and recovers the directory first. To see that the tests can
 fail, I took the comparison with the mark out of the store: `TestARestoredHostDoesNotOutvoteAnAcknowledgedWrite` read the old value.
+And with the client's request ids left out, the kill test's history was not linearizable on either release.

@@ -157,7 +157,7 @@ func (b *instance) Close() error {
 func (b *instance) release() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.failure == errClosed {
+	if errors.Is(b.failure, errClosed) {
 		return
 	}
 	b.failure = errClosed

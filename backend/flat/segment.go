@@ -79,7 +79,7 @@ func (in *instance) createSegment(fsys disk.FS, k kind, fill func(*segment, disk
 		err = in.adopt(fsys, s)
 	}
 	if err != nil {
-		fsys.Remove(s.path) // failing that, it is garbage to the next start
+		_ = fsys.Remove(s.path) // failing that, it is garbage to the next start
 		in.resize(s, 0)
 		return nil, err
 	}
