@@ -259,6 +259,14 @@ func TestASwitchThatWasRenamedButNotSyncedIsMadeDurableBeforeItIsActedOn(t *test
 		})
 		r.reach(Failed)
 		r.crash(false)
+		r.disk.SetFault(func(op disk.Op) error {
+			if op.Kind == disk.OpSyncDir && op.Path == "/data" {
+				r.disk.SetFault(nil)
+			} else if op.Kind.Changes() {
+				t.Errorf("%v of %s came before STORE was durable", op.Kind, op.Path)
+			}
+			return nil
+		})
 		r.open()
 		if got := r.Status().Authority; got != "twin" {
 			t.Fatalf("the authority is %s, so the test missed the rename", got)

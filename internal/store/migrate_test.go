@@ -404,6 +404,44 @@ func TestAMirrorThatHangsUnderTheHoldLetsWritesGoOn(t *testing.T) {
 	}
 }
 
+func TestASwitchIsNotDecidedAfterTheWriterHasStoppedWaiting(t *testing.T) {
+	t.Parallel()
+	r := started(t)
+	r.must(r.Migrate("twin", ""))
+	r.disk.SetFault(func(op disk.Op) error {
+		if r.hold != nil && op.Kind == disk.OpSync && op.Path == "/data/"+stagedName { // the last step before
+			r.disk.SetFault(nil)
+			r.write(r.create(1, 1, 1))
+		}
+		return nil
+	})
+	if r.drain(); r.Status().Authority != "flat" {
+		t.Fatal("switched to a mirror that lacks a write")
+	}
+	r.pass(lastSwitchRetry)
+	r.reach(Following)
+	r.check()
+}
+
+func TestAMirrorWhoseSyncFailedIsNeverUsedAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	mirror := r.spyOn("twin")
+	r.open()
+	r.churn(10)
+	r.must(r.Migrate("twin", ""))
+	spoiled := r.current().mirror.instance
+	mirror.before = func(call string) error { return map[string]error{"Sync": syscall.EIO}[call] }
+	r.reach(Failed)
+	mirror.before = nil
+	r.crash(false)
+	r.open()
+	if r.reach(Following); r.current().authority.instance == spoiled {
+		t.Fatal("it reads back well, but nobody knows what is on the disk")
+	}
+	r.wantFolders("flat", "twin")
+}
+
 func TestASwitchGetsItsTurnAlthoughSnapshotsOverlap(t *testing.T) {
 	t.Parallel()
 	r := started(t)

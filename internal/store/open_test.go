@@ -209,6 +209,23 @@ func TestACrashDuringAStartDoesNotChangeTheVerdict(t *testing.T) {
 	}
 }
 
+func TestACrashDuringAStartThatLowersStandingsIsNoMismatch(t *testing.T) {
+	r := started(t)
+	r.migrate("twin")
+	r.stopCleanly()
+	r.reboot()
+	w := wreckAt(r, 1, 0)
+	r.open()
+	for _, w := range w.stop() {
+		r.use(w.disk)
+		r.options.RuntimeFS = w.runtime
+		_, err := VerifyOffline(r.options)
+		r.must(err)
+		r.open()
+		r.reach(Following)
+	}
+}
+
 func TestStoresThatShareAMachineHaveTheirOwnMarks(t *testing.T) {
 	r := started(t)
 	r.stopCleanly()

@@ -71,7 +71,7 @@ func (m *mirror) startOver(requested bool) {
 	for _, c := range m.shadows {
 		c.checked, c.digests, c.blob = 0, nil, shadowBlob{id: c.blob.id, chunks: c.blob.chunks}
 	}
-	m.full, m.requested, m.written = true, requested, true
+	m.full, m.requested, m.written, m.approach.close = true, requested, true, false
 	m.enter(copying)
 }
 
