@@ -120,7 +120,7 @@ func (w *world) amiss() error {
 
 func (h *host) amiss() error {
 	p := h.running
-	if p == nil || p.release != h.release || max(h.pausedUntil, h.stalledUntil) > h.world.now {
+	if p == nil || p.exiting || p.release != h.release || max(h.pausedUntil, h.stalledUntil) > h.world.now {
 		return errors.New("is not up")
 	}
 	if len(p.calls) > 0 {

@@ -224,6 +224,9 @@ func (w *world) read(g *group, h *host) *operation {
 		if result.Index < committed {
 			w.fail("host %d answered a read of group %d at %d, when %d was committed before it", p.id, g.id, result.Index, committed)
 		}
+		if r := p.stored[g.id]; r.Kind != "" && r.Standing == backend.Stale {
+			w.fail("host %d answered a read of group %d, and is stale", p.id, g.id)
+		}
 		op.answeredAt, op.output = w.stamp(), binary.LittleEndian.Uint64(result.Data)
 		w.reach(situation)
 	})

@@ -237,7 +237,7 @@ func (h *host) end(how ending) {
 		h.disk.PowerLoss()
 	}
 	if w.stormy {
-		h.startAfter(w.between(4*ms, 3*electionTimeout))
+		h.startAfter(w.between(4*ms, w.longestOutage))
 	} else {
 		h.startAfter(w.around(50 * ms))
 	}

@@ -36,10 +36,11 @@ func (p *process) checkMessage(m *raft.Message) {
 
 	switch m.Type {
 	case raft.MsgAppend:
-		// A leader may have made the entry before these, and have neither sent nor
-		// synced it yet. Then no follower can take them, and they are seen later.
+		// If the entry before these was never sent or synced, the sender must have made
+		// it, and so have led its term. No follower can take them; they are seen later.
 		term := m.LogTerm
-		if g.leaders[term] == p && g.entries[backend.Position{Index: m.Index, Term: term}] == nil {
+		if g.entries[backend.Position{Index: m.Index, Term: term}] == nil {
+			g.elect(p, term)
 			break
 		}
 		for i := range m.Entries {

@@ -54,9 +54,8 @@ func (p *process) runTask(g *group, name string, task replica.Task, then func(er
 	p.shard.Run(g.id, task, cancelled, func(err error) { done(replica.Result{}, err) })
 }
 
-// onAnyLeader has the leader of some group do something in a round.
-func (w *world) onAnyLeader(do func(*process, *group)) {
-	g := pick(w, w.groups...)
+// atLeader has the group's leader, if there is one, do something in a round.
+func (g *group) atLeader(do func(*process, *group)) {
 	if p := g.leader(); p != nil {
 		p.enqueue(func() { do(p, g) })
 	}
@@ -64,7 +63,7 @@ func (w *world) onAnyLeader(do func(*process, *group)) {
 
 func (w *world) transferAny() {
 	to := pick(w, 0, pick(w, w.hosts...).id)
-	w.onAnyLeader(func(p *process, g *group) { p.runTask(g, "transfer", replica.Transfer(to), nil) })
+	pick(w, w.groups...).atLeader(func(p *process, g *group) { p.runTask(g, "transfer", replica.Transfer(to), nil) })
 }
 
 func (w *world) snapshotAny() {
@@ -76,7 +75,11 @@ func (w *world) snapshotAny() {
 func (w *world) raiseAny() {
 	top := w.newest().supports()
 	to := pick(w, top, top, backend.Level{Protocol: top.Protocol, App: 1}, backend.Level{Protocol: 1, App: top.App})
-	w.onAnyLeader(func(p *process, g *group) {
+	w.raise(pick(w, w.groups...), to)
+}
+
+func (w *world) raise(g *group, to backend.Level) {
+	g.atLeader(func(p *process, _ *group) {
 		w.raised = true
 		p.runTask(g, "raise", replica.Upgrade(to), func(err error) {
 			if err == nil && !g.head().active.Covers(to) {
@@ -91,7 +94,7 @@ func (w *world) foundOrDissolve() {
 		w.reach("group founded in the storm")
 		w.newGroup(pick(w, kinds...), w.someHosts(w.voters))
 	} else if len(w.groups) > 1 {
-		w.onAnyLeader(func(p *process, g *group) {
+		pick(w, w.groups...).atLeader(func(p *process, g *group) {
 			if g.id > 1 { // one group is left to show progress
 				p.runTask(g, "dissolve", replica.Dissolve(), nil)
 			}
@@ -102,7 +105,7 @@ func (w *world) foundOrDissolve() {
 // changeAny changes some group's members. One change at a time, worked out from
 // its leader's own log, is what keeps the group from ever having too few voters.
 func (w *world) changeAny() {
-	w.onAnyLeader(func(p *process, g *group) {
+	pick(w, w.groups...).atLeader(func(p *process, g *group) {
 		st, err := p.shard.Status(g.id)
 		if err != nil || st.Leader != p.id || g.changing {
 			return
@@ -187,6 +190,7 @@ func (w *world) changeRelease() {
 func (h *host) restartOn(r *release) {
 	h.release = r
 	if p := h.running; p != nil {
+		p.exiting = true
 		p.drain(h.world.now+electionTimeout, p.stop)
 	}
 }
@@ -196,17 +200,22 @@ func (w *world) migrateAny() {
 	if p == nil || p.release == w.oldest() {
 		return
 	}
-	other := oldBackend
-	if p.store.Status().Authority == oldBackend {
-		other = newBackend
-	}
 	if w.chance(0.75) {
-		p.command("migrate to "+other, func() error { return p.store.Migrate(other, "") })
+		p.migrate()
 		return
 	}
 	commands := []func() error{p.store.Pause, p.store.Resume, p.store.Abort, p.store.DropMirror, p.store.Verify}
 	i := w.random.IntN(len(commands))
 	p.command([]string{"pause", "resume", "abort", "drop", "verify"}[i], commands[i])
+}
+
+// migrate starts a move to the other backend.
+func (p *process) migrate() {
+	other := oldBackend
+	if p.store.Status().Authority == oldBackend {
+		other = newBackend
+	}
+	p.command("migrate to "+other, func() error { return p.store.Migrate(other, "") })
 }
 
 // command gives the store an order, which it may refuse.

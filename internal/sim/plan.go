@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -23,9 +24,11 @@ type plan struct {
 	// oldShare of the hosts begin on the old release.
 	oldShare float64
 
-	stormTime, actionGap, requestGap time.Duration
-	// actions has each as often as it is likely.
-	actions []*action
+	stormTime, faultGap, choreGap, requestGap time.Duration
+	// longestOutage bounds how long one fault lasts.
+	longestOutage time.Duration
+	// These have each action as often as it is likely.
+	faults, chores []action
 	// ambushRate is the chance of a fault at each delicate moment.
 	ambushRate float64
 
@@ -41,30 +44,65 @@ func (w *world) drawPlan() plan {
 	p := plan{
 		voters: pick(w, 1, 3, 3, 3, 3, 5, 5), groupCount: pick(w, 1, 1, 1, 2, 2, 3, 5),
 		oldShare:  pick(w, 0, 0, 0.3, 0.7, 1),
-		stormTime: pick[time.Duration](w, 4, 8, 12, 20) * time.Second, actionGap: pick[time.Duration](w, 80, 200, 400, 900) * ms,
+		stormTime: pick[time.Duration](w, 4, 8, 12, 20) * time.Second, faultGap: pick(w, 100*ms, 300*ms, 700*ms, 2000*ms),
+		choreGap: pick(w, 200*ms, 700*ms, 3000*ms), longestOutage: pick(w, 400*ms, 2000*ms, 5000*ms),
 		requestGap: pick[time.Duration](w, 30, 80, 200) * ms, ambushRate: pick(w, 0, 0, 0.03, 0.1, 0.3),
 		latency: pick(w, ms/5, 2*ms, 15*ms), syncTime: pick(w, ms/5, 3*ms, 25*ms), roundGap: pick(w, ms/20, ms, 5*ms),
 		lossRate: pick(w, 0, 0, 0.01, 0.05, 0.2), repeatRate: pick(w, 0, 0, 0.02, 0.2),
 		lateRate: pick(w, 0, 0, 0.01, 0.1), lagRate: pick(w, 0, 0, 0.005, 0.05),
 		keepLogBytes: pick[int64](w, 1, 100, 600, 4000, 1<<20), segmentBytes: pick[int64](w, 512, 4<<10, 32<<10),
-		maxPendingBytes: pick(w, 1<<10, 1<<20, 1<<20, 1<<20),
+		maxPendingBytes: pick(w, 1<<10, 1<<20, 1<<20, 1<<20, 1<<20, 1<<20),
 		trustDisk:       w.chance(0.1), createAtEveryStart: w.chance(0.5),
 	}
 	p.hostCount = p.voters + w.random.IntN(3)
 	if w.chance(0.005) { // so that a snapshot has several chunks; they are too dear for every seed
 		p.snapshotPaddedBytes, p.groupCount = backend.ChunkBytes*pick(w, 1, 2), 1
 	}
-	share := pick(w, 0.15, 0.3, 0.6, 1)
-	for len(p.actions) == 0 {
-		for i := range actions {
+	p.faults, p.chores = w.drawActions(faults), w.drawActions(chores)
+	if focus := pick(w, focuses...); focus != nil {
+		focus(w, &p)
+	}
+	return p
+}
+
+// drawActions returns some of the actions, each as often as it is to be likely.
+func (w *world) drawActions(all []action) (drawn []action) {
+	for share := pick(w, 0.1, 0.25, 0.5, 1); len(drawn) == 0; {
+		for _, a := range all {
 			if w.chance(share) {
-				for range actions[i].weight * pick(w, 1, 1, 3) {
-					p.actions = append(p.actions, &actions[i])
-				}
+				drawn = append(drawn, slices.Repeat([]action{a}, a.weight*pick(w, 1, 1, 3))...)
 			}
 		}
 	}
-	return p
+	return drawn
+}
+
+// focuses lean some seeds towards what takes many steps to go wrong.
+var focuses = []func(*world, *plan){
+	nil, nil, nil,
+	func(w *world, p *plan) { // membership, mostly at the level that has joint consensus
+		p.hostCount, p.oldShare, p.choreGap = p.voters+pick(w, 1, 2, 3), pick(w, 0, 0, 0, 0.3), 150*ms
+		p.chores = favour(favour(p.chores, chores, "raise level"), chores, "change members")
+	},
+	func(w *world, p *plan) { // old disks
+		p.voters, p.trustDisk = pick(w, 3, 3, 5), false
+		p.hostCount, p.groupCount = p.voters+pick(w, 0, 0, 1), 1
+		p.faults = favour(favour(p.faults, faults, "isolate"), faults, pick(w, "restore", "restore", "wipe"))
+	},
+	func(w *world, p *plan) { // upgrades
+		p.choreGap = 200 * ms
+		p.chores = favour(favour(p.chores, chores, "change release"), chores, pick(w, "migrate", "raise level"))
+	},
+	func(w *world, p *plan) { // leaders that come and go, with long logs that differ
+		p.ambushRate, p.keepLogBytes, p.groupCount = pick(w, 0.2, 0.5), 1<<20, 1
+		p.faults = favour(favour(p.faults, faults, "false hint"), faults, "isolate")
+	},
+}
+
+// favour makes one action as likely as all that were drawn together.
+func favour(drawn, all []action, name string) []action {
+	i := slices.IndexFunc(all, func(a action) bool { return a.name == name })
+	return append(drawn, slices.Repeat(all[i:i+1], len(drawn))...)
 }
 
 // release is a build of the simulated application.

@@ -24,6 +24,7 @@ type process struct {
 	speed     time.Duration
 	roundAt   time.Duration
 	flushing  bool
+	exiting   bool // a planned restart is under way
 
 	messages []raft.Message // for the next round
 	inbox    []func()

@@ -12,7 +12,7 @@ type action struct {
 	do     func(*world)
 }
 
-var actions = []action{
+var faults = []action{
 	{"cut", 2, (*world).cutOneWay},
 	{"isolate", 2, func(w *world) { w.isolate(w.victim()) }},
 	{"partition", 2, (*world).partition},
@@ -28,11 +28,14 @@ var actions = []action{
 	{"flip", 1, (*world).flipBit},
 	{"wipe", 2, (*world).wipeHost},
 	{"restore", 4, (*world).restoreHost},
+}
+
+var chores = []action{
 	{"vouch", 1, func(w *world) { w.victim().vouch() }},
 	{"drain", 1, (*world).drainForAWhile},
 	{"transfer", 2, (*world).transferAny},
 	{"snapshot", 2, (*world).snapshotAny},
-	{"change members", 6, (*world).changeAny},
+	{"change members", 4, (*world).changeAny},
 	{"found or dissolve", 1, (*world).foundOrDissolve},
 	{"change release", 3, (*world).changeRelease},
 	{"migrate", 3, (*world).migrateAny},
@@ -42,7 +45,8 @@ var actions = []action{
 // storm runs the clients, the operator and the faults together.
 func (w *world) storm() {
 	w.stormy = true
-	w.repeatInStorm(w.actionGap, func() { pick(w, w.actions...).do(w) })
+	w.repeatInStorm(w.faultGap, func() { pick(w, w.faults...).do(w) })
+	w.repeatInStorm(w.choreGap, func() { pick(w, w.chores...).do(w) })
 	w.repeatInStorm(w.requestGap, w.request)
 	w.pass(w.stormTime)
 	w.stormy = false
@@ -86,7 +90,7 @@ func (w *world) ambush(h *host) {
 			w.stall(h)
 		default:
 			w.target = h
-			pick(w, w.plan.actions...).do(w)
+			pick(w, pick(w, w.faults, w.chores)...).do(w)
 			w.target = nil
 		}
 	})
@@ -103,7 +107,7 @@ func (w *world) victim() *host {
 	return pick(w, w.hosts...)
 }
 
-func (w *world) outage() time.Duration { return w.between(100*ms, 5*electionTimeout) }
+func (w *world) outage() time.Duration { return w.between(w.longestOutage/16, w.longestOutage) }
 
 func (w *world) cutOneWay() {
 	h, d, outward := w.victim(), w.outage(), w.chance(0.5)

@@ -39,13 +39,19 @@ func (w *world) tracePlan() {
 	if w.Trace == nil {
 		return
 	}
-	p, names := w.plan, []string{}
-	for _, a := range slices.Compact(slices.Clone(p.actions)) {
-		names = append(names, a.name)
+	names := func(actions []action) string {
+		set := map[string]bool{}
+		for _, a := range actions {
+			set[a.name] = true
+		}
+		return strings.Join(slices.Sorted(maps.Keys(set)), ", ")
 	}
-	p.actions = nil
-	w.tracef("plan %+v", p)
-	w.tracef("actions: %s", strings.Join(names, ", "))
+	w.tracef("%d hosts, %d groups of %d voters; a storm of %v; %d bytes of log kept; TrustDisk %v",
+		w.hostCount, w.groupCount, w.voters, w.stormTime, w.keepLogBytes, w.trustDisk)
+	w.tracef("latency %v, sync %v; rates of loss %v, repeats %v, delay %v, lag %v, ambush %v",
+		w.latency, w.syncTime, w.lossRate, w.repeatRate, w.lateRate, w.lagRate, w.ambushRate)
+	w.tracef("faults, every %v for up to %v: %s", w.faultGap, w.longestOutage, names(w.faults))
+	w.tracef("chores, every %v: %s", w.choreGap, names(w.chores))
 }
 
 func (w *world) traceReplicas() {
