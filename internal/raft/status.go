@@ -1,6 +1,10 @@
 package raft
 
-import "github.com/afloat-raft/afloat/backend"
+import (
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+)
 
 // Status is one replica's view of its group.
 type Status struct {
@@ -59,6 +63,7 @@ func (n *Node) Status() Status {
 		Commit: n.commit, Applied: n.applied, Snapshot: n.log.snapshot.Index,
 		Level: levels.Active, Pending: levels.Pending,
 	}
+	st.Members = slices.Grow(st.Members, len(n.members))
 	for _, m := range n.members {
 		ms := MemberStatus{Host: m.Host, Role: m.Role.String()}
 		if n.role == leader {
