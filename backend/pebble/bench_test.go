@@ -216,6 +216,30 @@ func BenchmarkPeak(b *testing.B) {
 	}
 }
 
+// BenchmarkMixed writes 5.7 GiB as fast as it can to 30 busy groups, of which
+// 1.4 GiB stays live, and a trickle to 3 slow ones, which pin the value files.
+func BenchmarkMixed(b *testing.B) {
+	l := benchLogs(b)
+	l.keep = 30_000
+	var commits []time.Duration
+	took := l.measure(b, func() {
+		for i := range 10_000 {
+			for group := range backend.GroupID(33) {
+				if group >= 3 {
+					l.add(group, 20, 1024)
+				} else if i%50 == 0 {
+					l.add(group, 1, 1024)
+				}
+			}
+			began := time.Now()
+			check(b, l.commit())
+			commits = append(commits, time.Since(began))
+		}
+	})
+	b.ReportMetric(float64(l.payload>>20)/took.Seconds(), "MiB/s")
+	reportLatency(b, commits)
+}
+
 func (l *logs) readAll() (mibPerSecond float64) {
 	began, size := time.Now(), 0
 	for _, r := range must(l.Replicas()) {

@@ -15,7 +15,10 @@ var small = Driver(WithMemory(1 << 20))
 // No failure in any test may leave one of Pebble's goroutines behind.
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-func TestContract(t *testing.T) { backendtest.Run(t, backendtest.Suite{Driver: small}) }
+func TestContract(t *testing.T) {
+	eagerToSweep := func(s *settings) { s.slackBytes = 1 }
+	backendtest.Run(t, backendtest.Suite{Driver: Driver(WithMemory(1<<20), eagerToSweep)})
+}
 
 func must[T any](v T, err error) T {
 	if err != nil {

@@ -20,6 +20,8 @@ func WithMemory(bytes int64) Option {
 
 type settings struct {
 	memoryBytes int64
+	// slackBytes of dead entries are not worth a sweep. 0 means four memtables.
+	slackBytes int64
 }
 
 func (s settings) memtableBytes() int64 { return s.memoryBytes / 6 }

@@ -9,6 +9,8 @@
 package pebble
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -84,7 +86,8 @@ func open(o backend.Options, s settings) (_ *instance, err error) {
 		options: o, fuse: newFuse(), scheduler: newScheduler(),
 		roster: roster.Roster{}, garbage: map[backend.GroupID]struct{}{},
 	}
-	b.sweeper.slackBytes, b.sweeper.wanted = uint64(4*s.memtableBytes()), make(chan struct{}, 1)
+	b.sweeper.slackBytes = uint64(cmp.Or(s.slackBytes, 4*s.memtableBytes()))
+	b.sweeper.wanted = make(chan struct{}, 1)
 	b.files = &files{dir: filepath.Join(o.Dir, "db"), fs: o.FS, bulk: o.Bulk, fuse: b.fuse, scheduler: b.scheduler}
 	if b.folder, err = stamp.Claim(o); err != nil {
 		return nil, err
@@ -107,8 +110,14 @@ func open(o backend.Options, s settings) (_ *instance, err error) {
 	if err != nil {
 		b.fuse.blow(err)
 	}
-	b.workers.Go(b.watch)
-	b.workers.Go(b.runSweeps)
+	sweeps, stopSweeps := context.WithCancel(context.Background())
+	b.workers.Go(func() { b.runSweeps(sweeps) })
+	b.workers.Go(func() {
+		b.watch()
+		// Not before: Pebble panics if told to start a compaction that was called off.
+		stopSweeps()
+		b.closeEngine()
+	})
 	if err != nil {
 		b.release()
 		return nil, err
@@ -136,7 +145,7 @@ func (b *instance) use(f func() error) (err error) {
 	return f()
 }
 
-// watch runs the scheduler until the fuse blows, and then closes Pebble.
+// watch runs the scheduler until the fuse blows.
 func (b *instance) watch() {
 	for b.fuse.err() == nil {
 		_ = b.use(func() error {
@@ -150,6 +159,9 @@ func (b *instance) watch() {
 		case <-b.fuse.Done():
 		}
 	}
+}
+
+func (b *instance) closeEngine() {
 	b.gate.Lock()
 	defer b.gate.Unlock()
 	// After a panic Pebble may hold its own locks, so it is abandoned instead.

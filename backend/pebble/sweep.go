@@ -1,6 +1,7 @@
 package pebble
 
 import (
+	"bytes"
 	"context"
 	"sync/atomic"
 	"time"
@@ -12,16 +13,21 @@ import (
 // It therefore sees no reason to push one down the tree, and the space stays
 // taken. So now and then a sweep compacts the whole tree, which moves only keys.
 
-// sweepPause is the least time between sweeps that growth does not call for.
-const sweepPause = 10 * time.Second
+const (
+	// sweepPause is the least time between sweeps that growth does not call for.
+	sweepPause = 10 * time.Second
+	// sweepTables is how many tables at the bottom are compacted at a time.
+	// Other compactions of that range, and so in the end writes, wait for them.
+	sweepTables = 8
+)
 
 type sweeper struct {
 	// slackBytes are not worth a sweep.
 	slackBytes uint64
 	wanted     chan struct{}
 	busy       atomic.Bool
-	// treeBytes is the size of the tables and the values that they point to, dead
-	// or alive. sweptBytes is what it was after the last sweep, or at the start.
+	// treeBytes is the size of the tables and value files. sweptBytes is what it
+	// was after the last sweep, or at the start.
 	treeBytes, sweptBytes atomic.Uint64
 	// copying makes compactions copy values instead of pointing at them.
 	copying atomic.Bool
@@ -32,7 +38,7 @@ type sweeper struct {
 }
 
 func treeBytes(m *pebble.Metrics) uint64 {
-	return uint64(m.Total().TablesSize) + m.BlobFiles.ReferencedValueSize
+	return uint64(m.Total().TablesSize) + m.BlobFiles.ValueSize
 }
 
 // consider starts a sweep if entries have been dropped, and either the tree has
@@ -48,14 +54,14 @@ func (s *sweeper) consider() {
 	}
 }
 
-// runSweeps sweeps when asked to, until the fuse blows.
-func (b *instance) runSweeps() {
+// runSweeps sweeps when asked to, until ctx ends.
+func (b *instance) runSweeps(ctx context.Context) {
 	for {
 		select {
 		case <-b.sweeper.wanted:
-			_ = b.write(func() error { return b.sweep(b.fuse) })
+			_ = b.write(func() error { return classify(b.sweep(ctx)) })
 			b.sweeper.busy.Store(false)
-		case <-b.fuse.Done():
+		case <-ctx.Done():
 			return
 		}
 	}
@@ -63,23 +69,36 @@ func (b *instance) runSweeps() {
 
 func (b *instance) sweep(ctx context.Context) error {
 	s := &b.sweeper
-	compact := func() error { return classify(b.db.Compact(ctx, []byte{runPrefix}, []byte{runPrefix + 1}, true)) }
-	if err := compact(); err != nil {
-		return err
-	}
-	m := b.db.Metrics()
-	s.sweptBytes.Store(treeBytes(m))
+	err := b.compactRuns(ctx)
 	// Slow groups pin value files that busy ones have left. Once most values are
 	// dead, copying the live ones frees more than it writes.
-	if m.BlobFiles.ValueSize <= 2*m.BlobFiles.ReferencedValueSize+s.slackBytes {
-		return nil
+	if values := b.db.Metrics().BlobFiles; err == nil && values.ValueSize > 2*values.ReferencedValueSize+s.slackBytes {
+		if err = b.touchGroups(); err == nil {
+			s.copying.Store(true)
+			err = b.compactRuns(ctx)
+			s.copying.Store(false)
+		}
 	}
-	if err := b.touchGroups(); err != nil {
+	s.sweptBytes.Store(treeBytes(b.db.Metrics()))
+	return err
+}
+
+// compactRuns pushes every run and deletion to the bottom of the tree.
+func (b *instance) compactRuns(ctx context.Context) error {
+	levels, err := b.db.SSTables()
+	if err != nil {
 		return err
 	}
-	s.copying.Store(true)
-	defer s.copying.Store(false)
-	return compact()
+	start := []byte{runPrefix}
+	for tables := levels[bottomLevel]; len(tables) > sweepTables; tables = tables[sweepTables:] {
+		if end := tables[sweepTables].Smallest.UserKey; bytes.Compare(start, end) < 0 {
+			if err := b.db.Compact(ctx, start, end, false); err != nil {
+				return err
+			}
+			start = end
+		}
+	}
+	return b.db.Compact(ctx, start, []byte{runPrefix + 1}, false)
 }
 
 // touchGroups deletes entry 0, which never exists, from every group. A

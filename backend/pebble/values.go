@@ -33,9 +33,12 @@ const (
 	valuesDepth = 512
 )
 
+// valuePolicy is asked by each compaction just after it begins. Values are copied
+// only into the bottom level: higher up they are young, and writes wait for them.
+// Two that begin together may get each other's answer, which costs only time.
 func (b *instance) valuePolicy() pebble.ValueSeparationPolicy {
 	depth := valuesDepth
-	if b.sweeper.copying.Load() {
+	if b.sweeper.copying.Load() && b.scheduler.toBottom.Load() {
 		depth = 1
 	}
 	return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 64, MaxBlobReferenceDepth: depth, TargetGarbageRatio: 1}
