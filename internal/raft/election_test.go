@@ -82,3 +82,21 @@ func TestVotersDoNotWaitForACandidateWhoseConnectionClosed(t *testing.T) {
 	w.pass(100 * time.Millisecond)
 	w.expect(w.leader() > 2, "one of the rest leads")
 }
+
+func TestALearnerThatWasNearlyPromotedBlocksNoElection(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.wipe(4)
+	_, _ = w.change(1, Change{Add: []id{4}})
+	w.only()
+	progress, _ := w.at(1).ChangeMembers(Change{Promote: []id{4}})
+	w.settle()
+	w.expect(progress == Appended, "host 1 alone takes host 4 for a voter")
+
+	// Host 2 is elected, reaches only the learner, and dies.
+	w.hold = func(m *Message) bool { return m.From == 1 || m.To == 1 || (m.Type == MsgAppend && m.To == 3) }
+	w.elect(2)
+	w.only(1, 3, 4)
+	w.pass(10 * time.Second)
+	w.expect(w.leader() != 0, "two of the three voters elect a leader")
+}

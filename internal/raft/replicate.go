@@ -14,6 +14,9 @@ const (
 
 // replicate sends a peer what it should have next.
 func (n *Node) replicate(p *peer) {
+	if !n.feeds(p) {
+		return
+	}
 	if p.next <= n.log.base.Index && p.mode != installing {
 		p.mode, p.prod = installing, true
 	}
@@ -33,6 +36,12 @@ func (n *Node) replicate(p *peer) {
 		n.sendAppend(p, entries)
 	}
 }
+
+// feeds reports whether a peer is sent entries yet. A learner waits until the
+// leader has committed in its term. Otherwise it could be left with the newest
+// log of all: unable to campaign, and refusing its vote to a replica that holds
+// its uncommitted promotion, and so needs that vote.
+func (n *Node) feeds(p *peer) bool { return p.role != backend.Learner || n.Established() }
 
 // sendAppend sends entries from p.next on, stopping before any that the peer cannot read.
 func (n *Node) sendAppend(p *peer, entries []backend.Entry) {
@@ -152,7 +161,7 @@ func (n *Node) starved() *peer {
 	for i := range n.peers {
 		p := &n.peers[i]
 		if n.log.base.Index < p.next && p.next < inMemory && p.mode == streaming &&
-			!p.loading && !p.parked && p.inFlightBytes < LoadBytes && !n.isSelf(p) {
+			!p.loading && !p.parked && p.inFlightBytes < LoadBytes && !n.isSelf(p) && n.feeds(p) {
 			return p
 		}
 	}
