@@ -260,3 +260,27 @@ func TestAGroupThatLostItsMajorityCanBeRecovered(t *testing.T) {
 	check(t, change(c, afloat.Change{Add: ids(4), Promote: ids(4)}))
 	wantCount(t, c.Host(4).Group(1), 5)
 }
+
+func TestAFollowerThatIsBehindDoesNotMakeAWriteTooOld(t *testing.T) {
+	c := startGroup(t, 3, 3, oldBuild)
+	c.WaitHealthy(1, c.IDs()...)
+	c.Kill(3)
+	const clients = 4200 // more than a group remembers
+	leader := c.Leader(1)
+	var writing sync.WaitGroup
+	for first := range uint64(20) {
+		writing.Go(func() {
+			var last afloat.Result
+			for client := first + 1; client <= clients; client += 20 {
+				var err error
+				if last, err = leader.Do(t.Context(), afloat.Request{ID: afloat.RequestID{Client: client, Seq: 1, After: last.Index}}); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	writing.Wait()
+	check(t, c.Start(3, oldBuild))
+	write(t, c.Host(3).Group(1), 1)
+	wantCount(t, c.Leader(1), clients+1)
+}

@@ -100,6 +100,9 @@ func (n *Node) Step(m *Message) {
 	if n.failure != nil || m.From == n.host.ID || n.stepWithoutTerm(m) {
 		return
 	}
+	if m.Term == 0 && m.Type.FromLeader() {
+		return // nobody leads term 0, and a founder that followed would forget whom it waits for
+	}
 	if m.Term < n.term {
 		if m.Type.FromLeader() {
 			n.reply(m.From, MsgHeartbeatReply) // our term deposes it
@@ -228,6 +231,9 @@ func (n *Node) Leads() bool { return n.role == leader }
 
 // Commit returns the highest index known to be committed.
 func (n *Node) Commit() uint64 { return n.commit }
+
+// HeardCommit returns the highest index that it has heard is committed, which its own log may not hold.
+func (n *Node) HeardCommit() uint64 { return max(n.commit, n.leaderCommit) }
 
 // Standing returns the replica's durable standing.
 func (n *Node) Standing() backend.Standing { return n.standing }

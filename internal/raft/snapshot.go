@@ -2,6 +2,9 @@ package raft
 
 import "github.com/afloat-raft/afloat/backend"
 
+// maxIndex is beyond any real log, and far from overflowing. Only a snapshot can make a log jump.
+const maxIndex = 1 << 62
+
 // Snapshot returns the header of the replica's current snapshot.
 func (n *Node) Snapshot() *backend.Snapshot { return &n.log.snapshot }
 
@@ -42,10 +45,10 @@ func (n *Node) offerSnapshot(p *peer) {
 
 func (n *Node) onSnapshot(m *Message) {
 	s, err := backend.DecodeSnapshot(m.Data)
-	if err != nil || s.Term > m.Term || s.Size == 0 || len(s.Members) == 0 || !n.supports.Covers(s.Levels.Active) {
+	if err != nil || s.Index > maxIndex || s.Term > m.Term || s.Size == 0 || len(s.Members) == 0 {
 		return
 	}
-	if !n.covers(&s) {
+	if n.supports.Covers(s.Levels.Active) && !n.covers(&s) {
 		n.offer = &s
 	}
 }

@@ -70,7 +70,7 @@ func (r *replica) findForwarded(number uint64) (int, bool) {
 func (r *replica) giveID(p *Proposal) {
 	r.open = append(r.open, true)
 	p.forward.seq = r.finishedSeq + uint64(len(r.open))
-	id := RequestID{Client: r.boot, Seq: p.forward.seq, Done: r.finishedSeq + 1, After: r.node.Commit()}
+	id := RequestID{Client: r.boot, Seq: p.forward.seq, Done: r.finishedSeq + 1, After: r.node.HeardCommit()}
 	command := p.entry.Data[1:]
 	p.entry.Data = append(appendID(make([]byte, 0, maxIDBytes+len(command)), id), command...)
 }
