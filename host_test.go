@@ -257,3 +257,23 @@ func TestMistakesInTheConfigAreErrors(t *testing.T) {
 	_, err = host.Group(1).Propose(t.Context(), nil)
 	wantErr(t, err, afloat.ErrStopped)
 }
+
+func TestAStateMachineThatIsAheadOfItsGroupSwallowsNoWrite(t *testing.T) {
+	var applies atomic.Int64
+	sm, b := &durable{applies: &applies}, oldBuild
+	b.Kinds = []afloat.Kind{{
+		Name: "tally",
+		Open: func(afloat.GroupID) (afloat.StateMachine, uint64, error) { return sm, sm.index, nil },
+	}}
+	c := startGroup(t, 1, 1, b)
+	write(t, c.Leader(1), 10)
+	c.Kill(1)
+	c.Wipe(1) // the store, and not the state machine's own disk
+	check(t, c.Start(1, b))
+	g, err := c.Host(1).Create(1, "tally", 1)
+	check(t, err)
+	_, err = g.Propose(t.Context(), []byte("x"))
+	if err == nil && applies.Load() != 11 {
+		t.Fatal("a write was acknowledged, and never applied")
+	}
+}

@@ -96,8 +96,13 @@ func (j *applyJob) Run() {
 	winners := j.winners
 	for i := 0; i < len(j.entries) && j.fault == nil; i++ {
 		e := &j.entries[i]
+		wins := len(winners) > 0 && winners[0].entry.Index == e.Index
+		if wins && e.Index <= m.kept {
+			j.fault = m.aheadOfGroup(e.Index)
+			break
+		}
 		result, refusal, fault := m.apply(e)
-		if j.fault = fault; fault == nil && len(winners) > 0 && winners[0].entry.Index == e.Index {
+		if j.fault = fault; fault == nil && wins {
 			winners[0].answer(Result{Data: result, Index: e.Index}, refusal)
 			winners = winners[1:]
 		}

@@ -133,6 +133,13 @@ func (m *machine) apply(e *backend.Entry) (result []byte, refusal, fault error) 
 	return result, refusal, nil
 }
 
+// aheadOfGroup is the fault of a state machine that claims to have applied an entry
+// made since it was opened. To go on would skip the write, and acknowledge it.
+func (m *machine) aheadOfGroup(index uint64) error {
+	return fmt.Errorf("the state machine has applied entry %d, but the group has only now made entry %d: "+
+		"its state is from a log that was lost; move its files away, and start the host again", m.kept, index)
+}
+
 // capture returns what writes a snapshot of the present: the sessions, after
 // their length, and then the application's bytes.
 func (m *machine) capture() func(io.Writer) error {
