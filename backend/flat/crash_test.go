@@ -89,12 +89,15 @@ func TestLongLivesWithManyFailuresAgreeWithTheModel(t *testing.T) {
 			failure := []error{disk.ErrCrashed, syscall.EIO}[r.random.IntN(2)]
 			failAt(r.sim, r.random.IntN(400), failure)
 			// The log may also have failed in a sync of Reclaim's, after the last batch.
-			if err := cmp.Or(r.churn(80), r.writer.failure); err == nil {
-				r.sim.SetFault(nil)
-				r.settle()
-				r.must(r.agrees(r.instance))
-			} else if !errors.Is(err, failure) {
+			churnErr := r.churn(80)
+			if err := cmp.Or(churnErr, r.writer.failure); err != nil && !errors.Is(err, failure) {
 				t.Fatalf("seed %d: %v", seed, err)
+			}
+			if churnErr == nil {
+				if r.sim.SetFault(nil); r.writer.failure == nil {
+					r.settle()
+				}
+				r.must(r.agrees(r.instance)) // a log that has failed is still read
 			}
 			moved = moved || len(r.segmentsOf(movedKind)) > 0
 			reused = reused || r.writer.active.size.Load() > int64(r.writer.offset)+r.segmentBytes/4
@@ -226,4 +229,16 @@ func TestAStartMakesTheNamesThatItFoundDurable(t *testing.T) {
 		r.commit(r.grow(1, 1, 10))
 		r.powerCycle()
 	}
+}
+
+func TestAFailureOfReclaimsOwnWorkLeavesTheLogWritable(t *testing.T) {
+	r := newRig(t, 1, 1024)
+	r.commit(r.grow(1, 10, 200))
+	reached := failAt(r.sim, 0, syscall.EIO) // the log is synced, so this hits another file
+	if _, err := r.Reclaim(); !*reached || !errors.Is(err, syscall.EIO) {
+		t.Fatalf("Reclaim gave %v, want the injected failure", err)
+	}
+	r.commit(r.grow(1, 10, 200))
+	r.settle()
+	r.powerCycle()
 }
