@@ -15,6 +15,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/internal/torture/faulty"
 	"github.com/afloat-raft/afloat/kv"
 )
 
@@ -33,6 +34,7 @@ type hostSettings struct {
 	pacing                    bool
 	drainTimeout              time.Duration
 	logLevel                  slog.Level
+	faults                    string
 }
 
 func hostCommand() *cobra.Command {
@@ -97,6 +99,9 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.DurationVar(&s.drainTimeout, "drain-timeout", 15*time.Second, "how long a stop waits for followers to take over")
 	f.IntVar(&s.config.Shards, "shards", 0, "goroutines that share the groups (default: by GOMAXPROCS)")
 	f.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+
+	f.StringVar(&s.faults, "faults", "", "`folder` through which afloat torture breaks the disk and the network; nothing is really synced")
+	cobra.CheckErr(f.MarkHidden("faults"))
 }
 
 // setFlagsFrom reads a JSON object of flags, and sets those that the command line did not.
@@ -159,6 +164,9 @@ func (s *hostSettings) resolve() error {
 	}
 	if s.cluster.Groups > kv.Slots {
 		return fmt.Errorf("the service has %d slots, so it cannot use %d groups", kv.Slots, s.cluster.Groups)
+	}
+	if s.faults != "" {
+		return faulty.Attach(&s.config, faulty.PanelOf(s.faults, s.config.ID))
 	}
 	return nil
 }

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/afloat-raft/afloat/internal/local"
+	"github.com/afloat-raft/afloat/internal/torture"
+)
+
+func tortureCommand() *cobra.Command {
+	var o torture.Options
+	cmd := &cobra.Command{
+		Use:   "torture",
+		Short: "Roll real processes through faults under load, and check every promise",
+		Long: `Starts five hosts of the old release on this machine. Under load, it rolls them
+forward and back, changes their membership and commits, while hosts are killed,
+paused and cut off, and disks lose power, fill up, go back in time and rot.
+
+It checks what clients sent and got against each promise, and fails if one is
+broken. It then keeps a picture of the history, and the hosts' logs and stores.
+The other release's program must be beside this one.`,
+		Example: `  afloat torture --for 5m --seed 7
+  afloat torture --for 1m --fault blackout --json`,
+		Args: cobra.NoArgs,
+	}
+	asJSON := jsonFlag(cmd)
+	cmd.Flags().DurationVar(&o.For, "for", time.Minute, "how long to go on; one whole rollout is finished in any case")
+	cmd.Flags().Uint64Var(&o.Seed, "seed", 0, "decides the plan (default: a random one)")
+	cmd.Flags().StringVar(&o.Fault, "fault", "", "`name` of the only fault to draw")
+	cmd.Flags().StringVar(&o.Dir, "dir", "", "`folder` to work in (default: the temporary one)")
+	suggest(cmd, "fault", torture.Faults()...)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if !cmd.Flags().Changed("seed") {
+			o.Seed = rand.Uint64N(1e9)
+		}
+		if o.Releases, err = local.FindReleases(thisRelease().Name); err != nil {
+			return err
+		}
+		o.Log = cmd.ErrOrStderr()
+		cmd.PrintErrf("Seed %d, for %v.\n", o.Seed, o.For)
+		report, err := torture.Run(cmd.Context(), o)
+		switch {
+		case report == nil:
+			return err
+		case *asJSON:
+			return errors.Join(report.Err(), err, printJSON(cmd.OutOrStdout(), report))
+		}
+		return errors.Join(report.Err(), err, report.WriteText(cmd.OutOrStdout()))
+	}
+	return cmd
+}
