@@ -1,0 +1,101 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend/flat"
+	"github.com/afloat-raft/afloat/backend/pebble"
+	"github.com/afloat-raft/afloat/certs"
+)
+
+// Afloat runs at its defaults, with snapshots and compaction on.
+func init() {
+	const window = 8192
+	variant := func(name string, setting afloatSetting) {
+		register(contender{name: name, window: window, start: setting.start})
+	}
+	variant("afloat", afloatSetting{})
+	variant("afloat-pebble", afloatSetting{pebble: true})
+	variant("afloat-dual", afloatSetting{migrate: true})
+	variant("afloat-tls", afloatSetting{tls: true})
+}
+
+// afloatSetting picks the backend. With migrate, Pebble is the authority and flat its mirror.
+type afloatSetting struct{ pebble, migrate, tls bool }
+
+type afloatSystem struct {
+	id     afloat.HostID
+	groups []*afloat.Group
+}
+
+func (s afloatSetting) start(o nodeOptions) (system, error) {
+	config := afloat.Config{
+		ID: afloat.HostID(o.ID), Cluster: "bench", Dir: filepath.Join(o.Dir, "store"), RuntimeDir: runtimeDir(o.Dir),
+		Release: afloat.V2(flat.Driver(), pebble.Driver()), Peers: map[afloat.HostID]string{},
+		Kinds:  []afloat.Kind{{Name: "sum", New: func(afloat.GroupID) afloat.StateMachine { return &afloatMachine{} }}},
+		Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+	}
+	if s.pebble {
+		config.Release = afloat.V2(pebble.Driver())
+	}
+	if s.tls {
+		credential, err := certs.Load(filepath.Join(o.Dir, "certs"))
+		if err != nil {
+			return nil, err
+		}
+		config.TLS = credential.PeerConfig()
+	}
+	for id := 1; id <= hosts; id++ {
+		config.Peers[afloat.HostID(id)] = o.addr(id)
+	}
+	host, err := afloat.Start(config)
+	if err != nil {
+		return nil, err
+	}
+	if s.migrate {
+		if err := host.Storage().Migrate("pebble", ""); err != nil {
+			return nil, err
+		}
+		if err := host.Storage().Wait(context.Background(), nil); err != nil {
+			return nil, err
+		}
+	}
+	sys := &afloatSystem{id: config.ID, groups: make([]*afloat.Group, o.Groups+1)}
+	for group := 1; group <= o.Groups; group++ {
+		var founders []afloat.HostID
+		for i := range hosts {
+			founders = append(founders, afloat.HostID(preferredLeader(group+i)))
+		}
+		if sys.groups[group], err = host.Create(afloat.GroupID(group), "sum", founders...); err != nil {
+			return nil, err
+		}
+	}
+	return sys, nil
+}
+
+func (s *afloatSystem) leads(group int) bool { return s.groups[group].Leader() == s.id }
+
+func (s *afloatSystem) submit(group int, payload []byte, done func(error)) {
+	s.groups[group].Submit(afloat.Request{Command: payload}, func(_ afloat.Result, err error) { done(err) })
+}
+
+func (s *afloatSystem) read(group int) (c checksum, err error) {
+	state, err := s.groups[group].Read(context.Background(), nil)
+	if err == nil {
+		err = c.readFrom(bytes.NewReader(state))
+	}
+	return c, err
+}
+
+type afloatMachine struct{ state checksum }
+
+func (m *afloatMachine) Apply(cmd afloat.Command) []byte { m.state.add(cmd.Data); return nil }
+func (m *afloatMachine) Query([]byte) []byte             { return m.state.bytes() }
+func (m *afloatMachine) Snapshot() func(io.Writer) error { return m.state.writeTo }
+func (m *afloatMachine) Restore(r io.Reader) error       { return m.state.readFrom(r) }

@@ -1,0 +1,117 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/lni/dragonboat/v4"
+	"github.com/lni/dragonboat/v4/client"
+	"github.com/lni/dragonboat/v4/config"
+	"github.com/lni/dragonboat/v4/logger"
+	"github.com/lni/dragonboat/v4/plugin/tan"
+	"github.com/lni/dragonboat/v4/statemachine"
+)
+
+// This is Dragonboat v4 of December 2022, the newest that builds. "Tuned" has four
+// execution and LogDB shards; the other is its default engine with medium memory.
+func init() {
+	register(contender{name: "dragonboat-tan", window: 8192, allCores: true, start: dragonboatSetting{tan: true}.start})
+	register(contender{name: "dragonboat-pebble", window: 8192, allCores: true, start: dragonboatSetting{}.start})
+	register(contender{name: "dragonboat-pebble-tuned", window: 8192, start: dragonboatSetting{tuned: true}.start})
+}
+
+type dragonboatSetting struct{ tan, tuned bool }
+
+type dragonboatSystem struct {
+	id       uint64
+	host     *dragonboat.NodeHost
+	sessions []*client.Session
+}
+
+func (s dragonboatSetting) start(o nodeOptions) (system, error) {
+	for _, name := range []string{"raft", "rsm", "transport", "dragonboat", "logdb", "config", "tan", "raftpb", "pebblekv"} {
+		logger.GetLogger(name).SetLevel(logger.ERROR)
+	}
+	c := config.NodeHostConfig{NodeHostDir: o.Dir, RTTMillisecond: 100, RaftAddress: o.addr(o.ID)}
+	c.Expert = config.GetDefaultExpertConfig()
+	c.Expert.LogDB = config.GetMediumMemLogDBConfig()
+	if s.tan {
+		c.Expert.LogDBFactory = tan.Factory
+	}
+	if s.tuned {
+		c.Expert.LogDB.Shards = 4
+		c.Expert.Engine = config.EngineConfig{ExecShards: 4, CommitShards: 4, ApplyShards: 4, SnapshotShards: 4, CloseShards: 4}
+	}
+	host, err := dragonboat.NewNodeHost(c)
+	if err != nil {
+		return nil, err
+	}
+	members := map[uint64]string{}
+	for id := 1; id <= hosts; id++ {
+		members[uint64(id)] = o.addr(id)
+	}
+	sys := &dragonboatSystem{id: uint64(o.ID), host: host, sessions: make([]*client.Session, o.Groups+1)}
+	for group := 1; group <= o.Groups; group++ {
+		// Snapshots are rare, and only there so that a run fits on the disk.
+		replica := config.Config{
+			ReplicaID: sys.id, ShardID: uint64(group), ElectionRTT: 10, HeartbeatRTT: 1, CheckQuorum: true, PreVote: true,
+			SnapshotEntries: 1_000_000, CompactionOverhead: 100_000,
+		}
+		create := func(_, _ uint64) statemachine.IStateMachine { return &dragonboatMachine{} }
+		if err := host.StartReplica(members, false, create, replica); err != nil {
+			return nil, err
+		}
+		sys.sessions[group] = host.GetNoOPSession(uint64(group))
+	}
+	return sys, nil
+}
+
+func (s *dragonboatSystem) leads(group int) bool {
+	leader, _, known, err := s.host.GetLeaderID(uint64(group))
+	return err == nil && known && leader == s.id
+}
+
+func (s *dragonboatSystem) submit(group int, payload []byte, done func(error)) {
+	request, err := s.host.Propose(s.sessions[group], payload, 5*time.Second)
+	if err != nil {
+		done(err)
+		return
+	}
+	go func() {
+		result := <-request.AppliedC()
+		request.Release()
+		if result.Completed() {
+			done(nil)
+		} else {
+			done(fmt.Errorf("dragonboat: %+v", result))
+		}
+	}()
+}
+
+func (s *dragonboatSystem) read(group int) (checksum, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	state, err := s.host.SyncRead(ctx, uint64(group), nil)
+	c, _ := state.(checksum)
+	return c, err
+}
+
+type dragonboatMachine struct{ state checksum }
+
+func (m *dragonboatMachine) Update(e statemachine.Entry) (statemachine.Result, error) {
+	m.state.add(e.Cmd)
+	return statemachine.Result{}, nil
+}
+
+func (m *dragonboatMachine) Lookup(any) (any, error) { return m.state, nil }
+func (m *dragonboatMachine) Close() error            { return nil }
+
+func (m *dragonboatMachine) SaveSnapshot(w io.Writer, _ statemachine.ISnapshotFileCollection, _ <-chan struct{}) error {
+	return m.state.writeTo(w)
+}
+
+func (m *dragonboatMachine) RecoverFromSnapshot(r io.Reader, _ []statemachine.SnapshotFile, _ <-chan struct{}) error {
+	return m.state.readFrom(r)
+}

@@ -1,0 +1,197 @@
+package main
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	hdr "github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// load is what one process is asked to write.
+type load struct {
+	Groups []int // those that it leads
+	Zipf   bool
+	For    time.Duration
+	// Rate, unless 0, is writes a second, sent when due whatever is in flight.
+	// With 0, Window writes are kept in flight.
+	Rate   float64
+	Window int
+}
+
+// outcome is what came of a load.
+type outcome struct {
+	// Done counts the writes acknowledged in time.
+	Done, Failed uint64
+	// Latency is in microseconds from when a write was due, for a load with a Rate.
+	Latency *hdr.Snapshot
+	// Starved counts the groups that were written to and acknowledged nothing.
+	Starved int
+	Error   string // the first failure
+}
+
+// weight is a group's share of the writes.
+func weight(group int, zipf bool) float64 {
+	if zipf {
+		return math.Pow(float64(group), -0.99)
+	}
+	return 1
+}
+
+// account is what this process has written to a group, ever.
+type account struct{ sent, count, sum, failed atomic.Uint64 }
+
+// generator makes the writes of one process.
+type generator struct {
+	system   system
+	accounts []account // by group
+
+	inFlight atomic.Int64
+	room     chan struct{}
+	failure  atomic.Pointer[error]
+	mu       sync.Mutex
+	latency  *hdr.Histogram
+}
+
+func newLatency() *hdr.Histogram { return hdr.New(1, 60e6, 2) }
+
+func (g *generator) run(l load) outcome {
+	g.latency, g.room = newLatency(), make(chan struct{}, 1)
+	g.failure.Store(nil)
+	before := g.counts()
+	if len(l.Groups) > 0 {
+		g.send(l)
+	}
+	after := g.counts()
+	for g.inFlight.Load() > 0 {
+		time.Sleep(time.Millisecond)
+	}
+	o := outcome{Latency: g.latency.Export()}
+	for group, last := range g.counts() {
+		o.Done += after[group].count - before[group].count
+		o.Failed += last.failed - before[group].failed
+		if last.sent > before[group].sent && last.count == before[group].count {
+			o.Starved++
+		}
+	}
+	if err := g.failure.Load(); err != nil {
+		o.Error = (*err).Error()
+	}
+	return o
+}
+
+type counts struct{ sent, count, failed uint64 }
+
+func (g *generator) counts() []counts {
+	all := make([]counts, len(g.accounts))
+	for i := range g.accounts {
+		a := &g.accounts[i]
+		all[i] = counts{a.sent.Load(), a.count.Load(), a.failed.Load()}
+	}
+	return all
+}
+
+// send writes until the time is up. Arrivals at a rate are Poisson.
+func (g *generator) send(l load) {
+	rng := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	pick := picker(l, rng)
+	start := time.Now()
+	var due time.Duration
+	for now := time.Duration(0); now < l.For; now = time.Since(start) {
+		if l.Rate == 0 {
+			if g.inFlight.Load() > int64(l.Window)-64 {
+				<-g.room
+				continue
+			}
+			for range 64 {
+				g.write(pick(), rng, time.Time{})
+			}
+			continue
+		}
+		for n := 0; due <= now && n < 1024; n++ {
+			g.write(pick(), rng, start.Add(due))
+			due += time.Duration(rng.ExpFloat64() / l.Rate * float64(time.Second))
+		}
+		sleepUntil(start.Add(due))
+	}
+}
+
+func picker(l load, rng *rand.Rand) func() int {
+	if !l.Zipf {
+		return func() int { return l.Groups[rng.IntN(len(l.Groups))] }
+	}
+	var bounds []float64
+	total := 0.0
+	for _, group := range l.Groups {
+		total += weight(group, true)
+		bounds = append(bounds, total)
+	}
+	return func() int {
+		i, _ := slices.BinarySearch(bounds, rng.Float64()*total)
+		return l.Groups[i]
+	}
+}
+
+func (g *generator) write(group int, rng *rand.Rand, due time.Time) {
+	payload := make([]byte, payloadBytes)
+	for i := 0; i < payloadBytes; i += 8 {
+		binary.LittleEndian.PutUint64(payload[i:], rng.Uint64())
+	}
+	a, sum := &g.accounts[group], digest(payload)
+	a.sent.Add(1)
+	g.inFlight.Add(1)
+	g.system.submit(group, payload, func(err error) {
+		if err == nil {
+			a.sum.Add(sum)
+			a.count.Add(1)
+		} else {
+			a.failed.Add(1)
+			g.noteFailure(err)
+		}
+		if !due.IsZero() && err == nil {
+			g.mu.Lock()
+			_ = g.latency.RecordValue(time.Since(due).Microseconds())
+			g.mu.Unlock()
+		}
+		if g.inFlight.Add(-1)%64 == 0 {
+			select {
+			case g.room <- struct{}{}:
+			default:
+			}
+		}
+	})
+}
+
+func (g *generator) noteFailure(err error) {
+	if g.failure.Load() == nil {
+		g.failure.Store(&err)
+	}
+}
+
+// ledger is what was written to a group through one process, or through all.
+type ledger struct {
+	checksum
+	Failed uint64
+}
+
+func (g *generator) ledgers() []ledger {
+	all := make([]ledger, len(g.accounts))
+	for i := range g.accounts {
+		a := &g.accounts[i]
+		all[i] = ledger{checksum{a.count.Load(), a.sum.Load()}, a.failed.Load()}
+	}
+	return all
+}
+
+// check holds a group's state against its ledger. A failed write may have been applied.
+func (l ledger) check(group int, state checksum) error {
+	if state == l.checksum || (state.Count > l.Count && state.Count <= l.Count+l.Failed) {
+		return nil
+	}
+	return fmt.Errorf("WRONG ANSWER: group %d holds %+v after %+v", group, state, l)
+}

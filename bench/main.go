@@ -1,0 +1,130 @@
+// Bench compares Afloat with other Raft libraries: five processes on this machine,
+// real syncs, 256-byte incompressible writes made inside the leaders' processes,
+// and every group's state checked against what was acknowledged. It needs Linux.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// fullPlan has each peer at the settings that do best for it at each size.
+const fullPlan = `
+	machine
+	afloat/1/steady,peak  dragonboat-tan/1/steady,peak  hashicorp-wal/1/steady,peak  etcd/1/peak
+	afloat-pebble/1/peak  dragonboat-pebble-tuned/1/peak
+	afloat/32/steady,peak  dragonboat-tan/32/peak
+	afloat-pebble/32/peak  dragonboat-pebble-tuned/32/steady,peak  afloat-dual/32/peak  afloat-tls/32/peak
+	afloat/1000/peak,zipf,overload  dragonboat-pebble/1000/peak
+	afloat-pebble/1000/peak  dragonboat-pebble-tuned/1000/peak,zipf
+	afloat/4000/idle,steady,peak,restart  afloat-pebble/4000/peak  dragonboat-pebble-tuned/4000/idle,steady,peak`
+
+type settings struct {
+	duration     time.Duration
+	dir, profile string
+	window       int
+	verbose      bool
+}
+
+// entry is one cluster of a plan.
+type entry struct {
+	system string
+	groups int
+	phases []string
+}
+
+func main() {
+	var s settings
+	node := flag.String("node", "", "run as one process of a cluster (for the driver's own use)")
+	plan := flag.String("plan", fullPlan, "clusters to run in turn, each as SYSTEM/GROUPS/PHASE,PHASE")
+	rounds := flag.Int("rounds", 3, "how often to run the whole plan")
+	out := flag.String("out", "", "folder for summary.json, the table and the plots")
+	from := flag.String("from", "", "report on the lines that an earlier run printed, and run nothing")
+	flag.DurationVar(&s.duration, "for", 20*time.Second, "the length of each load")
+	flag.StringVar(&s.dir, "dir", os.TempDir(), "where the clusters keep their data")
+	flag.StringVar(&s.profile, "profile", "", "write CPU profiles with this prefix")
+	flag.IntVar(&s.window, "window", 0, "writes in flight for each leading process, in place of each system's own")
+	flag.BoolVar(&s.verbose, "v", false, "say why writes failed")
+	flag.Parse()
+
+	var all results
+	var err error
+	switch {
+	case *node != "":
+		err = runNode(*node)
+	case *from != "":
+		all, err = readResults(*from)
+	default:
+		all, err = runPlan(*plan, *rounds, s)
+	}
+	if *out != "" && len(all) > 0 {
+		err = errors.Join(err, writeReport(*out, all))
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "bench:", err)
+		os.Exit(1)
+	}
+}
+
+// runPlan goes through the whole plan once a round, so that the contenders alternate.
+func runPlan(plan string, rounds int, s settings) (all results, failures error) {
+	entries, err := parsePlan(plan)
+	if err != nil {
+		return nil, err
+	}
+	for range rounds {
+		for _, e := range entries {
+			samples, err := e.run(s)
+			if err != nil {
+				failures = errors.Join(failures, fmt.Errorf("%s with %d groups: %w", e.system, e.groups, err))
+				continue
+			}
+			all = append(all, samples...)
+			fmt.Println(samples.line())
+		}
+	}
+	return all, failures
+}
+
+func (e entry) run(s settings) (results, error) {
+	if e.system == "machine" {
+		return measureMachine(s.dir)
+	}
+	return runTrial(e, s)
+}
+
+func figure(v float64) string {
+	if v >= 1000 {
+		return strconv.FormatFloat(v, 'f', 0, 64)
+	}
+	return strconv.FormatFloat(v, 'g', 3, 64)
+}
+
+func parsePlan(plan string) (entries []entry, err error) {
+	for _, word := range strings.Fields(plan) {
+		if word == "machine" {
+			entries = append(entries, entry{system: word})
+			continue
+		}
+		parts := strings.Split(word, "/")
+		if len(parts) != 3 {
+			return nil, fmt.Errorf("%q is not SYSTEM/GROUPS/PHASES", word)
+		}
+		e := entry{system: parts[0], phases: strings.Split(parts[2], ",")}
+		if e.groups, err = strconv.Atoi(parts[1]); err != nil || e.groups < 1 || contenders[e.system].start == nil {
+			return nil, fmt.Errorf("%q needs a known system and a number of groups", word)
+		}
+		for _, phase := range e.phases {
+			if phases[phase] == nil {
+				return nil, fmt.Errorf("%q has the unknown phase %q", word, phase)
+			}
+		}
+		entries = append(entries, e)
+	}
+	return entries, nil
+}

@@ -1,0 +1,182 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	hdr "github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// steadyRate is the load at which latency is compared.
+const steadyRate = 20_000
+
+// trial is one cluster's life: each phase in turn, and then the check of every answer.
+type trial struct {
+	*cluster
+	settings
+	peak    float64
+	samples results
+}
+
+// phases are what can be measured, by name.
+var phases = map[string]func(*trial) error{
+	"idle":     (*trial).idle,
+	"steady":   (*trial).steady,
+	"peak":     func(t *trial) error { return t.saturate("peak", false) },
+	"zipf":     func(t *trial) error { return t.saturate("zipf", true) },
+	"overload": (*trial).overload,
+	"restart":  (*trial).restart,
+}
+
+func runTrial(e entry, s settings) (samples results, err error) {
+	c, err := startCluster(contenders[e.system], e.groups, s.dir)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, c.close()) }()
+	t := &trial{cluster: c, settings: s}
+	if _, err := t.drive(load{For: time.Second, Rate: steadyRate / 2}, ""); err != nil { // to warm up
+		return nil, err
+	}
+	for _, name := range e.phases {
+		if err := phases[name](t); err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return t.samples, c.check()
+}
+
+func (t *trial) record(metric string, value float64) {
+	t.samples = append(t.samples, sample{t.contender.name, t.groups, metric, value})
+}
+
+// totals are one load's, over all five processes.
+type totals struct {
+	done, failed, starved float64
+	cpu                   time.Duration
+	rssBytes, diskBytes   float64
+	latency               *hdr.Histogram
+}
+
+// drive shares a load among the leaders, each by the weight of its groups.
+func (t *trial) drive(l load, profile string) (totals, error) {
+	led, err := t.leaders()
+	if err != nil {
+		return totals{}, err
+	}
+	var shares [hosts]float64
+	whole := 0.0
+	for i := range led {
+		for _, group := range led[i] {
+			shares[i] += weight(group, l.Zipf)
+			whole += weight(group, l.Zipf)
+		}
+	}
+	before, beforeErr := t.askAll(order{})
+	loaded, loadErr := t.ask(func(id int) order {
+		part := l
+		part.Groups, part.Rate = led[id-1], l.Rate*shares[id-1]/whole
+		return order{Load: &part, Profile: profile}
+	})
+	if err := errors.Join(beforeErr, loadErr); err != nil {
+		return totals{}, err
+	}
+	after, err := t.askAll(order{}) // a process that leads nothing answered the load at once
+	if err != nil {
+		return totals{}, err
+	}
+	sum := totals{latency: newLatency()}
+	for i, r := range loaded {
+		sum.done += float64(r.Outcome.Done)
+		sum.failed += float64(r.Outcome.Failed)
+		sum.starved += float64(r.Outcome.Starved)
+		sum.cpu += after[i].CPU - before[i].CPU
+		sum.rssBytes += float64(after[i].PeakRSSBytes)
+		sum.diskBytes += float64(after[i].WrittenBytes - before[i].WrittenBytes)
+		sum.latency.Merge(hdr.Import(r.Outcome.Latency))
+		if r.Outcome.Error != "" && t.verbose {
+			fmt.Printf("  process %d failed %d writes, the first with: %s\n", i+1, r.Outcome.Failed, r.Outcome.Error)
+		}
+	}
+	return sum, nil
+}
+
+func (t *trial) idle() error {
+	time.Sleep(time.Second)
+	before, beforeErr := t.askAll(order{Memory: true})
+	wait := t.duration / 4
+	time.Sleep(wait)
+	after, err := t.askAll(order{})
+	var cpu time.Duration
+	var live int64
+	for i := range after {
+		cpu, live = cpu+after[i].CPU-before[i].CPU, live+before[i].LiveBytes
+	}
+	t.record("idle_cores", cpu.Seconds()/wait.Seconds())
+	t.record("idle_kb", float64(live)/1000/float64(hosts*t.groups))
+	return errors.Join(beforeErr, err)
+}
+
+func (t *trial) steady() error {
+	sum, err := t.drive(load{For: t.duration, Rate: steadyRate}, t.profile)
+	if err != nil {
+		return err
+	}
+	t.record("p50_ms", float64(sum.latency.ValueAtQuantile(50))/1000)
+	t.record("p99_ms", float64(sum.latency.ValueAtQuantile(99))/1000)
+	t.record("steady_failed", sum.failed)
+	t.record("steady_cpu_us", float64(sum.cpu.Microseconds())/max(1, sum.done))
+	return nil
+}
+
+func (t *trial) saturate(name string, zipf bool) error {
+	window := t.contender.window
+	if t.window > 0 {
+		window = t.window
+	}
+	sum, err := t.drive(load{For: t.duration, Window: window, Zipf: zipf}, t.profile)
+	if err != nil {
+		return err
+	}
+	t.peak = sum.done / t.duration.Seconds()
+	t.record(name, t.peak)
+	t.record(name+"_cpu_us", float64(sum.cpu.Microseconds())/max(1, sum.done))
+	t.record(name+"_failed", sum.failed)
+	t.record(name+"_rss_gib", sum.rssBytes/(1<<30))
+	t.record(name+"_bytes_a_byte", sum.diskBytes/max(1, sum.done*hosts*payloadBytes))
+	return nil
+}
+
+// overload offers three times the last peak, most of it to a few hot groups.
+func (t *trial) overload() error {
+	sum, err := t.drive(load{For: t.duration, Rate: 3 * t.peak, Zipf: true}, t.profile)
+	if err != nil {
+		return err
+	}
+	t.record("overload_offered", (sum.done+sum.failed)/t.duration.Seconds()/t.peak)
+	t.record("overload_goodput", sum.done/t.duration.Seconds()/t.peak)
+	t.record("overload_rss_gib", sum.rssBytes/(1<<30))
+	t.record("overload_starved", sum.starved)
+	return nil
+}
+
+// restart kills a process, and times it from its start until it has answered a read of every group.
+func (t *trial) restart() error {
+	written, err := t.askOne(hosts, order{Ledgers: true})
+	if err != nil {
+		return err
+	}
+	t.departed = append(t.departed, written)
+	t.kill(hosts)
+	var all []int
+	for group := 1; group <= t.groups; group++ {
+		all = append(all, group)
+	}
+	began := time.Now()
+	if err = t.start(hosts); err == nil {
+		_, err = t.askOne(hosts, order{Read: all})
+	}
+	t.record("restart_s", time.Since(began).Seconds())
+	return err
+}

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// writeReport writes summary.json, a table of the targets and of every run, and a plot for each main figure.
+func writeReport(dir string, all results) error {
+	rows := targets(all)
+	summary, err := json.MarshalIndent(map[string][]row{"rows": rows}, "", "  ")
+	err = errors.Join(err, os.MkdirAll(dir, 0o755))
+	for name, content := range map[string][]byte{
+		"summary.json": append(summary, '\n'),
+		"table.md":     table(rows, all),
+		"peak.svg":     plot(all, "peak", "Peak writes a second (longer is better)"),
+		"cpu.svg":      plot(all, "peak_cpu_us", "CPU µs a write at peak, all five processes (shorter is better)"),
+		"p99.svg":      plot(all, "p99_ms", "p99 in ms at 20,000 writes a second (shorter is better)"),
+	} {
+		err = errors.Join(err, os.WriteFile(filepath.Join(dir, name), content, 0o644))
+	}
+	return err
+}
+
+// figures returns each distinct figure once, by size of cluster, without its value.
+func figures(all results) (distinct results) {
+	for _, s := range all {
+		if s.value = 0; !slices.Contains(distinct, s) {
+			distinct = append(distinct, s)
+		}
+	}
+	slices.SortStableFunc(distinct, func(a, b sample) int { return a.groups - b.groups })
+	return distinct
+}
+
+func table(rows []row, all results) []byte {
+	var b bytes.Buffer
+	b.WriteString("| target | ours | against | | unit | |\n|---|---|---|---|---|---|\n")
+	for _, r := range rows {
+		verdict := map[bool]string{true: "met", false: "**missed**"}[r.Met]
+		fmt.Fprintf(&b, "| %s | %s | %s | %s | %s | %s |\n", r.Name, figure(r.Ours), figure(r.Against), r.AgainstName, r.Unit, verdict)
+	}
+	b.WriteString("\n| system | groups | figure | every run |\n|---|---|---|---|\n")
+	for _, s := range figures(all) {
+		fmt.Fprintf(&b, "| %s | %d | %s |", s.system, s.groups, s.metric)
+		for _, v := range all.runs(s.system, s.groups, s.metric) {
+			fmt.Fprintf(&b, " %s", figure(v))
+		}
+		b.WriteString(" |\n")
+	}
+	return b.Bytes()
+}
+
+// plot draws a bar for each median, and a tick for each run.
+func plot(all results, metric, title string) []byte {
+	const left, width, pitch = 270.0, 400.0, 22
+	bars := slices.DeleteFunc(figures(all), func(s sample) bool { return s.metric != metric || s.system == "machine" })
+	longest := 0.0
+	for _, s := range bars {
+		longest = max(longest, slices.Max(all.runs(s.system, s.groups, metric)))
+	}
+	var b bytes.Buffer
+	fmt.Fprintf(&b, `<svg xmlns="http://www.w3.org/2000/svg" width="760" height="%d" font-family="sans-serif" font-size="12">`+
+		`<rect width="100%%" height="100%%" fill="white"/><text x="10" y="20" font-weight="bold">%s</text>`+"\n", 45+pitch*len(bars), title)
+	for i, s := range bars {
+		y, median, runs := 35+pitch*i, all.median(s.system, s.groups, metric), all.runs(s.system, s.groups, metric)
+		colour := map[bool]string{true: "#b8bec7", false: "#2f7fd1"}[isPeer(s.system)]
+		fmt.Fprintf(&b, `<text x="%g" y="%d" text-anchor="end">%s, %d groups</text><rect x="%g" y="%d" width="%.1f" height="16" fill="%s"/>`,
+			left-8, y+12, s.system, s.groups, left, y, width*median/longest, colour)
+		for _, v := range runs {
+			fmt.Fprintf(&b, `<rect x="%.1f" y="%d" width="1" height="16"/>`, left+width*v/longest, y)
+		}
+		fmt.Fprintf(&b, `<text x="%.1f" y="%d">%s</text>`+"\n", left+width*slices.Max(runs)/longest+6, y+12, figure(median))
+	}
+	b.WriteString("</svg>\n")
+	return b.Bytes()
+}
