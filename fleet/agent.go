@@ -53,6 +53,7 @@ type Agent struct {
 	host    *afloat.Host
 	client  *Client
 	log     *slog.Logger
+	latency stopwatches
 
 	mux    *http.ServeMux
 	server *http.Server
@@ -145,6 +146,7 @@ func (a *Agent) configure() (*certs.Credential, error) {
 	o.CacheFile = cmp.Or(o.CacheFile, filepath.Clean(c.Dir)+".directory.json")
 	c.Cluster, c.Insecure = o.Cluster.name(), c.Insecure || o.Cluster.Insecure
 	c.Kinds = append(slices.Clip(c.Kinds), registryKind(a.offer))
+	c.Events = a.latency.tap(c.Events)
 
 	var credential *certs.Credential
 	if o.Cluster.Certs != "" {

@@ -24,6 +24,8 @@ type Report struct {
 	// Busy means that it is carrying out an order. Restarting names the release that it is about to restart on.
 	Busy       bool   `json:"busy,omitempty"`
 	Restarting string `json:"restarting,omitempty"`
+	// Latency is what it has measured since it started.
+	Latency Latency `json:"latency,omitzero"`
 	// Directory is the version of its copy.
 	Directory uint64 `json:"directory"`
 	// Claim is given by the directory's replicas. It may lag.
@@ -56,6 +58,7 @@ func (a *Agent) Report(ctx context.Context) (Report, error) { return a.report(ct
 func (a *Agent) report(ctx context.Context, withPeers bool) (Report, error) {
 	// Busy is read first: an order that ends after this has left its effect by the time that is read.
 	r := Report{Busy: a.busy.Load(), Directory: a.edition.Load().dir.Version}
+	r.Latency = a.latency.read()
 	if release := a.restarting.Load(); release != nil {
 		r.Restarting = *release
 	}

@@ -57,6 +57,7 @@ type HostStatus struct {
 	Boot     uint64               `json:"boot,string,omitempty"`
 	Replicas afloat.ReplicaCounts `json:"replicas,omitzero"`
 	Storage  afloat.StorageStatus `json:"storage,omitzero"`
+	Latency  Latency              `json:"-"`
 }
 
 // GroupSummary sums up the application's groups. It leaves the directory out.
@@ -105,6 +106,7 @@ func (s *survey) status() Status {
 		if r := s.reports[h.ID]; r != nil {
 			hs.Up, hs.Release, hs.Boot, hs.Replicas = true, r.Release, r.Boot, r.Replicas
 			hs.Authority, hs.Mirror, hs.Storage = r.Storage.Authority, r.Storage.Mirror, r.Storage
+			hs.Latency = r.Latency
 			tallies[Goal{r.Release, r.Storage.Authority}]++
 			for cause, n := range r.Replicas.Elections {
 				st.Elections[cause] += n

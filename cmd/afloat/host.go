@@ -31,7 +31,7 @@ type hostSettings struct {
 	listenClient, listenAdmin string
 	passwordFile              string
 	dialect                   int
-	pacing                    bool
+	pacing, openMetrics       bool
 	drainTimeout              time.Duration
 	logLevel                  slog.Level
 	faults                    string
@@ -90,6 +90,7 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.StringVar(&s.cluster.Certs, "certs", "", "`folder` made by afloat certs; turns on TLS on every port")
 	f.StringVar(&s.passwordFile, "password-file", "", "`file` with the password for AUTH; without one, clients need a certificate")
 	f.BoolVar(&s.cluster.Insecure, "insecure", false, "allow listening beyond loopback without certificates")
+	f.BoolVar(&s.openMetrics, "open-metrics", false, "serve /metrics to callers that have no certificate")
 
 	f.IntVar(&s.dialect, "dialect", 0, "speak no wire dialect above this `version`")
 	f.Var((*byteSize)(&s.config.KeepLogBytes), "keep-log", "log that each replica keeps behind its snapshot (default: a share of 1GiB)")

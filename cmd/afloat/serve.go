@@ -16,6 +16,7 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/certs"
 	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/fleet/metrics"
 	"github.com/afloat-raft/afloat/internal/local"
 	"github.com/afloat-raft/afloat/kv"
 )
@@ -58,6 +59,7 @@ func serve(ctx context.Context, s hostSettings) error {
 	if err != nil {
 		return err
 	}
+	s.mountViews(agent)
 	// The port opens only now, so that clients go elsewhere while the store recovers.
 	options.Leaders = agent.Client().Leaders
 	server := kv.NewServer(agent.Host(), options)
@@ -88,6 +90,15 @@ func serve(ctx context.Context, s hostSettings) error {
 		log.Warn("not every client got its answer", "err", err)
 	}
 	return errors.Join(err, agent.Err(), agent.Close())
+}
+
+// mountViews adds to the admin port all that only looks on.
+func (s *hostSettings) mountViews(agent *fleet.Agent) {
+	scrapers := fleet.HostsToo
+	if s.openMetrics {
+		scrapers = fleet.Anyone
+	}
+	metrics.Mount(agent, scrapers)
 }
 
 // drain never fails a stop: a group that found no successor holds an election instead.

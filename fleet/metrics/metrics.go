@@ -1,0 +1,159 @@
+// Package metrics shows a host to Prometheus, and its profiles to an operator.
+//
+// It keeps no state: each scrape reads the host's [fleet.Report]. No label names
+// a group or a peer, so the number of series depends on neither. Nothing that an
+// application stores appears in a metric.
+package metrics
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
+)
+
+const (
+	scrapeTimeout = 5 * time.Second
+	maxScrapes    = 4 // at once; more are refused
+)
+
+// Mount serves /metrics on an agent's admin port to the given callers, and
+// /debug/pprof/ to operators alone. An application can add its own metrics to
+// the registry that is returned.
+func Mount(agent *fleet.Agent, scrapers fleet.Access) *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(Collector(agent), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	agent.Mount("GET /metrics", scrapers, promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
+	agent.Mount("GET /debug/pprof/{profile...}", fleet.OperatorsOnly, http.HandlerFunc(serveProfile))
+	return registry
+}
+
+// Collector returns a host's metrics, for an application that serves its own registry.
+func Collector(agent *fleet.Agent) prometheus.Collector { return collector{agent} }
+
+type collector struct{ agent *fleet.Agent }
+
+// Describe sends nothing, which tells a registry to take whatever Collect sends.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
+	defer cancel()
+	s := scrape(out)
+	r, err := c.agent.Report(ctx)
+	if err != nil { // the scrape fails, so that a stuck host shows as down
+		out <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+		return
+	}
+	s.gauge("host_info", "The host's id, zone and release. Always 1.", 1,
+		"id", fmt.Sprint(r.ID), "zone", c.agent.Self().Zone, "release", r.Release)
+	s.latency(r.Latency)
+	s.replicas(r.Replicas)
+	s.groups(r.Led)
+	s.peers(r.Peers)
+	s.storage(r.Storage)
+	s.mirror(r.Storage)
+	s.rollout(r.Claim)
+}
+
+func (s scrape) latency(l fleet.Latency) {
+	s.histogram("commit_seconds", "Time from proposal to commit, for one write of each batch.", l.Commit)
+	s.histogram("sync_seconds", "Time that a sync of the log took.", l.Sync)
+	s.counter("synced_bytes_total", "Bytes written to the log.", float64(l.SyncedBytes))
+}
+
+func (s scrape) replicas(c afloat.ReplicaCounts) {
+	for standing, n := range map[string]int{"proven": c.Total - c.Unproven - c.Stale, "unproven": c.Unproven, "stale": c.Stale} {
+		s.gauge("replicas", "Replicas on this host, by standing.", float64(n), "standing", standing)
+	}
+	s.gauge("replicas_leading", "Replicas that lead their group.", float64(c.Leading))
+	s.gauge("replicas_leaderless", "Replicas that know of no leader.", float64(c.Leaderless))
+	s.gauge("replicas_stopped", "Replicas that have stopped for a fault.", float64(c.Stopped))
+	s.gauge("apply_lag_entries", "Entries that are committed and not yet applied.", float64(c.ApplyLag))
+	s.gauge("draining", "1 while the host gives its leadership away.", truth(c.Draining))
+	for cause, n := range c.Elections {
+		s.counter("elections_total", "Terms that this host has campaigned in, by cause.", float64(n), "cause", cause)
+	}
+}
+
+// groups counts those that this host leads, so that a sum over the fleet counts each once.
+func (s scrape) groups(led []fleet.Replica) {
+	levels := map[afloat.Level]int{}
+	var degraded, raising float64
+	for _, g := range led {
+		levels[g.Level]++
+		degraded += truth(len(g.Unhealthy) > 0)
+		raising += truth(g.Pending != g.Level)
+	}
+	for l, n := range levels {
+		s.gauge("groups", "Groups that this host leads, by active level.", float64(n),
+			"protocol_level", strconv.Itoa(int(l.Protocol)), "app_level", strconv.Itoa(int(l.App)))
+	}
+	s.gauge("groups_degraded", "Groups that this host leads, with a voter that is down or behind.", degraded)
+	s.gauge("groups_raising", "Groups that this host leads, with a raise of their level under way.", raising)
+}
+
+func (s scrape) peers(peers []afloat.PeerStatus) {
+	dialects := map[uint16]int{}
+	var sum afloat.PeerStatus
+	var away float64
+	for _, p := range peers {
+		if away += truth(!p.Connected); p.Connected {
+			dialects[p.Dialect]++
+		}
+		sum.BytesSent += p.BytesSent
+		sum.BytesReceived += p.BytesReceived
+		sum.MessagesSent += p.MessagesSent
+		sum.MessagesDropped += p.MessagesDropped
+	}
+	for dialect, n := range dialects {
+		s.gauge("peers_connected", "Peers that are connected, by the dialect in use.", float64(n), "dialect", strconv.Itoa(int(dialect)))
+	}
+	s.gauge("peers_disconnected", "Peers that this host has talked to or tried to, and is not connected to.", away)
+	s.counter("peer_sent_bytes_total", "Bytes sent to peers.", float64(sum.BytesSent))
+	s.counter("peer_received_bytes_total", "Bytes received from peers.", float64(sum.BytesReceived))
+	s.counter("peer_sent_messages_total", "Messages sent to peers.", float64(sum.MessagesSent))
+	s.counter("peer_dropped_messages_total", "Messages dropped because a peer was away or slow.", float64(sum.MessagesDropped))
+}
+
+func (s scrape) storage(st afloat.StorageStatus) {
+	s.gauge("store_info", "The store's authority and mirror. Always 1.", 1, "authority", st.Authority, "mirror", st.Mirror)
+	s.gauge("store_bytes", "Disk space that the authority uses.", float64(st.DiskBytes))
+	s.gauge("store_free_bytes", "Free space on the store's disk.", float64(st.FreeBytes))
+	s.gauge("store_protocol_floor", "The protocol level below which no release may open this store.", float64(st.ProtocolFloor))
+	s.gauge("budget_bytes_per_second", "What bulk work may now use of the disk, or 0 if it is not paced.", float64(st.BudgetBytesPerSecond))
+}
+
+func (s scrape) mirror(st afloat.StorageStatus) {
+	s.gauge("mirror_stage", "What is being done to the mirror. Always 1.", 1, "stage", string(st.Stage))
+	s.gauge("mirror_bytes", "Disk space that the mirror uses.", float64(st.MirrorBytes))
+	s.gauge("mirror_lag_bytes", "Bytes queued for the mirror.", float64(st.MirrorLagBytes))
+	s.gauge("mirror_dirty_groups", "Groups that wait to be reconciled in the mirror.", float64(st.DirtyGroups))
+	s.gauge("mirror_mismatch", "1 if verification found that the backends differ.", truth(st.Mismatch != ""))
+	s.gauge("copy_done_bytes", "Work done of the present copy and its verification.", float64(st.DoneBytes))
+	s.gauge("copy_planned_bytes", "All the work of the present copy and its verification; an estimate.", float64(st.TotalBytes))
+	s.counter("copied_bytes_total", "Bytes copied to a mirror.", float64(st.CopiedBytes))
+	s.counter("verified_bytes_total", "Bytes compared between the backends.", float64(st.VerifiedBytes))
+	s.counter("switches_total", "Switches of authority.", float64(st.Switches))
+	s.gauge("switch_hold_seconds", "How long the last switch held writes.", st.SwitchHold.Seconds())
+}
+
+// rollout is zero on a host that holds no replica of the directory: take the maximum over the fleet.
+func (s scrape) rollout(c *fleet.Claim) {
+	if c == nil {
+		c = new(fleet.Claim)
+	}
+	s.gauge("rollout_active", "1 while a driver holds the claim to change the fleet.", truth(c.Held))
+	s.gauge("rollout_halted", "1 if the last driver stopped short, and was not paused.", truth(c.Halted != "" && !c.Paused))
+	s.gauge("rollout_wave", "The wave that the last rollout reached.", float64(c.Wave))
+	s.gauge("rollout_waves", "How many waves the last rollout has.", float64(c.Waves))
+	s.counter("rollout_beats_total", "Signs of life from the driver.", float64(c.Beat))
+}
