@@ -2,7 +2,9 @@ package sim
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
@@ -22,7 +24,10 @@ type group struct {
 	committed []*entry // by index, from an empty one at 0
 	dissolved bool
 	leaders   map[uint64]*process // by term
+	firstOf   map[uint64]*entry   // by term
 	images    map[uint64]image    // the state after each command
+	// rejoinedAt has, for each host, when its last committed Rejoin entry was made.
+	rejoinedAt map[backend.HostID]time.Duration
 	// blobLevels has the level of each snapshot that was offered.
 	blobLevels map[blobOffer]backend.Level
 
@@ -39,9 +44,11 @@ type blobOffer struct {
 type entry struct {
 	backend.Entry
 	previous *entry
+	change   *entry // the last that changed members or the active level
 	members  backend.Membership
 	active   backend.Level
 	syncedBy []backend.HostID
+	seenAt   time.Duration
 	// committedIn is the term in which it was committed, or 0.
 	committedIn uint64
 }
@@ -50,6 +57,7 @@ func (w *world) newGroup(kind string, founders []backend.HostID) *group {
 	g := &group{
 		world: w, id: backend.GroupID(len(w.groups) + 1), kind: kind, founders: founders,
 		leaders: map[uint64]*process{}, images: map[uint64]image{}, blobLevels: map[blobOffer]backend.Level{},
+		firstOf: map[uint64]*entry{}, rejoinedAt: map[backend.HostID]time.Duration{},
 	}
 	root := &entry{members: raft.NewState(g.id, kind, 0, founders).Snapshot.Members, active: backend.FirstLevel}
 	g.entries, g.committed = map[backend.Position]*entry{{}: root}, []*entry{root}
@@ -91,8 +99,11 @@ func (g *group) see(e *backend.Entry, previousTerm uint64) *entry {
 // activating one that it has not pinned, nor by being promoted without the pin.
 func (g *group) extend(previous *entry, made *backend.Entry) *entry {
 	w := g.world
-	e := &entry{Entry: *made, previous: previous, members: previous.members, active: previous.active}
-	e.Data = bytes.Clone(e.Data)
+	e := &entry{Entry: *made, previous: previous, change: previous.change, members: previous.members, active: previous.active}
+	e.Data, e.seenAt = bytes.Clone(e.Data), w.now
+	if e.Term != previous.Term {
+		g.firstOf[e.Term] = e
+	}
 	var err error
 	switch e.Kind {
 	case backend.EntryMembers:
@@ -106,6 +117,10 @@ func (g *group) extend(previous *entry, made *backend.Entry) *entry {
 	}
 	if e.Kind != backend.EntryMembers && e.Kind != backend.EntryActivate {
 		return e
+	}
+	// Raft's rules for membership: one change at a time, and only by a leader that has committed.
+	if e.change = e; e.Index > 1 && (g.firstOf[e.Term].committedIn == 0 || previous.change.committedIn == 0) {
+		w.fail("group %d: entry %d reconfigures before an earlier change, or its leader's first entry, is committed", g.id, e.Index)
 	}
 	for _, m := range e.members {
 		if pinned := w.host(m.Host).everPinned[g.kind]; m.Role != backend.Learner && !pinned.Covers(e.active) {
@@ -140,25 +155,25 @@ func (p *process) onLeader(id backend.GroupID, leader backend.HostID, term uint6
 	p.world.ambush(p.host)
 }
 
-// watchCommits runs after each round. Only leaders decide what is committed, so it sees every decision.
+// watchCommits runs after each round. Only leaders decide what is committed.
 func (p *process) watchCommits() {
 	p.leads = slices.DeleteFunc(p.leads, func(l lead) bool {
 		st, err := p.shard.Status(l.group.id)
 		if err == nil && st.Commit > l.group.commit() {
-			l.group.advance(&st, l.term)
+			l.group.advance(backend.Position{Index: st.Commit, Term: l.term}, membersOf(&st))
 		}
 		return st.Leader != p.id
 	})
 }
 
-// advance checks a leader's decision to commit.
-func (g *group) advance(st *replica.Status, term uint64) {
-	w, top := g.world, g.entries[backend.Position{Index: st.Commit, Term: term}]
+// advance checks the decision of a term's leader to commit up to an index.
+func (g *group) advance(to backend.Position, latest backend.Membership) {
+	w, top, term := g.world, g.entries[to], to.Term
 	if top == nil {
-		w.fail("group %d: the leader of term %d committed index %d, which is not of its term", g.id, term, st.Commit)
+		w.fail("group %d: the leader of term %d committed index %d, which is not of its term", g.id, term, to.Index)
 	}
 	// The leader may have appended another membership since it counted.
-	if !majority(top.members, top.syncedBy) && !majority(membersOf(st), top.syncedBy) {
+	if !majority(top.members, top.syncedBy) && !majority(latest, top.syncedBy) {
 		w.fail("group %d: entry %d was committed when only hosts %v had synced it", g.id, top.Index, top.syncedBy)
 	}
 	var fresh []*entry
@@ -186,6 +201,7 @@ func (g *group) noteCommit(e *entry) {
 		g.noteMembers(e)
 	case backend.EntryRejoin:
 		w.reach("rejoin committed")
+		g.rejoinedAt[rejoiner(&e.Entry)] = e.seenAt
 	case backend.EntryActivate:
 		w.reach("level activated")
 	case backend.EntryCompressed:
@@ -195,6 +211,11 @@ func (g *group) noteCommit(e *entry) {
 		g.dissolved = true
 	default:
 	}
+}
+
+func rejoiner(e *backend.Entry) backend.HostID {
+	host, _ := binary.Uvarint(e.Data)
+	return backend.HostID(host)
 }
 
 func (g *group) noteMembers(e *entry) {

@@ -13,6 +13,9 @@ func (p *process) checkMessage(m *raft.Message) {
 	}
 	if m.Type.FromLeader() {
 		g.elect(p, m.Term)
+		if m.Commit > g.commit() { // its replica was removed in the round in which it committed
+			g.advance(backend.Position{Index: m.Commit, Term: m.Term}, nil)
+		}
 	}
 	grant := (m.Type == raft.MsgVoteReply || m.Type == raft.MsgPreVoteReply) && !m.Reject
 	complaint := ""
@@ -25,8 +28,10 @@ func (p *process) checkMessage(m *raft.Message) {
 		complaint = "has not synced that floor"
 	case m.Type == raft.MsgVoteReply && grant && (stored.Term != m.Term || stored.Vote != m.To):
 		complaint = "has not synced that vote"
-	case m.Type == raft.MsgAppendReply && !m.Reject && (stored.Term != m.Term || stored.Last < m.Index):
-		complaint = "has not synced that much"
+	case m.Type == raft.MsgVoteReply && grant && p.votes[lead{g, m.Term}]:
+		complaint = "has granted that vote before"
+	case m.Type == raft.MsgAppendReply && !m.Reject && (stored.Term != m.Term || !g.holdsPrefix(&stored, m.Term, m.Index)):
+		complaint = "has not synced that much of the leader's log"
 	case !backend.FirstLevel.Join(m.Needs).Covers(g.levelOf(m)):
 		complaint = "has not said what level that needs"
 	}
@@ -46,13 +51,31 @@ func (p *process) checkMessage(m *raft.Message) {
 		for i := range m.Entries {
 			term = g.see(&m.Entries[i], term).Term
 		}
-	case raft.MsgVoteReply, raft.MsgTakeOver, raft.MsgChunk:
+	case raft.MsgVoteReply:
+		p.votes[lead{g, m.Term}] = p.votes[lead{g, m.Term}] || grant
+		fallthrough
+	case raft.MsgTakeOver, raft.MsgChunk:
 		w.ambush(pick(w, p.host, w.host(m.To)))
 	default:
 	}
 	if m.Type == raft.MsgChunk && m.Index > 0 {
 		w.reach("snapshot of several chunks sent")
 	}
+}
+
+// holdsPrefix reports whether a stored log equals that of a term's leader up to an index.
+func (g *group) holdsPrefix(r *backend.Replica, term, index uint64) bool {
+	if index > r.Last {
+		return false
+	}
+	at, e := positionIn(r, index), g.firstOf[term]
+	if index <= r.Base.Index || at.Term == term || e == nil {
+		return true
+	}
+	for e.Index > index {
+		e = e.previous
+	}
+	return e.Index == index && e.Term == at.Term
 }
 
 // checkArrival makes sure that no release is given what it cannot read.

@@ -154,6 +154,7 @@ func (w *world) drawChange(members backend.Membership) (c raft.Change) {
 func (h *host) vouch() {
 	if p := h.running; p != nil && h.honest() {
 		h.note("vouch", "")
+		p.vouched = true
 		p.enqueue(p.shard.Vouch)
 	}
 }

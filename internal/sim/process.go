@@ -35,9 +35,11 @@ type process struct {
 	leads    []lead
 	captures int // snapshots of state machines that are not written yet
 	switches uint64
+	vouched  bool
+	votes    map[lead]bool // that it has granted
 }
 
-// lead is a term in which a process was elected.
+// lead is one term of one group.
 type lead struct {
 	group *group
 	term  uint64
@@ -53,7 +55,7 @@ func (h *host) run(st *store.Store) {
 	w := h.world
 	p := &process{
 		host: h, release: h.release, store: st,
-		startedAt: w.now, speed: pick[time.Duration](w, 80, 100, 100, 125), roundAt: never,
+		startedAt: w.now, speed: pick[time.Duration](w, 80, 100, 100, 125), roundAt: never, votes: map[lead]bool{},
 	}
 	h.running = p
 	p.shard = replica.NewShard(p.config(), p, st)
@@ -149,7 +151,11 @@ func (p *process) round() {
 	p.outbox = p.outbox[:0]
 	if !p.flushing && p.shard.Usage().Writes > 0 {
 		p.flushing = true
-		p.onDisk(w.lag(w.syncTime), p.flush)
+		// Part of a sync's time passes before it is durable, and part before the shard hears of it.
+		p.onDisk(w.lag(w.syncTime/2), func() {
+			p.postedAt = max(p.postedAt, w.now+w.lag(w.syncTime/2))
+			p.flush()
+		})
 	}
 }
 

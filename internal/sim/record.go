@@ -140,7 +140,10 @@ func (h *host) checkUpdate(u *backend.Update) {
 	if after.Snapshot.Blob != before.Snapshot.Blob {
 		h.checkNewSnapshot(g, &before, &after)
 	}
-	if after.Standing > before.Standing && before.Term > 0 {
+	if after.Standing > before.Standing && before.Term > 0 { // in term 0 it is a founder
+		if p := h.running; g.rejoinedAt[h.id] < p.startedAt && (!p.vouched || before.Standing == backend.Stale) {
+			w.fail("host %d is proven in group %d, with no Rejoin committed since it started", h.id, g.id)
+		}
 		w.reach(before.Standing.String() + " replica becomes proven")
 		w.ambush(h)
 	}

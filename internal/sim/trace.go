@@ -73,7 +73,7 @@ func describeEntry(e *backend.Entry) string {
 		members, _ := backend.DecodeMembership(e.Data)
 		return fmt.Sprint(text, " ", members)
 	case backend.EntryRejoin:
-		return fmt.Sprint(text, " of host ", e.Data[0])
+		return fmt.Sprint(text, " of host ", rejoiner(e))
 	case backend.EntryPropose, backend.EntryActivate:
 		level, _ := backend.DecodeLevel(e.Data)
 		return fmt.Sprint(text, " ", level)
