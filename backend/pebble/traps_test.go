@@ -3,6 +3,8 @@ package pebble
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -223,6 +225,49 @@ func TestACompactionThatMeetsADamagedValueFileOnlyFails(t *testing.T) {
 			l, sim := simLogs(t, small)
 			check(t, l.churn(3), l.Backend.(*instance).db.Flush(), harm(sim, newest(sim, valuesSuffix)))
 			if err := l.churn(5000); !errors.Is(err, backend.ErrDamaged) {
+				t.Fatalf("got %v", err)
+			}
+		})
+	}
+}
+
+// Pebble's paths for failed reads are its least trodden. A panic on one of its
+// goroutines ends this test, and a recovered one is caught here.
+func TestHarmAtRandomWhileRunningOnlyFails(t *testing.T) {
+	seeds := uint64(4)
+	if os.Getenv("AFLOAT_LONG") == "1" {
+		seeds = 2000
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			l, sim := simLogs(t, Driver(WithMemory(1<<20), func(s *settings) { s.slackBytes = 1 }))
+			random := rand.New(rand.NewPCG(seed, 0))
+			check(t, l.churn(20+random.IntN(20)))
+			var readsLeft atomic.Int64
+			if seed%2 == 0 {
+				readsLeft.Store(1 + random.Int64N(100))
+			}
+			sim.SetFault(func(op disk.Op) error {
+				if !op.Kind.Changes() && readsLeft.Add(-1) == 0 {
+					return syscall.EIO
+				}
+				return nil
+			})
+			var err error
+			for round := 0; round < 8 && err == nil; round++ {
+				if seed%2 == 1 {
+					for _, f := range append(find(sim, ".sst"), find(sim, valuesSuffix)...) {
+						if f.Size > 0 && random.IntN(4) == 0 {
+							_ = sim.FlipBit(f.Name, random.Int64N(f.Size)) // it may just have been deleted
+						}
+					}
+				}
+				if err = l.churn(8); err == nil {
+					_, err = l.Entries(0, 1, l.last[0], 1<<20)
+				}
+			}
+			check(t, l.Close())
+			if err != nil && !errors.Is(err, backend.ErrDamaged) && !errors.Is(err, syscall.EIO) || l.Backend.(*instance).fuse.panicked.Load() {
 				t.Fatalf("got %v", err)
 			}
 		})
