@@ -19,7 +19,7 @@ type load struct {
 	Zipf   bool
 	For    time.Duration
 	// Rate, unless 0, is writes a second, sent when due whatever is in flight.
-	// With 0, Window writes are kept in flight.
+	// With 0, Window writes are kept in flight, which may be none.
 	Rate   float64
 	Window int
 }
@@ -64,8 +64,10 @@ func (g *generator) run(l load) outcome {
 	g.latency, g.room = newLatency(), make(chan struct{}, 1)
 	g.failure.Store(nil)
 	before := g.counts()
-	if len(l.Groups) > 0 {
+	if len(l.Groups) > 0 && (l.Rate > 0 || l.Window > 0) {
 		g.send(l)
+	} else {
+		time.Sleep(l.For)
 	}
 	after := g.counts()
 	for g.inFlight.Load() > 0 {

@@ -104,18 +104,15 @@ func (t *trial) drive(l load, profile string) (totals, error) {
 
 func (t *trial) idle() error {
 	time.Sleep(time.Second)
-	before, beforeErr := t.askAll(order{Memory: true})
-	wait := t.duration / 4
-	time.Sleep(wait)
-	after, err := t.askAll(order{})
-	var cpu time.Duration
+	sum, err := t.drive(load{For: t.duration / 2}, t.profile)
+	memory, memoryErr := t.askAll(order{Memory: true})
 	var live int64
-	for i := range after {
-		cpu, live = cpu+after[i].CPU-before[i].CPU, live+before[i].LiveBytes
+	for _, r := range memory {
+		live += r.LiveBytes
 	}
-	t.record("idle_cores", cpu.Seconds()/wait.Seconds())
+	t.record("idle_cores", sum.cpu.Seconds()/(t.duration/2).Seconds())
 	t.record("idle_kb", float64(live)/1000/float64(hosts*t.groups))
-	return errors.Join(beforeErr, err)
+	return errors.Join(err, memoryErr)
 }
 
 func (t *trial) steady() error {
