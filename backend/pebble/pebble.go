@@ -61,6 +61,8 @@ type instance struct {
 	gate      sync.RWMutex
 	workers   sync.WaitGroup
 	closeOnce sync.Once
+	// syncing guards folder, since the Sync in Close may overlap with a caller's.
+	syncing sync.Mutex
 
 	// mu is held across each commit, so that the fields below always agree with
 	// what a new iterator sees. It is not held across a sync or a read.

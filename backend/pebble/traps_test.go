@@ -129,6 +129,20 @@ func TestDamageInTheManifestLeavesNoHole(t *testing.T) {
 	staysDamaged(t, sim)
 }
 
+func TestCloseMayOverlapWithWrites(t *testing.T) {
+	l, sim := simLogs(t, small)
+	check(t, l.churn(30))
+	result := make(chan error)
+	go func() { result <- l.churn(5000) }()
+	check(t, l.Close())
+	if err := <-result; !errors.Is(err, errClosed) {
+		t.Fatalf("got %v", err)
+	}
+	if l.Backend = must(openSim(sim)); l.Sequence()+1 < l.batch.Sequence {
+		t.Fatalf("batch %d failed, and it is back at %d", l.batch.Sequence, l.Sequence())
+	}
+}
+
 // Pebble changes three names to move to a new manifest, and syncs once at the end.
 func TestAPowerLossWhileTheManifestChangesLeavesOne(t *testing.T) {
 	l, sim := simLogs(t, small)

@@ -92,6 +92,8 @@ func (b *instance) commit(sequence uint64) error {
 }
 
 func (b *instance) Sync() error {
+	b.syncing.Lock()
+	defer b.syncing.Unlock()
 	return b.write(func() error {
 		b.mu.RLock()
 		commits := b.head.commits
