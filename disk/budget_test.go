@@ -180,7 +180,7 @@ func TestAPacedFileIsSyncedAsItGoesAndKeepsTheErrorOfThat(t *testing.T) {
 			}
 			return nil
 		})
-		f, _ := Paced(sim, enforced(BudgetOptions{MaxBytesPerSecond: mib})).Create("/f")
+		f, _ := Paced(sim, enforced(BudgetOptions{MaxBytesPerSecond: mib}), func() Pacing { return PaceWrites }).Create("/f")
 		began := time.Now()
 		if n, err := f.WriteAt(make([]byte, 4*mib), 0); n != 4*mib || err != nil || time.Since(began) < 3*time.Second {
 			t.Fatalf("wrote %d bytes in %v: %v", n, time.Since(began), err)
@@ -193,15 +193,20 @@ func TestAPacedFileIsSyncedAsItGoesAndKeepsTheErrorOfThat(t *testing.T) {
 	})
 }
 
-func TestAPacedViewWaitsOnlyWhileItIsActive(t *testing.T) {
+func TestAPacedViewWaitsOnlyForWhatItIsToldTo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var active bool
-		f, _ := PacedWhile(NewSim(1), enforced(BudgetOptions{MaxBytesPerSecond: mib}), func() bool { return active }).Create("/f")
-		for _, active = range []bool{true, false} {
+		var pacing Pacing
+		f, _ := Paced(NewSim(1), enforced(BudgetOptions{MaxBytesPerSecond: mib}), func() Pacing { return pacing }).Create("/f")
+		waits := func(transfer func([]byte, int64) (int, error)) bool {
 			began := time.Now()
-			_, err := f.WriteAt(make([]byte, 2*mib), 0)
-			if err = errors.Join(err, f.Sync()); err != nil || (time.Since(began) > 0) != active {
-				t.Errorf("active is %v, and a write waited %v: %v", active, time.Since(began), err)
+			if n, err := transfer(make([]byte, 2*mib), 0); n != 2*mib || err != nil {
+				t.Fatal(n, err)
+			}
+			return time.Since(began) > 0
+		}
+		for _, pacing = range []Pacing{PaceAll, PaceWrites, PaceNothing} {
+			if write, read := waits(f.WriteAt), waits(f.ReadAt); write != (pacing >= PaceWrites) || read != (pacing == PaceAll) {
+				t.Errorf("with pacing %d, a write waits: %v, and a read: %v", pacing, write, read)
 			}
 		}
 	})

@@ -12,32 +12,36 @@ const (
 	shrinkCostBytes = 512 << 10
 )
 
-// Paced returns a view of fsys for bulk work. Its writes, syncs and deletions
-// wait for the budget, and its files are synced every half MiB. Reads are free
-// here: a caller whose reads can wait pays for them with [Budget.Spend].
-func Paced(fsys FS, budget *Budget) FS {
-	if budget.options.Off {
-		return fsys
-	}
-	return &pacedFS{FS: fsys, budget: budget, active: func() bool { return true }, freeReads: true}
-}
+// Pacing says which of a view's I/O is bulk work.
+type Pacing int32
 
-// PacedWhile returns a view that is fsys itself, except while active returns
-// true. Then it is like [Paced], and its reads wait too. It is for a backend all
-// of whose I/O is bulk work, but only while it is the mirror.
-func PacedWhile(fsys FS, budget *Budget, active func() bool) FS {
+const (
+	// PaceNothing passes everything straight through.
+	PaceNothing Pacing = iota
+	// PaceWrites makes writes, syncs and deletions wait for the budget, and syncs
+	// files every half MiB. Reads are free, since many are served from memory: a
+	// caller whose reads can wait pays for them with [Budget.Spend].
+	PaceWrites
+	// PaceAll makes reads wait too.
+	PaceAll
+)
+
+// Paced returns a view of fsys whose I/O waits for the budget. It calls pacing
+// at each operation, so that one open backend can change from mirror to authority.
+func Paced(fsys FS, budget *Budget, pacing func() Pacing) FS {
 	if budget.options.Off {
 		return fsys
 	}
-	return &pacedFS{FS: fsys, budget: budget, active: active}
+	return &pacedFS{FS: fsys, budget: budget, pacing: pacing}
 }
 
 type pacedFS struct {
 	FS
-	budget    *Budget
-	active    func() bool
-	freeReads bool
+	budget *Budget
+	pacing func() Pacing
 }
+
+func (p *pacedFS) active() bool { return p.pacing() != PaceNothing }
 
 func (p *pacedFS) pay(bytes int) {
 	if p.active() {
@@ -78,7 +82,7 @@ func (f *pacedFile) ReadAt(p []byte, offset int64) (int, error) {
 		return f.File.ReadAt(p, offset)
 	}
 	return inPieces(p, offset, func(piece []byte, offset int64) (int, error) {
-		if !f.fs.freeReads {
+		if f.fs.pacing() == PaceAll {
 			f.fs.pay(len(piece))
 		}
 		return f.File.ReadAt(piece, offset)

@@ -13,8 +13,8 @@ import (
 // closing anything, so a read that began before it can end after it.
 type instance struct {
 	backend.Backend
-	// paced makes all its I/O bulk work. It is set for a mirror, except during a hold.
-	paced atomic.Bool
+	// pacing applies to the I/O that would be the log's if this were the authority.
+	pacing atomic.Int32
 	// tidying is held to reclaim space or delete blobs.
 	tidying sync.Mutex
 
@@ -23,6 +23,8 @@ type instance struct {
 	blobs   map[backend.BlobID]bool
 	garbage []backend.BlobID // dead blobs, not yet deleted
 }
+
+func (i *instance) pace(p disk.Pacing) { i.pacing.Store(int32(p)) }
 
 func (i *instance) inUse() bool { return i != nil && i.users > 0 }
 
@@ -58,11 +60,15 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 		}
 	}
 	i := &instance{blobs: map[backend.BlobID]bool{}}
-	i.paced.Store(how == asMirror)
+	if how == asMirror {
+		i.pace(disk.PaceAll) // a recovery may read a lot, and nobody else pays for it
+		defer i.pace(disk.PaceWrites)
+	}
+	fsys := disk.Paced(s.fs, s.budget, func() disk.Pacing { return disk.Pacing(i.pacing.Load()) })
 	var err error
 	i.Backend, err = driver.Open(backend.Options{
 		Dir: dir, Instance: p.instance, Create: !p.created, ReadOnly: how == readOnly,
-		FS: disk.PacedWhile(s.fs, s.budget, i.paced.Load), Bulk: s.bulk, Logger: s.log.With("backend", p.backend),
+		FS: fsys, Bulk: s.bulk, Logger: s.log.With("backend", p.backend),
 	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("open %s in %s: %w", p.backend, dir, err)

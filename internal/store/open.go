@@ -83,7 +83,7 @@ func newStore(o Options) *Store {
 		failed: make(chan struct{}), quit: make(chan struct{}),
 		writerWake: make(chan struct{}, 1), upkeepWake: make(chan struct{}, 1), mirrorWake: make(chan struct{}, 1),
 	}
-	s.bulk = disk.Paced(s.fs, s.budget)
+	s.bulk = disk.Paced(s.fs, s.budget, func() disk.Pacing { return disk.PaceWrites })
 	s.settled.L = &s.mu
 	s.mirror.s = s
 	return s

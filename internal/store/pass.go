@@ -48,7 +48,6 @@ type session struct {
 	syncAt            time.Duration
 	unmeasuredBytes   int
 	spent, passBytes  int // read in this step, and in this pass
-	prepaid           int // the part of spent that the budget was charged for already
 	entries, entrySum int64
 
 	phase phase
@@ -61,6 +60,11 @@ type session struct {
 	// verifyAt is when a pass should next verify as well as copy.
 	verifyAt time.Duration
 	approach approach
+	// diskBytes is the mirror's size, which is next asked for at measureAt.
+	diskBytes int64
+	measureAt time.Duration
+	// caughtUp lists the groups of the last follow that keepVerified is for.
+	caughtUp []*shadow
 }
 
 // errMoved reports a read of the authority that a write overtook. The next step will know of that write.
@@ -95,8 +99,11 @@ func (m *mirror) work(pending bool) (effort, error) {
 	if err := m.apply(); err != nil {
 		return did, err
 	}
+	if err := m.keepVerified(); err != nil {
+		return did, err
+	}
 	m.intend(pending)
-	m.spent, m.prepaid = 0, 0
+	m.spent = 0
 	moved, err := m.advance(pending)
 	if errors.Is(err, errMoved) {
 		did, moved, err = followed, false, nil
@@ -118,8 +125,8 @@ func (m *mirror) work(pending bool) (effort, error) {
 	}
 	// The last rounds before a switch read only what was just written. To slow
 	// them would let more be written meanwhile, and save the disk nothing.
-	if m.spent > m.prepaid && !m.approach.close {
-		m.s.budget.Spend(m.spent - m.prepaid)
+	if m.spent > 0 && !m.approach.close {
+		m.s.budget.Spend(m.spent)
 	}
 	return did, spoiling(err)
 }

@@ -52,6 +52,9 @@ func (c *shadow) unchecked() bool {
 		(max(c.checked, c.want.state.Base.Index) < c.want.last || c.blob.checked < c.wantChunks())
 }
 
+// firstUnchecked returns the next entry to verify. The mirror must have the group.
+func (c *shadow) firstUnchecked() uint64 { return max(c.checked, c.have.state.Base.Index) + 1 }
+
 func (m *mirror) shadow(g backend.GroupID) *shadow {
 	c := m.shadows[g]
 	if c == nil {
@@ -75,6 +78,8 @@ func (m *mirror) follow() bool {
 	m.sequence = s.sequence
 	s.mu.Unlock()
 
+	m.caughtUp = m.caughtUp[:0]
+	keepUp := m.approach.pending && (!m.full || m.phase == verifying)
 	for i := range changes {
 		change := &changes[i]
 		c := m.shadow(change.group)
@@ -82,9 +87,13 @@ func (m *mirror) follow() bool {
 		if id := c.want.blob(); id != c.blob.id {
 			c.blob = shadowBlob{id: id}
 		}
-		if !c.unrelated {
-			m.mend(c, change.tail)
+		if c.unrelated {
+			continue
 		}
+		if keepUp && c.have.state != nil && c.firstUnchecked() > c.have.last {
+			m.caughtUp = append(m.caughtUp, c)
+		}
+		m.mend(c, change.tail)
 	}
 	return len(changes) > 0
 }

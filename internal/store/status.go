@@ -102,7 +102,10 @@ func (m *mirror) report() {
 	p := progress{tally: m.tally, asked: m.asked, stage: Copying, trouble: m.trouble}
 	bulk := false
 	if m.session != nil && m.place.instance == r.mirror.instance {
-		p.pair, p.left, p.mirrorBytes = r.pair(), m.survey(), m.DiskBytes()
+		if now := s.options.Now(); now >= m.measureAt {
+			m.diskBytes, m.measureAt = m.DiskBytes(), now+spaceInterval
+		}
+		p.pair, p.left, p.mirrorBytes = r.pair(), m.survey(), m.diskBytes
 		switch {
 		case !m.full:
 			p.stage = Following

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/afloat-raft/afloat/disk"
 )
 
 const (
@@ -147,8 +149,8 @@ func (m *mirror) trySwitch() error {
 	if err := m.sync(); err != nil { // so that little is left to sync under the hold
 		return err
 	}
-	m.paced.Store(false)
-	defer func() { m.paced.Store(true) }() // by then it may be the old authority
+	m.pace(disk.PaceNothing)
+	defer func() { m.pace(disk.PaceWrites) }() // by then it may be the old authority
 	h := s.beginHold(doubled(firstPatience, lastPatience, m.approach.tries) + 4*s.budget.Resting())
 	if h == nil {
 		return nil
@@ -273,7 +275,7 @@ func (m *mirror) decide(h *hold) (bool, error) {
 // true of the old authority as it was of the old mirror: the way back is verified.
 func (m *mirror) swap(held time.Duration) {
 	s := m.s
-	m.approach = approach{}
+	m.approach, m.measureAt = approach{}, 0
 	m.tally.switches++
 	m.tally.hold = held
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"maps"
 	"slices"
 
@@ -21,15 +22,33 @@ func (m *mirror) verifySome(c *shadow, goal extent) (done bool, err error) {
 	if c.have.state == nil {
 		return true, nil
 	}
-	switch from := max(c.checked, c.have.state.Base.Index); {
-	case from < min(goal.last, c.have.last):
-		err = m.verifyEntries(c, from+1)
+	switch {
+	case c.firstUnchecked() <= min(goal.last, c.have.last):
+		err = m.verifyEntries(c)
 	case c.want.blob() == goal.blob() && c.blob.checked < min(c.blob.chunks, c.wantChunks()):
 		err = m.verifyChunk(c)
 	default:
 		return true, nil
 	}
 	return false, err
+}
+
+// keepVerified verifies at once what was just appended to groups that had been
+// verified to their end. Read a pass later, the same entries would have left both
+// backends' memory and cost several times as much, and under a heavy load each
+// pass would leave more behind than the last.
+func (m *mirror) keepVerified() error {
+	defer func(before int) { m.passBytes = before }(m.passBytes)
+	for _, c := range m.caughtUp {
+		for c.have.state != nil && c.firstUnchecked() <= c.have.last {
+			if err := m.verifyEntries(c); errors.Is(err, errMoved) {
+				break
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // digest stands for a range of entries as they were read from the authority.
@@ -43,10 +62,11 @@ func digestOf(entries []backend.Entry) digest {
 	return digest{entries[0].Index, entries[len(entries)-1].Index, entryBytes(entries), sumEntries(entries)}
 }
 
-// verifyEntries compares the range that starts at first. If the copy has read
+// verifyEntries compares the next range. If the copy has read
 // that range from the authority, it need not be read a second time. Entries that
 // came through the queue have not been read back yet, and are now.
-func (m *mirror) verifyEntries(c *shadow, first uint64) error {
+func (m *mirror) verifyEntries(c *shadow) error {
+	first := c.firstUnchecked()
 	for len(c.digests) > 0 && c.digests[0].first < first { // partly compacted since
 		c.digests = c.digests[1:]
 	}
@@ -54,8 +74,6 @@ func (m *mirror) verifyEntries(c *shadow, first uint64) error {
 	if len(c.digests) > 0 && c.digests[0].first == first {
 		ours = c.digests[0]
 		m.passBytes += ours.bytes
-		m.prepaid += ours.bytes // the mirror's reads pay for themselves
-		m.spent += ours.bytes
 	} else {
 		last := min(endOfRange(first), c.have.last)
 		if len(c.digests) > 0 {
@@ -71,6 +89,7 @@ func (m *mirror) verifyEntries(c *shadow, first uint64) error {
 		return err
 	}
 	c.checked = ours.last
+	m.spent += ours.bytes
 	m.tally.verifiedBytes += int64(ours.bytes)
 	return nil
 }

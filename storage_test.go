@@ -1,0 +1,78 @@
+package afloat_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/afloattest"
+	"github.com/afloat-raft/afloat/backend/flat"
+	"github.com/afloat-raft/afloat/backend/pebble"
+)
+
+var pebbleBuild = afloattest.Build{
+	Release: afloat.V2(flat.Driver(), pebble.Driver(pebble.WithMemory(1<<20))), Kinds: newBuild.Kinds,
+}
+
+func migrate(t *testing.T, c *afloattest.Cluster, id afloat.HostID, to string) {
+	t.Helper()
+	storage := c.Host(id).Storage()
+	check(t, storage.Migrate(to, ""))
+	check(t, storage.Wait(c.Context(), nil))
+	if status := storage.Status(); status.Authority != to || status.Stage != afloat.StorageFollowing {
+		t.Fatalf("host %d: %+v", id, status)
+	}
+}
+
+func TestEveryHostSwitchesUnderLoadAndGoesBackToTheOldRelease(t *testing.T) {
+	c := startGroup(t, 3, 3, pebbleBuild)
+	w := startWriters(t, c, c.IDs()...)
+	for _, id := range c.IDs() {
+		w.advance(c)
+		check(t, c.Host(id).Group(1).Snapshot(t.Context()))
+		migrate(t, c, id, "pebble")
+	}
+	storage := c.Host(1).Storage()
+	before := storage.Status().VerifyPasses
+	check(t, storage.Verify())
+	if check(t, storage.Wait(c.Context(), nil)); storage.Status().VerifyPasses == before {
+		t.Fatal("Wait returned before the verification")
+	}
+
+	migrate(t, c, 1, "flat")
+	c.Restart(1, oldBuild)
+
+	c.Kill(2)
+	wantErr(t, c.Start(2, oldBuild), afloat.ErrUnknownBackend)
+	tool := afloat.Config{Dir: c.Dir(2), Release: pebbleBuild.Release}
+	check(t, afloat.RollbackStore(tool, "flat"))
+	if v, err := afloat.VerifyStore(tool); err != nil || v.Authority != "flat" || v.Mirror != "pebble" {
+		t.Fatalf("%+v, %v", v, err)
+	}
+	check(t, c.Start(2, oldBuild))
+	c.WaitHealthy(1, c.IDs()...)
+	w.advance(c)
+	wantCount(t, c.Host(2).Group(1), w.stop())
+}
+
+func TestAHostRestoredFromABackupCatchesUpOnAnotherBackend(t *testing.T) {
+	c := startGroup(t, 3, 3, pebbleBuild)
+	w := startWriters(t, c, c.IDs()...)
+	w.advance(c)
+	var backup bytes.Buffer
+	check(t, c.Host(3).Storage().Backup(&backup))
+	w.advance(c)
+	c.Kill(3)
+	report, err := afloat.InspectStore(afloat.Config{Dir: c.Dir(3), Release: pebbleBuild.Release})
+	check(t, err)
+	c.Wipe(3)
+
+	tool := afloat.Config{ID: report.Host, Cluster: report.Cluster, Dir: c.Dir(3), Release: pebbleBuild.Release}
+	check(t, afloat.ImportStore(tool, "pebble", &backup))
+	check(t, c.Start(3, pebbleBuild))
+	c.WaitHealthy(1, c.IDs()...)
+	wantCount(t, c.Host(3).Group(1), w.stop())
+	if got := c.Host(3).Storage().Status().Authority; got != "pebble" {
+		t.Fatalf("the authority is %s", got)
+	}
+}
