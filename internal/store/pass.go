@@ -63,8 +63,6 @@ type session struct {
 	// diskBytes is the mirror's size, which is next asked for at measureAt.
 	diskBytes int64
 	measureAt time.Duration
-	// caughtUp lists the groups of the last follow that keepVerified is for.
-	caughtUp []*shadow
 }
 
 // errMoved reports a read of the authority that a write overtook. The next step will know of that write.
@@ -97,9 +95,6 @@ func (m *mirror) work(pending bool) (effort, error) {
 		did = followed
 	}
 	if err := m.apply(); err != nil {
-		return did, err
-	}
-	if err := m.keepVerified(); err != nil {
 		return did, err
 	}
 	m.intend(pending)

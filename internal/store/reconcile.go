@@ -78,8 +78,6 @@ func (m *mirror) follow() bool {
 	m.sequence = s.sequence
 	s.mu.Unlock()
 
-	m.caughtUp = m.caughtUp[:0]
-	keepUp := m.approach.pending && (!m.full || m.phase == verifying)
 	for i := range changes {
 		change := &changes[i]
 		c := m.shadow(change.group)
@@ -87,13 +85,9 @@ func (m *mirror) follow() bool {
 		if id := c.want.blob(); id != c.blob.id {
 			c.blob = shadowBlob{id: id}
 		}
-		if c.unrelated {
-			continue
+		if !c.unrelated {
+			m.mend(c, change.tail)
 		}
-		if keepUp && c.have.state != nil && c.firstUnchecked() > c.have.last {
-			m.caughtUp = append(m.caughtUp, c)
-		}
-		m.mend(c, change.tail)
 	}
 	return len(changes) > 0
 }

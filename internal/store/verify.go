@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
-	"errors"
 	"maps"
 	"slices"
 
@@ -31,24 +30,6 @@ func (m *mirror) verifySome(c *shadow, goal extent) (done bool, err error) {
 		return true, nil
 	}
 	return false, err
-}
-
-// keepVerified verifies at once what was just appended to groups that had been
-// verified to their end. Read a pass later, the same entries would have left both
-// backends' memory and cost several times as much, and under a heavy load each
-// pass would leave more behind than the last.
-func (m *mirror) keepVerified() error {
-	defer func(before int) { m.passBytes = before }(m.passBytes)
-	for _, c := range m.caughtUp {
-		for c.have.state != nil && c.firstUnchecked() <= c.have.last {
-			if err := m.verifyEntries(c); errors.Is(err, errMoved) {
-				break
-			} else if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // digest stands for a range of entries as they were read from the authority.
