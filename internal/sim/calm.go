@@ -25,11 +25,40 @@ func (w *world) calm() {
 		h.makeRoom()
 		h.startAfter(0)
 	}
+	for _, h := range w.hosts {
+		if h.retired {
+			w.serveWithout(h)
+			h.retired = false
+			h.startAfter(0)
+		}
+	}
+	w.awaitWithHelp(w.amiss)
+}
+
+func (w *world) awaitWithHelp(amiss func() error) {
 	w.await(healingTime, func() error {
 		for _, h := range w.hosts {
 			h.help()
 		}
-		return w.amiss()
+		return amiss()
+	})
+}
+
+// serveWithout demands that every group takes a write while one host is down,
+// whatever the storm has left in its logs. Only founding needs every host.
+func (w *world) serveWithout(dead *host) {
+	dead.note("stays down", "")
+	writes := make([]*operation, len(w.groups))
+	w.awaitWithHelp(func() (err error) {
+		for i, g := range w.groups {
+			if op := writes[i]; g.dissolved || g.commit() == 0 || (op != nil && op.answeredAt != 0) {
+				continue
+			} else if op == nil || op.ended {
+				writes[i] = w.write(g, g.anyHost(), replica.Request{}, false)
+			}
+			err = fmt.Errorf("group %d takes no write without host %d", g.id, dead.id)
+		}
+		return err
 	})
 }
 
@@ -57,7 +86,7 @@ func (h *host) neededToVouch() bool {
 	})
 }
 
-// paysThePrice reports whether, with a lost disk among them, too few voters count
+// paysThePrice reports whether, with a lost disk or a dead host among them, too few voters count
 // in a configuration that some replica goes by.
 func (g *group) paysThePrice() bool {
 	for _, h := range g.world.hosts {
@@ -80,14 +109,17 @@ func (g *group) tooFewCount(members backend.Membership, excluded backend.Role) b
 			voters++
 			proven += count(standing == backend.Proven)
 			counted += count(standing != backend.Stale)
-			lost += count(standing == backend.Stale && !h.honest())
+			lost += count(standing == backend.Stale && (h.retired || !h.honest()))
 		}
 	}
 	return lost > 0 && proven <= voters/2 && counted <= voters/2+1
 }
 
-// standing returns what a replica counts for. One that is missing or has stopped is as good as stale.
+// standing returns what a replica counts for. One that is missing, stopped or dead is as good as stale.
 func (h *host) standing(g *group) backend.Standing {
+	if h.retired {
+		return backend.Stale
+	}
 	if h.running != nil {
 		if st, err := h.running.shard.Status(g.id); err != nil || st.Stopped != "" {
 			return backend.Stale
@@ -106,7 +138,7 @@ func count(condition bool) int {
 // amiss returns the first thing that has not healed.
 func (w *world) amiss() error {
 	for _, h := range w.hosts {
-		if err := h.amiss(); err != nil && !h.retired {
+		if err := h.amiss(); err != nil {
 			return fmt.Errorf("host %d %w", h.id, err)
 		}
 	}

@@ -31,6 +31,8 @@ type plan struct {
 	faults, chores []action
 	// ambushRate is the chance of a fault at each delicate moment.
 	ambushRate float64
+	// casualty ends the storm with a host that stays down until the others have shown that they serve.
+	casualty bool
 
 	latency, syncTime, roundGap          time.Duration
 	lossRate, repeatRate, lateRate       float64
@@ -54,7 +56,7 @@ func (w *world) drawPlan() plan {
 		maxPendingBytes: pick(w, 1<<10, 1<<20, 1<<20, 1<<20, 1<<20, 1<<20),
 		trustDisk:       w.chance(0.1), createAtEveryStart: w.chance(0.5),
 	}
-	p.hostCount = p.voters + w.random.IntN(3)
+	p.hostCount, p.casualty = p.voters+w.random.IntN(3), p.voters >= 3 && w.chance(0.5)
 	if w.chance(0.005) { // so that a snapshot has several chunks; they are too dear for every seed
 		p.snapshotPaddedBytes, p.groupCount = backend.ChunkBytes*pick(w, 1, 2), 1
 	}

@@ -26,7 +26,7 @@ var required = []string{
 	"voter added", "member removed", "joint configuration committed", "tombstone written", "replica added again on one host",
 	"group founded in the storm", "group dissolved",
 
-	"kill", "power loss", "blackout", "crash at an I/O step", "crash during recovery", "batch in doubt at a start",
+	"stays down", "kill", "power loss", "blackout", "crash at an I/O step", "crash during recovery", "batch in doubt at a start",
 	"store stops on an I/O error", "full disk", "stalled disk", "damaged store refuses to open", "damaged replica stops",
 	"disk wiped", "old disk is noticed", "old disk is not noticed", "stale replica becomes proven", "unproven replica becomes proven",
 

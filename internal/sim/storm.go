@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -49,7 +50,23 @@ func (w *world) storm() {
 	w.repeatInStorm(w.choreGap, func() { pick(w, w.chores...).do(w) })
 	w.repeatInStorm(w.requestGap, w.request)
 	w.pass(w.stormTime)
+	if w.casualty {
+		w.awaitCasualty()
+	}
 	w.stormy = false
+}
+
+// awaitCasualty ends the storm with the death of a host, at a delicate moment if one comes soon.
+func (w *world) awaitCasualty() {
+	w.delicate = nil
+	for end := w.now + electionTimeout; w.delicate == nil && w.now < end; {
+		w.pass(w.latency)
+	}
+	w.pass(w.between(ms/10, 4*(w.latency+w.syncTime)))
+	if h := cmp.Or(w.delicate, w.victim()); h.mayLose(false) {
+		h.retired = true
+		h.crash(pick(w, killed, keptMarks))
+	}
 }
 
 // inStorm has something happen later, unless the storm is over by then.
@@ -72,7 +89,7 @@ func (w *world) repeatInStorm(gap time.Duration, do func()) {
 // ambush may strike a host that is at a delicate moment: just elected, just voted,
 // just pinned, about to switch. Faults at random times would seldom hit those.
 func (w *world) ambush(h *host) {
-	if !w.stormy || !w.chance(w.ambushRate) {
+	if w.delicate = h; !w.stormy || !w.chance(w.ambushRate) {
 		return
 	}
 	w.inStorm(pick(w, 0, w.between(ms/10, 20*ms)), func() {

@@ -24,6 +24,8 @@ type world struct {
 	stormy bool
 	// target, unless nil, is the host that an ambush is after.
 	target *host
+	// delicate is the last host that was at a delicate moment.
+	delicate *host
 
 	releases []*release // oldest first
 	hosts    []*host    // host n is at n-1
