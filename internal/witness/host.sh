@@ -1,0 +1,40 @@
+#!/bin/bash
+# Runs one host for the independent check, and does to its disk what a fault needs.
+#
+#   host.sh BIN CLUSTER_FILE ID DISK SPARE LOGS ACTION...
+#
+# DISK is the folder that loses power. SPARE, which must not, holds the runtime
+# folder and an old copy of the disk. Actions are done in order.
+set -eu
+bin=$1 cluster=$2 id=$3 disk=$4 spare=$5 logs=$6
+shift 6
+mkdir -p "$disk" "$spare" "$logs"
+
+for action; do
+	echo "$(date +%s%N) $action" >>"$logs/actions"
+	case $action in
+	start)
+		"$bin/afloat-v1" supervise --release v1="$bin/afloat-v1" --release v2="$bin/afloat" \
+			--state "$disk/release" --pidfile "$spare/host.pid" -- \
+			host --cluster "$cluster" --id "$id" --data "$disk/store" --runtime-dir "$spare/run" \
+			--insecure --keep-log 256KiB >>"$logs/host.log" 2>&1 </dev/null &
+		echo $! >"$spare/supervisor.pid"
+		;;
+	kill) kill -KILL "$(cat "$spare/supervisor.pid")" "$(cat "$spare/host.pid")" || true ;;
+	reboot) rm -rf "${spare:?}/run" ;;
+	wipe) rm -rf "${disk:?}/store" "$disk/store.directory.json" ;;
+	copy) # as a snapshot of the volume would: the host stands still meanwhile
+		pid=$(cat "$spare/host.pid")
+		rm -rf "${spare:?}/old"
+		kill -STOP "$pid" || true
+		cp -a "$disk" "$spare/old" || true
+		kill -CONT "$pid" || true
+		;;
+	restore)
+		find "$disk" -mindepth 1 -delete
+		cp -a "$spare/old/." "$disk"
+		sync -f "$disk"
+		;;
+	*) echo "host.sh: no action $action" >&2 && exit 2 ;;
+	esac
+done

@@ -1,0 +1,121 @@
+#!/bin/bash
+# Plays the operator in the independent check, on the machine that records.
+#
+#   operate.sh BIN CLUSTER_FILE RESULTS record ADDRESS SEED   start the load
+#   operate.sh BIN CLUSTER_FILE RESULTS begin STAGE           faults on one replica a group follow
+#   operate.sh BIN CLUSTER_FILE RESULTS mark KIND TEXT        see the kinds in history.go
+#   operate.sh BIN CLUSTER_FILE RESULTS end STAGE             the faults are over: the fleet must recover
+#   operate.sh BIN CLUSTER_FILE RESULTS check                 read back, and print the verdict
+#
+# The stages, in order: v1 mixed migrating switched back committing committed.
+# The only remedy used is the runbook's first: run the same command again.
+set -u
+bin=$1 results=$3 verb=$4
+export AFLOAT_CLUSTER=$2
+shift 4
+mkdir -p "$results" && cd "$results" || exit
+
+mark() { echo "$(date +%s%N) $*" >>marks; }
+afloat() {
+	echo "$(date +%T) afloat $*"
+	"$bin/afloat" "$@"
+} >>operator.log 2>&1
+status() { "$bin/afloat" status --json --timeout 2s | jq -e "$@"; }
+healthy() { status '.healthy and all(.hosts[]; .replicas.stale + .replicas.unproven == 0)' >/dev/null; }
+all_on() { status "all(.hosts[]; .release == \"$1\" and .authority == \"$2\")" >/dev/null; }
+ids() { jq '.hosts[].id' "$AFLOAT_CLUSTER"; }
+
+# must runs a command until it succeeds, and records a failure after two minutes.
+must() {
+	local deadline=$((SECONDS + 120))
+	until "$@"; do
+		if ((SECONDS > deadline)); then
+			mark failed "$*" && afloat status && tail -n 30 operator.log
+			return 1
+		fi
+		sleep 0.3
+	done
+}
+
+# during repeats a command until the stage ends.
+during() { while [ -e busy ]; do "$@"; sleep 0.3; done; }
+
+# churn copies a store afresh and switches it, both ways, so that faults meet every step.
+churn() {
+	afloat storage migrate --host "$1" --to flat --timeout 20s
+	afloat storage drop --host "$1" --timeout 5s
+	afloat storage migrate --host "$1" --to pebble --timeout 20s
+}
+
+# observe notes what each host says of itself, to show what the faults met.
+observe() {
+	while [ -e recording ]; do
+		status -c '{at: now, levels: [.groups.min_protocol_level, .groups.max_protocol_level], reversible, hosts: [.hosts[] |
+			[.id, .up, .release, .authority, .mirror, .storage.stage, .replicas.stale, .replicas.unproven]]}'
+		sleep 0.3
+	done
+}
+
+begin() {
+	touch busy
+	case $1 in
+	mixed) during afloat rollout forward --timeout 20s & ;;
+	migrating) for id in $(ids); do ((id % 2)) && during churn "$id" & done ;;
+	back) during afloat rollout back --timeout 20s & ;;
+	committing) during afloat rollout commit --yes --timeout 20s & ;;
+	esac
+	wait
+}
+
+end() {
+	rm -f busy
+	must healthy
+	mark one "$1, no faults"
+	flock operating true
+	case $1 in
+	mixed | migrating | switched) must afloat rollout forward --timeout 100s && must all_on v2 pebble ;;
+	back)
+		must afloat rollout back --timeout 100s && must all_on v1 flat
+		must healthy && mark one "forward again, no faults"
+		must afloat rollout forward --timeout 100s
+		;;
+	committing) must afloat rollout commit --yes --timeout 100s ;;
+	committed)
+		must status '.groups.min_protocol_level == 2 and (.reversible | not)'
+		afloat rollout back --timeout 10s && mark failed "rollout back was accepted after the commit"
+		;;
+	esac
+	if [ "$1" = migrating ]; then
+		for id in $(ids); do must afloat storage verify --host "$id" --timeout 60s & done
+		wait
+	fi
+	must healthy
+	"$bin/afloat" status | head -n 2
+}
+
+case $verb in
+record)
+	must healthy || exit
+	"$bin/witness" record "$1" "$2" >history 2>recorder.log </dev/null &
+	echo $! >recording
+	observe >observed 2>/dev/null </dev/null &
+	must grep -q ready recorder.log
+	;;
+begin)
+	mark one "$1"
+	(flock 9 && begin "$1") 9>operating >/dev/null 2>&1 </dev/null &
+	;;
+mark) mark "$@" ;;
+end) end "$1" ;;
+check)
+	mark many end
+	pid=$(cat recording) && rm recording && kill "$pid"
+	tail --pid="$pid" -s 0.2 -f /dev/null
+	"$bin/witness" check marks <history >verdict
+	held=$?
+	head -n 70 verdict
+	gzip -1 history
+	exit $held
+	;;
+*) echo "operate.sh: no verb $verb" >&2 && exit 2 ;;
+esac
