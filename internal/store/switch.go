@@ -131,7 +131,11 @@ func (m *mirror) nearSwitch() (bool, error) {
 	if left.blobBytes > 0 || max(int64(m.passBytes), left.leftBytes) > nearBytes && a.rounds < nearRounds {
 		return true, nil
 	}
+	switches := m.tally.switches
 	err := m.trySwitch()
+	if m.tally.switches > switches { // not under the hold, since a log can block
+		m.s.log.Info("switched backends", "authority", m.s.current().authority.backend, "held", m.tally.hold)
+	}
 	if errors.Is(err, errGaveUp) {
 		m.s.log.Info("the switch gave way to writes, and will be tried again", "tries", a.tries+1)
 		a.tryAt = m.s.options.Now() + doubled(firstSwitchRetry, lastSwitchRetry, a.tries)

@@ -1,0 +1,147 @@
+package store
+
+import (
+	"io"
+	"sync"
+	"testing"
+
+	"github.com/afloat-raft/afloat/disk"
+)
+
+func TestAMirrorThatHangsUnderTheHoldLetsWritesGoOn(t *testing.T) {
+	t.Parallel()
+	for _, hangIn := range []string{"Apply", "Sync", "Entries"} {
+		r := newRig(t, 1)
+		mirror := r.spyOn("twin")
+		r.open()
+		r.write(r.create(1, 5, 10))
+		r.must(r.Migrate("twin", ""))
+		r.workUntil("the last pass", func() bool { return r.mirror.session != nil && r.mirror.phase == verifying })
+		r.write(r.extend(1, 1, 10))
+
+		hung, release := make(chan struct{}), make(chan struct{})
+		mirror.before = func(call string) error {
+			if call == "Entries" && r.hold == nil { // so that the hold has a tail to copy
+				r.write(r.extend(1, 1, 10))
+			} else if call == hangIn && r.hold != nil {
+				mirror.before = nil
+				close(hung)
+				<-release
+			}
+			return nil
+		}
+		var worker sync.WaitGroup
+		worker.Go(r.drain)
+		<-hung
+		r.write(r.replace(1, 3, 9, 10))
+		r.snapshot(1, 10)
+		r.must(r.Pause())
+		r.must(r.Resume())
+		close(release)
+		worker.Wait()
+		if status := r.Status(); status.Authority != "flat" || status.Stage != Switching {
+			t.Fatalf("hanging in %s: a switch that had given up went on: %+v", hangIn, status)
+		}
+		r.pass(lastSwitchRetry)
+		r.reach(Following)
+		r.check()
+	}
+}
+
+func TestASwitchIsNotDecidedAfterTheWriterHasStoppedWaiting(t *testing.T) {
+	t.Parallel()
+	r := started(t)
+	r.must(r.Migrate("twin", ""))
+	r.disk.SetFault(func(op disk.Op) error {
+		if r.hold != nil && op.Kind == disk.OpSync && op.Path == "/data/"+stagedName { // the last step before
+			r.disk.SetFault(nil)
+			r.write(r.create(1, 1, 1))
+		}
+		return nil
+	})
+	if r.drain(); r.Status().Authority != "flat" {
+		t.Fatal("switched to a mirror that lacks a write")
+	}
+	r.pass(lastSwitchRetry)
+	r.reach(Following)
+	r.check()
+}
+
+func TestASwitchGetsItsTurnAlthoughSnapshotsOverlap(t *testing.T) {
+	t.Parallel()
+	r := started(t)
+	r.must(r.Migrate("twin", ""))
+	open, _ := r.CreateSnapshot(1)
+	for step := 0; r.Status().Authority != "twin"; step++ {
+		next, err := r.CreateSnapshot(1) // before the last is released
+		if err != nil {
+			r.wantErr(err, ErrBusy)
+		}
+		if open != nil {
+			open.Release()
+		}
+		if open = next; step > 100 {
+			t.Fatalf("%+v", r.Status())
+		}
+		r.Work()
+	}
+	r.write(r.create(1, 1, 1))
+	r.snapshot(1, 10)
+}
+
+func TestSnapshotsAreRefusedOnlyForAWhileWhenTheSwitchCannotCome(t *testing.T) {
+	t.Parallel()
+	r := started(t)
+	stuck, _ := r.CreateSnapshot(1)
+	r.must(r.Migrate("twin", ""))
+	r.drain()
+	_, err := r.CreateSnapshot(2)
+	r.wantErr(err, ErrBusy)
+	r.pass(firstGate)
+	r.drain()
+	r.write(r.create(2, 1, 1))
+	if r.snapshot(2, 10); r.Status().Stage != Switching {
+		t.Fatalf("switched under a snapshot that was being written: %+v", r.Status())
+	}
+	stuck.Release()
+	r.reach(Following)
+	r.check()
+}
+
+func TestASupersededSnapshotStaysReadableAcrossASwitchAndADrop(t *testing.T) {
+	t.Parallel()
+	r := started(t)
+	r.write(r.create(1, 1, 1))
+	old, _ := r.OpenSnapshot(1, r.snapshot(1, 1000))
+	current, _ := r.OpenSnapshot(1, r.snapshot(1, 2000))
+	r.migrate("twin")
+	r.must(r.DropMirror())
+	r.wantFolders("flat", "twin")
+	if b, err := io.ReadAll(old); err != nil || len(b) != 1000 {
+		t.Fatalf("read %d bytes, %v", len(b), err)
+	}
+	old.Release()
+	r.wantFolders("twin")
+	if b, err := io.ReadAll(current); err != nil || len(b) != 2000 {
+		t.Fatalf("read %d bytes, %v", len(b), err)
+	}
+}
+
+func TestTheWayBackReadsOnlyWhatIsNew(t *testing.T) {
+	t.Parallel()
+	r := started(t)
+	r.rereadBytes = 0 // as for a large store
+	r.write(r.create(1, 500, 100))
+	r.migrate("twin")
+	r.write(r.extend(1, 500, 100))
+	r.pass(verifyInterval)
+	r.drain()
+	before := r.Status()
+	u := r.extend(1, 3, 100)
+	r.write(u)
+	r.migrate("flat")
+	after := r.Status()
+	if after.VerifiedBytes-before.VerifiedBytes != int64(entryBytes(u.Entries)) || after.CopiedBytes != before.CopiedBytes {
+		t.Fatalf("before: %+v\nafter: %+v", before, after)
+	}
+}
