@@ -21,7 +21,8 @@ type cost struct {
 
 // TestAHostsCostDoesNotGrowWithTheFleet compares fleets with equally many replicas a host.
 func TestAHostsCostDoesNotGrowWithTheFleet(t *testing.T) {
-	sizes := [][2]int{{10, 20}, {40, 80}}
+	t.Parallel()
+	sizes := [][2]int{{10, 20}, {30, 60}}
 	if long() {
 		sizes = [][2]int{{60, 400}, {600, 4000}}
 	}

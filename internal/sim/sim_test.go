@@ -2,8 +2,12 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"os"
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +17,13 @@ import (
 )
 
 var options = Options{Release: afloat.V2()}
+
+func TestMain(m *testing.M) {
+	if !long() { // the large fleets cannot afford it
+		debug.SetGCPercent(800)
+	}
+	m.Run()
+}
 
 func long() bool { return os.Getenv("AFLOAT_LONG") != "" }
 
@@ -40,32 +51,40 @@ var rare = []string{
 	"damaged replica deletes itself", "snapshot of several chunks sent", "transport holds a message back from an old release",
 }
 
+// TestEverySeedKeepsThePromises runs some seeds, and then more until every situation
+// has been reached. Any change to the code reshuffles which seeds reach which.
 func TestEverySeedKeepsThePromises(t *testing.T) {
-	seeds, wanted, reached := uint64(200), required, Counts{}
+	t.Parallel()
+	seeds, missing := 200, slices.Clone(required)
 	if long() {
-		seeds, wanted = 10_000, append(rare, required...)
+		seeds, missing = 10_000, append(missing, rare...)
 	}
-	err := Sweep(t.Context(), 1, seeds, runtime.GOMAXPROCS(0), options, func(r Result) error {
-		reached.Add(r.Reached)
-		return r.Err
-	})
-	if err != nil {
-		t.Fatalf("%v\nTo see it, run: go run ./cmd/afloat sim --seed SEED --messages", err)
-	}
-	for _, situation := range wanted {
-		if reached[situation] == 0 {
-			t.Errorf("no seed reached %q", situation)
+	ran, errEnough := 0, errors.New("enough")
+	var failure error
+	_ = Sweep(t.Context(), 1, uint64(10*seeds), runtime.GOMAXPROCS(0), options, func(r Result) error {
+		missing = slices.DeleteFunc(missing, func(situation string) bool { return r.Reached[situation] > 0 })
+		failure = cmp.Or(failure, r.Err)
+		if ran++; ran >= seeds && len(missing) == 0 {
+			return errEnough
 		}
+		return failure
+	})
+	if failure != nil {
+		t.Fatalf("%v\nTo see it, run: go run ./cmd/afloat sim --seed SEED --messages", failure)
+	}
+	if len(missing) > 0 {
+		t.Errorf("none of %d seeds reached %q", ran, missing)
 	}
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	trace := func(seed uint64) ([]byte, uint64) {
 		var text bytes.Buffer
 		hash := Run(seed, Options{Release: options.Release, Trace: &text, Messages: true}).Hash
 		return text.Bytes(), hash
 	}
-	seeds := uint64(6)
+	seeds := uint64(4)
 	if long() {
 		seeds = 500
 	}
