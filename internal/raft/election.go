@@ -291,7 +291,11 @@ func (n *Node) countVotes() {
 	}
 	open := 0
 	for i := range n.peers {
-		if p := &n.peers[i]; p.answer == silent && p.role != backend.Learner && p.host != n.lastLeader && !p.down {
+		// The last leader is taken for dead only if it has not answered this campaign.
+		// Otherwise its vote may be needed, and giving up on it would go on for ever.
+		p := &n.peers[i]
+		dead := p.down || (p.host == n.lastLeader && p.boot == 0)
+		if p.answer == silent && p.role != backend.Learner && !dead {
 			open++
 		}
 	}

@@ -100,3 +100,15 @@ func TestALearnerThatWasNearlyPromotedBlocksNoElection(t *testing.T) {
 	w.pass(10 * time.Second)
 	w.expect(w.leader() != 0, "two of the three voters elect a leader")
 }
+
+func TestACandidateWaitsForTheVoteOfALastLeaderThatIsAlive(t *testing.T) {
+	w := newWorld(t, 2)
+	w.elect(1)
+	w.restart(1)
+	w.alsoHold(MsgVoteReply)
+	w.campaign(2)
+	term := w.at(2).Term()
+	w.pass(200 * time.Millisecond) // a slow network, or a slow sync
+	w.deliver(w.heldOf(MsgVoteReply)...)
+	w.expect(w.at(2).Leads() && w.at(2).Term() == term, "it wins the term that it stood for")
+}
