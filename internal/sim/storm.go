@@ -158,12 +158,12 @@ func (w *world) separate(side []*host) {
 }
 
 func (w *world) pause(h *host) {
-	h.pausedUntil = w.now + w.outage()
+	h.pausedUntil = max(h.pausedUntil, w.now+w.outage())
 	h.note("pause", "until %.3f", h.pausedUntil.Seconds())
 }
 
 func (w *world) stall(h *host) {
-	h.stalledUntil = w.now + w.outage()
+	h.stalledUntil = max(h.stalledUntil, w.now+w.outage())
 	h.note("stalled disk", "until %.3f", h.stalledUntil.Seconds())
 }
 
