@@ -20,8 +20,9 @@ import (
 // handMade describes a cluster as an operator would, in a folder of its own.
 func (s shell) handMade(hosts int) (dir string, cluster fleet.Cluster) {
 	dir, cluster = s.TempDir(), fleet.Cluster{Name: "by-hand", Groups: 4}
-	ports, err := local.ChoosePorts(0, hosts)
+	ports, release, err := local.ChoosePorts(0, hosts)
 	s.check(err)
+	s.Cleanup(release)
 	for id := range afloat.HostID(hosts) {
 		h := ports.Host(id + 1)
 		h.Zone, h.Data = fmt.Sprint("zone-", h.ID), filepath.Join(dir, fmt.Sprint("store-", h.ID))

@@ -23,6 +23,10 @@ No signal is sent without it.
 **`down` does not drain.** When all hosts stop there is nobody to hand over to, and each could wait out its 15 s. A signal of
 its own says so.
 
+**Ports are reserved, not only checked.** At first a cluster took any range that was free at that moment. In six runs of the
+end-to-end tests, one host then found its port taken. A cluster now holds a UDP socket on each block of ports that it picked,
+which other clusters respect even while its hosts are down.
+
 **Measured** on a shared 32-core Xeon with a load average above 30, with empty stores:
 
 | command | time |

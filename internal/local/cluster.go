@@ -59,9 +59,10 @@ type Options struct {
 // Cluster is a handle on the cluster in a folder. It is safe for concurrent use.
 type Cluster struct {
 	// Dir is the folder, as an absolute path.
-	Dir   string
-	setup setup
-	tied  bool
+	Dir          string
+	setup        setup
+	tied         bool
+	releasePorts func()
 
 	mu     sync.Mutex
 	spec   fleet.Cluster
@@ -131,7 +132,7 @@ func Open(dir string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{Dir: dir}
+	c := &Cluster{Dir: dir, releasePorts: func() {}}
 	if c.setup, err = loadSetup(dir); err != nil {
 		return nil, err
 	}
@@ -144,7 +145,7 @@ func Open(dir string) (*Cluster, error) {
 	return c, nil
 }
 
-// create lays out a new cluster's folder, and starts nothing.
+// create prepares a new cluster's folder, and starts nothing.
 func create(o Options) (*Cluster, error) {
 	dir, err := filepath.Abs(o.Dir)
 	if err != nil {
@@ -161,16 +162,27 @@ func create(o Options) (*Cluster, error) {
 	if _, err := s.program(s.Release); err != nil {
 		return nil, err
 	}
-	if s.Ports, err = ChoosePorts(o.BasePort, hosts); err != nil {
+	var releasePorts func()
+	if s.Ports, releasePorts, err = ChoosePorts(o.BasePort, hosts); err != nil {
 		return nil, err
 	}
+	c, err := layOut(dir, s, o)
+	if err != nil {
+		releasePorts()
+		return nil, err
+	}
+	c.releasePorts = releasePorts
+	return c, nil
+}
+
+func layOut(dir string, s setup, o Options) (*Cluster, error) {
 	// A name of its own keeps this cluster's hosts and marks apart from every other's.
 	spec := fleet.Cluster{Name: "local-" + strings.ToLower(rand.Text()[:10]), Groups: cmp.Or(o.Groups, 64), Replicas: o.Replicas}
 	if s.Release == New {
 		spec.Backend = "pebble"
 	}
 	c := &Cluster{Dir: dir, setup: s}
-	for id := range afloat.HostID(hosts) {
+	for id := range afloat.HostID(s.Founders) {
 		spec.Hosts = append(spec.Hosts, c.describe(id+1, ""))
 	}
 	if err := spec.Validate(); err != nil {
@@ -273,7 +285,10 @@ func (c *Cluster) takeDown(ctx context.Context, hosts []fleet.Host) error {
 }
 
 // Close lets go of the handle. The hosts run on.
-func (c *Cluster) Close() { c.Fleet().Close() }
+func (c *Cluster) Close() {
+	c.Fleet().Close()
+	c.releasePorts()
+}
 
 // Fleet returns an operator's client.
 func (c *Cluster) Fleet() *fleet.Client {

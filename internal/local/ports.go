@@ -1,7 +1,6 @@
 package local
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -17,21 +16,49 @@ type Ports struct {
 	Stride int `json:"stride"`
 }
 
-// ChoosePorts checks that the hosts' ports are free. With base 0 it finds some,
-// below the range from which the system gives out ports to outgoing connections.
-func ChoosePorts(base, hosts int) (Ports, error) {
-	p := Ports{Base: base, Stride: (hosts/100 + 1) * 100}
+// Free ports are sought in blocks, below the range from which the system gives
+// ports to outgoing connections.
+const lowestPort, highestPort, blockPorts = 10000, 32000, 60
+
+// ChoosePorts checks that the hosts' ports are free, or with base 0 finds some.
+//
+// A port is free while its host is starting or down, so the check alone would let
+// two clusters pick the same. Found ports therefore stay reserved until release.
+func ChoosePorts(base, hosts int) (p Ports, release func(), err error) {
 	if base != 0 {
-		return p, p.check(hosts)
+		p = Ports{Base: base, Stride: (hosts/100 + 1) * 100}
+		return p, func() {}, p.check(hosts)
 	}
-	const lowest, highest = 10000, 32000
+	const spare = 5 // for hosts that are added later
+	blocks := 3*(hosts+spare)/blockPorts + 1
 	for range 100 {
-		p.Base = lowest + rand.IntN(highest-lowest-3*p.Stride)
-		if p.check(hosts) == nil {
-			return p, nil
+		p = Ports{Base: lowestPort + blockPorts*rand.IntN(max(1, (highestPort-lowestPort)/blockPorts-blocks)), Stride: blocks * blockPorts / 3}
+		if release, err = p.reserve(blocks); err == nil {
+			if err = p.check(hosts); err == nil {
+				return p, release, nil
+			}
+		}
+		release()
+	}
+	return p, nil, fmt.Errorf("found no free range of ports; stop some other clusters: %w", err)
+}
+
+// reserve holds the first port of each block. It does so for UDP, which no host uses.
+func (p Ports) reserve(blocks int) (release func(), err error) {
+	var held []net.PacketConn
+	release = func() {
+		for _, socket := range held {
+			socket.Close()
 		}
 	}
-	return p, errors.New("found no free range of ports: stop some other clusters")
+	for block := range blocks {
+		socket, err := net.ListenPacket("udp", fmt.Sprint("127.0.0.1:", p.Base+block*blockPorts))
+		if err != nil {
+			return release, err
+		}
+		held = append(held, socket)
+	}
+	return release, nil
 }
 
 // Host returns a host with only its id and addresses.
