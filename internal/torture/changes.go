@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
@@ -17,6 +18,8 @@ import (
 type change struct {
 	name    string
 	prepare func(*round) (work func())
+	// lasts is about how long it takes, so that the fault can come at any point of it.
+	lasts time.Duration
 	// roll is set for a rollout.
 	roll func(*fleet.Client, context.Context, fleet.Rollout) error
 }
@@ -24,17 +27,17 @@ type change struct {
 var (
 	forward     = rollout("rollout forward", Heals, (*fleet.Client).Forward)
 	back        = rollout("rollout back", Reversible, (*fleet.Client).Back)
-	commit      = change{name: "commit", prepare: prepareCommit}
-	migrate     = change{name: "migration of one store", prepare: prepareMigration}
-	moveReplica = change{name: "a replica removed and added", prepare: prepareMove}
-	replaceHost = change{name: "a host replaced", prepare: prepareReplacement}
+	commit      = change{name: "commit", prepare: prepareCommit, lasts: 100 * time.Millisecond}
+	migrate     = change{name: "migration of one store", prepare: prepareMigration, lasts: 500 * time.Millisecond}
+	moveReplica = change{name: "a replica removed and added", prepare: prepareMove, lasts: 100 * time.Millisecond}
+	replaceHost = change{name: "a host replaced", prepare: prepareReplacement, lasts: 200 * time.Millisecond}
 
 	reversibleChanges = []change{forward, forward, back, back, partly(forward), partly(back), migrate, moveReplica, replaceHost}
 	committedChanges  = []change{commit, migrate, migrate, moveReplica, moveReplica, replaceHost}
 )
 
 func rollout(name string, p Promise, roll func(*fleet.Client, context.Context, fleet.Rollout) error) change {
-	return change{name: name, roll: roll, prepare: func(r *round) func() {
+	return change{name: name, roll: roll, lasts: 3 * time.Second, prepare: func(r *round) func() {
 		return func() {
 			r.checked(p, 1)
 			r.command(p, name, func(ctx context.Context, f *fleet.Client) error { return roll(f, ctx, fleet.Rollout{}) })
@@ -44,7 +47,7 @@ func rollout(name string, p Promise, roll func(*fleet.Client, context.Context, f
 
 // partly is a rollout whose driver is stopped at some step, which leaves a mixed fleet.
 func partly(whole change) change {
-	return change{name: whole.name + ", cut short", prepare: func(r *round) func() {
+	return change{name: whole.name + ", cut short", lasts: time.Second, prepare: func(r *round) func() {
 		steps := 3 + r.random.IntN(25)
 		return func() {
 			ctx, cancel := context.WithTimeout(r.ctx, 8*electionTimeout)
@@ -60,9 +63,15 @@ func partly(whole change) change {
 
 // command runs an operator's command until it succeeds.
 func (r *run) command(p Promise, name string, do func(context.Context, *fleet.Client) error) {
+	// A driver that gives up soon is run again often.
+	client, err := fleet.NewClient(r.cluster.Spec(), fleet.ClientOptions{Patience: 4 * electionTimeout})
+	if r.must(err); err != nil {
+		return
+	}
+	defer client.Close()
 	var last string
 	r.insist(p, name, func(ctx context.Context) error {
-		err := do(ctx, r.cluster.Fleet())
+		err := do(ctx, client)
 		if err != nil && ctx.Err() == nil && err.Error() != last {
 			last = err.Error()
 			r.reach("operator: commands run again", 1)
@@ -77,7 +86,13 @@ func prepareCommit(r *round) func() {
 	r.command(Heals, forward.name, func(ctx context.Context, f *fleet.Client) error { return f.Forward(ctx, fleet.Rollout{}) })
 	return func() {
 		r.committing.Store(true)
-		r.command(Heals, "commit", func(ctx context.Context, f *fleet.Client) error { return f.Commit(ctx, fleet.Rollout{}) })
+		r.command(Heals, "commit", func(ctx context.Context, f *fleet.Client) error {
+			err := f.Commit(ctx, fleet.Rollout{})
+			if errors.Is(err, fleet.ErrRefused) {
+				return errors.Join(err, f.Forward(ctx, fleet.Rollout{}))
+			}
+			return err
+		})
 		for _, l := range r.clients.ledgers {
 			if !r.within(patience, l.active.Load) {
 				r.broke(Gated, "group %d applies no MSET after the commit", l.group)
@@ -109,6 +124,7 @@ func prepareMigration(r *round) func() {
 
 func prepareMove(r *round) func() {
 	id, group := pick(r.random, r.hosts[:2]), pick(r.random, r.clients.ledgers).group
+	r.short = true
 	return func() {
 		r.command(Heals, fmt.Sprintf("removal of host %d from group %d", id, group), func(ctx context.Context, f *fleet.Client) error {
 			return f.RemoveReplica(ctx, group, id)

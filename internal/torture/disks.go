@@ -20,6 +20,7 @@ func (r *round) wipe() {
 	if r.ctx.Err() != nil {
 		return // the store is evidence
 	}
+	r.rewound = true
 	data := r.host(r.victim).Data
 	r.must(errors.Join(r.panel(r.victim).Flush(), os.RemoveAll(data)))
 	if r.coin() {

@@ -1,6 +1,7 @@
 package torture
 
 import (
+	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -33,6 +34,7 @@ var (
 		{name: "power-loss-of-two", strike: func(r *round) { r.outage(true, r.hosts[:2]...) }, severe: true},
 		blackoutFault,
 		{name: "pause", strike: pause},
+		{name: "pause-and-isolation", strike: pauseAndIsolate},
 		{name: "isolation", strike: func(r *round) { r.partition(r.hosts[:1], r.hosts[1:], true) }},
 		{name: "split", strike: func(r *round) { r.partition(r.hosts[:2], r.hosts[2:], true) }, severe: true},
 		{name: "one-way-partition", strike: oneWay, severe: true},
@@ -70,6 +72,16 @@ func findFault(name string) (fault, bool) {
 
 // outage kills hosts, with or without a loss of power.
 func (r *round) outage(power bool, ids ...afloat.HostID) {
+	r.crash(power, ids...)
+	if len(ids) == 1 {
+		r.endure()
+	} else { // a group that is short of a replica may have lost its quorum
+		r.linger(0, 3*electionTimeout)
+	}
+	r.start(ids...)
+}
+
+func (r *round) crash(power bool, ids ...afloat.HostID) {
 	if power {
 		r.dawdle(ids)
 	}
@@ -81,20 +93,16 @@ func (r *round) outage(power bool, ids ...afloat.HostID) {
 		}
 		r.verify(id)
 	}
-	if len(ids) == 1 {
-		r.endure()
-	} else { // a group that is short of a replica may have lost its quorum
-		r.linger(0, 3*electionTimeout)
-	}
-	r.start(ids...)
 }
 
 // dawdle slows some disks for a moment, so that they have more to lose.
 func (r *round) dawdle(ids []afloat.HostID) {
+	delays := map[afloat.HostID]time.Duration{}
 	for _, id := range ids {
-		r.order(id, faulty.Orders{SlowSync: r.between(0, 40*time.Millisecond)})
+		delays[id] = r.between(0, 40*time.Millisecond)
 	}
-	r.linger(50*time.Millisecond, 150*time.Millisecond)
+	each(ids, func(id afloat.HostID) { r.order(id, faulty.Orders{SlowSync: delays[id]}) })
+	r.linger(10*time.Millisecond, 150*time.Millisecond)
 }
 
 func killAll(r *round)  { r.outage(false, r.hosts...) }
@@ -104,7 +112,16 @@ func pause(r *round) {
 	// A host that is between two releases has no process for a moment.
 	r.within(time.Second, func() bool { return r.cluster.Signal(r.victim, syscall.SIGSTOP) == nil })
 	r.endure()
-	_ = r.cluster.Signal(r.victim, syscall.SIGCONT)
+	r.signal(r.hosts[:1], syscall.SIGCONT)
+}
+
+// pauseAndIsolate wakes a leader that was replaced and cannot hear of it. One that
+// is only cut off steps down too soon to be tempted into a stale read.
+func pauseAndIsolate(r *round) {
+	r.cut(links(r.hosts[:1], r.hosts[1:], true))
+	pause(r)
+	r.linger(electionTimeout, 2*electionTimeout)
+	r.cut(nil)
 }
 
 // link is one direction between two hosts.
@@ -188,4 +205,46 @@ func (r *round) failingDisk(o faulty.Orders) {
 	}
 	r.verify(r.victim)
 	r.start(r.victim)
+}
+
+// aftershock strikes again before the fleet has healed. It never leaves a group
+// for good without a quorum: one old disk is the most at a time, and with four
+// voters, that and a reboot are too many.
+func (r *round) aftershock() {
+	r.linger(0, pick(r.random, []time.Duration{tick, 10 * tick, electionTimeout}))
+	r.hosts = shuffled(r.random, r.hosts)
+	some := r.hosts[:1+r.random.IntN(len(r.hosts))]
+	r.victim = some[0]
+	var name string
+	switch n := r.random.IntN(6); {
+	case n == 0:
+		name = "shifting partitions"
+		r.tell("  aftershock: %s", name)
+		shiftingPartitions(r)
+	case n == 1:
+		name = "pauses"
+		r.tell("  aftershock: %s of hosts %v", name, some)
+		r.signal(some, syscall.SIGSTOP)
+		r.linger(0, 3*electionTimeout)
+		r.signal(some, syscall.SIGCONT)
+	case n == 2 && !r.rewound && !r.short:
+		name = "an old disk"
+		r.tell("  aftershock: %s on host %d", name, r.victim)
+		r.kill(r.victim)
+		if _, err := os.Stat(r.oldCopy()); err == nil {
+			r.restore()
+		} else {
+			r.wipe()
+		}
+		r.start(r.victim)
+	default:
+		power := n > 3 && !(r.rewound && r.short)
+		if name = "kills"; power {
+			name = "power losses"
+		}
+		r.tell("  aftershock: %s of hosts %v", name, some)
+		r.crash(power, some...)
+		r.start(some...)
+	}
+	r.reach("aftershock: "+name, 1)
 }

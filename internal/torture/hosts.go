@@ -34,11 +34,15 @@ func (r *run) order(id afloat.HostID, o faulty.Orders) {
 	}
 }
 
+func (r *run) signal(ids []afloat.HostID, sig syscall.Signal) {
+	for _, id := range ids {
+		_ = r.cluster.Signal(id, sig) // it may be down
+	}
+}
+
 // kill stops all the hosts at one moment, and then kills them.
 func (r *run) kill(ids ...afloat.HostID) {
-	for _, id := range ids {
-		_ = r.cluster.Signal(id, syscall.SIGSTOP) // it may be down
-	}
+	r.signal(ids, syscall.SIGSTOP)
 	each(ids, func(id afloat.HostID) { r.must(r.cluster.Kill(r.ctx, id)) })
 }
 

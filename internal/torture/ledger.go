@@ -147,9 +147,6 @@ func (c *clients) flow() {
 			c.broke(Heals, "group %d completed no write for %v, though it had a quorum", l.group, patience)
 		}
 	}
-	if c.excused.Load() == 0 {
-		c.checked(Available, groupCount)
-	}
 }
 
 // repeater sends each of its adds under one request id to one host after another, until two have answered.

@@ -20,6 +20,8 @@ type round struct {
 	victim afloat.HostID
 	// flipped is the victim, if its bits were flipped.
 	flipped afloat.HostID
+	// rewound is set once a disk was wiped or restored, and short while a group may have only four voters.
+	rewound, short bool
 }
 
 // followPlan plays rounds until the time is up. Each half of the run has a random
@@ -91,8 +93,13 @@ func (d *dealer) play(c change, f fault) {
 		f.aim(r, begin)
 	} else {
 		begin()
-		r.linger(0, 400*time.Millisecond)
+		r.linger(0, c.lasts)
 		f.strike(r)
+	}
+	if r.coin() {
+		r.clients.excused.Add(1)
+		defer r.clients.excused.Add(-1)
+		r.aftershock()
 	}
 	r.operator.Wait()
 	if r.ctx.Err() == nil {
@@ -115,5 +122,8 @@ func (r *round) linger(least, most time.Duration) { r.sleep(r.between(least, mos
 // endure keeps a fault up until every group has shown that it still takes writes, and a little longer.
 func (r *round) endure() {
 	r.clients.flow()
+	if r.clients.excused.Load() == 0 {
+		r.checked(Available, groupCount)
+	}
 	r.linger(0, time.Second)
 }

@@ -15,8 +15,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -115,13 +117,13 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 func (r *run) setUp() (err error) {
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
+	// With little log, a host that was away for a moment needs snapshots. With more, a migration copies entries.
+	random := rand.New(rand.NewPCG(r.Seed, 3<<32))
+	flags := []string{"--keep-log", pick(random, []string{"4KiB", "24KiB", "24KiB", "1MiB"}), "--shards", pick(random, []string{"1", "3"})}
 	r.cluster, err = local.Up(ctx, local.Options{
 		Dir: r.dir, Hosts: hostCount, Groups: groupCount, Releases: r.Releases, Release: local.Old, Tied: true,
-		// So little log is kept that a host which was away for a moment needs snapshots.
-		HostArgs: append([]string{
-			"--faults", r.faultsDir(), "--keep-log", "24KiB", "--election-timeout", electionTimeout.String(),
-		}, r.HostArgs...),
-		Env: []string{"GOMAXPROCS=2"},
+		HostArgs: slices.Concat([]string{"--faults", r.faultsDir(), "--election-timeout", electionTimeout.String()}, flags, r.HostArgs),
+		Env:      []string{"GOMAXPROCS=2"},
 	})
 	if err != nil {
 		return err

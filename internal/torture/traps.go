@@ -106,6 +106,14 @@ func crashInPin(r *round, beginCommit func()) {
 		for _, l := range r.clients.ledgers {
 			r.expect(Gated, !l.active.Load(), "group %d applied an MSET, though voter %d has not pinned its level", l.group, r.victim)
 		}
+		if r.coin() {
+			r.tell("  host %d slips back to the old release", r.victim)
+			r.rollBack(r.victim)
+			if err := r.tryStart(r.victim, local.Old); err != nil {
+				r.broke(Reversible, "%v", err)
+			}
+			r.reach("hosts: slipped back during the commit", 1)
+		}
 	}
 	r.start(r.victim)
 }

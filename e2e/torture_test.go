@@ -1,0 +1,71 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/afloat-raft/afloat/internal/torture"
+)
+
+// These tests are not parallel: one torture keeps two cores busy.
+
+func TestEveryPromiseHoldsUnderTorture(t *testing.T) {
+	length := "20s"
+	if os.Getenv("AFLOAT_LONG") != "" {
+		length = "5m"
+	}
+	s := shell{t, t.Context()}
+	// It works in a folder of its own, so that the evidence of a failure outlives the test.
+	out := s.succeeds(newProgram, "torture", "--for", length, "--seed", 1, "--json")
+	var report torture.Report
+	s.check(json.Unmarshal([]byte(out), &report))
+	for _, situation := range []string{
+		"operator: rollout back", "killed: in the switch", "killed: in the pin", "fault: blackout", "disk: unsynced writes lost",
+		"hosts: replicas made unproven", "clients: MSET refused for its level", "clients: MSET applied",
+	} {
+		if report.Reached[situation] == 0 {
+			t.Errorf("the run never reached %q:\n%s", situation, out)
+		}
+	}
+}
+
+func TestTortureCatchesHostsThatTrustAnOldDisk(t *testing.T) {
+	report, err := torture.Run(t.Context(), torture.Options{
+		Seed: 1, Releases: releases, Dir: t.TempDir(), Fault: "restored-disk", HostArgs: []string{"--trust-disk"},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.ContainsFunc(report.Failures, func(f torture.Failure) bool { return f.Promise == torture.CatchesUp }) {
+		t.Fatalf("P7 was not found broken; the failures are %v", report.Failures)
+	}
+	for _, name := range []string{"history.html", "story.txt", "host-1.log"} {
+		if _, err := os.Stat(filepath.Join(report.Evidence, name)); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// interrupter is a log that ends a run at its first line.
+type interrupter context.CancelFunc
+
+func (stop interrupter) Write(line []byte) (int, error) {
+	stop()
+	return len(line), nil
+}
+
+func TestAnInterruptedTortureLeavesNothingBehind(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	dir := t.TempDir()
+	if report, err := torture.Run(ctx, torture.Options{Releases: releases, Dir: dir, Log: interrupter(stop)}); report != nil || err == nil {
+		t.Errorf("it ended with %+v, %v", report, err)
+	}
+	if left, _ := os.ReadDir(dir); len(left) > 0 {
+		t.Errorf("it left %v", left)
+	}
+}
