@@ -217,10 +217,9 @@ func (g *group) amiss() error {
 
 // finish makes the last checks of a cluster that has healed.
 func (w *world) finish() {
-	if w.lastLateAt+requestTimeout/10 > w.now { // a delayed message is a fault that has not ended
-		w.pass(w.lastLateAt + requestTimeout/10 - w.now)
-		w.await(healingTime, w.amiss)
-	}
+	// A repeat of a write that is still on its way could rightly overload a leader.
+	w.pass(max(0, w.lastLateAt-w.now) + 2*w.latency + 2*w.roundGap)
+	w.await(healingTime, w.amiss)
 	for _, g := range w.groups {
 		w.probe(g)
 	}
