@@ -2,7 +2,7 @@
 // message, a tick or an I/O completion, and leaves things to do. It has no I/O,
 // clock, goroutine or randomness, and it never waits.
 //
-// After any input, the caller runs [Node.Flush], stores what [Node.TakeWrite]
+// After any input but a routine one, the caller runs [Node.Flush], stores what [Node.TakeWrite]
 // returns, and sends what is in the [Outbox]. Messages may leave at once: those
 // that vouch for something durable are only made after [Node.Synced].
 //
@@ -40,35 +40,35 @@ type Options struct {
 
 // Node is one replica's part in the protocol.
 type Node struct {
+	// What a heartbeat touches comes first, and shares a few cache lines.
 	host  *Host
 	group backend.GroupID
-	kind  string
 	boot  uint64
-	since uint64
 
-	term     uint64
-	vote     backend.HostID
-	standing backend.Standing
-	log      log
-	members  backend.Membership // the latest in the log, committed or not
-	commit   uint64
-	applied  uint64
-
-	role       role
-	leader     backend.HostID
-	lastLeader backend.HostID
-	peers      []peer // one for each member, while founding, campaigning or leading
-
+	term             uint64
+	role             role
+	standing         backend.Standing
 	supports, pinned backend.Level
-	rejoinAt         uint64 // the index of the Rejoin entry for this boot
-	removedAt        uint64
+	leader           backend.HostID
+	commit           uint64
+	applied          uint64
 	failure          error
+	peers            []peer // one for each member, while founding, campaigning or leading
 
-	durability
 	following
-	leading
 	campaign
 	reads
+	leading
+	durability
+
+	kind       string
+	since      uint64
+	vote       backend.HostID
+	lastLeader backend.HostID
+	members    backend.Membership // the latest in the log, committed or not
+	rejoinAt   uint64             // the index of the Rejoin entry for this boot
+	removedAt  uint64
+	log        log
 }
 
 // New starts a node as a follower, whatever it was before.
@@ -179,6 +179,33 @@ func (n *Node) Restless() bool {
 		return n.handover.to != 0
 	}
 	return n.failure == nil && (n.leader == 0 || n.host.Now+n.host.HeartbeatInterval() >= n.quietUntil)
+}
+
+// Routine reports whether a message would only show that its sender is still
+// there. Step may then go without a Flush, which is most of an idle group's cost.
+func (n *Node) Routine(m *Message) bool {
+	switch {
+	case m.Term != n.term:
+		return false
+	case m.Type == MsgHeartbeat:
+		return m.From == n.leader && m.Commit <= n.leaderCommit
+	case m.Type == MsgHeartbeatReply && n.role == leader && n.handover.to == 0:
+		p := n.peer(m.From)
+		return p != nil && p.mode == streaming && p.boot == m.Boot &&
+			p.standing == m.Standing && p.pinned == m.Pinned && p.readRound == m.Token
+	default:
+		return false
+	}
+}
+
+// Calm reports whether a Tick has left nothing for Flush to do.
+func (n *Node) Calm() bool {
+	for i := range n.peers {
+		if p := &n.peers[i]; p.mode != streaming || p.prod || p.standing != backend.Proven {
+			return false
+		}
+	}
+	return n.leader != 0 && n.answered == n.asked && !n.Restless()
 }
 
 // Flush acts on all the inputs since the last call, so that they share messages.

@@ -48,7 +48,7 @@ func (p *Proposal) answer(result Result, err error) {
 
 // proposals are a replica's writes that have no answer yet. Each is in one list.
 type proposals struct {
-	held      []*Proposal // waiting for a leader, the end of a handover, or a level check
+	held      []*Proposal // waiting for a leader, the end of a handover, the disk, or a level check
 	appended  []*Proposal // in this host's log, oldest first
 	forwarded []*Proposal // with the leader, by number
 
@@ -68,7 +68,7 @@ func (s *Shard) Propose(p *Proposal) {
 
 // admit holds a proposal, or refuses it at once if too much is in flight.
 func (r *replica) admit(p *Proposal) {
-	if !r.hasRoom() || (r.shard.diskBehind() && r.node.Leads()) {
+	if !r.hasRoom() {
 		p.Fail(ErrBusy)
 		return
 	}
@@ -104,7 +104,7 @@ func (r *replica) dispatchProposals() {
 // proposalsMayMove reports whether a held proposal became free after they were
 // dispatched: a handover was given up, or a leader answered its own question.
 func (r *replica) proposalsMayMove() bool {
-	return len(r.held) > 0 && r.node.Accepting() &&
+	return len(r.held) > 0 && r.accepting() &&
 		slices.ContainsFunc(r.held, func(p *Proposal) bool { return p.barrier == 0 || r.passed(p.barrier) })
 }
 
@@ -128,7 +128,7 @@ func (r *replica) dispatch(p *Proposal) bool {
 		r.release(p) // its follower is sending it to the new leader
 	case !r.node.Leads():
 		r.forwardToLeader(p)
-	case r.node.Accepting():
+	case r.accepting():
 		at := r.node.Propose(p.entry.Kind, p.entry.Level, p.entry.Data)
 		p.entry.Index, p.entry.Term = at.Index, at.Term
 		r.appended = append(r.appended, p)
@@ -137,6 +137,10 @@ func (r *replica) dispatch(p *Proposal) bool {
 	}
 	return true
 }
+
+// accepting reports whether this replica leads, and may append. Followers can
+// commit faster than its own disk syncs; writes then wait, rather than pile up in memory.
+func (r *replica) accepting() bool { return r.node.Accepting() && !r.shard.diskBehind() }
 
 // passed reports whether this replica knows of all that was committed when a question was asked.
 func (r *replica) passed(question uint64) bool {

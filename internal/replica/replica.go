@@ -12,19 +12,20 @@ import (
 
 // replica is one group on one host.
 type replica struct {
-	shard *Shard
-	node  *raft.Node
+	shard   *Shard
+	node    *raft.Node
+	failure error // why it has stopped
+	gone    bool  // it is deleted
+	// calm means that its last advance left nothing that waits for time to pass.
+	calm, dirty, restless bool
+	queued, called        [gateCount]bool
+	running               int // jobs away from the shard
+	// retryAt delays disk work after an error that may pass.
+	retryAt time.Duration
+
 	group backend.GroupID
 	kind  string
 	boot  uint64
-
-	dirty, restless bool
-	queued, called  [gateCount]bool
-	running         int   // jobs away from the shard
-	failure         error // why it has stopped
-	gone            bool  // it is deleted
-	// retryAt delays disk work after an error that may pass.
-	retryAt time.Duration
 
 	// The leader and term that requests were last routed by.
 	leader backend.HostID
@@ -59,10 +60,10 @@ func (s *Shard) start(stored backend.Replica, unsaved bool) *replica {
 }
 
 func (r *replica) tick(beat bool) {
-	if r.failure != nil {
+	if r.node.Tick(beat); r.calm && r.node.Calm() {
 		return
 	}
-	r.node.Tick(beat)
+	r.shard.touch(r)
 	if beat {
 		r.expireProposals()
 		r.expireReads()
@@ -97,6 +98,7 @@ func (r *replica) advance() {
 	r.loadForFollowers()
 	r.startPull()
 	r.called = [gateCount]bool{}
+	r.calm = r.pendingBytes == 0 && len(r.tasks) == 0 && r.pull == nil && len(r.served) == 0 && r.mayUseDisk()
 	if !r.restless && (r.node.Restless() || len(r.tasks) > 0) {
 		r.restless = true
 		r.shard.restless = append(r.shard.restless, r)

@@ -131,7 +131,9 @@ func (s *Shard) Receive(m *raft.Message) {
 			return
 		}
 	}
-	s.touch(r)
+	if !r.node.Routine(m) {
+		s.touch(r)
+	}
 	switch {
 	case r.failure != nil:
 		r.receiveWhileStopped(m)
@@ -271,9 +273,8 @@ func (s *Shard) tick() {
 	}
 	for _, r := range due {
 		r.restless = false
-		if !r.gone {
+		if r.alive() {
 			r.tick(beat)
-			s.touch(r)
 		}
 	}
 	s.restless = s.restless[:0]
