@@ -4,8 +4,6 @@
 GO ?= go
 # The linters have a module of their own, so that they never enter ours.
 TOOL := $(GO) tool -modfile=tools/go.mod
-# Without -trimpath the baseline would hold the paths of whoever wrote it.
-APIDIFF := GOFLAGS="$$($(GO) env GOFLAGS) -trimpath" $(TOOL) apidiff
 MODULE := github.com/afloat-raft/afloat
 
 .PHONY: build demo test test-full check format lint api api-baseline vuln bench mutants clean
@@ -23,10 +21,10 @@ test: ## every test that needs no system package
 test-full: ## also the long tests, and those that need redis-cli, spin or Chromium
 	.ci/install redis-cli:redis-tools spin:spin chromium:chromium
 	AFLOAT_LONG=1 $(GO) test -count=1 -timeout 90m ./...
-	@if [ -f spec/Makefile ]; then $(MAKE) -C spec; fi
+	spec/check.sh
 
 check: format lint api vuln ## format, lint, import rules, API diff, known vulnerabilities
-	$(GO) test ./internal/layers
+	$(GO) test -count=1 ./internal/layers
 
 format:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; }
@@ -37,11 +35,11 @@ lint:
 	$(TOOL) golangci-lint run
 
 api:
-	@broken=$$($(APIDIFF) -m -incompatible tools/api.baseline $(MODULE) 2>/dev/null) || { echo "apidiff failed"; exit 1; }; \
+	@broken=$$($(TOOL) apidiff -m -incompatible tools/api.baseline $(MODULE) 2>/dev/null) || { echo "apidiff failed"; exit 1; }; \
 	[ -z "$$broken" ] || { echo "$$broken"; echo "The public API broke. If that is meant, run: make api-baseline"; exit 1; }
 
 api-baseline: ## accept the present public API
-	$(APIDIFF) -m -w tools/api.baseline $(MODULE)
+	$(TOOL) apidiff -m -w tools/api.baseline $(MODULE)
 
 vuln:
 	@report=$$($(TOOL) govulncheck ./... 2>&1); status=$$?; \
