@@ -7,6 +7,9 @@ import (
 	"strings"
 )
 
+// fixed stands in for a peer's name where a target is a plain number.
+const fixed = "the target"
+
 // row is one target. Both figures are medians from the same run.
 type row struct {
 	Name        string  `json:"name"`
@@ -54,21 +57,23 @@ func againstPeers(r results) (rows []row) {
 		rows = append(rows, atMost(name("CPU a write at peak", t.cpu), ours("peak_cpu_us"), t.cpu, value, peer, "µs"))
 		peer, value = r.best(t.groups, "p99_ms", false, isPeer)
 		rows = append(rows, atMost(name("p99 at 20,000 writes/s", t.p99), ours("p99_ms"), t.p99, value, peer, "ms"))
+
+		for i, system := range []string{"afloat", "afloat-pebble"} {
+			what := fmt.Sprintf("bytes written a payload byte at peak, %s, %d groups", system, t.groups)
+			rows = append(rows, atMost(what, r.median(system, t.groups, "peak_bytes_a_byte"), 1, []float64{1.3, 3}[i], fixed, "bytes"))
+		}
 	}
 	return rows
 }
 
 func ownTargets(r results) []row {
-	const limit = "the target"
 	return []row{
-		atMost("idle CPU, 4000 groups, five hosts", r.median("afloat", 4000, "idle_cores"), 1, 0.25, limit, "cores"),
-		atMost("idle memory a replica", r.median("afloat", 4000, "idle_kb"), 1, 20, limit, "KB"),
-		atMost("restart to serving, 4000 replicas", r.median("afloat", 4000, "restart_s"), 1, 3, limit, "s"),
+		atMost("idle CPU, 4000 groups, five hosts", r.median("afloat", 4000, "idle_cores"), 1, 0.25, fixed, "cores"),
+		atMost("idle memory a replica", r.median("afloat", 4000, "idle_kb"), 1, 20, fixed, "KB"),
+		atMost("restart to serving, 4000 replicas", r.median("afloat", 4000, "restart_s"), 1, 3, fixed, "s"),
 		atLeast("peak while dual-writing (target 0.6x)", r.median("afloat-dual", 32, "peak"),
 			0.6, r.median("afloat-pebble", 32, "peak"), "afloat-pebble", "writes/s"),
-		atMost("bytes written a payload byte, flat", r.median("afloat", 32, "peak_bytes_a_byte"), 1, 1.3, limit, "bytes"),
-		atMost("bytes written a payload byte, Pebble", r.median("afloat-pebble", 32, "peak_bytes_a_byte"), 1, 3, limit, "bytes"),
-		atLeast("goodput under overload", r.median("afloat", 1000, "overload_goodput"), 1, 0.9, limit, "of peak"),
-		atMost("groups starved under overload", r.median("afloat", 1000, "overload_starved"), 1, 0, limit, "groups"),
+		atLeast("goodput under overload", r.median("afloat", 1000, "overload_goodput"), 1, 0.9, fixed, "of peak"),
+		atMost("groups starved under overload", r.median("afloat", 1000, "overload_starved"), 1, 0, fixed, "groups"),
 	}
 }

@@ -12,6 +12,7 @@ import (
 // as long as it takes to sync the last entries and to hold one election.
 type handover struct {
 	to       backend.HostID
+	fitness  Fitness // the successor's, when it was chosen
 	goal     uint64
 	holding  bool
 	told     bool
@@ -73,7 +74,9 @@ func (n *Node) startHandover(p *peer) bool {
 		!n.quorum(func(p *peer) bool { return p.standing == backend.Proven && n.answers(p) }) {
 		return false
 	}
-	n.handover = handover{to: p.host, goal: n.commit, deadline: n.host.Now + n.host.ElectionTimeout}
+	n.resting = false
+	n.handover = handover{to: p.host, fitness: p.fitness, goal: n.commit, deadline: n.host.Now + n.host.ElectionTimeout}
+	p.applied = 0 // so that it must answer afresh, and say how fit it is now
 	n.heartbeat(p)
 	return true
 }
@@ -104,7 +107,7 @@ func (n *Node) advanceHandover() {
 		return
 	}
 	p := n.peer(h.to)
-	if p == nil || p.role != backend.Voter || !n.answers(p) || n.host.Now >= h.deadline {
+	if p == nil || p.role != backend.Voter || !n.answers(p) || p.fitness > h.fitness || n.host.Now >= h.deadline {
 		*h = handover{deadline: n.host.Now + n.host.HeartbeatInterval()}
 		return
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // Host is what the nodes that run on one goroutine share. Their owner keeps
-// Now, Fitness and Leaving up to date, and empties Outbox.
+// Now, Beats, Fitness and Leaving up to date, and empties Outbox.
 type Host struct {
 	ID              backend.HostID
 	ElectionTimeout time.Duration
@@ -15,7 +15,9 @@ type Host struct {
 	CacheBytes int
 
 	// Now only serves timers. Safety does not depend on it.
-	Now     time.Duration
+	Now time.Duration
+	// Beats counts heartbeat intervals, so that resting groups send theirs together.
+	Beats   uint64
 	Fitness Fitness
 	// Leaving makes leaders hand over to a follower whose host is fitter.
 	Leaving bool

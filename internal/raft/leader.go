@@ -6,8 +6,14 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
+// restingBeats is how many heartbeat intervals a resting group lets pass for each that it uses.
+const restingBeats = 3
+
 // leading is the state of a leader. It starts afresh with each term.
 type leading struct {
+	// resting means that nothing has been written for a while, and nothing but
+	// routine heartbeats has happened since the last of them.
+	resting   bool
 	termStart uint64 // the index of this term's first entry
 	// announceAt is an entry whose commit the followers should hear of at once.
 	// Otherwise they hear of commits with the next append or heartbeat.
@@ -60,6 +66,7 @@ func (n *Node) mayReconfigure() bool {
 }
 
 func (n *Node) flushLeader() {
+	n.resting = false
 	n.observeSelf()
 	n.advanceCommit()
 	if n.Accepting() {
@@ -100,6 +107,10 @@ func (n *Node) advanceCommit() {
 }
 
 func (n *Node) tickLeader(beat bool) {
+	if n.resting && n.host.Beats%restingBeats != 0 && !n.host.Leaving {
+		return
+	}
+	n.resting = false
 	n.observeSelf()
 	n.tickHandover()
 	if !beat {
@@ -117,6 +128,7 @@ func (n *Node) tickLeader(beat bool) {
 	for i := range n.peers {
 		n.watch(&n.peers[i])
 	}
+	n.resting = n.settled == n.log.last && n.peer(n.host.ID) != nil && n.Calm()
 }
 
 func (n *Node) broadcastHeartbeat() {

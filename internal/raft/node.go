@@ -200,6 +200,9 @@ func (n *Node) Routine(m *Message) bool {
 
 // Calm reports whether a Tick has left nothing for Flush to do.
 func (n *Node) Calm() bool {
+	if n.resting {
+		return true
+	}
 	for i := range n.peers {
 		if p := &n.peers[i]; p.mode != streaming || p.prod || p.standing != backend.Proven {
 			return false

@@ -270,6 +270,7 @@ func (s *Shard) tick() {
 	due := s.restless
 	if beat {
 		s.nextBeat, due = now+s.host.HeartbeatInterval(), s.ordered
+		s.host.Beats++
 	}
 	for _, r := range due {
 		r.restless = false
