@@ -16,7 +16,7 @@ import (
 )
 
 func TestAnyHostTakesWritesAndReads(t *testing.T) {
-	c := startGroup(t, 4, 3, oldBuild)
+	c := startGroup(t, 4, 3, with(oldBuild, func(c *afloat.Config) { c.RequestTimeout = time.Minute })) // speed is not the point
 	for i, id := range c.IDs()[:3] {
 		write(t, c.Host(id).Group(1), 1)
 		wantCount(t, c.Host(id%3+1).Group(1), uint64(i+1))

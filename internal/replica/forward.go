@@ -17,9 +17,9 @@ import (
 // forwarding is a proposal's passage from a follower to a leader, at either end.
 type forwarding struct {
 	// At the follower.
-	number uint64 // of its first attempt, which the answer to any attempt names
-	sentAt time.Duration
-	seq    uint64 // of the request id that this replica gave it, or 0
+	number   uint64 // of its first attempt, which the answer to any attempt names
+	resendAt time.Duration
+	seq      uint64 // of the request id that this replica gave it, or 0
 
 	// At the leader: the term that it was sent to, which is never 0.
 	term uint64
@@ -51,7 +51,8 @@ func (r *replica) forwardToLeader(p *Proposal) {
 	if !hasID(p.entry.Data) {
 		r.giveID(p)
 	}
-	p.forward.sentAt = r.shard.host.Now
+	// A resend adds to whatever made the answer slow, so a large write waits longer for it.
+	p.forward.resendAt = r.shard.host.Now + r.shard.host.ElectionTimeout*time.Duration(1+len(p.entry.Data)>>20)
 	at, _ := r.findForwarded(p.forward.number)
 	r.forwarded = slices.Insert(r.forwarded, at, p)
 

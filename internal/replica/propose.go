@@ -194,7 +194,7 @@ func (r *replica) expireProposals() {
 	}
 	s := r.shard
 	r.failProposals(ErrUnavailable, func(p *Proposal) bool { return s.host.Now-p.startedAt >= s.config.RequestTimeout })
-	r.recallForwarded(func(p *Proposal) bool { return s.host.Now-p.forward.sentAt >= s.host.ElectionTimeout })
+	r.recallForwarded(func(p *Proposal) bool { return s.host.Now >= p.forward.resendAt })
 }
 
 // failProposals ends the proposals that pick chooses.
