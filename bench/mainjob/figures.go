@@ -1,0 +1,111 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat/internal/load"
+)
+
+// figures are named like "rollout.forward.p99" and "large.migrate_s".
+type figures map[string]float64
+
+// get returns NaN for what was not measured.
+func (f figures) get(name string) float64 {
+	if v, ok := f[name]; ok {
+		return v
+	}
+	return math.NaN()
+}
+
+// worst returns the highest of one figure over some phases.
+func (f figures) worst(figure string, phases ...string) (highest float64) {
+	for _, phase := range phases {
+		highest = max(highest, f.get(phase+"."+figure))
+	}
+	return highest
+}
+
+func short(v float64) string {
+	if v >= 100 {
+		return strconv.FormatFloat(v, 'f', 0, 64)
+	}
+	return strconv.FormatFloat(v, 'g', 3, 64)
+}
+
+func milliseconds(d time.Duration) float64 { return d.Seconds() * 1000 }
+
+func (r *rig) note(name string, value float64) {
+	r.figures[r.name+"."+name] = value
+	r.line = append(r.line, name+" "+short(value))
+}
+
+func (r *rig) book(report *load.Report) {
+	var phases []string
+	for _, p := range report.Phases {
+		writes := &p.Touched
+		if writes.Count() == 0 {
+			writes = &p.Writes
+		}
+		text := p.Name
+		for i, figure := range []string{"p50", "p99", "p999", "pause"} {
+			value := [...]load.Millis{writes.Percentile(50), writes.Percentile(99), writes.Percentile(99.9), p.LongestPause}[i]
+			ms := milliseconds(time.Duration(value))
+			r.figures[r.name+"."+p.Name+"."+figure] = ms
+			text += " ///"[i:i+1] + short(ms)
+		}
+		if p.Name != between {
+			phases = append(phases, text)
+		}
+	}
+	r.line = append(phases, r.line...)
+	r.note("failed", float64(report.Total().Failed))
+	counts := r.elections.total
+	r.figures[r.name+".unplanned"] = 0
+	for _, cause := range slices.Sorted(maps.Keys(counts)) {
+		if counts[cause] > 0 {
+			r.note(cause, float64(counts[cause]))
+		}
+		if cause != "handover" {
+			r.figures[r.name+".unplanned"] += float64(counts[cause])
+		}
+	}
+}
+
+// electionCounter adds up, by cause, what each process counts since its own start.
+type electionCounter struct {
+	mu    sync.Mutex
+	seen  map[string]uint64 // by boot and cause
+	total map[string]uint64
+}
+
+// countElections looks at every host. The first look only sets the origin. A process
+// takes its count with it, so a scenario calls this before it ends one.
+func (r *rig) countElections() {
+	status, err := r.cluster.Fleet().Status(r.ctx)
+	if err != nil {
+		return // the next look makes up for it
+	}
+	c := &r.elections
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	first := c.seen == nil
+	if first {
+		c.seen, c.total = map[string]uint64{}, map[string]uint64{}
+	}
+	for _, h := range status.Hosts {
+		for cause, n := range h.Replicas.Elections {
+			if key := fmt.Sprint(h.Boot, cause); n > c.seen[key] {
+				if !first {
+					c.total[cause] += n - c.seen[key]
+				}
+				c.seen[key] = n
+			}
+		}
+	}
+}

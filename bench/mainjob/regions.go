@@ -1,0 +1,110 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/internal/local"
+	"github.com/afloat-raft/afloat/internal/wire"
+)
+
+// Hosts 1 and 2 are in one region, 3 and 4 in another, and 5 in a third.
+var roundTrips = [3][3]time.Duration{
+	{0, 30 * time.Millisecond, 80 * time.Millisecond},
+	{30 * time.Millisecond, 0, 60 * time.Millisecond},
+	{80 * time.Millisecond, 60 * time.Millisecond, 0},
+}
+
+// regions rolls five replicas over three regions. Only the hosts' traffic is
+// delayed, so each client is as if next to its group's leader. No write can take
+// less than 30 ms, nor one that host 5 leads less than 60.
+func regions(r *rig) error {
+	const hosts = 5
+	ports, release, err := local.ChoosePorts(0, hosts)
+	if err != nil {
+		return err
+	}
+	hidden, releaseHidden, err := local.ChoosePorts(0, hosts)
+	if err != nil {
+		return err
+	}
+	defer releaseHidden()
+	release() // for the cluster to take
+	o := local.Options{Hosts: hosts, Groups: 33, BasePort: ports.Base, ArgsByHost: map[afloat.HostID][]string{}}
+	for id := afloat.HostID(1); id <= hosts; id++ {
+		o.ArgsByHost[id] = []string{"--listen-raft", hidden.Host(id).Raft}
+	}
+	// The cluster checks that its ports are free, so the proxies take them only once it has done that.
+	r.background.Go(func() {
+		spec, err := fleet.Cluster{}, context.Canceled
+		for err != nil && r.sleep(10*time.Millisecond) == nil {
+			spec, err = fleet.LoadCluster(r.clusterFile())
+		}
+		for _, h := range spec.Hosts {
+			r.background.Go(func() { proxy(r.ctx, h.Raft, hidden.Host(h.ID).Raft) })
+		}
+	})
+	return inTurn(
+		func() error { return r.up(o, 0) },
+		func() error { return r.offer(1250) }, r.steady("rest"),
+		func() error { return r.drive("forward", (*fleet.Client).Forward) },
+	)
+}
+
+// proxy passes on a host's connections, delayed by the distance that their handshakes name.
+func proxy(ctx context.Context, from, to string) {
+	listener, err := net.Listen("tcp", from)
+	if err != nil {
+		return // the cluster will not come up, and say so
+	}
+	context.AfterFunc(ctx, func() { listener.Close() })
+	for {
+		caller, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer caller.Close()
+			var opening bytes.Buffer
+			hello, err := wire.ReadHello(io.TeeReader(caller, &opening))
+			if err != nil {
+				return
+			}
+			callee, err := net.Dial("tcp", to)
+			if err != nil {
+				return
+			}
+			delay := roundTrips[(hello.From-1)/2][(hello.To-1)/2] / 2
+			go relay(callee, io.MultiReader(&opening, caller), delay)
+			relay(caller, callee, delay)
+		}()
+	}
+}
+
+// relay copies with a delay, and then closes.
+func relay(to net.Conn, from io.Reader, delay time.Duration) {
+	type packet struct {
+		data []byte
+		due  time.Time
+	}
+	inFlight := make(chan packet, 4096)
+	go func() {
+		defer close(inFlight)
+		for buffer := make([]byte, 64<<10); ; {
+			n, err := from.Read(buffer)
+			if inFlight <- (packet{bytes.Clone(buffer[:n]), time.Now().Add(delay)}); err != nil {
+				return
+			}
+		}
+	}()
+	defer to.Close()
+	for p := range inFlight {
+		time.Sleep(time.Until(p.due))
+		_, _ = to.Write(p.data) // the other direction notices a broken connection
+	}
+}
