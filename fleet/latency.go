@@ -10,7 +10,7 @@ import (
 
 // Latency is what a host has measured since it started.
 type Latency struct {
-	// Commit is the time from proposal to commit, of one write from each batch that this host applied for its own clients.
+	// Commit is the time from proposal to commit, of the first write in each batch that this host led.
 	Commit Histogram `json:"commit"`
 	// Sync is the time that each sync of the log took, and SyncedBytes is what they wrote.
 	Sync        Histogram `json:"sync"`

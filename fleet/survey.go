@@ -68,6 +68,9 @@ func (c *Client) surveyAll(ctx context.Context) (*survey, error) {
 	if s.dir != nil {
 		hosts = s.dir.Hosts
 	}
+	if len(hosts) == 0 { // an agent that was given only join addresses
+		return nil, errors.New("this host has not heard from the fleet yet")
+	}
 	s.ask(ctx, c, hosts)
 	if len(s.reports) == 0 {
 		return nil, fmt.Errorf("none of the %d hosts answers; is the fleet running? %w", len(hosts), s.down[hosts[0].ID])

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/signal"
 	"runtime"
@@ -83,7 +84,13 @@ func (d *demo) run(ctx context.Context) (err error) {
 	}
 	defer d.cluster.Close()
 	defer func() { err = errors.Join(err, d.cluster.Down(context.WithoutCancel(ctx))) }()
-	d.view.say("Console: http://%s/", d.cluster.Hosts()[0].Admin)
+	// Each host has a console too, but this one is not restarted along with them.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	go serveConsole(ctx, listener, d.cluster.Fleet()) //nolint:errcheck // the demo does not depend on it
+	d.view.say("Console: http://%s/", listener.Addr())
 	d.view.say("Cluster file: %s", d.cluster.File())
 	if d.client, err = dialService(ctx, d.cluster.Spec(), ""); err != nil {
 		return err

@@ -54,7 +54,7 @@ Flags after -- are given to every host.`,
 		defer c.Close()
 		up := slices.DeleteFunc(slices.Clone(c.Hosts()), func(h fleet.Host) bool { return !c.Running(h.ID) })
 		_, port, _ := strings.Cut(up[0].Client, ":")
-		cmd.Printf("%d hosts are up, and all %d groups have a leader.\n\n", len(up), c.Spec().Groups)
+		cmd.Printf("%d hosts are up, and all %d groups have a leader.\nConsole: http://%s/\n\n", len(up), c.Spec().Groups, up[0].Admin)
 		cmd.Printf("  redis-cli -c -p %s\n  afloat status --cluster %s\n  afloat local down --dir %s\n", port, c.File(), c.Dir)
 		return nil
 	})

@@ -16,6 +16,7 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/certs"
 	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/fleet/console"
 	"github.com/afloat-raft/afloat/fleet/metrics"
 	"github.com/afloat-raft/afloat/internal/local"
 	"github.com/afloat-raft/afloat/kv"
@@ -99,6 +100,7 @@ func (s *hostSettings) mountViews(agent *fleet.Agent) {
 		scrapers = fleet.Anyone
 	}
 	metrics.Mount(agent, scrapers)
+	console.Mount(agent)
 }
 
 // drain never fails a stop: a group that found no successor holds an election instead.

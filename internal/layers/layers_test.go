@@ -117,6 +117,10 @@ func TestTheLibraryLinksNoEngineCommandLineOrWebServer(t *testing.T) {
 	forbid(t, linked, module+"/backend/flat", "github.com/spf13", "github.com/charmbracelet", "github.com/prometheus", "net/http")
 }
 
+func TestTheProgramLinksNoBrowserDriver(t *testing.T) {
+	forbid(t, list(t, "-deps", module+"/cmd/afloat"), "github.com/chromedp")
+}
+
 func TestOnlyTheNewReleaseLinksWhatIsNew(t *testing.T) {
 	novelties := append([]string{module + "/internal/wire/v2"}, engines...)
 	forbid(t, list(t, "-deps", "-tags", "afloat_v1", module+"/cmd/afloat"), novelties...)

@@ -1,0 +1,114 @@
+# Prometheus rules for a fleet that is scraped under the job name "afloat".
+# A rollout restarts hosts, copies stores and moves leaders on purpose, so each
+# rule waits for longer than that takes. Set the two latency limits for your disks.
+groups:
+  - name: afloat
+    rules:
+      # Not serving, or data at risk.
+      - alert: AfloatNoLeader
+        expr: sum by (job) (afloat_replicas_leaderless) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} replicas know no leader."
+          action: "`afloat status` names the groups, and says whether starting a host or vouching for one will do."
+      - alert: AfloatReplicaStopped
+        expr: afloat_replicas_stopped > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} have stopped for a fault."
+          action: "`afloat status` gives the reason."
+      - alert: AfloatBackendsDiffer
+        expr: afloat_mirror_mismatch > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The two backends on {{ $labels.instance }} hold different data. It will not switch."
+          action: "Do not commit. `afloat status` names the group; suspect the disk or the new backend."
+      - alert: AfloatDiskFilling
+        expr: predict_linear(afloat_store_free_bytes[1h], 4 * 3600) < 0 and afloat_store_free_bytes < afloat_store_bytes
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within four hours."
+          action: "Add space, or end a migration with `afloat storage abort`."
+
+      # Serving, with less to spare.
+      - alert: AfloatHostDown
+        expr: up{job="afloat"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          action: "Start it, or run `afloat host replace`."
+      - alert: AfloatGroupsDegraded
+        expr: sum by (job) (afloat_groups_degraded) > 0 unless max by (job) (afloat_rollout_active) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} groups have a voter that is down or behind."
+          action: "Restart no other host until `afloat status` is healthy."
+      - alert: AfloatReplicasNotProven
+        expr: afloat_replicas{standing!="proven"} > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} are still {{ $labels.standing }}."
+          action: "They catch up by themselves once their groups have a quorum. Check the host's network and disk."
+      - alert: AfloatLeadersTimingOut
+        expr: sum by (job) (increase(afloat_elections_total{cause="timeout"}[5m])) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Leaders keep falling silent."
+          action: "Look for lost packets, or a host that is short of CPU."
+      - alert: AfloatCommitsSlow
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(afloat_commit_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "One commit in a hundred takes over {{ $value | humanizeDuration }}."
+          action: "If a rollout is under way, `afloat rollout pause` shows whether that is the cause."
+      - alert: AfloatDiskSlow
+        expr: histogram_quantile(0.99, rate(afloat_sync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "One sync in a hundred on {{ $labels.instance }} takes over {{ $value | humanizeDuration }}."
+          action: "`afloat host drain` moves its leaders elsewhere."
+      - alert: AfloatApplyLagging
+        expr: afloat_apply_lag_entries > 10000
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} entries to apply."
+          action: "Its state machines do not keep up. Take a profile from /debug/pprof/profile."
+
+      # A rollout that needs its operator.
+      - alert: AfloatMirrorFailed
+        expr: afloat_mirror_stage{stage="failed"} > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The mirror on {{ $labels.instance }} has failed. The authority serves on."
+          action: "`afloat status` gives the reason."
+      - alert: AfloatRolloutHalted
+        expr: max by (job) (afloat_rollout_halted) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A change to the fleet has stopped short."
+          action: "`afloat status` says why. Mend that, and run the same command again."
+      - alert: AfloatDriverSilent
+        expr: max by (job) (afloat_rollout_active) > 0 and max by (job) (changes(afloat_rollout_beats_total[5m])) == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The command that was changing the fleet has died."
+          action: "Run it again: it goes on from where it was."
+      - alert: AfloatLevelBlocked
+        expr: sum by (job) (afloat_groups_raising) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} groups cannot raise their level."
+          action: "`afloat status` names the hosts that they wait for. Repair or replace those."
