@@ -70,6 +70,18 @@ func (s *Supervisor) Ask(release string) error {
 	return s.say(SupervisorNext + release)
 }
 
+// Restart returns a function for [Options.Restart]. It asks for the release, and
+// then calls stop, which should set the process on its way to exit.
+func (s *Supervisor) Restart(stop func()) func(release string) error {
+	return func(release string) error {
+		err := s.Ask(release)
+		if err == nil {
+			stop()
+		}
+		return err
+	}
+}
+
 func (s *Supervisor) say(line string) error {
 	if _, err := fmt.Fprintln(s.pipe, line); err != nil {
 		return fmt.Errorf("the supervisor has gone, so restart this host by hand: %w", err)

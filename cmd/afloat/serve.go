@@ -48,14 +48,7 @@ func serve(ctx context.Context, s hostSettings) error {
 	agent, err := fleet.Start(s.config, fleet.Options{
 		Cluster: s.cluster, Join: s.join, Self: s.self, Listen: s.listenAdmin,
 		OnChange: func(dir *fleet.Directory) { topology.Store(topologyOf(dir)) },
-		Releases: supervisor.Releases(),
-		Restart: func(release string) error {
-			err := supervisor.Ask(release)
-			if err == nil {
-				stop()
-			}
-			return err
-		},
+		Releases: supervisor.Releases(), Restart: supervisor.Restart(stop),
 	})
 	if err != nil {
 		return err

@@ -1,0 +1,84 @@
+// Ledger is a double-entry ledger that `afloat rollout` upgrades while it serves.
+// Each group is one book. README.md walks through the upgrade.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"net"
+	"net/http"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend/flat"
+	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/fleet/console"
+	"github.com/afloat-raft/afloat/fleet/metrics"
+)
+
+func main() {
+	file := flag.String("cluster", "cluster.json", "the cluster `file`")
+	id := flag.Uint64("id", 0, "this host's `id` in it")
+	dir := flag.String("data", "", "`folder` for its store and its books")
+	runtimeDir := flag.String("runtime-dir", "", "`folder` that outlives the process but is never restored (default: in /dev/shm)")
+	flag.Parse()
+	cluster, err := fleet.LoadCluster(*file)
+	if err == nil {
+		err = run(cluster, afloat.HostID(*id), *dir, *runtimeDir)
+	}
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(cluster fleet.Cluster, id afloat.HostID, dir, runtimeDir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return fmt.Errorf("-data: %w", err)
+	}
+	signalled, ignore := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer ignore()
+	ctx, stop := context.WithCancel(signalled)
+	defer stop()
+
+	// A rollout knows a release by its name. Here only the application differs between them.
+	release := afloat.V2(flat.Driver())
+	release.Name = version
+	supervisor := fleet.Supervised()
+	agent, err := fleet.Start(afloat.Config{
+		ID: id, Dir: filepath.Join(dir, "store"), RuntimeDir: runtimeDir, Release: release, Kinds: []afloat.Kind{bookKind(dir)},
+	}, fleet.Options{Cluster: cluster, Releases: supervisor.Releases(), Restart: supervisor.Restart(stop)})
+	if err != nil {
+		return err
+	}
+	console.Mount(agent)
+	metrics.Mount(agent, fleet.HostsToo)
+
+	listener, err := net.Listen("tcp", agent.Self().Client)
+	if err != nil {
+		return errors.Join(err, agent.Close())
+	}
+	server := &http.Server{Handler: api(agent), ReadTimeout: 10 * time.Second}
+	go func() { _ = server.Serve(listener); stop() }()
+	err = supervisor.Up()
+	if err == nil {
+		select {
+		case <-ctx.Done():
+		case <-agent.Done():
+		}
+	}
+
+	// Hand over the groups, answer what was asked, and only then stop. If either
+	// runs out of time, it costs an election or a retry, and nothing more.
+	parting, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	_ = agent.Host().Drain(parting)
+	_ = server.Shutdown(parting)
+	return errors.Join(err, agent.Err(), agent.Close())
+}
