@@ -262,8 +262,8 @@ func TestAGroupThatLostItsMajorityCanBeRecovered(t *testing.T) {
 }
 
 func TestAFollowerThatIsBehindDoesNotMakeAWriteTooOld(t *testing.T) {
-	c := startGroup(t, 3, 3, oldBuild)
-	c.WaitHealthy(1, c.IDs()...)
+	c := afloattest.Start(t, 3, oldBuild) // not in parallel: it is busy enough to slow the others
+	c.Create(1, "tally")
 	c.Kill(3)
 	const clients = 4200 // more than a group remembers
 	leader := c.Leader(1)
