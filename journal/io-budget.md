@@ -27,7 +27,7 @@ The first version (fd10efe) did well in the model. In the benchmark it had not m
 3. **Recovery.** In that run the budget fell from 96 to 13 MiB/s as the mirror was reopened. Its reads are now paced while it opens.
 4. **Pacing all of the mirror's reads**, which is how I first fixed that, charged for page-cache hits. With 4,000 groups at 50 MB/s the
    process read 380 MB/s to verify 50, and the switch had not come after 118 s. Verification now pays for the bytes that it
-   compares, and the feedback deals with the rest: 31 s.
+   compares, and the feedback deals with the rest: 31 s, with one more change (Pebble is asked its size once a second, not at each step).
 5. **1 MiB at a time** is 10 ms of a queue, and two of them look like harm at any rate. With halves (and 3, made together), 512 MiB
    on the queue took 29 s instead of 70, and the p99 was 12 ms instead of 15.
 6. **Equal steps up** were too slow to even out five hosts, since harm is rare: once 19 against 52 MiB/s after a minute. The step
