@@ -46,8 +46,9 @@ func startClients(r *run) (*clients, error) {
 	}
 	c := &clients{run: r, service: service}
 	for i := range groupCount {
-		c.ledgers = append(c.ledgers, newLedger(i, tagIn(service.Topology(), i)))
+		c.ledgers = append(c.ledgers, &ledger{group: afloat.GroupID(i + 1), tag: tagIn(service.Topology(), i), size: smallPageBytes})
 	}
+	c.ledgers[0].size = largePageBytes[r.Seed%uint64(len(largePageBytes))]
 	for _, l := range c.ledgers {
 		c.start(func(int, *rand.Rand) { c.keep(l) }, nil)
 		c.start(func(id int, random *rand.Rand) { c.operate(id, random, l, c.withRequestID) }, nil)

@@ -56,6 +56,23 @@ func wipedDisk(r *round) {
 	r.startAlone()
 }
 
+// twoWipedDisks leaves a bare majority to refill the others. A group of four would have none.
+func twoWipedDisks(r *round) {
+	wiped := r.hosts[:2]
+	if r.short {
+		wiped = wiped[:1]
+	}
+	r.short = true
+	r.kill(wiped...)
+	r.wipe()
+	for _, id := range wiped[1:] {
+		if r.ctx.Err() == nil {
+			r.must(errors.Join(r.panel(id).Flush(), os.RemoveAll(r.host(id).Data)))
+		}
+	}
+	r.start(wiped...)
+}
+
 func restoredDisk(r *round) {
 	r.keepCopy()
 	r.endure()

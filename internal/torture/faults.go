@@ -43,6 +43,7 @@ var (
 		{name: "full-disk", strike: func(r *round) { r.failingDisk(faulty.Orders{Full: true}) }},
 		{name: "failed-sync", strike: func(r *round) { r.failingDisk(faulty.Orders{FailSync: true}) }},
 		{name: "wiped-disk", strike: wipedDisk},
+		{name: "two-wiped-disks", strike: twoWipedDisks, severe: true},
 		{name: "restored-disk", strike: restoredDisk},
 		amnesiaFault,
 		{name: "flipped-bit", strike: flippedBit},
@@ -208,8 +209,8 @@ func (r *round) failingDisk(o faulty.Orders) {
 }
 
 // aftershock strikes again before the fleet has healed. It never leaves a group
-// for good without a quorum: one old disk is the most at a time, and with four
-// voters, that and a reboot are too many.
+// for good without a quorum: it adds no old disk to another, and no reboot to
+// an old disk in a group that is short of a voter.
 func (r *round) aftershock() {
 	r.linger(0, pick(r.random, []time.Duration{tick, 10 * tick, electionTimeout}))
 	r.hosts = shuffled(r.random, r.hosts)

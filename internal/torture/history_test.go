@@ -89,7 +89,7 @@ func TestALedgerTellsALostWriteFromADoubledOne(t *testing.T) {
 			t.Errorf("%d after 7 adds: the failures are %v", got, r.failures)
 		}
 	}
-	r, l := newRecord(nil, func() {}), newLedger(0, "tag")
+	r, l := newRecord(nil, func() {}), &ledger{size: smallPageBytes}
 	l.pages[3] = 10
 	earlier := l.page(3)
 	l.pages[3] = 11

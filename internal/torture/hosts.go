@@ -193,6 +193,7 @@ func (r *run) ailment(ctx context.Context, status *fleet.Status) error {
 var (
 	crashed = regexp.MustCompile(`(?m)^(panic: |fatal error: ).*`)
 	damaged = regexp.MustCompile(`.*(the replica has stopped|the mirror differs|damaged).*`)
+	stale   = regexp.MustCompile(`.*to=stale.*`)
 	// notable are the lines of a host's log that show a situation to be reached.
 	notable = map[string]string{
 		"hosts: replicas made stale": "to=stale", "hosts: replicas made unproven": "to=unproven",
@@ -202,8 +203,9 @@ var (
 	}
 )
 
-// readLogs looks through what the hosts have logged since the last time. Only one whose bits were flipped may find damage.
-func (r *run) readLogs(flipped afloat.HostID) {
+// readLogs looks through what the hosts have logged since the last time. Only one
+// whose bits were flipped may find damage, and only a rewound disk may seem old.
+func (r *run) readLogs(flipped afloat.HostID, rewound bool) {
 	for _, h := range r.cluster.Hosts() {
 		log, err := os.ReadFile(r.cluster.LogFile(h.ID))
 		r.must(err)
@@ -214,6 +216,9 @@ func (r *run) readLogs(flipped afloat.HostID) {
 		}
 		if line := damaged.Find(log); line != nil && h.ID != flipped {
 			r.fail(OneBackend, "host %d found damage that nobody did: %s", h.ID, line)
+		}
+		if line := stale.Find(log); line != nil && !rewound {
+			r.fail(Durable, "host %d lacks what it had acknowledged: %s", h.ID, line)
 		}
 		for situation, words := range notable {
 			r.reach(situation, bytes.Count(log, []byte(words)))
@@ -227,7 +232,7 @@ func (r *run) inspectAll() {
 		return
 	}
 	r.kill(r.members...)
-	r.readLogs(0)
+	r.readLogs(0, false)
 	each(r.members, func(id afloat.HostID) {
 		r.verify(id)
 		r.checked(Gated, 1)

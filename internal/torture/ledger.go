@@ -11,18 +11,18 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-const (
-	ledgerPages = 64
-	// The first group's pages are large, so that its snapshots have several chunks
-	// and a copy takes a while. They are written less often.
-	pageBytes, largePageBytes = 100, 24 << 10
-)
+const ledgerPages, smallPageBytes = 64, 100
+
+// largePageBytes are the sizes that the first group's pages may have. Its snapshots
+// have several chunks, and with the largest, a copy takes a while and log files fill.
+var largePageBytes = []int{24 << 10, 24 << 10, 24 << 10, 256 << 10}
 
 // A ledger is a counter and some pages in one group. It has a single writer, who
 // retries until there is an answer, so there is exactly one right answer to every read.
 type ledger struct {
 	group afloat.GroupID
 	tag   string
+	size  int // of a page
 	sum   int64
 	pages [ledgerPages]int64 // the sum at which each was last written, or 0
 	next  int
@@ -31,8 +31,6 @@ type ledger struct {
 	active atomic.Bool  // the group has applied an MSET
 }
 
-func newLedger(i int, tag string) *ledger { return &ledger{group: afloat.GroupID(i + 1), tag: tag} }
-
 func (l *ledger) key(name any) string { return fmt.Sprintf("{%s}ledger-%v", l.tag, name) }
 
 // page returns what a page must hold. Half of it can be compressed.
@@ -40,10 +38,7 @@ func (l *ledger) page(n int) []byte {
 	if l.pages[n] == 0 {
 		return nil
 	}
-	b := make([]byte, pageBytes)
-	if l.group == 1 {
-		b = make([]byte, largePageBytes)
-	}
+	b := make([]byte, l.size)
 	var seed [32]byte
 	copy(seed[:], fmt.Sprint(l.group, n, l.pages[n]))
 	_, _ = rand.NewChaCha8(seed).Read(b[:len(b)/2]) // it never fails
@@ -68,7 +63,7 @@ func (c *clients) keep(l *ledger) {
 	}
 	l.sum++
 	checkSum(c.record, l.key("sum"), sum, l.sum)
-	if l.group == 1 && l.sum > ledgerPages && l.sum%4 != 0 {
+	if l.size > smallPageBytes && l.sum > ledgerPages && l.sum%4 != 0 {
 		return
 	}
 	n := l.next

@@ -20,7 +20,7 @@ type round struct {
 	victim afloat.HostID
 	// flipped is the victim, if its bits were flipped.
 	flipped afloat.HostID
-	// rewound is set once a disk was wiped or restored, and short while a group may have only four voters.
+	// rewound is set once a disk was wiped or restored, and short while a group may lack a further voter.
 	rewound, short bool
 }
 
@@ -108,7 +108,7 @@ func (d *dealer) play(c change, f fault) {
 	}
 	r.dismiss()
 	r.heal()
-	r.readLogs(r.flipped)
+	r.readLogs(r.flipped, r.rewound)
 }
 
 func (r *round) coin() bool { return r.random.IntN(2) == 0 }

@@ -6,7 +6,7 @@
 // their victims and their timing; the machine decides the rest, so a seed makes a
 // failure likely to come again, and not certain.
 //
-// The faults stay within what Afloat assumes: one host at a time has an old disk.
+// The faults stay within what Afloat assumes: one host at a time has a restored disk.
 // docs/torture.md says how each promise is checked.
 package torture
 
@@ -102,7 +102,10 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	r.inspectAll()
 	stop()
 	r.operator.Wait()
-	if err := errors.Join(r.tearDown(), ctx.Err()); err != nil && !r.failed() {
+	if err = r.tearDown(); ctx.Err() != nil {
+		err = errors.Join(errors.New("the run was interrupted, so it has no verdict"), err)
+	}
+	if err != nil && !r.failed() {
 		return nil, errors.Join(err, os.RemoveAll(dir))
 	}
 	picture := r.clients.history.check(r.record)
