@@ -5,6 +5,7 @@
 #
 # DISK is the folder that loses power. SPARE, which must not, holds the runtime
 # folder and an old copy of the disk. Actions are done in order.
+# HOST_FLAGS=--trust-disk turns off the defence against old disks, to show that the check notices.
 set -eu
 bin=$1 cluster=$2 id=$3 disk=$4 spare=$5 logs=$6
 shift 6
@@ -17,7 +18,7 @@ for action; do
 		"$bin/afloat-v1" supervise --release v1="$bin/afloat-v1" --release v2="$bin/afloat" \
 			--state "$disk/release" --pidfile "$spare/host.pid" -- \
 			host --cluster "$cluster" --id "$id" --data "$disk/store" --runtime-dir "$spare/run" \
-			--insecure --keep-log 256KiB >>"$logs/host.log" 2>&1 </dev/null &
+			--insecure --keep-log 256KiB ${HOST_FLAGS-} >>"$logs/host.log" 2>&1 </dev/null &
 		echo $! >"$spare/supervisor.pid"
 		;;
 	kill) kill -KILL "$(cat "$spare/supervisor.pid")" "$(cat "$spare/host.pid")" || true ;;

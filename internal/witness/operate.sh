@@ -8,6 +8,7 @@
 #   operate.sh BIN CLUSTER_FILE RESULTS check                 read back, and print the verdict
 #
 # The stages, in order: v1 mixed migrating switched back committing committed.
+# Under any other name the operator only waits for the fleet to recover.
 # The only remedy used is the runbook's first: run the same command again.
 set -u
 bin=$1 results=$3 verb=$4
@@ -56,6 +57,13 @@ observe() {
 	done
 }
 
+# met counts the states in which hosts were last seen before they fell silent.
+met() {
+	jq -rs '. as $all | range(1; length) as $t | range(.[$t].hosts | length) as $h |
+		select($all[$t].hosts[$h][1] | not) | $all[$t - 1].hosts[$h] | select(.[1]) |
+		"hosts lost on \(.[2]), authority \(.[3]), \(.[5])"' observed | sort | uniq -c
+}
+
 begin() {
 	touch busy
 	case $1 in
@@ -72,12 +80,19 @@ end() {
 	must healthy
 	mark one "$1, no faults"
 	flock operating true
+	# A churn that a fault cut short may have dropped a mirror, and every host is to be verified.
+	if [ "$1" = migrating ]; then
+		for id in $(status '.hosts[] | select(.mirror == "") | .id'); do
+			must afloat storage migrate --host "$id" --to flat --timeout 60s
+		done
+	fi
 	case $1 in
 	mixed | migrating | switched) must afloat rollout forward --timeout 100s && must all_on v2 pebble ;;
 	back)
 		must afloat rollout back --timeout 100s && must all_on v1 flat
 		must healthy && mark one "forward again, no faults"
 		must afloat rollout forward --timeout 100s
+		mark one "before the commit"
 		;;
 	committing) must afloat rollout commit --yes --timeout 100s ;;
 	committed)
@@ -113,7 +128,8 @@ check)
 	tail --pid="$pid" -s 0.2 -f /dev/null
 	"$bin/witness" check marks <history >verdict
 	held=$?
-	head -n 70 verdict
+	met >>verdict
+	head -n 90 verdict
 	gzip -1 history
 	exit $held
 	;;
