@@ -21,5 +21,6 @@ mismatch. I cleared that flag in the start's write of `STORE`, which comes after
 3274) crashed between the two, and got a false mismatch. My tests had crashed starts, but never with a reboot and a mirror at once.
 The flag now counts only while the authority is at the record's sync number (95a60e2).
 
-**Known gap.** The mark's name includes the store's path, so that test clusters on one machine do not collide. A store that is
-run at a second path and then again at the first is vouched for by the first path's mark.
+**A wrong guess.** The mark's name includes the store's path, so that test clusters on one machine do not collide. That let a store
+which ran at a second path, and then again at the first, be vouched for by the first path's mark. Renaming the mark would have hidden
+it from the pinned old release, so a start now removes the mark that its host last left elsewhere. The old copy is then unproven.

@@ -60,6 +60,36 @@ func markPath(o *Options) string {
 	return filepath.Join(o.RuntimeDir, fmt.Sprintf("host-%d-%x.mark", o.Host, sum[:8]))
 }
 
+// latestPath is the file that names the mark that a host last ran under.
+func latestPath(o *Options) string {
+	sum := sha256.Sum256([]byte(o.Cluster))
+	return filepath.Join(o.RuntimeDir, fmt.Sprintf("host-%d-%x.latest", o.Host, sum[:8]))
+}
+
+// retireOtherMark removes the mark that this host left at another path. That one
+// would go on vouching for the copy there, while the host makes promises here.
+func retireOtherMark(o *Options) error {
+	if o.RuntimeDir == "" {
+		return nil
+	}
+	ours := filepath.Base(markPath(o))
+	latest, err := disk.ReadFile(o.RuntimeFS, latestPath(o))
+	other := filepath.Base(string(latest))
+	if other == ours {
+		return nil
+	}
+	if filepath.Ext(other) == ".mark" {
+		err = o.RuntimeFS.Remove(filepath.Join(o.RuntimeDir, other))
+	}
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = disk.ReplaceFile(o.RuntimeFS, latestPath(o), []byte(ours))
+	}
+	if err != nil {
+		return fmt.Errorf("retire the mark of another path: %w", err)
+	}
+	return nil
+}
+
 // readMark returns nil if there is no mark, or none that can be believed.
 func readMark(o *Options) (*mark, error) {
 	if o.RuntimeDir == "" {

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 )
 
 // This file has the tools for a stopped store. They obey STORE, and take its
@@ -82,8 +84,14 @@ func ForgetMark(o Options) error {
 			return err
 		}
 	}
-	if err := s.options.RuntimeFS.Remove(markPath(&s.options)); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	paths := []string{markPath(&s.options)}
+	if latest, _ := disk.ReadFile(s.options.RuntimeFS, latestPath(&s.options)); string(latest) == filepath.Base(paths[0]) {
+		paths = append(paths, latestPath(&s.options))
+	}
+	for _, path := range paths {
+		if err := s.options.RuntimeFS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return nil
 }

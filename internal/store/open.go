@@ -193,7 +193,10 @@ func (s *Store) start() error {
 		return err
 	}
 	r := s.current()
-	return s.mark.open(&s.options, mark{r.boot, s.sequence, r.generation})
+	if err := s.mark.open(&s.options, mark{r.boot, s.sequence, r.generation}); err != nil {
+		return err
+	}
+	return retireOtherMark(&s.options)
 }
 
 // recover opens the authority for writing, making it if the store is new.

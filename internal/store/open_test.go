@@ -230,9 +230,20 @@ func TestStoresThatShareAMachineHaveTheirOwnMarks(t *testing.T) {
 	r := started(t)
 	r.stopCleanly()
 	other := r.options
-	other.Dir = "/other"
+	other.Dir, other.Cluster = "/other", "another"
 	r.openAs(other)
 	r.stopCleanly()
 	r.open()
 	r.wantStanding(backend.Proven)
+}
+
+func TestAMarkDoesNotVouchOnceItsHostHasRunAtAnotherPath(t *testing.T) {
+	r := started(t)
+	r.stopCleanly()
+	other := r.options
+	other.Dir = "/other"
+	r.openAs(other)
+	r.stopCleanly()
+	r.open()
+	r.wantStanding(backend.Unproven)
 }
