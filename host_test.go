@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"go.uber.org/goleak"
 
@@ -276,4 +277,46 @@ func TestAStateMachineThatIsAheadOfItsGroupSwallowsNoWrite(t *testing.T) {
 	if err == nil && applies.Load() != 11 {
 		t.Fatal("a write was acknowledged, and never applied")
 	}
+}
+
+func TestAStateMachineWithAPastKeepsItsGroupFromBeingFoundedAgain(t *testing.T) {
+	t.Parallel()
+	var applies atomic.Int64
+	b := oldBuild
+	b.Configure = func(c *afloat.Config) {
+		sm := &durable{applies: &applies}
+		if c.ID == 3 {
+			sm.index = 10
+		}
+		c.Kinds = []afloat.Kind{oldBuild.Kinds[0], {
+			Name: "durable",
+			Open: func(afloat.GroupID) (afloat.StateMachine, uint64, error) { return sm, sm.index, nil },
+		}}
+		c.RequestTimeout = time.Second
+	}
+	c := afloattest.Start(t, 3, b)
+	for _, id := range c.IDs() {
+		_, err := c.Host(id).Create(1, "durable", 1, 2, 3)
+		check(t, err)
+	}
+	c.Create(2, "tally")
+	_, err := c.Host(1).Group(1).Propose(t.Context(), nil)
+	wantErr(t, err, afloat.ErrUnavailable, afloat.ErrNotApplied)
+}
+
+func TestALeaderThatCannotCommitStopsGrowingItsLog(t *testing.T) {
+	var stall sync.RWMutex
+	c := startGroup(t, 3, 3, with(oldBuild, func(c *afloat.Config) {
+		if c.RequestTimeout = time.Second; c.ID != 1 {
+			c.Events.Sync = func(time.Duration, int) { stall.RLock(); defer stall.RUnlock() }
+		}
+	}))
+	check(t, c.Lead(1, func(ctx context.Context, g *afloat.Group) error { return g.Transfer(ctx, 1) }))
+	g := c.Leader(1)
+	stall.Lock()
+	defer stall.Unlock()
+	_, err := g.Propose(t.Context(), nil)
+	wantErr(t, err, afloat.ErrUnknown)
+	_, err = g.Propose(t.Context(), nil)
+	wantErr(t, err, afloat.ErrNotApplied)
 }

@@ -27,4 +27,6 @@ The price: after a blackout four of five are needed, and three of three. `afloat
 - Two replicas of one group with old disks *and* no marks at once.
 - `Host.Create` on all the founders after all of them (or, if one never got past term 0, all the others) lost their disks founds the group again. Package fleet does not
   call it for a group that it knows to be founded.
+- A state machine with its own disk keeps a group from being founded again, but is not known to belong to a lost log if its host joins later, with an empty
+  store, a group that was refounded or forcibly recovered. Delete its files along with the store then.
 - A group of one or two voters cannot outvote a lost disk.

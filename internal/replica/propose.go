@@ -52,6 +52,7 @@ type proposals struct {
 	appended  []*Proposal // in this host's log, oldest first
 	forwarded []*Proposal // with the leader, by number
 
+	expired      backend.Position // of the last proposal that was given up in the log
 	pendingBytes int
 	forwarder
 }
@@ -138,9 +139,13 @@ func (r *replica) dispatch(p *Proposal) bool {
 	return true
 }
 
-// accepting reports whether this replica leads, and may append. Followers can
-// commit faster than its own disk syncs; writes then wait, rather than pile up in memory.
-func (r *replica) accepting() bool { return r.node.Accepting() && !r.shard.diskBehind() }
+// accepting reports whether this replica leads, and may append. Writes wait while
+// its own disk is behind, or they would pile up in memory; and while an expired
+// write is still not committed, or they would pile up in the log.
+func (r *replica) accepting() bool {
+	stuck := r.expired.Term == r.term && r.expired.Index > r.node.Commit()
+	return r.node.Accepting() && !r.shard.diskBehind() && !stuck
+}
 
 // passed reports whether this replica knows of all that was committed when a question was asked.
 func (r *replica) passed(question uint64) bool {
@@ -203,6 +208,9 @@ func (r *replica) failProposals(err error, pick func(*Proposal) bool) {
 		return slices.DeleteFunc(list, func(p *Proposal) bool {
 			if !pick(p) {
 				return false
+			}
+			if p.entry.Index != 0 {
+				r.expired = backend.Position{Index: p.entry.Index, Term: p.entry.Term}
 			}
 			p.ambiguous = p.ambiguous || sent
 			r.release(p)

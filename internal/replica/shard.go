@@ -145,6 +145,8 @@ func (s *Shard) Receive(m *raft.Message) {
 		r.onPull(m)
 	case m.Type == raft.MsgChunk:
 		r.onChunk(m)
+	case m.Type == raft.MsgFound && !r.machineIsNew():
+		// The group is not new to this host, whatever its store says.
 	case m.Type == raft.MsgAppend && len(m.Entries) > 0 && s.diskBehind():
 		// Dropped, so that a stalled disk cannot fill the memory. The leader will notice.
 	default:
