@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -88,6 +89,9 @@ func (r *run) tool(id afloat.HostID, args ...string) ([]byte, error) {
 
 // verify demands that a stopped store's authority is whole, and that its mirror does not contradict it.
 func (r *run) verify(id afloat.HostID) {
+	if _, err := os.Stat(r.host(id).Data); id == r.leaving && errors.Is(err, fs.ErrNotExist) {
+		return // it was wiped, and retired before it could make a new store
+	}
 	r.checked(OneBackend, 1)
 	if _, err := r.tool(id, "verify"); err != nil {
 		r.broke(OneBackend, "host %d's store does not verify: %v", id, err)
