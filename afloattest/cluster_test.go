@@ -1,0 +1,5 @@
+package afloattest_test
+
+import "testing"
+
+func TestTheExamplePasses(t *testing.T) { rehearse(t) }

@@ -1,0 +1,126 @@
+package afloat_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"math/rand/v2"
+	"os"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend/flat"
+)
+
+// tickets is a state machine that hands out numbers.
+type tickets struct{ last int }
+
+func (t *tickets) Apply(afloat.Command) []byte { t.last++; return t.Query(nil) }
+func (t *tickets) Query([]byte) []byte         { return fmt.Append(nil, t.last) }
+func (t *tickets) Restore(r io.Reader) error   { _, err := fmt.Fscan(r, &t.last); return err }
+func (t *tickets) Snapshot() func(io.Writer) error {
+	last := t.last // captured now, written while Apply goes on
+	return func(w io.Writer) error { _, err := fmt.Fprint(w, last); return err }
+}
+
+// startTickets starts hosts 1 to n in this process, and founds a group on them.
+// It returns each host's handle on that group.
+func startTickets(n afloat.HostID) (groups []*afloat.Group, stop func()) {
+	dir := must(os.MkdirTemp("", "tickets"))
+	kind := afloat.Kind{Name: "tickets", Level: 2, New: func(afloat.GroupID) afloat.StateMachine { return &tickets{} }}
+	var hosts []*afloat.Host
+	var founders []afloat.HostID
+	for id := afloat.HostID(1); id <= n; id++ {
+		founders = append(founders, id)
+		hosts = append(hosts, must(afloat.Start(afloat.Config{
+			ID: id, Dir: fmt.Sprint(dir, "/host-", id), RuntimeDir: dir + "/run",
+			Release: afloat.V2(flat.Driver()), Kinds: []afloat.Kind{kind},
+		})))
+	}
+	for _, host := range hosts {
+		for _, peer := range hosts { // Config.Peers does this where the addresses are known beforehand
+			host.SetPeer(peer.ID(), peer.Addr())
+		}
+		groups = append(groups, must(host.Create(1, "tickets", founders...)))
+	}
+	return groups, func() {
+		for _, host := range hosts {
+			host.Close()
+		}
+		os.RemoveAll(dir)
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return value
+}
+
+// Any host takes a write, and a read on any host sees it.
+func Example() {
+	ctx := context.Background()
+	groups, stop := startTickets(3)
+	defer stop()
+
+	fmt.Printf("host 2 drew ticket %s\n", must(groups[1].Propose(ctx, []byte("draw"))))
+	fmt.Printf("host 3 sees ticket %s\n", must(groups[2].Read(ctx, nil)))
+	// Output:
+	// host 2 drew ticket 1
+	// host 3 sees ticket 1
+}
+
+// A request with an id takes effect once, even if it is sent again through another host.
+func ExampleRequestID() {
+	ctx := context.Background()
+	groups, stop := startTickets(3)
+	defer stop()
+
+	draw := afloat.Request{Command: []byte("draw"), ID: afloat.RequestID{Client: rand.Uint64() | 1, Seq: 1}}
+	fmt.Printf("first attempt: %s\n", must(groups[0].Do(ctx, draw)).Data)
+	fmt.Printf("retry: %s\n", must(groups[1].Do(ctx, draw)).Data)
+	draw.ID.Seq, draw.ID.Done = 2, 2
+	fmt.Printf("next request: %s\n", must(groups[1].Do(ctx, draw)).Data)
+	// Output:
+	// first attempt: 1
+	// retry: 1
+	// next request: 2
+}
+
+// Writes that are in flight together share their syncs.
+func ExampleGroup_Submit() {
+	groups, stop := startTickets(3)
+	defer stop()
+
+	outcomes := make(chan error, 100) // with room for all, since the callback must not block
+	for range cap(outcomes) {
+		groups[0].Submit(afloat.Request{Command: []byte("draw")}, func(_ afloat.Result, err error) { outcomes <- err })
+	}
+	for range cap(outcomes) {
+		if err := <-outcomes; err != nil {
+			log.Fatal(err)
+		}
+	}
+	fmt.Printf("%s\n", must(groups[0].Read(context.Background(), nil)))
+	// Output: 100
+}
+
+// A command of a new level is refused whole until the group is raised to it.
+func ExampleGroup_Upgrade() {
+	ctx := context.Background()
+	groups, stop := startTickets(1)
+	defer stop()
+	leader, novelty := groups[0], afloat.Request{Command: []byte("draw"), Level: 2}
+
+	_, err := leader.Do(ctx, novelty)
+	fmt.Println("refused:", errors.Is(err, afloat.ErrLevel))
+	if err := leader.Upgrade(ctx, afloat.Level{Protocol: 1, App: 2}); err != nil {
+		log.Fatal(err)
+	}
+	fmt.Printf("ticket %s\n", must(leader.Do(ctx, novelty)).Data)
+	// Output:
+	// refused: true
+	// ticket 1
+}

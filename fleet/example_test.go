@@ -1,0 +1,60 @@
+package fleet_test
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"net"
+	"os"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend/flat"
+	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/kv"
+)
+
+// A fleet of one host, and an operator who asks how it is. examples/ledger is a whole application.
+func Example() {
+	ctx, dir := context.Background(), must(os.MkdirTemp("", "fleet"))
+	defer os.RemoveAll(dir)
+	// A real fleet has fixed addresses in a file, for LoadCluster, and needs no listeners.
+	raft, admin := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
+	cluster := fleet.Cluster{Groups: 8, Hosts: []fleet.Host{
+		{ID: 1, Zone: "a", Raft: raft.Addr().String(), Admin: admin.Addr().String(), Data: dir + "/store"},
+	}}
+
+	agent := must(fleet.Start(afloat.Config{
+		ID: 1, Release: afloat.V1(flat.Driver()), Kinds: []afloat.Kind{kv.Kind(1)}, RuntimeDir: dir + "/run", Listener: raft,
+	}, fleet.Options{Cluster: cluster, Listener: admin}))
+	defer agent.Close()
+
+	operator := must(fleet.NewClient(cluster, fleet.ClientOptions{}))
+	defer operator.Close()
+	if err := operator.AwaitLeaders(ctx); err != nil {
+		log.Fatal(err)
+	}
+	status := must(operator.Status(ctx))
+	fmt.Println(status.Groups.Total, "groups;", status.Progress[0].Goal)
+	fmt.Println("next:", status.Next)
+	// Output:
+	// 8 groups; v1 on flat
+	// next: run `afloat rollout forward` when a new release is installed
+}
+
+// No zone holds two replicas of a group while another holds none.
+func ExamplePlace() {
+	hosts := []fleet.Host{{ID: 1, Zone: "a"}, {ID: 2, Zone: "a"}, {ID: 3, Zone: "b"}, {ID: 4, Zone: "c"}}
+	for _, p := range fleet.Place(hosts, 2, 3) {
+		fmt.Println("group", p.Group, "is in zone a once:", p.Has(1) != p.Has(2))
+	}
+	// Output:
+	// group 1 is in zone a once: true
+	// group 2 is in zone a once: true
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return value
+}
