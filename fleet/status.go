@@ -270,16 +270,20 @@ func (s *survey) problems(sum GroupSummary) []string {
 	if unproven := s.wantsVouching(s.dir.Own); s.leads[DirectoryGroup] == nil {
 		note(len(unproven) > 0, "the directory lacks a quorum only for want of vouching: %s", listed("host", unproven))
 	}
-	var down []afloat.HostID
+	var down, restarting []afloat.HostID
 	var local []string
+	claim := cmp.Or(s.claim(), &Claim{})
 	for _, h := range s.dir.Hosts {
-		if r := s.reports[h.ID]; r == nil {
+		if r := s.reports[h.ID]; r == nil && claim.Held && claim.Working[h.ID] == PhaseRestarting {
+			restarting = append(restarting, h.ID)
+		} else if r == nil {
 			down = append(down, h.ID)
 		} else if trouble := r.trouble(); trouble != "" {
 			local = append(local, fmt.Sprintf("host %d: %s", h.ID, trouble))
 		}
 	}
 	note(len(down) > 0, "down: %s; start or replace", listed("host", down))
+	note(len(restarting) > 0, "down while the rollout restarts it: %s", listed("host", restarting))
 	problems = append(problems, local...)
 	note(sum.Degraded > 0, "%d groups have a voter that is down or behind", sum.Degraded)
 	var misplaced []afloat.GroupID

@@ -111,3 +111,9 @@ func BenchmarkStatusOf600Hosts(b *testing.B) {
 		})
 	}
 }
+
+func TestAHostThatKnowsOnlyJoinAddressesSaysSoWhenAskedForTheStatus(t *testing.T) {
+	if _, err := newClient(Cluster{}, nil, ClientOptions{}).Status(t.Context()); err == nil {
+		t.Fatal("it described a fleet that it has not heard from")
+	}
+}

@@ -38,7 +38,7 @@ type tile struct {
 	Doing string `json:"doing,omitempty"`
 	// Percent is how far its copy has come.
 	Percent int64 `json:"percent,omitempty"`
-	// Arrived means that it is where the last rollout was to take it.
+	// Arrived means that it is where the last rollout was to take it, and the driver has done with it.
 	Arrived bool `json:"arrived,omitempty"`
 }
 
@@ -88,13 +88,12 @@ func courseOf(st *fleet.Status) course {
 
 func (c course) tile(h *fleet.HostStatus) tile {
 	t := tile{ID: h.ID, Zone: h.Zone}
-	at := fleet.Goal{Release: h.Release, Backend: h.Authority}
-	if h.Up {
-		t.Runs, t.Arrived = at.String(), at == c.goal
-	}
 	phase := h.Phase
-	if !c.driven {
+	if !c.driven || phase == fleet.PhaseDone {
 		phase = ""
+	}
+	if at := (fleet.Goal{Release: h.Release, Backend: h.Authority}); h.Up {
+		t.Runs, t.Arrived = at.String(), at == c.goal && phase == ""
 	}
 	switch st, replicas := &h.Storage, &h.Replicas; {
 	case !h.Up && phase != fleet.PhaseRestarting:
@@ -107,7 +106,7 @@ func (c course) tile(h *fleet.HostStatus) tile {
 		t.Stage, t.Doing, t.Percent = copying, string(st.Stage), min(100, 100*st.DoneBytes/max(1, st.TotalBytes))
 	case phase == fleet.PhaseCopying || phase == fleet.PhaseVerifying || phase == fleet.PhaseSwitching:
 		t.Stage, t.Doing = copying, string(phase)
-	case phase != "" && phase != fleet.PhaseDone:
+	case phase != "":
 		t.Stage, t.Doing = restarting, string(phase)
 	case replicas.Stale+replicas.Unproven > 0:
 		t.Stage, t.Doing = restarting, string(fleet.PhaseCatchingUp)

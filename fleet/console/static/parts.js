@@ -11,7 +11,7 @@ export const sentence = text => text.charAt(0).toUpperCase() + text.slice(1);
 
 function scaled(n, step, units) {
   let i = 0;
-  for (; n >= step && i < units.length - 1; i++) n /= step;
+  for (; n >= 999.5 && i < units.length - 1; i++) n /= step;
   return `${Number(n.toPrecision(n < 10 ? 2 : 3))} ${units[i]}`;
 }
 
