@@ -1,0 +1,81 @@
+# The simulator: an observer outside the code, and what it found
+
+**Problem.** The core and the replica layer had never run under faults. [docs/simulator.md](../docs/simulator.md) says what
+was built; this is why, and what happened. The machine was a 32-core Xeon VM with Go 1.26, shared and overloaded, so times are rough.
+
+## Decisions
+
+- **Watch from outside.** The observer uses messages, acknowledged batches, applied commands and `Status`. It reads none of
+  the core's state, so it does not share the core's mistakes. The only addition to production code is `Shard.Usage`, for leaks.
+- **Keep every entry ever seen, as a tree.** Each knows its predecessor, membership, level and who has synced it. Log Matching,
+  "a majority had synced it" and "every voter had pinned it" then cost a lookup, where comparing logs would cost a scan at each step.
+- **A command names its attempt.** A retry has the same request id and other bytes, so "not applied" is held to the very call.
+- **Porcupine is told what became of unanswered writes**: left out if no replica applied them, else given their real result.
+  It judges order in real time; that writes run once and replicas agree is checked directly.
+- **Check rules, not only outcomes.** See the planted bugs below.
+
+A seed costs about 20 to 25 ms of CPU (10,000 took 239 CPU-seconds under the profiler). The profile is flat, but for `Status`
+growing its members, which was 28% of all allocation and is fixed.
+
+## Bugs found
+
+A seed means one run only on its commit.
+
+| seed, commit | what happened | cause | fix |
+|---|---|---|---|
+| 32406, 0659531 | no leader, after 740 terms in 40 s | A candidate took the last leader for dead. If that vote was needed and took over 20 ms, it called the election split and stood again. | a0b69f1 |
+| 8274 and 8689, 2bf563e | a replica outlived its membership | A learner was invited on an entry that was then lost. It disbelieved "removed" until the log had grown as long again. | 033b3de |
+| 3274, just after 2bf563e | a false mismatch stopped a mirror | A start lowered standings and died before it cleared `inStep`. The next expected the lowered records in the mirror. | 95a60e2 |
+
+None lost data or gave a wrong answer. I had expected many more, and so doubted the checks: hence the planted bugs.
+
+## Failures that were the simulator's own
+
+Each was traced to its cause, mended, and the same seed run again. No fault was weakened.
+
+| seeds | the mistake | commit |
+|---|---|---|
+| 5310, 6377 | It held a restored disk to a batch that was synced and never acknowledged. | 321a79b |
+| 1447 and twelve more | An injected EIO during verification is a mismatch by design. | 321a79b |
+| 4523, 8536, 14035 | A leader can send entries whose predecessor it has neither sent nor synced, even from a term that lasted one round. | 321a79b, abfc8be |
+| 7179 | The operator vouched only by the unproven replica's own, outdated configuration. | 321a79b |
+| 29295 | Damage kept a synced entry from being read back, and so from being counted. | 321a79b |
+| 21983, 651, 27823, 37902, 2510 | The last probes began while a delayed message, a restart, a stall or a repeat was still under way. | 321a79b, abfc8be, 95fd47f, d19e13d |
+| 41263 | It missed the last commit of a leader that was removed in the same round. | f31e21e |
+
+## Planted bugs
+
+I changed one line of production code at a time, 27 times, and ran seeds from 1 to 2,000. Twenty were caught, most within the
+first 50 seeds. The slowest were a switch without its proof (794), a replayed forward (233) and two changes at once (187).
+
+Seven got past. Each broke a rule that only costs an answer in a long coincidence, so I had the observer check four of those rules themselves:
+
+| planted bug | now caught by seed |
+|---|---|
+| a vote is repeated | 1 |
+| a replica is proven before its Rejoin is committed | 2 |
+| a change before the leader's first commit | 8 |
+| a late completion marks replaced entries as synced | 352, once a sync's completion could overlap later rounds |
+| a learner is promoted without the pin | 1,894, with no new check, on a later commit |
+| an unproven voter counts without having answered the pre-vote | **not caught** |
+| a vote need not name the candidate's boot | **not caught** |
+
+The scripted scenarios in `internal/raft` catch the last two.
+
+**A real miss.** The deadlock fixed in 0c44a81, in which a learner with the newest log blocks every election while one host is dead, was not
+found here. Progress was only demanded once every host was back, so I added the phase in which one stays down. With that fix undone,
+20,000 seeds still do not reach it. Its scripted test does.
+
+## Fleets
+
+`AFLOAT_LONG=1 go test ./internal/sim -run 'CostDoes|Thousand' -v -timeout 0`, on abfc8be: five replicas a group, forward, back, forward
+and commit, with no faults and about one request a group every four seconds.
+
+| hosts | groups | most replicas a host | most peers a host | messages a host and second, at rest (mean) | took |
+|---|---|---|---|---|---|
+| 60 | 400 | 34 | 48 | 552 | |
+| 600 | 4,000 | 34 | 128 | 545 | 68 s for both, 1.6 GB |
+| 1,000 | 40,000 | 200 | 532 | 3,210 | 20 min, over 12 GB |
+
+Messages follow a host's replicas, 16 a second for each, and not the fleet. Peers do grow at first, since in a small fleet the same
+hosts meet again, but never beyond four for each replica. A host's memory was not measured.
