@@ -16,6 +16,7 @@ type Group struct {
 	loop   *loop
 	leader atomic.Uint64
 	level  atomic.Pointer[Level]
+	full   atomic.Bool
 }
 
 // ID returns the group's id.
@@ -50,6 +51,10 @@ func (g *Group) Do(ctx context.Context, req Request) (Result, error) {
 // once, perhaps before it returns. done must not block. Requests in flight
 // together may take effect in any order.
 func (g *Group) Submit(req Request, done func(Result, error)) {
+	if g.full.Load() {
+		done(Result{}, ErrBusy)
+		return
+	}
 	p, err := replica.NewProposal(g.id, req, done)
 	if err == nil {
 		err = g.loop.propose(p)

@@ -53,6 +53,7 @@ func newLoop(h *Host) *loop {
 		KeepLogBytes: c.KeepLogBytes, SharedLogBytes: sharedLogBytes / int64(c.Shards),
 		Logger: c.Logger, OnCommit: c.Events.Commit,
 		OnLevel: func(group GroupID, level Level) { h.Group(group).level.Store(&level) },
+		OnFull:  func(group GroupID, full bool) { h.Group(group).full.Store(full) },
 		OnLeader: func(group GroupID, leader HostID, term uint64) {
 			h.Group(group).leader.Store(uint64(leader))
 			if c.Events.Leader != nil {

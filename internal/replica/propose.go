@@ -54,6 +54,7 @@ type proposals struct {
 
 	expired      backend.Position // of the last proposal that was given up in the log
 	pendingBytes int
+	full         bool // it has refused a write, and still has no room
 	forwarder
 }
 
@@ -70,6 +71,7 @@ func (s *Shard) Propose(p *Proposal) {
 // admit holds a proposal, or refuses it at once if too much is in flight.
 func (r *replica) admit(p *Proposal) {
 	if !r.hasRoom() {
+		r.setFull(true)
 		p.Fail(ErrBusy)
 		return
 	}
@@ -83,6 +85,14 @@ func (r *replica) admit(p *Proposal) {
 func (r *replica) hasRoom() bool {
 	used, limit := r.shard.pendingBytes, r.shard.config.MaxPendingBytes
 	return used <= limit/2 || (used <= limit && r.pendingBytes <= limit/1024)
+}
+
+// setFull tells the shard's owner, which can then refuse writes before they cost anything.
+func (r *replica) setFull(full bool) {
+	if on := r.shard.config.OnFull; on != nil && full != r.full {
+		on(r.group, full)
+	}
+	r.full = full
 }
 
 func (r *replica) charge(bytes int) {

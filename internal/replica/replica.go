@@ -98,7 +98,8 @@ func (r *replica) advance() {
 	r.loadForFollowers()
 	r.startPull()
 	r.called = [gateCount]bool{}
-	r.calm = r.pendingBytes == 0 && len(r.tasks) == 0 && r.pull == nil && len(r.served) == 0 && r.mayUseDisk()
+	r.setFull(r.full && !r.hasRoom())
+	r.calm = !r.full && r.pendingBytes == 0 && len(r.tasks) == 0 && r.pull == nil && len(r.served) == 0 && r.mayUseDisk()
 	if !r.restless && (r.node.Restless() || len(r.tasks) > 0) {
 		r.restless = true
 		r.shard.restless = append(r.shard.restless, r)
@@ -195,6 +196,7 @@ func (r *replica) abandon(err error) {
 	r.failProposals(err, func(*Proposal) bool { return true })
 	r.failReads(err, func(*waitingRead) bool { return true })
 	r.failTasks(err)
+	r.setFull(false)
 	r.cancelSnapshot()
 	r.endTransfers()
 }

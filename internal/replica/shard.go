@@ -58,6 +58,7 @@ type Config struct {
 	// These may be nil. OnLevel is given the zero level when a replica leaves.
 	OnLeader func(group backend.GroupID, leader backend.HostID, term uint64)
 	OnLevel  func(group backend.GroupID, level backend.Level)
+	OnFull   func(group backend.GroupID, full bool)
 	OnCommit func(took time.Duration)
 }
 
