@@ -63,11 +63,11 @@ func (j *hostJob) returnTo(ctx context.Context, release string) error {
 func (j *hostJob) restartOn(ctx context.Context, release string) error {
 	var boot uint64
 	if j.report != nil {
-		boot = j.report.Boot
 		if err := j.drain(ctx); err != nil {
 			_ = j.order(ctx, j.id, "undrain", order{Epoch: j.epoch})
 			return err
 		}
+		boot = j.report.Boot
 	}
 	j.emit(Event{Host: j.id, Phase: PhaseRestarting, Detail: release})
 	if j.command != nil {
@@ -106,14 +106,22 @@ func (j *hostJob) restartOn(ctx context.Context, release string) error {
 }
 
 // drain has the host give away its leaderships. That can take a while, so it
-// then looks again whether the host can be spared.
+// then looks again whether the host can be spared. It also renews the report: a
+// crash since the last one must not pass for the restart that is yet to be ordered.
 func (j *hostJob) drain(ctx context.Context) error {
 	j.enter(PhaseDraining)
 	err := retry(ctx, j.patience, func() error { return j.order(ctx, j.id, "drain", order{Epoch: j.epoch}) })
 	if err != nil {
 		return err
 	}
-	return retry(ctx, j.patience, func() error { return j.surveyOf(ctx, j.circle).spare(j.id, j.held) })
+	return retry(ctx, j.patience, func() error {
+		s := j.surveyOf(ctx, j.circle)
+		if s.reports[j.id] == nil {
+			return fmt.Errorf("host %d does not answer", j.id)
+		}
+		j.report = s.reports[j.id]
+		return s.spare(j.id, j.held)
+	})
 }
 
 func (j *hostJob) awaitCaughtUp(ctx context.Context) error {
