@@ -183,14 +183,14 @@ func (s Second) merged(o Second) Second {
 func (r *Report) WriteText(w io.Writer) error {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "phase\tseconds\twrites\tp50\tp99\ttouched p99\ttouched p99.9\tlongest pause\tread p99\telections\tfailed\tlate p99\t")
+	fmt.Fprintln(table, "phase\tseconds\twrites\tp50\tp99\tp99.9\ttouched p99\ttouched p99.9\tlongest pause\tread p99\telections\tfailed\tlate p99\t")
 	total, rows := r.Total(), slices.Clone(r.Phases)
 	if len(rows) != 1 {
 		rows = append(rows, total)
 	}
 	for _, p := range rows {
-		fmt.Fprintf(table, "%s\t%.1f\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t\n",
-			p.Name, p.Seconds, p.Writes.Count(), cell(&p.Writes, 50), cell(&p.Writes, 99), cell(&p.Touched, 99),
+		fmt.Fprintf(table, "%s\t%.1f\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t\n",
+			p.Name, p.Seconds, p.Writes.Count(), cell(&p.Writes, 50), cell(&p.Writes, 99), cell(&p.Writes, 99.9), cell(&p.Touched, 99),
 			cell(&p.Touched, 99.9), p.LongestPause, cell(&p.Reads, 99), p.Elections, p.Failed, cell(&p.Late, 99))
 	}
 	_ = table.Flush() // a strings.Builder cannot fail

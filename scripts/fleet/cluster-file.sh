@@ -1,0 +1,14 @@
+#!/bin/bash
+# Prints a cluster file for the given machines, which are dealt in turn to five zones.
+# Host N is on the Nth address. To put several hosts on a machine, repeat the whole list:
+# with a multiple of five machines, those that share one also share a zone.
+set -eu
+[ $# -ge 3 ] || { echo "usage: [BASE_PORT=10000] $0 NAME GROUPS ADDRESS..." >&2; exit 2; }
+
+jq -n --arg name "$1" --argjson groups "$2" --argjson base "${BASE_PORT:-10000}" '{
+	name: $name, groups: $groups, insecure: true,
+	hosts: [$ARGS.positional | to_entries[] | ($base + 3 * .key) as $port | {
+		id: (.key + 1), zone: "abcde"[.key % 5:.key % 5 + 1],
+		raft: "\(.value):\($port)", client: "\(.value):\($port + 1)", admin: "\(.value):\($port + 2)"
+	}]
+}' --args "${@:3}"

@@ -1,0 +1,44 @@
+#!/bin/bash
+# Starts or harms one host, on its own machine. It takes from the environment:
+#   BIN      the folder with afloat and afloat-v1
+#   CLUSTER  the cluster file
+#   STORES   a folder on the disk under test
+#   RESULTS  a folder for logs
+#   HOST_FLAGS, if set, for `afloat host`
+set -eu
+[ $# -ge 2 ] || { echo "usage: $0 ID start|kill|reboot|pause|resume|stop|measure..." >&2; exit 2; }
+id=$1
+home=$STORES/host-$id
+runtime=/dev/shm/afloat-$(basename "$CLUSTER" .json)-$id
+
+alive() { [ -e "/proc/$1/exe" ]; }
+
+# The supervisor leads a process group, so that one signal reaches it and the host.
+signal() {
+	local leader
+	leader=$(cat "$runtime/supervisor" 2>/dev/null) && alive "$leader" || return 0
+	kill "-$1" -- "-$leader"
+	case $1 in KILL | TERM) while pgrep -g "$leader" -r R,S,D,T >/dev/null; do sleep 0.05; done ;; esac
+}
+
+start() {
+	mkdir -p "$home" "$runtime"
+	# shellcheck disable=SC2086 # HOST_FLAGS are words
+	setsid "$BIN/afloat" supervise --release "v1=$BIN/afloat-v1" --release "v2=$BIN/afloat" --state "$home/release" \
+		--up-timeout 10m -- host --cluster "$CLUSTER" --id "$id" --data "$home/store" --runtime-dir "$runtime/marks" \
+		${HOST_FLAGS:-} </dev/null >>"$RESULTS/host-$id.log" 2>&1 &
+	echo $! >"$runtime/supervisor"
+}
+
+for action in "${@:2}"; do
+	case $action in
+	start) start ;;
+	kill) signal KILL ;;
+	reboot) signal KILL && rm -rf "$runtime" ;; # a reboot empties tmpfs, so nothing vouches for the disk
+	pause) signal STOP ;;
+	resume) signal CONT ;;
+	stop) signal TERM && rm -rf "$runtime" ;;
+	measure) echo "$(date +%s) $(du -sB1 "$home" | cut -f1)" | tee -a "$RESULTS/host-$id.du" ;;
+	*) echo "$0: no action $action" >&2 && exit 2 ;;
+	esac
+done
