@@ -112,3 +112,24 @@ func TestACandidateWaitsForTheVoteOfALastLeaderThatIsAlive(t *testing.T) {
 	w.deliver(w.heldOf(MsgVoteReply)...)
 	w.expect(w.at(2).Leads() && w.at(2).Term() == term, "it wins the term that it stood for")
 }
+
+func TestARestingGroupKeepsItsLeaderAndReplacesItAsFastAsABusyOne(t *testing.T) {
+	for phase := range restingBeats {
+		w := newWorld(t, 5)
+		w.elect(1)
+		beats := func(n int) {
+			for range n {
+				for _, m := range w.members {
+					m.host.Beats++
+				}
+				w.pass(100 * time.Millisecond)
+			}
+		}
+		beats(50 + phase)
+		w.at(1).Tick(true)
+		w.expect(w.at(1).Leads() && w.at(1).term == 1, "rest causes no election")
+		w.only(2, 3, 4, 5)
+		beats(12)
+		w.expect(w.leader() > 1 && w.at(w.leader()).term == 2, "the next term has a leader")
+	}
+}

@@ -106,3 +106,56 @@ func TestAReplicaIsToldOfItsRemovalOnlyOnceThatIsCommitted(t *testing.T) {
 	w.beat(1)
 	w.expect(w.at(3).Removed() != 0, "and then goes")
 }
+
+func TestAPinIsReportedOnlyOnceItIsSynced(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.at(3).stalled = true
+	w.at(1).ProposeLevel(levelTwo)
+	w.beat(1)
+	w.at(3).syncOne() // the proposal, and not yet the floor
+	w.beat(1)
+	w.expect(w.at(3).Levels().Pending == levelTwo && slices.Equal(w.at(1).Status().Blockers, []id{3}), "it still blocks")
+}
+
+func TestALearnerIsPromotedOnlyOnceItHasPinnedTheLevel(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.wipe(4)
+	_, _ = w.change(1, Change{Add: []id{4}})
+	w.beat(1)
+	w.at(4).stalled = true
+	w.at(1).ProposeLevel(levelTwo)
+	w.beat(1)
+	w.expect(w.at(1).Levels().Active == levelTwo && w.at(1).healthy(w.at(1).peer(4)), "it looks caught up, and has not pinned")
+	progress, _ := w.change(1, Change{Promote: []id{4}})
+	w.expect(progress == Waiting && w.at(1).peer(4).role == backend.Learner, "it is not promoted")
+	w.at(4).stalled = false
+	progress, _ = w.change(1, Change{Promote: []id{4}})
+	w.expect(progress == Done, "and then it is")
+}
+
+func TestASnapshotCarriesItsLevelAndIsPinnedBeforeItIsStored(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.at(1).ProposeLevel(levelTwo)
+	w.beat(1)
+	header := w.at(1).HeaderAt(w.at(1).commit)
+	header.Blob, header.Size = 1, 1
+	offer := Message{Type: MsgSnapshot, From: 1, To: 4, Term: 1, Data: backend.AppendSnapshot(nil, &header)}
+	w.only()
+	w.wipe(4)
+	w.runOldRelease(4)
+	w.deliver(offer)
+	w.expect(w.at(4).Offer() == nil, "the old release does not take it")
+
+	joiner := w.at(4)
+	joiner.supports = levelTwo
+	w.restart(4)
+	w.deliver(offer)
+	joiner.Install(*joiner.Offer())
+	var first Write
+	joiner.TakeWrite(&first)
+	w.expect(joiner.Levels() == w.at(1).Levels(), "it has the level that the log would have given")
+	w.expect(first.Pin == levelTwo && first.Update.State.Snapshot.Levels.Active == levelTwo, "its first write has the floor and the level")
+}

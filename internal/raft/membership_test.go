@@ -16,3 +16,21 @@ func TestALearnerIsInvitedOnlyOnceItsEntryIsCommitted(t *testing.T) {
 	w.deliver(Message{Type: MsgMissing, From: 4, To: 1})
 	w.expect(len(w.heldOf(MsgInvite)) == 1, "it is invited after the commit")
 }
+
+func TestMembersChangeOneAtATimeAndOnlyAfterTheLeadersFirstCommit(t *testing.T) {
+	w := newWorld(t, 5)
+	w.elect(1)
+	w.at(1).becomeFollower(0)
+	w.alsoHold(MsgAppend)
+	w.elect(2)
+	progress, _ := w.at(2).ChangeMembers(Change{Add: []id{6}})
+	w.expect(progress == Waiting, "a new leader waits")
+
+	w.heal()
+	w.beat(2)
+	w.alsoHold(MsgAppend)
+	first, _ := w.at(2).ChangeMembers(Change{Remove: []id{5}})
+	second, _ := w.at(2).ChangeMembers(Change{Remove: []id{4}})
+	w.expect(first == Appended && second == Waiting, "the second change waits for the first")
+	w.expect(len(w.at(2).members) == 4, "the first counts before it is committed or applied")
+}

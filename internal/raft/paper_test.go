@@ -115,6 +115,18 @@ func TestAVoteIsNotSentBeforeItIsSynced(t *testing.T) {
 	w.expect(w.at(1).Leads(), "and then ends")
 }
 
+func TestAnEarlierWritesSyncDoesNotReleaseAVote(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.at(3).stalled = true
+	w.propose(1, "x")
+	w.only(2, 3)
+	w.campaign(2)
+	w.at(3).syncOne() // the entry
+	w.settle()
+	w.expect(w.at(3).vote == 2 && w.at(2).role == candidate, "the vote still waits for its own")
+}
+
 func TestALateSyncDoesNotVouchForTheEntriesThatReplacedIts(t *testing.T) {
 	w := newWorld(t, 3, []uint64{1}, []uint64{1}, []uint64{1})
 	w.only()

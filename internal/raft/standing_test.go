@@ -179,3 +179,51 @@ func TestAGroupIsFoundedOnlyWhenEveryFounderSaysItIsNew(t *testing.T) {
 	w.pass(5 * time.Second)
 	w.expect(w.leader() <= 1 && w.at(2).standing == backend.Stale, "two wiped founders do not found it again")
 }
+
+func TestAStaleReplicaGrantsNoVote(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.wipe(2)
+	w.only()
+	for _, request := range []Type{MsgPreVote, MsgVote} {
+		w.deliver(Message{Type: request, From: 3, To: 2, Term: 2, Boot: w.at(3).boot, Index: 1, LogTerm: 1})
+	}
+	answers := slices.Concat(w.heldOf(MsgPreVoteReply), w.heldOf(MsgVoteReply))
+	w.expect(len(answers) == 2 && answers[0].Reject && answers[1].Reject, "it refuses both, though it is asked without a pre-vote")
+}
+
+func TestARejoinOfAnEarlierBootProvesNothing(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.wipe(2)
+	w.beat(1)
+	w.expect(w.at(2).standing == backend.Proven, "it heals the first time")
+
+	w.wipe(2)
+	w.only(1, 2)
+	w.beat(1)
+	w.expect(w.at(2).commit == w.at(1).commit && w.at(2).standing == backend.Stale, "the old entry, met again, does not heal it")
+}
+
+// The votes are from boots that answered this boot's pre-vote, so nothing but the boot that they name tells them apart.
+func TestAVoteForAnEarlierBootIsNotCounted(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(2)
+	w.at(2).becomeFollower(0)
+	w.at(1).stalled = true // so it will forget that it stood
+	w.alsoHold(MsgVoteReply)
+	w.campaign(1)
+	votes, term := w.heldOf(MsgVoteReply), w.at(1).term
+
+	w.restart(1)
+	w.at(1).stalled = false
+	w.only()
+	w.campaign(1)
+	for _, vote := range votes {
+		vote.Type, vote.Token = MsgPreVoteReply, w.at(1).boot
+		w.deliver(vote)
+	}
+	w.expect(len(votes) == 2 && w.at(1).role == candidate && w.at(1).term == term, "it stands for the same term")
+	w.deliver(votes...)
+	w.expect(!w.at(1).Leads(), "the votes for its earlier boot do not elect it")
+}
