@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -158,6 +159,9 @@ func (r *round) flip(words string) {
 		return
 	}
 	path := pick(r.random, paths)
+	if r.coin() { // small snapshots are soon replaced, and their damage with them
+		path = slices.MaxFunc(paths, func(a, b string) int { return len(contents[a]) - len(contents[b]) })
+	}
 	b := contents[path]
 	used := len(strings.TrimRight(string(b), "\x00")) // files are made ahead of their use
 	at := r.random.IntN(max(1, used))
