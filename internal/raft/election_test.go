@@ -113,23 +113,37 @@ func TestACandidateWaitsForTheVoteOfALastLeaderThatIsAlive(t *testing.T) {
 	w.expect(w.at(2).Leads() && w.at(2).Term() == term, "it wins the term that it stood for")
 }
 
+// idle passes heartbeat intervals as a shard does when it has nothing else to do: without a Flush.
+func (w *world) idle(beats int) (heartbeats int) {
+	for range beats {
+		for _, m := range w.members {
+			m.host.Now += m.host.HeartbeatInterval()
+			m.host.Beats++
+			m.Tick(true)
+		}
+		for host := range id(len(w.members)) { // the leader first, and then the replies
+			w.at(host + 1).host.Outbox.Drain(func(to id, messages []Message) {
+				for i := range messages {
+					if messages[i].Type == MsgHeartbeat {
+						heartbeats++
+					}
+					w.at(to).Step(&messages[i])
+				}
+			})
+		}
+	}
+	return heartbeats
+}
+
 func TestARestingGroupKeepsItsLeaderAndReplacesItAsFastAsABusyOne(t *testing.T) {
 	for phase := range restingBeats {
 		w := newWorld(t, 5)
 		w.elect(1)
-		beats := func(n int) {
-			for range n {
-				for _, m := range w.members {
-					m.host.Beats++
-				}
-				w.pass(100 * time.Millisecond)
-			}
-		}
-		beats(50 + phase)
-		w.at(1).Tick(true)
-		w.expect(w.at(1).Leads() && w.at(1).term == 1, "rest causes no election")
+		w.idle(20 + phase)
+		w.expect(w.idle(10*restingBeats) == 10*4, "it rests")
+		w.expect(w.at(1).Leads() && w.at(5).leader == 1 && w.at(5).term == 1, "rest causes no election")
 		w.only(2, 3, 4, 5)
-		beats(12)
+		w.pass(1200 * time.Millisecond)
 		w.expect(w.leader() > 1 && w.at(w.leader()).term == 2, "the next term has a leader")
 	}
 }
