@@ -230,7 +230,10 @@ func TestLevelTwoIsRefusedWholeUntilEveryVoterHasPinnedIt(t *testing.T) {
 
 func TestARestartedLeaderWhoseStateMachineLagsServesNoRead(t *testing.T) {
 	c := startGroup(t, 3, 3, oldBuild)
-	write(t, c.Leader(1), 5)
+	for range 5 { // large, so that they are applied in several turns, with room for a read between
+		_, err := c.Leader(1).Propose(t.Context(), make([]byte, 1<<20))
+		check(t, err)
+	}
 	for _, id := range c.IDs() {
 		c.Kill(id)
 	}

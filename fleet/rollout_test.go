@@ -169,14 +169,20 @@ func TestASupersededDriverCannotAct(t *testing.T) {
 	stale, err := f.head(f.ctx)
 	f.must(err)
 	successor := f.newClient(ClientOptions{Lease: 100 * time.Millisecond})
+	isFenced := func() {
+		for _, what := range []string{"drain", "restart", "storage/migrate", "group/change", "upgrade"} {
+			f.mustFail(f.order(f.ctx, host, what, order{Epoch: stale.Claim.Epoch, Release: "v2"}), ErrSuperseded)
+		}
+	}
 	for err = ErrClaimed; errors.Is(err, ErrClaimed); {
 		err = successor.Back(f.ctx, Rollout{})
 	}
 	f.must(err)
-
-	for _, what := range []string{"drain", "restart", "storage/migrate", "group/change", "upgrade"} {
-		f.mustFail(f.order(f.ctx, host, what, order{Epoch: stale.Claim.Epoch, Release: "v2"}), ErrSuperseded)
-	}
+	isFenced()
+	f.must(successor.drive(f.ctx, "back", Goal{}, nil, func(context.Context, *driver) error {
+		isFenced() // also while the claim is held again
+		return nil
+	}))
 	f.mustFail(thaw(), ErrSuperseded)
 	f.expectAll("v1", "flat", "")
 	if n := f.restartCount(); n != 0 {

@@ -35,6 +35,9 @@ func TestQueuedWritesShareOneSyncAndCompleteInOrderAfterTheMark(t *testing.T) {
 	if want := []string{"Apply", "Sync", "mark", "a", "b", "c"}; !slices.Equal(events, want) {
 		t.Fatalf("got %v, want %v", events, want)
 	}
+	if found, err := readMark(&r.Store.options); err != nil || found.sequence != r.authority.Sequence() {
+		t.Fatalf("the mark is %+v, and does not cover the batch: %v", found, err)
+	}
 }
 
 func TestAFailedSyncIsNeitherAcknowledgedNorRetried(t *testing.T) {
