@@ -6,7 +6,7 @@ GO ?= go
 TOOL := $(GO) tool -modfile=tools/go.mod
 MODULE := github.com/afloat-raft/afloat
 
-.PHONY: build demo test test-full check format lint api api-baseline vuln bench mutants clean
+.PHONY: build demo test test-full check format lint api api-baseline vuln bench fuzz mutants clean
 
 build: ## bin/afloat, the new release, and bin/afloat-v1, the old one
 	CGO_ENABLED=0 $(GO) build -o bin/afloat ./cmd/afloat
@@ -52,6 +52,14 @@ vuln:
 
 bench: build ## the comparison with other libraries; writes bench/out/summary.json
 	$(MAKE) -C bench
+
+FUZZTIME ?= 10s
+fuzz: ## fuzz every decoder, each for FUZZTIME
+	@grep -r --include='*_test.go' -o '^func Fuzz[A-Za-z0-9]*' . | sort | while IFS=': ' read -r file _ target; do \
+		echo "$$(dirname $$file) $$target"; \
+		out=$$($(GO) test -C $$(dirname $$file) -run '^$$' -fuzz "^$$target$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 1s 2>&1) || { echo "$$out"; exit 1; }; \
+		echo "$$out" | grep 'execs:' | tail -n 1; \
+	done
 
 mutants: ## plant known bugs one at a time, and see each one caught
 	$(MAKE) -C mutants

@@ -3,6 +3,8 @@ package fleet
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
@@ -102,6 +104,19 @@ func FuzzFiles(f *testing.F) {
 			if err := c.draft().validate(); err != nil {
 				t.Fatalf("a valid cluster file founds an invalid directory: %v", err)
 			}
+		}
+	})
+}
+
+func FuzzAdminBodies(f *testing.F) {
+	f.Add([]byte(`{"epoch":1,"boot":"7","group":2,"add":[4]}`))
+	f.Add(newRegistry().Query(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = parseHead(data)
+		r := httptest.NewRequestWithContext(t.Context(), "POST", "/v1/drain", bytes.NewReader(data))
+		r.Header.Set("Content-Type", "application/json")
+		if err := readBody(r, maxOrderBytes, new(order)); err != nil && !errors.Is(err, ErrRefused) {
+			t.Fatalf("a bad order would be sent again: %v", err)
 		}
 	})
 }

@@ -370,3 +370,19 @@ func FuzzReadAnswer(f *testing.F) {
 		}
 	})
 }
+
+func FuzzTopology(f *testing.F) {
+	f.Add([]byte(`{"groups":[{"id":1,"members":[1,2],"leader":2},{"id":2}],"hosts":{"1":"a:1"}}`), uint16(Slots-1))
+	f.Fuzz(func(t *testing.T, data []byte, slot uint16) {
+		a := answer{reply: Reply{Value: data}}
+		topology, err := a.topology()
+		if err != nil {
+			return
+		}
+		for _, host := range topology.leaderFirst(topology.Groups[topology.IndexOf(int(slot%Slots))]) {
+			if topology.Hosts[host] == "" {
+				t.Fatalf("host %d has no address to be sent to", host)
+			}
+		}
+	})
+}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/backend/backendtest"
+	"github.com/afloat-raft/afloat/backend/internal/roster"
 	"github.com/afloat-raft/afloat/disk"
 )
 
@@ -196,6 +197,26 @@ func FuzzWalk(f *testing.F) {
 		})
 		if err != nil && !errors.Is(err, backend.ErrDamaged) {
 			t.Fatal(err)
+		}
+	})
+}
+
+// FuzzRecords loads a record whose checksum is good, after a group's state.
+func FuzzRecords(f *testing.F) {
+	state := backend.AppendState(nil, &backend.State{Group: 7})
+	f.Add(stateKey(7), state)
+	f.Add(entryKey(7, 1), []byte{})
+	f.Add(headKey, []byte{1, 2, 3})
+	f.Fuzz(func(t *testing.T, key, body []byte) {
+		b := &instance{roster: roster.Roster{}, garbage: map[backend.GroupID]struct{}{}}
+		check(t, b.loadRecord(stateKey(7), state))
+		if b.loadRecord(key, body) != nil {
+			return
+		}
+		for group, r := range b.roster {
+			if r.Group != group || r.Last-r.Base.Index > 1 {
+				t.Fatalf("one record made %+v of group %d", r, group)
+			}
 		}
 	})
 }

@@ -2,9 +2,13 @@ package pebble
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/afloat-raft/afloat/backend"
 )
@@ -41,4 +45,30 @@ func FuzzKeys(f *testing.F) {
 			t.Fatalf("%v does not survive encoding", h)
 		}
 	})
+}
+
+// FuzzRun reads a value that Pebble's own checksums would pass.
+func FuzzRun(f *testing.F) {
+	f.Add(backend.AppendEntry(backend.AppendEntry(nil, &backend.Entry{Index: 1, Term: 3, Data: []byte("hi")}), &backend.Entry{Index: 2}), uint16(2))
+	db := must(pebble.Open("", &pebble.Options{FS: vfs.NewMem()}))
+	defer db.Close()
+	f.Fuzz(func(t *testing.T, value []byte, count uint16) {
+		batch := db.NewIndexedBatch()
+		defer batch.Close()
+		check(t, batch.Set(run{7, 1, count}.key(), value, nil))
+		it := must(batch.NewIter(nil))
+		defer it.Close()
+		entries, err := readEntries(it, 7, 1, 2, 1<<30)
+		if !errors.Is(err, backend.ErrDamaged) && (len(entries) != 2 || entries[0].Index != 1 || entries[1].Index != 2) {
+			t.Fatalf("got %v, %v", entries, err)
+		}
+	})
+}
+
+// An upgrade of Pebble must not raise its format by itself: the release before could not open the store again.
+func TestPebblesOwnFormatIsFrozen(t *testing.T) {
+	l, _ := simLogs(t, small)
+	if got := l.Backend.(*instance).db.FormatMajorVersion(); got != 24 {
+		t.Fatalf("the format is %d", got)
+	}
 }

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/backend/flat"
+	files "github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/store"
+)
+
+// blank is a state machine that keeps nothing.
+type blank struct{}
+
+func (blank) Apply(Command) []byte            { return nil }
+func (blank) Query([]byte) []byte             { return nil }
+func (blank) Snapshot() func(io.Writer) error { return func(io.Writer) error { return nil } }
+func (blank) Restore(io.Reader) error         { return nil }
+
+var blankKind = Kind{Name: "blank", New: func(backend.GroupID) StateMachine { return blank{} }}
+
+// inline is a shard's world on one goroutine, where nobody listens.
+type inline struct{ posted []func() }
+
+func (*inline) Send(backend.HostID, []raft.Message) {}
+func (e *inline) Post(f func())                     { e.posted = append(e.posted, f) }
+func (e *inline) Background(job Job)                { job.Run(); e.Post(job.Finish) }
+
+func (e *inline) Apply(jobs []Job) {
+	for _, job := range jobs {
+		e.Background(job)
+	}
+}
+
+func (e *inline) round(s *Shard) {
+	s.Advance(s.clock + 20*time.Millisecond)
+	posted := e.posted
+	e.posted = nil
+	for _, f := range posted {
+		f()
+	}
+	s.Flush()
+	s.store.Flush()
+}
+
+// FuzzNoMessageMakesAShardPanic is for what this layer reads itself: forwarded
+// writes, invitations, and snapshots on their way. Group 1 is led here, and group 2 by host 2.
+func FuzzNoMessageMakesAShardPanic(f *testing.F) {
+	for seed := range uint64(20) {
+		f.Add(seed, []byte{0, 'x'})
+	}
+	f.Fuzz(func(t *testing.T, seed uint64, data []byte) {
+		st, err := store.Open(store.Options{
+			Dir: "/data", Host: 1, FS: files.NewSim(1), Drivers: []backend.Driver{flat.Driver(flat.SegmentBytes(4 << 10))},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer st.Close()
+		env, random := &inline{}, rand.New(rand.NewPCG(seed, 0))
+		s := NewShard(Config{
+			Host: 1, Boot: 1, Protocol: 2, Kinds: []Kind{blankKind}, Logger: slog.New(slog.DiscardHandler),
+			ElectionTimeout: time.Second, RequestTimeout: time.Second, MaxPendingBytes: 1 << 20, KeepLogBytes: 1,
+		}, env, st)
+		if err := s.Create(1, blankKind.Name, []backend.HostID{1}); err != nil {
+			t.Fatal(err)
+		}
+		for range 200 {
+			env.round(s)
+			m := nonsense(random, data)
+			s.Receive(&m)
+		}
+	})
+}
+
+func nonsense(random *rand.Rand, data []byte) raft.Message {
+	small := func() uint64 { return []uint64{0, 0, 1, 1, 1, 2, random.Uint64N(200), 1<<64 - 1}[random.IntN(8)] }
+	types := []raft.Type{raft.MsgInvite, raft.MsgSnapshot, raft.MsgChunk, raft.MsgForwardReply, raft.MsgPull, raft.MsgForward}
+	i := random.IntN(len(types))
+	m := raft.Message{
+		Type: types[i], Group: backend.GroupID(2 - i/4), From: 2, Term: 1, Kind: blankKind.Name, Data: data,
+		Boot: small(), Token: small(), Index: small(), LogTerm: small(), Commit: small(),
+		Entries: []backend.Entry{{Kind: backend.EntryKind(random.IntN(10)), Level: backend.FirstLevel, Data: data}},
+	}
+	if m.Type == raft.MsgSnapshot {
+		m.Data = backend.AppendSnapshot(nil, &backend.Snapshot{
+			Position: backend.Position{Index: small(), Term: 1}, Members: backend.Membership{{Host: 2, Role: backend.Voter}},
+			Blob: small(), Size: int64([]uint64{uint64(len(data)), small()}[random.IntN(2)]), Sum: sha256.Sum256(data),
+		})
+	}
+	return m
+}
+
+func FuzzSnapshotStream(f *testing.F) {
+	f.Add([]byte("\x0c\x00\x01\x05\x01\x00\x01\x01\x02\x01\x01\x01xrest"))
+	f.Add([]byte("\xff\xff\xff\xff\xff\xff\xff\x7f"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		m := machine{sm: blank{}}
+		header := backend.Snapshot{Position: backend.Position{Index: 9}, Size: int64(len(data))}
+		if err := m.restore(&header, bytes.NewReader(data)); (err == nil) != (m.applied == header.Index) {
+			t.Fatalf("it has applied %d after %v", m.applied, err)
+		}
+	})
+}
