@@ -87,10 +87,10 @@ func (h *host) neededToVouch() bool {
 }
 
 // paysThePrice reports whether, with a lost disk or a dead host among them, too few voters count
-// in a configuration that some replica goes by.
+// in a configuration that some member goes by.
 func (g *group) paysThePrice() bool {
 	for _, h := range g.world.hosts {
-		if h.running != nil && h.standing(g) != backend.Stale {
+		if h.running != nil && h.standing(g) != backend.Stale && isMember(g.head().members, h.id) {
 			st, _ := h.running.shard.Status(g.id)
 			if members := membersOf(&st); g.tooFewCount(members, backend.Incoming) || g.tooFewCount(members, backend.Outgoing) {
 				return true
@@ -218,8 +218,12 @@ func (g *group) amiss() error {
 // finish makes the last checks of a cluster that has healed.
 func (w *world) finish() {
 	// A repeat of a write that is still on its way could rightly overload a leader.
+	patience := requestTimeout
+	if w.lastLateAt+requestTimeout/10 > w.now { // a delayed message is a fault that has not ended
+		patience = healingTime
+	}
 	w.pass(max(0, w.lastLateAt-w.now) + 2*w.latency + 2*w.roundGap)
-	w.await(healingTime, w.amiss)
+	w.await(patience, w.amiss)
 	for _, g := range w.groups {
 		w.probe(g)
 	}

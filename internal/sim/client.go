@@ -211,7 +211,7 @@ func (w *world) read(g *group, h *host) *operation {
 		op.ended, op.err = true, replica.ErrStopped
 		return op
 	}
-	committed, situation := g.commit(), "read on a follower"
+	began, committed, situation := w.now, g.commit(), "read on a follower"
 	if g.leader() == p {
 		situation = "read on a leader"
 	}
@@ -223,6 +223,9 @@ func (w *world) read(g *group, h *host) *operation {
 		}
 		if result.Index < committed {
 			w.fail("host %d answered a read of group %d at %d, when %d was committed before it", p.id, g.id, result.Index, committed)
+		}
+		if g.confirmedAt < began && !g.hadSoleVoter {
+			w.fail("host %d answered a read of group %d, and no heartbeat was answered after it arrived", p.id, g.id)
 		}
 		if r := p.stored[g.id]; r.Kind != "" && r.Standing == backend.Stale {
 			w.fail("host %d answered a read of group %d, and is stale", p.id, g.id)

@@ -28,6 +28,11 @@ type group struct {
 	images    map[uint64]image    // the state after each command
 	// rejoinedAt has, for each host, when its last committed Rejoin entry was made.
 	rejoinedAt map[backend.HostID]time.Duration
+	// countedAt has, for each host, when it last said that it is not stale.
+	countedAt map[backend.HostID]time.Duration
+	// confirmedAt is when a heartbeat was last answered. A sole voter needs no answer to serve a read.
+	confirmedAt  time.Duration
+	hadSoleVoter bool
 	// blobLevels has the level of each snapshot that was offered.
 	blobLevels map[blobOffer]backend.Level
 
@@ -57,7 +62,7 @@ func (w *world) newGroup(kind string, founders []backend.HostID) *group {
 	g := &group{
 		world: w, id: backend.GroupID(len(w.groups) + 1), kind: kind, founders: founders,
 		leaders: map[uint64]*process{}, images: map[uint64]image{}, blobLevels: map[blobOffer]backend.Level{},
-		firstOf: map[uint64]*entry{}, rejoinedAt: map[backend.HostID]time.Duration{},
+		firstOf: map[uint64]*entry{}, rejoinedAt: map[backend.HostID]time.Duration{}, countedAt: map[backend.HostID]time.Duration{},
 	}
 	root := &entry{members: raft.NewState(g.id, kind, 0, founders).Snapshot.Members, active: backend.FirstLevel}
 	g.entries, g.committed = map[backend.Position]*entry{{}: root}, []*entry{root}
@@ -118,6 +123,9 @@ func (g *group) extend(previous *entry, made *backend.Entry) *entry {
 	if e.Kind != backend.EntryMembers && e.Kind != backend.EntryActivate {
 		return e
 	}
+	g.hadSoleVoter = g.hadSoleVoter || slices.ContainsFunc(e.members, func(m backend.Member) bool {
+		return majority(e.members, []backend.HostID{m.Host})
+	})
 	// Raft's rules for membership: one change at a time, and only by a leader that has committed.
 	if e.change = e; e.Index > 1 && (g.firstOf[e.Term].committedIn == 0 || previous.change.committedIn == 0) {
 		w.fail("group %d: entry %d reconfigures before an earlier change, or its leader's first entry, is committed", g.id, e.Index)
@@ -172,9 +180,12 @@ func (g *group) advance(to backend.Position, latest backend.Membership) {
 	if top == nil {
 		w.fail("group %d: the leader of term %d committed index %d, which is not of its term", g.id, term, to.Index)
 	}
+	counted := slices.DeleteFunc(slices.Clone(top.syncedBy), func(host backend.HostID) bool {
+		return g.countedAt[host] < top.seenAt && host != g.leaders[term].id
+	})
 	// The leader may have appended another membership since it counted.
-	if !majority(top.members, top.syncedBy) && !majority(latest, top.syncedBy) {
-		w.fail("group %d: entry %d was committed when only hosts %v had synced it", g.id, top.Index, top.syncedBy)
+	if !majority(top.members, counted) && !majority(latest, counted) {
+		w.fail("group %d: entry %d was committed when only hosts %v had synced it and were not stale", g.id, top.Index, counted)
 	}
 	var fresh []*entry
 	e := top

@@ -17,6 +17,9 @@ func (p *process) checkMessage(m *raft.Message) {
 			g.advance(backend.Position{Index: m.Commit, Term: m.Term}, nil)
 		}
 	}
+	if m.Standing != backend.Stale {
+		g.countedAt[p.id] = w.now
+	}
 	grant := (m.Type == raft.MsgVoteReply || m.Type == raft.MsgPreVoteReply) && !m.Reject
 	complaint := ""
 	switch {
@@ -45,12 +48,19 @@ func (p *process) checkMessage(m *raft.Message) {
 		// it, and so have led its term. No follower can take them; they are seen later.
 		term := m.LogTerm
 		if g.entries[backend.Position{Index: m.Index, Term: term}] == nil {
+			if !p.stood[lead{g, term}] && g.leaders[term] != p {
+				w.fail("host %d sent %s, after an entry that nobody made", p.id, describeMessage(m))
+			}
 			g.elect(p, term)
 			break
 		}
 		for i := range m.Entries {
 			term = g.see(&m.Entries[i], term).Term
 		}
+	case raft.MsgHeartbeatReply:
+		g.confirmedAt = w.now
+	case raft.MsgVote:
+		p.stood[lead{g, m.Term}] = true
 	case raft.MsgVoteReply:
 		p.votes[lead{g, m.Term}] = p.votes[lead{g, m.Term}] || grant
 		fallthrough

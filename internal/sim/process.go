@@ -37,6 +37,7 @@ type process struct {
 	switches uint64
 	vouched  bool
 	votes    map[lead]bool // that it has granted
+	stood    map[lead]bool // for election
 }
 
 // lead is one term of one group.
@@ -55,7 +56,8 @@ func (h *host) run(st *store.Store) {
 	w := h.world
 	p := &process{
 		host: h, release: h.release, store: st,
-		startedAt: w.now, speed: pick[time.Duration](w, 80, 100, 100, 125), roundAt: never, votes: map[lead]bool{},
+		startedAt: w.now, speed: pick[time.Duration](w, 80, 100, 100, 125), roundAt: never,
+		votes: map[lead]bool{}, stood: map[lead]bool{},
 	}
 	h.running = p
 	p.shard = replica.NewShard(p.config(), p, st)

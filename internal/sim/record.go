@@ -233,7 +233,9 @@ func (h *host) checkRecovery(st *store.Store) {
 	for i := range h.doubtful {
 		withDoubtful.apply(&h.doubtful[i])
 	}
-	whole := found.recovers(h.stored) || found.recovers(withDoubtful)
+	// Only tampering excuses the loss of a batch that was synced, even if nobody was told.
+	owed := h.synced == len(h.doubtful) && !h.replaced && !h.flipped
+	whole := found.recovers(withDoubtful) || (!owed && found.recovers(h.stored))
 	for _, kind := range kinds {
 		whole = whole && st.Floor(kind).Covers(h.floors[kind])
 		if !h.release.supports().Covers(st.Floor(kind)) {
