@@ -1,0 +1,47 @@
+# Checks that were changed, and whether that was right
+
+When a fault test fails, we fix the system. A test that was itself wrong must be replaced by one as strict, and someone who did
+not write the change must check that. This is that check, made by someone who wrote none of the code or the changes below.
+
+For each I asked: was the old check wrong, and not the product? Does the new one still fail for everything else that the old one
+did? Are seeds, faults, limits and workload the same? "Replayed" means that I built the commit with its old check, and saw
+the seed fail as described. Where I could not, it says so, and the verdict rests on the code and the author's trace.
+
+## The simulator
+
+| commit | the change | was the old check wrong? | as strict? |
+|---|---|---|---|
+| 321a79b | A batch is owed once acknowledged, not once synced. | Yes. Replayed 5310 and 6377. In 5310 a restored disk lacked a vote that was synced and never sent, which no mark can know of. | **No.** It also let a *sound* disk lose a synced batch. **Tightened:** only tampering excuses that. |
+| 321a79b | A mirror that cannot be read may be a mismatch. | Yes. Replayed 1447. That is the design, and another test demands it. | Yes. Only EIO is excused, only injection makes one, and the mirror must still verify in the end. |
+| 321a79b, abfc8be | Entries may follow one that was never sent or synced. | Yes. Replayed 4523, 8536 and 14035. | **No.** After abfc8be, a sender could cite any term that nobody was seen to win, and was taken for its leader. **Tightened:** it must have stood for that term. |
+| 321a79b | The operator vouches by any replica's configuration. | Plausibly: the unproven replica's own may be out of date. **Not replayed:** 7179 passes with the old check at that commit. | **No.** A removed replica's configuration could also call in the operator, and so hide a group that should have healed alone. **Tightened:** only a committed member's counts. |
+| 321a79b, 0f39fa7 | Entries in doubt count as synced if the start finds them. | Yes. Replayed 29295. 0f39fa7 mends a panic in the new check, which I met on 5310, 7179 and 29295. | Yes. They count only where index and term are found on the disk. |
+| 321a79b, d19e13d | The last probes wait for delayed messages, and for repeats in flight. | Yes. Replayed 21983: a late write filled a queue of 1 KiB, and "overloaded" was the right answer. **Not replayed:** 2510, whose trace ends in the same refusal. | **No.** Since d19e13d every run had a second 40 s to heal, even with no message delayed. **Tightened:** those get one request timeout, 3 s. |
+| abfc8be | A host that is restarting has not healed. | Yes. Replayed 651 and 27823. | Yes. It demands more within the same 40 s. |
+| f31e21e | Commits are also read from a leader's messages. | Yes: in the trace of 41263 the commit is there, in a message of a leader that was removed in that round. **Not replayed.** | Yes. Those commits get the same checks, and the rest of the change only adds rules. |
+| 95fd47f | A second stall never shortens the first. | Yes. Replayed 37902. | Yes. Faults only last longer. |
+| 77bdc15 | The test runs 200 seeds, and up to 2,000 until every situation is reached. | It failed no promise; it was a limit on coverage. | More seeds are checked. A situation may now be ten times rarer before the test says so. |
+
+**Seeds.** 321a79b, 0f39fa7 and 95fd47f leave the plans alone. abfc8be, f31e21e and d19e13d each change what a seed draws in the
+same commit as a check, so their seeds mean other runs than before. I found no fault taken away: outages still reach 5 s, and latencies
+only gained slower values. The smallest queue fell from a quarter of the seeds to a sixth. But mixing the two kinds of change is the likely reason
+why some seeds could not be replayed. **Mend a check in a commit of its own.**
+
+With all four tightenings, and two new rules from [the planted bugs](../mutants/README.md), `afloat sim --seeds 20000` passes. None
+of them draws a random number.
+
+## Other tests
+
+| commit | the change | verdict |
+|---|---|---|
+| 99708d5, 8ff3300 | flat's crash test accepts that a failed sync in `Reclaim` is final. | The old test was wrong. 99708d5 also skipped the comparison with the model, and 8ff3300 put that back. Now as strict, with the same seeds and load. |
+| b791840 | Torture does not verify a retired host that has no folder. | Right: a retired host is owed nothing, and every folder that exists is verified. Not replayed. |
+| f19895a | Torture answers a refused commit with a rollout forward, and tries again. | Needed for its new fault, a host that slips back. Looser than that: it would also forgive a needless refusal. Left, because end-to-end tests commit without a retry. |
+| 7e46133 | The check on real machines gives a host a mirror before verifying it. | Right: its own script had dropped the mirror. It would not notice one that vanished unasked. Not replayed. |
+| 029e3ce | Two stores on one machine are now of two clusters. | The old test demanded the bug: that a mark vouches for a copy which its host has left. Its steps remain as a second test, with the safe answer. |
+| b355562, 58d84ce | The 8 MiB write of `TestAnyHostTakesWritesAndReads` got a minute, and a quieter machine. | A limit was raised after a failure, but in a test with no faults, beside a fix to the product. With the default timeout it passed for me 3 times of 3, alone, under `-race`. |
+
+## A bug that the sweep found
+
+Seed 5582 failed when I ran the tightened checks, on a rule that I had not touched: a wiped founder that had been removed kept its
+replica for ever. a67b18c had just made a state machine with a past drop the message that would have told it. Fixed in b7aed77, with a test.
