@@ -152,6 +152,9 @@ func (n *Node) canvass() {
 	last := n.log.lastPosition()
 	for i := range n.peers {
 		p := &n.peers[i]
+		if p.role == backend.Learner && !n.isSelf(p) && n.retry.gap == n.host.HeartbeatInterval() && n.role == preCandidate {
+			n.send(p.host, MsgHello) // it drags on: perhaps we were removed, and only a learner is left to say so
+		}
 		if n.isSelf(p) || p.role == backend.Learner || (n.role == candidate && p.answer != silent) {
 			continue
 		}

@@ -1,6 +1,10 @@
 package raft
 
-import "testing"
+import (
+	"slices"
+	"testing"
+	"time"
+)
 
 func TestALearnerIsInvitedOnlyOnceItsEntryIsCommitted(t *testing.T) {
 	w := newWorld(t, 3)
@@ -33,4 +37,15 @@ func TestMembersChangeOneAtATimeAndOnlyAfterTheLeadersFirstCommit(t *testing.T) 
 	second, _ := w.at(2).ChangeMembers(Change{Remove: []id{4}})
 	w.expect(first == Appended && second == Waiting, "the second change waits for the first")
 	w.expect(len(w.at(2).members) == 4, "the first counts before it is committed or applied")
+}
+
+func TestAVoterThatNobodyAnswersAsksTheLearnersIfItWasRemoved(t *testing.T) {
+	w := newWorld(t, 2)
+	w.elect(1)
+	w.wipe(3)
+	_, _ = w.change(1, Change{Add: []id{3}})
+	w.only()
+	w.campaign(2)
+	w.pass(time.Second)
+	w.expect(slices.ContainsFunc(w.heldOf(MsgHello), func(m Message) bool { return m.From == 2 && m.To == 3 }), "it asks the learner")
 }
