@@ -11,7 +11,7 @@ type BudgetOptions struct {
 	// Off turns pacing off: bulk work then runs as fast as the disk lets it.
 	Off bool
 	// MinBytesPerSecond is the floor, so that a copy always ends. The default
-	// is 8 MiB. Four times the log's own rate is added to it.
+	// is 8 MiB. The log's own rate is added to it, and four times that while there is a mirror.
 	MinBytesPerSecond int64
 	// MaxBytesPerSecond caps the rate, floor included. The default is 256 MiB above the floor.
 	MaxBytesPerSecond int64
@@ -29,10 +29,11 @@ const (
 	budgetHeadroom = 256 << 20
 	// probeStep is added to a rate of budgetStart in each window, for each second since the last harm.
 	probeStep = 96 << 10
-	// upkeepFactor is the bulk I/O that each byte of log brings with it: its
-	// share of a snapshot, its copy in the mirror, and reading both back. If
-	// the budget gave less, that work would fall behind without bound.
-	upkeepFactor = 4
+	// mirroredFactor is the bulk I/O that each byte of log brings with it: its
+	// share of a snapshot, its copy in the mirror, and reading both back. If the
+	// budget gave less, that work would fall behind without bound. Without a mirror
+	// only the first is left, and a higher floor would just let snapshots stall the log.
+	mirroredFactor = 4
 )
 
 // Budget shares one disk between the log, whose syncs writers wait for, and
@@ -67,6 +68,10 @@ type Budget struct {
 	resting, noise float64
 	stallsAtFloor  int
 
+	mirrored bool
+	// spacing is the least time from one sync's start to the next: see spacing.go.
+	spacing time.Duration
+
 	syncing     bool
 	syncStarted time.Duration
 	window      window
@@ -80,6 +85,8 @@ type window struct {
 	// its length, as the writes that arrive during it do: one long stall among
 	// many quick syncs would vanish in a plain mean.
 	seconds, squares float64
+	syncs            int
+	longest          float64
 }
 
 // NewBudget returns a budget that reads the given clock. Until
@@ -105,6 +112,13 @@ func (b *Budget) Enforce(sleep func(time.Duration)) {
 	b.rate, b.window = b.clamp(budgetStart), window{start: b.now()}
 }
 
+// SetMirrored says whether the log is being copied to a mirror, which raises the floor.
+func (b *Budget) SetMirrored(mirrored bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.mirrored = mirrored
+}
+
 // SyncStarted notes that the log has begun a write and sync.
 func (b *Budget) SyncStarted() {
 	b.mu.Lock()
@@ -120,6 +134,8 @@ func (b *Budget) SyncEnded(bytes int) time.Duration {
 	took := b.advance() - b.syncStarted
 	b.syncing = false
 	b.window.logBytes += float64(bytes)
+	b.window.syncs++
+	b.window.longest = max(b.window.longest, took.Seconds())
 	b.window.seconds += took.Seconds()
 	b.window.squares += took.Seconds() * took.Seconds()
 	return took
@@ -220,6 +236,7 @@ func (b *Budget) adjust(now time.Duration) {
 		b.learn(latency, modest)
 		harmed = harmed || latency > b.tolerated()
 	}
+	b.respace(modest)
 
 	switch {
 	case harmed && modest && b.bulkRate < b.rate/2: // not our doing
@@ -242,7 +259,10 @@ func (b *Budget) adjust(now time.Duration) {
 
 // clamp keeps a rate between the floor and the cap.
 func (b *Budget) clamp(rate float64) float64 {
-	floor := float64(b.options.MinBytesPerSecond) + upkeepFactor*b.logRate
+	floor := float64(b.options.MinBytesPerSecond) + b.logRate
+	if b.mirrored {
+		floor += (mirroredFactor - 1) * b.logRate
+	}
 	limit := floor + budgetHeadroom
 	if b.options.MaxBytesPerSecond > 0 {
 		limit = float64(b.options.MaxBytesPerSecond)

@@ -151,9 +151,10 @@ func TestASyncThatHangsHoldsBulkWorkToTheFloorButNeverStopsIt(t *testing.T) {
 	})
 }
 
-func TestTheFloorRisesWithTheLogSoThatSnapshotsKeepUp(t *testing.T) {
+func TestTheFloorRisesWithTheLogSoThatSnapshotsAndTheMirrorKeepUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := enforced(BudgetOptions{})
+		b.SetMirrored(true)
 		for i := range 50 { // 50 MiB/s, and ever slower
 			b.SyncStarted()
 			took := time.Duration(1+i*i) * time.Millisecond

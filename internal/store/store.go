@@ -158,7 +158,12 @@ func (s *Store) Run() {
 	}
 	s.running = true
 	s.budget.Enforce(time.Sleep)
-	s.writer.Go(func() { s.repeat(s.Flush, s.writerWake, nil) })
+	s.writer.Go(func() {
+		s.repeat(func() bool {
+			s.budget.AwaitSync()
+			return s.Flush()
+		}, s.writerWake, nil)
+	})
 	s.background.Go(func() { s.repeat(s.upkeep, s.upkeepWake, time.Tick(2*tick)) })
 	s.background.Go(func() {
 		s.repeat(func() bool { return s.mirrorStep() == laboured }, s.mirrorWake, time.Tick(tick))
