@@ -15,8 +15,8 @@ import (
 type file struct {
 	files *files
 	name  string
-	// compacted means that a compaction is writing the file.
-	compacted bool
+	// urgent is set if a flush or a compaction is writing the file, and says when that may not be paced.
+	urgent func() bool
 	// direct is nil if the file was never really made. paced is a second
 	// handle, opened when it is first needed.
 	direct, paced disk.File
@@ -27,7 +27,7 @@ type file struct {
 // change picks a handle anew for each call: a compaction can become urgent midway.
 func (f *file) change(do func(disk.File) error) {
 	f.files.fuse.change(func() (err error) {
-		if !f.compacted || f.files.scheduler.urgent() {
+		if f.urgent == nil || f.urgent() {
 			return do(f.direct)
 		}
 		if f.paced == nil {

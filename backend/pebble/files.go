@@ -56,7 +56,13 @@ func (fsys *files) orderMarker(name string) {
 
 func (fsys *files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	fsys.orderMarker(name)
-	f := &file{name: name, compacted: category == "pebble-compaction"}
+	f := &file{name: name}
+	switch category {
+	case "pebble-compaction":
+		f.urgent = fsys.scheduler.urgent
+	case "pebble-memtable-flush":
+		f.urgent = fsys.scheduler.flushUrgent
+	}
 	fsys.fuse.change(func() (err error) {
 		f.direct, err = fsys.fs.Create(name)
 		return err

@@ -79,6 +79,7 @@ func (b *instance) listener() *pebble.EventListener {
 				b.options.Logger.Error("pebble found a damaged file", "path", info.Path)
 			}
 		},
+		FlushBegin:      b.scheduler.flushBegan,
 		CompactionBegin: b.scheduler.compactionBegan,
 		CompactionEnd:   b.scheduler.compactionEnded,
 	}

@@ -85,7 +85,7 @@ func open(o backend.Options, s settings) (_ *instance, err error) {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
 	b := &instance{
-		options: o, fuse: newFuse(), scheduler: newScheduler(),
+		options: o, fuse: newFuse(), scheduler: newScheduler(s.memtableBytes()),
 		roster: roster.Roster{}, garbage: map[backend.GroupID]struct{}{},
 	}
 	b.sweeper.slackBytes = uint64(cmp.Or(s.slackBytes, 4*s.memtableBytes()))

@@ -28,10 +28,16 @@ type scheduler struct {
 	toBottom atomic.Bool   // the latest to begin writes the bottom level
 	stale    chan struct{} // the tree has changed, or wants a compaction
 	measured chan struct{} // depth was set
+
+	// applied counts the bytes written. It stood at flushFrom when the latest flush
+	// began, and at level0From when the running compactions of level 0 did.
+	applied, flushFrom, level0From atomic.Int64
+	// graceBytes may be applied meanwhile before such work goes unpaced.
+	graceBytes int64
 }
 
-func newScheduler() *scheduler {
-	return &scheduler{stale: make(chan struct{}, 1), measured: make(chan struct{}, 1)}
+func newScheduler(memtableBytes int64) *scheduler {
+	return &scheduler{graceBytes: memtableBytes / 4, stale: make(chan struct{}, 1), measured: make(chan struct{}, 1)}
 }
 
 func signal(c chan struct{}) {
@@ -53,7 +59,18 @@ func (s *scheduler) step(m *pebble.Metrics) {
 
 // urgent reports whether compactions must go unpaced. It covers them all, since
 // a deeper one may hold the very tables that level 0 is waiting for.
-func (s *scheduler) urgent() bool { return s.level0s.Load() > 0 || s.depth.Load() >= urgentDepth }
+func (s *scheduler) urgent() bool {
+	return s.depth.Load() >= urgentDepth || s.level0s.Load() > 0 && s.outrun(&s.level0From)
+}
+
+// flushUrgent reports whether a flush must go unpaced. Under a light load it need
+// not: the next memtable takes a minute to fill, whereas a whole one written at
+// once stalls the log. Writes wait only when three more are full.
+func (s *scheduler) flushUrgent() bool { return s.outrun(&s.flushFrom) }
+
+func (s *scheduler) outrun(from *atomic.Int64) bool {
+	return s.applied.Load()-from.Load() > s.graceBytes
+}
 
 // awaitRoom returns once another write may be made, or stop is closed.
 func (s *scheduler) awaitRoom(stop <-chan struct{}) {
@@ -72,8 +89,15 @@ func readsLevel0(c pebble.CompactionInfo) bool { return len(c.Input) > 0 && c.In
 
 func (s *scheduler) compactionBegan(c pebble.CompactionInfo) {
 	s.toBottom.Store(c.Output.Level == bottomLevel)
-	if readsLevel0(c) {
-		s.level0s.Add(1)
+	if readsLevel0(c) && s.level0s.Add(1) == 1 {
+		s.level0From.Store(s.applied.Load())
+	}
+}
+
+// flushBegan gives no grace to a flush that starts late, with several memtables waiting.
+func (s *scheduler) flushBegan(f pebble.FlushInfo) {
+	if f.Input <= 1 {
+		s.flushFrom.Store(s.applied.Load())
 	}
 }
 

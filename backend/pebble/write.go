@@ -83,6 +83,7 @@ func (b *instance) dropRuns(from, before run) { _ = b.batch.DeleteRange(from.key
 func (b *instance) commit(sequence uint64) error {
 	next := head{tally: 1, commits: b.head.commits + 1, sequence: sequence}
 	_ = b.batch.Merge(headKey, next.append(b.scratch[:0]), nil)
+	b.scheduler.applied.Add(int64(b.batch.Len()))
 	if err := b.batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
