@@ -4,6 +4,7 @@ package replica
 // Replicas pass in the order that they asked.
 type gate struct {
 	free    int
+	inside  int
 	waiting []*replica
 }
 
@@ -21,11 +22,14 @@ func newGates() [gateCount]gate {
 	return [gateCount]gate{gateLoad: {free: 4}, gateRestore: {free: 4}, gateSnapshot: {free: 2}, gatePull: {free: 2}}
 }
 
+func (g *gate) busy() bool { return g.inside+len(g.waiting) > 0 }
+
 // enter takes a place, or else queues the replica to be advanced when there is one.
 func (r *replica) enter(id gateID) bool {
 	g := &r.shard.gates[id]
 	if g.free > 0 && (len(g.waiting) == 0 || r.called[id]) {
 		g.free--
+		g.inside++
 		r.called[id] = false
 		return true
 	}
@@ -38,6 +42,7 @@ func (r *replica) enter(id gateID) bool {
 
 func (r *replica) leave(id gateID) {
 	r.shard.gates[id].free++
+	r.shard.gates[id].inside--
 	r.shard.touch(r)
 }
 

@@ -126,7 +126,7 @@ func (s *Shard) judgeFitness() {
 		h.Fitness = raft.Draining
 	case h.Now < s.slowUntil:
 		h.Fitness = raft.Stalled
-	case copying:
+	case copying || s.gates[gatePull].busy():
 		h.Fitness = raft.Copying
 	default:
 		h.Fitness = raft.Fit
