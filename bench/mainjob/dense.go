@@ -12,10 +12,7 @@ import (
 // dense saturates the disks of hosts that hold 4,000 groups each: first one by a
 // copy that is not paced, then one by a neighbour, then all by neighbours.
 func dense(r *rig) error {
-	o := local.Options{
-		Hosts: 5, Groups: 4000, ArgsByHost: map[afloat.HostID][]string{subject: {"--pacing=false"}},
-		Release: local.New,
-	}
+	o := local.Options{Hosts: 5, Groups: 4000, ArgsByHost: map[afloat.HostID][]string{subject: {"--pacing=false"}}}
 	neighbours := func(phase string, busy func(afloat.HostID) bool) func() error {
 		return func() error {
 			ctx, stop := context.WithTimeout(r.ctx, r.duration)
@@ -35,7 +32,11 @@ func dense(r *rig) error {
 		func() error { return r.offer(10_000) },
 		func() error { return r.hold("rest", r.duration/2) },
 		func() error {
-			return r.timed("copy", func() error { return r.cluster.Fleet().Migrate(r.ctx, subject, "flat", nil) })
+			return r.timed("restart", func() error { return r.cluster.Start(r.ctx, subject, local.New) })
+		},
+		func() error { return r.cluster.AwaitCaughtUp(r.ctx, subject) },
+		func() error {
+			return r.timed("copy", func() error { return r.cluster.Fleet().Migrate(r.ctx, subject, "pebble", nil) })
 		},
 		neighbours("neighbour", func(id afloat.HostID) bool { return id == 2 }),
 		neighbours("neighbours", func(afloat.HostID) bool { return true }),

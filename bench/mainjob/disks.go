@@ -49,7 +49,7 @@ func newDisks(dir string, hosts int, shared bool) (*disks, error) {
 		d.groups = append(d.groups, d.groupOf(id+1))
 		err = errors.Join(err, os.Mkdir(d.groupOf(id+1), 0o755))
 	}
-	if err = errors.Join(err, d.limit(1), d.limit(0)); err != nil {
+	if err = errors.Join(err, d.limit(1, 0), d.limit(0, 0)); err != nil {
 		_ = d.remove() // of those that were made
 		return &disks{}, err
 	}
@@ -63,14 +63,27 @@ func (d *disks) groupOf(id afloat.HostID) string {
 	return fmt.Sprint(d.root, "-", id)
 }
 
-// limit caps reads, and writes, of every disk. 0 lifts the caps.
-func (d *disks) limit(mibPerSecond int) (err error) {
+// limit caps what every disk reads, and writes, in a second. 0 lifts a cap.
+func (d *disks) limit(mib, operations int) (err error) {
 	for _, group := range d.groups {
-		for _, file := range []string{"blkio.throttle.read_bps_device", "blkio.throttle.write_bps_device"} {
-			err = errors.Join(err, os.WriteFile(filepath.Join(group, file), fmt.Appendln(nil, d.device, mibPerSecond<<20), 0o644))
+		for name, most := range map[string]int{"read_bps": mib << 20, "write_bps": mib << 20, "read_iops": operations, "write_iops": operations} {
+			file := filepath.Join(group, "blkio.throttle."+name+"_device")
+			err = errors.Join(err, os.WriteFile(file, fmt.Appendln(nil, d.device, most), 0o644))
 		}
 	}
 	return err
+}
+
+// written returns the bytes that have reached the disks.
+func (d *disks) written() (total float64) {
+	for _, group := range d.groups {
+		counts, _ := os.ReadFile(filepath.Join(group, "blkio.throttle.io_service_bytes"))
+		_, rest, _ := strings.Cut(string(counts), d.device+" Write")
+		var bytes float64
+		_, _ = fmt.Sscan(rest, &bytes)
+		total += bytes
+	}
+	return total
 }
 
 // wrap returns a program that moves to the disk of the host that its --id names,

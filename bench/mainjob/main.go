@@ -27,6 +27,7 @@ var scenarios = map[string]func(*rig) error{
 type settings struct {
 	bin, dir, disks      string
 	duration             time.Duration
+	diskOperations       int
 	diskMiB              int
 	wideMB, largeMB      int
 	largeHosts           int
@@ -42,6 +43,7 @@ func main() {
 	flag.StringVar(&s.dir, "dir", os.TempDir(), "where the clusters keep their data")
 	flag.StringVar(&s.disks, "disks", "each", "cap the disk of `each` host, one disk that is shared, or none")
 	flag.IntVar(&s.diskMiB, "disk-mib", 100, "the cap, in MiB a second")
+	flag.IntVar(&s.diskOperations, "disk-iops", 0, "a cap on operations a second as well")
 	flag.DurationVar(&s.duration, "for", 10*time.Second, "the length of each steady phase")
 	flag.IntVar(&s.wideMB, "wide-mb", 100, "what each host of the wide shape stores")
 	flag.IntVar(&s.largeMB, "large-mb", 5000, "what each host of the scenario large stores")

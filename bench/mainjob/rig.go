@@ -98,7 +98,7 @@ func (r *rig) up(o local.Options, storedMB int) (err error) {
 			return err
 		}
 	}
-	return errors.Join(r.awaitQuiet(), r.caps.limit(r.diskMiB), r.awaitLeadersHome())
+	return errors.Join(r.awaitQuiet(), r.caps.limit(r.diskMiB, r.diskOperations), r.awaitLeadersHome())
 }
 
 // fill sets some keys as fast as the fleet takes them.
@@ -244,7 +244,7 @@ func (r *rig) each(do func(afloat.HostID) error) error {
 func (r *rig) close() (err error) {
 	if len(r.loads) > 0 {
 		r.countElections()
-		err = r.caps.limit(0)
+		err = r.caps.limit(0, 0)
 		report := r.stop(r.loads)
 		r.book(report)
 		err = errors.Join(err, report.Err())

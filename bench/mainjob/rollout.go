@@ -29,9 +29,16 @@ func inTurn(steps ...func() error) error {
 	return nil
 }
 
-// steady is a step that measures the fleet as it is.
+// steady is a step that measures the fleet as it is, and what each host writes to its disk.
 func (r *rig) steady(phase string) func() error {
-	return func() error { return r.hold(phase, r.duration) }
+	return func() error {
+		before := r.caps.written()
+		err := r.hold(phase, r.duration)
+		if written := r.caps.written() - before; phase != "" && written > 0 {
+			r.note(phase+"_disk_mib_s", written/(1<<20)/r.duration.Seconds()/float64(len(r.cluster.Hosts())))
+		}
+		return err
+	}
 }
 
 // rollout is the main job: rest on v1, forward, and back.
