@@ -274,7 +274,8 @@ func (c *Client) askDirectory(ctx context.Context, path string, body any) (head,
 		}
 	}
 	_ = c.discover(ctx) // it may have moved
-	return head{}, fmt.Errorf("the directory does not answer (%s), so the fleet cannot be changed: %w", listed("host", dir.Own.Hosts), err)
+	return head{}, fmt.Errorf("the directory does not answer (%s), so the fleet cannot be changed until more of them are started: %w",
+		listed("host", dir.Own.Hosts), err)
 }
 
 func (c *Client) headOnce(ctx context.Context) (head, error) {

@@ -27,7 +27,7 @@ func (c *Client) PlanCommit(ctx context.Context, r Rollout) (Plan, error) {
 	}
 	p := s.plan(actionCommit, r.To, nil)
 	p.Canary, p.Levels = false, s.commonLevels()
-	if s.committedTo(r.To) {
+	if p.Committed {
 		p.Levels = s.dir.Commit.Levels
 	} else {
 		p.Blockers = s.unready(r.To)
@@ -51,7 +51,11 @@ func (c *Client) Commit(ctx context.Context, r Rollout) error {
 		if err := d.record(ctx, r); err != nil {
 			return err
 		}
-		if err := d.retrieveSlipped(ctx, r); err != nil {
+		ro, err := newRoller(d, actionCommit, r)
+		if err != nil {
+			return err
+		}
+		if err := ro.retrieveSlipped(ctx); err != nil {
 			return err
 		}
 		if err := d.raise(ctx); err != nil {
@@ -122,32 +126,6 @@ func (d *driver) record(ctx context.Context, r Rollout) error {
 		d.emit(Event{Phase: PhaseCommitted, Detail: r.To.String() + "; there is no way back"})
 	}
 	return err
-}
-
-// retrieveSlipped rolls forward the hosts that went back behind the fleet's back.
-// A host that is down is left out: it holds up its own groups only.
-func (d *driver) retrieveSlipped(ctx context.Context, r Rollout) error {
-	ro, err := newRoller(d, actionCommit, r)
-	if err != nil {
-		return err
-	}
-	s, err := d.surveyAll(ctx)
-	if err != nil {
-		return err
-	}
-	var waves [][]afloat.HostID
-	for _, wave := range s.plan(actionCommit, r.To, nil).Waves {
-		if wave = except(wave, slices.Collect(maps.Keys(s.down))...); len(wave) > 0 {
-			waves = append(waves, wave)
-		}
-	}
-	if len(waves) == 0 {
-		return nil
-	}
-	if _, err := ro.takeStock(ctx); err != nil {
-		return err
-	}
-	return ro.runWaves(ctx, waves)
 }
 
 // belowCommit returns the groups that are not known to be at the committed level.

@@ -123,7 +123,7 @@ func (d *Directory) member(id afloat.HostID) (Host, error) {
 	case d.isRetired(id):
 		return h, retiredError(id)
 	case !ok:
-		return h, fmt.Errorf("%w: the fleet has no host %d", ErrRefused, id)
+		return h, fmt.Errorf("%w: the fleet has no host %d; `afloat status` lists those that it has", ErrRefused, id)
 	}
 	return h, nil
 }

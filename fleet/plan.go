@@ -60,6 +60,8 @@ type Plan struct {
 	Waves  [][]afloat.HostID `json:"waves"`
 	Canary bool              `json:"canary"`
 	Done   []afloat.HostID   `json:"done"`
+	// Committed means that the fleet is committed to the goal already.
+	Committed bool `json:"committed,omitempty"`
 	// Levels are what a commit would raise the groups to, by kind.
 	Levels map[string]afloat.Level `json:"levels,omitempty"`
 	// Blockers are what it would wait for, or be refused for.
@@ -112,10 +114,26 @@ func (c *Client) dryRun(ctx context.Context, action string, r Rollout) (Plan, er
 	}
 	p := s.plan(action, r.goal(action), cmp.Or(s.claim(), &Claim{}).Hosts)
 	p.Blockers = s.problems(s.summary())
+	if err := s.spareEach(p); err != nil && len(p.Blockers) == 0 { // else it repeats a problem
+		p.Blockers = append(p.Blockers, err.Error())
+	}
 	if err := s.equipped(p.Goal, r); err != nil {
 		p.Blockers = append(p.Blockers, err.Error())
 	}
 	return p, nil
+}
+
+// spareEach says why a host that the plan would restart cannot be spared.
+func (s *survey) spareEach(p Plan) error {
+	groups := s.groups()
+	for _, id := range slices.Concat(p.Waves...) {
+		if r := s.reports[id]; r != nil && r.Release != p.Goal.Release {
+			if err := s.spare(id, groups); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // at reports whether a host has reached a goal.
@@ -125,7 +143,7 @@ func (r *Report) at(goal Goal) bool {
 
 // plan starts with the wave of the hosts in begun, which an earlier driver left half done.
 func (s *survey) plan(action string, goal Goal, begun []afloat.HostID) Plan {
-	p := Plan{Action: action, Goal: goal}
+	p := Plan{Action: action, Goal: goal, Committed: s.committedTo(goal)}
 	isBegun := func(id afloat.HostID) bool { return slices.Contains(begun, id) }
 	for _, wave := range Waves(s.dir.Hosts, s.groups()) {
 		var first, rest []afloat.HostID

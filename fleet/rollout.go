@@ -71,7 +71,33 @@ func (r *roller) run(ctx context.Context) error {
 	if err := errors.Join(s.permits(r.action, r.goal), s.equipped(r.goal, r.Rollout)); err != nil {
 		return err
 	}
-	return r.runWaves(ctx, s.plan(r.action, r.goal, r.inherited()).Waves)
+	if err := r.runWaves(ctx, s.plan(r.action, r.goal, r.inherited()).Waves); err != nil {
+		return err
+	}
+	return r.retrieveSlipped(ctx)
+}
+
+// retrieveSlipped rolls again the hosts that have left the goal since their turn,
+// by a lost disk or an operator's hand. A host that is down is left out: it holds
+// up its own groups only.
+func (r *roller) retrieveSlipped(ctx context.Context) error {
+	s, err := r.surveyAll(ctx)
+	if err != nil {
+		return err
+	}
+	var waves [][]afloat.HostID
+	for _, wave := range s.plan(r.action, r.goal, nil).Waves {
+		if wave = except(wave, sortedKeys(s.down)...); len(wave) > 0 {
+			waves = append(waves, wave)
+		}
+	}
+	if len(waves) == 0 {
+		return nil
+	}
+	if _, err := r.takeStock(ctx); err != nil {
+		return err
+	}
+	return r.runWaves(ctx, waves)
 }
 
 // takeStock undoes the drains of a driver that died, and surveys the fleet.

@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -270,7 +271,7 @@ func (s *survey) problems(sum GroupSummary) []string {
 	if unproven := s.wantsVouching(s.dir.Own); s.leads[DirectoryGroup] == nil {
 		note(len(unproven) > 0, "the directory lacks a quorum only for want of vouching: %s", listed("host", unproven))
 	}
-	var down, restarting []afloat.HostID
+	var down, restarting, leftBehind []afloat.HostID
 	var local []string
 	claim := cmp.Or(s.claim(), &Claim{})
 	for _, h := range s.dir.Hosts {
@@ -278,12 +279,15 @@ func (s *survey) problems(sum GroupSummary) []string {
 			restarting = append(restarting, h.ID)
 		} else if r == nil {
 			down = append(down, h.ID)
+		} else if s.dir.Commit.allows(Goal{Release: r.Release}) != nil {
+			leftBehind = append(leftBehind, h.ID)
 		} else if trouble := r.trouble(); trouble != "" {
 			local = append(local, fmt.Sprintf("host %d: %s", h.ID, trouble))
 		}
 	}
 	note(len(down) > 0, "down: %s; start or replace", listed("host", down))
 	note(len(restarting) > 0, "down while the rollout restarts it: %s", listed("host", restarting))
+	note(len(leftBehind) > 0, "on a release that the commit left behind: %s; run `afloat rollout commit` again", listed("host", leftBehind))
 	problems = append(problems, local...)
 	note(sum.Degraded > 0, "%d groups have a voter that is down or behind", sum.Degraded)
 	var misplaced []afloat.GroupID
@@ -333,6 +337,10 @@ func (s *survey) next(st *Status) string {
 		return fmt.Sprintf("%s halted (%s); %s", c.Action, c.Halted, again)
 	case !st.Reversible && st.Commit != nil && len(s.belowCommit()) > 0:
 		return "run `afloat rollout commit` again, to raise the remaining groups"
+	case !st.Reversible && slices.ContainsFunc(st.Hosts, func(h HostStatus) bool {
+		return errors.Join(st.Commit.allows(Goal{Backend: h.Authority}), st.Commit.allows(Goal{Backend: h.Mirror})) != nil
+	}):
+		return "run `afloat rollout commit` again, to delete the old backend where it remains"
 	case !st.Reversible:
 		return "nothing: the fleet is committed"
 	case len(st.Progress) > 1:

@@ -75,7 +75,10 @@ func (c *Client) ResumeStorage(ctx context.Context, host afloat.HostID) error {
 
 // AbortStorage gives up a host's migration, if that has not switched.
 func (c *Client) AbortStorage(ctx context.Context, host afloat.HostID) error {
-	return c.order(ctx, host, "storage/abort", order{})
+	if err := c.order(ctx, host, "storage/abort", order{}); err != nil {
+		return err
+	}
+	return c.watchStorage(ctx, host, dropped)
 }
 
 // DropMirror deletes a host's mirror. To go back after that takes a whole new copy.

@@ -173,6 +173,9 @@ func (s *survey) spare(host afloat.HostID, groups []Placement) error {
 			if why == "" {
 				continue
 			}
+			if s.reports[other] == nil {
+				why += "; start or replace it"
+			}
 			err := fmt.Errorf("host %d cannot be spared: %s also needs host %d, which %s", host, groupName(p.Group), other, why)
 			if why != lagging {
 				return err

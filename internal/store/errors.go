@@ -22,7 +22,7 @@ var (
 var (
 	ErrClosed   = errors.New("the store is closed")
 	ErrBusy     = errors.New("the store is about to switch backends; try again shortly")
-	ErrNoMirror = errors.New("the store has no mirror")
+	ErrNoMirror = errors.New("the store has no mirror; a migration makes one")
 	ErrMismatch = errors.New("the mirror differs from the authority")
 	ErrNoSpace  = errors.New("too little free space for the mirror")
 )

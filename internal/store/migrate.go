@@ -15,7 +15,7 @@ import (
 // Naming the authority cancels a pending switch.
 func (s *Store) Migrate(to, dir string) error {
 	if _, ok := s.options.driver(to); !ok {
-		return fmt.Errorf("migrate: %w %q; upgrade the host first", ErrUnknownBackend, to)
+		return fmt.Errorf("migrate: %w %q; check the name, or upgrade the host first", ErrUnknownBackend, to)
 	}
 	if dir != "" {
 		if !filepath.IsAbs(dir) {
