@@ -211,7 +211,7 @@ func latencyPanel(seconds []load.Second) string {
 		return faint.Render(name) + fmt.Sprintf("%*v", width-len(name), value)
 	}
 	return strings.Join([]string{
-		"", row("writes/s", now.Writes), row("p50", now.P50), row("p99", now.P99), row("touched p99", touched),
+		"", row("writes/s", now.Writes), row("p50", now.P50), row("p99", now.P99), row("touched", touched),
 		sparkline(seconds[max(0, len(seconds)-width):]), faint.Render("p99, each second"), "",
 		row("max pause", pause), row("writes", writes), row("failed", failed),
 	}, "\n")

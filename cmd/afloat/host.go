@@ -163,11 +163,18 @@ func (s *hostSettings) resolve() error {
 	if dialects := s.config.Release.Dialects; s.dialect > 0 {
 		s.config.Release.Dialects = dialects[:min(s.dialect, len(dialects))] // they are numbered from 1
 	}
-	if s.cluster.Groups > kv.Slots {
-		return fmt.Errorf("the service has %d slots, so it cannot use %d groups", kv.Slots, s.cluster.Groups)
+	if err := checkGroups(s.cluster.Groups); err != nil {
+		return err
 	}
 	if s.faults != "" {
 		return faulty.Attach(&s.config, faulty.PanelOf(s.faults, s.config.ID))
+	}
+	return nil
+}
+
+func checkGroups(groups int) error {
+	if groups > kv.Slots {
+		return fmt.Errorf("the service has %d slots, so it cannot use %d groups", kv.Slots, groups)
 	}
 	return nil
 }

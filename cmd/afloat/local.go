@@ -43,6 +43,9 @@ Flags after -- are given to every host.`,
 		if args := cmd.Flags().Args(); len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
 			return fmt.Errorf("unexpected %q; flags for the hosts go after --", args[0])
 		}
+		if err := checkGroups(o.Groups); err != nil { // before the folder is made
+			return err
+		}
 		o.HostArgs = cmd.Flags().Args()
 		if o.Releases, err = installedReleases(programs); err != nil {
 			return err
@@ -113,10 +116,11 @@ func localStartCommand() *cobra.Command {
 		}
 		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 		defer cancel()
-		if c.AwaitCaughtUp(ctx, *id) != nil {
-			outcome += " It is still catching up: see `afloat status`."
+		err := c.AwaitCaughtUp(ctx, *id)
+		if err != nil && c.Running(*id) {
+			return outcome + " It is still catching up: see `afloat status`.", nil
 		}
-		return outcome, nil
+		return outcome, err
 	})
 }
 

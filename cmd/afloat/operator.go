@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -63,7 +64,13 @@ func operate(cmd *cobra.Command, run func(ctx context.Context, op operator) erro
 // operateOnHost is operate for a command about the one host that --host names.
 func operateOnHost(cmd *cobra.Command, run func(ctx context.Context, op operator, id afloat.HostID) error) *cobra.Command {
 	id := hostFlag(cmd)
-	return operate(cmd, func(ctx context.Context, op operator) error { return run(ctx, op, *id) })
+	return operate(cmd, func(ctx context.Context, op operator) error {
+		err := run(ctx, op, *id)
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			return fmt.Errorf("%w\nStart that host, and run this again", err)
+		}
+		return err
+	})
 }
 
 // hostAction is the body of a command that makes one call, and then says that the host is so.

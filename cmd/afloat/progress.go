@@ -23,6 +23,9 @@ type progress struct {
 
 func (p *progress) show(s afloat.StorageStatus) {
 	live := !p.asJSON && isTerminal(p.out)
+	if !p.asJSON && s.Stage == afloat.StorageIdle {
+		return
+	}
 	if !live && s.Stage == p.last.Stage && time.Since(p.shown) < time.Second {
 		return
 	}

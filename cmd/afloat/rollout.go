@@ -24,7 +24,8 @@ command again to go on. The way back stays open until you commit.`,
   afloat rollout commit --cluster cluster.json`,
 	},
 		rolloutStep{plan: (*fleet.Client).PlanForward, run: (*fleet.Client).Forward,
-			outcome: "Every host runs %s. `afloat rollout back` undoes this; `afloat rollout commit` makes it final.",
+			outcome: "Every host runs %s.",
+			ifOpen:  " `afloat rollout back` undoes this; `afloat rollout commit` makes it final.",
 		}.command(&cobra.Command{
 			Use:   "forward",
 			Short: "Restart each host on the new release, then mirror, verify and switch its store",
@@ -52,7 +53,7 @@ command again to go on. The way back stays open until you commit.`,
 			Short:   "Have the running driver stop, wherever it is run from",
 			Example: "  afloat rollout pause --cluster cluster.json",
 		}, func(ctx context.Context, op operator) error {
-			return op.conclude(op.PauseRollout(ctx), "The rollout is paused. Run forward or back to go on.")
+			return op.conclude(op.PauseRollout(ctx), "No driver is at work now. `afloat rollout status` says how to go on.")
 		}),
 		showStatus(&cobra.Command{
 			Use:     "status",
@@ -66,8 +67,9 @@ type rolloutStep struct {
 	plan func(*fleet.Client, context.Context, fleet.Rollout) (fleet.Plan, error)
 	run  func(*fleet.Client, context.Context, fleet.Rollout) error
 	// final marks the step that cannot be undone. Only that one asks first.
-	final   bool
-	outcome string
+	final bool
+	// outcome is printed at the end, and ifOpen after it if there is still a way back.
+	outcome, ifOpen string
 }
 
 func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
@@ -97,12 +99,16 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 			return errors.New("the fleet is not ready, and nothing was changed: " + plan.Blockers[0])
 		case *dryRun:
 			return nil
-		case s.final && !*yes:
+		case s.final && !*yes && !plan.Committed: // what is left of a commit needs no second answer
 			if err := op.confirm(ctx, "After this, no host can ever run the old release again. Commit?"); err != nil {
 				return err
 			}
 		}
 		r.OnEvent = op.printEvent
-		return op.conclude(s.run(op.Client, ctx, r), s.outcome, plan.Goal)
+		outcome := s.outcome
+		if !plan.Committed {
+			outcome += s.ifOpen
+		}
+		return op.conclude(s.run(op.Client, ctx, r), outcome, plan.Goal)
 	})
 }

@@ -73,16 +73,17 @@ func onStorage(name, short string, work storageWork) *cobra.Command {
 }
 
 func migrateCommand() *cobra.Command {
-	var to string
+	var to, into string
 	cmd := onStorage("migrate", "Mirror a host's store onto another backend, verify it, and switch",
 		func(c *fleet.Client, ctx context.Context, id afloat.HostID, progress func(afloat.StorageStatus)) error {
-			return c.Migrate(ctx, id, to, progress)
+			return c.MigrateInto(ctx, id, to, into, progress)
 		})
 	cmd.Long = `The former backend stays as the mirror, so migrating to it again is quick: that
 is the way back. The host goes on by itself if this command is interrupted.`
 	cmd.Use += " --to BACKEND"
 	cmd.Example += " --to pebble"
 	cmd.Flags().StringVar(&to, "to", "", "the `backend`: pebble, bolt or flat")
+	cmd.Flags().StringVar(&into, "into", "", "put the new backend under this `folder` on the host, such as another disk (default: inside the store)")
 	require(cmd, "to")
 	suggest(cmd, "to", "pebble", "bolt", "flat")
 	return cmd

@@ -111,11 +111,16 @@ func rollbackCommand() *cobra.Command {
 		Short: "Switch a store back, so that the old release can run on it",
 		Long: `For a host on which the new release will not serve. Brings the mirror up to date,
 verifies it, and makes it the authority. Run it with the new release's program,
-which can read both backends. After a commit it is refused.`,
+which can read both backends. Once a commit has deleted the mirror it is refused.`,
 		Example: "  afloat store rollback --data /var/lib/afloat/store",
 	}
 	to := cmd.Flags().String("to", "flat", "the `backend` to go back to")
 	return offline(cmd, func(c afloat.Config) error {
+		// If the store cannot be inspected, the rollback says why.
+		if r, err := afloat.InspectStore(c); err == nil && r.ProtocolFloor > 1 && *to != r.Authority && *to != r.Mirror {
+			return fmt.Errorf("the store is committed to level %d and has no mirror on %s, so there is no way back; "+
+				"nothing was changed. Start release %s, or a later one", r.ProtocolFloor, *to, r.Release)
+		}
 		if err := afloat.RollbackStore(c, *to); err != nil {
 			return err
 		}

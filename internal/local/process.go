@@ -26,9 +26,13 @@ const StopAtOnce = syscall.SIGUSR2
 
 const pollInterval = 10 * time.Millisecond
 
+// lastWordsBytes is how much of the end of a log is searched for why its host stopped.
+const lastWordsBytes = 1 << 20
+
 // Start starts a host, and returns when it serves. With release "" the host keeps
 // its last one. If it runs another release it is stopped first; if it runs that
-// one, nothing changes. If it refuses to start, the error is its own reason.
+// one, nothing changes. If it refuses to start, the error is its own reason, and a
+// host that was running is put back on its last release.
 func (c *Cluster) Start(ctx context.Context, id afloat.HostID, release string) error {
 	if _, err := c.Host(id); err != nil {
 		return err
@@ -38,6 +42,7 @@ func (c *Cluster) Start(ctx context.Context, id afloat.HostID, release string) e
 			return err
 		}
 	}
+	wasServing := false
 	// A host that was killed a moment ago still counts as running, but never answers.
 	for c.Running(id) {
 		if c.serves(ctx, id) {
@@ -47,6 +52,7 @@ func (c *Cluster) Start(ctx context.Context, id afloat.HostID, release string) e
 			if err := c.Stop(ctx, id); err != nil {
 				return err
 			}
+			wasServing = true
 		} else if err := pause(ctx); err != nil {
 			return fmt.Errorf("host %d is running but does not serve; see %s: %w", id, c.LogFile(id), err)
 		}
@@ -55,11 +61,17 @@ func (c *Cluster) Start(ctx context.Context, id afloat.HostID, release string) e
 	if err != nil {
 		return err
 	}
-	return c.awaitServing(ctx, id, logged)
+	if err = c.awaitServing(ctx, id, logged); err == nil || !wasServing || c.Running(id) {
+		return err
+	}
+	if back := c.Start(ctx, id, ""); back != nil {
+		return errors.Join(err, back)
+	}
+	return fmt.Errorf("%w\nHost %d serves again, on release %s", err, id, c.Release(id))
 }
 
 // AwaitCaughtUp waits until each of a host's replicas is proven and knows a
-// leader. That takes a quorum of the other hosts.
+// leader. That takes a quorum of the other hosts. If the host ends, the error is its own reason.
 func (c *Cluster) AwaitCaughtUp(ctx context.Context, id afloat.HostID) error {
 	for {
 		report, err := c.Fleet().Report(ctx, id)
@@ -67,6 +79,10 @@ func (c *Cluster) AwaitCaughtUp(ctx context.Context, id afloat.HostID) error {
 			if dir, err := c.Fleet().Directory(ctx); err == nil && report.Replicas.Total >= placedOn(dir, id) {
 				return nil
 			}
+		}
+		if !c.Running(id) {
+			log := c.logSince(id, -lastWordsBytes)
+			return fmt.Errorf("host %d has stopped: %s", id, reason(log[max(0, strings.LastIndex(log, supervise.CameUp)):]))
 		}
 		if stopped := pause(ctx); stopped != nil {
 			return errors.Join(fmt.Errorf("host %d has not caught up: %w", id, stopped), err)
@@ -173,12 +189,16 @@ func (c *Cluster) serves(ctx context.Context, id afloat.HostID) bool {
 	return err == nil
 }
 
+// logSince counts a negative offset from the end.
 func (c *Cluster) logSince(id afloat.HostID, offset int64) string {
 	f, err := os.Open(c.LogFile(id))
 	if err != nil {
 		return ""
 	}
 	defer f.Close()
+	if offset < 0 {
+		offset, _ = f.Seek(offset, io.SeekEnd) // 0 if the log is shorter
+	}
 	b, _ := io.ReadAll(io.NewSectionReader(f, offset, 16<<20))
 	return string(b)
 }
