@@ -17,14 +17,15 @@ healthy() {
 	until "$afloat" status --json 2>/dev/null | jq -es '.[0].healthy' >/dev/null; do sleep 1; done
 }
 
-# one_wave ends the driver during the soak that follows the first wave.
+# one_wave ends the driver during the soak that follows the first wave, unless that was also the last.
 one_wave() {
 	"$afloat" rollout "$1" "${flags[@]}" --soak 1h >"$log.wave" 2>&1 &
 	until grep -q soaking "$log.wave" || ! kill -0 $! 2>/dev/null; do sleep 0.2; done
 	"$afloat" rollout pause
-	wait $! || true
+	local ended=0
+	wait $! || grep -q soaking "$log.wave" || ended=1
 	cat "$log.wave"
-	grep -q soaking "$log.wave"
+	return $ended
 }
 
 take() {

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Runs a load generator in the background. It takes BIN, CLUSTER and RESULTS as host.sh does.
 #   traffic NAME WRITES [FLAG...]  that many writes a second, a quarter as many reads, and Zipf keys
-#   ballast NAME MEGABYTES         stores that much in 64 KiB values, and then reads ten a second
+#   ballast NAME MB [FLAG...]      stores that much in 64 KiB values, and then reads ten a second
 #   await NAME                     waits until the load runs, which for ballast means that it is stored
 #   stop NAME                      reads back all that was written, prints the report, and fails if it is bad
 set -eu
@@ -19,7 +19,10 @@ generate() {
 
 case $1 in
 traffic) generate --rate $(($3 * 5 / 4)) --keys 100000 --accounts 100000 --request-timeout 2m "${@:4}" ;;
-ballast) generate --preload --keys $(($3 * 1000000 / 65536)) --sizes 64KiB --zipf 0 --mix get=1 --rate 10 --watch=false --request-timeout 5m ;;
+ballast)
+	generate --preload --keys $(($3 * 1000000 / 65536)) --sizes 64KiB --zipf 0 \
+		--mix get=1 --rate 10 --watch=false --request-timeout 5m "${@:4}"
+	;;
 await)
 	until [ -s "$at.log" ]; do sleep 0.2; done
 	head -n 1 "$at.log"
