@@ -64,7 +64,7 @@ func (j *hostJob) restartOn(ctx context.Context, release string) error {
 	var boot uint64
 	if j.report != nil {
 		if err := j.drain(ctx); err != nil {
-			_ = j.order(ctx, j.id, "undrain", order{Epoch: j.epoch})
+			j.undrain(ctx)
 			return err
 		}
 		boot = j.report.Boot
@@ -76,12 +76,14 @@ func (j *hostJob) restartOn(ctx context.Context, release string) error {
 			return err
 		}
 		if err := j.runCommand(ctx, release); err != nil {
-			_ = j.order(ctx, j.id, "undrain", order{Epoch: j.epoch})
+			j.undrain(ctx)
 			return fmt.Errorf("host %d %w on %s: %w", j.id, errNotUp, release, err)
 		}
 	}
 	var refusal error
+	tries := 0
 	err := retry(ctx, j.StartTimeout, func() error {
+		tries++
 		r := j.surveyOf(ctx, []afloat.HostID{j.id}).reports[j.id]
 		switch {
 		case r == nil:
@@ -92,8 +94,7 @@ func (j *hostJob) restartOn(ctx context.Context, release string) error {
 			j.report = r
 			return nil
 		case j.command == nil && r.Restarting == "":
-			// Sent only to the process that was drained, so a lost reply never restarts the next one.
-			if refusal = j.order(ctx, j.id, "restart", order{Epoch: j.epoch, Release: release, Boot: boot}); isFinal(refusal) {
+			if refusal = j.orderRestart(ctx, release, boot, tries > 1); isFinal(refusal) {
 				return refusal
 			}
 		}
@@ -103,6 +104,25 @@ func (j *hostJob) restartOn(ctx context.Context, release string) error {
 		err = fmt.Errorf("host %d %w on %s: %w", j.id, errNotUp, release, err)
 	}
 	return err
+}
+
+// orderRestart addresses only the process that was drained, so a lost reply never
+// restarts the next one. Whatever has made the order late may have taken a peer
+// as well, so a late one first looks again whether the host can be spared.
+func (j *hostJob) orderRestart(ctx context.Context, release string, boot uint64, late bool) error {
+	if late {
+		err := retry(ctx, j.patience, func() error { return j.surveyOf(ctx, j.circle).spare(j.id, j.held) })
+		if err != nil {
+			j.undrain(ctx)
+			return final(err)
+		}
+	}
+	return j.order(ctx, j.id, "restart", order{Epoch: j.epoch, Release: release, Boot: boot})
+}
+
+// undrain calls a restart off. If it fails, the next driver does it.
+func (j *hostJob) undrain(ctx context.Context) {
+	_ = j.order(ctx, j.id, "undrain", order{Epoch: j.epoch})
 }
 
 // drain has the host give away its leaderships. That can take a while, so it
