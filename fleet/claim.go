@@ -166,6 +166,18 @@ func (d *driver) beat(ctx context.Context, change func(*Claim)) error {
 	return err
 }
 
+// confirm returns just after the directory has found the claim to be this driver's.
+// An answer that was a lease on its way proves nothing: that is time enough to be superseded.
+func (d *driver) confirm(ctx context.Context) error {
+	return retry(ctx, d.patience, func() error {
+		asked := time.Now()
+		if err := d.beat(ctx, func(*Claim) {}); err != nil || time.Since(asked) < d.lease {
+			return err
+		}
+		return errors.New("the directory is too slow to confirm the claim")
+	})
+}
+
 // letGo frees the claim, so that the next driver need not wait out the lease.
 func (d *driver) letGo(ctx context.Context, outcome error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), d.lease)

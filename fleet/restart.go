@@ -72,7 +72,7 @@ func (j *hostJob) restartOn(ctx context.Context, release string) error {
 	j.emit(Event{Host: j.id, Phase: PhaseRestarting, Detail: release})
 	if j.command != nil {
 		// This is the last moment at which a superseded driver can be stopped.
-		if err := j.beat(ctx, func(*Claim) {}); err != nil {
+		if err := j.confirm(ctx); err != nil {
 			return err
 		}
 		if err := j.runCommand(ctx, release); err != nil {

@@ -3,6 +3,8 @@ package fleet
 import (
 	"errors"
 	"net/http"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -51,4 +53,31 @@ func TestAnOrderToRestartIsNotRepeatedOnceAPeerHasFailed(t *testing.T) {
 	}
 	f.must(f.start(4, "v1"))
 	f.expectAll("v1", "flat", "") // and not drained
+}
+
+func TestADriverThatStallsOverItsLastBeatRunsNoCommand(t *testing.T) {
+	f := startFleet(t, 3, 2, 3, "v1")
+	c := f.newClient(ClientOptions{Lease: time.Second})
+	var restarting atomic.Bool
+	stalled, thaw := make(chan struct{}, 16), make(chan struct{})
+	attachCord(c).after = func(r *http.Request) {
+		if r.Method == http.MethodPost && r.URL.Path == "/v1/directory" && restarting.Load() {
+			stalled <- struct{}{}
+			<-thaw
+		}
+	}
+	ran, ended := filepath.Join(f.root, "ran"), make(chan error, 1)
+	go func() {
+		ended <- c.Forward(f.ctx, Rollout{RestartCommand: ": >'" + ran + "'", OnEvent: func(e Event) {
+			restarting.Store(e.Phase == PhaseRestarting)
+		}})
+	}()
+	<-stalled // the regular beat, and the one before the command, both of which the directory has accepted
+	<-stalled
+	f.must(f.newClient(ClientOptions{Lease: time.Second}).Back(f.ctx, Rollout{}))
+	close(thaw)
+	f.mustFail(<-ended, ErrSuperseded)
+	if _, err := os.Stat(ran); err == nil {
+		t.Error("the superseded driver ran its command")
+	}
 }
