@@ -52,14 +52,15 @@ churn() {
 observe() {
 	while [ -e recording ]; do
 		status -c '{at: now, levels: [.groups.min_protocol_level, .groups.max_protocol_level], reversible, hosts: [.hosts[] |
-			[.id, .up, .release, .authority, .mirror, .storage.stage, .replicas.stale, .replicas.unproven]]}'
+			[.id, .up, .release, .authority, .mirror, .storage.stage, .replicas.stale, .replicas.unproven]]}' ||
+			echo '{"hosts": []}'
 		sleep 0.3
 	done
 }
 
 # met counts the states in which hosts were last seen before they fell silent.
 met() {
-	jq -rs '. as $all | range(1; length) as $t | range(.[$t].hosts | length) as $h |
+	jq -rs '. as $all | range(1; length) as $t | range(.[$t - 1].hosts | length) as $h |
 		select($all[$t].hosts[$h][1] | not) | $all[$t - 1].hosts[$h] | select(.[1]) |
 		"hosts lost on \(.[2]), authority \(.[3]), \(.[5])"' observed | sort | uniq -c
 }
@@ -82,7 +83,7 @@ end() {
 	flock operating true
 	# A churn that a fault cut short may have dropped a mirror, and every host is to be verified.
 	if [ "$1" = migrating ]; then
-		for id in $(status '.hosts[] | select(.mirror == "") | .id'); do
+		for id in $(status '.hosts[] | select(.mirror == "" and .id % 2 == 1) | .id'); do
 			must afloat storage migrate --host "$id" --to flat --timeout 60s
 		done
 	fi

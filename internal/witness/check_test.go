@@ -1,0 +1,97 @@
+package witness
+
+import (
+	"bufio"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+)
+
+var testLimits = Limits{Pause: 100, Search: time.Minute}
+
+// sound returns a history that keeps every promise. Attempt i runs from 10i+1 to 10i+5.
+func sound() ([]Attempt, []Mark) {
+	history := []Attempt{
+		0:  {Object: "n", Op: opAdd, Value: "5", ID: "1.1", Error: noReply},
+		1:  {Object: "n", Op: opAdd, Value: "5", ID: "1.1", Reply: "5"},
+		2:  {Object: "n", Op: opAdd, Value: "5", ID: "1.1", Reply: "5", Replay: true},
+		3:  {Object: "n", Op: opAdd, Value: "2", Error: "TRYAGAIN"},
+		4:  {Object: "c", Op: opNX, Value: "a", Reply: "OK"},
+		5:  {Object: "c", Op: opCAS, Value: "b", Old: "a", Reply: "OK"},
+		6:  {Object: "c", Op: opCAS, Value: "c", Old: "a"},
+		7:  {Object: "c", Op: opSet, Value: "late", Error: "UNKNOWN"},
+		8:  {Object: "c", Op: opGet, Reply: "b"},
+		9:  {Object: "p", Op: opMSet, Value: "x", Error: "FEATURE"},
+		10: {Object: "p", Op: opMSet, Value: "y", Reply: "OK"},
+		11: {Object: "n", Op: opGet, Reply: "5", Final: true},
+		12: {Object: "c", Op: opGet, Reply: "late", Final: true},
+		13: {Object: "p", Op: opGet, Reply: "y", Final: true},
+	}
+	for i := range history {
+		history[i].Host, history[i].Call, history[i].Return = "h", int64(10*i+1), int64(10*i+5)
+	}
+	return history, []Mark{{At: 1, Kind: markOne}, {At: 100, Kind: markFeatures}, {At: 140, Kind: markMany}}
+}
+
+func TestASoundHistoryPasses(t *testing.T) {
+	history, marks := sound()
+	if v := Check(history, marks, testLimits); len(v.Broken) > 0 {
+		t.Fatal(v.Broken)
+	}
+}
+
+func TestEachBrokenPromiseIsFound(t *testing.T) {
+	for name, c := range map[string]struct {
+		harm func([]Attempt, []Mark)
+		want string
+	}{
+		"a lost write":          {func(h []Attempt, _ []Mark) { h[11].Reply = "" }, "no order"},
+		"a stale read":          {func(h []Attempt, _ []Mark) { h[8].Reply = "a" }, "no order"},
+		"two swaps of a value":  {func(h []Attempt, _ []Mark) { h[6].Reply = "OK" }, "no order"},
+		"a retry counts twice":  {func(h []Attempt, _ []Mark) { h[11].Reply = "10" }, "no order"},
+		"a retry's new answer":  {func(h []Attempt, _ []Mark) { h[2].Reply = "10" }, "two different answers"},
+		"a refused write lands": {func(h []Attempt, _ []Mark) { h[11].Reply = "7" }, "no order"},
+		"a refused MSET lands":  {func(h []Attempt, _ []Mark) { h[13].Reply = "x" }, "no order"},
+		"a feature comes early": {func(_ []Attempt, m []Mark) { m[1].At = 120 }, "P3"},
+		"no read-back":          {func(h []Attempt, _ []Mark) { h[12].Error = "CLUSTERDOWN" }, "not read back"},
+		"a replica not read":    {func(h []Attempt, _ []Mark) { h[3].Host = "other" }, "not read back"},
+		"a pause":               {func(_ []Attempt, m []Mark) { m[2].At = 300 }, "P5"},
+		"a strange error":       {func(h []Attempt, _ []Mark) { h[7].Error = "OOPS" }, "undocumented"},
+		"a failed rollback":     {func(_ []Attempt, m []Mark) { m[0].Kind = markFailed }, "operator"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			history, marks := sound()
+			c.harm(history, marks)
+			broken := Check(history, marks, testLimits).Broken
+			if len(broken) == 0 || slices.ContainsFunc(broken, func(s string) bool { return !strings.Contains(s, c.want) }) {
+				t.Fatalf("found %q, want only %q", broken, c.want)
+			}
+		})
+	}
+}
+
+func TestASearchThatGivesUpIsAFailure(t *testing.T) {
+	// No subset of these even amounts makes 1, and there are 2^40 to try.
+	history := []Attempt{{Op: opGet, Reply: "1", Call: 2, Return: 3, Final: true}}
+	for i := range 40 {
+		history = append(history, Attempt{Op: opAdd, Value: strconv.Itoa(2 << i), Call: 1, Error: noReply})
+	}
+	broken := Check(history, nil, Limits{Search: time.Millisecond}).Broken
+	if !slices.ContainsFunc(broken, func(s string) bool { return strings.Contains(s, "gave up") }) {
+		t.Fatalf("found %q", broken)
+	}
+}
+
+func TestAnEmptyHistoryIsAFailure(t *testing.T) {
+	if len(Check(nil, nil, testLimits).Broken) == 0 {
+		t.Fatal("it passed")
+	}
+}
+
+func FuzzReadReply(f *testing.F) {
+	f.Add("*4\r\n:1\r\n:0\r\n$-1\r\n$2\r\nOK\r\n")
+	f.Add("-MOVED 1 a:1\r\n")
+	f.Fuzz(func(_ *testing.T, in string) { _, _ = readReply(bufio.NewReader(strings.NewReader(in))) })
+}
