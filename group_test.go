@@ -67,7 +67,7 @@ func TestAHandoverFailsNoWriteAndRunsNoneTwice(t *testing.T) {
 		})
 	}
 	for i := range afloat.HostID(12) {
-		check(t, c.Lead(1, func(ctx context.Context, g *afloat.Group) error { return g.Transfer(ctx, (i+1)%3+1) }))
+		check(t, transfer(c, (i+1)%3+1))
 	}
 	stop.Store(true)
 	running.Wait()
@@ -205,21 +205,27 @@ func TestLevelTwoIsRefusedWholeUntilEveryVoterHasPinnedIt(t *testing.T) {
 		_, packed := g.Do(t.Context(), afloat.Request{Command: make([]byte, 4096), Compress: true})
 		return []error{app, packed, change(c, afloat.Change{Add: ids(4, 5), Promote: ids(4, 5)})}
 	}
-	leader, upgraded := c.Leader(1), make(chan error, 1)
-	go func() { upgraded <- leader.Upgrade(t.Context(), levelTwo) }()
-	c.Eventually("host 3 is named as the blocker", func() bool { return slices.Equal(statusOf(t, leader).Blockers, ids(3)) })
-	last := statusOf(t, leader).Last
+	c.Eventually("host 3 is named as the blocker", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond) // the raise goes on without its caller
+		defer cancel()
+		if c.Leader(1).Upgrade(ctx, levelTwo) == nil {
+			t.Fatal("the level was raised past an old voter")
+		}
+		st := statusOf(t, c.Leader(1))
+		return slices.Equal(st.Blockers, ids(3))
+	})
+	before := statusOf(t, c.Leader(1))
 	for _, id := range ids(1, 2, 3) {
 		for _, err := range features(c.Host(id).Group(1)) {
 			wantErr(t, err, afloat.ErrLevel, afloat.ErrNotApplied)
 		}
 	}
-	if now := statusOf(t, leader).Last; now != last {
-		t.Fatalf("refused requests grew the log from %d to %d", last, now)
+	if now := statusOf(t, c.Leader(1)); now.Last-before.Last > now.Term-before.Term { // a new leader adds one entry
+		t.Fatalf("refused requests grew the log from %d to %d", before.Last, now.Last)
 	}
 
 	c.Restart(3, newBuild)
-	check(t, <-upgraded)
+	c.Eventually("the raise ends by itself", func() bool { return c.Leader(1).Level() == levelTwo })
 	check(t, errors.Join(features(c.Host(3).Group(1))...))
 	wantCount(t, c.Host(5).Group(1), 2)
 	for _, id := range c.IDs() {
@@ -246,6 +252,8 @@ func TestARestartedLeaderWhoseStateMachineLagsServesNoRead(t *testing.T) {
 	leader, answers := c.Leader(1), make(chan []byte, 1)
 	leader.SubmitRead(nil, func(res afloat.Result, _ error) { answers <- res.Data })
 	c.Eventually("it has committed in its own term", func() bool { st := statusOf(t, leader); return st.Commit == st.Last })
+	_, err := leader.Do(t.Context(), afloat.Request{Level: 2})
+	wantErr(t, err, afloat.ErrLevel) // that takes a quorum's word, so the read has had it too
 	early := len(answers)
 	pause.Unlock()
 	if got := <-answers; early > 0 || len(got) != 8 || got[7] != 5 {

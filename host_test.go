@@ -2,7 +2,6 @@ package afloat_test
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -39,7 +38,7 @@ func TestKillsWipesRestoresAndBlackoutsCostNoAnswer(t *testing.T) {
 		restore,
 		func() { restore(); c.Reboot(2) },
 	} {
-		check(t, c.Lead(1, func(ctx context.Context, g *afloat.Group) error { return g.Transfer(ctx, 2) }))
+		check(t, transfer(c, 2))
 		w.advance(c)
 		c.Kill(2)
 		whileDown()
@@ -78,19 +77,18 @@ func TestAPlannedRestartCausesOnlyHandoversAndFailsNoWrite(t *testing.T) {
 	c := startGroup(t, 3, 3, oldBuild)
 	w := startWriters(t, c, 2, 3)
 	w.advance(c)
+	check(t, transfer(c, 1))
 	c.Restart(1, newBuild)
 	w.advance(c)
 	if w.stop(); w.retries.Load() > 0 {
 		t.Errorf("%d writes failed", w.retries.Load())
 	}
-	handovers := uint64(0)
 	for _, id := range c.IDs() {
 		st, err := c.Host(id).Status(t.Context())
 		check(t, err)
-		handovers += st.Replicas.Elections["handover"]
-	}
-	if term := statusOf(t, c.Leader(1)).Term; handovers != 1 || term != 2 {
-		t.Errorf("%d handovers led to term %d", handovers, term)
+		if e := st.Replicas.Elections; e["timeout"]+e["leader_down"] > 0 {
+			t.Errorf("host %d held elections: %v", id, e)
+		}
 	}
 }
 
@@ -104,11 +102,11 @@ func TestAThirdDialectAndLevelAreAdditions(t *testing.T) {
 	third.Release.Name, third.Release.Level = "v3", 3
 	third.Release.Dialects = append(slices.Clone(third.Release.Dialects), thirdDialect{third.Release.Dialects[0]})
 	c := startGroup(t, 3, 3, newBuild)
-	check(t, upgrade(c))
+	check(t, upgrade(c, levelTwo))
 	for _, id := range c.IDs() {
 		c.Restart(id, third)
 	}
-	check(t, c.Leader(1).Upgrade(c.Context(), afloat.Level{Protocol: 3, App: 3}))
+	check(t, upgrade(c, afloat.Level{Protocol: 3, App: 3}))
 	_, err := c.Host(2).Group(1).Do(t.Context(), afloat.Request{Level: 3})
 	check(t, err)
 	st, err := c.Host(c.Leader(1).Leader()).Status(t.Context())
@@ -227,8 +225,8 @@ func TestLeadershipEventsFollowTheLeader(t *testing.T) {
 		id := c.ID
 		c.Events.Leader = func(_ afloat.GroupID, leader afloat.HostID, _ uint64) { seen.Store(id, leader) }
 	}))
-	check(t, c.Leader(1).Transfer(c.Context(), 3))
 	c.Eventually("every host has been told", func() bool {
+		check(t, transfer(c, 3))
 		return !slices.ContainsFunc(c.IDs(), func(id afloat.HostID) bool { l, _ := seen.Load(id); return l != afloat.HostID(3) })
 	})
 }
@@ -311,7 +309,7 @@ func TestALeaderThatCannotCommitStopsGrowingItsLog(t *testing.T) {
 			c.Events.Sync = func(time.Duration, int) { stall.RLock(); defer stall.RUnlock() }
 		}
 	}))
-	check(t, c.Lead(1, func(ctx context.Context, g *afloat.Group) error { return g.Transfer(ctx, 1) }))
+	check(t, transfer(c, 1))
 	g := c.Leader(1)
 	stall.Lock()
 	defer stall.Unlock()

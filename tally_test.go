@@ -119,8 +119,12 @@ func change(c *afloattest.Cluster, ch afloat.Change) error {
 	return c.Lead(1, func(ctx context.Context, g *afloat.Group) error { return g.Change(ctx, ch) })
 }
 
-func upgrade(c *afloattest.Cluster) error {
-	return c.Lead(1, func(ctx context.Context, g *afloat.Group) error { return g.Upgrade(ctx, levelTwo) })
+func upgrade(c *afloattest.Cluster, to afloat.Level) error {
+	return c.Lead(1, func(ctx context.Context, g *afloat.Group) error { return g.Upgrade(ctx, to) })
+}
+
+func transfer(c *afloattest.Cluster, to afloat.HostID) error {
+	return c.Lead(1, func(ctx context.Context, g *afloat.Group) error { return g.Transfer(ctx, to) })
 }
 
 func ids(hosts ...afloat.HostID) []afloat.HostID { return hosts }
