@@ -34,14 +34,24 @@ func TestEveryPromiseHoldsUnderTorture(t *testing.T) {
 }
 
 func TestTortureCatchesHostsThatTrustAnOldDisk(t *testing.T) {
-	report, err := torture.Run(t.Context(), torture.Options{
-		Seed: 1, Releases: releases, Dir: t.TempDir(), Fault: "restored-disk", HostArgs: []string{"--trust-disk"},
-	})
+	expectBroken(t, torture.CatchesUp, torture.Options{Seed: 5, Fault: "restored-disk", HostArgs: []string{"--trust-disk"}})
+}
+
+func TestTortureCatchesHostsThatAreSlowToElect(t *testing.T) {
+	if os.Getenv("AFLOAT_LONG") == "" {
+		t.Skip("set AFLOAT_LONG=1")
+	}
+	expectBroken(t, torture.Available, torture.Options{Seed: 1, Fault: "pause", HostArgs: []string{"--election-timeout=10s"}})
+}
+
+func expectBroken(t *testing.T, promise torture.Promise, o torture.Options) {
+	o.Releases, o.Dir, o.For = releases, t.TempDir(), patience
+	report, err := torture.Run(t.Context(), o)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if !slices.ContainsFunc(report.Failures, func(f torture.Failure) bool { return f.Promise == torture.CatchesUp }) {
-		t.Fatalf("P7 was not found broken; the failures are %v", report.Failures)
+	if !slices.ContainsFunc(report.Failures, func(f torture.Failure) bool { return f.Promise == promise }) {
+		t.Fatalf("%s was not found broken; the failures are %v", promise, report.Failures)
 	}
 	for _, name := range []string{"history.html", "story.txt", "host-1.log"} {
 		if _, err := os.Stat(filepath.Join(report.Evidence, name)); err != nil {

@@ -195,7 +195,7 @@ func (r *run) ailment(ctx context.Context, status *fleet.Status) error {
 }
 
 var (
-	crashed = regexp.MustCompile(`(?m)^(panic: |fatal error: ).*`)
+	crashed = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
 	damaged = regexp.MustCompile(`.*(the replica has stopped|the mirror differs|damaged).*`)
 	stale   = regexp.MustCompile(`.*to=stale.*`)
 	// notable are the lines of a host's log that show a situation to be reached.
