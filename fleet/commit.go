@@ -226,7 +226,7 @@ func (a *Agent) upgrade(ctx context.Context, _ order) error {
 }
 
 // shed drops a mirror that the commit left behind. The store has the last word:
-// the mirror goes only where the floor already keeps the old release out.
+// where there are replicas, the mirror goes only once the floor keeps the old release out.
 func (a *Agent) shed(context.Context, order) error {
 	commit, st := a.commit(), a.host.Storage().Status()
 	if commit == nil {
@@ -239,11 +239,7 @@ func (a *Agent) shed(context.Context, order) error {
 		return nil
 	}
 	dir := a.offered.Load()
-	held := dir.heldBy(a.self.ID)
-	if len(held) == 0 {
-		return nil // nothing has pinned a floor here, and the mirror is empty
-	}
-	for _, p := range held {
+	for _, p := range dir.heldBy(a.self.ID) {
 		kind := dir.Kind
 		if p.Group == DirectoryGroup {
 			kind = directoryKind

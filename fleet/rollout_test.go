@@ -367,3 +367,12 @@ func TestAFleetBornNewCommitsWithoutARestartAndNewStoresFollow(t *testing.T) {
 	f.must(f.start(3, "v2"))
 	f.expectCommitted()
 }
+
+func TestACommitDeletesTheMirrorOfAHostThatHoldsNothing(t *testing.T) {
+	f := startFleet(t, 3, 2, 3, "v2")
+	f.join(4, "a", "v2")
+	f.awaitStatus("host 4 has enrolled", func(st Status) bool { return st.Healthy && len(st.Hosts) == 4 })
+	f.must(f.Forward(f.ctx, Rollout{}))
+	f.must(f.Commit(f.ctx, Rollout{}))
+	f.expectCommitted()
+}
