@@ -89,6 +89,11 @@ func TestAMigrationCanBePausedResumedAndAborted(t *testing.T) {
 	if made, _ := filepath.Glob(elsewhere + "/bolt-*"); len(made) != 1 {
 		t.Errorf("the other folder holds %v", made)
 	}
+	r.check(r.Stop(r.ctx, 3))
+	r.check(os.Rename(elsewhere, elsewhere+"-unmounted"))
+	r.refuses("is mounted", newProgram, "local", "start", "--dir", r.Dir, "--host", 3)
+	r.check(os.Rename(elsewhere+"-unmounted", elsewhere))
+	r.revive(3)
 	r.check(r.Kill(r.ctx, 1))
 	load.verify()
 }

@@ -264,7 +264,8 @@ func (s *survey) problems(sum GroupSummary) []string {
 	}
 	note(s.dir.Version == 0, "%v (%s)", errNotFounded, listed("host", s.dir.Own.Hosts))
 	leaderless := slices.DeleteFunc(s.leaderless(), func(g afloat.GroupID) bool { return g == DirectoryGroup })
-	note(len(leaderless) > 0, "no leader: %s", listed("group", leaderless))
+	note(len(leaderless) > 0, "no leader: %s; start their hosts, or if most of their disks are lost, see `afloat group recover --dry-run`",
+		listed("group", leaderless))
 	note(len(sum.NeedVouching) > 0, "no quorum, only for want of vouching: %s; start another of their hosts, or if the disks of %s "+
 		"were not restored from a backup, run `afloat host vouch` on them", listed("group", sum.NeedVouching), listed("host", sum.VouchFor))
 	note(s.leads[DirectoryGroup] == nil, "the directory has no leader (%s): groups serve, but the fleet cannot be changed", listed("host", s.dir.Own.Hosts))

@@ -239,6 +239,9 @@ func (s *Store) load(how access) error {
 		s.authority = authority
 		s.opened, err = authority.Replicas()
 	}
+	if errors.Is(err, backend.ErrDamaged) && r.authority.parent != "" {
+		return fmt.Errorf("%w; check that %s is mounted. If it is, %s", err, r.authority.parent, refillRemedy)
+	}
 	if errors.Is(err, backend.ErrDamaged) {
 		return fmt.Errorf("%w; a mirror may lack saved writes and is no fallback, so %s", err, refillRemedy)
 	}
