@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"maps"
 	"sync"
 )
 
@@ -22,8 +23,8 @@ var replyBehindFailure = errorReply("TRYAGAIN an earlier command for this slot f
 // different slots run at once. Tagged commands wait for nothing.
 //
 // A client may send a failed command again, so later ones must not overtake it:
-// those of its slot that have arrived by then are refused too. What arrives
-// afterwards cannot be told from that very retry.
+// those of its slot are refused too, if they arrive before the failure's reply
+// leaves. What arrives afterwards cannot be told from that very retry.
 type pipeline struct {
 	server *Server
 
@@ -31,22 +32,31 @@ type pipeline struct {
 	room, work sync.Cond // for the reader, and for the writer
 
 	first, last *request // untagged, and not yet in replies
-	unanswered  int      // the length of that list
+	unanswered  uint64   // the length of that list
+	// added counts the untagged requests, and told those whose replies the writer has taken.
+	added, told uint64
 	lastInSlot  map[int]*request
 	replies     []*request // ready to be written
 	unblocked   []*request // ready to be started
 
-	// These last until more input arrives.
-	refusals   map[int][]byte // for the slots in which a command failed
-	overloaded bool           // a command was refused for load, perhaps before its key was read
+	failures map[int]failure // by slot
 
 	heldBytes int // 0 exactly when no request is held
 	ended     bool
 	abandoned bool
 }
 
+// failure closes a slot, until input arrives after the failed request was told.
+type failure struct {
+	number uint64 // of that request
+	reply  []byte // for those behind it
+}
+
+// everySlot is closed by a refusal for load, which may come before the key is read.
+const everySlot = -1
+
 func (p *pipeline) init(s *Server) {
-	p.server, p.lastInSlot, p.refusals = s, map[int]*request{}, map[int][]byte{}
+	p.server, p.lastInSlot, p.failures = s, map[int]*request{}, map[int]failure{}
 	p.room.L, p.work.L = &p.mu, &p.mu
 }
 
@@ -74,10 +84,6 @@ func (p *pipeline) add(r *request, reply []byte) {
 	if reply == nil {
 		reply = p.refusal(r)
 	}
-	if bytes.Equal(reply, replyBusy) {
-		p.server.overloaded.Add(1)
-		p.overloaded = p.overloaded || !r.tagged
-	}
 	if reply != nil {
 		r.command = nil
 	}
@@ -86,6 +92,13 @@ func (p *pipeline) add(r *request, reply []byte) {
 	if !r.tagged {
 		p.enqueue(r)
 		start = start && p.joinSlot(r)
+	}
+	if bytes.Equal(reply, replyBusy) {
+		p.server.overloaded.Add(1)
+		// Only the first counts, or a client that never pauses would be refused for ever.
+		if _, closed := p.failures[everySlot]; !closed && !r.tagged {
+			p.failures[everySlot] = failure{r.number, replyBusy}
+		}
 	}
 	if reply != nil {
 		p.settle(r, reply)
@@ -106,18 +119,17 @@ func (p *pipeline) refusal(r *request) []byte {
 		return replyBusy
 	case r.tagged:
 		return nil
-	case p.overloaded:
+	case p.failures[everySlot].reply != nil:
 		return replyBusy
 	}
-	return p.refusals[r.slot]
+	return p.failures[r.slot].reply
 }
 
 // inputArrived is called before any of that input is added.
 func (p *pipeline) inputArrived() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	clear(p.refusals)
-	p.overloaded = false
+	maps.DeleteFunc(p.failures, func(_ int, f failure) bool { return f.number <= p.told })
 }
 
 func (p *pipeline) enqueue(r *request) {
@@ -126,8 +138,9 @@ func (p *pipeline) enqueue(r *request) {
 	} else {
 		p.last.next = r
 	}
-	p.last = r
+	p.added++
 	p.unanswered++
+	p.last, r.number = r, p.added
 }
 
 // joinSlot reports whether r is first in its slot.
@@ -158,7 +171,7 @@ func (p *pipeline) finish(r *request, reply []byte, failed bool) {
 		if !bytes.HasPrefix(reply, []byte("-MOVED ")) { // a redirection suits the rest as well
 			reply = replyBehindFailure
 		}
-		p.refusals[r.slot] = reply
+		p.failures[r.slot] = failure{r.number, reply}
 		for r.nextInSlot != nil {
 			r = r.nextInSlot
 			p.settle(r, reply)
@@ -201,7 +214,7 @@ func (p *pipeline) take(spare1, spare2 []*request) (replies, unblocked []*reques
 		p.work.Wait()
 	}
 	replies, unblocked = p.replies, p.unblocked
-	p.replies, p.unblocked = spare1[:0], spare2[:0]
+	p.replies, p.unblocked, p.told = spare1[:0], spare2[:0], p.added-p.unanswered
 	return replies, unblocked, true
 }
 

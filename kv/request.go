@@ -45,6 +45,7 @@ type request struct {
 	leader   afloat.HostID
 
 	// These belong to the pipeline.
+	number           uint64 // among the connection's untagged requests
 	reply            []byte
 	heldBytes        int
 	next, nextInSlot *request

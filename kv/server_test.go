@@ -98,6 +98,38 @@ func TestACommandThatArrivedWithOneThatWasRefusedAtOnceDoesNotOvertakeIt(t *test
 	c.send("SET b 3").expect("+OK")
 }
 
+func TestACommandThatArrivesBeforeAFailureIsToldDoesNotOvertakeIt(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	c := s.terminal(1).send("SET a 1", "SET b 1")
+	slow := s.next()
+	s.next().fail(afloat.ErrUnavailable) // its reply waits behind the slow one's
+	c.send("SET b 2", "SET c 1")
+	next := s.next()
+	if next.answer("+OK\r\n"); !bytes.Contains(next.Command, []byte("c")) {
+		t.Fatalf("%q ran", next.Command)
+	}
+	slow.answer("+OK\r\n")
+	c.expect("+OK", "-CLUSTERDOWN", "-TRYAGAIN", "+OK").send("SET b 1")
+	s.next().answer("+OK\r\n")
+	c.expect("+OK")
+}
+
+func TestACommandThatArrivesBeforeARefusalForLoadIsToldDoesNotOvertakeIt(t *testing.T) {
+	s := newStage(t, ServerOptions{MaxBufferedBytes: 64 << 10})
+	c := s.terminal(1).send("SET a 1", "*3\r\n$3\r\nSET\r\n$1\r\nb\r\n$70000", strings.Repeat("x", 70_000))
+	slow := s.next()
+	eventually(t, "the large one was refused", func() bool { return s.servers[1].Stats().Overloaded == 1 })
+	c.send("SET b 2", "TAG 1 GET c")
+	next := s.next()
+	if next.answer("$-1\r\n"); string(next.Command) != "c" {
+		t.Fatalf("%q ran", next.Command)
+	}
+	slow.answer("+OK\r\n")
+	c.expect("*4", ":1", ":7", ":1", "$-1", "+OK", "-TRYAGAIN", "-TRYAGAIN").send("SET b 1")
+	s.next().answer("+OK\r\n")
+	c.expect("+OK")
+}
+
 func TestATaggedReplyWaitsForNoOther(t *testing.T) {
 	s := newStage(t, ServerOptions{})
 	c := s.terminal(1).send("TAG 1 GET b", "TAG 2 ONCE 11 12 13 14 MSET b 1")
