@@ -78,6 +78,15 @@ func TestAPlannedRestartCausesOnlyHandoversAndFailsNoWrite(t *testing.T) {
 	w := startWriters(t, c, 2, 3)
 	w.advance(c)
 	check(t, transfer(c, 1))
+	handovers := func(hosts ...afloat.HostID) (n uint64) {
+		for _, id := range hosts {
+			st, err := c.Host(id).Status(t.Context())
+			check(t, err)
+			n += st.Replicas.Elections["handover"]
+		}
+		return n
+	}
+	term, before := statusOf(t, c.Leader(1)).Term, handovers(2, 3) // host 1 will count afresh
 	c.Restart(1, newBuild)
 	w.advance(c)
 	if w.stop(); w.retries.Load() > 0 {
@@ -90,6 +99,10 @@ func TestAPlannedRestartCausesOnlyHandoversAndFailsNoWrite(t *testing.T) {
 			t.Errorf("host %d held elections: %v", id, e)
 		}
 	}
+	c.Eventually("each new term is a handover's, and there is one", func() bool {
+		terms := statusOf(t, c.Leader(1)).Term - term
+		return terms > 0 && terms == handovers(1, 2, 3)-before
+	})
 }
 
 // thirdDialect is another dialect as far as the library can tell.

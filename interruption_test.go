@@ -24,7 +24,7 @@ func onDisk(b afloattest.Build, host afloat.HostID, sim *disk.Sim) afloattest.Bu
 func TestALeaderWhoseDiskHangsHoldsUpNoWriteAndHandsOver(t *testing.T) {
 	sim := disk.NewSim(1)
 	c := startGroup(t, 3, 3, onDisk(oldBuild, 1, sim))
-	check(t, c.Leader(1).Transfer(c.Context(), 1))
+	check(t, transfer(c, 1))
 	var hung sync.RWMutex
 	hung.Lock()
 	defer hung.Unlock()

@@ -27,8 +27,8 @@ same commit as a check, so their seeds mean other runs than before. I found no f
 only gained slower values. The smallest queue fell from a quarter of the seeds to a sixth. But mixing the two kinds of change is the likely reason
 why some seeds could not be replayed. **Mend a check in a commit of its own.**
 
-With all four tightenings, and two new rules from [the planted bugs](../mutants/README.md), `afloat sim --seeds 20000` passes. None
-of them draws a random number.
+With all four tightenings, and two new rules from [the planted bugs](../mutants/README.md), seeds 1 to 20,000 pass; so do the next 20,000, on a
+later commit. None of these checks draws a random number.
 
 ## Other tests
 
@@ -40,6 +40,9 @@ of them draws a random number.
 | 7e46133 | The check on real machines gives a host a mirror before verifying it. | Right: its own script had dropped the mirror. It would not notice one that vanished unasked. Not replayed. |
 | 029e3ce | Two stores on one machine are now of two clusters. | The old test demanded the bug: that a mark vouches for a copy which its host has left. Its steps remain as a second test, with the safe answer. |
 | b355562, 58d84ce | The 8 MiB write of `TestAnyHostTakesWritesAndReads` got a minute, and a quieter machine. | A limit was raised after a failure, but in a test with no faults, beside a fix to the product. With the default timeout it passed for me 3 times of 3, alone, under `-race`. |
+| 127c9c8 | Tests of the public API follow the leader, which may rightly move when a disk stalls. | Right in its cause, which I did not replay. But the test of a planned restart stopped counting, and would have passed with no handover at all. **Tightened:** there is one, and each new term is a handover's. The level test is as strict, but no longer has an `Upgrade` call wait out its blocker. |
+| 07b09b8 | The test that torture catches a trusted old disk went from seed 1 to seed 5. | No reason is given, and it hid nothing: seed 1 still catches it, 2 times of 2, and takes 24 s. |
+| 1250f43, bbf32b2 | Two tests of pacing state new rules. | The product changed on purpose, and they are not fault tests. |
 
 ## A bug that the sweep found
 
