@@ -25,13 +25,26 @@ A seed means one run only on its commit.
 |---|---|---|---|
 | 32406, 0659531 | no leader, after 740 terms in 40 s | A candidate took the last leader for dead. If that vote was needed and took over 20 ms, it called the election split and stood again. | a0b69f1 |
 | 8274 and 8689, 2bf563e | a replica outlived its membership | A learner was invited on an entry that was then lost. It disbelieved "removed" until the log had grown as long again. | 033b3de |
+| 174811, d19e13d | a removed voter campaigned for ever | All the voters that it knew were gone too, and it never asked the learner that now led. | 770d688 |
 | 3274, just after 2bf563e | a false mismatch stopped a mirror | A start lowered standings and died before it cleared `inStep`. The next expected the lowered records in the mirror. | 95a60e2 |
 
 None lost data or gave a wrong answer. I had expected many more, and so doubted the checks: hence the planted bugs.
 
+A fix to the protocol changes the run of its seed, so each of the three in `internal/raft` has a scripted test instead.
+
+## Sweeps
+
+| commit | `afloat sim --keep-going`, from seed 1 | result |
+|---|---|---|
+| d19e13d | 262,157 seeds in 23 minutes, stopped for lack of time | one failure: 174811, above |
+| 750e4f0 | `--seeds 10000` | all passed |
+
+A million seeds have not been run. At the cost above they take some six CPU-hours.
+
 ## Failures that were the simulator's own
 
-Each was traced to its cause, mended, and the same seed run again. No fault was weakened.
+Each was traced to its cause, mended, and the same seed run again. No fault was weakened. A review found four of the
+checks mended too far, and 02d2587 tightened them.
 
 | seeds | the mistake | commit |
 |---|---|---|
@@ -75,7 +88,7 @@ and commit, with no faults and about one request a group every four seconds.
 |---|---|---|---|---|---|
 | 60 | 400 | 34 | 48 | 552 | |
 | 600 | 4,000 | 34 | 128 | 545 | 68 s for both, 1.6 GB |
-| 1,000 | 40,000 | 200 | 532 | 3,210 | 20 min, over 12 GB |
+| 1,000 | 40,000 | 200 | 532 | 3,210 | 20 min, 18 GB |
 
 Messages follow a host's replicas, 16 a second for each, and not the fleet. Peers do grow at first, since in a small fleet the same
 hosts meet again, but never beyond four for each replica. A host's memory was not measured.
