@@ -36,6 +36,7 @@ func (a *Agent) serve(l net.Listener) {
 	get("/v1/groups", HostsToo, func(r *http.Request) (any, error) { return a.host.Groups(r.Context()) })
 	get("/v1/groups/{group}", HostsToo, a.groupStatus)
 	get("/v1/storage", HostsToo, func(*http.Request) (any, error) { return a.host.Storage().Status(), nil })
+	get("/v1/leaders", HostsToo, a.serveLeaders)
 	get("/v1/directory/head", HostsToo, a.readHead)
 	a.Mount("GET /v1/directory", HostsToo, http.HandlerFunc(a.serveDirectory))
 	a.Mount("POST /v1/directory", HostsToo, answering(a.serveCommand))

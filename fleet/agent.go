@@ -54,6 +54,7 @@ type Agent struct {
 	client  *Client
 	log     *slog.Logger
 	latency stopwatches
+	poll    leaderPoll
 
 	mux    *http.ServeMux
 	server *http.Server

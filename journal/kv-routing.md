@@ -22,6 +22,7 @@ serves a client that can reach a follower but not the leader.
 **A bug in the first version.** Commands queued behind a failed one in their slot were refused, so that a retry could not be
 overtaken. But a command that fails at once, with `MOVED` or for load, has nothing queued behind it yet, and the next in the
 same packet ran. I found it by rereading, and a test then showed it. A failure now also refuses what has arrived and is not yet parsed.
+A review found the next case: the failure's reply can wait behind a slow slot, and what arrives meanwhile cannot be the retry either.
 
 **Stock clients need true leaders.** I assumed that the directory's preferred leader was hint enough for a group that a host
 does not hold. With five hosts there is no such group, and the tests passed. With ten, and go-redis v9.24 setting keys from
@@ -37,6 +38,8 @@ named it again. Even with five, one run in four had errors, since the host close
 
 Two changes made the difference, and were not measured apart. A host now asks the fleet who leads when a stock client wants the
 slots, and goes on redirecting for 500 ms before it closes if one is connected. The cost of that survey was not measured on 600 hosts.
+A review later moved it to the directory's hosts, which share one poll among all who ask: with every host polling, it grew with the
+square of the fleet. That was reasoned and counted in a test, not timed; the table is from before it.
 
 **The parser is our own.** redcon writes our replies, but its reader has no limit on a command's size. Ours skips an oversized
 command as it arrives. With the client, over loopback, and with a state machine in place of Raft, a `SET` of 100 bytes took 2.6 µs
