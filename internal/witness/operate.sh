@@ -10,7 +10,7 @@
 # The stages, in order: v1 mixed migrating switched back committing committed.
 # Under any other name the operator only waits for the fleet to recover.
 # The only remedy used is the runbook's first: run the same command again.
-set -u
+set -uo pipefail
 bin=$1 results=$3 verb=$4
 export AFLOAT_CLUSTER=$2
 shift 4
@@ -106,7 +106,7 @@ end() {
 		wait
 	fi
 	must healthy
-	"$bin/afloat" status | head -n 2
+	"$bin/afloat" status | sed -n 1,2p
 }
 
 case $verb in
