@@ -1,0 +1,71 @@
+package store
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// meddle gives random commands, at random moments, until stopped. Any may be refused,
+// but on a sound disk nothing may ever fail or differ.
+func meddle(r *rig, seed uint64) (stop func()) {
+	s, rng := r.Store, rand.New(rand.NewPCG(seed, 3))
+	other := func() error {
+		if s.Status().Authority == "flat" {
+			return s.Migrate("pebble", "")
+		}
+		return s.Migrate("flat", "")
+	}
+	cancel := func() error { return s.Migrate(s.Status().Authority, "") }
+	commands := []func() error{other, other, other, other, other, cancel, s.Pause, s.Resume, s.Abort, s.DropMirror, s.Verify}
+	var stopped atomic.Bool
+	var operator sync.WaitGroup
+	operator.Go(func() {
+		for !stopped.Load() {
+			_ = commands[rng.IntN(len(commands))]()
+			time.Sleep(time.Duration(rng.Int64N(int64(time.Millisecond << rng.IntN(8)))))
+			if status := s.Status(); status.Err != nil {
+				r.t.Errorf("%+v", status)
+				return
+			}
+		}
+	})
+	return func() { stopped.Store(true); operator.Wait() }
+}
+
+// The writer, the mirror, Pebble's own goroutines, a reader and an operator all race for real.
+func TestNoOrderOfCommandsLosesAWriteOrRaisesAFalseAlarm(t *testing.T) {
+	t.Parallel()
+	lives := uint64(3)
+	if long {
+		lives = 100
+	}
+	r := newRig(t, 7, "flat", "pebble")
+	r.options.Now = nil
+	r.open()
+	for life := range lives {
+		r.rereadBytes = int64(life % 2 * rereadBytes)
+		r.Run()
+		stopReading, stopMeddling := readAllTheTime(r), meddle(r, life)
+		for r.Status().Switches < 2 && !t.Failed() {
+			r.churn(1)
+		}
+		stopMeddling()
+		stopReading()
+		if life%3 == 0 {
+			r.stopCleanly()
+		} else {
+			r.crash(life%3 == 1)
+		}
+		_, err := VerifyOffline(r.options)
+		r.must(err)
+		r.open()
+		r.check()
+		r.must(r.try(Write{Updates: []backend.Update{r.create(1, 1, 1)}})) // so that there is one to judge by
+		r.wantStanding(backend.Proven)
+	}
+}
