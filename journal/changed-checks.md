@@ -42,6 +42,7 @@ later commit. None of these checks draws a random number.
 | b355562, 58d84ce | The 8 MiB write of `TestAnyHostTakesWritesAndReads` got a minute, and a quieter machine. | A limit was raised after a failure, but in a test with no faults, beside a fix to the product. With the default timeout it passed for me 3 times of 3, alone, under `-race`. |
 | 127c9c8 | Tests of the public API follow the leader, which may rightly move when a disk stalls. | Right in its cause, which I did not replay. But the test of a planned restart stopped counting, and would have passed with no handover at all. **Tightened:** there is one, and each new term is a handover's. The level test is as strict, but no longer has an `Upgrade` call wait out its blocker. |
 | 07b09b8 | The test that torture catches a trusted old disk went from seed 1 to seed 5. | No reason is given, and it hid nothing: seed 1 still catches it, 2 times of 2, and takes 24 s. |
+| 0f427e7 | On real machines, a status that fails no longer passes for healthy. | Only stricter. Runs before it may have counted a silent fleet as healthy. |
 | 1250f43, bbf32b2 | Two tests of pacing state new rules. | The product changed on purpose, and they are not fault tests. |
 
 ## A bug that the sweep found
