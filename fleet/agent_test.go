@@ -166,3 +166,9 @@ func TestADamagedCacheIsFetchedAgain(t *testing.T) {
 		t.Fatalf("the directory is %+v", dir)
 	}
 }
+
+func TestMigratingAHostThatIsDownSaysWhatToDo(t *testing.T) {
+	f := startFleet(t, 3, 1, 3, "v2")
+	f.stop(2)
+	f.mustFail(f.Migrate(f.ctx, 2, "pebble", nil), nil, "host 2", "start it if it is down, and run this again")
+}

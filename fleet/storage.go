@@ -34,7 +34,7 @@ func (c *Client) migrate(ctx context.Context, host afloat.HostID, o order, watch
 		patience = c.patience
 	}
 	if err := retry(ctx, patience, func() error { return c.order(ctx, host, "storage/migrate", o) }); err != nil {
-		return err
+		return outOfTouch(ctx, err)
 	}
 	return c.watchStorage(ctx, host, func(st afloat.StorageStatus) (bool, error) {
 		if err := watch(st); err != nil {
@@ -111,7 +111,7 @@ func (c *Client) watchStorage(ctx context.Context, host afloat.HostID, done func
 	for sound := start; ; {
 		var st afloat.StorageStatus
 		if err := retry(ctx, c.patience, func() error { return c.get(ctx, host, "/v1/storage", &st) }); err != nil {
-			return err
+			return outOfTouch(ctx, err)
 		}
 		finished, err := done(st)
 		switch {
@@ -130,6 +130,14 @@ func (c *Client) watchStorage(ctx context.Context, host afloat.HostID, done func
 			return err
 		}
 	}
+}
+
+// outOfTouch says what to do about a host that has not answered.
+func outOfTouch(ctx context.Context, err error) error {
+	if isFinal(err) || ctx.Err() != nil {
+		return err
+	}
+	return fmt.Errorf("%w; a host goes on with any order that it has recorded, so start it if it is down, and run this again", err)
 }
 
 func mismatchError(st afloat.StorageStatus) error {
