@@ -22,6 +22,8 @@ type leading struct {
 	settled, nextSettled uint64
 	settledAt            time.Duration
 	handover             handover
+	// offered is the index of the last snapshot that was offered to a peer which answers.
+	offered uint64
 }
 
 func (n *Node) becomeLeader() {

@@ -40,7 +40,15 @@ func (n *Node) offerSnapshot(p *peer) {
 		m := n.send(p.host, MsgSnapshot)
 		m.Data = backend.AppendSnapshot(nil, s)
 		m.Require(n.kind, s.Levels.Active)
+		if n.answers(p) {
+			n.offered = s.Index
+		}
 	}
+}
+
+// Offered reports whether a peer may be about to pull the current snapshot.
+func (n *Node) Offered() bool {
+	return n.role == leader && n.offered != 0 && n.offered == n.log.snapshot.Index
 }
 
 func (n *Node) onSnapshot(m *Message) {

@@ -129,6 +129,11 @@ func (r *replica) writeSnapshot(write func(io.Writer) error) {
 		r.taking = nil
 		r.leave(gateSnapshot)
 		r.shard.afterSync(t.writer.Release) // by then the state names the blob, or never will
+		// An offer is held like a pull. Otherwise a peer would never get a snapshot
+		// from a leader that replaces them faster than the peer can ask for one.
+		if r.alive() && r.node.Offered() {
+			r.serve(r.node.Snapshot().Blob)
+		}
 		switch {
 		case !r.alive() || t.cancelled.Load():
 		case err != nil:

@@ -36,8 +36,8 @@ type pull struct {
 	askedAt, movedAt time.Duration
 }
 
-// served is a snapshot that peers are pulling. It is held, so that they can
-// finish even if this replica takes a newer one.
+// served is a snapshot that peers are pulling, or were offered. It is held, so that
+// they can finish even if this replica takes a newer one.
 type served struct {
 	header  backend.Snapshot
 	reader  *store.SnapshotReader

@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"bytes"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/backend/flat"
+	files "github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/store"
+)
+
+// distant is a host whose messages wait until the test delivers them.
+type distant struct {
+	inline
+	shard *Shard
+	sent  []raft.Message
+}
+
+func (d *distant) Send(_ backend.HostID, messages []raft.Message) {
+	for i := range messages {
+		m := messages[i]
+		m.Data, m.Entries = bytes.Clone(m.Data), slices.Clone(m.Entries)
+		d.sent = append(d.sent, m)
+	}
+}
+
+func newDistant(t *testing.T, id backend.HostID) *distant {
+	st, err := store.Open(store.Options{Dir: "/data", Host: id, FS: files.NewSim(1), Drivers: []backend.Driver{flat.Driver()}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { st.Close() })
+	d := new(distant)
+	d.shard = NewShard(Config{
+		Host: id, Boot: 1, Protocol: 2, Kinds: []Kind{blankKind}, Logger: slog.New(slog.DiscardHandler),
+		ElectionTimeout: time.Second, RequestTimeout: time.Second, MaxPendingBytes: 1 << 20, KeepLogBytes: 1,
+	}, d, st)
+	return d
+}
+
+func TestASnapshotCanBePulledThoughItWasReplacedSinceTheOffer(t *testing.T) {
+	leader, learner := newDistant(t, 1), newDistant(t, 2)
+	if err := leader.shard.Create(1, blankKind.Name, []backend.HostID{1}); err != nil {
+		t.Fatal(err)
+	}
+	// The leader takes a new snapshot while each message is on its way.
+	exchange := func() {
+		toLearner, toLeader := leader.sent, learner.sent
+		leader.sent, learner.sent = nil, nil
+		for range 10 {
+			p, _ := NewProposal(1, Request{Command: make([]byte, 1000)}, func(Result, error) {})
+			leader.shard.Propose(p)
+			leader.round(leader.shard)
+			learner.round(learner.shard)
+		}
+		for i := range toLearner {
+			learner.shard.Receive(&toLearner[i])
+		}
+		for i := range toLeader {
+			leader.shard.Receive(&toLeader[i])
+		}
+	}
+	exchange()
+	exchange()
+	leader.shard.Run(1, ChangeMembers(raft.Change{Add: []backend.HostID{2}}), func() error { return nil }, func(error) {})
+	for range 100 {
+		exchange()
+		if st, _ := learner.shard.Status(1); st.Snapshot > 0 {
+			return
+		}
+	}
+	st, err := learner.shard.Status(1)
+	t.Fatalf("after 20 election timeouts, the learner has no snapshot: %+v, %v", st, err)
+}
