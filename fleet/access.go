@@ -144,7 +144,7 @@ func (a *Agent) mayCommand(r *http.Request, cmd command) error {
 	}
 	dir := a.offered.Load()
 	foreign := func(group afloat.GroupID) bool {
-		p, _ := dir.Placement(group)
+		p, _ := dir.placement(group)
 		return !p.Has(caller.Host)
 	}
 	switch {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -251,5 +250,3 @@ func (a *Agent) shed(context.Context, order) error {
 	}
 	return storageError(a.host.Storage().DropMirror())
 }
-
-func sortedKeys[K cmp.Ordered, V any](m map[K]V) []K { return slices.Sorted(maps.Keys(m)) }

@@ -74,8 +74,8 @@ func (d *Directory) Host(id afloat.HostID) (Host, bool) {
 	return Host{}, false
 }
 
-// Placement finds a group, which may be the directory's own.
-func (d *Directory) Placement(group afloat.GroupID) (Placement, bool) {
+// placement finds a group, which may be the directory's own.
+func (d *Directory) placement(group afloat.GroupID) (Placement, bool) {
 	if p := d.slot(group); p != nil {
 		return *p, true
 	}

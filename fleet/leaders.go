@@ -74,7 +74,7 @@ func (c *Client) Replicas(ctx context.Context, group afloat.GroupID) (map[afloat
 			return nil, err
 		}
 	}
-	p, ok := c.known.Load().Placement(group)
+	p, ok := c.known.Load().placement(group)
 	if !ok {
 		return nil, fmt.Errorf("%w: the fleet has no group %d", ErrRefused, group)
 	}

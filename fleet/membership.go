@@ -77,7 +77,7 @@ func (c *Client) replace(ctx context.Context, group afloat.GroupID, host afloat.
 		return err
 	}
 	return c.drive(ctx, "change "+groupName(group), Goal{}, nil, func(ctx context.Context, d *driver) error {
-		p, ok := d.known.Load().Placement(group)
+		p, ok := d.known.Load().placement(group)
 		next := change(p)
 		switch {
 		case !ok:
@@ -96,7 +96,7 @@ func (c *Client) Transfer(ctx context.Context, group afloat.GroupID, to afloat.H
 	if err != nil {
 		return err
 	}
-	p, _ := s.dir.Placement(group)
+	p, _ := s.dir.placement(group)
 	if !p.Has(to) {
 		return fmt.Errorf("%w: host %d holds no replica of %s", ErrRefused, to, groupName(group))
 	}
@@ -176,7 +176,7 @@ func (d *driver) move(ctx context.Context, wanted []Placement) error {
 		return err
 	}
 	wanted = slices.DeleteFunc(wanted, func(p Placement) bool {
-		placed, _ := s.dir.Placement(p.Group)
+		placed, _ := s.dir.placement(p.Group)
 		return slices.Equal(p.Hosts, placed.Hosts) && !s.misplaced(placed)
 	})
 	done := 0
@@ -196,7 +196,7 @@ func (d *driver) moveBatch(ctx context.Context, batch []Placement) error {
 	each := func(step func(context.Context, Placement, afloat.GroupStatus) error) error {
 		g, ctx := errgroup.WithContext(ctx)
 		for _, p := range batch {
-			was, _ := before.Placement(p.Group)
+			was, _ := before.placement(p.Group)
 			g.Go(func() error { return d.converge(ctx, p, slices.Concat(was.Hosts, p.Hosts), step) })
 		}
 		return g.Wait()

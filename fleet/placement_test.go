@@ -66,7 +66,7 @@ func TestWideFleetsAreEvenAndRollInFewWaves(t *testing.T) {
 					t.Fatalf("group %d is on %v, in %d zones", p.Group, p.Hosts, len(zones))
 				}
 			}
-			waves := Waves(dir.Hosts, dir.all())
+			waves := splitWaves(dir.Hosts, dir.all())
 			checkWaves(t, dir.Hosts, dir.all(), waves)
 			fewest, most := spread(replicas)
 			idlest, busiest := spread(leads)
@@ -90,7 +90,7 @@ func TestNoWaveHoldsTwoReplicasWhateverThePlacement(t *testing.T) {
 			}
 			groups = append(groups, p)
 		}
-		checkWaves(t, hosts, groups, Waves(hosts, groups))
+		checkWaves(t, hosts, groups, splitWaves(hosts, groups))
 	})
 }
 
@@ -110,7 +110,7 @@ func TestANewHostTakesItsShareFromItsOwnZone(t *testing.T) {
 	if load := newLayout(hosts, groups).load; !slices.Equal(load, []int{20, 30, 30, 30, 30, 20, 30, 30, 30, 30, 20}) {
 		t.Errorf("the loads are %v", load)
 	}
-	if waves := Waves(hosts, groups); len(waves) != 5 {
+	if waves := splitWaves(hosts, groups); len(waves) != 5 {
 		t.Errorf("the waves are %v", waves)
 	}
 }
@@ -126,7 +126,7 @@ func BenchmarkPlanning(b *testing.B) {
 		})
 		b.Run(fmt.Sprint("waves/zones=", zones), func(b *testing.B) {
 			for b.Loop() {
-				Waves(dir.Hosts, dir.all())
+				splitWaves(dir.Hosts, dir.all())
 			}
 		})
 	}

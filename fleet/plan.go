@@ -145,7 +145,7 @@ func (r *Report) at(goal Goal) bool {
 func (s *survey) plan(action string, goal Goal, begun []afloat.HostID) Plan {
 	p := Plan{Action: action, Goal: goal, Committed: s.committedTo(goal)}
 	isBegun := func(id afloat.HostID) bool { return slices.Contains(begun, id) }
-	for _, wave := range Waves(s.dir.Hosts, s.groups()) {
+	for _, wave := range splitWaves(s.dir.Hosts, s.groups()) {
 		var first, rest []afloat.HostID
 		for _, id := range wave {
 			switch {

@@ -44,7 +44,7 @@ func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID) (Recove
 	if err != nil {
 		return Recovery{}, err
 	}
-	p, ok := s.dir.Placement(group)
+	p, ok := s.dir.placement(group)
 	if !ok {
 		return Recovery{}, fmt.Errorf("%w: the fleet has no group %d", ErrRefused, group)
 	}

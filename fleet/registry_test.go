@@ -98,7 +98,7 @@ func FuzzFiles(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_ = newRegistry().Restore(bytes.NewReader(data))
 		if dir, err := parseDirectory(data, "afloat"); err == nil {
-			Waves(dir.Hosts, dir.all())
+			splitWaves(dir.Hosts, dir.all())
 		}
 		if c, err := parseCluster(data); err == nil && c.Groups < 1000 {
 			if err := c.draft().validate(); err != nil {

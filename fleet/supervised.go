@@ -57,8 +57,8 @@ func (s *Supervisor) Up() error {
 	return s.say(SupervisorUp)
 }
 
-// Ask chooses the release to run next. The host must then drain, and exit with status 0.
-func (s *Supervisor) Ask(release string) error {
+// ask chooses the release to run next.
+func (s *Supervisor) ask(release string) error {
 	switch {
 	case s == nil:
 		return fmt.Errorf("this host has no supervisor to start release %q: run it under `afloat supervise`, "+
@@ -71,10 +71,10 @@ func (s *Supervisor) Ask(release string) error {
 }
 
 // Restart returns a function for [Options.Restart]. It asks for the release, and
-// then calls stop, which should set the process on its way to exit.
+// then calls stop, which should have the process drain, and exit with status 0.
 func (s *Supervisor) Restart(stop func()) func(release string) error {
 	return func(release string) error {
-		err := s.Ask(release)
+		err := s.ask(release)
 		if err == nil {
 			stop()
 		}

@@ -6,10 +6,10 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Waves splits the hosts so that no two in a wave share a group. With one
+// splitWaves divides the hosts so that no two in a wave share a group. With one
 // replica a zone, the zones are the waves. Otherwise it colours the graph of
 // hosts that share groups, the most constrained host first (DSatur).
-func Waves(hosts []Host, groups []Placement) [][]afloat.HostID {
+func splitWaves(hosts []Host, groups []Placement) [][]afloat.HostID {
 	index := map[afloat.HostID]int{}
 	for i, h := range hosts {
 		index[h.ID] = i

@@ -85,7 +85,7 @@ func splitAddress(addr string) (host string, port int) {
 
 func clusterSlots(t *Topology) (ranges list) {
 	for i, g := range t.Groups {
-		first, last := t.SlotRange(i)
+		first, last := t.slotRange(i)
 		entry := list{first, last}
 		for _, id := range t.leaderFirst(g) {
 			host, port := splitAddress(t.Hosts[id])
@@ -110,7 +110,7 @@ func clusterShards(t *Topology) (shards list) {
 			})
 			role = "replica"
 		}
-		first, last := t.SlotRange(i)
+		first, last := t.slotRange(i)
 		shards = append(shards, pairs{"slots", list{first, last}, "nodes", nodes})
 	}
 	return shards
@@ -122,7 +122,7 @@ func clusterNodes(t *Topology, self afloat.HostID) string {
 	led := map[afloat.HostID][]byte{}
 	for i, g := range t.Groups {
 		if ids := t.leaderFirst(g); len(ids) > 0 {
-			first, last := t.SlotRange(i)
+			first, last := t.slotRange(i)
 			led[ids[0]] = fmt.Appendf(led[ids[0]], " %d-%d", first, last)
 		}
 	}

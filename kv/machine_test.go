@@ -134,7 +134,7 @@ func TestEverySlotIsInExactlyOneGroup(t *testing.T) {
 	for _, groups := range []int{1, 3, 64, 4000, Slots} {
 		topology, slot := Topology{Groups: make([]Group, groups)}, 0
 		for i := range groups {
-			first, last := topology.SlotRange(i)
+			first, last := topology.slotRange(i)
 			if first != slot || last < first || topology.IndexOf(first) != i || topology.IndexOf(last) != i {
 				t.Fatalf("group %d of %d has slots %d to %d", i, groups, first, last)
 			}

@@ -26,8 +26,8 @@ type Group struct {
 	Leader afloat.HostID `json:"leader"`
 }
 
-// SlotRange returns the first and last slot of Groups[i].
-func (t *Topology) SlotRange(i int) (first, last int) {
+// slotRange returns the first and last slot of Groups[i].
+func (t *Topology) slotRange(i int) (first, last int) {
 	n := len(t.Groups)
 	return i * Slots / n, (i+1)*Slots/n - 1
 }
