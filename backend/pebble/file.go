@@ -11,23 +11,34 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
+const (
+	// logStepBytes is how far a small write grows the log.
+	logStepBytes = 64 << 10
+	// Work that is at leisure rests after so many bytes, which makes about 16 MiB a second.
+	trickleBytes, trickleRest = 256 << 10, 15 * time.Millisecond
+)
+
+var zeroPage [4 << 10]byte
+
 // file is one of Pebble's open files.
 type file struct {
 	files *files
 	name  string
-	// urgent is set if a flush or a compaction is writing the file, and says when that may not be paced.
-	urgent func() bool
+	log   bool
+	// compacted means that a compaction is writing the file, and flushed that a flush is.
+	compacted, flushed bool
+	restedAt           int64 // the offset at which it last made way for the log
 	// direct is nil if the file was never really made. paced is a second
 	// handle, opened when it is first needed.
 	direct, paced disk.File
-	size          int64 // when it was opened, which is when Pebble asks
+	size          int64 // when it was opened, which is when Pebble asks; a log's is kept up
 	offset        int64 // of the next Read or Write
 }
 
 // change picks a handle anew for each call: a compaction can become urgent midway.
 func (f *file) change(do func(disk.File) error) {
 	f.files.fuse.change(func() (err error) {
-		if f.urgent == nil || f.urgent() {
+		if !f.compacted || f.files.scheduler.urgent() {
 			return do(f.direct)
 		}
 		if f.paced == nil {
@@ -41,7 +52,36 @@ func (f *file) change(do func(disk.File) error) {
 
 func (f *file) Write(p []byte) (int, error) {
 	f.offset += int64(len(p))
-	return f.WriteAt(p, f.offset-int64(len(p)))
+	n, err := f.WriteAt(p, f.offset-int64(len(p)))
+	if f.offset-f.restedAt >= trickleBytes {
+		f.makeWay()
+	}
+	if f.log && f.offset > f.size {
+		if f.size = f.offset; len(p) < len(zeroPage) {
+			f.growAhead()
+		}
+	}
+	return n, err
+}
+
+// makeWay slows work that a write may come to wait for. That must not go through
+// the budget, whose waits have no bound, so it rests for a fixed moment instead.
+func (f *file) makeWay() {
+	f.restedAt = f.offset
+	if s := f.files.scheduler; (f.flushed || f.compacted && s.urgent()) && s.atLeisure(f.flushed) {
+		_ = f.Sync() // an error blows the fuse
+		time.Sleep(trickleRest)
+	}
+}
+
+// growAhead extends a log with zeros, since a sync that grows a file must write its
+// metadata too. Pebble already expects a recycled log to go on after its end.
+func (f *file) growAhead() {
+	const pageBytes = int64(len(zeroPage))
+	for end := f.size + logStepBytes - f.size%logStepBytes; f.size < end; {
+		n, _ := f.WriteAt(zeroPage[f.size%pageBytes:], f.size) // an error blows the fuse
+		f.size += int64(n)
+	}
 }
 
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {

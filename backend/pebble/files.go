@@ -56,13 +56,8 @@ func (fsys *files) orderMarker(name string) {
 
 func (fsys *files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	fsys.orderMarker(name)
-	f := &file{name: name}
-	switch category {
-	case "pebble-compaction":
-		f.urgent = fsys.scheduler.urgent
-	case "pebble-memtable-flush":
-		f.urgent = fsys.scheduler.flushUrgent
-	}
+	f := &file{name: name, log: filepath.Ext(name) == ".log"}
+	f.compacted, f.flushed = category == "pebble-compaction", category == "pebble-memtable-flush"
 	fsys.fuse.change(func() (err error) {
 		f.direct, err = fsys.fs.Create(name)
 		return err
@@ -72,7 +67,7 @@ func (fsys *files) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 
 // ReuseForWrite recycles a log. Overwriting is cheaper to sync than growing.
 func (fsys *files) ReuseForWrite(oldname, newname string, _ vfs.DiskWriteCategory) (vfs.File, error) {
-	f := &file{name: newname}
+	f := &file{name: newname, log: true}
 	fsys.fuse.change(func() (err error) {
 		if err = fsys.fs.Rename(oldname, newname); err == nil {
 			f.direct, err = fsys.fs.Edit(newname)

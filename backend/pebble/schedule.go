@@ -32,8 +32,9 @@ type scheduler struct {
 	// applied counts the bytes written. It stood at flushFrom when the latest flush
 	// began, and at level0From when the running compactions of level 0 did.
 	applied, flushFrom, level0From atomic.Int64
-	// graceBytes may be applied meanwhile before such work goes unpaced.
+	// graceBytes may be applied meanwhile before such work must hurry.
 	graceBytes int64
+	opened     atomic.Bool
 }
 
 func newScheduler(memtableBytes int64) *scheduler {
@@ -50,6 +51,7 @@ func signal(c chan struct{}) {
 // step takes in the tree's shape, and starts the compactions that are due. Only
 // the instance's watcher calls it, so none starts once the fuse has blown.
 func (s *scheduler) step(m *pebble.Metrics) {
+	s.opened.Store(true)
 	s.depth.Store(int64(m.Levels[0].Sublevels))
 	signal(s.measured)
 	for s.running.Load() < int64(s.db.GetAllowedWithoutPermission()) && s.db.Schedule(s) {
@@ -59,17 +61,17 @@ func (s *scheduler) step(m *pebble.Metrics) {
 
 // urgent reports whether compactions must go unpaced. It covers them all, since
 // a deeper one may hold the very tables that level 0 is waiting for.
-func (s *scheduler) urgent() bool {
-	return s.depth.Load() >= urgentDepth || s.level0s.Load() > 0 && s.outrun(&s.level0From)
-}
+func (s *scheduler) urgent() bool { return s.level0s.Load() > 0 || s.depth.Load() >= urgentDepth }
 
-// flushUrgent reports whether a flush must go unpaced. Under a light load it need
-// not: the next memtable takes a minute to fill, whereas a whole one written at
-// once stalls the log. Writes wait only when three more are full.
-func (s *scheduler) flushUrgent() bool { return s.outrun(&s.flushFrom) }
-
-func (s *scheduler) outrun(from *atomic.Int64) bool {
-	return s.applied.Load()-from.Load() > s.graceBytes
+// atLeisure reports whether a flush, or an urgent compaction, may take its time.
+// Under a light load it may: the next memtable takes a minute to fill, whereas a
+// whole one written at once stalls the log. Writes wait only when three more are full.
+func (s *scheduler) atLeisure(flush bool) bool {
+	from := &s.level0From
+	if flush {
+		from = &s.flushFrom
+	}
+	return s.opened.Load() && s.depth.Load() < urgentDepth && s.applied.Load()-from.Load() <= s.graceBytes
 }
 
 // awaitRoom returns once another write may be made, or stop is closed.

@@ -1,6 +1,7 @@
 package pebble
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"sync"
@@ -8,8 +9,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
@@ -58,39 +57,22 @@ func TestAnIdleInstanceGivesBackTheSpaceOfDroppedEntries(t *testing.T) {
 	l.readAll()
 }
 
-func TestAFlushIsPacedUntilWritesBeginToOutrunIt(t *testing.T) {
-	for _, outrun := range []bool{false, true} {
-		l, sim := simLogs(t, small)
-		b := l.Backend.(*instance)
-		l.add(1, 10, 1000)
-		if check(t, l.commit()); l.paced.Load() != 0 {
-			t.Fatalf("%d bytes of the log were paced", l.paced.Load())
+func TestOnlyCompactionsBelowLevel0ArePaced(t *testing.T) {
+	l, _ := simLogs(t, small)
+	b := l.Backend.(*instance)
+	compact := func() { check(t, b.db.Compact(context.Background(), headKey, []byte{runPrefix + 1}, false)) }
+	check(t, l.churn(3), b.db.Flush(), l.churn(3))
+	if compact(); l.paced.Load() != 0 {
+		t.Fatalf("%d bytes of the log, flushes or level 0 were paced", l.paced.Load())
+	}
+	for l.paced.Load() == 0 {
+		if l.payload > 64<<20 {
+			t.Fatal("nothing was paced")
 		}
-		sim.SetFault(func(op disk.Op) error {
-			if outrun && op.Kind == disk.OpCreate { // as if so much had been written meanwhile
-				b.scheduler.applied.Add(b.scheduler.graceBytes + 1)
-			}
-			return nil
-		})
-		check(t, b.db.Flush())
-		if paced := l.paced.Load(); outrun && paced != 0 || !outrun && paced < 10_000 {
-			t.Errorf("%d bytes of a flush were paced; it was being outrun: %v", paced, outrun)
+		for group := range backend.GroupID(33) {
+			l.add(group, 1, 1024)
 		}
-	}
-}
-
-func TestACompactionOfLevel0IsPacedUntilWritesBeginToOutrunIt(t *testing.T) {
-	s := newScheduler(4 << 20)
-	s.applied.Add(100 << 20)
-	level0 := pebble.CompactionInfo{Input: []pebble.LevelInfo{{Level: 0}}}
-	if s.compactionBegan(level0); s.urgent() {
-		t.Fatal("it is urgent from the start")
-	}
-	if s.applied.Add(2 << 20); !s.urgent() {
-		t.Fatal("it is still paced after half a memtable of writes")
-	}
-	if s.compactionEnded(level0); s.urgent() {
-		t.Fatal("deeper compactions stay unpaced after it has ended")
+		check(t, l.commit())
 	}
 }
 
