@@ -16,19 +16,17 @@ type BudgetOptions struct {
 	// MaxBytesPerSecond caps the rate, floor included. The default is 256 MiB above the floor.
 	MaxBytesPerSecond int64
 	// Slack is how much slower than twice their resting time the log's syncs
-	// may get before bulk work backs off. The default is 10 ms.
+	// may get before bulk work backs off. The default is 1 ms.
 	Slack time.Duration
 }
 
 const (
 	// budgetWindow is how often the rate is set.
 	budgetWindow = 100 * time.Millisecond
-	// budgetStart is the rate before anything is known of the disk.
-	budgetStart = 32 << 20
 	// budgetHeadroom is the default cap, above the floor.
 	budgetHeadroom = 256 << 20
-	// probeStep is added to a rate of budgetStart in each window, for each second since the last harm.
-	probeStep = 96 << 10
+	// probeStep is added to a rate of probeRate in each window, for each second since the last harm.
+	probeStep, probeRate = 96 << 10, 32 << 20
 	// mirroredFactor is the bulk I/O that each byte of log brings with it: its
 	// share of a snapshot, its copy in the mirror, and reading both back. If the
 	// budget gave less, that work would fall behind without bound. Without a mirror
@@ -41,7 +39,7 @@ const (
 // that the log's syncs take, so it needs to know neither the speed of the disk
 // nor who else uses it. It is safe for concurrent use.
 //
-// The rate climbs by a fifth in each window that it was used in and did no
+// From the floor, the rate climbs by a fifth in each window that it was used in and did no
 // harm. Harm cuts it to 70% of what was really moved. It then returns quickly
 // to just below that, and probes above it by a step that grows with the time
 // since the harm. Budgets on one disk see the same harm. The one with the higher
@@ -93,10 +91,10 @@ type window struct {
 // [Budget.Enforce] it only keeps accounts.
 func NewBudget(options BudgetOptions, now func() time.Duration) *Budget {
 	options.MinBytesPerSecond = cmp.Or(max(options.MinBytesPerSecond, 0), 8<<20)
-	options.Slack = cmp.Or(options.Slack, 10*time.Millisecond)
+	options.Slack = cmp.Or(options.Slack, time.Millisecond)
 	b := &Budget{options: options, now: now, paidAt: now()}
 	b.window.start = b.paidAt
-	b.rate = b.clamp(budgetStart)
+	b.rate = b.clamp(0)
 	return b
 }
 
@@ -109,7 +107,7 @@ func (b *Budget) Enforce(sleep func(time.Duration)) {
 	}
 	// What went on while nobody waited says nothing of what the disk can bear.
 	b.paid, b.logRate, b.bulkRate, b.ceiling = b.charged, 0, 0, 0
-	b.rate, b.window = b.clamp(budgetStart), window{start: b.now()}
+	b.rate, b.window = b.clamp(0), window{start: b.now()}
 }
 
 // SetMirrored says whether the log is being copied to a mirror, which raises the floor.
@@ -252,7 +250,7 @@ func (b *Budget) adjust(now time.Duration) {
 	case b.rate < 0.85*b.ceiling:
 		b.rate = min(1.1*b.rate, 0.85*b.ceiling)
 	default:
-		b.rate += min((now-b.harmedAt).Seconds()*probeStep*budgetStart/b.rate, b.rate/10)
+		b.rate += min((now-b.harmedAt).Seconds()*probeStep*probeRate/b.rate, b.rate/10)
 	}
 	b.rate = b.clamp(b.rate)
 }
