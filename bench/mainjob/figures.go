@@ -64,6 +64,7 @@ func (r *rig) book(report *load.Report) {
 		}
 	}
 	r.line = append(phases, r.line...)
+	r.note("generator_late_p99", milliseconds(time.Duration(report.Total().Late.Percentile(99))))
 	r.note("failed", float64(report.Total().Failed))
 	counts := r.elections.total
 	r.figures[r.name+".unplanned"] = 0
