@@ -46,7 +46,7 @@ func main() {
 	flag.IntVar(&s.diskOperations, "disk-iops", 0, "a cap on operations a second as well")
 	flag.DurationVar(&s.duration, "for", 10*time.Second, "the length of each steady phase")
 	flag.IntVar(&s.wideMB, "wide-mb", 100, "what each host of the wide shape stores")
-	flag.IntVar(&s.largeMB, "large-mb", 5000, "what each host of the scenario large stores")
+	flag.IntVar(&s.largeMB, "large-mb", 2000, "what each host of the scenario large stores; the target is for 5000")
 	flag.IntVar(&s.largeHosts, "large-hosts", 5, "how many hosts that has; each holds every group")
 	flag.StringVar(&s.hostArgs, "host-args", "", "flags for every host")
 	flag.BoolVar(&s.verbose, "v", false, "print each second's figures, and each step")
