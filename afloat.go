@@ -30,7 +30,10 @@ type (
 	HostID = backend.HostID
 	// GroupID names a group. It must never be used for a second group.
 	GroupID = backend.GroupID
-	// Level is a pair of feature levels: Afloat's own and the application's.
+	// Level is a pair of feature levels:
+	//
+	//	Protocol uint16 // Afloat's own
+	//	App      uint16 // the application's
 	Level = backend.Level
 
 	// StateMachine is an application's replicated state. It has four methods:
@@ -46,36 +49,62 @@ type (
 	// state quickly; the function that it returns is called exactly once, while
 	// Apply goes on. Restore replaces the whole state.
 	StateMachine = replica.StateMachine
-	// Command is a committed write: its Index, its Data, and the group's
-	// application Level at that index.
+	// Command is a committed write:
+	//
+	//	Index uint64 // its place in the group's log
+	//	Level uint16 // the group's application level at Index
+	//	Data  []byte // valid only during the call of Apply
 	Command = replica.Command
-	// Kind is a kind of state machine: its Name, the highest application Level
-	// that this build can apply, and New to make one for a group. A state machine
-	// that keeps its own state on disk sets Open instead, which also reports the
-	// last index that it has durably applied.
+	// Kind is a kind of state machine:
+	//
+	//	Name  string // stored with each group, so it must never change
+	//	Level uint16 // the highest application level that this build can apply; 0 means 1
+	//	New   func(GroupID) StateMachine
+	//	Open  func(GroupID) (sm StateMachine, applied uint64, err error)
+	//	Close func(sm StateMachine, removed bool)
+	//
+	// New makes an empty state machine. One that keeps its own state on disk sets
+	// Open instead. That also returns the Command.Index that the state reflects,
+	// which must be stored atomically with it, and carried in its snapshots.
+	// Close, if set, is the last call. With removed, the replica has left this
+	// host, and whatever it keeps on disk may be deleted.
 	Kind = replica.Kind
 
-	// Request is a write: a Command, and optionally an ID that makes it safe to
-	// retry, the application Level that it needs, and Compress (protocol level 2).
+	// Request is a write:
+	//
+	//	Command  []byte
+	//	ID       RequestID // unless zero, makes it safe to retry
+	//	Level    uint16    // the application level that it needs; 0 means 1
+	//	Compress bool      // store and send it compressed; needs protocol level 2
 	Request = replica.Request
-	// RequestID makes a write take effect once, however often it is sent.
-	// Client is random and not 0. Seq numbers that client's requests from 1.
-	// Done promises that no Seq below it will be sent again, which frees their
-	// results. After is any Result.Index of the group that the client saw before
-	// it first sent this request, or 0. A retry must repeat Client, Seq and After.
+	// RequestID makes a write take effect once, however often it is sent:
+	//
+	//	Client uint64 // random, and not 0
+	//	Seq    uint64 // numbers that client's requests from 1
+	//	Done   uint64 // no Seq below it will be sent again, which frees their results
+	//	After  uint64 // any Result.Index of the group seen before it was first sent, or 0
+	//
+	// A retry must repeat Client, Seq and After.
 	RequestID = replica.RequestID
-	// Result is the state machine's answer, Data, and an Index that the group
-	// had committed by then.
+	// Result is an answer:
+	//
+	//	Data  []byte // what the state machine returned
+	//	Index uint64 // one that the group had committed by then
 	Result = replica.Result
-	// Change is a change of membership: hosts to Add as learners, learners to
-	// Promote, and members to Remove.
+	// Change is a change of membership:
+	//
+	//	Add     []HostID // become learners
+	//	Promote []HostID // learners that become voters; may name hosts in Add
+	//	Remove  []HostID // voters or learners
 	Change = raft.Change
 
 	// GroupStatus is one replica's view of its group.
 	GroupStatus = replica.Status
 	// MemberStatus is a member, and what the leader knows of it.
 	MemberStatus = raft.MemberStatus
-	// NotLeaderError says that only the leader can do this. Leader is 0 if none is known.
+	// NotLeaderError says that only the leader can do this:
+	//
+	//	Leader HostID // 0 if none is known
 	NotLeaderError = replica.NotLeaderError
 )
 

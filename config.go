@@ -17,12 +17,15 @@ import (
 	"github.com/afloat-raft/afloat/internal/replica"
 )
 
+const defaultCluster = "afloat"
+
 // Config describes a host. ID, Dir, Release and Kinds are required; for every
 // other field, zero means a safe default.
 type Config struct {
 	// ID names this host. A host that lost its disk comes back under the same ID.
 	ID HostID
-	// Cluster names the cluster. Peers and stores of another are refused.
+	// Cluster names the cluster. Peers and stores of another are refused. The
+	// default is "afloat".
 	Cluster string
 	// Dir holds the store and nothing else.
 	Dir string
@@ -35,7 +38,8 @@ type Config struct {
 	Peers map[HostID]string
 	// Listen is the address to accept peers on. The default is Peers[ID].
 	Listen string
-	// Advertise is the address that peers dial. The default is Peers[ID], or else the one listened on.
+	// Advertise is the address that peers dial. The default is Peers[ID], or else
+	// the one listened on.
 	Advertise string
 	// TLS turns on mutual TLS between hosts. Package certs makes one.
 	TLS *tls.Config
@@ -51,7 +55,7 @@ type Config struct {
 	TrustDisk bool
 
 	// ElectionTimeout is how long a silent leader is waited for. The default is
-	// 1 s. Heartbeats are ten times as frequent.
+	// 1 s. Heartbeats are ten times as frequent, but an idle group skips two in three.
 	ElectionTimeout time.Duration
 	// RequestTimeout ends a write or read that has had no answer. The default is 5 s.
 	RequestTimeout time.Duration
@@ -60,7 +64,8 @@ type Config struct {
 	// if that is more. The default shares 1 GiB among the host's replicas, and
 	// gives each between 256 KiB and 64 MiB.
 	KeepLogBytes int64
-	// MaxPendingBytes bounds the writes in flight. Beyond it they get ErrBusy. The default is 64 MiB.
+	// MaxPendingBytes bounds the writes and reads in flight. Beyond it they get
+	// ErrBusy. The default is 64 MiB.
 	MaxPendingBytes int
 	// Budget tunes how bulk I/O yields to the log.
 	Budget disk.BudgetOptions
@@ -107,7 +112,7 @@ func (c Config) withDefaults() (Config, error) {
 		}
 		seen[k.Name] = true
 	}
-	c.Cluster = cmp.Or(c.Cluster, "afloat")
+	c.Cluster = cmp.Or(c.Cluster, defaultCluster)
 	c.Listen = cmp.Or(c.Listen, c.Peers[c.ID], "127.0.0.1:0")
 	c.Advertise = cmp.Or(c.Advertise, c.Peers[c.ID])
 	c.RuntimeDir = cmp.Or(c.RuntimeDir, defaultRuntimeDir())

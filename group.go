@@ -75,8 +75,12 @@ func (g *Group) Read(ctx context.Context, query []byte) ([]byte, error) {
 // SubmitRead is Read without waiting. The query must not change until done is
 // called, which happens exactly once. done must not block.
 func (g *Group) SubmitRead(query []byte, done func(Result, error)) {
-	if err := g.loop.read(replica.Read{Group: g.id, Query: query, Done: done}); err != nil {
-		done(Result{}, err)
+	g.submitRead(replica.Read{Group: g.id, Query: query, Done: done})
+}
+
+func (g *Group) submitRead(q replica.Read) {
+	if err := g.loop.read(q); err != nil {
+		q.Done(Result{}, err)
 	}
 }
 
@@ -85,9 +89,7 @@ func (g *Group) SubmitRead(query []byte, done func(Result, error)) {
 func (g *Group) Peek(ctx context.Context, query []byte) (Result, error) {
 	query = bytes.Clone(query)
 	return await(ctx, ErrUnavailable, func(done func(Result, error)) {
-		if err := g.loop.read(replica.Read{Group: g.id, Query: query, Done: done, Stale: true}); err != nil {
-			done(Result{}, err)
-		}
+		g.submitRead(replica.Read{Group: g.id, Query: query, Done: done, Stale: true})
 	})
 }
 

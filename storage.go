@@ -151,7 +151,7 @@ func ImportStore(c Config, to string, r io.Reader) error {
 	if c.ID == 0 {
 		return errors.New("afloat: a backup does not say which host it is for; set Config.ID")
 	}
-	c.Cluster = cmp.Or(c.Cluster, "afloat")
+	c.Cluster = cmp.Or(c.Cluster, defaultCluster)
 	return store.Import(c.storeOptions(), to, r)
 }
 

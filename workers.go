@@ -62,8 +62,11 @@ func (w *workers) work(id int) {
 		w.mu.Unlock()
 		job.Run()
 		w.mu.Lock()
-		w.inJob = w.inJob && id != w.current
-		if w.done = append(w.done, job); w.next == len(w.queue) || len(w.done) >= 64 || id != w.current {
+		replaced := id != w.current
+		if !replaced {
+			w.inJob = false
+		}
+		if w.done = append(w.done, job); w.next == len(w.queue) || len(w.done) >= 64 || replaced {
 			w.report()
 		}
 	}
