@@ -6,7 +6,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// restingBeats is how many heartbeat intervals a resting group lets pass for each that it uses.
+// restingBeats is how many heartbeat intervals lie between a resting group's heartbeats.
 const restingBeats = 3
 
 // leading is the state of a leader. It starts afresh with each term.

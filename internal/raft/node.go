@@ -2,9 +2,9 @@
 // message, a tick or an I/O completion, and leaves things to do. It has no I/O,
 // clock, goroutine or randomness, and it never waits.
 //
-// After any input but a routine one, the caller runs [Node.Flush], stores what [Node.TakeWrite]
-// returns, and sends what is in the [Outbox]. Messages may leave at once: those
-// that vouch for something durable are only made after [Node.Synced].
+// After any input but a routine one, the caller runs [Node.Flush], stores what
+// [Node.TakeWrite] returns, and sends what is in the [Outbox]. Messages may leave
+// at once: those that vouch for something durable are only made after [Node.Synced].
 //
 // It is Raft with pre-vote, check-quorum and membership that takes effect on
 // append, plus two ideas of its own. A replica's standing says how far its disk

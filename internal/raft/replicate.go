@@ -31,7 +31,7 @@ func (n *Node) replicate(p *peer) {
 	for p.mode == streaming && p.next <= n.log.last && !p.parked && p.inFlightBytes < maxInFlightBytes {
 		entries := n.log.inMemory(p.next, n.log.last, maxAppendBytes)
 		if len(entries) == 0 {
-			return // NextLoad will ask for them
+			return // TakeLoad will ask for them
 		}
 		n.sendAppend(p, entries)
 	}

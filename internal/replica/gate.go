@@ -3,9 +3,8 @@ package replica
 // A gate bounds how many replicas of a shard do one kind of slow work at a time.
 // Replicas pass in the order that they asked.
 type gate struct {
-	free    int
-	inside  int
-	waiting []*replica
+	places, inside int
+	waiting        []*replica
 }
 
 type gateID uint8
@@ -19,16 +18,16 @@ const (
 )
 
 func newGates() [gateCount]gate {
-	return [gateCount]gate{gateLoad: {free: 4}, gateRestore: {free: 4}, gateSnapshot: {free: 2}, gatePull: {free: 2}}
+	return [gateCount]gate{gateLoad: {places: 4}, gateRestore: {places: 4}, gateSnapshot: {places: 2}, gatePull: {places: 2}}
 }
 
+func (g *gate) open() bool { return g.inside < g.places }
 func (g *gate) busy() bool { return g.inside+len(g.waiting) > 0 }
 
 // enter takes a place, or else queues the replica to be advanced when there is one.
 func (r *replica) enter(id gateID) bool {
 	g := &r.shard.gates[id]
-	if g.free > 0 && (len(g.waiting) == 0 || r.called[id]) {
-		g.free--
+	if g.open() && (len(g.waiting) == 0 || r.called[id]) {
 		g.inside++
 		r.called[id] = false
 		return true
@@ -41,7 +40,6 @@ func (r *replica) enter(id gateID) bool {
 }
 
 func (r *replica) leave(id gateID) {
-	r.shard.gates[id].free++
 	r.shard.gates[id].inside--
 	r.shard.touch(r)
 }
@@ -49,7 +47,7 @@ func (r *replica) leave(id gateID) {
 // openGates calls the first in each queue that has room, and reports whether there was any.
 func (s *Shard) openGates() bool {
 	for id := range s.gates {
-		if g := &s.gates[id]; g.free > 0 && len(g.waiting) > 0 {
+		if g := &s.gates[id]; g.open() && len(g.waiting) > 0 {
 			r := g.waiting[0]
 			g.waiting[0], g.waiting = nil, g.waiting[1:]
 			r.queued[id], r.called[id] = false, true

@@ -36,8 +36,9 @@ func NewProposal(group backend.GroupID, req Request, done func(Result, error)) (
 // Bytes is what the proposal counts for against MaxPendingBytes.
 func (p *Proposal) Bytes() int { return p.entry.Size() + 224 }
 
-// Fail ends a proposal with an error that says "not applied", and takes that back if it may have been.
-func (p *Proposal) Fail(err error) { p.answer(Result{}, err) }
+// fail ends a proposal with an error that says "not applied". If it may have
+// been, that claim is taken back.
+func (p *Proposal) fail(err error) { p.answer(Result{}, err) }
 
 func (p *Proposal) answer(result Result, err error) {
 	if p.ambiguous && err != nil && err != ErrResultLost { //nolint:errorlint // it is never wrapped
@@ -62,7 +63,7 @@ type proposals struct {
 func (s *Shard) Propose(p *Proposal) {
 	r, err := s.find(p.group)
 	if err != nil {
-		p.Fail(err)
+		p.fail(err)
 		return
 	}
 	r.admit(p)
@@ -72,7 +73,7 @@ func (s *Shard) Propose(p *Proposal) {
 func (r *replica) admit(p *Proposal) {
 	if !r.hasRoom() {
 		r.setFull(true)
-		p.Fail(ErrBusy)
+		p.fail(ErrBusy)
 		return
 	}
 	p.startedAt, p.bytes = r.shard.host.Now, p.Bytes()
@@ -131,7 +132,7 @@ func (r *replica) dispatch(p *Proposal) bool {
 			return false
 		}
 		r.release(p)
-		p.Fail(ErrLevel)
+		p.fail(ErrLevel)
 		return true
 	}
 	switch {
@@ -183,7 +184,7 @@ func (r *replica) settle(entries []backend.Entry, winners []*Proposal) []*Propos
 		p.ambiguous = p.ambiguous || at.Index < first
 		if at.Index < first && !hasID(at.Data) {
 			r.release(p)
-			p.Fail(ErrUnavailable)
+			p.fail(ErrUnavailable)
 			continue
 		}
 		at.Index, at.Term = 0, 0
@@ -224,7 +225,7 @@ func (r *replica) failProposals(err error, pick func(*Proposal) bool) {
 			}
 			p.ambiguous = p.ambiguous || sent
 			r.release(p)
-			p.Fail(err)
+			p.fail(err)
 			return true
 		})
 	}

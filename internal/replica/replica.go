@@ -60,7 +60,8 @@ func (s *Shard) start(stored backend.Replica, unsaved bool) *replica {
 }
 
 func (r *replica) tick(beat bool) {
-	if r.node.Tick(beat); r.calm && r.node.Calm() {
+	r.node.Tick(beat)
+	if r.calm && r.node.Calm() {
 		return
 	}
 	r.shard.touch(r)
@@ -75,7 +76,7 @@ func (r *replica) tick(beat bool) {
 // through it from top to bottom: it is proposed, sent and saved, and in a later
 // round applied.
 func (r *replica) advance() {
-	if r.gone || r.failure != nil {
+	if !r.alive() {
 		return
 	}
 	r.followLeader()

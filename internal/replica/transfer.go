@@ -92,7 +92,8 @@ func (r *replica) onChunk(m *raft.Message) {
 	}
 }
 
-// writeChunk stores the waiting chunk while the next is on its way, and installs the snapshot after the last.
+// writeChunk stores the waiting chunk while the next is on its way. After the
+// last, it installs the snapshot.
 func (r *replica) writeChunk() {
 	p := r.pull
 	if p.writing || p.waiting == nil {

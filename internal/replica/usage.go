@@ -20,8 +20,8 @@ func (s *Shard) Usage() Usage {
 		Writes: len(s.syncing), Chunks: s.serving, Leaving: len(s.leaving),
 		PendingBytes: s.pendingBytes, UnsyncedBytes: s.unsyncedBytes,
 	}
-	for id, unused := range newGates() {
-		u.Places += unused.free - s.gates[id].free
+	for id := range s.gates {
+		u.Places += s.gates[id].inside
 	}
 	return u
 }

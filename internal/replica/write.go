@@ -114,7 +114,8 @@ func (s *Shard) noteDiskWait(wait time.Duration) {
 	}
 }
 
-// judgeFitness decides whether this host is a good place for a leader.
+// judgeFitness decides whether this host is a good place for a leader. One that
+// is only pulling snapshots keeps the leaderships that it has.
 func (s *Shard) judgeFitness() {
 	h := &s.host
 	if len(s.syncing) > 0 {

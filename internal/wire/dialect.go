@@ -25,7 +25,9 @@ type Dialect interface {
 // Encoder writes one direction of one connection. It may remember what it has
 // written, so all of its output must reach one Decoder, in order.
 type Encoder interface {
-	// Encode appends whole frames that hold msgs, each of which must be [Valid].
+	// Encode appends whole frames that hold msgs. Each must be of a [KnownType], and
+	// its [Size] at most [MaxMessageBytes]. Every field then comes back as it was,
+	// except that an empty slice comes back nil.
 	// From and To are left out. It keeps no reference to its arguments.
 	Encode(dst []byte, msgs []raft.Message) []byte
 }
@@ -78,7 +80,3 @@ func Size(m *raft.Message) int {
 
 // KnownType reports whether t is a type of message.
 func KnownType(t raft.Type) bool { return t != 0 && t <= raft.LastType }
-
-// Valid reports whether m can be encoded. Every field of such a message comes
-// back as it was, except that an empty slice comes back nil.
-func Valid(m *raft.Message) bool { return KnownType(m.Type) && Size(m) <= MaxMessageBytes }
