@@ -81,7 +81,7 @@ found here. Progress was only demanded once every host was back, so I added the 
 
 ## Fleets
 
-`AFLOAT_LONG=1 go test ./internal/sim -run 'CostDoes|Thousand' -v -timeout 0`, on abfc8be: five replicas a group, forward, back, forward
+`AFLOAT_LONG=1 AFLOAT_HUGE=1 go test ./internal/sim -run 'CostDoes|Thousand' -v -timeout 0`, on abfc8be: five replicas a group, forward, back, forward
 and commit, with no faults and about one request a group every four seconds.
 
 | hosts | groups | most replicas a host | most peers a host | messages a host and second, at rest (mean) | took |

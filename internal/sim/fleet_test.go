@@ -33,8 +33,8 @@ func TestAHostsCostDoesNotGrowWithTheFleet(t *testing.T) {
 }
 
 func TestAFleetOfAThousandHostsRolls(t *testing.T) {
-	if !long() {
-		t.Skip("it takes many minutes and gigabytes; set AFLOAT_LONG=1")
+	if !huge() {
+		t.Skip("it takes 18 GB; set AFLOAT_HUGE=1")
 	}
 	rollFleet(t, 1000, 40_000)
 }

@@ -19,13 +19,14 @@ import (
 var options = Options{Release: afloat.V2()}
 
 func TestMain(m *testing.M) {
-	if !long() { // the large fleets cannot afford it
+	if !long() && !huge() { // the large fleets cannot afford it
 		debug.SetGCPercent(800)
 	}
 	m.Run()
 }
 
 func long() bool { return os.Getenv("AFLOAT_LONG") != "" }
+func huge() bool { return os.Getenv("AFLOAT_HUGE") != "" }
 
 // required are the situations without which passing seeds would show little.
 var required = []string{
