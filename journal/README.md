@@ -1,0 +1,42 @@
+# Journal
+
+One file for each decision: the problem, the options with their figures, what failed, and the wrong guesses.
+
+**Consensus**
+- [own-core](own-core.md): a step function of our own, not a wrapper around etcd's.
+- [old-and-empty-disks](old-and-empty-disks.md): standings, so that a wiped or restored voter heals under its own name.
+- [mark](mark.md): a record in tmpfs tells an old disk from a crashed one.
+- [exactly-once](exactly-once.md): sessions with no registration and no clock, in bounded memory.
+
+**Storage**
+- [mirror](mirror.md): one reconciler for the first copy, following and the way back.
+- [io-budget](io-budget.md): bulk work is paced by the latency of the log's own syncs.
+- [flat-format](flat-format.md): a log, with checkpoints of its index.
+- [pebble-layout](pebble-layout.md): one key for each run of entries.
+- [pebble-snapshots](pebble-snapshots.md): snapshots are files, not keys.
+- [pebble-space](pebble-space.md): sweeps, since range deletions gave no space back.
+- [pebble-failures](pebble-failures.md): a fuse, so that Pebble never sees a failed write.
+
+**The wire**
+- [transport-connections](transport-connections.md): a connection for each lane, and what counts as a peer being gone.
+- [transport-writes](transport-writes.md): the sender writes to the socket itself when that cannot block.
+- [dialect-v2](dialect-v2.md): differences, and a table of heartbeats.
+
+**The fleet**
+- [directory](directory.md): one ordinary group, which each host follows with one open request.
+- [rollout](rollout.md): a driver with no state, whose claim the host checks with every order.
+- [watching](watching.md): metrics and the console are views of one report.
+- [local-processes](local-processes.md): a supervisor for each host, and no daemon.
+
+**The reference service**
+- [kv-routing](kv-routing.md): tagged commands, answered out of order by any replica.
+- [kv-table](kv-table.md): a copy-on-write tree of packed pages.
+- [collector](collector.md): the garbage that a host may keep follows its live heap.
+
+**Testing and measuring**
+- [simulator](simulator.md): an observer outside the code, and the bugs that it found.
+- [torture](torture.md): how a real process loses its unsynced writes.
+- [outside-checks](outside-checks.md): models, a mixed group with etcd's Raft, and a hostile reading.
+- [changed-checks](changed-checks.md): every fault test that was changed, and whether that was right.
+- [baseline](baseline.md): the old release is pinned to a commit.
+- [load](load.md): a generator that does not flatter.
