@@ -15,8 +15,12 @@ build: ## bin/afloat, the new release, and bin/afloat-v1, the old one
 demo: build ## roll ten hosts forward, back and forward under load, and commit
 	bin/afloat demo
 
+# The race detector has little to see in the simulator, which is one goroutine
+# a seed, or in e2e, whose hosts are other processes. Those two go last, so that
+# faults with a time limit do not compete for the cores with the detector.
 test: ## every test that needs no system package
-	$(GO) test -race -count=1 -timeout 20m ./...
+	$(GO) test -race -count=1 -timeout 20m $$($(GO) list ./... | grep -v -e /e2e$$ -e /internal/sim$$)
+	$(GO) test -count=1 -timeout 20m -p 1 ./internal/sim ./e2e
 	$(GO) test -C interop -count=1 ./...
 
 test-full: ## also the long tests, and those that need redis-cli, spin or Chromium
@@ -25,8 +29,9 @@ test-full: ## also the long tests, and those that need redis-cli, spin or Chromi
 	AFLOAT_LONG=1 $(GO) test -C interop -count=1 ./...
 	spec/check.sh
 
-check: format lint api vuln ## format, lint, import rules, API diff, known vulnerabilities
+check: format lint api vuln ## format, lint, import rules, links, API diff, known vulnerabilities
 	$(GO) test -count=1 ./internal/layers
+	$(GO) test -C tools -count=1 .
 
 format:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; }
