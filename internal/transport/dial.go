@@ -9,6 +9,10 @@ import (
 	"time"
 )
 
+// startingFailures is how many dials, some four seconds' worth, a peer that was
+// never reached may refuse before that is worth a warning. Hosts do not start at once.
+const startingFailures = 20
+
 func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", addr)
 }
@@ -52,7 +56,11 @@ func (l *lane) dial(addr string) {
 	// While any reader is left, the hint is for the last of them to give.
 	refused := errors.Is(err, syscall.ECONNREFUSED)
 	gone := refused && l.readers == 0 && !l.closed
-	news := !l.closed && (l.failures == 1 || !refused)
+	firstNews := 1
+	if l.dialect == 0 {
+		firstNews = startingFailures
+	}
+	news := !l.closed && (l.failures == firstNews || !refused)
 	l.mu.Unlock()
 
 	if gone {
