@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +18,9 @@ import (
 
 // manyHosts is the size of fleet beyond which status lists only the hosts that stand out.
 const manyHosts = 30
+
+// handoverTime is ample for a routine change of leader.
+const handoverTime = 250 * time.Millisecond
 
 func statusCommand() *cobra.Command {
 	return showStatus(&cobra.Command{
@@ -32,7 +37,7 @@ func showStatus(cmd *cobra.Command) *cobra.Command {
 	asJSON := jsonFlag(cmd)
 	all := cmd.Flags().Bool("all", false, "list every host, even of a large fleet")
 	return operate(cmd, func(ctx context.Context, op operator) error {
-		st, err := op.Status(ctx)
+		st, err := op.settledStatus(ctx)
 		if err != nil {
 			return err
 		}
@@ -44,6 +49,22 @@ func showStatus(cmd *cobra.Command) *cobra.Command {
 		}
 		return printHosts(op.out, st.Hosts, *all || len(st.Hosts) <= manyHosts)
 	})
+}
+
+// settledStatus looks twice before it calls a fleet unhealthy whose hosts are all up.
+// They answer at slightly different moments, so a group that is being handed over
+// can seem to have no leader, or one that has not heard from its followers.
+func (op operator) settledStatus(ctx context.Context) (fleet.Status, error) {
+	st, err := op.Status(ctx)
+	if err != nil || st.Healthy || slices.ContainsFunc(st.Hosts, func(h fleet.HostStatus) bool { return !h.Up }) {
+		return st, err
+	}
+	select {
+	case <-time.After(handoverTime):
+		return op.Status(ctx)
+	case <-ctx.Done():
+		return st, nil
+	}
 }
 
 func printSummary(out io.Writer, st fleet.Status) error {
