@@ -28,7 +28,7 @@ func storageCommand() *cobra.Command {
 		onStorage("pause", "Stop work on the mirror, and keep what is copied", atOnce((*fleet.Client).PauseStorage)),
 		onStorage("resume", "Go on with a paused migration", atOnce((*fleet.Client).ResumeStorage)),
 		onStorage("abort", "Give up a migration that has not switched", atOnce((*fleet.Client).AbortStorage)),
-		onStorage("drop", "Delete the mirror; going back then takes a whole new copy", atOnce((*fleet.Client).DropMirror)),
+		dropCommand(),
 		onStorage("verify", "Read both backends back, and compare them", (*fleet.Client).VerifyStorage),
 		backupCommand())
 }
@@ -86,6 +86,29 @@ is the way back. The host goes on by itself if this command is interrupted.`
 	cmd.Flags().StringVar(&into, "into", "", "put the new backend under this `folder` on the host, such as another disk (default: inside the store)")
 	require(cmd, "to")
 	suggest(cmd, "to", "pebble", "bolt", "flat")
+	return cmd
+}
+
+func dropCommand() *cobra.Command {
+	var cmd *cobra.Command
+	var yes bool
+	cmd = onStorage("drop", "Delete the mirror; going back then takes a whole new copy",
+		func(c *fleet.Client, ctx context.Context, id afloat.HostID, _ func(afloat.StorageStatus)) error {
+			report, err := c.Report(ctx, id)
+			if err != nil {
+				return err
+			}
+			if mirror := report.Storage.Mirror; mirror != "" && !yes {
+				// On standard error, so that --json prints only JSON.
+				err := operator{c, cmd, cmd.ErrOrStderr()}.confirm(ctx, fmt.Sprintf(
+					"Without its mirror, host %d's way back to %s is a whole new copy of its store. Delete the mirror?", id, mirror))
+				if err != nil {
+					return err
+				}
+			}
+			return c.DropMirror(ctx, id)
+		})
+	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask")
 	return cmd
 }
 

@@ -44,7 +44,7 @@ during() { while [ -e busy ]; do "$@"; sleep 0.3; done; }
 # churn copies a store afresh and switches it, both ways, so that faults meet every step.
 churn() {
 	afloat storage migrate --host "$1" --to flat --timeout 20s
-	afloat storage drop --host "$1" --timeout 5s
+	afloat storage drop --yes --host "$1" --timeout 5s
 	afloat storage migrate --host "$1" --to pebble --timeout 20s
 }
 
