@@ -13,7 +13,8 @@ const (
 	// A frame under pageBytes grows its file by up to growthStepBytes.
 	pageBytes       = 4 << 10
 	growthStepBytes = 64 << 10
-	// keptBufferBytes bounds the memory that one huge batch leaves behind.
+	// keptBufferBytes bounds the buffer that huge batches leave behind, once a small one follows.
+	// Under overload every batch is huge, and growing a buffer for each would deepen it.
 	keptBufferBytes = 16 << 20
 )
 
@@ -86,7 +87,7 @@ func (in *instance) apply(batch backend.Batch) error {
 	if next != nil {
 		w.active, w.offset, w.synced = next, 0, 0
 	}
-	if cap(w.frame) > keptBufferBytes {
+	if cap(w.frame) > keptBufferBytes && len(w.frame) < keptBufferBytes/16 {
 		w.frame = nil
 	}
 
