@@ -24,6 +24,7 @@ func init() {
 	variant("afloat-pebble", afloatSetting{pebble: true})
 	variant("afloat-dual", afloatSetting{migrate: true})
 	variant("afloat-tls", afloatSetting{tls: true})
+	register(contender{name: "afloat-one-core", window: window, oneCore: true, start: afloatSetting{}.start})
 }
 
 // afloatSetting picks the backend. With migrate, Pebble is the authority and flat its mirror.
@@ -98,4 +99,4 @@ type afloatMachine struct{ state checksum }
 func (m *afloatMachine) Apply(cmd afloat.Command) []byte { m.state.add(cmd.Data); return nil }
 func (m *afloatMachine) Query([]byte) []byte             { return m.state.bytes() }
 func (m *afloatMachine) Snapshot() func(io.Writer) error { return m.state.writeTo }
-func (m *afloatMachine) Restore(r io.Reader) error       { return m.state.readFrom(r) }
+func (m *afloatMachine) Restore(r io.Reader) error       { return m.state.restore(r) }

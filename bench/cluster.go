@@ -82,8 +82,11 @@ func (c *cluster) start(id int) error {
 	}
 	defer log.Close()
 	p := &process{cmd: exec.Command("/proc/self/exe", "-node", string(options))}
+	if c.contender.oneCore {
+		p.cmd = exec.Command("taskset", "-c", strconv.Itoa(id-1), fmt.Sprintf("/proc/%d/exe", os.Getpid()), "-node", string(options))
+	}
 	p.cmd.Stderr, p.cmd.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if !c.contender.allCores && os.Getenv("GOMAXPROCS") == "" {
+	if !c.contender.allCores && !c.contender.oneCore && os.Getenv("GOMAXPROCS") == "" {
 		p.cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", max(2, runtime.NumCPU()/hosts)))
 	}
 	out, outErr := p.cmd.StdoutPipe()

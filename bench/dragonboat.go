@@ -2,8 +2,9 @@ package main
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/lni/dragonboat/v4"
@@ -17,10 +18,13 @@ import (
 // This is Dragonboat v4 of December 2022, the newest that builds. "Tuned" has four
 // execution and LogDB shards; the other is its default engine with medium memory.
 func init() {
-	register(contender{name: "dragonboat-tan", window: 8192, allCores: true, start: dragonboatSetting{tan: true}.start})
+	register(contender{name: "dragonboat-tan", window: 32768, allCores: true, start: dragonboatSetting{tan: true}.start})
+	register(contender{name: "dragonboat-tan-tuned", window: 32768, start: dragonboatSetting{tan: true, tuned: true}.start})
 	register(contender{name: "dragonboat-pebble", window: 8192, allCores: true, start: dragonboatSetting{}.start})
-	register(contender{name: "dragonboat-pebble-tuned", window: 8192, start: dragonboatSetting{tuned: true}.start})
+	register(contender{name: "dragonboat-pebble-tuned", window: 32768, start: dragonboatSetting{tuned: true}.start})
 }
+
+var errDragonboatFailed = errors.New("dragonboat dropped the write, or it timed out")
 
 type dragonboatSetting struct{ tan, tuned bool }
 
@@ -28,6 +32,8 @@ type dragonboatSystem struct {
 	id       uint64
 	host     *dragonboat.NodeHost
 	sessions []*client.Session
+	waiting  []dragonboatQueue
+	loaded   bool
 }
 
 func (s dragonboatSetting) start(o nodeOptions) (system, error) {
@@ -53,6 +59,7 @@ func (s dragonboatSetting) start(o nodeOptions) (system, error) {
 		members[uint64(id)] = o.addr(id)
 	}
 	sys := &dragonboatSystem{id: uint64(o.ID), host: host, sessions: make([]*client.Session, o.Groups+1)}
+	sys.waiting = make([]dragonboatQueue, o.Groups+1)
 	for group := 1; group <= o.Groups; group++ {
 		// Snapshots are rare, and only there so that a run fits on the disk.
 		replica := config.Config{
@@ -68,26 +75,69 @@ func (s dragonboatSetting) start(o nodeOptions) (system, error) {
 	return sys, nil
 }
 
+// leads also spreads the leaders before the first load, as evenly as Afloat's start out.
 func (s *dragonboatSystem) leads(group int) bool {
 	leader, _, known, err := s.host.GetLeaderID(uint64(group))
-	return err == nil && known && leader == s.id
+	leading := err == nil && known && leader == s.id
+	if preferred := uint64(preferredLeader(group)); leading && !s.loaded && preferred != s.id {
+		_ = s.host.RequestLeaderTransfer(uint64(group), preferred) // the driver asks until it has worked
+		return false
+	}
+	return leading
 }
 
 func (s *dragonboatSystem) submit(group int, payload []byte, done func(error)) {
+	s.loaded = true
 	request, err := s.host.Propose(s.sessions[group], payload, 5*time.Second)
 	if err != nil {
 		done(err)
 		return
 	}
-	go func() {
-		result := <-request.AppliedC()
-		request.Release()
-		if result.Completed() {
-			done(nil)
-		} else {
-			done(fmt.Errorf("dragonboat: %+v", result))
+	s.waiting[group].add(dragonboatWrite{request, done})
+}
+
+type dragonboatWrite struct {
+	request *dragonboat.RequestState
+	done    func(error)
+}
+
+// dragonboatQueue is a group's writes under way. They end in order, so one goroutine
+// waits for them all: a goroutine for each would be charged to Dragonboat.
+type dragonboatQueue struct {
+	mu      sync.Mutex
+	writes  []dragonboatWrite
+	watched bool
+}
+
+func (q *dragonboatQueue) add(w dragonboatWrite) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.writes = append(q.writes, w); !q.watched {
+		q.watched = true
+		go q.watch()
+	}
+}
+
+func (q *dragonboatQueue) watch() {
+	for writes := q.swap(nil); len(writes) > 0; writes = q.swap(writes[:0]) {
+		for _, w := range writes {
+			result := <-w.request.AppliedC()
+			w.request.Release()
+			if result.Completed() {
+				w.done(nil)
+			} else {
+				w.done(errDragonboatFailed)
+			}
 		}
-	}()
+	}
+}
+
+func (q *dragonboatQueue) swap(empty []dragonboatWrite) (writes []dragonboatWrite) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	writes, q.writes = q.writes, empty
+	q.watched = len(writes) > 0
+	return writes
 }
 
 func (s *dragonboatSystem) read(group int) (checksum, error) {
@@ -113,5 +163,5 @@ func (m *dragonboatMachine) SaveSnapshot(w io.Writer, _ statemachine.ISnapshotFi
 }
 
 func (m *dragonboatMachine) RecoverFromSnapshot(r io.Reader, _ []statemachine.SnapshotFile, _ <-chan struct{}) error {
-	return m.state.readFrom(r)
+	return m.state.restore(r)
 }

@@ -17,6 +17,8 @@ func init() { register(contender{name: "hashicorp-wal", window: 8192, start: sta
 
 type hashicorpSystem struct {
 	raft *raft.Raft
+	// waits has the writes under way. They end in order, so one goroutine can wait for them all.
+	waits chan func()
 
 	mu    sync.Mutex
 	state checksum
@@ -36,7 +38,12 @@ func startHashicorp(o nodeOptions) (system, error) {
 	if err := errors.Join(cacheErr, snapshotErr, err); err != nil {
 		return nil, err
 	}
-	s := &hashicorpSystem{}
+	s := &hashicorpSystem{waits: make(chan func(), 1<<16)}
+	go func() {
+		for wait := range s.waits {
+			wait()
+		}
+	}()
 	if s.raft, err = raft.NewRaft(c, s, cache, log, snapshots, transport); err != nil {
 		return nil, err
 	}
@@ -54,7 +61,7 @@ func (s *hashicorpSystem) leads(int) bool { return s.raft.State() == raft.Leader
 
 func (s *hashicorpSystem) submit(_ int, payload []byte, done func(error)) {
 	future := s.raft.Apply(payload, 5*time.Second)
-	go func() { done(future.Error()) }()
+	s.waits <- func() { done(future.Error()) }
 }
 
 func (s *hashicorpSystem) read(int) (checksum, error) {
@@ -80,7 +87,7 @@ func (s *hashicorpSystem) ApplyBatch(logs []*raft.Log) []any {
 func (s *hashicorpSystem) Snapshot() (raft.FSMSnapshot, error) {
 	return hashicorpSnapshot(s.state), nil
 }
-func (s *hashicorpSystem) Restore(r io.ReadCloser) error { return s.state.readFrom(r) }
+func (s *hashicorpSystem) Restore(r io.ReadCloser) error { return s.state.restore(r) }
 
 type hashicorpSnapshot checksum
 

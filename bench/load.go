@@ -52,6 +52,7 @@ type generator struct {
 	accounts []account // by group
 
 	inFlight atomic.Int64
+	refused  atomic.Bool // a write has failed since the sender last paused
 	room     chan struct{}
 	failure  atomic.Pointer[error]
 	mu       sync.Mutex
@@ -112,6 +113,10 @@ func (g *generator) send(l load) {
 			}
 			for range 64 {
 				g.write(pick(), rng, time.Time{})
+				if g.refused.Load() { // spinning on a full queue would be charged to the library
+					g.refused.Store(false)
+					sleepUntil(time.Now().Add(100 * time.Microsecond))
+				}
 			}
 			continue
 		}
@@ -170,6 +175,7 @@ func (g *generator) write(group int, rng *rand.Rand, due time.Time) {
 }
 
 func (g *generator) noteFailure(err error) {
+	g.refused.Store(true)
 	if g.failure.Load() == nil {
 		g.failure.Store(&err)
 	}

@@ -3,14 +3,18 @@ package main
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 // measureMachine finds what no library can beat here: the writes a second that
@@ -59,6 +63,23 @@ func measureMachine(dir string) (results, error) {
 		{"machine", 0, "p50_ms", times[len(times)/2]},
 		{"machine", 0, "p99_ms", times[len(times)*99/100]},
 	}, nil
+}
+
+// deviceBytes is all that has been written to the device under a folder, by anyone, or 0 if
+// that is not known. A process's own count is of pages dirtied, which may be more.
+func deviceBytes(dir string) float64 {
+	var stat unix.Stat_t
+	if unix.Stat(dir, &stat) != nil {
+		return 0
+	}
+	counters, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(stat.Dev), unix.Minor(stat.Dev)))
+	const sectorsWritten = 6
+	fields := strings.Fields(string(counters))
+	if len(fields) <= sectorsWritten {
+		return 0
+	}
+	sectors, _ := strconv.ParseFloat(fields[sectorsWritten], 64)
+	return sectors * 512
 }
 
 func syncedWrites(dir string, size, count int, after func() error) error {

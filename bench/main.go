@@ -16,13 +16,12 @@ import (
 // fullPlan has each peer at the settings that do best for it at each size.
 const fullPlan = `
 	machine
-	afloat/1/steady,peak  dragonboat-tan/1/steady,peak  hashicorp-wal/1/steady,peak  etcd/1/peak
-	afloat-pebble/1/peak  dragonboat-pebble-tuned/1/peak
-	afloat/32/steady,peak  dragonboat-tan/32/peak
+	afloat/4000/idle,steady,peak,restart  dragonboat-pebble-tuned/4000/idle,steady,peak  afloat-pebble/4000/peak
+	afloat/1000/peak,zipf,overload  dragonboat-pebble-tuned/1000/peak,zipf  afloat-pebble/1000/peak
+	afloat/32/steady,peak  dragonboat-tan-tuned/32/peak
 	afloat-pebble/32/peak  dragonboat-pebble-tuned/32/steady,peak  afloat-dual/32/peak  afloat-tls/32/peak
-	afloat/1000/peak,zipf,overload  dragonboat-pebble/1000/peak
-	afloat-pebble/1000/peak  dragonboat-pebble-tuned/1000/peak,zipf
-	afloat/4000/idle,steady,peak,restart  afloat-pebble/4000/peak  dragonboat-pebble-tuned/4000/idle,steady,peak`
+	afloat/1/steady,peak  dragonboat-tan-tuned/1/steady,peak  hashicorp-wal/1/peak  etcd/1/peak
+	afloat-pebble/1/peak  dragonboat-pebble-tuned/1/peak  afloat-one-core/1000/steady`
 
 type settings struct {
 	duration     time.Duration

@@ -54,6 +54,7 @@ func (t *trial) record(metric string, value float64) {
 // totals are one load's, over all five processes.
 type totals struct {
 	done, failed, starved float64
+	skipped, deviceBytes  float64
 	cpu                   time.Duration
 	rssBytes, diskBytes   float64
 	latency               *hdr.Histogram
@@ -73,6 +74,7 @@ func (t *trial) drive(l load, profile string) (totals, error) {
 			whole += weight(group, l.Zipf)
 		}
 	}
+	deviceBefore := deviceBytes(t.cluster.dir)
 	before, beforeErr := t.askAll(order{})
 	loaded, loadErr := t.ask(func(id int) order {
 		part := l
@@ -86,11 +88,12 @@ func (t *trial) drive(l load, profile string) (totals, error) {
 	if err != nil {
 		return totals{}, err
 	}
-	sum := totals{latency: newLatency()}
+	sum := totals{latency: newLatency(), deviceBytes: deviceBytes(t.cluster.dir) - deviceBefore}
 	for i, r := range loaded {
 		sum.done += float64(r.Outcome.Done)
 		sum.failed += float64(r.Outcome.Failed)
 		sum.starved += float64(r.Outcome.Starved)
+		sum.skipped += float64(after[i].Skipped - before[i].Skipped)
 		sum.cpu += after[i].CPU - before[i].CPU
 		sum.rssBytes += float64(after[i].PeakRSSBytes)
 		sum.diskBytes += float64(after[i].WrittenBytes - before[i].WrittenBytes)
@@ -112,6 +115,7 @@ func (t *trial) idle() error {
 	}
 	t.record("idle_cores", sum.cpu.Seconds()/(t.duration/2).Seconds())
 	t.record("idle_kb", float64(live)/1000/float64(hosts*t.groups))
+	t.record("idle_rss_kb", sum.rssBytes/1000/float64(hosts*t.groups))
 	return errors.Join(err, memoryErr)
 }
 
@@ -141,7 +145,11 @@ func (t *trial) saturate(name string, zipf bool) error {
 	t.record(name+"_cpu_us", float64(sum.cpu.Microseconds())/max(1, sum.done))
 	t.record(name+"_failed", sum.failed)
 	t.record(name+"_rss_gib", sum.rssBytes/(1<<30))
-	t.record(name+"_bytes_a_byte", sum.diskBytes/max(1, sum.done*hosts*payloadBytes))
+	copies := max(1, sum.done*hosts)
+	t.record(name+"_skipped_percent", 100*sum.skipped/copies)
+	logged := max(1, copies-sum.skipped) * payloadBytes
+	t.record(name+"_bytes_a_byte", sum.diskBytes/logged)
+	t.record(name+"_device_bytes_a_byte", sum.deviceBytes/logged)
 	return nil
 }
 

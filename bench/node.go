@@ -34,6 +34,7 @@ type report struct {
 	// Usage is of the whole process so far. LiveBytes is its heap and stacks after a collection.
 	CPU                                   time.Duration
 	PeakRSSBytes, WrittenBytes, LiveBytes int64
+	Skipped                               int64
 	Error                                 string
 }
 
@@ -67,6 +68,7 @@ func runNode(options string) error {
 		}
 		r.CPU = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 		r.PeakRSSBytes, r.WrittenBytes = usage.Maxrss<<10, usage.Oublock*512
+		r.Skipped = skipped.Load()
 		if err := answers.Encode(r); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"sync/atomic"
 )
 
 const (
@@ -29,6 +30,8 @@ type contender struct {
 	window int
 	// allCores leaves GOMAXPROCS alone. Otherwise each process gets a fifth of the cores.
 	allCores bool
+	// oneCore pins each process to a single core.
+	oneCore bool
 }
 
 var contenders = map[string]contender{}
@@ -65,6 +68,17 @@ func (c checksum) bytes() []byte {
 }
 
 func (c checksum) writeTo(w io.Writer) error { return binary.Write(w, binary.LittleEndian, c) }
+
+// skipped counts the writes that this process's replicas got in a snapshot instead of the log.
+// With a state this small that is nearly free, so it flatters a library whose followers lag.
+var skipped atomic.Int64
+
+func (c *checksum) restore(r io.Reader) error {
+	had := c.Count
+	err := c.readFrom(r)
+	skipped.Add(int64(c.Count - had))
+	return err
+}
 
 func (c *checksum) readFrom(r io.Reader) error {
 	if err := binary.Read(r, binary.LittleEndian, c); err != nil {

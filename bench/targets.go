@@ -56,7 +56,9 @@ func againstPeers(r results) (rows []row) {
 		peer, value = r.best(t.groups, "peak_cpu_us", false, isPeer)
 		rows = append(rows, atMost(name("CPU a write at peak", t.cpu), ours("peak_cpu_us"), t.cpu, value, peer, "µs"))
 		peer, value = r.best(t.groups, "p99_ms", false, isPeer)
-		rows = append(rows, atMost(name("p99 at 20,000 writes/s", t.p99), ours("p99_ms"), t.p99, value, peer, "ms"))
+		p99 := atMost(name("p99 at 20,000 writes/s", t.p99), ours("p99_ms"), t.p99, value, peer, "ms")
+		p99.Met = p99.Met && ours("steady_failed") == 0 // a failed write has no latency
+		rows = append(rows, p99)
 
 		for i, system := range []string{"afloat", "afloat-pebble"} {
 			what := fmt.Sprintf("bytes written a payload byte at peak, %s, %d groups", system, t.groups)
@@ -70,6 +72,7 @@ func ownTargets(r results) []row {
 	return []row{
 		atMost("idle CPU, 4000 groups, five hosts", r.median("afloat", 4000, "idle_cores"), 1, 0.25, fixed, "cores"),
 		atMost("idle memory a replica", r.median("afloat", 4000, "idle_kb"), 1, 20, fixed, "KB"),
+		atMost("failed at 20,000 writes/s, 1000 replicas on one core", r.median("afloat-one-core", 1000, "steady_failed"), 1, 0, fixed, "writes"),
 		atMost("restart to serving, 4000 replicas", r.median("afloat", 4000, "restart_s"), 1, 3, fixed, "s"),
 		atLeast("peak while dual-writing (target 0.6x)", r.median("afloat-dual", 32, "peak"),
 			0.6, r.median("afloat-pebble", 32, "peak"), "afloat-pebble", "writes/s"),

@@ -7,6 +7,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [old-and-empty-disks](old-and-empty-disks.md): standings, so that a wiped or restored voter heals under its own name.
 - [mark](mark.md): a record in tmpfs tells an old disk from a crashed one.
 - [exactly-once](exactly-once.md): sessions with no registration and no clock, in bounded memory.
+- [peak-and-idle](peak-and-idle.md): cheaper heartbeats, overload, and a harness that halved the peers.
 
 **Storage**
 - [mirror](mirror.md): one reconciler for the first copy, following and the way back.
