@@ -5,14 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/afloat-raft/afloat"
 )
 
-// movesAtOnce bounds the groups that are copying a replica at one time.
-const movesAtOnce = 32
+const (
+	// movesAtOnce bounds the groups that are copying a replica at one time.
+	movesAtOnce = 32
+	// jointLevel is the protocol level from which a group can swap voters in one step.
+	jointLevel = 2
+	// learnerPoll is how often a learner that is catching up is looked at.
+	learnerPoll = 50 * time.Millisecond
+)
 
 // AddHost gives a running host its share of replicas and leaders. If it has
 // enrolled itself, its ID is enough.
@@ -167,9 +174,9 @@ func (d *driver) vacate(ctx context.Context, id afloat.HostID, pick func(Placeme
 	return err
 }
 
-// move takes groups to new placements. It adds voters, records that, and only then
-// removes any, so the directory never names a host that is not a voter, and a group
-// never has fewer voters than it began with. What a killed run left over is removed too.
+// move takes groups to new placements. It adds replicas, records that, and only then
+// removes any, so the directory never names a host that has not caught up, and a group
+// never has fewer voters than it began with. What a killed run left over is finished too.
 func (d *driver) move(ctx context.Context, wanted []Placement) error {
 	s, err := d.surveyAll(ctx)
 	if err != nil {
@@ -239,23 +246,35 @@ func (d *driver) converge(ctx context.Context, p Placement, hosts []afloat.HostI
 	return nil
 }
 
-// grow adds the next missing voter. One at a time works at every level, so in mixed fleets too.
+// grow adds the next missing voter. One at a time works at every level, so in mixed
+// fleets too. With joint consensus, a host that takes another's place only catches
+// up here, as a learner, and shrink swaps the two.
 func (d *driver) grow(ctx context.Context, p Placement, st afloat.GroupStatus) error {
+	swaps := st.Level.Protocol >= jointLevel &&
+		slices.ContainsFunc(st.Members, func(m afloat.MemberStatus) bool { return m.Role == roleVoter && !p.Has(m.Host) })
 	for _, id := range p.Hosts {
 		i := slices.IndexFunc(st.Members, func(m afloat.MemberStatus) bool { return m.Host == id })
 		o := order{Epoch: d.epoch, Group: p.Group}
 		switch {
 		case i < 0:
 			o.Add = []afloat.HostID{id}
-		case st.Members[i].Role == roleLearner:
-			o.Promote = []afloat.HostID{id}
-		default:
+		case st.Members[i].Role != roleLearner, swaps && st.Members[i].Healthy:
 			continue
+		case !swaps:
+			o.Promote = []afloat.HostID{id}
 		}
 		if r := d.surveyOf(ctx, []afloat.HostID{id}).reports[id]; r == nil {
 			return fmt.Errorf("host %d does not answer", id)
 		} else if !r.Supports[st.Kind].Covers(st.Pending) {
 			return final(fmt.Errorf("host %d runs %s, which cannot read level %s", id, r.Release, st.Pending))
+		}
+		if o.Add == nil && o.Promote == nil {
+			select {
+			case <-time.After(learnerPoll):
+				return errAgain
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 		}
 		// A large snapshot can outlast an order. The learner is up, so the wait goes on.
 		if err := d.order(ctx, st.Leader, "group/change", o); err != nil && !errors.Is(err, errSlow) {
@@ -267,26 +286,39 @@ func (d *driver) grow(ctx context.Context, p Placement, st afloat.GroupStatus) e
 }
 
 // shrink removes the next member that is not wanted, unless the rest would lack a healthy majority.
+// The learners that grow left get their votes in the same step.
 func (d *driver) shrink(ctx context.Context, p Placement, st afloat.GroupStatus) error {
-	var unwanted []afloat.HostID
+	var unwanted, learners []afloat.HostID
 	healthy := 0
 	for _, m := range st.Members {
 		if !p.Has(m.Host) {
 			unwanted = append(unwanted, m.Host)
-		} else if m.Healthy {
+			continue
+		}
+		if m.Healthy {
 			healthy++
 		}
+		if m.Role == roleLearner {
+			learners = append(learners, m.Host)
+		}
+	}
+	change := func(remove []afloat.HostID) error {
+		return d.order(ctx, st.Leader, "group/change", order{Epoch: d.epoch, Group: p.Group, Promote: learners, Remove: remove})
 	}
 	var err error
 	switch {
-	case len(unwanted) == 0:
+	case len(unwanted)+len(learners) == 0:
 		return nil
 	case healthy <= len(p.Hosts)/2:
 		return fmt.Errorf("only %d of the %d voters that would remain are healthy", healthy, len(p.Hosts))
+	case !p.Has(st.Leader) && firstHealthy(st, p) == 0: // only a learner could take over
+		err = change(nil)
 	case !p.Has(st.Leader):
 		err = d.order(ctx, st.Leader, "group/transfer", order{Epoch: d.epoch, Group: p.Group, To: firstHealthy(st, p)})
+	case len(learners) > 0:
+		err = change(unwanted)
 	default:
-		err = d.order(ctx, st.Leader, "group/change", order{Epoch: d.epoch, Group: p.Group, Remove: unwanted[:1]})
+		err = change(unwanted[:1])
 	}
 	if err != nil {
 		return err
@@ -296,7 +328,7 @@ func (d *driver) shrink(ctx context.Context, p Placement, st afloat.GroupStatus)
 
 func firstHealthy(st afloat.GroupStatus, p Placement) afloat.HostID {
 	for _, id := range p.Hosts {
-		if slices.ContainsFunc(st.Members, func(m afloat.MemberStatus) bool { return m.Host == id && m.Healthy }) {
+		if slices.ContainsFunc(st.Members, func(m afloat.MemberStatus) bool { return m.Host == id && m.Healthy && m.Role != roleLearner }) {
 			return id
 		}
 	}
