@@ -155,6 +155,10 @@ func (a *Agent) configure() (*certs.Credential, error) {
 		if credential, err = certs.Load(HostCerts(o.Cluster.Certs, c.ID)); err != nil {
 			return nil, err
 		}
+		if id := credential.Identity(); id.Role != certs.Host || id.Host != c.ID {
+			return nil, fmt.Errorf("%s holds the certificate of %s, which no peer would take from host %d; make its own with `afloat certs --host %[3]d`",
+				HostCerts(o.Cluster.Certs, c.ID), id, c.ID)
+		}
 		if c.TLS == nil {
 			c.TLS = credential.PeerConfig()
 		}
