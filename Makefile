@@ -18,10 +18,11 @@ demo: build ## roll ten hosts forward, back and forward under load, and commit
 # The race detector has little to see in the simulator, which is one goroutine
 # a seed, or in e2e, whose hosts are other processes. Those two go last, so that
 # faults with a time limit do not compete for the cores with the detector.
+# Without cgo they share their compiled packages with the programs.
 test: ## every test that needs no system package
 	$(GO) test -race -count=1 -timeout 20m $$($(GO) list ./... | grep -v -e /e2e$$ -e /internal/sim$$)
-	$(GO) test -count=1 -timeout 20m -p 1 ./internal/sim ./e2e
-	$(GO) test -C interop -count=1 ./...
+	CGO_ENABLED=0 $(GO) test -count=1 -timeout 20m -p 1 ./internal/sim ./e2e
+	CGO_ENABLED=0 $(GO) test -C interop -count=1 ./...
 
 test-full: ## also the long tests, and those that need redis-cli, spin or Chromium
 	.ci/install redis-cli:redis-tools spin:spin chromium:chromium

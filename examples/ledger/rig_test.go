@@ -36,9 +36,10 @@ func startCluster(t *testing.T) *cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
 	c := &cluster{t: t, ctx: ctx, dir: t.TempDir(), supervisors: map[afloat.HostID]*exec.Cmd{}}
-	c.run("go", "build", "-o", c.dir+"/afloat", "../../cmd/afloat")
-	c.run("go", "build", "-o", c.dir+"/v1", "-tags", "ledger_v1")
-	c.run("go", "build", "-o", c.dir+"/v2")
+	// Without cgo, as every other program is built, so that the build cache serves them all.
+	c.run("env", "CGO_ENABLED=0", "go", "build", "-o", c.dir+"/afloat", "../../cmd/afloat")
+	c.run("env", "CGO_ENABLED=0", "go", "build", "-o", c.dir+"/v1", "-tags", "ledger_v1")
+	c.run("env", "CGO_ENABLED=0", "go", "build", "-o", c.dir+"/v2")
 
 	ports, release, err := local.ChoosePorts(0, hosts)
 	check(t, err)

@@ -25,8 +25,8 @@ type browser struct {
 
 func openBrowser(t *testing.T, s *synthetic) browser {
 	program, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("this test needs chromium on PATH")
+	if err != nil || os.Getenv("AFLOAT_LONG") == "" {
+		t.Skip("this test needs chromium on PATH, and AFLOAT_LONG=1")
 	}
 	server := httptest.NewServer(newConsole(s, s.now))
 	t.Cleanup(server.Close)
