@@ -47,3 +47,8 @@ buffer after any batch over 16 MiB, and under overload every batch is. It now ke
 
 The kernel charged flat 1.39 bytes a payload byte while the device saw 1.09; for the peers the two counts agreed in that run. The likely cause, not proven, is the marker
 after each sync dirtying a large cached page again. We report both, and judge the target on the worse.
+
+## Pebble at 32 groups
+
+Growing Pebble's batch was 6% of the profile, on the one writer's path. Keeping 16 MiB of it between commits instead of 4 gave 490,000-591,000 writes/s
+against 523,000-537,000 (three alternating runs): no gain, so it was not kept.
