@@ -2,25 +2,24 @@ package main
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/afloat-raft/afloat/bench/summary"
 )
 
 // writeReport writes summary.json, a table of the targets and of every run, and a plot for each main figure.
 func writeReport(dir string, all results) error {
 	rows := targets(all)
-	summary, err := json.MarshalIndent(map[string][]row{"rows": rows}, "", "  ")
-	err = errors.Join(err, os.MkdirAll(dir, 0o755))
+	err := errors.Join(os.MkdirAll(dir, 0o755), summary.Write(filepath.Join(dir, "summary.json"), rows))
 	for name, content := range map[string][]byte{
-		"summary.json": append(summary, '\n'),
-		"table.md":     table(rows, all),
-		"peak.svg":     plot(all, "peak", "Peak writes a second (longer is better)"),
-		"cpu.svg":      plot(all, "peak_cpu_us", "CPU µs a write at peak, all five processes (shorter is better)"),
-		"p99.svg":      plot(all, "p99_ms", "p99 in ms at 20,000 writes a second (shorter is better)"),
+		"table.md": table(rows, all),
+		"peak.svg": plot(all, "peak", "Peak writes a second (longer is better)"),
+		"cpu.svg":  plot(all, "peak_cpu_us", "CPU µs a write at peak, all five processes (shorter is better)"),
+		"p99.svg":  plot(all, "p99_ms", "p99 in ms at 20,000 writes a second (shorter is better)"),
 	} {
 		err = errors.Join(err, os.WriteFile(filepath.Join(dir, name), content, 0o644))
 	}

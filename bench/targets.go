@@ -5,30 +5,24 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"github.com/afloat-raft/afloat/bench/summary"
 )
 
 // fixed stands in for a peer's name where a target is a plain number.
-const fixed = "the target"
+const fixed = summary.Fixed
 
-// row is one target. Both figures are medians from the same run.
-type row struct {
-	Name        string  `json:"name"`
-	Ours        float64 `json:"ours"`
-	Against     float64 `json:"against"`
-	AgainstName string  `json:"against_name"`
-	Unit        string  `json:"unit"`
-	Met         bool    `json:"met"`
-}
+type row = summary.Row
 
 func atLeast(name string, ours, factor, against float64, againstName, unit string) row {
-	return row{name, ours, against, againstName, unit, ours >= factor*against}
+	return row{Name: name, Ours: ours, Against: against, AgainstName: againstName, Unit: unit, Met: ours >= factor*against}
 }
 
 func atMost(name string, ours, factor, against float64, againstName, unit string) row {
-	return row{name, ours, against, againstName, unit, ours <= factor*against}
+	return row{Name: name, Ours: ours, Against: against, AgainstName: againstName, Unit: unit, Met: ours <= factor*against}
 }
 
-// targets returns a row for each target whose figures were measured.
+// targets returns a row for each target whose figures were measured. They are medians.
 func targets(r results) []row {
 	rows := slices.Concat(againstPeers(r), ownTargets(r))
 	return slices.DeleteFunc(rows, func(r row) bool { return math.IsNaN(r.Ours + r.Against) })

@@ -17,6 +17,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/afloat-raft/afloat/bench/summary"
 )
 
 var scenarios = map[string]func(*rig) error{
@@ -38,7 +40,7 @@ type settings struct {
 func main() {
 	var s settings
 	names := flag.String("run", "rollout,mirror,restart,kill,freeze,large,unpaced,dense,regions", "scenarios to run in turn")
-	summary := flag.String("summary", "", "summary.json, in which to add or replace the rows of these targets")
+	summaryFile := flag.String("summary", "", "summary.json, in which to add or replace the rows of these targets")
 	flag.StringVar(&s.bin, "bin", "../bin", "the folder with afloat and afloat-v1")
 	flag.StringVar(&s.dir, "dir", os.TempDir(), "where the clusters keep their data")
 	flag.StringVar(&s.disks, "disks", "each", "cap the disk of `each` host, one disk that is shared, or none")
@@ -56,8 +58,8 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	all, err := runAll(ctx, strings.Split(*names, ","), s)
 	stop()
-	if *summary != "" {
-		err = errors.Join(err, addRows(*summary, targets(all)))
+	if *summaryFile != "" {
+		err = errors.Join(err, summary.Add(*summaryFile, targets(all)))
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "mainjob:", err)

@@ -1,24 +1,13 @@
 package main
 
 import (
-	"encoding/json"
-	"errors"
-	"io/fs"
 	"math"
-	"os"
-	"slices"
 	"strings"
+
+	"github.com/afloat-raft/afloat/bench/summary"
 )
 
-// row is one target of summary.json.
-type row struct {
-	Name        string  `json:"name"`
-	Ours        float64 `json:"ours"`
-	Against     float64 `json:"against"`
-	AgainstName string  `json:"against_name"`
-	Unit        string  `json:"unit"`
-	Met         bool    `json:"met"`
-}
+type row = summary.Row
 
 // targets returns a row for each target whose figures were measured. None is
 // met by a scenario that broke off, gave a wrong answer, or failed a request.
@@ -36,14 +25,14 @@ func targets(f figures) (rows []row) {
 	near := func(name, phase, base, figure string, factor, above float64) {
 		scenario, _, _ := strings.Cut(phase, ".")
 		ours, against := f.get(phase+"."+figure), f.get(scenario+"."+base+"."+figure)
-		add(scenario, row{name, ours, against, base, "ms", ours <= max(factor*against, against+above)})
+		add(scenario, row{Name: name, Ours: ours, Against: against, AgainstName: base, Unit: "ms", Met: ours <= max(factor*against, against+above)})
 	}
 	unfelt := func(what, phase string) {
 		near("touched p99, "+what+" (target 1.5x or +2 ms)", phase, "rest", "p99", 1.5, 2)
 		near("touched p99.9, "+what+" (target 3x or +10 ms)", phase, "rest", "p999", 3, 10)
 	}
 	atMost := func(scenario, name string, ours, limit float64, unit string) {
-		add(scenario, row{name, ours, limit, "the target", unit, ours <= limit})
+		add(scenario, row{Name: name, Ours: ours, Against: limit, AgainstName: summary.Fixed, Unit: unit, Met: ours <= limit})
 	}
 
 	unfelt("rollout forward", "rollout.forward")
@@ -67,25 +56,4 @@ func targets(f figures) (rows []row) {
 	atMost("large", "unplanned elections, "+host, f.get("large.unplanned"), 0, "elections")
 	atMost("dense", "unplanned elections, 4000 groups on saturated disks", f.get("dense.unplanned"), 0, "elections")
 	return rows
-}
-
-// addRows keeps the rows that the comparison with the peers has put in the file.
-func addRows(path string, rows []row) error {
-	var summary struct {
-		Rows []row `json:"rows"`
-	}
-	text, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(text, &summary)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	summary.Rows = append(slices.DeleteFunc(summary.Rows, func(old row) bool {
-		return slices.ContainsFunc(rows, func(r row) bool { return r.Name == old.Name })
-	}), rows...)
-	if text, err = json.MarshalIndent(summary, "", "  "); err != nil {
-		return err
-	}
-	return os.WriteFile(path, append(text, '\n'), 0o644)
 }
