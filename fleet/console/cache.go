@@ -89,7 +89,8 @@ func (c *cache) fill(ctx context.Context, e *entry, ask question) {
 	}
 }
 
-// answer is a reply that was encoded and compressed once for all viewers.
+// answer is a reply that was encoded once for all viewers. Only a page is also
+// compressed: a compressor takes a megabyte, and a refusal must be cheap.
 type answer struct {
 	status         int
 	plain, gzipped []byte
@@ -99,6 +100,9 @@ func encode(status int, value any) answer {
 	plain, err := json.Marshal(value)
 	if err != nil {
 		return failure(http.StatusInternalServerError, err)
+	}
+	if status != http.StatusOK {
+		return answer{status: status, plain: plain}
 	}
 	var gzipped bytes.Buffer
 	w := gzip.NewWriter(&gzipped)
@@ -113,7 +117,7 @@ func failure(status int, err error) answer {
 
 func (a answer) write(w http.ResponseWriter, r *http.Request) {
 	body := a.plain
-	if strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
+	if a.gzipped != nil && strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
 		w.Header().Set("Content-Encoding", "gzip")
 		body = a.gzipped
 	}
