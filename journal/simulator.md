@@ -26,6 +26,7 @@ A seed means one run only on its commit.
 | 32406, 0659531 | no leader, after 740 terms in 40 s | A candidate took the last leader for dead. If that vote was needed and took over 20 ms, it called the election split and stood again. | a0b69f1 |
 | 8274 and 8689, 2bf563e | a replica outlived its membership | A learner was invited on an entry that was then lost. It disbelieved "removed" until the log had grown as long again. | 033b3de |
 | 174811, d19e13d | a removed voter campaigned for ever | All the voters that it knew were gone too, and it never asked the learner that now led. | 770d688 |
+| 344133, a98071c | two candidates split the vote in every term | Two of five were gone, and the link took 80 ms. Ranks were 20 ms apart, or equal where two replicas remembered different last leaders, and nothing is random, so each round repeated the last. Now the order is common and spreads after a failure. The fix changes the seed's run, so it was also checked by turning it on only once the livelock had begun. | `election.go` |
 | 3274, just after 2bf563e | a false mismatch stopped a mirror | A start lowered standings and died before it cleared `inStep`. The next expected the lowered records in the mirror. | 95a60e2 |
 
 None lost data or gave a wrong answer. I had expected many more, and so doubted the checks: hence the planted bugs.
@@ -37,6 +38,7 @@ A fix to the protocol changes the run of its seed, so each of the three in `inte
 | commit | `afloat sim --keep-going`, from seed 1 | result |
 |---|---|---|
 | d19e13d | 262,157 seeds in 23 minutes, stopped for lack of time | one failure: 174811, above |
+| a98071c | seeds 1 to about 344,000 | one failure: 344133, above |
 | 750e4f0 | `--seeds 10000` | all passed |
 
 A million seeds have not been run. At the cost above they take some six CPU-hours.

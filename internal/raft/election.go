@@ -112,11 +112,13 @@ func (n *Node) delay() time.Duration {
 	if n.host.Fitness != Fit {
 		rank += len(n.members) - 1
 	}
-	return time.Duration(rank) * n.host.ElectionTimeout / 50
+	// After a split vote the ranks were too close for this network, so they spread.
+	return time.Duration(rank) * n.host.ElectionTimeout / 50 << (2 * n.attempts)
 }
 
-// rank orders the voters, with the last leader last. The order differs from
-// group to group, so that one host's leaderships scatter.
+// rank orders the voters. The order differs from group to group, so that one host's
+// leaderships scatter. The last leader comes last, until an election has failed: two
+// replicas may remember different last leaders, and so both come first for ever.
 func (n *Node) rank(host backend.HostID) (rank int) {
 	start := 0
 	if n.term > 0 && len(n.members) > 0 {
@@ -124,7 +126,7 @@ func (n *Node) rank(host backend.HostID) (rank int) {
 	}
 	for i := range n.members {
 		m := n.members[(start+i)%len(n.members)]
-		if m.Role == backend.Learner || m.Host == n.lastLeader {
+		if m.Role == backend.Learner || (m.Host == n.lastLeader && n.attempts == 0) {
 			continue
 		}
 		if m.Host == host {

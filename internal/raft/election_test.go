@@ -147,3 +147,18 @@ func TestARestingGroupKeepsItsLeaderAndReplacesItAsFastAsABusyOne(t *testing.T) 
 		w.expect(w.leader() > 1 && w.at(w.leader()).term == 2, "the next term has a leader")
 	}
 }
+
+func TestTwoCandidatesThatSplitAVoteDoNotStandTogetherAgain(t *testing.T) {
+	for _, lastLeaders := range [][2]id{{1, 1}, {3, 2}, {1, 2}, {3, 1}} {
+		w := newWorld(t, 3, []uint64{1}, []uint64{1}, []uint64{1})
+		w.only()
+		for i, host := range []id{2, 3} {
+			w.at(host).lastLeader = lastLeaders[i]
+			for range 3 {
+				w.at(host).startElection()
+			}
+		}
+		gap := (w.at(2).delay() - w.at(3).delay()).Abs()
+		w.expect(gap >= time.Second, "their next tries are an election timeout apart")
+	}
+}
