@@ -109,14 +109,23 @@ func (c *Client) takeClaim(ctx context.Context, next Claim) (Claim, error) {
 	return h.Claim, err
 }
 
-// watchClaim reports whether a live driver holds the claim.
+// lateBeats is how far apart the beats that a killed driver left on their way may arrive.
+const lateBeats = 200 * time.Millisecond
+
+// watchClaim reports whether a live driver holds the claim. One beat proves nothing:
+// the last of a driver that was killed a moment ago may still be on its way. So it
+// takes another, and not one that came together with the first.
 func (c *Client) watchClaim(ctx context.Context) (claim Claim, held bool, err error) {
-	first, err := c.head(ctx)
-	now := first
-	for start := time.Now(); err == nil && now.Claim.Held && time.Since(start) < c.lease; {
-		if now.Claim.Epoch != first.Claim.Epoch || now.Claim.Beat != first.Claim.Beat {
+	last, err := c.head(ctx)
+	now, stirred := last, false
+	for since := time.Now(); err == nil && now.Claim.Held && time.Since(since) < c.lease; {
+		switch moved := now.Claim.Beat != last.Claim.Beat; {
+		case now.Claim.Epoch != last.Claim.Epoch, moved && stirred && time.Since(since) >= min(c.lease/12, lateBeats):
 			return now.Claim, true, nil
+		case moved && !stirred:
+			stirred, since = true, time.Now()
 		}
+		last = now
 		if err = sleep(ctx, min(c.lease/4, 50*time.Millisecond)); err == nil {
 			now, err = c.head(ctx)
 		}
