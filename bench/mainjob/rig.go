@@ -67,9 +67,9 @@ func (r *rig) up(o local.Options, storedMB int) (err error) {
 	if err := os.Mkdir(r.folder, 0o755); err != nil {
 		return err
 	}
-	// A host needs room for the snapshots that it is replacing, and some get a mirror.
+	// A host holds a snapshot and up to as much log, and some get a mirror.
 	var space unix.Statfs_t
-	if need := uint64(3*o.Hosts/2+2)*uint64(storedMB)*1e6 + 2e9; unix.Statfs(r.folder, &space) == nil && space.Bavail*uint64(space.Bsize) < need {
+	if need := uint64(2*o.Hosts+2)*uint64(storedMB)*1e6 + 2e9; unix.Statfs(r.folder, &space) == nil && space.Bavail*uint64(space.Bsize) < need {
 		return fmt.Errorf("this needs %d GB free in %s; choose another -dir, or a smaller size", need/1e9, r.dir)
 	}
 	if r.disks != "none" {
