@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -115,5 +116,34 @@ func BenchmarkStatusOf600Hosts(b *testing.B) {
 func TestAHostThatKnowsOnlyJoinAddressesSaysSoWhenAskedForTheStatus(t *testing.T) {
 	if _, err := newClient(Cluster{}, nil, ClientOptions{}).Status(t.Context()); err == nil {
 		t.Fatal("it described a fleet that it has not heard from")
+	}
+}
+
+func TestStatusOutlastsAHostThatStopsBetweenItsReportAndItsDirectory(t *testing.T) {
+	cluster := Cluster{Hosts: hostsIn(3, 3), Groups: 1}
+	directory := func() *Directory { return cluster.draft().next() }
+	var stopped atomic.Bool // host 1, which is the first to be asked for the directory
+	for i, h := range cluster.Hosts {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case h.ID == 1 && stopped.Swap(true):
+				panic(http.ErrAbortHandler)
+			case r.URL.Path == "/v1/directory":
+				reply(w, directory(), nil)
+			default:
+				reply(w, restingReports(directory())[h.ID], nil)
+			}
+		}))
+		cluster.Hosts[i].Admin = server.Listener.Addr().String()
+		defer server.Close()
+	}
+	client, err := NewClient(cluster, ClientOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	st, err := client.Status(t.Context())
+	if err != nil || st.Hosts[0].Up || !st.Hosts[1].Up || !st.Hosts[2].Up {
+		t.Fatalf("the status is %+v, %v; want only host 1 down", st.Hosts, err)
 	}
 }

@@ -62,7 +62,9 @@ func (c *Client) surveyOf(ctx context.Context, ids []afloat.HostID) *survey {
 }
 
 // surveyAll asks every host, by the newest copy of the directory that any of them holds. It needs no quorum.
-func (c *Client) surveyAll(ctx context.Context) (*survey, error) {
+func (c *Client) surveyAll(ctx context.Context) (*survey, error) { return c.surveyAllIn(ctx, 3) }
+
+func (c *Client) surveyAllIn(ctx context.Context, tries int) (*survey, error) {
 	s := newSurvey(c.known.Load())
 	hosts := c.cluster.Hosts
 	if s.dir != nil {
@@ -78,7 +80,9 @@ func (c *Client) surveyAll(ctx context.Context) (*survey, error) {
 	best := slices.MaxFunc(hosts, func(a, b Host) int { return s.version(a.ID) - s.version(b.ID) })
 	if s.dir == nil || s.reports[best.ID].Directory > s.dir.Version {
 		dir, err := c.newestOf(ctx, []Host{best})
-		if err != nil {
+		if err != nil && tries > 1 {
+			return c.surveyAllIn(ctx, tries-1) // it may have stopped since its report, as in any rollout
+		} else if err != nil {
 			return nil, err
 		}
 		s.dir = c.learn(dir)
