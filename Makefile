@@ -15,12 +15,13 @@ build: ## bin/afloat, the new release, and bin/afloat-v1, the old one
 demo: build ## roll ten hosts forward, back and forward under load, and commit
 	bin/afloat demo
 
+# The tests of fleet and e2e have time limits, so each gets the cores to itself.
 # The race detector has little to see in the simulator, which is one goroutine
-# a seed, or in e2e, whose hosts are other processes. Those two go last, so that
-# faults with a time limit do not compete for the cores with the detector.
-# Without cgo they share their compiled packages with the programs.
+# a seed, or in e2e, whose hosts are other processes. Without cgo those share
+# their compiled packages with the programs.
 test: ## every test that needs no system package
-	$(GO) test -race -count=1 -timeout 20m $$($(GO) list ./... | grep -v -e /e2e$$ -e /internal/sim$$)
+	$(GO) test -race -count=1 -timeout 20m $$($(GO) list ./... | grep -v -e /fleet$$ -e /internal/sim$$ -e /e2e$$)
+	$(GO) test -race -count=1 -timeout 20m ./fleet
 	CGO_ENABLED=0 $(GO) test -count=1 -timeout 20m -p 1 ./internal/sim ./e2e
 	CGO_ENABLED=0 $(GO) test -C interop -count=1 ./...
 
