@@ -42,3 +42,5 @@ four times the log's rate. The four is a count of the work that a byte brings, n
 
 On a queue the p99 during a copy is 12 ms against 2 at rest. That is under the slack of 10 ms over twice the resting time, so the budget
 does not yield. A smaller `Slack` should trade time for latency; I did not measure it. No figure here is from a real throttled device.
+
+The slack, the starting rate and the floor were changed later, on a throttled device: see [main-job.md](main-job.md).
