@@ -1,0 +1,21 @@
+# Which tests may share the cores
+
+**Problem.** `make test` should be reliable, and take a few minutes on two cores. As one `go test -race ./...` it took 6 min.
+
+All runs are from a clean clone under `taskset`, on two cores of a 32-core Xeon VM that other work was loading, so the times are rough.
+
+| arrangement | load average | took | outcome |
+|---|---|---|---|
+| everything at once, with the race detector | about 45 | 6:00 | passed, once |
+| the same, less the simulator and the browser | 60 to 140 | 6:21, 6:22 | **failed both times**: `fleet` ran out of its minute beside `e2e` |
+| `e2e` last and alone, without the detector | 50 to 140 | 6:42, 7:44 | passed both times |
+| the same, with an empty build cache | 50 to 140 | 13:47 | passed |
+
+**Choice.** `e2e` and `fleet` each run alone, and no limit was changed. That is slower than the first row, so the aim for time is missed.
+The work is 10 minutes of CPU, which no order can fit into less than five.
+
+**A wrong guess.** I expected the detector to be much of the cost of `e2e`. It took 227 s with it, beside other packages, and 187 s alone without:
+the cost is in the hosts, which never had it. For the simulator the guess was right, 56 s against 2 s.
+
+**Found on the way.** Repeating `e2e` failed once: `afloat status` gave up if the host that it asked for the directory had just stopped for its
+restart (264d1d4). And the console made a compressor for every refusal, which cost one test 21 s.
