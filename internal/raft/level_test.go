@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 )
@@ -158,4 +159,40 @@ func TestASnapshotCarriesItsLevelAndIsPinnedBeforeItIsStored(t *testing.T) {
 	joiner.TakeWrite(&first)
 	w.expect(joiner.Levels() == w.at(1).Levels(), "it has the level that the log would have given")
 	w.expect(first.Pin == levelTwo && first.Update.State.Snapshot.Levels.Active == levelTwo, "its first write has the floor and the level")
+}
+
+// removedOnce returns a world in which host 3 was removed, and has not heard of it.
+func removedOnce(t *testing.T) (w *world, oldNews []Message) {
+	w = newWorld(t, 3)
+	w.elect(1)
+	w.beat(1)
+	w.alsoHold(MsgRemoved)
+	_, _ = w.change(1, Change{Remove: []id{3}})
+	return w, w.heldOf(MsgRemoved)
+}
+
+func TestOldNewsOfARemovalIsNotTakenForALaterOneThatIsUncommitted(t *testing.T) {
+	w, oldNews := removedOnce(t)
+	_, _ = w.change(1, Change{Add: []id{3}, Promote: []id{3}})
+	w.elect(3)
+	w.beat(3)
+	w.only()
+	progress, _ := w.at(3).ChangeMembers(Change{Remove: []id{3}})
+	w.deliver(oldNews...)
+	w.expect(len(oldNews) > 0 && progress == Appended && w.at(3).Removed() == 0, "it stays, since its removal may yet be lost")
+}
+
+func TestAReplicaWhoseReturnWasLostBelievesThatItIsRemoved(t *testing.T) {
+	w, _ := removedOnce(t)
+	w.only(1, 3)
+	w.alsoHold(MsgRemoved)
+	for range 5 {
+		w.propose(1, "lost")
+	}
+	_, _ = w.change(1, Change{Add: []id{3}})
+	_, member := w.at(3).members.Find(3)
+	w.at(2).Recover() // any later term whose log stays shorter will do
+	w.only(2, 3)
+	w.pass(3 * time.Second)
+	w.expect(member && w.at(2).commit < w.at(3).log.last && w.at(3).Removed() != 0, "it goes")
 }

@@ -190,6 +190,17 @@ func (l *log) membersAt(index uint64) backend.Membership {
 	return l.snapshot.Members
 }
 
+// lastJoined returns the index at which a host was last added, even if a later entry removes it.
+func (l *log) lastJoined(host backend.HostID) uint64 {
+	member, _ := l.snapshot.Members.Find(host)
+	joined := member.Since
+	for i := range l.changes {
+		member, _ = l.membersAt(l.changes[i].Index).Find(host)
+		joined = max(joined, member.Since)
+	}
+	return joined
+}
+
 // lastMembersChange returns the index of the newest membership entry after the snapshot, or 0.
 func (l *log) lastMembersChange() uint64 {
 	if e := l.membersEntry(l.last); e != nil {

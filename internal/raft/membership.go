@@ -166,7 +166,8 @@ func (n *Node) onMissing(host backend.HostID) {
 // tellIfRemoved tells a host that the committed membership leaves it out.
 func (n *Node) tellIfRemoved(host backend.HostID) {
 	if n.excludes(host) && host != n.host.ID {
-		n.send(host, MsgRemoved).Index = n.commit
+		m := n.send(host, MsgRemoved)
+		m.Index, m.LogTerm = n.commit, n.log.term(n.commit)
 	}
 }
 
@@ -175,11 +176,13 @@ func (n *Node) excludes(host backend.HostID) bool {
 	return n.commit > 0 && !member
 }
 
-// onRemoved believes the news unless it is older than this replica's membership.
-func (n *Node) onRemoved(index uint64) {
-	self, _ := n.members.Find(n.host.ID)
-	if index >= max(n.since, self.Since) {
-		n.removedAt = max(n.removedAt, index)
+// onRemoved believes that this replica was no member at a committed position,
+// unless it has joined since. An entry that added it later does not count if its
+// term is earlier, because such an entry can never be committed.
+func (n *Node) onRemoved(at backend.Position) {
+	joined := n.log.lastJoined(n.host.ID)
+	if at.Index >= n.since && (at.Index >= joined || at.Term > n.log.term(joined)) {
+		n.removedAt = max(n.removedAt, at.Index)
 	}
 }
 
@@ -187,7 +190,7 @@ func (n *Node) onRemoved(index uint64) {
 // speaks to it: it finds out whether it was removed.
 func (n *Node) checkMembership() {
 	if n.excludes(n.host.ID) {
-		n.onRemoved(n.commit)
+		n.onRemoved(backend.Position{Index: n.commit, Term: n.log.term(n.commit)})
 	}
 	for _, m := range n.members {
 		if m.Host != n.host.ID && m.Host != n.lastLeader {

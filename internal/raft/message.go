@@ -27,7 +27,7 @@ const (
 	MsgFound                          // is this group new to you? Kind; Data is the founders
 	MsgFoundReply                     // it is; Token is the asker's boot id
 	MsgHello                          // from a non-voter that hears no leader: am I still a member?
-	MsgRemoved                        // you were not a member at the committed Index
+	MsgRemoved                        // you were not a member at the committed (Index, LogTerm)
 	MsgMissing                        // this host has no replica of the group
 	MsgInvite                         // make a stale replica of Kind, a member since Index
 	MsgSnapshot                       // pull the snapshot whose header is Data; Needs

@@ -149,7 +149,7 @@ func (n *Node) stepWithoutTerm(m *Message) bool {
 	case MsgHello:
 		n.tellIfRemoved(m.From)
 	case MsgRemoved:
-		n.onRemoved(m.Index)
+		n.onRemoved(backend.Position{Index: m.Index, Term: m.LogTerm})
 	case MsgMissing:
 		n.onMissing(m.From)
 	default:
