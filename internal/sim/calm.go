@@ -222,7 +222,11 @@ func (w *world) finish() {
 	if w.lastLateAt+requestTimeout/10 > w.now { // a delayed message is a fault that has not ended
 		patience = healingTime
 	}
+	raised := w.raised
 	w.pass(max(0, w.lastLateAt-w.now) + 2*w.latency + 2*w.roundGap)
+	if w.raised && !raised { // the storm's first raise has only now begun, and old hosts rightly block it
+		w.awaitWithHelp(w.amiss)
+	}
 	w.await(patience, w.amiss)
 	for _, g := range w.groups {
 		w.probe(g)
