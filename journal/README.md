@@ -45,3 +45,4 @@ One file for each decision: the problem, the options with their figures, what fa
 - [scale-one-core](scale-one-core.md): a host on one core gains nothing from a second P.
 - [shown-on-real-processes](shown-on-real-processes.md): three faults that only the real programs showed.
 - [make-test](make-test.md): which tests may share the cores.
+- [main-job](main-job.md): measuring what clients feel while a fleet is rolled and broken.
