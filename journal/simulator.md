@@ -27,6 +27,8 @@ A seed means one run only on its commit.
 | 8274 and 8689, 2bf563e | a replica outlived its membership | A learner was invited on an entry that was then lost. It disbelieved "removed" until the log had grown as long again. | 033b3de |
 | 174811, d19e13d | a removed voter campaigned for ever | All the voters that it knew were gone too, and it never asked the learner that now led. | 770d688 |
 | 344133, a98071c | two candidates split the vote in every term | Two of five were gone, and the link took 80 ms. Ranks were 20 ms apart, or equal where two replicas remembered different last leaders, and nothing is random, so each round repeated the last. Now the order is common and spreads after a failure. The fix changes the seed's run, so it was also checked by turning it on only once the livelock had begun. | `election.go` |
+| 654812, f768891 | a replica deleted itself before its removal was committed | It had been removed and added again, and was now proposing its own removal. With itself gone from its latest membership it no longer knew when it had joined, and took the old news for new. No write was lost, but the group lost a voter. | `membership.go` |
+| 787592 and 820387, f768891 | a removed learner stayed for ever | The entry that added it again was never committed, and lay beyond the group's log. News of a removal now carries its term. | `membership.go` |
 | 3274, just after 2bf563e | a false mismatch stopped a mirror | A start lowered standings and died before it cleared `inStep`. The next expected the lowered records in the mirror. | 95a60e2 |
 
 None lost data or gave a wrong answer. I had expected many more, and so doubted the checks: hence the planted bugs.
@@ -39,9 +41,12 @@ A fix to the protocol changes the run of its seed, so each of the three in `inte
 |---|---|---|
 | d19e13d | 262,157 seeds in 23 minutes, stopped for lack of time | one failure: 174811, above |
 | a98071c | seeds 1 to about 344,000 | one failure: 344133, above |
+| f768891 | 1,000,000 seeds | seven failures, all of progress: the three above, and four of a wrong check (3e0bd76) |
+| **3e0bd76** | **seeds 1 to 1,000,000** | **all pass** |
 | 750e4f0 | `--seeds 10000` | all passed |
 
-A million seeds have not been run. At the cost above they take some six CPU-hours.
+The two millions ran as `afloat sim --first N --seeds 50000 --keep-going` on each of twenty 8-core virtual machines, and took 78 to 132 s on each.
+The bugs after the first 10,000 seeds came at a few in a million, so the short run in `make test` would not have found them.
 
 ## Failures that were the simulator's own
 
