@@ -10,6 +10,7 @@ All runs are from a clean clone under `taskset`, on two cores of a 32-core Xeon 
 | the same, less the simulator and the browser | 60 to 140 | 6:21, 6:22 | **failed both times**: `fleet` ran out of its minute beside `e2e` |
 | `e2e` last and alone, without the detector | 50 to 140 | 6:42, 7:44 | passed both times |
 | the same, with an empty build cache | 50 to 140 | 13:47 | passed |
+| `fleet` alone too (kept), where it takes 31 and 37 s | 60 to 100 | 6:32, 7:21 | passed both times; 2:31 on all 32 cores |
 
 **Choice.** `e2e` and `fleet` each run alone, and no limit was changed. That is slower than the first row, so the aim for time is missed.
 The work is 10 minutes of CPU, which no order can fit into less than five.
