@@ -45,6 +45,21 @@ later commit. None of these checks draws a random number.
 | 0f427e7 | On real machines, a status that fails no longer passes for healthy. | Only stricter. Runs before it may have counted a silent fleet as healthy. |
 | 1250f43, bbf32b2 | Two tests of pacing state new rules. | The product changed on purpose, and they are not fault tests. |
 
+## A second review
+
+By someone else again, who wrote neither the code, nor these changes, nor the review above. All runs are of 3e0bd76 or its parent, on a
+shared machine of 32 cores.
+
+| commit | the change | was the old check wrong? | as strict? |
+|---|---|---|---|
+| 3e0bd76 | The simulator's operator also upgrades hosts for a raise that begins just after the storm. | Yes. Replayed 30857, 610980, 616440 and 688486. In each the first raise began within 6 ms after the faults ended, and a voter on the old release blocked it, as P3 demands. | In seeds, faults and workload, yes, and the level must still activate. **Slightly looser** in that branch: it adds 40 s, where 616440 and 688486 had 3 s, and the operator may also vouch and mend mirrors. That hid nothing here: with the old limit and upgrades alone, all four pass with the same hashes. None of seeds 1 to 10,000 takes the branch. Left. |
+| 02d2587 | The four tightenings above, and two rules. | Too loose, as argued above. | Stricter: each edit adds a way to fail or takes away help or time, and none draws a number. The new rules catch `read-by-old-replies` (seed 7) and `standing-stale-counts` (seed 9). |
+| 5f00a52 | Three tests that planted bugs got past. | Too weak; I did not run the old ones against the bugs. | Stricter. Every assertion remains. One workload changed, from five writes of a byte to five of 1 MiB, to widen the window for a wrong read. All three bugs are now caught. |
+| 3af58d4 | A planned restart counts its handovers. | Too weak: it passed with none. | Stricter. The commit also lets the test of a hung disk retry its first transfer if the leader moves. That is set-up, before the fault. |
+| 0f427e7 | A status that fails is not healthy. | Yes. With jq 1.6, `false \| jq -e .healthy` succeeds, and with `pipefail` it fails. | Stricter. The independent check's run 3 passed with it. |
+| 049c6b4, db6db29 | `make test` runs the simulator and `e2e` last, without the race detector, and skips the browser. | No: this is for time. | The tests, seeds, faults and limits are the same, but **the run is weaker**. No target now puts those two under the detector (the hosts of `e2e` never were), `e2e` has less competition for the cores, and CI does not run the browser. Both passed for me under `-race`. |
+| f0dfaae | `fleet` gets the cores to itself. | **Not shown.** Two tests ran out of their minute beside `e2e`, at a load average of 60 to 140. Starvation is likely, but [the record](make-test.md) has no trace that rules out a stall. | The limits are the same, but the conditions were eased after a failure. I ran both packages together, once, under `-race` on two cores at a load average of about 30 to 60. Both passed, so the failure is neither reproduced nor explained. |
+
 ## A bug that the sweep found
 
 Seed 5582 failed when I ran the tightened checks, on a rule that I had not touched: a wiped founder that had been removed kept its
