@@ -64,19 +64,25 @@ func (w *world) serveWithout(dead *host) {
 
 // help is what an operator would do for a host.
 func (h *host) help() {
+	switch restarting := h.upgrade(); {
+	case restarting:
+	case h.neededToVouch():
+		h.vouch()
+	default:
+		h.running.mendMirror()
+	}
+}
+
+// upgrade restarts a host whose release is in the way, and reports whether it is down or going down.
+func (h *host) upgrade() (restarting bool) {
 	w, p := h.world, h.running
 	if w.raised && h.release == w.oldest() {
 		h.release = w.newest() // the old release blocks a raise, or cannot follow one
 	}
-	switch {
-	case p == nil:
-	case p.release != h.release:
+	if p != nil && p.release != h.release {
 		p.after(0, p.stop)
-	case h.neededToVouch():
-		h.vouch()
-	default:
-		p.mendMirror()
 	}
+	return p == nil || p.release != h.release
 }
 
 // neededToVouch reports whether the host has an unproven replica in a group that pays the known price.
@@ -224,10 +230,14 @@ func (w *world) finish() {
 	}
 	raised := w.raised
 	w.pass(max(0, w.lastLateAt-w.now) + 2*w.latency + 2*w.roundGap)
-	if w.raised && !raised { // the storm's first raise has only now begun, and old hosts rightly block it
-		w.awaitWithHelp(w.amiss)
-	}
-	w.await(patience, w.amiss)
+	w.await(patience, func() error {
+		if w.raised && !raised { // the storm's first raise has only now begun, and old hosts rightly block it
+			for _, h := range w.hosts {
+				h.upgrade()
+			}
+		}
+		return w.amiss()
+	})
 	for _, g := range w.groups {
 		w.probe(g)
 	}
