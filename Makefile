@@ -27,6 +27,7 @@ test: ## every test that needs no system package
 
 test-full: ## also the long tests, and those that need redis-cli, spin or Chromium
 	.ci/install redis-cli:redis-tools spin:spin chromium:chromium
+	$(GO) test -race -count=1 -timeout 30m -p 1 ./internal/sim ./e2e
 	AFLOAT_LONG=1 $(GO) test -count=1 -timeout 90m ./...
 	AFLOAT_LONG=1 $(GO) test -C interop -count=1 ./...
 	spec/check.sh
