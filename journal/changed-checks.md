@@ -64,3 +64,13 @@ shared machine of 32 cores.
 
 Seed 5582 failed when I ran the tightened checks, on a rule that I had not touched: a wiped founder that had been removed kept its
 replica for ever. a67b18c had just made a state machine with a past drop the message that would have told it. Fixed in b7aed77, with a test.
+
+## A third review
+
+By someone who did not write 42443e9, which tightens 3e0bd76. **The check is now as strict as the original** (f768891): the time limits,
+seeds, faults and workload are the same, and the level must still activate. The extra 40 s, the vouching and the mending of mirrors are
+gone. The only added help is an upgrade, and only if the run's first raise begins after the cluster has healed. It goes to every host on
+the old release, not just the voters that block, as it does for a raise during the storm. Splitting `upgrade` out of `help` keeps its logic:
+`afloat sim --seed S` passes with the same hash as at 3e0bd76 for seeds 1 to 200, 30857, 610980, 616440 and 688486 (204 of 204, one run each).
+
+Since 54445af, `make test-full` runs the simulator and `e2e` under `-race`, which the second review found missing. I read that target, and did not run it.
