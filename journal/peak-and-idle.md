@@ -42,6 +42,7 @@ Heartbeats from host to host were considered and not built, since both ends must
 At three times peak, goodput was 0.59 of peak in one run. Writes are now held rather than refused while the leader's disk is behind, and a full group
 refuses before encoding. After that a *quiet* run still gave 0.38. The profile had 14% in growing slices, mostly under flat's one writer: it threw away its
 buffer after any batch over 16 MiB, and under overload every batch is. It now keeps the buffer until a small batch follows. One run before and one after gave 0.73 and 1.27.
+That was a burst: over 20 s the final runs gave 0.50 to 0.61, so the target is still missed.
 
 ## Bytes at one group
 
