@@ -108,8 +108,6 @@ func readMark(o *Options) (*mark, error) {
 // trust returns the highest standing that a disk's replicas may keep, and why.
 func trust(o *Options, found *mark, r *record, sequence uint64) (backend.Standing, string) {
 	switch {
-	case o.Restored:
-		return backend.Stale, "the store was restored"
 	case sequence < r.sequence:
 		return backend.Stale, "the authority is older than STORE"
 	case found != nil && !found.reachedBy(r, sequence):

@@ -25,7 +25,7 @@ func (s *Store) Migrate(to, dir string) error {
 	}
 	isMirror := func(r *record) bool { return r.mirror.backend == to && (dir == "" || dir == r.mirror.parent) }
 	if r := s.current(); r.authority.backend != to && !isMirror(r) {
-		if err := s.makeRoom(r, place{backend: to, parent: dir}); err != nil {
+		if err := s.checkRoom(r, place{backend: to, parent: dir}); err != nil {
 			return fmt.Errorf("migrate: %w", err)
 		}
 	}
@@ -47,25 +47,6 @@ func (s *Store) Migrate(to, dir string) error {
 		r.pending, r.paused = true, false
 		return nil
 	})
-}
-
-func (s *Store) makeRoom(r *record, p place) error {
-	if p.parent != "" {
-		if err := s.fs.MkdirAll(p.parent); err != nil {
-			return err
-		}
-	}
-	authority, err := s.borrowAuthority()
-	if err != nil {
-		return err
-	}
-	s.measureSpace(authority)
-	s.giveBack(authority)
-	var freed int64
-	if r.mirror.exists() && r.mirror.parent == p.parent {
-		freed = s.Status().MirrorBytes
-	}
-	return s.checkSpace(p, freed)
 }
 
 // command amends the record, and has a failed mirror tried again at once.

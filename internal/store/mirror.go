@@ -2,13 +2,13 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"syscall"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 )
 
 // The waits before a mirror that has failed is tried again.
@@ -125,12 +125,23 @@ func (m *mirror) sweep(dropping []place) bool {
 	if len(dropping) == 0 || m.s.options.Now() < m.sweepAt {
 		return false
 	}
-	if err := m.s.sweep(dropping[0]); err != nil {
+	if err := m.s.deleteDropped(dropping[0]); err != nil {
 		m.s.log.Warn("could not delete a former mirror; will try again", "err", err)
 		m.sweepAt = m.s.options.Now() + 10*firstRetry
 		return false
 	}
 	return true
+}
+
+// deleteDropped deletes the files of a former mirror, and then strikes it from STORE.
+func (s *Store) deleteDropped(dropped place) error {
+	if err := disk.RemoveAll(s.bulk, dropped.dir(s.options.Dir)); err != nil {
+		return err
+	}
+	return s.amend(func(r *record) error {
+		r.dropping = slices.DeleteFunc(r.dropping, func(p place) bool { return p == dropped })
+		return nil
+	})
 }
 
 // attach opens the mirror, and starts to collect the writer's changes.
@@ -293,29 +304,4 @@ func (m *mirror) finish() bool {
 		return false
 	}
 	return m.survey().dirty == 0
-}
-
-// checkSpace refuses a mirror that would leave its disk too full. One that is
-// yet to be made needs room for all the data, less what is about to be freed.
-func (s *Store) checkSpace(p place, freedBytes int64) error {
-	dir := p.parent
-	if dir == "" {
-		dir = s.options.Dir
-	}
-	free, err := s.fs.Free(dir)
-	if err != nil {
-		return fmt.Errorf("measure the free space in %s: %w", dir, err)
-	}
-	s.mu.Lock()
-	used := s.space.usedBytes
-	s.mu.Unlock()
-	need := reserveBytes(used)
-	if !p.created {
-		need += used + used/4 // the other backend may be less compact
-	}
-	if free+freedBytes < need {
-		return fmt.Errorf("%w: %s has %d MiB free, and needs %d MiB; free some, or put the mirror on another disk",
-			ErrNoSpace, dir, free>>20, need>>20)
-	}
-	return nil
 }

@@ -169,11 +169,8 @@ func (s *Store) start() error {
 	if err := s.admit(s.current()); err != nil {
 		return err
 	}
-	found, err := readMark(&s.options)
+	found, err := s.recover()
 	if err != nil {
-		return err
-	}
-	if err := s.recover(); err != nil {
 		return err
 	}
 	standing, why := trust(&s.options, found, s.current(), s.authority.Sequence())
@@ -199,23 +196,28 @@ func (s *Store) start() error {
 	return retireOtherMark(&s.options)
 }
 
-// recover opens the authority for writing, making it if the store is new.
-func (s *Store) recover() error {
+// recover opens the authority for writing, making it if the store is new. It
+// returns the mark as it was before that, or nil.
+func (s *Store) recover() (*mark, error) {
+	found, err := readMark(&s.options)
+	if err != nil {
+		return nil, err
+	}
 	// A killed process may have renamed STORE without syncing the folder. To act
 	// on that record, and then lose it to a power cut, would lose all since.
 	if err := s.fs.SyncDir(s.options.Dir); err != nil {
-		return err
+		return nil, err
 	}
 	if r := s.current(); !r.authority.created {
-		if err := s.found(s.options.Drivers[0].Name, false); err != nil {
-			return err
+		if err := s.planAuthority(s.options.Drivers[0].Name, false); err != nil {
+			return nil, err
 		}
 	}
-	return s.load(asAuthority)
+	return found, s.load(asAuthority)
 }
 
-// found records the authority that a new store is about to make.
-func (s *Store) found(name string, importing bool) error {
+// planAuthority records the authority that a new store is about to make.
+func (s *Store) planAuthority(name string, importing bool) error {
 	if wreck := s.current().authority; wreck.exists() {
 		if err := disk.RemoveAll(s.fs, wreck.dir(s.options.Dir)); err != nil {
 			return err

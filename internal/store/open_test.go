@@ -84,90 +84,96 @@ func (r *rig) reboot() {
 	r.options.RuntimeFS = r.runtime
 }
 
-func TestOnlyADiskThatReachesItsMarkKeepsItsStandings(t *testing.T) {
-	restoredAfter := func(since func(*rig)) func(*rig) {
-		return func(r *rig) {
-			old := r.copyOf()
-			since(r)
-			r.crash(false)
-			r.use(old)
-		}
+func (r *rig) pinProtocol() {
+	r.must(r.try(Write{Pins: []Pin{{"kv", backend.Level{Protocol: 2, App: 1}}}}))
+}
+
+// restoredAfter puts back a copy of the disk that was taken before since.
+func restoredAfter(since func(*rig)) func(*rig) {
+	return func(r *rig) {
+		old := r.copyOf()
+		since(r)
+		r.crash(false)
+		r.use(old)
 	}
-	pin := func(r *rig) { r.must(r.try(Write{Pins: []Pin{{"kv", backend.Level{Protocol: 2, App: 1}}}})) }
-	for _, tc := range []struct {
-		name   string
-		want   backend.Standing
-		happen func(*rig)
-	}{
-		{"a clean stop", backend.Proven, (*rig).stopCleanly},
-		{"a kill", backend.Proven, func(r *rig) { r.crash(false) }},
-		{"a kill after a switch", backend.Proven, func(r *rig) { r.migrate("twin"); r.crash(false) }},
-		{"a copy that has missed nothing", backend.Proven, restoredAfter(func(*rig) {})},
-		{"a reboot", backend.Unproven, (*rig).reboot},
-		{"a reboot and then a kill", backend.Unproven, func(r *rig) { r.reboot(); r.open(); r.crash(false) }},
-		{"a reboot with TrustDisk", backend.Proven, func(r *rig) { r.reboot(); r.options.TrustDisk = true }},
-		{"a damaged mark", backend.Unproven, func(r *rig) { r.crash(false); r.must(r.runtime.FlipBit(markPath(&r.options), 9)) }},
-		{"a forgotten mark", backend.Unproven, func(r *rig) { r.stopCleanly(); r.must(ForgetMark(r.options)) }},
-		{"a declared restore", backend.Stale, func(r *rig) { r.stopCleanly(); r.options.Restored = true }},
-		{"a copy that missed a write", backend.Stale, restoredAfter((*rig).writeSomething)},
-		{"a copy that missed a pin", backend.Stale, restoredAfter(pin)},
-		{"a copy that missed a switch", backend.Stale, restoredAfter(func(r *rig) { r.migrate("twin") })},
-		{"a copy from the last boot", backend.Stale, restoredAfter(func(r *rig) { r.crash(false); r.open() })},
-		{"an old copy with TrustDisk", backend.Stale, func(r *rig) {
-			restoredAfter((*rig).writeSomething)(r)
-			r.options.TrustDisk = true
-		}},
-		{"a copy from another line of boots that got further", backend.Stale, func(r *rig) {
-			fork := r.copyOf()
-			r.churn(10)
-			r.must(r.Migrate("twin", ""))
-			r.drain()
-			further := r.copyOf()
-			r.reboot()
-			r.use(fork)
-			r.open()
-			r.crash(false)
-			r.use(further)
-		}},
-		{"an old copy that an offline tool has worked on", backend.Stale, func(r *rig) {
-			restoredAfter(pin)(r)
-			blind := r.options
-			blind.RuntimeDir = ""
-			r.must(Rollback(blind, "twin"))
-		}},
-		{"a rollback by a tool that cannot see the mark", backend.Proven, func(r *rig) {
-			r.stopCleanly()
-			blind := r.options
-			blind.RuntimeDir = "/elsewhere"
-			r.must(Rollback(blind, "twin"))
-		}},
-		{"a copy from before an offline rollback", backend.Stale, restoredAfter(func(r *rig) {
-			r.crash(false)
-			r.must(Rollback(r.options, "twin"))
-		})},
-		{"an old STORE alone", backend.Stale, func(r *rig) {
-			r.mirrorOnly("twin")
-			old := files(r.t, r.disk, "/data")["/data/STORE"]
-			r.migrate("twin")
-			r.stopCleanly()
-			r.must(disk.ReplaceFile(r.disk, "/data/STORE", []byte(old)))
-		}},
-		{"an old authority alone, with no mark", backend.Stale, func(r *rig) {
-			old := r.copyOf()
-			r.writeSomething()
-			r.stopCleanly()
-			r.must(disk.ReplaceFile(old, "/data/STORE", []byte(files(r.t, r.disk, "/data")["/data/STORE"])))
-			r.reboot()
-			r.use(old)
-		}},
-	} {
+}
+
+// fates are what can happen to a running store, and the standing that its next start must give.
+var fates = []struct {
+	name   string
+	want   backend.Standing
+	happen func(*rig)
+}{
+	{"a clean stop", backend.Proven, (*rig).stopCleanly},
+	{"a kill", backend.Proven, func(r *rig) { r.crash(false) }},
+	{"a kill after a switch", backend.Proven, func(r *rig) { r.migrate("twin"); r.crash(false) }},
+	{"a copy that has missed nothing", backend.Proven, restoredAfter(func(*rig) {})},
+	{"a reboot", backend.Unproven, (*rig).reboot},
+	{"a reboot and then a kill", backend.Unproven, func(r *rig) { r.reboot(); r.open(); r.crash(false) }},
+	{"a reboot with TrustDisk", backend.Proven, func(r *rig) { r.reboot(); r.options.TrustDisk = true }},
+	{"a damaged mark", backend.Unproven, func(r *rig) { r.crash(false); r.must(r.runtime.FlipBit(markPath(&r.options), 9)) }},
+	{"a forgotten mark", backend.Unproven, func(r *rig) { r.stopCleanly(); r.must(ForgetMark(r.options)) }},
+	{"a copy that missed a write", backend.Stale, restoredAfter((*rig).writeSomething)},
+	{"a copy that missed a pin", backend.Stale, restoredAfter((*rig).pinProtocol)},
+	{"a copy that missed a switch", backend.Stale, restoredAfter(func(r *rig) { r.migrate("twin") })},
+	{"a copy from the last boot", backend.Stale, restoredAfter(func(r *rig) { r.crash(false); r.open() })},
+	{"an old copy with TrustDisk", backend.Stale, func(r *rig) {
+		restoredAfter((*rig).writeSomething)(r)
+		r.options.TrustDisk = true
+	}},
+	{"a copy from another line of boots that got further", backend.Stale, func(r *rig) {
+		fork := r.copyOf()
+		r.churn(10)
+		r.must(r.Migrate("twin", ""))
+		r.drain()
+		further := r.copyOf()
+		r.reboot()
+		r.use(fork)
+		r.open()
+		r.crash(false)
+		r.use(further)
+	}},
+	{"an old copy that an offline tool has worked on", backend.Stale, func(r *rig) {
+		restoredAfter((*rig).pinProtocol)(r)
+		blind := r.options
+		blind.RuntimeDir = ""
+		r.must(Rollback(blind, "twin"))
+	}},
+	{"a rollback by a tool that cannot see the mark", backend.Proven, func(r *rig) {
+		r.stopCleanly()
+		blind := r.options
+		blind.RuntimeDir = "/elsewhere"
+		r.must(Rollback(blind, "twin"))
+	}},
+	{"a copy from before an offline rollback", backend.Stale, restoredAfter(func(r *rig) {
+		r.crash(false)
+		r.must(Rollback(r.options, "twin"))
+	})},
+	{"an old STORE alone", backend.Stale, func(r *rig) {
+		r.mirrorOnly("twin")
+		old := files(r.t, r.disk, "/data")["/data/STORE"]
+		r.migrate("twin")
+		r.stopCleanly()
+		r.must(disk.ReplaceFile(r.disk, "/data/STORE", []byte(old)))
+	}},
+	{"an old authority alone, with no mark", backend.Stale, func(r *rig) {
+		old := r.copyOf()
+		r.writeSomething()
+		r.stopCleanly()
+		r.must(disk.ReplaceFile(old, "/data/STORE", []byte(files(r.t, r.disk, "/data")["/data/STORE"])))
+		r.reboot()
+		r.use(old)
+	}},
+}
+
+func TestOnlyADiskThatReachesItsMarkKeepsItsStandings(t *testing.T) {
+	for _, tc := range fates {
 		t.Run(tc.name, func(t *testing.T) {
 			r := started(t)
 			tc.happen(r)
 			r.open()
 			r.wantStanding(tc.want)
 			r.crash(true)
-			r.options.Restored = false
 			r.open()
 			r.wantStanding(tc.want)
 		})

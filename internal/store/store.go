@@ -60,8 +60,6 @@ type Options struct {
 
 	// TrustDisk keeps every standing when there is no mark.
 	TrustDisk bool
-	// Restored makes every replica stale.
-	Restored bool
 
 	Budget disk.BudgetOptions
 	// Now and Rand default to the real ones. With both set, and without Run,
@@ -122,9 +120,6 @@ type Store struct {
 	writerWake, upkeepWake, mirrorWake chan struct{}
 	writer, background                 sync.WaitGroup
 }
-
-// Boot returns the random id of this start.
-func (s *Store) Boot() uint64 { return s.current().boot }
 
 // Replicas returns the replicas as Open found them, with their standings
 // lowered, by group. Tombstones are included.

@@ -1,20 +1,6 @@
 package store
 
-import (
-	"slices"
-	"time"
-
-	"github.com/afloat-raft/afloat/disk"
-)
-
-// spaceInterval is how often space is measured, and failed upkeep tried again.
-const spaceInterval = time.Second
-
-// space is what was last measured of the authority's disk. It is under Store.mu.
-type space struct {
-	usedBytes, freeBytes int64
-	measureAt, tidyAt    time.Duration
-}
+import "slices"
 
 // upkeep is one step of giving back the authority's space. It has a goroutine
 // to itself, so that a mirror that hangs cannot make the disk fill.
@@ -67,28 +53,4 @@ func (s *Store) tidy(i *instance) (bool, error) {
 	}
 	more, err := i.Reclaim()
 	return more || len(dead) > 0, err
-}
-
-func (s *Store) measureSpace(authority *instance) {
-	used := authority.DiskBytes()
-	free, _ := s.fs.Free(s.current().authority.dir(s.options.Dir)) // only for show
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.space.usedBytes, s.space.freeBytes = used, free
-	s.space.measureAt = s.options.Now() + spaceInterval
-}
-
-// reserveBytes is the free space that a mirror must leave, so that the
-// authority can go on taking snapshots and starting files.
-func reserveBytes(authorityBytes int64) int64 { return max(128<<20, authorityBytes/10) }
-
-// sweep deletes the files of a former mirror, and then strikes it from STORE.
-func (s *Store) sweep(dropped place) error {
-	if err := disk.RemoveAll(s.bulk, dropped.dir(s.options.Dir)); err != nil {
-		return err
-	}
-	return s.amend(func(r *record) error {
-		r.dropping = slices.DeleteFunc(r.dropping, func(p place) bool { return p == dropped })
-		return nil
-	})
 }

@@ -1,0 +1,70 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// Import makes a store in an empty folder from a canonical form, on the named
+// backend, or with "" the first. Its replicas are stale, since their groups may
+// have gone on, and its floors are the highest levels that they mention.
+func Import(o Options, to string, r io.Reader) error {
+	if to == "" && len(o.Drivers) > 0 {
+		to = o.Drivers[0].Name
+	}
+	if _, ok := o.driver(to); !ok {
+		return fmt.Errorf("import: %w %q", ErrUnknownBackend, to)
+	}
+	s, err := begin(o, true, func(s *Store) error {
+		if s.current().authority.created {
+			return errors.New("it holds data already; import into an empty folder")
+		}
+		if err := s.planAuthority(to, true); err != nil {
+			return err
+		}
+		return s.load(asAuthority)
+	})
+	if err != nil {
+		return err
+	}
+	dst := &importer{Backend: s.authority, levels: map[string]backend.Level{}}
+	if err = backend.Import(r, dst); err == nil {
+		err = s.amend(func(r *record) error {
+			for kind, level := range dst.levels {
+				if !backend.FirstLevel.Covers(level) {
+					r.appFloors[kind] = max(level.App, 1)
+					r.protocolFloor = max(r.protocolFloor, level.Protocol)
+				}
+			}
+			r.authority.created, r.importing = true, false
+			return nil
+		})
+	}
+	return errors.Join(err, s.release())
+}
+
+// importer lowers the standings, and notes the levels, of what passes into a backend.
+type importer struct {
+	backend.Backend
+	kind   string // of the group that is being imported
+	levels map[string]backend.Level
+}
+
+func (im *importer) Apply(batch backend.Batch) error {
+	for i := range batch.Updates {
+		u, level := &batch.Updates[i], backend.FirstLevel
+		if u.State != nil {
+			state := *u.State
+			state.Standing = backend.Stale
+			u.State, im.kind, level = &state, state.Kind, state.Snapshot.Levels.Active
+		}
+		for j := range u.Entries {
+			level = level.Join(u.Entries[j].Level)
+		}
+		im.levels[im.kind] = im.levels[im.kind].Join(level)
+	}
+	return im.Backend.Apply(batch)
+}
