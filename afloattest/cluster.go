@@ -128,7 +128,11 @@ func (c *Cluster) Restart(id afloat.HostID, build Build) {
 	c.t.Helper()
 	c.Stop(id)
 	c.must(c.Start(id, build))
-	c.WaitCaughtUp(id)
+	groups, err := c.Host(id).Groups(c.Context())
+	c.must(err)
+	for _, g := range groups {
+		c.WaitHealthy(g.Group, id)
+	}
 }
 
 // Reboot makes a stopped host lose the mark that vouches for its disk, as a restart of its machine would.
@@ -222,16 +226,6 @@ func (c *Cluster) WaitHealthy(group afloat.GroupID, ids ...afloat.HostID) {
 		}
 		return healthy == len(ids)
 	})
-}
-
-// WaitCaughtUp is WaitHealthy for every group on a host.
-func (c *Cluster) WaitCaughtUp(id afloat.HostID) {
-	c.t.Helper()
-	groups, err := c.Host(id).Groups(c.Context())
-	c.must(err)
-	for _, g := range groups {
-		c.WaitHealthy(g.Group, id)
-	}
 }
 
 // Eventually waits for a condition.

@@ -24,10 +24,10 @@ import (
 
 // The files. An authority's folder has the first two, and a party's all but the second.
 const (
-	AuthorityFile    = "ca.crt"
-	AuthorityKeyFile = "ca.key"
-	CertificateFile  = "tls.crt"
-	KeyFile          = "tls.key"
+	authorityFile    = "ca.crt"
+	authorityKeyFile = "ca.key"
+	certificateFile  = "tls.crt"
+	keyFile          = "tls.key"
 )
 
 const (
@@ -50,7 +50,7 @@ func OpenAuthority(dir, cluster string) (*Authority, error) {
 	if cluster == "" {
 		return nil, errors.New("certs: an authority needs its cluster's name")
 	}
-	certPath, keyPath := filepath.Join(dir, AuthorityFile), filepath.Join(dir, AuthorityKeyFile)
+	certPath, keyPath := filepath.Join(dir, authorityFile), filepath.Join(dir, authorityKeyFile)
 	if _, err := os.Stat(certPath); errors.Is(err, fs.ErrNotExist) {
 		if err := createAuthority(dir, cluster); err != nil {
 			return nil, fmt.Errorf("certs: making an authority in %s: %w", dir, err)
@@ -69,8 +69,8 @@ func OpenAuthority(dir, cluster string) (*Authority, error) {
 }
 
 func createAuthority(dir, cluster string) error {
-	if _, err := os.Stat(filepath.Join(dir, AuthorityKeyFile)); err == nil {
-		return fmt.Errorf("it has %s but no %s: restore that file, or delete the key to start afresh", AuthorityKeyFile, AuthorityFile)
+	if _, err := os.Stat(filepath.Join(dir, authorityKeyFile)); err == nil {
+		return fmt.Errorf("it has %s but no %s: restore that file, or delete the key to start afresh", authorityKeyFile, authorityFile)
 	}
 	cert, key, err := sign(&x509.Certificate{
 		Subject:   pkix.Name{Organization: []string{cluster}, CommonName: "Afloat authority"},
@@ -80,7 +80,7 @@ func createAuthority(dir, cluster string) error {
 	if err != nil {
 		return err
 	}
-	return writeFiles(dir, file{AuthorityKeyFile, key, 0o600}, file{AuthorityFile, cert, 0o644})
+	return writeFiles(dir, file{authorityKeyFile, key, 0o600}, file{authorityFile, cert, 0o644})
 }
 
 // Request describes a certificate to be issued.
@@ -125,7 +125,7 @@ func (a *Authority) Issue(dir string, req Request) error {
 	}
 	cert, key, err := sign(template, a)
 	if err == nil {
-		err = writeFiles(dir, file{AuthorityFile, a.trusted, 0o644}, file{KeyFile, key, 0o600}, file{CertificateFile, cert, 0o644})
+		err = writeFiles(dir, file{authorityFile, a.trusted, 0o644}, file{keyFile, key, 0o600}, file{certificateFile, cert, 0o644})
 	}
 	if err != nil {
 		return fmt.Errorf("certs: issuing to %s: %w", id, err)

@@ -109,16 +109,16 @@ func TestADiallerAcceptsOnlyAHostOfItsCluster(t *testing.T) {
 }
 
 func trustAlso(t *testing.T, dir, other string) {
-	ours, err := os.ReadFile(filepath.Join(dir, certs.AuthorityFile))
+	ours, err := os.ReadFile(filepath.Join(dir, "ca.crt"))
 	must(t, err)
-	theirs, err := os.ReadFile(filepath.Join(other, certs.AuthorityFile))
+	theirs, err := os.ReadFile(filepath.Join(other, "ca.crt"))
 	must(t, err)
-	must(t, os.WriteFile(filepath.Join(dir, certs.AuthorityFile), append(ours, theirs...), 0o600))
+	must(t, os.WriteFile(filepath.Join(dir, "ca.crt"), append(ours, theirs...), 0o600))
 }
 
 func TestAStockClientVerifiesAHostByItsAddress(t *testing.T) {
 	server, dir := issue(t, authority(t, "pay"), host1)
-	ca, err := os.ReadFile(filepath.Join(dir, certs.AuthorityFile))
+	ca, err := os.ReadFile(filepath.Join(dir, "ca.crt"))
 	must(t, err)
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(ca)
@@ -149,7 +149,7 @@ func TestARenewalNeedsNoRestartAndABrokenOneDoesNoHarm(t *testing.T) {
 	must(t, a.Issue(dir, host1))
 	works("renewed", true)
 
-	must(t, os.WriteFile(filepath.Join(dir, certs.KeyFile), []byte("half a file"), 0o600))
+	must(t, os.WriteFile(filepath.Join(dir, "tls.key"), []byte("half a file"), 0o600))
 	works("with a broken key", true)
 	must(t, a.Issue(dir, certs.Request{Role: certs.Host, Host: 2}))
 	if err := server.Reload(); err == nil || server.Identity().Host != 1 {
@@ -171,7 +171,7 @@ func TestAnAuthorityIsNeverReplacedAndKeysArePrivate(t *testing.T) {
 	_, err = connect(t, client.PeerConfig(), server.PeerConfig())
 	must(t, err)
 
-	for _, key := range []string{filepath.Join(dir, certs.AuthorityKeyFile), filepath.Join(serverDir, certs.KeyFile)} {
+	for _, key := range []string{filepath.Join(dir, "ca.key"), filepath.Join(serverDir, "tls.key")} {
 		if info, err := os.Stat(key); err != nil || info.Mode().Perm() != 0o600 {
 			t.Errorf("%s: %v, %v", key, info, err)
 		}
@@ -179,7 +179,7 @@ func TestAnAuthorityIsNeverReplacedAndKeysArePrivate(t *testing.T) {
 	if _, err := certs.OpenAuthority(dir, "other"); err == nil {
 		t.Error("it served another cluster")
 	}
-	must(t, os.Remove(filepath.Join(dir, certs.AuthorityFile)))
+	must(t, os.Remove(filepath.Join(dir, "ca.crt")))
 	if _, err := certs.OpenAuthority(dir, "pay"); err == nil {
 		t.Error("it overwrote the key")
 	}

@@ -43,7 +43,7 @@ func Load(dir string) (*Credential, error) {
 // readMaterial returns previous itself if the files have not changed.
 func readMaterial(dir string, previous *material) (_ *material, err error) {
 	m := &material{files: make([][]byte, 3), roots: x509.NewCertPool()}
-	for i, name := range []string{AuthorityFile, CertificateFile, KeyFile} {
+	for i, name := range []string{authorityFile, certificateFile, keyFile} {
 		if m.files[i], err = os.ReadFile(filepath.Join(dir, name)); err != nil {
 			return nil, err
 		}
@@ -52,7 +52,7 @@ func readMaterial(dir string, previous *material) (_ *material, err error) {
 		return previous, nil
 	}
 	if !m.roots.AppendCertsFromPEM(m.files[0]) {
-		return nil, errors.New(AuthorityFile + " holds no certificate")
+		return nil, errors.New(authorityFile + " holds no certificate")
 	}
 	if m.pair, err = tls.X509KeyPair(m.files[1], m.files[2]); err != nil {
 		return nil, err

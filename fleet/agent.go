@@ -253,9 +253,7 @@ func (a *Agent) Directory() *Directory {
 	return nil
 }
 
-// Ready waits until the host is in the directory, and knows a leader for each of its application groups.
-func (a *Agent) Ready(ctx context.Context) error { return retry(ctx, forever, a.ready) }
-
+// ready fails until the host is in the directory, and knows a leader for each of its application groups.
 func (a *Agent) ready() error {
 	if a.ctx.Err() != nil {
 		return final(cmp.Or(a.Err(), afloat.ErrStopped))

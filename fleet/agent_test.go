@@ -45,7 +45,7 @@ func TestListedHostsFoundTheFleetFromAJoinAddressAlone(t *testing.T) {
 		f.options[id] = Options{Cluster: Cluster{Name: f.file.Name}, Join: []string{f.file.Hosts[0].Admin}}
 	}
 	f.up("v1").awaitHealth()
-	f.must(f.agent(3).Ready(f.ctx))
+	f.must(retry(f.ctx, forever, f.agent(3).ready))
 }
 
 func TestHostsRestartAndServeWhileTheDirectoryIsDown(t *testing.T) {
@@ -128,10 +128,10 @@ func TestStatusNamesTheHostsToVouchFor(t *testing.T) {
 func TestOneHostMigratesVerifiesAndIsBackedUp(t *testing.T) {
 	f := startFleet(t, 3, 2, 3, "v2")
 	verify := f.write()
-	f.mustFail(f.Migrate(f.ctx, 2, "marble", nil), ErrRefused, "marble")
+	f.mustFail(f.Migrate(f.ctx, 2, "marble", "", nil), ErrRefused, "marble")
 	f.mustFail(f.VerifyStorage(f.ctx, 2, nil), ErrRefused, "no mirror")
 	var last afloat.StorageStatus
-	f.must(f.Migrate(f.ctx, 2, "pebble", func(st afloat.StorageStatus) { last = st }))
+	f.must(f.Migrate(f.ctx, 2, "pebble", "", func(st afloat.StorageStatus) { last = st }))
 	if last.Authority != "pebble" || last.Mirror != "flat" {
 		t.Fatalf("after the migration: %+v", last)
 	}
@@ -142,7 +142,7 @@ func TestOneHostMigratesVerifiesAndIsBackedUp(t *testing.T) {
 	}
 	f.mustFail(f.order(f.ctx, 2, "storage/shed", order{}), ErrRefused, "the way back")
 	f.mustFail(f.order(f.ctx, 2, "upgrade", order{}), ErrRefused, "only after")
-	f.must(f.Migrate(f.ctx, 2, "flat", nil))
+	f.must(f.Migrate(f.ctx, 2, "flat", "", nil))
 	verify()
 
 	var backup bytes.Buffer
@@ -161,7 +161,7 @@ func TestADamagedCacheIsFetchedAgain(t *testing.T) {
 	f.stop(4)
 	f.must(os.WriteFile(f.file.Hosts[3].Data+".directory.json", []byte(`{"version": 99, "cluster": "test"}`), 0o600))
 	f.must(f.start(4, "v1"))
-	f.must(f.agent(4).Ready(f.ctx))
+	f.must(retry(f.ctx, forever, f.agent(4).ready))
 	if dir := f.agent(4).Directory(); dir.Version == 99 || len(dir.Groups) != 2 {
 		t.Fatalf("the directory is %+v", dir)
 	}
@@ -170,5 +170,5 @@ func TestADamagedCacheIsFetchedAgain(t *testing.T) {
 func TestMigratingAHostThatIsDownSaysWhatToDo(t *testing.T) {
 	f := startFleet(t, 3, 1, 3, "v2")
 	f.stop(2)
-	f.mustFail(f.Migrate(f.ctx, 2, "pebble", nil), nil, "host 2", "start it if it is down, and run this again")
+	f.mustFail(f.Migrate(f.ctx, 2, "pebble", "", nil), nil, "host 2", "start it if it is down, and run this again")
 }

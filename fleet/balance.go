@@ -29,7 +29,7 @@ func (a *Agent) returnLeaders() {
 	)
 	for sleep(a.ctx, timeout/4) == nil {
 		if newest := a.edition.Load().dir; newest != dir {
-			dir, held = newest, newest.heldBy(a.self.ID)
+			dir, held = newest, newest.HeldBy(a.self.ID)
 		}
 		last, returned := steady, 0
 		steady = map[afloat.GroupID]int{}

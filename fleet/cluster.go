@@ -130,7 +130,7 @@ func (c Cluster) draft() *Directory {
 	slices.SortFunc(d.Hosts, byID)
 	replicas := cmp.Or(c.Replicas, min(5, len(d.Hosts)))
 	d.Own = placeDirectory(d.Hosts, min(max(replicas, 3), len(d.Hosts)))
-	d.Groups = Place(d.Hosts, c.Groups, replicas)
+	d.Groups = placeGroups(d.Hosts, c.Groups, replicas)
 	return d
 }
 

@@ -238,7 +238,7 @@ func (a *Agent) shed(context.Context, order) error {
 		return nil
 	}
 	dir := a.offered.Load()
-	for _, p := range dir.heldBy(a.self.ID) {
+	for _, p := range dir.HeldBy(a.self.ID) {
 		kind := dir.Kind
 		if p.Group == DirectoryGroup {
 			kind = directoryKind

@@ -95,8 +95,8 @@ func (d *Directory) slot(group afloat.GroupID) *Placement {
 // all returns every group, the directory's last.
 func (d *Directory) all() []Placement { return append(slices.Clip(d.Groups), d.Own) }
 
-// heldBy returns the groups that a host holds, the directory's too.
-func (d *Directory) heldBy(host afloat.HostID) []Placement {
+// HeldBy returns the groups that a host holds, the directory's too.
+func (d *Directory) HeldBy(host afloat.HostID) []Placement {
 	var held []Placement
 	for _, p := range d.all() {
 		if p.Has(host) {

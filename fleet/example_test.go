@@ -41,17 +41,6 @@ func Example() {
 	// next: run `afloat rollout forward` when a new release is installed
 }
 
-// No zone holds two replicas of a group while another holds none.
-func ExamplePlace() {
-	hosts := []fleet.Host{{ID: 1, Zone: "a"}, {ID: 2, Zone: "a"}, {ID: 3, Zone: "b"}, {ID: 4, Zone: "c"}}
-	for _, p := range fleet.Place(hosts, 2, 3) {
-		fmt.Println("group", p.Group, "is in zone a once:", p.Has(1) != p.Has(2))
-	}
-	// Output:
-	// group 1 is in zone a once: true
-	// group 2 is in zone a once: true
-}
-
 func must[T any](value T, err error) T {
 	if err != nil {
 		log.Fatal(err)

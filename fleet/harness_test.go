@@ -205,7 +205,7 @@ func (f *testFleet) start(id afloat.HostID, release string) error {
 // restart is the supervisor's work. It fails the test if a host that shares a group is restarting too.
 func (f *testFleet) restart(id afloat.HostID, former, next string) {
 	f.mu.Lock()
-	for _, p := range f.agents[id].Directory().heldBy(id) {
+	for _, p := range f.agents[id].Directory().HeldBy(id) {
 		for _, other := range p.Hosts {
 			if f.restarting[other] || f.agents[other] == nil {
 				f.t.Errorf("host %d restarts while host %d, which is also in group %d, is away", id, other, p.Group)

@@ -34,14 +34,14 @@ func TestHostsAreAddedReplacedAndRemovedInAMixedFleet(t *testing.T) {
 
 	f.join(4, "a", "v2")
 	f.must(f.AddHost(f.ctx, Host{ID: 4}, nil))
-	if dir := f.expectPlaced(); len(dir.heldBy(4)) != 2 {
-		t.Fatalf("host 4 holds %v, want half of its zone's four", dir.heldBy(4))
+	if dir := f.expectPlaced(); len(dir.HeldBy(4)) != 2 {
+		t.Fatalf("host 4 holds %v, want half of its zone's four", dir.HeldBy(4))
 	}
 
 	f.join(5, "c", "v2")
 	f.stop(3)
 	f.must(f.ReplaceHost(f.ctx, 3, Host{ID: 5}, nil))
-	if dir := f.expectPlaced(); len(dir.heldBy(5)) != 5 || !dir.isRetired(3) {
+	if dir := f.expectPlaced(); len(dir.HeldBy(5)) != 5 || !dir.isRetired(3) {
 		t.Fatalf("after the replacement: %+v", dir)
 	}
 

@@ -42,11 +42,11 @@ func except(hosts []afloat.HostID, unwanted ...afloat.HostID) []afloat.HostID {
 	return slices.DeleteFunc(slices.Clone(hosts), func(h afloat.HostID) bool { return slices.Contains(unwanted, h) })
 }
 
-// Place lays out groups 1 to n. Each is spread over as many zones as it can be,
+// placeGroups lays out groups 1 to n. Each is spread over as many zones as it can be,
 // and within that, replicas and leaders are spread evenly over the hosts. Equal
 // hosts are told apart by a hash, so a host's groups have different peers, and
 // its loss is felt a little by many. The same arguments give the same layout.
-func Place(hosts []Host, groups, replicas int) []Placement {
+func placeGroups(hosts []Host, groups, replicas int) []Placement {
 	l := newLayout(hosts, nil)
 	placements := make([]Placement, groups)
 	for i := range placements {

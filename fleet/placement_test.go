@@ -24,6 +24,13 @@ func spread[K comparable](counts map[K]int) (least, most int) {
 	return slices.Min(values), slices.Max(values)
 }
 
+func TestNoZoneHoldsTwoReplicasOfAGroupWhileAnotherHoldsNone(t *testing.T) {
+	hosts := []Host{{ID: 1, Zone: "a"}, {ID: 2, Zone: "a"}, {ID: 3, Zone: "b"}, {ID: 4, Zone: "c"}}
+	if groups := placeGroups(hosts, 2, 3); len(groups) != 2 || slices.ContainsFunc(groups, func(p Placement) bool { return p.Has(1) == p.Has(2) }) {
+		t.Errorf("the groups are %+v; want two, each in zone a once", groups)
+	}
+}
+
 // checkWaves fails unless every host is in one wave, and no wave has two replicas of a group.
 func checkWaves(t rapid.TB, hosts []Host, groups []Placement, waves [][]afloat.HostID) {
 	waveOf := map[afloat.HostID]int{}
@@ -105,7 +112,7 @@ func TestPlacementIsGolden(t *testing.T) {
 
 func TestANewHostTakesItsShareFromItsOwnZone(t *testing.T) {
 	hosts := hostsIn(11, 5)
-	groups := Place(hosts[:10], 60, 5)
+	groups := placeGroups(hosts[:10], 60, 5)
 	newLayout(hosts, groups).fill(groups, 11)
 	if load := newLayout(hosts, groups).load; !slices.Equal(load, []int{20, 30, 30, 30, 30, 20, 30, 30, 30, 30, 20}) {
 		t.Errorf("the loads are %v", load)

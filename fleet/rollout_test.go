@@ -37,7 +37,7 @@ func TestForwardBackForwardCommitLosesNoWrite(t *testing.T) {
 	f.expectCommitted()
 
 	f.mustFail(f.Back(f.ctx, Rollout{}), ErrCommitted, "no way back")
-	f.mustFail(f.Migrate(f.ctx, 3, "flat", nil), ErrCommitted)
+	f.mustFail(f.Migrate(f.ctx, 3, "flat", "", nil), ErrCommitted)
 	f.mustFail(f.order(f.ctx, 3, "restart", order{Release: "v1"}), ErrCommitted)
 	f.must(f.Commit(f.ctx, Rollout{}))
 	f.expectCommitted()

@@ -13,12 +13,10 @@ import (
 // Migrate moves one host's store to a backend: mirror, verify, switch. The old
 // backend is kept as the mirror, and naming it is the way back. progress may be nil.
 // If ctx ends, the host goes on by itself.
-func (c *Client) Migrate(ctx context.Context, host afloat.HostID, to string, progress func(afloat.StorageStatus)) error {
-	return c.MigrateInto(ctx, host, to, "", progress)
-}
-
-// MigrateInto is Migrate with the new backend under dir, an absolute path on the host that may be on another disk.
-func (c *Client) MigrateInto(ctx context.Context, host afloat.HostID, to, dir string, progress func(afloat.StorageStatus)) error {
+//
+// A new mirror goes under dir, an absolute path on the host that may be on
+// another disk, or with "" inside the store.
+func (c *Client) Migrate(ctx context.Context, host afloat.HostID, to, dir string, progress func(afloat.StorageStatus)) error {
 	return c.migrate(ctx, host, order{Backend: to, Dir: dir}, func(st afloat.StorageStatus) error {
 		if progress != nil {
 			progress(st)

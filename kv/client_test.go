@@ -211,7 +211,7 @@ func (s *stage) refuseTheRest() {
 			for len(s.asked) > 0 {
 				s.next().fail(afloat.ErrBusy)
 			}
-			return server.isStopping() && server.Stats().Connections == 0
+			return server.isStopping() && server.stats().Connections == 0
 		})
 	}
 }
@@ -243,7 +243,7 @@ func TestTheClientFollowsTheLeaderAndConnectsOnlyAsNeeded(t *testing.T) {
 		}
 		s.succeeds(call)
 	}
-	if n := s.servers[2].Stats().Connections; n != 0 {
+	if n := s.servers[2].stats().Connections; n != 0 {
 		t.Errorf("host 2 has %d connections", n)
 	}
 }

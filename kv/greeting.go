@@ -137,7 +137,7 @@ func runCommand(r *request, args [][]byte) []byte {
 
 func runInfo(r *request, _ [][]byte) []byte {
 	s := r.conn.server
-	stats := s.Stats()
+	stats := s.stats()
 	return r.conn.encode(nil, fmt.Sprintf(
 		"# Server\r\nredis_version:%s\r\nredis_mode:cluster\r\nafloat_host:%d\r\n\r\n"+
 			"# Clients\r\nconnected_clients:%d\r\n\r\n# Stats\r\ntotal_commands_processed:%d\r\n\r\n"+

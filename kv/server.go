@@ -50,8 +50,8 @@ type ServerOptions struct {
 	Logger *slog.Logger
 }
 
-// ServerStats are a server's load at present, and its counts since it started.
-type ServerStats struct {
+// serverStats are a server's load at present, and its counts since it started.
+type serverStats struct {
 	Connections   int
 	BufferedBytes int64
 	// Commands counts reads and writes. Of those, Redirected got MOVED, and Overloaded were refused for load.
@@ -209,11 +209,11 @@ func (s *Server) eachConn(f func(*conn)) {
 	}
 }
 
-// Stats describes the server's load.
-func (s *Server) Stats() ServerStats {
+// stats describes the server's load.
+func (s *Server) stats() serverStats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return ServerStats{
+	return serverStats{
 		Connections: len(s.conns), BufferedBytes: s.bufferedBytes.Load(),
 		Commands: s.commands.Load(), Redirected: s.redirected.Load(), Overloaded: s.overloaded.Load(),
 	}

@@ -118,7 +118,7 @@ func TestACommandThatArrivesBeforeARefusalForLoadIsToldDoesNotOvertakeIt(t *test
 	s := newStage(t, ServerOptions{MaxBufferedBytes: 64 << 10})
 	c := s.terminal(1).send("SET a 1", "*3\r\n$3\r\nSET\r\n$1\r\nb\r\n$70000", strings.Repeat("x", 70_000))
 	slow := s.next()
-	eventually(t, "the large one was refused", func() bool { return s.servers[1].Stats().Overloaded == 1 })
+	eventually(t, "the large one was refused", func() bool { return s.servers[1].stats().Overloaded == 1 })
 	c.send("SET b 2", "TAG 1 GET c")
 	next := s.next()
 	if next.answer("$-1\r\n"); string(next.Command) != "c" {
@@ -193,10 +193,10 @@ func TestOverloadGetsTryAgainWhileOtherCommandsAreStuck(t *testing.T) {
 	c := s.terminal(1).send(slices.Repeat([]string{"TAG 1 SET b " + strings.Repeat("x", 8000)}, 100)...)
 	c.expect("*4", ":1", ":0", ":0", "-TRYAGAIN")
 	eventually(t, "all were taken or refused", func() bool {
-		stats := s.servers[1].Stats()
+		stats := s.servers[1].stats()
 		return stats.Commands+stats.Overloaded == 100
 	})
-	if held := s.servers[1].Stats().BufferedBytes; held > budget/4 {
+	if held := s.servers[1].stats().BufferedBytes; held > budget/4 {
 		t.Errorf("one connection holds %d bytes", held)
 	}
 	s.terminal(1).send("*2\r\n$4\r\nECHO\r\n$300000", strings.Repeat("x", 300_000), "PING").expect("-TRYAGAIN", "+PONG")
@@ -217,7 +217,7 @@ func TestRepliesToReadsStayWithinTheBudget(t *testing.T) {
 	value := redcon.AppendBulk(nil, make([]byte, MaxValueBytes))
 	for _, a := range held {
 		a.done(afloat.Result{Data: value}, nil)
-		if bytes := s.servers[1].Stats().BufferedBytes; bytes > budget/2 {
+		if bytes := s.servers[1].stats().BufferedBytes; bytes > budget/2 {
 			t.Fatalf("a client that reads nothing holds %d bytes", bytes)
 		}
 	}
@@ -230,7 +230,7 @@ func TestAStalledClientIsDroppedButAnIdleOneIsNot(t *testing.T) {
 	idle := s.terminal(1).send("PING").expect("+PONG")
 	s.terminal(1).send(slices.Repeat([]string{"GET b"}, 50)...).expect("$1048576")
 	s.terminal(1).send("*2", "$3", "GET").expectEnd()
-	eventually(t, "the client that does not read was dropped", func() bool { return s.servers[1].Stats().Connections == 1 })
+	eventually(t, "the client that does not read was dropped", func() bool { return s.servers[1].stats().Connections == 1 })
 	idle.send("PING").expect("+PONG")
 }
 
@@ -239,7 +239,7 @@ func TestConnectionsAreLimited(t *testing.T) {
 	first := s.terminal(1).send("PING").expect("+PONG")
 	s.terminal(1).expect("-ERR max number of clients").expectEnd()
 	first.send("QUIT").expect("+OK").expectEnd()
-	eventually(t, "the place was free", func() bool { return s.servers[1].Stats().Connections == 0 })
+	eventually(t, "the place was free", func() bool { return s.servers[1].stats().Connections == 0 })
 	s.terminal(1).send("PING").expect("+PONG")
 }
 
@@ -275,7 +275,7 @@ func TestShutdownWaitsForStockClientsToBeRedirectedButNotForOurOwn(t *testing.T)
 	}
 	cancel()
 	_ = receive(t, stopped)
-	eventually(t, "it had closed", func() bool { return s.servers[2].Stats().Connections == 0 })
+	eventually(t, "it had closed", func() bool { return s.servers[2].stats().Connections == 0 })
 }
 
 func TestStockClientsAreToldTheRealLeaderOfAGroupThatIsElsewhere(t *testing.T) {
@@ -352,7 +352,7 @@ func FuzzTheServerSendsOnlyWellFormedReplies(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		socket := &recordedSocket{in: bytes.NewReader(input)}
 		newConn(s.servers[1], socket).serve()
-		if held := s.servers[1].Stats().BufferedBytes; held != 0 {
+		if held := s.servers[1].stats().BufferedBytes; held != 0 {
 			t.Fatalf("%d bytes are still held", held)
 		}
 		if bytes.Contains(bytes.ToUpper(input), []byte("HELLO")) {

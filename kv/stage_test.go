@@ -115,7 +115,7 @@ func serve(t testing.TB, server *Server, l net.Listener) {
 		if err := server.Shutdown(context.Background()); err != nil {
 			t.Error(err)
 		}
-		if err, stats := <-served, server.Stats(); err != nil || stats.BufferedBytes != 0 {
+		if err, stats := <-served, server.stats(); err != nil || stats.BufferedBytes != 0 {
 			t.Errorf("Serve returned %v, with %d bytes held", err, stats.BufferedBytes)
 		}
 	})

@@ -36,7 +36,7 @@ func dense(r *rig) error {
 		},
 		func() error { return r.cluster.AwaitCaughtUp(r.ctx, subject) },
 		func() error {
-			return r.timed("copy", func() error { return r.cluster.Fleet().Migrate(r.ctx, subject, "pebble", nil) })
+			return r.timed("copy", func() error { return r.cluster.Fleet().Migrate(r.ctx, subject, "pebble", "", nil) })
 		},
 		neighbours("neighbour", func(id afloat.HostID) bool { return id == 2 }),
 		neighbours("neighbours", func(afloat.HostID) bool { return true }),

@@ -62,7 +62,7 @@ func (r *rig) startSubject() error {
 func (r *rig) migrateSubject(phase, to string) error {
 	evict(r.cluster.Hosts()[0].Data)
 	growth := r.watchMemory(subject)
-	err := r.timed(phase, func() error { return r.cluster.Fleet().Migrate(r.ctx, subject, to, nil) }, subject)
+	err := r.timed(phase, func() error { return r.cluster.Fleet().Migrate(r.ctx, subject, to, "", nil) }, subject)
 	r.note(phase+"_mib", growth())
 	if err != nil {
 		return err

@@ -79,7 +79,7 @@ func (r *rig) drive(phase string, run func(*fleet.Client, context.Context, fleet
 func mirror(r *rig) error {
 	migrate := func(to string) func() error {
 		return func() error {
-			err := r.each(func(id afloat.HostID) error { return r.cluster.Fleet().Migrate(r.ctx, id, to, nil) })
+			err := r.each(func(id afloat.HostID) error { return r.cluster.Fleet().Migrate(r.ctx, id, to, "", nil) })
 			return errors.Join(err, r.awaitLeadersHome())
 		}
 	}

@@ -76,7 +76,7 @@ func migrateCommand() *cobra.Command {
 	var to, into string
 	cmd := onStorage("migrate", "Mirror a host's store onto another backend, verify it, and switch",
 		func(c *fleet.Client, ctx context.Context, id afloat.HostID, progress func(afloat.StorageStatus)) error {
-			return c.MigrateInto(ctx, id, to, into, progress)
+			return c.Migrate(ctx, id, to, into, progress)
 		})
 	cmd.Long = `The former backend stays as the mirror, so migrating to it again is quick: that
 is the way back. The host goes on by itself if this command is interrupted.`

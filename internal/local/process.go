@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/supervise"
 )
 
@@ -76,7 +75,7 @@ func (c *Cluster) AwaitCaughtUp(ctx context.Context, id afloat.HostID) error {
 	for {
 		report, err := c.Fleet().Report(ctx, id)
 		if err == nil && report.Directory > 0 && len(report.Adrift) == 0 {
-			if dir, err := c.Fleet().Directory(ctx); err == nil && report.Replicas.Total >= placedOn(dir, id) {
+			if dir, err := c.Fleet().Directory(ctx); err == nil && report.Replicas.Total >= len(dir.HeldBy(id)) {
 				return nil
 			}
 		}
@@ -88,15 +87,6 @@ func (c *Cluster) AwaitCaughtUp(ctx context.Context, id afloat.HostID) error {
 			return errors.Join(fmt.Errorf("host %d has not caught up: %w", id, stopped), err)
 		}
 	}
-}
-
-func placedOn(dir *fleet.Directory, id afloat.HostID) (replicas int) {
-	for _, p := range append(slices.Clip(dir.Groups), dir.Own) {
-		if p.Has(id) {
-			replicas++
-		}
-	}
-	return replicas
 }
 
 // Release returns the release that a host last came up with.

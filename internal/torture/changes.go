@@ -116,7 +116,7 @@ func prepareMigration(r *round) func() {
 				if r.cluster.Release(id) == local.Old { // a fault has taken it back
 					return nil
 				}
-				return f.Migrate(ctx, id, to, nil)
+				return f.Migrate(ctx, id, to, "", nil)
 			})
 		}
 	}

@@ -206,7 +206,7 @@ func flippedBitInMirror(r *round, beginChange func()) {
 	r.start(r.victim) // a mirror never keeps a host from serving
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
-	if err := r.cluster.Fleet().Migrate(ctx, r.victim, mirror, nil); err != nil {
+	if err := r.cluster.Fleet().Migrate(ctx, r.victim, mirror, "", nil); err != nil {
 		r.tell("  the switch was refused: %.300v", err)
 		r.reach("hosts: refused to switch to a damaged mirror", 1)
 		r.checked(OneBackend, 1)

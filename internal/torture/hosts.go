@@ -181,12 +181,7 @@ func (r *run) ailment(ctx context.Context, status *fleet.Status) error {
 		if err != nil {
 			return err
 		}
-		placed := 0
-		for _, p := range append(slices.Clip(status.Directory.Groups), status.Directory.Own) {
-			if p.Has(id) {
-				placed++
-			}
-		}
+		placed := len(status.Directory.HeldBy(id))
 		if len(report.Adrift) > 0 || report.Replicas.Total < placed {
 			return fmt.Errorf("host %d has %d of its %d replicas, and these are adrift: %+v", id, report.Replicas.Total, placed, report.Adrift)
 		}

@@ -60,7 +60,7 @@ func (r *round) migrateVictim(to string) (wait func()) {
 	go func() {
 		defer close(done)
 		r.command(Heals, fmt.Sprintf("migration of host %d to %s", r.victim, to), func(ctx context.Context, f *fleet.Client) error {
-			return f.Migrate(ctx, r.victim, to, nil)
+			return f.Migrate(ctx, r.victim, to, "", nil)
 		})
 	}()
 	return func() { <-done }
