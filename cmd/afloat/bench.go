@@ -26,7 +26,8 @@ import (
 type benchSettings struct {
 	load.Options
 	reportSettings
-	clusterFile, certs, passwordFile string
+	cluster      clusterFlags
+	passwordFile string
 
 	duration     time.Duration
 	mix          map[string]int
@@ -61,6 +62,7 @@ large, run several generators and merge their reports.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return s.run(cmd) },
 	}
+	s.cluster.declare(cmd)
 	s.declare(cmd.Flags())
 	cmd.AddCommand(benchMergeCommand())
 	return cmd
@@ -68,8 +70,6 @@ large, run several generators and merge their reports.`,
 
 func (s *benchSettings) declare(f *pflag.FlagSet) {
 	f.SortFlags = false
-	f.StringVar(&s.clusterFile, "cluster", "", "the cluster `file` (default $"+clusterEnv+")")
-	f.StringVar(&s.certs, "certs", "", "`folder` of certificates, in place of the cluster file's")
 	f.StringVar(&s.passwordFile, "password-file", "", "`file` with the password for AUTH")
 
 	f.Float64Var(&s.Rate, "rate", 1000, "`requests` a second")
@@ -100,11 +100,10 @@ func (s *benchSettings) run(cmd *cobra.Command) error {
 	if err := errors.Join(s.parseMix(), s.parseSizes()); err != nil {
 		return err
 	}
-	cluster, err := loadCluster(s.clusterFile)
+	cluster, err := s.cluster.load()
 	if err != nil {
 		return err
 	}
-	cluster.Certs = cmp.Or(s.certs, cluster.Certs)
 	client, err := dialService(ctx, cluster, s.passwordFile)
 	if err != nil {
 		return err

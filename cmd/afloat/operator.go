@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,9 +17,6 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 )
 
-// clusterEnv names the cluster file for a command that is given no --cluster.
-const clusterEnv = "AFLOAT_CLUSTER"
-
 // operator is what a command needs to work on a running fleet.
 type operator struct {
 	*fleet.Client
@@ -30,17 +26,15 @@ type operator struct {
 
 // operate gives cmd the flags by which it finds the fleet, and makes run its body.
 func operate(cmd *cobra.Command, run func(ctx context.Context, op operator) error) *cobra.Command {
-	file := cmd.Flags().String("cluster", "", "the cluster `file` (default $"+clusterEnv+")")
-	certs := cmd.Flags().String("certs", "", "`folder` of certificates, in place of the cluster file's")
+	var flags clusterFlags
+	flags.declare(cmd)
 	timeout := cmd.Flags().Duration("timeout", 0, "give up after this long; running the command again goes on from there")
-	cobra.CheckErr(cmd.MarkFlagFilename("cluster", "json"))
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		cluster, err := loadCluster(*file)
+		cluster, err := flags.load()
 		if err != nil {
 			return err
 		}
-		cluster.Certs = cmp.Or(*certs, cluster.Certs)
 		client, err := fleet.NewClient(cluster, fleet.ClientOptions{})
 		if err != nil {
 			return err
@@ -84,13 +78,6 @@ func hostFlag(cmd *cobra.Command) *afloat.HostID {
 	id := cmd.Flags().Uint64("host", 0, "the host's `id`")
 	require(cmd, "host")
 	return (*afloat.HostID)(id)
-}
-
-func loadCluster(file string) (fleet.Cluster, error) {
-	if file = cmp.Or(file, os.Getenv(clusterEnv)); file == "" {
-		return fleet.Cluster{}, errors.New("which cluster? Name its file with --cluster, or in $" + clusterEnv)
-	}
-	return fleet.LoadCluster(file)
 }
 
 // conclude returns err, or if there is none says what was achieved.

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
-
 	"github.com/afloat-raft/afloat"
 )
 
@@ -62,17 +60,3 @@ func progressLine(s afloat.StorageStatus) string {
 	}
 	return line
 }
-
-func bytesText(n int64) string { return humanize.IBytes(uint64(max(n, 0))) }
-
-// byteSize is a flag that takes sizes such as 64MiB.
-type byteSize int64
-
-func (b *byteSize) Set(text string) error {
-	n, err := humanize.ParseBytes(text)
-	*b = byteSize(n)
-	return err
-}
-
-func (b *byteSize) String() string { return fmt.Sprint(int64(*b)) }
-func (b *byteSize) Type() string   { return "size" }

@@ -3,16 +3,11 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
-	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/fleet"
 )
 
@@ -110,48 +105,4 @@ func dropCommand() *cobra.Command {
 		})
 	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask")
 	return cmd
-}
-
-func backupCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:     "backup --host N --out FILE",
-		Short:   "Save a running host's store in the canonical form",
-		Long:    "`afloat store import` restores it, onto any backend.",
-		Example: "  afloat storage backup --cluster cluster.json --host 3 --out host-3.backup",
-	}
-	out := outFlag(cmd)
-	return operateOnHost(cmd, func(ctx context.Context, op operator, id afloat.HostID) error {
-		return writeWhole(cmd, *out, func(w io.Writer) error { return op.Backup(ctx, id, w) })
-	})
-}
-
-func outFlag(cmd *cobra.Command) *string {
-	return cmd.Flags().StringP("out", "o", "-", "the `file` to write, or - for standard output")
-}
-
-// writeWhole gives the file its name only once it is complete and synced, so a
-// backup that fails never replaces a good one.
-func writeWhole(cmd *cobra.Command, path string, write func(io.Writer) error) error {
-	if path == "-" {
-		if isTerminal(cmd.OutOrStdout()) {
-			return errors.New("this writes binary data: name a file with --out, or redirect the output")
-		}
-		return write(cmd.OutOrStdout())
-	}
-	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	if err := errors.Join(write(f), f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(f.Name(), path); err != nil {
-		return err
-	}
-	if err := disk.OS().SyncDir(filepath.Dir(path)); err != nil {
-		return err
-	}
-	cmd.Printf("Wrote %s.\n", path)
-	return nil
 }

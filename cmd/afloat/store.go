@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -125,53 +124,6 @@ which can read both backends. Once a commit has deleted the mirror it is refused
 			return err
 		}
 		cmd.Printf("The store's authority is %s.\n", *to)
-		return nil
-	})
-}
-
-func exportCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:     "export --data DIR --out FILE",
-		Short:   "Write a store in the canonical form, which is the same for every backend",
-		Example: "  afloat store export --data /var/lib/afloat/store --out host-3.backup",
-	}
-	out := outFlag(cmd)
-	return offline(cmd, func(c afloat.Config) error {
-		return writeWhole(cmd, *out, func(w io.Writer) error { return afloat.ExportStore(c, w) })
-	})
-}
-
-func importCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "import --data DIR --host N --in FILE",
-		Short: "Make a store in an empty folder from an export or a backup",
-		Long: `A backup is old, so its replicas catch up with their groups before they vote or
-answer. If no group is left to catch up with, see ` + "`afloat group recover`.",
-		Example: "  afloat store import --data /var/lib/afloat/store --cluster cluster.json --host 3 --in host-3.backup --to pebble",
-	}
-	id := hostFlag(cmd)
-	file := cmd.Flags().String("cluster", "", "the cluster `file`, for its name (default $"+clusterEnv+")")
-	in := cmd.Flags().StringP("in", "i", "-", "the `file` to read, or - for standard input")
-	to := cmd.Flags().String("to", "flat", "the new store's `backend`")
-	return offline(cmd, func(c afloat.Config) error {
-		cluster, err := loadCluster(*file)
-		if err != nil {
-			return err
-		}
-		r := cmd.InOrStdin()
-		if *in != "-" {
-			f, err := os.Open(*in)
-			if err != nil {
-				return err
-			}
-			defer f.Close()
-			r = f
-		}
-		c.ID, c.Cluster = *id, cluster.Name
-		if err := afloat.ImportStore(c, *to, r); err != nil {
-			return err
-		}
-		cmd.Printf("%s holds host %d's store, on %s.\n", c.Dir, c.ID, *to)
 		return nil
 	})
 }
