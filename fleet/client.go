@@ -51,6 +51,7 @@ type Client struct {
 	scheme                   string
 	known                    atomic.Pointer[Directory] // the newest seen, or nil
 	favourite                atomic.Uint64             // the directory replica that last answered
+	rounds                   rounds
 }
 
 // NewClient makes a client. It needs only some of the hosts, and their admin addresses.

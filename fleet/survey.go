@@ -48,7 +48,7 @@ func (s *survey) add(r *Report) {
 	}
 }
 
-// surveyOf asks some hosts of the known directory.
+// surveyOf asks some hosts of the known directory, together with whoever else is asking.
 func (c *Client) surveyOf(ctx context.Context, ids []afloat.HostID) *survey {
 	s := newSurvey(c.known.Load())
 	var hosts []Host
@@ -57,7 +57,17 @@ func (c *Client) surveyOf(ctx context.Context, ids []afloat.HostID) *survey {
 			hosts = append(hosts, h)
 		}
 	}
-	s.ask(ctx, c, hosts)
+	fetch := func(h Host) (*Report, error) {
+		r := new(Report)
+		return r, c.call(context.WithoutCancel(ctx), h, c.timeout, "/v1/report", nil, r) // others may still want it
+	}
+	for i, q := range c.rounds.join(hosts, fetch) {
+		if r, err := q.await(ctx); err != nil {
+			s.down[hosts[i].ID] = err
+		} else {
+			s.add(r)
+		}
+	}
 	return s
 }
 

@@ -1,0 +1,72 @@
+package fleet
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// reportGap is how long the next round waits, for each report that the last one asked for.
+const reportGap = time.Millisecond
+
+// rounds lets surveys that overlap share their reports. In a fleet of 600, each of a
+// wave's 120 jobs polls some 110 hosts. Asked one by one, that is 13,000 reports a poll,
+// and healthy hosts then look down. In rounds, it is 600, and at most 1,000 a second.
+//
+// Nothing is cached: a survey joins only a round that has not begun, so each report
+// is made after it was asked for. A slow host delays only those who asked for it.
+type rounds struct {
+	mu        sync.Mutex
+	next      map[afloat.HostID]*inquiry // nil unless a round is due
+	notBefore time.Time
+}
+
+// inquiry is one request for a report. Those who share the report must not change it.
+type inquiry struct {
+	fetch  func() (*Report, error)
+	done   chan struct{}
+	report *Report
+	err    error
+}
+
+// join has the next round ask some hosts. fetch must bound its own time.
+func (r *rounds) join(hosts []Host, fetch func(Host) (*Report, error)) []*inquiry {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.next == nil {
+		r.next = map[afloat.HostID]*inquiry{}
+		time.AfterFunc(time.Until(r.notBefore), r.begin)
+	}
+	inquiries := make([]*inquiry, len(hosts))
+	for i, h := range hosts {
+		if r.next[h.ID] == nil {
+			r.next[h.ID] = &inquiry{fetch: func() (*Report, error) { return fetch(h) }, done: make(chan struct{})}
+		}
+		inquiries[i] = r.next[h.ID]
+	}
+	return inquiries
+}
+
+func (r *rounds) begin() {
+	r.mu.Lock()
+	round := r.next
+	r.next, r.notBefore = nil, time.Now().Add(time.Duration(len(round))*reportGap)
+	r.mu.Unlock()
+	ids := sortedKeys(round)
+	fanOut(len(ids), func(i int) {
+		q := round[ids[i]]
+		q.report, q.err = q.fetch()
+		close(q.done)
+	})
+}
+
+func (q *inquiry) await(ctx context.Context) (*Report, error) {
+	select {
+	case <-q.done:
+		return q.report, q.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
