@@ -66,8 +66,8 @@ type (
 	// New makes an empty state machine. One that keeps its own state on disk sets
 	// Open instead. That also returns the Command.Index that the state reflects,
 	// which must be stored atomically with it, and carried in its snapshots.
-	// Close, if set, is the last call. With removed, the replica has left this
-	// host, and whatever it keeps on disk may be deleted.
+	// Close, if set, is the last call. With removed, it must delete what it keeps
+	// on disk: the replica has left this host, or has lost the log that goes with it.
 	Kind = replica.Kind
 
 	// Request is a write:

@@ -23,10 +23,18 @@ The price: after a blackout four of five are needed, and three of three. `afloat
 - **A damaged replica deletes itself only on a heartbeat from a leader of its own term or later**, which holds every committed entry that it did.
   Until then it stays stopped, with its bytes.
 
+## A past that no log vouches for
+We had listed one hole: a state machine with its own disk, beside an empty store, in a group that was recovered by force. The test for it (`lineage_test.go`) read
+25 where the count was 22, and two more cases failed with it. A member that is added back before it hears of its removal gives the same wrong count with its store intact,
+and with an ordinary state machine it never catches up if its snapshot is of the lost entries.
+
+- *Have the state machine store a term or a hash beside its index.* It changes every application, and terms repeat in a group that is founded again.
+- *Stop the replica.* Safe, but a wiped store would no longer heal by itself.
+- *Throw the past away when a leader is there to replace it.* Chosen (`internal/replica/lineage.go`). A recovery shows as a jump of a million terms. An empty log needs
+  the whole state sent anyway, so deleting the state machine's files costs no transfer. If `Kind.Close` leaves them, the replica stops and says so.
+
 ## What is not covered
 - Two replicas of one group with old disks *and* no marks at once.
 - `Host.Create` on all the founders after all of them (or, if one never got past term 0, all the others) lost their disks founds the group again. Package fleet does not
   call it for a group that it knows to be founded.
-- A state machine with its own disk keeps a group from being founded again, but is not known to belong to a lost log if its host joins later, with an empty
-  store, a group that was refounded or forcibly recovered. Delete its files along with the store then.
 - A group of one or two voters cannot outvote a lost disk.

@@ -48,7 +48,7 @@ func bookKind(dir string) afloat.Kind {
 		Close: func(sm afloat.StateMachine, removed bool) {
 			db := sm.(book).db
 			if file := db.Path(); db.Close() == nil && removed {
-				_ = os.Remove(file) // if it stays, it is still a true past of its group
+				_ = os.Remove(file) // if it stays, a later replica stops and says so
 			}
 		},
 	}

@@ -24,7 +24,7 @@ func (n *Node) stepFromLeader(m *Message) {
 		n.becomeFollower(0)
 	}
 	n.setLeader(m.From)
-	n.quietUntil = n.host.Now + n.host.ElectionTimeout
+	n.followed, n.quietUntil = m.Term, n.host.Now+n.host.ElectionTimeout
 	n.leaderCommit = max(n.leaderCommit, m.Commit)
 
 	switch m.Type {

@@ -50,6 +50,7 @@ type Node struct {
 	standing         backend.Standing
 	supports, pinned backend.Level
 	leader           backend.HostID
+	followed         uint64 // the term of the last leader that it heard, or else of its last entry at the start
 	commit           uint64
 	applied          uint64
 	failure          error
@@ -80,7 +81,7 @@ func New(host *Host, stored backend.Replica, o Options) *Node {
 		supports: o.Supports, pinned: o.Pinned,
 	}
 	n.members = n.log.membersAt(n.log.last)
-	n.matched = n.commit
+	n.matched, n.followed = n.commit, n.log.lastPosition().Term
 	n.saveStanding, n.savePin, n.askedPin = n.standing, n.pinned, n.pinned
 	if o.Unsaved {
 		n.stateChanged()

@@ -118,3 +118,15 @@ func (n *Node) Recover() {
 	n.Propose(backend.EntryMembers, backend.FirstLevel, backend.AppendMembership(nil, members))
 	n.prove()
 }
+
+// LeftBehindBy reports whether the leader of a term descends from a Recover that
+// this replica's log may not. What it holds as committed may then be in no other log.
+//
+// A replica that joined after the recovery, and restarted while it was still
+// replaying older entries, cannot be told apart. It only has to start again.
+func (n *Node) LeftBehindBy(term uint64) bool {
+	return term >= n.followed+recoveryTerms/2 && !n.Empty() && term >= n.log.lastPosition().Term+recoveryTerms/2
+}
+
+// Empty reports whether the replica holds neither an entry nor a snapshot.
+func (n *Node) Empty() bool { return n.log.last == 0 }

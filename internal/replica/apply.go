@@ -21,13 +21,10 @@ type applier struct {
 	// These are the machine's, as of its last job.
 	applied uint64
 	level   backend.Level
-	blank   bool // it has been opened, and had kept nothing
-}
+	past    past
 
-// machineIsNew reports whether the state machine is known to hold nothing from an
-// earlier life of the group. If one did and the group were founded again, it would
-// skip the new log's first entries, taking them for ones that it had applied.
-func (r *replica) machineIsNew() bool { return r.machine.kind.Open == nil || r.blank }
+	cleared bool // it has been told to delete a past that no log vouches for
+}
 
 // applyJob applies entries, answers their proposals, and then runs queries.
 type applyJob struct {
@@ -154,7 +151,7 @@ func (r *replica) machineReturned(fault error) {
 	if !r.alive() {
 		return
 	}
-	r.applied, r.blank = r.machine.applied, r.machine.kept == 0
+	r.applied, r.past = r.machine.applied, r.machine.past()
 	r.node.Applied(r.applied)
 	r.setLevel(r.machine.levels.Active)
 	if r.machine.dissolved {

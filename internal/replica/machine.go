@@ -41,8 +41,8 @@ type Kind struct {
 	// machine must store atomically with it, and carry in its snapshots. Commands
 	// up to there are not applied again.
 	Open func(backend.GroupID) (sm StateMachine, applied uint64, err error)
-	// Close, if set, is the last call on a state machine. With removed set, the
-	// replica has left this host, and whatever it keeps on disk may be deleted.
+	// Close, if set, is the last call on a state machine. With removed set, it must
+	// delete what it keeps on disk.
 	Close func(sm StateMachine, removed bool)
 }
 

@@ -149,6 +149,7 @@ func (s *Shard) Receive(m *raft.Message) {
 	case m.Type == raft.MsgFound && r.node.Term() == 0 && !r.machineIsNew():
 		// The group is not new to this host, whatever its store says.
 		// In a later term the node agrees to no founding, and may have to say "removed".
+	case m.Type.FromLeader() && !r.mayFollow(m):
 	case m.Type == raft.MsgAppend && len(m.Entries) > 0 && s.diskBehind():
 		// Dropped, so that a stalled disk cannot fill the memory. The leader will notice.
 	default:
