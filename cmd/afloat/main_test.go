@@ -66,9 +66,10 @@ func TestTheCommandLineOverridesTheConfigFile(t *testing.T) {
 		err = errors.Join(os.WriteFile(file, []byte(config), 0o600), flags.Parse(args), setFlagsFrom(file, flags))
 		return s, err
 	}
-	s, err := parse(`{"id": 1000000, "zone": "a", "join": ["x:1", "y:2"], "keep-log": "2MiB", "pacing": false, "drain-timeout": "3s"}`, "--zone", "b")
+	s, err := parse(`{"id": 1000000, "zone": "a", "join": ["x:1", "y:2"], "keep-log": "2MiB", "pacing": false, "drain-timeout": "3s"}`,
+		"--zone", "b", "--pacing-floor", "48MiB")
 	if err != nil || s.config.ID != 1_000_000 || s.self.Zone != "b" || !slices.Equal(s.join, []string{"x:1", "y:2"}) ||
-		s.config.KeepLogBytes != 2<<20 || s.pacing || s.drainTimeout != 3*time.Second {
+		s.config.KeepLogBytes != 2<<20 || s.pacing || s.drainTimeout != 3*time.Second || s.config.Budget.MinBytesPerSecond != 48<<20 {
 		t.Errorf("got %+v, %v", s, err)
 	}
 	for _, bad := range []string{`{"zoen": "a"}`, `{"id": "one"}`, `[]`} {
