@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	mathrand "math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -18,7 +19,8 @@ import (
 // Claim is the right to change the fleet, and what its holder is doing. The
 // directory has one. It stays there after its driver has ended.
 type Claim struct {
-	// Epoch grows whenever the claim changes hands. Every order names it.
+	// Epoch grows whenever the claim changes hands. Every order names it. It grows by
+	// a random step, so that one which a forced recovery forgot is not given out again.
 	Epoch  uint64 `json:"epoch"`
 	Driver string `json:"driver"`
 	// Held is false once the driver has let go. A driver that was killed never does.
@@ -36,7 +38,9 @@ type Claim struct {
 	Hosts []afloat.HostID `json:"hosts,omitempty"`
 	// Working has the hosts that are being worked on.
 	Working map[afloat.HostID]Phase `json:"working,omitempty"`
-	Paused  bool                    `json:"paused,omitempty"`
+	// Commands may still stop their hosts. They pass from each driver to the next.
+	Commands []OpenCommand `json:"commands,omitempty"`
+	Paused   bool          `json:"paused,omitempty"`
 	// Halted says why the driver stopped short.
 	Halted string `json:"halted,omitempty"`
 }
@@ -104,7 +108,7 @@ func (c *Client) takeClaim(ctx context.Context, next Claim) (Claim, error) {
 	case held:
 		return Claim{}, last.taken()
 	}
-	next.Beat, next.Seen = last.Beat, time.Now().UTC()
+	next.Epoch, next.Beat, next.Seen = last.Epoch+1+uint64(mathrand.Uint32()), last.Beat, time.Now().UTC()
 	h, err := c.submit(ctx, command{Op: opTake, Epoch: last.Epoch, Claim: next})
 	return h.Claim, err
 }
@@ -163,7 +167,7 @@ func (d *driver) beat(ctx context.Context, change func(*Claim)) error {
 	d.claim.Beat++
 	d.claim.Seen = time.Now().UTC()
 	claim := d.claim
-	claim.Working = maps.Clone(claim.Working)
+	claim.Working, claim.Commands = maps.Clone(claim.Working), slices.Clone(claim.Commands)
 	d.mu.Unlock()
 
 	h, err := d.submit(ctx, command{Op: opBeat, Epoch: d.epoch, Claim: claim})

@@ -1,16 +1,9 @@
 package fleet
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os/exec"
-	"regexp"
-	"strings"
-	"text/template"
-	"time"
 
 	"github.com/afloat-raft/afloat"
 )
@@ -51,7 +44,7 @@ func (j *hostJob) returnTo(ctx context.Context, release string) error {
 		if j.report == nil || j.report.Release == release {
 			return nil
 		}
-		return s.spare(j.id, j.held) // it runs, so it may be part of a quorum
+		return j.spare(s, j.held) // it runs, so it may be part of a quorum
 	})
 	if err == nil && (j.report == nil || j.report.Release != release) {
 		err = j.restartOn(ctx, release)
@@ -70,14 +63,11 @@ func (j *hostJob) restartOn(ctx context.Context, release string) error {
 		boot = j.report.Boot
 	}
 	j.emit(Event{Host: j.id, Phase: PhaseRestarting, Detail: release})
+	seen := func() {}
 	if j.command != nil {
-		// This is the last moment at which a superseded driver can be stopped.
-		if err := j.confirm(ctx); err != nil {
+		var err error
+		if seen, err = j.commandRestart(ctx, release, boot); err != nil {
 			return err
-		}
-		if err := j.runCommand(ctx, release); err != nil {
-			j.undrain(ctx)
-			return fmt.Errorf("host %d %w on %s: %w", j.id, errNotUp, release, err)
 		}
 	}
 	var refusal error
@@ -88,10 +78,11 @@ func (j *hostJob) restartOn(ctx context.Context, release string) error {
 		switch {
 		case r == nil:
 			return errors.New("it does not answer")
-		case r.Boot != boot && r.Release != release:
-			return final(errors.New("it came back on " + r.Release))
 		case r.Boot != boot:
-			j.report = r
+			seen()
+			if j.report = r; r.Release != release {
+				return final(errors.New("it came back on " + r.Release))
+			}
 			return nil
 		case j.command == nil && r.Restarting == "":
 			if refusal = j.orderRestart(ctx, release, boot, tries > 1); isFinal(refusal) {
@@ -111,7 +102,7 @@ func (j *hostJob) restartOn(ctx context.Context, release string) error {
 // as well, so a late one first looks again whether the host can be spared.
 func (j *hostJob) orderRestart(ctx context.Context, release string, boot uint64, late bool) error {
 	if late {
-		err := retry(ctx, j.patience, func() error { return j.surveyOf(ctx, j.circle).spare(j.id, j.held) })
+		err := retry(ctx, j.patience, func() error { return j.spare(j.surveyOf(ctx, j.circle), j.held) })
 		if err != nil {
 			j.undrain(ctx)
 			return final(err)
@@ -140,7 +131,7 @@ func (j *hostJob) drain(ctx context.Context) error {
 			return fmt.Errorf("host %d does not answer", j.id)
 		}
 		j.report = s.reports[j.id]
-		return s.spare(j.id, j.held)
+		return j.spare(s, j.held)
 	})
 }
 
@@ -157,53 +148,4 @@ func (j *hostJob) awaitCaughtUp(ctx context.Context) error {
 		err = fmt.Errorf("host %d %w on %s: %w", j.id, errNotUp, j.goal.Release, err)
 	}
 	return err
-}
-
-// restartFields are what a restart command can use.
-type restartFields struct {
-	Host
-	Release string
-}
-
-func parseRestartCommand(text string) (*template.Template, error) {
-	if text == "" {
-		return nil, nil //nolint:nilnil // there is none
-	}
-	t, err := template.New("restart command").Parse(text)
-	if err == nil {
-		err = t.Execute(io.Discard, restartFields{})
-	}
-	if err != nil {
-		return nil, final(err)
-	}
-	return t, nil
-}
-
-// plainWord is what may go from the directory into a shell. A host enrols itself,
-// and must not thereby run commands on the operator's machine.
-var plainWord = regexp.MustCompile(`^([A-Za-z0-9\[][A-Za-z0-9_.:/@%+=\[\]-]*)?$`)
-
-func (j *hostJob) runCommand(ctx context.Context, release string) error {
-	h, _ := j.known.Load().Host(j.id)
-	for _, word := range append(h.addresses(), h.Zone, release) {
-		if !plainWord.MatchString(word) {
-			return fmt.Errorf("%q is not safe to put in a command", word)
-		}
-	}
-	if listed, ok := j.cluster.Host(j.id); ok {
-		h.Data, h.Pidfile = listed.Data, listed.Pidfile
-	}
-	var line strings.Builder
-	if err := j.command.Execute(&line, restartFields{h, release}); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, j.StartTimeout)
-	defer cancel()
-	cmd := exec.CommandContext(ctx, "sh", "-c", line.String()) //nolint:gosec // the operator's own command
-	cmd.WaitDelay = time.Second                                // it may leave the host running with its output open
-	out, err := cmd.CombinedOutput()
-	if err != nil && !errors.Is(err, exec.ErrWaitDelay) {
-		return fmt.Errorf("`%s`: %w: %s", line.String(), err, bytes.TrimSpace(out[max(0, len(out)-400):]))
-	}
-	return nil
 }

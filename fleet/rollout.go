@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,6 +104,13 @@ func (r *roller) retrieveSlipped(ctx context.Context) error {
 // takeStock undoes the drains of a driver that died, and surveys the fleet.
 func (r *roller) takeStock(ctx context.Context) (*survey, error) {
 	begun := r.inherited()
+	strays := r.closeCommands(func(c OpenCommand) bool {
+		begun = append(begun, c.Host)
+		return r.ForgetCommands
+	})
+	for _, c := range strays {
+		begun = except(begun, c.Host) // it had better lead nothing when it stops
+	}
 	fanOut(len(begun), func(i int) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
@@ -114,6 +122,7 @@ func (r *roller) takeStock(ctx context.Context) (*survey, error) {
 		if s, err = r.surveyAll(ctx); err != nil {
 			return err
 		}
+		r.closeCommands(func(c OpenCommand) bool { return c.spent(s) || s.dir.isRetired(c.Host) })
 		if groups := s.leaderless(); len(groups) > 0 {
 			return fmt.Errorf("no leader: %s; mend that first", listed("group", groups))
 		}
@@ -253,7 +262,13 @@ func (j *hostJob) awaitReport(ctx context.Context) error {
 
 // awaitSpare waits until every group of the host can do without it.
 func (j *hostJob) awaitSpare(ctx context.Context) error {
-	return j.await(ctx, j.circle, func(s *survey) error { return s.spare(j.id, j.held) })
+	return j.await(ctx, j.circle, func(s *survey) error { return j.spare(s, j.held) })
+}
+
+// spare returns nil if these groups can do without the host, and no earlier driver's command hangs over them.
+func (j *hostJob) spare(s *survey, groups []Placement) error {
+	strays := j.closeCommands(func(c OpenCommand) bool { return c.Driver != j.claim.Driver && c.spent(s) })
+	return cmp.Or(s.threat(strays, groups), s.spare(j.id, groups))
 }
 
 // awaitWhole waits until every group of the host can count on all its voters.

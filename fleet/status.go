@@ -290,6 +290,9 @@ func (s *survey) problems(sum GroupSummary) []string {
 	note(len(restarting) > 0, "down while the rollout restarts it: %s", listed("host", restarting))
 	note(len(leftBehind) > 0, "on a release that the commit left behind: %s; run `afloat rollout commit` again", listed("host", leftBehind))
 	problems = append(problems, local...)
+	for _, c := range claim.strays() {
+		note(!c.spent(s) && !s.dir.isRetired(c.Host), "%s", c.warning())
+	}
 	note(sum.Degraded > 0, "%d groups have a voter that is down or behind", sum.Degraded)
 	var misplaced []afloat.GroupID
 	for _, p := range s.dir.all() {

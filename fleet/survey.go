@@ -255,7 +255,7 @@ func (c *Client) SafeToStop(ctx context.Context, host afloat.HostID) error {
 		if _, err := s.dir.member(host); err != nil && !errors.Is(err, ErrRetired) {
 			return err
 		}
-		return s.spare(host, s.groups())
+		return cmp.Or(s.threat(s.claim().strays(), s.dir.HeldBy(host)), s.spare(host, s.groups()))
 	})
 }
 

@@ -15,7 +15,19 @@ forward, back and commit, and counts the restarts: none is repeated.
 
 So the lease is only manners, and can be 2 s. One race was left: a host passes the check, stalls, and acts after the takeover.
 Making the successor wait for every host of the old wave would let one dead host block its own replacement. Instead a host reports
-itself busy from before the check, and a busy host is no spare. A restart command cannot be fenced at all; the runbook says so.
+itself busy from before the check, and a busy host is no spare.
+
+**A restart command** cannot be refused by a host. Three designs, of which the last was built:
+
+- Only a fenced order stops a host, and the command merely starts it. That holds only if the operator's command never stops a running host, which
+  nothing can check, and a host that hangs could not be taken back.
+- Wait until the command's time limit has passed. The driver that would enforce that limit is the one that has stalled.
+- Record the command in the claim first, and have successors keep off that host's groups until it has acted. The price: after a driver is ended inside
+  a command that then never acts, running it again is not enough, and the operator must say `--forget-commands`.
+
+**A recovered directory** could count up to an epoch that it had lost. A test showed both the hosts and the directory obeying the lost claim. Naming the
+driver in every order would also have done; a random step needs no new field. Writing the test showed a second hole: the survivor can bring back a claim
+that had been taken over. The recovery now ends it.
 
 **What counts as spare.** Every other voter, not a mere majority. The leader's word is not enough, since it can take an election
 timeout to miss a host, so each of those hosts must also answer for itself.

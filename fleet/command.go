@@ -1,0 +1,139 @@
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"text/template"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// OpenCommand is a restart command that may still stop its host.
+//
+// No host can refuse such a command, and it may stall for any time. So the
+// fence is turned around: a driver records the command in the claim before it
+// runs it, which a superseded driver cannot, and every later driver inherits the
+// record and restarts neither that host nor its peers.
+type OpenCommand struct {
+	Driver  string        `json:"driver"`
+	Host    afloat.HostID `json:"host"`
+	Release string        `json:"release"`
+	// Boot is the start of the host that it is to end, or 0 if the host was down.
+	Boot uint64 `json:"boot,string"`
+}
+
+// spent reports whether the command has had its effect. A crash does not pass for that: it changes no release.
+func (c OpenCommand) spent(s *survey) bool {
+	r := s.reports[c.Host]
+	return r != nil && r.Boot != c.Boot && r.Release == c.Release
+}
+
+func (c OpenCommand) warning() string {
+	return fmt.Sprintf("the restart command that %s ran for host %d may yet stop it; wait until that host is on %s, "+
+		"or end that driver and its command, and run the rollout with --forget-commands", c.Driver, c.Host, c.Release)
+}
+
+// threat returns an error if a command may yet stop a host of these groups.
+func (s *survey) threat(commands []OpenCommand, groups []Placement) error {
+	for _, c := range commands {
+		if !c.spent(s) && slices.ContainsFunc(groups, func(p Placement) bool { return p.Has(c.Host) }) {
+			return errors.New(c.warning())
+		}
+	}
+	return nil
+}
+
+// strays returns the commands that no driver is seeing through.
+func (c *Claim) strays() []OpenCommand {
+	if c == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(c.Commands), func(open OpenCommand) bool { return c.Held && open.Driver == c.Driver })
+}
+
+// closeCommands forgets those that are over, and returns the strays that are left. The next beat records it.
+func (d *driver) closeCommands(over func(OpenCommand) bool) []OpenCommand {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.claim.Commands = slices.DeleteFunc(d.claim.Commands, over)
+	return d.claim.strays()
+}
+
+// commandRestart runs the operator's command. Once the host is seen to have restarted, call seen.
+func (j *hostJob) commandRestart(ctx context.Context, release string, boot uint64) (seen func(), err error) {
+	j.mu.Lock()
+	open := OpenCommand{Driver: j.claim.Driver, Host: j.id, Release: release, Boot: boot}
+	j.claim.Commands = append(j.claim.Commands, open)
+	j.mu.Unlock()
+	seen = func() { j.closeCommands(func(c OpenCommand) bool { return c == open }) }
+
+	if err := j.confirm(ctx); err != nil {
+		seen()
+		return nil, err
+	}
+	limited, cancel := context.WithTimeout(ctx, j.StartTimeout)
+	defer cancel()
+	if err := j.runCommand(limited, release); err != nil {
+		if limited.Err() == nil { // else only its shell was killed, and what that began may go on
+			seen()
+			j.undrain(ctx)
+		}
+		return nil, fmt.Errorf("host %d %w on %s: %w", j.id, errNotUp, release, err)
+	}
+	return seen, nil
+}
+
+// restartFields are what a restart command can use.
+type restartFields struct {
+	Host
+	Release string
+}
+
+func parseRestartCommand(text string) (*template.Template, error) {
+	if text == "" {
+		return nil, nil //nolint:nilnil // there is none
+	}
+	t, err := template.New("restart command").Parse(text)
+	if err == nil {
+		err = t.Execute(io.Discard, restartFields{})
+	}
+	if err != nil {
+		return nil, final(err)
+	}
+	return t, nil
+}
+
+// plainWord is what may go from the directory into a shell. A host enrols itself,
+// and must not thereby run commands on the operator's machine.
+var plainWord = regexp.MustCompile(`^([A-Za-z0-9\[][A-Za-z0-9_.:/@%+=\[\]-]*)?$`)
+
+func (j *hostJob) runCommand(ctx context.Context, release string) error {
+	h, _ := j.known.Load().Host(j.id)
+	for _, word := range append(h.addresses(), h.Zone, release) {
+		if !plainWord.MatchString(word) {
+			return fmt.Errorf("%q is not safe to put in a command", word)
+		}
+	}
+	if listed, ok := j.cluster.Host(j.id); ok {
+		h.Data, h.Pidfile = listed.Data, listed.Pidfile
+	}
+	var line strings.Builder
+	if err := j.command.Execute(&line, restartFields{h, release}); err != nil {
+		return err
+	}
+	cmd := exec.CommandContext(ctx, "sh", "-c", line.String()) //nolint:gosec // the operator's own command
+	cmd.WaitDelay = time.Second                                // it may leave the host running with its output open
+	out, err := cmd.CombinedOutput()
+	if err != nil && !errors.Is(err, exec.ErrWaitDelay) {
+		return fmt.Errorf("`%s`: %w: %s", line.String(), err, bytes.TrimSpace(out[max(0, len(out)-400):]))
+	}
+	return nil
+}
