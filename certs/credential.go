@@ -14,7 +14,7 @@ import (
 
 // Credential is one party's folder, loaded. It looks at the files again at every
 // TLS handshake. While they are unreadable or do not belong together, as in the
-// middle of a renewal, it keeps what it had. Open connections are not affected.
+// middle of a renewal, it keeps what it had. Open connections are left to [Watch].
 type Credential struct {
 	dir string
 	id  Identity

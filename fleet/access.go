@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"cmp"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -63,7 +62,7 @@ func (a *Agent) listen(credential *certs.Credential) (net.Listener, error) {
 	}
 	l = netutil.LimitListener(l, maxConnections)
 	if a.secure = credential != nil; a.secure {
-		l = tls.NewListener(l, credential.OpenServerConfig())
+		l = expiringListener{l, credential.OpenServerConfig()}
 	}
 	return l, nil
 }

@@ -71,7 +71,7 @@ func NewClient(c Cluster, o ClientOptions) (*Client, error) {
 
 func newClient(cluster Cluster, credential *certs.Credential, o ClientOptions) *Client {
 	transport := &http.Transport{
-		DialContext: (&net.Dialer{Timeout: callTimeout}).DialContext, TLSHandshakeTimeout: callTimeout,
+		DialContext: (&net.Dialer{Timeout: callTimeout}).DialContext,
 		MaxIdleConnsPerHost: 4, IdleConnTimeout: idleTimeout / 2,
 	}
 	c := &Client{
@@ -80,6 +80,9 @@ func newClient(cluster Cluster, credential *certs.Credential, o ClientOptions) *
 	}
 	if credential != nil {
 		c.scheme, transport.TLSClientConfig = "https", credential.ClientConfig()
+		transport.DialTLSContext = func(ctx context.Context, _, addr string) (net.Conn, error) {
+			return dialExpiring(ctx, addr, transport.TLSClientConfig)
+		}
 	}
 	return c
 }

@@ -115,3 +115,19 @@ func TestATLSConfigurationThatVerifiesNobodyIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAConnectionEndsWithItsPeersCertificateAndTheNextUsesTheRenewedOne(t *testing.T) {
+	t.Parallel()
+	authority, dir, expiry := newAuthority(t), t.TempDir(), time.Now().Add(3*time.Second).Truncate(time.Second)
+	brief := peerConfig(t, authority, dir, certs.Request{Role: certs.Host, Host: 1, Expires: expiry})
+	a, b := pair(t, func(o *Options, _ *limits) { o.TLS = brief }, secured(t, authority))
+	eventually(t, "the connection is closed, or on a slow machine refused", func() bool {
+		a.sendOne(b, raft.MsgHeartbeat)
+		return b.logCount("certificate has expired") > 0
+	})
+	if time.Now().Before(expiry) {
+		t.Error("it was closed early")
+	}
+	must(t, authority.Issue(dir, certs.Request{Role: certs.Host, Host: 1}))
+	a.reach(t, b, raft.MsgVote)
+}

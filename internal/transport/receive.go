@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"crypto/tls"
 	"math"
 
+	"github.com/afloat-raft/afloat/certs"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/wire"
 )
@@ -29,6 +31,9 @@ type reader struct {
 
 // read delivers messages until the connection fails, and returns why.
 func (c *conn) read(p *peer) error {
+	if secured, ok := c.stream.(*tls.Conn); ok {
+		defer certs.Watch(p.t.opts.TLS, secured.ConnectionState(), c.close)()
+	}
 	r := reader{conn: c, from: p, buf: make([]byte, 0, quietReadBytes)}
 	for {
 		now := p.t.ticks.Load()
