@@ -24,6 +24,12 @@ overtaken. But a command that fails at once, with `MOVED` or for load, has nothi
 same packet ran. I found it by rereading, and a test then showed it. A failure now also refuses what has arrived and is not yet parsed.
 A review found the next case: the failure's reply can wait behind a slow slot, and what arrives meanwhile cannot be the retry either.
 
+**And in the second.** What arrived after the reply had left was still run, since it might be the retry. Nothing in the protocol tells the two
+apart, so now the slot stays closed for the life of a connection that pipelines, and `MOVED` to the same host gets the client a new one. Reading go-redis for this
+showed something worse: if a pipeline's first reply is `TRYAGAIN` or `CLUSTERDOWN`, it sends all of it again, so adds to other slots counted twice
+with no connection broken. Those words are no longer said to a pipeline. Closing the connection at the failure was ruled out by the same reading, since that too makes it
+send everything again. Closing slots on every connection would be exact, but would cost a client that waits for each reply a new connection for each refusal under overload.
+
 **Stock clients need true leaders.** I assumed that the directory's preferred leader was hint enough for a group that a host
 does not hold. With five hosts there is no such group, and the tests passed. With ten, and go-redis v9.24 setting keys from
 eight goroutines for 6 s, `afloat local stop` of one host gave errors for as long as it was down: every reload of the slots

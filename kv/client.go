@@ -75,9 +75,7 @@ func Dial(ctx context.Context, o ClientOptions) (*Client, error) {
 	o.Patience = cmp.Or(o.Patience, 250*time.Millisecond)
 	o.MaxInFlight = cmp.Or(o.MaxInFlight, 1<<16)
 	if o.Dial == nil {
-		o.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", addr)
-		}
+		o.Dial = dialTCP
 	}
 	c := &Client{options: o, id: rand.Uint64()>>1 + 1, stale: make(chan struct{}, 1), links: map[string]*link{}}
 	c.life, c.end = context.WithCancel(context.WithoutCancel(ctx))
@@ -91,6 +89,10 @@ func Dial(ctx context.Context, o ClientOptions) (*Client, error) {
 	c.adopt(t)
 	c.spawn(c.followTopology)
 	return c, nil
+}
+
+func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", addr)
 }
 
 // Topology returns the groups and hosts as the client last heard of them. It must not be changed.

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/afloat-raft/afloat/certs"
 )
 
 const (
@@ -64,12 +66,13 @@ func (c *conn) serve() {
 			c.server.options.Logger.Debug("a client's TLS handshake failed", "client", c.socket.RemoteAddr(), "err", err)
 			return
 		}
+		defer certs.Watch(c.server.options.TLS, secure.ConnectionState(), func(error) { c.stopReading() })()
 	}
 	var writer sync.WaitGroup
 	writer.Go(c.writeReplies)
 	if err := c.readCommands(); errors.Is(err, errProtocol) {
 		r := c.newRequest()
-		c.pipeline.add(r, errorReply("ERR "+err.Error()))
+		c.pipeline.add(r, errorReply("ERR "+err.Error()), false)
 	}
 	c.pipeline.end()
 	writer.Wait()
@@ -93,7 +96,7 @@ func (c *conn) readCommands() error {
 		}
 		if len(c.commands.args) > 0 || c.commands.refusal != nil {
 			r := c.newRequest()
-			c.pipeline.add(r, c.interpret(r, c.commands.args, c.commands.refusal))
+			c.pipeline.add(r, c.interpret(r, c.commands.args, c.commands.refusal), c.commands.in.Buffered() > 0)
 		}
 		if !c.authenticated {
 			c.strikes++

@@ -14,6 +14,7 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/certs"
 )
 
 const (
@@ -140,7 +141,12 @@ func (l *link) converse(s *session) error {
 		if config.ServerName == "" {
 			config.ServerName, _ = splitAddress(l.addr)
 		}
-		stream = tls.Client(socket, config)
+		secure := tls.Client(socket, config)
+		if err := secure.HandshakeContext(ctx); err != nil {
+			return err
+		}
+		defer certs.Watch(config, secure.ConnectionState(), hangUp)()
+		stream = secure
 	}
 	in := bufio.NewReaderSize(stream, smallBytes)
 	if err := authenticate(stream, in, o.Password); err != nil {

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"maps"
 	"sync"
 )
 
@@ -13,18 +12,12 @@ const (
 	requestBytes = 256
 )
 
-var replyBehindFailure = errorReply("TRYAGAIN an earlier command for this slot failed, so this one was not applied")
-
 // pipeline holds a connection's commands, from when they are read until their
 // replies are written.
 //
 // Untagged commands are answered in order. Requests in flight together may take
 // effect in any order, so each waits for the one before it in its slot; those of
 // different slots run at once. Tagged commands wait for nothing.
-//
-// A client may send a failed command again, so later ones must not overtake it:
-// those of its slot are refused too, if they arrive before the failure's reply
-// leaves. What arrives afterwards cannot be told from that very retry.
 type pipeline struct {
 	server *Server
 
@@ -39,24 +32,16 @@ type pipeline struct {
 	replies     []*request // ready to be written
 	unblocked   []*request // ready to be started
 
-	failures map[int]failure // by slot
+	order     order
+	lastKeyed uint64 // the number of the last untagged read or write
 
 	heldBytes int // 0 exactly when no request is held
 	ended     bool
 	abandoned bool
 }
 
-// failure closes a slot, until input arrives after the failed request was told.
-type failure struct {
-	number uint64 // of that request
-	reply  []byte // for those behind it
-}
-
-// everySlot is closed by a refusal for load, which may come before the key is read.
-const everySlot = -1
-
 func (p *pipeline) init(s *Server) {
-	p.server, p.lastInSlot, p.failures = s, map[int]*request{}, map[int]failure{}
+	p.server, p.lastInSlot = s, map[int]*request{}
 	p.room.L, p.work.L = &p.mu, &p.mu
 }
 
@@ -78,11 +63,22 @@ func (p *pipeline) allowance() int {
 	return p.server.connectionBytes()
 }
 
-// add takes a request, with its reply if that is known already.
-func (p *pipeline) add(r *request, reply []byte) {
+// add takes a request, with its reply if that is known already. followed says that more input has come.
+func (p *pipeline) add(r *request, reply []byte, followed bool) {
 	p.mu.Lock()
-	if reply == nil {
-		reply = p.refusal(r)
+	// A refusal for load may come before the key is read, so it could be of any slot.
+	unread := bytes.Equal(reply, replyBusy)
+	keyed := !r.tagged && (reply == nil || unread)
+	if keyed && !unread {
+		reply = p.order.refusal(r)
+	}
+	if reply == nil && !p.hasRoomFor(r) {
+		if reply = replyBusy; keyed {
+			p.order.close(r, reply)
+		}
+	}
+	if bytes.Equal(reply, replyBusy) {
+		p.server.overloaded.Add(1)
 	}
 	if reply != nil {
 		r.command = nil
@@ -93,12 +89,10 @@ func (p *pipeline) add(r *request, reply []byte) {
 		p.enqueue(r)
 		start = start && p.joinSlot(r)
 	}
-	if bytes.Equal(reply, replyBusy) {
-		p.server.overloaded.Add(1)
-		// Only the first counts, or a client that never pauses would be refused for ever.
-		if _, closed := p.failures[everySlot]; !closed && !r.tagged {
-			p.failures[everySlot] = failure{r.number, replyBusy}
-		}
+	if keyed {
+		p.lastKeyed, r.failed = r.number, reply != nil
+		p.order.pipelines = p.order.pipelines || followed
+		p.order.allClosed = p.order.allClosed || unread
 	}
 	if reply != nil {
 		p.settle(r, reply)
@@ -109,27 +103,16 @@ func (p *pipeline) add(r *request, reply []byte) {
 	}
 }
 
-// refusal returns nil for a request that may go to its group.
-func (p *pipeline) refusal(r *request) []byte {
-	switch {
-	case !p.server.hasRoom(requestBytes + len(r.command)):
-		return replyBusy
-	case r.tagged && p.heldBytes >= p.server.connectionBytes()/2:
-		// If the reader waited for room instead, one stuck group would stop all the others.
-		return replyBusy
-	case r.tagged:
-		return nil
-	case p.failures[everySlot].reply != nil:
-		return replyBusy
-	}
-	return p.failures[r.slot].reply
+func (p *pipeline) hasRoomFor(r *request) bool {
+	// If the reader waited for room for a tagged command, one stuck group would stop all the others.
+	return p.server.hasRoom(requestBytes+len(r.command)) && (!r.tagged || p.heldBytes < p.server.connectionBytes()/2)
 }
 
 // inputArrived is called before any of that input is added.
 func (p *pipeline) inputArrived() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	maps.DeleteFunc(p.failures, func(_ int, f failure) bool { return f.number <= p.told })
+	p.order.pipelines = p.order.pipelines || p.lastKeyed > p.told
 }
 
 func (p *pipeline) enqueue(r *request) {
@@ -168,12 +151,10 @@ func (p *pipeline) finish(r *request, reply []byte, failed bool) {
 		return
 	}
 	if failed || p.abandoned {
-		if !bytes.HasPrefix(reply, []byte("-MOVED ")) { // a redirection suits the rest as well
-			reply = replyBehindFailure
-		}
-		p.failures[r.slot] = failure{r.number, reply}
+		r.failed, reply = true, p.order.close(r, reply)
 		for r.nextInSlot != nil {
 			r = r.nextInSlot
+			r.failed = true
 			p.settle(r, reply)
 		}
 	}
@@ -214,6 +195,11 @@ func (p *pipeline) take(spare1, spare2 []*request) (replies, unblocked []*reques
 		p.work.Wait()
 	}
 	replies, unblocked = p.replies, p.unblocked
+	for _, r := range replies {
+		if r.failed {
+			p.order.tell(r)
+		}
+	}
 	p.replies, p.unblocked, p.told = spare1[:0], spare2[:0], p.added-p.unanswered
 	return replies, unblocked, true
 }

@@ -47,6 +47,7 @@ type request struct {
 	// These belong to the pipeline.
 	number           uint64 // among the connection's untagged requests
 	reply            []byte
+	failed           bool // untagged, and its client may send it again
 	heldBytes        int
 	next, nextInSlot *request
 }

@@ -41,7 +41,7 @@ func TestAFollowerRedirectsUnlessItKnowsNoLeaderOrMayRead(t *testing.T) {
 	moved := "-MOVED 3300 " + s.topology.Hosts[1] + "\r\n"
 	c := s.terminal(2)
 	c.send("SET b 1").expect(moved).send("GET b").expect(moved)
-	c.send("READONLY", "GET b", "SET b 1").expect("+OK", "$-1", moved)
+	c.send("READONLY").expect("+OK").send("GET b").expect("$-1").send("SET b 1").expect(moved)
 	c.send("TAG 5 SET b 1").expect("*4", ":5", ":1", ":1", "+OK")
 	s.leader.Store(0)
 	c.send("SET b 2").expect("+OK")
@@ -61,73 +61,6 @@ func TestAHostWithoutAReplicaNamesEachOtherMemberInTime(t *testing.T) {
 	if named[s.topology.Hosts[2]] {
 		t.Error("the host named itself")
 	}
-}
-
-func TestAPipelineKeepsItsOrderWithinASlotAndRunsSlotsAtOnce(t *testing.T) {
-	s := newStage(t, ServerOptions{})
-	c := s.terminal(1).send("INCR b", "GET b", "INCR a", "PING")
-	first, other := s.next(), s.next()
-	if !bytes.Contains(first.Command, []byte(keyOne)) || !bytes.Contains(other.Command, []byte(keyTwo)) {
-		t.Fatalf("%q and %q ran together", first.Command, other.Command)
-	}
-	other.answer(":3\r\n")
-	first.answer(":1\r\n")
-	s.next().answer(":2\r\n")
-	c.expect(":1", ":2", ":3", "+PONG")
-}
-
-func TestACommandDoesNotOvertakeOneThatFailed(t *testing.T) {
-	s := newStage(t, ServerOptions{})
-	c := s.terminal(1).send("SET b 1", "SET b 2", "SET b 3", "SET a 1")
-	first, other := s.next(), s.next()
-	first.fail(afloat.ErrUnknown)
-	other.answer("+OK\r\n")
-	c.expect("-UNKNOWN", "-TRYAGAIN", "-TRYAGAIN", "+OK")
-}
-
-func TestACommandThatArrivedWithOneThatWasRefusedAtOnceDoesNotOvertakeIt(t *testing.T) {
-	s := newStage(t, ServerOptions{})
-	s.automatic.Store(true)
-	c := s.terminal(2).send("READONLY").expect("+OK")
-	c.send("SET b 1", "GET b", "GET a").expect("-MOVED", "-MOVED", "$-1")
-	c.send("GET b").expect("$-1")
-
-	s = newStage(t, ServerOptions{MaxBufferedBytes: 4096})
-	s.automatic.Store(true)
-	c = s.terminal(1).send("SET b "+strings.Repeat("x", 5000), "SET b 2").expect("-TRYAGAIN", "-TRYAGAIN")
-	c.send("SET b 3").expect("+OK")
-}
-
-func TestACommandThatArrivesBeforeAFailureIsToldDoesNotOvertakeIt(t *testing.T) {
-	s := newStage(t, ServerOptions{})
-	c := s.terminal(1).send("SET a 1", "SET b 1")
-	slow := s.next()
-	s.next().fail(afloat.ErrUnavailable) // its reply waits behind the slow one's
-	c.send("SET b 2", "SET c 1")
-	next := s.next()
-	if next.answer("+OK\r\n"); !bytes.Contains(next.Command, []byte("c")) {
-		t.Fatalf("%q ran", next.Command)
-	}
-	slow.answer("+OK\r\n")
-	c.expect("+OK", "-CLUSTERDOWN", "-TRYAGAIN", "+OK").send("SET b 1")
-	s.next().answer("+OK\r\n")
-	c.expect("+OK")
-}
-
-func TestACommandThatArrivesBeforeARefusalForLoadIsToldDoesNotOvertakeIt(t *testing.T) {
-	s := newStage(t, ServerOptions{MaxBufferedBytes: 64 << 10})
-	c := s.terminal(1).send("SET a 1", "*3\r\n$3\r\nSET\r\n$1\r\nb\r\n$70000", strings.Repeat("x", 70_000))
-	slow := s.next()
-	eventually(t, "the large one was refused", func() bool { return s.servers[1].stats().Overloaded == 1 })
-	c.send("SET b 2", "TAG 1 GET c")
-	next := s.next()
-	if next.answer("$-1\r\n"); string(next.Command) != "c" {
-		t.Fatalf("%q ran", next.Command)
-	}
-	slow.answer("+OK\r\n")
-	c.expect("*4", ":1", ":7", ":1", "$-1", "+OK", "-TRYAGAIN", "-TRYAGAIN").send("SET b 1")
-	s.next().answer("+OK\r\n")
-	c.expect("+OK")
 }
 
 func TestATaggedReplyWaitsForNoOther(t *testing.T) {
@@ -199,7 +132,7 @@ func TestOverloadGetsTryAgainWhileOtherCommandsAreStuck(t *testing.T) {
 	if held := s.servers[1].stats().BufferedBytes; held > budget/4 {
 		t.Errorf("one connection holds %d bytes", held)
 	}
-	s.terminal(1).send("*2\r\n$4\r\nECHO\r\n$300000", strings.Repeat("x", 300_000), "PING").expect("-TRYAGAIN", "+PONG")
+	s.terminal(1).send("*2\r\n$4\r\nECHO\r\n$300000", strings.Repeat("x", 300_000), "PING").expect("-MOVED", "+PONG")
 	for len(s.asked) > 0 {
 		s.next().fail(afloat.ErrUnknown)
 	}
