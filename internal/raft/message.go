@@ -60,7 +60,7 @@ type Fitness uint8
 // The degrees of fitness.
 const (
 	Fit      Fitness = iota
-	Copying          // its store is being copied to another backend
+	Copying          // it is moving much data: a migration, or snapshots
 	Stalled          // its disk is, or lately was, very slow
 	Draining         // it is about to stop
 )

@@ -115,7 +115,7 @@ func (s *Shard) noteDiskWait(wait time.Duration) {
 }
 
 // judgeFitness decides whether this host is a good place for a leader. One that
-// is only pulling snapshots keeps the leaderships that it has.
+// is only pulling or restoring snapshots keeps the leaderships that it has.
 func (s *Shard) judgeFitness() {
 	h := &s.host
 	if len(s.syncing) > 0 {
@@ -127,7 +127,7 @@ func (s *Shard) judgeFitness() {
 		h.Fitness = raft.Draining
 	case h.Now < s.slowUntil:
 		h.Fitness = raft.Stalled
-	case copying || s.gates[gatePull].busy():
+	case copying || s.gates[gatePull].busy() || s.gates[gateRestore].busy():
 		h.Fitness = raft.Copying
 	default:
 		h.Fitness = raft.Fit

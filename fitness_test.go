@@ -1,0 +1,42 @@
+package afloat_test
+
+import (
+	"io"
+	"sync"
+	"testing"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// slowRestore is a tally whose Restore waits for a test.
+type slowRestore struct {
+	tally
+	proceed <-chan struct{}
+}
+
+func (s *slowRestore) Restore(r io.Reader) error {
+	<-s.proceed
+	return s.tally.Restore(r)
+}
+
+func TestAHostThatIsRestoringOneGroupIsUnfitToLeadAnother(t *testing.T) {
+	c := startGroup(t, 3, 3, oldBuild)
+	c.Create(2, "tally", c.IDs()...)
+	write(t, c.Host(3).Group(2), 1)
+	check(t, c.Host(3).Group(2).Snapshot(t.Context()))
+	check(t, transfer(c, 1))
+
+	proceed, slow := make(chan struct{}), with(oldBuild, func(c *afloat.Config) { c.Shards = 1 })
+	finish := sync.OnceFunc(func() { close(proceed) })
+	defer finish()
+	slow.Kinds = []afloat.Kind{{Name: "tally", Level: 1, New: func(afloat.GroupID) afloat.StateMachine {
+		return &slowRestore{proceed: proceed}
+	}}}
+	c.Restart(3, slow)
+	seenAs := func(fitness string) func() bool {
+		return func() bool { return statusOf(t, c.Leader(1)).Members[2].Fitness == fitness }
+	}
+	c.Eventually("the leader of group 1 knows that host 3 is busy", seenAs("copying"))
+	finish()
+	c.Eventually("it is fit again", seenAs("fit"))
+}
