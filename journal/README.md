@@ -30,6 +30,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [local-processes](local-processes.md): a supervisor for each host, and no daemon.
 
 **The reference service**
+- [client-recovery](client-recovery.md): a write is sent again on news of a leader, never on a timer.
 - [kv-routing](kv-routing.md): tagged commands, answered out of order by any replica.
 - [kv-table](kv-table.md): a copy-on-write tree of packed pages.
 - [collector](collector.md): the garbage that a host may keep follows its live heap.

@@ -10,7 +10,7 @@ The figures are in [docs/results/scale.md](../docs/results/scale.md).
   writing 50 MB of them twice stored 258. So the 5 GB hosts overwrite part of their 2.4 GB.
 - **A commit that seemed stuck was the network.** Eleven groups did not raise their level for a minute, and we suspected a lost promise that was
   never repeated. The driver had named hosts 5, 10, 15, 25, 30, 35 and 48. Host 48's log showed that it could not dial that zone, and the machines' own monitor agreed.
-- **Open: overload may feed itself.** A preload that saturated the dense fleet stored five times its values. We suspect the client's second attempts,
-  which are logged although they are applied once. The test would be to count entries against writes.
+- **Overload fed itself.** A preload that saturated the dense fleet stored five times its values. We suspected the client's second attempts,
+  which are logged although they are applied once. One machine later showed it: see [client-recovery](client-recovery.md).
 - **Open: the driver wants every group whole at one instant** while a host copies. With a fault every 8 s it halted three times for that, with no lasting failure.
   Running it again was enough.

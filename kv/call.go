@@ -31,6 +31,7 @@ type call struct {
 	op    Op
 	done  func(Reply, error)
 
+	began          time.Time
 	seq, after     uint64
 	previous, next *call
 
@@ -42,7 +43,7 @@ type call struct {
 	latest   *link // where the last attempt went; nil while waiting to retry
 	sent     time.Time
 	failures int
-	silences int
+	moves    int   // how often it left a host that had not answered
 	cause    error // why the last attempt failed
 
 	ended bool
@@ -66,6 +67,7 @@ func (c *call) step(f func()) {
 
 func (c *call) begin() {
 	c.step(func() {
+		c.began = time.Now()
 		c.route.enter(c)
 		c.attempt()
 	})
@@ -112,31 +114,6 @@ func (c *call) retry(cause error, quick bool) {
 	}
 	backoff := min(maxBackoff, time.Millisecond<<min(c.failures/2, 6))
 	time.AfterFunc(backoff/2+rand.N(backoff/2), func() { c.step(c.attempt) })
-}
-
-// check is the watchdog's look at a call. It reports whether that ended it.
-func (c *call) check(now time.Time) (ended bool) {
-	r := c.route
-	if why := c.overdue(); why != nil {
-		c.expire(why)
-		return true
-	}
-	if c.latest == nil {
-		return false
-	}
-	// A group that serves other calls is only slow, and more attempts would make it slower.
-	patience := r.client.options.Patience
-	if now.Sub(r.served) < patience {
-		patience *= 8
-	}
-	// An earlier attempt stays open, and may yet answer first.
-	if c.latest.suspect.Load() && c.silences == 0 || now.Sub(c.sent) >= patience<<min(c.silences, 2) {
-		c.silences++
-		c.latest.doubt(c.sent)
-		r.moveOn(c.latest)
-		c.attempt()
-	}
-	return c.ended
 }
 
 // answered takes the outcome of one attempt.

@@ -37,7 +37,7 @@ type ClientOptions struct {
 	TLS      *tls.Config
 	Password string
 
-	// Patience is how long a silent host is waited for before another is asked too. The default is 250 ms.
+	// Patience is how long a group may serve nothing before its other members are asked who leads. The default is 250 ms.
 	Patience time.Duration
 	// MaxInFlight bounds the requests under way. Beyond it they fail with afloat.ErrBusy. The default is 65,536.
 	MaxInFlight int

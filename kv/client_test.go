@@ -190,8 +190,8 @@ func TestAClosedConnectionSendsTheRequestToAnotherMemberWithoutWaiting(t *testin
 
 func TestASilentHostIsPassedOverAndItsLateAnswerStillCounts(t *testing.T) {
 	s := newStage(t, ServerOptions{})
-	call := background(t.Context(), s.dial(ClientOptions{Patience: 20 * time.Millisecond}), IncrBy(keyOne, 1))
-	first, second := s.next(), s.next()
+	call := background(t.Context(), s.dial(impatient), IncrBy(keyOne, 1))
+	first, second := s.next(), s.nextWrite()
 	if second.host == first.host || second.ID != first.ID {
 		t.Errorf("host %d got %+v", second.host, second.ID)
 	}
@@ -218,10 +218,10 @@ func (s *stage) refuseTheRest() {
 
 func TestAWriteKeepsItsNumberWhileAnAttemptIsUnanswered(t *testing.T) {
 	s := newStage(t, ServerOptions{})
-	call := background(t.Context(), s.dial(ClientOptions{Patience: 20 * time.Millisecond}), IncrBy(keyOne, 1))
+	call := background(t.Context(), s.dial(impatient), IncrBy(keyOne, 1))
 	first := s.next()
 	for range 5 {
-		a := s.next()
+		a := s.nextWrite()
 		if a.fail(afloat.ErrTooOld); a.ID != first.ID {
 			t.Fatalf("%+v became %+v, so it could run twice", first.ID, a.ID)
 		}

@@ -77,9 +77,14 @@ func (l *link) usable() bool {
 	return false
 }
 
-// doubt suspects a host that has said nothing since some time, not even for other groups.
+// silentSince reports whether the host has said nothing since then, not even for other groups.
+func (l *link) silentSince(then time.Time) bool {
+	return time.Duration(l.heard.Load()) < then.Sub(epoch)
+}
+
+// doubt suspects a host that has been silent.
 func (l *link) doubt(since time.Time) {
-	if time.Duration(l.heard.Load()) < since.Sub(epoch) {
+	if l.silentSince(since) {
 		l.suspect.Store(true)
 	}
 }

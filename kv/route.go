@@ -15,10 +15,17 @@ type route struct {
 
 	mu      sync.Mutex
 	members []member
-	target  *link     // the leader, as far as is known
-	served  time.Time // when the group last ran a request
-	seq     uint64    // the last one used
-	index   uint64    // the highest that the group is known to have committed
+	target  *link  // the leader, as far as is known and if it can be reached
+	seq     uint64 // the last one used
+	index   uint64 // the highest that the group is known to have committed
+
+	// When the group last ran a request, through which host, and which leader that named.
+	served           time.Time
+	servedBy, leader *link
+
+	scouting  []*link // the members that owe a scout its answer
+	scoutTurn int
+	scoutOp   Op
 
 	// Calls are listed in the order of their Seq, so that the first tells which are done.
 	first, last *call
@@ -79,12 +86,13 @@ func (r *route) moveOn(from *link) {
 
 // follow notes that a host served the group, and which leader it named.
 func (r *route) follow(from *link, leader afloat.HostID) {
-	r.served, r.target = time.Now(), from
-	at := slices.IndexFunc(r.members, func(m member) bool { return m.id == leader })
-	switch {
-	case at >= 0 && r.members[at].link.usable():
-		r.target = r.members[at].link
-	case at < 0 && leader != 0:
+	r.served, r.servedBy, r.leader, r.target = time.Now(), from, nil, from
+	switch at := slices.IndexFunc(r.members, func(m member) bool { return m.id == leader }); {
+	case at >= 0:
+		if r.leader = r.members[at].link; r.leader.usable() {
+			r.target = r.leader
+		}
+	case leader != 0:
 		r.client.doubtTopology()
 	}
 }
@@ -125,19 +133,28 @@ func (r *route) leave(c *call) {
 }
 
 // watch runs while calls are under way. It ends those whose time is up, and
-// sends again those that have met silence.
+// moves those that are stranded.
 func (r *route) watch() {
 	var ended []*call
 	r.mu.Lock()
 	now := time.Now()
+	var left *link // once one call has left a host, the younger ones need not wait their turn
 	for c := r.first; c != nil; {
 		next := c.next
-		if c.check(now) {
+		switch why := c.overdue(); {
+		case why != nil:
+			c.expire(why)
+		case c.latest != nil && (c.latest == left || c.stranded(now)):
+			left = c.latest
+			c.move(now)
+		}
+		if c.ended {
 			ended = append(ended, c)
 		}
 		c = next
 	}
 	if r.first != nil {
+		r.scout(now)
 		r.watchdog.Reset(r.client.options.Patience / 4)
 	}
 	r.mu.Unlock()

@@ -1,0 +1,93 @@
+package kv
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// A write that is sent twice is applied once, but logged twice. So the client does not
+// send one again merely because it is slow, which would feed an overload. When a group
+// has served nothing for a while, it sends its other members a scout: a read of no
+// consequence, which costs the log nothing. A member holds a read until the group has
+// a leader, so the answer comes just as an election ends, and names the winner.
+// Only such news moves a call.
+
+const scoutPrefix = "afloat-scout-"
+
+// scout sends one more, if the group is stalled, to the next member that has none.
+func (r *route) scout(now time.Time) {
+	patience := r.client.options.Patience
+	if now.Sub(r.first.began) < patience || now.Sub(r.served) < patience {
+		return
+	}
+	for range r.members {
+		r.scoutTurn++
+		to := r.members[r.scoutTurn%len(r.members)].link
+		if to == r.first.latest || slices.Contains(r.scouting, to) {
+			continue
+		}
+		if r.scoutOp.count == 0 {
+			r.scoutOp = scoutOp(r.client.Topology(), r.first.op.slot)
+		}
+		if to.send(&r.scoutOp, afloat.RequestID{}, waiterFunc(func(a answer) { r.scouted(to, a) })) == nil {
+			r.scouting = append(r.scouting, to)
+			return
+		}
+	}
+	r.client.doubtTopology()
+}
+
+// scoutOp reads a key in the same group as slot, which is unlikely to have a value.
+func scoutOp(t *Topology, slot int) Op {
+	for n := 0; ; n++ {
+		if key := scoutPrefix + strconv.Itoa(n); t.IndexOf(Slot(key)) == t.IndexOf(slot) {
+			return Get(key)
+		}
+	}
+}
+
+func (r *route) scouted(from *link, a answer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.scouting = slices.DeleteFunc(r.scouting, func(l *link) bool { return l == from })
+	if a.err() != nil {
+		r.client.doubtTopology()
+		return
+	}
+	r.follow(from, a.leader)
+	if r.first != nil {
+		// Not at once: a follower that held calls through the election is about to answer them.
+		r.watchdog.Reset(r.client.options.Patience / 25)
+	}
+}
+
+// stranded reports whether the group has been working, but not through the host that has the call.
+func (c *call) stranded(now time.Time) bool {
+	r := c.route
+	// The wait doubles, so that hosts that are all slow do not pass a call to and fro.
+	patience := r.client.options.Patience << min(c.moves, 2)
+	switch {
+	case r.servedBy == c.latest || !r.served.After(c.sent):
+		return false
+	case c.latest.suspect.Load() && c.moves == 0:
+		return true
+	case now.Sub(c.sent) < patience:
+		return false
+	}
+	// A leader that we still hear is only slow, and any other member would pass the call back to it.
+	return r.leader != c.latest || c.latest.silentSince(now.Add(-patience))
+}
+
+// move makes another attempt. The earlier one stays open, and may yet answer first.
+func (c *call) move(now time.Time) {
+	r := c.route
+	c.moves++
+	c.latest.doubt(now.Add(-r.client.options.Patience))
+	if r.target == c.latest {
+		r.target = r.servedBy
+	}
+	c.attempt()
+}
