@@ -25,7 +25,7 @@ func (s *Store) Migrate(to, dir string) error {
 	}
 	isMirror := func(r *record) bool { return r.mirror.backend == to && (dir == "" || dir == r.mirror.parent) }
 	if r := s.current(); r.authority.backend != to && !isMirror(r) {
-		if err := s.checkRoom(r, place{backend: to, parent: dir}); err != nil {
+		if err := s.admitMirror(r, place{backend: to, parent: dir}); err != nil {
 			return fmt.Errorf("migrate: %w", err)
 		}
 	}

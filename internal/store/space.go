@@ -52,8 +52,8 @@ func (s *Store) checkSpace(p place, freedBytes int64) error {
 	return nil
 }
 
-// checkRoom refuses a new mirror that would not fit, counting the one that it replaces as free.
-func (s *Store) checkRoom(r *record, p place) error {
+// admitMirror refuses a new mirror that would not fit, counting the one that it replaces as free.
+func (s *Store) admitMirror(r *record, p place) error {
 	if p.parent != "" {
 		if err := s.fs.MkdirAll(p.parent); err != nil {
 			return err
