@@ -37,7 +37,7 @@ func (a *Agent) serve(l net.Listener) {
 	get("/v1/groups/{group}", HostsToo, a.groupStatus)
 	get("/v1/storage", HostsToo, func(*http.Request) (any, error) { return a.host.Storage().Status(), nil })
 	get("/v1/leaders", HostsToo, a.serveLeaders)
-	get("/v1/directory/head", HostsToo, a.readHead)
+	get("/v1/directory/head", HostsToo, func(r *http.Request) (any, error) { return a.ownHead(r.Context()) })
 	a.Mount("GET /v1/directory", HostsToo, http.HandlerFunc(a.serveDirectory))
 	a.Mount("POST /v1/directory", HostsToo, answering(a.serveCommand))
 
@@ -109,10 +109,11 @@ func (a *Agent) groupStatus(r *http.Request) (any, error) {
 	return a.host.Group(afloat.GroupID(id)).Status(r.Context())
 }
 
-func (a *Agent) readHead(r *http.Request) (any, error) {
-	data, err := a.host.Group(DirectoryGroup).Read(r.Context(), nil)
+// ownHead reads the directory through this host's replica.
+func (a *Agent) ownHead(ctx context.Context) (head, error) {
+	data, err := a.host.Group(DirectoryGroup).Read(ctx, nil)
 	if err != nil {
-		return nil, err
+		return head{}, err
 	}
 	return parseHead(data)
 }
@@ -124,6 +125,15 @@ func (a *Agent) serveCommand(r *http.Request) (any, error) {
 	}
 	if err := a.mayCommand(r, cmd); err != nil {
 		return nil, err
+	}
+	if name := r.Header.Get(driverHeader); name != "" && cmd.Epoch != 0 { // the directory itself checks only the epoch
+		h, err := a.ownHead(r.Context())
+		if err == nil {
+			err = h.Claim.admitsDriver(cmd.Epoch, name)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
 	return a.propose(r.Context(), cmd)
 }

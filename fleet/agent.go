@@ -40,6 +40,9 @@ type Options struct {
 	// Restart is called once the host has drained. It must return promptly, having
 	// arranged for the process to close the Agent, exit, and be started on that release.
 	Restart func(release string) error
+	// Failed names the release that was asked for, if this one runs because that one failed. A
+	// rollout then halts at once. Otherwise it suspects a crash, and first tries a few times more.
+	Failed string
 	// OnChange is called with each newer directory, one call at a time. If one is
 	// known at the start, it is called before Start returns.
 	OnChange func(*Directory)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	mathrand "math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -19,8 +18,8 @@ import (
 // Claim is the right to change the fleet, and what its holder is doing. The
 // directory has one. It stays there after its driver has ended.
 type Claim struct {
-	// Epoch grows whenever the claim changes hands. Every order names it. It grows by
-	// a random step, so that one which a forced recovery forgot is not given out again.
+	// Epoch grows whenever the claim changes hands. Every order names it, and Driver too:
+	// a directory that was recovered from a lagging survivor gives the same epochs out again.
 	Epoch  uint64 `json:"epoch"`
 	Driver string `json:"driver"`
 	// Held is false once the driver has let go. A driver that was killed never does.
@@ -36,11 +35,9 @@ type Claim struct {
 	Wave  int             `json:"wave,omitempty"`
 	Waves int             `json:"waves,omitempty"`
 	Hosts []afloat.HostID `json:"hosts,omitempty"`
-	// Working has the hosts that are being worked on.
+	// Working has the hosts that are being worked on. Under 0, which is no host, it has the restart commands that may still act.
 	Working map[afloat.HostID]Phase `json:"working,omitempty"`
-	// Commands may still stop their hosts. They pass from each driver to the next.
-	Commands []OpenCommand `json:"commands,omitempty"`
-	Paused   bool          `json:"paused,omitempty"`
+	Paused  bool                    `json:"paused,omitempty"`
 	// Halted says why the driver stopped short.
 	Halted string `json:"halted,omitempty"`
 }
@@ -51,6 +48,25 @@ func (c Claim) admits(epoch uint64) error {
 		return fmt.Errorf("%w: the claim is now that of %s (%s)", ErrSuperseded, c.Driver, c.Action)
 	}
 	return nil
+}
+
+// driverHeader names the sender of an order or a command. It is not in the body,
+// because a host of an earlier build refuses a field that it does not know.
+const driverHeader = "Afloat-Driver"
+
+type driverKey struct{}
+
+// asDriver has every request under the context name its driver.
+func asDriver(ctx context.Context, name string) context.Context {
+	return context.WithValue(ctx, driverKey{}, name)
+}
+
+// admitsDriver is admits for a sender that has given its name, as all do but earlier builds.
+func (c Claim) admitsDriver(epoch uint64, name string) error {
+	if name != "" && name != c.Driver {
+		c.Held = false
+	}
+	return c.admits(epoch)
 }
 
 func (c Claim) taken() error {
@@ -65,9 +81,10 @@ type driver struct {
 	halt    context.CancelCauseFunc
 	stir    chan struct{} // asks for a beat ahead of time
 
-	eventMu sync.Mutex // puts calls of onEvent in a row
-	mu      sync.Mutex
-	claim   Claim
+	eventMu  sync.Mutex // puts calls of onEvent in a row
+	mu       sync.Mutex
+	claim    Claim
+	commands []openCommand
 }
 
 // drive runs work under the claim. Its context ends if the claim is lost.
@@ -78,8 +95,11 @@ func (c *Client) drive(ctx context.Context, action string, goal Goal, onEvent fu
 	if err != nil {
 		return err
 	}
-	ctx, halt := context.WithCancelCause(ctx)
-	d := &driver{Client: c, epoch: claim.Epoch, claim: claim, onEvent: onEvent, halt: halt, stir: make(chan struct{}, 1)}
+	ctx, halt := context.WithCancelCause(asDriver(ctx, claim.Driver))
+	d := &driver{
+		Client: c, epoch: claim.Epoch, claim: claim, commands: claim.commands(),
+		onEvent: onEvent, halt: halt, stir: make(chan struct{}, 1),
+	}
 	var beating sync.WaitGroup
 	beating.Go(func() { d.keepBeating(ctx) })
 
@@ -108,7 +128,13 @@ func (c *Client) takeClaim(ctx context.Context, next Claim) (Claim, error) {
 	case held:
 		return Claim{}, last.taken()
 	}
-	next.Epoch, next.Beat, next.Seen = last.Epoch+1+uint64(mathrand.Uint32()), last.Beat, time.Now().UTC()
+	return c.swapClaim(ctx, last, next)
+}
+
+// swapClaim succeeds only if last is still the claim, so no command that it has recorded is missed.
+func (c *Client) swapClaim(ctx context.Context, last, next Claim) (Claim, error) {
+	next.Beat, next.Seen = last.Beat, time.Now().UTC()
+	next.setCommands(last.commands())
 	h, err := c.submit(ctx, command{Op: opTake, Epoch: last.Epoch, Claim: next})
 	return h.Claim, err
 }
@@ -167,7 +193,8 @@ func (d *driver) beat(ctx context.Context, change func(*Claim)) error {
 	d.claim.Beat++
 	d.claim.Seen = time.Now().UTC()
 	claim := d.claim
-	claim.Working, claim.Commands = maps.Clone(claim.Working), slices.Clone(claim.Commands)
+	claim.Working = maps.Clone(claim.Working)
+	claim.setCommands(d.commands)
 	d.mu.Unlock()
 
 	h, err := d.submit(ctx, command{Op: opBeat, Epoch: d.epoch, Claim: claim})

@@ -34,7 +34,8 @@ const (
 
 // ClientOptions tune a client. Zero means the default.
 type ClientOptions struct {
-	// Timeout is how long a host may take to report before it counts as down. The default is 1 s.
+	// Timeout is how long a host may take to report before status counts it as down. The default is 1 s.
+	// A driver waits at least 5 s.
 	Timeout time.Duration
 	// Patience is how long a step waits for the fleet to be healthy before it gives up. The default is 30 s.
 	Patience time.Duration
@@ -51,6 +52,7 @@ type Client struct {
 	scheme                   string
 	known                    atomic.Pointer[Directory] // the newest seen, or nil
 	favourite                atomic.Uint64             // the directory replica that last answered
+	directorySlow            atomic.Bool               // its last answer was late, or never came
 	rounds                   rounds
 }
 
@@ -71,7 +73,7 @@ func NewClient(c Cluster, o ClientOptions) (*Client, error) {
 
 func newClient(cluster Cluster, credential *certs.Credential, o ClientOptions) *Client {
 	transport := &http.Transport{
-		DialContext: (&net.Dialer{Timeout: callTimeout}).DialContext,
+		DialContext:         (&net.Dialer{Timeout: callTimeout}).DialContext,
 		MaxIdleConnsPerHost: 4, IdleConnTimeout: idleTimeout / 2,
 	}
 	c := &Client{
@@ -122,6 +124,9 @@ func (c *Client) open(ctx context.Context, to Host, path string, body any) (*htt
 	}
 	req.Header.Set("Content-Type", "application/json")
 	req.Header.Set(clusterHeader, c.cluster.name())
+	if name, ok := ctx.Value(driverKey{}).(string); ok {
+		req.Header.Set(driverHeader, name)
+	}
 	if to.ID != 0 {
 		req.Header.Set(hostHeader, strconv.FormatUint(uint64(to.ID), 10))
 	}
@@ -187,7 +192,7 @@ func (c *Client) get(ctx context.Context, id afloat.HostID, path string, out any
 	if err != nil {
 		return err
 	}
-	return c.call(ctx, h, max(callTimeout, c.timeout), path, nil, out)
+	return c.call(ctx, h, c.reportTimeout(), path, nil, out)
 }
 
 // order sends an order once.
@@ -268,15 +273,22 @@ func (c *Client) askDirectory(ctx context.Context, path string, body any) (head,
 	if last := afloat.HostID(c.favourite.Load()); replicas.Has(last) {
 		replicas = replicas.preferring(last)
 	}
+	timeout := c.timeout // short while that will do, so that a dead replica is soon passed over
+	if c.directorySlow.Load() {
+		timeout = c.reportTimeout()
+	}
 	var err error
 	for _, id := range replicas.Hosts {
 		var h head
 		to, _ := dir.Host(id)
-		if err = c.call(ctx, to, c.timeout, path, body, &h); err == nil || isFinal(err) {
+		asked := time.Now()
+		if err = c.call(ctx, to, timeout, path, body, &h); err == nil || isFinal(err) {
 			c.favourite.Store(uint64(id))
+			c.directorySlow.Store(time.Since(asked) > c.timeout/2)
 			return h, err
 		}
 	}
+	c.directorySlow.Store(true)
 	_ = c.discover(ctx) // it may have moved
 	return head{}, fmt.Errorf("the directory does not answer (%s), so the fleet cannot be changed until more of them are started: %w",
 		listed("host", dir.Own.Hosts), err)

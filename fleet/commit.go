@@ -17,7 +17,7 @@ const raiseWait = 2 * time.Second
 // PlanCommit says what [Client.Commit] would do, and changes nothing.
 func (c *Client) PlanCommit(ctx context.Context, r Rollout) (Plan, error) {
 	r = r.withDefaults()
-	s, err := c.surveyAll(ctx)
+	s, err := c.surveyPatiently(ctx)
 	if err != nil {
 		return Plan{}, err
 	}
@@ -67,7 +67,7 @@ func (c *Client) Commit(ctx context.Context, r Rollout) error {
 func (s *survey) committedTo(goal Goal) bool { return s.dir.Commit != nil && s.dir.Commit.Goal == goal }
 
 func (c *Client) readyToCommit(ctx context.Context, goal Goal) (*survey, error) {
-	s, err := c.surveyAll(ctx)
+	s, err := c.surveyPatiently(ctx)
 	if err != nil || s.committedTo(goal) {
 		return s, err
 	}
@@ -142,7 +142,7 @@ func (s *survey) belowCommit() []afloat.GroupID {
 func (d *driver) raise(ctx context.Context) error {
 	fewest, progressed, idle := -1, time.Now(), false
 	for {
-		s, err := d.surveyAll(ctx)
+		s, err := d.surveyPatiently(ctx)
 		if err := cmp.Or(err, d.paused()); err != nil {
 			return err
 		}
@@ -171,7 +171,7 @@ func (d *driver) raise(ctx context.Context) error {
 		}
 		hosts := sortedKeys(leaders)
 		errs := make([]error, len(hosts))
-		fanOut(len(hosts), func(i int) { errs[i] = d.order(ctx, hosts[i], "upgrade", order{Epoch: d.epoch}) })
+		fanOut(len(hosts), func(i int) { errs[i] = d.briefOrder(ctx, hosts[i], "upgrade") })
 		if i := slices.IndexFunc(errs, isFinal); i >= 0 {
 			return errs[i]
 		}
@@ -189,7 +189,7 @@ func (d *driver) dropMirrors(ctx context.Context) error {
 	d.emit(Event{Phase: PhaseDropping, Total: int64(len(hosts))})
 	errs := make([]error, len(hosts))
 	fanOut(len(hosts), func(i int) {
-		errs[i] = retry(ctx, d.patience, func() error { return d.order(ctx, hosts[i], "storage/shed", order{Epoch: d.epoch}) })
+		errs[i] = retry(ctx, d.patience, func() error { return d.briefOrder(ctx, hosts[i], "storage/shed") })
 	})
 	if err := cmp.Or(errs...); err != nil {
 		return fmt.Errorf("the commit stands, but an old backend is not deleted; commit again once this is mended: %w", err)

@@ -179,6 +179,11 @@ func (s spoilable) Entries(group afloat.GroupID, first, last uint64, maxBytes in
 }
 
 func (f *testFleet) start(id afloat.HostID, release string) error {
+	return f.startInstead(id, release, "")
+}
+
+// startInstead starts a release in place of one that has failed.
+func (f *testFleet) startInstead(id afloat.HostID, release, failed string) error {
 	if release == "v2" && f.broken.Load() {
 		return errors.New("this build does not start")
 	}
@@ -188,7 +193,7 @@ func (f *testFleet) start(id afloat.HostID, release string) error {
 	if !ok {
 		o = Options{Cluster: f.file}
 	}
-	o.Releases = []string{"v1", "v2"}
+	o.Releases, o.Failed = []string{"v1", "v2"}, failed
 	o.Restart = func(next string) error {
 		f.supervised.Go(func() { f.restart(id, release, next) })
 		return nil
@@ -218,7 +223,7 @@ func (f *testFleet) restart(id afloat.HostID, former, next string) {
 
 	f.stop(id)
 	if f.start(id, next) != nil {
-		if err := f.start(id, former); err != nil {
+		if err := f.startInstead(id, former, next); err != nil {
 			f.t.Errorf("host %d starts on neither release: %v", id, err)
 		}
 	}

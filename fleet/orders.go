@@ -31,6 +31,8 @@ type order struct {
 	Add     []afloat.HostID `json:"add,omitzero"`
 	Promote []afloat.HostID `json:"promote,omitzero"`
 	Remove  []afloat.HostID `json:"remove,omitzero"`
+
+	driver string // from driverHeader
 }
 
 type action func(context.Context, order) error
@@ -38,7 +40,7 @@ type action func(context.Context, order) error
 func (a *Agent) mountOrders() {
 	mount := func(path string, act action) {
 		a.Mount("POST /v1/"+path, OperatorsOnly, answering(func(r *http.Request) (any, error) {
-			var o order
+			o := order{driver: r.Header.Get(driverHeader)}
 			if err := readBody(r, maxOrderBytes, &o); err != nil {
 				return nil, err
 			}
@@ -82,7 +84,7 @@ func (a *Agent) fenced(act action) action {
 		if o.Epoch != 0 {
 			h, err := a.head(ctx)
 			if err == nil {
-				err = h.Claim.admits(o.Epoch)
+				err = h.Claim.admitsDriver(o.Epoch, o.driver)
 			}
 			if err != nil {
 				return err

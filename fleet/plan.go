@@ -33,7 +33,8 @@ type Rollout struct {
 	// RestartCommand replaces the hosts' supervisors. It is a text/template over
 	// .Release and the fields of [Host], and sh runs it on this machine.
 	RestartCommand string
-	// ForgetCommands is the operator's word that no restart command of an earlier driver can still act. See [OpenCommand].
+	// ForgetCommands is the operator's word that no restart command of an earlier driver can still act.
+	// Without it, hosts that share a group with the target of such a command are not restarted.
 	ForgetCommands bool
 	// OnEvent is told of each step, one call at a time.
 	OnEvent func(Event)

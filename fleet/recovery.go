@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -98,6 +99,9 @@ func (c *Client) Recover(ctx context.Context, plan Recovery) error {
 		if err := rebuild(); err != nil {
 			return err
 		}
+		if err := c.endClaim(ctx); err != nil {
+			return err
+		}
 		if _, err := c.submit(ctx, command{Op: opAdopt, Directory: newest}); err != nil {
 			return err
 		}
@@ -116,4 +120,17 @@ func (c *Client) Recover(ctx context.Context, plan Recovery) error {
 		p.Hosts = slices.Concat(p.Hosts, now.Others)
 		return d.moveBatch(ctx, []Placement{p})
 	})
+}
+
+// endClaim waits for no lease: a survivor that lagged may have brought back a claim that was long since taken over.
+func (c *Client) endClaim(ctx context.Context) error {
+	for {
+		h, err := c.head(ctx)
+		if err == nil {
+			_, err = c.swapClaim(ctx, h.Claim, Claim{Driver: driverName(), Action: "recover " + groupName(DirectoryGroup)})
+		}
+		if !errors.Is(err, ErrClaimed) { // which means that a beat came between
+			return err
+		}
+	}
 }

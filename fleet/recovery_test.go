@@ -1,21 +1,23 @@
 package fleet
 
 import (
-	"context"
 	"net/http"
 	"testing"
 	"time"
 )
 
-// loseClaim lets a driver take the claim unseen by host 3, and then loses the directory's other two hosts.
-func (f *testFleet) loseClaim() (lost Claim, plan Recovery) {
+// loseClaim has the claim change hands a few times unseen by host 3, and then loses the directory's other two hosts.
+func (f *testFleet) loseClaim(takes int) (lost Claim, plan Recovery) {
 	f.t.Helper()
 	f.awaitHealth()
-	_, err := f.agent(3).Host().Group(DirectoryGroup).Read(f.ctx, nil)
+	err := retry(f.ctx, forever, func() error { _, err := f.agent(3).ownHead(f.ctx); return err })
 	f.must(err)
 	f.stop(3)
-	lost, err = f.takeClaim(f.ctx, Claim{Driver: "lost", Held: true, Action: actionForward})
-	f.must(err)
+	hasty := f.newClient(ClientOptions{Lease: 100 * time.Millisecond})
+	for range takes {
+		lost, err = hasty.takeClaim(f.ctx, Claim{Driver: "lost", Held: true, Action: actionForward})
+		f.must(err)
+	}
 	f.stop(1, 2)
 	f.must(f.start(3, "v1"))
 	plan, err = f.PlanRecovery(f.ctx, DirectoryGroup)
@@ -23,39 +25,37 @@ func (f *testFleet) loseClaim() (lost Claim, plan Recovery) {
 	return lost, plan
 }
 
-func TestAClaimThatARecoveryLostIsNeverGivenOutAgain(t *testing.T) {
-	f := startFleet(t, 3, 0, 3, "v1")
-	lost, plan := f.loseClaim()
-	c := f.newClient(ClientOptions{})
+// recoverUnder recovers the directory. After each command of that, a driver tries to act under a claim that is over.
+func (f *testFleet) recoverUnder(over Claim, plan Recovery) {
+	f.t.Helper()
+	c, ctx := f.newClient(ClientOptions{}), asDriver(f.ctx, over.Driver)
 	attachCord(c).after = func(r *http.Request) {
 		if r.Method != http.MethodPost || r.URL.Path != "/v1/directory" {
 			return
 		}
-		if f.order(f.ctx, 3, "undrain", order{Epoch: lost.Epoch}) == nil {
-			t.Error("a host obeys the driver whose claim was lost")
+		if f.order(ctx, 3, "undrain", order{Epoch: over.Epoch}) == nil {
+			f.t.Errorf("a host obeys the %s driver", over.Driver)
 		}
-		if _, err := f.submit(f.ctx, command{Op: opBeat, Epoch: lost.Epoch, Claim: lost}); err == nil {
-			t.Error("the directory obeys the driver whose claim was lost")
+		if _, err := f.submit(ctx, command{Op: opBeat, Epoch: over.Epoch, Claim: over}); err == nil {
+			f.t.Errorf("the directory obeys the %s driver", over.Driver)
 		}
 	}
 	f.must(c.Recover(f.ctx, plan))
 }
 
+func TestADriverWhoseClaimARecoveryLostCannotActUnderItsEpoch(t *testing.T) {
+	f := startFleet(t, 3, 0, 3, "v1")
+	lost, plan := f.loseClaim(2)
+	f.recoverUnder(lost, plan)
+	if h, err := f.head(f.ctx); err != nil || h.Claim.Epoch != lost.Epoch {
+		t.Fatalf("epoch %d was not given out again, so nothing was shown: %+v, %v", lost.Epoch, h.Claim, err)
+	}
+}
+
 func TestARecoveryEndsTheClaimThatItBringsBack(t *testing.T) {
 	f := startFleet(t, 3, 0, 3, "v1")
-	f.Client = f.newClient(ClientOptions{Lease: 100 * time.Millisecond})
 	superseded, err := f.takeClaim(f.ctx, Claim{Driver: "superseded", Held: true, Action: actionBack})
 	f.must(err)
-	_, plan := f.loseClaim()
-
-	c := f.newClient(ClientOptions{})
-	ctx, kill := context.WithCancel(f.ctx)
-	defer kill()
-	attachCord(c).after = func(r *http.Request) {
-		if r.URL.Path == "/v1/directory/head" { // the directory is back, and its claim is about to be taken
-			kill()
-		}
-	}
-	f.mustFail(c.Recover(ctx, plan), context.Canceled)
-	f.mustFail(f.order(f.ctx, 3, "drain", order{Epoch: superseded.Epoch}), ErrSuperseded)
+	_, plan := f.loseClaim(1)
+	f.recoverUnder(superseded, plan)
 }

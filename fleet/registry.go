@@ -35,7 +35,7 @@ type registry struct {
 
 // The ops of a command. Each is safe to repeat.
 const (
-	opAdopt   = "adopt"   // take Directory, if it is newer, and end the claim: at founding, and after a recovery
+	opAdopt   = "adopt"   // take Directory, if it is newer: at founding, and after a recovery
 	opEnrol   = "enrol"   // add Host
 	opFounded = "founded" // mark Groups as founded
 	opPrefer  = "prefer"  // make Host the preferred leader of Groups
@@ -130,7 +130,6 @@ func (r *registry) apply(cmd command) error {
 		if cmd.Directory == nil || cmd.Directory.Version <= r.Directory.Version {
 			return nil
 		}
-		r.Claim.Held = false // a survivor that lagged may hold a claim that was long since taken over
 		return r.install(cmd.Directory)
 	}
 	if r.Directory.Version == 0 {
@@ -179,16 +178,15 @@ func (r *registry) install(d *Directory) error {
 }
 
 // take is the compare-and-swap. The new claim inherits the old one's wave, whose
-// hosts may be half done, and its open commands.
+// hosts may be half done.
 func (r *registry) take(epoch uint64, next Claim) error {
-	next.Epoch = max(next.Epoch, epoch+1)
 	switch {
-	case r.Claim.Epoch == next.Epoch && r.Claim.Driver == next.Driver:
+	case r.Claim.Epoch == epoch+1 && r.Claim.Driver == next.Driver:
 		return nil
 	case r.Claim.Epoch != epoch || r.Claim.Beat != next.Beat:
 		return r.Claim.taken()
 	}
-	next.Hosts, next.Commands = r.Claim.Hosts, r.Claim.Commands
+	next.Epoch, next.Hosts = epoch+1, r.Claim.Hosts
 	r.Claim = next
 	return nil
 }

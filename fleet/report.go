@@ -21,6 +21,8 @@ type Report struct {
 	afloat.HostStatus
 	// Installed are the releases that it can restart itself on.
 	Installed []string `json:"installed,omitempty"`
+	// Failed is the release that it was to start on, if that failed and its supervisor fell back on this one.
+	Failed string `json:"failed,omitempty"`
 	// Busy means that it is carrying out an order. Restarting names the release that it is about to restart on.
 	Busy       bool   `json:"busy,omitempty"`
 	Restarting string `json:"restarting,omitempty"`
@@ -57,7 +59,7 @@ func (a *Agent) Report(ctx context.Context) (Report, error) { return a.report(ct
 
 func (a *Agent) report(ctx context.Context, withPeers bool) (Report, error) {
 	// Busy is read first: an order that ends after this has left its effect by the time that is read.
-	r := Report{Busy: a.busy.Load(), Directory: a.edition.Load().dir.Version}
+	r := Report{Busy: a.busy.Load(), Failed: a.options.Failed, Directory: a.edition.Load().dir.Version}
 	r.Latency = a.latency.read()
 	if release := a.restarting.Load(); release != nil {
 		r.Restarting = *release

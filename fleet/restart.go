@@ -18,14 +18,14 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 	if former == j.goal.Release {
 		return nil
 	}
-	if err := j.awaitSpare(ctx); err != nil {
+	if err := j.untilSpare(ctx, j.objection); err != nil {
 		return err
 	}
 	err := j.restartOn(ctx, j.goal.Release)
 	if err == nil {
 		err = j.awaitCaughtUp(ctx)
 	}
-	if !errors.Is(err, errNotUp) {
+	if !errors.Is(err, errNotUp) || errors.Is(err, errRelapsed) {
 		return err
 	}
 	j.failing.Store(true) // no other host starts while this one returns
@@ -80,10 +80,8 @@ func (j *hostJob) restartOn(ctx context.Context, release string) error {
 			return errors.New("it does not answer")
 		case r.Boot != boot:
 			seen()
-			if j.report = r; r.Release != release {
-				return final(errors.New("it came back on " + r.Release))
-			}
-			return nil
+			j.report = r
+			return r.strayed(release)
 		case j.command == nil && r.Restarting == "":
 			if refusal = j.orderRestart(ctx, release, boot, tries > 1); isFinal(refusal) {
 				return refusal
@@ -102,8 +100,7 @@ func (j *hostJob) restartOn(ctx context.Context, release string) error {
 // as well, so a late one first looks again whether the host can be spared.
 func (j *hostJob) orderRestart(ctx context.Context, release string, boot uint64, late bool) error {
 	if late {
-		err := retry(ctx, j.patience, func() error { return j.spare(j.surveyOf(ctx, j.circle), j.held) })
-		if err != nil {
+		if err := j.untilSpare(ctx, func(*survey) error { return nil }); err != nil {
 			j.undrain(ctx)
 			return final(err)
 		}
@@ -113,7 +110,7 @@ func (j *hostJob) orderRestart(ctx context.Context, release string, boot uint64,
 
 // undrain calls a restart off. If it fails, the next driver does it.
 func (j *hostJob) undrain(ctx context.Context) {
-	_ = j.order(ctx, j.id, "undrain", order{Epoch: j.epoch})
+	_ = j.briefOrder(ctx, j.id, "undrain")
 }
 
 // drain has the host give away its leaderships. That can take a while, so it
@@ -125,13 +122,12 @@ func (j *hostJob) drain(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return retry(ctx, j.patience, func() error {
-		s := j.surveyOf(ctx, j.circle)
+	return j.untilSpare(ctx, func(s *survey) error {
 		if s.reports[j.id] == nil {
 			return fmt.Errorf("host %d does not answer", j.id)
 		}
 		j.report = s.reports[j.id]
-		return j.spare(s, j.held)
+		return nil
 	})
 }
 
@@ -140,7 +136,7 @@ func (j *hostJob) awaitCaughtUp(ctx context.Context) error {
 	err := retry(ctx, j.StartTimeout, func() error {
 		s := j.surveyOf(ctx, j.circle)
 		if r := s.reports[j.id]; r != nil && r.Release != j.goal.Release {
-			return final(errors.New("it came back on " + r.Release))
+			return r.strayed(j.goal.Release)
 		}
 		return s.caughtUp(j.id, j.held)
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"text/template"
@@ -82,7 +83,7 @@ func (r *roller) run(ctx context.Context) error {
 // by a lost disk or an operator's hand. A host that is down is left out: it holds
 // up its own groups only.
 func (r *roller) retrieveSlipped(ctx context.Context) error {
-	s, err := r.surveyAll(ctx)
+	s, err := r.surveyPatiently(ctx)
 	if err != nil {
 		return err
 	}
@@ -104,7 +105,7 @@ func (r *roller) retrieveSlipped(ctx context.Context) error {
 // takeStock undoes the drains of a driver that died, and surveys the fleet.
 func (r *roller) takeStock(ctx context.Context) (*survey, error) {
 	begun := r.inherited()
-	strays := r.closeCommands(func(c OpenCommand) bool {
+	strays := r.closeCommands(func(c openCommand) bool {
 		begun = append(begun, c.Host)
 		return r.ForgetCommands
 	})
@@ -118,11 +119,14 @@ func (r *roller) takeStock(ctx context.Context) (*survey, error) {
 		_ = r.order(ctx, begun[i], "undrain", order{Epoch: r.epoch})
 	})
 	var s *survey
+	leads := map[afloat.GroupID]*Replica{} // among thousands of groups, some leader is always on the move
 	err := retry(ctx, r.patience, func() (err error) {
-		if s, err = r.surveyAll(ctx); err != nil {
+		if s, err = r.surveyPatiently(ctx); err != nil {
 			return err
 		}
-		r.closeCommands(func(c OpenCommand) bool { return c.spent(s) || s.dir.isRetired(c.Host) })
+		maps.Copy(leads, s.leads)
+		s.leads = leads
+		r.closeCommands(func(c openCommand) bool { return c.spent(s) || s.dir.isRetired(c.Host) })
 		if groups := s.leaderless(); len(groups) > 0 {
 			return fmt.Errorf("no leader: %s; mend that first", listed("group", groups))
 		}
@@ -194,19 +198,24 @@ func (r *roller) soak(ctx context.Context) error {
 }
 
 // await surveys some hosts until they pass a check. It gives up after the
-// patience, and at once for an interruption or, going forward, for a mismatch.
-// Going back, a store whose backends differ refuses for itself, and holds up no other.
+// patience, and at once for an objection.
 func (r *roller) await(ctx context.Context, hosts []afloat.HostID, check func(*survey) error) error {
 	return retry(ctx, r.patience, func() error {
-		if err := r.interrupted(); err != nil {
-			return err
-		}
 		s := r.surveyOf(ctx, hosts)
-		if err := s.mismatch(); err != nil && r.action != actionBack {
+		if err := r.objection(s); err != nil {
 			return err
 		}
 		return check(s)
 	})
+}
+
+// objection is an interruption or, going forward, a mismatch. Going back, a
+// store whose backends differ refuses for itself, and holds up no other.
+func (r *roller) objection(s *survey) error {
+	if err := r.interrupted(); err != nil || r.action == actionBack {
+		return err
+	}
+	return s.mismatch()
 }
 
 // hostJob is the work on one host.
@@ -218,8 +227,7 @@ type hostJob struct {
 	report *Report         // the last one
 }
 
-// rollHost does what is missing. The newer release is the one that links both
-// backends, so it always does the migration.
+// rollHost takes a host through its steps, and again if a crash has set it back.
 func (r *roller) rollHost(ctx context.Context, id afloat.HostID) error {
 	if err := r.interrupted(); err != nil {
 		return err
@@ -234,8 +242,19 @@ func (r *roller) rollHost(ctx context.Context, id afloat.HostID) error {
 	j.circle = slices.Compact(j.circle)
 
 	j.enter(PhaseChecking)
+	err := j.takeSteps(ctx)
+	for tries := 1; err != nil && tries < maxTries && j.setBack(ctx, err); tries++ {
+		j.emit(Event{Host: id, Phase: PhaseChecking, Detail: "again, since it has restarted by itself"})
+		err = j.takeSteps(ctx)
+	}
+	return err
+}
+
+// takeSteps does what is missing. The newer release is the one that links both
+// backends, so it always does the migration.
+func (j *hostJob) takeSteps(ctx context.Context) error {
 	steps := []func(context.Context) error{j.awaitReport, j.changeRelease, j.changeBackend}
-	if r.action == actionBack {
+	if j.action == actionBack {
 		steps[1], steps[2] = steps[2], steps[1]
 	}
 	for _, step := range steps {
@@ -260,33 +279,10 @@ func (j *hostJob) awaitReport(ctx context.Context) error {
 	})
 }
 
-// awaitSpare waits until every group of the host can do without it.
-func (j *hostJob) awaitSpare(ctx context.Context) error {
-	return j.await(ctx, j.circle, func(s *survey) error { return j.spare(s, j.held) })
-}
-
 // spare returns nil if these groups can do without the host, and no earlier driver's command hangs over them.
 func (j *hostJob) spare(s *survey, groups []Placement) error {
-	strays := j.closeCommands(func(c OpenCommand) bool { return c.Driver != j.claim.Driver && c.spent(s) })
+	strays := j.closeCommands(func(c openCommand) bool { return c.Driver != j.claim.Driver && c.spent(s) })
 	return cmp.Or(s.threat(strays, groups), s.spare(j.id, groups))
-}
-
-// awaitWhole waits until every group of the host can count on all its voters.
-func (j *hostJob) awaitWhole(ctx context.Context) error {
-	return j.await(ctx, j.circle, func(s *survey) error {
-		for _, p := range j.held {
-			lead := s.leads[p.Group]
-			if lead == nil {
-				return fmt.Errorf("%s has no leader", groupName(p.Group))
-			}
-			for _, id := range lead.Voters {
-				if why := s.unreliable(lead, id); why != "" {
-					return fmt.Errorf("%s has lost its spare replica: host %d %s", groupName(p.Group), id, why)
-				}
-			}
-		}
-		return nil
-	})
 }
 
 func (j *hostJob) changeBackend(ctx context.Context) error {
@@ -297,8 +293,13 @@ func (j *hostJob) changeBackend(ctx context.Context) error {
 		return err
 	}
 	var last Event
-	looked := time.Now()
-	return j.migrate(ctx, j.id, order{Epoch: j.epoch, Backend: j.goal.Backend}, func(st afloat.StorageStatus) error {
+	looked, lapsed := time.Now(), lapses{}
+	look := func(groups []Placement) error {
+		s := j.surveyOf(ctx, j.circle)
+		looked = time.Now()
+		return cmp.Or(context.Cause(ctx), j.objection(s), lapsed.overdue(looked, j.patience, groups, s.whole))
+	}
+	err := j.migrate(ctx, j.id, order{Epoch: j.epoch, Backend: j.goal.Backend}, func(st afloat.StorageStatus) error {
 		e := Event{Host: j.id, Phase: phaseOf(st), Done: st.DoneBytes, Total: st.TotalBytes}
 		if e.Phase != "" && (e.Phase != last.Phase || 100*(e.Done-last.Done) > e.Total) {
 			j.emit(e)
@@ -307,11 +308,15 @@ func (j *hostJob) changeBackend(ctx context.Context) error {
 		if time.Since(looked) < watchGap || settledOn(st, j.goal.Backend) {
 			return nil
 		}
-		defer func() { looked = time.Now() }()
-		err := j.awaitWhole(ctx)
+		err := look(j.held)
 		if err != nil { // the disk is better spent on whatever is wrong; the next run resumes
 			_ = j.order(ctx, j.id, "storage/pause", order{Epoch: j.epoch})
 		}
 		return err
 	})
+	for since := time.Now(); err == nil && len(lapsed) > 0; { // a copy that ends does not excuse what it has seen
+		_ = sleep(ctx, pollGap(since))
+		err = look(lapsed.among(j.held))
+	}
+	return err
 }

@@ -13,12 +13,14 @@ import (
 // SupervisorEnv to the names of the installed releases, separated by commas, and
 // gives the host a pipe as file descriptor 3. On it the host writes lines:
 // SupervisorUp once it serves, and SupervisorNext followed by a name to have that
-// release started after it has exited with status 0.
+// release started after it has exited with status 0. If that release fails, the
+// supervisor starts the last one again, and names the failed one in SupervisorFailedEnv.
 const (
-	SupervisorEnv  = "AFLOAT_RELEASES"
-	SupervisorUp   = "up"
-	SupervisorNext = "next "
-	supervisorFD   = 3
+	SupervisorFailedEnv = "AFLOAT_FAILED_RELEASE"
+	SupervisorEnv       = "AFLOAT_RELEASES"
+	SupervisorUp        = "up"
+	SupervisorNext      = "next "
+	supervisorFD        = 3
 )
 
 // Supervisor is a host's line to the `afloat supervise` that started it. A nil
@@ -46,6 +48,14 @@ func (s *Supervisor) Releases() []string {
 		return nil
 	}
 	return slices.Clone(s.releases)
+}
+
+// Failed returns the value for [Options.Failed].
+func (s *Supervisor) Failed() string {
+	if s == nil {
+		return ""
+	}
+	return os.Getenv(SupervisorFailedEnv)
 }
 
 // Up reports that the host serves. A release that does not say so in time is

@@ -26,10 +26,10 @@ func newSurvey(dir *Directory) *survey {
 }
 
 // ask adds the reports of the hosts that were not asked yet.
-func (s *survey) ask(ctx context.Context, c *Client, hosts []Host) {
+func (s *survey) ask(ctx context.Context, c *Client, hosts []Host, timeout time.Duration) {
 	hosts = slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return s.reports[h.ID] != nil || s.down[h.ID] != nil })
 	reports, errs := make([]Report, len(hosts)), make([]error, len(hosts))
-	fanOut(len(hosts), func(i int) { errs[i] = c.call(ctx, hosts[i], c.timeout, "/v1/report", nil, &reports[i]) })
+	fanOut(len(hosts), func(i int) { errs[i] = c.call(ctx, hosts[i], timeout, "/v1/report", nil, &reports[i]) })
 	for i, h := range hosts {
 		if errs[i] != nil {
 			s.down[h.ID] = errs[i]
@@ -59,7 +59,7 @@ func (c *Client) surveyOf(ctx context.Context, ids []afloat.HostID) *survey {
 	}
 	fetch := func(h Host) (*Report, error) {
 		r := new(Report)
-		return r, c.call(context.WithoutCancel(ctx), h, c.timeout, "/v1/report", nil, r) // others may still want it
+		return r, c.call(context.WithoutCancel(ctx), h, c.reportTimeout(), "/v1/report", nil, r) // others may still want it
 	}
 	for i, q := range c.rounds.join(hosts, fetch) {
 		if r, err := q.await(ctx); err != nil {
@@ -72,9 +72,16 @@ func (c *Client) surveyOf(ctx context.Context, ids []afloat.HostID) *survey {
 }
 
 // surveyAll asks every host, by the newest copy of the directory that any of them holds. It needs no quorum.
-func (c *Client) surveyAll(ctx context.Context) (*survey, error) { return c.surveyAllIn(ctx, 3) }
+func (c *Client) surveyAll(ctx context.Context) (*survey, error) {
+	return c.surveyAllIn(ctx, c.timeout, 3)
+}
 
-func (c *Client) surveyAllIn(ctx context.Context, tries int) (*survey, error) {
+// surveyPatiently is surveyAll for a caller that would halt if it took a slow host for one that is down.
+func (c *Client) surveyPatiently(ctx context.Context) (*survey, error) {
+	return c.surveyAllIn(ctx, c.reportTimeout(), 3)
+}
+
+func (c *Client) surveyAllIn(ctx context.Context, timeout time.Duration, tries int) (*survey, error) {
 	s := newSurvey(c.known.Load())
 	hosts := c.cluster.Hosts
 	if s.dir != nil {
@@ -83,7 +90,7 @@ func (c *Client) surveyAllIn(ctx context.Context, tries int) (*survey, error) {
 	if len(hosts) == 0 { // an agent that was given only join addresses
 		return nil, errors.New("this host has not heard from the fleet yet")
 	}
-	s.ask(ctx, c, hosts)
+	s.ask(ctx, c, hosts, timeout)
 	if len(s.reports) == 0 {
 		return nil, fmt.Errorf("none of the %d hosts answers; is the fleet running? %w", len(hosts), s.down[hosts[0].ID])
 	}
@@ -91,13 +98,13 @@ func (c *Client) surveyAllIn(ctx context.Context, tries int) (*survey, error) {
 	if s.dir == nil || s.reports[best.ID].Directory > s.dir.Version {
 		dir, err := c.newestOf(ctx, []Host{best})
 		if err != nil && tries > 1 {
-			return c.surveyAllIn(ctx, tries-1) // it may have stopped since its report, as in any rollout
+			return c.surveyAllIn(ctx, timeout, tries-1) // it may have stopped since its report, as in any rollout
 		} else if err != nil {
 			return nil, err
 		}
 		s.dir = c.learn(dir)
 	}
-	s.ask(ctx, c, s.dir.Hosts)
+	s.ask(ctx, c, s.dir.Hosts, timeout)
 	return s, nil
 }
 
@@ -198,6 +205,22 @@ func (s *survey) spare(host afloat.HostID, groups []Placement) error {
 		}
 	}
 	return passing
+}
+
+// whole returns nil if each group can count on all its voters.
+func (s *survey) whole(groups []Placement) error {
+	for _, p := range groups {
+		lead := s.leads[p.Group]
+		if lead == nil {
+			return fmt.Errorf("%s has no leader", groupName(p.Group))
+		}
+		for _, id := range lead.Voters {
+			if why := s.unreliable(lead, id); why != "" {
+				return fmt.Errorf("%s has lost its spare replica: host %d %s", groupName(p.Group), id, why)
+			}
+		}
+	}
+	return nil
 }
 
 // caughtUp returns nil if each of a host's groups can count on it.

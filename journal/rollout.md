@@ -25,9 +25,12 @@ itself busy from before the check, and a busy host is no spare.
 - Record the command in the claim first, and have successors keep off that host's groups until it has acted. The price: after a driver is ended inside
   a command that then never acts, running it again is not enough, and the operator must say `--forget-commands`.
 
-**A recovered directory** could count up to an epoch that it had lost. A test showed both the hosts and the directory obeying the lost claim. Naming the
-driver in every order would also have done; a random step needs no new field. Writing the test showed a second hole: the survivor can bring back a claim
-that had been taken over. The recovery now ends it.
+**A recovered directory** could count up to an epoch that it had lost. A test showed both the hosts and the directory obeying the lost claim. Writing it showed a second hole: the survivor can bring back a claim
+that had been taken over. The recovery now ends that claim, and every order names its driver.
+
+**My first fix was wrong** (4898dad). It had the directory step its epoch at random, and gave the claim a field for commands. I reasoned that nothing was
+published, so the ops could change. But the baseline's replicas then apply the same entry differently, and `TestTheBaselineReleaseRollsToTodays` failed.
+So the driver's name travels in a header, and the commands in a map that the claim already had. That is less tidy, and every build agrees on it.
 
 **What counts as spare.** Every other voter, not a mere majority. The leader's word is not enough, since it can take an election
 timeout to miss a host, so each of those hosts must also answer for itself.

@@ -35,7 +35,8 @@ func operate(cmd *cobra.Command, run func(ctx context.Context, op operator) erro
 		if err != nil {
 			return err
 		}
-		client, err := fleet.NewClient(cluster, fleet.ClientOptions{})
+		patience, _ := cmd.Flags().GetDuration("patience") // 0, the default, for a command without that flag
+		client, err := fleet.NewClient(cluster, fleet.ClientOptions{Patience: patience})
 		if err != nil {
 			return err
 		}

@@ -82,6 +82,7 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 	f.StringVar(&r.To.Release, "to-release", "v2", "the new `release`")
 	f.StringVar(&r.To.Backend, "to-backend", "pebble", "the new `backend`")
 	f.IntVar(&r.Limit, "limit", 16, "work on at most this many `hosts` at once")
+	f.Duration("patience", 30*time.Second, "halt once a host has been down, or a group unwell, for this long")
 	f.BoolVar(&r.ForgetCommands, "forget-commands", false, "declare that no restart command of an earlier driver can still act")
 	if !s.final {
 		f.DurationVar(&r.Soak, "soak", 0, "watch the fleet's health for this long between waves")

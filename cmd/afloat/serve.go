@@ -48,7 +48,7 @@ func serve(ctx context.Context, s hostSettings) error {
 	agent, err := fleet.Start(s.config, fleet.Options{
 		Cluster: s.cluster, Join: s.join, Self: s.self, Listen: s.listenAdmin,
 		OnChange: func(dir *fleet.Directory) { topology.Store(topologyOf(dir)) },
-		Releases: supervisor.Releases(), Restart: supervisor.Restart(stop),
+		Releases: supervisor.Releases(), Restart: supervisor.Restart(stop), Failed: supervisor.Failed(),
 	})
 	if err != nil {
 		return err

@@ -53,7 +53,7 @@ func run(cluster fleet.Cluster, id afloat.HostID, dir, runtimeDir string) error 
 	supervisor := fleet.Supervised()
 	agent, err := fleet.Start(afloat.Config{
 		ID: id, Dir: filepath.Join(dir, "store"), RuntimeDir: runtimeDir, Release: release, Kinds: []afloat.Kind{bookKind(dir)},
-	}, fleet.Options{Cluster: cluster, Releases: supervisor.Releases(), Restart: supervisor.Restart(stop)})
+	}, fleet.Options{Cluster: cluster, Releases: supervisor.Releases(), Restart: supervisor.Restart(stop), Failed: supervisor.Failed()})
 	if err != nil {
 		return err
 	}

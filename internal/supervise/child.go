@@ -29,8 +29,9 @@ type ending struct {
 
 // run starts a release and waits for it to exit. One that is on trial is killed
 // if it does not come up in time; any other has nothing better to yield to.
-func (o *Options) run(ctx context.Context, r Release, onTrial bool) ending {
-	cmd, pipe, err := o.start(ctx, r)
+// failed names the release that this one is started in place of, if any.
+func (o *Options) run(ctx context.Context, r Release, onTrial bool, failed string) ending {
+	cmd, pipe, err := o.start(ctx, r, failed)
 	if err != nil {
 		return ending{err: fmt.Errorf("start release %s: %w", r.Name, err)}
 	}
@@ -61,14 +62,14 @@ func (o *Options) run(ctx context.Context, r Release, onTrial bool) ending {
 }
 
 // start returns the running host and the pipe on which it speaks.
-func (o *Options) start(ctx context.Context, r Release) (*exec.Cmd, *os.File, error) {
+func (o *Options) start(ctx context.Context, r Release, failed string) (*exec.Cmd, *os.File, error) {
 	ours, theirs, err := os.Pipe()
 	if err != nil {
 		return nil, nil, err
 	}
 	defer theirs.Close()
 	cmd := exec.CommandContext(ctx, r.Path, o.Args...)
-	cmd.Env = append(os.Environ(), fleet.SupervisorEnv+"="+o.names())
+	cmd.Env = append(os.Environ(), fleet.SupervisorEnv+"="+o.names(), fleet.SupervisorFailedEnv+"="+failed)
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, []*os.File{theirs}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = o.StopTimeout

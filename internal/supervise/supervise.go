@@ -61,10 +61,12 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	var fallback Release // set while release is on trial
+	var failed string    // set while release stands in for one that failed its trial
 	pause := minRevivePause
 	for {
 		began := time.Now()
-		end := o.run(ctx, release, fallback != Release{})
+		end := o.run(ctx, release, fallback != Release{}, failed)
+		failed = ""
 		if end.cameUp && (end.err == nil || end.killed || time.Since(began) > o.UpTimeout) {
 			fallback = Release{}
 		}
@@ -74,6 +76,9 @@ func Run(ctx context.Context, o Options) error {
 		case fallback != Release{}:
 			o.Logger.Error("the release did not come up and stay up, so the last one returns",
 				"release", release.Name, "last", fallback.Name, "err", end.err)
+			if !end.killed { // which says nothing about the release
+				failed = release.Name
+			}
 			release, fallback = fallback, Release{}
 		case end.err == nil && end.next != Release{}:
 			release, fallback = end.next, release

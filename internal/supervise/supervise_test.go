@@ -93,6 +93,16 @@ func TestWhichReleaseRunsNext(t *testing.T) {
 	}
 }
 
+func TestAHostIsToldOfAReleaseThatFailedButNotOfOneThatWasKilled(t *testing.T) {
+	for v2, want := range map[string]string{"exit 1": "() (v2)", "kill -9 $$": "() ()"} {
+		s := newStage(t, `echo "($AFLOAT_FAILED_RELEASE)" >>told; echo up >&3; [ $starts != 1 ] || echo next v2 >&3`, v2)
+		s.Revive = true
+		if err := Run(t.Context(), s.Options); err != nil || s.read("told") != want {
+			t.Errorf("after `%s` the host was told %s (%v); want %s", v2, s.read("told"), err, want)
+		}
+	}
+}
+
 func TestStoppingLetsTheHostDrainAndStartsNothingMore(t *testing.T) {
 	s := newStage(t, "trap 'echo yes >drained; exit 0' TERM; echo next v2 >&3; echo $$ >self; while :; do sleep 0.01; done", "")
 	ctx, stop := context.WithCancel(t.Context())
