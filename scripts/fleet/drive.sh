@@ -44,7 +44,7 @@ for step in "$@"; do
 	echo "== $step" >>"$log"
 	until take "$step" >>"$log" 2>&1; do
 		((++runs <= 20)) || { echo "$0: $step failed 20 times; see $log" >&2; exit 1; }
-		sleep 1
+		sleep 3
 	done
 	printf '%s\t%s\t%s\t%s\n' "$step" "$began" "$(date +%s)" "$runs" | tee -a "$RESULTS/steps.tsv"
 done
