@@ -11,7 +11,7 @@ set -eu
 export AFLOAT_CLUSTER=$CLUSTER
 afloat=$BIN/afloat
 log=$RESULTS/rollout.log
-read -ra flags <<<"--limit 200 --start-timeout 10m ${ROLLOUT_FLAGS:-}"
+read -ra flags <<<"--limit 200 --start-timeout 10m --patience 2m ${ROLLOUT_FLAGS:-}"
 
 healthy() {
 	until "$afloat" status --json 2>/dev/null | jq -es '.[0].healthy' >/dev/null; do sleep 1; done
