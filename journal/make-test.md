@@ -15,6 +15,19 @@ All runs are from a clean clone under `taskset`, on two cores of a 32-core Xeon 
 **Choice.** `e2e` and `fleet` each run alone, and no limit was changed. That is slower than the first row, so the aim for time is missed.
 The work is 10 minutes of CPU, which no order can fit into less than five.
 
+**Why `fleet` timed out** was shown later: it got too little CPU, and nothing hung. The runs below have the race detector, under `taskset` on two cores of the same VM, beside
+busy loops that were started for the purpose. Other work used those cores too, so the number of loops is only a rough guide to the share that was left.
+
+| tests | busy loops | limit | took | CPU used | outcome |
+|---|---|---|---|---|---|
+| the whole package | 8 | as committed | 83 s | 33 s | passed |
+| the whole package | 20 | as committed | 108 s | 35 s | passed |
+| the two that had failed | 60 | 63 and 67 s | 72 s | 18 s | both **failed** again; `ForwardBackForward` at the same line, after 325 writes (331 and 363 before) |
+| the same, in a scratch copy (with the driver's later fixes) | 60 | 8 min | 118 s | 23 s | both passed, with never more than 8.2 s between two steps |
+
+So the two need some 20 s of CPU, and cannot end in time on less than about a third of a core. A profile of the longer one, without the detector, shows no loop that spins: system calls
+for syncs and sends come first. Neither the product nor the limits were changed for this.
+
 **A wrong guess.** I expected the detector to be much of the cost of `e2e`. It took 227 s with it, beside other packages, and 187 s alone without:
 the cost is in the hosts, which never had it. For the simulator the guess was right, 56 s against 2 s.
 

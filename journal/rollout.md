@@ -32,6 +32,17 @@ that had been taken over. The recovery now ends that claim, and every order name
 published, so the ops could change. But the baseline's replicas then apply the same entry differently, and `TestTheBaselineReleaseRollsToTodays` failed.
 So the driver's name travels in a header, and the commands in a map that the claim already had. That is less tidy, and every build agrees on it.
 
+**Needless halts.** All but the last were first shown by a failing test (`patience_test.go`). None of this has been measured on many machines yet.
+
+- A host that crashed around its restart came back on the old release, just as after a bad build. Trying every such host again would have been simplest, but would
+  start a bad build several times. The supervisor knows which it was, and now tells the host. Without its word, a host gets four tries.
+- A second is long enough for `status` to wait, but a restart needs all of some hundred peers to answer in one survey. A driver now waits 5 s. The price is that
+  the reports behind a restart can be 5 s old and not 1 s. A peer that fails in that time is like one that fails just after the order, which no check can prevent.
+- A rollout began only if one survey found every group's leader. It now adds up its surveys.
+- On 60 machines, a copy halted when no one survey found all its groups whole. Patience now counts for each group. A restart still needs one survey in which all are fit.
+
+Left alone: a soak still wants the whole fleet healthy at one instant, and a commit still refuses at once while a host is down.
+
 **What counts as spare.** Every other voter, not a mere majority. The leader's word is not enough, since it can take an election
 timeout to miss a host, so each of those hosts must also answer for itself.
 

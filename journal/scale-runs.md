@@ -12,5 +12,5 @@ The figures are in [docs/results/scale.md](../docs/results/scale.md).
   never repeated. The driver had named hosts 5, 10, 15, 25, 30, 35 and 48. Host 48's log showed that it could not dial that zone, and the machines' own monitor agreed.
 - **Overload fed itself.** A preload that saturated the dense fleet stored five times its values. We suspected the client's second attempts,
   which are logged although they are applied once. One machine later showed it: see [client-recovery](client-recovery.md).
-- **Open: the driver wants every group whole at one instant** while a host copies. With a fault every 8 s it halted three times for that, with no lasting failure.
-  Running it again was enough.
+- **The driver wanted every group whole at one instant** while a host copies. With a fault every 8 s it halted three times for that, with no lasting failure.
+  Running it again was enough. It now counts its patience for each group: see [rollout](rollout.md).
