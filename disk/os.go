@@ -107,17 +107,43 @@ func (osFS) Free(dir string) (int64, error) {
 	return int64(stat.Bavail) * int64(stat.Bsize), nil //nolint:unconvert // the types differ between systems
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	writable bool
+}
 
 func openOS(path string, flags int) (File, error) {
 	f, err := os.OpenFile(path, flags, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	return osFile{f}, nil
+	return &osFile{f, flags&os.O_RDWR != 0}, nil
 }
 
-func (f osFile) Size() (int64, error) {
+// WriteAt leaves the partial pages at each end of a direct write to the cache,
+// where the writes before and after it will find them.
+func (f *osFile) WriteAt(b []byte, offset int64) (int, error) {
+	from, to := directPart(b, offset)
+	if from == to || !f.writable {
+		return f.File.WriteAt(b, offset)
+	}
+	direct := openDirect(f.File)
+	if direct == nil {
+		return f.File.WriteAt(b, offset)
+	}
+	defer direct.Close() // it has nothing cached
+	if n, err := f.File.WriteAt(b[:from], offset); err != nil {
+		return n, err
+	}
+	n, err := direct.WriteAt(b[from:to], offset+int64(from))
+	if err != nil && !errors.Is(err, unix.EINVAL) { // which only says that the disk's pages are larger
+		return from + n, err
+	}
+	rest, err := f.File.WriteAt(b[from+n:], offset+int64(from+n))
+	return from + n + rest, err
+}
+
+func (f *osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return 0, err

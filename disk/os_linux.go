@@ -1,14 +1,16 @@
 package disk
 
 import (
+	"fmt"
 	"io/fs"
+	"os"
 
 	"golang.org/x/sys/unix"
 )
 
 // Sync is fdatasync, which spares the file system a journal commit for a mere
 // change of timestamp. Elsewhere it is os.File's, which on macOS is F_FULLFSYNC.
-func (f osFile) Sync() error {
+func (f *osFile) Sync() error {
 	raw, err := f.SyscallConn()
 	if err != nil {
 		return err
@@ -23,4 +25,15 @@ func (f osFile) Sync() error {
 		err = &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: failure}
 	}
 	return err
+}
+
+// openDirect opens a file again, whatever its name is by now, to be written past
+// the page cache. It returns nil if the system will not.
+func openDirect(f *os.File) (direct *os.File) {
+	if raw, err := f.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			direct, _ = os.OpenFile(fmt.Sprint("/proc/self/fd/", fd), os.O_WRONLY|unix.O_DIRECT, 0)
+		})
+	}
+	return direct
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
@@ -19,6 +20,7 @@ const (
 	minRecordBytes = checksumBytes + 6
 	// maxRecordOverhead is the most by which a record exceeds its entry's data.
 	maxRecordOverhead = checksumBytes + 33
+	usualStateBytes   = 256
 )
 
 // appendRecord appends an entry with a checksum of its own, so that it can be
@@ -54,7 +56,7 @@ func appendHead(b []byte, c *change, entries int) []byte {
 	}
 	if c.state != nil {
 		b[flags] |= flagState
-		var scratch [256]byte
+		var scratch [usualStateBytes]byte
 		b = field.AppendBytes(b, backend.AppendState(scratch[:0], c.state))
 	}
 	return field.AppendUint(b, entries)
@@ -80,14 +82,16 @@ func readHead(r *field.Reader, entryBytes int) (c change, entries int) {
 
 // encoder turns batches into frames. It reuses its memory from one to the next.
 type encoder struct {
-	frame   []byte // starts with room for the header
+	buffer  []byte
+	frame   []byte // in buffer; starts with room for the header
 	changes []change
 	spots   []spot
 }
 
 // encode prepares the frame of a batch for a place in the log.
 func (enc *encoder) encode(batch backend.Batch, s *segment, offset uint32) error {
-	b := append(enc.frame[:0], make([]byte, headerBytes)...)
+	b := disk.Aligned(&enc.buffer, likelyBytes(batch), int64(offset))
+	b = append(b, make([]byte, headerBytes)...)
 	b = field.AppendUint(b, batch.Sequence)
 	enc.changes, enc.spots = enc.changes[:0], enc.spots[:0]
 	for i := range batch.Updates {
@@ -112,6 +116,21 @@ func (enc *encoder) encode(batch backend.Batch, s *segment, offset uint32) error
 		return fmt.Errorf("a batch of %d bytes is over the limit of %d", len(b), maxBatchBytes)
 	}
 	return nil
+}
+
+// likelyBytes is room enough for a batch's frame and the rest of its page, unless it has unusually large states.
+func likelyBytes(batch backend.Batch) int {
+	bytes := 2 * disk.PageBytes
+	for i := range batch.Updates {
+		u := &batch.Updates[i]
+		if bytes += maxRecordOverhead; u.State != nil {
+			bytes += usualStateBytes
+		}
+		for j := range u.Entries {
+			bytes += maxRecordOverhead + len(u.Entries[j].Data)
+		}
+	}
+	return bytes
 }
 
 // replayBatch applies the body of a frame that ends at the given position.

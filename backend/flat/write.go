@@ -7,11 +7,12 @@ import (
 	"syscall"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 )
 
 const (
 	// A frame under pageBytes grows its file by up to growthStepBytes.
-	pageBytes       = 4 << 10
+	pageBytes       = disk.PageBytes
 	growthStepBytes = 64 << 10
 	// keptBufferBytes bounds the buffer that huge batches leave behind, once a small one follows.
 	// Under overload every batch is huge, and growing a buffer for each would deepen it.
@@ -87,8 +88,8 @@ func (in *instance) apply(batch backend.Batch) error {
 	if next != nil {
 		w.active, w.offset, w.synced = next, 0, 0
 	}
-	if cap(w.frame) > keptBufferBytes && len(w.frame) < keptBufferBytes/16 {
-		w.frame = nil
+	if cap(w.buffer) > keptBufferBytes && len(w.frame) < keptBufferBytes/16 {
+		w.buffer, w.frame = nil, nil
 	}
 
 	in.mu.Lock()
@@ -166,7 +167,13 @@ func (in *instance) writeFrame(next *segment) error {
 
 	needed := int64(w.offset) + int64(len(w.frame)) + headerBytes // with the marker
 	grows := needed > w.active.size.Load()
-	if err := in.writeActive(w.frame, int64(w.offset)); err != nil {
+	padded := w.frame
+	if !grows && (needed-1)/pageBytes != (int64(w.offset)+headerBytes-1)/pageBytes {
+		// To write only the start of a page, the kernel would first read the rest from the disk.
+		end := min(needed+(-needed&(pageBytes-1)), w.active.size.Load())
+		padded = append(padded, make([]byte, end-int64(w.offset)-int64(len(padded)))...)
+	}
+	if err := in.writeActive(padded, int64(w.offset)); err != nil {
 		return err
 	}
 	if grows && len(w.frame) < pageBytes && w.unsynced == nil && next == nil {

@@ -1,0 +1,37 @@
+package disk
+
+import (
+	"slices"
+	"unsafe"
+)
+
+// PageBytes is the unit in which files are cached, and written past the cache.
+const PageBytes = 4 << 10
+
+// directBytes is the least that is worth writing past the page cache. That saves
+// copying it, and finding memory for it, but takes one more trip to the disk.
+const directBytes = 128 << 10
+
+// Aligned returns an empty slice with room for size bytes, in buf's memory if
+// that is enough. It lies within its page as offset does within the file's.
+// [OS] gives a large write of such a slice straight to the disk, where it can.
+// It is no more durable for that, and reading it back is slower.
+func Aligned(buf *[]byte, size int, offset int64) []byte {
+	*buf = slices.Grow((*buf)[:0], size+PageBytes)
+	skip := misalignment(*buf, offset)
+	return (*buf)[skip:skip]
+}
+
+// misalignment returns how much further on b would have to start to be aligned with an offset.
+func misalignment(b []byte, offset int64) int {
+	return int((uintptr(offset) - uintptr(unsafe.Pointer(unsafe.SliceData(b)))) % PageBytes)
+}
+
+// directPart returns the whole pages of a write that should go past the cache, as b[from:to].
+func directPart(b []byte, offset int64) (from, to int) {
+	if len(b) < directBytes || misalignment(b, offset) != 0 {
+		return 0, 0
+	}
+	from = int(-offset & (PageBytes - 1))
+	return from, from + (len(b)-from)&^(PageBytes-1)
+}
