@@ -138,3 +138,10 @@ func (n *Node) truncate(index uint64) {
 func positionOf(e *backend.Entry) backend.Position {
 	return backend.Position{Index: e.Index, Term: e.Term}
 }
+
+// MayPutOff reports whether the protocol can wait for the committed entries to be
+// applied, and they are in memory and take less than maxBytes.
+func (n *Node) MayPutOff(maxBytes int) bool {
+	l := &n.log
+	return n.role == follower && n.leader != 0 && l.tailBytes < maxBytes && l.firstInMemory() <= n.applied+1 && l.lastChange() <= n.applied
+}

@@ -126,11 +126,20 @@ func (n *Node) tickLeader(beat bool) {
 	if now-n.settledAt >= timeout/2 {
 		n.settled, n.nextSettled, n.settledAt = n.nextSettled, n.commit, now
 	}
-	n.broadcastHeartbeat()
 	for i := range n.peers {
-		n.watch(&n.peers[i])
+		p := &n.peers[i]
+		if !n.isSelf(p) && !n.inTouch(p) {
+			n.heartbeat(p)
+		}
+		n.watch(p)
 	}
 	n.resting = n.settled == n.log.last && n.peer(n.host.ID) != nil && n.Calm()
+}
+
+// inTouch reports whether appends are doing this heartbeat's work: the peer has
+// just acknowledged one. Every third is sent regardless, to learn what it has applied.
+func (n *Node) inTouch(p *peer) bool {
+	return n.host.Beats%restingBeats != 0 && len(n.questions) == 0 && n.host.Now < p.busyUntil
 }
 
 func (n *Node) broadcastHeartbeat() {

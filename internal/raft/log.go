@@ -7,10 +7,6 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// maxTailBytes is the most that one log keeps in memory for the sake of a slow
-// follower or a slow state machine.
-const maxTailBytes = 8 << 20
-
 // log knows the shape of the whole log, and holds its newest entries. Its slices
 // are shared with writes and messages in flight, so an element is never overwritten.
 type log struct {
@@ -85,6 +81,10 @@ func (l *log) append(entries ...backend.Entry) (reshaped bool) {
 			reshaped = true
 		}
 	}
+	if need := len(l.tail) + len(entries); need > cap(l.tail) {
+		// The tail slides along its array, so append's gentle growth would copy each entry many times.
+		l.tail = append(make([]backend.Entry, 0, 2*need), l.tail...)
+	}
 	l.tail = append(l.tail, entries...)
 	l.last += uint64(len(entries))
 	l.account(size)
@@ -131,15 +131,18 @@ func (l *log) replace(s backend.Snapshot, commit uint64) {
 	l.last, l.saved = s.Index, s.Index
 }
 
-// evict frees the synced entries that nobody is about to need, or all of them
-// if memory is short. They can be read back.
-func (l *log) evict(sent, applied uint64) {
+// evict frees the synced entries that nobody is about to need. If memory is short
+// it frees the rest too, to be read back, but for a leader's that are not applied:
+// their proposals hold the same bytes, and are bounded by themselves.
+func (l *log) evict(sent, applied uint64, leads bool) {
 	if len(l.tail) == 0 {
 		return
 	}
 	upTo := l.synced
-	if l.tailBytes <= maxTailBytes && l.host.cachedBytes <= l.host.CacheBytes {
+	if l.tailBytes <= l.host.CacheBytes/2 && l.host.cachedBytes <= l.host.CacheBytes {
 		upTo = min(upTo, sent, applied)
+	} else if leads {
+		upTo = min(upTo, applied)
 	}
 	l.dropTail(upTo)
 }

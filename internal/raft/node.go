@@ -183,20 +183,25 @@ func (n *Node) Restless() bool {
 }
 
 // Routine reports whether a message would only show that its sender is still
-// there. Step may then go without a Flush, which is most of an idle group's cost.
+// there, or has what is already committed. Step may then go without a Flush, which
+// is most of its cost.
 func (n *Node) Routine(m *Message) bool {
 	switch {
 	case m.Term != n.term:
 		return false
 	case m.Type == MsgHeartbeat:
 		return m.From == n.leader && m.Commit <= n.leaderCommit
-	case m.Type == MsgHeartbeatReply && n.role == leader && n.handover.to == 0:
-		p := n.peer(m.From)
-		return p != nil && p.mode == streaming && p.boot == m.Boot &&
-			p.standing == m.Standing && p.pinned == m.Pinned && p.readRound == m.Token
-	default:
+	case (m.Type != MsgHeartbeatReply && m.Type != MsgAppendReply) || n.role != leader || n.handover.to != 0:
 		return false
 	}
+	p := n.peer(m.From)
+	if p == nil || p.mode != streaming || p.boot != m.Boot || p.standing != m.Standing || p.pinned != m.Pinned {
+		return false
+	}
+	if m.Type == MsgAppendReply {
+		return !m.Reject && m.Index <= n.commit && p.next > n.log.last
+	}
+	return p.readRound == m.Token
 }
 
 // Calm reports whether a Tick has left nothing for Flush to do.
@@ -225,7 +230,7 @@ func (n *Node) Flush() {
 	}
 	n.checkRejoined()
 	n.pinPending()
-	n.log.evict(n.keepAfter(), n.applied)
+	n.log.evict(n.keepAfter(), n.applied, n.role == leader)
 }
 
 // Stop makes the node ignore all further input. A leader names a successor as it goes.
@@ -240,7 +245,7 @@ func (n *Node) Stop(reason error) {
 	}
 	n.becomeFollower(0)
 	n.failure = reason
-	n.log.evict(n.log.last, n.log.last)
+	n.log.evict(n.log.last, n.log.last, false)
 }
 
 // violated stops the node, and only it, because something that cannot happen has.

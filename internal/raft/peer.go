@@ -30,7 +30,8 @@ type peer struct {
 	// knownBoot is the boot that answered this term's pre-vote.
 	knownBoot uint64
 	heardAt   time.Duration
-	down      bool // its process is thought to be gone
+	busyUntil time.Duration // it needs no heartbeat before then
+	down      bool          // its process is thought to be gone
 
 	// Everything below was said by one boot, and is forgotten with it.
 	boot             uint64

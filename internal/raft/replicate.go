@@ -94,7 +94,7 @@ func (n *Node) onProgress(p *peer, index uint64) {
 	} else {
 		p.inFlightBytes = int(uint64(p.inFlightBytes) * (sent - index) / (sent - p.match))
 	}
-	p.match, p.waitingSince = index, n.host.Now
+	p.match, p.waitingSince, p.busyUntil = index, n.host.Now, n.host.Now+n.host.HeartbeatInterval()/2
 }
 
 // onRejection steps back to where the logs may agree, a term at a time.
@@ -157,11 +157,13 @@ func (n *Node) starved() *peer {
 	if n.role != leader {
 		return nil
 	}
-	inMemory := n.log.firstInMemory()
+	// The tail is what has been written since the peer fell behind. One that only
+	// trickled after a busy group would never catch up.
+	inMemory, window := n.log.firstInMemory(), min(max(LoadBytes, n.log.tailBytes), maxInFlightBytes)
 	for i := range n.peers {
 		p := &n.peers[i]
 		if n.log.base.Index < p.next && p.next < inMemory && p.mode == streaming &&
-			!p.loading && !p.parked && p.inFlightBytes < LoadBytes && !n.isSelf(p) && n.feeds(p) {
+			!p.loading && !p.parked && p.inFlightBytes < window && !n.isSelf(p) && n.feeds(p) {
 			return p
 		}
 	}

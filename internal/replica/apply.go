@@ -2,6 +2,7 @@ package replica
 
 import (
 	"io"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
@@ -10,11 +11,15 @@ import (
 // maxApplyBytes bounds one job, so that a hot group takes turns with the others.
 const maxApplyBytes = 1 << 20
 
+// maxPutOffBytes bounds what a follower has yet to apply by choice, which it must before it can lead.
+const maxPutOffBytes = 256 << 10
+
 // applier feeds the state machine. One job at a time has the machine, so it needs
 // no lock, and a slow one holds up no tick and no other group.
 type applier struct {
 	machine machine
-	busy    bool // a job has the machine, or is loading entries for it
+	busy    bool          // a job has the machine, or is loading entries for it
+	applyBy time.Duration // unless 0, how long committed entries are being put off
 	job     applyJob
 	loaded  []backend.Entry
 
@@ -48,7 +53,7 @@ func (r *replica) feedMachine() {
 		return
 	}
 	j := &r.job
-	if r.applied < r.node.Commit() {
+	if r.applied < r.node.Commit() && !r.putOffApplying() {
 		j.entries = r.nextEntries()
 	}
 	if r.busy {
@@ -68,6 +73,20 @@ func (r *replica) feedMachine() {
 		r.running++
 		r.shard.jobs = append(r.shard.jobs, j)
 	}
+}
+
+// putOffApplying reports whether committed entries should wait for more. Nobody
+// waits for a follower's state machine, as a rule, and each job costs as much as many entries.
+func (r *replica) putOffApplying() bool {
+	now := r.shard.host.Now
+	if r.applyBy == 0 {
+		r.applyBy = now + r.shard.host.HeartbeatInterval()/2
+	}
+	if now < r.applyBy && r.pendingBytes == 0 && len(r.tasks) == 0 && r.node.MayPutOff(maxPutOffBytes) {
+		return true
+	}
+	r.applyBy = 0
+	return false
 }
 
 // nextEntries returns committed entries to apply, or starts to load them.

@@ -7,6 +7,9 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
+// gatherBytes is about as much as it pays to gather for one message.
+const gatherBytes = 64 << 10
+
 // Proposal is a write on its way.
 type Proposal struct {
 	group backend.GroupID
@@ -108,15 +111,22 @@ func (r *replica) release(p *Proposal) {
 }
 
 func (r *replica) dispatchProposals() {
-	if len(r.held) > 0 && r.leader != 0 {
+	if len(r.held) > 0 && r.leader != 0 && !r.gathering() {
 		r.held = slices.DeleteFunc(r.held, r.dispatch)
 	}
+}
+
+// gathering reports whether a leader's new writes should wait for those ahead of them.
+// On a crowded disk they would wait anyway, and here they come to share their messages.
+func (r *replica) gathering() bool {
+	held := len(r.held)
+	return held < len(r.appended) && r.pendingBytes*held < gatherBytes*(held+len(r.appended)) && r.shard.crowded() && r.node.Leads()
 }
 
 // proposalsMayMove reports whether a held proposal became free after they were
 // dispatched: a handover was given up, or a leader answered its own question.
 func (r *replica) proposalsMayMove() bool {
-	return len(r.held) > 0 && r.accepting() &&
+	return len(r.held) > 0 && r.accepting() && !r.gathering() &&
 		slices.ContainsFunc(r.held, func(p *Proposal) bool { return p.barrier == 0 || r.passed(p.barrier) })
 }
 
@@ -231,3 +241,6 @@ func (r *replica) failProposals(err error, pick func(*Proposal) bool) {
 	}
 	r.held, r.appended, r.forwarded = sweep(r.held, false), sweep(r.appended, true), sweep(r.forwarded, true)
 }
+
+// PendingBytes returns how much is in flight in requests.
+func (s *Shard) PendingBytes() int { return s.pendingBytes }

@@ -100,7 +100,7 @@ func (r *replica) advance() {
 	r.startPull()
 	r.called = [gateCount]bool{}
 	r.setFull(r.full && !r.hasRoom())
-	r.calm = !r.full && r.pendingBytes == 0 && len(r.tasks) == 0 && r.pull == nil && len(r.served) == 0 && r.mayUseDisk()
+	r.calm = !r.full && r.applyBy == 0 && r.pendingBytes == 0 && len(r.tasks) == 0 && r.pull == nil && len(r.served) == 0 && r.mayUseDisk()
 	if !r.restless && (r.node.Restless() || len(r.tasks) > 0) {
 		r.restless = true
 		r.shard.restless = append(r.shard.restless, r)

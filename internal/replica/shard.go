@@ -132,7 +132,10 @@ func (s *Shard) Receive(m *raft.Message) {
 			return
 		}
 	}
-	if !r.node.Routine(m) {
+	if m.Type == raft.MsgHeartbeat && r.applyBy != 0 {
+		r.applyBy = s.host.Now // the leader may be asking how far it has applied
+		s.touch(r)
+	} else if !r.node.Routine(m) {
 		s.touch(r)
 	}
 	switch {

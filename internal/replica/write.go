@@ -18,6 +18,7 @@ type disk struct {
 	// The host reports a slow disk sooner than it acts on one, and for longer, so
 	// that leadership does not go round among hosts that are all slow.
 	slowUntil, stalledUntil time.Duration
+	crowdedUntil            time.Duration
 }
 
 // batch is one round's writes.
@@ -69,7 +70,9 @@ func (s *Shard) submit() {
 	write := b.write
 	b.write = store.Write{}
 	s.syncing = append(s.syncing, b)
-	s.unsyncedBytes += b.bytes
+	if s.unsyncedBytes += b.bytes; s.unsyncedBytes > s.config.MaxPendingBytes/128 {
+		s.crowdedUntil = s.host.Now + s.host.HeartbeatInterval()/4
+	}
 	write.Done = s.written
 	s.store.Submit(write)
 }
@@ -103,6 +106,9 @@ func (s *Shard) synced() {
 
 // diskBehind reports whether the store has as much waiting as the shard allows it.
 func (s *Shard) diskBehind() bool { return s.unsyncedBytes > 2*s.config.MaxPendingBytes }
+
+// crowded reports whether writes have lately had to queue for the disk.
+func (s *Shard) crowded() bool { return s.host.Now < s.crowdedUntil }
 
 func (s *Shard) noteDiskWait(wait time.Duration) {
 	timeout := s.host.ElectionTimeout
