@@ -13,11 +13,6 @@ const (
 	sharedLogBytes = 1 << 30
 	// maxInboxMessages is where connections stop being read until the loop catches up.
 	maxInboxMessages = 1 << 14
-
-	// With more than crowdBytes in flight, a write is in for a wait in any case. Writes
-	// then gather, for up to gatherTime, so that more of them share each message and wake-up.
-	crowdBytes = 256 << 10
-	gatherTime = time.Millisecond
 )
 
 // loop is the goroutine that owns one shard, and that shard's world.
@@ -35,8 +30,6 @@ type loop struct {
 	inbox   inbox
 	asleep  bool
 	closed  bool
-	// gatherBytes is how much in requests it takes to be worth a round.
-	gatherBytes int
 }
 
 // inbox is what has arrived since the last round.
@@ -78,14 +71,14 @@ func (l *loop) run() {
 	defer alarm.Stop()
 	var round inbox
 	var alarmAt time.Duration
-	for gatherBytes := 0; ; {
-		if !l.swap(&round, gatherBytes) {
+	for {
+		if !l.swap(&round) {
 			select {
 			case <-l.wake:
 			case <-alarm.C:
 				alarmAt = -1
 			}
-			l.swap(&round, 0)
+			l.swap(&round)
 		}
 		now := time.Since(start)
 		l.shard.Advance(now)
@@ -94,12 +87,7 @@ func (l *loop) run() {
 			l.shard.Stop()
 			return
 		}
-		at := l.shard.Flush()
-		if gatherBytes = 0; l.shard.PendingBytes() > crowdBytes {
-			gatherBytes = l.shard.PendingBytes() / 8
-			at = min(at, now.Truncate(gatherTime)+gatherTime)
-		}
-		if at != alarmAt {
+		if at := l.shard.Flush(); at != alarmAt {
 			alarmAt = at
 			alarm.Reset(at - time.Since(start))
 		}
@@ -107,22 +95,15 @@ func (l *loop) run() {
 	}
 }
 
-// swap exchanges an empty inbox for the full one, if that is worth a round. If not, the loop counts as asleep.
-func (l *loop) swap(empty *inbox, gatherBytes int) (swapped bool) {
+// swap exchanges an empty inbox for the full one. If that is empty too, the loop counts as asleep.
+func (l *loop) swap(empty *inbox) (more bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.gatherBytes = gatherBytes
-	if l.asleep = !l.worthARound(); l.asleep {
-		return false
-	}
 	*empty, l.inbox = l.inbox, *empty
 	l.emptied.Broadcast()
-	return true
-}
-
-func (l *loop) worthARound() bool {
-	in := &l.inbox
-	return l.closed || in.requestBytes > l.gatherBytes || len(in.messages)+len(in.finished)+len(in.calls)+len(in.reads) > 0
+	more = !empty.empty() || l.closed
+	l.asleep = !more
+	return more
 }
 
 func (l *loop) finishedClosing() bool {
@@ -165,12 +146,12 @@ func emptied[T any](s []T) []T {
 	return s[:0]
 }
 
-// unlock releases the inbox, and wakes the loop if it sleeps and should not.
+// unlock releases the inbox, and wakes the loop if it sleeps.
 func (l *loop) unlock() {
-	wake := l.asleep && l.worthARound()
-	l.asleep = l.asleep && !wake
+	asleep := l.asleep
+	l.asleep = false
 	l.mu.Unlock()
-	if wake {
+	if asleep {
 		select {
 		case l.wake <- struct{}{}:
 		default:

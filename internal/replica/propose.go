@@ -241,6 +241,3 @@ func (r *replica) failProposals(err error, pick func(*Proposal) bool) {
 	}
 	r.held, r.appended, r.forwarded = sweep(r.held, false), sweep(r.appended, true), sweep(r.forwarded, true)
 }
-
-// PendingBytes returns how much is in flight in requests.
-func (s *Shard) PendingBytes() int { return s.pendingBytes }
