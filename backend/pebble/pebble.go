@@ -61,8 +61,9 @@ type instance struct {
 	gate      sync.RWMutex
 	workers   sync.WaitGroup
 	closeOnce sync.Once
-	// syncing guards folder, since the Sync in Close may overlap with a caller's.
-	syncing sync.Mutex
+	// writing guards folder and writer, since the Sync in Close may overlap with a caller's calls.
+	writing sync.Mutex
+	writer  writer
 
 	// mu is held across each commit, so that the fields below always agree with
 	// what a new iterator sees. It is not held across a sync or a read.
@@ -73,8 +74,6 @@ type instance struct {
 	garbage map[backend.GroupID]struct{}
 	// erasures counts erased groups, whose indexes may be used again.
 	erasures uint64
-	batch    *pebble.Batch
-	scratch  []byte
 }
 
 func open(o backend.Options, s settings) (_ *instance, err error) {
@@ -89,6 +88,7 @@ func open(o backend.Options, s settings) (_ *instance, err error) {
 		roster: roster.Roster{}, garbage: map[backend.GroupID]struct{}{},
 	}
 	b.sweeper.slackBytes = uint64(cmp.Or(s.slackBytes, 4*s.memtableBytes()))
+	b.writer.keptBytes = int(s.memtableBytes() / 2)
 	b.sweeper.wanted = make(chan struct{}, 1)
 	b.files = &files{dir: filepath.Join(o.Dir, "db"), fs: o.FS, bulk: o.Bulk, fuse: b.fuse, scheduler: b.scheduler}
 	if b.folder, err = stamp.Claim(o); err != nil {

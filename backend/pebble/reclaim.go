@@ -47,10 +47,11 @@ func (b *instance) Reclaim() (more bool, err error) {
 		if more = len(b.garbage) > 0; len(kept) == 0 {
 			return nil
 		}
+		batch := b.db.NewBatch()
 		for _, r := range kept {
-			b.dropRuns(run{group: r.group}, r)
+			dropRuns(batch, run{group: r.group}, r)
 		}
-		return b.commit(b.head.sequence)
+		return b.commit(batch, b.head.sequence, pebble.NoSync)
 	})
 	if err == nil && !more {
 		b.mu.Lock()

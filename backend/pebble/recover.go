@@ -90,7 +90,6 @@ func (b *instance) load() error {
 		return err
 	}
 	b.sweeper.sweptBytes.Store(treeBytes(b.db.Metrics()))
-	b.batch = b.db.NewBatch(pebble.WithMaxRetainedSizeBytes(4 << 20))
 	it, err := b.db.NewIter(nil)
 	if err != nil {
 		return err

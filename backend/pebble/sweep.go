@@ -106,8 +106,9 @@ func (b *instance) compactRuns(ctx context.Context) error {
 func (b *instance) touchGroups() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	batch := b.db.NewBatch()
 	for group := range b.roster {
-		b.dropRuns(run{group: group}, run{group: group, first: 1})
+		dropRuns(batch, run{group: group}, run{group: group, first: 1})
 	}
-	return b.commit(b.head.sequence)
+	return b.commit(batch, b.head.sequence, pebble.NoSync)
 }

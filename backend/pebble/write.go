@@ -9,6 +9,21 @@ import (
 	"github.com/afloat-raft/afloat/backend/internal/stamp"
 )
 
+// writer is what Apply and Sync keep between calls.
+//
+// A store's authority syncs every batch. For such a caller Apply starts the sync
+// itself, so that the disk works while the memtable is filled, and Sync only waits.
+// A caller that applies several batches for each sync, as a mirror may, gets none early.
+type writer struct {
+	stager
+	// applies counts the batches since the last Sync. eager means that it covered just one.
+	applies int
+	eager   bool
+	// inFlight, unless 0, is the number of the commit whose sync Apply has started.
+	// Pebble holds on to the batch until that has been waited for.
+	inFlight uint64
+}
+
 // write is use for changes: any error is the instance's last.
 func (b *instance) write(f func() error) error {
 	if b.options.ReadOnly {
@@ -24,88 +39,128 @@ func (b *instance) write(f func() error) error {
 
 func (b *instance) Apply(batch backend.Batch) error {
 	b.scheduler.awaitRoom(b.fuse.Done())
+	b.writing.Lock()
+	defer b.writing.Unlock()
 	return b.write(func() error {
+		if err := b.awaitSync(); err != nil {
+			return err
+		}
+		w := &b.writer
+		w.applies++
+		early := w.eager && w.applies == 1
+		updates := w.begin(b.db, batch.Updates)
+
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		for i := range batch.Updates {
-			if err := b.stage(&batch.Updates[i]); err != nil {
+		for _, u := range updates {
+			if err := b.stage(u.Update); err != nil {
 				b.fuse.blow(err) // before the lock goes, since the roster is now wrong
 				return err
 			}
 		}
-		return b.commit(batch.Sequence)
+		w.end()
+		if !early {
+			return b.commit(w.batch, batch.Sequence, pebble.NoSync)
+		}
+		_ = w.batch.LogData(b.witness(), nil)
+		err := b.commit(w.batch, batch.Sequence, pebble.Sync)
+		w.inFlight = b.head.commits
+		return err
 	})
 }
 
-// stage adds an update to the batch. A batch without an index returns no errors.
+// stage adds an update to the writer's batch. A batch without an index returns no errors.
 func (b *instance) stage(u *backend.Update) error {
 	effect, err := b.roster.Apply(u)
 	if err != nil {
 		return err
 	}
+	w := &b.writer
 	b.sweeper.liveEntries += uint64(len(u.Entries)) - effect.Dropped
 	b.sweeper.droppedEntries += effect.Dropped
 	if effect.Erased {
-		_ = b.batch.Delete(stateKey(u.Group), nil)
-		b.dropRuns(run{group: u.Group}, endOfRuns(u.Group))
+		w.endRun()
+		_ = w.batch.Delete(stateKey(u.Group), nil)
+		dropRuns(w.batch, run{group: u.Group}, endOfRuns(u.Group))
 		delete(b.garbage, u.Group)
 		b.erasures++
 	}
 	if effect.Cut != 0 {
+		w.endRun()
 		cut := run{group: u.Group, first: effect.Cut}
-		b.dropRuns(cut, endOfRuns(u.Group))
-		_ = b.batch.Set(cut.key(), nil, nil)
+		dropRuns(w.batch, cut, endOfRuns(u.Group))
+		_ = w.batch.Set(cut.key(), nil, nil)
 	}
 	if u.State != nil {
-		b.scratch = backend.AppendState(b.scratch[:0], u.State)
-		_ = b.batch.Set(stateKey(u.Group), b.scratch, nil)
+		w.setState(u.Group, u.State)
 	}
 	if effect.Compacted {
 		b.garbage[u.Group] = struct{}{}
 	}
-	for entries := u.Entries; len(entries) > 0; {
-		r := run{group: u.Group, first: entries[0].Index}
-		b.scratch = b.scratch[:0]
-		for size := 0; size < runBytes && len(entries) > 0; entries = entries[1:] {
-			b.scratch = backend.AppendEntry(b.scratch, &entries[0])
-			size += entries[0].Size()
-			r.count++
-		}
-		var key [runKeyBytes]byte
-		_ = b.batch.Set(r.appendKey(key[:0]), b.scratch, nil)
-	}
+	w.append(u.Group, u.Entries)
 	return nil
 }
 
-func (b *instance) dropRuns(from, before run) { _ = b.batch.DeleteRange(from.key(), before.key(), nil) }
+func dropRuns(batch *pebble.Batch, from, before run) {
+	_ = batch.DeleteRange(from.key(), before.key(), nil)
+}
 
-// commit makes the staged batch visible. The caller holds mu.
-func (b *instance) commit(sequence uint64) error {
+// commit makes a batch visible, and never waits for its sync. The caller holds mu.
+func (b *instance) commit(batch *pebble.Batch, sequence uint64, options *pebble.WriteOptions) error {
 	next := head{tally: 1, commits: b.head.commits + 1, sequence: sequence}
-	_ = b.batch.Merge(headKey, next.append(b.scratch[:0]), nil)
-	b.scheduler.applied.Add(int64(b.batch.Len()))
-	if err := b.batch.Commit(pebble.NoSync); err != nil {
+	_ = batch.Merge(headKey, next.append(make([]byte, 0, 32)), nil)
+	b.scheduler.applied.Add(int64(batch.Len()))
+	apply := b.db.Apply
+	if options.Sync {
+		apply = b.db.ApplyNoSyncWait
+	}
+	if err := apply(batch, options); err != nil {
 		return err
 	}
 	b.head = next
-	b.batch.Reset()
+	return nil
+}
+
+// witness goes into the log with each sync, and bears witness to the one before:
+// see lastWitness. It has the stamp twice, as a block of the log may split one.
+func (b *instance) witness() []byte {
+	once := stamp.Append(make([]byte, 0, 2*stamp.Bytes), b.options.Instance, b.folder.Synced())
+	return append(once, once...)
+}
+
+// awaitSync waits for the sync that Apply started, if there is one.
+func (b *instance) awaitSync() error {
+	commits := b.writer.inFlight
+	if commits == 0 {
+		return nil
+	}
+	b.writer.inFlight = 0
+	if err := b.writer.batch.SyncWait(); err != nil {
+		return err
+	}
+	b.fuse.change(func() error { return b.folder.Raise(commits) })
 	return nil
 }
 
 func (b *instance) Sync() error {
-	b.syncing.Lock()
-	defer b.syncing.Unlock()
+	b.writing.Lock()
+	defer b.writing.Unlock()
 	return b.write(func() error {
+		w := &b.writer
+		if w.applies > 0 {
+			w.eager, w.applies = w.applies == 1, 0
+		}
+		// Any later commit is one of Reclaim's or a sweep's, which a crash may undo.
+		if w.inFlight != 0 {
+			return b.awaitSync()
+		}
 		b.mu.RLock()
 		commits := b.head.commits
 		b.mu.RUnlock()
 		if commits == b.folder.Synced() {
 			return nil
 		}
-		// The record that forces the sync bears witness to the one before it: see
-		// lastWitness. It is written twice, as a block of the log may split one.
-		witness := stamp.Append(make([]byte, 0, 2*stamp.Bytes), b.options.Instance, b.folder.Synced())
-		if err := b.db.LogData(append(witness, witness...), pebble.Sync); err != nil {
+		if err := b.db.LogData(b.witness(), pebble.Sync); err != nil {
 			return err
 		}
 		b.fuse.change(func() error { return b.folder.Raise(commits) })
