@@ -1,6 +1,7 @@
 package pebble
 
 import (
+	"bufio"
 	"io"
 	"io/fs"
 	"path/filepath"
@@ -16,6 +17,8 @@ const (
 	logStepBytes = 64 << 10
 	// Work that is at leisure rests after so many bytes, which makes about 16 MiB a second.
 	trickleBytes, trickleRest = 256 << 10, 15 * time.Millisecond
+	// syncBytes is how much of a table or value file a sync of the log may have to wait for.
+	syncBytes = 1 << 20
 )
 
 var zeroPage [4 << 10]byte
@@ -27,7 +30,10 @@ type file struct {
 	log   bool
 	// compacted means that a compaction is writing the file, and flushed that a flush is.
 	compacted, flushed bool
-	restedAt           int64 // the offset at which it last made way for the log
+	syncedAt           int64 // the offset at which it last made way for the log
+	// gathered holds back what those two write. Pebble hands it over a few KiB at
+	// a time and out of step with pages, which the kernel is slow to take.
+	gathered *bufio.Writer
 	// direct is nil if the file was never really made. paced is a second
 	// handle, opened when it is first needed.
 	direct, paced disk.File
@@ -52,10 +58,14 @@ func (f *file) change(do func(disk.File) error) {
 
 func (f *file) Write(p []byte) (int, error) {
 	f.offset += int64(len(p))
-	n, err := f.WriteAt(p, f.offset-int64(len(p)))
-	if f.offset-f.restedAt >= trickleBytes {
-		f.makeWay()
+	if f.gathered != nil {
+		n, err := f.gathered.Write(p)
+		if f.offset-f.syncedAt >= trickleBytes {
+			f.makeWay()
+		}
+		return n, err
 	}
+	n, err := f.WriteAt(p, f.offset-int64(len(p)))
 	if f.log && f.offset > f.size {
 		if f.size = f.offset; len(p) < len(zeroPage) {
 			f.growAhead()
@@ -64,12 +74,19 @@ func (f *file) Write(p []byte) (int, error) {
 	return n, err
 }
 
-// makeWay slows work that a write may come to wait for. That must not go through
-// the budget, whose waits have no bound, so it rests for a fixed moment instead.
+// makeWay keeps a flush or a compaction out of the log's way, by syncing it in
+// small pieces. One that a write may come to wait for must not go through the
+// budget, whose waits have no bound, so it rests for a fixed moment instead. And
+// a flush that is behind does neither: writes are about to stop for it.
 func (f *file) makeWay() {
-	f.restedAt = f.offset
-	if s := f.files.scheduler; (f.flushed || f.compacted && s.urgent()) && s.atLeisure(f.flushed) {
-		_ = f.Sync() // an error blows the fuse
+	s := f.files.scheduler
+	rest := (f.flushed || s.urgent()) && s.atLeisure(f.flushed)
+	if !rest && (f.offset-f.syncedAt < syncBytes || f.flushed && s.flushIsBehind()) {
+		return
+	}
+	f.syncedAt = f.offset
+	_ = f.Sync() // an error blows the fuse
+	if rest {
 		time.Sleep(trickleRest)
 	}
 }
@@ -93,6 +110,9 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 }
 
 func (f *file) Sync() error {
+	if f.gathered != nil {
+		_ = f.gathered.Flush() // an error blows the fuse
+	}
 	f.change(disk.File.Sync)
 	return nil
 }

@@ -1,6 +1,7 @@
 package pebble
 
 import (
+	"bufio"
 	"errors"
 	"io"
 	"io/fs"
@@ -58,6 +59,9 @@ func (fsys *files) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	fsys.orderMarker(name)
 	f := &file{name: name, log: filepath.Ext(name) == ".log"}
 	f.compacted, f.flushed = category == "pebble-compaction", category == "pebble-memtable-flush"
+	if f.compacted || f.flushed {
+		f.gathered = bufio.NewWriterSize(io.NewOffsetWriter(f, 0), trickleBytes)
+	}
 	fsys.fuse.change(func() (err error) {
 		f.direct, err = fsys.fs.Create(name)
 		return err

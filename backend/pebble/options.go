@@ -46,10 +46,10 @@ func (b *instance) engineOptions(s settings) *pebble.Options {
 		MaxOpenFiles:                512,
 		MaxManifestFileSize:         8 << 20,
 
-		BytesPerSync:               1 << 20,
+		BytesPerSync:               math.MaxInt32, // see file.makeWay
 		FlushSplitBytes:            4 * memtableBytes,
 		LBaseMaxBytes:              16 * memtableBytes,
-		L0CompactionThreshold:      4,
+		L0CompactionThreshold:      10,            // five sublevels: each time, the level below is written again whole
 		L0StopWritesThreshold:      math.MaxInt32, // see scheduler
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
 	}

@@ -33,12 +33,15 @@ type scheduler struct {
 	// began, and at level0From when the running compactions of level 0 did.
 	applied, flushFrom, level0From atomic.Int64
 	// graceBytes may be applied meanwhile before such work must hurry.
-	graceBytes int64
-	opened     atomic.Bool
+	graceBytes, memtableBytes int64
+	opened                    atomic.Bool
 }
 
 func newScheduler(memtableBytes int64) *scheduler {
-	return &scheduler{graceBytes: memtableBytes / 4, stale: make(chan struct{}, 1), measured: make(chan struct{}, 1)}
+	return &scheduler{
+		graceBytes: memtableBytes / 4, memtableBytes: memtableBytes,
+		stale: make(chan struct{}, 1), measured: make(chan struct{}, 1),
+	}
 }
 
 func signal(c chan struct{}) {
@@ -72,6 +75,12 @@ func (s *scheduler) atLeisure(flush bool) bool {
 		from = &s.flushFrom
 	}
 	return s.opened.Load() && s.depth.Load() < urgentDepth && s.applied.Load()-from.Load() <= s.graceBytes
+}
+
+// flushIsBehind reports whether a whole memtable has been written since the
+// latest flush that started on time.
+func (s *scheduler) flushIsBehind() bool {
+	return s.applied.Load()-s.flushFrom.Load() >= s.memtableBytes
 }
 
 // awaitRoom returns once another write may be made, or stop is closed.

@@ -96,3 +96,21 @@ func FuzzEncodedBytes(f *testing.F) {
 		}
 	})
 }
+
+func TestAFlushIsSyncedInPiecesUnlessItIsBehind(t *testing.T) {
+	const memtableBytes = 16 << 20
+	for applied, want := range map[int64]int{0: 2 * syncBytes / trickleBytes, memtableBytes / 2: 2, memtableBytes: 0} {
+		sim, syncs := disk.NewSim(1), 0
+		onSync(sim, valuesSuffix, func() error { syncs++; return nil })
+		fsys := &files{dir: "/", fs: sim, bulk: sim, fuse: newFuse(), scheduler: newScheduler(memtableBytes)}
+		fsys.scheduler.opened.Store(true)
+		fsys.scheduler.applied.Store(applied)
+		f := must(fsys.Create("/1"+valuesSuffix, "pebble-memtable-flush"))
+		for range 2 * syncBytes / len(zeroPage) {
+			must(f.Write(zeroPage[:]))
+		}
+		if check(t, f.Close(), fsys.fuse.err()); syncs != want {
+			t.Errorf("with %d MiB applied meanwhile, it was synced %d times", applied>>20, syncs)
+		}
+	}
+}
