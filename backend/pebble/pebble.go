@@ -166,11 +166,17 @@ func (b *instance) watch() {
 func (b *instance) closeEngine() {
 	b.gate.Lock()
 	defer b.gate.Unlock()
+	defer b.files.closeAll()
+	defer func() {
+		if r := recover(); r != nil {
+			b.fuse.panicked.Store(true)
+			b.options.Logger.Error("pebble panicked while closing, and was abandoned", "panic", r)
+		}
+	}()
 	// After a panic Pebble may hold its own locks, so it is abandoned instead.
 	if b.db != nil && !b.fuse.panicked.Load() {
 		_ = b.db.Close() // it no longer reaches the disk
 	}
-	b.files.closeAll()
 }
 
 // Close syncs if it can, and then stops as a kill would, which spares it the
