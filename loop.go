@@ -25,17 +25,10 @@ type loop struct {
 	wake     chan struct{}
 	ended    chan struct{}
 
-	// These, like the shard, belong to whoever set asleep to false.
-	start   time.Time
-	alarm   *time.Timer
-	alarmAt time.Duration
-	taken   inbox
-
 	mu      sync.Mutex
 	emptied sync.Cond
 	inbox   inbox
 	asleep  bool
-	due     bool // the alarm has rung
 	closed  bool
 }
 
@@ -74,68 +67,50 @@ func newLoop(h *Host) *loop {
 func (l *loop) run() {
 	defer close(l.ended)
 	l.workers.start(l.finish)
-	l.start, l.alarm = time.Now(), time.NewTimer(0)
-	defer l.alarm.Stop()
+	start, alarm := time.Now(), time.NewTimer(0)
+	defer alarm.Stop()
+	var round inbox
+	var alarmAt time.Duration
 	for {
-		l.mu.Lock()
-		if l.closed && l.inbox.empty() {
-			l.mu.Unlock()
+		if !l.swap(&round) {
+			select {
+			case <-l.wake:
+			case <-alarm.C:
+				alarmAt = -1
+			}
+			l.swap(&round)
+		}
+		now := time.Since(start)
+		l.shard.Advance(now)
+		round.handTo(l.shard)
+		if l.finishedClosing() {
 			l.shard.Stop()
 			return
 		}
-		if l.inbox.empty() && !l.due {
-			l.asleep = true
-			l.mu.Unlock()
-			l.sleep()
-		} else {
-			l.round()
+		if at := l.shard.Flush(); at != alarmAt {
+			alarmAt = at
+			alarm.Reset(at - time.Since(start))
 		}
+		l.workers.rescue(now)
 	}
 }
 
-// sleep returns once the shard is this goroutine's again.
-func (l *loop) sleep() {
-	for {
-		select {
-		case <-l.wake:
-			return
-		case <-l.alarm.C:
-			l.mu.Lock()
-			l.due = true
-			l.unlock()
-		}
-	}
-}
-
-// round takes the inbox, releases its lock, and has the shard do all that it can.
-func (l *loop) round() {
-	l.taken, l.inbox = l.inbox, l.taken
-	if l.due {
-		l.due, l.alarmAt = false, -1
-	}
+// swap exchanges an empty inbox for the full one. If that is empty too, the loop counts as asleep.
+func (l *loop) swap(empty *inbox) (more bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	*empty, l.inbox = l.inbox, *empty
 	l.emptied.Broadcast()
-	l.mu.Unlock()
-
-	now := time.Since(l.start)
-	l.shard.Advance(now)
-	l.taken.handTo(l.shard)
-	if at := l.shard.Flush(); at != l.alarmAt {
-		l.alarmAt = at
-		l.alarm.Reset(at - time.Since(l.start))
-	}
-	l.workers.rescue(now)
+	more = !empty.empty() || l.closed
+	l.asleep = !more
+	return more
 }
 
-// standIn releases the inbox like unlock. But if the loop sleeps, the caller does
-// one round in its place, since waking a goroutine costs more than a light round.
-func (l *loop) standIn() {
-	if l.asleep && !l.closed && !l.shard.Crowded() {
-		l.asleep = false
-		l.round()
-		l.mu.Lock()
-		l.asleep = true
-	}
-	l.unlock()
+func (l *loop) finishedClosing() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.asleep = false
+	return l.closed && l.inbox.empty()
 }
 
 func (in *inbox) empty() bool {
@@ -173,11 +148,14 @@ func emptied[T any](s []T) []T {
 
 // unlock releases the inbox, and wakes the loop if it sleeps.
 func (l *loop) unlock() {
-	wake := l.asleep && (l.due || l.closed || !l.inbox.empty())
-	l.asleep = l.asleep && !wake
+	asleep := l.asleep
+	l.asleep = false
 	l.mu.Unlock()
-	if wake {
-		l.wake <- struct{}{}
+	if asleep {
+		select {
+		case l.wake <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -190,7 +168,7 @@ func (l *loop) deliver(messages []raft.Message) {
 		}
 	}
 	l.mu.Lock()
-	defer l.standIn()
+	defer l.unlock()
 	for !l.closed && (len(l.inbox.messages) > maxInboxMessages || l.inbox.messageBytes > l.maxBytes) {
 		l.emptied.Wait()
 	}
@@ -270,13 +248,7 @@ func (l *loop) wait() {
 func (l *loop) Send(to HostID, messages []raft.Message) { l.host.transport.Send(to, messages) }
 
 // Post implements replica.Env.
-func (l *loop) Post(f func()) {
-	l.mu.Lock()
-	defer l.standIn()
-	if !l.closed {
-		l.inbox.calls = append(l.inbox.calls, f)
-	}
-}
+func (l *loop) Post(f func()) { l.post(f) }
 
 // Apply implements replica.Env.
 func (l *loop) Apply(jobs []replica.Job) { l.workers.add(jobs) }

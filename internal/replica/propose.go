@@ -120,7 +120,7 @@ func (r *replica) dispatchProposals() {
 // On a crowded disk they would wait anyway, and here they come to share their messages.
 func (r *replica) gathering() bool {
 	held := len(r.held)
-	return held < len(r.appended) && r.pendingBytes*held < gatherBytes*(held+len(r.appended)) && r.shard.Crowded() && r.node.Leads()
+	return held < len(r.appended) && r.pendingBytes*held < gatherBytes*(held+len(r.appended)) && r.shard.crowded() && r.node.Leads()
 }
 
 // proposalsMayMove reports whether a held proposal became free after they were

@@ -19,8 +19,6 @@ type disk struct {
 	// that leadership does not go round among hosts that are all slow.
 	slowUntil, stalledUntil time.Duration
 	crowdedUntil            time.Duration
-	// replayingUntil is a little after a state machine was last fed from the stored log.
-	replayingUntil time.Duration
 }
 
 // batch is one round's writes.
@@ -109,8 +107,8 @@ func (s *Shard) synced() {
 // diskBehind reports whether the store has as much waiting as the shard allows it.
 func (s *Shard) diskBehind() bool { return s.unsyncedBytes > 2*s.config.MaxPendingBytes }
 
-// Crowded reports whether writes have lately had to queue for the disk.
-func (s *Shard) Crowded() bool { return s.host.Now < s.crowdedUntil }
+// crowded reports whether writes have lately had to queue for the disk.
+func (s *Shard) crowded() bool { return s.host.Now < s.crowdedUntil }
 
 func (s *Shard) noteDiskWait(wait time.Duration) {
 	timeout := s.host.ElectionTimeout
@@ -123,7 +121,7 @@ func (s *Shard) noteDiskWait(wait time.Duration) {
 }
 
 // judgeFitness decides whether this host is a good place for a leader. One that
-// is only catching up, from snapshots or its own log, keeps the leaderships that it has.
+// is only pulling or restoring snapshots keeps the leaderships that it has.
 func (s *Shard) judgeFitness() {
 	h := &s.host
 	if len(s.syncing) > 0 {
@@ -135,7 +133,7 @@ func (s *Shard) judgeFitness() {
 		h.Fitness = raft.Draining
 	case h.Now < s.slowUntil:
 		h.Fitness = raft.Stalled
-	case copying || s.gates[gatePull].busy() || s.gates[gateRestore].busy() || h.Now < s.replayingUntil:
+	case copying || s.gates[gatePull].busy() || s.gates[gateRestore].busy():
 		h.Fitness = raft.Copying
 	default:
 		h.Fitness = raft.Fit
