@@ -60,7 +60,7 @@ type Fitness uint8
 // The degrees of fitness.
 const (
 	Fit      Fitness = iota
-	Copying          // it is moving much data: a migration, or snapshots
+	Copying          // it is moving much data: a migration, or catching up
 	Stalled          // its disk is, or lately was, very slow
 	Draining         // it is about to stop
 )
