@@ -1,5 +1,5 @@
 #!/bin/bash
-# The main job in stages, the same for any size of fleet: 3 GB and 250 client writes a second for each
+# The main job in stages, the same for any size of fleet: 2.5 GB and 250 client writes a second for each
 # host, given one load generator for every 30 hosts. It takes the variables that host.sh does.
 # Run the stages in this order, each on the machines that it names:
 #   start ID     each host's; and again whenever that machine has lost power
@@ -15,8 +15,8 @@ set -eu
 [ $# -ge 1 ] || { echo "usage: $0 STAGE" >&2; exit 2; }
 cd "$(dirname "$0")"
 
-# With its mirror, such a store fills an 8 GiB disk to four fifths. The floor bounds a wave at about two minutes.
-export HOST_FLAGS="--keep-log 34MiB --pacing-floor 48MiB"
+# With the default floor, a host on one busy core took 193 s. This one all but fills a disk of 100 MiB/s.
+export HOST_FLAGS="--keep-log 30MiB --pacing-floor 48MiB"
 
 case $1 in
 start)
@@ -30,10 +30,10 @@ watch)
 	./drive.sh healthy
 	;;
 fill) # Values that are overwritten stay in the log, so each host stores more than its memory holds.
-	./load.sh ballast first 3300 --name "$2"
+	./load.sh ballast first 2900 --name "$2"
 	./load.sh await first
 	./load.sh stop first
-	./load.sh ballast ballast 7900 --name "$2"
+	./load.sh ballast ballast 6900 --name "$2"
 	./load.sh await ballast
 	;;
 traffic)
