@@ -19,6 +19,8 @@ type disk struct {
 	// that leadership does not go round among hosts that are all slow.
 	slowUntil, stalledUntil time.Duration
 	crowdedUntil            time.Duration
+	// replayingUntil is a little after a state machine was last fed from the stored log.
+	replayingUntil time.Duration
 }
 
 // batch is one round's writes.
@@ -121,7 +123,7 @@ func (s *Shard) noteDiskWait(wait time.Duration) {
 }
 
 // judgeFitness decides whether this host is a good place for a leader. One that
-// is only pulling or restoring snapshots keeps the leaderships that it has.
+// is only catching up, from snapshots or its own log, keeps the leaderships that it has.
 func (s *Shard) judgeFitness() {
 	h := &s.host
 	if len(s.syncing) > 0 {
@@ -133,7 +135,7 @@ func (s *Shard) judgeFitness() {
 		h.Fitness = raft.Draining
 	case h.Now < s.slowUntil:
 		h.Fitness = raft.Stalled
-	case copying || s.gates[gatePull].busy() || s.gates[gateRestore].busy():
+	case copying || s.gates[gatePull].busy() || s.gates[gateRestore].busy() || h.Now < s.replayingUntil:
 		h.Fitness = raft.Copying
 	default:
 		h.Fitness = raft.Fit
