@@ -39,8 +39,8 @@ func (e *inline) Apply(jobs []Job) {
 	}
 }
 
-func (e *inline) round(s *Shard) {
-	s.Advance(s.clock + 20*time.Millisecond)
+func (e *inline) round(s *Shard, elapsed time.Duration) {
+	s.Advance(s.clock + elapsed)
 	posted := e.posted
 	e.posted = nil
 	for _, f := range posted {
@@ -73,7 +73,7 @@ func FuzzNoMessageMakesAShardPanic(f *testing.F) {
 			t.Fatal(err)
 		}
 		for range 200 {
-			env.round(s)
+			env.round(s, 20*time.Millisecond)
 			m := nonsense(random, data)
 			s.Receive(&m)
 		}

@@ -55,8 +55,8 @@ func TestASnapshotCanBePulledThoughItWasReplacedSinceTheOffer(t *testing.T) {
 		for range 10 {
 			p, _ := NewProposal(1, Request{Command: make([]byte, 1000)}, func(Result, error) {})
 			leader.shard.Propose(p)
-			leader.round(leader.shard)
-			learner.round(learner.shard)
+			leader.round(leader.shard, 20*time.Millisecond)
+			learner.round(learner.shard, 20*time.Millisecond)
 		}
 		for i := range toLearner {
 			learner.shard.Receive(&toLearner[i])
