@@ -18,6 +18,7 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/fleet/console"
 	"github.com/afloat-raft/afloat/fleet/metrics"
+	"github.com/afloat-raft/afloat/internal/keeper"
 	"github.com/afloat-raft/afloat/internal/local"
 	"github.com/afloat-raft/afloat/kv"
 )
@@ -30,6 +31,7 @@ func serve(ctx context.Context, s hostSettings) error {
 	if err := s.resolve(); err != nil {
 		return err
 	}
+	defer keeper.Start()()
 	defer outlastSignals()()
 	// Two stages of stopping: ctx ends the serving, and patience ends the drain.
 	patience, hurry := signal.NotifyContext(context.WithoutCancel(ctx), local.StopAtOnce)
