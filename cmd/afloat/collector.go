@@ -10,11 +10,13 @@ import (
 
 // Go lets a heap double between collections. That is too little for a small host,
 // which then collects all the time, and too much for a large one, whose heap is
-// nearly all stored values. We allow a fixed amount of garbage or a quarter of the
-// heap, whichever is more, so 2.4 GB of values stay within a 4 GiB machine.
+// nearly all stored values. What a collection costs depends on the pointers that it
+// follows, hardly on the bytes between them. So we allow garbage in proportion to the
+// pointers, but at least a fixed amount, and beyond that a quarter of the heap at most.
+// 2.4 GB of values stay within a 4 GiB machine, and 5 GB of large ones need 100 MB more.
 const (
-	garbageBytes               = 64 << 20
-	minGCPercent, maxGCPercent = 25, 800
+	garbageBytes, garbagePerScannedByte = 64 << 20, 8
+	minGCPercent, maxGCPercent          = 2, 800
 )
 
 // tuneCollector follows the heap's size until ctx ends. Setting GOGC turns it off.
@@ -24,11 +26,14 @@ func tuneCollector(ctx context.Context) {
 	}
 	tick := time.NewTicker(250 * time.Millisecond)
 	defer tick.Stop()
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	var live, scanned uint64
 	for current := 0; ; {
-		metrics.Read(live)
+		if metrics.Read(heap); heap[0].Value.Uint64() != live { // later in a cycle, the second counts garbage too
+			live, scanned = heap[0].Value.Uint64(), heap[1].Value.Uint64()
+		}
 		// Changing the setting stops the world, so small differences are ignored.
-		if want := gcPercent(live[0].Value.Uint64()); want < current*9/10 || want > current*11/10 {
+		if want := gcPercent(live, scanned); want < current*9/10 || want > current*11/10 {
 			debug.SetGCPercent(want)
 			current = want
 		}
@@ -40,6 +45,7 @@ func tuneCollector(ctx context.Context) {
 	}
 }
 
-func gcPercent(liveBytes uint64) int {
-	return int(min(max(100*garbageBytes/max(liveBytes, 1), minGCPercent), maxGCPercent))
+func gcPercent(liveBytes, scannedBytes uint64) int {
+	garbage := max(garbageBytes, min(garbagePerScannedByte*scannedBytes, liveBytes/4))
+	return int(min(max(100*garbage/max(liveBytes, 1), minGCPercent), maxGCPercent))
 }

@@ -35,6 +35,7 @@ const (
 var (
 	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
 	errReadOnly = errors.New("the blobs are open for reading only")
+	slots       = sync.Pool{New: func() any { return new([slotBytes]byte) }}
 )
 
 // Dir implements the blob methods of [backend.Backend]. It holds no file open.
@@ -159,10 +160,11 @@ func (d *Dir) writeChunk(blob backend.BlobID, n int, chunk []byte) error {
 	if err != nil {
 		return err
 	}
-	slot := make([]byte, headerBytes, headerBytes+len(chunk))
+	slot := slots.Get().(*[slotBytes]byte)
+	defer slots.Put(slot)
 	binary.LittleEndian.PutUint32(slot[0:], checksum(blob, n, chunk))
 	binary.LittleEndian.PutUint32(slot[4:], uint32(len(chunk)))
-	if _, err = f.WriteAt(append(slot, chunk...), int64(n)*slotBytes); err == nil {
+	if _, err = f.WriteAt(append(slot[:headerBytes], chunk...), int64(n)*slotBytes); err == nil {
 		err = f.Sync()
 	}
 	return errors.Join(err, f.Close())

@@ -1,0 +1,20 @@
+package main
+
+import "testing"
+
+func TestGarbageIsAllowedByThePointersInTheHeapWithinBounds(t *testing.T) {
+	for name, c := range map[string]struct {
+		liveMiB, scannedMiB uint64
+		percent             int
+	}{
+		"no collection yet": {0, 0, 800},
+		"a small host":      {32, 16, 200},
+		"small values":      {4000, 400, 25},
+		"1 KB values":       {4000, 100, 20},
+		"large values":      {4000, 5, 2},
+	} {
+		if got := gcPercent(c.liveMiB<<20, c.scannedMiB<<20); got != c.percent {
+			t.Errorf("%s: GOGC is %d, not %d", name, got, c.percent)
+		}
+	}
+}
