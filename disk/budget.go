@@ -54,6 +54,8 @@ type Budget struct {
 	// that was charged before it is paid, so spenders are served in order.
 	charged, paid float64
 	paidAt        time.Duration
+	// prepaid is bulk work that is paid for, and has yet to pass through the log.
+	prepaid int
 
 	// These are in bytes a second.
 	rate, logRate, bulkRate float64
@@ -131,7 +133,9 @@ func (b *Budget) SyncEnded(bytes int) time.Duration {
 	defer b.mu.Unlock()
 	took := b.advance() - b.syncStarted
 	b.syncing = false
-	b.window.logBytes += float64(bytes)
+	bulk := min(bytes, b.prepaid)
+	b.prepaid -= bulk
+	b.window.logBytes += float64(bytes - bulk)
 	b.window.syncs++
 	b.window.longest = max(b.window.longest, took.Seconds())
 	b.window.seconds += took.Seconds()
@@ -156,6 +160,15 @@ func (b *Budget) Spend(bytes int) {
 	b.window.bulkBytes += float64(bytes)
 }
 
+// SpendOnLog is Spend for bulk work that is about to be written to the log. Those
+// bytes must not count as the log's own as well, or they would raise their own floor.
+func (b *Budget) SpendOnLog(bytes int) {
+	b.Spend(bytes)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.prepaid += bytes
+}
+
 // Rate returns the bytes a second that bulk work may now use, or 0 if pacing is off.
 func (b *Budget) Rate() int64 {
 	if b.options.Off {
@@ -164,6 +177,12 @@ func (b *Budget) Rate() int64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return int64(b.rate)
+}
+
+func (b *Budget) logBytesPerSecond() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return int64(b.logRate)
 }
 
 // Resting returns how long the log's syncs take when they have the disk to themselves.

@@ -167,6 +167,38 @@ func TestTheFloorRisesWithTheLogSoThatSnapshotsAndTheMirrorKeepUp(t *testing.T) 
 	})
 }
 
+func TestBulkWorkThatGoesToTheLogDoesNotRaiseItsOwnFloor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := enforced(BudgetOptions{})
+		for range 50 {
+			b.SpendOnLog(mib)
+			b.SyncStarted()
+			time.Sleep(10 * time.Millisecond)
+			b.SyncEnded(mib)
+		}
+		if rate := b.logBytesPerSecond(); rate != 0 {
+			t.Errorf("%d bytes a second are taken for the log's own", rate)
+		}
+	})
+}
+
+func TestAPacedFileIsFreedAPieceAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sim, truncations := NewSim(1), 0
+		err := ReplaceFile(sim, "/f", make([]byte, 5*freePieceBytes))
+		sim.SetFault(func(op Op) error {
+			if op.Kind == OpTruncate {
+				truncations++
+			}
+			return nil
+		})
+		paced := Paced(sim, enforced(BudgetOptions{}), func() Pacing { return PaceWrites })
+		if err = errors.Join(err, RemoveInSteps(paced, "/f")); err != nil || truncations != 5 {
+			t.Errorf("five pieces were freed in %d steps: %v", truncations, err)
+		}
+	})
+}
+
 func TestAPacedFileIsSyncedAsItGoesAndKeepsTheErrorOfThat(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sim, unsynced := NewSim(1), 0

@@ -117,6 +117,7 @@ func openOS(path string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
+	limitReadAhead(f)
 	return &osFile{f, flags&os.O_RDWR != 0}, nil
 }
 

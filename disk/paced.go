@@ -6,10 +6,11 @@ const (
 	// pieceBytes is how much a paced file reads at once, or writes between syncs.
 	// The log's sync may have to wait behind that much.
 	pieceBytes = 512 << 10
-	// opCostBytes is charged for a sync or a removal, and shrinkCostBytes for
-	// a truncation, which is how large files are deleted.
-	opCostBytes     = 32 << 10
-	shrinkCostBytes = 512 << 10
+	// freePieceBytes is how much it frees at once, under a light load. Where freed
+	// blocks are discarded, that takes the disk about as long as a piece does.
+	freePieceBytes = 1 << 20
+	// opCostBytes is charged for a sync, a removal or a truncation.
+	opCostBytes = 32 << 10
 )
 
 // Pacing says which of a view's I/O is bulk work.
@@ -139,7 +140,18 @@ func (f *pacedFile) Sync() error {
 	return f.File.Sync()
 }
 
+// Truncate is how large files are deleted. Its pieces grow with the log's rate, so that it keeps up.
 func (f *pacedFile) Truncate(size int64) error {
-	f.fs.pay(shrinkCostBytes)
+	left, err := f.Size()
+	for err == nil && f.fs.active() {
+		f.fs.pay(opCostBytes)
+		if left -= max(freePieceBytes, f.fs.budget.logBytesPerSecond()); left <= size {
+			break
+		}
+		err = f.File.Truncate(left)
+	}
+	if err != nil {
+		return err
+	}
 	return f.File.Truncate(size)
 }

@@ -57,9 +57,9 @@ func RemoveInSteps(fsys FS, path string) error {
 		return err
 	}
 	size, err := f.Size()
-	for err == nil && size > shrinkStepBytes {
-		size -= shrinkStepBytes
-		if err = f.Truncate(size); err == nil {
+	for err == nil && size > freePieceBytes {
+		size = max(size-shrinkStepBytes, 0)
+		if err = f.Truncate(size); err == nil && size > 0 {
 			err = f.Sync()
 		}
 	}
@@ -92,7 +92,7 @@ func removeTree(fsys FS, dir string) error {
 		switch {
 		case info.IsDir:
 			remove = removeTree
-		case info.Size <= shrinkStepBytes:
+		case info.Size <= freePieceBytes:
 			remove = FS.Remove
 		}
 		if err := remove(fsys, filepath.Join(dir, info.Name)); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -117,13 +117,13 @@ func (fsys *files) OpenDir(name string) (vfs.File, error) {
 
 func (fsys *files) Remove(name string) error {
 	fsys.orderMarker(name)
-	through := fsys.fs
-	// Pebble removes these from a goroutine that nothing waits for.
-	if ext := filepath.Ext(name); (ext == ".sst" || ext == valuesSuffix) && !fsys.scheduler.urgent() {
-		through = fsys.bulk
+	through, remove := fsys.fs, disk.FS.Remove
+	// Pebble removes these from a goroutine that nothing waits for, once no start will read them.
+	if ext := filepath.Ext(name); (ext == ".sst" || ext == ".log" || ext == valuesSuffix) && !fsys.scheduler.urgent() {
+		through, remove = fsys.bulk, disk.RemoveInSteps
 	}
 	fsys.fuse.change(func() error {
-		if err := through.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+		if err := remove(through, name); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		return nil

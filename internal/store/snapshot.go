@@ -226,7 +226,7 @@ func (r *SnapshotReader) Read(p []byte) (int, error) {
 		if r.next == r.header.Chunks() {
 			return 0, io.EOF
 		}
-		chunk, err := r.chunk(r.next)
+		chunk, err := r.nextChunk()
 		if err != nil {
 			return 0, fmt.Errorf("read snapshot %d of group %d: %w", r.header.Index, r.id.Group, asDamage(err))
 		}
@@ -240,6 +240,16 @@ func (r *SnapshotReader) Read(p []byte) (int, error) {
 	n := copy(p, r.unread)
 	r.unread = r.unread[n:]
 	return n, nil
+}
+
+// nextChunk takes turns with the other restores, so that the log's sync finds one
+// read ahead of it, not one for each. A last chunk is often tiny, and need not wait.
+func (r *SnapshotReader) nextChunk() ([]byte, error) {
+	if r.next+1 < r.header.Chunks() {
+		r.s.restoreMu.Lock()
+		defer r.s.restoreMu.Unlock()
+	}
+	return r.chunk(r.next)
 }
 
 // Release lets the snapshot go. It does no I/O.

@@ -86,11 +86,12 @@ type Store struct {
 	rereadBytes int64
 
 	// The locks are taken in this order. The writer needs recordMu only to raise a floor.
-	flushMu  sync.Mutex // the writer's step
-	mirrorMu sync.Mutex // the mirror's step
-	recordMu sync.Mutex // replacing STORE
-	record   atomic.Pointer[record]
-	mirror   mirror // under mirrorMu
+	flushMu   sync.Mutex // the writer's step
+	mirrorMu  sync.Mutex // the mirror's step
+	recordMu  sync.Mutex // replacing STORE
+	restoreMu sync.Mutex // reading a chunk of a snapshot that is being restored
+	record    atomic.Pointer[record]
+	mirror    mirror // under mirrorMu
 
 	// mu guards all that follows, and is never held across I/O or a sleep.
 	mu        sync.Mutex
@@ -137,6 +138,12 @@ func (s *Store) Entries(g backend.GroupID, first, last uint64, maxBytes int) ([]
 	defer s.giveBack(authority)
 	return authority.Entries(g, first, last, maxBytes)
 }
+
+// Spend waits for the disk's budget, on behalf of a read that no write waits for.
+func (s *Store) Spend(bytes int) { s.budget.Spend(bytes) }
+
+// SpendOnLog is Spend for entries that are about to be submitted.
+func (s *Store) SpendOnLog(bytes int) { s.budget.SpendOnLog(bytes) }
 
 // Work does one bounded step of background work, and reports whether there was any.
 func (s *Store) Work() bool {
