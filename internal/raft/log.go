@@ -19,6 +19,8 @@ type log struct {
 
 	tail      []backend.Entry // ends at last, and includes all that are not synced
 	tailBytes int
+	// addedBytes counts all that has been appended since the start.
+	addedBytes int64
 
 	saved  uint64 // entries up to here were handed to the store
 	synced uint64 // and up to here, the disk holds the same as this log
@@ -160,6 +162,7 @@ func (l *log) dropTail(upTo uint64) {
 }
 
 func (l *log) account(size int) {
+	l.addedBytes += int64(max(size, 0))
 	l.tailBytes += size
 	l.host.cachedBytes += size
 }

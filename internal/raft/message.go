@@ -13,7 +13,7 @@ type Type uint8
 // Term and Boot. Those that answer a leader or a candidate also carry the
 // sender's Standing, Fitness, Supports and Pinned.
 const (
-	MsgAppend         Type = iota + 1 // Entries, which follow (Index, LogTerm); Commit
+	MsgAppend         Type = iota + 1 // Entries, which follow (Index, LogTerm); Commit; Token may be AtLeisure
 	MsgAppendReply                    // Index is synced. If Reject: Index did not match, try (Commit, LogTerm)
 	MsgHeartbeat                      // Commit; Token is the leader's read round
 	MsgHeartbeatReply                 // Token; Index is applied
@@ -39,6 +39,9 @@ const (
 	// LastType is the highest type that exists.
 	LastType = MsgForwardReply
 )
+
+// AtLeisure marks an append that no write is waiting for. It is a hint, which older releases ignore.
+const AtLeisure = 1
 
 var typeNames = [...]string{
 	"", "Append", "AppendReply", "Heartbeat", "HeartbeatReply", "PreVote", "PreVoteReply", "Vote", "VoteReply",

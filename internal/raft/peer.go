@@ -49,6 +49,11 @@ type peer struct {
 	loading       bool          // its next entries are being read from the store
 	parked        bool          // it cannot read its next entry
 
+	// missed is where the log ended when it returned. That much may be sent at
+	// leisure, until the log's addedBytes reach leisureUntil.
+	missed       uint64
+	leisureUntil int64
+
 	readRound uint64 // the last read round that it confirmed
 	rejoinAt  uint64 // the index of the Rejoin entry for its boot
 }

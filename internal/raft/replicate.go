@@ -61,6 +61,10 @@ func (n *Node) sendAppend(p *peer, entries []backend.Entry) {
 	m := n.send(p.host, MsgAppend)
 	m.Index, m.LogTerm, m.Commit, m.Entries = p.next-1, n.log.term(p.next-1), n.commit, entries
 	m.Require(n.kind, needs)
+	if n.canWait(p) {
+		m.Token = AtLeisure
+		p.leisureUntil += int64(sizeOf(entries) / 4)
+	}
 	p.next += uint64(len(entries))
 	p.inFlightBytes += sizeOf(entries)
 }
@@ -80,6 +84,7 @@ func (n *Node) onAppendReply(p *peer, m *Message) {
 				p.rejoinAt = 0 // the snapshot may have skipped it
 			}
 			p.mode, p.next, p.inFlightBytes, p.parked, p.prod = streaming, p.match+1, 0, false, false
+			p.missed, p.leisureUntil = n.log.last, n.log.addedBytes+maxInFlightBytes
 		}
 	}
 }
@@ -143,27 +148,39 @@ type Load struct {
 	term        uint64
 }
 
-// WantsLoad reports whether TakeLoad has something to ask for.
-func (n *Node) WantsLoad() bool { return n.starved() != nil }
+// WantsLoad reports whether TakeLoad has something to ask for, at leisure or not.
+func (n *Node) WantsLoad(atLeisure bool) bool { return n.starved(atLeisure) != nil }
 
 // TakeLoad returns a read to make. Its outcome must go to Loaded.
-func (n *Node) TakeLoad() Load {
-	p := n.starved()
+func (n *Node) TakeLoad(atLeisure bool) Load {
+	p := n.starved(atLeisure)
 	p.loading = true
 	return Load{First: p.next, Last: n.log.firstInMemory() - 1, host: p.host, term: n.term}
 }
 
-func (n *Node) starved() *peer {
+// canWait reports whether a peer's next entries may be sent at leisure: it missed them
+// while it was away, the group commits without it, and it gains quickly on the group's
+// new writes. Those are sent at full speed, so it catches up however little leisure allows.
+func (n *Node) canWait(p *peer) bool {
+	return p.next <= min(p.missed, n.commit) && n.log.addedBytes < p.leisureUntil && n.quorum(func(q *peer) bool {
+		return n.isSelf(q) || (q != p && n.answers(q) && q.match >= max(n.settled, n.termStart))
+	})
+}
+
+func (n *Node) starved(atLeisure bool) *peer {
 	if n.role != leader {
 		return nil
 	}
 	// The tail is what has been written since the peer fell behind. One that only
 	// trickled after a busy group would never catch up.
 	inMemory, window := n.log.firstInMemory(), min(max(LoadBytes, n.log.tailBytes), maxInFlightBytes)
+	if atLeisure {
+		window = LoadBytes
+	}
 	for i := range n.peers {
 		p := &n.peers[i]
 		if n.log.base.Index < p.next && p.next < inMemory && p.mode == streaming &&
-			!p.loading && !p.parked && p.inFlightBytes < window && !n.isSelf(p) && n.feeds(p) {
+			!p.loading && !p.parked && p.inFlightBytes < window && !n.isSelf(p) && n.feeds(p) && n.canWait(p) == atLeisure {
 			return p
 		}
 	}

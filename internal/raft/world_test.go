@@ -30,6 +30,8 @@ type member struct {
 	// stalled keeps writes from completing.
 	stalled bool
 	writes  []Write
+	// noLeisure puts off the loads that can wait.
+	noLeisure bool
 }
 
 // image is a replica's disk.
@@ -155,8 +157,8 @@ func (w *world) step(m *member) (busy bool) {
 	for ; !m.stalled && len(m.writes) > 0; busy = true {
 		m.syncOne()
 	}
-	for ; m.WantsLoad(); busy = true {
-		load := m.TakeLoad()
+	for ; m.WantsLoad(false) || (m.WantsLoad(true) && !m.noLeisure); busy = true {
+		load := m.TakeLoad(!m.WantsLoad(false))
 		m.Loaded(load, slices.Clone(m.disk.entries[load.First-1:load.Last]))
 	}
 	var sent []Message

@@ -99,7 +99,7 @@ func (r *replica) nextEntries() []backend.Entry {
 	entries, last := r.node.Committed(first, maxApplyBytes)
 	if last != 0 && r.mayUseDisk() && r.enter(gateLoad) {
 		r.busy, r.shard.replayingUntil = true, r.shard.host.Now+r.shard.host.ElectionTimeout/2
-		r.load(first, last, maxApplyBytes, func(entries []backend.Entry, err error) {
+		r.load(gateLoad, first, last, maxApplyBytes, func(entries []backend.Entry, err error) {
 			r.busy = false
 			if first < r.node.First() {
 				return // a snapshot was installed meanwhile

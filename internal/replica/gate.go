@@ -11,6 +11,8 @@ type gateID uint8
 
 const (
 	gateLoad     gateID = iota // reading the stored log
+	gateCatchUp                // reading it within the disk's budget, for a follower that no write waits for
+	gateRefill                 // waiting for the budget, as such a follower
 	gateRestore                // opening or restoring a state machine
 	gateSnapshot               // taking a snapshot
 	gatePull                   // pulling a snapshot from a leader
@@ -18,7 +20,10 @@ const (
 )
 
 func newGates() [gateCount]gate {
-	return [gateCount]gate{gateLoad: {places: 4}, gateRestore: {places: 4}, gateSnapshot: {places: 2}, gatePull: {places: 2}}
+	return [gateCount]gate{
+		gateLoad: {places: 4}, gateCatchUp: {places: 2}, gateRefill: {places: 2},
+		gateRestore: {places: 4}, gateSnapshot: {places: 2}, gatePull: {places: 2},
+	}
 }
 
 func (g *gate) open() bool { return g.inside < g.places }

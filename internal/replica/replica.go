@@ -37,6 +37,7 @@ type replica struct {
 	applier
 	snapshots
 	transfer
+	catchUp
 }
 
 func (s *Shard) start(stored backend.Replica, unsaved bool) *replica {
@@ -96,7 +97,9 @@ func (r *replica) advance() {
 		r.shard.touch(r)
 	}
 	r.feedMachine()
-	r.loadForFollowers()
+	r.loadForFollowers(gateLoad)
+	r.loadForFollowers(gateCatchUp)
+	r.payForCatchUp()
 	r.startPull()
 	r.called = [gateCount]bool{}
 	r.setFull(r.full && !r.hasRoom())
@@ -127,28 +130,20 @@ func (r *replica) setLevel(level backend.Level) {
 	r.level = level
 }
 
-// loadForFollowers reads the stored log for followers that are behind.
-func (r *replica) loadForFollowers() {
-	for r.mayUseDisk() && r.node.WantsLoad() && r.enter(gateLoad) {
-		load := r.node.TakeLoad()
-		r.load(load.First, load.Last, raft.LoadBytes, func(entries []backend.Entry, err error) {
-			if r.node.Loaded(load, entries) && err != nil {
-				r.diskError(err)
-			}
-		})
-	}
-}
-
-// load reads entries off the shard. The caller has entered gateLoad.
-func (r *replica) load(first, last uint64, maxBytes int, then func([]backend.Entry, error)) {
+// load reads entries off the shard. The caller has entered the gate.
+func (r *replica) load(id gateID, first, last uint64, maxBytes int, then func([]backend.Entry, error)) {
 	var entries []backend.Entry
 	var err error
+	trifle := r.trifleBytes()
 	r.background(func() {
 		if entries, err = r.shard.store.Entries(r.group, first, last, maxBytes); err != nil {
 			entries, err = nil, fmt.Errorf("read entries %d to %d: %w", first, last, err)
 		}
+		if id == gateCatchUp && sizeOf(entries) > trifle {
+			r.shard.store.Spend(sizeOf(entries))
+		}
 	}, func() {
-		r.leave(gateLoad)
+		r.leave(id)
 		if r.alive() {
 			then(entries, err)
 		}

@@ -155,6 +155,8 @@ func (s *Shard) Receive(m *raft.Message) {
 	case m.Type.FromLeader() && !r.mayFollow(m):
 	case m.Type == raft.MsgAppend && len(m.Entries) > 0 && s.diskBehind():
 		// Dropped, so that a stalled disk cannot fill the memory. The leader will notice.
+	case m.Type == raft.MsgAppend:
+		r.receiveAppend(m)
 	default:
 		r.node.Step(m)
 	}

@@ -135,7 +135,7 @@ func (s *Shard) judgeFitness() {
 		h.Fitness = raft.Draining
 	case h.Now < s.slowUntil:
 		h.Fitness = raft.Stalled
-	case copying || s.gates[gatePull].busy() || s.gates[gateRestore].busy() || h.Now < s.replayingUntil:
+	case copying || s.gates[gatePull].busy() || s.gates[gateRestore].busy() || s.gates[gateRefill].busy() || h.Now < s.replayingUntil:
 		h.Fitness = raft.Copying
 	default:
 		h.Fitness = raft.Fit

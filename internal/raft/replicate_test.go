@@ -1,0 +1,51 @@
+package raft
+
+import (
+	"testing"
+	"time"
+)
+
+// returned has host 3 come back from missing some entries, to a leader that has no leisure.
+func returned(t *testing.T) *world {
+	w := newWorld(t, 3)
+	w.at(1).host.CacheBytes, w.at(1).noLeisure = 0, true
+	w.elect(1)
+	w.only(1, 2)
+	for range 3 {
+		w.propose(1, "missed")
+	}
+	w.restart(3)
+	w.heal()
+	w.pass(300 * time.Millisecond)
+	w.expect(w.at(1).WantsLoad(true) && w.at(3).log.last < w.at(1).log.last, "what it missed waits for leisure")
+	return w
+}
+
+func TestWhatAFollowerMissedIsSentAtFullSpeedOnceAWriteNeedsIt(t *testing.T) {
+	w := returned(t)
+	w.only(1, 3)
+	w.at(1).PeerDown(2)
+	index := w.propose(1, "x")
+	w.expect(w.at(1).commit == index, "the write commits with the follower that returned")
+}
+
+func TestLeisureEndsWhenTheGroupOutrunsTheFollower(t *testing.T) {
+	w := returned(t)
+	index := w.propose(1, string(make([]byte, maxInFlightBytes)))
+	w.expect(w.at(3).log.last == index, "it catches up without leisure")
+}
+
+func TestWhatIsWrittenAfterAFollowersReturnNeverWaitsForLeisure(t *testing.T) {
+	w := returned(t)
+	leader := w.at(1)
+	load := leader.TakeLoad(true)
+	index := w.propose(1, "x")
+	w.alsoHold(MsgAppend)
+	leader.Loaded(load, leader.disk.entries[load.First-1:load.Last])
+	w.settle()
+	sent := w.heldOf(MsgAppend)
+	w.expect(sent[0].Token == AtLeisure, "the follower is told that the old entries can wait")
+	w.heal()
+	w.deliver(sent...)
+	w.expect(w.at(3).log.last == index, "the new one follows without leisure")
+}
