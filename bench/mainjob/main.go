@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"syscall"
 	"time"
@@ -54,6 +55,8 @@ func main() {
 	flag.BoolVar(&s.verbose, "v", false, "print each second's figures, and each step")
 	flag.BoolVar(&s.keepFolders, "keep", false, "keep the clusters' folders, for their logs")
 	flag.Parse()
+	// A write's latency includes the generator's lateness, and at 70% of peak that was mostly its own collector.
+	debug.SetGCPercent(1000)
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	all, err := runAll(ctx, strings.Split(*names, ","), s)
