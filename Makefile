@@ -18,11 +18,21 @@ demo: build ## roll ten hosts forward, back and forward under load, and commit
 # The tests of fleet and e2e have time limits, so each gets the cores to itself.
 # The race detector has little to see in the simulator, which is one goroutine
 # a seed, or in e2e, whose hosts are other processes. Without cgo those share
-# their compiled packages with the programs.
+# their compiled packages with the programs, which are compiled first so that no
+# test spends its time limit on that.
+#
+# The flags only save time. `make check` vets, and no test needs a debugger.
+# go-redis takes twice as long with inlining. With cgo, which the detector needs,
+# Pebble would compile a zstd in C that the programs do not use.
+test: export GOFLAGS += -vet=off -ldflags=-w
+test: export GORACE += atexit_sleep_ms=0
+test: TEST := $(GO) test -count=1 -timeout 20m -gcflags=github.com/redis/go-redis/...=-l
+test: RACE := $(GO) test -count=1 -timeout 20m -race -tags pebblegozstd -gcflags=all=-dwarf=false '-gcflags=github.com/redis/go-redis/...=-l -dwarf=false'
 test: ## every test that needs no system package
-	$(GO) test -race -count=1 -timeout 20m $$($(GO) list ./... | grep -v -e /fleet$$ -e /internal/sim$$ -e /e2e$$)
-	$(GO) test -race -count=1 -timeout 20m ./fleet
-	CGO_ENABLED=0 $(GO) test -count=1 -timeout 20m -p 1 ./internal/sim ./e2e
+	CGO_ENABLED=0 $(GO) build ./cmd/afloat ./examples/ledger
+	$(RACE) $$($(GO) list ./... | grep -v -e /fleet$$ -e /internal/sim$$ -e /e2e$$)
+	$(RACE) ./fleet
+	CGO_ENABLED=0 $(TEST) -p 1 ./internal/sim ./e2e
 	CGO_ENABLED=0 $(GO) test -C interop -count=1 ./...
 
 test-full: ## also the long tests, and those that need redis-cli, spin or Chromium

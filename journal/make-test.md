@@ -33,3 +33,30 @@ the cost is in the hosts, which never had it. For the simulator the guess was ri
 
 **Found on the way.** Repeating `e2e` failed once: `afloat status` gave up if the host that it asked for the directory had just stopped for its
 restart (264d1d4). And the console made a compressor for every refusal, which cost one test 21 s.
+
+## A second look: the compiler
+
+With an empty build cache, compiling is about half the time. `go test -race -run '^$' -debug-actiongraph=FILE` put it at 350 s of CPU for the
+packages under the detector. Of that, go-redis alone took 44 s (20 s without inlining), `go vet` 28 s, and a zstd in C, which Pebble
+picks whenever cgo is on and which our programs never have, about 28 s. go-redis and vet are paid again for `e2e`, which is built without cgo.
+
+`time make test` under `taskset`, on two cores of the same VM, with other work on those cores (load average 30 to 60):
+
+| commit | build cache | flags | wall | CPU | outcome |
+|---|---|---|---|---|---|
+| ccabbdc | empty | as before | 12:46 | 898 s | failed, see below |
+| ccabbdc | empty | new | 11:35 | 826 s | failed |
+| ccabbdc | full | as before | 5:56 | 498 s | failed |
+| ccabbdc | full | new | 6:04 | 530 s | failed |
+| d42dd16 | empty | new, and the programs compiled first (kept) | 9:37 | 849 s | passed |
+| d42dd16 | libraries only | the same | 8:09 | 635 s | passed |
+
+Each is one run, and the pairs at ccabbdc ran side by side. All four failed in `TestTheBaselineReleaseRollsToTodays`, on a real bug that 3a3d174
+fixed, and so never got to `interop`, which takes 5 to 9 s.
+
+**Choice.** The flags are kept: about a tenth off a first run, and nothing measurable off a later one, since `e2e` alone varied from 177 to 238 s.
+`make test` no longer runs vet, which `make check` does in full, nor lets the detector wait a second as each program exits. Compiling the programs
+first saves no work, but `examples/ledger` had spent up to 172 s of its five minutes on that, and now takes 11 s.
+
+**The aim is still missed.** A run with nothing to compile is about 500 s of CPU, most of it hosts under load in fault tests. Only a smaller
+workload would shorten that, and we do not trade one for time.
