@@ -1,6 +1,7 @@
 package afloat
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
@@ -51,7 +52,7 @@ func newLoop(h *Host) *loop {
 		Host: c.ID, Boot: h.boot, Protocol: c.Release.Level, Kinds: c.Kinds,
 		ElectionTimeout: c.ElectionTimeout, RequestTimeout: c.RequestTimeout, MaxPendingBytes: l.maxBytes,
 		KeepLogBytes: c.KeepLogBytes, SharedLogBytes: sharedLogBytes / int64(c.Shards),
-		Logger: c.Logger, OnCommit: c.Events.Commit,
+		Cores: runtime.GOMAXPROCS(0) / c.Shards, Logger: c.Logger, OnCommit: c.Events.Commit,
 		OnLevel: func(group GroupID, level Level) { h.Group(group).level.Store(&level) },
 		OnFull:  func(group GroupID, full bool) { h.Group(group).full.Store(full) },
 		OnLeader: func(group GroupID, leader HostID, term uint64) {

@@ -8,8 +8,10 @@ One file for each decision: the problem, the options with their figures, what fa
 - [mark](mark.md): a record in tmpfs tells an old disk from a crashed one.
 - [exactly-once](exactly-once.md): sessions with no registration and no clock, in bounded memory.
 - [peak-and-idle](peak-and-idle.md): cheaper heartbeats, overload, and a harness that halved the peers.
+- [batching](batching.md): writes gather by group, and only on a crowded disk; why overload collapsed.
 
 **Storage**
+- [past-the-cache](past-the-cache.md): large batches are written directly.
 - [mirror](mirror.md): one reconciler for the first copy, following and the way back.
 - [io-budget](io-budget.md): bulk work is paced by the latency of the log's own syncs.
 - [flat-format](flat-format.md): a log, with checkpoints of its index.

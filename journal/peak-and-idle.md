@@ -29,7 +29,7 @@ Writes in flight for each leading process, with the mended harness, in thousands
 | Afloat on Pebble: 32 | **583** | 585 | |
 
 2,048 was worse for every library with the first harness (*quiet*), and etcd was the same at 1,024 and 4,096. Untuned Dragonboat on Pebble at 1,000 groups
-did 179,000 where tuned did 391,000. Note the 369: one Afloat group driven past its limit on pending bytes loses most of its peak. That is not mended.
+did 179,000 where tuned did 391,000. Note the 369: one Afloat group driven past its limit on pending bytes loses most of its peak. [That was a bug](batching.md#overload-was-a-bug).
 
 ## Idle
 
@@ -42,12 +42,12 @@ Heartbeats from host to host were considered and not built, since both ends must
 At three times peak, goodput was 0.59 of peak in one run. Writes are now held rather than refused while the leader's disk is behind, and a full group
 refuses before encoding. After that a *quiet* run still gave 0.38. The profile had 14% in growing slices, mostly under flat's one writer: it threw away its
 buffer after any batch over 16 MiB, and under overload every batch is. It now keeps the buffer until a small batch follows. One run before and one after gave 0.73 and 1.27.
-That was a burst: over 20 s the final runs gave 0.50 to 0.61, so the target is still missed.
+That was a burst: over 20 s the final runs gave 0.50 to 0.61, and the cause was [elsewhere](batching.md#overload-was-a-bug).
 
 ## Bytes at one group
 
 The kernel charged flat 1.39 bytes a payload byte while the device saw 1.09; for the peers the two counts agreed in that run. The likely cause, not proven, is the marker
-after each sync dirtying a large cached page again. We report both, and judge the target on the worse.
+after each sync dirtying a large cached page again. We report both, and judge the target on the worse. Writing [past the cache](past-the-cache.md) ended the difference.
 
 ## Pebble at 32 groups
 

@@ -120,6 +120,7 @@ func (r *replica) onForward(m *raft.Message) {
 			}
 			r.shard.env.Post(func() {
 				reply := r.send(from, raft.MsgForwardReply)
+				// The message borrows Raft's fields: see MsgForwardReply.
 				reply.Token, reply.LogTerm = number, boot
 				reply.Commit, reply.Index, reply.Data = uint64(outcome), result.Index, result.Data
 			})

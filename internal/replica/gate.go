@@ -19,9 +19,9 @@ const (
 	gateCount
 )
 
-func newGates() [gateCount]gate {
+func newGates(cores int) [gateCount]gate {
 	return [gateCount]gate{
-		gateLoad: {places: 4}, gateCatchUp: {places: 2}, gateRefill: {places: 2},
+		gateLoad: {places: 4 * cores}, gateCatchUp: {places: 2}, gateRefill: {places: 2},
 		gateRestore: {places: 4}, gateSnapshot: {places: 2}, gatePull: {places: 2},
 	}
 }

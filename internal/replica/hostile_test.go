@@ -11,7 +11,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/backend/flat"
-	files "github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/store"
 )
@@ -58,7 +58,7 @@ func FuzzNoMessageMakesAShardPanic(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, seed uint64, data []byte) {
 		st, err := store.Open(store.Options{
-			Dir: "/data", Host: 1, FS: files.NewSim(1), Drivers: []backend.Driver{flat.Driver(flat.SegmentBytes(4 << 10))},
+			Dir: "/data", Host: 1, FS: disk.NewSim(1), Drivers: []backend.Driver{flat.Driver(flat.SegmentBytes(4 << 10))},
 		})
 		if err != nil {
 			t.Fatal(err)

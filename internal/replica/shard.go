@@ -51,6 +51,8 @@ type Config struct {
 
 	ElectionTimeout, RequestTimeout time.Duration
 	MaxPendingBytes                 int
+	// Cores is the shard's share of the processors. 0 means 1.
+	Cores int
 	// KeepLogBytes is for each replica. If it is 0, they share SharedLogBytes.
 	KeepLogBytes, SharedLogBytes int64
 
@@ -86,14 +88,14 @@ type Shard struct {
 
 	clock              time.Duration // the owner's, at the last Advance
 	nextTick, nextBeat time.Duration
-	draining           bool
-	disk
+	saving
+	fitness
 }
 
 // NewShard returns a shard without replicas. Its clock starts at 0.
 func NewShard(config Config, env Env, st *store.Store) *Shard {
 	return &Shard{
-		config: config, env: env, store: st, boot: config.Boot, gates: newGates(),
+		config: config, env: env, store: st, boot: config.Boot, gates: newGates(max(1, config.Cores)),
 		host:     raft.Host{ID: config.Host, ElectionTimeout: config.ElectionTimeout, CacheBytes: 2 * config.MaxPendingBytes},
 		replicas: map[backend.GroupID]*replica{}, tombstones: map[backend.GroupID]uint64{}, leaving: map[backend.GroupID]bool{},
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/backend/flat"
-	files "github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/store"
 )
@@ -30,7 +30,7 @@ func (d *distant) Send(_ backend.HostID, messages []raft.Message) {
 }
 
 func newDistant(t *testing.T, id backend.HostID) *distant {
-	st, err := store.Open(store.Options{Dir: "/data", Host: id, FS: files.NewSim(1), Drivers: []backend.Driver{flat.Driver()}})
+	st, err := store.Open(store.Options{Dir: "/data", Host: id, FS: disk.NewSim(1), Drivers: []backend.Driver{flat.Driver()}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -9,18 +9,13 @@ import (
 	"github.com/afloat-raft/afloat/internal/store"
 )
 
-// disk is a shard's dealings with the store's writer.
-type disk struct {
+// saving is a shard's dealings with the store's writer.
+type saving struct {
 	next          batch   // this round's
 	syncing       []batch // oldest first
 	unsyncedBytes int
 	spare         []receipt
-	// The host reports a slow disk sooner than it acts on one, and for longer, so
-	// that leadership does not go round among hosts that are all slow.
-	slowUntil, stalledUntil time.Duration
-	crowdedUntil            time.Duration
-	// replayingUntil is a little after a state machine was last fed from the stored log.
-	replayingUntil time.Duration
+	crowdedUntil  time.Duration
 }
 
 // batch is one round's writes.
@@ -111,34 +106,3 @@ func (s *Shard) diskBehind() bool { return s.unsyncedBytes > 2*s.config.MaxPendi
 
 // crowded reports whether writes have lately had to queue for the disk.
 func (s *Shard) crowded() bool { return s.host.Now < s.crowdedUntil }
-
-func (s *Shard) noteDiskWait(wait time.Duration) {
-	timeout := s.host.ElectionTimeout
-	if wait > timeout/4 {
-		s.slowUntil = s.host.Now + 5*timeout
-	}
-	if wait > timeout/2 {
-		s.stalledUntil = s.host.Now + timeout
-	}
-}
-
-// judgeFitness decides whether this host is a good place for a leader. One that
-// is only catching up, from snapshots or its own log, keeps the leaderships that it has.
-func (s *Shard) judgeFitness() {
-	h := &s.host
-	if len(s.syncing) > 0 {
-		s.noteDiskWait(h.Now - s.syncing[0].sentAt)
-	}
-	copying := s.store.Copying()
-	switch {
-	case s.draining:
-		h.Fitness = raft.Draining
-	case h.Now < s.slowUntil:
-		h.Fitness = raft.Stalled
-	case copying || s.gates[gatePull].busy() || s.gates[gateRestore].busy() || s.gates[gateRefill].busy() || h.Now < s.replayingUntil:
-		h.Fitness = raft.Copying
-	default:
-		h.Fitness = raft.Fit
-	}
-	h.Leaving = s.draining || copying || h.Now < s.stalledUntil
-}
