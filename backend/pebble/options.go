@@ -24,7 +24,7 @@ type settings struct {
 	slackBytes int64
 }
 
-func (s settings) memtableBytes() int64 { return s.memoryBytes / 4 }
+func (s settings) memtableBytes() int64 { return s.memoryBytes / 6 }
 
 var defaultSettings = settings{memoryBytes: 96 << 20}
 
@@ -42,7 +42,7 @@ func (b *instance) engineOptions(s settings) *pebble.Options {
 
 		CacheSize:                   s.memoryBytes, // memtables are charged to it
 		MemTableSize:                uint64(memtableBytes),
-		MemTableStopWritesThreshold: 3,
+		MemTableStopWritesThreshold: 4,
 		MaxOpenFiles:                512,
 		MaxManifestFileSize:         8 << 20,
 
