@@ -19,6 +19,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [pebble-snapshots](pebble-snapshots.md): snapshots are files, not keys.
 - [pebble-space](pebble-space.md): sweeps, since range deletions gave no space back.
 - [pebble-failures](pebble-failures.md): a fuse, so that Pebble never sees a failed write.
+- [pebble-peak](pebble-peak.md): one copy, an early sync, and a flush that may hurry.
 
 **The wire**
 - [transport-connections](transport-connections.md): a connection for each lane, and what counts as a peer being gone.

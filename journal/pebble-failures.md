@@ -29,5 +29,9 @@ Counting commits covers both (docs/formats/pebble.md), so the reopening is not n
 I took out thirteen defences one at a time, to see a test fail. Four went unnoticed. Three now have tests; the fourth, syncing the log
 and manifest before opening, was not needed and is gone.
 
+**A second search** read the panics on Pebble's paths for errors, and ran 3,000 seeds of one harm each: a failed operation, or a file removed, cut,
+zeroed or flipped, while running or before opening. It reached no panic. But Pebble's `Close` panics if any of those paths has forgotten an iterator, and it
+ran on a goroutine of ours with no recovery. It now has one, tested by forgetting an iterator on purpose.
+
 **Doubt that remains.** This holds for the paths of v2.1.7 that these tests reach. Any other panic on one of Pebble's goroutines still
 ends the process. Run the tests with `AFLOAT_LONG=1` before changing Pebble's version.
