@@ -134,17 +134,14 @@ func (l *log) replace(s backend.Snapshot, commit uint64) {
 }
 
 // evict frees the synced entries that nobody is about to need. If memory is short
-// it frees the rest too, to be read back, but for a leader's that are not applied:
-// their proposals hold the same bytes, and are bounded by themselves.
-func (l *log) evict(sent, applied uint64, leads bool) {
+// it frees the rest too, to be read back, but for those after proposed.
+func (l *log) evict(sent, applied, proposed uint64) {
 	if len(l.tail) == 0 {
 		return
 	}
-	upTo := l.synced
+	upTo := min(l.synced, proposed)
 	if l.tailBytes <= l.host.CacheBytes/2 && l.host.cachedBytes <= l.host.CacheBytes {
 		upTo = min(upTo, sent, applied)
-	} else if leads {
-		upTo = min(upTo, applied)
 	}
 	l.dropTail(upTo)
 }

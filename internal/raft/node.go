@@ -230,7 +230,19 @@ func (n *Node) Flush() {
 	}
 	n.checkRejoined()
 	n.pinPending()
-	n.log.evict(n.keepAfter(), n.applied, n.role == leader)
+	n.log.evict(n.keepAfter(), n.applied, n.proposedAfter())
+}
+
+// proposedAfter returns the index after which it would free nothing to evict
+// entries, since their proposals hold the same bytes.
+func (n *Node) proposedAfter() uint64 {
+	switch {
+	case n.role != leader:
+		return n.log.last
+	case n.host.cachedBytes > 2*n.host.CacheBytes:
+		return n.commit // behind a slow state machine, proposals time out and others take their place
+	}
+	return n.applied
 }
 
 // Stop makes the node ignore all further input. A leader names a successor as it goes.
@@ -245,7 +257,7 @@ func (n *Node) Stop(reason error) {
 	}
 	n.becomeFollower(0)
 	n.failure = reason
-	n.log.evict(n.log.last, n.log.last, false)
+	n.log.evict(n.log.last, n.log.last, n.log.last)
 }
 
 // violated stops the node, and only it, because something that cannot happen has.

@@ -168,3 +168,24 @@ func TestALeaderShortOfMemoryKeepsWhatIsNotCommitted(t *testing.T) {
 		t.Fatal("it will have to read the entry back")
 	}
 }
+
+func TestALeaderWhoseStateMachineHangsDoesNotKeepItsWholeLogInMemory(t *testing.T) {
+	const writes, writeBytes = 20, 400 << 10
+	c := newTrio(t)
+	leader := c.replica(1)
+	leader.busy = true // as if a job had the machine, and never gave it back
+	before := leader.node.Commit()
+	for range writes {
+		c.write(writeBytes)
+		for range 12 { // it times out, which makes room for the next
+			c.step(100 * time.Millisecond)
+			c.settle()
+		}
+	}
+	if leader.node.Commit() != before+writes {
+		t.Fatalf("only %d writes were committed", leader.node.Commit()-before)
+	}
+	if _, stored := leader.node.Committed(before+1, 1); stored == 0 {
+		t.Fatalf("all %d bytes are in memory, where %d are allowed", writes*writeBytes, leader.shard.host.CacheBytes)
+	}
+}

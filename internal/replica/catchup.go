@@ -34,7 +34,7 @@ func (r *replica) loadForFollowers(id gateID) {
 // receiveAppend takes an append now or later. Either is safe, as is never: any message may be delayed or lost.
 func (r *replica) receiveAppend(m *raft.Message) {
 	switch {
-	case m.Token != raft.AtLeisure:
+	case m.Token != raft.AtLeisure, len(m.Entries) > 0 && r.shard.holdsTooMuch():
 		for len(r.paced) > 0 {
 			r.releaseAppend()
 		}
@@ -46,12 +46,24 @@ func (r *replica) receiveAppend(m *raft.Message) {
 			r.releaseAppend()
 		}
 		r.paced = append(r.paced, *m)
+		r.shard.pacedBytes += sizeOf(m.Entries)
 	}
+}
+
+// holdsTooMuch bounds all the queues together. When thousands of groups are behind, the rest go at their leaders' pace.
+func (s *Shard) holdsTooMuch() bool { return s.pacedBytes > 2*s.config.MaxPendingBytes }
+
+func (r *replica) dropAppends() {
+	for i := range r.paced {
+		r.shard.pacedBytes -= sizeOf(r.paced[i].Entries)
+	}
+	r.paced = nil
 }
 
 func (r *replica) releaseAppend() {
 	m := r.paced[0]
 	r.paced[0], r.paced = raft.Message{}, r.paced[1:]
+	r.shard.pacedBytes -= sizeOf(m.Entries)
 	if r.alive() && r.mayFollow(&m) {
 		r.node.Step(&m)
 	}

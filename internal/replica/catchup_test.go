@@ -38,3 +38,30 @@ func (d *distant) last() uint64 {
 	st, _ := d.shard.Status(1)
 	return st.Last
 }
+
+func TestAppendsThatWaitForTheBudgetAreBoundedHoweverManyGroupsAreBehind(t *testing.T) {
+	const groups = 100
+	d := newDistant(t, 2)
+	for g := range backend.GroupID(groups) {
+		d.shard.Receive(&raft.Message{Type: raft.MsgInvite, Group: g + 1, From: 1, Term: 1, Kind: blankKind.Name})
+	}
+	d.round(d.shard, time.Millisecond)
+	entries := []backend.Entry{{Index: 1, Term: 1, Level: backend.FirstLevel, Data: make([]byte, raft.LoadBytes)}}
+	for _, r := range d.shard.ordered {
+		d.shard.Receive(&raft.Message{Type: raft.MsgAppend, Group: r.group, From: 1, Term: 1, Token: raft.AtLeisure, Entries: entries})
+	}
+	held := 0
+	for _, r := range d.shard.ordered {
+		held += len(r.paced) * raft.LoadBytes
+	}
+	if held == 0 || held > 3*d.shard.config.MaxPendingBytes {
+		t.Fatalf("%d bytes are held back", held)
+	}
+	d.shard.ordered[0].remove(0)
+	for range groups {
+		d.round(d.shard, time.Millisecond)
+	}
+	if d.shard.pacedBytes != 0 {
+		t.Fatalf("%d bytes are still counted", d.shard.pacedBytes)
+	}
+}

@@ -195,6 +195,7 @@ func (r *replica) abandon(err error) {
 	r.setFull(false)
 	r.cancelSnapshot()
 	r.endTransfers()
+	r.dropAppends()
 }
 
 // receiveWhileStopped heals a damaged replica by deleting it, so that it is

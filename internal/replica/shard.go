@@ -84,6 +84,7 @@ type Shard struct {
 	jobs            []Job
 	gates           [gateCount]gate
 	pendingBytes    int
+	pacedBytes      int // of appends that wait for the budget
 	serving         int // chunks being read for peers
 
 	clock              time.Duration // the owner's, at the last Advance
