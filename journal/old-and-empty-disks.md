@@ -37,4 +37,5 @@ and with an ordinary state machine it never catches up if its snapshot is of the
 - Two replicas of one group with old disks *and* no marks at once.
 - `Host.Create` on all the founders after all of them (or, if one never got past term 0, all the others) lost their disks founds the group again. Package fleet does not
   call it for a group that it knows to be founded.
+- A group that was recovered twice, from two survivors that did not know of each other. Both jump to the same terms, so if the first returns, either past may win.
 - A group of one or two voters cannot outvote a lost disk.

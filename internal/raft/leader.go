@@ -21,7 +21,9 @@ type leading struct {
 	// settled is the commit index of between a half and a whole election timeout ago.
 	settled, nextSettled uint64
 	settledAt            time.Duration
-	handover             handover
+	// due is where the log ended then. If that is not committed by now, the quorum is stuck.
+	due, nextDue uint64
+	handover     handover
 	// offered is the index of the last snapshot that was offered to a peer which answers.
 	offered uint64
 }
@@ -125,6 +127,7 @@ func (n *Node) tickLeader(beat bool) {
 	}
 	if now-n.settledAt >= timeout/2 {
 		n.settled, n.nextSettled, n.settledAt = n.nextSettled, n.commit, now
+		n.due, n.nextDue = n.nextDue, n.log.last
 	}
 	for i := range n.peers {
 		p := &n.peers[i]

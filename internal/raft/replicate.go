@@ -162,9 +162,10 @@ func (n *Node) TakeLoad(atLeisure bool) Load {
 // while it was away, the group commits without it, and it gains quickly on the group's
 // new writes. Those are sent at full speed, so it catches up however little leisure allows.
 func (n *Node) canWait(p *peer) bool {
-	return p.next <= min(p.missed, n.commit) && n.log.addedBytes < p.leisureUntil && n.quorum(func(q *peer) bool {
-		return n.isSelf(q) || (q != p && n.answers(q) && q.match >= max(n.settled, n.termStart))
-	})
+	return p.next <= min(p.missed, n.commit) && n.log.addedBytes < p.leisureUntil && n.due <= n.commit &&
+		n.quorum(func(q *peer) bool {
+			return n.isSelf(q) || (q != p && n.answers(q) && q.match >= max(n.settled, n.termStart))
+		})
 }
 
 func (n *Node) starved(atLeisure bool) *peer {

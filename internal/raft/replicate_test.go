@@ -29,6 +29,14 @@ func TestWhatAFollowerMissedIsSentAtFullSpeedOnceAWriteNeedsIt(t *testing.T) {
 	w.expect(w.at(1).commit == index, "the write commits with the follower that returned")
 }
 
+func TestLeisureEndsWhenWritesWaitForAFollowerThatAnswersButCannotSync(t *testing.T) {
+	w := returned(t)
+	w.at(2).stalled = true
+	index := w.propose(1, "x")
+	w.pass(1100 * time.Millisecond)
+	w.expect(w.at(1).commit == index, "the write commits with the follower that returned")
+}
+
 func TestLeisureEndsWhenTheGroupOutrunsTheFollower(t *testing.T) {
 	w := returned(t)
 	index := w.propose(1, string(make([]byte, maxInFlightBytes)))
