@@ -68,9 +68,11 @@ func (r *afloat) tick(beat bool) {
 	if w := (raft.Write{}); r.node.TakeWrite(&w) {
 		r.writes = append(r.writes, w)
 	}
-	for r.node.WantsLoad() {
-		load := r.node.TakeLoad()
-		r.node.Loaded(load, slices.Clone(r.entries[load.First-1:load.Last]))
+	for _, atLeisure := range []bool{false, true} {
+		for r.node.WantsLoad(atLeisure) {
+			load := r.node.TakeLoad(atLeisure)
+			r.node.Loaded(load, slices.Clone(r.entries[load.First-1:load.Last]))
+		}
 	}
 	for r.applied < r.node.Commit() {
 		entries, last := r.node.Committed(r.applied+1, 1<<20)
