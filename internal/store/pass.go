@@ -137,6 +137,7 @@ func (m *mirror) advance(pending bool) (bool, error) {
 	case reopening:
 		return m.reopen()
 	case verifying:
+		m.verifyAbreast()
 		if err := m.takeTurns(m.verifySome); err != nil || len(m.todo) > 0 {
 			return true, err
 		}

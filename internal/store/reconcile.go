@@ -232,11 +232,22 @@ func (m *mirror) copied(bytes int) {
 	m.written = true
 }
 
-// readAuthority reads entries that the authority held when the mirror last
+// readAuthority is readUnmoved, counted towards the step and the pass.
+func (m *mirror) readAuthority(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
+	entries, err := m.readUnmoved(g, first, last, maxBytes)
+	bytes := entryBytes(entries)
+	m.spent += bytes
+	m.passBytes += bytes
+	m.entries += int64(len(entries))
+	m.entrySum += int64(bytes)
+	return entries, err
+}
+
+// readUnmoved reads entries that the authority held when the mirror last
 // looked. Were it to return some that have replaced those since, the mirror
 // could end with one log and begin with another, and comparing terms after a
 // crash would not show it.
-func (m *mirror) readAuthority(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
+func (m *mirror) readUnmoved(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
 	s := m.s
 	entries, err := s.authority.Entries(g, first, last, max(maxBytes, 1))
 	s.mu.Lock()
@@ -249,11 +260,6 @@ func (m *mirror) readAuthority(g backend.GroupID, first, last uint64, maxBytes i
 	case err != nil:
 		return nil, fmt.Errorf("read entries %d to %d of group %d from the authority: %w", first, last, g, asDamage(err))
 	}
-	bytes := entryBytes(entries)
-	m.spent += bytes
-	m.passBytes += bytes
-	m.entries += int64(len(entries))
-	m.entrySum += int64(bytes)
 	return entries, nil
 }
 

@@ -219,6 +219,9 @@ func (m *mirror) proveEqual(h *hold) error {
 			if m.spent = 0; !m.s.holds(h) {
 				return errGaveUp
 			}
+			if p.phase == verifying {
+				m.verifyAbreast()
+			}
 			if err := errors.Join(m.takeTurns(p.some), m.apply()); err != nil {
 				return err
 			}

@@ -1,0 +1,33 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+func TestReadersAbreastVouchOnlyForWhatIsEqual(t *testing.T) {
+	const groups = 10
+	r := newRig(t, 1)
+	mirror := r.spyOn("flat")
+	r.open()
+	r.migrate("twin")
+	changeEntry(5, flipByte)(mirror) // of group 1
+	for g := range backend.GroupID(groups) {
+		r.write(r.create(g+1, 5, 10))
+	}
+	m := &r.mirror
+	m.follow()
+	r.must(m.apply())
+	m.enter(verifying)
+	m.approach.close, r.running = true, true
+	m.verifyAbreast()
+	r.running = false
+	for g := range backend.GroupID(groups) {
+		if unchecked := m.shadows[g+1].unchecked(); unchecked != (g == 0) {
+			t.Errorf("group %d is left to verify: %v", g+1, unchecked)
+		}
+	}
+	r.must(r.Migrate("flat", ""))
+	r.wantMismatch("twin", "group 1, entries 1 to 5")
+}
