@@ -39,11 +39,11 @@ const (
 // that the log's syncs take, so it needs to know neither the speed of the disk
 // nor who else uses it. It is safe for concurrent use.
 //
-// From the floor, the rate climbs by a fifth in each window that it was used in and did no
-// harm. Harm cuts it to 70% of what was really moved. It then returns quickly
-// to just below that, and probes above it by a step that grows with the time
-// since the harm. Budgets on one disk see the same harm. The one with the higher
-// rate is cut by more and steps up by less, which brings them to equal shares.
+// From the floor, the rate climbs by a twentieth in each window that it was used in and did no
+// harm: a quota stalls the log for as long as it was overshot by. Harm cuts it to 70% of
+// what was really moved. It then returns quickly to just below that, and probes above it
+// by a step that grows with the time since the harm. Budgets on one disk see the same harm.
+// The one with the higher rate is cut by more and steps up by less, which brings them to equal shares.
 type Budget struct {
 	options BudgetOptions
 	now     func() time.Duration
@@ -265,7 +265,7 @@ func (b *Budget) adjust(now time.Duration) {
 		b.rate, b.harmedAt = 0.7*min(b.rate, b.ceiling), now
 	case b.bulkRate < b.rate/2: // unused, so there is no evidence for more
 	case b.ceiling == 0:
-		b.rate *= 1.2
+		b.rate *= 1.05
 	case b.rate < 0.85*b.ceiling:
 		b.rate = min(1.1*b.rate, 0.85*b.ceiling)
 	default:
