@@ -15,7 +15,7 @@ func dense(r *rig) error {
 	o := local.Options{Hosts: 5, Groups: 4000, ArgsByHost: map[afloat.HostID][]string{subject: {"--pacing=false"}}}
 	neighbours := func(phase string, busy func(afloat.HostID) bool) func() error {
 		return func() error {
-			ctx, stop := context.WithTimeout(r.ctx, r.duration)
+			ctx, stop := context.WithTimeout(r.ctx, 2*r.duration)
 			defer stop()
 			r.enter(phase)
 			defer r.enter("")
@@ -30,7 +30,7 @@ func dense(r *rig) error {
 	return inTurn(
 		func() error { return r.up(o, 3*r.wideMB) },
 		func() error { return r.offer(10_000) },
-		func() error { return r.hold("rest", r.duration/2) },
+		func() error { return r.hold("rest", r.duration) },
 		func() error {
 			return r.timed("restart", func() error { return r.cluster.Start(r.ctx, subject, local.New) })
 		},

@@ -68,7 +68,7 @@ func kill(r *rig) error {
 		func() error {
 			return r.offerFrom(clients, load.Options{Rate: 0.7 * peak / clients, Mix: load.Mix{Set: 1}})
 		},
-		func() error { return r.hold("rest", r.duration/2) },
+		func() error { return r.hold("rest", r.duration) },
 		func() error {
 			return r.afflict(2*time.Second, func(id afloat.HostID) error { return r.cluster.Kill(r.ctx, id) }, r.start)
 		},

@@ -40,16 +40,16 @@ type settings struct {
 
 func main() {
 	var s settings
-	names := flag.String("run", "rollout,mirror,restart,kill,freeze,large,unpaced,dense,regions", "scenarios to run in turn")
+	names := flag.String("run", "rollout,mirror,restart,kill,freeze,large,dense,regions", "scenarios to run in turn; there is also unpaced")
 	summaryFile := flag.String("summary", "", "summary.json, in which to add or replace the rows of these targets")
 	flag.StringVar(&s.bin, "bin", "../bin", "the folder with afloat and afloat-v1")
 	flag.StringVar(&s.dir, "dir", os.TempDir(), "where the clusters keep their data")
 	flag.StringVar(&s.disks, "disks", "each", "cap the disk of `each` host, one disk that is shared, or none")
 	flag.IntVar(&s.diskMiB, "disk-mib", 100, "the cap, in MiB a second")
 	flag.IntVar(&s.diskOperations, "disk-iops", 0, "a cap on operations a second as well")
-	flag.DurationVar(&s.duration, "for", 10*time.Second, "the length of each steady phase")
-	flag.IntVar(&s.wideMB, "wide-mb", 100, "what each host of the wide shape stores")
-	flag.IntVar(&s.largeMB, "large-mb", 2000, "what each host of the scenario large stores; the target is for 5000")
+	flag.DurationVar(&s.duration, "for", 5*time.Second, "the length of each steady phase")
+	flag.IntVar(&s.wideMB, "wide-mb", 60, "what each host of the wide shape stores")
+	flag.IntVar(&s.largeMB, "large-mb", 1000, "what each host of the scenario large stores; the target is for 5000")
 	flag.IntVar(&s.largeHosts, "large-hosts", 5, "how many hosts that has; each holds every group")
 	flag.StringVar(&s.hostArgs, "host-args", "", "flags for every host")
 	flag.BoolVar(&s.verbose, "v", false, "print each second's figures, and each step")
@@ -81,14 +81,14 @@ func runAll(ctx context.Context, names []string, s settings) (all figures, failu
 		}
 	}
 	for _, name := range names {
-		r := newRig(ctx, name, s, all)
+		r, began := newRig(ctx, name, s, all), time.Now()
 		err := scenarios[name](r)
 		if err = errors.Join(err, r.close()); err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", name, err))
 			all[name+".broken"] = 1
 			r.line = append(r.line, "FAILED")
 		}
-		fmt.Printf("%s: %s\n", name, strings.Join(r.line, ", "))
+		fmt.Printf("%s: %s (%.0f s)\n", name, strings.Join(r.line, ", "), time.Since(began).Seconds())
 	}
 	return all, failures
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
@@ -30,12 +31,14 @@ func inTurn(steps ...func() error) error {
 }
 
 // steady is a step that measures the fleet as it is, and what each host writes to its disk.
-func (r *rig) steady(phase string) func() error {
+func (r *rig) steady(phase string) func() error { return r.steadyFor(phase, r.duration) }
+
+func (r *rig) steadyFor(phase string, d time.Duration) func() error {
 	return func() error {
 		before := r.caps.written()
-		err := r.hold(phase, r.duration)
+		err := r.hold(phase, d)
 		if written := r.caps.written() - before; phase != "" && written > 0 {
-			r.note(phase+"_disk_mib_s", written/(1<<20)/r.duration.Seconds()/float64(len(r.cluster.Hosts())))
+			r.note(phase+"_disk_mib_s", written/(1<<20)/d.Seconds()/float64(len(r.cluster.Hosts())))
 		}
 		return err
 	}
@@ -92,12 +95,12 @@ func mirror(r *rig) error {
 		})
 	}
 	// The mirror is verified every 20 s, and a phase should see that.
-	r.duration *= 2
+	mirrored := func(phase string) func() error { return r.steadyFor(phase, max(r.duration, 21*time.Second)) }
 	return inTurn(
 		func() error { return r.up(wide, r.wideMB/4) }, r.restartOnNew,
 		func() error { return r.offer(wideWrites) }, r.steady("flat"),
-		migrate("pebble"), r.steady("pebble+flat"),
-		migrate("flat"), r.steady("flat+pebble"),
+		migrate("pebble"), mirrored("pebble+flat"),
+		migrate("flat"), mirrored("flat+pebble"),
 		migrate("pebble"), dropMirrors, r.steady("pebble"),
 	)
 }
