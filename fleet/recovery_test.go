@@ -1,7 +1,9 @@
 package fleet
 
 import (
+	"errors"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -29,18 +31,22 @@ func (f *testFleet) loseClaim(takes int) (lost Claim, plan Recovery) {
 func (f *testFleet) recoverUnder(over Claim, plan Recovery) {
 	f.t.Helper()
 	c, ctx := f.newClient(ClientOptions{}), asDriver(f.ctx, over.Driver)
+	var tries atomic.Int32
 	attachCord(c).after = func(r *http.Request) {
 		if r.Method != http.MethodPost || r.URL.Path != "/v1/directory" {
 			return
 		}
-		if f.order(ctx, 3, "undrain", order{Epoch: over.Epoch}) == nil {
-			f.t.Errorf("a host obeys the %s driver", over.Driver)
+		tries.Add(1)
+		if err := f.order(ctx, 3, "undrain", order{Epoch: over.Epoch}); !errors.Is(err, ErrSuperseded) {
+			f.t.Errorf("a host answers the %s driver with %v", over.Driver, err)
 		}
-		if _, err := f.submit(ctx, command{Op: opBeat, Epoch: over.Epoch, Claim: over}); err == nil {
-			f.t.Errorf("the directory obeys the %s driver", over.Driver)
+		if _, err := f.submit(ctx, command{Op: opBeat, Epoch: over.Epoch, Claim: over}); !errors.Is(err, ErrSuperseded) {
+			f.t.Errorf("the directory answers the %s driver with %v", over.Driver, err)
 		}
 	}
-	f.must(c.Recover(f.ctx, plan))
+	if f.must(c.Recover(f.ctx, plan)); tries.Load() == 0 {
+		f.t.Error("the driver never tried")
+	}
 }
 
 func TestADriverWhoseClaimARecoveryLostCannotActUnderItsEpoch(t *testing.T) {

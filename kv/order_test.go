@@ -17,6 +17,14 @@ func (s *stage) movedTo(host afloat.HostID) string {
 	return "-MOVED 3300 " + s.topology.Hosts[host] + "\r\n"
 }
 
+// retrySucceeds sends a refused write again, on a new connection.
+func (s *stage) retrySucceeds() {
+	s.t.Helper()
+	c := s.terminal(1).send("SET b 1")
+	s.next().answer("+OK\r\n")
+	c.expect("+OK")
+}
+
 func TestAPipelineKeepsItsOrderWithinASlotAndRunsSlotsAtOnce(t *testing.T) {
 	s := newStage(t, ServerOptions{})
 	c := s.terminal(1).send("INCR b", "GET b", "INCR a", "PING")
@@ -44,10 +52,12 @@ func TestACommandThatArrivedWithOneThatWasRefusedAtOnceDoesNotOvertakeIt(t *test
 	s.automatic.Store(true)
 	c := s.terminal(2).send("READONLY").expect("+OK")
 	c.send("SET b 1", "GET b", "GET a").expect(s.movedTo(1), s.movedTo(1), "$-1")
+	s.terminal(2).send("READONLY", "GET b").expect("+OK", "$-1")
 
 	s = newStage(t, ServerOptions{MaxBufferedBytes: 4096})
 	s.automatic.Store(true)
 	s.terminal(1).send("SET b "+strings.Repeat("x", 5000), "SET b 2").expect(s.movedTo(1), s.movedTo(1))
+	s.terminal(1).send("SET b 3").expect("+OK")
 }
 
 func TestACommandThatArrivesBeforeAFailureIsToldDoesNotOvertakeIt(t *testing.T) {
@@ -63,6 +73,7 @@ func TestACommandThatArrivesBeforeAFailureIsToldDoesNotOvertakeIt(t *testing.T) 
 	}
 	slow.answer("+OK\r\n")
 	c.expect("+OK", s.movedTo(1), s.movedTo(1), "+OK")
+	s.retrySucceeds()
 }
 
 func TestACommandThatArrivesBeforeARefusalForLoadIsToldDoesNotOvertakeIt(t *testing.T) {
@@ -77,6 +88,7 @@ func TestACommandThatArrivesBeforeARefusalForLoadIsToldDoesNotOvertakeIt(t *test
 	}
 	slow.answer("+OK\r\n")
 	c.expect("*4", ":1", ":7", ":1", "$-1", "+OK", "-MOVED", s.movedTo(1))
+	s.retrySucceeds()
 }
 
 func TestTheRestOfAPipelineDoesNotOvertakeAFailureThatWasAlreadyTold(t *testing.T) {
