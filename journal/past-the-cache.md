@@ -29,3 +29,7 @@ A reused segment is now often not cached, and writing the start of a page makes 
 We had not thought of the restart. A host killed at its peak now replays a cold log: with 4,000 replicas, 1.4 s became 7.3. Asking for 256 KiB at each miss
 made that 3.1 to 4.3, and 16 reads at a time in place of 4 made it 2.8 to 2.9. It is now four for each core, so that a one-core host stays as it was. The profile is then one system call for each short run of a group's entries. A
 reboot always had this cost; the warm cache had hidden it.
+
+After a longer peak it was 4.9 s again, and watching the free space showed why: with 4,000 groups nothing was given back for 20 s. Two snapshots at a time, each waiting
+for its syncs on a saturated disk, could not keep up, so the log grew, and a restart replayed all of it. The number now grows with the replicas. Five hosts level
+off at 14 GB, and the restart took 2.5 s. The snapshots that had been skipped now cost about a twentieth of the peak (one run: 750,000 writes/s against 805,000).

@@ -22,9 +22,13 @@ const (
 func newGates(cores int) [gateCount]gate {
 	return [gateCount]gate{
 		gateLoad: {places: 4 * cores}, gateCatchUp: {places: 2}, gateRefill: {places: 2},
-		gateRestore: {places: 4}, gateSnapshot: {places: 2}, gatePull: {places: 2},
+		gateRestore: {places: 4}, gateSnapshot: {places: snapshotPlaces(0)}, gatePull: {places: 2},
 	}
 }
+
+// snapshotPlaces grows with the replicas. Among many, each keeps little log and takes many
+// small snapshots, whose time goes to waiting for syncs. In pairs they would not keep up.
+func snapshotPlaces(replicas int) int { return 2 + replicas/128 }
 
 func (g *gate) open() bool { return g.inside < g.places }
 func (g *gate) busy() bool { return g.inside+len(g.waiting) > 0 }
