@@ -82,7 +82,7 @@ func (f *pacedFile) ReadAt(p []byte, offset int64) (int, error) {
 	if !f.fs.active() {
 		return f.File.ReadAt(p, offset)
 	}
-	return inPieces(p, offset, func(piece []byte, offset int64) (int, error) {
+	return inPieces(p, offset, pieceBytes, func(piece []byte, offset int64) (int, error) {
 		if f.fs.pacing() == PaceAll {
 			f.fs.pay(len(piece))
 		}
@@ -94,7 +94,7 @@ func (f *pacedFile) WriteAt(p []byte, offset int64) (int, error) {
 	if !f.fs.active() {
 		return f.File.WriteAt(p, offset)
 	}
-	return inPieces(p, offset, func(piece []byte, offset int64) (int, error) {
+	return inPieces(p, offset, pieceBytes, func(piece []byte, offset int64) (int, error) {
 		if err := f.makeWay(len(piece)); err != nil {
 			return 0, err
 		}
@@ -104,11 +104,11 @@ func (f *pacedFile) WriteAt(p []byte, offset int64) (int, error) {
 }
 
 // inPieces does one transfer as several, so that the log can get in between.
-func inPieces(p []byte, offset int64, transfer func([]byte, int64) (int, error)) (done int, err error) {
+func inPieces(p []byte, offset int64, size int, transfer func([]byte, int64) (int, error)) (done int, err error) {
 	for done < len(p) && err == nil {
 		piece := p[done:]
-		if len(piece) > pieceBytes+pieceBytes/4 { // a header's worth over is not worth a piece
-			piece = piece[:pieceBytes]
+		if len(piece) > size+size/4 { // a header's worth over is not worth a piece
+			piece = piece[:size]
 		}
 		var n int
 		n, err = transfer(piece, offset+int64(done))

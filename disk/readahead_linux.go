@@ -14,7 +14,9 @@ const readAheadBytes = 256 << 10
 func limitReadAhead(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) } // only advice
 
 // ReadAt gives the disk one piece at a time, so that the log can get in between.
-func (f *osFile) ReadAt(p []byte, offset int64) (int, error) { return inPieces(p, offset, f.readPiece) }
+func (f *osFile) ReadAt(p []byte, offset int64) (int, error) {
+	return inPieces(p, offset, readAheadBytes, f.readPiece)
+}
 
 // readPiece costs one system call if the bytes are cached. If not, a small read fetches some more.
 func (f *osFile) readPiece(p []byte, offset int64) (cached int, err error) {

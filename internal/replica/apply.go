@@ -97,9 +97,9 @@ func (r *replica) nextEntries() []backend.Entry {
 	}
 	first := r.applied + 1
 	entries, last := r.node.Committed(first, maxApplyBytes)
-	if last != 0 && r.mayUseDisk() && r.enter(gateLoad) {
+	if last != 0 && r.mayUseDisk() && r.enter(gateReplay) {
 		r.busy, r.shard.replayingUntil = true, r.shard.host.Now+r.shard.host.ElectionTimeout/2
-		r.load(gateLoad, first, last, maxApplyBytes, func(entries []backend.Entry, err error) {
+		r.load(gateReplay, first, last, maxApplyBytes, func(entries []backend.Entry, err error) {
 			r.busy = false
 			if first < r.node.First() {
 				return // a snapshot was installed meanwhile

@@ -10,9 +10,10 @@ type gate struct {
 type gateID uint8
 
 const (
-	gateLoad     gateID = iota // reading the stored log
+	gateLoad     gateID = iota // reading the stored log for a follower
 	gateCatchUp                // reading it within the disk's budget, for a follower that no write waits for
 	gateRefill                 // waiting for the budget, as such a follower
+	gateReplay                 // reading it to apply it: one at a time, since nothing paces that
 	gateRestore                // opening or restoring a state machine
 	gateSnapshot               // taking a snapshot
 	gatePull                   // pulling a snapshot from a leader
@@ -22,7 +23,7 @@ const (
 func newGates(cores int) [gateCount]gate {
 	return [gateCount]gate{
 		gateLoad: {places: 4 * cores}, gateCatchUp: {places: 2}, gateRefill: {places: 2},
-		gateRestore: {places: 4}, gateSnapshot: {places: snapshotPlaces(0)}, gatePull: {places: 2},
+		gateReplay: {places: 1}, gateRestore: {places: 4}, gateSnapshot: {places: snapshotPlaces(0)}, gatePull: {places: 2},
 	}
 }
 
