@@ -15,7 +15,7 @@ import (
 // pointers, but at least a fixed amount, and beyond that a quarter of the heap at most.
 // 2.4 GB of values stay within a 4 GiB machine, and 5 GB of large ones need 100 MB more.
 const (
-	garbageBytes, garbagePerScannedByte = 64 << 20, 8
+	garbageBytes, garbagePerScannedByte = 64 << 20, 6
 	minGCPercent, maxGCPercent          = 2, 800
 )
 

@@ -10,7 +10,7 @@ func TestGarbageIsAllowedByThePointersInTheHeapWithinBounds(t *testing.T) {
 		"no collection yet": {0, 0, 800},
 		"a small host":      {32, 16, 200},
 		"small values":      {4000, 400, 25},
-		"1 KB values":       {4000, 100, 20},
+		"1 KB values":       {4000, 100, 15},
 		"large values":      {4000, 5, 2},
 	} {
 		if got := gcPercent(c.liveMiB<<20, c.scannedMiB<<20); got != c.percent {
