@@ -13,7 +13,7 @@ const (
 	gateLoad     gateID = iota // reading the stored log for a follower
 	gateCatchUp                // reading it within the disk's budget, for a follower that no write waits for
 	gateRefill                 // waiting for the budget, as such a follower
-	gateReplay                 // reading it to apply it: one at a time, since nothing paces that
+	gateReplay                 // reading it to apply it
 	gateRestore                // opening or restoring a state machine
 	gateSnapshot               // taking a snapshot
 	gatePull                   // pulling a snapshot from a leader
@@ -30,6 +30,10 @@ func newGates(cores int) [gateCount]gate {
 // snapshotPlaces grows with the replicas. Among many, each keeps little log and takes many
 // small snapshots, whose time goes to waiting for syncs. In pairs they would not keep up.
 func snapshotPlaces(replicas int) int { return 2 + replicas/128 }
+
+// replayPlaces does too. Nothing paces a replay, so a few long logs are read one at a time,
+// or their reads would queue ahead of every sync. Many short ones are scattered, and must overlap.
+func replayPlaces(replicas, cores int) int { return min(1+replicas/64, 4*max(1, cores)) }
 
 func (g *gate) open() bool { return g.inside < g.places }
 func (g *gate) busy() bool { return g.inside+len(g.waiting) > 0 }

@@ -53,6 +53,7 @@ func (s *Shard) start(stored backend.Replica, unsaved bool) *replica {
 	s.replicas[r.group] = r
 	s.ordered = append(s.ordered, r)
 	s.gates[gateSnapshot].places = snapshotPlaces(len(s.ordered))
+	s.gates[gateReplay].places = replayPlaces(len(s.ordered), s.config.Cores)
 	s.touch(r)
 	r.setLevel(stored.Snapshot.Levels.Active)
 	if r.machine.kind == nil {
