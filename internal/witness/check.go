@@ -63,6 +63,9 @@ func Check(history []Attempt, marks []Mark, limits Limits) *Verdict {
 		if a.Op == opMSet && a.Error == "" && a.Return < features {
 			v.fail("P3: an MSET of %s was accepted before every voter could have agreed", a.Object)
 		}
+		if !a.inOrder() {
+			v.fail("a pipeline ran out of order: %s %s of %s got %s", a.Op, a.Value, a.Object, a.Reply)
+		}
 		if !a.documented() {
 			v.fail("%s of %s got the undocumented error %s", a.Op, a.Object, a.Error)
 		}
@@ -82,8 +85,12 @@ func (v *Verdict) fail(format string, args ...any) {
 
 func (v *Verdict) count(a *Attempt) {
 	switch {
+	case a.Error != "" && a.Stream != "":
+		v.counts["error "+a.Error+", "+a.Stream]++
 	case a.Error != "":
 		v.counts["error "+a.Error]++
+	case a.Stream != "":
+		v.counts["answered "+a.Op+", "+a.Stream]++
 	case a.Final:
 		v.counts["read back"]++
 	case a.Replay:
@@ -142,7 +149,7 @@ func (v *Verdict) checkPauses(history []Attempt, limit time.Duration) {
 		if done[a.Group] == nil {
 			done[a.Group] = []int64{0, math.MaxInt64}
 		}
-		if a.Op != opGet && a.Error == "" && !a.Replay {
+		if a.Op != opGet && a.Error == "" && !a.Replay && a.Stream == "" {
 			done[a.Group] = append(done[a.Group], a.Return)
 		}
 	}

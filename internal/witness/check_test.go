@@ -72,6 +72,51 @@ func TestEachBrokenPromiseIsFound(t *testing.T) {
 	}
 }
 
+func TestAPipelineOutOfOrderIsFound(t *testing.T) {
+	for name, c := range map[string]struct {
+		answers [4]string // to the adds of 1, 2 and 4, and to the read-back
+		want    string
+	}{
+		"in order":                {[4]string{"1", "3", "7", "7"}, ""},
+		"cut short":               {[4]string{"1", "UNKNOWN", "ERR", "3"}, ""},
+		"two change places":       {[4]string{"3", "2", "7", "7"}, "out of order"},
+		"one runs after a gap":    {[4]string{"1", "MOVED", "5", "5"}, "out of order"},
+		"a gap that nobody heard": {[4]string{noReply, noReply, noReply, "6"}, "out of order"},
+		"a refused one lands":     {[4]string{"1", "UNKNOWN", "ERR", "7"}, "no order"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var history []Attempt
+			for i, amount := range pipedAmounts {
+				a := Attempt{Object: pipedKey, Stream: streamPiped, Op: opAdd, Value: amount, Call: 1, Return: 2}
+				a.Reply = c.answers[i]
+				if number(a.Reply) == 0 {
+					a.Reply, a.Error = "", a.Reply
+				}
+				history = append(history, a)
+			}
+			history = append(history, Attempt{Object: pipedKey, Op: opGet, Reply: c.answers[3], Call: 3, Return: 4, Final: true})
+			broken := strings.Join(Check(history, nil, testLimits).Broken, "; ")
+			if (broken == "") != (c.want == "") || !strings.Contains(broken, c.want) {
+				t.Fatalf("found %q, want %q", broken, c.want)
+			}
+		})
+	}
+}
+
+func TestOneWrongByteInALargeValueIsFound(t *testing.T) {
+	value := strings.Repeat("a", leastLargeValue)
+	for read, findings := range map[string]int{value: 0, value[:5000] + "b" + value[5001:]: 1, value[1:]: 1} {
+		history := []Attempt{
+			{Op: opSet, Stream: streamLarge, Value: digest(value), Reply: "OK", Call: 1, Return: 2},
+			{Op: opGet, Call: 3, Return: 4, Final: true},
+		}
+		history[1].conclude(reply{text: read}, nil)
+		if broken := Check(history, nil, testLimits).Broken; len(broken) != findings {
+			t.Errorf("found %q, want %d findings", broken, findings)
+		}
+	}
+}
+
 func TestASearchThatGivesUpIsAFailure(t *testing.T) {
 	// No subset of these even amounts makes 1, and there are 2^40 to try.
 	history := []Attempt{{Op: opGet, Reply: "1", Call: 2, Return: 3, Final: true}}

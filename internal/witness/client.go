@@ -35,6 +35,7 @@ type client struct {
 	group  *group
 	home   string
 	roams  bool
+	stream string
 	random *rand.Rand
 	lines  map[string]*line
 
@@ -49,13 +50,17 @@ func newClient(rec *recorder, g *group, home string, roams bool, random *rand.Ra
 
 func (c *client) ballast(ctx context.Context, bytes int) {
 	for i := 0; i < bytes/ballastValue && ctx.Err() == nil; i++ {
-		var value []byte
-		for len(value) < ballastValue {
-			value = strconv.AppendUint(value, c.random.Uint64(), 36)
-		}
 		key := fmt.Sprintf("%sballast-%x-%d", c.group.tag, c.id, i)
-		c.deliver(ctx, c.identify(c.request(opSet, key, string(value))))
+		c.deliver(ctx, c.identify(c.request(opSet, key, c.noise(ballastValue))))
 	}
+}
+
+func (c *client) noise(bytes int) string {
+	var value []byte
+	for len(value) < bytes {
+		value = strconv.AppendUint(value, c.random.Uint64(), 36)
+	}
+	return string(value)
 }
 
 func (c *client) run(ctx context.Context, think time.Duration) {
@@ -106,7 +111,7 @@ func (c *client) draw() *request {
 func (c *client) request(op, key, value string) *request {
 	g := c.group
 	object, _, _ := strings.Cut(key, "/")
-	r := &request{Attempt: Attempt{Group: g.index, Object: object, Op: op, Value: digest(value)}}
+	r := &request{Attempt: Attempt{Group: g.index, Object: object, Op: op, Value: digest(value), Stream: c.stream}}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch op {
@@ -185,21 +190,31 @@ func (c *client) send(r *request, host string) string {
 	return a.Error
 }
 
-func (c *client) attempt(r *request, host string) (a Attempt, text string) {
+func (c *client) line(host string) *line {
 	if c.lines[host] == nil {
 		c.lines[host] = &line{addr: host, readOnly: !c.roams}
 	}
+	return c.lines[host]
+}
+
+func (c *client) attempt(r *request, host string) (a Attempt, text string) {
 	args := r.args
 	if !c.roams && r.Op != opGet {
 		args = append([]string{"TAG", "1"}, args...) // any replica takes these
 	}
 	a = r.Attempt
 	a.Host, a.Call = host, c.rec.now()
-	got, err := c.lines[host].do(args...)
+	got, err := c.line(host).do(args...)
 	a.Return = c.rec.now()
 	if len(got.items) == 4 {
 		got = got.items[3]
 	}
+	a.conclude(got, err)
+	c.rec.write(&a)
+	return a, got.text
+}
+
+func (a *Attempt) conclude(got reply, err error) {
 	switch {
 	case errors.Is(err, errNotSent):
 		a.Error = notSent
@@ -210,8 +225,6 @@ func (c *client) attempt(r *request, host string) (a Attempt, text string) {
 	default:
 		a.Reply = digest(got.text)
 	}
-	c.rec.write(&a)
-	return a, got.text
 }
 
 // readBack reads every key of the group from this client's own replica. A key
@@ -222,7 +235,7 @@ func (c *client) readBack() {
 	c.group.mu.Unlock()
 	deadline := time.Now().Add(readBackTime)
 	for key := range keys {
-		for !c.roams && time.Now().Before(deadline) {
+		for !c.roams && c.stream == "" && time.Now().Before(deadline) {
 			r := c.request(opGet, key, "")
 			r.Final = true
 			if a, _ := c.attempt(r, c.home); a.Error == "" {

@@ -29,6 +29,7 @@ type Attempt struct {
 	ID     string `json:"id,omitempty"` // the request id, if it has one
 	Replay bool   `json:"replay,omitempty"`
 	Final  bool   `json:"final,omitempty"` // part of the read-back
+	Stream string `json:"s,omitempty"`     // empty for the ordinary clients
 	Call   int64  `json:"t0"`              // Unix nanoseconds
 	Return int64  `json:"t1"`
 	Reply  string `json:"r,omitempty"` // empty for nil
@@ -44,6 +45,9 @@ const (
 	opAdd  = "add"
 	opMSet = "mset"
 
+	streamLarge = "large"
+	streamPiped = "pipelined"
+
 	notSent = "not-sent"
 	noReply = "no-reply"
 )
@@ -53,6 +57,8 @@ func (a *Attempt) refused() bool {
 	switch a.Error {
 	case notSent, "MOVED", "TRYAGAIN", "CLUSTERDOWN", "FEATURE", "TOOOLD":
 		return true
+	case "ERR": // for what follows a failure in a pipeline
+		return a.Stream == streamPiped
 	}
 	return false
 }

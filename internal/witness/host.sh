@@ -31,6 +31,15 @@ for action; do
 		cp -a "$disk" "$spare/old" || true
 		kill -CONT "$pid" || true
 		;;
+	aim) # order a switch, and freeze the host in it: odd hosts before STORE is replaced, even ones just after
+		files=(STORE STORE.tmp)
+		rm -f "$spare/sprung"
+		{
+			"$bin/ambush" "$disk/store" "${files[id % 2]}" "$(cat "$spare/host.pid")" \
+				"$bin/afloat" storage migrate --cluster "$cluster" --host "$id" --to && touch "$spare/sprung"
+		} >>"$logs/ambushes" 2>&1 </dev/null &
+		;;
+	await) for _ in {1..150}; do [ -e "$spare/sprung" ] || sleep 0.1; done ;;
 	restore)
 		find "$disk" -mindepth 1 -delete
 		cp -a "$spare/old/." "$disk"

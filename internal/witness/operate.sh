@@ -7,7 +7,7 @@
 #   operate.sh BIN CLUSTER_FILE RESULTS end STAGE             the faults are over: the fleet must recover
 #   operate.sh BIN CLUSTER_FILE RESULTS check                 read back, and print the verdict
 #
-# The stages, in order: v1 mixed migrating switched back committing committed.
+# The stages, in order: v1 mixed migrating switched back aimed committing committed.
 # Under any other name the operator only waits for the fleet to recover.
 # The only remedy used is the runbook's first: run the same command again.
 set -uo pipefail
@@ -81,6 +81,8 @@ end() {
 	must healthy
 	mark one "$1, no faults"
 	flock operating true
+	# A switch that a power loss cut short is still ordered, and the host must finish it by itself.
+	if [[ $1 = aimed* ]]; then must status 'all(.hosts[]; .storage.stage == "following")' >/dev/null; fi
 	# A churn that a fault cut short may have dropped a mirror, and every host is to be verified.
 	if [ "$1" = migrating ]; then
 		for id in $(status '.hosts[] | select(.mirror == "" and .id % 2 == 1) | .id'); do
@@ -88,7 +90,7 @@ end() {
 		done
 	fi
 	case $1 in
-	mixed | migrating | switched) must afloat rollout forward --timeout 100s && must all_on v2 pebble ;;
+	mixed | migrating | switched | aimed) must afloat rollout forward --timeout 100s && must all_on v2 pebble ;;
 	back)
 		must afloat rollout back --timeout 100s && must all_on v1 flat
 		must healthy && mark one "forward again, no faults"
@@ -101,7 +103,7 @@ end() {
 		afloat rollout back --timeout 10s && mark failed "rollout back was accepted after the commit"
 		;;
 	esac
-	if [ "$1" = migrating ]; then
+	if [ "$1" = migrating ] || [ "$1" = aimed ]; then
 		for id in $(ids); do must afloat storage verify --host "$id" --timeout 60s & done
 		wait
 	fi

@@ -16,6 +16,8 @@ type Load struct {
 	Addr         string // any host's client address
 	Seed         uint64
 	Think        time.Duration // a client's mean wait between requests
+	LargeThink   time.Duration // the same between large values
+	PipedThink   time.Duration // and between pipelines
 	BallastBytes int           // written first, so that copies and snapshots take long enough to be hit
 	OnReady      func()        // called once the ballast is in
 }
@@ -48,8 +50,8 @@ func (r *recorder) write(a *Attempt) {
 	}
 }
 
-// Record runs two clients for each replica of each group until ctx ends, and
-// then reads every key back from every replica. The service must hold no keys.
+// Record runs two ordinary clients for each replica of each group, and those of streams.go,
+// until ctx ends. It then reads every key back from every replica. The service must hold no keys.
 func Record(ctx context.Context, load Load, history io.Writer) error {
 	groups, err := discover(load.Addr)
 	if err != nil {
@@ -63,6 +65,17 @@ func Record(ctx context.Context, load Load, history io.Writer) error {
 			clients = append(clients, newClient(rec, g, g.members[i/2], i%2 == 1, random))
 		}
 	}
+	ballast := load.BallastBytes / len(clients)
+	add := func(g *group, home, stream string, roams bool) {
+		c := newClient(rec, g, home, roams, rand.New(rand.NewPCG(load.Seed, uint64(len(clients)))))
+		c.stream, clients = stream, append(clients, c)
+	}
+	for _, g := range groups {
+		add(g, g.members[0], streamPiped, true)
+		for i, home := range g.members {
+			add(g, home, streamLarge, (g.index+i)%2 == 0)
+		}
+	}
 	each := func(do func(*client)) {
 		var wg sync.WaitGroup
 		for _, c := range clients {
@@ -70,9 +83,22 @@ func Record(ctx context.Context, load Load, history io.Writer) error {
 		}
 		wg.Wait()
 	}
-	each(func(c *client) { c.ballast(ctx, load.BallastBytes/len(clients)) })
+	each(func(c *client) {
+		if c.stream == "" {
+			c.ballast(ctx, ballast)
+		}
+	})
 	load.OnReady()
-	each(func(c *client) { c.run(ctx, load.Think) })
+	each(func(c *client) {
+		switch c.stream {
+		case streamLarge:
+			c.runLarge(ctx, load.LargeThink)
+		case streamPiped:
+			c.runPiped(ctx, load.PipedThink)
+		default:
+			c.run(ctx, load.Think)
+		}
+	})
 	each((*client).readBack)
 	return rec.err
 }

@@ -63,28 +63,43 @@ type line struct {
 }
 
 func (l *line) do(args ...string) (reply, error) {
+	if err := l.send(replyTimeout, args); err != nil {
+		return reply{}, err
+	}
+	return l.receive()
+}
+
+// send writes commands all at once. The timeout is for their replies too.
+func (l *line) send(timeout time.Duration, commands ...[]string) error {
 	if l.conn == nil {
 		conn, err := net.DialTimeout("tcp", l.addr, time.Second)
 		if err != nil {
-			return reply{}, errors.Join(errNotSent, err)
+			return errors.Join(errNotSent, err)
 		}
 		l.conn, l.in = conn, bufio.NewReader(conn)
 		if l.readOnly {
 			if _, err := l.do("READONLY"); err != nil {
-				return reply{}, errors.Join(errNotSent, err)
+				return errors.Join(errNotSent, err)
 			}
 		}
 	}
-	command := fmt.Appendf(nil, "*%d\r\n", len(args))
-	for _, arg := range args {
-		command = fmt.Appendf(command, "$%d\r\n%s\r\n", len(arg), arg)
+	var out []byte
+	for _, args := range commands {
+		out = fmt.Appendf(out, "*%d\r\n", len(args))
+		for _, arg := range args {
+			out = fmt.Appendf(out, "$%d\r\n%s\r\n", len(arg), arg)
+		}
 	}
-	_ = l.conn.SetDeadline(time.Now().Add(replyTimeout)) // if it is closed, Write says so
-	var r reply
-	_, err := l.conn.Write(command)
-	if err == nil {
-		r, err = readReply(l.in)
+	_ = l.conn.SetDeadline(time.Now().Add(timeout)) // if it is closed, Write says so
+	_, err := l.conn.Write(out)
+	if err != nil {
+		l.close()
 	}
+	return err
+}
+
+func (l *line) receive() (reply, error) {
+	r, err := readReply(l.in)
 	if err != nil {
 		l.close()
 	}

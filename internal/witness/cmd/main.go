@@ -21,7 +21,10 @@ import (
 // The load and the limits are no flags, so that one run is as hard as the next.
 // An election is allowed twice the default timeout, as in Raft with random timers.
 var (
-	load   = witness.Load{Think: 30 * time.Millisecond, BallastBytes: 100 << 20}
+	load = witness.Load{
+		Think: 30 * time.Millisecond, LargeThink: 20 * time.Second, PipedThink: 300 * time.Millisecond,
+		BallastBytes: 100 << 20,
+	}
 	limits = witness.Limits{Pause: 2 * time.Second, Search: 30 * time.Second}
 )
 
