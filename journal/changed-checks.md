@@ -74,3 +74,25 @@ the old release, not just the voters that block, as it does for a raise during t
 `afloat sim --seed S` passes with the same hash as at 3e0bd76 for seeds 1 to 200, 30857, 610980, 616440 and 688486 (204 of 204, one run each).
 
 Since 54445af, `make test-full` runs the simulator and `e2e` under `-race`, which the second review found missing. I read that target, and did not run it.
+
+## A fourth review
+
+Of every change to an existing test, check or harness from 45900cb to **8a34a3f**, by someone who wrote none of them. Nothing in
+the simulator or in `e2e` changed, and no test's seeds did.
+
+| commit | the change | verdict |
+|---|---|---|
+| ef7be90 | kv's tests of pipeline order expect `MOVED` or `ERR` for `TRYAGAIN` and `CLUSTERDOWN`. | The product changed on purpose: the old replies made go-redis count twice. Each test still shows that nothing overtakes a failure, and four are new. **Looser:** three no longer showed that a refused command can be sent again. **Tightened** in ac0f24d, on a new connection. |
+| ccabbdc | Two client tests answer scouts before they see the second attempt. | As strict: the same patience of 20 ms, and the same assertions. |
+| 3a3d174 | The two tests of a claim lost in a recovery are rewritten, for a fence by name. | Right: the first fence broke a mixed fleet. They now try after every command of the recovery. **Looser:** any error passed, where one test had demanded `ErrSuperseded`, and so would never trying. **Tightened** in ac0f24d. The fence needs a driver and a host of this build. |
+| 3a3d174 | The harness's supervisor names the release that failed. | As strict. It does what the real one now does, and the limits are the same. |
+| 7653943 | `make test` compiles first, and skips vet and debug information. | The same tests, order, limits and detector. Compiling no longer counts against the limit of `examples/ledger`, which followed no failure. The detector no longer waits a second at exit, so it may miss a race in a goroutine that outlives its tests; `make test-full` keeps that for the simulator and `e2e`. CI vets by itself since 354cac1. Left. |
+| a941493 | On real machines, the driver gets `--patience 2m` for 30 s, and the script waits 3 s between runs for 1 s. | **Eased**, after a run on 60 machines had halted. It is an operator's setting in a measurement, and no promise is judged by it; the independent check does not use it. But later counts of halts cannot be compared with earlier ones, and do not show that the default is enough. |
+| 8a34a3f | The independent check gains large values, pipelines and an aimed power loss. | Stricter. The old clients, ballast and limits are the same, and the new clients cannot shorten a measured pause. `ERR` is accepted only in a pipeline, where it must mean "not applied". |
+| 17b2352 | The collector's test expects 15% for 20%. | It follows a constant, and is no fault test. |
+| others | The store's case "a declared restore" went with an option that only it set. The rest follow new names and signatures. | As strict. |
+
+At ac0f24d, `make mutants` caught all 45 planted bugs and `e2e` passed, one run each. Seeds 10,001 to 70,000 passed at 3e01660.
+
+**Three bugs** came of reading the product's changes, each shown by a test that failed first. A leader whose state machine hung kept its whole log in
+memory, and appends that wait for the budget had no bound across groups (ba17698). Writes waited for a paced catch-up if the other follower answered but could not sync (b11c400).
