@@ -16,15 +16,14 @@ import (
 
 // Afloat runs at its defaults, with snapshots and compaction on.
 func init() {
-	const window = 8192
-	variant := func(name string, setting afloatSetting) {
+	variant := func(name string, window int, setting afloatSetting) {
 		register(contender{name: name, window: window, start: setting.start})
 	}
-	variant("afloat", afloatSetting{})
-	variant("afloat-pebble", afloatSetting{pebble: true})
-	variant("afloat-dual", afloatSetting{migrate: true})
-	variant("afloat-tls", afloatSetting{tls: true})
-	register(contender{name: "afloat-one-core", window: window, oneCore: true, start: afloatSetting{}.start})
+	variant("afloat", 24576, afloatSetting{})
+	variant("afloat-pebble", 8192, afloatSetting{pebble: true})
+	variant("afloat-dual", 8192, afloatSetting{migrate: true})
+	variant("afloat-tls", 24576, afloatSetting{tls: true})
+	register(contender{name: "afloat-one-core", window: 8192, oneCore: true, start: afloatSetting{}.start})
 }
 
 // afloatSetting picks the backend. With migrate, Pebble is the authority and flat its mirror.

@@ -33,3 +33,6 @@ dropped all that was synced, *including entries that were not yet sent or applie
 proposals held the same bytes. With that mended the group did 865,000 writes/s, but a third of the copies went by snapshot: two followers had fallen behind and
 could never read fast enough to return. Now one log may use half of the cache, and a follower's window grows with what has been written since it fell behind:
 927,000 writes/s, and none by snapshot. Goodput at three times peak, over 20 s, went from 0.56 to 0.97.
+
+With that mended, flat's best window moved from 8,192 writes in flight to 24,576 (Dragonboat's is 32,768). In two 10 s runs of each, in thousands of writes/s: 841 and 800
+became 1,057 and 798 at one group; 898 and 1,008 became 1,066 and 837 at 32; 836 and 753 became 1,054 and 796 at 1,000; 659 and 713 became 943 and 973 at 4,000.
