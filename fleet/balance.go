@@ -15,8 +15,6 @@ const (
 	// steadyRounds is for how many rounds a host must have been fit. It keeps
 	// leadership from a host in the moment between its restart and its copy.
 	steadyRounds = 4
-	// appliedSlack is how many entries it may have yet to apply.
-	appliedSlack = 256
 )
 
 // returnLeaders hands each group that this host leads to its preferred leader, when that is fit.
@@ -52,6 +50,9 @@ func (a *Agent) returnLeaders() {
 	}
 }
 
+// fitToLead counts no entries: a leader hears what a follower has applied only a few times a
+// second, so in a busy group it always seems far behind. Healthy goes by time instead, and
+// the handover holds no write until the successor has applied what was committed at its start.
 func (a *Agent) fitToLead(g *afloat.Group, host afloat.HostID) bool {
 	st, err := g.Status(a.ctx)
 	if err != nil {
@@ -59,7 +60,7 @@ func (a *Agent) fitToLead(g *afloat.Group, host afloat.HostID) bool {
 	}
 	for _, m := range st.Members {
 		if m.Host == host {
-			return m.Role == roleVoter && m.Healthy && m.Fitness == "fit" && m.Applied+appliedSlack >= st.Commit
+			return m.Role == roleVoter && m.Healthy && m.Fitness == "fit"
 		}
 	}
 	return false

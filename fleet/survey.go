@@ -11,6 +11,9 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
+// appliedSlack is how many entries a replica may have yet to apply, and still count as caught up.
+const appliedSlack = 256
+
 // survey is what some hosts said at about one moment.
 type survey struct {
 	dir     *Directory
