@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// scenarioTimeout ends a scenario that hangs.
-	scenarioTimeout = 20 * time.Minute
+	// scenarioTimeout ends a scenario that hangs. It is for each GB of the large host, if that has more than one.
+	scenarioTimeout = 5 * time.Minute
 	// storedValueBytes is the size of the values that fill a store.
 	storedValueBytes = 16 << 10
 )
@@ -56,7 +56,7 @@ type rig struct {
 func newRig(ctx context.Context, name string, s settings, into figures) *rig {
 	r := &rig{settings: s, name: name, figures: into, caps: &disks{}}
 	r.folder = filepath.Join(s.dir, "afloat-"+name+"-"+rand.Text()[:6])
-	r.ctx, r.end = context.WithTimeout(ctx, scenarioTimeout)
+	r.ctx, r.end = context.WithTimeout(ctx, scenarioTimeout*time.Duration(max(s.largeMB, 1000))/1000)
 	return r
 }
 
