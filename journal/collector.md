@@ -19,6 +19,8 @@ shared 32-core Xeon with a load average near 35, so the latencies are rough.
 I expected a clear gain over Go's default on small heaps. There is none: 1% is within the noise. The rule earns its place only
 against `GOGC=25`, which costs 9% more CPU. Giving each local host its share of the cores saves about 7%.
 
+The allowance was later tied to the pointers in the heap: see [main-job.md](main-job.md).
+
 **The full host.** One host with 33 groups and `GOMAXPROCS=2`, under `afloat bench --preload --keys 2400000 --sizes 1000 --mix set=1
 --zipf 0 --rate 20000 --for 30s`, which then reads every key back. Peak resident memory was 3,355 MiB on v1 and flat, and 3,416 MiB on v2 and
 Pebble. That leaves about 680 MiB of 4 GiB for the system. It was not run under a real limit, nor during a migration.
