@@ -86,3 +86,24 @@ func TestAHostThatIsReplayingOneGroupIsUnfitToLeadAnother(t *testing.T) {
 	finish()
 	c.Eventually("it is fit again", func() bool { return fitness() == "fit" })
 }
+
+func TestALeaderThatIsStillRestoringHandsOver(t *testing.T) {
+	c := startGroup(t, 3, 3, oldBuild)
+	check(t, transfer(c, 1))
+	c.Stop(2)
+	write(t, c.Host(3).Group(1), 1) // so that host 2 cannot win
+	wantCount(t, c.Host(3).Group(1), 1)
+	check(t, c.Host(3).Group(1).Snapshot(t.Context()))
+	c.Kill(1)
+	c.Kill(3)
+
+	proceed, slow := make(chan struct{}), oldBuild
+	defer close(proceed)
+	slow.Kinds = []afloat.Kind{{Name: "tally", Level: 1, New: func(afloat.GroupID) afloat.StateMachine {
+		return &slowRestore{proceed: proceed}
+	}}}
+	check(t, c.Start(3, slow))
+	check(t, c.Start(2, oldBuild))
+	write(t, c.Host(2).Group(1), 1)
+	wantCount(t, c.Host(2).Group(1), 2)
+}

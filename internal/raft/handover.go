@@ -96,9 +96,15 @@ func (n *Node) tickHandover() {
 	}
 	if n.peer(n.host.ID) == nil && n.log.lastMembersChange() <= n.commit {
 		n.startHandover(n.successor(Draining + 1)) // it has removed itself
-	} else if n.host.Leaving {
+	} else if n.host.Leaving || n.replaying() {
 		n.startHandover(n.successor(n.host.Fitness))
 	}
+}
+
+// replaying reports whether this leader was elected before its state machine had been
+// brought back from the disk. Until then it can commit writes, but answer none.
+func (n *Node) replaying() bool {
+	return n.applied+1 < min(n.termStart, n.log.firstInMemory())
 }
 
 func (n *Node) advanceHandover() {
