@@ -32,7 +32,13 @@ One group with 32,768 writes in flight fell to a third of its peak, and we had p
 dropped all that was synced, *including entries that were not yet sent or applied*. The leader then read them back, 256 KiB at a time. It saved no memory, since their
 proposals held the same bytes. With that mended the group did 865,000 writes/s, but a third of the copies went by snapshot: two followers had fallen behind and
 could never read fast enough to return. Now one log may use half of the cache, and a follower's window grows with what has been written since it fell behind:
-927,000 writes/s, and none by snapshot. Goodput at three times peak, over 20 s, went from 0.56 to 0.97.
+927,000 writes/s, and none by snapshot. Goodput at three times peak, over 20 s, was 0.97 in the first run after that, and we took the target for met. It is not: later runs range from 0.41 to 1.8
+([the results](../docs/results/peers.md#the-misses)).
+
+## What it broke
+- Sparing heartbeats made the leader's news of what a follower had applied up to 300 ms old. The fleet returned leadership only to a follower within 256 entries, which
+  a busy group's never seemed to be (mended in ed1c9e1). No test saw it; the main job's benchmark hung.
+- Keeping a leader's unapplied entries had no bound if its state machine hung, since proposals time out and make room for more. A review found that (ba17698).
 
 With that mended, flat's best window moved from 8,192 writes in flight to 24,576 (Dragonboat's is 32,768). In two 10 s runs of each, in thousands of writes/s: 841 and 800
 became 1,057 and 798 at one group; 898 and 1,008 became 1,066 and 837 at 32; 836 and 753 became 1,054 and 796 at 1,000; 659 and 713 became 943 and 973 at 4,000.

@@ -34,5 +34,6 @@ The figures are in [docs/results/scale.md](../docs/results/scale.md).
 - **I asked for 621 machines at once, and got none.** Eleven had started in 37 s and 63 in 143, which pointed to 20 minutes for 621; I planned on the 7 that were advertised. The attempt cost 16 minutes and 33 core-hours.
   311 then started in 11 minutes.
 - **I expected waves of three minutes, and they took five.** The median host went only from 94 s to 124, but a wave waits for the slowest of 60, not of 12.
-- **Open: a pause of 12.5 s.** Being unfit keeps a replaying host from being handed leadership, but hardly from winning an election. If that was the cause, a leader that is far from having applied
-  its log should hand over. The test would be to kill a leader while the follower that ranks first is held in its replay.
+- **A pause of 12.5 s.** Being unfit keeps a replaying host from being handed leadership, but hardly from winning an election. If that was the cause, a leader that is far from having applied
+  its log should hand over. A test that elects a replica held in its restore did stop the group, and three lines mended that (9f3ca1d). It hands over only to a fitter host, so after a
+  blackout, when all are replaying, leadership does not go round. The run was not repeated.
