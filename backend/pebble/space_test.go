@@ -73,6 +73,10 @@ func TestOnlyCompactionsBelowLevel0ArePaced(t *testing.T) {
 			l.add(group, 1, 1024)
 		}
 		check(t, l.commit())
+		// Writes that outrun compactions make them all urgent, and rightly unpaced.
+		for b.scheduler.running.Load() > 0 {
+			time.Sleep(time.Millisecond)
+		}
 	}
 }
 
