@@ -96,3 +96,22 @@ At ac0f24d, `make mutants` caught all 45 planted bugs and `e2e` passed, one run 
 
 **Three bugs** came of reading the product's changes, each shown by a test that failed first. A leader whose state machine hung kept its whole log in
 memory, and appends that wait for the budget had no bound across groups (ba17698). Writes waited for a paced catch-up if the other follower answered but could not sync (b11c400).
+
+## The test of pacing
+
+Of 6076057, by someone who did not write it, on two cores and without `-race`. **The test was wrong, and the new one is as strict.**
+Compactions go unpaced on purpose while level 0 is being compacted or is deep, and a writer that never rests can keep it so. With 3 ms added to
+every read, the old test failed with "nothing was paced" (2 of 2 that finished in 25 s), and the new one passed (4 of 4). The limit and both assertions are the same.
+
+| the product | the new test |
+|---|---|
+| unchanged | passes 130 of 130; in the 100 that were measured, after 4 to 6 MiB of the 64 allowed |
+| paces nothing | fails 2 of 2 |
+| paces compactions of level 0 | fails 5 of 5 |
+| paces flushes | fails 5 of 5 |
+
+The new wait has no deadline. It ends because nothing is written meanwhile and no fault is injected. A compaction that never ended would
+show as the timeout of `go test`, and never as a pass.
+
+I also read 9f3ca1d, where a replaying leader hands over, and found no harm; its test passes 3 of 3. Leadership cannot go round: the successor must be strictly fitter,
+and must have applied all that was committed when the handover began. Writes are held only after that. If no voter is fitter, as when all are replaying, the leader stays, as it did before.
