@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/backend/internal/blobdir"
+	"github.com/afloat-raft/afloat/backend/blobdir"
 	"github.com/afloat-raft/afloat/disk"
 )
 

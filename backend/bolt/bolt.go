@@ -22,9 +22,9 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/backend/internal/blobdir"
-	"github.com/afloat-raft/afloat/backend/internal/roster"
-	"github.com/afloat-raft/afloat/backend/internal/stamp"
+	"github.com/afloat-raft/afloat/backend/blobdir"
+	"github.com/afloat-raft/afloat/backend/grouptable"
+	"github.com/afloat-raft/afloat/backend/syncguard"
 )
 
 const fileName = "log.db"
@@ -54,7 +54,7 @@ type instance struct {
 	*blobdir.Dir
 	options backend.Options
 	path    string
-	folder  *stamp.Folder
+	folder  *syncguard.Folder
 
 	mu      sync.Mutex
 	db      *bbolt.DB
@@ -62,7 +62,7 @@ type instance struct {
 	bucket  *bbolt.Bucket
 	failure error
 	head    head
-	roster  roster.Roster
+	groups  grouptable.Table
 	// garbage has the groups that may have entries before their base.
 	garbage map[backend.GroupID]struct{}
 	// heldBytes measures what tx has yet to commit.
@@ -72,9 +72,9 @@ type instance struct {
 func open(o backend.Options) (_ *instance, err error) {
 	b := &instance{
 		options: o, path: filepath.Join(o.Dir, fileName),
-		roster: roster.Roster{}, garbage: map[backend.GroupID]struct{}{},
+		groups: grouptable.Table{}, garbage: map[backend.GroupID]struct{}{},
 	}
-	if b.folder, err = stamp.Claim(o); err != nil {
+	if b.folder, err = syncguard.Claim(o); err != nil {
 		return nil, err
 	}
 	if _, err = os.Stat(o.Dir); err != nil {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/backend/backendtest"
-	"github.com/afloat-raft/afloat/backend/internal/roster"
+	"github.com/afloat-raft/afloat/backend/grouptable"
 	"github.com/afloat-raft/afloat/disk"
 )
 
@@ -208,12 +208,12 @@ func FuzzRecords(f *testing.F) {
 	f.Add(entryKey(7, 1), []byte{})
 	f.Add(headKey, []byte{1, 2, 3})
 	f.Fuzz(func(t *testing.T, key, body []byte) {
-		b := &instance{roster: roster.Roster{}, garbage: map[backend.GroupID]struct{}{}}
+		b := &instance{groups: grouptable.Table{}, garbage: map[backend.GroupID]struct{}{}}
 		check(t, b.loadRecord(stateKey(7), state))
 		if b.loadRecord(key, body) != nil {
 			return
 		}
-		for group, r := range b.roster {
+		for group, r := range b.groups {
 			if r.Group != group || r.Last-r.Base.Index > 1 {
 				t.Fatalf("one record made %+v of group %d", r, group)
 			}

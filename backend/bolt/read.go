@@ -17,7 +17,7 @@ func (b *instance) Sequence() uint64 {
 
 func (b *instance) Replicas() (replicas []backend.Replica, err error) {
 	err = b.use(func() error {
-		replicas = b.roster.Replicas()
+		replicas = b.groups.Replicas()
 		return nil
 	})
 	return replicas, err
@@ -25,7 +25,7 @@ func (b *instance) Replicas() (replicas []backend.Replica, err error) {
 
 func (b *instance) Replica(group backend.GroupID) (r backend.Replica, err error) {
 	err = b.use(func() (err error) {
-		r, err = b.roster.Replica(group)
+		r, err = b.groups.Replica(group)
 		return err
 	})
 	return r, err
@@ -33,7 +33,7 @@ func (b *instance) Replica(group backend.GroupID) (r backend.Replica, err error)
 
 func (b *instance) Entries(group backend.GroupID, first, last uint64, maxBytes int) (entries []backend.Entry, err error) {
 	err = b.use(func() error {
-		if err := b.roster.Holds(group, first, last); err != nil {
+		if err := b.groups.Holds(group, first, last); err != nil {
 			return err
 		}
 		cursor := b.bucket.Cursor()
@@ -95,13 +95,13 @@ func (b *instance) load() error {
 // loadRecord is called in key order, so states come before entries.
 func (b *instance) loadRecord(key, body []byte) (err error) {
 	group, index, isEntry := decodeEntryKey(key)
-	switch r := b.roster[group]; {
+	switch r := b.groups[group]; {
 	case bytes.Equal(key, headKey):
 		b.head, err = decodeHead(body)
 	case !isEntry:
 		r = new(backend.Replica)
 		r.State, err = backend.DecodeState(body)
-		r.Last, b.roster[r.Group] = r.Base.Index, r
+		r.Last, b.groups[r.Group] = r.Base.Index, r
 	case r != nil && index <= r.Base.Index:
 		b.garbage[group] = struct{}{}
 	case r != nil && index == r.Last+1:

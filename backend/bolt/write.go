@@ -47,7 +47,7 @@ func (b *instance) Apply(batch backend.Batch) error {
 }
 
 func (b *instance) update(u *backend.Update) error {
-	effect, err := b.roster.Apply(u)
+	effect, err := b.groups.Apply(u)
 	if err == nil && effect.Erased {
 		err = b.delete(stateKey(u.Group))
 	}
@@ -132,7 +132,7 @@ func (b *instance) Reclaim() (more bool, err error) {
 	err = b.write(func() error {
 		left := reclaimEntries
 		for group := range b.garbage {
-			if r := b.roster[group]; r != nil {
+			if r := b.groups[group]; r != nil {
 				n, err := b.deleteEntries(group, 0, r.Base.Index, left)
 				if left -= n; left == 0 || err != nil {
 					more = err == nil

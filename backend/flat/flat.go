@@ -20,7 +20,7 @@ import (
 	"sync/atomic"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/backend/internal/blobdir"
+	"github.com/afloat-raft/afloat/backend/blobdir"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/backend/internal/blobdir"
+	"github.com/afloat-raft/afloat/backend/blobdir"
 	"github.com/afloat-raft/afloat/disk"
 )
 

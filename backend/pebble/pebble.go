@@ -20,9 +20,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/backend/internal/blobdir"
-	"github.com/afloat-raft/afloat/backend/internal/roster"
-	"github.com/afloat-raft/afloat/backend/internal/stamp"
+	"github.com/afloat-raft/afloat/backend/blobdir"
+	"github.com/afloat-raft/afloat/backend/grouptable"
+	"github.com/afloat-raft/afloat/backend/syncguard"
 )
 
 var (
@@ -49,7 +49,7 @@ func Driver(opts ...Option) backend.Driver {
 type instance struct {
 	*blobdir.Dir
 	options   backend.Options
-	folder    *stamp.Folder
+	folder    *syncguard.Folder
 	files     *files
 	fuse      *fuse
 	scheduler *scheduler
@@ -69,7 +69,7 @@ type instance struct {
 	// what a new iterator sees. It is not held across a sync or a read.
 	mu     sync.RWMutex
 	head   head
-	roster roster.Roster
+	groups grouptable.Table
 	// garbage has the groups that may have runs before their base.
 	garbage map[backend.GroupID]struct{}
 	// erasures counts erased groups, whose indexes may be used again.
@@ -85,13 +85,13 @@ func open(o backend.Options, s settings) (_ *instance, err error) {
 	}
 	b := &instance{
 		options: o, fuse: newFuse(), scheduler: newScheduler(s.memtableBytes()),
-		roster: roster.Roster{}, garbage: map[backend.GroupID]struct{}{},
+		groups: grouptable.Table{}, garbage: map[backend.GroupID]struct{}{},
 	}
 	b.sweeper.slackBytes = uint64(cmp.Or(s.slackBytes, 4*s.memtableBytes()))
 	b.writer.keptBytes = int(s.memtableBytes() / 2)
 	b.sweeper.wanted = make(chan struct{}, 1)
 	b.files = &files{dir: filepath.Join(o.Dir, "db"), fs: o.FS, bulk: o.Bulk, fuse: b.fuse, scheduler: b.scheduler}
-	if b.folder, err = stamp.Claim(o); err != nil {
+	if b.folder, err = syncguard.Claim(o); err != nil {
 		return nil, err
 	}
 	if err = b.prepare(); err == nil {

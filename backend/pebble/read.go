@@ -21,7 +21,7 @@ func (b *instance) Replicas() ([]backend.Replica, error) {
 	if err := b.fuse.err(); err != nil {
 		return nil, err
 	}
-	return b.roster.Replicas(), nil
+	return b.groups.Replicas(), nil
 }
 
 func (b *instance) Replica(group backend.GroupID) (backend.Replica, error) {
@@ -30,7 +30,7 @@ func (b *instance) Replica(group backend.GroupID) (backend.Replica, error) {
 	if err := b.fuse.err(); err != nil {
 		return backend.Replica{}, err
 	}
-	return b.roster.Replica(group)
+	return b.groups.Replica(group)
 }
 
 func (b *instance) Entries(group backend.GroupID, first, last uint64, maxBytes int) (entries []backend.Entry, err error) {
@@ -58,7 +58,7 @@ func (b *instance) Entries(group backend.GroupID, first, last uint64, maxBytes i
 func (b *instance) iterate(group backend.GroupID, first, last uint64) (*pebble.Iterator, error) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	if err := b.roster.Holds(group, first, last); err != nil {
+	if err := b.groups.Holds(group, first, last); err != nil {
 		return nil, err
 	}
 	return b.db.NewIter(&pebble.IterOptions{

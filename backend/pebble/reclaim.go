@@ -70,8 +70,8 @@ func (b *instance) takeGarbage() (replicas []backend.Replica, erasures uint64, i
 		if len(replicas) == reclaimGroups {
 			break
 		}
-		if delete(b.garbage, group); b.roster[group] != nil {
-			replicas = append(replicas, *b.roster[group])
+		if delete(b.garbage, group); b.groups[group] != nil {
+			replicas = append(replicas, *b.groups[group])
 		}
 	}
 	if len(replicas) > 0 {

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/wal"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/backend/internal/stamp"
+	"github.com/afloat-raft/afloat/backend/syncguard"
 	"github.com/afloat-raft/afloat/disk"
 )
 
@@ -63,18 +63,18 @@ func lastWitness(fsys disk.FS, path string, instance uint64) (commits uint64, er
 	}
 	defer f.Close()
 	window := make([]byte, 256<<10)
-	for offset := int64(0); ; offset += int64(len(window) - stamp.Bytes) {
+	for offset := int64(0); ; offset += int64(len(window) - syncguard.StampBytes) {
 		n, err := f.ReadAt(window, offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return 0, err
 		}
 		for rest := window[:n]; ; rest = rest[1:] {
-			at := bytes.Index(rest, []byte(stamp.Magic))
+			at := bytes.Index(rest, []byte(syncguard.StampMagic))
 			if at < 0 {
 				break
 			}
 			rest = rest[at:]
-			if owner, count, ok := stamp.Decode(rest); ok && owner == instance {
+			if owner, count, ok := syncguard.DecodeStamp(rest); ok && owner == instance {
 				commits = max(commits, count)
 			}
 		}
@@ -136,7 +136,7 @@ func (b *instance) loadRecords(it *pebble.Iterator) error {
 			r.Last = max(r.Last, last.end()-1)
 		}
 		b.sweeper.liveEntries += r.Last - r.Base.Index
-		if b.roster[r.Group] = r; r.Base.Index > 0 {
+		if b.groups[r.Group] = r; r.Base.Index > 0 {
 			b.garbage[r.Group] = struct{}{}
 		}
 	}

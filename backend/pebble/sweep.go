@@ -107,7 +107,7 @@ func (b *instance) touchGroups() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	batch := b.db.NewBatch()
-	for group := range b.roster {
+	for group := range b.groups {
 		dropRuns(batch, run{group: group}, run{group: group, first: 1})
 	}
 	return b.commit(batch, b.head.sequence, pebble.NoSync)

@@ -6,7 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/backend/internal/stamp"
+	"github.com/afloat-raft/afloat/backend/syncguard"
 )
 
 // writer is what Apply and Sync keep between calls.
@@ -54,7 +54,7 @@ func (b *instance) Apply(batch backend.Batch) error {
 		defer b.mu.Unlock()
 		for _, u := range updates {
 			if err := b.stage(u.Update); err != nil {
-				b.fuse.blow(err) // before the lock goes, since the roster is now wrong
+				b.fuse.blow(err) // before the lock goes, since the table is now wrong
 				return err
 			}
 		}
@@ -71,7 +71,7 @@ func (b *instance) Apply(batch backend.Batch) error {
 
 // stage adds an update to the writer's batch. A batch without an index returns no errors.
 func (b *instance) stage(u *backend.Update) error {
-	effect, err := b.roster.Apply(u)
+	effect, err := b.groups.Apply(u)
 	if err != nil {
 		return err
 	}
@@ -124,7 +124,7 @@ func (b *instance) commit(batch *pebble.Batch, sequence uint64, options *pebble.
 // witness goes into the log with each sync, and bears witness to the one before:
 // see lastWitness. It has the stamp twice, as a block of the log may split one.
 func (b *instance) witness() []byte {
-	once := stamp.Append(make([]byte, 0, 2*stamp.Bytes), b.options.Instance, b.folder.Synced())
+	once := syncguard.AppendStamp(make([]byte, 0, 2*syncguard.StampBytes), b.options.Instance, b.folder.Synced())
 	return append(once, once...)
 }
 

@@ -1,12 +1,17 @@
-// Package stamp keeps two small files beside a key-value engine, for what the
-// engine cannot be trusted to notice. INSTANCE says whose folder this is, and
-// that its creation finished. SYNCED says how many commits are known to have
-// been durable, so that an engine which quietly comes back with fewer is caught.
+// Package syncguard helps the author of a backend to notice that its storage
+// engine has lost synced commits, as many engines quietly do when their
+// write-ahead log is damaged.
+//
+// It keeps two small files beside the engine's own. INSTANCE says whose folder
+// this is, and that its creation finished. SYNCED says how many commits are
+// known to have been durable. The backend counts its commits inside the engine,
+// calls [Claim] before it opens the engine, [Folder.Recovered] with the count
+// that the engine came back with, and [Folder.Raise] after each sync.
 //
 // SYNCED is written after each sync, but is not itself synced until the close.
 // It is therefore never ahead of the truth, exact unless power was lost, and
 // costs no wait for the disk. The bytes are described in docs/formats/pebble.md.
-package stamp
+package syncguard
 
 import (
 	"encoding/binary"
@@ -22,10 +27,10 @@ import (
 )
 
 const (
-	// Magic begins every stamp.
-	Magic = "AFLSTMP1"
-	// Bytes is the size of a stamp.
-	Bytes = len(Magic) + 8 + 8 + crc32.Size
+	// StampMagic begins every stamp.
+	StampMagic = "AFLSTMP1"
+	// StampBytes is the size of a stamp.
+	StampBytes = len(StampMagic) + 8 + 8 + crc32.Size
 
 	instanceName = "INSTANCE"
 	syncedName   = "SYNCED"
@@ -33,22 +38,22 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Append appends a stamp, which says that an instance has synced so many commits.
-func Append(b []byte, instance, commits uint64) []byte {
+// AppendStamp appends a stamp, which says that an instance has synced so many commits.
+func AppendStamp(b []byte, instance, commits uint64) []byte {
 	start := len(b)
-	b = binary.BigEndian.AppendUint64(append(b, Magic...), instance)
+	b = binary.BigEndian.AppendUint64(append(b, StampMagic...), instance)
 	b = binary.BigEndian.AppendUint64(b, commits)
 	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b[start:], castagnoli))
 }
 
-// Decode reads the stamp at the front of b.
-func Decode(b []byte) (instance, commits uint64, ok bool) {
-	const sumAt = Bytes - crc32.Size
-	if len(b) < Bytes || string(b[:len(Magic)]) != Magic ||
+// DecodeStamp reads the stamp at the front of b.
+func DecodeStamp(b []byte) (instance, commits uint64, ok bool) {
+	const sumAt = StampBytes - crc32.Size
+	if len(b) < StampBytes || string(b[:len(StampMagic)]) != StampMagic ||
 		binary.BigEndian.Uint32(b[sumAt:]) != crc32.Checksum(b[:sumAt], castagnoli) {
 		return 0, 0, false
 	}
-	return binary.BigEndian.Uint64(b[len(Magic):]), binary.BigEndian.Uint64(b[len(Magic)+8:]), true
+	return binary.BigEndian.Uint64(b[len(StampMagic):]), binary.BigEndian.Uint64(b[len(StampMagic)+8:]), true
 }
 
 // Folder is an instance's folder, claimed. It is for one goroutine at a time.
@@ -98,7 +103,7 @@ func Claim(o backend.Options) (_ *Folder, err error) {
 		return nil, missing(err)
 	}
 	// A write that was never synced may have left anything. It proves nothing.
-	if instance, commits, ok := Decode(data); ok && instance == o.Instance {
+	if instance, commits, ok := DecodeStamp(data); ok && instance == o.Instance {
 		f.synced = commits
 	}
 	if !o.ReadOnly {
@@ -115,7 +120,7 @@ func checkInstance(o backend.Options) error {
 	if err != nil {
 		return missing(err)
 	}
-	instance, _, ok := Decode(data)
+	instance, _, ok := DecodeStamp(data)
 	if !ok {
 		return fmt.Errorf("%w: %s fails its checksum", backend.ErrDamaged, path)
 	}
@@ -148,7 +153,7 @@ func (f *Folder) write() error {
 	if f.file == nil {
 		return nil
 	}
-	_, err := f.file.WriteAt(Append(make([]byte, 0, Bytes), f.options.Instance, f.synced), 0)
+	_, err := f.file.WriteAt(AppendStamp(make([]byte, 0, StampBytes), f.options.Instance, f.synced), 0)
 	return err
 }
 
@@ -166,7 +171,7 @@ func (f *Folder) Recovered(commits uint64) error {
 	if err := o.FS.SyncDir(o.Dir); err != nil {
 		return err
 	}
-	return disk.ReplaceFile(o.FS, filepath.Join(o.Dir, instanceName), Append(nil, o.Instance, 0))
+	return disk.ReplaceFile(o.FS, filepath.Join(o.Dir, instanceName), AppendStamp(nil, o.Instance, 0))
 }
 
 // Close makes SYNCED durable if it can, and unlocks the folder.

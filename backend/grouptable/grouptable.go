@@ -1,7 +1,7 @@
-// Package roster keeps every group's record in memory for a backend that is
+// Package grouptable keeps every group's record in memory for a backend that is
 // built on a key-value engine, and works out what each update means for them.
 // The engine is then left with plain writes. Callers bring their own lock.
-package roster
+package grouptable
 
 import (
 	"cmp"
@@ -13,8 +13,8 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// Roster holds the record of each stored group.
-type Roster map[backend.GroupID]*backend.Replica
+// Table holds the record of each stored group.
+type Table map[backend.GroupID]*backend.Replica
 
 // Effect is what an update drops, once its fields are held against the record.
 type Effect struct {
@@ -29,11 +29,11 @@ type Effect struct {
 }
 
 // Apply changes a group's record by one update. After an error, which means
-// that the update breaks the contract, the roster must not be used.
-func (ro Roster) Apply(u *backend.Update) (effect Effect, err error) {
-	r := ro[u.Group]
+// that the update breaks the contract, the table must not be used.
+func (t Table) Apply(u *backend.Update) (effect Effect, err error) {
+	r := t[u.Group]
 	if u.Erase && r != nil {
-		delete(ro, u.Group)
+		delete(t, u.Group)
 		r, effect = nil, Effect{Erased: true, Dropped: r.Last - r.Base.Index}
 	}
 	if r == nil {
@@ -44,7 +44,7 @@ func (ro Roster) Apply(u *backend.Update) (effect Effect, err error) {
 			return effect, fmt.Errorf("group %d is not stored, and its update has no state", u.Group)
 		}
 		r = &backend.Replica{State: *u.State, Last: u.State.Base.Index}
-		ro[u.Group] = r
+		t[u.Group] = r
 	}
 	if cut := max(u.Cut, r.Base.Index+1); u.Cut != 0 && cut <= r.Last {
 		effect.Dropped += r.Last - cut + 1
@@ -69,26 +69,26 @@ func (ro Roster) Apply(u *backend.Update) (effect Effect, err error) {
 }
 
 // Replica returns one group's record, or ErrNotFound.
-func (ro Roster) Replica(group backend.GroupID) (backend.Replica, error) {
-	if r := ro[group]; r != nil {
+func (t Table) Replica(group backend.GroupID) (backend.Replica, error) {
+	if r := t[group]; r != nil {
 		return *r, nil
 	}
 	return backend.Replica{}, fmt.Errorf("group %d: %w", group, backend.ErrNotFound)
 }
 
 // Replicas returns every record, by group.
-func (ro Roster) Replicas() []backend.Replica {
+func (t Table) Replicas() []backend.Replica {
 	byGroup := func(a, b *backend.Replica) int { return cmp.Compare(a.Group, b.Group) }
-	replicas := make([]backend.Replica, 0, len(ro))
-	for _, r := range slices.SortedFunc(maps.Values(ro), byGroup) {
+	replicas := make([]backend.Replica, 0, len(t))
+	for _, r := range slices.SortedFunc(maps.Values(t), byGroup) {
 		replicas = append(replicas, *r)
 	}
 	return replicas
 }
 
 // Holds returns ErrNotFound unless all entries from first to last are stored.
-func (ro Roster) Holds(group backend.GroupID, first, last uint64) error {
-	if r := ro[group]; r == nil || first <= r.Base.Index || first > last || last > r.Last {
+func (t Table) Holds(group backend.GroupID, first, last uint64) error {
+	if r := t[group]; r == nil || first <= r.Base.Index || first > last || last > r.Last {
 		return fmt.Errorf("group %d, entries %d to %d: %w", group, first, last, backend.ErrNotFound)
 	}
 	return nil
