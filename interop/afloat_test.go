@@ -33,7 +33,7 @@ func (r *afloat) start(boot uint64) {
 		r.store(&r.writes[i].Update)
 	}
 	r.writes = nil
-	r.host = &raft.Host{ID: r.id, ElectionTimeout: electionTimeout, CacheBytes: r.random.IntN(2) << 20}
+	r.host = &raft.Host{ID: r.id, ElectionTimeout: electionTimeout, CacheBytes: r.random.IntN(2) << 20, Limits: raft.DefaultLimits()}
 	r.node = raft.New(r.host, r.stored, raft.Options{Boot: boot, Supports: backend.FirstLevel, Pinned: backend.FirstLevel})
 }
 

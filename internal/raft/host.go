@@ -13,6 +13,7 @@ type Host struct {
 	ElectionTimeout time.Duration
 	// CacheBytes is how much log the nodes may hold in memory after it is synced.
 	CacheBytes int
+	Limits     Limits
 
 	// Now only serves timers. Safety does not depend on it.
 	Now time.Duration

@@ -2,9 +2,6 @@ package raft
 
 import "github.com/afloat-raft/afloat/backend"
 
-// maxQuestions bounds the read questions that a leader holds. Askers repeat theirs.
-const maxQuestions = 4096
-
 // reads finds the index that a linearizable read must wait for.
 //
 // A replica numbers its questions, and the answer to one serves all before it.
@@ -47,7 +44,7 @@ func (n *Node) askLeader() {
 }
 
 func (n *Node) queueQuestion(from backend.HostID, boot, token uint64) {
-	if len(n.questions) < maxQuestions {
+	if len(n.questions) < n.host.Limits.Questions {
 		n.questions = append(n.questions, question{from: from, boot: boot, token: token, round: n.readRound + 1})
 	}
 }

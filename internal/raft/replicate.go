@@ -2,16 +2,6 @@ package raft
 
 import "github.com/afloat-raft/afloat/backend"
 
-const (
-	// maxAppendBytes bounds one message, unless a single entry is larger.
-	maxAppendBytes = 512 << 10
-	// maxInFlightBytes is how far a leader runs ahead of a follower's acknowledgements.
-	maxInFlightBytes = 4 << 20
-	// LoadBytes is how much of the stored log to read at a time for a follower that
-	// is behind. Only about that much is in flight, so that catching up stays gentle.
-	LoadBytes = 256 << 10
-)
-
 // replicate sends a peer what it should have next.
 func (n *Node) replicate(p *peer) {
 	if !n.feeds(p) {
@@ -28,8 +18,8 @@ func (n *Node) replicate(p *peer) {
 			n.sendAppend(p, nil)
 		}
 	}
-	for p.mode == streaming && p.next <= n.log.last && !p.parked && p.inFlightBytes < maxInFlightBytes {
-		entries := n.log.inMemory(p.next, n.log.last, maxAppendBytes)
+	for p.mode == streaming && p.next <= n.log.last && !p.parked && p.inFlightBytes < n.host.Limits.InFlightBytes {
+		entries := n.log.inMemory(p.next, n.log.last, n.host.Limits.AppendBytes)
 		if len(entries) == 0 {
 			return // TakeLoad will ask for them
 		}
@@ -84,7 +74,7 @@ func (n *Node) onAppendReply(p *peer, m *Message) {
 				p.rejoinAt = 0 // the snapshot may have skipped it
 			}
 			p.mode, p.next, p.inFlightBytes, p.parked, p.prod = streaming, p.match+1, 0, false, false
-			p.missed, p.leisureUntil = n.log.last, n.log.addedBytes+maxInFlightBytes
+			p.missed, p.leisureUntil = n.log.last, n.log.addedBytes+int64(n.host.Limits.InFlightBytes)
 		}
 	}
 }
@@ -174,9 +164,9 @@ func (n *Node) starved(atLeisure bool) *peer {
 	}
 	// The tail is what has been written since the peer fell behind. One that only
 	// trickled after a busy group would never catch up.
-	inMemory, window := n.log.firstInMemory(), min(max(LoadBytes, n.log.tailBytes), maxInFlightBytes)
+	inMemory, window := n.log.firstInMemory(), min(max(n.host.Limits.LoadBytes, n.log.tailBytes), n.host.Limits.InFlightBytes)
 	if atLeisure {
-		window = LoadBytes
+		window = n.host.Limits.LoadBytes
 	}
 	for i := range n.peers {
 		p := &n.peers[i]

@@ -39,7 +39,7 @@ func TestLeisureEndsWhenWritesWaitForAFollowerThatAnswersButCannotSync(t *testin
 
 func TestLeisureEndsWhenTheGroupOutrunsTheFollower(t *testing.T) {
 	w := returned(t)
-	index := w.propose(1, string(make([]byte, maxInFlightBytes)))
+	index := w.propose(1, string(make([]byte, DefaultLimits().InFlightBytes)))
 	w.expect(w.at(3).log.last == index, "it catches up without leisure")
 }
 

@@ -86,7 +86,7 @@ func (w *world) restart(host id) {
 	m := w.at(host)
 	w.boots++
 	m.writes = nil
-	m.Node = New(&Host{ID: host, ElectionTimeout: time.Second, CacheBytes: 1 << 30}, m.disk.Replica,
+	m.Node = New(&Host{ID: host, ElectionTimeout: time.Second, CacheBytes: 1 << 30, Limits: DefaultLimits()}, m.disk.Replica,
 		Options{Boot: w.boots, Supports: m.supports, Pinned: backend.FirstLevel})
 }
 

@@ -8,12 +8,6 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// maxApplyBytes bounds one job, so that a hot group takes turns with the others.
-const maxApplyBytes = 1 << 20
-
-// maxPutOffBytes bounds what a follower has yet to apply by choice, which it must before it can lead.
-const maxPutOffBytes = 256 << 10
-
 // applier feeds the state machine. One job at a time has the machine, so it needs
 // no lock, and a slow one holds up no tick and no other group.
 type applier struct {
@@ -82,7 +76,7 @@ func (r *replica) putOffApplying() bool {
 	if r.applyBy == 0 {
 		r.applyBy = now + r.shard.host.HeartbeatInterval()/2
 	}
-	if now < r.applyBy && r.pendingBytes == 0 && len(r.tasks) == 0 && r.node.MayPutOff(maxPutOffBytes) {
+	if now < r.applyBy && r.pendingBytes == 0 && len(r.tasks) == 0 && r.node.MayPutOff(r.shard.host.Limits.PutOffBytes) {
 		return true
 	}
 	r.applyBy = 0
@@ -96,10 +90,10 @@ func (r *replica) nextEntries() []backend.Entry {
 		return loaded
 	}
 	first := r.applied + 1
-	entries, last := r.node.Committed(first, maxApplyBytes)
+	entries, last := r.node.Committed(first, r.shard.host.Limits.ApplyBytes)
 	if last != 0 && r.mayUseDisk() && r.enter(gateReplay) {
 		r.busy, r.shard.replayingUntil = true, r.shard.host.Now+r.shard.host.ElectionTimeout/2
-		r.load(gateReplay, first, last, maxApplyBytes, func(entries []backend.Entry, err error) {
+		r.load(gateReplay, first, last, r.shard.host.Limits.ApplyBytes, func(entries []backend.Entry, err error) {
 			r.busy = false
 			if first < r.node.First() {
 				return // a snapshot was installed meanwhile

@@ -10,9 +10,6 @@ import (
 // says so. The follower then holds each piece back until its own budget has paid for it.
 // The leader sends little ahead of its answers, so that paces every leader that feeds it.
 
-// maxPacedAppends bounds a follower's queue. A leader keeps one or two in flight from its disk, and eight from memory.
-const maxPacedAppends = 8
-
 // catchUp is the appends that wait for the budget, oldest first.
 type catchUp struct {
 	paced  []raft.Message
@@ -23,7 +20,7 @@ type catchUp struct {
 func (r *replica) loadForFollowers(id gateID) {
 	for r.mayUseDisk() && r.node.WantsLoad(id == gateCatchUp) && r.enter(id) {
 		load := r.node.TakeLoad(id == gateCatchUp)
-		r.load(id, load.First, load.Last, raft.LoadBytes, func(entries []backend.Entry, err error) {
+		r.load(id, load.First, load.Last, r.shard.host.Limits.LoadBytes, func(entries []backend.Entry, err error) {
 			if r.node.Loaded(load, entries) && err != nil {
 				r.diskError(err)
 			}
@@ -42,7 +39,7 @@ func (r *replica) receiveAppend(m *raft.Message) {
 	case len(r.paced) == 0 && sizeOf(m.Entries) <= r.trifleBytes():
 		r.node.Step(m)
 	case len(m.Entries) > 0: // an empty one only asks what became of these
-		if len(r.paced) == maxPacedAppends {
+		if len(r.paced) == r.shard.host.Limits.PacedAppends {
 			r.releaseAppend()
 		}
 		r.paced = append(r.paced, *m)
@@ -86,7 +83,9 @@ func (r *replica) payForCatchUp() {
 
 // trifleBytes is a piece that is not worth a wait: 16 KiB by default. A short absence
 // leaves thousands of groups with less, and each would queue behind other bulk work.
-func (r *replica) trifleBytes() int { return int(min(r.keepBytes(), minKeepBytes) / 16) }
+func (r *replica) trifleBytes() int {
+	return int(min(r.keepBytes(), r.shard.host.Limits.MinKeepBytes) / 16)
+}
 
 func sizeOf(entries []backend.Entry) (bytes int) {
 	for i := range entries {

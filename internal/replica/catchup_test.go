@@ -46,13 +46,13 @@ func TestAppendsThatWaitForTheBudgetAreBoundedHoweverManyGroupsAreBehind(t *test
 		d.shard.Receive(&raft.Message{Type: raft.MsgInvite, Group: g + 1, From: 1, Term: 1, Kind: blankKind.Name})
 	}
 	d.round(d.shard, time.Millisecond)
-	entries := []backend.Entry{{Index: 1, Term: 1, Level: backend.FirstLevel, Data: make([]byte, raft.LoadBytes)}}
+	entries := []backend.Entry{{Index: 1, Term: 1, Level: backend.FirstLevel, Data: make([]byte, raft.DefaultLimits().LoadBytes)}}
 	for _, r := range d.shard.ordered {
 		d.shard.Receive(&raft.Message{Type: raft.MsgAppend, Group: r.group, From: 1, Term: 1, Token: raft.AtLeisure, Entries: entries})
 	}
 	held := 0
 	for _, r := range d.shard.ordered {
-		held += len(r.paced) * raft.LoadBytes
+		held += len(r.paced) * raft.DefaultLimits().LoadBytes
 	}
 	if held == 0 || held > 3*d.shard.config.MaxPendingBytes {
 		t.Fatalf("%d bytes are held back", held)

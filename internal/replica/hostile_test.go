@@ -102,7 +102,7 @@ func FuzzSnapshotStream(f *testing.F) {
 	f.Add([]byte("\x0c\x00\x01\x05\x01\x00\x01\x01\x02\x01\x01\x01xrest"))
 	f.Add([]byte("\xff\xff\xff\xff\xff\xff\xff\x7f"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		m := machine{sm: blank{}}
+		m := machine{sessions: &sessions{limits: &defaults}, sm: blank{}}
 		header := backend.Snapshot{Position: backend.Position{Index: 9}, Size: int64(len(data))}
 		if err := m.restore(&header, bytes.NewReader(data)); (err == nil) != (m.applied == header.Index) {
 			t.Fatalf("it has applied %d after %v", m.applied, err)

@@ -164,7 +164,7 @@ func (m *machine) restore(header *backend.Snapshot, from io.Reader) error {
 	if _, err := io.ReadFull(r, table); err != nil {
 		return err
 	}
-	if m.sessions, err = decodeSessions(table); err != nil {
+	if m.sessions, err = decodeSessions(table, m.sessions.limits); err != nil {
 		return fmt.Errorf("the snapshot's session table: %w", err)
 	}
 	if header.Index > m.kept {

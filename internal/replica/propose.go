@@ -7,9 +7,6 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// gatherBytes is about as much as it pays to gather for one message.
-const gatherBytes = 64 << 10
-
 // Proposal is a write on its way.
 type Proposal struct {
 	group backend.GroupID
@@ -120,7 +117,7 @@ func (r *replica) dispatchProposals() {
 // On a crowded disk they would wait anyway, and here they come to share their messages.
 func (r *replica) gathering() bool {
 	held := len(r.held)
-	return held < len(r.appended) && r.pendingBytes*held < gatherBytes*(held+len(r.appended)) && r.shard.crowded() && r.node.Leads()
+	return held < len(r.appended) && r.pendingBytes*held < r.shard.host.Limits.GatherBytes*(held+len(r.appended)) && r.shard.crowded() && r.node.Leads()
 }
 
 // proposalsMayMove reports whether a held proposal became free after they were

@@ -47,7 +47,7 @@ func (s *Shard) start(stored backend.Replica, unsaved bool) *replica {
 		Supports: Supports(s.config.Protocol, s.config.Kinds, r.kind), Pinned: s.store.Floor(r.kind),
 	})
 	r.machine = machine{
-		kind: findKind(s.config.Kinds, r.kind), group: r.group, sessions: &sessions{},
+		kind: findKind(s.config.Kinds, r.kind), group: r.group, sessions: &sessions{limits: &r.shard.host.Limits},
 		levels: backend.Levels{Active: backend.FirstLevel, Pending: backend.FirstLevel},
 	}
 	s.replicas[r.group] = r

@@ -6,19 +6,8 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/raft"
 )
-
-// These bounds decide which requests are refused, so every release must agree
-// on them: changing one needs a new protocol level.
-const (
-	maxSessions       = 4096
-	maxSessionRecords = 16384
-	maxRecords        = 65536
-)
-
-// maxResultBytes bounds the results that a group keeps. They are a cache: losing
-// one never changes whether a request runs.
-const maxResultBytes = 8 << 20
 
 // sessions remembers which requests have run, so that none runs twice.
 //
@@ -28,6 +17,7 @@ const maxResultBytes = 8 << 20
 // on record, it is new. Otherwise it is refused. No clock is involved, and a client
 // need not register.
 type sessions struct {
+	limits   *raft.Limits
 	byClient map[uint64]*list.Element
 	order    list.List // of *session, least recently used first
 	// forgotten is the highest index of any request in a session that was evicted.
@@ -104,18 +94,18 @@ func (t *sessions) trim(s *session) {
 		finished++
 	}
 	t.drop(s, finished)
-	if len(s.records) > maxSessionRecords {
+	if len(s.records) > t.limits.SessionRecords {
 		s.forgotten = max(s.forgotten, s.records[0].index)
 		t.drop(s, 1)
 	}
-	for len(t.byClient) > maxSessions || t.records > maxRecords {
+	for len(t.byClient) > t.limits.Sessions || t.records > t.limits.Records {
 		oldest := sessionOf(t.order.Front())
 		t.forgotten = max(t.forgotten, oldest.last)
 		t.drop(oldest, len(oldest.records))
 		t.order.Remove(t.order.Front())
 		delete(t.byClient, oldest.client)
 	}
-	if t.resultBytes > maxResultBytes {
+	if t.resultBytes > t.limits.ResultBytes {
 		t.dropResults()
 	}
 }
@@ -138,7 +128,7 @@ func (t *sessions) drop(s *session, n int) {
 func (t *sessions) dropResults() {
 	for e := t.order.Front(); e != nil; e = e.Next() {
 		records := sessionOf(e).records
-		for i := 0; i < len(records) && t.resultBytes > maxResultBytes/2; i++ {
+		for i := 0; i < len(records) && t.resultBytes > t.limits.ResultBytes/2; i++ {
 			if r := &records[i]; len(r.result) > 0 {
 				t.resultBytes -= len(r.result)
 				r.result, r.lost = nil, true
@@ -166,9 +156,9 @@ func (t *sessions) appendTo(b []byte) []byte {
 	return b
 }
 
-func decodeSessions(b []byte) (*sessions, error) {
+func decodeSessions(b []byte, limits *raft.Limits) (*sessions, error) {
 	r := field.NewReader(b)
-	t := &sessions{forgotten: r.Uint()}
+	t := &sessions{limits: limits, forgotten: r.Uint()}
 	for range r.Count(5) {
 		s := &session{client: r.Uint(), done: r.Uint(), forgotten: r.Uint(), last: r.Uint()}
 		for range r.Count(3) {

@@ -8,7 +8,10 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
 )
+
+var defaults = raft.DefaultLimits()
 
 // desk runs requests through a session table, and fails the test if one runs twice.
 type desk struct {
@@ -18,7 +21,9 @@ type desk struct {
 	ran   map[[2]uint64]bool
 }
 
-func newDesk(t *testing.T) *desk { return &desk{t: t, table: &sessions{}, ran: map[[2]uint64]bool{}} }
+func newDesk(t *testing.T) *desk {
+	return &desk{t: t, table: &sessions{limits: &defaults}, ran: map[[2]uint64]bool{}}
+}
 
 func (d *desk) send(id RequestID, result []byte) ([]byte, error) {
 	d.index++
@@ -42,7 +47,7 @@ func TestAForgottenClientsRetryIsRefusedEvenAfterItReturns(t *testing.T) {
 	d := newDesk(t)
 	old := RequestID{Client: 1, Seq: 1}
 	d.expect(old, nil)
-	for client := range uint64(maxSessions) {
+	for client := range uint64(defaults.Sessions) {
 		d.expect(RequestID{Client: client + 2, Seq: 1, After: d.index}, nil)
 	}
 	d.expect(old, ErrTooOld)
@@ -52,11 +57,11 @@ func TestAForgottenClientsRetryIsRefusedEvenAfterItReturns(t *testing.T) {
 
 func TestAClientThatNeverSaysDoneIsBounded(t *testing.T) {
 	d := newDesk(t)
-	for seq := range uint64(2 * maxSessionRecords) {
+	for seq := range uint64(2 * defaults.SessionRecords) {
 		d.expect(RequestID{Client: 1, Seq: seq + 1, After: d.index}, nil)
 	}
 	d.expect(RequestID{Client: 1, Seq: 1}, ErrTooOld)
-	if d.table.records != maxSessionRecords {
+	if d.table.records != defaults.SessionRecords {
 		t.Fatalf("%d records are kept", d.table.records)
 	}
 }
@@ -68,7 +73,7 @@ func TestLargeResultsAreDroppedButTheirRequestsStillDoNotRunAgain(t *testing.T) 
 	}
 	d.expect(RequestID{Client: 1, Seq: 1}, ErrResultLost)
 	d.expect(RequestID{Client: 1, Seq: 20}, nil)
-	if d.table.resultBytes > maxResultBytes {
+	if d.table.resultBytes > defaults.ResultBytes {
 		t.Fatalf("%d bytes of results are kept", d.table.resultBytes)
 	}
 }
@@ -98,7 +103,7 @@ func TestNoRequestRunsTwiceAndASnapshotDecidesAlike(t *testing.T) {
 		}
 		if i%20_000 == 0 {
 			var err error
-			if restored.table, err = decodeSessions(restored.table.appendTo(nil)); err != nil {
+			if restored.table, err = decodeSessions(restored.table.appendTo(nil), &defaults); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -142,8 +147,8 @@ func FuzzRequest(f *testing.F) {
 func FuzzSessions(f *testing.F) {
 	f.Add([]byte("\x00\x01\x05\x01\x00\x01\x01\x02\x01\x01\x02ok"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if table, err := decodeSessions(data); err == nil {
-			if _, err := decodeSessions(table.appendTo(nil)); err != nil {
+		if table, err := decodeSessions(data, &defaults); err == nil {
+			if _, err := decodeSessions(table.appendTo(nil), &defaults); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -12,6 +12,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -55,6 +56,8 @@ type Config struct {
 	Cores int
 	// KeepLogBytes is for each replica. If it is 0, they share SharedLogBytes.
 	KeepLogBytes, SharedLogBytes int64
+	// Limits, if it is zero, means raft.DefaultLimits.
+	Limits raft.Limits
 
 	Logger *slog.Logger
 	// These may be nil. OnLevel is given the zero level when a replica leaves.
@@ -97,7 +100,10 @@ type Shard struct {
 func NewShard(config Config, env Env, st *store.Store) *Shard {
 	return &Shard{
 		config: config, env: env, store: st, boot: config.Boot, gates: newGates(max(1, config.Cores)),
-		host:     raft.Host{ID: config.Host, ElectionTimeout: config.ElectionTimeout, CacheBytes: 2 * config.MaxPendingBytes},
+		host: raft.Host{
+			ID: config.Host, ElectionTimeout: config.ElectionTimeout, CacheBytes: 2 * config.MaxPendingBytes,
+			Limits: cmp.Or(config.Limits, raft.DefaultLimits()),
+		},
 		replicas: map[backend.GroupID]*replica{}, tombstones: map[backend.GroupID]uint64{}, leaving: map[backend.GroupID]bool{},
 	}
 }

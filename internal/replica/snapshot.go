@@ -11,12 +11,6 @@ import (
 	"github.com/afloat-raft/afloat/internal/store"
 )
 
-// The bounds of a replica's share of SharedLogBytes.
-const (
-	minKeepBytes = 256 << 10
-	maxKeepBytes = 64 << 20
-)
-
 var errCancelled = errors.New("the snapshot is no longer wanted")
 
 // snapshots decides when to take a snapshot, and how much log to drop after it.
@@ -55,7 +49,7 @@ func (r *replica) keepBytes() int64 {
 	if c.KeepLogBytes > 0 {
 		return c.KeepLogBytes
 	}
-	return min(max(c.SharedLogBytes/int64(max(1, len(r.shard.ordered))), minKeepBytes), maxKeepBytes)
+	return min(max(c.SharedLogBytes/int64(max(1, len(r.shard.ordered))), r.shard.host.Limits.MinKeepBytes), r.shard.host.Limits.MaxKeepBytes)
 }
 
 // countLog notes entries that were applied.

@@ -14,9 +14,6 @@ import (
 // A follower pulls a snapshot chunk by chunk. So it is never sent more than it
 // can write, and after a broken connection it goes on where it was.
 
-// maxServing bounds the chunks that a shard reads for its peers at a time.
-const maxServing = 16
-
 var errWrongSum = errors.New("the pulled snapshot does not match its checksum")
 
 type transfer struct {
@@ -135,7 +132,7 @@ func (r *replica) endPull() {
 func (r *replica) onPull(m *raft.Message) {
 	s := r.shard
 	sv := r.serve(m.Token)
-	if sv == nil || m.Index >= uint64(sv.header.Chunks()) || s.serving >= maxServing {
+	if sv == nil || m.Index >= uint64(sv.header.Chunks()) || s.serving >= s.host.Limits.ServedChunks {
 		return
 	}
 	to, n := m.From, m.Index

@@ -1,0 +1,64 @@
+package raft
+
+// Limits names every size that bounds a message, a queue or a table, in this package
+// and in package replica. Production always runs with [DefaultLimits]. The simulator
+// draws much smaller ones, so that short runs reach what happens at each bound.
+// Every field is at least 1.
+type Limits struct {
+	// AppendBytes bounds one append message, unless a single entry is larger.
+	AppendBytes int
+	// InFlightBytes is how far a leader runs ahead of a follower's acknowledgements.
+	InFlightBytes int
+	// LoadBytes is how much of the stored log to read at a time for a follower that is
+	// behind. Only about that much is in flight, so that catching up stays gentle.
+	LoadBytes int
+	// PacedAppends bounds the appends that a follower queues for its disk's budget.
+	// A leader keeps one or two in flight from its disk, and eight from memory.
+	PacedAppends int
+	// GatherBytes is about as much as it pays to gather for one message.
+	GatherBytes int
+	// Questions bounds the ReadIndex requests that a leader holds. Askers repeat theirs.
+	Questions int
+
+	// ApplyBytes bounds one job of a state machine, so that a hot group takes turns with the others.
+	ApplyBytes int
+	// PutOffBytes bounds what a follower has yet to apply by choice, which it must before it can lead.
+	PutOffBytes int
+
+	// MinKeepBytes and MaxKeepBytes bound a replica's share of the log that its host keeps.
+	MinKeepBytes, MaxKeepBytes int64
+	// ServedChunks bounds the snapshot chunks that a shard reads for its peers at a time.
+	ServedChunks int
+
+	// Sessions bounds the clients that a group remembers, SessionRecords the requests of
+	// one client, and Records the requests of all. These three decide which requests are
+	// refused, so all replicas must agree on them: changing one needs a new protocol level.
+	Sessions, SessionRecords, Records int
+	// ResultBytes bounds the results that a group keeps. They are a cache: losing one
+	// never changes whether a request runs.
+	ResultBytes int
+}
+
+// DefaultLimits returns the limits of production.
+func DefaultLimits() Limits {
+	return Limits{
+		AppendBytes:   512 << 10,
+		InFlightBytes: 4 << 20,
+		LoadBytes:     256 << 10,
+		PacedAppends:  8,
+		GatherBytes:   64 << 10,
+		Questions:     4096,
+
+		ApplyBytes:  1 << 20,
+		PutOffBytes: 256 << 10,
+
+		MinKeepBytes: 256 << 10,
+		MaxKeepBytes: 64 << 20,
+		ServedChunks: 16,
+
+		Sessions:       4096,
+		SessionRecords: 16384,
+		Records:        65536,
+		ResultBytes:    8 << 20,
+	}
+}
