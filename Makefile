@@ -5,12 +5,17 @@ GO ?= go
 # The linters have a module of their own, so that they never enter ours.
 TOOL := $(GO) tool -modfile=tools/go.mod
 MODULE := github.com/afloat-raft/afloat
+# Both releases with fault hooks are built here, and embedded in afloat-lab.
+LAB_HOSTS := cmd/afloat-lab/hosts
 
 .PHONY: build demo test test-full check format lint api api-baseline vuln bench fuzz mutants clean
 
-build: ## bin/afloat, the new release, and bin/afloat-v1, the old one
+build: ## bin/afloat, the new release; bin/afloat-v1, the old one; and bin/afloat-lab, the simulator and the torture
 	CGO_ENABLED=0 $(GO) build -o bin/afloat ./cmd/afloat
 	CGO_ENABLED=0 $(GO) build -tags afloat_v1 -o bin/afloat-v1 ./cmd/afloat
+	CGO_ENABLED=0 $(GO) build -tags afloat_lab -ldflags=-s -o $(LAB_HOSTS)/afloat ./cmd/afloat
+	CGO_ENABLED=0 $(GO) build -tags afloat_lab,afloat_v1 -ldflags=-s -o $(LAB_HOSTS)/afloat-v1 ./cmd/afloat
+	CGO_ENABLED=0 $(GO) build -tags afloat_lab -o bin/afloat-lab ./cmd/afloat-lab
 
 demo: build ## roll ten hosts forward, back and forward under load, and commit
 	bin/afloat demo
@@ -29,7 +34,7 @@ test: export GORACE += atexit_sleep_ms=0
 test: TEST := $(GO) test -count=1 -timeout 20m -gcflags=github.com/redis/go-redis/...=-l
 test: RACE := $(GO) test -count=1 -timeout 20m -race -tags pebblegozstd -gcflags=all=-dwarf=false '-gcflags=github.com/redis/go-redis/...=-l -dwarf=false'
 test: ## every test that needs no system package
-	CGO_ENABLED=0 $(GO) build ./cmd/afloat ./examples/ledger
+	CGO_ENABLED=0 $(GO) build ./cmd/... ./examples/ledger
 	$(RACE) $$($(GO) list ./... | grep -v -e /fleet$$ -e /internal/sim$$ -e /e2e$$)
 	$(RACE) ./fleet
 	CGO_ENABLED=0 $(TEST) -p 1 ./internal/sim ./e2e
@@ -52,6 +57,7 @@ format:
 lint:
 	$(GO) vet ./...
 	$(GO) vet -tags afloat_v1 ./cmd/afloat
+	$(GO) vet -tags afloat_lab ./cmd/afloat
 	$(TOOL) golangci-lint run
 
 api:
@@ -83,4 +89,4 @@ mutants: ## plant known bugs one at a time, and see each one caught
 	$(MAKE) -C mutants
 
 clean:
-	rm -rf bin bench/out
+	rm -rf bin $(LAB_HOSTS) bench/out

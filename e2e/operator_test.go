@@ -43,7 +43,7 @@ func (r rig) storage(id afloat.HostID) afloat.StorageStatus {
 
 func TestAMigrationCanBePausedResumedAndAborted(t *testing.T) {
 	faults := t.TempDir()
-	r := newRig(t, local.Options{Hosts: 3, Groups: 2, ArgsByHost: map[afloat.HostID][]string{3: {"--faults", faults}}})
+	r := newRig(t, local.Options{Hosts: 3, Groups: 2, Releases: faultyReleases, ArgsByHost: map[afloat.HostID][]string{3: {"--faults", faults}}})
 	load := r.startTraffic()
 	r.check(r.Start(r.ctx, 3, local.New))
 	r.refuses("no mirror", newProgram, r.operatorArgs("storage pause", "--host", 3)...)
@@ -170,7 +170,7 @@ func TestNothingOffersAWayBackAfterTheCommit(t *testing.T) {
 
 func TestAFullDiskStopsItsHostWithTheReasonAndLosesNothing(t *testing.T) {
 	faults := t.TempDir()
-	r := newRig(t, local.Options{Hosts: 3, Groups: 2, ArgsByHost: map[afloat.HostID][]string{3: {"--faults", faults}}})
+	r := newRig(t, local.Options{Hosts: 3, Groups: 2, Releases: faultyReleases, ArgsByHost: map[afloat.HostID][]string{3: {"--faults", faults}}})
 	load := r.startTraffic()
 	panel := faulty.PanelOf(faults, 3)
 	r.check(panel.Give(faulty.Orders{Full: true, Only: "/flat-"}))

@@ -1,4 +1,4 @@
-// Package e2e tests the two real programs, as an operator and a client see them.
+// Package e2e tests the real programs, as an operator and a client see them.
 package e2e
 
 import (
@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -22,23 +23,37 @@ import (
 // patience ends a test that hangs. Nothing should come near it.
 const patience = 3 * time.Minute
 
-// releases are built once for all tests.
+// The programs are built once for all tests.
 var (
-	releases               []supervise.Release
-	oldProgram, newProgram string
+	// releases are the programs that ship. faultyReleases also take --faults.
+	releases, faultyReleases           []supervise.Release
+	oldProgram, newProgram, labProgram string
 )
 
 func TestMain(m *testing.M) {
 	dir, err := os.MkdirTemp("", "afloat-e2e-")
 	if err == nil {
 		defer os.RemoveAll(dir)
-		releases, err = local.Build(context.Background(), dir)
+		err = buildPrograms(context.Background(), dir)
 	}
 	if err != nil {
 		panic(err)
 	}
-	oldProgram, newProgram = releases[0].Path, releases[1].Path
 	m.Run()
+}
+
+func buildPrograms(ctx context.Context, dir string) (err error) {
+	if releases, err = local.Build(ctx, dir); err != nil {
+		return err
+	}
+	oldProgram, newProgram = releases[0].Path, releases[1].Path
+	if faultyReleases, err = local.Build(ctx, filepath.Join(dir, "faulty"), local.FaultsTag); err != nil {
+		return err
+	}
+	labProgram = filepath.Join(dir, "afloat-lab")
+	cmd := exec.CommandContext(ctx, "go", "build", "-o", labProgram, "../cmd/afloat-lab")
+	cmd.Env, cmd.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
+	return cmd.Run()
 }
 
 // shell runs commands for a test.

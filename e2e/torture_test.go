@@ -20,7 +20,7 @@ func TestEveryPromiseHoldsUnderTorture(t *testing.T) {
 	}
 	s := shell{t, t.Context()}
 	// It works in a folder of its own, so that the evidence of a failure outlives the test.
-	out := s.succeeds(newProgram, "torture", "--for", length, "--seed", 1, "--json")
+	out := s.succeeds(labProgram, "torture", "--for", length, "--seed", 1, "--json")
 	var report torture.Report
 	s.check(json.Unmarshal([]byte(out), &report))
 	for _, situation := range []string{
@@ -45,7 +45,7 @@ func TestTortureCatchesHostsThatAreSlowToElect(t *testing.T) {
 }
 
 func expectBroken(t *testing.T, promise torture.Promise, o torture.Options) {
-	o.Releases, o.Dir, o.For = releases, t.TempDir(), patience
+	o.Releases, o.Dir, o.For = faultyReleases, t.TempDir(), patience
 	report, err := torture.Run(t.Context(), o)
 	if err != nil {
 		t.Fatal(err)
@@ -72,7 +72,7 @@ func TestAnInterruptedTortureLeavesNothingBehind(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	dir := t.TempDir()
-	if report, err := torture.Run(ctx, torture.Options{Releases: releases, Dir: dir, Log: interrupter(stop)}); report != nil || err == nil {
+	if report, err := torture.Run(ctx, torture.Options{Releases: faultyReleases, Dir: dir, Log: interrupter(stop)}); report != nil || err == nil {
 		t.Errorf("it ended with %+v, %v", report, err)
 	}
 	if left, _ := os.ReadDir(dir); len(left) > 0 {

@@ -19,9 +19,9 @@ const checkTimeout = 10 * time.Minute
 // A check has caught a bug only if it says so in its own words. Any other
 // failure, such as a port in use, would pass for a catch with every mutant.
 var verdicts = map[string]*regexp.Regexp{
-	"afloat sim":     regexp.MustCompile(`seed \d+: .*`),
-	"afloat torture": regexp.MustCompile(`BROKEN P\d: .*`),
-	"go test":        regexp.MustCompile(`--- FAIL: \S+`),
+	"afloat-lab sim":     regexp.MustCompile(`seed \d+: .*`),
+	"afloat-lab torture": regexp.MustCompile(`BROKEN P\d: .*`),
+	"go test":            regexp.MustCompile(`--- FAIL: \S+`),
 }
 
 // build is the tree with some files replaced. They are laid over it by the go
@@ -57,13 +57,9 @@ func (b *build) check(ctx context.Context, check string) (complaint string, err 
 	switch kind {
 	case "go test":
 		args = append(args, "-count=1", "-vet=off")
-	case "afloat torture":
-		err = b.compile(ctx, "afloat-v1", "afloat_v1")
-		fallthrough
-	case "afloat sim":
-		if args[0] = filepath.Join(b.dir, "afloat"); err == nil {
-			err = b.compile(ctx, "afloat", "")
-		}
+	case "afloat-lab sim", "afloat-lab torture": // the torture compiles its hosts, with the same GOFLAGS
+		args[0] = filepath.Join(b.dir, "afloat-lab")
+		err = b.compileLab(ctx, args[0])
 	default:
 		err = fmt.Errorf("UNKNOWN CHECK %q", check)
 	}
@@ -83,8 +79,8 @@ func (b *build) check(ctx context.Context, check string) (complaint string, err 
 	return complaint, nil
 }
 
-func (b *build) compile(ctx context.Context, program, tags string) error {
-	if out, err := b.run(ctx, "go", "build", "-tags", tags, "-o", filepath.Join(b.dir, program), "./cmd/afloat"); err != nil {
+func (b *build) compileLab(ctx context.Context, program string) error {
+	if out, err := b.run(ctx, "go", "build", "-o", program, "./cmd/afloat-lab"); err != nil {
 		return fmt.Errorf("DOES NOT COMPILE: %w\n%s", err, out)
 	}
 	return nil

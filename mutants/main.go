@@ -167,7 +167,7 @@ func copyTree(to, from string) error {
 		switch {
 		case err != nil:
 			return err
-		case entry.IsDir() && slices.Contains([]string{".git", "bin", "bench"}, path):
+		case entry.IsDir() && slices.Contains([]string{".git", "bin", "cmd/afloat-lab/hosts", "bench"}, path):
 			return fs.SkipDir
 		case entry.IsDir():
 			return os.Mkdir(filepath.Join(to, path), 0o700)

@@ -15,7 +15,6 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
-	"github.com/afloat-raft/afloat/internal/torture/faulty"
 	"github.com/afloat-raft/afloat/kv"
 )
 
@@ -34,7 +33,7 @@ type hostSettings struct {
 	pacing, openMetrics       bool
 	drainTimeout              time.Duration
 	logLevel                  slog.Level
-	faults                    string
+	faults                    faultHooks
 }
 
 func hostCommand() *cobra.Command {
@@ -101,9 +100,7 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.DurationVar(&s.drainTimeout, "drain-timeout", 15*time.Second, "how long a stop waits for followers to take over")
 	f.IntVar(&s.config.Shards, "shards", 0, "goroutines that share the groups (default: by GOMAXPROCS)")
 	f.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
-
-	f.StringVar(&s.faults, "faults", "", "`folder` through which afloat torture breaks the disk and the network; nothing is really synced")
-	cobra.CheckErr(f.MarkHidden("faults"))
+	s.faults.declare(f)
 }
 
 // setFlagsFrom reads a JSON object of flags, and sets those that the command line did not.
@@ -167,10 +164,7 @@ func (s *hostSettings) resolve() error {
 	if err := checkGroups(s.cluster.Groups); err != nil {
 		return err
 	}
-	if s.faults != "" {
-		return faulty.Attach(&s.config, faulty.PanelOf(s.faults, s.config.ID))
-	}
-	return nil
+	return s.faults.attach(&s.config)
 }
 
 func checkGroups(groups int) error {

@@ -52,7 +52,7 @@ binary, wire dialect and storage backend while it serves, or back again.`,
 	section("Try it", demoCommand(), localCommand())
 	section("Run a host", hostCommand(), superviseCommand(), certsCommand(), storeCommand())
 	section("Operate a fleet", statusCommand(), consoleCommand(), rolloutCommand(), storageCommand(), groupCommand())
-	section("Test and measure", benchCommand(), simCommand(), tortureCommand())
+	section("Measure", benchCommand())
 	return root
 }
 

@@ -121,6 +121,14 @@ func TestTheProgramLinksNoBrowserDriver(t *testing.T) {
 	forbid(t, list(t, "-deps", module+"/cmd/afloat"), "github.com/chromedp")
 }
 
+func TestTheShippedProgramsLinkNoLaboratory(t *testing.T) {
+	for _, tags := range []string{"", "afloat_v1"} {
+		forbid(t, list(t, "-deps", "-tags", tags, module+"/cmd/afloat"),
+			module+"/internal/sim", module+"/internal/torture", module+"/internal/witness", module+"/internal/wire/wiretest",
+			module+"/afloattest", module+"/backend/backendtest")
+	}
+}
+
 func TestOnlyTheNewReleaseLinksWhatIsNew(t *testing.T) {
 	novelties := append([]string{module + "/internal/wire/v2"}, engines...)
 	forbid(t, list(t, "-deps", "-tags", "afloat_v1", module+"/cmd/afloat"), novelties...)

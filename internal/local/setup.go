@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/disk"
@@ -91,18 +92,29 @@ func FindReleases(self string, named ...supervise.Release) ([]supervise.Release,
 	return releases, nil
 }
 
-// Build compiles both releases into dir, the old one first, for tests. The
-// working folder must be inside the module.
-func Build(ctx context.Context, dir string) ([]supervise.Release, error) {
+// FaultsTag is the build tag that gives a host the flag --faults.
+const FaultsTag = "afloat_lab"
+
+// ReleasesIn names the programs of both releases in dir, the old one first.
+func ReleasesIn(dir string) []supervise.Release {
 	var releases []supervise.Release
 	for _, b := range builds {
-		path := filepath.Join(dir, b.file)
-		cmd := exec.CommandContext(ctx, "go", "build", "-tags", b.tags, "-o", path, "github.com/afloat-raft/afloat/cmd/afloat")
+		releases = append(releases, supervise.Release{Name: b.release, Path: filepath.Join(dir, b.file)})
+	}
+	return releases
+}
+
+// Build compiles both releases into dir, with any further build tags, for tests.
+// The working folder must be inside the module.
+func Build(ctx context.Context, dir string, tags ...string) ([]supervise.Release, error) {
+	releases := ReleasesIn(dir)
+	for i, b := range builds {
+		allTags := strings.Join(append([]string{b.tags}, tags...), ",")
+		cmd := exec.CommandContext(ctx, "go", "build", "-tags", allTags, "-o", releases[i].Path, "github.com/afloat-raft/afloat/cmd/afloat")
 		cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
 		if out, err := cmd.CombinedOutput(); err != nil {
 			return nil, fmt.Errorf("build release %s: %w\n%s", b.release, err, out)
 		}
-		releases = append(releases, supervise.Release{Name: b.release, Path: path})
 	}
 	return releases, nil
 }

@@ -71,7 +71,7 @@ func TestEverySeedKeepsThePromises(t *testing.T) {
 		return failure
 	})
 	if failure != nil {
-		t.Fatalf("%v\nTo see it, run: go run ./cmd/afloat sim --seed SEED --messages", failure)
+		t.Fatalf("%v\nTo see it, run: go run ./cmd/afloat-lab sim --seed SEED --messages", failure)
 	}
 	if len(missing) > 0 {
 		t.Errorf("none of %d seeds reached %q", ran, missing)

@@ -45,7 +45,7 @@ type Options struct {
 	// For is how long new rounds are begun. However short it is, the fleet goes
 	// forward, back and forward, and commits.
 	For time.Duration
-	// Releases are the two programs.
+	// Releases are the two programs, built with [local.FaultsTag].
 	Releases []supervise.Release
 	// Dir is where the run makes its folder. The default is the temporary folder.
 	Dir string

@@ -1,8 +1,8 @@
 // Package faulty gives a real host process a disk and a network that fail on order.
 //
-// A host that is started with the hidden flag --faults calls [Attach]. Whoever
-// tortures it holds a [Panel]. The two share only a folder, so orders stay in
-// force when the host restarts, on either release.
+// A host that is built with the tag afloat_lab, and started with --faults, calls
+// [Attach]. Whoever tortures it holds a [Panel]. The two share only a folder, so
+// orders stay in force when the host restarts, on either release.
 //
 // The store's files are real, but a sync is not: the disk keeps a record of how
 // to undo every change, and a sync discards it. So a killed host keeps all that it

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/sim"
 )
 
@@ -32,14 +33,14 @@ func simCommand() *cobra.Command {
 		Short: "Run the deterministic simulator",
 		Long: `Each seed is a small cluster in memory that runs the production code under its own
 mix of faults, while every promise is checked. A seed replays exactly.`,
-		Example: `  afloat sim --seeds 10000
-  afloat sim --seed 42 --messages | less`,
+		Example: `  afloat-lab sim --seeds 10000
+  afloat-lab sim --seed 42 --messages | less`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !cmd.Flags().Changed("seed") {
 				return f.sweep(cmd)
 			}
-			result := sim.Run(f.seed, sim.Options{Release: thisRelease(), Trace: cmd.OutOrStdout(), Messages: f.messages})
+			result := sim.Run(f.seed, sim.Options{Release: afloat.V2(), Trace: cmd.OutOrStdout(), Messages: f.messages})
 			if result.Err == nil {
 				cmd.Printf("Seed %d passed. The hash of its run is %016x.\n", f.seed, result.Hash)
 			}
@@ -58,7 +59,7 @@ mix of faults, while every promise is checked. A seed replays exactly.`,
 
 func (f *simFlags) sweep(cmd *cobra.Command) error {
 	debug.SetGCPercent(1600) // a run keeps little, and makes much garbage
-	began, options, reached := time.Now(), sim.Options{Release: thisRelease()}, sim.Counts{}
+	began, options, reached := time.Now(), sim.Options{Release: afloat.V2()}, sim.Counts{}
 	var passed, failed int
 	err := sim.Sweep(cmd.Context(), f.first, f.seeds, max(1, f.workers), options, func(r sim.Result) error {
 		reached.Add(r.Reached)
@@ -78,14 +79,14 @@ func (f *simFlags) sweep(cmd *cobra.Command) error {
 		options.Trace, options.Messages = &trace, f.messages
 		sim.Run(failure.Seed, options)
 		printLastLines(cmd.OutOrStdout(), trace.Bytes(), simTraceLines)
-		return fmt.Errorf("%w\nFor the whole trace, run: afloat sim --seed %d --messages", failure, failure.Seed)
+		return fmt.Errorf("%w\nFor the whole trace, run: afloat-lab sim --seed %d --messages", failure, failure.Seed)
 	}
 	for _, situation := range slices.Sorted(maps.Keys(reached)) {
 		cmd.Printf("%12d  %s\n", reached[situation], situation)
 	}
 	cmd.Printf("%d seeds passed in %v.\n", passed, time.Since(began).Round(time.Second))
 	if failed > 0 {
-		return fmt.Errorf("%d seeds failed; see one with: afloat sim --seed SEED", failed)
+		return fmt.Errorf("%d seeds failed; see one with: afloat-lab sim --seed SEED", failed)
 	}
 	return err
 }

@@ -1,13 +1,15 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/afloat-raft/afloat/internal/local"
 	"github.com/afloat-raft/afloat/internal/torture"
 )
 
@@ -22,22 +24,30 @@ paused and cut off, and disks lose power, fill up, go back in time and rot.
 
 It checks what clients sent and got against each promise, and fails if one is
 broken. It then keeps a picture of the history, and the hosts' logs and stores.
-The other release's program must be beside this one.`,
-		Example: `  afloat torture --for 5m --seed 7
-  afloat torture --for 1m --fault blackout --json`,
+The hosts are builds of both releases with fault hooks, which afloat-lab provides.`,
+		Example: `  afloat-lab torture --for 5m --seed 7
+  afloat-lab torture --for 1m --fault blackout --json`,
 		Args: cobra.NoArgs,
 	}
-	asJSON := jsonFlag(cmd)
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.Flags().DurationVar(&o.For, "for", time.Minute, "how long to go on; one whole rollout is finished in any case")
 	cmd.Flags().Uint64Var(&o.Seed, "seed", 0, "decides the plan (default: a random one)")
 	cmd.Flags().StringVar(&o.Fault, "fault", "", "`name` of the only fault to draw")
 	cmd.Flags().StringVar(&o.Dir, "dir", "", "`folder` to work in (default: the temporary one)")
-	suggest(cmd, "fault", torture.Faults()...)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("fault", cobra.FixedCompletions(torture.Faults(), cobra.ShellCompDirectiveNoFileComp)))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !cmd.Flags().Changed("seed") {
 			o.Seed = rand.Uint64N(1e9)
 		}
-		if o.Releases, err = local.FindReleases(thisRelease().Name); err != nil {
+		programs, err := os.MkdirTemp(o.Dir, "afloat-lab-hosts-")
+		if err == nil {
+			programs, err = filepath.Abs(programs) // hosts run in another folder
+		}
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(programs)
+		if o.Releases, err = installHosts(cmd.Context(), programs); err != nil {
 			return err
 		}
 		o.Log = cmd.ErrOrStderr()
@@ -47,7 +57,9 @@ The other release's program must be beside this one.`,
 		case report == nil:
 			return err
 		case *asJSON:
-			return errors.Join(report.Err(), err, printJSON(cmd.OutOrStdout(), report))
+			encoder := json.NewEncoder(cmd.OutOrStdout())
+			encoder.SetIndent("", "  ")
+			return errors.Join(report.Err(), err, encoder.Encode(report))
 		}
 		return errors.Join(report.Err(), err, report.WriteText(cmd.OutOrStdout()))
 	}

@@ -1,0 +1,21 @@
+//go:build !afloat_lab
+
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/afloat-raft/afloat/internal/local"
+	"github.com/afloat-raft/afloat/internal/supervise"
+)
+
+// installHosts puts both releases, with fault hooks, into dir. Under `go run` or a
+// plain `go build` this program does not contain them, so it compiles them.
+func installHosts(ctx context.Context, dir string) ([]supervise.Release, error) {
+	releases, err := local.Build(ctx, dir, local.FaultsTag)
+	if err != nil {
+		return nil, fmt.Errorf("compile the hosts; run this inside Afloat's source, or use the afloat-lab that `make build` makes: %w", err)
+	}
+	return releases, nil
+}

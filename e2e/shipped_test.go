@@ -1,0 +1,57 @@
+package e2e
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/afloat-raft/afloat/internal/local"
+)
+
+func TestTheShippedProgramsCannotTurnSyncsOff(t *testing.T) {
+	s := newShell(t)
+	config := filepath.Join(t.TempDir(), "host.json")
+	s.check(os.WriteFile(config, []byte(`{"faults": "somewhere"}`), 0o600))
+	for _, program := range []string{oldProgram, newProgram} {
+		s.refuses("unknown flag: --faults", program, "host", "--faults", "somewhere")
+		s.refuses("no such flag -faults", program, "host", "--config", config)
+		s.refuses("unknown command", program, "sim")
+		s.refuses("unknown command", program, "torture")
+	}
+}
+
+// The simulated disk shares a package with the real one, so the rules on imports cannot
+// keep it out. A Go program holds the name of every function that the linker kept.
+func TestTheShippedProgramsContainNoSimulatedDisk(t *testing.T) {
+	s := newShell(t)
+	contains := func(program, name string) bool {
+		code, err := os.ReadFile(program)
+		s.check(err)
+		return bytes.Contains(code, []byte("github.com/afloat-raft/afloat/"+name))
+	}
+	for name, user := range map[string]string{
+		"disk.(*Sim).":                         labProgram,
+		"disk.(*simFile).":                     labProgram,
+		"internal/torture/faulty.(*faultyFS).": faultyReleases[1].Path,
+	} {
+		if !contains(user, name) {
+			t.Errorf("%s does not contain %s, so its absence elsewhere shows nothing", user, name)
+		}
+		for _, program := range []string{oldProgram, newProgram} {
+			if contains(program, name) {
+				t.Errorf("%s contains %s", program, name)
+			}
+		}
+	}
+}
+
+func TestAHostWithFaultHooksSaysSo(t *testing.T) {
+	r := newRig(t, local.Options{Hosts: 1, Groups: 1, Releases: faultyReleases, HostArgs: []string{"--faults", t.TempDir()}})
+	log, err := os.ReadFile(r.LogFile(1))
+	r.check(err)
+	if !strings.Contains(string(log), `level=ERROR msg="THIS BUILD HAS FAULT HOOKS`) {
+		t.Errorf("its log has no warning:\n%s", log)
+	}
+}
