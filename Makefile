@@ -7,15 +7,18 @@ TOOL := $(GO) tool -modfile=tools/go.mod
 MODULE := github.com/afloat-raft/afloat
 # Both releases with fault hooks are built here, and embedded in afloat-lab.
 LAB_HOSTS := cmd/afloat-lab/hosts
+# BUILD names the programs where Go records no commit, as in a linked worktree or a source archive.
+BUILD ?= $(shell git describe --always --dirty --abbrev=7 --exclude='*' 2>/dev/null)
+STAMP = -X $(MODULE)/internal/buildinfo.stamp=$(BUILD)
 
-.PHONY: build demo test test-full check format lint api api-baseline vuln bench fuzz mutants clean
+.PHONY: build demo test test-full check format lint api vuln bench fuzz mutants clean
 
 build: ## bin/afloat, the new release; bin/afloat-v1, the old one; and bin/afloat-lab, the simulator and the torture
-	CGO_ENABLED=0 $(GO) build -o bin/afloat ./cmd/afloat
-	CGO_ENABLED=0 $(GO) build -tags afloat_v1 -o bin/afloat-v1 ./cmd/afloat
-	CGO_ENABLED=0 $(GO) build -tags afloat_lab -ldflags=-s -o $(LAB_HOSTS)/afloat ./cmd/afloat
-	CGO_ENABLED=0 $(GO) build -tags afloat_lab,afloat_v1 -ldflags=-s -o $(LAB_HOSTS)/afloat-v1 ./cmd/afloat
-	CGO_ENABLED=0 $(GO) build -tags afloat_lab -o bin/afloat-lab ./cmd/afloat-lab
+	CGO_ENABLED=0 $(GO) build -ldflags='$(STAMP)' -o bin/afloat ./cmd/afloat
+	CGO_ENABLED=0 $(GO) build -tags afloat_v1 -ldflags='$(STAMP)' -o bin/afloat-v1 ./cmd/afloat
+	CGO_ENABLED=0 $(GO) build -tags afloat_lab -ldflags='-s $(STAMP)' -o $(LAB_HOSTS)/afloat ./cmd/afloat
+	CGO_ENABLED=0 $(GO) build -tags afloat_lab,afloat_v1 -ldflags='-s $(STAMP)' -o $(LAB_HOSTS)/afloat-v1 ./cmd/afloat
+	CGO_ENABLED=0 $(GO) build -tags afloat_lab -ldflags='$(STAMP)' -o bin/afloat-lab ./cmd/afloat-lab
 
 demo: build ## roll ten hosts forward, back and forward under load, and commit
 	bin/afloat demo
@@ -60,12 +63,8 @@ lint:
 	$(GO) vet -tags afloat_lab ./cmd/afloat
 	$(TOOL) golangci-lint run
 
-api:
-	@broken=$$($(TOOL) apidiff -m -incompatible tools/api.baseline $(MODULE) 2>/dev/null) || { echo "apidiff failed"; exit 1; }; \
-	[ -z "$$broken" ] || { echo "$$broken"; echo "The public API broke. If that is meant, run: make api-baseline"; exit 1; }
-
-api-baseline: ## accept the present public API
-	$(TOOL) apidiff -m -w tools/api.baseline $(MODULE)
+api: ## compare the public API with the last release's
+	GO=$(GO) tools/api.sh
 
 vuln:
 	@report=$$($(TOOL) govulncheck ./... 2>&1); status=$$?; \

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/buildinfo"
 	"github.com/afloat-raft/afloat/internal/replica"
 )
 
@@ -52,6 +53,7 @@ type Config struct {
 	RuntimeDir string
 	// TrustDisk believes a disk that nothing vouches for, as plain Raft does. A
 	// bare majority then suffices after a blackout, but an old disk can lose writes.
+	// The host logs a warning when it starts, and shows the setting in its status.
 	TrustDisk bool
 
 	// ElectionTimeout is how long a silent leader is waited for. The default is
@@ -112,6 +114,7 @@ func (c Config) withDefaults() (Config, error) {
 		}
 		seen[k.Name] = true
 	}
+	c.Release.Build = cmp.Or(c.Release.Build, buildinfo.Name())
 	c.Cluster = cmp.Or(c.Cluster, defaultCluster)
 	c.Listen = cmp.Or(c.Listen, c.Peers[c.ID], "127.0.0.1:0")
 	c.Advertise = cmp.Or(c.Advertise, c.Peers[c.ID])
@@ -147,7 +150,11 @@ func (c *Config) listen() (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("afloat: listen for peers: %w", err)
 	}
-	if addr, ok := l.Addr().(*net.TCPAddr); ok && !addr.IP.IsLoopback() && c.TLS == nil && !c.Insecure {
+	if addr, ok := l.Addr().(*net.TCPAddr); ok && !addr.IP.IsLoopback() && c.TLS == nil {
+		if c.Insecure {
+			c.Logger.Warn("listening for peers without TLS: whoever reaches this port can read and change any group", "addr", c.Listen)
+			return l, nil
+		}
 		err := fmt.Errorf("afloat: %s is reachable from other machines; set Config.TLS, or Config.Insecure", c.Listen)
 		return nil, errors.Join(err, l.Close())
 	}

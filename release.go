@@ -11,6 +11,9 @@ import (
 type Release struct {
 	// Name is shown in status, and recorded in the store. Nothing depends on it.
 	Name string
+	// Build tells apart programs of one release, such as before and after a bug fix.
+	// It is shown in status. The default is the commit that the program was built from.
+	Build string
 	// Level is the highest protocol level that the release can read.
 	Level uint16
 	// Dialects are offered on every connection. The highest in common is used.

@@ -13,6 +13,10 @@ import (
 type HostStatus struct {
 	ID      HostID `json:"id"`
 	Release string `json:"release"`
+	// Build is [Release.Build].
+	Build string `json:"build"`
+	// TrustDisk is [Config.TrustDisk], which gives up the defence against old disks.
+	TrustDisk bool `json:"trust_disk,omitempty"`
 	// Boot differs after every start.
 	Boot uint64 `json:"boot,string"`
 	// Supports is the highest level that this release can read, for each kind.
@@ -39,6 +43,7 @@ func (h *Host) Status(ctx context.Context) (HostStatus, error) {
 	}
 	st := HostStatus{
 		ID: h.config.ID, Release: h.config.Release.Name, Boot: h.boot, Supports: map[string]Level{},
+		Build: h.config.Release.Build, TrustDisk: h.config.TrustDisk,
 		Replicas: counts, Storage: h.store.Status(), Peers: h.transport.Peers(),
 	}
 	for _, k := range h.config.Kinds {

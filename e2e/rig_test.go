@@ -203,6 +203,8 @@ type status struct {
 		ID        afloat.HostID `json:"id"`
 		Up        bool          `json:"up"`
 		Release   string        `json:"release"`
+		Build     string        `json:"build"`
+		TrustDisk bool          `json:"trust_disk"`
 		Authority string        `json:"authority"`
 		Mirror    string        `json:"mirror"`
 	} `json:"hosts"`

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/local"
 )
 
@@ -53,5 +54,23 @@ func TestAHostWithFaultHooksSaysSo(t *testing.T) {
 	r.check(err)
 	if !strings.Contains(string(log), `level=ERROR msg="THIS BUILD HAS FAULT HOOKS`) {
 		t.Errorf("its log has no warning:\n%s", log)
+	}
+	if build := r.status().Hosts[0].Build; !strings.HasSuffix(build, "+fault-hooks") {
+		t.Errorf("status names its build %q", build)
+	}
+}
+
+func TestAHostThatTrustsItsDiskSaysSo(t *testing.T) {
+	r := newRig(t, local.Options{Hosts: 3, Groups: 1, ArgsByHost: map[afloat.HostID][]string{2: {"--trust-disk"}}})
+	for _, h := range r.status().Hosts {
+		log, err := os.ReadFile(r.LogFile(h.ID))
+		r.check(err)
+		warned := strings.Contains(string(log), `level=WARN msg="trusting the disk`)
+		if want := h.ID == 2; warned != want || h.TrustDisk != want {
+			t.Errorf("host %d: its log warns: %v; its status warns: %v", h.ID, warned, h.TrustDisk)
+		}
+	}
+	if table := r.operate("status"); strings.Count(table, "--trust-disk") != 1 {
+		t.Errorf("status should note one host:\n%s", table)
 	}
 }

@@ -50,8 +50,11 @@ type HostStatus struct {
 	Zone      string        `json:"zone"`
 	Up        bool          `json:"up"`
 	Release   string        `json:"release"`
+	Build     string        `json:"build"`
 	Authority string        `json:"authority"`
 	Mirror    string        `json:"mirror"`
+	// TrustDisk means that the host has given up the defence against old disks.
+	TrustDisk bool `json:"trust_disk,omitempty"`
 	// Phase is set while a driver works on the host.
 	Phase    Phase                `json:"phase,omitempty"`
 	Error    string               `json:"error,omitempty"`
@@ -107,6 +110,7 @@ func (s *survey) status() Status {
 		if r := s.reports[h.ID]; r != nil {
 			hs.Up, hs.Release, hs.Boot, hs.Replicas = true, r.Release, r.Boot, r.Replicas
 			hs.Authority, hs.Mirror, hs.Storage = r.Storage.Authority, r.Storage.Mirror, r.Storage
+			hs.Build, hs.TrustDisk = r.Build, r.TrustDisk
 			hs.Latency = r.Latency
 			tallies[Goal{r.Release, r.Storage.Authority}]++
 			for cause, n := range r.Replicas.Elections {

@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/afloat-raft/afloat/internal/buildinfo"
 )
 
 func main() {
@@ -26,6 +28,7 @@ func rootCommand() *cobra.Command {
 		Short: "Try to make Afloat break its promises",
 		Example: `  afloat-lab sim --seeds 10000
   afloat-lab torture --for 5m`,
+		Version:      buildinfo.Name(),
 		SilenceUsage: true,
 	}
 	root.SetOut(os.Stdout)

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/buildinfo"
 	"github.com/afloat-raft/afloat/internal/torture/faulty"
 )
 
@@ -21,6 +22,7 @@ func (h *faultHooks) attach(c *afloat.Config) error {
 	// This is logged as an error so that no --log-level hides it.
 	c.Logger.Error("THIS BUILD HAS FAULT HOOKS AND IS ONLY FOR TESTS: with --faults it syncs nothing, and a power cut loses acknowledged writes",
 		"host", c.ID, "faults", h.dir)
+	c.Release.Build = buildinfo.Name() + "+fault-hooks" // so that status shows it too
 	if h.dir == "" {
 		return nil
 	}

@@ -15,6 +15,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/afloat-raft/afloat/internal/buildinfo"
 )
 
 func main() {
@@ -35,7 +37,7 @@ binary, wire dialect and storage backend while it serves, or back again.`,
   afloat local up --dir /tmp/fleet --release v1
   redis-cli -c -p 7001 SET greeting hello
   afloat rollout forward --cluster /tmp/fleet/cluster.json`,
-		Version:      thisRelease().Name,
+		Version:      thisRelease().Name + ", build " + buildinfo.Name(),
 		SilenceUsage: true,
 	}
 	root.SetOut(os.Stdout)

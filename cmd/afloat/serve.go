@@ -18,6 +18,7 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/fleet/console"
 	"github.com/afloat-raft/afloat/fleet/metrics"
+	"github.com/afloat-raft/afloat/internal/buildinfo"
 	"github.com/afloat-raft/afloat/internal/keeper"
 	"github.com/afloat-raft/afloat/internal/local"
 	"github.com/afloat-raft/afloat/kv"
@@ -70,7 +71,7 @@ func serve(ctx context.Context, s hostSettings) error {
 	go func() { served <- server.Serve(listener) }()
 
 	log := s.config.Logger.With("host", s.config.ID)
-	log.Info("serving", "release", s.config.Release.Name, "client", s.self.Client, "admin", s.self.Admin)
+	log.Info("serving", "release", s.config.Release.Name, "build", buildinfo.Name(), "client", s.self.Client, "admin", s.self.Admin)
 	if err := supervisor.Up(); err != nil {
 		log.Warn("serving without a supervisor", "err", err)
 	}

@@ -97,14 +97,14 @@ func levelText(g fleet.GroupSummary) string {
 
 func printHosts(out io.Writer, hosts []fleet.HostStatus, all bool) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "HOST\tZONE\tRELEASE\tAUTHORITY\tMIRROR\tREPLICAS\tLEADS\tSTORED\tNOTE")
+	fmt.Fprintln(w, "HOST\tZONE\tRELEASE\tBUILD\tAUTHORITY\tMIRROR\tREPLICAS\tLEADS\tSTORED\tNOTE")
 	quiet := 0
 	for _, h := range hosts {
 		switch note := hostNote(h); {
 		case !h.Up:
-			fmt.Fprintf(w, "%d\t%s\t-\t-\t-\t-\t-\t-\t%s\n", h.ID, h.Zone, note)
+			fmt.Fprintf(w, "%d\t%s\t-\t-\t-\t-\t-\t-\t-\t%s\n", h.ID, h.Zone, note)
 		case all || note != "":
-			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n", h.ID, h.Zone, h.Release, h.Authority, cmp.Or(h.Mirror, "-"),
+			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n", h.ID, h.Zone, h.Release, h.Build, h.Authority, cmp.Or(h.Mirror, "-"),
 				h.Replicas.Total, h.Replicas.Leading, bytesText(h.Storage.DiskBytes), note)
 		default:
 			quiet++
@@ -129,6 +129,7 @@ func hostNote(h fleet.HostStatus) string {
 		return strings.Join(append(notes, "DOWN: "+h.Error), "; ")
 	}
 	note(h.Storage.Stage != afloat.StorageIdle && h.Storage.Stage != afloat.StorageFollowing, "mirror "+progressLine(h.Storage))
+	note(h.TrustDisk, "--trust-disk: an old disk can lose writes")
 	note(h.Replicas.Draining, "drained")
 	note(h.Replicas.Stale > 0, fmt.Sprint(h.Replicas.Stale, " stale"))
 	note(h.Replicas.Unproven > 0, fmt.Sprint(h.Replicas.Unproven, " unproven"))

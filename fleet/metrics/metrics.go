@@ -53,8 +53,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return
 	}
-	s.gauge("host_info", "The host's id, zone and release. Always 1.", 1,
-		"id", fmt.Sprint(r.ID), "zone", c.agent.Self().Zone, "release", r.Release)
+	s.gauge("host_info", "The host's id, zone, release and build. Always 1.", 1,
+		"id", fmt.Sprint(r.ID), "zone", c.agent.Self().Zone, "release", r.Release, "build", r.Build)
 	s.latency(r.Latency)
 	s.replicas(r.Replicas)
 	s.groups(r.Led)

@@ -23,6 +23,7 @@ import (
 	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/fleet/metrics"
+	"github.com/afloat-raft/afloat/internal/buildinfo"
 	"github.com/afloat-raft/afloat/kv"
 )
 
@@ -119,7 +120,7 @@ func TestTheMetricsFollowWhatHappens(t *testing.T) {
 		}
 	}
 	for name, want := range map[string]float64{
-		`afloat_host_info{id="1",release="v2",zone="z0"}`: 1, `afloat_store_info{authority="flat",mirror=""}`: 1,
+		`afloat_host_info{build="` + buildinfo.Name() + `",id="1",release="v2",zone="z0"}`: 1, `afloat_store_info{authority="flat",mirror=""}`: 1,
 		`afloat_peers_connected{dialect="2"}`: 1, "afloat_replicas_leading": 0,
 	} {
 		if got, ok := after[name]; !ok || got != want {

@@ -21,6 +21,8 @@ const Old, New = "v1", "v2"
 // builds says what each release's program is called, and how it is built.
 var builds = []struct{ release, file, tags string }{{Old, "afloat-v1", "afloat_v1"}, {New, "afloat", ""}}
 
+const module = "github.com/afloat-raft/afloat"
+
 const setupFile = "local.json"
 
 // setup is how a cluster's hosts are started. It never changes.
@@ -108,9 +110,12 @@ func ReleasesIn(dir string) []supervise.Release {
 // The working folder must be inside the module.
 func Build(ctx context.Context, dir string, tags ...string) ([]supervise.Release, error) {
 	releases := ReleasesIn(dir)
+	// The build is named as in the Makefile. Outside a git checkout the name is empty.
+	commit, _ := exec.CommandContext(ctx, "git", "describe", "--always", "--dirty", "--abbrev=7", "--exclude=*").Output()
+	linker := "-ldflags=-w -X " + module + "/internal/buildinfo.stamp=" + strings.TrimSpace(string(commit))
 	for i, b := range builds {
 		allTags := strings.Join(append([]string{b.tags}, tags...), ",")
-		cmd := exec.CommandContext(ctx, "go", "build", "-tags", allTags, "-o", releases[i].Path, "github.com/afloat-raft/afloat/cmd/afloat")
+		cmd := exec.CommandContext(ctx, "go", "build", "-tags", allTags, linker, "-o", releases[i].Path, module+"/cmd/afloat")
 		cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
 		if out, err := cmd.CombinedOutput(); err != nil {
 			return nil, fmt.Errorf("build release %s: %w\n%s", b.release, err, out)
