@@ -27,6 +27,10 @@ var (
 	ErrStoreDamaged = backend.ErrDamaged
 )
 
+// ErrDiskMissing means that the store is empty, although another that held
+// replicas has run in its folder since the machine booted. See [Storage.Missing].
+var ErrDiskMissing = store.ErrDiskMissing
+
 // Errors of a migration. After any of them the authority serves on.
 var (
 	// ErrNoMirror means that the store has no mirror to act on.
@@ -125,6 +129,21 @@ func (s *Storage) Wait(ctx context.Context, progress func(StorageStatus)) error 
 // backend. Each group is as it was at one moment, but not all at the same one.
 func (s *Storage) Backup(w io.Writer) error { return s.store.Backup(w) }
 
+// Missing returns an error that matches [ErrDiskMissing], with the remedy, while
+// the host seems to have started without its volume. It never waits for the disk.
+func (s *Storage) Missing() error { return s.store.Missing() }
+
+// SaveNote durably replaces a small file that the application keeps in the store,
+// such as a cache. A name has up to 64 lower-case letters, digits and hyphens.
+// Notes are neither replicated nor part of a backup.
+func (s *Storage) SaveNote(name string, data []byte) error { return s.store.SaveNote(name, data) }
+
+// Note returns what [Storage.SaveNote] last saved under a name. The error matches
+// io/fs.ErrNotExist if there is none to believe: a note is not believed if it is
+// damaged, came from another store, was saved before the host had its cluster id,
+// or is on a disk that was found to be an old copy.
+func (s *Storage) Note(name string) ([]byte, error) { return s.store.Note(name) }
+
 // InspectStore describes a stopped store, and changes nothing.
 //
 // Like the other offline tools it needs only c.Dir and c.Release, and
@@ -155,8 +174,9 @@ func ImportStore(c Config, to string, r io.Reader) error {
 	return store.Import(c.storeOptions(), to, r)
 }
 
-// ForgetMark deletes a stopped store's mark from the runtime folder, as a reboot
-// would. Call it before deleting a store for good.
+// ForgetMark deletes what the runtime folder knows of a stopped host's store, as a
+// reboot would. Call it when a store is deleted for good, or the next one in its
+// folder reports [ErrDiskMissing]. If the folder has no store, set c.ID and c.Cluster.
 func ForgetMark(c Config) error { return store.ForgetMark(c.storeOptions()) }
 
 func (c *Config) storeOptions() store.Options {

@@ -15,6 +15,7 @@ import (
 	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/local"
+	"github.com/afloat-raft/afloat/internal/store"
 	"github.com/afloat-raft/afloat/kv"
 )
 
@@ -24,7 +25,10 @@ func (r rig) logOf(id afloat.HostID) []backend.Entry {
 	restored, err := flat.Driver().Open(backend.Options{Dir: r.TempDir(), Instance: 1, Create: true, FS: disk.OS(), Bulk: disk.OS()})
 	r.check(err)
 	defer restored.Close()
-	r.check(backend.Import(strings.NewReader(r.operate("storage backup", "--host", id)), restored))
+	backup := strings.NewReader(r.operate("storage backup", "--host", id))
+	_, err = store.ReadBackupHeader(backup)
+	r.check(err)
+	r.check(backend.Import(backup, restored))
 	p, err := restored.Replica(1)
 	if errors.Is(err, backend.ErrNotFound) || p.Last <= p.Base.Index {
 		return nil

@@ -22,7 +22,7 @@ func storeCommand() *cobra.Command {
 STORE record alone says which backend is the authority.`,
 		Example: `  afloat store inspect --data /var/lib/afloat/store
   afloat store rollback --data /var/lib/afloat/store`,
-	}, inspectCommand(), verifyCommand(), rollbackCommand(), exportCommand(), importCommand())
+	}, inspectCommand(), verifyCommand(), rollbackCommand(), exportCommand(), importCommand(), forgetCommand())
 }
 
 // offline gives cmd the flags that name a stopped store, and makes run its body.
@@ -62,6 +62,12 @@ func inspectCommand() *cobra.Command {
 func printStore(out io.Writer, r afloat.StoreReport) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "host\t%d of cluster %s, last run by release %s\n", r.Host, r.Cluster, r.Release)
+	if r.ClusterID != 0 {
+		fmt.Fprintf(w, "cluster id\t%016x\n", r.ClusterID)
+	}
+	for _, path := range r.SetAside {
+		fmt.Fprintf(w, "set aside\t%s\n", path)
+	}
 	fmt.Fprintf(w, "authority\t%s, %s\nmirror\t%s\n", r.Authority, bytesText(r.DiskBytes), cmp.Or(r.Mirror, "none"))
 	if r.Target != "" {
 		fmt.Fprintf(w, "switching to\t%s\n", r.Target)
@@ -124,6 +130,29 @@ which can read both backends. Once a commit has deleted the mirror it is refused
 			return err
 		}
 		cmd.Printf("The store's authority is %s.\n", *to)
+		return nil
+	})
+}
+
+func forgetCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "forget --data DIR",
+		Short: "Say that a store's data is meant to be gone",
+		Long: `A host that finds its folder empty, though it held replicas earlier in this boot of
+the machine, takes its volume to be missing. It helps to found nothing, and joins no
+other cluster. This deletes what the runtime folder remembers, as a reboot would.
+It deletes nothing in the store's folder.`,
+		Example: `  afloat store forget --data /var/lib/afloat/store --runtime-dir /run/afloat
+  afloat store forget --data /var/lib/afloat/store --id 3 --cluster-name payments`,
+	}
+	id := cmd.Flags().Uint64("id", 0, "the host's `id`, if the folder has no store")
+	name := cmd.Flags().String("cluster-name", "", "the cluster's `name`, if the folder has no store")
+	return offline(cmd, func(c afloat.Config) error {
+		c.ID, c.Cluster = afloat.HostID(*id), *name
+		if err := afloat.ForgetMark(c); err != nil {
+			return err
+		}
+		cmd.Printf("The runtime folder now remembers no store at %s.\n", c.Dir)
 		return nil
 	})
 }

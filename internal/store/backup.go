@@ -13,7 +13,45 @@ import (
 // captureTries bounds the attempts to read a group's log between two changes to it.
 const captureTries = 20
 
-// Backup writes the store's canonical form while it serves. Each group is as it
+// A backup is a header with the cluster id, and then the canonical form.
+const backupMagic = "AFLOATB1"
+
+// beginBackup returns a writer that sends the header ahead of its first bytes, so
+// that a backup which fails at once has written nothing.
+func (s *Store) beginBackup(w io.Writer) io.Writer {
+	return &backupWriter{w: w, header: appendNumbers(nil, backupMagic, s.ClusterID())}
+}
+
+type backupWriter struct {
+	w      io.Writer
+	header []byte // nil once it is sent
+}
+
+func (b *backupWriter) Write(p []byte) (int, error) {
+	if b.header != nil {
+		if _, err := b.w.Write(b.header); err != nil {
+			return 0, err
+		}
+		b.header = nil
+	}
+	return b.w.Write(p)
+}
+
+// ReadBackupHeader returns a backup's cluster id, and leaves r at the canonical form.
+func ReadBackupHeader(r io.Reader) (clusterID uint64, err error) {
+	header := appendNumbers(nil, backupMagic, 0)
+	n, err := io.ReadFull(r, header)
+	if err != nil && err != io.EOF && err != io.ErrUnexpectedEOF {
+		return 0, err
+	}
+	numbers, ok := decodeNumbers(header[:n], backupMagic, 1)
+	if !ok {
+		return 0, fmt.Errorf("%w: this does not begin as a backup does", backend.ErrDamaged)
+	}
+	return numbers[0], nil
+}
+
+// Backup writes the store's cluster id and canonical form while it serves. Each group is as it
 // was at one moment, though not all at the same one. It keeps one group's log in
 // memory at a time, so that a slow w never holds up compaction.
 func (s *Store) Backup(w io.Writer) error {
@@ -21,7 +59,11 @@ func (s *Store) Backup(w io.Writer) error {
 	groups := slices.Collect(maps.Keys(s.ledger.groups))
 	s.mu.Unlock()
 	slices.Sort(groups)
-	return backend.ExportParts(w, func(yield func(backend.Source) bool) {
+	return s.backUp(w, groups)
+}
+
+func (s *Store) backUp(w io.Writer, groups []backend.GroupID) error {
+	return backend.ExportParts(s.beginBackup(w), func(yield func(backend.Source) bool) {
 		for _, g := range groups {
 			c := s.capture(g)
 			more := yield(c)

@@ -25,6 +25,8 @@ var (
 	ErrNoMirror = errors.New("the store has no mirror; a migration makes one")
 	ErrMismatch = errors.New("the mirror differs from the authority")
 	ErrNoSpace  = errors.New("too little free space for the mirror")
+
+	ErrDiskMissing = errors.New("the host's disk is missing")
 )
 
 // mismatch says where the mirror differs from the authority. It is an [ErrMismatch].

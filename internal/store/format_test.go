@@ -11,7 +11,8 @@ import (
 
 var (
 	sampleRecord = &record{
-		cluster: "pay", host: 3, release: "v2", generation: 7, sequence: 300, boot: 11, priorBoot: 10,
+		cluster: "pay", host: 3, release: "v2", id: 8, clusterID: 9,
+		generation: 7, sequence: 300, boot: 11, priorBoot: 10, leftMarks: []mark{{boot: 3, sequence: 2, generation: 1}},
 		authority: place{backend: "pebble", instance: 5, parent: "/mnt", created: true},
 		mirror:    place{backend: "flat", instance: 4, created: true},
 		dropping:  []place{{backend: "bolt", instance: 6}},
@@ -21,9 +22,10 @@ var (
 )
 
 const (
-	goldenRecord = "41464c4f41545331" + "03706179" + "03" + "027632" + "07ac020b0a" + // magic, cluster, host, release, counters, boots
+	goldenRecord = "41464c4f41545331" + "03706179" + "03" + "027632" + "0809" + // magic, cluster, host, release, ids
+		"07ac020b0a" + "01030201" + // counters, boots, left marks
 		"06706562626c6505042f6d6e7401" + "04666c6174040001" + "0104626f6c74060000" + // authority, mirror, dropping
-		"0100010000" + "0178" + "02" + "020364697201026b7602" + "f6d081df" // flags, mismatch, floors, checksum
+		"0100010000" + "0178" + "02" + "020364697201026b7602" + "e196c4c2" // flags, mismatch, floors, checksum
 	goldenMark = "41464c4f41544d31" + "000000000000000b" + "000000000000012c" + "0000000000000007" + "a3d40386"
 )
 

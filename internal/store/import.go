@@ -8,7 +8,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// Import makes a store in an empty folder from a canonical form, on the named
+// Import makes a store in an empty folder from a backup, on the named
 // backend, or with "" the first. Its replicas are stale, since their groups may
 // have gone on, and its floors are the highest levels that they mention.
 func Import(o Options, to string, r io.Reader) error {
@@ -17,6 +17,10 @@ func Import(o Options, to string, r io.Reader) error {
 	}
 	if _, ok := o.driver(to); !ok {
 		return fmt.Errorf("import: %w %q", ErrUnknownBackend, to)
+	}
+	clusterID, err := ReadBackupHeader(r)
+	if err != nil {
+		return fmt.Errorf("import: %w", err)
 	}
 	s, err := begin(o, true, func(s *Store) error {
 		if s.current().authority.created {
@@ -39,6 +43,7 @@ func Import(o Options, to string, r io.Reader) error {
 					r.protocolFloor = max(r.protocolFloor, level.Protocol)
 				}
 			}
+			r.clusterID = clusterID
 			r.authority.created, r.importing = true, false
 			return nil
 		})

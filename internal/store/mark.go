@@ -1,19 +1,22 @@
 package store
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
-	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 )
 
-const markMagic = "AFLOATM1"
+const (
+	markMagic = "AFLOATM1"
+	// maxLeftMarks bounds record.leftMarks.
+	maxLeftMarks = 16
+)
 
 // mark says how far the disk had got when it last acknowledged anything. It is
 // kept in memory-backed files, which outlive the process but are not restored
@@ -23,80 +26,118 @@ const markMagic = "AFLOATM1"
 // put back without the other.
 type mark struct{ boot, sequence, generation uint64 }
 
+// markName is by the store's id and not its path, so that a store which is made
+// where a volume is missing leaves that volume's mark alone.
+func markName(host backend.HostID, store uint64) string {
+	return fmt.Sprintf("host-%d-%016x.mark", host, store)
+}
+
 func (m mark) append(b []byte) []byte {
-	b = append(b, markMagic...)
-	for _, n := range [...]uint64{m.boot, m.sequence, m.generation} {
+	return appendNumbers(b, markMagic, m.boot, m.sequence, m.generation)
+}
+
+func decodeMark(b []byte) (mark, bool) {
+	n, ok := decodeNumbers(b, markMagic, 3)
+	if !ok {
+		return mark{}, false
+	}
+	return mark{boot: n[0], sequence: n[1], generation: n[2]}, true
+}
+
+// appendNumbers encodes a record of fixed size into the empty buffer b.
+func appendNumbers(b []byte, magic string, numbers ...uint64) []byte {
+	b = append(b, magic...)
+	for _, n := range numbers {
 		b = binary.BigEndian.AppendUint64(b, n)
 	}
 	return seal(b)
 }
 
-func decodeMark(b []byte) (mark, bool) {
-	body, err := unseal(b, markMagic)
-	if err != nil || len(body) != 24 {
-		return mark{}, false
+func decodeNumbers(b []byte, magic string, count int) (numbers []uint64, ok bool) {
+	body, err := unseal(b, magic)
+	if err != nil || len(body) != 8*count {
+		return nil, false
 	}
-	at := binary.BigEndian.Uint64
-	return mark{boot: at(body), sequence: at(body[8:]), generation: at(body[16:])}, true
+	for number := range slices.Chunk(body, 8) {
+		numbers = append(numbers, binary.BigEndian.Uint64(number))
+	}
+	return numbers, true
 }
 
-// reachedBy reports whether a disk holds all that was acknowledged under m.
+// covers reports whether a disk that got as far as m holds all that was acknowledged under other.
+func (m mark) covers(other mark) bool {
+	return m.boot == other.boot && m.sequence >= other.sequence && m.generation >= other.generation
+}
+
+// lastMarks returns the furthest marks that the disk's last run can have left.
 //
 // A start writes STORE before the mark, so the mark may name the prior boot. An
 // older copy cannot pass that way: it names only boots that came before it, and
 // the mark never returns to one of those.
-func (m mark) reachedBy(r *record, sequence uint64) bool {
-	sameBoot := m.boot != 0 && (m.boot == r.boot || m.boot == r.priorBoot)
-	return sameBoot && sequence >= m.sequence && r.generation >= m.generation
+func (r *record) lastMarks(sequence uint64) (marks []mark) {
+	for _, boot := range []uint64{r.priorBoot, r.boot} {
+		if boot != 0 {
+			marks = append(marks, mark{boot, sequence, r.generation})
+		}
+	}
+	return marks
 }
 
-// markPath is distinct for stores that share a machine, a cluster name and a host id.
-func markPath(o *Options) string {
-	dir, err := filepath.Abs(o.Dir)
-	if err != nil {
-		dir = o.Dir
-	}
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %d %q", o.Cluster, o.Host, dir))
-	return filepath.Join(o.RuntimeDir, fmt.Sprintf("host-%d-%x.mark", o.Host, sum[:8]))
+// leaveMark notes that a start has not found the last run's mark, which may yet turn up.
+func (r *record) leaveMark(sequence uint64) {
+	r.leftMarks = append(r.leftMarks, r.lastMarks(sequence)...)
+	r.leftMarks = r.leftMarks[max(len(r.leftMarks)-maxLeftMarks, 0):]
 }
 
-// latestPath is the file that names the mark that a host last ran under.
-func latestPath(o *Options) string {
-	sum := sha256.Sum256([]byte(o.Cluster))
-	return filepath.Join(o.RuntimeDir, fmt.Sprintf("host-%d-%x.latest", o.Host, sum[:8]))
+// verdict is what a mark says of a disk.
+type verdict int
+
+const (
+	// unmarked: there is no mark, or the disk has run since without it, so it may be an old copy of that run.
+	unmarked verdict = iota
+	// reached: the disk holds all that it ever acknowledged.
+	reached
+	// behind: the disk has lost something.
+	behind
+)
+
+// judge compares a disk, whose authority is at sequence, with the mark that was found or nil.
+func judge(found *mark, r *record, sequence uint64) verdict {
+	covered := func(m mark) bool { return m.covers(*found) }
+	switch {
+	case sequence < r.sequence:
+		return behind
+	case found == nil:
+		return unmarked
+	case slices.ContainsFunc(r.lastMarks(sequence), covered):
+		return reached
+	case slices.ContainsFunc(r.leftMarks, covered):
+		return unmarked
+	case len(r.leftMarks) == maxLeftMarks && found.sequence <= r.leftMarks[0].sequence && found.generation < r.leftMarks[0].generation:
+		return unmarked // it is older than the disk remembers
+	}
+	return behind
 }
 
-// retireOtherMark removes the mark that this host left at another path. That one
-// would go on vouching for the copy there, while the host makes promises here.
-func retireOtherMark(o *Options) error {
-	if o.RuntimeDir == "" {
-		return nil
+// trust returns the highest standing that a group's replica may keep, and why.
+func (s *Store) trust(v verdict, g backend.GroupID) (backend.Standing, string) {
+	c := s.claims.of(g)
+	ours := c.store == s.current().id
+	switch {
+	case v == behind:
+		return backend.Stale, "the disk is older than its mark, or the authority older than STORE"
+	case c.ran && !ours:
+		return backend.Stale, "this host has since run them on another disk"
+	case v == reached && c.ran, s.options.TrustDisk:
+		return backend.Proven, ""
 	}
-	ours := filepath.Base(markPath(o))
-	latest, err := disk.ReadFile(o.RuntimeFS, latestPath(o))
-	other := filepath.Base(string(latest))
-	if other == ours {
-		return nil
-	}
-	if filepath.Ext(other) == ".mark" {
-		err = o.RuntimeFS.Remove(filepath.Join(o.RuntimeDir, other))
-	}
-	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		err = disk.ReplaceFile(o.RuntimeFS, latestPath(o), []byte(ours))
-	}
-	if err != nil {
-		return fmt.Errorf("retire the mark of another path: %w", err)
-	}
-	return nil
+	return backend.Unproven, "no mark vouches for the disk"
 }
 
 // readMark returns nil if there is no mark, or none that can be believed.
-func readMark(o *Options) (*mark, error) {
-	if o.RuntimeDir == "" {
-		return nil, nil
-	}
-	b, err := disk.ReadFile(o.RuntimeFS, markPath(o))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (s *Store) readMark() (*mark, error) {
+	b, err := readRuntimeFile(s.runtime, markName(s.options.Host, s.current().id))
+	if err != nil {
 		return nil, fmt.Errorf("read the mark: %w", err)
 	}
 	if m, ok := decodeMark(b); ok {
@@ -105,20 +146,52 @@ func readMark(o *Options) (*mark, error) {
 	return nil, nil
 }
 
-// trust returns the highest standing that a disk's replicas may keep, and why.
-func trust(o *Options, found *mark, r *record, sequence uint64) (backend.Standing, string) {
-	switch {
-	case sequence < r.sequence:
-		return backend.Stale, "the authority is older than STORE"
-	case found != nil && !found.reachedBy(r, sequence):
-		return backend.Stale, "the disk is older than its mark"
-	case found == nil && !o.TrustDisk:
-		return backend.Unproven, "no mark vouches for the disk"
+// ForgetMark deletes all that the runtime folder knows of the store at o.Dir, and
+// of one that is missing from there, as a reboot would. The host must be stopped.
+// The cluster and host are read from STORE if the options leave them out.
+func ForgetMark(o Options) (err error) {
+	s := newStore(o)
+	switch lock, err := s.fs.Lock(o.Dir); {
+	case errors.Is(err, ErrLocked):
+		return fmt.Errorf("store %s: %w; stop the host that runs on it first", o.Dir, err)
+	case err == nil:
+		defer lock.Close()
 	}
-	return backend.Proven, ""
+	if err := s.readRecord(false); err != nil {
+		if o.Host == 0 || o.Cluster == "" {
+			return fmt.Errorf("store %s: %w, or name the host and its cluster", o.Dir, err)
+		}
+		s.record.Store(&record{cluster: o.Cluster, host: o.Host})
+	}
+	if s.openRuntime(); s.runtime == nil {
+		return nil
+	}
+	defer s.runtime.Close()
+	if err := s.readTenant(); err != nil {
+		return err
+	}
+	r, t := s.current(), s.tenant.Load()
+	names := []string{markName(r.host, r.id), markName(r.host, t.store)}
+	for _, clusterID := range []uint64{r.clusterID, t.clusterID} {
+		if err := s.claims.load(s.runtime, claimsName(r.cluster, clusterID, r.host)); err != nil {
+			return err
+		}
+		for _, c := range s.claims.byGroup {
+			names = append(names, markName(r.host, c.store))
+		}
+		names = append(names, s.claims.name)
+	}
+	slices.Sort(names)
+	// The tenant goes last, since a second try finds the others through it.
+	for _, name := range append(slices.Compact(names), tenantName(&s.options)) {
+		if err := s.runtime.remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
-// markFile is the open mark. Until open is called, advancing it does nothing.
+// markFile is the open mark. Until keepMark is called, advancing it does nothing.
 type markFile struct {
 	mu   sync.Mutex
 	file disk.File
@@ -126,32 +199,25 @@ type markFile struct {
 	buf  [40]byte
 }
 
-// open starts to keep the mark, at m.
-func (f *markFile) open(o *Options, m mark) error {
-	if o.RuntimeDir == "" {
+// keepMark starts to keep the mark, at m.
+func (s *Store) keepMark(m mark) error {
+	if s.runtime == nil {
 		return nil
 	}
 	// An existing mark is overwritten, never emptied: a crash in between would
 	// turn what it had to say into "no mark".
-	file, err := o.RuntimeFS.Edit(markPath(o))
-	if errors.Is(err, fs.ErrNotExist) {
-		if err = o.RuntimeFS.MkdirAll(o.RuntimeDir); err == nil {
-			file, err = o.RuntimeFS.Create(markPath(o))
-		}
-	}
+	file, err := s.runtime.open(markName(s.options.Host, s.current().id), true)
 	if err != nil {
 		return fmt.Errorf("open the mark: %w; the runtime folder must be writable", err)
 	}
-	f.file, f.at = file, m
-	if err := f.advance(0, 0); err != nil {
+	s.mark.file, s.mark.at = file, m
+	if err := s.mark.advance(0, 0); err != nil {
 		return err
 	}
 	if err := file.Truncate(int64(len(m.append(nil)))); err != nil {
 		return fmt.Errorf("trim the mark: %w", err)
 	}
-	// This is free on tmpfs. Elsewhere it keeps a blackout from bringing back an
-	// earlier boot's mark on every host at once, which would leave all stale.
-	return file.Sync()
+	return nil
 }
 
 // advance raises the counters with one small write, which a kill cannot tear.

@@ -68,7 +68,9 @@ func readAllTheTime(r *rig) (stop func()) {
 	reader.Go(func() {
 		for !stopped.Load() {
 			var b bytes.Buffer
-			if err := errors.Join(s.Backup(&b), backend.Import(&b, newHistory(0).model)); err != nil {
+			err := s.Backup(&b)
+			_, headerErr := ReadBackupHeader(&b)
+			if err := errors.Join(err, headerErr, backend.Import(&b, newHistory(0).model)); err != nil {
 				r.t.Errorf("backup during a migration: %v", err)
 				return
 			}

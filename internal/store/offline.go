@@ -4,11 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"path/filepath"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/disk"
 )
 
 // This file, audit.go and import.go have the tools for a stopped store. They obey
@@ -18,6 +15,7 @@ import (
 // Report is what Inspect finds.
 type Report struct {
 	Cluster       string                   `json:"cluster"`
+	ClusterID     uint64                   `json:"cluster_id,string"` // 0 if it has none yet
 	Host          backend.HostID           `json:"host"`
 	Release       string                   `json:"last_release"`
 	Authority     string                   `json:"authority"`
@@ -29,6 +27,8 @@ type Report struct {
 	Floors        map[string]backend.Level `json:"floors,omitempty"`
 	DiskBytes     int64                    `json:"disk_bytes"`
 	Replicas      []backend.Replica        `json:"replicas"`
+	// SetAside has the paths of the replicas that were replaced. Each file is a backup.
+	SetAside []string `json:"set_aside,omitempty"`
 }
 
 // view calls do on a store whose authority is open for reading. It changes nothing.
@@ -58,40 +58,20 @@ func Inspect(o Options) (report Report, err error) {
 	err = view(o, func(s *Store) error {
 		r := s.current()
 		report = Report{
-			Cluster: r.cluster, Host: r.host, Release: r.release,
+			Cluster: r.cluster, ClusterID: r.clusterID, Host: r.host, Release: r.release,
 			Authority: r.authority.backend, Mirror: r.mirror.backend, Target: r.target(), Mismatch: r.mismatch,
 			Sequence: s.authority.Sequence(), ProtocolFloor: r.floor("").Protocol, Floors: r.floors(),
 			DiskBytes: s.space.usedBytes, Replicas: s.opened,
 		}
-		return nil
+		report.SetAside, err = s.setAsideFiles()
+		return err
 	})
 	return report, err
 }
 
-// Export writes the canonical form of a stopped store's authority.
+// Export writes a backup of a stopped store's authority.
 func Export(o Options, w io.Writer) error {
-	return view(o, func(s *Store) error { return backend.Export(w, s.authority) })
-}
-
-// ForgetMark deletes the mark of the store that o names, as a reboot would. It
-// is for cleaning up after a store that will not run again.
-func ForgetMark(o Options) error {
-	s := newStore(o)
-	if o.Host == 0 || o.Cluster == "" {
-		if err := s.readRecord(false); err != nil {
-			return err
-		}
-	}
-	paths := []string{markPath(&s.options)}
-	if latest, _ := disk.ReadFile(s.options.RuntimeFS, latestPath(&s.options)); string(latest) == filepath.Base(paths[0]) {
-		paths = append(paths, latestPath(&s.options))
-	}
-	for _, path := range paths {
-		if err := s.options.RuntimeFS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
+	return view(o, func(s *Store) error { return backend.Export(s.beginBackup(w), s.authority) })
 }
 
 // Rollback makes the named backend the authority of a stopped store, by the same
@@ -117,11 +97,11 @@ func (s *Store) startOffline() error {
 		return err
 	}
 	r := s.current()
-	switch standing, why := trust(&s.options, found, r, s.authority.Sequence()); {
-	case standing == backend.Stale: // now, while there is evidence
-		err = s.lower(standing, why)
-	case found != nil:
-		err = s.mark.open(&s.options, mark{r.boot, found.sequence, found.generation})
+	switch judge(found, r, s.authority.Sequence()) {
+	case behind: // now, while there is evidence
+		err = s.lower(behind)
+	case reached:
+		err = s.keepMark(mark{r.boot, found.sequence, found.generation})
 	}
 	if err != nil {
 		return err

@@ -31,7 +31,7 @@ func TestToolsReadTheAuthorityThatTheRecordNamesAndChangeNothing(t *testing.T) {
 		t.Errorf("%+v", report)
 	}
 	var b bytes.Buffer
-	if r.must(Export(r.tool(), &b)); !bytes.Equal(b.Bytes(), export(t, r.model)) {
+	if r.must(Export(r.tool(), &b)); !bytes.Equal(r.canonical(b.Bytes()), export(t, r.model)) {
 		t.Error("the export is not what was acknowledged")
 	}
 	if v, err := VerifyOffline(r.tool()); err != nil || v.Behind != 1 || v.Mirror != "flat" || v.Bytes == 0 {
@@ -166,7 +166,7 @@ func TestABackupOfAGroupThatChangesUnderItIsOfOneMoment(t *testing.T) {
 			r.write(change(r))
 			return nil
 		}
-		if !bytes.Equal(r.backup(), export(t, r.model)) {
+		if !bytes.Equal(r.canonical(r.backup()), export(t, r.model)) {
 			t.Errorf("the backup of a log that was %s mixes two moments", name)
 		}
 	}

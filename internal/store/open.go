@@ -86,6 +86,7 @@ func newStore(o Options) *Store {
 	s.bulk = disk.Paced(s.fs, s.budget, func() disk.Pacing { return disk.PaceWrites })
 	s.settled.L = &s.mu
 	s.mirror.s = s
+	s.tenant.Store(&tenant{})
 	return s
 }
 
@@ -136,7 +137,7 @@ func (s *Store) inventRecord(create bool) error {
 			return fmt.Errorf("%w, but holds %q; if it is the right folder, %s", ErrNotStore, n.Name, refillRemedy)
 		}
 	}
-	s.record.Store(&record{cluster: s.options.Cluster, host: s.options.Host})
+	s.record.Store(&record{cluster: s.options.Cluster, host: s.options.Host, id: s.newID()})
 	return nil
 }
 
@@ -173,15 +174,24 @@ func (s *Store) start() error {
 	if err != nil {
 		return err
 	}
-	standing, why := trust(&s.options, found, s.current(), s.authority.Sequence())
-	if err := s.lower(standing, why); err != nil {
+	sequence := s.authority.Sequence()
+	verdict := judge(found, s.current(), sequence)
+	if err := s.lower(verdict); err != nil {
 		return err
 	}
 	err = s.amend(func(r *record) error {
-		r.boot, r.priorBoot = s.newID(), 0
-		if found != nil && standing == backend.Proven {
-			r.priorBoot = found.boot
+		priorBoot := uint64(0)
+		switch verdict {
+		case reached:
+			priorBoot = found.boot
+		case unmarked:
+			r.leaveMark(sequence)
+		case behind:
+			// An old copy goes on as another store. The mark stays with the newer disk,
+			// which may yet come back, and so do its claims.
+			r.id, r.leftMarks = s.newID(), nil
 		}
+		r.boot, r.priorBoot = s.newID(), priorBoot
 		// A release that lacks the mirror's backend will not keep it in step.
 		r.authority.created, r.inStep = true, false
 		return nil
@@ -189,17 +199,24 @@ func (s *Store) start() error {
 	if err != nil {
 		return err
 	}
-	r := s.current()
-	if err := s.mark.open(&s.options, mark{r.boot, s.sequence, r.generation}); err != nil {
+	if err := s.claimHeld(s.opened); err != nil {
 		return err
 	}
-	return retireOtherMark(&s.options)
+	r := s.current()
+	return s.keepMark(mark{r.boot, s.sequence, r.generation})
 }
 
 // recover opens the authority for writing, making it if the store is new. It
 // returns the mark as it was before that, or nil.
 func (s *Store) recover() (*mark, error) {
-	found, err := readMark(&s.options)
+	s.openRuntime()
+	found, err := s.readMark()
+	if err == nil {
+		err = s.readTenant()
+	}
+	if err == nil {
+		err = s.readClaims()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -276,20 +293,29 @@ func (s *Store) stillInStep() bool {
 	return r.inStep && s.authority.Sequence() == r.sequence
 }
 
-// lower durably brings every replica's standing down to limit, in one batch.
-func (s *Store) lower(limit backend.Standing, why string) error {
+// lower durably brings every replica's standing down to what can be trusted, in one batch.
+func (s *Store) lower(v verdict) error {
+	type cause struct {
+		limit backend.Standing
+		why   string
+	}
 	var updates []backend.Update
+	counts := map[cause]int{}
 	for i := range s.opened {
-		if replica := &s.opened[i]; replica.Standing > limit {
+		replica := &s.opened[i]
+		if limit, why := s.trust(v, replica.Group); replica.Standing > limit {
 			replica.Standing = limit
 			state := replica.State
 			updates = append(updates, backend.Update{Group: state.Group, State: &state})
+			counts[cause{limit, why}]++
 		}
 	}
 	// Even with nobody to lower, the authority must come level with STORE.
 	if len(updates) == 0 && s.authority.Sequence() == s.sequence {
 		return nil
 	}
-	s.log.Warn("lowering the standing of replicas", "to", limit, "replicas", len(updates), "because", why)
+	for _, c := range slices.SortedFunc(maps.Keys(counts), func(a, b cause) int { return cmp.Compare(a.limit, b.limit) }) {
+		s.log.Warn("lowering the standing of replicas", "to", c.limit, "replicas", counts[c], "because", c.why)
+	}
 	return s.commit(s.authority, updates)
 }

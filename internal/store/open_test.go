@@ -111,7 +111,7 @@ var fates = []struct {
 	{"a reboot", backend.Unproven, (*rig).reboot},
 	{"a reboot and then a kill", backend.Unproven, func(r *rig) { r.reboot(); r.open(); r.crash(false) }},
 	{"a reboot with TrustDisk", backend.Proven, func(r *rig) { r.reboot(); r.options.TrustDisk = true }},
-	{"a damaged mark", backend.Unproven, func(r *rig) { r.crash(false); r.must(r.runtime.FlipBit(markPath(&r.options), 9)) }},
+	{"a damaged mark", backend.Unproven, func(r *rig) { r.crash(false); r.must(r.runtime.FlipBit("/run/"+markName(1, r.current().id), 9)) }},
 	{"a forgotten mark", backend.Unproven, func(r *rig) { r.stopCleanly(); r.must(ForgetMark(r.options)) }},
 	{"a copy that missed a write", backend.Stale, restoredAfter((*rig).writeSomething)},
 	{"a copy that missed a pin", backend.Stale, restoredAfter((*rig).pinProtocol)},
@@ -249,7 +249,10 @@ func TestAMarkDoesNotVouchOnceItsHostHasRunAtAnotherPath(t *testing.T) {
 	other := r.options
 	other.Dir = "/other"
 	r.openAs(other)
+	for g := range r.groups {
+		r.write(r.create(backend.GroupID(g+1), 1, 1))
+	}
 	r.stopCleanly()
 	r.open()
-	r.wantStanding(backend.Unproven)
+	r.wantStanding(backend.Stale)
 }

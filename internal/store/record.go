@@ -30,6 +30,9 @@ type record struct {
 	cluster string
 	host    backend.HostID
 	release string // the last to write
+	// id is random, and names the store's mark. Copies of the store share it, until
+	// one is found to be behind. clusterID is 0 until it is set, and never changes after.
+	id, clusterID uint64
 
 	// generation counts the writes of the record. sequence is a sync number that
 	// the authority had reached before this one.
@@ -37,6 +40,9 @@ type record struct {
 	// boot names the last start. priorBoot is that of the mark which the start
 	// found and matched, or 0: a crash may have come before the mark was replaced.
 	boot, priorBoot uint64
+	// leftMarks, oldest first, say where the store stood at each start that did not
+	// find its mark. They tell a mark that the disk has outrun from one that it has missed.
+	leftMarks []mark
 
 	authority, mirror place
 	// dropping lists former mirrors whose files are not yet all deleted.
@@ -105,6 +111,7 @@ func (r *record) pin(p Pin) {
 func (r *record) clone() *record {
 	next := *r
 	next.dropping = slices.Clone(r.dropping)
+	next.leftMarks = slices.Clone(r.leftMarks)
 	next.appFloors = map[string]uint16{}
 	maps.Copy(next.appFloors, r.appFloors)
 	return &next
@@ -117,8 +124,12 @@ func (r *record) flags() []*bool {
 func (r *record) encode() []byte {
 	b := field.AppendBytes([]byte(recordMagic), r.cluster)
 	b = field.AppendBytes(field.AppendUint(b, r.host), r.release)
-	for _, n := range []uint64{r.generation, r.sequence, r.boot, r.priorBoot} {
+	for _, n := range []uint64{r.id, r.clusterID, r.generation, r.sequence, r.boot, r.priorBoot} {
 		b = field.AppendUint(b, n)
+	}
+	b = field.AppendUint(b, len(r.leftMarks))
+	for _, m := range r.leftMarks {
+		b = field.AppendUint(field.AppendUint(field.AppendUint(b, m.boot), m.sequence), m.generation)
 	}
 	b = appendPlace(appendPlace(b, r.authority), r.mirror)
 	b = field.AppendUint(b, len(r.dropping))
@@ -170,7 +181,8 @@ func decodeRecord(b []byte) (*record, error) {
 	in := field.NewReader(body)
 	r := &record{
 		cluster: string(in.Bytes()), host: backend.HostID(in.Uint()), release: string(in.Bytes()),
-		generation: in.Uint(), sequence: in.Uint(), boot: in.Uint(), priorBoot: in.Uint(),
+		id: in.Uint(), clusterID: in.Uint(),
+		generation: in.Uint(), sequence: in.Uint(), boot: in.Uint(), priorBoot: in.Uint(), leftMarks: readMarks(&in),
 		authority: readPlace(&in), mirror: readPlace(&in), appFloors: map[string]uint16{},
 	}
 	for range in.Count(4) {
@@ -188,6 +200,13 @@ func decodeRecord(b []byte) (*record, error) {
 		return nil, fmt.Errorf("%w: its fields are malformed", backend.ErrDamaged)
 	}
 	return r, nil
+}
+
+func readMarks(in *field.Reader) (marks []mark) {
+	for range in.Count(3) {
+		marks = append(marks, mark{boot: in.Uint(), sequence: in.Uint(), generation: in.Uint()})
+	}
+	return marks
 }
 
 func readPlace(in *field.Reader) place {

@@ -277,11 +277,20 @@ func (r *rig) backup() []byte {
 	return b.Bytes()
 }
 
+// canonical returns a backup without its header.
+func (r *rig) canonical(backup []byte) []byte {
+	r.t.Helper()
+	b := bytes.NewBuffer(backup)
+	_, err := ReadBackupHeader(b)
+	r.must(err)
+	return b.Bytes()
+}
+
 // check holds the store to the model, by its canonical bytes.
 func (r *rig) check() {
 	r.t.Helper()
 	want := export(r.t, r.model)
-	if !bytes.Equal(r.backup(), want) || !bytes.Equal(export(r.t, r.authority), want) {
+	if !bytes.Equal(r.canonical(r.backup()), want) || !bytes.Equal(export(r.t, r.authority), want) {
 		r.t.Fatalf("the store differs from what it acknowledged: %+v", r.Status())
 	}
 }

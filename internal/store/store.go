@@ -80,7 +80,10 @@ type Store struct {
 	budget  *disk.Budget
 	log     *slog.Logger
 	lock    io.Closer
+	runtime runtimeFolder // nil if no mark is kept
 	mark    markFile
+	claims  claims
+	tenant  atomic.Pointer[tenant] // never nil
 	opened  []backend.Replica
 	// rereadBytes is the constant of that name, but in tests.
 	rereadBytes int64
@@ -88,6 +91,8 @@ type Store struct {
 	// The locks are taken in this order. The writer needs recordMu only to raise a floor.
 	flushMu   sync.Mutex // the writer's step
 	mirrorMu  sync.Mutex // the mirror's step
+	asideMu   sync.Mutex // setting a replica aside
+	noteMu    sync.Mutex // reading or replacing a note
 	recordMu  sync.Mutex // replacing STORE
 	restoreMu sync.Mutex // reading a chunk of a snapshot that is being restored
 	record    atomic.Pointer[record]
@@ -268,6 +273,10 @@ func (s *Store) shutDown() error {
 
 // release closes whatever is open, once the reads in flight have ended.
 func (s *Store) release() error {
+	s.asideMu.Lock()
+	defer s.asideMu.Unlock()
+	s.noteMu.Lock()
+	defer s.noteMu.Unlock()
 	s.recordMu.Lock()
 	defer s.recordMu.Unlock()
 	s.mu.Lock()
@@ -287,5 +296,9 @@ func (s *Store) release() error {
 	if authority != nil {
 		err = authority.Close()
 	}
-	return errors.Join(err, s.mark.close(), s.lock.Close())
+	err = errors.Join(err, s.mark.close(), s.claims.close())
+	if s.runtime != nil {
+		err = errors.Join(err, s.runtime.Close())
+	}
+	return errors.Join(err, s.lock.Close())
 }

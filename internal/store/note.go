@@ -1,0 +1,71 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"regexp"
+
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+const (
+	notesFolder = "notes"
+	noteMagic   = "AFLOATN1"
+)
+
+var noteName = regexp.MustCompile(`^[a-z0-9-]{1,64}$`)
+
+func (s *Store) notePath(name string) (string, error) {
+	if !noteName.MatchString(name) {
+		return "", fmt.Errorf("%q cannot name a note; use up to 64 lower-case letters, digits and hyphens", name)
+	}
+	return filepath.Join(s.options.Dir, notesFolder, name), s.Err()
+}
+
+// noteOwner begins a note's body, and ties it to its name, this store and its cluster.
+func (s *Store) noteOwner(name string) []byte {
+	r := s.current()
+	return field.AppendBytes(field.AppendUint(field.AppendUint(nil, r.id), r.clusterID), name)
+}
+
+// SaveNote durably replaces a small file that the application keeps in the store.
+func (s *Store) SaveNote(name string, data []byte) error {
+	s.noteMu.Lock()
+	defer s.noteMu.Unlock()
+	path, err := s.notePath(name)
+	if err == nil {
+		err = s.fs.MkdirAll(filepath.Dir(path))
+	}
+	if err == nil {
+		err = disk.ReplaceFile(s.fs, path, seal(bytes.Join([][]byte{[]byte(noteMagic), s.noteOwner(name), data}, nil)))
+	}
+	if err != nil {
+		return fmt.Errorf("save a note: %w", err)
+	}
+	return nil
+}
+
+// Note returns what SaveNote last saved under a name. The error matches
+// [fs.ErrNotExist] if there is no such note, or only one that is damaged or was
+// saved by another store or under another cluster id.
+func (s *Store) Note(name string) ([]byte, error) {
+	s.noteMu.Lock()
+	defer s.noteMu.Unlock()
+	path, err := s.notePath(name)
+	if err != nil {
+		return nil, fmt.Errorf("read a note: %w", err)
+	}
+	b, err := disk.ReadFile(s.fs, path)
+	if err != nil {
+		return nil, fmt.Errorf("read a note: %w", err)
+	}
+	body, _ := unseal(b, noteMagic)
+	data, ours := bytes.CutPrefix(body, s.noteOwner(name))
+	if !ours {
+		return nil, fmt.Errorf("%s is damaged, or is not this store's, so it counts as none: %w", path, fs.ErrNotExist)
+	}
+	return data, nil
+}

@@ -1,0 +1,68 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// runtimeFolder holds the files that outlive the process but not the machine's
+// boot: marks (mark.go), claims (claims.go) and tenants (identity.go). Nothing
+// in it is synced. Each record is replaced by one small write, which a kill cannot tear.
+type runtimeFolder interface {
+	// open opens a file for reading and writing, and never empties it.
+	open(name string, create bool) (disk.File, error)
+	remove(name string) error
+	io.Closer
+}
+
+// readRuntimeFile returns nil if there is no such file, or no folder.
+func readRuntimeFile(folder runtimeFolder, name string) ([]byte, error) {
+	if folder == nil {
+		return nil, nil
+	}
+	f, err := folder.open(name, false)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.NewSectionReader(f, 0, size))
+}
+
+// openRuntime sets s.runtime, unless no mark is to be kept.
+func (s *Store) openRuntime() {
+	if o := &s.options; o.RuntimeDir != "" {
+		s.runtime = givenFolder{o.RuntimeFS, o.RuntimeDir}
+	}
+}
+
+// givenFolder is a runtime folder on a file system that the caller answers for.
+type givenFolder struct {
+	fs  disk.FS
+	dir string
+}
+
+func (g givenFolder) open(name string, create bool) (disk.File, error) {
+	f, err := g.fs.Edit(filepath.Join(g.dir, name))
+	if !create || !errors.Is(err, fs.ErrNotExist) {
+		return f, err
+	}
+	if err := g.fs.MkdirAll(g.dir); err != nil {
+		return nil, err
+	}
+	return g.fs.Create(filepath.Join(g.dir, name))
+}
+
+func (g givenFolder) remove(name string) error { return g.fs.Remove(filepath.Join(g.dir, name)) }
+
+func (givenFolder) Close() error { return nil }
