@@ -23,6 +23,9 @@ type FS interface {
 	Remove(path string) error
 	// Rename atomically replaces to with from.
 	Rename(from, to string) error
+	// Link gives the file from a second name, to, which must be vacant. It fails
+	// if the two are on different file systems, or on one without hard links.
+	Link(from, to string) error
 	// MkdirAll makes a folder and its parents, durably.
 	MkdirAll(dir string) error
 	// List returns what a folder holds, sorted by name.
@@ -46,6 +49,11 @@ type File interface {
 	Sync() error
 	Truncate(size int64) error
 	Size() (int64, error)
+	// Links returns how many names the file has.
+	Links() (int, error)
+	// Evict drops the file's synced bytes from the page cache, so that the next
+	// read of them comes from the device. Of real systems, only Linux does so.
+	Evict() error
 }
 
 // Info describes one name in a folder.

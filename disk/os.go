@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,6 +25,7 @@ func (osFS) Open(path string) (File, error)   { return openOS(path, os.O_RDONLY)
 func (osFS) Edit(path string) (File, error)   { return openOS(path, os.O_RDWR) }
 func (osFS) Remove(path string) error         { return os.Remove(path) }
 func (osFS) Rename(from, to string) error     { return os.Rename(from, to) }
+func (osFS) Link(from, to string) error       { return os.Link(from, to) }
 
 func (o osFS) MkdirAll(dir string) error {
 	dir = filepath.Clean(dir)
@@ -150,4 +152,12 @@ func (f *osFile) Size() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+func (f *osFile) Links() (int, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return int(info.Sys().(*syscall.Stat_t).Nlink), nil //nolint:gosec // a count of names
 }

@@ -13,6 +13,10 @@ const readAheadBytes = 256 << 10
 
 func limitReadAhead(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) } // only advice
 
+func (f *osFile) Evict() error {
+	return os.NewSyscallError("fadvise", unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))
+}
+
 // ReadAt gives the disk one piece at a time, so that the log can get in between.
 func (f *osFile) ReadAt(p []byte, offset int64) (int, error) {
 	return inPieces(p, offset, readAheadBytes, f.readPiece)

@@ -5,3 +5,5 @@ package disk
 import "os"
 
 func limitReadAhead(*os.File) {}
+
+func (*osFile) Evict() error { return nil }

@@ -32,6 +32,7 @@ const (
 	OpSync
 	OpRemove
 	OpRename
+	OpLink
 	OpMkdir
 	OpSyncDir
 )
@@ -41,13 +42,13 @@ func (k OpKind) Changes() bool { return k >= OpCreate }
 
 func (k OpKind) String() string {
 	return [...]string{"open", "read", "size", "list", "lock", "free", "create",
-		"write", "truncate", "sync", "remove", "rename", "mkdir", "syncdir"}[k]
+		"write", "truncate", "sync", "remove", "rename", "link", "mkdir", "syncdir"}[k]
 }
 
 // Op is an operation that a [Sim] is about to do.
 type Op struct {
 	Kind OpKind
-	// Path is as the caller gave it. For a rename it is the new name.
+	// Path is as the caller gave it. For a rename or a link it is the new name.
 	Path string
 	// Bytes is the length of a read or a write.
 	Bytes int
@@ -69,16 +70,23 @@ type Sim struct {
 	capacity int64
 }
 
-// node is a folder or a file.
-type node struct {
+// inode is a file's bytes, and the number of names that lead to them.
+type inode struct {
 	content
+	links int
+}
+
+// node is a folder, or one hard link to a file. A rename moves it.
+type node struct {
+	*inode
 	// names is nil for a file. durable is what a power loss is sure to leave of it.
 	names, durable map[string]*node
 	lockedIn       uint64 // the life in which the folder is locked, or 0
-	unlinked       bool
 }
 
-func newFolder() *node { return &node{names: map[string]*node{}, durable: map[string]*node{}} }
+func newFolder() *node {
+	return &node{inode: &inode{}, names: map[string]*node{}, durable: map[string]*node{}}
+}
 
 func (n *node) isFolder() bool { return n.names != nil }
 
@@ -164,24 +172,27 @@ func (s *Sim) PowerLoss() {
 		}
 	}
 	s.relinks, s.used = nil, 0
-	s.restart(s.root, map[*node]bool{})
+	s.restart(s.root, map[*node]bool{}, map[*inode]bool{})
 }
 
 // restart rebuilds a folder from what is durable in it.
-func (s *Sim) restart(folder *node, seen map[*node]bool) {
+func (s *Sim) restart(folder *node, seen map[*node]bool, settled map[*inode]bool) {
 	for _, name := range slices.Sorted(maps.Keys(folder.durable)) {
 		n := folder.durable[name]
 		if seen[n] { // renamed twice, and only the second rename was kept
 			delete(folder.durable, name)
 			continue
 		}
-		seen[n], n.unlinked = true, false
-		if n.isFolder() {
-			s.restart(n, seen)
-			continue
+		switch seen[n] = true; {
+		case n.isFolder():
+			s.restart(n, seen, settled)
+		case settled[n.inode]:
+			n.links++
+		default:
+			settled[n.inode] = true
+			*n.inode = inode{content{data: n.afterPowerLoss(s.random)}, 1}
+			s.used += n.size()
 		}
-		n.content = content{data: n.afterPowerLoss(s.random)}
-		s.used += n.size()
 	}
 	folder.names = maps.Clone(folder.durable)
 }
@@ -191,7 +202,7 @@ func (s *Sim) restart(folder *node, seen map[*node]bool) {
 func (s *Sim) Clone() *Sim {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	copies := cloner{}
+	copies := cloner{map[*node]*node{}, map[*inode]*inode{}}
 	c := &Sim{source: s.source, root: copies.of(s.root), life: 1, used: s.used, capacity: s.capacity}
 	c.random = rand.New(&c.source)
 	for _, r := range s.relinks {
@@ -201,15 +212,21 @@ func (s *Sim) Clone() *Sim {
 	return c
 }
 
-// cloner maps nodes to their copies.
-type cloner map[*node]*node
+// cloner maps nodes and inodes to their copies.
+type cloner struct {
+	nodes  map[*node]*node
+	inodes map[*inode]*inode
+}
 
 func (c cloner) of(n *node) *node {
-	if n == nil || c[n] != nil {
-		return c[n]
+	if n == nil || c.nodes[n] != nil {
+		return c.nodes[n]
 	}
-	twin := &node{content: n.content.clone(), names: maps.Clone(n.names), durable: maps.Clone(n.durable), unlinked: n.unlinked}
-	c[n] = twin
+	if c.inodes[n.inode] == nil {
+		c.inodes[n.inode] = &inode{n.clone(), n.links}
+	}
+	twin := &node{inode: c.inodes[n.inode], names: maps.Clone(n.names), durable: maps.Clone(n.durable)}
+	c.nodes[n] = twin
 	for _, names := range []map[string]*node{twin.names, twin.durable} {
 		for name, child := range names {
 			names[name] = c.of(child)
@@ -230,6 +247,20 @@ func (s *Sim) FlipBit(path string, offset int64) error {
 		return &fs.PathError{Op: "flip a bit of", Path: path, Err: err}
 	}
 	n.data[offset] ^= 1
+	return nil
+}
+
+// LoseSector zeroes the sector of a file that holds an offset, on the device only.
+// Reads show the old bytes until [File.Evict] or a power loss empties the cache.
+func (s *Sim) LoseSector(path string, offset int64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n, err := s.findFile(path)
+	if err != nil {
+		return &fs.PathError{Op: "lose a sector of", Path: path, Err: err}
+	}
+	start := offset &^ (sectorBytes - 1)
+	n.abandoned = append(n.abandoned, change{start: start, end: min(start+sectorBytes, n.size()), atomic: true})
 	return nil
 }
 

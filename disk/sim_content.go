@@ -13,7 +13,7 @@ const sectorBytes = 512
 type content struct {
 	data     []byte
 	unsynced []change // oldest first
-	// abandoned are sectors that a failed sync marked clean without writing them.
+	// abandoned are sectors that are clean in the cache, but differ on the device, as after a failed sync.
 	abandoned []change
 }
 
@@ -77,6 +77,14 @@ func (c *content) remember(start, end int64, atomic bool) {
 func (c *content) sync() {
 	clear(c.unsynced)
 	c.unsynced = c.unsynced[:0]
+}
+
+// evict makes reads show what the device has in the place of abandoned sectors.
+func (c *content) evict() {
+	for _, sector := range c.abandoned {
+		sector.undo(c.data, sector.start, c.size())
+	}
+	c.abandoned = nil
 }
 
 // afterPowerLoss returns the file with each sector, and its size, as they were

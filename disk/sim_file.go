@@ -37,7 +37,7 @@ func (f *simFile) do(kind OpKind, bytes int, run func() error, spoil func()) err
 	case spoil != nil && errors.Is(err, syscall.EIO):
 		spoil()
 	}
-	if !f.node.unlinked {
+	if f.node.links > 0 {
 		f.sim.used += f.node.size() - before
 	}
 	return err
@@ -103,6 +103,21 @@ func (f *simFile) Size() (size int64, err error) {
 		return nil
 	}, nil)
 	return size, err
+}
+
+func (f *simFile) Links() (links int, err error) {
+	err = f.do(OpSize, 0, func() error {
+		links = f.node.links
+		return nil
+	}, nil)
+	return links, err
+}
+
+func (f *simFile) Evict() error {
+	f.sim.mu.Lock()
+	defer f.sim.mu.Unlock()
+	f.node.evict()
+	return nil
 }
 
 func (f *simFile) Close() error {

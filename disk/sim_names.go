@@ -36,14 +36,17 @@ func (s *Sim) relink(r relink) {
 	dropped := r.node
 	if r.from.folder != nil {
 		delete(r.from.folder.names, r.from.name)
+	} else {
+		r.node.links++
 	}
 	if r.to.folder != nil {
 		dropped = r.to.occupant()
 		r.to.folder.names[r.to.name] = r.node
 	}
 	if dropped != nil {
-		dropped.unlinked = true
-		s.used -= dropped.size()
+		if dropped.links--; dropped.links == 0 {
+			s.used -= dropped.size()
+		}
 	}
 	s.relinks = append(s.relinks, r)
 }
@@ -127,7 +130,7 @@ func (s *Sim) Create(path string) (f File, err error) {
 		n := at.occupant()
 		switch {
 		case n == nil:
-			n = &node{}
+			n = &node{inode: &inode{}}
 			s.relink(relink{to: at, node: n})
 		case n.isFolder():
 			return syscall.EISDIR
@@ -195,6 +198,25 @@ func (s *Sim) Rename(from, to string) error {
 		default:
 			s.relink(relink{source, target, n})
 		}
+		return nil
+	})
+}
+
+// Link implements [FS].
+func (s *Sim) Link(from, to string) error {
+	return s.do(Op{Kind: OpLink, Path: to}, func() error {
+		source, err := s.findFile(from)
+		if err != nil {
+			return err
+		}
+		target, err := s.findPlace(to)
+		if err != nil {
+			return err
+		}
+		if target.occupant() != nil {
+			return syscall.EEXIST
+		}
+		s.relink(relink{to: target, node: &node{inode: source.inode}})
 		return nil
 	})
 }

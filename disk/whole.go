@@ -49,11 +49,23 @@ func ReplaceFile(fsys FS, path string, data []byte) error {
 // one call holds up every sync on the file system.
 const shrinkStepBytes = 16 << 20
 
-// RemoveInSteps removes a file, shrinking a large one a step at a time first.
-// The removal is not durable until the folder is synced.
+// RemoveInSteps removes a name. If that was a large file's last, it then frees
+// the file a step at a time. The removal is not durable until the folder is
+// synced, and a power loss before that may bring the name back on a shorter file.
 func RemoveInSteps(fsys FS, path string) error {
 	f, err := fsys.Edit(path)
 	if err != nil {
+		return err
+	}
+	// The name goes first: a file that has none cannot be given another meanwhile.
+	if err = fsys.Remove(path); err == nil {
+		err = shrinkIfNameless(f)
+	}
+	return errors.Join(err, f.Close())
+}
+
+func shrinkIfNameless(f File) error {
+	if links, err := f.Links(); err != nil || links > 0 {
 		return err
 	}
 	size, err := f.Size()
@@ -63,10 +75,34 @@ func RemoveInSteps(fsys FS, path string) error {
 			err = f.Sync()
 		}
 	}
-	if err := errors.Join(err, f.Close()); err != nil {
+	return err
+}
+
+// EvictAll is [File.Evict] for every file under a folder.
+func EvictAll(fsys FS, dir string) error {
+	list, err := fsys.List(dir)
+	for i := 0; i < len(list) && err == nil; i++ {
+		evict := Evict
+		if list[i].IsDir {
+			evict = EvictAll
+		}
+		err = evict(fsys, filepath.Join(dir, list[i].Name))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// Evict is [File.Evict] for the file with a name, if there is one.
+func Evict(fsys FS, path string) error {
+	f, err := fsys.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	return fsys.Remove(path)
+	return errors.Join(f.Evict(), f.Close())
 }
 
 // RemoveAll durably removes a folder and all that it holds, if it exists.

@@ -120,6 +120,11 @@ func (f *faultyFS) Rename(from, to string) error {
 	return f.undo.change(func() error { return os.Rename(from, to) }, to, from)
 }
 
+func (f *faultyFS) Link(from, to string) error {
+	f.before("link", to, nil)
+	return f.undo.change(func() error { return os.Link(from, to) }, to)
+}
+
 // MkdirAll syncs what the real one does: the name of each folder that it makes, and of the one it finds.
 func (f *faultyFS) MkdirAll(dir string) error {
 	f.before("make", dir, nil)

@@ -160,6 +160,18 @@ func (f *recordedFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
+// Links counts the names that are kept for an undo too, so no file is shrunk that one may bring back.
+func (f *recordedFile) Links() (int, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return int(info.Sys().(*syscall.Stat_t).Nlink), nil //nolint:gosec // a count of names
+}
+
+// Evict does nothing: here the cache is never ahead of the device.
+func (*recordedFile) Evict() error { return nil }
+
 func (f *recordedFile) WriteAt(b []byte, offset int64) (int, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
