@@ -141,6 +141,16 @@ func defaultRuntimeDir() string {
 // supports returns the highest level that this host can read for a kind.
 func (c *Config) supports(kind string) Level { return replica.Supports(c.Release.Level, c.Kinds, kind) }
 
+// warnOfRisks logs each setting that gives safety away, so that none does so silently.
+func (c *Config) warnOfRisks() {
+	if c.TrustDisk {
+		c.Logger.Warn("trusting the disk without proof: if it is restored from an old copy, acknowledged writes can be lost")
+	}
+	if c.Insecure && c.TLS == nil {
+		c.Logger.Warn("allowed to listen beyond loopback without TLS: whoever reaches this host's ports can read and change any group")
+	}
+}
+
 // listen opens the peer port, and refuses to expose it by accident.
 func (c *Config) listen() (net.Listener, error) {
 	if c.Listener != nil {
@@ -150,11 +160,7 @@ func (c *Config) listen() (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("afloat: listen for peers: %w", err)
 	}
-	if addr, ok := l.Addr().(*net.TCPAddr); ok && !addr.IP.IsLoopback() && c.TLS == nil {
-		if c.Insecure {
-			c.Logger.Warn("listening for peers without TLS: whoever reaches this port can read and change any group", "addr", c.Listen)
-			return l, nil
-		}
+	if addr, ok := l.Addr().(*net.TCPAddr); ok && !addr.IP.IsLoopback() && c.TLS == nil && !c.Insecure {
 		err := fmt.Errorf("afloat: %s is reachable from other machines; set Config.TLS, or Config.Insecure", c.Listen)
 		return nil, errors.Join(err, l.Close())
 	}

@@ -40,9 +40,7 @@ func Start(config Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.TrustDisk {
-		c.Logger.Warn("trusting the disk without proof: if it is restored from an old copy, acknowledged writes can be lost")
-	}
+	c.warnOfRisks()
 	h := &Host{config: c, boot: rand.Uint64()>>1 + 1, started: make(chan struct{}), stopped: make(chan struct{})}
 	if h.store, err = store.Open(c.storeOptions()); err != nil {
 		return nil, fmt.Errorf("afloat: %w", err)

@@ -60,14 +60,17 @@ func TestAHostWithFaultHooksSaysSo(t *testing.T) {
 	}
 }
 
-func TestAHostThatTrustsItsDiskSaysSo(t *testing.T) {
-	r := newRig(t, local.Options{Hosts: 3, Groups: 1, ArgsByHost: map[afloat.HostID][]string{2: {"--trust-disk"}}})
+func TestAHostThatGivesSafetyAwaySaysSo(t *testing.T) {
+	r := newRig(t, local.Options{Hosts: 3, Groups: 1, ArgsByHost: map[afloat.HostID][]string{2: {"--trust-disk"}, 3: {"--insecure"}}})
 	for _, h := range r.status().Hosts {
 		log, err := os.ReadFile(r.LogFile(h.ID))
 		r.check(err)
 		warned := strings.Contains(string(log), `level=WARN msg="trusting the disk`)
 		if want := h.ID == 2; warned != want || h.TrustDisk != want {
 			t.Errorf("host %d: its log warns: %v; its status warns: %v", h.ID, warned, h.TrustDisk)
+		}
+		if warned := strings.Contains(string(log), "beyond loopback without TLS"); warned != (h.ID == 3) {
+			t.Errorf("host %d: its log warns of --insecure: %v", h.ID, warned)
 		}
 	}
 	if table := r.operate("status"); strings.Count(table, "--trust-disk") != 1 {
