@@ -51,12 +51,16 @@ func TestAGroupThatLostItsMajorityCanBeRecovered(t *testing.T) {
 	for id := range afloat.HostID(3) {
 		r.check(r.Kill(r.ctx, id+3))
 	}
-	r.eventually("the group has no leader", func() bool { return r.status().Groups.Leaderless == 1 })
-	if plan := r.operate("group recover", "--group", 1, "--dry-run"); !strings.Contains(plan, "lost") {
+	r.eventually("no survivor hears a leader", func() bool {
+		said := r.operate("status", "--json")
+		return strings.Contains(said, "afloat group recover") && strings.Contains(said, "the directory has no leader")
+	})
+	r.refuses("name them with --dead", newProgram, r.operatorArgs("group recover", "--group", 1, "--yes")...)
+	if plan := r.operate("group recover", "--group", 1, "--dead=3,4,5", "--dry-run"); !strings.Contains(plan, "lost") {
 		t.Errorf("the dry run does not say what may be lost:\n%s", plan)
 	}
-	r.refuses("not confirmed", newProgram, r.operatorArgs("group recover", "--group", 1)...)
-	r.operate("group recover", "--group", 1, "--yes")
+	r.refuses("not confirmed", newProgram, r.operatorArgs("group recover", "--group", 1, "--dead=3,4,5")...)
+	r.operate("group recover", "--group", 1, "--dead=3,4,5", "--yes")
 	if swapped, err := client.CompareAndSwap(r.ctx, "kept", []byte("yes"), []byte("still")); err != nil || !swapped {
 		t.Fatalf("after the recovery: %v, %v", swapped, err)
 	}

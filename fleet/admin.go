@@ -126,15 +126,6 @@ func (a *Agent) serveCommand(r *http.Request) (any, error) {
 	if err := a.mayCommand(r, cmd); err != nil {
 		return nil, err
 	}
-	if name := r.Header.Get(driverHeader); name != "" && cmd.Epoch != 0 { // the directory itself checks only the epoch
-		h, err := a.ownHead(r.Context())
-		if err == nil {
-			err = h.Claim.admitsDriver(cmd.Epoch, name)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
 	return a.propose(r.Context(), cmd)
 }
 

@@ -119,7 +119,7 @@ func TestStatusNamesTheHostsToVouchFor(t *testing.T) {
 	if !slices.Equal(st.Groups.VouchFor, []afloat.HostID{2}) {
 		t.Fatalf("groups: %+v", st.Groups)
 	}
-	_, err := f.PlanRecovery(f.ctx, 1)
+	_, err := f.PlanRecovery(f.ctx, 1, []afloat.HostID{3})
 	f.mustFail(err, ErrRefused, "vouch")
 	f.must(f.Vouch(f.ctx, 2))
 	f.awaitStatus("they have leaders", func(st Status) bool { return st.Groups.Leaderless == 0 })

@@ -35,38 +35,29 @@ type Claim struct {
 	Wave  int             `json:"wave,omitempty"`
 	Waves int             `json:"waves,omitempty"`
 	Hosts []afloat.HostID `json:"hosts,omitempty"`
-	// Working has the hosts that are being worked on. Under 0, which is no host, it has the restart commands that may still act.
+	// Working has the hosts that are being worked on.
 	Working map[afloat.HostID]Phase `json:"working,omitempty"`
-	Paused  bool                    `json:"paused,omitempty"`
+	// Commands are the restart commands, of this driver or earlier ones, that may still stop a host.
+	Commands []OpenCommand `json:"commands,omitempty"`
+	Paused   bool          `json:"paused,omitempty"`
 	// Halted says why the driver stopped short.
 	Halted string `json:"halted,omitempty"`
 }
 
-// admits checks that an order comes from the claim's present holder.
-func (c Claim) admits(epoch uint64) error {
-	if epoch != c.Epoch || !c.Held {
+// holder names a driver and the claim that it acts under. It is zero in an operator's own order.
+type holder struct {
+	Epoch  uint64 `json:"epoch,omitzero"`
+	Driver string `json:"driver,omitzero"`
+}
+
+func (c Claim) holder() holder { return holder{Epoch: c.Epoch, Driver: c.Driver} }
+
+// admits checks that an order or a command comes from the claim's present holder.
+func (c Claim) admits(sender holder) error {
+	if sender != c.holder() || !c.Held {
 		return fmt.Errorf("%w: the claim is now that of %s (%s)", ErrSuperseded, c.Driver, c.Action)
 	}
 	return nil
-}
-
-// driverHeader names the sender of an order or a command. It is not in the body,
-// because a host of an earlier build refuses a field that it does not know.
-const driverHeader = "Afloat-Driver"
-
-type driverKey struct{}
-
-// asDriver has every request under the context name its driver.
-func asDriver(ctx context.Context, name string) context.Context {
-	return context.WithValue(ctx, driverKey{}, name)
-}
-
-// admitsDriver is admits for a sender that has given its name, as all do but earlier builds.
-func (c Claim) admitsDriver(epoch uint64, name string) error {
-	if name != "" && name != c.Driver {
-		c.Held = false
-	}
-	return c.admits(epoch)
 }
 
 func (c Claim) taken() error {
@@ -76,15 +67,14 @@ func (c Claim) taken() error {
 // driver holds the claim, and works under it.
 type driver struct {
 	*Client
-	epoch   uint64
+	holder  holder
 	onEvent func(Event)
 	halt    context.CancelCauseFunc
 	stir    chan struct{} // asks for a beat ahead of time
 
-	eventMu  sync.Mutex // puts calls of onEvent in a row
-	mu       sync.Mutex
-	claim    Claim
-	commands []openCommand
+	eventMu sync.Mutex // puts calls of onEvent in a row
+	mu      sync.Mutex
+	claim   Claim
 }
 
 // drive runs work under the claim. Its context ends if the claim is lost.
@@ -95,9 +85,9 @@ func (c *Client) drive(ctx context.Context, action string, goal Goal, onEvent fu
 	if err != nil {
 		return err
 	}
-	ctx, halt := context.WithCancelCause(asDriver(ctx, claim.Driver))
+	ctx, halt := context.WithCancelCause(ctx)
 	d := &driver{
-		Client: c, epoch: claim.Epoch, claim: claim, commands: claim.commands(),
+		Client: c, holder: claim.holder(), claim: claim,
 		onEvent: onEvent, halt: halt, stir: make(chan struct{}, 1),
 	}
 	var beating sync.WaitGroup
@@ -131,11 +121,10 @@ func (c *Client) takeClaim(ctx context.Context, next Claim) (Claim, error) {
 	return c.swapClaim(ctx, last, next)
 }
 
-// swapClaim succeeds only if last is still the claim, so no command that it has recorded is missed.
+// swapClaim succeeds only if last is still the claim, and has not had another beat.
 func (c *Client) swapClaim(ctx context.Context, last, next Claim) (Claim, error) {
 	next.Beat, next.Seen = last.Beat, time.Now().UTC()
-	next.setCommands(last.commands())
-	h, err := c.submit(ctx, command{Op: opTake, Epoch: last.Epoch, Claim: next})
+	h, err := c.submit(ctx, command{Op: opTake, holder: holder{Epoch: last.Epoch}, Claim: next})
 	return h.Claim, err
 }
 
@@ -194,10 +183,10 @@ func (d *driver) beat(ctx context.Context, change func(*Claim)) error {
 	d.claim.Seen = time.Now().UTC()
 	claim := d.claim
 	claim.Working = maps.Clone(claim.Working)
-	claim.setCommands(d.commands)
+	claim.Commands = slices.Clone(claim.Commands)
 	d.mu.Unlock()
 
-	h, err := d.submit(ctx, command{Op: opBeat, Epoch: d.epoch, Claim: claim})
+	h, err := d.submit(ctx, command{Op: opBeat, holder: d.holder, Claim: claim})
 	if err == nil && h.Claim.Paused {
 		d.mu.Lock()
 		d.claim.Paused = true

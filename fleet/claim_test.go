@@ -30,7 +30,7 @@ func TestTheLateBeatOfAKilledDriverDoesNotKeepItsClaim(t *testing.T) {
 	f.must(err)
 	successor.http.Transport = &afterFirst{successor.http.Transport, func() {
 		claim.Beat++
-		_, err := f.submit(f.ctx, command{Op: opBeat, Epoch: claim.Epoch, Claim: claim})
+		_, err := f.submit(f.ctx, command{Op: opBeat, holder: claim.holder(), Claim: claim})
 		f.must(err)
 	}}
 	_, err = successor.takeClaim(f.ctx, Claim{Driver: "successor", Held: true, Action: actionForward})

@@ -124,9 +124,6 @@ func (c *Client) open(ctx context.Context, to Host, path string, body any) (*htt
 	}
 	req.Header.Set("Content-Type", "application/json")
 	req.Header.Set(clusterHeader, c.cluster.name())
-	if name, ok := ctx.Value(driverKey{}).(string); ok {
-		req.Header.Set(driverHeader, name)
-	}
 	if to.ID != 0 {
 		req.Header.Set(hostHeader, strconv.FormatUint(uint64(to.ID), 10))
 	}

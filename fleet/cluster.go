@@ -31,8 +31,11 @@ type Cluster struct {
 	// Certs turns on mutual TLS everywhere. It is a folder of credentials: see HostCerts and OperatorCerts.
 	Certs string `json:"certs,omitempty"`
 	// Insecure allows listening beyond loopback without Certs.
-	Insecure bool   `json:"insecure,omitempty"`
-	Hosts    []Host `json:"hosts"`
+	Insecure bool `json:"insecure,omitempty"`
+	// FirstRollout gives From and To for the fleet's first rollout, which then needs to be told neither.
+	// It has no effect once a rollout or a commit is recorded, or while a host runs a third release.
+	FirstRollout *Ends  `json:"first_rollout,omitempty"`
+	Hosts        []Host `json:"hosts"`
 }
 
 // Host says where a host is.
@@ -91,6 +94,8 @@ func (c Cluster) Validate() error {
 		return fmt.Errorf("groups must be from 0 to %d", DirectoryGroup-1)
 	case c.Replicas < 0 || c.Replicas > len(c.Hosts):
 		return fmt.Errorf("%d replicas a group need as many hosts, and there are %d", c.Replicas, len(c.Hosts))
+	case c.FirstRollout != nil && !c.FirstRollout.complete():
+		return errors.New("first_rollout needs a release and a backend, both in from and in to")
 	}
 	ids, addrs := map[afloat.HostID]bool{}, map[string]afloat.HostID{}
 	for _, h := range c.Hosts {

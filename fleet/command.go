@@ -3,7 +3,6 @@ package fleet
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -17,13 +16,13 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// openCommand is a restart command that may still stop its host.
+// OpenCommand is a restart command that may still stop its host.
 //
 // No host can refuse such a command, and it may stall for any time. So the
 // fence is turned around: a driver records the command in the claim before it
 // runs it, which a superseded driver cannot, and every later driver inherits the
 // record and restarts neither that host nor its peers.
-type openCommand struct {
+type OpenCommand struct {
 	Driver  string        `json:"driver"`
 	Host    afloat.HostID `json:"host"`
 	Release string        `json:"release"`
@@ -31,40 +30,19 @@ type openCommand struct {
 	Boot uint64 `json:"boot,string"`
 }
 
-// commandsKey is where Claim.Working holds the open commands, as JSON. The directory's
-// replicas may be of an earlier build, and would refuse or drop a field of their own.
-const commandsKey afloat.HostID = 0
-
-func (c *Claim) commands() []openCommand {
-	var commands []openCommand
-	_ = json.Unmarshal([]byte(c.Working[commandsKey]), &commands) // only setCommands writes there
-	return commands
-}
-
-func (c *Claim) setCommands(commands []openCommand) {
-	if delete(c.Working, commandsKey); len(commands) == 0 {
-		return
-	}
-	if c.Working == nil {
-		c.Working = map[afloat.HostID]Phase{}
-	}
-	data, _ := json.Marshal(commands) //nolint:errchkjson // plain values
-	c.Working[commandsKey] = Phase(data)
-}
-
 // spent reports whether the command has had its effect. A crash does not pass for that: it changes no release.
-func (c openCommand) spent(s *survey) bool {
+func (c OpenCommand) spent(s *survey) bool {
 	r := s.reports[c.Host]
 	return r != nil && r.Boot != c.Boot && r.Release == c.Release
 }
 
-func (c openCommand) warning() string {
+func (c OpenCommand) warning() string {
 	return fmt.Sprintf("the restart command that %s ran for host %d may yet stop it; wait until that host is on %s, "+
 		"or end that driver and its command, and run the rollout with --forget-commands", c.Driver, c.Host, c.Release)
 }
 
 // threat returns an error if a command may yet stop a host of these groups.
-func (s *survey) threat(commands []openCommand, groups []Placement) error {
+func (s *survey) threat(commands []OpenCommand, groups []Placement) error {
 	for _, c := range commands {
 		if !c.spent(s) && slices.ContainsFunc(groups, func(p Placement) bool { return p.Has(c.Host) }) {
 			return errors.New(c.warning())
@@ -74,28 +52,28 @@ func (s *survey) threat(commands []openCommand, groups []Placement) error {
 }
 
 // strays returns the commands that no driver is seeing through.
-func (c *Claim) strays() []openCommand {
+func (c *Claim) strays() []OpenCommand {
 	if c == nil {
 		return nil
 	}
-	return slices.DeleteFunc(c.commands(), func(open openCommand) bool { return c.Held && open.Driver == c.Driver })
+	return slices.DeleteFunc(slices.Clone(c.Commands), func(open OpenCommand) bool { return c.Held && open.Driver == c.Driver })
 }
 
 // closeCommands forgets those that are over, and returns the strays that are left. The next beat records it.
-func (d *driver) closeCommands(over func(openCommand) bool) []openCommand {
+func (d *driver) closeCommands(over func(OpenCommand) bool) []OpenCommand {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.commands = slices.DeleteFunc(d.commands, over)
-	return slices.DeleteFunc(slices.Clone(d.commands), func(c openCommand) bool { return c.Driver == d.claim.Driver })
+	d.claim.Commands = slices.DeleteFunc(d.claim.Commands, over)
+	return slices.DeleteFunc(slices.Clone(d.claim.Commands), func(c OpenCommand) bool { return c.Driver == d.claim.Driver })
 }
 
 // commandRestart runs the operator's command. Once the host is seen to have restarted, call seen.
 func (j *hostJob) commandRestart(ctx context.Context, release string, boot uint64) (seen func(), err error) {
 	j.mu.Lock()
-	open := openCommand{Driver: j.claim.Driver, Host: j.id, Release: release, Boot: boot}
-	j.commands = append(j.commands, open)
+	open := OpenCommand{Driver: j.claim.Driver, Host: j.id, Release: release, Boot: boot}
+	j.claim.Commands = append(j.claim.Commands, open)
 	j.mu.Unlock()
-	seen = func() { j.closeCommands(func(c openCommand) bool { return c == open }) }
+	seen = func() { j.closeCommands(func(c OpenCommand) bool { return c == open }) }
 
 	if err := j.confirm(ctx); err != nil {
 		seen()

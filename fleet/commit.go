@@ -16,41 +16,42 @@ const raiseWait = 2 * time.Second
 
 // PlanCommit says what [Client.Commit] would do, and changes nothing.
 func (c *Client) PlanCommit(ctx context.Context, r Rollout) (Plan, error) {
-	r = r.withDefaults()
 	s, err := c.surveyPatiently(ctx)
 	if err != nil {
 		return Plan{}, err
 	}
-	if err := s.permits(actionCommit, r.To); err != nil {
+	course, err := s.courseOfCommit(r, c.cluster.FirstRollout)
+	if err != nil {
 		return Plan{}, err
 	}
-	p := s.plan(actionCommit, r.To, nil)
-	p.Canary, p.Levels = false, s.commonLevels()
-	if p.Committed {
+	p := s.plan(course, nil)
+	if p.Canary = false; p.Committed {
 		p.Levels = s.dir.Commit.Levels
 	} else {
-		p.Blockers = s.unready(r.To)
+		p.Moves = nil // a commit that is not recorded yet moves no host, and is refused instead
+		p.Levels, p.Blockers = s.commonLevels(), s.unready(course.goal)
 	}
 	return p, nil
 }
 
-// Commit closes the way back, for good. It refuses unless every host is at r.To.
+// Commit closes the open rollout, for good. It refuses unless every host is at its goal.
 // It records the decision, raises every group to the level that all hosts
 // support, and deletes the old backend's files. If it is cut off, run it again.
+//
+// With no rollout open, it finishes the last commit. If there never was either, it
+// commits to what the hosts run, so that a fleet that was upgraded by hand gets its levels.
 func (c *Client) Commit(ctx context.Context, r Rollout) error {
-	r = r.withDefaults()
 	// A refusal should not replace the claim, which tells what the last rollout did.
-	if _, err := c.Directory(ctx); err != nil {
+	_, planned, err := c.readyToCommit(ctx, r)
+	if err != nil {
 		return err
 	}
-	if _, err := c.readyToCommit(ctx, r.To); err != nil {
-		return err
-	}
+	r.To = planned.goal
 	return c.drive(ctx, actionCommit, r.To, r.OnEvent, func(ctx context.Context, d *driver) error {
 		if err := d.record(ctx, r); err != nil {
 			return err
 		}
-		ro, err := newRoller(d, actionCommit, r)
+		ro, err := newRoller(d, course{action: actionCommit, goal: r.To}, r)
 		if err != nil {
 			return err
 		}
@@ -66,15 +67,49 @@ func (c *Client) Commit(ctx context.Context, r Rollout) error {
 
 func (s *survey) committedTo(goal Goal) bool { return s.dir.Commit != nil && s.dir.Commit.Goal == goal }
 
-func (c *Client) readyToCommit(ctx context.Context, goal Goal) (*survey, error) {
-	s, err := c.surveyPatiently(ctx)
-	if err != nil || s.committedTo(goal) {
-		return s, err
+// courseOfCommit finds what a commit would commit to. The course has no ends if that is recorded already.
+func (s *survey) courseOfCommit(r Rollout, first *Ends) (course, error) {
+	open := s.openEnds(first)
+	switch last := s.dir.Commit; {
+	case open == nil && last != nil && !last.Goal.matches(r.To):
+		return course{}, fmt.Errorf("%w: no rollout is open, and the last commit was to %s; nothing was changed", ErrRefused, last.Goal)
+	case open == nil && last != nil:
+		return course{action: actionCommit, goal: last.Goal}, nil
+	case open == nil:
+		if open = (&Ends{From: s.common(), To: s.common()}); !open.complete() {
+			return course{}, fmt.Errorf("%w: no rollout is open, and the hosts differ; run `afloat rollout forward` with "+
+				"--to-release and --to-backend first; nothing was committed", ErrRefused)
+		}
 	}
-	if reasons := s.unready(goal); len(reasons) > 0 {
-		return nil, fmt.Errorf("%w: %s; nothing was committed", ErrRefused, reasons[0])
+	return course{action: actionCommit, goal: open.To, ends: open}, open.expect(r.From, r.To)
+}
+
+func (c *Client) readyToCommit(ctx context.Context, r Rollout) (*survey, course, error) {
+	s, err := c.surveyCurrent(ctx)
+	if err != nil {
+		return nil, course{}, err
 	}
-	return s, s.permits(actionCommit, goal)
+	planned, err := s.courseOfCommit(r, c.cluster.FirstRollout)
+	if err != nil || planned.ends == nil {
+		return s, planned, err
+	}
+	if reasons := s.unready(planned.goal); len(reasons) > 0 {
+		err = fmt.Errorf("%w: %s; nothing was committed", ErrRefused, reasons[0])
+	}
+	return s, planned, err
+}
+
+// announce says which hosts a commit is about to restart, and gets the operator's approval.
+func (r *roller) announce(p Plan) error {
+	restarts := p.restarts()
+	for _, m := range restarts {
+		r.emit(Event{Phase: PhaseRetrieving, Detail: m.String()})
+		r.announced = append(r.announced, m.Hosts...)
+	}
+	if len(restarts) == 0 || r.Approve == nil {
+		return nil
+	}
+	return r.Approve(restarts)
 }
 
 // unready lists what stands in the way of a commit.
@@ -100,24 +135,12 @@ func (s *survey) unready(goal Goal) []string {
 	return reasons
 }
 
-// commonLevels returns, for each kind, the highest level that every host which runs it supports.
-func (s *survey) commonLevels() map[string]afloat.Level {
-	levels := map[string]afloat.Level{}
-	for _, h := range s.dir.Hosts {
-		for kind, l := range cmp.Or(s.reports[h.ID], &Report{}).Supports {
-			least := cmp.Or(levels[kind], l)
-			levels[kind] = afloat.Level{Protocol: min(least.Protocol, l.Protocol), App: min(least.App, l.App)}
-		}
-	}
-	return levels
-}
-
 // record passes the point of no return, unless an earlier run has.
 func (d *driver) record(ctx context.Context, r Rollout) error {
-	s, err := d.readyToCommit(ctx, r.To)
-	if err == nil && !s.committedTo(r.To) {
-		commit := &Commit{Goal: r.To, Levels: s.commonLevels(), Left: []Goal{r.From}}
-		if _, err = d.submit(ctx, command{Op: opCommit, Epoch: d.epoch, Commit: commit}); err == nil {
+	s, planned, err := d.readyToCommit(ctx, r)
+	if err == nil && planned.ends != nil {
+		cmd := command{Op: opCommit, holder: d.holder, Commit: s.newCommit(planned.goal, planned.ends), Releases: s.abilities()}
+		if _, err = d.submit(ctx, cmd); err == nil {
 			_, err = d.Directory(ctx)
 		}
 	}
@@ -205,7 +228,7 @@ func (d *driver) dropMirrors(ctx context.Context) error {
 // upgrade raises the groups that this host leads to the committed level. The
 // level comes from the directory, so no order can raise one before the commit.
 func (a *Agent) upgrade(ctx context.Context, _ order) error {
-	commit := a.commit()
+	commit := a.newest().Commit
 	if commit == nil {
 		return fmt.Errorf("%w: levels are raised only after `afloat rollout commit`", ErrRefused)
 	}
@@ -227,17 +250,17 @@ func (a *Agent) upgrade(ctx context.Context, _ order) error {
 // shed drops a mirror that the commit left behind. The store has the last word:
 // where there are replicas, the mirror goes only once the floor keeps the old release out.
 func (a *Agent) shed(context.Context, order) error {
-	commit, st := a.commit(), a.host.Storage().Status()
-	if commit == nil {
+	dir, st := a.newest(), a.host.Storage().Status()
+	commit := dir.Commit
+	if commit == nil || dir.Rollout != nil {
 		return fmt.Errorf("%w: the mirror is the way back until `afloat rollout commit`", ErrRefused)
 	}
-	if err := commit.allows(Goal{Backend: cmp.Or(st.Target, st.Authority)}); err != nil {
-		return fmt.Errorf("%w: the store has gone back to %s", ErrRefused, cmp.Or(st.Target, st.Authority))
+	if name := cmp.Or(st.Target, st.Authority); dir.leftBackend(name) {
+		return fmt.Errorf("%w: the store has gone back to %s", ErrRefused, name)
 	}
-	if st.Mirror == "" || commit.allows(Goal{Backend: st.Mirror}) == nil {
+	if !dir.leftBackend(st.Mirror) {
 		return nil
 	}
-	dir := a.offered.Load()
 	for _, p := range dir.HeldBy(a.self.ID) {
 		kind := dir.Kind
 		if p.Group == DirectoryGroup {

@@ -3,6 +3,7 @@ package fleet
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/afloat-raft/afloat"
@@ -25,45 +26,12 @@ type Directory struct {
 	// Own is where the directory itself is held, and Groups[i] is where group i+1 is.
 	Own    Placement   `json:"own"`
 	Groups []Placement `json:"groups"`
+	// Rollout is the one that is open. It is nil before the first, and from a commit until the next.
+	Rollout *Ends `json:"rollout,omitempty"`
 	// Commit is nil until the operator first commits.
 	Commit *Commit `json:"commit,omitempty"`
-}
-
-// Goal is where a rollout takes a host.
-type Goal struct {
-	Release string `json:"release"`
-	Backend string `json:"backend"`
-}
-
-func (g Goal) String() string { return g.Release + " on " + g.Backend }
-
-// Commit records the operator's decision never to go back.
-type Commit struct {
-	Goal Goal `json:"goal"`
-	// Levels are what the groups of each kind are raised to.
-	Levels map[string]afloat.Level `json:"levels"`
-	// Left are the goals that this commit and earlier ones left behind.
-	Left []Goal `json:"left"`
-}
-
-// allows refuses a release or a backend that was left behind. Either may be "".
-func (c *Commit) allows(g Goal) error {
-	if c == nil {
-		return nil
-	}
-	for _, left := range c.Left {
-		var gone string
-		switch {
-		case g.Release == left.Release && g.Release != c.Goal.Release:
-			gone = g.Release
-		case g.Backend == left.Backend && g.Backend != c.Goal.Backend:
-			gone = g.Backend
-		default:
-			continue
-		}
-		return fmt.Errorf("%w to %s, so there is no way back to %s; nothing was changed", ErrCommitted, c.Goal, gone)
-	}
-	return nil
+	// Releases has those that hosts ran when a rollout or a commit was recorded, by name.
+	Releases map[string]Abilities `json:"releases,omitempty"`
 }
 
 // Host finds a host by its id.
@@ -138,6 +106,15 @@ func (d *Directory) next() *Directory {
 	next.Version++
 	next.Hosts, next.Retired, next.Groups = slices.Clone(d.Hosts), slices.Clone(d.Retired), slices.Clone(d.Groups)
 	return &next
+}
+
+// knowing returns the next version, which has learned what some releases can do.
+func (d *Directory) knowing(releases map[string]Abilities) *Directory {
+	next := d.next()
+	next.Releases = map[string]Abilities{}
+	maps.Copy(next.Releases, d.Releases)
+	maps.Copy(next.Releases, releases)
+	return next
 }
 
 // validate checks what the rest of the package relies on. Every directory that

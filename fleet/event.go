@@ -25,13 +25,14 @@ const (
 
 // The phases of the fleet.
 const (
-	PhaseWave      Phase = "wave" // a wave was claimed
-	PhaseSoaking   Phase = "soaking"
-	PhaseMoving    Phase = "moving" // replicas are changing hosts
-	PhaseCommitted Phase = "committed"
-	PhaseRaising   Phase = "raising"
-	PhaseDropping  Phase = "dropping"
-	PhaseHalted    Phase = "halted"
+	PhaseWave       Phase = "wave" // a wave was claimed
+	PhaseSoaking    Phase = "soaking"
+	PhaseMoving     Phase = "moving" // replicas are changing hosts
+	PhaseCommitted  Phase = "committed"
+	PhaseRetrieving Phase = "retrieving" // a commit is about to restart hosts that slipped back
+	PhaseRaising    Phase = "raising"
+	PhaseDropping   Phase = "dropping"
+	PhaseHalted     Phase = "halted"
 )
 
 // Event is a step of a driver's work.

@@ -67,6 +67,7 @@ func newFleet(t *testing.T, hosts, groups, replicas int) *testFleet {
 		t: t, ctx: ctx, root: t.TempDir(), ip: "127.0.0.1", file: Cluster{Name: "test", Groups: groups, Replicas: replicas},
 		agents: map[afloat.HostID]*Agent{}, options: map[afloat.HostID]Options{}, restarting: map[afloat.HostID]bool{},
 	}
+	f.file.FirstRollout = &Ends{From: Goal{"v1", "flat"}, To: Goal{"v2", "pebble"}}
 	if runtime.GOOS == "linux" { // an address of its own, so that nobody takes a port during a restart
 		f.ip = fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
 	}
@@ -142,13 +143,13 @@ func (f *testFleet) config(id afloat.HostID, release string) afloat.Config {
 	if os.Getenv("AFLOAT_LOG") != "" {
 		c.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
-	if release == "v2" {
-		c.Release, kind.Level = afloat.V2(flat.Driver(flat.SegmentBytes(256<<10)), f.pebble()), 2
+	if major := uint16(release[1] - '0'); major > 1 { // a fix, such as v2.1, differs from v2 only in its name
+		c.Release, kind.Level = afloat.V2(flat.Driver(flat.SegmentBytes(256<<10)), f.pebble()), major
 		if f.deaf.Load() {
 			c.Release.Dialects = c.Release.Dialects[1:]
 		}
 	}
-	c.Kinds = []afloat.Kind{kind}
+	c.Release.Name, c.Kinds = release, []afloat.Kind{kind}
 	return c
 }
 
@@ -193,7 +194,7 @@ func (f *testFleet) startInstead(id afloat.HostID, release, failed string) error
 	if !ok {
 		o = Options{Cluster: f.file}
 	}
-	o.Releases, o.Failed = []string{"v1", "v2"}, failed
+	o.Releases, o.Failed = []string{"v1", "v1.1", "v2", "v2.1", "v3"}, failed
 	o.Restart = func(next string) error {
 		f.supervised.Go(func() { f.restart(id, release, next) })
 		return nil

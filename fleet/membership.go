@@ -140,7 +140,11 @@ func (d *driver) welcome(ctx context.Context, h Host) (*Directory, error) {
 		if r == nil {
 			return fmt.Errorf("host %d does not answer; start it first, with a join address", h.ID)
 		}
-		return dir.Commit.allows(Goal{Release: r.Release})
+		if !dir.Commit.admits(r.Supports) {
+			return fmt.Errorf("%w to %s, at levels that %s cannot read; start host %d on %s",
+				ErrCommitted, dir.Commit.Goal, r.Release, h.ID, dir.Commit.Goal.Release)
+		}
+		return nil
 	})
 	return dir, err
 }
@@ -167,7 +171,7 @@ func (d *driver) vacate(ctx context.Context, id afloat.HostID, pick func(Placeme
 	if err := d.move(ctx, groups); err != nil {
 		return err
 	}
-	_, err := d.submit(ctx, command{Op: opRetire, Epoch: d.epoch, Host: Host{ID: id}})
+	_, err := d.submit(ctx, command{Op: opRetire, holder: d.holder, Host: Host{ID: id}})
 	if err == nil {
 		_, err = d.Directory(ctx)
 	}
@@ -211,7 +215,7 @@ func (d *driver) moveBatch(ctx context.Context, batch []Placement) error {
 	if err := each(d.grow); err != nil {
 		return err
 	}
-	if _, err := d.submit(ctx, command{Op: opPlace, Epoch: d.epoch, Placements: batch}); err != nil {
+	if _, err := d.submit(ctx, command{Op: opPlace, holder: d.holder, Placements: batch}); err != nil {
 		return err
 	}
 	if _, err := d.Directory(ctx); err != nil {
@@ -254,7 +258,7 @@ func (d *driver) grow(ctx context.Context, p Placement, st afloat.GroupStatus) e
 		slices.ContainsFunc(st.Members, func(m afloat.MemberStatus) bool { return m.Role == roleVoter && !p.Has(m.Host) })
 	for _, id := range p.Hosts {
 		i := slices.IndexFunc(st.Members, func(m afloat.MemberStatus) bool { return m.Host == id })
-		o := order{Epoch: d.epoch, Group: p.Group}
+		o := order{holder: d.holder, Group: p.Group}
 		switch {
 		case i < 0:
 			o.Add = []afloat.HostID{id}
@@ -303,7 +307,7 @@ func (d *driver) shrink(ctx context.Context, p Placement, st afloat.GroupStatus)
 		}
 	}
 	change := func(remove []afloat.HostID) error {
-		return d.order(ctx, st.Leader, "group/change", order{Epoch: d.epoch, Group: p.Group, Promote: learners, Remove: remove})
+		return d.order(ctx, st.Leader, "group/change", order{holder: d.holder, Group: p.Group, Promote: learners, Remove: remove})
 	}
 	var err error
 	switch {
@@ -314,7 +318,7 @@ func (d *driver) shrink(ctx context.Context, p Placement, st afloat.GroupStatus)
 	case !p.Has(st.Leader) && firstHealthy(st, p) == 0: // only a learner could take over
 		err = change(nil)
 	case !p.Has(st.Leader):
-		err = d.order(ctx, st.Leader, "group/transfer", order{Epoch: d.epoch, Group: p.Group, To: firstHealthy(st, p)})
+		err = d.order(ctx, st.Leader, "group/transfer", order{holder: d.holder, Group: p.Group, To: firstHealthy(st, p)})
 	case len(learners) > 0:
 		err = change(unwanted)
 	default:

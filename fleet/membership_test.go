@@ -113,7 +113,7 @@ func TestGroupsThatLostTheirMajorityAreRecovered(t *testing.T) {
 	f.write()()
 	before, err := f.count(1)
 	f.must(err)
-	_, err = f.PlanRecovery(f.ctx, 1)
+	_, err = f.PlanRecovery(f.ctx, 1, nil)
 	f.mustFail(err, ErrRefused, "needs no recovery")
 	for _, id := range []afloat.HostID{4, 5} { // so that nothing is in fact lost
 		_, err := f.agent(id).Host().Group(1).Read(f.ctx, nil)
@@ -123,8 +123,7 @@ func TestGroupsThatLostTheirMajorityAreRecovered(t *testing.T) {
 	f.stop(1, 2, 3)
 	f.awaitStatus("no leader is left", func(st Status) bool { return st.Groups.Leaderless == 1 && st.DirectoryLeader == 0 })
 	for _, group := range []afloat.GroupID{DirectoryGroup, 1} {
-		plan, err := f.PlanRecovery(f.ctx, group)
-		f.must(err)
+		plan := f.planRecovery(group, 1, 2, 3)
 		if len(plan.Lost) != 3 || len(plan.Others) != 1 {
 			t.Fatalf("the plan is %+v", plan)
 		}

@@ -17,8 +17,7 @@ const orderTimeout = 30 * time.Second
 
 // order is the body of every request that changes a host. Each uses a few of its fields.
 type order struct {
-	// Epoch is the driver's claim, or 0 for an operator's own command.
-	Epoch uint64 `json:"epoch,omitzero"`
+	holder
 	// Boot, unless 0, is the only start of the host that the order is meant for.
 	Boot uint64 `json:"boot,string,omitzero"`
 
@@ -31,8 +30,6 @@ type order struct {
 	Add     []afloat.HostID `json:"add,omitzero"`
 	Promote []afloat.HostID `json:"promote,omitzero"`
 	Remove  []afloat.HostID `json:"remove,omitzero"`
-
-	driver string // from driverHeader
 }
 
 type action func(context.Context, order) error
@@ -40,7 +37,7 @@ type action func(context.Context, order) error
 func (a *Agent) mountOrders() {
 	mount := func(path string, act action) {
 		a.Mount("POST /v1/"+path, OperatorsOnly, answering(func(r *http.Request) (any, error) {
-			o := order{driver: r.Header.Get(driverHeader)}
+			var o order
 			if err := readBody(r, maxOrderBytes, &o); err != nil {
 				return nil, err
 			}
@@ -84,7 +81,7 @@ func (a *Agent) fenced(act action) action {
 		if o.Epoch != 0 {
 			h, err := a.head(ctx)
 			if err == nil {
-				err = h.Claim.admitsDriver(o.Epoch, o.driver)
+				err = h.Claim.admits(o.holder)
 			}
 			if err != nil {
 				return err
@@ -122,13 +119,8 @@ func (a *Agent) alone(act action) action {
 	}
 }
 
-// commit returns the fleet's commit as far as this host knows, or nil.
-func (a *Agent) commit() *Commit {
-	if dir := a.offered.Load(); dir != nil {
-		return dir.Commit
-	}
-	return nil
-}
+// newest returns the newest directory that this host has heard of. It is empty if there is none.
+func (a *Agent) newest() *Directory { return cmp.Or(a.offered.Load(), &Directory{}) }
 
 // stillOpen refuses a way back that a commit has closed. A driver's order has
 // just read the directory. An operator's tries to, but does not wait for it:
@@ -139,7 +131,7 @@ func (a *Agent) stillOpen(ctx context.Context, o order) error {
 		defer cancel()
 		_, _ = a.head(ctx)
 	}
-	return a.commit().allows(Goal{Release: o.Release, Backend: o.Backend})
+	return a.newest().allows(Goal{Release: o.Release, Backend: o.Backend})
 }
 
 func (a *Agent) restart(ctx context.Context, o order) error {

@@ -27,7 +27,7 @@ func (c *Client) reportTimeout() time.Duration { return max(c.timeout, callTimeo
 func (d *driver) briefOrder(ctx context.Context, id afloat.HostID, what string) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*d.reportTimeout())
 	defer cancel()
-	return d.order(ctx, id, what, order{Epoch: d.epoch})
+	return d.order(ctx, id, what, order{holder: d.holder})
 }
 
 // lapses has the groups that fail a check, each with the time since which it has failed at every look.

@@ -79,7 +79,7 @@ func TestADriverWaitsForHostsThatAnswerSlowly(t *testing.T) {
 		return send()
 	}}
 	f.must(c.Forward(f.ctx, Rollout{From: Goal{"v2", "pebble"}, To: Goal{"v2", "flat"}}))
-	f.must(c.Forward(f.ctx, Rollout{}))
+	f.must(c.Forward(f.ctx, Rollout{To: Goal{Backend: "pebble"}}))
 	f.must(c.Commit(f.ctx, Rollout{}))
 	f.expectCommitted()
 }

@@ -19,10 +19,15 @@ const (
 	actionCommit  = "commit"
 )
 
-// Rollout describes a rollout. Zero means the default.
+// Rollout says how to run a rollout. The zero value goes on with the one that is open.
 type Rollout struct {
-	// From and To are its two ends. The defaults are v1 on flat, and v2 on pebble.
-	From, To Goal
+	// To is where [Client.Forward] takes the fleet. A part that is empty comes from the open rollout,
+	// or else stays as it is. Back and Commit refuse if a part is given, and is not that of the open rollout.
+	To Goal
+	// From changes nothing, since the start is read from the hosts. A part that is given is checked against that.
+	From Goal
+	// Hosts, unless empty, are the only ones that Forward or Back works on: one at a time, in this order.
+	Hosts []afloat.HostID
 	// Limit is how many hosts are worked on at once. The default is 16.
 	Limit int
 	// Soak is how long the fleet is watched between waves.
@@ -38,32 +43,29 @@ type Rollout struct {
 	ForgetCommands bool
 	// OnEvent is told of each step, one call at a time.
 	OnEvent func(Event)
+	// Approve, unless nil, is asked before Commit restarts hosts that have slipped back to a
+	// release that cannot read the committed levels. An error ends the run before any is touched.
+	Approve func([]Move) error
 }
 
 func (r Rollout) withDefaults() Rollout {
-	r.From = Goal{cmp.Or(r.From.Release, "v1"), cmp.Or(r.From.Backend, "flat")}
-	r.To = Goal{cmp.Or(r.To.Release, "v2"), cmp.Or(r.To.Backend, "pebble")}
 	r.Limit = cmp.Or(max(r.Limit, 0), 16)
 	r.StartTimeout = cmp.Or(r.StartTimeout, 2*time.Minute)
 	return r
 }
 
-func (r Rollout) goal(action string) Goal {
-	if action == actionBack {
-		return r.From
-	}
-	return r.To
-}
-
 // Plan is what a rollout would do now.
 type Plan struct {
 	Action string `json:"action"`
-	Goal   Goal   `json:"goal"`
-	// Waves have the hosts that are not at the goal. If Canary, the first is one host alone.
+	// Goal is where it takes the fleet. Going back, it is where most hosts started.
+	Goal Goal `json:"goal"`
+	// Moves say where each host that answers is, and where it is taken.
+	Moves []Move `json:"moves"`
+	// Waves have the hosts that are not at their goal. If Canary, the first is one host alone.
 	Waves  [][]afloat.HostID `json:"waves"`
 	Canary bool              `json:"canary"`
 	Done   []afloat.HostID   `json:"done"`
-	// Committed means that the fleet is committed to the goal already.
+	// Committed means that the fleet is committed to the goal already, and no rollout is open.
 	Committed bool `json:"committed,omitempty"`
 	// Levels are what a commit would raise the groups to, by kind.
 	Levels map[string]afloat.Level `json:"levels,omitempty"`
@@ -71,10 +73,24 @@ type Plan struct {
 	Blockers []string `json:"blockers"`
 }
 
+// Move is a change that some hosts have in common.
+type Move struct {
+	Hosts []afloat.HostID `json:"hosts"`
+	From  Goal            `json:"from"`
+	To    Goal            `json:"to"`
+}
+
+func (m Move) String() string {
+	return fmt.Sprintf("%s: from %s to %s", listed("host", m.Hosts), m.From, m.To)
+}
+
 func (p Plan) String() string {
 	var b strings.Builder
 	left := len(slices.Concat(p.Waves...))
 	fmt.Fprintf(&b, "%s to %s: %d of %d hosts are there\n", p.Action, p.Goal, len(p.Done), len(p.Done)+left)
+	for _, m := range p.Moves {
+		fmt.Fprintf(&b, "  %s\n", m)
+	}
 	for i, wave := range p.Waves {
 		canary := ""
 		if i == 0 && p.Canary {
@@ -94,14 +110,85 @@ func (p Plan) String() string {
 	return b.String()
 }
 
+// course is what one run of a rollout does: its action, and a goal for each host.
+type course struct {
+	action string
+	goal   Goal
+	// ends are what the directory is to record first. They are nil if the fleet is committed to the goal, and no rollout is open.
+	ends *Ends
+	// only, unless empty, are the hosts that the operator chose.
+	only []afloat.HostID
+}
+
+// goalOf returns a host's goal, given its report, which is nil if it does not answer. A commit
+// changes only what stands in its own way, so it never takes a host from a newer release to an older one.
+func (c course) goalOf(dir *Directory, id afloat.HostID, r *Report) Goal {
+	switch {
+	case c.action == actionBack:
+		return c.ends.start(id)
+	case c.action == actionForward, c.ends != nil, r == nil:
+		return c.goal
+	}
+	goal := r.place()
+	if !dir.Commit.admits(r.Supports) {
+		goal.Release = c.goal.Release
+	}
+	if dir.leftBackend(goal.Backend) {
+		goal.Backend = c.goal.Backend
+	}
+	return goal
+}
+
+// course works out what going forward or back means now, or why it is refused. first is the cluster file's first rollout, or nil.
+func (s *survey) course(action string, r Rollout, first *Ends) (course, error) {
+	for _, id := range r.Hosts {
+		if _, err := s.dir.member(id); err != nil {
+			return course{}, err
+		}
+	}
+	open := s.openEnds(first)
+	if action == actionBack {
+		return s.courseBack(r, open)
+	}
+	goal, err := s.forwardGoal(r.To, open)
+	if err != nil {
+		return course{}, err
+	}
+	c := course{action: action, goal: goal, ends: s.forwardEnds(goal, open), only: r.Hosts}
+	return c, cmp.Or(s.dir.allows(Goal{Release: goal.Release}), c.ends.expect(r.From, r.To))
+}
+
+func (s *survey) courseBack(r Rollout, open *Ends) (course, error) {
+	const instead = "To run another release, begin a rollout to it with `afloat rollout forward --to-release`"
+	switch pinned := s.pinned(); {
+	case open == nil && s.dir.Commit != nil:
+		return course{}, fmt.Errorf("%w to %s, and no rollout is open, so there is no way back; nothing was changed. %s",
+			ErrCommitted, s.dir.Commit.Goal, instead)
+	case open == nil:
+		return course{}, fmt.Errorf("%w: no rollout is open, so there is none to take back. %s", ErrRefused, instead)
+	case len(pinned) > 0:
+		return course{}, fmt.Errorf("%w: a higher level is pinned on %s, so there is no way back; nothing was changed",
+			ErrCommitted, listed("host", pinned))
+	}
+	return course{action: actionBack, goal: open.From, ends: open.at(GoingBack), only: r.Hosts}, open.expect(r.From, r.To)
+}
+
 // PlanForward says what [Client.Forward] would do, and changes nothing.
 func (c *Client) PlanForward(ctx context.Context, r Rollout) (Plan, error) {
-	return c.dryRun(ctx, actionForward, r.withDefaults())
+	return c.dryRun(ctx, actionForward, r)
 }
 
 // PlanBack says what [Client.Back] would do, and changes nothing.
 func (c *Client) PlanBack(ctx context.Context, r Rollout) (Plan, error) {
-	return c.dryRun(ctx, actionBack, r.withDefaults())
+	return c.dryRun(ctx, actionBack, r)
+}
+
+// surveyCurrent asks every host, by the directory as it is now and not by a copy that may lag.
+func (c *Client) surveyCurrent(ctx context.Context) (*survey, error) {
+	if _, err := c.Directory(ctx); err != nil {
+		return nil, err
+	}
+	return c.surveyPatiently(ctx)
 }
 
 func (c *Client) dryRun(ctx context.Context, action string, r Rollout) (Plan, error) {
@@ -112,25 +199,31 @@ func (c *Client) dryRun(ctx context.Context, action string, r Rollout) (Plan, er
 	if err != nil {
 		return Plan{}, err
 	}
-	if err := s.permits(action, r.goal(action)); err != nil {
+	course, err := s.course(action, r, c.cluster.FirstRollout)
+	if err != nil {
 		return Plan{}, err
 	}
-	p := s.plan(action, r.goal(action), cmp.Or(s.claim(), &Claim{}).Hosts)
+	p := s.plan(course, cmp.Or(s.claim(), &Claim{}).Hosts)
 	p.Blockers = s.problems(s.summary())
 	if err := s.spareEach(p); err != nil && len(p.Blockers) == 0 { // else it repeats a problem
 		p.Blockers = append(p.Blockers, err.Error())
 	}
-	if err := s.equipped(p.Goal, r); err != nil {
+	if err := s.equipped(p, r); err != nil {
 		p.Blockers = append(p.Blockers, err.Error())
 	}
 	return p, nil
 }
 
+// restarts returns the moves that change a release.
+func (p Plan) restarts() []Move {
+	return slices.DeleteFunc(slices.Clone(p.Moves), func(m Move) bool { return m.From.Release == m.To.Release })
+}
+
 // spareEach says why a host that the plan would restart cannot be spared.
 func (s *survey) spareEach(p Plan) error {
 	groups := s.groups()
-	for _, id := range slices.Concat(p.Waves...) {
-		if r := s.reports[id]; r != nil && r.Release != p.Goal.Release {
+	for _, m := range p.restarts() {
+		for _, id := range m.Hosts {
 			if err := s.spare(id, groups); err != nil {
 				return err
 			}
@@ -145,19 +238,27 @@ func (r *Report) at(goal Goal) bool {
 }
 
 // plan starts with the wave of the hosts in begun, which an earlier driver left half done.
-func (s *survey) plan(action string, goal Goal, begun []afloat.HostID) Plan {
-	p := Plan{Action: action, Goal: goal, Committed: s.committedTo(goal)}
-	isBegun := func(id afloat.HostID) bool { return slices.Contains(begun, id) }
-	for _, wave := range splitWaves(s.dir.Hosts, s.groups()) {
+func (s *survey) plan(c course, begun []afloat.HostID) Plan {
+	p := Plan{Action: c.action, Goal: c.goal, Committed: c.ends == nil && s.committedTo(c.goal)}
+	waves := splitWaves(s.dir.Hosts, s.groups())
+	if len(c.only) > 0 {
+		waves, begun = slices.Collect(slices.Chunk(c.only, 1)), nil
+	}
+	for _, wave := range waves {
 		var first, rest []afloat.HostID
 		for _, id := range wave {
+			r := s.reports[id]
+			goal := c.goalOf(s.dir, id, r)
 			switch {
-			case s.reports[id].at(goal):
+			case r.at(goal):
 				p.Done = append(p.Done, id)
-			case isBegun(id):
+			case slices.Contains(begun, id):
 				first = append(first, id)
 			default:
 				rest = append(rest, id)
+			}
+			if r != nil && r.place() != goal {
+				p.addMove(id, r.place(), goal)
 			}
 		}
 		if len(first) > 0 {
@@ -173,26 +274,26 @@ func (s *survey) plan(action string, goal Goal, begun []afloat.HostID) Plan {
 	return p
 }
 
-// permits refuses a goal that can no longer be reached.
-func (s *survey) permits(action string, goal Goal) error {
-	if err := s.dir.Commit.allows(goal); err != nil {
-		return err
+func (p *Plan) addMove(id afloat.HostID, from, to Goal) {
+	i := slices.IndexFunc(p.Moves, func(m Move) bool { return m.From == from && m.To == to })
+	if i < 0 {
+		i = len(p.Moves)
+		p.Moves = append(p.Moves, Move{From: from, To: to})
 	}
-	if pinned := s.pinned(); action == actionBack && len(pinned) > 0 {
-		return fmt.Errorf("%w: a higher level is pinned on %s, so there is no way back; nothing was changed", ErrCommitted, listed("host", pinned))
-	}
-	return nil
+	at, _ := slices.BinarySearch(p.Moves[i].Hosts, id)
+	p.Moves[i].Hosts = slices.Insert(p.Moves[i].Hosts, at, id)
 }
 
-// equipped finds, before any host is touched, one that could not reach the goal.
-func (s *survey) equipped(goal Goal, r Rollout) error {
-	for _, h := range s.dir.Hosts {
-		switch report := s.reports[h.ID]; {
-		case report == nil:
-		case report.Release != goal.Release && r.RestartCommand == "" && !slices.Contains(report.Installed, goal.Release):
-			return notInstalled(h.ID, goal.Release)
-		case report.Release == goal.Release && !slices.Contains(report.Backends, goal.Backend):
-			return final(errors.New("release " + goal.Release + " has no backend " + goal.Backend))
+// equipped finds, before any host is touched, one that could not reach its goal.
+func (s *survey) equipped(p Plan, r Rollout) error {
+	for _, m := range p.Moves {
+		for _, id := range m.Hosts {
+			switch report := s.reports[id]; {
+			case report.Release != m.To.Release && r.RestartCommand == "" && !slices.Contains(report.Installed, m.To.Release):
+				return notInstalled(id, m.To.Release)
+			case report.Release == m.To.Release && !slices.Contains(report.Backends, m.To.Backend):
+				return final(errors.New("release " + m.To.Release + " has no backend " + m.To.Backend))
+			}
 		}
 	}
 	return nil

@@ -19,9 +19,12 @@ type Recovery struct {
 	Standing string        `json:"standing"`
 	Last     uint64        `json:"last"`
 	Commit   uint64        `json:"commit"`
-	// Others answer too, and will be copied afresh from the survivor. Lost do not answer.
+	// Others answer too. Each sets its replica aside, and is copied afresh from the survivor.
 	Others []afloat.HostID `json:"others"`
-	Lost   []afloat.HostID `json:"lost"`
+	// Lost are the group's hosts that the operator has declared dead.
+	Lost []afloat.HostID `json:"lost"`
+	// Rebuilt means that an earlier run has rebuilt the group on the survivor, and was then cut off.
+	Rebuilt bool `json:"rebuilt,omitempty"`
 }
 
 // String says what would be kept, and what may be lost.
@@ -32,6 +35,9 @@ func (r Recovery) String() string {
 	if r.Last > r.Commit {
 		fmt.Fprintf(&b, "Entries %d to %d will take effect, though they may never have been acknowledged.\n", r.Commit+1, r.Last)
 	}
+	if len(r.Others) > 0 {
+		fmt.Fprintf(&b, "Copied afresh: %s. Their present replicas are set aside in their stores' folders.\n", listed("host", r.Others))
+	}
 	if len(r.Lost) > 0 {
 		fmt.Fprintf(&b, "Given up: %s. They must never return with their disks, or the group may split in two: retire them with `afloat host remove`.\n",
 			listed("host", r.Lost))
@@ -39,9 +45,11 @@ func (r Recovery) String() string {
 	return b.String()
 }
 
-// PlanRecovery is the dry run of [Client.Recover]. It refuses if the group could do without one.
-func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID) (Recovery, error) {
-	s, err := c.surveyAll(ctx)
+// PlanRecovery is the dry run of [Client.Recover]. dead are the hosts that the operator knows to be gone for good.
+// Silence on an admin port does not show that, so it refuses unless each of the group's hosts either answers or is named.
+// It also refuses if any of them hears a leader, or if the group could do without a recovery.
+func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID, dead []afloat.HostID) (Recovery, error) {
+	s, err := c.surveyPatiently(ctx)
 	if err != nil {
 		return Recovery{}, err
 	}
@@ -49,30 +57,35 @@ func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID) (Recove
 	if !ok {
 		return Recovery{}, fmt.Errorf("%w: the fleet has no group %d", ErrRefused, group)
 	}
-	views := c.views(ctx, group, p.Hosts)
-	r, sound := Recovery{Group: group}, 0
-	for _, id := range p.Hosts {
-		st, ok := views[id]
-		switch {
-		case s.reports[id] == nil:
-			r.Lost = append(r.Lost, id)
-			continue
-		case ok && st.Stopped == "" && !st.Founding && st.Last > 0:
-			if st.Standing != standingStale {
-				sound++
-			}
-			if best := views[r.Survivor]; r.Survivor == 0 || cmp.Or(cmp.Compare(st.LastTerm, best.LastTerm), cmp.Compare(st.Last, best.Last)) > 0 {
-				r.Survivor, r.Standing, r.Last, r.Commit = id, st.Standing, st.Last, st.Commit
-			}
-		}
-		r.Others = append(r.Others, id)
+	alive := except(p.Hosts, sortedKeys(s.down)...)
+	views, err := c.survivors(ctx, group, alive)
+	if err != nil {
+		return Recovery{}, err
 	}
-	r.Others = except(r.Others, r.Survivor)
-	switch lead := s.leads[group]; {
-	case lead != nil && len(lead.Voters) == 1 && len(p.Hosts) > 1: // an earlier run was cut off
-		r.Survivor, r.Others = lead.Leader, except(p.Hosts, append(r.Lost, lead.Leader)...)
-	case lead != nil:
-		return r, fmt.Errorf("%w: %s has a leader, host %d, so it needs no recovery", ErrRefused, groupName(group), lead.Leader)
+	r := Recovery{Group: group, Lost: except(p.Hosts, alive...)}
+	sound := 0
+	for _, id := range sortedKeys(views) {
+		st := views[id]
+		if st.Leader == id && len(st.Members) == 1 && len(p.Hosts) > 1 {
+			r.Rebuilt = true
+			r.keep(id, &st)
+			break
+		}
+		if st.Stopped != "" || st.Founding || st.Last == 0 {
+			continue
+		}
+		if st.Standing != standingStale {
+			sound++
+		}
+		if best := views[r.Survivor]; r.Survivor == 0 || cmp.Or(cmp.Compare(st.LastTerm, best.LastTerm), cmp.Compare(st.Last, best.Last)) > 0 {
+			r.keep(id, &st)
+		}
+	}
+	r.Others = except(alive, r.Survivor)
+	if err := cmp.Or(r.needless(s, views), s.declaredDead(r, dead)); err != nil || r.Rebuilt {
+		return r, err
+	}
+	switch {
 	case r.Survivor == 0:
 		return r, fmt.Errorf("%w: no replica of %s is left; restore one of its hosts from a backup first", ErrRefused, groupName(group))
 	case sound > len(p.Hosts)/2:
@@ -81,22 +94,80 @@ func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID) (Recove
 	return r, nil
 }
 
+func (r *Recovery) keep(host afloat.HostID, st *afloat.GroupStatus) {
+	r.Survivor, r.Standing = host, st.Standing
+	r.Last, r.Commit = st.Last, st.Commit
+}
+
+// survivors returns the replicas that some hosts hold of a group. Every one of
+// the hosts must answer, since the one that does not might have the longest log.
+func (c *Client) survivors(ctx context.Context, group afloat.GroupID, hosts []afloat.HostID) (map[afloat.HostID]afloat.GroupStatus, error) {
+	views := map[afloat.HostID]afloat.GroupStatus{}
+	for _, id := range hosts {
+		all, err := c.Groups(ctx, id)
+		if err != nil {
+			return nil, fmt.Errorf("%w; nothing was changed, so run this again", err)
+		}
+		if i := slices.IndexFunc(all, func(st afloat.GroupStatus) bool { return st.Group == group }); i >= 0 {
+			views[id] = all[i]
+		}
+	}
+	return views, nil
+}
+
+// needless refuses to recover a group that has a leader, whether or not the operator can reach that.
+func (r *Recovery) needless(s *survey, views map[afloat.HostID]afloat.GroupStatus) error {
+	other := func(leader afloat.HostID) bool { return leader != 0 && (!r.Rebuilt || leader != r.Survivor) }
+	if lead := s.leads[r.Group]; lead != nil && other(lead.Leader) {
+		return fmt.Errorf("%w: %s has a leader, host %d, so it needs no recovery", ErrRefused, groupName(r.Group), lead.Leader)
+	}
+	for _, id := range sortedKeys(views) {
+		if st := views[id]; st.Stopped == "" && other(st.Leader) {
+			return fmt.Errorf("%w: host %d hears a leader of %s, host %d, so it needs no recovery; "+
+				"if that does not answer you, mend the route to its admin port", ErrRefused, id, groupName(r.Group), st.Leader)
+		}
+	}
+	return nil
+}
+
+// declaredDead checks that the operator has named every host that the recovery gives up, and none that answers.
+func (s *survey) declaredDead(r Recovery, dead []afloat.HostID) error {
+	for _, id := range dead {
+		if _, err := s.dir.member(id); err != nil && !errors.Is(err, ErrRetired) {
+			return err
+		}
+		if s.reports[id] != nil {
+			return fmt.Errorf("%w: host %d answers, so it is not dead; leave it out of --dead", ErrRefused, id)
+		}
+	}
+	if unnamed := except(r.Lost, dead...); len(unnamed) > 0 {
+		return fmt.Errorf("%w: no answer from %s of %s. Start them if you can. If you know that they are gone for good, name them with --dead",
+			ErrRefused, listed("host", unnamed), groupName(r.Group))
+	}
+	return nil
+}
+
 // Recover carries out a plan, unless things have changed since it was made. It
 // is a last resort: it can lose acknowledged writes. If the directory needs it
 // too, recover that first. Afterwards, add replicas until there are enough.
 func (c *Client) Recover(ctx context.Context, plan Recovery) error {
-	now, err := c.PlanRecovery(ctx, plan.Group)
+	now, err := c.PlanRecovery(ctx, plan.Group, plan.Lost)
 	if err != nil {
 		return err
 	}
 	if now.Survivor != plan.Survivor || !slices.Equal(now.Lost, plan.Lost) {
 		return fmt.Errorf("%w: hosts have come or gone since the plan was made; plan again", ErrRefused)
 	}
-	rebuild := func() error { return c.order(ctx, plan.Survivor, "group/recover", order{Group: plan.Group}) }
+	rebuild := func(by holder) error {
+		if now.Rebuilt {
+			return nil
+		}
+		return c.order(ctx, plan.Survivor, "group/recover", order{holder: by, Group: plan.Group})
+	}
 	if plan.Group == DirectoryGroup {
 		// The survivor may lag behind a copy that some host holds, so the newest copy is put back.
 		newest := c.known.Load().next()
-		if err := rebuild(); err != nil {
+		if err := rebuild(holder{}); err != nil {
 			return err
 		}
 		if err := c.endClaim(ctx); err != nil {
@@ -108,7 +179,7 @@ func (c *Client) Recover(ctx context.Context, plan Recovery) error {
 	}
 	return c.drive(ctx, "recover "+groupName(plan.Group), Goal{}, nil, func(ctx context.Context, d *driver) error {
 		if plan.Group != DirectoryGroup {
-			if err := rebuild(); err != nil {
+			if err := rebuild(d.holder); err != nil {
 				return err
 			}
 		}

@@ -2,11 +2,73 @@ package fleet
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/afloat-raft/afloat"
 )
+
+// planRecovery waits until no survivor believes in a dead leader any more, which takes an election timeout.
+func (f *testFleet) planRecovery(group afloat.GroupID, dead ...afloat.HostID) Recovery {
+	f.t.Helper()
+	f.must(retry(f.ctx, forever, func() error {
+		for _, h := range f.file.Hosts {
+			if a := f.agent(h.ID); a != nil && a.Host().Group(group).Leader() != 0 {
+				return fmt.Errorf("host %d knows a leader", h.ID)
+			}
+		}
+		return nil
+	}))
+	plan, err := f.PlanRecovery(f.ctx, group, dead)
+	f.must(err)
+	return plan
+}
+
+// Only the operator's line to two hosts is cut. The host that answers says that it follows a live leader.
+func TestAGroupThatIsServingIsNotRecovered(t *testing.T) {
+	f := startFleet(t, 3, 1, 3, "v1")
+	hosts := f.awaitStatus("leadership is where it is preferred", func(st Status) bool {
+		return st.Healthy && st.Groups.Displaced == 0
+	}).Directory.Groups[0].Hosts
+	follower, _ := f.file.Host(hosts[1])
+	c := f.newClient(ClientOptions{})
+	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+		if r.URL.Host != follower.Admin {
+			return nil, errors.New("no route to host")
+		}
+		return send()
+	}}
+	unreachable := except(hosts, follower.ID)
+	for _, dead := range [][]afloat.HostID{nil, unreachable} {
+		_, err := c.PlanRecovery(f.ctx, 1, dead)
+		f.mustFail(err, ErrRefused, "hears a leader")
+	}
+	f.mustFail(c.Recover(f.ctx, Recovery{Group: 1, Survivor: follower.ID, Lost: unreachable}), ErrRefused, "hears a leader")
+
+	st, err := c.Status(f.ctx)
+	f.must(err)
+	if said := fmt.Sprint(st.Problems, st.Next); strings.Contains(said, "recover") || !strings.Contains(said, "admin port") {
+		t.Fatalf("status says: %s", said)
+	}
+}
+
+func TestARecoveryGivesUpOnlyTheHostsThatTheOperatorNames(t *testing.T) {
+	f := startFleet(t, 3, 1, 3, "v1")
+	f.awaitHealth()
+	f.stop(1, 2)
+	f.planRecovery(1, 1, 2)
+	f.awaitStatus("status advises it", func(st Status) bool { return strings.Contains(st.Next, "group recover") })
+	for words, dead := range map[string][]afloat.HostID{
+		"name them with --dead": nil, "no answer from host 2": {1}, "host 3 answers": {1, 2, 3}, "no host 9": {1, 2, 9},
+	} {
+		_, err := f.PlanRecovery(f.ctx, 1, dead)
+		f.mustFail(err, ErrRefused, words)
+	}
+}
 
 // loseClaim has the claim change hands a few times unseen by host 3, and then loses the directory's other two hosts.
 func (f *testFleet) loseClaim(takes int) (lost Claim, plan Recovery) {
@@ -22,25 +84,23 @@ func (f *testFleet) loseClaim(takes int) (lost Claim, plan Recovery) {
 	}
 	f.stop(1, 2)
 	f.must(f.start(3, "v1"))
-	plan, err = f.PlanRecovery(f.ctx, DirectoryGroup)
-	f.must(err)
-	return lost, plan
+	return lost, f.planRecovery(DirectoryGroup, 1, 2)
 }
 
 // recoverUnder recovers the directory. After each command of that, a driver tries to act under a claim that is over.
 func (f *testFleet) recoverUnder(over Claim, plan Recovery) {
 	f.t.Helper()
-	c, ctx := f.newClient(ClientOptions{}), asDriver(f.ctx, over.Driver)
+	c, ctx := f.newClient(ClientOptions{}), f.ctx
 	var tries atomic.Int32
 	attachCord(c).after = func(r *http.Request) {
 		if r.Method != http.MethodPost || r.URL.Path != "/v1/directory" {
 			return
 		}
 		tries.Add(1)
-		if err := f.order(ctx, 3, "undrain", order{Epoch: over.Epoch}); !errors.Is(err, ErrSuperseded) {
+		if err := f.order(ctx, 3, "undrain", order{holder: over.holder()}); !errors.Is(err, ErrSuperseded) {
 			f.t.Errorf("a host answers the %s driver with %v", over.Driver, err)
 		}
-		if _, err := f.submit(ctx, command{Op: opBeat, Epoch: over.Epoch, Claim: over}); !errors.Is(err, ErrSuperseded) {
+		if _, err := f.submit(ctx, command{Op: opBeat, holder: over.holder(), Claim: over}); !errors.Is(err, ErrSuperseded) {
 			f.t.Errorf("the directory answers the %s driver with %v", over.Driver, err)
 		}
 	}

@@ -42,30 +42,33 @@ const (
 	opTake    = "take"    // swap in Claim, if the present one is still at Epoch and Claim.Beat
 	opPause   = "pause"   // ask the driver to stop
 
-	// These need the claim, which Epoch proves.
+	// These need the claim, which the holder proves.
 	opBeat   = "beat"   // replace the claim's progress with Claim's
 	opPlace  = "place"  // record Placements
 	opRetire = "retire" // remove Host for good
-	opCommit = "commit" // record Commit
+	opRoll   = "roll"   // record Rollout and Releases, unless the directory has changed since Version
+	opCommit = "commit" // record Commit and Releases, and close the open rollout
 )
 
 type command struct {
-	Op         string           `json:"op"`
-	Epoch      uint64           `json:"epoch,omitzero"`
-	Directory  *Directory       `json:"directory,omitzero"`
-	Host       Host             `json:"host,omitzero"`
-	Groups     []afloat.GroupID `json:"groups,omitzero"`
-	Placements []Placement      `json:"placements,omitzero"`
-	Claim      Claim            `json:"claim,omitzero"`
-	Commit     *Commit          `json:"commit,omitzero"`
+	Op string `json:"op"`
+	holder
+	Version    uint64               `json:"version,omitzero"`
+	Directory  *Directory           `json:"directory,omitzero"`
+	Host       Host                 `json:"host,omitzero"`
+	Groups     []afloat.GroupID     `json:"groups,omitzero"`
+	Placements []Placement          `json:"placements,omitzero"`
+	Claim      Claim                `json:"claim,omitzero"`
+	Commit     *Commit              `json:"commit,omitzero"`
+	Rollout    *Ends                `json:"rollout,omitzero"`
+	Releases   map[string]Abilities `json:"releases,omitzero"`
 }
 
 // head is the answer to every command and query: all but the bulk of the state.
 type head struct {
-	Version uint64  `json:"version"`
-	Claim   Claim   `json:"claim"`
-	Commit  *Commit `json:"commit,omitempty"`
-	Fault   *fault  `json:"fault,omitempty"`
+	Version uint64 `json:"version"`
+	Claim   Claim  `json:"claim"`
+	Fault   *fault `json:"fault,omitempty"`
 }
 
 func parseHead(data []byte) (head, error) {
@@ -93,7 +96,7 @@ func (r *registry) Apply(entry afloat.Command) []byte {
 func (r *registry) Query([]byte) []byte { return r.head(nil) }
 
 func (r *registry) head(err error) []byte {
-	h := head{Version: r.Directory.Version, Claim: r.Claim, Commit: r.Directory.Commit}
+	h := head{Version: r.Directory.Version, Claim: r.Claim}
 	if err == nil && h.Version == 0 {
 		err = errNotFounded
 	}
@@ -148,7 +151,7 @@ func (r *registry) apply(cmd command) error {
 		r.Claim.Paused = true
 		return nil
 	}
-	if err := r.Claim.admits(cmd.Epoch); err != nil {
+	if err := r.Claim.admits(cmd.holder); err != nil {
 		return err
 	}
 	switch cmd.Op {
@@ -162,8 +165,10 @@ func (r *registry) apply(cmd command) error {
 		return r.place(cmd.Placements)
 	case opRetire:
 		return r.retire(cmd.Host.ID)
+	case opRoll:
+		return r.roll(cmd)
 	case opCommit:
-		return r.commit(cmd.Commit)
+		return r.commit(cmd)
 	}
 	return fmt.Errorf("%w: the directory has no op %q", ErrRefused, cmd.Op)
 }
@@ -178,7 +183,7 @@ func (r *registry) install(d *Directory) error {
 }
 
 // take is the compare-and-swap. The new claim inherits the old one's wave, whose
-// hosts may be half done.
+// hosts may be half done, and its restart commands, which may still act.
 func (r *registry) take(epoch uint64, next Claim) error {
 	switch {
 	case r.Claim.Epoch == epoch+1 && r.Claim.Driver == next.Driver:
@@ -186,7 +191,8 @@ func (r *registry) take(epoch uint64, next Claim) error {
 	case r.Claim.Epoch != epoch || r.Claim.Beat != next.Beat:
 		return r.Claim.taken()
 	}
-	next.Epoch, next.Hosts = epoch+1, r.Claim.Hosts
+	next.Epoch = epoch + 1
+	next.Hosts, next.Commands = r.Claim.Hosts, r.Claim.Commands
 	r.Claim = next
 	return nil
 }
@@ -260,20 +266,30 @@ func (r *registry) retire(id afloat.HostID) error {
 	return r.install(next) // which refuses while a group is placed on it
 }
 
-func (r *registry) commit(c *Commit) error {
-	last := r.Directory.Commit
+// roll checks the version, so that a copy of the command that was delayed cannot undo a later one.
+func (r *registry) roll(cmd command) error {
+	switch {
+	case cmd.Rollout == nil || !cmd.Rollout.complete():
+		return fmt.Errorf("%w: the rollout lacks one of its ends", ErrRefused)
+	case cmd.Version != r.Directory.Version:
+		return nil // the driver reads the directory again, and sees whether it has to repeat itself
+	}
+	next := r.Directory.knowing(cmd.Releases)
+	next.Rollout = cmd.Rollout
+	return r.install(next)
+}
+
+func (r *registry) commit(cmd command) error {
+	c, last := cmd.Commit, r.Directory.Commit
 	switch {
 	case c == nil:
 		return fmt.Errorf("%w: the commit is empty", ErrRefused)
-	case last != nil && last.Goal == c.Goal:
+	case last != nil && last.Goal == c.Goal && r.Directory.Rollout == nil:
 		return nil
-	case last != nil:
-		if err := last.allows(c.Goal); err != nil {
-			return err
-		}
-		c.Left = slices.Concat(last.Left, c.Left)
+	case !last.admits(c.Levels):
+		return fmt.Errorf("%w to higher levels than %s can read; nothing was changed", ErrCommitted, c.Goal.Release)
 	}
-	next := r.Directory.next()
-	next.Commit = c
+	next := r.Directory.knowing(cmd.Releases)
+	next.Commit, next.Rollout = c, nil
 	return r.install(next)
 }

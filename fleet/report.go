@@ -1,7 +1,9 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"github.com/afloat-raft/afloat"
 )
@@ -33,6 +35,7 @@ type Report struct {
 	// Claim is given by the directory's replicas. It may lag.
 	Claim *Claim `json:"claim,omitempty"`
 	// Led are the groups that it leads. Adrift are its replicas that are not proven, know no leader, or have stopped.
+	// One that the directory places here, and that the host lacks, counts as stale. Both are in the order of their groups.
 	Led    []Replica `json:"led,omitempty"`
 	Adrift []Replica `json:"adrift,omitempty"`
 }
@@ -87,6 +90,12 @@ func (a *Agent) report(ctx context.Context, withPeers bool) (Report, error) {
 			r.Claim = a.peekClaim(ctx)
 		}
 	}
+	for _, p := range a.edition.Load().dir.HeldBy(r.ID) {
+		if _, held := slices.BinarySearchFunc(groups, p.Group, func(g afloat.GroupStatus, id afloat.GroupID) int { return cmp.Compare(g.Group, id) }); !held {
+			r.Adrift = append(r.Adrift, Replica{Group: p.Group, Standing: standingStale})
+		}
+	}
+	slices.SortFunc(r.Adrift, func(a, b Replica) int { return cmp.Compare(a.Group, b.Group) })
 	return r, err
 }
 

@@ -105,7 +105,7 @@ func (j *hostJob) orderRestart(ctx context.Context, release string, boot uint64,
 			return final(err)
 		}
 	}
-	return j.order(ctx, j.id, "restart", order{Epoch: j.epoch, Release: release, Boot: boot})
+	return j.order(ctx, j.id, "restart", order{holder: j.holder, Release: release, Boot: boot})
 }
 
 // undrain calls a restart off. If it fails, the next driver does it.
@@ -118,7 +118,7 @@ func (j *hostJob) undrain(ctx context.Context) {
 // crash since the last one must not pass for the restart that is yet to be ordered.
 func (j *hostJob) drain(ctx context.Context) error {
 	j.enter(PhaseDraining)
-	err := retry(ctx, j.patience, func() error { return j.order(ctx, j.id, "drain", order{Epoch: j.epoch}) })
+	err := retry(ctx, j.patience, func() error { return j.order(ctx, j.id, "drain", order{holder: j.holder}) })
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"text/template"
 	"time"
@@ -19,29 +20,26 @@ import (
 // watchGap is how often the groups are looked at while a host copies, or the fleet soaks.
 const watchGap = time.Second
 
-// Forward takes every host to r.To: it restarts each on the new release, and
-// then migrates its store. The way back stays open until [Client.Commit].
-func (c *Client) Forward(ctx context.Context, r Rollout) error {
-	return c.roll(ctx, actionForward, r.withDefaults())
-}
+// Forward takes every host to r.To: it restarts each on the new release, and then migrates
+// its store. It first records where the hosts are. The way back there stays open until [Client.Commit].
+func (c *Client) Forward(ctx context.Context, r Rollout) error { return c.roll(ctx, actionForward, r) }
 
-// Back takes every host to r.From: it switches each store back, and then
-// restarts the host on the old release. After a commit it changes nothing.
-func (c *Client) Back(ctx context.Context, r Rollout) error {
-	return c.roll(ctx, actionBack, r.withDefaults())
-}
+// Back takes every host to where it started in the open rollout: it switches each store
+// back, and then restarts the host on its old release. After a commit it changes nothing.
+func (c *Client) Back(ctx context.Context, r Rollout) error { return c.roll(ctx, actionBack, r) }
 
 func (c *Client) roll(ctx context.Context, action string, r Rollout) error {
-	// A refusal should leave no trace, not even in the claim. It is checked again under that.
-	h, err := c.head(ctx)
-	if err == nil {
-		err = h.Commit.allows(r.goal(action))
-	}
+	// A refusal should leave no trace, not even in the claim. The course is worked out again under that.
+	s, err := c.surveyCurrent(ctx)
 	if err != nil {
 		return err
 	}
-	return c.drive(ctx, action, r.goal(action), r.OnEvent, func(ctx context.Context, d *driver) error {
-		ro, err := newRoller(d, action, r)
+	course, err := s.course(action, r, c.cluster.FirstRollout)
+	if err != nil {
+		return err
+	}
+	return c.drive(ctx, action, course.goal, r.OnEvent, func(ctx context.Context, d *driver) error {
+		ro, err := newRoller(d, course, r)
 		if err != nil {
 			return err
 		}
@@ -49,20 +47,21 @@ func (c *Client) roll(ctx context.Context, action string, r Rollout) error {
 	})
 }
 
-// roller takes hosts to a goal, wave by wave.
+// roller takes hosts to their goals, wave by wave.
 type roller struct {
 	*driver
 	Rollout
-	action  string
-	goal    Goal
-	command *template.Template // nil if the hosts restart themselves
-	groups  []Placement        // cannot change while the claim is held
-	failing atomic.Bool
+	course    course
+	command   *template.Template // nil if the hosts restart themselves
+	groups    []Placement        // cannot change while the claim is held
+	announced []afloat.HostID    // the only hosts that a commit may restart
+	failing   atomic.Bool
+	recording sync.Mutex // held while the rollout's ends are changed
 }
 
-func newRoller(d *driver, action string, r Rollout) (*roller, error) {
+func newRoller(d *driver, c course, r Rollout) (*roller, error) {
 	command, err := parseRestartCommand(r.RestartCommand)
-	return &roller{driver: d, Rollout: r, action: action, goal: r.goal(action), command: command}, err
+	return &roller{driver: d, Rollout: r.withDefaults(), course: c, command: command}, err
 }
 
 func (r *roller) run(ctx context.Context) error {
@@ -70,13 +69,54 @@ func (r *roller) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.permits(r.action, r.goal), s.equipped(r.goal, r.Rollout)); err != nil {
+	course, err := s.course(r.course.action, r.Rollout, r.cluster.FirstRollout)
+	if err != nil {
 		return err
 	}
-	if err := r.runWaves(ctx, s.plan(r.action, r.goal, r.inherited()).Waves); err != nil {
+	if course.goal != r.course.goal {
+		return fmt.Errorf("%w: another driver has changed the rollout meanwhile; nothing was changed. Look at the plan again", ErrRefused)
+	}
+	r.course = course
+	plan := s.plan(course, r.inherited())
+	if err := s.equipped(plan, r.Rollout); err != nil {
 		return err
 	}
-	return r.retrieveSlipped(ctx)
+	if err := r.recordEnds(ctx, s.abilities(), func(*Ends) *Ends { return course.ends }); err != nil {
+		return err
+	}
+	if err := r.runWaves(ctx, plan.Waves); err != nil {
+		return err
+	}
+	if err := r.retrieveSlipped(ctx); err != nil || len(course.only) > 0 {
+		return err
+	}
+	end := WentForward
+	if course.action == actionBack {
+		end = WentBack
+	}
+	return r.recordEnds(ctx, nil, func(e *Ends) *Ends { return e.at(end) })
+}
+
+// recordEnds changes the open rollout in the directory. It does nothing on a course that opens none.
+func (r *roller) recordEnds(ctx context.Context, releases map[string]Abilities, change func(*Ends) *Ends) error {
+	if r.course.ends == nil {
+		return nil
+	}
+	r.recording.Lock()
+	defer r.recording.Unlock()
+	dir := r.known.Load()
+	ends := change(dir.Rollout)
+	for !ends.equal(dir.Rollout) {
+		cmd := command{Op: opRoll, holder: r.holder, Version: dir.Version, Rollout: ends, Releases: releases}
+		_, err := r.submit(ctx, cmd)
+		if err == nil {
+			dir, err = r.Directory(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // retrieveSlipped rolls again the hosts that have left the goal since their turn,
@@ -87,14 +127,20 @@ func (r *roller) retrieveSlipped(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	plan := s.plan(r.course, nil)
 	var waves [][]afloat.HostID
-	for _, wave := range s.plan(r.action, r.goal, nil).Waves {
+	for _, wave := range plan.Waves {
 		if wave = except(wave, sortedKeys(s.down)...); len(wave) > 0 {
 			waves = append(waves, wave)
 		}
 	}
 	if len(waves) == 0 {
 		return nil
+	}
+	if r.course.action == actionCommit {
+		if err := r.announce(plan); err != nil {
+			return err
+		}
 	}
 	if _, err := r.takeStock(ctx); err != nil {
 		return err
@@ -105,7 +151,7 @@ func (r *roller) retrieveSlipped(ctx context.Context) error {
 // takeStock undoes the drains of a driver that died, and surveys the fleet.
 func (r *roller) takeStock(ctx context.Context) (*survey, error) {
 	begun := r.inherited()
-	strays := r.closeCommands(func(c openCommand) bool {
+	strays := r.closeCommands(func(c OpenCommand) bool {
 		begun = append(begun, c.Host)
 		return r.ForgetCommands
 	})
@@ -116,7 +162,7 @@ func (r *roller) takeStock(ctx context.Context) (*survey, error) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		// A host that does not answer is restarting, or will fail the checks.
-		_ = r.order(ctx, begun[i], "undrain", order{Epoch: r.epoch})
+		_ = r.order(ctx, begun[i], "undrain", order{holder: r.holder})
 	})
 	var s *survey
 	leads := map[afloat.GroupID]*Replica{} // among thousands of groups, some leader is always on the move
@@ -126,7 +172,7 @@ func (r *roller) takeStock(ctx context.Context) (*survey, error) {
 		}
 		maps.Copy(leads, s.leads)
 		s.leads = leads
-		r.closeCommands(func(c openCommand) bool { return c.spent(s) || s.dir.isRetired(c.Host) })
+		r.closeCommands(func(c OpenCommand) bool { return c.spent(s) || s.dir.isRetired(c.Host) })
 		if groups := s.leaderless(); len(groups) > 0 {
 			return fmt.Errorf("no leader: %s; mend that first", listed("group", groups))
 		}
@@ -212,7 +258,7 @@ func (r *roller) await(ctx context.Context, hosts []afloat.HostID, check func(*s
 // objection is an interruption or, going forward, a mismatch. Going back, a
 // store whose backends differ refuses for itself, and holds up no other.
 func (r *roller) objection(s *survey) error {
-	if err := r.interrupted(); err != nil || r.action == actionBack {
+	if err := r.interrupted(); err != nil || r.course.action == actionBack {
 		return err
 	}
 	return s.mismatch()
@@ -225,6 +271,7 @@ type hostJob struct {
 	held   []Placement
 	circle []afloat.HostID // the host, and all that share a group with it
 	report *Report         // the last one
+	goal   Goal            // set once the host has answered
 }
 
 // rollHost takes a host through its steps, and again if a crash has set it back.
@@ -250,12 +297,17 @@ func (r *roller) rollHost(ctx context.Context, id afloat.HostID) error {
 	return err
 }
 
-// takeSteps does what is missing. The newer release is the one that links both
-// backends, so it always does the migration.
+// takeSteps does what is missing.
 func (j *hostJob) takeSteps(ctx context.Context) error {
-	steps := []func(context.Context) error{j.awaitReport, j.changeRelease, j.changeBackend}
-	if j.action == actionBack {
-		steps[1], steps[2] = steps[2], steps[1]
+	if err := j.awaitReport(ctx); err != nil {
+		return err
+	}
+	if err := j.chooseGoal(ctx); err != nil {
+		return err
+	}
+	steps := []func(context.Context) error{j.changeRelease, j.changeBackend}
+	if j.migratesFirst() {
+		slices.Reverse(steps)
 	}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {
@@ -264,6 +316,29 @@ func (j *hostJob) takeSteps(ctx context.Context) error {
 	}
 	j.enter(PhaseDone)
 	return nil
+}
+
+// chooseGoal also records the start of a host that was down when the rollout was opened.
+func (j *hostJob) chooseGoal(ctx context.Context) error {
+	dir := j.known.Load()
+	j.goal = j.course.goalOf(dir, j.id, j.report)
+	if j.course.action == actionCommit && j.goal.Release != j.report.Release && !slices.Contains(j.announced, j.id) {
+		return fmt.Errorf("%w: host %d has just gone back to %s; commit again", ErrRefused, j.id, j.report.Release)
+	}
+	if j.course.action != actionForward || dir.Rollout == nil || !slices.Contains(dir.Rollout.Unseen, j.id) || dir.leftBehind(j.report) {
+		return nil
+	}
+	return j.recordEnds(ctx, nil, func(e *Ends) *Ends { return e.seeing(j.id, j.report.place()) })
+}
+
+// migratesFirst reports whether the release that the host runs now is the one to move its store.
+// That is left to the newer release, unless it lacks one of the two backends.
+func (j *hostJob) migratesFirst() bool {
+	if !slices.Contains(j.report.Backends, j.goal.Backend) {
+		return false
+	}
+	next, known := j.known.Load().Releases[j.goal.Release]
+	return j.course.action == actionBack || (known && !slices.Contains(next.Backends, j.report.Storage.Authority))
 }
 
 func (j *hostJob) enter(phase Phase) { j.emit(Event{Host: j.id, Phase: phase}) }
@@ -281,7 +356,7 @@ func (j *hostJob) awaitReport(ctx context.Context) error {
 
 // spare returns nil if these groups can do without the host, and no earlier driver's command hangs over them.
 func (j *hostJob) spare(s *survey, groups []Placement) error {
-	strays := j.closeCommands(func(c openCommand) bool { return c.Driver != j.claim.Driver && c.spent(s) })
+	strays := j.closeCommands(func(c OpenCommand) bool { return c.Driver != j.claim.Driver && c.spent(s) })
 	return cmp.Or(s.threat(strays, groups), s.spare(j.id, groups))
 }
 
@@ -299,7 +374,7 @@ func (j *hostJob) changeBackend(ctx context.Context) error {
 		looked = time.Now()
 		return cmp.Or(context.Cause(ctx), j.objection(s), lapsed.overdue(looked, j.patience, groups, s.whole))
 	}
-	err := j.migrate(ctx, j.id, order{Epoch: j.epoch, Backend: j.goal.Backend}, func(st afloat.StorageStatus) error {
+	err := j.migrate(ctx, j.id, order{holder: j.holder, Backend: j.goal.Backend}, func(st afloat.StorageStatus) error {
 		e := Event{Host: j.id, Phase: phaseOf(st), Done: st.DoneBytes, Total: st.TotalBytes}
 		if e.Phase != "" && (e.Phase != last.Phase || 100*(e.Done-last.Done) > e.Total) {
 			j.emit(e)
@@ -310,7 +385,7 @@ func (j *hostJob) changeBackend(ctx context.Context) error {
 		}
 		err := look(j.held)
 		if err != nil { // the disk is better spent on whatever is wrong; the next run resumes
-			_ = j.order(ctx, j.id, "storage/pause", order{Epoch: j.epoch})
+			_ = j.order(ctx, j.id, "storage/pause", order{holder: j.holder})
 		}
 		return err
 	})

@@ -171,7 +171,7 @@ func TestASupersededDriverCannotAct(t *testing.T) {
 	successor := f.newClient(ClientOptions{Lease: 100 * time.Millisecond})
 	isFenced := func() {
 		for _, what := range []string{"drain", "restart", "storage/migrate", "group/change", "upgrade"} {
-			f.mustFail(f.order(f.ctx, host, what, order{Epoch: stale.Claim.Epoch, Release: "v2"}), ErrSuperseded)
+			f.mustFail(f.order(f.ctx, host, what, order{holder: stale.Claim.holder(), Release: "v2"}), ErrSuperseded)
 		}
 	}
 	for err = ErrClaimed; errors.Is(err, ErrClaimed); {

@@ -3,12 +3,10 @@ package fleet
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/backend"
 )
 
 // Status is the fleet at a glance.
@@ -25,8 +23,10 @@ type Status struct {
 	// Progress counts the hosts that are up, by release and backend.
 	Progress []Tally `json:"progress"`
 	// Rollout is the last claim, if there ever was one.
-	Rollout *Claim  `json:"rollout,omitempty"`
-	Commit  *Commit `json:"commit,omitempty"`
+	Rollout *Claim `json:"rollout,omitempty"`
+	// Ends are those of the open rollout, if there is one.
+	Ends   *Ends   `json:"ends,omitempty"`
+	Commit *Commit `json:"commit,omitempty"`
 
 	Hosts  []HostStatus `json:"hosts"`
 	Groups GroupSummary `json:"groups"`
@@ -95,7 +95,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 
 func (s *survey) status() Status {
 	st := Status{
-		Cluster: s.dir.Cluster, Directory: s.dir, Commit: s.dir.Commit, Rollout: s.claim(),
+		Cluster: s.dir.Cluster, Directory: s.dir, Commit: s.dir.Commit, Ends: s.dir.Rollout, Rollout: s.claim(),
 		Groups: s.summary(), Elections: map[string]uint64{},
 	}
 	if lead := s.leads[DirectoryGroup]; lead != nil {
@@ -125,7 +125,7 @@ func (s *survey) status() Status {
 		st.Progress = append(st.Progress, Tally{goal, n})
 	}
 	slices.SortFunc(st.Progress, func(a, b Tally) int { return cmp.Compare(a.String(), b.String()) })
-	st.Reversible = s.reversible(st.Rollout)
+	st.Reversible = s.reversible()
 	st.Problems = s.problems(st.Groups)
 	st.Healthy = len(st.Problems) == 0
 	st.Next = s.next(&st)
@@ -141,48 +141,6 @@ func (s *survey) claim() *Claim {
 		}
 	}
 	return newest
-}
-
-// reversible is false after a commit until the next rollout begins, and also once
-// anyone has raised a level by other means.
-func (s *survey) reversible(claim *Claim) bool {
-	c := s.dir.Commit
-	if c != nil && (claim == nil || claim.Action != actionForward || claim.Goal == c.Goal) && !s.anyBeyond(c) {
-		return false
-	}
-	return len(s.pinned()) == 0
-}
-
-// anyBeyond reports whether a host runs a release that came after the commit.
-func (s *survey) anyBeyond(c *Commit) bool {
-	for _, r := range s.reports {
-		if r.Release != c.Goal.Release && c.allows(Goal{Release: r.Release}) == nil {
-			return true
-		}
-	}
-	return false
-}
-
-// pinned returns the hosts whose floor is above what the fleet has committed to. They cannot go back.
-func (s *survey) pinned() []afloat.HostID {
-	var hosts []afloat.HostID
-	for _, id := range sortedKeys(s.reports) {
-		for kind, floor := range s.reports[id].Storage.Floors {
-			if !s.dir.Commit.level(kind).Covers(floor) {
-				hosts = append(hosts, id)
-				break
-			}
-		}
-	}
-	return hosts
-}
-
-// level returns what the groups of a kind are committed to. c may be nil.
-func (c *Commit) level(kind string) afloat.Level {
-	if c == nil {
-		return backend.FirstLevel
-	}
-	return c.Levels[kind].Join(backend.FirstLevel)
 }
 
 func (s *survey) summary() GroupSummary {
@@ -267,12 +225,17 @@ func (s *survey) problems(sum GroupSummary) []string {
 		}
 	}
 	note(s.dir.Version == 0, "%v (%s)", errNotFounded, listed("host", s.dir.Own.Hosts))
-	leaderless := slices.DeleteFunc(s.leaderless(), func(g afloat.GroupID) bool { return g == DirectoryGroup })
-	note(len(leaderless) > 0, "no leader: %s; start their hosts, or if most of their disks are lost, see `afloat group recover --dry-run`",
-		listed("group", leaderless))
+	silent := s.whyLeaderless()
+	note(len(silent.followed) > 0, "the leader of %s does not answer here, though its followers hear it; mend the route to its admin port",
+		listed("group", silent.followed))
+	note(len(silent.unseen) > 0, "no replica of %s answers; start their hosts, or mend the route to their admin ports", listed("group", silent.unseen))
+	note(len(silent.electing) > 0, "no leader: %s; most of their hosts are up, so if this lasts, check the network between them",
+		listed("group", silent.electing))
+	note(len(silent.short) > 0, "no leader: %s; start their hosts, or if most of their disks are gone for good, see `afloat group recover --dry-run`",
+		listed("group", silent.short))
 	note(len(sum.NeedVouching) > 0, "no quorum, only for want of vouching: %s; start another of their hosts, or if the disks of %s "+
 		"were not restored from a backup, run `afloat host vouch` on them", listed("group", sum.NeedVouching), listed("host", sum.VouchFor))
-	note(s.leads[DirectoryGroup] == nil, "the directory has no leader (%s): groups serve, but the fleet cannot be changed", listed("host", s.dir.Own.Hosts))
+	note(s.leads[DirectoryGroup] == nil && !s.followed(s.dir.Own), "the directory has no leader (%s): groups serve, but the fleet cannot be changed", listed("host", s.dir.Own.Hosts))
 	if unproven := s.wantsVouching(s.dir.Own); s.leads[DirectoryGroup] == nil {
 		note(len(unproven) > 0, "the directory lacks a quorum only for want of vouching: %s", listed("host", unproven))
 	}
@@ -284,7 +247,7 @@ func (s *survey) problems(sum GroupSummary) []string {
 			restarting = append(restarting, h.ID)
 		} else if r == nil {
 			down = append(down, h.ID)
-		} else if s.dir.Commit.allows(Goal{Release: r.Release}) != nil {
+		} else if !s.dir.Commit.admits(r.Supports) {
 			leftBehind = append(leftBehind, h.ID)
 		} else if trouble := r.trouble(); trouble != "" {
 			local = append(local, fmt.Sprintf("host %d: %s", h.ID, trouble))
@@ -292,7 +255,11 @@ func (s *survey) problems(sum GroupSummary) []string {
 	}
 	note(len(down) > 0, "down: %s; start or replace", listed("host", down))
 	note(len(restarting) > 0, "down while the rollout restarts it: %s", listed("host", restarting))
-	note(len(leftBehind) > 0, "on a release that the commit left behind: %s; run `afloat rollout commit` again", listed("host", leftBehind))
+	retrieve := "run `afloat rollout commit` again"
+	if s.dir.Rollout != nil {
+		retrieve = "run `afloat rollout forward`, or `afloat rollout back`"
+	}
+	note(len(leftBehind) > 0, "on a release that the commit left behind: %s; %s", listed("host", leftBehind), retrieve)
 	problems = append(problems, local...)
 	for _, c := range claim.strays() {
 		note(!c.spent(s) && !s.dir.isRetired(c.Host), "%s", c.warning())
@@ -307,6 +274,53 @@ func (s *survey) problems(sum GroupSummary) []string {
 	note(len(misplaced) > 0, "a change of membership is unfinished in %s; if its command has ended, run it again", listed("group", misplaced))
 	note(len(sum.Blockers) > 0, "%d groups cannot raise their level until it is pinned by %s; repair or replace", sum.Raising, listed("host", sum.Blockers))
 	return problems
+}
+
+// leaderlessGroups sorts the groups for which no leader has reported, by what their other hosts say.
+type leaderlessGroups struct {
+	followed []afloat.GroupID // a replica hears a leader, so the group may well be serving
+	unseen   []afloat.GroupID // none of its hosts answers
+	electing []afloat.GroupID // no replica hears a leader, but a majority is up and not stale
+	short    []afloat.GroupID // no replica hears a leader, and too few are left to elect one
+}
+
+func (s *survey) whyLeaderless() leaderlessGroups {
+	var l leaderlessGroups
+	for _, p := range s.dir.all() {
+		answering, sound := 0, 0
+		for _, id := range p.Hosts {
+			if r := s.adrift(id, p.Group); r != nil && r.Standing != standingStale && r.Stopped == "" {
+				sound++
+			}
+			if s.reports[id] != nil {
+				answering++
+			}
+		}
+		switch {
+		case s.leads[p.Group] != nil:
+		case s.followed(p):
+			l.followed = append(l.followed, p.Group)
+		case p.Group == DirectoryGroup: // it has a line of its own
+		case len(s.wantsVouching(p)) > 0: // and so have these
+		case answering == 0:
+			l.unseen = append(l.unseen, p.Group)
+		case sound > len(p.Hosts)/2:
+			l.electing = append(l.electing, p.Group)
+		default:
+			l.short = append(l.short, p.Group)
+		}
+	}
+	return l
+}
+
+// followed reports whether some replica of a group hears a leader. A host reports each replica that hears none, or that it lacks.
+func (s *survey) followed(p Placement) bool {
+	return slices.ContainsFunc(p.Hosts, func(id afloat.HostID) bool {
+		if r := s.adrift(id, p.Group); r != nil {
+			return r.Leader != 0 && r.Stopped == ""
+		}
+		return s.version(id) > 0
+	})
 }
 
 // trouble says what is wrong with a host that is up, or returns "".
@@ -343,18 +357,26 @@ func (s *survey) next(st *Status) string {
 		return "mend this first: " + st.Problems[0]
 	case c.Halted != "":
 		return fmt.Sprintf("%s halted (%s); %s", c.Action, c.Halted, again)
-	case !st.Reversible && st.Commit != nil && len(s.belowCommit()) > 0:
+	case st.Ends != nil:
+		return s.nextInRollout(st.Ends)
+	case st.Commit != nil && len(s.belowCommit()) > 0:
 		return "run `afloat rollout commit` again, to raise the remaining groups"
-	case !st.Reversible && slices.ContainsFunc(st.Hosts, func(h HostStatus) bool {
-		return errors.Join(st.Commit.allows(Goal{Backend: h.Authority}), st.Commit.allows(Goal{Backend: h.Mirror})) != nil
-	}):
+	case slices.ContainsFunc(st.Hosts, func(h HostStatus) bool { return s.dir.leftBackend(h.Authority) || s.dir.leftBackend(h.Mirror) }):
 		return "run `afloat rollout commit` again, to delete the old backend where it remains"
+	case len(st.Progress) > 1:
+		return "the fleet is mixed: run `afloat rollout forward`, with the --to-release and --to-backend that all are to have"
 	case !st.Reversible:
 		return "nothing: the fleet is committed"
-	case len(st.Progress) > 1:
-		return "the fleet is mixed: run `afloat rollout forward`, or `afloat rollout back`"
-	case c.Action == actionForward:
-		return "run `afloat rollout commit` when you trust it, or `afloat rollout back`"
 	}
 	return "run `afloat rollout forward` when a new release is installed"
+}
+
+func (s *survey) nextInRollout(e *Ends) string {
+	switch {
+	case s.countAt(e.To) == len(s.dir.Hosts):
+		return fmt.Sprintf("run `afloat rollout commit` when you trust it, or `afloat rollout back` to return to %s", e.From)
+	case len(s.plan(course{action: actionBack, ends: e}, nil).Waves) == 0:
+		return fmt.Sprintf("nothing: the rollout was taken back; `afloat rollout forward` goes to %s again, or elsewhere with --to-release", e.To)
+	}
+	return fmt.Sprintf("the fleet is mixed: run `afloat rollout forward` to reach %s, or `afloat rollout back` to return to %s", e.To, e.From)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -41,21 +40,27 @@ func replicaCommand(name, short string, call func(*fleet.Client, context.Context
 
 func recoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "recover --group G",
+		Use:   "recover --group G --dead HOSTS",
 		Short: "Revive a group whose majority is gone for good; may lose writes",
 		Long: `Rebuilds a group from the best replica that is left. Writes that it lacks are
 lost, and if the lost hosts return the group may split in two. If they are only
 down, start them instead. After a reboot, try ` + "`afloat host vouch`" + ` first.
 
+Name with --dead each host of the group that does not answer. The command refuses
+while any replica hears a leader. The replicas that it replaces are set aside in
+their stores' folders, and not deleted.
+
 If the directory has lost its majority too, it is recovered first, in the same way.`,
-		Example: `  afloat group recover --cluster cluster.json --group 7 --dry-run
-  afloat group recover --cluster cluster.json --group 7`,
+		Example: `  afloat group recover --cluster cluster.json --group 7 --dead 3,8,9 --dry-run
+  afloat group recover --cluster cluster.json --group 7 --dead 3,8,9`,
 	}
 	group := groupFlag(cmd)
+	var dead hostList
+	cmd.Flags().Var(&dead, "dead", "the `hosts` that are gone for good, such as 3,8,9")
 	dryRun := cmd.Flags().Bool("dry-run", false, "say what may be lost, and change nothing")
 	yes := cmd.Flags().Bool("yes", false, "do not ask")
 	return operate(cmd, func(ctx context.Context, op operator) error {
-		plans, err := planRecoveries(ctx, op, *group)
+		plans, err := planRecoveries(ctx, op, *group, dead)
 		if err != nil {
 			return err
 		}
@@ -81,27 +86,22 @@ If the directory has lost its majority too, it is recovered first, in the same w
 
 // planRecoveries puts the directory first if that has lost its majority too,
 // since a group cannot be changed without it.
-func planRecoveries(ctx context.Context, op operator, group afloat.GroupID) ([]fleet.Recovery, error) {
-	plan, err := op.PlanRecovery(ctx, group)
+func planRecoveries(ctx context.Context, op operator, group afloat.GroupID, dead []afloat.HostID) ([]fleet.Recovery, error) {
+	plan, err := op.PlanRecovery(ctx, group, dead)
 	if err != nil || group == fleet.DirectoryGroup {
 		return []fleet.Recovery{plan}, err
 	}
-	for {
-		st, err := op.Status(ctx)
-		if err != nil {
-			return nil, err
-		}
-		own := st.Directory.Own
-		up := slices.DeleteFunc(st.Hosts, func(h fleet.HostStatus) bool { return !h.Up || !own.Has(h.ID) })
-		if len(up) > len(own.Hosts)/2 {
-			return []fleet.Recovery{plan}, nil
-		}
-		if st.DirectoryLeader == 0 {
-			directory, err := op.PlanRecovery(ctx, fleet.DirectoryGroup)
-			return []fleet.Recovery{directory, plan}, err
-		}
-		time.Sleep(100 * time.Millisecond) // a leader without a majority is about to step down
+	st, err := op.Status(ctx)
+	if err != nil {
+		return nil, err
 	}
+	own := st.Directory.Own
+	up := slices.DeleteFunc(st.Hosts, func(h fleet.HostStatus) bool { return !h.Up || !own.Has(h.ID) })
+	if len(up) > len(own.Hosts)/2 {
+		return []fleet.Recovery{plan}, nil
+	}
+	directory, err := op.PlanRecovery(ctx, fleet.DirectoryGroup, dead)
+	return []fleet.Recovery{directory, plan}, err
 }
 
 func groupFlag(cmd *cobra.Command) *afloat.GroupID {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -79,6 +81,26 @@ func hostFlag(cmd *cobra.Command) *afloat.HostID {
 	id := cmd.Flags().Uint64("host", 0, "the host's `id`")
 	require(cmd, "host")
 	return (*afloat.HostID)(id)
+}
+
+// hostList is a flag of host ids, such as 3,8.
+type hostList []afloat.HostID
+
+func (l *hostList) Type() string { return "hosts" }
+
+func (l *hostList) String() string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint([]afloat.HostID(*l)), "[]"), " ", ",")
+}
+
+func (l *hostList) Set(text string) error {
+	for word := range strings.SplitSeq(text, ",") {
+		id, err := strconv.ParseUint(strings.TrimSpace(word), 10, 64)
+		if err != nil || slices.Contains(*l, afloat.HostID(id)) {
+			return errors.New("give the ids of different hosts, such as 3,8")
+		}
+		*l = append(*l, afloat.HostID(id))
+	}
+	return nil
 }
 
 // conclude returns err, or if there is none says what was achieved.

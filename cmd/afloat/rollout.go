@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
 )
 
@@ -18,12 +20,17 @@ func rolloutCommand() *cobra.Command {
 		Short: "Move the whole fleet to the new release and backend, or back",
 		Long: `Works through the fleet in waves of hosts that share no group, so every group
 keeps serving. The driver keeps no state: stop it anywhere, and run the same
-command again to go on. The way back stays open until you commit.`,
-		Example: `  afloat rollout forward --cluster cluster.json --dry-run
-  afloat rollout forward --cluster cluster.json --soak 1h
+command again to go on. The way back stays open until you commit.
+
+A rollout begins with forward and a --to-release or --to-backend. The fleet records
+where each host started and where it is going, so back, commit and a second run of
+forward need no flags. Nor does a first rollout that the cluster file describes.`,
+		Example: `  afloat rollout forward --cluster cluster.json --to-release v2 --to-backend pebble --dry-run
+  afloat rollout forward --cluster cluster.json --to-release v2 --to-backend pebble --soak 1h
   afloat rollout commit --cluster cluster.json`,
 	},
 		rolloutStep{plan: (*fleet.Client).PlanForward, run: (*fleet.Client).Forward,
+			begins:  true,
 			outcome: "Every host runs %s.",
 			ifOpen:  " `afloat rollout back` undoes this; `afloat rollout commit` makes it final.",
 		}.command(&cobra.Command{
@@ -66,6 +73,8 @@ command again to go on. The way back stays open until you commit.`,
 type rolloutStep struct {
 	plan func(*fleet.Client, context.Context, fleet.Rollout) (fleet.Plan, error)
 	run  func(*fleet.Client, context.Context, fleet.Rollout) error
+	// begins marks the step that is told where to go. The others read that from the fleet.
+	begins bool
 	// final marks the step that cannot be undone. Only that one asks first.
 	final bool
 	// outcome is printed at the end, and ifOpen after it if there is still a way back.
@@ -77,14 +86,20 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 	f := cmd.Flags()
 	dryRun := f.Bool("dry-run", false, "print the plan, and change nothing")
 	yes := f.Bool("yes", false, "do not ask; only commit does")
-	f.StringVar(&r.From.Release, "from-release", "v1", "the old `release`")
-	f.StringVar(&r.From.Backend, "from-backend", "flat", "the old `backend`")
-	f.StringVar(&r.To.Release, "to-release", "v2", "the new `release`")
-	f.StringVar(&r.To.Backend, "to-backend", "pebble", "the new `backend`")
+	f.StringVar(&r.From.Release, "from-release", "", "refuse unless the rollout starts from this `release`")
+	f.StringVar(&r.From.Backend, "from-backend", "", "refuse unless the rollout starts from this `backend`")
+	if s.begins {
+		f.StringVar(&r.To.Release, "to-release", "", "the new `release` (default: the open rollout's, or the present one)")
+		f.StringVar(&r.To.Backend, "to-backend", "", "the new `backend` (default: the open rollout's, or the present one)")
+	} else {
+		f.StringVar(&r.To.Release, "to-release", "", "refuse unless the open rollout goes to this `release`")
+		f.StringVar(&r.To.Backend, "to-backend", "", "refuse unless the open rollout goes to this `backend`")
+	}
 	f.IntVar(&r.Limit, "limit", 16, "work on at most this many `hosts` at once")
 	f.Duration("patience", 30*time.Second, "halt once a host has been down, or a group unwell, for this long")
 	f.BoolVar(&r.ForgetCommands, "forget-commands", false, "declare that no restart command of an earlier driver can still act")
 	if !s.final {
+		f.Var((*hostList)(&r.Hosts), "hosts", "work on these `hosts` only, one at a time and in this order")
 		f.DurationVar(&r.Soak, "soak", 0, "watch the fleet's health for this long between waves")
 		f.DurationVar(&r.StartTimeout, "start-timeout", 2*time.Minute, "how long a restarted host has to come up")
 		f.StringVar(&r.RestartCommand, "restart-command", "",
@@ -102,15 +117,31 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 		case *dryRun:
 			return nil
 		case s.final && !*yes && !plan.Committed: // what is left of a commit needs no second answer
-			if err := op.confirm(ctx, "After this, no host can ever run the old release again. Commit?"); err != nil {
+			if err := op.confirm(ctx, "After this, no host can ever run a release that lacks these levels. Commit?"); err != nil {
 				return err
 			}
 		}
 		r.OnEvent = op.printEvent
-		outcome := s.outcome
-		if !plan.Committed {
-			outcome += s.ifOpen
+		if s.final { // what is committed must be what the operator was shown
+			r.To = plan.Goal
 		}
-		return op.conclude(s.run(op.Client, ctx, r), outcome, plan.Goal)
+		if s.final && !*yes {
+			r.Approve = func([]fleet.Move) error {
+				return op.confirm(ctx, "Those hosts cannot read the committed levels. Restart them on "+plan.Goal.Release+"?")
+			}
+		}
+		return op.conclude(s.run(op.Client, ctx, r), "%s", s.conclusion(plan, r.Hosts))
 	})
+}
+
+func (s rolloutStep) conclusion(plan fleet.Plan, only []afloat.HostID) string {
+	switch {
+	case len(only) > 0:
+		return "Those hosts are done. Run this without --hosts for the rest."
+	case slices.ContainsFunc(plan.Moves, func(m fleet.Move) bool { return m.To != plan.Goal }) && !s.final:
+		return "Every host is back where it started."
+	case plan.Committed:
+		return fmt.Sprintf(s.outcome, plan.Goal)
+	}
+	return fmt.Sprintf(s.outcome, plan.Goal) + s.ifOpen
 }

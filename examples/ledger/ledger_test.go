@@ -23,7 +23,7 @@ func TestTheBooksBalanceThroughoutALiveUpgrade(t *testing.T) {
 	clerks.book(1, "mistake", mistake)
 	reverse(http.StatusNotImplemented)
 
-	c.afloat("rollout", "forward", "--to-backend", "flat")
+	c.afloat("rollout", "forward", "--to-release", "v2")
 	c.expectRelease("v2")
 	reverse(http.StatusNotImplemented)
 	c.afloat("rollout", "back")
@@ -38,8 +38,8 @@ func TestTheBooksBalanceThroughoutALiveUpgrade(t *testing.T) {
 	c.awaitHealthy()
 	clerks.work()
 
-	c.afloat("rollout", "forward", "--to-backend", "flat")
-	c.afloat("rollout", "commit", "--to-backend", "flat", "--yes")
+	c.afloat("rollout", "forward")
+	c.afloat("rollout", "commit", "--yes")
 	c.expectRelease("v2")
 	reverse(http.StatusNoContent)
 	clerks.note(1, Entry{Debit: mistake.Credit, Credit: mistake.Debit, Cents: mistake.Cents})

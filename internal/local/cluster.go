@@ -178,8 +178,9 @@ func create(o Options) (*Cluster, error) {
 func layOut(dir string, s setup, o Options) (*Cluster, error) {
 	// A name of its own keeps this cluster's hosts and marks apart from every other's.
 	spec := fleet.Cluster{Name: "local-" + strings.ToLower(rand.Text()[:10]), Groups: cmp.Or(o.Groups, 64), Replicas: o.Replicas}
+	spec.FirstRollout = &fleet.Ends{From: fleet.Goal{Release: Old, Backend: "flat"}, To: fleet.Goal{Release: New, Backend: "pebble"}}
 	if s.Release == New {
-		spec.Backend = "pebble"
+		spec.Backend = spec.FirstRollout.To.Backend
 	}
 	c := &Cluster{Dir: dir, setup: s}
 	for id := range afloat.HostID(s.Founders) {

@@ -7,6 +7,7 @@ set -eu
 
 jq -n --arg name "$1" --argjson groups "$2" --argjson base "${BASE_PORT:-10000}" '{
 	name: $name, groups: $groups, insecure: true,
+	first_rollout: {from: {release: "v1", backend: "flat"}, to: {release: "v2", backend: "pebble"}},
 	hosts: [$ARGS.positional | to_entries[] | ($base + 3 * .key) as $port | {
 		id: (.key + 1), zone: "abcde"[.key % 5:.key % 5 + 1],
 		raft: "\(.value):\($port)", client: "\(.value):\($port + 1)", admin: "\(.value):\($port + 2)"

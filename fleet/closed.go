@@ -1,0 +1,131 @@
+package fleet
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// Commit records the operator's decision to keep what a rollout brought.
+//
+// It shuts out a release only by raising a level that the release cannot read. A backend
+// that it leaves behind is deleted, and is not used again unless a later rollout goes there.
+type Commit struct {
+	Goal Goal `json:"goal"`
+	// Levels are what the groups of each kind are raised to. No later commit lowers them.
+	Levels map[string]afloat.Level `json:"levels"`
+	// LeftBackends are those that this commit and earlier ones left behind. Goal's is never among them.
+	LeftBackends []string `json:"left_backends,omitempty"`
+}
+
+// Abilities are what a release can do, as a host that ran it reported.
+type Abilities struct {
+	// Supports is the highest level that it can read, for each kind.
+	Supports map[string]afloat.Level `json:"supports"`
+	Backends []string                `json:"backends"`
+}
+
+// level returns what the groups of a kind are committed to. c may be nil.
+func (c *Commit) level(kind string) afloat.Level {
+	if c == nil {
+		return backend.FirstLevel
+	}
+	return c.Levels[kind].Join(backend.FirstLevel)
+}
+
+// admits reports whether a release that supports these levels can read what is committed. c may be nil.
+func (c *Commit) admits(supports map[string]afloat.Level) bool {
+	for kind, level := range supports {
+		if !level.Covers(c.level(kind)) {
+			return false
+		}
+	}
+	return true
+}
+
+// leftBackend reports whether a commit has left a backend behind, and the open rollout does not return to it.
+func (d *Directory) leftBackend(name string) bool {
+	return d.Commit != nil && slices.Contains(d.Commit.LeftBackends, name) && (d.Rollout == nil || d.Rollout.To.Backend != name)
+}
+
+// leftBehind reports whether a host runs a release, or serves from a backend, that a commit has left behind.
+func (d *Directory) leftBehind(r *Report) bool {
+	return !d.Commit.admits(r.Supports) || d.leftBackend(r.Storage.Authority)
+}
+
+// allows refuses a release or a backend that a commit has left behind. Either may be "".
+// A release that no rollout has met passes here. If it is too old, each store refuses it.
+func (d *Directory) allows(g Goal) error {
+	switch {
+	case !d.Commit.admits(d.Releases[g.Release].Supports):
+		return fmt.Errorf("%w to %s, at levels that %s cannot read, so there is no way back to it; nothing was changed",
+			ErrCommitted, d.Commit.Goal, g.Release)
+	case d.leftBackend(g.Backend):
+		return fmt.Errorf("%w to %s, so there is no way back to %s but a new rollout, with --to-backend; nothing was changed",
+			ErrCommitted, d.Commit.Goal, g.Backend)
+	}
+	return nil
+}
+
+// abilities returns those of each release that some host runs.
+func (s *survey) abilities() map[string]Abilities {
+	releases := map[string]Abilities{}
+	for _, id := range sortedKeys(s.reports) {
+		r := s.reports[id]
+		releases[r.Release] = Abilities{Supports: r.Supports, Backends: r.Backends}
+	}
+	return releases
+}
+
+// newCommit returns the commit of a fleet whose hosts are all at the goal. open may be nil.
+func (s *survey) newCommit(goal Goal, open *Ends) *Commit {
+	c := &Commit{Goal: goal, Levels: s.commonLevels()}
+	left := slices.Clone(cmp.Or(s.dir.Commit, &Commit{}).LeftBackends)
+	if open != nil {
+		for _, start := range open.starts() {
+			left = append(left, start.Backend)
+		}
+	}
+	for _, r := range s.reports {
+		left = append(left, r.Storage.Mirror)
+	}
+	slices.Sort(left)
+	c.LeftBackends = slices.DeleteFunc(slices.Compact(left), func(name string) bool { return name == "" || name == goal.Backend })
+	return c
+}
+
+// commonLevels returns, for each kind, the highest level that every host which runs it supports.
+func (s *survey) commonLevels() map[string]afloat.Level {
+	levels := map[string]afloat.Level{}
+	for _, h := range s.dir.Hosts {
+		for kind, l := range cmp.Or(s.reports[h.ID], &Report{}).Supports {
+			least := cmp.Or(levels[kind], l)
+			levels[kind] = afloat.Level{Protocol: min(least.Protocol, l.Protocol), App: min(least.App, l.App)}
+		}
+	}
+	return levels
+}
+
+// pinned returns the hosts whose floor is above what the fleet has committed to. They cannot go back.
+func (s *survey) pinned() []afloat.HostID {
+	var hosts []afloat.HostID
+	for _, id := range sortedKeys(s.reports) {
+		for kind, floor := range s.reports[id].Storage.Floors {
+			if !s.dir.Commit.level(kind).Covers(floor) {
+				hosts = append(hosts, id)
+				break
+			}
+		}
+	}
+	return hosts
+}
+
+// reversible is false after a commit until the next rollout begins, and also once
+// anyone has raised a level by other means.
+func (s *survey) reversible() bool {
+	open := s.dir.Rollout != nil && s.dir.Rollout.Stage != WentBack
+	return (open || s.dir.Commit == nil) && len(s.pinned()) == 0
+}

@@ -1,0 +1,248 @@
+package fleet
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// Goal is a release and a backend: where a rollout takes a host, or where the host came from.
+type Goal struct {
+	Release string `json:"release"`
+	Backend string `json:"backend"`
+}
+
+func (g Goal) String() string { return g.Release + " on " + g.Backend }
+
+// matches reports whether g agrees with a goal of which either part may be left empty.
+func (g Goal) matches(part Goal) bool { return part.or(g) == g }
+
+// or fills in the parts of g that are empty.
+func (g Goal) or(other Goal) Goal {
+	return Goal{Release: cmp.Or(g.Release, other.Release), Backend: cmp.Or(g.Backend, other.Backend)}
+}
+
+// Ends records both ends of the open rollout. It is written to the directory before the first
+// host is touched, and stays there until a commit closes the rollout or another replaces it.
+// Going back, committing and running again all read it, so none of them needs to be told.
+type Ends struct {
+	// From is where most hosts started. A host that joins during the rollout goes back there too.
+	From Goal `json:"from"`
+	// Except has the hosts that started somewhere else.
+	Except map[afloat.HostID]Goal `json:"except,omitempty"`
+	// Unseen are the hosts that have not answered since the rollout was opened.
+	// The start of each is recorded before it is touched.
+	Unseen []afloat.HostID `json:"unseen,omitempty"`
+	To     Goal            `json:"to"`
+	Stage  Stage           `json:"stage,omitempty"`
+}
+
+// Stage says how far the open rollout has come.
+type Stage string
+
+// The stages of a rollout. In each of them it can be run forward or back.
+const (
+	GoingForward Stage = "going-forward"
+	WentForward  Stage = "went-forward"
+	GoingBack    Stage = "going-back"
+	WentBack     Stage = "went-back"
+)
+
+func (e *Ends) complete() bool {
+	return !slices.Contains([]string{e.From.Release, e.From.Backend, e.To.Release, e.To.Backend}, "")
+}
+
+// start returns where going back takes a host.
+func (e *Ends) start(id afloat.HostID) Goal { return cmp.Or(e.Except[id], e.From) }
+
+// starts returns every place where some host started.
+func (e *Ends) starts() []Goal {
+	starts := []Goal{e.From}
+	for _, id := range sortedKeys(e.Except) {
+		starts = append(starts, e.Except[id])
+	}
+	return starts
+}
+
+// equal reports whether two records say the same. other may be nil.
+func (e *Ends) equal(other *Ends) bool {
+	return other != nil && e.From == other.From && e.To == other.To && e.Stage == other.Stage &&
+		maps.Equal(e.Except, other.Except) && slices.Equal(e.Unseen, other.Unseen)
+}
+
+// at returns a copy of e at another stage.
+func (e *Ends) at(stage Stage) *Ends {
+	next := *e
+	next.Stage = stage
+	return &next
+}
+
+// seeing returns a copy of e that records the start of a host that was unseen.
+func (e *Ends) seeing(id afloat.HostID, start Goal) *Ends {
+	next := *e
+	next.Unseen = except(e.Unseen, id)
+	if canary := start.Release == e.To.Release && start.Release != e.From.Release; start != e.From && !canary {
+		next.Except = map[afloat.HostID]Goal{id: start}
+		maps.Copy(next.Except, e.Except)
+	}
+	return &next
+}
+
+// place returns what a host runs, and the backend that it serves from.
+func (r *Report) place() Goal { return Goal{Release: r.Release, Backend: r.Storage.Authority} }
+
+// openEnds returns the open rollout, or nil. In a fleet that has never had one, the
+// cluster file's first rollout counts as open and not yet begun, unless a host runs a release that it does not name.
+func (s *survey) openEnds(first *Ends) *Ends {
+	if s.dir.Rollout != nil || s.dir.Commit != nil || first == nil {
+		return s.dir.Rollout
+	}
+	for _, r := range s.reports {
+		if r.Release != first.From.Release && r.Release != first.To.Release {
+			return nil
+		}
+	}
+	return &Ends{From: first.From, To: first.To, Stage: WentBack}
+}
+
+// common returns what all hosts that answer have in common. A part in which they differ is empty.
+func (s *survey) common() Goal {
+	var common Goal
+	for i, id := range sortedKeys(s.reports) {
+		place := s.reports[id].place()
+		if i == 0 {
+			common = place
+		}
+		if place.Release != common.Release {
+			common.Release = ""
+		}
+		if place.Backend != common.Backend {
+			common.Backend = ""
+		}
+	}
+	return common
+}
+
+// forwardGoal completes the goal that the operator asked for, from the open rollout or
+// the last commit. A release other than theirs keeps the backend that the hosts have.
+func (s *survey) forwardGoal(asked Goal, open *Ends) (Goal, error) {
+	var base Goal
+	switch {
+	case open != nil && open.Stage == WentBack && s.onlyMigrates(asked, open):
+		base = open.From
+	case open != nil:
+		base = open.To
+	case s.dir.Commit != nil:
+		base = s.dir.Commit.Goal
+	case asked == Goal{}:
+		return asked, fmt.Errorf("%w: no rollout is open; begin one with --to-release or --to-backend", ErrRefused)
+	}
+	if asked.Release != "" && asked.Release != base.Release {
+		base = Goal{}
+	}
+	goal := asked.or(base).or(s.common())
+	switch {
+	case goal.Release == "":
+		return goal, fmt.Errorf("%w: the hosts run different releases; choose one with --to-release", ErrRefused)
+	case goal.Backend == "":
+		return goal, fmt.Errorf("%w: the hosts serve from different backends; choose one with --to-backend", ErrRefused)
+	case asked.Release == "":
+		return goal, s.upgradesOnly(goal, open)
+	}
+	return goal, nil
+}
+
+// onlyMigrates reports whether the operator, having gone back, asks for a third backend that the
+// present release has. That is no reason to try the release again that was just taken back.
+func (s *survey) onlyMigrates(asked Goal, open *Ends) bool {
+	if asked.Release != "" || asked.Backend == open.To.Backend || asked.Backend == open.From.Backend {
+		return false
+	}
+	return slices.Contains(s.dir.Releases[open.From.Release].Backends, asked.Backend)
+}
+
+// upgradesOnly guards a release that the operator did not name. Names have no order, so a host
+// is taken only from a release that is known to be earlier: one that this rollout began on, or that a commit left behind.
+func (s *survey) upgradesOnly(goal Goal, open *Ends) error {
+	earlier := []string{goal.Release}
+	if open != nil {
+		for _, start := range open.starts() {
+			earlier = append(earlier, start.Release)
+		}
+	}
+	for _, id := range sortedKeys(s.reports) {
+		if r := s.reports[id]; !slices.Contains(earlier, r.Release) && s.dir.Commit.admits(r.Supports) {
+			return fmt.Errorf("%w: host %d runs %s, which may be newer than %s; nothing was changed. Say which the fleet is to run, with --to-release",
+				ErrRefused, id, r.Release, goal.Release)
+		}
+	}
+	return nil
+}
+
+// forwardEnds returns the ends of a rollout to a goal. A rollout that is half done keeps its start when it is given
+// a new goal: if a canary's release is replaced by a fix, the way back still leads to where the fleet was.
+// It returns nil if the goal is the committed one and no rollout is open, since there is then nothing to go back to.
+func (s *survey) forwardEnds(goal Goal, open *Ends) *Ends {
+	if open == nil {
+		if s.committedTo(goal) {
+			return nil
+		}
+		return s.newEnds(goal, cmp.Or(s.dir.Commit, &Commit{}).Goal)
+	}
+	arrived := open.Stage == WentForward || (open.Stage == GoingForward && len(s.dir.Hosts) == s.countAt(open.To))
+	switch {
+	case arrived && goal != open.To:
+		return s.newEnds(goal, open.To)
+	case open.Stage == WentBack && (goal != open.To || s.common().Release != goal.Release):
+		return s.newEnds(goal, open.From)
+	}
+	next := open.at(GoingForward)
+	next.To = goal
+	return next
+}
+
+// newEnds records where the hosts are now. last is where the fleet was last taken, if anywhere.
+func (s *survey) newEnds(goal, last Goal) *Ends {
+	starts := map[afloat.HostID]Goal{}
+	for id, r := range s.reports {
+		// A host that was put on the new release by hand is this rollout's canary, and goes back with the rest.
+		canary := r.Release == goal.Release && goal.Release != last.Release && s.common().Release == ""
+		if !canary && !s.dir.leftBehind(r) {
+			starts[id] = r.place()
+		}
+	}
+	e := &Ends{From: last, To: goal, Stage: GoingForward, Except: map[afloat.HostID]Goal{}, Unseen: sortedKeys(s.down)}
+	counts := map[Goal]int{}
+	for _, id := range sortedKeys(starts) {
+		if counts[starts[id]]++; counts[starts[id]] > counts[e.From] {
+			e.From = starts[id]
+		}
+	}
+	for id, start := range starts {
+		if start != e.From {
+			e.Except[id] = start
+		}
+	}
+	return e
+}
+
+func (s *survey) countAt(goal Goal) int {
+	n := 0
+	for _, r := range s.reports {
+		if r.at(goal) {
+			n++
+		}
+	}
+	return n
+}
+
+// expect refuses ends other than those that the operator believes the rollout to have. e may be nil.
+func (e *Ends) expect(from, to Goal) error {
+	if e == nil || (e.From.matches(from) && e.To.matches(to)) {
+		return nil
+	}
+	return fmt.Errorf("%w: this rollout goes from %s to %s, which is not what was named; nothing was changed", ErrRefused, e.From, e.To)
+}
