@@ -30,7 +30,7 @@ func TestStatusHasTheDocumentedFields(t *testing.T) {
 	data, err := json.Marshal(f.awaitHealth())
 	f.must(err)
 	for _, want := range []string{
-		`"reversible":true`, `{"id":1,"zone":"a","up":true,"release":"v1","authority":"flat","mirror":""`,
+		`"reversible":true`, `{"id":1,"zone":"a","up":true,"release":"v1","build":"`, `"authority":"flat","mirror":""`,
 		`"groups":{"total":4,"leaderless":0`, `"min_protocol_level":1,"max_protocol_level":1`,
 	} {
 		if !bytes.Contains(data, []byte(want)) {
