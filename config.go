@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"runtime"
 	"time"
@@ -47,9 +46,10 @@ type Config struct {
 	// Insecure allows listening beyond loopback without TLS.
 	Insecure bool
 
-	// RuntimeDir holds the mark that vouches for the disk. It must outlive the
-	// process, but never be restored along with Dir. The default is a folder in
-	// /dev/shm, or in the temporary folder where that is missing.
+	// RuntimeDir holds the mark, a small file that shows Dir not to be an old copy.
+	// It must outlive the process but never be restored, so it counts only if it is on
+	// a tmpfs that does not hold Dir, and is this user's alone or is sticky, like
+	// the default, /dev/shm. Otherwise the host warns, and takes every restart for a reboot.
 	RuntimeDir string
 	// TrustDisk believes a disk that nothing vouches for, as plain Raft does. A
 	// bare majority then suffices after a blackout, but an old disk can lose writes.
@@ -130,12 +130,10 @@ func (c Config) withDefaults() (Config, error) {
 	return c, nil
 }
 
+// defaultRuntimeDir returns "" on a system that has no such folder.
 func defaultRuntimeDir() string {
-	parent := "/dev/shm"
-	if _, err := os.Stat(parent); err != nil {
-		parent = os.TempDir()
-	}
-	return filepath.Join(parent, fmt.Sprintf("afloat-%d", os.Getuid()))
+	dir, _ := filepath.EvalSymlinks("/dev/shm") // on some systems it leads to /run/shm
+	return dir
 }
 
 // supports returns the highest level that this host can read for a kind.

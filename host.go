@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
 	"github.com/afloat-raft/afloat/internal/store"
@@ -224,8 +225,30 @@ func (h *Host) Undrain(ctx context.Context) error {
 // Vouch declares that this host's disk is the one it last ran on, so that its
 // unproven replicas count fully. It revives a group that lacks a quorum after a
 // reboot. If the disk is in fact older, acknowledged writes may be lost.
+//
+// It cannot help a replica that is stale or a disk that is missing, which are known
+// to lack something. If there are any it returns an error, having vouched for the rest.
 func (h *Host) Vouch(ctx context.Context) error {
-	return h.eachShard(ctx, (*replica.Shard).Vouch)
+	groups, err := h.Groups(ctx)
+	if err == nil {
+		err = h.eachShard(ctx, (*replica.Shard).Vouch)
+	}
+	if err != nil {
+		return err
+	}
+	if err := h.store.Missing(); err != nil {
+		return fmt.Errorf("afloat: there is nothing to vouch for: %w", err)
+	}
+	count := map[string]int{}
+	for _, g := range groups {
+		count[g.Standing]++
+	}
+	if stale := count[backend.Stale.String()]; stale > 0 {
+		return fmt.Errorf("afloat: vouched for %d of host %d's replicas, but %d are stale, and stay so: they are new or known to have lost writes. "+
+			"Each catches up once its group has a leader. If a group can have none, bring back the right disk, or else recover the group",
+			count[backend.Unproven.String()], h.config.ID, stale)
+	}
+	return nil
 }
 
 // eachShard runs f on every shard in turn. After an error, f may still be running.

@@ -245,7 +245,7 @@ func TestLeadershipEventsFollowTheLeader(t *testing.T) {
 }
 
 func TestMistakesInTheConfigAreErrors(t *testing.T) {
-	good := afloat.Config{ID: 1, Dir: t.TempDir(), RuntimeDir: t.TempDir(), Release: afloat.V1(flat.Driver()), Kinds: oldBuild.Kinds}
+	good := afloat.Config{ID: 1, Dir: t.TempDir(), RuntimeDir: afloattest.RuntimeDir(t), Release: afloat.V1(flat.Driver()), Kinds: oldBuild.Kinds}
 	for want, spoil := range map[string]func(*afloat.Config){
 		"Config.ID":       func(c *afloat.Config) { c.ID = 0 },
 		"Config.Dir":      func(c *afloat.Config) { c.Dir = "" },

@@ -31,6 +31,11 @@ var (
 // replicas has run in its folder since the machine booted. See [Storage.Missing].
 var ErrDiskMissing = store.ErrDiskMissing
 
+// ErrFolderReplaced is why a host stops when [Config.Dir] no longer leads to the
+// folder that it opened, as when a missing volume is mounted at last. Nothing has
+// been written to what is there now. Start the host again once Dir exists.
+var ErrFolderReplaced = store.ErrFolderReplaced
+
 // Errors of a migration. After any of them the authority serves on.
 var (
 	// ErrNoMirror means that the store has no mirror to act on.

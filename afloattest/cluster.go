@@ -37,6 +37,7 @@ type Build struct {
 type Cluster struct {
 	t       testing.TB
 	dir     string
+	runtime string // holds each host's runtime folder
 	size    int
 	network network
 
@@ -47,7 +48,7 @@ type Cluster struct {
 // Start starts hosts 1 to size on a build, and closes them when the test ends.
 func Start(t testing.TB, size int, build Build) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, dir: t.TempDir(), size: size, hosts: map[afloat.HostID]*afloat.Host{}}
+	c := &Cluster{t: t, dir: t.TempDir(), runtime: RuntimeDir(t), size: size, hosts: map[afloat.HostID]*afloat.Host{}}
 	t.Cleanup(func() {
 		for _, id := range c.IDs() {
 			c.Kill(id)
@@ -57,6 +58,19 @@ func Start(t testing.TB, size int, build Build) *Cluster {
 		c.must(c.Start(id, build))
 	}
 	return c
+}
+
+// RuntimeDir returns a new folder for [afloat.Config.RuntimeDir], and removes it when
+// the test ends. It is on tmpfs, where a mark counts. On a system that has none, or if
+// TMPDIR puts the stores on the same one, every restart counts as a reboot.
+func RuntimeDir(t testing.TB) string {
+	t.Helper()
+	dir, err := os.MkdirTemp("/dev/shm", "afloattest-")
+	if err != nil {
+		return t.TempDir()
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	return dir
 }
 
 // IDs returns the ids of all hosts, running or not.
@@ -77,7 +91,7 @@ func (c *Cluster) Host(id afloat.HostID) *afloat.Host {
 // Dir returns the folder of a host's store.
 func (c *Cluster) Dir(id afloat.HostID) string { return filepath.Join(c.dir, name(id)) }
 
-func (c *Cluster) runtimeDir(id afloat.HostID) string { return c.Dir(id) + ".run" }
+func (c *Cluster) runtimeDir(id afloat.HostID) string { return filepath.Join(c.runtime, name(id)) }
 
 // Start starts a stopped host on a build. It returns the host's refusal, if the build cannot open the store.
 func (c *Cluster) Start(id afloat.HostID, build Build) error {

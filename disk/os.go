@@ -83,6 +83,11 @@ func (osFS) Lock(dir string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
+	return lockOS(f, dir)
+}
+
+// lockOS locks the open folder f, which it closes on failure.
+func lockOS(f *os.File, dir string) (io.Closer, error) {
 	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		f.Close()
 		if errors.Is(err, unix.EWOULDBLOCK) {
@@ -119,8 +124,15 @@ func openOS(path string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
+	return newOSFile(f, flags), nil
+}
+
+// FileOf returns f, which must be open for reading and writing, as a File.
+func FileOf(f *os.File) File { return newOSFile(f, os.O_RDWR) }
+
+func newOSFile(f *os.File, flags int) File {
 	limitReadAhead(f)
-	return &osFile{f, flags&os.O_RDWR != 0}, nil
+	return &osFile{f, flags&os.O_RDWR != 0}
 }
 
 // WriteAt leaves the partial pages at each end of a direct write to the cache,

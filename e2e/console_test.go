@@ -45,7 +45,7 @@ func TestUnderTLSEachViewOfTheFleetAdmitsOnlyWhomItShould(t *testing.T) {
 	s.check(os.Mkdir(dir+"/laptop", 0o700))
 	s.check(os.Rename(folder+"/operator", dir+"/laptop/operator"))
 	for i, program := range []string{oldProgram, newProgram, newProgram} {
-		s.runHost(program, dir, "--cluster", file, "--certs", folder, "--id", i+1, fmt.Sprint("--open-metrics=", i == 2))
+		s.runHost(program, "--cluster", file, "--certs", folder, "--id", i+1, fmt.Sprint("--open-metrics=", i == 2))
 	}
 	first, third := "https://"+cluster.Hosts[0].Admin, "https://"+cluster.Hosts[2].Admin
 	s.eventually("a host's console shows the whole fleet", func() bool {

@@ -18,6 +18,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/certs"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/local"
@@ -115,7 +116,7 @@ func TestAHostJoinsByHandAndItsSnapshotResumesOverABreakingLink(t *testing.T) {
 
 	h := r.spareHost()
 	front, breaks := r.brittleLink(h.Raft, linkBytes)
-	r.spawn("--id", 4, "--zone", "d", "--data", h.Data, "--runtime-dir", t.TempDir(), "--cluster-name", r.Spec().Name,
+	r.spawn("--id", 4, "--zone", "d", "--data", h.Data, "--runtime-dir", afloattest.RuntimeDir(t), "--cluster-name", r.Spec().Name,
 		"--join", r.Hosts()[0].Admin+","+r.Hosts()[1].Admin, "--raft", front, "--listen-raft", h.Raft, "--client", h.Client, "--admin", h.Admin)
 	r.eventually("the host has joined", func() bool { hosts := r.status().Hosts; return len(hosts) == 4 && hosts[3].Up })
 	r.operate("group add-replica", "--group", 1, "--host", 4)
@@ -152,7 +153,7 @@ func TestEachPairOfHostsSpeaksItsBestDialectAndAnotherClusterIsRefused(t *testin
 	other.Hosts[1].Raft = r.Hosts()[1].Raft
 	r.check(other.Save(dir + "/cluster.json"))
 	for _, id := range []int{1, 3} {
-		r.spawn("--cluster", dir+"/cluster.json", "--id", id, "--runtime-dir", dir+"/run")
+		r.spawn("--cluster", dir+"/cluster.json", "--id", id, "--runtime-dir", afloattest.RuntimeDir(t))
 	}
 	r.awaitLine([]string{r.LogFile(2)}, "refused a connection", `is of cluster \"by-hand\"`, r.Spec().Name)
 	load.verify()
@@ -165,8 +166,9 @@ func TestHostsWithBadCertificatesAreRefusedAndGoodOnesNeedNoRestart(t *testing.T
 	s.succeeds(newProgram, "certs", "--cluster", file, "--dir", folder)
 	cluster.Certs = folder
 	s.check(cluster.Save(file))
+	runtime := afloattest.RuntimeDir(t)
 	start := func(id int, args ...any) process {
-		return s.spawn(append([]any{"--cluster", file, "--id", id, "--runtime-dir", dir + "/run"}, args...)...)
+		return s.spawn(append([]any{"--cluster", file, "--id", id, "--runtime-dir", runtime}, args...)...)
 	}
 	status := func() string {
 		out, _ := s.command(newProgram, "status", "--cluster", file).Output()
@@ -200,7 +202,7 @@ func TestHostsWithBadCertificatesAreRefusedAndGoodOnesNeedNoRestart(t *testing.T
 	// Our program will not pose as another host, so the test does that itself.
 	s.check(os.CopyFS(fleet.HostCerts(dir+"/stolen", 2), os.DirFS(fleet.HostCerts(folder, 3))))
 	h := s.spareHost()
-	s.refuses("host 3", newProgram, "host", "--cluster", file, "--id", 2, "--certs", dir+"/stolen", "--runtime-dir", t.TempDir(),
+	s.refuses("host 3", newProgram, "host", "--cluster", file, "--id", 2, "--certs", dir+"/stolen", "--runtime-dir", afloattest.RuntimeDir(t),
 		"--data", h.Data, "--listen-raft", h.Raft, "--listen-client", h.Client, "--listen-admin", h.Admin)
 	if refusal := s.greet(cluster, 3, 3); refusal != "" {
 		t.Errorf("host 3 was refused under its own name: %s", refusal)
@@ -211,7 +213,7 @@ func TestHostsWithBadCertificatesAreRefusedAndGoodOnesNeedNoRestart(t *testing.T
 
 	// A removed host's certificate is still good, but opens nothing.
 	s.succeeds(newProgram, "certs", "--cluster", file, "--host", 4)
-	s.spawn("--id", 4, "--zone", "zone-3", "--data", t.TempDir(), "--runtime-dir", dir+"/run", "--cluster-name", cluster.Name, "--certs", folder,
+	s.spawn("--id", 4, "--zone", "zone-3", "--data", t.TempDir(), "--runtime-dir", runtime, "--cluster-name", cluster.Name, "--certs", folder,
 		"--join", cluster.Hosts[0].Admin, "--raft", h.Raft, "--client", h.Client, "--admin", h.Admin)
 	s.succeeds(newProgram, "host", "replace", "--cluster", file, "--host", 3, "--with", 4)
 	s.eventually("the removed host is refused", func() bool { return strings.Contains(s.greet(cluster, 3, 3), "has been removed") })

@@ -11,6 +11,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/certs"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/local"
@@ -33,8 +34,8 @@ func (s shell) handMade(hosts int) (dir string, cluster fleet.Cluster) {
 }
 
 // runHost runs a host with no supervisor. At the end of the test it must stop cleanly on SIGTERM.
-func (s shell) runHost(program, dir string, args ...any) {
-	cmd := s.command(program, append([]any{"host", "--runtime-dir", dir + "/run", "--drain-timeout", "100ms"}, args...)...)
+func (s shell) runHost(program string, args ...any) {
+	cmd := s.command(program, append([]any{"host", "--runtime-dir", afloattest.RuntimeDir(s.T), "--drain-timeout", "100ms"}, args...)...)
 	cmd.Stderr = s.Output()
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	s.check(cmd.Start())
@@ -50,9 +51,9 @@ func TestAHostListensBeyondLoopbackOnlyIfGuardedOrToldTo(t *testing.T) {
 	dir, _ := s.handMade(1)
 	for _, port := range []string{"--listen-raft", "--listen-client", "--listen-admin"} {
 		s.refuses("reachable from other machines", newProgram,
-			"host", "--cluster", dir+"/cluster.json", "--id", 1, "--runtime-dir", dir+"/run", port, "0.0.0.0:0")
+			"host", "--cluster", dir+"/cluster.json", "--id", 1, "--runtime-dir", afloattest.RuntimeDir(t), port, "0.0.0.0:0")
 	}
-	s.runHost(newProgram, dir, "--cluster", dir+"/cluster.json", "--id", 1, "--listen-client", "0.0.0.0:0", "--insecure")
+	s.runHost(newProgram, "--cluster", dir+"/cluster.json", "--id", 1, "--listen-client", "0.0.0.0:0", "--insecure")
 	s.eventually("the host serves", func() bool {
 		out, _ := s.command(newProgram, "status", "--cluster", dir+"/cluster.json", "--json").Output()
 		return strings.Contains(string(out), `"healthy": true`)
@@ -67,9 +68,9 @@ func TestAClusterWithCertificatesKeepsStrangersOut(t *testing.T) {
 	s.check(os.WriteFile(dir+"/password", []byte("sesame\n"), 0o600))
 	s.check(os.WriteFile(dir+"/host.json", fmt.Appendf(nil, `{"cluster": %q, "certs": %q, "password-file": %q, "id": 1, "pacing": false}`,
 		file, folder, dir+"/password"), 0o600))
-	s.runHost(oldProgram, dir, "--config", dir+"/host.json")
-	s.runHost(newProgram, dir, "--config", dir+"/host.json", "--id", 2)
-	s.runHost(newProgram, dir, "--config", dir+"/host.json", "--id", 3, "--dialect", 1)
+	s.runHost(oldProgram, "--config", dir+"/host.json")
+	s.runHost(newProgram, "--config", dir+"/host.json", "--id", 2)
+	s.runHost(newProgram, "--config", dir+"/host.json", "--id", 3, "--dialect", 1)
 	s.eventually("the hosts serve an operator", func() bool {
 		out, _ := s.command(newProgram, "status", "--cluster", file, "--certs", folder, "--json").Output()
 		return strings.Contains(string(out), `"healthy": true`)

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/backend/pebble"
@@ -40,11 +41,12 @@ func (c *counter) Snapshot() func(io.Writer) error {
 // testFleet runs hosts in this process, on real sockets and disks, and is their supervisor.
 type testFleet struct {
 	*Client
-	t    *testing.T
-	ctx  context.Context //nolint:containedctx // the test's
-	root string
-	ip   string
-	file Cluster
+	t       *testing.T
+	ctx     context.Context //nolint:containedctx // the test's
+	root    string
+	runtime string // holds the hosts' runtime folders
+	ip      string
+	file    Cluster
 
 	mu         sync.Mutex
 	agents     map[afloat.HostID]*Agent
@@ -64,7 +66,7 @@ func newFleet(t *testing.T, hosts, groups, replicas int) *testFleet {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute+time.Duration(hosts)*time.Second)
 	f := &testFleet{
-		t: t, ctx: ctx, root: t.TempDir(), ip: "127.0.0.1", file: Cluster{Name: "test", Groups: groups, Replicas: replicas},
+		t: t, ctx: ctx, root: t.TempDir(), runtime: afloattest.RuntimeDir(t), ip: "127.0.0.1", file: Cluster{Name: "test", Groups: groups, Replicas: replicas},
 		agents: map[afloat.HostID]*Agent{}, options: map[afloat.HostID]Options{}, restarting: map[afloat.HostID]bool{},
 	}
 	f.file.FirstRollout = &Ends{From: Goal{"v1", "flat"}, To: Goal{"v2", "pebble"}}
@@ -137,7 +139,7 @@ func (f *testFleet) newClient(o ClientOptions) *Client {
 func (f *testFleet) config(id afloat.HostID, release string) afloat.Config {
 	kind := afloat.Kind{Name: "counter", Level: 1, New: func(afloat.GroupID) afloat.StateMachine { return new(counter) }}
 	c := afloat.Config{
-		ID: id, Dir: filepath.Join(f.root, fmt.Sprint("host-", id)), RuntimeDir: filepath.Join(f.root, fmt.Sprint("run-", id)),
+		ID: id, Dir: filepath.Join(f.root, fmt.Sprint("host-", id)), RuntimeDir: filepath.Join(f.runtime, fmt.Sprint("run-", id)),
 		Release: afloat.V1(flat.Driver(flat.SegmentBytes(256 << 10))), Shards: 1, Logger: slog.New(slog.DiscardHandler),
 	}
 	if os.Getenv("AFLOAT_LOG") != "" {

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -15,11 +16,13 @@ import (
 // SupervisorUp once it serves, and SupervisorNext followed by a name to have that
 // release started after it has exited with status 0. If that release fails, the
 // supervisor starts the last one again, and names the failed one in SupervisorFailedEnv.
+// After SupervisorAgain and status 0, it chooses a release as it did when it began.
 const (
 	SupervisorFailedEnv = "AFLOAT_FAILED_RELEASE"
 	SupervisorEnv       = "AFLOAT_RELEASES"
 	SupervisorUp        = "up"
 	SupervisorNext      = "next "
+	SupervisorAgain     = "again"
 	supervisorFD        = 3
 )
 
@@ -65,6 +68,15 @@ func (s *Supervisor) Up() error {
 		return nil
 	}
 	return s.say(SupervisorUp)
+}
+
+// Again asks for a fresh start once this process has exited with status 0. It is for
+// [afloat.ErrFolderReplaced]: the volume that has come back may remember another release.
+func (s *Supervisor) Again() error {
+	if s == nil {
+		return errors.New("this host has no supervisor to start it again")
+	}
+	return s.say(SupervisorAgain)
 }
 
 // ask chooses the release to run next.

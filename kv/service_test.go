@@ -19,6 +19,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/certs"
 )
@@ -27,6 +28,7 @@ import (
 type service struct {
 	t        *testing.T
 	dir      string
+	runtime  string
 	options  ServerOptions
 	topology Topology
 	peers    map[afloat.HostID]string
@@ -36,7 +38,7 @@ type service struct {
 
 func newService(t *testing.T, options ServerOptions) *service {
 	s := &service{
-		t: t, dir: t.TempDir(), options: options, topology: Topology{Hosts: map[afloat.HostID]string{}},
+		t: t, dir: t.TempDir(), runtime: afloattest.RuntimeDir(t), options: options, topology: Topology{Hosts: map[afloat.HostID]string{}},
 		peers: map[afloat.HostID]string{}, hosts: map[afloat.HostID]*afloat.Host{}, servers: map[afloat.HostID]*Server{},
 	}
 	s.options.Topology = func() *Topology { return &s.topology }
@@ -70,7 +72,7 @@ func (s *service) must(err error) {
 
 func (s *service) start(id afloat.HostID, peerPort, clientPort net.Listener) {
 	host, err := afloat.Start(afloat.Config{
-		ID: id, Dir: filepath.Join(s.dir, fmt.Sprint(id)), RuntimeDir: filepath.Join(s.dir, "run"), Peers: s.peers,
+		ID: id, Dir: filepath.Join(s.dir, fmt.Sprint(id)), RuntimeDir: s.runtime, Peers: s.peers,
 		Listener: peerPort, Release: afloat.V1(flat.Driver()), Kinds: []afloat.Kind{Kind(2)}, KeepLogBytes: 32 << 10,
 		Logger: slog.New(slog.DiscardHandler),
 	})

@@ -60,7 +60,7 @@ and exits. It listens beyond loopback only with certificates, or with --insecure
 				return err
 			}
 			s.config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: s.logLevel}))
-			return serve(cmd.Context(), s)
+			return serveAcrossMounts(cmd.Context(), s)
 		},
 	}
 	cmd.Flags().StringVar(&file, "config", "", "JSON `file` of flags; the command line overrides it")
@@ -77,7 +77,7 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.StringVar(&s.cluster.Name, "cluster-name", "", "the cluster's `name`, if there is no cluster file")
 	f.StringVar(&s.self.Zone, "zone", "", "`name` of what fails together with this host")
 	f.StringVar(&s.self.Data, "data", "", "`folder` for the store")
-	f.StringVar(&s.config.RuntimeDir, "runtime-dir", "", "`folder` that outlives the process but is never restored (default: in /dev/shm)")
+	f.StringVar(&s.config.RuntimeDir, "runtime-dir", "", "`folder` on a tmpfs that outlives the process and does not hold the store (default: /dev/shm)")
 
 	f.StringVar(&s.self.Raft, "raft", "", "`address` that peers dial")
 	f.StringVar(&s.self.Client, "client", "", "`address` that clients dial")

@@ -27,11 +27,44 @@ import (
 // answerTimeout is a little more than the host takes to give any request its answer.
 const answerTimeout = 6 * time.Second
 
-// serve runs a host until ctx ends, a rollout restarts it, or it fails.
-func serve(ctx context.Context, s hostSettings) error {
+// serveAcrossMounts starts the host afresh whenever another folder takes the place
+// of its store's, as when a volume that was missing is mounted.
+func serveAcrossMounts(ctx context.Context, s hostSettings) error {
 	if err := s.resolve(); err != nil {
 		return err
 	}
+	for {
+		if err := serve(ctx, s); !errors.Is(err, afloat.ErrFolderReplaced) {
+			return err
+		}
+		s.config.Logger.Warn("the store's folder is no longer the one that was opened; starting afresh as soon as there is one",
+			"host", s.config.ID, "folder", s.config.Dir)
+		if !awaitFolder(ctx, s.config.Dir) {
+			return nil
+		}
+		if supervisor := fleet.Supervised(); supervisor != nil {
+			return supervisor.Again()
+		}
+	}
+}
+
+// awaitFolder reports false if ctx ends first. To make the folder instead would get in the
+// way of an operator who has just removed it, and is about to move the right one there.
+func awaitFolder(ctx context.Context, dir string) bool {
+	for poll := time.Tick(100 * time.Millisecond); ; {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-poll:
+		}
+		if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+			return true
+		}
+	}
+}
+
+// serve runs a host until ctx ends, a rollout restarts it, or it fails.
+func serve(ctx context.Context, s hostSettings) error {
 	defer keeper.Start()()
 	defer outlastSignals()()
 	// Two stages of stopping: ctx ends the serving, and patience ends the drain.

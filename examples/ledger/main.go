@@ -27,7 +27,7 @@ func main() {
 	file := flag.String("cluster", "cluster.json", "the cluster `file`")
 	id := flag.Uint64("id", 0, "this host's `id` in it")
 	dir := flag.String("data", "", "`folder` for its store and its books")
-	runtimeDir := flag.String("runtime-dir", "", "`folder` that outlives the process but is never restored (default: in /dev/shm)")
+	runtimeDir := flag.String("runtime-dir", "", "`folder` on a tmpfs that outlives the process and does not hold the store (default: /dev/shm)")
 	flag.Parse()
 	cluster, err := fleet.LoadCluster(*file)
 	if err == nil {

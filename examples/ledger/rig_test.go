@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/local"
 )
@@ -29,13 +30,14 @@ type cluster struct {
 	t           *testing.T
 	ctx         context.Context
 	dir         string
+	runtime     string
 	supervisors map[afloat.HostID]*exec.Cmd
 }
 
 func startCluster(t *testing.T) *cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
-	c := &cluster{t: t, ctx: ctx, dir: t.TempDir(), supervisors: map[afloat.HostID]*exec.Cmd{}}
+	c := &cluster{t: t, ctx: ctx, dir: t.TempDir(), runtime: afloattest.RuntimeDir(t), supervisors: map[afloat.HostID]*exec.Cmd{}}
 	// Without cgo, as every other program is built, so that the build cache serves them all.
 	c.run("env", "CGO_ENABLED=0", "go", "build", "-o", c.dir+"/afloat", "../../cmd/afloat")
 	c.run("env", "CGO_ENABLED=0", "go", "build", "-o", c.dir+"/v1", "-tags", "ledger_v1")
@@ -80,7 +82,7 @@ func (c *cluster) data(id afloat.HostID) string { return fmt.Sprint(c.dir, "/hos
 func (c *cluster) start(id afloat.HostID) {
 	cmd := exec.Command(c.dir+"/afloat", "supervise", "--tied", "--revive=false", "--state", c.data(id)+".release",
 		"--release", "v1="+c.dir+"/v1", "--release", "v2="+c.dir+"/v2", "--",
-		"-cluster", c.dir+"/cluster.json", "-id", fmt.Sprint(id), "-data", c.data(id), "-runtime-dir", c.dir+"/run")
+		"-cluster", c.dir+"/cluster.json", "-id", fmt.Sprint(id), "-data", c.data(id), "-runtime-dir", c.runtime)
 	cmd.Stderr, cmd.SysProcAttr = c.t.Output(), &syscall.SysProcAttr{Setpgid: true}
 	_, err := cmd.StdinPipe() // it stops when this closes, however the test ends
 	check(c.t, err)

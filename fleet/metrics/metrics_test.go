@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/fleet/metrics"
@@ -50,7 +51,7 @@ func startFleet(t *testing.T, groups int) *fleet.Agent {
 	for _, h := range cluster.Hosts {
 		dir := t.TempDir()
 		agent, err := fleet.Start(afloat.Config{
-			ID: h.ID, Dir: dir + "/store", RuntimeDir: dir + "/run", Listener: listeners[h.Raft],
+			ID: h.ID, Dir: dir + "/store", RuntimeDir: afloattest.RuntimeDir(t), Listener: listeners[h.Raft],
 			Release: afloat.V2(flat.Driver()), Kinds: []afloat.Kind{kv.Kind(1)}, Logger: slog.New(slog.DiscardHandler),
 		}, fleet.Options{Cluster: cluster, Listener: listeners[h.Admin]})
 		check(t, err)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/kv"
 )
@@ -65,7 +66,7 @@ func startService(t *testing.T, bug string) (*kv.Client, *kv.Server) {
 		return &sabotaged{StateMachine: honest(id), bug: bug, cache: map[string][]byte{}}
 	}
 	host, err := afloat.Start(afloat.Config{
-		ID: 1, Dir: t.TempDir(), RuntimeDir: t.TempDir(), Release: afloat.V1(flat.Driver()),
+		ID: 1, Dir: t.TempDir(), RuntimeDir: afloattest.RuntimeDir(t), Release: afloat.V1(flat.Driver()),
 		Kinds: []afloat.Kind{kind}, Logger: slog.New(slog.DiscardHandler),
 	})
 	must(t, err)

@@ -26,7 +26,8 @@ var (
 	ErrMismatch = errors.New("the mirror differs from the authority")
 	ErrNoSpace  = errors.New("too little free space for the mirror")
 
-	ErrDiskMissing = errors.New("the host's disk is missing")
+	ErrDiskMissing    = errors.New("the host's disk is missing")
+	ErrFolderReplaced = disk.ErrReplaced
 )
 
 // mismatch says where the mirror differs from the authority. It is an [ErrMismatch].

@@ -71,7 +71,8 @@ func (s *Store) Missing() error {
 	}
 	return fmt.Errorf("%w: %s holds no replicas, but it did earlier in this boot of the machine. "+
 		"Mount the volume, or put the folder back. A disk that is lost is refilled by the groups that still have a quorum. "+
-		"If the data is meant to be gone, stop the host and run: afloat store forget --data %[2]s", ErrDiskMissing, s.options.Dir)
+		"If the data is meant to be gone, stop the host and run, as its user: afloat store forget --data %[2]s --runtime-dir %s",
+		ErrDiskMissing, s.options.Dir, s.options.RuntimeDir)
 }
 
 // ClusterID returns the id of the store's cluster, or 0 if it has none yet. It never blocks.

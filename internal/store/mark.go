@@ -163,7 +163,12 @@ func ForgetMark(o Options) (err error) {
 		}
 		s.record.Store(&record{cluster: o.Cluster, host: o.Host})
 	}
-	if s.openRuntime(); s.runtime == nil {
+	switch err := s.openRuntime(false); {
+	case errors.Is(err, errNotOurs):
+		return fmt.Errorf("%w; do this as the user that runs the host", err)
+	case err != nil && !errors.Is(err, errUnfit):
+		return err
+	case s.runtime == nil:
 		return nil
 	}
 	defer s.runtime.Close()

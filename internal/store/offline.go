@@ -92,6 +92,9 @@ func (s *Store) startOffline() error {
 	if err := s.admitOffline(); err != nil {
 		return err
 	}
+	if err := s.openRuntime(false); err != nil && !errors.Is(err, errUnfit) {
+		return err
+	}
 	found, err := s.recover()
 	if err != nil {
 		return err

@@ -59,11 +59,10 @@ func begin(o Options, create bool, next func(*Store) error) (*Store, error) {
 }
 
 func newStore(o Options) *Store {
+	var pinned *disk.Pinned
 	if o.FS == nil {
-		o.FS = disk.OS()
-	}
-	if o.RuntimeFS == nil {
-		o.RuntimeFS = disk.OS()
+		pinned = disk.Pin(o.Dir)
+		o.FS = pinned
 	}
 	if o.Now == nil {
 		began := time.Now()
@@ -86,6 +85,7 @@ func newStore(o Options) *Store {
 	s.bulk = disk.Paced(s.fs, s.budget, func() disk.Pacing { return disk.PaceWrites })
 	s.settled.L = &s.mu
 	s.mirror.s = s
+	s.pinned = pinned
 	s.tenant.Store(&tenant{})
 	return s
 }
@@ -170,6 +170,12 @@ func (s *Store) start() error {
 	if err := s.admit(s.current()); err != nil {
 		return err
 	}
+	if err := s.openRuntime(true); errors.Is(err, errUnfit) {
+		s.log.Warn("keeping no mark, so every restart counts as a reboot and a missing volume goes unnoticed; "+
+			"give the host a runtime folder of its own on a tmpfs that does not hold the store", "err", err)
+	} else if err != nil {
+		return fmt.Errorf("%w; the runtime folder must be writable", err)
+	}
 	found, err := s.recover()
 	if err != nil {
 		return err
@@ -209,7 +215,6 @@ func (s *Store) start() error {
 // recover opens the authority for writing, making it if the store is new. It
 // returns the mark as it was before that, or nil.
 func (s *Store) recover() (*mark, error) {
-	s.openRuntime()
 	found, err := s.readMark()
 	if err == nil {
 		err = s.readTenant()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
@@ -39,11 +40,24 @@ func readRuntimeFile(folder runtimeFolder, name string) ([]byte, error) {
 	return io.ReadAll(io.NewSectionReader(f, 0, size))
 }
 
-// openRuntime sets s.runtime, unless no mark is to be kept.
-func (s *Store) openRuntime() {
-	if o := &s.options; o.RuntimeDir != "" {
+// openRuntime sets s.runtime. If the error matches errUnfit, no mark can be kept.
+// Without create, a folder that does not exist is left so, and s.runtime nil.
+func (s *Store) openRuntime(create bool) error {
+	o := &s.options
+	switch {
+	case o.RuntimeDir == "":
+		return fmt.Errorf("%w: none is set", errUnfit)
+	case o.RuntimeFS != nil:
 		s.runtime = givenFolder{o.RuntimeFS, o.RuntimeDir}
+		return nil
 	}
+	switch folder, err := openPrivate(o.RuntimeDir, o.Dir, create); {
+	case err == nil:
+		s.runtime = folder
+	case create || !errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%s: %w", o.RuntimeDir, err)
+	}
+	return nil
 }
 
 // givenFolder is a runtime folder on a file system that the caller answers for.

@@ -20,6 +20,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -42,10 +43,11 @@ const (
 
 // Options say where a store is and which release opens it.
 type Options struct {
-	// Dir holds the store. RuntimeDir holds its mark, and should be on tmpfs;
-	// with "" no mark is kept.
+	// Dir holds the store, and RuntimeDir its mark. No mark is kept if that is "",
+	// or is unfit: see private.go.
 	Dir, RuntimeDir string
-	// FS and RuntimeFS reach those folders. They default to the real disk.
+	// FS and RuntimeFS reach those folders. They default to the real ones. The
+	// caller that sets RuntimeFS answers for its being private and never restored.
 	FS, RuntimeFS disk.FS
 	// Cluster and Host are recorded, and another's store is refused.
 	Cluster string
@@ -76,6 +78,7 @@ type Options struct {
 type Store struct {
 	options Options
 	fs      disk.FS
+	pinned  *disk.Pinned // the same as fs, or nil if the caller gave one
 	bulk    disk.FS
 	budget  *disk.Budget
 	log     *slog.Logger
@@ -210,6 +213,7 @@ func (s *Store) Err() error {
 
 // stop ends all writing for good, and returns the first error that did so.
 func (s *Store) stop(cause error) error {
+	cause = cmp.Or(s.checkFolder(), cause) // a backend need not have passed that error on as it was
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.err == nil {
@@ -218,6 +222,14 @@ func (s *Store) stop(cause error) error {
 		close(s.failed)
 	}
 	return s.err
+}
+
+// checkFolder returns [ErrFolderReplaced] once the store's path leads elsewhere.
+func (s *Store) checkFolder() error {
+	if s.pinned == nil {
+		return nil
+	}
+	return s.pinned.Check()
 }
 
 // Close finishes the writes that were submitted before it, and releases the store.

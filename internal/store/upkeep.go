@@ -5,6 +5,9 @@ import "slices"
 // upkeep is one step of giving back the authority's space. It has a goroutine
 // to itself, so that a mirror that hangs cannot make the disk fill.
 func (s *Store) upkeep() bool {
+	if err := s.checkFolder(); err != nil { // an idle store would not find out otherwise
+		_ = s.stop(err)
+	}
 	now := s.options.Now()
 	s.mu.Lock()
 	authority, last := s.authority, s.space

@@ -23,6 +23,7 @@ const CameUp = "the host came up"
 type ending struct {
 	cameUp bool
 	next   Release // what it asked for, if anything
+	again  bool    // it asked for a fresh start
 	killed bool    // by somebody else's SIGKILL
 	err    error   // nil if it exited with status 0
 }
@@ -93,6 +94,8 @@ func (o *Options) listen(pipe *os.File, r Release, end *ending) error {
 				o.Logger.Error("the host asked for a release that is not installed", "release", name)
 				end.next = r
 			}
+		} else if lines.Text() == fleet.SupervisorAgain {
+			end.again = true
 		} else if lines.Text() == fleet.SupervisorUp {
 			end.cameUp = true
 			_ = pipe.SetReadDeadline(time.Time{})

@@ -80,6 +80,11 @@ func Run(ctx context.Context, o Options) error {
 				failed = release.Name
 			}
 			release, fallback = fallback, Release{}
+		case end.err == nil && end.again:
+			o.Start = ""
+			if release, err = o.first(); err != nil {
+				return err
+			}
 		case end.err == nil && end.next != Release{}:
 			release, fallback = end.next, release
 		case end.err == nil || !o.Revive:

@@ -63,6 +63,10 @@ func TestWhichReleaseRunsNext(t *testing.T) {
 			adjust: func(s *stage) { s.Releases[1].Path += "-missing" },
 		},
 		{rule: "a release that is not installed is never started", v1: up + "[ $starts != 1 ] || echo next /bin/true >&3", starts: "v1 v1", remembered: "v1"},
+		{
+			rule: "a fresh start takes the release that a returned volume remembers",
+			v1:   "echo v2 >release; echo again >&3", v2: up, starts: "v1 v2", remembered: "v2",
+		},
 		{rule: "a killed host stays down even if it had asked", v1: asksOnce + "kill -9 $$", starts: "v1", remembered: "v1", fails: true},
 		{rule: "a host killed on trial stays down", v1: asksOnce, v2: "kill -9 $$", starts: "v1 v2", remembered: "v1", fails: true},
 		{

@@ -3,12 +3,13 @@
 #
 #   host.sh BIN CLUSTER_FILE ID DISK SPARE LOGS ACTION...
 #
-# DISK is the folder that loses power. SPARE, which must not, holds the runtime
-# folder and an old copy of the disk. Actions are done in order.
+# DISK is the folder that loses power. SPARE, which must not, holds an old copy of
+# the disk. The runtime folder is in /dev/shm, until the action reboot removes it. Actions are done in order.
 # HOST_FLAGS=--trust-disk turns off the defence against old disks, to show that the check notices.
 set -eu
 bin=$1 cluster=$2 id=$3 disk=$4 spare=$5 logs=$6
 shift 6
+runtime=/dev/shm/afloat-witness-$(realpath -m "$spare" | cksum | cut -d " " -f 1)
 mkdir -p "$disk" "$spare" "$logs"
 
 for action; do
@@ -17,12 +18,12 @@ for action; do
 	start)
 		"$bin/afloat-v1" supervise --release v1="$bin/afloat-v1" --release v2="$bin/afloat" \
 			--state "$disk/release" --pidfile "$spare/host.pid" -- \
-			host --cluster "$cluster" --id "$id" --data "$disk/store" --runtime-dir "$spare/run" \
+			host --cluster "$cluster" --id "$id" --data "$disk/store" --runtime-dir "$runtime" \
 			--insecure --keep-log 256KiB ${HOST_FLAGS-} >>"$logs/host.log" 2>&1 </dev/null &
 		echo $! >"$spare/supervisor.pid"
 		;;
 	kill) kill -KILL "$(cat "$spare/supervisor.pid")" "$(cat "$spare/host.pid")" || true ;;
-	reboot) rm -rf "${spare:?}/run" ;;
+	reboot) rm -rf "$runtime" ;;
 	wipe) rm -rf "${disk:?}/store" "$disk/store.directory.json" ;;
 	copy) # as a snapshot of the volume would: the host stands still meanwhile
 		pid=$(cat "$spare/host.pid")
