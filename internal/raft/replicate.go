@@ -67,9 +67,13 @@ func (n *Node) onAppendReply(p *peer, m *Message) {
 		n.onRejection(p, m)
 	case p.mode == streaming:
 		n.onProgress(p, m.Index)
+	case p.mode == installing && max(p.match, m.Index) < n.log.base.Index:
+		// It still needs a snapshot. If it has just installed an older one, it is offered the next.
+		p.prod = p.prod || m.Index > p.match
+		p.match = max(p.match, m.Index)
 	default:
 		p.match = max(p.match, m.Index)
-		if p.match+1 >= p.next || (p.mode == installing && p.match >= n.log.base.Index) {
+		if p.match+1 >= p.next || p.mode == installing {
 			if p.mode == installing {
 				p.rejoinAt = 0 // the snapshot may have skipped it
 			}

@@ -57,3 +57,25 @@ func TestWhatIsWrittenAfterAFollowersReturnNeverWaitsForLeisure(t *testing.T) {
 	w.deliver(sent...)
 	w.expect(w.at(3).log.last == index, "the new one follows without leisure")
 }
+
+// The leader once took each such reply for the end of the install. It offered the snapshot
+// again at once, and for a replica that was not proven it appended a Rejoin entry each time.
+func TestAFollowerThatHasNotSyncedItsSnapshotIsOfferedItOnlyOnceAHeartbeat(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.only(1, 2)
+	index := w.propose(1, "missed")
+	leader, follower := w.at(1), w.at(3)
+	snapshot := leader.HeaderAt(index)
+	snapshot.Blob, snapshot.Size = 1, 1
+	leader.Compact(snapshot, index, false)
+	w.heal()
+	w.alsoHold(MsgSnapshot)
+	w.pass(300 * time.Millisecond)
+	offers := w.heldOf(MsgSnapshot)
+
+	follower.stalled = true
+	follower.Install(snapshot)
+	w.deliver(offers[0])
+	w.expect(len(w.heldOf(MsgSnapshot)) == len(offers), "a reply that shows no progress brings no new offer")
+}
