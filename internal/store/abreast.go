@@ -11,33 +11,42 @@ import (
 // stop shrinking, and the hold lasts as long as one of them. Several readers mend that.
 const (
 	maxReaders = 4
-	// abreastGroups is as many as a step can take, and abreastBytes bounds the reading for each.
-	abreastGroups, abreastBytes = stepBytes / turnCostBytes, 16 << 10
+	// abreastBytes bounds the reading for each group.
+	abreastBytes = 16 << 10
 )
 
 // verifyAbreast verifies the newest entries of the next groups in todo, several at a time.
 // It records only what it finds equal. All else is left to verifySome, which says what is wrong.
 func (m *mirror) verifyAbreast() {
-	s := m.s
-	s.mu.Lock()
-	running := s.running // if not, the order of I/O must not vary
-	s.mu.Unlock()
-	if !running || !m.approach.close {
+	if !m.approach.close {
 		return
 	}
-	groups, count := m.todo[:min(len(m.todo), abreastGroups)], min(maxReaders, runtime.GOMAXPROCS(0))
-	var readers sync.WaitGroup
+	groups := m.todo[:min(len(m.todo), 1+m.stepBytes()/turnCostBytes)] // as many as a step can take
 	var bytes atomic.Int64
+	m.s.inParallel(len(groups), func(i int) { bytes.Add(int64(m.verifyNewest(m.shadows[groups[i]]))) })
+	m.passBytes += int(bytes.Load())
+	m.tally.verifiedBytes += bytes.Load()
+}
+
+// inParallel calls do for each number below n, on several goroutines. In a store that is
+// driven step by step, the calls take turns instead, since the order of I/O must not vary.
+func (s *Store) inParallel(n int, do func(i int)) {
+	var readers sync.WaitGroup
+	start := func(reader func()) { reader() }
+	s.mu.Lock()
+	if s.running {
+		start = readers.Go
+	}
+	s.mu.Unlock()
+	count := min(maxReaders, runtime.GOMAXPROCS(0))
 	for reader := range count {
-		readers.Go(func() {
-			for _, g := range groups[reader*len(groups)/count : (reader+1)*len(groups)/count] {
-				bytes.Add(int64(m.verifyNewest(m.shadows[g])))
+		start(func() {
+			for i := reader * n / count; i < (reader+1)*n/count; i++ {
+				do(i)
 			}
 		})
 	}
 	readers.Wait()
-	m.passBytes += int(bytes.Load())
-	m.tally.verifiedBytes += bytes.Load()
 }
 
 // verifyNewest changes nothing but c. It returns the bytes that it has found equal.

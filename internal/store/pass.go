@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -157,10 +158,12 @@ func (m *mirror) advance(pending bool) (bool, error) {
 	return true, nil
 }
 
+func (m *mirror) stepBytes() int { return cmp.Or(m.s.options.StepBytes, stepBytes) }
+
 // takeTurns calls some for the first group in todo until that says it is done,
 // then for the next, up to a step's worth.
 func (m *mirror) takeTurns(some func(c *shadow, goal extent) (done bool, err error)) error {
-	for len(m.todo) > 0 && m.spent < stepBytes {
+	for len(m.todo) > 0 && m.spent < m.stepBytes() {
 		done := true
 		if c := m.shadows[m.todo[0]]; c != nil {
 			if m.goal == nil {

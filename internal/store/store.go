@@ -64,6 +64,9 @@ type Options struct {
 	TrustDisk bool
 
 	Budget disk.BudgetOptions
+	// StepBytes is about how much one step of the mirror copies or verifies. Only the
+	// simulator sets it, so that its small stores take many steps. 0 means 1 MiB.
+	StepBytes int
 	// Now and Rand default to the real ones. With both set, and without Run,
 	// the same calls have the same outcome, down to the order of I/O.
 	Now  func() time.Duration

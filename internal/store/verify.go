@@ -60,7 +60,7 @@ func (m *mirror) verifyEntries(c *shadow) error {
 		if len(c.digests) > 0 {
 			last = min(last, c.digests[0].first-1)
 		}
-		entries, err := m.readAuthority(c.group, first, last, stepBytes/2)
+		entries, err := m.readAuthority(c.group, first, last, m.stepBytes()/2)
 		if err != nil {
 			return err
 		}
