@@ -1,5 +1,7 @@
 package raft
 
+import "github.com/afloat-raft/afloat/backend"
+
 // Limits names every size that bounds a message, a queue or a table, in this package
 // and in package replica. Production always runs with [DefaultLimits]. The simulator
 // draws much smaller ones, so that short runs reach what happens at each bound.
@@ -23,10 +25,14 @@ type Limits struct {
 	// ApplyBytes bounds one job of a state machine, so that a hot group takes turns with the others.
 	ApplyBytes int
 	// PutOffBytes bounds what a follower has yet to apply by choice, which it must before it can lead.
+	// It is at most ApplyBytes, so that one job applies all that was put off.
 	PutOffBytes int
 
 	// MinKeepBytes and MaxKeepBytes bound a replica's share of the log that its host keeps.
 	MinKeepBytes, MaxKeepBytes int64
+	// ChunkBytes is how much of a snapshot one message carries. All hosts must agree on
+	// it, and it must divide backend.ChunkBytes.
+	ChunkBytes int64
 	// ServedChunks bounds the snapshot chunks that a shard reads for its peers at a time.
 	ServedChunks int
 
@@ -54,6 +60,7 @@ func DefaultLimits() Limits {
 
 		MinKeepBytes: 256 << 10,
 		MaxKeepBytes: 64 << 20,
+		ChunkBytes:   backend.ChunkBytes,
 		ServedChunks: 16,
 
 		Sessions:       4096,

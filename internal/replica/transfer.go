@@ -69,8 +69,17 @@ func (r *replica) startPull() {
 	}
 }
 
+// chunkBytes returns the size of a snapshot's chunk n as it travels, or 0 if there is no such chunk.
+func (r *replica) chunkBytes(header *backend.Snapshot, n uint64) int64 {
+	full := r.shard.host.Limits.ChunkBytes
+	if n > uint64(header.Size/full) {
+		return 0
+	}
+	return min(full, header.Size-int64(n)*full)
+}
+
 func (r *replica) askForChunk() {
-	if p := r.pull; p.next < p.header.Chunks() && p.waiting == nil {
+	if p := r.pull; r.chunkBytes(&p.header, uint64(p.next)) > 0 && p.waiting == nil {
 		p.askedAt = r.shard.host.Now
 		m := r.send(p.from, raft.MsgPull)
 		m.Token, m.Index = p.header.Blob, uint64(p.next)
@@ -82,7 +91,7 @@ func (r *replica) onChunk(m *raft.Message) {
 	if p == nil || m.From != p.from || m.Token != p.header.Blob || m.Index != uint64(p.next) || p.waiting != nil {
 		return
 	}
-	if len(m.Data) > 0 && int64(len(m.Data)) == min(backend.ChunkBytes, p.header.Size-int64(p.next)*backend.ChunkBytes) {
+	if len(m.Data) > 0 && int64(len(m.Data)) == r.chunkBytes(&p.header, m.Index) {
 		p.waiting, p.movedAt = m.Data, r.shard.host.Now
 		p.next++
 		r.writeChunk()
@@ -96,7 +105,7 @@ func (r *replica) writeChunk() {
 	if p.writing || p.waiting == nil {
 		return
 	}
-	chunk, header, last := p.waiting, p.header, p.next == p.header.Chunks()
+	chunk, header, last := p.waiting, p.header, r.chunkBytes(&p.header, uint64(p.next)) == 0
 	p.waiting, p.writing = nil, true
 	r.askForChunk()
 	var err error
@@ -132,7 +141,7 @@ func (r *replica) endPull() {
 func (r *replica) onPull(m *raft.Message) {
 	s := r.shard
 	sv := r.serve(m.Token)
-	if sv == nil || m.Index >= uint64(sv.header.Chunks()) || s.serving >= s.host.Limits.ServedChunks {
+	if sv == nil || r.chunkBytes(&sv.header, m.Index) == 0 || s.serving >= s.host.Limits.ServedChunks {
 		return
 	}
 	to, n := m.From, m.Index
@@ -140,7 +149,13 @@ func (r *replica) onPull(m *raft.Message) {
 	sv.reading++
 	var chunk []byte
 	var err error
-	r.background(func() { chunk, err = sv.reader.Chunk(int(n)) }, func() {
+	offset, size := int64(n)*s.host.Limits.ChunkBytes, r.chunkBytes(&sv.header, n)
+	r.background(func() {
+		if chunk, err = sv.reader.Chunk(int(offset / backend.ChunkBytes)); err == nil {
+			chunk = chunk[min(offset%backend.ChunkBytes, int64(len(chunk))):]
+			chunk = chunk[:min(size, int64(len(chunk)))]
+		}
+	}, func() {
 		s.serving--
 		sv.reading--
 		sv.usedAt = s.host.Now

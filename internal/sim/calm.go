@@ -223,9 +223,15 @@ func (g *group) amiss() error {
 
 // finish makes the last checks of a cluster that has healed.
 func (w *world) finish() {
+	w.probeAll()
+	w.checkAtRest()
+}
+
+// probeAll waits for the last delayed message, and demands that every replica serves.
+func (w *world) probeAll() {
 	// A repeat of a write that is still on its way could rightly overload a leader.
-	patience := requestTimeout
-	if w.lastLateAt+requestTimeout/10 > w.now { // a delayed message is a fault that has not ended
+	patience := w.requestTimeout
+	if w.lastLateAt+w.requestTimeout/10 > w.now { // a delayed message is a fault that has not ended
 		patience = healingTime
 	}
 	raised := w.raised
@@ -241,6 +247,10 @@ func (w *world) finish() {
 	for _, g := range w.groups {
 		w.probe(g)
 	}
+}
+
+// checkAtRest looks for leaks, checks the history, and ends with a restart of every host.
+func (w *world) checkAtRest() {
 	w.await(healingTime, func() error {
 		for _, h := range w.hosts {
 			if err := h.leak(); err != nil {

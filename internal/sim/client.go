@@ -38,10 +38,16 @@ type operation struct {
 	request replica.Request
 	session *session
 	tries   int
+	// padding is the least that its command is padded by.
+	padding int
+	// Unless it is nil, insistOn is the host through which it is retried, without a limit, until insistUntil.
+	insistOn    *host
+	insistUntil time.Duration
 
 	calledAt, answeredAt int64
 	ended                bool
-	err                  error // of the last attempt
+	answerTime           time.Duration // by the clock
+	err                  error         // of the last attempt
 	// output is the register's value before a write, or at a read.
 	output    uint64
 	appliedAt uint64
@@ -97,6 +103,12 @@ func (w *world) begin(g *group) *operation {
 }
 
 func (w *world) write(g *group, h *host, r replica.Request, withID bool) *operation {
+	op := w.newWrite(g, r, withID)
+	w.try(op, h)
+	return op
+}
+
+func (w *world) newWrite(g *group, r replica.Request, withID bool) *operation {
 	op := w.begin(g)
 	op.write, op.value, op.request = true, uint64(len(w.operations)), r
 	if withID {
@@ -106,7 +118,6 @@ func (w *world) write(g *group, h *host, r replica.Request, withID bool) *operat
 		s.open = append(s.open, s.seq)
 		op.session, op.request.ID = s, replica.RequestID{Client: uint64(client + 1), Seq: s.seq, After: s.after}
 	}
-	w.try(op, h)
 	return op
 }
 
@@ -119,7 +130,7 @@ func (w *world) try(op *operation, h *host) {
 		return
 	}
 	r.Command = binary.LittleEndian.AppendUint64(nil, uint64(len(w.attempts)))
-	r.Command = append(r.Command, make([]byte, pick(w, 0, 0, 40, 300))...)
+	r.Command = append(r.Command, make([]byte, max(op.padding, pick(w, 0, 0, 40, 300)))...)
 	w.attempts = append(w.attempts, a)
 	if op.session != nil {
 		r.ID.Done = op.session.open[0]
@@ -151,7 +162,7 @@ func (w *world) try(op *operation, h *host) {
 }
 
 func (w *world) retry(op *operation) {
-	w.inStorm(w.between(ms, electionTimeout), func() {
+	w.inStorm(w.between(ms, w.electionTimeout), func() {
 		if !op.ended {
 			w.try(op, op.group.anyHost())
 		}
@@ -168,6 +179,11 @@ func (w *world) attemptEnded(a *attempt, result replica.Result, err error) {
 		w.fail("an error must say either not applied or unknown: %v", err)
 	case a.refused && a.applied:
 		w.fail("write %d was applied, and is reported not to be: %v", op.value, err)
+	case errors.Is(err, replica.ErrTooOld) && op.group.mayHaveForgotten():
+		w.reach("request is older than the session table")
+		if op.session != nil {
+			op.session.after = op.group.commit()
+		}
 	case errors.Is(err, replica.ErrInvalid) || (errors.Is(err, replica.ErrTooOld) && !op.ended):
 		w.fail("write %d was sound, and was refused: %v", op.value, err)
 	case errors.Is(err, replica.ErrLevel):
@@ -176,6 +192,10 @@ func (w *world) attemptEnded(a *attempt, result replica.Result, err error) {
 		w.reach("write refused as overload")
 	case !a.refused:
 		w.reach("write with an unknown outcome")
+	}
+	if op.answeredAt == 0 && w.now < op.insistUntil && !errors.Is(err, replica.ErrTooOld) {
+		w.after(w.electionTimeout/50, func() { w.try(op, op.insistOn) })
+		return
 	}
 	if op.answeredAt == 0 && op.tries < maxAttempts && op.session != nil && w.stormy {
 		w.retry(op)
@@ -193,12 +213,14 @@ func (w *world) acknowledge(a *attempt, result replica.Result, hasOutput bool) {
 		w.fail("write %d was acknowledged at %d, and applied at %d", op.value, result.Index, op.appliedAt)
 	case hasOutput && binary.LittleEndian.Uint64(result.Data) != op.output:
 		w.fail("write %d was given another's result", op.value)
+	case !hasOutput:
+		w.reach("retry finds its result dropped")
 	case !a.applied:
 		w.reach("retry is answered without running again")
 	}
 	w.reach("write acknowledged")
 	if op.answeredAt == 0 {
-		op.answeredAt = w.stamp()
+		op.answeredAt, op.answerTime = w.stamp(), w.now
 	}
 	if op.session != nil {
 		op.session.after = max(op.session.after, result.Index)

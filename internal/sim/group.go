@@ -36,7 +36,7 @@ type group struct {
 	// blobLevels has the level of each snapshot that was offered.
 	blobLevels map[blobOffer]backend.Level
 
-	sessions [2]session
+	sessions [4]session
 	changing bool // the operator is changing its members
 }
 

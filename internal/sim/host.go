@@ -38,6 +38,7 @@ type host struct {
 // trouble is what is wrong with a host for now.
 type trouble struct {
 	pausedUntil, stalledUntil time.Duration
+	handicap
 	// stepsToCrash and stepsToError count down I/O operations, unless they are 0.
 	stepsToCrash, stepsToError int
 	// dying means that the process has ended in mid-call: it can do no more I/O.
@@ -119,7 +120,7 @@ func (h *host) storeOptions(r *release) store.Options {
 	return store.Options{
 		Dir: "/data", RuntimeDir: "/run", FS: h.disk, RuntimeFS: h.runtime, Cluster: "sim", Host: h.id,
 		Release: r.Name, Drivers: h.watchedDrivers(r), Supports: func(string) backend.Level { return r.supports() },
-		TrustDisk: w.trustDisk, Logger: h.logger, Now: func() time.Duration { return w.now }, Rand: w.random.Uint64,
+		StepBytes: w.storeStepBytes, TrustDisk: w.trustDisk, Logger: h.logger, Now: func() time.Duration { return w.now }, Rand: w.random.Uint64,
 	}
 }
 

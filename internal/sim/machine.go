@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/binary"
 	"io"
 
@@ -24,6 +25,17 @@ type image struct {
 	// History is a hash of every command so far, so that no difference ever heals.
 	History uint64
 	Values  [keys]uint64
+}
+
+// padding follows the image in a snapshot. It differs from one state and one place to
+// the next, so that a chunk out of order, or from another snapshot, shows.
+func (i *image) padding(size int) []byte {
+	b := make([]byte, 0, size+8)
+	for next := i.History; len(b) < size; {
+		next = mixed(next, uint64(len(b)))
+		b = binary.LittleEndian.AppendUint64(b, next)
+	}
+	return b[:size]
 }
 
 // machine is the state machine of one replica.
@@ -52,6 +64,7 @@ func (p *process) kinds() []replica.Kind {
 		Name: diskKind, Level: p.release.appLevel, Close: closeMachine,
 		Open: func(id backend.GroupID) (replica.StateMachine, uint64, error) {
 			m := open(id)
+			p.jobTakes = p.restoreTime(m.group)
 			if m.Index > 0 {
 				p.world.reach("state machine opens from its own disk")
 			}
@@ -101,7 +114,7 @@ func (m *machine) Snapshot() func(io.Writer) error {
 		p.captures--
 		b, err := binary.Append(nil, binary.LittleEndian, captured)
 		if err == nil {
-			_, err = w.Write(append(b, make([]byte, p.world.snapshotPaddedBytes)...))
+			_, err = w.Write(append(b, captured.padding(p.world.snapshotPaddedBytes)...))
 		}
 		return err
 	}
@@ -109,11 +122,16 @@ func (m *machine) Snapshot() func(io.Writer) error {
 
 func (m *machine) Restore(r io.Reader) error {
 	m.use()
+	m.process.jobTakes = m.process.restoreTime(m.group)
 	if err := binary.Read(r, binary.LittleEndian, &m.image); err != nil {
 		return err
 	}
+	padding, err := io.ReadAll(r)
+	if err != nil {
+		return err
+	}
 	m.process.world.reach("state machine restored")
-	if m.image != m.group.images[m.Index] {
+	if m.image != m.group.images[m.Index] || !bytes.Equal(padding, m.padding(m.process.world.snapshotPaddedBytes)) {
 		m.process.world.fail("host %d restored group %d to a state that it never had: %+v", m.process.id, m.group.id, m.image)
 	}
 	m.maybeSave()

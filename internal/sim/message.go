@@ -57,6 +57,7 @@ func (p *process) checkMessage(m *raft.Message) {
 		for i := range m.Entries {
 			term = g.see(&m.Entries[i], term).Term
 		}
+		p.checkAppendSize(g, m)
 	case raft.MsgHeartbeatReply:
 		g.confirmedAt = w.now
 	case raft.MsgVote:
@@ -68,8 +69,8 @@ func (p *process) checkMessage(m *raft.Message) {
 		w.ambush(pick(w, p.host, w.host(m.To)))
 	default:
 	}
-	if m.Type == raft.MsgChunk && m.Index > 0 {
-		w.reach("snapshot of several chunks sent")
+	if m.Type == raft.MsgChunk {
+		w.noteChunk(m)
 	}
 }
 
@@ -90,6 +91,9 @@ func (g *group) holdsPrefix(r *backend.Replica, term, index uint64) bool {
 
 // checkArrival makes sure that no release is given what it cannot read.
 func (p *process) checkArrival(m *raft.Message) {
+	if m.Type == raft.MsgAppendReply && !m.Reject {
+		p.noteAppendReply(m)
+	}
 	if len(m.Entries) == 0 && len(m.Data) == 0 {
 		return
 	}

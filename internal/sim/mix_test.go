@@ -160,7 +160,7 @@ func TestTheOldReleaseRefusesOrHoldsTheLevelAtEveryStep(t *testing.T) {
 				h := w.host(victim)
 				h.release = w.oldest()
 				h.crash(killed)
-				w.pass(2 * electionTimeout)
+				w.pass(2 * w.electionTimeout)
 				w.probe(m.g)
 				if h.running.release == w.oldest() {
 					m.expect(m.g.head().active == backend.FirstLevel, "an old voter holds its group at the first level")

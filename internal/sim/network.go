@@ -59,6 +59,7 @@ func (w *world) send(p packet) {
 	if w.now < l.cutUntil {
 		return
 	}
+	p.messages = slices.DeleteFunc(p.messages, func(m raft.Message) bool { return p.from.losesSent(&m) || p.to.losesReceived(&m) })
 	if w.stormy {
 		p.messages = slices.DeleteFunc(p.messages, func(m raft.Message) bool {
 			if w.chance(w.repeatRate) {
@@ -76,7 +77,7 @@ func (w *world) send(p packet) {
 
 func (w *world) sendLate(p packet, m raft.Message) {
 	p.messages = []raft.Message{m}
-	delay := w.between(ms, 6*electionTimeout)
+	delay := w.between(ms, 6*w.electionTimeout)
 	w.lastLateAt = max(w.lastLateAt, w.now+delay)
 	w.after(delay, func() { w.deliver(w.link(p.from.host, p.to), p) })
 }

@@ -192,7 +192,7 @@ func (h *host) restartOn(r *release) {
 	h.release = r
 	if p := h.running; p != nil {
 		p.exiting = true
-		p.drain(h.world.now+electionTimeout, p.stop)
+		p.drain(h.world.now+h.world.electionTimeout, p.stop)
 	}
 }
 

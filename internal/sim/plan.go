@@ -7,12 +7,8 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/backend/flat"
+	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
-)
-
-const (
-	electionTimeout = time.Second
-	requestTimeout  = 3 * time.Second
 )
 
 // plan is the shape of a run. Each seed draws its own, and leaves most faults
@@ -33,13 +29,19 @@ type plan struct {
 	ambushRate float64
 	// casualty ends the storm with a host that stays down until the others have shown that they serve.
 	casualty bool
+	// trueClocks makes every process's clock keep time.
+	trueClocks bool
 
+	electionTimeout, requestTimeout      time.Duration
 	latency, syncTime, roundGap          time.Duration
 	lossRate, repeatRate, lateRate       float64
 	lagRate                              float64
 	keepLogBytes, segmentBytes           int64
 	maxPendingBytes, snapshotPaddedBytes int
 	trustDisk, createAtEveryStart        bool
+	// limits are the same on every host. storeStepBytes is store.Options.StepBytes.
+	limits         raft.Limits
+	storeStepBytes int
 }
 
 func (w *world) drawPlan() plan {
@@ -53,14 +55,13 @@ func (w *world) drawPlan() plan {
 		syncTime: pick(w, ms/5, ms/5, 3*ms, 3*ms, 25*ms, 25*ms, 150*ms), roundGap: pick(w, ms/20, ms, 5*ms),
 		lossRate: pick(w, 0, 0, 0.01, 0.05, 0.2), repeatRate: pick(w, 0, 0, 0.02, 0.2),
 		lateRate: pick(w, 0, 0, 0.01, 0.1), lagRate: pick(w, 0, 0, 0.005, 0.05),
-		keepLogBytes: pick[int64](w, 1, 100, 600, 4000, 1<<20), segmentBytes: pick[int64](w, 512, 4<<10, 32<<10),
+		keepLogBytes: pick[int64](w, 0, 1, 100, 600, 4000, 1<<20), segmentBytes: pick[int64](w, 512, 4<<10, 32<<10),
 		maxPendingBytes: pick(w, 1<<10, 1<<20, 1<<20, 1<<20, 1<<20, 1<<20),
 		trustDisk:       w.chance(0.1), createAtEveryStart: w.chance(0.5),
 	}
 	p.hostCount, p.casualty = p.voters+w.random.IntN(3), p.voters >= 3 && w.chance(0.5)
-	if w.chance(0.005) { // so that a snapshot has several chunks; they are too dear for every seed
-		p.snapshotPaddedBytes, p.groupCount = backend.ChunkBytes*pick(w, 1, 2), 1
-	}
+	w.drawLimits(&p)
+	w.drawTimeouts(&p)
 	p.faults, p.chores = w.drawActions(faults), w.drawActions(chores)
 	if focus := pick(w, focuses...); focus != nil {
 		focus(w, &p)
@@ -171,8 +172,8 @@ func (p *process) config() replica.Config {
 	w := p.world
 	return replica.Config{
 		Host: p.id, Boot: w.random.Uint64()>>1 + 1, Protocol: p.release.Level, Kinds: p.kinds(),
-		ElectionTimeout: electionTimeout, RequestTimeout: requestTimeout,
-		MaxPendingBytes: w.maxPendingBytes, KeepLogBytes: w.keepLogBytes,
+		ElectionTimeout: w.electionTimeout, RequestTimeout: w.requestTimeout,
+		MaxPendingBytes: w.maxPendingBytes, KeepLogBytes: w.keepLogBytes, SharedLogBytes: 2000, Limits: w.limits,
 		Logger: p.logger, OnLeader: p.onLeader,
 	}
 }

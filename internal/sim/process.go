@@ -19,12 +19,12 @@ type process struct {
 	store   *store.Store
 	shard   *replica.Shard
 
-	// Its clock starts at 0, and runs at so many percent of the true one.
 	startedAt time.Duration
-	speed     time.Duration
-	roundAt   time.Duration
-	flushing  bool
-	exiting   bool // a planned restart is under way
+	// Its clock starts at 0. It showed clockWas at setAt, and runs at so many percent of the true one.
+	clockWas, setAt, speed time.Duration
+	roundAt                time.Duration
+	flushing               bool
+	exiting                bool // a planned restart is under way
 
 	messages []raft.Message // for the next round
 	inbox    []func()
@@ -32,12 +32,14 @@ type process struct {
 	postedAt time.Duration
 	jobs     []replica.Job // that have not run
 	calls    []*call       // that have no answer
+	jobTakes time.Duration // how long the state machine says that the running job lasts
 	leads    []lead
 	captures int // snapshots of state machines that are not written yet
 	switches uint64
 	vouched  bool
 	votes    map[lead]bool // that it has granted
 	stood    map[lead]bool // for election
+	flows    map[follower]flow
 }
 
 // lead is one term of one group.
@@ -56,8 +58,11 @@ func (h *host) run(st *store.Store) {
 	w := h.world
 	p := &process{
 		host: h, release: h.release, store: st,
-		startedAt: w.now, speed: pick[time.Duration](w, 80, 100, 100, 125), roundAt: never,
-		votes: map[lead]bool{}, stood: map[lead]bool{},
+		startedAt: w.now, setAt: w.now, speed: pick[time.Duration](w, 80, 100, 100, 125), roundAt: never,
+		votes: map[lead]bool{}, stood: map[lead]bool{}, flows: map[follower]flow{},
+	}
+	if w.trueClocks {
+		p.speed = 100
 	}
 	h.running = p
 	p.shard = replica.NewShard(p.config(), p, st)
@@ -135,9 +140,18 @@ func (p *process) wake(within time.Duration) {
 	}
 }
 
+func (p *process) clock() time.Duration { return p.clockWas + (p.world.now-p.setAt)*p.speed/100 }
+
+// setSpeed changes how fast the process's clock runs from now on.
+func (p *process) setSpeed(percent time.Duration) {
+	p.clockWas = p.clock()
+	p.setAt = p.world.now
+	p.speed = percent
+}
+
 func (p *process) round() {
 	w := p.world
-	clock := (w.now - p.startedAt) * p.speed / 100
+	clock := p.clock()
 	p.shard.Advance(clock)
 	p.emptyInbox()
 	wakeAt := p.shard.Flush()
@@ -154,7 +168,7 @@ func (p *process) round() {
 	if !p.flushing && p.shard.Usage().Writes > 0 {
 		p.flushing = true
 		// Part of a sync's time passes before it is durable, and part before the shard hears of it.
-		p.onDisk(w.lag(w.syncTime/2), func() {
+		p.onDisk(w.lag(w.syncTime/2)+p.delay(p.diskDelay), func() {
 			p.postedAt = max(p.postedAt, w.now+w.lag(w.syncTime/2))
 			p.flush()
 		})
@@ -255,13 +269,13 @@ func (p *process) Post(f func()) {
 // Apply implements replica.Env.
 func (p *process) Apply(jobs []replica.Job) {
 	for _, job := range jobs {
-		p.after(p.world.lag(ms/10), p.starter(job))
+		p.after(p.world.lag(ms/10)+p.delay(p.applyDelay), p.starter(job))
 	}
 }
 
 // Background implements replica.Env.
 func (p *process) Background(job replica.Job) {
-	p.onDisk(p.world.lag(2*p.world.syncTime), p.starter(job))
+	p.onDisk(p.world.lag(2*p.world.syncTime)+p.delay(p.diskDelay), p.starter(job))
 }
 
 func (p *process) starter(job replica.Job) func() {
@@ -269,8 +283,9 @@ func (p *process) starter(job replica.Job) func() {
 	p.jobs = append(p.jobs, tracked)
 	return func() {
 		p.jobs = slices.DeleteFunc(p.jobs, func(j replica.Job) bool { return j == tracked })
+		p.jobTakes = 0
 		job.Run()
-		p.after(p.world.lag(ms/20), func() { p.enqueue(job.Finish) })
+		p.after(p.world.lag(ms/20)+p.jobTakes, func() { p.enqueue(job.Finish) })
 	}
 }
 

@@ -20,6 +20,9 @@ type record struct {
 	// doubtful is a batch that was applied and not acknowledged. A start may find it or not.
 	doubtful []backend.Update
 	synced   int // of those updates
+	// promised has, for each group, the last record of a replica that was not stale, on whichever
+	// disk: without and with the batch that was in doubt.
+	promised map[backend.GroupID][2]backend.Replica
 	// floors are this disk's. everPinned is the highest that any of the host's disks had.
 	floors, everPinned map[string]backend.Level
 
@@ -32,7 +35,7 @@ type replicas map[backend.GroupID]backend.Replica
 
 func newRecord() record {
 	first := map[string]backend.Level{memoryKind: backend.FirstLevel, diskKind: backend.FirstLevel}
-	return record{stored: replicas{}, floors: first, everPinned: maps.Clone(first)}
+	return record{stored: replicas{}, promised: map[backend.GroupID][2]backend.Replica{}, floors: first, everPinned: maps.Clone(first)}
 }
 
 // watched is a backend that the observer listens to.
@@ -242,7 +245,9 @@ func (h *host) checkRecovery(st *store.Store) {
 			w.fail("host %d runs release %q below its floor", h.id, h.release.Name)
 		}
 	}
-	if !whole && (best == backend.Proven || !(h.replaced || h.flipped)) {
+	h.notePromises(withDoubtful)
+	excused := (h.replaced || h.flipped) && best != backend.Proven
+	if !whole && !excused && !h.hasItsDiskBack(found) {
 		w.fail("host %d has lost what it had synced.\n  had:   %s\n  found: %s", h.id, describeAll(h.stored), describeAll(found))
 	}
 	h.judgeLoss(found, whole, best)
@@ -259,6 +264,29 @@ func (h *host) checkRecovery(st *store.Store) {
 	for _, r := range st.Replicas() {
 		h.readBack(st, &r)
 	}
+}
+
+func (h *host) notePromises(withDoubtful replicas) {
+	for _, g := range h.world.groups {
+		if synced, doubtful := h.stored[g.id], withDoubtful[g.id]; max(synced.Standing, doubtful.Standing) != backend.Stale {
+			h.promised[g.id] = [2]backend.Replica{synced, doubtful}
+		}
+	}
+}
+
+// hasItsDiskBack reports whether each proven replica on a replaced disk is just as the host last
+// made promises with it. What ran on another disk in between was stale, and promised nothing.
+func (h *host) hasItsDiskBack(found replicas) bool {
+	for id, r := range found {
+		same := func(was backend.Replica) bool { return replicas{id: r}.recovers(replicas{id: was}) }
+		if promised := h.promised[id]; r.Standing == backend.Proven && !slices.ContainsFunc(promised[:], same) {
+			return false
+		}
+	}
+	if h.replaced {
+		h.world.reach("disk that was taken away is proven when it returns")
+	}
+	return h.replaced
 }
 
 // recovers reports whether rs is what a start may make of want: the same, with no standing higher.

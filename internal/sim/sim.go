@@ -62,7 +62,9 @@ func Run(seed uint64, o Options) Result {
 		w.populate(w.drawPlan())
 		w.storm()
 		w.calm()
-		w.finish()
+		w.probeAll()
+		w.maybeImpair()
+		w.checkAtRest()
 	})
 }
 

@@ -10,10 +10,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/anishathalye/porcupine"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/raft"
 )
 
 var options = Options{Release: afloat.V2()}
@@ -45,24 +47,30 @@ var required = []string{
 	"connection between releases", "connection in the new dialect", "floor pinned", "level activated", "compressed entry committed",
 	"joint change refused below its level", "old release refuses a pinned store", "old release refuses a switched store",
 	"switch to " + newBackend, "switch to " + oldBackend, "offline rollback",
+
+	"append cut by its size", "flow control holds entries back", "snapshot of many chunks sent",
+	"request is older than the session table", "retry finds its result dropped", "damaged replica deletes itself",
 }
 
 // rare ones are required only of the long run.
 var rare = []string{
-	"damaged replica deletes itself", "snapshot of several chunks sent", "transport holds a message back from an old release",
+	"snapshot of several stored chunks sent", "transport holds a message back from an old release",
 }
 
 // TestEverySeedKeepsThePromises runs some seeds, and then more until every situation
 // has been reached. Any change to the code reshuffles which seeds reach which.
 func TestEverySeedKeepsThePromises(t *testing.T) {
 	t.Parallel()
-	seeds, missing := 200, slices.Clone(required)
+	seeds, missing := 2000, slices.Clone(required)
 	if long() {
-		seeds, missing = 10_000, append(missing, rare...)
+		seeds, missing = 20_000, append(missing, rare...)
+	}
+	for _, i := range impairments {
+		missing = append(missing, "impaired: "+i.name)
 	}
 	ran, errEnough := 0, errors.New("enough")
 	var failure error
-	_ = Sweep(t.Context(), 1, uint64(10*seeds), runtime.GOMAXPROCS(0), options, func(r Result) error {
+	_ = Sweep(t.Context(), 1, uint64(5*seeds), runtime.GOMAXPROCS(0), options, func(r Result) error {
 		missing = slices.DeleteFunc(missing, func(situation string) bool { return r.Reached[situation] > 0 })
 		failure = cmp.Or(failure, r.Err)
 		if ran++; ran >= seeds && len(missing) == 0 {
@@ -131,7 +139,7 @@ func TestPlainRaftIsCaughtOnAnOldDisk(t *testing.T) {
 		h.crash(rebooted)
 		h.setDisk(h.backups[0].disk, h.backups[0].images)
 		h.loss = loss{lost: true, replaced: true}
-		w.pass(electionTimeout)
+		w.pass(w.electionTimeout)
 	}).Err
 	if err == nil || !strings.Contains(err.Error(), "has lost what it had synced") {
 		t.Errorf("the run ended with: %v", err)
@@ -142,6 +150,7 @@ func TestPlainRaftIsCaughtOnAnOldDisk(t *testing.T) {
 func quietPlan(hosts int) plan {
 	return plan{
 		hostCount: hosts, longestOutage: 50 * ms, latency: ms, syncTime: 2 * ms, roundGap: ms / 2,
+		electionTimeout: time.Second, requestTimeout: 3 * time.Second, limits: raft.DefaultLimits(),
 		keepLogBytes: 600, segmentBytes: 8 << 10, maxPendingBytes: 1 << 20,
 	}
 }

@@ -59,7 +59,7 @@ func (w *world) storm() {
 // awaitCasualty ends the storm with the death of a host, at a delicate moment if one comes soon.
 func (w *world) awaitCasualty() {
 	w.delicate = nil
-	for end := w.now + electionTimeout; w.delicate == nil && w.now < end; {
+	for end := w.now + w.electionTimeout; w.delicate == nil && w.now < end; {
 		w.pass(w.latency)
 	}
 	w.pass(w.between(ms/10, 4*(w.latency+w.syncTime)))

@@ -50,6 +50,7 @@ func (w *world) tracePlan() {
 		w.hostCount, w.groupCount, w.voters, w.stormTime, w.keepLogBytes, w.trustDisk)
 	w.tracef("latency %v, sync %v; rates of loss %v, repeats %v, delay %v, lag %v, ambush %v",
 		w.latency, w.syncTime, w.lossRate, w.repeatRate, w.lateRate, w.lagRate, w.ambushRate)
+	w.tracef("election timeout %v, request timeout %v; store steps of %d bytes; limits %+v", w.electionTimeout, w.requestTimeout, w.storeStepBytes, w.limits)
 	w.tracef("faults, every %v for up to %v: %s", w.faultGap, w.longestOutage, names(w.faults))
 	w.tracef("chores, every %v: %s", w.choreGap, names(w.chores))
 }

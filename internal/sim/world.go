@@ -69,7 +69,7 @@ func (w *world) await(patience time.Duration, amiss func() error) {
 			w.traceReplicas()
 			w.fail("no progress in %v: %v", patience, err)
 		}
-		w.pass(electionTimeout / 10)
+		w.pass(w.electionTimeout / 10)
 	}
 }
 
@@ -112,7 +112,7 @@ func (w *world) between(low, high time.Duration) time.Duration {
 // lag is how long something takes that is quick, except now and then in a storm.
 func (w *world) lag(typical time.Duration) time.Duration {
 	if w.stormy && w.chance(w.lagRate) {
-		return w.between(10*ms, 2*electionTimeout)
+		return w.between(10*ms, 2*w.electionTimeout)
 	}
 	return w.around(typical)
 }

@@ -1,0 +1,226 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/replica"
+)
+
+// impairment is one lasting way for a host, and so for one replica of each group, to be of little use.
+type impairment struct {
+	name string
+	// hosts is how many it strikes. It is judged in groups of more than twice as many voters.
+	hosts int
+	// prepare may be nil. It lets time pass, and pauses are measured only after it.
+	prepare func(*ordeal)
+	begin   func(*ordeal)
+}
+
+var impairments = []impairment{
+	{"dead", 1, nil, (*ordeal).die},
+	{"frozen", 1, nil, func(o *ordeal) { o.bad.pausedUntil = o.until }},
+	{"flapping link", 1, nil, func(o *ordeal) { o.flap(func(d time.Duration) { o.cutLinks(o.bad, 1, 1, d) }) }},
+	{"flapping partial cuts", 1, nil, func(o *ordeal) { o.flap(func(d time.Duration) { o.cutLinks(o.bad, 0.5, 0.5, d) }) }},
+	{"flapping process", 1, nil, func(o *ordeal) { o.flap(func(d time.Duration) { o.bad.pausedUntil = o.now + d }) }},
+	{"flapping disk", 1, nil, func(o *ordeal) { o.flap(func(d time.Duration) { o.bad.stalledUntil = o.now + d }) }},
+	{"crash loop", 1, nil, (*ordeal).crashAgainAndAgain},
+	{"cannot send", 1, nil, func(o *ordeal) { o.cutLinks(o.bad, 1, 0, o.left()) }},
+	{"cannot receive", 1, nil, func(o *ordeal) { o.cutLinks(o.bad, 0, 1, o.left()) }},
+	{"partial cuts", 1, nil, func(o *ordeal) { o.cutLinks(o.bad, 0.5, 0.5, o.left()) }},
+	{"partial cuts while the leader drains", 1, nil, func(o *ordeal) { o.cutLinks(o.bad, 0.5, 0.5, o.left()); o.drainLeader() }},
+	{"cannot send large packets", 1, nil, func(o *ordeal) { o.bad.losesLargeSent = true }},
+	{"cannot receive large packets", 1, nil, func(o *ordeal) { o.bad.losesLargeReceived = true }},
+	{"slow disk", 1, nil, func(o *ordeal) { o.bad.diskDelay = o.between(o.electionTimeout/20, 4*o.electionTimeout) }},
+	{"stalled disk", 1, nil, func(o *ordeal) { o.bad.stalledUntil = o.until }},
+	{"stalled disk while the leader drains", 1, nil, func(o *ordeal) { o.bad.stalledUntil = o.until; o.drainLeader() }},
+	{"slow state machine", 1, nil, func(o *ordeal) { o.bad.applyDelay = o.between(o.electionTimeout/4, 4*o.electionTimeout) }},
+	{"hung state machine", 1, nil, func(o *ordeal) { o.bad.applyDelay = never }},
+	{"restoring", 1, (*ordeal).snapshotAll, (*ordeal).restoreForLong},
+	{"restoring after a restart of all", 1, (*ordeal).snapshotAll, (*ordeal).restartAll},
+	{"restoring while the others restore another group", 1, (*ordeal).addGroup, (*ordeal).restartAllIntoRestores},
+	{"waiting for a snapshot", 1, (*ordeal).leaveBehind, (*ordeal).withholdSnapshots},
+	{"two of five silent", 2, nil, (*ordeal).silenceTwo},
+}
+
+// notYetMet lists the impairments under which the core still pauses for too long. They
+// are run, and held to every other promise, but their pauses are not judged.
+var notYetMet = []string{
+	"flapping link",
+	"flapping partial cuts",
+	"crash loop", // in 2 of 500 seeds
+	"cannot send large packets",
+	"cannot receive large packets",
+	"slow state machine",
+	"hung state machine",
+	"restoring while the others restore another group",
+	"draining to hosts that cannot win", // this is the script in handover_test.go
+}
+
+// handicap is what an impairment does to a host, beyond the troubles of a storm.
+type handicap struct {
+	// No delay lasts beyond handicapUntil.
+	handicapUntil                       time.Duration
+	diskDelay, applyDelay, restoreDelay time.Duration
+	losesLargeSent, losesLargeReceived  bool
+	// restoreOnly, unless it is nil, is the one group that restoreDelay applies to.
+	restoreOnly *group
+	losesChunks bool
+}
+
+// delay returns as much of a handicap's delay as is still to be served.
+func (h *host) delay(d time.Duration) time.Duration {
+	return max(0, min(d, h.handicapUntil-h.world.now))
+}
+
+// restoreTime is how long it takes to open or restore a group's state machine.
+func (h *host) restoreTime(g *group) time.Duration {
+	if h.restoreOnly != nil && h.restoreOnly != g {
+		return 0
+	}
+	return h.delay(h.restoreDelay)
+}
+
+// largeBytes is the payload from which a message counts as a large packet.
+const largeBytes = 200
+
+func isLarge(m *raft.Message) bool {
+	return len(m.Data) >= largeBytes || slices.ContainsFunc(m.Entries, func(e backend.Entry) bool { return len(e.Data) >= largeBytes })
+}
+
+func (h *host) losesSent(m *raft.Message) bool { return h.losesLargeSent && isLarge(m) }
+
+func (h *host) losesReceived(m *raft.Message) bool {
+	return (h.losesLargeReceived && isLarge(m)) || (h.losesChunks && m.Type == raft.MsgChunk)
+}
+
+func (o *ordeal) die() {
+	o.bad.retired = true
+	o.bad.crash(pick(o.world, killed, rebooted))
+}
+
+// cutLinks cuts each link from a host, and each link to it, by its chance.
+func (o *ordeal) cutLinks(h *host, outward, inward float64, d time.Duration) {
+	for _, other := range o.hosts {
+		if other != h && o.chance(outward) {
+			h.tracef("is cut off from sending to host %d for %v", other.id, d)
+			o.cut(h, other, d)
+		}
+		if other != h && o.chance(inward) {
+			h.tracef("is cut off from hearing host %d for %v", other.id, d)
+			o.cut(other, h, d)
+		}
+	}
+}
+
+// flap strikes for one length of time, lets go for another, and so on.
+func (o *ordeal) flap(strike func(time.Duration)) {
+	on, off := o.between(o.electionTimeout/10, 3*o.electionTimeout), o.between(2*ms, o.electionTimeout)
+	o.bad.tracef("flaps: %v impaired, %v sound", on, off)
+	o.every(on+off, func() { strike(min(on, o.left())) })
+}
+
+func (o *ordeal) every(gap time.Duration, do func()) {
+	if o.left() > 0 {
+		do()
+		o.after(gap, func() { o.every(gap, do) })
+	}
+}
+
+func (o *ordeal) crashAgainAndAgain() {
+	how := pick(o.world, killed, keptMarks, rebooted)
+	// The shorter lives leave it just enough time to stand for election.
+	o.every(o.between(60*ms, pick(o.world, 150*ms, 2*o.electionTimeout)), func() { o.bad.crash(how) })
+}
+
+func (o *ordeal) drainLeader() {
+	o.target.atLeader(func(p *process, _ *group) { p.shard.Drain() })
+}
+
+// snapshotAll has every live replica take a snapshot, and drop its log.
+func (o *ordeal) snapshotAll() {
+	running := 0
+	for _, g := range o.judged {
+		for _, h := range g.liveMembers() {
+			running++
+			p := h.running
+			p.enqueue(func() { p.runTask(g, "snapshot", replica.TakeSnapshot(), func(error) { running-- }) })
+		}
+	}
+	o.await(healingTime, func() error {
+		if running > 0 {
+			return fmt.Errorf("%d snapshots have not ended", running)
+		}
+		return nil
+	})
+}
+
+func (g *group) liveMembers() (live []*host) {
+	for _, m := range g.head().members {
+		if h := g.world.host(m.Host); h.running != nil {
+			live = append(live, h)
+		}
+	}
+	return live
+}
+
+func (o *ordeal) restoreForLong() {
+	o.bad.restoreDelay = never
+	o.bad.crash(killed)
+}
+
+// restartAll lets a replica that is restoring win the first election.
+func (o *ordeal) restartAll() {
+	o.bad.restoreDelay = never
+	for _, h := range o.hosts {
+		h.crash(killed)
+	}
+	for _, h := range o.hosts {
+		h.startAfter(0)
+	}
+	o.pass(0)
+}
+
+// addGroup founds a group whose pauses are not judged.
+func (o *ordeal) addGroup() {
+	o.newGroup(diskKind, o.someHosts(len(o.hosts)))
+	o.awaitWithHelp(o.amiss)
+	o.snapshotAll()
+}
+
+// restartAllIntoRestores leaves no host that is free of restores to take over.
+func (o *ordeal) restartAllIntoRestores() {
+	for _, h := range o.hosts {
+		if h != o.bad {
+			h.handicap = handicap{handicapUntil: o.until, restoreDelay: never, restoreOnly: o.groups[len(o.groups)-1]}
+		}
+	}
+	o.restartAll()
+}
+
+// leaveBehind keeps the host down until the others have dropped log that it lacks.
+func (o *ordeal) leaveBehind() {
+	o.die()
+	o.serveWithout(o.bad)
+	o.snapshotAll()
+}
+
+func (o *ordeal) withholdSnapshots() {
+	o.bad.losesChunks = true
+	o.bad.retired = false
+	o.bad.startAfter(0)
+}
+
+// silenceTwo gives nobody a hint that the two are gone.
+func (o *ordeal) silenceTwo() {
+	for _, h := range o.struck {
+		if o.chance(0.5) {
+			o.cutLinks(h, 1, 1, o.left())
+		} else {
+			h.pausedUntil = o.until
+		}
+	}
+}
