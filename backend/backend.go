@@ -51,6 +51,9 @@ type Options struct {
 	// blobs, reclaiming space and deletion. A call may sleep, so no lock that
 	// Apply, Sync or Entries needs may be held across one.
 	Bulk disk.FS
+	// Scarce, unless nil, reports whether the disk is running short. Reclaim should
+	// then give back all that it can, even at the price of more writing.
+	Scarce func() bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }

@@ -48,6 +48,9 @@ type File interface {
 	// file holds is unknown, and a second Sync proves nothing.
 	Sync() error
 	Truncate(size int64) error
+	// Allocate grows the file to size with zeros, and takes their room on the disk, which
+	// Truncate need not. If there is too little, the file may grow part of the way.
+	Allocate(size int64) error
 	Size() (int64, error)
 	// Links returns how many names the file has.
 	Links() (int, error)

@@ -158,6 +158,22 @@ func (f *osFile) WriteAt(b []byte, offset int64) (int, error) {
 	return from + n + rest, err
 }
 
+// Allocate writes the zeros, where the file system cannot set blocks aside without.
+func (f *osFile) Allocate(size int64) error {
+	at, err := f.Size()
+	if err != nil || at >= size {
+		return err
+	}
+	if err := preallocate(f.File, at, size); !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	zeros := make([]byte, pieceBytes)
+	for ; at < size && err == nil; at += pieceBytes {
+		_, err = f.File.WriteAt(zeros[:min(pieceBytes, size-at)], at)
+	}
+	return err
+}
+
 func (f *osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

@@ -37,3 +37,15 @@ func openDirect(f *os.File) (direct *os.File) {
 	}
 	return direct
 }
+
+// preallocate sets aside the blocks between two offsets of a file, and grows it to the second.
+func preallocate(f *os.File, from, to int64) error {
+	err := error(unix.EINTR)
+	for err == unix.EINTR {
+		err = unix.Fallocate(int(f.Fd()), 0, from, to-from)
+	}
+	if err != nil {
+		return &fs.PathError{Op: "fallocate", Path: f.Name(), Err: err}
+	}
+	return nil
+}

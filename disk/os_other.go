@@ -2,6 +2,11 @@
 
 package disk
 
-import "os"
+import (
+	"errors"
+	"os"
+)
 
 func openDirect(*os.File) *os.File { return nil }
+
+func preallocate(*os.File, int64, int64) error { return errors.ErrUnsupported }

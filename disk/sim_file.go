@@ -90,6 +90,14 @@ func (f *simFile) Truncate(size int64) error {
 	}, nil)
 }
 
+// Allocate is Truncate, since a Sim has no sparse files.
+func (f *simFile) Allocate(size int64) error {
+	if now, err := f.Size(); err != nil || now >= size {
+		return err
+	}
+	return f.Truncate(size)
+}
+
 func (f *simFile) Sync() error {
 	return f.do(OpSync, 0, func() error {
 		f.node.sync()

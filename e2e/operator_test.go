@@ -168,14 +168,14 @@ func TestNothingOffersAWayBackAfterTheCommit(t *testing.T) {
 	r.expectFleet("v2", "pebble", "", 2)
 }
 
-func TestAFullDiskStopsItsHostWithTheReasonAndLosesNothing(t *testing.T) {
+func TestAFailedSyncStopsItsHostWithTheReasonAndLosesNothing(t *testing.T) {
 	faults := t.TempDir()
 	r := newRig(t, local.Options{Hosts: 3, Groups: 2, Releases: faultyReleases, ArgsByHost: map[afloat.HostID][]string{3: {"--faults", faults}}})
 	load := r.startTraffic()
 	panel := faulty.PanelOf(faults, 3)
-	r.check(panel.Give(faulty.Orders{Full: true, Only: "/flat-"}))
-	r.eventually("the full disk stops the host", func() bool { return !r.Running(3) })
-	if err := r.AwaitCaughtUp(r.ctx, 3); err == nil || !strings.Contains(err.Error(), "is full") {
+	r.check(panel.Give(faulty.Orders{FailSync: true, Only: "/flat-"}))
+	r.eventually("the failed sync stops the host", func() bool { return !r.Running(3) })
+	if err := r.AwaitCaughtUp(r.ctx, 3); err == nil || !strings.Contains(err.Error(), "input/output error") {
 		t.Fatalf("waiting for a host that has stopped gives %v; want its reason", err)
 	}
 	r.check(panel.Give(faulty.Orders{}))

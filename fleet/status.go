@@ -328,6 +328,9 @@ func (r *Report) trouble() string {
 	if r.Storage.Mismatch != "" {
 		return "its backends differ: " + r.Storage.Mismatch
 	}
+	if r.Storage.DiskFull {
+		return "its disk is full, so it takes no more data; free some space, delete data or move replicas away"
+	}
 	if r.Storage.Error != "" {
 		return "its mirror has failed: " + r.Storage.Error
 	}

@@ -119,6 +119,8 @@ func (c *Client) watchStorage(ctx context.Context, host afloat.HostID, done func
 			return fmt.Errorf("host %d: %w", host, mismatchError(st))
 		case st.Stage == afloat.StoragePaused:
 			return fmt.Errorf("host %d: someone has paused its mirror; run this again to go on", host)
+		case st.Evicted != "" && st.Error != "":
+			return fmt.Errorf("host %d: %s", host, st.Error)
 		case st.Stage != afloat.StorageFailed:
 			sound = time.Now()
 		case time.Since(sound) > c.timeout: // the store tries again by itself

@@ -2,9 +2,11 @@ package pebble
 
 import (
 	"bufio"
+	"errors"
 	"io"
 	"io/fs"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -42,7 +44,8 @@ type file struct {
 }
 
 // change picks a handle anew for each call: a compaction can become urgent midway.
-func (f *file) change(do func(disk.File) error) {
+// A write is repeatable, and a sync is not.
+func (f *file) change(repeatable bool, do func(disk.File) error) {
 	f.files.fuse.change(func() (err error) {
 		if !f.compacted || f.files.scheduler.urgent() {
 			return do(f.direct)
@@ -52,7 +55,11 @@ func (f *file) change(do func(disk.File) error) {
 				return err
 			}
 		}
-		return do(f.paced)
+		// Bulk work is refused room before the log is, but to fail here would end the instance.
+		if err = do(f.paced); errors.Is(err, syscall.ENOSPC) && repeatable {
+			return do(f.direct)
+		}
+		return err
 	})
 }
 
@@ -102,7 +109,7 @@ func (f *file) growAhead() {
 }
 
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
-	f.change(func(handle disk.File) error {
+	f.change(true, func(handle disk.File) error {
 		_, err := handle.WriteAt(p, offset)
 		return err
 	})
@@ -113,7 +120,7 @@ func (f *file) Sync() error {
 	if f.gathered != nil {
 		_ = f.gathered.Flush() // an error blows the fuse
 	}
-	f.change(disk.File.Sync)
+	f.change(false, disk.File.Sync)
 	return nil
 }
 

@@ -76,7 +76,10 @@ func (h *host) setDisk(d *disk.Sim, images map[backend.GroupID]image) {
 	d.SetFault(h.onDiskOp)
 }
 
-const diskBytes = 1 << 40
+const (
+	diskBytes    = 1 << 40
+	reserveBytes = 64 << 10
+)
 
 func (h *host) loseMark() {
 	h.runtime = disk.NewSim(0)
@@ -121,6 +124,7 @@ func (h *host) storeOptions(r *release) store.Options {
 		Dir: "/data", RuntimeDir: "/run", FS: h.disk, RuntimeFS: h.runtime, Cluster: "sim", Host: h.id,
 		Release: r.Name, Drivers: h.watchedDrivers(r), Supports: func(string) backend.Level { return r.supports() },
 		StepBytes: w.storeStepBytes, TrustDisk: w.trustDisk, Logger: h.logger, Now: func() time.Duration { return w.now }, Rand: w.random.Uint64,
+		ReserveBytes: reserveBytes,
 	}
 }
 

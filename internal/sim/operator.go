@@ -228,6 +228,8 @@ func (p *process) command(name string, do func() error) {
 func (p *process) mendMirror() {
 	switch st := p.store.Status(); {
 	case st.Stage != store.Paused && st.Stage != store.Failed:
+	case st.Evicted != "":
+		p.command("abort", p.store.Abort)
 	case st.Mismatch == "":
 		p.command("resume", p.store.Resume)
 	case unreadable(&st):

@@ -13,6 +13,8 @@ import (
 // closing anything, so a read that began before it can end after it.
 type instance struct {
 	backend.Backend
+	dir     string
+	reserve *reserve // that of its disk
 	// pacing applies to the I/O that would be the log's if this were the authority.
 	pacing atomic.Int32
 	// tidying is held to reclaim space or delete blobs.
@@ -59,16 +61,25 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 			return nil, nil, err
 		}
 	}
-	i := &instance{blobs: map[backend.BlobID]bool{}}
+	i := &instance{dir: dir, reserve: s.reserve, blobs: map[backend.BlobID]bool{}}
+	if p.parent != "" {
+		i.reserve = &reserve{fs: s.options.FS, path: p.reservePath()}
+		i.reserve.measure()
+	}
 	if how == asMirror {
 		i.pace(disk.PaceAll) // a recovery may read a lot, and nobody else pays for it
 		defer i.pace(disk.PaceWrites)
 	}
-	fsys := disk.Paced(s.fs, s.budget, func() disk.Pacing { return disk.Pacing(i.pacing.Load()) })
+	view := func(c allowance, pacing func() disk.Pacing) disk.FS {
+		return disk.Paced(s.drawingOn(i.reserve, func() allowance { return s.allowanceOf(i, c) }), s.budget, pacing)
+	}
 	var err error
 	i.Backend, err = driver.Open(backend.Options{
 		Dir: dir, Instance: p.instance, Create: !p.created, ReadOnly: how == readOnly,
-		FS: fsys, Bulk: s.bulk, Logger: s.log.With("backend", p.backend),
+		FS:     view(logAllowance, func() disk.Pacing { return disk.Pacing(i.pacing.Load()) }),
+		Bulk:   view(bulkAllowance, func() disk.Pacing { return disk.PaceWrites }),
+		Scarce: func() bool { return s.Space().Pressure > 0.5 },
+		Logger: s.log.With("backend", p.backend),
 	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("open %s in %s: %w", p.backend, dir, err)

@@ -51,7 +51,15 @@ func (s *Store) Migrate(to, dir string) error {
 
 // command amends the record, and has a failed mirror tried again at once.
 func (s *Store) command(change func(*record) error) error {
-	if err := s.amend(change); err != nil {
+	err := s.amend(func(r *record) error {
+		abandoned := r.abandoned
+		r.abandoned = false
+		if err := change(r); !abandoned || !errors.Is(err, errUnchanged) {
+			return err
+		}
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	s.ask(&s.asked.retries)
@@ -103,7 +111,7 @@ func (s *Store) Abort() error {
 // DropMirror gives up the mirror, if there is one. Its files are deleted in the background.
 func (s *Store) DropMirror() error {
 	return s.command(func(r *record) error {
-		if !r.mirror.exists() {
+		if !r.mirror.exists() && r.evicted == "" {
 			return errUnchanged
 		}
 		r.dropMirror()

@@ -299,20 +299,6 @@ func TestTooLittleSpaceIsRefusedBeforeTheCopy(t *testing.T) {
 	}
 }
 
-func TestTheMirrorStopsBeforeTheDiskFillsAndGoesOnWhenThereIsRoom(t *testing.T) {
-	t.Parallel()
-	r := started(t)
-	r.mirrorOnly("twin")
-	r.disk.SetCapacity(r.disk.Used() + reserveBytes(0)/2)
-	r.pass(lazySyncTime)
-	r.churn(20)
-	r.wantErr(r.Status().Err, ErrNoSpace)
-	r.disk.SetCapacity(1 << 40)
-	r.pass(lastRetry)
-	r.reach(Following)
-	r.checkMirror()
-}
-
 // Each kind of failure is made to strike the mirror at each of its steps in turn.
 func TestAFailingMirrorNeverStopsTheAuthorityAndIsMadeAfresh(t *testing.T) {
 	t.Parallel()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 	"syscall"
@@ -137,6 +138,11 @@ func (m *mirror) sweep(dropping []place) bool {
 func (s *Store) deleteDropped(dropped place) error {
 	if err := disk.RemoveAll(s.bulk, dropped.dir(s.options.Dir)); err != nil {
 		return err
+	}
+	if dropped.parent != "" {
+		if err := s.fs.Remove(dropped.reservePath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return s.amend(func(r *record) error {
 		r.dropping = slices.DeleteFunc(r.dropping, func(p place) bool { return p == dropped })

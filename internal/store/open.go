@@ -27,7 +27,15 @@ func Open(o Options) (*Store, error) {
 	if len(o.Drivers) == 0 {
 		return nil, errors.New("open the store: the release has no backend")
 	}
-	return begin(o, true, (*Store).start)
+	s, err := begin(o, true, (*Store).start)
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	s.serving = true
+	s.mu.Unlock()
+	s.watchSpace()
+	return s, nil
 }
 
 // begin locks the folder, reads STORE if it is there, and calls next.
@@ -48,6 +56,7 @@ func begin(o Options, create bool, next func(*Store) error) (*Store, error) {
 	case err != nil:
 		return nil, fmt.Errorf("store %s: %w", o.Dir, err)
 	}
+	s.reserve.measure()
 	if err = s.readRecord(create); err == nil {
 		err = next(s)
 	}
@@ -74,14 +83,20 @@ func newStore(o Options) *Store {
 	if o.Supports == nil {
 		o.Supports = func(string) backend.Level { return backend.FirstLevel }
 	}
+	o.ReserveBytes = cmp.Or(o.ReserveBytes, defaultReserveBytes)
 	s := &Store{
-		options: o, rereadBytes: rereadBytes, fs: o.FS, budget: disk.NewBudget(o.Budget, o.Now),
+		options: o, rereadBytes: rereadBytes, budget: disk.NewBudget(o.Budget, o.Now),
 		log:    cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
 		ledger: ledger{groups: map[backend.GroupID]*account{}},
 		blobs:  blobHolds{held: map[backend.BlobID]*blobHold{}},
 		failed: make(chan struct{}), quit: make(chan struct{}),
 		writerWake: make(chan struct{}, 1), upkeepWake: make(chan struct{}, 1), mirrorWake: make(chan struct{}, 1),
 	}
+	s.spaceWake = make(chan struct{}, 1)
+	s.space.expected = map[any]int64{}
+	s.verdict.Store(&Space{})
+	s.reserve = &reserve{fs: o.FS, path: filepath.Join(o.Dir, reserveName)}
+	s.fs = s.drawingOn(s.reserve, func() allowance { return startAllowance })
 	s.bulk = disk.Paced(s.fs, s.budget, func() disk.Pacing { return disk.PaceWrites })
 	s.settled.L = &s.mu
 	s.mirror.s = s

@@ -22,8 +22,6 @@ const (
 	// verifyInterval is how often new data is verified while no switch is
 	// pending. What is compacted sooner than that never has to be read.
 	verifyInterval = 20 * time.Second
-	// spaceCheckBytes are written to the mirror between looks at the free space.
-	spaceCheckBytes = 16 << 20
 )
 
 // phase is the part of a pass that is under way. A pass gives each group one
@@ -47,7 +45,6 @@ type session struct {
 	batch             []backend.Update // not yet applied
 	unsyncedBytes     int
 	syncAt            time.Duration
-	unmeasuredBytes   int
 	spent, passBytes  int // read in this step, and in this pass
 	entries, entrySum int64
 
@@ -235,22 +232,10 @@ func (m *mirror) apply() error {
 	for i := range m.batch {
 		bytes += entryBytes(m.batch[i].Entries) + 32
 	}
-	if err := m.wrote(bytes); err != nil {
-		return err
-	}
 	m.unsyncedBytes += bytes
 	batch := backend.Batch{Sequence: m.sequence, Updates: m.batch}
 	m.batch = nil
 	return spoiling(m.Apply(batch))
-}
-
-// wrote comes before each write, and stops the mirror before its disk fills.
-func (m *mirror) wrote(bytes int) error {
-	if m.unmeasuredBytes += bytes; m.unmeasuredBytes < spaceCheckBytes && m.s.options.Now() < m.syncAt {
-		return nil
-	}
-	m.unmeasuredBytes = 0
-	return m.s.checkSpace(m.place, 0)
 }
 
 func (m *mirror) sync() error {

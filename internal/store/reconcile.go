@@ -208,9 +208,6 @@ func (m *mirror) copyEntries(c *shadow) error {
 func (m *mirror) copyChunk(c *shadow) error {
 	id := c.want.blob()
 	chunk, err := m.readAuthorityChunk(id, c.blob.chunks)
-	if err == nil {
-		err = m.wrote(len(chunk))
-	}
 	if err != nil {
 		return err
 	}

@@ -54,6 +54,10 @@ type record struct {
 	inStep    bool // the store was closed with the mirror holding everything
 	importing bool
 	mismatch  string
+	// evicted is the backend of a mirror that was dropped to make room, until there is
+	// another. abandoned means that a switch to it was pending, until the next command.
+	evicted   string
+	abandoned bool
 
 	protocolFloor uint16
 	appFloors     map[string]uint16
@@ -87,6 +91,7 @@ func (r *record) dropMirror() {
 	}
 	r.mirror, r.mismatch = place{}, ""
 	r.pending, r.paused, r.wayBack, r.inStep = false, false, false, false
+	r.evicted, r.abandoned = "", false
 }
 
 func (r *record) floor(kind string) backend.Level {
@@ -118,7 +123,7 @@ func (r *record) clone() *record {
 }
 
 func (r *record) flags() []*bool {
-	return []*bool{&r.pending, &r.paused, &r.wayBack, &r.inStep, &r.importing}
+	return []*bool{&r.pending, &r.paused, &r.wayBack, &r.inStep, &r.importing, &r.abandoned}
 }
 
 func (r *record) encode() []byte {
@@ -139,6 +144,7 @@ func (r *record) encode() []byte {
 	for _, flag := range r.flags() {
 		b = appendFlag(b, *flag)
 	}
+	b = field.AppendBytes(b, r.evicted)
 	b = field.AppendUint(field.AppendBytes(b, r.mismatch), r.protocolFloor)
 	b = field.AppendUint(b, len(r.appFloors))
 	for _, kind := range slices.Sorted(maps.Keys(r.appFloors)) {
@@ -191,6 +197,7 @@ func decodeRecord(b []byte) (*record, error) {
 	for _, flag := range r.flags() {
 		*flag = in.UpTo(1) == 1
 	}
+	r.evicted = string(in.Bytes())
 	r.mismatch, r.protocolFloor = string(in.Bytes()), uint16(in.UpTo(math.MaxUint16))
 	for range in.Count(2) {
 		kind := string(in.Bytes())

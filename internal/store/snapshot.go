@@ -105,7 +105,7 @@ type SnapshotWriter struct {
 }
 
 // CreateSnapshot begins a snapshot, without I/O. While a switch is being
-// prepared it returns [ErrBusy], and the caller tries later.
+// prepared, or the disk has room for no second one, it returns [ErrBusy], and the caller tries later.
 func (s *Store) CreateSnapshot(g backend.GroupID) (*SnapshotWriter, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -113,6 +113,10 @@ func (s *Store) CreateSnapshot(g backend.GroupID) (*SnapshotWriter, error) {
 		return nil, s.err
 	}
 	if r := s.current(); s.hold != nil || r.pending && !r.paused && s.options.Now() < s.gateUntil {
+		return nil, ErrBusy
+	}
+	// Room is kept for one snapshot, and an old one takes as much until it is deleted.
+	if s.Space().Pressure > 0.5 && s.blobs.writers+len(s.authority.garbage) > 0 {
 		return nil, ErrBusy
 	}
 	s.blobs.last++
@@ -139,7 +143,11 @@ func (w *SnapshotWriter) Write(p []byte) (written int, err error) {
 func (w *SnapshotWriter) storeChunk() {
 	w.err = w.use(func(home *instance) error { return home.AppendChunk(w.id, w.chunks, w.chunk) })
 	w.sum.Write(w.chunk)
-	w.size += int64(len(w.chunk))
+	w.s.mu.Lock()
+	if w.size += int64(len(w.chunk)); !w.released {
+		w.s.space.unfinishedBytes += int64(len(w.chunk))
+	}
+	w.s.mu.Unlock()
 	w.chunk = w.chunk[:0]
 	w.chunks++
 }
@@ -168,6 +176,7 @@ func (w *SnapshotWriter) Release() {
 		return
 	}
 	w.released = true
+	s.space.unfinishedBytes -= w.size
 	s.letGo(w.id)
 	if s.blobs.writers--; s.blobs.writers == 0 && s.current().pending {
 		signal(s.mirrorWake)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -67,6 +68,15 @@ type Status struct {
 	DiskBytes   int64 `json:"disk_bytes"`
 	MirrorBytes int64 `json:"mirror_bytes"`
 	FreeBytes   int64 `json:"free_bytes"`
+	// ReserveBytes are held in a file, and given up when the disk has no other room.
+	ReserveBytes int64 `json:"reserve_bytes"`
+	// SpacePressure rises from 0 to 1 as the disk fills, and the replicas keep that much less log.
+	SpacePressure float64 `json:"space_pressure"`
+	// DiskFull means that the host takes no more data. Reads, elections and deletes go on.
+	DiskFull bool `json:"disk_full"`
+	// Evicted names the backend of a mirror that was deleted to make room, or is "". To
+	// switch to that backend, forward or back, now needs a new copy.
+	Evicted string `json:"evicted,omitempty"`
 }
 
 // bulkBytes is how much work on the mirror is worth giving leadership away for.
@@ -150,6 +160,10 @@ func (s *Store) Status() Status {
 		MirrorLagBytes: int64(s.ledger.tailBytes), VerifyPasses: p.passes, Switches: p.switches, SwitchHold: p.hold,
 		ProtocolFloor: r.floor("").Protocol, Floors: r.floors(),
 		DiskBytes: s.space.usedBytes, FreeBytes: s.space.freeBytes,
+		SpacePressure: s.Space().Pressure, DiskFull: s.Space().Full, Evicted: r.evicted,
+	}
+	if s.authority != nil {
+		status.ReserveBytes = s.authority.reserve.heldBytes.Load()
 	}
 	if p.pair == r.pair() {
 		status.TotalBytes, status.DoneBytes = p.left.totalBytes, p.left.totalBytes-p.left.leftBytes
@@ -175,6 +189,9 @@ func (s *Store) stageOf(r *record) (Stage, error) {
 	switch {
 	case s.err != nil:
 		return Failed, s.err
+	case r.abandoned:
+		return Failed, fmt.Errorf("%w: the disk ran short, so the copy on %s was deleted; free some space and migrate again, or abort",
+			ErrNoSpace, r.evicted)
 	case !linked && len(r.dropping) > 0:
 		return Dropping, nil
 	case !linked:

@@ -14,8 +14,9 @@
 // found equal; and that writes wait for the mirror only during a switch, and
 // then for a bounded time. docs/storage.md has the argument.
 //
-// There are three lines of work: the writer (writer.go), the authority's upkeep
-// (upkeep.go) and the mirror (mirror.go). [Store.Run] gives each a goroutine.
+// There are four lines of work: the writer (writer.go), the authority's upkeep
+// (upkeep.go), watching the free space (space.go) and the mirror (mirror.go).
+// [Store.Run] gives each a goroutine.
 // Without it, the caller drives them with [Store.Flush] and [Store.Work].
 package store
 
@@ -67,6 +68,8 @@ type Options struct {
 	// StepBytes is about how much one step of the mirror copies or verifies. Only the
 	// simulator sets it, so that its small stores take many steps. 0 means 1 MiB.
 	StepBytes int
+	// ReserveBytes is the most that the reserve file may take. The default is 128 MiB.
+	ReserveBytes int64
 	// Now and Rand default to the real ones. With both set, and without Run,
 	// the same calls have the same outcome, down to the order of I/O.
 	Now  func() time.Duration
@@ -80,8 +83,9 @@ type Options struct {
 // Store is an open store. Its methods are safe for concurrent use.
 type Store struct {
 	options Options
-	fs      disk.FS
-	pinned  *disk.Pinned // the same as fs, or nil if the caller gave one
+	pinned  *disk.Pinned // the same as options.FS, or nil if the caller gave one
+	fs      disk.FS      // it may use up the whole reserve
+	reserve *reserve
 	bulk    disk.FS
 	budget  *disk.Budget
 	log     *slog.Logger
@@ -108,6 +112,7 @@ type Store struct {
 	mu        sync.Mutex
 	settled   sync.Cond // the writer has finished a batch, or an instance has lost its last user
 	err       error
+	serving   bool // a host has started on it, rather than an offline tool
 	running   bool
 	closing   bool // Close has begun
 	sealed    bool // and has flushed for the last time
@@ -127,9 +132,12 @@ type Store struct {
 	space     space
 
 	copying atomic.Bool
+	verdict atomic.Pointer[Space]
+	starved atomic.Bool // the writer waits for room
 
 	failed, quit                       chan struct{}
 	writerWake, upkeepWake, mirrorWake chan struct{}
+	spaceWake                          chan struct{}
 	writer, background                 sync.WaitGroup
 }
 
@@ -158,6 +166,7 @@ func (s *Store) SpendOnLog(bytes int) { s.budget.SpendOnLog(bytes) }
 
 // Work does one bounded step of background work, and reports whether there was any.
 func (s *Store) Work() bool {
+	s.watchSpace()
 	kept := s.upkeep()
 	return s.mirrorStep() != rested || kept
 }
@@ -176,6 +185,12 @@ func (s *Store) Run() {
 			s.budget.AwaitSync()
 			return s.Flush()
 		}, s.writerWake, nil)
+	})
+	s.background.Go(func() {
+		s.repeat(func() bool {
+			s.watchSpace()
+			return false
+		}, s.spaceWake, time.Tick(2*tick))
 	})
 	s.background.Go(func() { s.repeat(s.upkeep, s.upkeepWake, time.Tick(2*tick)) })
 	s.background.Go(func() {

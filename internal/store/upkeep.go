@@ -10,7 +10,7 @@ func (s *Store) upkeep() bool {
 	}
 	now := s.options.Now()
 	s.mu.Lock()
-	authority, last := s.authority, s.space
+	authority, tidyAt := s.authority, s.space.tidyAt
 	if s.err != nil || s.closing {
 		s.mu.Unlock()
 		return false
@@ -19,10 +19,7 @@ func (s *Store) upkeep() bool {
 	s.mu.Unlock()
 	defer s.giveBack(authority)
 
-	if now >= last.measureAt {
-		s.measureSpace(authority)
-	}
-	if now < last.tidyAt {
+	if now < tidyAt {
 		return false
 	}
 	more, err := s.tidy(authority)

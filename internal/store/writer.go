@@ -79,7 +79,11 @@ func (s *Store) save(authority *instance, writes []Write) error {
 		}
 	}
 	if raises {
-		if err := s.raiseFloors(writes); err != nil {
+		err := s.raiseFloors(writes)
+		for outOfSpace(err) && s.awaitRoom() {
+			err = s.raiseFloors(writes)
+		}
+		if err != nil {
 			return err
 		}
 	} else if count == 0 {
@@ -119,6 +123,7 @@ func (s *Store) commit(authority *instance, updates []backend.Update) error {
 		bytes += entryBytes(updates[i].Entries)
 		rewrites = rewrites || rewritesLog(&updates[i])
 	}
+	s.awaitRoomFor(authority, bytes)
 	if rewrites {
 		s.mu.Lock()
 		s.ledger.announce(updates)
@@ -140,6 +145,7 @@ func (s *Store) commit(authority *instance, updates []backend.Update) error {
 
 	s.mu.Lock()
 	s.sequence = sequence
+	s.noteLogged(bytes)
 	for i := range updates {
 		if superseded := s.ledger.post(&updates[i]); superseded.Number != 0 {
 			s.blobs.doubtful = append(s.blobs.doubtful, superseded)

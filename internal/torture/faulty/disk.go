@@ -175,6 +175,17 @@ func (f *faultyFile) Truncate(size int64) error {
 	return f.recordedFile.Truncate(size)
 }
 
+// Allocate takes no blocks: this disk is full when it is told to be.
+func (f *faultyFile) Allocate(size int64) error {
+	if now, err := f.Size(); err != nil || now >= size {
+		return err
+	}
+	if f.fs.full(f.Name()) {
+		return &fs.PathError{Op: "allocate", Path: f.Name(), Err: syscall.ENOSPC}
+	}
+	return f.Truncate(size)
+}
+
 func (f *faultyFile) Sync() error {
 	f.fs.before("sync", f.Name(), nil)
 	return f.sync(func() error { return f.fs.sync(f.Name()) })

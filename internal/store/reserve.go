@@ -1,0 +1,238 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// Another program can fill the disk at any moment, and a backend whose write has
+// failed is finished. So a store holds a reserve, a file whose blocks are allocated
+// and never written, and its backends reach the disk through a view that gives up a
+// piece of that file whenever a write finds no space, and repeats the write.
+//
+// That is safe because a write which is refused for want of space has lost nothing:
+// no page is dirty that the kernel will fail to store. A sync is never repeated.
+
+const (
+	reserveName = "RESERVE"
+	// defaultReserveBytes is twice what Pebble may need to recover its log.
+	defaultReserveBytes = 128 << 20
+	// reservePieces is how many pieces a reserve is given up in. They are small, because
+	// the program that filled the disk may take whatever the store does not use at once.
+	reservePieces = 64
+)
+
+// allowance is how many pieces of the reserve a kind of write may use up.
+type allowance int64
+
+const (
+	// mirrorAllowance is nothing: a mirror can be made again.
+	mirrorAllowance allowance = 0
+	// appendAllowance is for entries. The replicas keep to it: see [Space.Exhausted].
+	appendAllowance allowance = 12
+	// bulkAllowance is for snapshots and reclaiming, which need a little room to free more.
+	bulkAllowance allowance = 26
+	// logAllowance leaves some for terms and votes.
+	logAllowance allowance = 32
+	// startAllowance is for STORE, a start and the offline tools, which so always find half of the reserve.
+	startAllowance allowance = reservePieces
+)
+
+// reserve is the reserve file of one disk.
+type reserve struct {
+	fs   disk.FS
+	path string
+
+	// mu is held across changes to the file. heldBytes is its size, and wantedBytes
+	// the size that it should have. Both may be read without the lock.
+	mu                     sync.Mutex
+	heldBytes, wantedBytes atomic.Int64
+}
+
+// measure learns the size of the file, if there is one. It changes nothing.
+func (r *reserve) measure() {
+	if f, err := r.fs.Open(r.path); err == nil {
+		size, _ := f.Size() // failing that, the next refill finds out
+		r.heldBytes.Store(size)
+		r.wantedBytes.Store(size)
+		_ = f.Close()
+	}
+}
+
+// reservePath names the reserve of an instance that is not in the store's own folder.
+func (p place) reservePath() string {
+	return filepath.Join(p.parent, fmt.Sprintf("%s-%016x", reserveName, p.instance))
+}
+
+// pieces returns the size of so many pieces.
+func (r *reserve) pieces(n allowance) int64 { return r.wantedBytes.Load() / reservePieces * int64(n) }
+
+// left returns how much of the reserve an allowance may still use. It is negative once others have used more.
+func (r *reserve) left(c allowance) int64 { return r.heldBytes.Load() - r.pieces(reservePieces-c) }
+
+// release frees a piece, or so many bytes if that is more. It reports false if the allowance is used up.
+func (r *reserve) release(c allowance, bytes int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n := min(max(int64(bytes), r.pieces(1), disk.PageBytes), r.left(c))
+	return c != mirrorAllowance && n > 0 && r.resize(r.heldBytes.Load()-n) == nil
+}
+
+// refill brings the file to the wanted size, as far as the free space allows.
+func (r *reserve) refill(wantedBytes, freeBytes int64) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.wantedBytes.Store(wantedBytes)
+	held := r.heldBytes.Load()
+	size := min(wantedBytes, held+freeBytes)
+	if size == held || size < wantedBytes && size-held < r.pieces(1) {
+		return nil
+	}
+	return r.resize(size)
+}
+
+func (r *reserve) resize(size int64) error {
+	f, err := r.fs.Edit(r.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if f, err = r.fs.Create(r.path); err == nil {
+			err = r.fs.SyncDir(filepath.Dir(r.path))
+		}
+	}
+	if f == nil {
+		return err
+	}
+	defer f.Close()
+	if size > r.heldBytes.Load() {
+		err = errors.Join(err, f.Allocate(size))
+	} else {
+		err = errors.Join(err, f.Truncate(size))
+	}
+	// A journaling file system lets nobody use freed blocks before this.
+	err = errors.Join(err, f.Sync())
+	if actual, err := f.Size(); err == nil {
+		r.heldBytes.Store(actual)
+	}
+	return err
+}
+
+// drawingOn returns a view of the disk whose writes use up a reserve, as far as the
+// allowance allows that they have at that moment. When the log has used up its allowance it
+// waits for room, so that to the rest of the host the disk has only stalled.
+func (s *Store) drawingOn(r *reserve, allowed func() allowance) disk.FS {
+	return &patientFS{FS: s.options.FS, makeRoom: func(bytes int) bool {
+		c := allowed()
+		signal(s.spaceWake)
+		return r.release(c, bytes) || c == logAllowance && s.awaitRoom()
+	}}
+}
+
+// allowanceOf returns what an instance's writes may use now, given what they may as the authority.
+func (s *Store) allowanceOf(i *instance, asAuthority allowance) allowance {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case !s.serving:
+		return startAllowance
+	case s.authority == i:
+		return asAuthority
+	}
+	return mirrorAllowance
+}
+
+// awaitRoom lets a moment pass, and reports whether a write that found no space
+// should then try again. Without Run nobody could free any meanwhile.
+func (s *Store) awaitRoom() bool {
+	s.mu.Lock()
+	patient := s.running && s.err == nil
+	s.mu.Unlock()
+	if !patient {
+		return false
+	}
+	select {
+	case <-time.After(tick):
+		return true
+	case <-s.quit:
+		return false
+	}
+}
+
+// awaitRoomFor holds back a batch that is known not to fit. To wait inside the backend
+// would be as safe, but its locks could hold up the reads and deletions that make room.
+func (s *Store) awaitRoomFor(authority *instance, bytes int) {
+	defer s.starved.Store(false)
+	r := authority.reserve
+	for bytes > 0 && int64(bytes) > r.left(logAllowance) {
+		free, err := s.fs.Free(authority.dir)
+		if err != nil || int64(bytes) <= free+max(0, r.left(logAllowance)) {
+			return
+		}
+		s.starved.Store(true)
+		signal(s.spaceWake)
+		if !s.awaitRoom() {
+			return
+		}
+	}
+}
+
+// outOfSpace reports whether an error means that the disk is full, or the user's quota.
+func outOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// patientFS repeats what fails for want of space, for as long as makeRoom returns true.
+type patientFS struct {
+	disk.FS
+	makeRoom func(bytes int) bool
+}
+
+func (p *patientFS) persist(bytes int, do func() error) error {
+	for {
+		if err := do(); !outOfSpace(err) || !p.makeRoom(bytes) {
+			return err
+		}
+	}
+}
+
+func (p *patientFS) Create(path string) (f disk.File, err error) {
+	err = p.persist(0, func() (err error) {
+		f, err = p.wrap(p.FS.Create(path))
+		return err
+	})
+	return f, err
+}
+
+func (p *patientFS) Edit(path string) (disk.File, error) { return p.wrap(p.FS.Edit(path)) }
+
+// Rename may need a block for the folder.
+func (p *patientFS) Rename(from, to string) error {
+	return p.persist(0, func() error { return p.FS.Rename(from, to) })
+}
+
+func (p *patientFS) wrap(f disk.File, err error) (disk.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return patientFile{f, p}, nil
+}
+
+type patientFile struct {
+	disk.File
+	fs *patientFS
+}
+
+func (f patientFile) WriteAt(b []byte, offset int64) (done int, err error) {
+	for {
+		n, err := f.File.WriteAt(b[done:], offset+int64(done))
+		if done += n; !outOfSpace(err) || !f.fs.makeRoom(len(b)-done) {
+			return done, err
+		}
+	}
+}
