@@ -6,6 +6,9 @@
 // and each replica drives a [StateMachine]. Write to a group with
 // [Group.Propose], and read it with [Group.Read], on any host that holds it.
 //
+// Nothing is founded by starting. A cluster is founded once, with [Host.Init], and
+// each group once, with [Host.Create]. After that, hosts are only ever started.
+//
 // # Guarantees
 //
 // A write that returns no error was synced by a majority, and takes effect once.
@@ -16,7 +19,7 @@
 //
 // A failed write matches [ErrNotApplied] or [ErrUnknown]. After the first, the
 // same write may simply be sent again. After the second, it may be sent again
-// only if it carries a [RequestID].
+// only if it carries a [RequestID]. A [Session] takes care of both.
 package afloat
 
 import (
@@ -30,6 +33,9 @@ type (
 	HostID = backend.HostID
 	// GroupID names a group. It must never be used for a second group.
 	GroupID = backend.GroupID
+	// Incarnation names one history of a group. It is drawn at random when the group is
+	// founded, and changes when it is recovered by force.
+	Incarnation = backend.Incarnation
 	// Level is a pair of feature levels:
 	//
 	//	Protocol uint16 // Afloat's own
@@ -77,14 +83,16 @@ type (
 	//	Level    uint16    // the application level that it needs; 0 means 1
 	//	Compress bool      // store and send it compressed; needs protocol level 2
 	Request = replica.Request
-	// RequestID makes a write take effect once, however often it is sent:
+	// RequestID makes a write take effect once, however often it is sent. A [Session]
+	// fills it in; only a client library that has no [Group] needs to know its fields:
 	//
 	//	Client uint64 // random, and not 0
 	//	Seq    uint64 // numbers that client's requests from 1
 	//	Done   uint64 // no Seq below it will be sent again, which frees their results
-	//	After  uint64 // any Result.Index of the group seen before it was first sent, or 0
+	//	After  uint64 // a recent Result.Index of the group, seen before it was first sent
 	//
-	// A retry must repeat Client, Seq and After.
+	// A retry must repeat Client, Seq, After and the command. If a first attempt gets
+	// ErrTooOld, After was not recent enough: use a new Seq, and that answer's Index.
 	RequestID = replica.RequestID
 	// Result is an answer:
 	//
@@ -108,18 +116,22 @@ type (
 	NotLeaderError = replica.NotLeaderError
 )
 
-// Every error from a write matches one of these two, or is ErrResultLost. Each
-// speaks of this call only, not of earlier calls with the same RequestID.
+// Every error from a write matches one of these two, or is ErrResultLost.
 var (
-	// ErrNotApplied means that the call had no effect, and never will.
+	// ErrNotApplied means that the write has not taken effect, and never will.
 	ErrNotApplied = replica.ErrNotApplied
-	// ErrUnknown means that the call may have taken effect, or may yet.
+	// ErrUnknown means that the write may have taken effect, or may yet.
 	ErrUnknown = replica.ErrUnknown
 	// ErrResultLost means that the request took effect earlier, but its result was not kept.
 	ErrResultLost = replica.ErrResultLost
 )
 
-// Each of these also matches ErrNotApplied, as does a NotLeaderError.
+// ErrRefused means that this one call had no effect. Without a RequestID that is the same as
+// ErrNotApplied. With one, the error matches ErrUnknown instead, since the host cannot
+// know what became of earlier calls, unless those must have been refused too.
+var ErrRefused = replica.ErrRefused
+
+// These are the reasons for ErrRefused, as is a NotLeaderError.
 var (
 	// ErrBusy means overload: try again shortly.
 	ErrBusy = replica.ErrBusy
@@ -130,11 +142,16 @@ var (
 	// ErrLevel means that the request needs a feature level that is not active.
 	ErrLevel = replica.ErrLevel
 	// ErrTooOld means that the group no longer remembers whether it ran this
-	// RequestID, and so will not. If this was its first attempt, send it under a
-	// new Seq, with the accompanying Result.Index as After.
+	// RequestID, and so will not run it now. It matches ErrUnknown.
 	ErrTooOld = replica.ErrTooOld
+	// ErrIDReused means that the group has run another command under this RequestID.
+	ErrIDReused = replica.ErrIDReused
 	// ErrInvalid means that the request could never succeed as it is.
 	ErrInvalid = replica.ErrInvalid
+	// ErrExists means that the cluster or the group was founded before.
+	ErrExists = replica.ErrExists
+	// ErrNoCluster means that this host has neither founded a cluster nor joined one.
+	ErrNoCluster = replica.ErrNoCluster
 	// ErrStopped means that this replica, or the whole host, has stopped.
 	ErrStopped = replica.ErrStopped
 )

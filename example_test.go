@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"math/rand/v2"
 	"os"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/backend/flat"
@@ -42,8 +42,10 @@ func startTickets(n afloat.HostID) (groups []*afloat.Group, stop func()) {
 		for _, peer := range hosts { // Config.Peers does this where the addresses are known beforehand
 			host.SetPeer(peer.ID(), peer.Addr())
 		}
-		groups = append(groups, must(host.Create(1, "tickets", founders...)))
+		groups = append(groups, host.Group(1))
 	}
+	must(0, hosts[0].Init(context.Background()))
+	must(hosts[0].Create(context.Background(), 1, "tickets", founders...))
 	return groups, func() {
 		for _, host := range hosts {
 			host.Close()
@@ -72,17 +74,36 @@ func Example() {
 	// host 3 sees ticket 1
 }
 
-// A request with an id takes effect once, even if it is sent again through another host.
-func ExampleRequestID() {
+// A session retries a write through elections and overload, and it takes effect once.
+func ExampleSession() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	groups, stop := startTickets(3)
+	defer stop()
+
+	switch ticket, err := groups[1].NewSession().Propose(ctx, []byte("draw")); {
+	case errors.Is(err, afloat.ErrNotApplied):
+		fmt.Println("no ticket was drawn:", err)
+	case err != nil:
+		fmt.Println("a ticket may have been drawn:", err)
+	default:
+		fmt.Printf("ticket %s\n", ticket)
+	}
+	// Output: ticket 1
+}
+
+// A prepared request takes effect once, even if it is sent again through another host.
+func ExampleSession_Prepare() {
 	ctx := context.Background()
 	groups, stop := startTickets(3)
 	defer stop()
 
-	draw := afloat.Request{Command: []byte("draw"), ID: afloat.RequestID{Client: rand.Uint64() | 1, Seq: 1}}
-	fmt.Printf("first attempt: %s\n", must(groups[0].Do(ctx, draw)).Data)
+	session := groups[0].NewSession()
+	draw := must(session.Prepare(ctx, afloat.Request{Command: []byte("draw")}))
+	fmt.Printf("first attempt: %s\n", must(session.Do(ctx, draw)).Data)
 	fmt.Printf("retry: %s\n", must(groups[1].Do(ctx, draw)).Data)
-	draw.ID.Seq, draw.ID.Done = 2, 2
-	fmt.Printf("next request: %s\n", must(groups[1].Do(ctx, draw)).Data)
+	session.Release(draw.ID)
+	fmt.Printf("next request: %s\n", must(session.Propose(ctx, []byte("draw"))))
 	// Output:
 	// first attempt: 1
 	// retry: 1

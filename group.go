@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 
 	"github.com/afloat-raft/afloat/internal/replica"
@@ -42,9 +43,18 @@ func (g *Group) Propose(ctx context.Context, command []byte) ([]byte, error) {
 	return res.Data, err
 }
 
-// Do is Propose for a request with an id, a level or compression.
+// Do is Propose for a request with an id, a level or compression. A [Session] fills ids in.
 func (g *Group) Do(ctx context.Context, req Request) (Result, error) {
-	return await(ctx, ErrUnknown, func(done func(Result, error)) { g.Submit(req, done) })
+	res, err := await(ctx, ErrUnknown, func(done func(Result, error)) { g.Submit(req, done) })
+	return res, errorOf(&req, err)
+}
+
+// errorOf keeps an error from saying "not applied" of a request that its caller may have sent before.
+func errorOf(req *Request, err error) error {
+	if err == nil || req.ID == (RequestID{}) {
+		return err
+	}
+	return replica.OfOneAttempt(err)
 }
 
 // Submit is Do without waiting. It copies the command, and calls done exactly
@@ -52,7 +62,7 @@ func (g *Group) Do(ctx context.Context, req Request) (Result, error) {
 // together may take effect in any order.
 func (g *Group) Submit(req Request, done func(Result, error)) {
 	if g.full.Load() {
-		done(Result{}, ErrBusy)
+		done(Result{}, errorOf(&req, ErrBusy))
 		return
 	}
 	p, err := replica.NewProposal(g.id, req, done)
@@ -60,7 +70,7 @@ func (g *Group) Submit(req Request, done func(Result, error)) {
 		err = g.loop.propose(p)
 	}
 	if err != nil {
-		done(Result{}, err)
+		done(Result{}, errorOf(&req, err))
 	}
 }
 
@@ -130,18 +140,34 @@ func (g *Group) Dissolve(ctx context.Context) error {
 	return g.run(ctx, replica.Dissolve())
 }
 
-// Recover makes this host's replica the group's only member. It is the last
-// resort for a group whose majority is gone for good: writes that this replica
-// lacks are lost, and if the others do return, the group may split in two.
+// Recover makes this host's replica the group's only member, under a new incarnation.
+// It is the last resort for a group whose majority is gone for good: writes that this
+// replica lacks are lost. It fails if the replica still hears a leader.
+//
+// Any other replica stops when it meets the recovered one, and is set aside in its
+// store's folder. But a majority of them that returns and does not meet it serves on,
+// and the group is then split in two.
 func (g *Group) Recover(ctx context.Context) error {
-	return g.run(ctx, replica.Recover())
+	return g.run(ctx, replica.Recover(rand.Uint64()))
 }
 
 // run has the group's replica work at a task until that ends, or ctx does.
 func (g *Group) run(ctx context.Context, task replica.Task) error {
+	return g.runAfter(ctx, func(*replica.Shard) error { return nil }, task)
+}
+
+// runAfter is run for a task that follows a first step, in the same round, unless that fails.
+func (g *Group) runAfter(ctx context.Context, first func(*replica.Shard) error, task replica.Task) error {
 	_, err := await(ctx, ErrUnknown, func(done func(struct{}, error)) {
 		finish := func(err error) { done(struct{}{}, err) }
-		if !g.loop.post(func() { g.loop.shard.Run(g.id, task, ctx.Err, finish) }) {
+		posted := g.loop.post(func() {
+			if err := first(g.loop.shard); err != nil {
+				finish(err)
+				return
+			}
+			g.loop.shard.Run(g.id, task, ctx.Err, finish)
+		})
+		if !posted {
 			finish(errClosed)
 		}
 	})

@@ -178,8 +178,8 @@ func TestReplicasAreAddedRemovedAndAddedAgainUnderLoad(t *testing.T) {
 	wantCount(t, c.Host(1).Group(1), w.stop())
 
 	c.Restart(2, oldBuild)
-	_, err := c.Host(2).Create(1, "tally", 1, 2, 3)
-	check(t, err)
+	_, err := c.Host(2).Create(c.Context(), 1, "tally", 1, 2, 3)
+	wantErr(t, err, afloat.ErrExists)
 	_, err = c.Host(2).Group(1).Status(t.Context())
 	wantErr(t, err, afloat.ErrNoReplica)
 }

@@ -79,6 +79,7 @@ func (h *Host) connect() error {
 		Cluster: c.Cluster, Host: c.ID, Release: c.Release.Name,
 		Listener: listener, Advertise: c.Advertise, Dial: c.Dial, TLS: c.TLS,
 		Dialects: c.Release.Dialects, Protocol: c.Release.Level, AppLevels: appLevels,
+		Identity: h.store, OtherCluster: h.otherCluster,
 		Deliver: h.deliver, Down: h.peerDown, Logger: c.Logger,
 	})
 	if err != nil {
@@ -108,6 +109,12 @@ func (h *Host) deliver(msgs []raft.Message) {
 func (h *Host) peerDown(peer HostID) {
 	for _, l := range h.loops {
 		l.post(func() { l.shard.PeerDown(peer) })
+	}
+}
+
+func (h *Host) otherCluster(peer HostID) {
+	for _, l := range h.loops {
+		l.post(func() { l.shard.OtherCluster(peer) })
 	}
 }
 
@@ -177,24 +184,6 @@ func (h *Host) Group(id GroupID) *Group {
 		g, _ = h.groups.LoadOrStore(id, &Group{id: id, loop: h.loopOf(id)})
 	}
 	return g.(*Group) //nolint:forcetypeassert // only *Group is stored
-}
-
-// Create founds a group of some kind. Call it with the same arguments on every
-// founder; the group starts once all of them agree that it is new, and the first
-// is its first leader. Create does not wait for that, and does nothing if this
-// host holds or once held the group, so it may be called at every start.
-//
-// A member that is added later, or that lost its disk, needs no call: the
-// leader invites it.
-func (h *Host) Create(id GroupID, kind string, founders ...HostID) (*Group, error) {
-	g := h.Group(id)
-	_, err := ask(context.Background(), g.loop, func(s *replica.Shard) (struct{}, error) {
-		return struct{}{}, s.Create(id, kind, founders)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return g, nil
 }
 
 // Drain hands over every leadership, and returns once this host leads no group

@@ -263,7 +263,10 @@ func TestMistakesInTheConfigAreErrors(t *testing.T) {
 	check(t, err)
 	_, err = afloat.Start(good)
 	wantErr(t, err, afloat.ErrStoreLocked)
-	_, err = host.Create(1, "tally", 2, 3)
+	_, err = host.Create(t.Context(), 1, "tally", 1)
+	wantErr(t, err, afloat.ErrNoCluster)
+	check(t, host.Init(t.Context()))
+	_, err = host.Create(t.Context(), 1, "tally", 2, 3)
 	wantErr(t, err, afloat.ErrInvalid)
 	check(t, host.Close())
 	_, err = host.Group(1).Propose(t.Context(), nil)
@@ -281,8 +284,10 @@ func TestAStateMachineThatIsAheadOfItsGroupSwallowsNoWrite(t *testing.T) {
 	write(t, c.Leader(1), 10)
 	c.Kill(1)
 	c.Wipe(1) // the store, and not the state machine's own disk
+	c.Reboot(1)
 	check(t, c.Start(1, b))
-	g, err := c.Host(1).Create(1, "tally", 1)
+	check(t, c.Host(1).Init(t.Context()))
+	g, err := c.Host(1).Create(t.Context(), 1, "tally", 1)
 	check(t, err)
 	_, err = g.Propose(t.Context(), []byte("x"))
 	if err == nil && applies.Load() != 11 {
@@ -307,8 +312,8 @@ func TestAStateMachineWithAPastKeepsItsGroupFromBeingFoundedAgain(t *testing.T) 
 	}
 	c := afloattest.Start(t, 3, b)
 	for _, id := range c.IDs() {
-		_, err := c.Host(id).Create(1, "durable", 1, 2, 3)
-		check(t, err)
+		go c.Host(id).Create(t.Context(), 1, "durable", 1, 2, 3) //nolint:errcheck // it never returns by itself
+		c.Eventually("the founding has begun", func() bool { return c.Host(id).Group(1).Level() != afloat.Level{} })
 	}
 	c.Create(2, "tally")
 	_, err := c.Host(1).Group(1).Propose(t.Context(), nil)

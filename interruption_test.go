@@ -115,7 +115,8 @@ func TestAWipedFounderHearsOfItsRemovalFromStateMachinesWithAPast(t *testing.T) 
 		wantCount(t, c.Host(id).Group(1), 1)
 	}
 	check(t, c.Start(3, b))
-	_, err := c.Host(3).Create(1, "tally", 1, 2, 3)
-	check(t, err)
+	check(t, c.Host(3).Join(c.Host(1).ClusterID()))
+	_, err := c.Host(3).Create(c.Context(), 1, "tally", 1, 2, 3)
+	wantErr(t, err, afloat.ErrExists)
 	c.Eventually("its replica is gone", func() bool { groups, _ := c.Host(3).Groups(t.Context()); return len(groups) == 0 })
 }

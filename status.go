@@ -17,6 +17,8 @@ type HostStatus struct {
 	Build string `json:"build"`
 	// TrustDisk is [Config.TrustDisk], which gives up the defence against old disks.
 	TrustDisk bool `json:"trust_disk,omitempty"`
+	// Cluster is 0 while the host belongs to none.
+	Cluster ClusterID `json:"cluster_id"`
 	// Boot differs after every start.
 	Boot uint64 `json:"boot,string"`
 	// Supports is the highest level that this release can read, for each kind.
@@ -42,7 +44,7 @@ func (h *Host) Status(ctx context.Context) (HostStatus, error) {
 		return HostStatus{}, err
 	}
 	st := HostStatus{
-		ID: h.config.ID, Release: h.config.Release.Name, Boot: h.boot, Supports: map[string]Level{},
+		ID: h.config.ID, Cluster: h.ClusterID(), Release: h.config.Release.Name, Boot: h.boot, Supports: map[string]Level{},
 		Build: h.config.Release.Build, TrustDisk: h.config.TrustDisk,
 		Replicas: counts, Storage: h.store.Status(), Peers: h.transport.Peers(),
 	}

@@ -45,7 +45,7 @@ type Cluster struct {
 	hosts map[afloat.HostID]*afloat.Host // the last to run under each id
 }
 
-// Start starts hosts 1 to size on a build, and closes them when the test ends.
+// Start starts hosts 1 to size on a build, founds their cluster, and closes them when the test ends.
 func Start(t testing.TB, size int, build Build) *Cluster {
 	t.Helper()
 	c := &Cluster{t: t, dir: t.TempDir(), runtime: RuntimeDir(t), size: size, hosts: map[afloat.HostID]*afloat.Host{}}
@@ -57,6 +57,7 @@ func Start(t testing.TB, size int, build Build) *Cluster {
 	for _, id := range c.IDs() {
 		c.must(c.Start(id, build))
 	}
+	c.must(c.Host(1).Init(c.Context()))
 	return c
 }
 
@@ -167,10 +168,8 @@ func (c *Cluster) Create(group afloat.GroupID, kind string, founders ...afloat.H
 	if len(founders) == 0 {
 		founders = c.IDs()
 	}
-	for _, id := range founders {
-		_, err := c.Host(id).Create(group, kind, founders...)
-		c.must(err)
-	}
+	_, err := c.Host(founders[0]).Create(c.Context(), group, kind, founders...)
+	c.must(err)
 	c.WaitHealthy(group, founders...)
 }
 

@@ -44,7 +44,8 @@ func AppendSnapshot(b []byte, s *Snapshot) []byte {
 
 // AppendState appends the canonical bytes of s.
 func AppendState(b []byte, s *State) []byte {
-	b = field.AppendBytes(field.AppendUint(b, s.Group), s.Kind)
+	b = field.AppendUint(field.AppendUint(b, s.Group), s.Incarnation)
+	b = field.AppendBytes(b, s.Kind)
 	b = field.AppendUint(field.AppendUint(b, s.Since), s.Removed)
 	b = field.AppendUint(b, s.Standing)
 	b = field.AppendUint(field.AppendUint(b, s.Term), s.Vote)
@@ -129,7 +130,8 @@ func readSnapshot(r *field.Reader) Snapshot {
 
 func readState(r *field.Reader) State {
 	s := State{
-		Group: GroupID(r.Uint()), Kind: string(r.Bytes()), Since: r.Uint(), Removed: r.Uint(),
+		Group: GroupID(r.Uint()), Incarnation: Incarnation(r.Uint()),
+		Kind: string(r.Bytes()), Since: r.Uint(), Removed: r.Uint(),
 		Standing: Standing(r.UpTo(uint64(Proven))), Term: r.Uint(), Vote: HostID(r.Uint()),
 		Base: readPosition(r), Snapshot: readSnapshot(r),
 	}

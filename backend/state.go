@@ -12,6 +12,31 @@ type HostID uint64
 // GroupID names a group within its cluster. It is never used for a second group.
 type GroupID uint64
 
+// Incarnation names one history of a group. Terms and indexes start again when a
+// group is founded again, so they can only be compared within one incarnation.
+//
+// The low 32 bits are drawn at random when the group is founded. The high 32 are
+// zero until the group is recovered by force. They then hold the number of
+// recoveries, above 20 bits that are drawn at random for each.
+type Incarnation uint64
+
+const recoveriesShift = 52
+
+// NewIncarnation returns the incarnation of a new group. It is never 0.
+func NewIncarnation(random uint64) Incarnation { return Incarnation(max(uint32(random), 1)) }
+
+// Recovered returns the incarnation that a forced recovery makes of i.
+func (i Incarnation) Recovered(random uint64) Incarnation {
+	return (i>>recoveriesShift+1)<<recoveriesShift | Incarnation(random%(1<<20))<<32 | Incarnation(uint32(i))
+}
+
+// Replaces reports whether i comes from the same founding as old, by more recoveries.
+func (i Incarnation) Replaces(old Incarnation) bool {
+	return uint32(i) == uint32(old) && i>>recoveriesShift > old>>recoveriesShift
+}
+
+func (i Incarnation) String() string { return fmt.Sprintf("%x", uint64(i)) }
+
 // Position names a log entry.
 type Position struct{ Index, Term uint64 }
 
@@ -138,13 +163,14 @@ const Dissolved = math.MaxUint64
 // State is all of a replica but its entries and snapshot bytes. It is never
 // changed once it has been handed to a backend or returned by one.
 type State struct {
-	Group GroupID
+	Group       GroupID
+	Incarnation Incarnation
 	// Kind names the state machine.
 	Kind string
 	// Since is Member.Since for this replica.
 	Since uint64
 	// Removed, unless 0, makes this record a tombstone: at that committed
-	// index the host was not a member. Only Group is then set besides.
+	// index the host was not a member. Only Group and Incarnation are then set besides.
 	Removed uint64
 
 	Standing Standing

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"log"
 	"log/slog"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/backend/flat"
@@ -68,15 +71,39 @@ func (s afloatSetting) start(o nodeOptions) (system, error) {
 	}
 	sys := &afloatSystem{id: config.ID, groups: make([]*afloat.Group, o.Groups+1)}
 	for group := 1; group <= o.Groups; group++ {
+		sys.groups[group] = host.Group(afloat.GroupID(group))
+	}
+	if config.ID == 1 {
+		go func() {
+			if err := found(host, o.Groups); err != nil {
+				log.Fatal(err)
+			}
+		}()
+	}
+	return sys, nil
+}
+
+// found founds the cluster and its groups, unless this host has been started before.
+func found(host *afloat.Host, groups int) error {
+	ctx := context.Background()
+	if host.ClusterID() != 0 {
+		return nil
+	}
+	if err := host.Init(ctx); err != nil {
+		return err
+	}
+	var all errgroup.Group
+	for group := 1; group <= groups; group++ {
 		var founders []afloat.HostID
 		for i := range hosts {
 			founders = append(founders, afloat.HostID(preferredLeader(group+i)))
 		}
-		if sys.groups[group], err = host.Create(afloat.GroupID(group), "sum", founders...); err != nil {
-			return nil, err
-		}
+		all.Go(func() error {
+			_, err := host.Create(ctx, afloat.GroupID(group), "sum", founders...)
+			return err
+		})
 	}
-	return sys, nil
+	return all.Wait()
 }
 
 func (s *afloatSystem) leads(group int) bool { return s.groups[group].Leader() == s.id }

@@ -50,6 +50,8 @@ type Options struct {
 
 // Agent is the fleet's part of a host process. It is safe for concurrent use.
 type Agent struct {
+	creating sync.Map // the groups that this boot has begun to found
+
 	options Options
 	config  afloat.Config
 	self    Host

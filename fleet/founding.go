@@ -22,16 +22,33 @@ func (a *Agent) found(dir *Directory) {
 		groups, kind = []Placement{dir.Own}, directoryKind
 	}
 	for _, p := range groups {
-		if p.Founded || !p.Has(a.self.ID) {
+		if p.Founded || (dir.Version > 0 && !p.Has(a.self.ID)) {
 			continue
 		}
-		if _, err := a.host.Create(p.Group, kind, p.Hosts...); err != nil {
-			if !errors.Is(err, afloat.ErrStopped) {
-				a.log.Error("a group could not be founded", "group", p.Group, "kind", kind, "err", err)
-			}
-			return
+		if _, begun := a.creating.LoadOrStore(p.Group, true); !begun {
+			go a.create(p, kind, dir.Version == 0)
 		}
 	}
+}
+
+// create founds one group, and for the directory's group the cluster too.
+func (a *Agent) create(p Placement, kind string, first bool) {
+	_ = retry(a.ctx, forever, func() error {
+		if first && a.host.ClusterID() == 0 {
+			_ = a.host.Init(a.ctx) // only the host with the lowest id succeeds
+		}
+		if !p.Has(a.self.ID) {
+			return nil
+		}
+		_, err := a.host.Create(a.ctx, p.Group, kind, p.Hosts...)
+		if errors.Is(err, afloat.ErrNoCluster) {
+			return err
+		}
+		if err != nil && a.ctx.Err() == nil && !errors.Is(err, afloat.ErrStopped) && !errors.Is(err, afloat.ErrExists) {
+			a.log.Error("a group could not be founded", "group", p.Group, "kind", kind, "err", err)
+		}
+		return nil
+	})
 }
 
 // keepFounding tells the directory what it lacks of this host, until nothing is left.

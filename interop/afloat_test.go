@@ -19,7 +19,7 @@ type afloat struct {
 }
 
 func newAfloat(s *seat, voters []id) replica {
-	r := &afloat{seat: s, stored: raft.NewState(group, "interop", 0, voters)}
+	r := &afloat{seat: s, stored: raft.NewState(group, 1, "interop", 0, voters)}
 	r.stored.Standing = backend.Proven
 	return r
 }

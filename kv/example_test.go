@@ -21,7 +21,8 @@ func Example() {
 		ID: 1, Dir: dir + "/store", RuntimeDir: dir + "/run", Release: afloat.V2(flat.Driver()), Kinds: []afloat.Kind{kind},
 	}))
 	defer host.Close()
-	must(host.Create(1, kind.Name, 1))
+	must(0, host.Init(ctx))
+	must(host.Create(ctx, 1, kind.Name, 1))
 
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	topology := &kv.Topology{

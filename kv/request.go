@@ -116,13 +116,13 @@ func (r *request) explain(err error) []byte {
 	switch {
 	case errors.Is(err, afloat.ErrResultLost):
 		return replyResultLost
-	case !r.read && !errors.Is(err, afloat.ErrNotApplied):
+	case !r.read && !errors.Is(err, afloat.ErrRefused):
 		return errorReply("UNKNOWN the write may or may not be applied: " + err.Error())
 	case errors.Is(err, afloat.ErrLevel):
 		return replyFeature
 	case errors.Is(err, afloat.ErrTooOld):
 		return errorReply(fmt.Sprintf("TOOOLD %d the group cannot tell whether it ran this request id, and did not run it now", r.index))
-	case errors.Is(err, afloat.ErrInvalid):
+	case errors.Is(err, afloat.ErrInvalid), errors.Is(err, afloat.ErrIDReused):
 		return errorReply("ERR " + err.Error())
 	case errors.Is(err, afloat.ErrNoReplica), errors.Is(err, afloat.ErrStopped):
 		return r.movedToMember()

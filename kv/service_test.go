@@ -53,11 +53,10 @@ func newService(t *testing.T, options ServerOptions) *service {
 	for id, l := range ports {
 		s.start(id, l[0], l[1])
 	}
+	s.must(s.hosts[1].Init(t.Context()))
 	for _, g := range s.topology.Groups {
-		for _, id := range g.Members {
-			_, err := s.hosts[id].Create(g.ID, KindName, g.Members...)
-			s.must(err)
-		}
+		_, err := s.hosts[g.Members[0]].Create(t.Context(), g.ID, KindName, g.Members...)
+		s.must(err)
 	}
 	s.awaitLeaders()
 	return s

@@ -28,19 +28,20 @@ func main() {
 	peers := map[afloat.HostID]string{1: "127.0.0.1:6901", 2: "127.0.0.1:6902", 3: "127.0.0.1:6903"}
 	kind := afloat.Kind{Name: "counter", New: func(afloat.GroupID) afloat.StateMachine { return &counter{} }}
 
-	var groups []*afloat.Group
+	hosts := map[afloat.HostID]*afloat.Host{}
 	for id := range peers {
-		host := must(afloat.Start(afloat.Config{
+		hosts[id] = must(afloat.Start(afloat.Config{
 			ID: id, Peers: peers, Dir: fmt.Sprint(dir, "/host-", id), RuntimeDir: dir + "/run",
 			Release: afloat.V2(flat.Driver()), Kinds: []afloat.Kind{kind},
 		}))
-		defer host.Close()
-		groups = append(groups, must(host.Create(1, "counter", 1, 2, 3)))
+		defer hosts[id].Close()
 	}
-	for _, group := range groups { // any host takes a write
-		must(group.Propose(ctx, []byte("+1")))
+	must(0, hosts[1].Init(ctx)) // once in the cluster's life, and not at every start
+	group := must(hosts[1].Create(ctx, 1, "counter", 1, 2, 3))
+	for _, host := range hosts { // any host takes a write, and a session retries it until it has counted once
+		must(host.Group(1).NewSession().Propose(ctx, []byte("+1")))
 	}
-	fmt.Printf("the count is %s\n", must(groups[0].Read(ctx, nil))) // and any host, a linearizable read
+	fmt.Printf("the count is %s\n", must(group.Read(ctx, nil))) // and any host, a linearizable read
 }
 
 func must[T any](v T, err error) T {

@@ -70,7 +70,7 @@ func (n *Node) PeerDown(host backend.HostID) {
 
 func (n *Node) tickElection() {
 	now := n.host.Now
-	if n.founding() {
+	if n.asking() {
 		n.askFounders()
 		return
 	}
@@ -155,12 +155,15 @@ func (n *Node) canvass() {
 	for i := range n.peers {
 		p := &n.peers[i]
 		if p.role == backend.Learner && !n.isSelf(p) && n.retry.gap == n.host.HeartbeatInterval() && n.role == preCandidate {
-			n.send(p.host, MsgHello) // it drags on: perhaps we were removed, and only a learner is left to say so
+			n.Send(p.host, MsgHello) // it drags on: perhaps we were removed, and only a learner is left to say so
 		}
 		if n.isSelf(p) || p.role == backend.Learner || (n.role == candidate && p.answer != silent) {
 			continue
 		}
-		m := n.send(p.host, MsgVote)
+		if n.term == 0 && p.answer != granted {
+			n.askIfNew(p.host) // it may have crashed, and forgotten that it is a founder
+		}
+		m := n.Send(p.host, MsgVote)
 		m.Index, m.LogTerm = last.Index, last.Term
 		if n.role == preCandidate {
 			m.Type, m.Term = MsgPreVote, n.term+1

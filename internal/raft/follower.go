@@ -24,7 +24,7 @@ func (n *Node) stepFromLeader(m *Message) {
 		n.becomeFollower(0)
 	}
 	n.setLeader(m.From)
-	n.followed, n.quietUntil = m.Term, n.host.Now+n.host.ElectionTimeout
+	n.quietUntil = n.host.Now + n.host.ElectionTimeout
 	n.leaderCommit = max(n.leaderCommit, m.Commit)
 
 	switch m.Type {
@@ -105,7 +105,7 @@ func wellFormed(e *backend.Entry) bool {
 // acknowledge tells the leader how far this log is both matched and synced.
 func (n *Node) acknowledge() {
 	index := min(n.matched, n.log.synced)
-	if n.leader != 0 && (index > n.acked || n.ackWanted) && n.promiseSynced() {
+	if n.leader != 0 && (index > n.acked || n.ackWanted) && n.PromiseSynced() {
 		n.acked, n.ackWanted = index, false
 		n.reply(n.leader, MsgAppendReply).Index = index
 	}

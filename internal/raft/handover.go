@@ -122,7 +122,7 @@ func (n *Node) advanceHandover() {
 	}
 	if h.holding && !h.told && min(p.match, n.commit) == n.log.last {
 		h.told = true
-		n.send(h.to, MsgTakeOver).Commit = n.commit
+		n.Send(h.to, MsgTakeOver).Commit = n.commit
 	}
 }
 

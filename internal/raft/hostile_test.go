@@ -13,8 +13,9 @@ func TestAWipedFounderIsNotProvenByALeaderOfTermZero(t *testing.T) {
 	w := newWorld(t, 3)
 	w.elect(1)
 	w.only()
-	w.at(2).disk = image{Replica: NewState(1, "test", 0, []id{1, 2, 3})}
+	w.at(2).disk = image{Replica: NewState(1, 1, "test", 0, []id{1, 2, 3})}
 	w.restart(2)
+	w.at(2).Found(nil)
 	w.deliver(Message{Type: MsgHeartbeat, From: 1, To: 2})
 	w.pass(time.Second)
 	w.expect(w.at(2).standing == backend.Stale, "it has heard from no founder, and is still stale")

@@ -154,7 +154,7 @@ func (n *Node) broadcastHeartbeat() {
 }
 
 func (n *Node) heartbeat(p *peer) {
-	m := n.send(p.host, MsgHeartbeat)
+	m := n.Send(p.host, MsgHeartbeat)
 	m.Commit, m.Token = n.commit, n.readRound
 }
 

@@ -191,7 +191,7 @@ func TestAReplicaWhoseReturnWasLostBelievesThatItIsRemoved(t *testing.T) {
 	}
 	_, _ = w.change(1, Change{Add: []id{3}})
 	_, member := w.at(3).members.Find(3)
-	w.at(2).Recover() // any later term whose log stays shorter will do
+	w.at(2).Recover(0) // any later term whose log stays shorter will do; this world ignores incarnations
 	w.only(2, 3)
 	w.pass(3 * time.Second)
 	w.expect(member && w.at(2).commit < w.at(3).log.last && w.at(3).Removed() != 0, "it goes")

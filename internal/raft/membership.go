@@ -158,7 +158,7 @@ func (n *Node) onMissing(host backend.HostID) {
 	}
 	n.peer(host).down = true
 	if member.Since <= n.commit {
-		m := n.send(host, MsgInvite)
+		m := n.Send(host, MsgInvite)
 		m.Kind, m.Index = n.kind, member.Since
 	}
 }
@@ -166,7 +166,7 @@ func (n *Node) onMissing(host backend.HostID) {
 // tellIfRemoved tells a host that the committed membership leaves it out.
 func (n *Node) tellIfRemoved(host backend.HostID) {
 	if n.excludes(host) && host != n.host.ID {
-		m := n.send(host, MsgRemoved)
+		m := n.Send(host, MsgRemoved)
 		m.Index, m.LogTerm = n.commit, n.log.term(n.commit)
 	}
 }
@@ -194,11 +194,11 @@ func (n *Node) checkMembership() {
 	}
 	for _, m := range n.members {
 		if m.Host != n.host.ID && m.Host != n.lastLeader {
-			n.send(m.Host, MsgHello)
+			n.Send(m.Host, MsgHello)
 		}
 	}
 	if n.lastLeader != 0 && n.lastLeader != n.host.ID {
-		n.send(n.lastLeader, MsgHello)
+		n.Send(n.lastLeader, MsgHello)
 	}
 	n.quietUntil = n.host.Now + n.host.ElectionTimeout/2
 }

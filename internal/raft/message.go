@@ -10,7 +10,7 @@ import (
 type Type uint8
 
 // The messages. Each comment names the fields that the type uses besides Group,
-// Term and Boot. Those that answer a leader or a candidate also carry the
+// Incarnation, Term and Boot. Those that answer a leader or a candidate also carry the
 // sender's Standing, Fitness, Supports and Pinned.
 const (
 	MsgAppend         Type = iota + 1 // Entries, which follow (Index, LogTerm); Commit; Token may be AtLeisure
@@ -24,8 +24,8 @@ const (
 	MsgTakeOver                       // campaign now; Commit
 	MsgRead                           // a follower asks for a read index; Token numbers the question
 	MsgReadReply                      // Commit answers question Token of the boot in Index
-	MsgFound                          // is this group new to you? Kind; Data is the founders
-	MsgFoundReply                     // it is; Token is the asker's boot id
+	MsgFound                          // is this group new to you? Kind; Data is the founders; Token may be MakeReplica
+	MsgFoundReply                     // it is, unless Reject; Token is the asker's boot id
 	MsgHello                          // from a non-voter that hears no leader: am I still a member?
 	MsgRemoved                        // you were not a member at the committed (Index, LogTerm)
 	MsgMissing                        // this host has no replica of the group
@@ -35,18 +35,22 @@ const (
 	MsgChunk                          // Data is chunk Index of blob Token; Needs
 	MsgForward                        // propose Entries[0]; Index numbers the proposal, and Token the attempt
 	MsgForwardReply                   // to proposal Token of the boot in LogTerm: outcome Commit, at Index, with Data
+	MsgOtherHistory                   // this host's replica is of another Incarnation than yours
 
 	// LastType is the highest type that exists.
-	LastType = MsgForwardReply
+	LastType = MsgOtherHistory
 )
 
 // AtLeisure marks an append that no write is waiting for. It is a hint, which older releases ignore.
 const AtLeisure = 1
 
+// MakeReplica marks a MsgFound on which a founder that has no replica should make one.
+const MakeReplica = 1
+
 var typeNames = [...]string{
 	"", "Append", "AppendReply", "Heartbeat", "HeartbeatReply", "PreVote", "PreVoteReply", "Vote", "VoteReply",
 	"TakeOver", "Read", "ReadReply", "Found", "FoundReply", "Hello", "Removed", "Missing", "Invite",
-	"Snapshot", "Pull", "Chunk", "Forward", "ForwardReply",
+	"Snapshot", "Pull", "Chunk", "Forward", "ForwardReply", "OtherHistory",
 }
 
 func (t Type) String() string {
@@ -87,6 +91,8 @@ type Message struct {
 	Needs backend.Level
 
 	Group backend.GroupID
+	// Incarnation is the sender's. A host that has no replica repeats the one that it was sent.
+	Incarnation backend.Incarnation
 	// From and To are given by the connection, and are not encoded.
 	From, To backend.HostID
 	// Boot is the sender's boot id. It is the same for most replicas of a host.

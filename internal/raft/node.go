@@ -41,16 +41,16 @@ type Options struct {
 // Node is one replica's part in the protocol.
 type Node struct {
 	// What a heartbeat touches comes first, and shares a few cache lines.
-	host  *Host
-	group backend.GroupID
-	boot  uint64
+	host        *Host
+	group       backend.GroupID
+	incarnation backend.Incarnation
+	boot        uint64
 
 	term             uint64
 	role             role
 	standing         backend.Standing
 	supports, pinned backend.Level
 	leader           backend.HostID
-	followed         uint64 // the term of the last leader that it heard, or else of its last entry at the start
 	commit           uint64
 	applied          uint64
 	failure          error
@@ -61,6 +61,7 @@ type Node struct {
 	reads
 	leading
 	durability
+	founding
 
 	kind       string
 	since      uint64
@@ -75,28 +76,26 @@ type Node struct {
 // New starts a node as a follower, whatever it was before.
 func New(host *Host, stored backend.Replica, o Options) *Node {
 	n := &Node{
-		host: host, group: stored.Group, kind: stored.Kind, boot: o.Boot, since: stored.Since,
+		host: host, group: stored.Group, incarnation: stored.Incarnation,
+		kind: stored.Kind, boot: o.Boot, since: stored.Since,
 		term: stored.Term, vote: stored.Vote, standing: stored.Standing,
 		log: restoreLog(host, stored), commit: stored.Snapshot.Index,
 		supports: o.Supports, pinned: o.Pinned,
 	}
 	n.members = n.log.membersAt(n.log.last)
-	n.matched, n.followed = n.commit, n.log.lastPosition().Term
+	n.matched = n.commit
 	n.saveStanding, n.savePin, n.askedPin = n.standing, n.pinned, n.pinned
 	if o.Unsaved {
 		n.stateChanged()
 	}
 	n.cause = CauseStart
-	if len(n.members) != 1 && !n.founding() {
+	if len(n.members) != 1 {
 		n.quietUntil = host.Now + 2*host.HeartbeatInterval() // time to hear of a sitting leader
-	}
-	if n.founding() {
-		n.resetPeers()
 	}
 	return n
 }
 
-// Step handles one message. It ignores any that is malformed.
+// Step handles one message, which must be of this incarnation or a MsgFound. It ignores any that is malformed.
 func (n *Node) Step(m *Message) {
 	if n.failure != nil || m.From == n.host.ID || n.stepWithoutTerm(m) {
 		return
@@ -143,7 +142,6 @@ func (n *Node) stepWithoutTerm(m *Message) bool {
 	case MsgPreVoteReply:
 		n.onPreVoteReply(m)
 	case MsgFound:
-		n.tellIfRemoved(m.From)
 		n.onFound(m)
 	case MsgFoundReply:
 		n.onFoundReply(m)
@@ -252,7 +250,7 @@ func (n *Node) Stop(reason error) {
 	}
 	if n.role == leader {
 		if p := n.successor(Draining + 1); p != nil {
-			n.send(p.host, MsgTakeOver).Commit = n.commit
+			n.Send(p.host, MsgTakeOver).Commit = n.commit
 		}
 	}
 	n.becomeFollower(0)
@@ -267,6 +265,9 @@ func (n *Node) violated(format string, args ...any) {
 
 // Err returns why the node has stopped, or nil.
 func (n *Node) Err() error { return n.failure }
+
+// Incarnation returns the history that this replica belongs to.
+func (n *Node) Incarnation() backend.Incarnation { return n.incarnation }
 
 // Term returns the current term.
 func (n *Node) Term() uint64 { return n.term }
@@ -316,16 +317,18 @@ func (n *Node) setLeader(host backend.HostID) {
 	n.sent = n.answered // ask the new leader
 }
 
-// send queues a message. The caller fills in the rest before it sends another.
-func (n *Node) send(to backend.HostID, t Type) *Message {
+// Send queues a message from this replica. The caller fills in the rest before it sends another.
+func (n *Node) Send(to backend.HostID, t Type) *Message {
 	m := n.host.Outbox.Add(to)
-	m.Type, m.Group, m.From, m.Term, m.Boot = t, n.group, n.host.ID, n.term, n.boot
+	m.Type, m.From = t, n.host.ID
+	m.Group, m.Incarnation = n.group, n.incarnation
+	m.Term, m.Boot = n.term, n.boot
 	return m
 }
 
-// reply is send for the messages by which a leader or a candidate judges this replica.
+// reply is Send for the messages by which a leader or a candidate judges this replica.
 func (n *Node) reply(to backend.HostID, t Type) *Message {
-	m := n.send(to, t)
+	m := n.Send(to, t)
 	m.Standing, m.Fitness, m.Supports, m.Pinned = n.standing, n.host.Fitness, n.supports, n.pinned
 	return m
 }

@@ -5,9 +5,10 @@ import "github.com/afloat-raft/afloat/backend"
 // quorum reports whether enough voters agree, in both configurations if there are two.
 //
 // Enough is a majority of proven voters; or a majority plus one, counting
-// unproven voters; or all. At most one replica at a time has an old disk that
-// nobody has noticed, so the second kind still holds a majority that remembers
-// every promise it made.
+// unproven voters. At most one replica at a time has an old disk that nobody has
+// noticed, so the second kind still holds a majority that remembers every promise
+// it made. One or two voters cannot make the second kind, and must not: the group
+// may have grown, and gone on, since the old disk was copied.
 func (n *Node) quorum(agrees func(*peer) bool) bool {
 	var before, after tally
 	for i := range n.peers {
@@ -68,5 +69,5 @@ func (t *tally) add(weight backend.Standing) {
 
 func (t *tally) enough() bool {
 	majority := t.voters/2 + 1
-	return t.proven >= majority || t.counted > majority || (t.counted == t.voters && t.voters > 0)
+	return t.proven >= majority || t.counted > majority
 }

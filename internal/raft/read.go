@@ -39,7 +39,7 @@ func (n *Node) askLeader() {
 	if n.role == leader {
 		n.queueQuestion(n.host.ID, n.boot, n.asked)
 	} else {
-		n.send(n.leader, MsgRead).Token = n.asked
+		n.Send(n.leader, MsgRead).Token = n.asked
 	}
 }
 
@@ -68,7 +68,7 @@ func (n *Node) confirmReads() {
 		if q := n.questions[done]; q.from == n.host.ID {
 			n.noteAnswer(q.token, n.commit)
 		} else {
-			m := n.send(q.from, MsgReadReply)
+			m := n.Send(q.from, MsgReadReply)
 			m.Token, m.Index, m.Commit = q.token, q.boot, n.commit
 		}
 	}

@@ -48,7 +48,7 @@ func (n *Node) sendAppend(p *peer, entries []backend.Entry) {
 	if p.inFlightBytes == 0 {
 		p.waitingSince = n.host.Now
 	}
-	m := n.send(p.host, MsgAppend)
+	m := n.Send(p.host, MsgAppend)
 	m.Index, m.LogTerm, m.Commit, m.Entries = p.next-1, n.log.term(p.next-1), n.commit, entries
 	m.Require(n.kind, needs)
 	if n.canWait(p) {

@@ -37,7 +37,7 @@ func (n *Node) Compact(s backend.Snapshot, upTo uint64, spare bool) {
 func (n *Node) offerSnapshot(p *peer) {
 	s := &n.log.snapshot
 	if p.parked = !p.canRead(s.Levels.Active); !p.parked {
-		m := n.send(p.host, MsgSnapshot)
+		m := n.Send(p.host, MsgSnapshot)
 		m.Data = backend.AppendSnapshot(nil, s)
 		m.Require(n.kind, s.Levels.Active)
 		if n.answers(p) {

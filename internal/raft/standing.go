@@ -7,8 +7,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// A replica becomes proven in one of three ways, and each is in this file: by
-// rejoining, by founding a group, or on an operator's word.
+// A replica becomes proven in one of three ways: by rejoining, on an operator's
+// word, or by founding a group (founding.go).
 
 // admitRejoiners appends a Rejoin entry for each replica that is following along
 // but is not proven, the leader included.
@@ -51,54 +51,6 @@ func (n *Node) prove() {
 	}
 }
 
-// NewState returns the state of a replica that holds nothing. With founders, it
-// will ask them whether the group is new; without, it waits for a leader.
-func NewState(group backend.GroupID, kind string, since uint64, founders []backend.HostID) backend.Replica {
-	s := backend.State{Group: group, Kind: kind, Since: since, Standing: backend.Stale}
-	s.Snapshot.Levels = backend.Levels{Active: backend.FirstLevel, Pending: backend.FirstLevel}
-	for _, host := range founders {
-		s.Snapshot.Members = append(s.Snapshot.Members, backend.Member{Host: host, Role: backend.Voter})
-	}
-	return backend.Replica{State: s}
-}
-
-// founding reports whether this is a founder that cannot yet tell a new group
-// from a lost disk. If every other founder is still in term 0 after this boot
-// began, nobody has ever asked it for a promise, so it has forgotten none.
-func (n *Node) founding() bool {
-	return n.term == 0 && n.standing == backend.Stale && len(n.members) > 0
-}
-
-func (n *Node) askFounders() {
-	due, waiting := n.retry.due(n.host), false
-	for i := range n.peers {
-		if p := &n.peers[i]; !n.isSelf(p) && p.answer != granted {
-			waiting = true
-			if due {
-				m := n.send(p.host, MsgFound)
-				m.Kind, m.Data = n.kind, backend.AppendMembership(nil, n.members)
-			}
-		}
-	}
-	if !waiting {
-		n.prove()
-	}
-	n.quietUntil = n.host.Now
-}
-
-func (n *Node) onFound(m *Message) {
-	if n.term == 0 && m.Kind == n.kind && bytes.Equal(m.Data, backend.AppendMembership(nil, n.members)) {
-		n.send(m.From, MsgFoundReply).Token = m.Boot
-	}
-}
-
-func (n *Node) onFoundReply(m *Message) {
-	if p := n.peer(m.From); p != nil && n.founding() && m.Token == n.boot {
-		p.answer = granted
-		n.askFounders()
-	}
-}
-
 // Vouch takes the operator's word that an unproven replica's disk is current.
 func (n *Node) Vouch() {
 	if n.standing == backend.Unproven {
@@ -106,26 +58,16 @@ func (n *Node) Vouch() {
 	}
 }
 
-// recoveryTerms is how far Recover jumps, to outrank whatever the lost members did meanwhile.
-const recoveryTerms = 1 << 20
-
-// Recover makes this replica the only member, on the operator's word that the others are gone.
-func (n *Node) Recover() {
+// Recover makes this replica the only member of a new incarnation, on the operator's
+// word that the others are gone. Whatever those did meanwhile belongs to the old one.
+func (n *Node) Recover(random uint64) {
 	self, _ := n.members.Find(n.host.ID)
 	members := backend.Membership{{Host: n.host.ID, Role: backend.Voter, Since: max(self.Since, n.since)}}
-	n.enterTerm(n.term + recoveryTerms)
+	n.incarnation = n.incarnation.Recovered(random)
+	n.enterTerm(n.term + 1)
 	n.vote = n.host.ID
 	n.Propose(backend.EntryMembers, backend.FirstLevel, backend.AppendMembership(nil, members))
 	n.prove()
-}
-
-// LeftBehindBy reports whether the leader of a term descends from a Recover that
-// this replica's log may not. What it holds as committed may then be in no other log.
-//
-// A replica that joined after the recovery, and restarted while it was still
-// replaying older entries, cannot be told apart. It only has to start again.
-func (n *Node) LeftBehindBy(term uint64) bool {
-	return term >= n.followed+recoveryTerms/2 && !n.Empty() && term >= n.log.lastPosition().Term+recoveryTerms/2
 }
 
 // Empty reports whether the replica holds neither an entry nor a snapshot.

@@ -160,8 +160,9 @@ func TestAfterABlackoutFourOfFiveAreNeededUnlessVouchedFor(t *testing.T) {
 func TestAGroupIsFoundedOnlyWhenEveryFounderSaysItIsNew(t *testing.T) {
 	w := newWorld(t, 3)
 	refound := func(host id) {
-		w.at(host).disk = image{Replica: NewState(1, "test", 0, []id{1, 2, 3})}
+		w.at(host).disk = image{Replica: NewState(1, 1, "test", 0, []id{1, 2, 3})}
 		w.restart(host)
+		w.at(host).Found(nil)
 	}
 	for host := range w.members {
 		refound(host)

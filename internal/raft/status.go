@@ -10,12 +10,14 @@ import (
 type Status struct {
 	Group backend.GroupID `json:"group"`
 	Kind  string          `json:"kind"`
+	// Incarnation differs for each founding of the group, and for each forced recovery.
+	Incarnation backend.Incarnation `json:"incarnation,string"`
 	// Leader is 0 while none is known.
 	Leader backend.HostID `json:"leader"`
 	Term   uint64         `json:"term"`
 	// Standing is this replica's own: "proven", "unproven" or "stale".
 	Standing string `json:"standing"`
-	// Founding is true until the founders have agreed that the group is new.
+	// Founding is true until the founders have agreed that the group is new, and begun its first election.
 	Founding bool `json:"founding,omitempty"`
 
 	// The log holds the entries from First to Last.
@@ -57,8 +59,8 @@ func (n *Node) Status() Status {
 	levels := n.log.levelsAt(n.commit)
 	last := n.log.lastPosition()
 	st := Status{
-		Group: n.group, Kind: n.kind, Leader: n.leader, Term: n.term,
-		Standing: n.standing.String(), Founding: n.founding(),
+		Group: n.group, Kind: n.kind, Incarnation: n.incarnation, Leader: n.leader, Term: n.term,
+		Standing: n.standing.String(), Founding: n.term == 0,
 		First: n.log.base.Index + 1, Last: last.Index, LastTerm: last.Term,
 		Commit: n.commit, Applied: n.applied, Snapshot: n.log.snapshot.Index,
 		Level: levels.Active, Pending: levels.Pending,

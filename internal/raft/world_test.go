@@ -63,7 +63,7 @@ func newWorld(t *testing.T, n int, logs ...[]uint64) *world {
 		founders = append(founders, id(i+1))
 	}
 	for i, host := range founders {
-		d := image{Replica: NewState(1, "test", 0, founders)}
+		d := image{Replica: NewState(1, 1, "test", 0, founders)}
 		d.Standing = backend.Proven
 		if logs != nil {
 			for _, term := range logs[i] {
@@ -102,7 +102,7 @@ func (w *world) wipe(host id) {
 	if w.members[host] == nil {
 		w.members[host] = &member{supports: levelTwo}
 	}
-	w.at(host).disk = image{Replica: NewState(1, "test", 0, nil)}
+	w.at(host).disk = image{Replica: NewState(1, 1, "test", 0, nil)}
 	w.restart(host)
 }
 

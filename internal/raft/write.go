@@ -36,13 +36,14 @@ type Receipt struct {
 
 func (n *Node) stateChanged() { n.version++ }
 
-// promise records a change of term or vote, which replies must wait for.
+// promise records a change of incarnation, term or vote, which replies must wait for.
 func (n *Node) promise() {
 	n.stateChanged()
 	n.promisedVersion = n.version
 }
 
-func (n *Node) promiseSynced() bool { return n.syncedVersion >= n.promisedVersion }
+// PromiseSynced reports whether the incarnation, the term and the vote are durable.
+func (n *Node) PromiseSynced() bool { return n.syncedVersion >= n.promisedVersion }
 
 // TakeWrite fills in what has changed since the last call, and reports whether anything has.
 func (n *Node) TakeWrite(w *Write) bool {
@@ -59,7 +60,7 @@ func (n *Node) TakeWrite(w *Write) bool {
 	}
 	if n.savedVersion != n.version {
 		w.Update.State = &backend.State{
-			Group: n.group, Kind: n.kind, Since: n.since,
+			Group: n.group, Incarnation: n.incarnation, Kind: n.kind, Since: n.since,
 			Standing: n.saveStanding, Term: n.term, Vote: n.vote,
 			Base: l.base, Snapshot: l.snapshot, Terms: l.terms, Changes: l.changes,
 		}
@@ -83,9 +84,11 @@ func (n *Node) Synced(r Receipt) {
 		n.standing, n.pinned = r.standing, r.pin
 		if n.role == follower && n.leader != 0 {
 			n.reply(n.leader, MsgHeartbeatReply).Index = n.applied // the leader may be waiting for this
+		} else if n.role == preCandidate {
+			n.countPreVotes() // its own may be all that was missing
 		}
 	}
-	if n.owedVote.boot != 0 && n.promiseSynced() {
+	if n.owedVote.boot != 0 && n.PromiseSynced() {
 		n.castVote()
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"io"
 	"time"
 
@@ -119,6 +120,9 @@ func (j *applyJob) Run() {
 		}
 		result, refusal, fault := m.apply(e)
 		if j.fault = fault; fault == nil && wins {
+			if hasID(e.Data) {
+				result = bytes.Clone(result) // the session table keeps the original, for retries
+			}
 			winners[0].answer(Result{Data: result, Index: e.Index}, refusal)
 			winners = winners[1:]
 		}
@@ -170,7 +174,7 @@ func (r *replica) machineReturned(fault error) {
 	if r.machine.dissolved {
 		for _, member := range r.node.Members() {
 			if member.Host != r.shard.host.ID {
-				r.send(member.Host, raft.MsgRemoved).Index = backend.Dissolved
+				r.node.Send(member.Host, raft.MsgRemoved).Index = backend.Dissolved
 			}
 		}
 		r.remove(backend.Dissolved)

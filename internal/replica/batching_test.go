@@ -20,7 +20,7 @@ func newTrio(t *testing.T) *trio {
 	c := &trio{sent: map[raft.Type]int{}}
 	for i := range c.hosts {
 		c.hosts[i] = newDistant(t, backend.HostID(i+1))
-		if err := c.hosts[i].shard.Create(1, blankKind.Name, []backend.HostID{1, 2, 3}); err != nil {
+		if err := c.hosts[i].shard.Create(Founding{Group: 1, Kind: blankKind.Name, Founders: []backend.HostID{1, 2, 3}}); err != nil {
 			t.Fatal(err)
 		}
 	}

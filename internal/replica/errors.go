@@ -10,24 +10,74 @@ import (
 
 // The errors are documented where package afloat exports them.
 var (
-	ErrNotApplied = errors.New("not applied")
-	ErrUnknown    = errors.New("outcome unknown: retry only with the same request id")
-	ErrResultLost = errors.New("applied earlier, but the result was not kept")
+	ErrRefused          = errors.New("this attempt had no effect")
+	ErrNotApplied error = &outcome{"not applied", []error{ErrRefused}}
+	ErrUnknown          = errors.New("outcome unknown: retry only with the same request id")
+	ErrResultLost       = errors.New("applied earlier, but the result was not kept")
 
 	ErrBusy        = refusal("overloaded, try again shortly")
 	ErrUnavailable = refusal("no leader with a quorum answered in time, try again")
 	ErrNoReplica   = refusal("this host holds no replica of the group")
 	ErrLevel       = refusal("the request needs a feature level that the group has not activated")
-	ErrTooOld      = refusal("the request id is older than the group remembers")
+	ErrIDReused    = refusal("the request id was used before, for another command")
 	ErrInvalid     = refusal("invalid request")
+	ErrExists      = refusal("it has already been founded")
+	ErrNoCluster   = refusal("this host belongs to no cluster yet: found one with Host.Init, or wait for a peer that has one")
 	ErrStopped     = refusal("the replica has stopped, try another host")
+
+	ErrTooOld error = &outcome{
+		"the group no longer remembers whether it ran this request id, and did not run it now (outcome unknown)",
+		[]error{ErrRefused, ErrUnknown},
+	}
 )
+
+// outcome is an error that matches others without repeating their words.
+type outcome struct {
+	text    string
+	matches []error
+}
+
+func (e *outcome) Error() string   { return e.text }
+func (e *outcome) Unwrap() []error { return e.matches }
 
 func refusal(why string) error { return fmt.Errorf("%s (%w)", why, ErrNotApplied) }
 
 // unknown keeps an error's words, but takes back its claim that nothing was applied.
 func unknown(cause error) error {
-	return fmt.Errorf("%s (%w)", strings.ReplaceAll(cause.Error(), " (not applied)", ""), ErrUnknown)
+	return fmt.Errorf("%s (%w)", reason(cause), ErrUnknown)
+}
+
+func reason(err error) string {
+	return strings.NewReplacer(" (not applied)", "", ": not applied", "", " (outcome unknown)", "").Replace(err.Error())
+}
+
+// refusedAttempt is the refusal of a request that carries its caller's own id. It matches
+// all that the refusal does but ErrNotApplied, since an earlier attempt may have succeeded.
+type refusedAttempt struct{ refusal error }
+
+func (e refusedAttempt) Error() string {
+	return reason(e.refusal) + " (this attempt had no effect, but an earlier one with the same request id may have)"
+}
+
+func (e refusedAttempt) Is(target error) bool {
+	return target == ErrUnknown || (target != ErrNotApplied && errors.Is(e.refusal, target))
+}
+
+// OfOneAttempt limits an error's claim that nothing was applied to this attempt.
+// It leaves alone the refusals that every attempt at the same request must have met.
+func OfOneAttempt(err error) error {
+	if errors.Is(err, ErrNotApplied) && !errors.Is(err, ErrLevel) && !errors.Is(err, ErrIDReused) {
+		return refusedAttempt{err}
+	}
+	return err
+}
+
+// OfAllAttempts undoes OfOneAttempt, for a caller that knows that every attempt was refused.
+func OfAllAttempts(err error) error {
+	if attempt := (refusedAttempt{}); errors.As(err, &attempt) {
+		return attempt.refusal
+	}
+	return err
 }
 
 // NotLeaderError refuses what only the leader can do.

@@ -39,11 +39,16 @@ type forwarder struct {
 type sender struct{ boot, attempt uint64 }
 
 // outcomes are what a MsgForwardReply can say, by number. The numbers are on the wire.
-var outcomes = []error{nil, ErrResultLost, ErrBusy, ErrLevel, ErrTooOld, ErrInvalid}
+var outcomes = []error{nil, ErrResultLost, ErrBusy, ErrLevel, ErrTooOld, errAfterAhead, ErrInvalid, ErrIDReused}
 
 func (p *Proposal) fromFollower() bool { return p.forward != nil && p.forward.term != 0 }
 
-func (r *replica) forwardToLeader(p *Proposal) {
+// forwardToLeader sends a proposal to the leader, unless it must wait for a request id.
+func (r *replica) forwardToLeader(p *Proposal) (sent bool) {
+	// The group remembers only so many requests of one client, and of all clients together.
+	if limits := &r.shard.host.Limits; !hasID(p.entry.Data) && len(r.open) >= max(1, min(limits.SessionRecords, limits.Records/8)) {
+		return false
+	}
 	r.lastAttempt++
 	if p.forward == nil {
 		p.forward = &forwarding{number: r.lastAttempt}
@@ -56,9 +61,10 @@ func (r *replica) forwardToLeader(p *Proposal) {
 	at, _ := r.findForwarded(p.forward.number)
 	r.forwarded = slices.Insert(r.forwarded, at, p)
 
-	m := r.send(r.leader, raft.MsgForward)
+	m := r.node.Send(r.leader, raft.MsgForward)
 	m.Token, m.Index, m.Entries = r.lastAttempt, p.forward.number, []backend.Entry{p.entry}
 	m.Require(r.kind, p.entry.Level)
+	return true
 }
 
 func (r *replica) findForwarded(number uint64) (int, bool) {
@@ -74,6 +80,13 @@ func (r *replica) giveID(p *Proposal) {
 	id := RequestID{Client: r.boot, Seq: p.forward.seq, Done: r.finishedSeq + 1, After: r.node.HeardCommit()}
 	command := p.entry.Data[1:]
 	p.entry.Data = append(appendID(make([]byte, 0, maxIDBytes+len(command)), id), command...)
+}
+
+// takeBackID undoes giveID, for a proposal that is sure never to run under that id.
+func (r *replica) takeBackID(p *Proposal) {
+	r.finishID(p)
+	_, command, _ := decodeRequest(&backend.Entry{Data: p.entry.Data}) // still compressed, if it was
+	p.entry.Data, p.forward = append(appendID(nil, RequestID{}), command...), nil
 }
 
 // finishID notes that a proposal will not be sent again.
@@ -119,7 +132,7 @@ func (r *replica) onForward(m *raft.Message) {
 				return // the follower will try again
 			}
 			r.shard.env.Post(func() {
-				reply := r.send(from, raft.MsgForwardReply)
+				reply := r.node.Send(from, raft.MsgForwardReply)
 				// The message borrows Raft's fields: see MsgForwardReply.
 				reply.Token, reply.LogTerm = number, boot
 				reply.Commit, reply.Index, reply.Data = uint64(outcome), result.Index, result.Data
@@ -154,13 +167,11 @@ func (r *replica) onForwardReply(m *raft.Message) {
 	}
 	copy(r.forwarded[1:], r.forwarded[:i]) // it is nearly always the first
 	r.forwarded = dropFront(r.forwarded, 1)
+	if errors.Is(outcome, ErrTooOld) && p.forward.seq != 0 && !p.ambiguous {
+		r.takeBackID(p) // other clients have crowded this replica's session out; the next id has a later After
+		r.held = append(r.held, p)
+		return
+	}
 	r.release(p)
 	p.answer(Result{Data: slices.Clone(m.Data), Index: m.Index}, outcome)
-}
-
-// send queues a message of this layer's own.
-func (r *replica) send(to backend.HostID, t raft.Type) *raft.Message {
-	m := r.shard.host.Outbox.Add(to)
-	m.Type, m.Group, m.From, m.Term, m.Boot = t, r.group, r.shard.host.ID, r.node.Term(), r.boot
-	return m
 }

@@ -69,7 +69,7 @@ func FuzzNoMessageMakesAShardPanic(f *testing.F) {
 			Host: 1, Boot: 1, Protocol: 2, Kinds: []Kind{blankKind}, Logger: slog.New(slog.DiscardHandler),
 			ElectionTimeout: time.Second, RequestTimeout: time.Second, MaxPendingBytes: 1 << 20, KeepLogBytes: 1,
 		}, env, st)
-		if err := s.Create(1, blankKind.Name, []backend.HostID{1}); err != nil {
+		if err := s.Create(Founding{Group: 1, Kind: blankKind.Name, Founders: []backend.HostID{1}}); err != nil {
 			t.Fatal(err)
 		}
 		for range 200 {
@@ -82,11 +82,12 @@ func FuzzNoMessageMakesAShardPanic(f *testing.F) {
 
 func nonsense(random *rand.Rand, data []byte) raft.Message {
 	small := func() uint64 { return []uint64{0, 0, 1, 1, 1, 2, random.Uint64N(200), 1<<64 - 1}[random.IntN(8)] }
-	types := []raft.Type{raft.MsgInvite, raft.MsgSnapshot, raft.MsgChunk, raft.MsgForwardReply, raft.MsgPull, raft.MsgForward}
+	types := []raft.Type{raft.MsgInvite, raft.MsgSnapshot, raft.MsgChunk, raft.MsgForwardReply, raft.MsgPull, raft.MsgForward, raft.MsgFound, raft.MsgOtherHistory}
 	i := random.IntN(len(types))
 	m := raft.Message{
 		Type: types[i], Group: backend.GroupID(2 - i/4), From: 2, Term: 1, Kind: blankKind.Name, Data: data,
-		Boot: small(), Token: small(), Index: small(), LogTerm: small(), Commit: small(),
+		Incarnation: backend.Incarnation([]uint64{1, 1, 1, small()}[random.IntN(4)]),
+		Boot:        small(), Token: small(), Index: small(), LogTerm: small(), Commit: small(),
 		Entries: []backend.Entry{{Kind: backend.EntryKind(random.IntN(10)), Level: backend.FirstLevel, Data: data}},
 	}
 	if m.Type == raft.MsgSnapshot {
@@ -99,7 +100,7 @@ func nonsense(random *rand.Rand, data []byte) raft.Message {
 }
 
 func FuzzSnapshotStream(f *testing.F) {
-	f.Add([]byte("\x0c\x00\x01\x05\x01\x00\x01\x01\x02\x01\x01\x01xrest"))
+	f.Add([]byte("\x0d\x00\x01\x05\x01\x00\x01\x01\x02\x01\x07\x01\x01xrest"))
 	f.Add([]byte("\xff\xff\xff\xff\xff\xff\xff\x7f"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		m := machine{sessions: &sessions{limits: &defaults}, sm: blank{}}

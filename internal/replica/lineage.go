@@ -6,10 +6,9 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// Raft's checks compare logs, and take it that a committed entry stays. Neither
-// helps with a state machine that has outlived its log, or with a replica whose
-// group was recovered by force without it. Such a past is thrown away, but only
-// for a leader, which can give the replica a true one.
+// Raft's checks compare logs, which does not help with a state machine that has
+// outlived its log. Such a past is thrown away, but only for a leader, which can
+// give the replica a true one.
 
 var errForeignPast = errors.New("the state machine holds a past that no log on this host vouches for, " +
 	"and Kind.Close did not delete it: move its files away, and start the host again")
@@ -41,9 +40,6 @@ func (r *replica) mayFollow(m *raft.Message) bool {
 	switch {
 	case m.Term < r.node.Term():
 		return true // it will only be told of the later term
-	case r.node.LeftBehindBy(m.Term):
-		r.shard.config.Logger.Warn("the group was recovered without this replica, which is deleted and will be refilled", "group", r.group)
-		r.remove(0)
 	case !r.node.Empty() || r.machineIsNew():
 		return true
 	case r.busy || r.past == unopened:

@@ -129,7 +129,7 @@ func (m *machine) apply(e *backend.Entry) (result []byte, refusal, fault error) 
 		result, _ = run()
 		return result, nil, nil
 	}
-	result, refusal = m.sessions.once(id, e.Index, run)
+	result, refusal = m.sessions.once(id, data, e.Index, run)
 	return result, refusal, nil
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ type Proposal struct {
 	bytes     int
 	// ambiguous means that some attempt may have been applied, or may yet be.
 	ambiguous bool
+	// callersID means that it came with a request id, so the caller may have sent it before.
+	callersID bool
 	// barrier is the read question that must be answered before its level is refused.
 	barrier uint64
 	// forward is set once it has been passed to a leader, or if a follower passed it here.
@@ -30,7 +33,7 @@ func NewProposal(group backend.GroupID, req Request, done func(Result, error)) (
 	if err != nil {
 		return nil, err
 	}
-	return &Proposal{group: group, entry: entry, done: done}, nil
+	return &Proposal{group: group, entry: entry, done: done, callersID: req.ID != RequestID{}}, nil
 }
 
 // Bytes is what the proposal counts for against MaxPendingBytes.
@@ -41,15 +44,19 @@ func (p *Proposal) Bytes() int { return p.entry.Size() + 224 }
 func (p *Proposal) fail(err error) { p.answer(Result{}, err) }
 
 func (p *Proposal) answer(result Result, err error) {
-	if p.ambiguous && err != nil && err != ErrResultLost { //nolint:errorlint // it is never wrapped
+	switch {
+	case err == nil || errors.Is(err, ErrResultLost) || errors.Is(err, ErrIDReused):
+	case p.ambiguous:
 		err = unknown(err)
+	case p.callersID:
+		err = OfOneAttempt(err)
 	}
 	p.done(result, err)
 }
 
 // proposals are a replica's writes that have no answer yet. Each is in one list.
 type proposals struct {
-	held      []*Proposal // waiting for a leader, the end of a handover, the disk, or a level check
+	held      []*Proposal // waiting for a leader, the end of a handover, the disk, a level check, or a request id
 	appended  []*Proposal // in this host's log, oldest first
 	forwarded []*Proposal // with the leader, by number
 
@@ -146,7 +153,7 @@ func (r *replica) dispatch(p *Proposal) bool {
 	case p.fromFollower() && (!r.node.Leads() || p.forward.term != r.term):
 		r.release(p) // its follower is sending it to the new leader
 	case !r.node.Leads():
-		r.forwardToLeader(p)
+		return r.forwardToLeader(p)
 	case r.accepting():
 		at := r.node.Propose(p.entry.Kind, p.entry.Level, p.entry.Data)
 		p.entry.Index, p.entry.Term = at.Index, at.Term

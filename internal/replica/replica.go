@@ -38,6 +38,7 @@ type replica struct {
 	snapshots
 	transfer
 	catchUp
+	otherHistories
 }
 
 func (s *Shard) start(stored backend.Replica, unsaved bool) *replica {
@@ -94,6 +95,9 @@ func (r *replica) advance() {
 		return
 	case r.node.Removed() != 0:
 		r.remove(r.node.Removed())
+		return
+	case r.node.ExistsOn() != 0:
+		r.giveUpFounding(r.node.ExistsOn())
 		return
 	case r.proposalsMayMove():
 		r.shard.touch(r)
@@ -204,7 +208,7 @@ func (r *replica) abandon(err error) {
 // invited afresh. It waits for a leader of its own term or later: that leader
 // holds every committed entry that this replica ever did.
 func (r *replica) receiveWhileStopped(m *raft.Message) {
-	if isDamage(r.failure) && m.Type == raft.MsgHeartbeat && m.Term >= r.node.Term() {
+	if isDamage(r.failure) && !r.settingAside && m.Type == raft.MsgHeartbeat && m.Term >= r.node.Term() {
 		r.shard.config.Logger.Warn("the damaged replica is deleted, and will be refilled", "group", r.group, "leader", m.From)
 		r.remove(0)
 	}
@@ -215,7 +219,8 @@ func (r *replica) remove(index uint64) {
 	s := r.shard
 	update := backend.Update{Group: r.group, Erase: true}
 	if index != 0 {
-		s.tombstones[r.group], update.State = index, &backend.State{Group: r.group, Removed: index}
+		s.tombstones[r.group] = tombstone{r.node.Incarnation(), index}
+		update.State = &backend.State{Group: r.group, Incarnation: r.node.Incarnation(), Removed: index}
 	}
 	r.abandon(ErrNoReplica)
 	r.node.Stop(ErrNoReplica) // a leader names its successor
@@ -237,8 +242,9 @@ func (r *replica) remove(index uint64) {
 func (r *replica) jobEnded() {
 	r.shard.touch(r)
 	if r.running--; r.running == 0 && r.gone {
+		removed := !r.node.Blank() // whatever the state machine of a blank replica holds is from another life
 		r.shard.env.Background(closureJob{
-			run:    func() { r.machine.close(true) },
+			run:    func() { r.machine.close(removed) },
 			finish: func() { delete(r.shard.leaving, r.group) },
 		})
 	}

@@ -3,11 +3,16 @@ package replica
 import (
 	"cmp"
 	"container/list"
+	"fmt"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
+
+var errAfterAhead = fmt.Errorf("the After of the request id is an index that the group has not reached: %w", ErrInvalid)
 
 // sessions remembers which requests have run, so that none runs twice.
 //
@@ -36,12 +41,18 @@ type session struct {
 
 type record struct {
 	seq, index uint64
-	result     []byte
-	lost       bool
+	// sum is a hash of the command, which tells a retry from another use of the same id.
+	sum    uint64
+	result []byte
+	lost   bool
 }
 
-// once runs a request unless it has run, or may have.
-func (t *sessions) once(id RequestID, index uint64, run func() ([]byte, bool)) ([]byte, error) {
+// once runs the request at an index unless it has run, or may have. The caller must not change the result.
+func (t *sessions) once(id RequestID, command []byte, index uint64, run func() ([]byte, bool)) ([]byte, error) {
+	if id.After >= index {
+		return nil, errAfterAhead // it would run at or before After, and so could be forgotten unnoticed
+	}
+	sum := xxhash.Sum64(command)
 	element := t.byClient[id.Client]
 	if element == nil {
 		if id.After < t.forgotten {
@@ -52,6 +63,8 @@ func (t *sessions) once(id RequestID, index uint64, run func() ([]byte, bool)) (
 	s := sessionOf(element)
 	at, found := s.find(id.Seq)
 	switch {
+	case found && s.records[at].sum != sum:
+		return nil, ErrIDReused
 	case found && s.records[at].lost:
 		return nil, ErrResultLost
 	case found:
@@ -60,7 +73,7 @@ func (t *sessions) once(id RequestID, index uint64, run func() ([]byte, bool)) (
 		return nil, ErrTooOld
 	}
 	result, known := run()
-	s.records = slices.Insert(s.records, at, record{seq: id.Seq, index: index, result: result, lost: !known})
+	s.records = slices.Insert(s.records, at, record{seq: id.Seq, index: index, sum: sum, result: result, lost: !known})
 	s.last, s.done = index, max(s.done, id.Done)
 	t.records++
 	t.resultBytes += len(result)
@@ -146,7 +159,8 @@ func (t *sessions) appendTo(b []byte) []byte {
 			b = field.AppendUint(b, v)
 		}
 		for _, r := range s.records {
-			if b = field.AppendUint(field.AppendUint(b, r.seq), r.index); r.lost {
+			b = field.AppendUint(field.AppendUint(b, r.seq), r.index)
+			if b = field.AppendUint(b, r.sum); r.lost {
 				b = append(b, 0)
 			} else {
 				b = field.AppendBytes(append(b, 1), r.result)
@@ -161,8 +175,8 @@ func decodeSessions(b []byte, limits *raft.Limits) (*sessions, error) {
 	t := &sessions{limits: limits, forgotten: r.Uint()}
 	for range r.Count(5) {
 		s := &session{client: r.Uint(), done: r.Uint(), forgotten: r.Uint(), last: r.Uint()}
-		for range r.Count(3) {
-			rec := record{seq: r.Uint(), index: r.Uint(), lost: r.UpTo(1) == 0}
+		for range r.Count(4) {
+			rec := record{seq: r.Uint(), index: r.Uint(), sum: r.Uint(), lost: r.UpTo(1) == 0}
 			if !rec.lost {
 				rec.result = slices.Clone(r.Bytes())
 			}

@@ -27,7 +27,7 @@ func newDesk(t *testing.T) *desk {
 
 func (d *desk) send(id RequestID, result []byte) ([]byte, error) {
 	d.index++
-	return d.table.once(id, d.index, func() ([]byte, bool) {
+	return d.table.once(id, nil, d.index, func() ([]byte, bool) {
 		if d.ran[[2]uint64{id.Client, id.Seq}] {
 			d.t.Fatalf("%+v ran twice", id)
 		}
@@ -122,7 +122,7 @@ func TestRequestAndSessionBytesAreFrozen(t *testing.T) {
 	for want, got := range map[string][]byte{
 		"006869":                         plain.Data,
 		"010807060504030201ac0202096869": named.Data,
-		"00010501000101020101026f6b":     d.table.appendTo(nil),
+		"00010501000101020199d3e38ef5e6b6a3ef0101026f6b": d.table.appendTo(nil),
 	} {
 		if hex.EncodeToString(got) != want {
 			t.Errorf("got %x, want %s", got, want)
@@ -145,7 +145,7 @@ func FuzzRequest(f *testing.F) {
 }
 
 func FuzzSessions(f *testing.F) {
-	f.Add([]byte("\x00\x01\x05\x01\x00\x01\x01\x02\x01\x01\x02ok"))
+	f.Add([]byte("\x00\x01\x05\x01\x00\x01\x01\x02\x01\x07\x01\x02ok"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if table, err := decodeSessions(data, &defaults); err == nil {
 			if _, err := decodeSessions(table.appendTo(nil), &defaults); err != nil {

@@ -13,9 +13,7 @@ package replica
 
 import (
 	"cmp"
-	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -79,7 +77,7 @@ type Shard struct {
 
 	replicas   map[backend.GroupID]*replica
 	ordered    []*replica
-	tombstones map[backend.GroupID]uint64
+	tombstones map[backend.GroupID]tombstone
 	// leaving has the groups whose deleted replica still has a job running.
 	leaving map[backend.GroupID]bool
 
@@ -104,33 +102,20 @@ func NewShard(config Config, env Env, st *store.Store) *Shard {
 			ID: config.Host, ElectionTimeout: config.ElectionTimeout, CacheBytes: 2 * config.MaxPendingBytes,
 			Limits: cmp.Or(config.Limits, raft.DefaultLimits()),
 		},
-		replicas: map[backend.GroupID]*replica{}, tombstones: map[backend.GroupID]uint64{}, leaving: map[backend.GroupID]bool{},
+		replicas: map[backend.GroupID]*replica{}, tombstones: map[backend.GroupID]tombstone{}, leaving: map[backend.GroupID]bool{},
 	}
 }
 
 // Restart takes on a replica, or a tombstone, that was found in the store.
 func (s *Shard) Restart(stored backend.Replica) {
-	if stored.Removed != 0 {
-		s.tombstones[stored.Group] = stored.Removed
-	} else {
+	switch {
+	case stored.Removed != 0:
+		s.tombstones[stored.Group] = tombstone{stored.Incarnation, stored.Removed}
+	case stored.Term == 0 && stored.Standing == backend.Stale:
+		// Its founding was cut off, and it holds nothing. If that goes on, another founder will ask again.
+	default:
 		s.start(stored, false)
 	}
-}
-
-// Create starts to found a group, unless this host holds it or once did.
-func (s *Shard) Create(group backend.GroupID, kind string, founders []backend.HostID) error {
-	distinct := slices.Compact(slices.Sorted(slices.Values(founders)))
-	switch r := s.replicas[group]; {
-	case findKind(s.config.Kinds, kind) == nil:
-		return fmt.Errorf("kind %q is not in Config.Kinds: %w", kind, ErrInvalid)
-	case !slices.Contains(founders, s.host.ID) || distinct[0] == 0 || len(distinct) != len(founders) || len(founders) > raft.MaxMembers:
-		return fmt.Errorf("the founders must be at most %d distinct hosts, this one included: %w", raft.MaxMembers, ErrInvalid)
-	case r != nil && r.kind != kind:
-		return fmt.Errorf("group %d exists, and is of kind %q: %w", group, r.kind, ErrInvalid)
-	case r == nil && s.tombstones[group] == 0 && !s.leaving[group]:
-		s.start(raft.NewState(group, kind, 0, founders), true)
-	}
-	return nil
 }
 
 // Receive handles a message from a peer.
@@ -140,6 +125,10 @@ func (s *Shard) Receive(m *raft.Message) {
 		if r = s.receiveForAbsent(m); r == nil {
 			return
 		}
+	}
+	if m.Incarnation != r.node.Incarnation() && m.Type != raft.MsgFound {
+		r.receiveFromOtherHistory(m)
+		return
 	}
 	if m.Type == raft.MsgHeartbeat && r.applyBy != 0 {
 		r.applyBy = s.host.Now // the leader may be asking how far it has applied
@@ -169,30 +158,6 @@ func (s *Shard) Receive(m *raft.Message) {
 	default:
 		r.node.Step(m)
 	}
-}
-
-// receiveForAbsent answers for a group that has no replica here. An invitation
-// makes one, but a stale one: a message never creates a voter that counts.
-func (s *Shard) receiveForAbsent(m *raft.Message) *replica {
-	answer := func(t raft.Type) *raft.Message {
-		a := s.host.Outbox.Add(m.From)
-		a.Type, a.Group, a.From = t, m.Group, s.host.ID
-		return a
-	}
-	switch removed := s.tombstones[m.Group]; {
-	case removed == backend.Dissolved:
-		if m.Type != raft.MsgRemoved {
-			answer(raft.MsgRemoved).Index = removed
-		}
-	case m.Type == raft.MsgInvite:
-		if (removed == 0 || m.Index > removed) && !s.leaving[m.Group] && findKind(s.config.Kinds, m.Kind) != nil {
-			delete(s.tombstones, m.Group)
-			return s.start(raft.NewState(m.Group, m.Kind, m.Index, nil), true)
-		}
-	case m.Type.FromLeader():
-		answer(raft.MsgMissing)
-	}
-	return nil
 }
 
 // PeerDown hints that a host's process is gone.

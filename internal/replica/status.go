@@ -10,6 +10,8 @@ type Status struct {
 	raft.Status
 	// Stopped says why the replica has stopped, if it has.
 	Stopped string `json:"stopped,omitempty"`
+	// OtherHistory lists the hosts that have lately shown another history of this group.
+	OtherHistory []backend.HostID `json:"other_history,omitempty"`
 }
 
 // Counts sums up a host's replicas.
@@ -72,7 +74,7 @@ func (s *Shard) Count(c *Counts) {
 }
 
 func (r *replica) status() Status {
-	st := Status{Status: r.node.Status()}
+	st := Status{Status: r.node.Status(), OtherHistory: r.strangerHosts()}
 	if r.failure != nil {
 		st.Stopped = r.failure.Error()
 	}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
@@ -59,7 +61,7 @@ func (t *runningTask) end(err error) {
 
 func (r *replica) failTasks(err error) {
 	for i := range r.tasks {
-		if t := &r.tasks[i]; t.endsGroup && r.shard.tombstones[r.group] == backend.Dissolved {
+		if t := &r.tasks[i]; t.endsGroup && r.shard.tombstones[r.group].index == backend.Dissolved {
 			t.end(nil)
 		} else {
 			t.end(err)
@@ -161,16 +163,38 @@ func Dissolve() Task {
 	}, endsGroup: true}
 }
 
-// Recover makes this replica the group's only member.
-func Recover() Task {
+// Recover makes this replica the only member of a new incarnation, for which it takes a
+// random number. It refuses if the replica goes on hearing a leader.
+func Recover(random uint64) Task {
+	var deadline time.Duration
 	return Task{step: func(r *replica, started bool) (raft.Progress, error) {
+		host := &r.shard.host
+		if deadline == 0 {
+			deadline = host.Now + 2*host.ElectionTimeout // by then a leader that is gone has been given up
+		}
 		switch {
-		case !started:
-			r.node.Recover()
-			return raft.Appended, nil
-		case r.node.Leads() && r.node.Established():
+		case r.node.Leads() && r.node.Established() && !r.node.HasOtherVoters():
 			return raft.Done, nil
+		case started:
+		case r.node.Empty():
+			return raft.Waiting, fmt.Errorf("this replica holds nothing to recover the group from: %w", ErrInvalid)
+		case r.node.Leader() == 0:
+			r.node.Recover(random)
+			return raft.Appended, nil
+		case host.Now >= deadline:
+			return raft.Waiting, fmt.Errorf("host %d leads the group, so it needs no recovery: %w", r.node.Leader(), ErrInvalid)
 		}
 		return raft.Waiting, nil
+	}}
+}
+
+// CommitIndex waits until a leader is known, and stores the highest index that the replica has heard is committed.
+func CommitIndex(index *atomic.Uint64) Task {
+	return Task{step: func(r *replica, _ bool) (raft.Progress, error) {
+		if r.node.Leader() == 0 || (r.node.Leads() && !r.node.Established()) {
+			return raft.Waiting, nil
+		}
+		index.Store(r.node.HeardCommit())
+		return raft.Done, nil
 	}}
 }

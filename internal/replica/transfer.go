@@ -81,7 +81,7 @@ func (r *replica) chunkBytes(header *backend.Snapshot, n uint64) int64 {
 func (r *replica) askForChunk() {
 	if p := r.pull; r.chunkBytes(&p.header, uint64(p.next)) > 0 && p.waiting == nil {
 		p.askedAt = r.shard.host.Now
-		m := r.send(p.from, raft.MsgPull)
+		m := r.node.Send(p.from, raft.MsgPull)
 		m.Token, m.Index = p.header.Blob, uint64(p.next)
 	}
 }
@@ -165,7 +165,7 @@ func (r *replica) onPull(m *raft.Message) {
 		case err != nil:
 			r.diskError(fmt.Errorf("read the snapshot at %d: %w", sv.header.Index, err))
 		default:
-			reply := r.send(to, raft.MsgChunk)
+			reply := r.node.Send(to, raft.MsgChunk)
 			reply.Token, reply.Index, reply.Data = sv.header.Blob, n, chunk
 			reply.Require(r.kind, sv.header.Levels.Active)
 		}

@@ -45,7 +45,7 @@ func newDistant(t *testing.T, id backend.HostID) *distant {
 
 func TestASnapshotCanBePulledThoughItWasReplacedSinceTheOffer(t *testing.T) {
 	leader, learner := newDistant(t, 1), newDistant(t, 2)
-	if err := leader.shard.Create(1, blankKind.Name, []backend.HostID{1}); err != nil {
+	if err := leader.shard.Create(Founding{Group: 1, Kind: blankKind.Name, Founders: []backend.HostID{1}}); err != nil {
 		t.Fatal(err)
 	}
 	// The leader takes a new snapshot while each message is on its way.

@@ -92,7 +92,7 @@ func (h *host) neededToVouch() bool {
 	})
 }
 
-// paysThePrice reports whether, with a lost disk or a dead host among them, too few voters count
+// paysThePrice reports whether, with a lost disk or a dead host among them, or with fewer than three, too few voters count
 // in a configuration that some member goes by.
 func (g *group) paysThePrice() bool {
 	for _, h := range g.world.hosts {
@@ -118,7 +118,7 @@ func (g *group) tooFewCount(members backend.Membership, excluded backend.Role) b
 			lost += count(standing == backend.Stale && (h.retired || !h.honest()))
 		}
 	}
-	return lost > 0 && proven <= voters/2 && counted <= voters/2+1
+	return (lost > 0 || voters < 3) && proven <= voters/2 && counted <= voters/2+1
 }
 
 // standing returns what a replica counts for. One that is missing, stopped or dead is as good as stale.

@@ -43,6 +43,7 @@ type operation struct {
 	// Unless it is nil, insistOn is the host through which it is retried, without a limit, until insistUntil.
 	insistOn    *host
 	insistUntil time.Duration
+	attempt     *attempt
 
 	calledAt, answeredAt int64
 	ended                bool
@@ -53,10 +54,16 @@ type operation struct {
 	appliedAt uint64
 }
 
-// attempt is one call of a write. Its command names it, so that "not applied" can be held to this very call.
+// attempt is what a command names: a write, with all its tries, since they must carry the same bytes.
 type attempt struct {
 	*operation
-	refused, applied bool
+	number uint64
+	// padding is how many zeros follow the number in the command.
+	padding int
+	// mayRun counts the tries that were not refused. At 0, the write must not be applied.
+	mayRun int
+	// notApplied means that the client was told that the write will never be applied.
+	notApplied bool
 }
 
 // session is a client that gives its writes ids, and has many in flight.
@@ -124,14 +131,17 @@ func (w *world) newWrite(g *group, r replica.Request, withID bool) *operation {
 // try makes one attempt at a write.
 func (w *world) try(op *operation, h *host) {
 	op.tries++
-	p, a, r := h.running, &attempt{operation: op}, op.request
+	if op.attempt == nil {
+		op.attempt = &attempt{operation: op, number: uint64(len(w.attempts)), padding: max(op.padding, pick(w, 0, 0, 40, 300))}
+		w.attempts = append(w.attempts, op.attempt)
+	}
+	p, a, r := h.running, op.attempt, op.request
+	a.mayRun++
 	if p == nil {
-		w.attemptEnded(a, replica.Result{}, replica.ErrStopped)
+		w.attemptEnded(a, replica.Result{}, replica.OfOneAttempt(replica.ErrStopped))
 		return
 	}
-	r.Command = binary.LittleEndian.AppendUint64(nil, uint64(len(w.attempts)))
-	r.Command = append(r.Command, make([]byte, max(op.padding, pick(w, 0, 0, 40, 300)))...)
-	w.attempts = append(w.attempts, a)
+	r.Command = append(binary.LittleEndian.AppendUint64(nil, a.number), make([]byte, a.padding)...)
 	if op.session != nil {
 		r.ID.Done = op.session.open[0]
 		if op.tries < maxAttempts && w.chance(0.1) { // an impatient client
@@ -171,13 +181,17 @@ func (w *world) retry(op *operation) {
 
 func (w *world) attemptEnded(a *attempt, result replica.Result, err error) {
 	op := a.operation
-	op.err, a.refused = err, errors.Is(err, replica.ErrNotApplied)
+	refused, notApplied := errors.Is(err, replica.ErrRefused), errors.Is(err, replica.ErrNotApplied)
+	op.err = err
+	a.mayRun -= count(refused)
+	// A level may be activated between two tries, and the later one then runs.
+	a.notApplied = a.notApplied || (notApplied && !errors.Is(err, replica.ErrLevel))
 	switch {
 	case err == nil || errors.Is(err, replica.ErrResultLost):
 		w.acknowledge(a, result, err == nil)
-	case a.refused == errors.Is(err, replica.ErrUnknown):
+	case notApplied == errors.Is(err, replica.ErrUnknown):
 		w.fail("an error must say either not applied or unknown: %v", err)
-	case a.refused && a.applied:
+	case op.appliedAt != 0 && (a.mayRun == 0 || a.notApplied):
 		w.fail("write %d was applied, and is reported not to be: %v", op.value, err)
 	case errors.Is(err, replica.ErrTooOld) && op.group.mayHaveForgotten():
 		w.reach("request is older than the session table")
@@ -190,7 +204,7 @@ func (w *world) attemptEnded(a *attempt, result replica.Result, err error) {
 		w.reach("write refused below its level")
 	case errors.Is(err, replica.ErrBusy):
 		w.reach("write refused as overload")
-	case !a.refused:
+	case !refused:
 		w.reach("write with an unknown outcome")
 	}
 	if op.answeredAt == 0 && w.now < op.insistUntil && !errors.Is(err, replica.ErrTooOld) {
@@ -215,7 +229,7 @@ func (w *world) acknowledge(a *attempt, result replica.Result, hasOutput bool) {
 		w.fail("write %d was given another's result", op.value)
 	case !hasOutput:
 		w.reach("retry finds its result dropped")
-	case !a.applied:
+	case result.Index > op.appliedAt:
 		w.reach("retry is answered without running again")
 	}
 	w.reach("write acknowledged")

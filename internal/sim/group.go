@@ -64,7 +64,7 @@ func (w *world) newGroup(kind string, founders []backend.HostID) *group {
 		leaders: map[uint64]*process{}, images: map[uint64]image{}, blobLevels: map[blobOffer]backend.Level{},
 		firstOf: map[uint64]*entry{}, rejoinedAt: map[backend.HostID]time.Duration{}, countedAt: map[backend.HostID]time.Duration{},
 	}
-	root := &entry{members: raft.NewState(g.id, kind, 0, founders).Snapshot.Members, active: backend.FirstLevel}
+	root := &entry{members: raft.Founders(founders), active: backend.FirstLevel}
 	g.entries, g.committed = map[backend.Position]*entry{{}: root}, []*entry{root}
 	w.groups = append(w.groups, g)
 	w.tracef("group %d, of kind %s, is to be founded by %v", g.id, kind, founders)
@@ -293,10 +293,10 @@ func (m *machine) checkApply(cmd replica.Command, a *attempt, result uint64) {
 		w.fail("host %d applied entry %d of group %d at level %d, where %v is active", p.id, cmd.Index, g.id, cmd.Level, e.active)
 	case applied && first != m.image:
 		w.fail("host %d differs from another replica after entry %d of group %d", p.id, cmd.Index, g.id)
-	case a.refused:
+	case a.mayRun == 0 || a.notApplied:
 		w.fail("write %d was reported not applied, and is applied at %d of group %d", a.value, cmd.Index, g.id)
 	case a.appliedAt != 0 && a.appliedAt != cmd.Index:
 		w.fail("write %d is applied twice, at %d and %d of group %d", a.value, a.appliedAt, cmd.Index, g.id)
 	}
-	g.images[cmd.Index], a.appliedAt, a.output, a.applied = m.image, cmd.Index, result, true
+	g.images[cmd.Index], a.appliedAt, a.output = m.image, cmd.Index, result
 }

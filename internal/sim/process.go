@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -70,7 +71,7 @@ func (h *host) run(st *store.Store) {
 		p.shard.Restart(stored)
 	}
 	for _, g := range h.founded {
-		if w.createAtEveryStart || g.commit() == 0 {
+		if g.commit() == 0 || (w.createAtEveryStart && !g.dissolved && isMember(g.head().members, h.id)) {
 			p.create(g)
 		}
 	}
@@ -79,9 +80,14 @@ func (h *host) run(st *store.Store) {
 }
 
 func (p *process) create(g *group) {
+	w := p.world
+	founding := replica.Founding{Group: g.id, Kind: g.kind, Founders: g.founders, Random: w.random.Uint64()}
+	for _, h := range w.hosts {
+		founding.Peers = append(founding.Peers, h.id)
+	}
 	p.enqueue(func() {
-		if err := p.shard.Create(g.id, g.kind, g.founders); err != nil {
-			p.world.fail("host %d cannot create group %d: %v", p.id, g.id, err)
+		if err := p.shard.Create(founding); err != nil && !errors.Is(err, replica.ErrExists) && !errors.Is(err, replica.ErrBusy) {
+			w.fail("host %d cannot create group %d: %v", p.id, g.id, err)
 		}
 	})
 }

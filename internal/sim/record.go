@@ -125,7 +125,7 @@ func (h *host) checkUpdate(u *backend.Update) {
 		h.tracef("syncs %s", describeReplica(&after))
 	}
 	if u.Erase {
-		h.checkErase(g, &after)
+		h.checkErase(g, &before, &after)
 		return
 	}
 	h.seeEntries(&after, u.Entries)
@@ -208,8 +208,10 @@ func (g *group) checkSnapshot(holder backend.HostID, s *backend.Snapshot) {
 }
 
 // checkErase allows a replica to delete itself only if it was removed, or is damaged.
-func (h *host) checkErase(g *group, tombstone *backend.Replica) {
+func (h *host) checkErase(g *group, before, tombstone *backend.Replica) {
 	switch index := tombstone.Removed; {
+	case index == 0 && before.Term == 0 && before.Standing == backend.Stale:
+		h.note("founder gives up", "group %d", g.id)
 	case index == 0 && h.flipped:
 		h.note("damaged replica deletes itself", "group %d", g.id)
 	case index == backend.Dissolved && g.dissolved:

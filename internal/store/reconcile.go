@@ -130,7 +130,7 @@ func (m *mirror) mend(c *shadow, entries []backend.Entry) {
 // continues reports whether cutting and appending can turn the replica whose
 // state is have into the one whose state is want.
 func continues(have, want *backend.State) bool {
-	return want != nil && have.Kind == want.Kind && have.Since == want.Since && have.Base.Index <= want.Base.Index
+	return want != nil && have.Incarnation == want.Incarnation && have.Kind == want.Kind && have.Since == want.Since && have.Base.Index <= want.Base.Index
 }
 
 // copySome copies a piece of what the mirror lacks of goal.

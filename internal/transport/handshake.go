@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -52,9 +53,7 @@ func (t *Transport) greet(c *conn, to backend.HostID, lane laneID, addr string) 
 		}
 		c.stream = tls.Client(c.socket, config)
 	}
-	ours := t.hello
-	ours.To, ours.Lane = to, uint8(lane)
-	if _, err := c.stream.Write(wire.AppendHello(nil, &ours)); err != nil {
+	if _, err := c.stream.Write(wire.AppendHello(nil, t.helloFor(to, lane))); err != nil {
 		return err
 	}
 	if c.hello, err = wire.ReadHello(c.stream); err != nil {
@@ -66,7 +65,10 @@ func (t *Transport) greet(c *conn, to backend.HostID, lane laneID, addr string) 
 	if c.hello.From != to {
 		return fmt.Errorf("host %d answered in place of host %d", c.hello.From, to)
 	}
-	return t.check(c)
+	if err := t.check(c); err != nil {
+		return err
+	}
+	return t.checkIdentity(c.hello)
 }
 
 // answer is the part of the end that accepted. It tells a dialler why it is refused,
@@ -80,17 +82,23 @@ func (t *Transport) answer(c *conn) (err error) {
 		return err
 	}
 	c.lane = laneID(c.hello.Lane)
-	ours := t.hello
-	ours.To, ours.Lane = c.hello.From, c.hello.Lane
-	refusal := t.check(c)
-	if refusal != nil {
-		ours = wire.Hello{Refusal: refusal.Error()}
-	}
-	_, err = c.stream.Write(wire.AppendHello(nil, &ours))
-	if refusal != nil {
+	if refusal := t.check(c); refusal != nil {
+		_, _ = c.stream.Write(wire.AppendHello(nil, &wire.Hello{Refusal: refusal.Error()})) // the refusal matters more
 		return refusal
 	}
-	return err
+	// A dialler of another cluster gets our whole answer, so that it can tell so itself.
+	mismatch := t.checkIdentity(c.hello)
+	_, err = c.stream.Write(wire.AppendHello(nil, t.helloFor(c.hello.From, c.lane)))
+	return cmp.Or(mismatch, err)
+}
+
+func (t *Transport) helloFor(to backend.HostID, lane laneID) *wire.Hello {
+	ours := t.hello
+	ours.To, ours.Lane = to, uint8(lane)
+	if id := t.opts.Identity; id != nil {
+		ours.ClusterID, ours.DiskMissing = id.ClusterID(), id.Missing() != nil
+	}
+	return &ours
 }
 
 // check decides whether to talk to the sender of c.hello. Both ends apply it.

@@ -35,6 +35,10 @@ type Options struct {
 	Cluster string
 	Host    backend.HostID
 	Release string
+	// Identity has the cluster's id. If it is nil, only the cluster's name is checked.
+	Identity Identity
+	// OtherCluster, unless nil, is told of a peer whose cluster has our name and another id.
+	OtherCluster func(host backend.HostID)
 
 	// Listener becomes the transport's, and is closed with it.
 	Listener net.Listener
@@ -68,7 +72,7 @@ type Options struct {
 type Transport struct {
 	opts   Options
 	limits limits
-	hello  wire.Hello // ours, but for To and Lane
+	hello  wire.Hello // ours, but for what helloFor adds
 	log    *throttledLog
 
 	ctx     context.Context
@@ -103,6 +107,9 @@ func start(opts Options, limits limits) (*Transport, error) {
 	}
 	if opts.Down == nil {
 		t.opts.Down = func(backend.HostID) {}
+	}
+	if opts.OtherCluster == nil {
+		t.opts.OtherCluster = func(backend.HostID) {}
 	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.running.Go(t.accept)

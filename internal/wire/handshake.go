@@ -39,6 +39,10 @@ type Hello struct {
 	AppLevels map[string]uint16
 	// Refusal, in an answer, says why the connection is about to be closed.
 	Refusal string
+	// ClusterID is the random id that the cluster was founded with, or 0 if the sender has none yet.
+	ClusterID uint64
+	// DiskMissing says that the sender's folder is empty, although a store has run there.
+	DiskMissing bool
 }
 
 // Reads reports whether the sender of h can read what needs that level of that
@@ -65,6 +69,11 @@ func AppendHello(b []byte, h *Hello) []byte {
 		b = field.AppendUint(field.AppendBytes(b, kind), h.AppLevels[kind])
 	}
 	b = field.AppendBytes(b, h.Refusal)
+	var flags uint8
+	if h.DiskMissing {
+		flags = 1
+	}
+	b = field.AppendUint(field.AppendUint(b, h.ClusterID), flags)
 	SealFrame(b[start:])
 	return b
 }
@@ -112,6 +121,8 @@ func decodeHello(body []byte) (*Hello, error) {
 		h.AppLevels[kind] = uint16(r.UpTo(math.MaxUint16))
 	}
 	h.Refusal = string(r.Bytes())
+	h.ClusterID = r.Uint()
+	h.DiskMissing = r.Uint()&1 != 0
 	if err := r.Err(); err != nil {
 		return nil, fmt.Errorf("%w: handshake: %w", ErrDamaged, err)
 	}

@@ -16,7 +16,7 @@ import (
 // A body is a head, a head for each entry, and then the bytes of Kind, of Data
 // and of each entry.
 const (
-	headBytes      = 84
+	headBytes      = 92
 	entryHeadBytes = 25
 )
 
@@ -58,6 +58,7 @@ func appendMessage(b []byte, m *raft.Message) []byte {
 	b = le.AppendUint64(b, m.Token)
 	b = le.AppendUint32(b, uint32(len(m.Entries)))
 	b = le.AppendUint32(le.AppendUint32(b, uint32(len(m.Kind))), uint32(len(m.Data)))
+	b = le.AppendUint64(b, uint64(m.Incarnation))
 	for i := range m.Entries {
 		e := &m.Entries[i]
 		b = le.AppendUint64(le.AppendUint64(b, e.Index), e.Term)
@@ -151,7 +152,7 @@ func (d *decoder) readMessage(m *raft.Message, body []byte, slab []backend.Entry
 	m.Group, m.Boot = backend.GroupID(le.Uint64(h[16:])), le.Uint64(h[24:])
 	m.Term, m.Index = le.Uint64(h[32:]), le.Uint64(h[40:])
 	m.LogTerm, m.Commit = le.Uint64(h[48:]), le.Uint64(h[56:])
-	m.Token = le.Uint64(h[64:])
+	m.Token, m.Incarnation = le.Uint64(h[64:]), backend.Incarnation(le.Uint64(h[84:]))
 
 	count := int(le.Uint32(h[72:]))
 	heads, payload := body[headBytes:], body[headBytes+count*entryHeadBytes:]

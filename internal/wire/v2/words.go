@@ -20,6 +20,7 @@ const (
 	wordBoot
 	wordState
 	wordLevels
+	wordIncarnation
 	wordCount
 )
 
@@ -31,6 +32,7 @@ func (w *words) load(m *raft.Message) {
 	w[wordGroup], w[wordIndex], w[wordCommit] = uint64(m.Group), m.Index, m.Commit
 	w[wordTerm], w[wordToken], w[wordLogTerm] = m.Term, m.Token, m.LogTerm
 	w[wordBoot], w[wordState], w[wordLevels] = m.Boot, stateWord(m), levelsWord(m)
+	w[wordIncarnation] = uint64(m.Incarnation)
 	if m.Type == raft.MsgAppend {
 		// These are near Index and Term in every group, and far from another group's.
 		w[wordCommit] -= m.Index
@@ -42,6 +44,7 @@ func (w *words) load(m *raft.Message) {
 func (w *words) store(m *raft.Message) {
 	m.Group, m.Index, m.Commit = backend.GroupID(w[wordGroup]), w[wordIndex], w[wordCommit]
 	m.Term, m.Token, m.LogTerm, m.Boot = w[wordTerm], w[wordToken], w[wordLogTerm], w[wordBoot]
+	m.Incarnation = backend.Incarnation(w[wordIncarnation])
 	state, levels := w[wordState], w[wordLevels]
 	m.Reject, m.Standing, m.Fitness = state&1 != 0, backend.Standing(state>>8), raft.Fitness(state>>16)
 	m.Needs, m.Supports, m.Pinned = unpackLevel(state>>32), unpackLevel(levels), unpackLevel(levels>>32)
@@ -55,7 +58,8 @@ func (w *words) store(m *raft.Message) {
 func (w *words) describe(m *raft.Message) bool {
 	return w[wordIndex] == m.Index && w[wordCommit] == m.Commit && w[wordToken] == m.Token &&
 		w[wordGroup] == uint64(m.Group) && w[wordTerm] == m.Term && w[wordLogTerm] == m.LogTerm &&
-		w[wordBoot] == m.Boot && w[wordState] == stateWord(m) && w[wordLevels] == levelsWord(m)
+		w[wordBoot] == m.Boot && w[wordState] == stateWord(m) && w[wordLevels] == levelsWord(m) &&
+		w[wordIncarnation] == uint64(m.Incarnation)
 }
 
 func stateWord(m *raft.Message) uint64 {

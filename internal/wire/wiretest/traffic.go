@@ -19,7 +19,7 @@ func Samples() []raft.Message {
 		return raft.Message{Type: raft.MsgHeartbeat, Group: group, Boot: boot, Term: 4, Commit: commit}
 	}
 	return []raft.Message{
-		{Type: raft.MsgAppend, Group: 7, Boot: boot, Term: 5, Index: 300, LogTerm: 4, Commit: 299, Needs: two, Kind: "kv", Entries: []backend.Entry{
+		{Type: raft.MsgAppend, Group: 7, Incarnation: 0xabcdef, Boot: boot, Term: 5, Index: 300, LogTerm: 4, Commit: 299, Needs: two, Kind: "kv", Entries: []backend.Entry{
 			{Index: 301, Term: 4, Level: one, Data: []byte("pay")},
 			{Index: 302, Term: 5, Level: two, Kind: backend.EntryNoop},
 			{Index: 303, Term: 5, Level: two, Kind: backend.EntryNoop, Data: []byte("x")},

@@ -1,0 +1,138 @@
+package afloat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/afloat-raft/afloat/internal/replica"
+	"github.com/afloat-raft/afloat/internal/transport"
+)
+
+// ClusterID tells a cluster from any other, even one of the same name. [Host.Init]
+// draws it at random. 0 means none.
+type ClusterID uint64
+
+func (id ClusterID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// MarshalText writes the id in hexadecimal, since JSON's numbers are too small for it.
+func (id ClusterID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText reads what MarshalText wrote.
+func (id *ClusterID) UnmarshalText(text []byte) error {
+	n, err := strconv.ParseUint(string(text), 16, 64)
+	*id = ClusterID(n)
+	return err
+}
+
+// ClusterID returns the id of the host's cluster. It is 0 on a host that was started
+// on an empty folder, until that founds a cluster or a peer connects to it.
+func (h *Host) ClusterID() ClusterID { return ClusterID(h.store.ClusterID()) }
+
+// Init founds a new cluster. Call it once in the cluster's life, when an operator asks
+// for that, on the host with the lowest id. Never call it at every start: a host whose
+// volume is not mounted looks just like a new one.
+//
+// Init waits until every peer that the host knows has answered. It fails with
+// [ErrExists] if any of them belongs to a cluster, and with [ErrDiskMissing] if any can
+// tell that it has lost a store. Hosts that are started later need no call: each joins
+// the cluster of the first peer that connects to it.
+func (h *Host) Init(ctx context.Context) error {
+	peers := h.transport.Known()
+	if len(peers) > 0 && peers[0] < h.ID() { // or two hosts could each found a cluster at the same moment
+		return fmt.Errorf("afloat: call Init on the host with the lowest id, which is %d: %w", peers[0], ErrInvalid)
+	}
+	if err := h.checkUnfounded(ctx, peers); err != nil {
+		return fmt.Errorf("afloat: no cluster was founded: %w", err)
+	}
+	if err := h.store.SetClusterID(max(rand.Uint64(), 1)); err != nil {
+		return fmt.Errorf("afloat: found the cluster: %w", err)
+	}
+	if err := h.greet(ctx, peers, nil); err != nil {
+		return fmt.Errorf("afloat: the cluster is founded, but not every host has joined it yet: %w", err)
+	}
+	return nil
+}
+
+// checkUnfounded returns an error unless this host and its peers are all new.
+func (h *Host) checkUnfounded(ctx context.Context, peers []HostID) (err error) {
+	if h.ClusterID() == 0 {
+		if err = h.store.Missing(); err == nil {
+			err = h.greet(ctx, peers, transport.ErrNoCluster)
+		}
+	}
+	if id := h.ClusterID(); id != 0 { // it may have joined a peer's just now
+		return fmt.Errorf("cluster %s: %w", id, ErrExists)
+	}
+	return err
+}
+
+// greet repeats a handshake with each peer until that succeeds, or fails as expected.
+func (h *Host) greet(ctx context.Context, peers []HostID, expected error) error {
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(64)
+	for _, peer := range peers {
+		all.Go(func() error {
+			for {
+				err := h.transport.Greet(peer)
+				switch {
+				case errors.Is(err, expected):
+					return nil
+				case err == nil:
+					return ErrExists
+				case errors.Is(err, transport.ErrPeerDiskMissing):
+					return fmt.Errorf("host %d: %w; mount its volume", peer, ErrDiskMissing)
+				}
+				select {
+				case <-time.After(50 * time.Millisecond):
+				case <-h.stopped:
+					return errClosed
+				case <-ctx.Done():
+					return fmt.Errorf("host %d did not answer (%w): %w", peer, err, ctx.Err())
+				}
+			}
+		})
+	}
+	return all.Wait()
+}
+
+// Join makes a host that belongs to no cluster a part of one whose id the application
+// has learned by itself. It fails if the host belongs to another.
+func (h *Host) Join(id ClusterID) error {
+	if id == 0 {
+		return ErrNoCluster
+	}
+	return h.store.SetClusterID(uint64(id))
+}
+
+// Create founds a group of some kind, and returns once it has a leader. Call it once,
+// on any one of the founders; it does no harm on several at the same time. The first
+// founder is the first leader. If ctx ends first, the founding may go on.
+//
+// Every founder must be up, and agree that the group is new; otherwise Create fails
+// with [ErrExists]. With fewer than three founders, so must every other peer that this
+// host knows, since the founders alone could have lost their disks.
+//
+// A member that is added later, or that has lost its disk, needs no call: the leader invites it.
+func (h *Host) Create(ctx context.Context, id GroupID, kind string, founders ...HostID) (*Group, error) {
+	if h.ClusterID() == 0 {
+		return nil, fmt.Errorf("afloat: create group %d: %w", id, errors.Join(ErrNoCluster, h.store.Missing()))
+	}
+	g := h.Group(id)
+	founding := replica.Founding{Group: id, Kind: kind, Founders: founders, Peers: h.transport.Known(), Random: rand.Uint64()}
+	for {
+		err := g.runAfter(ctx, func(s *replica.Shard) error { return s.Create(founding) }, replica.AwaitLeader())
+		switch {
+		case err == nil:
+			return g, nil
+		case !errors.Is(err, ErrBusy):
+			return nil, err
+		}
+		time.Sleep(time.Millisecond) // the replica of an earlier attempt is still being deleted
+	}
+}

@@ -1,0 +1,136 @@
+package afloat_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/afloattest"
+)
+
+func TestAClusterAndAGroupAreFoundedOnlyOnce(t *testing.T) {
+	c := startGroup(t, 4, 3, oldBuild)
+	wantErr(t, c.Host(1).Init(t.Context()), afloat.ErrExists)
+	wantErr(t, c.Host(2).Init(t.Context()), afloat.ErrInvalid)
+	for _, founders := range [][]afloat.HostID{{1, 2, 3}, {4}, {4, 3, 2}} {
+		_, err := c.Host(founders[0]).Create(c.Context(), 1, "tally", founders...)
+		wantErr(t, err, afloat.ErrExists)
+	}
+	_, err := c.Host(4).Group(1).Status(t.Context())
+	wantErr(t, err, afloat.ErrNoReplica)
+}
+
+func TestFoundersThatAreCalledAtOnceFoundOneGroup(t *testing.T) {
+	t.Parallel()
+	c := afloattest.Start(t, 3, oldBuild)
+	ctx := c.Context()
+	for group := afloat.GroupID(1); group <= 20; group++ {
+		var founders sync.WaitGroup
+		for _, id := range c.IDs() {
+			founders.Go(func() {
+				if _, err := c.Host(id).Create(ctx, group, "tally", 1, 2, 3); err != nil && !errors.Is(err, afloat.ErrExists) {
+					t.Error(err)
+				}
+			})
+		}
+		founders.Wait()
+		c.WaitHealthy(group, 1, 2, 3)
+	}
+}
+
+// hermit is a build whose hosts are given no peers, so that they cannot ask before they found anything.
+var hermit = with(oldBuild, func(c *afloat.Config) { c.Peers = nil })
+
+func TestASecondHistoryStopsAndDeletesNothing(t *testing.T) {
+	for name, enter := range map[string]func(context.Context, *afloat.Host, afloat.ClusterID) error{
+		"of the group":   func(_ context.Context, h *afloat.Host, id afloat.ClusterID) error { return h.Join(id) },
+		"of the cluster": func(ctx context.Context, h *afloat.Host, _ afloat.ClusterID) error { return h.Init(ctx) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startGroup(t, 3, 1, oldBuild)
+			grow(t, c)
+			c.Kill(1)
+			c.Wipe(1)
+			c.Reboot(1)
+			c.Isolate(1)
+			check(t, c.Start(1, hermit))
+			check(t, enter(t.Context(), c.Host(1), c.Host(2).ClusterID()))
+			second, err := c.Host(1).Create(t.Context(), 1, "tally", 1)
+			check(t, err)
+			write(t, second, 200) // so that its log is the longer one
+
+			c.Heal()
+			c.Eventually("the second history stops", func() bool { return strings.Contains(statusOf(t, second).Stopped, "two histories") })
+			c.Eventually("the leader names it", func() bool { return slices.Contains(statusOf(t, c.Leader(1)).OtherHistory, 1) })
+			write(t, c.Leader(1), 1)
+			wantCount(t, c.Host(2).Group(1), 101)
+			wantCount(t, c.Host(3).Group(1), 101)
+
+			c.Kill(1)
+			c.Isolate(1)
+			check(t, c.Start(1, hermit))
+			wantCount(t, c.Host(1).Group(1), 200)
+		})
+	}
+}
+
+func TestAGroupWithALeaderIsNotRecovered(t *testing.T) {
+	c := startGroup(t, 3, 3, oldBuild)
+	var recoveries sync.WaitGroup
+	for _, id := range c.IDs() {
+		recoveries.Go(func() {
+			if err := c.Host(id).Group(1).Recover(t.Context()); !errors.Is(err, afloat.ErrInvalid) {
+				t.Errorf("host %d: %v", id, err)
+			}
+		})
+	}
+	recoveries.Wait()
+	c.WaitHealthy(1, 1, 2, 3)
+}
+
+func TestWhatARecoveryReplacesIsSetAside(t *testing.T) {
+	c := recoverWithoutHost1(t, oldBuild, func(*afloat.Group) {})
+	check(t, c.Start(1, oldBuild))
+	c.Eventually("host 1 has no replica", func() bool { return c.Host(1).Group(1).Level() == afloat.Level{} })
+	wantCount(t, c.Host(3).Group(1), 2)
+
+	files, err := filepath.Glob(filepath.Join(c.Dir(1), "set-aside", "*"))
+	if err != nil || len(files) != 1 {
+		t.Fatalf("the files that were set aside are %v (%v)", files, err)
+	}
+	backup, err := os.Open(files[0])
+	check(t, err)
+	defer backup.Close()
+	c.Kill(1)
+	c.Wipe(1)
+	c.Isolate(1)
+	check(t, afloat.ImportStore(afloat.Config{ID: 1, Dir: c.Dir(1), RuntimeDir: t.TempDir(), Release: oldBuild.Release}, "", backup))
+	check(t, c.Start(1, oldBuild))
+	check(t, c.Host(1).Group(1).Recover(c.Context()))
+	wantCount(t, c.Host(1).Group(1), 12)
+}
+
+func TestTwoRecoveriesOfOneGroupDeleteNeither(t *testing.T) {
+	c := recoverWithoutHost1(t, oldBuild, func(*afloat.Group) {})
+	c.Isolate(1)
+	check(t, c.Start(1, oldBuild))
+	check(t, c.Host(1).Group(1).Recover(c.Context()))
+	c.Heal()
+	_ = c.Host(3).Group(1).Change(c.Context(), afloat.Change{Add: ids(1)}) // it may stop before it answers
+	for _, id := range ids(1, 3) {
+		c.Eventually("it stops", func() bool { return strings.Contains(statusOf(t, c.Host(id).Group(1)).Stopped, "two histories") })
+	}
+	for id, want := range map[afloat.HostID]uint64{1: 12, 3: 2} {
+		c.Kill(id)
+		c.Isolate(id)
+		check(t, c.Start(id, oldBuild))
+		wantCount(t, c.Host(id).Group(1), want)
+		c.Kill(id)
+	}
+}

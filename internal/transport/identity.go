@@ -1,0 +1,83 @@
+package transport
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/wire"
+)
+
+// Two hosts exchange messages only once both have the same cluster id on their
+// disks. A host that has none takes the id of the first peer that has one, which
+// is how a new or wiped host joins.
+
+// Identity is where a host keeps its cluster's id. The store implements it.
+type Identity interface {
+	// ClusterID returns 0 while the host belongs to no cluster.
+	ClusterID() uint64
+	// SetClusterID makes an id durable. It fails if the host already has another.
+	SetClusterID(id uint64) error
+	// Missing returns an error if the host's folder is empty although a store has run there.
+	Missing() error
+}
+
+var (
+	// ErrNoCluster ends a handshake between two hosts of which neither belongs to a cluster.
+	ErrNoCluster = errors.New("neither host belongs to a cluster yet")
+	// ErrPeerDiskMissing is ErrNoCluster from a peer that did belong to one.
+	ErrPeerDiskMissing = errors.New("the peer's folder is empty, although a store has run there")
+)
+
+// checkIdentity joins the peer's cluster, or checks that it is ours. Both ends apply it.
+func (t *Transport) checkIdentity(peer *wire.Hello) error {
+	if t.opts.Identity == nil {
+		return nil
+	}
+	switch ours := t.opts.Identity.ClusterID(); {
+	case ours == 0 && peer.ClusterID != 0:
+		return t.opts.Identity.SetClusterID(peer.ClusterID)
+	case ours == 0 && peer.DiskMissing:
+		return ErrPeerDiskMissing
+	case ours == 0:
+		return ErrNoCluster
+	case peer.ClusterID != 0 && peer.ClusterID != ours:
+		t.opts.OtherCluster(peer.From)
+		return fmt.Errorf("host %d belongs to another cluster named %q: its id is %x, and that of host %d is %x; "+
+			"one of the two was started on the wrong disk", peer.From, peer.Cluster, peer.ClusterID, t.opts.Host, ours)
+	}
+	return nil
+}
+
+// Known returns, in order, the hosts that have an address and are not banned.
+func (t *Transport) Known() (hosts []backend.HostID) {
+	for _, p := range t.allPeers(nil) {
+		if p.knownAddress() != "" {
+			hosts = append(hosts, p.host)
+		}
+	}
+	slices.Sort(hosts)
+	return hosts
+}
+
+func (p *peer) knownAddress() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		return ""
+	}
+	return cmp.Or(p.address, p.advertised)
+}
+
+// Greet makes one attempt to connect to a known host, and waits for the handshake.
+// If that succeeds, both hosts belong to the same cluster.
+func (t *Transport) Greet(host backend.HostID) error {
+	p := t.ensurePeer(host)
+	c, err := p.lanes[controlLane].connect(p.knownAddress())
+	if err == nil {
+		p.attach(c)
+	}
+	return err
+}

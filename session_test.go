@@ -1,0 +1,125 @@
+package afloat_test
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// crowd has so many new clients write once each, which makes the group forget as many earlier ones.
+func crowd(t *testing.T, g *afloat.Group, clients int) {
+	const callers = 50
+	var all sync.WaitGroup
+	for range callers {
+		all.Go(func() {
+			for range clients / callers {
+				if _, err := g.NewSession().Propose(t.Context(), nil); err != nil {
+					t.Errorf("a new client's first write: %v", err)
+					return
+				}
+			}
+		})
+	}
+	all.Wait()
+}
+
+// A new session has seen no index, and an old one has been forgotten.
+func TestANewClientWithAnAfterOfZeroIsServed(t *testing.T) {
+	c := startGroup(t, 3, 3, oldBuild)
+	old := c.Host(3).Group(1).NewSession()
+	_, err := old.Propose(t.Context(), nil)
+	check(t, err)
+	crowd(t, c.Host(1).Group(1), 5000)
+	crowd(t, c.Host(2).Group(1), 5000)
+	_, err = old.Propose(t.Context(), nil)
+	check(t, err)
+	wantCount(t, c.Leader(1), 10_002)
+}
+
+func TestARetryOfAnAppliedRequestDoesNotSayNotApplied(t *testing.T) {
+	c := startGroup(t, 3, 3, with(oldBuild, func(c *afloat.Config) { c.RequestTimeout = time.Second }))
+	g := c.Leader(1)
+	session := g.NewSession()
+	payment, err := session.Prepare(t.Context(), afloat.Request{})
+	check(t, err)
+	_, err = g.Do(t.Context(), payment)
+	check(t, err)
+	retry := func(ctx context.Context, cause error) {
+		t.Helper()
+		for _, do := range []func(context.Context, afloat.Request) (afloat.Result, error){g.Do, session.Do} {
+			_, err := do(ctx, payment)
+			if wantErr(t, err, cause, afloat.ErrUnknown); errors.Is(err, afloat.ErrNotApplied) {
+				t.Fatalf("the payment was applied, and its retry says: %v", err)
+			}
+		}
+	}
+	crowd(t, g, 4200)
+	retry(t.Context(), afloat.ErrTooOld)
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	retry(cancelled, context.Canceled)
+	for _, id := range c.IDs() {
+		c.Kill(id)
+	}
+	retry(t.Context(), afloat.ErrStopped)
+	_, err = session.Propose(t.Context(), nil)
+	wantErr(t, err, afloat.ErrStopped, afloat.ErrNotApplied)
+}
+
+func TestAnIDThatIsUsedForAnotherCommandIsAnError(t *testing.T) {
+	c := startGroup(t, 3, 3, oldBuild)
+	req, err := c.Leader(1).NewSession().Prepare(t.Context(), afloat.Request{Command: []byte("pay 5")})
+	check(t, err)
+	_, err = c.Leader(1).Do(t.Context(), req)
+	check(t, err)
+	req.Command = []byte("pay 6")
+	for _, id := range c.IDs() {
+		wantCount(t, c.Host(id).Group(1), 1)
+		check(t, c.Host(id).Group(1).Snapshot(t.Context()))
+		c.Restart(id, oldBuild)
+		_, err = c.Host(id).Group(1).Do(t.Context(), req)
+		wantErr(t, err, afloat.ErrIDReused, afloat.ErrNotApplied)
+	}
+}
+
+func TestARequestThatClaimsToFollowAFutureIndexDoesNotRun(t *testing.T) {
+	c := startGroup(t, 3, 3, oldBuild)
+	for _, id := range c.IDs() {
+		_, err := c.Host(id).Group(1).Do(t.Context(), afloat.Request{ID: afloat.RequestID{Client: 1, Seq: 1, After: 1 << 40}})
+		wantErr(t, err, afloat.ErrInvalid)
+	}
+	wantCount(t, c.Leader(1), 0)
+}
+
+func TestASessionRidesOutElectionsAndCountsEachWriteOnce(t *testing.T) {
+	c := startGroup(t, 5, 5, with(oldBuild, func(c *afloat.Config) { c.RequestTimeout = 200 * time.Millisecond }))
+	check(t, transfer(c, 1))
+	session := c.Host(1).Group(1).NewSession()
+	const callers, each = 16, 50
+	var all sync.WaitGroup
+	var results sync.Map
+	c.Isolate(1, 2) // the leader takes the writes, and cannot commit them
+	for range callers {
+		all.Go(func() {
+			for range each {
+				result, err := session.Propose(t.Context(), nil)
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				if _, seen := results.LoadOrStore(binary.BigEndian.Uint64(result), true); seen {
+					t.Errorf("two writes were both number %v", result)
+				}
+			}
+		})
+	}
+	c.Eventually("another host leads", func() bool { return c.Host(3).Group(1).Leader() > 2 })
+	c.Heal()
+	all.Wait()
+	wantCount(t, c.Leader(1), callers*each)
+}
