@@ -24,3 +24,4 @@ The flag now counts only while the authority is at the record's sync number (95a
 **A wrong guess.** The mark's name includes the store's path, so that test clusters on one machine do not collide. That let a store
 which ran at a second path, and then again at the first, be vouched for by the first path's mark. Renaming the mark would have hidden
 it from the pinned old release, so a start now removes the mark that its host last left elsewhere. The old copy is then unproven.
+That rule is gone: see [missing-volumes.md](missing-volumes.md).
