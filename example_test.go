@@ -34,7 +34,7 @@ func startTickets(n afloat.HostID) (groups []*afloat.Group, stop func()) {
 	for id := afloat.HostID(1); id <= n; id++ {
 		founders = append(founders, id)
 		hosts = append(hosts, must(afloat.Start(afloat.Config{
-			ID: id, Dir: fmt.Sprint(dir, "/host-", id), RuntimeDir: dir + "/run",
+			ID: id, Dir: fmt.Sprint(dir, "/host-", id),
 			Release: afloat.V2(flat.Driver()), Kinds: []afloat.Kind{kind},
 		})))
 	}
@@ -49,6 +49,7 @@ func startTickets(n afloat.HostID) (groups []*afloat.Group, stop func()) {
 	return groups, func() {
 		for _, host := range hosts {
 			host.Close()
+			afloat.ForgetMark(afloat.Config{Dir: fmt.Sprint(dir, "/host-", host.ID())}) // since the store is thrown away
 		}
 		os.RemoveAll(dir)
 	}

@@ -24,8 +24,9 @@ func Example() {
 	}}
 
 	agent := must(fleet.Start(afloat.Config{
-		ID: 1, Release: afloat.V1(flat.Driver()), Kinds: []afloat.Kind{kv.Kind(1)}, RuntimeDir: dir + "/run", Listener: raft,
+		ID: 1, Release: afloat.V1(flat.Driver()), Kinds: []afloat.Kind{kv.Kind(1)}, Listener: raft,
 	}, fleet.Options{Cluster: cluster, Listener: admin}))
+	defer afloat.ForgetMark(afloat.Config{Dir: dir + "/store"}) // only because this store is thrown away
 	defer agent.Close()
 
 	operator := must(fleet.NewClient(cluster, fleet.ClientOptions{}))

@@ -17,9 +17,9 @@ func Example() {
 	ctx, dir := context.Background(), must(os.MkdirTemp("", "kv"))
 	defer os.RemoveAll(dir)
 	kind := kv.Kind(1)
-	host := must(afloat.Start(afloat.Config{
-		ID: 1, Dir: dir + "/store", RuntimeDir: dir + "/run", Release: afloat.V2(flat.Driver()), Kinds: []afloat.Kind{kind},
-	}))
+	config := afloat.Config{ID: 1, Dir: dir + "/store", Release: afloat.V2(flat.Driver()), Kinds: []afloat.Kind{kind}}
+	host := must(afloat.Start(config))
+	defer afloat.ForgetMark(config) // only because this store is thrown away
 	defer host.Close()
 	must(0, host.Init(ctx))
 	must(host.Create(ctx, 1, kind.Name, 1))

@@ -30,10 +30,12 @@ func main() {
 
 	hosts := map[afloat.HostID]*afloat.Host{}
 	for id := range peers {
-		hosts[id] = must(afloat.Start(afloat.Config{
-			ID: id, Peers: peers, Dir: fmt.Sprint(dir, "/host-", id), RuntimeDir: dir + "/run",
+		config := afloat.Config{
+			ID: id, Peers: peers, Dir: fmt.Sprint(dir, "/host-", id),
 			Release: afloat.V2(flat.Driver()), Kinds: []afloat.Kind{kind},
-		}))
+		}
+		hosts[id] = must(afloat.Start(config))
+		defer afloat.ForgetMark(config) // only because this store is thrown away
 		defer hosts[id].Close()
 	}
 	must(0, hosts[1].Init(ctx)) // once in the cluster's life, and not at every start

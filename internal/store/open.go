@@ -223,6 +223,9 @@ func (s *Store) start() error {
 	if err := s.claimHeld(s.opened); err != nil {
 		return err
 	}
+	if err := s.Missing(); err != nil {
+		s.log.Warn("starting without the replicas that were here", "err", err)
+	}
 	r := s.current()
 	return s.keepMark(mark{r.boot, s.sequence, r.generation})
 }
