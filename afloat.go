@@ -152,7 +152,8 @@ var (
 	ErrExists = replica.ErrExists
 	// ErrNoCluster means that this host has neither founded a cluster nor joined one.
 	ErrNoCluster = replica.ErrNoCluster
-	// ErrStopped means that this replica, or the whole host, has stopped.
+	// ErrStopped means that this replica, or the whole host, has stopped. If it also
+	// matches ErrStoreDamaged, the replica serves again once it has repaired its store.
 	ErrStopped = replica.ErrStopped
 )
 

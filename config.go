@@ -71,6 +71,9 @@ type Config struct {
 	MaxPendingBytes int
 	// Budget tunes how bulk I/O yields to the log.
 	Budget disk.BudgetOptions
+	// ScrubInterval is how often the host reads all that it stores back from the
+	// disk, slowly, to find damage early. The default is a day. Less than 0 means never.
+	ScrubInterval time.Duration
 	// Shards is how many goroutines share the groups. The default follows GOMAXPROCS.
 	Shards int
 

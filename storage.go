@@ -189,6 +189,6 @@ func (c *Config) storeOptions() store.Options {
 		Dir: c.Dir, RuntimeDir: cmp.Or(c.RuntimeDir, defaultRuntimeDir()), FS: c.FS,
 		Cluster: c.Cluster, Host: c.ID, TrustDisk: c.TrustDisk,
 		Release: c.Release.Name, Drivers: c.Release.Backends, Supports: c.supports,
-		Budget: c.Budget, Logger: c.Logger, OnSync: c.Events.Sync,
+		Budget: c.Budget, ScrubInterval: c.ScrubInterval, Logger: c.Logger, OnSync: c.Events.Sync,
 	}
 }

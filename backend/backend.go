@@ -10,6 +10,7 @@ package backend
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 
 	"github.com/afloat-raft/afloat/disk"
@@ -24,6 +25,21 @@ var (
 	// ErrNotFound reports a read of entries or chunks that are not, or no longer, stored.
 	ErrNotFound = errors.New("not stored")
 )
+
+// EntryError is how Reclaim reports an entry that it could not read. The group's
+// replica then replaces the entry with a snapshot.
+type EntryError struct {
+	Group GroupID
+	Index uint64
+	Err   error
+}
+
+func (e *EntryError) Error() string {
+	return fmt.Sprintf("entry %d of group %d: %v", e.Index, e.Group, e.Err)
+}
+
+// Unwrap returns the cause.
+func (e *EntryError) Unwrap() error { return e.Err }
 
 // Driver names a kind of backend and opens instances of it.
 type Driver struct {
@@ -96,6 +112,7 @@ type Backend interface {
 
 	// Reclaim does one bounded step of giving back the space of dropped
 	// entries, and reports whether there is more to do now. It is called often.
+	// An entry that it cannot read is an [EntryError], and must not hold up the rest.
 	Reclaim() (more bool, err error)
 	// DiskBytes estimates the space that the instance takes.
 	DiskBytes() int64

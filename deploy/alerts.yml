@@ -75,6 +75,12 @@ groups:
         annotations:
           summary: "One sync in a hundred on {{ $labels.instance }} takes over {{ $value | humanizeDuration }}."
           action: "`afloat host drain` moves its leaders elsewhere."
+      - alert: AfloatDiskDamaged
+        expr: increase(afloat_damage_found_total[1h]) > 0 or afloat_damaged > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has lost stored data."
+          action: "The host repairs that by itself, and `afloat status` says if it cannot. Plan to replace the disk."
       - alert: AfloatApplyLagging
         expr: afloat_apply_lag_entries > 10000
         for: 5m

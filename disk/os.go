@@ -117,6 +117,7 @@ func (osFS) Free(dir string) (int64, error) {
 type osFile struct {
 	*os.File
 	writable bool
+	misses   missCounts
 }
 
 func openOS(path string, flags int) (File, error) {
@@ -132,7 +133,7 @@ func FileOf(f *os.File) File { return newOSFile(f, os.O_RDWR) }
 
 func newOSFile(f *os.File, flags int) File {
 	limitReadAhead(f)
-	return &osFile{f, flags&os.O_RDWR != 0}
+	return &osFile{File: f, writable: flags&os.O_RDWR != 0}
 }
 
 // WriteAt leaves the partial pages at each end of a direct write to the cache,

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"os"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,6 +11,27 @@ import (
 // read_ahead_kb, which on many machines is 8 MiB. That undoes any pacing, and the
 // log's next sync waits behind all of it. So we turn it off, and ask for less.
 const readAheadBytes = 256 << 10
+
+// missCounts decides which reads that miss the cache are worth reading ahead of. One group's entries
+// lie far apart in a log that all groups share, and to read ahead of each would read the whole log.
+type missCounts struct {
+	// lastEnd is where the last read ended.
+	lastEnd atomic.Int64
+	// pages counts what reads have missed in each stretch of readAheadBytes since
+	// it was last read ahead of. In a file of over 32 MiB, stretches share counters.
+	pages [128]atomic.Int32
+}
+
+// worthReadingAhead counts a miss. It says yes to a reader that goes straight on, and in a stretch of which
+// a quarter has been fetched piecemeal. So scattered reads fetch at most five times the pages that they need.
+func (m *missCounts) worthReadingAhead(offset int64, bytes int) bool {
+	pages := &m.pages[offset/readAheadBytes%int64(len(m.pages))]
+	if pages.Add(int32(1+bytes/PageBytes)) < readAheadBytes/PageBytes/4 && (offset == 0 || offset != m.lastEnd.Load()) {
+		return false
+	}
+	pages.Store(0)
+	return true
+}
 
 func limitReadAhead(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) } // only advice
 
@@ -22,16 +44,17 @@ func (f *osFile) ReadAt(p []byte, offset int64) (int, error) {
 	return inPieces(p, offset, readAheadBytes, f.readPiece)
 }
 
-// readPiece costs one system call if the bytes are cached. If not, a small read fetches some more.
+// readPiece costs one system call if the bytes are cached. If not, a small read may fetch some more.
 func (f *osFile) readPiece(p []byte, offset int64) (cached int, err error) {
 	if raw, err := f.SyscallConn(); err == nil && offset >= 0 && len(p) < readAheadBytes {
 		_ = raw.Control(func(fd uintptr) { // whatever fails here is left to the plain read
 			n, _ := unix.Preadv2(int(fd), [][]byte{p}, offset, unix.RWF_NOWAIT)
-			if cached = max(n, 0); cached < len(p) {
+			if cached = max(n, 0); cached < len(p) && f.misses.worthReadingAhead(offset, len(p)) {
 				_ = unix.Fadvise(int(fd), offset, readAheadBytes, unix.FADV_WILLNEED)
 			}
 		})
 	}
+	f.misses.lastEnd.Store(offset + int64(len(p)))
 	n, err := f.File.ReadAt(p[cached:], offset+int64(cached))
 	return cached + n, err
 }

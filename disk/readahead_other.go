@@ -7,3 +7,5 @@ import "os"
 func limitReadAhead(*os.File) {}
 
 func (*osFile) Evict() error { return nil }
+
+type missCounts struct{}

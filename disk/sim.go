@@ -74,6 +74,8 @@ type Sim struct {
 type inode struct {
 	content
 	links int
+	// bad has the offsets of the sectors that cannot be read. It is never changed in place.
+	bad []int64
 }
 
 // node is a folder, or one hard link to a file. A rename moves it.
@@ -190,7 +192,7 @@ func (s *Sim) restart(folder *node, seen map[*node]bool, settled map[*inode]bool
 			n.links++
 		default:
 			settled[n.inode] = true
-			*n.inode = inode{content{data: n.afterPowerLoss(s.random)}, 1}
+			*n.inode = inode{content{data: n.afterPowerLoss(s.random)}, 1, n.bad}
 			s.used += n.size()
 		}
 	}
@@ -223,7 +225,7 @@ func (c cloner) of(n *node) *node {
 		return c.nodes[n]
 	}
 	if c.inodes[n.inode] == nil {
-		c.inodes[n.inode] = &inode{n.clone(), n.links}
+		c.inodes[n.inode] = &inode{n.clone(), n.links, n.bad}
 	}
 	twin := &node{inode: c.inodes[n.inode], names: maps.Clone(n.names), durable: maps.Clone(n.durable)}
 	c.nodes[n] = twin
@@ -261,6 +263,19 @@ func (s *Sim) LoseSector(path string, offset int64) error {
 	}
 	start := offset &^ (sectorBytes - 1)
 	n.abandoned = append(n.abandoned, change{start: start, end: min(start+sectorBytes, n.size()), atomic: true})
+	return nil
+}
+
+// BreakSector makes the sector of a file that holds an offset fail every read
+// with EIO. As on a real disk, it is sound again once it is overwritten whole.
+func (s *Sim) BreakSector(path string, offset int64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n, err := s.findFile(path)
+	if err != nil {
+		return &fs.PathError{Op: "break a sector of", Path: path, Err: err}
+	}
+	n.bad = append(slices.Clip(n.bad), offset&^(sectorBytes-1))
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 	"syscall"
 )
 
@@ -51,6 +52,10 @@ func (f *simFile) ReadAt(p []byte, offset int64) (n int, err error) {
 		if offset < 0 {
 			return syscall.EINVAL
 		}
+		end := min(offset+int64(len(p)), f.node.size())
+		if slices.ContainsFunc(f.node.bad, func(at int64) bool { return at < end && offset < at+sectorBytes }) {
+			return syscall.EIO
+		}
 		n = copy(p, f.node.data[min(offset, f.node.size()):])
 		return nil
 	}, nil)
@@ -67,6 +72,9 @@ func (f *simFile) WriteAt(p []byte, offset int64) (n int, err error) {
 	writeUpTo := func(limit int) {
 		n = int(max(0, min(int64(limit), f.largest()-offset)))
 		f.node.write(p[:n], offset)
+		f.node.bad = slices.DeleteFunc(slices.Clone(f.node.bad), func(at int64) bool {
+			return offset <= at && at+sectorBytes <= offset+int64(n)
+		})
 	}
 	err = f.do(OpWrite, len(p), func() error {
 		if writeUpTo(len(p)); n < len(p) {

@@ -331,6 +331,9 @@ func (r *Report) trouble() string {
 	if r.Storage.DiskFull {
 		return "its disk is full, so it takes no more data; free some space, delete data or move replicas away"
 	}
+	if r.Storage.Damage != "" {
+		return "its disk is damaged, and not yet repaired: " + r.Storage.Damage
+	}
 	if r.Storage.Error != "" {
 		return "its mirror has failed: " + r.Storage.Error
 	}

@@ -32,6 +32,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [rollout](rollout.md): a driver with no state, whose claim the host checks with every order.
 - [watching](watching.md): metrics and the console are views of one report.
 - [local-processes](local-processes.md): a supervisor for each host, and no daemon.
+- [damage](damage.md): a damaged snapshot or entry is replaced by a snapshot, and nothing is deleted first.
 
 **The reference service**
 - [client-recovery](client-recovery.md): a write is sent again on news of a leader, never on a timer.

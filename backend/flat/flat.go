@@ -72,6 +72,7 @@ type instance struct {
 	tail     position            // where the next frame goes
 	segments map[uint32]*segment // all that the index or the last checkpoint may need
 	spare    *segment            // the log's next segment, if it is ready
+	failedAt position            // the tail at the last failed read of its segment
 	lastID   uint32
 	closed   bool
 }

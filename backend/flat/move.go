@@ -2,7 +2,9 @@ package flat
 
 import (
 	"cmp"
+	"errors"
 	"slices"
+	"syscall"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
@@ -33,7 +35,7 @@ func (in *instance) sparse() (chosen []*segment) {
 	var excess int64 = -slackSegments * in.segmentBytes
 	var candidates, small []*segment
 	for _, s := range in.segments {
-		if !in.finished(s) || live(s) == 0 {
+		if !in.finished(s) || live(s) == 0 || s.stuckAt == in.tail.segment {
 			continue
 		}
 		waste := s.size.Load() - maxSpaceFactor*live(s)
@@ -70,6 +72,9 @@ func (in *instance) sparse() (chosen []*segment) {
 // The log does not hear of it. The copies count only through the index, which
 // takes them only for entries that are still there, so a move can bring nothing
 // back. The originals stay until a checkpoint has recorded the new spots.
+//
+// An entry that cannot be read stays where it is, and so does its segment. The
+// others are moved all the same, and the first such entry is then the error.
 func (in *instance) moveOutOf(sources []*segment) error {
 	handles := map[uint32]source{}
 	for _, s := range sources {
@@ -80,16 +85,15 @@ func (in *instance) moveOutOf(sources []*segment) error {
 		defer f.Close()
 		handles[s.id] = source{s, f}
 	}
-	var moves []move
+	var c copier
 	target, err := in.createSegment(in.options.Bulk, movedKind, func(s *segment, f disk.File) error {
-		c := copier{sources: handles, target: s, file: f}
+		c = copier{sources: handles, target: s, file: f}
 		for _, g := range in.groups() {
 			if err := c.copyGroup(g); err != nil {
 				return err
 			}
 		}
 		err := c.flush()
-		moves = c.moves
 		in.resize(s, int64(c.written))
 		return err
 	})
@@ -97,14 +101,19 @@ func (in *instance) moveOutOf(sources []*segment) error {
 		return err
 	}
 	in.register(target)
-	for some := range slices.Chunk(moves, movesPerLock) {
+	for some := range slices.Chunk(c.moves, movesPerLock) {
 		in.mu.Lock()
 		for _, m := range some {
 			in.index.relocate(m)
 		}
 		in.mu.Unlock()
 	}
-	return nil
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, s := range c.stuck {
+		s.stuckAt = in.tail.segment
+	}
+	return c.unreadable
 }
 
 // source is a segment with a paced handle of its file.
@@ -121,6 +130,9 @@ type copier struct {
 	written uint32
 	buffer  []byte
 	moves   []move
+	// stuck has the sources that hold an unreadable entry, and unreadable names the first of those.
+	stuck      []*segment
+	unreadable error
 }
 
 func (c *copier) copyGroup(g group) error {
@@ -143,8 +155,19 @@ func (c *copier) copyGroup(g group) error {
 
 func (c *copier) copyRun(from source, id backend.GroupID, first uint64, spots []spot) error {
 	entries, err := from.readEntries(nil, from.paced, spots, first)
-	if err != nil {
+	switch half := len(spots) / 2; {
+	case err == nil:
+	case !errors.Is(err, backend.ErrDamaged) && !errors.Is(err, syscall.EIO):
 		return err
+	case half > 0:
+		if err := c.copyRun(from, id, first, spots[:half]); err != nil {
+			return err
+		}
+		return c.copyRun(from, id, first+uint64(half), spots[half:])
+	default:
+		c.stuck = append(c.stuck, from.segment)
+		c.unreadable = cmp.Or[error](c.unreadable, &backend.EntryError{Group: id, Index: first, Err: err})
+		return nil
 	}
 	for i := range entries {
 		m := move{group: id, index: entries[i].Index, from: spots[i]}

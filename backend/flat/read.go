@@ -30,6 +30,7 @@ func (in *instance) Entries(id backend.GroupID, first, last uint64, maxBytes int
 		}
 		n, from := neighbours(spots), len(entries)
 		if entries, err = next[0].readEntries(entries, next[0].file, spots[:n], first+uint64(from)); err != nil {
+			in.noteFailedRead(next[0])
 			return nil, fmt.Errorf("flat: read group %d: %w", id, err)
 		}
 		for i := from; i < len(entries); i++ {
@@ -40,6 +41,14 @@ func (in *instance) Entries(id backend.GroupID, first, last uint64, maxBytes int
 		spots = spots[n:]
 	}
 	return entries, nil
+}
+
+func (in *instance) noteFailedRead(s *segment) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if s.id == in.tail.segment {
+		in.failedAt = in.tail
+	}
 }
 
 // pin returns the spots of enough entries to reach maxBytes, and the segments

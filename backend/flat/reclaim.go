@@ -72,7 +72,7 @@ func (in *instance) plan() func() error {
 	// When both are due, moves and checkpoints take turns, so that a busy log
 	// cannot starve the moves, nor a move that keeps failing the checkpoints.
 	sparse := in.sparse()
-	due := r.saved.segment != in.tail.segment || len(in.unneeded()) > 0
+	due := r.saved.segment != in.tail.segment || len(in.unneeded()) > 0 || in.mustSkipReplay()
 	switch {
 	case len(sparse) > 0 && (r.movesTurn || !due):
 		return func() error {
@@ -86,6 +86,13 @@ func (in *instance) plan() func() error {
 		}
 	}
 	return nil
+}
+
+// mustSkipReplay reports whether a start might replay an unreadable entry, and so refuse the
+// whole instance. Behind a checkpoint the same damage costs only that entry.
+func (in *instance) mustSkipReplay() bool {
+	saved := in.reclaimer.saved
+	return in.failedAt.segment == saved.segment && in.failedAt.offset > saved.offset
 }
 
 // finished reports whether nothing more will be written to a segment.
@@ -112,10 +119,10 @@ func (in *instance) idleRetired() *segment {
 	return nil
 }
 
-// surplus returns a retired segment that is not worth keeping for reuse.
+// surplus returns a retired segment that is not worth keeping for reuse, or may have a bad sector.
 func (in *instance) surplus() *segment {
 	for _, s := range in.reclaimer.retired {
-		if size := s.size.Load(); s.readers.Load() == 0 && (size < in.segmentBytes/2 || size > 2*in.segmentBytes) {
+		if size := s.size.Load(); s.readers.Load() == 0 && (s.stuckAt != 0 || size < in.segmentBytes/2 || size > 2*in.segmentBytes) {
 			return s
 		}
 	}

@@ -31,6 +31,9 @@ type segment struct {
 	size atomic.Int64
 	// readers counts the reads under way, for which reuse of the file must wait.
 	readers atomic.Int32
+	// stuckAt, unless 0, was the log's segment when Reclaim last left an unreadable entry
+	// in this one. It tries again once the log has moved on. Only Reclaim uses it.
+	stuckAt uint32
 }
 
 func byID(a, b *segment) int { return cmp.Compare(a.id, b.id) }

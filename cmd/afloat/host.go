@@ -95,6 +95,7 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.Var((*byteSize)(&s.config.KeepLogBytes), "keep-log", "log that each replica keeps behind its snapshot (default: a share of 1GiB)")
 	f.BoolVar(&s.pacing, "pacing", true, "make copies, snapshots and compaction yield to the log")
 	f.Var((*byteSize)(&s.config.Budget.MinBytesPerSecond), "pacing-floor", "bytes a second that they get even so, which bounds a migration's time (default: 8MiB)")
+	f.DurationVar(&s.config.ScrubInterval, "scrub-interval", 24*time.Hour, "how often all that is stored is read back, to find damage early; negative for never")
 	f.BoolVar(&s.config.TrustDisk, "trust-disk", false, "believe the disk after a reboot, as plain Raft does; an old disk can then lose writes")
 	f.DurationVar(&s.config.ElectionTimeout, "election-timeout", time.Second, "how long a silent leader is waited for")
 	f.DurationVar(&s.drainTimeout, "drain-timeout", 15*time.Second, "how long a stop waits for followers to take over")

@@ -142,6 +142,10 @@ func (s scrape) mirror(st afloat.StorageStatus) {
 	s.gauge("copy_planned_bytes", "All the work of the present copy and its verification; an estimate.", float64(st.TotalBytes))
 	s.counter("copied_bytes_total", "Bytes copied to a mirror.", float64(st.CopiedBytes))
 	s.counter("verified_bytes_total", "Bytes compared between the backends.", float64(st.VerifiedBytes))
+	s.gauge("damaged", "Snapshots and entries that cannot be read, and are not yet replaced.", float64(st.Damaged))
+	s.counter("damage_found_total", "Snapshots and entries that were found unreadable.", float64(st.DamageFound))
+	s.counter("scrubbed_bytes_total", "Bytes that the scrub has read back.", float64(st.ScrubbedBytes))
+	s.counter("scrub_passes_total", "Times that the scrub has read the whole store.", float64(st.ScrubPasses))
 	s.counter("switches_total", "Switches of authority.", float64(st.Switches))
 	s.gauge("switch_hold_seconds", "How long the last switch held writes.", st.SwitchHold.Seconds())
 }

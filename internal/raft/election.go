@@ -109,7 +109,7 @@ func (n *Node) delay() time.Duration {
 	if n.term == 0 {
 		return time.Duration(rank) * n.host.ElectionTimeout // the first founder should win
 	}
-	if n.host.Fitness != Fit {
+	if n.fitness() != Fit {
 		rank += len(n.members) - 1
 	}
 	// After a split vote the ranks were too close for this network, so they spread.

@@ -32,6 +32,17 @@ func (n *Node) HandOver(to backend.HostID) bool {
 	return p != nil && n.maySucceed(p) && p.fitness <= n.host.Fitness && n.startHandover(p)
 }
 
+// SetDamaged says whether the replica cannot apply for want of something unreadable. It
+// still votes and acknowledges, but it is not healthy, and it leads only if nobody else can.
+func (n *Node) SetDamaged(damaged bool) { n.damaged = damaged }
+
+func (n *Node) fitness() Fitness {
+	if n.damaged {
+		return Damaged
+	}
+	return n.host.Fitness
+}
+
 // HandingOver reports whether a handover is under way.
 func (n *Node) HandingOver() bool { return n.handover.to != 0 }
 
@@ -96,8 +107,8 @@ func (n *Node) tickHandover() {
 	}
 	if n.peer(n.host.ID) == nil && n.log.lastMembersChange() <= n.commit {
 		n.startHandover(n.successor(Draining + 1)) // it has removed itself
-	} else if n.host.Leaving || n.replaying() {
-		n.startHandover(n.successor(n.host.Fitness))
+	} else if n.host.Leaving || n.damaged || n.replaying() {
+		n.startHandover(n.successor(n.fitness()))
 	}
 }
 

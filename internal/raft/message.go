@@ -36,9 +36,11 @@ const (
 	MsgForward                        // propose Entries[0]; Index numbers the proposal, and Token the attempt
 	MsgForwardReply                   // to proposal Token of the boot in LogTerm: outcome Commit, at Index, with Data
 	MsgOtherHistory                   // this host's replica is of another Incarnation than yours
+	MsgRepair                         // my store is damaged: offer me a snapshot at Index or later
+	MsgRepairReply                    // as MsgSnapshot, but from any replica
 
 	// LastType is the highest type that exists.
-	LastType = MsgOtherHistory
+	LastType = MsgRepairReply
 )
 
 // AtLeisure marks an append that no write is waiting for. It is a hint, which older releases ignore.
@@ -50,7 +52,7 @@ const MakeReplica = 1
 var typeNames = [...]string{
 	"", "Append", "AppendReply", "Heartbeat", "HeartbeatReply", "PreVote", "PreVoteReply", "Vote", "VoteReply",
 	"TakeOver", "Read", "ReadReply", "Found", "FoundReply", "Hello", "Removed", "Missing", "Invite",
-	"Snapshot", "Pull", "Chunk", "Forward", "ForwardReply", "OtherHistory",
+	"Snapshot", "Pull", "Chunk", "Forward", "ForwardReply", "OtherHistory", "Repair", "RepairReply",
 }
 
 func (t Type) String() string {
@@ -70,10 +72,11 @@ const (
 	Copying          // it is moving much data: a migration, or catching up
 	Stalled          // its disk is, or lately was, very slow
 	Draining         // it is about to stop
+	Damaged          // this replica, not its whole host, cannot apply until its store is repaired
 )
 
 func (f Fitness) String() string {
-	return [...]string{"fit", "copying", "stalled", "draining"}[min(f, Draining)]
+	return [...]string{"fit", "copying", "stalled", "draining", "damaged"}[min(f, Damaged)]
 }
 
 // Message is what one replica sends to another of its group. Any may be lost,

@@ -70,6 +70,7 @@ type Node struct {
 	members    backend.Membership // the latest in the log, committed or not
 	rejoinAt   uint64             // the index of the Rejoin entry for this boot
 	removedAt  uint64
+	damaged    bool // see SetDamaged
 	log        log
 }
 
@@ -248,14 +249,20 @@ func (n *Node) Stop(reason error) {
 	if n.failure != nil {
 		return
 	}
+	n.Resign()
+	n.failure = reason
+	n.log.evict(n.log.last, n.log.last, n.log.last)
+}
+
+// Resign ends a leadership at once, and names a successor if there is one. Unlike
+// a handover it does not wait for anyone to catch up. The others then have time to campaign first.
+func (n *Node) Resign() {
 	if n.role == leader {
 		if p := n.successor(Draining + 1); p != nil {
 			n.Send(p.host, MsgTakeOver).Commit = n.commit
 		}
 	}
-	n.becomeFollower(0)
-	n.failure = reason
-	n.log.evict(n.log.last, n.log.last, n.log.last)
+	n.becomeFollower(3 * n.host.ElectionTimeout)
 }
 
 // violated stops the node, and only it, because something that cannot happen has.
@@ -329,6 +336,6 @@ func (n *Node) Send(to backend.HostID, t Type) *Message {
 // reply is Send for the messages by which a leader or a candidate judges this replica.
 func (n *Node) reply(to backend.HostID, t Type) *Message {
 	m := n.Send(to, t)
-	m.Standing, m.Fitness, m.Supports, m.Pinned = n.standing, n.host.Fitness, n.supports, n.pinned
+	m.Standing, m.Fitness, m.Supports, m.Pinned = n.standing, n.fitness(), n.supports, n.pinned
 	return m
 }

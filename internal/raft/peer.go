@@ -107,7 +107,7 @@ func (n *Node) observe(p *peer, m *Message) {
 // observeSelf is observe for this node. It counts only what it has synced.
 func (n *Node) observeSelf() {
 	if p := n.peer(n.host.ID); p != nil {
-		p.boot, p.knownBoot, p.standing, p.fitness = n.boot, n.boot, n.standing, n.host.Fitness
+		p.boot, p.knownBoot, p.standing, p.fitness = n.boot, n.boot, n.standing, n.fitness()
 		p.supports, p.pinned, p.heardAt = n.supports, n.pinned, n.host.Now
 		p.mode, p.match, p.applied, p.readRound = streaming, n.log.synced, n.applied, n.readRound
 	}
@@ -126,6 +126,6 @@ func (n *Node) answers(p *peer) bool {
 // healthy reports whether the group can rely on the peer: it counts, it answers,
 // and it has synced and applied what was committed a moment ago.
 func (n *Node) healthy(p *peer) bool {
-	return p.standing == backend.Proven && n.answers(p) && p.mode == streaming && !p.parked &&
+	return p.standing == backend.Proven && n.answers(p) && p.mode == streaming && !p.parked && p.fitness != Damaged &&
 		p.match >= max(n.settled, n.termStart) && p.applied >= n.settled
 }

@@ -92,7 +92,7 @@ func (r *replica) nextEntries() []backend.Entry {
 	}
 	first := r.applied + 1
 	entries, last := r.node.Committed(first, r.shard.host.Limits.ApplyBytes)
-	if last != 0 && r.mayUseDisk() && r.enter(gateReplay) {
+	if last = r.readableUpTo(last); last >= first && r.mayUseDisk() && r.enter(gateReplay) {
 		r.busy, r.shard.replayingUntil = true, r.shard.host.Now+r.shard.host.ElectionTimeout/2
 		r.load(gateReplay, first, last, r.shard.host.Limits.ApplyBytes, func(entries []backend.Entry, err error) {
 			r.busy = false
@@ -100,7 +100,7 @@ func (r *replica) nextEntries() []backend.Entry {
 				return // a snapshot was installed meanwhile
 			}
 			if r.loaded = entries; err != nil {
-				r.diskError(err)
+				r.retryLater(err)
 			}
 		})
 	}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
@@ -14,15 +16,20 @@ import (
 type catchUp struct {
 	paced  []raft.Message
 	paying bool
+	// loadAt delays reading for followers after an error. It holds up nothing else, least of all a repair.
+	loadAt time.Duration
 }
+
+func (r *replica) mayLoad() bool { return r.shard.host.Now >= r.loadAt }
 
 // loadForFollowers reads the stored log for followers that are behind.
 func (r *replica) loadForFollowers(id gateID) {
-	for r.mayUseDisk() && r.node.WantsLoad(id == gateCatchUp) && r.enter(id) {
+	for r.mayLoad() && r.node.WantsLoad(id == gateCatchUp) && r.enter(id) {
 		load := r.node.TakeLoad(id == gateCatchUp)
 		r.load(id, load.First, load.Last, r.shard.host.Limits.LoadBytes, func(entries []backend.Entry, err error) {
 			if r.node.Loaded(load, entries) && err != nil {
-				r.diskError(err)
+				r.shard.config.Logger.Warn("could not read the log for a follower; will try again", "group", r.group, "err", err)
+				r.loadAt = r.shard.host.Now + r.shard.host.ElectionTimeout
 			}
 		})
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -38,6 +37,7 @@ type replica struct {
 	snapshots
 	transfer
 	catchUp
+	repair
 	otherHistories
 }
 
@@ -83,6 +83,7 @@ func (r *replica) advance() {
 	if !r.alive() {
 		return
 	}
+	r.node.SetDamaged(r.blocked())
 	r.followLeader()
 	r.dispatchProposals()
 	r.runTasks()
@@ -107,9 +108,11 @@ func (r *replica) advance() {
 	r.loadForFollowers(gateCatchUp)
 	r.payForCatchUp()
 	r.startPull()
+	r.startRepairPull()
 	r.called = [gateCount]bool{}
 	r.setFull(r.full && !r.hasRoom())
-	r.calm = !r.full && r.applyBy == 0 && r.pendingBytes == 0 && len(r.tasks) == 0 && r.pull == nil && len(r.served) == 0 && r.mayUseDisk()
+	r.calm = !r.full && r.applyBy == 0 && r.pendingBytes == 0 && len(r.tasks) == 0 && r.pull == nil && len(r.served) == 0 &&
+		r.mayUseDisk() && r.mayLoad()
 	if !r.restless && (r.node.Restless() || len(r.tasks) > 0) {
 		r.restless = true
 		r.shard.restless = append(r.shard.restless, r)
@@ -160,19 +163,7 @@ func (r *replica) alive() bool { return !r.gone && r.failure == nil }
 
 func (r *replica) mayUseDisk() bool { return r.shard.host.Now >= r.retryAt }
 
-// diskError handles a failed read of something that should be there.
-func (r *replica) diskError(err error) {
-	if isDamage(err) {
-		r.fail(err)
-	} else {
-		r.retryLater(err)
-	}
-}
-
-func isDamage(err error) bool {
-	return errors.Is(err, backend.ErrDamaged) || errors.Is(err, backend.ErrNotFound)
-}
-
+// retryLater follows a failed read or write. If that was damage, the store has noted it: see repair.go.
 func (r *replica) retryLater(err error) {
 	r.shard.config.Logger.Warn("disk work failed, and will be tried again", "group", r.group, "err", err)
 	r.retryAt = r.shard.host.Now + r.shard.host.ElectionTimeout
@@ -191,7 +182,15 @@ func (r *replica) fail(err error) {
 }
 
 // refusal is why a stopped replica takes no request.
-func (r *replica) refusal() error { return fmt.Errorf("%w: %w", ErrStopped, r.failure) }
+func (r *replica) refusal() error { return fmt.Errorf("%w: %w", ErrStopped, r.stopped()) }
+
+// stopped returns why the replica takes no request, for good or until it is repaired, or nil.
+func (r *replica) stopped() error {
+	if r.failure == nil && r.blocked() {
+		return fmt.Errorf("%w; it waits for a snapshot from a peer, and if none has one, a backup must be restored", r.damage.Err)
+	}
+	return r.failure
+}
 
 // abandon ends all that waits on this replica.
 func (r *replica) abandon(err error) {
@@ -202,16 +201,6 @@ func (r *replica) abandon(err error) {
 	r.cancelSnapshot()
 	r.endTransfers()
 	r.dropAppends()
-}
-
-// receiveWhileStopped heals a damaged replica by deleting it, so that it is
-// invited afresh. It waits for a leader of its own term or later: that leader
-// holds every committed entry that this replica ever did.
-func (r *replica) receiveWhileStopped(m *raft.Message) {
-	if isDamage(r.failure) && !r.settingAside && m.Type == raft.MsgHeartbeat && m.Term >= r.node.Term() {
-		r.shard.config.Logger.Warn("the damaged replica is deleted, and will be refilled", "group", r.group, "leader", m.From)
-		r.remove(0)
-	}
 }
 
 // remove deletes the replica. Unless index is 0, it leaves a tombstone.
@@ -256,7 +245,7 @@ func (s *Shard) find(group backend.GroupID) (*replica, error) {
 	if r == nil {
 		return nil, ErrNoReplica
 	}
-	if r.failure != nil {
+	if r.stopped() != nil {
 		return nil, r.refusal()
 	}
 	s.touch(r)

@@ -82,6 +82,7 @@ type Shard struct {
 	leaving map[backend.GroupID]bool
 
 	dirty, restless []*replica
+	damaged         []*replica // those whose damage is set
 	jobs            []Job
 	gates           [gateCount]gate
 	pendingBytes    int
@@ -138,13 +139,16 @@ func (s *Shard) Receive(m *raft.Message) {
 	}
 	switch {
 	case r.failure != nil:
-		r.receiveWhileStopped(m)
 	case m.Type == raft.MsgForward:
 		r.onForward(m)
 	case m.Type == raft.MsgForwardReply:
 		r.onForwardReply(m)
 	case m.Type == raft.MsgPull:
 		r.onPull(m)
+	case m.Type == raft.MsgRepair:
+		r.onRepair(m)
+	case m.Type == raft.MsgRepairReply:
+		r.onRepairReply(m)
 	case m.Type == raft.MsgChunk:
 		r.onChunk(m)
 	case m.Type == raft.MsgFound && r.node.Term() == 0 && !r.machineIsNew():
@@ -255,6 +259,7 @@ func (s *Shard) tick() {
 	if beat {
 		s.nextBeat, due = now+s.host.HeartbeatInterval(), s.ordered
 		s.host.Beats++
+		s.pollDamage()
 	}
 	for _, r := range due {
 		r.restless = false

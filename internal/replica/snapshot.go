@@ -84,7 +84,7 @@ func (r *replica) snapshotDue() bool {
 
 // beginSnapshot reports whether the job that applies up to index should then capture the state.
 func (r *replica) beginSnapshot(index uint64) bool {
-	due := r.snapshotDue() || (r.wanted > r.node.Snapshot().Index && index >= r.wanted)
+	due := r.snapshotDue() || r.repairDue(index) || (r.wanted > r.node.Snapshot().Index && index >= r.wanted)
 	if !due || r.taking != nil || index < r.machine.kept || !r.mayUseDisk() || !r.enter(gateSnapshot) {
 		return false
 	}
@@ -151,7 +151,7 @@ func (r *replica) cancelSnapshot() {
 // restore opens the state machine, and brings it up to the current snapshot.
 func (r *replica) restore() {
 	r.cancelSnapshot()
-	if r.taking != nil || !r.node.Installed() || !r.mayUseDisk() || !r.enter(gateRestore) {
+	if r.taking != nil || r.snapshotDamaged() || !r.node.Installed() || !r.mayUseDisk() || !r.enter(gateRestore) {
 		return
 	}
 	header := *r.node.Snapshot()
@@ -160,7 +160,7 @@ func (r *replica) restore() {
 		var err error
 		if source.reader, err = r.shard.store.OpenSnapshot(r.group, header); err != nil {
 			r.leave(gateRestore)
-			r.diskError(fmt.Errorf("open the snapshot at %d: %w", header.Index, err))
+			r.retryLater(fmt.Errorf("open the snapshot at %d: %w", header.Index, err))
 			return
 		}
 	}
@@ -181,7 +181,7 @@ func (r *replica) restore() {
 			return
 		}
 		r.busy = false // applied has not moved, so it is restored again before any use
-		r.diskError(fmt.Errorf("read the snapshot at %d: %w", header.Index, source.err))
+		r.retryLater(fmt.Errorf("read the snapshot at %d: %w", header.Index, source.err))
 	})
 }
 

@@ -61,7 +61,7 @@ func (s *Shard) Count(c *Counts) {
 		count(&c.Leaderless, r.node.Leader() == 0)
 		count(&c.Unproven, r.node.Standing() == backend.Unproven)
 		count(&c.Stale, r.node.Standing() == backend.Stale)
-		count(&c.Stopped, r.failure != nil)
+		count(&c.Stopped, r.stopped() != nil)
 		c.ApplyLag += r.node.Commit() - min(r.node.Commit(), r.applied)
 	}
 	c.Draining = s.draining
@@ -75,8 +75,8 @@ func (s *Shard) Count(c *Counts) {
 
 func (r *replica) status() Status {
 	st := Status{Status: r.node.Status(), OtherHistory: r.strangerHosts()}
-	if r.failure != nil {
-		st.Stopped = r.failure.Error()
+	if err := r.stopped(); err != nil {
+		st.Stopped = err.Error()
 	}
 	return st
 }

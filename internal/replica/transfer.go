@@ -29,6 +29,8 @@ type pull struct {
 	next    int    // the chunk to ask for
 	waiting []byte // the chunk before it, if that is not yet being written
 	writing bool
+	// repairs is set if the snapshot is to replace damage, and not to catch up.
+	repairs bool
 
 	askedAt, movedAt time.Duration
 }
@@ -60,13 +62,20 @@ func (r *replica) startPull() {
 		}
 		r.endPull()
 	}
+	r.beginPull(r.leader, offer)
+}
+
+// beginPull reports whether the pull could begin now.
+func (r *replica) beginPull(from backend.HostID, header *backend.Snapshot) bool {
 	if !r.mayUseDisk() || !r.enter(gatePull) {
-		return
+		return false
 	}
-	if writer := r.createSnapshot(gatePull); writer != nil {
-		r.pull = &pull{from: r.leader, header: *offer, writer: writer, movedAt: r.shard.host.Now}
+	writer := r.createSnapshot(gatePull)
+	if writer != nil {
+		r.pull = &pull{from: from, header: *header, writer: writer, movedAt: r.shard.host.Now}
 		r.askForChunk()
 	}
+	return writer != nil
 }
 
 // chunkBytes returns the size of a snapshot's chunk n as it travels, or 0 if there is no such chunk.
@@ -122,6 +131,8 @@ func (r *replica) writeChunk() {
 		case !r.alive():
 		case err != nil:
 			r.retryLater(fmt.Errorf("store a snapshot from host %d: %w", p.from, err))
+		case last && p.repairs:
+			r.adoptRepair(&header)
 		case last:
 			r.node.Install(header)
 		default:
@@ -162,8 +173,8 @@ func (r *replica) onPull(m *raft.Message) {
 		switch {
 		case !r.alive():
 			r.endTransfers()
-		case err != nil:
-			r.diskError(fmt.Errorf("read the snapshot at %d: %w", sv.header.Index, err))
+		case err != nil: // the peer will ask again
+			s.config.Logger.Warn("could not read a snapshot for a peer", "group", r.group, "err", err)
 		default:
 			reply := r.node.Send(to, raft.MsgChunk)
 			reply.Token, reply.Index, reply.Data = sv.header.Blob, n, chunk
@@ -185,7 +196,7 @@ func (r *replica) serve(blob uint64) *served {
 	}
 	reader, err := r.shard.store.OpenSnapshot(r.group, *current)
 	if err != nil {
-		r.diskError(fmt.Errorf("open the snapshot at %d: %w", current.Index, err))
+		r.retryLater(fmt.Errorf("open the snapshot at %d: %w", current.Index, err))
 		return nil
 	}
 	sv := &served{header: *current, reader: reader, usedAt: r.shard.host.Now}
@@ -198,7 +209,7 @@ func (r *replica) tickTransfer() {
 	now, timeout := r.shard.host.Now, r.shard.host.ElectionTimeout
 	switch p := r.pull; {
 	case p == nil || p.writing:
-	case now-p.movedAt > 3*timeout || p.header.Index <= r.node.Commit():
+	case now-p.movedAt > 3*timeout || !r.wants(p):
 		r.endPull()
 	case now-p.askedAt > timeout/2:
 		r.askForChunk()
@@ -206,6 +217,14 @@ func (r *replica) tickTransfer() {
 	if len(r.served) > 0 {
 		r.releaseServed(now - 5*timeout)
 	}
+}
+
+// wants reports whether a pull would still be of use.
+func (r *replica) wants(p *pull) bool {
+	if p.repairs {
+		return r.mendedBy(&p.header)
+	}
+	return p.header.Index > r.node.Commit()
 }
 
 func (r *replica) releaseServed(idleSince time.Duration) {

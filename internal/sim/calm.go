@@ -167,6 +167,9 @@ func (h *host) amiss() error {
 	if st := p.store.Status(); !h.flipped && st.Stage != store.Idle && (st.Stage != store.Following || st.Target != "") {
 		return fmt.Errorf("has not finished with its mirror: %+v", st)
 	}
+	if damage := p.store.Damage(); len(damage) > 0 {
+		return fmt.Errorf("has not repaired its store: %w", damage[0].Err)
+	}
 	for _, st := range p.shard.Statuses() {
 		if g := h.world.group(st.Group); g.canTellRemoved(h, &st) {
 			return fmt.Errorf("keeps a replica of group %d, which it is no member of", g.id)

@@ -46,6 +46,8 @@ type trouble struct {
 	full  bool
 	// hadError excuses a store that stops, or does not open, in this life.
 	hadError bool
+	// errorsGiven counts the single EIOs of this life. Two on one read cannot be told from a bad sector.
+	errorsGiven int
 	// spared is set while the observer reads.
 	spared  bool
 	changes int // I/O operations that changed the disk
@@ -114,6 +116,7 @@ func (h *host) onDiskOp(op disk.Op) error {
 		return nil
 	}
 	h.hadError = true
+	h.errorsGiven++
 	h.note("EIO", "at %v %s", op.Kind, op.Path)
 	return syscall.EIO
 }
@@ -124,7 +127,7 @@ func (h *host) storeOptions(r *release) store.Options {
 		Dir: "/data", RuntimeDir: "/run", FS: h.disk, RuntimeFS: h.runtime, Cluster: "sim", Host: h.id,
 		Release: r.Name, Drivers: h.watchedDrivers(r), Supports: func(string) backend.Level { return r.supports() },
 		StepBytes: w.storeStepBytes, TrustDisk: w.trustDisk, Logger: h.logger, Now: func() time.Duration { return w.now }, Rand: w.random.Uint64,
-		ReserveBytes: reserveBytes,
+		ReserveBytes: reserveBytes, ScrubInterval: pick(w, 0, 3*time.Second, 20*time.Second),
 	}
 }
 
@@ -227,6 +230,7 @@ func (h *host) end(how ending) {
 	h.running, h.instances = nil, nil
 	h.life++
 	h.dying, h.hadError, h.pausedUntil = false, false, 0
+	h.errorsGiven = 0
 	if p != nil {
 		p.abandonCalls()
 	}

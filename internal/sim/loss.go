@@ -129,7 +129,7 @@ func (h *host) restore(n int) {
 	h.loss = loss{lost: true, hidden: true, replaced: true}
 }
 
-// flipBit damages a file. That counts as hidden, since damage to the newest batch can pass for a torn write.
+// flipBit damages a file, with wrong bytes or with a lasting EIO. That counts as hidden, since damage to the newest batch can pass for a torn write.
 func (w *world) flipBit() {
 	h := w.victim()
 	h.spared = true
@@ -142,9 +142,13 @@ func (w *world) flipBit() {
 	for range pick(w, 1, 1, 4) {
 		file := pick(w, files...)
 		offset := w.random.Int64N(file.Size)
-		h.note("bit flipped", "at %d of %s", offset, file.Name)
-		if err := h.disk.FlipBit(file.Name, offset); err != nil {
-			w.fail("flip a bit: %v", err)
+		what, harm := "bit flipped", h.disk.FlipBit
+		if w.chance(0.5) {
+			what, harm = "sector broken", h.disk.BreakSector
+		}
+		h.note(what, "at %d of %s", offset, file.Name)
+		if err := harm(file.Name, offset); err != nil {
+			w.fail("damage a file: %v", err)
 		}
 	}
 }

@@ -69,6 +69,9 @@ func (p *process) checkMessage(m *raft.Message) {
 		w.ambush(pick(w, p.host, w.host(m.To)))
 	default:
 	}
+	if m.Type == raft.MsgRepairReply {
+		w.reach("snapshot offered to a damaged replica")
+	}
 	if m.Type == raft.MsgChunk {
 		w.noteChunk(m)
 	}
@@ -109,7 +112,7 @@ func (g *group) levelOf(m *raft.Message) backend.Level {
 		level = level.Join(m.Entries[i].Level)
 	}
 	switch m.Type {
-	case raft.MsgSnapshot:
+	case raft.MsgSnapshot, raft.MsgRepairReply:
 		header, err := backend.DecodeSnapshot(m.Data)
 		if err != nil {
 			g.world.fail("host %d offered a malformed snapshot: %v", m.From, err)

@@ -207,13 +207,11 @@ func (g *group) checkSnapshot(holder backend.HostID, s *backend.Snapshot) {
 	}
 }
 
-// checkErase allows a replica to delete itself only if it was removed, or is damaged.
+// checkErase allows a replica to delete itself only if it was removed. Damage is no reason.
 func (h *host) checkErase(g *group, before, tombstone *backend.Replica) {
 	switch index := tombstone.Removed; {
 	case index == 0 && before.Term == 0 && before.Standing == backend.Stale:
 		h.note("founder gives up", "group %d", g.id)
-	case index == 0 && h.flipped:
-		h.note("damaged replica deletes itself", "group %d", g.id)
 	case index == backend.Dissolved && g.dissolved:
 	case index == 0 || index > g.commit() || isMember(g.committed[index].members, h.id):
 		h.world.fail("host %d deleted its replica of group %d, as of index %d, without cause", h.id, g.id, index)
@@ -309,7 +307,7 @@ func (h *host) readBack(st *store.Store, r *backend.Replica) {
 	h.spared = true
 	entries, err := st.Entries(r.Group, r.Base.Index+1, r.Last, math.MaxInt)
 	h.spared = false
-	if errors.Is(err, backend.ErrDamaged) && h.flipped {
+	if (errors.Is(err, backend.ErrDamaged) || errors.Is(err, syscall.EIO)) && h.flipped {
 		return
 	}
 	if err != nil || uint64(len(entries)) != r.Last-r.Base.Index {

@@ -41,7 +41,8 @@ var required = []string{
 	"group founded in the storm", "group dissolved",
 
 	"stays down", "kill", "power loss", "blackout", "crash at an I/O step", "crash during recovery", "batch in doubt at a start",
-	"store stops on an I/O error", "full disk", "stalled disk", "damaged store refuses to open", "damaged replica stops",
+	"store stops on an I/O error", "full disk", "stalled disk", "damaged store refuses to open",
+	"damage found", "bad sector found", "snapshot offered to a damaged replica",
 	"disk wiped", "old disk is noticed", "old disk is not noticed", "stale replica becomes proven", "unproven replica becomes proven",
 
 	"connection between releases", "connection in the new dialect", "floor pinned", "level activated", "compressed entry committed",
@@ -49,7 +50,7 @@ var required = []string{
 	"switch to " + newBackend, "switch to " + oldBackend, "offline rollback",
 
 	"append cut by its size", "flow control holds entries back", "snapshot of many chunks sent",
-	"request is older than the session table", "retry finds its result dropped", "damaged replica deletes itself",
+	"request is older than the session table", "retry finds its result dropped",
 }
 
 // rare ones are required only of the long run.

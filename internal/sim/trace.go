@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
@@ -140,10 +141,17 @@ func (l logHandler) Handle(_ context.Context, record slog.Record) error {
 	})
 	h.tracef("logs: %s %v", record.Message, attrs)
 	if record.Message == "the replica has stopped" {
-		if !h.flipped || !errors.Is(cause, backend.ErrDamaged) {
-			h.world.fail("a replica on host %d stopped: %v", h.id, attrs)
+		h.world.fail("a replica on host %d stopped: %v", h.id, attrs)
+	}
+	if strings.HasPrefix(record.Message, "damage found") {
+		twice := h.errorsGiven >= 2 && errors.Is(cause, syscall.EIO)
+		if !(h.flipped || twice) || !errors.Is(cause, backend.ErrDamaged) {
+			h.world.fail("host %d finds damage on a sound disk: %v", h.id, attrs)
 		}
-		h.world.reach("damaged replica stops")
+		h.world.reach("damage found")
+		if h.flipped && errors.Is(cause, syscall.EIO) {
+			h.world.reach("bad sector found")
+		}
 	}
 	return nil
 }

@@ -47,7 +47,7 @@ func (m mismatch) Unwrap() error { return ErrMismatch }
 // asDamage is for reads of what must be there: its absence is damage.
 func asDamage(err error) error {
 	if errors.Is(err, backend.ErrNotFound) {
-		return fmt.Errorf("%w: %v", backend.ErrDamaged, err)
+		return fmt.Errorf("%w: %w", backend.ErrDamaged, err)
 	}
 	return err
 }

@@ -13,6 +13,7 @@ import (
 // closing anything, so a read that began before it can end after it.
 type instance struct {
 	backend.Backend
+	store   *Store // is told of reads that fail
 	dir     string
 	reserve *reserve // that of its disk
 	// pacing applies to the I/O that would be the log's if this were the authority.
@@ -61,7 +62,7 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 			return nil, nil, err
 		}
 	}
-	i := &instance{dir: dir, reserve: s.reserve, blobs: map[backend.BlobID]bool{}}
+	i := &instance{store: s, dir: dir, reserve: s.reserve, blobs: map[backend.BlobID]bool{}}
 	if p.parent != "" {
 		i.reserve = &reserve{fs: s.options.FS, path: p.reservePath()}
 		i.reserve.measure()

@@ -84,11 +84,14 @@ func newStore(o Options) *Store {
 		o.Supports = func(string) backend.Level { return backend.FirstLevel }
 	}
 	o.ReserveBytes = cmp.Or(o.ReserveBytes, defaultReserveBytes)
+	o.ScrubInterval = cmp.Or(o.ScrubInterval, defaultScrubInterval)
 	s := &Store{
 		options: o, rereadBytes: rereadBytes, budget: disk.NewBudget(o.Budget, o.Now),
 		log:    cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
 		ledger: ledger{groups: map[backend.GroupID]*account{}},
 		blobs:  blobHolds{held: map[backend.BlobID]*blobHold{}},
+		// A start has enough to read, so the first pass waits a little.
+		scrub: scrub{startAt: o.Now() + o.ScrubInterval/100}, scrubWake: make(chan struct{}, 1),
 		failed: make(chan struct{}), quit: make(chan struct{}),
 		writerWake: make(chan struct{}, 1), upkeepWake: make(chan struct{}, 1), mirrorWake: make(chan struct{}, 1),
 	}

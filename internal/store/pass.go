@@ -98,7 +98,7 @@ func (m *mirror) work(pending bool) (effort, error) {
 	m.intend(pending)
 	m.spent = 0
 	moved, err := m.advance(pending)
-	if errors.Is(err, errMoved) {
+	if errors.Is(err, errMoved) || m.s.awaitsRepair(err) {
 		did, moved, err = followed, false, nil
 	}
 	if err != nil {

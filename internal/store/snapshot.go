@@ -241,7 +241,7 @@ func (r *SnapshotReader) Read(p []byte) (int, error) {
 		}
 		r.sum.Write(chunk)
 		if r.next+1 == r.header.Chunks() && [sha256.Size]byte(r.sum.Sum(nil)) != r.header.Sum {
-			return 0, fmt.Errorf("%w: snapshot %d of group %d fails its SHA-256", backend.ErrDamaged, r.header.Index, r.id.Group)
+			return 0, r.s.wrongSum(r.id, r.header.Index)
 		}
 		r.unread = chunk
 		r.next++

@@ -61,6 +61,15 @@ type Status struct {
 	// Err is the same, for errors.Is within the process.
 	Err error `json:"-"`
 
+	// Damaged counts the snapshots and entries that cannot be read and are not yet
+	// replaced, and Damage describes one. DamageFound counts since the store was opened.
+	Damaged     int    `json:"damaged"`
+	Damage      string `json:"damage,omitempty"`
+	DamageFound uint64 `json:"damage_found"`
+	// ScrubbedBytes and ScrubPasses count the scrub's work since the store was opened.
+	ScrubbedBytes int64  `json:"scrubbed_bytes"`
+	ScrubPasses   uint64 `json:"scrub_passes"`
+
 	// ProtocolFloor is the store's, and Floors has every kind that was ever pinned.
 	ProtocolFloor uint16                   `json:"protocol_floor"`
 	Floors        map[string]backend.Level `json:"floors,omitempty"`
@@ -161,6 +170,10 @@ func (s *Store) Status() Status {
 		ProtocolFloor: r.floor("").Protocol, Floors: r.floors(),
 		DiskBytes: s.space.usedBytes, FreeBytes: s.space.freeBytes,
 		SpacePressure: s.Space().Pressure, DiskFull: s.Space().Full, Evicted: r.evicted,
+		DamageFound: s.damage.found, ScrubbedBytes: s.scrubbed.bytes, ScrubPasses: s.scrubbed.passes,
+	}
+	if damage := s.knownDamage(); len(damage) > 0 {
+		status.Damaged, status.Damage = len(damage), damage[0].Err.Error()
 	}
 	if s.authority != nil {
 		status.ReserveBytes = s.authority.reserve.heldBytes.Load()

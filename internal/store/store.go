@@ -14,9 +14,9 @@
 // found equal; and that writes wait for the mirror only during a switch, and
 // then for a bounded time. docs/storage.md has the argument.
 //
-// There are four lines of work: the writer (writer.go), the authority's upkeep
-// (upkeep.go), watching the free space (space.go) and the mirror (mirror.go).
-// [Store.Run] gives each a goroutine.
+// There are five lines of work: the writer (writer.go), the authority's upkeep
+// (upkeep.go), watching the free space (space.go), the scrub (scrub.go) and the
+// mirror (mirror.go). [Store.Run] gives each a goroutine.
 // Without it, the caller drives them with [Store.Flush] and [Store.Work].
 package store
 
@@ -70,6 +70,8 @@ type Options struct {
 	StepBytes int
 	// ReserveBytes is the most that the reserve file may take. The default is 128 MiB.
 	ReserveBytes int64
+	// ScrubInterval is how often all that is stored is read back. 0 means a day, and less than 0 never.
+	ScrubInterval time.Duration
 	// Now and Rand default to the real ones. With both set, and without Run,
 	// the same calls have the same outcome, down to the order of I/O.
 	Now  func() time.Duration
@@ -107,6 +109,7 @@ type Store struct {
 	restoreMu sync.Mutex // reading a chunk of a snapshot that is being restored
 	record    atomic.Pointer[record]
 	mirror    mirror // under mirrorMu
+	scrub     scrub
 
 	// mu guards all that follows, and is never held across I/O or a sleep.
 	mu        sync.Mutex
@@ -130,6 +133,8 @@ type Store struct {
 	asked     requests
 	progress  progress
 	space     space
+	damage    damageList
+	scrubbed  scrubTally
 
 	copying atomic.Bool
 	verdict atomic.Pointer[Space]
@@ -137,7 +142,7 @@ type Store struct {
 
 	failed, quit                       chan struct{}
 	writerWake, upkeepWake, mirrorWake chan struct{}
-	spaceWake                          chan struct{}
+	spaceWake, scrubWake               chan struct{}
 	writer, background                 sync.WaitGroup
 }
 
@@ -167,8 +172,8 @@ func (s *Store) SpendOnLog(bytes int) { s.budget.SpendOnLog(bytes) }
 // Work does one bounded step of background work, and reports whether there was any.
 func (s *Store) Work() bool {
 	s.watchSpace()
-	kept := s.upkeep()
-	return s.mirrorStep() != rested || kept
+	kept, scrubbed := s.upkeep(), s.scrubStep()
+	return s.mirrorStep() != rested || kept || scrubbed
 }
 
 // Run starts the goroutines that flush and work, and starts to pace bulk I/O.
@@ -193,6 +198,7 @@ func (s *Store) Run() {
 		}, s.spaceWake, time.Tick(2*tick))
 	})
 	s.background.Go(func() { s.repeat(s.upkeep, s.upkeepWake, time.Tick(2*tick)) })
+	s.background.Go(func() { s.repeat(s.scrubStep, s.scrubWake, time.Tick(5*tick)) })
 	s.background.Go(func() {
 		s.repeat(func() bool { return s.mirrorStep() == laboured }, s.mirrorWake, time.Tick(tick))
 	})

@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/store"
+)
+
+// A replica repairs a damaged snapshot or entry by replacing it with a sound
+// snapshot that covers it. If its state machine has applied that far, it takes the
+// snapshot itself. If not, it pulls one from any peer, leader or not.
+//
+// This is safe because the snapshot is of entries that this replica knows to be
+// committed, so to adopt it is no different from compacting its own log. Its term,
+// vote, standing and later entries stay as they are. It therefore goes on voting and
+// acknowledging, any number of replicas may be damaged at once, and nothing is
+// dropped until its replacement is durable here. Where no sound copy exists, as
+// with a sole voter, everything stays as it is for the operator.
+
+// repair is a replica's part in mending its own store and its peers'.
+type repair struct {
+	// damage is the earliest that the store lists and no snapshot covers yet, or nil.
+	damage *store.Damage
+	// peerOffer is a peer's snapshot that would mend it, and offeredBy is that peer.
+	peerOffer *backend.Snapshot
+	offeredBy backend.HostID
+	// resignAt, unless 0, is when this leader gives up waiting for its repair.
+	resignAt time.Duration
+	// peerNeeds is the highest index that a damaged peer has asked to have in a snapshot.
+	peerNeeds uint64
+}
+
+// pollDamage runs once a heartbeat, and tells the replicas what the store cannot read.
+func (s *Shard) pollDamage() {
+	before := s.damaged
+	s.damaged = nil
+	for _, r := range before {
+		r.damage = nil
+		s.touch(r)
+	}
+	for _, d := range s.store.Damage() {
+		if r := s.replicas[d.Group]; r != nil && r.alive() {
+			r.noteDamage(d)
+		}
+	}
+	for _, r := range s.damaged {
+		r.askForSnapshot()
+	}
+	for _, r := range before {
+		r.resignIfBlocked()
+	}
+}
+
+func (r *replica) noteDamage(d store.Damage) {
+	r.shard.touch(r)
+	switch current := *r.node.Snapshot(); {
+	case d.Blob == 0 && d.Index <= current.Index:
+		if d.Index >= r.node.First() {
+			r.node.Compact(current, d.Index, false)
+		}
+	case d.Blob != 0 && d.Blob != current.Blob: // its replacement is being saved
+	case r.damage == nil:
+		r.damage = &d
+		r.shard.damaged = append(r.shard.damaged, r)
+	case d.Index < r.damage.Index:
+		r.damage = &d
+	}
+}
+
+// mended reports whether the current snapshot makes up for the damage, if there was any.
+func (r *replica) mended() bool {
+	d, current := r.damage, r.node.Snapshot()
+	return d == nil || (current.Index >= d.Index && current.Blob != d.Blob)
+}
+
+// blocked reports whether the state machine needs something that cannot be read.
+func (r *replica) blocked() bool { return !r.mended() && r.applied < r.damage.Index }
+
+// snapshotDamaged reports whether the current snapshot cannot be read.
+func (r *replica) snapshotDamaged() bool { return !r.mended() && r.damage.Blob != 0 }
+
+// readableUpTo returns how far, up to last, the stored log can be read for the state machine.
+func (r *replica) readableUpTo(last uint64) uint64 {
+	if r.blocked() {
+		return min(last, r.damage.Index-1)
+	}
+	return last
+}
+
+// repairDue reports whether a snapshot at index would mend this replica or a peer.
+func (r *replica) repairDue(index uint64) bool {
+	return (!r.mended() && index >= r.damage.Index) || (r.peerNeeds > r.node.Snapshot().Index && index >= r.peerNeeds)
+}
+
+// resignIfBlocked is for a leader that cannot hand over, perhaps because its followers lack the very entry
+// that it cannot read. It waits an election timeout first: the others may be blocked too, and each
+// must learn what is committed before it can be mended.
+func (r *replica) resignIfBlocked() {
+	h := &r.shard.host
+	switch {
+	case !r.blocked() || !r.node.Leads() || !r.node.HasOtherVoters():
+		r.resignAt = 0
+	case r.resignAt == 0:
+		r.resignAt = h.Now + h.ElectionTimeout
+	case h.Now >= r.resignAt:
+		r.resignAt = 0
+		r.node.Resign()
+	}
+}
+
+func (r *replica) askForSnapshot() {
+	if r.peerOffer = nil; !r.blocked() || r.pull != nil || r.damage.Index > r.node.Commit() {
+		return
+	}
+	for _, member := range r.node.Members() {
+		if member.Host != r.shard.host.ID {
+			r.node.Send(member.Host, raft.MsgRepair).Index = r.damage.Index
+		}
+	}
+}
+
+// onRepair offers a damaged peer the current snapshot, or else has one taken for the next time that it asks.
+func (r *replica) onRepair(m *raft.Message) {
+	current := r.node.Snapshot()
+	switch {
+	case m.Index > r.node.Commit():
+	case m.Index > current.Index:
+		r.peerNeeds = max(r.peerNeeds, m.Index)
+	case !r.snapshotDamaged() && r.serve(current.Blob) != nil:
+		reply := r.node.Send(m.From, raft.MsgRepairReply)
+		reply.Data = backend.AppendSnapshot(nil, current)
+		reply.Require(r.kind, current.Levels.Active)
+	}
+}
+
+func (r *replica) onRepairReply(m *raft.Message) {
+	offer, err := backend.DecodeSnapshot(m.Data)
+	if err == nil && r.peerOffer == nil && r.mendedBy(&offer) {
+		r.peerOffer, r.offeredBy = &offer, m.From
+	}
+}
+
+// mendedBy reports whether a peer's snapshot covers the damage, and is of this replica's committed log.
+func (r *replica) mendedBy(s *backend.Snapshot) bool {
+	return r.blocked() && s.Size > 0 && s.Index >= max(r.damage.Index, r.node.Snapshot().Index) &&
+		s.Index <= r.node.Commit() && s.Position == r.node.HeaderAt(s.Index).Position
+}
+
+// startRepairPull acts on a peer's offer.
+func (r *replica) startRepairPull() {
+	if r.peerOffer != nil && r.pull == nil && r.mendedBy(r.peerOffer) && r.beginPull(r.offeredBy, r.peerOffer) {
+		r.pull.repairs, r.peerOffer = true, nil
+	}
+}
+
+// adoptRepair replaces the damage with a peer's snapshot, whose bytes are now durable here.
+func (r *replica) adoptRepair(pulled *backend.Snapshot) {
+	if r.mendedBy(pulled) {
+		header := r.node.HeaderAt(pulled.Index)
+		header.Blob, header.Size = pulled.Blob, pulled.Size
+		header.Sum = pulled.Sum
+		r.node.Compact(header, header.Index, false)
+	}
+}

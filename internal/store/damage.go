@@ -1,0 +1,316 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// All damage in the authority takes one path. Whoever was reading (a replica, a
+// migration, a backup, the scrub, or the backend while it reclaims space), a read
+// that fails makes a suspect of what was asked for. The store reads that again,
+// narrows it down to one entry or one snapshot, and lists it in [Store.Damage]
+// until it reads well or is no longer stored. The replica that owns it replaces
+// it: see internal/replica/repair.go. The store itself deletes nothing.
+
+const (
+	// lastingTime is how long after an EIO the read is tried again. If it fails then too, it is damage.
+	lastingTime = time.Second
+	// recheckInterval is how often known damage is read again, in case the disk has recovered.
+	recheckInterval = 5 * time.Second
+	// repairPatience is how long a migration waits for a repair before it reports the damage as its own failure.
+	repairPatience = time.Minute
+)
+
+// Damage is a snapshot or an entry that the authority should have, and cannot read.
+type Damage struct {
+	Group backend.GroupID
+	// Index is that of the entry, or of the snapshot.
+	Index uint64
+	// Blob is the snapshot's number, or 0 if the damage is in an entry.
+	Blob uint64
+	// Err matches [backend.ErrDamaged].
+	Err error
+}
+
+// piece is what one read asks for: a chunk of a snapshot if blob is not 0, and otherwise entries.
+type piece struct {
+	group backend.GroupID
+
+	blob  uint64
+	chunk int
+
+	first, last uint64
+	maxBytes    int
+}
+
+func (p piece) blobID() backend.BlobID { return backend.BlobID{Group: p.group, Number: p.blob} }
+
+// read returns the chunk or the entries.
+func (p piece) read(from backend.Source) (chunk []byte, entries []backend.Entry, err error) {
+	if p.blob != 0 {
+		chunk, err = from.Chunk(p.blobID(), p.chunk)
+		return chunk, nil, err
+	}
+	entries, err = from.Entries(p.group, p.first, p.last, p.maxBytes)
+	return nil, entries, err
+}
+
+// suspect is a piece whose read has failed.
+type suspect struct {
+	piece
+	// account and rewrites identify the log that was read. Once that has been cut,
+	// the same indexes may hold other entries.
+	account  *account
+	rewrites uint64
+	// failedAt is when the first read failed, and checkAt is when the piece is next read.
+	failedAt, checkAt time.Duration
+	// damage is nil until a second read has failed too. The piece is then one chunk or one entry.
+	damage *Damage
+}
+
+// damageList is under Store.mu.
+type damageList struct {
+	// suspects has, for each group, at most one snapshot, one damaged entry, and
+	// one range of entries that is still to be checked.
+	suspects []*suspect
+	// found counts the damage that was confirmed since the store was opened.
+	found uint64
+}
+
+// unreadable reports whether a read failed because of what is stored, rather than for want of memory, say.
+func unreadable(err error) bool {
+	return errors.Is(err, backend.ErrDamaged) || errors.Is(err, syscall.EIO)
+}
+
+// Entries reads from the backend, and makes a suspect of what it cannot read.
+func (i *instance) Entries(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
+	entries, err := i.Backend.Entries(g, first, last, maxBytes)
+	if unreadable(err) && i.store.suspect(i, piece{group: g, first: first, last: last, maxBytes: maxBytes}, err) {
+		err = suspected{err, g}
+	}
+	return entries, err
+}
+
+// Chunk does the same. A snapshot whose file is lost is not found, and that is damage too.
+func (i *instance) Chunk(id backend.BlobID, n int) ([]byte, error) {
+	chunk, err := i.Backend.Chunk(id, n)
+	if unreadable(asDamage(err)) && i.store.suspect(i, piece{group: id.Group, blob: id.Number, chunk: n}, err) {
+		err = suspected{err, id.Group}
+	}
+	return chunk, err
+}
+
+// Reclaim does the same for an entry that the authority has had to leave where it is.
+func (i *instance) Reclaim() (more bool, err error) {
+	more, err = i.Backend.Reclaim()
+	if e, ok := errors.AsType[*backend.EntryError](err); ok && unreadable(err) {
+		if i.store.suspect(i, piece{group: e.Group, first: e.Index, last: e.Index, maxBytes: 1}, err) {
+			return more, nil
+		}
+	}
+	return more, err
+}
+
+// suspect has a piece checked, and reports whether it is the authority's.
+// What the mirror cannot read is a matter for its verification.
+func (s *Store) suspect(i *instance, p piece, cause error) bool {
+	checkAt := s.options.Now()
+	if errors.Is(cause, syscall.EIO) {
+		checkAt += lastingTime
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i != s.authority {
+		return false
+	}
+	c := s.newSuspect(p, checkAt)
+	if c != nil && !slices.ContainsFunc(s.liveSuspects(), c.repeats) {
+		s.damage.suspects = append(s.damage.suspects, c)
+		signal(s.scrubWake)
+	}
+	return true
+}
+
+// newSuspect returns nil unless the piece should be stored. It needs mu.
+func (s *Store) newSuspect(p piece, checkAt time.Duration) *suspect {
+	if a := s.ledger.groups[p.group]; a != nil {
+		if c := (&suspect{piece: p, account: a, rewrites: a.rewrites, failedAt: s.options.Now(), checkAt: checkAt}); s.stores(c) {
+			return c
+		}
+	}
+	return nil
+}
+
+// repeats reports whether checking c would add nothing to other. Entries before
+// the known damage are news, since a replica may need them first.
+func (c *suspect) repeats(other *suspect) bool {
+	return c.group == other.group && c.blob == other.blob &&
+		(c.blob != 0 || other.damage == nil || c.first >= other.first)
+}
+
+// stores reports whether the authority should still hold any of a suspect. It needs mu.
+func (s *Store) stores(c *suspect) bool {
+	a := s.ledger.groups[c.group]
+	switch {
+	case a != c.account || a.state == nil:
+		return false
+	case c.blob != 0:
+		return a.blob() == c.blobID() && c.chunk < a.state.Snapshot.Chunks()
+	}
+	return a.rewrites == c.rewrites && c.last > a.state.Base.Index
+}
+
+// liveSuspects forgets the suspects that are no longer stored, and returns the rest. It needs mu.
+func (s *Store) liveSuspects() []*suspect {
+	s.damage.suspects = slices.DeleteFunc(s.damage.suspects, func(c *suspect) bool { return !s.stores(c) })
+	return s.damage.suspects
+}
+
+// Damage returns all that the authority is known to be unable to read. It never waits for I/O.
+func (s *Store) Damage() []Damage {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.knownDamage()
+}
+
+func (s *Store) knownDamage() (all []Damage) {
+	for _, c := range s.liveSuspects() {
+		if c.damage != nil {
+			all = append(all, *c.damage)
+		}
+	}
+	return all
+}
+
+// suspected marks the error of a read that has made a suspect.
+type suspected struct {
+	error
+	group backend.GroupID
+}
+
+func (e suspected) Unwrap() error { return e.error }
+
+// awaitsRepair reports whether err is of a read of the authority that is worth making again shortly.
+func (s *Store) awaitsRepair(err error) bool {
+	e, ok := errors.AsType[suspected](err)
+	if !ok {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !slices.ContainsFunc(s.liveSuspects(), func(c *suspect) bool {
+		return c.group == e.group && s.options.Now()-c.failedAt > repairPatience
+	})
+}
+
+// checkSuspect reads the suspect that is most overdue, and reports whether there was one.
+func (s *Store) checkSuspect(authority *instance) bool {
+	s.mu.Lock()
+	suspects := s.liveSuspects()
+	if len(suspects) == 0 {
+		s.mu.Unlock()
+		return false
+	}
+	c := slices.MinFunc(suspects, func(a, b *suspect) int { return cmp.Compare(a.checkAt, b.checkAt) })
+	p, due := c.piece, c.checkAt <= s.options.Now()
+	p.first = max(p.first, c.account.state.Base.Index+1)
+	s.mu.Unlock()
+	if !due {
+		return false
+	}
+
+	p, err := locate(authority.Backend, p)
+
+	s.mu.Lock()
+	s.damage.suspects = slices.DeleteFunc(s.damage.suspects, func(other *suspect) bool { return other == c })
+	c.piece, c.checkAt = p, s.options.Now()+recheckInterval
+	isNew := err != nil && s.confirm(c, err)
+	s.mu.Unlock()
+	if isNew {
+		s.logDamage(c.damage)
+	}
+	return true
+}
+
+// locate reads a piece again. If it is unreadable, locate returns the chunk or the first entry that is.
+func locate(from backend.Source, p piece) (piece, error) {
+	_, _, err := p.read(from)
+	if p.blob != 0 {
+		err = asDamage(err)
+	}
+	if !unreadable(err) {
+		return p, nil
+	}
+	if p.blob != 0 || p.first == p.last {
+		return p, err
+	}
+	for width := p.last - p.first + 1; p.first <= p.last; {
+		part := piece{group: p.group, first: p.first, last: min(p.first+width-1, p.last), maxBytes: stepBytes}
+		switch _, entries, err := part.read(from); {
+		case err == nil:
+			p.first += uint64(len(entries))
+		case !unreadable(err): // it has been compacted meanwhile
+			return p, nil
+		case width == 1:
+			return part, err
+		default:
+			width /= 2
+		}
+	}
+	return p, nil
+}
+
+// confirm lists a suspect as damage, and reports whether that is news.
+// Of two damaged entries in a group it keeps the earlier. It needs mu.
+func (s *Store) confirm(c *suspect, cause error) bool {
+	if !s.stores(c) {
+		return false
+	}
+	for i, other := range s.liveSuspects() {
+		if other.group == c.group && other.blob == c.blob && other.damage != nil {
+			if c.blob != 0 || other.first <= c.first {
+				return false
+			}
+			s.damage.suspects = slices.Delete(s.damage.suspects, i, i+1)
+			break
+		}
+	}
+	s.damage.suspects = append(s.damage.suspects, c)
+	if c.damage != nil {
+		return false
+	}
+	if !errors.Is(cause, backend.ErrDamaged) {
+		cause = fmt.Errorf("%w: %w", backend.ErrDamaged, cause)
+	}
+	what, index := "entry", c.first
+	if c.blob != 0 {
+		what, index = "the snapshot at", c.account.state.Snapshot.Index
+	}
+	c.damage = &Damage{c.group, index, c.blob, fmt.Errorf("%s %d of group %d cannot be read: %w", what, index, c.group, cause)}
+	s.damage.found++
+	return true
+}
+
+func (s *Store) logDamage(d *Damage) {
+	s.log.Error("damage found; the replica will replace what it cannot read", "group", d.Group, "err", d.Err)
+}
+
+// wrongSum reports a snapshot whose chunks can be read, and are not the bytes that its header names.
+func (s *Store) wrongSum(id backend.BlobID, index uint64) error {
+	err := fmt.Errorf("%w: snapshot %d of group %d fails its SHA-256", backend.ErrDamaged, index, id.Group)
+	s.mu.Lock()
+	// Reading one chunk again would not show the fault, so this suspect is never checked.
+	c := s.newSuspect(piece{group: id.Group, blob: id.Number}, forever)
+	isNew := c != nil && s.confirm(c, err)
+	s.mu.Unlock()
+	if isNew {
+		s.logDamage(c.damage)
+	}
+	return err
+}

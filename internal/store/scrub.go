@@ -1,0 +1,170 @@
+package store
+
+import (
+	"crypto/sha256"
+	"hash"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+const (
+	defaultScrubInterval = 24 * time.Hour
+	forever              = time.Duration(math.MaxInt64)
+)
+
+// scrub reads all that the store holds, slowly and from the device, so that damage is found while
+// the state machine and the peers are there to mend it. Only [Store.scrubStep] uses it.
+type scrub struct {
+	// todo has the groups that this pass has yet to finish. It is empty between passes.
+	todo []backend.GroupID
+	// startAt is when this pass began, or the next one will. doneBytes is what it has read.
+	startAt   time.Duration
+	doneBytes int64
+	turn      scrubTurn
+}
+
+// scrubTurn is what is left to read of the first group in todo. It covers what
+// the group held when its turn began, so that a pass ends under any load.
+type scrubTurn struct {
+	snapshot    *backend.Snapshot // nil until the turn begins
+	chunk       int
+	sum         hash.Hash // of the chunks before chunk
+	first, last uint64
+}
+
+// scrubTally counts since the store was opened. It is under Store.mu.
+type scrubTally struct {
+	bytes  int64
+	passes uint64
+}
+
+// scrubStep checks one suspect or scrubs one piece, and reports whether it did.
+// It has a goroutine to itself, since a disk may take many seconds to fail a read.
+func (s *Store) scrubStep() bool {
+	s.mu.Lock()
+	authority, usedBytes := s.authority, s.space.usedBytes
+	if s.err != nil || s.closing {
+		s.mu.Unlock()
+		return false
+	}
+	authority.users++
+	s.mu.Unlock()
+	defer s.giveBack(authority)
+
+	if s.checkSuspect(authority) {
+		return true
+	}
+	// A pass is spread over half the interval, which leaves it time to spare on a busy disk.
+	c, interval := &s.scrub, s.options.ScrubInterval
+	share := min(1, float64(c.doneBytes)/float64(max(usedBytes, 1)))
+	if interval < 0 || s.options.Now() < c.startAt+time.Duration(share*float64(interval/2)) {
+		return false
+	}
+	if len(c.todo) == 0 {
+		s.emptyCache()
+	}
+	p, ok := s.nextPiece()
+	if !ok {
+		return false
+	}
+	bytes := s.scrubPiece(authority, p)
+	c.doneBytes += int64(bytes)
+	s.mu.Lock()
+	s.scrubbed.bytes += int64(bytes)
+	s.mu.Unlock()
+	s.budget.Spend(bytes + s.scrubMirror(p) + turnCostBytes)
+	return true
+}
+
+// emptyCache comes before a pass. Whatever the pass then finds in the page cache
+// has been read from the device, or written, since the pass began.
+func (s *Store) emptyCache() {
+	r := s.current()
+	for _, p := range [...]place{r.authority, r.mirror} {
+		if !p.exists() {
+			continue
+		}
+		if err := disk.EvictAll(s.fs, p.dir(s.options.Dir)); err != nil {
+			s.log.Warn("the scrub may read the page cache in place of the disk", "err", err)
+		}
+	}
+}
+
+// nextPiece returns what the pass should read next, or else ends the pass.
+func (s *Store) nextPiece() (piece, bool) {
+	c, t := &s.scrub, &s.scrub.turn
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(c.todo) == 0 && len(s.ledger.groups) > 0 {
+		// Each start begins elsewhere, so that a host which restarts often still reads everything.
+		groups := slices.Sorted(maps.Keys(s.ledger.groups))
+		at := s.current().boot % uint64(len(groups))
+		c.todo = slices.Concat(groups[at:], groups[:at])
+	}
+	for ; len(c.todo) > 0; c.todo, *t = c.todo[1:], (scrubTurn{}) {
+		a := s.ledger.groups[c.todo[0]]
+		if a == nil || a.state == nil {
+			continue
+		}
+		if t.snapshot == nil {
+			*t = scrubTurn{snapshot: &a.state.Snapshot, sum: sha256.New(), last: a.last}
+		}
+		if t.snapshot.Blob == a.state.Snapshot.Blob && t.chunk < t.snapshot.Chunks() {
+			return piece{group: c.todo[0], blob: t.snapshot.Blob, chunk: t.chunk}, true
+		}
+		if t.first, t.last = max(t.first, a.state.Base.Index+1), min(t.last, a.last); t.first <= t.last {
+			return piece{group: c.todo[0], first: t.first, last: min(endOfRange(t.first), t.last), maxBytes: stepBytes}, true
+		}
+	}
+	s.scrubbed.passes++
+	c.startAt, c.doneBytes = max(c.startAt+s.options.ScrubInterval, s.options.Now()), 0
+	return piece{}, false
+}
+
+// scrubPiece reads a piece of the authority, moves the turn past it, and returns its size.
+// A read that fails has made a suspect, and that is all there is to do about it here.
+func (s *Store) scrubPiece(authority *instance, p piece) int {
+	t := &s.scrub.turn
+	chunk, entries, err := p.read(authority)
+	switch {
+	case p.blob == 0 && err != nil:
+		t.first = p.last + 1
+	case p.blob == 0:
+		t.first += uint64(len(entries))
+	case err != nil:
+		t.chunk = t.snapshot.Chunks()
+	default:
+		t.sum.Write(chunk)
+		if t.chunk++; t.chunk == t.snapshot.Chunks() && [sha256.Size]byte(t.sum.Sum(nil)) != t.snapshot.Sum {
+			_ = s.wrongSum(p.blobID(), t.snapshot.Index)
+		}
+	}
+	return len(chunk) + entryBytes(entries)
+}
+
+// scrubMirror reads the same piece of the mirror, if that has it, and returns its size. If it is
+// unreadable the mirror is verified again, which names the fault and rules out a switch to it.
+func (s *Store) scrubMirror(p piece) int {
+	s.mu.Lock()
+	follower := s.follower
+	if follower == nil || s.progress.stage != Following {
+		s.mu.Unlock()
+		return 0
+	}
+	follower.users++
+	s.mu.Unlock()
+	defer s.giveBack(follower)
+
+	chunk, entries, err := p.read(follower)
+	if unreadable(err) {
+		s.mu.Lock()
+		s.asked.verifies++
+		s.mu.Unlock()
+	}
+	return len(chunk) + entryBytes(entries)
+}
