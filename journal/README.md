@@ -37,6 +37,7 @@ One file for each decision: the problem, the options with their figures, what fa
 **The reference service**
 - [client-recovery](client-recovery.md): a write is sent again on news of a leader, never on a timer.
 - [kv-routing](kv-routing.md): tagged commands, answered out of order by any replica.
+- [stock-clients](stock-clients.md): followers serve pipelines, and the client port stays open across a restart.
 - [kv-table](kv-table.md): a copy-on-write tree of packed pages.
 - [collector](collector.md): the garbage that a host may keep follows its live heap.
 

@@ -30,6 +30,8 @@ showed something worse: if a pipeline's first reply is `TRYAGAIN` or `CLUSTERDOW
 with no connection broken. Those words are no longer said to a pipeline. Closing the connection at the failure was ruled out by the same reading, since that too makes it
 send everything again. Closing slots on every connection would be exact, but would cost a client that waits for each reply a new connection for each refusal under overload.
 
+`MOVED` to the same host later proved worse than what it cured, and is gone: see [stock clients](stock-clients.md).
+
 **Stock clients need true leaders.** I assumed that the directory's preferred leader was hint enough for a group that a host
 does not hold. With five hosts there is no such group, and the tests passed. With ten, and go-redis v9.24 setting keys from
 eight goroutines for 6 s, `afloat local stop` of one host gave errors for as long as it was down: every reload of the slots

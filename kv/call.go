@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -120,7 +121,8 @@ func (c *call) retry(cause error, quick bool) {
 func (c *call) answered(from *link, a answer) {
 	c.step(func() {
 		c.open--
-		c.route.index = max(c.route.index, a.index)
+		// The latest index, not the highest: a forced recovery takes a group's log back.
+		c.route.index = cmp.Or(a.index, c.route.index)
 		if a.failure == "" && a.lost == nil {
 			c.route.follow(from, a.leader)
 			c.end(a.reply, nil)
@@ -148,7 +150,7 @@ func (c *call) failed(from *link, a *answer) {
 		r.client.doubtTopology()
 		_, addr, _ := strings.Cut(detail, " ")
 		r.target = r.client.linkTo(addr)
-	case word == "TOOOLD" && !c.mayBeApplied():
+	case (word == "TOOOLD" || word == "ERR" && c.aheadOf(a.index)) && !c.mayBeApplied():
 		// No attempt under the old number did or can take effect, so a new one is safe.
 		r.leave(c)
 		r.enter(c)
@@ -175,6 +177,9 @@ func (c *call) failed(from *link, a *answer) {
 		c.retry(err, quick)
 	}
 }
+
+// aheadOf reports whether a write claims to follow an index that its group had not reached, as after a forced recovery.
+func (c *call) aheadOf(index uint64) bool { return c.op.write && index != 0 && index <= c.after }
 
 func isMachineError(failure string) bool {
 	reply := "-" + failure + "\r\n"

@@ -152,6 +152,21 @@ func TestAFirstAttemptThatIsTooOldGetsANewNumber(t *testing.T) {
 	s.succeeds(call)
 }
 
+func TestAClientCarriesOnWhenARecoveryHasTakenTheLogBack(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	c := s.dial(ClientOptions{})
+	call := background(t.Context(), c, Del(keyOne))
+	s.next().done(afloat.Result{Data: []byte(":1\r\n"), Index: 100}, nil)
+	s.succeeds(call)
+	call = background(t.Context(), c, Del(keyOne))
+	s.next().fail(afloat.ErrInvalid)
+	a := s.next()
+	if a.answer(":1\r\n"); a.ID.Seq != 3 || a.ID.After != 9 {
+		t.Errorf("sent again as %+v", a.ID)
+	}
+	s.succeeds(call)
+}
+
 func TestDoneNeverPassesARequestThatMayBeSentAgain(t *testing.T) {
 	s := newStage(t, ServerOptions{})
 	c := s.dial(ClientOptions{})

@@ -31,6 +31,8 @@ func runCluster(r *request, args [][]byte) []byte {
 		return c.encode(nil, "cluster_state:fail\r\ncluster_slots_assigned:0\r\n")
 	case t == nil:
 		return replyNoTopology
+	case is(sub, "SLOTS") && c.nodeRedis:
+		return c.encode(nil, append(clusterSlots(t), c.server.emptyRanges(t)...))
 	case is(sub, "SLOTS"):
 		return c.encode(nil, clusterSlots(t))
 	case is(sub, "SHARDS"):
@@ -56,22 +58,41 @@ func (s *Server) view(surveyed bool) *Topology {
 		return nil
 	}
 	t := &Topology{Groups: slices.Clone(given.Groups), Hosts: given.Hosts}
+	var foreign []*Group
+	for i := range t.Groups {
+		if g := &t.Groups[i]; s.holds(g) {
+			g.Leader = s.replica(g.ID).Leader()
+			if g.Leader == 0 && s.leaving.Load() {
+				first, _ := t.slotRange(i)
+				g.Leader = s.otherHost(given, first, 0)
+			}
+			g.Leader = cmp.Or(g.Leader, s.self) // this host will hold commands until there is a leader
+		} else {
+			foreign = append(foreign, g)
+		}
+	}
 	var leaders map[afloat.GroupID]afloat.HostID
-	foreign := func(g Group) bool { return !slices.Contains(g.Members, s.self) }
-	if surveyed && s.options.Leaders != nil && slices.ContainsFunc(t.Groups, foreign) {
+	if surveyed && s.options.Leaders != nil && len(foreign) > 0 {
 		leaders = s.survey.take(s.options.Leaders)
 	}
-	for i := range t.Groups {
-		g := &t.Groups[i]
-		if foreign(*g) {
-			g.Leader = cmp.Or(leaders[g.ID], g.Leader)
-			continue
-		}
-		if g.Leader = s.replica(g.ID).Leader(); g.Leader == 0 {
-			g.Leader = s.self // this host will hold commands until there is a leader
+	running := map[afloat.HostID]bool{}
+	for _, id := range leaders {
+		running[id] = id != s.self
+	}
+	for _, g := range foreign {
+		// Any member will serve. If the leader is changing, one that leads another group is at least running.
+		candidates := slices.DeleteFunc(append([]afloat.HostID{leaders[g.ID]}, t.leaderFirst(*g)...),
+			func(id afloat.HostID) bool { return id == 0 || id == s.self })
+		if len(candidates) > 0 {
+			g.Leader = candidates[max(0, slices.IndexFunc(candidates, func(id afloat.HostID) bool { return running[id] }))]
 		}
 	}
 	return t
+}
+
+// holds reports whether this host has a replica of a group. A member may have none yet.
+func (s *Server) holds(g *Group) bool {
+	return slices.Contains(g.Members, s.self) && s.replica(g.ID).Level() != afloat.Level{}
 }
 
 // nodeID has the 40 hexadecimal digits that clients expect.

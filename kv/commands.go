@@ -26,6 +26,8 @@ var (
 	replySyntax    = errorReply("ERR syntax error")
 	replyCrossSlot = errorReply("CROSSSLOT Keys in request don't hash to the same slot")
 	replyNoAuth    = errorReply("NOAUTH Authentication required.")
+	replyInMulti   = errorReply("ERR transactions are not supported, so this command was not run")
+	replyExecAbort = errorReply("EXECABORT transactions are not supported, so none of its commands was run")
 )
 
 var commands map[string]command
@@ -41,6 +43,10 @@ func init() { // not an initializer, because COMMAND and ONCE refer back to the 
 		"setnx":  {arity: 3, keys: oneKey, write: true, run: runSetNX},
 		"mset":   {arity: -3, keys: keyPositions{1, -1, 2}, write: true, run: runMSet},
 		"once":   {arity: -7, keys: keyPositions{6, 6, 1}, write: true, run: runOnce},
+
+		"multi":   {arity: 1, run: runMulti},
+		"exec":    {arity: 1, run: endMulti(replyExecAbort)},
+		"discard": {arity: 1, run: endMulti(replyOK)},
 
 		"auth":      {arity: -2, open: true, run: runAuth},
 		"hello":     {arity: -1, open: true, run: runHello},
@@ -77,6 +83,9 @@ func (c *conn) interpret(r *request, args [][]byte, refusal []byte) []byte {
 	}
 	if !known {
 		return errorReply(fmt.Sprintf("ERR unknown command '%.40s'", args[0]))
+	}
+	if c.inMulti && !cmd.open && !is(args[0], "EXEC") && !is(args[0], "DISCARD") {
+		return replyInMulti
 	}
 	return cmd.call(r, args)
 }
@@ -184,4 +193,21 @@ func runOnce(r *request, args [][]byte) []byte {
 	}
 	r.id = afloat.RequestID{Client: id[0], Seq: id[1], Done: id[2], After: id[3]}
 	return inner.call(r, args[5:])
+}
+
+// runMulti begins a transaction that can only fail. Clients send a transaction in one go, so
+// if MULTI itself were refused, its commands would run one by one while the caller got an error.
+func runMulti(r *request, _ [][]byte) []byte {
+	r.conn.inMulti = true
+	return replyOK
+}
+
+func endMulti(reply []byte) func(*request, [][]byte) []byte {
+	return func(r *request, args [][]byte) []byte {
+		if !r.conn.inMulti {
+			return errorReply(fmt.Sprintf("ERR %s without MULTI", bytes.ToUpper(args[0])))
+		}
+		r.conn.inMulti = false
+		return reply
+	}
 }

@@ -31,6 +31,8 @@ type conn struct {
 	stream   net.Conn // socket, or TLS over it
 	pipeline pipeline
 	stock    atomic.Bool // it has sent a read or a write without a tag
+	accepted time.Time
+	greeted  atomic.Bool // it has sent a read, a write or a tagged command
 
 	// These belong to the reading goroutine.
 	commands      commandReader
@@ -39,6 +41,8 @@ type conn struct {
 	strikes       int  // commands that left it without the password
 	readOnly      bool // followers may answer reads
 	resp3         bool
+	nodeRedis     bool // the client has said that it is node-redis
+	inMulti       bool // between MULTI and its EXEC or DISCARD
 	quitting      bool
 	midCommand    bool
 	timed         bool // a read deadline is set
@@ -48,7 +52,7 @@ type conn struct {
 }
 
 func newConn(s *Server, socket net.Conn) *conn {
-	c := &conn{server: s, socket: socket, stream: socket, authenticated: s.options.Password == ""}
+	c := &conn{server: s, socket: socket, stream: socket, accepted: time.Now(), authenticated: s.options.Password == ""}
 	if s.options.TLS != nil {
 		c.stream = tls.Server(socket, s.options.TLS)
 	}
@@ -96,7 +100,11 @@ func (c *conn) readCommands() error {
 		}
 		if len(c.commands.args) > 0 || c.commands.refusal != nil {
 			r := c.newRequest()
-			c.pipeline.add(r, c.interpret(r, c.commands.args, c.commands.refusal), c.commands.in.Buffered() > 0)
+			reply := c.interpret(r, c.commands.args, c.commands.refusal)
+			if reply == nil || r.tagged {
+				c.greeted.Store(true)
+			}
+			c.pipeline.add(r, reply, c.commands.in.Buffered() > 0)
 		}
 		if !c.authenticated {
 			c.strikes++
@@ -111,8 +119,9 @@ func (c *conn) Read(p []byte) (int, error) {
 	if c.midCommand {
 		c.setTimed(true)
 	}
+	since := time.Now()
 	n, err := c.stream.Read(p)
-	c.pipeline.inputArrived()
+	c.pipeline.inputArrived(since)
 	return n, err
 }
 

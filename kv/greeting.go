@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"crypto/subtle"
 	"fmt"
@@ -93,12 +94,15 @@ func runSelect(_ *request, args [][]byte) []byte {
 	return replyOK
 }
 
-// runClient lets a client say who it is. Nothing is kept.
-func runClient(_ *request, args [][]byte) []byte {
-	if is(args[1], "SETNAME") || is(args[1], "SETINFO") {
-		return replyOK
+// runClient lets a client say who it is. Only node-redis is treated differently for it.
+func runClient(r *request, args [][]byte) []byte {
+	if !is(args[1], "SETNAME") && !is(args[1], "SETINFO") {
+		return unknownSubcommand(args[1])
 	}
-	return unknownSubcommand(args[1])
+	if len(args) == 4 && is(args[2], "LIB-NAME") {
+		r.conn.nodeRedis = bytes.HasPrefix(args[3], []byte("node-redis"))
+	}
+	return replyOK
 }
 
 func unknownSubcommand(name []byte) []byte {

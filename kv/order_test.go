@@ -2,6 +2,10 @@ package kv
 
 import (
 	"bytes"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,6 +19,17 @@ import (
 // movedTo is the reply that sends keyOne to a host.
 func (s *stage) movedTo(host afloat.HostID) string {
 	return "-MOVED 3300 " + s.topology.Hosts[host] + "\r\n"
+}
+
+// expectMovedAway reads n replies, which must all send keyOne to one and the same other host.
+func (s *stage) expectMovedAway(c *terminal, from afloat.HostID, n int) string {
+	s.t.Helper()
+	first, _ := c.in.ReadString('\n')
+	if !strings.HasPrefix(first, "-MOVED 3300 ") || first == s.movedTo(from) {
+		s.t.Fatalf("read %q; want a redirect to another host", first)
+	}
+	c.expect(slices.Repeat([]string{first}, n-1)...)
+	return first
 }
 
 // retrySucceeds sends a refused write again, on a new connection.
@@ -47,16 +62,48 @@ func TestCommandsBehindAnUnknownWriteFailAndInviteNoRetry(t *testing.T) {
 	c.expect("-UNKNOWN", "-ERR an earlier", "-ERR an earlier", "+OK")
 }
 
+func TestAFollowerServesAPipelineInOrderWhileTheLeaderComesAndGoes(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	c := s.terminal(2)
+	for i := range 30 {
+		s.leader.Store(uint64(i % 4))
+		c.send("INCR b", "GET b").expect(fmt.Sprint(":", i+1, "\r"), "$", fmt.Sprint(i+1, "\r"))
+	}
+}
+
+func TestAFollowerRedirectsOnlyOnceANewLeaderHasSettled(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	c := s.terminal(2).send("SET b 1").expect(s.movedTo(1))
+	s.leader.Store(3)
+	c.send("SET b 1").expect("+OK")
+	eventually(t, "it was redirected", func() bool {
+		line, _ := c.send("SET b 1").in.ReadString('\n')
+		return line == s.movedTo(3)
+	})
+}
+
+func TestACommandThatCrossesARedirectFollowsItUnlessThisHostNowLeads(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	c := s.terminal(2).send("READONLY").expect("+OK").send("SET b 1").expect(s.movedTo(1))
+	s.leader.Store(3)
+	c.send("SET b 2", "GET b", "GET a").expect(s.movedTo(1), s.movedTo(1), "$-1")
+	s.leader.Store(2)
+	c.send("SET b 1", "SET b 2").expect("+OK", "+OK")
+}
+
 func TestACommandThatArrivedWithOneThatWasRefusedAtOnceDoesNotOvertakeIt(t *testing.T) {
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)
-	c := s.terminal(2).send("READONLY").expect("+OK")
-	c.send("SET b 1", "GET b", "GET a").expect(s.movedTo(1), s.movedTo(1), "$-1")
-	s.terminal(2).send("READONLY", "GET b").expect("+OK", "$-1")
+	s.servers[2].leaving.Store(true)
+	s.terminal(2).send("READONLY", "SET b 1", "GET b").expect("+OK", s.movedTo(1), s.movedTo(1))
+	s.terminal(3).send("READONLY", "GET b").expect("+OK", "$-1")
 
 	s = newStage(t, ServerOptions{MaxBufferedBytes: 4096})
 	s.automatic.Store(true)
-	s.terminal(1).send("SET b "+strings.Repeat("x", 5000), "SET b 2").expect(s.movedTo(1), s.movedTo(1))
+	s.expectMovedAway(s.terminal(1).send("SET b "+strings.Repeat("x", 5000), "SET b 2"), 1, 2)
 	s.terminal(1).send("SET b 3").expect("+OK")
 }
 
@@ -72,7 +119,8 @@ func TestACommandThatArrivesBeforeAFailureIsToldDoesNotOvertakeIt(t *testing.T) 
 		t.Fatalf("%q ran", next.Command)
 	}
 	slow.answer("+OK\r\n")
-	c.expect("+OK", s.movedTo(1), s.movedTo(1), "+OK")
+	s.expectMovedAway(c.expect("+OK"), 1, 2)
+	c.expect("+OK")
 	s.retrySucceeds()
 }
 
@@ -87,21 +135,55 @@ func TestACommandThatArrivesBeforeARefusalForLoadIsToldDoesNotOvertakeIt(t *test
 		t.Fatalf("%q ran", next.Command)
 	}
 	slow.answer("+OK\r\n")
-	c.expect("*4", ":1", ":7", ":1", "$-1", "+OK", "-MOVED", s.movedTo(1))
+	s.expectMovedAway(c.expect("*4", ":1", ":7", ":1", "$-1", "+OK", "-MOVED"), 1, 1)
 	s.retrySucceeds()
 }
 
 func TestTheRestOfAPipelineDoesNotOvertakeAFailureThatWasAlreadyTold(t *testing.T) {
 	s := newStage(t, ServerOptions{})
+	c := s.terminal(1).send("SET b 1", "SET b 2")
+	s.next().fail(afloat.ErrUnavailable)
+	moved := s.expectMovedAway(c, 1, 2)
 	s.automatic.Store(true)
-	c := s.terminal(2).send("SET b 1", "SET b 2").expect(s.movedTo(1), s.movedTo(1))
-	s.leader.Store(2)
-	c.send("SET b 3", "SET a 1").expect("-MOVED", "+OK")
-	eventually(t, "it was sent to a new connection", func() bool {
+	c.send("SET b 3", "SET a 1").expect(moved, "+OK")
+	s.terminal(1).send("GET b").expect("$-1")
+	eventually(t, "the slot opened again", func() bool {
 		line, _ := c.send("SET b 4").in.ReadString('\n')
-		return line == s.movedTo(2)
+		if line != moved && line != "+OK\r\n" {
+			t.Fatalf("read %q", line)
+		}
+		return line != moved
 	})
-	s.terminal(2).send("GET b").expect("$-1")
+}
+
+func TestASlotStaysClosedHoweverLongTheRestOfItsPipelineWaitsToBeRead(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	fill := slices.Repeat([]string{"PING"}, 4*smallBytes/len("PING"))
+	c := s.terminal(1).send(slices.Concat([]string{"SET b 1", "SET a 1"}, fill, []string{"SET b 2"})...)
+	first, slow := s.next(), s.next()
+	first.fail(afloat.ErrUnavailable)
+	moved := s.expectMovedAway(c, 1, 1)
+	time.Sleep(refusalTime + refusalTime/4) // the passing of this time is what is tested
+	s.automatic.Store(true)
+	slow.answer("+OK\r\n")
+	c.expect("+OK").expect(slices.Repeat([]string{"+PONG"}, len(fill))...).expect(moved)
+}
+
+func TestAfterFailuresInMoreSlotsThanAreTrackedEverySlotIsClosed(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	reads := map[int]string{}
+	for i := 0; len(reads) <= maxClosedSlots; i++ {
+		if key := fmt.Sprint(i); Slot(key) != Slot(keyOne) {
+			reads[Slot(key)] = "GET " + key
+		}
+	}
+	c := s.terminal(1).send(slices.Collect(maps.Values(reads))...)
+	for range reads {
+		s.next().fail(afloat.ErrUnavailable)
+	}
+	s.automatic.Store(true)
+	c.expect(slices.Repeat([]string{"-MOVED"}, len(reads))...)
+	s.expectMovedAway(c.send(slices.Repeat([]string{"INCR b"}, 20)...), 1, 20)
 }
 
 func TestAClientThatWaitsForEachReplyMayRetryOnItsConnection(t *testing.T) {
@@ -113,11 +195,47 @@ func TestAClientThatWaitsForEachReplyMayRetryOnItsConnection(t *testing.T) {
 	c.expect("+OK")
 }
 
-func TestAClientThatDoesNotConnectAgainWhenToldIsMadeTo(t *testing.T) {
-	s := newStage(t, ServerOptions{StallTimeout: time.Second})
-	c := s.terminal(1).send("SET b 1", "PING")
-	s.next().fail(afloat.ErrBusy)
-	c.expect(s.movedTo(1), "+PONG").expectEnd()
+func TestAPipelineWaitsForAnOverloadedGroupAndIsNeverToldToTryAgain(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	c := s.terminal(1).send("SET b 1", "SET b 2")
+	for _, want := range []string{"1", "2"} {
+		s.next().fail(afloat.ErrBusy)
+		a := s.next()
+		if a.answer("+OK\r\n"); !bytes.HasSuffix(a.Command, []byte(want)) {
+			t.Fatalf("%q ran", a.Command)
+		}
+	}
+	c.expect("+OK", "+OK").send("SET b 3", "SET b 4")
+	for range 1 + maxBusyRetries {
+		s.next().fail(afloat.ErrBusy)
+	}
+	s.expectMovedAway(c, 1, 2)
+}
+
+func TestAClientThatHalfClosesGetsEveryAnswer(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	c := s.terminal(1).send("INCR b", "INCR b")
+	first := s.next()
+	if err := c.Conn.(*net.TCPConn).CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	first.answer(":1\r\n")
+	s.next().answer(":2\r\n")
+	c.expect(":1", ":2").expectEnd()
+}
+
+func TestATransactionFailsWholeAndRunsNothing(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	c := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{s.topology.Hosts[1]}, ReadTimeout: giveUpTime})
+	defer c.Close()
+	pipe := c.TxPipeline()
+	pipe.Incr(t.Context(), keyOne)
+	if _, err := pipe.Exec(t.Context()); err == nil {
+		t.Error("the transaction succeeded")
+	}
+	s.terminal(1).send("MULTI", "INCR b", "EXEC", "MULTI", "INCR b", "DISCARD", "EXEC", "GET b").
+		expect("+OK", "-ERR", "-EXECABORT", "+OK", "-ERR", "+OK", "-ERR", "$-1")
 }
 
 // refusingOnce is a replica that refuses the first write that it is given.

@@ -2,7 +2,9 @@ package kv
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"sync"
+	"time"
 )
 
 const (
@@ -69,8 +71,14 @@ func (p *pipeline) add(r *request, reply []byte, followed bool) {
 	// A refusal for load may come before the key is read, so it could be of any slot.
 	unread := bytes.Equal(reply, replyBusy)
 	keyed := !r.tagged && (reply == nil || unread)
-	if keyed && !unread {
-		reply = p.order.refusal(r)
+	if keyed {
+		r.alone = !followed && p.lastKeyed <= p.told
+		p.order.pipelines = p.order.pipelines || followed
+		if unread {
+			p.order.closeAll(r, &closure{choice: rand.Int()})
+		} else {
+			reply = p.order.refusal(r)
+		}
 	}
 	if reply == nil && !p.hasRoomFor(r) {
 		if reply = replyBusy; keyed {
@@ -90,9 +98,7 @@ func (p *pipeline) add(r *request, reply []byte, followed bool) {
 		start = start && p.joinSlot(r)
 	}
 	if keyed {
-		p.lastKeyed, r.failed = r.number, reply != nil
-		p.order.pipelines = p.order.pipelines || followed
-		p.order.allClosed = p.order.allClosed || unread
+		p.lastKeyed = r.number
 	}
 	if reply != nil {
 		p.settle(r, reply)
@@ -108,11 +114,19 @@ func (p *pipeline) hasRoomFor(r *request) bool {
 	return p.server.hasRoom(requestBytes+len(r.command)) && (!r.tagged || p.heldBytes < p.server.connectionBytes()/2)
 }
 
-// inputArrived is called before any of that input is added.
-func (p *pipeline) inputArrived() {
+// pipelines reports whether the client has ever sent a command without waiting for the last one's reply.
+func (p *pipeline) pipelines() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.order.pipelines
+}
+
+// inputArrived is called before any of that input is added. The reader began to wait for it at since.
+func (p *pipeline) inputArrived(since time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.order.pipelines = p.order.pipelines || p.lastKeyed > p.told
+	p.order.waitedSince(since)
 }
 
 func (p *pipeline) enqueue(r *request) {
@@ -151,10 +165,9 @@ func (p *pipeline) finish(r *request, reply []byte, failed bool) {
 		return
 	}
 	if failed || p.abandoned {
-		r.failed, reply = true, p.order.close(r, reply)
+		reply = p.order.close(r, reply)
 		for r.nextInSlot != nil {
 			r = r.nextInSlot
-			r.failed = true
 			p.settle(r, reply)
 		}
 	}
@@ -196,8 +209,8 @@ func (p *pipeline) take(spare1, spare2 []*request) (replies, unblocked []*reques
 	}
 	replies, unblocked = p.replies, p.unblocked
 	for _, r := range replies {
-		if r.failed {
-			p.order.tell(r)
+		if r.closure != nil {
+			p.order.report(r)
 		}
 	}
 	p.replies, p.unblocked, p.told = spare1[:0], spare2[:0], p.added-p.unanswered

@@ -5,16 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
+	"time"
 
 	"github.com/tidwall/redcon"
 
 	"github.com/afloat-raft/afloat"
 )
 
-// compressBytes is the smallest command that is worth trying to compress.
-const compressBytes = 512
+const (
+	// compressBytes is the smallest command that is worth trying to compress.
+	compressBytes = 512
+	// A pipelined command waits a second at most for an overloaded group. That is well
+	// within the read timeouts of stock clients, after which they would send it again.
+	maxBusyRetries, busyPause = 100, 10 * time.Millisecond
+)
 
 var (
 	replyNoTopology = errorReply("CLUSTERDOWN this host does not know the cluster's groups yet")
@@ -44,10 +49,13 @@ type request struct {
 	index    uint64
 	leader   afloat.HostID
 
+	busyRetries int
+
 	// These belong to the pipeline.
 	number           uint64 // among the connection's untagged requests
 	reply            []byte
-	failed           bool // untagged, and its client may send it again
+	alone            bool     // it came when no other read or write was under way, and nothing came with it
+	closure          *closure // set if its failure closed a slot
 	heldBytes        int
 	next, nextInSlot *request
 }
@@ -73,9 +81,6 @@ func (r *request) recycle() {
 }
 
 // start hands the request to its group, or redirects it.
-//
-// A follower that knows no leader takes it anyway: the library holds it until
-// there is one, which is sooner than a client that backs off would find out.
 func (r *request) start() {
 	s := r.conn.server
 	s.commands.Add(1)
@@ -87,14 +92,13 @@ func (r *request) start() {
 		return
 	}
 	r.replica = s.replica(r.group().ID)
-	leader, level := r.replica.Leader(), r.replica.Level()
-	switch {
-	case !r.anywhere && leader != s.self && r.topology.Hosts[leader] != "":
-		r.conn.pipeline.finish(r, r.movedTo(leader), true)
+	switch moved := r.redirect(); {
+	case moved != nil:
+		r.conn.pipeline.finish(r, moved, true)
 	case r.read:
 		r.replica.SubmitRead(r.command, r.done)
 	default:
-		compress := level.Protocol >= 2 && len(r.command) >= compressBytes
+		compress := r.replica.Level().Protocol >= 2 && len(r.command) >= compressBytes
 		r.replica.Submit(afloat.Request{Command: r.command, ID: r.id, Level: r.level, Compress: compress}, r.done)
 	}
 }
@@ -103,6 +107,12 @@ func (r *request) group() *Group { return &r.topology.Groups[r.topology.IndexOf(
 
 func (r *request) answered(result afloat.Result, err error) {
 	r.index, r.leader = result.Index, r.replica.Leader()
+	if errors.Is(err, afloat.ErrBusy) && !r.tagged && r.busyRetries < maxBusyRetries && r.conn.pipeline.pipelines() {
+		// A pipeline cannot be told to try again, so the server does it. The client's next commands wait.
+		r.busyRetries++
+		time.AfterFunc(busyPause, r.start)
+		return
+	}
 	if err != nil {
 		r.conn.pipeline.finish(r, r.explain(err), !errors.Is(err, afloat.ErrLevel))
 		return
@@ -138,21 +148,10 @@ func (r *request) explain(err error) []byte {
 // movedToMember picks at random, unless it has just heard who leads. Any lasting choice could
 // be a dead host, or one that has no replica either and sends the client back here for ever.
 func (r *request) movedToMember() []byte {
-	s := r.conn.server
-	if leader := s.survey.recent()[r.group().ID]; leader != s.self && r.topology.Hosts[leader] != "" {
-		return r.movedTo(leader)
+	if to := r.conn.server.otherHost(r.topology, r.slot, rand.Int()); to != 0 {
+		return r.movedTo(r.topology, to)
 	}
-	others := slices.DeleteFunc(r.topology.leaderFirst(*r.group()),
-		func(id afloat.HostID) bool { return id == s.self })
-	if len(others) == 0 {
-		return replyNoMember
-	}
-	return r.movedTo(others[rand.IntN(len(others))])
-}
-
-func (r *request) movedTo(host afloat.HostID) []byte {
-	r.conn.server.redirected.Add(1)
-	return errorReply(fmt.Sprintf("MOVED %d %s", r.slot, r.topology.Hosts[host]))
+	return replyNoMember
 }
 
 func (r *request) appendReply(out []byte) []byte {

@@ -29,7 +29,7 @@ var (
 	replyTooLarge = errorReply(fmt.Sprintf(
 		"ERR too large: a key may have %d bytes, a value %d, and a command %d in %d arguments",
 		MaxKeyBytes, MaxValueBytes, maxCommandBytes, maxArguments))
-	replyBusy = errorReply("TRYAGAIN the host is overloaded; nothing was applied")
+	replyBusy = errorReply("TRYAGAIN the host is overloaded, and did not run this attempt")
 )
 
 // commandReader reads commands in bounded memory. One that is too large is

@@ -17,7 +17,7 @@ type route struct {
 	members []member
 	target  *link  // the leader, as far as is known and if it can be reached
 	seq     uint64 // the last one used
-	index   uint64 // the highest that the group is known to have committed
+	index   uint64 // the last that the group was heard to have committed
 
 	// When the group last ran a request, through which host, and which leader that named.
 	served           time.Time

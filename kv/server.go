@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/afloat-raft/afloat"
 )
 
@@ -42,8 +44,9 @@ type ServerOptions struct {
 	// StallTimeout ends a connection that takes this long to authenticate, to
 	// send one command, or to accept a reply. An idle one stays. The default is 30 s.
 	StallTimeout time.Duration
-	// RedirectTime is how long Shutdown goes on serving if stock clients are
-	// connected, since they learn of new leaders only from MOVED. The default is 500 ms.
+	// RedirectTime is how long stock clients must have sent nothing before Shutdown
+	// closes their connections. Until then, and for four times as long at most, it
+	// answers them with MOVED. The default is 500 ms.
 	RedirectTime time.Duration
 
 	// Logger defaults to slog.Default. It is never given a key, a value or a password.
@@ -71,8 +74,14 @@ type Server struct {
 	options ServerOptions
 	self    afloat.HostID
 	replica func(afloat.GroupID) replica
+	host    atomic.Pointer[afloat.Host] // nil until Attach
 
-	survey survey
+	sightings sightings
+	survey    survey
+	probes    singleflight.Group // by address
+
+	// leaving is set for good when Shutdown begins.
+	leaving atomic.Bool
 
 	bufferedBytes                    atomic.Int64
 	commands, redirected, overloaded atomic.Uint64
@@ -86,7 +95,9 @@ type Server struct {
 
 // NewServer returns a server for the host's replicas of kind [KindName].
 func NewServer(host *afloat.Host, options ServerOptions) *Server {
-	return newServer(host.ID(), func(id afloat.GroupID) replica { return host.Group(id) }, options)
+	s := NewStandby(host.ID(), options)
+	s.Attach(host)
+	return s
 }
 
 func newServer(self afloat.HostID, replica func(afloat.GroupID) replica, o ServerOptions) *Server {
@@ -165,40 +176,6 @@ func (s *Server) admit(socket net.Conn) {
 		defer s.mu.Unlock()
 		delete(s.conns, c)
 	})
-}
-
-// Shutdown stops accepting and reading, answers every command that was read,
-// and closes the connections. So a command without an answer was not applied.
-// If ctx ends first, the connections are cut. Call it after Host.Drain and
-// before Host.Close.
-func (s *Server) Shutdown(ctx context.Context) error {
-	stock := false
-	s.eachConn(func(c *conn) { stock = stock || c.stock.Load() })
-	if stock {
-		select {
-		case <-time.After(s.options.RedirectTime):
-		case <-ctx.Done():
-		}
-	}
-	s.mu.Lock()
-	s.stopping = true
-	for _, l := range s.listeners {
-		_ = l.Close()
-	}
-	s.mu.Unlock()
-	s.eachConn((*conn).stopReading)
-	closed := make(chan struct{})
-	go func() {
-		s.running.Wait()
-		close(closed)
-	}()
-	select {
-	case <-closed:
-		return nil
-	case <-ctx.Done():
-		s.eachConn((*conn).cut)
-		return fmt.Errorf("kv: clients were cut off, perhaps without an answer: %w", ctx.Err())
-	}
 }
 
 func (s *Server) eachConn(f func(*conn)) {

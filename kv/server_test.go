@@ -231,6 +231,46 @@ func TestStockClientsAreToldTheRealLeaderOfAGroupThatIsElsewhere(t *testing.T) {
 	}
 }
 
+func TestOnlyNodeRedisIsToldOfRunningHostsThatLeadNothing(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	if err := s.servers[3].Shutdown(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	_, port := splitAddress(s.topology.Hosts[2])
+	emptyRange := fmt.Sprintf("*3\r\n:16384\r\n:16383\r\n*3\r\n$9\r\n127.0.0.1\r\n:%d\r\n", port)
+	for library, want := range map[string]int{"ioredis": 0, "node-redis": 1} {
+		out, _ := io.ReadAll(s.terminal(1).send("CLIENT SETINFO LIB-NAME "+library, "CLUSTER SLOTS", "QUIT").in)
+		if strings.Count(string(out), ":16384") != want || strings.Count(string(out), emptyRange) != want {
+			t.Errorf("%s was told %q", library, out)
+		}
+	}
+}
+
+func TestAStandbyRedirectsEverythingAndNamesOthersAsMasters(t *testing.T) {
+	topology := &Topology{
+		Groups: []Group{{ID: 1, Members: []afloat.HostID{1, 2}, Leader: 1}},
+		Hosts:  map[afloat.HostID]string{1: "self:1", 2: "other:2"},
+	}
+	socket := &recordedSocket{in: strings.NewReader("SET b 1\nGET b\nCLUSTER SLOTS\n")}
+	newConn(NewStandby(1, ServerOptions{Topology: func() *Topology { return topology }}), socket).serve()
+	want := "-MOVED 3300 other:2\r\n-MOVED 3300 other:2\r\n*1\r\n*4\r\n:0\r\n:16383\r\n*3\r\n$5\r\nother\r\n"
+	if out := socket.out.String(); !strings.HasPrefix(out, want) {
+		t.Errorf("it said %q", out)
+	}
+}
+
+func TestShutdownLetsANewConnectionSendItsFirstCommand(t *testing.T) {
+	s := newStage(t, ServerOptions{RedirectTime: time.Hour})
+	c := s.terminal(2).send("PING").expect("+PONG")
+	stopped := make(chan error)
+	go func() { stopped <- s.servers[2].Shutdown(t.Context()) }()
+	eventually(t, "the port closed", s.servers[2].isStopping)
+	_ = c.send("GET b").expect(s.movedTo(1)).Close()
+	if err := receive(t, stopped); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestShutdownReturnsWhenItsContextEndsThoughAGroupIsStuck(t *testing.T) {
 	s := newStage(t, ServerOptions{})
 	s.terminal(1).send("SET b 1")

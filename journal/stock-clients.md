@@ -1,0 +1,42 @@
+# Stock clients through transfers and rollouts
+
+**Problem.** With no fault at all, ioredis counted `INCR`s twice, node-redis saw errors, and redis-py's pipelines failed. Our tests had used only go-redis and `redis-cli`.
+The sources that were read are ioredis 6.2.0, node-redis 6.4.0, redis-py 4.3.4 and go-redis 9.24.0.
+
+## The causes
+1. **`MOVED` to this same host.** A slot that had been redirected stayed closed on its connection, and when leadership came back, this reply asked for a new connection.
+   ioredis obeys with `ConnectionPool.recreate`: it drops the connection, and sends again all that was unanswered, applied or not. node-redis and redis-py
+   keep the connection, and go round until they give up.
+2. **A host that leads nothing.** At each `MOVED`, node-redis reads `CLUSTER SLOTS`, and `#discover` calls `destroy()` on its connection to every host that is master of no range.
+   That rejects the commands under way there. A host that has just handed over its groups, for a restart or for a copy, always has some.
+3. **A closed port.** A redis-py pipeline takes its connections outside any `try`, and learns one slot for each `MOVED`. So it keeps coming to a host that has restarted, and raises while the port is closed.
+
+## Who serves a command that comes to a follower
+| option | outcome |
+|---|---|
+| Redirect always, and keep the slot closed. | When the leader comes back there is no host left to name. This was cause 1. |
+| Redirect always, and reopen the slot. | If the leader comes back in the middle of a pipeline, its second half overtakes its first. Not built. |
+| Never redirect; the library forwards. | Order is exact. But three of the four clients read the slots only after a `MOVED`, so they would pay an extra hop for good after each rollout. Not built. |
+| **Redirect only a command that came alone.** Chosen. | A pipeline is not split, and a busy client still finds the leader at its first quiet moment. |
+
+**A wrong guess.** I first redirected as soon as a leader was known. go-redis then failed once in each of two runs: it pauses between the attempts of a pipeline, the leader had moved
+again each time, and it allows three redirects. Now a follower serves for a second after it sees a new leader.
+
+A refusal that is not a redirect still needs an answer that go-redis does not take as leave to repeat the pipeline. For overload the server now waits and retries by itself; after that it names
+another member. A slot reopens after a second *of waiting for input*, since by the clock it could reopen while the rest of a pipeline sat unread behind a slow group.
+
+## Keeping node-redis's connections
+Leaving a drained host one real slot only makes the race rarer. The client's own remedy, the `SMIGRATED` push, needs RESP3 and a recent version, and a `MOVED` from any other host would still
+set off `#discover`. Chosen: list each running host that leads nothing as master of the empty range 16384 to 16383. Only a client that calls itself node-redis is shown that.
+The hosts are probed first, because node-redis waits for ever to connect to a master that is new to it. So a node-redis client that *starts* in the instant that such a host stops for good can hang, as it can when any master dies.
+
+## Keeping the port open
+Nothing that a server can say makes a redis-py pipeline read the slots again safely: at `CLUSTERDOWN` it does, but then repeats the whole pipeline. So a restarting host leaves its listening
+socket with the supervisor (`internal/handoff`). An open port that nobody serves would make every client wait for the store's recovery, so the next process serves it at once, and
+redirects by the topology that its predecessor left. A crash still closes the port. A release from before this change cannot follow one that has it: it finds the port in use.
+
+## Found on the way
+- `MULTI` was an unknown command, so a transaction's commands ran one by one while the caller got an error. Now none runs.
+- After a forced recovery, the Go client's `after` could lie beyond the log for ever. It now takes the latest index, not the highest.
+- The first run showed nine redis-py pipelines out of order. The test now watches where each command is sent: in those cases, the client itself had sent one key's
+  commands to two hosts, because another thread changed the slot map. Such a key may count in any order, but must count once. [docs/kv.md](../docs/kv.md#stock-clients) lists what else a server cannot prevent.

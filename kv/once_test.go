@@ -1,0 +1,68 @@
+package kv
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+)
+
+func (s *service) goRedis() *redis.ClusterClient {
+	c := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{s.topology.Hosts[1]}, ReadTimeout: giveUpTime})
+	s.t.Cleanup(func() { _ = c.Close() })
+	return c
+}
+
+func TestAnIDThatIsReusedForAnotherCommandIsAnError(t *testing.T) {
+	s := newService(t, ServerOptions{})
+	c, ctx := s.goRedis(), s.context()
+	s.must(c.Do(ctx, "ONCE", 7, 1, 0, 0, "INCRBY", "k", 100).Err())
+	if sum, err := c.Do(ctx, "ONCE", 7, 1, 0, 0, "INCRBY", "k", 5).Result(); err == nil || !strings.HasPrefix(err.Error(), "ERR the request id was used") {
+		t.Errorf("another command got %v, %v", sum, err)
+	}
+	if sum, err := c.Do(ctx, "ONCE", 7, 1, 0, 0, "INCRBY", "k", 100).Int(); sum != 100 || c.Get(ctx, "k").Val() != "100" {
+		t.Errorf("the retry got %d, %v", sum, err)
+	}
+}
+
+func TestAGroupServesAnyNumberOfClientsAndThoseThatItHasForgotten(t *testing.T) {
+	const workers, each = 50, 85 // more clients in all than a group remembers
+	s := newService(t, ServerOptions{})
+	idle, stock, ctx := s.dial(ClientOptions{}), s.goRedis(), s.context()
+	s.must(stock.Do(ctx, "ONCE", 7, 1, 0, 0, "INCRBY", "k", 1).Err())
+	_, err := idle.IncrBy(ctx, "k", 1)
+	s.must(err)
+
+	var running sync.WaitGroup
+	var failure atomic.Pointer[error]
+	for range workers {
+		running.Go(func() {
+			for range each {
+				c, err := Dial(t.Context(), ClientOptions{Addrs: []string{s.topology.Hosts[1]}})
+				if err == nil {
+					_, err = c.IncrBy(t.Context(), "k", 1)
+					_ = c.Close()
+				}
+				if err != nil {
+					failure.Store(&err)
+					return
+				}
+			}
+		})
+	}
+	if running.Wait(); failure.Load() != nil {
+		t.Fatal(*failure.Load())
+	}
+	ctx = s.context()
+	if sum, err := idle.IncrBy(ctx, "k", 1); sum != workers*each+3 || err != nil {
+		t.Errorf("the client that was idle got %d, %v", sum, err)
+	}
+	// This write did run, so its late retry must neither run nor be called "not applied".
+	late := fmt.Sprint(stock.Do(ctx, "ONCE", 7, 1, 0, 0, "INCRBY", "k", 1).Err())
+	if !strings.HasPrefix(late, "TOOOLD") || strings.Contains(late, "not applied") {
+		t.Errorf("a late retry got %q", late)
+	}
+}

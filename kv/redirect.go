@@ -1,0 +1,102 @@
+package kv
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// Any replica can serve any command, since the library forwards writes and confirms reads.
+// A redirect only saves later commands a hop, and in the middle of a pipeline it puts their
+// order at risk. So a follower redirects only a command that came alone. A host redirects
+// everything only if it holds no replica, or is about to stop.
+
+// settleTime is how long a follower serves commands after it sees a new leader, before it redirects
+// any. Without it a client could chase a leader that keeps moving, and go-redis gives up after three hops.
+const settleTime = refusalTime
+
+// sightings holds each group's leader, as the last untagged command found it.
+type sightings struct{ byGroup sync.Map } // GroupID to sighting
+
+type sighting struct {
+	leader afloat.HostID
+	since  time.Time // zero for the first leader that was seen
+}
+
+// settled notes a group's leader, and reports whether no other has been seen for settleTime.
+func (s *sightings) settled(group afloat.GroupID, leader afloat.HostID) bool {
+	stored, _ := s.byGroup.Load(group)
+	last, seen := stored.(sighting)
+	if !seen || last.leader != leader {
+		if last.leader = leader; seen {
+			last.since = time.Now()
+		}
+		s.byGroup.Store(group, last)
+	}
+	return time.Since(last.since) >= settleTime
+}
+
+// redirect returns the MOVED for a request that this host's replica should not take, or nil.
+//
+// A follower that knows no leader takes it anyway: the library holds it until
+// there is one, which is sooner than a client that backs off would find out.
+func (r *request) redirect() []byte {
+	s, leader := r.conn.server, r.replica.Leader()
+	if r.tagged {
+		return nil
+	}
+	switch settled := s.sightings.settled(r.group().ID, leader); {
+	case leader == s.self:
+	case s.leaving.Load():
+		if to := s.otherHost(r.topology, r.slot, 0); to != 0 {
+			return r.movedTo(r.topology, to)
+		}
+	case settled && r.alone && !r.anywhere && r.topology.Hosts[leader] != "":
+		return r.movedTo(r.topology, leader)
+	}
+	return nil
+}
+
+// leads reports whether this host leads a slot's group.
+func (s *Server) leads(slot int) bool {
+	t := s.options.Topology()
+	return t.usable() && s.replica(t.Groups[t.IndexOf(slot)].ID).Leader() == s.self
+}
+
+// otherHost returns the leader of a slot's group, if that is known to be another host.
+// Otherwise choice, which is any number from 0 up, picks one of the other members.
+// It returns 0 if there is none.
+func (s *Server) otherHost(t *Topology, slot, choice int) afloat.HostID {
+	if !t.usable() {
+		return 0
+	}
+	g := t.Groups[t.IndexOf(slot)]
+	for _, leader := range [...]afloat.HostID{s.replica(g.ID).Leader(), s.survey.recent()[g.ID]} {
+		if leader != s.self && t.Hosts[leader] != "" {
+			return leader
+		}
+	}
+	others := slices.DeleteFunc(t.leaderFirst(g), func(id afloat.HostID) bool { return id == s.self })
+	if len(others) == 0 {
+		return 0
+	}
+	return others[choice%len(others)]
+}
+
+// movedElsewhere refuses a command of a pipeline. It never invites a retry on this host.
+func (r *request) movedElsewhere(choice int) []byte {
+	s := r.conn.server
+	t := s.options.Topology()
+	if to := s.otherHost(t, r.slot, choice); to != 0 {
+		return r.movedTo(t, to)
+	}
+	return replyNowhereToGo
+}
+
+func (r *request) movedTo(t *Topology, host afloat.HostID) []byte {
+	r.conn.server.redirected.Add(1)
+	return errorReply(fmt.Sprintf("MOVED %d %s", r.slot, t.Hosts[host]))
+}

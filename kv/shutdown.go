@@ -1,0 +1,65 @@
+package kv
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+// maxRedirectRounds bounds, in units of ServerOptions.RedirectTime, how long clients that keep coming can delay a stop.
+const maxRedirectRounds = 4
+
+// Shutdown sends stock clients to other hosts, and then stops accepting and
+// reading, answers every command that was read, and closes the connections. So a
+// command without an answer was not applied. If ctx ends first, the connections
+// are cut. Call it after Host.Drain and before Host.Close.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.leaving.Store(true)
+	s.awaitRedirects(ctx)
+	s.mu.Lock()
+	s.stopping = true
+	for _, l := range s.listeners {
+		_ = l.Close()
+	}
+	s.mu.Unlock()
+	s.eachConn((*conn).stopAfterGreeting)
+	closed := make(chan struct{})
+	go func() {
+		s.running.Wait()
+		close(closed)
+	}()
+	select {
+	case <-closed:
+		return nil
+	case <-ctx.Done():
+		s.eachConn((*conn).cut)
+		return fmt.Errorf("kv: clients were cut off, perhaps without an answer: %w", ctx.Err())
+	}
+}
+
+// awaitRedirects returns once stock clients have sent nothing for a round. They learn only
+// from MOVED that they should leave, and some fail or repeat what meets a closing connection.
+func (s *Server) awaitRedirects(ctx context.Context) {
+	stock := false
+	s.eachConn(func(c *conn) { stock = stock || c.stock.Load() })
+	for round := 0; stock && round < maxRedirectRounds; round++ {
+		before := s.redirected.Load()
+		select {
+		case <-time.After(s.options.RedirectTime):
+		case <-ctx.Done():
+			return
+		}
+		stock = s.redirected.Load() != before
+	}
+}
+
+// stopAfterGreeting stops reading, but first gives a connection that has only just been made
+// the time to send a command. Clients do not retry a failed handshake as they do a command.
+func (c *conn) stopAfterGreeting() {
+	grace := c.server.options.RedirectTime - time.Since(c.accepted)
+	if c.greeted.Load() || grace <= 0 {
+		c.stopReading()
+		return
+	}
+	time.AfterFunc(grace, c.stopReading)
+}
