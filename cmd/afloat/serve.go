@@ -1,12 +1,10 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"os/signal"
 	"strings"
@@ -24,8 +22,8 @@ import (
 	"github.com/afloat-raft/afloat/kv"
 )
 
-// answerTimeout is a little more than the host takes to give any request its answer.
-const answerTimeout = 6 * time.Second
+// answerTimeout is a little more than it takes to redirect stock clients, and then to give any request its answer.
+const answerTimeout = 8 * time.Second
 
 // serveAcrossMounts starts the host afresh whenever another folder takes the place
 // of its store's, as when a volume that was missing is mounted.
@@ -75,33 +73,28 @@ func serve(ctx context.Context, s hostSettings) error {
 	context.AfterFunc(patience, stop)
 	go tuneCollector(ctx)
 
-	var topology atomic.Pointer[kv.Topology]
-	options, err := s.clientPort(topology.Load)
+	port, err := newClientPort(&s)
 	if err != nil {
 		return err
+	}
+	var restarting atomic.Bool
+	restart := func() {
+		restarting.Store(true)
+		stop()
 	}
 	supervisor := fleet.Supervised()
 	agent, err := fleet.Start(s.config, fleet.Options{
 		Cluster: s.cluster, Join: s.join, Self: s.self, Listen: s.listenAdmin,
-		OnChange: func(dir *fleet.Directory) { topology.Store(topologyOf(dir)) },
-		Releases: supervisor.Releases(), Restart: supervisor.Restart(stop), Failed: supervisor.Failed(),
+		OnChange: func(dir *fleet.Directory) { port.topology.Store(topologyOf(dir)) },
+		Releases: supervisor.Releases(), Restart: supervisor.Restart(restart), Failed: supervisor.Failed(),
 	})
 	if err != nil {
 		return err
 	}
 	s.mountViews(agent)
-	// The port opens only now, so that clients go elsewhere while the store recovers.
-	options.Leaders = agent.Client().Leaders
-	server := kv.NewServer(agent.Host(), options)
-	listener, err := net.Listen("tcp", cmp.Or(s.listenClient, s.self.Client))
-	if err == nil {
-		err = server.Check(listener)
+	if err := port.attach(agent); err != nil {
+		return errors.Join(err, agent.Close())
 	}
-	if err != nil {
-		return errors.Join(fmt.Errorf("listen for clients: %w", err), agent.Close())
-	}
-	served := make(chan error, 1)
-	go func() { served <- server.Serve(listener) }()
 
 	log := s.config.Logger.With("host", s.config.ID)
 	log.Info("serving", "release", s.config.Release.Name, "build", buildinfo.Name(), "client", s.self.Client, "admin", s.self.Admin)
@@ -112,11 +105,16 @@ func serve(ctx context.Context, s hostSettings) error {
 	case <-ctx.Done():
 		drain(patience, agent.Host(), s.drainTimeout, log)
 	case <-agent.Done():
-	case err = <-served:
+	case err = <-port.failed:
+	}
+	if restarting.Load() {
+		if err := port.keepOpen(); err != nil {
+			log.Warn("the client port will be closed during the restart", "err", err)
+		}
 	}
 	answering, cancel := context.WithTimeout(patience, answerTimeout)
 	defer cancel()
-	if err := server.Shutdown(answering); err != nil && patience.Err() == nil {
+	if err := port.server.Shutdown(answering); err != nil && patience.Err() == nil {
 		log.Warn("not every client got its answer", "err", err)
 	}
 	return errors.Join(err, agent.Err(), agent.Close())
@@ -142,9 +140,9 @@ func drain(ctx context.Context, host *afloat.Host, timeout time.Duration, log *s
 	}
 }
 
-// clientPort says whom the Redis protocol admits. With certificates, a client
+// clientOptions says whom the Redis protocol admits. With certificates, a client
 // needs the password if there is one, and otherwise a certificate of its own.
-func (s *hostSettings) clientPort(topology func() *kv.Topology) (kv.ServerOptions, error) {
+func (s *hostSettings) clientOptions(topology func() *kv.Topology) (kv.ServerOptions, error) {
 	o := kv.ServerOptions{Topology: topology, Insecure: s.cluster.Insecure, Logger: s.config.Logger}
 	if s.passwordFile != "" {
 		password, err := os.ReadFile(s.passwordFile)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/internal/handoff"
 )
 
 // CameUp is logged each time that a host has come up, and its release is remembered.
@@ -38,6 +39,9 @@ func (o *Options) run(ctx context.Context, r Release, onTrial bool, failed strin
 	}
 	defer pipe.Close()
 	o.Logger.Info("started the host", "release", r.Name, "pid", cmd.Process.Pid)
+
+	// A host takes the port as it starts. If it does not, clients should be refused rather than kept waiting.
+	defer time.AfterFunc(handoffTime, o.mailbox.Discard).Stop()
 
 	if onTrial {
 		_ = pipe.SetReadDeadline(time.Now().Add(o.UpTimeout)) // a pipe always takes a deadline
@@ -70,8 +74,8 @@ func (o *Options) start(ctx context.Context, r Release, failed string) (*exec.Cm
 	}
 	defer theirs.Close()
 	cmd := exec.CommandContext(ctx, r.Path, o.Args...)
-	cmd.Env = append(os.Environ(), fleet.SupervisorEnv+"="+o.names(), fleet.SupervisorFailedEnv+"="+failed)
-	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, []*os.File{theirs}
+	cmd.Env = append(os.Environ(), fleet.SupervisorEnv+"="+o.names(), fleet.SupervisorFailedEnv+"="+failed, handoff.Env+"=1")
+	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, append([]*os.File{theirs}, o.mailbox.Files()...)
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = o.StopTimeout
 	if err := cmd.Start(); err != nil {

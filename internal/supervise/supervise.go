@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/handoff"
 )
 
 // Release is a program that was installed beforehand.
@@ -46,7 +47,12 @@ type Options struct {
 	// StopTimeout is how long a host has to drain before it is killed. The default is 1 minute.
 	StopTimeout time.Duration
 	Logger      *slog.Logger
+
+	mailbox *handoff.Mailbox // set by Run
 }
+
+// handoffTime is how long the client port of a host that restarts is kept open for the next to take.
+const handoffTime = 5 * time.Second
 
 // A host that keeps crashing is revived after pauses that grow between these two.
 const minRevivePause, maxRevivePause = 100 * time.Millisecond, 10 * time.Second
@@ -60,6 +66,10 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
+	if o.mailbox, err = handoff.New(); err != nil {
+		return err
+	}
+	defer o.mailbox.Close()
 	var fallback Release // set while release is on trial
 	var failed string    // set while release stands in for one that failed its trial
 	pause := minRevivePause
