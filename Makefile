@@ -43,8 +43,9 @@ test: ## every test that needs no system package
 	CGO_ENABLED=0 $(TEST) -p 1 ./internal/sim ./e2e
 	CGO_ENABLED=0 $(GO) test -C interop -count=1 ./...
 
-test-full: ## also the long tests, and those that need redis-cli, spin or Chromium
-	.ci/install redis-cli:redis-tools spin:spin chromium:chromium
+test-full: ## also the long tests, and those that need stock Redis clients, spin or Chromium
+	.ci/install redis-cli:redis-tools spin:spin chromium:chromium node:nodejs npm:npm /usr/lib/python3/dist-packages/redis:python3-redis
+	npm ci --prefix e2e/testdata/clients --no-audit --no-fund
 	$(GO) test -race -count=1 -timeout 30m -p 1 ./internal/sim ./e2e
 	AFLOAT_LONG=1 $(GO) test -count=1 -timeout 90m ./...
 	AFLOAT_LONG=1 $(GO) test -C interop -count=1 ./...

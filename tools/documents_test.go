@@ -32,7 +32,7 @@ func files(t *testing.T, suffix string) map[string]string {
 		switch {
 		case err != nil:
 			return err
-		case entry.IsDir() && slices.Contains([]string{".git", "bin", "bench/out"}, name):
+		case entry.IsDir() && slices.Contains([]string{".git", "bin", "bench/out", "e2e/testdata/clients/node_modules"}, name):
 			return fs.SkipDir
 		case entry.IsDir() || !strings.HasSuffix(name, suffix):
 			return nil

@@ -52,6 +52,8 @@ type Options struct {
 	HostArgs, Env []string
 	// ArgsByHost are added to one host's.
 	ArgsByHost map[afloat.HostID][]string
+	// Prepare, if set, may change a new cluster's file before it is written, such as to give it certificates.
+	Prepare func(*fleet.Cluster)
 	// Tied makes the hosts that this handle starts stop when this process ends, however it does.
 	Tied bool
 }
@@ -185,6 +187,9 @@ func layOut(dir string, s setup, o Options) (*Cluster, error) {
 	c := &Cluster{Dir: dir, setup: s}
 	for id := range afloat.HostID(s.Founders) {
 		spec.Hosts = append(spec.Hosts, c.describe(id+1, ""))
+	}
+	if o.Prepare != nil {
+		o.Prepare(&spec)
 	}
 	if err := spec.Validate(); err != nil {
 		return nil, err
