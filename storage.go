@@ -159,10 +159,16 @@ func InspectStore(c Config) (StoreReport, error) { return store.Inspect(c.storeO
 // the mirror with the authority. It changes nothing.
 func VerifyStore(c Config) (StoreVerification, error) { return store.VerifyOffline(c.storeOptions()) }
 
-// RollbackStore makes the named backend the authority of a stopped store, with
-// the same checks as [Storage.Migrate], and does nothing if it already is. It is
-// for a host on which the new release will not serve. With "" it switches to the
-// backend that was the authority last, so a second call would undo the first.
+// RollbackStore makes the named backend the authority of a stopped store, and does
+// nothing if it already is. It is for a host on which the new release will not serve.
+// With "" it switches to the backend that was the authority last, so a second call
+// would undo the first.
+//
+// A mirror that is provably complete is taken up as it is. Any other is brought up to
+// date, with the same checks as [Storage.Migrate]. If that cannot be done, because
+// c.Release lacks the authority's backend or cannot read it, the mirror's replicas become
+// stale: each catches up with its group before it votes or answers. Do not do that
+// to more replicas of a group at once than it can spare.
 func RollbackStore(c Config, to string) error { return store.Rollback(c.storeOptions(), to) }
 
 // ExportStore is [Storage.Backup] for a stopped store.

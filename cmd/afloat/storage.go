@@ -60,6 +60,9 @@ func onStorage(name, short string, work storageWork) *cobra.Command {
 		if *asJSON {
 			return json.NewEncoder(op.out).Encode(s)
 		}
+		if name == "migrate" && s.Checksum != "" {
+			fmt.Fprintf(op.out, "At the switch, both backends had the checksum %s.\n", s.Checksum)
+		}
 		if s.Mirror == "" {
 			return op.conclude(nil, "Host %d serves from %s, and has no mirror.", id, s.Authority)
 		}

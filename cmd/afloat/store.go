@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/kv"
 )
@@ -103,6 +105,7 @@ func verifyCommand() *cobra.Command {
 			return printJSON(cmd.OutOrStdout(), v)
 		}
 		cmd.Printf("Read %s of %d groups on %s, and found no damage.\n", bytesText(v.Bytes), v.Groups, v.Authority)
+		cmd.Printf("Its checksum is %s.\n", v.Checksum)
 		if v.Mirror != "" {
 			cmd.Printf("The mirror on %s agrees. It has yet to catch up in %d groups.\n", v.Mirror, v.Behind)
 		}
@@ -114,9 +117,15 @@ func rollbackCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rollback --data DIR",
 		Short: "Switch a store back, so that the old release can run on it",
-		Long: `For a host on which the new release will not serve. Brings the mirror up to date,
-verifies it, and makes it the authority. Run it with the new release's program,
-which can read both backends. Once a commit has deleted the mirror it is refused.`,
+		Long: `For a host on which the new release will not serve. Either release's program can do it.
+
+If the flat files are provably complete, as after a clean stop, they are taken up as
+they are. If not, the new release's program brings them up to date and verifies them.
+If it cannot read the new backend, or this is the old release's program, they are taken
+up as stale replicas, which catch up from their peers before they vote or answer. So
+do that on one replica of a group at a time, and wait until the fleet is healthy.
+
+Once a commit has deleted the mirror it is refused.`,
 		Example: "  afloat store rollback --data /var/lib/afloat/store",
 	}
 	to := cmd.Flags().String("to", "flat", "the `backend` to go back to")
@@ -130,6 +139,11 @@ which can read both backends. Once a commit has deleted the mirror it is refused
 			return err
 		}
 		cmd.Printf("The store's authority is %s.\n", *to)
+		r, _ := afloat.InspectStore(c) // only for show
+		isStale := func(p backend.Replica) bool { return p.Removed == 0 && p.Standing == backend.Stale }
+		if slices.ContainsFunc(r.Replicas, isStale) {
+			cmd.Println("It has stale replicas. Start the host, and let it catch up before you do this on another.")
+		}
 		return nil
 	})
 }

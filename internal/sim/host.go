@@ -128,6 +128,7 @@ func (h *host) storeOptions(r *release) store.Options {
 		Release: r.Name, Drivers: h.watchedDrivers(r), Supports: func(string) backend.Level { return r.supports() },
 		StepBytes: w.storeStepBytes, TrustDisk: w.trustDisk, Logger: h.logger, Now: func() time.Duration { return w.now }, Rand: w.random.Uint64,
 		ReserveBytes: reserveBytes, ScrubInterval: pick(w, 0, 3*time.Second, 20*time.Second),
+		RereadBytes: -int64(w.storeStepBytes), // a store that takes many steps acts as a large one
 	}
 }
 
@@ -192,11 +193,19 @@ func (h *host) refused(err error, changed bool) {
 // goBackOrForward rolls a switched store back offline, or else starts the new release again.
 func (h *host) goBackOrForward() {
 	w := h.world
-	if w.chance(0.4) {
+	// The old release cannot read the authority, and on a full disk the new one
+	// cannot copy it. Either may then take up a mirror that is stale, which is a loss.
+	tool := pick(w, w.newest(), w.oldest())
+	mayGoStale := tool == w.oldest() || h.full
+	if w.chance(0.4) || mayGoStale && !(w.stormy && h.mayLose(false)) {
 		h.release = w.newest()
 		return
 	}
-	o, clock := h.storeOptions(w.newest()), w.now
+	if mayGoStale {
+		h.takenUp = h.takenUp || !h.replaced && !h.flipped
+		h.lost, h.replaced = true, true
+	}
+	o, clock := h.storeOptions(tool), w.now
 	o.Now = func() time.Duration {
 		if clock += ms; clock > w.now+time.Hour {
 			w.fail("host %d: the offline rollback does not end", h.id)
@@ -205,7 +214,9 @@ func (h *host) goBackOrForward() {
 	}
 	switch err := store.Rollback(o, oldBackend); {
 	case err == nil:
-		h.note("offline rollback", "")
+		h.note("offline rollback", "by release %q", tool.Name)
+	case tool == w.oldest() && (errors.Is(err, store.ErrUnknownBackend) || errors.Is(err, store.ErrFloor)): // there is no way back
+		h.release = w.newest()
 	case !h.dying && !h.hadError && !h.flipped:
 		w.fail("host %d cannot roll back: %v", h.id, err)
 	default:

@@ -21,6 +21,8 @@ type loss struct {
 	hidden bool
 	// replaced lasts until the next start, and flipped until the disk is replaced.
 	replaced, flipped bool
+	// takenUp means that the disk was replaced by nothing but its own mirror. That must never go unnoticed.
+	takenUp bool
 }
 
 type backup struct {
@@ -65,6 +67,12 @@ func (h *host) judgeLoss(found replicas, whole bool, best backend.Standing) {
 	w := h.world
 	switch {
 	case len(found) == 0:
+	case h.takenUp && !whole && best != backend.Stale && !h.flipped:
+		w.fail("host %d has gone back to a mirror that lacks a write, and its replicas count", h.id)
+	case h.takenUp && best == backend.Stale:
+		w.reach("mirror is taken up stale")
+	case h.takenUp:
+		w.reach("mirror is taken up as it is")
 	case !whole && best == backend.Stale:
 		w.reach("old disk is noticed")
 	case !whole:
@@ -78,6 +86,7 @@ func (h *host) judgeLoss(found replicas, whole bool, best backend.Standing) {
 			w.fail("host %d took its own sound disk for an old one", h.id)
 		}
 	}
+	h.takenUp = false
 	h.replaced, h.hidden = false, h.flipped || (h.hidden && best != backend.Stale)
 }
 

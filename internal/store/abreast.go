@@ -51,10 +51,14 @@ func (s *Store) inParallel(n int, do func(i int)) {
 
 // verifyNewest changes nothing but c. It returns the bytes that it has found equal.
 func (m *mirror) verifyNewest(c *shadow) (bytes int) {
-	if c == nil || c.have.state == nil || len(c.digests) > 0 || c.firstUnchecked() > c.have.last {
+	if c == nil || !c.current() || len(c.digests) > 0 {
 		return 0
 	}
-	entries, err := m.readUnmoved(c.group, c.firstUnchecked(), c.have.last, abreastBytes)
+	first, last := c.toCheck(c.synced)
+	if first > last {
+		return 0
+	}
+	entries, err := m.readUnmoved(c.group, first, last, abreastBytes)
 	if err != nil {
 		return 0
 	}
@@ -62,6 +66,6 @@ func (m *mirror) verifyNewest(c *shadow) (bytes int) {
 	if compareEntries(m, c.group, ours) != nil {
 		return 0
 	}
-	c.checked = ours.last
+	c.matched(ours)
 	return ours.bytes
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 )
 
 // Verification is what VerifyOffline has read.
@@ -18,19 +19,18 @@ type Verification struct {
 	// Behind counts the groups of which the mirror lacks something. After a
 	// crash, or during a copy, that is no fault.
 	Behind int `json:"groups_behind"`
+	// Checksum is that of the authority's canonical form, as a switch reports it.
+	Checksum string `json:"checksum"`
 }
 
 // VerifyOffline reads all of a stopped store's authority, checking every
 // checksum, and compares with it whatever the mirror should have the same of.
 func VerifyOffline(o Options) (v Verification, err error) {
 	err = view(o, func(s *Store) error {
+		var a audit
 		r := s.current()
-		v = Verification{Authority: r.authority.backend, Groups: len(s.opened)}
-		a := audit{authority: s.authority, result: &v}
 		if _, linked := o.driver(r.mirror.backend); linked && r.mirror.created {
-			v.Mirror = r.mirror.backend
 			s.mirror.place = r.mirror
-			var err error
 			if a.records, a.blobs, err = s.mirror.open(readOnly); err != nil {
 				return err
 			}
@@ -40,14 +40,32 @@ func VerifyOffline(o Options) (v Verification, err error) {
 				}
 			}
 		}
-		for _, replica := range s.opened {
-			if err := a.group(&replica); err != nil {
-				return err
-			}
-		}
-		return nil
+		v, err = s.audit(a)
+		return err
 	})
 	return v, err
+}
+
+// audit reads all of the authority from the device, and compares it with a.mirror if that is set.
+func (s *Store) audit(a audit) (Verification, error) {
+	r := s.current()
+	v, places := Verification{Authority: r.authority.backend, Groups: len(s.opened)}, []place{r.authority}
+	if a.mirror != nil {
+		v.Mirror, places = r.mirror.backend, append(places, r.mirror)
+	}
+	for _, p := range places {
+		if err := disk.EvictAll(s.fs, p.dir(s.options.Dir)); err != nil {
+			return v, err
+		}
+	}
+	a.authority, a.result, a.checksum = s.authority, &v, newChecksummer()
+	for i := range s.opened {
+		if err := a.group(&s.opened[i]); err != nil {
+			return v, err
+		}
+	}
+	v.Checksum = a.checksum.String()
+	return v, nil
 }
 
 // audit is the offline counterpart of verify.go. It cannot repair the mirror first, so it
@@ -58,6 +76,7 @@ type audit struct {
 	blobs             []backend.Blob
 	inStep            bool
 	result            *Verification
+	checksum          *checksummer
 }
 
 func (a *audit) group(ours *backend.Replica) error {
@@ -65,6 +84,7 @@ func (a *audit) group(ours *backend.Replica) error {
 	if err != nil {
 		return err
 	}
+	var logSum entrySum
 	for next := ours.Base.Index + 1; next <= ours.Last; {
 		last := min(endOfRange(next), ours.Last)
 		if next <= agreed {
@@ -74,14 +94,16 @@ func (a *audit) group(ours *backend.Replica) error {
 		if err != nil {
 			return fmt.Errorf("the authority, group %d, entries %d to %d: %w", ours.Group, next, last, asDamage(err))
 		}
-		if next <= agreed {
-			if err := compareEntries(a.mirror, ours.Group, digestOf(entries)); err != nil {
+		read := digestOf(entries)
+		if logSum.add(read.sum); next <= agreed {
+			if err := compareEntries(a.mirror, ours.Group, read); err != nil {
 				return err
 			}
 		}
 		a.result.Bytes += int64(entryBytes(entries))
 		next += uint64(len(entries))
 	}
+	a.checksum.add(&ours.State, ours.Last, logSum)
 	if ours.Snapshot.Blob == 0 {
 		return nil
 	}

@@ -18,6 +18,8 @@ type instance struct {
 	reserve *reserve // that of its disk
 	// pacing applies to the I/O that would be the log's if this were the authority.
 	pacing atomic.Int32
+	// isMirror makes what it syncs leave the page cache.
+	isMirror atomic.Bool
 	// tidying is held to reclaim space or delete blobs.
 	tidying sync.Mutex
 
@@ -71,8 +73,10 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 		i.pace(disk.PaceAll) // a recovery may read a lot, and nobody else pays for it
 		defer i.pace(disk.PaceWrites)
 	}
+	i.isMirror.Store(how == asMirror)
 	view := func(c allowance, pacing func() disk.Pacing) disk.FS {
-		return disk.Paced(s.drawingOn(i.reserve, func() allowance { return s.allowanceOf(i, c) }), s.budget, pacing)
+		fsys := s.drawingOn(i.reserve, func() allowance { return s.allowanceOf(i, c) })
+		return uncachedFS{disk.Paced(fsys, s.budget, pacing), &i.isMirror}
 	}
 	var err error
 	i.Backend, err = driver.Open(backend.Options{

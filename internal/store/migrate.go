@@ -135,7 +135,7 @@ func (s *Store) Verify() error {
 			return errUnchanged
 		}
 		r.mismatch = ""
-		return nil
+		return s.forgetVerified() // or a restart would hide the difference
 	})
 	if err != nil {
 		return fmt.Errorf("verify: %w", err)

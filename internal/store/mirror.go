@@ -18,12 +18,18 @@ const (
 	lastRetry  = 5 * time.Minute
 )
 
+// A clean stop works on the mirror for at most finishTime, and only if no more than finishBytes are left.
+const (
+	finishTime  = closePatience / 2
+	finishBytes = 512 << 20
+)
+
 // mirror keeps the second backend. This file opens it, closes it and deals with
 // its failures; pass.go decides what to do next; reconcile.go, verify.go and
 // switch.go do it. All of it is under Store.mirrorMu, which the writer never takes.
 //
-// Nothing here is durable. What the mirror holds is found out by reading it, so
-// a first copy, a resumed one and the way back are all the same work.
+// What the mirror holds is found out by reading it, so a first copy, a resumed one
+// and the way back are all the same work. Only what was verified is saved (verified.go).
 type mirror struct {
 	s *Store
 	// place is the instance that is open, or was last tried.
@@ -35,6 +41,8 @@ type mirror struct {
 	expected []backend.Replica
 
 	asked requests // those seen so far
+	// verifyAll is set from the operator's request until the pass for it begins.
+	verifyAll bool
 	// trouble is why the mirror is not being worked on until retryAt.
 	trouble          error
 	retryAt, backoff time.Duration
@@ -86,9 +94,7 @@ func (s *Store) mirrorStep() effort {
 	if asked.retries != m.asked.retries || s.options.Now() >= m.retryAt {
 		m.trouble = nil
 	}
-	if asked.verifies != m.asked.verifies && m.session != nil {
-		m.startOver(true)
-	}
+	m.verifyAll = m.verifyAll || asked.verifies != m.asked.verifies
 	m.asked = asked
 	did, err := m.step(s.current())
 	if err != nil {
@@ -117,6 +123,9 @@ func (m *mirror) step(r *record) (effort, error) {
 		return laboured, m.replace()
 	case m.session == nil:
 		return laboured, m.attach(r.mirror)
+	case m.verifyAll:
+		m.verifyAll = false
+		m.startOver(true)
 	}
 	return m.work(r.pending)
 }
@@ -144,6 +153,11 @@ func (s *Store) deleteDropped(dropped place) error {
 			return err
 		}
 	}
+	if !s.current().mirror.created {
+		if err := s.forgetVerified(); err != nil {
+			return err
+		}
+	}
 	return s.amend(func(r *record) error {
 		r.dropping = slices.DeleteFunc(r.dropping, func(p place) bool { return p == dropped })
 		return nil
@@ -157,6 +171,9 @@ func (m *mirror) attach(p place) error {
 	if err := s.checkSpace(p, 0); err != nil {
 		return err
 	}
+	s.mu.Lock()
+	clear(s.blobs.mirrored)
+	s.mu.Unlock()
 	stored, blobs, err := m.open(asMirror)
 	if err != nil {
 		return err
@@ -178,12 +195,13 @@ func (m *mirror) attach(p place) error {
 	}
 	m.expected = nil
 
-	m.session = &session{shadows: map[backend.GroupID]*shadow{}}
+	m.session = &session{pair: s.current().authority.instance + p.instance, shadows: map[backend.GroupID]*shadow{}}
 	s.mu.Lock()
 	s.ledger.watched, m.sequence = true, s.sequence
 	for g, a := range s.ledger.groups {
 		c := m.shadow(g)
 		c.want, c.blob.id = a.extent, a.blob()
+		s.blobs.mirrored[c.blob.id] = true
 	}
 	s.mu.Unlock()
 	if m.Sequence() > m.sequence {
@@ -199,8 +217,7 @@ func (m *mirror) attach(p place) error {
 		}
 	}
 	m.startOver(false)
-	m.written = !p.created
-	return nil
+	return m.recall()
 }
 
 // open opens m.place as the follower, and returns what it holds.
@@ -216,12 +233,20 @@ func (m *mirror) open(how access) ([]backend.Replica, []backend.Blob, error) {
 	m.instance = opened
 	s.mu.Lock()
 	s.follower = opened
+	s.mu.Unlock()
+	stored, err := m.records()
+	if err != nil {
+		return nil, nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, replica := range stored {
+		s.blobs.mirrored[extentOf(replica).blob()] = true
+	}
 	for _, b := range blobs {
 		s.review(b.BlobID)
 	}
-	s.mu.Unlock()
-	stored, err := m.records()
-	return stored, blobs, err
+	return stored, blobs, nil
 }
 
 // detach stops using the mirror, and forgets what was known of it.
@@ -279,11 +304,19 @@ func (m *mirror) fail(cause error) {
 		})
 	} else if _, ok := errors.AsType[writeFailure](cause); ok {
 		m.spoiled = m.place.instance
-		err = m.replace()
+		if !outOfSpace(cause) || s.isServing() { // an offline rollback still has a use for it
+			err = m.replace()
+		}
 	}
 	if err != nil {
 		s.log.Error("could not record the mirror's failure", "err", err)
 	}
+}
+
+func (s *Store) isServing() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.serving
 }
 
 // replace gives up a spoiled mirror for a new instance of the same backend.
@@ -298,16 +331,27 @@ func (m *mirror) replace() error {
 	})
 }
 
-// finish brings the mirror up to date at a clean stop, as far as that is
-// cheap, and reports whether it then holds everything.
+// finish brings the mirror up to date at a clean stop, as far as that is cheap, and
+// reports whether it then holds everything. If it is the way back, the rest of it is
+// verified too, so that the old release can take it up as it is.
 func (m *mirror) finish() bool {
-	if m.session == nil || m.s.current().paused {
+	r := m.s.current()
+	if m.session == nil || r.paused || r.mirror.instance != m.place.instance {
 		return false
 	}
 	m.follow()
-	if err := m.settle(); err != nil {
+	err := m.settle()
+	did, until := laboured, m.s.options.Now()+finishTime
+	for err == nil && r.wayBack && did == laboured && m.s.options.Now() < until && m.survey().leftBytes <= finishBytes {
+		m.verifyAt = 0
+		did, err = m.work(false)
+	}
+	if err == nil {
+		err = m.settle()
+	}
+	if err != nil {
 		m.fail(err)
 		return false
 	}
-	return m.survey().dirty == 0
+	return m.instance != nil && m.survey().dirty == 0
 }

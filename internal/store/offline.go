@@ -8,7 +8,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// This file, audit.go and import.go have the tools for a stopped store. They obey
+// This file, audit.go, rollback.go and import.go have the tools for a stopped store. They obey
 // STORE, and take its lock. Except for Import they read the cluster and host from it
 // if the options leave those out, and they ignore the floors, since they interpret no entry.
 
@@ -72,75 +72,4 @@ func Inspect(o Options) (report Report, err error) {
 // Export writes a backup of a stopped store's authority.
 func Export(o Options, w io.Writer) error {
 	return view(o, func(s *Store) error { return backend.Export(s.beginBackup(w), s.authority) })
-}
-
-// Rollback makes the named backend the authority of a stopped store, by the same
-// reconciling, verifying and switching as Migrate. With "" it goes back to the
-// mirror that was the authority before. If the mirror was already known to
-// differ, it is made afresh.
-func Rollback(o Options, to string) error {
-	s, err := begin(o, false, (*Store).startOffline)
-	if err != nil {
-		return err
-	}
-	return errors.Join(s.rollBack(to), s.Close())
-}
-
-// startOffline is start without a new boot. The tool may be run where the mark
-// cannot be seen, and must leave the verdict to the host's next start.
-func (s *Store) startOffline() error {
-	if err := s.admitOffline(); err != nil {
-		return err
-	}
-	if err := s.openRuntime(false); err != nil && !errors.Is(err, errUnfit) {
-		return err
-	}
-	found, err := s.recover()
-	if err != nil {
-		return err
-	}
-	r := s.current()
-	switch judge(found, r, s.authority.Sequence()) {
-	case behind: // now, while there is evidence
-		err = s.lower(behind)
-	case reached:
-		err = s.keepMark(mark{r.boot, found.sequence, found.generation})
-	}
-	if err != nil {
-		return err
-	}
-	return s.amend(func(r *record) error {
-		r.inStep = false
-		return nil
-	})
-}
-
-func (s *Store) rollBack(to string) error {
-	r, dir := s.current(), ""
-	if to == "" {
-		if to = r.authority.backend; r.wayBack {
-			to = r.mirror.backend
-		}
-	}
-	if r.mismatch != "" && to == r.mirror.backend {
-		dir = r.mirror.parent
-		if err := s.DropMirror(); err != nil {
-			return err
-		}
-		s.mirrorStep()
-	}
-	if err := s.Migrate(to, dir); err != nil {
-		return err
-	}
-	for s.current().authority.backend != to {
-		s.Work()
-		switch err := s.Status().Err; {
-		case errors.Is(err, ErrMismatch):
-			return fmt.Errorf("%w (%s); nothing was switched. Check the disk, and run this again to copy afresh",
-				ErrMismatch, s.current().mismatch)
-		case err != nil:
-			return err
-		}
-	}
-	return nil
 }

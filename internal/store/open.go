@@ -86,10 +86,10 @@ func newStore(o Options) *Store {
 	o.ReserveBytes = cmp.Or(o.ReserveBytes, defaultReserveBytes)
 	o.ScrubInterval = cmp.Or(o.ScrubInterval, defaultScrubInterval)
 	s := &Store{
-		options: o, rereadBytes: rereadBytes, budget: disk.NewBudget(o.Budget, o.Now),
+		options: o, rereadBytes: cmp.Or(o.RereadBytes, rereadBytes), budget: disk.NewBudget(o.Budget, o.Now),
 		log:    cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
 		ledger: ledger{groups: map[backend.GroupID]*account{}},
-		blobs:  blobHolds{held: map[backend.BlobID]*blobHold{}},
+		blobs:  blobHolds{held: map[backend.BlobID]*blobHold{}, mirrored: map[backend.BlobID]bool{}},
 		// A start has enough to read, so the first pass waits a little.
 		scrub: scrub{startAt: o.Now() + o.ScrubInterval/100}, scrubWake: make(chan struct{}, 1),
 		failed: make(chan struct{}), quit: make(chan struct{}),
@@ -160,14 +160,16 @@ func (s *Store) inventRecord(create bool) error {
 }
 
 // admit refuses a store that this release cannot serve.
-func (s *Store) admit(r *record) error {
+func (s *Store) admit(r *record) error { return cmp.Or(s.admitFloors(r), s.admitAuthority(r)) }
+
+func (s *Store) admitFloors(r *record) error {
 	for _, kind := range slices.Sorted(maps.Keys(r.appFloors)) {
 		if floor, have := r.floor(kind), s.options.Supports(kind); !have.Covers(floor) {
 			return fmt.Errorf("%w: kind %q is committed to level %v, and release %q supports only %v; "+
 				"there is no way back, so start release %q", ErrFloor, kind, floor, s.options.Release, have, r.release)
 		}
 	}
-	return s.admitAuthority(r)
+	return nil
 }
 
 func (s *Store) admitAuthority(r *record) error {
@@ -176,7 +178,7 @@ func (s *Store) admitAuthority(r *record) error {
 	}
 	if _, ok := s.options.driver(r.authority.backend); !ok && r.authority.exists() {
 		return fmt.Errorf("%w %q, which holds the data; nothing was changed. Start release %q, "+
-			"or use it to go back first: afloat store rollback --data %s",
+			"or go back first, best with that release's program: afloat store rollback --data %s",
 			ErrUnknownBackend, r.authority.backend, r.release, s.options.Dir)
 	}
 	return nil
@@ -287,8 +289,13 @@ func (s *Store) load(how access) error {
 	if errors.Is(err, backend.ErrDamaged) && r.authority.parent != "" {
 		return fmt.Errorf("%w; check that %s is mounted. If it is, %s", err, r.authority.parent, refillRemedy)
 	}
+	if errors.Is(err, backend.ErrDamaged) && r.mirror.created {
+		return fmt.Errorf("%w; the mirror may lack saved writes, so it is no fallback unless you say so: "+
+			"afloat store rollback --data %s --to %s. Or else %s",
+			err, s.options.Dir, r.mirror.backend, refillRemedy)
+	}
 	if errors.Is(err, backend.ErrDamaged) {
-		return fmt.Errorf("%w; a mirror may lack saved writes and is no fallback, so %s", err, refillRemedy)
+		return fmt.Errorf("%w; %s", err, refillRemedy)
 	}
 	if err != nil {
 		return err

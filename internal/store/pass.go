@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 )
 
 const (
@@ -21,7 +22,9 @@ const (
 	lazySyncTime  = time.Second
 	// verifyInterval is how often new data is verified while no switch is
 	// pending. What is compacted sooner than that never has to be read.
-	verifyInterval = 20 * time.Second
+	verifyInterval = 5 * time.Second
+	// idleTime without a write brings that forward, so that an idle store's mirror is known to be complete.
+	idleTime = time.Second
 )
 
 // phase is the part of a pass that is under way. A pass gives each group one
@@ -38,9 +41,19 @@ const (
 
 // session is what is known of a mirror while it is in use.
 type session struct {
+	pair    uint64 // see record.pair
 	shadows map[backend.GroupID]*shadow
-	// sequence is the authority's, as of the shadows' want.
-	sequence uint64
+	// sequence is the authority's, as of the shadows' want. It last changed at changedAt.
+	sequence  uint64
+	changedAt time.Duration
+	// retired are blobs that the mirror names no longer, once its batch is synced.
+	retired []backend.BlobID
+
+	// equalAt is the last sequence at which the file VERIFIED was told that both backends are equal.
+	equalAt uint64
+	// saveAt is when that file is next due. overstated means that it vouches for entries which the batch replaces.
+	saveAt     time.Duration
+	overstated bool
 
 	batch             []backend.Update // not yet applied
 	unsyncedBytes     int
@@ -53,8 +66,8 @@ type session struct {
 	// goal is what the first group in todo held when its turn began.
 	goal *extent
 	// full is set until a pass has verified everything from nothing. requested
-	// says that the operator asked for it, and written that the mirror should be reopened first.
-	full, requested, written bool
+	// says that the operator asked for it, and mustReopen that the mirror is to be reopened first.
+	full, requested, mustReopen bool
 	// verifyAt is when a pass should next verify as well as copy.
 	verifyAt time.Duration
 	approach approach
@@ -69,18 +82,21 @@ var errMoved = errors.New("the authority has moved on")
 // startOver forgets what was verified, and begins a full pass.
 func (m *mirror) startOver(requested bool) {
 	for _, c := range m.shadows {
-		c.checked, c.digests, c.blob = 0, nil, shadowBlob{id: c.blob.id, chunks: c.blob.chunks}
+		c.keepUpTo(0)
+		c.blob = shadowBlob{id: c.blob.id, chunks: c.blob.chunks}
 	}
-	m.full, m.requested, m.written, m.approach.close = true, requested, true, false
+	m.full, m.mustReopen = true, true
+	m.requested, m.approach.close = requested, false
 	m.enter(copying)
 }
 
-// enter begins a phase, with the groups that have need of it.
+// enter begins a phase, with the groups that have need of it. Before verifying, the mirror must be synced.
 func (m *mirror) enter(p phase) {
 	m.phase, m.todo, m.goal = p, m.todo[:0], nil
 	for g, c := range m.shadows {
 		if p == copying && c.dirty() || p == verifying && c.unchecked() {
 			m.todo = append(m.todo, g)
+			c.synced = c.have.last
 		}
 	}
 	slices.Sort(m.todo)
@@ -107,7 +123,7 @@ func (m *mirror) work(pending bool) (effort, error) {
 	if err := m.apply(); err != nil {
 		return did, err
 	}
-	if m.unsyncedBytes >= lazySyncBytes || m.s.options.Now() >= m.syncAt {
+	if m.unsyncedBytes >= lazySyncBytes || len(m.retired) > 0 || m.s.options.Now() >= m.syncAt {
 		if err := m.sync(); err != nil {
 			return did, err
 		}
@@ -136,14 +152,18 @@ func (m *mirror) advance(pending bool) (bool, error) {
 		return m.reopen()
 	case verifying:
 		m.verifyAbreast()
-		if err := m.takeTurns(m.verifySome); err != nil || len(m.todo) > 0 {
+		switch err := m.takeTurns(m.verifySome); {
+		case err == nil && len(m.todo) == 0:
+			return m.endPass(pending)
+		case err == nil && m.s.options.Now() >= m.saveAt:
+			return true, m.saveVerified("")
+		default:
 			return true, err
 		}
-		return m.endPass(pending)
 	case resting:
 	}
 	left := m.survey()
-	due := left.unchecked > 0 && (pending || m.s.options.Now() >= m.verifyAt)
+	due := left.unchecked > 0 && pending || (left.unchecked > 0 || m.equalAt != m.sequence) && m.verifyDue()
 	if pending {
 		m.closeGate(left)
 	}
@@ -156,6 +176,8 @@ func (m *mirror) advance(pending bool) (bool, error) {
 }
 
 func (m *mirror) stepBytes() int { return cmp.Or(m.s.options.StepBytes, stepBytes) }
+
+func (m *mirror) verifyDue() bool { return m.s.options.Now() >= min(m.verifyAt, m.changedAt+idleTime) }
 
 // takeTurns calls some for the first group in todo until that says it is done,
 // then for the next, up to a step's worth.
@@ -184,9 +206,12 @@ func (m *mirror) endCopying(pending bool) error {
 		return err
 	}
 	switch {
-	case m.full && m.written:
+	case m.mustReopen:
 		m.enter(reopening)
-	case m.full || pending || m.s.options.Now() >= m.verifyAt:
+	case m.full || pending || m.verifyDue():
+		if err := m.sync(); err != nil {
+			return err
+		}
 		m.enter(verifying)
 		return m.verifyRecords()
 	default:
@@ -195,21 +220,29 @@ func (m *mirror) endCopying(pending bool) error {
 	return nil
 }
 
-// reopen closes and opens the mirror, so that what is verified is what its
-// recovery finds on the disk, not what it remembers having been given.
+// reopen closes the mirror, empties the page cache of it and opens it, so that what is
+// verified is what its recovery finds on the device, not what it remembers having been given.
 func (m *mirror) reopen() (bool, error) {
 	if err := m.sync(); err != nil || !m.close() {
 		return false, err
 	}
+	if err := disk.EvictAll(m.s.fs, m.place.dir(m.s.options.Dir)); err != nil {
+		return true, err
+	}
 	if _, _, err := m.open(asMirror); err != nil {
 		return true, err
 	}
-	m.written = false
+	m.mustReopen = false
 	m.enter(verifying)
 	return true, m.verifyRecords()
 }
 
 func (m *mirror) endPass(pending bool) (bool, error) {
+	if m.full || !pending || m.s.options.Now() >= m.saveAt { // the last passes before a switch follow each other closely
+		if err := m.noteProgress(); err != nil {
+			return true, err
+		}
+	}
 	if m.full {
 		m.full, m.requested, m.backoff = false, false, 0
 		m.tally.passes++
@@ -228,6 +261,11 @@ func (m *mirror) apply() error {
 	if len(m.batch) == 0 {
 		return nil
 	}
+	if m.overstated {
+		if err := m.saveVerified(""); err != nil {
+			return err
+		}
+	}
 	bytes := 0
 	for i := range m.batch {
 		bytes += entryBytes(m.batch[i].Entries) + 32
@@ -238,12 +276,25 @@ func (m *mirror) apply() error {
 	return spoiling(m.Apply(batch))
 }
 
+// sync makes the batch durable, and lets go of the snapshots that the mirror has replaced.
 func (m *mirror) sync() error {
-	if m.unsyncedBytes == 0 {
-		return nil
+	if err := m.apply(); err != nil {
+		return err
 	}
-	m.unsyncedBytes, m.syncAt = 0, m.s.options.Now()+lazySyncTime
-	return spoiling(m.Sync())
+	if m.unsyncedBytes > 0 {
+		m.unsyncedBytes, m.syncAt = 0, m.s.options.Now()+lazySyncTime
+		if err := m.Sync(); err != nil {
+			return spoiling(err)
+		}
+	}
+	m.s.mu.Lock()
+	defer m.s.mu.Unlock()
+	for _, id := range m.retired {
+		delete(m.s.blobs.mirrored, id)
+		m.s.review(id)
+	}
+	m.retired = m.retired[:0]
+	return nil
 }
 
 // settle makes the mirror durable at the authority's sync number.

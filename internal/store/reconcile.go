@@ -22,8 +22,14 @@ type shadow struct {
 	unrelated bool
 	// checked is the index up to which entries were read back and found equal.
 	checked uint64
-	// digests are of the ranges that the copy read from the authority, in order.
-	digests []digest
+	// sums are of those entries. One is lost when a cut or a compaction falls inside its range.
+	sums digests
+	// saved is the most that the file VERIFIED may give for checked.
+	saved uint64
+	// synced is how much of the log was on the device when this pass began to verify.
+	synced uint64
+	// digests are of the ranges that the copy read from the authority.
+	digests digests
 	blob    shadowBlob
 }
 
@@ -43,17 +49,38 @@ func (c *shadow) wantChunks() int {
 	return c.want.state.Snapshot.Chunks()
 }
 
-func (c *shadow) dirty() bool {
-	return c.unrelated || c.have != c.want || c.blob.chunks < c.wantChunks()
-}
+// awaitsSnapshot reports whether the mirror lacks some of the snapshot that want names.
+func (c *shadow) awaitsSnapshot() bool { return c.blob.chunks < c.wantChunks() }
+
+func (c *shadow) dirty() bool { return c.unrelated || c.have != c.want || c.awaitsSnapshot() }
+
+// current reports whether the mirror has the authority's state, and so a prefix of its log.
+func (c *shadow) current() bool { return c.have.state != nil && c.have.state == c.want.state }
 
 func (c *shadow) unchecked() bool {
-	return c.want.state != nil &&
-		(max(c.checked, c.want.state.Base.Index) < c.want.last || c.blob.checked < c.wantChunks())
+	if c.want.state == nil {
+		return false
+	}
+	first, last := c.toCheck(c.want.last)
+	return first <= last || c.blob.checked < c.wantChunks()
 }
 
-// firstUnchecked returns the next entry to verify. The mirror must have the group.
-func (c *shadow) firstUnchecked() uint64 { return max(c.checked, c.have.state.Base.Index) + 1 }
+// toCheck returns the next entries to verify: those whose sum was lost, or else
+// those after checked and up to limit. If there are none, first > last.
+func (c *shadow) toCheck(limit uint64) (first, last uint64) {
+	if first, last = c.sums.gap(c.want.state.Base.Index, c.checked); first <= last {
+		return first, last
+	}
+	return first, limit
+}
+
+// keepUpTo takes back all that was known of the entries after an index.
+func (c *shadow) keepUpTo(index uint64) {
+	c.checked = min(c.checked, index)
+	c.synced = min(c.synced, index)
+	c.sums = c.sums.within(0, index)
+	c.digests = c.digests.within(0, index)
+}
 
 func (m *mirror) shadow(g backend.GroupID) *shadow {
 	c := m.shadows[g]
@@ -71,10 +98,16 @@ func (m *mirror) follow() bool {
 		group backend.GroupID
 		account
 	}
-	s := m.s
+	s, now := m.s, m.s.options.Now()
 	s.mu.Lock()
 	changes := make([]change, 0, len(s.ledger.changed))
-	s.ledger.collect(func(g backend.GroupID, a *account) { changes = append(changes, change{g, *a}) })
+	s.ledger.collect(func(g backend.GroupID, a *account) {
+		changes = append(changes, change{g, *a})
+		s.blobs.mirrored[a.blob()] = true
+	})
+	if m.sequence != s.sequence {
+		m.changedAt = now
+	}
 	m.sequence = s.sequence
 	s.mu.Unlock()
 
@@ -83,9 +116,11 @@ func (m *mirror) follow() bool {
 		c := m.shadow(change.group)
 		c.want, c.intact, c.erased = change.extent, min(c.intact, change.intact), c.erased || change.erased
 		if id := c.want.blob(); id != c.blob.id {
+			superseded := c.blob.id
 			c.blob = shadowBlob{id: id}
+			m.retire(c, superseded)
 		}
-		if !c.unrelated {
+		if !c.unrelated && !c.awaitsSnapshot() {
 			m.mend(c, change.tail)
 		}
 	}
@@ -96,34 +131,49 @@ func (m *mirror) follow() bool {
 // authority's, with its state, and then appends those of entries that come next.
 // Every change to the mirror's log goes through here.
 //
-// The state goes ahead of the entries and the snapshot that it speaks of. That
-// is safe because nothing is ever served from a mirror that is not complete.
+// The mirror must have the state's snapshot. Until it does, it keeps the group as it
+// was, with the old snapshot. So each of its records names a snapshot that is all
+// there, and has a prefix of the log that it describes: it is a whole replica, if an
+// older one, once staleUpTo has trimmed the description.
 func (m *mirror) mend(c *shadow, entries []backend.Entry) {
-	u := backend.Update{Group: c.group}
-	if have := c.have.state; have != nil {
-		u.Erase = c.erased || !continues(have, c.want.state)
-		if keep := max(c.intact, have.Base.Index); !u.Erase && keep < c.have.last {
+	u, before := backend.Update{Group: c.group}, c.have
+	if before.state != nil {
+		u.Erase = c.erased || !continues(before.state, c.want.state)
+		if keep := max(c.intact, before.state.Base.Index); !u.Erase && keep < before.last {
 			u.Cut = keep + 1
 		}
 	}
-	if u.Erase || c.have.state != c.want.state {
+	if u.Erase || before.state != c.want.state {
 		u.State = c.want.state
 	}
-	if c.checked = min(c.checked, c.intact); u.Erase {
-		c.checked, c.digests = 0, nil
+	kept := c.intact
+	if u.Erase || before.state == nil {
+		kept = 0
 	}
-	for n := len(c.digests); n > 0 && c.digests[n-1].last > c.intact; n-- {
-		c.digests = c.digests[:n-1]
+	c.keepUpTo(kept)
+	m.overstated = m.overstated || min(kept, before.last) < c.saved
+	if u.State != nil {
+		c.sums = c.sums.within(u.State.Base.Index, everything)
+		c.digests = c.digests.within(u.State.Base.Index, everything)
 	}
-	if next := c.have.after(&u).last + 1; len(entries) > 0 && entries[0].Index <= next {
+	if next := before.after(&u).last + 1; len(entries) > 0 && entries[0].Index <= next {
 		u.Entries = entries[min(next-entries[0].Index, uint64(len(entries))):]
 	}
-	c.have, c.intact, c.erased = c.have.after(&u), everything, false
+	c.have = before.after(&u)
+	c.intact, c.erased = everything, false
+	m.retire(c, before.blob())
 	if rewritesLog(&u) || u.State != nil || len(u.Entries) > 0 {
 		m.batch = append(m.batch, u)
 	}
 	if c.want.state == nil {
 		delete(m.shadows, c.group)
+	}
+}
+
+// retire lets the mirror delete a blob after its next sync, unless the group still needs it.
+func (m *mirror) retire(c *shadow, id backend.BlobID) {
+	if id != c.have.blob() && id != c.blob.id && id.Number != 0 {
+		m.retired = append(m.retired, id)
 	}
 }
 
@@ -136,14 +186,16 @@ func continues(have, want *backend.State) bool {
 // copySome copies a piece of what the mirror lacks of goal.
 func (m *mirror) copySome(c *shadow, goal extent) (done bool, err error) {
 	switch {
+	case c.awaitsSnapshot() && c.want.blob() != goal.blob():
+		return true, nil
+	case c.awaitsSnapshot():
+		err = m.copyChunk(c)
 	case c.unrelated:
 		err = m.relate(c)
 	case c.have.state != c.want.state:
 		m.mend(c, nil)
 	case c.have.last < min(goal.last, c.want.last):
 		err = m.copyEntries(c)
-	case c.want.blob() == goal.blob() && c.blob.chunks < c.wantChunks():
-		err = m.copyChunk(c)
 	default:
 		return true, nil
 	}
@@ -201,7 +253,7 @@ func (m *mirror) copyEntries(c *shadow) error {
 	}
 	m.mend(c, entries)
 	c.digests = append(c.digests, digestOf(entries))
-	m.copied(entryBytes(entries))
+	m.tally.copiedBytes += int64(entryBytes(entries))
 	return nil
 }
 
@@ -216,17 +268,11 @@ func (m *mirror) copyChunk(c *shadow) error {
 	}
 	c.blob.chunks++
 	c.blob.copied++
-	m.copied(len(chunk))
+	m.tally.copiedBytes += int64(len(chunk))
 	m.s.mu.Lock()
 	defer m.s.mu.Unlock()
 	m.blobs[id] = true
-	m.s.review(id) // it may have died meanwhile
 	return nil
-}
-
-func (m *mirror) copied(bytes int) {
-	m.tally.copiedBytes += int64(bytes)
-	m.written = true
 }
 
 // readAuthority is readUnmoved, counted towards the step and the pass.

@@ -58,6 +58,8 @@ type record struct {
 	// another. abandoned means that a switch to it was pending, until the next command.
 	evicted   string
 	abandoned bool
+	// checksum is the one that matched when the authority became so, or "".
+	checksum string
 
 	protocolFloor uint16
 	appFloors     map[string]uint16
@@ -92,6 +94,13 @@ func (r *record) dropMirror() {
 	r.mirror, r.mismatch = place{}, ""
 	r.pending, r.paused, r.wayBack, r.inStep = false, false, false, false
 	r.evicted, r.abandoned = "", false
+}
+
+// swapRoles makes the mirror the authority, and keeps the authority as the way back.
+func (r *record) swapRoles(checksum string) {
+	r.authority, r.mirror = r.mirror, r.authority
+	r.pending, r.wayBack = false, true
+	r.checksum = checksum
 }
 
 func (r *record) floor(kind string) backend.Level {
@@ -145,6 +154,7 @@ func (r *record) encode() []byte {
 		b = appendFlag(b, *flag)
 	}
 	b = field.AppendBytes(b, r.evicted)
+	b = field.AppendBytes(b, r.checksum)
 	b = field.AppendUint(field.AppendBytes(b, r.mismatch), r.protocolFloor)
 	b = field.AppendUint(b, len(r.appFloors))
 	for _, kind := range slices.Sorted(maps.Keys(r.appFloors)) {
@@ -198,6 +208,7 @@ func decodeRecord(b []byte) (*record, error) {
 		*flag = in.UpTo(1) == 1
 	}
 	r.evicted = string(in.Bytes())
+	r.checksum = string(in.Bytes())
 	r.mismatch, r.protocolFloor = string(in.Bytes()), uint16(in.UpTo(math.MaxUint16))
 	for range in.Count(2) {
 		kind := string(in.Bytes())

@@ -19,6 +19,9 @@ type blobHolds struct {
 	writers  int
 	last     uint64 // the last number given out
 	doubtful []backend.BlobID
+	// mirrored are the blobs that the mirror keeps even when they have died, because
+	// a state of its own names them, or is about to.
+	mirrored map[backend.BlobID]bool
 }
 
 type blobHold struct {
@@ -38,7 +41,7 @@ func (s *Store) review(id backend.BlobID) {
 		return
 	}
 	for _, i := range [...]*instance{s.authority, s.follower} {
-		if i != nil && i.blobs[id] {
+		if i != nil && i.blobs[id] && (i != s.follower || !s.blobs.mirrored[id]) {
 			delete(i.blobs, id)
 			i.garbage = append(i.garbage, id)
 			signal(s.upkeepWake)

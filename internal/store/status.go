@@ -54,6 +54,10 @@ type Status struct {
 	Switches   uint64        `json:"switches"`
 	SwitchHold time.Duration `json:"switch_hold_ns"`
 
+	// Checksum is the SHA-256 that both backends had at the last switch, in hex. It covers
+	// every record, snapshot and entry. It is "" if the authority was never switched to.
+	Checksum string `json:"checksum,omitempty"`
+
 	// Mismatch names the group and range at which the mirror differs.
 	Mismatch string `json:"mismatch,omitempty"`
 	// Error says why Stage is Failed, or why the store has stopped.
@@ -164,7 +168,7 @@ func (s *Store) Status() Status {
 		r = s.hold.replacing
 	}
 	status := Status{
-		Authority: r.authority.backend, Mirror: r.mirror.backend, Target: r.target(), Mismatch: r.mismatch,
+		Authority: r.authority.backend, Mirror: r.mirror.backend, Target: r.target(), Mismatch: r.mismatch, Checksum: r.checksum,
 		BytesPerSecond: p.rate, CopiedBytes: p.copiedBytes, VerifiedBytes: p.verifiedBytes, BudgetBytesPerSecond: rate,
 		MirrorLagBytes: int64(s.ledger.tailBytes), VerifyPasses: p.passes, Switches: p.switches, SwitchHold: p.hold,
 		ProtocolFloor: r.floor("").Protocol, Floors: r.floors(),

@@ -84,10 +84,13 @@ func (m *mirror) intend(pending bool) {
 		return
 	}
 	m.approach = approach{pending: pending}
-	if pending && !m.full && m.survey().totalBytes/2 <= m.s.rereadBytes {
+	if pending && !m.full && m.isSmall() {
 		m.startOver(false)
 	}
 }
+
+// isSmall reports whether the store is quick to read, so that no earlier verification need be trusted.
+func (m *mirror) isSmall() bool { return m.survey().totalBytes/2 <= m.s.rereadBytes }
 
 // closeGate refuses new snapshots for a while, if that would let the switch come.
 func (m *mirror) closeGate(left backlog) {
@@ -134,7 +137,8 @@ func (m *mirror) nearSwitch() (bool, error) {
 	switches := m.tally.switches
 	err := m.trySwitch()
 	if m.tally.switches > switches { // not under the hold, since a log can block
-		m.s.log.Info("switched backends", "authority", m.s.current().authority.backend, "held", m.tally.hold)
+		r := m.s.current()
+		m.s.log.Info("switched backends", "authority", r.authority.backend, "checksum", r.checksum, "held", m.tally.hold)
 	}
 	if errors.Is(err, errGaveUp) {
 		m.s.log.Info("the switch gave way to writes, and will be tried again", "tries", a.tries+1)
@@ -246,15 +250,14 @@ func (m *mirror) proveEqual(h *hold) error {
 
 // decide replaces STORE, unless the writer or the operator has got in first.
 func (m *mirror) decide(h *hold) (bool, error) {
-	s := m.s
+	s, checksum := m.s, m.checksum()
 	s.recordMu.Lock()
 	defer s.recordMu.Unlock()
 	next, err := s.stage(func(r *record) error {
 		if !r.pending || r.paused || r.mirror != m.place {
 			return errUnchanged
 		}
-		r.authority, r.mirror = r.mirror, r.authority
-		r.pending, r.wayBack = false, true
+		r.swapRoles(checksum)
 		return nil
 	})
 	if errors.Is(err, errUnchanged) {
@@ -289,6 +292,8 @@ func (m *mirror) swap(held time.Duration) {
 	s.mu.Lock()
 	s.authority, s.follower = s.follower, s.authority
 	m.instance = s.follower
+	s.authority.isMirror.Store(false)
+	s.follower.isMirror.Store(true)
 	for id, h := range s.blobs.held {
 		if s.authority.blobs[id] && s.ledger.names(id) {
 			h.home = s.authority

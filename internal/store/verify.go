@@ -13,17 +13,18 @@ import (
 // rangeEntries is the width of the aligned ranges that entries are compared in.
 const rangeEntries = 1024
 
-// verifySome reads a piece of goal back from both backends, and compares it.
+// verifySome reads a piece of goal back from both backends, and compares it. It
+// takes only what the mirror has synced, since that has left the page cache.
 //
 // A store does not know what is committed. It verifies whatever is there, and
 // mend takes back the verdict on entries that are later replaced.
 func (m *mirror) verifySome(c *shadow, goal extent) (done bool, err error) {
-	if c.have.state == nil {
+	if !c.current() {
 		return true, nil
 	}
-	switch {
-	case c.firstUnchecked() <= min(goal.last, c.have.last):
-		err = m.verifyEntries(c)
+	switch first, last := c.toCheck(c.synced); {
+	case first <= last:
+		err = m.verifyEntries(c, first, last)
 	case c.want.blob() == goal.blob() && c.blob.checked < min(c.blob.chunks, c.wantChunks()):
 		err = m.verifyChunk(c)
 	default:
@@ -32,32 +33,20 @@ func (m *mirror) verifySome(c *shadow, goal extent) (done bool, err error) {
 	return false, err
 }
 
-// digest stands for a range of entries as they were read from the authority.
-type digest struct {
-	first, last uint64
-	bytes       int
-	sum         [sha256.Size]byte
-}
-
-func digestOf(entries []backend.Entry) digest {
-	return digest{entries[0].Index, entries[len(entries)-1].Index, entryBytes(entries), sumEntries(entries)}
-}
-
 // verifyEntries compares the next range. If the copy has read
 // that range from the authority, it need not be read a second time. Entries that
 // came through the queue have not been read back yet, and are now.
-func (m *mirror) verifyEntries(c *shadow) error {
-	first := c.firstUnchecked()
-	for len(c.digests) > 0 && c.digests[0].first < first { // partly compacted since
-		c.digests = c.digests[1:]
+func (m *mirror) verifyEntries(c *shadow, first, last uint64) error {
+	if first > c.checked {
+		c.digests = c.digests.within(first-1, everything)
 	}
 	var ours digest
-	if len(c.digests) > 0 && c.digests[0].first == first {
+	if len(c.digests) > 0 && c.digests[0].first == first && c.digests[0].last <= last {
 		ours = c.digests[0]
 		m.passBytes += ours.bytes
 	} else {
-		last := min(endOfRange(first), c.have.last)
-		if len(c.digests) > 0 {
+		last = min(endOfRange(first), last)
+		if len(c.digests) > 0 && c.digests[0].first > first {
 			last = min(last, c.digests[0].first-1)
 		}
 		entries, err := m.readAuthority(c.group, first, last, m.stepBytes()/2)
@@ -69,10 +58,16 @@ func (m *mirror) verifyEntries(c *shadow) error {
 	if err := compareEntries(m, c.group, ours); err != nil {
 		return err
 	}
-	c.checked = ours.last
+	c.matched(ours)
 	m.spent += ours.bytes
 	m.tally.verifiedBytes += int64(ours.bytes)
 	return nil
+}
+
+// matched records that both backends have the same entries in a range that toCheck gave.
+func (c *shadow) matched(d digest) {
+	c.checked = max(c.checked, d.last)
+	c.sums = c.sums.with(d)
 }
 
 func endOfRange(index uint64) uint64 { return index | (rangeEntries - 1) }
@@ -152,20 +147,6 @@ func compareEntries(mirror backend.Source, g backend.GroupID, ours digest) error
 		return mismatchIn(g, "entries %d to %d", ours.first, ours.last)
 	}
 	return err
-}
-
-// sumEntries returns the SHA-256 of the entries' canonical bytes.
-func sumEntries(entries []backend.Entry) [sha256.Size]byte {
-	sum := sha256.New()
-	b := make([]byte, 0, 8<<10)
-	for i := range entries {
-		if b = backend.AppendEntry(b, &entries[i]); len(b) >= 4<<10 {
-			sum.Write(b)
-			b = b[:0]
-		}
-	}
-	sum.Write(b)
-	return [sha256.Size]byte(sum.Sum(b[:0]))
 }
 
 func readMirrorChunk(mirror backend.Source, id backend.BlobID, n int) ([]byte, error) {

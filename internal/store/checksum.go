@@ -1,0 +1,121 @@
+package store
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/hex"
+	"hash"
+	"maps"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+// A store's checksum covers its whole canonical form. It is the SHA-256 of each
+// group's record, which holds the SHA-256 of its snapshot, and of its entries' sum.
+//
+// The sum of some entries is the exclusive or of their SHA-256s. Unlike a chain of
+// hashes, it can be put together from ranges that were read at different times,
+// and it outlasts the loss of ranges at either end of the log.
+
+// mergedBytes bounds a range that is made of smaller ones. A cut or a compaction
+// inside a range costs one more reading of what is left of it.
+const mergedBytes = 4 << 20
+
+type entrySum [sha256.Size]byte
+
+func (s *entrySum) add(other entrySum) { subtle.XORBytes(s[:], s[:], other[:]) }
+
+// digest stands for a range of entries as they were read from a backend.
+type digest struct {
+	first, last uint64
+	bytes       int
+	sum         entrySum
+}
+
+func digestOf(entries []backend.Entry) digest {
+	d := digest{first: entries[0].Index, last: entries[len(entries)-1].Index, bytes: entryBytes(entries)}
+	b := make([]byte, 0, 8<<10)
+	for i := range entries {
+		b = backend.AppendEntry(b[:0], &entries[i])
+		d.sum.add(sha256.Sum256(b))
+	}
+	return d
+}
+
+// digests are in order, and do not overlap. There may be gaps between them.
+type digests []digest
+
+// within drops the ranges that are not wholly after base and at or before last.
+func (ds digests) within(base, last uint64) digests {
+	for len(ds) > 0 && ds[0].first <= base {
+		ds = ds[1:]
+	}
+	for len(ds) > 0 && ds[len(ds)-1].last > last {
+		ds = ds[:len(ds)-1]
+	}
+	return ds
+}
+
+// gap returns the first range of entries from base+1 to last that no digest covers.
+// It is empty, with from > to, if there is none.
+func (ds digests) gap(base, last uint64) (from, to uint64) {
+	for _, d := range ds {
+		if d.first > base+1 {
+			return base + 1, d.first - 1
+		}
+		base = d.last
+	}
+	return base + 1, last
+}
+
+// with adds a digest that lies in a gap.
+func (ds digests) with(d digest) digests {
+	at := len(ds)
+	for at > 0 && ds[at-1].first > d.first {
+		at--
+	}
+	if at == 0 || ds[at-1].last+1 != d.first || ds[at-1].bytes+d.bytes > mergedBytes {
+		return slices.Insert(ds, at, d)
+	}
+	before := &ds[at-1]
+	before.last = d.last
+	before.bytes += d.bytes
+	before.sum.add(d.sum)
+	return ds
+}
+
+func (ds digests) sum() (sum entrySum) {
+	for _, d := range ds {
+		sum.add(d.sum)
+	}
+	return sum
+}
+
+// checksummer is given a store's groups in order.
+type checksummer struct {
+	hash   hash.Hash
+	buffer []byte
+}
+
+func newChecksummer() *checksummer { return &checksummer{hash: sha256.New()} }
+
+func (c *checksummer) add(state *backend.State, last uint64, entries entrySum) {
+	c.buffer = backend.AppendState(field.AppendUint(c.buffer[:0], last), state)
+	c.buffer = append(c.buffer, entries[:]...)
+	c.hash.Write(c.buffer)
+}
+
+func (c *checksummer) String() string { return hex.EncodeToString(c.hash.Sum(nil)) }
+
+// checksum returns that of both backends. Everything must be copied and verified.
+func (m *mirror) checksum() string {
+	sum := newChecksummer()
+	for _, g := range slices.Sorted(maps.Keys(m.shadows)) {
+		if c := m.shadows[g]; c.want.state != nil {
+			sum.add(c.want.state, c.want.last, c.sums.sum())
+		}
+	}
+	return sum.String()
+}

@@ -1,0 +1,293 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// errIncomplete says that the mirror may lack a write that was acknowledged.
+var errIncomplete = errors.New("the mirror is not known to be complete")
+
+// Rollback makes the named backend the authority of a stopped store. With "" it
+// goes back to the mirror that was the authority before. It takes the first of
+// three ways that is open:
+//
+//  1. If the mirror is provably complete, it becomes the authority as it is.
+//  2. If the authority can be read, the mirror is reconciled, verified and switched
+//     to, as by Migrate. One that was already known to differ is made afresh.
+//  3. The mirror becomes the authority with what was verified of it, and with every
+//     replica stale. The groups see what they would after a restored backup.
+//
+// The first and the last never open the authority, so a release that lacks it can take them.
+func Rollback(o Options, to string) error {
+	s, err := begin(o, false, func(s *Store) error {
+		to = s.current().rollbackTarget(to)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.release(); err != nil {
+		return err
+	}
+	obstacle := withMirror(o, to, (*Store).takeUpComplete)
+	if obstacle == nil || errors.Is(obstacle, ErrFloor) {
+		return obstacle
+	}
+	cause := reconcileOffline(o, to)
+	if errors.Is(cause, syscall.EIO) { // only one that lasts is damage
+		cause = reconcileOffline(o, to)
+	}
+	switch {
+	case !outOfReach(cause) || errors.Is(obstacle, ErrNoMirror):
+		return cause
+	case !errors.Is(obstacle, errIncomplete):
+		return fmt.Errorf("neither backend can be used; nothing was switched. The mirror: %w. The authority: %w", obstacle, cause)
+	}
+	return withMirror(o, to, func(s *Store, m *closedMirror) error { return s.takeUpStale(m, cause) })
+}
+
+// outOfReach reports whether an error means that the authority's newest writes cannot be copied to the mirror.
+func outOfReach(err error) bool {
+	return slices.ContainsFunc([]error{ErrUnknownBackend, backend.ErrDamaged, syscall.EIO, syscall.ENOSPC, ErrNoSpace},
+		func(kind error) bool { return errors.Is(err, kind) })
+}
+
+// rollbackTarget resolves the backend that Rollback was given.
+func (r *record) rollbackTarget(to string) string {
+	if r.wayBack {
+		return cmp.Or(to, r.mirror.backend)
+	}
+	return cmp.Or(to, r.authority.backend)
+}
+
+// closedMirror is what a mirror holds, and what is known of it, without the authority.
+type closedMirror struct {
+	replicas []backend.Replica
+	verified verified
+	// verdict is the mark's, were the mirror the authority.
+	verdict verdict
+}
+
+// withMirror opens the mirror alone, and calls do. It returns ErrNoMirror unless that is on the named backend.
+func withMirror(o Options, to string, do func(*Store, *closedMirror) error) error {
+	s, err := begin(o, false, func(s *Store) error {
+		r := s.current()
+		if _, linked := o.driver(r.mirror.backend); !linked || !r.mirror.created || r.mirror.backend != to {
+			return ErrNoMirror
+		}
+		if _, linked := o.driver(r.authority.backend); !linked {
+			if err := s.admitFloors(r); err != nil { // this release could not start afterwards
+				return err
+			}
+		}
+		m, err := s.openMirrorAlone()
+		if err != nil {
+			return err
+		}
+		return do(s, m)
+	})
+	if err != nil {
+		return err
+	}
+	return s.release()
+}
+
+func (s *Store) openMirrorAlone() (*closedMirror, error) {
+	r, m := s.current(), &closedMirror{}
+	if err := s.openRuntime(false); err != nil && !errors.Is(err, errUnfit) {
+		return nil, err
+	}
+	found, err := s.readMark()
+	if err == nil {
+		err = s.fs.SyncDir(s.options.Dir) // see recover
+	}
+	if err == nil {
+		m.verified, err = s.readVerified()
+	}
+	if err == nil {
+		s.follower, _, err = s.openInstance(r.mirror, asMirror)
+	}
+	if err == nil {
+		m.replicas, err = s.follower.Replicas()
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.sequence = max(s.follower.Sequence(), r.sequence)
+	if m.verdict = judge(found, r, s.follower.Sequence()); m.verdict == reached {
+		err = s.keepMark(mark{r.boot, found.sequence, found.generation})
+	}
+	return m, err
+}
+
+// takeUpComplete switches to the mirror, if it can be shown to hold every write
+// that was acknowledged. VERIFIED must say that the two backends were equal at
+// some sync number, the mirror must still have the checksum that both had then,
+// and a clean stop or the mark must show that no later sync was acknowledged.
+func (s *Store) takeUpComplete(m *closedMirror) error {
+	r, sequence := s.current(), s.follower.Sequence()
+	wasLast := m.verdict == reached || m.verdict == unmarked && r.inStep && r.sequence == sequence
+	if !wasLast || m.verified.equalAt != sequence || r.mismatch != "" {
+		return errIncomplete
+	}
+	checksum, err := s.checksumAlone(m)
+	if err != nil || checksum != m.verified.checksum {
+		return errors.Join(errIncomplete, err)
+	}
+	s.log.Info("switching to a mirror that is complete", "authority", r.mirror.backend, "checksum", checksum)
+	return s.takeUp(checksum)
+}
+
+// checksumAlone reads all of a small mirror. Of a large one it reads the records, as a switch does.
+func (s *Store) checksumAlone(m *closedMirror) (string, error) {
+	sum := newChecksummer()
+	if s.follower.DiskBytes() > s.rereadBytes {
+		for _, r := range m.replicas {
+			sum.add(&r.State, r.Last, m.verified.groups[r.Group].sums.sum())
+		}
+		return sum.String(), nil
+	}
+	a := audit{authority: s.follower, result: &Verification{}, checksum: sum}
+	err := disk.EvictAll(s.fs, s.current().mirror.dir(s.options.Dir))
+	for i := 0; i < len(m.replicas) && err == nil; i++ {
+		err = a.group(&m.replicas[i])
+	}
+	return sum.String(), err
+}
+
+// takeUpStale switches to the mirror, once none of its replicas counts any more.
+// A crash in between leaves a mirror that is merely behind.
+func (s *Store) takeUpStale(m *closedMirror, cause error) error {
+	err := s.amend(func(r *record) error {
+		r.inStep = false
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	batch := backend.Batch{Sequence: s.follower.Sequence()}
+	for _, replica := range m.replicas {
+		if replica.Removed == 0 {
+			batch.Updates = append(batch.Updates, staleUpTo(replica, m.verified.groups[replica.Group].checked))
+		}
+	}
+	if err = s.follower.Apply(batch); err == nil {
+		err = s.follower.Sync()
+	}
+	if err != nil {
+		return fmt.Errorf("make the mirror's replicas stale; nothing was switched: %w", err)
+	}
+	s.log.Warn("the mirror may lack saved writes, so its replicas are stale until they have caught up with their peers",
+		"replicas", len(batch.Updates), "because", cause)
+	return s.takeUp("")
+}
+
+// staleUpTo makes a stale replica of the mirror's copy of a group, without the
+// entries after checked. Nobody has compared those with the authority's, and a peer
+// would take any with the right term for its own. The snapshot has its SHA-256.
+//
+// A mirror's state may describe more of the log than the mirror has, so that is trimmed too.
+func staleUpTo(r backend.Replica, checked uint64) backend.Update {
+	state, last := r.State, min(r.Last, max(checked, r.Base.Index))
+	u := backend.Update{Group: r.Group, State: &state}
+	if last < r.Last {
+		u.Cut = last + 1
+	}
+	state.Standing = backend.Stale
+	state.Terms = slices.DeleteFunc(slices.Clone(r.Terms), func(p backend.Position) bool { return p.Index > last })
+	state.Changes = slices.DeleteFunc(slices.Clone(r.Changes), func(e backend.Entry) bool { return e.Index > last })
+	if last < state.Snapshot.Index {
+		state.Base, state.Terms = state.Snapshot.Position, nil
+	}
+	return u
+}
+
+// takeUp swaps the roles in STORE. The former authority stays as the mirror, with
+// nothing verified: it may be why the operator is going back.
+func (s *Store) takeUp(checksum string) error {
+	err := s.amend(func(r *record) error {
+		r.swapRoles(checksum)
+		r.paused, r.inStep, r.mismatch = false, false, ""
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.forgetVerified()
+}
+
+func reconcileOffline(o Options, to string) error {
+	s, err := begin(o, false, (*Store).startOffline)
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.rollBack(to), s.Close())
+}
+
+// startOffline is start without a new boot. The tool may be run where the mark
+// cannot be seen, and must leave the verdict to the host's next start.
+func (s *Store) startOffline() error {
+	if err := s.admitOffline(); err != nil {
+		return err
+	}
+	if err := s.openRuntime(false); err != nil && !errors.Is(err, errUnfit) {
+		return err
+	}
+	found, err := s.recover()
+	if err != nil {
+		return err
+	}
+	r := s.current()
+	switch judge(found, r, s.authority.Sequence()) {
+	case behind: // now, while there is evidence
+		err = s.lower(behind)
+	case reached:
+		err = s.keepMark(mark{r.boot, found.sequence, found.generation})
+	}
+	if err != nil {
+		return err
+	}
+	return s.amend(func(r *record) error {
+		r.inStep = false
+		return nil
+	})
+}
+
+func (s *Store) rollBack(to string) error {
+	r, dir := s.current(), ""
+	if r.mismatch != "" && to == r.mirror.backend {
+		// The mirror is about to be deleted, so the authority had better be whole.
+		if _, err := s.audit(audit{}); err != nil {
+			return err
+		}
+		dir = r.mirror.parent
+		if err := s.DropMirror(); err != nil {
+			return err
+		}
+		s.mirrorStep()
+	}
+	if err := s.Migrate(to, dir); err != nil {
+		return err
+	}
+	for reserved := s.reserve.heldBytes.Load(); s.current().authority.backend != to; {
+		if s.reserve.heldBytes.Load() < reserved/2 { // the rest is for taking the mirror up stale
+			return fmt.Errorf("%w to catch up", ErrNoSpace)
+		}
+		s.Work()
+		switch err := s.Status().Err; {
+		case errors.Is(err, ErrMismatch):
+			return fmt.Errorf("%w (%s); nothing was switched. Check the disk, and run this again to copy afresh",
+				ErrMismatch, s.current().mismatch)
+		case err != nil:
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,156 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// loseSector zeroes, on the device but not in the cache, the sector of a backend's files that holds some bytes.
+func (r *rig) loseSector(p place, data []byte) {
+	r.t.Helper()
+	for path, content := range files(r.t, r.disk, p.dir("/data")) {
+		if at := strings.Index(content, string(data)); at >= 0 {
+			r.must(r.disk.LoseSector(path, int64(at)))
+			return
+		}
+	}
+	r.t.Fatal("the bytes are not on the disk")
+}
+
+func TestVerificationReadsFromTheDevice(t *testing.T) {
+	t.Run("what was there before", func(t *testing.T) {
+		r := switched(t)
+		u := r.extend(1, 50, 64)
+		r.write(u)
+		r.churnOthers()
+		r.idle()
+		r.loseSector(r.current().mirror, u.Entries[9].Data)
+		r.must(r.Migrate("flat", ""))
+		r.wantMismatch("twin", "")
+	})
+	t.Run("what has just been written", func(t *testing.T) {
+		r := newRig(t, 1)
+		r.options.RereadBytes = -1
+		r.open()
+		r.write(r.create(1, 5, 10))
+		r.migrate("twin")
+		u := r.extend(1, 50, 64)
+		r.write(u)
+		r.disk.SetFault(func(op disk.Op) error {
+			if op.Kind == disk.OpSync && strings.Contains(op.Path, "flat-") {
+				r.disk.SetFault(nil)
+				r.loseSector(r.current().mirror, u.Entries[9].Data)
+			}
+			return nil
+		})
+		r.must(r.Migrate("flat", ""))
+		r.wantMismatch("twin", "group 1, entries 6 to 55")
+	})
+}
+
+func TestTheSwitchReportsTheChecksumOfEverythingStored(t *testing.T) {
+	seen := map[string]bool{}
+	for seed := range uint64(8) {
+		r := newRig(t, seed)
+		r.options.RereadBytes = -1
+		r.open()
+		for _, to := range []string{"twin", "flat", "twin"} {
+			for range 10 { // ranges that were verified are cut and compacted
+				r.churn(5)
+				r.idle()
+			}
+			r.crash(true)
+			r.open()
+			r.migrate(to)
+			r.stopCleanly()
+			v, err := VerifyOffline(r.tool())
+			r.must(err)
+			if r.open(); r.Status().Checksum != v.Checksum || seen[v.Checksum] {
+				t.Fatalf("the switch reported %q, and the store has %q", r.Status().Checksum, v.Checksum)
+			}
+			seen[v.Checksum] = true
+		}
+	}
+	checksumWith := func(data string) string {
+		r := newRig(t, 1)
+		r.open()
+		u := r.create(1, 3, 1)
+		u.Entries[1].Data = []byte(data)
+		r.write(u)
+		r.migrate("twin")
+		return r.Status().Checksum
+	}
+	if a := checksumWith("a"); a == checksumWith("b") || a != checksumWith("a") {
+		t.Fatal("the checksum does not follow the entries' bytes")
+	}
+}
+
+func TestWhatWasVerifiedSurvivesAPowerLoss(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.RereadBytes = -1
+	r.open()
+	r.write(r.create(1, 2000, 100))
+	r.snapshot(1, 5000)
+	r.migrate("twin")
+	u := r.extend(1, 3, 100)
+	r.write(u)
+	r.reboot()
+	r.options.TrustDisk = true
+	r.open()
+	r.migrate("flat")
+	if got := r.Status().VerifiedBytes; got != int64(entryBytes(u.Entries)) {
+		t.Fatalf("%d bytes were read back, of which %d are new", got, entryBytes(u.Entries))
+	}
+	r.check()
+}
+
+func TestEntriesThatReplaceVerifiedOnesAreNotTrustedAfterARestart(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.RereadBytes = -1
+	flat := r.spyOn("flat")
+	r.open()
+	r.write(r.create(1, 9, 10))
+	r.migrate("twin")
+	changeEntry(4, flipByte)(flat)
+	r.write(r.replace(1, 3, 9, 10))
+	r.drain()
+	r.crash(false)
+	r.open()
+	r.wantMismatch("twin", "group 1, entries")
+}
+
+func TestAMismatchIsNotHiddenByWhatWasVerifiedBeforeIt(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.RereadBytes = -1
+	r.open()
+	r.write(r.create(1, 1, 1))
+	chunk, _ := r.model.Chunk(backend.BlobID{Group: 1, Number: r.snapshot(1, 100).Blob}, 0)
+	r.migrate("twin")
+	r.rot(r.current().mirror, chunk)
+	r.must(r.Verify())
+	r.wantMismatch("twin", "snapshot")
+	r.must(r.Verify())
+	r.crash(true)
+	r.open()
+	r.wantMismatch("twin", "snapshot")
+}
+
+func TestTheFileVerifiedKeepsItsBytes(t *testing.T) {
+	v := verified{pair: 1, checksum: "c", equalAt: 2, groups: map[backend.GroupID]verifiedGroup{
+		3: {checked: 4, blob: math.MaxUint8, sums: digests{{first: 1, last: 4, bytes: 5, sum: entrySum{6}}}},
+	}}
+	const golden = "41464c4f41545631" + "01016302" + "01" + "0304ff01" + "01010405" + // magic, pair, checksum, equal at, a group, a range
+		"0600000000000000000000000000000000000000000000000000000000000000" + "b2c487ec"
+	if got := fmt.Sprintf("%x", v.encode()); got != golden {
+		t.Errorf("the file is %s", got)
+	}
+	if again, ok := decodeVerified(v.encode()); !ok || !bytes.Equal(again.encode(), v.encode()) {
+		t.Errorf("it decodes to %+v", again)
+	}
+}
