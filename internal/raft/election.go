@@ -160,8 +160,8 @@ func (n *Node) canvass() {
 		if n.isSelf(p) || p.role == backend.Learner || (n.role == candidate && p.answer != silent) {
 			continue
 		}
-		if n.term == 0 && p.answer != granted {
-			n.askIfNew(p.host) // it may have crashed, and forgotten that it is a founder
+		if n.term == 0 {
+			n.askIfNew(p.host) // it may have crashed, even since it said yes, and forgotten that it is a founder
 		}
 		m := n.Send(p.host, MsgVote)
 		m.Index, m.LogTerm = last.Index, last.Term

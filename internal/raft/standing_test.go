@@ -228,3 +228,13 @@ func TestAVoteForAnEarlierBootIsNotCounted(t *testing.T) {
 	w.deliver(votes...)
 	w.expect(!w.at(1).Leads(), "the votes for its earlier boot do not elect it")
 }
+
+// It may have lost its disk since, and been called with another incarnation, in which it hears no pre-vote.
+func TestAFounderThatHasGrantedItsPreVoteIsStillAskedWhetherTheGroupIsNew(t *testing.T) {
+	w := newWorld(t, 3)
+	w.only(1, 2)
+	w.campaign(1)
+	w.only()
+	w.pass(time.Second)
+	w.expect(slices.ContainsFunc(w.heldOf(MsgFound), func(m Message) bool { return m.From == 1 && m.To == 2 }), "host 2 is asked again")
+}
