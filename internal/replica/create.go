@@ -116,9 +116,12 @@ func (s *Shard) answerFounder(m *raft.Message, heldOnce bool) *replica {
 	if err != nil || s.leaving[m.Group] {
 		return nil
 	}
-	if _, founder := members.Find(s.host.ID); heldOnce || !founder {
+	// A missing disk shows that the group is not new, unless the asker has already heard
+	// every founder agree that it is. The disk was then lost during this very founding.
+	known := heldOnce || (s.store.HeldOnAnotherDisk(m.Group) && m.Standing == backend.Stale)
+	if _, founder := members.Find(s.host.ID); known || !founder {
 		answer := s.answerForAbsent(m, raft.MsgFoundReply)
-		answer.Token, answer.Reject = m.Boot, heldOnce || s.store.HeldOnAnotherDisk(m.Group)
+		answer.Token, answer.Reject = m.Boot, known
 		return nil
 	}
 	founders := make([]backend.HostID, len(members))
