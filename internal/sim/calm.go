@@ -17,22 +17,27 @@ const healingTime = 40 * time.Second
 // calm ends the faults, and demands that the cluster heals with no more help than its documents ask for.
 func (w *world) calm() {
 	w.tracef("the faults end")
-	for _, l := range w.links {
-		l.cutUntil = 0
-	}
+	w.heal()
 	for _, h := range w.hosts {
 		h.stepsToCrash, h.stepsToError = 0, 0
+		h.callsToMachineError = 0
 		h.makeRoom()
 		h.startAfter(0)
 	}
 	for _, h := range w.hosts {
 		if h.retired {
-			w.serveWithout(h)
+			w.serveWithout(h, w.groups)
 			h.retired = false
 			h.startAfter(0)
 		}
 	}
 	w.awaitWithHelp(w.amiss)
+}
+
+func (w *world) heal() {
+	for _, l := range w.links {
+		l.cutUntil = 0
+	}
 }
 
 func (w *world) awaitWithHelp(amiss func() error) {
@@ -44,13 +49,13 @@ func (w *world) awaitWithHelp(amiss func() error) {
 	})
 }
 
-// serveWithout demands that every group takes a write while one host is down,
+// serveWithout demands that each group takes a write while one host is down,
 // whatever the storm has left in its logs. Only founding needs every host.
-func (w *world) serveWithout(dead *host) {
+func (w *world) serveWithout(dead *host, groups []*group) {
 	dead.note("stays down", "")
-	writes := make([]*operation, len(w.groups))
+	writes := make([]*operation, len(groups))
 	w.awaitWithHelp(func() (err error) {
-		for i, g := range w.groups {
+		for i, g := range groups {
 			if op := writes[i]; g.dissolved || g.commit() == 0 || (op != nil && op.answeredAt != 0) {
 				continue
 			} else if op == nil || op.ended {
@@ -66,6 +71,11 @@ func (w *world) serveWithout(dead *host) {
 func (h *host) help() {
 	switch restarting := h.upgrade(); {
 	case restarting:
+	case h.running.stopped:
+		h.running.after(0, h.running.stop)
+	case h.blocksFounding():
+		h.note("mark of a disk lost in a founding is forgotten", "")
+		h.crash(rebooted)
 	case h.neededToVouch():
 		h.vouch()
 	default:
@@ -83,6 +93,13 @@ func (h *host) upgrade() (restarting bool) {
 		p.after(0, p.stop)
 	}
 	return p == nil || p.release != h.release
+}
+
+// blocksFounding reports whether the host remembers, from a disk that it has lost, a group that never came to serve.
+func (h *host) blocksFounding() bool {
+	return slices.ContainsFunc(h.founded, func(g *group) bool {
+		return g.commit() == 0 && h.stored[g.id].Standing == backend.Stale && h.running.store.HeldOnAnotherDisk(g.id)
+	})
 }
 
 // neededToVouch reports whether the host has an unproven replica in a group that pays the known price.
@@ -158,7 +175,7 @@ func (w *world) amiss() error {
 
 func (h *host) amiss() error {
 	p := h.running
-	if p == nil || p.exiting || p.release != h.release || max(h.pausedUntil, h.stalledUntil) > h.world.now {
+	if p == nil || p.exiting || p.stopped || p.release != h.release || max(h.pausedUntil, h.stalledUntil) > h.world.now {
 		return errors.New("is not up")
 	}
 	if len(p.calls) > 0 {
@@ -181,7 +198,7 @@ func (h *host) amiss() error {
 // canTellRemoved reports whether a replica is no member, and knows somebody who can tell it so.
 // One that knows nobody is an orphan. It does no harm, and waits for an operator.
 func (g *group) canTellRemoved(h *host, st *replica.Status) bool {
-	if st.Stopped != "" || (!g.dissolved && isMember(g.head().members, h.id)) {
+	if st.Stopped != "" || g.incarnation.Replaces(st.Incarnation) || (!g.dissolved && isMember(g.head().members, h.id)) {
 		return false
 	}
 	return slices.ContainsFunc(membersOf(st), func(m backend.Member) bool {
@@ -213,7 +230,7 @@ func (g *group) amiss() error {
 			return fmt.Errorf("has no replica that runs on host %d", h.id)
 		case st.Standing != backend.Proven.String():
 			return fmt.Errorf("is %s on host %d", st.Standing, h.id)
-		case st.Leader != leader.id || st.Applied != g.commit() || st.Last != g.commit():
+		case st.Incarnation != g.incarnation || st.Leader != leader.id || st.Applied != g.commit() || st.Last != g.commit():
 			return fmt.Errorf("has not caught up on host %d", h.id)
 		case st.Pending != st.Level:
 			return fmt.Errorf("has not activated level %v", st.Pending)

@@ -38,6 +38,8 @@ type operation struct {
 	request replica.Request
 	session *session
 	tries   int
+	// These say how its id is misused.
+	afterAhead, borrowsID bool
 	// padding is the least that its command is padded by.
 	padding int
 	// Unless it is nil, insistOn is the host through which it is retried, without a limit, until insistUntil.
@@ -88,7 +90,25 @@ func (w *world) request() {
 	if w.raised || w.chance(0.1) {
 		r.Level, r.Compress = pick(w, 0, 1, 1, w.newest().appLevel), w.chance(0.2)
 	}
-	w.write(g, g.anyHost(), r, w.chance(0.5))
+	op := w.newWrite(g, r, w.chance(0.5))
+	if w.chance(w.misuseRate) {
+		w.misuseID(op)
+	}
+	w.try(op, g.anyHost())
+}
+
+// misuseID gives a write an After that the group has not reached, or else the id of a recent write.
+func (w *world) misuseID(op *operation) {
+	if op.session != nil {
+		op.request.ID.After = op.group.commit() + 1 + w.random.Uint64N(pick[uint64](w, 3, 30))
+		op.afterAhead = true
+		return
+	}
+	earlier := w.operations[max(0, len(w.operations)-2-w.random.IntN(8))]
+	if earlier.group == op.group && earlier.session != nil {
+		op.request.ID, op.afterAhead = earlier.request.ID, earlier.afterAhead
+		op.borrowsID = true
+	}
 }
 
 // anyHost returns the leader or a member, or now and then any host, which may only think that it is one.
@@ -193,6 +213,14 @@ func (w *world) attemptEnded(a *attempt, result replica.Result, err error) {
 		w.fail("an error must say either not applied or unknown: %v", err)
 	case op.appliedAt != 0 && (a.mayRun == 0 || a.notApplied):
 		w.fail("write %d was applied, and is reported not to be: %v", op.value, err)
+	case errors.Is(err, replica.ErrIDReused):
+		if other := op.group.ranUnder[[2]uint64{op.request.ID.Client, op.request.ID.Seq}]; other == nil || other == a {
+			w.fail("write %d was told that its id had been used, and no other write was applied under it", op.value)
+		}
+		w.reach("reused id is refused")
+	case errors.Is(err, replica.ErrInvalid) && op.afterAhead:
+		w.reach("After in the future is refused")
+	case errors.Is(err, replica.ErrTooOld) && op.borrowsID: // its client has said that it is done with that id
 	case errors.Is(err, replica.ErrTooOld) && op.group.mayHaveForgotten():
 		w.reach("request is older than the session table")
 		if op.session != nil {
@@ -276,21 +304,35 @@ func (w *world) read(g *group, h *host) *operation {
 // checkHistory has Porcupine check each register. A write without an answer is
 // left out if no replica ever applied it, and otherwise may take effect at any later time.
 func (w *world) checkHistory() {
-	histories := make([][]porcupine.Operation, len(w.groups)*keys)
+	histories := map[*group]*[keys][]porcupine.Operation{}
 	for _, op := range w.operations {
 		returned := op.answeredAt
 		if returned == 0 && op.appliedAt != 0 {
 			returned = math.MaxInt64
 		}
-		if i := int(op.group.id-1)*keys + int(op.key); returned != 0 {
-			histories[i] = append(histories[i], porcupine.Operation{Input: op, Call: op.calledAt, Return: returned})
+		if histories[op.group] == nil {
+			histories[op.group] = op.group.firstWrites()
+		}
+		if history := &histories[op.group][op.key]; returned != 0 {
+			*history = append(*history, porcupine.Operation{Input: op, Call: op.calledAt, Return: returned})
 		}
 	}
-	for i, history := range histories {
-		if err := linearizable(history); err != nil {
-			w.fail("key %d of group %d: %v", i%keys, i/keys+1, err)
+	for _, g := range slices.Concat(w.histories...) {
+		for key := 0; key < keys && histories[g] != nil; key++ {
+			if err := linearizable(histories[g][key]); err != nil {
+				w.fail("key %d of group %d: %v", key, g.id, err)
+			}
 		}
 	}
+}
+
+// firstWrites returns, for each register, a write from before all others that gives it its first value.
+func (g *group) firstWrites() *[keys][]porcupine.Operation {
+	var writes [keys][]porcupine.Operation
+	for key, value := range g.firstState().Values {
+		writes[key] = []porcupine.Operation{{Input: &operation{write: true, value: value}, Call: -2, Return: -1}}
+	}
+	return &writes
 }
 
 var register = porcupine.Model{

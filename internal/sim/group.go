@@ -11,12 +11,13 @@ import (
 	"github.com/afloat-raft/afloat/internal/replica"
 )
 
-// group is the truth about one group, as the observer has pieced it together.
+// group is the truth about one history of a group, as the observer has pieced it together.
 type group struct {
 	world    *world
 	id       backend.GroupID
 	kind     string
 	founders []backend.HostID
+	origin
 
 	// entries has all that were ever sent or stored. They form a tree, and
 	// committed is the one path through it that must never change.
@@ -37,6 +38,8 @@ type group struct {
 	blobLevels map[blobOffer]backend.Level
 
 	sessions [4]session
+	// ranUnder has the write that was applied under each client and sequence number.
+	ranUnder map[[2]uint64]*attempt
 	changing bool // the operator is changing its members
 }
 
@@ -58,20 +61,28 @@ type entry struct {
 	committedIn uint64
 }
 
-func (w *world) newGroup(kind string, founders []backend.HostID) *group {
+func (w *world) newHistory(id backend.GroupID, kind string, founders []backend.HostID) *group {
 	g := &group{
-		world: w, id: backend.GroupID(len(w.groups) + 1), kind: kind, founders: founders,
+		world: w, id: id, kind: kind, founders: founders,
 		leaders: map[uint64]*process{}, images: map[uint64]image{}, blobLevels: map[blobOffer]backend.Level{},
-		firstOf: map[uint64]*entry{}, rejoinedAt: map[backend.HostID]time.Duration{}, countedAt: map[backend.HostID]time.Duration{},
+		ranUnder: map[[2]uint64]*attempt{},
+		firstOf:  map[uint64]*entry{}, rejoinedAt: map[backend.HostID]time.Duration{}, countedAt: map[backend.HostID]time.Duration{},
 	}
 	root := &entry{members: raft.Founders(founders), active: backend.FirstLevel}
 	g.entries, g.committed = map[backend.Position]*entry{{}: root}, []*entry{root}
+	w.histories[id-1] = append(w.histories[id-1], g)
+	return g
+}
+
+func (w *world) newGroup(kind string, founders []backend.HostID) *group {
+	w.histories = append(w.histories, nil)
+	g := w.newHistory(backend.GroupID(len(w.histories)), kind, founders)
 	w.groups = append(w.groups, g)
 	w.tracef("group %d, of kind %s, is to be founded by %v", g.id, kind, founders)
 	for _, id := range founders {
 		h := w.host(id)
 		if h.founded = append(h.founded, g); h.running != nil {
-			h.running.create(g)
+			h.running.create(g, w.hosts)
 		}
 	}
 	return g
@@ -127,7 +138,7 @@ func (g *group) extend(previous *entry, made *backend.Entry) *entry {
 		return majority(e.members, []backend.HostID{m.Host})
 	})
 	// Raft's rules for membership: one change at a time, and only by a leader that has committed.
-	if e.change = e; e.Index > 1 && (g.firstOf[e.Term].committedIn == 0 || previous.change.committedIn == 0) {
+	if e.change = e; e.Index > 1 && e.Index != g.recoveredAt && (g.firstOf[e.Term].committedIn == 0 || previous.change.committedIn == 0) {
 		w.fail("group %d: entry %d reconfigures before an earlier change, or its leader's first entry, is committed", g.id, e.Index)
 	}
 	for _, m := range e.members {
@@ -153,7 +164,7 @@ func (p *process) onLeader(id backend.GroupID, leader backend.HostID, term uint6
 	if leader != p.id {
 		return
 	}
-	g := p.world.group(id)
+	g := p.historyHere(p.world.group(id))
 	g.elect(p, term)
 	p.leads = append(slices.DeleteFunc(p.leads, func(l lead) bool { return l.group == g }), lead{g, term})
 	p.note("election won", "group %d, term %d", id, term)
@@ -167,6 +178,9 @@ func (p *process) onLeader(id backend.GroupID, leader backend.HostID, term uint6
 func (p *process) watchCommits() {
 	p.leads = slices.DeleteFunc(p.leads, func(l lead) bool {
 		st, err := p.shard.Status(l.group.id)
+		if err == nil && p.world.history(st.Group, st.Incarnation) != l.group {
+			return true // it has been recovered since
+		}
 		if err == nil && st.Commit > l.group.commit() {
 			l.group.advance(backend.Position{Index: st.Commit, Term: l.term}, membersOf(&st))
 		}
@@ -279,7 +293,7 @@ func membersOf(st *replica.Status) (members backend.Membership) {
 
 // checkApply holds a state machine to the committed log, to the other replicas, and to what clients were told.
 func (m *machine) checkApply(cmd replica.Command, a *attempt, result uint64) {
-	p, g := m.process, m.group
+	p, g := m.process, m.group.owner(cmd.Index)
 	w := p.world
 	if cmd.Index > g.commit() {
 		w.fail("host %d applied entry %d of group %d, which is not committed", p.id, cmd.Index, g.id)
@@ -293,10 +307,21 @@ func (m *machine) checkApply(cmd replica.Command, a *attempt, result uint64) {
 		w.fail("host %d applied entry %d of group %d at level %d, where %v is active", p.id, cmd.Index, g.id, cmd.Level, e.active)
 	case applied && first != m.image:
 		w.fail("host %d differs from another replica after entry %d of group %d", p.id, cmd.Index, g.id)
+	}
+	g.images[cmd.Index] = m.image
+	if a.group != g {
+		g.checkInherited(a, cmd.Index)
+		return
+	}
+	id := [2]uint64{a.request.ID.Client, a.request.ID.Seq}
+	switch other := g.ranUnder[id]; {
+	case id[0] != 0 && other != nil && other != a:
+		w.fail("writes %d and %d of group %d have one request id, and both are applied", other.value, a.value, g.id)
 	case a.mayRun == 0 || a.notApplied:
 		w.fail("write %d was reported not applied, and is applied at %d of group %d", a.value, cmd.Index, g.id)
 	case a.appliedAt != 0 && a.appliedAt != cmd.Index:
 		w.fail("write %d is applied twice, at %d and %d of group %d", a.value, a.appliedAt, cmd.Index, g.id)
 	}
-	g.images[cmd.Index], a.appliedAt, a.output = m.image, cmd.Index, result
+	g.ranUnder[id] = a
+	a.appliedAt, a.output = cmd.Index, result
 }

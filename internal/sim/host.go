@@ -41,6 +41,10 @@ type trouble struct {
 	handicap
 	// stepsToCrash and stepsToError count down I/O operations, unless they are 0.
 	stepsToCrash, stepsToError int
+	// callsToMachineError counts down the calls of a state machine that can fail, unless it is 0.
+	callsToMachineError int
+	// hearsOnly, unless it is 0, is the one group whose messages arrive.
+	hearsOnly backend.GroupID
 	// dying means that the process has ended in mid-call: it can do no more I/O.
 	dying bool
 	full  bool

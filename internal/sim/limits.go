@@ -44,6 +44,9 @@ func (w *world) drawLimits(p *plan) {
 	l.InFlightBytes = max(l.InFlightBytes, least)
 	l.LoadBytes = max(l.LoadBytes, least)
 	l.ApplyBytes = max(l.ApplyBytes, least)
+	if p.storeStepBytes != 0 {
+		p.storeStepBytes = max(p.storeStepBytes, least)
+	}
 	l.PutOffBytes = min(l.PutOffBytes, l.ApplyBytes)
 	p.limits = l
 }
@@ -97,7 +100,7 @@ func (p *process) checkAppendSize(g *group, m *raft.Message) {
 
 // noteAppendReply counts the replies that find a full window, with more entries waiting behind it.
 func (p *process) noteAppendReply(m *raft.Message) {
-	w, g := p.world, p.world.group(m.Group)
+	w, g := p.world, p.world.history(m.Group, m.Incarnation)
 	from := follower{lead{g, m.Term}, m.From}
 	f, inFlight := p.flows[from], 0
 	for e := g.entries[f.sent]; f.acknowledged > 0 && e.Index > f.acknowledged; e = e.previous {
@@ -120,6 +123,9 @@ func (w *world) noteChunk(m *raft.Message) {
 
 // mayHaveForgotten reports whether the group has applied more commands than its session table must hold.
 func (g *group) mayHaveForgotten() bool {
-	l := &g.world.limits
-	return len(g.images) > min(l.Sessions, l.SessionRecords, l.Records)
+	l, applied := &g.world.limits, 0
+	for ; g != nil; g = g.parent {
+		applied += len(g.images)
+	}
+	return applied > min(l.Sessions, l.SessionRecords, l.Records)
 }

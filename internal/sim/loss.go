@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -28,6 +29,8 @@ type loss struct {
 type backup struct {
 	disk   *disk.Sim
 	images map[backend.GroupID]image
+	// alone means that the host was then the only voter of the first group.
+	alone bool
 }
 
 // mayLose reports whether a host's disk may be tampered with now.
@@ -39,6 +42,9 @@ func (h *host) mayLose(hidden bool) bool {
 				return false
 			}
 		}
+	}
+	if slices.ContainsFunc(w.groups, func(g *group) bool { return !g.dissolved && !g.grown() }) {
+		return false
 	}
 	return others < w.voters/2 && !(hidden && w.trustDisk)
 }
@@ -53,7 +59,7 @@ func (h *host) honest() bool {
 	}
 	for _, g := range h.world.groups {
 		standing := h.stored[g.id].Standing // stale if there is no replica
-		if standing != backend.Proven && !g.dissolved && (standing == backend.Unproven || isMember(g.head().members, h.id)) {
+		if standing == backend.Unproven || (standing == backend.Stale && !g.dissolved && isMember(g.head().members, h.id)) {
 			return false
 		}
 	}
@@ -92,6 +98,9 @@ func (h *host) judgeLoss(found replicas, whole bool, best backend.Standing) {
 
 func (h *host) wipe() {
 	h.note("disk wiped", "")
+	if h.world.founderCount == 1 && h.world.group(1).founders[0] == h.id {
+		h.world.reach("sole founder of a grown group loses its disk")
+	}
 	h.setDisk(disk.NewSim(h.world.random.Uint64()), map[backend.GroupID]image{})
 	h.loss = loss{lost: true, replaced: true}
 }
@@ -106,7 +115,7 @@ func (w *world) wipeHost() {
 func (h *host) backUp() {
 	if !h.flipped {
 		h.tracef("is backed up as %d", len(h.backups))
-		h.backups = append(h.backups, backup{h.disk.Clone(), maps.Clone(h.images)})
+		h.backups = append(h.backups, backup{h.disk.Clone(), maps.Clone(h.images), slices.Equal(h.world.group(1).voterHosts(), []*host{h})})
 	}
 }
 
@@ -130,6 +139,9 @@ func (h *host) restore(n int) {
 	}
 	h.crash(pick(w, killed, rebooted, rebooted))
 	h.note("disk restored", "from backup %d", n)
+	if h.backups[n].alone {
+		w.reach("backup from the time as the only voter is restored")
+	}
 	restored := h.backups[n].disk.Clone()
 	if w.chance(0.5) { // it was taken below the page cache
 		restored.PowerLoss()

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -48,7 +49,7 @@ type machine struct {
 
 func (p *process) kinds() []replica.Kind {
 	open := func(id backend.GroupID) *machine {
-		return &machine{image: p.images[id], process: p, group: p.world.group(id)}
+		return &machine{image: p.images[id], process: p, group: p.historyHere(p.world.group(id))}
 	}
 	closeMachine := func(sm replica.StateMachine, removed bool) {
 		m, _ := sm.(*machine)
@@ -63,6 +64,9 @@ func (p *process) kinds() []replica.Kind {
 	}, {
 		Name: diskKind, Level: p.release.appLevel, Close: closeMachine,
 		Open: func(id backend.GroupID) (replica.StateMachine, uint64, error) {
+			if err := p.machineError("Open"); err != nil {
+				return nil, 0, err
+			}
 			m := open(id)
 			p.jobTakes = p.restoreTime(m.group)
 			if m.Index > 0 {
@@ -73,7 +77,30 @@ func (p *process) kinds() []replica.Kind {
 	}}
 }
 
+var errMachine = errors.New("the state machine has failed")
+
+// machineError fails the call that was chosen for it.
+func (h *host) machineError(call string) error {
+	if h.callsToMachineError == 0 {
+		return nil
+	}
+	if h.callsToMachineError--; h.callsToMachineError > 0 {
+		return nil
+	}
+	h.note("state machine fails in "+call, "")
+	return errMachine
+}
+
+// failMachine makes one of the next calls fail. A restart brings those of Open and Restore about.
+func (w *world) failMachine() {
+	h := w.victim()
+	if h.callsToMachineError = 1 + w.random.IntN(3); w.chance(0.5) {
+		h.crash(killed)
+	}
+}
+
 func (m *machine) use() {
+	m.group = m.process.historyHere(m.group)
 	if m.closed {
 		m.process.world.fail("host %d used the state machine of group %d after closing it", m.process.id, m.group.id)
 	}
@@ -114,7 +141,13 @@ func (m *machine) Snapshot() func(io.Writer) error {
 		p.captures--
 		b, err := binary.Append(nil, binary.LittleEndian, captured)
 		if err == nil {
-			_, err = w.Write(append(b, captured.padding(p.world.snapshotPaddedBytes)...))
+			_, err = w.Write(b)
+		}
+		if err == nil {
+			err = p.machineError("a snapshot") // when half of it is written
+		}
+		if err == nil {
+			_, err = w.Write(captured.padding(p.world.snapshotPaddedBytes))
 		}
 		return err
 	}
@@ -126,12 +159,16 @@ func (m *machine) Restore(r io.Reader) error {
 	if err := binary.Read(r, binary.LittleEndian, &m.image); err != nil {
 		return err
 	}
+	if err := m.process.machineError("Restore"); err != nil {
+		m.Values = [keys]uint64{} // it is left with half of the state
+		return err
+	}
 	padding, err := io.ReadAll(r)
 	if err != nil {
 		return err
 	}
 	m.process.world.reach("state machine restored")
-	if m.image != m.group.images[m.Index] || !bytes.Equal(padding, m.padding(m.process.world.snapshotPaddedBytes)) {
+	if m.image != m.group.owner(m.Index).images[m.Index] || !bytes.Equal(padding, m.padding(m.process.world.snapshotPaddedBytes)) {
 		m.process.world.fail("host %d restored group %d to a state that it never had: %+v", m.process.id, m.group.id, m.image)
 	}
 	m.maybeSave()

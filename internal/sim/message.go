@@ -7,7 +7,7 @@ import (
 
 // checkMessage holds what a replica says against what its disk has synced.
 func (p *process) checkMessage(m *raft.Message) {
-	w, g, stored := p.world, p.world.group(m.Group), p.stored[m.Group]
+	w, g, stored := p.world, p.world.history(m.Group, m.Incarnation), p.stored[m.Group]
 	if w.Messages {
 		p.tracef("sends %s", describeMessage(m))
 	}
@@ -35,6 +35,8 @@ func (p *process) checkMessage(m *raft.Message) {
 		complaint = "has granted that vote before"
 	case m.Type == raft.MsgAppendReply && !m.Reject && (stored.Term != m.Term || !g.holdsPrefix(&stored, m.Term, m.Index)):
 		complaint = "has not synced that much of the leader's log"
+	case (grant || m.Type == raft.MsgAppendReply) && w.host(m.To).holdsAnotherFounding(m):
+		complaint = "answers another history"
 	case !backend.FirstLevel.Join(m.Needs).Covers(g.levelOf(m)):
 		complaint = "has not said what level that needs"
 	}
@@ -77,6 +79,12 @@ func (p *process) checkMessage(m *raft.Message) {
 	}
 }
 
+// holdsAnotherFounding reports whether the host's replica comes from another founding than a message does.
+func (h *host) holdsAnotherFounding(m *raft.Message) bool {
+	r := h.stored[m.Group]
+	return r.Term > 0 && uint32(r.Incarnation) != uint32(m.Incarnation) && h.world.group(m.Group).hasSiblings()
+}
+
 // holdsPrefix reports whether a stored log equals that of a term's leader up to an index.
 func (g *group) holdsPrefix(r *backend.Replica, term, index uint64) bool {
 	if index > r.Last {
@@ -100,7 +108,7 @@ func (p *process) checkArrival(m *raft.Message) {
 	if len(m.Entries) == 0 && len(m.Data) == 0 {
 		return
 	}
-	if level := p.world.group(m.Group).levelOf(m); !p.release.supports().Covers(level) {
+	if level := p.world.history(m.Group, m.Incarnation).levelOf(m); !p.release.supports().Covers(level) {
 		p.world.fail("%s, of level %v, reached release %q", describeMessage(m), level, p.release.Name)
 	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -104,13 +105,38 @@ func (w *world) foundOrDissolve() {
 
 // changeAny changes some group's members. One change at a time, worked out from
 // its leader's own log, is what keeps the group from ever having too few voters.
-func (w *world) changeAny() {
-	pick(w, w.groups...).atLeader(func(p *process, g *group) {
+func (w *world) changeAny() { pick(w, w.groups...).changeMembers(w.drawChange) }
+
+// growAny adds one voter to a group that has yet to grow. The founder is backed up first.
+func (w *world) growAny() {
+	g, h := pick(w, w.groups...), pick(w, w.hosts...)
+	if voters := g.voterHosts(); !g.grown() && !slices.Contains(voters, h) {
+		if len(voters) == 1 && len(voters[0].backups) < 2 && g.commit() > 0 {
+			voters[0].backUp()
+		}
+		ids := []backend.HostID{h.id}
+		g.changeMembers(func(backend.Membership) raft.Change { return raft.Change{Add: ids, Promote: ids} })
+	}
+}
+
+// grown reports whether the group has the plan's voters, and not just in one half of a joint configuration.
+func (g *group) grown() bool {
+	var before, after int
+	for _, m := range g.head().members {
+		before += count(m.Role == backend.Voter || m.Role == backend.Outgoing)
+		after += count(m.Role == backend.Voter || m.Role == backend.Incoming)
+	}
+	return min(before, after) >= g.world.voters
+}
+
+func (g *group) changeMembers(draw func(backend.Membership) raft.Change) {
+	w := g.world
+	g.atLeader(func(p *process, g *group) {
 		st, err := p.shard.Status(g.id)
 		if err != nil || st.Leader != p.id || g.changing {
 			return
 		}
-		change := w.drawChange(membersOf(&st))
+		change := draw(membersOf(&st))
 		p.tracef("is to change group %d: %+v", g.id, change)
 		g.changing = true
 		p.runTask(g, "change", replica.ChangeMembers(change), func(err error) {
@@ -146,7 +172,7 @@ func (w *world) drawChange(members backend.Membership) (c raft.Change) {
 			voters++
 		}
 	}
-	c.Remove = append(c.Remove, leaving[:min(len(leaving), voters-w.voters)]...)
+	c.Remove = append(c.Remove, leaving[:min(len(leaving), max(0, voters-w.voters))]...)
 	return c
 }
 

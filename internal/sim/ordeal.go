@@ -18,6 +18,8 @@ type ordeal struct {
 	target *group
 	struck []*host
 	bad    *host
+	// away, unless it is nil, has been kept down so that it lacks log.
+	away *host
 	// judged are the groups with enough voters to do without the struck hosts.
 	judged []*group
 	until  time.Duration
@@ -85,7 +87,7 @@ func (g *group) voterHosts() (voters []*host) {
 // makeSound gives the cluster what the bound assumes of its healthy part: clocks that keep
 // time, and a network and disks that are quick next to an election timeout.
 func (w *world) makeSound() {
-	quick := w.electionTimeout / 100
+	quick, underWay := w.electionTimeout/100, max(w.laggingUntil-w.now, 2*w.latency, 3*w.syncTime)
 	w.latency = min(w.latency, quick)
 	w.syncTime = min(w.syncTime, quick)
 	w.roundGap = min(w.roundGap, quick/5)
@@ -95,6 +97,7 @@ func (w *world) makeSound() {
 			h.running.setSpeed(100)
 		}
 	}
+	w.pass(underWay)
 	w.undrainAll()
 	w.pass(w.between(ms, 3*w.electionTimeout)) // so that the groups may be at rest, or not yet
 	w.awaitWithHelp(w.amiss)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,8 +16,9 @@ import (
 // out: a bug that needs three of them together hides in a mix of thirty.
 type plan struct {
 	hostCount, groupCount int
-	// voters is how many a group is founded with, and the fewest that it ever has.
-	voters int
+	// voters is how many a group is founded with, and the fewest that it ever has. But unless
+	// founderCount is 0, the first groups are founded with only that many, and then grown.
+	voters, founderCount int
 	// oldShare of the hosts begin on the old release.
 	oldShare float64
 
@@ -27,6 +29,8 @@ type plan struct {
 	faults, chores []action
 	// ambushRate is the chance of a fault at each delicate moment.
 	ambushRate float64
+	// misuseRate is the chance that a write breaks the rules for request ids.
+	misuseRate float64
 	// casualty ends the storm with a host that stays down until the others have shown that they serve.
 	casualty bool
 	// trueClocks makes every process's clock keep time.
@@ -57,6 +61,7 @@ func (w *world) drawPlan() plan {
 		lateRate: pick(w, 0, 0, 0.01, 0.1), lagRate: pick(w, 0, 0, 0.005, 0.05),
 		keepLogBytes: pick[int64](w, 0, 1, 100, 600, 4000, 1<<20), segmentBytes: pick[int64](w, 512, 4<<10, 32<<10),
 		maxPendingBytes: pick(w, 1<<10, 1<<20, 1<<20, 1<<20, 1<<20, 1<<20),
+		misuseRate:      pick(w, 0, 0, 0.05, 0.3),
 		trustDisk:       w.chance(0.1), createAtEveryStart: w.chance(0.5),
 	}
 	p.hostCount, p.casualty = p.voters+w.random.IntN(3), p.voters >= 3 && w.chance(0.5)
@@ -92,6 +97,11 @@ var focuses = []func(*world, *plan){
 		p.voters, p.trustDisk = pick(w, 3, 3, 5), false
 		p.hostCount, p.groupCount = p.voters+pick(w, 0, 0, 1), 1
 		p.faults = favour(favour(p.faults, faults, "isolate"), faults, pick(w, "restore", "restore", "wipe"))
+	},
+	func(w *world, p *plan) { // groups that grow from one or two voters, and then lose disks
+		p.voters, p.founderCount, p.trustDisk = 3, pick(w, 1, 1, 2), false
+		p.hostCount, p.groupCount = pick(w, 3, 3, 4), pick(w, 1, 1, 2)
+		p.faults = favour(p.faults, faults, pick(w, "restore", "wipe"))
 	},
 	func(w *world, p *plan) { // upgrades
 		p.choreGap = 200 * ms
@@ -155,7 +165,7 @@ func (w *world) populate(p plan) {
 		h.startAfter(w.between(ms, 200*ms))
 	}
 	for range p.groupCount {
-		w.newGroup(pick(w, kinds...), w.someHosts(p.voters))
+		w.newGroup(pick(w, kinds...), w.someHosts(cmp.Or(p.founderCount, p.voters)))
 	}
 }
 

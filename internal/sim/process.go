@@ -38,9 +38,11 @@ type process struct {
 	captures int // snapshots of state machines that are not written yet
 	switches uint64
 	vouched  bool
-	votes    map[lead]bool // that it has granted
-	stood    map[lead]bool // for election
-	flows    map[follower]flow
+	// stopped means that a replica has stopped for a cause that a restart cures.
+	stopped bool
+	votes   map[lead]bool // that it has granted
+	stood   map[lead]bool // for election
+	flows   map[follower]flow
 }
 
 // lead is one term of one group.
@@ -72,17 +74,18 @@ func (h *host) run(st *store.Store) {
 	}
 	for _, g := range h.founded {
 		if g.commit() == 0 || (w.createAtEveryStart && !g.dissolved && isMember(g.head().members, h.id)) {
-			p.create(g)
+			p.create(g, w.hosts)
 		}
 	}
 	p.wake(0)
 	p.work()
 }
 
-func (p *process) create(g *group) {
+// create calls Create on a host that knows of some others.
+func (p *process) create(g *group, known []*host) {
 	w := p.world
 	founding := replica.Founding{Group: g.id, Kind: g.kind, Founders: g.founders, Random: w.random.Uint64()}
-	for _, h := range w.hosts {
+	for _, h := range known {
 		founding.Peers = append(founding.Peers, h.id)
 	}
 	p.enqueue(func() {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"math"
@@ -118,9 +119,10 @@ func positionIn(r *backend.Replica, index uint64) backend.Position {
 
 // checkUpdate takes a synced update into the record.
 func (h *host) checkUpdate(u *backend.Update) {
-	w, g := h.world, h.world.group(u.Group)
-	before := h.stored[u.Group]
+	w, before := h.world, h.stored[u.Group]
 	after := h.stored.apply(u)
+	h.checkIncarnation(&after)
+	g := w.history(u.Group, cmp.Or(after.Incarnation, before.Incarnation))
 	if w.Messages {
 		h.tracef("syncs %s", describeReplica(&after))
 	}
@@ -143,7 +145,7 @@ func (h *host) checkUpdate(u *backend.Update) {
 	if after.Snapshot.Blob != before.Snapshot.Blob {
 		h.checkNewSnapshot(g, &before, &after)
 	}
-	if after.Standing > before.Standing && before.Term > 0 { // in term 0 it is a founder
+	if after.Standing > before.Standing && before.Term > 0 && after.Incarnation == before.Incarnation { // neither a founder nor a survivor
 		if p := h.running; g.rejoinedAt[h.id] < p.startedAt && (!p.vouched || before.Standing == backend.Stale) {
 			w.fail("host %d is proven in group %d, with no Rejoin committed since it started", h.id, g.id)
 		}
@@ -154,7 +156,7 @@ func (h *host) checkUpdate(u *backend.Update) {
 
 // seeEntries checks entries that a replica has synced.
 func (h *host) seeEntries(r *backend.Replica, entries []backend.Entry) {
-	g := h.world.group(r.Group)
+	g := h.world.history(r.Group, r.Incarnation)
 	for i := range entries {
 		e := g.see(&entries[i], positionIn(r, entries[i].Index-1).Term)
 		if positionIn(r, e.Index).Term != e.Term {
@@ -212,6 +214,8 @@ func (h *host) checkErase(g *group, before, tombstone *backend.Replica) {
 	switch index := tombstone.Removed; {
 	case index == 0 && before.Term == 0 && before.Standing == backend.Stale:
 		h.note("founder gives up", "group %d", g.id)
+	case index == 0 && h.world.group(g.id).incarnation.Replaces(before.Incarnation):
+		h.checkSetAside(before)
 	case index == backend.Dissolved && g.dissolved:
 	case index == 0 || index > g.commit() || isMember(g.committed[index].members, h.id):
 		h.world.fail("host %d deleted its replica of group %d, as of index %d, without cause", h.id, g.id, index)
@@ -249,6 +253,9 @@ func (h *host) checkRecovery(st *store.Store) {
 	excused := (h.replaced || h.flipped) && best != backend.Proven
 	if !whole && !excused && !h.hasItsDiskBack(found) {
 		w.fail("host %d has lost what it had synced.\n  had:   %s\n  found: %s", h.id, describeAll(h.stored), describeAll(found))
+	}
+	for _, r := range st.Replicas() {
+		h.checkIncarnation(&r)
 	}
 	h.judgeLoss(found, whole, best)
 	h.noteFloors(st)

@@ -64,6 +64,7 @@ func Run(seed uint64, o Options) Result {
 		w.calm()
 		w.probeAll()
 		w.maybeImpair()
+		w.maybeDisaster()
 		w.checkAtRest()
 	})
 }

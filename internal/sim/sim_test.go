@@ -51,6 +51,13 @@ var required = []string{
 
 	"append cut by its size", "flow control holds entries back", "snapshot of many chunks sent",
 	"request is older than the session table", "retry finds its result dropped",
+	"reused id is refused", "After in the future is refused",
+
+	"state machine fails in Open", "state machine fails in Restore", "state machine fails in a snapshot", "failed state machine stops its replica",
+	"sole founder of a grown group loses its disk", "backup from the time as the only voter is restored",
+	"recovery is refused while a leader is heard", "group recovered", "recovery leaves committed entries behind",
+	"recovery keeps entries that were not committed", "replaced replica is set aside",
+	"founding is tried while every volume is missing", "two histories meet", "replica that meets another history stops",
 }
 
 // rare ones are required only of the long run.

@@ -26,6 +26,7 @@ var faults = []action{
 	{"EIO", 2, func(w *world) { w.victim().stepsToError = 1 + w.random.IntN(pick(w, 4, 30)) }},
 	{"full disk", 1, (*world).fillDisk},
 	{"stalled disk", 2, func(w *world) { w.stall(w.victim()) }},
+	{"failing state machine", 1, (*world).failMachine},
 	{"flip", 1, (*world).flipBit},
 	{"wipe", 2, (*world).wipeHost},
 	{"restore", 4, (*world).restoreHost},
@@ -49,6 +50,9 @@ func (w *world) storm() {
 	w.repeatInStorm(w.faultGap, func() { pick(w, w.faults...).do(w) })
 	w.repeatInStorm(w.choreGap, func() { pick(w, w.chores...).do(w) })
 	w.repeatInStorm(w.requestGap, w.request)
+	if w.founderCount != 0 {
+		w.repeatInStorm(w.electionTimeout/4, w.growAny)
+	}
 	w.pass(w.stormTime)
 	if w.casualty {
 		w.awaitCasualty()

@@ -107,8 +107,8 @@ func describeReplica(r *backend.Replica) string {
 	if r.Removed != 0 {
 		return fmt.Sprintf("group %d: removed at %d", r.Group, r.Removed)
 	}
-	return fmt.Sprintf("group %d: %v, term %d, vote %d, since %d, log after %v to %d, terms %v, snapshot %d",
-		r.Group, r.Standing, r.Term, r.Vote, r.Since, r.Base, r.Last, r.Terms, r.Snapshot.Index)
+	return fmt.Sprintf("group %d: incarnation %v, %v, term %d, vote %d, since %d, log after %v to %d, terms %v, snapshot %d",
+		r.Group, r.Incarnation, r.Standing, r.Term, r.Vote, r.Since, r.Base, r.Last, r.Terms, r.Snapshot.Index)
 }
 
 func describeAll(rs replicas) string {
@@ -121,12 +121,31 @@ func describeAll(rs replicas) string {
 }
 
 // logHandler traces a host's log. That is also where a replica says that it has
-// stopped, which only damage excuses.
+// stopped, which needs an excuse.
 type logHandler struct{ host *host }
 
 func (l logHandler) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelWarn }
 func (l logHandler) WithAttrs([]slog.Attr) slog.Handler               { return l }
 func (l logHandler) WithGroup(string) slog.Handler                    { return l }
+
+// excusesStop reports whether a replica has stopped for a cause that the run brought about.
+func (p *process) excusesStop(attrs []slog.Attr, cause error) bool {
+	w := p.world
+	id, _ := attrs[0].Value.Any().(backend.GroupID)
+	g := p.historyHere(w.group(id))
+	switch {
+	case errors.Is(cause, errMachine):
+		w.reach("failed state machine stops its replica")
+		p.stopped = true
+	case w.group(id).incarnation.Replaces(g.incarnation): // it is to be set aside
+	case g.hasSiblings() && w.group(id).parent == nil && strings.Contains(cause.Error(), "two histories"):
+		w.reach("replica that meets another history stops")
+		p.stopped = true
+	default:
+		return false
+	}
+	return true
+}
 
 func (l logHandler) Handle(_ context.Context, record slog.Record) error {
 	h := l.host
@@ -140,6 +159,9 @@ func (l logHandler) Handle(_ context.Context, record slog.Record) error {
 		return true
 	})
 	h.tracef("logs: %s %v", record.Message, attrs)
+	if record.Message == "the replica has stopped" && h.running.excusesStop(attrs, cause) {
+		return nil
+	}
 	if record.Message == "the replica has stopped" {
 		h.world.fail("a replica on host %d stopped: %v", h.id, attrs)
 	}

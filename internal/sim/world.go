@@ -22,6 +22,10 @@ type world struct {
 	agenda agenda
 	// stormy is true while faults are injected.
 	stormy bool
+	// laggingUntil is when the last step that a storm has slowed is over.
+	laggingUntil time.Duration
+	// busyUntil is when keepBusy sends its last request.
+	busyUntil time.Duration
 	// target, unless nil, is the host that an ambush is after.
 	target *host
 	// delicate is the last host that was at a delicate moment.
@@ -29,7 +33,9 @@ type world struct {
 
 	releases []*release // oldest first
 	hosts    []*host    // host n is at n-1
-	groups   []*group   // and so is group n
+	groups   []*group   // and so is group n: the history that clients use
+	// histories has all of them for each group, oldest first.
+	histories [][]*group
 	network
 	clients
 	// raised is set once any group has been asked to raise its level.
@@ -112,7 +118,9 @@ func (w *world) between(low, high time.Duration) time.Duration {
 // lag is how long something takes that is quick, except now and then in a storm.
 func (w *world) lag(typical time.Duration) time.Duration {
 	if w.stormy && w.chance(w.lagRate) {
-		return w.between(10*ms, 2*w.electionTimeout)
+		lag := w.between(10*ms, 2*w.electionTimeout)
+		w.laggingUntil = max(w.laggingUntil, w.now+2*lag) // a sync has two halves
+		return lag
 	}
 	return w.around(typical)
 }
