@@ -155,6 +155,10 @@ func (s *Storage) Note(name string) ([]byte, error) { return s.store.Note(name) 
 // c.RuntimeDir if the host sets that. The cluster and host are read from the store.
 func InspectStore(c Config) (StoreReport, error) { return store.Inspect(c.storeOptions()) }
 
+// ReadNote is [Storage.Note] for a stopped store, for what an application needs before [Start].
+// It is quick, but it cannot tell whether the disk is an old copy, so treat the note as a hint.
+func ReadNote(c Config, name string) ([]byte, error) { return store.ReadNote(c.storeOptions(), name) }
+
 // VerifyStore reads all of a stopped store, checks every checksum, and compares
 // the mirror with the authority. It changes nothing.
 func VerifyStore(c Config) (StoreVerification, error) { return store.VerifyOffline(c.storeOptions()) }

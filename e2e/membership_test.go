@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -63,6 +64,21 @@ func TestAGroupThatLostItsMajorityCanBeRecovered(t *testing.T) {
 	r.operate("group recover", "--group", 1, "--dead=3,4,5", "--yes")
 	if swapped, err := client.CompareAndSwap(r.ctx, "kept", []byte("yes"), []byte("still")); err != nil || !swapped {
 		t.Fatalf("after the recovery: %v, %v", swapped, err)
+	}
+
+	// The survivor that was copied afresh has kept what it had, and so does a host that returns after all.
+	setAside := func(id afloat.HostID) int {
+		files, _ := filepath.Glob(r.data(id) + "/set-aside/*")
+		return len(files)
+	}
+	if n := setAside(1) + setAside(2); n != 2 {
+		t.Errorf("%d replicas were set aside; want one of the group, and one of the directory", n)
+	}
+	r.check(r.Start(r.ctx, 3, ""))
+	r.eventually("host 3 has set both of its replicas aside", func() bool { return setAside(3) == 2 })
+	r.operate("group add-replica", "--group", 1, "--host", 3)
+	if got := r.readOn(3, "kept"); got != "still" {
+		t.Fatalf("host 3 reads %q", got)
 	}
 }
 

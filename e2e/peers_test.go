@@ -150,11 +150,13 @@ func TestEachPairOfHostsSpeaksItsBestDialectAndAnotherClusterIsRefused(t *testin
 
 	// Another cluster's file has, by mistake, our address for its own host 2.
 	dir, other := r.handMade(3)
+	listen := []string{other.Hosts[0].Raft, other.Hosts[1].Raft, other.Hosts[2].Raft}
 	other.Hosts[1].Raft = r.Hosts()[1].Raft
 	r.check(other.Save(dir + "/cluster.json"))
-	for _, id := range []int{1, 3} {
-		r.spawn("--cluster", dir+"/cluster.json", "--id", id, "--runtime-dir", afloattest.RuntimeDir(t))
+	for i, addr := range listen {
+		r.spawn("--cluster", dir+"/cluster.json", "--id", i+1, "--listen-raft", addr, "--runtime-dir", afloattest.RuntimeDir(t))
 	}
+	r.refuses("cut short", newProgram, "init", "--cluster", dir+"/cluster.json", "--timeout", "5s")
 	r.awaitLine([]string{r.LogFile(2)}, "refused a connection", `is of cluster \"by-hand\"`, r.Spec().Name)
 	load.verify()
 }
@@ -176,6 +178,7 @@ func TestHostsWithBadCertificatesAreRefusedAndGoodOnesNeedNoRestart(t *testing.T
 	}
 	healthy := func() bool { return strings.Contains(status(), "yes: all 3 hosts are up") }
 	peers, third := []string{start(1).log, start(2).log}, start(3)
+	s.succeeds(newProgram, "init", "--cluster", file)
 	s.eventually("the fleet is healthy", healthy)
 
 	// Host 3 comes back with a bad certificate, and is given a good one while it runs.

@@ -35,8 +35,9 @@ const maxConnections = 4096
 // Every request names whom it is meant for, so that an address that was reused
 // or mistyped never takes an order that was meant for another host.
 const (
-	clusterHeader = "Afloat-Cluster"
-	hostHeader    = "Afloat-Host"
+	clusterHeader   = "Afloat-Cluster"
+	clusterIDHeader = "Afloat-Cluster-Id"
+	hostHeader      = "Afloat-Host"
 )
 
 // HostCerts returns the folder with a host's credential, within Cluster.Certs.
@@ -86,6 +87,11 @@ func (a *Agent) admit(r *http.Request, who Access) error {
 	}
 	if cluster := r.Header.Get(clusterHeader); cluster != "" && cluster != a.config.Cluster {
 		return fmt.Errorf("this address serves cluster %q, not %q", a.config.Cluster, cluster)
+	}
+	var theirs afloat.ClusterID // 0 if the caller names none, as one that has not learned it yet
+	_ = theirs.UnmarshalText([]byte(r.Header.Get(clusterIDHeader)))
+	if ours := a.host.ClusterID(); ours != 0 && theirs != 0 && theirs != ours {
+		return otherClusterError(ours, theirs)
 	}
 	if host := r.Header.Get(hostHeader); host != "" && host != strconv.FormatUint(uint64(a.self.ID), 10) {
 		return fmt.Errorf("this address serves host %d, not host %s", a.self.ID, host)

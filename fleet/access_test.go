@@ -36,13 +36,13 @@ func TestOnlyAnOperatorsCertificateChangesAnything(t *testing.T) {
 	nobody.http.Transport.(*http.Transport).TLSClientConfig = &tls.Config{InsecureSkipVerify: true} //nolint:gosec // a stranger
 
 	for _, c := range []*Client{host, client, nobody} {
-		for _, what := range []string{"drain", "vouch", "restart", "upgrade", "storage/migrate", "storage/drop", "group/change", "group/recover"} {
+		for _, what := range []string{"init", "drain", "vouch", "restart", "upgrade", "storage/migrate", "storage/drop", "group/change", "group/recover"} {
 			f.mustFail(c.order(f.ctx, 2, what, order{}), ErrDenied)
 		}
 		for _, path := range []string{"/v1/backup", "/v1/status", "/extra"} {
 			f.mustFail(c.get(f.ctx, 2, path, nil), ErrDenied)
 		}
-		for _, cmd := range []command{{Op: opTake}, {Op: opPause}, {Op: opAdopt}, {Op: opEnrol, Host: f.describe(9, "a")}} {
+		for _, cmd := range []command{{Op: opTake}, {Op: opPause}, {Op: opFound}, {Op: opRecover}, {Op: opEnrol, Host: f.describe(9, "a")}} {
 			f.mustFail(c.call(f.ctx, f.file.Hosts[1], callTimeout, "/v1/directory", cmd, nil), ErrDenied)
 		}
 		f.must(c.get(f.ctx, 2, "/healthz", nil))

@@ -28,7 +28,7 @@ func (a *Agent) serve(l net.Listener) {
 	get := func(path string, who Access, f func(*http.Request) (any, error)) {
 		a.Mount("GET "+path, who, answering(f))
 	}
-	get("/healthz", Anyone, func(*http.Request) (any, error) { return "ok", nil })
+	get("/healthz", Anyone, a.serveHealth)
 	get("/readyz", Anyone, func(*http.Request) (any, error) { return "ok", a.ready() })
 	get("/v1/report", HostsToo, func(r *http.Request) (any, error) {
 		return a.report(r.Context(), r.URL.Query().Has("peers"))
@@ -57,6 +57,14 @@ func (a *Agent) serve(l net.Listener) {
 			a.log.Error("the admin API has stopped; the host serves on", "err", err)
 		}
 	})
+}
+
+// serveHealth says why the host waits, if it does. That is no failure, since a restart would not help.
+func (a *Agent) serveHealth(*http.Request) (any, error) {
+	if why := a.Waiting(); why != nil {
+		return "waiting: " + why.Error(), nil //nolint:nilerr // as above
+	}
+	return "ok", nil
 }
 
 func answering(f func(*http.Request) (any, error)) http.Handler {
@@ -130,6 +138,11 @@ func (a *Agent) serveCommand(r *http.Request) (any, error) {
 }
 
 func (a *Agent) propose(ctx context.Context, cmd command) (head, error) {
+	st, err := a.host.Group(DirectoryGroup).Status(ctx)
+	if err != nil {
+		return head{}, err
+	}
+	cmd.Incarnation = st.Incarnation
 	data, err := json.Marshal(cmd)
 	if err == nil {
 		data, err = a.host.Group(DirectoryGroup).Propose(ctx, data)

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,8 +31,6 @@ type Options struct {
 	Listen string
 	// Listener replaces Listen, for tests.
 	Listener net.Listener
-	// CacheFile keeps a copy of the directory. The default is Config.Dir + ".directory.json".
-	CacheFile string
 
 	// Releases names those that are installed. An order can ask for no other.
 	Releases []string
@@ -43,15 +40,13 @@ type Options struct {
 	// Failed names the release that was asked for, if this one runs because that one failed. A
 	// rollout then halts at once. Otherwise it suspects a crash, and first tries a few times more.
 	Failed string
-	// OnChange is called with each newer directory, one call at a time. If one is
+	// OnChange is called with each newer directory, one call at a time, once every group is founded. If one is
 	// known at the start, it is called before Start returns.
 	OnChange func(*Directory)
 }
 
 // Agent is the fleet's part of a host process. It is safe for concurrent use.
 type Agent struct {
-	creating sync.Map // the groups that this boot has begun to found
-
 	options Options
 	config  afloat.Config
 	self    Host
@@ -65,6 +60,7 @@ type Agent struct {
 	server *http.Server
 	secure bool
 
+	book    *Directory                // where to look for the directory until one is offered; it may be nil
 	edition atomic.Pointer[edition]   // the newest directory that was acted on
 	offered atomic.Pointer[Directory] // the newest that was heard of
 	news    chan struct{}
@@ -83,6 +79,7 @@ type Agent struct {
 // Start starts a host as part of a fleet. It adds the directory to config.Kinds,
 // and takes Cluster, Dir, Advertise, Listen and TLS from the fleet where they are
 // zero. It waits for no other host, unless it needs one to learn its own address.
+// On an empty folder it founds nothing: see [Agent.Waiting].
 func Start(config afloat.Config, o Options) (*Agent, error) {
 	a := &Agent{options: o, config: config, news: make(chan struct{}, 1), done: make(chan struct{})}
 	a.log = cmp.Or(config.Logger, slog.Default()).With("host", config.ID)
@@ -103,7 +100,7 @@ func (a *Agent) start() error {
 	if err != nil {
 		return err
 	}
-	dir, err := a.firstDirectory()
+	dir, err := a.addressBook()
 	if err != nil {
 		return err
 	}
@@ -117,9 +114,14 @@ func (a *Agent) start() error {
 	if a.host, err = afloat.Start(a.config); err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	a.edition.Store(newEdition(&Directory{}))
+	a.book, a.client.ownCluster = dir, a.host.ClusterID
 	if dir != nil {
-		a.offer(dir)
+		a.meetPeers(dir)
+	}
+	// Until there is a directory the draft is served in its place, so that hosts and operators can find one another.
+	a.edition.Store(newEdition(cmp.Or(a.options.Cluster.draftOrNil(), &Directory{})))
+	a.loadCache()
+	if dir := a.offered.Load(); dir != nil {
 		a.adopt(dir)
 	}
 	a.serve(listener)
@@ -149,7 +151,6 @@ func (a *Agent) configure() (*certs.Credential, error) {
 	}
 	o.Cluster.Name = cmp.Or(o.Cluster.Name, c.Cluster)
 	o.Cluster.Kind = cmp.Or(o.Cluster.Kind, c.Kinds[0].Name)
-	o.CacheFile = cmp.Or(o.CacheFile, filepath.Clean(c.Dir)+".directory.json")
 	c.Cluster, c.Insecure = o.Cluster.name(), c.Insecure || o.Cluster.Insecure
 	c.Kinds = append(slices.Clip(c.Kinds), registryKind(a.offer))
 	c.Events = a.latency.tap(c.Events)
@@ -250,9 +251,10 @@ func (a *Agent) Self() Host { return a.self }
 // Client returns a client with this host's credential. Under TLS it can only read.
 func (a *Agent) Client() *Client { return a.client }
 
-// Directory returns the newest that this host has seen, or nil if none. It may lag, and costs next to nothing.
+// Directory returns the newest that this host has seen, and costs next to nothing. It may
+// lag, but it came from the directory's own log. It is nil for as long as [Agent.Waiting] gives a reason.
 func (a *Agent) Directory() *Directory {
-	if dir := a.edition.Load().dir; len(dir.Hosts) > 0 {
+	if dir := a.edition.Load().dir; dir.founded() {
 		return dir
 	}
 	return nil
@@ -263,8 +265,11 @@ func (a *Agent) ready() error {
 	if a.ctx.Err() != nil {
 		return final(cmp.Or(a.Err(), afloat.ErrStopped))
 	}
+	if err := a.Waiting(); err != nil {
+		return err
+	}
 	dir := a.edition.Load().dir
-	if _, ok := dir.Host(a.self.ID); !ok || dir.Version == 0 {
+	if _, ok := dir.Host(a.self.ID); !ok {
 		return errors.New("the host is not in the directory yet")
 	}
 	for _, p := range dir.Groups {

@@ -159,7 +159,7 @@ func TestOneHostMigratesVerifiesAndIsBackedUp(t *testing.T) {
 func TestADamagedCacheIsFetchedAgain(t *testing.T) {
 	f := startFleet(t, 4, 2, 3, "v1")
 	f.stop(4)
-	f.must(os.WriteFile(f.file.Hosts[3].Data+".directory.json", []byte(`{"version": 99, "cluster": "test"}`), 0o600))
+	f.must(os.WriteFile(filepath.Join(f.file.Hosts[3].Data, "notes", cacheNote), []byte(`{"version": 99, "cluster": "test"}`), 0o600))
 	f.must(f.start(4, "v1"))
 	f.must(retry(f.ctx, forever, f.agent(4).ready))
 	if dir := f.agent(4).Directory(); dir.Version == 99 || len(dir.Groups) != 2 {

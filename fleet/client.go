@@ -51,6 +51,7 @@ type Client struct {
 	http                     *http.Client
 	scheme                   string
 	known                    atomic.Pointer[Directory] // the newest seen, or nil
+	ownCluster               func() afloat.ClusterID   // set in a host's client, which believes no other cluster
 	favourite                atomic.Uint64             // the directory replica that last answered
 	directorySlow            atomic.Bool               // its last answer was late, or never came
 	rounds                   rounds
@@ -124,6 +125,9 @@ func (c *Client) open(ctx context.Context, to Host, path string, body any) (*htt
 	}
 	req.Header.Set("Content-Type", "application/json")
 	req.Header.Set(clusterHeader, c.cluster.name())
+	if id := c.clusterID(); id != 0 {
+		req.Header.Set(clusterIDHeader, id.String())
+	}
 	if to.ID != 0 {
 		req.Header.Set(hostHeader, strconv.FormatUint(uint64(to.ID), 10))
 	}
@@ -201,11 +205,21 @@ func (c *Client) order(ctx context.Context, id afloat.HostID, what string, o ord
 	return c.call(ctx, h, orderTimeout+callTimeout, "/v1/"+what, o, nil)
 }
 
+// clusterID returns the cluster that this client speaks to, or 0 until it knows.
+func (c *Client) clusterID() afloat.ClusterID {
+	if c.ownCluster != nil {
+		return c.ownCluster()
+	}
+	return c.known.Load().revision().cluster
+}
+
 // learn keeps a directory if it is the newest so far, and returns the newest.
 func (c *Client) learn(dir *Directory) *Directory {
 	for {
 		last := c.known.Load()
-		if last != nil && last.Version >= dir.Version {
+		// A host's client may have looked at another cluster before the host had its own.
+		joined := dir.Version > 0 && dir.ClusterID == c.clusterID() && dir.ClusterID != last.revision().cluster
+		if last != nil && !joined && !dir.revision().replaces(last.revision()) {
 			return last
 		}
 		if c.known.CompareAndSwap(last, dir) {
@@ -221,23 +235,24 @@ func (c *Client) Directory(ctx context.Context) (*Directory, error) {
 	err := retry(ctx, c.patience, func() error {
 		h, err := c.headOnce(ctx)
 		if err == nil {
-			dir, err = c.directoryAt(ctx, h.Version)
+			dir, err = c.directoryAt(ctx, h.revision())
 		}
 		return err
 	})
 	return dir, err
 }
 
-// directoryAt returns a version that the directory has reached, or a newer one.
-func (c *Client) directoryAt(ctx context.Context, version uint64) (*Directory, error) {
+// directoryAt returns a revision that the directory has reached, or a newer one.
+func (c *Client) directoryAt(ctx context.Context, wanted revision) (*Directory, error) {
 	known := c.known.Load()
-	if known.Version >= version {
+	if !wanted.replaces(known.revision()) {
 		return known, nil
 	}
 	from, _ := known.Host(afloat.HostID(c.favourite.Load()))
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	dir, err := c.fetchDirectory(ctx, from, &Directory{Version: version - 1})
+	wanted.version--
+	dir, err := c.fetchDirectory(ctx, from, &wanted)
 	if err != nil || dir == nil {
 		return nil, cmp.Or(err, errors.New("the directory's replica lags"))
 	}
@@ -260,12 +275,15 @@ func (c *Client) discover(ctx context.Context) error {
 
 // askDirectory tries the directory's replicas in turn. Any of them can answer.
 func (c *Client) askDirectory(ctx context.Context, path string, body any) (head, error) {
-	if c.known.Load() == nil {
+	if c.known.Load().revision().version == 0 {
 		if err := c.discover(ctx); err != nil {
 			return head{}, err
 		}
 	}
 	dir := c.known.Load()
+	if dir.Version == 0 {
+		return head{}, errNotFounded
+	}
 	replicas := dir.Own
 	if last := afloat.HostID(c.favourite.Load()); replicas.Has(last) {
 		replicas = replicas.preferring(last)
@@ -279,7 +297,11 @@ func (c *Client) askDirectory(ctx context.Context, path string, body any) (head,
 		var h head
 		to, _ := dir.Host(id)
 		asked := time.Now()
-		if err = c.call(ctx, to, timeout, path, body, &h); err == nil || isFinal(err) {
+		err = c.call(ctx, to, timeout, path, body, &h)
+		if err == nil && h.Incarnation != dir.Incarnation && !h.revision().replaces(dir.revision()) {
+			err = fmt.Errorf("host %d answers for another history of the directory", id)
+		}
+		if err == nil || isFinal(err) {
 			c.favourite.Store(uint64(id))
 			c.directorySlow.Store(time.Since(asked) > c.timeout/2)
 			return h, err

@@ -126,7 +126,7 @@ func (c Cluster) Host(id afloat.HostID) (Host, bool) {
 
 func (c Cluster) name() string { return cmp.Or(c.Name, "afloat") }
 
-// draft returns the directory that c founds. Its version is 0 until the directory group adopts it.
+// draft returns the directory that c founds. Its version is 0 until [Client.Init] puts it in the directory's log.
 func (c Cluster) draft() *Directory {
 	d := &Directory{Cluster: c.name(), Kind: c.Kind}
 	for _, h := range c.Hosts {
@@ -137,6 +137,14 @@ func (c Cluster) draft() *Directory {
 	d.Own = placeDirectory(d.Hosts, min(max(replicas, 3), len(d.Hosts)))
 	d.Groups = placeGroups(d.Hosts, c.Groups, replicas)
 	return d
+}
+
+// draftOrNil returns nil for a file that lists no hosts, as that of a host which has only join addresses.
+func (c Cluster) draftOrNil() *Directory {
+	if len(c.Hosts) == 0 {
+		return nil
+	}
+	return c.draft()
 }
 
 func (h Host) validate() error {

@@ -69,6 +69,9 @@ func (s *survey) committedTo(goal Goal) bool { return s.dir.Commit != nil && s.d
 
 // courseOfCommit finds what a commit would commit to. The course has no ends if that is recorded already.
 func (s *survey) courseOfCommit(r Rollout, first *Ends) (course, error) {
+	if s.dir.Version == 0 {
+		return course{}, errNotFounded
+	}
 	open := s.openEnds(first)
 	switch last := s.dir.Commit; {
 	case open == nil && last != nil && !last.Goal.matches(r.To):

@@ -14,9 +14,13 @@ const DirectoryGroup afloat.GroupID = 1_000_000
 
 // Directory is what the fleet has agreed on. A value is never changed once it is published.
 type Directory struct {
-	// Version grows with every change. It is 0 for a fleet that is not yet founded.
+	// Version grows with every change. It is 0 for the cluster file's draft, which gives the hosts' addresses and nothing more.
 	Version uint64 `json:"version"`
-	Cluster string `json:"cluster"`
+	// Cluster is the cluster's name. ClusterID and Incarnation, which is that of
+	// the directory's own group, name the log that this directory came from.
+	Cluster     string             `json:"cluster"`
+	ClusterID   afloat.ClusterID   `json:"cluster_id,omitzero"`
+	Incarnation afloat.Incarnation `json:"incarnation,string,omitzero"`
 	// Kind is the state machine of Groups.
 	Kind string `json:"kind"`
 	// Hosts are in the order of their ids.
@@ -58,6 +62,11 @@ func (d *Directory) slot(group afloat.GroupID) *Placement {
 		return &d.Groups[group-1]
 	}
 	return nil
+}
+
+// founded reports whether the directory is written, and every group in it has had a leader. Only then are clients routed by it.
+func (d *Directory) founded() bool {
+	return d.Version > 0 && !slices.ContainsFunc(d.Groups, func(p Placement) bool { return !p.Founded })
 }
 
 // all returns every group, the directory's last.

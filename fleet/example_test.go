@@ -31,9 +31,7 @@ func Example() {
 
 	operator := must(fleet.NewClient(cluster, fleet.ClientOptions{}))
 	defer operator.Close()
-	if err := operator.AwaitLeaders(ctx); err != nil {
-		log.Fatal(err)
-	}
+	must(operator.Init(ctx)) // once in the cluster's life, and never as a part of starting
 	status := must(operator.Status(ctx))
 	fmt.Println(status.Groups.Total, "groups;", status.Progress[0].Goal)
 	fmt.Println("next:", status.Next)

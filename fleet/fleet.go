@@ -2,12 +2,13 @@
 // groups, keeps a directory of them, serves an admin API, and rolls every host
 // to a new release and backend, or back. It works for any state machine.
 //
-// Each host process calls [Start], and gets an [Agent]. Operators use a [Client].
+// Each host process calls [Start], and gets an [Agent]. Operators use a [Client],
+// first of all to found the cluster with [Client.Init].
 //
 // # What it guarantees
 //
 // Nothing here is on the data path. The directory is one ordinary group, and
-// every host keeps a copy of it on disk. While it is down, hosts restart and
+// every host keeps a copy of it in its store. While it is down, hosts restart and
 // serve, and only changes to the fleet wait.
 //
 // Whoever changes the fleet first takes the directory's one [Claim], by
@@ -58,32 +59,27 @@ var refusals = map[string]error{
 // errSlow means that an order was still being carried out when its time ran out.
 var errSlow = errors.New("still under way")
 
-const slowCode = "slow"
+// setbacks are the errors that callers tell apart, and after which trying again may help.
+var setbacks = map[string]error{"slow": errSlow, "other_cluster": errOtherCluster}
 
 // fault is an error as it travels between processes.
 type fault struct {
-	// Code is a key of refusals, slowCode or "". After the last two, trying again may help.
+	// Code is a key of refusals or of setbacks, or "" for any other error.
 	Code    string `json:"code,omitempty"`
 	Message string `json:"error"`
 }
 
 func (f *fault) Error() string { return f.Message }
 
-func (f *fault) Unwrap() error {
-	if f.Code == slowCode {
-		return errSlow
-	}
-	return refusals[f.Code]
-}
+func (f *fault) Unwrap() error { return cmp.Or(refusals[f.Code], setbacks[f.Code]) }
 
 func faultOf(err error) *fault {
-	for _, code := range sortedKeys(refusals) {
-		if errors.Is(err, refusals[code]) {
-			return &fault{Code: code, Message: err.Error()}
+	for _, known := range []map[string]error{refusals, setbacks} {
+		for _, code := range sortedKeys(known) {
+			if errors.Is(err, known[code]) {
+				return &fault{Code: code, Message: err.Error()}
+			}
 		}
-	}
-	if errors.Is(err, errSlow) {
-		return &fault{Code: slowCode, Message: err.Error()}
 	}
 	return &fault{Message: err.Error()}
 }

@@ -98,7 +98,8 @@ func (f *testFleet) up(release string) *testFleet {
 		f.must(f.start(h.ID, release))
 	}
 	f.Client = f.newClient(ClientOptions{})
-	f.must(f.AwaitLeaders(f.ctx))
+	_, err := f.Init(f.ctx)
+	f.must(err)
 	return f
 }
 
@@ -267,8 +268,7 @@ func (f *testFleet) stop(ids ...afloat.HostID) {
 }
 
 func (f *testFleet) wipe(id afloat.HostID) {
-	dir := f.config(id, "v1").Dir
-	f.must(errors.Join(os.RemoveAll(dir), os.RemoveAll(dir+".directory.json")))
+	f.must(os.RemoveAll(f.config(id, "v1").Dir))
 }
 
 func (f *testFleet) agent(id afloat.HostID) *Agent {

@@ -60,6 +60,7 @@ func (a *Agent) mountOrders() {
 		"undrain": func(ctx context.Context, _ order) error { return a.host.Undrain(ctx) },
 		"vouch":   func(ctx context.Context, _ order) error { return a.host.Vouch(ctx) },
 		"restart": a.restart,
+		"init":    a.initialize,
 	} {
 		mount(path, a.alone(a.fenced(act)))
 	}
@@ -96,8 +97,8 @@ func (a *Agent) head(ctx context.Context) (head, error) {
 	h, err := a.client.headOnce(ctx)
 	if err == nil {
 		var dir *Directory
-		if dir, err = a.client.directoryAt(ctx, h.Version); err == nil {
-			a.offer(dir)
+		if dir, err = a.client.directoryAt(ctx, h.revision()); err == nil {
+			a.offerOurs(dir)
 		}
 	}
 	return h, err

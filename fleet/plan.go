@@ -141,6 +141,9 @@ func (c course) goalOf(dir *Directory, id afloat.HostID, r *Report) Goal {
 
 // course works out what going forward or back means now, or why it is refused. first is the cluster file's first rollout, or nil.
 func (s *survey) course(action string, r Rollout, first *Ends) (course, error) {
+	if s.dir.Version == 0 {
+		return course{}, errNotFounded
+	}
 	for _, id := range r.Hosts {
 		if _, err := s.dir.member(id); err != nil {
 			return course{}, err

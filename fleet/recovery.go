@@ -54,7 +54,10 @@ func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID, dead []
 		return Recovery{}, err
 	}
 	p, ok := s.dir.placement(group)
-	if !ok {
+	switch {
+	case s.dir.Version == 0:
+		return Recovery{}, fmt.Errorf("%w: no host that answers has the directory; restore one from a backup first", ErrRefused)
+	case !ok:
 		return Recovery{}, fmt.Errorf("%w: the fleet has no group %d", ErrRefused, group)
 	}
 	alive := except(p.Hosts, sortedKeys(s.down)...)
@@ -77,7 +80,7 @@ func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID, dead []
 		if st.Standing != standingStale {
 			sound++
 		}
-		if best := views[r.Survivor]; r.Survivor == 0 || cmp.Or(cmp.Compare(st.LastTerm, best.LastTerm), cmp.Compare(st.Last, best.Last)) > 0 {
+		if best := views[r.Survivor]; r.Survivor == 0 || better(&st, &best) {
 			r.keep(id, &st)
 		}
 	}
@@ -88,10 +91,21 @@ func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID, dead []
 	switch {
 	case r.Survivor == 0:
 		return r, fmt.Errorf("%w: no replica of %s is left; restore one of its hosts from a backup first", ErrRefused, groupName(group))
+	case group == DirectoryGroup && s.dir.Incarnation.Replaces(views[r.Survivor].Incarnation): // no host would take what came of it
+		return r, fmt.Errorf("%w: an earlier recovery has replaced the directory's replica on host %d; restore a later one from a backup first",
+			ErrRefused, r.Survivor)
 	case sound > len(p.Hosts)/2:
 		return r, fmt.Errorf("%w: a majority of %s is up, so nothing need be lost; mend the network, or vouch for its hosts", ErrRefused, groupName(group))
 	}
 	return r, nil
+}
+
+// better reports whether a is the better replica to keep. Logs can be compared only within one incarnation.
+func better(a, b *afloat.GroupStatus) bool {
+	if a.Incarnation != b.Incarnation {
+		return a.Incarnation.Replaces(b.Incarnation)
+	}
+	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.Last, b.Last)) > 0
 }
 
 func (r *Recovery) keep(host afloat.HostID, st *afloat.GroupStatus) {
@@ -165,15 +179,11 @@ func (c *Client) Recover(ctx context.Context, plan Recovery) error {
 		return c.order(ctx, plan.Survivor, "group/recover", order{holder: by, Group: plan.Group})
 	}
 	if plan.Group == DirectoryGroup {
-		// The survivor may lag behind a copy that some host holds, so the newest copy is put back.
-		newest := c.known.Load().next()
 		if err := rebuild(holder{}); err != nil {
 			return err
 		}
-		if err := c.endClaim(ctx); err != nil {
-			return err
-		}
-		if _, err := c.submit(ctx, command{Op: opAdopt, Directory: newest}); err != nil {
+		c.favourite.Store(uint64(plan.Survivor))
+		if _, err := c.submit(ctx, command{Op: opRecover, Directory: c.known.Load()}); err != nil {
 			return err
 		}
 	}
@@ -191,17 +201,4 @@ func (c *Client) Recover(ctx context.Context, plan Recovery) error {
 		p.Hosts = slices.Concat(p.Hosts, now.Others)
 		return d.moveBatch(ctx, []Placement{p})
 	})
-}
-
-// endClaim waits for no lease: a survivor that lagged may have brought back a claim that was long since taken over.
-func (c *Client) endClaim(ctx context.Context) error {
-	for {
-		h, err := c.head(ctx)
-		if err == nil {
-			_, err = c.swapClaim(ctx, h.Claim, Claim{Driver: driverName(), Action: "recover " + groupName(DirectoryGroup)})
-		}
-		if !errors.Is(err, ErrClaimed) { // which means that a beat came between
-			return err
-		}
-	}
 }

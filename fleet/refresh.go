@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,13 +9,12 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"slices"
 	"strconv"
 	"sync"
 	"time"
 
-	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat"
 )
 
 // A host that holds no replica of the directory keeps one request open to a
@@ -48,30 +48,24 @@ func parseDirectory(data []byte, cluster string) (*Directory, error) {
 	return dir, dir.validate()
 }
 
-// firstDirectory returns the cached copy, or else what other hosts know, or else
-// the cluster file's draft. Asking first keeps a host that lost its disks from
-// founding anything by an outdated file. The result may be nil.
-func (a *Agent) firstDirectory() (*Directory, error) {
-	data, err := os.ReadFile(a.options.CacheFile)
-	if err == nil {
-		var dir *Directory
-		if dir, err = parseDirectory(data, a.config.Cluster); err == nil {
+// cacheNote is the name under which the store keeps the host's copy of the directory.
+const cacheNote = "directory"
+
+// addressBook returns what is needed before the store is opened: the hosts' addresses, who is retired, and which backend
+// a new store is to have. It takes the cached copy, or else what other hosts know, or else the cluster file's draft.
+// Nothing has checked where the result came from, so no client is routed by it, and no group founded. It may be nil.
+func (a *Agent) addressBook() (*Directory, error) {
+	if data, err := afloat.ReadNote(a.config, cacheNote); err == nil {
+		if dir, err := parseDirectory(data, a.config.Cluster); err == nil {
 			return dir, nil
 		}
 	}
-	if !errors.Is(err, fs.ErrNotExist) {
-		a.log.Warn("the cached directory is unusable, so it is fetched again", "file", a.options.CacheFile, "err", err)
-	}
-
-	var dir *Directory
-	if len(a.options.Join) == 0 {
-		dir = a.options.Cluster.draft()
-	}
+	dir := a.options.Cluster.draftOrNil()
 	patience := time.Duration(0)
 	if a.options.Self.Admin == "" && dir == nil {
 		patience = a.client.patience // it cannot even listen until it hears
 	}
-	err = retry(a.ctx, patience, func() error {
+	err := retry(a.ctx, patience, func() error {
 		heard, err := a.client.newestOf(a.ctx, a.sources(dir, true))
 		if err == nil && (dir == nil || heard.Version > 0) {
 			dir = heard
@@ -82,6 +76,20 @@ func (a *Agent) firstDirectory() (*Directory, error) {
 		return nil, fmt.Errorf("join: %w", err)
 	}
 	return dir, nil
+}
+
+// loadCache offers the copy that the store has kept, if the store believes it.
+func (a *Agent) loadCache() {
+	data, err := a.host.Storage().Note(cacheNote)
+	var dir *Directory
+	if err == nil {
+		dir, err = parseDirectory(data, a.config.Cluster)
+	}
+	if err == nil {
+		a.offerOurs(dir)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		a.log.Warn("the cached directory is unusable, so it is fetched again", "err", err)
+	}
 }
 
 // sources returns whom to ask for the directory: its replicas. In case those have
@@ -110,16 +118,20 @@ func (a *Agent) sources(dir *Directory, wider bool) []Host {
 // since a replica that was removed while it was down hears nothing from the group.
 func (a *Agent) refresh() {
 	for failures := 0; a.ctx.Err() == nil; failures++ {
-		known := a.offered.Load()
+		known := cmp.Or(a.offered.Load(), a.book)
 		pause := 100 * time.Millisecond
 		if sources := a.sources(known, failures >= 10); len(sources) > 0 {
-			dir, err := a.client.fetchDirectory(a.ctx, sources[rand.N(len(sources))], known)
+			after := a.offered.Load().revision()
+			dir, err := a.client.fetchDirectory(a.ctx, sources[rand.N(len(sources))], &after)
+			if err == nil && dir != nil {
+				err = a.joinCluster(dir)
+			}
 			switch {
 			case errors.Is(err, ErrRetired):
 				a.stop(err)
 			case err == nil:
 				if failures, pause = 0, 0; dir != nil {
-					a.offer(dir)
+					a.offerOurs(dir)
 				}
 			}
 		}
@@ -131,12 +143,35 @@ func (a *Agent) refresh() {
 	}
 }
 
-// offer takes a directory from anywhere, and keeps it if it is the newest. Every
-// source gives only what was committed, so newer is never wrong. It does not block.
+// joinCluster makes a host that belongs to no cluster a part of the one whose directory it has fetched. It
+// first has that directory's quorum answer, which one host that holds an earlier cluster's store cannot do.
+func (a *Agent) joinCluster(dir *Directory) error {
+	if a.host.ClusterID() != 0 {
+		return nil
+	}
+	var err error
+	for _, h := range a.sources(dir, false) {
+		var answer head
+		if err = a.client.call(a.ctx, h, a.client.timeout, "/v1/directory/head", nil, &answer); err == nil && answer.ClusterID == dir.ClusterID {
+			return a.host.Join(dir.ClusterID)
+		}
+	}
+	return cmp.Or(err, errors.New("no replica of that directory answers"))
+}
+
+// offerOurs offers a directory that came from the cache or the network, if it is of this host's cluster.
+func (a *Agent) offerOurs(dir *Directory) {
+	if dir.ClusterID != 0 && dir.ClusterID == a.host.ClusterID() {
+		a.offer(dir)
+	}
+}
+
+// offer keeps a directory of this host's cluster if it replaces the last. It does not
+// block. The host's own replica of the directory calls it, even while the host is starting.
 func (a *Agent) offer(dir *Directory) {
 	for {
 		last := a.offered.Load()
-		if last != nil && last.Version >= dir.Version {
+		if !dir.revision().replaces(last.revision()) {
 			return
 		}
 		if a.offered.CompareAndSwap(last, dir) {
@@ -159,28 +194,30 @@ func (a *Agent) adoptOffers() {
 	}
 }
 
-// adopt acts on a directory, and then publishes it.
-func (a *Agent) adopt(dir *Directory) {
+// meetPeers tells the host where the others are. It connects only to those with which it shares a group.
+func (a *Agent) meetPeers(dir *Directory) {
 	for _, h := range dir.Hosts {
 		a.host.SetPeer(h.ID, h.Raft)
 	}
+}
+
+// adopt acts on a directory, and then publishes it.
+func (a *Agent) adopt(dir *Directory) {
+	a.meetPeers(dir)
 	for _, id := range except(dir.Retired, a.self.ID) {
 		a.host.BanPeer(id)
 	}
-	a.found(dir)
 	a.client.learn(dir)
 
 	next := newEdition(dir)
-	if dir.Version > 0 {
-		data, err := next.encoded()
-		if err == nil {
-			err = disk.ReplaceFile(disk.OS(), a.options.CacheFile, data)
-		}
-		if err != nil {
-			a.log.Warn("the directory could not be cached, so a restart will need another host", "err", err)
-		}
+	data, err := next.encoded()
+	if err == nil {
+		err = a.host.Storage().SaveNote(cacheNote, data)
 	}
-	if a.options.OnChange != nil {
+	if err != nil && a.ctx.Err() == nil {
+		a.log.Warn("the directory could not be cached, so a restart will need another host", "err", err)
+	}
+	if a.options.OnChange != nil && dir.founded() {
 		a.options.OnChange(dir)
 	}
 	close(a.edition.Swap(next).outdated)
@@ -189,15 +226,21 @@ func (a *Agent) adopt(dir *Directory) {
 	}
 }
 
-// serveDirectory sends this host's copy. With ?after=VERSION it waits for a newer one.
+// serveDirectory sends this host's copy. With ?after=VERSION&incarnation=N it waits for one that replaces that.
 func (a *Agent) serveDirectory(w http.ResponseWriter, r *http.Request) {
 	e := a.edition.Load()
-	if after, err := strconv.ParseUint(r.URL.Query().Get("after"), 10, 64); err == nil {
+	if version, err := strconv.ParseUint(r.URL.Query().Get("after"), 10, 64); err == nil {
+		after := revision{cluster: e.dir.ClusterID, incarnation: e.dir.Incarnation, version: version}
+		if n, err := strconv.ParseUint(r.URL.Query().Get("incarnation"), 10, 64); err == nil {
+			after.incarnation = afloat.Incarnation(n)
+		}
 		ctx, cancel := context.WithTimeout(r.Context(), longPoll)
 		defer cancel()
-		for ; e.dir.Version <= after; e = a.edition.Load() {
+		for !e.dir.revision().replaces(after) {
 			select {
 			case <-e.outdated:
+				e = a.edition.Load()
+				after.cluster = e.dir.ClusterID
 				continue
 			case <-ctx.Done():
 			case <-a.ctx.Done():
@@ -213,27 +256,39 @@ func (a *Agent) serveDirectory(w http.ResponseWriter, r *http.Request) {
 	reply(w, json.RawMessage(data), err)
 }
 
-// fetchDirectory asks one host for its copy. If one is known, it waits a while
-// for a newer one, and returns nil if none comes.
-func (c *Client) fetchDirectory(ctx context.Context, from Host, known *Directory) (*Directory, error) {
+// fetchDirectory asks one host for its copy. If after is not nil, it waits a
+// while for a copy that replaces that revision, and returns nil if none comes.
+func (c *Client) fetchDirectory(ctx context.Context, from Host, after *revision) (*Directory, error) {
 	path, timeout := "/v1/directory", c.timeout
-	if known != nil {
-		path, timeout = fmt.Sprintf("%s?after=%d", path, known.Version), longPoll+callTimeout
+	if after != nil {
+		path, timeout = fmt.Sprintf("%s?after=%d&incarnation=%d", path, after.version, after.incarnation), longPoll+callTimeout
 	}
 	var data json.RawMessage
 	if err := c.call(ctx, from, timeout, path, nil, &data); err != nil || data == nil {
 		return nil, err
 	}
-	return parseDirectory(data, c.cluster.name())
+	dir, err := parseDirectory(data, c.cluster.name())
+	if ours := c.clusterID(); err == nil && ours != 0 && dir.Version > 0 && dir.ClusterID != ours {
+		return nil, from.wrap(otherClusterError(dir.ClusterID, ours))
+	}
+	return dir, err
 }
 
-// newestOf asks some hosts at once for their copies.
+// newestOf asks some hosts at once for their copies, and returns the newest of the cluster that most of them belong to.
 func (c *Client) newestOf(ctx context.Context, hosts []Host) (*Directory, error) {
 	dirs, errs := make([]*Directory, len(hosts)), make([]error, len(hosts))
 	fanOut(len(hosts), func(i int) { dirs[i], errs[i] = c.fetchDirectory(ctx, hosts[i], nil) })
+	ids := make([]afloat.ClusterID, len(hosts))
+	for i, dir := range dirs {
+		ids[i] = dir.revision().cluster
+	}
+	cluster, err := prevailing(ids)
+	if err != nil {
+		return nil, err
+	}
 	var newest *Directory
 	for i, dir := range dirs {
-		if errs[i] == nil && dir != nil && (newest == nil || dir.Version > newest.Version) {
+		if errs[i] == nil && dir != nil && dir.ClusterID == cluster && (newest == nil || dir.revision().replaces(newest.revision())) {
 			newest = dir
 		}
 	}

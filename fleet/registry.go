@@ -35,7 +35,8 @@ type registry struct {
 
 // The ops of a command. Each is safe to repeat.
 const (
-	opAdopt   = "adopt"   // take Directory, if it is newer: at founding, and after a recovery
+	opFound   = "found"   // take Directory as the first, unless there is one
+	opRecover = "recover" // go on under Incarnation, from Directory if that is newer, and end the claim
 	opEnrol   = "enrol"   // add Host
 	opFounded = "founded" // mark Groups as founded
 	opPrefer  = "prefer"  // make Host the preferred leader of Groups
@@ -53,22 +54,26 @@ const (
 type command struct {
 	Op string `json:"op"`
 	holder
-	Version    uint64               `json:"version,omitzero"`
-	Directory  *Directory           `json:"directory,omitzero"`
-	Host       Host                 `json:"host,omitzero"`
-	Groups     []afloat.GroupID     `json:"groups,omitzero"`
-	Placements []Placement          `json:"placements,omitzero"`
-	Claim      Claim                `json:"claim,omitzero"`
-	Commit     *Commit              `json:"commit,omitzero"`
-	Rollout    *Ends                `json:"rollout,omitzero"`
-	Releases   map[string]Abilities `json:"releases,omitzero"`
+	// Incarnation is that of the directory's group. The host that proposes the command fills it in.
+	Incarnation afloat.Incarnation   `json:"incarnation,string,omitzero"`
+	Version     uint64               `json:"version,omitzero"`
+	Directory   *Directory           `json:"directory,omitzero"`
+	Host        Host                 `json:"host,omitzero"`
+	Groups      []afloat.GroupID     `json:"groups,omitzero"`
+	Placements  []Placement          `json:"placements,omitzero"`
+	Claim       Claim                `json:"claim,omitzero"`
+	Commit      *Commit              `json:"commit,omitzero"`
+	Rollout     *Ends                `json:"rollout,omitzero"`
+	Releases    map[string]Abilities `json:"releases,omitzero"`
 }
 
 // head is the answer to every command and query: all but the bulk of the state.
 type head struct {
-	Version uint64 `json:"version"`
-	Claim   Claim  `json:"claim"`
-	Fault   *fault `json:"fault,omitempty"`
+	ClusterID   afloat.ClusterID   `json:"cluster_id,omitzero"`
+	Incarnation afloat.Incarnation `json:"incarnation,string,omitzero"`
+	Version     uint64             `json:"version"`
+	Claim       Claim              `json:"claim"`
+	Fault       *fault             `json:"fault,omitempty"`
 }
 
 func parseHead(data []byte) (head, error) {
@@ -82,7 +87,7 @@ func parseHead(data []byte) (head, error) {
 	return h, nil
 }
 
-var errNotFounded = errors.New("the fleet is not founded yet: that takes every host that the directory is placed on")
+var errNotFounded = errors.New("the cluster is not founded yet; once all its hosts are up, run `afloat init`")
 
 func (r *registry) Apply(entry afloat.Command) []byte {
 	var cmd command
@@ -96,7 +101,7 @@ func (r *registry) Apply(entry afloat.Command) []byte {
 func (r *registry) Query([]byte) []byte { return r.head(nil) }
 
 func (r *registry) head(err error) []byte {
-	h := head{Version: r.Directory.Version, Claim: r.Claim}
+	h := head{ClusterID: r.Directory.ClusterID, Incarnation: r.Directory.Incarnation, Version: r.Directory.Version, Claim: r.Claim}
 	if err == nil && h.Version == 0 {
 		err = errNotFounded
 	}
@@ -129,14 +134,18 @@ func (r *registry) Restore(from io.Reader) error {
 }
 
 func (r *registry) apply(cmd command) error {
-	if cmd.Op == opAdopt {
-		if cmd.Directory == nil || cmd.Directory.Version <= r.Directory.Version {
-			return nil
-		}
+	switch {
+	case cmd.Op == opFound && cmd.Directory != nil && r.Directory.Version == 0:
+		cmd.Directory.Incarnation = cmd.Incarnation
 		return r.install(cmd.Directory)
-	}
-	if r.Directory.Version == 0 {
+	case r.Directory.Version == 0:
 		return errNotFounded
+	case cmd.Op == opFound:
+		return nil
+	case cmd.Op == opRecover:
+		return r.recover(cmd.Incarnation, cmd.Directory)
+	case cmd.Incarnation != r.Directory.Incarnation: // or two logs would give out the same versions under one name
+		return errors.New("the directory's recovery is unfinished; run `afloat group recover` on it again")
 	}
 	switch cmd.Op {
 	case opEnrol:
@@ -179,6 +188,24 @@ func (r *registry) install(d *Directory) error {
 	}
 	r.Directory = d
 	r.publish(d)
+	return nil
+}
+
+// recover finishes a forced recovery. The survivor may have lagged behind a copy that some host holds, so the
+// newest copy is put back, if it is from the same log. It may also have brought back a claim that was long since taken over.
+func (r *registry) recover(incarnation afloat.Incarnation, newest *Directory) error {
+	if !incarnation.Replaces(r.Directory.Incarnation) {
+		return nil
+	}
+	next := r.Directory.next()
+	if newest.revision().replaces(r.Directory.revision()) && incarnation.Replaces(newest.Incarnation) {
+		next = newest.next()
+	}
+	next.Incarnation = incarnation
+	if err := r.install(next); err != nil {
+		return err
+	}
+	r.Claim = Claim{Epoch: r.Claim.Epoch + 1, Action: "recover " + groupName(DirectoryGroup), Hosts: r.Claim.Hosts, Commands: r.Claim.Commands}
 	return nil
 }
 

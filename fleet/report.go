@@ -30,8 +30,12 @@ type Report struct {
 	Restarting string `json:"restarting,omitempty"`
 	// Latency is what it has measured since it started.
 	Latency Latency `json:"latency,omitzero"`
-	// Directory is the version of its copy.
-	Directory uint64 `json:"directory"`
+	// Directory is the version of its copy, or 0 if it has none. DirectoryIncarnation names the log that the copy came from.
+	Directory            uint64             `json:"directory"`
+	DirectoryIncarnation afloat.Incarnation `json:"directory_incarnation,string,omitzero"`
+	// Waiting says why it routes no client, and DiskMissing what shows that it was started without its volume.
+	Waiting     string `json:"waiting,omitempty"`
+	DiskMissing string `json:"disk_missing,omitempty"`
 	// Claim is given by the directory's replicas. It may lag.
 	Claim *Claim `json:"claim,omitempty"`
 	// Led are the groups that it leads. Adrift are its replicas that are not proven, know no leader, or have stopped.
@@ -62,7 +66,15 @@ func (a *Agent) Report(ctx context.Context) (Report, error) { return a.report(ct
 
 func (a *Agent) report(ctx context.Context, withPeers bool) (Report, error) {
 	// Busy is read first: an order that ends after this has left its effect by the time that is read.
-	r := Report{Busy: a.busy.Load(), Failed: a.options.Failed, Directory: a.edition.Load().dir.Version}
+	r := Report{Busy: a.busy.Load(), Failed: a.options.Failed}
+	dir := a.edition.Load().dir
+	r.Directory, r.DirectoryIncarnation = dir.Version, dir.Incarnation
+	if err := a.Waiting(); err != nil {
+		r.Waiting = err.Error()
+	}
+	if err := a.host.Storage().Missing(); err != nil {
+		r.DiskMissing = err.Error()
+	}
 	r.Latency = a.latency.read()
 	if release := a.restarting.Load(); release != nil {
 		r.Restarting = *release
@@ -90,7 +102,7 @@ func (a *Agent) report(ctx context.Context, withPeers bool) (Report, error) {
 			r.Claim = a.peekClaim(ctx)
 		}
 	}
-	for _, p := range a.edition.Load().dir.HeldBy(r.ID) {
+	for _, p := range dir.HeldBy(r.ID) {
 		if _, held := slices.BinarySearchFunc(groups, p.Group, func(g afloat.GroupStatus, id afloat.GroupID) int { return cmp.Compare(g.Group, id) }); !held {
 			r.Adrift = append(r.Adrift, Replica{Group: p.Group, Standing: standingStale})
 		}

@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -12,6 +13,8 @@ import (
 // Status is the fleet at a glance.
 type Status struct {
 	Cluster string `json:"cluster"`
+	// ClusterID is 0 until the cluster is founded.
+	ClusterID afloat.ClusterID `json:"cluster_id,omitzero"`
 	// Healthy means that Problems is empty.
 	Healthy bool `json:"healthy"`
 	// Problems say what is wrong and what to do, the worst first.
@@ -95,7 +98,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 
 func (s *survey) status() Status {
 	st := Status{
-		Cluster: s.dir.Cluster, Directory: s.dir, Commit: s.dir.Commit, Ends: s.dir.Rollout, Rollout: s.claim(),
+		Cluster: s.dir.Cluster, ClusterID: s.dir.ClusterID, Directory: s.dir, Commit: s.dir.Commit, Ends: s.dir.Rollout, Rollout: s.claim(),
 		Groups: s.summary(), Elections: map[string]uint64{},
 	}
 	if lead := s.leads[DirectoryGroup]; lead != nil {
@@ -136,7 +139,7 @@ func (s *survey) status() Status {
 func (s *survey) claim() *Claim {
 	var newest *Claim
 	for _, r := range s.reports {
-		if c := r.Claim; c != nil && (newest == nil || cmp.Or(cmp.Compare(c.Epoch, newest.Epoch), cmp.Compare(c.Beat, newest.Beat)) > 0) {
+		if c := r.Claim; c != nil && r.DirectoryIncarnation == s.dir.Incarnation && (newest == nil || cmp.Or(cmp.Compare(c.Epoch, newest.Epoch), cmp.Compare(c.Beat, newest.Beat)) > 0) {
 			newest = c
 		}
 	}
@@ -218,13 +221,18 @@ func (s *survey) wantsVouching(p Placement) []afloat.HostID {
 }
 
 func (s *survey) problems(sum GroupSummary) []string {
+	if s.dir.Version == 0 {
+		return s.problemsBeforeFounding()
+	}
 	problems := []string{}
 	note := func(when bool, format string, args ...any) {
 		if when {
 			problems = append(problems, fmt.Sprintf(format, args...))
 		}
 	}
-	note(s.dir.Version == 0, "%v (%s)", errNotFounded, listed("host", s.dir.Own.Hosts))
+	note(!s.dir.founded(), "not every group is founded yet, which takes all of its hosts; `afloat init` waits for that")
+	note(len(s.withoutDisks()) > 0, "started without its volume: %s; mount it, or if the disk is lost, wait until the groups have refilled it",
+		listed("host", s.withoutDisks()))
 	silent := s.whyLeaderless()
 	note(len(silent.followed) > 0, "the leader of %s does not answer here, though its followers hear it; mend the route to its admin port",
 		listed("group", silent.followed))
@@ -239,20 +247,26 @@ func (s *survey) problems(sum GroupSummary) []string {
 	if unproven := s.wantsVouching(s.dir.Own); s.leads[DirectoryGroup] == nil {
 		note(len(unproven) > 0, "the directory lacks a quorum only for want of vouching: %s", listed("host", unproven))
 	}
-	var down, restarting, leftBehind []afloat.HostID
+	var down, strangers, restarting, leftBehind []afloat.HostID
 	var local []string
 	claim := cmp.Or(s.claim(), &Claim{})
 	for _, h := range s.dir.Hosts {
 		if r := s.reports[h.ID]; r == nil && claim.Held && claim.Working[h.ID] == PhaseRestarting {
 			restarting = append(restarting, h.ID)
+		} else if errors.Is(s.down[h.ID], errOtherCluster) {
+			strangers = append(strangers, h.ID)
 		} else if r == nil {
 			down = append(down, h.ID)
 		} else if !s.dir.Commit.admits(r.Supports) {
 			leftBehind = append(leftBehind, h.ID)
+		} else if r.Waiting != "" && r.DiskMissing == "" && s.dir.founded() {
+			local = append(local, fmt.Sprintf("host %d: %s", h.ID, r.Waiting))
 		} else if trouble := r.trouble(); trouble != "" {
 			local = append(local, fmt.Sprintf("host %d: %s", h.ID, trouble))
 		}
 	}
+	note(len(strangers) > 0, "started on the store of another cluster of the same name: %s; start it on its own folder, or on an empty one",
+		listed("host", strangers))
 	note(len(down) > 0, "down: %s; start or replace", listed("host", down))
 	note(len(restarting) > 0, "down while the rollout restarts it: %s", listed("host", restarting))
 	retrieve := "run `afloat rollout commit` again"
@@ -274,6 +288,18 @@ func (s *survey) problems(sum GroupSummary) []string {
 	note(len(misplaced) > 0, "a change of membership is unfinished in %s; if its command has ended, run it again", listed("group", misplaced))
 	note(len(sum.Blockers) > 0, "%d groups cannot raise their level until it is pinned by %s; repair or replace", sum.Raising, listed("host", sum.Blockers))
 	return problems
+}
+
+// problemsBeforeFounding describes a fleet in which no host that answers has a directory. It advises
+// an init only if nothing suggests that there is a cluster, on volumes that are missing or hosts that are down.
+func (s *survey) problemsBeforeFounding() []string {
+	if hosts := s.withoutDisks(); len(hosts) > 0 {
+		return []string{fmt.Sprintf("the volume is missing on %s; mount it, and start the host again", listed("host", hosts))}
+	}
+	if _, err := s.checkEmpty(); err != nil {
+		return []string{"no host that answers has the directory: " + err.Error()}
+	}
+	return []string{"every host's store is empty. If the cluster is new, run `afloat init`; if it is not, mount the hosts' volumes"}
 }
 
 // leaderlessGroups sorts the groups for which no leader has reported, by what their other hosts say.
@@ -319,7 +345,7 @@ func (s *survey) followed(p Placement) bool {
 		if r := s.adrift(id, p.Group); r != nil {
 			return r.Leader != 0 && r.Stopped == ""
 		}
-		return s.version(id) > 0
+		return s.reports[id] != nil && s.reports[id].Directory > 0
 	})
 }
 

@@ -42,6 +42,19 @@ func (s *survey) ask(ctx context.Context, c *Client, hosts []Host, timeout time.
 	}
 }
 
+// keepOnly counts the hosts of any other cluster as down.
+func (s *survey) keepOnly(cluster afloat.ClusterID) {
+	reports := s.reports
+	s.reports, s.leads = map[afloat.HostID]*Report{}, map[afloat.GroupID]*Replica{}
+	for id, r := range reports {
+		if r.Cluster == 0 || r.Cluster == cluster {
+			s.add(r)
+		} else {
+			s.down[id] = Host{ID: id}.wrap(otherClusterError(r.Cluster, cluster))
+		}
+	}
+}
+
 func (s *survey) add(r *Report) {
 	s.reports[r.ID] = r
 	for i := range r.Led {
@@ -97,8 +110,25 @@ func (c *Client) surveyAllIn(ctx context.Context, timeout time.Duration, tries i
 	if len(s.reports) == 0 {
 		return nil, fmt.Errorf("none of the %d hosts answers; is the fleet running? %w", len(hosts), s.down[hosts[0].ID])
 	}
-	best := slices.MaxFunc(hosts, func(a, b Host) int { return s.version(a.ID) - s.version(b.ID) })
-	if s.dir == nil || s.reports[best.ID].Directory > s.dir.Version {
+	if c.clusterID() == 0 { // so no host has been told which is meant
+		var ids []afloat.ClusterID
+		for _, r := range s.reports {
+			ids = append(ids, r.Cluster)
+		}
+		cluster, err := prevailing(ids)
+		if err != nil {
+			return nil, err
+		}
+		s.keepOnly(cluster)
+	}
+	var best Host
+	newest := s.dir.revision()
+	for _, h := range hosts {
+		if r := s.reports[h.ID]; r != nil && (r.revision().replaces(newest) || (s.dir == nil && best.ID == 0)) {
+			best, newest = h, r.revision()
+		}
+	}
+	if best.ID != 0 {
 		dir, err := c.newestOf(ctx, []Host{best})
 		if err != nil && tries > 1 {
 			return c.surveyAllIn(ctx, timeout, tries-1) // it may have stopped since its report, as in any rollout
@@ -109,14 +139,6 @@ func (c *Client) surveyAllIn(ctx context.Context, timeout time.Duration, tries i
 	}
 	s.ask(ctx, c, s.dir.Hosts, timeout)
 	return s, nil
-}
-
-// version is that of a host's copy of the directory, or -1.
-func (s *survey) version(host afloat.HostID) int {
-	if r := s.reports[host]; r != nil {
-		return int(r.Directory) //nolint:gosec // a count of changes
-	}
-	return -1
 }
 
 // groups returns every group with all the hosts that are placed in it or vote in
@@ -297,9 +319,14 @@ func (c *Client) AwaitLeaders(ctx context.Context) error {
 				return fmt.Errorf("%s has no leader", groupName(p.Group))
 			}
 			for _, id := range p.Hosts {
-				if s.adrift(id, p.Group) != nil || s.version(id) == 0 {
+				if s.adrift(id, p.Group) != nil {
 					return fmt.Errorf("host %d has not caught up with %s", id, groupName(p.Group))
 				}
+			}
+		}
+		for id, r := range s.reports {
+			if r.Waiting != "" {
+				return fmt.Errorf("host %d: %s", id, r.Waiting)
 			}
 		}
 		return nil

@@ -30,7 +30,7 @@ func runCluster(r *request, args [][]byte) []byte {
 	case t == nil && is(sub, "INFO"):
 		return c.encode(nil, "cluster_state:fail\r\ncluster_slots_assigned:0\r\n")
 	case t == nil:
-		return replyNoTopology
+		return c.server.replyNoTopology()
 	case is(sub, "SLOTS") && c.nodeRedis:
 		return c.encode(nil, append(clusterSlots(t), c.server.emptyRanges(t)...))
 	case is(sub, "SLOTS"):
@@ -48,6 +48,15 @@ func runCluster(r *request, args [][]byte) []byte {
 		return redcon.AppendBulk(nil, text)
 	}
 	return unknownSubcommand(sub)
+}
+
+func (s *Server) replyNoTopology() []byte {
+	if s.options.Waiting != nil {
+		if why := s.options.Waiting(); why != nil {
+			return errorReply("CLUSTERDOWN " + why.Error())
+		}
+	}
+	return errorReply("CLUSTERDOWN this host does not know the cluster's groups yet")
 }
 
 // view is the topology with the leaders that this host's replicas know of, and

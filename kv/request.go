@@ -22,7 +22,6 @@ const (
 )
 
 var (
-	replyNoTopology = errorReply("CLUSTERDOWN this host does not know the cluster's groups yet")
 	replyNoMember   = errorReply("CLUSTERDOWN no other host is known to hold this slot")
 	replyResultLost = errorReply("RESULTLOST this request was applied earlier, but its result was not kept")
 )
@@ -88,7 +87,7 @@ func (r *request) start() {
 		r.conn.stock.Store(true)
 	}
 	if r.topology = s.options.Topology(); !r.topology.usable() {
-		r.conn.pipeline.finish(r, replyNoTopology, true)
+		r.conn.pipeline.finish(r, s.replyNoTopology(), true)
 		return
 	}
 	r.replica = s.replica(r.group().ID)

@@ -27,6 +27,8 @@ type ServerOptions struct {
 	// It is called only when a stock client asks where the slots are. Without it
 	// such a client is given Topology's hints, and follows them to a host that is down.
 	Leaders func(context.Context) map[afloat.GroupID]afloat.HostID
+	// Waiting, if set, says why Topology returns nil. Clients are told that.
+	Waiting func() error
 
 	// TLS, if set, is required of every client.
 	TLS *tls.Config

@@ -46,6 +46,7 @@ func hostCommand() *cobra.Command {
 clients, and the admin API for operators.
 
 The founding hosts all take the same --cluster file, which gives their addresses.
+On empty folders they wait until ` + "`afloat init`" + ` founds the cluster.
 A later host takes --join, and its own addresses as flags. Any flag can also come
 from the --config file, a JSON object such as {"id": 3, "keep-log": "8MiB"}.
 

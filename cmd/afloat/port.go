@@ -36,7 +36,7 @@ func newClientPort(s *hostSettings) (*clientPort, error) {
 	if err != nil {
 		return nil, err
 	}
-	options.Leaders = p.leaders
+	options.Leaders, options.Waiting = p.leaders, p.waiting
 	p.server = kv.NewStandby(s.config.ID, options)
 	left, ok := handoff.Inherited().Take()
 	if !ok {
@@ -56,6 +56,13 @@ func newClientPort(s *hostSettings) (*clientPort, error) {
 func (p *clientPort) leaders(ctx context.Context) map[afloat.GroupID]afloat.HostID {
 	if agent := p.agent.Load(); agent != nil {
 		return agent.Client().Leaders(ctx)
+	}
+	return nil
+}
+
+func (p *clientPort) waiting() error {
+	if agent := p.agent.Load(); agent != nil {
+		return agent.Waiting()
 	}
 	return nil
 }

@@ -23,6 +23,10 @@ func api(agent *fleet.Agent) http.Handler {
 // inBook finds the book's group, or sends the client on to a host that holds it.
 func inBook(agent *fleet.Agent, serve func(http.ResponseWriter, *http.Request, *afloat.Group)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		if err := agent.Waiting(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
 		dir := agent.Directory()
 		n, err := strconv.Atoi(r.PathValue("book"))
 		if err != nil || n < 1 || n > len(dir.Groups) {

@@ -61,6 +61,7 @@ func startCluster(t *testing.T) *cluster {
 	for _, h := range c.Hosts {
 		c.start(h.ID)
 	}
+	c.afloat("init")
 	c.awaitHealthy()
 	return c
 }

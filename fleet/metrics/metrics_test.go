@@ -58,7 +58,8 @@ func startFleet(t *testing.T, groups int) *fleet.Agent {
 		t.Cleanup(func() { agent.Close() })
 		agents = append(agents, agent)
 	}
-	check(t, agents[0].Client().AwaitLeaders(t.Context()))
+	_, err := agents[0].Client().Init(t.Context())
+	check(t, err)
 	metrics.Mount(agents[0], fleet.HostsToo)
 	return agents[0]
 }

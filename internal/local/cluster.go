@@ -5,6 +5,7 @@
 //	cluster.json    every host, for operators
 //	founding.json   the hosts that founded the cluster, for hosts
 //	local.json      how hosts are started
+//	founded         an empty file, once `afloat init` has run
 //	host-N          the store, and nothing else
 //	host-N.pid      the host's process id
 //	host-N.log      what the host and its supervisor print
@@ -112,6 +113,9 @@ func (c *Cluster) bringUp(ctx context.Context, hosts []fleet.Host) error {
 	if err := starts.Wait(); err != nil {
 		return err
 	}
+	if err := c.initOnce(ctx); err != nil {
+		return err
+	}
 	if err := c.Fleet().AwaitLeaders(ctx); err != nil {
 		return fmt.Errorf("not every group found a leader; see the logs in %s: %w", c.Dir, err)
 	}
@@ -126,6 +130,22 @@ func (c *Cluster) bringUp(ctx context.Context, hosts []fleet.Host) error {
 		return fmt.Errorf("raise the new cluster to level 2: %w", err)
 	}
 	return nil
+}
+
+// initOnce founds the cluster, unless an earlier Up has. Stores that have gone since then are not replaced by an empty cluster.
+func (c *Cluster) initOnce(ctx context.Context) error {
+	done := filepath.Join(c.Dir, "founded")
+	if _, err := os.Stat(done); err != nil {
+		if _, err := c.Fleet().Init(ctx); err != nil {
+			return fmt.Errorf("found the cluster; see the logs in %s: %w", c.Dir, err)
+		}
+		return os.WriteFile(done, nil, 0o644)
+	}
+	status, err := c.Fleet().Status(ctx)
+	if err == nil && !slices.ContainsFunc(status.Hosts, func(h fleet.HostStatus) bool { return h.Replicas.Total > 0 }) {
+		return fmt.Errorf("the stores of the cluster in %s are gone; put them back, or delete the folder to begin again", c.Dir)
+	}
+	return err
 }
 
 // Open finds the cluster in a folder, whether or not its hosts are running.

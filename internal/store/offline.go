@@ -69,6 +69,16 @@ func Inspect(o Options) (report Report, err error) {
 	return report, err
 }
 
+// ReadNote returns a stopped store's note. It opens no backend, and so cannot tell whether the disk is an old copy.
+func ReadNote(o Options, name string) ([]byte, error) {
+	s, err := begin(o, false, func(*Store) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	data, err := s.Note(name)
+	return data, errors.Join(err, s.release())
+}
+
 // Export writes a backup of a stopped store's authority.
 func Export(o Options, w io.Writer) error {
 	return view(o, func(s *Store) error { return backend.Export(s.beginBackup(w), s.authority) })

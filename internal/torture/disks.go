@@ -16,7 +16,7 @@ import (
 
 // This file has the faults that change a stopped host's disk behind its back.
 
-// wipe empties the killed victim's disk. It may lose its mark, and its copy of the directory, too.
+// wipe empties the killed victim's disk. It may lose its mark too.
 func (r *round) wipe() {
 	if r.ctx.Err() != nil {
 		return // the store is evidence
@@ -27,9 +27,7 @@ func (r *round) wipe() {
 	if r.coin() {
 		r.forgetMark(r.victim)
 	}
-	if r.coin() {
-		r.must(os.RemoveAll(data + ".directory.json"))
-	}
+	r.coin() // a draw that once chose whether a file beside the store went too; it keeps each seed's later faults as they were
 }
 
 func (r *round) oldCopy() string { return r.host(r.victim).Data + ".old" }

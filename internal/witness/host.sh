@@ -24,7 +24,7 @@ for action; do
 		;;
 	kill) kill -KILL "$(cat "$spare/supervisor.pid")" "$(cat "$spare/host.pid")" || true ;;
 	reboot) rm -rf "$runtime" ;;
-	wipe) rm -rf "${disk:?}/store" "$disk/store.directory.json" ;;
+	wipe) rm -rf "${disk:?}/store" ;;
 	copy) # as a snapshot of the volume would: the host stands still meanwhile
 		pid=$(cat "$spare/host.pid")
 		rm -rf "${spare:?}/old"

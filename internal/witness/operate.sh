@@ -1,6 +1,7 @@
 #!/bin/bash
 # Plays the operator in the independent check, on the machine that records.
 #
+#   operate.sh BIN CLUSTER_FILE RESULTS init                  found the cluster, once its hosts are started
 #   operate.sh BIN CLUSTER_FILE RESULTS record ADDRESS SEED   start the load
 #   operate.sh BIN CLUSTER_FILE RESULTS begin STAGE           faults on one replica a group follow
 #   operate.sh BIN CLUSTER_FILE RESULTS mark KIND TEXT        see the kinds in history.go
@@ -68,7 +69,7 @@ met() {
 begin() {
 	touch busy
 	case $1 in
-	mixed) during afloat rollout forward --timeout 20s & ;;
+	mixed) during afloat rollout forward --to-release v2 --to-backend pebble --timeout 20s & ;;
 	migrating) for id in $(ids); do ((id % 2)) && during churn "$id" & done ;;
 	back) during afloat rollout back --timeout 20s & ;;
 	committing) during afloat rollout commit --yes --timeout 20s & ;;
@@ -90,11 +91,11 @@ end() {
 		done
 	fi
 	case $1 in
-	mixed | migrating | switched | aimed) must afloat rollout forward --timeout 100s && must all_on v2 pebble ;;
+	mixed | migrating | switched | aimed) must afloat rollout forward --to-release v2 --to-backend pebble --timeout 100s && must all_on v2 pebble ;;
 	back)
 		must afloat rollout back --timeout 100s && must all_on v1 flat
 		must healthy && mark one "forward again, no faults"
-		must afloat rollout forward --timeout 100s
+		must afloat rollout forward --to-release v2 --to-backend pebble --timeout 100s
 		mark one "before the commit"
 		;;
 	committing) must afloat rollout commit --yes --timeout 100s ;;
@@ -123,6 +124,7 @@ begin)
 	mark one "$1"
 	(flock 9 && begin "$1") 9>operating >/dev/null 2>&1 </dev/null &
 	;;
+init) must afloat init ;;
 mark) mark "$@" ;;
 end) end "$1" ;;
 check)

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Takes the operator's steps in turn, and notes in steps.tsv when each began and ended, and how
 # many runs it took. It takes BIN, CLUSTER and RESULTS as host.sh does, and ROLLOUT_FLAGS if set.
+#   init                       founds the cluster, once every host is started
 #   healthy                    waits until status finds no problem
 #   rest:SECONDS               does nothing
 #   forward, back, commit      the whole rollout
@@ -30,6 +31,7 @@ one_wave() {
 
 take() {
 	case $1 in
+	init) "$afloat" init --patience 10m ;;
 	healthy) healthy ;;
 	rest:*) sleep "${1#rest:}" ;;
 	forward | back) "$afloat" rollout "$1" "${flags[@]}" ;;

@@ -3,7 +3,7 @@
 # host, given one load generator for every 30 hosts. It takes the variables that host.sh does.
 # Run the stages in this order, each on the machines that it names:
 #   start ID     each host's; and again whenever that machine has lost power
-#   watch        the operator's: samples every host from now on, and waits until the fleet is founded
+#   watch        the operator's: samples every host from now on, and founds the cluster
 #   fill NAME    each generator's, under a name of its own. Cap the hosts' disks after this.
 #   traffic      each generator's
 #   forward      the operator's, as are the next two. Cut machines' power during all three.
@@ -27,7 +27,7 @@ start)
 watch)
 	./usage.py sample "$CLUSTER" 10 >>"$RESULTS/samples.jsonl" 2>"$RESULTS/sample.log" &
 	echo $! >"$RESULTS/sample.pid"
-	./drive.sh healthy
+	./drive.sh init healthy
 	;;
 fill) # Values that are overwritten stay in the log, so each host stores more than its memory holds.
 	./load.sh ballast first 2900 --name "$2"

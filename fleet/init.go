@@ -1,0 +1,167 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// Founding a cluster takes three steps, which the host with the lowest id makes. It draws the
+// cluster's id, founds the directory's group, and puts the draft of its cluster file in that
+// group's log. Each step is skipped if it has been made, so an Init that was cut off goes on.
+
+// Init founds a cluster on hosts that were started empty, and returns once every group has a
+// leader. Nothing else founds one. It reports false, and changes nothing, if the cluster exists.
+//
+// Every host of the cluster file must answer. Init refuses if one of them has lost a store,
+// or holds anything but what an interrupted Init left behind.
+func (c *Client) Init(ctx context.Context) (founded bool, err error) {
+	err = retry(ctx, c.patience, func() error {
+		s, err := c.surveyPatiently(ctx)
+		if err != nil {
+			return err
+		}
+		if s.dir.Version > 0 {
+			founded = founded || !s.dir.founded()
+			return c.checkExisting(ctx, s)
+		}
+		if _, err := s.checkEmpty(); err != nil {
+			return err
+		}
+		founded = true
+		return c.orderInit(ctx, s.dir.Own.Hosts)
+	})
+	if err != nil || !founded {
+		return false, err
+	}
+	return true, c.AwaitLeaders(ctx)
+}
+
+// checkExisting returns nil if the cluster that some host holds is at work. One that is not may be an
+// earlier cluster's leftover, or this cluster with most of its volumes missing, and only the operator can say which.
+func (c *Client) checkExisting(ctx context.Context, s *survey) error {
+	if err := s.otherClusters(); err != nil {
+		return err
+	}
+	if _, err := c.headOnce(ctx); err == nil {
+		return nil
+	}
+	if err := s.missingDisks(); err != nil {
+		return err
+	}
+	holders := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return s.reports[id].Directory == 0 })
+	return fmt.Errorf("cluster %s exists on %s, but its directory has no quorum; nothing was founded. Start its other hosts, with their volumes. "+
+		"If it is an earlier cluster that is meant to be gone, empty the folders of all hosts", s.dir.ClusterID, listed("host", holders))
+}
+
+// orderInit tells each of the directory's founders, of which the first leads. The others
+// have something to do only if they have restarted, or lost their disks, during an earlier Init.
+func (c *Client) orderInit(ctx context.Context, founders []afloat.HostID) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
+	defer cancel()
+	var outcome error
+	fanOut(len(founders), func(i int) {
+		if err := c.order(ctx, founders[i], "init", order{}); i == 0 {
+			outcome = err
+			cancel()
+		}
+	})
+	return outcome
+}
+
+// checkEmpty returns an error unless every host answers, and holds nothing but what an
+// interrupted Init left. It returns the cluster id that such an Init drew, or 0.
+func (s *survey) checkEmpty() (afloat.ClusterID, error) {
+	if err := cmp.Or(s.missingDisks(), s.otherClusters()); err != nil {
+		return 0, err
+	}
+	if down := sortedKeys(s.down); len(down) > 0 {
+		return 0, fmt.Errorf("nothing is founded until every host answers; start %s: %w", listed("host", down), s.down[down[0]])
+	}
+	var begun afloat.ClusterID
+	for _, id := range sortedKeys(s.reports) {
+		r := s.reports[id]
+		if r.Directory > 0 {
+			return 0, fmt.Errorf("host %d belongs to cluster %s already", id, r.Cluster)
+		}
+		// Only a founder of the directory holds a replica before that has been written, and only of the directory.
+		other := func(replica Replica) bool { return replica.Group != DirectoryGroup && replica.Kind != "" }
+		if n := r.Replicas.Total; n > 1 || (n == 1 && !s.dir.Own.Has(id)) || slices.ContainsFunc(slices.Concat(r.Led, r.Adrift), other) {
+			return 0, fmt.Errorf("%w: host %d holds replicas of cluster %s; nothing was founded. "+
+				"Start that cluster's other hosts with their volumes, or if it is meant to be gone, empty the folders of all hosts", ErrRefused, id, r.Cluster)
+		}
+		if begun != 0 && r.Cluster != 0 && r.Cluster != begun {
+			return 0, fmt.Errorf("%w: host %d belongs to cluster %s, and another to %s; nothing was founded", ErrRefused, id, r.Cluster, begun)
+		}
+		begun = cmp.Or(begun, r.Cluster)
+	}
+	return begun, nil
+}
+
+// withoutDisks returns the hosts that can tell that they were started without their volumes.
+func (s *survey) withoutDisks() []afloat.HostID {
+	return slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return s.reports[id].DiskMissing == "" })
+}
+
+func (s *survey) missingDisks() error {
+	hosts := s.withoutDisks()
+	if len(hosts) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: the volume is missing on %s, so nothing was founded. Host %d says: %s",
+		ErrRefused, listed("host", hosts), hosts[0], s.reports[hosts[0]].DiskMissing)
+}
+
+func (s *survey) otherClusters() error {
+	for _, id := range sortedKeys(s.down) {
+		if errors.Is(s.down[id], errOtherCluster) {
+			return fmt.Errorf("%w: %w; nothing was founded", ErrRefused, s.down[id])
+		}
+	}
+	return nil
+}
+
+// initialize is this host's part in an Init. It checks the hosts of its own cluster
+// file, since the operator's may list only some of them.
+func (a *Agent) initialize(ctx context.Context, _ order) error {
+	if a.newest().Version > 0 {
+		return nil
+	}
+	draft := a.options.Cluster.draftOrNil()
+	if draft == nil {
+		var err error
+		if draft, err = a.client.newestOf(ctx, a.sources(nil, true)); err != nil {
+			return err
+		}
+	}
+	s := newSurvey(draft)
+	s.ask(ctx, a.client, draft.Hosts, callTimeout)
+	begun, err := s.checkEmpty()
+	if err != nil {
+		return err
+	}
+	a.meetPeers(draft)
+	leads := draft.Own.Hosts[0] == a.self.ID
+	switch {
+	case begun != 0:
+		err = a.host.Join(begun)
+	case leads:
+		err = a.host.Init(ctx)
+	default:
+		err = fmt.Errorf("by this host's cluster file, it is host %d that founds the cluster", draft.Own.Hosts[0])
+	}
+	if err == nil {
+		err = a.create(ctx, draft.Own, directoryKind)
+	}
+	if err != nil || !leads {
+		return err
+	}
+	first := draft.next()
+	first.ClusterID, first.Own.Founded = a.host.ClusterID(), true
+	_, err = a.propose(ctx, command{Op: opFound, Directory: first})
+	return err
+}
