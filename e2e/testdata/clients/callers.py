@@ -72,13 +72,16 @@ def call(caller):
         time.sleep(0.1)
 
 
-threads = [threading.Thread(target=call, args=(caller,)) for caller in range(int(callers))]
+threads = [threading.Thread(target=call, args=(caller,), daemon=True) for caller in range(int(callers))]
 for thread in threads:
     thread.start()
 print("ready", flush=True)
 sys.stdin.read()
 stopping.set()
+give_up = time.monotonic() + 60
 for thread in threads:
-    thread.join()
+    thread.join(max(0, give_up - time.monotonic()))
+    if thread.is_alive():
+        problems.append("a caller never got its answer")
 print(f"redis-py sent {len(splits)} keys of a pipeline to two hosts", file=sys.stderr)
 print(json.dumps({"answers": sum(answers), "problems": collections.Counter(problems)}))
