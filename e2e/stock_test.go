@@ -91,6 +91,17 @@ func TestStockClientsSeeNoErrorAndNoDuplicate(t *testing.T) {
 	}
 }
 
+// With little data a host leads again within moments of its restart, when go-redis still trusts the connections that were closed.
+func TestGoRedisSeesNoErrorInAQuickRolloutOverTLS(t *testing.T) {
+	if os.Getenv("AFLOAT_LONG") == "" {
+		t.Skip("each restart waits 5 s for go-redis; set AFLOAT_LONG=1")
+	}
+	r := newStockRig(newShell(t), local.Options{}, true)
+	r.startGoRedis(stockCallers)
+	r.rollForwardAndBack()
+	r.expectNoProblem()
+}
+
 func newStockRig(s shell, o local.Options, secure bool) *stockRig {
 	r := &stockRig{clients: map[string]func() stockReport{}}
 	if secure {
@@ -239,7 +250,7 @@ func (r *stockRig) callGoRedis(client *redis.ClusterClient, prefix string, stopp
 				err = fmt.Errorf("an answer was off by %d", got-want[i])
 			}
 			if err != nil {
-				report.Problems[err.Error()]++
+				report.Problems[fmt.Sprintf("%v, in a batch of %d", err, len(commands))]++
 				prefix += "+" // its counters are in doubt
 				break
 			}

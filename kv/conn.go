@@ -33,6 +33,8 @@ type conn struct {
 	stock    atomic.Bool // it has sent a read or a write without a tag
 	accepted time.Time
 	greeted  atomic.Bool // it has sent a read, a write or a tagged command
+	// goRedisUse is when go-redis last sent a read or a write over TLS, counted from epoch; or 0.
+	goRedisUse atomic.Int64
 
 	// These belong to the reading goroutine.
 	commands      commandReader
@@ -41,8 +43,8 @@ type conn struct {
 	strikes       int  // commands that left it without the password
 	readOnly      bool // followers may answer reads
 	resp3         bool
-	nodeRedis     bool // the client has said that it is node-redis
-	inMulti       bool // between MULTI and its EXEC or DISCARD
+	library       string // the client library, if it is one that needs special care
+	inMulti       bool   // between MULTI and its EXEC or DISCARD
 	quitting      bool
 	midCommand    bool
 	timed         bool // a read deadline is set
@@ -102,7 +104,7 @@ func (c *conn) readCommands() error {
 			r := c.newRequest()
 			reply := c.interpret(r, c.commands.args, c.commands.refusal)
 			if reply == nil || r.tagged {
-				c.greeted.Store(true)
+				c.noteUse()
 			}
 			c.pipeline.add(r, reply, c.commands.in.Buffered() > 0)
 		}
@@ -112,6 +114,14 @@ func (c *conn) readCommands() error {
 		c.commands.forget()
 	}
 	return nil
+}
+
+// noteUse records what Shutdown needs to know of a read, a write or a tagged command.
+func (c *conn) noteUse() {
+	c.greeted.Store(true)
+	if c.library == goRedis && c.server.options.TLS != nil {
+		c.goRedisUse.Store(int64(time.Since(epoch)))
+	}
 }
 
 // Read starts the clock only if a command arrives in pieces, which most do not.

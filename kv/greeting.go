@@ -16,6 +16,9 @@ import (
 // redisVersion is the version whose replies are imitated. Clients choose their commands by it.
 const redisVersion = "7.0.0"
 
+// These libraries need special care: see emptyRanges and outwaitGoRedis.
+const nodeRedis, goRedis = "node-redis", "go-redis"
+
 var replyWrongPassword = errorReply("WRONGPASS invalid username-password pair")
 
 func runAuth(r *request, args [][]byte) []byte {
@@ -94,13 +97,15 @@ func runSelect(_ *request, args [][]byte) []byte {
 	return replyOK
 }
 
-// runClient lets a client say who it is. Only node-redis is treated differently for it.
+// runClient lets a client say who it is. Only the name of its library is kept, and only two names matter.
 func runClient(r *request, args [][]byte) []byte {
 	if !is(args[1], "SETNAME") && !is(args[1], "SETINFO") {
 		return unknownSubcommand(args[1])
 	}
-	if len(args) == 4 && is(args[2], "LIB-NAME") {
-		r.conn.nodeRedis = bytes.HasPrefix(args[3], []byte("node-redis"))
+	for _, library := range [...]string{nodeRedis, goRedis} {
+		if len(args) == 4 && is(args[2], "LIB-NAME") && bytes.HasPrefix(args[3], []byte(library)) {
+			r.conn.library = library
+		}
 	}
 	return replyOK
 }

@@ -6,8 +6,12 @@ import (
 	"time"
 )
 
-// maxRedirectRounds bounds, in units of ServerOptions.RedirectTime, how long clients that keep coming can delay a stop.
-const maxRedirectRounds = 4
+const (
+	// maxRedirectRounds bounds, in units of ServerOptions.RedirectTime, how long clients that keep coming can delay a stop.
+	maxRedirectRounds = 4
+	// goRedisTrustTime is how long go-redis takes a pooled TLS connection to be open without looking.
+	goRedisTrustTime = 5 * time.Second
+)
 
 // Shutdown sends stock clients to other hosts, and then stops accepting and
 // reading, answers every command that was read, and closes the connections. So a
@@ -16,6 +20,7 @@ const maxRedirectRounds = 4
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.leaving.Store(true)
 	s.awaitRedirects(ctx)
+	s.outwaitGoRedis(ctx)
 	s.mu.Lock()
 	s.stopping = true
 	for _, l := range s.listeners {
@@ -50,6 +55,21 @@ func (s *Server) awaitRedirects(ctx context.Context) {
 			return
 		}
 		stock = s.redirected.Load() != before
+	}
+}
+
+// outwaitGoRedis returns once go-redis has left its TLS connections unused for so long that it will
+// look at each before it uses it again. Otherwise, if this host soon comes back, a command spends
+// one of its four attempts on each closed connection in the pool, and fails.
+func (s *Server) outwaitGoRedis(ctx context.Context) {
+	var last int64
+	s.eachConn(func(c *conn) { last = max(last, c.goRedisUse.Load()) })
+	if last == 0 {
+		return
+	}
+	select {
+	case <-time.After(time.Until(epoch.Add(time.Duration(last) + goRedisTrustTime))):
+	case <-ctx.Done():
 	}
 }
 

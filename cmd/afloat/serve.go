@@ -23,7 +23,7 @@ import (
 )
 
 // answerTimeout is a little more than it takes to redirect stock clients, and then to give any request its answer.
-const answerTimeout = 8 * time.Second
+const answerTimeout = 13 * time.Second
 
 // serveAcrossMounts starts the host afresh whenever another folder takes the place
 // of its store's, as when a volume that was missing is mounted.
