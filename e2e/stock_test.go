@@ -57,6 +57,7 @@ type stockRig struct {
 func TestGoRedisSeesNoErrorAndNoDuplicateInTransfersAndARollout(t *testing.T) {
 	r := newStockRig(newShell(t), local.Options{}, false)
 	r.startGoRedis(16)
+	r.startDialing()
 	r.transferLeaders(2)
 	r.rollForwardAndBack()
 	r.expectNoProblem()
@@ -141,7 +142,7 @@ func (r *stockRig) transferLeaders(rounds int) {
 
 func (r *stockRig) rollForwardAndBack() {
 	for _, way := range []string{"forward", "back"} {
-		r.Log(r.operate("rollout "+way, "--soak", "200ms", "--yes"))
+		r.operate("rollout "+way, "--soak", "200ms", "--yes")
 	}
 }
 
@@ -182,6 +183,30 @@ func (r *stockRig) startScript(name, program string, args ...any) {
 		r.check(stdin.Close())
 		r.check(json.NewDecoder(out).Decode(&report))
 		return report
+	}
+}
+
+// startDialing stands in for redis-py, whose pipelines fail if a connection is refused.
+func (r *stockRig) startDialing() {
+	ctx, stop := context.WithCancel(r.ctx)
+	r.Cleanup(stop)
+	reported := make(chan stockReport, 1)
+	go func() {
+		report := stockReport{Problems: map[string]int{}}
+		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			for _, addr := range r.ClientAddrs() {
+				if socket, err := net.Dial("tcp", addr); err != nil {
+					report.Problems[err.Error()]++
+				} else if socket.Close() == nil {
+					report.Answers++
+				}
+			}
+		}
+		reported <- report
+	}()
+	r.clients["a client that only connects"] = func() stockReport {
+		stop()
+		return <-reported
 	}
 }
 

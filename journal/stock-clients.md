@@ -11,6 +11,10 @@ The sources that were read are ioredis 6.2.0, node-redis 6.4.0, redis-py 4.3.4 a
    That rejects the commands under way there. A host that has just handed over its groups, for a restart or for a copy, always has some.
 3. **A closed port.** A redis-py pipeline takes its connections outside any `try`, and learns one slot for each `MOVED`. So it keeps coming to a host that has restarted, and raises while the port is closed.
 
+4. **Closed TLS connections in go-redis's pool.** Only the new test found this one: 10 and 21 `EOF`s in two quick rollouts of five hosts. go-redis looks at a TLS connection before a command only if it has
+   lain unused for 5 s. Each closed one that is younger costs one of four attempts. So a stopping host waits those 5 s, if it has such a client, and the same two runs had no error.
+   That adds 5 s to each wave of such a rollout. Making go-redis discard connections, by stray bytes after a reply, could be misread as the next reply, and was not built.
+
 ## Who serves a command that comes to a follower
 | option | outcome |
 |---|---|
@@ -40,3 +44,15 @@ redirects by the topology that its predecessor left. A crash still closes the po
 - After a forced recovery, the Go client's `after` could lie beyond the log for ever. It now takes the latest index, not the highest.
 - The first run showed nine redis-py pipelines out of order. The test now watches where each command is sent: in those cases, the client itself had sent one key's
   commands to two hosts, because another thread changed the slot map. Such a key may count in any order, but must count once. [docs/kv.md](../docs/kv.md#stock-clients) lists what else a server cannot prevent.
+
+## Figures
+`AFLOAT_LONG=1 go test ./e2e -run 'SeeNoError/transfers,_TLS_true'`, 128 callers a client, ten hosts on a busy 32-core VM, one run each:
+
+| | before | after |
+|---|---|---|
+| go-redis | 23 errors | none in 785,349 answers |
+| ioredis | 5 errors, 14 wrong counts | none in 399,873 answers |
+| node-redis | 156 errors | none in 349,017 answers |
+| redis-py | 24 errors | none in 79,177 answers |
+
+Some of the wrong counts follow an error, after which the caller may not have learned its counter's true value.
