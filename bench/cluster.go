@@ -45,6 +45,10 @@ func runtimeDir(nodeDir string) string {
 }
 
 func startCluster(c contender, groups int, parent string) (*cluster, error) {
+	parent, err := filepath.Abs(parent)
+	if err != nil {
+		return nil, err
+	}
 	dir, err := os.MkdirTemp(parent, "raftbench-")
 	if err != nil {
 		return nil, err
@@ -56,6 +60,9 @@ func startCluster(c contender, groups int, parent string) (*cluster, error) {
 		if l, err = net.Listen("tcp", fmt.Sprintf("127.0.0.%d:0", 2+i)); err == nil {
 			cl.addrs, err = append(cl.addrs, l.Addr().String()), l.Close()
 		}
+	}
+	for name, content := range c.files {
+		err = errors.Join(err, os.WriteFile(filepath.Join(dir, name), []byte(content), 0o644))
 	}
 	for id := 1; id <= hosts && err == nil; id++ {
 		err = authority.Issue(filepath.Join(cl.nodeDir(id), "certs"), certs.Request{Role: certs.Host, Host: backend.HostID(id)})
@@ -86,8 +93,9 @@ func (c *cluster) start(id int) error {
 		p.cmd = exec.Command("taskset", "-c", strconv.Itoa(id-1), fmt.Sprintf("/proc/%d/exe", os.Getpid()), "-node", string(options))
 	}
 	p.cmd.Stderr, p.cmd.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	p.cmd.Dir, p.cmd.Env = c.dir, append(os.Environ(), c.contender.env...)
 	if !c.contender.allCores && !c.contender.oneCore && os.Getenv("GOMAXPROCS") == "" {
-		p.cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", max(2, runtime.NumCPU()/hosts)))
+		p.cmd.Env = append(p.cmd.Env, fmt.Sprint("GOMAXPROCS=", max(2, runtime.NumCPU()/hosts)))
 	}
 	out, outErr := p.cmd.StdoutPipe()
 	p.orders, err = p.cmd.StdinPipe()

@@ -16,15 +16,26 @@ import (
 )
 
 // This is Dragonboat v4 of December 2022, the newest that builds. "Tuned" has four
-// execution and LogDB shards; the other is its default engine with medium memory.
+// execution and LogDB shards, heartbeats as rare as our idle ones, and a collector
+// that runs a third as often. "Many" is tuned for thousands of groups: its queues, which
+// each replica allocates whole, are shorter. The others are its default engine with medium memory.
 func init() {
+	lazyCollector := []string{"GOGC=300"}
+	shortQueues := map[string]string{
+		"dragonboat-soft-settings.json": `{"IncomingReadIndexQueueLength": 64, "IncomingProposalQueueLength": 256, "ReceiveQueueLength": 256}`,
+	}
+	tan, pebble := dragonboatSetting{tan: true, tuned: true}.start, dragonboatSetting{tuned: true}.start
 	register(contender{name: "dragonboat-tan", window: 32768, allCores: true, start: dragonboatSetting{tan: true}.start})
-	register(contender{name: "dragonboat-tan-tuned", window: 32768, start: dragonboatSetting{tan: true, tuned: true}.start})
+	register(contender{name: "dragonboat-tan-tuned", window: 32768, env: lazyCollector, start: tan})
 	register(contender{name: "dragonboat-pebble", window: 8192, allCores: true, start: dragonboatSetting{}.start})
-	register(contender{name: "dragonboat-pebble-tuned", window: 32768, start: dragonboatSetting{tuned: true}.start})
+	register(contender{name: "dragonboat-pebble-tuned", window: 32768, env: lazyCollector, start: pebble})
+	register(contender{name: "dragonboat-pebble-many", window: 32768, env: lazyCollector, files: shortQueues, start: pebble})
 }
 
-var errDragonboatFailed = errors.New("dragonboat dropped the write, or it timed out")
+var (
+	errDragonboatTimeout = errors.New("timed out")
+	errDragonboatDropped = errors.New("dropped or rejected")
+)
 
 type dragonboatSetting struct{ tan, tuned bool }
 
@@ -47,6 +58,7 @@ func (s dragonboatSetting) start(o nodeOptions) (system, error) {
 		c.Expert.LogDBFactory = tan.Factory
 	}
 	if s.tuned {
+		c.RTTMillisecond = 300
 		c.Expert.LogDB.Shards = 4
 		c.Expert.Engine = config.EngineConfig{ExecShards: 4, CommitShards: 4, ApplyShards: 4, SnapshotShards: 4, CloseShards: 4}
 	}
@@ -123,10 +135,13 @@ func (q *dragonboatQueue) watch() {
 		for _, w := range writes {
 			result := <-w.request.AppliedC()
 			w.request.Release()
-			if result.Completed() {
+			switch {
+			case result.Completed():
 				w.done(nil)
-			} else {
-				w.done(errDragonboatFailed)
+			case result.Timeout():
+				w.done(errDragonboatTimeout)
+			default:
+				w.done(errDragonboatDropped)
 			}
 		}
 	}

@@ -32,7 +32,8 @@ type outcome struct {
 	Latency *hdr.Snapshot
 	// Starved counts the groups that were written to and acknowledged nothing.
 	Starved int
-	Error   string // the first failure
+	// FailedBy divides Failed by the error.
+	FailedBy map[string]uint64
 }
 
 // weight is a group's share of the writes.
@@ -54,8 +55,8 @@ type generator struct {
 	inFlight atomic.Int64
 	refused  atomic.Bool // a write has failed since the sender last paused
 	room     chan struct{}
-	failure  atomic.Pointer[error]
 	mu       sync.Mutex
+	failedBy map[string]uint64
 	latency  *hdr.Histogram
 }
 
@@ -63,7 +64,7 @@ func newLatency() *hdr.Histogram { return hdr.New(1, 60e6, 2) }
 
 func (g *generator) run(l load) outcome {
 	g.latency, g.room = newLatency(), make(chan struct{}, 1)
-	g.failure.Store(nil)
+	g.failedBy = map[string]uint64{}
 	before := g.counts()
 	if len(l.Groups) > 0 && (l.Rate > 0 || l.Window > 0) {
 		g.send(l)
@@ -74,16 +75,13 @@ func (g *generator) run(l load) outcome {
 	for g.inFlight.Load() > 0 {
 		time.Sleep(time.Millisecond)
 	}
-	o := outcome{Latency: g.latency.Export()}
+	o := outcome{Latency: g.latency.Export(), FailedBy: g.failedBy}
 	for group, last := range g.counts() {
 		o.Done += after[group].count - before[group].count
 		o.Failed += last.failed - before[group].failed
 		if last.sent > before[group].sent && last.count == before[group].count {
 			o.Starved++
 		}
-	}
-	if err := g.failure.Load(); err != nil {
-		o.Error = (*err).Error()
 	}
 	return o
 }
@@ -176,9 +174,9 @@ func (g *generator) write(group int, rng *rand.Rand, due time.Time) {
 
 func (g *generator) noteFailure(err error) {
 	g.refused.Store(true)
-	if g.failure.Load() == nil {
-		g.failure.Store(&err)
-	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.failedBy[err.Error()]++
 }
 
 // ledger is what was written to a group through one process, or through all.

@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -16,8 +17,8 @@ import (
 // fullPlan has each peer at the settings that do best for it at each size.
 const fullPlan = `
 	machine
-	afloat/4000/idle,steady,peak,restart  dragonboat-pebble-tuned/4000/idle,steady,peak  afloat-pebble/4000/peak
-	afloat/1000/peak,zipf,overload  dragonboat-pebble-tuned/1000/peak,zipf  afloat-pebble/1000/peak
+	afloat/4000/idle,steady,peak,restart  dragonboat-pebble-many/4000/idle,steady,peak  afloat-pebble/4000/peak
+	afloat/1000/peak,zipf,overload  dragonboat-pebble-many/1000/peak,zipf  afloat-pebble/1000/peak
 	afloat/32/steady,peak  dragonboat-tan-tuned/32/peak
 	afloat-pebble/32/peak  dragonboat-pebble-tuned/32/steady,peak  afloat-dual/32/peak  afloat-tls/32/peak
 	afloat/1/steady,peak  dragonboat-tan-tuned/1/steady,peak  hashicorp-wal/1/peak  etcd/1/peak
@@ -27,7 +28,7 @@ type settings struct {
 	duration     time.Duration
 	dir, profile string
 	window       int
-	verbose      bool
+	burstGB      float64
 }
 
 // entry is one cluster of a plan.
@@ -48,11 +49,14 @@ func main() {
 	flag.StringVar(&s.dir, "dir", os.TempDir(), "where the clusters keep their data")
 	flag.StringVar(&s.profile, "profile", "", "write CPU profiles with this prefix")
 	flag.IntVar(&s.window, "window", 0, "writes in flight for each leading process, in place of each system's own")
-	flag.BoolVar(&s.verbose, "v", false, "say why writes failed")
+	flag.Float64Var(&s.burstGB, "burst-gb", 20, "how much the disk takes faster than its sustained speed; a peak is measured after that")
 	flag.Parse()
 
 	var all results
 	var err error
+	if s.profile != "" { // the processes work in another folder
+		s.profile, _ = filepath.Abs(s.profile)
+	}
 	switch {
 	case *node != "":
 		err = runNode(*node)

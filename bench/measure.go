@@ -3,7 +3,11 @@ package main
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	hdr "github.com/HdrHistogram/hdrhistogram-go"
 )
@@ -15,8 +19,10 @@ const steadyRate = 20_000
 type trial struct {
 	*cluster
 	settings
-	peak    float64
-	samples results
+	peak float64
+	// deviceBytes is what the disk has taken under this cluster's loads.
+	deviceBytes float64
+	samples     results
 }
 
 // phases are what can be measured, by name.
@@ -58,6 +64,8 @@ type totals struct {
 	cpu                   time.Duration
 	rssBytes, diskBytes   float64
 	latency               *hdr.Histogram
+	// failedBy divides failed by the error, as errorName gives it.
+	failedBy map[string]float64
 }
 
 // drive shares a load among the leaders, each by the weight of its groups.
@@ -88,7 +96,7 @@ func (t *trial) drive(l load, profile string) (totals, error) {
 	if err != nil {
 		return totals{}, err
 	}
-	sum := totals{latency: newLatency(), deviceBytes: deviceBytes(t.cluster.dir) - deviceBefore}
+	sum := totals{latency: newLatency(), failedBy: map[string]float64{}, deviceBytes: deviceBytes(t.cluster.dir) - deviceBefore}
 	for i, r := range loaded {
 		sum.done += float64(r.Outcome.Done)
 		sum.failed += float64(r.Outcome.Failed)
@@ -98,11 +106,27 @@ func (t *trial) drive(l load, profile string) (totals, error) {
 		sum.rssBytes += float64(after[i].PeakRSSBytes)
 		sum.diskBytes += float64(after[i].WrittenBytes - before[i].WrittenBytes)
 		sum.latency.Merge(hdr.Import(r.Outcome.Latency))
-		if r.Outcome.Error != "" && t.verbose {
-			fmt.Printf("  process %d failed %d writes, the first with: %s\n", i+1, r.Outcome.Failed, r.Outcome.Error)
+		for text, count := range r.Outcome.FailedBy {
+			sum.failedBy[errorName(text)] += float64(count)
 		}
 	}
+	t.deviceBytes += sum.deviceBytes
 	return sum, nil
+}
+
+// errorName makes one word of an error's first words. Numbers are left out, so that all groups share a name.
+func errorName(text string) string {
+	const mostWords = 10
+	words := strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) })
+	return strings.Join(words[:min(len(words), mostWords)], "-")
+}
+
+// recordFailures records how many writes of a load failed, in all and with each error.
+func (t *trial) recordFailures(name string, sum totals) {
+	t.record(name+"_failed", sum.failed)
+	for _, cause := range slices.Sorted(maps.Keys(sum.failedBy)) {
+		t.record(name+"_failed:"+cause, sum.failedBy[cause])
+	}
 }
 
 func (t *trial) idle() error {
@@ -126,7 +150,7 @@ func (t *trial) steady() error {
 	}
 	t.record("p50_ms", float64(sum.latency.ValueAtQuantile(50))/1000)
 	t.record("p99_ms", float64(sum.latency.ValueAtQuantile(99))/1000)
-	t.record("steady_failed", sum.failed)
+	t.recordFailures("steady", sum)
 	t.record("steady_cpu_us", float64(sum.cpu.Microseconds())/max(1, sum.done))
 	return nil
 }
@@ -136,20 +160,53 @@ func (t *trial) saturate(name string, zipf bool) error {
 	if t.window > 0 {
 		window = t.window
 	}
-	sum, err := t.drive(load{For: t.duration, Window: window, Zipf: zipf}, t.profile)
+	l := load{For: t.duration, Window: window, Zipf: zipf}
+	if err := t.outlastBurst(name, l); err != nil {
+		return err
+	}
+	sum, err := t.drive(l, t.profile)
 	if err != nil {
 		return err
 	}
 	t.peak = sum.done / t.duration.Seconds()
 	t.record(name, t.peak)
 	t.record(name+"_cpu_us", float64(sum.cpu.Microseconds())/max(1, sum.done))
-	t.record(name+"_failed", sum.failed)
+	t.recordFailures(name, sum)
 	t.record(name+"_rss_gib", sum.rssBytes/(1<<30))
 	copies := max(1, sum.done*hosts)
 	t.record(name+"_skipped_percent", 100*sum.skipped/copies)
 	logged := max(1, copies-sum.skipped) * payloadBytes
 	t.record(name+"_bytes_a_byte", sum.diskBytes/logged)
 	t.record(name+"_device_bytes_a_byte", sum.deviceBytes/logged)
+	return nil
+}
+
+// outlastBurst runs a load until the disk has taken all that it can take faster than its
+// sustained speed, and records the first seconds as the burst. It gives up on a
+// contender so slow that the disk is not what limits it.
+func (t *trial) outlastBurst(name string, l load) error {
+	const sliceLength, mostSlices = 5 * time.Second, 12
+	l.For = sliceLength
+	all := totals{failedBy: map[string]float64{}}
+	for slice := 0; slice < mostSlices && t.deviceBytes < t.burstGB*1e9; slice++ {
+		sum, err := t.drive(l, "")
+		if err != nil {
+			return err
+		}
+		if slice == 0 {
+			t.record(name+"_burst", sum.done/sliceLength.Seconds())
+		}
+		all.failed += sum.failed
+		for cause, count := range sum.failedBy {
+			all.failedBy[cause] += count
+		}
+		if sum.deviceBytes*mostSlices < t.burstGB*1e9 {
+			break
+		}
+	}
+	if all.failed > 0 {
+		t.recordFailures(name+"_burst", all)
+	}
 	return nil
 }
 
@@ -161,6 +218,7 @@ func (t *trial) overload() error {
 	}
 	t.record("overload_offered", (sum.done+sum.failed)/t.duration.Seconds()/t.peak)
 	t.record("overload_goodput", sum.done/t.duration.Seconds()/t.peak)
+	t.recordFailures("overload", sum)
 	t.record("overload_rss_gib", sum.rssBytes/(1<<30))
 	t.record("overload_starved", sum.starved)
 	return nil

@@ -32,6 +32,9 @@ type contender struct {
 	allCores bool
 	// oneCore pins each process to a single core.
 	oneCore bool
+	// env is added to each process's environment, and files are put in its working folder.
+	env   []string
+	files map[string]string
 }
 
 var contenders = map[string]contender{}

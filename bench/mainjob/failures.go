@@ -7,70 +7,82 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/load"
-	"github.com/afloat-raft/afloat/internal/local"
 )
 
-// victims lead some groups each, as every host does.
+// victims lead some groups each, as every host of the wide shape does.
 var victims = []afloat.HostID{1, 4, 7}
 
-// afflict takes each victim down, and brings it back.
-func (r *rig) afflict(downFor time.Duration, down, back func(afloat.HostID) error) error {
+// afflict takes each victim down, in a phase of some name, and brings it back.
+func (r *rig) afflict(phase string, victims []afloat.HostID, downFor time.Duration, down, back func(afloat.HostID) error) error {
+	defer r.enter("")
 	for _, id := range victims {
 		r.countElections()
-		r.enter("down", id)
+		r.enter(phase, id)
 		if err := errors.Join(down(id), r.sleep(downFor)); err != nil {
 			return err
 		}
-		r.enter("return", id)
-		if err := back(id); err != nil {
-			return err
-		}
-		if err := errors.Join(r.cluster.AwaitCaughtUp(r.ctx, id), r.awaitLeadersHome()); err != nil {
+		r.enter(phase+"_return", id)
+		if err := inTurn(func() error { return back(id) }, r.awaitLeadersHome); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *rig) start(id afloat.HostID) error { return r.cluster.Start(r.ctx, id, "") }
+func (r *rig) killEach(victims ...afloat.HostID) error {
+	return r.afflict("kill", victims, 2*time.Second,
+		func(id afloat.HostID) error { return r.cluster.kill(r.ctx, id) },
+		func(id afloat.HostID) error { return r.start(id, "") })
+}
 
 // restart stops hosts in the planned way, and starts them on the new release.
 func restart(r *rig) error {
-	return inTurn(r.upWide, r.steady("rest"), func() error {
-		return r.afflict(time.Second,
-			func(id afloat.HostID) error { return r.cluster.Stop(r.ctx, id) },
-			func(id afloat.HostID) error { return r.cluster.Start(r.ctx, id, local.New) })
+	return inTurn(r.upWide, r.letLinksGoIdle, r.steady("rest"), func() error {
+		return r.afflict("stop", victims, time.Second, r.stop, func(id afloat.HostID) error { return r.start(id, newRelease) })
 	})
 }
 
-// freeze is a silent failure: the host's connections stay open.
+// freeze is a silent failure, like a loss of power: the host's connections stay open.
 func freeze(r *rig) error {
 	signal := func(s syscall.Signal) func(afloat.HostID) error {
-		return func(id afloat.HostID) error { return r.cluster.Signal(id, s) }
+		return func(id afloat.HostID) error { return r.cluster.signal(id, s) }
 	}
-	return inTurn(r.upWide, func() error { return r.afflict(3*time.Second, signal(syscall.SIGSTOP), signal(syscall.SIGCONT)) })
+	return inTurn(r.upWide, r.letLinksGoIdle, r.steady("rest"), func() error {
+		return r.afflict("freeze", victims, 3*time.Second, signal(syscall.SIGSTOP), signal(syscall.SIGCONT))
+	})
+}
+
+// crash kills hosts with a large state. The kernel closes a process's sockets only after it has freed its memory.
+func crash(r *rig) error {
+	s := shape{hosts: r.agedHosts, groups: 33, valueBytes: r.scale * agedValueBytes}
+	return inTurn(
+		func() error { return r.up(s) }, r.offer(agedAppends), r.steady("rest"),
+		r.uncapped(func() error { return r.killEach(1, 2, 3) }),
+	)
 }
 
 // kill finds the fleet's peak through its clients, in a closed loop, and then kills hosts at 70% of that.
+// The probe stops at the first write that fails, so no peak hides a failure.
 func kill(r *rig) error {
-	const clients, probeWrites = 8, 2_000_000
-	if err := r.up(wide, 0); err != nil {
+	const clients = 8
+	probeWrites := int(r.scale * 2e6)
+	s := r.wide()
+	s.valueBytes, s.aged = 0, false
+	if err := r.up(s); err != nil {
 		return err
 	}
 	start := time.Now()
-	if err := r.fill(clients, probeWrites, 256); err != nil {
+	if err := r.fill(clients, probeWrites, 256, 1); err != nil {
 		return err
 	}
-	peak := probeWrites / time.Since(start).Seconds()
+	peak := float64(probeWrites) / time.Since(start).Seconds()
 	r.note("peak", peak)
 	return inTurn(
 		r.awaitQuiet,
 		func() error {
 			return r.offerFrom(clients, load.Options{Rate: 0.7 * peak / clients, Mix: load.Mix{Set: 1}})
 		},
-		func() error { return r.hold("rest", r.duration) },
-		func() error {
-			return r.afflict(2*time.Second, func(id afloat.HostID) error { return r.cluster.Kill(r.ctx, id) }, r.start)
-		},
+		func() error { return r.hold("rest", min(r.duration, 5*time.Second)) },
+		func() error { return r.killEach(victims...) },
 	)
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -43,6 +44,7 @@ func milliseconds(d time.Duration) float64 { return d.Seconds() * 1000 }
 func (r *rig) note(name string, value float64) {
 	r.figures[r.name+"."+name] = value
 	r.line = append(r.line, name+" "+short(value))
+	r.say("%s %s", name, short(value))
 }
 
 func (r *rig) book(report *load.Report) {
@@ -52,20 +54,28 @@ func (r *rig) book(report *load.Report) {
 		if writes.Count() == 0 {
 			writes = &p.Writes
 		}
-		text := p.Name
-		for i, figure := range []string{"p50", "p99", "p999", "pause"} {
-			value := [...]load.Millis{writes.Percentile(50), writes.Percentile(99), writes.Percentile(99.9), p.LongestPause}[i]
-			ms := milliseconds(time.Duration(value))
+		// The groups that are not touched count too, since leaderships return to hosts that are done.
+		values := []load.Millis{
+			writes.Percentile(50), writes.Percentile(99), max(p.WorstTouchedP99, p.WorstP99), writes.Percentile(99.9), p.LongestPause,
+		}
+		var texts []string
+		for i, figure := range []string{"p50", "p99", "worst", "p999", "pause"} {
+			ms := milliseconds(time.Duration(values[i]))
 			r.figures[r.name+"."+p.Name+"."+figure] = ms
-			text += " ///"[i:i+1] + short(ms)
+			texts = append(texts, short(ms))
 		}
 		if p.Name != between {
-			phases = append(phases, text)
+			phases = append(phases, p.Name+" "+strings.Join(texts, "/"))
 		}
 	}
 	r.line = append(phases, r.line...)
 	r.note("generator_late_p99", milliseconds(time.Duration(report.Total().Late.Percentile(99))))
 	r.note("failed", float64(report.Total().Failed))
+	if report.FirstFailure != "" {
+		r.line = append(r.line, "first with "+strconv.Quote(report.FirstFailure))
+	}
+	r.elections.mu.Lock()
+	defer r.elections.mu.Unlock()
 	counts := r.elections.total
 	r.figures[r.name+".unplanned"] = 0
 	for _, cause := range slices.Sorted(maps.Keys(counts)) {
@@ -88,7 +98,7 @@ type electionCounter struct {
 // countElections looks at every host. The first look only sets the origin. A process
 // takes its count with it, so a scenario calls this before it ends one.
 func (r *rig) countElections() {
-	status, err := r.cluster.Fleet().Status(r.ctx)
+	status, err := r.cluster.status(r.ctx)
 	if err != nil {
 		return // the next look makes up for it
 	}

@@ -1,9 +1,12 @@
 // Mainjob measures what clients feel while a fleet is rolled, restarted and
-// broken. It runs the two real binaries, one process a host on capped disks, under
+// broken. It runs the two real programs, one process a host on capped disks, under
 // an open-loop load through the service's own client, and checks every answer.
+// It uses only the programs' command lines and their Redis port, so -bin and
+// -against may name the programs of another commit.
 //
-// It prints a line for each scenario. A phase reads "name p50/p99/p99.9/pause",
-// in milliseconds, of the writes to the groups that were being worked on.
+// It prints a line for each scenario. A phase reads "name p50/p99/worst/p99.9/pause",
+// in milliseconds, of the writes to the groups that were being worked on. "Worst"
+// is the p99 of the worst ten seconds.
 package main
 
 import (
@@ -11,10 +14,12 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"os/signal"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -23,46 +28,76 @@ import (
 )
 
 var scenarios = map[string]func(*rig) error{
-	"rollout": rollout, "mirror": mirror, "restart": restart, "kill": kill, "freeze": freeze,
+	"migrate": migrate, "copy": copyAcross, "tight": tight, "crowded": crowded,
+	"rollout": rollout, "many": many, "cost": cost, "mirror": mirror,
+	"restart": restart, "freeze": freeze, "crash": crash, "kill": kill,
 	"large": large, "unpaced": unpaced, "dense": dense, "regions": regions,
 }
 
+const usualScenarios = "migrate,copy,tight,crowded,rollout,many,cost,mirror,restart,freeze,crash,kill,large,dense,regions"
+
+// errSkipped ends a scenario that this machine cannot run. That is not a failure.
+var errSkipped = errors.New("skipped")
+
 type settings struct {
-	bin, dir, disks      string
-	duration             time.Duration
-	diskOperations       int
-	diskMiB              int
-	wideMB, largeMB      int
-	largeHosts           int
-	hostArgs             string
-	verbose, keepFolders bool
+	bin, dir, disks, hostArgs string
+	scale                     float64
+	duration, idle, timeout   time.Duration
+	diskOperations, diskMiB   int
+	wideMB, largeMB           int
+	agedHosts, largeHosts     int
+	aged, volumesInMemory     bool
+	verbose, everySecond      bool
+	backOnly, keepFolders     bool
+}
+
+func (s *settings) declareFlags() {
+	flag.StringVar(&s.bin, "bin", "../bin", "the folder with afloat and afloat-v1")
+	flag.StringVar(&s.dir, "dir", os.TempDir(), "where the clusters keep their data")
+	flag.Float64Var(&s.scale, "scale", 1, "multiplies the data, the volumes, -for and -idle, for a quick look; the targets are for 1")
+	flag.BoolVar(&s.aged, "aged", true, "overwrite the values until disk use has levelled off")
+	flag.BoolVar(&s.backOnly, "back-only", false, "in migrate and copy, go forward without load or cap, and measure only what follows")
+	flag.StringVar(&s.disks, "disks", "each", "cap the disk of `each` host, one disk that is shared, or none")
+	flag.IntVar(&s.diskMiB, "disk-mib", 100, "the cap, in MiB a second")
+	flag.IntVar(&s.diskOperations, "disk-iops", 0, "a cap on operations a second as well")
+	flag.BoolVar(&s.volumesInMemory, "volumes-in-memory", false, "keep the capped volumes' images in memory: the same bytes and cap, but a sync costs less")
+	flag.DurationVar(&s.duration, "for", 30*time.Second, "the length of each steady phase")
+	flag.DurationVar(&s.idle, "idle", 330*time.Second, "how old a wide cluster is before its hosts are touched, so that unused links have closed")
+	flag.DurationVar(&s.timeout, "timeout", 40*time.Minute, "end a scenario after this long, and print what it has measured")
+	flag.IntVar(&s.wideMB, "wide-mb", 400, "the values that each host of the wide shape holds")
+	flag.IntVar(&s.agedHosts, "aged-hosts", 3, "how many hosts migrate, copy, tight, crowded and crash have; each takes up to 20 GB of memory")
+	flag.IntVar(&s.largeMB, "large-mb", 1000, "the values that each host of the scenario large holds; the target is for 5000")
+	flag.IntVar(&s.largeHosts, "large-hosts", 5, "how many hosts that has; each holds every group")
+	flag.StringVar(&s.hostArgs, "host-args", "", "flags for every host")
+	flag.BoolVar(&s.verbose, "v", false, "print each step and figure as it comes")
+	flag.BoolVar(&s.everySecond, "seconds", false, "print each second's latencies")
+	flag.BoolVar(&s.keepFolders, "keep", false, "keep the clusters' folders, for their logs")
 }
 
 func main() {
 	var s settings
-	names := flag.String("run", "rollout,mirror,restart,kill,freeze,large,dense,regions", "scenarios to run in turn; there is also unpaced")
+	s.declareFlags()
+	names := flag.String("run", usualScenarios, "scenarios to run in turn; there is also unpaced")
+	against := flag.String("against", "", "a folder with the programs of another commit, to run each scenario with as well")
 	summaryFile := flag.String("summary", "", "summary.json, in which to add or replace the rows of these targets")
-	flag.StringVar(&s.bin, "bin", "../bin", "the folder with afloat and afloat-v1")
-	flag.StringVar(&s.dir, "dir", os.TempDir(), "where the clusters keep their data")
-	flag.StringVar(&s.disks, "disks", "each", "cap the disk of `each` host, one disk that is shared, or none")
-	flag.IntVar(&s.diskMiB, "disk-mib", 100, "the cap, in MiB a second")
-	flag.IntVar(&s.diskOperations, "disk-iops", 0, "a cap on operations a second as well")
-	flag.DurationVar(&s.duration, "for", 5*time.Second, "the length of each steady phase")
-	flag.IntVar(&s.wideMB, "wide-mb", 60, "what each host of the wide shape stores")
-	flag.IntVar(&s.largeMB, "large-mb", 1000, "what each host of the scenario large stores; the target is for 5000")
-	flag.IntVar(&s.largeHosts, "large-hosts", 5, "how many hosts that has; each holds every group")
-	flag.StringVar(&s.hostArgs, "host-args", "", "flags for every host")
-	flag.BoolVar(&s.verbose, "v", false, "print each second's figures, and each step")
-	flag.BoolVar(&s.keepFolders, "keep", false, "keep the clusters' folders, for their logs")
 	flag.Parse()
+	s.duration = max(time.Duration(s.scale*float64(s.duration)), time.Second)
+	s.idle = time.Duration(s.scale * float64(s.idle))
 	// A write's latency includes the generator's lateness, and at 70% of peak that was mostly its own collector.
 	debug.SetGCPercent(1000)
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	all, err := runAll(ctx, strings.Split(*names, ","), s)
+	ours, theirs, err := runAll(ctx, strings.Split(*names, ","), s, *against)
 	stop()
+	rows := targets(ours)
+	rows = append(rows, compare(rows, targets(theirs), *against)...)
+	for _, r := range rows {
+		if !r.Met {
+			fmt.Printf("missed: %s: %s against %s %s\n", r.Name, short(r.Ours), short(r.Against), r.Unit)
+		}
+	}
 	if *summaryFile != "" {
-		err = errors.Join(err, summary.Add(*summaryFile, targets(all)))
+		err = errors.Join(err, summary.Add(*summaryFile, rows))
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "mainjob:", err)
@@ -70,25 +105,51 @@ func main() {
 	}
 }
 
-func runAll(ctx context.Context, names []string, s settings) (all figures, failures error) {
-	all = figures{}
-	if s.dir, failures = filepath.Abs(s.dir); failures != nil {
-		return nil, failures
-	}
+// runAll runs each scenario with our programs, and then with the others, if there are any.
+func runAll(ctx context.Context, names []string, s settings, against string) (ours, theirs figures, failures error) {
 	for _, name := range names {
 		if scenarios[name] == nil {
-			return nil, fmt.Errorf("there is no scenario %q; see -help", name)
+			return nil, nil, fmt.Errorf("there is no scenario %q; choose from %v", name, slices.Sorted(maps.Keys(scenarios)))
 		}
 	}
+	ours, theirs = figures{"scale": s.scale}, figures{"scale": s.scale}
+	if !s.aged {
+		ours["fresh"], theirs["fresh"] = 1, 1
+	}
+	other := s
+	other.bin = against
 	for _, name := range names {
-		r, began := newRig(ctx, name, s, all), time.Now()
-		err := scenarios[name](r)
-		if err = errors.Join(err, r.close()); err != nil {
-			failures = errors.Join(failures, fmt.Errorf("%s: %w", name, err))
-			all[name+".broken"] = 1
-			r.line = append(r.line, "FAILED")
+		if ctx.Err() != nil {
+			break
 		}
-		fmt.Printf("%s: %s (%.0f s)\n", name, strings.Join(r.line, ", "), time.Since(began).Seconds())
+		failures = errors.Join(failures, runOne(ctx, name, name, s, ours))
+		if against != "" {
+			if err := runOne(ctx, name, name+" with "+against, other, theirs); err != nil {
+				fmt.Println(err) // it is a result, and not our failure
+			}
+		}
 	}
-	return all, failures
+	return ours, theirs, failures
+}
+
+func runOne(ctx context.Context, name, label string, s settings, into figures) (err error) {
+	if s.dir, err = filepath.Abs(s.dir); err != nil {
+		return err
+	}
+	if s.bin, err = filepath.Abs(s.bin); err != nil {
+		return err
+	}
+	r := newRig(ctx, name, s, into)
+	if err = scenarios[name](r); errors.Is(err, errSkipped) {
+		r.line, err = append(r.line, err.Error()), nil
+	} else if err != nil {
+		r.say("%v", err)
+	}
+	if err = errors.Join(err, r.close()); err != nil {
+		err = fmt.Errorf("%s: %w", label, err)
+		into[name+".broken"] = 1
+		r.line = append(r.line, "FAILED")
+	}
+	fmt.Printf("%s: %s (%.0f s)\n", label, strings.Join(r.line, ", "), time.Since(r.began).Seconds())
+	return err
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/local"
 	"github.com/afloat-raft/afloat/internal/wire"
 )
@@ -23,6 +22,7 @@ var roundTrips = [3][3]time.Duration{
 // regions rolls five replicas over three regions. Only the hosts' traffic is
 // delayed, so each client is as if next to its group's leader. No write can take
 // less than 30 ms, nor one that host 5 leads less than 60.
+// The proxies read the handshake, so this scenario alone needs programs with our wire format.
 func regions(r *rig) error {
 	const hosts = 5
 	ports, release, err := local.ChoosePorts(0, hosts)
@@ -35,24 +35,25 @@ func regions(r *rig) error {
 	}
 	defer releaseHidden()
 	release() // for the cluster to take
-	o := local.Options{Hosts: hosts, Groups: 33, BasePort: ports.Base, ArgsByHost: map[afloat.HostID][]string{}}
+	s := shape{hosts: hosts, groups: 33, basePort: ports.Base, flags: map[afloat.HostID]string{}}
 	for id := afloat.HostID(1); id <= hosts; id++ {
-		o.ArgsByHost[id] = []string{"--listen-raft", hidden.Host(id).Raft}
+		s.flags[id] = "--listen-raft " + hidden.Host(id).Raft
 	}
+	// The proxies outlive the scenario, since its keys are read back through them.
+	var ctx context.Context
+	ctx, r.stopProxies = context.WithCancel(context.WithoutCancel(r.ctx))
 	// The cluster checks that its ports are free, so the proxies take them only once it has done that.
 	r.background.Go(func() {
-		spec, err := fleet.Cluster{}, context.Canceled
-		for err != nil && r.sleep(10*time.Millisecond) == nil {
-			spec, err = fleet.LoadCluster(r.clusterFile())
+		for len(r.cluster.hosts()) == 0 && ctx.Err() == nil {
+			time.Sleep(10 * time.Millisecond)
 		}
-		for _, h := range spec.Hosts {
-			r.background.Go(func() { proxy(r.ctx, h.Raft, hidden.Host(h.ID).Raft) })
+		for _, h := range r.cluster.hosts() {
+			r.background.Go(func() { proxy(ctx, h.Raft, hidden.Host(h.ID).Raft) })
 		}
 	})
 	return inTurn(
-		func() error { return r.up(o, 0) },
-		func() error { return r.offer(1250) }, r.steady("rest"),
-		func() error { return r.drive("forward", (*fleet.Client).Forward) },
+		func() error { return r.up(s) }, r.offer(agedAppends), r.steady("rest"),
+		func() error { return r.drive("forward", "rollout", "forward") },
 	)
 }
 

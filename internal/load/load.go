@@ -47,13 +47,13 @@ type Generator struct {
 // Start preloads, if asked to, and returns once the load runs. ctx bounds only
 // the preload: the load goes on until Stop.
 func Start(ctx context.Context, client *kv.Client, options Options) (*Generator, error) {
-	o, err := options.withDefaults()
+	g, err := newGenerator(client, options)
 	if err != nil {
 		return nil, err
 	}
-	g := &Generator{options: o, client: client, workload: newWorkload(o), ledger: newLedger(o), settled: make(chan struct{})}
+	o := g.options
 	if o.Preload {
-		if err := g.preload(ctx); err != nil {
+		if err := g.setKeys(ctx, 0, o.Keys); err != nil {
 			return nil, fmt.Errorf("load: preload: %w", err)
 		}
 	}
@@ -69,6 +69,14 @@ func Start(ctx context.Context, client *kv.Client, options Options) (*Generator,
 	return g, nil
 }
 
+func newGenerator(client *kv.Client, options Options) (*Generator, error) {
+	o, err := options.withDefaults()
+	if err != nil {
+		return nil, err
+	}
+	return &Generator{options: o, client: client, workload: newWorkload(o), ledger: newLedger(o), settled: make(chan struct{})}, nil
+}
+
 // Enter says what is being done to the fleet from now on. It is the alternative
 // to Options.Watch, for a caller that does the work itself.
 func (g *Generator) Enter(s Situation) { g.recorder.enter(s, time.Now()) }
@@ -80,11 +88,17 @@ func (g *Generator) Stop(ctx context.Context) *Report {
 	g.running.Wait()
 	report := g.recorder.finish(time.Now())
 	report.Behind = Millis(g.behind)
+	report.Checks = g.readBack(ctx)
+	return report
+}
+
+// readBack reads every key that was written, and returns what all the checks have found.
+func (g *Generator) readBack(ctx context.Context) Checks {
 	written := g.ledger.written()
 	confirmed, _ := g.sweep(ctx, len(written), func(i int) request { return written[i] }) // what failed is counted below
-	report.Checks = g.ledger.checks()
-	report.Checks.ReadBack, report.Checks.Unread = confirmed, len(written)-confirmed
-	return report
+	checks := g.ledger.checks()
+	checks.ReadBack, checks.Unread = confirmed, len(written)-confirmed
+	return checks
 }
 
 func (g *Generator) generate(ctx context.Context) (behind time.Duration) {
@@ -146,9 +160,10 @@ func (g *Generator) look() *Situation {
 	return &s
 }
 
-func (g *Generator) preload(ctx context.Context) error {
-	_, err := g.sweep(ctx, g.options.Keys, func(i int) request {
-		return request{kind: set, index: i, size: g.workload.size()}
+// setKeys sets count keys in a row, and wraps around after the last.
+func (g *Generator) setKeys(ctx context.Context, first, count int) error {
+	_, err := g.sweep(ctx, count, func(i int) request {
+		return request{kind: set, index: (first + i) % g.options.Keys, size: g.workload.size()}
 	})
 	return err
 }

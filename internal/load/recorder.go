@@ -41,6 +41,7 @@ type recorder struct {
 	booked    time.Time // everything that ended before this is in the report
 	touches   []touch
 	report    *Report
+	windows   map[*Phase]*windows
 	second    openSecond
 	announced int // how many of the report's seconds book has returned
 }
@@ -57,6 +58,9 @@ type touch struct {
 	phase *Phase
 }
 
+// windows follow the worst ten seconds of one phase.
+type windows struct{ writes, touched worstWindow }
+
 // openSecond is a Second that is still being filled.
 type openSecond struct {
 	Second
@@ -67,7 +71,7 @@ func newRecorder(o Options, topology func() *kv.Topology, now time.Time) *record
 	groups := len(topology().Groups)
 	return &recorder{
 		timeout: o.Timeout, topology: topology, waiting: make([]waitingWrites, groups), touches: make([]touch, groups),
-		booked: now, report: &Report{Started: now, Generators: 1, Rate: o.Rate},
+		booked: now, report: &Report{Started: now, Generators: 1, Rate: o.Rate}, windows: map[*Phase]*windows{},
 		second: openSecond{Second: Second{At: now.Unix(), Phase: Rest}},
 	}
 }
@@ -193,7 +197,12 @@ func (r *recorder) add(s sample, phase *Phase) {
 	}
 	phase.Writes.Record(latency)
 	r.second.writes.Record(latency)
+	if r.windows[phase] == nil {
+		r.windows[phase] = &windows{}
+	}
+	r.windows[phase].writes.record(s.ended, latency)
 	if touched {
+		r.windows[phase].touched.record(s.ended, latency)
 		phase.Touched.Record(latency)
 		r.second.touched.Record(latency)
 	}
@@ -224,6 +233,9 @@ func (r *recorder) finish(now time.Time) *Report {
 	defer r.booking.Unlock()
 	r.bookUnder(r.situation.Phase, r.situation.Hosts, now)
 	r.closeSecond()
+	for phase, w := range r.windows {
+		phase.WorstP99, phase.WorstTouchedP99 = w.writes.p99(), w.touched.p99()
+	}
 	report := r.report
 	report.Phases = slices.DeleteFunc(report.Phases, func(p *Phase) bool { return p.Late.Count() == 0 && p.Elections == 0 })
 	r.report, r.announced = &Report{}, 0 // a late Enter must not change what was returned

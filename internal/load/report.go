@@ -47,7 +47,11 @@ type Phase struct {
 	Writes  Histogram `json:"writes"`
 	// Touched are the writes to groups with a replica on a host being worked on.
 	Touched Histogram `json:"touched"`
-	Reads   Histogram `json:"reads"`
+	// WorstP99 and WorstTouchedP99 are the p99 of Writes and of Touched in their worst ten seconds.
+	// In a merged report they are the worst generator's.
+	WorstP99        Millis    `json:"worst_10s_p99_ms"`
+	WorstTouchedP99 Millis    `json:"worst_10s_touched_p99_ms"`
+	Reads           Histogram `json:"reads"`
 	// Late is how long after they were due the generator sent its requests.
 	Late Histogram `json:"late"`
 	// Failed counts the requests that got an error. Unknown of them are writes that may be applied.
@@ -127,6 +131,8 @@ func (p *Phase) notePause(pause Millis, group afloat.GroupID) {
 func (p *Phase) addRequests(other *Phase) {
 	p.Writes.Merge(&other.Writes)
 	p.Touched.Merge(&other.Touched)
+	p.WorstP99 = max(p.WorstP99, other.WorstP99)
+	p.WorstTouchedP99 = max(p.WorstTouchedP99, other.WorstTouchedP99)
 	p.Reads.Merge(&other.Reads)
 	p.Late.Merge(&other.Late)
 	p.Failed += other.Failed
@@ -183,15 +189,15 @@ func (s Second) merged(o Second) Second {
 func (r *Report) WriteText(w io.Writer) error {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "phase\tseconds\twrites\tp50\tp99\tp99.9\ttouched p99\ttouched p99.9\tlongest pause\tread p99\telections\tfailed\tlate p99\t")
+	fmt.Fprintln(table, "phase\tseconds\twrites\tp50\tp99\tp99.9\ttouched p99\ttouched p99.9\tworst 10 s p99\tlongest pause\tread p99\telections\tfailed\tlate p99\t")
 	total, rows := r.Total(), slices.Clone(r.Phases)
 	if len(rows) != 1 {
 		rows = append(rows, total)
 	}
 	for _, p := range rows {
-		fmt.Fprintf(table, "%s\t%.1f\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t\n",
+		fmt.Fprintf(table, "%s\t%.1f\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t\n",
 			p.Name, p.Seconds, p.Writes.Count(), cell(&p.Writes, 50), cell(&p.Writes, 99), cell(&p.Writes, 99.9), cell(&p.Touched, 99),
-			cell(&p.Touched, 99.9), p.LongestPause, cell(&p.Reads, 99), p.Elections, p.Failed, cell(&p.Late, 99))
+			cell(&p.Touched, 99.9), max(p.WorstP99, p.WorstTouchedP99), p.LongestPause, cell(&p.Reads, 99), p.Elections, p.Failed, cell(&p.Late, 99))
 	}
 	_ = table.Flush() // a strings.Builder cannot fail
 	if total.Failed > 0 {

@@ -179,3 +179,36 @@ func BenchmarkSleepLateness(b *testing.B) {
 		})
 	}
 }
+
+func TestABadMomentShowsInTheWorstWindowHoweverLongThePhaseIs(t *testing.T) {
+	for _, badSecond := range []int{0, 9, 10, 70, 199} {
+		r := newTape()
+		r.enter(Situation{Phase: "forward", Hosts: []afloat.HostID{1}}, at(0))
+		for due := 0; due < 200_000; due += 10 {
+			took := 2
+			if due/1000 == badSecond && due%1000 < 200 {
+				took = 9
+			}
+			r.write(0, due, due)(due+took, nil)
+		}
+		p := Merge(r.finish(at(200_000))).Total()
+		if !near(p.Touched.Percentile(99), ms(2)) || !near(p.WorstTouchedP99, ms(9)) || !near(p.WorstP99, ms(9)) {
+			t.Errorf("bad second %d: p99 is %v in all, and %v and %v in the worst window",
+				badSecond, p.Touched.Percentile(99), p.WorstTouchedP99, p.WorstP99)
+		}
+	}
+}
+
+func TestTheWorstWindowIsTenSecondsAndNotOne(t *testing.T) {
+	r := newTape()
+	for due := 0; due < 30_000; due += 10 {
+		took := 2
+		if due < 50 { // a twentieth of the first second
+			took = 9
+		}
+		r.write(0, due, due)(due+took, nil)
+	}
+	if p := r.finish(at(30_000)).Total(); !near(p.WorstP99, ms(2)) {
+		t.Errorf("the worst p99 is %v", p.WorstP99)
+	}
+}

@@ -1,0 +1,37 @@
+package load
+
+import (
+	"context"
+
+	"github.com/afloat-raft/afloat/kv"
+)
+
+// Filler stores values and overwrites them, as fast as they are taken, and can
+// check them all afterwards. It is for one goroutine at a time.
+type Filler struct {
+	generator *Generator
+	// next is the key that is written next.
+	next int
+}
+
+// NewFiller uses only Keys, Sizes, Name, Seed and Timeout of the options.
+func NewFiller(client *kv.Client, options Options) (*Filler, error) {
+	g, err := newGenerator(client, options)
+	if err != nil {
+		return nil, err
+	}
+	return &Filler{generator: g}, nil
+}
+
+// Write sets the next count keys, and begins again at the first after the last.
+// It stops at the first failure.
+func (f *Filler) Write(ctx context.Context, count int) error {
+	first := f.next
+	f.next = (first + count) % f.generator.options.Keys
+	return f.generator.setKeys(ctx, first, count)
+}
+
+// Check reads back every key that was written. The verdict is the report's Err.
+func (f *Filler) Check(ctx context.Context) *Report {
+	return &Report{Checks: f.generator.readBack(ctx)}
+}
