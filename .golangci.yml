@@ -13,6 +13,8 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    errcheck:
+      exclude-functions: [github.com/afloat-raft/afloat.ForgetMark] # examples defer it, as they do os.RemoveAll
     funlen:
       lines: 90 # a function rarely passes 70
       statements: -1
