@@ -82,6 +82,7 @@ type (
 	//	ID       RequestID // unless zero, makes it safe to retry
 	//	Level    uint16    // the application level that it needs; 0 means 1
 	//	Compress bool      // store and send it compressed; needs protocol level 2
+	//	Frees    bool      // it deletes data and adds none, so a full disk takes it, and soon gets the room back
 	Request = replica.Request
 	// RequestID makes a write take effect once, however often it is sent. A [Session]
 	// fills it in; only a client library that has no [Group] needs to know its fields:
@@ -137,6 +138,10 @@ var (
 	ErrBusy = replica.ErrBusy
 	// ErrUnavailable means that no leader, or no quorum, answered in time.
 	ErrUnavailable = replica.ErrUnavailable
+	// ErrDiskFull means that too few of the group's hosts have room for more data. Reads
+	// go on, as do writes with Request.Frees, and the rest resume once there is room. From
+	// a read, it means that this host's replica has fallen behind for want of room: ask the leader.
+	ErrDiskFull = replica.ErrDiskFull
 	// ErrNoReplica means that this host does not hold the group.
 	ErrNoReplica = replica.ErrNoReplica
 	// ErrLevel means that the request needs a feature level that is not active.

@@ -61,10 +61,10 @@ type Config struct {
 	ElectionTimeout time.Duration
 	// RequestTimeout ends a write or read that has had no answer. The default is 5 s.
 	RequestTimeout time.Duration
-	// KeepLogBytes is how much log each replica keeps behind its snapshot. It
-	// takes a snapshot after that much new log, or as much as the last snapshot
-	// if that is more. The default shares 1 GiB among the host's replicas, and
-	// gives each between 256 KiB and 64 MiB.
+	// KeepLogBytes is how much of its newest log each replica keeps, for followers that
+	// fall behind. It takes a snapshot after about that much new log, or four fifths of
+	// the last snapshot's size if that is more. Both shrink as the disk fills. The default
+	// shares 1 GiB among the host's replicas, and gives each between 256 KiB and 64 MiB.
 	KeepLogBytes int64
 	// MaxPendingBytes bounds the writes and reads in flight. Beyond it they get
 	// ErrBusy. The default is 64 MiB.

@@ -162,6 +162,8 @@ func (c *call) failed(from *link, a *answer) {
 		c.end(Reply{}, fmt.Errorf("kv: %w", afloat.ErrResultLost))
 	case word == "FEATURE":
 		c.fail(fmt.Errorf("%w: %w", err, afloat.ErrLevel))
+	case word == "DISKFULL":
+		c.fail(fmt.Errorf("%w: %w", err, afloat.ErrDiskFull))
 	case word == "TOOOLD":
 		c.fail(err)
 	default:

@@ -23,6 +23,7 @@ const (
 
 var (
 	replyNoMember   = errorReply("CLUSTERDOWN no other host is known to hold this slot")
+	replyDiskFull   = errorReply("DISKFULL the disks that hold this key are full, so the write was not applied; GET and DEL still work")
 	replyResultLost = errorReply("RESULTLOST this request was applied earlier, but its result was not kept")
 )
 
@@ -98,7 +99,7 @@ func (r *request) start() {
 		r.replica.SubmitRead(r.command, r.done)
 	default:
 		compress := r.replica.Level().Protocol >= 2 && len(r.command) >= compressBytes
-		r.replica.Submit(afloat.Request{Command: r.command, ID: r.id, Level: r.level, Compress: compress}, r.done)
+		r.replica.Submit(afloat.Request{Command: r.command, ID: r.id, Level: r.level, Compress: compress, Frees: r.command[0] == opDel}, r.done)
 	}
 }
 
@@ -113,7 +114,9 @@ func (r *request) answered(result afloat.Result, err error) {
 		return
 	}
 	if err != nil {
-		r.conn.pipeline.finish(r, r.explain(err), !errors.Is(err, afloat.ErrLevel))
+		// No client sends these again, so the commands behind them may run.
+		final := errors.Is(err, afloat.ErrLevel) || errors.Is(err, afloat.ErrDiskFull) && !r.read
+		r.conn.pipeline.finish(r, r.explain(err), !final)
 		return
 	}
 	r.conn.pipeline.finish(r, result.Data, false)
@@ -135,6 +138,10 @@ func (r *request) explain(err error) []byte {
 		return errorReply("ERR " + err.Error())
 	case errors.Is(err, afloat.ErrNoReplica), errors.Is(err, afloat.ErrStopped):
 		return r.movedToMember()
+	case errors.Is(err, afloat.ErrDiskFull) && r.read:
+		return r.movedToMember()
+	case errors.Is(err, afloat.ErrDiskFull):
+		return replyDiskFull
 	case errors.Is(err, afloat.ErrBusy):
 		r.conn.server.overloaded.Add(1)
 		return replyBusy

@@ -71,12 +71,13 @@ const (
 	Fit      Fitness = iota
 	Copying          // it is moving much data: a migration, or catching up
 	Stalled          // its disk is, or lately was, very slow
+	Full             // its disk has no room for more data: see room.go
 	Draining         // it is about to stop
 	Damaged          // this replica, not its whole host, cannot apply until its store is repaired
 )
 
 func (f Fitness) String() string {
-	return [...]string{"fit", "copying", "stalled", "draining", "damaged"}[min(f, Damaged)]
+	return [...]string{"fit", "copying", "stalled", "full", "draining", "damaged"}[min(f, Damaged)]
 }
 
 // Message is what one replica sends to another of its group. Any may be lost,

@@ -194,7 +194,7 @@ func (n *Node) Routine(m *Message) bool {
 		return false
 	}
 	p := n.peer(m.From)
-	if p == nil || p.mode != streaming || p.boot != m.Boot || p.standing != m.Standing || p.pinned != m.Pinned {
+	if p == nil || p.mode != streaming || p.boot != m.Boot || p.standing != m.Standing || p.pinned != m.Pinned || p.fitness == Full {
 		return false
 	}
 	if m.Type == MsgAppendReply {
@@ -209,7 +209,7 @@ func (n *Node) Calm() bool {
 		return true
 	}
 	for i := range n.peers {
-		if p := &n.peers[i]; p.mode != streaming || p.prod || p.standing != backend.Proven {
+		if p := &n.peers[i]; p.mode != streaming || p.prod || p.standing != backend.Proven || p.fitness == Full {
 			return false
 		}
 	}

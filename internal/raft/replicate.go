@@ -18,7 +18,7 @@ func (n *Node) replicate(p *peer) {
 			n.sendAppend(p, nil)
 		}
 	}
-	for p.mode == streaming && p.next <= n.log.last && !p.parked && p.inFlightBytes < n.host.Limits.InFlightBytes {
+	for p.mode == streaming && p.next <= n.log.last && !p.parked && p.inFlightBytes < n.host.Limits.InFlightBytes && !n.withholds(p) {
 		entries := n.log.inMemory(p.next, n.log.last, n.host.Limits.AppendBytes)
 		if len(entries) == 0 {
 			return // TakeLoad will ask for them
@@ -128,7 +128,7 @@ func (n *Node) watch(p *peer) {
 func (n *Node) keepAfter() uint64 {
 	index := n.log.last
 	for i := range n.peers {
-		if p := &n.peers[i]; n.role == leader && p.mode == streaming && !p.parked && !n.isSelf(p) {
+		if p := &n.peers[i]; n.role == leader && p.mode == streaming && !p.parked && !n.isSelf(p) && !n.withholds(p) {
 			index = min(index, p.next-1)
 		}
 	}
@@ -175,7 +175,7 @@ func (n *Node) starved(atLeisure bool) *peer {
 	for i := range n.peers {
 		p := &n.peers[i]
 		if n.log.base.Index < p.next && p.next < inMemory && p.mode == streaming &&
-			!p.loading && !p.parked && p.inFlightBytes < window && !n.isSelf(p) && n.feeds(p) && n.canWait(p) == atLeisure {
+			!p.loading && !p.parked && p.inFlightBytes < window && !n.isSelf(p) && n.feeds(p) && !n.withholds(p) && n.canWait(p) == atLeisure {
 			return p
 		}
 	}

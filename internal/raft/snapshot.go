@@ -25,7 +25,7 @@ func (n *Node) Compact(s backend.Snapshot, upTo uint64, spare bool) {
 		return
 	}
 	for i := range n.peers {
-		if p := &n.peers[i]; spare && n.role == leader && n.answers(p) && !p.parked {
+		if p := &n.peers[i]; spare && n.keepsLogFor(p) {
 			upTo = min(upTo, max(p.match, previous))
 		}
 	}

@@ -43,7 +43,7 @@ type MemberStatus struct {
 	Role string `json:"role"`
 	// Standing is "proven", "unproven" or "stale". A member not heard from is stale.
 	Standing string `json:"standing,omitempty"`
-	// Fitness is "fit", "copying", "stalled", "draining" or "damaged".
+	// Fitness is "fit", "copying", "stalled", "full", "draining" or "damaged".
 	Fitness string `json:"fitness,omitempty"`
 	// Match is the last index that it has synced, and Applied the last that it has applied.
 	Match   uint64 `json:"match,omitempty"`

@@ -91,7 +91,7 @@ func (r *replica) payForCatchUp() {
 // trifleBytes is a piece that is not worth a wait: 16 KiB by default. A short absence
 // leaves thousands of groups with less, and each would queue behind other bulk work.
 func (r *replica) trifleBytes() int {
-	return int(min(r.keepBytes(), r.shard.host.Limits.MinKeepBytes) / 16)
+	return int(min(r.usualKeepBytes(), r.shard.host.Limits.MinKeepBytes) / 16)
 }
 
 func sizeOf(entries []backend.Entry) (bytes int) {

@@ -17,6 +17,7 @@ var (
 
 	ErrBusy        = refusal("overloaded, try again shortly")
 	ErrUnavailable = refusal("no leader with a quorum answered in time, try again")
+	ErrDiskFull    = refusal("the disk is full: delete data or free some space, and try again")
 	ErrNoReplica   = refusal("this host holds no replica of the group")
 	ErrLevel       = refusal("the request needs a feature level that the group has not activated")
 	ErrIDReused    = refusal("the request id was used before, for another command")

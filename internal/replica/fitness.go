@@ -37,6 +37,8 @@ func (s *Shard) judgeFitness() {
 	switch {
 	case s.draining:
 		h.Fitness = raft.Draining
+	case s.space.Full:
+		h.Fitness = raft.Full
 	case h.Now < s.slowUntil:
 		h.Fitness = raft.Stalled
 	case copying || s.gates[gatePull].busy() || s.gates[gateRestore].busy() || s.gates[gateRefill].busy() || h.Now < s.replayingUntil:
@@ -44,5 +46,5 @@ func (s *Shard) judgeFitness() {
 	default:
 		h.Fitness = raft.Fit
 	}
-	h.Leaving = s.draining || copying || h.Now < s.stalledUntil
+	h.Leaving = s.draining || s.space.Full || copying || h.Now < s.stalledUntil
 }

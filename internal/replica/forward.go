@@ -39,7 +39,7 @@ type forwarder struct {
 type sender struct{ boot, attempt uint64 }
 
 // outcomes are what a MsgForwardReply can say, by number. The numbers are on the wire.
-var outcomes = []error{nil, ErrResultLost, ErrBusy, ErrLevel, ErrTooOld, errAfterAhead, ErrInvalid, ErrIDReused}
+var outcomes = []error{nil, ErrResultLost, ErrBusy, ErrLevel, ErrTooOld, errAfterAhead, ErrInvalid, ErrIDReused, ErrDiskFull}
 
 func (p *Proposal) fromFollower() bool { return p.forward != nil && p.forward.term != 0 }
 
@@ -79,14 +79,14 @@ func (r *replica) giveID(p *Proposal) {
 	p.forward.seq = r.finishedSeq + uint64(len(r.open))
 	id := RequestID{Client: r.boot, Seq: p.forward.seq, Done: r.finishedSeq + 1, After: r.node.HeardCommit()}
 	command := p.entry.Data[1:]
-	p.entry.Data = append(appendID(make([]byte, 0, maxIDBytes+len(command)), id), command...)
+	p.entry.Data = append(appendID(make([]byte, 0, maxIDBytes+len(command)), id, frees(p.entry.Data)), command...)
 }
 
 // takeBackID undoes giveID, for a proposal that is sure never to run under that id.
 func (r *replica) takeBackID(p *Proposal) {
 	r.finishID(p)
 	_, command, _ := decodeRequest(&backend.Entry{Data: p.entry.Data}) // still compressed, if it was
-	p.entry.Data, p.forward = append(appendID(nil, RequestID{}), command...), nil
+	p.entry.Data, p.forward = append(appendID(nil, RequestID{}, frees(p.entry.Data)), command...), nil
 }
 
 // finishID notes that a proposal will not be sent again.
@@ -120,7 +120,7 @@ func (r *replica) onForward(m *raft.Message) {
 		return
 	}
 	e := m.Entries[0]
-	if (e.Kind != backend.EntryCommand && e.Kind != backend.EntryCompressed) || len(e.Data) > MaxCommandBytes+maxIDBytes {
+	if !isCommand(&e) || len(e.Data) > MaxCommandBytes+maxIDBytes {
 		return
 	}
 	from, boot, number := m.From, m.Boot, m.Index

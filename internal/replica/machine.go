@@ -112,7 +112,7 @@ func (m *machine) apply(e *backend.Entry) (result []byte, refusal, fault error) 
 	}
 	m.applied = e.Index
 	m.dissolved = e.Kind == backend.EntryDissolve
-	if e.Kind != backend.EntryCommand && e.Kind != backend.EntryCompressed {
+	if !isCommand(e) {
 		return nil, nil, nil
 	}
 	id, data, err := decodeRequest(e)

@@ -154,6 +154,9 @@ func (r *replica) dispatch(p *Proposal) bool {
 		r.release(p) // its follower is sending it to the new leader
 	case !r.node.Leads():
 		return r.forwardToLeader(p)
+	case r.refusesForRoom(p):
+		r.release(p)
+		p.fail(ErrDiskFull)
 	case r.accepting():
 		at := r.node.Propose(p.entry.Kind, p.entry.Level, p.entry.Data)
 		p.entry.Index, p.entry.Term = at.Index, at.Term
@@ -165,11 +168,11 @@ func (r *replica) dispatch(p *Proposal) bool {
 }
 
 // accepting reports whether this replica leads, and may append. Writes wait while
-// its own disk is behind, or they would pile up in memory; and while an expired
+// its own disk is behind or has no room at all, or they would pile up in memory; and while an expired
 // write is still not committed, or they would pile up in the log.
 func (r *replica) accepting() bool {
 	stuck := r.expired.Term == r.term && r.expired.Index > r.node.Commit()
-	return r.node.Accepting() && !r.shard.diskBehind() && !stuck
+	return r.node.Accepting() && !r.shard.diskBehind() && !r.shard.space.Exhausted && !stuck
 }
 
 // passed reports whether this replica knows of all that was committed when a question was asked.

@@ -72,6 +72,7 @@ func (r *replica) tick(beat bool) {
 	if beat {
 		r.expireProposals()
 		r.expireReads()
+		r.refuseStarvedReads()
 		r.tickTransfer()
 	}
 }
@@ -87,6 +88,9 @@ func (r *replica) advance() {
 	r.followLeader()
 	r.dispatchProposals()
 	r.runTasks()
+	if r.mayTrim() {
+		r.node.Trim(r.expendable)
+	}
 	r.node.Flush()
 	r.shard.save(r)
 
@@ -112,7 +116,7 @@ func (r *replica) advance() {
 	r.called = [gateCount]bool{}
 	r.setFull(r.full && !r.hasRoom())
 	r.calm = !r.full && r.applyBy == 0 && r.pendingBytes == 0 && len(r.tasks) == 0 && r.pull == nil && len(r.served) == 0 &&
-		r.mayUseDisk() && r.mayLoad()
+		r.mayCreateSnapshot() && r.mayLoad()
 	if !r.restless && (r.node.Restless() || len(r.tasks) > 0) {
 		r.restless = true
 		r.shard.restless = append(r.shard.restless, r)

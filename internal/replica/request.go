@@ -25,6 +25,8 @@ type Request struct {
 	Level uint16
 	// Compress stores and sends the command compressed. It needs protocol level 2.
 	Compress bool
+	// Frees says that the command deletes data and adds none.
+	Frees bool
 }
 
 // RequestID makes a write take effect once. Package afloat gives the rules.
@@ -40,16 +42,32 @@ type Result struct {
 // maxIDBytes is the most that appendID adds.
 const maxIDBytes = 1 + 8 + 3*binary.MaxVarintLen64
 
-// appendID starts a command entry's data: a 0, or a 1 and a request id.
-func appendID(b []byte, id RequestID) []byte {
-	if id.Client == 0 {
-		return append(b, 0)
+// The first byte of a command entry's data has these flags.
+const (
+	flagID = 1 << iota // a request id follows
+	flagFrees
+	allFlags = 1<<iota - 1
+)
+
+// appendID starts a command entry's data: its flags, and its request id if it has one.
+func appendID(b []byte, id RequestID, frees bool) []byte {
+	var flags byte
+	if frees {
+		flags = flagFrees
 	}
-	b = binary.LittleEndian.AppendUint64(append(b, 1), id.Client)
+	if id.Client == 0 {
+		return append(b, flags)
+	}
+	b = binary.LittleEndian.AppendUint64(append(b, flags|flagID), id.Client)
 	return field.AppendUint(field.AppendUint(field.AppendUint(b, id.Seq), id.Seq-id.Done), id.After)
 }
 
-func hasID(data []byte) bool { return len(data) > 0 && data[0] == 1 }
+func hasID(data []byte) bool { return len(data) > 0 && data[0]&flagID != 0 }
+func frees(data []byte) bool { return len(data) > 0 && data[0]&flagFrees != 0 }
+
+func isCommand(e *backend.Entry) bool {
+	return e.Kind == backend.EntryCommand || e.Kind == backend.EntryCompressed
+}
 
 // encodeRequest returns the entry for a request, without a position.
 func encodeRequest(req *Request) (backend.Entry, error) {
@@ -69,7 +87,7 @@ func encodeRequest(req *Request) (backend.Entry, error) {
 		}
 	}
 	var scratch [maxIDBytes]byte
-	header := appendID(scratch[:0], req.ID)
+	header := appendID(scratch[:0], req.ID, req.Frees)
 	e.Data = append(append(make([]byte, 0, len(header)+len(command)), header...), command...)
 	return e, nil
 }
@@ -77,7 +95,7 @@ func encodeRequest(req *Request) (backend.Entry, error) {
 // decodeRequest returns the request id and the command in an entry.
 func decodeRequest(e *backend.Entry) (id RequestID, command []byte, err error) {
 	r := field.NewReader(e.Data)
-	if r.UpTo(1) == 1 {
+	if r.UpTo(allFlags)&flagID != 0 {
 		if client := r.Take(8); client != nil {
 			id.Client = binary.LittleEndian.Uint64(client)
 		}

@@ -91,6 +91,8 @@ type Shard struct {
 
 	clock              time.Duration // the owner's, at the last Advance
 	nextTick, nextBeat time.Duration
+	roomWatchAt        time.Duration
+	space              store.Space // as of the start of this round
 	saving
 	fitness
 }
@@ -157,6 +159,7 @@ func (s *Shard) Receive(m *raft.Message) {
 	case m.Type.FromLeader() && !r.mayFollow(m):
 	case m.Type == raft.MsgAppend && len(m.Entries) > 0 && s.diskBehind():
 		// Dropped, so that a stalled disk cannot fill the memory. The leader will notice.
+	case m.Type == raft.MsgAppend && s.lacksRoomFor(m):
 	case m.Type == raft.MsgAppend:
 		r.receiveAppend(m)
 	default:
@@ -220,6 +223,10 @@ func (s *Shard) Close() {
 func (s *Shard) Advance(clock time.Duration) {
 	s.host.Now += min(clock-s.clock, 2*s.host.HeartbeatInterval())
 	s.clock = clock
+	wasFull := s.space.Full
+	if s.space = s.store.Space(); s.space.Full != wasFull {
+		s.judgeFitness()
+	}
 }
 
 // Flush ends a round. It returns the time on the owner's clock by which the next must begin.
@@ -260,6 +267,7 @@ func (s *Shard) tick() {
 		s.nextBeat, due = now+s.host.HeartbeatInterval(), s.ordered
 		s.host.Beats++
 		s.pollDamage()
+		s.watchRoom()
 	}
 	for _, r := range due {
 		r.restless = false

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/store"
@@ -13,94 +14,66 @@ import (
 
 var errCancelled = errors.New("the snapshot is no longer wanted")
 
-// snapshots decides when to take a snapshot, and how much log to drop after it.
+// snapshots is a replica's part in writing them. compaction.go decides when.
 type snapshots struct {
 	taking *taking
-	// wanted is an index that the application has asked to have in a snapshot, with no log left before it.
-	wanted uint64
-
-	// Sizes are counted in bytes of entries applied since the replica started.
-	logBytes, bytesAtSnapshot int64
-	// marks relate that count to indexes. The first leaves enough log after it.
-	marks []mark
+	// createAt delays the next snapshot after the store has refused one.
+	createAt time.Duration
+	compaction
 }
 
-type mark struct {
-	index uint64
-	bytes int64
-}
-
-// taking is a snapshot that is being written.
+// taking is a snapshot that is being written, or only weighed.
 type taking struct {
+	purpose   capture
 	header    backend.Snapshot
-	writer    *store.SnapshotWriter
+	writer    *store.SnapshotWriter // nil if it is only weighed
 	cancelled atomic.Bool
+	// afterDeletes means that it is weighed because data may have been deleted.
+	afterDeletes bool
 }
 
 func (t *taking) Write(p []byte) (int, error) {
-	if t.cancelled.Load() {
+	switch {
+	case t.cancelled.Load():
 		return 0, errCancelled
+	case t.writer == nil:
+		t.header.Size += int64(len(p))
+		return len(p), nil
 	}
 	return t.writer.Write(p)
 }
 
-func (r *replica) keepBytes() int64 {
-	c := &r.shard.config
-	if c.KeepLogBytes > 0 {
-		return c.KeepLogBytes
-	}
-	return min(max(c.SharedLogBytes/int64(max(1, len(r.shard.ordered))), r.shard.host.Limits.MinKeepBytes), r.shard.host.Limits.MaxKeepBytes)
-}
-
-// countLog notes entries that were applied.
-func (r *replica) countLog(entries []backend.Entry) {
-	if len(entries) == 0 {
-		return
-	}
-	keep := r.keepBytes()
-	if len(r.marks) == 0 || r.logBytes-r.marks[len(r.marks)-1].bytes >= keep/4 {
-		r.marks = append(r.marks, mark{entries[0].Index - 1, r.logBytes})
-	}
-	for i := range entries {
-		r.logBytes += int64(entries[i].Size())
-	}
-	for len(r.marks) > 1 && r.logBytes-r.marks[1].bytes >= keep {
-		r.marks = r.marks[1:]
-	}
-}
-
-// snapshotDue spaces snapshots so that they never cost more writing than the log
-// does. Each replica waits a little longer by its own measure, so that a group's
-// hosts, and a host's groups, do not all write at once.
-func (r *replica) snapshotDue() bool {
-	current, fresh := r.node.Snapshot(), r.logBytes-r.bytesAtSnapshot
-	if fresh < current.Size || fresh == 0 {
-		return false
-	}
-	spread := (uint64(r.group)*31 + uint64(r.shard.host.ID)) * 0x9e3779b97f4a7c15 >> 58 // 0 to 63
-	threshold := max(r.keepBytes(), current.Size)
-	return fresh >= threshold+threshold/128*int64(spread)
-}
-
 // beginSnapshot reports whether the job that applies up to index should then capture the state.
 func (r *replica) beginSnapshot(index uint64) bool {
-	due := r.snapshotDue() || r.repairDue(index) || (r.wanted > r.node.Snapshot().Index && index >= r.wanted)
-	if !due || r.taking != nil || index < r.machine.kept || !r.mayUseDisk() || !r.enter(gateSnapshot) {
+	if r.taking != nil || index < r.machine.kept || !r.mayCreateSnapshot() {
 		return false
 	}
-	writer := r.createSnapshot(gateSnapshot)
-	if writer != nil {
-		r.taking = &taking{header: r.node.HeaderAt(index), writer: writer}
+	purpose := r.nextCapture()
+	if r.repairDue(index) || r.wanted > r.node.Snapshot().Index && index >= r.wanted {
+		purpose = captureToStore
 	}
-	return writer != nil
+	if purpose == captureNothing || !r.enter(gateSnapshot) {
+		return false
+	}
+	t := &taking{purpose: purpose, header: r.node.HeaderAt(index)}
+	if purpose == captureToWeigh {
+		t.afterDeletes = r.freed || r.reweigh
+		r.freed = false
+	} else if t.writer = r.createSnapshot(gateSnapshot); t.writer == nil {
+		return false
+	}
+	r.taking, r.worthwhile = t, captureNothing
+	return true
 }
+
+func (r *replica) mayCreateSnapshot() bool { return r.mayUseDisk() && r.shard.host.Now >= r.createAt }
 
 // createSnapshot returns a writer, or else leaves the gate and lets some time pass.
 func (r *replica) createSnapshot(id gateID) *store.SnapshotWriter {
 	writer, err := r.shard.store.CreateSnapshot(r.group)
 	if err != nil {
 		r.leave(id)
-		r.retryAt = r.shard.host.Now + r.shard.host.HeartbeatInterval()
+		r.createAt = r.shard.host.Now + r.shard.host.HeartbeatInterval()
 		return nil
 	}
 	return writer
@@ -108,38 +81,47 @@ func (r *replica) createSnapshot(id gateID) *store.SnapshotWriter {
 
 // writeSnapshot stores a capture while the group goes on, and then drops the log that it replaces.
 func (r *replica) writeSnapshot(write func(io.Writer) error) {
-	t, bytes, keepAfter := r.taking, r.logBytes, uint64(0)
-	if len(r.marks) > 0 {
-		keepAfter = r.marks[0].index
-	}
+	t, bytes := r.taking, r.logBytes
 	err := errCancelled
 	r.background(func() {
 		if write != nil {
-			if err = write(t); err == nil {
+			if err = write(t); err == nil && t.writer != nil {
 				err = t.writer.Finish(&t.header)
 			}
 		}
 	}, func() {
 		r.taking = nil
 		r.leave(gateSnapshot)
-		r.shard.afterSync(t.writer.Release) // by then the state names the blob, or never will
-		// An offer is held like a pull. Otherwise a peer would never get a snapshot
-		// from a leader that replaces them faster than the peer can ask for one.
-		if r.alive() && r.node.Offered() {
-			r.serve(r.node.Snapshot().Blob)
+		if t.writer != nil {
+			r.shard.afterSync(t.writer.Release) // by then the state names the blob, or never will
 		}
 		switch {
 		case !r.alive() || t.cancelled.Load():
 		case err != nil:
+			r.reweigh = r.reweigh || t.afterDeletes || t.purpose == captureToShrink
 			r.retryLater(fmt.Errorf("write a snapshot: %w", err))
-		case r.wanted > r.node.Snapshot().Index:
-			r.bytesAtSnapshot = bytes
-			r.node.Compact(t.header, t.header.Index, false)
+		case t.writer == nil:
+			r.weighed(t.header.Size, t.afterDeletes)
 		default:
-			r.bytesAtSnapshot = bytes
-			r.node.Compact(t.header, keepAfter, true)
+			r.adoptSnapshot(t, bytes)
 		}
 	})
+}
+
+// adoptSnapshot makes a snapshot that was taken after so many bytes of log the current one.
+func (r *replica) adoptSnapshot(t *taking, logBytes int64) {
+	// An offer is held like a pull. Otherwise a peer would never get a snapshot
+	// from a leader that replaces them faster than the peer can ask for one.
+	if r.node.Offered() {
+		r.serve(r.node.Snapshot().Blob)
+	}
+	r.bytesAtSnapshot = logBytes
+	asked := r.wanted > r.node.Snapshot().Index
+	if asked || t.purpose == captureToShrink {
+		r.expendable = max(r.expendable, t.header.Index)
+		r.marks = []mark{{t.header.Index, logBytes}}
+	}
+	r.node.Compact(t.header, r.expendable, !asked)
 }
 
 func (r *replica) cancelSnapshot() {

@@ -67,7 +67,7 @@ func (r *replica) startPull() {
 
 // beginPull reports whether the pull could begin now.
 func (r *replica) beginPull(from backend.HostID, header *backend.Snapshot) bool {
-	if !r.mayUseDisk() || !r.enter(gatePull) {
+	if !r.mayCreateSnapshot() || !r.hasRoomToPull(header) || !r.enter(gatePull) {
 		return false
 	}
 	writer := r.createSnapshot(gatePull)

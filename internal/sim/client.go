@@ -86,7 +86,7 @@ func (w *world) request() {
 		w.read(g, g.anyHost())
 		return
 	}
-	var r replica.Request
+	r := replica.Request{Frees: w.chance(0.1)}
 	if w.raised || w.chance(0.1) {
 		r.Level, r.Compress = pick(w, 0, 1, 1, w.newest().appLevel), w.chance(0.2)
 	}
@@ -232,6 +232,8 @@ func (w *world) attemptEnded(a *attempt, result replica.Result, err error) {
 		w.reach("write refused below its level")
 	case errors.Is(err, replica.ErrBusy):
 		w.reach("write refused as overload")
+	case errors.Is(err, replica.ErrDiskFull):
+		w.reach("write refused for a full disk")
 	case !refused:
 		w.reach("write with an unknown outcome")
 	}

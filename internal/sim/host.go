@@ -77,7 +77,7 @@ func (w *world) newHost() *host {
 }
 
 func (h *host) setDisk(d *disk.Sim, images map[backend.GroupID]image) {
-	h.disk, h.images, h.full = d, images, false
+	h.disk, h.images = d, images
 	d.SetCapacity(diskBytes)
 	d.SetFault(h.onDiskOp)
 }
@@ -112,7 +112,6 @@ func (h *host) onDiskOp(op disk.Op) error {
 	if op.Kind.Changes() {
 		h.changes++
 	}
-	h.hadError = h.hadError || h.full
 	if err := h.onOp(op); err != nil || h.stepsToError == 0 {
 		return err
 	}

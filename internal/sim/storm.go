@@ -189,14 +189,17 @@ func (w *world) blackout() {
 }
 
 func (w *world) fillDisk() {
-	h := w.victim()
-	h.note("full disk", "")
-	h.full = true
-	h.disk.SetCapacity(h.disk.Used() + w.random.Int64N(300))
-	w.after(w.outage(), h.makeRoom)
+	victims := []*host{w.victim()}
+	if w.chance(0.3) {
+		victims = w.hosts
+	}
+	for _, h := range victims {
+		h.note("full disk", "")
+		h.disk.SetCapacity(h.disk.Used() + pick(w, w.random.Int64N(300), w.random.Int64N(reserveBytes)))
+		w.after(w.outage(), h.makeRoom)
+	}
 }
 
 func (h *host) makeRoom() {
-	h.full = false
 	h.disk.SetCapacity(diskBytes)
 }

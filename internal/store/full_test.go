@@ -70,7 +70,7 @@ func TestAFillingDiskCostsKeptLogThenTheMirrorThenWrites(t *testing.T) {
 		t.Fatalf("no room was kept for the snapshot: %d bytes are free, and %+v", free, space)
 	}
 	r.makeRoom()
-	if r.Work(); r.Space() != (Space{}) {
+	if r.Work(); r.Space().Full || r.Space().Pressure > 0 {
 		t.Fatalf("with room again: %+v", r.Space())
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -97,7 +98,7 @@ func newStore(o Options) *Store {
 	}
 	s.spaceWake = make(chan struct{}, 1)
 	s.space.expected = map[any]int64{}
-	s.verdict.Store(&Space{})
+	s.verdict.Store(&Space{SnapshotBytes: math.MaxInt64})
 	s.reserve = &reserve{fs: o.FS, path: filepath.Join(o.Dir, reserveName)}
 	s.fs = s.drawingOn(s.reserve, func() allowance { return startAllowance })
 	s.bulk = disk.Paced(s.fs, s.budget, func() disk.Pacing { return disk.PaceWrites })

@@ -118,8 +118,7 @@ func (s *Store) CreateSnapshot(g backend.GroupID) (*SnapshotWriter, error) {
 	if r := s.current(); s.hold != nil || r.pending && !r.paused && s.options.Now() < s.gateUntil {
 		return nil, ErrBusy
 	}
-	// Room is kept for one snapshot, and an old one takes as much until it is deleted.
-	if s.Space().Pressure > 0.5 && s.blobs.writers+len(s.authority.garbage) > 0 {
+	if !s.hasRoomForAnotherSnapshot() {
 		return nil, ErrBusy
 	}
 	s.blobs.last++

@@ -13,7 +13,7 @@ import (
 // spaceInterval is how often a backend is asked for its size, and failed upkeep tried again.
 const spaceInterval = time.Second
 
-// Space says how much room the authority's disk has. The zero value means plenty.
+// Space says how much room the authority's disk has.
 type Space struct {
 	// Pressure is how much of their usual log the replicas should do without: 0 while
 	// there is plenty of room, and 1 before the mirror is dropped or a write refused.
@@ -22,7 +22,7 @@ type Space struct {
 	Full bool
 	// Exhausted means that no entry at all should be appended. It implies Full.
 	Exhausted bool
-	// SnapshotBytes is the largest snapshot that would fit. It is set only if Pressure is above 0.
+	// SnapshotBytes is the largest snapshot that would fit.
 	SnapshotBytes int64
 }
 
@@ -47,6 +47,20 @@ func (s *Store) ExpectSnapshot(caller any, bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.space.expected[caller] = bytes
+}
+
+func (s *space) largestSnapshot() (largest int64) {
+	for _, bytes := range s.expected {
+		largest = max(largest, bytes)
+	}
+	return largest
+}
+
+// hasRoomForAnotherSnapshot reports whether one more fits beside those that are being
+// written, and the old ones that they have replaced. It needs mu.
+func (s *Store) hasRoomForAnotherSnapshot() bool {
+	others := int64(s.blobs.writers + len(s.authority.garbage))
+	return others == 0 || (others+2)*s.space.largestSnapshot() <= s.Space().SnapshotBytes
 }
 
 // measureSpace asks the authority for its size.
@@ -134,11 +148,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (evict bool) {
 	s.mu.Lock()
 	s.space.freeBytes = freeBytes
 	// The room for compaction is the largest snapshot, less what is being written now.
-	var headroom int64
-	for _, bytes := range s.space.expected {
-		headroom = max(headroom, bytes)
-	}
-	headroom -= s.space.unfinishedBytes
+	headroom := s.space.largestSnapshot() - s.space.unfinishedBytes
 	comfort := max(s.space.usedBytes/4, 2*reserve.pieces(reservePieces), 1)
 	deleting := len(authority.garbage) > 0 && room >= 0
 	s.mu.Unlock()
@@ -155,12 +165,8 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (evict bool) {
 	next := Space{Pressure: min(max(1-float64(room-mirrorNeeds)/float64(comfort), 0), 1)}
 	next.Exhausted = freeBytes+reserve.left(appendAllowance) <= 0 || s.starved.Load()
 	next.Full = next.Exhausted || room < writesNeed && (last.Full || !relief)
-	if next.Pressure > 0 {
-		next.SnapshotBytes = max(0, freeBytes+reserve.left(bulkAllowance))
-	}
-	if next != last {
-		s.verdict.Store(&next)
-	}
+	next.SnapshotBytes = max(0, freeBytes+reserve.left(bulkAllowance))
+	s.verdict.Store(&next)
 	switch {
 	case next.Full && !last.Full:
 		s.log.Error("the disk is full, so this host takes no more data; reads and deletes go on", "free_bytes", freeBytes)

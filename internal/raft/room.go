@@ -1,0 +1,45 @@
+package raft
+
+// A host whose disk is nearly full says so, with the fitness Full. What room it has left
+// it needs for compaction, so a leader sends it no entries while the group can commit
+// without it. A group that cannot takes only writes that free space, and those reach
+// the full replicas that it needs. Safety rests on none of this: any message may be lost.
+
+// OutOfRoom reports whether this leader lacks a quorum of voters with room, and at least one is full.
+func (n *Node) OutOfRoom() bool {
+	for i := range n.peers {
+		if p := &n.peers[i]; p.fitness == Full && n.answers(p) {
+			return !n.quorum(func(q *peer) bool { return q.fitness != Full && n.answers(q) })
+		}
+	}
+	return false
+}
+
+// withholds reports whether a peer is sent no entries, because its disk is full. Once it
+// has fallen behind, even other full voters are preferred: they have less to take.
+func (n *Node) withholds(p *peer) bool {
+	keepsUp := func(q *peer) bool { return n.answers(q) && q.mode == streaming && q.match >= n.settled }
+	return p.fitness == Full && n.quorum(func(q *peer) bool {
+		return q != p && keepsUp(q) && (q.fitness != Full || !keepsUp(p))
+	})
+}
+
+// Trim drops the log up to an index, as far as the snapshot covers it. A leader keeps
+// what live followers still need. Its next snapshot bounds that: see Compact.
+func (n *Node) Trim(upTo uint64) {
+	upTo = min(upTo, n.log.snapshot.Index)
+	for i := range n.peers {
+		if p := &n.peers[i]; upTo > n.log.base.Index && n.keepsLogFor(p) {
+			upTo = min(upTo, p.match)
+		}
+	}
+	if n.failure == nil && upTo > n.log.base.Index {
+		n.log.compact(n.log.snapshot, upTo)
+		n.stateChanged()
+	}
+}
+
+// keepsLogFor reports whether this node leads, and is about to send a peer the entries that it lacks.
+func (n *Node) keepsLogFor(p *peer) bool {
+	return n.role == leader && n.answers(p) && !p.parked && !n.withholds(p)
+}

@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// This file decides when a replica takes a snapshot, and how much log it keeps.
+// journal/space.md has the measurements behind its numbers.
+
+const (
+	// A replica takes a snapshot once its new log is logPerSnapshot times the size of the last.
+	// So it stores 1+logPerSnapshot times its data, and writes 1+1/logPerSnapshot times its log.
+	logPerSnapshot = 0.84
+	// Each takes it up to snapshotSpread earlier, so that a group's hosts, and a host's
+	// groups, do not all write at once.
+	snapshotSpread = 0.08
+	// On a disk that is filling, both the interval and the kept log shrink, but no further than this.
+	leastIntervalShare, leastKeptShare = 1.0 / 8, 1.0 / 64
+
+	// marksPerKeep is how many steps the kept log is dropped in.
+	marksPerKeep = 16
+	// quietTimeouts is how many election timeouts without a write make a replica quiet.
+	quietTimeouts = 3
+	// weighBytesPerTimeout bounds the work of weighing a state again and again.
+	weighBytesPerTimeout = 1 << 20
+)
+
+// compaction is what a replica knows of its log's size.
+type compaction struct {
+	// wanted is an index that the application has asked to have in a snapshot, with no log left before it.
+	wanted uint64
+
+	// Sizes are counted in bytes of entries applied since the replica started.
+	logBytes, bytesAtSnapshot int64
+	appliedAt                 time.Duration
+	// marks relate that count to indexes. The first is the newest that leaves enough log after it.
+	marks []mark
+	// expendable is an index up to which the log may go, once a snapshot covers it.
+	expendable uint64
+
+	// Only the state machine knows what a delete has freed. To weigh its state is to
+	// have it write a snapshot that is counted, and not stored.
+	freed   bool          // a request that frees space was applied since the last weighing
+	reweigh bool          // that one came among writes, so another follows once they end
+	weighAt time.Duration // there is none before then
+	// worthwhile is the outcome of the last weighing, until a snapshot has acted on it.
+	worthwhile capture
+}
+
+type mark struct {
+	index uint64
+	bytes int64
+}
+
+// capture is what to have the state machine write its state for.
+type capture uint8
+
+const (
+	captureNothing capture = iota
+	captureToWeigh
+	captureToStore
+	captureToShrink // store it, and keep no log: that holds what was deleted
+)
+
+// usualKeepBytes is how much of its newest log a replica keeps for followers, on a disk with room.
+func (r *replica) usualKeepBytes() int64 {
+	c, limits := &r.shard.config, &r.shard.host.Limits
+	if c.KeepLogBytes > 0 {
+		return c.KeepLogBytes
+	}
+	return min(max(c.SharedLogBytes/int64(max(1, len(r.shard.ordered))), limits.MinKeepBytes), limits.MaxKeepBytes)
+}
+
+func (r *replica) keepBytes() int64 {
+	return int64(float64(r.usualKeepBytes()) * max(1-r.shard.space.Pressure, leastKeptShare))
+}
+
+// snapshotBound is as large as the next snapshot can be, unless commands take less room than what they store.
+func (r *replica) snapshotBound() int64 {
+	return r.node.Snapshot().Size + r.logBytes - r.bytesAtSnapshot
+}
+
+// storedBytes is about what the snapshot and the log take.
+func (r *replica) storedBytes() int64 {
+	bytes := r.snapshotBound()
+	if len(r.marks) > 0 {
+		bytes += max(0, r.bytesAtSnapshot-r.marks[0].bytes)
+	}
+	return bytes
+}
+
+// countLog notes entries that were applied.
+func (r *replica) countLog(entries []backend.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	if len(r.marks) == 0 || r.logBytes-r.marks[len(r.marks)-1].bytes >= r.keepBytes()/marksPerKeep {
+		r.marks = append(r.marks, mark{entries[0].Index - 1, r.logBytes})
+	}
+	for i := range entries {
+		e := &entries[i]
+		r.logBytes += int64(e.Size())
+		if !r.freed && isCommand(e) && frees(e.Data) {
+			r.freed = true
+			r.weighAt = max(r.weighAt, r.shard.host.Now+r.quietTime()) // more may follow
+		}
+	}
+	r.appliedAt = r.shard.host.Now
+	r.ageLog()
+}
+
+// ageLog marks all but the newest entries as expendable. So what was kept behind a
+// snapshot goes as new entries come, and adds nothing to the log at its longest.
+func (r *replica) ageLog() {
+	keep := r.keepBytes()
+	for len(r.marks) > 1 && r.logBytes-r.marks[1].bytes >= keep {
+		r.marks = r.marks[1:]
+		r.expendable = max(r.expendable, r.marks[0].index)
+	}
+}
+
+func (r *replica) mayTrim() bool { return min(r.expendable, r.node.Snapshot().Index) >= r.node.First() }
+
+func (r *replica) quietTime() time.Duration { return quietTimeouts * r.shard.host.ElectionTimeout }
+
+func (r *replica) quiet() bool { return r.shard.host.Now-r.appliedAt >= r.quietTime() }
+
+func (r *replica) snapshotDue() bool {
+	fresh, size := r.logBytes-r.bytesAtSnapshot, float64(r.node.Snapshot().Size)
+	share := max(1-r.shard.space.Pressure, leastIntervalShare)
+	own := float64((uint64(r.group)*31+uint64(r.shard.host.ID))*0x9e3779b97f4a7c15>>56) / 256 // from 0 to 1
+	interval := max(float64(r.keepBytes()), size*logPerSnapshot*share) * (1 - snapshotSpread*own)
+	return fresh > 0 && float64(fresh) >= interval
+}
+
+// nextCapture says what the state should be captured for now. A snapshot that may not
+// fit is weighed first, since writing it would take the last of the room in vain.
+func (r *replica) nextCapture() capture {
+	if r.worthwhile != captureNothing {
+		return r.worthwhile
+	}
+	due := r.snapshotDue()
+	switch {
+	case due && r.snapshotBound() <= r.shard.space.SnapshotBytes:
+		return captureToStore
+	case r.shard.host.Now >= r.weighAt && (due || r.freed || r.reweigh && r.quiet()):
+		return captureToWeigh
+	}
+	return captureNothing
+}
+
+// weighed decides whether a state of so many bytes is worth a snapshot.
+func (r *replica) weighed(size int64, afterDeletes bool) {
+	s, stored := r.shard, r.storedBytes()
+	r.reweigh = afterDeletes && !r.quiet()
+	r.weighAt = s.host.Now + r.quietTime()
+	if !s.space.Full {
+		r.weighAt += s.host.ElectionTimeout * time.Duration(size/weighBytesPerTimeout)
+	}
+	// A busy replica's log is soon as long again, so there only a smaller state counts.
+	shrunk := size <= r.node.Snapshot().Size/4*3 || r.quiet() && size <= stored/4*3 || s.space.Full && size <= stored/16*15
+	switch {
+	case size > s.space.SnapshotBytes:
+		r.reweigh = afterDeletes // there may be room later
+	case afterDeletes && shrunk && stored-size >= s.host.Limits.MinKeepBytes/4:
+		r.worthwhile = captureToShrink
+	case r.snapshotDue():
+		r.worthwhile = captureToStore
+	}
+}

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// This file is what replicas do when the store says that its disk is full. Package raft
+// has the leader's side in room.go, and compaction.go gives up log before it comes to this.
+
+// watchRoom tells the store what room compaction needs, and wakes the replicas that
+// have compaction to do although nothing is written. It runs once an election timeout.
+func (s *Shard) watchRoom() {
+	if s.host.Now < s.roomWatchAt {
+		return
+	}
+	s.roomWatchAt = s.host.Now + s.host.ElectionTimeout
+	var largest int64
+	for _, r := range s.ordered {
+		if !r.alive() {
+			continue
+		}
+		largest = max(largest, r.snapshotBound())
+		if r.ageLog(); r.mayTrim() || r.nextCapture() != captureNothing {
+			s.touch(r)
+		}
+	}
+	s.store.ExpectSnapshot(s, largest)
+}
+
+// refusesForRoom reports whether a leader must refuse a proposal. A full leader whose
+// followers have room refuses nothing: it is about to hand over to one of them.
+func (r *replica) refusesForRoom(p *Proposal) bool {
+	return r.node.OutOfRoom() && (!frees(p.entry.Data) || r.shard.space.Exhausted)
+}
+
+// lacksRoomFor reports whether a follower must drop an append. It still takes the
+// protocol's own entries, without which a new leader could answer no read.
+func (s *Shard) lacksRoomFor(m *raft.Message) bool {
+	return s.space.Exhausted && len(m.Entries) > 0 && !slices.ContainsFunc(m.Entries, func(e backend.Entry) bool { return !isCommand(&e) })
+}
+
+// hasRoomToPull reports whether a snapshot fits. A full host takes only one that frees space.
+func (r *replica) hasRoomToPull(offer *backend.Snapshot) bool {
+	switch space := &r.shard.space; {
+	case space.Full:
+		return offer.Size <= min(space.SnapshotBytes, r.storedBytes())
+	case offer.Size > space.SnapshotBytes:
+		r.retryLater(fmt.Errorf("the disk has no room for the leader's snapshot of %d MiB", offer.Size>>20))
+		return false
+	}
+	return true
+}
+
+// refuseStarvedReads ends the reads that wait for entries which this full follower is not being sent.
+func (r *replica) refuseStarvedReads() {
+	if s := r.shard; s.space.Full && !r.node.Leads() {
+		r.failReads(ErrDiskFull, func(w *waitingRead) bool {
+			return w.index > r.node.Commit() && s.host.Now-w.startedAt >= s.host.ElectionTimeout/2
+		})
+	}
+}
