@@ -47,7 +47,6 @@ type trouble struct {
 	hearsOnly backend.GroupID
 	// dying means that the process has ended in mid-call: it can do no more I/O.
 	dying bool
-	full  bool
 	// hadError excuses a store that stops, or does not open, in this life.
 	hadError bool
 	// errorsGiven counts the single EIOs of this life. Two on one read cannot be told from a bad sector.

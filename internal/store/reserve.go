@@ -28,6 +28,8 @@ const (
 	// reservePieces is how many pieces a reserve is given up in. They are small, because
 	// the program that filled the disk may take whatever the store does not use at once.
 	reservePieces = 64
+	// updateOverheadBytes is about the most that a backend stores for an update besides its entries.
+	updateOverheadBytes = 512
 )
 
 // allowance is how many pieces of the reserve a kind of write may use up.
@@ -164,22 +166,28 @@ func (s *Store) awaitRoom() bool {
 	}
 }
 
-// awaitRoomFor holds back a batch that is known not to fit. To wait inside the backend
-// would be as safe, but its locks could hold up the reads and deletions that make room.
-func (s *Store) awaitRoomFor(authority *instance, bytes int) {
-	defer s.starved.Store(false)
-	r := authority.reserve
-	for bytes > 0 && int64(bytes) > r.left(logAllowance) {
-		free, err := s.fs.Free(authority.dir)
-		if err != nil || int64(bytes) <= free+max(0, r.left(logAllowance)) {
-			return
-		}
-		s.starved.Store(true)
-		signal(s.spaceWake)
-		if !s.awaitRoom() {
-			return
+// queueFits reports whether the disk has room for the writes that are queued. If not, they
+// stay queued. To wait inside the backend would be as safe, but its locks could hold up
+// the reads and deletions that make room. It needs flushMu.
+func (s *Store) queueFits() bool {
+	s.mu.Lock()
+	authority, queue, ending := s.authority, s.queue, s.closing || s.err != nil
+	s.mu.Unlock()
+	var bytes int64
+	for i := range queue {
+		for j := range queue[i].Updates {
+			bytes += int64(updateOverheadBytes + entryBytes(queue[i].Updates[j].Entries))
 		}
 	}
+	fits := ending || bytes <= max(0, authority.reserve.left(logAllowance))
+	if !fits {
+		free, err := s.fs.Free(authority.dir)
+		fits = err != nil || bytes <= free+max(0, authority.reserve.left(logAllowance))
+	}
+	if s.starved.Swap(!fits) == fits {
+		signal(s.spaceWake)
+	}
+	return fits
 }
 
 // outOfSpace reports whether an error means that the disk is full, or the user's quota.

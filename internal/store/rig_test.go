@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -141,8 +142,8 @@ func (r *rig) try(w Write) error {
 	done := make(chan error, 1)
 	w.Done = func(err error) { done <- err }
 	r.Submit(w)
-	if !r.running {
-		r.Flush()
+	if !r.running && !r.Flush() && r.starved.Load() {
+		return syscall.ENOSPC // it would wait
 	}
 	if err := <-done; err != nil {
 		return err

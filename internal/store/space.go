@@ -109,6 +109,9 @@ func (s *Store) watchSpace() {
 	if err != nil {
 		return // the last verdict stands. If the disk is gone, the writer will find out.
 	}
+	if s.starved.Load() {
+		signal(s.writerWake)
+	}
 	if s.judgeSpace(authority, free) {
 		s.evictMirror()
 	}

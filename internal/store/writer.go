@@ -36,9 +36,13 @@ func (s *Store) Submit(w Write) {
 }
 
 // Flush stores all queued writes with one sync, and reports whether there were any.
+// While the disk has no room for them it stores none, and must be called again.
 func (s *Store) Flush() bool {
 	s.flushMu.Lock()
 	defer s.flushMu.Unlock()
+	if !s.queueFits() {
+		return false
+	}
 	s.mu.Lock()
 	if len(s.queue) == 0 {
 		s.mu.Unlock()
@@ -123,7 +127,6 @@ func (s *Store) commit(authority *instance, updates []backend.Update) error {
 		bytes += entryBytes(updates[i].Entries)
 		rewrites = rewrites || rewritesLog(&updates[i])
 	}
-	s.awaitRoomFor(authority, bytes)
 	if rewrites {
 		s.mu.Lock()
 		s.ledger.announce(updates)
