@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
 	"github.com/afloat-raft/afloat/internal/store"
 )
@@ -178,6 +179,9 @@ func (h *host) amiss() error {
 	if p == nil || p.exiting || p.stopped || p.release != h.release || max(h.pausedUntil, h.stalledUntil) > h.world.now {
 		return errors.New("is not up")
 	}
+	if p.store.Space().Full {
+		return errors.New("still finds its disk full")
+	}
 	if len(p.calls) > 0 {
 		return fmt.Errorf("has not answered %s", p.calls[0].what)
 	}
@@ -216,6 +220,9 @@ func (g *group) amiss() error {
 	leader := g.leader()
 	if leader == nil {
 		return errors.New("has no leader")
+	}
+	if st, _ := leader.shard.Status(g.id); slices.ContainsFunc(st.Members, func(m raft.MemberStatus) bool { return m.Fitness == raft.Full.String() }) {
+		return errors.New("has not heard that a full disk has room again")
 	}
 	for _, m := range g.head().members {
 		h := g.world.host(m.Host)

@@ -49,6 +49,9 @@ type trouble struct {
 	dying bool
 	// hadError excuses a store that stops, or does not open, in this life.
 	hadError bool
+	// full means that the disk has little or no room. reserved means that a start
+	// on this disk had room for the store's reserve, so that no later one needs any.
+	full, reserved bool
 	// errorsGiven counts the single EIOs of this life. Two on one read cannot be told from a bad sector.
 	errorsGiven int
 	// spared is set while the observer reads.
@@ -77,6 +80,7 @@ func (w *world) newHost() *host {
 
 func (h *host) setDisk(d *disk.Sim, images map[backend.GroupID]image) {
 	h.disk, h.images = d, images
+	h.full, h.reserved = false, false
 	d.SetCapacity(diskBytes)
 	d.SetFault(h.onDiskOp)
 }
@@ -156,8 +160,12 @@ func (h *host) start() {
 	case err != nil:
 		h.refused(err, h.changes != before)
 	default:
+		if h.full {
+			h.world.reach("start on a full disk")
+		}
 		h.note("start", "on release %q, backend %s", h.release.Name, st.Status().Authority)
 		h.checkRecovery(st)
+		h.reserved = h.reserved || !h.full
 		h.run(st)
 	}
 }
@@ -178,7 +186,7 @@ func (h *host) refused(err error, changed bool) {
 	case switched:
 		w.reach("old release refuses a switched store")
 		h.goBackOrForward()
-	case h.hadError:
+	case h.hadError, errors.Is(err, syscall.ENOSPC) && !h.reserved:
 	case h.flipped:
 		w.reach("damaged store refuses to open")
 		h.wipe()
@@ -219,6 +227,7 @@ func (h *host) goBackOrForward() {
 		h.note("offline rollback", "by release %q", tool.Name)
 	case tool == w.oldest() && (errors.Is(err, store.ErrUnknownBackend) || errors.Is(err, store.ErrFloor)): // there is no way back
 		h.release = w.newest()
+	case h.full && errors.Is(err, store.ErrNoSpace): // the mirror was dropped, and a new copy does not fit
 	case !h.dying && !h.hadError && !h.flipped:
 		w.fail("host %d cannot roll back: %v", h.id, err)
 	default:

@@ -33,7 +33,7 @@ func huge() bool { return os.Getenv("AFLOAT_HUGE") != "" }
 // required are the situations without which passing seeds would show little.
 var required = []string{
 	"write acknowledged", "write through a follower", "write with an unknown outcome", "retry is answered without running again",
-	"write refused as overload", "write refused for a full disk",
+	"write refused as overload", "write refused for a full disk", "start on a full disk",
 	"write refused below its level", "read on a leader", "read on a follower",
 
 	"election won by an unproven replica", "entry replaced", "transfer succeeds", "drain", "false hint", "one-way cut", "pause",

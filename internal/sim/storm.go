@@ -195,11 +195,13 @@ func (w *world) fillDisk() {
 	}
 	for _, h := range victims {
 		h.note("full disk", "")
+		h.full = true
 		h.disk.SetCapacity(h.disk.Used() + pick(w, w.random.Int64N(300), w.random.Int64N(reserveBytes)))
 		w.after(w.outage(), h.makeRoom)
 	}
 }
 
 func (h *host) makeRoom() {
+	h.full = false
 	h.disk.SetCapacity(diskBytes)
 }

@@ -201,8 +201,8 @@ func TestCloseEndsAWaitForRoom(t *testing.T) {
 		done := make(chan error, 1)
 		r.Submit(Write{Updates: []backend.Update{r.extend(1, 200, 10_000)}, Done: func(err error) { done <- err }})
 		r.workUntil("the end of the reserve", func() bool { return r.Space().Exhausted })
-		_ = r.Close()
-		r.wantErr(<-done, syscall.ENOSPC)
+		r.stopCleanly()
+		r.wantErr(<-done, ErrClosed)
 	})
 }
 

@@ -171,7 +171,7 @@ func (s *Store) awaitRoom() bool {
 // the reads and deletions that make room. It needs flushMu.
 func (s *Store) queueFits() bool {
 	s.mu.Lock()
-	authority, queue, ending := s.authority, s.queue, s.closing || s.err != nil
+	authority, queue, ended := s.authority, s.queue, s.sealed || s.err != nil
 	s.mu.Unlock()
 	var bytes int64
 	for i := range queue {
@@ -179,7 +179,7 @@ func (s *Store) queueFits() bool {
 			bytes += int64(updateOverheadBytes + entryBytes(queue[i].Updates[j].Entries))
 		}
 	}
-	fits := ending || bytes <= max(0, authority.reserve.left(logAllowance))
+	fits := ended || bytes <= max(0, authority.reserve.left(logAllowance))
 	if !fits {
 		free, err := s.fs.Free(authority.dir)
 		fits = err != nil || bytes <= free+max(0, authority.reserve.left(logAllowance))

@@ -40,14 +40,13 @@ func (s *Store) Submit(w Write) {
 func (s *Store) Flush() bool {
 	s.flushMu.Lock()
 	defer s.flushMu.Unlock()
-	if !s.queueFits() {
-		return false
-	}
+	fits := s.queueFits()
 	s.mu.Lock()
-	if len(s.queue) == 0 {
+	if len(s.queue) == 0 || !fits && !s.closing {
 		s.mu.Unlock()
 		return false
 	}
+	s.sealed = s.sealed || !fits // Close does not wait for room
 	s.awaitSwitch()
 	writes, authority, err := s.queue, s.authority, s.err
 	s.queue = make([]Write, 0, len(writes))
