@@ -16,6 +16,8 @@ const (
 	// factor would copy entries that their groups are about to drop anyway.
 	maxSpaceFactor = 3
 	slackSegments  = 2
+	// On a disk that is running short they may take only scarceSpaceFactor times, with no slack.
+	scarceSpaceFactor = 1.5
 	// A segment with less than 1/trifle of it live is always worth emptying.
 	trifle = 64
 
@@ -30,16 +32,19 @@ type move struct {
 }
 
 // sparse returns the segments that the next step should empty, sparsest first.
-func (in *instance) sparse() (chosen []*segment) {
+func (in *instance) sparse(scarce bool) (chosen []*segment) {
 	live := func(s *segment) int64 { return in.index.liveBytes[s.id] }
-	var excess int64 = -slackSegments * in.segmentBytes
+	factor, excess := float64(maxSpaceFactor), -slackSegments*in.segmentBytes
+	if scarce {
+		factor, excess = scarceSpaceFactor, 0
+	}
+	waste := func(s *segment) int64 { return s.size.Load() - int64(factor*float64(live(s))) }
 	var candidates, small []*segment
 	for _, s := range in.segments {
 		if !in.finished(s) || live(s) == 0 || s.stuckAt == in.tail.segment {
 			continue
 		}
-		waste := s.size.Load() - maxSpaceFactor*live(s)
-		if excess += waste; waste > 0 {
+		if excess += waste(s); waste(s) > 0 {
 			candidates = append(candidates, s)
 		} else if s.kind == movedKind {
 			small = append(small, s)
@@ -54,7 +59,7 @@ func (in *instance) sparse() (chosen []*segment) {
 			break
 		}
 		chosen, bytes = append(chosen, s), bytes+live(s)
-		excess -= s.size.Load() - maxSpaceFactor*live(s)
+		excess -= waste(s)
 	}
 	// Earlier moves are merged in while that at most doubles the work, so that small files do not pile up.
 	slices.SortFunc(small, func(a, b *segment) int { return cmp.Or(cmp.Compare(live(a), live(b)), byID(a, b)) })

@@ -54,7 +54,7 @@ func (in *instance) Reclaim() (more bool, err error) {
 
 // plan returns the next step, or nil if there is nothing to do.
 func (in *instance) plan() func() error {
-	r := &in.reclaimer
+	r, scarce := &in.reclaimer, in.options.Scarce != nil && in.options.Scarce()
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.closed {
@@ -66,12 +66,12 @@ func (in *instance) plan() func() error {
 	if in.spare == nil && int64(in.tail.offset) >= in.segmentBytes/4 {
 		return in.prepareSpare
 	}
-	if s := in.surplus(); s != nil {
+	if s := in.surplus(scarce); s != nil {
 		return func() error { return in.remove(s) }
 	}
 	// When both are due, moves and checkpoints take turns, so that a busy log
 	// cannot starve the moves, nor a move that keeps failing the checkpoints.
-	sparse := in.sparse()
+	sparse := in.sparse(scarce)
 	due := r.saved.segment != in.tail.segment || len(in.unneeded()) > 0 || in.mustSkipReplay()
 	switch {
 	case len(sparse) > 0 && (r.movesTurn || !due):
@@ -120,13 +120,13 @@ func (in *instance) idleRetired() *segment {
 }
 
 // surplus returns a retired segment that is not worth keeping for reuse, or may have a bad sector.
-func (in *instance) surplus() *segment {
+func (in *instance) surplus(scarce bool) *segment {
 	for _, s := range in.reclaimer.retired {
 		if size := s.size.Load(); s.readers.Load() == 0 && (s.stuckAt != 0 || size < in.segmentBytes/2 || size > 2*in.segmentBytes) {
 			return s
 		}
 	}
-	if len(in.reclaimer.retired) > reusableFiles {
+	if len(in.reclaimer.retired) > reusableFiles || scarce {
 		return in.idleRetired()
 	}
 	return nil

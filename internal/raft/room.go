@@ -7,12 +7,15 @@ package raft
 
 // OutOfRoom reports whether this leader lacks a quorum of voters with room, and at least one is full.
 func (n *Node) OutOfRoom() bool {
+	anyFull := false
 	for i := range n.peers {
-		if p := &n.peers[i]; p.fitness == Full && n.answers(p) {
-			return !n.quorum(func(q *peer) bool { return q.fitness != Full && n.answers(q) })
+		p := &n.peers[i]
+		if p.boot == 0 && n.answers(p) {
+			return false // the term is young, and this peer has yet to say how it stands
 		}
+		anyFull = anyFull || p.fitness == Full && n.answers(p)
 	}
-	return false
+	return anyFull && !n.quorum(func(p *peer) bool { return p.fitness != Full && n.answers(p) })
 }
 
 // withholds reports whether a peer is sent no entries, because its disk is full. Once it

@@ -34,7 +34,10 @@ func (s *Shard) watchRoom() {
 // refusesForRoom reports whether a leader must refuse a proposal. A full leader whose
 // followers have room refuses nothing: it is about to hand over to one of them.
 func (r *replica) refusesForRoom(p *Proposal) bool {
-	return r.node.OutOfRoom() && (!frees(p.entry.Data) || r.shard.space.Exhausted)
+	s := r.shard
+	// The reserve may be in use only for a snapshot, so a delete waits a while for it.
+	noRoomAtAll := s.space.Exhausted && s.host.Now-p.startedAt >= s.config.RequestTimeout/2
+	return (!frees(p.entry.Data) || noRoomAtAll) && r.node.OutOfRoom()
 }
 
 // lacksRoomFor reports whether a follower must drop an append. It still takes the

@@ -86,7 +86,8 @@ func (h *host) setDisk(d *disk.Sim, images map[backend.GroupID]image) {
 }
 
 const (
-	diskBytes    = 1 << 40
+	diskBytes = 1 << 40
+	// reserveBytes is raised with the segments, by which flat grows its files ahead of the log.
 	reserveBytes = 64 << 10
 )
 
@@ -133,7 +134,7 @@ func (h *host) storeOptions(r *release) store.Options {
 		Dir: "/data", RuntimeDir: "/run", FS: h.disk, RuntimeFS: h.runtime, Cluster: "sim", Host: h.id,
 		Release: r.Name, Drivers: h.watchedDrivers(r), Supports: func(string) backend.Level { return r.supports() },
 		StepBytes: w.storeStepBytes, TrustDisk: w.trustDisk, Logger: h.logger, Now: func() time.Duration { return w.now }, Rand: w.random.Uint64,
-		ReserveBytes: reserveBytes, ScrubInterval: pick(w, 0, 3*time.Second, 20*time.Second),
+		ReserveBytes: max(reserveBytes, 16*w.segmentBytes), ScrubInterval: pick(w, 0, 3*time.Second, 20*time.Second),
 		RereadBytes: -int64(w.storeStepBytes), // a store that takes many steps acts as a large one
 	}
 }

@@ -23,7 +23,7 @@ func eachBackend(t *testing.T, test func(r *rig)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, 1, name)
-			r.options.ReserveBytes = 4 << 20 / 3
+			r.options.ReserveBytes = 2 << 20
 			test(r)
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/bits"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -43,7 +44,7 @@ const (
 	// bulkAllowance is for snapshots and reclaiming, which need a little room to free more.
 	bulkAllowance allowance = 26
 	// logAllowance leaves some for terms and votes.
-	logAllowance allowance = 32
+	logAllowance allowance = 31
 	// startAllowance is for STORE, a start and the offline tools, which so always find half of the reserve.
 	startAllowance allowance = reservePieces
 )
@@ -64,7 +65,9 @@ func (r *reserve) measure() {
 	if f, err := r.fs.Open(r.path); err == nil {
 		size, _ := f.Size() // failing that, the next refill finds out
 		r.heldBytes.Store(size)
-		r.wantedBytes.Store(size)
+		if size > 0 { // it was a power of two, and a running store leaves over half of it
+			r.wantedBytes.Store(1 << bits.Len64(uint64(size-1)))
+		}
 		_ = f.Close()
 	}
 }
@@ -84,7 +87,7 @@ func (r *reserve) left(c allowance) int64 { return r.heldBytes.Load() - r.pieces
 func (r *reserve) release(c allowance, bytes int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	n := min(max(int64(bytes), r.pieces(1), disk.PageBytes), r.left(c))
+	n := min(max(int64(bytes), r.pieces(1)), r.left(c))
 	return c != mirrorAllowance && n > 0 && r.resize(r.heldBytes.Load()-n) == nil
 }
 
@@ -92,8 +95,12 @@ func (r *reserve) release(c allowance, bytes int) bool {
 func (r *reserve) refill(wantedBytes, freeBytes int64) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	held, before := r.heldBytes.Load(), r.wantedBytes.Load()
+	// To want more than the disk can give would leave every allowance used up.
+	for wantedBytes > before && wantedBytes-held > freeBytes/2 {
+		wantedBytes = max(before, wantedBytes/2)
+	}
 	r.wantedBytes.Store(wantedBytes)
-	held := r.heldBytes.Load()
 	size := min(wantedBytes, held+freeBytes)
 	if size == held || size < wantedBytes && size-held < r.pieces(1) {
 		return nil

@@ -125,8 +125,8 @@ func (s *Store) refill(r *reserve, dir string, storedBytes int64) (freeBytes int
 	}
 	most := s.options.ReserveBytes
 	wanted := min(max(1<<bits.Len64(uint64(2*storedBytes)), most/32), most)
-	if before := r.wantedBytes.Load(); before == 2*wanted && before <= most {
-		wanted = before // or a store at a power of two would resize it again and again
+	if before := r.wantedBytes.Load(); before == 2*wanted && before <= most && storedBytes > wanted/3 {
+		wanted = before // or a store near a power of two would resize it again and again
 	}
 	held := r.heldBytes.Load()
 	if err := r.refill(wanted, freeBytes); err != nil && !outOfSpace(err) {
@@ -153,10 +153,10 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (evict bool) {
 	// The room for compaction is the largest snapshot, less what is being written now.
 	headroom := s.space.largestSnapshot() - s.space.unfinishedBytes
 	comfort := max(s.space.usedBytes/4, 2*reserve.pieces(reservePieces), 1)
-	deleting := len(authority.garbage) > 0 && room >= 0
+	deleting := len(authority.garbage) > 0 && room > 0
 	s.mu.Unlock()
 
-	margin := reserve.pieces(reservePieces / 4)
+	margin := reserve.pieces(reservePieces / 8)
 	mirrorNeeds, writesNeed := headroom+2*margin, headroom+margin
 	if last.Full {
 		writesNeed = mirrorNeeds // so that the verdict does not flap

@@ -68,7 +68,7 @@ type Options struct {
 	// StepBytes is about how much one step of the mirror copies or verifies. Only the
 	// simulator sets it, so that its small stores take many steps. 0 means 1 MiB.
 	StepBytes int
-	// ReserveBytes is the most that the reserve file may take. The default is 128 MiB.
+	// ReserveBytes is the most that the reserve file may take, a power of two. The default is 128 MiB.
 	ReserveBytes int64
 	// ScrubInterval is how often all that is stored is read back. 0 means a day, and less than 0 never.
 	ScrubInterval time.Duration

@@ -1,0 +1,185 @@
+package afloat_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/afloattest"
+	"github.com/afloat-raft/afloat/backend/flat"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// heap is a state machine that grows by each command, and is emptied by an empty one.
+type heap struct{ bytes int64 }
+
+func (h *heap) Apply(c afloat.Command) []byte {
+	if h.bytes += int64(len(c.Data)); len(c.Data) == 0 {
+		h.bytes = 0
+	}
+	return nil
+}
+
+func (h *heap) Query([]byte) []byte { return binary.BigEndian.AppendUint64(nil, uint64(h.bytes)) }
+
+func (h *heap) Snapshot() func(io.Writer) error {
+	state := append(h.Query(nil), make([]byte, h.bytes)...)
+	return func(w io.Writer) error {
+		_, err := w.Write(state)
+		return err
+	}
+}
+
+func (h *heap) Restore(r io.Reader) error { return binary.Read(r, binary.BigEndian, &h.bytes) }
+
+// heaps is three hosts on simulated disks, with a heap as group 1, which host 1 leads.
+type heaps struct {
+	*afloattest.Cluster
+	t     *testing.T
+	build afloattest.Build
+	disks map[afloat.HostID]*disk.Sim
+	total uint64 // what the heap holds
+}
+
+func startHeaps(t *testing.T) *heaps {
+	t.Parallel()
+	h := &heaps{t: t, disks: map[afloat.HostID]*disk.Sim{1: disk.NewSim(1), 2: disk.NewSim(2), 3: disk.NewSim(3)}}
+	h.build = afloattest.Build{
+		Release: afloat.V1(flat.Driver(flat.SegmentBytes(64 << 10))),
+		Kinds:   []afloat.Kind{{Name: "heap", New: func(afloat.GroupID) afloat.StateMachine { return &heap{} }}},
+		Configure: func(c *afloat.Config) {
+			c.FS, c.KeepLogBytes = h.disks[c.ID], 256<<10
+			c.ElectionTimeout, c.RequestTimeout = 300*time.Millisecond, time.Minute
+		},
+	}
+	h.Cluster = afloattest.Start(t, 3, h.build)
+	h.Create(1, "heap")
+	for h.total < 3<<20 {
+		check(t, h.add())
+	}
+	for _, id := range h.IDs() {
+		h.Eventually("the reserve has grown with the store", func() bool { return h.Host(id).Storage().Status().ReserveBytes >= 8<<20 })
+	}
+	check(t, transfer(h.Cluster, 1))
+	h.WaitHealthy(1, h.IDs()...)
+	return h
+}
+
+// add writes through host 2, which mostly follows.
+func (h *heaps) add() error {
+	const bytes = 32 << 10
+	_, err := h.Host(2).Group(1).Propose(h.t.Context(), make([]byte, bytes))
+	if err == nil {
+		h.total += bytes
+	}
+	return err
+}
+
+func (h *heaps) empty() {
+	h.t.Helper()
+	_, err := h.Host(2).Group(1).Do(h.t.Context(), afloat.Request{Frees: true})
+	check(h.t, err)
+	h.total = 0
+}
+
+// fill leaves some hosts' disks not one byte, and waits until they know.
+func (h *heaps) fill(hosts ...afloat.HostID) {
+	h.t.Helper()
+	for _, id := range hosts {
+		h.Eventually("the host finds its disk full", func() bool {
+			h.disks[id].SetCapacity(h.disks[id].Used())
+			return h.Host(id).Storage().Status().DiskFull
+		})
+	}
+}
+
+func (h *heaps) awaitRefusal() {
+	h.t.Helper()
+	var err error
+	h.Eventually("a write is refused", func() bool { err = h.add(); return err != nil })
+	wantErr(h.t, err, afloat.ErrDiskFull, afloat.ErrNotApplied)
+}
+
+func (h *heaps) awaitWrite() {
+	h.t.Helper()
+	h.Eventually("writes resume", func() bool {
+		err := h.add()
+		if !errors.Is(err, afloat.ErrDiskFull) {
+			check(h.t, err)
+		}
+		return err == nil
+	})
+}
+
+func TestAFullLeaderHandsOverAndAFullFollowerStopsNothing(t *testing.T) {
+	h := startHeaps(t)
+	h.fill(1)
+	h.Eventually("another host leads", func() bool { return h.Leader(1).Leader() > 1 })
+	h.Eventually("the leader knows why", func() bool { return statusOf(t, h.Leader(1)).Members[0].Fitness == "full" })
+	last := statusOf(t, h.Leader(1)).Last
+	for h.total < 8<<20 {
+		check(t, h.add())
+	}
+	check(t, h.Host(1).Err())
+	if st := statusOf(t, h.Host(1).Group(1)); st.Last > last {
+		t.Errorf("the full follower was sent what its group did not need it for: %+v", st)
+	}
+	_, err := h.Host(1).Group(1).Read(t.Context(), nil)
+	wantErr(t, err, afloat.ErrDiskFull)
+
+	h.disks[1].SetCapacity(1 << 40)
+	h.Eventually("host 1 has room", func() bool { return !h.Host(1).Storage().Status().DiskFull })
+	h.WaitHealthy(1, 1)
+	wantCount(t, h.Host(1).Group(1), h.total)
+}
+
+func TestFullDisksRefuseNewDataButGoOnReadingElectingAndDeleting(t *testing.T) {
+	h := startHeaps(t)
+	h.fill(1, 2, 3)
+	h.awaitRefusal()
+	for _, id := range h.IDs() {
+		h.Kill(id)
+		h.disks[id].SetCapacity(h.disks[id].Used())
+		check(t, h.Start(id, h.build))
+		h.WaitHealthy(1, h.IDs()...)
+		wantCount(t, h.Leader(1), h.total)
+	}
+	h.awaitRefusal()
+	h.empty()
+	h.awaitWrite() // on the room that the delete has made
+	wantCount(t, h.Leader(1), h.total)
+}
+
+func TestALeaderWithRoomRefusesWhatItsFullFollowersCouldNotTake(t *testing.T) {
+	h := startHeaps(t)
+	h.fill(2, 3)
+	h.awaitRefusal()
+	wantCount(t, h.Leader(1), h.total)
+	h.disks[3].SetCapacity(1 << 40)
+	h.awaitWrite()
+}
+
+func TestAFullFollowerThatMissedADeleteGetsItsRoomBackToo(t *testing.T) {
+	h := startHeaps(t)
+	h.fill(3)
+	for h.total < 5<<20 {
+		check(t, h.add())
+	}
+	h.empty()
+	h.Eventually("host 3 has room", func() bool { return !h.Host(3).Storage().Status().DiskFull })
+	h.WaitHealthy(1, 3)
+}
+
+func TestDeletedDataGivesItsRoomBackWithoutAnotherWrite(t *testing.T) {
+	h := startHeaps(t)
+	for h.total < 8<<20 {
+		check(t, h.add())
+	}
+	h.empty()
+	for _, id := range h.IDs() {
+		h.Eventually("the store has shrunk", func() bool { return h.Host(id).Storage().Status().DiskBytes < 1<<20 })
+	}
+}
