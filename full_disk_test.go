@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -98,8 +99,13 @@ func (h *heaps) fill(hosts ...afloat.HostID) {
 
 func (h *heaps) awaitRefusal() {
 	h.t.Helper()
-	var err error
-	h.Eventually("a write is refused", func() bool { err = h.add(); return err != nil })
+	// Until then leadership may move, which can leave a write's outcome unknown.
+	h.Eventually("the leader knows whose disks are full", func() bool {
+		return !slices.ContainsFunc(statusOf(h.t, h.Leader(1)).Members, func(m afloat.MemberStatus) bool {
+			return m.Fitness == "" || (m.Fitness == "full") != h.Host(m.Host).Storage().Status().DiskFull
+		})
+	})
+	_, err := h.Leader(1).Propose(h.t.Context(), []byte("x"))
 	wantErr(h.t, err, afloat.ErrDiskFull, afloat.ErrNotApplied)
 }
 

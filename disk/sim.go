@@ -175,6 +175,8 @@ func (s *Sim) PowerLoss() {
 	}
 	s.relinks, s.used = nil, 0
 	s.restart(s.root, map[*node]bool{}, map[*inode]bool{})
+	// A real disk lends nobody the room of a deletion that is not durable, so it is never overfull.
+	s.capacity = max(s.capacity, s.used)
 }
 
 // restart rebuilds a folder from what is durable in it.
