@@ -24,6 +24,8 @@ var (
 	ErrDamaged = errors.New("stored data is damaged")
 	// ErrNotFound reports a read of entries or chunks that are not, or no longer, stored.
 	ErrNotFound = errors.New("not stored")
+	// ErrNotLinked reports a blob that must be copied instead, as from another disk.
+	ErrNotLinked = errors.New("the file cannot be linked")
 )
 
 // EntryError is how Reclaim reports an entry that it could not read. The group's
@@ -48,6 +50,9 @@ type Driver struct {
 	// Open recovers an instance, and syncs what it recovered before it returns.
 	// It cuts a torn tail, and returns ErrDamaged for harm before a later sync.
 	Open func(Options) (Backend, error)
+	// SharesBlobs says that what Open returns is a [Sharer] too. Between two such
+	// backends on one file system, a snapshot is linked and not copied.
+	SharesBlobs bool
 }
 
 // Options say where an instance lives and how it reaches its disk.
@@ -118,6 +123,25 @@ type Backend interface {
 	DiskBytes() int64
 	// Close releases the instance. It need not sync.
 	Close() error
+}
+
+// Sharer is a backend that keeps each blob in one file, in the format of package
+// blobdir, which implements it. A blob that is complete never changes, so two
+// instances can have hard links to one file. Each must stay whole when the other
+// deletes its blob, or is deleted itself.
+type Sharer interface {
+	// BlobFile describes a blob's file, or returns ErrNotFound.
+	BlobFile(BlobID) (BlobFile, error)
+	// LinkBlob durably adds a blob that another instance has complete, and this one
+	// has none of. If no link can be made it changes nothing, and returns ErrNotLinked.
+	LinkBlob(BlobFile) error
+}
+
+// BlobFile is the file that holds a blob.
+type BlobFile struct {
+	Blob
+	Path  string
+	Bytes int64
 }
 
 // Batch is an atomic change to any number of groups.

@@ -48,6 +48,7 @@ var rules = []rule{
 	{"UpdatesTakeEffectInTheDeclaredOrder", checkUpdates, 1, false},
 	{"ReadsStayWithinBoundsAndLimits", checkReads, 1, false},
 	{"BlobsGrowByChunksAndOutliveTheirGroup", checkBlobs, 1, false},
+	{"ASharedBlobOutlivesEitherInstance", checkSharing, 4, false},
 	{"OnlyItsOwnInstanceOpens", checkIdentity, 1, false},
 	{"ReadOnlyChangesNoByte", checkReadOnly, 1, false},
 	{"HistoriesGiveTheModelsCanonicalBytes", checkCanonical, 2, false},

@@ -44,6 +44,8 @@ type Dir struct {
 	dir      string
 	readOnly bool
 
+	garbage sync.Map // has the ids of the blobs that are being deleted
+
 	mu    sync.Mutex // never held across I/O
 	files map[backend.BlobID]file
 	bytes int64
@@ -137,6 +139,9 @@ func (d *Dir) AppendChunk(blob backend.BlobID, n int, chunk []byte) error {
 	case had.bytes < offset:
 		return fmt.Errorf("blob %v: chunk %d cannot follow a short chunk", blob, n)
 	}
+	if err := d.clearGarbage(blob); err != nil {
+		return err
+	}
 	if err := d.writeChunk(blob, n, chunk); err != nil {
 		if n == 0 {
 			_ = d.bulk.Remove(d.path(blob, 0)) // to free its space; failing that, the next start does
@@ -149,6 +154,19 @@ func (d *Dir) AppendChunk(blob backend.BlobID, n int, chunk []byte) error {
 	err := d.bulk.SyncDir(d.dir)
 	d.record(blob, file{chunks: n + 1, bytes: offset + headerBytes + int64(len(chunk)), doubtful: err != nil})
 	return err
+}
+
+// clearGarbage removes the name that a failed deletion has left. To write under
+// that name would harm a file that another instance may share.
+func (d *Dir) clearGarbage(blob backend.BlobID) error {
+	if _, left := d.garbage.Load(blob); !left {
+		return nil
+	}
+	if err := disk.RemoveInSteps(d.bulk, d.path(blob, 0)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	d.garbage.Delete(blob)
+	return nil
 }
 
 func (d *Dir) writeChunk(blob backend.BlobID, n int, chunk []byte) error {
@@ -255,11 +273,37 @@ func (d *Dir) DeleteBlob(blob backend.BlobID) error {
 		d.record(blob, had)
 		return err
 	}
+	d.garbage.Store(blob, nil)
 	// The old name must not come back on a file that has shrunk.
 	if err := d.bulk.SyncDir(d.dir); err != nil {
 		return err
 	}
-	return disk.RemoveInSteps(d.bulk, garbage)
+	return d.clearGarbage(blob)
+}
+
+// BlobFile implements [backend.Sharer].
+func (d *Dir) BlobFile(blob backend.BlobID) (backend.BlobFile, error) {
+	f := d.lookUp(blob)
+	if f.chunks == 0 {
+		return backend.BlobFile{}, fmt.Errorf("blob %v: %w", blob, backend.ErrNotFound)
+	}
+	return backend.BlobFile{Blob: backend.Blob{BlobID: blob, Chunks: f.chunks}, Path: d.path(blob, f.chunks), Bytes: f.bytes}, nil
+}
+
+// LinkBlob implements [backend.Sharer].
+func (d *Dir) LinkBlob(f backend.BlobFile) error {
+	switch {
+	case d.readOnly:
+		return errReadOnly
+	case d.lookUp(f.BlobID).chunks > 0:
+		return fmt.Errorf("blob %v: %w, since it is here already", f.BlobID, backend.ErrNotLinked)
+	}
+	if err := d.bulk.Link(f.Path, d.path(f.BlobID, f.Chunks)); err != nil {
+		return fmt.Errorf("%w: %w", backend.ErrNotLinked, err)
+	}
+	err := d.bulk.SyncDir(d.dir)
+	d.record(f.BlobID, file{chunks: f.Chunks, bytes: f.Bytes, doubtful: err != nil})
+	return err
 }
 
 // DiskBytes returns the size of all the blobs' files.

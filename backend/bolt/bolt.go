@@ -36,7 +36,7 @@ var (
 
 // Driver returns the driver named "bolt".
 func Driver() backend.Driver {
-	return backend.Driver{Name: "bolt", Open: func(o backend.Options) (backend.Backend, error) {
+	return backend.Driver{Name: "bolt", SharesBlobs: true, Open: func(o backend.Options) (backend.Backend, error) {
 		b, err := open(o)
 		if err != nil {
 			return nil, fmt.Errorf("open bolt in %s: %w", o.Dir, err)

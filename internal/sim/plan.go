@@ -43,6 +43,8 @@ type plan struct {
 	keepLogBytes, segmentBytes           int64
 	maxPendingBytes, snapshotPaddedBytes int
 	trustDisk, createAtEveryStart        bool
+	// sharesBlobs makes the two backends link their snapshots, and not copy them.
+	sharesBlobs bool
 	// limits are the same on every host. storeStepBytes is store.Options.StepBytes.
 	limits         raft.Limits
 	storeStepBytes int
@@ -62,6 +64,7 @@ func (w *world) drawPlan() plan {
 		keepLogBytes: pick[int64](w, 0, 1, 100, 600, 4000, 1<<20), segmentBytes: pick[int64](w, 512, 4<<10, 32<<10),
 		maxPendingBytes: pick(w, 1<<10, 1<<20, 1<<20, 1<<20, 1<<20, 1<<20),
 		misuseRate:      pick(w, 0, 0, 0.05, 0.3),
+		sharesBlobs:     w.seed%2 == 0,
 		trustDisk:       w.chance(0.1), createAtEveryStart: w.chance(0.5),
 	}
 	p.hostCount, p.casualty = p.voters+w.random.IntN(3), p.voters >= 3 && w.chance(0.5)
@@ -143,7 +146,7 @@ const (
 func (w *world) assembleReleases() {
 	driver := flat.Driver(flat.SegmentBytes(w.segmentBytes))
 	old, newest := newRelease(afloat.V1(driver)), newRelease(w.Release)
-	newest.Name, newest.Backends = "new", []backend.Driver{driver, {Name: newBackend, Open: driver.Open}}
+	newest.Name, newest.Backends = "new", []backend.Driver{driver, {Name: newBackend, Open: driver.Open, SharesBlobs: w.sharesBlobs}}
 	held := *newest
 	old.Name, held.Name, held.Dialects = "old", "new, in the old dialect", old.Dialects
 	w.releases = []*release{old, &held, newest}

@@ -42,19 +42,20 @@ func newRecord() record {
 // watched is a backend that the observer listens to.
 type watched struct {
 	backend.Backend
+	backend.Sharer
 	host *host
 }
 
 func (h *host) watchedDrivers(r *release) (drivers []backend.Driver) {
 	h.instances = map[string]backend.Backend{}
 	for _, d := range r.Backends {
-		drivers = append(drivers, backend.Driver{Name: d.Name, Open: func(o backend.Options) (backend.Backend, error) {
+		drivers = append(drivers, backend.Driver{Name: d.Name, SharesBlobs: d.SharesBlobs, Open: func(o backend.Options) (backend.Backend, error) {
 			b, err := d.Open(o)
 			if err != nil {
 				return nil, err
 			}
 			h.instances[d.Name] = b
-			return watched{b, h}, nil
+			return watched{b, b.(backend.Sharer), h}, nil
 		}})
 	}
 	return drivers
@@ -65,6 +66,18 @@ func (b watched) Apply(batch backend.Batch) error {
 		b.host.doubtful = append(b.host.doubtful, batch.Updates...)
 	}
 	return b.Backend.Apply(batch)
+}
+
+func (b watched) LinkBlob(f backend.BlobFile) error {
+	b.host.world.reach("snapshot linked into a mirror")
+	return b.Sharer.LinkBlob(f)
+}
+
+func (b watched) AppendChunk(blob backend.BlobID, n int, chunk []byte) error {
+	if p := b.host.running; p != nil && b.host.instances[p.store.Status().Authority] != b.Backend {
+		b.host.world.reach("snapshot copied to a mirror")
+	}
+	return b.Backend.AppendChunk(blob, n, chunk)
 }
 
 func (b watched) Sync() error {

@@ -6,8 +6,40 @@ import "fmt"
 // authority can go on taking snapshots and starting files.
 func reserveBytes(authorityBytes int64) int64 { return max(128<<20, authorityBytes/10) }
 
+// expectsToShare reports whether two instances should be able to link each other's
+// snapshots. Two folders on one file system can too, but only trying shows that.
+func (s *Store) expectsToShare(a, b place) bool {
+	first, _ := s.options.driver(a.backend)
+	second, _ := s.options.driver(b.backend)
+	return first.SharesBlobs && second.SharesBlobs && a.parent == b.parent
+}
+
+// copyBytes estimates the room that a new mirror takes by the time of the switch.
+func (s *Store) copyBytes(p place) int64 {
+	shares := s.expectsToShare(s.current().authority, p)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var snapshots, largest int64
+	for _, a := range s.ledger.groups {
+		if a.state != nil {
+			snapshots += a.state.Snapshot.Size
+			largest = max(largest, a.state.Snapshot.Size)
+		}
+	}
+	log := max(s.space.usedBytes-snapshots, 0)
+	log += log / 4 // the other backend may be less compact
+	switch {
+	case !shares:
+		return snapshots + log
+	case s.options.Compacts:
+		// The replicas turn a longer log into snapshots, which frees more than it takes.
+		return min(log, snapshots/LogWorthCopying+2*largest)
+	}
+	return log
+}
+
 // checkSpace refuses to make a mirror that would leave its disk too full.
-// It needs room for all the data, less what is about to be freed.
+// It needs room for what it will copy, less what is about to be freed.
 func (s *Store) checkSpace(p place, freedBytes int64) error {
 	if p.created {
 		return nil // watchSpace drops it, should its disk run short
@@ -23,7 +55,7 @@ func (s *Store) checkSpace(p place, freedBytes int64) error {
 	s.mu.Lock()
 	used := s.space.usedBytes
 	s.mu.Unlock()
-	need := reserveBytes(used) + used + used/4 // the other backend may be less compact
+	need := reserveBytes(used) + s.copyBytes(p)
 	if free+freedBytes < need {
 		return fmt.Errorf("%w: %s has %d MiB free, and needs %d MiB; free some, or put the mirror on another disk",
 			ErrNoSpace, dir, free>>20, need>>20)

@@ -59,6 +59,7 @@ func (w *wrecker) stop() []wreck {
 type revival struct {
 	t                  *testing.T
 	backends           []string
+	shares             bool
 	restarts, replicas int
 }
 
@@ -71,6 +72,7 @@ func (v *revival) revive(w wreck, power bool, oneIn int) []wreck {
 		Dir: "/data", RuntimeDir: "/run", FS: r.disk, RuntimeFS: r.runtime, Cluster: "test", Host: 1,
 		Drivers: drivers(v.backends...), Rand: rand.New(rand.NewPCG(uint64(v.restarts), 4)).Uint64,
 	}
+	r.shareBlobs(v.shares)
 	if r.disk.Reseed(uint64(v.restarts)); power {
 		r.disk.PowerLoss()
 	}
@@ -117,8 +119,8 @@ const never = 1 << 30
 
 // lifeOfAStore founds a store, moves it and moves it back under load, stops it,
 // and drops the mirror. It returns the wrecks of one in so many of its steps.
-func lifeOfAStore(t *testing.T, seed uint64, oneIn int, from, to string) []wreck {
-	r := newRig(t, seed, from, to)
+func lifeOfAStore(t *testing.T, seed uint64, oneIn int, from, to string, shares bool) []wreck {
+	r := newRig(t, seed, from, to).shareBlobs(shares)
 	r.track, r.groups = true, 12
 	r.note(export(t, r.model), export(t, r.model))
 	w := wreckAt(r, oneIn, seed)
@@ -145,6 +147,10 @@ func lifeOfAStore(t *testing.T, seed uint64, oneIn int, from, to string) []wreck
 // so is every step of each recovery; otherwise a sample of those is.
 func TestACrashAtAnyStepLeavesOneCompleteBackend(t *testing.T) {
 	t.Parallel()
+	bothWays(t, aCrashAtAnyStepLeavesOneCompleteBackend)
+}
+
+func aCrashAtAnyStepLeavesOneCompleteBackend(t *testing.T, shares bool) {
 	type plan struct {
 		from, to             string
 		oneIn, recoveryOneIn int
@@ -158,10 +164,10 @@ func TestACrashAtAnyStepLeavesOneCompleteBackend(t *testing.T) {
 	for _, p := range plans {
 		t.Run(p.from+" to "+p.to, func(t *testing.T) {
 			t.Parallel()
-			v := &revival{t: t, backends: []string{p.from, p.to}}
+			v := &revival{t: t, backends: []string{p.from, p.to}, shares: shares}
 			steps := 0
 			for seed := range p.seeds {
-				for _, w := range lifeOfAStore(t, seed, p.oneIn, p.from, p.to) {
+				for _, w := range lifeOfAStore(t, seed, p.oneIn, p.from, p.to, shares) {
 					steps++
 					for _, power := range []bool{false, true} {
 						for i, second := range v.revive(w, power, p.recoveryOneIn) {
@@ -182,12 +188,16 @@ func TestACrashAtAnyStepLeavesOneCompleteBackend(t *testing.T) {
 // with a mirror that is behind, or ahead in ways that were since undone.
 func TestAStoreOutlivesCrashAfterCrash(t *testing.T) {
 	t.Parallel()
+	bothWays(t, aStoreOutlivesCrashAfterCrash)
+}
+
+func aStoreOutlivesCrashAfterCrash(t *testing.T, shares bool) {
 	seeds := uint64(6)
 	if long {
 		seeds = 1000
 	}
 	for seed := range seeds {
-		r := newRig(t, seed, "flat", "twin", "third")
+		r := newRig(t, seed, "flat", "twin", "third").shareBlobs(shares)
 		r.open()
 		for range 25 {
 			switch dice := r.rng.IntN(12); {

@@ -13,7 +13,9 @@ import (
 // closing anything, so a read that began before it can end after it.
 type instance struct {
 	backend.Backend
-	store   *Store // is told of reads that fail
+	store *Store // is told of reads that fail
+	// sharer is the same backend, or nil if it does not share its blobs.
+	sharer  backend.Sharer
 	dir     string
 	reserve *reserve // that of its disk
 	// pacing applies to the I/O that would be the log's if this were the authority.
@@ -88,6 +90,9 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("open %s in %s: %w", p.backend, dir, err)
+	}
+	if driver.SharesBlobs {
+		i.sharer, _ = i.Backend.(backend.Sharer) // a wrapper may hide it
 	}
 	blobs, err := i.Blobs()
 	if err != nil {

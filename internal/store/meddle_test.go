@@ -40,11 +40,15 @@ func meddle(r *rig, seed uint64) (stop func()) {
 // The writer, the mirror, Pebble's own goroutines, a reader and an operator all race for real.
 func TestNoOrderOfCommandsLosesAWriteOrRaisesAFalseAlarm(t *testing.T) {
 	t.Parallel()
+	bothWays(t, noOrderOfCommandsLosesAWriteOrRaisesAFalseAlarm)
+}
+
+func noOrderOfCommandsLosesAWriteOrRaisesAFalseAlarm(t *testing.T, shares bool) {
 	lives := uint64(3)
 	if long {
 		lives = 100
 	}
-	r := newRig(t, 7, "flat", "pebble")
+	r := newRig(t, 7, "flat", "pebble").shareBlobs(shares)
 	r.options.Now = nil
 	r.open()
 	for life := range lives {

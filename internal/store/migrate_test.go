@@ -26,6 +26,10 @@ func live(t *testing.T, backends ...string) *rig {
 
 func TestAnyBackendMirrorsAnyOtherUnderLoadAndBack(t *testing.T) {
 	t.Parallel()
+	bothWays(t, anyBackendMirrorsAnyOtherUnderLoadAndBack)
+}
+
+func anyBackendMirrorsAnyOtherUnderLoadAndBack(t *testing.T, shares bool) {
 	names := []string{"flat", "pebble", "bolt"}
 	for _, from := range names {
 		for _, to := range names {
@@ -34,7 +38,7 @@ func TestAnyBackendMirrorsAnyOtherUnderLoadAndBack(t *testing.T) {
 			}
 			t.Run(from+" to "+to, func(t *testing.T) {
 				t.Parallel()
-				r := live(t, from, to)
+				r := live(t, from, to).shareBlobs(shares)
 				r.open()
 				r.Run()
 				r.churn(30)
@@ -83,7 +87,11 @@ func readAllTheTime(r *rig) (stop func()) {
 // Here the writer and the mirror race for real, on a disk so fast that they meet often.
 func TestSwitchingToAndFroWhileLogsAreRewrittenLosesAndRevivesNothing(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 5)
+	bothWays(t, switchingToAndFroWhileLogsAreRewrittenLosesAndRevivesNothing)
+}
+
+func switchingToAndFroWhileLogsAreRewrittenLosesAndRevivesNothing(t *testing.T, shares bool) {
+	r := newRig(t, 5).shareBlobs(shares)
 	r.options.Now = nil
 	r.open()
 	r.Run()
@@ -139,8 +147,12 @@ func TestAMirrorThatMissedItsQueueIsReconciledBeforeItCounts(t *testing.T) {
 
 func TestTheMirrorFollowsEveryKindOfUpdate(t *testing.T) {
 	t.Parallel()
+	bothWays(t, theMirrorFollowsEveryKindOfUpdate)
+}
+
+func theMirrorFollowsEveryKindOfUpdate(t *testing.T, shares bool) {
 	for seed := range uint64(4) {
-		r := newRig(t, seed)
+		r := newRig(t, seed).shareBlobs(shares)
 		r.open()
 		r.mirrorOnly("twin")
 		for range 20 {
@@ -302,6 +314,10 @@ func TestTooLittleSpaceIsRefusedBeforeTheCopy(t *testing.T) {
 // Each kind of failure is made to strike the mirror at each of its steps in turn.
 func TestAFailingMirrorNeverStopsTheAuthorityAndIsMadeAfresh(t *testing.T) {
 	t.Parallel()
+	bothWays(t, aFailingMirrorNeverStopsTheAuthorityAndIsMadeAfresh)
+}
+
+func aFailingMirrorNeverStopsTheAuthorityAndIsMadeAfresh(t *testing.T, shares bool) {
 	for _, tc := range []struct {
 		backend string
 		stride  int
@@ -312,14 +328,14 @@ func TestAFailingMirrorNeverStopsTheAuthorityAndIsMadeAfresh(t *testing.T) {
 		t.Run(tc.backend, func(t *testing.T) {
 			t.Parallel()
 			for step, struck := 0, true; struck; step += tc.stride {
-				struck = failMirrorAt(t, tc.backend, step, []error{syscall.EIO, syscall.ENOSPC}[step%2])
+				struck = failMirrorAt(t, tc.backend, step, []error{syscall.EIO, syscall.ENOSPC}[step%2], shares)
 			}
 		})
 	}
 }
 
-func failMirrorAt(t *testing.T, name string, step int, cause error) (struck bool) {
-	r := newRig(t, 1, "flat", name)
+func failMirrorAt(t *testing.T, name string, step int, cause error, shares bool) (struck bool) {
+	r := newRig(t, 1, "flat", name).shareBlobs(shares)
 	r.open()
 	r.churn(15)
 	var steps atomic.Int64

@@ -217,6 +217,7 @@ func (m *mirror) attach(p place) error {
 		}
 	}
 	m.startOver(false)
+	m.askForCompaction()
 	return m.recall()
 }
 
@@ -255,6 +256,7 @@ func (m *mirror) detach() {
 	m.s.mu.Lock()
 	defer m.s.mu.Unlock()
 	m.s.ledger.unwatch()
+	m.s.compaction.wanted = nil
 }
 
 // close closes the instance, unless reads from its time as authority still need it.

@@ -83,7 +83,7 @@ var errMoved = errors.New("the authority has moved on")
 func (m *mirror) startOver(requested bool) {
 	for _, c := range m.shadows {
 		c.keepUpTo(0)
-		c.blob = shadowBlob{id: c.blob.id, chunks: c.blob.chunks}
+		c.blob = shadowBlob{id: c.blob.id, chunks: c.blob.chunks, linked: c.blob.linked}
 	}
 	m.full, m.mustReopen = true, true
 	m.requested, m.approach.close = requested, false
@@ -146,6 +146,10 @@ func (m *mirror) advance(pending bool) (bool, error) {
 	case copying:
 		if err := m.takeTurns(m.copySome); err != nil || len(m.todo) > 0 {
 			return true, err
+		}
+		if m.someAwaitCompaction() {
+			m.enter(copying)
+			return false, nil
 		}
 		return true, m.endCopying(pending)
 	case reopening:

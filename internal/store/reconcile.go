@@ -40,6 +40,8 @@ type shadowBlob struct {
 	sum             hash.Hash // of the checked chunks
 	// copied counts the chunks that this session's copy has read from the authority.
 	copied int
+	// linked means that both backends are known to have the same file.
+	linked bool
 }
 
 func (c *shadow) wantChunks() int {
@@ -186,10 +188,10 @@ func continues(have, want *backend.State) bool {
 // copySome copies a piece of what the mirror lacks of goal.
 func (m *mirror) copySome(c *shadow, goal extent) (done bool, err error) {
 	switch {
-	case c.awaitsSnapshot() && c.want.blob() != goal.blob():
+	case c.awaitsSnapshot() && c.want.blob() != goal.blob(), m.s.awaitsCompaction(c.group):
 		return true, nil
 	case c.awaitsSnapshot():
-		err = m.copyChunk(c)
+		err = m.copySnapshot(c)
 	case c.unrelated:
 		err = m.relate(c)
 	case c.have.state != c.want.state:
@@ -254,6 +256,30 @@ func (m *mirror) copyEntries(c *shadow) error {
 	m.mend(c, entries)
 	c.digests = append(c.digests, digestOf(entries))
 	m.tally.copiedBytes += int64(entryBytes(entries))
+	return nil
+}
+
+// copySnapshot links the snapshot's file if the two backends can share it, or else copies its next chunk.
+func (m *mirror) copySnapshot(c *shadow) error {
+	ours := m.s.authority.sharer
+	if ours == nil || m.sharer == nil || c.blob.chunks > 0 {
+		return m.copyChunk(c)
+	}
+	file, err := ours.BlobFile(c.blob.id)
+	if err != nil || file.Chunks != c.wantChunks() {
+		return m.copyChunk(c) // which finds out whether it is superseded or damaged
+	}
+	if err := m.sharer.LinkBlob(file); errors.Is(err, backend.ErrNotLinked) {
+		return m.copyChunk(c)
+	} else if err != nil {
+		return spoiling(err)
+	}
+	c.blob.chunks, c.blob.linked = file.Chunks, true
+	m.spent += 8 * turnCostBytes
+	m.tally.linkedBytes += c.want.state.Snapshot.Size
+	m.s.mu.Lock()
+	defer m.s.mu.Unlock()
+	m.blobs[c.blob.id] = true
 	return nil
 }
 

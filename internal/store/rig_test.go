@@ -34,7 +34,7 @@ func drivers(names ...string) (list []backend.Driver) {
 		case "bolt":
 			d = bolt.Driver()
 		}
-		d.Name = name
+		d.Name, d.SharesBlobs = name, false // see shareBlobs
 		list = append(list, d)
 	}
 	return list
@@ -83,6 +83,24 @@ func started(t testing.TB, backends ...string) *rig {
 	r.open()
 	r.churn(40)
 	return r
+}
+
+// shareBlobs has the backends link their snapshots. Otherwise they copy them, as between two disks.
+func (r *rig) shareBlobs(shares bool) *rig {
+	for i := range r.options.Drivers {
+		r.options.Drivers[i].SharesBlobs = shares
+	}
+	return r
+}
+
+// bothWays runs a test with the general copy, and with shared snapshots.
+func bothWays(t *testing.T, test func(t *testing.T, shares bool)) {
+	for name, shares := range map[string]bool{"copying": false, "sharing": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, shares)
+		})
+	}
 }
 
 // oldRelease returns the options of a release that has only flat and the first level.
@@ -515,6 +533,6 @@ func (s spy) AppendChunk(id backend.BlobID, n int, chunk []byte) error {
 // bigFlat is flat as it ships, for tests that store megabytes.
 func bigFlat(name string) backend.Driver {
 	d := flat.Driver()
-	d.Name = name
+	d.Name, d.SharesBlobs = name, false
 	return d
 }

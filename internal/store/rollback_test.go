@@ -178,7 +178,11 @@ func TestTheOldReleaseDoesNotTakeUpAStoreThatItCouldNotStartOn(t *testing.T) {
 // The store is written, snapshotted and rewritten, while the mirror lags by a random amount.
 func TestTheMirrorIsAWholeReplicaAtEveryStep(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 3)
+	bothWays(t, theMirrorIsAWholeReplicaAtEveryStep)
+}
+
+func theMirrorIsAWholeReplicaAtEveryStep(t *testing.T, shares bool) {
+	r := newRig(t, 3).shareBlobs(shares)
 	r.track, r.options.StepBytes = true, 1
 	r.open()
 	r.churn(20)

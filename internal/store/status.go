@@ -40,6 +40,8 @@ type Status struct {
 	// CopiedBytes and VerifiedBytes count since the store was opened.
 	CopiedBytes   int64 `json:"copied_bytes"`
 	VerifiedBytes int64 `json:"verified_bytes"`
+	// LinkedBytes counts the snapshots that needed no copy, since both backends have the same file.
+	LinkedBytes int64 `json:"linked_bytes"`
 	// BudgetBytesPerSecond is what bulk work may now use of the disk, or 0 if it is not paced.
 	BudgetBytesPerSecond int64 `json:"budget_bytes_per_second"`
 
@@ -78,6 +80,7 @@ type Status struct {
 	ProtocolFloor uint16                   `json:"protocol_floor"`
 	Floors        map[string]backend.Level `json:"floors,omitempty"`
 
+	// DiskBytes is the authority's size, and MirrorBytes what the mirror takes besides.
 	DiskBytes   int64 `json:"disk_bytes"`
 	MirrorBytes int64 `json:"mirror_bytes"`
 	FreeBytes   int64 `json:"free_bytes"`
@@ -98,6 +101,7 @@ const bulkBytes = 16 << 20
 // tally counts the mirror's work since the store was opened.
 type tally struct {
 	copiedBytes, verifiedBytes int64
+	linkedBytes                int64
 	passes, switches           uint64
 	hold                       time.Duration
 }
@@ -127,7 +131,7 @@ func (m *mirror) report() {
 	bulk := false
 	if m.session != nil && m.place.instance == r.mirror.instance {
 		if now := s.options.Now(); now >= m.measureAt {
-			m.diskBytes, m.measureAt = m.DiskBytes(), now+spaceInterval
+			m.diskBytes, m.measureAt = m.ownBytes(r), now+spaceInterval
 		}
 		p.pair, p.left, p.mirrorBytes = r.pair(), m.survey(), m.diskBytes
 		switch {
@@ -154,6 +158,17 @@ func (m *mirror) report() {
 	s.progress = p
 }
 
+// ownBytes estimates the space that deleting the mirror would free.
+func (m *mirror) ownBytes(r *record) int64 {
+	bytes, shares := m.DiskBytes(), m.s.expectsToShare(r.authority, r.mirror)
+	for _, c := range m.shadows {
+		if c.current() && (shares || c.blob.linked) {
+			bytes -= c.have.state.Snapshot.Size
+		}
+	}
+	return max(bytes, 0)
+}
+
 // Copying reports whether a migration or a requested verification is moving a
 // lot of data, so that the host would do better not to lead.
 func (s *Store) Copying() bool { return s.copying.Load() }
@@ -169,8 +184,9 @@ func (s *Store) Status() Status {
 	}
 	status := Status{
 		Authority: r.authority.backend, Mirror: r.mirror.backend, Target: r.target(), Mismatch: r.mismatch, Checksum: r.checksum,
-		BytesPerSecond: p.rate, CopiedBytes: p.copiedBytes, VerifiedBytes: p.verifiedBytes, BudgetBytesPerSecond: rate,
-		MirrorLagBytes: int64(s.ledger.tailBytes), VerifyPasses: p.passes, Switches: p.switches, SwitchHold: p.hold,
+		BytesPerSecond: p.rate, CopiedBytes: p.copiedBytes, VerifiedBytes: p.verifiedBytes, LinkedBytes: p.linkedBytes,
+		BudgetBytesPerSecond: rate,
+		MirrorLagBytes:       int64(s.ledger.tailBytes), VerifyPasses: p.passes, Switches: p.switches, SwitchHold: p.hold,
 		ProtocolFloor: r.floor("").Protocol, Floors: r.floors(),
 		DiskBytes: s.space.usedBytes, FreeBytes: s.space.freeBytes,
 		SpacePressure: s.Space().Pressure, DiskFull: s.Space().Full, Evicted: r.evicted,

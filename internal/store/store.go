@@ -64,6 +64,9 @@ type Options struct {
 	// TrustDisk keeps every standing when there is no mark.
 	TrustDisk bool
 
+	// Compacts promises that the caller answers [Store.WantsCompacted].
+	Compacts bool
+
 	Budget disk.BudgetOptions
 	// StepBytes is about how much one step of the mirror copies or verifies. Only the
 	// simulator sets it, so that its small stores take many steps. 0 means 1 MiB.
@@ -132,12 +135,13 @@ type Store struct {
 	blobs    blobHolds
 	hold     *hold
 	// gateUntil is when new snapshots are no longer refused for a switch's sake.
-	gateUntil time.Duration
-	asked     requests
-	progress  progress
-	space     space
-	damage    damageList
-	scrubbed  scrubTally
+	gateUntil  time.Duration
+	compaction compaction
+	asked      requests
+	progress   progress
+	space      space
+	damage     damageList
+	scrubbed   scrubTally
 
 	copying atomic.Bool
 	verdict atomic.Pointer[Space]

@@ -73,14 +73,16 @@ func (c *shadow) matched(d digest) {
 func endOfRange(index uint64) uint64 { return index | (rangeEntries - 1) }
 
 // verifyChunk reads the next chunk back, and after the last checks the SHA-256
-// in the authority's header. If all the chunks were just copied, a good sum
+// in the authority's header. If the file is shared, or was just copied, a good sum
 // vouches for both backends, and the authority is read again only to locate a fault.
 func (m *mirror) verifyChunk(c *shadow) error {
 	b := &c.blob
-	readBoth := b.copied < c.wantChunks()
+	readBoth := b.copied < c.wantChunks() && !b.linked
 	chunk, err := readMirrorChunk(m, b.id, b.checked)
 	if err != nil {
-		return err
+		// Damage to a file that they share is the authority's, and its replica mends both.
+		_, damage := m.readAuthorityChunk(b.id, b.checked)
+		return cmp.Or(damage, err)
 	}
 	m.spent += len(chunk) + 8*turnCostBytes
 	m.passBytes += len(chunk)
@@ -101,7 +103,7 @@ func (m *mirror) verifyChunk(c *shadow) error {
 	switch b.checked++; {
 	case b.checked < c.wantChunks() || bytes.Equal(b.sum.Sum(nil), c.want.state.Snapshot.Sum[:]):
 		return nil
-	case readBoth:
+	case readBoth || b.linked:
 		return mismatchIn(c.group, "snapshot: in both backends its bytes fail the SHA-256 in its header")
 	}
 	b.checked, b.copied = 0, 0

@@ -1,0 +1,86 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// The cheapest log to copy is one that is gone. Before a new mirror takes a group,
+// the group's replica is asked to drop the log that its snapshot covers, and to take
+// a new snapshot if much log is left after it. The mirror then starts at that snapshot.
+//
+// Both backends still hold the same canonical form, so nothing else knows of this,
+// and a replica that never answers only makes its group's copy longer.
+
+const (
+	// LogWorthCopying is how many times a snapshot must outweigh the log after it, for that
+	// log to be copied rather than replaced. A copied byte is read, written and read back,
+	// and then takes room in both backends. journal/cheap-migration.md has the figures.
+	LogWorthCopying = 4
+	// compactionPatience is how long the mirror waits while no replica answers or writes a snapshot.
+	compactionPatience = 30 * time.Second
+)
+
+// compaction is the mirror's open request. It is under Store.mu.
+type compaction struct {
+	wanted   map[backend.GroupID]bool
+	giveUpAt time.Duration
+}
+
+// askForCompaction asks for the groups that the mirror must copy from their beginning.
+func (m *mirror) askForCompaction() {
+	s := m.s
+	if !s.options.Compacts {
+		return
+	}
+	wanted := map[backend.GroupID]bool{}
+	for g, c := range m.shadows {
+		if state := c.want.state; state != nil && c.want.last > state.Base.Index && (c.have.state == nil || c.have.last < state.Base.Index) {
+			wanted[g] = true
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.compaction = compaction{wanted, s.options.Now() + compactionPatience}
+}
+
+// WantsCompacted returns the groups whose logs are about to be copied to a mirror, in
+// order. Each is copied once [Store.Compacted] has been called for it.
+func (s *Store) WantsCompacted() []backend.GroupID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Sorted(maps.Keys(s.compaction.wanted))
+}
+
+// Compacted says that a group's log is as short as it is going to get, and that this is saved.
+func (s *Store) Compacted(g backend.GroupID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.compaction.wanted, g)
+	s.compaction.giveUpAt = s.options.Now() + compactionPatience
+	signal(s.mirrorWake)
+}
+
+func (s *Store) awaitsCompaction(g backend.GroupID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.compaction.wanted[g]
+}
+
+// someAwaitCompaction reports whether the copy should wait for more answers.
+func (m *mirror) someAwaitCompaction() bool {
+	s, now := m.s, m.s.options.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.blobs.writers > 0 {
+		s.compaction.giveUpAt = now + compactionPatience
+	}
+	waiting := len(s.compaction.wanted) > 0
+	if now >= s.compaction.giveUpAt {
+		s.compaction.wanted = nil
+	}
+	return waiting
+}

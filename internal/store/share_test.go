@@ -1,0 +1,120 @@
+package store
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+const bigSnapshot = 3 << 20 // enough to be freed in steps
+
+func sharing(t *testing.T) *rig {
+	r := newRig(t, 1, "flat", "pebble").shareBlobs(true)
+	r.options.ReserveBytes = 1 << 10
+	r.open()
+	r.write(r.create(1, 5, 10))
+	r.snapshot(1, bigSnapshot)
+	return r
+}
+
+// workAWhile is drain for a mirror that is waiting, and so never runs out of work.
+func (r *rig) workAWhile() {
+	for range 100 {
+		r.Work()
+	}
+}
+
+func TestASnapshotIsWrittenOnceAndOutlivesEitherBackend(t *testing.T) {
+	for _, last := range []string{"flat", "pebble"} {
+		r := sharing(t)
+		r.migrate("pebble")
+		r.snapshot(1, bigSnapshot)
+		r.migrate(last)
+		r.checkMirror()
+		if s := r.Status(); r.disk.Used() > bigSnapshot*3/2 || s.CopiedBytes > 1000 || s.LinkedBytes != 2*bigSnapshot || s.MirrorBytes > bigSnapshot/2 {
+			t.Fatalf("%d bytes are used: %+v", r.disk.Used(), s)
+		}
+		r.must(r.DropMirror())
+		r.wantFolders(last)
+		r.crash(true)
+		r.open()
+		r.check()
+	}
+}
+
+func TestASnapshotThatCannotBeLinkedIsCopied(t *testing.T) {
+	r := sharing(t)
+	r.disk.SetFault(func(op disk.Op) error { return map[disk.OpKind]error{disk.OpLink: syscall.EXDEV}[op.Kind] })
+	r.migrate("pebble")
+	if r.check(); r.Status().CopiedBytes < bigSnapshot {
+		t.Fatalf("%+v", r.Status())
+	}
+}
+
+func TestASharedSnapshotIsReadFromTheDeviceAndItsDamageIsTheAuthoritys(t *testing.T) {
+	r := sharing(t)
+	r.rereadBytes = 0
+	r.migrate("pebble")
+	chunk, _ := r.model.Chunk(backend.BlobID{Group: 1, Number: r.snapshot(1, 5000).Blob}, 0)
+	r.loseSector(r.current().authority, chunk[1000:1100])
+	r.must(r.Migrate("flat", ""))
+	r.workAWhile()
+	if s := r.Status(); s.Authority != "pebble" || s.Mismatch != "" || len(r.Damage()) != 1 {
+		t.Fatalf("%+v, with damage %v", s, r.Damage())
+	}
+	r.pass(firstGate)
+	r.snapshot(1, 5000) // as the replica would
+	r.reach(Following)
+	r.check()
+}
+
+// Unlike a snapshot, the new backend's own files can be lost without harm to flat's.
+func TestDamageInTheNewBackendDoesNotCloseTheWayBackWhenSnapshotsAreShared(t *testing.T) {
+	r := sharing(t)
+	r.migrate("pebble")
+	r.churn(10)
+	r.stopCleanly()
+	r.must(disk.RemoveAll(r.disk, r.current().authority.dir("/data")))
+	r.goBackAlone()
+	r.check()
+}
+
+func TestAMigrationAsksOnlyForTheRoomThatItNeeds(t *testing.T) {
+	r := sharing(t)
+	r.disk.SetCapacity(r.disk.Used() + reserveBytes(0) + bigSnapshot/2)
+	r.wantErr(r.Migrate("pebble", "/another-disk"), ErrNoSpace)
+	r.migrate("pebble")
+}
+
+func TestAGroupIsCopiedOnceItsReplicaHasCompactedOrHasHadTimeTo(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.Compacts = true
+	r.open()
+	r.write(r.create(1, 100, 1000), r.create(2, 10, 10))
+	r.must(r.Migrate("twin", ""))
+	r.workAWhile()
+	if got := r.WantsCompacted(); !slices.Equal(got, []backend.GroupID{1, 2}) || r.Status().CopiedBytes != 0 {
+		t.Fatalf("it asks for %v: %+v", got, r.Status())
+	}
+	r.snapshot(1, 500)
+	state := r.replica(1).State
+	state.Base = state.Snapshot.Position
+	r.write(backend.Update{Group: 1, State: &state})
+	r.Compacted(1)
+	r.workAWhile()
+	if s := r.Status(); s.CopiedBytes != 500 || s.Stage != Copying {
+		t.Fatalf("%+v", s)
+	}
+	r.pass(compactionPatience)
+	r.reach(Following)
+	r.check()
+
+	r.crash(true)
+	r.open()
+	if r.drain(); len(r.WantsCompacted()) > 0 || r.Status().Authority != "twin" {
+		t.Fatalf("a mirror that is nearly complete asks for %v", r.WantsCompacted())
+	}
+}
