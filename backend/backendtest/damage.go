@@ -49,19 +49,40 @@ func (r *rig) checkDamaged(h *history, files map[string][]byte) error {
 	return unless(damaged, r.reopen(func(b backend.Backend) error { return h.check(b, damaged) }))
 }
 
+// checkUnharmed makes sure that a copy opens at all. Otherwise any damage to it would seem to be noticed.
+func (r *rig) checkUnharmed(h *history, files map[string][]byte) error {
+	if err := errors.Join(r.checkDamaged(h.fork(0, func() {}), files), r.reopen(nothing)); err != nil {
+		return fmt.Errorf("an unharmed copy: %w", err)
+	}
+	return nil
+}
+
+// checkFlip flips some bits of one byte, in a copy of the files.
+func (r *rig) checkFlip(h *history, files map[string][]byte, name string, offset int, bits byte) error {
+	if r.sim != nil { // a simulated disk remembers every name that it has held, and would grow slow
+		r = r.on(disk.NewSim(r.seed))
+	}
+	harmed := maps.Clone(files)
+	harmed[name] = bytes.Clone(files[name])
+	harmed[name][offset] ^= bits
+	if err := r.checkDamaged(h.fork(0, func() {}), harmed); err != nil {
+		return fmt.Errorf("byte %d of %s changed from %#x to %#x: %w", offset, name, files[name][offset], harmed[name][offset], err)
+	}
+	return nil
+}
+
 func checkFlippedBits(r *rig) error {
 	h, files, err := r.toDamage()
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(r.checkDamaged(h.fork(0, func() {}), files), r.reopen(nothing)); err != nil {
-		return fmt.Errorf("an unharmed copy: %w", err)
+	if err := r.checkUnharmed(h, files); err != nil {
+		return err
 	}
 	names := slices.Sorted(maps.Keys(files))
 	for i := range max(40, len(names)) {
 		name := names[i%len(names)]
-		data := bytes.Clone(files[name])
-		used := len(bytes.TrimRight(data, "\x00"))
+		used := len(bytes.TrimRight(files[name], "\x00"))
 		if used == 0 {
 			continue
 		}
@@ -70,14 +91,82 @@ func checkFlippedBits(r *rig) error {
 		if h.oneIn(3) {
 			offset = min(offset&^4095+h.IntN(64), used-1)
 		}
-		data[offset] ^= 1 << h.IntN(8)
-		harmed := maps.Clone(files)
-		harmed[name] = data
-		if err := r.checkDamaged(h.fork(0, func() {}), harmed); err != nil {
-			return fmt.Errorf("a bit flipped in byte %d of %s: %w", offset, name, err)
+		if err := r.checkFlip(h, files, name, offset, 1<<h.IntN(8)); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// checkEveryByte damages an instance that is small enough for every part of it to get its turn.
+// Random flips mostly land in entries, which have checksums. What an engine forgets to protect is
+// the few bytes that say how many records there are and where, and so a vote or a log's end vanishes.
+func checkEveryByte(r *rig) error {
+	h := newHistory(r.seed)
+	err := r.create(func(b backend.Backend) error {
+		votes := backend.Batch{Sequence: 1}
+		for _, group := range groups[1:4] {
+			votes.Updates = append(votes.Updates, backend.Update{
+				Group: group, State: &backend.State{Group: group, Kind: "k", Term: 5, Vote: 2},
+				Entries: []backend.Entry{h.entry(1, 2), h.entry(2, 2), h.entry(3, 2)},
+			})
+		}
+		// The empty batch is the only one that may pass for a torn tail.
+		return errors.Join(h.appendTo(b, backend.BlobID{Group: 1, Number: 1}, 2), h.applyBatch(b, votes), h.sync(b),
+			h.applyBatch(b, backend.Batch{Sequence: 2}), b.Sync())
+	})
+	if err == nil && r.seed%2 == 1 { // a recovery may move the records to other files
+		err = r.reopen(nothing)
+	}
+	if err != nil {
+		return err
+	}
+	files, err := r.files()
+	if err == nil {
+		err = r.checkUnharmed(h, files)
+	}
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		for _, offset := range r.offsetsToFlip(files[name]) {
+			if err := r.checkFlip(h, files, name, offset, bitToFlip(files[name][offset], r.seed/2)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// offsetsToFlip returns the bytes of a file that are in use, which are taken to be those near one that is not zero.
+// Unless the suite is thorough it keeps only the start of each page, and an even sample of the rest.
+func (r *rig) offsetsToFlip(data []byte) []int {
+	const near, headerBytes, sample = 4, 24, 100
+	var used []int
+	for offset := range data {
+		if len(bytes.Trim(data[max(0, offset-near):min(offset+near, len(data))], "\x00")) > 0 {
+			used = append(used, offset)
+		}
+	}
+	if r.Thorough {
+		return used
+	}
+	var kept []int
+	for i, offset := range used {
+		if offset%disk.PageBytes < headerBytes || i%(1+len(used)/sample) == 0 {
+			kept = append(kept, offset)
+		}
+	}
+	return kept
+}
+
+// bitToFlip goes through a byte's bits, a round each. The first round clears the lowest
+// that is set, since a count that has shrunk is the likeliest to go unnoticed.
+func bitToFlip(b byte, round uint64) byte {
+	if round == 0 {
+		return max(b&-b, 1)
+	}
+	return 1 << (round % 8)
 }
 
 // checkLostFiles takes each file away in turn. A blob may vanish with its file,

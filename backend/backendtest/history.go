@@ -85,8 +85,9 @@ func (h *history) step(b backend.Backend) error {
 	}
 }
 
-func (h *history) apply(b backend.Backend) error {
-	batch := h.batch(h.latest())
+func (h *history) apply(b backend.Backend) error { return h.applyBatch(b, h.batch(h.latest())) }
+
+func (h *history) applyBatch(b backend.Backend, batch backend.Batch) error {
 	next := h.latest().Clone()
 	if err := next.Apply(batch); err != nil {
 		return err
@@ -120,6 +121,10 @@ func (h *history) appendChunk(b backend.Backend) error {
 			h.growing, size = blob, backend.ChunkBytes
 		}
 	}
+	return h.appendTo(b, blob, size)
+}
+
+func (h *history) appendTo(b backend.Backend, blob backend.BlobID, size int) error {
 	chunk, n := h.bytes(size), len(h.written[blob])
 	h.promise(func() { h.written[blob] = append(slices.Clip(h.written[blob]), chunk) })
 	if err := b.AppendChunk(blob, n, bytes.Clone(chunk)); err != nil {

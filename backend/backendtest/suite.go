@@ -54,6 +54,7 @@ var rules = []rule{
 	{"HistoriesGiveTheModelsCanonicalBytes", checkCanonical, 2, false},
 	{"ConcurrentReadsSeeWholeBatches", checkConcurrency, 1, false},
 	{"FlippedBitsNeverGiveAWrongAnswer", checkFlippedBits, 1, false},
+	{"OneFlippedBitNeverHidesAVoteOrAnEntry", checkEveryByte, 2, false},
 	{"LostFilesNeverGiveAWrongAnswer", checkLostFiles, 1, false},
 	{"WritesDoNotWaitForBulkIO", checkStalledBulk, 1, true},
 	{"ACrashDuringCreationLeavesNothingOrAnEmptyInstance", checkCrashedCreation, 1, true},

@@ -59,10 +59,22 @@ func (b *toy) load() error {
 		return err
 	}
 	var file toyFile
+	if len(data) < 2 {
+		return backend.ErrDamaged
+	}
+	// As in a page of a B-tree, the counts come first, and no checksum covers them.
+	groups, entries := int(data[0]), int(data[1])
+	data = data[2:]
 	if len(data) < 4 || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[4:]) && b.bug != "has no checksum" ||
 		gob.NewDecoder(bytes.NewReader(data[4:])).Decode(&file) != nil ||
 		file.Instance != b.options.Instance && b.bug != "opens any instance" {
 		return backend.ErrDamaged
+	}
+	updates := file.Batch.Updates
+	if b.bug == "trusts its count of groups" {
+		file.Batch.Updates = updates[:min(groups, len(updates))]
+	} else if b.bug == "trusts its count of entries" && len(updates) > 0 && len(updates[0].Entries) < 256 {
+		updates[0].Entries = updates[0].Entries[:min(entries, len(updates[0].Entries))]
 	}
 	return b.Memory.Apply(file.Batch)
 }
@@ -77,11 +89,15 @@ func (b *toy) save() error {
 		return err
 	}
 	binary.BigEndian.PutUint32(data.Bytes(), crc32.ChecksumIEEE(data.Bytes()[4:]))
+	counts := []byte{byte(len(file.Batch.Updates)), 0}
+	if len(file.Batch.Updates) > 0 {
+		counts[1] = byte(len(file.Batch.Updates[0].Entries))
+	}
 	fsys := b.options.FS
 	if b.bug == "does not sync its folder" && !b.options.Create {
 		fsys = lazyFolders{fsys}
 	}
-	return disk.ReplaceFile(fsys, filepath.Join(b.options.Dir, "all"), data.Bytes())
+	return disk.ReplaceFile(fsys, filepath.Join(b.options.Dir, "all"), append(counts, data.Bytes()...))
 }
 
 type lazyFolders struct{ disk.FS }
@@ -152,5 +168,18 @@ func TestTheSuiteCatchesPlantedBugs(t *testing.T) {
 			}
 			t.Logf("%.150v", err)
 		})
+	}
+}
+
+// An author who runs the suite as it comes must hear of these, and not only one who asks for it to be thorough.
+func TestTheQuickSuiteCatchesALostVoteOrEntry(t *testing.T) {
+	everyByte := rule{check: checkEveryByte, seeds: 2}
+	if err := (Suite{Driver: toyDriver("")}).try(t, everyByte); err != nil {
+		t.Fatalf("without a bug: %v", err)
+	}
+	for _, bug := range []string{"trusts its count of groups", "trusts its count of entries"} {
+		if (Suite{Driver: toyDriver(bug)}).try(t, everyByte) == nil {
+			t.Errorf("a backend that %s passed", bug)
+		}
 	}
 }
