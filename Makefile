@@ -43,12 +43,13 @@ test: ## every test that needs no system package
 	CGO_ENABLED=0 $(TEST) -p 1 ./internal/sim ./e2e
 	CGO_ENABLED=0 $(GO) test -C interop -count=1 ./...
 
-test-full: ## also the long tests, and those that need stock Redis clients, spin or Chromium
-	.ci/install redis-cli:redis-tools spin:spin chromium:chromium node:nodejs npm:npm /usr/lib/python3/dist-packages/redis:python3-redis
+test-full: ## also the long tests, and those that need stock Redis clients, spin, Chromium or root
+	.ci/install redis-cli:redis-tools spin:spin chromium:chromium mkfs.xfs:xfsprogs node:nodejs npm:npm /usr/lib/python3/dist-packages/redis:python3-redis
 	npm ci --prefix e2e/testdata/clients --no-audit --no-fund
 	$(GO) test -race -count=1 -timeout 30m -p 1 ./internal/sim ./e2e
 	AFLOAT_LONG=1 $(GO) test -count=1 -timeout 90m ./...
 	AFLOAT_LONG=1 $(GO) test -C interop -count=1 ./...
+	AFLOAT_LONG=1 $(GO) test -C tools/powercut -count=1 -timeout 40m -v .
 	spec/check.sh
 
 check: format lint api vuln ## format, lint, import rules, links, API diff, known vulnerabilities
@@ -62,6 +63,7 @@ lint:
 	$(GO) vet ./...
 	$(GO) vet -tags afloat_v1 ./cmd/afloat
 	$(GO) vet -tags afloat_lab ./cmd/afloat
+	$(GO) vet -C tools/powercut .
 	$(TOOL) golangci-lint run
 
 api: ## compare the public API with the last release's

@@ -1,0 +1,175 @@
+package powercut
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// The cuts go on until there have been three times cutsEach, and every backend has been the authority at cutsEach of them.
+const cutsEach, maxCuts = 8, 300
+
+func TestMain(m *testing.M) {
+	if dir := os.Getenv(dirVariable); dir != "" {
+		work(dir, os.Getenv(bugVariable) != "")
+	}
+	m.Run()
+}
+
+func TestAPowerCutLosesNothingThatWasAcknowledged(t *testing.T) {
+	for name, mkfs := range map[string][]string{"ext4": {"mkfs.ext4", "-q", "-F"}, "xfs": {"mkfs.xfs", "-q", "-f"}} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t, mkfs)
+			if err := m.cutRepeatedly(len(drivers)); err != nil {
+				t.Fatal(err)
+			}
+			t.Logf("cuts on each backend: %v; %d switches, %d cache flushes", m.cuts, m.progress.switches.Load(), m.device.flushes)
+		})
+	}
+}
+
+// This is the control. It shows that the device does lose what was not flushed, and that the check notices.
+func TestAPowerCutCatchesAStoreThatSkipsTheSyncAfterADirectWrite(t *testing.T) {
+	m := newMachine(t, []string{"mkfs.ext4", "-q", "-F"})
+	m.env = append(m.env, bugVariable+"=1")
+	err := m.cutRepeatedly(1)
+	if err == nil || !strings.Contains(err.Error(), lostWrite) && !strings.Contains(err.Error(), "damaged") {
+		t.Fatalf("no loss was noticed: %v", err)
+	}
+	t.Log(err)
+}
+
+// machine is a device with a file system, and the process that uses them.
+type machine struct {
+	t           *testing.T
+	device      *device
+	file, mount string
+	env         []string
+	progress    *progress
+	cuts        map[string]int // by the authority at the time
+}
+
+// newMachine skips the test where the system does not permit one.
+func newMachine(t *testing.T, mkfs []string) *machine {
+	if os.Getenv("AFLOAT_LONG") != "1" {
+		t.Skip("this takes minutes; set AFLOAT_LONG=1")
+	}
+	if os.Geteuid() != 0 {
+		t.Skip("only root may mount a file system")
+	}
+	for _, program := range []string{mkfs[0], "mount", "umount"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skipf("a program is missing: %v", err)
+		}
+	}
+	dir := t.TempDir()
+	m := &machine{
+		t: t, device: newDevice(), file: filepath.Join(dir, "fuse", "disk"), mount: filepath.Join(dir, mountName),
+		env: append(os.Environ(), dirVariable+"="+dir), progress: mapProgress(dir), cuts: map[string]int{},
+	}
+	check(os.Mkdir(m.mount, 0o700))
+	check(os.Mkdir(filepath.Dir(m.file), 0o700))
+	server, err := m.device.serve(m.file)
+	if err != nil {
+		t.Skipf("this system does not permit FUSE: %v", err)
+	}
+	t.Cleanup(func() {
+		if err := server.Unmount(); err != nil {
+			t.Error(err)
+		}
+	})
+	if err := run(mkfs[0], append(mkfs[1:], m.file)...); err != nil {
+		t.Fatal(err)
+	}
+	if err := m.whileMounted(func() error { return nil }); err != nil {
+		t.Skipf("this system does not permit that file system on a loop device: %v", err)
+	}
+	return m
+}
+
+func (m *machine) whileMounted(f func() error) error {
+	if err := run("mount", "-o", "loop", m.file, m.mount); err != nil {
+		return err
+	}
+	defer func() {
+		if err := run("umount", m.mount); err != nil { // which frees the loop device too
+			m.t.Fatal(err)
+		}
+	}()
+	return f()
+}
+
+// cutRepeatedly returns the first complaint of a start. Each start checks the cut before it.
+func (m *machine) cutRepeatedly(backends int) error {
+	image := make([]byte, deviceBytes)
+	for n := range maxCuts {
+		enough := len(m.cuts) == backends && slices.Min(slices.Collect(maps.Values(m.cuts))) >= cutsEach && n >= 3*cutsEach
+		var acknowledged [groups]uint64
+		err := m.whileMounted(func() error {
+			return m.runUntil(func() {
+				time.Sleep(rand.N(1200 * time.Millisecond))
+				m.device.cut(image, []float64{0, 0.5, 0.95}[n%3], func() {
+					m.cuts[drivers[m.progress.authority.Load()].Name]++
+					for g := range groups {
+						acknowledged[g] = m.progress.acknowledged[g].Load()
+					}
+				})
+			})
+		})
+		if err != nil {
+			return fmt.Errorf("after %d cuts: %w", n, err)
+		}
+		if enough {
+			return nil
+		}
+		// The process and the file system went on for a moment after the cut. None of that happened.
+		m.device.powerOn(image)
+		for g := range groups {
+			m.progress.acknowledged[g].Store(acknowledged[g])
+		}
+	}
+	return fmt.Errorf("some backend was too seldom the authority: %v", m.cuts)
+}
+
+// runUntil starts the store's process, calls cut once that is writing, and then kills it.
+func (m *machine) runUntil(cut func()) error {
+	var output bytes.Buffer
+	cmd := exec.Command(must(os.Executable()))
+	cmd.Env, cmd.Stderr = m.env, &output
+	m.progress.writing.Store(false)
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- cmd.Wait() }()
+	for deadline := time.Now().Add(time.Minute); !m.progress.writing.Load() && len(ended) == 0 && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	signal := syscall.SIGQUIT // which shows where it hangs
+	if m.progress.writing.Load() {
+		cut()
+		signal = syscall.SIGKILL
+	}
+	_ = cmd.Process.Signal(signal) // it may have ended
+	if err := <-ended; cmd.ProcessState.Exited() {
+		return fmt.Errorf("the store's process: %w: %s", err, &output)
+	}
+	return nil
+}
+
+func run(program string, args ...string) error {
+	out, err := exec.Command(program, args...).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("%s %v: %w: %s", program, args, err, out)
+	}
+	return nil
+}

@@ -1,0 +1,219 @@
+package powercut
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"log"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/backend/bolt"
+	"github.com/afloat-raft/afloat/backend/flat"
+	"github.com/afloat-raft/afloat/backend/pebble"
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store"
+)
+
+// This file is the process whose power is cut. It is the test binary, run again.
+
+const (
+	groups      = 4
+	dirVariable = "POWERCUT_DIR"
+	bugVariable = "POWERCUT_SKIP_SYNC"
+	mountName   = "mnt"
+	lostWrite   = "an acknowledged write is lost"
+)
+
+var drivers = []backend.Driver{flat.Driver(flat.SegmentBytes(2 << 20)), pebble.Driver(pebble.WithMemory(12 << 20)), bolt.Driver()}
+
+// progress is shared with the test, in memory that outlives the cuts.
+type progress struct {
+	// acknowledged has each group's end, as endOf gives it.
+	acknowledged [groups]atomic.Uint64
+	switches     atomic.Uint64
+	authority    atomic.Int64 // its place in drivers
+	// writing is set once a start has checked the store.
+	writing atomic.Bool
+}
+
+func mapProgress(dir string) *progress {
+	f := must(os.OpenFile(filepath.Join(dir, "progress"), os.O_RDWR|os.O_CREATE, 0o600))
+	defer f.Close()
+	check(f.Truncate(pageBytes))
+	page := must(syscall.Mmap(int(f.Fd()), 0, pageBytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED))
+	return (*progress)(unsafe.Pointer(&page[0]))
+}
+
+// endOf packs a replica's term and last index into a number that every write raises.
+func endOf(r *backend.Replica) uint64 { return r.Term<<32 | r.Last }
+
+// payload is mostly small, and sometimes large enough to be written past the page cache.
+func payload(g backend.GroupID, index, term uint64) []byte {
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], term<<40|index<<8|uint64(g))
+	source := rand.NewChaCha8(seed)
+	b := make([]byte, source.Uint64()%[]uint64{300, 300, 9000, 400_000}[source.Uint64()%4])
+	_, _ = source.Read(b)
+	return b
+}
+
+type workload struct {
+	store    *store.Store
+	progress *progress
+	replicas [groups]backend.Replica // group i+1 is at i
+}
+
+// work checks the store, and then writes, reads and migrates until it is killed. It exits on any fault.
+func work(dir string, skipSync bool) {
+	o := store.Options{
+		Dir: filepath.Join(dir, mountName, "store"), Cluster: "c", Host: 1, Release: "r", Budget: disk.BudgetOptions{Off: true},
+		Drivers: drivers,
+	}
+	if skipSync {
+		o.FS, o.Drivers = lazyFS{disk.OS()}, o.Drivers[:1]
+	}
+	if _, err := store.VerifyOffline(o); !errors.Is(err, store.ErrNotStore) {
+		check(err)
+	}
+	w := &workload{store: must(store.Open(o)), progress: mapProgress(dir)}
+	w.checkRecovered()
+	w.store.Run()
+	go w.readNewest()
+	go w.migrate(o.Drivers)
+	for w.progress.writing.Store(true); ; {
+		w.write(rand.N(groups))
+	}
+}
+
+func (w *workload) checkRecovered() {
+	for _, r := range w.store.Replicas() {
+		w.replicas[r.Group-1] = r
+	}
+	for i, r := range w.replicas {
+		if want := w.progress.acknowledged[i].Load(); endOf(&r) < want {
+			log.Fatalf("%s: group %d on %s ends at %x, not %x", lostWrite, i+1, w.store.Status().Authority, endOf(&r), want)
+		}
+		if r.Last > r.Base.Index {
+			check(w.read(r.Group, r.Base.Index+1, r.Last))
+		}
+		w.progress.acknowledged[i].Store(endOf(&r))
+	}
+}
+
+func (w *workload) read(g backend.GroupID, first, last uint64) error {
+	entries, err := w.store.Entries(g, first, last, 1<<30)
+	for i, e := range entries {
+		if !bytes.Equal(e.Data, payload(g, e.Index, e.Term)) || i > 0 && e.Term < entries[i-1].Term {
+			log.Fatalf("group %d: entry %d is wrong, or was cut and has come back", g, e.Index)
+		}
+	}
+	return err
+}
+
+// readNewest makes reads through the page cache race with the direct writes.
+func (w *workload) readNewest() {
+	for ; ; time.Sleep(time.Millisecond) {
+		i := rand.N(groups)
+		if last := w.progress.acknowledged[i].Load() & (1<<32 - 1); last > 0 {
+			if err := w.read(backend.GroupID(i+1), last, last); !errors.Is(err, backend.ErrNotFound) {
+				check(err)
+			}
+		}
+	}
+}
+
+func (w *workload) migrate(among []backend.Driver) {
+	for counted := uint64(0); ; time.Sleep(20 * time.Millisecond) {
+		status, to := w.store.Status(), among[rand.N(len(among))].Name
+		if !errors.Is(status.Err, store.ErrNoSpace) {
+			check(status.Err)
+		}
+		w.progress.switches.Add(status.Switches - counted)
+		counted = status.Switches
+		w.progress.authority.Store(int64(slices.IndexFunc(drivers, func(d backend.Driver) bool { return d.Name == status.Authority })))
+		if status.Target == "" && to != status.Authority {
+			_ = w.store.Migrate(to, "") // it may be refused while a former mirror is being deleted
+		}
+	}
+}
+
+// write appends to a group, at times with a snapshot or after cutting the log's end, and waits until that is durable.
+func (w *workload) write(i int) {
+	r, g := &w.replicas[i], backend.GroupID(i+1)
+	u, next := backend.Update{Group: g}, r.State
+	switch length := r.Last - r.Base.Index; {
+	case r.Group == 0:
+		next = backend.State{Group: g, Kind: "k", Term: 1}
+		u.State = &next
+	case length > 60:
+		blob, err := w.store.CreateSnapshot(g)
+		if err != nil { // a switch is near
+			break
+		}
+		defer blob.Release()
+		next.Base = backend.Position{Index: r.Last - 20, Term: 1}
+		next.Snapshot.Position, u.State = next.Base, &next
+		must(blob.Write(make([]byte, rand.N(3<<19)+1)))
+		check(blob.Finish(&next.Snapshot))
+	case length > 10 && rand.N(15) == 0: // a new leader replaces the end
+		r.Last -= 1 + rand.Uint64N(6)
+		next.Term++
+		u.Cut, u.State = r.Last+1, &next
+	}
+	for range 1 + rand.N(3) {
+		r.Last++
+		u.Entries = append(u.Entries, backend.Entry{Index: r.Last, Term: next.Term, Level: backend.FirstLevel, Data: payload(g, r.Last, next.Term)})
+	}
+	done := make(chan error)
+	w.store.Submit(store.Write{Updates: []backend.Update{u}, Done: func(err error) { done <- err }})
+	check(<-done)
+	r.State = next
+	w.progress.acknowledged[i].Store(endOf(r))
+}
+
+// lazyFS has the control's bug: it takes a direct write to flat's log for a durable one.
+type lazyFS struct{ disk.FS }
+
+type lazyFile struct {
+	disk.File
+	direct bool // the last write was large enough to go past the page cache
+}
+
+func (l lazyFS) Edit(path string) (disk.File, error) {
+	f, err := l.FS.Edit(path)
+	if err == nil && filepath.Ext(path) == ".log" {
+		f = &lazyFile{File: f}
+	}
+	return f, err
+}
+
+func (f *lazyFile) WriteAt(b []byte, offset int64) (int, error) {
+	f.direct = len(b) >= 128<<10
+	return f.File.WriteAt(b, offset)
+}
+
+func (f *lazyFile) Sync() error {
+	if f.direct {
+		return nil
+	}
+	return f.File.Sync()
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
