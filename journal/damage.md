@@ -22,6 +22,8 @@ from a passing one, and halving the range names the entry, which lets a replica 
 - A follower asked its leader for a damaged chunk twice a second, and each failure put off all the leader's disk work for a second, its repair included. Reads for peers now delay nothing else.
 - `TestADamagedReplicaStopsAloneAndIsRefilled` failed, because a young leader called the damaged replica healthy: it had all the log. The replica now says that it is damaged.
 - A repaired entry in flat's active segment still made the next start refuse the whole store, since the replay met it. A failed read there now brings on a checkpoint.
+- On Pebble the scrub could miss a flipped bit for ever, since its own last pass had left the block in Pebble's cache. That cache is now emptied whenever reading pauses.
+- A repair dropped the log only up to the first damaged entry, and left its neighbours in the same block for the next day. It now drops all that the snapshot covers.
 
 **Read-ahead.** Each read that missed the cache fetched 256 KiB, so one cold group's 125 KiB cost 27 MB (`TestReadingOneColdGroupDoesNotReadAllTheOthers`). To drop read-ahead altogether would make a
 cold restart, in which all groups read the same log, pay for each page alone. So a stretch is fetched whole once a quarter of it has been fetched piecemeal, or when a reader goes straight on.

@@ -40,7 +40,7 @@ func (b *instance) engineOptions(s settings) *pebble.Options {
 		Logger:             logger{b.options.Logger, b.fuse},
 		EventListener:      b.listener(),
 
-		CacheSize:                   s.memoryBytes, // memtables are charged to it
+		Cache:                       b.cache.Cache,
 		MemTableSize:                uint64(memtableBytes),
 		MemTableStopWritesThreshold: 4,
 		MaxOpenFiles:                512,

@@ -54,6 +54,7 @@ type instance struct {
 	fuse      *fuse
 	scheduler *scheduler
 	sweeper   sweeper
+	cache     blockCache
 
 	// db is used only inside use. gate is held for reading by each use, and for
 	// writing to close db.
@@ -94,6 +95,7 @@ func open(o backend.Options, s settings) (_ *instance, err error) {
 	if b.folder, err = syncguard.Claim(o); err != nil {
 		return nil, err
 	}
+	b.cache.Cache = pebble.NewCache(s.memoryBytes) // memtables are charged to it
 	if err = b.prepare(); err == nil {
 		err = b.use(func() (err error) {
 			b.db, err = pebble.Open(b.files.dir, b.engineOptions(s))
@@ -167,6 +169,7 @@ func (b *instance) closeEngine() {
 	b.gate.Lock()
 	defer b.gate.Unlock()
 	defer b.files.closeAll()
+	defer b.cache.Unref()
 	defer func() {
 		if r := recover(); r != nil {
 			b.fuse.panicked.Store(true)

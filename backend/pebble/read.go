@@ -35,6 +35,7 @@ func (b *instance) Replica(group backend.GroupID) (backend.Replica, error) {
 
 func (b *instance) Entries(group backend.GroupID, first, last uint64, maxBytes int) (entries []backend.Entry, err error) {
 	err = b.use(func() error {
+		defer b.cache.read.Store(true)
 		it, err := b.iterate(group, first, last)
 		if err != nil {
 			return err

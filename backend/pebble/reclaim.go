@@ -17,6 +17,7 @@ func (b *instance) Reclaim() (more bool, err error) {
 		return false, nil
 	}
 	err = b.write(func() error {
+		b.cache.emptyIfIdle()
 		replicas, erasures, it, err := b.takeGarbage()
 		if it == nil {
 			return err

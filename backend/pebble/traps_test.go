@@ -3,6 +3,7 @@ package pebble
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -285,5 +286,18 @@ func TestHarmAtRandomWhileRunningOnlyFails(t *testing.T) {
 				t.Fatalf("got %v", err)
 			}
 		})
+	}
+}
+
+// A scrub reads each entry once a day, and must not be answered from yesterday's read.
+func TestTheBlockCacheDoesNotHideDamageFromALaterRead(t *testing.T) {
+	l, sim := simLogs(t, Driver())
+	check(t, l.churn(3), l.Backend.(*instance).db.Flush())
+	check(t, backend.Export(io.Discard, l.Backend), sim.FlipBit(newest(sim, valuesSuffix).Name, 100))
+	for range 2 {
+		must(l.Reclaim())
+	}
+	if err := backend.Export(io.Discard, l.Backend); !errors.Is(err, backend.ErrDamaged) {
+		t.Fatalf("got %v", err)
 	}
 }

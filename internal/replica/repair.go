@@ -57,8 +57,8 @@ func (r *replica) noteDamage(d store.Damage) {
 	r.shard.touch(r)
 	switch current := *r.node.Snapshot(); {
 	case d.Blob == 0 && d.Index <= current.Index:
-		if d.Index >= r.node.First() {
-			r.node.Compact(current, d.Index, false)
+		if d.Index >= r.node.First() { // all that can go does, since a bad sector seldom holds just one entry
+			r.node.Compact(current, current.Index, false)
 		}
 	case d.Blob != 0 && d.Blob != current.Blob: // its replacement is being saved
 	case r.damage == nil:

@@ -20,7 +20,7 @@ const cutsEach, maxCuts = 8, 300
 
 func TestMain(m *testing.M) {
 	if dir := os.Getenv(dirVariable); dir != "" {
-		work(dir, os.Getenv(bugVariable) != "")
+		work(dir, os.Getenv(backendVariable), os.Getenv(bugVariable) != "")
 	}
 	m.Run()
 }
@@ -115,7 +115,7 @@ func (m *machine) cutRepeatedly(backends int) error {
 		enough := len(m.cuts) == backends && slices.Min(slices.Collect(maps.Values(m.cuts))) >= cutsEach && n >= 3*cutsEach
 		var acknowledged [groups]uint64
 		err := m.whileMounted(func() error {
-			return m.runUntil(func() {
+			return m.runUntil(drivers[n/cutsEach%backends].Name, func() {
 				time.Sleep(rand.N(1200 * time.Millisecond))
 				m.device.cut(image, []float64{0, 0.5, 0.95}[n%3], func() {
 					m.cuts[drivers[m.progress.authority.Load()].Name]++
@@ -140,18 +140,18 @@ func (m *machine) cutRepeatedly(backends int) error {
 	return fmt.Errorf("some backend was too seldom the authority: %v", m.cuts)
 }
 
-// runUntil starts the store's process, calls cut once that is writing, and then kills it.
-func (m *machine) runUntil(cut func()) error {
+// runUntil starts the store's process, calls cut once that is writing to a backend, and then kills it.
+func (m *machine) runUntil(backend string, cut func()) error {
 	var output bytes.Buffer
 	cmd := exec.Command(must(os.Executable()))
-	cmd.Env, cmd.Stderr = m.env, &output
+	cmd.Env, cmd.Stderr = append(m.env, backendVariable+"="+backend), &output
 	m.progress.writing.Store(false)
 	if err := cmd.Start(); err != nil {
 		return err
 	}
 	ended := make(chan error, 1)
 	go func() { ended <- cmd.Wait() }()
-	for deadline := time.Now().Add(time.Minute); !m.progress.writing.Load() && len(ended) == 0 && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(2 * time.Minute); !m.progress.writing.Load() && len(ended) == 0 && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
 	}
 	signal := syscall.SIGQUIT // which shows where it hangs

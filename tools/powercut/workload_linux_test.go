@@ -25,11 +25,12 @@ import (
 // This file is the process whose power is cut. It is the test binary, run again.
 
 const (
-	groups      = 4
-	dirVariable = "POWERCUT_DIR"
-	bugVariable = "POWERCUT_SKIP_SYNC"
-	mountName   = "mnt"
-	lostWrite   = "an acknowledged write is lost"
+	groups          = 4
+	dirVariable     = "POWERCUT_DIR"
+	bugVariable     = "POWERCUT_SKIP_SYNC"
+	backendVariable = "POWERCUT_BACKEND"
+	mountName       = "mnt"
+	lostWrite       = "an acknowledged write is lost"
 )
 
 var drivers = []backend.Driver{flat.Driver(flat.SegmentBytes(2 << 20)), pebble.Driver(pebble.WithMemory(12 << 20)), bolt.Driver()}
@@ -68,11 +69,13 @@ func payload(g backend.GroupID, index, term uint64) []byte {
 type workload struct {
 	store    *store.Store
 	progress *progress
+	switches uint64                  // of this process, as far as progress counts them
 	replicas [groups]backend.Replica // group i+1 is at i
 }
 
-// work checks the store, and then writes, reads and migrates until it is killed. It exits on any fault.
-func work(dir string, skipSync bool) {
+// work checks the store and moves it to the first backend. Then it writes, reads
+// and migrates at random until it is killed. It exits on any fault.
+func work(dir, first string, skipSync bool) {
 	o := store.Options{
 		Dir: filepath.Join(dir, mountName, "store"), Cluster: "c", Host: 1, Release: "r", Budget: disk.BudgetOptions{Off: true},
 		Drivers: drivers,
@@ -87,8 +90,17 @@ func work(dir string, skipSync bool) {
 	w.checkRecovered()
 	w.store.Run()
 	go w.readNewest()
-	go w.migrate(o.Drivers)
-	for w.progress.writing.Store(true); ; {
+	for w.migrate(first) != first {
+		time.Sleep(20 * time.Millisecond)
+	}
+	go func() {
+		for ; ; time.Sleep(20 * time.Millisecond) {
+			w.migrate(o.Drivers[rand.N(len(o.Drivers))].Name)
+		}
+	}()
+	// A writer that never rests outruns the mirror, and then no cut comes near a switch.
+	rest := rand.N[time.Duration](2) * 50 * time.Millisecond
+	for w.progress.writing.Store(true); ; time.Sleep(rest) {
 		w.write(rand.N(groups))
 	}
 }
@@ -130,19 +142,19 @@ func (w *workload) readNewest() {
 	}
 }
 
-func (w *workload) migrate(among []backend.Driver) {
-	for counted := uint64(0); ; time.Sleep(20 * time.Millisecond) {
-		status, to := w.store.Status(), among[rand.N(len(among))].Name
-		if !errors.Is(status.Err, store.ErrNoSpace) {
-			check(status.Err)
-		}
-		w.progress.switches.Add(status.Switches - counted)
-		counted = status.Switches
-		w.progress.authority.Store(int64(slices.IndexFunc(drivers, func(d backend.Driver) bool { return d.Name == status.Authority })))
-		if status.Target == "" && to != status.Authority {
-			_ = w.store.Migrate(to, "") // it may be refused while a former mirror is being deleted
-		}
+// migrate begins to move to a backend, unless a move is under way. It returns the authority.
+func (w *workload) migrate(to string) string {
+	status := w.store.Status()
+	if !errors.Is(status.Err, store.ErrNoSpace) {
+		check(status.Err)
 	}
+	w.progress.switches.Add(status.Switches - w.switches)
+	w.switches = status.Switches
+	w.progress.authority.Store(int64(slices.IndexFunc(drivers, func(d backend.Driver) bool { return d.Name == status.Authority })))
+	if status.Target == "" && to != status.Authority {
+		_ = w.store.Migrate(to, "") // it may be refused for want of room while a former mirror is being deleted
+	}
+	return status.Authority
 }
 
 // write appends to a group, at times with a snapshot or after cutting the log's end, and waits until that is durable.
