@@ -104,7 +104,10 @@ func (s *survey) checkEmpty() (afloat.ClusterID, error) {
 
 // withoutDisks returns the hosts that can tell that they were started without their volumes.
 func (s *survey) withoutDisks() []afloat.HostID {
-	return slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return s.reports[id].DiskMissing == "" })
+	return slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool {
+		r := s.reports[id]
+		return r.DiskMissing == "" || (r.Waiting == "" && len(r.Adrift) == 0) // the second lacks nothing that the directory places on it
+	})
 }
 
 func (s *survey) missingDisks() error {

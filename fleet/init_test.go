@@ -13,8 +13,8 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// startEmpty starts every host, and founds nothing.
-func (f *testFleet) startEmpty() {
+// startAll starts every host, and founds nothing.
+func (f *testFleet) startAll() {
 	f.t.Helper()
 	for _, h := range f.file.Hosts {
 		f.must(f.start(h.ID, "v1"))
@@ -48,7 +48,7 @@ func (f *testFleet) expectAdvice(want, never string) {
 
 func TestOnlyInitFoundsAClusterAndOnlyOnce(t *testing.T) {
 	f := newFleet(t, 4, 3, 3)
-	f.startEmpty()
+	f.startAll()
 	f.expectAdvice("afloat init", "recover")
 	f.mustFail(f.newClient(ClientOptions{Patience: time.Millisecond}).Forward(f.ctx, Rollout{}), errNotFounded)
 	f.stop(4)
@@ -77,7 +77,7 @@ func TestHostsWithoutTheirVolumesWaitAndAreNotFoundedAgain(t *testing.T) {
 	for _, h := range f.file.Hosts {
 		f.must(os.Rename(h.Data, h.Data+"-unmounted"))
 	}
-	f.startEmpty()
+	f.startAll()
 	_, err = f.Init(f.ctx)
 	f.mustFail(err, ErrRefused, "the volume is missing on hosts 1, 2, 3")
 	f.mustFail(f.order(f.ctx, 1, "init", order{}), ErrRefused, "the volume is missing")
@@ -125,7 +125,7 @@ func TestAFoundingOutlastsAHostThatDiesOrIsWipedAtAnyPoint(t *testing.T) {
 		victim, wiped := afloat.HostID(1+round%4), round/4%2 == 1
 		t.Run(fmt.Sprint(round), func(t *testing.T) {
 			f := newFleet(t, 4, 8, 3)
-			f.startEmpty()
+			f.startAll()
 			ctx, cutOff := context.WithCancel(f.ctx)
 			ended := make(chan struct{})
 			go func() { defer close(ended); _, _ = f.newClient(ClientOptions{}).Init(ctx) }()

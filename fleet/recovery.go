@@ -55,8 +55,8 @@ func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID, dead []
 	}
 	p, ok := s.dir.placement(group)
 	switch {
-	case s.dir.Version == 0:
-		return Recovery{}, fmt.Errorf("%w: no host that answers has the directory; restore one from a backup first", ErrRefused)
+	case s.dir.Version == 0 && group != DirectoryGroup: // the draft says where to look for the directory, and no more
+		return Recovery{}, fmt.Errorf("%w: no host that answers has the directory; recover that first, as group %d", ErrRefused, DirectoryGroup)
 	case !ok:
 		return Recovery{}, fmt.Errorf("%w: the fleet has no group %d", ErrRefused, group)
 	}

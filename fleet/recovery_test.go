@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
@@ -67,6 +68,35 @@ func TestARecoveryGivesUpOnlyTheHostsThatTheOperatorNames(t *testing.T) {
 	} {
 		_, err := f.PlanRecovery(f.ctx, 1, dead)
 		f.mustFail(err, ErrRefused, words)
+	}
+}
+
+// A backup has no copy of the directory but the replicas of its group, and those are stale.
+func TestAFleetThatIsRestoredFromBackupsIsRecoveredAndNotFoundedAgain(t *testing.T) {
+	f := startFleet(t, 3, 1, 3, "v1")
+	f.write()()
+	before, err := f.count(1)
+	f.must(err)
+	var backups [3]bytes.Buffer
+	for i, h := range f.file.Hosts {
+		f.must(f.Backup(f.ctx, h.ID, &backups[i]))
+	}
+	f.stop(1, 2, 3)
+	for i, h := range f.file.Hosts {
+		f.discard(h.ID)
+		c := f.config(h.ID, "v1")
+		c.Cluster, c.Kinds = f.file.Name, append(c.Kinds, DirectoryKind())
+		f.must(afloat.ImportStore(c, "", &backups[i]))
+	}
+	f.startAll()
+	_, err = f.newClient(ClientOptions{Patience: time.Millisecond}).Init(f.ctx)
+	f.mustFail(err, nil, "nothing was founded")
+	for _, group := range []afloat.GroupID{DirectoryGroup, 1} {
+		f.must(f.Recover(f.ctx, f.planRecovery(group)))
+	}
+	f.expectPlaced()
+	if after, err := f.count(1); err != nil || after != before {
+		t.Fatalf("the counter was %d, and is %d (%v)", before, after, err)
 	}
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -97,10 +98,10 @@ func planRecoveries(ctx context.Context, op operator, group afloat.GroupID, dead
 	}
 	own := st.Directory.Own
 	up := slices.DeleteFunc(st.Hosts, func(h fleet.HostStatus) bool { return !h.Up || !own.Has(h.ID) })
-	if len(up) > len(own.Hosts)/2 {
+	directory, err := op.PlanRecovery(ctx, fleet.DirectoryGroup, dead)
+	if errors.Is(err, fleet.ErrRefused) && len(up) > len(own.Hosts)/2 { // it has a leader, or can elect one
 		return []fleet.Recovery{plan}, nil
 	}
-	directory, err := op.PlanRecovery(ctx, fleet.DirectoryGroup, dead)
 	return []fleet.Recovery{directory, plan}, err
 }
 

@@ -1,0 +1,27 @@
+# Founding a fleet, and whose directory to believe
+
+**Problem.** Hosts founded a fleet whenever they all started empty, so with every volume unmounted 100 + 1 came to 1. And a host believed any copy of
+the directory that had the right name and a higher version, so one leftover file made 343 of 400 acknowledged keys read as nil.
+
+**Founding.** `afloat init` has the host with the lowest id draw the cluster's id, found the directory's group, and write its cluster file's draft
+into that log. The founders check the hosts of their own file, since the operator's may list only a few. The application's groups are then founded by their own hosts.
+
+A group must never be founded twice, but its founding and the directory's note of that are two writes. We weighed:
+
+1. *Note it first, and create it at most once.* A host that dies in between leaves a group that can never exist.
+2. *Create it first, and route no client until it is noted.* Chosen. A group that loses every disk in between held no write. A host asks the directory's
+   quorum before it creates anything, because a wiped host that replays the log sees the first version again, in which nothing is founded.
+
+The first plan had only a group's first founder call `Create`. Reading the core showed that a founder which restarts in term 0 takes no further part unless it is
+told to, so every founder calls it at each start, and `init` sends its order to all the founders of the directory.
+
+**The directory.** A version orders the copies of one log only. So a copy also names the cluster and the incarnation of the directory's group, and replaces another
+only if it is later in the same log or comes from a recovery of it (`fleet/revision.go`). An empty host has nothing to compare with, so it joins the cluster whose
+directory has a quorum. An operator's client has no store either, and goes by the majority of the hosts that answer.
+
+The cache is a note in the store, so it is mounted, restored and deleted with the data. The host's addresses are needed before the store opens, so the note is also read
+offline, and then used for addresses alone.
+
+**What remains.** After a reboot of every machine with every volume missing, nothing can tell the hosts from new ones. They wait, and `status` names both causes; an
+`init` in a start script would found an empty cluster. An empty host also takes the id of the first peer that connects to it, even if that runs on an earlier cluster's store.
+`status` then names it, and its folder has to be emptied again.
