@@ -27,11 +27,14 @@ func (f *testFleet) expectRoutedBy(cluster afloat.ClusterID, groups int, hosts .
 	}
 	for _, id := range hosts {
 		f.must(retry(f.ctx, forever, func() error {
+			dir, err := c.Directory(f.ctx) // anew, since a host that enrols changes it too
 			switch got := f.agent(id).Directory(); {
+			case err != nil:
+				return err
 			case got != nil && (got.ClusterID != cluster || len(got.Groups) != groups):
 				return final(fmt.Errorf("host %d routes by version %d with %d groups, which the directory never committed", id, got.Version, len(got.Groups)))
 			case got.revision() != dir.revision():
-				return fmt.Errorf("host %d is at %+v", id, got.revision())
+				return fmt.Errorf("host %d is at %+v, and the directory at %+v", id, got.revision(), dir.revision())
 			}
 			return nil
 		}))
