@@ -116,13 +116,16 @@ func (a *Agent) sources(dir *Directory, wider bool) []Host {
 
 // refresh follows the directory through other hosts. Its own replicas do so too,
 // since a replica that was removed while it was down hears nothing from the group.
+// It asks them in turn, so that one which is cut off, or of a replaced history, costs a single long poll.
 func (a *Agent) refresh() {
+	turn := rand.N(1 << 20)
 	for failures := 0; a.ctx.Err() == nil; failures++ {
+		turn++
 		known := cmp.Or(a.offered.Load(), a.book)
 		pause := 100 * time.Millisecond
 		if sources := a.sources(known, failures >= 10); len(sources) > 0 {
 			after := a.offered.Load().revision()
-			dir, err := a.client.fetchDirectory(a.ctx, sources[rand.N(len(sources))], &after)
+			dir, err := a.client.fetchDirectory(a.ctx, sources[turn%len(sources)], &after)
 			if err == nil && dir != nil {
 				err = a.joinCluster(dir)
 			}
