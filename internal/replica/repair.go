@@ -21,7 +21,7 @@ import (
 
 // repair is a replica's part in mending its own store and its peers'.
 type repair struct {
-	// damage is the earliest that the store lists and no snapshot covers yet, or nil.
+	// damage is the first to mend of what the store lists and no snapshot covers yet, or nil.
 	damage *store.Damage
 	// peerOffer is a peer's snapshot that would mend it, and offeredBy is that peer.
 	peerOffer *backend.Snapshot
@@ -64,9 +64,19 @@ func (r *replica) noteDamage(d store.Damage) {
 	case r.damage == nil:
 		r.damage = &d
 		r.shard.damaged = append(r.shard.damaged, r)
-	case d.Index < r.damage.Index:
+	case r.mendsFirst(&d, r.damage):
 		r.damage = &d
 	}
+}
+
+// mendsFirst puts damage that the state machine has yet to pass before damage that it has passed, and else
+// the earlier first. A state machine that is replaying up to its own disk's state can take no snapshot, so
+// it could mend neither; the peer's snapshot that gets it past the one replaces the other too.
+func (r *replica) mendsFirst(a, b *store.Damage) bool {
+	if aheadA, aheadB := a.Index > r.applied, b.Index > r.applied; aheadA != aheadB {
+		return aheadA
+	}
+	return a.Index < b.Index
 }
 
 // mended reports whether the current snapshot makes up for the damage, if there was any.
