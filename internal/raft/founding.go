@@ -2,6 +2,7 @@ package raft
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -74,6 +75,16 @@ func (n *Node) ExistsOn() backend.HostID {
 		return 0
 	}
 	return n.existsOn
+}
+
+// YieldsTo reports whether this founder must delete itself, and start again, for the one that
+// asks. If a disk was lost in the middle of a founding, and then came back, founders may have
+// agreed to two incarnations, and neither can leave term 0. The better proven wins, or else the lower.
+func (n *Node) YieldsTo(m *Message) bool {
+	if n.term > 0 || m.Term > 0 || n.Blank() || m.Standing == backend.Stale {
+		return false
+	}
+	return m.Incarnation != n.incarnation && cmp.Or(cmp.Compare(m.Standing, n.saveStanding), cmp.Compare(n.incarnation, m.Incarnation)) > 0
 }
 
 // asking reports whether this founder is still waiting to hear that the group is new.

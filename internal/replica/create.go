@@ -81,7 +81,7 @@ func AwaitLeader() Task {
 	}}
 }
 
-// giveUpFounding deletes a founder that is still blank.
+// giveUpFounding deletes a founder that is still in term 0.
 func (r *replica) giveUpFounding(existsOn backend.HostID) {
 	r.abandon(fmt.Errorf("group %d, which host %d knows: %w", r.group, existsOn, ErrExists))
 	r.remove(0)

@@ -38,7 +38,7 @@ func (r *replica) receiveFromOtherHistory(m *raft.Message) {
 	switch {
 	case !showsHistory(m):
 		return
-	case r.node.Blank():
+	case r.node.Term() == 0: // it holds nothing, and has promised nothing
 		r.giveUpFounding(m.From)
 		return
 	case m.Incarnation.Replaces(ours):

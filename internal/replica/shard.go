@@ -129,6 +129,10 @@ func (s *Shard) Receive(m *raft.Message) {
 			return
 		}
 	}
+	if m.Type == raft.MsgFound && r.node.YieldsTo(m) {
+		r.giveUpFounding(m.From)
+		return
+	}
 	if m.Incarnation != r.node.Incarnation() && m.Type != raft.MsgFound {
 		r.receiveFromOtherHistory(m)
 		return

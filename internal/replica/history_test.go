@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// restartAsFounder gives a host the disk of a founder that has heard all agree to an incarnation, and nothing more.
+func (c *trio) restartAsFounder(t *testing.T, host backend.HostID, incarnation backend.Incarnation, standing backend.Standing) {
+	stored := raft.NewState(1, incarnation, blankKind.Name, 0, []backend.HostID{1, 2, 3})
+	stored.Standing = standing
+	c.hosts[host-1] = newDistant(t, host)
+	c.hosts[host-1].shard.start(stored, true)
+}
+
+func (c *trio) wantOneGroup(t *testing.T) {
+	t.Helper()
+	c.pass(5 * time.Second)
+	for host := 1; host <= 3; host++ {
+		if r := c.replica(host); r == nil || r.failure != nil || r.node.Leader() == 0 || r.node.Incarnation() != c.replica(1).node.Incarnation() {
+			t.Fatalf("host %d is not part of the group", host)
+		}
+	}
+}
+
+func TestAFounderThatAgreedToALosingIncarnationJoinsTheGroup(t *testing.T) {
+	c := newTrio(t)
+	c.restartAsFounder(t, 2, 99, backend.Unproven)
+	c.wantOneGroup(t)
+}
+
+func TestFoundersThatAgreedToTwoIncarnationsFoundOneGroup(t *testing.T) {
+	for _, standing := range []backend.Standing{backend.Unproven, backend.Proven} {
+		for _, odd := range []backend.Incarnation{4, 6} {
+			c := newTrio(t)
+			c.restartAsFounder(t, 1, 5, backend.Proven)
+			c.restartAsFounder(t, 2, odd, standing)
+			c.restartAsFounder(t, 3, 5, backend.Proven)
+			c.wantOneGroup(t)
+		}
+	}
+}
