@@ -18,6 +18,9 @@ lasts for another election timeout, and both save an empty replica. Both volumes
 that raises its standing, which takes a quorum that does not rest on it. For the same reason a start claims only its proven replicas: what an earlier
 incident left beneath a volume must not outrank it by merely being opened.
 
+The simulator has the fault too: a host runs without its volume for up to 4 s, and then gets it back. In 6,000 seeds the volume was proven on its return 129 times,
+and with the claims ignored seed 219 lost a promise.
+
 **An old copy takes a new store id.** Then it is just another disk, the newer one keeps its mark, and mounting the wrong snapshot on every host can be undone.
 It also closes a hole: a copy from before the first replica is empty but would have had the id of the store that is missing.
 

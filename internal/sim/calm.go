@@ -21,7 +21,7 @@ func (w *world) calm() {
 	w.heal()
 	for _, h := range w.hosts {
 		h.stepsToCrash, h.stepsToError = 0, 0
-		h.callsToMachineError = 0
+		h.callsToMachineError, h.batchesToGarble = 0, 0
 		h.makeRoom()
 		h.startAfter(0)
 	}
@@ -185,7 +185,8 @@ func (h *host) amiss() error {
 	if len(p.calls) > 0 {
 		return fmt.Errorf("has not answered %s", p.calls[0].what)
 	}
-	if st := p.store.Status(); !h.flipped && st.Stage != store.Idle && (st.Stage != store.Following || st.Target != "") {
+	// A garbled mirror may be found out only after the operator has left.
+	if st := p.store.Status(); !h.flipped && !(h.garbled && st.Mismatch != "") && st.Stage != store.Idle && (st.Stage != store.Following || st.Target != "") {
 		return fmt.Errorf("has not finished with its mirror: %+v", st)
 	}
 	if damage := p.store.Damage(); len(damage) > 0 {

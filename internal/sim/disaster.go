@@ -152,17 +152,18 @@ func (g *group) change(c raft.Change) {
 
 // volume is a host's disk while it is not mounted, with what the observer knows of it.
 type volume struct {
-	disk   *disk.Sim
-	images map[backend.GroupID]image
-	record record
-	loss   loss
+	disk    *disk.Sim
+	images  map[backend.GroupID]image
+	record  record
+	loss    loss
+	garbled bool
 }
 
 // unmount ends the host's process, and leaves it an empty folder to start on.
 func (h *host) unmount(how ending) volume {
 	h.crash(how)
 	h.note("volume unmounted", "")
-	v := volume{h.disk, h.images, h.record, h.loss}
+	v := volume{h.disk, h.images, h.record, h.loss, h.garbled}
 	h.setDisk(disk.NewSim(h.world.random.Uint64()), map[backend.GroupID]image{})
 	h.record, h.loss = newRecord(), loss{}
 	return v
@@ -174,6 +175,7 @@ func (h *host) mount(v volume, how ending) {
 	h.note("volume mounted", "")
 	h.setDisk(v.disk, v.images)
 	h.record, h.loss = v.record, v.loss
+	h.garbled = v.garbled
 	h.start()
 }
 

@@ -60,6 +60,7 @@ func (h *host) checkIncarnation(r *backend.Replica) {
 	if r.Term == 0 {
 		return
 	}
+	h.lastHeld[r.Group] = r.Incarnation
 	switch g := h.world.history(r.Group, r.Incarnation); {
 	case g.incarnation == r.Incarnation:
 	case g.incarnation == 0:

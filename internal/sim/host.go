@@ -43,6 +43,10 @@ type trouble struct {
 	stepsToCrash, stepsToError int
 	// callsToMachineError counts down the calls of a state machine that can fail, unless it is 0.
 	callsToMachineError int
+	// batchesToGarble counts down the batches that the new backend is given as a mirror, unless it is 0.
+	batchesToGarble int
+	// garbled means that a mirror on this disk has stored the wrong thing.
+	garbled bool
 	// hearsOnly, unless it is 0, is the one group whose messages arrive.
 	hearsOnly backend.GroupID
 	// dying means that the process has ended in mid-call: it can do no more I/O.
@@ -81,6 +85,7 @@ func (w *world) newHost() *host {
 func (h *host) setDisk(d *disk.Sim, images map[backend.GroupID]image) {
 	h.disk, h.images = d, images
 	h.full, h.reserved = false, false
+	h.garbled = false
 	d.SetCapacity(diskBytes)
 	d.SetFault(h.onDiskOp)
 }
@@ -223,6 +228,7 @@ func (h *host) goBackOrForward() {
 		}
 		return clock
 	}
+	h.synced = 0 // a mirror is complete if it has all that was acknowledged, so it may lack a batch in doubt
 	switch err := store.Rollback(o, oldBackend); {
 	case err == nil:
 		h.note("offline rollback", "by release %q", tool.Name)

@@ -30,7 +30,8 @@ type backup struct {
 	disk   *disk.Sim
 	images map[backend.GroupID]image
 	// alone means that the host was then the only voter of the first group.
-	alone bool
+	alone   bool
+	garbled bool
 }
 
 // mayLose reports whether a host's disk may be tampered with now.
@@ -112,10 +113,23 @@ func (w *world) wipeHost() {
 	}
 }
 
+// mislayVolume has a host run without its volume for a while, perhaps long enough to be refilled.
+func (w *world) mislayVolume() {
+	h := w.victim()
+	if h.flipped || !h.mayLose(false) {
+		return
+	}
+	h.crash(killed)
+	h.backUp()
+	h.wipe()
+	n := len(h.backups) - 1
+	w.inStorm(w.between(20*ms, 4*time.Second), func() { h.restore(n) })
+}
+
 func (h *host) backUp() {
 	if !h.flipped {
 		h.tracef("is backed up as %d", len(h.backups))
-		h.backups = append(h.backups, backup{h.disk.Clone(), maps.Clone(h.images), slices.Equal(h.world.group(1).voterHosts(), []*host{h})})
+		h.backups = append(h.backups, backup{h.disk.Clone(), maps.Clone(h.images), slices.Equal(h.world.group(1).voterHosts(), []*host{h}), h.garbled})
 	}
 }
 
@@ -147,6 +161,7 @@ func (h *host) restore(n int) {
 		restored.PowerLoss()
 	}
 	h.setDisk(restored, maps.Clone(h.backups[n].images))
+	h.garbled = h.backups[n].garbled
 	h.loss = loss{lost: true, hidden: true, replaced: true}
 }
 
@@ -172,6 +187,40 @@ func (w *world) flipBit() {
 			w.fail("damage a file: %v", err)
 		}
 	}
+}
+
+// garbleMirror stands for a bug in the new backend, which only verification can find: it stores the wrong thing under a good checksum.
+func (w *world) garbleMirror() {
+	if p := w.victim().running; p != nil && p.release != w.oldest() && p.store.Status().Authority == oldBackend {
+		p.batchesToGarble = 1 + w.random.IntN(pick(w, 2, 10))
+		p.migrate()
+	}
+}
+
+// maybeGarble changes a command or a vote in the batch that was chosen for it.
+func (h *host) maybeGarble(batch backend.Batch) backend.Batch {
+	if h.batchesToGarble == 0 || len(batch.Updates) == 0 {
+		return batch
+	}
+	if h.batchesToGarble--; h.batchesToGarble > 0 {
+		return batch
+	}
+	batch.Updates = slices.Clone(batch.Updates)
+	u := &batch.Updates[len(batch.Updates)-1]
+	switch last := len(u.Entries) - 1; {
+	case last >= 0 && u.Entries[last].Kind == backend.EntryCommand:
+		u.Entries = slices.Clone(u.Entries)
+		u.Entries[last].Data = slices.Clone(u.Entries[last].Data)
+		u.Entries[last].Data[1]++
+	case u.State != nil && u.State.Removed == 0:
+		u.State = new(*u.State)
+		u.State.Vote++
+	default:
+		return batch
+	}
+	h.garbled = true
+	h.note("mirror stores the wrong thing", "of group %d", u.Group)
+	return batch
 }
 
 // filesUnder lists the files that are not empty, by path.

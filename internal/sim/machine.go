@@ -49,7 +49,7 @@ type machine struct {
 
 func (p *process) kinds() []replica.Kind {
 	open := func(id backend.GroupID) *machine {
-		return &machine{image: p.images[id], process: p, group: p.historyHere(p.world.group(id))}
+		return &machine{image: p.images[id], process: p, group: p.historyHere(p.world.history(id, p.lastHeld[id]))}
 	}
 	closeMachine := func(sm replica.StateMachine, removed bool) {
 		m, _ := sm.(*machine)

@@ -258,6 +258,8 @@ func (p *process) mendMirror() {
 		p.command("abort", p.store.Abort)
 	case st.Mismatch == "":
 		p.command("resume", p.store.Resume)
+	case p.garbled:
+		p.command("abort", p.store.Abort)
 	case unreadable(&st):
 		p.command("resume", p.store.Resume)
 		p.command("verify", p.store.Verify)

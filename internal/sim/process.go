@@ -212,7 +212,9 @@ func (p *process) work() {
 }
 
 func (p *process) workStep() {
-	if !p.store.Work() {
+	p.mirroring = true
+	more := p.store.Work()
+	if p.mirroring = false; !more {
 		p.work()
 		return
 	}

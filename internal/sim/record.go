@@ -24,11 +24,15 @@ type record struct {
 	// promised has, for each group, the last record of a replica that was not stale, on whichever
 	// disk: without and with the batch that was in doubt.
 	promised map[backend.GroupID][2]backend.Replica
+	// lastHeld has the incarnation of each group's last replica here, whose jobs may outlast it.
+	lastHeld map[backend.GroupID]backend.Incarnation
 	// floors are this disk's. everPinned is the highest that any of the host's disks had.
 	floors, everPinned map[string]backend.Level
 
 	// writing is set during the writer's step. At other times a batch is for the mirror.
-	writing   bool
+	writing bool
+	// mirroring is set during a step of the mirror's work.
+	mirroring bool
 	instances map[string]backend.Backend // the last opened of each backend
 }
 
@@ -36,7 +40,10 @@ type replicas map[backend.GroupID]backend.Replica
 
 func newRecord() record {
 	first := map[string]backend.Level{memoryKind: backend.FirstLevel, diskKind: backend.FirstLevel}
-	return record{stored: replicas{}, promised: map[backend.GroupID][2]backend.Replica{}, floors: first, everPinned: maps.Clone(first)}
+	return record{
+		stored: replicas{}, lastHeld: map[backend.GroupID]backend.Incarnation{},
+		promised: map[backend.GroupID][2]backend.Replica{}, floors: first, everPinned: maps.Clone(first),
+	}
 }
 
 // watched is a backend that the observer listens to.
@@ -44,6 +51,7 @@ type watched struct {
 	backend.Backend
 	backend.Sharer
 	host *host
+	name string
 }
 
 func (h *host) watchedDrivers(r *release) (drivers []backend.Driver) {
@@ -55,7 +63,7 @@ func (h *host) watchedDrivers(r *release) (drivers []backend.Driver) {
 				return nil, err
 			}
 			h.instances[d.Name] = b
-			return watched{b, b.(backend.Sharer), h}, nil
+			return watched{b, b.(backend.Sharer), h, d.Name}, nil
 		}})
 	}
 	return drivers
@@ -64,6 +72,9 @@ func (h *host) watchedDrivers(r *release) (drivers []backend.Driver) {
 func (b watched) Apply(batch backend.Batch) error {
 	if b.host.writing {
 		b.host.doubtful = append(b.host.doubtful, batch.Updates...)
+	}
+	if b.name == newBackend && b.host.mirroring {
+		batch = b.host.maybeGarble(batch)
 	}
 	return b.Backend.Apply(batch)
 }
@@ -225,8 +236,8 @@ func (g *group) checkSnapshot(holder backend.HostID, s *backend.Snapshot) {
 // checkErase allows a replica to delete itself only if it was removed. Damage is no reason.
 func (h *host) checkErase(g *group, before, tombstone *backend.Replica) {
 	switch index := tombstone.Removed; {
-	case index == 0 && before.Term == 0 && before.Standing == backend.Stale:
-		h.note("founder gives up", "group %d", g.id)
+	case index == 0 && before.Term == 0:
+		h.note(before.Standing.String()+" founder gives up", "group %d", g.id)
 	case index == 0 && h.world.group(g.id).incarnation.Replaces(before.Incarnation):
 		h.checkSetAside(before)
 	case index == backend.Dissolved && g.dissolved:
@@ -343,7 +354,9 @@ func unreadable(st *store.Status) bool { return strings.HasSuffix(st.Mismatch, s
 // watchMigration runs after each step of the mirror's work.
 func (p *process) watchMigration() {
 	st := p.store.Status()
-	if st.Mismatch != "" && !p.flipped && !unreadable(&st) {
+	if st.Mismatch != "" && p.garbled {
+		p.world.reach("verification finds that the mirror stored the wrong thing")
+	} else if st.Mismatch != "" && !p.flipped && !unreadable(&st) {
 		p.world.fail("the mirror of host %d differs on a sound disk: %s", p.id, st.Mismatch)
 	}
 	if st.Stage == store.Switching || st.Switches > p.switches {
@@ -352,5 +365,8 @@ func (p *process) watchMigration() {
 	if st.Switches > p.switches {
 		p.switches = st.Switches
 		p.note("switch to "+st.Authority, "")
+		if p.garbled { // the next start reads everything back
+			p.after(0, func() { p.crash(killed) })
+		}
 	}
 }

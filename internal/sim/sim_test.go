@@ -53,6 +53,7 @@ var required = []string{
 
 	"append cut by its size", "flow control holds entries back", "snapshot of many chunks sent",
 	"request is older than the session table", "retry finds its result dropped",
+	"verification finds that the mirror stored the wrong thing", "disk that was taken away is proven when it returns",
 	"reused id is refused", "After in the future is refused",
 
 	"state machine fails in Open", "state machine fails in Restore", "state machine fails in a snapshot", "failed state machine stops its replica",

@@ -27,8 +27,10 @@ var faults = []action{
 	{"full disk", 1, (*world).fillDisk},
 	{"stalled disk", 2, func(w *world) { w.stall(w.victim()) }},
 	{"failing state machine", 1, (*world).failMachine},
+	{"garbling mirror", 1, (*world).garbleMirror},
 	{"flip", 1, (*world).flipBit},
 	{"wipe", 2, (*world).wipeHost},
+	{"missing volume", 2, (*world).mislayVolume},
 	{"restore", 4, (*world).restoreHost},
 }
 
