@@ -37,7 +37,8 @@ The hosts are probed first, because node-redis waits for ever to connect to a ma
 ## Keeping the port open
 Nothing that a server can say makes a redis-py pipeline read the slots again safely: at `CLUSTERDOWN` it does, but then repeats the whole pipeline. So a restarting host leaves its listening
 socket with the supervisor (`internal/handoff`). An open port that nobody serves would make every client wait for the store's recovery, so the next process serves it at once, and
-redirects by the topology that its predecessor left. A crash still closes the port. A release from before this change cannot follow one that has it: it finds the port in use.
+redirects by the topology that its predecessor left. A crash still closes the port, and so does the supervisor if no host has taken it within 5 s.
+(At first that timer ran on after the host was up, and the new test caught it closing the port of a host that restarted 5 s after its start.) A release from before this change cannot follow one that has it: it finds the port in use.
 
 ## Found on the way
 - `MULTI` was an unknown command, so a transaction's commands ran one by one while the caller got an error. Now none runs.

@@ -41,13 +41,15 @@ func (o *Options) run(ctx context.Context, r Release, onTrial bool, failed strin
 	o.Logger.Info("started the host", "release", r.Name, "pid", cmd.Process.Pid)
 
 	// A host takes the port as it starts. If it does not, clients should be refused rather than kept waiting.
-	defer time.AfterFunc(handoffTime, o.mailbox.Discard).Stop()
+	// Once it is up, whatever is in the mailbox is what it has left for its own successor.
+	discard := time.AfterFunc(handoffTime, o.mailbox.Discard)
+	defer discard.Stop()
 
 	if onTrial {
 		_ = pipe.SetReadDeadline(time.Now().Add(o.UpTimeout)) // a pipe always takes a deadline
 	}
 	var end ending
-	late := errors.Is(o.listen(pipe, r, &end), os.ErrDeadlineExceeded)
+	late := errors.Is(o.listen(pipe, r, &end, discard), os.ErrDeadlineExceeded)
 	if late {
 		_ = cmd.Process.Kill() // fails only if it has exited
 	}
@@ -90,7 +92,7 @@ func (o *Options) start(ctx context.Context, r Release, failed string) (*exec.Cm
 }
 
 // listen records what the host says, until it exits or the pipe's deadline passes.
-func (o *Options) listen(pipe *os.File, r Release, end *ending) error {
+func (o *Options) listen(pipe *os.File, r Release, end *ending, discard *time.Timer) error {
 	lines := bufio.NewScanner(pipe)
 	for lines.Scan() {
 		if name, ok := strings.CutPrefix(lines.Text(), fleet.SupervisorNext); ok {
@@ -102,6 +104,7 @@ func (o *Options) listen(pipe *os.File, r Release, end *ending) error {
 			end.again = true
 		} else if lines.Text() == fleet.SupervisorUp {
 			end.cameUp = true
+			discard.Stop()
 			_ = pipe.SetReadDeadline(time.Time{})
 			if err := o.remember(r); err != nil {
 				o.Logger.Error("cannot remember the release", "err", err)
