@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"net"
@@ -52,6 +54,8 @@ type stockRig struct {
 	rig
 	certs   string // the folder, or "" without TLS
 	clients map[string]func() stockReport
+	// restarted is set once hosts may have restarted.
+	restarted atomic.Bool
 }
 
 func TestGoRedisSeesNoErrorAndNoDuplicateInTransfersAndARollout(t *testing.T) {
@@ -141,6 +145,7 @@ func (r *stockRig) transferLeaders(rounds int) {
 }
 
 func (r *stockRig) rollForwardAndBack() {
+	r.restarted.Store(true)
 	for _, way := range []string{"forward", "back"} {
 		r.operate("rollout "+way, "--soak", "200ms", "--yes")
 	}
@@ -269,8 +274,19 @@ func (r *stockRig) callGoRedis(client *redis.ClusterClient, prefix string, stopp
 			add(pipeline.Do, "GET", first)
 			_, _ = pipeline.Exec(r.ctx) // each command has its own error
 		}
+		unsent := false
 		for i, command := range commands {
 			got, err := command.Int()
+			if r.certs != "" && r.restarted.Load() && len(commands) > 1 && errors.Is(err, io.EOF) {
+				// No server can spare a pipeline this (see docs/kv.md), but it must have had no effect.
+				if unsent {
+					continue
+				}
+				if err = r.expectUnsent(client, commands, counts); err == nil {
+					unsent = true
+					continue
+				}
+			}
 			if err == nil && got != want[i] {
 				err = fmt.Errorf("an answer was off by %d", got-want[i])
 			}
@@ -284,4 +300,25 @@ func (r *stockRig) callGoRedis(client *redis.ClusterClient, prefix string, stopp
 		time.Sleep(20 * time.Millisecond)
 	}
 	return report
+}
+
+// expectUnsent checks a pipeline of which some commands met closed connections. The others must have
+// succeeded, and each counter must show those alone. It corrects counts to match.
+func (r *stockRig) expectUnsent(client *redis.ClusterClient, commands []*redis.Cmd, counts map[string]int) error {
+	r.Log("a go-redis pipeline ran out of attempts on closed TLS connections")
+	for _, command := range commands {
+		switch err := command.Err(); {
+		case err != nil && !errors.Is(err, io.EOF):
+			return err
+		case err != nil && command.Name() == "incr":
+			counts[fmt.Sprint(command.Args()[1])]--
+		}
+	}
+	for _, command := range commands {
+		key := fmt.Sprint(command.Args()[1])
+		if got, err := client.Get(r.ctx, key).Int(); got != counts[key] || err != nil && !errors.Is(err, redis.Nil) {
+			return fmt.Errorf("after a pipeline got EOF, a counter was off by %d (%w)", got-counts[key], err)
+		}
+	}
+	return nil
 }

@@ -14,6 +14,8 @@ The sources that were read are ioredis 6.2.0, node-redis 6.4.0, redis-py 4.3.4 a
 4. **Closed TLS connections in go-redis's pool.** Only the new test found this one: 10 and 21 `EOF`s in two quick rollouts of five hosts. go-redis looks at a TLS connection before a command only if it has
    lain unused for 5 s. Each closed one that is younger costs one of four attempts. So a stopping host waits those 5 s, if it has such a client, and the same two runs had no error.
    That adds 5 s to each wave of such a rollout. Making go-redis discard connections, by stray bytes after a reply, could be misread as the next reply, and was not built.
+   Pipelines get no such check at any age, and one in a later run still failed with `EOF`. `TestAGoRedisPipelineOverTLSFailsUnsentIfItsPoolHoldsFourClosedConnections` shows why.
+   The test of rollouts now allows that one error, if reading back shows that the commands had no effect.
 
 ## Who serves a command that comes to a follower
 | option | outcome |
@@ -42,6 +44,9 @@ redirects by the topology that its predecessor left. A crash still closes the po
 
 ## Found on the way
 - `MULTI` was an unknown command, so a transaction's commands ran one by one while the caller got an error. Now none runs.
+- In one rollout, on a machine with a load average above 100, a redis-py pipeline counted twice on every host. Its source has one way to that: `CLUSTERDOWN`, which we still said to a
+  connection that had sent only single commands. A stock client now gets `TRYAGAIN` instead. The likely source, which was not traced, is a read that waited 5 s on a replica that had just restarted.
+  So such a host now redirects until it has caught up.
 - After a forced recovery, the Go client's `after` could lie beyond the log for ever. It now takes the latest index, not the highest.
 - The first run showed nine redis-py pipelines out of order. The test now watches where each command is sent: in those cases, the client itself had sent one key's
   commands to two hosts, because another thread changed the slot map. Such a key may count in any order, but must count once. [docs/kv.md](../docs/kv.md#stock-clients) lists what else a server cannot prevent.

@@ -71,7 +71,7 @@ func (s *Server) view(surveyed bool) *Topology {
 	for i := range t.Groups {
 		if g := &t.Groups[i]; s.holds(g) {
 			g.Leader = s.replica(g.ID).Leader()
-			if g.Leader == 0 && s.leaving.Load() {
+			if g.Leader == 0 && s.redirectsAll() {
 				first, _ := t.slotRange(i)
 				g.Leader = s.otherHost(given, first, 0)
 			}

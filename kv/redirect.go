@@ -12,7 +12,7 @@ import (
 // Any replica can serve any command, since the library forwards writes and confirms reads.
 // A redirect only saves later commands a hop, and in the middle of a pipeline it puts their
 // order at risk. So a follower redirects only a command that came alone. A host redirects
-// everything only if it holds no replica, or is about to stop.
+// everything only if it holds no replica, is about to stop, or has just restarted.
 
 // settleTime is how long a follower serves commands after it sees a new leader, before it redirects
 // any. Without it a client could chase a leader that keeps moving, and go-redis gives up after three hops.
@@ -50,7 +50,7 @@ func (r *request) redirect() []byte {
 	}
 	switch settled := s.sightings.settled(r.group().ID, leader); {
 	case leader == s.self:
-	case s.leaving.Load():
+	case s.redirectsAll():
 		if to := s.otherHost(r.topology, r.slot, 0); to != 0 {
 			return r.movedTo(r.topology, to)
 		}
@@ -59,6 +59,9 @@ func (r *request) redirect() []byte {
 	}
 	return nil
 }
+
+// redirectsAll reports whether stock clients are sent away from every group that this host does not lead.
+func (s *Server) redirectsAll() bool { return s.leaving.Load() || s.catchingUp.Load() }
 
 // leads reports whether this host leads a slot's group.
 func (s *Server) leads(slot int) bool {

@@ -22,7 +22,7 @@ const (
 )
 
 var (
-	replyNoMember   = errorReply("CLUSTERDOWN no other host is known to hold this slot")
+	replyNoMember   = errorReply("TRYAGAIN no other host is known to hold this slot")
 	replyDiskFull   = errorReply("DISKFULL the disks that hold this key are full, so the write was not applied; GET and DEL still work")
 	replyResultLost = errorReply("RESULTLOST this request was applied earlier, but its result was not kept")
 )
@@ -145,7 +145,9 @@ func (r *request) explain(err error) []byte {
 	case errors.Is(err, afloat.ErrBusy):
 		r.conn.server.overloaded.Add(1)
 		return replyBusy
-	case errors.Is(err, afloat.ErrUnavailable):
+	case errors.Is(err, afloat.ErrUnavailable) && r.tagged:
+		// A stock client gets TRYAGAIN. At CLUSTERDOWN redis-py repeats its whole pipeline, on every
+		// host, and a pipeline that has just one command for this host looks like none.
 		return errorReply("CLUSTERDOWN " + err.Error())
 	}
 	return errorReply("TRYAGAIN " + err.Error())

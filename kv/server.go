@@ -84,6 +84,8 @@ type Server struct {
 
 	// leaving is set for good when Shutdown begins.
 	leaving atomic.Bool
+	// catchingUp is set from Attach until the replicas are up to date.
+	catchingUp atomic.Bool
 
 	bufferedBytes                    atomic.Int64
 	commands, redirected, overloaded atomic.Uint64

@@ -24,7 +24,7 @@ func TestOnlyAnErrorThatMeansNotAppliedInvitesARetry(t *testing.T) {
 	s := newStage(t, ServerOptions{})
 	c := s.terminal(1)
 	for err, want := range map[error]string{
-		afloat.ErrBusy: "-TRYAGAIN ", afloat.ErrUnavailable: "-CLUSTERDOWN ", afloat.ErrLevel: "-FEATURE ",
+		afloat.ErrBusy: "-TRYAGAIN ", afloat.ErrUnavailable: "-TRYAGAIN ", afloat.ErrLevel: "-FEATURE ",
 		afloat.ErrNoReplica: "-MOVED 3300 ", afloat.ErrStopped: "-MOVED 3300 ", afloat.ErrInvalid: "-ERR ",
 		afloat.ErrTooOld: "-TOOOLD 9 ", afloat.ErrResultLost: "-RESULTLOST ", afloat.ErrNotApplied: "-TRYAGAIN ",
 		afloat.ErrUnknown: "-UNKNOWN ", errors.New("unheard\r\nof"): "-UNKNOWN ",
@@ -33,6 +33,9 @@ func TestOnlyAnErrorThatMeansNotAppliedInvitesARetry(t *testing.T) {
 		s.next().fail(err)
 		c.expect(want)
 	}
+	c.send("TAG 1 SET b 1")
+	s.next().fail(afloat.ErrUnavailable)
+	c.expect("*4", ":1", ":9", ":1", "-CLUSTERDOWN ")
 }
 
 func TestAFollowerRedirectsUnlessItKnowsNoLeaderOrMayRead(t *testing.T) {

@@ -154,13 +154,17 @@ type terminal struct {
 }
 
 func (s *stage) terminal(host afloat.HostID) *terminal {
-	socket, err := net.Dial("tcp", s.topology.Hosts[host])
+	return dialTerminal(s.t, s.topology.Hosts[host])
+}
+
+func dialTerminal(t testing.TB, addr string) *terminal {
+	socket, err := net.Dial("tcp", addr)
 	if err != nil {
-		s.t.Fatal(err)
+		t.Fatal(err)
 	}
-	s.t.Cleanup(func() { _ = socket.Close() })
+	t.Cleanup(func() { _ = socket.Close() })
 	_ = socket.SetDeadline(time.Now().Add(giveUpTime))
-	return &terminal{s.t, socket, bufio.NewReader(socket)}
+	return &terminal{t, socket, bufio.NewReader(socket)}
 }
 
 func (c *terminal) send(lines ...string) *terminal {
