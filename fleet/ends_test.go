@@ -144,7 +144,11 @@ func TestALaterRolloutCanReturnToWhatNoLevelShutsOut(t *testing.T) {
 	f.expectAll("v2", "flat", "pebble")
 	f.must(f.Back(f.ctx, Rollout{}))
 	f.expectAll("v2", "pebble", "flat")
-	f.must(errors.Join(f.Forward(f.ctx, Rollout{}), f.Commit(f.ctx, Rollout{})))
+	f.must(f.Forward(f.ctx, Rollout{}))
+	f.must(f.Forward(f.ctx, Rollout{To: Goal{Backend: "pebble"}}))
+	f.must(f.Back(f.ctx, Rollout{})) // to a backend that the last commit had left
+	f.must(f.Forward(f.ctx, Rollout{To: Goal{Backend: "flat"}}))
+	f.must(f.Commit(f.ctx, Rollout{}))
 	f.expectAll("v2", "flat", "")
 	f.mustFail(f.Migrate(f.ctx, 1, "pebble", "", nil), ErrCommitted)
 	if f.restartCount() != restarts {

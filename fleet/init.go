@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 )
@@ -38,7 +39,29 @@ func (c *Client) Init(ctx context.Context) (founded bool, err error) {
 	if err != nil || !founded {
 		return false, err
 	}
-	return true, c.AwaitLeaders(ctx)
+	return true, c.awaitFounding(ctx)
+}
+
+// awaitFounding waits for as long as the groups take, unless one of their founders is down or has lost its store. A founder that
+// has lost its store refuses to found again what it held there, so only the operator can end that wait.
+func (c *Client) awaitFounding(ctx context.Context) error {
+	whole := time.Now()
+	return retry(ctx, forever, func() error {
+		s, err := c.surveyPatiently(ctx)
+		if err != nil || s.led() == nil {
+			return err
+		}
+		trouble := s.missingDisks()
+		if down := sortedKeys(s.down); trouble == nil && len(down) > 0 {
+			trouble = fmt.Errorf("%w: not every group is founded; start %s, and run this again", ErrRefused, listed("host", down))
+		}
+		if trouble == nil {
+			whole = time.Now()
+		} else if time.Since(whole) > c.patience {
+			return trouble
+		}
+		return s.led()
+	})
 }
 
 // checkExisting returns nil if the cluster that some host holds is at work. One that is not may be an
@@ -115,7 +138,7 @@ func (s *survey) missingDisks() error {
 	if len(hosts) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: the volume is missing on %s, so nothing was founded. Host %d says: %s",
+	return fmt.Errorf("%w: the volume is missing on %s, so nothing more is founded. Host %d says: %s",
 		ErrRefused, listed("host", hosts), hosts[0], s.reports[hosts[0]].DiskMissing)
 }
 

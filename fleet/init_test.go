@@ -119,24 +119,35 @@ func TestInitRefusesWhileAnyHostHoldsACluster(t *testing.T) {
 	}
 }
 
-// Each round strikes one host a little later in the founding than the round before.
+// Each host meets each fault at each step of the founding.
 func TestAFoundingOutlastsAHostThatDiesOrIsWipedAtAnyPoint(t *testing.T) {
-	for round := range 24 {
-		victim, wiped := afloat.HostID(1+round%4), round/4%2 == 1
+	const died, wiped, wipedAndRebooted = 0, 1, 2
+	for round := range 36 {
+		victim, fault, step := afloat.HostID(1+round%4), round/4%3, round/12
 		t.Run(fmt.Sprint(round), func(t *testing.T) {
 			f := newFleet(t, 4, 8, 3)
 			f.startAll()
 			ctx, cutOff := context.WithCancel(f.ctx)
 			ended := make(chan struct{})
 			go func() { defer close(ended); _, _ = f.newClient(ClientOptions{}).Init(ctx) }()
-			f.awaitFoundingStep(round/8, ended)
+			f.awaitFoundingStep(step, ended)
 			f.stop(victim)
 			cutOff()
-			if <-ended; wiped {
+			switch <-ended; fault {
+			case died:
+			case wiped:
+				f.wipe(victim)
+			case wipedAndRebooted:
 				f.discard(victim)
 			}
 			f.must(f.start(victim, "v1"))
-			_, err := f.Init(f.ctx)
+			_, err := f.newClient(ClientOptions{Patience: 10 * time.Second}).Init(f.ctx)
+			if fault == wiped && err != nil { // it can tell that it has lost a store, so the operator has to give that up
+				f.mustFail(err, ErrRefused, fmt.Sprint("the volume is missing on host ", victim), "afloat store forget")
+				f.stop(victim)
+				f.must(errors.Join(afloat.ForgetMark(f.config(victim, "v1")), f.start(victim, "v1")))
+				_, err = f.Init(f.ctx)
+			}
 			f.must(err)
 			f.awaitHealth()
 			f.expectOneHistory()

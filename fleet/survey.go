@@ -314,21 +314,25 @@ func (c *Client) AwaitLeaders(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for _, p := range s.dir.all() {
-			if !p.Founded || s.leads[p.Group] == nil {
-				return fmt.Errorf("%s has no leader", groupName(p.Group))
-			}
-			for _, id := range p.Hosts {
-				if s.adrift(id, p.Group) != nil {
-					return fmt.Errorf("host %d has not caught up with %s", id, groupName(p.Group))
-				}
-			}
-		}
-		for id, r := range s.reports {
-			if r.Waiting != "" {
-				return fmt.Errorf("host %d: %s", id, r.Waiting)
-			}
-		}
-		return nil
+		return s.led()
 	})
+}
+
+func (s *survey) led() error {
+	for _, p := range s.dir.all() {
+		if !p.Founded || s.leads[p.Group] == nil {
+			return fmt.Errorf("%s has no leader", groupName(p.Group))
+		}
+		for _, id := range p.Hosts {
+			if s.adrift(id, p.Group) != nil {
+				return fmt.Errorf("host %d has not caught up with %s", id, groupName(p.Group))
+			}
+		}
+	}
+	for id, r := range s.reports {
+		if r.Waiting != "" {
+			return fmt.Errorf("host %d: %s", id, r.Waiting)
+		}
+	}
+	return nil
 }

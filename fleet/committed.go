@@ -46,9 +46,12 @@ func (c *Commit) admits(supports map[string]afloat.Level) bool {
 	return true
 }
 
-// leftBackend reports whether a commit has left a backend behind, and the open rollout does not return to it.
+// leftBackend reports whether a commit has left a backend behind, and it is at neither end of the open rollout.
 func (d *Directory) leftBackend(name string) bool {
-	return d.Commit != nil && slices.Contains(d.Commit.LeftBackends, name) && (d.Rollout == nil || d.Rollout.To.Backend != name)
+	if d.Rollout != nil && slices.ContainsFunc(append(d.Rollout.starts(), d.Rollout.To), func(g Goal) bool { return g.Backend == name }) {
+		return false
+	}
+	return d.Commit != nil && slices.Contains(d.Commit.LeftBackends, name)
 }
 
 // leftBehind reports whether a host runs a release, or serves from a backend, that a commit has left behind.
