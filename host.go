@@ -43,7 +43,9 @@ func Start(config Config) (*Host, error) {
 	}
 	c.warnOfRisks()
 	h := &Host{config: c, boot: rand.Uint64()>>1 + 1, started: make(chan struct{}), stopped: make(chan struct{})}
-	if h.store, err = store.Open(c.storeOptions()); err != nil {
+	options := c.storeOptions()
+	options.Compacts = true
+	if h.store, err = store.Open(options); err != nil {
 		return nil, fmt.Errorf("afloat: %w", err)
 	}
 	for range c.Shards {

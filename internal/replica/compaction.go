@@ -31,6 +31,9 @@ const (
 type compaction struct {
 	// wanted is an index that the application has asked to have in a snapshot, with no log left before it.
 	wanted uint64
+	// compactedForMirror means that a snapshot was asked for on behalf of a new mirror, which is still waiting.
+	compactedForMirror bool
+	mirrorWaitsAt      uint64
 
 	// Sizes are counted in bytes of entries applied since the replica started.
 	logBytes, bytesAtSnapshot int64

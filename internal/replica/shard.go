@@ -272,6 +272,7 @@ func (s *Shard) tick() {
 		s.host.Beats++
 		s.pollDamage()
 		s.watchRoom()
+		s.compactForMirror()
 	}
 	for _, r := range due {
 		r.restless = false
