@@ -8,9 +8,11 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/local"
 )
 
@@ -43,7 +45,6 @@ func TestTheOldReleaseRefusesASwitchedStoreUntilItIsRolledBack(t *testing.T) {
 
 	before := r.fingerprint(r.data(3))
 	r.refuses("afloat store rollback --data "+r.data(3), newProgram, start("--release", "v1")...)
-	r.refuses("pebble", oldProgram, "store", "rollback", "--data", r.data(3))
 	if after := r.fingerprint(r.data(3)); !maps.Equal(before, after) {
 		t.Fatalf("the old release changed the store from\n%v\nto\n%v", before, after)
 	}
@@ -60,6 +61,36 @@ func TestTheOldReleaseRefusesASwitchedStoreUntilItIsRolledBack(t *testing.T) {
 		t.Fatalf("host 3 is %+v", h)
 	}
 	r.check(r.Kill(r.ctx, 1))
+	r.check(r.Kill(r.ctx, 2))
+	load.verify()
+}
+
+// Pebble's own files are gone each time, and only the old program is used.
+func TestTheOldReleaseGoesBackAloneUnderLoad(t *testing.T) {
+	r := newRig(t, local.Options{HostArgs: []string{"--keep-log", "2KiB"}})
+	load := r.startTraffic()
+	for id, crashes := range map[afloat.HostID]bool{3: true, 4: false} {
+		r.check(r.Start(r.ctx, id, local.New))
+		if out := r.operate("storage migrate", "--host", id, "--to", "pebble"); !regexp.MustCompile(`checksum [0-9a-f]{64}`).MatchString(out) {
+			t.Fatalf("the switch reported no checksum: %s", out)
+		}
+		load.flows()
+		if crashes {
+			r.operate("storage pause", "--host", id) // so that the mirror is sure to lack a write
+			load.flows()
+			r.check(r.Kill(r.ctx, id))
+		} else {
+			r.succeeds(newProgram, "local", "stop", "--dir", r.Dir, "--host", id)
+		}
+		folders, _ := filepath.Glob(filepath.Join(r.data(id), "pebble-*"))
+		r.check(os.RemoveAll(folders[0]))
+		if out := r.succeeds(oldProgram, "store", "rollback", "--data", r.data(id)); strings.Contains(out, "stale") != crashes {
+			t.Fatalf("after a crash (%v), the rollback said: %s", crashes, out)
+		}
+		r.check(r.Start(r.ctx, id, local.Old))
+		r.check(r.AwaitCaughtUp(r.ctx, id))
+	}
+	r.check(r.Kill(r.ctx, 1)) // so that both count
 	r.check(r.Kill(r.ctx, 2))
 	load.verify()
 }
