@@ -55,6 +55,24 @@ func TestEveryHostSwitchesUnderLoadAndGoesBackToTheOldRelease(t *testing.T) {
 	wantCount(t, c.Host(2).Group(1), w.stop())
 }
 
+func TestAMigrationCopiesNoLogThatCanBeDropped(t *testing.T) {
+	c := startGroup(t, 3, 3, pebbleBuild)
+	const writes = 40
+	for range writes {
+		_, err := c.Host(1).Group(1).Propose(t.Context(), make([]byte, 100<<10))
+		check(t, err)
+	}
+	for _, id := range c.IDs() {
+		wantCount(t, c.Host(id).Group(1), writes)
+		migrate(t, c, id, "pebble")
+		if s := c.Host(id).Storage().Status(); s.CopiedBytes > 100<<10 || s.LinkedBytes == 0 {
+			t.Fatalf("host %d: %+v", id, s)
+		}
+	}
+	c.Restart(1, pebbleBuild)
+	wantCount(t, c.Host(1).Group(1), writes)
+}
+
 func TestAHostRestoredFromABackupCatchesUpOnAnotherBackend(t *testing.T) {
 	c := startGroup(t, 3, 3, pebbleBuild)
 	w := startWriters(t, c, c.IDs()...)

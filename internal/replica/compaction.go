@@ -33,7 +33,6 @@ type compaction struct {
 	wanted uint64
 	// compactedForMirror means that a snapshot was asked for on behalf of a new mirror, which is still waiting.
 	compactedForMirror bool
-	mirrorWaitsAt      uint64
 
 	// Sizes are counted in bytes of entries applied since the replica started.
 	logBytes, bytesAtSnapshot int64
