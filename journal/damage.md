@@ -27,3 +27,12 @@ from a passing one, and halving the range names the entry, which lets a replica 
 
 **Read-ahead.** Each read that missed the cache fetched 256 KiB, so one cold group's 125 KiB cost 27 MB (`TestReadingOneColdGroupDoesNotReadAllTheOthers`). To drop read-ahead altogether would make a
 cold restart, in which all groups read the same log, pay for each page alone. So a stretch is fetched whole once a quarter of it has been fetched piecemeal, or when a reader goes straight on.
+
+**Checks that changed.** The simulator used to excuse a replica that stopped or deleted itself on a damaged disk, and required seeds that reached both. It now excuses neither, demands that no
+damage is left once all is calm, and requires seeds in which damage and a bad sector are found and a peer's snapshot is offered. It allows damage on a sound disk only after two injected
+EIOs in one life: seed 2630 hit the same read twice, a second apart, which is what damage means.
+
+**The suite for backends** flipped 40 random bits in a MiB, nearly all of which landed in checksummed entries, and so passed a SQLite backend that lost its log to one bit of a page header. It now also goes
+through a tiny instance byte by byte, and catches that backend in under a second. Its first version passed everything: the copies lacked an empty folder, so every one was "damaged". The flawed toy showed that.
+
+**Power cuts.** At first the store in `tools/powercut` was to reach each backend by migrating at random. On a busy machine its writer outran the mirror, and it never left flat. Each start is now told which backend to begin on.

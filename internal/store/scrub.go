@@ -77,7 +77,10 @@ func (s *Store) scrubStep() bool {
 	s.mu.Lock()
 	s.scrubbed.bytes += int64(bytes)
 	s.mu.Unlock()
-	s.budget.Spend(bytes + s.scrubMirror(p) + turnCostBytes)
+	if bytes > 0 { // otherwise the repair will replace the mirror's copy too, which may be the same file
+		bytes += s.scrubMirror(p)
+	}
+	s.budget.Spend(bytes + turnCostBytes)
 	return true
 }
 
