@@ -86,6 +86,56 @@ The scripted scenarios in `internal/raft` catch the last two.
 found here. Progress was only demanded once every host was back, so I added the phase in which one stays down. With that fix undone,
 20,000 seeds still do not reach it. Its scripted test does.
 
+## Small limits, ordeals and disasters
+
+**Problem.** A review planted 13 bugs, and 8 survived. A run writes a few kilobytes, so it never met a limit of production; it never
+recovered or refounded a group; and it demanded progress only within 40 s.
+
+**Choices.**
+- Sizes are fields of `raft.Limits`, and each seed shrinks some. For snapshots, real chunks of 1 MiB were affordable in one seed of 200, and
+  4,000 seeds sent a second one only 3 times. So the size of a chunk *on the wire* became a limit, and the same seeds then sent a fourth chunk 1,060 times.
+- The readers before a switch take turns when the store is driven step by step. That alone proves nothing, since a sound mirror passes any
+  verification. So a mirror now sometimes stores the wrong thing under a good checksum.
+- The ordeal and the disasters come after the calm, and not in the storm, because each needs to know that nothing else is wrong. The price is that
+  a recovery meets only crashes, and no lost or late messages.
+
+**Bugs in the product.** Each but the second has a scripted test, which fails without its fix. The second is met by the disaster, in about 3 seeds of 100.
+
+| what happened | cause |
+|---|---|
+| A leader appended 5,000 Rejoin entries in a few seconds. | A follower that had not yet synced its snapshot answered each offer. The leader took that for the end of the install, and started again, once a round trip. |
+| With every volume missing, a group was founded again, empty. | A founder looked at its marks when it was called, but not when another founder asked it to join. One rebooted founder was enough. |
+| A founding never ended. | A candidate stopped telling its incarnation to a founder that had granted its pre-vote. That one then lost its disk, and drew another. |
+| A founding never ended, or a founder stopped with "two histories". | A disk came back that had agreed to an incarnation which lost. Only a replica that had agreed to nothing could give way. |
+| A replica with two bad sectors was never repaired. | It mended the earlier damage first, with a snapshot of its own, which it could not take before it had replayed past the later. |
+
+The ordeal found what the review had (flapping, large packets, a slow or hung state machine, restoring), and two things more: a host in a crash loop can
+spoil one election after another, and a leader with a stalled disk stops its group for good if a follower needs a snapshot from it.
+With two of five silent it found no second election, though the review saw some on real processes.
+
+**Failures that were the simulator's own.**
+
+| the mistake | now |
+|---|---|
+| 31 of the first 4,000 seeds did not heal in 40 s. Two of those traced were the flood of Rejoin entries. Most had drawn one entry a batch and a sync of 150 ms. | The 40 s stand. A batch is at least what the storm writes in one round trip, and `PutOffBytes` is at most `ApplyBytes`, as in production. |
+| With room for only two writes on a host, the ordeal's clients starved each other. | Those seeds have no ordeal. |
+| A step that the storm had slowed, or a message on its way, outlasted the calm. | An ordeal or a disaster waits for them. |
+| A volume that came back, after its host had run only stale replicas, was thought to have lost something. | A proven replica must equal the last that made promises, on whichever disk. |
+| The operator vouched for an old disk, because its group had been dissolved. | Such a disk stays suspect. |
+| An offline rollback lost a batch that was synced and never acknowledged. | It may: the mirror is complete if it has all that was acknowledged. |
+
+**Can the new checks fail?** I planted 14 bugs of my own choosing, one at a time, and ran seeds from 1 to 2,000.
+
+| planted bug | caught by seed |
+|---|---|
+| a session is evicted unnoticed; so is one record | 7; 4 |
+| a reused id gets the first answer; an `After` in the future is taken | 22; 15 |
+| an error of `Restore` is ignored; of writing a snapshot | 8; 8 |
+| verification skips entries; the parallel readers do; it ignores votes | 30; 174; 3 |
+| messages of another founding are taken; a sole founder asks nobody | 24; 162 |
+| `Recover` ignores a leader; a replaced replica is not set aside | 9; 9 |
+| a chunk is taken out of order | not caught: the snapshot's checksum fails, and it is pulled again |
+
 ## Fleets
 
 `AFLOAT_LONG=1 AFLOAT_HUGE=1 go test ./internal/sim -run 'CostDoes|Thousand' -v -timeout 0`, on abfc8be: five replicas a group, forward, back, forward
