@@ -223,6 +223,7 @@ func (r *stockRig) startGoRedis(callers int) {
 		o.TLSConfig, o.Password = credential.ClientConfig(), stockPassword
 	}
 	client := redis.NewClusterClient(o)
+	client.OnNewNode(func(node *redis.Client) { node.AddHook(attemptLog{node.Options().Addr}) })
 	reports := make([]stockReport, callers)
 	var stopping atomic.Bool
 	var running sync.WaitGroup
@@ -256,6 +257,7 @@ func (r *stockRig) callGoRedis(client *redis.ClusterClient, prefix string, stopp
 	for round := 0; !stopping.Load(); round++ {
 		var commands []*redis.Cmd
 		var want []int
+		attempts := make(chan string, 64)
 		add := func(do func(context.Context, ...any) *redis.Cmd, command, key string) {
 			if command == "INCR" {
 				counts[key]++
@@ -272,7 +274,7 @@ func (r *stockRig) callGoRedis(client *redis.ClusterClient, prefix string, stopp
 				add(pipeline.Do, "INCR", k)
 			}
 			add(pipeline.Do, "GET", first)
-			_, _ = pipeline.Exec(r.ctx) // each command has its own error
+			_, _ = pipeline.Exec(context.WithValue(r.ctx, attemptLog{}, attempts)) // each command has its own error
 		}
 		unsent := false
 		for i, command := range commands {
@@ -292,6 +294,9 @@ func (r *stockRig) callGoRedis(client *redis.ClusterClient, prefix string, stopp
 			}
 			if err != nil {
 				report.Problems[fmt.Sprintf("%v, in a batch of %d", err, len(commands))]++
+				for len(attempts) > 0 {
+					r.Logf("its pipeline had tried %s", <-attempts)
+				}
 				prefix += "+" // its counters are in doubt
 				break
 			}
@@ -321,4 +326,24 @@ func (r *stockRig) expectUnsent(client *redis.ClusterClient, commands []*redis.C
 		}
 	}
 	return nil
+}
+
+// attemptLog is a go-redis hook that changes nothing. It reports each failed attempt of a
+// pipeline to a channel in the context, since the caller is shown only the last.
+type attemptLog struct{ addr string }
+
+func (attemptLog) DialHook(next redis.DialHook) redis.DialHook          { return next }
+func (attemptLog) ProcessHook(next redis.ProcessHook) redis.ProcessHook { return next }
+
+func (l attemptLog) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	return func(ctx context.Context, commands []redis.Cmder) error {
+		err := next(ctx, commands)
+		if attempts, ok := ctx.Value(attemptLog{}).(chan string); ok && commands[0].Err() != nil {
+			select {
+			case attempts <- fmt.Sprint(l.addr, ": ", commands[0].Err()):
+			default:
+			}
+		}
+		return err
+	}
 }

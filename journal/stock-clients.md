@@ -15,7 +15,8 @@ The sources that were read are ioredis 6.2.0, node-redis 6.4.0, redis-py 4.3.4 a
    lain unused for 5 s. Each closed one that is younger costs one of four attempts. So a stopping host waits those 5 s, if it has such a client, and the same two runs had no error.
    That adds 5 s to each wave of such a rollout. Making go-redis discard connections, by stray bytes after a reply, could be misread as the next reply, and was not built.
    Pipelines get no such check at any age, and one in a later run still failed with `EOF`. `TestAGoRedisPipelineOverTLSFailsUnsentIfItsPoolHoldsFourClosedConnections` shows why.
-   The test of rollouts now allows that one error, if reading back shows that the commands had no effect.
+   The test of rollouts now allows that one error, if reading back shows that the commands had no effect. Another run ended a pipeline with `MOVED`, probably after three such attempts,
+   so a follower no longer redirects go-redis at all. It finds the leaders within a minute anyway.
 
 ## Who serves a command that comes to a follower
 | option | outcome |

@@ -16,7 +16,7 @@ import (
 // redisVersion is the version whose replies are imitated. Clients choose their commands by it.
 const redisVersion = "7.0.0"
 
-// These libraries need special care: see emptyRanges and outwaitGoRedis.
+// These libraries need special care: see emptyRanges, outwaitGoRedis and redirect.
 const nodeRedis, goRedis = "node-redis", "go-redis"
 
 var replyWrongPassword = errorReply("WRONGPASS invalid username-password pair")

@@ -84,6 +84,12 @@ func TestAFollowerRedirectsOnlyOnceANewLeaderHasSettled(t *testing.T) {
 	})
 }
 
+func TestAFollowerServesGoRedisWhichFindsLeadersByItself(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	s.terminal(2).send("CLIENT SETINFO LIB-NAME go-redis(,go1)").expect("+OK").send("SET b 1").expect("+OK")
+}
+
 func TestACommandThatCrossesARedirectFollowsItUnlessThisHostNowLeads(t *testing.T) {
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)

@@ -15,7 +15,7 @@ import (
 // everything only if it holds no replica, is about to stop, or has just restarted.
 
 // settleTime is how long a follower serves commands after it sees a new leader, before it redirects
-// any. Without it a client could chase a leader that keeps moving, and go-redis gives up after three hops.
+// any. Without it a client could chase a leader that keeps moving, until it ran out of attempts.
 const settleTime = refusalTime
 
 // sightings holds each group's leader, as the last untagged command found it.
@@ -54,6 +54,8 @@ func (r *request) redirect() []byte {
 		if to := s.otherHost(r.topology, r.slot, 0); to != 0 {
 			return r.movedTo(r.topology, to)
 		}
+	case r.library == goRedis:
+		// It reads the slots every minute by itself, and a redirect would cost it one of only four attempts.
 	case settled && r.alone && !r.anywhere && r.topology.Hosts[leader] != "":
 		return r.movedTo(r.topology, leader)
 	}

@@ -35,6 +35,7 @@ type request struct {
 
 	tagged, resp3 bool
 	tag           uint64
+	library       string // as its connection's was when it came
 
 	read     bool
 	anywhere bool // a follower may take it
@@ -69,6 +70,7 @@ func (c *conn) newRequest() *request {
 		r.done = r.answered
 	}
 	r.conn, r.resp3 = c, c.resp3
+	r.library = c.library
 	return r
 }
 
