@@ -164,21 +164,23 @@ func (a *Agent) initialize(ctx context.Context, _ order) error {
 			return err
 		}
 	}
+	leader, _ := draft.Host(draft.Own.Hosts[0])
+	leads := leader.ID == a.self.ID
 	s := newSurvey(draft)
+	if s.ask(ctx, a.client, []Host{leader}, callTimeout); !leads && cmp.Or(s.reports[leader.ID], &Report{}).Cluster == 0 {
+		return fmt.Errorf("by this host's cluster file, it is host %d that founds the cluster", leader.ID)
+	}
 	s.ask(ctx, a.client, draft.Hosts, callTimeout)
+	a.client.Close() // it has no further use for a connection to every host
 	begun, err := s.checkEmpty()
 	if err != nil {
 		return err
 	}
 	a.meetPeers(draft)
-	leads := draft.Own.Hosts[0] == a.self.ID
-	switch {
-	case begun != 0:
+	if begun != 0 {
 		err = a.host.Join(begun)
-	case leads:
+	} else {
 		err = a.host.Init(ctx)
-	default:
-		err = fmt.Errorf("by this host's cluster file, it is host %d that founds the cluster", draft.Own.Hosts[0])
 	}
 	if err == nil {
 		err = a.create(ctx, draft.Own, directoryKind)
