@@ -65,6 +65,8 @@ type Agent struct {
 	offered atomic.Pointer[Directory] // the newest that was heard of
 	news    chan struct{}
 
+	blocksFounding atomic.Pointer[error] // why this host has refused to found a group, or nil
+
 	orders     sync.Mutex // held while an order is checked and carried out
 	busy       atomic.Bool
 	restarting atomic.Pointer[string]

@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -68,12 +69,29 @@ func (a *Agent) beginFounding(ctx context.Context) bool {
 	return true
 }
 
-// create founds a group, unless that has been done.
+// create founds a group, unless that has been done. A host that held the group on a disk which is now missing cannot
+// tell whether it has. If the other founders have no leader either, the group waits for the operator, who is told why.
 func (a *Agent) create(ctx context.Context, p Placement, kind string) error {
-	if _, err := a.host.Create(ctx, p.Group, kind, p.Hosts...); !errors.Is(err, afloat.ErrExists) {
-		return err
+	_, err := a.host.Create(ctx, p.Group, kind, p.Hosts...)
+	for start := time.Now(); errors.Is(err, afloat.ErrBusy) && sleep(ctx, pollGap(start)) == nil; { // an empty replica is being deleted
+		_, err = a.host.Create(ctx, p.Group, kind, p.Hosts...)
 	}
-	return nil
+	if errors.Is(err, afloat.ErrDiskMissing) {
+		why := fmt.Errorf("%w. If that disk is lost, stop the host, and run: afloat store forget --data %s", err, a.config.Dir)
+		a.blocksFounding.Store(&why)
+	}
+	if errors.Is(err, afloat.ErrExists) {
+		return nil
+	}
+	return err
+}
+
+// diskMissing returns what shows that the host was started without its volume, or nil.
+func (a *Agent) diskMissing() error {
+	if why := a.blocksFounding.Load(); why != nil && !a.edition.Load().dir.founded() {
+		return *why
+	}
+	return a.host.Storage().Missing()
 }
 
 // nextFoundingStep returns an empty command while it has to wait.
@@ -107,7 +125,7 @@ var (
 // Waiting says why [Agent.Directory] is nil, and returns nil once it is not. A host that
 // is started on an empty folder founds nothing: it waits for its cluster, or for [Client.Init].
 func (a *Agent) Waiting() error {
-	switch dir, missing := a.edition.Load().dir, a.host.Storage().Missing(); {
+	switch dir, missing := a.edition.Load().dir, a.diskMissing(); {
 	case dir.founded():
 		return nil
 	case missing != nil:

@@ -72,7 +72,7 @@ func (a *Agent) report(ctx context.Context, withPeers bool) (Report, error) {
 	if err := a.Waiting(); err != nil {
 		r.Waiting = err.Error()
 	}
-	if err := a.host.Storage().Missing(); err != nil {
+	if err := a.diskMissing(); err != nil {
 		r.DiskMissing = err.Error()
 	}
 	r.Latency = a.latency.read()

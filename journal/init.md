@@ -15,6 +15,9 @@ A group must never be founded twice, but its founding and the directory's note o
 The first plan had only a group's first founder call `Create`. Reading the core showed that a founder which restarts in term 0 takes no further part unless it is
 told to, so every founder calls it at each start, and `init` sends its order to all the founders of the directory.
 
+A test that wipes a host at each step of a founding found one wait that never ends. A founder that loses its disk in term 0, and keeps its mark, rightly refuses to
+found the group again, and the others cannot begin without it. `init` used to hang there. It now names the host and the remedy, `afloat store forget`.
+
 **The directory.** A version orders the copies of one log only. So a copy also names the cluster and the incarnation of the directory's group, and replaces another
 only if it is later in the same log or comes from a recovery of it (`fleet/revision.go`). An empty host has nothing to compare with, so it joins the cluster whose
 directory has a quorum. An operator's client has no store either, and goes by the majority of the hosts that answer.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/store"
 )
 
 // A replica comes into being in one of three ways: the application founds its group
@@ -43,7 +44,7 @@ func (s *Shard) Create(f Founding) error {
 	case r == nil && removed:
 		return fmt.Errorf("group %d, which this host once held: %w", f.Group, ErrExists)
 	case r == nil && s.store.HeldOnAnotherDisk(f.Group):
-		return fmt.Errorf("group %d, which this host held on a disk that is now missing: %w", f.Group, ErrExists)
+		return fmt.Errorf("%w, and it held group %d: %w", store.ErrDiskMissing, f.Group, ErrExists)
 	case r == nil:
 		r = s.start(raft.NewState(f.Group, backend.NewIncarnation(f.Random), f.Kind, 0, f.Founders), true)
 	case r.node.Term() > 0 || r.kind != f.Kind || !slices.Equal(r.node.Members(), raft.Founders(f.Founders)):
