@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/store"
 )
 
@@ -173,7 +175,20 @@ func VerifyStore(c Config) (StoreVerification, error) { return store.VerifyOffli
 // c.Release lacks the authority's backend or cannot read it, the mirror's replicas become
 // stale: each catches up with its group before it votes or answers. Do not do that
 // to more replicas of a group at once than it can spare.
-func RollbackStore(c Config, to string) error { return store.Rollback(c.storeOptions(), to) }
+func RollbackStore(c Config, to string) error {
+	if err := c.checkOwner(); err != nil {
+		return err
+	}
+	return store.Rollback(c.storeOptions(), to)
+}
+
+// checkOwner refuses to leave files that the host's own user could not open.
+func (c *Config) checkOwner() error {
+	if uid, _, other := disk.OtherOwner(c.Dir); other && c.FS == nil {
+		return fmt.Errorf("afloat: %s belongs to user %d, who could not use files made by root; nothing was changed. Run this as that user", c.Dir, uid)
+	}
+	return nil
+}
 
 // ExportStore is [Storage.Backup] for a stopped store.
 func ExportStore(c Config, w io.Writer) error { return store.Export(c.storeOptions(), w) }
@@ -184,6 +199,9 @@ func ExportStore(c Config, w io.Writer) error { return store.Export(c.storeOptio
 func ImportStore(c Config, to string, r io.Reader) error {
 	if c.ID == 0 {
 		return errors.New("afloat: a backup does not say which host it is for; set Config.ID")
+	}
+	if err := c.checkOwner(); err != nil {
+		return err
 	}
 	c.Cluster = cmp.Or(c.Cluster, defaultCluster)
 	return store.Import(c.storeOptions(), to, r)

@@ -155,6 +155,7 @@ func (b *instance) watch() {
 		_ = b.use(func() error {
 			metrics := b.db.Metrics()
 			b.sweeper.treeBytes.Store(treeBytes(metrics))
+			b.sweeper.tableBytes.Store(uint64(metrics.Total().TablesSize))
 			b.scheduler.step(metrics)
 			return nil
 		})

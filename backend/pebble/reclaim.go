@@ -57,7 +57,7 @@ func (b *instance) Reclaim() (more bool, err error) {
 	if err == nil && !more {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		b.sweeper.consider()
+		b.sweeper.consider(b.scarce())
 	}
 	return more && err == nil, err
 }

@@ -19,6 +19,8 @@ const (
 	// sweepTables is how many tables at the bottom are compacted at a time.
 	// Other compactions of that range, and so in the end writes, wait for them.
 	sweepTables = 8
+	// growthPerTableByte is how much the tree must grow for each byte that a sweep writes.
+	growthPerTableByte = 8
 )
 
 type sweeper struct {
@@ -29,6 +31,8 @@ type sweeper struct {
 	// treeBytes is the size of the tables and value files. sweptBytes is what it
 	// was after the last sweep, or at the start.
 	treeBytes, sweptBytes atomic.Uint64
+	// tableBytes is the size of the tables alone, which is what a sweep writes.
+	tableBytes atomic.Uint64
 	// copying makes compactions copy values instead of pointing at them.
 	copying atomic.Bool
 
@@ -41,17 +45,35 @@ func treeBytes(m *pebble.Metrics) uint64 {
 	return uint64(m.Total().TablesSize) + m.BlobFiles.ValueSize
 }
 
-// consider starts a sweep if entries have been dropped, and either the tree has
-// grown by half or they are a third of all. Both keep its cost in proportion to
-// what was written.
-func (s *sweeper) consider() {
-	size, swept := s.treeBytes.Load(), s.sweptBytes.Load()
-	grown := size > swept+swept/2+s.slackBytes
-	emptied := size > s.slackBytes && s.droppedEntries > s.liveEntries/2 && time.Since(s.began) > sweepPause
-	if s.droppedEntries > 0 && (grown || emptied) && s.busy.CompareAndSwap(false, true) {
+// consider starts a sweep if entries have been dropped, and either the tree has grown
+// by several times what a sweep writes, or they are a third of all. Both keep its cost in
+// proportion to what was written. On a disk that is running short, any are worth one.
+func (s *sweeper) consider(scarce bool) {
+	size, swept, since := s.treeBytes.Load(), s.sweptBytes.Load(), time.Since(s.began)
+	grown := size > swept+min(swept/2, growthPerTableByte*s.tableBytes.Load())+s.slackBytes
+	emptied := size > s.slackBytes && s.droppedEntries > s.liveEntries/2 && since > sweepPause
+	if s.droppedEntries > 0 && (grown || emptied || scarce && since > sweepPause/10) && s.busy.CompareAndSwap(false, true) {
 		s.droppedEntries, s.began = 0, time.Now()
 		signal(s.wanted)
 	}
+}
+
+func (b *instance) scarce() bool { return b.options.Scarce != nil && b.options.Scarce() }
+
+// worthCopying reports whether to copy the live values, so that the files which slow groups
+// pin can go. Groups that compact in turn leave half of the values dead at any time, and
+// the rest about to die. The copies must fit, since Pebble cannot be refused a write.
+func (b *instance) worthCopying() bool {
+	values := b.db.Metrics().BlobFiles
+	live, limit := values.ReferencedValueSize, 3*values.ReferencedValueSize+b.sweeper.slackBytes
+	if b.scarce() {
+		limit = live + live/2
+	}
+	if values.ValueSize <= limit {
+		return false
+	}
+	free, err := b.options.FS.Free(b.options.Dir)
+	return err == nil && int64(live) <= max(free/2, b.scheduler.memtableBytes/4)
 }
 
 // runSweeps sweeps when asked to, until ctx ends.
@@ -70,9 +92,7 @@ func (b *instance) runSweeps(ctx context.Context) {
 func (b *instance) sweep(ctx context.Context) error {
 	s := &b.sweeper
 	err := b.compactRuns(ctx)
-	// Slow groups pin value files that busy ones have left. Once most values are
-	// dead, copying the live ones frees more than it writes.
-	if values := b.db.Metrics().BlobFiles; err == nil && values.ValueSize > 2*values.ReferencedValueSize+s.slackBytes {
+	if err == nil && b.worthCopying() {
 		if err = b.touchGroups(); err == nil {
 			s.copying.Store(true)
 			err = b.compactRuns(ctx)

@@ -67,6 +67,9 @@ answer. If no group is left to catch up with, see ` + "`afloat group recover`.",
 			defer f.Close()
 			r = f
 		}
+		if err := actAsOwner(c.Dir); err != nil {
+			return err
+		}
 		c.ID, c.Cluster = *id, cluster.Name
 		if err := afloat.ImportStore(c, *to, r); err != nil {
 			return err

@@ -2,16 +2,21 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"os/user"
 	"slices"
+	"strconv"
+	"syscall"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/kv"
 )
@@ -21,7 +26,8 @@ func storeCommand() *cobra.Command {
 		Use:   "store",
 		Short: "Inspect, check, roll back, export or import a stopped store",
 		Long: `These need no running host, and refuse a store that one has open. The store's
-STORE record alone says which backend is the authority.`,
+STORE record alone says which backend is the authority. Those that change a
+store, when run as root, act as the user who owns its folder.`,
 		Example: `  afloat store inspect --data /var/lib/afloat/store
   afloat store rollback --data /var/lib/afloat/store`,
 	}, inspectCommand(), verifyCommand(), rollbackCommand(), exportCommand(), importCommand(), forgetCommand())
@@ -40,6 +46,28 @@ func offline(cmd *cobra.Command, run func(afloat.Config) error) *cobra.Command {
 		return run(c)
 	}
 	return cmd
+}
+
+// actAsOwner makes a process that runs as root become the owner of a store, for good. The
+// host can then use whatever it makes, and that user's links cannot lead root astray.
+func actAsOwner(dir string) error {
+	uid, gid, other := disk.OtherOwner(dir)
+	if !other {
+		return nil
+	}
+	groups := []int{gid}
+	if owner, err := user.LookupId(strconv.Itoa(uid)); err == nil {
+		ids, _ := owner.GroupIds() // the folder's own group will do
+		for _, id := range ids {
+			if n, err := strconv.Atoi(id); err == nil {
+				groups = append(groups, n)
+			}
+		}
+	}
+	if err := errors.Join(syscall.Setgroups(groups), syscall.Setgid(gid), syscall.Setuid(uid)); err != nil {
+		return fmt.Errorf("become user %d, who owns %s: %w; nothing was changed. Run this as that user", uid, dir, err)
+	}
+	return nil
 }
 
 func inspectCommand() *cobra.Command {
@@ -130,6 +158,9 @@ Once a commit has deleted the mirror it is refused.`,
 	}
 	to := cmd.Flags().String("to", "flat", "the `backend` to go back to")
 	return offline(cmd, func(c afloat.Config) error {
+		if err := actAsOwner(c.Dir); err != nil {
+			return err
+		}
 		// If the store cannot be inspected, the rollback says why.
 		if r, err := afloat.InspectStore(c); err == nil && r.ProtocolFloor > 1 && *to != r.Authority && *to != r.Mirror {
 			return fmt.Errorf("the store is committed to level %d and has no mirror on %s, so there is no way back; "+
@@ -162,6 +193,9 @@ It deletes nothing in the store's folder.`,
 	id := cmd.Flags().Uint64("id", 0, "the host's `id`, if the folder has no store")
 	name := cmd.Flags().String("cluster-name", "", "the cluster's `name`, if the folder has no store")
 	return offline(cmd, func(c afloat.Config) error {
+		if err := actAsOwner(c.Dir); err != nil {
+			return err
+		}
 		c.ID, c.Cluster = afloat.HostID(*id), *name
 		if err := afloat.ForgetMark(c); err != nil {
 			return err

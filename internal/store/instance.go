@@ -85,7 +85,7 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 		Dir: dir, Instance: p.instance, Create: !p.created, ReadOnly: how == readOnly,
 		FS:     view(logAllowance, func() disk.Pacing { return disk.Pacing(i.pacing.Load()) }),
 		Bulk:   view(bulkAllowance, func() disk.Pacing { return disk.PaceWrites }),
-		Scarce: func() bool { return s.Space().Pressure > 0.5 },
+		Scarce: func() bool { return s.Space().Pressure > 0.75 },
 		Logger: s.log.With("backend", p.backend),
 	})
 	if err != nil {

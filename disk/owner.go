@@ -1,0 +1,26 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// OtherOwner reports whether this process runs as root, and a folder belongs to another user, who
+// could not use the files that root makes there. An absent folder counts as its nearest parent does.
+func OtherOwner(dir string) (uid, gid int, other bool) {
+	info, err := os.Stat(dir)
+	if parent := filepath.Dir(dir); errors.Is(err, fs.ErrNotExist) && parent != dir {
+		return OtherOwner(parent)
+	}
+	if err != nil {
+		return 0, 0, false
+	}
+	stat, ok := info.Sys().(*syscall.Stat_t)
+	if !ok {
+		return 0, 0, false
+	}
+	return int(stat.Uid), int(stat.Gid), os.Geteuid() == 0 && stat.Uid != 0
+}
