@@ -12,9 +12,10 @@ import (
 // has the leader's side in room.go, and compaction.go gives up log before it comes to this.
 
 // watchRoom tells the store what room compaction needs, and wakes the replicas that
-// have compaction to do although nothing is written. It runs once an election timeout.
+// have compaction to do although nothing is written. While the disk has plenty of room,
+// once an election timeout is enough.
 func (s *Shard) watchRoom() {
-	if s.host.Now < s.roomWatchAt {
+	if s.host.Now < s.roomWatchAt && s.space.Pressure == 0 {
 		return
 	}
 	s.roomWatchAt = s.host.Now + s.host.ElectionTimeout
@@ -35,7 +36,7 @@ func (s *Shard) watchRoom() {
 // followers have room refuses nothing: it is about to hand over to one of them.
 func (r *replica) refusesForRoom(p *Proposal) bool {
 	s := r.shard
-	// The reserve may be in use only for a snapshot, so a delete waits a while for it.
+	// A compaction may be about to make room, so a delete waits a while.
 	noRoomAtAll := s.space.Exhausted && s.host.Now-p.startedAt >= s.config.RequestTimeout/2
 	return (!frees(p.entry.Data) || noRoomAtAll) && r.node.OutOfRoom()
 }

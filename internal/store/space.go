@@ -154,6 +154,11 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (evict bool) {
 	headroom := s.space.largestSnapshot() - s.space.unfinishedBytes
 	comfort := max(s.space.usedBytes/4, 2*reserve.pieces(reservePieces), 1)
 	deleting := len(authority.garbage) > 0 && room > 0
+	// A snapshot gives back what it borrows from the reserve, once the one before it is deleted.
+	borrowed := s.space.unfinishedBytes
+	if len(authority.garbage) > 0 {
+		borrowed += s.space.largestSnapshot()
+	}
 	s.mu.Unlock()
 
 	margin := reserve.pieces(reservePieces / 8)
@@ -166,7 +171,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (evict bool) {
 	relief := evict || deleting || len(r.dropping) > 0
 
 	next := Space{Pressure: min(max(1-float64(room-mirrorNeeds)/float64(comfort), 0), 1)}
-	next.Exhausted = freeBytes+reserve.left(appendAllowance) <= 0 || s.starved.Load()
+	next.Exhausted = freeBytes+min(reserve.left(appendAllowance)+borrowed, reserve.left(logAllowance-2)) <= 0 || s.starved.Load()
 	next.Full = next.Exhausted || room < writesNeed && (last.Full || !relief)
 	next.SnapshotBytes = max(0, freeBytes+reserve.left(bulkAllowance))
 	s.verdict.Store(&next)
