@@ -7,6 +7,9 @@ package raft
 
 // OutOfRoom reports whether this leader lacks a quorum of voters with room, and at least one is full.
 func (n *Node) OutOfRoom() bool {
+	if self := n.peer(n.host.ID); self != nil {
+		self.fitness = n.host.Fitness // which may have changed since the last Flush
+	}
 	anyFull := false
 	for i := range n.peers {
 		p := &n.peers[i]

@@ -151,7 +151,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (evict bool) {
 	s.mu.Lock()
 	s.space.freeBytes = freeBytes
 	// The room for compaction is the largest snapshot, less what is being written now.
-	headroom := s.space.largestSnapshot() - s.space.unfinishedBytes
+	headroom := max(0, s.space.largestSnapshot()-s.space.unfinishedBytes)
 	comfort := max(s.space.usedBytes/4, 2*reserve.pieces(reservePieces), 1)
 	deleting := len(authority.garbage) > 0 && room > 0
 	// A snapshot gives back what it borrows from the reserve, once the one before it is deleted.
