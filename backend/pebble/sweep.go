@@ -20,7 +20,7 @@ const (
 	// Other compactions of that range, and so in the end writes, wait for them.
 	sweepTables = 8
 	// growthPerTableByte is how much the tree must grow for each byte that a sweep writes.
-	growthPerTableByte = 8
+	growthPerTableByte = 5
 )
 
 type sweeper struct {

@@ -108,6 +108,15 @@ func (r *reserve) refill(wantedBytes, freeBytes int64) error {
 	return r.resize(size)
 }
 
+// takeBack refills a reserve that is in use, before another program can take what was just freed.
+func (r *reserve) takeBack() {
+	if wanted := r.wantedBytes.Load(); r.heldBytes.Load() < wanted {
+		if free, err := r.fs.Free(filepath.Dir(r.path)); err == nil {
+			_ = r.refill(wanted, free) // watchSpace tries again
+		}
+	}
+}
+
 func (r *reserve) resize(size int64) error {
 	f, err := r.fs.Edit(r.path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -136,7 +145,7 @@ func (r *reserve) resize(size int64) error {
 // allowance allows that they have at that moment. When the log has used up its allowance it
 // waits for room, so that to the rest of the host the disk has only stalled.
 func (s *Store) drawingOn(r *reserve, allowed func() allowance) disk.FS {
-	return &patientFS{FS: s.options.FS, makeRoom: func(bytes int) bool {
+	return &patientFS{FS: s.options.FS, freed: r.takeBack, makeRoom: func(bytes int) bool {
 		c := allowed()
 		signal(s.spaceWake)
 		return r.release(c, bytes) || c == logAllowance && s.awaitRoom()
@@ -206,6 +215,7 @@ func outOfSpace(err error) bool {
 type patientFS struct {
 	disk.FS
 	makeRoom func(bytes int) bool
+	freed    func() // is called after a file has shrunk or gone
 }
 
 func (p *patientFS) persist(bytes int, do func() error) error {
@@ -226,6 +236,11 @@ func (p *patientFS) Create(path string) (f disk.File, err error) {
 
 func (p *patientFS) Edit(path string) (disk.File, error) { return p.wrap(p.FS.Edit(path)) }
 
+func (p *patientFS) Remove(path string) error {
+	defer p.freed()
+	return p.FS.Remove(path)
+}
+
 // Rename may need a block for the folder.
 func (p *patientFS) Rename(from, to string) error {
 	return p.persist(0, func() error { return p.FS.Rename(from, to) })
@@ -241,6 +256,11 @@ func (p *patientFS) wrap(f disk.File, err error) (disk.File, error) {
 type patientFile struct {
 	disk.File
 	fs *patientFS
+}
+
+func (f patientFile) Truncate(size int64) error {
+	defer f.fs.freed()
+	return f.File.Truncate(size)
 }
 
 func (f patientFile) WriteAt(b []byte, offset int64) (done int, err error) {
