@@ -57,7 +57,7 @@ type Config struct {
 	TrustDisk bool
 
 	// ElectionTimeout is how long a silent leader is waited for. The default is
-	// 1 s. Heartbeats are ten times as frequent, but an idle or a busy group skips two in three.
+	// 1 s. A leader that speaks but gets nothing done is waited for a little longer.
 	ElectionTimeout time.Duration
 	// RequestTimeout ends a write or read that has had no answer. The default is 5 s.
 	RequestTimeout time.Duration

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/background"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
 	"github.com/afloat-raft/afloat/internal/store"
@@ -26,6 +27,7 @@ type Host struct {
 	store     *store.Store
 	transport *transport.Transport
 	loops     []*loop
+	cpu       background.CPU
 	groups    sync.Map // GroupID to *Group
 
 	started  chan struct{} // closed once messages may be delivered
@@ -136,8 +138,10 @@ func (h *Host) stop(failure error) {
 			l.stop()
 		}
 		h.closeErr = errors.Join(h.transport.Close(), h.store.Close())
+		ctx, cancel := context.WithTimeout(context.Background(), h.config.RequestTimeout)
+		defer cancel()
 		for _, l := range h.loops {
-			l.wait()
+			l.wait(ctx)
 		}
 		h.failure = failure
 		close(h.stopped)
@@ -145,6 +149,7 @@ func (h *Host) stop(failure error) {
 }
 
 // Close stops the host. Call Drain first, so that no group has to elect a leader.
+// A state machine that is still in a call after Config.RequestTimeout is left unclosed.
 func (h *Host) Close() error {
 	h.stop(nil)
 	return h.closeErr

@@ -312,7 +312,7 @@ func TestAStateMachineWithAPastKeepsItsGroupFromBeingFoundedAgain(t *testing.T) 
 	}
 	c := afloattest.Start(t, 3, b)
 	for _, id := range c.IDs() {
-		go c.Host(id).Create(t.Context(), 1, "durable", 1, 2, 3) //nolint:errcheck // it never returns by itself
+		go c.Host(id).Create(t.Context(), 1, "durable", 1, 2, 3) // it never returns by itself
 		c.Eventually("the founding has begun", func() bool { return c.Host(id).Group(1).Level() != afloat.Level{} })
 	}
 	c.Create(2, "tally")

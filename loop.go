@@ -1,6 +1,7 @@
 package afloat
 
 import (
+	"context"
 	"runtime"
 	"sync"
 	"time"
@@ -22,7 +23,7 @@ type loop struct {
 	shard    *replica.Shard
 	maxBytes int
 	workers  workers
-	jobs     sync.WaitGroup // in the background
+	jobs     sync.WaitGroup // the workers, and the jobs in the background
 	wake     chan struct{}
 	ended    chan struct{}
 
@@ -48,12 +49,15 @@ func newLoop(h *Host) *loop {
 	c := &h.config
 	l := &loop{host: h, maxBytes: c.MaxPendingBytes / c.Shards, wake: make(chan struct{}, 1), ended: make(chan struct{})}
 	l.emptied.L = &l.mu
+	l.workers.finish, l.workers.running = l.finish, &l.jobs
+	l.workers.arrived.L = &l.workers.mu
 	l.shard = replica.NewShard(replica.Config{
 		Host: c.ID, Boot: h.boot, Protocol: c.Release.Level, Kinds: c.Kinds,
 		ElectionTimeout: c.ElectionTimeout, RequestTimeout: c.RequestTimeout, MaxPendingBytes: l.maxBytes,
 		KeepLogBytes: c.KeepLogBytes, SharedLogBytes: sharedLogBytes / int64(c.Shards),
 		Cores: runtime.GOMAXPROCS(0) / c.Shards, Logger: c.Logger, OnCommit: c.Events.Commit,
 		OnLevel: func(group GroupID, level Level) { h.Group(group).level.Store(&level) },
+		OnPeers: func(peers []HostID) { h.transport.KeepConnected(peers) },
 		OnFull:  func(group GroupID, full bool) { h.Group(group).full.Store(full) },
 		OnLeader: func(group GroupID, leader HostID, term uint64) {
 			h.Group(group).leader.Store(uint64(leader))
@@ -67,7 +71,6 @@ func newLoop(h *Host) *loop {
 
 func (l *loop) run() {
 	defer close(l.ended)
-	l.workers.start(l.finish)
 	start, alarm := time.Now(), time.NewTimer(0)
 	defer alarm.Stop()
 	var round inbox
@@ -81,8 +84,7 @@ func (l *loop) run() {
 			}
 			l.swap(&round)
 		}
-		now := time.Since(start)
-		l.shard.Advance(now)
+		l.shard.Advance(time.Since(start))
 		round.handTo(l.shard)
 		if l.finishedClosing() {
 			l.shard.Stop()
@@ -92,7 +94,6 @@ func (l *loop) run() {
 			alarmAt = at
 			alarm.Reset(at - time.Since(start))
 		}
-		l.workers.rescue(now)
 	}
 }
 
@@ -238,10 +239,18 @@ func (l *loop) stop() {
 	<-l.ended
 }
 
-// wait returns when the last job has ended, and the state machines are closed.
-func (l *loop) wait() {
+// wait closes the state machines once the last job has ended. It gives up on those that are still at work when ctx ends.
+func (l *loop) wait(ctx context.Context) {
 	l.workers.stop()
-	l.jobs.Wait()
+	ended := make(chan struct{})
+	go func() {
+		l.jobs.Wait()
+		close(ended)
+	}()
+	select {
+	case <-ended:
+	case <-ctx.Done():
+	}
 	l.shard.Close()
 }
 
@@ -257,7 +266,10 @@ func (l *loop) Apply(jobs []replica.Job) { l.workers.add(jobs) }
 // Background implements replica.Env. The shard bounds how many there are.
 func (l *loop) Background(job replica.Job) {
 	l.jobs.Go(func() {
-		job.Run()
+		l.host.cpu.Run(job.Run)
 		l.finish(job)
 	})
 }
+
+// Yield implements replica.Env.
+func (l *loop) Yield() { l.host.cpu.Yield() }

@@ -1,103 +1,100 @@
 package afloat
 
 import (
+	"slices"
 	"sync"
-	"time"
 
 	"github.com/afloat-raft/afloat/internal/replica"
 )
 
-// slowJob is how long a job may hold up those behind it.
-const slowJob = 5 * time.Millisecond
-
-// workers run a shard's state machines. One goroutine does it all while jobs are
-// quick, since waking another costs more than most of them. When one is slow, a
-// new worker takes over the rest, so a stuck state machine stops only its own group.
+// workers run a shard's state machines, so that no job ever waits for another.
+//
+// A goroutine for each job would do that too, but starting one costs more than most
+// jobs. So a worker goes through the queue by itself, and only makes sure that another
+// is on its way whenever it leaves jobs waiting. If its own are quick, that one finds
+// nothing left to do. If one blocks, that one takes over the rest, in the same manner.
 type workers struct {
 	finish  func(...replica.Job)
-	running sync.WaitGroup
+	running *sync.WaitGroup
 
 	mu      sync.Mutex
 	arrived sync.Cond
 	queue   []replica.Job
 	next    int           // the first in queue that nobody has taken
 	done    []replica.Job // run, and not yet passed to finish
-	current int           // the worker in charge; any other leaves after its job
-	inJob   bool          // whether it is in one
-	stopped bool
-
-	taken, seen uint64 // how many jobs were ever taken; and that count at seenAt
-	seenAt      time.Duration
+	// parked means that one worker waits for jobs, and summoned that one is about to look for them.
+	parked, summoned, stopped bool
 }
 
-func (w *workers) start(finish func(...replica.Job)) {
-	w.finish, w.arrived.L = finish, &w.mu
-	w.running.Go(func() { w.work(0) })
-}
+// reportEvery bounds the jobs whose end the shard has yet to hear of.
+const reportEvery = 64
 
 func (w *workers) add(jobs []replica.Job) {
 	w.mu.Lock()
+	defer w.mu.Unlock()
 	w.queue = append(w.queue, jobs...)
-	w.mu.Unlock()
-	w.arrived.Signal()
+	w.summon()
 }
 
-func (w *workers) work(id int) {
+// summon makes sure that a worker will look at the queue. It needs the lock.
+func (w *workers) summon() {
+	switch {
+	case w.summoned:
+	case w.parked:
+		w.parked = false
+		w.arrived.Signal()
+	default:
+		w.running.Go(w.work)
+	}
+	w.summoned = true
+}
+
+func (w *workers) work() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for id == w.current {
-		if w.next == len(w.queue) {
-			if w.stopped {
-				return
-			}
-			w.arrived.Wait()
-			continue
+	for {
+		w.summoned = false
+		for w.next < len(w.queue) {
+			w.runNext()
 		}
-		job := w.queue[w.next]
-		if w.next++; w.next == len(w.queue) || w.next > 1024 {
-			w.queue, w.next = append(w.queue[:0], w.queue[w.next:]...), 0
+		w.report()
+		if w.parked || w.summoned || w.stopped {
+			return
 		}
-		w.taken++
-		w.inJob = true
-		w.mu.Unlock()
-		job.Run()
-		w.mu.Lock()
-		replaced := id != w.current
-		if !replaced {
-			w.inJob = false
-		}
-		if w.done = append(w.done, job); w.next == len(w.queue) || len(w.done) >= 64 || replaced {
-			w.report()
-		}
+		w.parked = true
+		w.arrived.Wait()
 	}
+}
+
+// runNext runs the first job in the queue. It needs the lock, and lets go of it meanwhile.
+func (w *workers) runNext() {
+	job := w.queue[w.next]
+	if w.next++; w.next > len(w.queue)/2 {
+		w.queue, w.next = slices.Delete(w.queue, 0, w.next), 0
+	}
+	if len(w.queue) > 0 {
+		w.summon()
+	}
+	if len(w.queue) == 0 || len(w.done) >= reportEvery {
+		w.report() // this job may block, with no other worker left to do it
+	}
+	w.mu.Unlock()
+	job.Run()
+	w.mu.Lock()
+	w.done = append(w.done, job)
 }
 
 func (w *workers) report() {
-	w.finish(w.done...)
-	w.done = emptied(w.done)
-}
-
-// rescue replaces a worker that has been in one job for too long while others
-// wait. The loop calls it every round, so the wait is at most a heartbeat.
-func (w *workers) rescue(now time.Duration) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if !w.inJob || w.taken != w.seen {
-		w.seen, w.seenAt = w.taken, now
-	} else if now-w.seenAt > slowJob && (w.next < len(w.queue) || len(w.done) > 0) {
-		w.report()
-		w.current++
-		w.inJob = false
-		id := w.current
-		w.running.Go(func() { w.work(id) })
+	if len(w.done) > 0 {
+		w.finish(w.done...)
+		w.done = emptied(w.done)
 	}
 }
 
-// stop runs the jobs that are left, and waits for them.
+// stop has the workers leave once they have run the jobs that are left.
 func (w *workers) stop() {
 	w.mu.Lock()
+	defer w.mu.Unlock()
 	w.stopped = true
-	w.mu.Unlock()
 	w.arrived.Signal()
-	w.running.Wait()
 }

@@ -56,6 +56,8 @@ type Budget struct {
 	paidAt        time.Duration
 	// prepaid is bulk work that is paid for, and has yet to pass through the log.
 	prepaid int
+	// hurrying counts the calls of Hurry that have not returned.
+	hurrying int
 
 	// These are in bytes a second.
 	rate, logRate, bulkRate float64
@@ -150,7 +152,7 @@ func (b *Budget) Spend(bytes int) {
 	b.advance()
 	turn := b.charged
 	b.charged += float64(bytes)
-	for b.sleep != nil && b.paid < turn {
+	for b.sleep != nil && b.hurrying == 0 && b.paid < turn {
 		sleep, wait := b.sleep, time.Duration((turn-b.paid)/b.rate*float64(time.Second))
 		b.mu.Unlock()
 		sleep(min(wait+time.Microsecond, budgetWindow/4))
@@ -158,6 +160,26 @@ func (b *Budget) Spend(bytes int) {
 		b.advance()
 	}
 	b.window.bulkBytes += float64(bytes)
+}
+
+// Hurry calls work, which a write waits for, and makes no spender wait meanwhile.
+// What they spend is forgiven, or it would keep them all waiting afterwards.
+func (b *Budget) Hurry(work func()) {
+	b.mu.Lock()
+	b.hurrying++
+	b.mu.Unlock()
+	work()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.hurrying--
+	b.paid = max(b.paid, b.charged)
+}
+
+// Hurried reports whether a call of Hurry is under way. Bulk work that can wait should, since nothing paces it then.
+func (b *Budget) Hurried() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.hurrying > 0
 }
 
 // SpendOnLog is Spend for bulk work that is about to be written to the log. Those

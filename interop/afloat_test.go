@@ -68,11 +68,8 @@ func (r *afloat) tick(beat bool) {
 	if w := (raft.Write{}); r.node.TakeWrite(&w) {
 		r.writes = append(r.writes, w)
 	}
-	for _, atLeisure := range []bool{false, true} {
-		for r.node.WantsLoad(atLeisure) {
-			load := r.node.TakeLoad(atLeisure)
-			r.node.Loaded(load, slices.Clone(r.entries[load.First-1:load.Last]))
-		}
+	for load := range r.node.Loads() {
+		r.node.Loaded(load, slices.Clone(r.entries[load.First-1:load.Last]))
 	}
 	for r.applied < r.node.Commit() {
 		entries, last := r.node.Committed(r.applied+1, 1<<20)

@@ -20,7 +20,7 @@ var tiers = [][]string{
 	{"internal/replica", "internal/store", "internal/transport", "certs"},
 	{"internal/raft", "internal/wire", "backend"},
 	{"disk"},
-	{"internal/buildinfo", "internal/field"},
+	{"internal/background", "internal/buildinfo", "internal/field"},
 }
 
 // tier returns a package's depth, or -1 if it has none.

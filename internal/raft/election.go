@@ -16,21 +16,25 @@ const (
 	CauseTimeout                 // the leader fell silent
 	CauseLeaderDown              // the leader's connection closed
 	CauseHandover                // the leader asked
+	CauseNoProgress              // the leader spoke, but got nothing done
 	causes
 )
 
-func (c Cause) String() string { return [...]string{"start", "timeout", "leader_down", "handover"}[c] }
+func (c Cause) String() string {
+	return [...]string{"start", "timeout", "leader_down", "handover", "no_progress"}[c]
+}
 
 // campaign is the state of elections.
 type campaign struct {
 	// quietUntil is when the first in rank may campaign. The others follow one by one.
-	quietUntil time.Duration
-	cause      Cause
-	attempts   uint8 // elections since it last knew a leader
-	retry      retry
-	yieldedIn  uint64         // the last coming term for which it stood back
-	backed     backend.HostID // the last candidate that it stood back or voted for
-	owedVote   owedVote
+	quietUntil   time.Duration
+	leaderLostAt time.Duration // when it last stopped following a leader
+	cause        Cause
+	attempts     uint8 // elections since it last knew a leader
+	retry        retry
+	yieldedIn    uint64         // the last coming term for which it stood back
+	backed       backend.HostID // the last candidate that it stood back or voted for
+	owedVote     owedVote
 }
 
 // owedVote is a granted vote that waits for its sync.
@@ -46,7 +50,7 @@ func (r *retry) due(h *Host) bool {
 	if h.Now < r.at {
 		return false
 	}
-	r.gap = min(max(r.gap*3/2, h.TickInterval()), h.HeartbeatInterval())
+	r.gap = min(max(r.gap*3/2, h.Span(Tick)), h.Span(Beat))
 	r.at = h.Now + r.gap
 	return true
 }
@@ -60,7 +64,7 @@ func (n *Node) PeerDown(host backend.HostID) {
 			n.countVotes()
 		}
 	}
-	if n.role == follower && (n.leader == host || (n.leader == 0 && n.backed == host)) {
+	if (n.leader == host && n.role != leader) || (n.role == follower && n.leader == 0 && n.backed == host) {
 		n.backed = 0
 		n.becomeFollower(0)
 		n.cause = CauseLeaderDown
@@ -74,14 +78,23 @@ func (n *Node) tickElection() {
 		n.askFounders()
 		return
 	}
+	if now >= n.quietUntil {
+		n.setLeader(0)
+	}
+	if n.role == preCandidate && n.leader != 0 && !n.complains() {
+		n.endCampaign() // the leader has got going again
+	}
 	if n.role != follower && n.retry.due(n.host) {
 		n.canvass()
 	}
-	if n.role == preCandidate || now < n.quietUntil {
-		return
-	}
-	n.setLeader(0)
 	switch {
+	case n.role == preCandidate:
+	case n.leader != 0:
+		if n.complains() && n.mayCampaign() {
+			n.cause = CauseNoProgress
+			n.startPreVote()
+		}
+	case now < n.quietUntil:
 	case !n.mayCampaign():
 		n.checkMembership()
 	case now >= n.quietUntil+n.delay() && n.owedVote.boot == 0:
@@ -107,13 +120,13 @@ func (n *Node) mayCampaign() bool {
 func (n *Node) delay() time.Duration {
 	rank := n.rank(n.host.ID)
 	if n.term == 0 {
-		return time.Duration(rank) * n.host.ElectionTimeout // the first founder should win
+		return n.host.Span(Ticks(rank) * Timeout) // the first founder should win
 	}
 	if n.fitness() != Fit {
 		rank += len(n.members) - 1
 	}
 	// After a split vote the ranks were too close for this network, so they spread.
-	return time.Duration(rank) * n.host.ElectionTimeout / 50 << (2 * n.attempts)
+	return n.host.Span(Ticks(rank) * rankDelay << (2 * n.attempts))
 }
 
 // rank orders the voters. The order differs from group to group, so that one host's
@@ -139,14 +152,20 @@ func (n *Node) rank(host backend.HostID) (rank int) {
 
 // startPreVote asks whether an election would succeed, before disturbing anyone's term.
 func (n *Node) startPreVote() {
-	n.role, n.retry = preCandidate, retry{}
+	n.endCampaign()
+	n.role = preCandidate
+	n.resetAnswers()
+	n.retry.due(n.host)
+	n.canvass()
+	n.countPreVotes()
+}
+
+// resetAnswers begins a pre-vote, with this node's own.
+func (n *Node) resetAnswers() {
 	n.resetPeers()
 	if self := n.peer(n.host.ID); self != nil {
 		self.answer = granted
 	}
-	n.retry.due(n.host)
-	n.canvass()
-	n.countPreVotes()
 }
 
 // canvass asks the voters that have not said yes, or whose vote is still open.
@@ -154,10 +173,10 @@ func (n *Node) canvass() {
 	last := n.log.lastPosition()
 	for i := range n.peers {
 		p := &n.peers[i]
-		if p.role == backend.Learner && !n.isSelf(p) && n.retry.gap == n.host.HeartbeatInterval() && n.role == preCandidate {
+		if p.role == backend.Learner && !n.isSelf(p) && n.retry.gap == n.host.Span(Beat) && n.role == preCandidate {
 			n.Send(p.host, MsgHello) // it drags on: perhaps we were removed, and only a learner is left to say so
 		}
-		if n.isSelf(p) || p.role == backend.Learner || (n.role == candidate && p.answer != silent) {
+		if n.isSelf(p) || p.role == backend.Learner || (n.role != preCandidate && p.answer != silent) {
 			continue
 		}
 		if n.term == 0 {
@@ -165,8 +184,12 @@ func (n *Node) canvass() {
 		}
 		m := n.Send(p.host, MsgVote)
 		m.Index, m.LogTerm = last.Index, last.Term
-		if n.role == preCandidate {
+		if n.role != candidate {
 			m.Type, m.Term = MsgPreVote, n.term+1
+			m.Overdue = n.complains()
+		}
+		if n.role == follower {
+			m.Token = Rehearsal
 		}
 	}
 }
@@ -177,30 +200,49 @@ func (n *Node) compareLog(m *Message) int {
 	return cmp.Or(cmp.Compare(m.LogTerm, last.Term), cmp.Compare(m.Index, last.Index))
 }
 
-func (n *Node) onPreVote(m *Message) {
+// defendsLeader reports whether a candidate should be refused, whatever its log.
+func (n *Node) defendsLeader(m *Message) bool {
 	if m.From == n.leader && m.Term > n.term {
 		n.becomeFollower(0) // it has stepped down, or restarted
 	}
-	defends := n.role == leader || n.owedVote.boot != 0 || (n.leader != 0 && n.host.Now < n.quietUntil)
-	grant := m.Term > n.term && !defends && n.standing != backend.Stale && n.compareLog(m) >= 0
+	switch {
+	case n.role == leader || n.owedVote.boot != 0:
+		return true
+	case n.leader == 0:
+		// Whatever cost the last leader its place may strike again, so the others go first.
+		return m.From == n.lastLeader && !n.host.Elapsed(yieldTime, n.leaderLostAt)
+	case m.Overdue && n.hearComplaint():
+		return false
+	}
+	return n.host.Now < n.quietUntil
+}
+
+func (n *Node) onPreVote(m *Message) {
+	// A successor's log will be complete before it campaigns, since its leader waits for that.
+	rehearsal := m.Token == Rehearsal
+	grant := (rehearsal || (!n.defendsLeader(m) && n.compareLog(m) >= 0)) && m.Term > n.term && n.standing != backend.Stale
 	reply := n.reply(m.From, MsgPreVoteReply)
 	reply.Token, reply.Reject = m.Boot, !grant
-	if !grant {
+	if grant {
+		reply.Term = m.Term
+	}
+	if !grant || rehearsal {
 		return
 	}
-	reply.Term = m.Term
 	// Stand back, so that the vote does not split. Only once a term, since the
 	// candidate may be unable to hear anyone.
 	better := n.compareLog(m) > 0 || n.rank(m.From) < n.rank(n.host.ID)
 	if n.yieldedIn <= n.term && (n.role == follower || (n.role == preCandidate && better)) {
 		n.yieldedIn, n.backed = n.term+1, m.From
-		n.becomeFollower(max(n.host.ElectionTimeout/5, n.quietUntil-n.host.Now))
+		until := n.quietUntil
+		n.becomeFollower(yieldTime)
+		n.quietUntil, n.movedAt = max(n.quietUntil, until), n.host.Now
 	}
 }
 
 func (n *Node) onPreVoteReply(m *Message) {
 	p := n.peer(m.From)
-	if n.role != preCandidate || p == nil || m.Token != n.boot {
+	if (n.role != preCandidate && n.rehearsal.attempt == 0) || p == nil || m.Token != n.boot {
 		return
 	}
 	if m.Reject && m.Term > n.term {
@@ -214,7 +256,9 @@ func (n *Node) onPreVoteReply(m *Message) {
 	} else if m.Term == n.term+1 {
 		p.answer = granted
 	}
-	n.countPreVotes()
+	if n.role == preCandidate {
+		n.countPreVotes()
+	}
 }
 
 func (n *Node) countPreVotes() {
@@ -236,14 +280,14 @@ func (n *Node) startElection() {
 	peers := n.peers
 	n.enterTerm(n.term + 1)
 	n.role, n.peers = candidate, peers
-	n.quietUntil = n.host.Now + n.host.ElectionTimeout<<n.attempts // slow disks still finish one
+	n.quietUntil = n.host.In(Timeout << n.attempts) // slow disks still finish one
 	n.attempts = min(n.attempts+1, 3)
 	for i := range n.peers {
 		n.peers[i].answer = silent
 	}
 	n.vote, n.owedVote = n.host.ID, owedVote{n.host.ID, n.boot}
 	n.host.Elections[n.cause]++
-	n.retry = retry{at: n.host.Now + n.host.HeartbeatInterval(), gap: n.host.HeartbeatInterval()}
+	n.retry = retry{at: n.host.In(Beat), gap: n.host.Span(Beat)}
 	n.canvass()
 }
 
@@ -258,7 +302,7 @@ func (n *Node) onVote(m *Message) {
 		reply.Token, reply.Reject = m.Boot, true
 		return
 	}
-	n.becomeFollower(n.host.ElectionTimeout)
+	n.becomeFollower(Timeout)
 	n.vote, n.backed, n.owedVote = m.From, m.From, owedVote{m.From, m.Boot}
 	n.promise()
 }
@@ -270,7 +314,7 @@ func (n *Node) castVote() {
 	if vote.to != n.host.ID {
 		n.reply(vote.to, MsgVoteReply).Token = vote.boot
 		if n.backed == vote.to {
-			n.quietUntil = n.host.Now + n.host.ElectionTimeout
+			n.quietUntil = n.host.In(Timeout)
 		}
 	} else if self := n.peer(vote.to); self != nil && n.role == candidate {
 		self.answer = granted
@@ -299,15 +343,13 @@ func (n *Node) countVotes() {
 	}
 	open := 0
 	for i := range n.peers {
-		// The last leader is taken for dead only if it has not answered this campaign.
-		// Otherwise its vote may be needed, and giving up on it would go on for ever.
+		// A voter that has answered neither the pre-vote nor the vote is taken for dead.
 		p := &n.peers[i]
-		dead := p.down || (p.host == n.lastLeader && p.boot == 0)
-		if p.answer == silent && p.role != backend.Learner && !dead {
+		if p.answer == silent && p.role != backend.Learner && !p.down && p.boot != 0 {
 			open++
 		}
 	}
 	if open == 0 { // the vote has split, so try again soon
-		n.quietUntil = min(n.quietUntil, n.host.Now+n.host.ElectionTimeout/50)
+		n.quietUntil = min(n.quietUntil, n.host.In(rankDelay))
 	}
 }

@@ -117,7 +117,7 @@ func TestACandidateWaitsForTheVoteOfALastLeaderThatIsAlive(t *testing.T) {
 func (w *world) idle(beats int) (heartbeats int) {
 	for range beats {
 		for _, m := range w.members {
-			m.host.Now += m.host.HeartbeatInterval()
+			m.host.Now += m.host.Span(Beat)
 			m.host.Beats++
 			m.Tick(true)
 		}
@@ -136,11 +136,11 @@ func (w *world) idle(beats int) (heartbeats int) {
 }
 
 func TestARestingGroupKeepsItsLeaderAndReplacesItAsFastAsABusyOne(t *testing.T) {
-	for phase := range restingBeats {
+	for phase := range beatsPerHeartbeat {
 		w := newWorld(t, 5)
 		w.elect(1)
 		w.idle(20 + phase)
-		w.expect(w.idle(10*restingBeats) == 10*4, "it rests")
+		w.expect(w.idle(10*beatsPerHeartbeat) == 10*4, "it rests")
 		w.expect(w.at(1).Leads() && w.at(5).leader == 1 && w.at(5).term == 1, "rest causes no election")
 		w.only(2, 3, 4, 5)
 		w.pass(1200 * time.Millisecond)

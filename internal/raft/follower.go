@@ -12,7 +12,13 @@ type following struct {
 	leaderCommit uint64
 	acked        uint64
 	ackWanted    bool
-	offer        *backend.Snapshot
+	// ackHeld keeps acknowledgements back: see HoldAcknowledgement.
+	ackHeld bool
+	offer   *backend.Snapshot
+	// offerUrgent means that the leader has no quorum until this replica has installed the offer.
+	offerUrgent bool
+	rehearsal   rehearsal
+	progress
 }
 
 func (n *Node) stepFromLeader(m *Message) {
@@ -20,11 +26,15 @@ func (n *Node) stepFromLeader(m *Message) {
 		n.violated("hosts %d and %d both lead term %d", n.leader, m.From, n.term)
 		return
 	}
-	if n.role != follower || n.peers != nil {
-		n.becomeFollower(0)
+	if m.Type == MsgHeartbeat {
+		n.leaderOverdue = m.Overdue
+	}
+	// A follower that complains goes on following, in case the leader is the best there is.
+	if n.role == candidate || (n.role == preCandidate && !n.complains()) {
+		n.endCampaign()
 	}
 	n.setLeader(m.From)
-	n.quietUntil = n.host.Now + n.host.ElectionTimeout
+	n.quietUntil = n.host.In(Timeout)
 	n.leaderCommit = max(n.leaderCommit, m.Commit)
 
 	switch m.Type {
@@ -32,6 +42,8 @@ func (n *Node) stepFromLeader(m *Message) {
 		n.onAppend(m)
 	case MsgSnapshot:
 		n.onSnapshot(m)
+	case MsgPrepare:
+		n.onPrepare(m)
 	case MsgReadReply:
 		n.onReadReply(m)
 	case MsgHeartbeat, MsgInvite:
@@ -72,6 +84,9 @@ func (n *Node) onAppend(m *Message) {
 		n.append(entries...)
 	}
 	n.matched = max(n.matched, end)
+	if n.host.Credit == 1 && len(entries) > 0 {
+		n.reply(m.From, MsgHeartbeatReply).Index = n.applied // the disk may be stalled, so this cannot wait for the sync
+	}
 }
 
 // acceptable returns a message's entries up to the first that is malformed, or
@@ -105,11 +120,15 @@ func wellFormed(e *backend.Entry) bool {
 // acknowledge tells the leader how far this log is both matched and synced.
 func (n *Node) acknowledge() {
 	index := min(n.matched, n.log.synced)
-	if n.leader != 0 && (index > n.acked || n.ackWanted) && n.PromiseSynced() {
+	if n.leader != 0 && (index > n.acked || n.ackWanted) && n.PromiseSynced() && !n.ackHeld {
 		n.acked, n.ackWanted = index, false
-		n.reply(n.leader, MsgAppendReply).Index = index
+		m := n.reply(n.leader, MsgAppendReply)
+		m.Index, m.Token = index, n.applied
 	}
 }
+
+// HoldAcknowledgement keeps the leader from hearing of new entries, or lets it again. That paces what it sends.
+func (n *Node) HoldAcknowledgement(hold bool) { n.ackHeld = hold }
 
 // append adds entries to the log, and lets them take effect.
 func (n *Node) append(entries ...backend.Entry) {
@@ -121,15 +140,22 @@ func (n *Node) append(entries ...backend.Entry) {
 		}
 	}
 	if n.log.append(entries...) {
-		n.stateChanged()
-		n.members = n.log.membersAt(n.log.last)
+		n.logReshaped()
+	}
+}
+
+// logReshaped follows a change to the log that may have changed the members.
+func (n *Node) logReshaped() {
+	n.stateChanged()
+	n.members = n.log.membersAt(n.log.last)
+	if n.role != leader {
+		n.endCampaign()
 	}
 }
 
 func (n *Node) truncate(index uint64) {
 	n.log.truncate(index)
-	n.stateChanged()
-	n.members = n.log.membersAt(n.log.last)
+	n.logReshaped()
 	if n.rejoinAt >= index {
 		n.rejoinAt = 0
 	}
@@ -143,5 +169,6 @@ func positionOf(e *backend.Entry) backend.Position {
 // applied, and they are in memory and take less than maxBytes.
 func (n *Node) MayPutOff(maxBytes int) bool {
 	l := &n.log
-	return n.role == follower && n.leader != 0 && l.tailBytes < maxBytes && l.firstInMemory() <= n.applied+1 && l.lastChange() <= n.applied
+	return n.role == follower && n.leader != 0 && l.tailBytes < maxBytes && l.firstInMemory() <= n.applied+1 &&
+		max(l.lastChange(), n.rehearsal.goal) <= n.applied
 }

@@ -133,7 +133,7 @@ func (n *Node) onFound(m *Message) {
 	// some founder has heard all agree to one. That founder keeps it, and the others follow.
 	final := m.Standing != backend.Stale
 	if final {
-		n.keepUntil = n.host.Now + n.host.ElectionTimeout
+		n.keepUntil = n.host.In(Timeout)
 	}
 	if n.Blank() && m.Incarnation != n.incarnation && (final || (n.host.Now >= n.keepUntil && m.Incarnation < n.incarnation)) {
 		n.incarnation = m.Incarnation

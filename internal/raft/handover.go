@@ -7,22 +7,33 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// handover is a planned change of leader. First the successor applies what was
-// committed when it began, while writes go on. Only then are proposals held, for
-// as long as it takes to sync the last entries and to hold one election.
+// handover is a planned change of leader: the leadership transfer of the Raft thesis
+// (section 3.10), with a step before it. While writes go on, the successor applies what
+// was committed when the handover began, and rehearses its election with a pre-vote. That
+// opens its connections, and shows that a quorum hears it. Only then are proposals held,
+// for as long as it takes to sync the last entries and to hold one election.
 type handover struct {
-	to       backend.HostID
-	fitness  Fitness // the successor's, when it was chosen
-	goal     uint64
+	to      backend.HostID // 0 while there is none
+	fitness Fitness        // the successor's, when it was chosen
+	goal    uint64         // what the successor must have applied
+	// holding means that the successor is prepared, so that no more entries are appended.
 	holding  bool
-	told     bool
 	deadline time.Duration // to give up; or, with no successor, to try again
+	retry    retry
+}
+
+// rehearsal is a successor's side of a handover.
+type rehearsal struct {
+	// attempt is the leader's number for the handover, or 0 if none is being prepared.
+	attempt, goal uint64
+	// unanswered means that the leader has asked, and has not been told that this replica is prepared.
+	unanswered bool
 }
 
 // HandOver starts to pass leadership to a voter, or with 0 to the best. It
 // reports false if that voter, or the group, is not ready.
 func (n *Node) HandOver(to backend.HostID) bool {
-	if n.role != leader || n.handover.to != 0 {
+	if n.role != leader || n.HandingOver() {
 		return false
 	}
 	if to == 0 {
@@ -30,17 +41,6 @@ func (n *Node) HandOver(to backend.HostID) bool {
 	}
 	p := n.peer(to)
 	return p != nil && n.maySucceed(p) && p.fitness <= n.host.Fitness && n.startHandover(p)
-}
-
-// SetDamaged says whether the replica cannot apply for want of something unreadable. It
-// still votes and acknowledges, but it is not healthy, and it leads only if nobody else can.
-func (n *Node) SetDamaged(damaged bool) { n.damaged = damaged }
-
-func (n *Node) fitness() Fitness {
-	if n.damaged {
-		return Damaged
-	}
-	return n.host.Fitness
 }
 
 // HandingOver reports whether a handover is under way.
@@ -60,7 +60,8 @@ func (n *Node) maySucceed(p *peer) bool {
 	return !n.isSelf(p) && p.role == backend.Voter && n.healthy(p)
 }
 
-// successor returns the best voter that is fitter than limit, or nil.
+// successor returns the best voter that is fitter than limit, or nil. One that has
+// failed to take over comes after those that have not been tried.
 func (n *Node) successor(limit Fitness) (best *peer) {
 	lag := func(p *peer) uint64 { return min(1, n.commit-min(n.commit, p.match)) }
 	for i := range n.peers {
@@ -69,6 +70,7 @@ func (n *Node) successor(limit Fitness) (best *peer) {
 			continue
 		}
 		if best == nil || cmp.Or(
+			cmp.Compare(p.failedHandover, best.failedHandover),
 			cmp.Compare(p.fitness, best.fitness),
 			cmp.Compare(lag(p), lag(best)),
 			cmp.Compare(n.rank(p.host), n.rank(best.host)),
@@ -79,68 +81,80 @@ func (n *Node) successor(limit Fitness) (best *peer) {
 	return best
 }
 
-func (n *Node) startHandover(p *peer) bool {
-	// The successor skips the pre-vote, so only proven voters will count for it.
-	if p == nil || !n.Established() ||
-		!n.quorum(func(p *peer) bool { return p.standing == backend.Proven && n.answers(p) }) {
-		return false
-	}
-	n.resting = false
-	n.handover = handover{to: p.host, fitness: p.fitness, goal: n.commit, deadline: n.host.Now + n.host.ElectionTimeout}
-	p.applied = 0 // so that it must answer afresh, and say how fit it is now
-	n.heartbeat(p)
-	return true
-}
-
-// tickHandover keeps a handover moving, or starts one if this host should not lead.
-func (n *Node) tickHandover() {
-	h := &n.handover
-	if h.to != 0 {
-		if p := n.peer(h.to); p != nil && !h.holding {
-			n.heartbeat(p) // its reply says how far it has applied
-		}
-		h.told = false
-		return
-	}
-	if n.host.Now < h.deadline {
-		return
-	}
-	if n.peer(n.host.ID) == nil && n.log.lastMembersChange() <= n.commit {
+// considerHandover starts one if another voter should lead.
+func (n *Node) considerHandover() {
+	switch {
+	case n.HandingOver() || n.host.Now < n.handover.deadline:
+	case n.peer(n.host.ID) == nil && n.log.lastMembersChange() <= n.commit:
 		n.startHandover(n.successor(Draining + 1)) // it has removed itself
-	} else if n.host.Leaving || n.damaged || n.replaying() {
+	case n.lags() && n.startHandover(n.successor(Draining)):
+		n.laggedUntil = n.host.In(Memory)
+	case n.host.Leaving || n.damaged:
 		n.startHandover(n.successor(n.fitness()))
 	}
 }
 
-// replaying reports whether this leader was elected before its state machine had been
-// brought back from the disk. Until then it can commit writes, but answer none.
-func (n *Node) replaying() bool {
-	return n.applied+1 < min(n.termStart, n.log.firstInMemory())
+func (n *Node) startHandover(p *peer) bool {
+	if p == nil || !n.Established() {
+		return false
+	}
+	n.handovers++
+	n.handover = handover{to: p.host, fitness: p.fitness, goal: n.commit, deadline: n.host.In(prepareTime)}
+	return true
 }
 
 func (n *Node) advanceHandover() {
 	h := &n.handover
-	if h.to == 0 {
-		return
-	}
-	p := n.peer(h.to)
-	if p == nil || p.role != backend.Voter || !n.answers(p) || p.fitness > h.fitness || n.host.Now >= h.deadline {
-		*h = handover{deadline: n.host.Now + n.host.HeartbeatInterval()}
-		return
-	}
-	if !h.holding && min(p.match, p.applied) >= h.goal {
-		h.holding, h.deadline = true, n.host.Now+n.host.ElectionTimeout/2
-	}
-	if h.holding && !h.told && min(p.match, n.commit) == n.log.last {
-		h.told = true
+	switch p := n.peer(h.to); {
+	case h.to == 0:
+	case p == nil || p.role != backend.Voter || !n.answers(p) || p.fitness > h.fitness || n.host.Now >= h.deadline:
+		if p != nil {
+			p.failedHandover = n.handovers
+		}
+		*h = handover{deadline: n.host.In(Beat << min(n.handovers-1, 5))}
+		n.changed = true // entries may be appended again
+	case !h.holding && h.retry.due(n.host):
+		m := n.Send(h.to, MsgPrepare)
+		m.Commit = n.commit
+		m.Index, m.Token = h.goal, n.handovers
+	case h.holding && min(p.match, n.commit) == n.log.last && h.retry.due(n.host):
 		n.Send(h.to, MsgTakeOver).Commit = n.commit
+	}
+}
+
+func (n *Node) onPrepare(m *Message) {
+	if m.Token > n.rehearsal.attempt && n.mayCampaign() {
+		n.endCampaign()
+		n.rehearsal = rehearsal{attempt: m.Token, goal: m.Index}
+		n.resetAnswers()
+	}
+	if m.Token == n.rehearsal.attempt && n.peers != nil {
+		n.rehearsal.unanswered = true
+		n.canvass()
+	}
+}
+
+// reportPrepared tells the leader once this replica could take over without delay.
+func (n *Node) reportPrepared() {
+	r := &n.rehearsal
+	if r.unanswered && min(n.log.synced, n.applied) >= r.goal && n.quorum(func(p *peer) bool { return p.answer == granted }) {
+		r.unanswered = false
+		n.reply(n.leader, MsgPrepared).Token = r.attempt
+	}
+}
+
+func (n *Node) onPrepared(p *peer, m *Message) {
+	n.observe(p, m)
+	if h := &n.handover; h.to == p.host && m.Token == n.handovers && !h.holding {
+		h.holding = true
+		h.deadline, h.retry = n.host.In(Patience), retry{}
 	}
 }
 
 func (n *Node) onTakeOver() {
 	if n.standing == backend.Proven && n.mayCampaign() {
 		n.cause = CauseHandover
-		n.resetPeers()
+		n.alignPeers() // a leader that stops sends this unprepared
 		n.startElection()
 	}
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // Host is what the nodes that run on one goroutine share. Their owner keeps
-// Now, Beats, Fitness and Leaving up to date, and empties Outbox.
+// Now, Beats, Fitness, Leaving and Credit up to date, and empties Outbox.
 type Host struct {
 	ID              backend.HostID
 	ElectionTimeout time.Duration
@@ -17,11 +17,13 @@ type Host struct {
 
 	// Now only serves timers. Safety does not depend on it.
 	Now time.Duration
-	// Beats counts heartbeat intervals, so that resting groups send theirs together.
+	// Beats counts the beats, so that idle groups send their heartbeats together.
 	Beats   uint64
 	Fitness Fitness
 	// Leaving makes leaders hand over to a follower whose host is fitter.
 	Leaving bool
+	// Credit is how many bytes of entries each leader may have on their way here. 0 sets no limit.
+	Credit int
 
 	Outbox Outbox
 	// Elections counts campaigns by Cause.
@@ -29,12 +31,6 @@ type Host struct {
 
 	cachedBytes int
 }
-
-// HeartbeatInterval is how often leaders send heartbeats.
-func (h *Host) HeartbeatInterval() time.Duration { return h.ElectionTimeout / 10 }
-
-// TickInterval is how often restless nodes are ticked.
-func (h *Host) TickInterval() time.Duration { return h.ElectionTimeout / 200 }
 
 // Outbox gathers messages by destination, so that many groups share one send.
 type Outbox struct {

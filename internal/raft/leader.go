@@ -6,14 +6,8 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// restingBeats is how many heartbeat intervals lie between a resting group's heartbeats.
-const restingBeats = 3
-
 // leading is the state of a leader. It starts afresh with each term.
 type leading struct {
-	// resting means that nothing has been written for a while, and nothing but
-	// routine heartbeats has happened since the last of them.
-	resting   bool
 	termStart uint64 // the index of this term's first entry
 	// announceAt is an entry whose commit the followers should hear of at once.
 	// Otherwise they hear of commits with the next append or heartbeat.
@@ -21,9 +15,8 @@ type leading struct {
 	// settled is the commit index of between a half and a whole election timeout ago.
 	settled, nextSettled uint64
 	settledAt            time.Duration
-	// due is where the log ended then. If that is not committed by now, the quorum is stuck.
-	due, nextDue uint64
-	handover     handover
+	handover             handover
+	handovers            uint64 // how many it has begun
 	// offered is the index of the last snapshot that was offered to a peer which answers.
 	offered uint64
 }
@@ -31,10 +24,12 @@ type leading struct {
 func (n *Node) becomeLeader() {
 	n.role = leader
 	n.setLeader(n.host.ID)
-	n.leading = leading{termStart: n.log.last + 1, nextSettled: n.commit, settledAt: n.host.Now}
+	// The log that it inherits settles early, so that it soon hands over if it is still restoring.
+	n.leading = leading{termStart: n.log.last + 1, nextSettled: n.log.last, settledAt: n.host.In(startDelay - Patience)}
 	for i := range n.peers {
 		p := &n.peers[i]
-		p.mode, p.match, p.next, p.prod, p.heardAt = streaming, 0, n.termStart, false, n.host.Now
+		p.match, p.heardAt = 0, n.host.Now
+		p.startStreaming(n.termStart)
 	}
 	if n.log.last == 0 {
 		// Replicas that join later learn the founders from the log.
@@ -70,7 +65,6 @@ func (n *Node) mayReconfigure() bool {
 }
 
 func (n *Node) flushLeader() {
-	n.resting = false
 	n.observeSelf()
 	n.advanceCommit()
 	if n.Accepting() {
@@ -111,38 +105,32 @@ func (n *Node) advanceCommit() {
 }
 
 func (n *Node) tickLeader(beat bool) {
-	if n.resting && n.host.Beats%restingBeats != 0 && !n.host.Leaving {
-		return
-	}
-	n.resting = false
 	n.observeSelf()
-	n.tickHandover()
+	n.considerHandover()
 	if !beat {
 		return
 	}
-	now, timeout := n.host.Now, n.host.ElectionTimeout
-	if !n.quorum(func(p *peer) bool { return now-p.heardAt < timeout }) {
+	if !n.quorum(func(p *peer) bool { return !n.host.Elapsed(Timeout, p.heardAt) }) {
 		n.becomeFollower(0)
 		return
 	}
-	if now-n.settledAt >= timeout/2 {
-		n.settled, n.nextSettled, n.settledAt = n.nextSettled, n.commit, now
-		n.due, n.nextDue = n.nextDue, n.log.last
+	if n.host.Elapsed(Patience, n.settledAt) {
+		n.settled, n.nextSettled = min(n.nextSettled, n.commit), n.commit
+		n.settledAt = n.host.Now
 	}
 	for i := range n.peers {
-		p := &n.peers[i]
-		if !n.isSelf(p) && !n.inTouch(p) {
+		if p := &n.peers[i]; !n.isSelf(p) && n.heartbeatDue(p) {
 			n.heartbeat(p)
 		}
-		n.watch(p)
+		n.watch(&n.peers[i])
 	}
-	n.resting = n.settled == n.log.last && n.peer(n.host.ID) != nil && n.Calm()
 }
 
-// inTouch reports whether appends are doing this heartbeat's work: the peer has
-// just acknowledged one. Every third is sent regardless, to learn what it has applied.
-func (n *Node) inTouch(p *peer) bool {
-	return n.host.Beats%restingBeats != 0 && len(n.questions) == 0 && n.host.Now < p.busyUntil
+// heartbeatDue reports whether a peer gets a heartbeat on this beat. Between the regular
+// ones it does only if something waits for one, and appends are not doing its work.
+func (n *Node) heartbeatDue(p *peer) bool {
+	lacks := p.mode != streaming || p.applied < n.commit || p.standing != backend.Proven
+	return n.host.Beats%beatsPerHeartbeat == 0 || len(n.questions) > 0 || n.overdue || (lacks && n.host.Elapsed(Beat/2, p.heardAt))
 }
 
 func (n *Node) broadcastHeartbeat() {
@@ -156,6 +144,7 @@ func (n *Node) broadcastHeartbeat() {
 func (n *Node) heartbeat(p *peer) {
 	m := n.Send(p.host, MsgHeartbeat)
 	m.Commit, m.Token = n.commit, n.readRound
+	m.Overdue = n.overdue
 }
 
 func (n *Node) onHeartbeatReply(p *peer, m *Message) {

@@ -14,9 +14,9 @@ type Limits struct {
 	// LoadBytes is how much of the stored log to read at a time for a follower that is
 	// behind. Only about that much is in flight, so that catching up stays gentle.
 	LoadBytes int
-	// PacedAppends bounds the appends that a follower queues for its disk's budget.
-	// A leader keeps one or two in flight from its disk, and eight from memory.
-	PacedAppends int
+	// FirstWindow is how many entries a new leader may have appended and not applied, and
+	// MinWindow is the least that it comes down to: see admission.go in package replica.
+	FirstWindow, MinWindow int
 	// GatherBytes is about as much as it pays to gather for one message.
 	GatherBytes int
 	// Questions bounds the ReadIndex requests that a leader holds. Askers repeat theirs.
@@ -51,7 +51,8 @@ func DefaultLimits() Limits {
 		AppendBytes:   512 << 10,
 		InFlightBytes: 4 << 20,
 		LoadBytes:     256 << 10,
-		PacedAppends:  8,
+		FirstWindow:   64,
+		MinWindow:     8,
 		GatherBytes:   64 << 10,
 		Questions:     4096,
 

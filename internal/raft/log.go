@@ -19,8 +19,6 @@ type log struct {
 
 	tail      []backend.Entry // ends at last, and includes all that are not synced
 	tailBytes int
-	// addedBytes counts all that has been appended since the start.
-	addedBytes int64
 
 	saved  uint64 // entries up to here were handed to the store
 	synced uint64 // and up to here, the disk holds the same as this log
@@ -96,7 +94,7 @@ func (l *log) append(entries ...backend.Entry) (reshaped bool) {
 // truncate drops the entries from index on.
 func (l *log) truncate(index uint64) {
 	keep := len(l.tail) - int(min(uint64(len(l.tail)), l.last+1-index))
-	l.account(-sizeOf(l.tail[keep:]))
+	l.account(-SizeOf(l.tail[keep:]))
 	l.tail = slices.Clip(l.tail[:keep])
 	l.terms = slices.Clip(l.terms[:countBefore(l.terms, index, positionIndex)])
 	l.changes = slices.Clip(l.changes[:countBefore(l.changes, index, entryIndex)])
@@ -152,14 +150,13 @@ func (l *log) dropTail(upTo uint64) {
 		return
 	}
 	n := upTo + 1 - first
-	l.account(-sizeOf(l.tail[:n]))
+	l.account(-SizeOf(l.tail[:n]))
 	if l.tail = l.tail[n:]; len(l.tail) == 0 {
 		l.tail = nil
 	}
 }
 
 func (l *log) account(size int) {
-	l.addedBytes += int64(max(size, 0))
 	l.tailBytes += size
 	l.host.cachedBytes += size
 }
@@ -240,7 +237,8 @@ func (l *log) lastChange() uint64 {
 	return l.changes[len(l.changes)-1].Index
 }
 
-func sizeOf(entries []backend.Entry) (size int) {
+// SizeOf adds up the sizes of some entries.
+func SizeOf(entries []backend.Entry) (size int) {
 	for i := range entries {
 		size += entries[i].Size()
 	}

@@ -200,7 +200,7 @@ func (n *Node) checkMembership() {
 	if n.lastLeader != 0 && n.lastLeader != n.host.ID {
 		n.Send(n.lastLeader, MsgHello)
 	}
-	n.quietUntil = n.host.Now + n.host.ElectionTimeout/2
+	n.quietUntil = n.host.In(Patience)
 }
 
 // Removed returns a committed index at which this replica was no longer a member, or 0.

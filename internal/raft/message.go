@@ -11,15 +11,15 @@ type Type uint8
 
 // The messages. Each comment names the fields that the type uses besides Group,
 // Incarnation, Term and Boot. Those that answer a leader or a candidate also carry the
-// sender's Standing, Fitness, Supports and Pinned.
+// sender's Standing, Fitness, Supports, Pinned and Credit.
 const (
-	MsgAppend         Type = iota + 1 // Entries, which follow (Index, LogTerm); Commit; Token may be AtLeisure
-	MsgAppendReply                    // Index is synced. If Reject: Index did not match, try (Commit, LogTerm)
-	MsgHeartbeat                      // Commit; Token is the leader's read round
+	MsgAppend         Type = iota + 1 // Entries, which follow (Index, LogTerm); Commit; Token may be Background
+	MsgAppendReply                    // Index is synced; Token is applied. If Reject: Index did not match, try (Commit, LogTerm)
+	MsgHeartbeat                      // Commit; Overdue; Token is the leader's read round
 	MsgHeartbeatReply                 // Token; Index is applied
-	MsgPreVote                        // the candidate's log ends at (Index, LogTerm)
+	MsgPreVote                        // the candidate's log ends at (Index, LogTerm); Overdue; Token may be Rehearsal
 	MsgPreVoteReply                   // Reject; Token is the candidate's boot id
-	MsgVote                           // as MsgPreVote
+	MsgVote                           // the candidate's log ends at (Index, LogTerm)
 	MsgVoteReply                      // as MsgPreVoteReply
 	MsgTakeOver                       // campaign now; Commit
 	MsgRead                           // a follower asks for a read index; Token numbers the question
@@ -30,29 +30,36 @@ const (
 	MsgRemoved                        // you were not a member at the committed (Index, LogTerm)
 	MsgMissing                        // this host has no replica of the group
 	MsgInvite                         // make a stale replica of Kind, a member since Index
-	MsgSnapshot                       // pull the snapshot whose header is Data; Needs
-	MsgPull                           // send chunk Index of blob Token
+	MsgSnapshot                       // pull the snapshot whose header is Data; Needs; Token may be Background
+	MsgPull                           // send chunk Index of blob Token; Overdue if a quorum waits for it
 	MsgChunk                          // Data is chunk Index of blob Token; Needs
 	MsgForward                        // propose Entries[0]; Index numbers the proposal, and Token the attempt
 	MsgForwardReply                   // to proposal Token of the boot in LogTerm: outcome Commit, at Index, with Data
 	MsgOtherHistory                   // this host's replica is of another Incarnation than yours
 	MsgRepair                         // my store is damaged: offer me a snapshot at Index or later
 	MsgRepairReply                    // as MsgSnapshot, but from any replica
+	MsgPrepare                        // prepare for handover Token: apply up to Index, and rehearse the election; Commit
+	MsgPrepared                       // this replica is ready for handover Token
 
 	// LastType is the highest type that exists.
-	LastType = MsgRepairReply
+	LastType = MsgPrepared
 )
 
-// AtLeisure marks an append that no write is waiting for. It is a hint, which older releases ignore.
-const AtLeisure = 1
-
-// MakeReplica marks a MsgFound on which a founder that has no replica should make one.
-const MakeReplica = 1
+// The marks that a message's Token can carry.
+const (
+	// Background marks an append or a snapshot that no write is waiting for.
+	Background = 1
+	// MakeReplica marks a MsgFound on which a founder that has no replica should make one.
+	MakeReplica = 1
+	// Rehearsal marks a pre-vote that the leader has asked for, and that starts no election.
+	Rehearsal = 1
+)
 
 var typeNames = [...]string{
 	"", "Append", "AppendReply", "Heartbeat", "HeartbeatReply", "PreVote", "PreVoteReply", "Vote", "VoteReply",
 	"TakeOver", "Read", "ReadReply", "Found", "FoundReply", "Hello", "Removed", "Missing", "Invite",
 	"Snapshot", "Pull", "Chunk", "Forward", "ForwardReply", "OtherHistory", "Repair", "RepairReply",
+	"Prepare", "Prepared",
 }
 
 func (t Type) String() string {
@@ -70,7 +77,7 @@ type Fitness uint8
 const (
 	Fit      Fitness = iota
 	Copying          // it is moving much data: a migration, or catching up
-	Stalled          // its disk is, or lately was, very slow
+	Stalled          // its disk or this replica's state machine is, or lately was, very slow
 	Full             // its disk has no room for more data: see room.go
 	Draining         // it is about to stop
 	Damaged          // this replica, not its whole host, cannot apply until its store is repaired
@@ -83,8 +90,10 @@ func (f Fitness) String() string {
 // Message is what one replica sends to another of its group. Any may be lost,
 // delayed, reordered or duplicated. Unused fields are zero.
 type Message struct {
-	Type     Type
-	Reject   bool
+	Type   Type
+	Reject bool
+	// Overdue says that writes have waited for too long: see progress.go.
+	Overdue  bool
 	Standing backend.Standing
 	Fitness  Fitness
 	// Supports is the highest level that the sender can read, and Pinned is the
@@ -103,6 +112,8 @@ type Message struct {
 	Boot                         uint64
 	Term, Index, LogTerm, Commit uint64
 	Token                        uint64
+	// Credit is the sender's Host.Credit.
+	Credit uint32
 
 	Kind string
 	// Entries of a MsgAppend are consecutive from Index+1. The one entry of a
@@ -114,7 +125,17 @@ type Message struct {
 // FromLeader reports whether only the leader of the message's term sends this type to a node.
 func (t Type) FromLeader() bool {
 	switch t {
-	case MsgAppend, MsgHeartbeat, MsgTakeOver, MsgReadReply, MsgInvite, MsgSnapshot:
+	case MsgAppend, MsgHeartbeat, MsgPrepare, MsgTakeOver, MsgReadReply, MsgInvite, MsgSnapshot:
+		return true
+	default:
+		return false
+	}
+}
+
+// ForReplica reports whether the type is for the node's owner, and not for [Node.Step].
+func (t Type) ForReplica() bool {
+	switch t {
+	case MsgForward, MsgForwardReply, MsgPull, MsgChunk, MsgRepair, MsgRepairReply:
 		return true
 	default:
 		return false

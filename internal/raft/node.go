@@ -2,7 +2,7 @@
 // message, a tick or an I/O completion, and leaves things to do. It has no I/O,
 // clock, goroutine or randomness, and it never waits.
 //
-// After any input but a routine one, the caller runs [Node.Flush], stores what
+// After any input that leaves it not [Node.Idle], the caller runs [Node.Flush], stores what
 // [Node.TakeWrite] returns, and sends what is in the [Outbox]. Messages may leave
 // at once: those that vouch for something durable are only made after [Node.Synced].
 //
@@ -54,7 +54,10 @@ type Node struct {
 	commit           uint64
 	applied          uint64
 	failure          error
-	peers            []peer // one for each member, while founding, campaigning or leading
+	// changed means that some input since the last Flush may have left it something to do.
+	changed bool
+	overdue bool   // see SetOverdue
+	peers   []peer // one for each member, while founding, campaigning or leading
 
 	following
 	campaign
@@ -70,8 +73,10 @@ type Node struct {
 	members    backend.Membership // the latest in the log, committed or not
 	rejoinAt   uint64             // the index of the Rejoin entry for this boot
 	removedAt  uint64
-	damaged    bool // see SetDamaged
-	log        log
+	// laggedUntil is a while after it last handed over because it could not keep up.
+	laggedUntil time.Duration
+	damaged     bool // see SetDamaged
+	log         log
 }
 
 // New starts a node as a follower, whatever it was before.
@@ -91,13 +96,14 @@ func New(host *Host, stored backend.Replica, o Options) *Node {
 	}
 	n.cause = CauseStart
 	if len(n.members) != 1 {
-		n.quietUntil = host.Now + 2*host.HeartbeatInterval() // time to hear of a sitting leader
+		n.quietUntil = host.In(startDelay)
 	}
 	return n
 }
 
 // Step handles one message, which must be of this incarnation or a MsgFound. It ignores any that is malformed.
 func (n *Node) Step(m *Message) {
+	n.changed = n.changed || !n.repeats(m)
 	if n.failure != nil || m.From == n.host.ID || n.stepWithoutTerm(m) {
 		return
 	}
@@ -129,6 +135,8 @@ func (n *Node) Step(m *Message) {
 		n.onAppendReply(p, m)
 	case m.Type == MsgHeartbeatReply && n.role == leader:
 		n.onHeartbeatReply(p, m)
+	case m.Type == MsgPrepared && n.role == leader:
+		n.onPrepared(p, m)
 	case m.Type == MsgRead && n.role == leader:
 		n.queueQuestion(m.From, m.Boot, m.Token)
 	}
@@ -158,62 +166,57 @@ func (n *Node) stepWithoutTerm(m *Message) bool {
 	return true
 }
 
-// Tick runs the timers. Call it for every node, with beat set, once each
-// heartbeat interval, and once each tick interval while the node is Restless.
+// Tick runs the timers. Call it for every node on each [Beat], with beat set, and on
+// each [Tick] between them while the node is not Idle.
 func (n *Node) Tick(beat bool) {
 	switch {
 	case n.failure != nil:
 	case n.role == leader:
 		n.tickLeader(beat)
 	default:
+		if beat {
+			n.watchProgress()
+		}
 		n.tickElection()
 	}
 	if beat && n.answered < n.asked {
-		n.sent = n.answered // the question or its answer may be lost
+		n.sent, n.changed = n.answered, true // the question or its answer may be lost
 	}
 }
 
-// Restless reports whether a timer may fire before the next heartbeat.
-func (n *Node) Restless() bool {
-	if n.role == leader {
-		return n.handover.to != 0
+// Idle reports whether Flush has nothing to do, and no timer can fire before the next beat.
+// Most heartbeats and their replies leave a node idle, and Flush is most of their cost.
+func (n *Node) Idle() bool {
+	switch {
+	case n.failure != nil:
+		return true
+	case n.role == leader:
+		return !n.changed && !n.HandingOver()
 	}
-	return n.failure == nil && (n.leader == 0 || n.host.Now+n.host.HeartbeatInterval() >= n.quietUntil)
+	return !n.changed && n.role == follower && n.leader != 0 && n.host.In(Beat) < n.quietUntil && !n.complains()
 }
 
-// Routine reports whether a message would only show that its sender is still
-// there, or has what is already committed. Step may then go without a Flush, which
-// is most of its cost.
-func (n *Node) Routine(m *Message) bool {
+// repeats reports whether a message only shows that its sender is still there, or has what is already committed.
+func (n *Node) repeats(m *Message) bool {
 	switch {
 	case m.Term != n.term:
 		return false
 	case m.Type == MsgHeartbeat:
 		return m.From == n.leader && m.Commit <= n.leaderCommit
-	case (m.Type != MsgHeartbeatReply && m.Type != MsgAppendReply) || n.role != leader || n.handover.to != 0:
+	case (m.Type != MsgHeartbeatReply && m.Type != MsgAppendReply) || n.role != leader:
 		return false
 	}
 	p := n.peer(m.From)
-	if p == nil || p.mode != streaming || p.boot != m.Boot || p.standing != m.Standing || p.pinned != m.Pinned || p.fitness == Full {
+	if p == nil || p.mode != streaming || p.next <= n.log.last || !n.answers(p) {
+		return false
+	}
+	if p.boot != m.Boot || p.standing != m.Standing || p.pinned != m.Pinned || p.fitness != m.Fitness {
 		return false
 	}
 	if m.Type == MsgAppendReply {
-		return !m.Reject && m.Index <= n.commit && p.next > n.log.last
+		return !m.Reject && m.Index <= n.commit
 	}
 	return p.readRound == m.Token
-}
-
-// Calm reports whether a Tick has left nothing for Flush to do.
-func (n *Node) Calm() bool {
-	if n.resting {
-		return true
-	}
-	for i := range n.peers {
-		if p := &n.peers[i]; p.mode != streaming || p.prod || p.standing != backend.Proven || p.fitness == Full {
-			return false
-		}
-	}
-	return n.leader != 0 && n.answered == n.asked && !n.Restless()
 }
 
 // Flush acts on all the inputs since the last call, so that they share messages.
@@ -221,11 +224,13 @@ func (n *Node) Flush() {
 	if n.failure != nil {
 		return
 	}
+	n.changed = false
 	n.askLeader()
 	if n.role == leader {
 		n.flushLeader()
 	} else {
 		n.acknowledge()
+		n.reportPrepared()
 	}
 	n.checkRejoined()
 	n.pinPending()
@@ -262,7 +267,7 @@ func (n *Node) Resign() {
 			n.Send(p.host, MsgTakeOver).Commit = n.commit
 		}
 	}
-	n.becomeFollower(3 * n.host.ElectionTimeout)
+	n.becomeFollower(resignedTime)
 }
 
 // violated stops the node, and only it, because something that cannot happen has.
@@ -288,6 +293,9 @@ func (n *Node) Leads() bool { return n.role == leader }
 // Commit returns the highest index known to be committed.
 func (n *Node) Commit() uint64 { return n.commit }
 
+// Last returns the index of the last entry.
+func (n *Node) Last() uint64 { return n.log.last }
+
 // HeardCommit returns the highest index that it has heard is committed, which its own log may not hold.
 func (n *Node) HeardCommit() uint64 { return max(n.commit, n.leaderCommit) }
 
@@ -302,16 +310,24 @@ func (n *Node) Applied(index uint64) { n.applied = index }
 
 func (n *Node) enterTerm(term uint64) {
 	n.term, n.vote, n.owedVote = term, 0, owedVote{}
-	n.following = following{matched: n.commit}
+	n.following = following{matched: n.commit, progress: progress{movedAt: n.host.Now}}
 	n.promise()
-	n.becomeFollower(n.host.ElectionTimeout / 4) // someone is campaigning: let them finish
+	n.becomeFollower(yieldTime) // someone is campaigning: let them finish
 }
 
 // becomeFollower follows nobody, and does not campaign for a while.
-func (n *Node) becomeFollower(quiet time.Duration) {
-	n.role, n.peers, n.leading, n.questions = follower, nil, leading{}, nil
+func (n *Node) becomeFollower(quiet Ticks) {
+	n.endCampaign()
+	n.leading, n.questions = leading{}, nil
 	n.setLeader(0)
-	n.quietUntil, n.retry = n.host.Now+quiet, retry{}
+	n.quietUntil = n.host.In(quiet)
+}
+
+// endCampaign forgets the answers to a pre-vote, a rehearsal or an election.
+func (n *Node) endCampaign() {
+	n.role, n.peers = follower, nil
+	n.retry, n.rehearsal = retry{}, rehearsal{}
+	n.changed = true
 }
 
 func (n *Node) setLeader(host backend.HostID) {
@@ -319,9 +335,12 @@ func (n *Node) setLeader(host backend.HostID) {
 		return
 	}
 	if n.leader = host; host != 0 {
-		n.lastLeader, n.cause, n.attempts = host, CauseTimeout, 0
+		n.lastLeader = host
+		n.cause, n.attempts = CauseTimeout, 0
+	} else {
+		n.leaderLostAt, n.rehearsal.unanswered = n.host.Now, false
 	}
-	n.sent = n.answered // ask the new leader
+	n.sent, n.changed = n.answered, true // ask the new leader
 }
 
 // Send queues a message from this replica. The caller fills in the rest before it sends another.
@@ -336,6 +355,8 @@ func (n *Node) Send(to backend.HostID, t Type) *Message {
 // reply is Send for the messages by which a leader or a candidate judges this replica.
 func (n *Node) reply(to backend.HostID, t Type) *Message {
 	m := n.Send(to, t)
-	m.Standing, m.Fitness, m.Supports, m.Pinned = n.standing, n.fitness(), n.supports, n.pinned
+	m.Standing, m.Fitness = n.standing, n.fitness()
+	m.Supports, m.Pinned = n.supports, n.pinned
+	m.Credit = uint32(n.host.Credit)
 	return m
 }

@@ -30,8 +30,9 @@ type peer struct {
 	// knownBoot is the boot that answered this term's pre-vote.
 	knownBoot uint64
 	heardAt   time.Duration
-	busyUntil time.Duration // it needs no heartbeat before then
-	down      bool          // its process is thought to be gone
+	down      bool // its process is thought to be gone
+	// failedHandover is the number of the last handover that it failed to complete.
+	failedHandover uint64
 
 	// Everything below was said by one boot, and is forgotten with it.
 	boot             uint64
@@ -44,18 +45,21 @@ type peer struct {
 	match, next   uint64
 	applied       uint64
 	inFlightBytes int
+	credit        int           // how many of them it allows, or 0 for any number
 	waitingSince  time.Duration // when it last made progress, or was last prodded
 	prod          bool          // send it an empty append or a snapshot offer now
 	loading       bool          // its next entries are being read from the store
 	parked        bool          // it cannot read its next entry
 
-	// missed is where the log ended when it returned. That much may be sent at
-	// leisure, until the log's addedBytes reach leisureUntil.
-	missed       uint64
-	leisureUntil int64
-
 	readRound uint64 // the last read round that it confirmed
 	rejoinAt  uint64 // the index of the Rejoin entry for its boot
+}
+
+// startStreaming has entries sent from next on, without waiting for replies.
+func (p *peer) startStreaming(next uint64) {
+	p.mode, p.next = streaming, next
+	p.inFlightBytes = 0
+	p.parked, p.prod = false, false
 }
 
 func (n *Node) peer(host backend.HostID) *peer {
@@ -101,7 +105,8 @@ func (n *Node) observe(p *peer, m *Message) {
 	// Within one boot these only rise, and replies may overtake each other.
 	p.standing, p.pinned = max(p.standing, m.Standing), p.pinned.Join(m.Pinned)
 	p.prod = p.prod || (p.mode != streaming && !n.answers(p))
-	p.fitness, p.heardAt, p.down = m.Fitness, n.host.Now, false
+	p.fitness, p.credit = m.Fitness, int(m.Credit)
+	p.heardAt, p.down = n.host.Now, false
 }
 
 // observeSelf is observe for this node. It counts only what it has synced.
@@ -120,7 +125,7 @@ func (p *peer) canRead(level backend.Level) bool {
 
 // answers reports whether the peer has been heard from lately.
 func (n *Node) answers(p *peer) bool {
-	return !p.down && n.host.Now-p.heardAt < n.host.ElectionTimeout
+	return !p.down && !n.host.Elapsed(Timeout, p.heardAt)
 }
 
 // healthy reports whether the group can rely on the peer: it counts, it answers,

@@ -1,6 +1,11 @@
 package raft
 
-import "github.com/afloat-raft/afloat/backend"
+import (
+	"cmp"
+	"iter"
+
+	"github.com/afloat-raft/afloat/backend"
+)
 
 // replicate sends a peer what it should have next.
 func (n *Node) replicate(p *peer) {
@@ -15,16 +20,30 @@ func (n *Node) replicate(p *peer) {
 		if p.mode == installing {
 			n.offerSnapshot(p)
 		} else {
-			n.sendAppend(p, nil)
+			n.sendAppend(p, nil, !n.needs(p))
 		}
 	}
-	for p.mode == streaming && p.next <= n.log.last && !p.parked && p.inFlightBytes < n.host.Limits.InFlightBytes && !n.withholds(p) {
-		entries := n.log.inMemory(p.next, n.log.last, n.host.Limits.AppendBytes)
+	for p.mode == streaming && p.next <= n.log.last && !p.parked && n.room(p) > 0 && !n.withholds(p) {
+		entries := n.log.inMemory(p.next, n.log.last, min(n.host.Limits.AppendBytes, n.room(p)))
 		if len(entries) == 0 {
-			return // TakeLoad will ask for them
+			return // Loads will ask for them
 		}
-		n.sendAppend(p, entries)
+		n.sendAppend(p, entries, false)
 	}
+}
+
+// room returns how many more bytes a peer may be sent. A follower whose disk is
+// behind gives less credit, and so is never sent what it would have to drop.
+func (n *Node) room(p *peer) int {
+	limit := n.host.Limits.InFlightBytes
+	return min(limit, cmp.Or(p.credit, limit)) - p.inFlightBytes
+}
+
+// needs reports whether writes wait for a peer that is behind, or would.
+func (n *Node) needs(p *peer) bool {
+	return p.role != backend.Learner && (n.overdue || !n.quorum(func(q *peer) bool {
+		return n.isSelf(q) || (q != p && n.answers(q) && q.match >= max(n.settled, n.termStart))
+	}))
 }
 
 // feeds reports whether a peer is sent entries yet. A learner waits until the
@@ -34,7 +53,7 @@ func (n *Node) replicate(p *peer) {
 func (n *Node) feeds(p *peer) bool { return p.role != backend.Learner || n.Established() }
 
 // sendAppend sends entries from p.next on, stopping before any that the peer cannot read.
-func (n *Node) sendAppend(p *peer, entries []backend.Entry) {
+func (n *Node) sendAppend(p *peer, entries []backend.Entry, background bool) {
 	needs := backend.FirstLevel
 	for i := range entries {
 		if level := entries[i].Level; !needs.Covers(level) {
@@ -51,16 +70,16 @@ func (n *Node) sendAppend(p *peer, entries []backend.Entry) {
 	m := n.Send(p.host, MsgAppend)
 	m.Index, m.LogTerm, m.Commit, m.Entries = p.next-1, n.log.term(p.next-1), n.commit, entries
 	m.Require(n.kind, needs)
-	if n.canWait(p) {
-		m.Token = AtLeisure
-		p.leisureUntil += int64(sizeOf(entries) / 4)
+	if background {
+		m.Token = Background
 	}
 	p.next += uint64(len(entries))
-	p.inFlightBytes += sizeOf(entries)
+	p.inFlightBytes += SizeOf(entries)
 }
 
 func (n *Node) onAppendReply(p *peer, m *Message) {
 	n.observe(p, m)
+	p.applied = max(p.applied, m.Token)
 	switch {
 	case m.Index > n.log.last:
 	case m.Reject:
@@ -77,8 +96,7 @@ func (n *Node) onAppendReply(p *peer, m *Message) {
 			if p.mode == installing {
 				p.rejoinAt = 0 // the snapshot may have skipped it
 			}
-			p.mode, p.next, p.inFlightBytes, p.parked, p.prod = streaming, p.match+1, 0, false, false
-			p.missed, p.leisureUntil = n.log.last, n.log.addedBytes+int64(n.host.Limits.InFlightBytes)
+			p.startStreaming(p.match + 1)
 		}
 	}
 }
@@ -93,7 +111,7 @@ func (n *Node) onProgress(p *peer, index uint64) {
 	} else {
 		p.inFlightBytes = int(uint64(p.inFlightBytes) * (sent - index) / (sent - p.match))
 	}
-	p.match, p.waitingSince, p.busyUntil = index, n.host.Now, n.host.Now+n.host.HeartbeatInterval()/2
+	p.match, p.waitingSince = index, n.host.Now
 }
 
 // onRejection steps back to where the logs may agree, a term at a time.
@@ -106,22 +124,25 @@ func (n *Node) onRejection(p *peer, m *Message) {
 	p.mode, p.next, p.prod = probing, max(min(agreed+1, m.Index), p.match+1), true
 }
 
-// watch runs once a heartbeat. An empty append finds out whether messages to a
+// watch runs on each beat. An empty append finds out whether messages to a
 // quiet peer were lost, without sending their entries twice if they were not.
 func (n *Node) watch(p *peer) {
 	switch {
 	case p.rejoinAt != 0 && p.rejoinAt <= min(n.settled, p.match) && p.standing != backend.Proven:
 		p.rejoinAt = 0 // it has missed the entry somehow
 	case n.isSelf(p):
+		return
 	case !n.answers(p):
-		if p.mode == streaming {
-			p.mode = probing
+		if p.mode != streaming {
+			return
 		}
-	case p.mode != streaming:
+		p.mode = probing
+	case p.mode != streaming || (p.match+1 < p.next && n.host.Elapsed(Beat, p.waitingSince)):
 		p.prod = true
-	case p.match+1 < p.next && n.host.Now-p.waitingSince >= n.host.HeartbeatInterval():
-		p.prod = true
+	case p.match == n.log.last:
+		return
 	}
+	n.changed = true
 }
 
 // keepAfter returns the index after which entries are still to be sent to someone.
@@ -138,49 +159,41 @@ func (n *Node) keepAfter() uint64 {
 // Load asks for stored entries on behalf of a follower.
 type Load struct {
 	First, Last uint64
-	host        backend.HostID
-	term        uint64
+	MaxBytes    int
+	// InFlightBytes is how much the follower has been sent, and has not acknowledged.
+	InFlightBytes int
+	// Needed means that writes wait for this follower.
+	Needed bool
+	// Background may be set by the caller, to tell the follower that it can take its time.
+	Background bool
+
+	host backend.HostID
+	term uint64
 }
 
-// WantsLoad reports whether TakeLoad has something to ask for, at leisure or not.
-func (n *Node) WantsLoad(atLeisure bool) bool { return n.starved(atLeisure) != nil }
-
-// TakeLoad returns a read to make. Its outcome must go to Loaded.
-func (n *Node) TakeLoad(atLeisure bool) Load {
-	p := n.starved(atLeisure)
-	p.loading = true
-	return Load{First: p.next, Last: n.log.firstInMemory() - 1, host: p.host, term: n.term}
-}
-
-// canWait reports whether a peer's next entries may be sent at leisure: it missed them
-// while it was away, the group commits without it, and it gains quickly on the group's
-// new writes. Those are sent at full speed, so it catches up however little leisure allows.
-func (n *Node) canWait(p *peer) bool {
-	return p.next <= min(p.missed, n.commit) && n.log.addedBytes < p.leisureUntil && n.due <= n.commit &&
-		n.quorum(func(q *peer) bool {
-			return n.isSelf(q) || (q != p && n.answers(q) && q.match >= max(n.settled, n.termStart))
-		})
-}
-
-func (n *Node) starved(atLeisure bool) *peer {
-	if n.role != leader {
-		return nil
-	}
-	// The tail is what has been written since the peer fell behind. One that only
-	// trickled after a busy group would never catch up.
-	inMemory, window := n.log.firstInMemory(), min(max(n.host.Limits.LoadBytes, n.log.tailBytes), n.host.Limits.InFlightBytes)
-	if atLeisure {
-		window = n.host.Limits.LoadBytes
-	}
-	for i := range n.peers {
-		p := &n.peers[i]
-		if n.log.base.Index < p.next && p.next < inMemory && p.mode == streaming &&
-			!p.loading && !p.parked && p.inFlightBytes < window && !n.isSelf(p) && n.feeds(p) && !n.withholds(p) && n.canWait(p) == atLeisure {
-			return p
+// Loads yields a read for each follower that has room for entries which are no longer in memory.
+func (n *Node) Loads() iter.Seq[Load] {
+	return func(yield func(Load) bool) {
+		for i := range n.peers {
+			p, last := &n.peers[i], n.log.firstInMemory()-1
+			if n.role != leader || p.next <= n.log.base.Index || p.next > last || p.mode != streaming {
+				continue
+			}
+			if p.loading || p.parked || n.room(p) <= 0 || n.isSelf(p) || !n.feeds(p) || n.withholds(p) {
+				continue
+			}
+			if !yield(Load{
+				First: p.next, Last: last, MaxBytes: min(n.host.Limits.LoadBytes, n.room(p)),
+				InFlightBytes: p.inFlightBytes, Needed: n.needs(p), host: p.host, term: n.term,
+			}) {
+				return
+			}
 		}
 	}
-	return nil
 }
+
+// Loading notes that a read has begun. Its outcome must go to Loaded.
+func (n *Node) Loading(load Load) { n.peer(load.host).loading = true }
 
 // Loaded sends the entries that a Load asked for, or none if the read failed. It
 // reports whether the load is still current, and so should have succeeded.
@@ -192,7 +205,7 @@ func (n *Node) Loaded(load Load, entries []backend.Entry) (current bool) {
 	p.loading = false
 	current = load.First > n.log.base.Index
 	if current && len(entries) > 0 && p.mode == streaming && p.next == load.First {
-		n.sendAppend(p, entries)
+		n.sendAppend(p, entries, load.Background)
 	}
 	return current
 }

@@ -1,14 +1,15 @@
 package raft
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
 
-// returned has host 3 come back from missing some entries, to a leader that has no leisure.
+// returned has host 3 come back from missing some entries, to a leader that does no background work.
 func returned(t *testing.T) *world {
 	w := newWorld(t, 3)
-	w.at(1).host.CacheBytes, w.at(1).noLeisure = 0, true
+	w.at(1).host.CacheBytes, w.at(1).onlyNeeded = 0, true
 	w.elect(1)
 	w.only(1, 2)
 	for range 3 {
@@ -17,7 +18,7 @@ func returned(t *testing.T) *world {
 	w.restart(3)
 	w.heal()
 	w.pass(300 * time.Millisecond)
-	w.expect(w.at(1).WantsLoad(true) && w.at(3).log.last < w.at(1).log.last, "what it missed waits for leisure")
+	w.expect(len(slices.Collect(w.at(1).Loads())) == 1 && w.at(3).log.last < w.at(1).log.last, "what it missed can wait")
 	return w
 }
 
@@ -29,33 +30,30 @@ func TestWhatAFollowerMissedIsSentAtFullSpeedOnceAWriteNeedsIt(t *testing.T) {
 	w.expect(w.at(1).commit == index, "the write commits with the follower that returned")
 }
 
-func TestLeisureEndsWhenWritesWaitForAFollowerThatAnswersButCannotSync(t *testing.T) {
+func TestAFollowerIsNeededOnceWritesWaitForAnotherThatAnswersButCannotSync(t *testing.T) {
 	w := returned(t)
 	w.at(2).stalled = true
 	index := w.propose(1, "x")
-	w.pass(1100 * time.Millisecond)
+	w.at(1).SetOverdue(true)
+	w.pass(100 * time.Millisecond)
 	w.expect(w.at(1).commit == index, "the write commits with the follower that returned")
 }
 
-func TestLeisureEndsWhenTheGroupOutrunsTheFollower(t *testing.T) {
-	w := returned(t)
-	index := w.propose(1, string(make([]byte, DefaultLimits().InFlightBytes)))
-	w.expect(w.at(3).log.last == index, "it catches up without leisure")
-}
-
-func TestWhatIsWrittenAfterAFollowersReturnNeverWaitsForLeisure(t *testing.T) {
-	w := returned(t)
-	leader := w.at(1)
-	load := leader.TakeLoad(true)
-	index := w.propose(1, "x")
-	w.alsoHold(MsgAppend)
-	leader.Loaded(load, leader.disk.entries[load.First-1:load.Last])
+func TestAFollowerIsSentNoMoreThanItsCredit(t *testing.T) {
+	w := newWorld(t, 3)
+	w.at(3).host.Credit = 1000
+	w.elect(1)
+	follower := w.at(3)
+	follower.stalled = true
+	before := follower.log.last
+	for range 50 {
+		w.propose(1, string(make([]byte, 100-32)))
+	}
+	w.pass(300 * time.Millisecond)
+	w.expect(follower.log.last == before+10, "it has been sent ten entries of 100 bytes")
+	follower.stalled = false
 	w.settle()
-	sent := w.heldOf(MsgAppend)
-	w.expect(sent[0].Token == AtLeisure, "the follower is told that the old entries can wait")
-	w.heal()
-	w.deliver(sent...)
-	w.expect(w.at(3).log.last == index, "the new one follows without leisure")
+	w.expect(follower.log.last == before+50, "the rest follow as it acknowledges")
 }
 
 // The leader once took each such reply for the end of the install. It offered the snapshot

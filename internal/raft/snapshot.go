@@ -40,6 +40,9 @@ func (n *Node) offerSnapshot(p *peer) {
 		m := n.Send(p.host, MsgSnapshot)
 		m.Data = backend.AppendSnapshot(nil, s)
 		m.Require(n.kind, s.Levels.Active)
+		if !n.needs(p) {
+			m.Token = Background
+		}
 		if n.answers(p) {
 			n.offered = s.Index
 		}
@@ -57,7 +60,7 @@ func (n *Node) onSnapshot(m *Message) {
 		return
 	}
 	if n.supports.Covers(s.Levels.Active) && !n.covers(&s) {
-		n.offer = &s
+		n.offer, n.offerUrgent = &s, m.Token != Background
 	}
 }
 
@@ -81,20 +84,21 @@ func (n *Node) Offer() *backend.Snapshot {
 	return n.offer
 }
 
+// OfferIsUrgent reports whether the group has no quorum until this replica has installed its Offer.
+func (n *Node) OfferIsUrgent() bool { return n.offer != nil && n.offerUrgent }
+
 // Install replaces the log with a snapshot, unless the log has caught up meanwhile.
 func (n *Node) Install(s backend.Snapshot) {
 	if n.failure != nil || n.role == leader || n.covers(&s) {
 		return
 	}
-	if n.role != follower {
-		n.becomeFollower(0)
-	}
 	if n.rejoinAt > n.commit {
 		n.rejoinAt = 0
 	}
 	n.log.replace(s, n.commit)
-	n.stateChanged()
-	n.members, n.commit, n.matched, n.offer = s.Members, s.Index, s.Index, nil
+	n.logReshaped()
+	n.commit, n.matched = s.Index, s.Index
+	n.offer = nil
 	n.savePin = n.savePin.Join(s.Levels.Active)
 }
 

@@ -30,8 +30,8 @@ type member struct {
 	// stalled keeps writes from completing.
 	stalled bool
 	writes  []Write
-	// noLeisure puts off the loads that can wait.
-	noLeisure bool
+	// onlyNeeded puts off the loads that no write waits for.
+	onlyNeeded bool
 }
 
 // image is a replica's disk.
@@ -157,9 +157,11 @@ func (w *world) step(m *member) (busy bool) {
 	for ; !m.stalled && len(m.writes) > 0; busy = true {
 		m.syncOne()
 	}
-	for ; m.WantsLoad(false) || (m.WantsLoad(true) && !m.noLeisure); busy = true {
-		load := m.TakeLoad(!m.WantsLoad(false))
-		m.Loaded(load, slices.Clone(m.disk.entries[load.First-1:load.Last]))
+	for load := range m.Loads() {
+		if load.Needed || !m.onlyNeeded {
+			m.Loaded(load, slices.Clone(m.disk.entries[load.First-1:load.Last]))
+			busy = true
+		}
 	}
 	var sent []Message
 	m.host.Outbox.Drain(func(_ id, messages []Message) { sent = append(sent, messages...) })

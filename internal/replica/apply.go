@@ -3,9 +3,11 @@ package replica
 import (
 	"bytes"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/background"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
@@ -22,6 +24,8 @@ type applier struct {
 	applied uint64
 	level   backend.Level
 	past    past
+	// recentBytes is about how much it has applied in the last two beats.
+	recentBytes int
 
 	cleared bool // it has been told to delete a past that no log vouches for
 }
@@ -30,12 +34,24 @@ type applier struct {
 type applyJob struct {
 	replica *replica
 	entries []backend.Entry
-	winners []*Proposal // in the order of their entries
-	reads   []Read
-	capture bool
+	// winners are in the order of their entries. They and reads belong to whoever sets answered:
+	// the job once it has applied, or the shard once it has waited for too long.
+	winners  []*Proposal
+	reads    []Read
+	answered atomic.Bool
+	// outcomes has one element for each of the winners.
+	outcomes  []outcomeAt
+	startedAt time.Duration
+	capture   bool
 
 	captured func(io.Writer) error
 	fault    error
+}
+
+// outcomeAt is what came of applying the entry at an index.
+type outcomeAt struct {
+	Result
+	refusal error
 }
 
 // feedMachine gives the state machine its next job, if it is free and there is one.
@@ -64,8 +80,12 @@ func (r *replica) feedMachine() {
 	j.reads = r.readyReads(upTo, j.reads)
 	j.capture = r.beginSnapshot(upTo)
 	if len(j.entries) > 0 || len(j.reads) > 0 || j.capture {
-		j.replica, r.busy = r, true
-		r.running++
+		for _, p := range j.winners {
+			j.outcomes = append(j.outcomes, outcomeAt{Result: Result{Index: p.entry.Index}})
+		}
+		j.replica, j.startedAt = r, r.shard.host.Now
+		r.busy = true
+		r.jobStarted()
 		r.shard.jobs = append(r.shard.jobs, j)
 	}
 }
@@ -75,7 +95,7 @@ func (r *replica) feedMachine() {
 func (r *replica) putOffApplying() bool {
 	now := r.shard.host.Now
 	if r.applyBy == 0 {
-		r.applyBy = now + r.shard.host.HeartbeatInterval()/2
+		r.applyBy = r.shard.host.In(raft.PutOffTime)
 	}
 	if now < r.applyBy && r.pendingBytes == 0 && len(r.tasks) == 0 && r.node.MayPutOff(r.shard.host.Limits.PutOffBytes) {
 		return true
@@ -92,9 +112,12 @@ func (r *replica) nextEntries() []backend.Entry {
 	}
 	first := r.applied + 1
 	entries, last := r.node.Committed(first, r.shard.host.Limits.ApplyBytes)
-	if last = r.readableUpTo(last); last >= first && r.mayUseDisk() && r.enter(gateReplay) {
-		r.busy, r.shard.replayingUntil = true, r.shard.host.Now+r.shard.host.ElectionTimeout/2
-		r.load(gateReplay, first, last, r.shard.host.Limits.ApplyBytes, func(entries []backend.Entry, err error) {
+	if last = r.readableUpTo(last); last < first || !r.mayUseDisk() {
+		return entries
+	}
+	if place := r.enter(background.Replay, r.awaited()); place != nil {
+		r.busy, r.shard.replayingUntil = true, r.shard.host.In(raft.Patience)
+		r.load(place, raft.Load{First: first, Last: last, MaxBytes: r.shard.host.Limits.ApplyBytes}, func(entries []backend.Entry, err error) {
 			r.busy = false
 			if first < r.node.First() {
 				return // a snapshot was installed meanwhile
@@ -108,12 +131,31 @@ func (r *replica) nextEntries() []backend.Entry {
 }
 
 func (j *applyJob) Run() {
+	defer j.replica.working.Add(-1)
+	m := &j.replica.machine
+	applied := j.applyEntries()
+	if j.answered.CompareAndSwap(false, true) {
+		for i, p := range j.winners {
+			if i < applied {
+				p.answer(j.outcomes[i].Result, j.outcomes[i].refusal)
+			} else {
+				p.done(Result{}, unknown(j.fault))
+			}
+		}
+		j.runQueries()
+	}
+	if j.capture && j.fault == nil && !m.dissolved {
+		j.captured = m.capture()
+	}
+}
+
+// applyEntries returns how many of the outcomes it has filled in. That is all of them, unless there is a fault.
+func (j *applyJob) applyEntries() (n int) {
 	m := &j.replica.machine
 	j.fault = m.open()
-	winners := j.winners
 	for i := 0; i < len(j.entries) && j.fault == nil; i++ {
 		e := &j.entries[i]
-		wins := len(winners) > 0 && winners[0].entry.Index == e.Index
+		wins := n < len(j.outcomes) && j.outcomes[n].Index == e.Index
 		if wins && e.Index <= m.kept {
 			j.fault = m.aheadOfGroup(e.Index)
 			break
@@ -123,13 +165,15 @@ func (j *applyJob) Run() {
 			if hasID(e.Data) {
 				result = bytes.Clone(result) // the session table keeps the original, for retries
 			}
-			winners[0].answer(Result{Data: result, Index: e.Index}, refusal)
-			winners = winners[1:]
+			j.outcomes[n].Data, j.outcomes[n].refusal = result, refusal
+			n++
 		}
 	}
-	for _, p := range winners {
-		p.done(Result{}, unknown(j.fault))
-	}
+	return n
+}
+
+func (j *applyJob) runQueries() {
+	m := &j.replica.machine
 	for _, q := range j.reads {
 		switch {
 		case j.fault != nil:
@@ -140,23 +184,51 @@ func (j *applyJob) Run() {
 			q.Done(Result{Data: m.sm.Query(q.Query), Index: m.applied}, nil)
 		}
 	}
-	if j.capture && j.fault == nil && !m.dissolved {
-		j.captured = m.capture()
+}
+
+// abandon ends the requests of a job that has not come to answer them. It goes on running.
+func (j *applyJob) abandon(err error) {
+	if j.replica == nil || !j.answered.CompareAndSwap(false, true) {
+		return
+	}
+	for _, p := range j.winners {
+		p.done(Result{}, unknown(err))
+	}
+	for _, q := range j.reads {
+		q.Done(Result{}, err)
+	}
+}
+
+// giveUpOnMachine ends the requests that wait for a state machine that is stuck. If another
+// replica leads by now, it does so early, since a retry there will get its answer.
+func (r *replica) giveUpOnMachine() {
+	s, j := r.shard, &r.job
+	replaced := r.leader != 0 && !r.node.Leads() && s.host.Elapsed(raft.Timeout, j.startedAt)
+	if j.replica != nil && (replaced || s.host.Now-j.startedAt >= s.config.RequestTimeout) {
+		j.abandon(ErrUnavailable)
+		r.failProposals(ErrUnavailable, func(p *Proposal) bool { return p.entry.Index != 0 })
 	}
 }
 
 func (j *applyJob) Finish() {
-	r := j.replica
+	r, logBytes := j.replica, j.replica.logBytes
 	r.countLog(j.entries)
+	r.recentBytes += int(r.logBytes - logBytes)
+	if n := len(j.winners); n > 0 {
+		r.resizeWindow(j.winners[n-1], n)
+	}
 	if j.capture {
 		r.writeSnapshot(j.captured)
 	}
 	fault := j.fault
-	clear(j.winners)
-	clear(j.reads)
-	*j = applyJob{winners: j.winners[:0], reads: j.reads[:0]}
+	*j = applyJob{winners: emptied(j.winners), reads: emptied(j.reads), outcomes: emptied(j.outcomes)}
 	r.machineReturned(fault)
 	r.jobEnded()
+}
+
+func emptied[T any](s []T) []T {
+	clear(s)
+	return s[:0]
 }
 
 // machineReturned takes the machine back from a job.

@@ -182,7 +182,7 @@ func TestALeaderWhoseStateMachineHangsDoesNotKeepItsWholeLogInMemory(t *testing.
 			c.settle()
 		}
 	}
-	if leader.node.Commit() != before+writes {
+	if leader.node.Commit() < before+writes { // it has also handed over by now
 		t.Fatalf("only %d writes were committed", leader.node.Commit()-before)
 	}
 	if _, stored := leader.node.Committed(before+1, 1); stored == 0 {

@@ -5,63 +5,54 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/background"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-func TestAnAppendAtLeisureWaitsForTheBudgetUnlessTheLeaderIsInAHurry(t *testing.T) {
+func TestABackgroundAppendIsAnsweredOnceTheBudgetHasPaidUnlessTheLeaderIsInAHurry(t *testing.T) {
 	d := newDistant(t, 2)
 	d.shard.Receive(&raft.Message{Type: raft.MsgInvite, Group: 1, From: 1, Term: 1, Kind: blankKind.Name})
 	d.round(d.shard, time.Millisecond)
-	// The wait for the budget ends only with the next round.
+	// While the test has every place, nothing is paid for.
+	var places []*background.Place
+	occupy := func() {
+		places = nil
+		for range 2 {
+			places = append(places, d.shard.scheduler.Enter(&background.Client{}, background.Refill, background.Normal))
+		}
+	}
+	acknowledged := func() (index uint64) {
+		for range 5 {
+			d.round(d.shard, time.Millisecond)
+		}
+		for _, m := range d.sent {
+			if m.Type == raft.MsgAppendReply {
+				index = max(index, m.Index)
+			}
+		}
+		return index
+	}
 	send := func(after, token uint64, entries ...backend.Entry) uint64 {
 		d.shard.Receive(&raft.Message{
 			Type: raft.MsgAppend, Group: 1, From: 1, Term: 1, Index: after, LogTerm: min(after, 1), Token: token, Entries: entries,
 		})
-		d.shard.Flush()
-		return d.last()
+		return acknowledged()
 	}
 	entry := func(index uint64) backend.Entry {
 		return backend.Entry{Index: index, Term: 1, Level: backend.FirstLevel, Data: make([]byte, 32<<10)}
 	}
-	if send(0, raft.AtLeisure, entry(1)) != 0 || send(1, raft.AtLeisure) != 0 {
-		t.Fatal("the append did not wait")
+	occupy()
+	if send(0, raft.Background, entry(1)) != 0 || send(1, raft.Background) != 0 {
+		t.Fatal("the answer did not wait")
 	}
-	if d.round(d.shard, time.Millisecond); d.last() != 1 {
-		t.Fatal("the append was paid for, and not taken")
+	for _, place := range places {
+		place.Leave()
 	}
-	if send(1, raft.AtLeisure, entry(2)) != 1 || send(2, 0) != 2 {
+	if acknowledged() != 1 {
+		t.Fatal("the append was paid for, and not answered")
+	}
+	occupy()
+	if send(1, raft.Background, entry(2)) != 1 || send(2, 0) != 2 {
 		t.Fatal("the leader's hurry did not end the wait")
-	}
-}
-
-func (d *distant) last() uint64 {
-	st, _ := d.shard.Status(1)
-	return st.Last
-}
-
-func TestAppendsThatWaitForTheBudgetAreBoundedHoweverManyGroupsAreBehind(t *testing.T) {
-	const groups = 100
-	d := newDistant(t, 2)
-	for g := range backend.GroupID(groups) {
-		d.shard.Receive(&raft.Message{Type: raft.MsgInvite, Group: g + 1, From: 1, Term: 1, Kind: blankKind.Name})
-	}
-	d.round(d.shard, time.Millisecond)
-	entries := []backend.Entry{{Index: 1, Term: 1, Level: backend.FirstLevel, Data: make([]byte, raft.DefaultLimits().LoadBytes)}}
-	for _, r := range d.shard.ordered {
-		d.shard.Receive(&raft.Message{Type: raft.MsgAppend, Group: r.group, From: 1, Term: 1, Token: raft.AtLeisure, Entries: entries})
-	}
-	held := 0
-	for _, r := range d.shard.ordered {
-		held += len(r.paced) * raft.DefaultLimits().LoadBytes
-	}
-	if held == 0 || held > 3*d.shard.config.MaxPendingBytes {
-		t.Fatalf("%d bytes are held back", held)
-	}
-	d.shard.ordered[0].remove(0)
-	for range groups {
-		d.round(d.shard, time.Millisecond)
-	}
-	if d.shard.pacedBytes != 0 {
-		t.Fatalf("%d bytes are still counted", d.shard.pacedBytes)
 	}
 }

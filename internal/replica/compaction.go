@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
 )
 
 // This file decides when a replica takes a snapshot, and how much log it keeps.
@@ -21,8 +22,6 @@ const (
 
 	// marksPerKeep is how many steps the kept log is dropped in.
 	marksPerKeep = 16
-	// quietTimeouts is how many election timeouts without a write make a replica quiet.
-	quietTimeouts = 3
 	// weighBytesPerTimeout bounds the work of weighing a state again and again.
 	weighBytesPerTimeout = 1 << 20
 )
@@ -125,7 +124,7 @@ func (r *replica) ageLog() {
 
 func (r *replica) mayTrim() bool { return min(r.expendable, r.node.Snapshot().Index) >= r.node.First() }
 
-func (r *replica) quietTime() time.Duration { return quietTimeouts * r.shard.host.ElectionTimeout }
+func (r *replica) quietTime() time.Duration { return r.shard.host.Span(raft.QuietTime) }
 
 func (r *replica) quiet() bool { return r.shard.host.Now-r.appliedAt >= r.quietTime() }
 

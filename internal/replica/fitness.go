@@ -3,35 +3,29 @@ package replica
 import (
 	"time"
 
+	"github.com/afloat-raft/afloat/internal/background"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// fitness is what lately made this host a poor place for a leader.
+// fitness is what makes this host a poor place for a leader. It decides who should lead
+// next. Whether the present leader is good enough is for raft's rule of progress.
 type fitness struct {
-	// The host reports a slow disk sooner than it acts on one, and for longer, so
-	// that leadership does not go round among hosts that are all slow.
-	slowUntil, stalledUntil time.Duration
-	// replayingUntil is a little after a state machine was last fed from the stored log.
-	replayingUntil time.Duration
-	draining       bool
+	slowUntil, replayingUntil time.Duration
+	draining                  bool
 }
 
-func (s *Shard) noteDiskWait(wait time.Duration) {
-	timeout := s.host.ElectionTimeout
-	if wait > timeout/4 {
-		s.slowUntil = s.host.Now + 5*timeout
-	}
-	if wait > timeout/2 {
-		s.stalledUntil = s.host.Now + timeout
+func (s *Shard) noteDiskWait(since time.Duration) {
+	if s.host.Elapsed(raft.SlowDisk, since) {
+		s.slowUntil = s.host.In(raft.Memory)
 	}
 }
 
-// judgeFitness decides whether this host is a good place for a leader. One that
-// is only catching up, from snapshots or its own log, keeps the leaderships that it has.
+// judgeFitness decides whether this host is a good place for a leader. One that is
+// only slow, or catching up, keeps the leaderships that it has while they make progress.
 func (s *Shard) judgeFitness() {
 	h := &s.host
 	if len(s.syncing) > 0 {
-		s.noteDiskWait(h.Now - s.syncing[0].sentAt)
+		s.noteDiskWait(s.syncing[0].sentAt)
 	}
 	copying := s.store.Copying()
 	switch {
@@ -41,10 +35,10 @@ func (s *Shard) judgeFitness() {
 		h.Fitness = raft.Full
 	case h.Now < s.slowUntil:
 		h.Fitness = raft.Stalled
-	case copying || s.gates[gatePull].busy() || s.gates[gateRestore].busy() || s.gates[gateRefill].busy() || h.Now < s.replayingUntil:
+	case copying || h.Now < s.replayingUntil || s.scheduler.Count(background.Restore, background.Pull, background.Refill) > 0:
 		h.Fitness = raft.Copying
 	default:
 		h.Fitness = raft.Fit
 	}
-	h.Leaving = s.draining || s.space.Full || copying || h.Now < s.stalledUntil
+	h.Leaving = s.draining || s.space.Full || copying
 }

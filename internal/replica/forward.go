@@ -27,6 +27,8 @@ type forwarding struct {
 
 type forwarder struct {
 	lastAttempt uint64
+	// lookedUpAt is the applied index at which answerFromOwnMachine last looked.
+	lookedUpAt uint64
 	// The request ids that this replica has given out: those up to finishedSeq
 	// have ended, and open says which of the rest have not.
 	finishedSeq uint64
@@ -57,7 +59,8 @@ func (r *replica) forwardToLeader(p *Proposal) (sent bool) {
 		r.giveID(p)
 	}
 	// A resend adds to whatever made the answer slow, so a large write waits longer for it.
-	p.forward.resendAt = r.shard.host.Now + r.shard.host.ElectionTimeout*time.Duration(1+len(p.entry.Data)>>20)
+	host := &r.shard.host
+	p.forward.resendAt = host.Now + min(host.Span(raft.Timeout+p.transferTime()), max(host.ElectionTimeout, r.shard.config.RequestTimeout/2))
 	at, _ := r.findForwarded(p.forward.number)
 	r.forwarded = slices.Insert(r.forwarded, at, p)
 
@@ -101,16 +104,18 @@ func (r *replica) finishID(p *Proposal) {
 	}
 }
 
-// recallForwarded holds proposals again, to be sent afresh.
+// recallForwarded holds proposals again, to be sent afresh. They are older than those that are held already.
 func (r *replica) recallForwarded(pick func(*Proposal) bool) {
+	var recalled []*Proposal
 	r.forwarded = slices.DeleteFunc(r.forwarded, func(p *Proposal) bool {
 		if !pick(p) {
 			return false
 		}
 		p.ambiguous = true
-		r.held = append(r.held, p)
+		recalled = append(recalled, p)
 		return true
 	})
+	r.held = slices.Insert(r.held, 0, recalled...)
 }
 
 // onForward takes each attempt at most once, and only in the term that it was
@@ -156,6 +161,23 @@ func (r *replica) firstSight(m *raft.Message) bool {
 	return true
 }
 
+// answerFromOwnMachine answers the forwarded writes that the leader is slow to answer, if this replica
+// has applied them. So whenever the group commits, writes end, whatever ails the leader's state machine.
+func (r *replica) answerFromOwnMachine() {
+	if r.busy || len(r.forwarded) == 0 || !r.shard.host.Elapsed(raft.Beat, r.forwarded[0].startedAt) || r.lookedUpAt == r.applied {
+		return
+	}
+	r.lookedUpAt = r.applied
+	r.forwarded = slices.DeleteFunc(r.forwarded, func(p *Proposal) bool {
+		result, found := r.machine.sessions.resultOf(&p.entry)
+		if found {
+			r.release(p)
+			p.answer(Result{Data: slices.Clone(result), Index: r.applied}, nil)
+		}
+		return found
+	})
+}
+
 func (r *replica) onForwardReply(m *raft.Message) {
 	i, found := r.findForwarded(m.Token)
 	if !found || m.LogTerm != r.boot || m.Commit >= uint64(len(outcomes)) {
@@ -171,6 +193,9 @@ func (r *replica) onForwardReply(m *raft.Message) {
 		r.takeBackID(p) // other clients have crowded this replica's session out; the next id has a later After
 		r.held = append(r.held, p)
 		return
+	}
+	if outcome == nil {
+		r.answeredAt = r.shard.host.Now
 	}
 	r.release(p)
 	p.answer(Result{Data: slices.Clone(m.Data), Index: m.Index}, outcome)

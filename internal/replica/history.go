@@ -102,7 +102,7 @@ func (r *replica) meetStranger(host backend.HostID) {
 // strangerHosts returns the hosts that have shown another history within the last few election timeouts.
 func (r *replica) strangerHosts() (hosts []backend.HostID) {
 	for _, s := range r.strangers {
-		if r.shard.host.Now-s.seenAt < 5*r.shard.host.ElectionTimeout {
+		if !r.shard.host.Elapsed(raft.Memory, s.seenAt) {
 			hosts = append(hosts, s.host)
 		}
 	}

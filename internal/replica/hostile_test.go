@@ -31,6 +31,7 @@ type inline struct{ posted []func() }
 
 func (*inline) Send(backend.HostID, []raft.Message) {}
 func (e *inline) Post(f func())                     { e.posted = append(e.posted, f) }
+func (e *inline) Yield()                            {}
 func (e *inline) Background(job Job)                { job.Run(); e.Post(job.Finish) }
 
 func (e *inline) Apply(jobs []Job) {

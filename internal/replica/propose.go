@@ -17,6 +17,9 @@ type Proposal struct {
 
 	startedAt time.Duration
 	bytes     int
+	// appendedAt is when this host appended it, and backlog how many entries were then unapplied, itself included.
+	appendedAt time.Duration
+	backlog    uint64
 	// ambiguous means that some attempt may have been applied, or may yet be.
 	ambiguous bool
 	// callersID means that it came with a request id, so the caller may have sent it before.
@@ -56,13 +59,12 @@ func (p *Proposal) answer(result Result, err error) {
 
 // proposals are a replica's writes that have no answer yet. Each is in one list.
 type proposals struct {
-	held      []*Proposal // waiting for a leader, the end of a handover, the disk, a level check, or a request id
+	held      []*Proposal // waiting for a leader, the end of a handover, the disk, the window, a level check, or a request id
 	appended  []*Proposal // in this host's log, oldest first
 	forwarded []*Proposal // with the leader, by number
 
-	expired      backend.Position // of the last proposal that was given up in the log
-	pendingBytes int
-	full         bool // it has refused a write, and still has no room
+	expired backend.Position // of the last proposal that was given up in the log
+	admission
 	forwarder
 }
 
@@ -76,38 +78,6 @@ func (s *Shard) Propose(p *Proposal) {
 	r.admit(p)
 }
 
-// admit holds a proposal, or refuses it at once if too much is in flight.
-func (r *replica) admit(p *Proposal) {
-	if !r.hasRoom() {
-		r.setFull(true)
-		p.fail(ErrBusy)
-		return
-	}
-	p.startedAt, p.bytes = r.shard.host.Now, p.Bytes()
-	r.charge(p.bytes)
-	r.held = append(r.held, p)
-}
-
-// hasRoom reports whether the replica may take another request. Busy groups
-// share half of the shard's room; the rest is kept for groups that ask for little.
-func (r *replica) hasRoom() bool {
-	used, limit := r.shard.pendingBytes, r.shard.config.MaxPendingBytes
-	return used <= limit/2 || (used <= limit && r.pendingBytes <= limit/1024)
-}
-
-// setFull tells the shard's owner, which can then refuse writes before they cost anything.
-func (r *replica) setFull(full bool) {
-	if on := r.shard.config.OnFull; on != nil && full != r.full {
-		on(r.group, full)
-	}
-	r.full = full
-}
-
-func (r *replica) charge(bytes int) {
-	r.pendingBytes += bytes
-	r.shard.pendingBytes += bytes
-}
-
 // release gives back the room of a proposal that has left the lists.
 func (r *replica) release(p *Proposal) {
 	r.charge(-p.bytes)
@@ -115,9 +85,19 @@ func (r *replica) release(p *Proposal) {
 }
 
 func (r *replica) dispatchProposals() {
-	if len(r.held) > 0 && r.leader != 0 && !r.gathering() {
-		r.held = slices.DeleteFunc(r.held, r.dispatch)
+	if len(r.held) == 0 || r.leader == 0 || r.gathering() {
+		return
 	}
+	// Once one write finds no room, those behind it are not tried: under overload they are many.
+	kept, tried := 0, 0
+	for blocked := false; tried < len(r.held) && !blocked; tried++ {
+		if p := r.held[tried]; !r.dispatch(p) {
+			r.held[kept] = p
+			kept++
+			blocked = p.barrier == 0 && !frees(p.entry.Data)
+		}
+	}
+	r.held = slices.Delete(r.held, kept, tried)
 }
 
 // gathering reports whether a leader's new writes should wait for those ahead of them.
@@ -160,6 +140,7 @@ func (r *replica) dispatch(p *Proposal) bool {
 	case r.accepting():
 		at := r.node.Propose(p.entry.Kind, p.entry.Level, p.entry.Data)
 		p.entry.Index, p.entry.Term = at.Index, at.Term
+		p.appendedAt, p.backlog = r.shard.host.Now, r.backlog()
 		r.appended = append(r.appended, p)
 	default:
 		return false
@@ -167,12 +148,12 @@ func (r *replica) dispatch(p *Proposal) bool {
 	return true
 }
 
-// accepting reports whether this replica leads, and may append. Writes wait while
-// its own disk is behind or has no room at all, or they would pile up in memory; and while an expired
-// write is still not committed, or they would pile up in the log.
+// accepting reports whether this replica leads, and may append. Writes wait while its window
+// is full; while its own disk is behind or has no room at all, or they would pile up in memory;
+// and while an expired write is still not committed, since they would fare no better.
 func (r *replica) accepting() bool {
 	stuck := r.expired.Term == r.term && r.expired.Index > r.node.Commit()
-	return r.node.Accepting() && !r.shard.diskBehind() && !r.shard.space.Exhausted && !stuck
+	return r.node.Accepting() && r.backlog() < r.window && !r.shard.diskBehind() && !r.shard.space.Exhausted && !stuck
 }
 
 // passed reports whether this replica knows of all that was committed when a question was asked.
@@ -221,13 +202,13 @@ func dropFront[T any](queue []T, n int) []T {
 	return queue[n:]
 }
 
+// expireProposals runs on each beat.
 func (r *replica) expireProposals() {
-	if r.pendingBytes == 0 {
-		return
-	}
 	s := r.shard
+	r.shed()
 	r.failProposals(ErrUnavailable, func(p *Proposal) bool { return s.host.Now-p.startedAt >= s.config.RequestTimeout })
 	r.recallForwarded(func(p *Proposal) bool { return s.host.Now >= p.forward.resendAt })
+	r.giveUpOnMachine()
 }
 
 // failProposals ends the proposals that pick chooses.

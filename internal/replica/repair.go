@@ -113,7 +113,7 @@ func (r *replica) resignIfBlocked() {
 	case !r.blocked() || !r.node.Leads() || !r.node.HasOtherVoters():
 		r.resignAt = 0
 	case r.resignAt == 0:
-		r.resignAt = h.Now + h.ElectionTimeout
+		r.resignAt = h.In(raft.Timeout)
 	case h.Now >= r.resignAt:
 		r.resignAt = 0
 		r.node.Resign()

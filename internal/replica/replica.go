@@ -2,10 +2,13 @@ package replica
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/background"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
@@ -15,10 +18,14 @@ type replica struct {
 	node    *raft.Node
 	failure error // why it has stopped
 	gone    bool  // it is deleted
-	// calm means that its last advance left nothing that waits for time to pass.
-	calm, dirty, restless bool
-	queued, called        [gateCount]bool
-	running               int // jobs away from the shard
+	// dirty and ticking say whether it is in the shard's lists of those names.
+	dirty, ticking bool
+	// idleUntil is when it must next be advanced even if nothing happens.
+	idleUntil time.Duration
+	client    background.Client
+	// running counts its jobs that the shard has not taken back, and working those that have not returned.
+	running int
+	working atomic.Int32
 	// retryAt delays disk work after an error that may pass.
 	retryAt time.Duration
 
@@ -53,8 +60,9 @@ func (s *Shard) start(stored backend.Replica, unsaved bool) *replica {
 	}
 	s.replicas[r.group] = r
 	s.ordered = append(s.ordered, r)
-	s.gates[gateSnapshot].places = snapshotPlaces(len(s.ordered))
-	s.gates[gateReplay].places = replayPlaces(len(s.ordered), s.config.Cores)
+	s.scheduler.Resize(len(s.ordered), max(1, s.config.Cores))
+	r.client.Wake = func() { s.touch(r) }
+	r.window = uint64(s.host.Limits.FirstWindow)
 	s.touch(r)
 	r.setLevel(stored.Snapshot.Levels.Active)
 	if r.machine.kind == nil {
@@ -63,9 +71,32 @@ func (s *Shard) start(stored backend.Replica, unsaved bool) *replica {
 	return r
 }
 
+// idle reports whether advancing the replica would do nothing. The simulator checks that, with CheckIdle.
+func (r *replica) idle() bool { return r.node.Idle() && r.shard.host.Now < r.idleUntil }
+
+// scheduleNextAdvance notes what the replica is left waiting for, other than messages, jobs and syncs.
+func (r *replica) scheduleNextAdvance() {
+	s := r.shard
+	switch now := s.host.Now; {
+	case !r.node.Idle() || len(r.tasks) > 0:
+		r.idleUntil = now
+		if !r.ticking {
+			r.ticking, s.ticking = true, append(s.ticking, r)
+		}
+	case r.full || r.applyBy != 0 || r.pendingBytes > 0 || r.job.replica != nil || r.pull != nil || len(r.served) > 0,
+		r.pacing || r.node.Offer() != nil || r.peerOffer != nil || now < max(r.retryAt, r.loadAt, r.createAt):
+		r.idleUntil = s.nextBeat
+	default:
+		r.idleUntil = math.MaxInt64
+	}
+}
+
 func (r *replica) tick(beat bool) {
-	r.node.Tick(beat)
-	if r.calm && r.node.Calm() {
+	if beat {
+		r.recentBytes /= 2
+		r.node.SetOverdue(r.overdue())
+	}
+	if r.node.Tick(beat); r.idle() {
 		return
 	}
 	r.shard.touch(r)
@@ -86,8 +117,10 @@ func (r *replica) advance() {
 	}
 	r.node.SetDamaged(r.blocked())
 	r.followLeader()
+	r.answerFromOwnMachine()
 	r.dispatchProposals()
 	r.runTasks()
+	r.payForCatchUp()
 	if r.mayTrim() {
 		r.node.Trim(r.expendable)
 	}
@@ -108,19 +141,12 @@ func (r *replica) advance() {
 		r.shard.touch(r)
 	}
 	r.feedMachine()
-	r.loadForFollowers(gateLoad)
-	r.loadForFollowers(gateCatchUp)
-	r.payForCatchUp()
+	r.loadForFollowers()
 	r.startPull()
 	r.startRepairPull()
-	r.called = [gateCount]bool{}
-	r.setFull(r.full && !r.hasRoom())
-	r.calm = !r.full && r.applyBy == 0 && r.pendingBytes == 0 && len(r.tasks) == 0 && r.pull == nil && len(r.served) == 0 &&
-		r.mayCreateSnapshot() && r.mayLoad()
-	if !r.restless && (r.node.Restless() || len(r.tasks) > 0) {
-		r.restless = true
-		r.shard.restless = append(r.shard.restless, r)
-	}
+	r.client.EndTurn()
+	r.setFull(r.full && r.overloaded())
+	r.scheduleNextAdvance()
 }
 
 // followLeader reacts to a change of leader.
@@ -130,6 +156,7 @@ func (r *replica) followLeader() {
 		return
 	}
 	r.leader, r.term = leader, term
+	r.queueingSince = r.shard.host.Now
 	r.recallForwarded(func(*Proposal) bool { return true })
 	if on := r.shard.config.OnLeader; on != nil {
 		on(r.group, leader, term)
@@ -143,20 +170,21 @@ func (r *replica) setLevel(level backend.Level) {
 	r.level = level
 }
 
-// load reads entries off the shard. The caller has entered the gate.
-func (r *replica) load(id gateID, first, last uint64, maxBytes int, then func([]backend.Entry, error)) {
+// load reads entries off the shard, and then leaves its place.
+func (r *replica) load(place *background.Place, l raft.Load, then func([]backend.Entry, error)) {
 	var entries []backend.Entry
 	var err error
 	trifle := r.trifleBytes()
 	r.background(func() {
-		if entries, err = r.shard.store.Entries(r.group, first, last, maxBytes); err != nil {
-			entries, err = nil, fmt.Errorf("read entries %d to %d: %w", first, last, err)
+		if entries, err = r.shard.store.Entries(r.group, l.First, l.Last, l.MaxBytes); err != nil {
+			entries, err = nil, fmt.Errorf("read entries %d to %d: %w", l.First, l.Last, err)
 		}
-		if id == gateCatchUp && sizeOf(entries) > trifle {
-			r.shard.store.Spend(sizeOf(entries))
+		if bytes := raft.SizeOf(entries); l.Background && bytes > trifle {
+			r.shard.store.Spend(bytes)
 		}
+		r.shard.env.Yield()
 	}, func() {
-		r.leave(id)
+		place.Leave()
 		if r.alive() {
 			then(entries, err)
 		}
@@ -170,7 +198,7 @@ func (r *replica) mayUseDisk() bool { return r.shard.host.Now >= r.retryAt }
 // retryLater follows a failed read or write. If that was damage, the store has noted it: see repair.go.
 func (r *replica) retryLater(err error) {
 	r.shard.config.Logger.Warn("disk work failed, and will be tried again", "group", r.group, "err", err)
-	r.retryAt = r.shard.host.Now + r.shard.host.ElectionTimeout
+	r.retryAt = r.shard.host.In(raft.Timeout)
 }
 
 // fail stops this replica, and no other.
@@ -204,7 +232,6 @@ func (r *replica) abandon(err error) {
 	r.setFull(false)
 	r.cancelSnapshot()
 	r.endTransfers()
-	r.dropAppends()
 }
 
 // remove deletes the replica. Unless index is 0, it leaves a tombstone.
@@ -235,7 +262,7 @@ func (r *replica) remove(index uint64) {
 func (r *replica) jobEnded() {
 	r.shard.touch(r)
 	if r.running--; r.running == 0 && r.gone {
-		removed := !r.node.Blank() // whatever the state machine of a blank replica holds is from another life
+		removed := r.node.Term() > 0 // whatever the state machine holds before that is from another life
 		r.shard.env.Background(closureJob{
 			run:    func() { r.machine.close(removed) },
 			finish: func() { delete(r.shard.leaving, r.group) },

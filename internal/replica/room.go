@@ -15,10 +15,6 @@ import (
 // have compaction to do although nothing is written. While the disk has plenty of room,
 // once an election timeout is enough.
 func (s *Shard) watchRoom() {
-	if s.host.Now < s.roomWatchAt && s.space.Pressure == 0 {
-		return
-	}
-	s.roomWatchAt = s.host.Now + s.host.ElectionTimeout
 	var largest int64
 	for _, r := range s.ordered {
 		if !r.alive() {
@@ -63,7 +59,7 @@ func (r *replica) hasRoomToPull(offer *backend.Snapshot) bool {
 func (r *replica) refuseStarvedReads() {
 	if s := r.shard; s.space.Full && !r.node.Leads() {
 		r.failReads(ErrDiskFull, func(w *waitingRead) bool {
-			return w.index > r.node.Commit() && s.host.Now-w.startedAt >= s.host.ElectionTimeout/2
+			return w.index > r.node.Commit() && s.host.Elapsed(raft.Patience, w.startedAt)
 		})
 	}
 }

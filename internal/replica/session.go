@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
@@ -80,6 +81,18 @@ func (t *sessions) once(id RequestID, command []byte, index uint64, run func() (
 	t.order.MoveToBack(element)
 	t.trim(s)
 	return result, nil
+}
+
+// resultOf returns the result of the request in an entry, if that has run and its result is kept.
+func (t *sessions) resultOf(e *backend.Entry) (result []byte, found bool) {
+	id, command, err := decodeRequest(e)
+	if element := t.byClient[id.Client]; err == nil && element != nil {
+		s := sessionOf(element)
+		if at, ran := s.find(id.Seq); ran && !s.records[at].lost && s.records[at].sum == xxhash.Sum64(command) {
+			return s.records[at].result, true
+		}
+	}
+	return nil, false
 }
 
 func sessionOf(e *list.Element) *session { return e.Value.(*session) } //nolint:forcetypeassert // nothing else is listed

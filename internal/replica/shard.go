@@ -14,9 +14,12 @@ package replica
 import (
 	"cmp"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/background"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/store"
 )
@@ -31,6 +34,8 @@ type Env interface {
 	Apply(jobs []Job)
 	// Background runs a job that waits for the disk.
 	Background(job Job)
+	// Yield is called by such a job between pieces of its work. Unlike the rest, it may sleep.
+	Yield()
 }
 
 // Job is work that leaves the shard. Run is called elsewhere; then Finish, in a later round.
@@ -62,6 +67,8 @@ type Config struct {
 	OnLeader func(group backend.GroupID, leader backend.HostID, term uint64)
 	OnLevel  func(group backend.GroupID, level backend.Level)
 	OnFull   func(group backend.GroupID, full bool)
+	// OnPeers is told, now and then, of all the hosts that this one would ask for a vote.
+	OnPeers  func(peers []backend.HostID)
 	OnCommit func(took time.Duration)
 }
 
@@ -81,17 +88,16 @@ type Shard struct {
 	// leaving has the groups whose deleted replica still has a job running.
 	leaving map[backend.GroupID]bool
 
-	dirty, restless []*replica
-	damaged         []*replica // those whose damage is set
-	jobs            []Job
-	gates           [gateCount]gate
-	pendingBytes    int
-	pacedBytes      int // of appends that wait for the budget
-	serving         int // chunks being read for peers
+	// dirty has the replicas to advance in this round, and ticking those to tick before the next beat.
+	dirty, ticking []*replica
+	damaged        []*replica // those whose damage is set
+	jobs           []Job
+	scheduler      background.Scheduler
+	pendingBytes   int
+	serving        int // chunks being read for peers
 
 	clock              time.Duration // the owner's, at the last Advance
 	nextTick, nextBeat time.Duration
-	roomWatchAt        time.Duration
 	space              store.Space // as of the start of this round
 	saving
 	fitness
@@ -100,7 +106,7 @@ type Shard struct {
 // NewShard returns a shard without replicas. Its clock starts at 0.
 func NewShard(config Config, env Env, st *store.Store) *Shard {
 	return &Shard{
-		config: config, env: env, store: st, boot: config.Boot, gates: newGates(max(1, config.Cores)),
+		config: config, env: env, store: st, boot: config.Boot,
 		host: raft.Host{
 			ID: config.Host, ElectionTimeout: config.ElectionTimeout, CacheBytes: 2 * config.MaxPendingBytes,
 			Limits: cmp.Or(config.Limits, raft.DefaultLimits()),
@@ -137,12 +143,6 @@ func (s *Shard) Receive(m *raft.Message) {
 		r.receiveFromOtherHistory(m)
 		return
 	}
-	if m.Type == raft.MsgHeartbeat && r.applyBy != 0 {
-		r.applyBy = s.host.Now // the leader may be asking how far it has applied
-		s.touch(r)
-	} else if !r.node.Routine(m) {
-		s.touch(r)
-	}
 	switch {
 	case r.failure != nil:
 	case m.Type == raft.MsgForward:
@@ -161,13 +161,16 @@ func (s *Shard) Receive(m *raft.Message) {
 		// The group is not new to this host, whatever its store says.
 		// In a later term the node agrees to no founding, and may have to say "removed".
 	case m.Type.FromLeader() && !r.mayFollow(m):
-	case m.Type == raft.MsgAppend && len(m.Entries) > 0 && s.diskBehind():
-		// Dropped, so that a stalled disk cannot fill the memory. The leader will notice.
+	case m.Type == raft.MsgAppend && len(m.Entries) > 0 && s.unsyncedBytes > 8*s.config.MaxPendingBytes:
+		// Dropped, as the last defence of the memory against leaders that ignore their credit.
 	case m.Type == raft.MsgAppend && s.lacksRoomFor(m):
 	case m.Type == raft.MsgAppend:
 		r.receiveAppend(m)
 	default:
 		r.node.Step(m)
+	}
+	if !r.idle() || m.Type.ForReplica() {
+		s.touch(r)
 	}
 }
 
@@ -208,25 +211,30 @@ func (s *Shard) Vouch() {
 	}
 }
 
-// Stop fails every request. Call Close once no job is running.
+// Stop fails every request. Call Close once the jobs have had time to end.
 func (s *Shard) Stop() {
 	for _, r := range s.ordered {
 		r.abandon(ErrStopped)
 	}
 }
 
-// Close closes the state machines.
+// Close closes the state machines, but for any that a job still has.
 func (s *Shard) Close() {
 	for _, r := range s.ordered {
-		r.machine.close(false)
+		if r.working.Load() == 0 {
+			r.machine.close(false)
+			continue
+		}
+		s.config.Logger.Error("the state machine is stuck, so it is not closed", "group", r.group)
+		r.job.abandon(ErrStopped)
 	}
 }
 
-// Advance begins a round. After a pause the shard's own clock moves on only a
-// little, so that what waits in the network is read before any leader is given up.
+// Advance begins a round.
 func (s *Shard) Advance(clock time.Duration) {
-	s.host.Now += min(clock-s.clock, 2*s.host.HeartbeatInterval())
+	s.host.Now += min(clock-s.clock, s.host.Span(raft.LongestStep))
 	s.clock = clock
+	s.offerCredit()
 	wasFull := s.space.Full
 	if s.space = s.store.Space(); s.space.Full != wasFull {
 		s.judgeFitness()
@@ -236,7 +244,7 @@ func (s *Shard) Advance(clock time.Duration) {
 // Flush ends a round. It returns the time on the owner's clock by which the next must begin.
 func (s *Shard) Flush() (wakeAt time.Duration) {
 	s.tick()
-	for len(s.dirty) > 0 || s.openGates() {
+	for s.scheduler.CallNext(); len(s.dirty) > 0; s.scheduler.CallNext() {
 		for i := 0; i < len(s.dirty); i++ { // a replica may touch itself again
 			r := s.dirty[i]
 			r.dirty = false
@@ -252,7 +260,7 @@ func (s *Shard) Flush() (wakeAt time.Duration) {
 	s.host.Outbox.Drain(s.env.Send)
 
 	next := s.nextBeat
-	if len(s.restless) > 0 {
+	if len(s.ticking) > 0 {
 		next = min(next, s.nextTick)
 	}
 	return s.clock + max(0, next-s.host.Now)
@@ -261,26 +269,48 @@ func (s *Shard) Flush() (wakeAt time.Duration) {
 func (s *Shard) tick() {
 	now := s.host.Now
 	beat := now >= s.nextBeat
-	if !beat && (now < s.nextTick || len(s.restless) == 0) {
+	if !beat && (now < s.nextTick || len(s.ticking) == 0) {
 		return
 	}
-	s.nextTick = now + s.host.TickInterval()
+	s.nextTick = s.host.In(raft.Tick)
 	s.judgeFitness()
-	due := s.restless
+	due := s.ticking
 	if beat {
-		s.nextBeat, due = now+s.host.HeartbeatInterval(), s.ordered
+		s.nextBeat, due = s.host.In(raft.Beat), s.ordered
 		s.host.Beats++
 		s.pollDamage()
-		s.watchRoom()
 		s.compactForMirror()
+		eachTimeout := s.host.Beats%uint64(raft.Timeout/raft.Beat) == 1
+		if eachTimeout {
+			s.scheduler.Sweep()
+			s.announcePeers()
+		}
+		if eachTimeout || s.space.Pressure > 0 {
+			s.watchRoom()
+		}
 	}
 	for _, r := range due {
-		r.restless = false
+		r.ticking = false
 		if r.alive() {
 			r.tick(beat)
 		}
 	}
-	s.restless = s.restless[:0]
+	s.ticking = s.ticking[:0]
+}
+
+func (s *Shard) announcePeers() {
+	if s.config.OnPeers == nil {
+		return
+	}
+	peers := map[backend.HostID]bool{}
+	for _, r := range s.ordered {
+		for _, m := range r.node.Members() {
+			if m.Role != backend.Learner && m.Host != s.host.ID {
+				peers[m.Host] = true
+			}
+		}
+	}
+	s.config.OnPeers(slices.Collect(maps.Keys(peers)))
 }
 
 // touch has a replica advanced at the end of this round.

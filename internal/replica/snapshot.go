@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/background"
+	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/store"
 )
 
@@ -25,6 +27,7 @@ type snapshots struct {
 // taking is a snapshot that is being written, or only weighed.
 type taking struct {
 	purpose   capture
+	place     *background.Place
 	header    backend.Snapshot
 	writer    *store.SnapshotWriter // nil if it is only weighed
 	cancelled atomic.Bool
@@ -52,14 +55,18 @@ func (r *replica) beginSnapshot(index uint64) bool {
 	if r.repairDue(index) || r.wanted > r.node.Snapshot().Index && index >= r.wanted {
 		purpose = captureToStore
 	}
-	if purpose == captureNothing || !r.enter(gateSnapshot) {
+	if purpose == captureNothing {
 		return false
 	}
-	t := &taking{purpose: purpose, header: r.node.HeaderAt(index)}
+	place := r.enter(background.Snapshot, false)
+	if place == nil {
+		return false
+	}
+	t := &taking{purpose: purpose, place: place, header: r.node.HeaderAt(index)}
 	if purpose == captureToWeigh {
 		t.afterDeletes = r.freed || r.reweigh
 		r.freed = false
-	} else if t.writer = r.createSnapshot(gateSnapshot); t.writer == nil {
+	} else if t.writer = r.createSnapshot(place); t.writer == nil {
 		return false
 	}
 	r.taking, r.worthwhile = t, captureNothing
@@ -68,12 +75,12 @@ func (r *replica) beginSnapshot(index uint64) bool {
 
 func (r *replica) mayCreateSnapshot() bool { return r.mayUseDisk() && r.shard.host.Now >= r.createAt }
 
-// createSnapshot returns a writer, or else leaves the gate and lets some time pass.
-func (r *replica) createSnapshot(id gateID) *store.SnapshotWriter {
+// createSnapshot returns a writer, or else leaves its place and lets some time pass.
+func (r *replica) createSnapshot(place *background.Place) *store.SnapshotWriter {
 	writer, err := r.shard.store.CreateSnapshot(r.group)
 	if err != nil {
-		r.leave(id)
-		r.createAt = r.shard.host.Now + r.shard.host.HeartbeatInterval()
+		place.Leave()
+		r.createAt = r.shard.host.In(raft.Beat)
 		return nil
 	}
 	return writer
@@ -85,13 +92,13 @@ func (r *replica) writeSnapshot(write func(io.Writer) error) {
 	err := errCancelled
 	r.background(func() {
 		if write != nil {
-			if err = write(t); err == nil && t.writer != nil {
+			if err = write(yielding{Writer: t, place: t.place, env: r.shard.env}); err == nil && t.writer != nil {
 				err = t.writer.Finish(&t.header)
 			}
 		}
 	}, func() {
 		r.taking = nil
-		r.leave(gateSnapshot)
+		t.place.Leave()
 		if t.writer != nil {
 			r.shard.afterSync(t.writer.Release) // by then the state names the blob, or never will
 		}
@@ -133,7 +140,11 @@ func (r *replica) cancelSnapshot() {
 // restore opens the state machine, and brings it up to the current snapshot.
 func (r *replica) restore() {
 	r.cancelSnapshot()
-	if r.taking != nil || r.snapshotDamaged() || !r.node.Installed() || !r.mayUseDisk() || !r.enter(gateRestore) {
+	if r.taking != nil || r.snapshotDamaged() || !r.node.Installed() || !r.mayUseDisk() {
+		return
+	}
+	place := r.enter(background.Restore, r.awaited())
+	if place == nil {
 		return
 	}
 	header := *r.node.Snapshot()
@@ -141,7 +152,7 @@ func (r *replica) restore() {
 	if header.Index > r.applied {
 		var err error
 		if source.reader, err = r.shard.store.OpenSnapshot(r.group, header); err != nil {
-			r.leave(gateRestore)
+			place.Leave()
 			r.retryLater(fmt.Errorf("open the snapshot at %d: %w", header.Index, err))
 			return
 		}
@@ -153,11 +164,11 @@ func (r *replica) restore() {
 			defer source.reader.Release()
 		}
 		if fault = r.machine.open(); fault == nil && source.reader != nil {
-			fault = r.machine.restore(&header, &source)
+			fault = r.machine.restore(&header, yielding{Reader: &source, place: place, env: r.shard.env})
 			_, _ = io.Copy(io.Discard, &source) // the checksum is at the end, and source keeps the error
 		}
 	}, func() {
-		r.leave(gateRestore)
+		place.Leave()
 		if source.err == nil {
 			r.machineReturned(fault)
 			return

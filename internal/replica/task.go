@@ -170,7 +170,7 @@ func Recover(random uint64) Task {
 	return Task{step: func(r *replica, started bool) (raft.Progress, error) {
 		host := &r.shard.host
 		if deadline == 0 {
-			deadline = host.Now + 2*host.ElectionTimeout // by then a leader that is gone has been given up
+			deadline = host.In(2 * raft.Timeout) // by then a leader that is gone has been given up
 		}
 		switch {
 		case r.node.Leads() && r.node.Established() && !r.node.HasOtherVoters():

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/background"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/store"
 )
@@ -26,6 +27,7 @@ type pull struct {
 	from    backend.HostID
 	header  backend.Snapshot // the sender's
 	writer  *store.SnapshotWriter
+	place   *background.Place
 	next    int    // the chunk to ask for
 	waiting []byte // the chunk before it, if that is not yet being written
 	writing bool
@@ -67,12 +69,16 @@ func (r *replica) startPull() {
 
 // beginPull reports whether the pull could begin now.
 func (r *replica) beginPull(from backend.HostID, header *backend.Snapshot) bool {
-	if !r.mayCreateSnapshot() || !r.hasRoomToPull(header) || !r.enter(gatePull) {
+	if !r.mayCreateSnapshot() || !r.hasRoomToPull(header) {
 		return false
 	}
-	writer := r.createSnapshot(gatePull)
+	place := r.enter(background.Pull, r.node.OfferIsUrgent())
+	if place == nil {
+		return false
+	}
+	writer := r.createSnapshot(place)
 	if writer != nil {
-		r.pull = &pull{from: from, header: *header, writer: writer, movedAt: r.shard.host.Now}
+		r.pull = &pull{from: from, header: *header, writer: writer, place: place, movedAt: r.shard.host.Now}
 		r.askForChunk()
 	}
 	return writer != nil
@@ -92,6 +98,7 @@ func (r *replica) askForChunk() {
 		p.askedAt = r.shard.host.Now
 		m := r.node.Send(p.from, raft.MsgPull)
 		m.Token, m.Index = p.header.Blob, uint64(p.next)
+		m.Overdue = r.node.OfferIsUrgent()
 	}
 }
 
@@ -102,6 +109,7 @@ func (r *replica) onChunk(m *raft.Message) {
 	}
 	if len(m.Data) > 0 && int64(len(m.Data)) == r.chunkBytes(&p.header, m.Index) {
 		p.waiting, p.movedAt = m.Data, r.shard.host.Now
+		r.node.Installing()
 		p.next++
 		r.writeChunk()
 	}
@@ -118,14 +126,16 @@ func (r *replica) writeChunk() {
 	p.waiting, p.writing = nil, true
 	r.askForChunk()
 	var err error
-	r.background(func() {
+	write := func() {
 		if _, err = p.writer.Write(chunk); err == nil && last {
 			want := header.Sum
 			if err = p.writer.Finish(&header); err == nil && header.Sum != want {
 				err = errWrongSum
 			}
 		}
-	}, func() {
+		r.shard.env.Yield()
+	}
+	r.background(r.hurriedIf(r.node.OfferIsUrgent(), write), func() {
 		p.writing, p.movedAt = false, r.shard.host.Now
 		switch {
 		case !r.alive():
@@ -143,16 +153,29 @@ func (r *replica) writeChunk() {
 	})
 }
 
+// hurriedIf has work go at full speed if it is urgent.
+func (r *replica) hurriedIf(urgent bool, work func()) func() {
+	if !urgent {
+		return work
+	}
+	return func() { r.shard.store.Hurry(work) }
+}
+
 func (r *replica) endPull() {
 	r.shard.afterSync(r.pull.writer.Release) // by then the state names the blob, or never will
+	r.pull.place.Leave()
 	r.pull = nil
-	r.leave(gatePull)
+	r.shard.touch(r)
 }
 
 func (r *replica) onPull(m *raft.Message) {
 	s := r.shard
 	sv := r.serve(m.Token)
-	if sv == nil || r.chunkBytes(&sv.header, m.Index) == 0 || s.serving >= s.host.Limits.ServedChunks {
+	limit := s.host.Limits.ServedChunks
+	if m.Overdue {
+		limit *= 2
+	}
+	if sv == nil || r.chunkBytes(&sv.header, m.Index) == 0 || s.serving >= limit {
 		return
 	}
 	to, n := m.From, m.Index
@@ -161,12 +184,13 @@ func (r *replica) onPull(m *raft.Message) {
 	var chunk []byte
 	var err error
 	offset, size := int64(n)*s.host.Limits.ChunkBytes, r.chunkBytes(&sv.header, n)
-	r.background(func() {
+	read := func() {
 		if chunk, err = sv.reader.Chunk(int(offset / backend.ChunkBytes)); err == nil {
 			chunk = chunk[min(offset%backend.ChunkBytes, int64(len(chunk))):]
 			chunk = chunk[:min(size, int64(len(chunk)))]
 		}
-	}, func() {
+	}
+	r.background(r.hurriedIf(m.Overdue, read), func() {
 		s.serving--
 		sv.reading--
 		sv.usedAt = s.host.Now
@@ -206,16 +230,18 @@ func (r *replica) serve(blob uint64) *served {
 
 // tickTransfer repeats a lost request, and lets go of what has been idle for long.
 func (r *replica) tickTransfer() {
-	now, timeout := r.shard.host.Now, r.shard.host.ElectionTimeout
+	h := &r.shard.host
 	switch p := r.pull; {
-	case p == nil || p.writing:
-	case now-p.movedAt > 3*timeout || !r.wants(p):
+	case p == nil:
+	case p.writing:
+		r.node.Installing()
+	case h.Elapsed(raft.QuietTime, p.movedAt) || !r.wants(p):
 		r.endPull()
-	case now-p.askedAt > timeout/2:
+	case h.Elapsed(raft.Patience, p.askedAt):
 		r.askForChunk()
 	}
 	if len(r.served) > 0 {
-		r.releaseServed(now - 5*timeout)
+		r.releaseServed(h.In(-raft.Memory))
 	}
 }
 

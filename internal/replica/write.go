@@ -68,7 +68,7 @@ func (s *Shard) submit() {
 	b.write = store.Write{}
 	s.syncing = append(s.syncing, b)
 	if s.unsyncedBytes += b.bytes; s.unsyncedBytes > s.config.MaxPendingBytes/128 {
-		s.crowdedUntil = s.host.Now + s.host.HeartbeatInterval()/4
+		s.crowdedUntil = s.host.In(raft.CrowdedTime)
 	}
 	write.Done = s.written
 	s.store.Submit(write)
@@ -84,10 +84,11 @@ func (s *Shard) written(err error) {
 
 func (s *Shard) synced() {
 	b := s.syncing[0]
-	s.noteDiskWait(s.host.Now - b.sentAt)
+	s.noteDiskWait(b.sentAt)
 	last := copy(s.syncing, s.syncing[1:])
 	s.syncing[last], s.syncing = batch{}, s.syncing[:last]
 	s.unsyncedBytes -= b.bytes
+	s.offerCredit()
 	for _, rc := range b.receipts {
 		if !rc.replica.gone {
 			rc.replica.node.Synced(rc.Receipt)
@@ -103,6 +104,12 @@ func (s *Shard) synced() {
 
 // diskBehind reports whether the store has as much waiting as the shard allows it.
 func (s *Shard) diskBehind() bool { return s.unsyncedBytes > 2*s.config.MaxPendingBytes }
+
+// offerCredit gives each leader a part of the room that is left before the disk is behind.
+// It is never nothing, so that each answer brings the next entry, and no leader has to be woken.
+func (s *Shard) offerCredit() {
+	s.host.Credit = min(max(1, (2*s.config.MaxPendingBytes-s.unsyncedBytes)/4), s.host.Limits.InFlightBytes)
+}
 
 // crowded reports whether writes have lately had to queue for the disk.
 func (s *Shard) crowded() bool { return s.host.Now < s.crowdedUntil }

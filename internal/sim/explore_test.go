@@ -77,9 +77,6 @@ func TestNoImpairmentOfOneReplicaPausesItsGroupForTwoElectionTimeouts(t *testing
 	for _, i := range impairments {
 		t.Run(i.name, func(t *testing.T) {
 			t.Parallel()
-			if slices.Contains(notYetMet, i.name) {
-				t.Skip("the core does not meet this yet: see notYetMet")
-			}
 			exploreSeeds(t, seeds, i, true)
 		})
 	}

@@ -47,22 +47,6 @@ var impairments = []impairment{
 	{"two of five silent", 2, nil, (*ordeal).silenceTwo},
 }
 
-// notYetMet lists the impairments under which the core still pauses for too long. They
-// are run, and held to every other promise, but their pauses are not judged.
-var notYetMet = []string{
-	"flapping link",
-	"flapping process", // in about one seed of a thousand
-	"flapping partial cuts",
-	"crash loop", // in 2 of 500 seeds
-	"cannot send large packets",
-	"cannot receive large packets",
-	"stalled disk while a follower returns",
-	"slow state machine",
-	"hung state machine",
-	"restoring while the others restore another group",
-	"draining to hosts that cannot win", // this is the script in handover_test.go
-}
-
 // handicap is what an impairment does to a host, beyond the troubles of a storm.
 type handicap struct {
 	// No delay lasts beyond handicapUntil.

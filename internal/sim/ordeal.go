@@ -179,7 +179,7 @@ func (p *pauses) collect() {
 		if op == nil || !op.ended {
 			continue
 		}
-		if p.writes[i] = nil; op.answeredAt != 0 {
+		if p.writes[i] = nil; op.answerTime != 0 {
 			answers = append(answers, op.answerTime)
 		}
 	}
@@ -203,9 +203,6 @@ func (p *pauses) waitedUntil(end time.Duration) {
 // judge holds the pauses to the promise.
 func (o *ordeal) judge(all []*pauses) {
 	name := o.impairment.name
-	if slices.Contains(notYetMet, name) {
-		return
-	}
 	for _, p := range all {
 		switch {
 		case p.longest > 2*o.electionTimeout:

@@ -164,6 +164,9 @@ func (p *process) round() {
 	p.shard.Advance(clock)
 	p.emptyInbox()
 	wakeAt := p.shard.Flush()
+	if err := p.shard.CheckIdle(); err != nil {
+		w.fail("host %d: %v", p.id, err)
+	}
 	p.roundAt = never
 	p.wake((wakeAt-clock)*100/p.speed + 2) // rounded up
 	if len(p.inbox) > 0 {
@@ -283,6 +286,9 @@ func (p *process) Apply(jobs []replica.Job) {
 		p.after(p.world.lag(ms/10)+p.delay(p.applyDelay), p.starter(job))
 	}
 }
+
+// Yield implements replica.Env. Simulated work takes no processor.
+func (p *process) Yield() {}
 
 // Background implements replica.Env.
 func (p *process) Background(job replica.Job) {

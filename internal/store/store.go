@@ -173,6 +173,9 @@ func (s *Store) Entries(g backend.GroupID, first, last uint64, maxBytes int) ([]
 // Spend waits for the disk's budget, on behalf of a read that no write waits for.
 func (s *Store) Spend(bytes int) { s.budget.Spend(bytes) }
 
+// Hurry calls work that a quorum waits for. It is not paced, and the mirror and the scrub stand back meanwhile.
+func (s *Store) Hurry(work func()) { s.budget.Hurry(work) }
+
 // SpendOnLog is Spend for entries that are about to be submitted.
 func (s *Store) SpendOnLog(bytes int) { s.budget.SpendOnLog(bytes) }
 
@@ -205,9 +208,11 @@ func (s *Store) Run() {
 		}, s.spaceWake, time.Tick(2*tick))
 	})
 	s.background.Go(func() { s.repeat(s.upkeep, s.upkeepWake, time.Tick(2*tick)) })
-	s.background.Go(func() { s.repeat(s.scrubStep, s.scrubWake, time.Tick(5*tick)) })
 	s.background.Go(func() {
-		s.repeat(func() bool { return s.mirrorStep() == laboured }, s.mirrorWake, time.Tick(tick))
+		s.repeat(func() bool { return !s.budget.Hurried() && s.scrubStep() }, s.scrubWake, time.Tick(5*tick))
+	})
+	s.background.Go(func() {
+		s.repeat(func() bool { return !s.budget.Hurried() && s.mirrorStep() == laboured }, s.mirrorWake, time.Tick(tick))
 	})
 }
 

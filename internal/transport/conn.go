@@ -50,6 +50,10 @@ type conn struct {
 	// For the watchdog: the ticks at which we last wrote, the reader began to wait
 	// (or notWaiting), it began to wait for this frame, and a message last passed.
 	wroteAt, waitingSince, frameSince, activeAt atomic.Int64
+	// inFrame means that a part of a frame has arrived.
+	inFrame atomic.Bool
+	// listeningSince is the last tick at which the peer was not expected to say anything. It is guarded by the peer's lock.
+	listeningSince int64
 
 	closing sync.Once
 	closed  atomic.Bool

@@ -35,6 +35,7 @@ type peer struct {
 	dialect       uint16
 	readers       int   // connections that may still deliver
 	activeAt      int64 // the tick by which any of them had last carried a message
+	wantedAt      int64 // the tick of the last KeepConnected
 	closed        bool
 }
 
@@ -54,6 +55,9 @@ func (p *peer) send(msgs []raft.Message) {
 		dropped uint64
 	)
 	p.mu.Lock()
+	if p.lanes[controlLane].current == nil && len(msgs) > 0 && msgs[0].Type == raft.MsgPreVote {
+		p.connect() // if this host is elected, it will need the data lane at once
+	}
 	for i := range msgs {
 		id := laneOf(msgs[i].Type)
 		if p.lanes[id].enqueue(&msgs[i]) {
@@ -75,6 +79,15 @@ func (p *peer) send(msgs []raft.Message) {
 	for id, f := range direct {
 		if f.conn != nil {
 			p.lanes[id].writeDirectly(f)
+		}
+	}
+}
+
+// connect starts to dial whichever of the control and data lanes has no connection. It needs the lock.
+func (p *peer) connect() {
+	for _, id := range [...]laneID{controlLane, dataLane} {
+		if l := &p.lanes[id]; l.current == nil && !p.closed {
+			l.startDialling()
 		}
 	}
 }

@@ -54,6 +54,7 @@ func (c *conn) read(p *peer) error {
 			return readErr
 		}
 		r.keep(rest, len(arrived))
+		c.inFrame.Store(len(rest) > 0)
 	}
 }
 

@@ -2,8 +2,8 @@
 //
 // Two hosts share up to three lanes, each with a connection of its own, so that
 // heartbeats and votes never wait behind entries, nor entries behind snapshots.
-// A lane connects when it first has something to send; whichever host dials, both
-// then send on that connection.
+// A lane connects when it first has something to send, or when KeepConnected asks;
+// whichever host dials, both then send on that connection.
 //
 // It assumes that its caller repeats whatever matters, and so it may drop any
 // message. It guarantees that Send never blocks, that every queue is bounded, that
@@ -134,6 +134,19 @@ func (t *Transport) checkOptions() error {
 // SetPeer says where a host can be dialled. Open connections to it stay.
 func (t *Transport) SetPeer(host backend.HostID, addr string) {
 	t.ensurePeer(host).setAddress(addr)
+}
+
+// KeepConnected opens the control and data lanes to some hosts, and keeps them from being
+// closed as idle for a while. An election among them then need not wait for any connection.
+func (t *Transport) KeepConnected(hosts []backend.HostID) {
+	for _, host := range hosts {
+		if p := t.peer(host); p != nil {
+			p.mu.Lock()
+			p.wantedAt = t.ticks.Load()
+			p.connect()
+			p.mu.Unlock()
+		}
+	}
 }
 
 // Ban closes all connections with a removed host, and refuses it from now on.

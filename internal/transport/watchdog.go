@@ -11,6 +11,9 @@ import (
 // can stay useless long after the network has healed. Both ends therefore keep talking,
 // and one that hears nothing closes the connection; the next message dials a new one.
 // An end whose Deliver is blocked still talks, so back-pressure is not taken for death.
+//
+// A connection that carries no messages says nothing either, so keeping it open costs
+// nothing. The end that sends on it again waits anew for an answer from then on.
 
 var (
 	errSilent = errors.New("the peer has gone silent")
@@ -50,15 +53,24 @@ func (p *peer) inspect(now int64) (quiet []*conn) {
 	limits := &p.t.limits
 	for id := range p.lanes {
 		for _, c := range p.lanes[id].conns {
+			if c == nil {
+				continue
+			}
+			// An end keeps talking for longer than the other listens.
+			unused := now - c.activeAt.Load()
+			listening := unused <= limits.silenceTicks+limits.keepaliveTicks || c.writing || c.inFrame.Load()
+			talking := unused <= 2*limits.silenceTicks || c.waitingSince.Load() == notWaiting || c.inFrame.Load()
+			if !listening {
+				c.listeningSince = now
+			}
 			switch {
-			case c == nil:
-			case now-c.waitingSince.Load() > limits.silenceTicks:
+			case now-max(c.waitingSince.Load(), c.listeningSince) > limits.silenceTicks:
 				c.close(errSilent)
-			case now-c.frameSince.Load() > limits.frameTicks:
+			case now-max(c.frameSince.Load(), c.listeningSince) > limits.frameTicks:
 				c.close(errSlow)
-			case now-c.activeAt.Load() > limits.idleTicks:
+			case unused > limits.idleTicks && (c.lane == bulkLane || now-p.wantedAt > limits.idleTicks):
 				c.close(errIdle)
-			case now-c.wroteAt.Load() >= limits.keepaliveTicks && !c.writing:
+			case talking && now-c.wroteAt.Load() >= limits.keepaliveTicks && !c.writing:
 				c.writing = true
 				quiet = append(quiet, c)
 			}

@@ -80,3 +80,27 @@ func Size(m *raft.Message) int {
 
 // KnownType reports whether t is a type of message.
 func KnownType(t raft.Type) bool { return t != 0 && t <= raft.LastType }
+
+// A message's booleans travel as these bits.
+const (
+	flagReject = 1 << iota
+	flagOverdue
+	// AllFlags has every bit that Flags can set.
+	AllFlags = 1<<iota - 1
+)
+
+// Flags packs a message's booleans.
+func Flags(m *raft.Message) (flags byte) {
+	if m.Reject {
+		flags |= flagReject
+	}
+	if m.Overdue {
+		flags |= flagOverdue
+	}
+	return flags
+}
+
+// SetFlags is the inverse of Flags.
+func SetFlags(m *raft.Message, flags byte) {
+	m.Reject, m.Overdue = flags&flagReject != 0, flags&flagOverdue != 0
+}

@@ -16,7 +16,7 @@ import (
 // A body is a head, a head for each entry, and then the bytes of Kind, of Data
 // and of each entry.
 const (
-	headBytes      = 92
+	headBytes      = 96
 	entryHeadBytes = 25
 )
 
@@ -46,11 +46,7 @@ func (encoder) Encode(dst []byte, msgs []raft.Message) []byte {
 }
 
 func appendMessage(b []byte, m *raft.Message) []byte {
-	var reject byte
-	if m.Reject {
-		reject = 1
-	}
-	b = append(b, byte(m.Type), reject, byte(m.Standing), byte(m.Fitness))
+	b = append(b, byte(m.Type), wire.Flags(m), byte(m.Standing), byte(m.Fitness))
 	b = appendLevel(appendLevel(appendLevel(b, m.Supports), m.Pinned), m.Needs)
 	b = le.AppendUint64(le.AppendUint64(b, uint64(m.Group)), m.Boot)
 	b = le.AppendUint64(le.AppendUint64(b, m.Term), m.Index)
@@ -59,6 +55,7 @@ func appendMessage(b []byte, m *raft.Message) []byte {
 	b = le.AppendUint32(b, uint32(len(m.Entries)))
 	b = le.AppendUint32(le.AppendUint32(b, uint32(len(m.Kind))), uint32(len(m.Data)))
 	b = le.AppendUint64(b, uint64(m.Incarnation))
+	b = le.AppendUint32(b, m.Credit)
 	for i := range m.Entries {
 		e := &m.Entries[i]
 		b = le.AppendUint64(le.AppendUint64(b, e.Index), e.Term)
@@ -129,7 +126,7 @@ func survey(src []byte) (used, entries int, hasPayload bool, err error) {
 // wellFormed reports whether the lengths in body add up to exactly its own, after
 // which readMessage cannot run over.
 func wellFormed(body []byte) bool {
-	if len(body) < headBytes || !wire.KnownType(raft.Type(body[0])) || body[1] > 1 {
+	if len(body) < headBytes || !wire.KnownType(raft.Type(body[0])) || body[1] > wire.AllFlags {
 		return false
 	}
 	headsEnd := headBytes + uint64(le.Uint32(body[72:]))*entryHeadBytes
@@ -146,7 +143,8 @@ func wellFormed(body []byte) bool {
 // readMessage fills m from a well-formed body, and returns what is left of slab.
 func (d *decoder) readMessage(m *raft.Message, body []byte, slab []backend.Entry) []backend.Entry {
 	h := body[:headBytes]
-	m.Type, m.Reject = raft.Type(h[0]), h[1] == 1
+	m.Type, m.Credit = raft.Type(h[0]), le.Uint32(h[92:])
+	wire.SetFlags(m, h[1])
 	m.Standing, m.Fitness = backend.Standing(h[2]), raft.Fitness(h[3])
 	m.Supports, m.Pinned, m.Needs = readLevel(h[4:]), readLevel(h[8:]), readLevel(h[12:])
 	m.Group, m.Boot = backend.GroupID(le.Uint64(h[16:])), le.Uint64(h[24:])

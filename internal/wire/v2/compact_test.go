@@ -84,7 +84,7 @@ func TestChunksAreCompressedOnlyWhereThatPays(t *testing.T) {
 
 // A compressor may improve, so only the reading of this record is frozen: "ab", and then
 // a copy of 10 bytes from 2 back.
-var packedRecord = []byte{byte(raft.MsgChunk), 0x00, 0x20, 6, 0, 0, 0, 12, 0x04, 'a', 'b', 0x19, 2}
+var packedRecord = []byte{byte(raft.MsgChunk), 0x00, 0x40, 6, 0, 0, 0, 12, 0x04, 'a', 'b', 0x19, 2}
 
 func TestTheBytesOfACompressedChunkAreFrozen(t *testing.T) {
 	msgs, err := wire.DecodeAll(new(decoder), nil, wiretest.Frame(append(slices.Clone(packedRecord), endBare)))

@@ -7,6 +7,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/wire"
 )
 
 // The words, with those that change most often first.
@@ -21,6 +22,7 @@ const (
 	wordState
 	wordLevels
 	wordIncarnation
+	wordCredit
 	wordCount
 )
 
@@ -32,7 +34,7 @@ func (w *words) load(m *raft.Message) {
 	w[wordGroup], w[wordIndex], w[wordCommit] = uint64(m.Group), m.Index, m.Commit
 	w[wordTerm], w[wordToken], w[wordLogTerm] = m.Term, m.Token, m.LogTerm
 	w[wordBoot], w[wordState], w[wordLevels] = m.Boot, stateWord(m), levelsWord(m)
-	w[wordIncarnation] = uint64(m.Incarnation)
+	w[wordIncarnation], w[wordCredit] = uint64(m.Incarnation), uint64(m.Credit)
 	if m.Type == raft.MsgAppend {
 		// These are near Index and Term in every group, and far from another group's.
 		w[wordCommit] -= m.Index
@@ -44,9 +46,10 @@ func (w *words) load(m *raft.Message) {
 func (w *words) store(m *raft.Message) {
 	m.Group, m.Index, m.Commit = backend.GroupID(w[wordGroup]), w[wordIndex], w[wordCommit]
 	m.Term, m.Token, m.LogTerm, m.Boot = w[wordTerm], w[wordToken], w[wordLogTerm], w[wordBoot]
-	m.Incarnation = backend.Incarnation(w[wordIncarnation])
+	m.Incarnation, m.Credit = backend.Incarnation(w[wordIncarnation]), uint32(w[wordCredit])
 	state, levels := w[wordState], w[wordLevels]
-	m.Reject, m.Standing, m.Fitness = state&1 != 0, backend.Standing(state>>8), raft.Fitness(state>>16)
+	wire.SetFlags(m, byte(state))
+	m.Standing, m.Fitness = backend.Standing(state>>8), raft.Fitness(state>>16)
 	m.Needs, m.Supports, m.Pinned = unpackLevel(state>>32), unpackLevel(levels), unpackLevel(levels>>32)
 	if m.Type == raft.MsgAppend {
 		m.Commit += m.Index
@@ -59,15 +62,11 @@ func (w *words) describe(m *raft.Message) bool {
 	return w[wordIndex] == m.Index && w[wordCommit] == m.Commit && w[wordToken] == m.Token &&
 		w[wordGroup] == uint64(m.Group) && w[wordTerm] == m.Term && w[wordLogTerm] == m.LogTerm &&
 		w[wordBoot] == m.Boot && w[wordState] == stateWord(m) && w[wordLevels] == levelsWord(m) &&
-		w[wordIncarnation] == uint64(m.Incarnation)
+		w[wordIncarnation] == uint64(m.Incarnation) && w[wordCredit] == uint64(m.Credit)
 }
 
 func stateWord(m *raft.Message) uint64 {
-	state := uint64(m.Standing)<<8 | uint64(m.Fitness)<<16 | packLevel(m.Needs)<<32
-	if m.Reject {
-		state |= 1
-	}
-	return state
+	return uint64(wire.Flags(m)) | uint64(m.Standing)<<8 | uint64(m.Fitness)<<16 | packLevel(m.Needs)<<32
 }
 
 func levelsWord(m *raft.Message) uint64 { return packLevel(m.Supports) | packLevel(m.Pinned)<<32 }

@@ -25,7 +25,7 @@ func Samples() []raft.Message {
 			{Index: 303, Term: 5, Level: two, Kind: backend.EntryNoop, Data: []byte("x")},
 		}},
 		{
-			Type: raft.MsgAppendReply, Group: 7, Boot: boot, Term: 5, Index: 300, LogTerm: 3, Commit: 250, Reject: true,
+			Type: raft.MsgAppendReply, Group: 7, Boot: boot, Term: 5, Index: 300, LogTerm: 3, Commit: 250, Reject: true, Overdue: true, Credit: 4096,
 			Standing: backend.Proven, Fitness: raft.Copying, Supports: two, Pinned: one,
 		},
 		beat(1, 10), beat(2, 20), beat(3, 30),

@@ -118,8 +118,8 @@ func randomMessage(t *rapid.T) raft.Message {
 		Type: raft.Type(rapid.IntRange(1, int(raft.LastType)).Draw(t, "type")), Reject: number() == 1,
 		Standing: backend.Standing(number()), Fitness: raft.Fitness(number()),
 		Supports: level(), Pinned: level(), Needs: level(), Group: backend.GroupID(number()), Boot: number(),
-		Incarnation: backend.Incarnation(number()),
-		Term:        number(), Index: number(), LogTerm: number(), Commit: number(), Token: number(),
+		Incarnation: backend.Incarnation(number()), Credit: uint32(number()), Overdue: number()%2 == 1,
+		Term: number(), Index: number(), LogTerm: number(), Commit: number(), Token: number(),
 		Kind: rapid.SampledFrom([]string{"", "kv", "directory"}).Draw(t, "kind"), Data: data(),
 	}
 	for i := range rapid.Uint64Max(3).Draw(t, "entries") {

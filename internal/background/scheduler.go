@@ -1,0 +1,152 @@
+// Package background decides when a host's background work may run: restoring state
+// machines, replaying the log, catching followers up, and taking and sending snapshots.
+//
+// A [Scheduler] bounds how much of each kind runs at once, and lets the work that a
+// quorum waits for go first. It has no goroutine or clock, so the simulator runs it.
+// The rest is paced as it runs: on the disk by disk.Budget, and on the processors by [CPU].
+package background
+
+import (
+	"slices"
+	"sync/atomic"
+)
+
+// Kind is a kind of work.
+type Kind uint8
+
+// The kinds of work.
+const (
+	Restore  Kind = iota // opening or restoring a state machine
+	Replay               // reading the stored log, to apply it
+	Load                 // reading the stored log for a follower
+	Refill               // as that follower, waiting for the disk's budget
+	Pull                 // pulling a snapshot from a peer
+	Snapshot             // taking a snapshot
+	kinds
+)
+
+// Priority says who waits for some work. Each has places of its own, so urgent work never queues behind the rest.
+type Priority uint8
+
+// The priorities.
+const (
+	// Normal work is waited for by nobody. It is paced.
+	Normal Priority = iota
+	// Urgent work holds up requests. It runs at full speed.
+	Urgent
+	priorities
+)
+
+// UrgentIf returns Urgent if the condition holds, and otherwise Normal.
+func UrgentIf(condition bool) Priority {
+	if condition {
+		return Urgent
+	}
+	return Normal
+}
+
+// Client is what asks for places: one replica. Its zero value needs only Wake.
+type Client struct {
+	// Wake is called when it is the client's turn. The client must then ask again, before EndTurn.
+	Wake           func()
+	queued, called [kinds][priorities]bool
+}
+
+// EndTurn gives up any turn that the client has not used.
+func (c *Client) EndTurn() { c.called = [kinds][priorities]bool{} }
+
+// Place is the right to do one piece of work.
+type Place struct {
+	queue *queue
+	// stirred is set by the work as it goes, and cleared by Sweep.
+	stirred atomic.Bool
+}
+
+// Stir says, from any goroutine, that the work is not stuck.
+func (p *Place) Stir() { p.stirred.Store(true) }
+
+// Leave ends the work.
+func (p *Place) Leave() {
+	p.queue.inside = slices.DeleteFunc(p.queue.inside, func(other *Place) bool { return other == p })
+}
+
+type queue struct {
+	places  int
+	inside  []*Place
+	waiting []*Client // in the order that they asked
+}
+
+func (q *queue) open() bool { return len(q.inside) < q.places }
+
+// Scheduler hands out places. It must be used by one goroutine, and sized before its first use.
+type Scheduler struct{ queues [kinds][priorities]queue }
+
+// Resize sets the number of places, for so many replicas on so many cores.
+func (s *Scheduler) Resize(replicas, cores int) {
+	normal := [kinds]int{
+		Restore: min(4, 2*cores), Load: 2, Refill: 2, Pull: 2,
+		// Nothing paces a replay, so a few long logs are read one at a time, or their reads
+		// would queue ahead of every sync. Many short ones are scattered, and must overlap.
+		Replay: min(1+replicas/64, 4*cores),
+		// Among many replicas, each takes many small snapshots, whose time goes to waiting for syncs.
+		Snapshot: 2 + replicas/128,
+	}
+	for kind := range kinds {
+		s.queues[kind][Normal].places = normal[kind]
+		s.queues[kind][Urgent].places = 4 * cores
+	}
+}
+
+// Enter returns a place, or else nil, and wakes the client when it is its turn.
+func (s *Scheduler) Enter(c *Client, kind Kind, priority Priority) *Place {
+	q := &s.queues[kind][priority]
+	if q.open() && (len(q.waiting) == 0 || c.called[kind][priority]) {
+		c.called[kind][priority] = false
+		place := &Place{queue: q}
+		place.Stir()
+		q.inside = append(q.inside, place)
+		return place
+	}
+	if !c.queued[kind][priority] {
+		c.queued[kind][priority] = true
+		q.waiting = append(q.waiting, c)
+	}
+	return nil
+}
+
+// CallNext wakes the first client of each queue that has room, the urgent ones first.
+func (s *Scheduler) CallNext() {
+	for _, priority := range [...]Priority{Urgent, Normal} {
+		for kind := range kinds {
+			if q := &s.queues[kind][priority]; len(q.waiting) > 0 && q.open() {
+				c := q.waiting[0]
+				q.waiting[0], q.waiting = nil, q.waiting[1:]
+				c.queued[kind][priority], c.called[kind][priority] = false, true
+				c.Wake()
+			}
+		}
+	}
+}
+
+// Sweep frees the places of the state machines that have not stirred since the last
+// call, so that one that is stuck holds up no other. Their work goes on uncounted.
+func (s *Scheduler) Sweep() {
+	for _, kind := range [...]Kind{Restore, Snapshot} {
+		for priority := range priorities {
+			q := &s.queues[kind][priority]
+			q.inside = slices.DeleteFunc(q.inside, func(p *Place) bool { return !p.stirred.Swap(false) })
+		}
+	}
+}
+
+// Count returns how many pieces of work of some kinds are running or waiting, or of all kinds if none is named.
+func (s *Scheduler) Count(of ...Kind) (n int) {
+	for kind := range kinds {
+		if len(of) == 0 || slices.Contains(of, kind) {
+			for priority := range priorities {
+				n += len(s.queues[kind][priority].inside) + len(s.queues[kind][priority].waiting)
+			}
+		}
+	}
+	return n
+}

@@ -1,0 +1,64 @@
+package raft
+
+import "time"
+
+// Ticks is a length of time, in two-hundredths of the election timeout. This file
+// names every one that this package and package replica use. Safety rests on none.
+type Ticks int64
+
+// The clocks.
+const (
+	// Tick is how often a replica that is not idle runs its timers. Beat is how often all do.
+	Tick, Beat Ticks = 1, 20
+	// Timeout is how long a silent leader or follower is waited for.
+	Timeout Ticks = 200
+	// Patience is how long work may wait before that counts against the group: see progress.go.
+	Patience = Timeout / 2
+	// beatsPerHeartbeat is how many beats lie between heartbeats to a follower that lacks nothing.
+	beatsPerHeartbeat = 3
+	// LongestStep is the most that the clock moves at once, so that after a pause
+	// what waits in the network is read before any leader is given up.
+	LongestStep = 2 * Beat
+)
+
+// Elections and changes of leader.
+const (
+	// startDelay is how long a replica that has just started listens for a sitting leader.
+	startDelay = 2 * Beat
+	// rankDelay lies between the campaigns of voters that are next in rank.
+	rankDelay = Timeout / 50
+	// yieldTime is how long a voter holds back while another has the better claim to campaign.
+	yieldTime = Timeout / 4
+	// prepareTime bounds the preparation of a handover. Writes go on meanwhile.
+	prepareTime = 2 * Timeout
+	// resignedTime is how long a leader that has resigned leaves the election to others.
+	resignedTime = 3 * Timeout
+	// SlowDisk is the wait for a sync that makes a host unfit to lead.
+	SlowDisk = Timeout / 4
+	// Memory is how long a slow disk, a slow state machine, another history or an unused snapshot is kept in mind.
+	Memory = 5 * Timeout
+)
+
+// Requests and background work.
+const (
+	// PutOffTime is how long a follower lets committed entries gather before it applies them.
+	PutOffTime = Beat / 2
+	// CrowdedTime is how long writes go on being gathered after they last queued for the disk.
+	CrowdedTime = Beat / 4
+	// ShedTime is how long a write may queue behind others before it is refused as overload.
+	// It is less than Timeout, after which a follower sends its write again.
+	ShedTime = Timeout * 3 / 4
+	// QuietTime is how long it takes for a snapshot transfer, or a group's writes, to count as ended.
+	QuietTime = 3 * Timeout
+)
+
+// Span returns the length of some ticks.
+func (h *Host) Span(t Ticks) time.Duration {
+	return h.ElectionTimeout * time.Duration(t) / time.Duration(Timeout)
+}
+
+// In returns the time that is some ticks from now.
+func (h *Host) In(t Ticks) time.Duration { return h.Now + h.Span(t) }
+
+// Elapsed reports whether some ticks have passed since a time.
+func (h *Host) Elapsed(t Ticks, since time.Duration) bool { return h.Now-since >= h.Span(t) }

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// A write that is in the log can no longer be refused, and every later read waits for it.
+// So a leader appends only as much as its group gets through in a moment, whether the disks,
+// the network, the processors or the state machine are the limit. It finds that window as
+// TCP does, from how long its writes take. The rest are held, and once they have queued
+// for long, they and all new ones are refused with ErrBusy.
+
+// admission bounds a replica's requests.
+type admission struct {
+	// window is how many entries this leader may have appended and not yet applied.
+	window       uint64
+	pendingBytes int
+	// full means that new writes are refused before they reach the shard.
+	full bool
+	// Time in the queue counts from queueingSince at the earliest. That is when the leader became
+	// known, or the last beat at which the writes that had waited for it were being worked off.
+	queueingSince time.Duration
+	// oldestAge is that of the first held write, at the last beat. answeredAt is when a write last got through.
+	oldestAge, answeredAt time.Duration
+}
+
+// admit holds a proposal, or refuses it at once.
+func (r *replica) admit(p *Proposal) {
+	if r.overloaded() {
+		r.setFull(true)
+		p.fail(ErrBusy)
+		return
+	}
+	p.startedAt, p.bytes = r.shard.host.Now, p.Bytes()
+	r.charge(p.bytes)
+	r.held = append(r.held, p)
+}
+
+func (r *replica) overloaded() bool {
+	return !r.hasRoom() || (len(r.held) > 0 && r.queuedFor(raft.Patience, r.held[0]))
+}
+
+// hasRoom reports whether there is memory for another request. Busy groups share
+// half of the shard's; the rest is kept for groups that ask for little.
+func (r *replica) hasRoom() bool {
+	used, limit := r.shard.pendingBytes, r.shard.config.MaxPendingBytes
+	return used <= limit/2 || (used <= limit && r.pendingBytes <= limit/1024)
+}
+
+// queuedFor reports whether a held write has spent some time behind others. If those
+// are not getting through either, that is no overload, and it waits for a better leader.
+func (r *replica) queuedFor(t raft.Ticks, p *Proposal) bool {
+	h := &r.shard.host
+	return h.Elapsed(t, max(p.startedAt, r.queueingSince)) && r.answeredAt > r.queueingSince && !h.Elapsed(raft.Patience, r.answeredAt)
+}
+
+// shed refuses the held writes that have queued for too long. One that may have been applied waits on.
+func (r *replica) shed() {
+	if h := &r.shard.host; len(r.held) > 0 {
+		age := h.Now - r.held[0].startedAt
+		if age < r.oldestAge && !h.Elapsed(raft.Patience, r.queueingSince) {
+			r.queueingSince = h.Now
+		}
+		r.oldestAge = age
+	}
+	r.held = slices.DeleteFunc(r.held, func(p *Proposal) bool {
+		if p.ambiguous || !r.queuedFor(raft.ShedTime, p) {
+			return false
+		}
+		r.release(p)
+		p.fail(ErrBusy)
+		return true
+	})
+}
+
+// backlog is how many entries are appended and not applied.
+func (r *replica) backlog() uint64 { return r.node.Last() - min(r.applied, r.node.Last()) }
+
+// resizeWindow follows a job that answered some writes, of which p was the last.
+func (r *replica) resizeWindow(p *Proposal, answered int) {
+	h := &r.shard.host
+	r.answeredAt = h.Now
+	took, aim := h.Now-p.appendedAt, h.Span(raft.Patience/2)
+	switch {
+	case took > 2*aim:
+		r.window = max(uint64(h.Limits.MinWindow), min(r.window, p.backlog*uint64(aim)/uint64(took)))
+	case took < aim && 2*p.backlog >= r.window:
+		r.window += uint64(answered)
+	}
+}
+
+// overdue reports whether the oldest write here has waited for long enough to count against the leader.
+func (r *replica) overdue() bool {
+	for _, list := range [...][]*Proposal{r.appended, r.forwarded, r.held} {
+		if len(list) > 0 {
+			return r.shard.host.Elapsed(raft.Patience+list[0].transferTime(), list[0].startedAt)
+		}
+	}
+	return false
+}
+
+// transferTime is what a large write is allowed for crossing a slow network: an election timeout for each MiB.
+func (p *Proposal) transferTime() raft.Ticks { return raft.Timeout * raft.Ticks(p.bytes>>20) }
+
+// setFull tells the shard's owner, which can then refuse writes before they cost anything.
+func (r *replica) setFull(full bool) {
+	if on := r.shard.config.OnFull; on != nil && full != r.full {
+		on(r.group, full)
+	}
+	r.full = full
+}
+
+func (r *replica) charge(bytes int) {
+	r.pendingBytes += bytes
+	r.shard.pendingBytes += bytes
+}

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"io"
+
+	"github.com/afloat-raft/afloat/internal/background"
+)
+
+// pieceBytes is how much of a snapshot a state machine reads or writes between two chances to yield.
+const pieceBytes = 64 << 10
+
+// enter takes a place for background work, or else has the replica advanced when there is one.
+func (r *replica) enter(kind background.Kind, urgent bool) *background.Place {
+	return r.shard.scheduler.Enter(&r.client, kind, background.UrgentIf(urgent))
+}
+
+// awaited reports whether requests wait for this replica's state machine, or soon will.
+func (r *replica) awaited() bool { return r.pendingBytes > 0 || r.node.Leads() }
+
+// background runs work off the shard, and then finish on it.
+func (r *replica) background(run, finish func()) {
+	r.jobStarted()
+	r.shard.env.Background(closureJob{func() {
+		defer r.working.Add(-1)
+		run()
+	}, func() {
+		finish()
+		r.jobEnded()
+	}})
+}
+
+func (r *replica) jobStarted() {
+	r.running++
+	r.working.Add(1)
+}
+
+type closureJob struct{ run, finish func() }
+
+func (j closureJob) Run()    { j.run() }
+func (j closureJob) Finish() { j.finish() }
+
+// yielding is the stream of a snapshot, as a state machine sees it. After each piece it
+// tells the scheduler that the machine is not stuck, and lets the host's other work run.
+type yielding struct {
+	io.Reader
+	io.Writer
+	place *background.Place
+	env   Env
+}
+
+func (y yielding) yield() {
+	y.place.Stir()
+	y.env.Yield()
+}
+
+func (y yielding) Read(p []byte) (int, error) {
+	y.yield()
+	return y.Reader.Read(p[:min(len(p), pieceBytes)])
+}
+
+func (y yielding) Write(p []byte) (written int, err error) {
+	for written < len(p) && err == nil {
+		y.yield()
+		var n int
+		n, err = y.Writer.Write(p[written:min(len(p), written+pieceBytes)])
+		written += n
+	}
+	return written, err
+}
