@@ -1,6 +1,8 @@
 // Command mutants shows that the checks can fail. It plants each bug in this
 // folder's patches, one at a time, in a copy of the tree. It fails unless every
 // check that a patch names catches the bug, and passes without it.
+//
+// With -parts it measures the checks instead, with a random sample of mutations that nobody chose.
 package main
 
 import (
@@ -36,20 +38,23 @@ type trial struct {
 func main() {
 	jobs := flag.Int("jobs", 8, "cores to use")
 	only := flag.String("only", ".", "plant only the bugs whose names match this `pattern`")
+	var s sample
+	flag.StringVar(&s.parts, "parts", "", "draw random mutations from these parts, such as core,requests,store")
+	flag.IntVar(&s.count, "count", 150, "how many mutations to draw from each part")
+	flag.IntVar(&s.seeds, "seeds", sweepSeeds, "try each with at most so many of the simulator's seeds that reach it")
+	flag.IntVar(&s.seed, "seed", 1, "the seed of the draw")
+	flag.StringVar(&s.tests, "tests", ".", "judge mutations only by the tests that match this `pattern`")
 	flag.Parse()
-	if err := run(*only, max(1, *jobs/coresPerBuild)); err != nil {
+	s.only = *only
+	if err := run(s, max(1, *jobs)); err != nil {
 		fmt.Fprintln(os.Stderr, "mutants:", err)
 		os.Exit(1)
 	}
 }
 
-func run(only string, workers int) error {
+func run(s sample, jobs int) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
-	mutants, err := readMutants(only)
-	if err != nil {
-		return err
-	}
 	scratch, err := os.MkdirTemp("", "mutants")
 	if err != nil {
 		return err
@@ -59,7 +64,18 @@ func run(only string, workers int) error {
 	if err := copyTree(tree, ".."); err != nil {
 		return fmt.Errorf("copy the tree: %w", err)
 	}
+	if s.parts != "" {
+		return s.run(ctx, tree, filepath.Join(scratch, "build"), jobs)
+	}
+	return plant(ctx, tree, scratch, s.only, max(1, jobs/coresPerBuild))
+}
 
+// plant tries each patch whose name matches only.
+func plant(ctx context.Context, tree, scratch, only string, workers int) error {
+	mutants, err := readMutants(only)
+	if err != nil {
+		return err
+	}
 	began, trials := time.Now(), plan(mutants)
 	var running sync.WaitGroup
 	places := make(chan struct{}, workers)

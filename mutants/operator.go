@@ -1,0 +1,195 @@
+package main
+
+import (
+	"cmp"
+	"crypto/sha256"
+	_ "embed"
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// switches is added to each package that has mutations. The edits call its functions.
+//
+//go:embed switches.go.txt
+var switches string
+
+// uninteresting matches statements whose loss says nothing about the checks.
+var uninteresting = regexp.MustCompile(`^panic\(|(?i:log(ger)?(\(\))?)\.(Debug|Info|Warn|Error)\(|\.R?(Lock|Unlock)\(\)$`)
+
+// mutation is one small change to one function. It is compiled in together with
+// all the others, and takes effect only in a process that is given its id.
+type mutation struct {
+	// id is a hash of the seed, the function and the change, so edits elsewhere leave it alone.
+	id          string
+	file        string
+	line        int
+	description string
+	edits       []edit
+}
+
+// edit replaces the bytes from start up to end. An @ in its text stands for the mutation's id.
+type edit struct {
+	start, end int
+	text       string
+	// order sorts edits at one place, so that those of nested expressions nest too.
+	order int
+}
+
+// finder lists the mutations of one file.
+type finder struct {
+	seed           int
+	file, function string
+	text           string
+	positions      *token.File
+	repeats        map[string]int
+	found          []*mutation
+}
+
+func findMutations(tree, file string, seed int) ([]*mutation, error) {
+	text, err := os.ReadFile(filepath.Join(tree, file))
+	if err != nil {
+		return nil, err
+	}
+	files := token.NewFileSet()
+	syntax, err := parser.ParseFile(files, file, text, parser.SkipObjectResolution)
+	if err != nil {
+		return nil, err
+	}
+	f := finder{seed: seed, file: file, text: string(text), positions: files.File(syntax.Pos()), repeats: map[string]int{}}
+	for _, declaration := range syntax.Decls {
+		if function, ok := declaration.(*ast.FuncDecl); ok && function.Name.Name != "String" {
+			f.function = function.Name.Name
+			ast.Inspect(function, f.visit)
+		}
+	}
+	return f.found, nil
+}
+
+func (f *finder) visit(node ast.Node) bool {
+	switch n := node.(type) {
+	case *ast.IfStmt:
+		if len(n.Body.List) == 1 && uninteresting.MatchString(f.source(n.Body.List[0])) {
+			return false // an assertion, or a line for the log
+		}
+		f.force(n.Cond, false)
+	case *ast.SwitchStmt:
+		for _, clause := range n.Body.List {
+			if conditions := clause.(*ast.CaseClause).List; n.Tag == nil && len(conditions) > 0 {
+				f.force(conditions[0], false)
+			}
+		}
+	case *ast.BlockStmt:
+		f.skipEach(n.List)
+	case *ast.CaseClause:
+		f.skipEach(n.Body)
+	case *ast.CommClause:
+		f.skipEach(n.Body)
+	case *ast.BinaryExpr:
+		f.binary(n)
+	case *ast.CallExpr:
+		if name := f.source(n.Fun); (name == "min" || name == "max") && len(n.Args) == 2 {
+			f.add(n, "min and max are swapped in", f.replace(n.Pos(), n.Lparen+1, "mutated_"+name+"(@, "))
+		}
+	}
+	return true
+}
+
+func (f *finder) binary(n *ast.BinaryExpr) {
+	call := func(function, description string) {
+		operator := f.replace(n.X.End(), n.Y.Pos(), ", ")
+		f.add(n, description, append(f.wrap(n, 0, "mutated_"+function+"(@, ", ")"), operator)...)
+	}
+	switch n.Op {
+	case token.LAND, token.LOR:
+		for _, clause := range []ast.Expr{n.X, n.Y} {
+			if inner, ok := clause.(*ast.BinaryExpr); !ok || inner.Op != n.Op {
+				f.force(clause, n.Op == token.LAND)
+			}
+		}
+	case token.LSS, token.LEQ, token.GTR, token.GEQ:
+		names := map[token.Token]string{token.LSS: "lt", token.LEQ: "le", token.GTR: "gt", token.GEQ: "ge"}
+		call(names[n.Op], "equality goes the other way in")
+	case token.ADD, token.SUB:
+		if f.source(n.Y) == "1" {
+			call(map[token.Token]string{token.ADD: "plus", token.SUB: "minus"}[n.Op], "the 1 is left out of")
+		}
+	default:
+	}
+}
+
+func (f *finder) force(condition ast.Expr, value bool) {
+	f.add(condition, fmt.Sprintf("always %v:", value), f.wrap(condition, 1, "mutated_bool(@, ", fmt.Sprintf(", %v)", value))...)
+}
+
+func (f *finder) skipEach(statements []ast.Stmt) {
+	for _, statement := range statements {
+		switch s := statement.(type) {
+		case *ast.ExprStmt, *ast.IncDecStmt:
+		case *ast.AssignStmt:
+			if s.Tok == token.DEFINE {
+				continue
+			}
+		default:
+			continue
+		}
+		if !uninteresting.MatchString(f.source(statement)) {
+			f.add(statement, "skipped:", f.wrap(statement, 2, "if !mutated(@) { ", " }")...)
+		}
+	}
+}
+
+// wrap puts text around a node. Of two that wrap the same bytes, the higher layer is outside.
+func (f *finder) wrap(n ast.Node, layer int, before, after string) []edit {
+	start, end := f.positions.Offset(n.Pos()), f.positions.Offset(n.End())
+	size := 3*(end-start) + layer
+	return []edit{{start, start, before, -size}, {end, end, after, size - 4*len(f.text)}}
+}
+
+func (f *finder) replace(start, end token.Pos, text string) edit {
+	return edit{f.positions.Offset(start), f.positions.Offset(end), text, 0}
+}
+
+func (f *finder) source(n ast.Node) string {
+	return strings.Join(strings.Fields(f.text[f.positions.Offset(n.Pos()):f.positions.Offset(n.End())]), " ")
+}
+
+func (f *finder) add(n ast.Node, change string, edits ...edit) {
+	description := fmt.Sprintf("%s: %s %s", f.function, change, f.source(n))
+	f.repeats[description]++
+	hash := sha256.Sum256(fmt.Append(nil, f.seed, f.file, description, f.repeats[description]))
+	f.found = append(f.found, &mutation{fmt.Sprintf("%x", hash[:4]), f.file, f.positions.Line(n.Pos()), description, edits})
+}
+
+// weave returns the new text of each file that the mutations change or add, by its path.
+func weave(tree string, mutations []*mutation) (map[string]string, error) {
+	edits := map[string][]edit{}
+	for _, m := range mutations {
+		path := filepath.Join(tree, m.file)
+		for _, e := range m.edits {
+			e.text = strings.Replace(e.text, "@", "0x"+m.id, 1)
+			edits[path] = append(edits[path], e)
+		}
+	}
+	changed := map[string]string{}
+	for path, list := range edits {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		slices.SortFunc(list, func(a, b edit) int { return cmp.Or(a.start-b.start, a.order-b.order) })
+		for _, e := range slices.Backward(list) {
+			text = slices.Replace(text, e.start, e.end, []byte(e.text)...)
+		}
+		changed[path] = string(text)
+		clause := regexp.MustCompile(`(?m)^package \w+\n`).FindString(changed[path])
+		changed[filepath.Join(filepath.Dir(path), "mutation_switches.go")] = clause + switches
+	}
+	return changed, nil
+}
