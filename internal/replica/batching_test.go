@@ -14,6 +14,9 @@ type trio struct {
 	sent     map[raft.Type]int // by the leader to host 2
 	deaf     backend.HostID
 	answered int
+	// hold, unless nil, picks messages to put in held instead of delivering them.
+	hold func(*raft.Message) bool
+	held []raft.Message
 }
 
 func newTrio(t *testing.T) *trio {
@@ -45,7 +48,9 @@ func (c *trio) step(elapsed time.Duration) {
 			if m.From == 1 && m.To == 2 {
 				c.sent[m.Type]++
 			}
-			if m.To != c.deaf {
+			if c.hold != nil && c.hold(m) {
+				c.held = append(c.held, *m)
+			} else if m.To != c.deaf {
 				c.hosts[m.To-1].shard.Receive(m)
 			}
 		}

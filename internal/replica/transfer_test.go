@@ -37,7 +37,7 @@ func newDistant(t *testing.T, id backend.HostID) *distant {
 	t.Cleanup(func() { st.Close() })
 	d := new(distant)
 	d.shard = NewShard(Config{
-		Host: id, Boot: 1, Protocol: 2, Kinds: []Kind{blankKind}, Logger: slog.New(slog.DiscardHandler),
+		Host: id, Boot: 100 * uint64(id), Protocol: 2, Kinds: []Kind{blankKind}, Logger: slog.New(slog.DiscardHandler),
 		ElectionTimeout: time.Second, RequestTimeout: time.Second, MaxPendingBytes: 1 << 20, KeepLogBytes: 1,
 	}, d, st)
 	return d

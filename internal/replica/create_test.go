@@ -1,0 +1,37 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// The tombstone is all that keeps this host from helping to found the group again.
+func TestOnlyALaterInvitationEndsATombstone(t *testing.T) {
+	founded := backend.NewIncarnation(5)
+	recovered := founded.Recovered(6)
+	for _, tc := range []struct {
+		name        string
+		incarnation backend.Incarnation
+		index       uint64
+		taken       bool
+	}{
+		{"from before the removal", recovered, 9, false},
+		{"at the removal", recovered, 10, false},
+		{"after the removal", recovered, 11, true},
+		{"from before the recovery", founded, 11, false},
+		{"after another recovery", recovered.Recovered(7), 1, true},
+	} {
+		s := newDistant(t, 1).shard
+		s.Restart(backend.Replica{State: backend.State{Group: 1, Incarnation: recovered, Removed: 10}})
+		s.Receive(&raft.Message{Type: raft.MsgInvite, Group: 1, From: 2, Term: 3, Kind: blankKind.Name, Incarnation: tc.incarnation, Index: tc.index})
+		if taken := s.replicas[1] != nil; taken != tc.taken {
+			t.Errorf("an invitation %s is taken: %v", tc.name, taken)
+		}
+		if err := s.Create(Founding{Group: 1, Kind: blankKind.Name, Founders: []backend.HostID{1}}); !errors.Is(err, ErrExists) {
+			t.Errorf("after an invitation %s, founding the group gives %v", tc.name, err)
+		}
+	}
+}
