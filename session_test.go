@@ -123,3 +123,65 @@ func TestASessionRidesOutElectionsAndCountsEachWriteOnce(t *testing.T) {
 	all.Wait()
 	wantCount(t, c.Leader(1), callers*each)
 }
+
+func TestAPreparedRequestKeepsItsAnswerUntilItIsReleased(t *testing.T) {
+	c := startGroup(t, 1, 1, oldBuild)
+	session, other := c.Leader(1).NewSession(), c.Leader(1).NewSession()
+	payment, err := session.Prepare(t.Context(), afloat.Request{})
+	check(t, err)
+	foreign, err := other.Prepare(t.Context(), afloat.Request{})
+	check(t, err)
+	for range 3 {
+		res, err := session.Do(t.Context(), payment)
+		if check(t, err); binary.BigEndian.Uint64(res.Data) != 1 {
+			t.Fatalf("the payment's answer is %v", res.Data)
+		}
+		session.Release(foreign.ID)
+		_, err = session.Propose(t.Context(), nil)
+		check(t, err)
+	}
+	session.Release(payment.ID)
+	session.Release(payment.ID)
+	_, err = session.Propose(t.Context(), nil)
+	check(t, err)
+	_, err = session.Do(t.Context(), payment)
+	wantErr(t, err, afloat.ErrTooOld)
+	wantCount(t, c.Leader(1), 5)
+}
+
+func TestASessionReportsARefusalThatNoOtherIDWouldCure(t *testing.T) {
+	c := startGroup(t, 1, 1, oldBuild)
+	_, err := c.Leader(1).NewSession().Do(c.Context(), afloat.Request{Level: 9})
+	wantErr(t, err, afloat.ErrLevel, afloat.ErrNotApplied)
+}
+
+// The session cannot tell this write from one that was applied before it was forgotten.
+func TestASessionNeitherRenamesNorDeniesAWriteThatWasOnceInDoubt(t *testing.T) {
+	c := startGroup(t, 3, 3, with(oldBuild, func(c *afloat.Config) { c.RequestTimeout = time.Second }))
+	check(t, transfer(c, 1))
+	g := c.Host(1).Group(1)
+	session := g.NewSession()
+	_, err := session.Propose(t.Context(), nil)
+	check(t, err)
+	before, ended := statusOf(t, g).Last, make(chan error, 1)
+	c.Isolate(1)
+	go func() {
+		_, err := session.Propose(c.Context(), nil)
+		ended <- err
+	}()
+	c.Eventually("the write is appended, or the leader has gone", func() bool { return statusOf(t, g).Last > before || g.Leader() != 1 })
+	if statusOf(t, g).Last == before {
+		t.Skip("the leader stepped down before the write reached it")
+	}
+	_, err = g.Propose(t.Context(), nil) // which is given up no sooner than the session's first attempt
+	if err == nil {
+		t.Fatal("a leader that is cut off took a write")
+	}
+	c.Eventually("another host leads", func() bool { return c.Host(2).Group(1).Leader() > 1 })
+	crowd(t, c.Host(2).Group(1), 4200)
+	c.Heal()
+	if err = <-ended; !errors.Is(err, afloat.ErrTooOld) || errors.Is(err, afloat.ErrNotApplied) {
+		t.Fatalf("the write ended with %v", err)
+	}
+	wantCount(t, c.Leader(1), 4201)
+}

@@ -35,3 +35,19 @@ func TestOnlyALaterInvitationEndsATombstone(t *testing.T) {
 		}
 	}
 }
+
+// The deletion closes the state machine, which would take the files of its successor with it.
+func TestNoReplicaIsMadeWhileItsPredecessorIsBeingDeleted(t *testing.T) {
+	founders := []backend.HostID{1, 2, 3}
+	c := newTrio(t)
+	s, incarnation := c.hosts[2].shard, c.replica(3).node.Incarnation()
+	c.replica(3).remove(0)
+	s.Receive(&raft.Message{Type: raft.MsgInvite, Group: 1, From: 1, Term: 1, Kind: blankKind.Name, Incarnation: incarnation})
+	s.Receive(&raft.Message{
+		Type: raft.MsgFound, Group: 1, From: 1, Kind: blankKind.Name, Incarnation: incarnation,
+		Token: raft.MakeReplica, Data: backend.AppendMembership(nil, raft.Founders(founders)),
+	})
+	if err := s.Create(Founding{Group: 1, Kind: blankKind.Name, Founders: founders}); !errors.Is(err, ErrBusy) || c.replica(3) != nil {
+		t.Fatalf("founding gives %v, and there is a replica: %v", err, c.replica(3) != nil)
+	}
+}

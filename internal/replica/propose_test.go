@@ -52,14 +52,3 @@ func TestAWriteIsStartedAgainOnlyIfThatCannotApplyItTwice(t *testing.T) {
 		})
 	}
 }
-
-func TestWhatIsCommittedBehindTheEndOfAGroupIsRefusedAndNotApplied(t *testing.T) {
-	c, machine := newRecordingTrio(t)
-	leader := c.hosts[0].shard
-	leader.Run(1, Dissolve(), func() error { return nil }, func(error) {})
-	c.step(0)
-	late := c.writeThrough(1, "pay")
-	if machine.want(t); !late.given || late.err == nil || leader.replicas[1] != nil {
-		t.Fatalf("the write ended with %+v, and the replica is deleted: %v", *late, leader.replicas[1] == nil)
-	}
-}

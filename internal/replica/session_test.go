@@ -154,3 +154,46 @@ func FuzzSessions(f *testing.F) {
 		}
 	})
 }
+
+// The limits are so small that every one of them is met again and again. One table is
+// restored from its snapshot before each request, and must stay equal to the other.
+func TestASmallTableKeepsItsBoundsAndIsWholeInItsSnapshot(t *testing.T) {
+	limits := raft.Limits{Sessions: 5, SessionRecords: 10, Records: 24, ResultBytes: 40}
+	rng := rand.New(rand.NewPCG(1, 2))
+	plain, restored := newDesk(t), newDesk(t)
+	plain.table.limits = &limits
+	var sent []RequestID
+	seqs, results := map[uint64]uint64{}, map[RequestID][]byte{}
+	for i := range 20_000 {
+		id := RequestID{Client: 1 + rng.Uint64N(1<<rng.IntN(4)), After: plain.index - min(plain.index, rng.Uint64N(1<<rng.IntN(7)))}
+		if len(sent) > 0 && rng.IntN(3) == 0 {
+			id = sent[len(sent)-1-rng.IntN(min(len(sent), 1<<rng.IntN(8)))]
+		} else {
+			seqs[id.Client]++
+			id.Seq, id.Done = seqs[id.Client], seqs[id.Client]-min(seqs[id.Client], rng.Uint64N(1<<(i/500%9)))
+			sent, results[id] = append(sent, id), bytes.Repeat([]byte{byte(i)}, rng.IntN(6))
+		}
+		var err error
+		if restored.table, err = decodeSessions(plain.table.appendTo(nil), &limits); err != nil {
+			t.Fatal(err)
+		}
+		a, errA := plain.send(id, results[id])
+		b, errB := restored.send(id, results[id])
+		if errA == nil && !bytes.Equal(a, results[id]) {
+			t.Fatalf("%+v gave %v, want %v", id, a, results[id])
+		}
+		if !bytes.Equal(a, b) || !errors.Is(errA, errB) || !bytes.Equal(plain.table.appendTo(nil), restored.table.appendTo(nil)) {
+			t.Fatalf("%+v gave %v, %v, but %v, %v after a snapshot, or left another table", id, a, errA, b, errB)
+		}
+		if table := plain.table; len(table.byClient) > limits.Sessions || table.records > limits.Records || table.resultBytes > limits.ResultBytes {
+			t.Fatalf("it has %d sessions, %d records and %d bytes", len(table.byClient), table.records, table.resultBytes)
+		}
+	}
+}
+
+// Its own index is the first that it cannot have been sent after.
+func TestARequestRunsOnlyLaterThanItsAfter(t *testing.T) {
+	d := newDesk(t)
+	d.expect(RequestID{Client: 1, Seq: 1, After: d.index + 1}, ErrInvalid)
+	d.expect(RequestID{Client: 1, Seq: 2, After: d.index}, nil)
+}

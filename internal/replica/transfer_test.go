@@ -18,6 +18,7 @@ import (
 type distant struct {
 	inline
 	shard *Shard
+	disk  *disk.Sim
 	sent  []raft.Message
 }
 
@@ -30,12 +31,12 @@ func (d *distant) Send(_ backend.HostID, messages []raft.Message) {
 }
 
 func newDistant(t *testing.T, id backend.HostID) *distant {
-	st, err := store.Open(store.Options{Dir: "/data", Host: id, FS: disk.NewSim(1), Drivers: []backend.Driver{flat.Driver()}})
+	d := &distant{disk: disk.NewSim(1)}
+	st, err := store.Open(store.Options{Dir: "/data", Host: id, FS: d.disk, Drivers: []backend.Driver{flat.Driver()}})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { st.Close() })
-	d := new(distant)
 	d.shard = NewShard(Config{
 		Host: id, Boot: 100 * uint64(id), Protocol: 2, Kinds: []Kind{blankKind}, Logger: slog.New(slog.DiscardHandler),
 		ElectionTimeout: time.Second, RequestTimeout: time.Second, MaxPendingBytes: 1 << 20, KeepLogBytes: 1,
