@@ -25,7 +25,7 @@ func TestAReplacedReplicaIsDeletedOnlyOnceItsCopyIsMade(t *testing.T) {
 		t.Fatalf("the copy failed: %v; the replica is deleted: %v", failed, c.replica(3) == nil)
 	}
 	c.hosts[2].disk.SetFault(nil)
-	c.pass(1500 * time.Millisecond)
+	c.pass(1500 * time.Millisecond) // the wait after a failure
 	if c.deliver(news); c.replica(3) != nil {
 		t.Fatal("it was not tried again")
 	}

@@ -1,0 +1,242 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// failEachStep runs act once for each I/O step that it takes, on copies of the stopped
+// rig's disks, with that step failing. Then it kills the process, and calls judge.
+func (r *rig) failEachStep(act func() error, judge func(err error)) {
+	r.t.Helper()
+	before, runtimeBefore, step := r.disk, r.runtime, ""
+	defer func() {
+		if r.t.Failed() {
+			r.t.Log("the step that failed:", step)
+		}
+	}()
+	for n := 0; n == 0 || step != ""; n++ {
+		r.use(before.Clone())
+		r.disk.Reseed(uint64(n))
+		r.runtime = runtimeBefore.Clone()
+		r.options.RuntimeFS = r.runtime
+		var steps atomic.Int64 // verification reads on several goroutines
+		step = ""
+		fail := func(op disk.Op) error {
+			if steps.Add(1) != int64(n+1) {
+				return nil
+			}
+			step = fmt.Sprint(op.Kind, " ", op.Path)
+			return syscall.EIO
+		}
+		r.disk.SetFault(fail)
+		r.runtime.SetFault(fail)
+		err := act()
+		r.runtime.SetFault(nil)
+		r.crash(false)
+		judge(err)
+		r.crash(false)
+	}
+}
+
+func TestARollbackInWhichAnyStepFailsLetsNoIncompleteReplicaCount(t *testing.T) {
+	t.Parallel()
+	for ending, end := range map[string]func(*rig){"clean stop": (*rig).stopCleanly, "kill": func(r *rig) { r.crash(false) }} {
+		for release, tool := range map[string]func(*rig) Options{"old": (*rig).oldRelease, "new": (*rig).tool} {
+			t.Run(ending+", "+release+" release", func(t *testing.T) {
+				r := newRig(t, 1)
+				r.open()
+				r.write(r.create(1, 5, 10))
+				r.migrate("twin")
+				r.idle()
+				r.write(r.extend(1, 5, 10))
+				end(r)
+				sequence := r.current().sequence
+				r.failEachStep(func() error { return Rollback(tool(r), "flat") }, func(err error) {
+					r.disk.PowerLoss()
+					report, inspectErr := Inspect(r.tool())
+					if r.must(inspectErr); err == nil && report.Authority != "flat" {
+						t.Fatal("the rollback says that it succeeded, and did not switch")
+					}
+					if stored, _ := decodeRecord([]byte(files(t, r.disk, "/data")["/data/STORE"])); stored.sequence < sequence {
+						t.Fatal("STORE has forgotten how far the authority had come")
+					}
+					// No mark is there to notice a lost write, as after the reboot that follows a power cut.
+					o := r.options
+					o.RuntimeFS, o.TrustDisk = disk.NewSim(1), true
+					if r.openAs(o); report.Authority == "twin" || r.Replicas()[0].Standing != backend.Stale {
+						r.check()
+					}
+				})
+			})
+		}
+	}
+}
+
+// A killed process may have renamed STORE without syncing the folder.
+func TestARollbackMakesTheRecordDurableBeforeItActsOnIt(t *testing.T) {
+	r := switched(t)
+	r.crash(false)
+	r.disk.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpSyncDir && op.Path == "/data" {
+			r.disk.SetFault(nil)
+		} else if op.Kind.Changes() {
+			t.Errorf("%v of %s came before STORE was durable", op.Kind, op.Path)
+		}
+		return nil
+	})
+	r.must(Rollback(r.oldRelease(), "flat"))
+}
+
+func TestAStartInWhichAnyStepFailsTrustsNoDiskThatItShouldNot(t *testing.T) {
+	t.Parallel()
+	for name, outdate := range map[string]func(*rig){
+		"an old copy": func(r *rig) {
+			old := r.copyOf()
+			r.write(r.extend(1, 1, 10))
+			r.crash(false)
+			r.use(old)
+		},
+		"a volume whose group went on without it": func(r *rig) {
+			volume := r.disk
+			r.restartOn(disk.NewSim(2))
+			r.must(r.SetClusterID(7))
+			r.write(r.refill(1, backend.Proven))
+			r.crash(false)
+			r.use(volume)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.open()
+			r.must(r.SetClusterID(7))
+			r.write(r.create(1, 1, 10))
+			outdate(r)
+			r.failEachStep(func() error {
+				s, err := Open(r.options)
+				if err == nil {
+					r.Store = s
+					r.wantStandings(backend.Stale)
+				}
+				return err
+			}, func(error) {
+				r.open()
+				r.wantStanding(backend.Stale)
+			})
+		})
+	}
+}
+
+// Whatever the stand-in has acknowledged, the volume must find out that it is behind.
+func TestAWriteInWhichAnyStepFailsIsNotAcknowledgedWithoutItsClaimAndItsMark(t *testing.T) {
+	t.Parallel()
+	r, volume := unmounted(t)
+	r.must(r.SetClusterID(7))
+	r.crash(false)
+	u := r.refill(1, backend.Proven)
+	var old *disk.Sim
+	r.failEachStep(func() error {
+		s, err := Open(r.options)
+		if err != nil {
+			return err
+		}
+		r.Store, old = s, r.copyOf()
+		return r.try(Write{Updates: []backend.Update{u}})
+	}, func(err error) {
+		if err != nil {
+			return
+		}
+		r.use(old)
+		if r.open(); r.current().id == r.claims.of(1).store {
+			t.Fatal("a copy from before the write passes for the store that made it")
+		}
+		r.restartOn(volume.Clone())
+		r.wantStandings(backend.Stale, backend.Proven, backend.Proven)
+	})
+}
+
+// An unproven replica's acknowledgements count, although it saves no new state for them.
+func TestAnUnprovenReplicaClaimsItsGroupWithItsFirstEntry(t *testing.T) {
+	r, volume := unmounted(t)
+	r.must(r.SetClusterID(7))
+	r.write(r.refill(1, backend.Proven))
+	r.reboot()
+	r.open()
+	r.wantStandings(backend.Unproven)
+	r.write(r.extend(1, 1, 10))
+	r.restartOn(volume)
+	r.wantStandings(backend.Stale, backend.Unproven, backend.Unproven)
+}
+
+// underTheHold starts a migration that has a last write to copy once it holds the writer.
+// It calls do before each call on the mirror from then on.
+func underTheHold(t *testing.T, do func(r *rig, call string) error) *rig {
+	r := newRig(t, 1)
+	mirror := r.spyOn("twin")
+	r.open()
+	r.write(r.create(1, 5, 10))
+	written := false
+	mirror.before = func(call string) error {
+		if r.hold != nil {
+			return do(r, call)
+		}
+		if call == "Entries" && !written {
+			written = true
+			r.write(r.extend(1, 1, 10))
+		}
+		return nil
+	}
+	r.must(r.Migrate("twin", ""))
+	r.drain()
+	return r
+}
+
+func TestAMirrorThatFailsUnderTheHoldIsNotSwitchedTo(t *testing.T) {
+	for _, failing := range []string{"Apply", "Sync", "Entries"} {
+		for _, nth := range []int{1, 2} {
+			var calls []string
+			r := underTheHold(t, func(_ *rig, call string) error {
+				if call == failing {
+					if calls = append(calls, call); len(calls) == nth {
+						return syscall.EIO
+					}
+				}
+				return nil
+			})
+			if len(calls) >= nth && r.Status().Authority != "flat" || len(calls) == 0 {
+				t.Fatalf("with call %d of %d to %s failing: %+v", nth, len(calls), failing, r.Status())
+			}
+			r.crash(true)
+			r.open()
+			r.check()
+		}
+	}
+}
+
+func TestACommandUnderTheHoldStopsTheSwitch(t *testing.T) {
+	for name, command := range map[string]func(*Store) error{
+		"pause": (*Store).Pause, "abort": (*Store).Abort, "verify": (*Store).Verify,
+		"stay":       func(s *Store) error { return s.Migrate("flat", "") },
+		"start anew": func(s *Store) error { return errors.Join(s.Abort(), s.Migrate("twin", "")) },
+	} {
+		var calls []string
+		r := underTheHold(t, func(r *rig, call string) error {
+			if calls = append(calls, call); len(calls) == 1 {
+				r.must(command(r.Store))
+			}
+			return nil
+		})
+		if status := r.Status(); len(calls) == 0 || name != "start anew" && status.Authority != "flat" {
+			t.Fatalf("%s: %+v", name, status)
+		}
+		r.crash(true)
+		r.open()
+		r.check()
+	}
+}
