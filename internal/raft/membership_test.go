@@ -1,6 +1,8 @@
 package raft
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -48,4 +50,33 @@ func TestAVoterThatNobodyAnswersAsksTheLearnersIfItWasRemoved(t *testing.T) {
 	w.campaign(2)
 	w.pass(time.Second)
 	w.expect(slices.ContainsFunc(w.heldOf(MsgHello), func(m Message) bool { return m.From == 2 && m.To == 3 }), "it asks the learner")
+}
+
+func TestNoTwoVotersChangeInOneStepBelowLevelTwo(t *testing.T) {
+	for _, c := range []Change{
+		{Remove: []id{4, 5}},
+		{Add: []id{6, 7}, Promote: []id{6, 7}},
+		{Add: []id{6}, Promote: []id{6}, Remove: []id{5}},
+	} {
+		w := newWorld(t, 5)
+		w.elect(1)
+		w.beat(1)
+		_, err := w.change(1, c)
+		w.expect(errors.Is(err, ErrNeedsJoint), fmt.Sprintf("%+v is refused", c))
+	}
+}
+
+func TestAChangeThatCannotBeMadeIsAnErrorAndAppendsNothing(t *testing.T) {
+	var crowd []id
+	for host := range id(MaxMembers + 1) {
+		crowd = append(crowd, host+1)
+	}
+	for _, c := range []Change{
+		{Promote: []id{2}}, {Add: []id{0}}, {Add: []id{2}, Remove: []id{2}}, {Remove: []id{1}}, {Add: crowd},
+	} {
+		w := newWorld(t, 1)
+		w.elect(1)
+		_, err := w.change(1, c)
+		w.expect(err != nil && w.at(1).log.last == 1, fmt.Sprintf("%+v is refused", c))
+	}
 }
