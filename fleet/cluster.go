@@ -26,6 +26,8 @@ type Cluster struct {
 	Groups int `json:"groups,omitempty"`
 	// Replicas is how many each group has. The default is five, or every host if there are fewer.
 	Replicas int `json:"replicas,omitempty"`
+	// Placement says where the groups go. By default they go into cells of as many hosts as a group has replicas.
+	Placement InitialPlacement `json:"placement,omitzero"`
 	// Backend is where a new store is made until the fleet commits to one. The default is the release's first.
 	Backend string `json:"backend,omitempty"`
 	// Certs turns on mutual TLS everywhere. It is a folder of credentials: see HostCerts and OperatorCerts.
@@ -113,6 +115,9 @@ func (c Cluster) Validate() error {
 			addrs[addr] = h.ID
 		}
 	}
+	if err := c.validatePlacement(); err != nil {
+		return fmt.Errorf("placement: %w", err)
+	}
 	return nil
 }
 
@@ -126,6 +131,8 @@ func (c Cluster) Host(id afloat.HostID) (Host, bool) {
 
 func (c Cluster) name() string { return cmp.Or(c.Name, "afloat") }
 
+func (c Cluster) replicas() int { return cmp.Or(c.Replicas, min(5, len(c.Hosts))) }
+
 // draft returns the directory that c founds. Its version is 0 until [Client.Init] puts it in the directory's log.
 func (c Cluster) draft() *Directory {
 	d := &Directory{Cluster: c.name(), Kind: c.Kind}
@@ -133,9 +140,7 @@ func (c Cluster) draft() *Directory {
 		d.Hosts = append(d.Hosts, h.public())
 	}
 	slices.SortFunc(d.Hosts, byID)
-	replicas := cmp.Or(c.Replicas, min(5, len(d.Hosts)))
-	d.Own = placeDirectory(d.Hosts, min(max(replicas, 3), len(d.Hosts)))
-	d.Groups = placeGroups(d.Hosts, c.Groups, replicas)
+	d.place(c.Placement, c.Groups, c.replicas())
 	return d
 }
 

@@ -31,7 +31,7 @@ func (c *Client) AddHost(ctx context.Context, h Host, onEvent func(Event)) error
 		}
 		groups := slices.Clone(dir.Groups)
 		newLayout(dir.Hosts, groups).fill(groups, h.ID)
-		spreadLeaders(groups)
+		dir.Policy.chooseLeaders(dir.Hosts, groups)
 		return d.move(ctx, groups)
 	})
 }
@@ -167,7 +167,7 @@ func (d *driver) vacate(ctx context.Context, id afloat.HostID, pick func(Placeme
 		}
 		groups[i] = p.without(id).with(heir)
 	}
-	spreadLeaders(groups[:len(dir.Groups)])
+	dir.Policy.chooseLeaders(dir.Hosts, groups[:len(dir.Groups)])
 	if err := d.move(ctx, groups); err != nil {
 		return err
 	}

@@ -42,41 +42,6 @@ func except(hosts []afloat.HostID, unwanted ...afloat.HostID) []afloat.HostID {
 	return slices.DeleteFunc(slices.Clone(hosts), func(h afloat.HostID) bool { return slices.Contains(unwanted, h) })
 }
 
-// placeGroups lays out groups 1 to n. Each is spread over as many zones as it can be,
-// and within that, replicas and leaders are spread evenly over the hosts. Equal
-// hosts are told apart by a hash, so a host's groups have different peers, and
-// its loss is felt a little by many. The same arguments give the same layout.
-func placeGroups(hosts []Host, groups, replicas int) []Placement {
-	l := newLayout(hosts, nil)
-	placements := make([]Placement, groups)
-	for i := range placements {
-		p := Placement{Group: afloat.GroupID(i + 1)}
-		for range min(replicas, len(hosts)) {
-			host, _ := l.pick(p)
-			p = p.with(host)
-		}
-		placements[i] = p
-	}
-	spreadLeaders(placements)
-	return placements
-}
-
-// placeDirectory takes the lowest ids that spread over the zones, so that
-// appending hosts to a cluster file rarely changes who founds the directory.
-func placeDirectory(hosts []Host, replicas int) Placement {
-	p := Placement{Group: DirectoryGroup}
-	inZone := map[string]int{}
-	for round := 0; len(p.Hosts) < replicas; round++ {
-		for _, h := range hosts {
-			if len(p.Hosts) < replicas && !p.Has(h.ID) && inZone[h.Zone] <= round {
-				p = p.with(h.ID)
-				inZone[h.Zone]++
-			}
-		}
-	}
-	return p
-}
-
 // layout counts the replicas on the hosts that may take more.
 type layout struct {
 	hosts []Host
@@ -97,13 +62,41 @@ func newLayout(hosts []Host, placements []Placement) *layout {
 	}
 	l.zones = len(numbers)
 	for _, p := range placements {
-		for _, id := range p.Hosts {
-			if i, ok := l.index[id]; ok {
-				l.load[i]++
-			}
-		}
+		l.count(p, +1)
 	}
 	return l
+}
+
+// count adds a group's replicas to the load of its hosts, or with -1 takes them off.
+func (l *layout) count(p Placement, replicas int) {
+	for _, id := range p.Hosts {
+		if i, ok := l.index[id]; ok {
+			l.load[i] += replicas
+		}
+	}
+}
+
+// busiest returns the load of the busiest of a group's hosts.
+func (l *layout) busiest(p Placement) int {
+	most := 0
+	for _, id := range p.Hosts {
+		if i, ok := l.index[id]; ok {
+			most = max(most, l.load[i])
+		}
+	}
+	return most
+}
+
+// complete gives a group hosts until it has so many, or there are no more. It counts nothing.
+func (l *layout) complete(p Placement, replicas int) Placement {
+	for len(p.Hosts) < replicas {
+		i := l.next(p)
+		if i < 0 {
+			break
+		}
+		p = p.with(l.hosts[i].ID)
+	}
+	return p
 }
 
 // crowding counts a group's replicas in each zone.
@@ -117,8 +110,9 @@ func (l *layout) crowding(p Placement) []int {
 	return counts
 }
 
-// pick chooses one more host for a group, and counts the replica.
-func (l *layout) pick(p Placement) (afloat.HostID, bool) {
+// next returns the index of the best further host for a group, or -1: the emptiest host
+// of the zone that holds least of the group. Equal hosts are told apart by a hash.
+func (l *layout) next(p Placement) int {
 	crowding := l.crowding(p)
 	best, bestRank := -1, uint64(0)
 	for i := range l.hosts {
@@ -128,6 +122,12 @@ func (l *layout) pick(p Placement) (afloat.HostID, bool) {
 			best, bestRank = i, rank
 		}
 	}
+	return best
+}
+
+// pick chooses one more host for a group, and counts the replica.
+func (l *layout) pick(p Placement) (afloat.HostID, bool) {
+	best := l.next(p)
 	if best < 0 {
 		return 0, false
 	}

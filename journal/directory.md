@@ -29,7 +29,7 @@ What is left: hosts that have lost their copies too, and can reach no other host
 **Status** asks every host, 256 at a time, and each group is described by its leader only. With 600 stand-in servers on loopback
 it takes 70 ms. With 120 of them accepting and never answering it takes 1.05 s, which is one timeout.
 
-Measured on a shared 32-core Xeon VM: `go test ./fleet -v -run WideFleets -bench 'Status|Planning' -benchtime 5x`. Placing 4,000
+Measured on a shared 32-core Xeon VM: `go test ./fleet -v -run WideScatteredFleets -bench 'Status|Planning' -benchtime 5x`. Placing 4,000
 groups on 1,000 hosts takes 83 ms.
 
 **Not measured:** any of this across real machines, or under TLS at that size. Every change sends the whole directory; deltas

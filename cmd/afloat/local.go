@@ -67,6 +67,8 @@ Flags after -- are given to every host.`,
 	f.IntVar(&o.Groups, "groups", 0, "how many groups (default 64)")
 	f.IntVar(&o.Replicas, "replicas", 0, "replicas a group (default 5, or one a host if there are fewer)")
 	f.IntVar(&o.Zones, "zones", 0, "how many zones (default 5)")
+	f.IntVar(&o.Policy.CellSize, "cell-size", 0, "hosts in a cell, which holds whole groups (default: the number of replicas)")
+	f.StringVar(&o.Policy.Leaders, "leaders", "", "spread over a cell's hosts, or concentrated on one (default spread)")
 	f.StringVar(&o.Release, "release", "", "v1 or v2 (default: this program's, "+thisRelease().Name+")")
 	f.IntVar(&o.BasePort, "base-port", 7000, "host N serves clients on this `port` plus N; 0 finds free ports")
 	f.StringArrayVar(&programs, "program", nil, "where a release is, as `NAME=PROGRAM` (default: afloat and afloat-v1, beside this one)")

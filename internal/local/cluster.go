@@ -42,6 +42,8 @@ type Options struct {
 	Dir string
 	// Hosts defaults to 5, Groups to 64, Zones to 5, and Replicas to 5 or Hosts.
 	Hosts, Groups, Zones, Replicas int
+	// Policy says how the groups are placed.
+	Policy fleet.Policy
 	// Releases are installed on every host: see [FindReleases] and [Build].
 	Releases []supervise.Release
 	// Release is the one to start on. The default is the first of Releases.
@@ -200,6 +202,7 @@ func create(o Options) (*Cluster, error) {
 func layOut(dir string, s setup, o Options) (*Cluster, error) {
 	// A name of its own keeps this cluster's hosts and marks apart from every other's.
 	spec := fleet.Cluster{Name: "local-" + strings.ToLower(rand.Text()[:10]), Groups: cmp.Or(o.Groups, 64), Replicas: o.Replicas}
+	spec.Placement.Policy = o.Policy
 	spec.FirstRollout = &fleet.Ends{From: fleet.Goal{Release: Old, Backend: "flat"}, To: fleet.Goal{Release: New, Backend: "pebble"}}
 	if s.Release == New {
 		spec.Backend = spec.FirstRollout.To.Backend
@@ -231,6 +234,7 @@ func (c *Cluster) matches(o Options) error {
 	differs := func(asked, is int) bool { return asked != 0 && asked != is }
 	if differs(o.Hosts, c.setup.Founders) || differs(o.Groups, c.spec.Groups) || differs(o.Zones, c.setup.Zones) ||
 		differs(o.Replicas, cmp.Or(c.spec.Replicas, min(5, c.setup.Founders))) ||
+		(o.Policy != fleet.Policy{} && o.Policy != c.spec.Placement.Policy) ||
 		!slices.Contains([]string{"", c.setup.Release, c.Release(1)}, o.Release) {
 		return fmt.Errorf("%s holds another cluster, of %d hosts and %d groups on %s; leave out those flags to start it again, "+
 			"or choose another folder", c.Dir, c.setup.Founders, c.spec.Groups, c.Release(1))

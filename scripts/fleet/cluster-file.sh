@@ -3,10 +3,11 @@
 # Host N is on the Nth address. To put several hosts on a machine, repeat the whole list:
 # with a multiple of five machines, those that share one also share a zone.
 set -eu
-[ $# -ge 3 ] || { echo "usage: [BASE_PORT=10000] $0 NAME GROUPS ADDRESS..." >&2; exit 2; }
+[ $# -ge 3 ] || { echo "usage: [BASE_PORT=10000] [CELL_SIZE=5] [LEADERS=spread|concentrated] $0 NAME GROUPS ADDRESS..." >&2; exit 2; }
 
-jq -n --arg name "$1" --argjson groups "$2" --argjson base "${BASE_PORT:-10000}" '{
-	name: $name, groups: $groups, insecure: true,
+jq -n --arg name "$1" --argjson groups "$2" --argjson base "${BASE_PORT:-10000}" \
+	--argjson cell "${CELL_SIZE:-0}" --arg leaders "${LEADERS:-spread}" '{
+	name: $name, groups: $groups, insecure: true, placement: {cell_size: $cell, leaders: $leaders},
 	first_rollout: {from: {release: "v1", backend: "flat"}, to: {release: "v2", backend: "pebble"}},
 	hosts: [$ARGS.positional | to_entries[] | ($base + 3 * .key) as $port | {
 		id: (.key + 1), zone: "abcde"[.key % 5:.key % 5 + 1],

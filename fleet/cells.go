@@ -1,0 +1,227 @@
+package fleet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// A cell is a small set of hosts that holds whole groups (a copyset, in the literature). A host then has
+// few peers, so its groups share packets and syncs, and few sets of hosts can cost a group its quorum.
+
+// The ways to choose preferred leaders, for [Policy.Leaders].
+const (
+	// LeadersSpread has every host lead about as many groups as its peers.
+	LeadersSpread = "spread"
+	// LeadersConcentrated has as few hosts of a cell as possible lead all its groups.
+	LeadersConcentrated = "concentrated"
+)
+
+// Policy says how groups are placed. The directory keeps it, and later changes to the fleet follow it.
+type Policy struct {
+	// CellSize is how many hosts make a cell. The default is the number of replicas. Hosts that are left over,
+	// or whose zone has more hosts than the others, widen some cells. With as many as there are hosts, groups are scattered.
+	CellSize int `json:"cell_size,omitempty"`
+	// Leaders is [LeadersSpread], which is the default, or [LeadersConcentrated].
+	Leaders string `json:"leaders,omitempty"`
+}
+
+// Validate reports what is wrong with p for groups of so many replicas.
+func (p Policy) Validate(replicas int) error {
+	switch {
+	case p.CellSize != 0 && p.CellSize < replicas:
+		return fmt.Errorf("a cell of %d hosts cannot hold %d replicas of a group", p.CellSize, replicas)
+	case p.Leaders != "" && p.Leaders != LeadersSpread && p.Leaders != LeadersConcentrated:
+		return fmt.Errorf("leaders must be %q or %q, not %q", LeadersSpread, LeadersConcentrated, p.Leaders)
+	}
+	return nil
+}
+
+// InitialPlacement is the cluster file's say in where a new fleet's groups go.
+type InitialPlacement struct {
+	Policy
+	// Groups, if it is given, lists the hosts of each group from 1 on, the preferred leader first.
+	Groups [][]afloat.HostID `json:"groups,omitempty"`
+	// Directory, if it is given, lists the directory's hosts. The first founds the cluster, and must have the lowest id of all.
+	Directory []afloat.HostID `json:"directory,omitempty"`
+}
+
+// validatePlacement checks the placement of a file whose hosts are valid.
+func (c Cluster) validatePlacement() error {
+	given := c.Placement
+	if err := given.Validate(c.replicas()); err != nil {
+		return err
+	}
+	if len(given.Groups) > 0 && len(given.Groups) != c.Groups {
+		return fmt.Errorf("it places %d groups, and \"groups\" is %d", len(given.Groups), c.Groups)
+	}
+	if len(given.Directory) > 0 && given.Directory[0] != slices.MinFunc(c.Hosts, byID).ID {
+		return errors.New("the directory's first host founds the cluster, and must be the one with the lowest id")
+	}
+	if len(given.Groups)+len(given.Directory) == 0 {
+		return nil
+	}
+	return c.draft().validate()
+}
+
+// place fills in where a new fleet's groups and directory are.
+func (d *Directory) place(given InitialPlacement, groups, replicas int) {
+	d.Policy = given.Policy
+	cells := formCells(d.Hosts, given.CellSize, replicas)
+	d.Own = placeDirectory(cells, min(max(replicas, 3), len(d.Hosts)))
+	if len(given.Directory) > 0 {
+		d.Own.Hosts = given.Directory
+	}
+	if len(given.Groups) == 0 {
+		d.Groups = placeGroups(cells, groups, replicas)
+		d.Policy.chooseLeaders(d.Hosts, d.Groups)
+		return
+	}
+	for i, hosts := range given.Groups {
+		d.Groups = append(d.Groups, Placement{Group: afloat.GroupID(i + 1), Hosts: hosts})
+	}
+}
+
+// formCells divides hosts into as many cells of at least the given size as it can, provided
+// that a group spreads over the zones as well in each cell as it would in the whole fleet.
+func formCells(hosts []Host, size, replicas int) [][]Host {
+	best := zoneSpread(hosts, replicas)
+	for n := len(hosts) / max(size, replicas, 1); n > 1; n-- {
+		cells := deal(hosts, n)
+		if !slices.ContainsFunc(cells, func(cell []Host) bool { return !slices.Equal(zoneSpread(cell, replicas), best) }) {
+			return cells
+		}
+	}
+	return [][]Host{hosts}
+}
+
+// deal gives each of n cells an equal share of each zone, and what remains of the zones to the cells in turn.
+// Cells, and the hosts in each, are in the order of their ids.
+func deal(hosts []Host, n int) [][]Host {
+	zones := map[string][]Host{}
+	for _, h := range hosts {
+		zones[h.Zone] = append(zones[h.Zone], h)
+	}
+	cells, turn := make([][]Host, n), 0
+	for _, name := range sortedKeys(zones) {
+		shared := len(zones[name]) / n * n
+		for i, h := range zones[name] {
+			cell := i % n
+			if i >= shared {
+				cell = turn % n
+				turn++
+			}
+			cells[cell] = append(cells[cell], h)
+		}
+	}
+	for _, cell := range cells {
+		slices.SortFunc(cell, byID)
+	}
+	slices.SortFunc(cells, func(a, b []Host) int { return byID(a[0], b[0]) })
+	return cells
+}
+
+// zoneSpread says how well a group can be spread over some hosts: element i is the number of zones that hold more than i of its replicas.
+func zoneSpread(hosts []Host, replicas int) []int {
+	var spread []int
+	inZone := map[string]int{}
+	for _, h := range hosts {
+		if inZone[h.Zone] == len(spread) {
+			spread = append(spread, 0)
+		}
+		spread[inZone[h.Zone]]++
+		inZone[h.Zone]++
+	}
+	for i, zones := range spread {
+		if zones >= replicas {
+			return append(spread[:i], replicas)
+		}
+		replicas -= zones
+	}
+	return spread
+}
+
+// placeGroups lays out groups 1 to n. Each goes to the cell whose hosts it would load least, and there over as many
+// zones as it can. The same arguments give the same layout.
+func placeGroups(cells [][]Host, groups, replicas int) []Placement {
+	layouts := make([]*layout, len(cells))
+	for i, cell := range cells {
+		layouts[i] = newLayout(cell, nil)
+	}
+	placements := make([]Placement, groups)
+	for i := range placements {
+		placements[i] = placeGroup(layouts, afloat.GroupID(i+1), replicas)
+	}
+	return placements
+}
+
+// placeGroup places one new group, and counts its replicas.
+func placeGroup(cells []*layout, group afloat.GroupID, replicas int) Placement {
+	var best Placement
+	var home *layout
+	for _, cell := range cells {
+		if p := cell.complete(Placement{Group: group}, replicas); home == nil || cell.busiest(p) < home.busiest(best) {
+			best, home = p, cell
+		}
+	}
+	home.count(best, +1)
+	return best
+}
+
+// placeDirectory puts the directory in the cell of the lowest id, so that it gives no host a new peer. If that
+// cell is too small it goes on with the next. The host with the lowest id comes first, since it founds the cluster.
+func placeDirectory(cells [][]Host, replicas int) Placement {
+	p := Placement{Group: DirectoryGroup}
+	hosts, inZone := slices.Concat(cells...), map[string]int{}
+	for round := 0; len(p.Hosts) < replicas; round++ {
+		for _, h := range hosts {
+			if len(p.Hosts) < replicas && !p.Has(h.ID) && inZone[h.Zone] <= round {
+				p = p.with(h.ID)
+				inZone[h.Zone]++
+			}
+		}
+	}
+	return p
+}
+
+// chooseLeaders changes the preferred leaders of groups as the policy says.
+func (p Policy) chooseLeaders(hosts []Host, groups []Placement) {
+	if p.Leaders == LeadersConcentrated {
+		concentrateLeaders(hosts, groups)
+	} else {
+		spreadLeaders(groups)
+	}
+}
+
+// concentrateLeaders repeatedly lets the host that holds most of the remaining groups lead them all.
+// Among equals it takes the zone that leads least, so that losing one zone does not pause every group.
+func concentrateLeaders(hosts []Host, groups []Placement) {
+	remaining := map[afloat.HostID]int{}
+	for _, p := range groups {
+		for _, id := range p.Hosts {
+			remaining[id]++
+		}
+	}
+	chosen, ledByZone := make([]bool, len(groups)), map[string]int{}
+	for {
+		leader := slices.MaxFunc(hosts, func(a, b Host) int {
+			return cmp.Or(remaining[a.ID]-remaining[b.ID], ledByZone[b.Zone]-ledByZone[a.Zone])
+		})
+		if remaining[leader.ID] == 0 {
+			return
+		}
+		for i, p := range groups {
+			if chosen[i] || !p.Has(leader.ID) {
+				continue
+			}
+			groups[i], chosen[i] = p.preferring(leader.ID), true
+			ledByZone[leader.Zone]++
+			for _, id := range p.Hosts {
+				remaining[id]--
+			}
+		}
+	}
+}
