@@ -15,21 +15,16 @@ import (
 )
 
 const (
-	// logStepBytes is how far a small write grows the log.
-	logStepBytes = 64 << 10
 	// Work that is at leisure rests after so many bytes, which makes about 16 MiB a second.
 	trickleBytes, trickleRest = 256 << 10, 15 * time.Millisecond
-	// syncBytes is how much of a table or value file a sync of the log may have to wait for.
+	// syncBytes is how much of a table a sync of the log may have to wait for.
 	syncBytes = 1 << 20
 )
-
-var zeroPage [4 << 10]byte
 
 // file is one of Pebble's open files.
 type file struct {
 	files *files
 	name  string
-	log   bool
 	// compacted means that a compaction is writing the file, and flushed that a flush is.
 	compacted, flushed bool
 	syncedAt           int64 // the offset at which it last made way for the log
@@ -72,13 +67,7 @@ func (f *file) Write(p []byte) (int, error) {
 		}
 		return n, err
 	}
-	n, err := f.WriteAt(p, f.offset-int64(len(p)))
-	if f.log && f.offset > f.size {
-		if f.size = f.offset; len(p) < len(zeroPage) {
-			f.growAhead()
-		}
-	}
-	return n, err
+	return f.WriteAt(p, f.offset-int64(len(p)))
 }
 
 // makeWay keeps a flush or a compaction out of the log's way, by syncing it in
@@ -95,16 +84,6 @@ func (f *file) makeWay() {
 	_ = f.Sync() // an error blows the fuse
 	if rest {
 		time.Sleep(trickleRest)
-	}
-}
-
-// growAhead extends a log with zeros, since a sync that grows a file must write its
-// metadata too. Pebble already expects a recycled log to go on after its end.
-func (f *file) growAhead() {
-	const pageBytes = int64(len(zeroPage))
-	for end := f.size + logStepBytes - f.size%logStepBytes; f.size < end; {
-		n, _ := f.WriteAt(zeroPage[f.size%pageBytes:], f.size) // an error blows the fuse
-		f.size += int64(n)
 	}
 }
 

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -23,6 +25,8 @@ type files struct {
 	fuse      *fuse
 	scheduler *scheduler
 	open      sync.Map // of *file
+	log       logTail
+	values    values
 }
 
 func (fsys *files) track(f *file) *file {
@@ -36,6 +40,7 @@ func (fsys *files) closeAll() {
 	for f := range fsys.open.Range {
 		_ = f.(*file).Close()
 	}
+	fsys.values.retire(slices.Collect(maps.Keys(fsys.values.handles)))
 }
 
 // refused marks a read's error, except those by which Pebble finds its way.
@@ -56,8 +61,11 @@ func (fsys *files) orderMarker(name string) {
 }
 
 func (fsys *files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if id, ok := parseFileName(name); ok {
+		return fsys.createLog(name, id), nil
+	}
 	fsys.orderMarker(name)
-	f := &file{name: name, log: filepath.Ext(name) == ".log"}
+	f := &file{name: name}
 	f.compacted, f.flushed = category == "pebble-compaction", category == "pebble-memtable-flush"
 	if f.compacted || f.flushed {
 		f.gathered = bufio.NewWriterSize(io.NewOffsetWriter(f, 0), trickleBytes)
@@ -69,24 +77,31 @@ func (fsys *files) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	return fsys.track(f), nil
 }
 
-// ReuseForWrite recycles a log. Overwriting is cheaper to sync than growing.
-func (fsys *files) ReuseForWrite(oldname, newname string, _ vfs.DiskWriteCategory) (vfs.File, error) {
-	f := &file{name: newname, log: true}
+// createLog makes the next log file, out of a spare one if it can.
+func (fsys *files) createLog(name string, id fileID) vfs.File {
+	f := &file{name: name}
 	fsys.fuse.change(func() (err error) {
-		if err = fsys.fs.Rename(oldname, newname); err == nil {
-			f.direct, err = fsys.fs.Edit(newname)
+		spare, ok := fsys.values.takeSpare()
+		if !ok {
+			f.direct, err = fsys.fs.Create(name)
+			return err
+		}
+		if err = fsys.fs.Rename(fsys.values.path(spare), name); err == nil {
+			f.direct, err = fsys.fs.Edit(name)
 		}
 		if err == nil {
 			f.size, err = f.direct.Size()
 		}
 		return err
 	})
-	return fsys.track(f), nil
+	log := &logFile{file: fsys.track(f), id: id, smallBatches: true}
+	fsys.log.begin(log)
+	return log
 }
 
 func (fsys *files) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
-	if filepath.Ext(name) == valuesSuffix {
-		return fsys.openValues(name)
+	if id, ok := parseFileName(name); ok {
+		return fsys.openLog(name, id)
 	}
 	f, err := fsys.openToRead(name)
 	if err != nil {
@@ -115,11 +130,16 @@ func (fsys *files) OpenDir(name string) (vfs.File, error) {
 	return folder{&file{name: name, files: fsys}}, nil
 }
 
+// Remove keeps a log file, since it still holds runs. A sweep removes it later.
 func (fsys *files) Remove(name string) error {
+	if id, ok := parseFileName(name); ok {
+		fsys.values.finish(id)
+		return nil
+	}
 	fsys.orderMarker(name)
 	through, remove := fsys.fs, disk.FS.Remove
 	// Pebble removes these from a goroutine that nothing waits for, once no start will read them.
-	if ext := filepath.Ext(name); (ext == ".sst" || ext == ".log" || ext == valuesSuffix) && !fsys.scheduler.urgent() {
+	if filepath.Ext(name) == ".sst" && !fsys.scheduler.urgent() {
 		through, remove = fsys.bulk, disk.RemoveInSteps
 	}
 	fsys.fuse.change(func() error {
@@ -153,7 +173,7 @@ func (fsys *files) Stat(name string) (vfs.FileInfo, error) {
 	if name == fsys.dir || name == filepath.Dir(fsys.dir) {
 		return fileInfo{name: name, mode: fs.ModeDir}, nil
 	}
-	f, err := fsys.Open(name)
+	f, err := fsys.openToRead(name)
 	if err != nil {
 		return nil, err
 	}
@@ -175,6 +195,10 @@ func (*files) Unwrap() vfs.FS                 { return nil }
 
 func (*files) Link(string, string) error { return vfs.ErrUnsupported }
 func (*files) RemoveAll(string) error    { return vfs.ErrUnsupported }
+
+func (*files) ReuseForWrite(string, string, vfs.DiskWriteCategory) (vfs.File, error) {
+	return nil, vfs.ErrUnsupported
+}
 
 func (*files) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{}, vfs.ErrUnsupported

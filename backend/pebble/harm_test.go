@@ -50,7 +50,7 @@ func (l *logs) tangle(random *rand.Rand, batches int) error {
 	return nil
 }
 
-// harms each spoil a table or a value file, which may just have been deleted.
+// harms each spoil a table or a file of runs, which may just have been deleted.
 var harms = []func(*disk.Sim, disk.Info, *rand.Rand){
 	func(sim *disk.Sim, f disk.Info, _ *rand.Rand) { _ = sim.Remove(f.Name) },
 	func(sim *disk.Sim, f disk.Info, r *rand.Rand) { _ = sim.FlipBit(f.Name, r.Int64N(f.Size)) },
@@ -106,7 +106,7 @@ func TestAnyOneHarmWhileRunningOrOpeningOnlyFails(t *testing.T) {
 			if reopen {
 				check(t, l.Close())
 			}
-			if files := append(find(sim, ".sst"), find(sim, valuesSuffix)...); seed%3 == 0 && len(files) > 0 {
+			if files := dataFiles(sim); seed%3 == 0 && len(files) > 0 {
 				if f := files[random.IntN(len(files))]; f.Size > 0 {
 					harms[random.IntN(len(harms))](sim, f, random)
 				}

@@ -16,13 +16,14 @@ import (
 const (
 	headPrefix  = 1 // alone: the head
 	statePrefix = 2 // group: its State
-	runPrefix   = 3 // group, first index, count: that many entries
+	runPrefix   = 3 // group, first index, count: a pointer to that many entries
+	filePrefix  = 4 // file id: nothing. The file holds runs, so it must be there
 )
 
 const (
 	stateKeyBytes = 1 + 8
 	runKeyBytes   = 1 + 8 + 8 + 2
-	// runBytes is the Size at which a run ends. It bounds what must be read to
+	// runBytes is the length at which a run ends. It bounds what must be read to
 	// get one entry, and keeps a run's count within its two bytes.
 	runBytes = 32 << 10
 )
@@ -32,6 +33,8 @@ var headKey = []byte{headPrefix}
 func stateKey(group backend.GroupID) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, stateKeyBytes), statePrefix), uint64(group))
 }
+
+func fileKey(id fileID) []byte { return binary.BigEndian.AppendUint64([]byte{filePrefix}, uint64(id)) }
 
 // run names consecutive entries that were appended together. It is never
 // rewritten: it ends where its count says or the next run begins, whichever is

@@ -20,11 +20,14 @@ func WithMemory(bytes int64) Option {
 
 type settings struct {
 	memoryBytes int64
-	// slackBytes of dead entries are not worth a sweep. 0 means four memtables.
+	// slackBytes of dead entries are not worth moving live ones for. 0 means two log files.
 	slackBytes int64
 }
 
 func (s settings) memtableBytes() int64 { return s.memoryBytes / 6 }
+
+// logBytes is the size at which the log moves on to a new file, and the memtable is flushed.
+func (s settings) logBytes() int64 { return 2 * s.memtableBytes() }
 
 var defaultSettings = settings{memoryBytes: 96 << 20}
 
@@ -36,6 +39,7 @@ func (b *instance) engineOptions(s settings) *pebble.Options {
 		ErrorIfNotExists: !b.options.Create,
 		// Named, so that a newer Pebble cannot raise it behind an older release's back.
 		FormatMajorVersion: pebble.FormatValueSeparation,
+		Cleaner:            newLogKeeper(pebble.ArchiveCleaner{}.Clean),
 		Merger:             headMerger,
 		Logger:             logger{b.options.Logger, b.fuse},
 		EventListener:      b.listener(),
@@ -48,25 +52,19 @@ func (b *instance) engineOptions(s settings) *pebble.Options {
 
 		BytesPerSync:               math.MaxInt32, // see file.makeWay
 		FlushSplitBytes:            4 * memtableBytes,
-		LBaseMaxBytes:              16 * memtableBytes,
-		L0CompactionThreshold:      10,            // five sublevels: each time, the level below is written again whole
-		L0StopWritesThreshold:      math.MaxInt32, // see scheduler
+		LBaseMaxBytes:              memtableBytes / 4, // the tree holds only pointers, a hundredth of the data
+		L0CompactionThreshold:      10,                // five sublevels: each time, the level below is written again whole
+		L0StopWritesThreshold:      math.MaxInt32,     // see scheduler
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
 	}
 	for level := range o.Levels {
-		o.TargetFileSizes[level] = 2 * memtableBytes
+		o.TargetFileSizes[level] = memtableBytes / 16
 		o.Levels[level].BlockSize = 16 << 10
 	}
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	o.Experimental.CompactionScheduler = b.scheduler
 	o.Experimental.FileCacheShards = 2
 	o.Experimental.ReadSamplingMultiplier = -1 // reading a log is no reason to rewrite it
-
-	o.Experimental.ValueSeparationPolicy = b.valuePolicy
-	// States stay in tables of their own, so that a start reads no value files.
-	o.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(pebble.DefaultComparer.Compare,
-		pebble.KeyRange{Start: headKey, End: []byte{runPrefix}},
-		pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency})
 	return o
 }
 

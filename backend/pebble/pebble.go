@@ -1,7 +1,7 @@
 // Package pebble is a backend on the Pebble key-value engine.
 //
-// It owns one Pebble database, which holds states and entries, and a folder of
-// blobs. It assumes of the disk only what package disk does, and reaches it only
+// It owns one Pebble database, which holds states and finds entries, and a folder of
+// blobs. The entries' bytes stay in the files of Pebble's log (see log.go). It assumes of the disk only what package disk does, and reaches it only
 // through [backend.Options]. Pebble alone would end the process on some I/O
 // errors, and open without complaint after losing synced writes to damage; here
 // the first is an error (see fuse.go) and the second is [backend.ErrDamaged]
@@ -10,7 +10,6 @@ package pebble
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -23,6 +22,7 @@ import (
 	"github.com/afloat-raft/afloat/backend/blobdir"
 	"github.com/afloat-raft/afloat/backend/grouptable"
 	"github.com/afloat-raft/afloat/backend/syncguard"
+	"github.com/afloat-raft/afloat/disk"
 )
 
 var (
@@ -54,6 +54,7 @@ type instance struct {
 	fuse      *fuse
 	scheduler *scheduler
 	sweeper   sweeper
+	logBytes  int64
 	cache     blockCache
 
 	// db is used only inside use. gate is held for reading by each use, and for
@@ -75,6 +76,7 @@ type instance struct {
 	garbage map[backend.GroupID]struct{}
 	// erasures counts erased groups, whose indexes may be used again.
 	erasures uint64
+	activity activity
 }
 
 func open(o backend.Options, s settings) (_ *instance, err error) {
@@ -88,10 +90,12 @@ func open(o backend.Options, s settings) (_ *instance, err error) {
 		options: o, fuse: newFuse(), scheduler: newScheduler(s.memtableBytes()),
 		groups: grouptable.Table{}, garbage: map[backend.GroupID]struct{}{},
 	}
-	b.sweeper.slackBytes = uint64(cmp.Or(s.slackBytes, 4*s.memtableBytes()))
-	b.writer.keptBytes = int(s.memtableBytes() / 2)
-	b.sweeper.wanted = make(chan struct{}, 1)
+	b.logBytes = s.logBytes()
+	b.sweeper = sweeper{slackBytes: cmp.Or(s.slackBytes, 2*b.logBytes), wastefulSince: -1, lastMoved: 1}
+	b.writer.keptBytes = int(s.memtableBytes())
 	b.files = &files{dir: filepath.Join(o.Dir, "db"), fs: o.FS, bulk: o.Bulk, fuse: b.fuse, scheduler: b.scheduler}
+	b.files.log.opened = make(chan struct{}, 1)
+	b.files.values = values{dir: b.files.dir, fs: o.FS, handles: map[fileID]disk.File{}, finished: map[fileID]bool{}}
 	if b.folder, err = syncguard.Claim(o); err != nil {
 		return nil, err
 	}
@@ -114,12 +118,8 @@ func open(o backend.Options, s settings) (_ *instance, err error) {
 	if err != nil {
 		b.fuse.blow(err)
 	}
-	sweeps, stopSweeps := context.WithCancel(context.Background())
-	b.workers.Go(func() { b.runSweeps(sweeps) })
 	b.workers.Go(func() {
 		b.watch()
-		// Not before: Pebble panics if told to start a compaction that was called off.
-		stopSweeps()
 		b.closeEngine()
 	})
 	if err != nil {
@@ -153,10 +153,7 @@ func (b *instance) use(f func() error) (err error) {
 func (b *instance) watch() {
 	for b.fuse.err() == nil {
 		_ = b.use(func() error {
-			metrics := b.db.Metrics()
-			b.sweeper.treeBytes.Store(treeBytes(metrics))
-			b.sweeper.tableBytes.Store(uint64(metrics.Total().TablesSize))
-			b.scheduler.step(metrics)
+			b.scheduler.step(b.db.Metrics())
 			return nil
 		})
 		select {

@@ -1,7 +1,6 @@
 package pebble
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -36,11 +35,13 @@ func (b *instance) Replica(group backend.GroupID) (backend.Replica, error) {
 func (b *instance) Entries(group backend.GroupID, first, last uint64, maxBytes int) (entries []backend.Entry, err error) {
 	err = b.use(func() error {
 		defer b.cache.read.Store(true)
+		b.files.values.reading.RLock()
+		defer b.files.values.reading.RUnlock()
 		it, err := b.iterate(group, first, last)
 		if err != nil {
 			return err
 		}
-		entries, err = readEntries(it, group, first, last, maxBytes)
+		entries, err = readEntries(it, b.files.values.read, group, first, last, maxBytes)
 		if closeErr := it.Close(); closeErr != nil {
 			err = classify(closeErr)
 		}
@@ -68,7 +69,17 @@ func (b *instance) iterate(group backend.GroupID, first, last uint64) (*pebble.I
 	})
 }
 
-func readEntries(it *pebble.Iterator, group backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
+func pointerAt(it *pebble.Iterator) (pointer, error) {
+	value, err := it.ValueAndErr()
+	if err != nil {
+		return pointer{}, classify(err)
+	}
+	return decodePointer(value)
+}
+
+func readEntries(
+	it *pebble.Iterator, read func(pointer) ([]byte, error), group backend.GroupID, first, last uint64, maxBytes int,
+) ([]backend.Entry, error) {
 	entries := make([]backend.Entry, 0, min(last-first+1, 256))
 	next := first
 	for valid := it.SeekLT(run{group: group, first: first + 1}.key()); valid; {
@@ -76,11 +87,16 @@ func readEntries(it *pebble.Iterator, group backend.GroupID, first, last uint64,
 		if err != nil {
 			return nil, err
 		}
-		value, err := it.ValueAndErr()
-		if err != nil {
-			return nil, classify(err)
+		var value []byte
+		if r.count > 0 { // a cut has no pointer
+			at, err := pointerAt(it)
+			if err == nil {
+				value, err = read(at)
+			}
+			if err != nil {
+				return nil, err
+			}
 		}
-		value = bytes.Clone(value)
 		end := min(r.end(), last+1)
 		if valid = it.Next(); valid {
 			following, err := decodeRun(it.Key())

@@ -1,6 +1,8 @@
 package pebble
 
 import (
+	"errors"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -10,8 +12,8 @@ import (
 const reclaimGroups = 256
 
 // Reclaim deletes the runs that lie wholly before their group's base. Apply
-// leaves them, because it would have to read to learn where they end. A sweep
-// then gives the space back, in the background.
+// leaves them, because it would have to read to learn where they end. It then
+// takes a step towards giving their space back.
 func (b *instance) Reclaim() (more bool, err error) {
 	if b.options.ReadOnly {
 		return false, nil
@@ -54,12 +56,14 @@ func (b *instance) Reclaim() (more bool, err error) {
 		}
 		return b.commit(batch, b.head.sequence, pebble.NoSync)
 	})
-	if err == nil && !more {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		b.sweeper.consider(b.scarce())
+	if err != nil {
+		return false, err
 	}
-	return more && err == nil, err
+	worked, err := b.giveSpaceBack()
+	if _, onlyOneEntry := errors.AsType[*backend.EntryError](err); err != nil && !onlyOneEntry {
+		return false, err
+	}
+	return more || worked, err
 }
 
 // takeGarbage returns some groups that may have garbage, and an iterator that

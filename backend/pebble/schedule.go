@@ -12,8 +12,6 @@ const (
 	stopDepth   = 24
 )
 
-const bottomLevel = 6
-
 // scheduler decides when compactions start, whether they are paced, and when
 // they are so far behind that writes must wait.
 //
@@ -25,7 +23,6 @@ type scheduler struct {
 	running  atomic.Int64  // compactions
 	level0s  atomic.Int64  // those of them that read level 0
 	depth    atomic.Int64  // of level 0
-	toBottom atomic.Bool   // the latest to begin writes the bottom level
 	stale    chan struct{} // the tree has changed, or wants a compaction
 	measured chan struct{} // depth was set
 
@@ -99,7 +96,6 @@ func (s *scheduler) awaitRoom(stop <-chan struct{}) {
 func readsLevel0(c pebble.CompactionInfo) bool { return len(c.Input) > 0 && c.Input[0].Level == 0 }
 
 func (s *scheduler) compactionBegan(c pebble.CompactionInfo) {
-	s.toBottom.Store(c.Output.Level == bottomLevel)
 	if readsLevel0(c) && s.level0s.Add(1) == 1 {
 		s.level0From.Store(s.applied.Load())
 	}

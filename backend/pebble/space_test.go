@@ -3,6 +3,7 @@ package pebble
 import (
 	"context"
 	"errors"
+	"io"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,7 +15,7 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-func TestInterleavedAppendsAreWrittenLessThanThreeTimes(t *testing.T) {
+func TestInterleavedAppendsAreWrittenOnce(t *testing.T) {
 	l, _ := simLogs(t, small)
 	for range 400 {
 		for group := range backend.GroupID(33) {
@@ -22,7 +23,7 @@ func TestInterleavedAppendsAreWrittenLessThanThreeTimes(t *testing.T) {
 		}
 		check(t, l.commit())
 	}
-	if got := l.amplification(); got > 3 {
+	if got := l.amplification(); got > 1.5 {
 		t.Fatalf("%.2f bytes were written for each of payload", got)
 	}
 }
@@ -151,5 +152,100 @@ func TestReclaimSparesWhatIsWrittenWhileItLooks(t *testing.T) {
 				t.Fatalf("got %v, %v", got, err)
 			}
 		})
+	}
+}
+
+// wasteful returns an instance whose oldest files are pinned by one entry each of group 1.
+func wasteful(t *testing.T) (*logs, *disk.Sim) {
+	l, sim := simLogs(t, small)
+	b := l.Backend.(*instance)
+	b.options.Scarce = func() bool { return true } // so that runs are moved at once
+	for range 3 {
+		l.add(1, 1, 10)
+		l.add(2, 50, 1000)
+		check(t, l.commit(), b.db.Flush())
+	}
+	for len(b.files.values.takeFinished()) < 3 {
+		time.Sleep(time.Millisecond)
+	}
+	l.batch.Updates = append(l.batch.Updates, backend.Update{Group: 2, Erase: true})
+	return l, sim
+}
+
+func reclaimAll(t *testing.T, b backend.Backend) {
+	for more := true; more; {
+		var err error
+		more, err = b.Reclaim()
+		check(t, err)
+	}
+}
+
+func TestAMoveBringsBackNoRunThatWasReplacedMeanwhile(t *testing.T) {
+	replacement := []backend.Entry{{Index: 1, Term: 2}}
+	for name, u := range map[string]backend.Update{
+		"cut":   {Group: 1, Cut: 1, Entries: replacement},
+		"erase": {Group: 1, Erase: true, State: &backend.State{Group: 1}, Entries: replacement},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, sim := wasteful(t)
+			check(t, l.commit())
+			interfere := sync.OnceValue(func() error { return l.Apply(backend.Batch{Updates: []backend.Update{u}}) })
+			sim.SetFault(func(op disk.Op) error {
+				if op.Kind == disk.OpCreate && strings.HasSuffix(op.Path, movedSuffix) {
+					return interfere()
+				}
+				return nil
+			})
+			reclaimAll(t, l)
+			if got, err := l.Entries(1, 1, 1, 0); err != nil || got[0].Term != 2 {
+				t.Fatalf("got %v, %v", got, err)
+			}
+		})
+	}
+}
+
+// The batch that empties the files is not synced, as in a mirror.
+func TestAPowerLossWhileSpaceIsGivenBackLosesNoRun(t *testing.T) {
+	l, sim := wasteful(t)
+	check(t, l.apply())
+	var images []*disk.Sim
+	var mu sync.Mutex
+	sim.SetFault(func(op disk.Op) error {
+		if mu.Lock(); op.Kind.Changes() {
+			images = append(images, sim.Clone())
+		}
+		mu.Unlock()
+		return nil
+	})
+	reclaimAll(t, l)
+	if sim.SetFault(nil); len(find(sim, movedSuffix)) == 0 || len(find(sim, logSuffix)) > 1 {
+		t.Fatalf("the files are %v", dataFiles(sim))
+	}
+	check(t, l.Close())
+	for _, image := range images {
+		for seed := range uint64(8) {
+			crashed := image.Clone()
+			crashed.Reseed(seed)
+			crashed.PowerLoss()
+			b, err := openSim(crashed)
+			check(t, err)
+			check(t, backend.Export(io.Discard, b), b.Close())
+		}
+	}
+}
+
+func TestRunsThatComeJustBeforeTheLogMovesOnAreSynced(t *testing.T) {
+	for seed := range uint64(8) {
+		sim := disk.NewSim(seed)
+		fsys := &files{dir: "/", fs: sim, fuse: newFuse()}
+		f := must(fsys.Create("/000001.log", ""))
+		check(t, f.Sync(), sim.SyncDir("/"))
+		frame := append(make([]byte, frameHeaderBytes), "a run"...)
+		id, _ := fsys.log.appendRuns(frame, nil)
+		check(t, f.Close())
+		sim.PowerLoss()
+		if _, end := walkFrames(id, must(disk.ReadFile(sim, "/000001.log"))); end != len(frame) {
+			t.Fatalf("%d bytes are left", end)
+		}
 	}
 }

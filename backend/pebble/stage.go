@@ -2,32 +2,29 @@ package pebble
 
 import (
 	"cmp"
-	"math/bits"
+	"hash/crc32"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 )
 
-// keptUpdates bounds the list of updates that is kept for the next batch.
+// keptUpdates bounds the lists that are kept for the next batch.
 const keptUpdates = 1 << 16
 
-// stager turns updates into a Pebble batch with few keys, in order, copying each
-// entry once. A key costs at every flush and compaction, and costs the memtable
-// least when it follows the one before.
+// stager turns updates into a frame of runs, and a Pebble batch with few keys, in order.
+// A key costs at every flush and compaction, and costs the memtable least when it follows the one before.
 type stager struct {
 	batch *pebble.Batch
-	// keptBytes is the most that a batch's buffer may take between calls.
+	// keptBytes is the most that a buffer may take between calls.
 	keptBytes int
 	updates   []placed
 	scratch   []byte
-
-	// open is the run being gathered, and entries are its own. They take
-	// encodedBytes, and their Size adds up to size.
-	open               run
-	entries            []*backend.Entry
-	size, encodedBytes int
+	// frame has room for its header, and then the bytes of the runs.
+	frame []byte
+	runs  []stagedRun
 }
 
 // placed is an update, and its place in the caller's batch.
@@ -37,14 +34,20 @@ type placed struct {
 	*backend.Update
 }
 
-// begin empties the batch, and returns the updates by group. Those of one group
+// stagedRun is a run that lies at frame[start:end]. It begins in the update at that place in the caller's batch.
+type stagedRun struct {
+	run
+	start, end, place int
+	sum               uint32
+}
+
+// begin sorts the updates by group, and encodes their entries. Those of one group
 // keep their order, and the order between groups cannot be seen in an atomic batch.
-func (s *stager) begin(db *pebble.DB, updates []backend.Update) []placed {
-	size := 0
+func (s *stager) begin(db *pebble.DB, updates []backend.Update) {
+	size := frameHeaderBytes + disk.PageBytes // which appendFrame may use
 	for i := range updates {
 		u := &updates[i]
 		s.updates = append(s.updates, placed{u.Group, i, u})
-		size += runKeyBytes
 		for j := range u.Entries {
 			size += u.Entries[j].Size()
 		}
@@ -55,23 +58,42 @@ func (s *stager) begin(db *pebble.DB, updates []backend.Update) []placed {
 		}
 		return a.place - b.place
 	})
-	if s.batch != nil {
-		s.batch.Reset()
+	s.frame = slices.Grow(s.frame[:0], size)[:frameHeaderBytes]
+	open := false // the last run may take more entries
+	for _, u := range s.updates {
+		open = open && !u.Erase && u.Cut == 0 // a deletion is meant to cover it
+		for i := range u.Entries {
+			s.add(u, &u.Entries[i], open)
+			open = true
+		}
 	}
-	// Left to grow by doubling, a batch would copy all its entries again.
-	if s.batch == nil || cap(s.batch.Repr()) < size {
-		s.batch = db.NewBatchWithSize(size, pebble.WithMaxRetainedSizeBytes(s.keptBytes))
+	for i := range s.runs {
+		r := &s.runs[i]
+		r.sum = crc32.Checksum(s.frame[r.start:r.end], castagnoli)
 	}
-	return s.updates
+	if s.batch == nil {
+		s.batch = db.NewBatch(pebble.WithMaxRetainedSizeBytes(s.keptBytes))
+	}
+	s.batch.Reset()
 }
 
-// end completes the batch, and lets go of the caller's updates.
-func (s *stager) end() {
-	s.endRun()
-	clear(s.updates)
-	if s.updates = s.updates[:0]; cap(s.updates) > keptUpdates {
-		s.updates = nil
+// add puts an entry in the last run if it follows that, and else begins another.
+func (s *stager) add(u placed, e *backend.Entry, open bool) {
+	last := len(s.runs) - 1
+	if !open || s.runs[last].group != u.group || s.runs[last].run.end() != e.Index || len(s.frame)-s.runs[last].start >= runBytes {
+		s.runs = append(s.runs, stagedRun{run: run{group: u.group, first: e.Index}, start: len(s.frame), place: u.place})
+		last++
 	}
+	s.frame = backend.AppendEntry(s.frame, e)
+	s.runs[last].count++
+	s.runs[last].end = len(s.frame)
+}
+
+// setRun adds a run's key to the batch, given where the frame was written.
+func (s *stager) setRun(r *stagedRun, file fileID, frameOffset int64) {
+	at := pointer{file, uint32(frameOffset) + uint32(r.start), uint32(r.end - r.start), r.sum}
+	s.scratch = at.append(r.appendKey(s.scratch[:0]))
+	_ = s.batch.Set(s.scratch[:runKeyBytes], s.scratch[runKeyBytes:], nil)
 }
 
 func (s *stager) setState(group backend.GroupID, state *backend.State) {
@@ -79,44 +101,14 @@ func (s *stager) setState(group backend.GroupID, state *backend.State) {
 	_ = s.batch.Set(stateKey(group), s.scratch, nil)
 }
 
-// append adds entries to the open run where they follow it, and else begins another.
-func (s *stager) append(group backend.GroupID, entries []backend.Entry) {
-	for i := range entries {
-		e := &entries[i]
-		if s.open.count == 0 || s.open.group != group || s.open.end() != e.Index || s.size >= runBytes {
-			s.endRun()
-			s.open = run{group: group, first: e.Index}
-		}
-		s.open.count++
-		s.entries = append(s.entries, e)
-		s.size += e.Size()
-		s.encodedBytes += encodedBytes(e)
+// end lets go of the caller's updates.
+func (s *stager) end() {
+	clear(s.updates)
+	s.updates, s.runs = s.updates[:0], s.runs[:0]
+	if cap(s.updates) > keptUpdates {
+		s.updates, s.runs = nil, nil
 	}
-}
-
-// endRun encodes the open run straight into the batch. It must come before a
-// deletion that is meant to cover the run.
-func (s *stager) endRun() {
-	if s.open.count == 0 {
-		return
+	if cap(s.frame) > s.keptBytes {
+		s.frame = nil
 	}
-	op := s.batch.SetDeferred(runKeyBytes, s.encodedBytes)
-	s.open.appendKey(op.Key[:0])
-	value := op.Value[:0]
-	for _, e := range s.entries {
-		value = backend.AppendEntry(value, e)
-	}
-	if len(value) != s.encodedBytes {
-		panic("encodedBytes disagrees with backend.AppendEntry") // which use turns into an error
-	}
-	_ = op.Finish()
-	clear(s.entries)
-	s.open, s.entries, s.size, s.encodedBytes = run{}, s.entries[:0], 0, 0
-}
-
-// encodedBytes returns how many bytes backend.AppendEntry appends.
-func encodedBytes(e *backend.Entry) int {
-	varint := func(n uint64) int { return (bits.Len64(n|1) + 6) / 7 }
-	return varint(e.Index) + varint(e.Term) + varint(uint64(e.Kind)) +
-		varint(uint64(e.Level.Protocol)) + varint(uint64(e.Level.App)) + varint(uint64(len(e.Data))) + len(e.Data)
 }

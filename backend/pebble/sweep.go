@@ -1,134 +1,325 @@
 package pebble
 
 import (
-	"bytes"
-	"context"
-	"sync/atomic"
+	"cmp"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 )
 
-// Pebble weighs a deletion by the keys that it covers, and not by their values.
-// It therefore sees no reason to push one down the tree, and the space stays
-// taken. So now and then a sweep compacts the whole tree, which moves only keys.
+// Entries die in about the order of their birth, so the files that hold them mostly
+// empty by themselves. A sweep reads all the pointers to learn which have, and those
+// are removed. Where slow groups pin files that busy ones have left, their runs are moved.
 
 const (
-	// sweepPause is the least time between sweeps that growth does not call for.
-	sweepPause = 10 * time.Second
-	// sweepTables is how many tables at the bottom are compacted at a time.
-	// Other compactions of that range, and so in the end writes, wait for them.
-	sweepTables = 8
-	// growthPerTableByte is how much the tree must grow for each byte that a sweep writes.
-	growthPerTableByte = 5
+	// A sweep is due when one in sweepShare entries has been dropped, or as many files are new.
+	// That keeps its cost in proportion to what is written.
+	sweepShare = 16
+	// Runs are moved once the files take this many times what is live in them. Groups that
+	// compact in turn keep that at about two, and to move their runs would be work in vain.
+	maxSpaceFactor, scarceSpaceFactor = 3, 1.25
+	// idleTime without a write shows that waiting will not free the files.
+	idleTime = 2 * time.Second
 )
 
+// sweeper is the state of giving space back. Only Reclaim uses it.
 type sweeper struct {
-	// slackBytes are not worth a sweep.
-	slackBytes uint64
-	wanted     chan struct{}
-	busy       atomic.Bool
-	// treeBytes is the size of the tables and value files. sweptBytes is what it
-	// was after the last sweep, or at the start.
-	treeBytes, sweptBytes atomic.Uint64
-	// tableBytes is the size of the tables alone, which is what a sweep writes.
-	tableBytes atomic.Uint64
-	// copying makes compactions copy values instead of pointing at them.
-	copying atomic.Bool
+	// slackBytes are not worth moving runs for.
+	slackBytes int64
+	// stale means that runs have been moved since the last sweep.
+	stale   bool
+	sweptAt time.Time
+	// usage is what the last sweep found of each finished file that is still needed.
+	usage []usage
+	// doomed are the files that are no longer needed, and not yet removed.
+	doomed []usage
+	// wastefulSince is how many bytes had been written when the files were first found to be wasteful, or -1.
+	wastefulSince int64
+	lastMoved     fileID
+}
 
-	// The instance's lock guards the rest. dropped counts since the last sweep.
+type usage struct {
+	file             fileID
+	bytes, liveBytes int64
+}
+
+// activity is what the writer has done. It is under the instance's lock.
+type activity struct {
+	// droppedEntries counts since the last sweep.
 	liveEntries, droppedEntries uint64
-	began                       time.Time
+	writtenBytes                int64
+	writtenAt                   time.Time
+	// rewritten has the groups that were cut or erased since a move began. It is nil at other times.
+	rewritten map[backend.GroupID]bool
 }
 
-func treeBytes(m *pebble.Metrics) uint64 {
-	return uint64(m.Total().TablesSize) + m.BlobFiles.ValueSize
-}
-
-// consider starts a sweep if entries have been dropped, and either the tree has grown
-// by several times what a sweep writes, or they are a third of all. Both keep its cost in
-// proportion to what was written. On a disk that is running short, any are worth one.
-func (s *sweeper) consider(scarce bool) {
-	size, swept, since := s.treeBytes.Load(), s.sweptBytes.Load(), time.Since(s.began)
-	grown := size > swept+min(swept/2, growthPerTableByte*s.tableBytes.Load())+s.slackBytes
-	emptied := size > s.slackBytes && s.droppedEntries > s.liveEntries/2 && since > sweepPause
-	if s.droppedEntries > 0 && (grown || emptied || scarce && since > sweepPause/10) && s.busy.CompareAndSwap(false, true) {
-		s.droppedEntries, s.began = 0, time.Now()
-		signal(s.wanted)
-	}
-}
-
-func (b *instance) scarce() bool { return b.options.Scarce != nil && b.options.Scarce() }
-
-// worthCopying reports whether to copy the live values, so that the files which slow groups
-// pin can go. Groups that compact in turn leave half of the values dead at any time, and
-// the rest about to die. The copies must fit, since Pebble cannot be refused a write.
-func (b *instance) worthCopying() bool {
-	values := b.db.Metrics().BlobFiles
-	live, limit := values.ReferencedValueSize, 3*values.ReferencedValueSize+b.sweeper.slackBytes
-	if b.scarce() {
-		limit = live + live/2
-	}
-	if values.ValueSize <= limit {
-		return false
-	}
-	free, err := b.options.FS.Free(b.options.Dir)
-	return err == nil && int64(live) <= max(free/2, b.scheduler.memtableBytes/4)
-}
-
-// runSweeps sweeps when asked to, until ctx ends.
-func (b *instance) runSweeps(ctx context.Context) {
-	for {
-		select {
-		case <-b.sweeper.wanted:
-			_ = b.write(func() error { return classify(b.sweep(ctx)) })
-			b.sweeper.busy.Store(false)
-		case <-ctx.Done():
-			return
+// giveSpaceBack takes the most urgent step, and reports whether there was one.
+func (b *instance) giveSpaceBack() (bool, error) {
+	s, scarce := &b.sweeper, b.options.Scarce != nil && b.options.Scarce()
+	if scarce {
+		if id, ok := b.files.values.takeSpare(); ok {
+			s.doomed = append(s.doomed, usage{file: id})
 		}
 	}
+	if len(s.doomed) > 0 {
+		return true, b.removeDoomed(scarce)
+	}
+	if b.sweepIsDue(scarce) {
+		return true, b.use(b.sweep)
+	}
+	if sparse := b.sparseFiles(scarce); len(sparse) > 0 {
+		return true, b.use(func() error { return b.moveOutOf(sparse) })
+	}
+	return false, nil
 }
 
-func (b *instance) sweep(ctx context.Context) error {
-	s := &b.sweeper
-	err := b.compactRuns(ctx)
-	if err == nil && b.worthCopying() {
-		if err = b.touchGroups(); err == nil {
-			s.copying.Store(true)
-			err = b.compactRuns(ctx)
-			s.copying.Store(false)
+func (b *instance) removeDoomed(scarce bool) error {
+	s, v := &b.sweeper, &b.files.values
+	f := s.doomed[0]
+	if scarce || f.bytes < b.logBytes/2 || f.bytes > 2*b.logBytes || !v.offerSpare(f.file) {
+		if err := disk.RemoveInSteps(b.options.Bulk, v.path(f.file)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
 	}
-	s.sweptBytes.Store(treeBytes(b.db.Metrics()))
-	return err
+	s.doomed = s.doomed[1:]
+	return nil
 }
 
-// compactRuns pushes every run and deletion to the bottom of the tree.
-func (b *instance) compactRuns(ctx context.Context) error {
-	levels, err := b.db.SSTables()
+func (b *instance) sweepIsDue(scarce bool) bool {
+	s, v := &b.sweeper, &b.files.values
+	v.mu.Lock()
+	finished, fresh := len(v.finished), v.newlyFinished
+	v.mu.Unlock()
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	dropped := b.activity.droppedEntries
+	hurried := (scarce || time.Since(b.activity.writtenAt) > idleTime) && time.Since(s.sweptAt) > idleTime
+	return finished > 0 && (s.stale || fresh > finished/sweepShare || dropped > b.activity.liveEntries/sweepShare ||
+		hurried && (dropped > 0 || fresh > 0))
+}
+
+// liveRun is a run that holds an entry after its group's base.
+type liveRun struct {
+	run
+	pointer
+	// firstLive is the first such entry.
+	firstLive uint64
+}
+
+// visitLiveRuns shows the runs as they are at one moment, until visit returns false.
+func (b *instance) visitLiveRuns(visit func(liveRun) bool) error {
+	b.mu.RLock()
+	replicas := b.groups.Replicas()
+	it, err := b.db.NewIter(nil)
+	b.mu.RUnlock()
 	if err != nil {
 		return err
 	}
-	start := []byte{runPrefix}
-	for tables := levels[bottomLevel]; len(tables) > sweepTables; tables = tables[sweepTables:] {
-		if end := tables[sweepTables].Smallest.UserKey; bytes.Compare(start, end) < 0 {
-			if err := b.db.Compact(ctx, start, end, false); err != nil {
-				return err
+	for i, more := 0, true; i < len(replicas) && more && err == nil && it.Error() == nil; i++ {
+		g := &replicas[i]
+		it.SetBounds(run{group: g.Group}.key(), endOfRuns(g.Group).key())
+		for valid := it.First(); valid && more && err == nil; valid = it.Next() {
+			var r liveRun
+			if r.run, err = decodeRun(it.Key()); err != nil || r.count == 0 || r.end() <= g.Base.Index+1 {
+				continue
 			}
-			start = end
+			if r.pointer, err = pointerAt(it); err == nil {
+				r.firstLive = max(r.first, g.Base.Index+1)
+				more = visit(r)
+			}
 		}
 	}
-	return b.db.Compact(ctx, start, []byte{runPrefix + 1}, false)
+	return cmp.Or(classify(it.Close()), err)
 }
 
-// touchGroups deletes entry 0, which never exists, from every group. A
-// compaction passes over a table at the bottom unless something falls on it.
-func (b *instance) touchGroups() error {
+// sweep measures what is live in each finished file, and dooms those that have nothing.
+func (b *instance) sweep() error {
+	s, v := &b.sweeper, &b.files.values
+	b.writing.Lock() // so that every run in these files has been committed
+	finished := v.takeFinished()
+	b.writing.Unlock()
+	b.mu.Lock()
+	b.activity.droppedEntries = 0
+	b.mu.Unlock()
+	s.stale, s.usage = true, nil // until it has succeeded
+
+	sizes, err := v.sizes()
+	if err != nil {
+		return err
+	}
+	live := map[fileID]int64{}
+	var lost error
+	err = b.visitLiveRuns(func(r liveRun) bool {
+		live[r.file] += int64(r.length)
+		if _, isFinished := slices.BinarySearch(finished, r.file); isFinished && sizes[r.file] < int64(r.offset)+int64(r.length) {
+			lost = &backend.EntryError{Group: r.group, Index: r.firstLive, Err: missingFile(r.file)}
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	var dead []usage
+	for _, id := range finished {
+		if f := (usage{id, sizes[id], live[id]}); f.liveBytes > 0 {
+			s.usage = append(s.usage, f)
+		} else {
+			dead = append(dead, f)
+		}
+	}
+	if err := b.doom(dead); err != nil {
+		return err
+	}
+	s.stale, s.sweptAt = false, time.Now()
+	return lost
+}
+
+// doom gives files up, once the commits that have emptied them are durable.
+func (b *instance) doom(dead []usage) error {
+	if len(dead) == 0 {
+		return nil
+	}
+	var ids []fileID
+	batch := b.db.NewBatch()
+	for _, f := range dead {
+		ids = append(ids, f.file)
+		_ = batch.Delete(fileKey(f.file), nil)
+	}
+	b.mu.Lock()
+	err := b.commit(batch, b.head.sequence, pebble.NoSync)
+	b.mu.Unlock()
+	if err == nil {
+		err = b.db.LogData(nil, pebble.Sync)
+	}
+	if err := cmp.Or(err, b.fuse.err()); err != nil { // Pebble is not told of a sync that fails
+		return err
+	}
+	b.files.values.retire(ids)
+	b.sweeper.doomed = append(b.sweeper.doomed, dead...)
+	return nil
+}
+
+// sparseFiles returns the files whose runs should be moved now.
+func (b *instance) sparseFiles(scarce bool) map[fileID]bool {
+	s, factor, slack := &b.sweeper, float64(maxSpaceFactor), b.sweeper.slackBytes
+	if scarce {
+		factor, slack = scarceSpaceFactor, 0
+	}
+	waste := func(f usage) int64 { return f.bytes - int64(factor*float64(f.liveBytes)) }
+	var total, excess int64
+	for _, f := range s.usage {
+		total += f.bytes
+		excess += waste(f)
+	}
+	b.mu.RLock()
+	written, idle := b.activity.writtenBytes, time.Since(b.activity.writtenAt) > idleTime
+	b.mu.RUnlock()
+	if excess <= slack {
+		s.wastefulSince = -1
+		return nil
+	} else if s.wastefulSince < 0 {
+		s.wastefulSince = written
+	}
+	// Groups often compact at about the same time, so the rest may be about to.
+	if !scarce && !idle && written-s.wastefulSince < total/4 {
+		return nil
+	}
+
+	slices.SortStableFunc(s.usage, func(a, b usage) int { return cmp.Compare(a.liveBytes*b.bytes, b.liveBytes*a.bytes) })
+	chosen, bytes := map[fileID]bool{}, int64(0)
+	for _, f := range s.usage {
+		// Earlier moves are merged in while that at most doubles the work, so that small files do not pile up.
+		if bytes < b.logBytes/2 && (waste(f) > 0 || f.file.moved() && f.liveBytes <= 2*bytes) {
+			chosen[f.file] = true
+			bytes += f.liveBytes
+		}
+	}
+	return chosen
+}
+
+// moveOutOf copies the live runs of some files to a new one, through the disk's budget.
+// It leaves a run that it cannot read where it is.
+func (b *instance) moveOutOf(sparse map[fileID]bool) error {
+	s, v := &b.sweeper, &b.files.values
+	b.setRewritten(map[backend.GroupID]bool{})
+	defer b.setRewritten(nil)
+	var runs, moved []liveRun
+	err := b.visitLiveRuns(func(r liveRun) bool {
+		if sparse[r.file] {
+			runs = append(runs, r)
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	// Whatever comes of this, these files are not tried again before the next sweep.
+	s.usage = slices.DeleteFunc(s.usage, func(f usage) bool { return sparse[f.file] })
+	s.lastMoved += 2
+	var content []byte
+	var unreadable error
+	for _, r := range runs {
+		value, err := v.read(r.pointer)
+		if err != nil {
+			unreadable = &backend.EntryError{Group: r.group, Index: r.firstLive, Err: err}
+			continue
+		}
+		r.pointer = pointer{s.lastMoved, uint32(len(content)), r.length, crc32.Checksum(value, castagnoli)}
+		content, moved = append(content, value...), append(moved, r)
+	}
+	if len(moved) == 0 {
+		return unreadable
+	}
+	if err := b.writeMoved(s.lastMoved, content); err != nil {
+		return err
+	}
+	s.stale = true
+	defer v.finish(s.lastMoved)
+	return cmp.Or(b.repoint(moved), unreadable)
+}
+
+func (b *instance) setRewritten(groups map[backend.GroupID]bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.activity.rewritten = groups
+}
+
+// writeMoved durably makes a file, or else leaves at most one that the next start finds empty of live runs.
+func (b *instance) writeMoved(id fileID, content []byte) error {
+	bulk, path := b.options.Bulk, b.files.values.path(id)
+	f, err := bulk.Create(path)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(content, 0); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = bulk.SyncDir(b.files.dir)
+	}
+	if err != nil {
+		_ = bulk.Remove(path)
+	}
+	return err
+}
+
+// repoint commits the new places of runs. It skips the groups in which a key may have come to mean other entries.
+func (b *instance) repoint(moved []liveRun) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	batch := b.db.NewBatch()
-	for group := range b.groups {
-		dropRuns(batch, run{group: group}, run{group: group, first: 1})
+	_ = batch.Set(fileKey(moved[0].file), nil, nil)
+	for _, r := range moved {
+		if !b.activity.rewritten[r.group] {
+			_ = batch.Set(r.key(), r.pointer.append(nil), nil)
+		}
 	}
 	return b.commit(batch, b.head.sequence, pebble.NoSync)
 }

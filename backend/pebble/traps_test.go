@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,11 @@ func find(sim *disk.Sim, word string) (found []disk.Info) {
 		}
 	}
 	return found
+}
+
+// dataFiles returns the tables, and the files that hold runs.
+func dataFiles(sim *disk.Sim) []disk.Info {
+	return slices.Concat(find(sim, ".sst"), find(sim, logSuffix), find(sim, movedSuffix))
 }
 
 func newest(sim *disk.Sim, word string) disk.Info {
@@ -118,7 +124,7 @@ func TestDamageInTheLastSyncIsReportedUnlessPowerWasLost(t *testing.T) {
 // the tables as they were before the last flush. The head is then up to date.
 func TestDamageInTheManifestLeavesNoHole(t *testing.T) {
 	l, sim := simLogs(t, small)
-	l.add(1, 1, 10)
+	l.add(1, 0, 0) // no entry, or the loss of the log that holds it would give the damage away
 	check(t, l.commit(), l.Backend.(*instance).db.Flush())
 	l.add(2, 1, 10)
 	check(t, l.commit(), l.Close())
@@ -172,7 +178,7 @@ func TestAPowerLossWhileTheManifestChangesLeavesOne(t *testing.T) {
 
 func TestAMissingValueFileIsFoundAtTheStart(t *testing.T) {
 	l, sim := simLogs(t, small)
-	check(t, l.churn(1), l.Backend.(*instance).db.Flush(), l.Close(), sim.Remove(newest(sim, valuesSuffix).Name))
+	check(t, l.churn(1), l.Backend.(*instance).db.Flush(), l.Close(), sim.Remove(find(sim, logSuffix)[0].Name))
 	staysDamaged(t, sim)
 }
 
@@ -198,9 +204,9 @@ func (l *logs) churn(batches int) error {
 func TestNoFailingFileEndsTheProcessOrHangsACaller(t *testing.T) {
 	writes := []disk.OpKind{disk.OpCreate, disk.OpWrite, disk.OpSync}
 	for word, kinds := range map[string][]disk.OpKind{
-		".log":     append(writes, disk.OpRename, disk.OpOpen, disk.OpSize),
+		".log":     append(writes, disk.OpRead, disk.OpRemove, disk.OpRename, disk.OpOpen, disk.OpSize),
 		".sst":     append(writes, disk.OpRemove, disk.OpOpen, disk.OpRead),
-		".blob":    append(writes, disk.OpRemove, disk.OpOpen, disk.OpRead),
+		".moved":   append(writes, disk.OpRemove, disk.OpOpen, disk.OpRead),
 		"MANIFEST": {disk.OpWrite, disk.OpSync},
 		"db":       {disk.OpSyncDir},
 	} {
@@ -228,17 +234,16 @@ func TestNoFailingFileEndsTheProcessOrHangsACaller(t *testing.T) {
 	}
 }
 
-// Bare Pebble panics on the compaction's goroutine.
-func TestACompactionThatMeetsADamagedValueFileOnlyFails(t *testing.T) {
+func TestAMoveThatMeetsADamagedFileOnlyFails(t *testing.T) {
 	for name, harm := range map[string]func(*disk.Sim, disk.Info) error{
 		"block":   func(sim *disk.Sim, f disk.Info) error { return sim.FlipBit(f.Name, 100) },
-		"footer":  func(sim *disk.Sim, f disk.Info) error { return sim.FlipBit(f.Name, f.Size-1) },
+		"short":   func(sim *disk.Sim, f disk.Info) error { return must(sim.Edit(f.Name)).Truncate(1000) },
 		"empty":   func(sim *disk.Sim, f disk.Info) error { return must(sim.Create(f.Name)).Close() },
 		"missing": func(sim *disk.Sim, f disk.Info) error { return sim.Remove(f.Name) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			l, sim := simLogs(t, small)
-			check(t, l.churn(3), l.Backend.(*instance).db.Flush(), harm(sim, newest(sim, valuesSuffix)))
+			check(t, l.churn(3), l.Backend.(*instance).db.Flush(), harm(sim, find(sim, logSuffix)[0]))
 			if err := l.churn(5000); !errors.Is(err, backend.ErrDamaged) {
 				t.Fatalf("got %v", err)
 			}
@@ -271,7 +276,7 @@ func TestHarmAtRandomWhileRunningOnlyFails(t *testing.T) {
 			var err error
 			for round := 0; round < 8 && err == nil; round++ {
 				if seed%2 == 1 {
-					for _, f := range append(find(sim, ".sst"), find(sim, valuesSuffix)...) {
+					for _, f := range dataFiles(sim) {
 						if f.Size > 0 && random.IntN(4) == 0 {
 							_ = sim.FlipBit(f.Name, random.Int64N(f.Size)) // it may just have been deleted
 						}
@@ -291,13 +296,15 @@ func TestHarmAtRandomWhileRunningOnlyFails(t *testing.T) {
 
 // A scrub reads each entry once a day, and must not be answered from yesterday's read.
 func TestTheBlockCacheDoesNotHideDamageFromALaterRead(t *testing.T) {
-	l, sim := simLogs(t, Driver())
-	check(t, l.churn(3), l.Backend.(*instance).db.Flush())
-	check(t, backend.Export(io.Discard, l.Backend), sim.FlipBit(newest(sim, valuesSuffix).Name, 100))
-	for range 2 {
-		must(l.Reclaim())
-	}
-	if err := backend.Export(io.Discard, l.Backend); !errors.Is(err, backend.ErrDamaged) {
-		t.Fatalf("got %v", err)
+	for _, suffix := range []string{logSuffix, ".sst"} {
+		l, sim := simLogs(t, Driver())
+		check(t, l.churn(3), l.Backend.(*instance).db.Flush())
+		check(t, backend.Export(io.Discard, l.Backend), sim.FlipBit(find(sim, suffix)[0].Name, 100))
+		for range 2 {
+			_, _ = l.Reclaim() // which may meet the damage too
+		}
+		if err := backend.Export(io.Discard, l.Backend); !errors.Is(err, backend.ErrDamaged) {
+			t.Fatalf("with a bit flipped in a %s file, got %v", suffix, err)
+		}
 	}
 }

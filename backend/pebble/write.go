@@ -2,6 +2,8 @@ package pebble
 
 import (
 	"fmt"
+	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -22,6 +24,8 @@ type writer struct {
 	// inFlight, unless 0, is the number of the commit whose sync Apply has started.
 	// Pebble holds on to the batch until that has been waited for.
 	inFlight uint64
+	// lastFile is the log file that the last runs went to.
+	lastFile fileID
 }
 
 // write is use for changes: any error is the instance's last.
@@ -45,20 +49,24 @@ func (b *instance) Apply(batch backend.Batch) error {
 		if err := b.awaitSync(); err != nil {
 			return err
 		}
-		w := &b.writer
-		w.applies++
-		early := w.eager && w.applies == 1
-		updates := w.begin(b.db, batch.Updates)
-
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		for _, u := range updates {
-			if err := b.stage(u.Update); err != nil {
-				b.fuse.blow(err) // before the lock goes, since the table is now wrong
+		if b.files.log.bytes() >= b.logBytes {
+			if _, err := b.db.AsyncFlush(); err != nil {
 				return err
 			}
 		}
-		w.end()
+		w := &b.writer
+		w.applies++
+		early := w.eager && w.applies == 1
+		w.begin(b.db, batch.Updates)
+		defer w.end()
+		file, offset := b.writeRuns()
+
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if err := b.stageAll(file, offset); err != nil {
+			b.fuse.blow(err) // before the lock goes, since the table of groups is now wrong
+			return err
+		}
 		if !early {
 			return b.commit(w.batch, batch.Sequence, pebble.NoSync)
 		}
@@ -69,24 +77,59 @@ func (b *instance) Apply(batch backend.Batch) error {
 	})
 }
 
-// stage adds an update to the writer's batch. A batch without an index returns no errors.
+// writeRuns appends the batch's runs to the log, if it has any, and returns the place of their frame.
+func (b *instance) writeRuns() (file fileID, offset int64) {
+	w := &b.writer
+	if len(w.runs) == 0 {
+		return 0, 0
+	}
+	if file, offset = b.files.log.appendRuns(w.frame, b.fuse.Done()); file != w.lastFile {
+		w.lastFile = file
+		_ = w.batch.Set(fileKey(file), nil, nil)
+	}
+	return file, offset
+}
+
+// stageAll fills the writer's batch. A batch without an index returns no errors.
+func (b *instance) stageAll(file fileID, offset int64) error {
+	w := &b.writer
+	if offset+int64(len(w.frame)) > math.MaxInt32 {
+		return fmt.Errorf("a batch of %d bytes is too large", len(w.frame))
+	}
+	b.activity.writtenBytes += int64(len(w.frame))
+	b.scheduler.applied.Add(int64(len(w.frame)))
+	b.activity.writtenAt = time.Now()
+	runs := w.runs
+	for _, u := range w.updates {
+		if err := b.stage(u.Update); err != nil {
+			return err
+		}
+		for ; len(runs) > 0 && runs[0].place == u.place; runs = runs[1:] {
+			w.setRun(&runs[0], file, offset)
+		}
+	}
+	return nil
+}
+
+// stage adds all of an update but its entries.
 func (b *instance) stage(u *backend.Update) error {
 	effect, err := b.groups.Apply(u)
 	if err != nil {
 		return err
 	}
-	w := &b.writer
-	b.sweeper.liveEntries += uint64(len(u.Entries)) - effect.Dropped
-	b.sweeper.droppedEntries += effect.Dropped
+	w, a := &b.writer, &b.activity
+	a.liveEntries += uint64(len(u.Entries)) - effect.Dropped
+	a.droppedEntries += effect.Dropped
+	if a.rewritten != nil && (effect.Erased || effect.Cut != 0) {
+		a.rewritten[u.Group] = true
+	}
 	if effect.Erased {
-		w.endRun()
 		_ = w.batch.Delete(stateKey(u.Group), nil)
 		dropRuns(w.batch, run{group: u.Group}, endOfRuns(u.Group))
 		delete(b.garbage, u.Group)
 		b.erasures++
 	}
 	if effect.Cut != 0 {
-		w.endRun()
 		cut := run{group: u.Group, first: effect.Cut}
 		dropRuns(w.batch, cut, endOfRuns(u.Group))
 		_ = w.batch.Set(cut.key(), nil, nil)
@@ -97,7 +140,6 @@ func (b *instance) stage(u *backend.Update) error {
 	if effect.Compacted {
 		b.garbage[u.Group] = struct{}{}
 	}
-	w.append(u.Group, u.Entries)
 	return nil
 }
 

@@ -2,7 +2,6 @@ package pebble
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -76,7 +75,7 @@ func TestAGroupsAppendsInOneBatchShareARunUntilACut(t *testing.T) {
 	l.batch.Updates = append(l.batch.Updates, backend.Update{Group: 2, Cut: 6, Entries: []backend.Entry{{Index: 6, Term: 2}, {Index: 7, Term: 2}}})
 	check(t, l.commit())
 	var runs []run
-	it := must(l.Backend.(*instance).db.NewIter(&pebble.IterOptions{LowerBound: []byte{runPrefix}}))
+	it := must(l.Backend.(*instance).db.NewIter(&pebble.IterOptions{LowerBound: []byte{runPrefix}, UpperBound: []byte{runPrefix + 1}}))
 	for valid := it.First(); valid; valid = it.Next() {
 		runs = append(runs, must(decodeRun(it.Key())))
 	}
@@ -85,27 +84,15 @@ func TestAGroupsAppendsInOneBatchShareARunUntilACut(t *testing.T) {
 	}
 }
 
-func FuzzEncodedBytes(f *testing.F) {
-	for _, n := range []uint64{0, 127, 128, 1<<14 - 1, 1 << 14, math.MaxUint64} {
-		f.Add(n, n, uint8(n), uint16(n), uint16(n), make([]byte, n%(1<<15)))
-	}
-	f.Fuzz(func(t *testing.T, index, term uint64, kind uint8, protocol, app uint16, data []byte) {
-		e := &backend.Entry{Index: index, Term: term, Kind: backend.EntryKind(kind), Level: backend.Level{Protocol: protocol, App: app}, Data: data}
-		if got, want := encodedBytes(e), len(backend.AppendEntry(nil, e)); got != want {
-			t.Fatalf("%d bytes were taken for %d", want, got)
-		}
-	})
-}
-
 func TestAFlushIsSyncedInPiecesUnlessItIsBehind(t *testing.T) {
 	const memtableBytes = 16 << 20
 	for applied, want := range map[int64]int{0: 2 * syncBytes / trickleBytes, memtableBytes / 2: 2, memtableBytes: 0} {
 		sim, syncs := disk.NewSim(1), 0
-		onSync(sim, valuesSuffix, func() error { syncs++; return nil })
+		onSync(sim, ".sst", func() error { syncs++; return nil })
 		fsys := &files{dir: "/", fs: sim, bulk: sim, fuse: newFuse(), scheduler: newScheduler(memtableBytes)}
 		fsys.scheduler.opened.Store(true)
 		fsys.scheduler.applied.Store(applied)
-		f := must(fsys.Create("/1"+valuesSuffix, "pebble-memtable-flush"))
+		f := must(fsys.Create("/1.sst", "pebble-memtable-flush"))
 		for range 2 * syncBytes / len(zeroPage) {
 			must(f.Write(zeroPage[:]))
 		}
