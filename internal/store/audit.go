@@ -19,7 +19,7 @@ type Verification struct {
 	// Behind counts the groups of which the mirror lacks something. After a
 	// crash, or during a copy, that is no fault.
 	Behind int `json:"groups_behind"`
-	// Checksum is that of the authority's canonical form, as a switch reports it.
+	// Checksum is the authority's, as a switch reports it.
 	Checksum string `json:"checksum"`
 }
 
@@ -87,15 +87,20 @@ func (a *audit) group(ours *backend.Replica) error {
 	var logSum entrySum
 	for next := ours.Base.Index + 1; next <= ours.Last; {
 		last := min(endOfRange(next), ours.Last)
-		if next <= agreed {
-			last = min(last, agreed)
+		for _, boundary := range []uint64{agreed, ours.Snapshot.Index} {
+			if next <= boundary {
+				last = min(last, boundary)
+			}
 		}
 		entries, err := a.authority.Entries(ours.Group, next, last, stepBytes)
 		if err != nil {
 			return fmt.Errorf("the authority, group %d, entries %d to %d: %w", ours.Group, next, last, asDamage(err))
 		}
 		read := digestOf(entries)
-		if logSum.add(read.sum); next <= agreed {
+		if next > ours.Snapshot.Index {
+			logSum.add(read.sum)
+		}
+		if next <= agreed {
 			if err := compareEntries(a.mirror, ours.Group, read); err != nil {
 				return err
 			}

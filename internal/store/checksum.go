@@ -12,14 +12,15 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
-// A store's checksum covers its whole canonical form. It is the SHA-256 of each
-// group's record, which holds the SHA-256 of its snapshot, and of its entries' sum.
+// A store's checksum is the SHA-256 of each group's record, which holds the SHA-256 of
+// its snapshot, and of the sum of its entries after that snapshot. The entries before it
+// are compared too, but are left out: they are dropped a few at a time, as new ones come.
 //
 // The sum of some entries is the exclusive or of their SHA-256s. Unlike a chain of
 // hashes, it can be put together from ranges that were read at different times,
 // and it outlasts the loss of ranges at either end of the log.
 
-// mergedBytes bounds a range that is made of smaller ones. A cut or a compaction
+// mergedBytes bounds a range that is made of smaller ones. A cut or a snapshot
 // inside a range costs one more reading of what is left of it.
 const mergedBytes = 4 << 20
 

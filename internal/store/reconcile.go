@@ -22,7 +22,7 @@ type shadow struct {
 	unrelated bool
 	// checked is the index up to which entries were read back and found equal.
 	checked uint64
-	// sums are of those entries. One is lost when a cut or a compaction falls inside its range.
+	// sums are of those that come after the snapshot. One is lost when a cut or a snapshot falls inside its range.
 	sums digests
 	// saved is the most that the file VERIFIED may give for checked.
 	saved uint64
@@ -70,7 +70,11 @@ func (c *shadow) unchecked() bool {
 // toCheck returns the next entries to verify: those whose sum was lost, or else
 // those after checked and up to limit. If there are none, first > last.
 func (c *shadow) toCheck(limit uint64) (first, last uint64) {
-	if first, last = c.sums.gap(c.want.state.Base.Index, c.checked); first <= last {
+	base, snapshot := c.want.state.Base.Index, c.want.state.Snapshot.Index
+	if first = max(c.checked, base) + 1; first <= snapshot {
+		return first, min(limit, snapshot)
+	}
+	if first, last = c.sums.gap(max(base, snapshot), c.checked); first <= last {
 		return first, last
 	}
 	return first, limit
@@ -155,7 +159,7 @@ func (m *mirror) mend(c *shadow, entries []backend.Entry) {
 	c.keepUpTo(kept)
 	m.overstated = m.overstated || min(kept, before.last) < c.saved
 	if u.State != nil {
-		c.sums = c.sums.within(u.State.Base.Index, everything)
+		c.sums = c.sums.within(u.State.Snapshot.Index, everything)
 		c.digests = c.digests.within(u.State.Base.Index, everything)
 	}
 	if next := before.after(&u).last + 1; len(entries) > 0 && entries[0].Index <= next {

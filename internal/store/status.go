@@ -57,7 +57,7 @@ type Status struct {
 	SwitchHold time.Duration `json:"switch_hold_ns"`
 
 	// Checksum is the SHA-256 that both backends had at the last switch, in hex. It covers
-	// every record, snapshot and entry. It is "" if the authority was never switched to.
+	// every record and snapshot, and the entries after it. It is "" if the authority was never switched to.
 	Checksum string `json:"checksum,omitempty"`
 
 	// Mismatch names the group and range at which the mirror differs.

@@ -120,7 +120,7 @@ func (m *mirror) recall() error {
 		if c.have.state == nil || c.have.last < saved.checked {
 			continue
 		}
-		c.checked, c.sums = saved.checked, saved.sums.within(c.have.state.Base.Index, saved.checked)
+		c.checked, c.sums = saved.checked, saved.sums.within(c.have.state.Snapshot.Index, saved.checked)
 		if saved.blob == c.blob.id.Number && !c.awaitsSnapshot() {
 			c.blob.checked = c.wantChunks()
 		}

@@ -110,6 +110,21 @@ func TestWhatWasVerifiedSurvivesAPowerLoss(t *testing.T) {
 	r.check()
 }
 
+func TestDroppingOldEntriesCostsNoReading(t *testing.T) {
+	r := newRig(t, 1)
+	r.open()
+	r.write(r.create(1, 100, 100))
+	r.snapshot(1, 10)
+	r.write(r.extend(1, 100, 100))
+	r.migrate("twin")
+	before, state := r.Status().VerifiedBytes, r.replica(1).State
+	state.Base.Index = 50
+	r.write(backend.Update{Group: 1, State: &state})
+	if r.idle(); r.Status().VerifiedBytes != before {
+		t.Fatalf("%d bytes were read again", r.Status().VerifiedBytes-before)
+	}
+}
+
 func TestEntriesThatReplaceVerifiedOnesAreNotTrustedAfterARestart(t *testing.T) {
 	r := newRig(t, 1)
 	r.options.RereadBytes = -1

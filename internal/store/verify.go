@@ -67,7 +67,9 @@ func (m *mirror) verifyEntries(c *shadow, first, last uint64) error {
 // matched records that both backends have the same entries in a range that toCheck gave.
 func (c *shadow) matched(d digest) {
 	c.checked = max(c.checked, d.last)
-	c.sums = c.sums.with(d)
+	if d.first > c.want.state.Snapshot.Index {
+		c.sums = c.sums.with(d)
+	}
 }
 
 func endOfRange(index uint64) uint64 { return index | (rangeEntries - 1) }
