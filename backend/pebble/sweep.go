@@ -25,6 +25,8 @@ const (
 	// Runs are moved once the files take this many times what is live in them. Groups that
 	// compact in turn keep that at about two, and to move their runs would be work in vain.
 	maxSpaceFactor, scarceSpaceFactor = 3, 1.25
+	// A file of which no more than one part in trifle is live is emptied in any case.
+	trifle = 64
 	// idleTime without a write shows that waiting will not free the files.
 	idleTime = 2 * time.Second
 )
@@ -223,20 +225,18 @@ func (b *instance) sparseFiles(scarce bool) map[fileID]bool {
 	b.mu.RUnlock()
 	if excess <= slack {
 		s.wastefulSince = -1
-		return nil
 	} else if s.wastefulSince < 0 {
 		s.wastefulSince = written
 	}
 	// Groups often compact at about the same time, so the rest may be about to.
-	if !scarce && !idle && written-s.wastefulSince < total/4 {
-		return nil
-	}
+	due := s.wastefulSince >= 0 && (scarce || idle || written-s.wastefulSince >= total/4)
 
 	slices.SortStableFunc(s.usage, func(a, b usage) int { return cmp.Compare(a.liveBytes*b.bytes, b.liveBytes*a.bytes) })
 	chosen, bytes := map[fileID]bool{}, int64(0)
 	for _, f := range s.usage {
+		sparse := due && waste(f) > 0 || f.liveBytes*trifle <= f.bytes
 		// Earlier moves are merged in while that at most doubles the work, so that small files do not pile up.
-		if bytes < b.logBytes/2 && (waste(f) > 0 || f.file.moved() && f.liveBytes <= 2*bytes) {
+		if bytes < b.logBytes/2 && (sparse || f.file.moved() && f.liveBytes <= 2*bytes) {
 			chosen[f.file] = true
 			bytes += f.liveBytes
 		}

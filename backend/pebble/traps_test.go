@@ -183,7 +183,7 @@ func TestAMissingValueFileIsFoundAtTheStart(t *testing.T) {
 }
 
 // churn writes until a call fails. One group in three is never compacted, so
-// that value files come to be copied.
+// that runs come to be moved.
 func (l *logs) churn(batches int) error {
 	for i := range batches {
 		l.keep = 0
