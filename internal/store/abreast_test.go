@@ -17,7 +17,7 @@ func TestReadersAbreastVouchOnlyForWhatIsEqual(t *testing.T) {
 		r.write(r.create(g+1, 5, 10))
 	}
 	m := &r.mirror
-	m.follow()
+	_, _ = m.follow() // which fails only in linking a snapshot
 	r.must(m.apply())
 	m.enter(verifying)
 	m.approach.close, r.running = true, true

@@ -341,8 +341,10 @@ func (m *mirror) finish() bool {
 	if m.session == nil || r.paused || r.mirror.instance != m.place.instance {
 		return false
 	}
-	m.follow()
-	err := m.settle()
+	_, err := m.follow()
+	if err == nil {
+		err = m.settle()
+	}
 	did, until := laboured, m.s.options.Now()+finishTime
 	for err == nil && r.wayBack && did == laboured && m.s.options.Now() < until && m.survey().leftBytes <= finishBytes {
 		m.verifyAt = 0

@@ -105,7 +105,9 @@ func (m *mirror) enter(p phase) {
 // work is one step: pass on the new writes, then go on with the pass.
 func (m *mirror) work(pending bool) (effort, error) {
 	did := rested
-	if m.follow() || m.phase != resting {
+	if changed, err := m.follow(); err != nil {
+		return did, err
+	} else if changed || m.phase != resting {
 		did = followed
 	}
 	if err := m.apply(); err != nil {

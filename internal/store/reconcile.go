@@ -99,7 +99,7 @@ func (m *mirror) shadow(g backend.GroupID) *shadow {
 
 // follow takes the writer's changes, and adds to the batch what can be passed
 // on without reading the authority. It reports whether there were any.
-func (m *mirror) follow() bool {
+func (m *mirror) follow() (bool, error) {
 	type change struct {
 		group backend.GroupID
 		account
@@ -125,12 +125,16 @@ func (m *mirror) follow() bool {
 			superseded := c.blob.id
 			c.blob = shadowBlob{id: id}
 			m.retire(c, superseded)
+			// At once, or the old snapshot would take its room until the next pass.
+			if _, err := m.link(c); err != nil {
+				return true, err
+			}
 		}
 		if !c.unrelated && !c.awaitsSnapshot() {
 			m.mend(c, change.tail)
 		}
 	}
-	return len(changes) > 0
+	return len(changes) > 0, nil
 }
 
 // mend adds the update that makes the mirror's copy of a group a prefix of the
@@ -263,28 +267,36 @@ func (m *mirror) copyEntries(c *shadow) error {
 	return nil
 }
 
-// copySnapshot links the snapshot's file if the two backends can share it, or else copies its next chunk.
+// copySnapshot links the snapshot, or else copies its next chunk.
 func (m *mirror) copySnapshot(c *shadow) error {
+	if linked, err := m.link(c); linked || err != nil {
+		m.spent += 8 * turnCostBytes
+		return err
+	}
+	return m.copyChunk(c)
+}
+
+// link gives the mirror the authority's file of a snapshot, if the two can share it.
+func (m *mirror) link(c *shadow) (linked bool, err error) {
 	ours := m.s.authority.sharer
 	if ours == nil || m.sharer == nil || c.blob.chunks > 0 {
-		return m.copyChunk(c)
+		return false, nil
 	}
 	file, err := ours.BlobFile(c.blob.id)
 	if err != nil || file.Chunks != c.wantChunks() {
-		return m.copyChunk(c) // which finds out whether it is superseded or damaged
+		return false, nil // copyChunk finds out whether it is superseded or damaged
 	}
 	if err := m.sharer.LinkBlob(file); errors.Is(err, backend.ErrNotLinked) {
-		return m.copyChunk(c)
+		return false, nil
 	} else if err != nil {
-		return spoiling(err)
+		return false, spoiling(err)
 	}
 	c.blob.chunks, c.blob.linked = file.Chunks, true
-	m.spent += 8 * turnCostBytes
 	m.tally.linkedBytes += c.want.state.Snapshot.Size
 	m.s.mu.Lock()
 	defer m.s.mu.Unlock()
 	m.blobs[c.blob.id] = true
-	return nil
+	return true, nil
 }
 
 func (m *mirror) copyChunk(c *shadow) error {

@@ -165,7 +165,9 @@ func (m *mirror) trySwitch() error {
 	}
 	defer s.endHold(h)
 	began := s.options.Now()
-	m.follow()
+	if _, err := m.follow(); err != nil {
+		return err
+	}
 	if m.survey().blobBytes > 0 { // a snapshot came just before the hold, and copying it is paced
 		return nil
 	}
