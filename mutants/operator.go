@@ -117,7 +117,8 @@ func (f *finder) binary(n *ast.BinaryExpr) {
 		names := map[token.Token]string{token.LSS: "lt", token.LEQ: "le", token.GTR: "gt", token.GEQ: "ge"}
 		call(names[n.Op], "equality goes the other way in")
 	case token.ADD, token.SUB:
-		if f.source(n.Y) == "1" {
+		// A constant would get a type of its own in a call.
+		if f.source(n.Y) == "1" && !strings.Contains(f.text, "const "+f.source(n.X)+" ") {
 			call(map[token.Token]string{token.ADD: "plus", token.SUB: "minus"}[n.Op], "the 1 is left out of")
 		}
 	default:
