@@ -22,8 +22,14 @@ const (
 
 func (id laneID) String() string { return [...]string{"control", "data", "bulk"}[id] }
 
-func laneOf(t raft.Type) laneID {
-	switch t {
+func laneOf(m *raft.Message) laneID {
+	switch m.Type {
+	case raft.MsgPreVote:
+		// A rehearsal's answer comes back on the control lane, so it shows that both lanes are open.
+		if m.Token == raft.Rehearsal {
+			return dataLane
+		}
+		return controlLane
 	case raft.MsgAppend, raft.MsgAppendReply, raft.MsgForward, raft.MsgForwardReply:
 		return dataLane
 	case raft.MsgChunk:

@@ -55,11 +55,11 @@ func (p *peer) send(msgs []raft.Message) {
 		dropped uint64
 	)
 	p.mu.Lock()
-	if p.lanes[controlLane].current == nil && len(msgs) > 0 && msgs[0].Type == raft.MsgPreVote {
-		p.connect() // if this host is elected, it will need the data lane at once
-	}
 	for i := range msgs {
-		id := laneOf(msgs[i].Type)
+		if msgs[i].Type == raft.MsgPreVote {
+			p.connect() // if this host is elected, it will need both lanes at once
+		}
+		id := laneOf(&msgs[i])
 		if p.lanes[id].enqueue(&msgs[i]) {
 			touched[id] = true
 		} else {
