@@ -21,6 +21,8 @@ func tortureCommand() *cobra.Command {
 		Long: `Starts five hosts of the old release on this machine. Under load, it rolls them
 forward and back, changes their membership and commits, while hosts are killed,
 paused and cut off, and disks lose power, fill up, go back in time and rot.
+Then one host is impaired in a lasting way, and no group may pause for more than
+two election timeouts.
 
 It checks what clients sent and got against each promise, and fails if one is
 broken. It then keeps a picture of the history, and the hosts' logs and stores.
@@ -33,6 +35,8 @@ The hosts are builds of both releases with fault hooks, which afloat-lab provide
 	cmd.Flags().DurationVar(&o.For, "for", time.Minute, "how long to go on; one whole rollout is finished in any case")
 	cmd.Flags().Uint64Var(&o.Seed, "seed", 0, "decides the plan (default: a random one)")
 	cmd.Flags().StringVar(&o.Fault, "fault", "", "`name` of the only fault to draw")
+	cmd.Flags().StringVar(&o.Impairment, "impairment", "", "`name` of the lasting impairment that ends the run, or all")
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("impairment", cobra.FixedCompletions(torture.Impairments(), cobra.ShellCompDirectiveNoFileComp)))
 	cmd.Flags().StringVar(&o.Dir, "dir", "", "`folder` to work in (default: the temporary one)")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("fault", cobra.FixedCompletions(torture.Faults(), cobra.ShellCompDirectiveNoFileComp)))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -140,9 +140,12 @@ func links(from, to []afloat.HostID, both bool) (all []link) {
 }
 
 // cut lets nothing pass over some links, and mends all others. Clients and operators still reach every host.
-func (r *round) cut(all []link) {
+func (r *round) cut(all []link) { r.obstruct(all, faulty.Orders{}) }
+
+// obstruct gives every host the same orders, with its own ends of some links named in them.
+func (r *round) obstruct(all []link, common faulty.Orders) {
 	each(r.hosts, func(id afloat.HostID) {
-		var o faulty.Orders
+		o := common
 		for _, l := range all {
 			if l.from == id {
 				o.Mute = append(o.Mute, r.host(l.to).Raft)

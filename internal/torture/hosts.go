@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
@@ -29,6 +30,7 @@ func (r *run) plain(id afloat.HostID) *plainClient { return &plainClient{addr: r
 
 // order gives a host its faults, and waits until it has them or is down.
 func (r *run) order(id afloat.HostID, o faulty.Orders) {
+	o.SlowDial = time.Duration(r.connectTime.Load())
 	r.must(r.panel(id).Give(o))
 	if !r.within(patience, func() bool { return r.panel(id).Obeyed() || !r.cluster.Running(id) }) {
 		r.broke(Unchecked, "host %d does not read its faults", id)

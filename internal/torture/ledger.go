@@ -115,19 +115,34 @@ func (c *clients) audit(host afloat.HostID) {
 	}
 }
 
-// watchPauses checks P5. It counts its own ticks and not the time, so that a
-// machine which stands still is not taken for a fleet that does.
+// stopwatch measures each group's pause. It counts its own ticks and not the time,
+// so that a machine which stands still is not taken for a fleet that does.
+type stopwatch [groupCount]struct {
+	writes int64
+	paused time.Duration
+}
+
+// tick is told how many writes the i-th group has completed, and returns for how long that has not changed.
+func (s *stopwatch) tick(i int, writes int64) time.Duration {
+	g := &s[i]
+	if g.paused += tick; writes != g.writes {
+		g.writes, g.paused = writes, 0
+	}
+	return g.paused
+}
+
+// watchPauses checks P5.
 func (c *clients) watchPauses() {
-	var writes [groupCount]int64
-	var paused [groupCount]time.Duration
+	var watch stopwatch
 	for c.going() {
 		time.Sleep(tick)
+		if c.excused.Load() > 0 {
+			watch = stopwatch{}
+			continue
+		}
 		for i, l := range c.ledgers {
-			now := l.writes.Load()
-			if paused[i] += tick; now != writes[i] || c.excused.Load() > 0 {
-				writes[i], paused[i] = now, 0
-			}
-			if c.paused(paused[i]); paused[i] > pauseLimit && c.going() {
+			pause := watch.tick(i, l.writes.Load())
+			if c.paused(pause); pause > pauseLimit && c.going() {
 				c.broke(Available, "group %d completed no write for %v", l.group, pauseLimit)
 			}
 		}

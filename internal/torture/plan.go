@@ -74,13 +74,17 @@ func shuffled[T any](random *rand.Rand, all []T) []T {
 	return all
 }
 
+func (r *run) newRound(source *rand.Rand) *round {
+	random := rand.New(rand.NewPCG(source.Uint64(), 0))
+	hosts := shuffled(random, r.members)
+	return &round{run: r, random: random, hosts: hosts, victim: hosts[0]}
+}
+
 func (d *dealer) play(c change, f fault) {
 	if d.ctx.Err() != nil {
 		return
 	}
-	r := &round{run: d.run, random: rand.New(rand.NewPCG(d.random.Uint64(), 0))}
-	r.hosts = shuffled(r.random, r.members)
-	r.victim = r.hosts[0]
+	r := d.newRound(d.random)
 	r.tell("%s, with %s (hosts %v)", c.name, f.name, r.hosts)
 
 	work := c.prepare(r)

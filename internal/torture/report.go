@@ -58,6 +58,8 @@ type Report struct {
 	Reached map[string]int `json:"reached"`
 	// LongestPause is the longest that a group completed no write, while P5 applied.
 	LongestPause time.Duration `json:"longest_pause_ns"`
+	// LongestImpairedPause is the same under a lasting impairment, for writes sent to healthy hosts.
+	LongestImpairedPause time.Duration `json:"longest_impaired_pause_ns"`
 	// Evidence is the folder that a failed run leaves.
 	Evidence string `json:"evidence,omitempty"`
 }
@@ -96,7 +98,8 @@ func (r *Report) WriteText(out io.Writer) error {
 	for _, situation := range slices.Sorted(maps.Keys(r.Reached)) {
 		fmt.Fprintf(w, "%9d  %s\n", r.Reached[situation], situation)
 	}
-	fmt.Fprintf(w, "\nThe longest pause with at most one host down was %v, of %v allowed.\n\n", r.LongestPause, pauseLimit)
+	fmt.Fprintf(w, "\nThe longest pause with at most one host down was %v, of %v allowed.\n", r.LongestPause, pauseLimit)
+	fmt.Fprintf(w, "Under a lasting impairment, through the healthy hosts, it was %v, of %v allowed.\n\n", r.LongestImpairedPause, impairedLimit)
 	for _, v := range r.Verdicts {
 		outcome := "held"
 		if v.Broken {
@@ -115,12 +118,13 @@ type record struct {
 	log   io.Writer
 	stop  func() // is called at a failure
 
-	mu           sync.Mutex
-	story        []event
-	reached      map[string]int
-	checks       map[Promise]int
-	failures     []Failure
-	longestPause time.Duration
+	mu       sync.Mutex
+	story    []event
+	reached  map[string]int
+	checks   map[Promise]int
+	failures []Failure
+
+	longestPause, longestImpairedPause time.Duration
 }
 
 type event struct {
@@ -199,6 +203,12 @@ func (r *record) paused(d time.Duration) {
 	r.longestPause = max(r.longestPause, d)
 }
 
+func (r *record) pausedImpaired(d time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.longestImpairedPause = max(r.longestImpairedPause, d)
+}
+
 // report is called once all else has stopped.
 func (r *record) report(seed uint64) *Report {
 	all := slices.Clone(verdicts)
@@ -212,6 +222,7 @@ func (r *record) report(seed uint64) *Report {
 	}
 	return &Report{
 		Seed: seed, OK: !r.failed(), Seconds: r.now().Seconds(), Verdicts: all,
-		Failures: append([]Failure{}, r.failures...), Reached: r.reached, LongestPause: r.longestPause,
+		Failures: append([]Failure{}, r.failures...), Reached: r.reached,
+		LongestPause: r.longestPause, LongestImpairedPause: r.longestImpairedPause,
 	}
 }

@@ -1,7 +1,8 @@
 // Package torture tries to make a fleet of real processes break its promises.
 //
 // A run is a series of rounds. In each, an operator changes the fleet while a
-// fault strikes it, and then the fault is mended and the fleet must heal. Clients
+// fault strikes it, and then the fault is mended and the fleet must heal. At the end,
+// one host is impaired in some lasting way, and no group may pause for long. Clients
 // work throughout, and record what they send and get. The seed decides the rounds,
 // their victims and their timing; the machine decides the rest, so a seed makes a
 // failure likely to come again, and not certain.
@@ -55,6 +56,8 @@ type Options struct {
 	HostArgs []string
 	// Fault, if set, names the only fault to strike, besides those that are aimed at the rollout.
 	Fault string
+	// Impairment, if set, names the lasting impairment that ends the run, in place of those drawn.
+	Impairment string
 }
 
 // run is the state of one run. Its steps return no errors: the first failure ends
@@ -73,6 +76,8 @@ type run struct {
 	// committing is set just before the operator first asks to commit.
 	committing atomic.Bool
 	operator   sync.WaitGroup
+	// connectTime is a duration that every host's orders add to its dials.
+	connectTime atomic.Int64
 	// read is how much of each host's log has been looked through.
 	read map[afloat.HostID]int
 }
@@ -83,6 +88,9 @@ type run struct {
 func Run(ctx context.Context, o Options) (*Report, error) {
 	if _, ok := findFault(o.Fault); !ok && o.Fault != "" {
 		return nil, fmt.Errorf("there is no fault %q; choose from %q", o.Fault, Faults())
+	}
+	if o.Impairment != "" && !slices.Contains(Impairments(), o.Impairment) {
+		return nil, fmt.Errorf("there is no impairment %q; choose from %q", o.Impairment, Impairments())
 	}
 	dir, err := os.MkdirTemp(o.Dir, fmt.Sprintf("afloat-torture-%d-", o.Seed))
 	if err == nil {
@@ -98,6 +106,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 		return nil, errors.Join(err, r.tearDown(), os.RemoveAll(dir))
 	}
 	r.followPlan()
+	r.impair()
 	r.clients.finish()
 	r.inspectAll()
 	stop()

@@ -1,4 +1,4 @@
-// Package faulty gives a real host process a disk and a network that fail on order.
+// Package faulty gives a real host process a disk, a network and state machines that fail on order.
 //
 // A host that is built with the tag afloat_lab, and started with --faults, calls
 // [Attach]. Whoever tortures it holds a [Panel]. The two share only a folder, so
@@ -17,6 +17,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,8 +33,12 @@ type Orders struct {
 	// Mute and Deaf are addresses of peers. On a connection that this host dialled
 	// to one, nothing is sent, or nothing is received, until the order is lifted.
 	Mute, Deaf []string
-	// SlowSync is added to every sync.
-	SlowSync time.Duration
+	// OnlyLarge lets a connection to those peers work until it meets a full-sized packet.
+	OnlyLarge bool
+	// HangUp are addresses too. The connections that this host has dialled to them are closed, once.
+	HangUp []string
+	// These are added to every dial, every sync, and every call of a state machine's Apply or Restore.
+	SlowDial, SlowSync, SlowApply, SlowRestore time.Duration
 	// Full refuses to make or grow a file, and FailSync to sync one, if its path contains Only.
 	Full, FailSync bool
 	Only           string
@@ -93,6 +98,7 @@ type standing struct {
 	atomic.Pointer[Orders]
 	panel Panel
 	text  []byte
+	conns sync.Map // the open *conn, as keys
 }
 
 func (s *standing) refresh() error {
@@ -106,10 +112,11 @@ func (s *standing) refresh() error {
 	}
 	s.Store(o)
 	s.text = text
+	s.hangUp(o.HangUp)
 	return os.WriteFile(s.panel.path("obeyed"), text, 0o600)
 }
 
-// Attach puts a host's disk and network under a panel, for the life of the process.
+// Attach puts a host's disk, network and state machines under a panel, for the life of the process.
 func Attach(c *afloat.Config, p Panel) error {
 	orders := &standing{panel: p}
 	orders.Store(new(Orders))
@@ -123,5 +130,6 @@ func Attach(c *afloat.Config, p Panel) error {
 		}
 	}()
 	c.FS, c.Dial = &faultyFS{FS: disk.OS(), orders: orders, undo: undo}, orders.dial
+	c.Kinds = orders.slowKinds(c.Kinds)
 	return nil
 }

@@ -8,10 +8,14 @@ import (
 	"time"
 )
 
+// smallBytes is the most that passes where large packets are lost.
+const smallBytes = 1400
+
 // dial connects to a peer. Every connection between two hosts is dialled by one
 // of them, so with orders to both, either direction can be cut.
 func (s *standing) dial(ctx context.Context, addr string) (net.Conn, error) {
-	for s.mute(addr) || s.deaf(addr) { // TCP's own handshake needs both directions
+	s.wait(func(o *Orders) time.Duration { return o.SlowDial })
+	for s.mute(addr, 0) || s.deaf(addr, 0) { // TCP's own handshake needs both directions
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
@@ -21,11 +25,26 @@ func (s *standing) dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &conn{Conn: c, orders: s, addr: addr}, nil
+	wrapped := &conn{Conn: c, orders: s, addr: addr}
+	s.conns.Store(wrapped, nil)
+	return wrapped, nil
 }
 
-func (s *standing) mute(addr string) bool { return slices.Contains(s.Load().Mute, addr) }
-func (s *standing) deaf(addr string) bool { return slices.Contains(s.Load().Deaf, addr) }
+// mute and deaf report whether so many bytes are held back on their way to a peer, or from it.
+func (s *standing) mute(addr string, bytes int) bool { return s.holds(s.Load().Mute, addr, bytes) }
+func (s *standing) deaf(addr string, bytes int) bool { return s.holds(s.Load().Deaf, addr, bytes) }
+
+func (s *standing) holds(addrs []string, addr string, bytes int) bool {
+	return slices.Contains(addrs, addr) && (!s.Load().OnlyLarge || bytes > smallBytes)
+}
+
+func (s *standing) hangUp(addrs []string) {
+	for key := range s.conns.Range {
+		if c, _ := key.(*conn); slices.Contains(addrs, c.addr) {
+			c.Close()
+		}
+	}
+}
 
 // conn holds back what may not pass, as TCP would: it arrives late, or never.
 type conn struct {
@@ -37,14 +56,14 @@ type conn struct {
 
 func (c *conn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
-	if !c.outlast(c.orders.deaf) {
+	if !c.outlast(c.orders.deaf, n) {
 		return 0, net.ErrClosed
 	}
 	return n, err
 }
 
 func (c *conn) Write(b []byte) (int, error) {
-	if !c.outlast(c.orders.mute) {
+	if !c.outlast(c.orders.mute, len(b)) {
 		return 0, net.ErrClosed
 	}
 	return c.Conn.Write(b)
@@ -53,11 +72,12 @@ func (c *conn) Write(b []byte) (int, error) {
 // Close does not tell a peer that cannot hear us until it can.
 func (c *conn) Close() error {
 	c.closed.Store(true)
-	if !c.orders.mute(c.addr) {
+	c.orders.conns.Delete(c)
+	if !c.orders.mute(c.addr, 0) {
 		return c.Conn.Close()
 	}
 	go func() {
-		for c.orders.mute(c.addr) {
+		for c.orders.mute(c.addr, 0) {
 			time.Sleep(Lag)
 		}
 		c.Conn.Close()
@@ -66,8 +86,8 @@ func (c *conn) Close() error {
 }
 
 // outlast waits until a cut is mended, and reports false if the connection is closed first.
-func (c *conn) outlast(cut func(string) bool) bool {
-	for cut(c.addr) {
+func (c *conn) outlast(cut func(string, int) bool, bytes int) bool {
+	for cut(c.addr, bytes) {
 		if c.closed.Load() {
 			return false
 		}
