@@ -56,7 +56,7 @@ type Budget struct {
 	paidAt        time.Duration
 	// prepaid is bulk work that is paid for, and has yet to pass through the log.
 	prepaid int
-	// hurrying counts the calls of Hurry that have not returned.
+	// hurrying counts the calls of Hurry that have not been ended.
 	hurrying int
 
 	// These are in bytes a second.
@@ -162,20 +162,21 @@ func (b *Budget) Spend(bytes int) {
 	b.window.bulkBytes += float64(bytes)
 }
 
-// Hurry calls work, which a write waits for, and makes no spender wait meanwhile.
-// What they spend is forgiven, or it would keep them all waiting afterwards.
-func (b *Budget) Hurry(work func()) {
-	b.mu.Lock()
-	b.hurrying++
-	b.mu.Unlock()
-	work()
+// Hurry says that a write waits for some bulk work. Until end is called, no spender waits, not even
+// one that was waiting already. What they spend is forgiven, or it would keep them all waiting afterwards.
+func (b *Budget) Hurry() (end func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.hurrying--
-	b.paid = max(b.paid, b.charged)
+	b.hurrying++
+	return func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.hurrying--
+		b.paid = max(b.paid, b.charged)
+	}
 }
 
-// Hurried reports whether a call of Hurry is under way. Bulk work that can wait should, since nothing paces it then.
+// Hurried reports whether a hurry is under way. Bulk work that can wait should, since nothing paces it then.
 func (b *Budget) Hurried() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()

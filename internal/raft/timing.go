@@ -48,6 +48,9 @@ const (
 	// ShedTime is how long a write may queue behind others before it is refused as overload.
 	// It is less than Timeout, after which a follower sends its write again.
 	ShedTime = Timeout * 3 / 4
+	// AppendTime and ForwardTime are how long a write should take once it is within its window.
+	// Twice ForwardTime allows for the queue at the leader, and still ends before the write is sent again.
+	AppendTime, ForwardTime = Patience / 2, ShedTime / 2
 	// QuietTime is how long it takes for a snapshot transfer, or a group's writes, to count as ended.
 	QuietTime = 3 * Timeout
 )

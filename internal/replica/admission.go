@@ -11,11 +11,12 @@ import (
 // So a leader appends only as much as its group gets through in a moment, whether the disks,
 // the network, the processors or the state machine are the limit. It finds that window as
 // TCP does, from how long its writes take. The rest are held, and once they have queued
-// for long, they and all new ones are refused with ErrBusy.
+// for long, they and all new ones are refused with ErrBusy. A follower does the same with
+// what it forwards, or the queue would grow in the network, where nothing can be refused.
 
 // admission bounds a replica's requests.
 type admission struct {
-	// window is how many entries this leader may have appended and not yet applied.
+	// window is how many entries this leader may have appended and not yet applied, or this follower forwarded.
 	window       uint64
 	pendingBytes int
 	// full means that new writes are refused before they reach the shard.
@@ -79,11 +80,11 @@ func (r *replica) shed() {
 // backlog is how many entries are appended and not applied.
 func (r *replica) backlog() uint64 { return r.node.Last() - min(r.applied, r.node.Last()) }
 
-// resizeWindow follows a job that answered some writes, of which p was the last.
-func (r *replica) resizeWindow(p *Proposal, answered int) {
+// resizeWindow follows the answers to some writes, of which p was the last. They should take between once and twice the target.
+func (r *replica) resizeWindow(p *Proposal, answered int, target raft.Ticks) {
 	h := &r.shard.host
 	r.answeredAt = h.Now
-	took, aim := h.Now-p.appendedAt, h.Span(raft.Patience/2)
+	took, aim := h.Now-p.sentAt, h.Span(target)
 	switch {
 	case took > 2*aim:
 		r.window = max(uint64(h.Limits.MinWindow), min(r.window, p.backlog*uint64(aim)/uint64(took)))

@@ -215,7 +215,7 @@ func (j *applyJob) Finish() {
 	r.countLog(j.entries)
 	r.recentBytes += int(r.logBytes - logBytes)
 	if n := len(j.winners); n > 0 {
-		r.resizeWindow(j.winners[n-1], n)
+		r.resizeWindow(j.winners[n-1], n, raft.AppendTime)
 	}
 	if j.capture {
 		r.writeSnapshot(j.captured)

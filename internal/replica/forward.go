@@ -45,8 +45,11 @@ var outcomes = []error{nil, ErrResultLost, ErrBusy, ErrLevel, ErrTooOld, errAfte
 
 func (p *Proposal) fromFollower() bool { return p.forward != nil && p.forward.term != 0 }
 
-// forwardToLeader sends a proposal to the leader, unless it must wait for a request id.
+// forwardToLeader sends a proposal to the leader, unless it must wait for the window or for a request id.
 func (r *replica) forwardToLeader(p *Proposal) (sent bool) {
+	if uint64(len(r.forwarded)) >= r.window {
+		return false
+	}
 	// The group remembers only so many requests of one client, and of all clients together.
 	if limits := &r.shard.host.Limits; !hasID(p.entry.Data) && len(r.open) >= max(1, min(limits.SessionRecords, limits.Records/8)) {
 		return false
@@ -63,6 +66,7 @@ func (r *replica) forwardToLeader(p *Proposal) (sent bool) {
 	p.forward.resendAt = host.Now + min(host.Span(raft.Timeout+p.transferTime()), max(host.ElectionTimeout, r.shard.config.RequestTimeout/2))
 	at, _ := r.findForwarded(p.forward.number)
 	r.forwarded = slices.Insert(r.forwarded, at, p)
+	p.sentAt, p.backlog = host.Now, uint64(len(r.forwarded))
 
 	m := r.node.Send(r.leader, raft.MsgForward)
 	m.Token, m.Index, m.Entries = r.lastAttempt, p.forward.number, []backend.Entry{p.entry}
@@ -116,6 +120,12 @@ func (r *replica) recallForwarded(pick func(*Proposal) bool) {
 		return true
 	})
 	r.held = slices.Insert(r.held, 0, recalled...)
+}
+
+// resendAfterLoss follows a gap in the leader's appends. Forwarded writes share their
+// connection, so those that are not answered by now are most likely lost as well.
+func (r *replica) resendAfterLoss() {
+	r.recallForwarded(func(p *Proposal) bool { return r.shard.host.Elapsed(raft.Beat+p.transferTime(), p.sentAt) })
 }
 
 // onForward takes each attempt at most once, and only in the term that it was
@@ -195,7 +205,7 @@ func (r *replica) onForwardReply(m *raft.Message) {
 		return
 	}
 	if outcome == nil {
-		r.answeredAt = r.shard.host.Now
+		r.resizeWindow(p, 1, raft.ForwardTime)
 	}
 	r.release(p)
 	p.answer(Result{Data: slices.Clone(m.Data), Index: m.Index}, outcome)

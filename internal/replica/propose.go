@@ -17,9 +17,9 @@ type Proposal struct {
 
 	startedAt time.Duration
 	bytes     int
-	// appendedAt is when this host appended it, and backlog how many entries were then unapplied, itself included.
-	appendedAt time.Duration
-	backlog    uint64
+	// sentAt is when this host appended or forwarded it, and backlog how much of the window was then in use.
+	sentAt  time.Duration
+	backlog uint64
 	// ambiguous means that some attempt may have been applied, or may yet be.
 	ambiguous bool
 	// callersID means that it came with a request id, so the caller may have sent it before.
@@ -140,7 +140,7 @@ func (r *replica) dispatch(p *Proposal) bool {
 	case r.accepting():
 		at := r.node.Propose(p.entry.Kind, p.entry.Level, p.entry.Data)
 		p.entry.Index, p.entry.Term = at.Index, at.Term
-		p.appendedAt, p.backlog = r.shard.host.Now, r.backlog()
+		p.sentAt, p.backlog = r.shard.host.Now, r.backlog()
 		r.appended = append(r.appended, p)
 	default:
 		return false

@@ -26,7 +26,7 @@ type Counts struct {
 	ApplyLag uint64 `json:"apply_lag"`
 	Draining bool   `json:"draining"`
 	// Elections counts the terms that this host has campaigned in since it
-	// started, by cause: "start", "timeout", "leader_down" or "handover".
+	// started, by cause: "start", "timeout", "leader_down", "handover" or "no_progress".
 	Elections map[string]uint64 `json:"elections"`
 }
 

@@ -31,6 +31,8 @@ type pull struct {
 	next    int    // the chunk to ask for
 	waiting []byte // the chunk before it, if that is not yet being written
 	writing bool
+	// endHurry is set while a quorum waits for the chunk that is being written.
+	endHurry func()
 	// repairs is set if the snapshot is to replace damage, and not to catch up.
 	repairs bool
 
@@ -135,7 +137,12 @@ func (r *replica) writeChunk() {
 		}
 		r.shard.env.Yield()
 	}
-	r.background(r.hurriedIf(r.node.OfferIsUrgent(), write), func() {
+	r.hurryIfUrgent()
+	r.background(write, func() {
+		if p.endHurry != nil {
+			p.endHurry()
+			p.endHurry = nil
+		}
 		p.writing, p.movedAt = false, r.shard.host.Now
 		switch {
 		case !r.alive():
@@ -153,12 +160,11 @@ func (r *replica) writeChunk() {
 	})
 }
 
-// hurriedIf has work go at full speed if it is urgent.
-func (r *replica) hurriedIf(urgent bool, work func()) func() {
-	if !urgent {
-		return work
+// hurryIfUrgent frees the chunk that is being written from the budget, if a quorum has come to wait for it.
+func (r *replica) hurryIfUrgent() {
+	if p := r.pull; p.endHurry == nil && r.node.OfferIsUrgent() {
+		p.endHurry = r.shard.store.Hurry()
 	}
-	return func() { r.shard.store.Hurry(work) }
 }
 
 func (r *replica) endPull() {
@@ -178,19 +184,22 @@ func (r *replica) onPull(m *raft.Message) {
 	if sv == nil || r.chunkBytes(&sv.header, m.Index) == 0 || s.serving >= limit {
 		return
 	}
-	to, n := m.From, m.Index
+	to, n, urgent := m.From, m.Index, m.Overdue
 	s.serving++
 	sv.reading++
 	var chunk []byte
 	var err error
 	offset, size := int64(n)*s.host.Limits.ChunkBytes, r.chunkBytes(&sv.header, n)
 	read := func() {
+		if urgent {
+			defer s.store.Hurry()()
+		}
 		if chunk, err = sv.reader.Chunk(int(offset / backend.ChunkBytes)); err == nil {
 			chunk = chunk[min(offset%backend.ChunkBytes, int64(len(chunk))):]
 			chunk = chunk[:min(size, int64(len(chunk)))]
 		}
 	}
-	r.background(r.hurriedIf(m.Overdue, read), func() {
+	r.background(read, func() {
 		s.serving--
 		sv.reading--
 		sv.usedAt = s.host.Now
@@ -235,6 +244,7 @@ func (r *replica) tickTransfer() {
 	case p == nil:
 	case p.writing:
 		r.node.Installing()
+		r.hurryIfUrgent()
 	case h.Elapsed(raft.QuietTime, p.movedAt) || !r.wants(p):
 		r.endPull()
 	case h.Elapsed(raft.Patience, p.askedAt):

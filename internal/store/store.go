@@ -173,8 +173,8 @@ func (s *Store) Entries(g backend.GroupID, first, last uint64, maxBytes int) ([]
 // Spend waits for the disk's budget, on behalf of a read that no write waits for.
 func (s *Store) Spend(bytes int) { s.budget.Spend(bytes) }
 
-// Hurry calls work that a quorum waits for. It is not paced, and the mirror and the scrub stand back meanwhile.
-func (s *Store) Hurry(work func()) { s.budget.Hurry(work) }
+// Hurry says that a quorum waits for bulk work. Until end is called nothing is paced, and the mirror and the scrub stand back.
+func (s *Store) Hurry() (end func()) { return s.budget.Hurry() }
 
 // SpendOnLog is Spend for entries that are about to be submitted.
 func (s *Store) SpendOnLog(bytes int) { s.budget.SpendOnLog(bytes) }

@@ -1,0 +1,199 @@
+package replica
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/backend/flat"
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/store"
+)
+
+// The election timeout of a strained group, and a time that no test reaches.
+const timeout, forever = time.Second, 24 * time.Hour
+
+// strained is group 1 on three hosts whose disks, state machines and links can be slow.
+// Host 1 leads at first. Time passes only when the test says, so every figure is exact.
+type strained struct {
+	t     *testing.T
+	now   time.Duration
+	hosts [3]*slowHost
+	// lose, unless nil, picks messages that never arrive.
+	lose func(*raft.Message) bool
+	// byteTime is what a byte of entries takes on each link.
+	byteTime time.Duration
+	onWire   []timed[raft.Message]
+	freeAt   [4][4]time.Duration // by sender and receiver
+
+	// done counts the writes that succeeded, and failed holds the errors of the rest.
+	done         int
+	failed       []error
+	lastDoneAt   time.Duration
+	longestPause time.Duration
+}
+
+type timed[T any] struct {
+	at    time.Duration
+	value T
+}
+
+type slowHost struct {
+	distant
+	group *strained
+	fs    *disk.Sim
+	// These are what a sync, the applying of one entry, and a job in the background take.
+	syncTime, applyTime, backgroundTime time.Duration
+	syncedAt                            time.Duration
+	jobs                                []timed[Job]
+}
+
+func newStrained(t *testing.T) *strained {
+	g := &strained{t: t}
+	for i := range g.hosts {
+		g.hosts[i] = &slowHost{group: g, fs: disk.NewSim(1)}
+		g.hosts[i].start(backend.HostID(i + 1))
+		if err := g.hosts[i].shard.Create(Founding{Group: 1, Kind: blankKind.Name, Founders: []backend.HostID{1, 2, 3}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	t.Cleanup(func() {
+		for _, h := range g.hosts {
+			h.shard.store.Close()
+		}
+	})
+	g.pass(2 * timeout)
+	g.wantLeader(1, 1)
+	return g
+}
+
+// start starts the host, or restarts it on what it has synced.
+func (h *slowHost) start(id backend.HostID) {
+	if h.shard != nil {
+		h.shard.store.Close()
+	}
+	st, err := store.Open(store.Options{Dir: "/data", Host: id, FS: h.fs, Drivers: []backend.Driver{flat.Driver()}})
+	if err != nil {
+		h.group.t.Fatal(err)
+	}
+	h.distant, h.jobs = distant{}, nil
+	h.shard = NewShard(Config{
+		Host: id, Boot: uint64(id)<<56 + uint64(h.group.now), Protocol: 2, Kinds: []Kind{blankKind}, Logger: slog.New(slog.DiscardHandler),
+		ElectionTimeout: timeout, RequestTimeout: 20 * timeout, MaxPendingBytes: 64 << 20, KeepLogBytes: 1 << 30,
+	}, h, st)
+	for _, stored := range st.Replicas() {
+		h.shard.Restart(stored)
+	}
+}
+
+func (h *slowHost) Background(job Job) {
+	h.jobs = append(h.jobs, timed[Job]{h.group.now + h.backgroundTime, job})
+}
+
+func (h *slowHost) Apply(jobs []Job) {
+	for _, job := range jobs {
+		h.jobs = append(h.jobs, timed[Job]{h.group.now + h.applyTime*time.Duration(len(job.(*applyJob).entries)), job})
+	}
+}
+
+// takeDue removes what is due from a list, and passes it on in order.
+func takeDue[T any](list *[]timed[T], now time.Duration, use func(T)) {
+	*list = slices.DeleteFunc(*list, func(item timed[T]) bool {
+		if item.at <= now {
+			use(item.value)
+		}
+		return item.at <= now
+	})
+}
+
+func (h *slowHost) step(elapsed time.Duration) {
+	s, now := h.shard, h.group.now
+	takeDue(&h.jobs, now, h.inline.Background)
+	s.Advance(s.clock + elapsed)
+	posted := h.posted
+	h.posted = nil
+	for _, f := range posted {
+		f()
+	}
+	if s.Flush(); len(s.syncing) == 0 || now >= h.syncedAt+h.syncTime {
+		s.store.Flush()
+		h.syncedAt = now
+	}
+}
+
+// pass lets time go by. Each of every is called once a millisecond.
+func (g *strained) pass(d time.Duration, every ...func()) {
+	for range d / time.Millisecond {
+		g.now += time.Millisecond
+		for _, f := range every {
+			f()
+		}
+		for _, h := range g.hosts {
+			h.step(time.Millisecond)
+			for _, m := range h.sent {
+				g.transmit(m)
+			}
+			h.sent = nil
+		}
+		takeDue(&g.onWire, g.now, func(m raft.Message) { g.hosts[m.To-1].shard.Receive(&m) })
+	}
+}
+
+// transmit queues what shares the transport's data lane behind the entries that are ahead of it.
+func (g *strained) transmit(m raft.Message) {
+	if g.lose != nil && g.lose(&m) {
+		return
+	}
+	at := g.now
+	if slices.Contains([]raft.Type{raft.MsgAppend, raft.MsgAppendReply, raft.MsgForward, raft.MsgForwardReply}, m.Type) {
+		free := &g.freeAt[m.From][m.To]
+		*free = max(*free, g.now) + g.byteTime*time.Duration(raft.SizeOf(m.Entries))
+		at = *free
+	}
+	g.onWire = append(g.onWire, timed[raft.Message]{at, m})
+}
+
+func (g *strained) write(through, bytes int) {
+	p, _ := NewProposal(1, Request{Command: make([]byte, bytes)}, func(_ Result, err error) {
+		if err != nil {
+			g.failed = append(g.failed, err)
+			return
+		}
+		g.done++
+		g.longestPause = max(g.longestPause, g.now-g.lastDoneAt)
+		g.lastDoneAt = g.now
+	})
+	g.hosts[through-1].shard.Propose(p)
+}
+
+// stream writes through a host ten times in each election timeout, and returns the longest time in which none succeeded.
+func (g *strained) stream(through int, length time.Duration) time.Duration {
+	g.lastDoneAt, g.longestPause = g.now, 0
+	for range length / (timeout / 10) {
+		g.write(through, 1000)
+		g.pass(timeout / 10)
+	}
+	return max(g.longestPause, g.now-g.lastDoneAt)
+}
+
+func (g *strained) node(host int) *raft.Node { return g.hosts[host-1].shard.replicas[1].node }
+
+// wantLeader fails unless a host leads, or with 0 any but host 1, and no replica has gone beyond a term.
+func (g *strained) wantLeader(host int, term uint64) {
+	g.t.Helper()
+	leader := int(g.node(2).Leader())
+	highest := max(g.node(1).Term(), g.node(2).Term(), g.node(3).Term())
+	if highest != term || (host != 0 && leader != host) || (host == 0 && leader <= 1) {
+		g.t.Fatalf("host %d leads in term %d; want host %d in term %d", leader, highest, host, term)
+	}
+}
+
+func (g *strained) elections(cause raft.Cause) (n uint64) {
+	for _, h := range g.hosts {
+		n += h.shard.host.Elections[cause]
+	}
+	return n
+}
