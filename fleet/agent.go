@@ -66,6 +66,7 @@ type Agent struct {
 	news    chan struct{}
 
 	blocksFounding atomic.Pointer[error] // why this host has refused to found a group, or nil
+	proposed       proposedIDs
 
 	orders     sync.Mutex // held while an order is checked and carried out
 	busy       atomic.Bool

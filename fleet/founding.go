@@ -118,8 +118,9 @@ func (a *Agent) nextFoundingStep(dir *Directory) (cmd command, settled bool) {
 var (
 	errNoCluster = errors.New("this host's store is empty, and it has found no cluster to join. " +
 		"If the cluster is new, run `afloat init` once all its hosts are up. If it is not, check that this host's volume is mounted")
-	errNoDirectory = errors.New("this host has not heard from the directory yet; if `afloat init` was cut short, run it again")
-	errFounding    = errors.New("the cluster's groups are still being founded, which takes every host")
+	errNoDirectory = errors.New("this host has not heard from the directory yet; if `afloat init` was cut short, run it again. " +
+		"Otherwise check that the directory's hosts are up, with their volumes")
+	errFounding = errors.New("the cluster's groups are still being founded, which takes every host")
 )
 
 // Waiting says why [Agent.Directory] is nil, and returns nil once it is not. A host that

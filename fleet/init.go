@@ -5,15 +5,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/afloat-raft/afloat"
 )
 
-// Founding a cluster takes three steps, which the host with the lowest id makes. It draws the
-// cluster's id, founds the directory's group, and puts the draft of its cluster file in that
-// group's log. Each step is skipped if it has been made, so an Init that was cut off goes on.
+// Init draws an id for the cluster, and proposes it to every host. The host with the lowest id then makes
+// three steps: it takes that id, founds the directory's group, and puts the draft of its cluster file in
+// that group's log. Each step is skipped if it has been made, so an Init that was cut off goes on.
+//
+// An empty host also takes the id of a peer that connects to it. So an id alone may be that of a cluster
+// whose volumes are missing, and Init goes on under it only if some host remembers that it was proposed.
 
 // Init founds a cluster on hosts that were started empty, and returns once every group has a
 // leader. Nothing else founds one. It reports false, and changes nothing, if the cluster exists.
@@ -21,6 +26,7 @@ import (
 // Every host of the cluster file must answer. Init refuses if one of them has lost a store,
 // or holds anything but what an interrupted Init left behind.
 func (c *Client) Init(ctx context.Context) (founded bool, err error) {
+	id := afloat.ClusterID(max(rand.Uint64(), 1))
 	err = retry(ctx, c.patience, func() error {
 		s, err := c.surveyPatiently(ctx)
 		if err != nil {
@@ -33,8 +39,11 @@ func (c *Client) Init(ctx context.Context) (founded bool, err error) {
 		if _, err := s.checkEmpty(); err != nil {
 			return err
 		}
+		hosts := s.dir.hostIDs()
+		// It is enough that one host remembers the id, so a host that does not hear of it is no reason to stop.
+		fanOut(len(hosts), func(i int) { _ = c.order(ctx, hosts[i], "init/propose", order{ClusterID: id}) })
 		founded = true
-		return c.orderInit(ctx, s.dir.Own.Hosts)
+		return c.orderInit(ctx, s.dir.Own.Hosts, id)
 	})
 	if err != nil || !founded {
 		return false, err
@@ -83,12 +92,12 @@ func (c *Client) checkExisting(ctx context.Context, s *survey) error {
 
 // orderInit tells each of the directory's founders, of which the first leads. The others
 // have something to do only if they have restarted, or lost their disks, during an earlier Init.
-func (c *Client) orderInit(ctx context.Context, founders []afloat.HostID) error {
+func (c *Client) orderInit(ctx context.Context, founders []afloat.HostID, id afloat.ClusterID) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
 	defer cancel()
 	var outcome error
 	fanOut(len(founders), func(i int) {
-		if err := c.order(ctx, founders[i], "init", order{}); i == 0 {
+		if err := c.order(ctx, founders[i], "init", order{ClusterID: id}); i == 0 {
 			outcome = err
 			cancel()
 		}
@@ -122,7 +131,43 @@ func (s *survey) checkEmpty() (afloat.ClusterID, error) {
 		}
 		begun = cmp.Or(begun, r.Cluster)
 	}
+	if begun != 0 && !s.beingFounded(begun) {
+		return 0, fmt.Errorf("%w: the hosts are empty, but have heard of cluster %s from a host that belongs to it; nothing was founded. "+
+			"Mount their volumes, or if that cluster is meant to be gone, stop all its hosts and empty their folders", ErrRefused, begun)
+	}
 	return begun, nil
+}
+
+// beingFounded reports whether hosts that checkEmpty has found empty got a cluster's id from an Init.
+// A replica of the directory that one of them holds shows that too, or else keeps it from being founded again.
+func (s *survey) beingFounded(id afloat.ClusterID) bool {
+	for _, r := range s.reports {
+		if slices.Contains(r.Proposed, id) || r.Replicas.Total > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// proposedIDs are those that runs of Init have drawn for the cluster. A restart forgets them.
+type proposedIDs struct {
+	mu  sync.Mutex
+	ids []afloat.ClusterID
+}
+
+func (p *proposedIDs) add(_ context.Context, o order) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !slices.Contains(p.ids, o.ClusterID) {
+		p.ids = append(p.ids, o.ClusterID)
+	}
+	return nil
+}
+
+func (p *proposedIDs) all() []afloat.ClusterID {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Clone(p.ids)
 }
 
 // withoutDisks returns the hosts that can tell that they were started without their volumes.
@@ -153,7 +198,7 @@ func (s *survey) otherClusters() error {
 
 // initialize is this host's part in an Init. It checks the hosts of its own cluster
 // file, since the operator's may list only some of them.
-func (a *Agent) initialize(ctx context.Context, _ order) error {
+func (a *Agent) initialize(ctx context.Context, o order) error {
 	if a.newest().Version > 0 {
 		return nil
 	}
@@ -177,12 +222,10 @@ func (a *Agent) initialize(ctx context.Context, _ order) error {
 		return err
 	}
 	a.meetPeers(draft)
-	if begun != 0 {
-		err = a.host.Join(begun)
-	} else {
-		err = a.host.Init(ctx)
+	if leads {
+		begun = cmp.Or(begun, o.ClusterID)
 	}
-	if err == nil {
+	if err = a.host.Join(begun); err == nil {
 		err = a.create(ctx, draft.Own, directoryKind)
 	}
 	if err != nil || !leads {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -117,6 +118,57 @@ func TestInitRefusesWhileAnyHostHoldsACluster(t *testing.T) {
 		_, err := f.agent(id).Host().Group(DirectoryGroup).Status(f.ctx)
 		f.mustFail(err, afloat.ErrNoReplica)
 	}
+}
+
+// No host of the cluster file has its volume, or can tell. Only a host that joined later knows the cluster.
+func TestInitDoesNotFoundAgainUnderAnIDThatItsHostsLearnedFromAPeer(t *testing.T) {
+	f := startFleet(t, 3, 2, 3, "v1")
+	f.join(4, "a", "v1")
+	f.awaitStatus("host 4 has enrolled", func(st Status) bool { return st.Healthy && len(st.Hosts) == 4 })
+	f.must(f.AddReplica(f.ctx, 1, 4))
+	f.write()()
+	before, err := f.count(2)
+	f.must(err)
+	f.stop(1, 2, 3)
+	for _, h := range f.file.Hosts {
+		f.must(os.Rename(h.Data, h.Data+".volume"))
+		f.discard(h.ID)
+	}
+	f.startAll()
+	f.must(retry(f.ctx, forever, func() error {
+		if r, err := f.agent(1).Report(f.ctx); err != nil || r.Cluster == 0 {
+			return errors.New("host 4 has not connected yet")
+		}
+		return nil
+	}))
+	_, err = f.Init(f.ctx)
+	f.mustFail(err, ErrRefused, "nothing was founded", "Mount their volumes")
+
+	f.stop(1, 2, 3)
+	for _, h := range f.file.Hosts {
+		f.wipe(h.ID)
+		f.must(os.Rename(h.Data+".volume", h.Data))
+	}
+	f.startAll()
+	if after, err := f.count(2); err != nil || after != before {
+		t.Fatalf("the counter was %d, and is %d (%v)", before, after, err)
+	}
+}
+
+func TestInitsAtOnceFoundOneCluster(t *testing.T) {
+	f := newFleet(t, 4, 8, 3)
+	f.startAll()
+	var operators sync.WaitGroup
+	for range 6 {
+		operators.Go(func() {
+			if _, err := f.newClient(ClientOptions{}).Init(f.ctx); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	operators.Wait()
+	f.awaitHealth()
+	f.expectOneHistory()
 }
 
 // Each host meets each fault at each step of the founding.

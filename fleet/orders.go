@@ -21,6 +21,8 @@ type order struct {
 	// Boot, unless 0, is the only start of the host that the order is meant for.
 	Boot uint64 `json:"boot,string,omitzero"`
 
+	ClusterID afloat.ClusterID `json:"cluster_id,omitzero"`
+
 	Release string         `json:"release,omitzero"`
 	Backend string         `json:"backend,omitzero"`
 	Dir     string         `json:"dir,omitzero"`
@@ -65,6 +67,7 @@ func (a *Agent) mountOrders() {
 		mount(path, a.alone(a.fenced(act)))
 	}
 	for path, act := range map[string]action{
+		"init/propose":   a.proposed.add,
 		"upgrade":        a.upgrade,
 		"group/transfer": func(ctx context.Context, o order) error { return a.host.Group(o.Group).Transfer(ctx, o.To) },
 		"group/recover":  func(ctx context.Context, o order) error { return a.host.Group(o.Group).Recover(ctx) },

@@ -36,6 +36,8 @@ type Report struct {
 	// Waiting says why it routes no client, and DiskMissing what shows that it was started without its volume.
 	Waiting     string `json:"waiting,omitempty"`
 	DiskMissing string `json:"disk_missing,omitempty"`
+	// Proposed are the cluster ids that Init has proposed to it since it started. They are left out once it has a directory.
+	Proposed []afloat.ClusterID `json:"proposed,omitempty"`
 	// Claim is given by the directory's replicas. It may lag.
 	Claim *Claim `json:"claim,omitempty"`
 	// Led are the groups that it leads. Adrift are its replicas that are not proven, know no leader, or have stopped.
@@ -85,6 +87,9 @@ func (a *Agent) report(ctx context.Context, withPeers bool) (Report, error) {
 	var err error
 	if r.HostStatus, err = a.host.Status(ctx); err != nil {
 		return r, err
+	}
+	if dir.Version == 0 {
+		r.Proposed = a.proposed.all()
 	}
 	if !withPeers {
 		r.Peers = nil
