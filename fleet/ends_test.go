@@ -63,6 +63,18 @@ func TestBackUndoesOnlyTheLastRollout(t *testing.T) {
 	verify()
 }
 
+func TestAGoalThatIsKnownToBeImpossibleLeavesTheWayBackAsItWas(t *testing.T) {
+	f := startFleet(t, 3, 1, 3, "v1")
+	f.must(f.Forward(f.ctx, Rollout{}))
+	restarts := f.restartCount()
+	f.mustFail(f.Forward(f.ctx, Rollout{To: Goal{Release: "v1"}}), nil, "release v1 has no backend pebble")
+	if f.restartCount() != restarts {
+		t.Error("a host was restarted for it")
+	}
+	f.must(f.Back(f.ctx, Rollout{}))
+	f.expectAll("v1", "flat", "any")
+}
+
 func TestEachHostGoesBackToWhereItStarted(t *testing.T) {
 	f := startUnscripted(t, "v1")
 	f.reboot(2, "v1.1")

@@ -291,10 +291,15 @@ func (p *Plan) addMove(id afloat.HostID, from, to Goal) {
 func (s *survey) equipped(p Plan, r Rollout) error {
 	for _, m := range p.Moves {
 		for _, id := range m.Hosts {
-			switch report := s.reports[id]; {
+			report := s.reports[id]
+			backends := s.dir.Releases[m.To.Release].Backends // none, if no rollout has met that release
+			if report.Release == m.To.Release {
+				backends = report.Backends
+			}
+			switch {
 			case report.Release != m.To.Release && r.RestartCommand == "" && !slices.Contains(report.Installed, m.To.Release):
 				return notInstalled(id, m.To.Release)
-			case report.Release == m.To.Release && !slices.Contains(report.Backends, m.To.Backend):
+			case len(backends) > 0 && !slices.Contains(backends, m.To.Backend):
 				return final(errors.New("release " + m.To.Release + " has no backend " + m.To.Backend))
 			}
 		}
