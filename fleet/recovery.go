@@ -60,13 +60,11 @@ func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID, dead []
 	case !ok:
 		return Recovery{}, fmt.Errorf("%w: the fleet has no group %d", ErrRefused, group)
 	}
-	alive := except(p.Hosts, sortedKeys(s.down)...)
-	views, err := c.survivors(ctx, group, alive)
+	views, err := c.survivors(ctx, group, s.holders(p))
 	if err != nil {
 		return Recovery{}, err
 	}
-	r := Recovery{Group: group, Lost: except(p.Hosts, alive...)}
-	sound := 0
+	r := Recovery{Group: group}
 	for _, id := range sortedKeys(views) {
 		st := views[id]
 		if st.Leader == id && len(st.Members) == 1 && len(p.Hosts) > 1 {
@@ -74,17 +72,23 @@ func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID, dead []
 			r.keep(id, &st)
 			break
 		}
-		if st.Stopped != "" || st.Founding || st.Last == 0 {
-			continue
-		}
-		if st.Standing != standingStale {
-			sound++
-		}
-		if best := views[r.Survivor]; r.Survivor == 0 || better(&st, &best) {
+		if best := views[r.Survivor]; usable(&st) && (r.Survivor == 0 || better(&st, &best)) {
 			r.keep(id, &st)
 		}
 	}
-	r.Others = except(alive, r.Survivor)
+	// If a move was cut off, the survivor's log has other voters than the directory places.
+	best, sound := views[r.Survivor], 0
+	voters := briefly(&best).Voters
+	for _, id := range voters {
+		if st := views[id]; usable(&st) && st.Standing != standingStale {
+			sound++
+		}
+		if !s.dir.isRetired(id) {
+			p = p.with(id)
+		}
+	}
+	r.Lost = except(p.Hosts, sortedKeys(s.reports)...)
+	r.Others = except(except(p.Hosts, r.Lost...), r.Survivor)
 	if err := cmp.Or(r.needless(s, views), s.declaredDead(r, dead)); err != nil || r.Rebuilt {
 		return r, err
 	}
@@ -94,11 +98,22 @@ func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID, dead []
 	case group == DirectoryGroup && s.dir.Incarnation.Replaces(views[r.Survivor].Incarnation): // no host would take what came of it
 		return r, fmt.Errorf("%w: an earlier recovery has replaced the directory's replica on host %d; restore a later one from a backup first",
 			ErrRefused, r.Survivor)
-	case sound > len(p.Hosts)/2:
+	case sound > len(voters)/2:
 		return r, fmt.Errorf("%w: a majority of %s is up, so nothing need be lost; mend the network, or vouch for its hosts", ErrRefused, groupName(group))
 	}
 	return r, nil
 }
+
+// holders returns the hosts that answer, and that the directory places a group on or that report a replica of it.
+func (s *survey) holders(p Placement) []afloat.HostID {
+	lead := s.leads[p.Group]
+	return slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool {
+		return !p.Has(id) && s.adrift(id, p.Group) == nil && (lead == nil || lead.Leader != id)
+	})
+}
+
+// usable reports whether a group can be rebuilt from a replica.
+func usable(st *afloat.GroupStatus) bool { return st.Stopped == "" && !st.Founding && st.Last > 0 }
 
 // better reports whether a is the better replica to keep. Logs can be compared only within one incarnation.
 func better(a, b *afloat.GroupStatus) bool {

@@ -71,6 +71,51 @@ func TestARecoveryGivesUpOnlyTheHostsThatTheOperatorNames(t *testing.T) {
 	}
 }
 
+// growUnrecorded makes host 4 a voter of group 1, as a move does that is cut off before it tells the directory.
+func (f *testFleet) growUnrecorded() {
+	f.t.Helper()
+	f.join(4, "a", "v1")
+	f.awaitStatus("host 4 has enrolled", func(st Status) bool { return st.Healthy && len(st.Hosts) == 4 })
+	f.must(retry(f.ctx, forever, func() error {
+		st, err := f.leaderOf(f.ctx, 1, []afloat.HostID{1, 2, 3})
+		if err != nil {
+			return err
+		}
+		return f.order(f.ctx, st.Leader, "group/change", order{Group: 1, Add: []afloat.HostID{4}, Promote: []afloat.HostID{4}})
+	}))
+	for _, id := range []afloat.HostID{1, 2, 3, 4} {
+		_, err := f.agent(id).Host().Group(1).Read(f.ctx, nil)
+		f.must(err)
+	}
+}
+
+func TestARecoveryKeepsTheWritesOfAVoterThatTheDirectoryDoesNotPlace(t *testing.T) {
+	f := startFleet(t, 3, 1, 3, "v1")
+	f.growUnrecorded()
+	f.stop(3)
+	f.write()()
+	before, err := f.count(1)
+	f.must(err)
+	f.stop(1, 2, 4)
+	f.must(errors.Join(f.start(3, "v1"), f.start(4, "v1")))
+	f.must(f.Recover(f.ctx, f.planRecovery(DirectoryGroup, 1, 2)))
+	f.must(f.Recover(f.ctx, f.planRecovery(1, 1, 2)))
+	if after, err := f.count(1); err != nil || after != before {
+		t.Fatalf("the counter was %d, and is %d (%v)", before, after, err)
+	}
+}
+
+func TestARecoveryCountsAndNamesAVoterThatTheDirectoryDoesNotPlace(t *testing.T) {
+	f := startFleet(t, 3, 1, 3, "v1")
+	f.growUnrecorded()
+	f.stop(1, 4)
+	plan := f.planRecovery(1, 1, 4)
+	_, err := f.PlanRecovery(f.ctx, 1, []afloat.HostID{1})
+	f.mustFail(err, ErrRefused, "no answer from host 4")
+	f.must(f.Recover(f.ctx, plan))
+	f.write()()
+}
+
 // A backup has no copy of the directory but the replicas of its group, and those are stale.
 func TestAFleetThatIsRestoredFromBackupsIsRecoveredAndNotFoundedAgain(t *testing.T) {
 	f := startFleet(t, 3, 1, 3, "v1")
