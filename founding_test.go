@@ -134,3 +134,19 @@ func TestTwoRecoveriesOfOneGroupDeleteNeither(t *testing.T) {
 		c.Kill(id)
 	}
 }
+
+func TestADamagedReplicaThatARecoveryReplacesIsSetAsideAndRefilled(t *testing.T) {
+	c := recoverWithoutHost1(t, oldBuild, func(g *afloat.Group) {
+		check(t, g.Snapshot(t.Context()))
+		_, err := g.Propose(t.Context(), []byte("a payment that the recovery loses"))
+		check(t, err)
+	})
+	damageSnapshots(t, c.Dir(1))
+	check(t, c.Start(1, oldBuild))
+	check(t, change(c, afloat.Change{Add: ids(1), Promote: ids(1)}))
+	wantCount(t, c.Host(1).Group(1), 2)
+	remains, err := os.ReadFile(filepath.Join(c.Dir(1), "set-aside", "group-1-1.damaged"))
+	if check(t, err); !strings.Contains(string(remains), "a payment that the recovery loses") {
+		t.Error("an entry that could be read was not kept")
+	}
+}

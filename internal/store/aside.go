@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -9,25 +10,33 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/field"
 )
 
 const (
 	asideFolder = "set-aside"
-	asideSuffix = ".backup"
+	// A replica is set aside as a backup, or else, if it is damaged, as its remains.
+	asideSuffix, remainsSuffix = ".backup", ".damaged"
+	remainsMagic               = "AFLOATD1"
 )
 
 // SetAside durably writes one replica, as a backup, to a new file in the store's
 // folder, and returns its path. The replica must have stopped, and its writes be
 // done. The caller may then erase it. Only an operator ever deletes the file.
+// Of a replica that is known to be damaged, it keeps every part that can still be read.
 //
 // It blocks for as long as the copy takes. If the store has no such replica, the
 // error matches [backend.ErrNotFound].
 func (s *Store) SetAside(g backend.GroupID) (string, error) {
 	s.asideMu.Lock()
 	defer s.asideMu.Unlock()
-	path, err := s.newAsidePath(g)
+	suffix, write := asideSuffix, func(w io.Writer) error { return s.backUp(w, []backend.GroupID{g}) }
+	if slices.ContainsFunc(s.Damage(), func(d Damage) bool { return d.Group == g }) {
+		suffix, write = remainsSuffix, func(w io.Writer) error { return s.writeRemains(w, g) }
+	}
+	path, err := s.newAsidePath(g, suffix)
 	if err == nil {
-		err = s.writeAside(g, path)
+		err = s.writeAside(path, write)
 	}
 	if err != nil {
 		return "", fmt.Errorf("set the replica of group %d aside, leaving it as it was: %w", g, err)
@@ -35,7 +44,7 @@ func (s *Store) SetAside(g backend.GroupID) (string, error) {
 	return path, nil
 }
 
-func (s *Store) newAsidePath(g backend.GroupID) (string, error) {
+func (s *Store) newAsidePath(g backend.GroupID, suffix string) (string, error) {
 	if err := s.Err(); err != nil {
 		return "", err
 	}
@@ -48,19 +57,19 @@ func (s *Store) newAsidePath(g backend.GroupID) (string, error) {
 	}
 	taken, err := s.setAsideFiles()
 	for n := 1; ; n++ {
-		if path := filepath.Join(dir, fmt.Sprintf("group-%d-%d%s", g, n, asideSuffix)); !slices.Contains(taken, path) {
+		if path := filepath.Join(dir, fmt.Sprintf("group-%d-%d%s", g, n, suffix)); !slices.Contains(taken, path) {
 			return path, err
 		}
 	}
 }
 
-func (s *Store) writeAside(g backend.GroupID, path string) error {
+func (s *Store) writeAside(path string, write func(io.Writer) error) error {
 	staged := filepath.Join(filepath.Dir(path), "next.tmp")
 	f, err := s.bulk.Create(staged)
 	if err != nil {
 		return err
 	}
-	if err = s.backUp(io.NewOffsetWriter(f, 0), []backend.GroupID{g}); err == nil {
+	if err = write(io.NewOffsetWriter(f, 0)); err == nil {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
@@ -73,6 +82,42 @@ func (s *Store) writeAside(g backend.GroupID, path string) error {
 	return s.fs.SyncDir(filepath.Dir(path))
 }
 
+// writeRemains writes a stopped replica's state, and each chunk and entry that can be read.
+// That is no backup, since a replica with gaps must never run. See docs/formats/store.md.
+func (s *Store) writeRemains(w io.Writer, g backend.GroupID) error {
+	s.mu.Lock()
+	held := s.ledger.groups[g].extent
+	snapshot, err := s.openSnapshot(g, held.state.Snapshot)
+	s.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	defer snapshot.Release()
+
+	out := bufio.NewWriter(w) // it repeats its first error at Flush
+	put := func(tag byte, number uint64, body []byte) {
+		_, _ = out.Write(field.AppendBytes(field.AppendUint([]byte{tag}, number), body))
+	}
+	_, _ = out.Write(appendNumbers(nil, remainsMagic, s.ClusterID()))
+	put('R', held.last, backend.AppendState(nil, held.state))
+	for n := range held.state.Snapshot.Chunks() {
+		if chunk, err := snapshot.Chunk(n); err == nil {
+			put('C', uint64(n), chunk)
+		} else if !unreadable(asDamage(err)) {
+			return err
+		}
+	}
+	for index := held.state.Base.Index + 1; index <= held.last; index++ {
+		if entries, err := s.Entries(g, index, index, stepBytes); err == nil {
+			s.budget.Spend(entryBytes(entries))
+			put('E', index, backend.AppendEntry(nil, &entries[0]))
+		} else if !unreadable(asDamage(err)) {
+			return err
+		}
+	}
+	return out.Flush()
+}
+
 // setAsideFiles returns the paths of the replicas that were set aside.
 func (s *Store) setAsideFiles() (paths []string, err error) {
 	dir := filepath.Join(s.options.Dir, asideFolder)
@@ -81,7 +126,7 @@ func (s *Store) setAsideFiles() (paths []string, err error) {
 		return nil, nil
 	}
 	for _, info := range list {
-		if filepath.Ext(info.Name) == asideSuffix {
+		if ext := filepath.Ext(info.Name); ext == asideSuffix || ext == remainsSuffix {
 			paths = append(paths, filepath.Join(dir, info.Name))
 		}
 	}

@@ -27,7 +27,7 @@ type Report struct {
 	Floors        map[string]backend.Level `json:"floors,omitempty"`
 	DiskBytes     int64                    `json:"disk_bytes"`
 	Replicas      []backend.Replica        `json:"replicas"`
-	// SetAside has the paths of the replicas that were replaced. Each file is a backup.
+	// SetAside has the paths of the replicas that were replaced. Each file is a backup, or what was left of a damaged replica.
 	SetAside []string `json:"set_aside,omitempty"`
 }
 
