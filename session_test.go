@@ -71,6 +71,23 @@ func TestARetryOfAnAppliedRequestDoesNotSayNotApplied(t *testing.T) {
 	wantErr(t, err, afloat.ErrStopped, afloat.ErrNotApplied)
 }
 
+// The application has learned to compress between the two attempts, and the group has not.
+func TestARetryThatAsksForAHigherLevelDoesNotSayNotApplied(t *testing.T) {
+	c := startGroup(t, 3, 3, newBuild)
+	session := c.Leader(1).NewSession()
+	payment, err := session.Prepare(t.Context(), afloat.Request{Command: []byte("pay 5")})
+	check(t, err)
+	_, err = session.Do(t.Context(), payment)
+	check(t, err)
+	payment.Compress = true
+	_, err = session.Do(t.Context(), payment)
+	if wantErr(t, err, afloat.ErrLevel, afloat.ErrRefused); errors.Is(err, afloat.ErrNotApplied) {
+		t.Fatalf("the payment was applied, and its retry says: %v", err)
+	}
+	_, err = session.Do(t.Context(), afloat.Request{Compress: true})
+	wantErr(t, err, afloat.ErrLevel, afloat.ErrNotApplied)
+}
+
 func TestAnIDThatIsUsedForAnotherCommandIsAnError(t *testing.T) {
 	c := startGroup(t, 3, 3, oldBuild)
 	req, err := c.Leader(1).NewSession().Prepare(t.Context(), afloat.Request{Command: []byte("pay 5")})

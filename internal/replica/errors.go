@@ -65,9 +65,9 @@ func (e refusedAttempt) Is(target error) bool {
 }
 
 // OfOneAttempt limits an error's claim that nothing was applied to this attempt.
-// It leaves alone the refusals that every attempt at the same request must have met.
+// It leaves ErrIDReused alone, which every attempt at the same command must have met.
 func OfOneAttempt(err error) error {
-	if errors.Is(err, ErrNotApplied) && !errors.Is(err, ErrLevel) && !errors.Is(err, ErrIDReused) {
+	if errors.Is(err, ErrNotApplied) && !errors.Is(err, ErrIDReused) {
 		return refusedAttempt{err}
 	}
 	return err
