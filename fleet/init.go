@@ -26,7 +26,7 @@ import (
 // Every host of the cluster file must answer. Init refuses if one of them has lost a store,
 // or holds anything but what an interrupted Init left behind.
 func (c *Client) Init(ctx context.Context) (founded bool, err error) {
-	id := afloat.ClusterID(max(rand.Uint64(), 1))
+	id := drawClusterID()
 	err = retry(ctx, c.patience, func() error {
 		s, err := c.surveyPatiently(ctx)
 		if err != nil {
@@ -43,7 +43,7 @@ func (c *Client) Init(ctx context.Context) (founded bool, err error) {
 		// It is enough that one host remembers the id, so a host that does not hear of it is no reason to stop.
 		fanOut(len(hosts), func(i int) { _ = c.order(ctx, hosts[i], "init/propose", order{ClusterID: id}) })
 		founded = true
-		return c.orderInit(ctx, s.dir.Own.Hosts, id)
+		return c.orderInit(ctx, s.dir.Own.Hosts)
 	})
 	if err != nil || !founded {
 		return false, err
@@ -92,12 +92,12 @@ func (c *Client) checkExisting(ctx context.Context, s *survey) error {
 
 // orderInit tells each of the directory's founders, of which the first leads. The others
 // have something to do only if they have restarted, or lost their disks, during an earlier Init.
-func (c *Client) orderInit(ctx context.Context, founders []afloat.HostID, id afloat.ClusterID) error {
+func (c *Client) orderInit(ctx context.Context, founders []afloat.HostID) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
 	defer cancel()
 	var outcome error
 	fanOut(len(founders), func(i int) {
-		if err := c.order(ctx, founders[i], "init", order{ClusterID: id}); i == 0 {
+		if err := c.order(ctx, founders[i], "init", order{}); i == 0 {
 			outcome = err
 			cancel()
 		}
@@ -164,6 +164,18 @@ func (p *proposedIDs) add(_ context.Context, o order) error {
 	return nil
 }
 
+// latest draws an id itself if none has been proposed.
+func (p *proposedIDs) latest() afloat.ClusterID {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.ids) == 0 {
+		p.ids = append(p.ids, drawClusterID())
+	}
+	return p.ids[len(p.ids)-1]
+}
+
+func drawClusterID() afloat.ClusterID { return afloat.ClusterID(max(rand.Uint64(), 1)) }
+
 func (p *proposedIDs) all() []afloat.ClusterID {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -198,7 +210,7 @@ func (s *survey) otherClusters() error {
 
 // initialize is this host's part in an Init. It checks the hosts of its own cluster
 // file, since the operator's may list only some of them.
-func (a *Agent) initialize(ctx context.Context, o order) error {
+func (a *Agent) initialize(ctx context.Context, _ order) error {
 	if a.newest().Version > 0 {
 		return nil
 	}
@@ -222,8 +234,8 @@ func (a *Agent) initialize(ctx context.Context, o order) error {
 		return err
 	}
 	a.meetPeers(draft)
-	if leads {
-		begun = cmp.Or(begun, o.ClusterID)
+	if leads && begun == 0 {
+		begun = a.proposed.latest()
 	}
 	if err = a.host.Join(begun); err == nil {
 		err = a.create(ctx, draft.Own, directoryKind)
