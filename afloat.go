@@ -26,6 +26,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
+	"github.com/afloat-raft/afloat/statemachine"
 )
 
 type (
@@ -42,39 +43,14 @@ type (
 	//	App      uint16 // the application's
 	Level = backend.Level
 
-	// StateMachine is an application's replicated state. It has four methods:
-	//
-	//	Apply(cmd Command) (result []byte)
-	//	Query(query []byte) (result []byte)
-	//	Snapshot() (write func(io.Writer) error)
-	//	Restore(r io.Reader) error
-	//
-	// They are called one at a time, so they need no locks. Apply must be
-	// deterministic, and must copy whatever it keeps of the command. Neither it
-	// nor Query may change a result after returning it. Snapshot captures the
-	// state quickly; the function that it returns is called exactly once, while
-	// Apply goes on. Restore replaces the whole state.
-	StateMachine = replica.StateMachine
-	// Command is a committed write:
-	//
-	//	Index uint64 // its place in the group's log
-	//	Level uint16 // the group's application level at Index
-	//	Data  []byte // valid only during the call of Apply
-	Command = replica.Command
-	// Kind is a kind of state machine:
-	//
-	//	Name  string // stored with each group, so it must never change
-	//	Level uint16 // the highest application level that this build can apply; 0 means 1
-	//	New   func(GroupID) StateMachine
-	//	Open  func(GroupID) (sm StateMachine, applied uint64, err error)
-	//	Close func(sm StateMachine, removed bool)
-	//
-	// New makes an empty state machine. One that keeps its own state on disk sets
-	// Open instead. That also returns the Command.Index that the state reflects,
-	// which must be stored atomically with it, and carried in its snapshots.
-	// Close, if set, is the last call. With removed, it must delete what it keeps
-	// on disk: the replica has left this host, or has lost the log that goes with it.
-	Kind = replica.Kind
+	// StateMachine is an application's replicated state: see [statemachine.StateMachine].
+	StateMachine = statemachine.StateMachine
+	// Command is a committed write: see [statemachine.Command].
+	Command = statemachine.Command
+	// Point is where in the log a snapshot was taken: see [statemachine.Point].
+	Point = statemachine.Point
+	// Kind is a kind of state machine: see [statemachine.Kind].
+	Kind = statemachine.Kind
 
 	// Request is a write:
 	//
@@ -157,8 +133,8 @@ var (
 	ErrExists = replica.ErrExists
 	// ErrNoCluster means that this host has neither founded a cluster nor joined one.
 	ErrNoCluster = replica.ErrNoCluster
-	// ErrStopped means that this replica, or the whole host, has stopped. If it also
-	// matches ErrStoreDamaged, the replica serves again once it has repaired its store.
+	// ErrStopped means that this replica, or the whole host, has stopped. It also matches
+	// the cause. After a failure of the state machine, or ErrStoreDamaged, the replica mends itself.
 	ErrStopped = replica.ErrStopped
 )
 

@@ -92,6 +92,8 @@ type Config struct {
 type Events struct {
 	// Leader is called when a replica learns of a leader, or, with 0, loses it.
 	Leader func(group GroupID, leader HostID, term uint64)
+	// Stopped is called with the cause when a replica stops serving, and with nil when it serves again.
+	Stopped func(group GroupID, cause error)
 	// Commit is called with the time that a write took to commit, for a sample of writes.
 	Commit func(took time.Duration)
 	// Sync is called after each sync of the log.

@@ -16,10 +16,20 @@ import (
 // tickets is a state machine that hands out numbers.
 type tickets struct{ last int }
 
-func (t *tickets) Apply(afloat.Command) []byte { t.last++; return t.Query(nil) }
-func (t *tickets) Query([]byte) []byte         { return fmt.Append(nil, t.last) }
-func (t *tickets) Restore(r io.Reader) error   { _, err := fmt.Fscan(r, &t.last); return err }
-func (t *tickets) Snapshot() func(io.Writer) error {
+func (t *tickets) Apply(batch []*afloat.Command) error {
+	for _, cmd := range batch {
+		t.last++
+		cmd.Result = fmt.Append(nil, t.last)
+	}
+	return nil
+}
+
+func (t *tickets) Query(context.Context, []byte) ([]byte, error) { return fmt.Append(nil, t.last), nil }
+func (t *tickets) Restore(_ afloat.Point, r io.Reader) error {
+	_, err := fmt.Fscan(r, &t.last)
+	return err
+}
+func (t *tickets) Snapshot(afloat.Point) func(io.Writer) error {
 	last := t.last // captured now, written while Apply goes on
 	return func(w io.Writer) error { _, err := fmt.Fprint(w, last); return err }
 }

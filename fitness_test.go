@@ -15,9 +15,9 @@ type slowRestore struct {
 	proceed <-chan struct{}
 }
 
-func (s *slowRestore) Restore(r io.Reader) error {
+func (s *slowRestore) Restore(at afloat.Point, r io.Reader) error {
 	<-s.proceed
-	return s.tally.Restore(r)
+	return s.tally.Restore(at, r)
 }
 
 func TestAHostThatIsRestoringOneGroupIsUnfitToLeadAnother(t *testing.T) {
@@ -49,9 +49,11 @@ type slowApply struct {
 	proceed <-chan struct{}
 }
 
-func (s *slowApply) Apply(c afloat.Command) []byte {
-	<-s.proceed
-	return s.tally.Apply(c)
+func (s *slowApply) Apply(batch []*afloat.Command) error {
+	for range batch {
+		<-s.proceed
+	}
+	return s.tally.Apply(batch)
 }
 
 func TestAHostThatIsReplayingOneGroupIsUnfitToLeadAnother(t *testing.T) {

@@ -1,6 +1,7 @@
 package afloat_test
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -17,24 +18,30 @@ import (
 // heap is a state machine that grows by each command, and is emptied by an empty one.
 type heap struct{ bytes int64 }
 
-func (h *heap) Apply(c afloat.Command) []byte {
-	if h.bytes += int64(len(c.Data)); len(c.Data) == 0 {
-		h.bytes = 0
+func (h *heap) Apply(batch []*afloat.Command) error {
+	for _, c := range batch {
+		if h.bytes += int64(len(c.Data)); len(c.Data) == 0 {
+			h.bytes = 0
+		}
 	}
 	return nil
 }
 
-func (h *heap) Query([]byte) []byte { return binary.BigEndian.AppendUint64(nil, uint64(h.bytes)) }
+func (h *heap) size() []byte { return binary.BigEndian.AppendUint64(nil, uint64(h.bytes)) }
 
-func (h *heap) Snapshot() func(io.Writer) error {
-	state := append(h.Query(nil), make([]byte, h.bytes)...)
+func (h *heap) Query(context.Context, []byte) ([]byte, error) { return h.size(), nil }
+
+func (h *heap) Snapshot(afloat.Point) func(io.Writer) error {
+	state := append(h.size(), make([]byte, h.bytes)...)
 	return func(w io.Writer) error {
 		_, err := w.Write(state)
 		return err
 	}
 }
 
-func (h *heap) Restore(r io.Reader) error { return binary.Read(r, binary.BigEndian, &h.bytes) }
+func (h *heap) Restore(_ afloat.Point, r io.Reader) error {
+	return binary.Read(r, binary.BigEndian, &h.bytes)
+}
 
 // heaps is three hosts on simulated disks, with a heap as group 1, which host 1 leads.
 type heaps struct {

@@ -76,9 +76,12 @@ func (g *Group) Submit(req Request, done func(Result, error)) {
 
 // Read runs a query on this host's state machine, once that has applied every
 // write that was committed when Read was called. It works on followers too.
+// If the query fails, the error wraps the state machine's.
 func (g *Group) Read(ctx context.Context, query []byte) ([]byte, error) {
 	query = bytes.Clone(query) // the caller may reuse it as soon as ctx ends
-	res, err := await(ctx, ErrUnavailable, func(done func(Result, error)) { g.SubmitRead(query, done) })
+	res, err := await(ctx, ErrUnavailable, func(done func(Result, error)) {
+		g.submitRead(replica.Read{Context: ctx, Group: g.id, Query: query, Done: done})
+	})
 	return res.Data, err
 }
 
@@ -99,7 +102,7 @@ func (g *Group) submitRead(q replica.Read) {
 func (g *Group) Peek(ctx context.Context, query []byte) (Result, error) {
 	query = bytes.Clone(query)
 	return await(ctx, ErrUnavailable, func(done func(Result, error)) {
-		g.submitRead(replica.Read{Group: g.id, Query: query, Done: done, Stale: true})
+		g.submitRead(replica.Read{Context: ctx, Group: g.id, Query: query, Done: done, Stale: true})
 	})
 }
 

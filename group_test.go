@@ -123,8 +123,8 @@ type slowSnapshot struct {
 	begun, release chan struct{}
 }
 
-func (s *slowSnapshot) Snapshot() func(io.Writer) error {
-	write := s.tally.Snapshot()
+func (s *slowSnapshot) Snapshot(at afloat.Point) func(io.Writer) error {
+	write := s.tally.Snapshot(at)
 	return func(w io.Writer) error {
 		close(s.begun)
 		<-s.release

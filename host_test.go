@@ -191,13 +191,13 @@ type durable struct {
 	applies *atomic.Int64
 }
 
-func (d *durable) Apply(cmd afloat.Command) []byte {
-	d.index = cmd.Index
-	d.applies.Add(1)
-	return d.tally.Apply(cmd)
+func (d *durable) Apply(batch []*afloat.Command) error {
+	d.index = batch[len(batch)-1].Index
+	d.applies.Add(int64(len(batch)))
+	return d.tally.Apply(batch)
 }
 
-func (d *durable) Restore(io.Reader) error {
+func (d *durable) Restore(afloat.Point, io.Reader) error {
 	return fmt.Errorf("restored although it is at %d", d.index)
 }
 

@@ -14,9 +14,9 @@ type filed struct {
 	index uint64
 }
 
-func (f *filed) Apply(cmd afloat.Command) []byte {
-	f.index = cmd.Index
-	return f.tally.Apply(cmd)
+func (f *filed) Apply(batch []*afloat.Command) error {
+	f.index = batch[len(batch)-1].Index
+	return f.tally.Apply(batch)
 }
 
 // filing returns a build in which each host keeps one filed tally, and deletes it when told to if tidy.

@@ -55,7 +55,7 @@ func newLoop(h *Host) *loop {
 		Host: c.ID, Boot: h.boot, Protocol: c.Release.Level, Kinds: c.Kinds,
 		ElectionTimeout: c.ElectionTimeout, RequestTimeout: c.RequestTimeout, MaxPendingBytes: l.maxBytes,
 		KeepLogBytes: c.KeepLogBytes, SharedLogBytes: sharedLogBytes / int64(c.Shards),
-		Cores: runtime.GOMAXPROCS(0) / c.Shards, Logger: c.Logger, OnCommit: c.Events.Commit,
+		Cores: runtime.GOMAXPROCS(0) / c.Shards, Logger: c.Logger, OnCommit: c.Events.Commit, OnStopped: c.Events.Stopped,
 		OnLevel: func(group GroupID, level Level) { h.Group(group).level.Store(&level) },
 		OnPeers: func(peers []HostID) { h.transport.KeepConnected(peers) },
 		OnFull:  func(group GroupID, full bool) { h.Group(group).full.Store(full) },

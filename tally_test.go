@@ -24,19 +24,24 @@ type tally struct {
 	pause *sync.RWMutex
 }
 
-func (s *tally) Apply(afloat.Command) []byte {
+func (s *tally) Apply(batch []*afloat.Command) error {
 	if s.pause != nil {
 		s.pause.RLock()
 		defer s.pause.RUnlock()
 	}
-	s.count++
-	return s.Query(nil)
+	for _, cmd := range batch {
+		s.count++
+		cmd.Result = s.state()
+	}
+	return nil
 }
 
-func (s *tally) Query([]byte) []byte { return binary.BigEndian.AppendUint64(nil, s.count) }
+func (s *tally) state() []byte { return binary.BigEndian.AppendUint64(nil, s.count) }
 
-func (s *tally) Snapshot() func(io.Writer) error {
-	state := s.Query(nil)
+func (s *tally) Query(context.Context, []byte) ([]byte, error) { return s.state(), nil }
+
+func (s *tally) Snapshot(afloat.Point) func(io.Writer) error {
+	state := s.state()
 	return func(w io.Writer) error {
 		if _, err := w.Write(state); err != nil {
 			return err
@@ -46,7 +51,9 @@ func (s *tally) Snapshot() func(io.Writer) error {
 	}
 }
 
-func (s *tally) Restore(r io.Reader) error { return binary.Read(r, binary.BigEndian, &s.count) }
+func (s *tally) Restore(_ afloat.Point, r io.Reader) error {
+	return binary.Read(r, binary.BigEndian, &s.count)
+}
 
 func kindOf(level uint16, template tally) []afloat.Kind {
 	return []afloat.Kind{{Name: "tally", Level: level, New: func(afloat.GroupID) afloat.StateMachine {

@@ -122,7 +122,13 @@ func (s *afloatSystem) read(group int) (c checksum, err error) {
 
 type afloatMachine struct{ state checksum }
 
-func (m *afloatMachine) Apply(cmd afloat.Command) []byte { m.state.add(cmd.Data); return nil }
-func (m *afloatMachine) Query([]byte) []byte             { return m.state.bytes() }
-func (m *afloatMachine) Snapshot() func(io.Writer) error { return m.state.writeTo }
-func (m *afloatMachine) Restore(r io.Reader) error       { return m.state.restore(r) }
+func (m *afloatMachine) Apply(batch []*afloat.Command) error {
+	for _, cmd := range batch {
+		m.state.add(cmd.Data)
+	}
+	return nil
+}
+
+func (m *afloatMachine) Query(context.Context, []byte) ([]byte, error) { return m.state.bytes(), nil }
+func (m *afloatMachine) Snapshot(afloat.Point) func(io.Writer) error   { return m.state.writeTo }
+func (m *afloatMachine) Restore(_ afloat.Point, r io.Reader) error     { return m.state.restore(r) }

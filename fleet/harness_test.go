@@ -29,11 +29,22 @@ import (
 // counter adds one for every command.
 type counter struct{ n uint64 }
 
-func (c *counter) Apply(afloat.Command) []byte { c.n++; return c.Query(nil) }
-func (c *counter) Query([]byte) []byte         { return binary.BigEndian.AppendUint64(nil, c.n) }
-func (c *counter) Restore(r io.Reader) error   { return binary.Read(r, binary.BigEndian, &c.n) }
+func (c *counter) Apply(batch []*afloat.Command) error {
+	for _, cmd := range batch {
+		c.n++
+		cmd.Result = binary.BigEndian.AppendUint64(nil, c.n)
+	}
+	return nil
+}
 
-func (c *counter) Snapshot() func(io.Writer) error {
+func (c *counter) Query(context.Context, []byte) ([]byte, error) {
+	return binary.BigEndian.AppendUint64(nil, c.n), nil
+}
+func (c *counter) Restore(_ afloat.Point, r io.Reader) error {
+	return binary.Read(r, binary.BigEndian, &c.n)
+}
+
+func (c *counter) Snapshot(afloat.Point) func(io.Writer) error {
 	n := c.n
 	return func(w io.Writer) error { return binary.Write(w, binary.BigEndian, n) }
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -89,16 +90,24 @@ func parseHead(data []byte) (head, error) {
 
 var errNotFounded = errors.New("the cluster is not founded yet; once all its hosts are up, run `afloat init`")
 
-func (r *registry) Apply(entry afloat.Command) []byte {
+func (r *registry) Apply(batch []*afloat.Command) error {
+	for _, entry := range batch {
+		entry.Result = r.run(entry.Data)
+	}
+	return nil
+}
+
+// run applies one command, and returns its answer.
+func (r *registry) run(data []byte) []byte {
 	var cmd command
-	err := json.Unmarshal(entry.Data, &cmd)
+	err := json.Unmarshal(data, &cmd)
 	if err == nil {
 		err = r.apply(cmd)
 	}
 	return r.head(err)
 }
 
-func (r *registry) Query([]byte) []byte { return r.head(nil) }
+func (r *registry) Query(context.Context, []byte) ([]byte, error) { return r.head(nil), nil }
 
 func (r *registry) head(err error) []byte {
 	h := head{ClusterID: r.Directory.ClusterID, Incarnation: r.Directory.Incarnation, Version: r.Directory.Version, Claim: r.Claim}
@@ -112,12 +121,12 @@ func (r *registry) head(err error) []byte {
 	return data
 }
 
-func (r *registry) Snapshot() func(io.Writer) error {
+func (r *registry) Snapshot(afloat.Point) func(io.Writer) error {
 	state := *r // neither part is ever changed in place
 	return func(w io.Writer) error { return json.NewEncoder(w).Encode(state) }
 }
 
-func (r *registry) Restore(from io.Reader) error {
+func (r *registry) Restore(_ afloat.Point, from io.Reader) error {
 	var state registry
 	if err := json.NewDecoder(from).Decode(&state); err != nil {
 		return err

@@ -12,7 +12,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-func newRegistry() afloat.StateMachine { return DirectoryKind().New(DirectoryGroup) }
+func newRegistry() *registry { return DirectoryKind().New(DirectoryGroup).(*registry) }
 
 // script returns testdata/directory.txt as pairs of a command and its answer. The last pair is the snapshot.
 func script(t testing.TB) (pairs [][2]string) {
@@ -34,7 +34,7 @@ func script(t testing.TB) (pairs [][2]string) {
 
 func snapshotOf(t testing.TB, m afloat.StateMachine) string {
 	var b bytes.Buffer
-	if err := m.Snapshot()(&b); err != nil {
+	if err := m.Snapshot(afloat.Point{})(&b); err != nil {
 		t.Fatal(err)
 	}
 	return strings.TrimSpace(b.String())
@@ -45,7 +45,7 @@ func TestTheDirectoryFollowsItsGoldenScript(t *testing.T) {
 	m := newRegistry()
 	for _, pair := range script(t) {
 		got := snapshotOf(t, m)
-		if m = newRegistry(); m.Restore(strings.NewReader(got)) != nil { // so that every step is carried by a snapshot
+		if m = newRegistry(); m.Restore(afloat.Point{}, strings.NewReader(got)) != nil { // so that every step is carried by a snapshot
 			t.Fatalf("cannot restore %s", got)
 		}
 		if pair[0] != "snapshot" {
@@ -54,7 +54,7 @@ func TestTheDirectoryFollowsItsGoldenScript(t *testing.T) {
 			if again, _ := json.Marshal(cmd); err != nil || string(again) != pair[0] {
 				t.Errorf("%s\nis now written as\n%s (%v)", pair[0], again, err)
 			}
-			got = outline(m.Apply(afloat.Command{Data: []byte(pair[0])}))
+			got = outline(m.run([]byte(pair[0])))
 		}
 		if got != pair[1] {
 			t.Errorf("%s\ngot  %s\nwant %s", pair[0], got, pair[1])
@@ -79,11 +79,11 @@ func FuzzDirectoryCommand(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		m := newRegistry()
-		if err := m.Restore(strings.NewReader(pairs[len(pairs)-1][1])); err != nil {
+		if err := m.Restore(afloat.Point{}, strings.NewReader(pairs[len(pairs)-1][1])); err != nil {
 			t.Fatal(err)
 		}
-		m.Apply(afloat.Command{Data: data})
-		if err := newRegistry().Restore(strings.NewReader(snapshotOf(t, m))); err != nil {
+		m.run(data)
+		if err := newRegistry().Restore(afloat.Point{}, strings.NewReader(snapshotOf(t, m))); err != nil {
 			t.Fatalf("the command left a state that cannot be restored: %v", err)
 		}
 	})
@@ -96,7 +96,7 @@ func FuzzFiles(f *testing.F) {
 		f.Add(data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_ = newRegistry().Restore(bytes.NewReader(data))
+		_ = newRegistry().Restore(afloat.Point{}, bytes.NewReader(data))
 		if dir, err := parseDirectory(data, "afloat"); err == nil {
 			splitWaves(dir.Hosts, dir.all())
 		}
@@ -110,7 +110,7 @@ func FuzzFiles(f *testing.F) {
 
 func FuzzAdminBodies(f *testing.F) {
 	f.Add([]byte(`{"epoch":1,"boot":"7","group":2,"add":[4]}`))
-	f.Add(newRegistry().Query(nil))
+	f.Add(newRegistry().head(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = parseHead(data)
 		r := httptest.NewRequestWithContext(t.Context(), "POST", "/v1/drain", bytes.NewReader(data))

@@ -10,6 +10,7 @@ package kv
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"math"
 	"strconv"
@@ -89,7 +90,9 @@ func parseCommand(data []byte, args [][]byte) (op byte, _ [][]byte) {
 // machine is one replica's keys. A query is a key.
 type machine struct{ table *table }
 
-func (m *machine) Query(key []byte) []byte {
+func (m *machine) Query(_ context.Context, key []byte) ([]byte, error) { return m.get(key), nil }
+
+func (m *machine) get(key []byte) []byte {
 	value, found := m.table.get(key)
 	if !found {
 		return replyNil
@@ -97,9 +100,16 @@ func (m *machine) Query(key []byte) []byte {
 	return redcon.AppendBulk(make([]byte, 0, len(value)+len("$1048576\r\n\r\n")), value)
 }
 
-// Apply decodes the whole command before it changes anything, so a command
+func (m *machine) Apply(batch []*afloat.Command) error {
+	for _, cmd := range batch {
+		cmd.Result = m.apply(*cmd)
+	}
+	return nil
+}
+
+// apply decodes the whole command before it changes anything, so a command
 // takes effect entirely or not at all.
-func (m *machine) Apply(cmd afloat.Command) []byte {
+func (m *machine) apply(cmd afloat.Command) []byte {
 	op, args := parseCommand(cmd.Data, make([][]byte, 0, 4))
 	switch n := len(args); {
 	case n == 0:

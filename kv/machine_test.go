@@ -11,7 +11,7 @@ import (
 func snapshotOf(t testing.TB, m afloat.StateMachine) string {
 	t.Helper()
 	var out strings.Builder
-	if err := m.Snapshot()(&out); err != nil {
+	if err := m.Snapshot(afloat.Point{})(&out); err != nil {
 		t.Fatal(err)
 	}
 	return out.String()
@@ -37,13 +37,13 @@ var logScript = []struct{ sent, logged, result string }{
 const goldenSnapshot = "afloat kv 1\n" + "\x01\x01a\x01x" + "\x01\x01b\x03-10" + "\x01\x04{n}2\x01q" + "\x00"
 
 func TestCommandsAndSnapshotsKeepTheirGoldenBytes(t *testing.T) {
-	m, c := Kind(2).New(1), &conn{authenticated: true}
+	m, c := Kind(2).New(1).(*machine), &conn{authenticated: true}
 	for _, step := range logScript {
 		r := c.newRequest()
 		if reply := c.interpret(r, bytes.Fields([]byte(step.sent)), nil); reply != nil || string(r.command) != step.logged {
 			t.Errorf("%s: logged %q, replied %q", step.sent, r.command, reply)
 		}
-		if got := m.Apply(afloat.Command{Data: []byte(step.logged), Level: 2}); string(got) != step.result {
+		if got := m.apply(afloat.Command{Data: []byte(step.logged), Level: 2}); string(got) != step.result {
 			t.Errorf("%s: got %q, want %q", step.sent, got, step.result)
 		}
 	}
@@ -53,25 +53,25 @@ func TestCommandsAndSnapshotsKeepTheirGoldenBytes(t *testing.T) {
 }
 
 func TestTheOldReleaseRestoresASnapshotInPlaceOfItsState(t *testing.T) {
-	m := Kind(1).New(1)
-	m.Apply(afloat.Command{Data: appendCommand(nil, opSet, []byte("gone"), nil), Level: 1})
-	if err := m.Restore(strings.NewReader(goldenSnapshot)); err != nil || snapshotOf(t, m) != goldenSnapshot {
+	m := Kind(1).New(1).(*machine)
+	m.apply(afloat.Command{Data: appendCommand(nil, opSet, []byte("gone"), nil), Level: 1})
+	if err := m.Restore(afloat.Point{}, strings.NewReader(goldenSnapshot)); err != nil || snapshotOf(t, m) != goldenSnapshot {
 		t.Fatalf("restored %q, %v", snapshotOf(t, m), err)
 	}
 	for cut := range len(goldenSnapshot) {
-		if m.Restore(strings.NewReader(goldenSnapshot[:cut])) == nil {
+		if m.Restore(afloat.Point{}, strings.NewReader(goldenSnapshot[:cut])) == nil {
 			t.Errorf("the first %d bytes passed for a snapshot", cut)
 		}
 	}
 }
 
 func TestASnapshotHoldsTheStateFromWhenItWasTaken(t *testing.T) {
-	m := Kind(2).New(1)
-	if err := m.Restore(strings.NewReader(goldenSnapshot)); err != nil {
+	m := Kind(2).New(1).(*machine)
+	if err := m.Restore(afloat.Point{}, strings.NewReader(goldenSnapshot)); err != nil {
 		t.Fatal(err)
 	}
-	write := m.Snapshot()
-	m.Apply(afloat.Command{Data: appendCommand(nil, opSet, []byte("a"), []byte("y"))})
+	write := m.Snapshot(afloat.Point{})
+	m.apply(afloat.Command{Data: appendCommand(nil, opSet, []byte("a"), []byte("y"))})
 	var out strings.Builder
 	if err := write(&out); err != nil || out.String() != goldenSnapshot {
 		t.Fatalf("wrote %q, %v", out.String(), err)
@@ -80,9 +80,9 @@ func TestASnapshotHoldsTheStateFromWhenItWasTaken(t *testing.T) {
 
 func TestBothReleasesIgnoreMSetWhileTheGroupIsAtLevel1(t *testing.T) {
 	for _, release := range []uint16{1, 2} {
-		m := Kind(release).New(1)
-		got := m.Apply(afloat.Command{Data: appendCommand(nil, opMSet, []byte("a"), nil), Level: 1})
-		if !bytes.Equal(got, replyFeature) || !bytes.Equal(m.Query([]byte("a")), replyNil) {
+		m := Kind(release).New(1).(*machine)
+		got := m.apply(afloat.Command{Data: appendCommand(nil, opMSet, []byte("a"), nil), Level: 1})
+		if !bytes.Equal(got, replyFeature) || !bytes.Equal(m.get([]byte("a")), replyNil) {
 			t.Errorf("release %d answered %q", release, got)
 		}
 	}
@@ -94,9 +94,9 @@ func FuzzARefusedCommandChangesNothing(f *testing.F) {
 		f.Add([]byte(step.logged[:len(step.logged)-1]))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		m := Kind(2).New(1)
+		m := Kind(2).New(1).(*machine)
 		empty := snapshotOf(t, m)
-		if reply := m.Apply(afloat.Command{Data: data, Level: 2}); reply[0] == '-' && snapshotOf(t, m) != empty {
+		if reply := m.apply(afloat.Command{Data: data, Level: 2}); reply[0] == '-' && snapshotOf(t, m) != empty {
 			t.Fatalf("answered %q, but changed the state", reply)
 		}
 	})
@@ -106,12 +106,12 @@ func FuzzRestore(f *testing.F) {
 	f.Add(goldenSnapshot)
 	f.Add(snapshotMagic + "\x01\xff\xff\xff\xff\x7f")
 	f.Fuzz(func(t *testing.T, data string) {
-		m := Kind(1).New(1)
-		if m.Restore(strings.NewReader(data)) != nil {
+		m := Kind(1).New(1).(*machine)
+		if m.Restore(afloat.Point{}, strings.NewReader(data)) != nil {
 			return
 		}
 		first := snapshotOf(t, m)
-		if err := m.Restore(strings.NewReader(first)); err != nil || snapshotOf(t, m) != first {
+		if err := m.Restore(afloat.Point{}, strings.NewReader(first)); err != nil || snapshotOf(t, m) != first {
 			t.Fatalf("the state did not survive a round trip: %v", err)
 		}
 	})

@@ -35,23 +35,23 @@ func TestAFullHostFitsItsMachineThroughOverwritesAndSnapshots(t *testing.T) {
 
 // churn fills 33 groups and overwrites twice as much, with one snapshot always open.
 func churn(t *testing.T, keys, valueBytes int) (peakBytes uint64) {
-	machines := make([]afloat.StateMachine, 33)
+	machines := make([]*machine, 33)
 	for i := range machines {
-		machines[i] = Kind(2).New(1)
+		machines[i] = Kind(2).New(1).(*machine)
 	}
 	memory := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
-	value, write, step := make([]byte, valueBytes), machines[0].Snapshot(), keys/33
+	value, write, step := make([]byte, valueBytes), machines[0].Snapshot(afloat.Point{}), keys/33
 	for i := range 3 * keys {
 		n := i
 		if i >= keys {
 			n = rand.IntN(keys)
 		}
-		machines[n%len(machines)].Apply(afloat.Command{Data: appendCommand(nil, opSet, accountKey(nil, n), value)})
+		machines[n%len(machines)].apply(afloat.Command{Data: appendCommand(nil, opSet, accountKey(nil, n), value)})
 		if i%step == 0 {
 			if err := write(io.Discard); err != nil {
 				t.Fatal(err)
 			}
-			write = machines[i/step%len(machines)].Snapshot()
+			write = machines[i/step%len(machines)].Snapshot(afloat.Point{})
 		}
 		if i%100 == 0 {
 			metrics.Read(memory)

@@ -162,7 +162,7 @@ func TestRepliesToReadsStayWithinTheBudget(t *testing.T) {
 func TestAStalledClientIsDroppedButAnIdleOneIsNot(t *testing.T) {
 	s := newStage(t, ServerOptions{StallTimeout: 200 * time.Millisecond})
 	s.automatic.Store(true)
-	s.machine.Apply(afloat.Command{Data: appendCommand(nil, opSet, []byte("b"), make([]byte, MaxValueBytes))})
+	s.machine.apply(afloat.Command{Data: appendCommand(nil, opSet, []byte("b"), make([]byte, MaxValueBytes))})
 	idle := s.terminal(1).send("PING").expect("+PONG")
 	s.terminal(1).send(slices.Repeat([]string{"GET b"}, 50)...).expect("$1048576")
 	s.terminal(1).send("*2", "$3", "GET").expectEnd()

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+
+	"github.com/afloat-raft/afloat"
 )
 
 // A snapshot is snapshotMagic; then in key order, for each key, a byte 1, the
@@ -16,7 +18,7 @@ const snapshotMagic = "afloat kv 1\n"
 
 var errBadSnapshot = errors.New("it is damaged, or of an unknown format")
 
-func (m *machine) Snapshot() func(io.Writer) error {
+func (m *machine) Snapshot(afloat.Point) func(io.Writer) error {
 	contents := m.table.freeze()
 	return func(to io.Writer) error {
 		w := bufio.NewWriterSize(to, 32<<10)
@@ -35,7 +37,7 @@ func (m *machine) Snapshot() func(io.Writer) error {
 }
 
 // Restore drops the old state first: there may be no room for both.
-func (m *machine) Restore(from io.Reader) error {
+func (m *machine) Restore(_ afloat.Point, from io.Reader) error {
 	m.table = newTable()
 	if err := m.load(bufio.NewReader(from)); err != nil {
 		return fmt.Errorf("kv: restore a snapshot: %w", err)

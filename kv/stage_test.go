@@ -33,7 +33,7 @@ type stage struct {
 	asked     chan asked
 	automatic atomic.Bool
 	mu        sync.Mutex
-	machine   afloat.StateMachine
+	machine   *machine
 }
 
 type asked struct {
@@ -56,11 +56,11 @@ func (r stageReplica) Level() afloat.Level {
 }
 
 func (r stageReplica) Submit(req afloat.Request, done func(afloat.Result, error)) {
-	r.take(req, done, func() []byte { return r.machine.Apply(afloat.Command{Data: req.Command, Level: 2}) })
+	r.take(req, done, func() []byte { return r.machine.apply(afloat.Command{Data: req.Command, Level: 2}) })
 }
 
 func (r stageReplica) SubmitRead(query []byte, done func(afloat.Result, error)) {
-	r.take(afloat.Request{Command: query}, done, func() []byte { return r.machine.Query(query) })
+	r.take(afloat.Request{Command: query}, done, func() []byte { return r.machine.get(query) })
 }
 
 func (r stageReplica) take(req afloat.Request, done func(afloat.Result, error), run func() []byte) {
@@ -77,7 +77,7 @@ func (r stageReplica) take(req afloat.Request, done func(afloat.Result, error), 
 
 // newStage starts hosts 1 to 3, each with both of two groups, which host 1 leads.
 func newStage(t testing.TB, options ServerOptions) *stage {
-	s := &stage{t: t, servers: map[afloat.HostID]*Server{}, asked: make(chan asked, 10_000), machine: Kind(2).New(1)}
+	s := &stage{t: t, servers: map[afloat.HostID]*Server{}, asked: make(chan asked, 10_000), machine: Kind(2).New(1).(*machine)}
 	all := []afloat.HostID{1, 2, 3}
 	s.topology = Topology{Groups: []Group{{ID: 1, Members: all}, {ID: 2, Members: all}}, Hosts: map[afloat.HostID]string{}}
 	s.leader.Store(1)

@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"log"
@@ -12,14 +13,16 @@ import (
 	"github.com/afloat-raft/afloat/backend/flat"
 )
 
-type counter struct{ n int }
+type counter struct{ n int64 }
 
-func (c *counter) Apply(afloat.Command) []byte { c.n++; return nil }
-func (c *counter) Query([]byte) []byte         { return fmt.Append(nil, c.n) }
-func (c *counter) Restore(r io.Reader) error   { _, err := fmt.Fscan(r, &c.n); return err }
-func (c *counter) Snapshot() func(io.Writer) error {
+func (c *counter) Apply(batch []*afloat.Command) error           { c.n += int64(len(batch)); return nil }
+func (c *counter) Query(context.Context, []byte) ([]byte, error) { return fmt.Append(nil, c.n), nil }
+func (c *counter) Restore(_ afloat.Point, r io.Reader) error {
+	return binary.Read(r, binary.BigEndian, &c.n)
+}
+func (c *counter) Snapshot(afloat.Point) func(io.Writer) error {
 	n := c.n // captured now, written while Apply goes on
-	return func(w io.Writer) error { _, err := fmt.Fprint(w, n); return err }
+	return func(w io.Writer) error { return binary.Write(w, binary.BigEndian, n) }
 }
 
 func main() {

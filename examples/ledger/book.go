@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,7 +44,7 @@ type book struct{ db *bolt.DB }
 func bookKind(dir string) afloat.Kind {
 	path := func(group afloat.GroupID) string { return filepath.Join(dir, fmt.Sprint("book-", group)) }
 	return afloat.Kind{
-		Name: "ledger", Level: level,
+		Name: "ledger", Level: level, ConcurrentQueries: true,
 		Open: func(group afloat.GroupID) (afloat.StateMachine, uint64, error) { return openBook(path(group)) },
 		Close: func(sm afloat.StateMachine, removed bool) {
 			db := sm.(book).db
@@ -61,10 +62,12 @@ func openBook(path string) (b book, applied uint64, err error) {
 	}
 	err = b.db.Update(func(tx *bolt.Tx) error {
 		bucket, err := tx.CreateBucketIfNotExists(bucketName)
-		if err == nil {
-			records{bucket}.get(appliedKey, &applied)
+		if err != nil {
+			return err
 		}
-		return err
+		r := records{bucket: bucket}
+		r.get(appliedKey, &applied)
+		return r.err
 	})
 	if err != nil {
 		err = errors.Join(err, b.db.Close())
@@ -72,22 +75,22 @@ func openBook(path string) (b book, applied uint64, err error) {
 	return b, applied, err
 }
 
-// Apply answers with the reason for a refusal, or with nothing. The entry, both
-// its sides and the command's index are one transaction, so a crash keeps all or
-// none. That costs a sync for each command; a busy ledger would commit less often.
-func (b book) Apply(cmd afloat.Command) (refusal []byte) {
-	must(b.db.Update(func(tx *bolt.Tx) error {
+// Apply answers each command with the reason for a refusal, or with nothing. The batch's entries,
+// both their sides and its last index are one transaction, so a crash keeps all or none, and they share one sync.
+func (b book) Apply(batch []*afloat.Command) error {
+	return b.db.Update(func(tx *bolt.Tx) error {
 		r := recordsOf(tx)
-		if err := r.apply(cmd); err != nil {
-			refusal = []byte(err.Error())
+		for _, cmd := range batch {
+			if refusal := r.apply(cmd); refusal != nil {
+				cmd.Result = []byte(refusal.Error())
+			}
 		}
-		r.put(appliedKey, cmd.Index)
-		return nil
-	}))
-	return refusal
+		r.put(appliedKey, batch[len(batch)-1].Index)
+		return r.err
+	})
 }
 
-func (r records) apply(cmd afloat.Command) error {
+func (r *records) apply(cmd *afloat.Command) error {
 	var c Command
 	if json.Unmarshal(cmd.Data, &c) != nil || len(c.ID) > maxNameBytes {
 		return errors.New("the command is malformed")
@@ -102,16 +105,16 @@ func (r records) apply(cmd afloat.Command) error {
 // verb is a kind of command, and the application level that brought it.
 type verb struct {
 	level uint16
-	apply func(records, Command) error
+	apply func(*records, Command) error
 }
 
 // verbs are those of version 1. Later versions add theirs.
 var verbs = map[string]verb{
-	"transfer": {1, func(r records, c Command) error { return r.post(transferPrefix+c.ID, c.Entry) }},
+	"transfer": {1, func(r *records, c Command) error { return r.post(transferPrefix+c.ID, c.Entry) }},
 }
 
 // post books an entry under a key, unless it is there already. A refusal changes nothing.
-func (r records) post(key string, e Entry) error {
+func (r *records) post(key string, e Entry) error {
 	var earlier Entry
 	if r.get(key, &earlier) {
 		if earlier != e {
@@ -136,17 +139,17 @@ func (r records) post(key string, e Entry) error {
 	return nil
 }
 
-// Query answers with every account, by name.
-func (b book) Query([]byte) (answer []byte) {
-	must(b.db.View(func(tx *bolt.Tx) (err error) {
+// Query answers with every account, by name. It runs beside Apply, in a read transaction.
+func (b book) Query(context.Context, []byte) (answer []byte, err error) {
+	err = b.db.View(func(tx *bolt.Tx) (err error) {
 		answer, err = json.Marshal(recordsOf(tx).under(accountPrefix))
 		return err
-	}))
-	return answer
+	})
+	return answer, err
 }
 
 // Snapshot holds a read transaction, which sees the book as it is now however Apply goes on.
-func (b book) Snapshot() func(io.Writer) error {
+func (b book) Snapshot(afloat.Point) func(io.Writer) error {
 	tx, err := b.db.Begin(false)
 	return func(w io.Writer) error {
 		if err != nil {
@@ -157,7 +160,7 @@ func (b book) Snapshot() func(io.Writer) error {
 }
 
 // Restore replaces everything, the applied index too, in one transaction.
-func (b book) Restore(from io.Reader) error {
+func (b book) Restore(_ afloat.Point, from io.Reader) error {
 	return b.db.Update(func(tx *bolt.Tx) error {
 		if err := tx.DeleteBucket(bucketName); err != nil {
 			return err
@@ -166,6 +169,6 @@ func (b book) Restore(from io.Reader) error {
 		if err != nil {
 			return err
 		}
-		return records{bucket}.readFrom(from)
+		return (&records{bucket: bucket}).readFrom(from)
 	})
 }

@@ -28,6 +28,19 @@ func open(t *testing.T, path string, wantApplied uint64) book {
 	return b
 }
 
+func apply(t *testing.T, b book, cmd afloat.Command) []byte {
+	t.Helper()
+	check(t, b.Apply([]*afloat.Command{&cmd}))
+	return cmd.Result
+}
+
+func accounts(t *testing.T, b book) []byte {
+	t.Helper()
+	answer, err := b.Query(t.Context(), nil)
+	check(t, err)
+	return answer
+}
+
 func transfer(id string, cents int64) []byte {
 	return fmt.Appendf(nil, `{"verb":"transfer","id":%q,"entry":{"debit":"ada","credit":"bob","cents":%d}}`, id, cents)
 }
@@ -50,12 +63,12 @@ func TestOnlyASoundEntryIsBookedAndOnlyOnce(t *testing.T) {
 		{2, reversal, ""},
 		{2, reversal, ""},
 	} {
-		got := string(b.Apply(afloat.Command{Index: uint64(i + 1), Level: step.level, Data: step.command}))
+		got := string(apply(t, b, afloat.Command{Index: uint64(i + 1), Level: step.level, Data: step.command}))
 		if !strings.Contains(got, step.refusal) || (got == "") != (step.refusal == "") {
 			t.Errorf("%s at level %d is answered %q, want %q", step.command, step.level, got, step.refusal)
 		}
 	}
-	if got := string(b.Query(nil)); got != `{"ada":{"debits":500,"credits":500},"bob":{"debits":500,"credits":500}}` {
+	if got := string(accounts(t, b)); got != `{"ada":{"debits":500,"credits":500},"bob":{"debits":500,"credits":500}}` {
 		t.Errorf("the accounts are %s", got)
 	}
 }
@@ -63,19 +76,19 @@ func TestOnlyASoundEntryIsBookedAndOnlyOnce(t *testing.T) {
 func TestASnapshotCarriesItsMomentAndItsIndexToAnotherDisk(t *testing.T) {
 	dir := t.TempDir()
 	from, to := open(t, dir+"/from", 0), open(t, dir+"/to", 0)
-	to.Apply(afloat.Command{Index: 1, Level: 1, Data: transfer("old", 1)})
-	from.Apply(afloat.Command{Index: 7, Level: 1, Data: transfer("rent", 500)})
-	want, write := from.Query(nil), from.Snapshot()
-	from.Apply(afloat.Command{Index: 8, Level: 1, Data: transfer("later", 9)})
+	apply(t, to, afloat.Command{Index: 1, Level: 1, Data: transfer("old", 1)})
+	apply(t, from, afloat.Command{Index: 7, Level: 1, Data: transfer("rent", 500)})
+	want, write := accounts(t, from), from.Snapshot(afloat.Point{})
+	apply(t, from, afloat.Command{Index: 8, Level: 1, Data: transfer("later", 9)})
 
 	var snapshot bytes.Buffer
 	check(t, write(&snapshot))
-	if to.Restore(bytes.NewReader(snapshot.Bytes()[:snapshot.Len()-3])) == nil {
+	if to.Restore(afloat.Point{}, bytes.NewReader(snapshot.Bytes()[:snapshot.Len()-3])) == nil {
 		t.Error("a snapshot that was cut short was restored")
 	}
-	check(t, to.Restore(&snapshot))
+	check(t, to.Restore(afloat.Point{}, &snapshot))
 	check(t, to.db.Close())
-	if got := open(t, dir+"/to", 7).Query(nil); !bytes.Equal(got, want) {
+	if got := accounts(t, open(t, dir+"/to", 7)); !bytes.Equal(got, want) {
 		t.Errorf("the accounts are %s, want %s", got, want)
 	}
 }

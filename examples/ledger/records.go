@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"io"
 	"strings"
@@ -18,25 +19,29 @@ const (
 var bucketName = []byte("records")
 
 // records are a book's content, within one transaction.
-type records struct{ bucket *bolt.Bucket }
+type records struct {
+	bucket *bolt.Bucket
+	// err is a failure to read or write. It must fail the whole transaction: to make it the
+	// command's answer would skip a command that every other replica applies.
+	err error
+}
 
-func recordsOf(tx *bolt.Tx) records { return records{tx.Bucket(bucketName)} }
+func recordsOf(tx *bolt.Tx) *records { return &records{bucket: tx.Bucket(bucketName)} }
 
-func (r records) get(key string, into any) (found bool) {
+func (r *records) get(key string, into any) (found bool) {
 	data := r.bucket.Get([]byte(key))
 	if data != nil {
-		must(json.Unmarshal(data, into))
+		r.err = cmp.Or(r.err, json.Unmarshal(data, into))
 	}
 	return data != nil
 }
 
-func (r records) put(key string, value any) {
+func (r *records) put(key string, value any) {
 	data, err := json.Marshal(value)
-	must(err)
-	must(r.bucket.Put([]byte(key), data))
+	r.err = cmp.Or(r.err, err, r.bucket.Put([]byte(key), data))
 }
 
-func (r records) under(prefix string) map[string]json.RawMessage {
+func (r *records) under(prefix string) map[string]json.RawMessage {
 	found, c := map[string]json.RawMessage{}, r.bucket.Cursor()
 	for key, value := c.Seek([]byte(prefix)); strings.HasPrefix(string(key), prefix); key, value = c.Next() {
 		found[string(key[len(prefix):])] = value
@@ -50,12 +55,12 @@ type line struct {
 	Value json.RawMessage `json:"value"`
 }
 
-func (r records) writeTo(w io.Writer) error {
+func (r *records) writeTo(w io.Writer) error {
 	lines := json.NewEncoder(w)
 	return r.bucket.ForEach(func(key, value []byte) error { return lines.Encode(line{string(key), value}) })
 }
 
-func (r records) readFrom(from io.Reader) error {
+func (r *records) readFrom(from io.Reader) error {
 	for lines := json.NewDecoder(from); ; {
 		var l line
 		switch err := lines.Decode(&l); {
@@ -67,13 +72,5 @@ func (r records) readFrom(from io.Reader) error {
 		if err := r.bucket.Put([]byte(l.Key), l.Value); err != nil {
 			return err
 		}
-	}
-}
-
-// must stops the host when its own disk fails. To answer with the error instead
-// would skip a command that every other replica applies.
-func must(err error) {
-	if err != nil {
-		panic(err)
 	}
 }

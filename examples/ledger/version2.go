@@ -12,7 +12,7 @@ const version, level = "v2", 2
 func init() { verbs["reverse"] = verb{2, reverse} }
 
 // reverse books a transfer again with its sides exchanged, since a ledger never erases.
-func reverse(r records, c Command) error {
+func reverse(r *records, c Command) error {
 	var e Entry
 	if !r.get(transferPrefix+c.ID, &e) {
 		return errors.New("there is no such transfer")

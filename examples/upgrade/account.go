@@ -34,16 +34,20 @@ func PayInterest(ctx context.Context, g *afloat.Group, percent int64) error {
 
 type account struct{ cents int64 }
 
-func (a *account) Apply(cmd afloat.Command) []byte {
-	if verb, n := parse(cmd.Data); verb == "deposit" {
-		a.cents += n
+func (a *account) Apply(batch []*afloat.Command) error {
+	for _, cmd := range batch {
+		if verb, n := parse(cmd.Data); verb == "deposit" {
+			a.cents += n
+		}
 	}
 	return nil
 }
 
-func (a *account) Query([]byte) []byte { return fmt.Append(nil, a.cents) }
+func (a *account) Query(context.Context, []byte) ([]byte, error) {
+	return fmt.Append(nil, a.cents), nil
+}
 
-func (a *account) Snapshot() func(io.Writer) error {
+func (a *account) Snapshot(afloat.Point) func(io.Writer) error {
 	cents := a.cents
 	return func(w io.Writer) error {
 		_, err := fmt.Fprint(w, cents)
@@ -51,20 +55,23 @@ func (a *account) Snapshot() func(io.Writer) error {
 	}
 }
 
-func (a *account) Restore(r io.Reader) error {
+func (a *account) Restore(_ afloat.Point, r io.Reader) error {
 	_, err := fmt.Fscan(r, &a.cents)
 	return err
 }
 
 type savings struct{ account }
 
-func (s *savings) Apply(cmd afloat.Command) []byte {
-	// New behaviour depends on the level in the log, never on the version that runs.
-	if verb, n := parse(cmd.Data); verb == "interest" && cmd.Level >= 2 {
-		s.cents += s.cents * n / 100
-		return nil
+func (s *savings) Apply(batch []*afloat.Command) error {
+	for _, cmd := range batch {
+		switch verb, n := parse(cmd.Data); {
+		case verb == "deposit":
+			s.cents += n
+		case verb == "interest" && cmd.Level >= 2: // new behaviour depends on the level in the log, never on the version that runs
+			s.cents += s.cents * n / 100
+		}
 	}
-	return s.account.Apply(cmd)
+	return nil
 }
 
 func parse(command []byte) (verb string, n int64) {

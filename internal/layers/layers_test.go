@@ -18,7 +18,7 @@ var tiers = [][]string{
 	{"kv", "fleet", "afloattest"},
 	{"."},
 	{"internal/replica", "internal/store", "internal/transport", "certs"},
-	{"internal/raft", "internal/wire", "backend"},
+	{"internal/raft", "internal/wire", "backend", "statemachine"},
 	{"disk"},
 	{"internal/background", "internal/buildinfo", "internal/field"},
 }

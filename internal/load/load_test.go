@@ -23,16 +23,29 @@ type sabotaged struct {
 	cache   map[string][]byte
 }
 
-func (m *sabotaged) Apply(cmd afloat.Command) []byte {
+func (m *sabotaged) Apply(batch []*afloat.Command) error {
+	for _, cmd := range batch {
+		cmd.Result = m.apply(*cmd)
+	}
+	return nil
+}
+
+// applySoundly runs a command on the real state machine, which never fails.
+func (m *sabotaged) applySoundly(cmd afloat.Command) []byte {
+	_ = m.StateMachine.Apply([]*afloat.Command{&cmd})
+	return cmd.Result
+}
+
+func (m *sabotaged) apply(cmd afloat.Command) []byte {
 	isAdd := bytes.Contains(cmd.Data, []byte(":account:"))
 	if m.applied++; m.applied%20 == 0 {
 		switch {
 		case m.bug == "an add runs twice" && isAdd:
-			defer m.StateMachine.Apply(cmd)
+			defer m.applySoundly(cmd)
 		case m.bug == "an add is lost" && isAdd:
 			var before bytes.Buffer
-			_ = m.Snapshot()(&before)
-			defer func() { _ = m.Restore(&before) }()
+			_ = m.Snapshot(afloat.Point{})(&before)
+			defer func() { _ = m.Restore(afloat.Point{}, &before) }()
 		case m.bug == "a set is lost" && !isAdd:
 			return []byte("+OK\r\n")
 		case m.bug == "a value is damaged" && !isAdd:
@@ -40,16 +53,16 @@ func (m *sabotaged) Apply(cmd afloat.Command) []byte {
 			cmd.Data[len(cmd.Data)-1] ^= 1
 		}
 	}
-	return m.StateMachine.Apply(cmd)
+	return m.applySoundly(cmd)
 }
 
-func (m *sabotaged) Query(key []byte) []byte {
+func (m *sabotaged) Query(ctx context.Context, key []byte) (_ []byte, err error) {
 	cached := m.bug == "balances are stale" && bytes.Contains(key, []byte(":account:")) ||
 		m.bug == "values are stale" && bytes.Contains(key, []byte(":value:"))
 	if !cached || m.cache[string(key)] == nil {
-		m.cache[string(key)] = m.StateMachine.Query(key)
+		m.cache[string(key)], err = m.StateMachine.Query(ctx, key)
 	}
-	return m.cache[string(key)]
+	return m.cache[string(key)], err
 }
 
 func must(t *testing.T, err error) {

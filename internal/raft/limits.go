@@ -24,6 +24,8 @@ type Limits struct {
 
 	// ApplyBytes bounds one job of a state machine, so that a hot group takes turns with the others.
 	ApplyBytes int
+	// Queries bounds those that run at once on a state machine that allows several.
+	Queries int
 	// PutOffBytes bounds what a follower has yet to apply by choice, which it must before it can lead.
 	// It is at most ApplyBytes, so that one job applies all that was put off.
 	PutOffBytes int
@@ -57,6 +59,7 @@ func DefaultLimits() Limits {
 		Questions:     4096,
 
 		ApplyBytes:  1 << 20,
+		Queries:     64,
 		PutOffBytes: 256 << 10,
 
 		MinKeepBytes: 256 << 10,

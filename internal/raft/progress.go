@@ -78,6 +78,6 @@ func (n *Node) fitness() Fitness {
 	return n.host.Fitness
 }
 
-// SetDamaged says whether the replica cannot apply for want of something unreadable. It
+// SetDamaged says whether the replica cannot apply because something is unreadable or its state machine has failed. It
 // still votes and acknowledges, but it is not healthy, and it leads only if nobody else can.
 func (n *Node) SetDamaged(damaged bool) { n.damaged = damaged }

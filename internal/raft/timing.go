@@ -51,6 +51,8 @@ const (
 	// AppendTime and ForwardTime are how long a write should take once it is within its window.
 	// Twice ForwardTime allows for the queue at the leader, and still ends before the write is sent again.
 	AppendTime, ForwardTime = Patience / 2, ShedTime / 2
+	// LongestBackOff is the most that a state machine which keeps failing waits to be reopened. The first wait is a Beat.
+	LongestBackOff = 30 * Timeout
 	// QuietTime is how long it takes for a snapshot transfer, or a group's writes, to count as ended.
 	QuietTime = 3 * Timeout
 )

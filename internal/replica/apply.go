@@ -1,8 +1,9 @@
 package replica
 
 import (
-	"bytes"
+	"fmt"
 	"io"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,11 @@ type applier struct {
 	recentBytes int
 
 	cleared bool // it has been told to delete a past that no log vouches for
+
+	// queryable is the state machine while queries may run beside its jobs, and otherwise nil.
+	queryable StateMachine
+	queries   []*queryJob // those that run so
+	reopening
 }
 
 // applyJob applies entries, answers their proposals, and then runs queries.
@@ -54,12 +60,21 @@ type outcomeAt struct {
 	refusal error
 }
 
+// set does nothing for an entry that nobody here waits for, whose outcome is nil.
+func (o *outcomeAt) set(data []byte, refusal error) {
+	if o != nil {
+		o.Data, o.refusal = data, refusal
+	}
+}
+
 // feedMachine gives the state machine its next job, if it is free and there is one.
 func (r *replica) feedMachine() {
-	if r.busy {
+	r.startQueries()
+	if r.busy || r.awaitsReopening() {
 		return
 	}
-	if r.applied < r.node.Snapshot().Index || (r.machine.sm == nil && r.machine.kind.Open != nil) {
+	kind := r.machine.kind
+	if r.applied < r.node.Snapshot().Index || (r.machine.sm == nil && (kind.Open != nil || kind.ConcurrentQueries || r.broken != nil)) {
 		r.restore()
 		return
 	}
@@ -77,7 +92,9 @@ func (r *replica) feedMachine() {
 		}
 	}
 	upTo := r.applied + uint64(len(j.entries))
-	j.reads = r.readyReads(upTo, j.reads)
+	if !kind.ConcurrentQueries {
+		j.reads = r.readyReads(upTo, math.MaxInt, j.reads)
+	}
 	j.capture = r.beginSnapshot(upTo)
 	if len(j.entries) > 0 || len(j.reads) > 0 || j.capture {
 		for _, p := range j.winners {
@@ -133,10 +150,12 @@ func (r *replica) nextEntries() []backend.Entry {
 func (j *applyJob) Run() {
 	defer j.replica.working.Add(-1)
 	m := &j.replica.machine
-	applied := j.applyEntries()
+	if j.fault = m.open(); j.fault == nil {
+		j.fault = m.applyAll(j.entries, j.outcomes)
+	}
 	if j.answered.CompareAndSwap(false, true) {
 		for i, p := range j.winners {
-			if i < applied {
+			if j.fault == nil {
 				p.answer(j.outcomes[i].Result, j.outcomes[i].refusal)
 			} else {
 				p.done(Result{}, unknown(j.fault))
@@ -145,44 +164,24 @@ func (j *applyJob) Run() {
 		j.runQueries()
 	}
 	if j.capture && j.fault == nil && !m.dissolved {
-		j.captured = m.capture()
+		j.captured, j.fault = m.capture()
 	}
-}
-
-// applyEntries returns how many of the outcomes it has filled in. That is all of them, unless there is a fault.
-func (j *applyJob) applyEntries() (n int) {
-	m := &j.replica.machine
-	j.fault = m.open()
-	for i := 0; i < len(j.entries) && j.fault == nil; i++ {
-		e := &j.entries[i]
-		wins := n < len(j.outcomes) && j.outcomes[n].Index == e.Index
-		if wins && e.Index <= m.kept {
-			j.fault = m.aheadOfGroup(e.Index)
-			break
-		}
-		result, refusal, fault := m.apply(e)
-		if j.fault = fault; fault == nil && wins {
-			if hasID(e.Data) {
-				result = bytes.Clone(result) // the session table keeps the original, for retries
-			}
-			j.outcomes[n].Data, j.outcomes[n].refusal = result, refusal
-			n++
-		}
-	}
-	return n
 }
 
 func (j *applyJob) runQueries() {
 	m := &j.replica.machine
 	for _, q := range j.reads {
+		var data []byte
+		var err error
 		switch {
 		case j.fault != nil:
-			q.Done(Result{}, ErrStopped)
+			err = fmt.Errorf("%w: %w", ErrStopped, j.fault)
 		case m.dissolved:
-			q.Done(Result{}, ErrNoReplica)
+			err = ErrNoReplica
 		default:
-			q.Done(Result{Data: m.sm.Query(q.Query), Index: m.applied}, nil)
+			data, err, j.fault = query(q.Context, m.sm, q.Query)
 		}
+		q.Done(Result{Data: data, Index: m.applied}, err)
 	}
 }
 
@@ -220,9 +219,9 @@ func (j *applyJob) Finish() {
 	if j.capture {
 		r.writeSnapshot(j.captured)
 	}
-	fault := j.fault
+	fault, upTo := j.fault, r.applied+uint64(len(j.entries))
 	*j = applyJob{winners: emptied(j.winners), reads: emptied(j.reads), outcomes: emptied(j.outcomes)}
-	r.machineReturned(fault)
+	r.machineReturned(fault, upTo)
 	r.jobEnded()
 }
 
@@ -231,18 +230,22 @@ func emptied[T any](s []T) []T {
 	return s[:0]
 }
 
-// machineReturned takes the machine back from a job.
-func (r *replica) machineReturned(fault error) {
+// machineReturned takes the machine back from a job that was to bring it up to an index.
+func (r *replica) machineReturned(fault error, index uint64) {
 	r.busy = false
 	if fault != nil {
-		r.fail(fault)
+		r.machineFailed(fault, index)
 	}
-	if !r.alive() {
+	if !r.alive() || r.mustClose {
 		return
 	}
 	r.applied, r.past = r.machine.applied, r.machine.past()
 	r.node.Applied(r.applied)
-	r.setLevel(r.machine.levels.Active)
+	r.setLevel(r.level.Join(r.machine.levels.Active)) // a reopened machine passes through earlier levels
+	r.checkReopened()
+	if r.machine.kind.ConcurrentQueries {
+		r.queryable = r.machine.sm
+	}
 	if r.machine.dissolved {
 		for _, member := range r.node.Members() {
 			if member.Host != r.shard.host.ID {

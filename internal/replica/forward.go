@@ -174,7 +174,7 @@ func (r *replica) firstSight(m *raft.Message) bool {
 // answerFromOwnMachine answers the forwarded writes that the leader is slow to answer, if this replica
 // has applied them. So whenever the group commits, writes end, whatever ails the leader's state machine.
 func (r *replica) answerFromOwnMachine() {
-	if r.busy || len(r.forwarded) == 0 || !r.shard.host.Elapsed(raft.Beat, r.forwarded[0].startedAt) || r.lookedUpAt == r.applied {
+	if r.busy || r.broken != nil || len(r.forwarded) == 0 || !r.shard.host.Elapsed(raft.Beat, r.forwarded[0].startedAt) || r.lookedUpAt == r.applied {
 		return
 	}
 	r.lookedUpAt = r.applied

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"io"
 	"log/slog"
@@ -19,10 +20,10 @@ import (
 // blank is a state machine that keeps nothing.
 type blank struct{}
 
-func (blank) Apply(Command) []byte            { return nil }
-func (blank) Query([]byte) []byte             { return nil }
-func (blank) Snapshot() func(io.Writer) error { return func(io.Writer) error { return nil } }
-func (blank) Restore(io.Reader) error         { return nil }
+func (blank) Apply([]*Command) error                        { return nil }
+func (blank) Query(context.Context, []byte) ([]byte, error) { return nil, nil }
+func (blank) Snapshot(Point) func(io.Writer) error          { return func(io.Writer) error { return nil } }
+func (blank) Restore(Point, io.Reader) error                { return nil }
 
 var blankKind = Kind{Name: "blank", New: func(backend.GroupID) StateMachine { return blank{} }}
 

@@ -42,7 +42,7 @@ func (r *replica) mayFollow(m *raft.Message) bool {
 		return true // it will only be told of the later term
 	case !r.node.Empty() || r.machineIsNew():
 		return true
-	case r.busy || r.past == unopened:
+	case r.busy || r.past == unopened || r.mustClose || !r.stopQueries(ErrUnavailable):
 	case r.cleared:
 		r.fail(errForeignPast)
 	default:
@@ -55,5 +55,5 @@ func (r *replica) mayFollow(m *raft.Message) bool {
 func (r *replica) clearMachine() {
 	r.shard.config.Logger.Warn("the state machine has outlived its log: it is deleted, and will be refilled", "group", r.group)
 	r.busy, r.cleared, r.past = true, true, unopened
-	r.background(func() { r.machine.close(true) }, func() { r.busy = false })
+	r.background(func() { r.logClose(r.machine.close(true)) }, func() { r.busy = false })
 }

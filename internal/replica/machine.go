@@ -9,42 +9,16 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/statemachine"
 )
 
-// StateMachine is an application's replicated state. Package afloat gives the rules.
-type StateMachine interface {
-	Apply(cmd Command) (result []byte)
-	Query(query []byte) (result []byte)
-	Snapshot() (write func(io.Writer) error)
-	Restore(r io.Reader) error
-}
-
-// Command is a committed write.
-type Command struct {
-	Index uint64
-	// Level is the group's application level at Index.
-	Level uint16
-	// Data is valid only during the call.
-	Data []byte
-}
-
-// Kind is a kind of state machine.
-type Kind struct {
-	// Name is stored with each group, and must never change.
-	Name string
-	// Level is the highest application level that this build can apply. 0 means 1.
-	Level uint16
-	// New makes an empty state machine.
-	New func(backend.GroupID) StateMachine
-	// Open replaces New for a state machine that keeps its own state on disk. It
-	// also returns the Command.Index that the state reflects, which the state
-	// machine must store atomically with it, and carry in its snapshots. Commands
-	// up to there are not applied again.
-	Open func(backend.GroupID) (sm StateMachine, applied uint64, err error)
-	// Close, if set, is the last call on a state machine. With removed set, it must
-	// delete what it keeps on disk.
-	Close func(sm StateMachine, removed bool)
-}
+// The application's side is declared, and documented, in package statemachine.
+type (
+	StateMachine = statemachine.StateMachine
+	Command      = statemachine.Command
+	Point        = statemachine.Point
+	Kind         = statemachine.Kind
+)
 
 // Supports returns the highest level that a release can read for a kind.
 func Supports(protocol uint16, kinds []Kind, name string) backend.Level {
@@ -78,59 +52,45 @@ type machine struct {
 	dissolved bool
 }
 
-func (m *machine) open() (err error) {
+func newMachine(kind *Kind, group backend.GroupID, limits *raft.Limits) machine {
+	return machine{
+		kind: kind, group: group, sessions: &sessions{limits: limits},
+		levels: backend.Levels{Active: backend.FirstLevel, Pending: backend.FirstLevel},
+	}
+}
+
+func (m *machine) open() error {
 	switch {
 	case m.sm != nil:
+		return nil
 	case m.kind.New != nil:
-		m.sm = m.kind.New(m.group)
-	default:
-		if m.sm, m.kept, err = m.kind.Open(m.group); err != nil {
-			m.sm = nil
-			return fmt.Errorf("open the state machine: %w", err)
-		}
+		return guard("New", func() error {
+			m.sm = m.kind.New(m.group)
+			return nil
+		})
 	}
-	return nil
+	return guard("Open", func() error {
+		sm, kept, err := m.kind.Open(m.group)
+		if err == nil {
+			m.sm, m.kept = sm, kept
+		}
+		return err
+	})
 }
 
-func (m *machine) close(removed bool) {
-	if m.sm != nil && m.kind.Close != nil {
-		m.kind.Close(m.sm, removed)
+// close returns an error only if the application panics.
+func (m *machine) close(removed bool) error {
+	if removed && m.kind != nil && m.kind.Open != nil {
+		_ = m.open() // only the machine can delete its files; if they stay, see lineage.go
 	}
-	m.sm = nil
-}
-
-// apply applies the next entry. A refusal is the answer to the entry's request;
-// a fault means that this replica cannot go on.
-func (m *machine) apply(e *backend.Entry) (result []byte, refusal, fault error) {
-	if m.dissolved {
-		return nil, ErrNoReplica, nil
+	sm := m.sm
+	if m.sm = nil; sm == nil || m.kind.Close == nil {
+		return nil
 	}
-	m.levels = raft.NextLevels(m.levels, e)
-	if e.Index != m.applied+1 || !m.levels.Active.Covers(e.Level) {
-		return nil, nil, fmt.Errorf("entry %d of level %v cannot follow entry %d at level %v",
-			e.Index, e.Level, m.applied, m.levels.Active)
-	}
-	m.applied = e.Index
-	m.dissolved = e.Kind == backend.EntryDissolve
-	if !isCommand(e) {
-		return nil, nil, nil
-	}
-	id, data, err := decodeRequest(e)
-	if err != nil {
-		return nil, ErrInvalid, nil // every replica skips it alike
-	}
-	run := func() (result []byte, known bool) {
-		if e.Index <= m.kept {
-			return nil, false // replayed only for the sessions' sake
-		}
-		return m.sm.Apply(Command{Index: e.Index, Level: m.levels.Active.App, Data: data}), true
-	}
-	if id.Client == 0 {
-		result, _ = run()
-		return result, nil, nil
-	}
-	result, refusal = m.sessions.once(id, data, e.Index, run)
-	return result, refusal, nil
+	return guard("Close", func() error {
+		m.kind.Close(sm, removed)
+		return nil
+	})
 }
 
 // aheadOfGroup is the fault of a state machine that claims to have applied an entry
@@ -142,16 +102,25 @@ func (m *machine) aheadOfGroup(index uint64) error {
 
 // capture returns what writes a snapshot of the present: the sessions, after
 // their length, and then the application's bytes.
-func (m *machine) capture() func(io.Writer) error {
-	head, writeRest := field.AppendBytes(nil, m.sessions.appendTo(nil)), m.sm.Snapshot()
+func (m *machine) capture() (write func(io.Writer) error, fault error) {
+	var writeRest func(io.Writer) error
+	fault = guard("Snapshot", func() error {
+		writeRest = m.sm.Snapshot(Point{Index: m.applied, Level: m.levels.Active.App})
+		return nil
+	})
+	if fault != nil {
+		return nil, fault
+	}
+	head := field.AppendBytes(nil, m.sessions.appendTo(nil))
 	return func(w io.Writer) error {
 		_, err := w.Write(head)
 		// Called whatever happened, so that the state machine can let go of its capture.
-		if restErr := writeRest(w); err == nil {
-			err = restErr
+		restErr := guard("Snapshot", func() error { return writeRest(w) })
+		if err == nil || stackOf(restErr) != nil {
+			return restErr
 		}
 		return err
-	}
+	}, nil
 }
 
 func (m *machine) restore(header *backend.Snapshot, from io.Reader) error {
@@ -168,8 +137,9 @@ func (m *machine) restore(header *backend.Snapshot, from io.Reader) error {
 		return fmt.Errorf("the snapshot's session table: %w", err)
 	}
 	if header.Index > m.kept {
-		if err := m.sm.Restore(r); err != nil {
-			return fmt.Errorf("restore the state machine: %w", err)
+		at := Point{Index: header.Index, Level: header.Levels.Active.App}
+		if err := guard("Restore", func() error { return m.sm.Restore(at, r) }); err != nil {
+			return err
 		}
 	}
 	m.applied, m.levels = header.Index, header.Levels

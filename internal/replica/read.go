@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -9,9 +10,11 @@ import (
 
 // Read is a query on its way.
 type Read struct {
-	Group backend.GroupID
-	Query []byte
-	Done  func(Result, error)
+	// Context is given to the state machine. Nil means one that never ends.
+	Context context.Context //nolint:containedctx // the read crosses goroutines
+	Group   backend.GroupID
+	Query   []byte
+	Done    func(Result, error)
 	// Stale answers from whatever is applied, without asking anyone.
 	Stale bool
 }
@@ -40,6 +43,9 @@ func (s *Shard) Read(q Read) {
 		q.Done(Result{}, err)
 		return
 	}
+	if q.Context == nil {
+		q.Context = context.Background()
+	}
 	w := waitingRead{Read: q, startedAt: s.host.Now}
 	if !q.Stale {
 		w.question = r.node.AskRead()
@@ -48,8 +54,8 @@ func (s *Shard) Read(q Read) {
 	r.reads = append(r.reads, w)
 }
 
-// readyReads takes the reads that may be answered once an index is applied.
-func (r *replica) readyReads(applied uint64, ready []Read) []Read {
+// readyReads takes up to limit of the reads that may be answered once an index is applied.
+func (r *replica) readyReads(applied uint64, limit int, ready []Read) []Read {
 	if len(r.reads) == 0 || r.node.Standing() == backend.Stale {
 		return ready
 	}
@@ -59,7 +65,7 @@ func (r *replica) readyReads(applied uint64, ready []Read) []Read {
 		if w.question != 0 && w.question <= answered {
 			w.question, w.index = 0, index
 		}
-		if w.question == 0 && w.index <= applied {
+		if w.question == 0 && w.index <= applied && len(ready) < limit {
 			r.charge(-w.Bytes())
 			ready = append(ready, w.Read)
 		} else {
@@ -74,6 +80,11 @@ func (r *replica) readyReads(applied uint64, ready []Read) []Read {
 func (r *replica) expireReads() {
 	if s := r.shard; len(r.reads) > 0 {
 		r.failReads(ErrUnavailable, func(w *waitingRead) bool { return s.host.Now-w.startedAt >= s.config.RequestTimeout })
+	}
+	for _, j := range r.queries {
+		if r.shard.host.Now-j.startedAt >= r.shard.config.RequestTimeout {
+			j.abandon(ErrUnavailable)
+		}
 	}
 }
 

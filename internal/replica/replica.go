@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -18,6 +19,8 @@ type replica struct {
 	node    *raft.Node
 	failure error // why it has stopped
 	gone    bool  // it is deleted
+	// saidStopped means that the last call of Config.OnStopped gave a cause.
+	saidStopped bool
 	// dirty and ticking say whether it is in the shard's lists of those names.
 	dirty, ticking bool
 	// idleUntil is when it must next be advanced even if nothing happens.
@@ -54,10 +57,7 @@ func (s *Shard) start(stored backend.Replica, unsaved bool) *replica {
 		Boot: r.boot, Unsaved: unsaved,
 		Supports: Supports(s.config.Protocol, s.config.Kinds, r.kind), Pinned: s.store.Floor(r.kind),
 	})
-	r.machine = machine{
-		kind: findKind(s.config.Kinds, r.kind), group: r.group, sessions: &sessions{limits: &r.shard.host.Limits},
-		levels: backend.Levels{Active: backend.FirstLevel, Pending: backend.FirstLevel},
-	}
+	r.resetMachine()
 	s.replicas[r.group] = r
 	s.ordered = append(s.ordered, r)
 	s.scheduler.Resize(len(s.ordered), max(1, s.config.Cores))
@@ -84,6 +84,7 @@ func (r *replica) scheduleNextAdvance() {
 			r.ticking, s.ticking = true, append(s.ticking, r)
 		}
 	case r.full || r.applyBy != 0 || r.pendingBytes > 0 || r.job.replica != nil || r.pull != nil || len(r.served) > 0,
+		r.broken != nil || len(r.queries) > 0,
 		r.pacing || r.node.Offer() != nil || r.peerOffer != nil || now < max(r.retryAt, r.loadAt, r.createAt):
 		r.idleUntil = s.nextBeat
 	default:
@@ -115,7 +116,8 @@ func (r *replica) advance() {
 	if !r.alive() {
 		return
 	}
-	r.node.SetDamaged(r.blocked())
+	r.node.SetDamaged(r.blocked() || r.broken != nil)
+	r.announceStop()
 	r.followLeader()
 	r.answerFromOwnMachine()
 	r.dispatchProposals()
@@ -211,27 +213,42 @@ func (r *replica) fail(err error) {
 	r.node.Stop(err)
 	r.followLeader()
 	r.abandon(r.refusal())
+	r.announceStop()
+}
+
+// announceStop tells the shard's owner when the replica stops serving, and when it serves again.
+func (r *replica) announceStop() {
+	stopped := r.failure != nil || r.broken != nil || r.blocked()
+	if on := r.shard.config.OnStopped; on != nil && (stopped != r.saidStopped || r.failure != nil) {
+		on(r.group, r.stopped())
+	}
+	r.saidStopped = stopped
 }
 
 // refusal is why a stopped replica takes no request.
 func (r *replica) refusal() error { return fmt.Errorf("%w: %w", ErrStopped, r.stopped()) }
 
-// stopped returns why the replica takes no request, for good or until it is repaired, or nil.
+// stopped returns why the replica takes no request, for good or until it is repaired or reopened, or nil.
 func (r *replica) stopped() error {
 	if r.failure == nil && r.blocked() {
 		return fmt.Errorf("%w; it waits for a snapshot from a peer, and if none has one, a backup must be restored", r.damage.Err)
 	}
-	return r.failure
+	return cmp.Or(r.failure, r.broken)
 }
 
 // abandon ends all that waits on this replica.
 func (r *replica) abandon(err error) {
-	r.failProposals(err, func(*Proposal) bool { return true })
-	r.failReads(err, func(*waitingRead) bool { return true })
-	r.failTasks(err)
-	r.setFull(false)
+	r.endRequests(err)
 	r.cancelSnapshot()
 	r.endTransfers()
+}
+
+func (r *replica) endRequests(err error) {
+	r.failProposals(err, func(*Proposal) bool { return true })
+	r.failReads(err, func(*waitingRead) bool { return true })
+	r.stopQueries(err)
+	r.failTasks(err)
+	r.setFull(false)
 }
 
 // remove deletes the replica. Unless index is 0, it leaves a tombstone.
@@ -264,7 +281,7 @@ func (r *replica) jobEnded() {
 	if r.running--; r.running == 0 && r.gone {
 		removed := r.node.Term() > 0 // whatever the state machine holds before that is from another life
 		r.shard.env.Background(closureJob{
-			run:    func() { r.machine.close(removed) },
+			run:    func() { r.logClose(r.machine.close(removed)) },
 			finish: func() { delete(r.shard.leaving, r.group) },
 		})
 	}

@@ -48,16 +48,18 @@ type record struct {
 	lost   bool
 }
 
-// once runs the request at an index unless it has run, or may have. The caller must not change the result.
-func (t *sessions) once(id RequestID, command []byte, index uint64, run func() ([]byte, bool)) ([]byte, error) {
+// begin records the request at an index, and returns its session, if it is to run. Its result counts
+// as lost until end is called. If it has run, or may have, begin returns its answer instead, and no session.
+// The caller must not change that result.
+func (t *sessions) begin(id RequestID, command []byte, index uint64) (_ *session, earlier []byte, _ error) {
 	if id.After >= index {
-		return nil, errAfterAhead // it would run at or before After, and so could be forgotten unnoticed
+		return nil, nil, errAfterAhead // it would run at or before After, and so could be forgotten unnoticed
 	}
 	sum := xxhash.Sum64(command)
 	element := t.byClient[id.Client]
 	if element == nil {
 		if id.After < t.forgotten {
-			return nil, ErrTooOld
+			return nil, nil, ErrTooOld
 		}
 		element = t.add(&session{client: id.Client, forgotten: t.forgotten})
 	}
@@ -65,22 +67,32 @@ func (t *sessions) once(id RequestID, command []byte, index uint64, run func() (
 	at, found := s.find(id.Seq)
 	switch {
 	case found && s.records[at].sum != sum:
-		return nil, ErrIDReused
+		return nil, nil, ErrIDReused
 	case found && s.records[at].lost:
-		return nil, ErrResultLost
+		return nil, nil, ErrResultLost
 	case found:
-		return s.records[at].result, nil
+		return nil, s.records[at].result, nil
 	case id.Seq < s.done || id.After < s.forgotten:
-		return nil, ErrTooOld
+		return nil, nil, ErrTooOld
 	}
-	result, known := run()
-	s.records = slices.Insert(s.records, at, record{seq: id.Seq, index: index, sum: sum, result: result, lost: !known})
+	s.records = slices.Insert(s.records, at, record{seq: id.Seq, index: index, sum: sum, lost: true})
 	s.last, s.done = index, max(s.done, id.Done)
 	t.records++
-	t.resultBytes += len(result)
 	t.order.MoveToBack(element)
 	t.trim(s)
-	return result, nil
+	return s, nil, nil
+}
+
+// end keeps the result of a request that has begun, unless that has been forgotten since.
+func (t *sessions) end(s *session, seq uint64, result []byte) {
+	at, found := s.find(seq)
+	if !found || !s.records[at].lost {
+		return
+	}
+	s.records[at].result, s.records[at].lost = result, false
+	if t.resultBytes += len(result); t.resultBytes > t.limits.ResultBytes {
+		t.dropResults()
+	}
 }
 
 // resultOf returns the result of the request in an entry, if that has run and its result is kept.
@@ -107,8 +119,13 @@ func (t *sessions) add(s *session) *list.Element {
 }
 
 func (s *session) find(seq uint64) (int, bool) {
-	if n := len(s.records); n == 0 || s.records[n-1].seq < seq {
+	n := len(s.records)
+	if n == 0 || s.records[n-1].seq < seq {
 		return n, false
+	}
+	// Most clients' requests arrive in order and without gaps, which gives the place at once.
+	if back := s.records[n-1].seq - seq; back < uint64(n) && s.records[n-1-int(back)].seq == seq {
+		return n - 1 - int(back), true
 	}
 	return slices.BinarySearchFunc(s.records, seq, func(r record, seq uint64) int { return cmp.Compare(r.seq, seq) })
 }
@@ -130,9 +147,6 @@ func (t *sessions) trim(s *session) {
 		t.drop(oldest, len(oldest.records))
 		t.order.Remove(t.order.Front())
 		delete(t.byClient, oldest.client)
-	}
-	if t.resultBytes > t.limits.ResultBytes {
-		t.dropResults()
 	}
 }
 

@@ -27,13 +27,16 @@ func newDesk(t *testing.T) *desk {
 
 func (d *desk) send(id RequestID, result []byte) ([]byte, error) {
 	d.index++
-	return d.table.once(id, nil, d.index, func() ([]byte, bool) {
-		if d.ran[[2]uint64{id.Client, id.Seq}] {
-			d.t.Fatalf("%+v ran twice", id)
-		}
-		d.ran[[2]uint64{id.Client, id.Seq}] = true
-		return result, true
-	})
+	s, earlier, err := d.table.begin(id, nil, d.index)
+	if s == nil {
+		return earlier, err
+	}
+	if d.ran[[2]uint64{id.Client, id.Seq}] {
+		d.t.Fatalf("%+v ran twice", id)
+	}
+	d.ran[[2]uint64{id.Client, id.Seq}] = true
+	d.table.end(s, id.Seq, result)
+	return result, nil
 }
 
 func (d *desk) expect(id RequestID, want error) {

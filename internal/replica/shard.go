@@ -67,6 +67,8 @@ type Config struct {
 	OnLeader func(group backend.GroupID, leader backend.HostID, term uint64)
 	OnLevel  func(group backend.GroupID, level backend.Level)
 	OnFull   func(group backend.GroupID, full bool)
+	// OnStopped is given the cause when a replica stops serving, and nil when it serves again.
+	OnStopped func(group backend.GroupID, cause error)
 	// OnPeers is told, now and then, of all the hosts that this one would ask for a vote.
 	OnPeers  func(peers []backend.HostID)
 	OnCommit func(took time.Duration)
@@ -222,7 +224,7 @@ func (s *Shard) Stop() {
 func (s *Shard) Close() {
 	for _, r := range s.ordered {
 		if r.working.Load() == 0 {
-			r.machine.close(false)
+			r.logClose(r.machine.close(false))
 			continue
 		}
 		s.config.Logger.Error("the state machine is stuck, so it is not closed", "group", r.group)

@@ -103,6 +103,8 @@ func (r *replica) writeSnapshot(write func(io.Writer) error) {
 			r.shard.afterSync(t.writer.Release) // by then the state names the blob, or never will
 		}
 		switch {
+		case stackOf(err) != nil:
+			r.machineFailed(err, r.applied)
 		case !r.alive() || t.cancelled.Load():
 		case err != nil:
 			r.reweigh = r.reweigh || t.afterDeletes || t.purpose == captureToShrink
@@ -140,7 +142,7 @@ func (r *replica) cancelSnapshot() {
 // restore opens the state machine, and brings it up to the current snapshot.
 func (r *replica) restore() {
 	r.cancelSnapshot()
-	if r.taking != nil || r.snapshotDamaged() || !r.node.Installed() || !r.mayUseDisk() {
+	if !r.stopQueries(ErrUnavailable) || r.taking != nil || r.snapshotDamaged() || !r.node.Installed() || !r.mayUseDisk() {
 		return
 	}
 	place := r.enter(background.Restore, r.awaited())
@@ -169,8 +171,8 @@ func (r *replica) restore() {
 		}
 	}, func() {
 		place.Leave()
-		if source.err == nil {
-			r.machineReturned(fault)
+		if source.err == nil || stackOf(fault) != nil {
+			r.machineReturned(fault, header.Index)
 			return
 		}
 		r.busy = false // applied has not moved, so it is restored again before any use

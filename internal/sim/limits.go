@@ -24,6 +24,7 @@ func (w *world) drawLimits(p *plan) {
 	shrink(w, share, &l.GatherBytes, 1, 500)
 	shrink(w, share, &l.Questions, 1, 3)
 	shrink(w, share, &l.ApplyBytes, 1, 100, 600)
+	shrink(w, share, &l.Queries, 1, 2)
 	shrink(w, share, &l.PutOffBytes, 1, 300)
 	shrink(w, share, &l.MinKeepBytes, 16, 800)
 	shrink(w, share, &l.MaxKeepBytes, 800, 1500)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -62,7 +63,7 @@ func (p *process) kinds() []replica.Kind {
 		Name: memoryKind, Level: p.release.appLevel, Close: closeMachine,
 		New: func(id backend.GroupID) replica.StateMachine { return open(id) },
 	}, {
-		Name: diskKind, Level: p.release.appLevel, Close: closeMachine,
+		Name: diskKind, Level: p.release.appLevel, Close: closeMachine, ConcurrentQueries: true,
 		Open: func(id backend.GroupID) (replica.StateMachine, uint64, error) {
 			if err := p.machineError("Open"); err != nil {
 				return nil, 0, err
@@ -79,7 +80,7 @@ func (p *process) kinds() []replica.Kind {
 
 var errMachine = errors.New("the state machine has failed")
 
-// machineError fails the call that was chosen for it.
+// machineError fails the call that was chosen for it, by an error or a panic.
 func (h *host) machineError(call string) error {
 	if h.callsToMachineError == 0 {
 		return nil
@@ -88,6 +89,9 @@ func (h *host) machineError(call string) error {
 		return nil
 	}
 	h.note("state machine fails in "+call, "")
+	if h.world.chance(0.3) {
+		panic(errMachine)
+	}
 	return errMachine
 }
 
@@ -106,9 +110,26 @@ func (m *machine) use() {
 	}
 }
 
-// A command is the number of an attempt, and then padding.
-func (m *machine) Apply(cmd replica.Command) []byte {
+func (m *machine) Apply(batch []*replica.Command) error {
 	m.use()
+	w := m.process.world
+	if len(batch) > 1 {
+		w.reach("batch of several commands")
+	}
+	for _, cmd := range batch {
+		cmd.Result = m.apply(*cmd)
+		// Applies are so many that most must pass, or no other call would ever be the one to fail.
+		if m.process.callsToMachineError > 0 && w.chance(0.2) {
+			if err := m.process.machineError("Apply"); err != nil {
+				return err // the rest of the batch is left out, and its start may be on disk
+			}
+		}
+	}
+	return nil
+}
+
+// A command is the number of an attempt, and then padding.
+func (m *machine) apply(cmd replica.Command) []byte {
 	w := m.process.world
 	a := w.attempts[binary.LittleEndian.Uint64(cmd.Data)]
 	old := m.Values[a.key]
@@ -124,13 +145,27 @@ func (m *machine) maybeSave() {
 	}
 }
 
-func (m *machine) Query(query []byte) []byte {
+func (m *machine) Query(_ context.Context, query []byte) ([]byte, error) {
 	m.use()
-	return binary.LittleEndian.AppendUint64(nil, m.Values[query[0]])
+	if p := m.process; p.callsToMachineError > 0 && p.world.chance(0.2) {
+		if err := p.machineError("Query"); err != nil {
+			return nil, err
+		}
+	}
+	return binary.LittleEndian.AppendUint64(nil, m.Values[query[0]]), nil
 }
 
-func (m *machine) Snapshot() func(io.Writer) error {
+// checkPoint holds a snapshot's index and level to the committed log, and to the state.
+func (m *machine) checkPoint(at replica.Point) {
+	g := m.group.owner(at.Index)
+	if at.Index < m.Index || at.Index > g.commit() || (at.Index > 0 && at.Level != g.committed[at.Index].active.App) {
+		m.process.world.fail("host %d names %+v for a snapshot of group %d, whose last command is %d", m.process.id, at, g.id, m.Index)
+	}
+}
+
+func (m *machine) Snapshot(at replica.Point) func(io.Writer) error {
 	m.use()
+	m.checkPoint(at)
 	p, captured, written := m.process, m.image, false
 	p.captures++
 	return func(w io.Writer) error {
@@ -153,7 +188,7 @@ func (m *machine) Snapshot() func(io.Writer) error {
 	}
 }
 
-func (m *machine) Restore(r io.Reader) error {
+func (m *machine) Restore(at replica.Point, r io.Reader) error {
 	m.use()
 	m.process.jobTakes = m.process.restoreTime(m.group)
 	if err := binary.Read(r, binary.LittleEndian, &m.image); err != nil {
@@ -168,6 +203,7 @@ func (m *machine) Restore(r io.Reader) error {
 		return err
 	}
 	m.process.world.reach("state machine restored")
+	m.checkPoint(at)
 	if m.image != m.group.owner(m.Index).images[m.Index] || !bytes.Equal(padding, m.padding(m.process.world.snapshotPaddedBytes)) {
 		m.process.world.fail("host %d restored group %d to a state that it never had: %+v", m.process.id, m.group.id, m.image)
 	}

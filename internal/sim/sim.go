@@ -73,11 +73,10 @@ func Run(seed uint64, o Options) Result {
 func (w *world) judge(script func()) (result Result) {
 	defer func() {
 		result = Result{Hash: w.hash, Reached: w.reached}
-		switch cause := recover().(type) {
-		case nil:
-		case *Failure:
-			result.Err = cause
-		default:
+		switch cause := recover(); {
+		case w.failure != nil:
+			result.Err = w.failure
+		case cause != nil:
 			result.Err = &Failure{w.seed, fmt.Sprintf("panic: %v\n%s", cause, debug.Stack())}
 		}
 	}()

@@ -135,8 +135,7 @@ func (p *process) excusesStop(attrs []slog.Attr, cause error) bool {
 	g := p.historyHere(w.group(id))
 	switch {
 	case errors.Is(cause, errMachine):
-		w.reach("failed state machine stops its replica")
-		p.stopped = true
+		w.reach("failed state machine stops its replica") // it must mend itself, without a restart
 	case w.group(id).incarnation.Replaces(g.incarnation): // it is to be set aside
 	case g.hasSiblings() && w.group(id).parent == nil && strings.Contains(cause.Error(), "two histories"):
 		w.reach("replica that meets another history stops")
@@ -155,7 +154,9 @@ func (l logHandler) Handle(_ context.Context, record slog.Record) error {
 		if err, ok := a.Value.Any().(error); ok {
 			cause = err
 		}
-		attrs = append(attrs, a)
+		if a.Key != "stack" { // it has addresses, which differ from run to run
+			attrs = append(attrs, a)
+		}
 		return true
 	})
 	h.tracef("logs: %s %v", record.Message, attrs)

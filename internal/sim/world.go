@@ -13,6 +13,9 @@ const ms = time.Millisecond
 
 // world is one run: its time, its luck, and all that lives in it.
 type world struct {
+	// failure is the first. It is kept here since a replica recovers from a panic in its state machine.
+	failure *Failure
+
 	Options
 	plan
 	seed   uint64
@@ -91,7 +94,10 @@ func mixed(hash, n uint64) uint64 {
 func (w *world) fail(format string, args ...any) {
 	reason := fmt.Sprintf(format, args...)
 	w.tracef("FAILED: %s", reason)
-	panic(&Failure{w.seed, fmt.Sprintf("at %.6fs, %s", w.now.Seconds(), reason)})
+	if w.failure == nil {
+		w.failure = &Failure{w.seed, fmt.Sprintf("at %.6fs, %s", w.now.Seconds(), reason)}
+	}
+	panic(w.failure)
 }
 
 // reach counts a situation.

@@ -22,14 +22,16 @@ type slowMachine struct {
 	orders *standing
 }
 
-func (m slowMachine) Apply(c afloat.Command) []byte {
-	m.orders.wait(func(o *Orders) time.Duration { return o.SlowApply })
-	return m.StateMachine.Apply(c)
+func (m slowMachine) Apply(batch []*afloat.Command) error {
+	for range batch {
+		m.orders.wait(func(o *Orders) time.Duration { return o.SlowApply })
+	}
+	return m.StateMachine.Apply(batch)
 }
 
-func (m slowMachine) Restore(r io.Reader) error {
+func (m slowMachine) Restore(at afloat.Point, r io.Reader) error {
 	m.orders.wait(func(o *Orders) time.Duration { return o.SlowRestore })
-	return m.StateMachine.Restore(r)
+	return m.StateMachine.Restore(at, r)
 }
 
 // wait sleeps for as long as the orders say. New orders can cut that short.

@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// commandBatch gathers the commands for one call of a state machine's Apply.
+//
+// Whether a request runs never depends on any result, so the session table decides that
+// as each command is gathered. It is given the results after the call.
+type commandBatch struct {
+	commands []Command
+	pointers []*Command
+	// owners has one element for each command.
+	owners []owner
+	bytes  int
+}
+
+// owner is who wants a command's result. Either pointer may be nil.
+type owner struct {
+	session *session
+	seq     uint64
+	outcome *outcomeAt
+}
+
+// batches are shared, since a host has thousands of replicas and few of them apply at once.
+var batches = sync.Pool{New: func() any { return new(commandBatch) }}
+
+func (b *commandBatch) reset() {
+	*b = commandBatch{commands: emptied(b.commands), pointers: emptied(b.pointers), owners: emptied(b.owners)}
+}
+
+// applyAll applies entries, and fills in the outcomes, which name some of them by index, in order.
+// After an error, neither the outcomes nor the machine may be used.
+func (m *machine) applyAll(entries []backend.Entry, outcomes []outcomeAt) error {
+	b := batches.Get().(*commandBatch) //nolint:forcetypeassert // the pool holds nothing else
+	defer batches.Put(b)
+	defer b.reset()
+	for i := range entries {
+		var outcome *outcomeAt
+		if len(outcomes) > 0 && outcomes[0].Index == entries[i].Index {
+			outcome, outcomes = &outcomes[0], outcomes[1:]
+		}
+		if err := m.gather(b, &entries[i], outcome); err != nil {
+			return err
+		}
+		if b.bytes >= m.sessions.limits.ApplyBytes { // compressed entries can hold far more than their size
+			if err := m.flush(b); err != nil {
+				return err
+			}
+		}
+	}
+	return m.flush(b)
+}
+
+// gather takes the next entry, and adds its command to the batch if that is to run.
+func (m *machine) gather(b *commandBatch, e *backend.Entry, outcome *outcomeAt) error {
+	if outcome != nil && e.Index <= m.kept {
+		return m.aheadOfGroup(e.Index)
+	}
+	if m.dissolved {
+		outcome.set(nil, ErrNoReplica)
+		return nil
+	}
+	m.levels = raft.NextLevels(m.levels, e)
+	if e.Index != m.applied+1 || !m.levels.Active.Covers(e.Level) {
+		return fmt.Errorf("entry %d of level %v cannot follow entry %d at level %v", e.Index, e.Level, m.applied, m.levels.Active)
+	}
+	m.applied = e.Index
+	m.dissolved = e.Kind == backend.EntryDissolve
+	if !isCommand(e) {
+		return nil
+	}
+	id, data, err := decodeRequest(e)
+	if err != nil {
+		outcome.set(nil, ErrInvalid) // every replica skips it alike
+		return nil
+	}
+	var s *session
+	if id.Client != 0 {
+		var earlier []byte
+		if s, earlier, err = m.sessions.begin(id, data, e.Index); err == ErrResultLost && outcome != nil { //nolint:errorlint // it is not wrapped
+			// The first attempt may be in this very batch, and have no result yet.
+			if err := m.flush(b); err != nil {
+				return err
+			}
+			s, earlier, err = m.sessions.begin(id, data, e.Index)
+		}
+		if s == nil {
+			outcome.set(slices.Clone(earlier), err)
+			return nil
+		}
+	}
+	if e.Index > m.kept { // or else it is replayed only for the sessions' sake
+		b.commands = append(b.commands, Command{Index: e.Index, Level: m.levels.Active.App, Data: data})
+		b.owners = append(b.owners, owner{session: s, seq: id.Seq, outcome: outcome})
+		b.bytes += len(data)
+	}
+	return nil
+}
+
+// flush applies the batch, hands out its results, and empties it.
+func (m *machine) flush(b *commandBatch) error {
+	if len(b.commands) == 0 {
+		return nil
+	}
+	for i := range b.commands {
+		b.pointers = append(b.pointers, &b.commands[i])
+	}
+	if err := guard("Apply", func() error { return m.sm.Apply(b.pointers) }); err != nil {
+		return err
+	}
+	for i, o := range b.owners {
+		result := b.commands[i].Result
+		if o.session != nil {
+			m.sessions.end(o.session, o.seq, result)
+			if o.outcome != nil {
+				result = slices.Clone(result) // the session table keeps the original, for retries
+			}
+		}
+		o.outcome.set(result, nil)
+	}
+	b.reset()
+	return nil
+}

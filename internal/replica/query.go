@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// Most queries run in the job that applies entries, after it has. For a kind with
+// ConcurrentQueries each is a job of its own, which starts once its index is applied.
+//
+// Such a query may also see entries that are applied while it runs. That is linearizable:
+// they are committed, so any read that begins after this one ends waits for them too.
+
+// query runs one read on a state machine, and reports a panic as a fault.
+func query(ctx context.Context, sm StateMachine, q []byte) (result []byte, err, fault error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err, nil // nobody waits for it any more
+	}
+	fault = guard("Query", func() error {
+		result, err = sm.Query(ctx, q)
+		return nil
+	})
+	switch {
+	case fault != nil:
+		return nil, fmt.Errorf("%w: %w", ErrStopped, fault), fault
+	case err != nil:
+		return nil, fmt.Errorf("the query failed: %w", err), nil
+	}
+	return result, nil, nil
+}
+
+// queryJob runs one query beside whatever else the state machine does.
+type queryJob struct {
+	replica *replica
+	sm      StateMachine
+	// read belongs to whoever sets answered: the job, or the shard once it has waited for too long.
+	read     Read
+	answered atomic.Bool
+	cancel   context.CancelFunc
+
+	index     uint64 // what was applied when it started
+	startedAt time.Duration
+	fault     error
+}
+
+// startQueries starts a job for each read that is ready, up to the limit.
+func (r *replica) startQueries() {
+	if r.queryable == nil || len(r.reads) == 0 {
+		return
+	}
+	for _, q := range r.readyReads(r.applied, r.shard.host.Limits.Queries-len(r.queries), nil) {
+		j := &queryJob{replica: r, sm: r.queryable, read: q, index: r.applied, startedAt: r.shard.host.Now}
+		j.read.Context, j.cancel = context.WithCancel(q.Context)
+		r.queries = append(r.queries, j)
+		r.jobStarted()
+		r.shard.jobs = append(r.shard.jobs, j)
+	}
+}
+
+func (j *queryJob) Run() {
+	defer j.replica.working.Add(-1)
+	var data []byte
+	var err error
+	data, err, j.fault = query(j.read.Context, j.sm, j.read.Query)
+	j.answer(Result{Data: data, Index: j.index}, err)
+}
+
+func (j *queryJob) answer(result Result, err error) {
+	if j.answered.CompareAndSwap(false, true) {
+		j.read.Done(result, err)
+	}
+}
+
+// abandon ends the read, and asks the query to return.
+func (j *queryJob) abandon(err error) {
+	j.answer(Result{}, err)
+	j.cancel()
+}
+
+func (j *queryJob) Finish() {
+	r := j.replica
+	j.cancel()
+	r.queries = slices.DeleteFunc(r.queries, func(other *queryJob) bool { return other == j })
+	if j.fault != nil {
+		r.machineFailed(j.fault, r.applied)
+	}
+	r.jobEnded()
+}
+
+// stopQueries abandons those that run, and starts no more until a job returns the machine. It reports whether all have ended.
+func (r *replica) stopQueries(err error) (ended bool) {
+	r.queryable = nil
+	for _, j := range r.queries {
+		j.abandon(err)
+	}
+	return len(r.queries) == 0
+}
