@@ -31,6 +31,26 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} will be full within four hours."
           action: "Add space, or end a migration with `afloat storage abort`."
+      - alert: AfloatDiskShort
+        expr: afloat_store_space_pressure > 0.75
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is short of disk space, and takes snapshots several times as often as it should."
+          action: "Add space, or move replicas away. Next it will delete its mirror, and then refuse data."
+      - alert: AfloatMirrorEvicted
+        expr: afloat_mirror_evicted == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has deleted its mirror to make room. Going back needs a copy."
+          action: "Add space. Then copy again with `afloat storage migrate`, or accept the loss with `afloat storage drop`."
+      - alert: AfloatDiskFull
+        expr: afloat_store_full == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full. Its groups go on without it, or refuse new data if they cannot."
+          action: "Add space, delete data or move replicas away. The host catches up by itself."
 
       # Serving, with less to spare.
       - alert: AfloatHostDown

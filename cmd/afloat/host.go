@@ -93,7 +93,7 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.BoolVar(&s.openMetrics, "open-metrics", false, "serve /metrics to callers that have no certificate")
 
 	f.IntVar(&s.dialect, "dialect", 0, "speak no wire dialect above this `version`")
-	f.Var((*byteSize)(&s.config.KeepLogBytes), "keep-log", "log that each replica keeps behind its snapshot (default: a share of 1GiB)")
+	f.Var((*byteSize)(&s.config.KeepLogBytes), "keep-log", "newest log that each replica keeps for its followers (default: a share of 1GiB)")
 	f.BoolVar(&s.pacing, "pacing", true, "make copies, snapshots and compaction yield to the log")
 	f.Var((*byteSize)(&s.config.Budget.MinBytesPerSecond), "pacing-floor", "bytes a second that they get even so, which bounds a migration's time (default: 8MiB)")
 	f.DurationVar(&s.config.ScrubInterval, "scrub-interval", 24*time.Hour, "how often all that is stored is read back, to find damage early; negative for never")

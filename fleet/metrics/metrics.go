@@ -128,6 +128,9 @@ func (s scrape) storage(st afloat.StorageStatus) {
 	s.gauge("store_info", "The store's authority and mirror. Always 1.", 1, "authority", st.Authority, "mirror", st.Mirror)
 	s.gauge("store_bytes", "Disk space that the authority uses.", float64(st.DiskBytes))
 	s.gauge("store_free_bytes", "Free space on the store's disk.", float64(st.FreeBytes))
+	s.gauge("store_reserve_bytes", "Disk space held in the reserve file, which is given up when the disk is full.", float64(st.ReserveBytes))
+	s.gauge("store_space_pressure", "From 0 to 1: how much of their usual log the replicas do without, for want of room.", st.SpacePressure)
+	s.gauge("store_full", "1 while the host takes no more data, because its disk is full.", truth(st.DiskFull))
 	s.gauge("store_protocol_floor", "The protocol level below which no release may open this store.", float64(st.ProtocolFloor))
 	s.gauge("budget_bytes_per_second", "What bulk work may now use of the disk, or 0 if it is not paced.", float64(st.BudgetBytesPerSecond))
 }
@@ -138,6 +141,7 @@ func (s scrape) mirror(st afloat.StorageStatus) {
 	s.gauge("mirror_lag_bytes", "Bytes queued for the mirror.", float64(st.MirrorLagBytes))
 	s.gauge("mirror_dirty_groups", "Groups that wait to be reconciled in the mirror.", float64(st.DirtyGroups))
 	s.gauge("mirror_mismatch", "1 if verification found that the backends differ.", truth(st.Mismatch != ""))
+	s.gauge("mirror_evicted", "1 if the mirror was deleted to make room, so that a switch needs a new copy.", truth(st.Evicted != ""))
 	s.gauge("copy_done_bytes", "Work done of the present copy and its verification.", float64(st.DoneBytes))
 	s.gauge("copy_planned_bytes", "All the work of the present copy and its verification; an estimate.", float64(st.TotalBytes))
 	s.counter("copied_bytes_total", "Bytes copied to a mirror.", float64(st.CopiedBytes))
