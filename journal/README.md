@@ -18,6 +18,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [flat-format](flat-format.md): a log, with checkpoints of its index.
 - [pebble-layout](pebble-layout.md): one key for each run of entries.
 - [pebble-snapshots](pebble-snapshots.md): snapshots are files, not keys.
+- [space](space.md): a reserve file outlives a full disk, and snapshots trade room against writes.
 - [pebble-space](pebble-space.md): sweeps, since range deletions gave no space back.
 - [pebble-failures](pebble-failures.md): a fuse, so that Pebble never sees a failed write.
 - [pebble-peak](pebble-peak.md): one copy, an early sync, and a flush that may hurry.

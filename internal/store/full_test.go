@@ -256,3 +256,21 @@ func TestALongVerificationDoesNotKeepTheMirrorFromNewSnapshots(t *testing.T) {
 		t.Fatalf("the verification did not go on: %+v", r.Status())
 	}
 }
+
+func TestOnAShortDiskSnapshotsWaitForTheMirror(t *testing.T) {
+	r := newRig(t, 1).shareBlobs(true)
+	r.open()
+	r.write(r.create(1, 1, 1), r.create(2, 1, 1))
+	r.snapshot(1, 20_000)
+	r.snapshot(2, 20_000)
+	r.mirrorOnly("twin")
+	r.ExpectSnapshot(t, 20_000)
+	r.disk.SetCapacity(r.disk.Used() + 130_000)
+	r.drain()
+	r.snapshot(1, 20_000)
+	_, err := r.CreateSnapshot(2)
+	r.wantErr(err, ErrBusy)
+	r.drain()
+	r.snapshot(2, 20_000)
+	r.checkMirror()
+}

@@ -118,7 +118,7 @@ func (s *Store) CreateSnapshot(g backend.GroupID) (*SnapshotWriter, error) {
 	if r := s.current(); s.hold != nil || r.pending && !r.paused && s.options.Now() < s.gateUntil {
 		return nil, ErrBusy
 	}
-	if !s.hasRoomForAnotherSnapshot() {
+	if !s.hasRoomForAnotherSnapshot() || s.wouldOutrunMirror(g) {
 		return nil, ErrBusy
 	}
 	s.blobs.last++

@@ -1,0 +1,45 @@
+# Room on the disk
+
+**Problem.** A full disk stopped its host, and the host could not start again, roll back or drop its mirror. A migration that three hosts had accepted
+killed two of them 36 s after the switch. And a host stored far more than it had to: 2.4 GB of values that were only overwritten levelled off at 7.2 GB.
+
+## Outliving a full disk
+
+A backend whose write has failed is finished, and Pebble cannot even open without writing. I weighed three ways on paper, and built the third.
+
+| option | why not |
+|---|---|
+| Close the backend after `ENOSPC`, and open it again | Until it opens there is nothing to read from, and Pebble needs room to open. |
+| Have each backend preallocate its files | Each backend, and everybody else's, must get it right. Pebble's flushes and manifests cannot be foreseen. |
+| A reserve file, below the backends | Chosen. The backends never see the error. It does nothing for bolt, which does its own I/O. |
+
+The reserve is given up in 2 MiB pieces, each just before the write that needs it, so that a program which is still filling the disk gets little of it.
+
+**A full follower is sent nothing** while its group can do without it. Feeding it until it can take no more would be simpler, but it would then have no room for
+the snapshot that ends its trouble, even after the data was deleted. The price is that reads on it fail until it has caught up.
+
+**Deletes are weighed.** Only the state machine knows what a delete freed. A snapshot on a timer after any delete would cost 40 MB/s on a host of 2.4 GB with a timer of a minute.
+A method for the state's size would burden every application. So the replica has the state written to a counter, at most 1 MiB for each second that passes.
+
+**What failed.**
+- The writer first waited for room inside the backend. Pebble holds a lock there, so reads of the log and reclaiming waited too. Now a batch that does not fit stays in the queue.
+- The reserve's wanted size doubled on a full disk. Every allowance then looked used up, and the snapshot after a delete never came. It now grows only into room that there is.
+- A reserve of twice a small store was too little for Pebble to start after a crash in mid-flush, in 14 of 100 runs. It is four times now, and 200 of 200 pass.
+- A leader refused one more write after room had returned, since it looked at its own fitness of the round before. I blamed Pebble's sweeps, and then snapshots that borrow from the reserve, before I read which line of the test had failed.
+
+## Storing less
+
+All groups share one log, and a file of it is free only when the *slowest* group has compacted past it. So the log on disk is a whole interval long, not half of one.
+With a snapshot after *k* times the state's size in new log, a host stores 1 + *k* times its data, and writes 1 + 1/*k* times its log. Three things made the old figure worse than that:
+
+- Replicas spread their snapshots over intervals from 1 to 1.5, so the space followed 1.5 and the writes 1.25. The spread is now 8%.
+- The log that was kept behind a snapshot stayed until the next one. Now a replica keeps its *newest* log, so the old goes as new comes, and it adds nothing at the peak.
+- Pebble let its files grow by half between sweeps.
+
+KTABLE
+
+**A mirror holds on to old snapshots** until it has the new ones. After a migration all groups compact at about the same time, and the mirror took none of
+their snapshots until it had verified the first ones: 1 GB more at the peak. On a short disk that fed on itself, since less room brought on more snapshots,
+and a volume that was 70% full lost its mirror. Now verifying makes way for new snapshots, and on a short disk snapshots wait for the mirror.
+
+FULLTABLE
