@@ -30,16 +30,31 @@ A method for the state's size would burden every application. So the replica has
 ## Storing less
 
 All groups share one log, and a file of it is free only when the *slowest* group has compacted past it. So the log on disk is a whole interval long, not half of one.
-With a snapshot after *k* times the state's size in new log, a host stores 1 + *k* times its data, and writes 1 + 1/*k* times its log. Three things made the old figure worse than that:
+With a snapshot after *k* times the state's size in new log, a host stores 1 + *k* times its data, and writes 1 + 1/*k* times its log. Two things made the old figure worse than that:
 
 - Replicas spread their snapshots over intervals from 1 to 1.5, so the space followed 1.5 and the writes 1.25. The spread is now 8%.
 - The log that was kept behind a snapshot stayed until the next one. Now a replica keeps its *newest* log, so the old goes as new comes, and it adds nothing at the peak.
-- Pebble let its files grow by half between sweeps.
 
-KTABLE
+Measured with one host of 33 replicas on ext4 in memory, overwriting values of 4,000 bytes 2,500 times a second; one run each, on a machine that others were loading.
+Bytes written are the kernel's count for the process. Syncs are so quick there that few entries share one, so the log alone costs about 2 in partly filled pages.
+
+| *k*, with 300 MB of values on flat | log on disk at its peak, MB | bytes written for each of payload |
+|---|---|---|
+| 0.42 | 239 | 4.5 |
+| 0.84 (kept) | 343 | 3.3 |
+| 1.68 | 577 | 2.5 |
+
+About 130 MB of each is files that are part full or kept for reuse. 0.84 is the most that keeps 2.4 GB of values under 5 GB, with the reserve and a snapshot being written.
+Its snapshots cost 1.25 bytes for each of payload, against 0.8 before: that is the price of a third less disk.
 
 **A mirror holds on to old snapshots** until it has the new ones. After a migration all groups compact at about the same time, and the mirror took none of
 their snapshots until it had verified the first ones: 1 GB more at the peak. On a short disk that fed on itself, since less room brought on more snapshots,
 and a volume that was 70% full lost its mirror. Now verifying makes way for new snapshots, and on a short disk snapshots wait for the mirror.
 
-FULLTABLE
+| 2.4 GB of values, default settings | peak on disk, GB | bytes written for each of payload |
+|---|---|---|
+| flat alone (5,000 writes a second) | 4.82 | 2.9 |
+| Pebble and flat, before that change | 8.11 | 5.2 |
+| after it | 6.97 | 4.7 to 5.3 |
+
+Those rows are from when Pebble still wrote each entry twice.
