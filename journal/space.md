@@ -49,7 +49,8 @@ Its snapshots cost 1.25 bytes for each of payload, against 0.8 before: that is t
 
 **A mirror holds on to old snapshots** until it has the new ones. After a migration all groups compact at about the same time, and the mirror took none of
 their snapshots until it had verified the first ones: 1 GB more at the peak. On a short disk that fed on itself, since less room brought on more snapshots,
-and a volume that was 70% full lost its mirror. Now verifying makes way for new snapshots, and on a short disk snapshots wait for the mirror.
+and a volume that was 70% full lost its mirror. Now the mirror links a new snapshot at once, and on a short disk snapshots wait for the mirror.
+I first had verifying make way once a second, which gave the third row below; linking at once made that rule needless.
 
 | 2.4 GB of values, default settings | peak on disk, GB | bytes written for each of payload |
 |---|---|---|

@@ -237,26 +237,6 @@ func TestGoingBackToACompleteMirrorNeedsNoReserve(t *testing.T) {
 	}
 }
 
-// Until the mirror has a new snapshot it holds on to the old one, and to the log after that.
-func TestALongVerificationDoesNotKeepTheMirrorFromNewSnapshots(t *testing.T) {
-	r := newRig(t, 1).shareBlobs(true)
-	r.open()
-	r.write(r.create(1, 1, 1), r.create(2, 1, 1))
-	r.mirrorOnly("twin")
-	r.snapshot(1, 20*stepBytes)
-	r.pass(verifyInterval)
-	r.workUntil("verifying", func() bool { return r.mirror.phase == verifying })
-	r.snapshot(2, 1000)
-	r.pass(verifyTurn)
-	r.workUntil("the new snapshot", func() bool { return r.Work() && r.Status().DirtyGroups == 0 })
-	if !r.mirror.shadows[1].unchecked() {
-		t.Fatal("the mirror took the snapshot only after it had verified all before it")
-	}
-	if r.checkMirror(); r.mirror.survey().unchecked > 0 {
-		t.Fatalf("the verification did not go on: %+v", r.Status())
-	}
-}
-
 func TestOnAShortDiskSnapshotsWaitForTheMirror(t *testing.T) {
 	r := newRig(t, 1).shareBlobs(true)
 	r.open()

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,8 +11,6 @@ import (
 )
 
 const (
-	// verifyTurn is how long verifying may keep the mirror from a new snapshot.
-	verifyTurn = time.Second
 	// stepBytes is about how much one step copies or verifies.
 	stepBytes = 1 << 20
 	// turnCostBytes is what a step counts for each look at a group, so that it
@@ -73,8 +70,6 @@ type session struct {
 	full, requested, mustReopen bool
 	// verifyAt is when a pass should next verify as well as copy.
 	verifyAt time.Duration
-	// yieldAt is when the verifying that is under way makes way for new snapshots.
-	yieldAt  time.Duration
 	approach approach
 	// diskBytes is the mirror's size, which is next asked for at measureAt.
 	diskBytes int64
@@ -98,7 +93,6 @@ func (m *mirror) startOver(requested bool) {
 // enter begins a phase, with the groups that have need of it. Before verifying, the mirror must be synced.
 func (m *mirror) enter(p phase) {
 	m.phase, m.todo, m.goal = p, m.todo[:0], nil
-	m.yieldAt = m.s.options.Now() + verifyTurn
 	for g, c := range m.shadows {
 		if p == copying && c.dirty() || p == verifying && c.unchecked() {
 			m.todo = append(m.todo, g)
@@ -163,10 +157,6 @@ func (m *mirror) advance(pending bool) (bool, error) {
 	case reopening:
 		return m.reopen()
 	case verifying:
-		if !pending && m.yieldsToSnapshots() {
-			m.enter(copying)
-			return true, nil
-		}
 		m.verifyAbreast()
 		switch err := m.takeTurns(m.verifySome); {
 		case err == nil && len(m.todo) == 0:
@@ -189,17 +179,6 @@ func (m *mirror) advance(pending bool) (bool, error) {
 	m.passBytes = 0
 	m.enter(copying)
 	return true, nil
-}
-
-// yieldsToSnapshots reports whether to interrupt the verifying, which goes on where it was.
-// Until the mirror has a group's new snapshot, the old one and its log take room.
-func (m *mirror) yieldsToSnapshots() bool {
-	now := m.s.options.Now()
-	if now < m.yieldAt {
-		return false
-	}
-	m.yieldAt = now + verifyTurn
-	return slices.ContainsFunc(slices.Collect(maps.Values(m.shadows)), (*shadow).awaitsSnapshot)
 }
 
 func (m *mirror) stepBytes() int { return cmp.Or(m.s.options.StepBytes, stepBytes) }
