@@ -67,6 +67,13 @@ groups:
         annotations:
           summary: "{{ $value }} groups have a voter that is down or behind."
           action: "Restart no other host until `afloat status` is healthy."
+      - alert: AfloatGroupsUnderReplicated
+        expr: sum by (job) (afloat_groups_under_replicated) > 0 unless max by (job) (afloat_rollout_active) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} groups have fewer replicas than they should."
+          action: "Start the hosts that are down, or run `afloat repair`."
       - alert: AfloatReplicasNotProven
         expr: afloat_replicas{standing!="proven"} > 0
         for: 30m

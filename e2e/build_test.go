@@ -28,7 +28,7 @@ func TestStatusNamesEachHostsBuildBesideItsRelease(t *testing.T) {
 	if got, want := r.succeeds(oldProgram, "--version"), "afloat version v1, build "+host.Build+"\n"; host.Release != "v1" || host.Build == "" || got != want {
 		t.Errorf("status says %+v, and --version says %q", host, got)
 	}
-	if table := r.operate("status"); !strings.Contains(table, host.Build) {
+	if table := r.statusText(); !strings.Contains(table, host.Build) {
 		t.Errorf("status does not show build %s:\n%s", host.Build, table)
 	}
 }

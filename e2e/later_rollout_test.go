@@ -14,7 +14,7 @@ func TestThePlainCommitDoesNotUndoASecondRollout(t *testing.T) {
 	r.operate("rollout commit", "--yes")
 	r.says("`afloat rollout commit` makes it final", "rollout forward", "--to-backend=bolt")
 	r.refuses("not confirmed", newProgram, r.operatorArgs("rollout commit")...) // no --yes, and nobody to ask
-	r.says("3 of 3 hosts run v2 on bolt", "status")
+	r.statusSays("3 of 3 hosts run v2 on bolt")
 
 	r.says("Every host is back on v2 on pebble", "rollout back")
 	r.says("Every host runs v2 on bolt", "rollout forward", "--from-release=v2", "--from-backend=pebble")

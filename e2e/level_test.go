@@ -164,7 +164,7 @@ func TestAnOldReleaseOnAWipedDiskIsSentNothingOfLevel2(t *testing.T) {
 					func(m afloat.MemberStatus) bool { return m.Host == 3 && m.Parked })
 			})
 			load.flows()
-			r.says("left behind: host 3", "status")
+			r.statusSays("left behind: host 3")
 			if st := r.replica(3); st.Level.Protocol > 1 || st.Snapshot != 0 || st.Standing == "proven" || st.Stopped != "" {
 				t.Errorf("the old replica is %+v", st)
 			}

@@ -89,7 +89,7 @@ func TestAfterABlackoutThreeOfFiveServeOnceTheyAreVouchedFor(t *testing.T) {
 	for id := range afloat.HostID(3) {
 		r.check(r.Start(r.ctx, id+1, ""))
 	}
-	r.eventually("status names the remedy", func() bool { return strings.Contains(r.operate("status"), "afloat host vouch") })
+	r.eventually("status names the remedy", func() bool { return strings.Contains(r.statusText(), "afloat host vouch") })
 	for id := range 3 {
 		r.operate("host vouch", "--host", id+1)
 	}

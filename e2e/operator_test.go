@@ -161,9 +161,9 @@ func TestNothingOffersAWayBackAfterTheCommit(t *testing.T) {
 	// With an empty disk the old release does start. It gets nothing, and status says what to do.
 	r.check(os.RemoveAll(r.data(3)))
 	r.check(r.Start(r.ctx, 3, local.Old))
-	r.says("left behind: host 3; run `afloat rollout commit` again", "status")
+	r.statusSays("left behind: host 3; run `afloat rollout commit` again")
 	r.check(r.Start(r.ctx, 3, local.New))
-	r.eventually("status names the old backend", func() bool { return strings.Contains(r.operate("status"), "delete the old backend") })
+	r.eventually("status names the old backend", func() bool { return strings.Contains(r.statusText(), "delete the old backend") })
 	r.operate("rollout commit")
 	r.expectFleet("v2", "pebble", "", 2)
 }

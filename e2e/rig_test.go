@@ -211,6 +211,7 @@ type status struct {
 	Groups struct {
 		Total      int `json:"total"`
 		Leaderless int `json:"leaderless"`
+		Short      int `json:"under_replicated"`
 		MinLevel   int `json:"min_protocol_level"`
 		MaxLevel   int `json:"max_protocol_level"`
 	} `json:"groups"`
@@ -220,6 +221,28 @@ func (r rig) status() (st status) {
 	r.Helper()
 	r.check(json.Unmarshal([]byte(r.operate("status", "--json")), &st))
 	return st
+}
+
+// statusText returns what `afloat status` prints, and demands that it exits with 0 if that says healthy, and otherwise with 1.
+func (r rig) statusText() string {
+	r.Helper()
+	cmd := r.command(newProgram, r.operatorArgs("status")...)
+	out, err := cmd.Output()
+	want := 1
+	if bytes.Contains(out, []byte("yes: all ")) {
+		want = 0
+	}
+	if len(out) == 0 || cmd.ProcessState.ExitCode() != want {
+		r.Fatalf("status ended with %v, and said:\n%s", err, out)
+	}
+	return string(out)
+}
+
+func (r rig) statusSays(words string) {
+	r.Helper()
+	if out := r.statusText(); !strings.Contains(out, words) {
+		r.Fatalf("status does not say %q:\n%s", words, out)
+	}
 }
 
 // expectFleet waits for a healthy fleet, and demands that all of it is in one state.

@@ -73,7 +73,7 @@ func TestAHostThatGivesSafetyAwaySaysSo(t *testing.T) {
 			t.Errorf("host %d: its log warns of --insecure: %v", h.ID, warned)
 		}
 	}
-	if table := r.operate("status"); strings.Count(table, "--trust-disk") != 1 {
+	if table := r.statusText(); strings.Count(table, "--trust-disk") != 1 {
 		t.Errorf("status should note one host:\n%s", table)
 	}
 }

@@ -69,19 +69,20 @@ func (c Cluster) validatePlacement() error {
 
 // place fills in where a new fleet's groups and directory are.
 func (d *Directory) place(given InitialPlacement, groups, replicas int) {
-	d.Policy = given.Policy
+	d.Policy, d.Replicas = given.Policy, replicas
 	cells := formCells(d.Hosts, given.CellSize, replicas)
 	d.Own = placeDirectory(cells, min(max(replicas, 3), len(d.Hosts)))
 	if len(given.Directory) > 0 {
 		d.Own.Hosts = given.Directory
 	}
+	d.Own.Replicas = len(d.Own.Hosts)
 	if len(given.Groups) == 0 {
 		d.Groups = placeGroups(cells, groups, replicas)
 		d.Policy.chooseLeaders(d.Hosts, d.Groups)
 		return
 	}
 	for i, hosts := range given.Groups {
-		d.Groups = append(d.Groups, Placement{Group: afloat.GroupID(i + 1), Hosts: hosts})
+		d.Groups = append(d.Groups, Placement{Group: afloat.GroupID(i + 1), Hosts: hosts, Replicas: len(hosts)})
 	}
 }
 
@@ -163,7 +164,7 @@ func placeGroup(cells []*layout, group afloat.GroupID, replicas int) Placement {
 	var best Placement
 	var home *layout
 	for _, cell := range cells {
-		if p := cell.complete(Placement{Group: group}, replicas); home == nil || cell.busiest(p) < home.busiest(best) {
+		if p := cell.complete(Placement{Group: group, Replicas: replicas}, replicas); home == nil || cell.busiest(p) < home.busiest(best) {
 			best, home = p, cell
 		}
 	}
@@ -192,7 +193,7 @@ func (p Policy) chooseLeaders(hosts []Host, groups []Placement) {
 	if p.Leaders == LeadersConcentrated {
 		concentrateLeaders(hosts, groups)
 	} else {
-		spreadLeaders(groups)
+		spreadLeaders(groups, func(int) bool { return true })
 	}
 }
 

@@ -27,8 +27,9 @@ type Directory struct {
 	Hosts []Host `json:"hosts"`
 	// Retired hosts are refused by all, and their ids are never used again.
 	Retired []afloat.HostID `json:"retired,omitempty"`
-	// Policy is how groups are placed when hosts come and go.
-	Policy Policy `json:"policy,omitzero"`
+	// Policy is how groups are placed, and Replicas is how many a new group gets.
+	Policy   Policy `json:"policy,omitzero"`
+	Replicas int    `json:"replicas,omitempty"`
 	// Own is where the directory itself is held, and Groups[i] is where group i+1 is.
 	Own    Placement   `json:"own"`
 	Groups []Placement `json:"groups"`

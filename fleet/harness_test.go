@@ -257,8 +257,9 @@ func (f *testFleet) restartCount() int {
 func (f *testFleet) join(id afloat.HostID, zone, release string) {
 	f.t.Helper()
 	f.mu.Lock()
+	running := f.agents[sortedKeys(f.agents)[min(1, len(f.agents)-1)]].Self()
 	f.options[id] = Options{
-		Cluster: Cluster{Name: f.file.Name, Certs: f.file.Certs}, Join: []string{f.file.Hosts[1].Admin}, Self: f.describe(id, zone),
+		Cluster: Cluster{Name: f.file.Name, Certs: f.file.Certs}, Join: []string{running.Admin}, Self: f.describe(id, zone),
 	}
 	f.mu.Unlock()
 	f.must(f.start(id, release))

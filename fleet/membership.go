@@ -21,7 +21,7 @@ const (
 	learnerPoll = 50 * time.Millisecond
 )
 
-// AddHost gives a running host its share of replicas and leaders. If it has
+// AddHost gives a running host its share of replicas and leaders, in the cell that needs it most. If it has
 // enrolled itself, its ID is enough.
 func (c *Client) AddHost(ctx context.Context, h Host, onEvent func(Event)) error {
 	return c.drive(ctx, fmt.Sprintf("add host %d", h.ID), Goal{}, onEvent, func(ctx context.Context, d *driver) error {
@@ -43,10 +43,7 @@ func (c *Client) RemoveHost(ctx context.Context, id afloat.HostID, onEvent func(
 		if err != nil {
 			return err
 		}
-		l := newLayout(slices.DeleteFunc(slices.Clone(s.dir.Hosts), func(h Host) bool {
-			return h.ID == id || s.reports[h.ID] == nil
-		}), s.dir.Groups)
-		return d.vacate(ctx, id, l.pick)
+		return d.vacate(ctx, id, newSuccession(s.dir, []afloat.HostID{id}, s.fit).replace)
 	})
 }
 
@@ -57,11 +54,33 @@ func (c *Client) ReplaceHost(ctx context.Context, old afloat.HostID, with Host, 
 		return fmt.Errorf("%w: to renew host %d under its own id, start it with an empty folder", ErrRefused, old)
 	}
 	return c.drive(ctx, fmt.Sprintf("replace host %d", old), Goal{}, onEvent, func(ctx context.Context, d *driver) error {
-		if _, err := d.welcome(ctx, with); err != nil {
+		dir, err := d.welcome(ctx, with)
+		if err != nil {
 			return err
 		}
-		return d.vacate(ctx, old, func(p Placement) (afloat.HostID, bool) { return with.ID, !p.Has(with.ID) })
+		if err := dir.checkZones(old, with.ID); err != nil {
+			return err
+		}
+		return d.vacate(ctx, old, func(p Placement) Placement {
+			if p.Has(with.ID) {
+				return p
+			}
+			return p.replacing(old, with.ID)
+		})
 	})
+}
+
+// checkZones refuses a replacement that would crowd a group into one zone more than it is now.
+func (d *Directory) checkZones(old, with afloat.HostID) error {
+	l := newLayout(d.Hosts, nil)
+	for _, p := range d.HeldBy(old) {
+		from, to := l.index[old], l.index[with]
+		if crowding := l.crowding(p.without(old, with)); crowding[l.zone[to]] > crowding[l.zone[from]] {
+			return fmt.Errorf("%w: host %d is in zone %q, which holds %s already; nothing was changed. Use a host in zone %q, or `afloat host remove`",
+				ErrRefused, with, d.Hosts[to].Zone, groupName(p.Group), d.Hosts[from].Zone)
+		}
+	}
+	return nil
 }
 
 // AddReplica adds a voter to a group, once it has caught up.
@@ -69,8 +88,8 @@ func (c *Client) AddReplica(ctx context.Context, group afloat.GroupID, host aflo
 	return c.replace(ctx, group, host, func(p Placement) Placement { return p.with(host) })
 }
 
-// RemoveReplica takes a host out of a group. It leaves no fewer than three
-// voters, since fewer cannot outvote an old disk.
+// RemoveReplica takes a host out of a group. It leaves no fewer than three voters, since fewer cannot
+// outvote an old disk. Neither it nor AddReplica changes how many the group should have.
 func (c *Client) RemoveReplica(ctx context.Context, group afloat.GroupID, host afloat.HostID) error {
 	return c.replace(ctx, group, host, func(p Placement) Placement { return p.without(host) })
 }
@@ -149,8 +168,8 @@ func (d *driver) welcome(ctx context.Context, h Host) (*Directory, error) {
 	return dir, err
 }
 
-// vacate gives each of a host's replicas to the heir that is picked for it, and retires the host.
-func (d *driver) vacate(ctx context.Context, id afloat.HostID, pick func(Placement) (afloat.HostID, bool)) error {
+// vacate takes each of a host's groups to the placement that replace gives it, and retires the host.
+func (d *driver) vacate(ctx context.Context, id afloat.HostID, replace func(Placement) Placement) error {
 	dir := d.known.Load()
 	if _, err := dir.member(id); err != nil && !errors.Is(err, ErrRetired) {
 		return err
@@ -160,17 +179,20 @@ func (d *driver) vacate(ctx context.Context, id afloat.HostID, pick func(Placeme
 		if !p.Has(id) {
 			continue
 		}
-		heir, ok := pick(p)
-		if !ok {
+		if groups[i] = replace(p); groups[i].Has(id) {
 			return fmt.Errorf("%w: no running host can take over from host %d in %s; add one, or remove that replica first",
 				ErrRefused, id, groupName(p.Group))
 		}
-		groups[i] = p.without(id).with(heir)
 	}
-	dir.Policy.chooseLeaders(dir.Hosts, groups[:len(dir.Groups)])
+	dir.evenLeadersOfChanged(groups)
 	if err := d.move(ctx, groups); err != nil {
 		return err
 	}
+	return d.retire(ctx, id)
+}
+
+// retire removes a host that holds nothing from the fleet, for good.
+func (d *driver) retire(ctx context.Context, id afloat.HostID) error {
 	_, err := d.submit(ctx, command{Op: opRetire, holder: d.holder, Host: Host{ID: id}})
 	if err == nil {
 		_, err = d.Directory(ctx)
@@ -188,7 +210,7 @@ func (d *driver) move(ctx context.Context, wanted []Placement) error {
 	}
 	wanted = slices.DeleteFunc(wanted, func(p Placement) bool {
 		placed, _ := s.dir.placement(p.Group)
-		return slices.Equal(p.Hosts, placed.Hosts) && !s.misplaced(placed)
+		return p.equal(placed) && !s.misplaced(placed)
 	})
 	done := 0
 	for batch := range slices.Chunk(wanted, movesAtOnce) {

@@ -131,8 +131,13 @@ func TestGroupsThatLostTheirMajorityAreRecovered(t *testing.T) {
 	}
 	for _, id := range []afloat.HostID{1, 2, 3} {
 		f.must(f.RemoveHost(f.ctx, id, nil))
+		f.join(id+5, f.file.Hosts[id-1].Zone, "v1")
 	}
-	f.expectPlaced()
+	f.awaitStatus("the new hosts have enrolled", func(st Status) bool { return len(st.Hosts) == 5 })
+	f.must(f.repair())
+	if dir := f.expectPlaced(); len(dir.Own.Hosts) != 5 || len(dir.Groups[0].Hosts) != 5 {
+		t.Fatalf("after the repair: %+v", dir.all())
+	}
 	if after, err := f.count(1); err != nil || after != before {
 		t.Fatalf("the counter was %d, and is %d (%v)", before, after, err)
 	}

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/afloat-raft/afloat"
@@ -11,6 +12,8 @@ type Placement struct {
 	Group afloat.GroupID `json:"group"`
 	// Hosts are its voters. The first is the preferred leader.
 	Hosts []afloat.HostID `json:"hosts"`
+	// Replicas is how many voters it should have. With fewer up it is under-replicated, and a repair adds more.
+	Replicas int `json:"replicas,omitempty"`
 	// Founded means that the group has existed, so it must never be created again.
 	Founded bool `json:"founded,omitempty"`
 }
@@ -26,10 +29,24 @@ func (p Placement) with(host afloat.HostID) Placement {
 	return p
 }
 
-// without returns p with one host less.
-func (p Placement) without(host afloat.HostID) Placement {
-	p.Hosts = except(p.Hosts, host)
+// without returns p without some hosts.
+func (p Placement) without(hosts ...afloat.HostID) Placement {
+	p.Hosts = except(p.Hosts, hosts...)
 	return p
+}
+
+// replacing returns p with one host in the place of another.
+func (p Placement) replacing(old, with afloat.HostID) Placement {
+	p.Hosts = slices.Clone(p.Hosts)
+	p.Hosts[slices.Index(p.Hosts, old)] = with
+	return p
+}
+
+// wanted returns how many voters the group should have.
+func (p Placement) wanted() int { return cmp.Or(p.Replicas, len(p.Hosts)) }
+
+func (p Placement) equal(q Placement) bool {
+	return slices.Equal(p.Hosts, q.Hosts) && p.Replicas == q.Replicas
 }
 
 // preferring returns p with one of its hosts as the preferred leader.
@@ -42,7 +59,7 @@ func except(hosts []afloat.HostID, unwanted ...afloat.HostID) []afloat.HostID {
 	return slices.DeleteFunc(slices.Clone(hosts), func(h afloat.HostID) bool { return slices.Contains(unwanted, h) })
 }
 
-// layout counts the replicas on the hosts that may take more.
+// layout counts the replicas on some hosts.
 type layout struct {
 	hosts []Host
 	index map[afloat.HostID]int
@@ -90,7 +107,7 @@ func (l *layout) busiest(p Placement) int {
 // complete gives a group hosts until it has so many, or there are no more. It counts nothing.
 func (l *layout) complete(p Placement, replicas int) Placement {
 	for len(p.Hosts) < replicas {
-		i := l.next(p)
+		i := l.next(p, anyHost)
 		if i < 0 {
 			break
 		}
@@ -110,14 +127,25 @@ func (l *layout) crowding(p Placement) []int {
 	return counts
 }
 
-// next returns the index of the best further host for a group, or -1: the emptiest host
-// of the zone that holds least of the group. Equal hosts are told apart by a hash.
-func (l *layout) next(p Placement) int {
+// A preference ranks hosts for a replica, the best at 0, or returns unfit.
+type preference func(afloat.HostID) int
+
+const unfit = -1
+
+func anyHost(afloat.HostID) int { return 0 }
+
+// next returns the index of the best further host for a group, or -1. It takes the zones that hold
+// least of the group, in those the preferred hosts, and of those the emptiest. A hash tells equals apart.
+func (l *layout) next(p Placement, prefer preference) int {
 	crowding := l.crowding(p)
 	best, bestRank := -1, uint64(0)
 	for i := range l.hosts {
 		id := l.hosts[i].ID
-		rank := uint64(crowding[l.zone[i]])<<56 | uint64(l.load[i])<<32 | scramble(p.Group, id)>>32
+		tier := prefer(id)
+		if tier == unfit {
+			continue
+		}
+		rank := uint64(crowding[l.zone[i]])<<56 | uint64(tier)<<52 | uint64(l.load[i])<<32 | scramble(p.Group, id)>>32
 		if (best < 0 || rank < bestRank) && !p.Has(id) {
 			best, bestRank = i, rank
 		}
@@ -125,49 +153,72 @@ func (l *layout) next(p Placement) int {
 	return best
 }
 
-// pick chooses one more host for a group, and counts the replica.
-func (l *layout) pick(p Placement) (afloat.HostID, bool) {
-	best := l.next(p)
-	if best < 0 {
-		return 0, false
+// fill moves replicas to a host from those that have most, until it has its share, and reports whether it moved any. No move leaves
+// a group in fewer zones. It takes only from one cell, and there prefers the groups that give the host fewest new peers.
+func (l *layout) fill(placements []Placement, host afloat.HostID) (moved bool) {
+	to, cells, peers := l.index[host], cellsOf(placements), map[afloat.HostID]bool{}
+	for _, p := range placements {
+		if p.Has(host) {
+			mark(peers, p.Hosts)
+		}
 	}
-	l.load[best]++
-	return l.hosts[best].ID, true
-}
-
-// fill moves replicas to a host from those that have most, until it has its
-// share. No move leaves a group in fewer zones.
-func (l *layout) fill(placements []Placement, host afloat.HostID) {
-	to := l.index[host]
-	for {
-		group, from := -1, -1
+	for cell := cells[host]; ; moved = true {
+		group, from, fewest := -1, -1, 0
 		for g, p := range placements {
-			if p.Has(host) {
+			if p.Has(host) || (cell != 0 && cells[p.Hosts[0]] != cell) {
 				continue
 			}
-			crowding := l.crowding(p)
-			for _, id := range p.Hosts {
-				i, ok := l.index[id]
-				if !ok || l.load[i] < l.load[to]+2 || (from >= 0 && l.load[i] <= l.load[from]) {
-					continue
-				}
-				if l.zone[i] == l.zone[to] || crowding[l.zone[to]] < crowding[l.zone[i]] {
-					group, from = g, i
-				}
+			donor := l.donor(p, to)
+			if donor < 0 || (from >= 0 && l.load[donor] < l.load[from]) {
+				continue
+			}
+			strangers := len(slices.DeleteFunc(except(p.Hosts, l.hosts[donor].ID), func(id afloat.HostID) bool { return peers[id] }))
+			if from < 0 || l.load[donor] > l.load[from] || strangers < fewest {
+				group, from, fewest = g, donor, strangers
 			}
 		}
 		if group < 0 {
-			return
+			return moved
 		}
-		placements[group] = placements[group].without(l.hosts[from].ID).with(host)
+		cell = cells[l.hosts[from].ID]
+		placements[group] = placements[group].replacing(l.hosts[from].ID, host)
+		mark(peers, placements[group].Hosts)
 		l.load[from]--
 		l.load[to]++
 	}
 }
 
-// spreadLeaders changes preferred leaders until none has two groups more than a
-// host that could take one. Each change lowers the sum of squares, so it ends.
-func spreadLeaders(placements []Placement) {
+// donor returns the index of the busiest host that could give its replica of a group to another, or -1.
+// It must hold two more than that one, and the move must not leave the group in fewer zones.
+func (l *layout) donor(p Placement, to int) int {
+	best := -1
+	var crowding []int
+	for _, id := range p.Hosts {
+		i, ok := l.index[id]
+		if !ok || l.load[i] < l.load[to]+2 || (best >= 0 && l.load[i] <= l.load[best]) {
+			continue
+		}
+		if crowding == nil {
+			crowding = l.crowding(p)
+		}
+		if l.zone[i] == l.zone[to] || crowding[l.zone[to]] < crowding[l.zone[i]] {
+			best = i
+		}
+	}
+	return best
+}
+
+// evenLeadersOfChanged takes new placements for all groups. Where leaders are spread, it evens them out again,
+// but only by groups whose hosts change, so that the others keep the leaders that the operator gave them.
+func (d *Directory) evenLeadersOfChanged(groups []Placement) {
+	if d.Policy.Leaders != LeadersConcentrated {
+		spreadLeaders(groups[:len(d.Groups)], func(i int) bool { return !groups[i].equal(d.Groups[i]) })
+	}
+}
+
+// spreadLeaders changes the preferred leaders of the groups that it may, until none has two groups more
+// than a host that could take one. Each change lowers the sum of squares, so it ends.
+func spreadLeaders(placements []Placement, may func(i int) bool) {
 	leads := map[afloat.HostID]int{}
 	for _, p := range placements {
 		leads[p.Hosts[0]]++
@@ -176,7 +227,7 @@ func spreadLeaders(placements []Placement) {
 		changed = false
 		for i, p := range placements {
 			idlest := slices.MinFunc(p.Hosts, func(a, b afloat.HostID) int { return leads[a] - leads[b] })
-			if leads[idlest]+2 <= leads[p.Hosts[0]] {
+			if leads[idlest]+2 <= leads[p.Hosts[0]] && may(i) {
 				leads[p.Hosts[0]]--
 				leads[idlest]++
 				placements[i], changed = p.preferring(idlest), true

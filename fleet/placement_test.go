@@ -106,7 +106,7 @@ func TestNoWaveHoldsTwoReplicasWhateverThePlacement(t *testing.T) {
 // Hosts of different releases may found one fleet, and must compute the same.
 func TestPlacementIsGolden(t *testing.T) {
 	dir := Cluster{Hosts: hostsIn(7, 3), Groups: 3, Replicas: 3}.draft()
-	const want = "[{1 [3 7 2] false} {2 [6 5 4] false} {3 [1 2 3] false} {1000000 [1 2 3] false}]"
+	const want = "[{1 [3 7 2] 3 false} {2 [6 5 4] 3 false} {3 [1 2 3] 3 false} {1000000 [1 2 3] 3 false}]"
 	if got := fmt.Sprint(dir.all()); got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}

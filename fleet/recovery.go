@@ -178,7 +178,7 @@ func (s *survey) declaredDead(r Recovery, dead []afloat.HostID) error {
 
 // Recover carries out a plan, unless things have changed since it was made. It
 // is a last resort: it can lose acknowledged writes. If the directory needs it
-// too, recover that first. Afterwards, add replicas until there are enough.
+// too, recover that first. Afterwards, [Client.Repair] adds the replicas that it lacks.
 func (c *Client) Recover(ctx context.Context, plan Recovery) error {
 	now, err := c.PlanRecovery(ctx, plan.Group, plan.Lost)
 	if err != nil {

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -287,6 +288,7 @@ func (r *registry) place(placements []Placement) error {
 			return fmt.Errorf("%w: the fleet has no group %d", ErrRefused, p.Group)
 		}
 		p.Founded = true // new members must never take themselves for founders
+		p.Replicas = cmp.Or(p.Replicas, slot.wanted())
 		*slot = p
 	}
 	return r.install(next)

@@ -58,6 +58,8 @@ type Replica struct {
 	Pending  afloat.Level    `json:"pending"`
 	Voters   []afloat.HostID `json:"voters"`
 	Learners []afloat.HostID `json:"learners,omitempty"`
+	// Wanted is how many voters the directory says it should have. It is given for the groups that the host leads.
+	Wanted int `json:"wanted,omitempty"`
 	// Only a leader knows these: the voters that it cannot rely on, and those that block Pending.
 	Unhealthy []afloat.HostID `json:"unhealthy,omitempty"`
 	Blockers  []afloat.HostID `json:"blockers,omitempty"`
@@ -99,7 +101,10 @@ func (a *Agent) report(ctx context.Context, withPeers bool) (Report, error) {
 		g := &groups[i]
 		switch {
 		case g.Leader == r.ID && g.Stopped == "":
-			r.Led = append(r.Led, briefly(g))
+			led := briefly(g)
+			p, _ := dir.placement(g.Group)
+			led.Wanted = p.wanted()
+			r.Led = append(r.Led, led)
 		case g.Leader == 0 || g.Standing != standingProven || g.Stopped != "":
 			r.Adrift = append(r.Adrift, briefly(g))
 		}

@@ -71,6 +71,8 @@ type HostStatus struct {
 type GroupSummary struct {
 	Total      int `json:"total"`
 	Leaderless int `json:"leaderless"`
+	// UnderReplicated groups have fewer voters up than they should.
+	UnderReplicated int `json:"under_replicated"`
 	// Degraded groups have a leader, and a voter that they cannot count on.
 	Degraded int `json:"degraded"`
 	// Displaced groups are led by another host than their preferred one.
@@ -150,6 +152,9 @@ func (s *survey) summary() GroupSummary {
 	sum := GroupSummary{Total: len(s.dir.Groups)}
 	blockers, vouch := map[afloat.HostID]bool{}, map[afloat.HostID]bool{}
 	for _, p := range s.dir.Groups {
+		if s.underReplicated(p) {
+			sum.UnderReplicated++
+		}
 		view := s.leads[p.Group]
 		if view == nil {
 			sum.Leaderless++
@@ -279,12 +284,17 @@ func (s *survey) problems(sum GroupSummary) []string {
 		note(!c.spent(s) && !s.dir.isRetired(c.Host), "%s", c.warning())
 	}
 	note(sum.Degraded > 0, "%d groups have a voter that is down or behind", sum.Degraded)
-	var misplaced []afloat.GroupID
+	var misplaced, short []afloat.GroupID
 	for _, p := range s.dir.all() {
+		// Counting the voters that a rollout is restarting would advise a repair at every step of it.
+		if s.underReplicated(p) && (len(restarting) == 0 || len(down) > 0 || len(p.Hosts) < p.wanted()) {
+			short = append(short, p.Group)
+		}
 		if s.misplaced(p) {
 			misplaced = append(misplaced, p.Group)
 		}
 	}
+	note(len(short) > 0, "under-replicated: %s; start the hosts that are down, or run `afloat repair`", listed("group", short))
 	note(len(misplaced) > 0, "a change of membership is unfinished in %s; if its command has ended, run it again", listed("group", misplaced))
 	note(len(sum.Blockers) > 0, "%d groups cannot raise their level until it is pinned by %s; repair or replace", sum.Raising, listed("host", sum.Blockers))
 	return problems

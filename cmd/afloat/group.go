@@ -81,7 +81,7 @@ If the directory has lost its majority too, it is recovered first, in the same w
 				return err
 			}
 		}
-		return op.conclude(nil, "Group %d serves again, on those of its hosts that are up. If any are lost, make up for them with `afloat group add-replica`.", *group)
+		return op.conclude(nil, "Group %d serves again, on those of its hosts that are up. If any are lost, make up for them with `afloat repair --dead`.", *group)
 	})
 }
 

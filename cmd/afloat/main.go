@@ -53,7 +53,7 @@ binary, wire dialect and storage backend while it serves, or back again.`,
 	}
 	section("Try it", demoCommand(), localCommand())
 	section("Run a host", hostCommand(), superviseCommand(), certsCommand(), storeCommand())
-	section("Operate a fleet", initCommand(), statusCommand(), consoleCommand(), rolloutCommand(), storageCommand(), groupCommand())
+	section("Operate a fleet", initCommand(), statusCommand(), consoleCommand(), rolloutCommand(), repairCommand(), storageCommand(), groupCommand())
 	section("Measure", benchCommand())
 	return root
 }

@@ -66,7 +66,7 @@ forward need no flags. Nor does a first rollout that the cluster file describes.
 			Use:     "status",
 			Short:   "Say how far the rollout is, and what blocks it",
 			Example: "  afloat rollout status --cluster cluster.json",
-		}))
+		}, false))
 }
 
 // rolloutStep is one of forward, back and commit.

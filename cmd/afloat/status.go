@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -26,14 +27,15 @@ func statusCommand() *cobra.Command {
 	return showStatus(&cobra.Command{
 		Use:   "status",
 		Short: "Say whether the fleet is healthy, how far along it is, and what comes next",
-		Long: `Asks every host at once, and needs no leader. It fails only if no host answers:
-a script should read "healthy" from the JSON.`,
+		Long: `Asks every host at once, and needs no leader. It exits with status 1 if the fleet is
+not healthy. With --json it does so only if no host answers: read "healthy".`,
 		Example: `  afloat status --cluster cluster.json
   afloat status --cluster cluster.json --json | jq .reversible`,
-	})
+	}, true)
 }
 
-func showStatus(cmd *cobra.Command) *cobra.Command {
+// showStatus makes cmd print the fleet's status. With judges, it fails if that is unhealthy, unless it prints JSON.
+func showStatus(cmd *cobra.Command, judges bool) *cobra.Command {
 	asJSON := jsonFlag(cmd)
 	all := cmd.Flags().Bool("all", false, "list every host, even of a large fleet")
 	return operate(cmd, func(ctx context.Context, op operator) error {
@@ -47,7 +49,10 @@ func showStatus(cmd *cobra.Command) *cobra.Command {
 		if err := printSummary(op.out, st); err != nil {
 			return err
 		}
-		return printHosts(op.out, st.Hosts, *all || len(st.Hosts) <= manyHosts)
+		if err := printHosts(op.out, st.Hosts, *all || len(st.Hosts) <= manyHosts); err != nil || st.Healthy || !judges {
+			return err
+		}
+		return errors.New("the fleet is not healthy: " + st.Problems[0])
 	})
 }
 

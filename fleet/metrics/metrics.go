@@ -87,10 +87,11 @@ func (s scrape) replicas(c afloat.ReplicaCounts) {
 // groups counts those that this host leads, so that a sum over the fleet counts each once.
 func (s scrape) groups(led []fleet.Replica) {
 	levels := map[afloat.Level]int{}
-	var degraded, raising float64
+	var degraded, short, raising float64
 	for _, g := range led {
 		levels[g.Level]++
 		degraded += truth(len(g.Unhealthy) > 0)
+		short += truth(len(g.Voters)-len(g.Unhealthy) < g.Wanted)
 		raising += truth(g.Pending != g.Level)
 	}
 	for l, n := range levels {
@@ -98,6 +99,7 @@ func (s scrape) groups(led []fleet.Replica) {
 			"protocol_level", strconv.Itoa(int(l.Protocol)), "app_level", strconv.Itoa(int(l.App)))
 	}
 	s.gauge("groups_degraded", "Groups that this host leads, with a voter that is down or behind.", degraded)
+	s.gauge("groups_under_replicated", "Groups that this host leads, with fewer healthy voters than they should have.", short)
 	s.gauge("groups_raising", "Groups that this host leads, with a raise of their level under way.", raising)
 }
 

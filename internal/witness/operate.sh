@@ -32,7 +32,9 @@ must() {
 	local deadline=$((SECONDS + 120))
 	until "$@"; do
 		if ((SECONDS > deadline)); then
-			mark failed "$*" && afloat status && tail -n 30 operator.log
+			mark failed "$*"
+			afloat status
+			tail -n 30 operator.log
 			return 1
 		fi
 		sleep 0.3
@@ -109,7 +111,7 @@ end() {
 		wait
 	fi
 	must healthy
-	"$bin/afloat" status | sed -n 1,2p
+	"$bin/afloat" status | sed -n 1,2p || true # only for the log
 }
 
 case $verb in

@@ -38,8 +38,9 @@ function wayBack({reversible, commit}) {
 }
 
 function health({groups}) {
-  const tone = groups.leaderless ? 'bad' : groups.degraded ? 'warn' : 'good';
+  const tone = groups.leaderless ? 'bad' : groups.under_replicated || groups.degraded ? 'warn' : 'good';
   return figure('health', 'Groups with a leader', tone, [count(groups.total - groups.leaderless), h('small', {}, ` of ${count(groups.total)}`)],
+    groups.under_replicated ? `${count(groups.under_replicated)} with too few replicas up` :
     groups.degraded ? `${count(groups.degraded)} with a voter down or behind` : groups.leaderless ? 'The others take no requests' : 'Every voter keeps up');
 }
 

@@ -1,0 +1,83 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// Relocation is the plan of a repair or a rebalance.
+type Relocation struct {
+	// Placements are the groups that change, as they will be. Copies counts their new replicas.
+	Placements []Placement `json:"placements"`
+	Copies     int         `json:"copies"`
+	// Loads has each host whose number of replicas changes.
+	Loads []LoadChange `json:"loads"`
+	// Lost hosts do not answer, and their replicas go to others. Those in Dead are then retired.
+	Lost []afloat.HostID `json:"lost,omitempty"`
+	Dead []afloat.HostID `json:"dead,omitempty"`
+	// Blockers say what the plan has to leave undone.
+	Blockers []string `json:"blockers,omitempty"`
+}
+
+// LoadChange says how many replicas a host holds before and after a [Relocation].
+type LoadChange struct {
+	Host   afloat.HostID `json:"host"`
+	Before int           `json:"before"`
+	After  int           `json:"after"`
+}
+
+// relocation compares a directory with new placements for all its groups, in the order of [Directory.all].
+func (d *Directory) relocation(wanted []Placement) Relocation {
+	var r Relocation
+	present := d.all()
+	for i, p := range wanted {
+		if !p.equal(present[i]) {
+			r.Placements = append(r.Placements, p)
+			r.Copies += len(except(p.Hosts, present[i].Hosts...))
+		}
+	}
+	before, after := newLayout(d.Hosts, present).load, newLayout(d.Hosts, wanted).load
+	for i, h := range d.Hosts {
+		if before[i] != after[i] {
+			r.Loads = append(r.Loads, LoadChange{h.ID, before[i], after[i]})
+		}
+	}
+	return r
+}
+
+// over returns all of a directory's groups, with the plan's placements in place of theirs.
+func (r Relocation) over(dir *Directory) []Placement {
+	next := dir.next()
+	for _, p := range r.Placements {
+		*next.slot(p.Group) = p
+	}
+	return next.all()
+}
+
+// String lists the hosts that gain most first.
+func (r Relocation) String() string {
+	const mostListed = 20
+	var b strings.Builder
+	fmt.Fprintf(&b, "%d groups change, and %d replicas are copied\n", len(r.Placements), r.Copies)
+	loads := slices.Clone(r.Loads)
+	slices.SortStableFunc(loads, func(a, b LoadChange) int { return (b.After - b.Before) - (a.After - a.Before) })
+	for _, l := range loads[:min(len(loads), mostListed)] {
+		fmt.Fprintf(&b, "  host %d: from %d replicas to %d\n", l.Host, l.Before, l.After)
+	}
+	if len(loads) > mostListed {
+		fmt.Fprintf(&b, "  and %d more hosts\n", len(loads)-mostListed)
+	}
+	if len(r.Dead) > 0 {
+		fmt.Fprintf(&b, "  retired for good: %s\n", listed("host", r.Dead))
+	}
+	if silent := except(r.Lost, r.Dead...); len(silent) > 0 {
+		fmt.Fprintf(&b, "  not answering, and free to return as spares: %s\n", listed("host", silent))
+	}
+	for _, blocker := range r.Blockers {
+		fmt.Fprintf(&b, "blocked: %s\n", blocker)
+	}
+	return b.String()
+}

@@ -1,0 +1,133 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// A repair is an ordinary change of membership, which each group's own quorum makes. So it loses nothing, even if a host
+// that it takes for lost is not. Groups without a quorum are left to [Client.Recover].
+
+// PlanRepair says how every group would get its full number of replicas again, and changes nothing. The replicas of all hosts that
+// neither answer nor are heard by their leaders go to others. dead are hosts that are gone for good, and are to be retired too.
+func (c *Client) PlanRepair(ctx context.Context, dead []afloat.HostID) (Relocation, error) {
+	s, err := c.surveySettled(ctx)
+	if err != nil {
+		return Relocation{}, err
+	}
+	if err := s.declaredDead(Recovery{}, dead); err != nil {
+		return Relocation{}, err
+	}
+	dead = except(dead, s.dir.Retired...)
+	if heard := except(dead, s.lost()...); len(heard) > 0 {
+		return Relocation{}, fmt.Errorf("%w: leaders still hear from %s, so only its admin port is silent; mend that, or use `afloat host remove`",
+			ErrRefused, listed("host", heard))
+	}
+	return s.planRepair(s.lost(), dead), nil
+}
+
+// Repair carries out a plan, but spares the hosts that have returned since it was made. If some groups
+// cannot be repaired it repairs the others, and then returns an error that says why.
+func (c *Client) Repair(ctx context.Context, plan Relocation, onEvent func(Event)) error {
+	return c.drive(ctx, "repair", Goal{}, onEvent, func(ctx context.Context, d *driver) error {
+		s, err := d.surveySettled(ctx)
+		if err != nil {
+			return err
+		}
+		returned := except(plan.Lost, s.lost()...)
+		now := s.planRepair(except(plan.Lost, returned...), except(plan.Dead, returned...))
+		if err := d.move(ctx, now.over(s.dir)); err != nil {
+			return err
+		}
+		for _, id := range now.Dead {
+			if err := d.retire(ctx, id); err != nil {
+				return err
+			}
+		}
+		if len(now.Blockers) > 0 {
+			return errors.New(strings.Join(now.Blockers, "; "))
+		}
+		return nil
+	})
+}
+
+// surveySettled gives the groups of a host that has only just died a moment to miss it, and to elect new leaders.
+func (c *Client) surveySettled(ctx context.Context) (s *survey, err error) {
+	unsettled := retry(ctx, callTimeout, func() error {
+		if s, err = c.surveyCurrent(ctx); err == nil && (len(s.leaderless()) > 0 || len(s.lost()) < len(s.down)) {
+			return errAgain
+		}
+		return nil
+	})
+	if ctx.Err() != nil {
+		return nil, cmp.Or(unsettled, err, context.Cause(ctx))
+	}
+	return s, err
+}
+
+// lost returns the hosts that do not answer, and that no leader relies on. A silent admin port alone does not show that a host is down.
+func (s *survey) lost() []afloat.HostID {
+	heard := map[afloat.HostID]bool{}
+	for _, lead := range s.leads {
+		mark(heard, except(lead.Voters, lead.Unhealthy...))
+	}
+	return slices.DeleteFunc(s.dir.hostIDs(), func(id afloat.HostID) bool { return s.reports[id] != nil || heard[id] })
+}
+
+// fit reports whether a host can take more replicas.
+func (s *survey) fit(id afloat.HostID) bool {
+	r := s.reports[id]
+	return r != nil && !r.Storage.DiskFull && s.dir.Commit.admits(r.Supports)
+}
+
+func (s *survey) planRepair(lost, dead []afloat.HostID) Relocation {
+	heirs, groups := newSuccession(s.dir, lost, s.fit), s.dir.all()
+	var leaderless, short []afloat.GroupID
+	held := map[afloat.HostID]bool{}
+	for i, p := range groups {
+		if s.leads[p.Group] != nil {
+			groups[i] = heirs.topUp(heirs.replace(p))
+		}
+		switch lacking := len(groups[i].without(lost...).Hosts) < p.wanted(); {
+		case s.leads[p.Group] == nil:
+			leaderless = append(leaderless, p.Group)
+		case lacking:
+			short = append(short, p.Group)
+		}
+		mark(held, groups[i].Hosts)
+	}
+	s.dir.evenLeadersOfChanged(groups)
+	r := s.dir.relocation(groups)
+	r.Lost = slices.DeleteFunc(slices.Clone(lost), func(id afloat.HostID) bool { return len(s.dir.HeldBy(id)) == 0 && !slices.Contains(dead, id) })
+	r.Dead = except(dead, sortedKeys(held)...)
+	if len(short) > 0 {
+		r.Blockers = append(r.Blockers, fmt.Sprintf("no running host is left to take a replica of %s; start one with --join, and repair again",
+			listed("group", short)))
+	}
+	if len(leaderless) > 0 {
+		r.Blockers = append(r.Blockers, fmt.Sprintf("nothing can be repaired in %s without a leader; `afloat status` says how to get one",
+			listed("group", leaderless)))
+	}
+	return r
+}
+
+// underReplicated reports whether fewer of a group's voters are up than it should have.
+func (s *survey) underReplicated(p Placement) bool {
+	voters := p.Hosts
+	if lead := s.leads[p.Group]; lead != nil {
+		voters = lead.Voters
+	}
+	up := 0
+	for _, id := range voters {
+		if s.reports[id] != nil {
+			up++
+		}
+	}
+	return up < p.wanted()
+}

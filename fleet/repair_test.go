@@ -1,0 +1,135 @@
+package fleet
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/afloat-raft/afloat"
+)
+
+func (f *testFleet) repair(dead ...afloat.HostID) error {
+	plan, err := f.PlanRepair(f.ctx, dead)
+	if err != nil {
+		return err
+	}
+	return f.Repair(f.ctx, plan, nil)
+}
+
+func TestAGroupWithOneVoterIsNotHealthy(t *testing.T) {
+	f := startFleet(t, 3, 0, 3, "v1")
+	f.awaitHealth()
+	f.stop(1, 2)
+	f.must(f.Recover(f.ctx, f.planRecovery(DirectoryGroup, 1, 2)))
+	f.must(errors.Join(f.RemoveHost(f.ctx, 1, nil), f.RemoveHost(f.ctx, 2, nil)))
+	st := f.awaitStatus("the hosts are retired", func(st Status) bool { return len(st.Hosts) == 1 })
+	if st.Healthy || !strings.Contains(st.Next, "afloat repair") {
+		t.Fatalf("the directory has one voter of three; status has the problems %q, and says: %s", st.Problems, st.Next)
+	}
+	if err := f.repair(); err == nil || !strings.Contains(err.Error(), "start one with --join") {
+		t.Fatalf("a repair with no host to use: %v", err)
+	}
+}
+
+func TestAHostThatWasRepairedAwayReturnsAsASpare(t *testing.T) {
+	f := startFleet(t, 6, 4, 3, "v1")
+	verify := f.write()
+	f.mustFail(f.repair(1), ErrRefused, "not dead")
+	f.stop(1)
+	f.awaitStatus("two groups are short", func(st Status) bool { return st.Groups.UnderReplicated == 2 })
+	f.must(f.repair())
+	if st := f.awaitStatus("none is", func(st Status) bool { return st.Groups.UnderReplicated == 0 }); len(st.Directory.HeldBy(4)) != 5 {
+		t.Fatalf("host 4 is the only other in its zone, and holds %v", st.Directory.HeldBy(4))
+	}
+	f.must(f.start(1, "v1"))
+	f.awaitStatus("host 1 holds nothing", func(st Status) bool { return st.Hosts[0].Up && st.Hosts[0].Replicas.Total == 0 })
+
+	f.stop(4)
+	f.must(f.repair(4))
+	f.must(f.repair(4))
+	if dir := f.expectPlaced(); len(dir.HeldBy(1)) != 5 || !dir.isRetired(4) {
+		t.Fatalf("after the second repair: %+v", dir)
+	}
+	verify()
+}
+
+func TestARepairLeavesAHostThatItsLeadersHear(t *testing.T) {
+	f := startFleet(t, 4, 1, 3, "v1")
+	st := f.awaitStatus("leaders are where they belong", func(st Status) bool { return st.Healthy && st.Groups.Displaced == 0 })
+	follower := except(st.Directory.Groups[0].Hosts, st.Directory.Groups[0].Hosts[0], st.DirectoryLeader)[0]
+	c := f.newClient(ClientOptions{})
+	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+		if r.URL.Host == f.file.Hosts[follower-1].Admin {
+			return nil, errors.New("no route to host")
+		}
+		return send()
+	}}
+	_, err := c.PlanRepair(f.ctx, []afloat.HostID{follower})
+	f.mustFail(err, ErrRefused, "still hear")
+}
+
+func TestAReplacementFromAnotherZoneIsRefused(t *testing.T) {
+	f := startFleet(t, 3, 1, 3, "v1")
+	f.join(4, "b", "v1")
+	f.mustFail(f.ReplaceHost(f.ctx, 1, Host{ID: 4}, nil), ErrRefused, `Use a host in zone "a"`)
+}
+
+// succeed returns a directory's groups once some hosts have left.
+func succeed(dir *Directory, leaving ...afloat.HostID) []Placement {
+	heirs, groups := newSuccession(dir, leaving, func(afloat.HostID) bool { return true }), dir.all()
+	for i, p := range groups {
+		groups[i] = heirs.topUp(heirs.replace(p))
+	}
+	return groups
+}
+
+func TestACellTakesOneHostForEachThatItLoses(t *testing.T) {
+	for _, zones := range []int{1, 3, 5} {
+		for spares, want := range map[int]int{0: 8, 30: 4} { // the most peers that a host may have
+			hosts := hostsIn(60+spares, zones)
+			dir := Cluster{Hosts: hosts[:60], Groups: 240}.draft()
+			dir.Hosts = hosts
+			groups := succeed(dir, 1, 16, 32)
+			_, peers := spread(shapeOf(groups).peers)
+			waves := splitWaves(hosts, groups)
+			if copies := dir.relocation(groups).Copies; peers > want || len(waves) > 5 || copies != 3*20+1 {
+				t.Errorf("%d zones, %d spares: %d peers, %d waves, %d copies", zones, spares, peers, len(waves), copies)
+			}
+		}
+	}
+}
+
+func TestARepairKeepsEveryZoneThatItCan(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c := Cluster{Hosts: drawHosts(t), Groups: 30}
+		c.Replicas = rapid.IntRange(1, min(5, len(c.Hosts))).Draw(t, "replicas")
+		dir := c.draft()
+		leaving := rapid.Permutation(dir.hostIDs()).Draw(t, "order")[:min(2, len(c.Hosts)-c.Replicas)]
+		staying := slices.DeleteFunc(slices.Clone(dir.Hosts), func(h Host) bool { return slices.Contains(leaving, h.ID) })
+		groups := succeed(dir, leaving...)[:c.Groups]
+		checkZones(t, staying, groups, c.Replicas)
+		if i := slices.IndexFunc(groups, func(p Placement) bool { return len(p.without(leaving...).Hosts) < c.Replicas }); i >= 0 {
+			t.Fatalf("%v is still on one of %v", groups[i], leaving)
+		}
+	})
+}
+
+func TestANewHostJoinsOneCell(t *testing.T) {
+	hosts := hostsIn(21, 5)
+	dir := Cluster{Hosts: hosts[:20], Groups: 80}.draft()
+	for name, c := range map[string]struct {
+		groups         []Placement
+		replicas, most int
+	}{"even cells": {dir.Groups, 10, 5}, "a borrowed host": {succeed(dir, 1)[:80], 20, 4}} {
+		groups := slices.Clone(c.groups)
+		newLayout(hosts, groups).fill(groups, 21)
+		s := shapeOf(groups)
+		if _, most := spread(s.peers); s.replicas[21] != c.replicas || s.peers[21] != 4 || most > c.most {
+			t.Errorf("%s: it holds %d replicas, and the peers are %v", name, s.replicas[21], s.peers)
+		}
+	}
+}
