@@ -14,6 +14,9 @@ One file for each decision: the problem, the options with their figures, what fa
 **Storage**
 - [past-the-cache](past-the-cache.md): large batches are written directly.
 - [mirror](mirror.md): one reconciler for the first copy, following and the way back.
+- [authority-alone](authority-alone.md): a write does not wait for the mirror.
+- [way-back](way-back.md): a mirror that is always whole, and that the old release can take up alone.
+- [cheap-migration](cheap-migration.md): shared snapshots, and a mirror that starts at one.
 - [io-budget](io-budget.md): bulk work is paced by the latency of the log's own syncs.
 - [flat-format](flat-format.md): a log, with checkpoints of its index.
 - [pebble-layout](pebble-layout.md): one key for each run of entries.
@@ -22,6 +25,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [pebble-space](pebble-space.md): sweeps, since range deletions gave no space back.
 - [pebble-failures](pebble-failures.md): a fuse, so that Pebble never sees a failed write.
 - [pebble-peak](pebble-peak.md): one copy, an early sync, and a flush that may hurry.
+- [pebble-once](pebble-once.md): entries stay in the files of its log. This replaces the separated values and sweeps above.
 
 **The wire**
 - [transport-connections](transport-connections.md): a connection for each lane, and what counts as a peer being gone.

@@ -30,6 +30,8 @@ At that load it is still not good. The holds were 32 and 116 ms, and the way bac
 
 ## No verdict is kept across a restart
 
+This was later reversed: see [way-back.md](way-back.md).
+
 Keeping them would let a host that has just restarted go back in a second, instead of after reading both backends. But a stopped
 store is when files get copied, restored and edited, and a kept verdict would switch to whatever they had become. A running host
 goes back in 0.2 s at 5 GB; a restarted one regains that in the background. An offline rollback always pays for the full read, which

@@ -39,6 +39,7 @@ func TestASnapshotIsWrittenOnceAndOutlivesEitherBackend(t *testing.T) {
 		}
 		r.must(r.DropMirror())
 		r.wantFolders(last)
+		r.check()
 		r.crash(true)
 		r.open()
 		r.check()

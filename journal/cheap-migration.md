@@ -1,0 +1,44 @@
+# A migration that copies almost nothing
+
+Figures are from a 32-core Xeon VM that others were loading heavily (load average 40 to 200), one run each. Trust bytes more than seconds, and seconds more than latencies.
+
+## The problem
+An aged host with 2.4 GB of values took 365 s to migrate, and a disk of four to seven times its data. It copied snapshots that all our backends
+keep as the same files, and log that nobody needed, and Pebble wrote that log twice.
+
+## Snapshots: one file, two names
+`Driver.SharesBlobs` says that a backend keeps its blobs with `blobdir`. The reconciler then links a snapshot in place of copying it, and copies if the link fails.
+Nothing else changed, so the general copy is the same code, and the tests of crashes and load run both ways.
+
+- *A folder of snapshots that belongs to neither backend* would need no links. But neither would then be complete alone, and it would be a third thing to recover. Not built.
+- The trap was deletion. We free a large file by truncating it in steps, which would have emptied the other backend's snapshot too. Now the name goes first, and only a
+  file with no name left is truncated.
+- A shared file is still read back once, against the SHA-256 in its header. That is most of what remains of a migration, and we kept it so that P4 needs no exception.
+- The price: one bad sector harms both backends. A mirror was never a guard against that; the peers are.
+
+## Log: start at a snapshot
+We could have let the mirror begin later than the authority. Then the two would differ in canonical form, and the replica would believe in entries that the new authority
+lacks. It is simpler to have the *replica* drop them first. The store asks, the replica answers, and the reconciler copies whatever is left.
+
+All of these are in 7e95510. One host, 33 groups, 1 GB of values, 1,000 requests a second, 100 MiB/s each way, cold cache. Bytes include the load's. Pebble still wrote twice.
+
+| way | log after the snapshots: 0.17 GB | 0.67 GB |
+|---|---|---|
+| drop the log before the snapshot, copy the rest | 18 s, 0.37 GB written | 37 s, 1.55 GB; the store is then 2.6 GiB |
+| a fresh snapshot for each group | 25 s, 1.27 GB | 24 s, 1.22 GB; 1.2 GiB |
+| wait for each group's next snapshot | not run | no group had begun when I stopped it after 100 s |
+
+Waiting is free and takes as long as the interval between snapshots, which at this load is hours. The other two cross at about a third of the snapshot's size.
+So each replica chooses: a fresh snapshot if its log is more than a quarter of that. It errs towards snapshots since they also free room, which a tight disk needs.
+With Pebble writing once the crossing is probably later; I did not measure it again.
+
+## Result
+`bench/out/mainjob -run migrate -for 20s -volumes-in-memory`: the aged host of 2.4 GB.
+
+RESULTS
+
+## Wrong guesses
+- I first linked a snapshot only in the next pass of copying. Under heavy load a pass of verifying takes seconds, and meanwhile the mirror held on to
+  1.4 GB of old snapshots. It now links as soon as it hears of one.
+- The checksum first covered the log behind the snapshot too. That log is trimmed a little at a time, each trim fell inside a verified range, and the range was
+  read again. Going back after a power loss took 37 s. See [the way back](way-back.md).
