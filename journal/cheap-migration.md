@@ -35,7 +35,19 @@ With Pebble writing once the crossing is probably later; I did not measure it ag
 ## Result
 `bench/out/mainjob -run migrate -for 20s -volumes-in-memory`: the aged host of 2.4 GB.
 
-RESULTS
+| | snapshots shared | and Pebble writing once | and linking at once | target |
+|---|---|---|---|---|
+| stored alone, GB | 4.67 | 4.76 | 4.67 | 5 |
+| stored while dual-writing, GB | 8.72 | 8.39 | 6.58 | 1.5 times that |
+| migration, s | 52 | 52 | 138 | 75 |
+| written meanwhile, GB | 2.74 | 2.64 | 3.01 | 3.12 |
+| worst 10 s of touched p99, against rest, ms | 5.7, 6.1 | 5.8, 2.0 | 10.9, 3.7 | 1.25 times, or 1 ms more |
+| going back, s | 0.4 | 0.07 | 0.04 | 10 |
+| the same after a power loss, s | 37 | 2.1 | 3.3 | 10 |
+| bytes for each payload byte while dual-writing | 4.23 | 3.26 | 3.24 | 3.5 |
+
+During the migration of 138 s I was running simulations and other tests beside it. The budget follows the latency of syncs, and cannot tell a busy processor from a busy
+disk; I take that for the cause, since the same programs moved 0.96 GB in 19 s. At rest, p99 wandered between 2 and 6 ms, so these runs do not settle the latency either way.
 
 ## Wrong guesses
 - I first linked a snapshot only in the next pass of copying. Under heavy load a pass of verifying takes seconds, and meanwhile the mirror held on to
