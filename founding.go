@@ -1,6 +1,7 @@
 package afloat
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/afloat-raft/afloat/internal/replica"
+	"github.com/afloat-raft/afloat/internal/store"
 	"github.com/afloat-raft/afloat/internal/transport"
 )
 
@@ -31,8 +33,16 @@ func (id *ClusterID) UnmarshalText(text []byte) error {
 }
 
 // ClusterID returns the id of the host's cluster. It is 0 on a host that was started
-// on an empty folder, until that founds a cluster or a peer connects to it.
+// on an empty folder, until that founds a cluster, or a group's leader or founder connects to it.
 func (h *Host) ClusterID() ClusterID { return ClusterID(h.store.ClusterID()) }
+
+// metCluster is [HostStatus.MetCluster].
+func (h *Host) metCluster() ClusterID {
+	if h.ClusterID() != 0 {
+		return 0
+	}
+	return ClusterID(h.transport.MetCluster())
+}
 
 // Init founds a new cluster. Call it once in the cluster's life, when an operator asks
 // for that, on the host with the lowest id. Never call it at every start: a host whose
@@ -41,7 +51,7 @@ func (h *Host) ClusterID() ClusterID { return ClusterID(h.store.ClusterID()) }
 // Init waits until every peer that the host knows has answered. It fails with
 // [ErrExists] if any of them belongs to a cluster, and with [ErrDiskMissing] if any can
 // tell that it has lost a store. Hosts that are started later need no call: each joins
-// the cluster of the first peer that connects to it.
+// the cluster of the first leader or founder of a group that connects to it.
 func (h *Host) Init(ctx context.Context) error {
 	peers := h.transport.Known()
 	if len(peers) > 0 && peers[0] < h.ID() { // or two hosts could each found a cluster at the same moment
@@ -50,7 +60,11 @@ func (h *Host) Init(ctx context.Context) error {
 	if err := h.checkUnfounded(ctx, peers); err != nil {
 		return fmt.Errorf("afloat: no cluster was founded: %w", err)
 	}
-	if err := h.store.SetClusterID(max(rand.Uint64(), 1)); err != nil {
+	h.duties.Add(1)
+	defer h.duties.Add(-1)
+	if err := h.store.SetClusterID(max(rand.Uint64(), 1)); errors.Is(err, store.ErrWrongStore) { // another call was faster
+		return fmt.Errorf("afloat: no cluster was founded: cluster %s: %w", h.ClusterID(), ErrExists)
+	} else if err != nil {
 		return fmt.Errorf("afloat: found the cluster: %w", err)
 	}
 	if err := h.greet(ctx, peers, nil); err != nil {
@@ -66,7 +80,7 @@ func (h *Host) checkUnfounded(ctx context.Context, peers []HostID) (err error) {
 			err = h.greet(ctx, peers, transport.ErrNoCluster)
 		}
 	}
-	if id := h.ClusterID(); id != 0 { // it may have joined a peer's just now
+	if id := cmp.Or(h.ClusterID(), h.metCluster()); id != 0 { // it may have met a peer's just now
 		return fmt.Errorf("cluster %s: %w", id, ErrExists)
 	}
 	return err
@@ -83,7 +97,7 @@ func (h *Host) greet(ctx context.Context, peers []HostID, expected error) error 
 				switch {
 				case errors.Is(err, expected):
 					return nil
-				case err == nil:
+				case err == nil, errors.Is(err, transport.ErrNotJoined) && h.ClusterID() == 0:
 					return ErrExists
 				case errors.Is(err, transport.ErrPeerDiskMissing):
 					return fmt.Errorf("host %d: %w; mount its volume", peer, ErrDiskMissing)
@@ -123,6 +137,8 @@ func (h *Host) Create(ctx context.Context, id GroupID, kind string, founders ...
 	if h.ClusterID() == 0 {
 		return nil, fmt.Errorf("afloat: create group %d: %w", id, errors.Join(ErrNoCluster, h.store.Missing()))
 	}
+	h.duties.Add(1)
+	defer h.duties.Add(-1)
 	g := h.Group(id)
 	founding := replica.Founding{Group: id, Kind: kind, Founders: founders, Peers: h.transport.Known(), Random: rand.Uint64()}
 	for {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/afloat-raft/afloat"
@@ -24,6 +25,63 @@ func TestAClusterAndAGroupAreFoundedOnlyOnce(t *testing.T) {
 	}
 	_, err := c.Host(4).Group(1).Status(t.Context())
 	wantErr(t, err, afloat.ErrNoReplica)
+}
+
+// restartEmpty starts hosts again with new disks, after a reboot.
+func restartEmpty(t *testing.T, c *afloattest.Cluster, hosts ...afloat.HostID) {
+	for _, id := range hosts {
+		c.Kill(id)
+		c.Wipe(id)
+		c.Reboot(id)
+	}
+	for _, id := range hosts {
+		check(t, c.Start(id, oldBuild))
+	}
+}
+
+func TestOfSeveralInitsAtOnceOneFoundsTheCluster(t *testing.T) {
+	t.Parallel()
+	c := afloattest.Start(t, 3, oldBuild)
+	restartEmpty(t, c, c.IDs()...)
+	var calls sync.WaitGroup
+	var founded atomic.Int32
+	for range 8 {
+		calls.Go(func() {
+			if err := c.Host(1).Init(t.Context()); err == nil {
+				founded.Add(1)
+			} else if !errors.Is(err, afloat.ErrExists) {
+				t.Error(err)
+			}
+		})
+	}
+	if calls.Wait(); founded.Load() != 1 {
+		t.Errorf("%d calls founded the cluster", founded.Load())
+	}
+}
+
+func TestAWipedHostThatMeetsAnEarlierClustersHostFirstStillRejoinsItsOwn(t *testing.T) {
+	c := startGroup(t, 5, 5, oldBuild)
+	leftover := filepath.Join(t.TempDir(), "leftover")
+	c.Kill(4)
+	check(t, os.Rename(c.Dir(4), leftover))
+	restartEmpty(t, c, c.IDs()...)
+	check(t, c.Host(1).Init(c.Context()))
+	c.Create(1, "tally")
+	write(t, c.Leader(1), 3)
+
+	c.Isolate(4, 5)
+	restartEmpty(t, c, 5)
+	c.Kill(4)
+	c.Wipe(4)
+	c.Reboot(4)
+	check(t, errors.Join(os.Rename(leftover, c.Dir(4)), c.Start(4, oldBuild)))
+	c.Eventually("host 5 has met the earlier cluster", func() bool {
+		st, err := c.Host(5).Status(t.Context())
+		return err == nil && st.Cluster+st.MetCluster == c.Host(4).ClusterID()
+	})
+	c.Heal()
+	c.WaitHealthy(1, 1, 2, 3, 5)
+	wantCount(t, c.Host(5).Group(1), 3)
 }
 
 func TestFoundersThatAreCalledAtOnceFoundOneGroup(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -29,6 +30,8 @@ type Host struct {
 	loops     []*loop
 	cpu       background.CPU
 	groups    sync.Map // GroupID to *Group
+	// duties counts the groups that this host leads, and the calls of Init and Create that are under way.
+	duties atomic.Int64
 
 	started  chan struct{} // closed once messages may be delivered
 	stopOnce sync.Once
@@ -83,7 +86,7 @@ func (h *Host) connect() error {
 		Cluster: c.Cluster, Host: c.ID, Release: c.Release.Name,
 		Listener: listener, Advertise: c.Advertise, Dial: c.Dial, TLS: c.TLS,
 		Dialects: c.Release.Dialects, Protocol: c.Release.Level, AppLevels: appLevels,
-		Identity: h.store, OtherCluster: h.otherCluster,
+		Identity: h.store, OtherCluster: h.otherCluster, Idle: func() bool { return h.duties.Load() == 0 },
 		Deliver: h.deliver, Down: h.peerDown, Logger: c.Logger,
 	})
 	if err != nil {
@@ -107,6 +110,15 @@ func (h *Host) deliver(msgs []raft.Message) {
 		}
 		l.deliver(msgs[:n])
 		msgs = msgs[n:]
+	}
+}
+
+func (h *Host) noteLeader(group GroupID, leader HostID) {
+	if leader == h.config.ID {
+		h.duties.Add(1)
+	}
+	if former := HostID(h.Group(group).leader.Swap(uint64(leader))); former == h.config.ID {
+		h.duties.Add(-1)
 	}
 }
 

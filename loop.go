@@ -60,7 +60,7 @@ func newLoop(h *Host) *loop {
 		OnPeers: func(peers []HostID) { h.transport.KeepConnected(peers) },
 		OnFull:  func(group GroupID, full bool) { h.Group(group).full.Store(full) },
 		OnLeader: func(group GroupID, leader HostID, term uint64) {
-			h.Group(group).leader.Store(uint64(leader))
+			h.noteLeader(group, leader)
 			if c.Events.Leader != nil {
 				c.Events.Leader(group, leader, term)
 			}

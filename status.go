@@ -19,6 +19,9 @@ type HostStatus struct {
 	TrustDisk bool `json:"trust_disk,omitempty"`
 	// Cluster is 0 while the host belongs to none.
 	Cluster ClusterID `json:"cluster_id"`
+	// MetCluster, while it belongs to none, is the cluster of a peer that has connected to it, or 0.
+	// The host has not joined that, since the peer led no group.
+	MetCluster ClusterID `json:"met_cluster_id,omitzero"`
 	// Boot differs after every start.
 	Boot uint64 `json:"boot,string"`
 	// Supports is the highest level that this release can read, for each kind.
@@ -45,7 +48,7 @@ func (h *Host) Status(ctx context.Context) (HostStatus, error) {
 	}
 	st := HostStatus{
 		ID: h.config.ID, Cluster: h.ClusterID(), Release: h.config.Release.Name, Boot: h.boot, Supports: map[string]Level{},
-		Build: h.config.Release.Build, TrustDisk: h.config.TrustDisk,
+		Build: h.config.Release.Build, TrustDisk: h.config.TrustDisk, MetCluster: h.metCluster(),
 		Replicas: counts, Storage: h.store.Status(), Peers: h.transport.Peers(),
 	}
 	for _, k := range h.config.Kinds {

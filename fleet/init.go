@@ -17,7 +17,7 @@ import (
 // three steps: it takes that id, founds the directory's group, and puts the draft of its cluster file in
 // that group's log. Each step is skipped if it has been made, so an Init that was cut off goes on.
 //
-// An empty host also takes the id of a peer that connects to it. So an id alone may be that of a cluster
+// An empty host also learns the id of a peer that connects to it. So an id alone may be that of a cluster
 // whose volumes are missing, and Init goes on under it only if some host remembers that it was proposed.
 
 // Init founds a cluster on hosts that were started empty, and returns once every group has a
@@ -126,10 +126,11 @@ func (s *survey) checkEmpty() (afloat.ClusterID, error) {
 			return 0, fmt.Errorf("%w: host %d holds replicas of cluster %s; nothing was founded. "+
 				"Start that cluster's other hosts with their volumes, or if it is meant to be gone, empty the folders of all hosts", ErrRefused, id, r.Cluster)
 		}
-		if begun != 0 && r.Cluster != 0 && r.Cluster != begun {
-			return 0, fmt.Errorf("%w: host %d belongs to cluster %s, and another to %s; nothing was founded", ErrRefused, id, r.Cluster, begun)
+		known := cmp.Or(r.Cluster, r.MetCluster)
+		if begun != 0 && known != 0 && known != begun {
+			return 0, fmt.Errorf("%w: host %d knows of cluster %s, and another of %s; nothing was founded", ErrRefused, id, known, begun)
 		}
-		begun = cmp.Or(begun, r.Cluster)
+		begun = cmp.Or(begun, known)
 	}
 	if begun != 0 && !s.beingFounded(begun) {
 		return 0, fmt.Errorf("%w: the hosts are empty, but have heard of cluster %s from a host that belongs to it; nothing was founded. "+

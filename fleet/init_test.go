@@ -136,7 +136,7 @@ func TestInitDoesNotFoundAgainUnderAnIDThatItsHostsLearnedFromAPeer(t *testing.T
 	}
 	f.startAll()
 	f.must(retry(f.ctx, forever, func() error {
-		if r, err := f.agent(1).Report(f.ctx); err != nil || r.Cluster == 0 {
+		if r, err := f.agent(1).Report(f.ctx); err != nil || r.Cluster+r.MetCluster == 0 {
 			return errors.New("host 4 has not connected yet")
 		}
 		return nil

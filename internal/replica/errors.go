@@ -23,7 +23,7 @@ var (
 	ErrIDReused    = refusal("the request id was used before, for another command")
 	ErrInvalid     = refusal("invalid request")
 	ErrExists      = refusal("it has already been founded")
-	ErrNoCluster   = refusal("this host belongs to no cluster yet: found one with Host.Init, or wait for a peer that has one")
+	ErrNoCluster   = refusal("this host belongs to no cluster yet: found one with Host.Init, or wait for a leader to connect")
 	ErrStopped     = refusal("the replica has stopped, try another host")
 
 	ErrTooOld error = &outcome{

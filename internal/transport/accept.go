@@ -27,7 +27,7 @@ func (t *Transport) accept() {
 			lobby.leave(place)
 			if err == nil {
 				t.ensurePeer(c.hello.From).attach(c)
-			} else if t.ctx.Err() == nil && !hungUp(err) && !errors.Is(err, ErrNoCluster) {
+			} else if t.ctx.Err() == nil && !hungUp(err) && !errors.Is(err, ErrNoCluster) && !errors.Is(err, ErrNotJoined) {
 				t.log.warn("refused a connection", "from", raw.RemoteAddr(), "reason", err)
 			}
 		})

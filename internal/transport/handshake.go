@@ -68,6 +68,9 @@ func (t *Transport) greet(c *conn, to backend.HostID, lane laneID, addr string) 
 	if err := t.check(c); err != nil {
 		return err
 	}
+	if t.opts.Identity != nil && t.opts.Identity.ClusterID() != 0 && c.hello.ClusterID == 0 {
+		return ErrNotJoined // or its answer would have had our id
+	}
 	return t.checkIdentity(c.hello)
 }
 
@@ -97,6 +100,7 @@ func (t *Transport) helloFor(to backend.HostID, lane laneID) *wire.Hello {
 	ours.To, ours.Lane = to, uint8(lane)
 	if id := t.opts.Identity; id != nil {
 		ours.ClusterID, ours.DiskMissing = id.ClusterID(), id.Missing() != nil
+		ours.Idle = t.opts.Idle != nil && t.opts.Idle()
 	}
 	return &ours
 }

@@ -11,8 +11,9 @@ import (
 )
 
 // Two hosts exchange messages only once both have the same cluster id on their
-// disks. A host that has none takes the id of the first peer that has one, which
-// is how a new or wiped host joins.
+// disks. A host that has none takes the id of the first peer that leads a group or
+// is founding one, which is how a new or wiped host joins. Only such a peer has
+// anything to give it, and a host that was started on an earlier cluster's disk is neither.
 
 // Identity is where a host keeps its cluster's id. The store implements it.
 type Identity interface {
@@ -29,6 +30,8 @@ var (
 	ErrNoCluster = errors.New("neither host belongs to a cluster yet")
 	// ErrPeerDiskMissing is ErrNoCluster from a peer that did belong to one.
 	ErrPeerDiskMissing = errors.New("the peer's folder is empty, although a store has run there")
+	// ErrNotJoined ends a handshake between a host that belongs to no cluster and an idle one that does.
+	ErrNotJoined = errors.New("one host belongs to no cluster yet, and joins the other's only once that leads a group")
 )
 
 // checkIdentity joins the peer's cluster, or checks that it is ours. Both ends apply it.
@@ -37,6 +40,9 @@ func (t *Transport) checkIdentity(peer *wire.Hello) error {
 		return nil
 	}
 	switch ours := t.opts.Identity.ClusterID(); {
+	case ours == 0 && peer.ClusterID != 0 && peer.Idle:
+		t.metCluster.Store(peer.ClusterID)
+		return ErrNotJoined
 	case ours == 0 && peer.ClusterID != 0:
 		return t.opts.Identity.SetClusterID(peer.ClusterID)
 	case ours == 0 && peer.DiskMissing:
@@ -50,6 +56,9 @@ func (t *Transport) checkIdentity(peer *wire.Hello) error {
 	}
 	return nil
 }
+
+// MetCluster returns the id of the last cluster that this host met while it belonged to none, and did not join; or 0.
+func (t *Transport) MetCluster() uint64 { return t.metCluster.Load() }
 
 // Known returns, in order, the hosts that have an address and are not banned.
 func (t *Transport) Known() (hosts []backend.HostID) {

@@ -37,6 +37,8 @@ type Options struct {
 	Release string
 	// Identity has the cluster's id. If it is nil, only the cluster's name is checked.
 	Identity Identity
+	// Idle, unless nil, reports whether the host leads no group and is founding none.
+	Idle func() bool
 	// OtherCluster, unless nil, is told of a peer whose cluster has our name and another id.
 	OtherCluster func(host backend.HostID)
 
@@ -70,6 +72,8 @@ type Options struct {
 
 // Transport is one host's end of all its connections.
 type Transport struct {
+	metCluster atomic.Uint64 // see MetCluster
+
 	opts   Options
 	limits limits
 	hello  wire.Hello // ours, but for what helloFor adds

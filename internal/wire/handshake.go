@@ -43,7 +43,16 @@ type Hello struct {
 	ClusterID uint64
 	// DiskMissing says that the sender's folder is empty, although a store has run there.
 	DiskMissing bool
+	// Idle says that the sender leads no group and is founding none. Nothing then shows that
+	// its cluster is still at work, so a host that belongs to none does not join it.
+	Idle bool
 }
+
+// The flags of a Hello.
+const (
+	flagDiskMissing = 1 << iota
+	flagIdle
+)
 
 // Reads reports whether the sender of h can read what needs that level of that
 // kind of state machine. Everyone can read the first level.
@@ -71,7 +80,10 @@ func AppendHello(b []byte, h *Hello) []byte {
 	b = field.AppendBytes(b, h.Refusal)
 	var flags uint8
 	if h.DiskMissing {
-		flags = 1
+		flags |= flagDiskMissing
+	}
+	if h.Idle {
+		flags |= flagIdle
 	}
 	b = field.AppendUint(field.AppendUint(b, h.ClusterID), flags)
 	SealFrame(b[start:])
@@ -122,7 +134,8 @@ func decodeHello(body []byte) (*Hello, error) {
 	}
 	h.Refusal = string(r.Bytes())
 	h.ClusterID = r.Uint()
-	h.DiskMissing = r.Uint()&1 != 0
+	flags := r.Uint()
+	h.DiskMissing, h.Idle = flags&flagDiskMissing != 0, flags&flagIdle != 0
 	if err := r.Err(); err != nil {
 		return nil, fmt.Errorf("%w: handshake: %w", ErrDamaged, err)
 	}
