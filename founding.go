@@ -126,7 +126,8 @@ func (h *Host) Join(id ClusterID) error {
 
 // Create founds a group of some kind, and returns once it has a leader. Call it once,
 // on any one of the founders; it does no harm on several at the same time. The first
-// founder is the first leader. If ctx ends first, the founding may go on.
+// founder is the first leader. If ctx ends first, the founding may go on. One that is
+// stuck because it named a wrong host can be corrected by another call on the same host.
 //
 // Every founder must be up, and agree that the group is new; otherwise Create fails
 // with [ErrExists]. With fewer than three founders, so must every other peer that this

@@ -84,6 +84,18 @@ func TestAWipedHostThatMeetsAnEarlierClustersHostFirstStillRejoinsItsOwn(t *test
 	wantCount(t, c.Host(5).Group(1), 3)
 }
 
+func TestAFoundingThatNamedAWrongHostCanBeCorrected(t *testing.T) {
+	t.Parallel()
+	c := afloattest.Start(t, 3, oldBuild)
+	ctx, giveUp := context.WithCancel(t.Context())
+	var mistaken sync.WaitGroup
+	mistaken.Go(func() { _, _ = c.Host(1).Create(ctx, 1, "tally", 1, 2, 4) })
+	c.Eventually("host 2 has joined in", func() bool { _, err := c.Host(2).Group(1).Status(t.Context()); return err == nil })
+	giveUp()
+	mistaken.Wait()
+	c.Create(1, "tally", 1, 2, 3)
+}
+
 func TestFoundersThatAreCalledAtOnceFoundOneGroup(t *testing.T) {
 	t.Parallel()
 	c := afloattest.Start(t, 3, oldBuild)

@@ -47,7 +47,11 @@ func (s *Shard) Create(f Founding) error {
 		return fmt.Errorf("%w, and it held group %d: %w", store.ErrDiskMissing, f.Group, ErrExists)
 	case r == nil:
 		r = s.start(raft.NewState(f.Group, backend.NewIncarnation(f.Random), f.Kind, 0, f.Founders), true)
-	case r.node.Term() > 0 || r.kind != f.Kind || !slices.Equal(r.node.Members(), raft.Founders(f.Founders)):
+		r.startedBy = s.host.ID
+	case r.node.Blank() && r.startedBy == s.host.ID && !r.founds(f.Kind, raft.Founders(f.Founders)):
+		r.withdraw()
+		return fmt.Errorf("an earlier founding of group %d is being withdrawn: %w", f.Group, ErrBusy)
+	case r.node.Term() > 0 || !r.founds(f.Kind, raft.Founders(f.Founders)):
 		return fmt.Errorf("group %d, which this host holds: %w", f.Group, ErrExists)
 	}
 	// Three founders would all have to lose their disks to take an old group for a new
@@ -85,6 +89,27 @@ func AwaitLeader() Task {
 // giveUpFounding deletes a founder that is still in term 0.
 func (r *replica) giveUpFounding(existsOn backend.HostID) {
 	r.abandon(fmt.Errorf("group %d, which host %d knows: %w", r.group, existsOn, ErrExists))
+	r.remove(0)
+}
+
+// founds reports whether the replica has this kind, and these members.
+func (r *replica) founds(kind string, founders backend.Membership) bool {
+	return r.kind == kind && slices.Equal(r.node.Members(), founders)
+}
+
+// isCorrectedBy reports whether the host that began this replica's founding now asks for another kind or other
+// founders, as it does after it named a wrong one. A blank replica is as good as absent, so it may then be withdrawn.
+func (r *replica) isCorrectedBy(m *raft.Message) bool {
+	if m.Type != raft.MsgFound || m.Token != raft.MakeReplica || m.From != r.startedBy || !r.node.Blank() {
+		return false
+	}
+	founders, err := backend.DecodeMembership(m.Data)
+	return err == nil && !r.founds(m.Kind, founders)
+}
+
+// withdraw deletes a blank founder, to make room for another founding.
+func (r *replica) withdraw() {
+	r.abandon(fmt.Errorf("a later call has named another kind or other founders for group %d: %w", r.group, ErrInvalid))
 	r.remove(0)
 }
 
@@ -133,6 +158,7 @@ func (s *Shard) answerFounder(m *raft.Message, heldOnce bool) *replica {
 		return nil
 	}
 	r := s.start(raft.NewState(m.Group, m.Incarnation, m.Kind, 0, founders), true)
+	r.startedBy = m.From
 	r.node.JoinFounding()
 	return r
 }

@@ -35,6 +35,8 @@ type replica struct {
 	group backend.GroupID
 	kind  string
 	boot  uint64
+	// startedBy is the host whose founding made this replica in this boot, or 0.
+	startedBy backend.HostID
 
 	// The leader and term that requests were last routed by.
 	leader backend.HostID

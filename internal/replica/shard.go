@@ -137,6 +137,10 @@ func (s *Shard) Receive(m *raft.Message) {
 			return
 		}
 	}
+	if r.isCorrectedBy(m) {
+		r.withdraw() // the founder will ask again
+		return
+	}
 	if m.Type == raft.MsgFound && r.node.YieldsTo(m) {
 		r.giveUpFounding(m.From)
 		return
