@@ -61,3 +61,4 @@ One file for each decision: the problem, the options with their figures, what fa
 - [shown-on-real-processes](shown-on-real-processes.md): three faults that only the real programs showed.
 - [make-test](make-test.md): which tests may share the cores.
 - [main-job](main-job.md): measuring what clients feel while a fleet is rolled and broken.
+- [joining-a-cluster](joining-a-cluster.md): which cluster an empty host joins, and under which id `init` may go on.
