@@ -22,13 +22,13 @@ var Version2 = afloat.Kind{Name: "account", Level: 2, New: func(afloat.GroupID) 
 
 // Deposit works with either version.
 func Deposit(ctx context.Context, g *afloat.Group, cents int64) error {
-	_, err := g.Propose(ctx, fmt.Append(nil, "deposit ", cents))
+	_, err := g.NewSession().Propose(ctx, fmt.Append(nil, "deposit ", cents))
 	return err
 }
 
 // PayInterest fails with afloat.ErrLevel, and does nothing, until the group is at level 2.
 func PayInterest(ctx context.Context, g *afloat.Group, percent int64) error {
-	_, err := g.Do(ctx, afloat.Request{Command: fmt.Append(nil, "interest ", percent), Level: 2})
+	_, err := g.NewSession().Do(ctx, afloat.Request{Command: fmt.Append(nil, "interest ", percent), Level: 2})
 	return err
 }
 
