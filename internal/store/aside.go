@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/field"
 )
 
@@ -65,7 +66,8 @@ func (s *Store) newAsidePath(g backend.GroupID, suffix string) (string, error) {
 
 func (s *Store) writeAside(path string, write func(io.Writer) error) error {
 	staged := filepath.Join(filepath.Dir(path), "next.tmp")
-	f, err := s.bulk.Create(staged)
+	// The file stays until an operator deletes it, so it must not draw on the reserve.
+	f, err := disk.Paced(s.options.FS, s.budget, func() disk.Pacing { return disk.PaceWrites }).Create(staged)
 	if err != nil {
 		return err
 	}

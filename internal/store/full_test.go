@@ -254,3 +254,22 @@ func TestOnAShortDiskSnapshotsWaitForTheMirror(t *testing.T) {
 	r.snapshot(2, 20_000)
 	r.checkMirror()
 }
+
+// Only an operator deletes that file, so what it took from the reserve would never come back.
+func TestAReplicaThatIsSetAsideTakesNothingFromTheReserve(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.ReserveBytes = 2 << 20
+	r.open()
+	r.write(r.create(1, 100, 10_000))
+	r.drain()
+	reserve := r.reserve.heldBytes.Load()
+	r.disk.SetCapacity(r.disk.Used() + 500_000)
+	_, err := r.SetAside(1)
+	if left := r.reserve.heldBytes.Load(); left < reserve {
+		t.Fatalf("the reserve has shrunk from %d bytes to %d (%v)", reserve, left, err)
+	}
+	r.wantErr(err, syscall.ENOSPC)
+	r.makeRoom()
+	_, err = r.SetAside(1)
+	r.must(err)
+}
