@@ -83,7 +83,7 @@ func (r *rig) age(name string) error {
 		}
 		peak := 0.0
 		for range stepsPerRound {
-			if err := inTurn(func() error { return r.overwrite(r.shape.keys(stepBytes)) }, r.awaitQuiet); err != nil {
+			if err := inTurn(func() error { return r.overwrite(r.shape.keys(stepBytes)) }, r.awaitQuiet, r.awaitMirror); err != nil {
 				return err
 			}
 			peak = max(peak, r.stored(subject))
@@ -99,6 +99,15 @@ func (r *rig) age(name string) error {
 		r.note(name+"_bytes_a_byte", (written-writtenBefore)/(stepBytes*stepsPerRound*float64(len(peaks))))
 	}
 	return r.capDisks()
+}
+
+// awaitMirror waits until the subject's mirror, if it has one, holds all that its authority does.
+// A mirror that is left behind skips work, and so would seem smaller and cheaper than it is.
+func (r *rig) awaitMirror() error {
+	return r.await("the mirror has caught up", func(s status) bool {
+		storage := s.host(subject).Storage
+		return storage.DirtyGroups == 0 && storage.MirrorLagBytes == 0
+	})
 }
 
 // levelled reports whether the last of some rounds' peaks is no higher than the earlier ones.

@@ -47,8 +47,10 @@ type hostStatus struct {
 	Boot, Authority, Mirror string
 	Replicas                struct{ Elections map[string]uint64 }
 	Storage                 struct {
-		Stage        string
-		SwitchHoldNS float64 `json:"switch_hold_ns"`
+		Stage          string
+		DirtyGroups    int     `json:"dirty_groups"`
+		MirrorLagBytes int64   `json:"mirror_lag_bytes"`
+		SwitchHoldNS   float64 `json:"switch_hold_ns"`
 	}
 }
 
