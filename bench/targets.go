@@ -42,7 +42,7 @@ func againstPeers(r results) (rows []row) {
 		peak := atLeast(name("peak", t.peak), ours("peak"), t.peak, value, peer, "writes/s")
 		peak.Met = peak.Met || (t.peak == 1 && peak.Ours >= 0.8*r.median("machine", 0, "disk_writes"))
 		rows = append(rows, peak)
-		for _, phase := range []string{"peak", "zipf"} {
+		for _, phase := range []string{"peak", "peak_burst", "zipf", "zipf_burst"} {
 			what := fmt.Sprintf("writes failed in the worst run of %s, %d groups", phase, t.groups)
 			if failed := r.runs("afloat", t.groups, phase+"_failed"); len(failed) > 0 {
 				rows = append(rows, atMost(what, slices.Max(failed), 1, 0, fixed, "writes"))

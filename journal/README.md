@@ -62,3 +62,4 @@ One file for each decision: the problem, the options with their figures, what fa
 - [make-test](make-test.md): which tests may share the cores.
 - [main-job](main-job.md): measuring what clients feel while a fleet is rolled and broken.
 - [joining-a-cluster](joining-a-cluster.md): which cluster an empty host joins, and under which id `init` may go on.
+- [aged-benchmark](aged-benchmark.md): ageing a host in two minutes, one harness for two releases, and peaks after the disk's burst.
