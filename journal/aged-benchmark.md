@@ -12,7 +12,7 @@ A round of 2.4 GB takes about 30 s. a6566c3 peaked at 6.31, 6.86, 7.17 and 7.24 
 **A wrong guess:** that a store whose size is still has finished its work. While dual-writing, a6566c3 went on writing 51 to 82 MiB/s for half a minute after ageing, against
 5 to 9 at rest. The harness now also waits until the host reports no dirty group and no lag. With that, and a later release, it was 8.9 against 8.7.
 
-Five aged hosts on one disk would write 80 GB, and the disk slows to a quarter after 12. So one host has a volume of its own, and its peers are in memory.
+Five aged hosts on one disk would write over 80 GB, and the disk slows to a quarter after 12. So one host has a volume of its own, and its peers are in memory.
 The volume also lets the kernel count: `statfs` counts a shared file once, the device counts the journal too, and shutting the file system down loses what was not synced.
 
 ## One harness for two releases
