@@ -4,10 +4,12 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/local"
 )
 
@@ -62,6 +64,52 @@ func TestRepairReplacesTheReplicasOfDeadHosts(t *testing.T) {
 			r.eventually("it is healthy again", func() bool { return r.status().Healthy })
 
 			r.kill(4, 5) // from here on there is no quorum without the new replicas
+			load.verify()
+		})
+	}
+}
+
+// peersOf counts the other hosts with which a host shares a group, by the directory.
+func (r rig) peersOf(id afloat.HostID) int {
+	r.Helper()
+	dir, err := r.Fleet().Directory(r.ctx)
+	r.check(err)
+	hosts := map[afloat.HostID]bool{id: true}
+	for _, p := range dir.HeldBy(id) {
+		for _, other := range p.Hosts {
+			hosts[other] = true
+		}
+	}
+	return len(hosts) - 1
+}
+
+func TestRebalanceMovesAScatteredFleetIntoCellsAndFillsANewCell(t *testing.T) {
+	for _, release := range []string{local.Old, local.New} {
+		t.Run(release, func(t *testing.T) {
+			r := newRig(t, local.Options{Hosts: 6, Zones: 3, Replicas: 3, Groups: 18, Release: release, Policy: fleet.Policy{CellSize: 6}})
+			load := r.startTraffic()
+			r.says("0 groups change", "rebalance")
+			r.refuses("not confirmed", newProgram, r.operatorArgs("rebalance", "--cell-size=3")...)
+			before := r.peersOf(1)
+			r.operate("rebalance", "--cell-size=3", "--yes")
+			if after := r.peersOf(1); before != 4 || after != 2 {
+				t.Fatalf("host 1 had %d peers, and has %d", before, after)
+			}
+			load.flows()
+
+			for range 3 {
+				_, err := r.Add(r.ctx, "", "")
+				r.check(err)
+			}
+			r.says(" 18 replicas are copied", "rebalance", "--yes")
+			r.says("0 replicas are copied", "rebalance", "--leaders=concentrated", "--yes")
+			r.says("0 groups change", "rebalance")
+			r.eventually("three hosts lead all groups", func() bool {
+				st, err := r.Fleet().Status(r.ctx)
+				leaders := slices.DeleteFunc(st.Hosts, func(h fleet.HostStatus) bool { return h.Replicas.Leading < 6 })
+				return err == nil && st.Healthy && len(leaders) == 3
+			})
+			r.kill(7)
 			load.verify()
 		})
 	}

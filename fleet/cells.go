@@ -89,8 +89,11 @@ func (d *Directory) place(given InitialPlacement, groups, replicas int) {
 // formCells divides hosts into as many cells of at least the given size as it can, provided
 // that a group spreads over the zones as well in each cell as it would in the whole fleet.
 func formCells(hosts []Host, size, replicas int) [][]Host {
+	if replicas <= 1 {
+		return [][]Host{hosts} // no host has a peer, so there is nothing to divide
+	}
 	best := zoneSpread(hosts, replicas)
-	for n := len(hosts) / max(size, replicas, 1); n > 1; n-- {
+	for n := len(hosts) / max(size, replicas); n > 1; n-- {
 		cells := deal(hosts, n)
 		if !slices.ContainsFunc(cells, func(cell []Host) bool { return !slices.Equal(zoneSpread(cell, replicas), best) }) {
 			return cells
@@ -100,7 +103,6 @@ func formCells(hosts []Host, size, replicas int) [][]Host {
 }
 
 // deal gives each of n cells an equal share of each zone, and what remains of the zones to the cells in turn.
-// Cells, and the hosts in each, are in the order of their ids.
 func deal(hosts []Host, n int) [][]Host {
 	zones := map[string][]Host{}
 	for _, h := range hosts {
@@ -118,11 +120,16 @@ func deal(hosts []Host, n int) [][]Host {
 			cells[cell] = append(cells[cell], h)
 		}
 	}
+	sortCells(cells)
+	return cells
+}
+
+// sortCells puts cells, and the hosts in each, in the order of their ids.
+func sortCells(cells [][]Host) {
 	for _, cell := range cells {
 		slices.SortFunc(cell, byID)
 	}
 	slices.SortFunc(cells, func(a, b []Host) int { return byID(a[0], b[0]) })
-	return cells
 }
 
 // zoneSpread says how well a group can be spread over some hosts: element i is the number of zones that hold more than i of its replicas.
@@ -164,7 +171,7 @@ func placeGroup(cells []*layout, group afloat.GroupID, replicas int) Placement {
 	var best Placement
 	var home *layout
 	for _, cell := range cells {
-		if p := cell.complete(Placement{Group: group, Replicas: replicas}, replicas); home == nil || cell.busiest(p) < home.busiest(best) {
+		if p := cell.complete(Placement{Group: group, Replicas: replicas}, anyHost); home == nil || cell.busiest(p) < home.busiest(best) {
 			best, home = p, cell
 		}
 	}

@@ -30,7 +30,7 @@ func (c *Client) AddHost(ctx context.Context, h Host, onEvent func(Event)) error
 			return err
 		}
 		groups := slices.Clone(dir.Groups)
-		newLayout(dir.Hosts, groups).fill(groups, h.ID)
+		newLayout(dir.Hosts, groups).fill(groups, h.ID, cellsOf(groups))
 		dir.Policy.chooseLeaders(dir.Hosts, groups)
 		return d.move(ctx, groups)
 	})

@@ -104,10 +104,10 @@ func (l *layout) busiest(p Placement) int {
 	return most
 }
 
-// complete gives a group hosts until it has so many, or there are no more. It counts nothing.
-func (l *layout) complete(p Placement, replicas int) Placement {
-	for len(p.Hosts) < replicas {
-		i := l.next(p, anyHost)
+// complete gives a group hosts until it has as many as it should, or there are no more. It counts nothing.
+func (l *layout) complete(p Placement, prefer preference) Placement {
+	for len(p.Hosts) < p.Replicas {
+		i := l.next(p, prefer)
 		if i < 0 {
 			break
 		}
@@ -154,9 +154,9 @@ func (l *layout) next(p Placement, prefer preference) int {
 }
 
 // fill moves replicas to a host from those that have most, until it has its share, and reports whether it moved any. No move leaves
-// a group in fewer zones. It takes only from one cell, and there prefers the groups that give the host fewest new peers.
-func (l *layout) fill(placements []Placement, host afloat.HostID) (moved bool) {
-	to, cells, peers := l.index[host], cellsOf(placements), map[afloat.HostID]bool{}
+// a group in fewer zones. It takes from only one of cells, unless that is nil, and prefers the groups that give the host fewest new peers.
+func (l *layout) fill(placements []Placement, host afloat.HostID, cells map[afloat.HostID]afloat.HostID) (moved bool) {
+	to, peers := l.index[host], map[afloat.HostID]bool{}
 	for _, p := range placements {
 		if p.Has(host) {
 			mark(peers, p.Hosts)

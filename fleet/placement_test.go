@@ -115,7 +115,7 @@ func TestPlacementIsGolden(t *testing.T) {
 func TestANewHostTakesItsShareFromItsOwnZone(t *testing.T) {
 	hosts := hostsIn(11, 5)
 	groups := placeGroups([][]Host{hosts[:10]}, 60, 5)
-	newLayout(hosts, groups).fill(groups, 11)
+	newLayout(hosts, groups).fill(groups, 11, cellsOf(groups))
 	if load := newLayout(hosts, groups).load; !slices.Equal(load, []int{20, 30, 30, 30, 30, 20, 30, 30, 30, 30, 20}) {
 		t.Errorf("the loads are %v", load)
 	}

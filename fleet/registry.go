@@ -48,6 +48,7 @@ const (
 	// These need the claim, which the holder proves.
 	opBeat   = "beat"   // replace the claim's progress with Claim's
 	opPlace  = "place"  // record Placements
+	opPolicy = "policy" // record Policy and, unless it is 0, that every group should have Replicas
 	opRetire = "retire" // remove Host for good
 	opRoll   = "roll"   // record Rollout and Releases, unless the directory has changed since Version
 	opCommit = "commit" // record Commit and Releases, and close the open rollout
@@ -63,6 +64,8 @@ type command struct {
 	Host        Host                 `json:"host,omitzero"`
 	Groups      []afloat.GroupID     `json:"groups,omitzero"`
 	Placements  []Placement          `json:"placements,omitzero"`
+	Policy      Policy               `json:"policy,omitzero"`
+	Replicas    int                  `json:"replicas,omitzero"`
 	Claim       Claim                `json:"claim,omitzero"`
 	Commit      *Commit              `json:"commit,omitzero"`
 	Rollout     *Ends                `json:"rollout,omitzero"`
@@ -182,6 +185,8 @@ func (r *registry) apply(cmd command) error {
 		return nil
 	case opPlace:
 		return r.place(cmd.Placements)
+	case opPolicy:
+		return r.install(r.Directory.following(cmd.Policy, cmd.Replicas))
 	case opRetire:
 		return r.retire(cmd.Host.ID)
 	case opRoll:

@@ -126,7 +126,7 @@ func TestANewHostJoinsOneCell(t *testing.T) {
 		replicas, most int
 	}{"even cells": {dir.Groups, 10, 5}, "a borrowed host": {succeed(dir, 1)[:80], 20, 4}} {
 		groups := slices.Clone(c.groups)
-		newLayout(hosts, groups).fill(groups, 21)
+		newLayout(hosts, groups).fill(groups, 21, cellsOf(groups))
 		s := shapeOf(groups)
 		if _, most := spread(s.peers); s.replicas[21] != c.replicas || s.peers[21] != 4 || most > c.most {
 			t.Errorf("%s: it holds %d replicas, and the peers are %v", name, s.replicas[21], s.peers)

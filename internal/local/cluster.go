@@ -263,7 +263,27 @@ func (c *Cluster) Add(ctx context.Context, zone, release string) (afloat.HostID,
 	if err != nil {
 		return 0, err
 	}
-	return id, c.Start(ctx, id, cmp.Or(release, c.Release(1)))
+	if err := c.Start(ctx, id, cmp.Or(release, c.Release(1))); err != nil {
+		return id, err
+	}
+	c.awaitEnrolment(ctx, id)
+	return id, nil
+}
+
+// awaitEnrolment waits until the directory lists a host, so that the next command can use
+// it. It waits only briefly: while the directory has no quorum, the host enrols later by itself.
+func (c *Cluster) awaitEnrolment(ctx context.Context, id afloat.HostID) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		dir, err := c.Fleet().Directory(ctx)
+		if err != nil {
+			return
+		}
+		if _, ok := dir.Host(id); ok {
+			return
+		}
+	}
 }
 
 func (c *Cluster) enlist(zone string) (afloat.HostID, error) {

@@ -1,0 +1,148 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+)
+
+// maxReplicas leaves a group room for as many learners again, which it needs to move to another cell.
+const maxReplicas = 15
+
+// Rebalance says what a rebalance changes besides where groups are. A field that is zero stays as the directory has it.
+type Rebalance struct {
+	Policy
+	// Replicas is how many every group is to have.
+	Replicas int
+	// OnEvent is told of each step, one call at a time.
+	OnEvent func(Event)
+}
+
+// PlanRebalance says what [Client.Rebalance] would do, and changes nothing.
+func (c *Client) PlanRebalance(ctx context.Context, r Rebalance) (Relocation, error) {
+	s, err := c.surveySettled(ctx)
+	if err != nil {
+		return Relocation{}, err
+	}
+	target, err := s.rebalanced(r)
+	if err != nil {
+		return Relocation{}, err
+	}
+	return s.dir.relocation(target.all()), nil
+}
+
+// Rebalance gives the fleet the shape that a new one on the same hosts would have: cells, in which replicas and leaders are even.
+// It keeps the cells, and the replicas, that it can. Groups serve throughout. If it is cut off, run it again.
+func (c *Client) Rebalance(ctx context.Context, r Rebalance) error {
+	if _, err := c.PlanRebalance(ctx, r); err != nil { // a refusal should not replace the claim
+		return err
+	}
+	return c.drive(ctx, "rebalance", Goal{}, r.OnEvent, func(ctx context.Context, d *driver) error {
+		s, err := d.surveySettled(ctx)
+		if err != nil {
+			return err
+		}
+		target, err := s.rebalanced(r)
+		if err != nil {
+			return err
+		}
+		// The aim is recorded first, so that a second run has the same one without being told.
+		if target.Policy != s.dir.Policy || r.Replicas != 0 {
+			if _, err := d.submit(ctx, command{Op: opPolicy, holder: d.holder, Policy: target.Policy, Replicas: r.Replicas}); err != nil {
+				return err
+			}
+			if _, err := d.Directory(ctx); err != nil {
+				return err
+			}
+		}
+		return d.move(ctx, target.all())
+	})
+}
+
+// rebalanced returns the directory that a rebalance aims at, or why there can be none now.
+func (s *survey) rebalanced(r Rebalance) (*Directory, error) {
+	if groups := s.leaderless(); len(groups) > 0 {
+		return nil, fmt.Errorf("%w: no leader: %s; mend that first", ErrRefused, listed("group", groups))
+	}
+	var hosts []Host
+	for _, h := range s.dir.Hosts {
+		if s.fit(h.ID) {
+			hosts = append(hosts, h)
+		} else if len(s.dir.HeldBy(h.ID)) > 0 {
+			return nil, fmt.Errorf("%w: host %d is down, full, or on a release that the commit left behind; mend it, "+
+				"or move its replicas with `afloat repair` or `afloat host remove`", ErrRefused, h.ID)
+		}
+	}
+	policy := Policy{CellSize: cmp.Or(r.CellSize, s.dir.Policy.CellSize), Leaders: cmp.Or(r.Leaders, s.dir.Policy.Leaders)}
+	target := s.dir.following(policy, r.Replicas)
+	switch most := mostWanted(target.all()); {
+	case r.Replicas < 0 || (r.Replicas != 0 && r.Replicas < min(3, s.dir.Replicas)):
+		return nil, fmt.Errorf("%w: fewer than three replicas cannot outvote an old disk", ErrRefused)
+	case most > len(hosts):
+		return nil, fmt.Errorf("%w: %d replicas of a group need as many hosts, and %d are up; add hosts, or lower --replicas", ErrRefused, most, len(hosts))
+	case most > maxReplicas:
+		return nil, fmt.Errorf("%w: a group can have at most %d replicas", ErrRefused, maxReplicas)
+	}
+	if err := policy.Validate(mostWanted(target.Groups)); err != nil {
+		return nil, final(err)
+	}
+	target.rebalance(hosts)
+	return target, nil
+}
+
+// following returns the next version, with another policy and, unless that is 0, another number of replicas. No group has moved yet.
+func (d *Directory) following(policy Policy, replicas int) *Directory {
+	next := d.next()
+	next.Policy = policy
+	if replicas != 0 {
+		next.Replicas, next.Own.Replicas = replicas, min(max(replicas, 3), len(d.Hosts))
+		for i := range next.Groups {
+			next.Groups[i].Replicas = replicas
+		}
+	}
+	return next
+}
+
+func mostWanted(groups []Placement) int {
+	most := 0
+	for _, p := range groups {
+		most = max(most, p.wanted())
+	}
+	return most
+}
+
+// rebalance changes the placements of a directory that is not yet published. Where a cell is wide and its groups are few, they do not show
+// which hosts belong to it, and a second pass may choose others. So passes are made until one gives a placement that was
+// seen before, usually the second. A later rebalance then comes back to that same placement, and has nothing to do.
+func (d *Directory) rebalance(hosts []Host) {
+	const mostPasses = 32
+	var seen [][]Placement
+	for range mostPasses {
+		now := d.all()
+		if slices.ContainsFunc(seen, func(earlier []Placement) bool { return slices.EqualFunc(earlier, now, Placement.equal) }) {
+			return
+		}
+		seen = append(seen, now)
+		d.rebalanceOnce(hosts)
+	}
+}
+
+func (d *Directory) rebalanceOnce(hosts []Host) {
+	replicas := mostWanted(d.Groups)
+	cells := regroup(hosts, formCells(hosts, d.Policy.CellSize, replicas), d.Groups)
+	for cell, members := range assignGroups(cells, d.Groups, replicas) {
+		groups := make([]Placement, len(members))
+		for i, g := range members {
+			groups[i] = d.Groups[g]
+		}
+		evenOut(cells[cell], groups)
+		for i, g := range members {
+			d.Groups[g] = groups[i]
+		}
+	}
+	d.Policy.chooseLeaders(hosts, d.Groups)
+
+	home := slices.MaxFunc(cells, func(a, b []Host) int { return overlap(a, d.Own) - overlap(b, d.Own) })
+	d.Own = newLayout(hosts, nil).settle(d.Own, home)
+}
