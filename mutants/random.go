@@ -15,7 +15,7 @@ import (
 // parts are the code that mutations are drawn from.
 var parts = map[string]string{
 	"core":     "internal/raft/{election follower leader quorum read standing founding membership level snapshot log write}",
-	"requests": "internal/replica/{session forward propose apply machine history create lineage} ./{session}",
+	"requests": "internal/replica/{session forward propose apply batch machine history create lineage} ./{session}",
 	"store":    "internal/store/{switch verify mark claims rollback}",
 }
 

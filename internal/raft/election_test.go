@@ -3,6 +3,8 @@ package raft
 import (
 	"testing"
 	"time"
+
+	"github.com/afloat-raft/afloat/backend"
 )
 
 func TestASilentLeaderIsReplacedInOneElection(t *testing.T) {
@@ -161,4 +163,27 @@ func TestTwoCandidatesThatSplitAVoteDoNotStandTogetherAgain(t *testing.T) {
 		gap := (w.at(2).delay() - w.at(3).delay()).Abs()
 		w.expect(gap >= time.Second, "their next tries are an election timeout apart")
 	}
+}
+
+func TestAPreVoteEndsWhenTheMembersChangeUnderIt(t *testing.T) {
+	w := alone(t)
+	n := w.at(2)
+	n.startPreVote()
+	n.append(backend.Entry{Index: 3, Term: 1, Kind: backend.EntryMembers, Data: backend.AppendMembership(nil, Founders([]id{1, 2, 3, 4}))})
+	w.deliver(Message{Type: MsgPreVoteReply, From: 3, To: 2, Term: 2, Boot: w.at(3).boot, Token: n.boot, Standing: backend.Proven})
+	w.expect(n.term == 1, "a majority of the former members starts no election")
+}
+
+func TestTheLateSyncOfALostElectionsOwnVoteCountsNoPreVotes(t *testing.T) {
+	w := alone(t)
+	n := w.at(2)
+	n.stalled = true
+	n.startPreVote()
+	n.startElection()
+	w.deliver(Message{Type: MsgHeartbeat, From: 3, To: 2, Term: 2})
+	n.resetAnswers() // as when its leader prepares it to take over
+	n.peer(3).answer, n.peer(3).standing = granted, backend.Proven
+	n.stalled = false
+	w.settle()
+	w.expect(!n.Leads(), "it does not become a second leader of the term")
 }

@@ -22,3 +22,37 @@ func TestAFounderAgreesOnlyToTheSameGroupAndOnlyInTermZero(t *testing.T) {
 		w.expect(len(answers) == 1 && answers[0].Reject == (name != "nothing"), "the answer is right when "+name+" differs")
 	}
 }
+
+func TestAFounderIsProvenOnlyInAnIncarnationThatAllHaveAgreedTo(t *testing.T) {
+	w := newWorld(t, 3)
+	w.only()
+	w.at(1).disk = image{Replica: NewState(1, 5, "test", 0, []id{1, 2, 3})}
+	w.restart(1)
+	n := w.at(1)
+	n.Found(nil)
+	agree := func(from id) {
+		w.deliver(Message{Type: MsgFoundReply, From: from, To: 1, Incarnation: n.incarnation, Token: n.boot})
+	}
+	offer := func(incarnation backend.Incarnation) {
+		w.deliver(Message{Type: MsgFound, From: 3, To: 1, Incarnation: incarnation, Kind: "test", Data: backend.AppendMembership(nil, n.members)})
+	}
+	agree(2)
+	offer(4)
+	agree(3)
+	w.expect(n.incarnation == 4 && n.standing == backend.Stale, "an agreement to the incarnation that it has left counts for nothing")
+	agree(2)
+	offer(3)
+	w.expect(n.incarnation == 4 && n.standing == backend.Proven, "it keeps the one that all have agreed to")
+}
+
+// The others may have left term 0 since, with this host's promise.
+func TestAWipedFounderIsNotProvenByAnswersToItsEarlierBoot(t *testing.T) {
+	w := newWorld(t, 2)
+	w.only()
+	earlier := w.at(1).boot
+	w.at(1).disk = image{Replica: NewState(1, 1, "test", 0, []id{1, 2})}
+	w.restart(1)
+	w.at(1).Found(nil)
+	w.deliver(Message{Type: MsgFoundReply, From: 2, To: 1, Incarnation: 1, Token: earlier})
+	w.expect(w.at(1).standing == backend.Stale, "it goes on asking")
+}

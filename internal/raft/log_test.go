@@ -108,6 +108,10 @@ func TestALogAndItsDiskAgreeWithAPlainListOfEntries(t *testing.T) {
 					t.Fatalf("seed %d: entry %d is held as %+v", seed, index, held)
 				}
 			}
+			n.commit = l.last
+			if _, loadUpTo := n.Committed(n.First(), 1); n.First() != l.base.Index+1 || loadUpTo > max(l.synced, l.base.Index) {
+				t.Fatalf("seed %d: entries %d to %d are to be read from a disk that has synced %d", seed, n.First(), loadUpTo, l.synced)
+			}
 			if len(writes) == 0 && l.saved == l.last && n.savedVersion == n.version {
 				restored := restoreLog(l.host, backend.Replica{State: stored, Last: l.last})
 				wantShape(t, &restored, plain)

@@ -80,3 +80,11 @@ func TestAChangeThatCannotBeMadeIsAnErrorAndAppendsNothing(t *testing.T) {
 		w.expect(err != nil && w.at(1).log.last == 1, fmt.Sprintf("%+v is refused", c))
 	}
 }
+
+func TestAReplicaThatWasInvitedBackDisbelievesTheNewsOfItsEarlierRemoval(t *testing.T) {
+	w := newWorld(t, 1)
+	w.at(1).disk = image{Replica: NewState(1, 1, "test", 10, nil)}
+	w.restart(1)
+	w.deliver(Message{Type: MsgRemoved, From: 2, To: 1, Index: 9, LogTerm: 1})
+	w.expect(w.at(1).Removed() == 0, "it stays, although its log does not show its return yet")
+}

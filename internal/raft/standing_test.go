@@ -238,3 +238,13 @@ func TestAFounderThatHasGrantedItsPreVoteIsStillAskedWhetherTheGroupIsNew(t *tes
 	w.pass(time.Second)
 	w.expect(slices.ContainsFunc(w.heldOf(MsgFound), func(m Message) bool { return m.From == 1 && m.To == 2 }), "host 2 is asked again")
 }
+
+// That boot is younger than the term, so it may have voted the leader out and forgotten.
+func TestALateAnswerToAPreVoteDoesNotMakeARestoredVoterCount(t *testing.T) {
+	w := newWorld(t, 5)
+	w.elect(1)
+	w.restore(4, w.at(4).disk)
+	w.only(1, 2, 3, 4)
+	w.deliver(Message{Type: MsgPreVote, From: 1, To: 4, Term: 1, Boot: w.at(1).boot})
+	w.expect(w.at(1).peer(4).knownBoot != w.at(4).boot, "the leader does not take the new boot for one that answered in time")
+}

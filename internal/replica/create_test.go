@@ -51,3 +51,19 @@ func TestNoReplicaIsMadeWhileItsPredecessorIsBeingDeleted(t *testing.T) {
 		t.Fatalf("founding gives %v, and there is a replica: %v", err, c.replica(3) != nil)
 	}
 }
+
+func TestAFoundingNeedsAKnownKindAndTheSameDistinctFounders(t *testing.T) {
+	s := newDistant(t, 1).shard
+	found := func(kind string, founders ...backend.HostID) error {
+		return s.Create(Founding{Group: 1, Kind: kind, Founders: founders})
+	}
+	kind := blankKind.Name
+	for i, err := range []error{found("other", 1), found(kind), found(kind, 2, 3), found(kind, 0, 1), found(kind, 1, 2, 1)} {
+		if !errors.Is(err, ErrInvalid) {
+			t.Errorf("mistake %d gives %v", i, err)
+		}
+	}
+	if first, second := found(kind, 1, 2, 3), found(kind, 1, 2, 4); first != nil || !errors.Is(second, ErrNotApplied) {
+		t.Errorf("two foundings that differ give %v and %v", first, second)
+	}
+}

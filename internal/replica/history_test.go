@@ -43,3 +43,29 @@ func TestFoundersThatAgreedToTwoIncarnationsFoundOneGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaStopsOnceHalfAsManyHostsAsItHasVotersShowAnotherHistory(t *testing.T) {
+	for voters, enough := range map[int]int{1: 1, 2: 1, 3: 2, 4: 2, 5: 3} {
+		s := newDistant(t, 1).shard
+		stored := raft.NewState(1, 1, blankKind.Name, 0, []backend.HostID{1, 2, 3, 4, 5}[:voters])
+		stored.Term = 1
+		r := s.start(stored, true)
+		for strangers := 1; strangers <= enough; strangers++ {
+			s.Receive(&raft.Message{Type: raft.MsgHeartbeat, Group: 1, From: backend.HostID(1 + strangers), Term: 1, Incarnation: 2})
+			if stopped := r.failure != nil; stopped != (strangers == enough) {
+				t.Errorf("with %d voters and %d strangers, it has stopped: %v", voters, strangers, stopped)
+			}
+		}
+	}
+}
+
+// The others would step aside for a recovery that a crash could still take back.
+func TestARecoveryIsNotAnnouncedBeforeItIsSynced(t *testing.T) {
+	c := newTrio(t)
+	h, old := c.hosts[2], c.replica(3).node.Incarnation()
+	c.replica(3).node.Recover(5)
+	h.shard.Receive(&raft.Message{Type: raft.MsgHeartbeat, Group: 1, From: 1, Term: 1, Incarnation: old})
+	if h.shard.Flush(); len(h.sent) > 0 {
+		t.Fatalf("it has sent %+v", h.sent)
+	}
+}

@@ -240,3 +240,25 @@ func TestACommandUnderTheHoldStopsTheSwitch(t *testing.T) {
 		r.check()
 	}
 }
+
+// With TrustDisk a replica counts at once, and may do so without saving anything.
+func TestAStartInWhichAnyStepFailsServesNoReplicaThatItHasNotClaimed(t *testing.T) {
+	t.Parallel()
+	r, volume := unmounted(t)
+	r.must(r.SetClusterID(7))
+	r.write(r.refill(1, backend.Proven))
+	r.reboot()
+	r.options.TrustDisk = true
+	r.failEachStep(func() error {
+		s, err := Open(r.options)
+		if err == nil {
+			r.Store = s
+		}
+		return err
+	}, func(err error) {
+		r.use(volume.Clone())
+		if r.open(); err == nil {
+			r.wantStandings(backend.Stale, backend.Proven, backend.Proven)
+		}
+	})
+}

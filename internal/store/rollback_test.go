@@ -253,3 +253,44 @@ func TestATakeUpThatCrashesAtAnyStepCanBeRunAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAStaleTakeUpDescribesExactlyTheEntriesThatItKeeps(t *testing.T) {
+	r := backend.Replica{Last: 9}
+	r.Terms = []backend.Position{{Index: 1, Term: 1}, {Index: 5, Term: 2}, {Index: 6, Term: 3}}
+	r.Changes = []backend.Entry{{Index: 5}, {Index: 6}}
+	for _, snapshot := range []uint64{0, 5} {
+		r.Snapshot.Index = snapshot
+		if u := staleUpTo(r, 5); u.Cut != 6 || u.State.Base.Index != 0 || len(u.State.Terms) != 2 || len(u.State.Changes) != 1 {
+			t.Errorf("it cuts at %d, and leaves %+v", u.Cut, *u.State)
+		}
+	}
+	r.Snapshot.Position = backend.Position{Index: 7, Term: 3}
+	if u := staleUpTo(r, 5); u.State.Base != r.Snapshot.Position || len(u.State.Terms) != 0 {
+		t.Errorf("a log that ends before its snapshot leaves %+v", *u.State)
+	}
+}
+
+func TestAMirrorThatIsKnownToDifferIsNeverTakenUpAsComplete(t *testing.T) {
+	r := switched(t)
+	r.options.RereadBytes = -1 // a large mirror is not read again
+	r.stopCleanly()
+	stored := *r.current()
+	stored.mismatch = "group 1"
+	r.must(disk.ReplaceFile(r.disk, "/data/STORE", stored.encode()))
+	r.goBackAlone()
+	r.wantStanding(backend.Stale)
+}
+
+// The switch brings the new authority level with STORE, which would hide the loss from the next start.
+func TestARollbackFromAnAuthorityThatIsOlderThanItsRecordLeavesItsReplicasStale(t *testing.T) {
+	r := switched(t)
+	old := r.copyOf()
+	r.write(r.extend(1, 1, 10))
+	r.stopCleanly()
+	r.must(disk.ReplaceFile(old, "/data/STORE", []byte(files(t, r.disk, "/data")["/data/STORE"])))
+	r.reboot()
+	r.use(old)
+	r.must(Rollback(r.tool(), "flat"))
+	r.open()
+	r.wantStanding(backend.Stale)
+}

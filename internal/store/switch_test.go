@@ -145,3 +145,15 @@ func TestTheWayBackReadsOnlyWhatIsNew(t *testing.T) {
 		t.Fatalf("before: %+v\nafter: %+v", before, after)
 	}
 }
+
+// Its bytes would stay with the old authority, and the new one would name them.
+func TestNoHoldBeginsWhileASnapshotIsBeingWritten(t *testing.T) {
+	r := started(t)
+	w, err := r.CreateSnapshot(1)
+	r.must(err)
+	defer w.Release()
+	if h := r.beginHold(0); h != nil {
+		r.endHold(h)
+		t.Fatal("the writer was held")
+	}
+}
