@@ -87,7 +87,7 @@ func (h *Host) connect() error {
 		Listener: listener, Advertise: c.Advertise, Dial: c.Dial, TLS: c.TLS,
 		Dialects: c.Release.Dialects, Protocol: c.Release.Level, AppLevels: appLevels,
 		Identity: h.store, OtherCluster: h.otherCluster, Idle: func() bool { return h.duties.Load() == 0 },
-		Deliver: h.deliver, Down: h.peerDown, Logger: c.Logger,
+		Deliver: h.deliver, Down: h.peerDown, ElectionTimeout: c.ElectionTimeout, Logger: c.Logger,
 	})
 	if err != nil {
 		return errors.Join(fmt.Errorf("afloat: %w", err), listener.Close())

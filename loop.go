@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/afloat-raft/afloat/internal/batching"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
 )
@@ -26,6 +27,8 @@ type loop struct {
 	jobs     sync.WaitGroup // the workers, and the jobs in the background
 	wake     chan struct{}
 	ended    chan struct{}
+	batcher  batching.Batcher
+	waiting  requests // those that the batcher holds
 
 	mu      sync.Mutex
 	emptied sync.Cond
@@ -36,14 +39,22 @@ type loop struct {
 
 // inbox is what has arrived since the last round.
 type inbox struct {
-	messages     []raft.Message
-	finished     []replica.Job
-	calls        []func()
-	proposals    []*replica.Proposal
-	reads        []replica.Read
-	messageBytes int
+	messages []raft.Message
+	finished []replica.Job
+	calls    []func()
+	requests
+	messageBytes int // of entries
 	requestBytes int
 }
+
+type requests struct {
+	proposals []*replica.Proposal
+	reads     []replica.Read
+}
+
+func (r *requests) count() int { return len(r.proposals) + len(r.reads) }
+
+func (r *requests) empty() { r.proposals, r.reads = emptied(r.proposals), emptied(r.reads) }
 
 func newLoop(h *Host) *loop {
 	c := &h.config
@@ -55,10 +66,19 @@ func newLoop(h *Host) *loop {
 		Host: c.ID, Boot: h.boot, Protocol: c.Release.Level, Kinds: c.Kinds,
 		ElectionTimeout: c.ElectionTimeout, RequestTimeout: c.RequestTimeout, MaxPendingBytes: l.maxBytes,
 		KeepLogBytes: c.KeepLogBytes, SharedLogBytes: sharedLogBytes / int64(c.Shards),
-		Cores: runtime.GOMAXPROCS(0) / c.Shards, Logger: c.Logger, OnCommit: c.Events.Commit, OnStopped: c.Events.Stopped,
+		Cores: runtime.GOMAXPROCS(0) / c.Shards, Logger: c.Logger, OnStopped: c.Events.Stopped,
+		OnCommit: func(took time.Duration) {
+			l.batcher.Committed(took)
+			if c.Events.Commit != nil {
+				c.Events.Commit(took)
+			}
+		},
 		OnLevel: func(group GroupID, level Level) { h.Group(group).level.Store(&level) },
-		OnPeers: func(peers []HostID) { h.transport.KeepConnected(peers) },
-		OnFull:  func(group GroupID, full bool) { h.Group(group).full.Store(full) },
+		OnPeers: func(peers []HostID) {
+			h.transport.KeepConnected(peers)
+			l.batcher.SetPeers(len(peers))
+		},
+		OnFull: func(group GroupID, full bool) { h.Group(group).full.Store(full) },
 		OnLeader: func(group GroupID, leader HostID, term uint64) {
 			h.noteLeader(group, leader)
 			if c.Events.Leader != nil {
@@ -76,21 +96,36 @@ func (l *loop) run() {
 	var round inbox
 	var alarmAt time.Duration
 	for {
+		rang := false
 		if !l.swap(&round) {
 			select {
 			case <-l.wake:
 			case <-alarm.C:
-				alarmAt = -1
+				rang = true
+			}
+			if l.batcher.Period() > 0 {
+				runtime.Gosched() // so that all that has arrived together shares this round
 			}
 			l.swap(&round)
 		}
-		l.shard.Advance(time.Since(start))
-		round.handTo(l.shard)
+		now := time.Since(start)
+		l.shard.Advance(now)
+		l.batcher.Advance(now)
+		if rang {
+			l.batcher.Waited(now - alarmAt)
+			alarmAt = -1
+		}
+		l.take(&round)
 		if l.finishedClosing() {
+			l.release()
 			l.shard.Stop()
 			return
 		}
-		if at := l.shard.Flush(); at != alarmAt {
+		at := l.shard.Flush()
+		if l.waiting.count() > 0 {
+			at = min(at, l.batcher.Deadline())
+		}
+		if at != alarmAt {
 			alarmAt = at
 			alarm.Reset(at - time.Since(start))
 		}
@@ -116,14 +151,14 @@ func (l *loop) finishedClosing() bool {
 }
 
 func (in *inbox) empty() bool {
-	return len(in.messages)+len(in.finished)+len(in.calls)+len(in.proposals)+len(in.reads) == 0
+	return len(in.messages)+len(in.finished)+len(in.calls)+in.count() == 0
 }
 
-// handTo empties the inbox. Messages go before calls, so that the last words of
+// take empties an inbox. Messages go before calls, so that the last words of
 // a dead leader do not revive it after the call that says it is gone.
-func (in *inbox) handTo(s *replica.Shard) {
+func (l *loop) take(in *inbox) {
 	for i := range in.messages {
-		s.Receive(&in.messages[i])
+		l.shard.Receive(&in.messages[i])
 	}
 	for _, job := range in.finished {
 		job.Finish()
@@ -131,16 +166,26 @@ func (in *inbox) handTo(s *replica.Shard) {
 	for _, call := range in.calls {
 		call()
 	}
-	for _, p := range in.proposals {
-		s.Propose(p)
+	l.waiting.proposals = append(l.waiting.proposals, in.proposals...)
+	l.waiting.reads = append(l.waiting.reads, in.reads...)
+	l.batcher.Arrived(in.count())
+	if release, linger := l.batcher.Release(l.waiting.count(), in.messageBytes > 0); release {
+		l.host.store.Linger(linger)
+		l.release()
 	}
-	for _, q := range in.reads {
-		s.Read(q)
+	in.requests.empty()
+	*in = inbox{messages: emptied(in.messages), finished: emptied(in.finished), calls: emptied(in.calls), requests: in.requests}
+}
+
+// release hands the waiting requests to the shard.
+func (l *loop) release() {
+	for _, p := range l.waiting.proposals {
+		l.shard.Propose(p)
 	}
-	*in = inbox{
-		messages: emptied(in.messages), finished: emptied(in.finished), calls: emptied(in.calls),
-		proposals: emptied(in.proposals), reads: emptied(in.reads),
+	for _, q := range l.waiting.reads {
+		l.shard.Read(q)
 	}
+	l.waiting.empty()
 }
 
 func emptied[T any](s []T) []T {

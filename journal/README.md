@@ -10,6 +10,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [exactly-once](exactly-once.md): sessions with no registration and no clock, in bounded memory.
 - [peak-and-idle](peak-and-idle.md): cheaper heartbeats, overload, and a harness that halved the peers.
 - [batching](batching.md): writes gather by group, and only on a crowded disk; why overload collapsed.
+- [scarcity](scarcity.md): a host that stalls releases its requests in batches, in step with its peers.
 
 **Storage**
 - [past-the-cache](past-the-cache.md): large batches are written directly.
@@ -30,6 +31,7 @@ One file for each decision: the problem, the options with their figures, what fa
 **The wire**
 - [transport-connections](transport-connections.md): a connection for each lane, and what counts as a peer being gone.
 - [transport-writes](transport-writes.md): the sender writes to the socket itself when that cannot block.
+- [failure-detection](failure-detection.md): each peer is given as much silence as it has lately needed.
 - [dialect-v2](dialect-v2.md): differences, and a table of heartbeats.
 
 **The fleet**

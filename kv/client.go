@@ -38,6 +38,7 @@ type ClientOptions struct {
 	Password string
 
 	// Patience is how long a group may serve nothing before its other members are asked who leads. The default is 250 ms.
+	// A host that answers nothing at all is given a quarter of it.
 	Patience time.Duration
 	// MaxInFlight bounds the requests under way. Beyond it they fail with afloat.ErrBusy. The default is 65,536.
 	MaxInFlight int

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/certs"
+	"github.com/afloat-raft/afloat/rawtcp"
 )
 
 const (
@@ -54,9 +55,9 @@ type conn struct {
 }
 
 func newConn(s *Server, socket net.Conn) *conn {
-	c := &conn{server: s, socket: socket, stream: socket, accepted: time.Now(), authenticated: s.options.Password == ""}
+	c := &conn{server: s, socket: socket, stream: rawtcp.Wrap(socket), accepted: time.Now(), authenticated: s.options.Password == ""}
 	if s.options.TLS != nil {
-		c.stream = tls.Server(socket, s.options.TLS)
+		c.stream = tls.Server(c.stream, s.options.TLS)
 	}
 	c.pipeline.init(s)
 	c.commands = commandReader{in: bufio.NewReaderSize(c, smallBytes), reserve: c.reserve}

@@ -17,9 +17,18 @@ import (
 
 const scoutPrefix = "afloat-scout-"
 
+// patienceWith is how long to wait for a host. One that has answered nothing at all for a while gets less.
+func (r *route) patienceWith(host *link, now time.Time) time.Duration {
+	patience := r.client.options.Patience
+	if host != nil && host.silentSince(now.Add(-patience/4)) {
+		return patience / 4
+	}
+	return patience
+}
+
 // scout sends one more, if the group is stalled, to the next member that has none.
 func (r *route) scout(now time.Time) {
-	patience := r.client.options.Patience
+	patience := r.patienceWith(r.first.latest, now)
 	if now.Sub(r.first.began) < patience || now.Sub(r.served) < patience {
 		return
 	}
@@ -69,6 +78,9 @@ func (c *call) stranded(now time.Time) bool {
 	r := c.route
 	// The wait doubles, so that hosts that are all slow do not pass a call to and fro.
 	patience := r.client.options.Patience << min(c.moves, 2)
+	if c.moves == 0 && r.leader != c.latest {
+		patience = r.patienceWith(c.latest, now)
+	}
 	switch {
 	case r.servedBy == c.latest || !r.served.After(c.sent):
 		return false
@@ -85,7 +97,7 @@ func (c *call) stranded(now time.Time) bool {
 func (c *call) move(now time.Time) {
 	r := c.route
 	c.moves++
-	c.latest.doubt(now.Add(-r.client.options.Patience))
+	c.latest.doubt(now.Add(-r.patienceWith(c.latest, now)))
 	if r.target == c.latest {
 		r.target = r.servedBy
 	}

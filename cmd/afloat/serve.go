@@ -17,7 +17,6 @@ import (
 	"github.com/afloat-raft/afloat/fleet/console"
 	"github.com/afloat-raft/afloat/fleet/metrics"
 	"github.com/afloat-raft/afloat/internal/buildinfo"
-	"github.com/afloat-raft/afloat/internal/keeper"
 	"github.com/afloat-raft/afloat/internal/local"
 	"github.com/afloat-raft/afloat/kv"
 )
@@ -63,7 +62,6 @@ func awaitFolder(ctx context.Context, dir string) bool {
 
 // serve runs a host until ctx ends, a rollout restarts it, or it fails.
 func serve(ctx context.Context, s hostSettings) error {
-	defer keeper.Start()()
 	defer outlastSignals()()
 	// Two stages of stopping: ctx ends the serving, and patience ends the drain.
 	patience, hurry := signal.NotifyContext(context.WithoutCancel(ctx), local.StopAtOnce)
@@ -71,7 +69,7 @@ func serve(ctx context.Context, s hostSettings) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	context.AfterFunc(patience, stop)
-	go tuneCollector(ctx)
+	go afloat.TuneCollector(ctx)
 
 	port, err := newClientPort(&s)
 	if err != nil {

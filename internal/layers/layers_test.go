@@ -14,13 +14,13 @@ const module = "github.com/afloat-raft/afloat"
 // and those below it. A folder stands for all beneath it that is not listed itself.
 var tiers = [][]string{
 	{"cmd", "e2e", "examples", "mutants", "internal/layers"},
-	{"internal/local", "internal/supervise", "internal/handoff", "internal/keeper", "internal/load", "internal/torture", "internal/witness", "internal/sim"},
+	{"internal/local", "internal/supervise", "internal/handoff", "internal/load", "internal/torture", "internal/witness", "internal/sim"},
 	{"kv", "fleet", "afloattest"},
 	{"."},
 	{"internal/replica", "internal/store", "internal/transport", "certs"},
 	{"internal/raft", "internal/wire", "backend", "statemachine"},
 	{"disk"},
-	{"internal/background", "internal/buildinfo", "internal/field"},
+	{"internal/background", "internal/batching", "rawtcp", "internal/buildinfo", "internal/field"},
 }
 
 // tier returns a package's depth, or -1 if it has none.

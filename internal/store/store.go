@@ -145,7 +145,8 @@ type Store struct {
 
 	copying atomic.Bool
 	verdict atomic.Pointer[Space]
-	starved atomic.Bool // the writer waits for room
+	starved atomic.Bool  // the writer waits for room
+	linger  atomic.Int64 // how long it should wait before its next batch
 
 	failed, quit                       chan struct{}
 	writerWake, upkeepWake, mirrorWake chan struct{}
@@ -198,6 +199,7 @@ func (s *Store) Run() {
 	s.writer.Go(func() {
 		s.repeat(func() bool {
 			s.budget.AwaitSync()
+			time.Sleep(time.Duration(s.linger.Swap(0)))
 			return s.Flush()
 		}, s.writerWake, nil)
 	})
@@ -214,6 +216,13 @@ func (s *Store) Run() {
 	s.background.Go(func() {
 		s.repeat(func() bool { return !s.budget.Hurried() && s.mirrorStep() == laboured }, s.mirrorWake, time.Tick(tick))
 	})
+}
+
+// Linger has the writer that Run starts wait before its next batch, so that writes which are about to follow share the sync.
+func (s *Store) Linger(d time.Duration) {
+	if d > 0 {
+		s.linger.Store(int64(d))
+	}
 }
 
 // repeat calls step until Close, and waits for a signal whenever it returns false.

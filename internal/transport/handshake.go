@@ -12,12 +12,13 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/certs"
 	"github.com/afloat-raft/afloat/internal/wire"
+	"github.com/afloat-raft/afloat/rawtcp"
 )
 
 // handshake runs one end's part, which is greet or answer, against the clock. It
 // returns a connection that is ready for messages, or closes raw.
 func (t *Transport) handshake(raw net.Conn, timeout time.Duration, part func(*conn) error) (*conn, error) {
-	c := &conn{socket: &socket{Conn: raw}}
+	c := &conn{socket: &socket{Conn: rawtcp.Wrap(raw)}}
 	c.stream = c.socket
 
 	ctx, cancel := context.WithTimeout(t.ctx, timeout)

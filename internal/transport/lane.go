@@ -39,6 +39,19 @@ func laneOf(m *raft.Message) laneID {
 	}
 }
 
+// smallWithData reports whether some messages need the data lane, and are few enough for heartbeats to share their packets.
+func smallWithData(msgs []raft.Message) (data bool) {
+	const maxBytes = 8 << 10
+	bytes := 0
+	for i := range msgs {
+		if bytes += wire.Size(&msgs[i]); bytes > maxBytes {
+			return false
+		}
+		data = data || laneOf(&msgs[i]) == dataLane
+	}
+	return data
+}
+
 // lane is one queue to a peer, and the connection that it drains into. Its fields
 // are guarded by the peer's lock, which its methods expect unless they say otherwise.
 type lane struct {
@@ -107,6 +120,9 @@ func (l *lane) enqueue(m *raft.Message) bool {
 	return true
 }
 
+// idle reports whether the lane is connected, and has nothing left to write.
+func (l *lane) idle() bool { return l.current != nil && !l.current.writing && l.queue == nil }
+
 func (l *lane) discardQueue() {
 	if l.queue != nil {
 		l.dropped.Add(uint64(len(l.queue.msgs)))
@@ -125,7 +141,7 @@ type flush struct {
 // it leaves it to the caller, which saves waking a goroutine for each message.
 func (l *lane) claim() flush {
 	c := l.current
-	if c == nil || c.writing || !c.socket.canTry() || l.id == bulkLane || l.queue.bytes > l.t.limits.directBytes {
+	if c == nil || c.writing || !c.socket.CanTryWrite() || l.id == bulkLane || l.queue.bytes > l.t.limits.directBytes {
 		l.wake()
 		return flush{}
 	}

@@ -22,6 +22,9 @@ type peer struct {
 
 	bytesSent, bytesReceived atomic.Uint64
 	sent, received, dropped  atomic.Uint64
+	// spoke and heard mean that bytes have passed since the last beat.
+	spoke, heard atomic.Bool
+	rhythm       rhythm
 
 	// mu guards the rest, lanes included. It is never held over I/O or a callback.
 	// Goroutines are started only under it and while closed is false, or by one that
@@ -35,7 +38,7 @@ type peer struct {
 	dialect       uint16
 	readers       int   // connections that may still deliver
 	activeAt      int64 // the tick by which any of them had last carried a message
-	wantedAt      int64 // the tick of the last KeepConnected
+	wantedAt      int64 // the tick after the last KeepConnected, or 0
 	closed        bool
 }
 
@@ -55,11 +58,16 @@ func (p *peer) send(msgs []raft.Message) {
 		dropped uint64
 	)
 	p.mu.Lock()
+	// Heartbeats share the packets of a few entries, unless they would have to wait behind others.
+	together := p.lanes[dataLane].idle() && smallWithData(msgs)
 	for i := range msgs {
 		if msgs[i].Type == raft.MsgPreVote {
 			p.connect() // if this host is elected, it will need both lanes at once
 		}
 		id := laneOf(&msgs[i])
+		if t := msgs[i].Type; together && (t == raft.MsgHeartbeat || t == raft.MsgHeartbeatReply) {
+			id = dataLane
+		}
 		if p.lanes[id].enqueue(&msgs[i]) {
 			touched[id] = true
 		} else {
@@ -90,6 +98,11 @@ func (p *peer) connect() {
 			l.startDialling()
 		}
 	}
+}
+
+// isWanted reports whether KeepConnected has lately named the peer. It needs the lock.
+func (p *peer) isWanted(now int64) bool {
+	return p.wantedAt != 0 && now-p.wantedAt < p.t.limits.idleTicks
 }
 
 func (p *peer) setAddress(addr string) {

@@ -43,6 +43,7 @@ func (c *conn) read(p *peer) error {
 		}
 		n, readErr := c.stream.Read(r.buf[len(r.buf):cap(r.buf)])
 		c.waitingSince.Store(notWaiting)
+		p.heard.Store(true)
 		p.bytesReceived.Add(uint64(n))
 
 		arrived := r.buf[:len(r.buf)+n]

@@ -1,9 +1,9 @@
 package transport
 
 import (
-	"net"
 	"sync"
-	"syscall"
+
+	"github.com/afloat-raft/afloat/rawtcp"
 )
 
 // socket is a connection whose Write, once the handshake is over, never blocks: what
@@ -11,37 +11,17 @@ import (
 // so Send can write directly with or without that. The backlog is bounded, since a
 // lane writes no more until it has been flushed.
 type socket struct {
-	net.Conn
-	raw syscall.RawConn // nil unless this is plain TCP underneath; all writes then wait for flush
+	*rawtcp.Conn
 
 	// mu is needed only because TLS may write an alert from the reader.
 	mu       sync.Mutex
 	deferred bool
 	flushing bool
 	backlog  *[]byte
-	// attempt passes bytes to writeOnce and back, so that no closure is made a write.
-	attempt   []byte
-	writeOnce func(fd uintptr) bool
 }
 
 // deferWrites ends the handshake's ordinary, blocking writes.
-func (s *socket) deferWrites() {
-	s.deferred = true
-	// Only the very type will do: a wrapper's own Write must not be bypassed.
-	if tcp, ok := s.Conn.(*net.TCPConn); ok {
-		s.raw, _ = tcp.SyscallConn() // if it fails there is no direct writing
-	}
-	s.writeOnce = func(fd uintptr) bool {
-		// On any error the bytes go to the backlog, and flush finds out what is wrong.
-		if n, err := syscall.Write(int(fd), s.attempt); err == nil {
-			s.attempt = s.attempt[n:]
-		}
-		return true
-	}
-}
-
-// canTry reports whether Write can reach the kernel by itself.
-func (s *socket) canTry() bool { return s.raw != nil }
+func (s *socket) deferWrites() { s.deferred = true }
 
 func (s *socket) Write(b []byte) (int, error) {
 	if !s.deferred {
@@ -49,18 +29,15 @@ func (s *socket) Write(b []byte) (int, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.attempt = b
-	defer func() { s.attempt = nil }()
-	if s.canTry() && s.backlog == nil && !s.flushing {
-		if err := s.raw.Write(s.writeOnce); err != nil {
-			return 0, err
-		}
+	rest := b
+	if s.backlog == nil && !s.flushing {
+		rest = b[s.TryWrite(b):]
 	}
-	if len(s.attempt) > 0 {
+	if len(rest) > 0 {
 		if s.backlog == nil {
 			s.backlog = writeBuffers.Get().(*[]byte)
 		}
-		*s.backlog = append(*s.backlog, s.attempt...)
+		*s.backlog = append(*s.backlog, rest...)
 	}
 	return len(b), nil
 }

@@ -1,13 +1,14 @@
 // Package transport carries messages between hosts, over TCP or mutual TLS.
 //
 // Two hosts share up to three lanes, each with a connection of its own, so that
-// heartbeats and votes never wait behind entries, nor entries behind snapshots.
+// votes and heartbeats do not wait behind entries, nor entries behind snapshots.
 // A lane connects when it first has something to send, or when KeepConnected asks;
 // whichever host dials, both then send on that connection.
 //
 // It assumes that its caller repeats whatever matters, and so it may drop any
 // message. It guarantees that Send never blocks, that every queue is bounded, that
-// a lane keeps its order while a connection lasts, that a message is delivered
+// a lane keeps its order while a connection lasts (heartbeats may take either of two),
+// that a message is delivered
 // only from the host that it names, and that no peer is sent what it has said, on
 // that very connection, that it cannot read.
 package transport
@@ -24,6 +25,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
@@ -63,9 +65,11 @@ type Options struct {
 	// The slice is reused afterwards, but Entries and Data may be kept. It may block,
 	// which holds up that one lane, but must return for Close to.
 	Deliver func(msgs []raft.Message)
-	// Down hints that a peer's process is gone: it closed or refused our connections.
-	// It follows the delivery of all that was read from them, and may be repeated.
+	// Down hints that a peer's process is gone. Either it closed or refused our connections, and the hint
+	// follows the delivery of all that was read from them; or it has broken its rhythm. It may be repeated.
 	Down func(host backend.HostID)
+	// ElectionTimeout is the silence after which such a hint would come too late. If it is 0, no rhythm is kept.
+	ElectionTimeout time.Duration
 
 	Logger *slog.Logger
 }
@@ -118,6 +122,9 @@ func start(opts Options, limits limits) (*Transport, error) {
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.running.Go(t.accept)
 	t.running.Go(t.watch)
+	if opts.ElectionTimeout > 0 {
+		t.running.Go(t.keepRhythm)
+	}
 	return t, nil
 }
 
@@ -141,12 +148,13 @@ func (t *Transport) SetPeer(host backend.HostID, addr string) {
 }
 
 // KeepConnected opens the control and data lanes to some hosts, and keeps them from being
-// closed as idle for a while. An election among them then need not wait for any connection.
+// closed as idle for a while. An election among them then need not wait for any connection,
+// and Down reports one that falls silent.
 func (t *Transport) KeepConnected(hosts []backend.HostID) {
 	for _, host := range hosts {
 		if p := t.peer(host); p != nil {
 			p.mu.Lock()
-			p.wantedAt = t.ticks.Load()
+			p.wantedAt = t.ticks.Load() + 1
 			p.connect()
 			p.mu.Unlock()
 		}

@@ -19,7 +19,7 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-var laneTypes = []raft.Type{raft.MsgHeartbeat, raft.MsgAppend, raft.MsgChunk}
+var laneTypes = []raft.Type{raft.MsgRead, raft.MsgAppend, raft.MsgChunk}
 
 func TestEachLaneKeepsEachSendersOrderFromTheFirstMessage(t *testing.T) {
 	for name, set := range map[string]setting{"v1": old, "v2": plain, "tls": secured(t, newAuthority(t)), "wrapped": new(network).use} {

@@ -68,7 +68,7 @@ func (p *peer) inspect(now int64) (quiet []*conn) {
 				c.close(errSilent)
 			case now-max(c.frameSince.Load(), c.listeningSince) > limits.frameTicks:
 				c.close(errSlow)
-			case unused > limits.idleTicks && (c.lane == bulkLane || now-p.wantedAt > limits.idleTicks):
+			case unused > limits.idleTicks && (c.lane == bulkLane || !p.isWanted(now)):
 				c.close(errIdle)
 			case talking && now-c.wroteAt.Load() >= limits.keepaliveTicks && !c.writing:
 				c.writing = true

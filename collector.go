@@ -1,4 +1,4 @@
-package main
+package afloat
 
 import (
 	"context"
@@ -19,8 +19,10 @@ const (
 	minGCPercent, maxGCPercent          = 2, 800
 )
 
-// tuneCollector follows the heap's size until ctx ends. Setting GOGC turns it off.
-func tuneCollector(ctx context.Context) {
+// TuneCollector sets how often Go collects garbage, following the heap's size, until ctx ends. It suits
+// a process whose heap is mostly state machines. The setting is the whole process's, so a host
+// never changes it unasked: run this in a goroutine of its own. Setting GOGC turns it off.
+func TuneCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}

@@ -1,0 +1,24 @@
+//go:build unix && (!linux || race)
+
+package rawtcp
+
+import (
+	"errors"
+	"syscall"
+)
+
+// The race detector gets these too, since they tell it which bytes the kernel touches.
+
+const supported = true
+
+func read(fd uintptr, p []byte) (int, error) { return transfer(syscall.Read, fd, p) }
+
+func write(fd uintptr, p []byte) (int, error) { return transfer(syscall.Write, fd, p) }
+
+func transfer(call func(int, []byte) (int, error), fd uintptr, p []byte) (int, error) {
+	for {
+		if n, err := call(int(fd), p); !errors.Is(err, syscall.EINTR) {
+			return n, err
+		}
+	}
+}
