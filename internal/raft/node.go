@@ -191,7 +191,7 @@ func (n *Node) Idle() bool {
 	case n.failure != nil:
 		return true
 	case n.role == leader:
-		return !n.changed && !n.HandingOver()
+		return !n.changed && !n.HandingOver() && !n.hasFullPeer()
 	}
 	return !n.changed && n.role == follower && n.leader != 0 && n.host.In(Beat) < n.quietUntil && !n.complains()
 }
