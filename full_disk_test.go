@@ -49,6 +49,7 @@ type heaps struct {
 	t     *testing.T
 	build afloattest.Build
 	disks map[afloat.HostID]*disk.Sim
+	seq   uint64
 	total uint64 // what the heap holds
 }
 
@@ -76,10 +77,12 @@ func startHeaps(t *testing.T) *heaps {
 	return h
 }
 
-// add writes through host 2, which mostly follows.
+// add writes through host 2, which mostly follows. The request id keeps an election from hiding the outcome.
 func (h *heaps) add() error {
 	const bytes = 32 << 10
-	_, err := h.Host(2).Group(1).Propose(h.t.Context(), make([]byte, bytes))
+	h.seq++
+	id := afloat.RequestID{Client: 1, Seq: h.seq, Done: h.seq}
+	_, err := h.Host(2).Group(1).Do(h.t.Context(), afloat.Request{Command: make([]byte, bytes), ID: id})
 	if err == nil {
 		h.total += bytes
 	}

@@ -57,5 +57,8 @@ I first had verifying make way once a second, which gave the third row below; li
 | flat alone (5,000 writes a second) | 4.82 | 2.9 |
 | Pebble and flat, before that change | 8.11 | 5.2 |
 | after it | 6.97 | 4.7 to 5.3 |
+| as it is now, with Pebble writing each entry once | 7.27 | 3.5 over the first interval; 5.4 over two |
 
-Those rows are from when Pebble still wrote each entry twice.
+In the first three rows Pebble still wrote each entry twice. In the last, the second round of snapshots came with some 8 GB of other writing, which I have not traced;
+Pebble moving runs that were about to be dropped would explain it. On an 8 GiB volume that was 70% full at the start, the same host went forward, dual-wrote 3.7 GB
+at 3.9 bytes a byte, went back and forward, and dropped its mirror. It never had under 367 MB free, and refused nothing.
