@@ -5,6 +5,7 @@ One file for each decision: the problem, the options with their figures, what fa
 **Consensus**
 - [own-core](own-core.md): a step function of our own, not a wrapper around etcd's.
 - [old-and-empty-disks](old-and-empty-disks.md): standings, so that a wiped or restored voter heals under its own name.
+- [identity](identity.md): a cluster id and an incarnation for each group, so that two histories never mix.
 - [mark](mark.md): a record in tmpfs tells an old disk from a crashed one.
 - [missing volumes](missing-volumes.md): marks by store id, a claim on each group, and where a mark can be believed.
 - [exactly-once](exactly-once.md): sessions with no registration and no clock, in bounded memory.

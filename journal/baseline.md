@@ -14,3 +14,9 @@ Several have been found since, and none has forced a new pin. Do not run that co
 - An election can go round for ever when the last leader's vote is needed and takes over 20 ms (a0b69f1). With five replicas and one down it is not needed.
 
 If one does, pin again with a commit of the same subject, and say why here. The golden bytes must stay.
+
+## The pin has moved
+
+Nothing has been published, so the formats changed in place for [identities](identity.md), sessions, credit and Pebble's layout, and the golden bytes with them.
+A release from before such a change cannot talk to one from after it, so each was followed by a new commit of that subject. For now the test therefore shows little more than
+one tree does. Speed is still measured against a709bea.

@@ -14,7 +14,6 @@ refused, never run again, whatever the clocks do. A client talks to 4,000 groups
 4. **Sessions without registration, and a horizon.** Chosen. A request carries `After`, a log index that its client saw before
    first sending it. The table knows the highest index that it has forgotten. If `After` is at or above that, and the request is not
    on record, it has never run. Otherwise it is refused. `Done` lets a client free its results, so a quiet group holds about one record for each client.
-   Until a group has seen more than 4,096 clients nothing is forgotten, and `After` may be 0.
 
 ## What nearly went wrong
 The first sketch bounded the table by bytes. A state machine with its own disk is not given old commands again after a restart, so its
@@ -25,3 +24,12 @@ refused. So only counts decide what is forgotten. Results are a cache, and a ret
 A follower passes writes to the leader, giving each an id of its own first, so that a handover fails none. "Not applied" must be
 final even if the network repeats a message, so a leader takes each attempt once, and only in the term that it was sent to; and once any
 attempt's fate is unknown, every later refusal is reported as "unknown" too.
+
+## What outside users broke
+- **The ids were the caller's to fill in,** and the examples left `After` at 0. That works until a group has seen 4,096 clients, and then refuses every new one for good.
+  `Group.NewSession` now fills them in, and takes a new id by itself when no attempt under the old one can have run.
+- **"Not applied" was said of a retry whose first attempt had been applied,** through another host or before a restart. A host cannot know of those. So the error of a request that
+  brings its own id never matches `ErrNotApplied`: it matches `ErrRefused`, which speaks of this one call, and `ErrUnknown`. A session has seen every attempt, and can say more.
+  For the same reason `ErrTooOld` is an unknown outcome.
+- **An id that was used again for another command** got the first one's result. The table now keeps a hash of the command, and answers `ErrIDReused`.
+- **A follower could forward more writes than the table remembers of one client,** and so expire its own retries. It now holds the rest back.

@@ -13,7 +13,7 @@ A group must never be founded twice, but its founding and the directory's note o
    quorum before it creates anything, because a wiped host that replays the log sees the first version again, in which nothing is founded.
 
 The first plan had only a group's first founder call `Create`. Reading the core showed that a founder which restarts in term 0 takes no further part unless it is
-told to, so every founder calls it at each start, and `init` sends its order to all the founders of the directory.
+told to, so every founder calls it until the directory notes the founding, and `init` sends its order to all the founders of the directory.
 
 A test that wipes a host at each step of a founding found one wait that never ends. A founder that loses its disk in term 0, and keeps its mark, rightly refuses to
 found the group again, and the others cannot begin without it. `init` used to hang there. It now names the host and the remedy, `afloat store forget`.

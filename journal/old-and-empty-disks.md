@@ -19,9 +19,8 @@ The price: after a blackout four of five are needed, and three of three. `afloat
   stale, and the group has no quorum.
 - **Founding needs no record of its own.** A founder with an empty disk asks the others, naming its boot, whether they are still in term 0; nobody leaves term 0 without
   everyone's pre-vote. We first sketched durable founding nonces, then "the first election is the founding"; each left a group stuck for good after one crash
-  at the wrong moment.
-- **A damaged replica deletes itself only on a heartbeat from a leader of its own term or later**, which holds every committed entry that it did.
-  Until then it stays stopped, with its bytes.
+  at the wrong moment. That much was not enough when every founder had lost its disk: see [identity](identity.md).
+- **A damaged replica used to delete itself** on a heartbeat from a leader. It is now [repaired in place](damage.md).
 
 ## A past that no log vouches for
 We had listed one hole: a state machine with its own disk, beside an empty store, in a group that was recovered by force. The test for it (`lineage_test.go`) read
@@ -30,12 +29,9 @@ and with an ordinary state machine it never catches up if its snapshot is of the
 
 - *Have the state machine store a term or a hash beside its index.* It changes every application, and terms repeat in a group that is founded again.
 - *Stop the replica.* Safe, but a wiped store would no longer heal by itself.
-- *Throw the past away when a leader is there to replace it.* Chosen (`internal/replica/lineage.go`). A recovery shows as a jump of a million terms. An empty log needs
+- *Throw the past away when a leader is there to replace it.* Chosen (`internal/replica/lineage.go`). A recovery shows as a new [incarnation](identity.md). An empty log needs
   the whole state sent anyway, so deleting the state machine's files costs no transfer. If `Kind.Close` leaves them, the replica stops and says so.
 
 ## What is not covered
 - Two replicas of one group with old disks *and* no marks at once.
-- `Host.Create` on all the founders after all of them (or, if one never got past term 0, all the others) lost their disks founds the group again. Package fleet does not
-  call it for a group that it knows to be founded.
-- A group that was recovered twice, from two survivors that did not know of each other. Both jump to the same terms, so if the first returns, either past may win.
-- A group of one or two voters cannot outvote a lost disk.
+- A group of one or two voters cannot outvote a lost disk, so after a reboot it waits to be vouched for.
