@@ -1,11 +1,15 @@
 package e2e
 
 import (
+	"bytes"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
+	"syscall"
 	"testing"
 
 	"github.com/afloat-raft/afloat"
@@ -113,4 +117,34 @@ func TestRebalanceMovesAScatteredFleetIntoCellsAndFillsANewCell(t *testing.T) {
 			load.verify()
 		})
 	}
+}
+
+func TestAWatchedFleetRepairsItselfButNotAfterTheLossOfAZone(t *testing.T) {
+	r := newRig(t, local.Options{Hosts: 9, Zones: 3, Replicas: 3})
+	load := r.startTraffic()
+	log, err := os.Create(filepath.Join(t.TempDir(), "watch.log"))
+	r.check(err)
+	defer log.Close()
+	r.kill(1, 4, 7)
+	watcher := r.command(newProgram, r.operatorArgs("repair", "--watch", "--after=2s")...)
+	watcher.Stdout, watcher.Stderr = log, log
+	r.check(watcher.Start())
+	r.eventually("it says why it does nothing", func() bool {
+		said, _ := os.ReadFile(log.Name())
+		return bytes.Contains(said, []byte("3 hosts are down"))
+	})
+	load.flows()
+	if st := r.status(); st.Groups.Short != st.Groups.Total {
+		t.Fatalf("the groups are %+v", st.Groups)
+	}
+
+	r.revive(4)
+	r.revive(7)
+	r.eventually("host 1's replicas are replaced", func() bool { return r.status().Groups.Short == 0 })
+	r.check(r.Start(r.ctx, 1, ""))
+	r.eventually("the fleet is healthy", func() bool { return r.status().Healthy })
+	r.check(watcher.Process.Signal(syscall.SIGTERM))
+	r.check(watcher.Wait())
+	r.kill(2) // its groups have no quorum without the new replicas
+	load.verify()
 }

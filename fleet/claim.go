@@ -28,7 +28,7 @@ type Claim struct {
 	Beat uint64    `json:"beat"`
 	Seen time.Time `json:"seen"`
 
-	// Action is "forward", "back", "commit", or a change of membership.
+	// Action is "forward", "back", "commit", "restart", or a change of membership.
 	Action string `json:"action"`
 	Goal   Goal   `json:"goal,omitzero"`
 	// Wave counts from 1 to Waves. Hosts are in it, and no other may be restarted.
@@ -244,7 +244,7 @@ func (d *driver) emit(e Event) {
 		if d.claim.Working == nil {
 			d.claim.Working = map[afloat.HostID]Phase{}
 		}
-		if d.claim.Working[e.Host] = e.Phase; e.Phase == PhaseDone {
+		if d.claim.Working[e.Host] = e.Phase; e.Phase == PhaseDone || e.Phase == PhasePassedOver {
 			delete(d.claim.Working, e.Host)
 		}
 		nudge(d.stir)

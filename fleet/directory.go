@@ -35,6 +35,8 @@ type Directory struct {
 	Groups []Placement `json:"groups"`
 	// Rollout is the one that is open. It is nil before the first, and from a commit until the next.
 	Rollout *Ends `json:"rollout,omitempty"`
+	// Restart is nil unless a rolling restart is unfinished.
+	Restart *RollingRestart `json:"restart,omitempty"`
 	// Commit is nil until the operator first commits.
 	Commit *Commit `json:"commit,omitempty"`
 	// Releases has those that hosts ran when a rollout or a commit was recorded, by name.

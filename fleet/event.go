@@ -20,6 +20,7 @@ const (
 	PhaseCopying    Phase = "copying"
 	PhaseVerifying  Phase = "verifying"
 	PhaseSwitching  Phase = "switching"
+	PhasePassedOver Phase = "passed-over" // the others go back without it
 	PhaseDone       Phase = "done"
 )
 
@@ -27,7 +28,8 @@ const (
 const (
 	PhaseWave       Phase = "wave" // a wave was claimed
 	PhaseSoaking    Phase = "soaking"
-	PhaseMoving     Phase = "moving" // replicas are changing hosts
+	PhaseMoving     Phase = "moving"  // replicas are changing hosts
+	PhaseWaiting    Phase = "waiting" // an automatic repair has a reason not to act
 	PhaseCommitted  Phase = "committed"
 	PhaseRetrieving Phase = "retrieving" // a commit is about to restart hosts that slipped back
 	PhaseRaising    Phase = "raising"

@@ -18,7 +18,8 @@
 // and run again.
 //
 // A host is restarted only while every other voter of each of its groups is
-// healthy. No host accepts a command line or a binary: an order can only name a
+// healthy; only a rollback does without dead ones, as long as a majority remains.
+// No host accepts a command line or a binary: an order can only name a
 // release that was installed beforehand.
 package fleet
 

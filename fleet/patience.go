@@ -107,6 +107,9 @@ func (j *hostJob) setBack(ctx context.Context, err error) bool {
 		if r := s.reports[j.id]; r != nil && r.Boot == j.report.Boot {
 			return final(err)
 		}
+		if len(s.dead) > 0 {
+			return final(err)
+		}
 		return s.down[j.id]
 	}) == nil
 }

@@ -17,6 +17,7 @@ const (
 	actionForward = "forward"
 	actionBack    = "back"
 	actionCommit  = "commit"
+	actionRestart = "restart"
 )
 
 // Rollout says how to run a rollout. The zero value goes on with the one that is open.
@@ -26,8 +27,10 @@ type Rollout struct {
 	To Goal
 	// From changes nothing, since the start is read from the hosts. A part that is given is checked against that.
 	From Goal
-	// Hosts, unless empty, are the only ones that Forward or Back works on: one at a time, in this order.
+	// Hosts, unless empty, are the only ones that Forward, Back or Restart works on: one at a time, in this order.
 	Hosts []afloat.HostID
+	// Afresh makes Restart begin again, though an earlier one is unfinished.
+	Afresh bool
 	// Limit is how many hosts are worked on at once. The default is 16.
 	Limit int
 	// Soak is how long the fleet is watched between waves.
@@ -65,6 +68,8 @@ type Plan struct {
 	Waves  [][]afloat.HostID `json:"waves"`
 	Canary bool              `json:"canary"`
 	Done   []afloat.HostID   `json:"done"`
+	// Silent are the hosts that do not answer, and that going back would go on without.
+	Silent []afloat.HostID `json:"silent,omitempty"`
 	// Committed means that the fleet is committed to the goal already, and no rollout is open.
 	Committed bool `json:"committed,omitempty"`
 	// Levels are what a commit would raise the groups to, by kind.
@@ -81,13 +86,20 @@ type Move struct {
 }
 
 func (m Move) String() string {
+	if m.From == m.To {
+		return fmt.Sprintf("%s: restarted as %s", listed("host", m.Hosts), m.To)
+	}
 	return fmt.Sprintf("%s: from %s to %s", listed("host", m.Hosts), m.From, m.To)
 }
 
 func (p Plan) String() string {
 	var b strings.Builder
 	left := len(slices.Concat(p.Waves...))
-	fmt.Fprintf(&b, "%s to %s: %d of %d hosts are there\n", p.Action, p.Goal, len(p.Done), len(p.Done)+left)
+	if p.Action == actionRestart {
+		fmt.Fprintf(&b, "restart: %d of %d hosts are done\n", len(p.Done), len(p.Done)+left)
+	} else {
+		fmt.Fprintf(&b, "%s to %s: %d of %d hosts are there\n", p.Action, p.Goal, len(p.Done), len(p.Done)+left)
+	}
 	for _, m := range p.Moves {
 		fmt.Fprintf(&b, "  %s\n", m)
 	}
@@ -97,6 +109,10 @@ func (p Plan) String() string {
 			canary = " (canary)"
 		}
 		fmt.Fprintf(&b, "  wave %d%s: %s\n", i+1, canary, listed("host", wave))
+	}
+	if len(p.Silent) > 0 {
+		fmt.Fprintf(&b, "  no answer from %s. If that lasts, the others go back all the same, and their groups have less to spare meanwhile.\n",
+			listed("host", p.Silent))
 	}
 	for _, kind := range sortedKeys(p.Levels) {
 		fmt.Fprintf(&b, "  %s: raised to level %s\n", kind, p.Levels[kind])
@@ -118,6 +134,8 @@ type course struct {
 	ends *Ends
 	// only, unless empty, are the hosts that the operator chose.
 	only []afloat.HostID
+	// restart is nil unless that is the action.
+	restart *RollingRestart
 }
 
 // goalOf returns a host's goal, given its report, which is nil if it does not answer. A commit
@@ -128,6 +146,8 @@ func (c course) goalOf(dir *Directory, id afloat.HostID, r *Report) Goal {
 		return c.ends.start(id)
 	case c.action == actionForward, c.ends != nil, r == nil:
 		return c.goal
+	case c.action == actionRestart:
+		return r.place()
 	}
 	goal := r.place()
 	if !dir.Commit.admits(r.Supports) {
@@ -148,6 +168,9 @@ func (s *survey) course(action string, r Rollout, first *Ends) (course, error) {
 		if _, err := s.dir.member(id); err != nil {
 			return course{}, err
 		}
+	}
+	if action == actionRestart {
+		return s.courseOfRestart(r)
 	}
 	open := s.openEnds(first)
 	if action == actionBack {
@@ -207,7 +230,11 @@ func (c *Client) dryRun(ctx context.Context, action string, r Rollout) (Plan, er
 		return Plan{}, err
 	}
 	p := s.plan(course, cmp.Or(s.claim(), &Claim{}).Hosts)
-	p.Blockers = s.problems(s.summary())
+	if action == actionBack && len(s.down) > 0 && len(s.leaderless()) == 0 {
+		p.Silent, s.dead = sortedKeys(s.down), sortedKeys(s.down)
+	} else {
+		p.Blockers = s.problems(s.summary())
+	}
 	if err := s.spareEach(p); err != nil && len(p.Blockers) == 0 { // else it repeats a problem
 		p.Blockers = append(p.Blockers, err.Error())
 	}
@@ -217,9 +244,13 @@ func (c *Client) dryRun(ctx context.Context, action string, r Rollout) (Plan, er
 	return p, nil
 }
 
-// restarts returns the moves that change a release.
+// restarts returns the moves that restart a host.
 func (p Plan) restarts() []Move {
-	return slices.DeleteFunc(slices.Clone(p.Moves), func(m Move) bool { return m.From.Release == m.To.Release })
+	return slices.DeleteFunc(slices.Clone(p.Moves), func(m Move) bool { return !p.isRestart(m) })
+}
+
+func (p Plan) isRestart(m Move) bool {
+	return m.From.Release != m.To.Release || p.Action == actionRestart
 }
 
 // spareEach says why a host that the plan would restart cannot be spared.
@@ -240,6 +271,14 @@ func (r *Report) at(goal Goal) bool {
 	return r != nil && r.Release == goal.Release && r.Restarting == "" && settledOn(r.Storage, goal.Backend)
 }
 
+// reached reports whether nothing is left to do for a host.
+func (c course) reached(r *Report, goal Goal) bool {
+	if c.action == actionRestart {
+		return r != nil && !c.restart.awaits(r)
+	}
+	return r.at(goal)
+}
+
 // plan starts with the wave of the hosts in begun, which an earlier driver left half done.
 func (s *survey) plan(c course, begun []afloat.HostID) Plan {
 	p := Plan{Action: c.action, Goal: c.goal, Committed: c.ends == nil && s.committedTo(c.goal)}
@@ -253,14 +292,14 @@ func (s *survey) plan(c course, begun []afloat.HostID) Plan {
 			r := s.reports[id]
 			goal := c.goalOf(s.dir, id, r)
 			switch {
-			case r.at(goal):
+			case c.reached(r, goal):
 				p.Done = append(p.Done, id)
 			case slices.Contains(begun, id):
 				first = append(first, id)
 			default:
 				rest = append(rest, id)
 			}
-			if r != nil && r.place() != goal {
+			if r != nil && (r.place() != goal || c.restart.awaits(r)) {
 				p.addMove(id, r.place(), goal)
 			}
 		}
@@ -297,7 +336,7 @@ func (s *survey) equipped(p Plan, r Rollout) error {
 				backends = report.Backends
 			}
 			switch {
-			case report.Release != m.To.Release && r.RestartCommand == "" && !slices.Contains(report.Installed, m.To.Release):
+			case p.isRestart(m) && r.RestartCommand == "" && !slices.Contains(report.Installed, m.To.Release):
 				return notInstalled(id, m.To.Release)
 			case len(backends) > 0 && !slices.Contains(backends, m.To.Backend):
 				return final(errors.New("release " + m.To.Release + " has no backend " + m.To.Backend))

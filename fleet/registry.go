@@ -46,12 +46,13 @@ const (
 	opPause   = "pause"   // ask the driver to stop
 
 	// These need the claim, which the holder proves.
-	opBeat   = "beat"   // replace the claim's progress with Claim's
-	opPlace  = "place"  // record Placements
-	opPolicy = "policy" // record Policy and, unless it is 0, that every group should have Replicas
-	opRetire = "retire" // remove Host for good
-	opRoll   = "roll"   // record Rollout and Releases, unless the directory has changed since Version
-	opCommit = "commit" // record Commit and Releases, and close the open rollout
+	opBeat    = "beat"    // replace the claim's progress with Claim's
+	opPlace   = "place"   // record Placements
+	opPolicy  = "policy"  // record Policy and, unless it is 0, that every group should have Replicas
+	opRetire  = "retire"  // remove Host for good
+	opRoll    = "roll"    // record Rollout and Releases, unless the directory has changed since Version
+	opRestart = "restart" // record Restart, which may be nil, unless the directory has changed since Version
+	opCommit  = "commit"  // record Commit and Releases, and close the open rollout
 )
 
 type command struct {
@@ -69,6 +70,7 @@ type command struct {
 	Claim       Claim                `json:"claim,omitzero"`
 	Commit      *Commit              `json:"commit,omitzero"`
 	Rollout     *Ends                `json:"rollout,omitzero"`
+	Restart     *RollingRestart      `json:"restart,omitzero"`
 	Releases    map[string]Abilities `json:"releases,omitzero"`
 }
 
@@ -191,6 +193,8 @@ func (r *registry) apply(cmd command) error {
 		return r.retire(cmd.Host.ID)
 	case opRoll:
 		return r.roll(cmd)
+	case opRestart:
+		return r.restart(cmd)
 	case opCommit:
 		return r.commit(cmd)
 	}
@@ -319,6 +323,16 @@ func (r *registry) roll(cmd command) error {
 	}
 	next := r.Directory.knowing(cmd.Releases)
 	next.Rollout = cmd.Rollout
+	return r.install(next)
+}
+
+// restart checks the version, as roll does.
+func (r *registry) restart(cmd command) error {
+	if cmd.Version != r.Directory.Version {
+		return nil
+	}
+	next := r.Directory.next()
+	next.Restart = cmd.Restart
 	return r.install(next)
 }
 

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -55,6 +56,14 @@ func (r Relocation) over(dir *Directory) []Placement {
 		*next.slot(p.Group) = p
 	}
 	return next.all()
+}
+
+// blocked returns the blockers as an error, or nil if there are none.
+func (r Relocation) blocked() error {
+	if len(r.Blockers) == 0 {
+		return nil
+	}
+	return errors.New(strings.Join(r.Blockers, "; "))
 }
 
 // String lists the hosts that gain most first.

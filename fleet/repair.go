@@ -3,10 +3,8 @@ package fleet
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/afloat-raft/afloat"
 )
@@ -50,10 +48,7 @@ func (c *Client) Repair(ctx context.Context, plan Relocation, onEvent func(Event
 				return err
 			}
 		}
-		if len(now.Blockers) > 0 {
-			return errors.New(strings.Join(now.Blockers, "; "))
-		}
-		return nil
+		return now.blocked()
 	})
 }
 

@@ -15,7 +15,7 @@ var errNotUp = errors.New("did not come up")
 // up or catch up, the host returns to the one that it ran, and the rollout halts.
 func (j *hostJob) changeRelease(ctx context.Context) error {
 	former := j.report.Release
-	if former == j.goal.Release {
+	if former == j.goal.Release && !j.course.restart.awaits(j.report) {
 		return nil
 	}
 	if err := j.untilSpare(ctx, j.objection); err != nil {
@@ -25,7 +25,7 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 	if err == nil {
 		err = j.awaitCaughtUp(ctx)
 	}
-	if !errors.Is(err, errNotUp) || errors.Is(err, errRelapsed) {
+	if !errors.Is(err, errNotUp) || errors.Is(err, errRelapsed) || former == j.goal.Release {
 		return err
 	}
 	j.failing.Store(true) // no other host starts while this one returns

@@ -26,6 +26,7 @@ func (c *Client) Forward(ctx context.Context, r Rollout) error { return c.roll(c
 
 // Back takes every host to where it started in the open rollout: it switches each store
 // back, and then restarts the host on its old release. After a commit it changes nothing.
+// If hosts are dead, it takes back all that it can without them, and then returns an error that names the rest.
 func (c *Client) Back(ctx context.Context, r Rollout) error { return c.roll(ctx, actionBack, r) }
 
 func (c *Client) roll(ctx context.Context, action string, r Rollout) error {
@@ -57,11 +58,18 @@ type roller struct {
 	announced []afloat.HostID    // the only hosts that a commit may restart
 	failing   atomic.Bool
 	recording sync.Mutex // held while the rollout's ends are changed
+	absent    struct {
+		sync.Mutex
+		since      absences
+		passedOver map[afloat.HostID]error
+	}
 }
 
 func newRoller(d *driver, c course, r Rollout) (*roller, error) {
 	command, err := parseRestartCommand(r.RestartCommand)
-	return &roller{driver: d, Rollout: r.withDefaults(), course: c, command: command}, err
+	ro := &roller{driver: d, Rollout: r.withDefaults(), course: c, command: command}
+	ro.absent.since, ro.absent.passedOver = absences{}, map[afloat.HostID]error{}
+	return ro, err
 }
 
 func (r *roller) run(ctx context.Context) error {
@@ -81,13 +89,19 @@ func (r *roller) run(ctx context.Context) error {
 	if err := s.equipped(plan, r.Rollout); err != nil {
 		return err
 	}
+	if course.action == actionRestart {
+		return r.restartAll(ctx, plan)
+	}
 	if err := r.recordEnds(ctx, s.abilities(), func(*Ends) *Ends { return course.ends }); err != nil {
 		return err
 	}
 	if err := r.runWaves(ctx, plan.Waves); err != nil {
 		return err
 	}
-	if err := r.retrieveSlipped(ctx); err != nil || len(course.only) > 0 {
+	if err := r.retrieveSlipped(ctx); err != nil {
+		return err
+	}
+	if err := r.leftOver(); err != nil || len(course.only) > 0 {
 		return err
 	}
 	end := WentForward
@@ -199,7 +213,7 @@ func (r *roller) runWaves(ctx context.Context, waves [][]afloat.HostID) error {
 			// One host's failure starts no other, but cancels none: a restart is seen through.
 			hosts.Go(func() error {
 				err := r.rollHost(ctx, id)
-				if err == nil || errors.Is(err, errAnotherFailed) {
+				if r.passOver(ctx, id, err) || err == nil || errors.Is(err, errAnotherFailed) {
 					return nil
 				}
 				r.failing.Store(true)
@@ -231,6 +245,9 @@ func (r *roller) soak(ctx context.Context) error {
 			return err
 		}
 		err := r.await(ctx, r.known.Load().hostIDs(), func(s *survey) error {
+			if len(s.dead) > 0 {
+				return s.whole(r.groups)
+			}
 			if problems := s.problems(s.summary()); len(problems) > 0 {
 				return errors.New("while soaking: " + problems[0])
 			}
@@ -306,7 +323,9 @@ func (j *hostJob) takeSteps(ctx context.Context) error {
 		return err
 	}
 	steps := []func(context.Context) error{j.changeRelease, j.changeBackend}
-	if j.migratesFirst() {
+	if j.course.action == actionRestart {
+		steps = steps[:1]
+	} else if j.migratesFirst() {
 		slices.Reverse(steps)
 	}
 	for _, step := range steps {
@@ -346,11 +365,15 @@ func (j *hostJob) enter(phase Phase) { j.emit(Event{Host: j.id, Phase: phase}) }
 // awaitReport waits for a host that an earlier driver may have left restarting.
 func (j *hostJob) awaitReport(ctx context.Context) error {
 	return j.await(ctx, []afloat.HostID{j.id}, func(s *survey) error {
-		if j.report = s.reports[j.id]; j.report == nil || j.report.Restarting != "" || j.report.Busy {
-			return fmt.Errorf("host %d is down; start it, or replace it. If its release will not start, "+
-				"switch its store back with `afloat store rollback`, and start the old one", j.id)
+		if j.report = s.reports[j.id]; j.report != nil && j.report.Restarting == "" && !j.report.Busy {
+			return nil
 		}
-		return nil
+		err := fmt.Errorf("host %d is down; start it, or replace it. If its release will not start, "+
+			"switch its store back with `afloat store rollback`, and start the old one", j.id)
+		if len(s.dead) > 0 {
+			return final(err)
+		}
+		return err
 	})
 }
 

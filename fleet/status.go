@@ -383,12 +383,14 @@ func (r *Report) trouble() string {
 
 func (s *survey) next(st *Status) string {
 	c := cmp.Or(st.Rollout, &Claim{})
-	rollout := c.Goal != Goal{}
+	rollout := c.Goal != Goal{} || c.Action == actionRestart
 	again := fmt.Sprintf("run `afloat rollout %s` again", c.Action)
 	if !rollout {
 		again = "run it again"
 	}
 	switch {
+	case c.Held && c.Waves > 0 && c.Action == actionRestart:
+		return fmt.Sprintf("restart is at wave %d of %d, driven by %s; if that has died, %s", c.Wave, c.Waves, c.Driver, again)
 	case c.Held && c.Waves > 0:
 		return fmt.Sprintf("%s to %s is at wave %d of %d, driven by %s; if that has died, %s", c.Action, c.Goal, c.Wave, c.Waves, c.Driver, again)
 	case c.Held:
@@ -399,6 +401,8 @@ func (s *survey) next(st *Status) string {
 		return "mend this first: " + st.Problems[0]
 	case c.Halted != "":
 		return fmt.Sprintf("%s halted (%s); %s", c.Action, c.Halted, again)
+	case s.dir.Restart != nil:
+		return "a restart is unfinished; run `afloat rollout restart` again"
 	case st.Ends != nil:
 		return s.nextInRollout(st.Ends)
 	case st.Commit != nil && len(s.belowCommit()) > 0:

@@ -20,6 +20,7 @@ type survey struct {
 	reports map[afloat.HostID]*Report
 	down    map[afloat.HostID]error
 	leads   map[afloat.GroupID]*Replica // by the leader of the highest term
+	dead    []afloat.HostID             // those of down that a rollback goes on without; see absence.go
 }
 
 func newSurvey(dir *Directory) *survey {
@@ -195,7 +196,7 @@ func (s *survey) unreliable(lead *Replica, host afloat.HostID) string {
 	return ""
 }
 
-// spare returns nil if each of a host's groups has a leader, and can count on all its other voters.
+// spare returns nil if each of a host's groups has a leader, and can count on all its other voters that are not taken for dead.
 func (s *survey) spare(host afloat.HostID, groups []Placement) error {
 	var passing error // a voter lags for a moment after every handover, so any other reason is the better one
 	for _, p := range groups {
@@ -210,6 +211,10 @@ func (s *survey) spare(host afloat.HostID, groups []Placement) error {
 		others := except(lead.Voters, host)
 		if len(others) <= len(lead.Voters)/2 {
 			return final(fmt.Errorf("host %d cannot be spared: %s has too few voters for that; add replicas first", host, groupName(p.Group)))
+		}
+		if others = except(others, s.dead...); len(others) <= len(lead.Voters)/2 {
+			return final(fmt.Errorf("host %d cannot be spared: %s %w, for lack of %s",
+				host, groupName(p.Group), errLastMajority, listed("host", except(lead.Voters, append(others, host)...))))
 		}
 		for _, other := range others {
 			why := s.unreliable(lead, other)
@@ -232,14 +237,14 @@ func (s *survey) spare(host afloat.HostID, groups []Placement) error {
 	return passing
 }
 
-// whole returns nil if each group can count on all its voters.
+// whole returns nil if each group can count on all its voters that are not taken for dead.
 func (s *survey) whole(groups []Placement) error {
 	for _, p := range groups {
 		lead := s.leads[p.Group]
 		if lead == nil {
 			return fmt.Errorf("%s has no leader", groupName(p.Group))
 		}
-		for _, id := range lead.Voters {
+		for _, id := range except(lead.Voters, s.dead...) {
 			if why := s.unreliable(lead, id); why != "" {
 				return fmt.Errorf("%s has lost its spare replica: host %d %s", groupName(p.Group), id, why)
 			}

@@ -2,9 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/afloat-raft/afloat/fleet"
 )
 
 func repairCommand() *cobra.Command {
@@ -16,16 +20,32 @@ lacks. A replica stays in its zone if it can. It goes to a host that holds nothi
 else to one of its cell, else to one host that the cell borrows from another.
 
 No write is lost, even if a host was only cut off: it returns as a spare. Hosts
-that you name with --dead are retired instead, and are refused if they return.`,
+that you name with --dead are retired instead, and are refused if they return.
+
+With --watch it keeps running, and repairs by itself once a host has been down for
+--after. It never retires a host, and does nothing while many are down at once.`,
 		Example: `  afloat repair --cluster cluster.json --dry-run
-  afloat repair --cluster cluster.json --dead 3,8`,
+  afloat repair --cluster cluster.json --dead 3,8
+  afloat repair --cluster cluster.json --watch --after 10m`,
 	}
 	var dead hostList
 	f := cmd.Flags()
 	f.Var(&dead, "dead", "the `hosts` that are gone for good, such as 3,8")
 	dryRun := f.Bool("dry-run", false, "print the plan, and change nothing")
 	yes := f.Bool("yes", false, "do not ask before giving a host up")
+	var auto fleet.AutoRepair
+	watch := f.Bool("watch", false, "keep running, and repair without asking")
+	f.DurationVar(&auto.After, "after", 10*time.Minute, "with --watch, how long a host must have been down")
+	f.IntVar(&auto.MaxHosts, "max-hosts", 2, "with --watch, do nothing while more `hosts` than this are down")
+	cmd.MarkFlagsMutuallyExclusive("watch", "dead")
+	cmd.MarkFlagsMutuallyExclusive("watch", "dry-run")
 	return operate(cmd, func(ctx context.Context, op operator) error {
+		if *watch {
+			return op.keepRepaired(ctx, auto)
+		}
+		if f.Changed("after") || f.Changed("max-hosts") {
+			return errors.New("--after and --max-hosts need --watch; nothing was changed")
+		}
 		plan, err := op.PlanRepair(ctx, dead)
 		if err != nil {
 			return err
@@ -41,4 +61,17 @@ that you name with --dead are retired instead, and are refused if they return.`,
 		}
 		return op.conclude(op.Repair(ctx, plan, op.printEvent), "Every group has its replicas.")
 	})
+}
+
+// keepRepaired takes a signal, or the end of --timeout, as its normal end.
+func (op operator) keepRepaired(ctx context.Context, auto fleet.AutoRepair) error {
+	if auto.After <= 0 || auto.MaxHosts <= 0 {
+		return errors.New("--after and --max-hosts must be above 0")
+	}
+	fmt.Fprintf(op.out, "Watching. A host is repaired once it has been down for %v.\n", auto.After)
+	auto.OnEvent = op.printEvent
+	if err := op.KeepRepaired(ctx, auto); ctx.Err() == nil {
+		return err
+	}
+	return nil
 }

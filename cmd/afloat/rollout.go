@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
@@ -55,6 +56,13 @@ forward need no flags. Nor does a first rollout that the cluster file describes.
 			Short:   "Turn the new features on, and close the way back for good",
 			Example: "  afloat rollout commit --cluster cluster.json --dry-run",
 		}),
+		rolloutStep{plan: (*fleet.Client).PlanRestart, run: (*fleet.Client).Restart, inPlace: true}.command(&cobra.Command{
+			Use:   "restart",
+			Short: "Restart each host on the release that it runs, such as to change a flag",
+			Long: `Uses the same waves and checks as a rollout. Each host reads its --config file anew.
+If an earlier restart of the same hosts was cut off, this one goes on with it.`,
+			Example: "  afloat rollout restart --cluster cluster.json --soak 5m",
+		}),
 		operate(&cobra.Command{
 			Use:     "pause",
 			Short:   "Have the running driver stop, wherever it is run from",
@@ -69,12 +77,14 @@ forward need no flags. Nor does a first rollout that the cluster file describes.
 		}, false))
 }
 
-// rolloutStep is one of forward, back and commit.
+// rolloutStep is one of forward, back, commit and restart.
 type rolloutStep struct {
 	plan func(*fleet.Client, context.Context, fleet.Rollout) (fleet.Plan, error)
 	run  func(*fleet.Client, context.Context, fleet.Rollout) error
 	// begins marks the step that is told where to go. The others read that from the fleet.
 	begins bool
+	// inPlace marks the step that goes nowhere.
+	inPlace bool
 	// final marks the step that cannot be undone. Only that one asks first.
 	final bool
 	// outcome is printed at the end, and ifOpen after it if there is still a way back.
@@ -86,14 +96,10 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 	f := cmd.Flags()
 	dryRun := f.Bool("dry-run", false, "print the plan, and change nothing")
 	yes := f.Bool("yes", false, "do not ask; only commit does")
-	f.StringVar(&r.From.Release, "from-release", "", "refuse unless the rollout starts from this `release`")
-	f.StringVar(&r.From.Backend, "from-backend", "", "refuse unless the rollout starts from this `backend`")
-	if s.begins {
-		f.StringVar(&r.To.Release, "to-release", "", "the new `release` (default: the open rollout's, or the present one)")
-		f.StringVar(&r.To.Backend, "to-backend", "", "the new `backend` (default: the open rollout's, or the present one)")
+	if s.inPlace {
+		f.BoolVar(&r.Afresh, "afresh", false, "also restart the hosts that an unfinished restart has done")
 	} else {
-		f.StringVar(&r.To.Release, "to-release", "", "refuse unless the open rollout goes to this `release`")
-		f.StringVar(&r.To.Backend, "to-backend", "", "refuse unless the open rollout goes to this `backend`")
+		s.declareEnds(f, &r)
 	}
 	f.IntVar(&r.Limit, "limit", 16, "work on at most this many `hosts` at once")
 	f.Duration("patience", 30*time.Second, "halt once a host has been down, or a group unwell, for this long")
@@ -134,8 +140,22 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 	})
 }
 
+func (s rolloutStep) declareEnds(f *pflag.FlagSet, r *fleet.Rollout) {
+	f.StringVar(&r.From.Release, "from-release", "", "refuse unless the rollout starts from this `release`")
+	f.StringVar(&r.From.Backend, "from-backend", "", "refuse unless the rollout starts from this `backend`")
+	if s.begins {
+		f.StringVar(&r.To.Release, "to-release", "", "the new `release` (default: the open rollout's, or the present one)")
+		f.StringVar(&r.To.Backend, "to-backend", "", "the new `backend` (default: the open rollout's, or the present one)")
+	} else {
+		f.StringVar(&r.To.Release, "to-release", "", "refuse unless the open rollout goes to this `release`")
+		f.StringVar(&r.To.Backend, "to-backend", "", "refuse unless the open rollout goes to this `backend`")
+	}
+}
+
 func (s rolloutStep) conclusion(plan fleet.Plan, only []afloat.HostID) string {
 	switch {
+	case s.inPlace:
+		return "The hosts are restarted."
 	case len(only) > 0:
 		return "Those hosts are done. Run this without --hosts for the rest."
 	case slices.ContainsFunc(plan.Moves, func(m fleet.Move) bool { return m.To != plan.Goal }) && !s.final:

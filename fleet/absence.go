@@ -1,0 +1,73 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// Going forward, a dead host halts the rollout, since waiting costs nothing. Going back, the release that the others run may be what
+// killed it. So a host that has been silent for half the patience is taken for dead, and the others go back without it: each only while
+// all its groups' other voters are healthy, and are a majority without the dead ones.
+
+// absences has the hosts that were absent at the last look, each with the time since which it has been so at every look.
+type absences map[afloat.HostID]time.Time
+
+// observe takes a look at some hosts, and returns those that have been absent for at least so long.
+func (a absences) observe(hosts, absent []afloat.HostID, now time.Time, long time.Duration) (overdue []afloat.HostID) {
+	for _, id := range hosts {
+		switch since, known := a[id]; {
+		case !slices.Contains(absent, id):
+			delete(a, id)
+		case !known:
+			a[id] = now
+		case now.Sub(since) >= long:
+			overdue = append(overdue, id)
+		}
+	}
+	return overdue
+}
+
+// errLastMajority marks a host whose restart would cost a group its quorum, because others of the group are dead.
+var errLastMajority = errors.New("would have no quorum without it")
+
+// surveyOf is [Client.surveyOf], which going back also says who is taken for dead.
+func (r *roller) surveyOf(ctx context.Context, ids []afloat.HostID) *survey {
+	s := r.Client.surveyOf(ctx, ids)
+	if r.course.action == actionBack && ctx.Err() == nil {
+		r.absent.Lock()
+		defer r.absent.Unlock()
+		s.dead = r.absent.since.observe(ids, sortedKeys(s.down), time.Now(), r.patience/2)
+	}
+	return s
+}
+
+// passOver takes the outcome of a host's turn, and reports whether the others are to go on though it has failed.
+// A host that did not survive its restart is not passed over: the release that it was to run may do the same to them all.
+func (r *roller) passOver(ctx context.Context, id afloat.HostID, err error) bool {
+	pass := err != nil && r.course.action == actionBack && !errors.Is(err, errNotUp) && r.interrupted() == nil &&
+		(errors.Is(err, errLastMajority) || len(r.surveyOf(ctx, []afloat.HostID{id}).dead) > 0)
+	if pass {
+		r.emit(Event{Host: id, Phase: PhasePassedOver, Detail: err.Error()})
+	}
+	r.absent.Lock()
+	defer r.absent.Unlock()
+	if delete(r.absent.passedOver, id); pass {
+		r.absent.passedOver[id] = err
+	}
+	return pass
+}
+
+// leftOver names the hosts that were passed over, once no other is being worked on.
+func (r *roller) leftOver() error {
+	hosts := sortedKeys(r.absent.passedOver)
+	if len(hosts) == 0 {
+		return nil
+	}
+	return fmt.Errorf("every host is back but %s. Mend that, or run `afloat repair --dead`, and then run this again: %w",
+		listed("host", hosts), r.absent.passedOver[hosts[0]])
+}

@@ -1,0 +1,82 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// RollingRestart records a restart that has not finished. A restart changes nothing that a host reports but its boot
+// id, so those are written down first, and a later run knows by them which hosts are done.
+type RollingRestart struct {
+	// Only are the hosts that the operator chose, or empty for all.
+	Only []afloat.HostID `json:"only,omitempty"`
+	// Boots has the start of each host that is to be ended.
+	Boots map[afloat.HostID]uint64 `json:"boots"`
+}
+
+// Restart restarts every host on the release that it runs, such as to change a flag, with the same waves and checks as [Client.Forward].
+// It goes on with a restart of the same hosts that was cut off, unless r.Afresh is set. An open rollout stays as it is.
+func (c *Client) Restart(ctx context.Context, r Rollout) error { return c.roll(ctx, actionRestart, r) }
+
+// PlanRestart says what [Client.Restart] would do, and changes nothing.
+func (c *Client) PlanRestart(ctx context.Context, r Rollout) (Plan, error) {
+	return c.dryRun(ctx, actionRestart, r)
+}
+
+func (s *survey) courseOfRestart(r Rollout) (course, error) {
+	c := course{action: actionRestart, only: r.Hosts, restart: s.dir.Restart}
+	if c.restart != nil && !r.Afresh && slices.Equal(c.restart.Only, r.Hosts) {
+		return c, nil
+	}
+	c.restart = &RollingRestart{Only: r.Hosts, Boots: map[afloat.HostID]uint64{}}
+	for _, id := range s.dir.hostIDs() {
+		switch report := s.reports[id]; {
+		case len(r.Hosts) > 0 && !slices.Contains(r.Hosts, id):
+		case report == nil:
+			return c, fmt.Errorf("%w: host %d does not answer; nothing was restarted. Start it, or run `afloat repair --dead %[2]d`", ErrRefused, id)
+		default:
+			c.restart.Boots[id] = report.Boot
+		}
+	}
+	return c, nil
+}
+
+// awaits reports whether a host is still in the start that is to be ended. It may be called on nil.
+func (r *RollingRestart) awaits(report *Report) bool {
+	return r != nil && report != nil && r.Boots[report.ID] == report.Boot
+}
+
+func (r *roller) restartAll(ctx context.Context, plan Plan) error {
+	if err := r.recordRestart(ctx, r.course.restart); err != nil {
+		return err
+	}
+	if err := r.runWaves(ctx, plan.Waves); err != nil {
+		return err
+	}
+	return r.recordRestart(ctx, nil)
+}
+
+// recordRestart writes a restart into the directory, or with nil closes it.
+func (d *driver) recordRestart(ctx context.Context, r *RollingRestart) error {
+	for dir := d.known.Load(); !r.equal(dir.Restart); {
+		_, err := d.submit(ctx, command{Op: opRestart, holder: d.holder, Version: dir.Version, Restart: r})
+		if err == nil {
+			dir, err = d.Directory(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *RollingRestart) equal(other *RollingRestart) bool {
+	if r == nil || other == nil {
+		return r == other
+	}
+	return slices.Equal(r.Only, other.Only) && maps.Equal(r.Boots, other.Boots)
+}

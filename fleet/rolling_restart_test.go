@@ -1,0 +1,39 @@
+package fleet
+
+import (
+	"context"
+	"testing"
+
+	"github.com/afloat-raft/afloat"
+)
+
+func TestARollingRestartThatIsCutOffRestartsEachHostOnce(t *testing.T) {
+	f := startFleet(t, 3, 2, 3, "v1")
+	verify := f.write()
+	cutOff := func() {
+		ctx, kill := context.WithCancel(f.ctx)
+		defer kill()
+		f.mustFail(f.Restart(ctx, Rollout{OnEvent: func(e Event) {
+			if e.Phase == PhaseDone {
+				kill()
+			}
+		}}), context.Canceled)
+	}
+	expectRestarts := func(r Rollout, want int) {
+		t.Helper()
+		f.must(f.Restart(f.ctx, r))
+		if st := f.expectAll("v1", "flat", ""); f.restartCount() != want || st.Directory.Rollout != nil {
+			t.Fatalf("%d restarts, want %d; the open rollout is %v", f.restartCount(), want, st.Directory.Rollout)
+		}
+	}
+	cutOff()
+	expectRestarts(Rollout{}, 3)
+	expectRestarts(Rollout{}, 6)
+	cutOff()
+	expectRestarts(Rollout{Afresh: true}, 10)
+	expectRestarts(Rollout{Hosts: []afloat.HostID{2}}, 11)
+
+	f.stop(3)
+	f.mustFail(f.Restart(f.ctx, Rollout{}), ErrRefused, "host 3 does not answer")
+	verify()
+}
