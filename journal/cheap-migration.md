@@ -49,6 +49,13 @@ With Pebble writing once the crossing is probably later; I did not measure it ag
 During the migration of 138 s I was running simulations and other tests beside it. The budget follows the latency of syncs, and cannot tell a busy processor from a busy
 disk; I take that for the cause, since the same programs moved 0.96 GB in 19 s. At rest, p99 wandered between 2 and 6 ms, so these runs do not settle the latency either way.
 
+## Missed: ten hosts of 400 MB in 60 s
+`mainjob -run rollout -idle 1s -aged=false -volumes-in-memory` took 224 s, and a second run was stopped at 223 s in its last wave. The load average was 100 to 230, and the budget stayed
+at 25 to 60 MB/s. With `--pacing-floor 70MiB` it took 100 s, at a far worse p99. I have no run of a6566c3 under the same load; on a quiet machine that took 146 s.
+
+So even unpaced, six waves one after another take 16 s each. A freshly loaded host writes 400 MB of new snapshots, and only then reads them back. Not tried:
+reading each snapshot back while the next is written, and starting a wave's restarts while the last wave still migrates, which needs no spare replica.
+
 ## Wrong guesses
 - I first linked a snapshot only in the next pass of copying. Under heavy load a pass of verifying takes seconds, and meanwhile the mirror held on to
   1.4 GB of old snapshots. It now links as soon as it hears of one.
