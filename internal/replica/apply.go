@@ -49,6 +49,8 @@ type applyJob struct {
 	outcomes  []outcomeAt
 	startedAt time.Duration
 	capture   bool
+	// replays means that the entries were read back from the store, so that applying them is background work.
+	replays bool
 
 	captured func(io.Writer) error
 	fault    error
@@ -80,6 +82,7 @@ func (r *replica) feedMachine() {
 	}
 	j := &r.job
 	if r.applied < r.node.Commit() && !r.putOffApplying() {
+		j.replays = r.loaded != nil
 		j.entries = r.nextEntries()
 	}
 	if r.busy {
@@ -149,6 +152,9 @@ func (r *replica) nextEntries() []backend.Entry {
 
 func (j *applyJob) Run() {
 	defer j.replica.working.Add(-1)
+	if j.replays {
+		j.replica.shard.env.Yield()
+	}
 	m := &j.replica.machine
 	if j.fault = m.open(); j.fault == nil {
 		j.fault = m.applyAll(j.entries, j.outcomes)
