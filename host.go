@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/internal/background"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
 	"github.com/afloat-raft/afloat/internal/store"
@@ -28,7 +27,6 @@ type Host struct {
 	store     *store.Store
 	transport *transport.Transport
 	loops     []*loop
-	cpu       background.CPU
 	groups    sync.Map // GroupID to *Group
 	// duties counts the groups that this host leads, and the calls of Init and Create that are under way.
 	duties atomic.Int64

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/afloat-raft/afloat/internal/background"
 	"github.com/afloat-raft/afloat/internal/batching"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
@@ -311,10 +312,10 @@ func (l *loop) Apply(jobs []replica.Job) { l.workers.add(jobs) }
 // Background implements replica.Env. The shard bounds how many there are.
 func (l *loop) Background(job replica.Job) {
 	l.jobs.Go(func() {
-		l.host.cpu.Run(job.Run)
+		job.Run()
 		l.finish(job)
 	})
 }
 
 // Yield implements replica.Env.
-func (l *loop) Yield() { l.host.cpu.Yield() }
+func (l *loop) Yield() { background.Yield() }

@@ -1,36 +1,58 @@
 package background
 
 import (
+	"os"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// While background work could fill every processor, all of it rests for the last part of each period.
-const period, rest = 4 * time.Millisecond, time.Millisecond
+// Go polls the network when a processor has nothing to run. Otherwise it does so every
+// 10 ms, and what it then finds waits in a queue that busy processors seldom look at. So on
+// one core a restore could keep a peer's message unread for 300 ms. Background work
+// therefore stops after each slice of time, all of it together, until the network has been
+// polled. It waits on a pipe for that, since only the poller can end such a wait.
 
-// CPU keeps background work from starving a host's connections. Go polls the network
-// only when a processor has nothing to run, or else every 10 ms, and lets each goroutine
-// run for 10 ms at a time. Jobs that rested in turns would never leave a processor idle,
-// so they all rest at the same moments. The zero value is ready for use by any goroutine.
-type CPU struct{ running atomic.Int64 }
+// slice is how long background work runs between two polls.
+const slice = 2 * time.Millisecond
 
-var (
-	epoch = time.Now()
-	// cores is read once, since asking takes the scheduler's lock.
-	cores = int64(runtime.GOMAXPROCS(0))
-)
-
-// Run counts a job as running while it calls it.
-func (c *CPU) Run(job func()) {
-	c.running.Add(1)
-	defer c.running.Add(-1)
-	job()
+// cpu is shared by all hosts in the process, as the processors are.
+var cpu struct {
+	// sliceEnd is in nanoseconds since started.
+	sliceEnd atomic.Int64
+	// waiting is held by the job that waits on the pipe. The others wait for that job.
+	waiting        sync.Mutex
+	reader, writer *os.File
 }
 
-// Yield is called by a job after each small piece of its work. It may sleep for a millisecond.
-func (c *CPU) Yield() {
-	if left := period - time.Since(epoch)%period; left <= rest && c.running.Load() >= cores {
-		time.Sleep(left)
+var started = time.Now()
+
+func inSlice() bool { return int64(time.Since(started)) < cpu.sliceEnd.Load() }
+
+// Yield is called by background work after each small piece. It takes next to no time, unless the process has more urgent things to run.
+func Yield() {
+	if inSlice() {
+		return
 	}
+	cpu.waiting.Lock()
+	defer cpu.waiting.Unlock()
+	if !inSlice() {
+		awaitPoll()
+		runtime.Gosched() // whatever else the poll has woken goes first
+		cpu.sliceEnd.Store(int64(time.Since(started) + slice))
+	}
+}
+
+// awaitPoll needs the lock. It ignores errors: without a pipe, work goes on as Go schedules it.
+func awaitPoll() {
+	if cpu.reader == nil {
+		var err error
+		if cpu.reader, cpu.writer, err = os.Pipe(); err != nil {
+			return
+		}
+	}
+	// On a processor that is short of time, this goroutine runs only once the read has begun to wait.
+	go func() { _, _ = cpu.writer.Write([]byte{0}) }()
+	_, _ = cpu.reader.Read(make([]byte, 1))
 }

@@ -3,7 +3,7 @@
 //
 // A [Scheduler] bounds how much of each kind runs at once, and lets the work that a
 // quorum waits for go first. It has no goroutine or clock, so the simulator runs it.
-// The rest is paced as it runs: on the disk by disk.Budget, and on the processors by [CPU].
+// The rest is paced as it runs: on the disk by disk.Budget, and on the processors by [Yield].
 package background
 
 import (

@@ -32,6 +32,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/background"
 )
 
 const (
@@ -209,12 +210,12 @@ func (s *Store) Run() {
 			return false
 		}, s.spaceWake, time.Tick(2*tick))
 	})
-	s.background.Go(func() { s.repeat(s.upkeep, s.upkeepWake, time.Tick(2*tick)) })
+	s.background.Go(func() { s.repeat(yielding(s.upkeep), s.upkeepWake, time.Tick(2*tick)) })
 	s.background.Go(func() {
-		s.repeat(func() bool { return !s.budget.Hurried() && s.scrubStep() }, s.scrubWake, time.Tick(5*tick))
+		s.repeat(yielding(func() bool { return !s.budget.Hurried() && s.scrubStep() }), s.scrubWake, time.Tick(5*tick))
 	})
 	s.background.Go(func() {
-		s.repeat(func() bool { return !s.budget.Hurried() && s.mirrorStep() == laboured }, s.mirrorWake, time.Tick(tick))
+		s.repeat(yielding(func() bool { return !s.budget.Hurried() && s.mirrorStep() == laboured }), s.mirrorWake, time.Tick(tick))
 	})
 }
 
@@ -222,6 +223,17 @@ func (s *Store) Run() {
 func (s *Store) Linger(d time.Duration) {
 	if d > 0 {
 		s.linger.Store(int64(d))
+	}
+}
+
+// yielding lets the host's other work run after each step that did something.
+func yielding(step func() bool) func() bool {
+	return func() bool {
+		worked := step()
+		if worked {
+			background.Yield()
+		}
+		return worked
 	}
 }
 
