@@ -73,3 +73,26 @@ func DefaultLimits() Limits {
 		ResultBytes:    8 << 20,
 	}
 }
+
+// Sizes of work that are set against time.
+const (
+	// PieceBytes is how much of a snapshot a state machine reads or writes between two chances to yield.
+	PieceBytes = 64 << 10
+	// SlowLinkBytes is what even a slow network is taken to carry in an election timeout.
+	SlowLinkBytes = 1 << 20
+	// WeighBytes bounds the state that is weighed again and again, in an election timeout.
+	WeighBytes = 1 << 20
+)
+
+// These bounds are multiples or fractions of a shard's MaxPendingBytes.
+const (
+	// CacheFactor bounds the synced log that stays in memory.
+	CacheFactor = 2
+	// UnsyncedFactor bounds the writes that wait for the disk. Each leader's credit is 1/CreditParts of
+	// what is left of that. Beyond DropFactor, a follower drops appends, whose leaders have ignored their credit.
+	UnsyncedFactor, CreditParts, DropFactor = 2, 4, 8
+	// Busy groups share 1/BusyParts for their requests. The rest is for groups that each ask for 1/ModestParts at most.
+	BusyParts, ModestParts = 2, 1024
+	// The disk is crowded while more than 1/CrowdedParts waits for it.
+	CrowdedParts = 128
+)

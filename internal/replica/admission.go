@@ -48,7 +48,7 @@ func (r *replica) overloaded() bool {
 // half of the shard's; the rest is kept for groups that ask for little.
 func (r *replica) hasRoom() bool {
 	used, limit := r.shard.pendingBytes, r.shard.config.MaxPendingBytes
-	return used <= limit/2 || (used <= limit && r.pendingBytes <= limit/1024)
+	return used <= limit/raft.BusyParts || (used <= limit && r.pendingBytes <= limit/raft.ModestParts)
 }
 
 // queuedFor reports whether a held write has spent some time behind others. If those
@@ -103,8 +103,10 @@ func (r *replica) overdue() bool {
 	return false
 }
 
-// transferTime is what a large write is allowed for crossing a slow network: an election timeout for each MiB.
-func (p *Proposal) transferTime() raft.Ticks { return raft.Timeout * raft.Ticks(p.bytes>>20) }
+// transferTime is what a large write is allowed for crossing a slow network.
+func (p *Proposal) transferTime() raft.Ticks {
+	return raft.Timeout * raft.Ticks(p.bytes/raft.SlowLinkBytes)
+}
 
 // setFull tells the shard's owner, which can then refuse writes before they cost anything.
 func (r *replica) setFull(full bool) {

@@ -22,8 +22,6 @@ const (
 
 	// marksPerKeep is how many steps the kept log is dropped in.
 	marksPerKeep = 16
-	// weighBytesPerTimeout bounds the work of weighing a state again and again.
-	weighBytesPerTimeout = 1 << 20
 )
 
 // compaction is what a replica knows of its log's size.
@@ -158,7 +156,7 @@ func (r *replica) weighed(size int64, afterDeletes bool) {
 	r.reweigh = afterDeletes && !r.quiet()
 	r.weighAt = s.host.Now + r.quietTime()
 	if !s.space.Full {
-		r.weighAt += s.host.ElectionTimeout * time.Duration(size/weighBytesPerTimeout)
+		r.weighAt += s.host.ElectionTimeout * time.Duration(size/raft.WeighBytes)
 	}
 	// A busy replica's log is soon as long again, so there only a smaller state counts.
 	shrunk := size <= r.node.Snapshot().Size/4*3 || r.quiet() && size <= stored/4*3 || s.space.Full && size <= stored/16*15

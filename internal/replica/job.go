@@ -4,10 +4,8 @@ import (
 	"io"
 
 	"github.com/afloat-raft/afloat/internal/background"
+	"github.com/afloat-raft/afloat/internal/raft"
 )
-
-// pieceBytes is how much of a snapshot a state machine reads or writes between two chances to yield.
-const pieceBytes = 64 << 10
 
 // enter takes a place for background work, or else has the replica advanced when there is one.
 func (r *replica) enter(kind background.Kind, urgent bool) *background.Place {
@@ -55,14 +53,14 @@ func (y yielding) yield() {
 
 func (y yielding) Read(p []byte) (int, error) {
 	y.yield()
-	return y.Reader.Read(p[:min(len(p), pieceBytes)])
+	return y.Reader.Read(p[:min(len(p), raft.PieceBytes)])
 }
 
 func (y yielding) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
 		y.yield()
 		var n int
-		n, err = y.Writer.Write(p[written:min(len(p), written+pieceBytes)])
+		n, err = y.Writer.Write(p[written:min(len(p), written+raft.PieceBytes)])
 		written += n
 	}
 	return written, err

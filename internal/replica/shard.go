@@ -110,7 +110,7 @@ func NewShard(config Config, env Env, st *store.Store) *Shard {
 	return &Shard{
 		config: config, env: env, store: st, boot: config.Boot,
 		host: raft.Host{
-			ID: config.Host, ElectionTimeout: config.ElectionTimeout, CacheBytes: 2 * config.MaxPendingBytes,
+			ID: config.Host, ElectionTimeout: config.ElectionTimeout, CacheBytes: raft.CacheFactor * config.MaxPendingBytes,
 			Limits: cmp.Or(config.Limits, raft.DefaultLimits()),
 		},
 		replicas: map[backend.GroupID]*replica{}, tombstones: map[backend.GroupID]tombstone{}, leaving: map[backend.GroupID]bool{},
@@ -167,7 +167,7 @@ func (s *Shard) Receive(m *raft.Message) {
 		// The group is not new to this host, whatever its store says.
 		// In a later term the node agrees to no founding, and may have to say "removed".
 	case m.Type.FromLeader() && !r.mayFollow(m):
-	case m.Type == raft.MsgAppend && len(m.Entries) > 0 && s.unsyncedBytes > 8*s.config.MaxPendingBytes:
+	case m.Type == raft.MsgAppend && len(m.Entries) > 0 && s.unsyncedBytes > raft.DropFactor*s.config.MaxPendingBytes:
 		// Dropped, as the last defence of the memory against leaders that ignore their credit.
 	case m.Type == raft.MsgAppend && s.lacksRoomFor(m):
 	case m.Type == raft.MsgAppend:

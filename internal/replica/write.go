@@ -67,7 +67,7 @@ func (s *Shard) submit() {
 	write := b.write
 	b.write = store.Write{}
 	s.syncing = append(s.syncing, b)
-	if s.unsyncedBytes += b.bytes; s.unsyncedBytes > s.config.MaxPendingBytes/128 {
+	if s.unsyncedBytes += b.bytes; s.unsyncedBytes > s.config.MaxPendingBytes/raft.CrowdedParts {
 		s.crowdedUntil = s.host.In(raft.CrowdedTime)
 	}
 	write.Done = s.written
@@ -103,12 +103,15 @@ func (s *Shard) synced() {
 }
 
 // diskBehind reports whether the store has as much waiting as the shard allows it.
-func (s *Shard) diskBehind() bool { return s.unsyncedBytes > 2*s.config.MaxPendingBytes }
+func (s *Shard) diskBehind() bool {
+	return s.unsyncedBytes > raft.UnsyncedFactor*s.config.MaxPendingBytes
+}
 
 // offerCredit gives each leader a part of the room that is left before the disk is behind.
 // It is never nothing, so that each answer brings the next entry, and no leader has to be woken.
 func (s *Shard) offerCredit() {
-	s.host.Credit = min(max(1, (2*s.config.MaxPendingBytes-s.unsyncedBytes)/4), s.host.Limits.InFlightBytes)
+	room := raft.UnsyncedFactor*s.config.MaxPendingBytes - s.unsyncedBytes
+	s.host.Credit = min(max(1, room/raft.CreditParts), s.host.Limits.InFlightBytes)
 }
 
 // crowded reports whether writes have lately had to queue for the disk.
