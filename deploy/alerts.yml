@@ -82,11 +82,11 @@ groups:
           summary: "{{ $value }} replicas on {{ $labels.instance }} are still {{ $labels.standing }}."
           action: "They catch up by themselves once their groups have a quorum. Check the host's network and disk."
       - alert: AfloatLeadersTimingOut
-        expr: sum by (job) (increase(afloat_elections_total{cause="timeout"}[5m])) > 0
+        expr: sum by (job) (increase(afloat_elections_total{cause=~"timeout|no_progress"}[5m])) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "Leaders keep falling silent."
+          summary: "Leaders keep falling silent, or getting nothing done."
           action: "Look for lost packets, or a host that is short of CPU."
       - alert: AfloatCommitsSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(afloat_commit_seconds_bucket[5m]))) > 0.1
