@@ -11,8 +11,8 @@ type Limits struct {
 	AppendBytes int
 	// InFlightBytes is how far a leader runs ahead of a follower's acknowledgements.
 	InFlightBytes int
-	// LoadBytes is how much of the stored log to read at a time for a follower that is
-	// behind. Only about that much is in flight, so that catching up stays gentle.
+	// LoadBytes is how much of the stored log to read at a time, to replay it or for a follower
+	// that is behind. Only about that much is in flight, so that catching up stays gentle.
 	LoadBytes int
 	// FirstWindow is how many entries a new leader may have appended and not applied, and
 	// MinWindow is the least that it comes down to: see admission.go in package replica.

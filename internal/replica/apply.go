@@ -137,7 +137,7 @@ func (r *replica) nextEntries() []backend.Entry {
 	}
 	if place := r.enter(background.Replay, r.awaited()); place != nil {
 		r.busy, r.shard.replayingUntil = true, r.shard.host.In(raft.Patience)
-		r.load(place, raft.Load{First: first, Last: last, MaxBytes: r.shard.host.Limits.ApplyBytes}, func(entries []backend.Entry, err error) {
+		r.load(place, raft.Load{First: first, Last: last, MaxBytes: r.shard.host.Limits.LoadBytes}, func(entries []backend.Entry, err error) {
 			r.busy = false
 			if first < r.node.First() {
 				return // a snapshot was installed meanwhile
