@@ -56,8 +56,9 @@ func (n *Node) complains() bool {
 // hearComplaint notes one, and reports whether they have gone on for long enough. The
 // first proves nothing: it may come from a follower whose link has only just healed.
 // One that stays cut off while the group commits is refused anyway, for its short log.
+// A gap of less than a timeout does not end them: one commit silences a follower for half of one.
 func (n *Node) hearComplaint() bool {
-	if !n.complained || n.host.Elapsed(Patience, n.complaintAt) {
+	if !n.complained || n.host.Elapsed(Timeout, n.complaintAt) {
 		n.complained, n.complaintsSince = true, n.host.Now
 	}
 	n.complaintAt = n.host.Now
