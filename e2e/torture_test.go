@@ -14,18 +14,18 @@ import (
 // These tests are not parallel: one torture keeps two cores busy.
 
 func TestEveryPromiseHoldsUnderTorture(t *testing.T) {
-	length := "20s"
+	length, impairment := "20s", ""
 	if os.Getenv("AFLOAT_LONG") != "" {
-		length = "5m"
+		length, impairment = "5m", torture.AllImpairments
 	}
 	s := shell{t, t.Context()}
 	// It works in a folder of its own, so that the evidence of a failure outlives the test.
-	out := s.succeeds(labProgram, "torture", "--for", length, "--seed", 1, "--json")
+	out := s.succeeds(labProgram, "torture", "--for", length, "--seed", 1, "--impairment="+impairment, "--json")
 	var report torture.Report
 	s.check(json.Unmarshal([]byte(out), &report))
 	for _, situation := range []string{
 		"operator: rollout back", "killed: in the switch", "killed: in the pin", "fault: blackout", "disk: unsynced writes lost",
-		"hosts: replicas made unproven", "clients: MSET refused for its level", "clients: MSET applied",
+		"hosts: replicas made unproven", "clients: MSET refused for its level", "clients: MSET applied", "impairment: slow-disk",
 	} {
 		if report.Reached[situation] == 0 {
 			t.Errorf("the run never reached %q:\n%s", situation, out)
