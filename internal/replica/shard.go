@@ -244,9 +244,6 @@ func (s *Shard) Advance(clock time.Duration) {
 	wasFull := s.space.Full
 	if s.space = s.store.Space(); s.space.Full != wasFull {
 		s.judgeFitness()
-		for _, r := range s.ordered {
-			s.touch(r) // a leader may now need a full follower that it had been sparing
-		}
 	}
 }
 
