@@ -12,6 +12,9 @@ One file for each decision: the problem, the options with their figures, what fa
 - [peak-and-idle](peak-and-idle.md): cheaper heartbeats, overload, and a harness that halved the peers.
 - [batching](batching.md): writes gather by group, and only on a crowded disk; why overload collapsed.
 - [scarcity](scarcity.md): a host that stalls releases its requests in batches, in step with its peers.
+- [progress-rule](progress-rule.md): followers replace a leader that gets nothing done; what became simpler, and what did not.
+- [prepared-handover](prepared-handover.md): a successor rehearses its election, and voters keep their connections open.
+- [admission](admission.md): a window at the leader and at each follower refuses overload.
 
 **Storage**
 - [past-the-cache](past-the-cache.md): large batches are written directly.

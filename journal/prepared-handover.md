@@ -8,7 +8,7 @@ draining leader also kept handing over to hosts that could not win: 26 elections
 
 - The leader sends `Prepare`. The successor catches up and holds a pre-vote that starts no election, while writes go on. Only when a quorum has answered are
   writes held. A handover that fails is tried again later each time, up to 3.2 timeouts, and with another voter first.
-- Voters keep the control and data lanes to each other open. A connection that carries no messages sends no keepalives either, so that costs only sockets.
+- Voters keep the control and data lanes to each other open. A connection that carries no messages sends no keepalives either, so that costs only sockets. (Control lanes have since gained a [rhythm](failure-detection.md).)
   It listens anew when it is used, and so still finds a black hole.
 
 Sending appends over the control lane until the data lane is open would need one connection less, but it reorders forwarded writes. It was not built.
@@ -24,4 +24,4 @@ handover, and each dial takes 1 s. It ran on five cores of a shared 32-core mach
 | during the handover | 15.8 | 14.8 | 9.9 | 10.2 | 11.6 | 22.7 |
 | in as long without one | 12.1 | 16.4 | 18.2 | 9.4 | 9.9 | 12.5 |
 
-**Left.** A connection that a firewall drops without a word is noticed only when it is used, after 2 s. A handover then merely takes longer, but a failover waits for it.
+**Left.** A silent connection that a firewall drops without a word is noticed only when it is used, after 2 s. A handover then merely takes longer, but a failover waits for it.

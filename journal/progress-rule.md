@@ -21,9 +21,9 @@ a hung state machine pauses only the writes that were sent to its own host.
   with a stalled disk: 6 s pauses in 9 of 600 seeds. Letting late news of old commits end a complaint cost 2.1 timeouts. So only current work shields.
 - A flapping leader kept winning again. The last leader is now refused for a quarter of a timeout.
 - Falling back from the data lane to the control lane would get round a bad connection, but it reorders forwarded writes. Rejected.
-- One seed paused for 2.2 timeouts: a flapping leader committed one write, which ended the complaints, while the follower's own write was lost and waited a whole timeout
-  to be sent again. A follower now sends its writes again when it sees a gap in the appends, since they share a connection. **The cause is only narrowed:** the rule counts
-  commits and not answers, so a link that lets one commit through in each timeout, and no answer, could still pass the bound.
+- Two seeds paused for 2.2 and 2.4 timeouts. A flapping leader committed one write and answered none, and that commit ended the complaints. A follower now sends its writes again when it
+  sees a gap in the appends, since they share a connection. That mended one seed, and not the cause. Complaints now count as one as long as they are less than a whole timeout apart, which outlasts one commit.
+  The rule still counts commits and not answers, so this is tested, not proved.
 - There is now one notion of idle, and the simulator checks it by advancing idle replicas. That found three missed wake-ups at once, and a fourth later: a leader whose own disk filled.
 
 Stopping idle groups' heartbeats altogether, in favour of watching each peer, was considered. It belongs with the cost of a write, not here.
@@ -45,18 +45,18 @@ Unit tests on a clock of their own hold each half of the rule, and that leadersh
 
 | | a6566c3 | now |
 |---|---|---|
-| timing rules | about 40, where they were used | TIMING names in `raft/timing.go`, used in 60 places |
-| size rules | about 35, where they were used | SIZES names in `raft/limits.go`; 4 stay beside their arguments in `replica/compaction.go` and `mirror.go` |
+| timing rules | about 40, where they were used | 20 names in `raft/timing.go`, used in about 60 places |
+| size rules | about 35, where they were used | 28 names in `raft/limits.go`; 4 stay beside their arguments in `replica/compaction.go` and `mirror.go` |
 | gates | 7, in `replica` | none: one scheduler of 6 kinds and 2 priorities, outside it |
 | notions of idle | 6 | 1 |
 | notions of a bad leader | 5 | 1 rule in two halves; a host's fitness remains, to choose successors and to leave when draining, copying, full or damaged |
 
 | lines, without tests | a6566c3 | before this step | with its core (6bfbe33) | at its end |
 |---|---|---|---|---|
-| `internal/raft` | 2,735 | 2,993 | 3,271 | RAFT |
-| `internal/replica` | 2,856 | 3,703 | 3,993 | REPLICA |
-| `internal/background` | | | 188 | BACKGROUND |
+| `internal/raft` | 2,735 | 2,993 | 3,271 | 3,314 |
+| `internal/replica` | 2,856 | 3,703 | 3,993 | 4,440 |
+| `internal/background` | | | 188 | 210 |
 
 **The aim was for the first two to get no longer, and it is missed.** Foundings, incarnations, repair, full disks and compaction had added 1,105 lines before this step.
 The step itself added 568 there, although it took rules out: the rule of progress, the rehearsal, the windows and credit did not exist. Most of the rest is
-the state machine's new interface, which came at the same time. The two columns of rules were not counted in the same way: the first counts uses, the second names.
+the state machine's new interface and batching, which came at the same time. The two columns of rules were not counted in the same way: the first counts uses, the second names.
