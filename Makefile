@@ -64,6 +64,7 @@ lint:
 	$(GO) vet -tags afloat_v1 ./cmd/afloat
 	$(GO) vet -tags afloat_lab ./cmd/afloat
 	$(GO) vet -C tools/powercut .
+	for os in darwin windows; do GOOS=$$os $(GO) build . ./afloattest ./backend/... ./certs ./disk ./fleet/... ./kv || exit 1; done
 	$(TOOL) golangci-lint run
 
 api: ## compare the public API with the last release's

@@ -24,9 +24,9 @@ package afloat
 
 import (
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
 	"github.com/afloat-raft/afloat/statemachine"
+	"github.com/afloat-raft/afloat/status"
 )
 
 type (
@@ -37,10 +37,7 @@ type (
 	// Incarnation names one history of a group. It is drawn at random when the group is
 	// founded, and changes when it is recovered by force.
 	Incarnation = backend.Incarnation
-	// Level is a pair of feature levels:
-	//
-	//	Protocol uint16 // Afloat's own
-	//	App      uint16 // the application's
+	// Level is a pair of feature levels, Afloat's own and the application's: see [backend.Level].
 	Level = backend.Level
 
 	// StateMachine is an application's replicated state: see [statemachine.StateMachine].
@@ -52,46 +49,75 @@ type (
 	// Kind is a kind of state machine: see [statemachine.Kind].
 	Kind = statemachine.Kind
 
-	// Request is a write:
-	//
-	//	Command  []byte
-	//	ID       RequestID // unless zero, makes it safe to retry
-	//	Level    uint16    // the application level that it needs; 0 means 1
-	//	Compress bool      // store and send it compressed; needs protocol level 2
-	//	Frees    bool      // it deletes data and adds none, so a full disk takes it, and soon gets the room back
-	Request = replica.Request
-	// RequestID makes a write take effect once, however often it is sent. A [Session]
-	// fills it in; only a client library that has no [Group] needs to know its fields:
-	//
-	//	Client uint64 // random, and not 0
-	//	Seq    uint64 // numbers that client's requests from 1
-	//	Done   uint64 // no Seq below it will be sent again, which frees their results
-	//	After  uint64 // a recent Result.Index of the group, seen before it was first sent
-	//
-	// A retry must repeat Client, Seq, After and the command. If a first attempt gets
-	// ErrTooOld, After was not recent enough: use a new Seq, and that answer's Index.
-	RequestID = replica.RequestID
-	// Result is an answer:
-	//
-	//	Data  []byte // what the state machine returned
-	//	Index uint64 // one that the group had committed by then
-	Result = replica.Result
-	// Change is a change of membership:
-	//
-	//	Add     []HostID // become learners
-	//	Promote []HostID // learners that become voters; may name hosts in Add
-	//	Remove  []HostID // voters or learners
-	Change = raft.Change
+	// Result is the answer to a write or a read: see [statemachine.Result].
+	Result = statemachine.Result
 
-	// GroupStatus is one replica's view of its group.
-	GroupStatus = replica.Status
-	// MemberStatus is a member, and what the leader knows of it.
-	MemberStatus = raft.MemberStatus
-	// NotLeaderError says that only the leader can do this:
-	//
-	//	Leader HostID // 0 if none is known
-	NotLeaderError = replica.NotLeaderError
+	// GroupStatus is one replica's view of its group: see [status.Group].
+	GroupStatus = status.Group
+	// MemberStatus is a member, and what the leader knows of it: see [status.Member].
+	MemberStatus = status.Member
+	// Role is a member's part in quorums: see [status.Role].
+	Role = status.Role
+	// Standing is how far a replica's disk is trusted: see [status.Standing].
+	Standing = status.Standing
+	// Fitness is how well placed a replica is to lead: see [status.Fitness].
+	Fitness = status.Fitness
 )
+
+// Request is a write.
+type Request struct {
+	// Command goes to the state machine. It has at most [MaxCommandBytes].
+	Command []byte
+	// ID, unless zero, makes the write safe to retry.
+	ID RequestID
+	// Level is the application level that the command needs. 0 means the lowest that the kind supports.
+	Level uint16
+	// Compress stores and sends the command compressed. It needs protocol level 2.
+	Compress bool
+	// Frees says that the command deletes data and adds none. A full disk takes it, and soon gets the room back.
+	Frees bool
+}
+
+// RequestID makes a write take effect once, however often it is sent. A [Session]
+// fills it in; only a client library that has no [Group] needs to know its fields.
+//
+// A retry must repeat Client, Seq, After and the command. If a first attempt gets
+// ErrTooOld, After was not recent enough: use a new Seq, and that answer's Index.
+type RequestID struct {
+	// Client is random, and not 0.
+	Client uint64
+	// Seq numbers that client's requests from 1.
+	Seq uint64
+	// Done says that no lower Seq will be sent again, which frees their results.
+	Done uint64
+	// After is a recent Result.Index of the group, seen before the request was first sent.
+	After uint64
+}
+
+func (r *Request) internal() replica.Request {
+	return replica.Request{Command: r.Command, ID: replica.RequestID(r.ID), Level: r.Level, Compress: r.Compress, Frees: r.Frees}
+}
+
+// Change is a change of membership.
+type Change struct {
+	// Add makes hosts learners.
+	Add []HostID
+	// Promote makes learners voters, once they have caught up. It may name hosts in Add.
+	Promote []HostID
+	// Remove takes out voters or learners, and deletes their replicas.
+	Remove []HostID
+}
+
+// NotLeaderError refuses what only the leader can do. It matches [ErrNotApplied].
+type NotLeaderError struct {
+	// Leader is 0 if none is known.
+	Leader HostID
+}
+
+func (e *NotLeaderError) Error() string { return (*replica.NotLeaderError)(e).Error() }
+
+// Unwrap returns ErrNotApplied.
+func (e *NotLeaderError) Unwrap() error { return ErrNotApplied }
 
 // Every error from a write matches one of these two, or is ErrResultLost.
 var (

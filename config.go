@@ -19,7 +19,7 @@ import (
 
 const defaultCluster = "afloat"
 
-// Config describes a host. ID, Dir, Release and Kinds are required; for every
+// Config describes a host. ID, Dir and Kinds are required; for every
 // other field, zero means a safe default.
 type Config struct {
 	// ID names this host. A host that lost its disk comes back under the same ID.
@@ -29,7 +29,7 @@ type Config struct {
 	Cluster string
 	// Dir holds the store and nothing else.
 	Dir string
-	// Release is what this build knows: see [V1] and V2.
+	// Release is what this build knows. The default is the current release, on the flat backend.
 	Release Release
 	// Kinds are the state machines that this host can run.
 	Kinds []Kind
@@ -102,13 +102,14 @@ type Events struct {
 
 // withDefaults checks c and fills in what was left out.
 func (c Config) withDefaults() (Config, error) {
+	c.Release = c.Release.withDefaults()
 	switch {
 	case c.ID == 0:
 		return c, errors.New("afloat: Config.ID must not be 0")
 	case c.Dir == "":
 		return c, errors.New("afloat: Config.Dir must name the folder for the store")
-	case len(c.Release.Backends) == 0 || len(c.Release.Dialects) == 0 || c.Release.Level == 0:
-		return c, errors.New("afloat: Config.Release is incomplete; try afloat.V2(flat.Driver())")
+	case len(c.Release.codecs()) == 0 || c.Release.Level == 0:
+		return c, errors.New("afloat: Config.Release needs both a Level and some of Afloat's Dialects, or neither")
 	case len(c.Kinds) == 0:
 		return c, errors.New("afloat: Config.Kinds must name a state machine")
 	}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/backend/flat"
 )
 
 // tickets is a state machine that hands out numbers.
@@ -45,7 +44,7 @@ func startTickets(n afloat.HostID) (groups []*afloat.Group, stop func()) {
 		founders = append(founders, id)
 		hosts = append(hosts, must(afloat.Start(afloat.Config{
 			ID: id, Dir: fmt.Sprint(dir, "/host-", id),
-			Release: afloat.V2(flat.Driver()), Kinds: []afloat.Kind{kind},
+			Kinds: []afloat.Kind{kind},
 		})))
 	}
 	for _, host := range hosts {

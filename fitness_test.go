@@ -35,7 +35,7 @@ func TestAHostThatIsRestoringOneGroupIsUnfitToLeadAnother(t *testing.T) {
 	}}}
 	c.Stop(3)
 	check(t, c.Start(3, slow))
-	seenAs := func(fitness string) func() bool {
+	seenAs := func(fitness afloat.Fitness) func() bool {
 		return func() bool { return statusOf(t, c.Leader(1)).Members[2].Fitness == fitness }
 	}
 	c.Eventually("the leader of group 1 knows that host 3 is busy", seenAs("copying"))
@@ -74,7 +74,7 @@ func TestAHostThatIsReplayingOneGroupIsUnfitToLeadAnother(t *testing.T) {
 	}}}
 	c.Stop(3)
 	check(t, c.Start(3, slow))
-	fitness := func() string { return statusOf(t, c.Leader(1)).Members[2].Fitness }
+	fitness := func() afloat.Fitness { return statusOf(t, c.Leader(1)).Members[2].Fitness }
 	pace := time.NewTicker(100 * time.Millisecond)
 	defer pace.Stop()
 	c.Eventually("the leader of group 1 knows that host 3 is busy", func() bool {

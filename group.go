@@ -3,10 +3,12 @@ package afloat
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 
+	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
 )
 
@@ -65,7 +67,7 @@ func (g *Group) Submit(req Request, done func(Result, error)) {
 		done(Result{}, errorOf(&req, ErrBusy))
 		return
 	}
-	p, err := replica.NewProposal(g.id, req, done)
+	p, err := replica.NewProposal(g.id, req.internal(), done)
 	if err == nil {
 		err = g.loop.propose(p)
 	}
@@ -122,7 +124,7 @@ func (g *Group) Transfer(ctx context.Context, to HostID) error {
 // is already so is skipped, so it is safe to repeat. Changing more than one
 // voter at a time needs protocol level 2. Only the leader can do it.
 func (g *Group) Change(ctx context.Context, change Change) error {
-	return g.run(ctx, replica.ChangeMembers(change))
+	return g.run(ctx, replica.ChangeMembers(raft.Change(change)))
 }
 
 // Upgrade raises the group's level, and returns once every voter has promised
@@ -175,6 +177,9 @@ func (g *Group) runAfter(ctx context.Context, first func(*replica.Shard) error, 
 			finish(errClosed)
 		}
 	})
+	if refusal, ok := errors.AsType[*replica.NotLeaderError](err); ok {
+		return (*NotLeaderError)(refusal)
+	}
 	return err
 }
 

@@ -10,11 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
 	"github.com/afloat-raft/afloat/internal/store"
 	"github.com/afloat-raft/afloat/internal/transport"
+	"github.com/afloat-raft/afloat/status"
 )
 
 var errClosed = fmt.Errorf("the host is closed: %w", ErrStopped)
@@ -83,7 +83,7 @@ func (h *Host) connect() error {
 	h.transport, err = transport.New(transport.Options{
 		Cluster: c.Cluster, Host: c.ID, Release: c.Release.Name,
 		Listener: listener, Advertise: c.Advertise, Dial: c.Dial, TLS: c.TLS,
-		Dialects: c.Release.Dialects, Protocol: c.Release.Level, AppLevels: appLevels,
+		Dialects: c.Release.codecs(), Protocol: c.Release.Level, AppLevels: appLevels,
 		Identity: h.store, OtherCluster: h.otherCluster, Idle: func() bool { return h.duties.Load() == 0 },
 		Deliver: h.deliver, Down: h.peerDown, ElectionTimeout: c.ElectionTimeout, Logger: c.Logger,
 	})
@@ -245,14 +245,14 @@ func (h *Host) Vouch(ctx context.Context) error {
 	if err := h.store.Missing(); err != nil {
 		return fmt.Errorf("afloat: there is nothing to vouch for: %w", err)
 	}
-	count := map[string]int{}
+	count := map[Standing]int{}
 	for _, g := range groups {
 		count[g.Standing]++
 	}
-	if stale := count[backend.Stale.String()]; stale > 0 {
+	if stale := count[status.Stale]; stale > 0 {
 		return fmt.Errorf("afloat: vouched for %d of host %d's replicas, but %d are stale, and stay so: they are new or known to have lost writes. "+
 			"Each catches up once its group has a leader. If a group can have none, bring back the right disk, or else recover the group",
-			count[backend.Unproven.String()], h.config.ID, stale)
+			count[status.Unproven], h.config.ID, stale)
 	}
 	return nil
 }

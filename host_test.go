@@ -113,7 +113,7 @@ func (thirdDialect) Number() uint16 { return 3 }
 func TestAThirdDialectAndLevelAreAdditions(t *testing.T) {
 	third := afloattest.Build{Release: newBuild.Release, Kinds: kindOf(3, tally{})}
 	third.Release.Name, third.Release.Level = "v3", 3
-	third.Release.Dialects = append(slices.Clone(third.Release.Dialects), thirdDialect{third.Release.Dialects[0]})
+	third.Release.Dialects = append(slices.Clone(third.Release.Dialects), thirdDialect{third.Release.Dialects[0].(wire.Dialect)})
 	c := startGroup(t, 3, 3, newBuild)
 	check(t, upgrade(c, levelTwo))
 	for _, id := range c.IDs() {
@@ -249,7 +249,7 @@ func TestMistakesInTheConfigAreErrors(t *testing.T) {
 	for want, spoil := range map[string]func(*afloat.Config){
 		"Config.ID":       func(c *afloat.Config) { c.ID = 0 },
 		"Config.Dir":      func(c *afloat.Config) { c.Dir = "" },
-		"Config.Release":  func(c *afloat.Config) { c.Release = afloat.V1() },
+		"Config.Release":  func(c *afloat.Config) { c.Release = afloat.Release{Level: 1} },
 		"Config.Kinds":    func(c *afloat.Config) { c.Kinds = nil },
 		"Config.Insecure": func(c *afloat.Config) { c.Listen = "0.0.0.0:0" },
 	} {

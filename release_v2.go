@@ -13,3 +13,5 @@ import (
 func V2(backends ...backend.Driver) Release {
 	return Release{Name: "v2", Level: 2, Dialects: []Dialect{v1.Dialect(), v2.Dialect()}, Backends: backends}
 }
+
+func currentRelease() Release { return V2() }

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat/internal/replica"
-	"github.com/afloat-raft/afloat/internal/transport"
+	"github.com/afloat-raft/afloat/status"
 )
 
 // HostStatus is a host's view of itself. Its size does not grow with the groups.
@@ -34,10 +34,10 @@ type HostStatus struct {
 }
 
 type (
-	// ReplicaCounts sums up a host's replicas, and counts its elections by cause.
-	ReplicaCounts = replica.Counts
-	// PeerStatus describes the connections to one peer.
-	PeerStatus = transport.PeerStatus
+	// ReplicaCounts sums up a host's replicas, and counts its elections by cause: see [status.Replicas].
+	ReplicaCounts = status.Replicas
+	// PeerStatus describes the connections to one peer: see [status.Peer].
+	PeerStatus = status.Peer
 )
 
 // Status describes the host.

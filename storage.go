@@ -11,6 +11,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/store"
+	"github.com/afloat-raft/afloat/status"
 )
 
 // Reasons for which [Start] and the offline tools refuse a store. Each comes with its remedy.
@@ -49,26 +50,26 @@ var (
 )
 
 type (
-	// StorageStatus describes a host's store, and the progress of its migration.
-	StorageStatus = store.Status
+	// StorageStatus describes a host's store, and the progress of its migration: see [status.Storage].
+	StorageStatus = status.Storage
 	// StorageStage says what is being done to the mirror.
-	StorageStage = store.Stage
-	// StoreReport is what [InspectStore] finds.
-	StoreReport = store.Report
-	// StoreVerification is what [VerifyStore] has read.
-	StoreVerification = store.Verification
+	StorageStage = status.Stage
+	// StoreReport is what [InspectStore] finds: see [status.StoreReport].
+	StoreReport = status.StoreReport
+	// StoreVerification is what [VerifyStore] has read: see [status.StoreVerification].
+	StoreVerification = status.StoreVerification
 )
 
 // The stages. A migration goes through copying, verifying and switching, and ends in following.
 const (
-	StorageIdle      = store.Idle
-	StorageCopying   = store.Copying
-	StorageVerifying = store.Verifying
-	StorageSwitching = store.Switching
-	StorageFollowing = store.Following
-	StoragePaused    = store.Paused
-	StorageDropping  = store.Dropping
-	StorageFailed    = store.Failed
+	StorageIdle      = status.StageIdle
+	StorageCopying   = status.StageCopying
+	StorageVerifying = status.StageVerifying
+	StorageSwitching = status.StageSwitching
+	StorageFollowing = status.StageFollowing
+	StoragePaused    = status.StagePaused
+	StorageDropping  = status.StageDropping
+	StorageFailed    = status.StageFailed
 )
 
 // Storage moves a running host's data between backends. Its commands return
@@ -112,16 +113,16 @@ func (s *Storage) Wait(ctx context.Context, progress func(StorageStatus)) error 
 	poll := time.NewTicker(20 * time.Millisecond)
 	defer poll.Stop()
 	for {
-		status := s.Status()
+		now := s.Status()
 		if progress != nil {
-			progress(status)
+			progress(now)
 		}
 		switch {
-		case status.Err != nil:
-			return status.Err
-		case status.Stage == StoragePaused:
+		case now.Err != nil:
+			return now.Err
+		case now.Stage == StoragePaused:
 			return errors.New("afloat: the mirror is paused; resume it to go on")
-		case status.Stage == StorageIdle, status.Stage == StorageFollowing:
+		case now.Stage == StorageIdle, now.Stage == StorageFollowing:
 			return nil
 		}
 		select {
@@ -153,8 +154,8 @@ func (s *Storage) Note(name string) ([]byte, error) { return s.store.Note(name) 
 
 // InspectStore describes a stopped store, and changes nothing.
 //
-// Like the other offline tools it needs only c.Dir and c.Release, and
-// c.RuntimeDir if the host sets that. The cluster and host are read from the store.
+// Like the other offline tools it needs only c.Dir, and c.Release and
+// c.RuntimeDir if the host sets those. The cluster and host are read from the store.
 func InspectStore(c Config) (StoreReport, error) { return store.Inspect(c.storeOptions()) }
 
 // ReadNote is [Storage.Note] for a stopped store, for what an application needs before [Start].
@@ -213,6 +214,7 @@ func ImportStore(c Config, to string, r io.Reader) error {
 func ForgetMark(c Config) error { return store.ForgetMark(c.storeOptions()) }
 
 func (c *Config) storeOptions() store.Options {
+	c.Release = c.Release.withDefaults()
 	return store.Options{
 		Dir: c.Dir, RuntimeDir: cmp.Or(c.RuntimeDir, defaultRuntimeDir()), FS: c.FS,
 		Cluster: c.Cluster, Host: c.ID, TrustDisk: c.TrustDisk,

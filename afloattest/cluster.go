@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/status"
 )
 
 // patience is how long any wait may take. It is only reached when a test fails.
@@ -202,7 +203,7 @@ func (c *Cluster) findLeader(group afloat.GroupID) *afloat.Group {
 	if err != nil || st.Leader != best {
 		return nil
 	}
-	voters := len(slices.DeleteFunc(st.Members, func(m afloat.MemberStatus) bool { return m.Role == "learner" }))
+	voters := len(slices.DeleteFunc(st.Members, func(m afloat.MemberStatus) bool { return m.Role == status.Learner }))
 	if followers[best] <= voters/2 {
 		return nil
 	}

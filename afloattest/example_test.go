@@ -12,7 +12,7 @@ import (
 // rehearse is the body of a test: one host is upgraded, and another loses its disk.
 func rehearse(t *testing.T) {
 	before := afloattest.Build{Release: afloat.V1(flat.Driver()), Kinds: []afloat.Kind{upgrade.Version1}}
-	after := afloattest.Build{Release: afloat.V2(flat.Driver()), Kinds: []afloat.Kind{upgrade.Version2}}
+	after := afloattest.Build{Kinds: []afloat.Kind{upgrade.Version2}}
 	c := afloattest.Start(t, 3, before)
 	c.Create(1, "account")
 	if err := upgrade.Deposit(c.Context(), c.Leader(1), 100); err != nil {

@@ -2,14 +2,11 @@ package disk
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
-
-	"golang.org/x/sys/unix"
 )
 
 // ErrLocked reports a folder that another process, or another part of this one, has locked.
@@ -33,7 +30,7 @@ func (o osFS) MkdirAll(dir string) error {
 	if info, err := os.Stat(dir); err == nil && info.IsDir() {
 		// A process that was killed may have made it and not synced its name.
 		// A parent that we may not read is not one in which we made it.
-		if err := o.SyncDir(parent); !errors.Is(err, fs.ErrPermission) && !errors.Is(err, unix.EINVAL) {
+		if err := o.SyncDir(parent); !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
 			return err
 		}
 		return nil
@@ -75,7 +72,7 @@ func (osFS) SyncDir(dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Sync(), f.Close())
+	return errors.Join(syncDir(f), f.Close())
 }
 
 func (osFS) Lock(dir string) (io.Closer, error) {
@@ -84,34 +81,6 @@ func (osFS) Lock(dir string) (io.Closer, error) {
 		return nil, err
 	}
 	return lockOS(f, dir)
-}
-
-// lockOS locks the open folder f, which it closes on failure.
-func lockOS(f *os.File, dir string) (io.Closer, error) {
-	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		f.Close()
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			err = ErrLocked
-		}
-		return nil, fmt.Errorf("lock %s: %w", dir, err)
-	}
-	return osLock{f}, nil
-}
-
-type osLock struct{ *os.File }
-
-// Close unlocks first: a child process that is just being started shares the
-// descriptor, and would keep the lock a moment longer.
-func (l osLock) Close() error {
-	return errors.Join(unix.Flock(int(l.Fd()), unix.LOCK_UN), l.File.Close())
-}
-
-func (osFS) Free(dir string) (int64, error) {
-	var stat unix.Statfs_t
-	if err := unix.Statfs(dir, &stat); err != nil {
-		return 0, &fs.PathError{Op: "statfs", Path: dir, Err: err}
-	}
-	return int64(stat.Bavail) * int64(stat.Bsize), nil //nolint:unconvert // the types differ between systems
 }
 
 type osFile struct {
@@ -152,7 +121,7 @@ func (f *osFile) WriteAt(b []byte, offset int64) (int, error) {
 		return n, err
 	}
 	n, err := direct.WriteAt(b[from:to], offset+int64(from))
-	if err != nil && !errors.Is(err, unix.EINVAL) { // which only says that the disk's pages are larger
+	if err != nil && !errors.Is(err, syscall.EINVAL) { // which only says that the disk's pages are larger
 		return from + n, err
 	}
 	rest, err := f.File.WriteAt(b[from+n:], offset+int64(from+n))
@@ -181,12 +150,4 @@ func (f *osFile) Size() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
-}
-
-func (f *osFile) Links() (int, error) {
-	info, err := f.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return int(info.Sys().(*syscall.Stat_t).Nlink), nil //nolint:gosec // a count of names
 }

@@ -149,7 +149,7 @@ func (p *Pinned) SyncDir(dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Sync(), f.Close())
+	return errors.Join(syncDir(f), f.Close())
 }
 
 // Lock implements [FS]. The folder stays pinned until its lock is closed, and cannot be used after that.

@@ -15,10 +15,10 @@ import (
 type Recovery struct {
 	Group afloat.GroupID `json:"group"`
 	// Survivor has the best replica that is left. Its log ends at Last, and it knows that Commit was committed.
-	Survivor afloat.HostID `json:"survivor"`
-	Standing string        `json:"standing"`
-	Last     uint64        `json:"last"`
-	Commit   uint64        `json:"commit"`
+	Survivor afloat.HostID   `json:"survivor"`
+	Standing afloat.Standing `json:"standing"`
+	Last     uint64          `json:"last"`
+	Commit   uint64          `json:"commit"`
 	// Others answer too. Each sets its replica aside, and is copied afresh from the survivor.
 	Others []afloat.HostID `json:"others"`
 	// Lost are the group's hosts that the operator has declared dead.

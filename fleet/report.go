@@ -6,15 +6,16 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/status"
 )
 
 // The roles and standings of afloat.MemberStatus that matter here.
 const (
-	roleVoter        = "voter"
-	roleLearner      = "learner"
-	standingProven   = "proven"
-	standingUnproven = "unproven"
-	standingStale    = "stale"
+	roleVoter        = status.Voter
+	roleLearner      = status.Learner
+	standingProven   = status.Proven
+	standingUnproven = status.Unproven
+	standingStale    = status.Stale
 )
 
 // Report is what one host says of itself. Each group appears in its leader's
@@ -52,7 +53,7 @@ type Replica struct {
 	Kind     string          `json:"kind"`
 	Leader   afloat.HostID   `json:"leader"`
 	Term     uint64          `json:"term"`
-	Standing string          `json:"standing"`
+	Standing afloat.Standing `json:"standing"`
 	Stopped  string          `json:"stopped,omitempty"`
 	Level    afloat.Level    `json:"level"`
 	Pending  afloat.Level    `json:"pending"`

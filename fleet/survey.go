@@ -189,7 +189,7 @@ func (s *survey) unreliable(lead *Replica, host afloat.HostID) string {
 	case adrift != nil && adrift.Stopped != "":
 		return "has stopped its replica (" + adrift.Stopped + ")"
 	case adrift != nil && adrift.Standing != standingProven:
-		return "is " + adrift.Standing
+		return "is " + string(adrift.Standing)
 	case adrift != nil || slices.Contains(lead.Unhealthy, host):
 		return lagging
 	}

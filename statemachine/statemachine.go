@@ -49,6 +49,14 @@ type Command struct {
 	Result []byte
 }
 
+// Result is the answer to a write or a read, as its caller gets it.
+type Result struct {
+	// Data is what the state machine gave.
+	Data []byte
+	// Index is one that the group had committed when it answered.
+	Index uint64
+}
+
 // Point is the place in a group's log at which a snapshot was taken.
 type Point struct {
 	// Index is the last entry that the snapshot covers. That need not be a command.

@@ -10,7 +10,6 @@ import (
 	"os"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/backend/flat"
 )
 
 type counter struct{ n int64 }
@@ -35,7 +34,7 @@ func main() {
 	for id := range peers {
 		config := afloat.Config{
 			ID: id, Peers: peers, Dir: fmt.Sprint(dir, "/host-", id),
-			Release: afloat.V2(flat.Driver()), Kinds: []afloat.Kind{kind},
+			Kinds: []afloat.Kind{kind},
 		}
 		hosts[id] = must(afloat.Start(config))
 		defer afloat.ForgetMark(config) // only because this store is thrown away

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/fleet/console"
 	"github.com/afloat-raft/afloat/fleet/metrics"
@@ -48,8 +47,7 @@ func run(cluster fleet.Cluster, id afloat.HostID, dir, runtimeDir string) error 
 	defer stop()
 
 	// A rollout knows a release by its name. Here only the application differs between them.
-	release := afloat.V2(flat.Driver())
-	release.Name = version
+	release := afloat.Release{Name: version}
 	supervisor := fleet.Supervised()
 	agent, err := fleet.Start(afloat.Config{
 		ID: id, Dir: filepath.Join(dir, "store"), RuntimeDir: runtimeDir, Release: release, Kinds: []afloat.Kind{bookKind(dir)},

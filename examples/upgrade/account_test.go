@@ -7,13 +7,12 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
-	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/examples/upgrade"
 )
 
 func TestInterestIsPaidOnlyAfterTheUpgradeIsCommitted(t *testing.T) {
-	before := afloattest.Build{Release: afloat.V2(flat.Driver()), Kinds: []afloat.Kind{upgrade.Version1}}
-	after := afloattest.Build{Release: afloat.V2(flat.Driver()), Kinds: []afloat.Kind{upgrade.Version2}}
+	before := afloattest.Build{Kinds: []afloat.Kind{upgrade.Version1}}
+	after := afloattest.Build{Kinds: []afloat.Kind{upgrade.Version2}}
 	expect := func(err, want error) {
 		t.Helper()
 		if !errors.Is(err, want) {

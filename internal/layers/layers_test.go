@@ -2,7 +2,12 @@
 package layers
 
 import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"go/types"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -18,7 +23,7 @@ var tiers = [][]string{
 	{"kv", "fleet", "afloattest"},
 	{"."},
 	{"internal/replica", "internal/store", "internal/transport", "certs"},
-	{"internal/raft", "internal/wire", "backend", "statemachine"},
+	{"internal/raft", "internal/wire", "backend", "statemachine", "status"},
 	{"disk"},
 	{"internal/background", "internal/batching", "rawtcp", "internal/buildinfo", "internal/field"},
 }
@@ -114,7 +119,7 @@ func forbid(t *testing.T, linked []string, folders ...string) {
 func TestTheLibraryLinksNoEngineCommandLineOrWebServer(t *testing.T) {
 	linked := list(t, "-deps", module)
 	forbid(t, linked, engines...)
-	forbid(t, linked, module+"/backend/flat", "github.com/spf13", "github.com/charmbracelet", "github.com/prometheus", "net/http")
+	forbid(t, linked, "github.com/spf13", "github.com/charmbracelet", "github.com/prometheus", "net/http")
 }
 
 func TestTheProgramLinksNoBrowserDriver(t *testing.T) {
@@ -139,4 +144,32 @@ func TestOnlyTheNewReleaseLinksWhatIsNew(t *testing.T) {
 			t.Errorf("the new release does not link %s, so its absence from the old one shows nothing", folder)
 		}
 	}
+}
+
+// An alias of an internal type shows no field in go doc.
+func TestNoPublicTypeIsAnAliasOfAnInternalOne(t *testing.T) {
+	for _, pkg := range list(t, "-f", `{{if ne .Name "main"}}{{.ImportPath}} {{.Dir}} {{join .GoFiles " "}}{{end}}`, module+"/...") {
+		words := strings.Fields(pkg)
+		if strings.Contains(words[0], "/internal/") {
+			continue
+		}
+		for _, name := range words[2:] {
+			file, err := parser.ParseFile(token.NewFileSet(), filepath.Join(words[1], name), nil, 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for spec := range ast.Preorder(file) {
+				if spec, ok := spec.(*ast.TypeSpec); ok && spec.Name.IsExported() && isInternal(file, spec.Type) {
+					t.Errorf("%s.%s is declared in an internal package", words[0], spec.Name)
+				}
+			}
+		}
+	}
+}
+
+func isInternal(file *ast.File, typ ast.Expr) bool {
+	qualifier, _, qualified := strings.Cut(types.ExprString(typ), ".")
+	return qualified && slices.ContainsFunc(file.Imports, func(i *ast.ImportSpec) bool {
+		return strings.Contains(i.Path.Value, "/internal/") && strings.HasSuffix(i.Path.Value, "/"+qualifier+`"`)
+	})
 }

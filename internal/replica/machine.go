@@ -17,6 +17,7 @@ type (
 	StateMachine = statemachine.StateMachine
 	Command      = statemachine.Command
 	Point        = statemachine.Point
+	Result       = statemachine.Result
 	Kind         = statemachine.Kind
 )
 

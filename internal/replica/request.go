@@ -32,13 +32,6 @@ type Request struct {
 // RequestID makes a write take effect once. Package afloat gives the rules.
 type RequestID struct{ Client, Seq, Done, After uint64 }
 
-// Result is an answer.
-type Result struct {
-	Data []byte
-	// Index is one that the group had committed when it answered.
-	Index uint64
-}
-
 // maxIDBytes is the most that appendID adds.
 const maxIDBytes = 1 + 8 + 3*binary.MaxVarintLen64
 

@@ -3,32 +3,14 @@ package replica
 import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/status"
 )
 
-// Status is one replica's view of its group.
-type Status struct {
-	raft.Status
-	// Stopped says why the replica has stopped, if it has.
-	Stopped string `json:"stopped,omitempty"`
-	// OtherHistory lists the hosts that have lately shown another history of this group.
-	OtherHistory []backend.HostID `json:"other_history,omitempty"`
-}
-
-// Counts sums up a host's replicas.
-type Counts struct {
-	Total      int `json:"total"`
-	Leading    int `json:"leading"`
-	Leaderless int `json:"leaderless"`
-	Unproven   int `json:"unproven"`
-	Stale      int `json:"stale"`
-	Stopped    int `json:"stopped"`
-	// ApplyLag is the number of entries that are committed and not yet applied.
-	ApplyLag uint64 `json:"apply_lag"`
-	Draining bool   `json:"draining"`
-	// Elections counts the terms that this host has campaigned in since it
-	// started, by cause: "start", "timeout", "leader_down", "handover" or "no_progress".
-	Elections map[string]uint64 `json:"elections"`
-}
+// Status and Counts are documented in package status.
+type (
+	Status = status.Group
+	Counts = status.Replicas
+)
 
 // Status describes one replica.
 func (s *Shard) Status(group backend.GroupID) (Status, error) {
@@ -74,7 +56,8 @@ func (s *Shard) Count(c *Counts) {
 }
 
 func (r *replica) status() Status {
-	st := Status{Status: r.node.Status(), OtherHistory: r.strangerHosts()}
+	st := r.node.Status()
+	st.OtherHistory = r.strangerHosts()
 	if err := r.stopped(); err != nil {
 		st.Stopped = err.Error()
 	}

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
 	"github.com/afloat-raft/afloat/internal/store"
+	"github.com/afloat-raft/afloat/status"
 )
 
 // healingTime is how long a cluster may take to heal once the faults have ended.
@@ -222,7 +222,7 @@ func (g *group) amiss() error {
 	if leader == nil {
 		return errors.New("has no leader")
 	}
-	if st, _ := leader.shard.Status(g.id); slices.ContainsFunc(st.Members, func(m raft.MemberStatus) bool { return m.Fitness == raft.Full.String() }) {
+	if st, _ := leader.shard.Status(g.id); slices.ContainsFunc(st.Members, func(m status.Member) bool { return m.Fitness == status.Full }) {
 		return errors.New("has not heard that a full disk has room again")
 	}
 	for _, m := range g.head().members {
@@ -236,7 +236,7 @@ func (g *group) amiss() error {
 		switch st, err := h.running.shard.Status(g.id); {
 		case err != nil || st.Stopped != "":
 			return fmt.Errorf("has no replica that runs on host %d", h.id)
-		case st.Standing != backend.Proven.String():
+		case st.Standing != status.Proven:
 			return fmt.Errorf("is %s on host %d", st.Standing, h.id)
 		case st.Incarnation != g.incarnation || st.Leader != leader.id || st.Applied != g.commit() || st.Last != g.commit():
 			return fmt.Errorf("has not caught up on host %d", h.id)

@@ -283,7 +283,7 @@ func majority(members backend.Membership, hosts []backend.HostID) bool {
 func membersOf(st *replica.Status) (members backend.Membership) {
 	for _, m := range st.Members {
 		role := backend.Learner
-		for role.String() != m.Role {
+		for role.String() != string(m.Role) {
 			role++
 		}
 		members = append(members, backend.Member{Host: m.Host, Role: role})

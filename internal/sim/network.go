@@ -122,7 +122,11 @@ func (l *link) connect(from, to *process) {
 	for _, d := range to.release.Dialects {
 		theirs = append(theirs, d.Number())
 	}
-	l.from, l.to, l.dialect = from, to, wire.Choose(from.release.Dialects, theirs)
+	var ours []wire.Dialect
+	for _, d := range from.release.Dialects {
+		ours = append(ours, d.(wire.Dialect)) //nolint:forcetypeassert // every release's dialects are
+	}
+	l.from, l.to, l.dialect = from, to, wire.Choose(ours, theirs)
 	l.encoder, l.decoder = l.dialect.NewEncoder(), l.dialect.NewDecoder()
 	if l.dialect.Number() > 1 {
 		to.world.reach("connection in the new dialect")

@@ -7,21 +7,11 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/status"
 )
 
-// Verification is what VerifyOffline has read.
-type Verification struct {
-	Authority string `json:"authority"`
-	// Mirror is "" unless a mirror was compared.
-	Mirror string `json:"mirror"`
-	Groups int    `json:"groups"`
-	Bytes  int64  `json:"bytes"`
-	// Behind counts the groups of which the mirror lacks something. After a
-	// crash, or during a copy, that is no fault.
-	Behind int `json:"groups_behind"`
-	// Checksum is the authority's, as a switch reports it.
-	Checksum string `json:"checksum"`
-}
+// Verification is documented in package status.
+type Verification = status.StoreVerification
 
 // VerifyOffline reads all of a stopped store's authority, checking every
 // checksum, and compares with it whatever the mirror should have the same of.

@@ -6,30 +6,15 @@ import (
 	"io"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/status"
 )
 
 // This file, audit.go, rollback.go and import.go have the tools for a stopped store. They obey
 // STORE, and take its lock. Except for Import they read the cluster and host from it
 // if the options leave those out, and they ignore the floors, since they interpret no entry.
 
-// Report is what Inspect finds.
-type Report struct {
-	Cluster       string                   `json:"cluster"`
-	ClusterID     uint64                   `json:"cluster_id,string"` // 0 if it has none yet
-	Host          backend.HostID           `json:"host"`
-	Release       string                   `json:"last_release"`
-	Authority     string                   `json:"authority"`
-	Mirror        string                   `json:"mirror"`
-	Target        string                   `json:"target"`
-	Mismatch      string                   `json:"mismatch,omitempty"`
-	Sequence      uint64                   `json:"sequence"`
-	ProtocolFloor uint16                   `json:"protocol_floor"`
-	Floors        map[string]backend.Level `json:"floors,omitempty"`
-	DiskBytes     int64                    `json:"disk_bytes"`
-	Replicas      []backend.Replica        `json:"replicas"`
-	// SetAside has the paths of the replicas that were replaced. Each file is a backup, or what was left of a damaged replica.
-	SetAside []string `json:"set_aside,omitempty"`
-}
+// Report is documented in package status.
+type Report = status.StoreReport
 
 // view calls do on a store whose authority is open for reading. It changes nothing.
 func view(o Options, do func(*Store) error) error {

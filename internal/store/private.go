@@ -1,3 +1,5 @@
+//go:build unix
+
 package store
 
 import (
@@ -12,16 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/afloat-raft/afloat/disk"
-)
-
-// Reasons for which a real folder can hold no mark.
-var (
-	errUnfit    = errors.New("the runtime folder is unfit for a mark")
-	errNotOurs  = fmt.Errorf("%w: it is another user's", errUnfit)
-	errLink     = fmt.Errorf("%w: it is a symbolic link or a file", errUnfit)
-	errExposed  = fmt.Errorf("%w: other users may replace what it holds", errUnfit)
-	errOnDisk   = fmt.Errorf("%w: it is not on tmpfs, so a restore could bring an old mark back", errUnfit)
-	errTogether = fmt.Errorf("%w: it is on the store's own file system, so one copy could bring both back", errUnfit)
 )
 
 // privateFolder is a real runtime folder that is fit for marks: it is in memory,

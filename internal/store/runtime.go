@@ -40,6 +40,16 @@ func readRuntimeFile(folder runtimeFolder, name string) ([]byte, error) {
 	return io.ReadAll(io.NewSectionReader(f, 0, size))
 }
 
+// Reasons for which a real folder can hold no mark.
+var (
+	errUnfit    = errors.New("the runtime folder is unfit for a mark")
+	errNotOurs  = fmt.Errorf("%w: it is another user's", errUnfit)
+	errLink     = fmt.Errorf("%w: it is a symbolic link or a file", errUnfit)
+	errExposed  = fmt.Errorf("%w: other users may replace what it holds", errUnfit)
+	errOnDisk   = fmt.Errorf("%w: it is not on tmpfs, so a restore could bring an old mark back", errUnfit)
+	errTogether = fmt.Errorf("%w: it is on the store's own file system, so one copy could bring both back", errUnfit)
+)
+
 // openRuntime sets s.runtime. If the error matches errUnfit, no mark can be kept.
 // Without create, a folder that does not exist is left so, and s.runtime nil.
 func (s *Store) openRuntime(create bool) error {

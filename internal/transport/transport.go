@@ -30,6 +30,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/wire"
+	"github.com/afloat-raft/afloat/status"
 )
 
 // Options configures a Transport. Cluster, Host, Listener, Dialects and Deliver are needed.
@@ -173,20 +174,8 @@ func (t *Transport) Send(to backend.HostID, msgs []raft.Message) {
 	}
 }
 
-// PeerStatus describes the traffic with one host since this one started.
-type PeerStatus struct {
-	Host      backend.HostID `json:"host"`
-	Connected bool           `json:"connected"`
-	// Release and Dialect are those of the latest connection.
-	Release string `json:"release,omitempty"`
-	Dialect uint16 `json:"dialect,omitempty"`
-	// The bytes are those of frames, before any encryption.
-	BytesSent        uint64 `json:"bytes_sent"`
-	BytesReceived    uint64 `json:"bytes_received"`
-	MessagesSent     uint64 `json:"messages_sent"`
-	MessagesReceived uint64 `json:"messages_received"`
-	MessagesDropped  uint64 `json:"messages_dropped"`
-}
+// PeerStatus is documented in package status.
+type PeerStatus = status.Peer
 
 // Peers describes, in order of id, each host that we have talked to or tried to.
 func (t *Transport) Peers() []PeerStatus {

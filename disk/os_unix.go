@@ -1,0 +1,52 @@
+//go:build unix
+
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+func syncDir(f *os.File) error { return f.Sync() }
+
+// lockOS locks the open folder f, which it closes on failure.
+func lockOS(f *os.File, dir string) (io.Closer, error) {
+	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		f.Close()
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, fmt.Errorf("lock %s: %w", dir, err)
+	}
+	return osLock{f}, nil
+}
+
+type osLock struct{ *os.File }
+
+// Close unlocks first: a child process that is just being started shares the
+// descriptor, and would keep the lock a moment longer.
+func (l osLock) Close() error {
+	return errors.Join(unix.Flock(int(l.Fd()), unix.LOCK_UN), l.File.Close())
+}
+
+func (osFS) Free(dir string) (int64, error) {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(dir, &stat); err != nil {
+		return 0, &fs.PathError{Op: "statfs", Path: dir, Err: err}
+	}
+	return int64(stat.Bavail) * int64(stat.Bsize), nil //nolint:unconvert // the types differ between systems
+}
+
+func (f *osFile) Links() (int, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return int(info.Sys().(*syscall.Stat_t).Nlink), nil //nolint:gosec // a count of names
+}

@@ -1,0 +1,5 @@
+//go:build afloat_v1
+
+package afloat
+
+func currentRelease() Release { return V1() }

@@ -1,0 +1,123 @@
+// Package status declares what a host reports of its groups, its peers and its store.
+// These are plain values, and their JSON is part of the admin API. Package afloat has an alias for each type.
+package status
+
+import "github.com/afloat-raft/afloat/backend"
+
+// Group is one replica's view of its group.
+type Group struct {
+	Group backend.GroupID `json:"group"`
+	Kind  string          `json:"kind"`
+	// Incarnation differs for each founding of the group, and for each forced recovery.
+	Incarnation backend.Incarnation `json:"incarnation,string"`
+	// Leader is 0 while none is known.
+	Leader backend.HostID `json:"leader"`
+	Term   uint64         `json:"term"`
+	// Standing is this replica's own.
+	Standing Standing `json:"standing"`
+	// Founding is true until the founders have agreed that the group is new, and begun its first election.
+	Founding bool `json:"founding,omitempty"`
+
+	// The log holds the entries from First to Last.
+	First    uint64 `json:"first"`
+	Last     uint64 `json:"last"`
+	LastTerm uint64 `json:"last_term"`
+	Commit   uint64 `json:"commit"`
+	Applied  uint64 `json:"applied"`
+	Snapshot uint64 `json:"snapshot"`
+
+	// Level is active as far as this replica knows. Pending is higher while a raise is under way.
+	Level   backend.Level `json:"level"`
+	Pending backend.Level `json:"pending"`
+	// Blockers are the voters that have not pinned Pending. Only the leader knows them.
+	Blockers []backend.HostID `json:"blockers,omitempty"`
+	Members  []Member         `json:"members"`
+
+	// Stopped says why the replica serves no request, or is "" if it does.
+	Stopped string `json:"stopped,omitempty"`
+	// OtherHistory lists the hosts that have lately shown another history of this group.
+	OtherHistory []backend.HostID `json:"other_history,omitempty"`
+}
+
+// Member is one replica of a group. Only the leader fills in more than Host, Role and Address.
+type Member struct {
+	Host backend.HostID `json:"host"`
+	Role Role           `json:"role"`
+	// Address is where the membership says that the host is, or "" if it does not say.
+	Address string `json:"address,omitempty"`
+	// Standing is Stale for a member that has not been heard from.
+	Standing Standing `json:"standing,omitempty"`
+	Fitness  Fitness  `json:"fitness,omitempty"`
+	// Match is the last index that it has synced, and Applied the last that it has applied.
+	Match   uint64 `json:"match,omitempty"`
+	Applied uint64 `json:"applied,omitempty"`
+	// Healthy means that it is proven, answers, and keeps up with the log: the group can rely on it.
+	Healthy bool `json:"healthy,omitempty"`
+	// Parked means that its release cannot read what comes next in the log.
+	Parked bool `json:"parked,omitempty"`
+}
+
+// Role is a member's part in quorums.
+type Role string
+
+// The roles. Incoming and Outgoing exist only during joint consensus.
+const (
+	Voter    Role = "voter"
+	Learner  Role = "learner"  // it is sent the log, and never votes
+	Incoming Role = "incoming" // it votes in the new configuration only
+	Outgoing Role = "outgoing" // it votes in the old configuration only
+)
+
+// Standing is how far a replica's disk is trusted.
+type Standing string
+
+// The standings.
+const (
+	Proven   Standing = "proven"   // it counts, as in plain Raft
+	Unproven Standing = "unproven" // its machine has rebooted, so a quorum with it needs one more voter
+	Stale    Standing = "stale"    // it is new or has lost writes, and does not count until it has caught up
+)
+
+// Fitness is how well placed a replica is to lead.
+type Fitness string
+
+// The degrees of fitness, from best to worst.
+const (
+	Fit      Fitness = "fit"
+	Copying  Fitness = "copying"  // its host is migrating or catching up
+	Stalled  Fitness = "stalled"  // its disk or its state machine is very slow
+	Full     Fitness = "full"     // its disk has no room
+	Draining Fitness = "draining" // its host is about to stop
+	Damaged  Fitness = "damaged"  // it cannot apply until its store is repaired or its state machine reopened
+)
+
+// Replicas sums up a host's replicas.
+type Replicas struct {
+	Total      int `json:"total"`
+	Leading    int `json:"leading"`
+	Leaderless int `json:"leaderless"`
+	Unproven   int `json:"unproven"`
+	Stale      int `json:"stale"`
+	Stopped    int `json:"stopped"`
+	// ApplyLag is the number of entries that are committed and not yet applied.
+	ApplyLag uint64 `json:"apply_lag"`
+	Draining bool   `json:"draining"`
+	// Elections counts the terms that this host has campaigned in since it
+	// started, by cause: "start", "timeout", "leader_down", "handover" or "no_progress".
+	Elections map[string]uint64 `json:"elections"`
+}
+
+// Peer describes the traffic with one host since this one started.
+type Peer struct {
+	Host      backend.HostID `json:"host"`
+	Connected bool           `json:"connected"`
+	// Release and Dialect are those of the latest connection.
+	Release string `json:"release,omitempty"`
+	Dialect uint16 `json:"dialect,omitempty"`
+	// The bytes are those of frames, before any encryption.
+	BytesSent        uint64 `json:"bytes_sent"`
+	BytesReceived    uint64 `json:"bytes_received"`
+	MessagesSent     uint64 `json:"messages_sent"`
+	MessagesReceived uint64 `json:"messages_received"`
+	MessagesDropped  uint64 `json:"messages_dropped"`
+}

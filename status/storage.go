@@ -1,0 +1,128 @@
+package status
+
+import (
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// Stage says what is being done to a store's mirror.
+type Stage string
+
+// The stages. A migration goes through copying, verifying and switching, and ends in following.
+const (
+	StageIdle      Stage = "idle"      // there is no mirror, or this release lacks its backend
+	StageCopying   Stage = "copying"   // the mirror lacks data
+	StageVerifying Stage = "verifying" // both backends are being read back
+	StageSwitching Stage = "switching" // the mirror is verified, and the switch waits for its moment
+	StageFollowing Stage = "following" // the mirror is verified, and gets every write
+	StagePaused    Stage = "paused"    // the operator has stopped work on the mirror
+	StageDropping  Stage = "dropping"  // a former mirror is being deleted
+	StageFailed    Stage = "failed"    // the mirror has failed or differs; the authority serves on
+)
+
+// Storage describes a store at one moment.
+type Storage struct {
+	// Authority and Mirror name backends. Mirror is "" if there is none.
+	Authority string `json:"authority"`
+	Mirror    string `json:"mirror"`
+	// Target is the backend that a switch is pending to, or "". A migration to
+	// X is over when Authority is X and Target is "".
+	Target string `json:"target"`
+	Stage  Stage  `json:"stage"`
+
+	// DoneBytes and TotalBytes measure the present copy and its verification
+	// together, so each stored byte counts twice. TotalBytes is an estimate.
+	DoneBytes      int64 `json:"done_bytes"`
+	TotalBytes     int64 `json:"total_bytes"`
+	BytesPerSecond int64 `json:"bytes_per_second"`
+	// CopiedBytes and VerifiedBytes count since the store was opened.
+	CopiedBytes   int64 `json:"copied_bytes"`
+	VerifiedBytes int64 `json:"verified_bytes"`
+	// LinkedBytes counts the snapshots that needed no copy, since both backends have the same file.
+	LinkedBytes int64 `json:"linked_bytes"`
+	// BudgetBytesPerSecond is what bulk work may now use of the disk, or 0 if it is not paced.
+	BudgetBytesPerSecond int64 `json:"budget_bytes_per_second"`
+
+	// MirrorLagBytes are queued for the mirror. DirtyGroups wait to be reconciled.
+	MirrorLagBytes int64 `json:"mirror_lag_bytes"`
+	DirtyGroups    int   `json:"dirty_groups"`
+	// VerifyPasses counts the passes that were finished since the store was
+	// opened. The pass that Verify asks for is over when it has gone up.
+	VerifyPasses uint64 `json:"verify_passes"`
+	// Switches counts those made since the store was opened, and SwitchHold is
+	// how long the last one held writes.
+	Switches   uint64        `json:"switches"`
+	SwitchHold time.Duration `json:"switch_hold_ns"`
+
+	// Checksum is the SHA-256 that both backends had at the last switch, in hex. It covers
+	// every record and snapshot, and the entries after it. It is "" if the authority was never switched to.
+	Checksum string `json:"checksum,omitempty"`
+
+	// Mismatch names the group and range at which the mirror differs.
+	Mismatch string `json:"mismatch,omitempty"`
+	// Error says why Stage is StageFailed, or why the store has stopped.
+	Error string `json:"error,omitempty"`
+	// Err is the same, for errors.Is within the process.
+	Err error `json:"-"`
+
+	// Damaged counts the snapshots and entries that cannot be read and are not yet
+	// replaced, and Damage describes one. DamageFound counts since the store was opened.
+	Damaged     int    `json:"damaged"`
+	Damage      string `json:"damage,omitempty"`
+	DamageFound uint64 `json:"damage_found"`
+	// ScrubbedBytes and ScrubPasses count the scrub's work since the store was opened.
+	ScrubbedBytes int64  `json:"scrubbed_bytes"`
+	ScrubPasses   uint64 `json:"scrub_passes"`
+
+	// ProtocolFloor is the store's, and Floors has every kind that was ever pinned.
+	ProtocolFloor uint16                   `json:"protocol_floor"`
+	Floors        map[string]backend.Level `json:"floors,omitempty"`
+
+	// DiskBytes is the authority's size, and MirrorBytes what the mirror takes besides.
+	DiskBytes   int64 `json:"disk_bytes"`
+	MirrorBytes int64 `json:"mirror_bytes"`
+	FreeBytes   int64 `json:"free_bytes"`
+	// ReserveBytes are held in a file, and given up when the disk has no other room.
+	ReserveBytes int64 `json:"reserve_bytes"`
+	// SpacePressure rises from 0 to 1 as the disk fills, and the replicas keep that much less log.
+	SpacePressure float64 `json:"space_pressure"`
+	// DiskFull means that the host takes no more data. Reads, elections and deletes go on.
+	DiskFull bool `json:"disk_full"`
+	// Evicted names the backend of a mirror that was deleted to make room, or is "". To
+	// switch to that backend, forward or back, now needs a new copy.
+	Evicted string `json:"evicted,omitempty"`
+}
+
+// StoreReport describes a stopped store.
+type StoreReport struct {
+	Cluster       string                   `json:"cluster"`
+	ClusterID     uint64                   `json:"cluster_id,string"` // 0 if it has none yet
+	Host          backend.HostID           `json:"host"`
+	Release       string                   `json:"last_release"`
+	Authority     string                   `json:"authority"`
+	Mirror        string                   `json:"mirror"`
+	Target        string                   `json:"target"`
+	Mismatch      string                   `json:"mismatch,omitempty"`
+	Sequence      uint64                   `json:"sequence"`
+	ProtocolFloor uint16                   `json:"protocol_floor"`
+	Floors        map[string]backend.Level `json:"floors,omitempty"`
+	DiskBytes     int64                    `json:"disk_bytes"`
+	Replicas      []backend.Replica        `json:"replicas"`
+	// SetAside has the paths of the replicas that were replaced. Each file is a backup, or what was left of a damaged replica.
+	SetAside []string `json:"set_aside,omitempty"`
+}
+
+// StoreVerification is what was read in checking a stopped store.
+type StoreVerification struct {
+	Authority string `json:"authority"`
+	// Mirror is "" unless a mirror was compared.
+	Mirror string `json:"mirror"`
+	Groups int    `json:"groups"`
+	Bytes  int64  `json:"bytes"`
+	// Behind counts the groups of which the mirror lacks something. After a
+	// crash, or during a copy, that is no fault.
+	Behind int `json:"groups_behind"`
+	// Checksum is the authority's, as a switch reports it.
+	Checksum string `json:"checksum"`
+}
