@@ -104,8 +104,13 @@ type Change struct {
 	Add []HostID
 	// Promote makes learners voters, once they have caught up. It may name hosts in Add.
 	Promote []HostID
+	// Demote makes voters learners, one at a time, after the rest of the change.
+	Demote []HostID
 	// Remove takes out voters or learners, and deletes their replicas.
 	Remove []HostID
+	// Addresses says where members, new or old, can be dialled. They become part of the membership,
+	// so every member learns them. A host tries an address from Config.Peers or SetPeer first.
+	Addresses map[HostID]string
 }
 
 // NotLeaderError refuses what only the leader can do. It matches [ErrNotApplied].

@@ -92,6 +92,11 @@ type Config struct {
 type Events struct {
 	// Leader is called when a replica learns of a leader, or, with 0, loses it.
 	Leader func(group GroupID, leader HostID, term uint64)
+	// Members is called when a replica starts or learns that a new membership is committed, and
+	// with nil when it leaves this host. Changes that come close together may be told as one.
+	Members func(group GroupID, members []MemberStatus)
+	// Snapshot is called when a replica has a new snapshot: its own, or one received from a peer.
+	Snapshot func(group GroupID, index uint64, received bool)
 	// Stopped is called with the cause when a replica stops serving, and with nil when it serves again.
 	Stopped func(group GroupID, cause error)
 	// Commit is called with the time that a write took to commit, for a sample of writes.
@@ -117,6 +122,9 @@ func (c Config) withDefaults() (Config, error) {
 	for _, k := range c.Kinds {
 		if seen[k.Name] || (k.New == nil) == (k.Open == nil) {
 			return c, fmt.Errorf("afloat: kind %q must be listed once, with either New or Open", k.Name)
+		}
+		if k.MinLevel > max(1, k.Level) {
+			return c, fmt.Errorf("afloat: the MinLevel of kind %q is above its Level", k.Name)
 		}
 		seen[k.Name] = true
 	}

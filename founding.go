@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/replica"
 	"github.com/afloat-raft/afloat/internal/store"
 	"github.com/afloat-raft/afloat/internal/transport"
@@ -134,7 +136,37 @@ func (h *Host) Join(id ClusterID) error {
 // host knows, since the founders alone could have lost their disks.
 //
 // A member that is added later, or that has lost its disk, needs no call: the leader invites it.
+//
+// The group starts at the lowest level that its kind supports, so that founding it in
+// the middle of a rollout does not close the way back. See also [Host.CreateAt].
 func (h *Host) Create(ctx context.Context, id GroupID, kind string, founders ...HostID) (*Group, error) {
+	return h.CreateAt(ctx, id, kind, Level{}, founders...)
+}
+
+// Supports returns the highest level at which this build can run a kind.
+func (h *Host) Supports(kind string) Level { return h.config.supports(kind) }
+
+// CreateAt is Create for a group that starts at a level, as a rule [Host.Supports]. As after
+// [Group.Upgrade], no founder can then go back to a build below that. If the group is founded
+// and the level is not reached, the error says so, and Upgrade finishes the work.
+func (h *Host) CreateAt(ctx context.Context, id GroupID, kind string, level Level, founders ...HostID) (*Group, error) {
+	if highest := h.Supports(kind); !highest.Covers(level) {
+		return nil, fmt.Errorf("afloat: create group %d at level %v: this build supports only %v: %w", id, level, highest, ErrInvalid)
+	}
+	if i := slices.IndexFunc(h.config.Kinds, func(k Kind) bool { return k.Name == kind }); i >= 0 {
+		level.App = max(level.App, h.config.Kinds[i].MinLevel)
+	}
+	g, err := h.found(ctx, id, kind, founders)
+	if err != nil || backend.FirstLevel.Covers(level) {
+		return g, err
+	}
+	if err := g.Upgrade(ctx, level); err != nil {
+		return nil, fmt.Errorf("afloat: group %d is founded, but may not be at level %v yet, so call Upgrade: %s (%w)", id, level, err.Error(), ErrUnknown)
+	}
+	return g, nil
+}
+
+func (h *Host) found(ctx context.Context, id GroupID, kind string, founders []HostID) (*Group, error) {
 	if h.ClusterID() == 0 {
 		return nil, fmt.Errorf("afloat: create group %d: %w", id, errors.Join(ErrNoCluster, h.store.Missing()))
 	}

@@ -15,18 +15,19 @@ import (
 // Group is a host's handle on one group. It is safe for concurrent use, and
 // stays valid as the host's replica comes and goes.
 type Group struct {
-	id     GroupID
-	loop   *loop
-	leader atomic.Uint64
-	level  atomic.Pointer[Level]
-	full   atomic.Bool
+	id        GroupID
+	loop      *loop
+	leader    atomic.Uint64
+	level     atomic.Pointer[Level]
+	full      atomic.Bool
+	confirmed atomic.Pointer[confirmation]
 }
 
 // ID returns the group's id.
 func (g *Group) ID() GroupID { return g.id }
 
 // Leader returns the leader that this host's replica knows of, or 0. It is a
-// hint for routing, and costs next to nothing.
+// hint for routing, and costs next to nothing. For a lock, see [Group.ConfirmLeadership].
 func (g *Group) Leader() HostID { return HostID(g.leader.Load()) }
 
 // Level returns the active level that this host's replica has applied. It may
@@ -122,14 +123,21 @@ func (g *Group) Transfer(ctx context.Context, to HostID) error {
 // Change changes the membership, and returns once that is committed. It waits
 // for earlier changes, and for learners to catch up before promoting them. What
 // is already so is skipped, so it is safe to repeat. Changing more than one
-// voter at a time needs protocol level 2. Only the leader can do it.
+// voter at a time needs protocol level 2. Any member can do it: a follower passes it to the leader.
 func (g *Group) Change(ctx context.Context, change Change) error {
 	return g.run(ctx, replica.ChangeMembers(raft.Change(change)))
 }
 
+// AddVoter adds a host as a learner, and promotes it once it has caught up. That host need
+// only be running: it learns the cluster, the group and the members' addresses from the leader.
+func (g *Group) AddVoter(ctx context.Context, host HostID, address string) error {
+	hosts := []HostID{host}
+	return g.Change(ctx, Change{Add: hosts, Promote: hosts, Addresses: map[HostID]string{host: address}})
+}
+
 // Upgrade raises the group's level, and returns once every voter has promised
 // never to run a release below it. There is no way back, and the raise goes on
-// even if ctx ends: Status names the voters that block it. Only the leader can do it.
+// even if ctx ends: Status names the voters that block it. Any member can do it.
 func (g *Group) Upgrade(ctx context.Context, to Level) error {
 	return g.run(ctx, replica.Upgrade(to))
 }

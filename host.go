@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
 	"github.com/afloat-raft/afloat/internal/store"
@@ -188,6 +189,29 @@ func (h *Host) Addr() string { return h.config.Advertise }
 func (h *Host) SetPeer(id HostID, addr string) {
 	if id != h.config.ID {
 		h.transport.SetPeer(id, addr)
+	}
+}
+
+func (h *Host) suggestPeer(id HostID, addr string) {
+	if id != h.config.ID {
+		h.transport.SuggestPeer(id, addr)
+	}
+}
+
+func (h *Host) addressOf(id HostID) string {
+	if id == h.config.ID {
+		return h.Addr()
+	}
+	return h.transport.Address(id)
+}
+
+func (h *Host) membersChanged(group GroupID, members backend.Membership) {
+	if on := h.config.Events.Members; on != nil {
+		var list []MemberStatus
+		for _, m := range members {
+			list = append(list, MemberStatus{Host: m.Host, Role: Role(m.Role.String()), Address: m.Address})
+		}
+		on(group, list)
 	}
 }
 

@@ -79,7 +79,8 @@ func newLoop(h *Host) *loop {
 			h.transport.KeepConnected(peers)
 			l.batcher.SetPeers(len(peers))
 		},
-		OnFull: func(group GroupID, full bool) { h.Group(group).full.Store(full) },
+		OnFull:     func(group GroupID, full bool) { h.Group(group).full.Store(full) },
+		OnSnapshot: c.Events.Snapshot, OnMembers: h.membersChanged, OnAddress: h.suggestPeer, AddressOf: h.addressOf,
 		OnLeader: func(group GroupID, leader HostID, term uint64) {
 			h.noteLeader(group, leader)
 			if c.Events.Leader != nil {

@@ -23,13 +23,20 @@ func AppendEntry(b []byte, e *Entry) []byte {
 	return field.AppendBytes(b, e.Data)
 }
 
+// hasAddress is added to the role of a member whose address follows.
+const hasAddress = 4
+
 // AppendMembership appends the canonical bytes of ms.
 func AppendMembership(b []byte, ms Membership) []byte {
 	b = field.AppendUint(b, len(ms))
 	for _, m := range ms {
 		b = field.AppendUint(b, m.Host)
-		b = field.AppendUint(b, m.Role)
-		b = field.AppendUint(b, m.Since)
+		if m.Address == "" {
+			b = field.AppendUint(field.AppendUint(b, m.Role), m.Since)
+		} else {
+			b = field.AppendUint(field.AppendUint(b, m.Role|hasAddress), m.Since)
+			b = field.AppendBytes(b, m.Address)
+		}
 	}
 	return b
 }
@@ -113,7 +120,14 @@ func readEntry(r *field.Reader) Entry {
 
 func readMembership(r *field.Reader) (ms Membership) {
 	for range r.Count(3) {
-		ms = append(ms, Member{Host: HostID(r.Uint()), Role: Role(r.UpTo(uint64(Outgoing))), Since: r.Uint()})
+		m := Member{Host: HostID(r.Uint()), Role: Role(r.UpTo(uint64(Outgoing | hasAddress))), Since: r.Uint()}
+		if m.Role&hasAddress != 0 {
+			m.Role &^= hasAddress
+			if m.Address = string(r.Bytes()); m.Address == "" {
+				r.Fail() // or two encodings would mean the same
+			}
+		}
+		ms = append(ms, m)
 	}
 	return ms
 }

@@ -126,6 +126,8 @@ type Member struct {
 	// Since is the index of the entry that added it, or 0 for a founder. It
 	// tells a replica from an earlier one on the same host.
 	Since uint64
+	// Address, unless "", is where the other members can dial its host.
+	Address string
 }
 
 // Membership lists a group's replicas. It is never changed in place.

@@ -71,6 +71,9 @@ type Kind struct {
 	Name string
 	// Level is the highest application level that this build can apply. 0 means 1.
 	Level uint16
+	// MinLevel is the lowest, so that the code for earlier ones can be deleted. New groups are founded
+	// at it. A replica that meets an earlier command or snapshot stops, and changes nothing.
+	MinLevel uint16
 
 	// ConcurrentQueries lets Query run beside other queries, Apply and Snapshot, though never
 	// beside Restore or Close. A query must then see all of every batch for which Apply has

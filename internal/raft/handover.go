@@ -85,8 +85,8 @@ func (n *Node) successor(limit Fitness) (best *peer) {
 func (n *Node) considerHandover() {
 	switch {
 	case n.HandingOver() || n.host.Now < n.handover.deadline:
-	case n.peer(n.host.ID) == nil && n.log.lastMembersChange() <= n.commit:
-		n.startHandover(n.successor(Draining + 1)) // it has removed itself
+	case !n.votes() && n.MembersCommitted():
+		n.startHandover(n.successor(Draining + 1)) // it has removed or demoted itself
 	case n.lags() && n.startHandover(n.successor(Draining)):
 		n.laggedUntil = n.host.In(Memory)
 	case n.host.Leaving || n.damaged:

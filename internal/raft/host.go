@@ -9,6 +9,9 @@ import (
 // Host is what the nodes that run on one goroutine share. Their owner keeps
 // Now, Beats, Fitness, Leaving and Credit up to date, and empties Outbox.
 type Host struct {
+	// AddressOf, unless nil, returns where this host would dial another, or "".
+	AddressOf func(backend.HostID) string
+
 	ID              backend.HostID
 	ElectionTimeout time.Duration
 	// CacheBytes is how much log the nodes may hold in memory after it is synced.

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,14 +12,16 @@ import (
 // MaxMembers bounds a group's size.
 const MaxMembers = 32
 
+// maxAddressBytes is room for the longest host name and a port.
+const maxAddressBytes = 300
+
 // ErrNeedsJoint refuses a change of several voters below protocol level 2.
 var ErrNeedsJoint = errors.New("changing more than one voter at a time needs protocol level 2")
 
-// Change is a change of membership.
+// Change is a change of membership. Package afloat documents its fields.
 type Change struct {
-	// Add makes hosts learners. Promote makes learners voters, and may name hosts
-	// in Add. Remove takes out voters or learners.
-	Add, Promote, Remove []backend.HostID
+	Add, Promote, Demote, Remove []backend.HostID
+	Addresses                    map[backend.HostID]string
 }
 
 // Progress is how far a call has brought a change.
@@ -37,16 +40,20 @@ func (n *Node) ChangeMembers(c Change) (Progress, error) {
 		return Waiting, nil
 	}
 	grown := n.withLearners(c.Add)
+	for i := range grown {
+		grown[i].Address = cmp.Or(c.Addresses[grown[i].Host], grown[i].Address)
+	}
 	target, changedVoters, err := c.applyTo(grown)
 	switch {
 	case err != nil:
 		return Waiting, err
 	case changedVoters > 1 && !n.Levels().Active.Covers(LevelJoint):
 		return Waiting, ErrNeedsJoint
-	case len(grown) > len(n.members):
+	case !slices.Equal(grown, n.members):
+		n.fillAddresses(grown)
 		n.appendMembers(grown, backend.FirstLevel)
 	case slices.Equal(target, n.members):
-		return Done, nil
+		return n.demoteOne(c.Demote), nil
 	case changedVoters > 0 && !n.readyFor(target):
 		return Waiting, nil
 	case changedVoters > 1:
@@ -58,6 +65,44 @@ func (n *Node) ChangeMembers(c Change) (Progress, error) {
 	return Appended, nil
 }
 
+// demoteOne makes one of some voters a learner. One at a time needs no joint consensus.
+// The leader goes last, since it must then hand over.
+func (n *Node) demoteOne(hosts []backend.HostID) Progress {
+	next := -1
+	for i, m := range n.members {
+		if m.Role == backend.Voter && slices.Contains(hosts, m.Host) && (next < 0 || m.Host != n.host.ID) {
+			next = i
+		}
+	}
+	if next < 0 {
+		return Done
+	}
+	target := slices.Clone(n.members)
+	if target[next].Role = backend.Learner; !n.readyFor(target) {
+		return Waiting
+	}
+	n.appendMembers(target, backend.FirstLevel)
+	return Appended
+}
+
+// fillAddresses adds those that this host knows and the membership lacks, so that a newcomer can reach every member.
+func (n *Node) fillAddresses(members backend.Membership) {
+	for i := range members {
+		if m := &members[i]; m.Address == "" && n.host.AddressOf != nil {
+			m.Address = n.host.AddressOf(m.Host)
+		}
+	}
+}
+
+// votes reports whether this replica is a voter in the latest membership.
+func (n *Node) votes() bool {
+	m, member := n.members.Find(n.host.ID)
+	return member && m.Role != backend.Learner
+}
+
+// MembersCommitted reports whether the latest membership is known to be committed.
+func (n *Node) MembersCommitted() bool { return n.log.lastMembersChange() <= n.commit }
+
 func (n *Node) withLearners(hosts []backend.HostID) backend.Membership {
 	members := slices.Clone(n.members)
 	for _, host := range hosts {
@@ -68,12 +113,18 @@ func (n *Node) withLearners(hosts []backend.HostID) backend.Membership {
 	return members
 }
 
-// applyTo returns the joint configuration that leads from members to what c asks for.
+// applyTo returns the joint configuration that leads from members to what c asks for, but for its demotions.
 func (c Change) applyTo(members backend.Membership) (target backend.Membership, changedVoters int, err error) {
-	for _, host := range slices.Concat(c.Add, c.Promote) {
+	for _, host := range slices.Concat(c.Add, c.Promote, c.Demote) {
 		if _, ok := members.Find(host); !ok || host == 0 || slices.Contains(c.Remove, host) {
-			return nil, 0, fmt.Errorf("host %d cannot be added or promoted: add it first, and do not also remove it", host)
+			return nil, 0, fmt.Errorf("host %d cannot be added, promoted or demoted: add it first, and do not also remove it", host)
 		}
+		if slices.Contains(c.Promote, host) && slices.Contains(c.Demote, host) {
+			return nil, 0, fmt.Errorf("host %d cannot be both promoted and demoted", host)
+		}
+	}
+	if slices.ContainsFunc(members, func(m backend.Member) bool { return len(m.Address) > maxAddressBytes }) {
+		return nil, 0, fmt.Errorf("an address may have at most %d bytes", maxAddressBytes)
 	}
 	voters := 0
 	for _, m := range members {
@@ -87,7 +138,7 @@ func (c Change) applyTo(members backend.Membership) (target backend.Membership, 
 			m.Role = backend.Incoming
 			changedVoters++
 		}
-		if m.Role == backend.Voter || m.Role == backend.Incoming {
+		if (m.Role == backend.Voter || m.Role == backend.Incoming) && !slices.Contains(c.Demote, m.Host) {
 			voters++
 		}
 		target = append(target, m)

@@ -40,9 +40,11 @@ const (
 	MsgRepairReply                    // as MsgSnapshot, but from any replica
 	MsgPrepare                        // prepare for handover Token: apply up to Index, and rehearse the election; Commit
 	MsgPrepared                       // this replica is ready for handover Token
+	MsgChange                         // take one step of the change of members or level in Data; Token numbers the attempt; Index is 1 if it has begun
+	MsgChangeReply                    // attempt Token of the boot in LogTerm made the Progress in Index, or met refusal Commit, whose words are Data
 
 	// LastType is the highest type that exists.
-	LastType = MsgPrepared
+	LastType = MsgChangeReply
 )
 
 // The marks that a message's Token can carry.
@@ -59,7 +61,7 @@ var typeNames = [...]string{
 	"", "Append", "AppendReply", "Heartbeat", "HeartbeatReply", "PreVote", "PreVoteReply", "Vote", "VoteReply",
 	"TakeOver", "Read", "ReadReply", "Found", "FoundReply", "Hello", "Removed", "Missing", "Invite",
 	"Snapshot", "Pull", "Chunk", "Forward", "ForwardReply", "OtherHistory", "Repair", "RepairReply",
-	"Prepare", "Prepared",
+	"Prepare", "Prepared", "Change", "ChangeReply",
 }
 
 func (t Type) String() string {
@@ -135,7 +137,7 @@ func (t Type) FromLeader() bool {
 // ForReplica reports whether the type is for the node's owner, and not for [Node.Step].
 func (t Type) ForReplica() bool {
 	switch t {
-	case MsgForward, MsgForwardReply, MsgPull, MsgChunk, MsgRepair, MsgRepairReply:
+	case MsgForward, MsgForwardReply, MsgPull, MsgChunk, MsgRepair, MsgRepairReply, MsgChange, MsgChangeReply:
 		return true
 	default:
 		return false

@@ -19,7 +19,7 @@ func (n *Node) Status() status.Group {
 	}
 	st.Members = slices.Grow(st.Members, len(n.members))
 	for _, m := range n.members {
-		ms := status.Member{Host: m.Host, Role: status.Role(m.Role.String())}
+		ms := status.Member{Host: m.Host, Role: status.Role(m.Role.String()), Address: m.Address}
 		if n.role == leader {
 			p := n.peer(m.Host)
 			ms.Standing, ms.Fitness = status.Standing(p.standing.String()), status.Fitness(p.fitness.String())

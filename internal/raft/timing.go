@@ -53,6 +53,8 @@ const (
 	AppendTime, ForwardTime = Patience / 2, ShedTime / 2
 	// LongestBackOff is the most that a state machine which keeps failing waits to be reopened. The first wait is a Beat.
 	LongestBackOff = 30 * Timeout
+	// PollTime lies between the steps of a change that a follower asks its leader to take.
+	PollTime = Beat / 4
 	// QuietTime is how long it takes for a snapshot transfer, or a group's writes, to count as ended.
 	QuietTime = 3 * Timeout
 )

@@ -97,6 +97,9 @@ func (m *machine) gather(b *commandBatch, e *backend.Entry, outcome *outcomeAt) 
 		}
 	}
 	if e.Index > m.kept { // or else it is replayed only for the sessions' sake
+		if err := m.checkLevel(m.levels.Active.App, e.Index); err != nil {
+			return err
+		}
 		b.commands = append(b.commands, Command{Index: e.Index, Level: m.levels.Active.App, Data: data})
 		b.owners = append(b.owners, owner{session: s, seq: id.Seq, outcome: outcome})
 		b.bytes += len(data)

@@ -84,10 +84,10 @@ func FuzzNoMessageMakesAShardPanic(f *testing.F) {
 
 func nonsense(random *rand.Rand, data []byte) raft.Message {
 	small := func() uint64 { return []uint64{0, 0, 1, 1, 1, 2, random.Uint64N(200), 1<<64 - 1}[random.IntN(8)] }
-	types := []raft.Type{raft.MsgInvite, raft.MsgSnapshot, raft.MsgChunk, raft.MsgForwardReply, raft.MsgPull, raft.MsgForward, raft.MsgFound, raft.MsgOtherHistory}
+	types := []raft.Type{raft.MsgInvite, raft.MsgSnapshot, raft.MsgChunk, raft.MsgForwardReply, raft.MsgPull, raft.MsgForward, raft.MsgFound, raft.MsgOtherHistory, raft.MsgChange, raft.MsgChangeReply}
 	i := random.IntN(len(types))
 	m := raft.Message{
-		Type: types[i], Group: backend.GroupID(2 - i/4), From: 2, Term: 1, Kind: blankKind.Name, Data: data,
+		Type: types[i], Group: backend.GroupID(2 - min(i/4, 1)), From: 2, Term: 1, Kind: blankKind.Name, Data: data,
 		Incarnation: backend.Incarnation([]uint64{1, 1, 1, small()}[random.IntN(4)]),
 		Boot:        small(), Token: small(), Index: small(), LogTerm: small(), Commit: small(),
 		Entries: []backend.Entry{{Kind: backend.EntryKind(random.IntN(10)), Level: backend.FirstLevel, Data: data}},
@@ -105,7 +105,7 @@ func FuzzSnapshotStream(f *testing.F) {
 	f.Add([]byte("\x0d\x00\x01\x05\x01\x00\x01\x01\x02\x01\x07\x01\x01xrest"))
 	f.Add([]byte("\xff\xff\xff\xff\xff\xff\xff\x7f"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		m := machine{sessions: &sessions{limits: &defaults}, sm: blank{}}
+		m := machine{kind: &blankKind, sessions: &sessions{limits: &defaults}, sm: blank{}}
 		header := backend.Snapshot{Position: backend.Position{Index: 9}, Size: int64(len(data))}
 		if err := m.restore(&header, bytes.NewReader(data)); (err == nil) != (m.applied == header.Index) {
 			t.Fatalf("it has applied %d after %v", m.applied, err)

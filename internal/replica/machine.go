@@ -94,6 +94,15 @@ func (m *machine) close(removed bool) error {
 	})
 }
 
+// checkLevel returns the fault of a command or a snapshot that this build no longer has the code for.
+func (m *machine) checkLevel(level uint16, index uint64) error {
+	if level >= m.kind.MinLevel {
+		return nil
+	}
+	return fmt.Errorf("the group was at application level %d at entry %d, and this build supports none below %d: "+
+		"run the earlier build, raise the level, and take a snapshot on every replica", level, index, m.kind.MinLevel)
+}
+
 // aheadOfGroup is the fault of a state machine that claims to have applied an entry
 // made since it was opened. To go on would skip the write, and acknowledge it.
 func (m *machine) aheadOfGroup(index uint64) error {
@@ -138,6 +147,9 @@ func (m *machine) restore(header *backend.Snapshot, from io.Reader) error {
 		return fmt.Errorf("the snapshot's session table: %w", err)
 	}
 	if header.Index > m.kept {
+		if err := m.checkLevel(header.Levels.Active.App, header.Index); err != nil {
+			return err
+		}
 		at := Point{Index: header.Index, Level: header.Levels.Active.App}
 		if err := guard("Restore", func() error { return m.sm.Restore(at, r) }); err != nil {
 			return err

@@ -75,6 +75,7 @@ func (s *Shard) Propose(p *Proposal) {
 		p.fail(err)
 		return
 	}
+	p.entry.Level.App = max(p.entry.Level.App, r.machine.kind.MinLevel)
 	r.admit(p)
 }
 

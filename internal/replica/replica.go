@@ -19,8 +19,6 @@ type replica struct {
 	node    *raft.Node
 	failure error // why it has stopped
 	gone    bool  // it is deleted
-	// saidStopped means that the last call of Config.OnStopped gave a cause.
-	saidStopped bool
 	// dirty and ticking say whether it is in the shard's lists of those names.
 	dirty, ticking bool
 	// idleUntil is when it must next be advanced even if nothing happens.
@@ -51,6 +49,7 @@ type replica struct {
 	catchUp
 	repair
 	otherHistories
+	announced
 }
 
 func (s *Shard) start(stored backend.Replica, unsaved bool) *replica {
@@ -60,6 +59,7 @@ func (s *Shard) start(stored backend.Replica, unsaved bool) *replica {
 		Supports: Supports(s.config.Protocol, s.config.Kinds, r.kind), Pinned: s.store.Floor(r.kind),
 	})
 	r.resetMachine()
+	r.saidSnapshot = stored.Snapshot.Index
 	s.replicas[r.group] = r
 	s.ordered = append(s.ordered, r)
 	s.scheduler.Resize(len(s.ordered), max(1, s.config.Cores))
@@ -119,7 +119,6 @@ func (r *replica) advance() {
 		return
 	}
 	r.node.SetDamaged(r.blocked() || r.broken != nil)
-	r.announceStop()
 	r.followLeader()
 	r.answerFromOwnMachine()
 	r.dispatchProposals()
@@ -144,6 +143,7 @@ func (r *replica) advance() {
 	case r.proposalsMayMove():
 		r.shard.touch(r)
 	}
+	r.announce()
 	r.feedMachine()
 	r.loadForFollowers()
 	r.startPull()
@@ -218,15 +218,6 @@ func (r *replica) fail(err error) {
 	r.announceStop()
 }
 
-// announceStop tells the shard's owner when the replica stops serving, and when it serves again.
-func (r *replica) announceStop() {
-	stopped := r.failure != nil || r.broken != nil || r.blocked()
-	if on := r.shard.config.OnStopped; on != nil && (stopped != r.saidStopped || r.failure != nil) {
-		on(r.group, r.stopped())
-	}
-	r.saidStopped = stopped
-}
-
 // refusal is why a stopped replica takes no request.
 func (r *replica) refusal() error { return fmt.Errorf("%w: %w", ErrStopped, r.stopped()) }
 
@@ -265,6 +256,7 @@ func (r *replica) remove(index uint64) {
 	r.node.Stop(ErrNoReplica) // a leader names its successor
 	r.followLeader()
 	r.setLevel(backend.Level{})
+	r.announceMembers(nil)
 	r.node.Forget()
 	r.gone = true
 	delete(s.replicas, r.group)

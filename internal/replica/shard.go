@@ -69,6 +69,12 @@ type Config struct {
 	OnFull   func(group backend.GroupID, full bool)
 	// OnStopped is given the cause when a replica stops serving, and nil when it serves again.
 	OnStopped func(group backend.GroupID, cause error)
+	// OnMembers is given each committed membership, and nil when the replica leaves.
+	OnMembers func(group backend.GroupID, members backend.Membership)
+	// OnAddress is given the addresses in each membership. AddressOf supplies those for a new one.
+	OnAddress  func(host backend.HostID, address string)
+	AddressOf  func(host backend.HostID) string
+	OnSnapshot func(group backend.GroupID, index uint64, received bool)
 	// OnPeers is told, now and then, of all the hosts that this one would ask for a vote.
 	OnPeers  func(peers []backend.HostID)
 	OnCommit func(took time.Duration)
@@ -111,7 +117,7 @@ func NewShard(config Config, env Env, st *store.Store) *Shard {
 		config: config, env: env, store: st, boot: config.Boot,
 		host: raft.Host{
 			ID: config.Host, ElectionTimeout: config.ElectionTimeout, CacheBytes: raft.CacheFactor * config.MaxPendingBytes,
-			Limits: cmp.Or(config.Limits, raft.DefaultLimits()),
+			Limits: cmp.Or(config.Limits, raft.DefaultLimits()), AddressOf: config.AddressOf,
 		},
 		replicas: map[backend.GroupID]*replica{}, tombstones: map[backend.GroupID]tombstone{}, leaving: map[backend.GroupID]bool{},
 	}
@@ -155,6 +161,10 @@ func (s *Shard) Receive(m *raft.Message) {
 		r.onForward(m)
 	case m.Type == raft.MsgForwardReply:
 		r.onForwardReply(m)
+	case m.Type == raft.MsgChange:
+		r.onChange(m)
+	case m.Type == raft.MsgChangeReply:
+		r.onChangeReply(m)
 	case m.Type == raft.MsgPull:
 		r.onPull(m)
 	case m.Type == raft.MsgRepair:

@@ -48,7 +48,7 @@ func (t *taking) Write(p []byte) (int, error) {
 
 // beginSnapshot reports whether the job that applies up to index should then capture the state.
 func (r *replica) beginSnapshot(index uint64) bool {
-	if r.taking != nil || index < r.machine.kept || !r.mayCreateSnapshot() {
+	if r.taking != nil || index < r.machine.kept || r.level.App < r.machine.kind.MinLevel || !r.mayCreateSnapshot() {
 		return false
 	}
 	purpose := r.nextCapture()

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,10 @@ type Task struct {
 	step func(r *replica, started bool) (raft.Progress, error)
 	// endsGroup marks the task that succeeds by the group being dissolved.
 	endsGroup bool
+	// removes, unless 0, is a host whose removal is all that the task does.
+	removes backend.HostID
+	// encoded, unless nil, is how a follower passes the task to its leader.
+	encoded []byte
 }
 
 type runningTask struct {
@@ -24,6 +29,7 @@ type runningTask struct {
 	started   bool // it has had some effect
 	cancelled func() error
 	done      func(error)
+	relay
 }
 
 // Run works at a task until it ends, or until cancelled returns an error. Then it calls done.
@@ -33,7 +39,7 @@ func (s *Shard) Run(group backend.GroupID, task Task, cancelled func() error, do
 		done(err)
 		return
 	}
-	r.tasks = append(r.tasks, runningTask{Task: task, cancelled: cancelled, done: done})
+	r.tasks = append(r.tasks, runningTask{Task: task, cancelled: cancelled, done: done, relay: relay{heardAt: s.host.Now}})
 }
 
 func (r *replica) runTasks() {
@@ -42,6 +48,9 @@ func (r *replica) runTasks() {
 		progress, err := raft.Waiting, t.cancelled()
 		if err == nil {
 			progress, err = t.step(r, t.started)
+		}
+		if _, follows := errors.AsType[*NotLeaderError](err); follows && t.encoded != nil {
+			progress, err = r.stepAtLeader(t)
 		}
 		t.started = t.started || progress == raft.Appended
 		if progress == raft.Done || err != nil {
@@ -53,7 +62,7 @@ func (r *replica) runTasks() {
 }
 
 func (t *runningTask) end(err error) {
-	if err != nil && t.started {
+	if err != nil && (t.started || t.attempt != 0) {
 		err = unknown(err)
 	}
 	t.done(err)
@@ -61,7 +70,8 @@ func (t *runningTask) end(err error) {
 
 func (r *replica) failTasks(err error) {
 	for i := range r.tasks {
-		if t := &r.tasks[i]; t.endsGroup && r.shard.tombstones[r.group].index == backend.Dissolved {
+		grave, removed := r.shard.tombstones[r.group]
+		if t := &r.tasks[i]; (t.endsGroup && grave.index == backend.Dissolved) || (t.removes == r.shard.host.ID && removed) {
 			t.end(nil)
 		} else {
 			t.end(err)
@@ -97,8 +107,15 @@ func Transfer(to backend.HostID) Task {
 
 // ChangeMembers changes the membership.
 func ChangeMembers(c raft.Change) Task {
-	c = raft.Change{Add: slices.Clone(c.Add), Promote: slices.Clone(c.Promote), Remove: slices.Clone(c.Remove)}
-	return Task{step: func(r *replica, _ bool) (raft.Progress, error) {
+	c = raft.Change{
+		Add: slices.Clone(c.Add), Promote: slices.Clone(c.Promote), Demote: slices.Clone(c.Demote), Remove: slices.Clone(c.Remove),
+		Addresses: maps.Clone(c.Addresses),
+	}
+	var removes backend.HostID
+	if len(c.Remove) == 1 && len(c.Add)+len(c.Promote)+len(c.Demote)+len(c.Addresses) == 0 {
+		removes = c.Remove[0]
+	}
+	return Task{encoded: encodeMemberChange(c), removes: removes, step: func(r *replica, _ bool) (raft.Progress, error) {
 		if !r.node.Leads() {
 			return raft.Waiting, r.notLeader()
 		}
@@ -115,7 +132,7 @@ func ChangeMembers(c raft.Change) Task {
 // Upgrade raises the group's level.
 func Upgrade(to backend.Level) Task {
 	to = to.Join(backend.FirstLevel)
-	return Task{step: func(r *replica, started bool) (raft.Progress, error) {
+	return Task{encoded: encodeLevelChange(to), step: func(r *replica, started bool) (raft.Progress, error) {
 		levels := r.node.Levels()
 		switch {
 		case r.level.Covers(to):
@@ -183,6 +200,25 @@ func Recover(random uint64) Task {
 			return raft.Appended, nil
 		case host.Now >= deadline:
 			return raft.Waiting, fmt.Errorf("host %d leads the group, so it needs no recovery: %w", r.node.Leader(), ErrInvalid)
+		}
+		return raft.Waiting, nil
+	}}
+}
+
+// ConfirmLeadership waits until a quorum has answered a heartbeat that this leader sent
+// after the task began, and then stores the term. It is a read's ReadIndex, without the read.
+func ConfirmLeadership(term *atomic.Uint64) Task {
+	var question, askedIn uint64
+	return Task{step: func(r *replica, _ bool) (raft.Progress, error) {
+		answered, _ := r.node.ReadAnswer()
+		switch {
+		case !r.node.Leads() || (question != 0 && r.node.Term() != askedIn):
+			return raft.Waiting, r.notLeader()
+		case question == 0:
+			question, askedIn = r.node.AskRead(), r.node.Term()
+		case answered >= question:
+			term.Store(askedIn)
+			return raft.Done, nil
 		}
 		return raft.Waiting, nil
 	}}

@@ -251,6 +251,8 @@ func (g *group) noteMembers(e *entry) {
 			g.world.reach("joint configuration committed")
 		case m.Role == backend.Voter && before.Role != backend.Voter:
 			g.world.reach("voter added")
+		case m.Role == backend.Learner && before.Role == backend.Voter:
+			g.world.reach("voter demoted")
 		case !was && g.world.host(m.Host).stored[g.id].Group != 0:
 			g.world.reach("replica added again on one host")
 		}

@@ -55,6 +55,46 @@ func (p *process) runTask(g *group, name string, task replica.Task, then func(er
 	p.shard.Run(g.id, task, cancelled, func(err error) { done(replica.Result{}, err) })
 }
 
+// runTaskAtAnyMember is runTask on this leader, or now and then on a member that passes the task to it.
+func (p *process) runTaskAtAnyMember(g *group, name string, task replica.Task, then func(error)) {
+	w := p.world
+	if members := g.head().members; len(members) > 0 && w.chance(0.4) {
+		if other := w.host(pick(w, members...).Host).running; other != nil && other != p {
+			name = "relayed " + name
+			done := other.expect("the start of a "+name, func(_ replica.Result, err error) {
+				if err != nil { // the process has died
+					then(err)
+					return
+				}
+				other.runTask(g, name, task, then)
+			})
+			other.enqueue(func() { done(replica.Result{}, nil) })
+			return
+		}
+	}
+	p.runTask(g, name, task, then)
+}
+
+// checkChanged demands that a change which is reported as done has been committed, at or after an index.
+func (g *group) checkChanged(c raft.Change, from uint64) {
+	for index := g.commit(); index >= from && index > 0; index-- {
+		members := g.owner(index).committed[index].members
+		all := func(hosts []backend.HostID, ok func(role backend.Role, member bool) bool) bool {
+			return !slices.ContainsFunc(hosts, func(host backend.HostID) bool {
+				m, member := members.Find(host)
+				return !ok(m.Role, member)
+			})
+		}
+		if all(c.Add, func(_ backend.Role, member bool) bool { return member }) &&
+			all(c.Promote, func(role backend.Role, _ bool) bool { return role == backend.Voter }) &&
+			all(c.Demote, func(role backend.Role, member bool) bool { return member && role == backend.Learner }) &&
+			all(c.Remove, func(_ backend.Role, member bool) bool { return !member || g.dissolved }) {
+			return
+		}
+	}
+	g.world.fail("the change %+v of group %d was reported as done, and is not committed", c, g.id)
+}
+
 // atLeader has the group's leader, if there is one, do something in a round.
 func (g *group) atLeader(do func(*process, *group)) {
 	if p := g.leader(); p != nil {
@@ -82,7 +122,7 @@ func (w *world) raiseAny() {
 func (w *world) raise(g *group, to backend.Level) {
 	g.atLeader(func(p *process, _ *group) {
 		w.raised = true
-		p.runTask(g, "raise", replica.Upgrade(to), func(err error) {
+		p.runTaskAtAnyMember(g, "raise", replica.Upgrade(to), func(err error) {
 			if err == nil && !g.head().active.Covers(to) {
 				w.fail("group %d was reported at level %v, and is at %v", g.id, to, g.head().active)
 			}
@@ -139,8 +179,12 @@ func (g *group) changeMembers(draw func(backend.Membership) raft.Change) {
 		change := draw(membersOf(&st))
 		p.tracef("is to change group %d: %+v", g.id, change)
 		g.changing = true
-		p.runTask(g, "change", replica.ChangeMembers(change), func(err error) {
+		from := g.commit()
+		p.runTaskAtAnyMember(g, "change", replica.ChangeMembers(change), func(err error) {
 			g.changing = false
+			if err == nil {
+				w.after(0, func() { g.checkChanged(change, from) }) // the observer learns of commits at the end of the round
+			}
 			if errors.Is(err, replica.ErrLevel) {
 				w.reach("joint change refused below its level")
 			}
@@ -172,7 +216,11 @@ func (w *world) drawChange(members backend.Membership) (c raft.Change) {
 			voters++
 		}
 	}
-	c.Remove = append(c.Remove, leaving[:min(len(leaving), max(0, voters-w.voters))]...)
+	if leaving = leaving[:min(len(leaving), max(0, voters-w.voters))]; w.chance(0.3) {
+		c.Demote = leaving
+	} else {
+		c.Remove = append(c.Remove, leaving...)
+	}
 	return c
 }
 

@@ -30,7 +30,7 @@ func laneOf(m *raft.Message) laneID {
 			return dataLane
 		}
 		return controlLane
-	case raft.MsgAppend, raft.MsgAppendReply, raft.MsgForward, raft.MsgForwardReply:
+	case raft.MsgAppend, raft.MsgAppendReply, raft.MsgForward, raft.MsgForwardReply, raft.MsgChange:
 		return dataLane
 	case raft.MsgChunk:
 		return bulkLane

@@ -32,7 +32,7 @@ type peer struct {
 	mu            sync.Mutex
 	lanes         [laneCount]lane
 	address       string // from SetPeer
-	advertised    string // from the peer's own handshake
+	advertised    string // from the peer's own handshake, or from SuggestPeer
 	failedAddress string // the one at which a dial last failed
 	release       string
 	dialect       uint16

@@ -148,6 +148,26 @@ func (t *Transport) SetPeer(host backend.HostID, addr string) {
 	t.ensurePeer(host).setAddress(addr)
 }
 
+// SuggestPeer gives a second-hand address. It is tried if SetPeer gave none, or one that fails,
+// and a connected host's own word comes before it.
+func (t *Transport) SuggestPeer(host backend.HostID, addr string) {
+	p := t.ensurePeer(host)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.advertised != addr && (p.readers == 0 || p.advertised == "") {
+		p.advertised = addr
+		p.forgetFailures()
+	}
+}
+
+// Address returns where a host would be dialled, or "".
+func (t *Transport) Address(host backend.HostID) string {
+	if p := t.peer(host); p != nil {
+		return p.knownAddress()
+	}
+	return ""
+}
+
 // KeepConnected opens the control and data lanes to some hosts, and keeps them from being
 // closed as idle for a while. An election among them then need not wait for any connection,
 // and Down reports one that falls silent.

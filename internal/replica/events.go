@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// announced is what the shard's owner was last told of a replica.
+type announced struct {
+	saidStopped  bool
+	saidSnapshot uint64
+	saidMembers  backend.Membership
+	// latest is the last membership seen in the log. If it is not yet committed, uncommitted is set.
+	latest      backend.Membership
+	uncommitted bool
+}
+
+// announce tells the shard's owner what has changed.
+func (r *replica) announce() {
+	c := &r.shard.config
+	r.announceStop()
+	if index := r.node.Snapshot().Index; index != r.saidSnapshot && r.node.Installed() {
+		if r.saidSnapshot = index; c.OnSnapshot != nil {
+			c.OnSnapshot(r.group, index, index > r.applied)
+		}
+	}
+	// A membership is never changed in place, so one at the same address is the same.
+	if members := r.node.Members(); len(members) > 0 && (len(members) != len(r.latest) || &members[0] != &r.latest[0]) {
+		r.latest, r.uncommitted = members, true
+		for _, m := range members { // it takes effect at once, and so must its addresses
+			if m.Address != "" && c.OnAddress != nil {
+				c.OnAddress(m.Host, m.Address)
+			}
+		}
+	}
+	if r.uncommitted && r.node.MembersCommitted() {
+		r.uncommitted = false
+		r.announceMembers(r.latest)
+	}
+}
+
+func (r *replica) announceMembers(members backend.Membership) {
+	if on := r.shard.config.OnMembers; on != nil && !slices.Equal(members, r.saidMembers) {
+		on(r.group, members)
+	}
+	r.saidMembers = members
+}
+
+// announceStop says when the replica stops serving, and when it serves again.
+func (r *replica) announceStop() {
+	stopped := r.failure != nil || r.broken != nil || r.blocked()
+	if on := r.shard.config.OnStopped; on != nil && (stopped != r.saidStopped || r.failure != nil) {
+		on(r.group, r.stopped())
+	}
+	r.saidStopped = stopped
+}

@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// A follower passes changes of membership and of level to its leader, one step at a time:
+// each MsgChange has the leader take one step, and say how far that got. The leader keeps
+// nothing, so a change goes on under a new leader, and ends when its caller gives up.
+//
+// A leader takes each message at most once, in order, and only in the term that it was sent
+// to. So once the last is answered, no earlier one can come late and undo a later change.
+
+// relay is a task's state at the follower.
+type relay struct {
+	// attempt numbers the message that has no answer yet, or is 0. It was sent to the leader of term.
+	attempt, term uint64
+	// sendAt is when the next may be sent, and heardAt when a leader was last known.
+	sendAt, heardAt time.Duration
+	// These are the last answer, until the task has seen it.
+	progress raft.Progress
+	refusal  error
+}
+
+// The first byte of a MsgChange's Data. The numbers are on the wire.
+const (
+	changeOfMembers = 1
+	changeOfLevel   = 2
+)
+
+// changeRefusals are what a MsgChangeReply can give as the reason, by number. The numbers are on the wire.
+var changeRefusals = []error{nil, ErrLevel, ErrInvalid}
+
+// stepAtLeader is a task's step on a replica that does not lead.
+func (r *replica) stepAtLeader(t *runningTask) (raft.Progress, error) {
+	h := &r.shard.host
+	if t.progress == raft.Done || t.refusal != nil {
+		return t.progress, t.refusal
+	}
+	if r.leader == 0 {
+		if h.Now-t.heardAt >= r.shard.config.RequestTimeout {
+			return raft.Waiting, ErrUnavailable
+		}
+		return raft.Waiting, nil
+	}
+	if t.heardAt = h.Now; h.Now < t.sendAt && t.term == r.term {
+		return raft.Waiting, nil
+	}
+	t.started = t.started || t.attempt != 0 // the last one may have been taken, and only its answer lost
+	r.lastAttempt++
+	t.attempt, t.term = r.lastAttempt, r.term
+	t.sendAt = h.In(raft.Patience)
+
+	m := r.node.Send(r.leader, raft.MsgChange)
+	m.Token, m.Data = t.attempt, t.encoded
+	if t.started {
+		m.Index = 1
+	}
+	return raft.Waiting, nil
+}
+
+func (r *replica) onChange(m *raft.Message) {
+	if !r.node.Leads() || m.Term != r.node.Term() || !r.firstSight(m) {
+		return
+	}
+	progress := raft.Waiting
+	task, err := decodeTask(m.Data)
+	if err == nil {
+		progress, err = task.step(r, m.Index != 0)
+	}
+	reply := r.node.Send(m.From, raft.MsgChangeReply)
+	reply.Token, reply.LogTerm = m.Token, m.Boot
+	reply.Index = uint64(progress)
+	if err != nil {
+		reply.Commit = uint64(slices.IndexFunc(changeRefusals, func(refusal error) bool { return errors.Is(err, refusal) }))
+		reply.Data = []byte(err.Error())
+	}
+}
+
+func (r *replica) onChangeReply(m *raft.Message) {
+	i := slices.IndexFunc(r.tasks, func(t runningTask) bool { return t.attempt != 0 && t.attempt == m.Token })
+	if i < 0 || m.LogTerm != r.boot || m.Index > uint64(raft.Done) || m.Commit >= uint64(len(changeRefusals)) {
+		return
+	}
+	t := &r.tasks[i]
+	t.attempt, t.progress = 0, raft.Progress(m.Index)
+	t.started = t.started || t.progress == raft.Appended
+	t.sendAt = r.shard.host.In(raft.PollTime)
+	if m.Commit != 0 {
+		t.refusal = &outcome{string(m.Data), []error{changeRefusals[m.Commit]}}
+	}
+}
+
+func encodeLevelChange(to backend.Level) []byte {
+	return backend.AppendLevel([]byte{changeOfLevel}, to)
+}
+
+func encodeMemberChange(c raft.Change) []byte {
+	b := []byte{changeOfMembers}
+	for _, hosts := range [...][]backend.HostID{c.Add, c.Promote, c.Demote, c.Remove} {
+		b = field.AppendUint(b, len(hosts))
+		for _, host := range hosts {
+			b = field.AppendUint(b, host)
+		}
+	}
+	b = field.AppendUint(b, len(c.Addresses))
+	for _, host := range slices.Sorted(maps.Keys(c.Addresses)) {
+		b = field.AppendBytes(field.AppendUint(b, host), c.Addresses[host])
+	}
+	return b
+}
+
+func decodeTask(data []byte) (Task, error) {
+	var task Task
+	r := field.NewReader(data)
+	switch r.UpTo(math.MaxInt8) {
+	case changeOfLevel:
+		task = Upgrade(backend.Level{Protocol: uint16(r.UpTo(math.MaxUint16)), App: uint16(r.UpTo(math.MaxUint16))})
+	case changeOfMembers:
+		c := raft.Change{Addresses: map[backend.HostID]string{}}
+		for _, hosts := range [...]*[]backend.HostID{&c.Add, &c.Promote, &c.Demote, &c.Remove} {
+			for range r.Count(1) {
+				*hosts = append(*hosts, backend.HostID(r.Uint()))
+			}
+		}
+		for range r.Count(2) {
+			host := backend.HostID(r.Uint())
+			c.Addresses[host] = string(r.Bytes())
+		}
+		task = ChangeMembers(c)
+	default:
+		r.Fail()
+	}
+	if r.End() != nil {
+		return task, fmt.Errorf("the leader cannot read this change: %w", ErrInvalid)
+	}
+	return task, nil
+}
