@@ -187,3 +187,28 @@ func TestTheLateSyncOfALostElectionsOwnVoteCountsNoPreVotes(t *testing.T) {
 	w.settle()
 	w.expect(!n.Leads(), "it does not become a second leader of the term")
 }
+
+// A pre-vote would have refused it too, but the voter's log may have grown since.
+func TestAVoterRefusesACandidateWhoseLogIsOlder(t *testing.T) {
+	for _, last := range []backend.Position{{Index: 1, Term: 1}, {Index: 9}, {Index: 2, Term: 1}} {
+		w := alone(t)
+		w.deliver(Message{Type: MsgVote, From: 3, To: 2, Term: 2, Boot: w.at(3).boot, Index: last.Index, LogTerm: last.Term})
+		answers := w.heldOf(MsgVoteReply)
+		w.expect(len(answers) == 1 && answers[0].Reject == (last.Index != 2), "only a log as new as its own gets the vote")
+	}
+}
+
+func TestNoPreVoteIsGrantedForATermThatHasBegun(t *testing.T) {
+	w := alone(t)
+	w.at(2).becomeFollower(0)
+	w.deliver(Message{Type: MsgPreVote, From: 3, To: 2, Term: 1, Boot: w.at(3).boot, Index: 2, LogTerm: 1})
+	w.expect(w.heldOf(MsgPreVoteReply)[0].Reject, "it is refused")
+}
+
+// With a restored disk it may have forgotten that it voted for that leader.
+func TestAFollowerGrantsNoVoteInItsLeadersTerm(t *testing.T) {
+	w := alone(t)
+	w.at(2).vote = 0
+	w.deliver(Message{Type: MsgVote, From: 3, To: 2, Term: 1, Boot: w.at(3).boot, Index: 2, LogTerm: 1})
+	w.expect(w.at(2).vote == 0, "it refuses")
+}

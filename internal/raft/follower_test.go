@@ -80,3 +80,23 @@ func TestARejoinThatWasReplacedProvesNothing(t *testing.T) {
 		w.expect(n.commit >= 3 && n.standing == backend.Unproven, "it stays unproven once "+name+" has taken the place")
 	}
 }
+
+// The entry that replaces it is of the same term as the one before, so appending it changes no shape.
+func TestMembersThatAreCutFromTheLogNoLongerCount(t *testing.T) {
+	w := alone(t)
+	before := backend.Position{Index: 2, Term: 1}
+	w.deliver(appendTo2(3, before, backend.Entry{Index: 3, Term: 2, Kind: backend.EntryMembers, Data: backend.AppendMembership(nil, Founders([]id{2, 3}))}))
+	m := appendTo2(1, before, backend.Entry{Index: 3, Term: 1})
+	m.Term = 3
+	w.deliver(m)
+	w.expect(len(w.at(2).members) == 3 && len(w.at(2).disk.Changes) == 1, "the former members are back, on the disk too")
+}
+
+func TestASnapshotThatIsFinishedLateDoesNotReplaceANewerOne(t *testing.T) {
+	w := alone(t)
+	n := w.at(2)
+	own := n.HeaderAt(2)
+	n.Install(backend.Snapshot{Position: backend.Position{Index: 9, Term: 1}, Members: n.members})
+	n.Compact(own, 2, false)
+	w.expect(n.Snapshot().Index == 9, "the snapshot still meets the log")
+}

@@ -56,3 +56,21 @@ func TestAWipedFounderIsNotProvenByAnswersToItsEarlierBoot(t *testing.T) {
 	w.deliver(Message{Type: MsgFoundReply, From: 2, To: 1, Incarnation: 1, Token: earlier})
 	w.expect(w.at(1).standing == backend.Stale, "it goes on asking")
 }
+
+func TestAReplicaWithAHistoryDeletesItselfForNoFounder(t *testing.T) {
+	w := newWorld(t, 3)
+	w.deliver(Message{Type: MsgFoundReply, From: 2, To: 1, Token: w.at(1).boot, Reject: true})
+	w.elect(1)
+	w.expect(w.at(1).ExistsOn() == 0, "a refusal from before its election is forgotten")
+	w.expect(!w.at(1).YieldsTo(&Message{Type: MsgFound, Standing: backend.Proven, Incarnation: 0}), "it yields to no lower incarnation")
+}
+
+func TestAFounderAgreesToNothingUntilTheBystandersHaveAnswered(t *testing.T) {
+	w := newWorld(t, 2)
+	w.only()
+	w.at(1).disk = image{Replica: NewState(1, 1, "test", 0, []id{1, 2})}
+	w.restart(1)
+	w.at(1).Found([]id{3})
+	w.deliver(Message{Type: MsgFound, From: 2, To: 1, Incarnation: 1, Kind: "test", Data: backend.AppendMembership(nil, w.at(1).members)})
+	w.expect(len(w.heldOf(MsgFoundReply)) == 0, "it is silent")
+}

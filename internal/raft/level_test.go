@@ -196,3 +196,9 @@ func TestAReplicaWhoseReturnWasLostBelievesThatItIsRemoved(t *testing.T) {
 	w.pass(3 * time.Second)
 	w.expect(member && w.at(2).commit < w.at(3).log.last && w.at(3).Removed() != 0, "it goes")
 }
+
+func TestNoLevelIsProposedWhileAnotherChangeIsUncommitted(t *testing.T) {
+	w := alone(t)
+	_, _ = w.at(1).ChangeMembers(Change{Add: []id{4}})
+	w.expect(!w.at(1).ProposeLevel(levelTwo), "it waits")
+}

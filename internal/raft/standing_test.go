@@ -248,3 +248,16 @@ func TestALateAnswerToAPreVoteDoesNotMakeARestoredVoterCount(t *testing.T) {
 	w.deliver(Message{Type: MsgPreVote, From: 1, To: 4, Term: 1, Boot: w.at(1).boot})
 	w.expect(w.at(1).peer(4).knownBoot != w.at(4).boot, "the leader does not take the new boot for one that answered in time")
 }
+
+func TestAVoteCountsWithTheStandingThatItsVoterHasNow(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.only(2, 3)
+	w.alsoHold(MsgVote)
+	w.campaign(2)
+	requests := w.heldOf(MsgVote)
+	w.restore(3, w.at(3).disk)
+	w.only(2, 3)
+	w.deliver(slices.DeleteFunc(requests, func(m Message) bool { return m.To != 3 })...)
+	w.expect(w.at(3).vote == 2 && !w.at(2).Leads(), "a voter that was restored after the pre-vote makes no majority")
+}

@@ -89,3 +89,30 @@ func TestACommandAboveTheActiveLevelStopsTheStateMachine(t *testing.T) {
 	}
 	machine.want(t)
 }
+
+// failsOnce is a state machine whose first Apply fails after it has had its effect.
+type failsOnce struct{ recorder }
+
+func (f *failsOnce) Apply(batch []*Command) error {
+	first := len(f.commands) == 0
+	if _ = f.recorder.Apply(batch); first {
+		return io.ErrShortWrite
+	}
+	return nil
+}
+
+func TestABatchThatFailedIsNotAppliedAgainWithTheNext(t *testing.T) {
+	for name, applyBytes := range map[string]int{"ended by its size": 1, "ended by a retry": 1 << 20} {
+		limits, machine := defaults, &failsOnce{}
+		limits.ApplyBytes = applyBytes
+		m := newMachine(&blankKind, 1, &limits)
+		m.sm = machine
+		first, _ := encodeRequest(&Request{Command: []byte("pay"), ID: RequestID{Client: 1, Seq: 1}})
+		retry := first
+		first.Index, retry.Index = 1, 2
+		if err := m.applyAll([]backend.Entry{first, retry}, []outcomeAt{{Result: Result{Index: 2}}}); err == nil {
+			t.Errorf("the failure of a batch %s is not reported", name)
+		}
+		machine.want(t, "pay")
+	}
+}

@@ -262,3 +262,31 @@ func TestAStartInWhichAnyStepFailsServesNoReplicaThatItHasNotClaimed(t *testing.
 		}
 	})
 }
+
+func TestASwitchInWhichAnyStepFailsLosesNoLaterWrite(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.open()
+	r.write(r.create(1, 5, 10))
+	r.mirrorOnly("twin")
+	r.stopCleanly()
+	u := r.extend(1, 1, 10)
+	r.failEachStep(func() error {
+		s, err := Open(r.options)
+		if err != nil {
+			return err
+		}
+		r.Store = s
+		_ = r.Migrate("twin", "")
+		r.drain()
+		r.disk.SetFault(nil)
+		s.Submit(Write{Updates: []backend.Update{u}, Done: func(outcome error) { err = outcome }})
+		s.Flush()
+		return err
+	}, func(err error) {
+		r.disk.PowerLoss()
+		if r.open(); err == nil && r.Replicas()[0].Last != 6 {
+			t.Fatalf("the write is lost: %+v", r.Status())
+		}
+	})
+}

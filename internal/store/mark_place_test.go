@@ -199,3 +199,21 @@ func TestAStoreWhoseFolderIsReplacedStopsAndLeavesTheNewOneAlone(t *testing.T) {
 		})
 	}
 }
+
+func TestADiskThatHasOftenRunWithoutItsMarkExcusesOnlyAnOlderMark(t *testing.T) {
+	r := &record{}
+	for n := range uint64(2 * maxLeftMarks) {
+		r.boot, r.generation = n+1, n+1
+		r.leaveMark(n + 1)
+	}
+	const last, oldest = 2 * maxLeftMarks, maxLeftMarks + 1
+	for found, want := range map[mark]verdict{
+		{boot: 1, sequence: oldest, generation: oldest - 1}:      unmarked,
+		{boot: 99, sequence: oldest, generation: oldest}:         behind,
+		{boot: 99, sequence: oldest + 1, generation: oldest - 1}: behind,
+	} {
+		if got := judge(&found, r, last); got != want {
+			t.Errorf("the mark %+v gives the verdict %d, want %d", found, got, want)
+		}
+	}
+}

@@ -3,7 +3,10 @@ package store
 import (
 	"io"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/afloat-raft/afloat/disk"
 )
@@ -147,13 +150,34 @@ func TestTheWayBackReadsOnlyWhatIsNew(t *testing.T) {
 }
 
 // Its bytes would stay with the old authority, and the new one would name them.
-func TestNoHoldBeginsWhileASnapshotIsBeingWritten(t *testing.T) {
+func TestASnapshotThatBeginsJustBeforeTheHoldPutsTheSwitchOff(t *testing.T) {
 	r := started(t)
+	r.mirrorOnly("twin")
 	w, err := r.CreateSnapshot(1)
 	r.must(err)
 	defer w.Release()
-	if h := r.beginHold(0); h != nil {
-		r.endHold(h)
-		t.Fatal("the writer was held")
+	r.must(r.Migrate("twin", ""))
+	if r.must(r.mirror.trySwitch()); r.Status().Authority != "flat" {
+		t.Fatal("it switched")
 	}
+}
+
+// A write to the old authority would be lost once STORE names the new one.
+func TestTheWriterOutwaitsASwitchThatIsDecided(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(Options{FS: disk.NewSim(1)})
+		h := s.beginHold(firstPatience)
+		h.replacing = &record{}
+		var released atomic.Bool
+		go func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.awaitSwitch()
+			released.Store(true)
+		}()
+		if time.Sleep(time.Hour); released.Load() {
+			t.Error("the writer went on")
+		}
+		s.endHold(h)
+	})
 }

@@ -268,3 +268,18 @@ func TestLastAgreedFindsEveryFork(t *testing.T) {
 		}
 	}
 }
+
+// Entries that came through the queue have no digest, and those that were copied after them have.
+func TestEntriesBeforeTheFirstDigestAreVerifiedToo(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.StepBytes = 1 << 20
+	changeEntry(7, flipByte)(r.spyOn("twin"))
+	r.open()
+	r.write(r.create(1, 1100, 4))
+	r.must(r.Migrate("twin", ""))
+	r.workUntil("the copy", func() bool { return r.Status().CopiedBytes > 0 })
+	r.must(r.mirror.sync())
+	c := r.mirror.shadows[1]
+	c.digests = c.digests[1:]
+	r.wantErr(r.mirror.verifyEntries(c, 1, 1100), ErrMismatch)
+}
