@@ -160,7 +160,7 @@ func (g *Group) Dissolve(ctx context.Context) error {
 // Any other replica stops when it meets the recovered one, and is set aside in its
 // store's folder. But a majority of them that returns and does not meet it serves on,
 // and the group is then split in two. Recover on one host only. If two have done so, both
-// stop when they meet, unless one was recovered more often: that one then replaces the other.
+// stop when they meet. So does a replica of one recovery that has missed two more.
 func (g *Group) Recover(ctx context.Context) error {
 	return g.run(ctx, replica.Recover(rand.Uint64()))
 }

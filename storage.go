@@ -39,6 +39,10 @@ var ErrDiskMissing = store.ErrDiskMissing
 // been written to what is there now. Start the host again once Dir exists.
 var ErrFolderReplaced = store.ErrFolderReplaced
 
+// ErrOutlived is why a host stops when a peer tells it that a copy of its store has since
+// run on another machine. Start the host again, and it catches up before it counts.
+var ErrOutlived = store.ErrOutlived
+
 // Errors of a migration. After any of them the authority serves on.
 var (
 	// ErrNoMirror means that the store has no mirror to act on.

@@ -16,23 +16,27 @@ type GroupID uint64
 // group is founded again, so they can only be compared within one incarnation.
 //
 // The low 32 bits are drawn at random when the group is founded. The high 32 are
-// zero until the group is recovered by force. They then hold the number of
-// recoveries, above 20 bits that are drawn at random for each.
+// zero until the group is recovered by force. They then hold, from the top, 4 bits that count
+// the recoveries from 1 to 15 and round again, the low 12 of the previous recovery's 16, and 16 that are drawn at random.
 type Incarnation uint64
-
-const recoveriesShift = 52
 
 // NewIncarnation returns the incarnation of a new group. It is never 0.
 func NewIncarnation(random uint64) Incarnation { return Incarnation(max(uint32(random), 1)) }
 
 // Recovered returns the incarnation that a forced recovery makes of i.
 func (i Incarnation) Recovered(random uint64) Incarnation {
-	return (i>>recoveriesShift+1)<<recoveriesShift | Incarnation(random%(1<<20))<<32 | Incarnation(uint32(i))
+	recoveries, previous := i>>60, i>>32&(1<<12-1)
+	return (recoveries%15+1)<<60 | previous<<48 | Incarnation(uint16(random))<<32 | Incarnation(uint32(i))
 }
 
-// Replaces reports whether i comes from the same founding as old, by more recoveries.
+// Replaces reports whether i is known to descend from old: by any number of recoveries
+// of a group as it was founded, or else by just one. Two recoveries of one incarnation
+// are rivals, and neither they nor their descendants replace each other.
 func (i Incarnation) Replaces(old Incarnation) bool {
-	return uint32(i) == uint32(old) && i>>recoveriesShift > old>>recoveriesShift
+	if old>>32 == 0 {
+		return i != old && uint32(i) == uint32(old)
+	}
+	return i == old.Recovered(uint64(i>>32))
 }
 
 func (i Incarnation) String() string { return fmt.Sprintf("%x", uint64(i)) }

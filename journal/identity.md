@@ -28,6 +28,19 @@ The simulator found each of these within hours, and none was foreseen.
 - A founder in term 0 that had agreed to a losing incarnation took the winner for a second history, and stopped. A replica in term 0 holds nothing, so it now gives way.
 - A founder whose volume was missing joined a second founding that another had begun. That was a wrong answer again: the mark's claim on the group had been checked only in `Create`.
 
+## Rival recoveries
+An incarnation first held a count of recoveries, and the higher count replaced the lower. An outside test recovered one side once and the other twice, and 52 writes became 12.
+It now names the recovery before it instead, by 12 of that one's 16 random bits. What cannot be shown to descend from a replica's incarnation is another history, and replaces nothing.
+The price is that a replica which has missed two recoveries, and is itself of an earlier one, stops and must be emptied by hand.
+
+## A store that was copied
+The same test copied a store to another machine, ran it there, and started the original again. Its mark vouched for it, and five acknowledged writes read as none. Nothing on that machine can know.
+- *Remember each member's last `Rejoin` entry,* and take a voter whose log ends before it for stale. It is exact, since every quorum holds a replica that has the entry. But it has to
+  outlive compaction, so it changes snapshots, every reply, and the rule that a standing only rises within a boot.
+- *Eras.* Chosen. A store begins an era at each start that no mark vouches for, and names it in the handshake. A peer that has met a later era of the same store refuses the earlier, whose
+  host stops and comes back stale. It needs no change to the protocol. It is not exact: hosts that share groups connect within a second, but a quorum of which none met the copy would
+  still accept the original, and a peer saves what it has met only just after the handshake.
+
 ## What is not covered
 After every machine has rebooted without its volume, nothing tells the hosts from new ones. They wait. An `Init` in a start script would found an empty cluster, under
 a new id, so the old volumes are refused and not overwritten when they return.

@@ -3,7 +3,7 @@
 ## The problem
 At 250 writes a second for each host nothing is batched: a write cost 1.2 to 1.3 ms of CPU, 12 to 16 packets and over 4 syncs. With cores and disk
 to spare that is harmless. On 0.15 core a host, or on 500 disk operations a second, it spends the quota, and all waits for the next period.
-An outside study showed that a fixed tick of 5 or 10 ms mends that, but only together with [cells](cells.md), only with clocks that agree, and at the price of
+An outside study showed that a fixed tick of 5 or 10 ms mends that, but only together with cells, only with clocks that agree, and at the price of
 a p99 of 12 ms instead of 2 where nothing is scarce.
 
 ## What was tried

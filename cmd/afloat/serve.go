@@ -31,11 +31,12 @@ func serveAcrossMounts(ctx context.Context, s hostSettings) error {
 		return err
 	}
 	for {
-		if err := serve(ctx, s); !errors.Is(err, afloat.ErrFolderReplaced) {
+		err := serve(ctx, s)
+		if !errors.Is(err, afloat.ErrFolderReplaced) && !errors.Is(err, afloat.ErrOutlived) {
 			return err
 		}
-		s.config.Logger.Warn("the store's folder is no longer the one that was opened; starting afresh as soon as there is one",
-			"host", s.config.ID, "folder", s.config.Dir)
+		s.config.Logger.Warn("starting afresh as soon as the store's folder is there",
+			"host", s.config.ID, "folder", s.config.Dir, "because", err)
 		if !awaitFolder(ctx, s.config.Dir) {
 			return nil
 		}

@@ -36,6 +36,7 @@ func Open(o Options) (*Store, error) {
 	s.serving = true
 	s.mu.Unlock()
 	s.watchSpace()
+	s.loadEras()
 	return s, nil
 }
 
@@ -96,7 +97,7 @@ func newStore(o Options) *Store {
 		failed: make(chan struct{}), quit: make(chan struct{}),
 		writerWake: make(chan struct{}, 1), upkeepWake: make(chan struct{}, 1), mirrorWake: make(chan struct{}, 1),
 	}
-	s.spaceWake = make(chan struct{}, 1)
+	s.spaceWake, s.erasWake = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.space.expected = map[any]int64{}
 	s.verdict.Store(&Space{SnapshotBytes: math.MaxInt64})
 	s.reserve = &reserve{fs: o.FS, path: filepath.Join(o.Dir, reserveName)}
@@ -219,6 +220,9 @@ func (s *Store) start() error {
 			r.id, r.leftMarks = s.newID(), nil
 		}
 		r.boot, r.priorBoot = s.newID(), priorBoot
+		if verdict != reached {
+			r.era, r.priorEra = r.boot, r.era
+		}
 		// A release that lacks the mirror's backend will not keep it in step.
 		r.authority.created, r.inStep = true, false
 		return nil

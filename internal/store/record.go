@@ -40,6 +40,8 @@ type record struct {
 	// boot names the last start. priorBoot is that of the mark which the start
 	// found and matched, or 0: a crash may have come before the mark was replaced.
 	boot, priorBoot uint64
+	// era is drawn at each start that no mark vouches for, and priorEra is the one before, or 0. See era.go.
+	era, priorEra uint64
 	// leftMarks, oldest first, say where the store stood at each start that did not
 	// find its mark. They tell a mark that the disk has outrun from one that it has missed.
 	leftMarks []mark
@@ -138,7 +140,7 @@ func (r *record) flags() []*bool {
 func (r *record) encode() []byte {
 	b := field.AppendBytes([]byte(recordMagic), r.cluster)
 	b = field.AppendBytes(field.AppendUint(b, r.host), r.release)
-	for _, n := range []uint64{r.id, r.clusterID, r.generation, r.sequence, r.boot, r.priorBoot} {
+	for _, n := range []uint64{r.id, r.clusterID, r.generation, r.sequence, r.boot, r.priorBoot, r.era, r.priorEra} {
 		b = field.AppendUint(b, n)
 	}
 	b = field.AppendUint(b, len(r.leftMarks))
@@ -198,7 +200,8 @@ func decodeRecord(b []byte) (*record, error) {
 	r := &record{
 		cluster: string(in.Bytes()), host: backend.HostID(in.Uint()), release: string(in.Bytes()),
 		id: in.Uint(), clusterID: in.Uint(),
-		generation: in.Uint(), sequence: in.Uint(), boot: in.Uint(), priorBoot: in.Uint(), leftMarks: readMarks(&in),
+		generation: in.Uint(), sequence: in.Uint(), boot: in.Uint(), priorBoot: in.Uint(),
+		era: in.Uint(), priorEra: in.Uint(), leftMarks: readMarks(&in),
 		authority: readPlace(&in), mirror: readPlace(&in), appFloors: map[string]uint16{},
 	}
 	for range in.Count(4) {

@@ -102,6 +102,7 @@ type Store struct {
 	runtime runtimeFolder // nil if no mark is kept
 	mark    markFile
 	claims  claims
+	eras    eras
 	tenant  atomic.Pointer[tenant] // never nil
 	opened  []backend.Replica
 	// rereadBytes is the constant of that name, but in tests.
@@ -151,7 +152,7 @@ type Store struct {
 
 	failed, quit                       chan struct{}
 	writerWake, upkeepWake, mirrorWake chan struct{}
-	spaceWake, scrubWake               chan struct{}
+	spaceWake, scrubWake, erasWake     chan struct{}
 	writer, background                 sync.WaitGroup
 }
 
@@ -209,6 +210,13 @@ func (s *Store) Run() {
 			s.watchSpace()
 			return false
 		}, s.spaceWake, time.Tick(2*tick))
+	})
+	s.background.Go(func() {
+		defer s.saveEras()
+		s.repeat(func() bool {
+			s.saveEras()
+			return false
+		}, s.erasWake, nil)
 	})
 	s.background.Go(func() { s.repeat(yielding(s.upkeep), s.upkeepWake, time.Tick(2*tick)) })
 	s.background.Go(func() {

@@ -23,6 +23,11 @@ type Identity interface {
 	SetClusterID(id uint64) error
 	// Missing returns an error if the host's folder is empty although a store has run there.
 	Missing() error
+	// Era says which copy of its store the host runs on. MeetEra notes a peer's, and reports
+	// whether a later one has been met. Outlived is told if a peer says so of ours.
+	Era() (store, era, prior uint64)
+	MeetEra(peer backend.HostID, store, era, prior uint64) (outlived bool)
+	Outlived(peer backend.HostID)
 }
 
 var (
@@ -32,6 +37,8 @@ var (
 	ErrPeerDiskMissing = errors.New("the peer's folder is empty, although a store has run there")
 	// ErrNotJoined ends a handshake between a host that belongs to no cluster and an idle one that does.
 	ErrNotJoined = errors.New("one host belongs to no cluster yet, and joins the other's only once that leads a group")
+
+	errOutlived = errors.New("the peer runs on a store of which a later copy has run elsewhere")
 )
 
 // checkIdentity joins the peer's cluster, or checks that it is ours. Both ends apply it.
@@ -53,6 +60,19 @@ func (t *Transport) checkIdentity(peer *wire.Hello) error {
 		t.opts.OtherCluster(peer.From)
 		return fmt.Errorf("host %d belongs to another cluster named %q: its id is %x, and that of host %d is %x; "+
 			"one of the two was started on the wrong disk", peer.From, peer.Cluster, peer.ClusterID, t.opts.Host, ours)
+	}
+	return nil
+}
+
+// checkEra follows checkIdentity, at both ends.
+func (t *Transport) checkEra(peer *wire.Hello) error {
+	switch id := t.opts.Identity; {
+	case id == nil:
+	case peer.Outlived:
+		id.Outlived(peer.From)
+		return errShut
+	case id.MeetEra(peer.From, peer.Store, peer.Era, peer.PriorEra):
+		return errOutlived
 	}
 	return nil
 }

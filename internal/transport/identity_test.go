@@ -14,6 +14,10 @@ func (f founded) ClusterID() uint64       { return uint64(f) }
 func (founded) SetClusterID(uint64) error { return errors.New("it has one") }
 func (founded) Missing() error            { return nil }
 
+func (founded) Era() (store, era, prior uint64)                     { return 0, 0, 0 }
+func (founded) MeetEra(backend.HostID, uint64, uint64, uint64) bool { return false }
+func (founded) Outlived(backend.HostID)                             {}
+
 // Incarnations keep two groups apart. Only this keeps a leader from inviting a host of another cluster to its group.
 func TestHostsOfTwoClustersOfOneNameExchangeNothing(t *testing.T) {
 	of := func(id founded) setting {

@@ -46,12 +46,17 @@ type Hello struct {
 	// Idle says that the sender leads no group and is founding none. Nothing then shows that
 	// its cluster is still at work, so a host that belongs to none does not join it.
 	Idle bool
+	// Store, Era and PriorEra say which copy of its store the sender runs on. Outlived, in
+	// an answer, says that a later copy of the dialler's has been met.
+	Store, Era, PriorEra uint64
+	Outlived             bool
 }
 
 // The flags of a Hello.
 const (
 	flagDiskMissing = 1 << iota
 	flagIdle
+	flagOutlived
 )
 
 // Reads reports whether the sender of h can read what needs that level of that
@@ -85,7 +90,11 @@ func AppendHello(b []byte, h *Hello) []byte {
 	if h.Idle {
 		flags |= flagIdle
 	}
+	if h.Outlived {
+		flags |= flagOutlived
+	}
 	b = field.AppendUint(field.AppendUint(b, h.ClusterID), flags)
+	b = field.AppendUint(field.AppendUint(field.AppendUint(b, h.Store), h.Era), h.PriorEra)
 	SealFrame(b[start:])
 	return b
 }
@@ -136,6 +145,8 @@ func decodeHello(body []byte) (*Hello, error) {
 	h.ClusterID = r.Uint()
 	flags := r.Uint()
 	h.DiskMissing, h.Idle = flags&flagDiskMissing != 0, flags&flagIdle != 0
+	h.Outlived = flags&flagOutlived != 0
+	h.Store, h.Era, h.PriorEra = r.Uint(), r.Uint(), r.Uint()
 	if err := r.Err(); err != nil {
 		return nil, fmt.Errorf("%w: handshake: %w", ErrDamaged, err)
 	}

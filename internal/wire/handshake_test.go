@@ -18,10 +18,10 @@ var sampleHello = Hello{
 }
 
 func TestHandshakeAndKeepaliveBytesAreFrozen(t *testing.T) {
-	const want = "41464c4f41540d0a" + "f6cc2a7b" + "22000000" + // magic, checksum, length
+	const want = "41464c4f41540d0a" + "ae3ecdd3" + "25000000" + // magic, checksum, length
 		"03706179" + "ac02" + "02" + "01" + "027632" + "03683a31" + // cluster, from, to, lane, release, address
 		"020102" + "02" + "02" + "0364697201" + "026b7603" + "026e6f" + // dialects, protocol, levels, refusal
-		"00" + "00" // cluster id, flags
+		"00" + "00" + "000000" // cluster id, flags, store and eras
 	if got := hex.EncodeToString(AppendHello(nil, &sampleHello)); got != want {
 		t.Errorf("handshake:\n got %s\nwant %s", got, want)
 	}
