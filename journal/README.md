@@ -15,6 +15,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [progress-rule](progress-rule.md): followers replace a leader that gets nothing done; what became simpler, and what did not.
 - [prepared-handover](prepared-handover.md): a successor rehearses its election, and voters keep their connections open.
 - [admission](admission.md): a window at the leader and at each follower refuses overload.
+- [background](background.md): one scheduler with priorities, and how one core restores and still answers.
 
 **Storage**
 - [past-the-cache](past-the-cache.md): large batches are written directly.

@@ -22,4 +22,6 @@ We chose 2 (`replica/admission.go`). Followers give each leader credit, a part o
 12,451 to 14,228 writes were done, and all the others got `ErrBusy`. None had an unknown outcome, and there was no election. The first read afterwards took 0.2 to 389 ms.
 `TestOverloadIsRefusedAndMovesNoLeader` holds the same at thirty times the limit, on a clock of its own.
 
+**The writes that failed at peak** at a6566c3 got `ErrBusy`, and so were not applied. A repeat with 1,000 groups had 8.6 million, all in the one run that crossed the end of the disk's burst, and none once the disk was steadily slow.
+
 **Left.** The processor as the limit has no test of its own. A write that arrives before the queue is half a timeout old waits up to three quarters of one for its `ErrBusy`; only later ones get it at once.

@@ -39,6 +39,8 @@ The election timeout is 500 ms, so the bound is 1 s. The victim leads every grou
 | frozen, cannot send, cannot receive, two of five silent | 490 to 520 |
 | cannot send, or receive, large packets | 540, 560 |
 
+A second run, with seed 2 at c4b7ba8, also had 560 ms at most. [Suspicion](failure-detection.md) had by then brought a frozen host down to 210 ms.
+
 Unit tests on a clock of their own hold each half of the rule, and that leadership stays put when all are slow (`replica/progress_test.go`).
 
 ## Is it simpler?
