@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -201,4 +202,26 @@ func TestASessionNeitherRenamesNorDeniesAWriteThatWasOnceInDoubt(t *testing.T) {
 		t.Fatalf("the write ended with %v", err)
 	}
 	wantCount(t, c.Leader(1), 4201)
+}
+
+// hiccup is a context that seems to have ended, but only the first time that it is asked.
+type hiccup struct {
+	context.Context //nolint:containedctx // it is one
+	asked           atomic.Bool
+}
+
+func (h *hiccup) Err() error {
+	if h.asked.Swap(true) {
+		return nil
+	}
+	return context.Canceled
+}
+
+// Its retries would each take effect.
+func TestASessionSendsNoWriteThatItCouldNotGiveAnID(t *testing.T) {
+	c := startGroup(t, 1, 1, oldBuild)
+	if _, err := c.Leader(1).NewSession().Propose(&hiccup{Context: t.Context()}, nil); err == nil {
+		t.Error("the write succeeded")
+	}
+	wantCount(t, c.Leader(1), 0)
 }

@@ -100,3 +100,11 @@ func TestASnapshotThatIsFinishedLateDoesNotReplaceANewerOne(t *testing.T) {
 	n.Compact(own, 2, false)
 	w.expect(n.Snapshot().Index == 9, "the snapshot still meets the log")
 }
+
+func TestAFollowerStoresNoEntryWhoseTermIsBelowItsPredecessors(t *testing.T) {
+	w := alone(t)
+	m := appendTo2(3, backend.Position{Index: 2, Term: 1}, backend.Entry{Index: 3, Term: 2})
+	m.Entries = append(m.Entries, backend.Entry{Index: 4, Term: 1, Level: backend.FirstLevel})
+	w.deliver(m)
+	w.expect(w.at(2).log.last == 3, "it takes only the first")
+}

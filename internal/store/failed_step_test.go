@@ -290,3 +290,22 @@ func TestASwitchInWhichAnyStepFailsLosesNoLaterWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestAMirrorWhoseSyncFailsJustBeforeTheHoldIsNotSwitchedTo(t *testing.T) {
+	r := newRig(t, 1)
+	mirror := r.spyOn("twin")
+	r.open()
+	r.write(r.create(1, 5, 10))
+	r.mirrorOnly("twin")
+	r.write(r.extend(1, 1, 10))
+	r.drain()
+	r.must(r.Migrate("twin", ""))
+	mirror.before = func(call string) error {
+		if call != "Sync" {
+			return nil
+		}
+		mirror.before = nil
+		return syscall.EIO
+	}
+	r.wantErr(r.mirror.trySwitch(), syscall.EIO)
+}

@@ -58,6 +58,16 @@ func TestTheOldReleaseTakesUpAMirrorAsItIsOnlyIfThatIsProvablyComplete(t *testin
 			r.reboot()
 		}},
 		{"a clean stop while paused", false, func(r *rig) { r.must(r.Pause()); r.stopCleanly() }},
+		{"a mirror that has the last write's sync number, and not the write", false, func(r *rig) {
+			r.idle()
+			r.write(r.extend(1, 1, 1))
+			r.crash(false)
+			p := r.current().mirror
+			b, err := r.options.Drivers[0].Open(backend.Options{Dir: p.dir("/data"), Instance: p.instance, FS: r.disk})
+			r.must(err)
+			r.must(b.Apply(backend.Batch{Sequence: r.sequence}))
+			r.must(b.Sync())
+		}},
 		{"a vote changed in the mirror", false, func(r *rig) {
 			r.stopCleanly()
 			p := r.current().mirror

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -282,4 +283,10 @@ func TestEntriesBeforeTheFirstDigestAreVerifiedToo(t *testing.T) {
 	c := r.mirror.shadows[1]
 	c.digests = c.digests[1:]
 	r.wantErr(r.mirror.verifyEntries(c, 1, 1100), ErrMismatch)
+}
+
+func TestAMirrorWhoseLogIsLongerDiffers(t *testing.T) {
+	if err := compareRecords([]backend.Replica{{Last: 5}}, []backend.Replica{{Last: 6}}); !errors.Is(err, ErrMismatch) {
+		t.Fatalf("the comparison gives %v", err)
+	}
 }
