@@ -46,6 +46,7 @@ func (a *Agent) serve(l net.Listener) {
 		return "ok", a.client.SafeToStop(r.Context(), a.self.ID)
 	})
 	a.Mount("GET /v1/backup", OperatorsOnly, http.HandlerFunc(a.serveBackup))
+	a.Mount("POST /v1/group/checksum", OperatorsOnly, answering(a.serveChecksum))
 	a.mountOrders()
 
 	a.server = &http.Server{

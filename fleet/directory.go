@@ -33,6 +33,9 @@ type Directory struct {
 	// Own is where the directory itself is held, and Groups[i] is where group i+1 is.
 	Own    Placement   `json:"own"`
 	Groups []Placement `json:"groups"`
+	// Added counts the last of Groups, which the fleet was not founded with. Pending are being added, and are not in service.
+	Added   int         `json:"added,omitempty"`
+	Pending []Placement `json:"pending,omitempty"`
 	// Rollout is the one that is open. It is nil before the first, and from a commit until the next.
 	Rollout *Ends `json:"rollout,omitempty"`
 	// Restart is nil unless a rolling restart is unfinished.
@@ -50,6 +53,9 @@ func (d *Directory) Host(id afloat.HostID) (Host, bool) {
 	}
 	return Host{}, false
 }
+
+// InitialGroups returns those that the fleet was founded with. An application that divides its keys by the number of groups must use these.
+func (d *Directory) InitialGroups() []Placement { return d.Groups[:len(d.Groups)-d.Added] }
 
 // placement finds a group, which may be the directory's own.
 func (d *Directory) placement(group afloat.GroupID) (Placement, bool) {
@@ -139,9 +145,12 @@ func (d *Directory) validate() error {
 			return errors.New("the directory's hosts are out of order")
 		}
 	}
-	for i, p := range d.all() {
+	if d.Added < 0 || d.Added > len(d.Groups) {
+		return errors.New("the directory has more added groups than groups")
+	}
+	for i, p := range slices.Concat(d.Groups, d.Pending, []Placement{d.Own}) {
 		want := afloat.GroupID(i + 1)
-		if i == len(d.Groups) {
+		if i == len(d.Groups)+len(d.Pending) {
 			want = DirectoryGroup
 		}
 		if p.Group != want || len(p.Hosts) == 0 {

@@ -28,8 +28,9 @@ const (
 const (
 	PhaseWave       Phase = "wave" // a wave was claimed
 	PhaseSoaking    Phase = "soaking"
-	PhaseMoving     Phase = "moving"  // replicas are changing hosts
-	PhaseWaiting    Phase = "waiting" // an automatic repair has a reason not to act
+	PhaseMoving     Phase = "moving"   // replicas are changing hosts
+	PhaseFounding   Phase = "founding" // groups are being added
+	PhaseWaiting    Phase = "waiting"  // an automatic repair has a reason not to act
 	PhaseCommitted  Phase = "committed"
 	PhaseRetrieving Phase = "retrieving" // a commit is about to restart hosts that slipped back
 	PhaseRaising    Phase = "raising"

@@ -61,7 +61,7 @@ var refusals = map[string]error{
 var errSlow = errors.New("still under way")
 
 // setbacks are the errors that callers tell apart, and after which trying again may help.
-var setbacks = map[string]error{"slow": errSlow, "other_cluster": errOtherCluster}
+var setbacks = map[string]error{"slow": errSlow, "missed": errMissed, "other_cluster": errOtherCluster}
 
 // fault is an error as it travels between processes.
 type fault struct {

@@ -58,6 +58,7 @@ type testFleet struct {
 	runtime string // holds the hosts' runtime folders
 	ip      string
 	file    Cluster
+	skewed  afloat.HostID // its counters start at one
 
 	mu         sync.Mutex
 	agents     map[afloat.HostID]*Agent
@@ -150,6 +151,9 @@ func (f *testFleet) newClient(o ClientOptions) *Client {
 
 func (f *testFleet) config(id afloat.HostID, release string) afloat.Config {
 	kind := afloat.Kind{Name: "counter", Level: 1, New: func(afloat.GroupID) afloat.StateMachine { return new(counter) }}
+	if id == f.skewed {
+		kind.New = func(afloat.GroupID) afloat.StateMachine { return &counter{n: 1} }
+	}
 	c := afloat.Config{
 		ID: id, Dir: filepath.Join(f.root, fmt.Sprint("host-", id)), RuntimeDir: filepath.Join(f.runtime, fmt.Sprint("run-", id)),
 		Release: afloat.V1(flat.Driver(flat.SegmentBytes(256 << 10))), Shards: 1, Logger: slog.New(slog.DiscardHandler),

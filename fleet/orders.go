@@ -68,6 +68,7 @@ func (a *Agent) mountOrders() {
 	}
 	for path, act := range map[string]action{
 		"init/propose":   a.proposed.add,
+		"group/create":   a.createPending,
 		"upgrade":        a.upgrade,
 		"group/transfer": func(ctx context.Context, o order) error { return a.host.Group(o.Group).Transfer(ctx, o.To) },
 		"group/recover":  func(ctx context.Context, o order) error { return a.host.Group(o.Group).Recover(ctx) },

@@ -46,13 +46,15 @@ const (
 	opPause   = "pause"   // ask the driver to stop
 
 	// These need the claim, which the holder proves.
-	opBeat    = "beat"    // replace the claim's progress with Claim's
-	opPlace   = "place"   // record Placements
-	opPolicy  = "policy"  // record Policy and, unless it is 0, that every group should have Replicas
-	opRetire  = "retire"  // remove Host for good
-	opRoll    = "roll"    // record Rollout and Releases, unless the directory has changed since Version
-	opRestart = "restart" // record Restart, which may be nil, unless the directory has changed since Version
-	opCommit  = "commit"  // record Commit and Releases, and close the open rollout
+	opBeat       = "beat"        // replace the claim's progress with Claim's
+	opPlace      = "place"       // record Placements
+	opPolicy     = "policy"      // record Policy and, unless it is 0, that every group should have Replicas
+	opPlanGroups = "plan-groups" // add Placements to the pending groups
+	opAddGroups  = "add-groups"  // move the pending groups among Placements into service
+	opRetire     = "retire"      // remove Host for good
+	opRoll       = "roll"        // record Rollout and Releases, unless the directory has changed since Version
+	opRestart    = "restart"     // record Restart, which may be nil, unless the directory has changed since Version
+	opCommit     = "commit"      // record Commit and Releases, and close the open rollout
 )
 
 type command struct {
@@ -189,6 +191,10 @@ func (r *registry) apply(cmd command) error {
 		return r.place(cmd.Placements)
 	case opPolicy:
 		return r.install(r.Directory.following(cmd.Policy, cmd.Replicas))
+	case opPlanGroups:
+		return r.planGroups(cmd.Placements)
+	case opAddGroups:
+		return r.addGroups(cmd.Placements)
 	case opRetire:
 		return r.retire(cmd.Host.ID)
 	case opRoll:
@@ -306,6 +312,9 @@ func (r *registry) place(placements []Placement) error {
 func (r *registry) retire(id afloat.HostID) error {
 	if r.Directory.isRetired(id) {
 		return nil
+	}
+	if slices.ContainsFunc(r.Directory.Pending, func(p Placement) bool { return p.Has(id) }) {
+		return fmt.Errorf("%w: host %d is a founder of groups that are still being added; finish that first, with `afloat group add`", ErrRefused, id)
 	}
 	next := r.Directory.next()
 	next.Hosts = slices.DeleteFunc(next.Hosts, func(h Host) bool { return h.ID == id })

@@ -30,7 +30,8 @@ type StateMachine interface {
 
 	// Snapshot captures the state quickly. The function that it returns is called exactly
 	// once, while Apply goes on. If that fails, another snapshot is taken later. What it
-	// writes must be readable by every build that supports at.Level.
+	// writes must be readable by every build that supports at.Level. If equal states
+	// give equal bytes, `afloat group checksum` can compare replicas.
 	Snapshot(at Point) (write func(io.Writer) error)
 
 	// Restore replaces the whole state with what Snapshot wrote at that point, on any host.

@@ -15,7 +15,7 @@ import (
 func groupCommand() *cobra.Command {
 	return family(&cobra.Command{
 		Use:     "group",
-		Short:   "Change one group's replicas or leader",
+		Short:   "Add groups, or check or change one group's replicas",
 		Example: "  afloat group transfer --cluster cluster.json --group 7 --host 3",
 	},
 		replicaCommand("add-replica", "Give a group a replica on a host, and wait until it votes",
@@ -24,7 +24,7 @@ func groupCommand() *cobra.Command {
 			(*fleet.Client).RemoveReplica, "Group %d has no replica on host %d."),
 		replicaCommand("transfer", "Hand a group's leadership to a host",
 			(*fleet.Client).Transfer, "Group %d is led by host %d."),
-		recoverCommand())
+		recoverCommand(), checksumCommand(), addGroupsCommand())
 }
 
 func replicaCommand(name, short string, call func(*fleet.Client, context.Context, afloat.GroupID, afloat.HostID) error, outcome string) *cobra.Command {
@@ -36,6 +36,22 @@ func replicaCommand(name, short string, call func(*fleet.Client, context.Context
 	group := groupFlag(cmd)
 	return operateOnHost(cmd, func(ctx context.Context, op operator, host afloat.HostID) error {
 		return op.conclude(call(op.Client, ctx, *group, host), outcome, *group, host)
+	})
+}
+
+func addGroupsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add --total N",
+		Short: "Found more groups, until the fleet has so many",
+		Long: `The new groups take the next numbers, and go to the cells that hold least. This is
+for applications that can use them. The reference service cannot: its slots stay
+with the groups that it was founded with.`,
+		Example: "  afloat group add --cluster cluster.json --total 128",
+	}
+	total := cmd.Flags().Int("total", 0, "how many `groups` the fleet is to have")
+	require(cmd, "total")
+	return operate(cmd, func(ctx context.Context, op operator) error {
+		return op.conclude(op.AddGroups(ctx, *total, op.printEvent), "The fleet has at least %d groups.", *total)
 	})
 }
 

@@ -165,13 +165,13 @@ func (s *hostSettings) clientOptions(topology func() *kv.Topology) (kv.ServerOpt
 	return o, nil
 }
 
-// topologyOf gives group n the n-th range of slots.
+// topologyOf gives group n the n-th range of slots. Groups that were added later get none, since keys cannot move between groups.
 func topologyOf(dir *fleet.Directory) *kv.Topology {
 	t := &kv.Topology{Hosts: make(map[afloat.HostID]string, len(dir.Hosts))}
 	for _, h := range dir.Hosts {
 		t.Hosts[h.ID] = h.Client
 	}
-	for _, p := range dir.Groups {
+	for _, p := range dir.InitialGroups() {
 		t.Groups = append(t.Groups, kv.Group{ID: p.Group, Members: p.Hosts, Leader: p.Hosts[0]})
 	}
 	return t

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"maps"
 	"net/http"
 	"os"
@@ -50,6 +51,28 @@ func TestTheBooksBalanceThroughoutALiveUpgrade(t *testing.T) {
 			if got := c.accounts(h.ID, book); !maps.Equal(got, want) {
 				t.Errorf("host %d has book %d as\n%v\nbut what was acknowledged comes to\n%v", h.ID, book, got, want)
 			}
+		}
+	}
+}
+
+func TestBooksAreAddedToARunningFleet(t *testing.T) {
+	c := startCluster(t)
+	clerks := c.hireClerks()
+	const added = books + 2
+	c.afloat("group", "add", "--total", fmt.Sprint(added))
+	clerks.work()
+	for _, h := range c.Hosts {
+		c.eventually(func() bool { // each host learns of it in its own time
+			status, _ := c.insist(h.ID, http.MethodGet, fmt.Sprint("/books/", added), nil)
+			return status == http.StatusOK
+		})
+	}
+	clerks.book(added, "first", Entry{Debit: "ada", Credit: "bob", Cents: 5})
+	c.afloat("group", "checksum", "--group", "1")
+	clerks.dismiss()
+	for book, want := range clerks.books {
+		if got := c.accounts(anyHost(), book); !maps.Equal(got, want) {
+			t.Errorf("book %d is\n%v\nbut what was acknowledged comes to\n%v", book, got, want)
 		}
 	}
 }

@@ -48,7 +48,8 @@ type applyJob struct {
 	// outcomes has one element for each of the winners.
 	outcomes  []outcomeAt
 	startedAt time.Duration
-	capture   bool
+	// capture and checksum say that the state is then captured, for a snapshot or to be hashed. At most one is set.
+	capture, checksum bool
 	// replays means that the entries were read back from the store, so that applying them is background work.
 	replays bool
 
@@ -88,7 +89,8 @@ func (r *replica) feedMachine() {
 	if r.busy {
 		return
 	}
-	if len(j.entries) > 0 {
+	var atMarker bool
+	if j.entries, atMarker = cutAtMarker(j.entries); len(j.entries) > 0 {
 		j.winners = r.settle(j.entries, j.winners)
 		if on := r.shard.config.OnCommit; on != nil && len(j.winners) > 0 {
 			on(r.shard.host.Now - j.winners[0].startedAt)
@@ -98,6 +100,7 @@ func (r *replica) feedMachine() {
 	if !kind.ConcurrentQueries {
 		j.reads = r.readyReads(upTo, math.MaxInt, j.reads)
 	}
+	j.checksum = atMarker && r.beginChecksum(upTo)
 	j.capture = r.beginSnapshot(upTo)
 	if len(j.entries) > 0 || len(j.reads) > 0 || j.capture {
 		for _, p := range j.winners {
@@ -171,6 +174,8 @@ func (j *applyJob) Run() {
 	}
 	if j.capture && j.fault == nil && !m.dissolved {
 		j.captured, j.fault = m.capture()
+	} else if j.checksum && j.fault == nil && !m.dissolved {
+		j.captured, j.fault = m.captureState()
 	}
 }
 
@@ -224,6 +229,8 @@ func (j *applyJob) Finish() {
 	}
 	if j.capture {
 		r.writeSnapshot(j.captured)
+	} else if j.checksum {
+		r.hashState(j.captured)
 	}
 	fault, upTo := j.fault, r.applied+uint64(len(j.entries))
 	*j = applyJob{winners: emptied(j.winners), reads: emptied(j.reads), outcomes: emptied(j.outcomes)}

@@ -61,6 +61,7 @@ const (
 	captureToWeigh
 	captureToStore
 	captureToShrink // store it, and keep no log: that holds what was deleted
+	captureToHash
 )
 
 // usualKeepBytes is how much of its newest log a replica keeps for followers, on a disk with room.

@@ -113,11 +113,7 @@ func (m *machine) aheadOfGroup(index uint64) error {
 // capture returns what writes a snapshot of the present: the sessions, after
 // their length, and then the application's bytes.
 func (m *machine) capture() (write func(io.Writer) error, fault error) {
-	var writeRest func(io.Writer) error
-	fault = guard("Snapshot", func() error {
-		writeRest = m.sm.Snapshot(Point{Index: m.applied, Level: m.levels.Active.App})
-		return nil
-	})
+	writeRest, fault := m.captureState()
 	if fault != nil {
 		return nil, fault
 	}
@@ -125,12 +121,25 @@ func (m *machine) capture() (write func(io.Writer) error, fault error) {
 	return func(w io.Writer) error {
 		_, err := w.Write(head)
 		// Called whatever happened, so that the state machine can let go of its capture.
-		restErr := guard("Snapshot", func() error { return writeRest(w) })
+		restErr := writeRest(w)
 		if err == nil || stackOf(restErr) != nil {
 			return restErr
 		}
 		return err
 	}, nil
+}
+
+// captureState returns what writes the application's bytes alone.
+func (m *machine) captureState() (write func(io.Writer) error, fault error) {
+	var unguarded func(io.Writer) error
+	fault = guard("Snapshot", func() error {
+		unguarded = m.sm.Snapshot(Point{Index: m.applied, Level: m.levels.Active.App})
+		return nil
+	})
+	if fault != nil {
+		return nil, fault
+	}
+	return func(w io.Writer) error { return guard("Snapshot", func() error { return unguarded(w) }) }, nil
 }
 
 func (m *machine) restore(header *backend.Snapshot, from io.Reader) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,8 @@ type snapshots struct {
 	taking *taking
 	// createAt delays the next snapshot after the store has refused one.
 	createAt time.Duration
+	// checksum is the last that was computed; see checksum.go.
+	checksum StateChecksum
 	compaction
 }
 
@@ -30,6 +33,7 @@ type taking struct {
 	place     *background.Place
 	header    backend.Snapshot
 	writer    *store.SnapshotWriter // nil if it is only weighed
+	hash      hash.Hash             // nil unless it is only hashed
 	cancelled atomic.Bool
 	// afterDeletes means that it is weighed because data may have been deleted.
 	afterDeletes bool
@@ -39,6 +43,8 @@ func (t *taking) Write(p []byte) (int, error) {
 	switch {
 	case t.cancelled.Load():
 		return 0, errCancelled
+	case t.hash != nil:
+		return t.hash.Write(p)
 	case t.writer == nil:
 		t.header.Size += int64(len(p))
 		return len(p), nil

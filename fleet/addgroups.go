@@ -1,0 +1,167 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// Groups are added in three steps. Their founders are recorded in Directory.Pending, so that a second run has the same.
+// The driver has them found each group, and raises it to the committed level. Only then do the groups
+// move to Directory.Groups, by which clients are routed. So a group that is lost before that held no write.
+
+// AddGroups founds groups in a running fleet until it has total of them, and returns once they are in the directory. They take the next
+// numbers, and go to the cells that hold least. No group that exists is touched. What the new ones are for is up to the application.
+func (c *Client) AddGroups(ctx context.Context, total int, onEvent func(Event)) error {
+	if total < 0 || total >= int(DirectoryGroup) {
+		return fmt.Errorf("%w: a fleet has from 0 to %d groups", ErrRefused, DirectoryGroup-1)
+	}
+	return c.drive(ctx, "add groups", Goal{}, onEvent, func(ctx context.Context, d *driver) error {
+		s, err := d.surveyPatiently(ctx)
+		if err != nil {
+			return err
+		}
+		planned, err := s.placeNew(total)
+		if err != nil {
+			return err
+		}
+		if err := d.amend(ctx, command{Op: opPlanGroups, Placements: planned}); err != nil {
+			return err
+		}
+		pending := d.known.Load().Pending
+		for done := 0; done < len(pending); done += movesAtOnce {
+			d.emit(Event{Phase: PhaseFounding, Done: int64(done), Total: int64(len(pending))})
+			batch, ctx := errgroup.WithContext(ctx)
+			for _, p := range pending[done:min(done+movesAtOnce, len(pending))] {
+				batch.Go(func() error { return d.found(ctx, p) })
+			}
+			if err := errors.Join(batch.Wait(), d.paused()); err != nil {
+				return err
+			}
+		}
+		return d.amend(ctx, command{Op: opAddGroups, Placements: pending})
+	})
+}
+
+// placeNew places the groups that are neither in the directory nor pending, on cells all of whose hosts that are needed are up.
+func (s *survey) placeNew(total int) ([]Placement, error) {
+	dir, groups := s.dir, slices.Concat(s.dir.Groups, s.dir.Pending)
+	known := len(groups)
+	if total <= known {
+		return nil, nil
+	}
+	hosts := slices.DeleteFunc(slices.Clone(dir.Hosts), func(h Host) bool { return !s.fit(h.ID) })
+	if !dir.founded() || dir.Replicas == 0 || len(hosts) < dir.Replicas {
+		return nil, fmt.Errorf("%w: a new group needs a founded fleet, and %d hosts that are up and have room", ErrRefused, dir.Replicas)
+	}
+	cellOf := cellsOf(groups)
+	empty := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return cellOf[h.ID] != 0 })
+	best := zoneSpread(hosts, dir.Replicas)
+	var cells []*layout
+	for _, cell := range slices.Concat(presentCells(hosts, groups), formCells(empty, dir.Policy.CellSize, dir.Replicas)) {
+		if slices.Equal(zoneSpread(cell, dir.Replicas), best) {
+			cells = append(cells, newLayout(cell, groups))
+		}
+	}
+	if len(cells) == 0 {
+		cells = append(cells, newLayout(hosts, groups))
+	}
+	for len(groups) < total {
+		groups = append(groups, placeGroup(cells, afloat.GroupID(len(groups)+1), dir.Replicas))
+	}
+	if dir.Policy.Leaders == LeadersConcentrated {
+		concentrateLeaders(dir.Hosts, groups)
+	} else {
+		spreadLeaders(groups, func(i int) bool { return i >= known })
+	}
+	return groups[known:], nil
+}
+
+// amend submits a command about some placements, unless there are none, and reads the directory again.
+func (d *driver) amend(ctx context.Context, cmd command) error {
+	if len(cmd.Placements) == 0 {
+		return nil
+	}
+	cmd.holder = d.holder
+	if _, err := d.submit(ctx, cmd); err != nil {
+		return err
+	}
+	_, err := d.Directory(ctx)
+	return err
+}
+
+// found returns once a pending group has a leader, and is at the committed level.
+func (d *driver) found(ctx context.Context, p Placement) error {
+	err := retry(ctx, d.patience, func() error {
+		st, err := d.leaderOf(ctx, p.Group, p.Hosts)
+		if err != nil {
+			if err = d.orderFounding(ctx, p); err == nil {
+				st, err = d.leaderOf(ctx, p.Group, p.Hosts)
+			}
+		}
+		if commit := d.known.Load().Commit; err != nil || commit == nil || st.Level.Covers(commit.level(st.Kind)) {
+			return err
+		}
+		return errors.Join(errors.New("it is not at the committed level"), d.briefOrder(ctx, st.Leader, "upgrade"))
+	})
+	if err != nil {
+		return fmt.Errorf("group %d is not founded, which takes all of %s; start them, on empty folders if need be, and run this again: %w",
+			p.Group, listed("host", p.Hosts), err)
+	}
+	return nil
+}
+
+// orderFounding tells every founder, since one that has restarted takes no further part unless it is told to.
+func (d *driver) orderFounding(ctx context.Context, p Placement) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	errs := make([]error, len(p.Hosts))
+	fanOut(len(p.Hosts), func(i int) {
+		errs[i] = d.order(ctx, p.Hosts[i], "group/create", order{holder: d.holder, Group: p.Group})
+	})
+	return errors.Join(errs...)
+}
+
+// createPending is this host's part in founding a group. It believes the directory's quorum, and not the order, that the group is new.
+func (a *Agent) createPending(ctx context.Context, o order) error {
+	if _, err := a.head(ctx); err != nil {
+		return err
+	}
+	dir := a.newest()
+	i := slices.IndexFunc(dir.Pending, func(p Placement) bool { return p.Group == o.Group && p.Has(a.self.ID) })
+	if i < 0 {
+		return fmt.Errorf("%w: the directory has no group %d for this host to found", ErrRefused, o.Group)
+	}
+	a.meetPeers(dir)
+	return a.create(ctx, dir.Pending[i], dir.Kind)
+}
+
+// planGroups takes those of some placements that continue the numbering. Others are from a command that was repeated.
+func (r *registry) planGroups(placements []Placement) error {
+	next := r.Directory.next()
+	next.Pending = slices.Clone(next.Pending)
+	for _, p := range placements {
+		if int(p.Group) == len(next.Groups)+len(next.Pending)+1 {
+			p.Founded = false
+			next.Pending = append(next.Pending, p)
+		}
+	}
+	return r.install(next)
+}
+
+// addGroups moves the pending groups up to the last of some placements into service.
+func (r *registry) addGroups(placements []Placement) error {
+	next := r.Directory.next()
+	for len(placements) > 0 && len(next.Pending) > 0 && next.Pending[0].Group <= placements[len(placements)-1].Group {
+		p := next.Pending[0]
+		p.Founded = true
+		next.Groups, next.Pending = append(next.Groups, p), next.Pending[1:]
+		next.Added++
+	}
+	return r.install(next)
+}

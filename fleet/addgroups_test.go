@@ -1,0 +1,59 @@
+package fleet
+
+import (
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+func TestAddedGroupsServeInCellsAtTheCommittedLevel(t *testing.T) {
+	f := newFleet(t, 6, 2, 3)
+	f.file.Backend = "pebble"
+	f.up("v2")
+	f.must(f.Commit(f.ctx, Rollout{}))
+	verify := f.write()
+	f.must(f.AddGroups(f.ctx, 6, nil))
+	f.must(f.AddGroups(f.ctx, 6, nil))
+	dir, st := f.expectPlaced(), f.awaitHealth()
+	s := shapeOf(dir.Groups)
+	if _, peers := spread(s.peers); len(dir.Groups) != 6 || len(dir.InitialGroups()) != 2 || peers != 2 || len(s.leads) != 6 || st.Groups.MinAppLevel != 2 {
+		t.Fatalf("the groups are %+v, and %+v", dir.Groups, st.Groups)
+	}
+	for group := afloat.GroupID(3); group <= 6; group++ {
+		if n, err := f.add(group, afloat.RequestID{Client: 1, Seq: 1}); err != nil || n != 1 {
+			t.Fatalf("group %d answers its first write with %d, %v", group, n, err)
+		}
+	}
+
+	f.stop(6)
+	f.must(f.AddGroups(f.ctx, 8, nil))
+	if held := f.known.Load().HeldBy(1); len(held) != 6 {
+		t.Fatalf("only one cell is whole, and its host 1 holds %v", held)
+	}
+	verify()
+}
+
+func TestAGroupWhoseFounderDiesIsAddedOnceThatIsBack(t *testing.T) {
+	f := startFleet(t, 3, 1, 3, "v1")
+	verify := f.write()
+	err := f.newClient(ClientOptions{Patience: 4 * time.Second}).AddGroups(f.ctx, 2, func(e Event) {
+		if e.Phase == PhaseFounding {
+			f.stop(3)
+		}
+	})
+	f.mustFail(err, nil, "group 2 is not founded")
+	f.stop(2)
+	f.must(f.start(2, "v1"))
+	if dir := f.agent(2).Directory(); dir == nil || len(dir.Groups) != 1 {
+		t.Fatalf("meanwhile a host that restarts routes by %+v", dir)
+	}
+
+	f.must(f.start(3, "v1"))
+	f.must(f.AddGroups(f.ctx, 2, nil))
+	f.expectPlaced()
+	if n, err := f.add(2, afloat.RequestID{Client: 1, Seq: 1}); err != nil || n != 1 {
+		t.Fatalf("the first write: %d, %v", n, err)
+	}
+	verify()
+}

@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/background"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// Replicas' states can be compared only at one index, which none of them stops at in a busy group. So the leader appends a
+// marker, a no-op entry with these bytes. A replica ends a batch there, captures its state machine as for a snapshot, and hashes
+// that while it goes on applying. It skips the marker if it is capturing already, since waiting would hold up writes.
+const checksumMarker = "checksum"
+
+// StateChecksum is the SHA-256 of what a state machine's Snapshot wrote at an index.
+type StateChecksum struct {
+	Index uint64
+	Sum   [sha256.Size]byte
+}
+
+// cutAtMarker returns entries up to the first marker among them, and whether there is one.
+func cutAtMarker(entries []backend.Entry) ([]backend.Entry, bool) {
+	for i := range entries {
+		if e := &entries[i]; e.Kind == backend.EntryNoop && string(e.Data) == checksumMarker {
+			return entries[:i+1], true
+		}
+	}
+	return entries, false
+}
+
+// beginChecksum reports whether the job that applies up to a marker should then capture the state.
+func (r *replica) beginChecksum(index uint64) bool {
+	if r.taking != nil || index < r.machine.kept || r.level.App < r.machine.kind.MinLevel {
+		return false
+	}
+	place := r.enter(background.Snapshot, true)
+	if place == nil {
+		return false
+	}
+	r.taking = &taking{purpose: captureToHash, place: place, header: r.node.HeaderAt(index), hash: sha256.New()}
+	return true
+}
+
+// hashState hashes a capture while the group goes on. write is nil if the capture has failed.
+func (r *replica) hashState(write func(io.Writer) error) {
+	t, err := r.taking, errCancelled
+	r.background(func() {
+		if write != nil {
+			err = write(yielding{Writer: t, place: t.place, env: r.shard.env})
+		}
+	}, func() {
+		r.taking = nil
+		t.place.Leave()
+		if err == nil {
+			r.checksum = StateChecksum{Index: t.header.Index, Sum: [sha256.Size]byte(t.hash.Sum(nil))}
+		} else if stackOf(err) != nil {
+			r.machineFailed(err, r.applied)
+		}
+	})
+}
+
+// StartChecksum appends a marker, and stores its index once it is committed.
+func StartChecksum(index *atomic.Uint64) Task {
+	var marker backend.Position
+	return Task{step: func(r *replica, started bool) (raft.Progress, error) {
+		switch {
+		case !r.node.Leads() || (started && r.node.Term() != marker.Term):
+			return raft.Waiting, r.notLeader()
+		case started && r.node.Commit() >= marker.Index:
+			index.Store(marker.Index)
+			return raft.Done, nil
+		case started || !r.node.Accepting():
+			return raft.Waiting, nil
+		}
+		marker = r.node.Propose(backend.EntryNoop, backend.FirstLevel, []byte(checksumMarker))
+		return raft.Appended, nil
+	}}
+}
+
+// AwaitChecksum stores the checksum for the marker at an index. A replica keeps only its last.
+func AwaitChecksum(index uint64, result *atomic.Pointer[StateChecksum]) Task {
+	return Task{step: func(r *replica, _ bool) (raft.Progress, error) {
+		switch {
+		case r.checksum.Index == index && index != 0:
+			checksum := r.checksum
+			result.Store(&checksum)
+			return raft.Done, nil
+		case r.applied < index || (r.taking != nil && r.taking.purpose == captureToHash && r.taking.header.Index == index):
+			return raft.Waiting, nil
+		}
+		return raft.Waiting, fmt.Errorf("this replica has no checksum at entry %d, as when it was taking or installing a snapshot then; start another: %w",
+			index, ErrBusy)
+	}}
+}
