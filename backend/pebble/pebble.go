@@ -95,7 +95,10 @@ func open(o backend.Options, s settings) (_ *instance, err error) {
 	b.writer.keptBytes = int(s.memtableBytes())
 	b.files = &files{dir: filepath.Join(o.Dir, "db"), fs: o.FS, bulk: o.Bulk, fuse: b.fuse, scheduler: b.scheduler}
 	b.files.log.opened = make(chan struct{}, 1)
-	b.files.values = values{dir: b.files.dir, fs: o.FS, handles: map[fileID]disk.File{}, finished: map[fileID]bool{}}
+	b.files.values = values{
+		dir: b.files.dir, fs: o.FS,
+		handles: map[fileID]disk.File{}, finished: map[fileID]bool{}, unsound: map[fileID]bool{},
+	}
 	if b.folder, err = syncguard.Claim(o); err != nil {
 		return nil, err
 	}

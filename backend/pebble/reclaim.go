@@ -2,6 +2,7 @@ package pebble
 
 import (
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -17,6 +18,10 @@ const reclaimGroups = 256
 func (b *instance) Reclaim() (more bool, err error) {
 	if b.options.ReadOnly {
 		return false, nil
+	}
+	b.scheduler.beginUse()
+	if err := b.write(b.leaveUnsoundLog); err != nil {
+		return false, err
 	}
 	err = b.write(func() error {
 		b.cache.emptyIfIdle()
@@ -64,6 +69,23 @@ func (b *instance) Reclaim() (more bool, err error) {
 		return false, err
 	}
 	return more || worked, err
+}
+
+// leaveUnsoundLog flushes the memtable if a run could not be read from a file that a start
+// would replay. There the damage would cost the whole instance; after a flush it costs that run.
+func (b *instance) leaveUnsoundLog() error {
+	if !b.files.values.mustFlush.Swap(false) {
+		return nil
+	}
+	flushed, err := b.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-time.After(idleTime): // it may be waiting for room that only the caller can make
+	}
+	return nil
 }
 
 // takeGarbage returns some groups that may have garbage, and an iterator that

@@ -32,6 +32,9 @@ type scheduler struct {
 	// graceBytes may be applied meanwhile before such work must hurry.
 	graceBytes, memtableBytes int64
 	opened                    atomic.Bool
+	// inUse is set by the first flush or Reclaim after the opening. No compaction starts
+	// before that, since a host that is still starting cannot wait for room on a full disk.
+	inUse atomic.Bool
 }
 
 func newScheduler(memtableBytes int64) *scheduler {
@@ -54,8 +57,17 @@ func (s *scheduler) step(m *pebble.Metrics) {
 	s.opened.Store(true)
 	s.depth.Store(int64(m.Levels[0].Sublevels))
 	signal(s.measured)
+	if !s.inUse.Load() && s.depth.Load() < stopDepth {
+		return
+	}
 	for s.running.Load() < int64(s.db.GetAllowedWithoutPermission()) && s.db.Schedule(s) {
 		s.running.Add(1)
+	}
+}
+
+func (s *scheduler) beginUse() {
+	if !s.inUse.Swap(true) {
+		signal(s.stale)
 	}
 }
 
@@ -103,6 +115,9 @@ func (s *scheduler) compactionBegan(c pebble.CompactionInfo) {
 
 // flushBegan gives no grace to a flush that starts late, with several memtables waiting.
 func (s *scheduler) flushBegan(f pebble.FlushInfo) {
+	if s.opened.Load() {
+		s.beginUse()
+	}
 	if f.Input <= 1 {
 		s.flushFrom.Store(s.applied.Load())
 	}

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
@@ -84,12 +85,30 @@ type values struct {
 	newlyFinished int
 	// spares are log files with nothing of use in them.
 	spares []fileID
+	// unsound are the files that have failed a read. None is reused, since it may have a bad sector.
+	unsound map[fileID]bool
+	// mustFlush is set when a file that is not finished has become one of those.
+	mustFlush atomic.Bool
 }
 
 func (v *values) path(id fileID) string { return filepath.Join(v.dir, id.name()) }
 
 // read returns a run's bytes, after checking them.
 func (v *values) read(p pointer) ([]byte, error) {
+	b, err := v.readChecked(p)
+	if err == nil {
+		return b, nil
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if !v.unsound[p.file] && !v.finished[p.file] {
+		v.mustFlush.Store(true)
+	}
+	v.unsound[p.file] = true
+	return nil, err
+}
+
+func (v *values) readChecked(p pointer) ([]byte, error) {
 	b := make([]byte, p.length)
 	f, err := v.handle(p.file)
 	if err == nil {
@@ -166,7 +185,7 @@ func (v *values) retire(ids []fileID) {
 func (v *values) offerSpare(id fileID) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if id.moved() || len(v.spares) == spareLogs {
+	if id.moved() || v.unsound[id] || len(v.spares) == spareLogs {
 		return false
 	}
 	v.spares = append(v.spares, id)
