@@ -156,6 +156,13 @@ func TestOneHostMigratesVerifiesAndIsBackedUp(t *testing.T) {
 	}
 }
 
+func TestAMigrationThatLostItsCopyToAFullDiskBlamesNobody(t *testing.T) {
+	err := calledOff(2, afloat.StorageStatus{Authority: "flat", Evicted: "pebble"}, "pebble")
+	if !errors.Is(err, afloat.ErrNoSpace) || strings.Contains(err.Error(), "someone") {
+		t.Fatalf("got %v", err)
+	}
+}
+
 func TestADamagedCacheIsFetchedAgain(t *testing.T) {
 	f := startFleet(t, 4, 2, 3, "v1")
 	f.stop(4)

@@ -38,11 +38,20 @@ func (c *Client) migrate(ctx context.Context, host afloat.HostID, o order, watch
 		if err := watch(st); err != nil {
 			return false, err
 		}
-		if st.Authority != o.Backend && st.Target != o.Backend {
-			return false, fmt.Errorf("host %d: someone has called off the migration to %s", host, o.Backend)
-		}
-		return settledOn(st, o.Backend), nil
+		return settledOn(st, o.Backend), calledOff(host, st, o.Backend)
 	})
+}
+
+// calledOff returns why a host is no longer on its way to a backend, or nil if it is, or has arrived.
+func calledOff(host afloat.HostID, st afloat.StorageStatus, backend string) error {
+	switch backend {
+	case st.Authority, st.Target:
+		return nil
+	case st.Evicted:
+		return fmt.Errorf("host %d: %w: its disk ran short, so it deleted its copy on %s, and %s serves on; free some space, and run this again",
+			host, afloat.ErrNoSpace, backend, st.Authority)
+	}
+	return fmt.Errorf("host %d: someone has called off the migration to %s", host, backend)
 }
 
 // VerifyStorage reads a host's two backends back, and compares them. progress may be nil.
