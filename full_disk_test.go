@@ -199,3 +199,21 @@ func TestDeletedDataGivesItsRoomBackWithoutAnotherWrite(t *testing.T) {
 		h.Eventually("the store has shrunk", func() bool { return h.Host(id).Storage().Status().DiskBytes < 1<<20 })
 	}
 }
+
+// The peers' snapshot is the larger, as the state has grown since. But it replaces the log too.
+func TestAFullHostRepairsItsSnapshotWithALargerOne(t *testing.T) {
+	h := startHeaps(t)
+	check(t, h.Host(3).Group(1).Snapshot(t.Context()))
+	for range 16 {
+		check(t, h.add())
+	}
+	for _, id := range []afloat.HostID{1, 2} {
+		_, err := h.Host(id).Group(1).Read(t.Context(), nil)
+		check(t, errors.Join(err, h.Host(id).Group(1).Snapshot(t.Context())))
+	}
+	h.Kill(3)
+	disks(h.disks).breakSnapshot(t, h.Cluster, 3)
+	h.disks[3].SetCapacity(h.disks[3].Used() + 2<<20)
+	check(t, h.Start(3, h.build))
+	waitRepaired(t, h.Cluster, 3)
+}

@@ -43,10 +43,10 @@ func (s *Shard) lacksRoomFor(m *raft.Message) bool {
 	return s.space.Exhausted && len(m.Entries) > 0 && !slices.ContainsFunc(m.Entries, func(e backend.Entry) bool { return !isCommand(&e) })
 }
 
-// hasRoomToPull reports whether a snapshot fits. A full host takes only one that frees space.
+// hasRoomToPull reports whether a snapshot fits. A full host takes only one that frees space, or mends damage.
 func (r *replica) hasRoomToPull(offer *backend.Snapshot) bool {
 	switch space := &r.shard.space; {
-	case space.Full:
+	case space.Full && !r.blocked():
 		return offer.Size <= min(space.SnapshotBytes, r.storedBytes())
 	case offer.Size > space.SnapshotBytes:
 		r.retryLater(fmt.Errorf("the disk has no room for the leader's snapshot of %d MiB", offer.Size>>20))
