@@ -8,7 +8,16 @@
 // keep any part of them, in any order, torn at 512-byte sectors.
 package disk
 
-import "io"
+import (
+	"errors"
+	"io"
+	"syscall"
+)
+
+// OutOfSpace reports whether an error means that the disk is full, or the user's quota.
+func OutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
 
 // FS is a file system. Its errors match io/fs.ErrNotExist, syscall.ENOSPC and
 // their like under errors.Is. It is safe for concurrent use.

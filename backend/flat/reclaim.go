@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
-	"syscall"
 
 	"github.com/afloat-raft/afloat/disk"
 )
@@ -40,7 +39,7 @@ func (in *instance) Reclaim() (more bool, err error) {
 	if step == nil {
 		return false, nil
 	}
-	if err = step(); errors.Is(err, syscall.ENOSPC) {
+	if err = step(); disk.OutOfSpace(err) {
 		// Giving space back takes a little space, and the reusable files are the reserve.
 		if s := in.idleRetired(); s != nil {
 			err = in.remove(s)

@@ -1,10 +1,8 @@
 package flat
 
 import (
-	"errors"
 	"fmt"
 	"sync"
-	"syscall"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
@@ -53,7 +51,7 @@ func (in *instance) writing(verb string, step func() error) error {
 	if w.failure != nil {
 		return w.failure
 	}
-	if err := step(); errors.Is(err, syscall.ENOSPC) {
+	if err := step(); disk.OutOfSpace(err) {
 		w.failure = fmt.Errorf("flat: the disk of %s is full; what was synced is safe, so free some space and start again: %w", in.options.Dir, err)
 	} else if err != nil {
 		w.failure = fmt.Errorf("flat: %s the log in %s: %w", verb, in.options.Dir, err)
@@ -198,7 +196,7 @@ func (in *instance) zeroUpTo(size int64) error {
 
 // unlessFull forgives a full disk for refusing a write that the log can do without.
 func unlessFull(err error) error {
-	if errors.Is(err, syscall.ENOSPC) {
+	if disk.OutOfSpace(err) {
 		return nil
 	}
 	return err

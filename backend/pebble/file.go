@@ -2,11 +2,9 @@ package pebble
 
 import (
 	"bufio"
-	"errors"
 	"io"
 	"io/fs"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,7 +49,7 @@ func (f *file) change(repeatable bool, do func(disk.File) error) {
 			}
 		}
 		// Bulk work is refused room before the log is, but to fail here would end the instance.
-		if err = do(f.paced); errors.Is(err, syscall.ENOSPC) && repeatable {
+		if err = do(f.paced); disk.OutOfSpace(err) && repeatable {
 			return do(f.direct)
 		}
 		return err

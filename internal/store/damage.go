@@ -197,6 +197,7 @@ type suspected struct {
 func (e suspected) Unwrap() error { return e.error }
 
 // awaitsRepair reports whether err is of a read of the authority that is worth making again shortly.
+// A stopped store has no replica to mend anything, so it waits only to learn whether the failure lasts.
 func (s *Store) awaitsRepair(err error) bool {
 	e, ok := errors.AsType[suspected](err)
 	if !ok {
@@ -205,7 +206,7 @@ func (s *Store) awaitsRepair(err error) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return !slices.ContainsFunc(s.liveSuspects(), func(c *suspect) bool {
-		return c.group == e.group && s.options.Now()-c.failedAt > repairPatience
+		return c.group == e.group && (s.options.Now()-c.failedAt > repairPatience || !s.serving && c.damage != nil)
 	})
 }
 

@@ -3,9 +3,11 @@ package store
 import (
 	"errors"
 	"io"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
@@ -272,4 +274,73 @@ func TestAReplicaThatIsSetAsideTakesNothingFromTheReserve(t *testing.T) {
 	r.makeRoom()
 	_, err = r.SetAside(1)
 	r.must(err)
+}
+
+// The mirror's own write finds the disk full before the watcher does.
+func TestAMirrorThatRunsIntoAFullDiskIsReportedAsEvicted(t *testing.T) {
+	r := started(t)
+	r.write(r.create(1, 100, 10_000))
+	r.migrate("twin")
+	r.write(r.extend(1, 10, 10_000))
+	r.fill()
+	for r.mirrorStep() != rested {
+	}
+	if r.drain(); r.Status().Evicted != "flat" {
+		t.Fatalf("the way back is gone, and the status does not say so: %+v", r.Status())
+	}
+}
+
+func TestAPausedMirrorHoldsUpNoSnapshot(t *testing.T) {
+	r := newRig(t, 1).shareBlobs(true)
+	r.open()
+	r.write(r.create(1, 1, 1), r.create(2, 1, 1))
+	r.snapshot(1, 20_000)
+	r.snapshot(2, 20_000)
+	r.mirrorOnly("twin")
+	r.must(r.Pause())
+	r.ExpectSnapshot(t, 20_000)
+	r.disk.SetCapacity(r.disk.Used() + 130_000)
+	r.drain()
+	r.snapshot(1, 20_000)
+	r.drain()
+	r.snapshot(2, 20_000)
+}
+
+func TestTheWayBackNeedsNoQuota(t *testing.T) {
+	r := switched(t)
+	r.idle()
+	r.write(r.extend(1, 10, 10_000))
+	r.crash(false)
+	flat := r.current().mirror.dir("/data")
+	r.disk.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpWrite && strings.HasPrefix(op.Path, flat) && op.Bytes > 50_000 {
+			return syscall.EDQUOT
+		}
+		return nil
+	})
+	r.must(Rollback(r.tool(), "flat"))
+	r.openAs(r.oldRelease())
+	r.wantStanding(backend.Stale)
+}
+
+// Until the host calls Run, a write that finds no room cannot wait for some.
+func TestNothingIsWrittenBetweenOpenAndRun(t *testing.T) {
+	eachBackend(t, func(r *rig) {
+		r.open()
+		r.write(r.create(1, 1, 10))
+		for range 12 { // each start leaves Pebble another table to compact
+			r.crash(false)
+			r.open()
+			r.disk.SetFault(func(op disk.Op) error {
+				if op.Kind == disk.OpWrite {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			time.Sleep(10 * time.Millisecond) // the host connects, and restarts its replicas
+			r.disk.SetFault(nil)
+			r.write(r.extend(1, 1, 10))
+		}
+		r.check()
+	})
 }

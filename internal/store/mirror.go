@@ -48,7 +48,6 @@ type mirror struct {
 	retryAt, backoff time.Duration
 	// spoiled is an instance that has failed a write, or 0.
 	spoiled uint64
-	sweepAt time.Duration
 	tally   tally
 }
 
@@ -132,15 +131,25 @@ func (m *mirror) step(r *record) (effort, error) {
 
 // sweep deletes a former mirror, if there is one.
 func (m *mirror) sweep(dropping []place) bool {
-	if len(dropping) == 0 || m.s.options.Now() < m.sweepAt {
-		return false
+	s := m.s
+	for _, dropped := range dropping {
+		s.mu.Lock()
+		retryAt := s.space.undeletable[dropped]
+		s.mu.Unlock()
+		if s.options.Now() < retryAt {
+			continue
+		}
+		err := s.deleteDropped(dropped)
+		if err == nil {
+			return true
+		}
+		s.log.Warn("could not delete a former mirror; will try again", "err", err)
+		retryAt = s.options.Now() + 10*firstRetry
+		s.mu.Lock()
+		s.space.undeletable[dropped] = retryAt
+		s.mu.Unlock()
 	}
-	if err := m.s.deleteDropped(dropping[0]); err != nil {
-		m.s.log.Warn("could not delete a former mirror; will try again", "err", err)
-		m.sweepAt = m.s.options.Now() + 10*firstRetry
-		return false
-	}
-	return true
+	return false
 }
 
 // deleteDropped deletes the files of a former mirror, and then strikes it from STORE.
@@ -306,7 +315,10 @@ func (m *mirror) fail(cause error) {
 		})
 	} else if _, ok := errors.AsType[writeFailure](cause); ok {
 		m.spoiled = m.place.instance
-		if !outOfSpace(cause) || s.isServing() { // an offline rollback still has a use for it
+		if disk.OutOfSpace(cause) { // a disk that is still short evicts it, rather than have it made afresh
+			s.watchSpace()
+		}
+		if s.isServing() { // an offline rollback may still have a use for it
 			err = m.replace()
 		}
 	}
@@ -323,6 +335,10 @@ func (s *Store) isServing() bool {
 
 // replace gives up a spoiled mirror for a new instance of the same backend.
 func (m *mirror) replace() error {
+	if !m.s.current().mirror.created { // its folder is wiped before the next try anyway
+		m.spoiled = 0
+		return nil
+	}
 	return m.s.amend(func(r *record) error {
 		if r.mirror.instance != m.spoiled {
 			return errUnchanged

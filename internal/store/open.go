@@ -99,6 +99,7 @@ func newStore(o Options) *Store {
 	}
 	s.spaceWake, s.erasWake = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.space.expected = map[any]int64{}
+	s.space.undeletable = map[place]time.Duration{}
 	s.verdict.Store(&Space{SnapshotBytes: math.MaxInt64})
 	s.reserve = &reserve{fs: o.FS, path: filepath.Join(o.Dir, reserveName)}
 	s.fs = s.drawingOn(s.reserve, func() allowance { return startAllowance })

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/afloat-raft/afloat/disk"
@@ -206,11 +205,6 @@ func (s *Store) queueFits() bool {
 	return fits
 }
 
-// outOfSpace reports whether an error means that the disk is full, or the user's quota.
-func outOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
 // patientFS repeats what fails for want of space, for as long as makeRoom returns true.
 type patientFS struct {
 	disk.FS
@@ -220,7 +214,7 @@ type patientFS struct {
 
 func (p *patientFS) persist(bytes int, do func() error) error {
 	for {
-		if err := do(); !outOfSpace(err) || !p.makeRoom(bytes) {
+		if err := do(); !disk.OutOfSpace(err) || !p.makeRoom(bytes) {
 			return err
 		}
 	}
@@ -266,7 +260,7 @@ func (f patientFile) Truncate(size int64) error {
 func (f patientFile) WriteAt(b []byte, offset int64) (done int, err error) {
 	for {
 		n, err := f.File.WriteAt(b[done:], offset+int64(done))
-		if done += n; !outOfSpace(err) || !f.fs.makeRoom(len(b)-done) {
+		if done += n; !disk.OutOfSpace(err) || !f.fs.makeRoom(len(b)-done) {
 			return done, err
 		}
 	}

@@ -55,8 +55,7 @@ func Rollback(o Options, to string) error {
 
 // outOfReach reports whether an error means that the authority's newest writes cannot be copied to the mirror.
 func outOfReach(err error) bool {
-	return slices.ContainsFunc([]error{ErrUnknownBackend, backend.ErrDamaged, syscall.EIO, syscall.ENOSPC, ErrNoSpace},
-		func(kind error) bool { return errors.Is(err, kind) })
+	return unreadable(err) || disk.OutOfSpace(err) || errors.Is(err, ErrNoSpace) || errors.Is(err, ErrUnknownBackend)
 }
 
 // rollbackTarget resolves the backend that Rollback was given.
@@ -285,9 +284,20 @@ func (s *Store) rollBack(to string) error {
 		case errors.Is(err, ErrMismatch):
 			return fmt.Errorf("%w (%s); nothing was switched. Check the disk, and run this again to copy afresh",
 				ErrMismatch, s.current().mismatch)
+		case err != nil && s.mirror.spoiled != 0 && !disk.OutOfSpace(err):
+			return s.replaceSpoiledMirror(err)
 		case err != nil:
 			return err
 		}
 	}
 	return nil
+}
+
+// replaceSpoiledMirror gives up a mirror that has failed a write, so that the next try copies afresh.
+// If the authority could not supply that copy, the mirror stays. It returns the error that counts.
+func (s *Store) replaceSpoiledMirror(failure error) error {
+	if _, err := s.audit(audit{}); err != nil {
+		return err
+	}
+	return errors.Join(failure, s.mirror.replace())
 }

@@ -3,9 +3,11 @@ package store
 import (
 	"cmp"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 )
 
 // A disk that is filling costs, in this order: kept log, the mirror, and new writes.
@@ -38,6 +40,8 @@ type space struct {
 	unfinishedBytes int64
 	// expected has the size of the largest snapshot that each caller of ExpectSnapshot may take.
 	expected map[any]int64
+	// undeletable has the former mirrors whose deletion has ever failed, and when each is tried again.
+	undeletable map[place]time.Duration
 }
 
 // Space never waits.
@@ -70,7 +74,7 @@ func (s *Store) hasRoomForAnotherSnapshot() bool {
 // would otherwise take more than it frees, and so bring on the next. It needs mu.
 func (s *Store) wouldOutrunMirror(g backend.GroupID) bool {
 	r, own := s.current(), s.ledger.groups[g]
-	if s.Space().Pressure == 0 || s.follower == nil || r.mirror.parent != r.authority.parent || own == nil || !s.follower.blobs[own.blob()] {
+	if s.Space().Pressure == 0 || s.follower == nil || r.paused || r.mirror.parent != r.authority.parent || own == nil || !s.follower.blobs[own.blob()] {
 		return false
 	}
 	behind := s.blobs.writers + len(s.follower.garbage)
@@ -149,7 +153,7 @@ func (s *Store) refill(r *reserve, dir string, storedBytes int64) (freeBytes int
 		wanted = before // or a store near a power of two would resize it again and again
 	}
 	held := r.heldBytes.Load()
-	if err := r.refill(wanted, freeBytes); err != nil && !outOfSpace(err) {
+	if err := r.refill(wanted, freeBytes); err != nil && !disk.OutOfSpace(err) {
 		s.log.Debug("could not refill the reserve; will try again", "err", err)
 	}
 	return max(0, freeBytes+held-r.heldBytes.Load()), nil
@@ -174,6 +178,9 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (evict bool) {
 	headroom := max(0, s.space.largestSnapshot()-s.space.unfinishedBytes)
 	comfort := max(s.space.usedBytes/4, 2*reserve.pieces(reservePieces), 1)
 	deleting := len(authority.garbage) > 0 && room > 0
+	dropping := slices.ContainsFunc(r.dropping, func(p place) bool {
+		return p.parent == r.authority.parent && s.space.undeletable[p] == 0
+	})
 	// A snapshot gives back what it borrows from the reserve, once the one before it is deleted.
 	borrowed := s.space.unfinishedBytes
 	if len(authority.garbage) > 0 {
@@ -188,7 +195,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (evict bool) {
 	}
 	// Nothing more is given up while what was given up before is still being deleted.
 	evict = r.mirror.exists() && mirrorRoom < mirrorNeeds && !deleting
-	relief := evict || deleting || len(r.dropping) > 0
+	relief := evict || deleting || dropping
 
 	next := Space{Pressure: min(max(1-float64(room-mirrorNeeds)/float64(comfort), 0), 1)}
 	next.Exhausted = freeBytes+min(reserve.left(appendAllowance)+borrowed, reserve.left(logAllowance-2)) <= 0 || s.starved.Load()

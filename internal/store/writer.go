@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 )
 
 // Pin raises the floor of a kind.
@@ -83,7 +84,7 @@ func (s *Store) save(authority *instance, writes []Write) error {
 	}
 	if raises {
 		err := s.raiseFloors(writes)
-		for outOfSpace(err) && s.awaitRoom() {
+		for disk.OutOfSpace(err) && s.awaitRoom() {
 			err = s.raiseFloors(writes)
 		}
 		if err != nil {
