@@ -148,3 +148,17 @@ func TestAWatchedFleetRepairsItselfButNotAfterTheLossOfAZone(t *testing.T) {
 	r.kill(2) // its groups have no quorum without the new replicas
 	load.verify()
 }
+
+func TestAFrozenHostIsRepairedAwayAndWakesAsASpare(t *testing.T) {
+	r := newRig(t, local.Options{Hosts: 6, Zones: 3, Replicas: 3, Groups: 4})
+	load := r.startTraffic()
+	r.check(r.Signal(1, syscall.SIGSTOP))
+	r.Cleanup(func() { _ = r.Signal(1, syscall.SIGCONT) })
+	r.says("host 1: from 3 replicas to 0", "repair", "--yes")
+	r.check(r.Signal(1, syscall.SIGCONT))
+	r.eventually("it has deleted its replicas", func() bool {
+		st, err := r.Fleet().Status(r.ctx)
+		return err == nil && st.Healthy && st.Hosts[0].Replicas.Total == 0
+	})
+	load.verify()
+}

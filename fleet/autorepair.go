@@ -77,8 +77,8 @@ func (w *repairWatch) due(s *survey, now time.Time) (Relocation, error) {
 	}
 	overdue := w.down.observe(s.dir.hostIDs(), down, now, w.After)
 	lacking := w.short.overdue(now, w.After, s.dir.all(), func(groups []Placement) error {
-		if p := groups[0]; len(p.Hosts) < p.wanted() {
-			return fmt.Errorf("%s has too few replicas", groupName(p.Group))
+		if p := groups[0]; len(p.Hosts) < p.wanted() || s.misplaced(p) {
+			return fmt.Errorf("%s has too few replicas, or a change of them is unfinished", groupName(p.Group))
 		}
 		return nil
 	})
@@ -89,5 +89,8 @@ func (w *repairWatch) due(s *survey, now time.Time) (Relocation, error) {
 		return Relocation{}, nil
 	}
 	plan := s.planRepair(overdue, nil)
+	if len(plan.Placements) == 0 { // a repair that was cut off may have recorded its placements, and not yet removed the lost voters
+		plan.Placements = slices.DeleteFunc(s.dir.all(), func(p Placement) bool { return !s.misplaced(p) })
+	}
 	return plan, plan.blocked()
 }

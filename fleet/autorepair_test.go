@@ -50,3 +50,17 @@ func TestAnAutomaticRepairWaitsAndNeverActsForManyHosts(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAutomaticRepairFinishesOneThatWasCutOff(t *testing.T) {
+	dir, start := Cluster{Hosts: hostsIn(6, 5), Groups: 1}.draft(), time.Now()
+	lost := except(dir.hostIDs(), dir.Groups[0].Hosts...)[0]
+	dir.Own.Hosts = dir.Groups[0].Hosts
+	s := surveyWithout(dir, lost)
+	s.leads[1].Voters, s.leads[1].Unhealthy = dir.hostIDs(), []afloat.HostID{lost}
+	w := repairWatch{AutoRepair: AutoRepair{After: time.Minute, MaxHosts: 2}}
+	for minute := range 2 {
+		if plan, err := w.due(s, start.Add(time.Duration(minute)*time.Minute)); err != nil || len(plan.Placements) != minute {
+			t.Errorf("minute %d: %v\n%s", minute, err, plan)
+		}
+	}
+}

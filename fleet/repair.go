@@ -53,8 +53,9 @@ func (c *Client) Repair(ctx context.Context, plan Relocation, onEvent func(Event
 }
 
 // surveySettled gives the groups of a host that has only just died a moment to miss it, and to elect new leaders.
+// That is time for a second look even if the first had to wait for a silent machine.
 func (c *Client) surveySettled(ctx context.Context) (s *survey, err error) {
-	unsettled := retry(ctx, callTimeout, func() error {
+	unsettled := retry(ctx, callTimeout+c.reportTimeout()/2, func() error {
 		if s, err = c.surveyCurrent(ctx); err == nil && (len(s.leaderless()) > 0 || len(s.lost()) < len(s.down)) {
 			return errAgain
 		}

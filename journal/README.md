@@ -41,6 +41,8 @@ One file for each decision: the problem, the options with their figures, what fa
 
 **The fleet**
 - [directory](directory.md): one ordinary group, which each host follows with one open request.
+- [cells](cells.md): groups are placed in small sets of hosts, and what that costs.
+- [repair](repair.md): repair, rebalancing, added groups, checksums, and going back without a dead host.
 - [rollout](rollout.md): a driver with no state, whose claim the host checks with every order.
 - [rollout-ends](rollout-ends.md): the directory records where a rollout began and where it goes.
 - [init](init.md): only an operator founds a fleet, and a directory names the log that it came from.

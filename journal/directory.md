@@ -18,7 +18,7 @@ wiped hosts with any file would found a group that had existed, empty. So the fi
 copy asks the others before it believes its file, and a group that has had a leader is marked so that nobody creates it again.
 What is left: hosts that have lost their copies too, and can reach no other host, believe the file.
 
-**Placement** takes the emptiest host of the emptiest zone, and breaks ties by a hash, so that a host's groups have different peers.
+**Placement** is now [in cells](cells.md). At first it was scattered, as it still can be: it takes the emptiest host of the emptiest zone, and breaks ties by a hash, so that a host's groups have different peers.
 
 | hosts, zones | replicas a host | leaders a host | peers a host |
 |---|---|---|---|
