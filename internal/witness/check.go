@@ -101,6 +101,9 @@ func (v *Verdict) count(a *Attempt) {
 		v.counts["answered "+a.Op]++
 	}
 	for _, s := range v.spans {
+		if a.Error == diskFull && s.Kind == markOne && s.At <= a.Call && a.Return < s.end {
+			v.fail("P5: %s of %s was refused for want of room in %q, where a quorum has some", a.Op, a.Object, s.Text)
+		}
 		switch {
 		case a.Return < s.At || a.Return >= s.end:
 		case a.refused():

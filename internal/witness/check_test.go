@@ -58,6 +58,7 @@ func TestEachBrokenPromiseIsFound(t *testing.T) {
 		"no read-back":          {func(h []Attempt, _ []Mark) { h[12].Error = "CLUSTERDOWN" }, "not read back"},
 		"a replica not read":    {func(h []Attempt, _ []Mark) { h[3].Host = "other" }, "not read back"},
 		"a pause":               {func(_ []Attempt, m []Mark) { m[2].At = 300 }, "P5"},
+		"one full disk refuses": {func(h []Attempt, _ []Mark) { h[3].Error = diskFull }, "want of room"},
 		"a strange error":       {func(h []Attempt, _ []Mark) { h[7].Error = "OOPS" }, "undocumented"},
 		"a failed rollback":     {func(_ []Attempt, m []Mark) { m[0].Kind = markFailed }, "operator"},
 	} {

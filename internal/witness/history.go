@@ -50,12 +50,14 @@ const (
 
 	notSent = "not-sent"
 	noReply = "no-reply"
+
+	diskFull = "DISKFULL"
 )
 
 // refused reports whether the service said that this attempt took no effect.
 func (a *Attempt) refused() bool {
 	switch a.Error {
-	case notSent, "MOVED", "TRYAGAIN", "CLUSTERDOWN", "FEATURE", "TOOOLD":
+	case notSent, "MOVED", "TRYAGAIN", "CLUSTERDOWN", "FEATURE", "TOOOLD", diskFull:
 		return true
 	case "ERR": // for what follows a failure in a pipeline
 		return a.Stream == streamPiped

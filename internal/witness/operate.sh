@@ -5,6 +5,7 @@
 #   operate.sh BIN CLUSTER_FILE RESULTS record ADDRESS SEED   start the load
 #   operate.sh BIN CLUSTER_FILE RESULTS begin STAGE           faults on one replica a group follow
 #   operate.sh BIN CLUSTER_FILE RESULTS mark KIND TEXT        see the kinds in history.go
+#   operate.sh BIN CLUSTER_FILE RESULTS outage                most volumes are missing: status must fail, and init must do no harm
 #   operate.sh BIN CLUSTER_FILE RESULTS end STAGE             the faults are over: the fleet must recover
 #   operate.sh BIN CLUSTER_FILE RESULTS check                 read back, and print the verdict
 #
@@ -111,7 +112,15 @@ end() {
 		wait
 	fi
 	must healthy
+	must afloat status # whose exit status must agree
 	"$bin/afloat" status | sed -n 1,2p || true # only for the log
+}
+
+# compare has the replicas of every group hash their states, once.
+compare() {
+	for group in $(seq "$(jq .groups "$AFLOAT_CLUSTER")"); do
+		afloat group checksum --group "$group" --timeout 20s || mark failed "no equal checksums of group $group"
+	done
 }
 
 case $verb in
@@ -127,9 +136,15 @@ begin)
 	(flock 9 && begin "$1") 9>operating >/dev/null 2>&1 </dev/null &
 	;;
 init) must afloat init ;;
+outage)
+	afloat status --timeout 2s && mark failed "status exited with 0 in an outage"
+	afloat init --patience 1s --timeout 3s # if it founds anything, the clients see their writes vanish
+	exit 0
+	;;
 mark) mark "$@" ;;
 end) end "$1" ;;
 check)
+	compare
 	mark many end
 	pid=$(cat recording) && rm recording && kill "$pid"
 	tail --pid="$pid" -s 0.2 -f /dev/null
