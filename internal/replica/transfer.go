@@ -60,6 +60,7 @@ func (r *replica) startPull() {
 			return
 		case p.header.Sum == offer.Sum && p.header.Position == offer.Position:
 			p.from, p.header = r.leader, *offer
+			r.askForChunk() // the last leader may never answer, and a quorum may be waiting
 			return
 		case p.writing:
 			return

@@ -78,3 +78,23 @@ func TestASnapshotCanBePulledThoughItWasReplacedSinceTheOffer(t *testing.T) {
 	st, err := learner.shard.Status(1)
 	t.Fatalf("after 20 election timeouts, the learner has no snapshot: %+v, %v", st, err)
 }
+
+// The group has no quorum without the snapshot, so every moment until the next request is a pause.
+func TestAPullGoesOnAtOnceFromANewLeaderThatHasTheSameSnapshot(t *testing.T) {
+	d := newDistant(t, 3)
+	d.shard.Receive(&raft.Message{Type: raft.MsgInvite, Group: 1, From: 1, Term: 1, Kind: blankKind.Name})
+	header := backend.Snapshot{
+		Position: backend.Position{Index: 9, Term: 1}, Members: raft.Founders([]backend.HostID{1, 2, 3}), Size: 100,
+		Levels: backend.Levels{Active: backend.FirstLevel, Pending: backend.FirstLevel},
+	}
+	for _, leader := range []backend.HostID{1, 2} {
+		header.Blob = uint64(leader)
+		d.shard.Receive(&raft.Message{Type: raft.MsgSnapshot, Group: 1, From: leader, Term: uint64(leader), Data: backend.AppendSnapshot(nil, &header)})
+		for range 5 {
+			d.round(d.shard, time.Millisecond)
+		}
+		if !slices.ContainsFunc(d.sent, func(m raft.Message) bool { return m.Type == raft.MsgPull && m.Token == header.Blob }) {
+			t.Fatalf("host %d was not asked for a chunk", leader)
+		}
+	}
+}
