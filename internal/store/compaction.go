@@ -79,6 +79,10 @@ func (m *mirror) someAwaitCompaction() bool {
 		s.compaction.giveUpAt = now + compactionPatience
 	}
 	waiting := len(s.compaction.wanted) > 0
+	maps.DeleteFunc(s.compaction.wanted, func(g backend.GroupID, _ bool) bool { // a replica that is gone will never answer
+		a := s.ledger.groups[g]
+		return a == nil || a.state == nil || a.state.Removed != 0
+	})
 	if now >= s.compaction.giveUpAt {
 		s.compaction.wanted = nil
 	}

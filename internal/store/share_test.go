@@ -119,3 +119,18 @@ func TestAGroupIsCopiedOnceItsReplicaHasCompactedOrHasHadTimeTo(t *testing.T) {
 		t.Fatalf("a mirror that is nearly complete asks for %v", r.WantsCompacted())
 	}
 }
+
+func TestAMirrorDoesNotWaitForARemovedReplicaToCompact(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.Compacts = true
+	r.open()
+	r.write(r.create(1, 10, 10), r.create(2, 10, 10))
+	r.must(r.Migrate("twin", ""))
+	r.workAWhile()
+	r.write(backend.Update{Group: 1, Erase: true}, backend.Update{Group: 2, Erase: true, State: &backend.State{Group: 2, Removed: 11}})
+	if r.workAWhile(); len(r.WantsCompacted()) > 0 {
+		t.Fatalf("it still asks for %v", r.WantsCompacted())
+	}
+	r.reach(Following)
+	r.check()
+}
