@@ -205,8 +205,7 @@ func (w *world) attemptEnded(a *attempt, result replica.Result, err error) {
 	refused, notApplied := errors.Is(err, replica.ErrRefused), errors.Is(err, replica.ErrNotApplied)
 	op.err = err
 	a.mayRun -= count(refused)
-	// A level may be activated between two tries, and the later one then runs.
-	a.notApplied = a.notApplied || (notApplied && !errors.Is(err, replica.ErrLevel))
+	a.notApplied = a.notApplied || notApplied
 	switch {
 	case err == nil || errors.Is(err, replica.ErrResultLost):
 		w.acknowledge(a, result, err == nil)

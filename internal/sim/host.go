@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"log/slog"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -56,8 +57,9 @@ type trouble struct {
 	// full means that the disk has little or no room. reserved means that a start
 	// on this disk had room for the store's reserve, so that no later one needs any.
 	full, reserved bool
-	// errorsGiven counts the single EIOs of this life. Two on one read cannot be told from a bad sector.
-	errorsGiven int
+	// errorsGiven counts the single EIOs of this life by file name, which a snapshot has in both backends.
+	// Two on one file cannot be told from a bad sector.
+	errorsGiven map[string]int
 	// spared is set while the observer reads.
 	spared  bool
 	changes int // I/O operations that changed the disk
@@ -76,6 +78,7 @@ const (
 func (w *world) newHost() *host {
 	h := &host{world: w, id: backend.HostID(len(w.hosts) + 1), release: w.newest(), record: newRecord()}
 	h.logger = slog.New(logHandler{h})
+	h.errorsGiven = map[string]int{}
 	h.setDisk(disk.NewSim(w.random.Uint64()), map[backend.GroupID]image{})
 	h.loseMark()
 	w.hosts = append(w.hosts, h)
@@ -128,7 +131,7 @@ func (h *host) onDiskOp(op disk.Op) error {
 		return nil
 	}
 	h.hadError = true
-	h.errorsGiven++
+	h.errorsGiven[filepath.Base(op.Path)]++
 	h.note("EIO", "at %v %s", op.Kind, op.Path)
 	return syscall.EIO
 }
@@ -260,7 +263,7 @@ func (h *host) end(how ending) {
 	h.running, h.instances = nil, nil
 	h.life++
 	h.dying, h.hadError, h.pausedUntil = false, false, 0
-	h.errorsGiven = 0
+	clear(h.errorsGiven)
 	if p != nil {
 		p.abandonCalls()
 	}

@@ -73,7 +73,8 @@ func (h *host) run(st *store.Store) {
 		p.shard.Restart(stored)
 	}
 	for _, g := range h.founded {
-		if g.commit() == 0 || (w.createAtEveryStart && !g.dissolved && isMember(g.head().members, h.id)) {
+		// Once every founder has lost its tombstone, a dissolved group would rightly be founded anew.
+		if forgotten := g.dissolved && h.stored[g.id].Removed == 0; g.commit() == 0 || (w.createAtEveryStart && !forgotten) {
 			p.create(g, w.hosts)
 		}
 	}

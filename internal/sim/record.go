@@ -24,6 +24,8 @@ type record struct {
 	// promised has, for each group, the last record of a replica that was not stale, on whichever
 	// disk: without and with the batch that was in doubt.
 	promised map[backend.GroupID][2]backend.Replica
+	// takenAway has what each disk held when it was replaced, until that disk returns.
+	takenAway []holdings
 	// lastHeld has the incarnation of each group's last replica here, whose jobs may outlast it.
 	lastHeld map[backend.GroupID]backend.Incarnation
 	// floors are this disk's. everPinned is the highest that any of the host's disks had.
@@ -37,6 +39,12 @@ type record struct {
 }
 
 type replicas map[backend.GroupID]backend.Replica
+
+// holdings is all that a disk must show at a start: its replicas, without or with the batch in doubt, and its floors.
+type holdings struct {
+	stored, withDoubtful replicas
+	floors               map[string]backend.Level
+}
 
 func newRecord() record {
 	first := map[string]backend.Level{memoryKind: backend.FirstLevel, diskKind: backend.FirstLevel}
@@ -152,6 +160,9 @@ func (h *host) checkUpdate(u *backend.Update) {
 	}
 	if u.Erase {
 		h.checkErase(g, &before, &after)
+		if before.Standing != backend.Stale { // what it promised is on no disk now
+			delete(h.promised, u.Group)
+		}
 		return
 	}
 	h.seeEntries(&after, u.Entries)
@@ -236,7 +247,7 @@ func (g *group) checkSnapshot(holder backend.HostID, s *backend.Snapshot) {
 // checkErase allows a replica to delete itself only if it was removed. Damage is no reason.
 func (h *host) checkErase(g *group, before, tombstone *backend.Replica) {
 	switch index := tombstone.Removed; {
-	case index == 0 && before.Term == 0:
+	case index == 0 && before.Term == 0 && before.Last == 0: // it has cast no vote, and holds no entry
 		h.note(before.Standing.String()+" founder gives up", "group %d", g.id)
 	case index == 0 && h.world.group(g.id).incarnation.Replaces(before.Incarnation):
 		h.checkSetAside(before)
@@ -275,8 +286,11 @@ func (h *host) checkRecovery(st *store.Store) {
 	}
 	h.notePromises(withDoubtful)
 	excused := (h.replaced || h.flipped) && best != backend.Proven
-	if !whole && !excused && !h.hasItsDiskBack(found) {
-		w.fail("host %d has lost what it had synced.\n  had:   %s\n  found: %s", h.id, describeAll(h.stored), describeAll(found))
+	if back := h.hasItsDiskBack(st, found, withDoubtful); !whole && !excused {
+		if !back {
+			w.fail("host %d has lost what it had synced.\n  had:   %s\n  found: %s", h.id, describeAll(h.stored), describeAll(found))
+		}
+		w.reach("disk that was taken away is proven when it returns")
 	}
 	for _, r := range st.Replicas() {
 		h.checkIncarnation(&r)
@@ -305,19 +319,27 @@ func (h *host) notePromises(withDoubtful replicas) {
 	}
 }
 
-// hasItsDiskBack reports whether each proven replica on a replaced disk is just as the host last
-// made promises with it. What ran on another disk in between was stale, and promised nothing.
-func (h *host) hasItsDiskBack(found replicas) bool {
+// hasItsDiskBack reports whether a replaced disk is one that was taken away, with all that it held then, and
+// each proven replica on it is just as the host last made promises with it. What ran on another disk
+// in between was stale, and promised nothing.
+func (h *host) hasItsDiskBack(st *store.Store, found, withDoubtful replicas) bool {
+	if !h.replaced {
+		return false
+	}
+	away := len(h.takenAway)
+	h.takenAway = slices.DeleteFunc(h.takenAway, func(was holdings) bool {
+		lostFloor := slices.ContainsFunc(kinds, func(kind string) bool { return !st.Floor(kind).Covers(was.floors[kind]) })
+		return !lostFloor && (found.recovers(was.stored) || found.recovers(was.withDoubtful))
+	})
+	back := len(h.takenAway) < away
+	h.takenAway = append(h.takenAway, holdings{h.stored, withDoubtful, maps.Clone(h.floors)})
 	for id, r := range found {
 		same := func(was backend.Replica) bool { return replicas{id: r}.recovers(replicas{id: was}) }
 		if promised := h.promised[id]; r.Standing == backend.Proven && !slices.ContainsFunc(promised[:], same) {
 			return false
 		}
 	}
-	if h.replaced {
-		h.world.reach("disk that was taken away is proven when it returns")
-	}
-	return h.replaced
+	return back
 }
 
 // recovers reports whether rs is what a start may make of want: the same, with no standing higher.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -167,7 +169,8 @@ func (l logHandler) Handle(_ context.Context, record slog.Record) error {
 		h.world.fail("a replica on host %d stopped: %v", h.id, attrs)
 	}
 	if strings.HasPrefix(record.Message, "damage found") {
-		twice := h.errorsGiven >= 2 && errors.Is(cause, syscall.EIO)
+		failed, _ := errors.AsType[*fs.PathError](cause)
+		twice := errors.Is(cause, syscall.EIO) && failed != nil && h.errorsGiven[filepath.Base(failed.Path)] >= 2
 		if !(h.flipped || twice) || !errors.Is(cause, backend.ErrDamaged) {
 			h.world.fail("host %d finds damage on a sound disk: %v", h.id, attrs)
 		}
