@@ -117,6 +117,7 @@ func (h *heaps) awaitRefusal() {
 	})
 	_, err := h.Leader(1).Propose(h.t.Context(), []byte("x"))
 	wantErr(h.t, err, afloat.ErrDiskFull, afloat.ErrNotApplied)
+	wantErr(h.t, h.add(), afloat.ErrDiskFull)
 }
 
 func (h *heaps) awaitWrite() {

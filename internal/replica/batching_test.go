@@ -178,7 +178,9 @@ func TestALeaderWhoseStateMachineHangsDoesNotKeepItsWholeLogInMemory(t *testing.
 	const writes, writeBytes = 20, 400 << 10
 	c := newTrio(t)
 	leader := c.replica(1)
-	leader.busy = true // as if a job had the machine, and never gave it back
+	for host := range 3 { // all hang, or the leader would hand over
+		c.replica(host + 1).busy = true // as if a job had the machine, and never gave it back
+	}
 	before := leader.node.Commit()
 	for range writes {
 		c.write(writeBytes)
@@ -187,8 +189,8 @@ func TestALeaderWhoseStateMachineHangsDoesNotKeepItsWholeLogInMemory(t *testing.
 			c.settle()
 		}
 	}
-	if leader.node.Commit() < before+writes { // it has also handed over by now
-		t.Fatalf("only %d writes were committed", leader.node.Commit()-before)
+	if !leader.node.Leads() || leader.node.Commit() != before+writes {
+		t.Fatalf("%d entries were committed, and host %d leads", leader.node.Commit()-before, leader.node.Leader())
 	}
 	if _, stored := leader.node.Committed(before+1, 1); stored == 0 {
 		t.Fatalf("all %d bytes are in memory, where %d are allowed", writes*writeBytes, leader.shard.host.CacheBytes)

@@ -56,3 +56,51 @@ func TestABackgroundAppendIsAnsweredOnceTheBudgetHasPaidUnlessTheLeaderIsInAHurr
 		t.Fatal("the leader's hurry did not end the wait")
 	}
 }
+
+// returnedUnpaid has host 3 come back from missing some entries, with a budget that pays for nothing.
+func returnedUnpaid(t *testing.T) *strained {
+	g := newStrained(t)
+	g.hosts[0].shard.host.CacheBytes = 0
+	g.lose = func(m *raft.Message) bool { return m.To == 3 || m.From == 3 }
+	for range 20 {
+		g.write(1, 100<<10)
+		g.pass(timeout / 10)
+	}
+	g.pass(timeout)
+	g.lose, g.hosts[2].backgroundTime = nil, forever
+	if g.pass(2 * timeout); g.done != 20 || g.node(3).Last() == g.node(1).Last() {
+		t.Fatalf("%d writes are done, and what host 3 missed did not wait: it has %d entries", g.done, g.node(3).Last())
+	}
+	return g
+}
+
+func TestPacingEndsWhenTheGroupOutrunsTheFollower(t *testing.T) {
+	g := returnedUnpaid(t)
+	for range 10 {
+		g.write(1, raft.DefaultLimits().LoadBytes)
+		g.pass(timeout / 20)
+	}
+	if g.node(3).Last() != g.node(1).Last() {
+		t.Fatalf("the follower has %d entries of %d", g.node(3).Last(), g.node(1).Last())
+	}
+}
+
+func TestPacingEndsWhenWritesWaitForAFollowerThatAnswersButCannotSync(t *testing.T) {
+	g := returnedUnpaid(t)
+	g.hosts[1].syncTime = forever
+	g.write(1, 1)
+	if g.pass(timeout + timeout/10); g.done != 21 {
+		t.Fatal("the write has not committed with the follower that returned")
+	}
+	g.wantLeader(1, 1)
+}
+
+func TestPacingEndsWhenTheOtherFollowerGoesSilent(t *testing.T) {
+	g := returnedUnpaid(t)
+	g.write(1, 1)
+	g.pass(timeout / 10)
+	g.lose = func(m *raft.Message) bool { return m.To == 2 || m.From == 2 }
+	if pause := g.stream(1, 3*timeout); pause > timeout || len(g.failed) > 0 {
+		t.Fatalf("writes paused for %v, and failed with %v", pause, g.failed)
+	}
+}

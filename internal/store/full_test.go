@@ -107,25 +107,31 @@ func TestAMigrationThatRunsOutOfRoomFailsUntilTheNextCommand(t *testing.T) {
 
 // Whatever filled the disk, only a running host can delete a dead snapshot or drop a mirror.
 func TestAStoreStartsOnADiskThatItsOwnGarbageFills(t *testing.T) {
-	eachBackend(t, func(r *rig) {
-		r.open()
-		r.write(r.create(1, 10, 1000))
-		w, err := r.CreateSnapshot(1) // never finished, so it is garbage to the next start
-		r.must(err)
-		_, err = w.Write(r.bytes(4 * backend.ChunkBytes))
-		r.must(err)
-		r.pass(spaceInterval)
-		r.Work()
-		r.fill()
-		for r.try(Write{Updates: []backend.Update{r.extend(1, 1, 1000)}}) == nil {
-		}
-		r.crash(false)
-		r.disk.SetCapacity(r.disk.Used() - 64<<10) // so that it gains nothing by what it trims
-		r.open()
-		if r.drain(); r.Space().Full {
-			r.t.Fatalf("the garbage was not deleted: %+v", r.Status())
-		}
-	})
+	for _, reserveHasGrown := range []bool{false, true} {
+		eachBackend(t, func(r *rig) {
+			r.open()
+			r.write(r.create(1, 10, 1000))
+			w, err := r.CreateSnapshot(1) // never finished, so it is garbage to the next start
+			r.must(err)
+			_, err = w.Write(r.bytes(4 * backend.ChunkBytes))
+			r.must(err)
+			if reserveHasGrown {
+				r.pass(spaceInterval)
+				r.Work()
+			}
+			r.fill()
+			for r.try(Write{Updates: []backend.Update{r.extend(1, 1, 1000)}}) == nil {
+			}
+			r.crash(false)
+			if r.fill(); reserveHasGrown {
+				r.disk.SetCapacity(r.disk.Used() - 64<<10) // so that it gains nothing by what it trims
+			}
+			r.open()
+			if r.drain(); r.Space().Full {
+				r.t.Fatalf("the garbage was not deleted: %+v", r.Status())
+			}
+		})
+	}
 }
 
 func TestAStoreStartsAgainAndAgainOnADiskThatIsKeptFull(t *testing.T) {

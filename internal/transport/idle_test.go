@@ -2,6 +2,7 @@ package transport
 
 import (
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
@@ -43,4 +44,24 @@ func TestASilentConnectionThatHasBecomeABlackHoleIsReplacedWhenItIsUsed(t *testi
 	if len(a.hints()) > 0 || a.logCount("gone silent") == 0 {
 		t.Fatalf("hints %v; %d lines about silence", a.hints(), a.logCount("gone silent"))
 	}
+}
+
+// The tests above are of a host with too many peers to keep a rhythm. Here the control lane is never silent.
+func TestUnderARhythmKeptConnectionsNeedNoDialAndBlackHolesAreReplaced(t *testing.T) {
+	var network network
+	rhythmic := both(brisk, func(o *Options, l *limits) { o.ElectionTimeout, l.idleTicks = time.Second, 4*l.silenceTicks })
+	a, b := pair(t, both(rhythmic, network.use), rhythmic)
+	for range 10 { // by then they would have been closed as idle
+		a.KeepConnected([]backend.HostID{2})
+		b.KeepConnected([]backend.HostID{1})
+		a.awaitTicks(t, a.limits.silenceTicks)
+	}
+	a.sendOne(b, raft.MsgVote)
+	a.sendOne(b, raft.MsgAppend)
+	if b.await(t, 2); network.dials.Load() != 2 || a.logCount("gone silent")+b.logCount("gone silent") > 0 {
+		t.Fatalf("%d dials for two lanes; the logs are %q and %q", network.dials.Load(), &a.logged, &b.logged)
+	}
+	network.deadUpTo.Store(network.dials.Load())
+	a.reach(t, b, raft.MsgVote)
+	a.reach(t, b, raft.MsgAppend)
 }

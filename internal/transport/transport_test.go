@@ -212,3 +212,19 @@ func TestNothingQueuedForANewPeerReachesTheOldOneThatReplacedIt(t *testing.T) {
 		}
 	}
 }
+
+// Heartbeats may share the packets of a few entries, but never their queue.
+func TestAHeartbeatThatIsSentWithEntriesDoesNotWaitInAStuckLane(t *testing.T) {
+	block, release := blocking(dataLane)
+	defer release()
+	a, b := pair(t, plain, block)
+	big := wiretest.Chunk(false)
+	big[0].Type = raft.MsgAppend
+	for range 200 {
+		a.Send(2, big)
+	}
+	a.Send(2, []raft.Message{{Type: raft.MsgAppend}, {Type: raft.MsgHeartbeat}})
+	if got := b.await(t, 1); got[0].Type != raft.MsgHeartbeat {
+		t.Fatalf("got %v", got[0].Type)
+	}
+}
