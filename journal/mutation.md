@@ -30,8 +30,8 @@ the wording of an error. *Malformed* needs input that no correct host produces. 
 are one reader's judgement, not proofs. A rewrite removed 15 of the mutations between the two runs.
 
 **So one random change in nineteen could give a wrong answer and passed these checks.** At that rate more lay outside
-the sample, so then all 2,090 were run, those that the first run had not got to with fewer tests. 626 survived, and 51 more of
-them were of that kind. Two others were in the batches that had just been added to apply. Each of the 82 now fails a test.
+the sample, so then all 2,090 were run, those that the first run had not got to with fewer tests. 626 survived, and 52 more of
+them were of that kind. Two others were in the batches that had just been added to apply. Each of the 83 now fails a test.
 
 The shares are lower bounds. To fit a busy machine, a mutation got at most 200 of the seeds that reach it before, and 100 after, which cost five catches of slow ones.
 The core's first run already had the new tests of `internal/replica`, which made one of its catches.

@@ -67,3 +67,12 @@ func TestAFoundingNeedsAKnownKindAndTheSameDistinctFounders(t *testing.T) {
 		t.Errorf("two foundings that differ give %v and %v", first, second)
 	}
 }
+
+func TestAFoundingOfAnotherKindDoesNotPassForTheOneUnderWay(t *testing.T) {
+	s, founders := newDistant(t, 1).shard, []backend.HostID{1, 2, 3}
+	s.config.Kinds = append(s.config.Kinds, Kind{Name: "other", New: blankKind.New})
+	first := s.Create(Founding{Group: 1, Kind: blankKind.Name, Founders: founders})
+	if second := s.Create(Founding{Group: 1, Kind: "other", Founders: founders}); first != nil || !errors.Is(second, ErrNotApplied) {
+		t.Errorf("the foundings give %v and %v", first, second)
+	}
+}
