@@ -82,7 +82,12 @@ func (h *heaps) add() error {
 	const bytes = 32 << 10
 	h.seq++
 	id := afloat.RequestID{Client: 1, Seq: h.seq, Done: h.seq}
-	_, err := h.Host(2).Group(1).Do(h.t.Context(), afloat.Request{Command: make([]byte, bytes), ID: id})
+	req := afloat.Request{Command: make([]byte, bytes), ID: id}
+	_, err := h.Host(2).Group(1).Do(h.t.Context(), req)
+	if errors.Is(err, afloat.ErrUnknown) && !errors.Is(err, afloat.ErrRefused) {
+		// It was passed to one leader, and then refused by the next. If the first did append it, the count will be wrong.
+		_, err = h.Host(2).Group(1).Do(h.t.Context(), req)
+	}
 	if err == nil {
 		h.total += bytes
 	}
@@ -118,6 +123,33 @@ func (h *heaps) awaitRefusal() {
 	_, err := h.Leader(1).Propose(h.t.Context(), []byte("x"))
 	wantErr(h.t, err, afloat.ErrDiskFull, afloat.ErrNotApplied)
 	wantErr(h.t, h.add(), afloat.ErrDiskFull)
+}
+
+// sittingLeader returns the leader, and a way to ask whether it has led ever since. A full one hands over when it can.
+func (h *heaps) sittingLeader() (leader *afloat.Group, still func() bool) {
+	leader = h.Leader(1)
+	before := statusOf(h.t, leader)
+	return leader, func() bool {
+		after := statusOf(h.t, leader)
+		return after.Term == before.Term && after.Leader != 0 && h.Host(after.Leader).Group(1) == leader
+	}
+}
+
+// wantTotal reads through the leader, which must answer however full it is. A full follower need not.
+func (h *heaps) wantTotal() {
+	h.t.Helper()
+	h.Eventually("one leader has answered a read", func() bool {
+		leader, still := h.sittingLeader()
+		got, err := leader.Read(h.t.Context(), nil)
+		if errors.Is(err, afloat.ErrDiskFull) && !still() {
+			return false
+		}
+		check(h.t, err)
+		if count := binary.BigEndian.Uint64(got); count != h.total {
+			h.t.Fatalf("the count is %d, want %d", count, h.total)
+		}
+		return true
+	})
 }
 
 func (h *heaps) awaitWrite() {
@@ -162,19 +194,19 @@ func TestFullDisksRefuseNewDataButGoOnReadingElectingAndDeleting(t *testing.T) {
 		h.disks[id].SetCapacity(h.disks[id].Used())
 		check(t, h.Start(id, h.build))
 		h.WaitHealthy(1, h.IDs()...)
-		wantCount(t, h.Leader(1), h.total)
+		h.wantTotal()
 	}
 	h.awaitRefusal()
 	h.empty()
 	h.awaitWrite() // on the room that the delete has made
-	wantCount(t, h.Leader(1), h.total)
+	h.wantTotal()
 }
 
 func TestALeaderWithRoomRefusesWhatItsFullFollowersCouldNotTake(t *testing.T) {
 	h := startHeaps(t)
 	h.fill(2, 3)
 	h.awaitRefusal()
-	wantCount(t, h.Leader(1), h.total)
+	h.wantTotal()
 	h.disks[3].SetCapacity(1 << 40)
 	h.awaitWrite()
 }
