@@ -102,7 +102,8 @@ type Shard struct {
 	jobs           []Job
 	scheduler      background.Scheduler
 	pendingBytes   int
-	serving        int // chunks being read for peers
+	serving        int            // chunks being read for peers
+	pulls          []raft.Message // the requests for more that wait, oldest first
 
 	clock              time.Duration // the owner's, at the last Advance
 	nextTick, nextBeat time.Duration

@@ -182,7 +182,11 @@ func (r *replica) onPull(m *raft.Message) {
 	if m.Overdue {
 		limit *= 2
 	}
-	if sv == nil || r.chunkBytes(&sv.header, m.Index) == 0 || s.serving >= limit {
+	if sv == nil || r.chunkBytes(&sv.header, m.Index) == 0 {
+		return
+	}
+	if s.serving >= limit {
+		s.queuePull(m)
 		return
 	}
 	to, n, urgent := m.From, m.Index, m.Overdue
@@ -214,7 +218,25 @@ func (r *replica) onPull(m *raft.Message) {
 			reply.Token, reply.Index, reply.Data = sv.header.Blob, n, chunk
 			reply.Require(r.kind, sv.header.Levels.Active)
 		}
+		s.servePulls()
 	})
+}
+
+// queuePull keeps a request for a chunk until there is room to read it. Each replica of a peer has one place.
+func (s *Shard) queuePull(m *raft.Message) {
+	if i := slices.IndexFunc(s.pulls, func(q raft.Message) bool { return q.Group == m.Group && q.From == m.From }); i >= 0 {
+		s.pulls[i] = *m
+	} else {
+		s.pulls = append(s.pulls, *m)
+	}
+}
+
+func (s *Shard) servePulls() {
+	for len(s.pulls) > 0 && s.serving < s.host.Limits.ServedChunks {
+		m := s.pulls[0]
+		s.pulls = dropFront(s.pulls, 1)
+		s.Receive(&m)
+	}
 }
 
 // serve returns the snapshot with a blob number, if it is current or still held.
