@@ -115,3 +115,54 @@ show as the timeout of `go test`, and never as a pass.
 
 I also read 9f3ca1d, where a replaying leader hands over, and found no harm; its test passes 3 of 3. Leadership cannot go round: the successor must be strictly fitter,
 and must have applied all that was committed when the handover began. Writes are held only after that. If no voter is fitter, as when all are replaying, the leader stays, as it did before.
+
+## A fifth review
+
+Of every change to an existing test or check from a6566c3 to **1b4ebe3**, by someone who wrote none of them or of the code. Many were made before the
+test was first committed, so there I put the stricter form back and ran it. "Planted" means that I put the bug into the product, and saw what failed.
+
+### Two bugs that it found
+
+- **A pause of 2.1 election timeouts** (seeds 5102, 6039 and 13076 at e376abf, with no check changed; `make test` stops at 2,000). A follower was pulling a snapshot from a leader whose disk
+  had stalled. The next leader offered the same one, and the follower waited for its retry timer before it asked, although no write could commit without it. It now asks at once.
+- **A migration stood still for 30 s or more** if a replica was removed while the mirror waited for it to compact (two seeds, with `Create` restored as below). The mirror no longer waits for it.
+
+Each has a test that failed first.
+
+### The simulator
+
+| the change | was the old check wrong? | as strict? |
+|---|---|---|
+| "Not applied" is held to the write, not to the attempt. | Yes: all attempts must now carry the same bytes, so the log cannot tell them apart. | For all that a client can see: a write whose attempts were all refused must never run. Both planted bugs of this kind are caught. But `ErrLevel` was exempt. **Tightened:** it no longer is. |
+| A disk that returns may be proven, if its replicas equal those that last made promises. | Yes: step J demands it. | **No.** It also excused an old backup that lacked a whole group or a floor. **Tightened:** the disk must hold all that it did when it was taken away. With a mark planted that compares only boots, 175 of 3,000 seeds fail, where 171 did. |
+| Only current members call `Create` at every start. | Only for a dissolved group whose founders have all lost their tombstones, which is rightly founded anew (3 of 18,000 seeds). | **No.** Removed founders no longer called it. **Restored** for all but that case. |
+| Any founder in term 0 may delete itself. | Yes: it must give way to the founding that won. | Nearly. **Tightened:** it must hold no entry. A second incarnation fails another check. |
+| Two EIOs may count as damage. | Yes: step K makes a lasting EIO damage. | **No.** Any two in a process's life did. **Tightened:** both must have struck the file that is called damaged. |
+| An offline rollback may lose a batch that was synced and not acknowledged. | By reasoning, yes: the mirror is taken up without reading the authority. Not replayed: 18,000 seeds pass without the allowance. | Looser by that one batch, which promised nothing. Every other start still owes it. Left. |
+| `ErrTooOld` is accepted once a group has outgrown its drawn session limits, and it ends a pause. | Yes: eviction was never reached before. | Yes. At the default limits it still fails. Only applying an entry yields that error, so the group was moving, and the probes that follow demand success. |
+| Floors under the drawn batch and step sizes. | Yes. Without them 2 of 3,000 seeds miss the 40 s, and both heal when given longer: slow, not stuck. | The workload was eased after a failure, but the 40 s stands, and the old runs drew no small sizes at all. Left. |
+| No impairment at a budget of 1 KiB; leftover lag is waited out; disasters skip doubtful disks. | Each would be a second fault, which the promise does not cover. Without the first, 1 of 3,000 seeds fails: writes held for three leaderless groups used up the budget, and a healthy group got `ErrBusy`. | These phases are new. Left. |
+| The reserve grows with the segment size (seed 3481). | Yes. Without it 1 of 3,000 seeds fails: the least reserve was 2 KiB, and flat grows a file by 4 KiB. | The ratio is now 4 to 1, and in production 64 to 1. |
+| A power loss never leaves a disk overfull; healing waits until no host is full; a mirror is taken up stale only in the storm. | Yes. A real disk is never overfull, and a loss after the faults have ended is a fault. | Yes. The same 40 s must now also end the fullness, and a full disk no longer excuses a stop. |
+| The operator vouches in groups of under three voters, forgets a mark that blocks a founding, and does not vouch for a doubtful disk. | Step J reversed the first two. | Yes. Marks are forgotten only for a group that has committed nothing. |
+| A garbled mirror may end in a mismatch. | The fault is new. | Yes: only on a disk that was garbled, and a switch to it is read back. |
+
+### Other tests
+
+| the change | verdict |
+|---|---|
+| The test of a hung leader's memory accepts `<` for `!=`. | **It had stopped testing anything.** The leader now hands over, so it measured a follower, and passed with its bug planted. **Restored:** all three hang, the leader must stay, the count is exact, and the bug is caught. |
+| The tests of catching up at leisure were replaced. | Step L removed leisure, but two rules that remain lost their tests: one was gone, and the other set by hand what the replica must work out. **Restored** as three tests named `TestPacingEnds...`. With pacing planted that a busy group never ends, only the new test fails in `raft` and `replica`. Appends are no longer held, so their bound needs none. |
+| The test of lane order sends a read for a heartbeat; the idle tests keep no rhythm. | Right, since heartbeats may take either lane, but neither new behaviour was tested. **Added:** a heartbeat sent with entries does not wait in a stuck lane (planted, and caught), and the idle tests under a rhythm. |
+| `TestAStoreStartsOnADiskThatItsOwnGarbageFills` lets the reserve grow first. | The original made the disk overfull, which none can be. But the new one also **eased** the start. It now runs both ways. |
+| A full group's refusal is tested at the leader, no longer through a follower. | **Weaker. Restored:** both. |
+| `TestASnapshotThatAQuorumWaitsForGoesFirst` has no time limit, and one other snapshot must be unfinished. | The starved budget is stricter than a limit, but 15 of 16 could come first. **Tightened** to half; I saw none or one in ten runs. |
+| The tests of workers, cold handovers and overload wait for conditions, or count commands, where the findings timed them. | Stricter about the cause: what was slow now never ends. The figures of 3 ms and 25 ms are only measured, by benchmarks, and no test holds them. |
+| The test of a stream through a follower needs `AFLOAT_LONG`. | The same load and assertion; it passed 3 of 3. `make test` does not run it. |
+| `TestAMarkDoesNotVouchOnce...` writes at the other path; a full disk no longer stops its host, and costs the mirror; the old program may roll back; the keeper's tests are gone. | Reversed by steps J, K and M. The successors demand as much of the new behaviour, and a failed sync keeps the old steps. |
+| `TestQueuedWritesShareOneSync...`, `...MayBeOnAnotherMount`, both `rot_test.go`, the root's `damage_test.go`, Pebble's damage and pacing tests, torture's tagged hosts and `watchPauses`. | As strict: they follow new files and names. Pebble's bound on writing fell from 3 to 1.5. `FuzzEncodedBytes` went with its function. |
+| The store's tests of a full disk got a reserve of 2 MiB for 1.3. | Raised after they were written, to the power of two that the option now demands. One was reported to fail under load at 99f98c7; it passed 40 of 40 with Pebble's new layout. **Not explained.** |
+| `powercut` rests in half of its runs, picks the backend, and waits 2 min for 1 for a start. | The wait now includes a migration, and more cuts come near a switch. Its check and its failing control are the same. Read, not run. |
+| fleet's tests of recovery, founding and leftover caches. | As strict or stricter. They name the dead hosts, as step J demands. The operator forgets a mark only in the new case that keeps one. |
+| kv's tests of order expect a redirect to another host, and `TRYAGAIN` for `CLUSTERDOWN`. | Reversed by step J. Each still shows that nothing overtakes a failure. The test that dropped a connection went with that behaviour. |
+| The stock clients get 15 min; redis-py may reorder a key that it sent to two hosts; go-redis may get EOF over TLS after a restart. | The time only guards against a hang. The allowances are exceptions to step J, which docs/kv.md traces to the clients' source. Neither can hide a duplicate or a loss, since the counters are still checked. Nothing bounds how often they apply. Read, not run. |
