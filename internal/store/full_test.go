@@ -350,3 +350,17 @@ func TestNothingIsWrittenBetweenOpenAndRun(t *testing.T) {
 		r.check()
 	})
 }
+
+// Otherwise it would be handed leaderships, and take writes, until the garbage is gone.
+func TestAStoreThatStartsOnAFullDiskSaysSoAlthoughItHasGarbage(t *testing.T) {
+	r := newRig(t, 1)
+	r.open()
+	r.write(r.create(1, 100, 10_000))
+	r.drain()
+	r.storeSnapshot(1, &backend.Snapshot{}, 100) // which no state names
+	r.crash(false)
+	r.disk.SetCapacity(r.disk.Used() + 4000)
+	if r.open(); !r.Space().Full {
+		t.Fatalf("%+v", r.Status())
+	}
+}

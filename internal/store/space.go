@@ -38,6 +38,7 @@ type space struct {
 	loggedBytes, unwatchedBytes int64
 	// unfinishedBytes are in snapshots that are being written.
 	unfinishedBytes int64
+	judged          bool // there has been a verdict since the start
 	// expected has the size of the largest snapshot that each caller of ExpectSnapshot may take.
 	expected map[any]int64
 	// undeletable has the former mirrors whose deletion has ever failed, and when each is tried again.
@@ -174,6 +175,8 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (evict bool) {
 
 	s.mu.Lock()
 	s.space.freeBytes = freeBytes
+	first := !s.space.judged // the last run may have been full, and a little garbage should not hide that
+	s.space.judged = true
 	// The room for compaction is the largest snapshot, less what is being written now.
 	headroom := max(0, s.space.largestSnapshot()-s.space.unfinishedBytes)
 	comfort := max(s.space.usedBytes/4, 2*reserve.pieces(reservePieces), 1)
@@ -195,7 +198,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (evict bool) {
 	}
 	// Nothing more is given up while what was given up before is still being deleted.
 	evict = r.mirror.exists() && mirrorRoom < mirrorNeeds && !deleting
-	relief := evict || deleting || dropping
+	relief := evict || dropping || deleting && !first
 
 	next := Space{Pressure: min(max(1-float64(room-mirrorNeeds)/float64(comfort), 0), 1)}
 	next.Exhausted = freeBytes+min(reserve.left(appendAllowance)+borrowed, reserve.left(logAllowance-2)) <= 0 || s.starved.Load()
