@@ -60,5 +60,6 @@ I first had verifying make way once a second, which gave the third row below; li
 | as it is now, with Pebble writing each entry once | 7.27 | 3.5 over the first interval; 5.4 over two |
 
 In the first three rows Pebble still wrote each entry twice. In the last, the second round of snapshots came with some 8 GB of other writing, which I have not traced;
-Pebble moving runs that were about to be dropped would explain it. On an 8 GiB volume that was 70% full at the start, the same host went forward, dual-wrote 3.7 GB
+I suspected Pebble of moving runs. A later count by kind of file, on tmpfs at 5,000 writes of 4,000 bytes a second, did not bear that out: over four rounds it moved 3 MB, and the host wrote
+3.8 bytes a byte. Of those, 1.5 were Pebble's log, which grows ahead in zeros after a batch of less than a page. That count leaves out the file system's own writes. On an 8 GiB volume that was 70% full at the start, the same host went forward, dual-wrote 3.7 GB
 at 3.9 bytes a byte, went back and forward, and dropped its mirror. It never had under 367 MB free, and refused nothing.

@@ -34,3 +34,13 @@ The exclusive or of the entries' SHA-256s can be kept by range, and an offline `
 
 **What failed.** It first covered the log behind the snapshot. Each trim of that log cost up to 4 MiB of reading again, for each group. Going back after a power loss
 took 37 s, and without them 2.1 (Pebble's layout changed between the two runs as well). Those entries are still compared, but are no longer in the reported checksum.
+
+## What a second reader found
+
+Random histories of migrations, rollbacks, power losses and full disks lost nothing. Reading the code for what happens *after* a first failure found more:
+
+- A rollback deleted a mirror that had failed one write, as a running host does. With a damaged authority that left nothing to take up. It now reads the whole authority first.
+- A rollback waited a minute for a repair, though a stopped store has no replica to make one.
+- Pebble's present log could hold an entry that had rotted and been repaired, and the next start then refused the store. Flat already had a rule for that.
+- Pebble compacted between `Open` and `Run`, when a write cannot wait for room. That had shown only as a test that failed under load.
+- A former mirror on a dead disk counted for ever as room about to be freed, and stood in the way of deleting any other.
