@@ -168,6 +168,7 @@ func TestAFullLeaderHandsOverAndAFullFollowerStopsNothing(t *testing.T) {
 	h.fill(1)
 	h.Eventually("another host leads", func() bool { return h.Leader(1).Leader() > 1 })
 	h.Eventually("the leader knows why", func() bool { return statusOf(t, h.Leader(1)).Members[0].Fitness == "full" })
+	h.WaitHealthy(1, 2, 3) // a leader that has yet to hear from its other follower needs the full one
 	last := statusOf(t, h.Leader(1)).Last
 	for h.total < 8<<20 {
 		check(t, h.add())
