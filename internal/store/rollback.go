@@ -262,8 +262,7 @@ func (s *Store) startOffline() error {
 func (s *Store) rollBack(to string) error {
 	r, dir := s.current(), ""
 	if r.mismatch != "" && to == r.mirror.backend {
-		// The mirror is about to be deleted, so the authority had better be whole.
-		if _, err := s.audit(audit{}); err != nil {
+		if err := s.admitFreshCopy(); err != nil {
 			return err
 		}
 		dir = r.mirror.parent
@@ -294,10 +293,21 @@ func (s *Store) rollBack(to string) error {
 }
 
 // replaceSpoiledMirror gives up a mirror that has failed a write, so that the next try copies afresh.
-// If the authority could not supply that copy, the mirror stays. It returns the error that counts.
+// It returns the failure, or else why the mirror must stay.
 func (s *Store) replaceSpoiledMirror(failure error) error {
-	if _, err := s.audit(audit{}); err != nil {
+	if err := s.admitFreshCopy(); err != nil {
 		return err
 	}
 	return errors.Join(failure, s.mirror.replace())
+}
+
+// admitFreshCopy comes before a rollback deletes the mirror. It refuses
+// unless a new copy would fit, and all of the authority can be read.
+func (s *Store) admitFreshCopy() error {
+	r := s.current()
+	if err := s.admitMirror(r, place{backend: r.mirror.backend, parent: r.mirror.parent}); err != nil {
+		return err
+	}
+	_, err := s.audit(audit{})
+	return err
 }
