@@ -123,6 +123,9 @@ func (c Config) withDefaults() (Config, error) {
 		if seen[k.Name] || (k.New == nil) == (k.Open == nil) {
 			return c, fmt.Errorf("afloat: kind %q must be listed once, with either New or Open", k.Name)
 		}
+		if k.Sync != nil && k.Open == nil {
+			return c, fmt.Errorf("afloat: kind %q has Sync, which needs Open", k.Name)
+		}
 		if k.MinLevel > max(1, k.Level) {
 			return c, fmt.Errorf("afloat: the MinLevel of kind %q is above its Level", k.Name)
 		}

@@ -48,7 +48,7 @@ func Start(config Config) (*Host, error) {
 	c.warnOfRisks()
 	h := &Host{config: c, boot: rand.Uint64()>>1 + 1, started: make(chan struct{}), stopped: make(chan struct{})}
 	options := c.storeOptions()
-	options.Compacts = true
+	options.Compacts, options.FullSnapshot = true, h.fullSnapshot
 	if h.store, err = store.Open(options); err != nil {
 		return nil, fmt.Errorf("afloat: %w", err)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/replica"
 	"github.com/afloat-raft/afloat/internal/store"
 	"github.com/afloat-raft/afloat/status"
 )
@@ -139,7 +140,14 @@ func (s *Storage) Wait(ctx context.Context, progress func(StorageStatus)) error 
 
 // Backup writes the store's canonical form, which [ImportStore] reads onto any
 // backend. Each group is as it was at one moment, but not all at the same one.
+// A state machine with [Kind.Sync] is included: it takes a full snapshot for that.
 func (s *Storage) Backup(w io.Writer) error { return s.store.Backup(w) }
+
+func (h *Host) fullSnapshot(group GroupID) error {
+	err := h.Group(group).run(context.Background(), replica.FullSnapshot())
+	time.Sleep(time.Millisecond) // the store asks again until the snapshot's header is synced
+	return err
+}
 
 // Missing returns an error that matches [ErrDiskMissing], with the remedy, while
 // the host seems to have started without its volume. It never waits for the disk.
@@ -195,7 +203,8 @@ func (c *Config) checkOwner() error {
 	return nil
 }
 
-// ExportStore is [Storage.Backup] for a stopped store.
+// ExportStore is [Storage.Backup] for a stopped store. It refuses one that leaves some state
+// to a state machine with [Kind.Sync].
 func ExportStore(c Config, w io.Writer) error { return store.Export(c.storeOptions(), w) }
 
 // ImportStore makes a store for host c.ID in the empty folder c.Dir, from a

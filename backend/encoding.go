@@ -41,11 +41,18 @@ func AppendMembership(b []byte, ms Membership) []byte {
 	return b
 }
 
+// thinBit is added to the size of a thin snapshot.
+const thinBit = 1 << 63
+
 // AppendSnapshot appends the canonical bytes of a snapshot's header.
 func AppendSnapshot(b []byte, s *Snapshot) []byte {
 	b = AppendMembership(appendPosition(b, s.Position), s.Members)
 	b = AppendLevel(AppendLevel(b, s.Levels.Active), s.Levels.Pending)
-	b = field.AppendUint(field.AppendUint(b, s.Blob), s.Size)
+	size := uint64(s.Size)
+	if s.Thin {
+		size |= thinBit
+	}
+	b = field.AppendUint(field.AppendUint(b, s.Blob), size)
 	return append(b, s.Sum[:]...)
 }
 
@@ -136,7 +143,11 @@ func readSnapshot(r *field.Reader) Snapshot {
 	s := Snapshot{
 		Position: readPosition(r), Members: readMembership(r),
 		Levels: Levels{Active: readLevel(r), Pending: readLevel(r)},
-		Blob:   r.Uint(), Size: int64(r.UpTo(math.MaxInt64 - ChunkBytes)),
+		Blob:   r.Uint(),
+	}
+	size := r.Uint()
+	if s.Size, s.Thin = int64(size&^thinBit), size&thinBit != 0; s.Size > math.MaxInt64-ChunkBytes {
+		r.Fail()
 	}
 	copy(s.Sum[:], r.Take(len(s.Sum)))
 	return s

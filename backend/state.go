@@ -156,6 +156,8 @@ type Snapshot struct {
 	// Blob is the number of the blob with the snapshot's bytes, or 0.
 	Blob uint64
 	Size int64
+	// Thin means that the bytes leave out the application's state, which its state machine keeps on a disk of its own.
+	Thin bool
 	// Sum identifies the bytes: two snapshots at one index may differ.
 	Sum [sha256.Size]byte
 }

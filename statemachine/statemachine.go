@@ -35,6 +35,7 @@ type StateMachine interface {
 	Snapshot(at Point) (write func(io.Writer) error)
 
 	// Restore replaces the whole state with what Snapshot wrote at that point, on any host.
+	// A machine with a disk of its own must come out of a crash with the old state, the new one, or none.
 	Restore(at Point, r io.Reader) error
 }
 
@@ -89,6 +90,12 @@ type Kind struct {
 	// atomically with it. Commands up to there are not applied again. A machine that finds its files
 	// damaged deletes them and returns 0, and is then refilled. After an error, Open is called again later.
 	Open func(backend.GroupID) (sm StateMachine, applied uint64, err error)
+	// Sync, which needs Open, keeps the state out of Afloat's store. It makes all that was applied
+	// or restored durable, and returns the index that Open would now return. The log is then cut. It is
+	// called between batches, about every 8 MiB of log, and an error counts as one from Apply.
+	//
+	// Snapshot is then called only for a replica that needs the state, or for a backup.
+	Sync func(sm StateMachine) (applied uint64, err error)
 	// Close, if set, is the last call on a state machine. With removed, it must delete what it
 	// keeps on disk: the replica has left this host, or has lost the log that goes with it.
 	Close func(sm StateMachine, removed bool)

@@ -25,6 +25,8 @@ type Group struct {
 	Commit   uint64 `json:"commit"`
 	Applied  uint64 `json:"applied"`
 	Snapshot uint64 `json:"snapshot"`
+	// ThinSnapshot means that the store has no copy of the state, which the state machine keeps on its own disk.
+	ThinSnapshot bool `json:"thin_snapshot,omitempty"`
 
 	// Level is active as far as this replica knows. Pending is higher while a raise is under way.
 	Level   backend.Level `json:"level"`

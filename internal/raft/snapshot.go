@@ -33,10 +33,10 @@ func (n *Node) Compact(s backend.Snapshot, upTo uint64, spare bool) {
 	n.stateChanged()
 }
 
-// offerSnapshot invites a peer to pull the snapshot, if it can read it.
+// offerSnapshot invites a peer to pull the snapshot, if it can read it. A thin one must be replaced first: see SnapshotNeeded.
 func (n *Node) offerSnapshot(p *peer) {
 	s := &n.log.snapshot
-	if p.parked = !p.canRead(s.Levels.Active); !p.parked {
+	if p.parked = !p.canRead(s.Levels.Active); !p.parked && !s.Thin {
 		m := n.Send(p.host, MsgSnapshot)
 		m.Data = backend.AppendSnapshot(nil, s)
 		m.Require(n.kind, s.Levels.Active)
@@ -49,6 +49,34 @@ func (n *Node) offerSnapshot(p *peer) {
 	}
 }
 
+// SnapshotNeeded reports whether this node leads, and a live peer can catch up only by a snapshot.
+func (n *Node) SnapshotNeeded() bool {
+	for i := range n.peers {
+		if p := &n.peers[i]; p.mode == installing && n.keepsLogFor(p) {
+			return true
+		}
+	}
+	return false
+}
+
+// WasApplied tells a leader that its state machine applied an index before it was restarted. That
+// entry was committed, and a leader's log holds every such entry, so it need not commit it again.
+func (n *Node) WasApplied(index uint64) {
+	if n.role == leader && n.commit < index && index < n.termStart {
+		n.commit, n.changed = index, true
+	}
+}
+
+// LogNeeded reports whether this node leads, and a live peer lacks some of the entries up to an index.
+func (n *Node) LogNeeded(upTo uint64) bool {
+	for i := range n.peers {
+		if p := &n.peers[i]; p.match < upTo && n.keepsLogFor(p) {
+			return true
+		}
+	}
+	return false
+}
+
 // Offered reports whether a peer may be about to pull the current snapshot.
 func (n *Node) Offered() bool {
 	return n.role == leader && n.offered != 0 && n.offered == n.log.snapshot.Index
@@ -56,7 +84,7 @@ func (n *Node) Offered() bool {
 
 func (n *Node) onSnapshot(m *Message) {
 	s, err := backend.DecodeSnapshot(m.Data)
-	if err != nil || s.Index > maxIndex || s.Term > m.Term || s.Size == 0 || len(s.Members) == 0 {
+	if err != nil || s.Index > maxIndex || s.Term > m.Term || s.Size == 0 || s.Thin || len(s.Members) == 0 {
 		return
 	}
 	if n.supports.Covers(s.Levels.Active) && !n.covers(&s) {

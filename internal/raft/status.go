@@ -14,7 +14,7 @@ func (n *Node) Status() status.Group {
 		Group: n.group, Kind: n.kind, Incarnation: n.incarnation, Leader: n.leader, Term: n.term,
 		Standing: status.Standing(n.standing.String()), Founding: n.term == 0,
 		First: n.log.base.Index + 1, Last: last.Index, LastTerm: last.Term,
-		Commit: n.commit, Applied: n.applied, Snapshot: n.log.snapshot.Index,
+		Commit: n.commit, Applied: n.applied, Snapshot: n.log.snapshot.Index, ThinSnapshot: n.log.snapshot.Thin,
 		Level: levels.Active, Pending: levels.Pending,
 	}
 	st.Members = slices.Grow(st.Members, len(n.members))

@@ -50,6 +50,8 @@ type applyJob struct {
 	startedAt time.Duration
 	// capture and checksum say that the state is then captured, for a snapshot or to be hashed. At most one is set.
 	capture, checksum bool
+	// thin says that the snapshot leaves the state out: see thin.go.
+	thin bool
 	// replays means that the entries were read back from the store, so that applying them is background work.
 	replays bool
 
@@ -102,6 +104,7 @@ func (r *replica) feedMachine() {
 	}
 	j.checksum = atMarker && r.beginChecksum(upTo)
 	j.capture = r.beginSnapshot(upTo)
+	j.thin = j.capture && r.taking.header.Thin
 	if len(j.entries) > 0 || len(j.reads) > 0 || j.capture {
 		for _, p := range j.winners {
 			j.outcomes = append(j.outcomes, outcomeAt{Result: Result{Index: p.entry.Index}})
@@ -173,7 +176,7 @@ func (j *applyJob) Run() {
 		j.runQueries()
 	}
 	if j.capture && j.fault == nil && !m.dissolved {
-		j.captured, j.fault = m.capture()
+		j.captured, j.fault = m.capture(j.thin)
 	} else if j.checksum && j.fault == nil && !m.dissolved {
 		j.captured, j.fault = m.captureState()
 	}

@@ -118,6 +118,7 @@ func (m *machine) flush(b *commandBatch) error {
 	if err := guard("Apply", func() error { return m.sm.Apply(b.pointers) }); err != nil {
 		return err
 	}
+	m.lastCommand = b.commands[len(b.commands)-1].Index
 	for i, o := range b.owners {
 		result := b.commands[i].Result
 		if o.session != nil {

@@ -20,6 +20,9 @@ const (
 	// On a disk that is filling, both the interval and the kept log shrink, but no further than this.
 	leastIntervalShare, leastKeptShare = 1.0 / 8, 1.0 / 64
 
+	// thinPerKeep is how many thin snapshots are taken in the length of the kept log. They
+	// cost little, and the log after the last is all that a restart must read.
+	thinPerKeep = 8
 	// marksPerKeep is how many steps the kept log is dropped in.
 	marksPerKeep = 16
 )
@@ -131,7 +134,11 @@ func (r *replica) snapshotDue() bool {
 	fresh, size := r.logBytes-r.bytesAtSnapshot, float64(r.node.Snapshot().Size)
 	share := max(1-r.shard.space.Pressure, leastIntervalShare)
 	own := float64((uint64(r.group)*31+uint64(r.shard.host.ID))*0x9e3779b97f4a7c15>>56) / 256 // from 0 to 1
-	interval := max(float64(r.keepBytes()), size*logPerSnapshot*share) * (1 - snapshotSpread*own)
+	least := r.keepBytes()
+	if r.takesThin() {
+		least /= thinPerKeep
+	}
+	interval := max(float64(least), size*logPerSnapshot*share) * (1 - snapshotSpread*own)
 	return fresh > 0 && float64(fresh) >= interval
 }
 

@@ -114,14 +114,19 @@ func (r *replica) strangerHosts() (hosts []backend.HostID) {
 // If that fails, the next message of the new incarnation tries again.
 func (r *replica) setAside() {
 	r.fail(errReplaced)
-	if r.settingAside || !r.mayUseDisk() {
+	thin := r.node.Snapshot().Thin && r.machine.kind != nil
+	if r.settingAside || !r.mayUseDisk() || (thin && r.running > 0) {
 		return
 	}
 	r.settingAside = true
 	var path string
 	var err error
 	r.shard.afterSync(func() {
-		r.background(func() { path, err = r.shard.store.SetAside(r.group) }, func() {
+		r.background(func() {
+			if path, err = r.shard.store.SetAside(r.group); err == nil && thin {
+				err = r.shard.store.SetAsideState(path, r.machine.writeOwnState)
+			}
+		}, func() {
 			if r.settingAside = false; err != nil {
 				r.retryLater(fmt.Errorf("set the replica aside: %w", err))
 				return

@@ -49,8 +49,10 @@ type machine struct {
 	levels   backend.Levels
 	applied  uint64
 	// kept is how far the state machine had come by itself, on its own disk.
-	kept      uint64
-	dissolved bool
+	kept uint64
+	// lastCommand is the index of the last command that it was given since it was opened or restored, or 0.
+	lastCommand uint64
+	dissolved   bool
 }
 
 func newMachine(kind *Kind, group backend.GroupID, limits *raft.Limits) machine {
@@ -111,13 +113,23 @@ func (m *machine) aheadOfGroup(index uint64) error {
 }
 
 // capture returns what writes a snapshot of the present: the sessions, after
-// their length, and then the application's bytes.
-func (m *machine) capture() (write func(io.Writer) error, fault error) {
+// their length, and then the application's bytes or, if it is thin, the index that the machine has made durable.
+func (m *machine) capture(thin bool) (write func(io.Writer) error, fault error) {
+	head := field.AppendBytes(nil, m.sessions.appendTo(nil))
+	if thin {
+		durable, fault := m.sync()
+		if fault != nil {
+			return nil, fault
+		}
+		return func(w io.Writer) error {
+			_, err := w.Write(field.AppendUint(head, durable))
+			return err
+		}, nil
+	}
 	writeRest, fault := m.captureState()
 	if fault != nil {
 		return nil, fault
 	}
-	head := field.AppendBytes(nil, m.sessions.appendTo(nil))
 	return func(w io.Writer) error {
 		_, err := w.Write(head)
 		// Called whatever happened, so that the state machine can let go of its capture.
@@ -155,7 +167,15 @@ func (m *machine) restore(header *backend.Snapshot, from io.Reader) error {
 	if m.sessions, err = decodeSessions(table, m.sessions.limits); err != nil {
 		return fmt.Errorf("the snapshot's session table: %w", err)
 	}
-	if header.Index > m.kept {
+	if header.Thin {
+		promised, err := binary.ReadUvarint(r)
+		if err != nil {
+			return fmt.Errorf("the thin snapshot's index: %w", field.ErrMalformed)
+		}
+		if m.kept < promised {
+			return fmt.Errorf("it has applied %d, and not %d: %w", m.kept, promised, errLacksState)
+		}
+	} else if header.Index > m.kept {
 		if err := m.checkLevel(header.Levels.Active.App, header.Index); err != nil {
 			return err
 		}
@@ -163,6 +183,7 @@ func (m *machine) restore(header *backend.Snapshot, from io.Reader) error {
 		if err := guard("Restore", func() error { return m.sm.Restore(at, r) }); err != nil {
 			return err
 		}
+		m.lastCommand = 0
 	}
 	m.applied, m.levels = header.Index, header.Levels
 	return nil

@@ -62,7 +62,7 @@ func TestASnapshotThatIsNotWholeIsNeitherWrittenNorRestored(t *testing.T) {
 	write := func(sm StateMachine, to io.Writer) error {
 		m := newMachine(&blankKind, 1, &defaults)
 		m.sm = sm
-		write, _ := m.capture()
+		write, _ := m.capture(false)
 		return write(to)
 	}
 	_, closed := io.Pipe()

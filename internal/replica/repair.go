@@ -40,6 +40,11 @@ func (s *Shard) pollDamage() {
 		r.damage = nil
 		s.touch(r)
 	}
+	for _, r := range before {
+		if r.lacks != nil && r.alive() {
+			r.noteDamage(*r.lacks) // which ignores it once the snapshot has been replaced
+		}
+	}
 	for _, d := range s.store.Damage() {
 		if r := s.replicas[d.Group]; r != nil && r.alive() {
 			r.noteDamage(d)
@@ -136,6 +141,12 @@ func (r *replica) onRepair(m *raft.Message) {
 	current := r.node.Snapshot()
 	switch {
 	case m.Index > r.node.Commit():
+	case (m.Index > current.Index && r.machine.kind.Sync != nil) || current.Thin:
+		// A full snapshot is dear, so while there is a leader that can, only the leader takes one.
+		if r.node.Leads() || r.leader == 0 || r.leader == m.From {
+			r.peerNeeds = max(r.peerNeeds, m.Index)
+			r.keepFull()
+		}
 	case m.Index > current.Index:
 		r.peerNeeds = max(r.peerNeeds, m.Index)
 	case !r.snapshotDamaged() && r.serve(current.Blob) != nil:
@@ -154,7 +165,7 @@ func (r *replica) onRepairReply(m *raft.Message) {
 
 // mendedBy reports whether a peer's snapshot covers the damage, and is of this replica's committed log.
 func (r *replica) mendedBy(s *backend.Snapshot) bool {
-	return r.blocked() && s.Size > 0 && s.Index >= max(r.damage.Index, r.node.Snapshot().Index) &&
+	return r.blocked() && s.Size > 0 && !s.Thin && s.Index >= max(r.damage.Index, r.node.Snapshot().Index) &&
 		s.Index <= r.node.Commit() && s.Position == r.node.HeaderAt(s.Index).Position
 }
 

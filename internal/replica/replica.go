@@ -86,7 +86,7 @@ func (r *replica) scheduleNextAdvance() {
 			r.ticking, s.ticking = true, append(s.ticking, r)
 		}
 	case r.full || r.applyBy != 0 || r.pendingBytes > 0 || r.job.replica != nil || r.pull != nil || len(r.served) > 0,
-		r.broken != nil || len(r.queries) > 0,
+		r.broken != nil || len(r.queries) > 0 || r.holdsCopy() || now < r.fullUntil,
 		r.pacing || r.node.Offer() != nil || r.peerOffer != nil || now < max(r.retryAt, r.loadAt, r.createAt):
 		r.idleUntil = s.nextBeat
 	default:
@@ -144,6 +144,7 @@ func (r *replica) advance() {
 		r.shard.touch(r)
 	}
 	r.announce()
+	r.keepFullForFollowers()
 	r.feedMachine()
 	r.loadForFollowers()
 	r.startPull()

@@ -25,6 +25,7 @@ type snapshots struct {
 	// checksum is the last that was computed; see checksum.go.
 	checksum StateChecksum
 	compaction
+	thinning
 }
 
 // taking is a snapshot that is being written, or only weighed.
@@ -58,7 +59,7 @@ func (r *replica) beginSnapshot(index uint64) bool {
 		return false
 	}
 	purpose := r.nextCapture()
-	if r.repairDue(index) || r.wanted > r.node.Snapshot().Index && index >= r.wanted {
+	if r.repairDue(index) || r.wrongForm() || r.wanted > r.node.Snapshot().Index && index >= r.wanted {
 		purpose = captureToStore
 	}
 	if purpose == captureNothing {
@@ -69,6 +70,7 @@ func (r *replica) beginSnapshot(index uint64) bool {
 		return false
 	}
 	t := &taking{purpose: purpose, place: place, header: r.node.HeaderAt(index)}
+	t.header.Thin = r.takesThin() || (purpose == captureToWeigh && r.machine.kind.Sync != nil)
 	if purpose == captureToWeigh {
 		t.afterDeletes = r.freed || r.reweigh
 		r.freed = false
@@ -114,7 +116,8 @@ func (r *replica) writeSnapshot(write func(io.Writer) error) {
 		case !r.alive() || t.cancelled.Load():
 		case err != nil:
 			r.reweigh = r.reweigh || t.afterDeletes || t.purpose == captureToShrink
-			r.retryLater(fmt.Errorf("write a snapshot: %w", err))
+			r.takeErr = fmt.Errorf("write a snapshot: %w", err)
+			r.retryLater(r.takeErr)
 		case t.writer == nil:
 			r.weighed(t.header.Size, t.afterDeletes)
 		default:
@@ -177,6 +180,12 @@ func (r *replica) restore() {
 		}
 	}, func() {
 		place.Leave()
+		if source.err == nil && errors.Is(fault, errLacksState) {
+			if r.busy = false; r.alive() {
+				r.noteLacking(&header, fault)
+			}
+			return
+		}
 		if source.err == nil || stackOf(fault) != nil {
 			r.machineReturned(fault, header.Index)
 			return

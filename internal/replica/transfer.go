@@ -189,6 +189,9 @@ func (r *replica) onPull(m *raft.Message) {
 		s.queuePull(m)
 		return
 	}
+	if r.holdsCopy() && sv.header.Blob == r.node.Snapshot().Blob {
+		r.keepFull()
+	}
 	to, n, urgent := m.From, m.Index, m.Overdue
 	s.serving++
 	sv.reading++

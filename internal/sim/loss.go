@@ -22,6 +22,8 @@ type loss struct {
 	hidden bool
 	// replaced lasts until the next start, and flipped until the disk is replaced.
 	replaced, flipped bool
+	// stateLost means that its state machines may have less than they had made durable.
+	stateLost bool
 	// takenUp means that the disk was replaced by nothing but its own mirror. That must never go unnoticed.
 	takenUp bool
 }
@@ -30,8 +32,8 @@ type backup struct {
 	disk   *disk.Sim
 	images map[backend.GroupID]image
 	// alone means that the host was then the only voter of the first group.
-	alone   bool
-	garbled bool
+	alone              bool
+	garbled, stateLost bool
 }
 
 // mayLose reports whether a host's disk may be tampered with now.
@@ -63,10 +65,36 @@ func (h *host) honest() bool {
 		if standing == backend.Unproven || (standing == backend.Stale && !g.dissolved && isMember(g.head().members, h.id)) {
 			return false
 		}
+		if h.stateLost && !h.hasRestored(g) {
+			return false
+		}
 	}
 	h.loss = loss{}
 	h.note("lost disk heals", "")
 	return true
+}
+
+// hasRestored reports whether the host runs, and has the state that its snapshot of a group stands for.
+func (h *host) hasRestored(g *group) bool {
+	if h.running == nil {
+		return false
+	}
+	st, err := h.running.shard.Status(g.id)
+	return err != nil || st.Applied >= st.Snapshot
+}
+
+// loseState empties the disk of a host's state machines, or puts back an old copy, and leaves its store alone.
+func (w *world) loseState() {
+	h := w.victim()
+	if !h.mayLose(false) {
+		return
+	}
+	h.crash(killed)
+	h.note("state machines lose their disk", "")
+	if h.images = map[backend.GroupID]image{}; len(h.backups) > 0 && w.chance(0.5) {
+		h.images = maps.Clone(pick(w, h.backups...).images)
+	}
+	h.lost, h.stateLost = true, true
 }
 
 // judgeLoss notes what a start has made of the disk.
@@ -129,7 +157,7 @@ func (w *world) mislayVolume() {
 func (h *host) backUp() {
 	if !h.flipped {
 		h.tracef("is backed up as %d", len(h.backups))
-		h.backups = append(h.backups, backup{h.disk.Clone(), maps.Clone(h.images), slices.Equal(h.world.group(1).voterHosts(), []*host{h}), h.garbled})
+		h.backups = append(h.backups, backup{h.disk.Clone(), maps.Clone(h.images), slices.Equal(h.world.group(1).voterHosts(), []*host{h}), h.garbled, h.stateLost})
 	}
 }
 
@@ -162,7 +190,7 @@ func (h *host) restore(n int) {
 	}
 	h.setDisk(restored, maps.Clone(h.backups[n].images))
 	h.garbled = h.backups[n].garbled
-	h.loss = loss{lost: true, hidden: true, replaced: true}
+	h.loss = loss{lost: true, hidden: true, replaced: true, stateLost: h.backups[n].stateLost}
 }
 
 // flipBit damages a file, with wrong bytes or with a lasting EIO. That counts as hidden, since damage to the newest batch can pass for a torn write.

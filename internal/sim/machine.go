@@ -59,11 +59,19 @@ func (p *process) kinds() []replica.Kind {
 			delete(p.images, m.group.id)
 		}
 	}
+	// Most processes leave the state to the machine's own disk. The rest stand for builds that do not.
+	var sync func(replica.StateMachine) (uint64, error)
+	if p.world.chance(0.85) {
+		sync = func(sm replica.StateMachine) (uint64, error) {
+			m, _ := sm.(*machine)
+			return m.sync()
+		}
+	}
 	return []replica.Kind{{
 		Name: memoryKind, Level: p.release.appLevel, Close: closeMachine,
 		New: func(id backend.GroupID) replica.StateMachine { return open(id) },
 	}, {
-		Name: diskKind, Level: p.release.appLevel, Close: closeMachine, ConcurrentQueries: true,
+		Name: diskKind, Level: p.release.appLevel, Close: closeMachine, Sync: sync, ConcurrentQueries: true,
 		Open: func(id backend.GroupID) (replica.StateMachine, uint64, error) {
 			if err := p.machineError("Open"); err != nil {
 				return nil, 0, err
@@ -145,6 +153,19 @@ func (m *machine) maybeSave() {
 	}
 }
 
+func (m *machine) sync() (uint64, error) {
+	m.use()
+	p := m.process
+	if err := p.machineError("Sync"); err != nil {
+		return 0, err
+	}
+	if !p.dying {
+		p.world.reach("state machine makes itself durable")
+		p.images[m.group.id] = m.image
+	}
+	return m.Index, nil
+}
+
 func (m *machine) Query(_ context.Context, query []byte) ([]byte, error) {
 	m.use()
 	if p := m.process; p.callsToMachineError > 0 && p.world.chance(0.2) {
@@ -157,6 +178,9 @@ func (m *machine) Query(_ context.Context, query []byte) ([]byte, error) {
 
 // checkPoint holds a snapshot's index and level to the committed log, and to the state.
 func (m *machine) checkPoint(at replica.Point) {
+	if m.process.world.group(m.group.id).incarnation.Replaces(m.group.incarnation) && at.Index == m.Index {
+		return // it is being set aside, at whatever level
+	}
 	g := m.group.owner(at.Index)
 	if at.Index < m.Index || at.Index > g.commit() || (at.Index > 0 && at.Level != g.committed[at.Index].active.App) {
 		m.process.world.fail("host %d names %+v for a snapshot of group %d, whose last command is %d", m.process.id, at, g.id, m.Index)
@@ -204,6 +228,9 @@ func (m *machine) Restore(at replica.Point, r io.Reader) error {
 	}
 	m.process.world.reach("state machine restored")
 	m.checkPoint(at)
+	if m.process.stateLost && m.group.kind == diskKind {
+		m.process.world.reach("state machine that lost its own disk is refilled")
+	}
 	if m.image != m.group.owner(m.Index).images[m.Index] || !bytes.Equal(padding, m.padding(m.process.world.snapshotPaddedBytes)) {
 		m.process.world.fail("host %d restored group %d to a state that it never had: %+v", m.process.id, m.group.id, m.image)
 	}

@@ -125,6 +125,9 @@ func (g *group) levelOf(m *raft.Message) backend.Level {
 		if err != nil {
 			g.world.fail("host %d offered a malformed snapshot: %v", m.From, err)
 		}
+		if header.Thin {
+			g.world.fail("host %d offered a thin snapshot", m.From)
+		}
 		g.checkSnapshot(m.From, &header)
 		g.blobLevels[blobOffer{m.From, header.Blob}] = header.Levels.Active
 		return header.Levels.Active

@@ -56,6 +56,7 @@ var required = []string{
 	"verification finds that the mirror stored the wrong thing", "disk that was taken away is proven when it returns",
 	"reused id is refused", "After in the future is refused",
 
+	"state machine makes itself durable", "state machine fails in Sync", "state machine that lost its own disk is refilled",
 	"voter demoted", "relayed change succeeds", "relayed raise succeeds",
 	"batch of several commands", "state machine fails in Apply", "state machine fails in Query",
 	"state machine fails in Open", "state machine fails in Restore", "state machine fails in a snapshot", "failed state machine stops its replica",

@@ -30,6 +30,7 @@ var faults = []action{
 	{"garbling mirror", 1, (*world).garbleMirror},
 	{"flip", 1, (*world).flipBit},
 	{"wipe", 2, (*world).wipeHost},
+	{"lost state", 2, (*world).loseState},
 	{"missing volume", 2, (*world).mislayVolume},
 	{"restore", 4, (*world).restoreHost},
 }

@@ -18,6 +18,7 @@ const (
 	asideFolder = "set-aside"
 	// A replica is set aside as a backup, or else, if it is damaged, as its remains.
 	asideSuffix, remainsSuffix = ".backup", ".damaged"
+	stateSuffix                = ".state"
 	remainsMagic               = "AFLOATD1"
 )
 
@@ -31,7 +32,7 @@ const (
 func (s *Store) SetAside(g backend.GroupID) (string, error) {
 	s.asideMu.Lock()
 	defer s.asideMu.Unlock()
-	suffix, write := asideSuffix, func(w io.Writer) error { return s.backUp(w, []backend.GroupID{g}) }
+	suffix, write := asideSuffix, func(w io.Writer) error { return s.backUp(w, []backend.GroupID{g}, s.capture) }
 	if slices.ContainsFunc(s.Damage(), func(d Damage) bool { return d.Group == g }) {
 		suffix, write = remainsSuffix, func(w io.Writer) error { return s.writeRemains(w, g) }
 	}
@@ -43,6 +44,13 @@ func (s *Store) SetAside(g backend.GroupID) (string, error) {
 		return "", fmt.Errorf("set the replica of group %d aside, leaving it as it was: %w", g, err)
 	}
 	return path, nil
+}
+
+// SetAsideState adds, beside a replica that was set aside at a path, the state that its thin snapshot leaves out.
+func (s *Store) SetAsideState(path string, write func(io.Writer) error) error {
+	s.asideMu.Lock()
+	defer s.asideMu.Unlock()
+	return s.writeAside(path+stateSuffix, write)
 }
 
 func (s *Store) newAsidePath(g backend.GroupID, suffix string) (string, error) {

@@ -59,13 +59,36 @@ func (s *Store) Backup(w io.Writer) error {
 	groups := slices.Collect(maps.Keys(s.ledger.groups))
 	s.mu.Unlock()
 	slices.Sort(groups)
-	return s.backUp(w, groups)
+	return s.backUp(w, groups, s.captureFull)
 }
 
-func (s *Store) backUp(w io.Writer, groups []backend.GroupID) error {
+// ErrThin refuses a backup that would lack a state machine's state.
+var ErrThin = errors.New("its state machine keeps the state on a disk of its own, so only the running host can back it up")
+
+// captureFull is capture with a snapshot that is not thin.
+func (s *Store) captureFull(g backend.GroupID) *capture {
+	for {
+		if state := s.savedState(g); state == nil || !state.Snapshot.Thin {
+			c := s.capture(g)
+			if c.state == nil || !c.state.Snapshot.Thin {
+				return c
+			}
+			c.release()
+		}
+		err := ErrThin
+		if s.options.FullSnapshot != nil {
+			err = s.options.FullSnapshot(g)
+		}
+		if err != nil {
+			return &capture{err: fmt.Errorf("group %d: %w", g, err)}
+		}
+	}
+}
+
+func (s *Store) backUp(w io.Writer, groups []backend.GroupID, capture func(backend.GroupID) *capture) error {
 	return backend.ExportParts(s.beginBackup(w), func(yield func(backend.Source) bool) {
 		for _, g := range groups {
-			c := s.capture(g)
+			c := capture(g)
 			more := yield(c)
 			c.release()
 			if !more {

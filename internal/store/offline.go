@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/status"
@@ -66,5 +67,14 @@ func ReadNote(o Options, name string) ([]byte, error) {
 
 // Export writes a backup of a stopped store's authority.
 func Export(o Options, w io.Writer) error {
-	return view(o, func(s *Store) error { return backend.Export(s.beginBackup(w), s.authority) })
+	return view(o, func(s *Store) error {
+		replicas, err := s.authority.Replicas()
+		if err != nil {
+			return err
+		}
+		if i := slices.IndexFunc(replicas, func(r backend.Replica) bool { return r.Snapshot.Thin }); i >= 0 {
+			return fmt.Errorf("group %d: %w", replicas[i].Group, ErrThin)
+		}
+		return backend.Export(s.beginBackup(w), s.authority)
+	})
 }

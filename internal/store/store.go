@@ -87,6 +87,8 @@ type Options struct {
 	// Logger and OnSync may be nil. OnSync is called by the writer after each sync.
 	Logger *slog.Logger
 	OnSync func(took time.Duration, bytes int)
+	// FullSnapshot, unless nil, has a group replace its thin snapshot, for a backup. The write that says so may follow its return.
+	FullSnapshot func(backend.GroupID) error
 }
 
 // Store is an open store. Its methods are safe for concurrent use.

@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/store"
+)
+
+// A state machine with Kind.Sync keeps the only copy of its state. Its snapshots are thin: the
+// machine first makes itself durable, and the store then keeps just the session table, and the
+// index that the machine has promised to come back with. That is enough to cut the log.
+//
+// A thin snapshot is of no use elsewhere, so it is never offered. When a peer or a backup needs
+// the state, the replica takes a full snapshot, which travels as any other does. Both ends
+// replace it with a thin one once nobody has asked for it for a while.
+//
+// If the machine comes back with less than it promised, the thin snapshot counts as damaged, and
+// repair.go replaces it with a peer's. Nothing is applied or read until then.
+
+var errLacksState = fmt.Errorf("the state machine has lost state that it had made durable: %w", backend.ErrDamaged)
+
+// thinning is a replica's part in that.
+type thinning struct {
+	// fullUntil is how long its snapshots must be full.
+	fullUntil time.Duration
+	// lacks, unless nil, names a thin snapshot whose state the machine does not have.
+	lacks *store.Damage
+	// takeErr is why the last snapshot could not be written, or nil.
+	takeErr error
+}
+
+// keepFull notes that somebody needs a full snapshot. They must say so again and again.
+func (r *replica) keepFull() { r.fullUntil = r.shard.host.In(raft.Memory) }
+
+// takesThin reports whether a snapshot that began now would be thin.
+func (r *replica) takesThin() bool {
+	return r.machine.kind.Sync != nil && r.shard.host.Now >= r.fullUntil
+}
+
+// wrongForm reports whether the current snapshot is thin and should be full, or the reverse.
+func (r *replica) wrongForm() bool {
+	if current := r.node.Snapshot(); !current.Thin {
+		return current.Blob != 0 && r.takesThin()
+	}
+	return r.shard.host.Now < r.fullUntil
+}
+
+// holdsCopy reports whether the store has a full snapshot that will be replaced for that reason alone.
+func (r *replica) holdsCopy() bool {
+	current := r.node.Snapshot()
+	return r.machine.kind.Sync != nil && current.Blob != 0 && !current.Thin
+}
+
+// keepFullForFollowers lasts until they have also caught up with the log that came during the
+// transfer. Thin snapshots follow each other so quickly that they would soon cut that log.
+func (r *replica) keepFullForFollowers() {
+	if r.machine.kind.Sync == nil && !r.node.Snapshot().Thin {
+		return
+	}
+	needed := r.node.SnapshotNeeded()
+	if needed || (r.holdsCopy() && r.node.LogNeeded(r.expendable)) {
+		r.keepFull()
+	}
+	if needed && !r.busy {
+		// No snapshot can be taken until the log is applied as far as the machine has come,
+		// and a new leader may be unable to commit until the follower has that snapshot.
+		r.node.WasApplied(r.machine.kept)
+	}
+}
+
+// noteLacking has a thin snapshot replaced, since the state machine is behind it.
+func (r *replica) noteLacking(header *backend.Snapshot, cause error) {
+	r.shard.config.Logger.Error("the state machine will be refilled from a peer", "group", r.group, "err", cause)
+	r.lacks = &store.Damage{Group: r.group, Index: header.Index, Blob: header.Blob, Err: cause}
+	r.noteDamage(*r.lacks)
+}
+
+// FullSnapshot waits until the current snapshot is not thin. It then stays so for a few election timeouts.
+func FullSnapshot() Task {
+	var deadline time.Duration
+	return Task{step: func(r *replica, _ bool) (raft.Progress, error) {
+		if deadline == 0 {
+			r.takeErr = nil
+		}
+		if deadline == 0 || r.taking != nil || r.busy {
+			deadline = r.shard.host.In(raft.LongestBackOff)
+		}
+		switch r.keepFull(); {
+		case !r.node.Snapshot().Thin:
+			return raft.Done, nil
+		case r.takeErr != nil:
+			return raft.Waiting, r.takeErr
+		case r.shard.host.Now >= deadline:
+			return raft.Waiting, fmt.Errorf("no snapshot could begin; is there room on the disk? %w", ErrBusy)
+		}
+		return raft.Waiting, nil
+	}}
+}
+
+// sync makes the state machine durable, and returns the index that it will be opened at, or a later one.
+func (m *machine) sync() (durable uint64, fault error) {
+	fault = guard("Sync", func() (err error) {
+		if durable, err = m.kind.Sync(m.sm); err == nil && (durable < m.lastCommand || durable > m.applied) {
+			err = fmt.Errorf("it returned index %d, when its last command was %d and its log is applied up to %d", durable, m.lastCommand, m.applied)
+		}
+		return err
+	})
+	return durable, fault
+}
+
+// writeOwnState writes the snapshot of what the state machine has on its own disk, for a replica that has stopped.
+func (m *machine) writeOwnState(w io.Writer) error {
+	if err := errors.Join(m.close(false), m.open()); err != nil {
+		return err
+	}
+	// The log may end before the state does, so its level is not known. The highest can express any state.
+	return guard("Snapshot", func() error { return m.sm.Snapshot(Point{Index: m.kept, Level: max(1, m.kind.Level)})(w) })
+}
