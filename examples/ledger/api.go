@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/examples/ledger/book"
 	"github.com/afloat-raft/afloat/fleet"
 )
 
@@ -53,8 +54,8 @@ func readAccounts(w http.ResponseWriter, r *http.Request, g *afloat.Group) {
 }
 
 func command(w http.ResponseWriter, r *http.Request, g *afloat.Group) {
-	c := Command{Verb: r.PathValue("verb"), ID: r.PathValue("id")}
-	v, known := verbs[c.Verb]
+	c := book.Command{Verb: r.PathValue("verb"), ID: r.PathValue("id")}
+	level, known := book.LevelOf(c.Verb)
 	if !known {
 		http.Error(w, "this version has no such command", http.StatusNotImplemented)
 		return
@@ -64,7 +65,7 @@ func command(w http.ResponseWriter, r *http.Request, g *afloat.Group) {
 		return
 	}
 	data, _ := json.Marshal(c) // strings and numbers always encode
-	switch result, err := g.Do(r.Context(), afloat.Request{Command: data, Level: v.level}); {
+	switch result, err := g.Do(r.Context(), afloat.Request{Command: data, Level: level}); {
 	case errors.Is(err, afloat.ErrLevel):
 		http.Error(w, "this command waits for the rollout's commit", http.StatusNotImplemented)
 	case err != nil:

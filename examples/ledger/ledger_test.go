@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"path/filepath"
 	"testing"
 )
 
@@ -32,6 +33,14 @@ func TestTheBooksBalanceThroughoutALiveUpgrade(t *testing.T) {
 
 	c.crash(1) // it comes back on its own books
 	c.start(1)
+	c.awaitHealthy()
+	c.crash(3) // it comes back with its store, and no books
+	lost, err := filepath.Glob(c.data(3) + "/book-*")
+	check(t, err)
+	for _, file := range lost {
+		check(t, os.Remove(file))
+	}
+	c.start(3)
 	c.awaitHealthy()
 	c.crash(2) // it comes back with nothing
 	check(t, os.RemoveAll(c.data(2)))

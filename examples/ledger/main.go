@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/examples/ledger/book"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/fleet/console"
 	"github.com/afloat-raft/afloat/fleet/metrics"
@@ -27,17 +28,18 @@ func main() {
 	id := flag.Uint64("id", 0, "this host's `id` in it")
 	dir := flag.String("data", "", "`folder` for its store and its books")
 	runtimeDir := flag.String("runtime-dir", "", "`folder` on a tmpfs that outlives the process and does not hold the store (default: /dev/shm)")
+	keepLog := flag.Int64("keep-log", 0, "`bytes` of log that each book keeps for followers (default: a share of 1 GiB)")
 	flag.Parse()
 	cluster, err := fleet.LoadCluster(*file)
 	if err == nil {
-		err = run(cluster, afloat.HostID(*id), *dir, *runtimeDir)
+		err = run(cluster, *dir, afloat.Config{ID: afloat.HostID(*id), RuntimeDir: *runtimeDir, KeepLogBytes: *keepLog})
 	}
 	if err != nil {
 		log.Fatal(err)
 	}
 }
 
-func run(cluster fleet.Cluster, id afloat.HostID, dir, runtimeDir string) error {
+func run(cluster fleet.Cluster, dir string, config afloat.Config) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return fmt.Errorf("-data: %w", err)
 	}
@@ -47,11 +49,10 @@ func run(cluster fleet.Cluster, id afloat.HostID, dir, runtimeDir string) error 
 	defer stop()
 
 	// A rollout knows a release by its name. Here only the application differs between them.
-	release := afloat.Release{Name: version}
+	config.Release.Name = book.Version
+	config.Dir, config.Kinds = filepath.Join(dir, "store"), []afloat.Kind{book.Kind(dir)}
 	supervisor := fleet.Supervised()
-	agent, err := fleet.Start(afloat.Config{
-		ID: id, Dir: filepath.Join(dir, "store"), RuntimeDir: runtimeDir, Release: release, Kinds: []afloat.Kind{bookKind(dir)},
-	}, fleet.Options{Cluster: cluster, Releases: supervisor.Releases(), Restart: supervisor.Restart(stop), Failed: supervisor.Failed()})
+	agent, err := fleet.Start(config, fleet.Options{Cluster: cluster, Releases: supervisor.Releases(), Restart: supervisor.Restart(stop), Failed: supervisor.Failed()})
 	if err != nil {
 		return err
 	}

@@ -17,9 +17,22 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
+	"github.com/afloat-raft/afloat/examples/ledger/book"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/local"
 )
+
+type (
+	Entry   = book.Entry
+	Account = book.Account
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
 
 // With more hosts than replicas, some requests must be sent on.
 const hosts, replicas, books = 4, 3, 4
@@ -83,7 +96,8 @@ func (c *cluster) data(id afloat.HostID) string { return fmt.Sprint(c.dir, "/hos
 func (c *cluster) start(id afloat.HostID) {
 	cmd := exec.Command(c.dir+"/afloat", "supervise", "--tied", "--revive=false", "--state", c.data(id)+".release",
 		"--release", "v1="+c.dir+"/v1", "--release", "v2="+c.dir+"/v2", "--",
-		"-cluster", c.dir+"/cluster.json", "-id", fmt.Sprint(id), "-data", c.data(id), "-runtime-dir", c.runtime)
+		"-cluster", c.dir+"/cluster.json", "-id", fmt.Sprint(id), "-data", c.data(id), "-runtime-dir", c.runtime,
+		"-keep-log", "2048") // so little that a lost book can only come back as a snapshot
 	cmd.Stderr, cmd.SysProcAttr = c.t.Output(), &syscall.SysProcAttr{Setpgid: true}
 	_, err := cmd.StdinPipe() // it stops when this closes, however the test ends
 	check(c.t, err)
@@ -198,8 +212,8 @@ func (k *clerks) note(book int, e Entry) {
 		k.books[book] = map[string]Account{}
 	}
 	b := k.books[book]
-	b[e.Debit] = Account{b[e.Debit].Debits + e.Cents, b[e.Debit].Credits}
-	b[e.Credit] = Account{b[e.Credit].Debits, b[e.Credit].Credits + e.Cents}
+	b[e.Debit] = Account{Debits: b[e.Debit].Debits + e.Cents, Credits: b[e.Debit].Credits}
+	b[e.Credit] = Account{Debits: b[e.Credit].Debits, Credits: b[e.Credit].Credits + e.Cents}
 }
 
 // audit demands that debits equal credits, and cover all that was acknowledged before it began.
@@ -215,7 +229,7 @@ func (k *clerks) audit(book int) {
 
 func total(accounts map[string]Account) (sum Account) {
 	for _, a := range accounts {
-		sum = Account{sum.Debits + a.Debits, sum.Credits + a.Credits}
+		sum = Account{Debits: sum.Debits + a.Debits, Credits: sum.Credits + a.Credits}
 	}
 	return sum
 }

@@ -77,7 +77,9 @@ func (r *replica) keepFullForFollowers() {
 func (r *replica) noteLacking(header *backend.Snapshot, cause error) {
 	r.shard.config.Logger.Error("the state machine will be refilled from a peer", "group", r.group, "err", cause)
 	r.lacks = &store.Damage{Group: r.group, Index: header.Index, Blob: header.Blob, Err: cause}
-	r.noteDamage(*r.lacks)
+	if r.noteDamage(*r.lacks); r.blocked() {
+		r.failReads(r.refusal(), func(*waitingRead) bool { return true })
+	}
 }
 
 // FullSnapshot waits until the current snapshot is not thin. It then stays so for a few election timeouts.

@@ -1,14 +1,11 @@
-package main
+// Package book is the ledger's state machine: accounts and transfers in a bbolt file.
+package book
 
 import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"math"
-	"os"
-	"path/filepath"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -37,47 +34,9 @@ type Account struct {
 
 const maxNameBytes = 200
 
-// book is one group's state machine. It keeps its state in a file of its own, so
-// a restart replays only the commands that the file lacks.
-type book struct{ db *bolt.DB }
-
-func bookKind(dir string) afloat.Kind {
-	path := func(group afloat.GroupID) string { return filepath.Join(dir, fmt.Sprint("book-", group)) }
-	return afloat.Kind{
-		Name: "ledger", Level: level, ConcurrentQueries: true,
-		Open: func(group afloat.GroupID) (afloat.StateMachine, uint64, error) { return openBook(path(group)) },
-		Close: func(sm afloat.StateMachine, removed bool) {
-			db := sm.(book).db
-			if file := db.Path(); db.Close() == nil && removed {
-				_ = os.Remove(file) // if it stays, a later replica stops and says so
-			}
-		},
-	}
-}
-
-func openBook(path string) (b book, applied uint64, err error) {
-	// A large map lets Apply grow the file while a snapshot reads it.
-	if b.db, err = bolt.Open(path, 0o600, &bolt.Options{InitialMmapSize: 1 << 30}); err != nil {
-		return b, 0, err
-	}
-	err = b.db.Update(func(tx *bolt.Tx) error {
-		bucket, err := tx.CreateBucketIfNotExists(bucketName)
-		if err != nil {
-			return err
-		}
-		r := records{bucket: bucket}
-		r.get(appliedKey, &applied)
-		return r.err
-	})
-	if err != nil {
-		err = errors.Join(err, b.db.Close())
-	}
-	return b, applied, err
-}
-
 // Apply answers each command with the reason for a refusal, or with nothing. The batch's entries,
 // both their sides and its last index are one transaction, so a crash keeps all or none, and they share one sync.
-func (b book) Apply(batch []*afloat.Command) error {
+func (b *Book) Apply(batch []*afloat.Command) error {
 	return b.db.Update(func(tx *bolt.Tx) error {
 		r := recordsOf(tx)
 		for _, cmd := range batch {
@@ -113,6 +72,12 @@ var verbs = map[string]verb{
 	"transfer": {1, func(r *records, c Command) error { return r.post(transferPrefix+c.ID, c.Entry) }},
 }
 
+// LevelOf returns the application level that a verb needs, unless this version lacks it.
+func LevelOf(verb string) (level uint16, known bool) {
+	v, known := verbs[verb]
+	return v.level, known
+}
+
 // post books an entry under a key, unless it is there already. A refusal changes nothing.
 func (r *records) post(key string, e Entry) error {
 	var earlier Entry
@@ -140,35 +105,10 @@ func (r *records) post(key string, e Entry) error {
 }
 
 // Query answers with every account, by name. It runs beside Apply, in a read transaction.
-func (b book) Query(context.Context, []byte) (answer []byte, err error) {
+func (b *Book) Query(context.Context, []byte) (answer []byte, err error) {
 	err = b.db.View(func(tx *bolt.Tx) (err error) {
 		answer, err = json.Marshal(recordsOf(tx).under(accountPrefix))
 		return err
 	})
 	return answer, err
-}
-
-// Snapshot holds a read transaction, which sees the book as it is now however Apply goes on.
-func (b book) Snapshot(afloat.Point) func(io.Writer) error {
-	tx, err := b.db.Begin(false)
-	return func(w io.Writer) error {
-		if err != nil {
-			return err
-		}
-		return errors.Join(recordsOf(tx).writeTo(w), tx.Rollback())
-	}
-}
-
-// Restore replaces everything, the applied index too, in one transaction.
-func (b book) Restore(_ afloat.Point, from io.Reader) error {
-	return b.db.Update(func(tx *bolt.Tx) error {
-		if err := tx.DeleteBucket(bucketName); err != nil {
-			return err
-		}
-		bucket, err := tx.CreateBucket(bucketName)
-		if err != nil {
-			return err
-		}
-		return (&records{bucket: bucket}).readFrom(from)
-	})
 }

@@ -1,6 +1,6 @@
 //go:build ledger_v1
 
-package main
+package book
 
 // Version 1 can only transfer.
-const version, level = "v1", 1
+const Version, Level = "v1", 1

@@ -1,13 +1,13 @@
 //go:build !ledger_v1
 
-package main
+package book
 
 import "errors"
 
 // Version 2 can also reverse a transfer. This file is all that differs. Version 1
 // would not understand the command, so it waits for level 2, which the commit of
 // the rollout turns on.
-const version, level = "v2", 2
+const Version, Level = "v2", 2
 
 func init() { verbs["reverse"] = verb{2, reverse} }
 

@@ -1,9 +1,8 @@
-package main
+package book
 
 import (
 	"cmp"
 	"encoding/json"
-	"io"
 	"strings"
 
 	bolt "go.etcd.io/bbolt"
@@ -47,30 +46,4 @@ func (r *records) under(prefix string) map[string]json.RawMessage {
 		found[string(key[len(prefix):])] = value
 	}
 	return found
-}
-
-// line is a record in a snapshot.
-type line struct {
-	Key   string          `json:"key"`
-	Value json.RawMessage `json:"value"`
-}
-
-func (r *records) writeTo(w io.Writer) error {
-	lines := json.NewEncoder(w)
-	return r.bucket.ForEach(func(key, value []byte) error { return lines.Encode(line{string(key), value}) })
-}
-
-func (r *records) readFrom(from io.Reader) error {
-	for lines := json.NewDecoder(from); ; {
-		var l line
-		switch err := lines.Decode(&l); {
-		case err == io.EOF:
-			return nil
-		case err != nil:
-			return err
-		}
-		if err := r.bucket.Put([]byte(l.Key), l.Value); err != nil {
-			return err
-		}
-	}
 }

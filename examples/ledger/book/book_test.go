@@ -1,4 +1,4 @@
-package main
+package book
 
 import (
 	"bytes"
@@ -17,9 +17,9 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func open(t *testing.T, path string, wantApplied uint64) book {
+func open(t *testing.T, path string, wantApplied uint64) *Book {
 	t.Helper()
-	b, applied, err := openBook(path)
+	b, applied, err := Open(path)
 	check(t, err)
 	t.Cleanup(func() { b.db.Close() })
 	if applied != wantApplied {
@@ -28,13 +28,13 @@ func open(t *testing.T, path string, wantApplied uint64) book {
 	return b
 }
 
-func apply(t *testing.T, b book, cmd afloat.Command) []byte {
+func apply(t *testing.T, b *Book, cmd afloat.Command) []byte {
 	t.Helper()
 	check(t, b.Apply([]*afloat.Command{&cmd}))
 	return cmd.Result
 }
 
-func accounts(t *testing.T, b book) []byte {
+func accounts(t *testing.T, b *Book) []byte {
 	t.Helper()
 	answer, err := b.Query(t.Context(), nil)
 	check(t, err)

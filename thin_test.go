@@ -1,0 +1,287 @@
+package afloat_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/afloattest"
+	"github.com/afloat-raft/afloat/backend/flat"
+	"github.com/afloat-raft/afloat/backend/pebble"
+)
+
+// ownDisk is what one host's state machine has made durable.
+type ownDisk struct {
+	mu           sync.Mutex
+	count, index uint64
+	// padding is the size of the rest of the state. snapshots and restores count those calls.
+	padding             int64
+	snapshots, restores atomic.Int64
+}
+
+func (d *ownDisk) save(count, index uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.count, d.index = count, index
+}
+
+// lazyTally is a tally that loses, when it is closed, all that it has not synced.
+type lazyTally struct {
+	filed
+	disk *ownDisk
+}
+
+func (m *lazyTally) Snapshot(at afloat.Point) func(io.Writer) error {
+	m.disk.snapshots.Add(1)
+	return m.tally.Snapshot(at)
+}
+
+func (m *lazyTally) Restore(at afloat.Point, r io.Reader) error {
+	m.disk.restores.Add(1)
+	m.index = at.Index
+	return m.tally.Restore(at, r)
+}
+
+func (d *ownDisk) kind() afloat.Kind {
+	return afloat.Kind{
+		Name: "tally", Level: 2,
+		Open: func(afloat.GroupID) (afloat.StateMachine, uint64, error) {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			return &lazyTally{filed{tally{count: d.count, padding: d.padding}, d.index}, d}, d.index, nil
+		},
+		Sync: func(sm afloat.StateMachine) (uint64, error) {
+			m := sm.(*lazyTally)
+			d.save(m.count, m.index)
+			return m.index, nil
+		},
+		Close: func(_ afloat.StateMachine, removed bool) {
+			if removed {
+				d.save(0, 0)
+			}
+		},
+	}
+}
+
+// ownDisks is three hosts whose group has a count of 3, all of it in thin snapshots.
+type ownDisks struct {
+	*afloattest.Cluster
+	build afloattest.Build
+	disks [4]ownDisk
+}
+
+var firstPayment = afloat.Request{ID: afloat.RequestID{Client: 9, Seq: 1}}
+
+func startOwnDisks(t *testing.T) *ownDisks {
+	t.Helper()
+	c := &ownDisks{}
+	for i := range c.disks {
+		c.disks[i].padding = 3 << 19
+	}
+	c.build = afloattest.Build{Release: afloat.V2(flat.Driver(), pebble.Driver()), Configure: func(config *afloat.Config) {
+		config.Kinds = []afloat.Kind{c.disks[config.ID].kind()}
+	}}
+	c.Cluster = startGroup(t, 3, 3, c.build)
+	_, err := c.Leader(1).Do(t.Context(), firstPayment)
+	check(t, err)
+	write(t, c.Leader(1), 2)
+	for _, id := range c.IDs() {
+		wantCount(t, c.Host(id).Group(1), 3)
+		check(t, c.Host(id).Group(1).Snapshot(t.Context()))
+		if st := statusOf(t, c.Host(id).Group(1)); !st.ThinSnapshot || st.First <= st.Snapshot || c.disks[id].snapshots.Load() > 0 {
+			t.Fatalf("host %d has copied its state, or kept its log: %+v", id, st)
+		}
+	}
+	return c
+}
+
+// wantWhole demands that a host has the state and the sessions, and that every store gives up its copy.
+func (c *ownDisks) wantWhole(t *testing.T, id afloat.HostID) {
+	t.Helper()
+	g := c.Host(id).Group(1)
+	c.Eventually("it serves", func() bool { _, err := g.Read(t.Context(), nil); return err == nil })
+	wantCount(t, g, 3)
+	check(t, transfer(c.Cluster, id))
+	if again, err := g.Do(t.Context(), firstPayment); err != nil || binary.BigEndian.Uint64(again.Data) != 1 {
+		t.Fatalf("a retry gave %v, %v", again.Data, err)
+	}
+	wantCount(t, g, 3)
+	for _, id := range c.IDs() {
+		c.Eventually("no store keeps a copy", func() bool { return statusOf(t, c.Host(id).Group(1)).ThinSnapshot })
+	}
+}
+
+func TestStateOnItsOwnDiskIsSentOnlyToAReplicaThatLacksIt(t *testing.T) {
+	for name, lost := range map[string]struct{ store, state bool }{
+		"nothing": {}, "its store": {store: true}, "its state": {state: true}, "both": {true, true},
+	} {
+		t.Run("it loses "+name, func(t *testing.T) {
+			c := startOwnDisks(t)
+			if c.Stop(3); lost.store {
+				c.Wipe(3)
+			}
+			if lost.state {
+				c.disks[3].save(0, 0)
+			}
+			check(t, c.Start(3, c.build))
+			c.wantWhole(t, 3)
+			if restored := c.disks[3].restores.Load() > 0; restored != (lost.store || lost.state) {
+				t.Fatalf("restored: %v", restored)
+			}
+		})
+	}
+}
+
+func TestAReplicaWhoseStateNobodyHasAnswersNothing(t *testing.T) {
+	c := startOwnDisks(t)
+	for _, id := range c.IDs() {
+		c.Kill(id)
+		c.disks[id].save(0, 0)
+	}
+	for _, id := range c.IDs() {
+		check(t, c.Start(id, c.build))
+		_, err := c.Host(id).Group(1).Peek(t.Context(), nil)
+		if err == nil {
+			t.Fatal("an empty state machine answered")
+		}
+		c.Eventually("it says why", func() bool { return strings.Contains(statusOf(t, c.Host(id).Group(1)).Stopped, "has lost state") })
+	}
+}
+
+func TestABackupHoldsStateThatIsOnItsOwnDisk(t *testing.T) {
+	c := startOwnDisks(t)
+	config := afloat.Config{ID: 3, Dir: c.Dir(3), RuntimeDir: afloattest.RuntimeDir(t), Kinds: []afloat.Kind{c.disks[3].kind()}}
+	c.Stop(3)
+	if err := afloat.ExportStore(config, io.Discard); err == nil || !strings.Contains(err.Error(), "only the running host") {
+		t.Fatalf("the export of a stopped store gave %v", err)
+	}
+	check(t, c.Start(3, c.build))
+	var backup bytes.Buffer
+	check(t, c.Host(3).Storage().Backup(&backup))
+
+	for _, id := range c.IDs() { // everything else is lost
+		c.Kill(id)
+		c.Wipe(id)
+		c.disks[id].save(0, 0)
+	}
+	check(t, afloat.ImportStore(config, "", &backup))
+	check(t, c.Start(3, c.build))
+	check(t, c.Host(3).Group(1).Recover(c.Context()))
+	wantCount(t, c.Host(3).Group(1), 3)
+}
+
+func TestStateOnItsOwnDiskGoesThroughAMigrationARollbackAndARaise(t *testing.T) {
+	c := startOwnDisks(t)
+	for _, to := range []string{"pebble", "flat"} {
+		check(t, c.Host(3).Storage().Migrate(to, ""))
+		check(t, c.Host(3).Storage().Wait(c.Context(), nil))
+		c.Restart(3, c.build)
+		c.wantWhole(t, 3)
+	}
+	check(t, upgrade(c.Cluster, levelTwo))
+	c.Restart(3, c.build)
+	if c.wantWhole(t, 3); c.disks[3].snapshots.Load()+c.disks[3].restores.Load() > 0 {
+		t.Fatal("the state was copied")
+	}
+}
+
+func TestAReplicaThatIsSetAsideKeepsTheStateFromItsOwnDisk(t *testing.T) {
+	c := startOwnDisks(t)
+	c.Kill(1)
+	c.Kill(2)
+	check(t, c.Host(3).Group(1).Recover(c.Context()))
+	check(t, change(c.Cluster, afloat.Change{Add: ids(1)}))
+	check(t, c.Start(1, c.build))
+	check(t, change(c.Cluster, afloat.Change{Promote: ids(1)}))
+	state, err := os.ReadFile(filepath.Join(c.Dir(1), "set-aside", "group-1-1.backup.state"))
+	if check(t, err); binary.BigEndian.Uint64(state) != 3 {
+		t.Fatalf("the count that was set aside is %d", binary.BigEndian.Uint64(state))
+	}
+}
+
+func bytesRead(t *testing.T) (n int64) {
+	counters, err := os.ReadFile("/proc/self/io")
+	if err != nil {
+		t.Skip("this system does not count reads")
+	}
+	fmt.Sscanf(string(counters), "rchar: %d", &n)
+	return n
+}
+
+// It is not parallel, since it counts what the whole process reads.
+func TestAStateMachineWithItsOwnDiskRestartsWithoutReadingACopyOfItself(t *testing.T) {
+	d, each := &ownDisk{padding: 1 << 30}, 300
+	if os.Getenv("AFLOAT_LONG") != "" {
+		each = 1700
+	}
+	b := afloattest.Build{Kinds: []afloat.Kind{d.kind()}}
+	c := afloattest.Start(t, 1, b)
+	c.Create(1, "tally")
+	g := c.Leader(1)
+	write(t, g, 1)
+	check(t, g.Snapshot(t.Context()))
+	var all sync.WaitGroup
+	var written atomic.Uint64
+	for range 512 {
+		all.Go(func() {
+			command, session := make([]byte, 1024), g.NewSession()
+			rand.NewChaCha8([32]byte{}).Read(command)
+			for range each {
+				if _, err := session.Propose(context.Background(), command); err == nil {
+					written.Add(1)
+				}
+			}
+		})
+	}
+	all.Wait()
+	c.Stop(1)
+	before := bytesRead(t)
+	check(t, c.Start(1, b))
+	wantCount(t, c.Leader(1), 1+written.Load())
+	if read := (bytesRead(t) - before) >> 20; read > 100 || d.snapshots.Load()+d.restores.Load() > 0 {
+		t.Fatalf("a restart read %d MiB, and the state was copied %d times", read, d.snapshots.Load())
+	}
+}
+
+func TestTwoUpgradesInARow(t *testing.T) {
+	var disks [4]ownDisk
+	version := func(level uint16) afloattest.Build {
+		return afloattest.Build{Configure: func(c *afloat.Config) {
+			c.Kinds = []afloat.Kind{disks[c.ID].kind()}
+			c.Kinds[0].Level = level
+		}}
+	}
+	c := startGroup(t, 3, 3, version(1))
+	do := func(level uint16) error {
+		_, err := c.Leader(1).Do(c.Context(), afloat.Request{Level: level})
+		return err
+	}
+	for _, level := range []uint16{2, 3} {
+		for _, running := range []uint16{level, level - 1, level} {
+			for _, id := range c.IDs() {
+				check(t, do(1))
+				check(t, c.Leader(1).Snapshot(c.Context()))
+				c.Stop(id)
+				c.Wipe(id) // so that it restores what another version wrote
+				check(t, c.Start(id, version(running)))
+				c.WaitHealthy(1, id)
+			}
+		}
+		wantErr(t, do(level), afloat.ErrLevel)
+		check(t, upgrade(c, afloat.Level{Protocol: 1, App: level}))
+		check(t, do(level))
+	}
+	for _, id := range c.IDs() {
+		wantCount(t, c.Host(id).Group(1), 20)
+	}
+}
