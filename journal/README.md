@@ -9,6 +9,8 @@ One file for each decision: the problem, the options with their figures, what fa
 - [mark](mark.md): a record in tmpfs tells an old disk from a crashed one.
 - [missing volumes](missing-volumes.md): marks by store id, a claim on each group, and where a mark can be believed.
 - [exactly-once](exactly-once.md): sessions with no registration and no clock, in bounded memory.
+- [state-machines](state-machines.md): batches, failures that stop one replica, and changes through any member.
+- [state-on-disk](state-on-disk.md): thin snapshots, and a full one only while somebody needs it.
 - [peak-and-idle](peak-and-idle.md): cheaper heartbeats, overload, and a harness that halved the peers.
 - [batching](batching.md): writes gather by group, and only on a crowded disk; why overload collapsed.
 - [scarcity](scarcity.md): a host that stalls releases its requests in batches, in step with its peers.

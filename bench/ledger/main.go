@@ -91,10 +91,16 @@ func run(system string) error {
 		defer func() { all[i].kill() }()
 	}
 	var booked int64
+	var loaded time.Duration
 	for i := 0; booked == 0; i = (i + 1) % hosts { // only the leader makes any load
+		if _, err = all[i].ask("total"); err != nil {
+			return err
+		}
+		began := time.Now()
 		if booked, err = all[i].ask("load"); err != nil {
 			return err
 		}
+		loaded = time.Since(began)
 	}
 	audit := func(p *process) error {
 		if total, err := p.ask("total"); err != nil || total != booked {
@@ -118,7 +124,7 @@ func run(system string) error {
 	var read int64
 	counters, err := os.ReadFile(fmt.Sprintf("/proc/%d/io", all[hosts-1].cmd.Process.Pid))
 	_, _ = fmt.Sscanf(string(counters), "rchar: %d", &read)
-	fmt.Printf("%s transfers_per_s=%.0f restart_s=%.2f restart_read_mb=%d store_mb=%d book_mb=%d\n", system, float64(booked)/duration.Seconds(),
+	fmt.Printf("%s transfers_per_s=%.0f restart_s=%.2f restart_read_mb=%d store_mb=%d book_mb=%d\n", system, float64(booked)/loaded.Seconds(),
 		took.Seconds(), read/1e6, size(hostDir(dir, hosts)+"/store")/1e6, size(hostDir(dir, hosts)+"/book-1")/1e6)
 	return err
 }
