@@ -285,3 +285,21 @@ func TestTwoUpgradesInARow(t *testing.T) {
 		wantCount(t, c.Host(id).Group(1), 20)
 	}
 }
+
+// The leader can commit nothing until the follower has a snapshot, and can take none until it has applied as far as its own disk.
+func TestALeaderWhoseStateIsAheadOfItsCommitIndexRefillsTheFollowerThatItNeeds(t *testing.T) {
+	c := startOwnDisks(t)
+	check(t, transfer(c.Cluster, 1))
+	c.Stop(3)
+	g := c.Host(1).Group(1)
+	write(t, g, 1)
+	check(t, g.Snapshot(t.Context()))
+	last, err := g.Do(t.Context(), afloat.Request{})
+	check(t, err)
+	c.Kill(1)
+	c.Kill(2)
+	c.disks[1].save(5, last.Index)
+	check(t, c.Start(1, c.build))
+	check(t, c.Start(3, c.build))
+	wantCount(t, c.Host(3).Group(1), 5)
+}

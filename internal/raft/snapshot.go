@@ -28,6 +28,9 @@ func (n *Node) Compact(s backend.Snapshot, upTo uint64, spare bool) {
 		if p := &n.peers[i]; spare && n.keepsLogFor(p) {
 			upTo = min(upTo, max(p.match, previous))
 		}
+		if p := &n.peers[i]; p.mode == installing && n.log.snapshot.Thin {
+			p.prod, n.changed = true, true // it has been waiting for one that can be offered
+		}
 	}
 	n.log.compact(s, min(upTo, s.Index))
 	n.stateChanged()

@@ -41,6 +41,7 @@ func (m *machine) applyAll(entries []backend.Entry, outcomes []outcomeAt) error 
 	b := batches.Get().(*commandBatch) //nolint:forcetypeassert // the pool holds nothing else
 	defer batches.Put(b)
 	defer b.reset()
+	prefetch(entries)
 	for i := range entries {
 		var outcome *outcomeAt
 		if len(outcomes) > 0 && outcomes[0].Index == entries[i].Index {
@@ -56,6 +57,19 @@ func (m *machine) applyAll(entries []backend.Entry, outcomes []outcomeAt) error 
 		}
 	}
 	return m.flush(b)
+}
+
+// prefetch reads the first byte of each entry, which has as a rule left the processor's cache. In
+// so short a loop the misses overlap, where gather would wait for each in turn.
+//
+//go:noinline
+func prefetch(entries []backend.Entry) (unused byte) {
+	for i := range entries {
+		if data := entries[i].Data; len(data) > 0 {
+			unused |= data[0]
+		}
+	}
+	return unused
 }
 
 // gather takes the next entry, and adds its command to the batch if that is to run.

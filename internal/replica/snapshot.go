@@ -65,7 +65,7 @@ func (r *replica) beginSnapshot(index uint64) bool {
 	if purpose == captureNothing {
 		return false
 	}
-	place := r.enter(background.Snapshot, false)
+	place := r.enter(background.Snapshot, r.node.Snapshot().Thin && r.wrongForm()) // somebody waits for a full one
 	if place == nil {
 		return false
 	}
