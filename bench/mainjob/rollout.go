@@ -54,6 +54,7 @@ func (r *rig) drive(phase string, command ...any) error {
 	var working []afloat.HostID
 	done := 0
 	follow := func(line string) {
+		r.say("%s", line)
 		var clock, step string
 		var id afloat.HostID
 		if n, _ := fmt.Sscanf(line, "%s host %d: %s", &clock, &id, &step); n != 3 {
