@@ -252,6 +252,29 @@ func (h *Host) Undrain(ctx context.Context) error {
 	return h.eachShard(ctx, (*replica.Shard).Undrain)
 }
 
+// SnapshotLongLogs has each replica take its next snapshot now, if its log has grown to a quarter
+// of its last one. A restart then replays little, and a migration copies little. Unlike
+// [Group.Snapshot] it leaves the log that is kept for followers. The work goes on if ctx ends.
+func (h *Host) SnapshotLongLogs(ctx context.Context) error {
+	if err := h.eachShard(ctx, (*replica.Shard).SnapshotLongLogs); err != nil {
+		return err
+	}
+	poll := time.NewTicker(50 * time.Millisecond)
+	defer poll.Stop()
+	for {
+		left := 0
+		err := h.eachShard(context.WithoutCancel(ctx), func(s *replica.Shard) { left += s.EarlySnapshots() })
+		if err != nil || left == 0 {
+			return err
+		}
+		select {
+		case <-poll.C:
+		case <-ctx.Done():
+			return fmt.Errorf("afloat: %d snapshots are still being taken: %w", left, ctx.Err())
+		}
+	}
+}
+
 // Vouch declares that this host's disk is the one it last ran on, so that its
 // unproven replicas count fully. It revives a group that lacks a quorum after a
 // reboot. If the disk is in fact older, acknowledged writes may be lost.

@@ -13,15 +13,16 @@ type Phase string
 
 // The phases of a host. Going back, it is migrated before it is restarted.
 const (
-	PhaseChecking   Phase = "checking" // waiting until its groups can spare it
-	PhaseDraining   Phase = "draining"
-	PhaseRestarting Phase = "restarting"
-	PhaseCatchingUp Phase = "catching-up"
-	PhaseCopying    Phase = "copying"
-	PhaseVerifying  Phase = "verifying"
-	PhaseSwitching  Phase = "switching"
-	PhasePassedOver Phase = "passed-over" // the others go back without it
-	PhaseDone       Phase = "done"
+	PhaseChecking     Phase = "checking" // waiting until its groups can spare it
+	PhaseSnapshotting Phase = "snapshotting"
+	PhaseDraining     Phase = "draining"
+	PhaseRestarting   Phase = "restarting"
+	PhaseCatchingUp   Phase = "catching-up"
+	PhaseCopying      Phase = "copying"
+	PhaseVerifying    Phase = "verifying"
+	PhaseSwitching    Phase = "switching"
+	PhasePassedOver   Phase = "passed-over" // the others go back without it
+	PhaseDone         Phase = "done"
 )
 
 // The phases of the fleet.

@@ -70,6 +70,7 @@ func (a *Agent) mountOrders() {
 		"init/propose":   a.proposed.add,
 		"group/create":   a.createPending,
 		"upgrade":        a.upgrade,
+		"snapshot":       func(ctx context.Context, _ order) error { return a.host.SnapshotLongLogs(ctx) },
 		"group/transfer": func(ctx context.Context, o order) error { return a.host.Group(o.Group).Transfer(ctx, o.To) },
 		"group/recover":  func(ctx context.Context, o order) error { return a.host.Group(o.Group).Recover(ctx) },
 		"group/change": func(ctx context.Context, o order) error {

@@ -21,6 +21,9 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 	if err := j.untilSpare(ctx, j.objection); err != nil {
 		return err
 	}
+	if err := j.snapshotFirst(ctx); err != nil {
+		return err
+	}
 	err := j.restartOn(ctx, j.goal.Release)
 	if err == nil {
 		err = j.awaitCaughtUp(ctx)

@@ -57,6 +57,7 @@ type roller struct {
 	groups    []Placement        // cannot change while the claim is held
 	announced []afloat.HostID    // the only hosts that a commit may restart
 	failing   atomic.Bool
+	ahead     lookahead
 	recording sync.Mutex // held while the rollout's ends are changed
 	absent    struct {
 		sync.Mutex
@@ -197,6 +198,9 @@ func (r *roller) takeStock(ctx context.Context) (*survey, error) {
 }
 
 func (r *roller) runWaves(ctx context.Context, waves [][]afloat.HostID) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer r.ahead.orders.Wait()
+	defer cancel()
 	for i, wave := range waves {
 		if i > 0 && r.Soak > 0 {
 			if err := r.soak(ctx); err != nil {
@@ -207,6 +211,7 @@ func (r *roller) runWaves(ctx context.Context, waves [][]afloat.HostID) error {
 			return err
 		}
 		r.emit(Event{Phase: PhaseWave, Detail: listed("host", wave)})
+		r.ahead.begin(len(wave), waves[i+1:])
 		var hosts errgroup.Group
 		hosts.SetLimit(r.Limit)
 		for _, id := range wave {
@@ -390,6 +395,7 @@ func (j *hostJob) changeBackend(ctx context.Context) error {
 	if err := j.interrupted(); err != nil {
 		return err
 	}
+	j.prepareNextWave(ctx)
 	var last Event
 	looked, lapsed := time.Now(), lapses{}
 	look := func(groups []Placement) error {

@@ -33,6 +33,8 @@ type compaction struct {
 	wanted uint64
 	// compactedForMirror means that a snapshot was asked for on behalf of a new mirror, which is still waiting.
 	compactedForMirror bool
+	// early means that the next snapshot is to be taken now, since a restart and a migration are coming.
+	early bool
 
 	// Sizes are counted in bytes of entries applied since the replica started.
 	logBytes, bytesAtSnapshot int64
@@ -84,6 +86,8 @@ func (r *replica) keepBytes() int64 {
 func (r *replica) snapshotBound() int64 {
 	return r.node.Snapshot().Size + r.logBytes - r.bytesAtSnapshot
 }
+
+func (r *replica) snapshotFits() bool { return r.snapshotBound() <= r.shard.space.SnapshotBytes }
 
 // storedBytes is about what the snapshot and the log take.
 func (r *replica) storedBytes() int64 {
@@ -150,7 +154,7 @@ func (r *replica) nextCapture() capture {
 	}
 	due := r.snapshotDue()
 	switch {
-	case due && r.snapshotBound() <= r.shard.space.SnapshotBytes:
+	case (due || r.early) && r.snapshotFits():
 		return captureToStore
 	case r.shard.host.Now >= r.weighAt && (due || r.freed || r.reweigh && r.quiet()):
 		return captureToWeigh

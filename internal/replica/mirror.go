@@ -16,13 +16,13 @@ func (s *Shard) compactForMirror() {
 
 // compactForMirror takes the next step, and reports whether the log is as short as is worth while.
 func (r *replica) compactForMirror() (done bool) {
-	current, fresh := *r.node.Snapshot(), r.logBytes-r.bytesAtSnapshot
+	current := *r.node.Snapshot()
 	r.shard.touch(r)
 	switch {
 	case r.taking != nil || r.wanted > current.Index:
 		return false
 	case r.compactedForMirror: // once, or a busy group would never be done
-	case fresh > max(current.Size/store.LogWorthCopying, r.shard.host.Limits.MinKeepBytes):
+	case r.logIsLong():
 		r.wanted, r.compactedForMirror = r.applied, true
 		return false
 	case max(r.node.Commit(), current.Index)-min(r.applied, r.node.Commit()) > replayingEntries:
@@ -33,4 +33,30 @@ func (r *replica) compactForMirror() (done bool) {
 		r.node.Compact(current, current.Index, false)
 	}
 	return true
+}
+
+// logIsLong reports whether the log after the snapshot would cost a migration more than a new snapshot.
+func (r *replica) logIsLong() bool {
+	return r.logBytes-r.bytesAtSnapshot > max(r.node.Snapshot().Size/store.LogWorthCopying, r.shard.host.Limits.MinKeepBytes)
+}
+
+// SnapshotLongLogs begins the snapshots that a new mirror would ask for, as far as there is room for them.
+// They are like any other, so followers can still count on the log that is kept for them.
+func (s *Shard) SnapshotLongLogs() {
+	for _, r := range s.ordered {
+		if r.alive() && r.logIsLong() && r.snapshotFits() {
+			r.early = true
+			s.touch(r)
+		}
+	}
+}
+
+// EarlySnapshots returns how many of the snapshots that SnapshotLongLogs began are still to come.
+func (s *Shard) EarlySnapshots() (count int) {
+	for _, r := range s.ordered {
+		if r.early = r.early && r.alive() && r.logIsLong() && r.snapshotFits(); r.early {
+			count++
+		}
+	}
+	return count
 }

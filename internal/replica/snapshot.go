@@ -108,6 +108,7 @@ func (r *replica) writeSnapshot(write func(io.Writer) error) {
 		r.taking = nil
 		t.place.Leave()
 		if t.writer != nil {
+			r.early = false
 			r.shard.afterSync(t.writer.Release) // by then the state names the blob, or never will
 		}
 		switch {
