@@ -24,4 +24,20 @@ We chose 2 (`replica/admission.go`). Followers give each leader credit, a part o
 
 **The writes that failed at peak** at a6566c3 got `ErrBusy`, and so were not applied. A repeat with 1,000 groups had 8.6 million, all in the one run that crossed the end of the disk's burst, and none once the disk was steadily slow.
 
-**Left.** The processor as the limit has no test of its own. A write that arrives before the queue is half a timeout old waits up to three quarters of one for its `ErrBusy`; only later ones get it at once.
+**It collapsed with large writes, and with many groups.** Windows counted entries, at least 8 for each group, and a write that was late was sent again and held against its leader.
+So a queue that groups share grew without bound, and the repeats and elections fed it. Windows now count bytes, and come down to one write. A shard remembers how long its slow writes
+took, and allows the others twice that. A follower that gets many entries from the leader's host complains only after five timeouts.
+
+| three hosts in one process, 900 KiB/s, 15 s; single runs | before: done, unknown, elections | after |
+|---|---|---|
+| network, one group, 64 KiB writes | 11, 1,290, 16 | 223, 0, 0 |
+| network, one hot group among 30 | 8,680, 18,416, 12 | 13,490, 0, 0 |
+| network, 100 groups on one leader, 4 KiB | 98, 29,854, 1,637 | 3,757, 708, 259 |
+| disk, 100 groups, 4 KiB | 426, 8,324, 39 | 3,475, 0, 0 |
+| one limit on the state machines of 300 groups | 13,508, 5,569, 21 | 14,547, 28, 25 |
+
+We first excused a write only while older ones to the same host were being answered. Answers overtake each other too often for that: 300 groups still held 4,488 elections.
+One window for the whole shard would spare the first seconds too, but stuck groups would fill it. It was not built.
+
+**Left.** The windows of many groups together can be more than a link carries in a request's time, and some writes then end unknown until they have shrunk. Writes that each take
+about an election timeout to cross a link still cause elections when several hosts send them. The processor as the limit has no test of its own. A write that arrives before the queue is half a timeout old waits up to three quarters of one for its `ErrBusy`; only later ones get it at once.

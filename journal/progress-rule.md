@@ -24,6 +24,9 @@ a hung state machine pauses only the writes that were sent to its own host.
 - Two seeds paused for 2.2 and 2.4 timeouts. A flapping leader committed one write and answered none, and that commit ended the complaints. A follower now sends its writes again when it
   sees a gap in the appends, since they share a connection. That mended one seed, and not the cause. Complaints now count as one as long as they are less than a whole timeout apart, which outlasts one commit.
   The rule still counts commits and not answers, so this is tested, not proved.
+- It did go round, in three ways. Slow state machines took turns at being ahead: 20 handovers in 30 timeouts, and none once a leader must be half a timeout behind a follower.
+  When no leader could commit there were 52 elections in 60 timeouts, so each leader in a row now gets twice the time. And a drained leader chose the same useless successor
+  again and again, so whoever led last now comes last.
 - There is now one notion of idle, and the simulator checks it by advancing idle replicas. That found three missed wake-ups at once, and a fourth later: a leader whose own disk filled.
 
 Stopping idle groups' heartbeats altogether, in favour of watching each peer, was considered. It belongs with the cost of a write, not here.

@@ -35,6 +35,9 @@ type campaign struct {
 	yieldedIn    uint64         // the last coming term for which it stood back
 	backed       backend.HostID // the last candidate that it stood back or voted for
 	owedVote     owedVote
+	// replaced counts the leaders in a row that left work waiting: see grace.
+	replaced     int
+	workWaitedAt time.Duration
 }
 
 // owedVote is a granted vote that waits for its sync.
@@ -205,13 +208,14 @@ func (n *Node) defendsLeader(m *Message) bool {
 	if m.From == n.leader && m.Term > n.term {
 		n.becomeFollower(0) // it has stepped down, or restarted
 	}
+	convinced := m.Overdue && n.leader != 0 && n.hearComplaint()
 	switch {
 	case n.role == leader || n.owedVote.boot != 0:
 		return true
 	case n.leader == 0:
 		// Whatever cost the last leader its place may strike again, so the others go first.
 		return m.From == n.lastLeader && !n.host.Elapsed(yieldTime, n.leaderLostAt)
-	case m.Overdue && n.hearComplaint():
+	case convinced:
 		return false
 	}
 	return n.host.Now < n.quietUntil

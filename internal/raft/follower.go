@@ -58,6 +58,7 @@ func (n *Node) stepFromLeader(m *Message) {
 }
 
 func (n *Node) onAppend(m *Message) {
+	n.arrivedBytes += SizeOf(m.Entries)
 	prev := backend.Position{Index: m.Index, Term: m.LogTerm}
 	if prev.Index >= n.log.base.Index && !n.log.has(prev) {
 		hint := max(n.log.mayAgreeUpTo(prev), n.matched)

@@ -109,7 +109,7 @@ func (n *Node) advanceHandover() {
 	case h.to == 0:
 	case p == nil || p.role != backend.Voter || !n.answers(p) || p.fitness > h.fitness || n.host.Now >= h.deadline:
 		if p != nil {
-			p.failedHandover = n.handovers
+			p.failedHandover = 1 + n.handovers
 		}
 		*h = handover{deadline: n.host.In(Beat << min(n.handovers-1, 5))}
 		n.changed = true // entries may be appended again

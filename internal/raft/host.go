@@ -33,6 +33,25 @@ type Host struct {
 	Elections [causes]uint64
 
 	cachedBytes int
+	inflows     map[backend.HostID]inflow
+}
+
+// inflow is how many bytes of entries a host had lately sent, at some beat. They count for half with each later one.
+type inflow struct {
+	bytes int
+	beat  uint64
+}
+
+func (h *Host) inflow(from backend.HostID) int {
+	f := h.inflows[from]
+	return f.bytes >> (h.Beats - f.beat)
+}
+
+func (h *Host) noteInflow(from backend.HostID, bytes int) {
+	if h.inflows == nil {
+		h.inflows = map[backend.HostID]inflow{}
+	}
+	h.inflows[from] = inflow{min(h.inflow(from)+bytes, SlowLinkBytes/2), h.Beats}
 }
 
 // Outbox gathers messages by destination, so that many groups share one send.

@@ -14,18 +14,23 @@ type leading struct {
 	announceAt uint64
 	// settled is the commit index of between a half and a whole election timeout ago.
 	settled, nextSettled uint64
-	settledAt            time.Duration
-	handover             handover
-	handovers            uint64 // how many it has begun
+	// outrun is how far the quickest voter had come by then.
+	outrun, nextOutrun uint64
+	settledAt          time.Duration
+	handover           handover
+	handovers          uint64 // how many it has begun
 	// offered is the index of the last snapshot that was offered to a peer which answers.
 	offered uint64
 }
 
 func (n *Node) becomeLeader() {
+	if p := n.peer(n.lastLeader); p != nil {
+		p.failedHandover = 1 // whatever cost it its place may strike again
+	}
 	n.role = leader
 	n.setLeader(n.host.ID)
 	// The log that it inherits settles early, so that it soon hands over if it is still restoring.
-	n.leading = leading{termStart: n.log.last + 1, nextSettled: n.log.last, settledAt: n.host.In(startDelay - Patience)}
+	n.leading = leading{termStart: n.log.last + 1, nextSettled: n.log.last, nextOutrun: n.log.last, settledAt: n.host.In(startDelay - Patience)}
 	for i := range n.peers {
 		p := &n.peers[i]
 		p.match, p.heardAt = 0, n.host.Now
@@ -116,6 +121,8 @@ func (n *Node) tickLeader(beat bool) {
 	}
 	if n.host.Elapsed(Patience, n.settledAt) {
 		n.settled, n.nextSettled = min(n.nextSettled, n.commit), n.commit
+		furthest := n.furthestVoter()
+		n.outrun, n.nextOutrun = min(n.nextOutrun, furthest), furthest
 		n.settledAt = n.host.Now
 	}
 	for i := range n.peers {

@@ -14,9 +14,9 @@ type Limits struct {
 	// LoadBytes is how much of the stored log to read at a time, to replay it or for a follower
 	// that is behind. Only about that much is in flight, so that catching up stays gentle.
 	LoadBytes int
-	// FirstWindow is how many entries a new leader may have appended and not applied, and
-	// MinWindow is the least that it comes down to: see admission.go in package replica.
-	FirstWindow, MinWindow int
+	// FirstWindowBytes is how much a replica may at first have appended and not applied, or forwarded. MinWindowBytes
+	// is the least that the windows of a shard come down to, all together: see admission.go in package replica.
+	FirstWindowBytes, MinWindowBytes int
 	// GatherBytes is about as much as it pays to gather for one message.
 	GatherBytes int
 	// Questions bounds the ReadIndex requests that a leader holds. Askers repeat theirs.
@@ -53,10 +53,11 @@ func DefaultLimits() Limits {
 		AppendBytes:   512 << 10,
 		InFlightBytes: 4 << 20,
 		LoadBytes:     256 << 10,
-		FirstWindow:   64,
-		MinWindow:     8,
 		GatherBytes:   64 << 10,
 		Questions:     4096,
+
+		FirstWindowBytes: 16 << 10,
+		MinWindowBytes:   8 << 10,
 
 		ApplyBytes:  1 << 20,
 		Queries:     64,
@@ -80,6 +81,8 @@ const (
 	PieceBytes = 64 << 10
 	// SlowLinkBytes is what even a slow network is taken to carry in an election timeout.
 	SlowLinkBytes = 1 << 20
+	// busyLinkBytes is the inflow from which a link may have a queue: see complains in progress.go.
+	busyLinkBytes = SlowLinkBytes / 32
 	// WeighBytes bounds the state that is weighed again and again, in an election timeout.
 	WeighBytes = 1 << 20
 )

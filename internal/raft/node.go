@@ -179,6 +179,9 @@ func (n *Node) Tick(beat bool) {
 		}
 		n.tickElection()
 	}
+	if beat && n.replaced > 0 {
+		n.forgetReplaced()
+	}
 	if beat && n.answered < n.asked {
 		n.sent, n.changed = n.answered, true // the question or its answer may be lost
 	}
@@ -309,6 +312,9 @@ func (n *Node) Members() backend.Membership { return n.members }
 func (n *Node) Applied(index uint64) { n.applied = index }
 
 func (n *Node) enterTerm(term uint64) {
+	if n.leftWorkWaiting() {
+		n.replaced, n.workWaitedAt = n.replaced+1, n.host.Now
+	}
 	n.term, n.vote, n.owedVote = term, 0, owedVote{}
 	n.following = following{matched: n.commit, progress: progress{movedAt: n.host.Now}}
 	n.promise()

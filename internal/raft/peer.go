@@ -31,7 +31,7 @@ type peer struct {
 	knownBoot uint64
 	heardAt   time.Duration
 	down      bool // its process is thought to be gone
-	// failedHandover is the number of the last handover that it failed to complete.
+	// failedHandover orders the peers that have failed to take over, or led last, by when. It is 0 for the rest.
 	failedHandover uint64
 
 	// Everything below was said by one boot, and is forgotten with it.

@@ -1,6 +1,10 @@
 package raft
 
-import "time"
+import (
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
 
 // Raft replaces a leader that is silent. But a leader can send heartbeats and finish
 // nothing, so it is also judged by one rule of progress: if work waits and does not
@@ -12,7 +16,7 @@ import "time"
 // a voter that has heard complaints for a while stops defending the leader.
 //
 // Leadership does not go round when all are slow. A leader hands over only to a voter
-// that is ahead of it, and a follower that is itself behind neither complains nor listens.
+// that is well ahead of it, and a follower that is itself behind neither complains nor listens.
 
 // progress is how a follower judges its leader. It starts afresh with each term.
 type progress struct {
@@ -22,6 +26,8 @@ type progress struct {
 	behindUntil time.Duration
 	// These are the indexes as of the last beat.
 	hadHeard, hadMatched, hadCommitted uint64
+	// arrivedBytes is how much the leader has sent since then.
+	arrivedBytes int
 	// leaderOverdue means that the last heartbeat said that the leader's requests are overdue.
 	leaderOverdue bool
 	// Complaints have come from complaintsSince to complaintAt, with no long gap.
@@ -43,14 +49,20 @@ func (n *Node) watchProgress() {
 	} else if n.leaderCommit > n.hadHeard {
 		n.movedAt = n.host.Now
 	}
+	if n.arrivedBytes > 0 {
+		n.host.noteInflow(n.leader, n.arrivedBytes)
+		n.arrivedBytes = 0
+	}
 	n.hadHeard = n.leaderCommit
 	n.hadMatched = n.matched
 	n.hadCommitted = n.commit
 }
 
-// complains reports whether this follower knows of overdue work that is not moving.
+// complains reports whether this follower knows of overdue work that is not moving. While the leader's
+// host sends much for other groups, this one's entries may only be queued behind theirs, so it waits for longer.
 func (n *Node) complains() bool {
-	return (n.overdue || n.leaderOverdue) && n.host.Elapsed(Patience, n.movedAt)
+	return (n.overdue || n.leaderOverdue) && n.host.Elapsed(Patience, n.movedAt) &&
+		(n.host.inflow(n.leader) < busyLinkBytes || n.host.Elapsed(Memory, n.movedAt))
 }
 
 // hearComplaint notes one, and reports whether they have gone on for long enough. The
@@ -62,11 +74,40 @@ func (n *Node) hearComplaint() bool {
 		n.complained, n.complaintsSince = true, n.host.Now
 	}
 	n.complaintAt = n.host.Now
-	return n.host.Elapsed(Patience, n.complaintsSince) && n.host.Now >= n.behindUntil
+	return n.host.Elapsed(n.grace(), n.complaintsSince) && n.host.Now >= n.behindUntil
 }
 
-// lags reports whether this leader has not synced and applied what was committed a moment ago.
-func (n *Node) lags() bool { return min(n.log.synced, n.applied) < n.settled }
+// grace is how long complaints must last. If one leader after another is replaced, leaders are not
+// what is wrong. So it doubles each time, until one of them has the time to finish its work.
+func (n *Node) grace() Ticks { return Patience << min(max(0, n.replaced-1), maxGraceDoublings) }
+
+// leftWorkWaiting reports whether this replica knows of writes that its leader has been late with.
+func (n *Node) leftWorkWaiting() bool {
+	return (n.leader != 0 && (n.overdue || n.leaderOverdue)) || (n.complained && !n.host.Elapsed(Timeout, n.complaintAt))
+}
+
+// forgetReplaced runs on each beat. It ends the doubling once no work has waited for a while.
+func (n *Node) forgetReplaced() {
+	if n.leftWorkWaiting() {
+		n.workWaitedAt = n.host.Now
+	} else if n.host.Elapsed(Memory, n.workWaitedAt) {
+		n.replaced = 0
+	}
+}
+
+// lags reports whether this leader has not synced and applied what a follower had a moment ago.
+// Replicas that are all slow take turns at being ahead, but seldom by so much.
+func (n *Node) lags() bool { return min(n.log.synced, n.applied) < n.outrun }
+
+// furthestVoter returns the most that any voter has both synced and applied.
+func (n *Node) furthestVoter() (index uint64) {
+	for i := range n.peers {
+		if p := &n.peers[i]; p.role == backend.Voter {
+			index = max(index, min(p.match, p.applied))
+		}
+	}
+	return index
+}
 
 // fitness is how well placed this replica is to lead.
 func (n *Node) fitness() Fitness {

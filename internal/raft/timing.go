@@ -14,6 +14,8 @@ const (
 	Timeout Ticks = 200
 	// Patience is how long work may wait before that counts against the group: see progress.go.
 	Patience = Timeout / 2
+	// maxGraceDoublings bounds how much longer than Patience a leader is given, after several were replaced in vain.
+	maxGraceDoublings = 4
 	// beatsPerHeartbeat is how many beats lie between heartbeats to a follower that lacks nothing.
 	beatsPerHeartbeat = 3
 	// LongestStep is the most that the clock moves at once, so that after a pause

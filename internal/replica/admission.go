@@ -13,11 +13,13 @@ import (
 // TCP does, from how long its writes take. The rest are held, and once they have queued
 // for long, they and all new ones are refused with ErrBusy. A follower does the same with
 // what it forwards, or the queue would grow in the network, where nothing can be refused.
+// Windows count bytes, and come down to one write, since many groups may share one limit.
 
 // admission bounds a replica's requests.
 type admission struct {
-	// window is how many entries this leader may have appended and not yet applied, or this follower forwarded.
-	window       uint64
+	// window bounds unappliedBytes, which this leader has appended, and forwardedBytes. One write may pass it.
+	window, unappliedBytes, forwardedBytes int
+
 	pendingBytes int
 	// full means that new writes are refused before they reach the shard.
 	full bool
@@ -26,6 +28,30 @@ type admission struct {
 	queueingSince time.Duration
 	// oldestAge is that of the first held write, at the last beat. answeredAt is when a write last got through.
 	oldestAge, answeredAt time.Duration
+}
+
+// congestion is what a shard knows of the queues that its groups share, at disks and in the network. While writes get
+// through slowly, one that waits for about as long is not lost, and its leader is not to blame. To send it
+// again, or to another leader, would only make those queues longer.
+type congestion struct {
+	// slowWrite is how long the slowest of the recent writes took. It is forgotten at congestedUntil.
+	slowWrite, congestedUntil time.Duration
+}
+
+// queueTime is how much longer than usual a write may take now.
+func (s *Shard) queueTime() time.Duration {
+	if s.host.Now >= s.congestedUntil {
+		return 0
+	}
+	return 2 * s.slowWrite
+}
+
+// noteSlowWrite follows the answer to a write that has taken longer than it should.
+func (s *Shard) noteSlowWrite(p *Proposal) {
+	took := s.host.Now - p.sentAt
+	// The mean of this and any slower one, so that a few quick answers do not hide a queue.
+	s.slowWrite = max(took, (s.queueTime()/2+took)/2)
+	s.congestedUntil = max(s.congestedUntil, s.host.In(raft.Patience+p.transferTime()), s.host.Now+took)
 }
 
 // admit holds a proposal, or refuses it at once.
@@ -55,7 +81,8 @@ func (r *replica) hasRoom() bool {
 // are not getting through either, that is no overload, and it waits for a better leader.
 func (r *replica) queuedFor(t raft.Ticks, p *Proposal) bool {
 	h := &r.shard.host
-	return h.Elapsed(t, max(p.startedAt, r.queueingSince)) && r.answeredAt > r.queueingSince && !h.Elapsed(raft.Patience, r.answeredAt)
+	moving := r.answeredAt > r.queueingSince && !h.Elapsed(raft.Patience+p.transferTime(), r.answeredAt)
+	return h.Elapsed(t, max(p.startedAt, r.queueingSince)) && (moving || (r.leader != 0 && r.shard.queueTime() > 0))
 }
 
 // shed refuses the held writes that have queued for too long. One that may have been applied waits on.
@@ -77,27 +104,40 @@ func (r *replica) shed() {
 	})
 }
 
-// backlog is how many entries are appended and not applied.
-func (r *replica) backlog() uint64 { return r.node.Last() - min(r.applied, r.node.Last()) }
+// hasWindow reports whether a leader may append another write.
+func (r *replica) hasWindow() bool {
+	if r.applied >= r.node.Last() {
+		r.unappliedBytes = 0
+	}
+	return r.unappliedBytes < r.window
+}
 
 // resizeWindow follows the answers to some writes, of which p was the last. They should take between once and twice the target.
-func (r *replica) resizeWindow(p *Proposal, answered int, target raft.Ticks) {
+func (r *replica) resizeWindow(p *Proposal, answeredBytes int, target raft.Ticks) {
 	h := &r.shard.host
 	r.answeredAt = h.Now
 	took, aim := h.Now-p.sentAt, h.Span(target)
+	if h.Elapsed(raft.AppendTime, p.sentAt) {
+		r.shard.noteSlowWrite(p)
+	}
 	switch {
 	case took > 2*aim:
-		r.window = max(uint64(h.Limits.MinWindow), min(r.window, p.backlog*uint64(aim)/uint64(took)))
+		r.shrinkWindow(int(int64(p.backlog) * aim.Microseconds() / max(1, took.Microseconds())))
 	case took < aim && 2*p.backlog >= r.window:
-		r.window += uint64(answered)
+		r.window += answeredBytes
 	}
+}
+
+func (r *replica) shrinkWindow(to int) {
+	least := max(1, r.shard.host.Limits.MinWindowBytes/len(r.shard.ordered))
+	r.window = max(least, min(r.window, to))
 }
 
 // overdue reports whether the oldest write here has waited for long enough to count against the leader.
 func (r *replica) overdue() bool {
 	for _, list := range [...][]*Proposal{r.appended, r.forwarded, r.held} {
 		if len(list) > 0 {
-			return r.shard.host.Elapsed(raft.Patience+list[0].transferTime(), list[0].startedAt)
+			return r.shard.host.Elapsed(raft.Patience+list[0].transferTime(), list[0].startedAt+r.shard.queueTime())
 		}
 	}
 	return false
@@ -105,7 +145,7 @@ func (r *replica) overdue() bool {
 
 // transferTime is what a large write is allowed for crossing a slow network.
 func (p *Proposal) transferTime() raft.Ticks {
-	return raft.Timeout * raft.Ticks(p.bytes/raft.SlowLinkBytes)
+	return raft.Timeout * raft.Ticks(p.bytes) / raft.SlowLinkBytes
 }
 
 // setFull tells the shard's owner, which can then refuse writes before they cost anything.

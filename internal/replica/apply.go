@@ -227,8 +227,10 @@ func (j *applyJob) Finish() {
 	r, logBytes := j.replica, j.replica.logBytes
 	r.countLog(j.entries)
 	r.recentBytes += int(r.logBytes - logBytes)
+	bytes := raft.SizeOf(j.entries) + proposalBytes*len(j.entries)
+	r.unappliedBytes = max(0, r.unappliedBytes-bytes)
 	if n := len(j.winners); n > 0 {
-		r.resizeWindow(j.winners[n-1], n, raft.AppendTime)
+		r.resizeWindow(j.winners[n-1], bytes, raft.AppendTime)
 	}
 	if j.capture {
 		r.writeSnapshot(j.captured)

@@ -20,6 +20,7 @@ type forwarding struct {
 	number   uint64 // of its first attempt, which the answer to any attempt names
 	resendAt time.Duration
 	seq      uint64 // of the request id that this replica gave it, or 0
+	open     bool   // it counts against the window
 
 	// At the leader: the term that it was sent to, which is never 0.
 	term uint64
@@ -47,7 +48,7 @@ func (p *Proposal) fromFollower() bool { return p.forward != nil && p.forward.te
 
 // forwardToLeader sends a proposal to the leader, unless it must wait for the window or for a request id.
 func (r *replica) forwardToLeader(p *Proposal) (sent bool) {
-	if uint64(len(r.forwarded)) >= r.window {
+	if r.forwardedBytes >= r.window {
 		return false
 	}
 	// The group remembers only so many requests of one client, and of all clients together.
@@ -66,12 +67,22 @@ func (r *replica) forwardToLeader(p *Proposal) (sent bool) {
 	p.forward.resendAt = host.Now + min(host.Span(raft.Timeout+p.transferTime()), max(host.ElectionTimeout, r.shard.config.RequestTimeout/2))
 	at, _ := r.findForwarded(p.forward.number)
 	r.forwarded = slices.Insert(r.forwarded, at, p)
-	p.sentAt, p.backlog = host.Now, uint64(len(r.forwarded))
+	p.forward.open = true
+	r.forwardedBytes += p.bytes
+	p.sentAt, p.backlog = host.Now, r.forwardedBytes
 
 	m := r.node.Send(r.leader, raft.MsgForward)
 	m.Token, m.Index, m.Entries = r.lastAttempt, p.forward.number, []backend.Entry{p.entry}
 	m.Require(r.kind, p.entry.Level)
 	return true
+}
+
+// endAttempt gives back a proposal's part of the window, if it is forwarded.
+func (r *replica) endAttempt(p *Proposal) {
+	if p.forward != nil && p.forward.open {
+		p.forward.open = false
+		r.forwardedBytes -= p.bytes
+	}
 }
 
 func (r *replica) findForwarded(number uint64) (int, bool) {
@@ -116,10 +127,23 @@ func (r *replica) recallForwarded(pick func(*Proposal) bool) {
 			return false
 		}
 		p.ambiguous = true
+		r.endAttempt(p)
 		recalled = append(recalled, p)
 		return true
 	})
 	r.held = slices.Insert(r.held, 0, recalled...)
+}
+
+// resendLate sends again the writes whose answer is late. If one is late for a second time, the
+// network may be choked with such repeats, so the window starts again from its least.
+func (r *replica) resendLate() {
+	r.recallForwarded(func(p *Proposal) bool {
+		late := r.shard.host.Now >= p.forward.resendAt+r.shard.queueTime()
+		if late && p.ambiguous {
+			r.shrinkWindow(0)
+		}
+		return late
+	})
 }
 
 // resendAfterLoss follows a gap in the leader's appends. Forwarded writes share their
@@ -181,6 +205,7 @@ func (r *replica) answerFromOwnMachine() {
 	r.forwarded = slices.DeleteFunc(r.forwarded, func(p *Proposal) bool {
 		result, found := r.machine.sessions.resultOf(&p.entry)
 		if found {
+			r.resizeWindow(p, p.bytes, raft.ForwardTime)
 			r.release(p)
 			p.answer(Result{Data: slices.Clone(result), Index: r.applied}, nil)
 		}
@@ -199,13 +224,17 @@ func (r *replica) onForwardReply(m *raft.Message) {
 	}
 	copy(r.forwarded[1:], r.forwarded[:i]) // it is nearly always the first
 	r.forwarded = dropFront(r.forwarded, 1)
+	r.endAttempt(p)
 	if errors.Is(outcome, ErrTooOld) && p.forward.seq != 0 && !p.ambiguous {
 		r.takeBackID(p) // other clients have crowded this replica's session out; the next id has a later After
 		r.held = append(r.held, p)
 		return
 	}
 	if outcome == nil {
-		r.resizeWindow(p, 1, raft.ForwardTime)
+		r.resizeWindow(p, p.bytes, raft.ForwardTime)
+	} else if errors.Is(outcome, ErrBusy) {
+		r.answeredAt = r.shard.host.Now
+		r.shrinkWindow(p.backlog / 2) // what the leader refuses has crossed the network in vain
 	}
 	r.release(p)
 	p.answer(Result{Data: slices.Clone(m.Data), Index: m.Index}, outcome)

@@ -19,7 +19,7 @@ type Proposal struct {
 	bytes     int
 	// sentAt is when this host appended or forwarded it, and backlog how much of the window was then in use.
 	sentAt  time.Duration
-	backlog uint64
+	backlog int
 	// ambiguous means that some attempt may have been applied, or may yet be.
 	ambiguous bool
 	// callersID means that it came with a request id, so the caller may have sent it before.
@@ -40,7 +40,10 @@ func NewProposal(group backend.GroupID, req Request, done func(Result, error)) (
 }
 
 // Bytes is what the proposal counts for against MaxPendingBytes.
-func (p *Proposal) Bytes() int { return p.entry.Size() + 224 }
+func (p *Proposal) Bytes() int { return p.entry.Size() + proposalBytes }
+
+// proposalBytes is about what a Proposal takes besides its entry.
+const proposalBytes = 224
 
 // fail ends a proposal with an error that says "not applied". If it may have
 // been, that claim is taken back.
@@ -82,6 +85,7 @@ func (s *Shard) Propose(p *Proposal) {
 // release gives back the room of a proposal that has left the lists.
 func (r *replica) release(p *Proposal) {
 	r.charge(-p.bytes)
+	r.endAttempt(p)
 	r.finishID(p)
 }
 
@@ -141,7 +145,8 @@ func (r *replica) dispatch(p *Proposal) bool {
 	case r.accepting():
 		at := r.node.Propose(p.entry.Kind, p.entry.Level, p.entry.Data)
 		p.entry.Index, p.entry.Term = at.Index, at.Term
-		p.sentAt, p.backlog = r.shard.host.Now, r.backlog()
+		r.unappliedBytes += p.Bytes()
+		p.sentAt, p.backlog = r.shard.host.Now, r.unappliedBytes
 		r.appended = append(r.appended, p)
 	default:
 		return false
@@ -154,7 +159,7 @@ func (r *replica) dispatch(p *Proposal) bool {
 // and while an expired write is still not committed, since they would fare no better.
 func (r *replica) accepting() bool {
 	stuck := r.expired.Term == r.term && r.expired.Index > r.node.Commit()
-	return r.node.Accepting() && r.backlog() < r.window && !r.shard.diskBehind() && !r.shard.space.Exhausted && !stuck
+	return r.node.Accepting() && r.hasWindow() && !r.shard.diskBehind() && !r.shard.space.Exhausted && !stuck
 }
 
 // passed reports whether this replica knows of all that was committed when a question was asked.
@@ -208,7 +213,7 @@ func (r *replica) expireProposals() {
 	s := r.shard
 	r.shed()
 	r.failProposals(ErrUnavailable, func(p *Proposal) bool { return s.host.Now-p.startedAt >= s.config.RequestTimeout })
-	r.recallForwarded(func(p *Proposal) bool { return s.host.Now >= p.forward.resendAt })
+	r.resendLate()
 	r.giveUpOnMachine()
 }
 

@@ -64,7 +64,7 @@ func (s *Shard) start(stored backend.Replica, unsaved bool) *replica {
 	s.ordered = append(s.ordered, r)
 	s.scheduler.Resize(len(s.ordered), max(1, s.config.Cores))
 	r.client.Wake = func() { s.touch(r) }
-	r.window = uint64(s.host.Limits.FirstWindow)
+	r.window = s.host.Limits.FirstWindowBytes
 	s.touch(r)
 	r.setLevel(stored.Snapshot.Levels.Active)
 	if r.machine.kind == nil {
@@ -161,7 +161,7 @@ func (r *replica) followLeader() {
 		return
 	}
 	r.leader, r.term = leader, term
-	r.queueingSince = r.shard.host.Now
+	r.queueingSince, r.unappliedBytes = r.shard.host.Now, 0
 	r.recallForwarded(func(*Proposal) bool { return true })
 	if on := r.shard.config.OnLeader; on != nil {
 		on(r.group, leader, term)

@@ -109,6 +109,7 @@ type Shard struct {
 	nextTick, nextBeat time.Duration
 	space              store.Space // as of the start of this round
 	saving
+	congestion
 	fitness
 }
 

@@ -47,8 +47,10 @@ type slowHost struct {
 	fs    *disk.Sim
 	// These are what a sync, the applying of one entry, and a job in the background take.
 	syncTime, applyTime, backgroundTime time.Duration
-	syncedAt                            time.Duration
-	jobs                                []timed[Job]
+	// jobTime is what a state machine takes for each batch, besides its entries.
+	jobTime  time.Duration
+	syncedAt time.Duration
+	jobs     []timed[Job]
 }
 
 func newStrained(t *testing.T) *strained {
@@ -95,7 +97,7 @@ func (h *slowHost) Background(job Job) {
 
 func (h *slowHost) Apply(jobs []Job) {
 	for _, job := range jobs {
-		h.jobs = append(h.jobs, timed[Job]{h.group.now + h.applyTime*time.Duration(len(job.(*applyJob).entries)), job})
+		h.jobs = append(h.jobs, timed[Job]{h.group.now + h.jobTime + h.applyTime*time.Duration(len(job.(*applyJob).entries)), job})
 	}
 }
 
@@ -156,8 +158,23 @@ func (g *strained) transmit(m raft.Message) {
 	g.onWire = append(g.onWire, timed[raft.Message]{at, m})
 }
 
-func (g *strained) write(through, bytes int) {
-	p, _ := NewProposal(1, Request{Command: make([]byte, bytes)}, func(_ Result, err error) {
+// addGroups founds the groups from 2 to last, with their leaders spread over so many hosts.
+func (g *strained) addGroups(last backend.GroupID, leaders backend.HostID) {
+	for group := backend.GroupID(2); group <= last; group++ {
+		first := backend.HostID(group) % leaders
+		for _, h := range g.hosts {
+			if err := h.shard.Create(Founding{Group: group, Kind: blankKind.Name, Founders: []backend.HostID{first%3 + 1, (first+1)%3 + 1, (first+2)%3 + 1}}); err != nil {
+				g.t.Fatal(err)
+			}
+		}
+	}
+	g.pass(2 * timeout)
+}
+
+func (g *strained) write(through, bytes int) { g.writeTo(1, through, bytes) }
+
+func (g *strained) writeTo(group backend.GroupID, through, bytes int) {
+	p, _ := NewProposal(group, Request{Command: make([]byte, bytes)}, func(_ Result, err error) {
 		if err != nil {
 			g.failed = append(g.failed, err)
 			return
