@@ -76,3 +76,15 @@ func TestAFoundingOfAnotherKindDoesNotPassForTheOneUnderWay(t *testing.T) {
 		t.Errorf("the foundings give %v and %v", first, second)
 	}
 }
+
+// Its disk was restored from the time of a founding that lost. The founding that won has since been dissolved.
+func TestAFounderInTermZeroGivesUpOnceItHearsThatItsGroupWasDissolved(t *testing.T) {
+	d := newDistant(t, 1)
+	stored := raft.NewState(1, backend.NewIncarnation(5), blankKind.Name, 0, []backend.HostID{1, 2, 3})
+	stored.Standing = backend.Unproven
+	d.shard.Restart(stored)
+	d.shard.Receive(&raft.Message{Type: raft.MsgRemoved, Group: 1, From: 2, Incarnation: backend.NewIncarnation(6), Index: backend.Dissolved})
+	if d.shard.replicas[1] != nil {
+		t.Fatal("it goes on asking for votes")
+	}
+}

@@ -36,10 +36,10 @@ type stranger struct {
 func (r *replica) receiveFromOtherHistory(m *raft.Message) {
 	ours := r.node.Incarnation()
 	switch {
-	case !showsHistory(m):
+	case r.node.Term() == 0 && (showsHistory(m) || m.Type == raft.MsgRemoved): // a tombstone has no term
+		r.giveUpFounding(m.From) // it holds nothing, and has promised nothing
 		return
-	case r.node.Term() == 0: // it holds nothing, and has promised nothing
-		r.giveUpFounding(m.From)
+	case !showsHistory(m):
 		return
 	case m.Incarnation.Replaces(ours):
 		r.setAside()
