@@ -26,7 +26,8 @@ A suspicion is the hint that a closed connection already gave. It starts a pre-v
 | kill -9, hosts of 1.2 GB | not run | 139, 149 ms, with no second process |
 | unplanned elections in the dense shape, and over three regions with jitter | not run | 0 and 0 |
 
-The 260 ms were the Go client's: it waited 250 ms before it asked anyone else. It now gives a quarter of that to a host that answers nothing at all.
+The Go client waited 250 ms before it asked anyone else, so it now gives a quarter of that to a host that answers nothing at all. The figures above are from before that change.
+With it, on [sixty noisy machines](../docs/results/scale-5-sixty-machines-in-cells.md), a frozen machine and two that lost power cost 263, 256 and 441 ms.
 
 ## Limits
 - A host with 17 to 64 peers keeps a slower rhythm, and one with more keeps none. Without cells a large fleet still waits for the election timeout.
