@@ -24,29 +24,34 @@ demo: build ## roll ten hosts forward, back and forward under load, and commit
 	bin/afloat demo
 
 # The tests of fleet and e2e have time limits, so each gets the cores to itself.
-# The race detector has little to see in the simulator, which is one goroutine
-# a seed, or in e2e, whose hosts are other processes. Without cgo those share
+# The race detector has little to see in the simulator and the core, which are one
+# goroutine a test, or in e2e, whose hosts are other processes. The store's sweeps
+# take twenty times as long with it, so it sees them in test-full. Without cgo those share
 # their compiled packages with the programs, which are compiled first so that no
 # test spends its time limit on that.
 #
 # The flags only save time. `make check` vets, and no test needs a debugger.
 # go-redis takes twice as long with inlining. With cgo, which the detector needs,
 # Pebble would compile a zstd in C that the programs do not use.
+UNRACED := ./internal/sim ./internal/raft ./internal/replica ./internal/store
+STORE_SWEEPS := AnyStep|EveryStep|BackAndForthThrough|CrashAfterCrash|NoOrderOfCommands|AFailingMirrorNever|AnyBackendMirrorsAnyOther
 test: export GOFLAGS += -vet=off -ldflags=-w
 test: export GORACE += atexit_sleep_ms=0
 test: TEST := $(GO) test -count=1 -timeout 20m -gcflags=github.com/redis/go-redis/...=-l
 test: RACE := $(GO) test -count=1 -timeout 20m -race -tags pebblegozstd -gcflags=all=-dwarf=false '-gcflags=github.com/redis/go-redis/...=-l -dwarf=false'
 test: ## every test that needs no system package
 	CGO_ENABLED=0 $(GO) build ./cmd/... ./examples/ledger
-	$(RACE) $$($(GO) list ./... | grep -v -e /fleet$$ -e /internal/sim$$ -e /e2e$$)
+	$(RACE) $$($(GO) list ./... | grep -v -e /fleet$$ -e /e2e$$ $(UNRACED:.%=-e %$$))
+	$(RACE) -skip '$(STORE_SWEEPS)' ./internal/store
 	$(RACE) ./fleet
-	CGO_ENABLED=0 $(TEST) -p 1 ./internal/sim ./e2e
+	CGO_ENABLED=0 $(TEST) $(UNRACED)
+	CGO_ENABLED=0 $(TEST) ./e2e
 	CGO_ENABLED=0 $(GO) test -C interop -count=1 ./...
 
 test-full: ## also the long tests, and those that need stock Redis clients, spin, Chromium or root
 	.ci/install redis-cli:redis-tools spin:spin chromium:chromium mkfs.xfs:xfsprogs node:nodejs npm:npm /usr/lib/python3/dist-packages/redis:python3-redis
 	npm ci --prefix e2e/testdata/clients --no-audit --no-fund
-	$(GO) test -race -count=1 -timeout 30m -p 1 ./internal/sim ./e2e
+	$(GO) test -race -count=1 -timeout 30m -p 1 $(UNRACED) ./e2e
 	AFLOAT_LONG=1 $(GO) test -count=1 -timeout 90m ./...
 	AFLOAT_LONG=1 $(GO) test -C interop -count=1 ./...
 	AFLOAT_LONG=1 $(GO) test -C tools/powercut -count=1 -timeout 40m -v .

@@ -161,6 +161,15 @@ func TestAQuerysErrorGoesToItsReaderAlone(t *testing.T) {
 	wantCount(t, c.Host(3).Group(1), 3)
 }
 
+func TestAPanickingStateMachineStopsOnlyItsReplica(t *testing.T) {
+	c, f := startFaulty(t, true)
+	f.set("Query", 1)
+	if _, err := c.Host(3).Group(1).Read(t.Context(), nil); err == nil {
+		t.Fatal("the query was answered")
+	}
+	write(t, c.Host(1).Group(1), 1)
+}
+
 func TestAPanicWhileASnapshotIsWrittenStopsOnlyItsReplica(t *testing.T) {
 	c, f := startFaulty(t, true)
 	f.set("Snapshot", 1)

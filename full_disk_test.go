@@ -194,9 +194,14 @@ func TestFullDisksRefuseNewDataButGoOnReadingElectingAndDeleting(t *testing.T) {
 		h.Kill(id)
 		h.disks[id].SetCapacity(h.disks[id].Used())
 		check(t, h.Start(id, h.build))
-		h.WaitHealthy(1, h.IDs()...)
+		// Not "healthy": a full follower that has missed an entry is sent no more while the others keep up.
+		h.Eventually("the host follows a leader again", func() bool {
+			st := statusOf(t, h.Host(id).Group(1))
+			return st.Standing == "proven" && st.Leader == statusOf(t, h.Leader(1)).Leader && st.Applied >= st.Snapshot
+		})
 		h.wantTotal()
 	}
+	h.fill(1, 2, 3) // a restart may have given some room back
 	h.awaitRefusal()
 	h.empty()
 	h.awaitWrite() // on the room that the delete has made
