@@ -35,7 +35,7 @@ type progress struct {
 	complaintsSince, complaintAt time.Duration
 }
 
-// SetOverdue says whether a write at this replica has waited for longer than [Patience].
+// SetOverdue says whether a request at this replica has waited for longer than [Patience].
 func (n *Node) SetOverdue(overdue bool) { n.overdue = overdue }
 
 // Installing says that the replica is getting on with a snapshot from its leader.

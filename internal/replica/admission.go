@@ -133,8 +133,13 @@ func (r *replica) shrinkWindow(to int) {
 	r.window = max(least, min(r.window, to))
 }
 
-// overdue reports whether the oldest write here has waited for long enough to count against the leader.
+// overdue reports whether the oldest write here, or the oldest read that the leader has yet to confirm, has waited for long enough to count against it.
 func (r *replica) overdue() bool {
+	answered, _ := r.node.ReadAnswer()
+	i := slices.IndexFunc(r.reads, func(w waitingRead) bool { return w.question > answered })
+	if i >= 0 && r.shard.host.Elapsed(raft.Patience, r.reads[i].startedAt+r.shard.queueTime()) {
+		return true
+	}
 	for _, list := range [...][]*Proposal{r.appended, r.forwarded, r.held} {
 		if len(list) > 0 {
 			return r.shard.host.Elapsed(raft.Patience+list[0].transferTime(), list[0].startedAt+r.shard.queueTime())
