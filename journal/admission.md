@@ -26,7 +26,7 @@ We chose 2 (`replica/admission.go`). Followers give each leader credit, a part o
 
 **It collapsed with large writes, and with many groups.** Windows counted entries, at least 8 for each group, and a write that was late was sent again and held against its leader.
 So a queue that groups share grew without bound, and the repeats and elections fed it. Windows now count bytes, and come down to one write. A shard remembers how long its slow writes
-took, and allows the others twice that. A follower that gets many entries from the leader's host complains only after five timeouts.
+took, and allows the others twice that, unless only one group is slow. Two groups that are slow for their own reasons do delay complaints and repeats in the rest of their shard. A follower that gets many entries from the leader's host complains only after five timeouts.
 
 | three hosts in one process, 900 KiB/s, 15 s; single runs | before: done, unknown, elections | after |
 |---|---|---|

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
@@ -36,11 +37,16 @@ type admission struct {
 type congestion struct {
 	// slowWrite is how long the slowest of the recent writes took. It is forgotten at congestedUntil.
 	slowWrite, congestedUntil time.Duration
+	// slowGroup is the last that had a slow write. One group may be slow for reasons of its own, so
+	// the others count it only until sharedUntil, which two slow groups set.
+	slowGroup   backend.GroupID
+	sharedUntil time.Duration
 }
 
 // queueTime is how much longer than usual a write may take now.
-func (s *Shard) queueTime() time.Duration {
-	if s.host.Now >= s.congestedUntil {
+func (r *replica) queueTime() time.Duration {
+	s := r.shard
+	if s.host.Now >= s.congestedUntil || (s.slowGroup != r.group && s.host.Now >= s.sharedUntil) {
 		return 0
 	}
 	return 2 * s.slowWrite
@@ -48,10 +54,16 @@ func (s *Shard) queueTime() time.Duration {
 
 // noteSlowWrite follows the answer to a write that has taken longer than it should.
 func (s *Shard) noteSlowWrite(p *Proposal) {
-	took := s.host.Now - p.sentAt
-	// The mean of this and any slower one, so that a few quick answers do not hide a queue.
-	s.slowWrite = max(took, (s.queueTime()/2+took)/2)
-	s.congestedUntil = max(s.congestedUntil, s.host.In(raft.Patience+p.transferTime()), s.host.Now+took)
+	now := s.host.Now
+	if now >= s.congestedUntil {
+		s.congestion = congestion{slowGroup: p.group}
+	}
+	took := now - p.sentAt
+	s.slowWrite = max(took, (s.slowWrite+took)/2) // it rises at once, and falls by degrees
+	s.congestedUntil = max(s.congestedUntil, s.host.In(raft.Patience+p.transferTime()), now+took)
+	if p.group != s.slowGroup {
+		s.slowGroup, s.sharedUntil = p.group, s.congestedUntil
+	}
 }
 
 // admit holds a proposal, or refuses it at once.
@@ -82,7 +94,7 @@ func (r *replica) hasRoom() bool {
 func (r *replica) queuedFor(t raft.Ticks, p *Proposal) bool {
 	h := &r.shard.host
 	moving := r.answeredAt > r.queueingSince && !h.Elapsed(raft.Patience+p.transferTime(), r.answeredAt)
-	return h.Elapsed(t, max(p.startedAt, r.queueingSince)) && (moving || (r.leader != 0 && r.shard.queueTime() > 0))
+	return h.Elapsed(t, max(p.startedAt, r.queueingSince)) && (moving || (r.leader != 0 && r.queueTime() > 0))
 }
 
 // shed refuses the held writes that have queued for too long. One that may have been applied waits on.
@@ -137,12 +149,12 @@ func (r *replica) shrinkWindow(to int) {
 func (r *replica) overdue() bool {
 	answered, _ := r.node.ReadAnswer()
 	i := slices.IndexFunc(r.reads, func(w waitingRead) bool { return w.question > answered })
-	if i >= 0 && r.shard.host.Elapsed(raft.Patience, r.reads[i].startedAt+r.shard.queueTime()) {
+	if i >= 0 && r.shard.host.Elapsed(raft.Patience, r.reads[i].startedAt+r.queueTime()) {
 		return true
 	}
 	for _, list := range [...][]*Proposal{r.appended, r.forwarded, r.held} {
 		if len(list) > 0 {
-			return r.shard.host.Elapsed(raft.Patience+list[0].transferTime(), list[0].startedAt+r.shard.queueTime())
+			return r.shard.host.Elapsed(raft.Patience+list[0].transferTime(), list[0].startedAt+r.queueTime())
 		}
 	}
 	return false

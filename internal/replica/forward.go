@@ -138,7 +138,7 @@ func (r *replica) recallForwarded(pick func(*Proposal) bool) {
 // network may be choked with such repeats, so the window starts again from its least.
 func (r *replica) resendLate() {
 	r.recallForwarded(func(p *Proposal) bool {
-		late := r.shard.host.Now >= p.forward.resendAt+r.shard.queueTime()
+		late := r.shard.host.Now >= p.forward.resendAt+r.queueTime()
 		if late && p.ambiguous {
 			r.shrinkWindow(0)
 		}

@@ -58,3 +58,20 @@ func TestAnOverloadedNetworkStaysUsefulWithLargeWritesOrManyGroups(t *testing.T)
 		})
 	}
 }
+
+// Group 2's writes are slow for a reason of its own, which excuses no leader of another group.
+func TestASlowGroupDoesNotShieldAnotherGroupsLeader(t *testing.T) {
+	g := newStrained(t)
+	g.addGroups(2, 1)
+	g.slowGroup = 2
+	keepBusy := func() {
+		if g.now%(timeout/10) == 0 {
+			g.writeTo(2, int(g.now/(timeout/10)%3)+1, 10)
+		}
+	}
+	g.pass(10*timeout, keepBusy)
+	g.lose = func(m *raft.Message) bool { return m.Group == 1 && m.From == 1 && len(m.Entries) > 0 }
+	g.write(2, 1000)
+	g.pass(2*timeout, keepBusy)
+	g.wantLeader(0, 2)
+}

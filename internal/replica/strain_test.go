@@ -24,6 +24,8 @@ type strained struct {
 	hosts [3]*slowHost
 	// lose, unless nil, picks messages that never arrive.
 	lose func(*raft.Message) bool
+	// slowGroup, unless 0, has state machines that take much of an election timeout for each batch.
+	slowGroup backend.GroupID
 	// byteTime is what a byte of entries takes on each link.
 	byteTime time.Duration
 	onWire   []timed[raft.Message]
@@ -97,6 +99,10 @@ func (h *slowHost) Background(job Job) {
 
 func (h *slowHost) Apply(jobs []Job) {
 	for _, job := range jobs {
+		if job.(*applyJob).replica.group == h.group.slowGroup {
+			h.jobs = append(h.jobs, timed[Job]{h.group.now + timeout*4/5, job})
+			continue
+		}
 		h.jobs = append(h.jobs, timed[Job]{h.group.now + h.jobTime + h.applyTime*time.Duration(len(job.(*applyJob).entries)), job})
 	}
 }
