@@ -213,6 +213,9 @@ func TestNoFailingFileEndsTheProcessOrHangsACaller(t *testing.T) {
 		for _, kind := range kinds {
 			t.Run(fmt.Sprint(kind, " ", word), func(t *testing.T) {
 				l, sim := simLogs(t, small)
+				if word == ".log" && kind == disk.OpRemove { // otherwise every old log may be reused, and none removed
+					l.Backend.(*instance).options.Scarce = func() bool { return true }
+				}
 				sim.SetFault(func(op disk.Op) error {
 					if op.Kind == kind && strings.Contains(filepath.Base(op.Path), word) {
 						return syscall.ENOSPC
