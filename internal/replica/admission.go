@@ -141,7 +141,7 @@ func (r *replica) resizeWindow(p *Proposal, answeredBytes int, target raft.Ticks
 }
 
 func (r *replica) shrinkWindow(to int) {
-	least := max(1, r.shard.host.Limits.MinWindowBytes/len(r.shard.ordered))
+	least := max(1, r.shard.host.Limits.MinWindowBytes/max(1, len(r.shard.ordered)))
 	r.window = max(least, min(r.window, to))
 }
 

@@ -75,3 +75,15 @@ func TestASlowGroupDoesNotShieldAnotherGroupsLeader(t *testing.T) {
 	g.pass(2*timeout, keepBusy)
 	g.wantLeader(0, 2)
 }
+
+func TestASlowWriteEndsAfterItsShardsLastReplicaIsDeleted(t *testing.T) {
+	g := newStrained(t)
+	leader := g.hosts[0]
+	leader.applyTime = timeout
+	g.write(1, 10)
+	g.pass(timeout / 10)
+	leader.shard.replicas[1].remove(backend.Dissolved)
+	if g.pass(timeout); g.done != 1 {
+		t.Fatalf("the write ended with %v", g.failed)
+	}
+}
