@@ -25,6 +25,9 @@ const (
 	budgetWindow = 100 * time.Millisecond
 	// budgetHeadroom is the default cap, above the floor.
 	budgetHeadroom = 256 << 20
+	// firstStep is the least that is added in each window until the first harm. A twentieth of
+	// the floor is so little that a host which has just started took 5 s to find a disk of 100 MiB/s.
+	firstStep = 2 << 20
 	// probeStep is added to a rate of probeRate in each window, for each second since the last harm.
 	probeStep, probeRate = 96 << 10, 32 << 20
 	// mirroredFactor is the bulk I/O that each byte of log brings with it: its
@@ -39,7 +42,7 @@ const (
 // that the log's syncs take, so it needs to know neither the speed of the disk
 // nor who else uses it. It is safe for concurrent use.
 //
-// From the floor, the rate climbs by a twentieth in each window that it was used in and did no
+// From the floor, the rate climbs by a twentieth, or by firstStep, in each window that it was used in and did no
 // harm: a quota stalls the log for as long as it was overshot by. Harm cuts it to 70% of
 // what was really moved. It then returns quickly to just below that, and probes above it
 // by a step that grows with the time since the harm. Budgets on one disk see the same harm.
@@ -288,7 +291,7 @@ func (b *Budget) adjust(now time.Duration) {
 		b.rate, b.harmedAt = 0.7*min(b.rate, b.ceiling), now
 	case b.bulkRate < b.rate/2: // unused, so there is no evidence for more
 	case b.ceiling == 0:
-		b.rate *= 1.05
+		b.rate += max(b.rate/20, firstStep)
 	case b.rate < 0.85*b.ceiling:
 		b.rate = min(1.1*b.rate, 0.85*b.ceiling)
 	default:
