@@ -32,7 +32,7 @@ type campaign struct {
 	cause        Cause
 	attempts     uint8 // elections since it last knew a leader
 	retry        retry
-	yieldedIn    uint64         // the last coming term for which it stood back
+	yieldedIn    uint64         // the coming term for which it has stood back, since it last knew a leader
 	backed       backend.HostID // the last candidate that it stood back or voted for
 	owedVote     owedVote
 	// replaced counts the leaders in a row that left work waiting: see grace.
@@ -233,7 +233,7 @@ func (n *Node) onPreVote(m *Message) {
 	if !grant || rehearsal {
 		return
 	}
-	// Stand back, so that the vote does not split. Only once a term, since the
+	// Stand back, so that the vote does not split. Only once until it knows a leader or a new term, since the
 	// candidate may be unable to hear anyone.
 	better := n.compareLog(m) > 0 || n.rank(m.From) < n.rank(n.host.ID)
 	if n.yieldedIn <= n.term && (n.role == follower || (n.role == preCandidate && better)) {

@@ -212,3 +212,18 @@ func TestAFollowerGrantsNoVoteInItsLeadersTerm(t *testing.T) {
 	w.deliver(Message{Type: MsgVote, From: 3, To: 2, Term: 1, Boot: w.at(3).boot, Index: 2, LogTerm: 1})
 	w.expect(w.at(2).vote == 0, "it refuses")
 }
+
+// Otherwise a false alarm, long ago in the same term, lets the next election split.
+func TestAVoterStandsBackAgainOnceItHasHeardItsLeaderAgain(t *testing.T) {
+	w := newWorld(t, 5)
+	w.elect(1)
+	voter := w.at(3)
+	for _, candidate := range []id{2, 4} {
+		voter.PeerDown(1)
+		last := voter.log.lastPosition()
+		voter.Step(&Message{Type: MsgPreVote, From: candidate, To: 3, Term: 2, Index: last.Index, LogTerm: last.Term})
+		w.expect(voter.backed == candidate, "it stands back")
+		w.pass(time.Second)
+		w.expect(voter.leader == 1 && voter.term == 1, "it was a false alarm")
+	}
+}
