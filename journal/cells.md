@@ -47,6 +47,10 @@ The time is that of the busiest host at 100 MB/s, so it is a lower bound.
 This is the real price of cells. A scattered fleet absorbs a lost host at once, and hardly feels it. In cells one host takes it all, and without a spare then
 carries two hosts' load. A cell of 10 is no better, since the replica must stay in its zone, where the cell has one other host. Hence the advice to keep a spare in each zone.
 
+## Latency
+
+On [sixty machines](../docs/results/scale-5-sixty-machines-in-cells.md), p99 at rest was 26 to 31 ms in cells of five, and 66 to 68 scattered, with the same code. Cells of ten, and concentrated leaders, were not timed.
+
 ## Hosts that fail together
 
 The chance that some group loses its quorum, and how many groups then do, in 100,000 draws. Where leaders are makes no difference.
