@@ -86,11 +86,11 @@ func (n *Node) leftWorkWaiting() bool {
 	return (n.leader != 0 && (n.overdue || n.leaderOverdue)) || (n.complained && !n.host.Elapsed(Timeout, n.complaintAt))
 }
 
-// forgetReplaced runs on each beat. It ends the doubling once no work has waited for a while.
+// forgetReplaced runs on each beat. It ends the doubling once no work has waited for a timeout.
 func (n *Node) forgetReplaced() {
 	if n.leftWorkWaiting() {
 		n.workWaitedAt = n.host.Now
-	} else if n.host.Elapsed(Memory, n.workWaitedAt) {
+	} else if n.host.Elapsed(Timeout, n.workWaitedAt) {
 		n.replaced = 0
 	}
 }
