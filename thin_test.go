@@ -303,3 +303,27 @@ func TestALeaderWhoseStateIsAheadOfItsCommitIndexRefillsTheFollowerThatItNeeds(t
 	check(t, c.Start(3, c.build))
 	wantCount(t, c.Host(3).Group(1), 5)
 }
+
+// The transfer takes many times as long as the kept log lasts.
+func TestOneFullSnapshotRefillsAReplicaWhileWritesGoOn(t *testing.T) {
+	var disks [4]ownDisk
+	for i := range disks {
+		disks[i].padding = 24 << 20
+	}
+	b := afloattest.Build{Configure: func(c *afloat.Config) {
+		c.Kinds, c.KeepLogBytes = []afloat.Kind{disks[c.ID].kind()}, 512
+	}}
+	c := startGroup(t, 3, 3, b)
+	c.Stop(3)
+	c.Wipe(3)
+	w := startWriters(t, c, 1, 2)
+	c.Eventually("the log is cut", func() bool { return statusOf(t, c.Leader(1)).First > 100 })
+	check(t, c.Start(3, b))
+	c.WaitHealthy(1, 3)
+	for _, id := range c.IDs() {
+		c.Eventually("no store keeps a copy", func() bool { return statusOf(t, c.Host(id).Group(1)).ThinSnapshot })
+	}
+	if wantCount(t, c.Host(3).Group(1), w.stop()); disks[3].restores.Load() != 1 {
+		t.Fatalf("it was restored %d times", disks[3].restores.Load())
+	}
+}

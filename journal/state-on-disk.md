@@ -32,4 +32,10 @@ The padding was on that host only, and in a bucket that transfers do not touch. 
   that the machine has applied is committed, so the leader now takes its word (`WasApplied`).
 - A full snapshot was offered only at the next heartbeat after it was ready, which took one pause just past its limit.
 
+## A refill under load
+With 1 GiB of state, three hosts in one process and about 3,000 writes a second, a wiped host was refilled by one snapshot in about 85 s: 45 s to stage it, and 40 s to pull it, both
+paced at 8 to 70 MiB/s by the disk's budget. So staging doubles the time. Neither is paced while a quorum waits for it.
+
+That run also showed a bug. The leader kept its full snapshot while *any* follower lacked log that could be cut, and under steady writes with little kept log one always did. Now only the follower that is being refilled counts.
+
 Our first ledger sent its bbolt file as the snapshot. That is quick, but equal books then differ, and `afloat group checksum` would have said that they had diverged.

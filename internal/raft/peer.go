@@ -49,6 +49,7 @@ type peer struct {
 	waitingSince  time.Duration // when it last made progress, or was last prodded
 	prod          bool          // send it an empty append or a snapshot offer now
 	loading       bool          // its next entries are being read from the store
+	refilling     bool          // see Refilling
 	parked        bool          // it cannot read its next entry
 
 	readRound uint64 // the last read round that it confirmed

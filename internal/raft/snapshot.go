@@ -52,14 +52,15 @@ func (n *Node) offerSnapshot(p *peer) {
 	}
 }
 
-// SnapshotNeeded reports whether this node leads, and a live peer can catch up only by a snapshot.
-func (n *Node) SnapshotNeeded() bool {
+// SnapshotNeeded reports whether this node leads, and a live peer can catch up only by a
+// snapshot. It is urgent if writes wait for that peer.
+func (n *Node) SnapshotNeeded() (needed, urgent bool) {
 	for i := range n.peers {
 		if p := &n.peers[i]; p.mode == installing && n.keepsLogFor(p) {
-			return true
+			needed, urgent = true, urgent || n.needs(p)
 		}
 	}
-	return false
+	return needed, urgent
 }
 
 // WasApplied tells a leader that its state machine applied an index before it was restarted. That
@@ -70,14 +71,15 @@ func (n *Node) WasApplied(index uint64) {
 	}
 }
 
-// LogNeeded reports whether this node leads, and a live peer lacks some of the entries up to an index.
-func (n *Node) LogNeeded(upTo uint64) bool {
+// Refilling reports whether this node leads, and a live peer that needed a snapshot has not yet
+// reached an index. Once it has, it no longer counts, even if it falls behind again.
+func (n *Node) Refilling(upTo uint64) (refilling bool) {
 	for i := range n.peers {
-		if p := &n.peers[i]; p.match < upTo && n.keepsLogFor(p) {
-			return true
-		}
+		p := &n.peers[i]
+		p.refilling = p.mode == installing || (p.refilling && p.match < upTo)
+		refilling = refilling || (p.refilling && n.keepsLogFor(p))
 	}
-	return false
+	return refilling
 }
 
 // Offered reports whether a peer may be about to pull the current snapshot.

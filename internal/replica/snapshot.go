@@ -36,6 +36,8 @@ type taking struct {
 	writer    *store.SnapshotWriter // nil if it is only weighed
 	hash      hash.Hash             // nil unless it is only hashed
 	cancelled atomic.Bool
+	// endHurry is set once a quorum has come to wait for it, and it is no longer paced.
+	endHurry func()
 	// afterDeletes means that it is weighed because data may have been deleted.
 	afterDeletes bool
 }
@@ -106,7 +108,9 @@ func (r *replica) writeSnapshot(write func(io.Writer) error) {
 		}
 	}, func() {
 		r.taking = nil
-		t.place.Leave()
+		if t.place.Leave(); t.endHurry != nil {
+			t.endHurry()
+		}
 		if t.writer != nil {
 			r.early = false
 			r.shard.afterSync(t.writer.Release) // by then the state names the blob, or never will

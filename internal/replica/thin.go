@@ -62,9 +62,12 @@ func (r *replica) keepFullForFollowers() {
 	if r.machine.kind.Sync == nil && !r.node.Snapshot().Thin {
 		return
 	}
-	needed := r.node.SnapshotNeeded()
-	if needed || (r.holdsCopy() && r.node.LogNeeded(r.expendable)) {
+	needed, urgent := r.node.SnapshotNeeded()
+	if refilling := r.node.Refilling(r.expendable); needed || (refilling && r.holdsCopy()) {
 		r.keepFull()
+	}
+	if t := r.taking; urgent && t != nil && t.writer != nil && t.endHurry == nil && r.node.Snapshot().Thin {
+		t.endHurry = r.shard.store.Hurry()
 	}
 	if needed && !r.busy {
 		// No snapshot can be taken until the log is applied as far as the machine has come,
