@@ -311,7 +311,7 @@ func TestOneFullSnapshotRefillsAReplicaWhileWritesGoOn(t *testing.T) {
 		disks[i].padding = 24 << 20
 	}
 	b := afloattest.Build{Configure: func(c *afloat.Config) {
-		c.Kinds, c.KeepLogBytes = []afloat.Kind{disks[c.ID].kind()}, 512
+		c.Kinds, c.KeepLogBytes = []afloat.Kind{disks[c.ID].kind()}, 1
 	}}
 	c := startGroup(t, 3, 3, b)
 	c.Stop(3)
