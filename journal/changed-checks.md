@@ -158,6 +158,7 @@ Each has a test that failed first.
 | A full group's refusal is tested at the leader, no longer through a follower. | **Weaker. Restored:** both. |
 | `TestASnapshotThatAQuorumWaitsForGoesFirst` has no time limit, and one other snapshot must be unfinished. | The starved budget is stricter than a limit, but 15 of 16 could come first. **Tightened** to half; I saw none or one in ten runs. |
 | The tests of workers, cold handovers and overload wait for conditions, or count commands, where the findings timed them. | Stricter about the cause: what was slow now never ends. The figures of 3 ms and 25 ms are only measured, by benchmarks, and no test holds them. |
+| `TestALeaderWhoseStateMachineHangsDoesNotKeepItsWholeLogInMemory` gives its leader a wide window first, and the simulator shrinks the first window to 500 or 1,000 bytes, not 2 or 4 entries. | Windows count bytes now, so a fresh leader would append one of that test's writes and never reach the eviction that it checks. No assertion changed. |
 | The test of a stream through a follower needs `AFLOAT_LONG`. | The same load and assertion; it passed 3 of 3. `make test` does not run it. |
 | `TestAMarkDoesNotVouchOnce...` writes at the other path; a full disk no longer stops its host, and costs the mirror; the old program may roll back; the keeper's tests are gone. | Reversed by steps J, K and M. The successors demand as much of the new behaviour, and a failed sync keeps the old steps. |
 | `TestQueuedWritesShareOneSync...`, `...MayBeOnAnotherMount`, both `rot_test.go`, the root's `damage_test.go`, Pebble's damage and pacing tests, torture's tagged hosts and `watchPauses`. | As strict: they follow new files and names. Pebble's bound on writing fell from 3 to 1.5. `FuzzEncodedBytes` went with its function. |

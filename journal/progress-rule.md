@@ -65,3 +65,4 @@ Unit tests on a clock of their own hold each half of the rule, and that leadersh
 **The aim was for the first two to get no longer, and it is missed.** Foundings, incarnations, repair, full disks and compaction had added 1,105 lines before this step.
 The step itself added 568 there, although it took rules out: the rule of progress, the rehearsal, the windows and credit did not exist. Most of the rest is
 the state machine's new interface and batching, which came at the same time. The two columns of rules were not counted in the same way: the first counts uses, the second names.
+After the attack on this step, and with other steps' work, the two packages had 3,439 and 5,145 lines. Its mending added rules: see [overload](admission.md).
