@@ -132,7 +132,9 @@ func (c *conn) Read(p []byte) (int, error) {
 	}
 	since := time.Now()
 	n, err := c.stream.Read(p)
-	c.pipeline.inputArrived(since)
+	if n > 0 { // a stop, or the end of input, does not make a lone command into a pipeline
+		c.pipeline.inputArrived(since)
+	}
 	return n, err
 }
 

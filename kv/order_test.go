@@ -230,6 +230,25 @@ func TestAClientThatHalfClosesGetsEveryAnswer(t *testing.T) {
 	c.expect(":1", ":2").expectEnd()
 }
 
+func TestTheEndOfInputBehindALoneCommandIsNoPipeline(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	c := s.terminal(1).send("SET b 1")
+	lone := s.next()
+	if err := c.Conn.(*net.TCPConn).CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "the server has read to the end", func() (ended bool) {
+		s.servers[1].eachConn(func(c *conn) {
+			c.pipeline.mu.Lock()
+			defer c.pipeline.mu.Unlock()
+			ended = c.pipeline.ended
+		})
+		return ended
+	})
+	lone.fail(afloat.ErrUnavailable)
+	c.expect("-TRYAGAIN").expectEnd()
+}
+
 func TestATransactionFailsWholeAndRunsNothing(t *testing.T) {
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)
