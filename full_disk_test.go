@@ -201,7 +201,6 @@ func TestFullDisksRefuseNewDataButGoOnReadingElectingAndDeleting(t *testing.T) {
 		})
 		h.wantTotal()
 	}
-	h.fill(1, 2, 3) // a restart may have given some room back
 	h.awaitRefusal()
 	h.empty()
 	h.awaitWrite() // on the room that the delete has made
