@@ -248,7 +248,8 @@ func (s *survey) problems(sum GroupSummary) []string {
 		listed("group", silent.short))
 	note(len(sum.NeedVouching) > 0, "no quorum, only for want of vouching: %s; start another of their hosts, or if the disks of %s "+
 		"were not restored from a backup, run `afloat host vouch` on them", listed("group", sum.NeedVouching), listed("host", sum.VouchFor))
-	note(s.leads[DirectoryGroup] == nil && !s.followed(s.dir.Own), "the directory has no leader (%s): groups serve, but the fleet cannot be changed", listed("host", s.dir.Own.Hosts))
+	note(s.leads[DirectoryGroup] == nil && !s.followed(s.dir.Own), "the directory has no leader (%s): groups serve, but the fleet cannot be changed; "+
+		"if volumes have just been mounted again, see \"Limits\" in docs/storage.md", listed("host", s.dir.Own.Hosts))
 	if unproven := s.wantsVouching(s.dir.Own); s.leads[DirectoryGroup] == nil {
 		note(len(unproven) > 0, "the directory lacks a quorum only for want of vouching: %s", listed("host", unproven))
 	}

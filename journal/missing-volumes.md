@@ -35,3 +35,7 @@ rule about paths, which bind mounts defeat. The cost falls on tests that put the
 **Noticing the volume's return.** Checking the path before each write leaves a moment in which `STORE` could be renamed over the volume's own. So the store works through the descriptor of the
 folder that it locked (`disk.Pinned`), and the check only decides when to stop. When the folder has vanished, `afloat host` waits instead of making it: otherwise
 `rm -r store; mv volume store` could move the volume *into* a new store. Under a supervisor it exits and asks to be started again, since the volume may remember another release.
+
+**A wait before refilling.** The independent check restarted eight hosts of ten without their volumes, within half a second. The directory is so small that each empty host had rejoined it before the
+next one died, so it moved to the disks beneath, and when the volumes returned four of its five replicas were stale. A host that knows that its volume is missing now ignores invitations for five election
+timeouts. That covers hosts that are restarted together, not a slow rolling restart; refusing for good would, but a wiped disk would then no longer heal by itself.

@@ -57,6 +57,8 @@ const (
 	LongestBackOff = 30 * Timeout
 	// PollTime lies between the steps of a change that a follower asks its leader to take.
 	PollTime = Beat / 4
+	// VolumeTime is how long after its start a host whose volume is missing refuses to be refilled.
+	VolumeTime = 5 * Timeout
 	// QuietTime is how long it takes for a snapshot transfer, or a group's writes, to count as ended.
 	QuietTime = 3 * Timeout
 )

@@ -124,6 +124,9 @@ func (s *Shard) receiveForAbsent(m *raft.Message) *replica {
 			answer := s.answerForAbsent(m, raft.MsgRemoved)
 			answer.Incarnation, answer.Index = grave.incarnation, backend.Dissolved
 		}
+	case m.Type == raft.MsgInvite && s.store.HeldOnAnotherDisk(m.Group) && !s.host.Elapsed(raft.VolumeTime, 0):
+		// Hosts that restart together may all lack their volumes. If each were refilled before the
+		// next had stopped, the group would move to the disks beneath, and every volume be stale.
 	case m.Type == raft.MsgInvite:
 		outdated := grave.incarnation.Replaces(m.Incarnation) || (m.Incarnation == grave.incarnation && m.Index <= grave.index)
 		if (!removed || !outdated) && !s.leaving[m.Group] && findKind(s.config.Kinds, m.Kind) != nil {
