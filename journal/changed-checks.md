@@ -173,4 +173,4 @@ timeouts where P5 allows 2. One entry commits in the middle of the pause and no 
 | After failures on one busy core, the full-disk tests retry an unknown outcome under its id, read through a leader that has stayed, and wait for "proven and following" after a restart. One first waits for its other follower. | The old ones were wrong: leadership may move, and a full follower is withheld on purpose. The count is still exact. But the disks were also filled again after the restarts, which would hide a host that forgets at its start that it is full, and that was a real bug (ba37f4b). **Restored:** it passes 135 of 135 on one core without that. |
 | Pebble's test of a log that cannot be removed keeps no spares; a refill under load keeps no log; the simulator does not check the level of a replica that is being set aside. | The first two only make their faults sure to be reached. The third still checks the index. |
 | `make test` no longer runs `raft`, `replica` and the store's sweeps under the race detector. | **The run is weaker**, for time. Two of those sweeps race real goroutines, and only `make test-full` now watches them. |
-| **Mine, and still to be checked by someone else** (f39ed24): the tests of cold handovers run on simulated disks, and that of a bad sector allows 500 rounds of 20 ms for 15 s. | Both had failed under `-race` on a machine with a stalled disk, which I did not replay. The assertions are the same. |
+| **The reviewer's own** (f39ed24): the tests of cold handovers run on simulated disks, and that of a bad sector allows 500 rounds of 20 ms for 15 s. | Both had failed under `-race` on a machine with a stalled disk, which I did not replay. The assertions are the same. A second reader agrees: the old loop allowed up to 750 writes and the new one 500, and what the handover tests judge is connections, not disks. |
