@@ -25,8 +25,8 @@ demo: build ## roll ten hosts forward, back and forward under load, and commit
 
 # The tests of fleet and e2e have time limits, so each gets the cores to itself.
 # The race detector has little to see in the simulator and the core, which are one
-# goroutine a test, or in e2e, whose hosts are other processes. The store's sweeps
-# take twenty times as long with it, so it sees them in test-full. Without cgo those share
+# goroutine a test, or in e2e, whose hosts are other processes. The store's sweeps, and the
+# library's tests that move much data, take twenty times as long with it, so it sees them in test-full. Without cgo those share
 # their compiled packages with the programs, which are compiled first so that no
 # test spends its time limit on that.
 #
@@ -35,15 +35,18 @@ demo: build ## roll ten hosts forward, back and forward under load, and commit
 # Pebble would compile a zstd in C that the programs do not use.
 UNRACED := ./internal/sim ./internal/raft ./internal/replica ./internal/store
 STORE_SWEEPS := AnyStep|EveryStep|BackAndForthThrough|CrashAfterCrash|NoOrderOfCommands|AFailingMirrorNever|AnyBackendMirrorsAnyOther
+HOSTS_AT_WORK := KillsWipes|AnyHostTakes|HandoverFailsNoWrite|ARetryTakes|EveryHostSwitches|AddedRemoved|Session|Quer|Clos|Panic|Events|Init|CopiedToAnother|SentOnlyTo
 test: export GOFLAGS += -vet=off -ldflags=-w
 test: export GORACE += atexit_sleep_ms=0
 test: TEST := $(GO) test -count=1 -timeout 20m -gcflags=github.com/redis/go-redis/...=-l
 test: RACE := $(GO) test -count=1 -timeout 20m -race -tags pebblegozstd -gcflags=all=-dwarf=false '-gcflags=github.com/redis/go-redis/...=-l -dwarf=false'
 test: ## every test that needs no system package
 	CGO_ENABLED=0 $(GO) build ./cmd/... ./examples/ledger
-	$(RACE) $$($(GO) list ./... | grep -v -e /fleet$$ -e /e2e$$ $(UNRACED:.%=-e %$$))
+	$(RACE) $$($(GO) list ./... | grep -v -e /fleet$$ -e /e2e$$ -e '^$(MODULE)$$' $(UNRACED:.%=-e %$$))
 	$(RACE) -skip '$(STORE_SWEEPS)' ./internal/store
+	$(RACE) -parallel 4 -run '$(HOSTS_AT_WORK)' .
 	$(RACE) ./fleet
+	CGO_ENABLED=0 $(TEST) .
 	CGO_ENABLED=0 $(TEST) $(UNRACED)
 	CGO_ENABLED=0 $(TEST) ./e2e
 	CGO_ENABLED=0 $(GO) test -C interop -count=1 ./...
@@ -51,7 +54,7 @@ test: ## every test that needs no system package
 test-full: ## also the long tests, and those that need stock Redis clients, spin, Chromium or root
 	.ci/install redis-cli:redis-tools spin:spin chromium:chromium mkfs.xfs:xfsprogs node:nodejs npm:npm /usr/lib/python3/dist-packages/redis:python3-redis
 	npm ci --prefix e2e/testdata/clients --no-audit --no-fund
-	$(GO) test -race -count=1 -timeout 30m -p 1 $(UNRACED) ./e2e
+	$(GO) test -race -count=1 -timeout 60m -p 1 -parallel 6 . $(UNRACED) ./e2e
 	AFLOAT_LONG=1 $(GO) test -count=1 -timeout 90m ./...
 	AFLOAT_LONG=1 $(GO) test -C interop -count=1 ./...
 	AFLOAT_LONG=1 $(GO) test -C tools/powercut -count=1 -timeout 40m -v .

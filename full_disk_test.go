@@ -88,6 +88,12 @@ func (h *heaps) add() error {
 		// It was passed to one leader, and then refused by the next. If the first did append it, the count will be wrong.
 		_, err = h.Host(2).Group(1).Do(h.t.Context(), req)
 	}
+	if errors.Is(err, afloat.ErrBusy) { // the machine is so slow that writes take longer than an election timeout
+		h.Eventually("the overload ends", func() bool {
+			_, err = h.Host(2).Group(1).Do(h.t.Context(), req)
+			return !errors.Is(err, afloat.ErrBusy)
+		})
+	}
 	if err == nil {
 		h.total += bytes
 	}

@@ -272,7 +272,8 @@ func TestTwoUpgradesInARow(t *testing.T) {
 				check(t, do(1))
 				check(t, c.Leader(1).Snapshot(c.Context()))
 				c.Stop(id)
-				c.Wipe(id) // so that it restores what another version wrote
+				c.Wipe(id)   // so that it restores what another version wrote
+				c.Reboot(id) // or it would wait for its volume first
 				check(t, c.Start(id, version(running)))
 				c.WaitHealthy(1, id)
 			}

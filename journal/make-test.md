@@ -60,3 +60,8 @@ first saves no work, but `examples/ledger` had spent up to 172 s of its five min
 
 **The aim is still missed.** A run with nothing to compile is about 500 s of CPU, most of it hosts under load in fault tests. Only a smaller
 workload would shorten that, and we do not trade one for time.
+
+## When the tests had doubled
+
+With the race detector the store's tests came to take 14 minutes of CPU, and the library's 8; without, under one each. With 32 at a time in one process, the library's also stood still for seconds, and some failed.
+So `make test` runs both whole without the detector, and a part of each with it. `make test-full` races them all, six at a time. A race in the other parts is now found later than it was.

@@ -25,7 +25,11 @@ const (
 )
 
 // Mailbox is the pair of sockets. A nil Mailbox is always empty, and drops what it is given.
-type Mailbox struct{ in, out *os.File }
+type Mailbox struct {
+	in, out *os.File
+	// closing keeps Close from a receive that is using the descriptor.
+	closing sync.Mutex
+}
 
 // Port is what one host leaves for the next.
 type Port struct {
@@ -58,14 +62,18 @@ var Inherited = sync.OnceValue(func() *Mailbox {
 func adopt(in, out int) *Mailbox {
 	syscall.CloseOnExec(in)
 	syscall.CloseOnExec(out)
-	return &Mailbox{os.NewFile(uintptr(in), "handoff"), os.NewFile(uintptr(out), "handoff")}
+	return &Mailbox{in: os.NewFile(uintptr(in), "handoff"), out: os.NewFile(uintptr(out), "handoff")}
 }
 
 // Files are to be given to a host.
 func (m *Mailbox) Files() []*os.File { return []*os.File{m.in, m.out} }
 
 // Close also closes a port that nobody took, once no host has the mailbox either.
-func (m *Mailbox) Close() error { return errors.Join(m.in.Close(), m.out.Close()) }
+func (m *Mailbox) Close() error {
+	m.closing.Lock()
+	defer m.closing.Unlock()
+	return errors.Join(m.in.Close(), m.out.Close())
+}
 
 // Leave keeps a port open for the next host. The caller still closes its own listener.
 func (m *Mailbox) Leave(p Port) error {
@@ -128,6 +136,8 @@ func (m *Mailbox) Discard() {
 }
 
 func (m *Mailbox) receive() (text string, files []*os.File) {
+	m.closing.Lock()
+	defer m.closing.Unlock()
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
 	data, control := make([]byte, 1024), make([]byte, syscall.CmsgSpace(2*4))
