@@ -88,12 +88,6 @@ func (h *heaps) add() error {
 		// It was passed to one leader, and then refused by the next. If the first did append it, the count will be wrong.
 		_, err = h.Host(2).Group(1).Do(h.t.Context(), req)
 	}
-	if errors.Is(err, afloat.ErrBusy) { // the machine is so slow that writes take longer than an election timeout
-		h.Eventually("the overload ends", func() bool {
-			_, err = h.Host(2).Group(1).Do(h.t.Context(), req)
-			return !errors.Is(err, afloat.ErrBusy)
-		})
-	}
 	if err == nil {
 		h.total += bytes
 	}
@@ -210,6 +204,7 @@ func TestFullDisksRefuseNewDataButGoOnReadingElectingAndDeleting(t *testing.T) {
 	h.awaitRefusal()
 	h.empty()
 	h.awaitWrite() // on the room that the delete has made
+	h.WaitHealthy(1, h.IDs()...)
 	h.wantTotal()
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // adapter translates for one run of an etcd replica. The network carries Afloat's
-// messages. Most fields map one to one; the protocols differ in three places:
+// messages. Most fields map one to one; the protocols differ in four places:
 //
 //   - Our leader tells everyone its commit index, and the follower clips that to
 //     what it has matched. etcd's leader clips it. So the adapter does.
@@ -19,6 +19,8 @@ import (
 //     repeats votes, so the adapter withholds a second request (see etcd.step).
 //   - Our voters defend a leader only in the pre-vote. etcd's also ignore a vote
 //     request, unless it is marked as a transfer. So the adapter marks them all.
+//   - Our leader has its successor rehearse the election before a handover. etcd
+//     knows nothing of that, so the adapter says yes for it (see rehearse).
 type adapter struct {
 	boot uint64
 	// asker is the boot that sent the message now being answered.
@@ -80,6 +82,23 @@ func (a *adapter) toEtcd(m *raft.Message) *pb.Message {
 	default:
 	}
 	return out
+}
+
+// rehearse answers the messages that prepare a handover.
+func (a *adapter) rehearse(m *raft.Message) (reply raft.Message, ok bool) {
+	reply = raft.Message{
+		Group: group, From: m.To, To: m.From, Boot: a.boot, Term: m.Term,
+		Standing: backend.Proven, Supports: backend.FirstLevel, Pinned: backend.FirstLevel,
+	}
+	switch {
+	case m.Type == raft.MsgPrepare:
+		reply.Type, reply.Token = raft.MsgPrepared, m.Token
+	case m.Type == raft.MsgPreVote && m.Token == raft.Rehearsal:
+		reply.Type, reply.Token = raft.MsgPreVoteReply, m.Boot
+	default:
+		return reply, false
+	}
+	return reply, true
 }
 
 // fromEtcd needs the sender's term and applied index, which etcd leaves out of some messages.

@@ -49,7 +49,14 @@ func (r *etcd) start(boot uint64) {
 }
 
 func (r *etcd) step(m *raft.Message) {
+	if m.Type == raft.MsgFound {
+		return // a voter in term 0 sends one with each pre-vote, in case its peer has lost its replica; etcd's never do
+	}
 	status := r.node.BasicStatus()
+	if reply, ok := r.rehearse(m); ok {
+		r.send(reply)
+		return
+	}
 	if m.Type == raft.MsgVote && m.Term == status.GetTerm() && status.GetVote() != 0 {
 		return
 	}

@@ -182,8 +182,8 @@ Nothing in the simulator or in torture changed.
 
 | commit | the change | was the old test wrong? | as strict? |
 |---|---|---|---|
-| 1e5b97f | The full-disk tests retry `ErrBusy` under the same request id, for up to a minute a write. Three had failed with it under `-race`, in a process that stood still for seconds. | **Not shown.** A stall can cause it: a write that is held for three quarters of an election timeout after a slow one is refused. But these tests have one writer, and no trace is recorded that rules out a fault in admission. | **No.** It never checks that there was a stall. A full follower that made its group refuse writes for a while would now pass, as would a full group that first says "busy". The retry also hides a refused write that took effect. The count is still exact. **Open:** remove the retry, or allow it only after a measured stall. |
+| 1e5b97f | The full-disk tests retry `ErrBusy` under the same request id, for up to a minute a write. Three had failed with it under `-race`, in a process that stood still for seconds. | **Not shown.** A stall can cause it: a write that is held for three quarters of an election timeout after a slow one is refused. But these tests have one writer, and no trace is recorded that rules out a fault in admission. | **No.** It never checks that there was a stall. A full follower that made its group refuse writes for a while would now pass, as would a full group that first says "busy". The retry also hides a refused write that took effect. The count is still exact. **So the retry was removed again.** Those failures stay unexplained. |
 | 1e5b97f | `TestTwoUpgradesInARow` reboots each host that it wipes. | No. Since 42b15ec each of its 18 wipes would wait five election timeouts, so this saves time. | Yes, about upgrades: the same wipes, versions and assertions. The fault differs, since the host now looks new. `TestKillsWipesRestoresAndBlackoutsCostNoAnswer` and others in `thin_test.go` still wipe without a reboot. |
-| 621737f, abb5e51 | After each restart, the test of three full disks waits for "proven and following", not "healthy". | Yes. A full follower is sent nothing that its group can do without, and another test demands that. | **No.** The count and the refusal are checked as before, now that abb5e51 has removed the second filling. But nothing shows any more that a host which restarted full ever catches up. **Open:** end the test by waiting until all three are healthy, once the delete has made room. |
+| 621737f, abb5e51 | After each restart, the test of three full disks waits for "proven and following", not "healthy". | Yes. A full follower is sent nothing that its group can do without, and another test demands that. | **No.** The count and the refusal are checked as before, now that abb5e51 has removed the second filling. But nothing shows any more that a host which restarted full ever catches up. **So the test now ends** by waiting until all three are healthy, once the delete has made room. |
 | 1e5b97f | `make test` races 24 of the root package's 131 tests, four at a time, and runs them all without the detector. | No. It is for time, and it followed the failures above. | **No: the run is weaker, and its conditions were eased after a failure.** No full-disk test is among the 24. Only `make test-full` races them all, six at a time, with 60 minutes a package where it had 30. CI runs `make test`. No target repeats the run that failed. |
 | 42b15ec | A new test of volumes that go missing a moment apart. | It replaces none. | It only adds a check. |
