@@ -25,6 +25,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [authority-alone](authority-alone.md): a write does not wait for the mirror.
 - [way-back](way-back.md): a mirror that is always whole, and that the old release can take up alone.
 - [cheap-migration](cheap-migration.md): shared snapshots, and a mirror that starts at one.
+- [snapshots-ahead](snapshots-ahead.md): a rollout takes each host's snapshots before its restart, and a wave ahead.
 - [io-budget](io-budget.md): bulk work is paced by the latency of the log's own syncs.
 - [flat-format](flat-format.md): a log, with checkpoints of its index.
 - [pebble-layout](pebble-layout.md): one key for each run of entries.

@@ -55,6 +55,7 @@ at 25 to 60 MB/s. With `--pacing-floor 70MiB` it took 100 s, at a far worse p99.
 
 So even unpaced, six waves one after another take 16 s each. A freshly loaded host writes 400 MB of new snapshots, and only then reads them back. Not tried:
 reading each snapshot back while the next is written, and starting a wave's restarts while the last wave still migrates, which needs no spare replica.
+[Taking the snapshots a wave ahead](snapshots-ahead.md) came later, and closed most of the gap.
 
 ## Wrong guesses
 - I first linked a snapshot only in the next pass of copying. Under heavy load a pass of verifying takes seconds, and meanwhile the mirror held on to
