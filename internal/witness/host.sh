@@ -63,7 +63,7 @@ for action; do
 		;;
 	fill) # DISK must be a file system of its own
 		fallocate -l "$(df --output=avail -B 1 "$disk" | tail -n 1)" "$disk/filler" || true
-		for size in 1M 4K 1; do dd if=/dev/zero of="$disk/filler-$size" bs=$size conv=fsync status=none || true; done 2>/dev/null
+		for size in 1M 4K 1; do dd if=/dev/zero of="$disk/filler-$size" bs=$size count=8192 conv=fsync status=none || true; done 2>/dev/null
 		df -B 1 "$disk" | tail -n 1 >>"$logs/fills"
 		;;
 	free) rm -f "$disk"/filler* && sync -f "$disk" ;;
