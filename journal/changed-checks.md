@@ -187,3 +187,6 @@ Nothing in the simulator or in torture changed.
 | 621737f, abb5e51 | After each restart, the test of three full disks waits for "proven and following", not "healthy". | Yes. A full follower is sent nothing that its group can do without, and another test demands that. | **No.** The count and the refusal are checked as before, now that abb5e51 has removed the second filling. But nothing shows any more that a host which restarted full ever catches up. **So the test now ends** by waiting until all three are healthy, once the delete has made room. |
 | 1e5b97f | `make test` races 24 of the root package's 131 tests, four at a time, and runs them all without the detector. | No. It is for time, and it followed the failures above. | **No: the run is weaker, and its conditions were eased after a failure.** No full-disk test is among the 24. Only `make test-full` races them all, six at a time, with 60 minutes a package where it had 30. CI runs `make test`. No target repeats the run that failed. |
 | 42b15ec | A new test of volumes that go missing a moment apart. | It replaces none. | It only adds a check. |
+
+The independent check's own two changes were read by someone else afterwards. Its checker takes `DISKFULL` for a refusal, so that write must leave no trace, and it fails a run in which one full disk causes one:
+that is a new answer, held to the rule for the others. Its fix in `kv/conn.go` (131a6ca) only stops a read of no bytes from counting as input.
