@@ -55,7 +55,7 @@ type requests struct {
 
 func (r *requests) count() int { return len(r.proposals) + len(r.reads) }
 
-func (r *requests) empty() { r.proposals, r.reads = emptied(r.proposals), emptied(r.reads) }
+func (r *requests) clear() { r.proposals, r.reads = emptied(r.proposals), emptied(r.reads) }
 
 func newLoop(h *Host) *loop {
 	c := &h.config
@@ -175,7 +175,7 @@ func (l *loop) take(in *inbox) {
 		l.host.store.Linger(linger)
 		l.release()
 	}
-	in.requests.empty()
+	in.requests.clear()
 	*in = inbox{messages: emptied(in.messages), finished: emptied(in.finished), calls: emptied(in.calls), requests: in.requests}
 }
 
@@ -187,7 +187,7 @@ func (l *loop) release() {
 	for _, q := range l.waiting.reads {
 		l.shard.Read(q)
 	}
-	l.waiting.empty()
+	l.waiting.clear()
 }
 
 func emptied[T any](s []T) []T {

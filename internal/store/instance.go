@@ -115,6 +115,16 @@ func (s *Store) borrowAuthority() (*instance, error) {
 	return s.authority, nil
 }
 
+// borrowForBackground is for background work, which ends as soon as the store stops or begins
+// to close: it then returns nil. It needs mu.
+func (s *Store) borrowForBackground() *instance {
+	if s.err != nil || s.closing {
+		return nil
+	}
+	s.authority.users++
+	return s.authority
+}
+
 func (s *Store) giveBack(i *instance) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

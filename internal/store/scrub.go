@@ -47,13 +47,11 @@ type scrubTally struct {
 // It has a goroutine to itself, since a disk may take many seconds to fail a read.
 func (s *Store) scrubStep() bool {
 	s.mu.Lock()
-	authority, usedBytes := s.authority, s.space.usedBytes
-	if s.err != nil || s.closing {
-		s.mu.Unlock()
+	authority, usedBytes := s.borrowForBackground(), s.space.usedBytes
+	s.mu.Unlock()
+	if authority == nil {
 		return false
 	}
-	authority.users++
-	s.mu.Unlock()
 	defer s.giveBack(authority)
 
 	if s.checkSuspect(authority) {

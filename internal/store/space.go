@@ -111,13 +111,15 @@ func (s *Store) noteLogged(bytes int) {
 // to itself, since any other may be waiting for the budget, or for room.
 func (s *Store) watchSpace() {
 	s.mu.Lock()
-	authority, measureAt := s.authority, s.space.measureAt
-	if s.err != nil || s.closing || !s.serving {
-		s.mu.Unlock()
+	var authority *instance
+	if s.serving {
+		authority = s.borrowForBackground()
+	}
+	measureAt := s.space.measureAt
+	s.mu.Unlock()
+	if authority == nil {
 		return
 	}
-	authority.users++
-	s.mu.Unlock()
 	defer s.giveBack(authority)
 
 	if s.options.Now() >= measureAt {

@@ -10,13 +10,11 @@ func (s *Store) upkeep() bool {
 	}
 	now := s.options.Now()
 	s.mu.Lock()
-	authority, tidyAt := s.authority, s.space.tidyAt
-	if s.err != nil || s.closing {
-		s.mu.Unlock()
+	authority, tidyAt := s.borrowForBackground(), s.space.tidyAt
+	s.mu.Unlock()
+	if authority == nil {
 		return false
 	}
-	authority.users++
-	s.mu.Unlock()
 	defer s.giveBack(authority)
 
 	if now < tidyAt {

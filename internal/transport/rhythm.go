@@ -58,7 +58,7 @@ func (t *Transport) keepRhythm() {
 		}
 		ownLateness := int(time.Since(last)/beat) - 1
 		gap := speakingBeats * (1 + (wanted-1)/peersPerRhythm)
-		resting := wanted == 0 || wanted > maxRhythmPeers
+		resting := !keepsRhythm(wanted)
 		wanted, peers = 0, t.allPeers(peers[:0])
 		for _, p := range peers {
 			isWanted, listening, delivering := p.attention()
@@ -75,13 +75,16 @@ func (t *Transport) keepRhythm() {
 			}
 		}
 		last = time.Now()
-		if wanted == 0 || wanted > maxRhythmPeers {
-			timer.Reset(beatsPerTimeout * beat)
-		} else {
+		if keepsRhythm(wanted) {
 			timer.Reset(beat)
+		} else {
+			timer.Reset(beatsPerTimeout * beat)
 		}
 	}
 }
+
+// keepsRhythm reports whether a host with so many peers does.
+func keepsRhythm(peers int) bool { return peers > 0 && peers <= maxRhythmPeers }
 
 // attention reports whether KeepConnected has lately named the peer, whether anything can
 // be heard from it, and whether a reader is busy with what it has said, and so hears nothing.
