@@ -263,7 +263,8 @@ func (w *world) probeAll() {
 		patience = healingTime
 	}
 	raised := w.raised
-	w.pass(max(0, w.lastLateAt-w.now) + 2*w.latency + 2*w.roundGap)
+	// So could a state machine or a disk that is still in a step which the storm has slowed.
+	w.pass(max(0, w.lastLateAt-w.now, w.laggingUntil-w.now) + 2*w.latency + 2*w.roundGap)
 	w.await(patience, func() error {
 		if w.raised && !raised { // the storm's first raise has only now begun, and old hosts rightly block it
 			for _, h := range w.hosts {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -222,7 +221,6 @@ func (w *world) attemptEnded(a *attempt, result replica.Result, err error) {
 		w.reach("After in the future is refused")
 	case errors.Is(err, replica.ErrTooOld) && op.borrowsID: // its client has said that it is done with that id
 	case errors.Is(err, replica.ErrTooOld) && op.group.mayHaveForgotten():
-		op.answerTime = cmp.Or(op.answerTime, w.now) // the group has committed and answered it, so it has not paused
 		w.reach("request is older than the session table")
 		if op.session != nil {
 			op.session.after = op.group.commit()

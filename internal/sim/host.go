@@ -217,7 +217,7 @@ func (h *host) goBackOrForward() {
 	// cannot copy it. Either may then take up a mirror that is stale, which is a loss.
 	tool := pick(w, w.newest(), w.oldest())
 	mayGoStale := tool == w.oldest() || h.full
-	if w.chance(0.4) || mayGoStale && !(w.stormy && h.mayLose(false)) {
+	if w.chance(0.4) || mayGoStale && !h.mayLose(false) {
 		h.release = w.newest()
 		return
 	}

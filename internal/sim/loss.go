@@ -40,7 +40,7 @@ type backup struct {
 func (h *host) mayLose(hidden bool) bool {
 	w, others := h.world, 0
 	for _, other := range w.hosts {
-		if other != h && !other.honest() {
+		if other != h && (other.retired || !other.honest()) {
 			if others++; hidden && other.hidden {
 				return false
 			}

@@ -286,7 +286,7 @@ func (h *host) checkRecovery(st *store.Store) {
 	}
 	h.notePromises(withDoubtful)
 	excused := (h.replaced || h.flipped) && best != backend.Proven
-	if back := h.hasItsDiskBack(st, found, withDoubtful); !whole && !excused {
+	if back := h.hasItsDiskBack(st, found, withDoubtful, best); !whole && !excused {
 		if !back {
 			w.fail("host %d has lost what it had synced.\n  had:   %s\n  found: %s", h.id, describeAll(h.stored), describeAll(found))
 		}
@@ -322,14 +322,15 @@ func (h *host) notePromises(withDoubtful replicas) {
 // hasItsDiskBack reports whether a replaced disk is one that was taken away, with all that it held then, and
 // each proven replica on it is just as the host last made promises with it. What ran on another disk
 // in between was stale, and promised nothing.
-func (h *host) hasItsDiskBack(st *store.Store, found, withDoubtful replicas) bool {
+func (h *host) hasItsDiskBack(st *store.Store, found, withDoubtful replicas, best backend.Standing) bool {
 	if !h.replaced {
 		return false
 	}
 	away := len(h.takenAway)
 	h.takenAway = slices.DeleteFunc(h.takenAway, func(was holdings) bool {
 		lostFloor := slices.ContainsFunc(kinds, func(kind string) bool { return !st.Floor(kind).Covers(was.floors[kind]) })
-		return !lostFloor && (found.recovers(was.stored) || found.recovers(was.withDoubtful))
+		// A disk that is all stale may be another with the same log, and the one that was taken away may still return.
+		return best != backend.Stale && !lostFloor && (found.recovers(was.stored) || found.recovers(was.withDoubtful))
 	})
 	back := len(h.takenAway) < away
 	h.takenAway = append(h.takenAway, holdings{h.stored, withDoubtful, maps.Clone(h.floors)})
