@@ -88,6 +88,9 @@ func (s *Session) retry(ctx context.Context, req Request) (res Result, uncertain
 		uncertain = uncertain || !refused
 		mayPass := errors.Is(err, ErrBusy) || errors.Is(err, ErrUnavailable) || (errors.Is(err, ErrUnknown) && !refused)
 		if !mayPass || ctx.Err() != nil {
+			if uncertain {
+				err = replica.AfterDoubt(err)
+			}
 			return res, uncertain, err
 		}
 		select {

@@ -81,6 +81,24 @@ func OfAllAttempts(err error) error {
 	return err
 }
 
+// afterDoubt is the refusal of the last of several attempts, of which an earlier one may have taken effect.
+type afterDoubt struct{ refusal error }
+
+func (e afterDoubt) Error() string { return e.refusal.Error() }
+
+func (e afterDoubt) Is(target error) bool {
+	return target == ErrUnknown || (target != ErrRefused && target != ErrNotApplied && errors.Is(e.refusal, target))
+}
+
+// AfterDoubt keeps an error's reason, but takes back its claim that the call had no effect.
+// Like OfOneAttempt, it leaves ErrIDReused alone.
+func AfterDoubt(err error) error {
+	if errors.Is(err, ErrRefused) && !errors.Is(err, ErrIDReused) {
+		return afterDoubt{err}
+	}
+	return err
+}
+
 // NotLeaderError refuses what only the leader can do.
 type NotLeaderError struct {
 	// Leader is 0 if none is known.
