@@ -24,6 +24,7 @@ package afloat
 
 import (
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
 	"github.com/afloat-raft/afloat/statemachine"
 	"github.com/afloat-raft/afloat/status"
@@ -46,6 +47,8 @@ type (
 	Command = statemachine.Command
 	// Point is where in the log a snapshot was taken: see [statemachine.Point].
 	Point = statemachine.Point
+	// Stamp ties a state machine's own files to one history: see [statemachine.Stamp].
+	Stamp = statemachine.Stamp
 	// Kind is a kind of state machine: see [statemachine.Kind].
 	Kind = statemachine.Kind
 
@@ -168,6 +171,13 @@ var (
 	// the cause. After a failure of the state machine, or ErrStoreDamaged, the replica mends itself.
 	ErrStopped = replica.ErrStopped
 )
+
+// ErrNotAccepted refuses a founding or a change of voters that would leave no majority of
+// them on accepted stores. The error names the hosts. See [Host.Accept].
+var ErrNotAccepted = raft.ErrNotAccepted
+
+// ErrStateDamaged is how a state machine says that its own files cannot be used: see [statemachine.ErrDamaged].
+var ErrStateDamaged = statemachine.ErrDamaged
 
 // MaxCommandBytes is the largest command that a group accepts.
 const MaxCommandBytes = replica.MaxCommandBytes

@@ -126,6 +126,9 @@ func (c Config) withDefaults() (Config, error) {
 		if k.Sync != nil && k.Open == nil {
 			return c, fmt.Errorf("afloat: kind %q has Sync, which needs Open", k.Name)
 		}
+		if (k.SetAside == nil) != (k.Open == nil) {
+			return c, fmt.Errorf("afloat: kind %q must have both Open and SetAside, or neither", k.Name)
+		}
 		if k.MinLevel > max(1, k.Level) {
 			return c, fmt.Errorf("afloat: the MinLevel of kind %q is above its Level", k.Name)
 		}

@@ -2,7 +2,6 @@ package afloat_test
 
 import (
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -31,11 +30,6 @@ func TestAStoreThatWasCopiedToAnotherMachineAndRanThereIsNotProvenOnTheFirst(t *
 	if got, err := c.Host(2).Group(1).Read(ctx, nil); err == nil {
 		t.Fatalf("read %v after 5 writes", got)
 	}
-	if err := c.Host(3).Err(); !errors.Is(err, afloat.ErrOutlived) {
-		t.Fatalf("the original stopped with %v", err)
-	}
-	c.Kill(3)
-	check(t, c.Start(3, oldBuild))
 	check(t, c.Start(1, oldBuild))
 	c.WaitHealthy(1, 1, 2, 3)
 	wantCount(t, c.Host(3).Group(1), 5)
@@ -50,7 +44,15 @@ func TestASecondRecoveryOfOneSideDoesNotReplaceTheOther(t *testing.T) {
 		c.Reboot(1)
 		check(t, c.Start(1, oldBuild))
 		check(t, c.Host(1).Group(1).Recover(c.Context()))
+
+		// A sole voter needs no recovery, so the group is grown for the next one, by a host that is then lost.
+		c.Isolate(1, 2)
+		restartEmpty(t, c, 2)
+		c.Accept(2)
+		check(t, c.Host(1).Group(1).AddVoter(c.Context(), 2, c.Host(2).Addr()))
+		c.Kill(2)
 	}
+	check(t, c.Start(2, oldBuild))
 	c.Heal()
 	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
 	defer cancel()

@@ -59,14 +59,15 @@ func (f *faults) build() afloattest.Build {
 	})
 	b.Kinds = []afloat.Kind{{
 		Name: "tally",
-		Open: func(afloat.GroupID) (afloat.StateMachine, uint64, error) {
+		Open: func(afloat.GroupID) (afloat.StateMachine, afloat.Stamp, error) {
 			if err := f.strike("Open"); err != nil {
-				return nil, 0, err
+				return nil, afloat.Stamp{}, err
 			}
 			f.opened.Add(1)
-			return &faulty{faults: f}, 0, nil
+			return &faulty{faults: f}, afloat.Stamp{}, nil
 		},
-		Close: func(afloat.StateMachine, bool) { f.closed.Add(1) },
+		SetAside: func(afloat.GroupID) error { return errors.New("it has no files") },
+		Close:    func(afloat.StateMachine, bool) { f.closed.Add(1) },
 	}}
 	return b
 }

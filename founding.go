@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -12,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/replica"
 	"github.com/afloat-raft/afloat/internal/store"
 	"github.com/afloat-raft/afloat/internal/transport"
@@ -50,10 +50,10 @@ func (h *Host) metCluster() ClusterID {
 // for that, on the host with the lowest id. Never call it at every start: a host whose
 // volume is not mounted looks just like a new one.
 //
-// Init waits until every peer that the host knows has answered. It fails with
-// [ErrExists] if any of them belongs to a cluster, and with [ErrDiskMissing] if any can
-// tell that it has lost a store. Hosts that are started later need no call: each joins
-// the cluster of the first leader or founder of a group that connects to it.
+// Init waits until every peer that the host knows has answered, and fails with [ErrExists]
+// if any of them belongs to a cluster. It accepts their stores and its own, as [Host.Accept] does.
+// A host that is started later joins the cluster of the first leader or founder of a group
+// that connects to it, and its store is not accepted.
 func (h *Host) Init(ctx context.Context) error {
 	peers := h.transport.Known()
 	if len(peers) > 0 && peers[0] < h.ID() { // or two hosts could each found a cluster at the same moment
@@ -64,23 +64,34 @@ func (h *Host) Init(ctx context.Context) error {
 	}
 	h.duties.Add(1)
 	defer h.duties.Add(-1)
-	if err := h.store.SetClusterID(max(rand.Uint64(), 1)); errors.Is(err, store.ErrWrongStore) { // another call was faster
+	// A peer may join the moment that the id is set. Calls are one at a time, so that the loser does not take this back.
+	h.initMu.Lock()
+	defer h.initMu.Unlock()
+	if h.ClusterID() == 0 {
+		h.initPeers.Store(&peers)
+		defer h.initPeers.Store(nil)
+	}
+	if err := h.store.SetClusterID(max(rand.Uint64(), 1), true); errors.Is(err, store.ErrWrongStore) { // another call was faster
 		return fmt.Errorf("afloat: no cluster was founded: cluster %s: %w", h.ClusterID(), ErrExists)
 	} else if err != nil {
 		return fmt.Errorf("afloat: found the cluster: %w", err)
 	}
 	if err := h.greet(ctx, peers, nil); err != nil {
-		return fmt.Errorf("afloat: the cluster is founded, but not every host has joined it yet: %w", err)
+		return fmt.Errorf("afloat: the cluster is founded, but not every host has joined it yet, and those that join later must be accepted: %w", err)
 	}
 	return nil
+}
+
+// initsWith reports whether Init is founding the cluster now, with a peer among its hosts.
+func (h *Host) initsWith(peer HostID) bool {
+	peers := h.initPeers.Load()
+	return peers != nil && slices.Contains(*peers, peer)
 }
 
 // checkUnfounded returns an error unless this host and its peers are all new.
 func (h *Host) checkUnfounded(ctx context.Context, peers []HostID) (err error) {
 	if h.ClusterID() == 0 {
-		if err = h.store.Missing(); err == nil {
-			err = h.greet(ctx, peers, transport.ErrNoCluster)
-		}
+		err = h.greet(ctx, peers, transport.ErrNoCluster)
 	}
 	if id := cmp.Or(h.ClusterID(), h.metCluster()); id != 0 { // it may have met a peer's just now
 		return fmt.Errorf("cluster %s: %w", id, ErrExists)
@@ -101,15 +112,9 @@ func (h *Host) greet(ctx context.Context, peers []HostID, expected error) error 
 					return nil
 				case err == nil, errors.Is(err, transport.ErrNotJoined) && h.ClusterID() == 0:
 					return ErrExists
-				case errors.Is(err, transport.ErrPeerDiskMissing):
-					return fmt.Errorf("host %d: %w; mount its volume", peer, ErrDiskMissing)
 				}
-				select {
-				case <-time.After(50 * time.Millisecond):
-				case <-h.stopped:
-					return errClosed
-				case <-ctx.Done():
-					return fmt.Errorf("host %d did not answer (%w): %w", peer, err, ctx.Err())
+				if stop := h.pause(ctx); stop != nil {
+					return fmt.Errorf("host %d did not answer (%w): %w", peer, err, stop)
 				}
 			}
 		})
@@ -118,70 +123,137 @@ func (h *Host) greet(ctx context.Context, peers []HostID, expected error) error 
 }
 
 // Join makes a host that belongs to no cluster a part of one whose id the application
-// has learned by itself. It fails if the host belongs to another.
+// has learned by itself. It fails if the host belongs to another. It does not accept the store.
 func (h *Host) Join(id ClusterID) error {
 	if id == 0 {
 		return ErrNoCluster
 	}
-	return h.store.SetClusterID(uint64(id))
+	return h.store.SetClusterID(uint64(id), false)
 }
 
-// Create founds a group of some kind, and returns once it has a leader. Call it once,
-// on any one of the founders; it does no harm on several at the same time. The first
-// founder is the first leader. If ctx ends first, the founding may go on. One that is
-// stuck because it named a wrong host can be corrected by another call on the same host.
+// Accept gives an operator's word that this host's store is its real one: that [Config.Dir] is on
+// the volume where it belongs, and not on the disk beneath a volume that was not mounted. Call it
+// when an operator asks for that, once for each new disk. Never call it at every start.
 //
-// Every founder must be up, and agree that the group is new; otherwise Create fails
-// with [ErrExists]. With fewer than three founders, so must every other peer that this
-// host knows, since the founders alone could have lost their disks.
+// A host on a store that is not accepted still catches up by itself, and then counts. But a majority
+// of each group's voters must stay on accepted stores, so that no write rests only on disks that
+// nobody knows of. Beyond that, replicas wait ([GroupStatus].AwaitsAcceptance), and a founding or
+// a change of membership fails with [ErrNotAccepted].
 //
-// A member that is added later, or that has lost its disk, needs no call: the leader invites it.
-//
-// The group starts at the lowest level that its kind supports, so that founding it in
-// the middle of a rollout does not close the way back. See also [Host.CreateAt].
+// Accept returns once those of the host's groups that have a leader know of it.
+func (h *Host) Accept(ctx context.Context) error {
+	if err := h.store.Accept(); err != nil {
+		return fmt.Errorf("afloat: accept the store: %w", err)
+	}
+	for {
+		waiting := false
+		err := h.eachShard(context.WithoutCancel(ctx), func(s *replica.Shard) { waiting = waiting || s.AwaitsOwnAcceptance() })
+		if err != nil || !waiting {
+			return err
+		}
+		if err := h.pause(ctx); err != nil {
+			return fmt.Errorf("afloat: the store is accepted, but not every group knows of that yet: %w", err)
+		}
+	}
+}
+
+// pause lets a moment pass between two looks at something, unless ctx ends or the host stops.
+func (h *Host) pause(ctx context.Context) error {
+	select {
+	case <-time.After(20 * time.Millisecond):
+		return nil
+	case <-h.stopped:
+		return errClosed
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// NewGroup describes a group that is to be founded.
+type NewGroup struct {
+	ID   GroupID
+	Kind string
+	// Founders are its first voters. The first of them proposes the group, and is its first leader.
+	Founders []HostID
+	// Addresses are given to [Host.SetPeer]. The first founder must know the address of every other,
+	// in this way or another. They become part of the membership, so the others need know none.
+	Addresses map[HostID]string
+	// Level is the one that the group starts at, as a rule [Host.Supports]. As after [Group.Upgrade], no
+	// founder can then go back to a build below that. The default is the lowest that the kind
+	// supports, so that founding a group in the middle of a rollout does not close the way back.
+	Level Level
+	// Snapshot, unless nil, writes the state that the group starts with, as [StateMachine.Restore]
+	// reads it at that level. It is called again if a founder restarts during the founding.
+	Snapshot func(io.Writer) error
+}
+
+// Create is [Host.CreateGroup] for a group that needs no more than a kind and founders.
 func (h *Host) Create(ctx context.Context, id GroupID, kind string, founders ...HostID) (*Group, error) {
-	return h.CreateAt(ctx, id, kind, Level{}, founders...)
+	return h.CreateGroup(ctx, NewGroup{ID: id, Kind: kind, Founders: founders})
 }
 
-// Supports returns the highest level at which this build can run a kind.
-func (h *Host) Supports(kind string) Level { return h.config.supports(kind) }
-
-// CreateAt is Create for a group that starts at a level, as a rule [Host.Supports]. As after
-// [Group.Upgrade], no founder can then go back to a build below that. If the group is founded
-// and the level is not reached, the error says so, and Upgrade finishes the work.
-func (h *Host) CreateAt(ctx context.Context, id GroupID, kind string, level Level, founders ...HostID) (*Group, error) {
-	if highest := h.Supports(kind); !highest.Covers(level) {
-		return nil, fmt.Errorf("afloat: create group %d at level %v: this build supports only %v: %w", id, level, highest, ErrInvalid)
+// CreateGroup founds a group, and returns once it has a leader. Call it once, on the first founder.
+// On any other founder it only waits for that. A member that is added later, or that has lost its disk,
+// needs no call: the leader invites it.
+//
+// Every founder must be up, and agree that the group is new; otherwise the error matches
+// [ErrExists]. With fewer than three founders, so must every other peer that this
+// host knows, since the founders alone could have lost their disks. A majority of the
+// founders must be on accepted stores; otherwise it matches [ErrNotAccepted].
+//
+// If ctx ends first, the founding goes on until this host stops. Calling again is safe, and
+// can correct a founding that is stuck because it named a wrong host.
+func (h *Host) CreateGroup(ctx context.Context, group NewGroup) (*Group, error) {
+	if h.ClusterID() == 0 && slices.Index(group.Founders, h.ID()) <= 0 {
+		return nil, fmt.Errorf("afloat: create group %d: %w", group.ID, ErrNoCluster)
 	}
-	if i := slices.IndexFunc(h.config.Kinds, func(k Kind) bool { return k.Name == kind }); i >= 0 {
-		level.App = max(level.App, h.config.Kinds[i].MinLevel)
+	for id, address := range group.Addresses {
+		h.SetPeer(id, address)
 	}
-	g, err := h.found(ctx, id, kind, founders)
-	if err != nil || backend.FirstLevel.Covers(level) {
-		return g, err
+	g := h.Group(group.ID)
+	var err error
+	if slices.Index(group.Founders, h.ID()) > 0 {
+		err = h.awaitFounding(ctx, g, group.Founders[0])
+	} else {
+		err = h.propose(ctx, g, replica.Founding{
+			Group: group.ID, Kind: group.Kind, Founders: slices.Clone(group.Founders), Peers: h.transport.Known(),
+			Level: group.Level, Snapshot: group.Snapshot, Random: rand.Uint64(),
+		})
 	}
-	if err := g.Upgrade(ctx, level); err != nil {
-		return nil, fmt.Errorf("afloat: group %d is founded, but may not be at level %v yet, so call Upgrade: %s (%w)", id, level, err.Error(), ErrUnknown)
+	if err != nil {
+		return nil, fmt.Errorf("afloat: create group %d: %w", group.ID, err)
 	}
 	return g, nil
 }
 
-func (h *Host) found(ctx context.Context, id GroupID, kind string, founders []HostID) (*Group, error) {
-	if h.ClusterID() == 0 {
-		return nil, fmt.Errorf("afloat: create group %d: %w", id, errors.Join(ErrNoCluster, h.store.Missing()))
-	}
-	h.duties.Add(1)
-	defer h.duties.Add(-1)
-	g := h.Group(id)
-	founding := replica.Founding{Group: id, Kind: kind, Founders: founders, Peers: h.transport.Known(), Random: rand.Uint64()}
-	for {
-		err := g.runAfter(ctx, func(s *replica.Shard) error { return s.Create(founding) }, replica.AwaitLeader())
-		switch {
-		case err == nil:
-			return g, nil
-		case !errors.Is(err, ErrBusy):
-			return nil, err
+func (h *Host) propose(ctx context.Context, g *Group, f replica.Founding) error {
+	_, err := await(ctx, ErrUnknown, func(done func(struct{}, error)) {
+		h.duties.Add(1)
+		finish := func(err error) {
+			h.duties.Add(-1)
+			done(struct{}{}, err)
 		}
-		time.Sleep(time.Millisecond) // the replica of an earlier attempt is still being deleted
+		if !g.loop.post(func() { g.loop.shard.Create(f, finish) }) {
+			finish(errClosed)
+		}
+	})
+	if err != nil && errors.Is(err, ctx.Err()) {
+		return fmt.Errorf("not every host has answered yet: %w", err)
 	}
+	return err
 }
+
+func (h *Host) awaitFounding(ctx context.Context, g *Group, proposer HostID) error {
+	for g.Leader() == 0 {
+		if removed, _ := ask(ctx, g.loop, func(s *replica.Shard) (bool, error) { return s.WasRemoved(g.id), nil }); removed {
+			return fmt.Errorf("this host once held it: %w", ErrExists)
+		}
+		if err := h.pause(ctx); err != nil {
+			return fmt.Errorf("it has no leader yet, and only its first founder, host %d, can propose it: %w (%w)", proposer, err, ErrUnknown)
+		}
+	}
+	return nil
+}
+
+// Supports returns the highest level at which this build can run a kind.
+func (h *Host) Supports(kind string) Level { return h.config.supports(kind) }

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
@@ -19,7 +19,7 @@ func TestAClusterAndAGroupAreFoundedOnlyOnce(t *testing.T) {
 	c := startGroup(t, 4, 3, oldBuild)
 	wantErr(t, c.Host(1).Init(t.Context()), afloat.ErrExists)
 	wantErr(t, c.Host(2).Init(t.Context()), afloat.ErrInvalid)
-	for _, founders := range [][]afloat.HostID{{1, 2, 3}, {4}, {4, 3, 2}} {
+	for _, founders := range [][]afloat.HostID{{1, 2, 3}, {4}, {4, 3, 2}, {2, 1, 3}} {
 		_, err := c.Host(founders[0]).Create(c.Context(), 1, "tally", founders...)
 		wantErr(t, err, afloat.ErrExists)
 	}
@@ -87,12 +87,13 @@ func TestAWipedHostThatMeetsAnEarlierClustersHostFirstStillRejoinsItsOwn(t *test
 func TestAFoundingThatNamedAWrongHostCanBeCorrected(t *testing.T) {
 	t.Parallel()
 	c := afloattest.Start(t, 3, oldBuild)
-	ctx, giveUp := context.WithCancel(t.Context())
-	var mistaken sync.WaitGroup
-	mistaken.Go(func() { _, _ = c.Host(1).Create(ctx, 1, "tally", 1, 2, 4) })
-	c.Eventually("host 2 has joined in", func() bool { _, err := c.Host(2).Group(1).Status(t.Context()); return err == nil })
-	giveUp()
-	mistaken.Wait()
+	_, err := c.Host(1).Create(c.Context(), 1, "tally", 1, 2, 4)
+	wantErr(t, err, afloat.ErrInvalid) // it has no address
+
+	ctx, giveUp := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer giveUp()
+	_, err = c.Host(1).CreateGroup(ctx, afloat.NewGroup{ID: 1, Kind: "tally", Founders: ids(1, 2, 4), Addresses: map[afloat.HostID]string{4: "nowhere"}})
+	wantErr(t, err, context.DeadlineExceeded, afloat.ErrUnknown)
 	c.Create(1, "tally", 1, 2, 3)
 }
 
@@ -117,7 +118,7 @@ func TestFoundersThatAreCalledAtOnceFoundOneGroup(t *testing.T) {
 // hermit is a build whose hosts are given no peers, so that they cannot ask before they found anything.
 var hermit = with(oldBuild, func(c *afloat.Config) { c.Peers = nil })
 
-func TestASecondHistoryStopsAndDeletesNothing(t *testing.T) {
+func TestASecondHistoryIsReportedAndDeletesNothing(t *testing.T) {
 	for name, enter := range map[string]func(context.Context, *afloat.Host, afloat.ClusterID) error{
 		"of the group":   func(_ context.Context, h *afloat.Host, id afloat.ClusterID) error { return h.Join(id) },
 		"of the cluster": func(ctx context.Context, h *afloat.Host, _ afloat.ClusterID) error { return h.Init(ctx) },
@@ -131,13 +132,14 @@ func TestASecondHistoryStopsAndDeletesNothing(t *testing.T) {
 			c.Isolate(1)
 			check(t, c.Start(1, hermit))
 			check(t, enter(t.Context(), c.Host(1), c.Host(2).ClusterID()))
+			c.Accept(1)
 			second, err := c.Host(1).Create(t.Context(), 1, "tally", 1)
 			check(t, err)
 			write(t, second, 200) // so that its log is the longer one
 
 			c.Heal()
-			c.Eventually("the second history stops", func() bool { return strings.Contains(statusOf(t, second).Stopped, "two histories") })
-			c.Eventually("the leader names it", func() bool { return slices.Contains(statusOf(t, c.Leader(1)).OtherHistory, 1) })
+			waitForStranger(t, c, c.Leader(1).Leader(), 1)
+			waitForStranger(t, c, 1, c.Leader(1).Leader())
 			write(t, c.Leader(1), 1)
 			wantCount(t, c.Host(2).Group(1), 101)
 			wantCount(t, c.Host(3).Group(1), 101)
@@ -192,10 +194,9 @@ func TestTwoRecoveriesOfOneGroupDeleteNeither(t *testing.T) {
 	check(t, c.Start(1, oldBuild))
 	check(t, c.Host(1).Group(1).Recover(c.Context()))
 	c.Heal()
-	_ = c.Host(3).Group(1).Change(c.Context(), afloat.Change{Add: ids(1)}) // it may stop before it answers
-	for _, id := range ids(1, 3) {
-		c.Eventually("it stops", func() bool { return strings.Contains(statusOf(t, c.Host(id).Group(1)).Stopped, "two histories") })
-	}
+	check(t, c.Host(3).Group(1).Change(c.Context(), afloat.Change{Add: ids(1)}))
+	waitForStranger(t, c, 1, 3)
+	waitForStranger(t, c, 3, 1)
 	for id, want := range map[afloat.HostID]uint64{1: 12, 3: 2} {
 		c.Kill(id)
 		c.Isolate(id)

@@ -124,12 +124,14 @@ func (g *Group) Transfer(ctx context.Context, to HostID) error {
 // for earlier changes, and for learners to catch up before promoting them. What
 // is already so is skipped, so it is safe to repeat. Changing more than one
 // voter at a time needs protocol level 2. Any member can do it: a follower passes it to the leader.
+//
+// It fails with [ErrNotAccepted] if no majority of the voters would be on accepted stores. Learners that it has added stay.
 func (g *Group) Change(ctx context.Context, change Change) error {
 	return g.run(ctx, replica.ChangeMembers(raft.Change(change)))
 }
 
 // AddVoter adds a host as a learner, and promotes it once it has caught up. That host need
-// only be running: it learns the cluster, the group and the members' addresses from the leader.
+// only be running, and as a rule accepted: it learns the cluster, the group and the members' addresses from the leader.
 func (g *Group) AddVoter(ctx context.Context, host HostID, address string) error {
 	hosts := []HostID{host}
 	return g.Change(ctx, Change{Add: hosts, Promote: hosts, Addresses: map[HostID]string{host: address}})
@@ -153,35 +155,25 @@ func (g *Group) Dissolve(ctx context.Context) error {
 	return g.run(ctx, replica.Dissolve())
 }
 
-// Recover makes this host's replica the group's only member, under a new incarnation.
-// It is the last resort for a group whose majority is gone for good: writes that this
-// replica lacks are lost. It fails if the replica still hears a leader.
+// Recover makes this host's replica the group's only member, under a new incarnation that begins
+// with a snapshot of its state. It is the last resort for a group whose majority is gone for good: writes
+// that this replica lacks are lost. It first asks the other members, for a whole election timeout. It fails
+// with [ErrInvalid] if a majority of the voters answers and may vote, if one with a newer log
+// answers, or if any of them goes on hearing a leader.
 //
 // Any other replica stops when it meets the recovered one, and is set aside in its
 // store's folder. But a majority of them that returns and does not meet it serves on,
-// and the group is then split in two. Recover on one host only. If two have done so, both
-// stop when they meet. So does a replica of one recovery that has missed two more.
+// and the group is then split in two. Recover on one host only. If two have done so, each
+// serves on and reports the other. So does a replica of one recovery that has missed two more.
 func (g *Group) Recover(ctx context.Context) error {
 	return g.run(ctx, replica.Recover(rand.Uint64()))
 }
 
 // run has the group's replica work at a task until that ends, or ctx does.
 func (g *Group) run(ctx context.Context, task replica.Task) error {
-	return g.runAfter(ctx, func(*replica.Shard) error { return nil }, task)
-}
-
-// runAfter is run for a task that follows a first step, in the same round, unless that fails.
-func (g *Group) runAfter(ctx context.Context, first func(*replica.Shard) error, task replica.Task) error {
 	_, err := await(ctx, ErrUnknown, func(done func(struct{}, error)) {
 		finish := func(err error) { done(struct{}{}, err) }
-		posted := g.loop.post(func() {
-			if err := first(g.loop.shard); err != nil {
-				finish(err)
-				return
-			}
-			g.loop.shard.Run(g.id, task, ctx.Err, finish)
-		})
-		if !posted {
+		if !g.loop.post(func() { g.loop.shard.Run(g.id, task, ctx.Err, finish) }) {
 			finish(errClosed)
 		}
 	})

@@ -31,6 +31,9 @@ type Host struct {
 	groups    sync.Map // GroupID to *Group
 	// duties counts the groups that this host leads, and the calls of Init and Create that are under way.
 	duties atomic.Int64
+	// initPeers, unless nil, are the hosts with which Init is founding the cluster. It is set under initMu.
+	initPeers atomic.Pointer[[]HostID]
+	initMu    sync.Mutex
 
 	started  chan struct{} // closed once messages may be delivered
 	stopOnce sync.Once
@@ -85,7 +88,7 @@ func (h *Host) connect() error {
 		Cluster: c.Cluster, Host: c.ID, Release: c.Release.Name,
 		Listener: listener, Advertise: c.Advertise, Dial: c.Dial, TLS: c.TLS,
 		Dialects: c.Release.codecs(), Protocol: c.Release.Level, AppLevels: appLevels,
-		Identity: h.store, OtherCluster: h.otherCluster, Idle: func() bool { return h.duties.Load() == 0 },
+		Identity: h.store, Founding: h.initsWith, Idle: func() bool { return h.duties.Load() == 0 },
 		Deliver: h.deliver, Down: h.peerDown, ElectionTimeout: c.ElectionTimeout, Logger: c.Logger,
 	})
 	if err != nil {
@@ -124,12 +127,6 @@ func (h *Host) noteLeader(group GroupID, leader HostID) {
 func (h *Host) peerDown(peer HostID) {
 	for _, l := range h.loops {
 		l.post(func() { l.shard.PeerDown(peer) })
-	}
-}
-
-func (h *Host) otherCluster(peer HostID) {
-	for _, l := range h.loops {
-		l.post(func() { l.shard.OtherCluster(peer) })
 	}
 }
 
@@ -279,8 +276,8 @@ func (h *Host) SnapshotLongLogs(ctx context.Context) error {
 // unproven replicas count fully. It revives a group that lacks a quorum after a
 // reboot. If the disk is in fact older, acknowledged writes may be lost.
 //
-// It cannot help a replica that is stale or a disk that is missing, which are known
-// to lack something. If there are any it returns an error, having vouched for the rest.
+// It cannot help a replica that is stale, which is known to lack something or to have been
+// replaced. If there are any it returns an error, having vouched for the rest.
 func (h *Host) Vouch(ctx context.Context) error {
 	groups, err := h.Groups(ctx)
 	if err == nil {
@@ -288,9 +285,6 @@ func (h *Host) Vouch(ctx context.Context) error {
 	}
 	if err != nil {
 		return err
-	}
-	if err := h.store.Missing(); err != nil {
-		return fmt.Errorf("afloat: there is nothing to vouch for: %w", err)
 	}
 	count := map[Standing]int{}
 	for _, g := range groups {

@@ -3,8 +3,6 @@ package afloat_test
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -184,32 +182,12 @@ func TestAFailedSyncStopsTheHostAndAcknowledgesNothing(t *testing.T) {
 	wantErr(t, c.Host(1).Err(), syscall.EIO)
 }
 
-// durable stands for a state machine with a disk of its own: it outlives its host.
-type durable struct {
-	tally
-	index   uint64
-	applies *atomic.Int64
-}
-
-func (d *durable) Apply(batch []*afloat.Command) error {
-	d.index = batch[len(batch)-1].Index
-	d.applies.Add(int64(len(batch)))
-	return d.tally.Apply(batch)
-}
-
-func (d *durable) Restore(afloat.Point, io.Reader) error {
-	return fmt.Errorf("restored although it is at %d", d.index)
-}
-
 func TestAStateMachineWithItsOwnDiskIsGivenOnlyTheRest(t *testing.T) {
-	var applies, closes atomic.Int64
-	sm, b := &durable{applies: &applies}, oldBuild
-	b.Kinds = []afloat.Kind{{
-		Name:  "tally",
-		Open:  func(afloat.GroupID) (afloat.StateMachine, uint64, error) { return sm, sm.index, nil },
-		Close: func(afloat.StateMachine, bool) { closes.Add(1) },
-	}}
+	var closes atomic.Int64
+	var files filings
+	b := files.build(func(k *afloat.Kind) { k.Close = func(afloat.StateMachine, bool) { closes.Add(1) } })
 	c := startGroup(t, 1, 1, b)
+	closes.Store(0) // the founding has opened it once, for its first state
 	do := func(seq uint64) (afloat.Result, error) {
 		return c.Leader(1).Do(t.Context(), afloat.Request{ID: afloat.RequestID{Client: 1, Seq: seq}})
 	}
@@ -227,8 +205,8 @@ func TestAStateMachineWithItsOwnDiskIsGivenOnlyTheRest(t *testing.T) {
 	wantErr(t, err, afloat.ErrResultLost)
 	third, err := do(3)
 	check(t, err)
-	if binary.BigEndian.Uint64(third.Data) != 3 || applies.Load() != 3 || closes.Load() != 1 {
-		t.Fatalf("the count is %v after %d applies and %d closes", third.Data, applies.Load(), closes.Load())
+	if binary.BigEndian.Uint64(third.Data) != 3 || files[1].applies != 3 || closes.Load() != 1 {
+		t.Fatalf("the count is %v after %d applies and %d closes", third.Data, files[1].applies, closes.Load())
 	}
 }
 
@@ -273,51 +251,43 @@ func TestMistakesInTheConfigAreErrors(t *testing.T) {
 	wantErr(t, err, afloat.ErrStopped)
 }
 
-func TestAStateMachineThatIsAheadOfItsGroupSwallowsNoWrite(t *testing.T) {
-	var applies atomic.Int64
-	sm, b := &durable{applies: &applies}, oldBuild
-	b.Kinds = []afloat.Kind{{
-		Name: "tally",
-		Open: func(afloat.GroupID) (afloat.StateMachine, uint64, error) { return sm, sm.index, nil },
-	}}
-	c := startGroup(t, 1, 1, b)
+func TestAStateMachineWithAPastKeepsItsHostFromFoundingTheGroupAgain(t *testing.T) {
+	var files filings
+	c := startGroup(t, 1, 1, files.build())
 	write(t, c.Leader(1), 10)
 	c.Kill(1)
 	c.Wipe(1) // the store, and not the state machine's own disk
 	c.Reboot(1)
-	check(t, c.Start(1, b))
+	check(t, c.Start(1, files.build()))
 	check(t, c.Host(1).Init(t.Context()))
-	g, err := c.Host(1).Create(t.Context(), 1, "tally", 1)
-	check(t, err)
-	_, err = g.Propose(t.Context(), []byte("x"))
-	if err == nil && applies.Load() != 11 {
-		t.Fatal("a write was acknowledged, and never applied")
+	_, err := c.Host(1).Create(t.Context(), 1, "tally", 1)
+	wantErr(t, err, afloat.ErrInvalid)
+	if c.Kill(1); files[1].count != 10 {
+		t.Fatalf("the files now hold %d", files[1].count)
 	}
 }
 
-func TestAStateMachineWithAPastKeepsItsGroupFromBeingFoundedAgain(t *testing.T) {
-	t.Parallel()
-	var applies atomic.Int64
-	b := oldBuild
-	b.Configure = func(c *afloat.Config) {
-		sm := &durable{applies: &applies}
-		if c.ID == 3 {
-			sm.index = 10
-		}
-		c.Kinds = []afloat.Kind{oldBuild.Kinds[0], {
-			Name: "durable",
-			Open: func(afloat.GroupID) (afloat.StateMachine, uint64, error) { return sm, sm.index, nil },
-		}}
-		c.RequestTimeout = time.Second
-	}
-	c := afloattest.Start(t, 3, b)
+func TestAStateMachineThatIsAheadOfItsGroupSwallowsNoWrite(t *testing.T) {
+	var files filings
+	c := startGroup(t, 3, 3, files.build())
+	write(t, c.Leader(1), 10)
+	wantCount(t, c.Host(3).Group(1), 10)
 	for _, id := range c.IDs() {
-		go c.Host(id).Create(t.Context(), 1, "durable", 1, 2, 3) // it never returns by itself
-		c.Eventually("the founding has begun", func() bool { return c.Host(id).Group(1).Level() != afloat.Level{} })
+		c.Kill(id)
+		c.Wipe(id)
+		c.Reboot(id)
 	}
-	c.Create(2, "tally")
-	_, err := c.Host(1).Group(1).Propose(t.Context(), nil)
-	wantErr(t, err, afloat.ErrUnavailable, afloat.ErrNotApplied)
+	files[1].empty() // so only the others show that the group has existed
+	for _, id := range c.IDs() {
+		check(t, c.Start(id, files.build()))
+	}
+	check(t, c.Host(1).Init(t.Context()))
+	c.Create(1, "tally")
+	write(t, c.Host(3).Group(1), 1)
+	wantCount(t, c.Host(3).Group(1), 1)
+	if c.Kill(3); !slices.Equal(files[3].aside, []uint64{10}) {
+		t.Fatalf("the counts that were set aside are %v", files[3].aside)
+	}
 }
 
 func TestALeaderThatCannotCommitStopsGrowingItsLog(t *testing.T) {

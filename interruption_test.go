@@ -97,12 +97,7 @@ func TestAStoreThatTheNewReleaseMadeAndFilledOpensUnderTheOld(t *testing.T) {
 }
 
 func TestAWipedFounderHearsOfItsRemovalFromStateMachinesWithAPast(t *testing.T) {
-	var applies atomic.Int64
-	machines := map[afloat.HostID]*durable{1: {applies: &applies}, 2: {applies: &applies}, 3: {applies: &applies}}
-	b := with(oldBuild, func(c *afloat.Config) {
-		sm := machines[c.ID]
-		c.Kinds = []afloat.Kind{{Name: "tally", Open: func(afloat.GroupID) (afloat.StateMachine, uint64, error) { return sm, sm.index, nil }}}
-	})
+	b := new(filings).build()
 	c := startGroup(t, 3, 3, b)
 	c.Stop(3)
 	c.Wipe(3)
@@ -116,7 +111,7 @@ func TestAWipedFounderHearsOfItsRemovalFromStateMachinesWithAPast(t *testing.T) 
 	}
 	check(t, c.Start(3, b))
 	check(t, c.Host(3).Join(c.Host(1).ClusterID()))
-	_, err := c.Host(3).Create(c.Context(), 1, "tally", 1, 2, 3)
+	_, err := c.Host(3).Create(c.Context(), 1, "tally", 3, 1, 2)
 	wantErr(t, err, afloat.ErrExists)
 	c.Eventually("its replica is gone", func() bool { groups, _ := c.Host(3).Groups(t.Context()); return len(groups) == 0 })
 }

@@ -1,6 +1,7 @@
 package afloat_test
 
 import (
+	"io"
 	"strings"
 	"testing"
 
@@ -11,28 +12,51 @@ import (
 // filed is a tally whose every change outlives its host's process, and its store.
 type filed struct {
 	tally
-	index uint64
+	stamp afloat.Stamp
+	// applies counts the commands that it has been given, and aside has the count in each set of files that was set aside.
+	applies int
+	aside   []uint64
 }
 
 func (f *filed) Apply(batch []*afloat.Command) error {
-	f.index = batch[len(batch)-1].Index
+	f.stamp = batch[len(batch)-1].Stamp
+	f.applies += len(batch)
 	return f.tally.Apply(batch)
 }
 
-// filing returns a build in which each host keeps one filed tally, and deletes it when told to if tidy.
-func filing(tidy bool) afloattest.Build {
-	files := map[afloat.HostID]*filed{1: {}, 2: {}, 3: {}}
+func (f *filed) Restore(at afloat.Point, from io.Reader) error {
+	f.stamp = at.Stamp
+	return f.tally.Restore(at, from)
+}
+
+func (f *filed) empty() { f.tally, f.stamp = tally{}, afloat.Stamp{} }
+
+func (f *filed) kind() afloat.Kind {
+	return afloat.Kind{
+		Name: "tally",
+		Open: func(afloat.GroupID) (afloat.StateMachine, afloat.Stamp, error) { return f, f.stamp, nil },
+		SetAside: func(afloat.GroupID) error {
+			f.aside = append(f.aside, f.count)
+			f.empty()
+			return nil
+		},
+		Close: func(_ afloat.StateMachine, removed bool) {
+			if removed {
+				f.empty()
+			}
+		},
+	}
+}
+
+// filings has a filed tally for each host.
+type filings [6]filed
+
+func (files *filings) build(changes ...func(*afloat.Kind)) afloattest.Build {
 	return with(oldBuild, func(c *afloat.Config) {
-		file := files[c.ID]
-		c.Kinds = []afloat.Kind{{
-			Name: "tally",
-			Open: func(afloat.GroupID) (afloat.StateMachine, uint64, error) { return file, file.index, nil },
-			Close: func(_ afloat.StateMachine, removed bool) {
-				if removed && tidy {
-					*file = filed{}
-				}
-			},
-		}}
+		c.Kinds = []afloat.Kind{files[c.ID].kind()}
+		for _, change := range changes {
+			change(&c.Kinds[0])
+		}
 	})
 }
 
@@ -59,8 +83,8 @@ func TestAMemberThatARecoveryLeftBehindBringsNothingBack(t *testing.T) {
 		snapshot, wipe bool
 	}{
 		"in its snapshot":                          {build: oldBuild, snapshot: true},
-		"in its state machine":                     {build: filing(true)},
-		"in its state machine, with a wiped store": {build: filing(true), wipe: true},
+		"in its state machine":                     {build: new(filings).build()},
+		"in its state machine, with a wiped store": {build: new(filings).build(), wipe: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := recoverWithoutHost1(t, test.build, func(g *afloat.Group) {
@@ -74,6 +98,7 @@ func TestAMemberThatARecoveryLeftBehindBringsNothingBack(t *testing.T) {
 				c.Wipe(1)
 			}
 			check(t, c.Start(1, test.build))
+			c.Accept(1)
 			check(t, change(c, afloat.Change{Promote: ids(1)}))
 			wantCount(t, c.Host(1).Group(1), 22)
 		})
@@ -81,14 +106,14 @@ func TestAMemberThatARecoveryLeftBehindBringsNothingBack(t *testing.T) {
 }
 
 func TestAStateMachineThatKeepsAPastWhichNoLogVouchesForIsStopped(t *testing.T) {
-	b := filing(false)
+	b := new(filings).build(func(k *afloat.Kind) { k.SetAside = func(afloat.GroupID) error { return nil } }) // it moves nothing
 	c := recoverWithoutHost1(t, b, func(*afloat.Group) {})
 	check(t, change(c, afloat.Change{Add: ids(1)}))
 	write(t, c.Leader(1), 20)
 	c.Wipe(1)
 	check(t, c.Start(1, b))
-	c.Eventually("it stops, and says what to do", func() bool {
+	c.Eventually("it stops, and says why", func() bool {
 		_, err := c.Host(1).Group(1).Peek(t.Context(), nil)
-		return err != nil && strings.Contains(err.Error(), "move its files away")
+		return err != nil && strings.Contains(err.Error(), "not of this replica's history")
 	})
 }

@@ -122,7 +122,7 @@ func TestALeaderThatIsCutOffCannotConfirmItsLeadership(t *testing.T) {
 func TestANewClusterOfVersion3CanUseVersion3(t *testing.T) {
 	t.Parallel()
 	c := afloattest.Start(t, 3, afloattest.Build{Kinds: kindOf(3, tally{})})
-	g, err := c.Host(1).CreateAt(c.Context(), 1, "tally", c.Host(1).Supports("tally"), 2, 1, 3) // so that a follower asks
+	g, err := c.Host(2).CreateGroup(c.Context(), afloat.NewGroup{ID: 1, Kind: "tally", Founders: ids(2, 1, 3), Level: c.Host(2).Supports("tally")})
 	check(t, err)
 	_, err = g.Do(c.Context(), afloat.Request{Level: 3, Compress: true})
 	check(t, err)

@@ -22,6 +22,10 @@ type HostStatus struct {
 	// MetCluster, while it belongs to none, is the cluster of a peer that has connected to it, or 0.
 	// The host has not joined that, since the peer led no group.
 	MetCluster ClusterID `json:"met_cluster_id,omitzero"`
+	// Accepted means that an operator has accepted the host's store: see [Host.Accept].
+	Accepted bool `json:"accepted"`
+	// Strangers are the hosts of other clusters of the same name that have been refused since this one started.
+	Strangers []status.Stranger `json:"strangers,omitempty"`
 	// Boot differs after every start.
 	Boot uint64 `json:"boot,string"`
 	// Supports is the highest level that this release can read, for each kind.
@@ -49,6 +53,7 @@ func (h *Host) Status(ctx context.Context) (HostStatus, error) {
 	st := HostStatus{
 		ID: h.config.ID, Cluster: h.ClusterID(), Release: h.config.Release.Name, Boot: h.boot, Supports: map[string]Level{},
 		Build: h.config.Release.Build, TrustDisk: h.config.TrustDisk, MetCluster: h.metCluster(),
+		Accepted: h.store.Accepted(), Strangers: h.transport.Strangers(),
 		Replicas: counts, Storage: h.store.Status(), Peers: h.transport.Peers(),
 	}
 	for _, k := range h.config.Kinds {

@@ -31,18 +31,13 @@ var (
 	ErrStoreDamaged = backend.ErrDamaged
 )
 
-// ErrDiskMissing means that the store is empty, although another that held
-// replicas has run in its folder since the machine booted. See [Storage.Missing].
-var ErrDiskMissing = store.ErrDiskMissing
-
 // ErrFolderReplaced is why a host stops when [Config.Dir] no longer leads to the
 // folder that it opened, as when a missing volume is mounted at last. Nothing has
 // been written to what is there now. Start the host again once Dir exists.
 var ErrFolderReplaced = store.ErrFolderReplaced
 
-// ErrOutlived is why a host stops when a peer tells it that a copy of its store has since
-// run on another machine. Start the host again, and it catches up before it counts.
-var ErrOutlived = store.ErrOutlived
+// ErrPartialBackup means that [Storage.Backup] has written a whole backup, which lacks the groups that the error names.
+var ErrPartialBackup = store.ErrPartialBackup
 
 // Errors of a migration. After any of them the authority serves on.
 var (
@@ -141,6 +136,7 @@ func (s *Storage) Wait(ctx context.Context, progress func(StorageStatus)) error 
 // Backup writes the store's canonical form, which [ImportStore] reads onto any
 // backend. Each group is as it was at one moment, but not all at the same one.
 // A state machine with [Kind.Sync] is included: it takes a full snapshot for that.
+// A group that cannot be read is left out, and the error then matches [ErrPartialBackup].
 func (s *Storage) Backup(w io.Writer) error { return s.store.Backup(w) }
 
 func (h *Host) fullSnapshot(group GroupID) error {
@@ -148,10 +144,6 @@ func (h *Host) fullSnapshot(group GroupID) error {
 	time.Sleep(time.Millisecond) // the store asks again until the snapshot's header is synced
 	return err
 }
-
-// Missing returns an error that matches [ErrDiskMissing], with the remedy, while
-// the host seems to have started without its volume. It never waits for the disk.
-func (s *Storage) Missing() error { return s.store.Missing() }
 
 // SaveNote durably replaces a small file that the application keeps in the store,
 // such as a cache. A name has up to 64 lower-case letters, digits and hyphens.
@@ -209,7 +201,7 @@ func ExportStore(c Config, w io.Writer) error { return store.Export(c.storeOptio
 
 // ImportStore makes a store for host c.ID in the empty folder c.Dir, from a
 // backup, on the named backend or with "" the release's first. Its replicas are
-// stale: each catches up with its group before it votes or answers.
+// stale: each catches up with its group before it votes or answers. The store is not accepted.
 func ImportStore(c Config, to string, r io.Reader) error {
 	if c.ID == 0 {
 		return errors.New("afloat: a backup does not say which host it is for; set Config.ID")
@@ -221,9 +213,8 @@ func ImportStore(c Config, to string, r io.Reader) error {
 	return store.Import(c.storeOptions(), to, r)
 }
 
-// ForgetMark deletes what the runtime folder knows of a stopped host's store, as a
-// reboot would. Call it when a store is deleted for good, or the next one in its
-// folder reports [ErrDiskMissing]. If the folder has no store, set c.ID and c.Cluster.
+// ForgetMark deletes the mark of a stopped host's store from the runtime folder, as a
+// reboot would. Call it before a store is deleted for good.
 func ForgetMark(c Config) error { return store.ForgetMark(c.storeOptions()) }
 
 func (c *Config) storeOptions() store.Options {

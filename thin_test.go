@@ -8,7 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,17 +22,21 @@ import (
 
 // ownDisk is what one host's state machine has made durable.
 type ownDisk struct {
-	mu           sync.Mutex
-	count, index uint64
+	mu    sync.Mutex
+	count uint64
+	stamp afloat.Stamp
+	// aside has the count in each set of files that was set aside, and latest the stamp of the last command.
+	aside  []uint64
+	latest afloat.Stamp
 	// padding is the size of the rest of the state. snapshots and restores count those calls.
 	padding             int64
 	snapshots, restores atomic.Int64
 }
 
-func (d *ownDisk) save(count, index uint64) {
+func (d *ownDisk) save(count uint64, stamp afloat.Stamp) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.count, d.index = count, index
+	d.count, d.stamp = count, stamp
 }
 
 // lazyTally is a tally that loses, when it is closed, all that it has not synced.
@@ -41,33 +45,48 @@ type lazyTally struct {
 	disk *ownDisk
 }
 
+func (m *lazyTally) Apply(batch []*afloat.Command) error {
+	m.disk.latest = batch[len(batch)-1].Stamp
+	return m.filed.Apply(batch)
+}
+
+// The group's first snapshot is of an empty state, so it is neither padded nor counted.
 func (m *lazyTally) Snapshot(at afloat.Point) func(io.Writer) error {
+	if m.stamp == (afloat.Stamp{}) {
+		return new(tally).Snapshot(at)
+	}
 	m.disk.snapshots.Add(1)
 	return m.tally.Snapshot(at)
 }
 
 func (m *lazyTally) Restore(at afloat.Point, r io.Reader) error {
-	m.disk.restores.Add(1)
-	m.index = at.Index
-	return m.tally.Restore(at, r)
+	if at.Index > 1 {
+		m.disk.restores.Add(1)
+	}
+	return m.filed.Restore(at, r)
 }
 
 func (d *ownDisk) kind() afloat.Kind {
 	return afloat.Kind{
 		Name: "tally", Level: 2,
-		Open: func(afloat.GroupID) (afloat.StateMachine, uint64, error) {
+		Open: func(afloat.GroupID) (afloat.StateMachine, afloat.Stamp, error) {
 			d.mu.Lock()
 			defer d.mu.Unlock()
-			return &lazyTally{filed{tally{count: d.count, padding: d.padding}, d.index}, d}, d.index, nil
+			return &lazyTally{filed{tally: tally{count: d.count, padding: d.padding}, stamp: d.stamp}, d}, d.stamp, nil
 		},
-		Sync: func(sm afloat.StateMachine) (uint64, error) {
+		SetAside: func(afloat.GroupID) error {
+			d.aside = append(d.aside, d.count)
+			d.save(0, afloat.Stamp{})
+			return nil
+		},
+		Sync: func(sm afloat.StateMachine, _ afloat.Point) (afloat.Stamp, error) {
 			m := sm.(*lazyTally)
-			d.save(m.count, m.index)
-			return m.index, nil
+			d.save(m.count, m.stamp)
+			return m.stamp, nil
 		},
 		Close: func(_ afloat.StateMachine, removed bool) {
 			if removed {
-				d.save(0, 0)
+				d.save(0, afloat.Stamp{})
 			}
 		},
 	}
@@ -131,7 +150,7 @@ func TestStateOnItsOwnDiskIsSentOnlyToAReplicaThatLacksIt(t *testing.T) {
 				c.Wipe(3)
 			}
 			if lost.state {
-				c.disks[3].save(0, 0)
+				c.disks[3].save(0, afloat.Stamp{})
 			}
 			check(t, c.Start(3, c.build))
 			c.wantWhole(t, 3)
@@ -146,7 +165,7 @@ func TestAReplicaWhoseStateNobodyHasAnswersNothing(t *testing.T) {
 	c := startOwnDisks(t)
 	for _, id := range c.IDs() {
 		c.Kill(id)
-		c.disks[id].save(0, 0)
+		c.disks[id].save(0, afloat.Stamp{})
 	}
 	for _, id := range c.IDs() {
 		check(t, c.Start(id, c.build))
@@ -172,7 +191,7 @@ func TestABackupHoldsStateThatIsOnItsOwnDisk(t *testing.T) {
 	for _, id := range c.IDs() { // everything else is lost
 		c.Kill(id)
 		c.Wipe(id)
-		c.disks[id].save(0, 0)
+		c.disks[id].save(0, afloat.Stamp{})
 	}
 	check(t, afloat.ImportStore(config, "", &backup))
 	check(t, c.Start(3, c.build))
@@ -203,9 +222,8 @@ func TestAReplicaThatIsSetAsideKeepsTheStateFromItsOwnDisk(t *testing.T) {
 	check(t, change(c.Cluster, afloat.Change{Add: ids(1)}))
 	check(t, c.Start(1, c.build))
 	check(t, change(c.Cluster, afloat.Change{Promote: ids(1)}))
-	state, err := os.ReadFile(filepath.Join(c.Dir(1), "set-aside", "group-1-1.backup.state"))
-	if check(t, err); binary.BigEndian.Uint64(state) != 3 {
-		t.Fatalf("the count that was set aside is %d", binary.BigEndian.Uint64(state))
+	if c.Kill(1); !slices.Equal(c.disks[1].aside, []uint64{3}) {
+		t.Fatalf("the counts that were set aside are %v", c.disks[1].aside)
 	}
 }
 
@@ -272,9 +290,9 @@ func TestTwoUpgradesInARow(t *testing.T) {
 				check(t, do(1))
 				check(t, c.Leader(1).Snapshot(c.Context()))
 				c.Stop(id)
-				c.Wipe(id)   // so that it restores what another version wrote
-				c.Reboot(id) // or it would wait for its volume first
+				c.Wipe(id) // so that it restores what another version wrote
 				check(t, c.Start(id, version(running)))
+				c.Accept(id)
 				c.WaitHealthy(1, id)
 			}
 		}
@@ -295,11 +313,10 @@ func TestALeaderWhoseStateIsAheadOfItsCommitIndexRefillsTheFollowerThatItNeeds(t
 	g := c.Host(1).Group(1)
 	write(t, g, 1)
 	check(t, g.Snapshot(t.Context()))
-	last, err := g.Do(t.Context(), afloat.Request{})
-	check(t, err)
+	write(t, g, 1)
 	c.Kill(1)
 	c.Kill(2)
-	c.disks[1].save(5, last.Index)
+	c.disks[1].save(5, c.disks[1].latest)
 	check(t, c.Start(1, c.build))
 	check(t, c.Start(3, c.build))
 	wantCount(t, c.Host(3).Group(1), 5)

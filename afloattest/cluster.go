@@ -59,7 +59,16 @@ func Start(t testing.TB, size int, build Build) *Cluster {
 		c.must(c.Start(id, build))
 	}
 	c.must(c.Host(1).Init(c.Context()))
+	c.Accept(c.IDs()...) // Init accepts only the hosts that the first one knows
 	return c
+}
+
+// Accept does for some running hosts what an operator does for a new disk: see [afloat.Host.Accept].
+func (c *Cluster) Accept(ids ...afloat.HostID) {
+	c.t.Helper()
+	for _, id := range ids {
+		c.must(c.Host(id).Accept(c.Context()))
+	}
 }
 
 // RuntimeDir returns a new folder for [afloat.Config.RuntimeDir], and removes it when

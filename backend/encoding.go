@@ -47,6 +47,11 @@ const thinBit = 1 << 63
 // AppendSnapshot appends the canonical bytes of a snapshot's header.
 func AppendSnapshot(b []byte, s *Snapshot) []byte {
 	b = AppendMembership(appendPosition(b, s.Position), s.Members)
+	b = field.AppendUint(b, len(s.Seats))
+	for _, seat := range s.Seats {
+		b = field.AppendUint(field.AppendUint(b, seat.Host), seat.Boot)
+		b = field.AppendBool(appendPosition(appendPosition(b, seat.Began), seat.Proof), seat.Accepted)
+	}
 	b = AppendLevel(AppendLevel(b, s.Levels.Active), s.Levels.Pending)
 	size := uint64(s.Size)
 	if s.Thin {
@@ -62,6 +67,7 @@ func AppendState(b []byte, s *State) []byte {
 	b = field.AppendBytes(b, s.Kind)
 	b = field.AppendUint(field.AppendUint(b, s.Since), s.Removed)
 	b = field.AppendUint(b, s.Standing)
+	b = field.AppendBool(appendPosition(appendPosition(b, s.Ticket.Began), s.Ticket.Proof), s.Ticket.Vouched)
 	b = field.AppendUint(field.AppendUint(b, s.Term), s.Vote)
 	b = AppendSnapshot(appendPosition(b, s.Base), &s.Snapshot)
 	b = field.AppendUint(b, len(s.Terms))
@@ -139,9 +145,18 @@ func readMembership(r *field.Reader) (ms Membership) {
 	return ms
 }
 
+func readSeats(r *field.Reader) (seats []Seat) {
+	for range r.Count(7) {
+		seats = append(seats, Seat{
+			Host: HostID(r.Uint()), Boot: r.Uint(), Began: readPosition(r), Proof: readPosition(r), Accepted: r.Bool(),
+		})
+	}
+	return seats
+}
+
 func readSnapshot(r *field.Reader) Snapshot {
 	s := Snapshot{
-		Position: readPosition(r), Members: readMembership(r),
+		Position: readPosition(r), Members: readMembership(r), Seats: readSeats(r),
 		Levels: Levels{Active: readLevel(r), Pending: readLevel(r)},
 		Blob:   r.Uint(),
 	}
@@ -157,7 +172,9 @@ func readState(r *field.Reader) State {
 	s := State{
 		Group: GroupID(r.Uint()), Incarnation: Incarnation(r.Uint()),
 		Kind: string(r.Bytes()), Since: r.Uint(), Removed: r.Uint(),
-		Standing: Standing(r.UpTo(uint64(Proven))), Term: r.Uint(), Vote: HostID(r.Uint()),
+		Standing: Standing(r.UpTo(uint64(Proven))),
+		Ticket:   Ticket{Began: readPosition(r), Proof: readPosition(r), Vouched: r.Bool()},
+		Term:     r.Uint(), Vote: HostID(r.Uint()),
 		Base: readPosition(r), Snapshot: readSnapshot(r),
 	}
 	for range r.Count(2) {

@@ -42,7 +42,10 @@ func (i Incarnation) Replaces(old Incarnation) bool {
 func (i Incarnation) String() string { return fmt.Sprintf("%x", uint64(i)) }
 
 // Position names a log entry.
-type Position struct{ Index, Term uint64 }
+type Position struct {
+	Index uint64 `json:"index"`
+	Term  uint64 `json:"term"`
+}
 
 // Level is a pair of feature levels: Afloat's own and the application's. Both start at 1.
 type Level struct {
@@ -74,11 +77,12 @@ const (
 	EntryCommand    EntryKind = iota // a request id and a command for the state machine
 	EntryNoop                        // a new leader's first entry
 	EntryMembers                     // the group's new Membership
-	EntryRejoin                      // a host and a boot id: that replica has caught up
+	EntryRejoin                      // a host, a boot id and a seat: that replica has caught up
 	EntryPropose                     // a Level that the group should move to
 	EntryActivate                    // a Level that every voter has pinned
 	EntryDissolve                    // the end of the group
 	EntryCompressed                  // as EntryCommand, with the command compressed; protocol level 2
+	EntryAccept                      // a host: an operator has accepted the store that has its seat
 )
 
 // Entry is one log entry. Its data is never changed once it is made.
@@ -107,6 +111,27 @@ const (
 )
 
 func (s Standing) String() string { return [...]string{"stale", "unproven", "proven"}[min(s, Proven)] }
+
+// Seat is what a group's log says of which store is a member's own. It sums up the
+// last EntryRejoin for that host, and any EntryAccept after it.
+type Seat struct {
+	Host HostID
+	// Boot names the run of the replica for which that Rejoin was appended.
+	Boot uint64
+	// Began names the seat: it is the position of the Rejoin that first gave it to a store.
+	// Proof is the position of the last Rejoin. A founder has the first snapshot's for both.
+	Began, Proof Position
+	// Accepted means that an operator has said that the store in this seat is the host's real one.
+	Accepted bool
+}
+
+// Ticket is what a replica shows to be matched with its [Seat]: the last one that
+// named its boot, and that it knew to be committed. A stale replica's ticket means nothing.
+type Ticket struct {
+	Began, Proof Position
+	// Vouched means that an operator has since said that the replica has forgotten nothing.
+	Vouched bool
+}
 
 // Role is a member's part in quorums.
 type Role uint8
@@ -147,11 +172,12 @@ func (ms Membership) Find(host HostID) (Member, bool) {
 	return Member{}, false
 }
 
-// Snapshot is a snapshot's header. Before a replica's first snapshot it has
-// index 0, no blob, and the founders as its members.
+// Snapshot is a snapshot's header. A replica that holds nothing has one with index 0. A group's
+// first snapshot has index 1, and no blob if the group begins with an empty state.
 type Snapshot struct {
 	Position
 	Members Membership
+	Seats   []Seat
 	Levels  Levels
 	// Blob is the number of the blob with the snapshot's bytes, or 0.
 	Blob uint64
@@ -182,6 +208,7 @@ type State struct {
 	Removed uint64
 
 	Standing Standing
+	Ticket   Ticket
 	Term     uint64
 	Vote     HostID
 
@@ -190,7 +217,7 @@ type State struct {
 	Snapshot Snapshot
 
 	// Terms has the first entry after Base of each term, and Changes has the
-	// membership and level entries after Snapshot. They repeat the log, so that
+	// entries after Snapshot that change members, seats or levels. They repeat the log, so that
 	// a start need not read it.
 	Terms   []Position
 	Changes []Entry

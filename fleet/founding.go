@@ -3,7 +3,6 @@ package fleet
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -76,10 +75,6 @@ func (a *Agent) create(ctx context.Context, p Placement, kind string) error {
 	for start := time.Now(); errors.Is(err, afloat.ErrBusy) && sleep(ctx, pollGap(start)) == nil; { // an empty replica is being deleted
 		_, err = a.host.Create(ctx, p.Group, kind, p.Hosts...)
 	}
-	if errors.Is(err, afloat.ErrDiskMissing) {
-		why := fmt.Errorf("%w. If that disk is lost, stop the host, and run: afloat store forget --data %s", err, a.config.Dir)
-		a.blocksFounding.Store(&why)
-	}
 	if errors.Is(err, afloat.ErrExists) {
 		return nil
 	}
@@ -91,7 +86,7 @@ func (a *Agent) diskMissing() error {
 	if why := a.blocksFounding.Load(); why != nil && !a.edition.Load().dir.founded() {
 		return *why
 	}
-	return a.host.Storage().Missing()
+	return nil
 }
 
 // nextFoundingStep returns an empty command while it has to wait.
@@ -144,9 +139,6 @@ func (a *Agent) sayWhyWaiting(said string) string {
 	switch err := a.Waiting(); {
 	case err == nil || err.Error() == said:
 		return said
-	case errors.Is(err, afloat.ErrDiskMissing):
-		a.log.Warn("waiting", "why", err)
-		return err.Error()
 	default:
 		a.log.Info("waiting", "why", err)
 		return err.Error()

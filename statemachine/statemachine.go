@@ -4,6 +4,9 @@ package statemachine
 
 import (
 	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
 	"io"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -39,12 +42,37 @@ type StateMachine interface {
 	Restore(at Point, r io.Reader) error
 }
 
+// ErrDamaged is how a state machine with a disk of its own says that its files cannot be
+// used. Wrap it in the error, or the panic, of any call. The files are then set aside with
+// [Kind.SetAside], and the replica is refilled from its store or from a peer.
+var ErrDamaged = errors.New("the state machine's files are damaged")
+
+// Stamp ties a state machine's files to one place in one history of one group. It is opaque.
+// A machine with [Kind.Open] stores the last that it was given, atomically with its state.
+// The zero Stamp is that of a machine which has been given none.
+type Stamp [46]byte
+
+// MarshalText writes the stamp in hexadecimal.
+func (s Stamp) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
+
+// UnmarshalText reads what MarshalText wrote.
+func (s *Stamp) UnmarshalText(text []byte) error {
+	b, err := hex.DecodeString(string(text))
+	if err != nil || len(b) != len(s) {
+		return fmt.Errorf("%.100q is not a stamp", text)
+	}
+	*s = Stamp(b)
+	return nil
+}
+
 // Command is a committed write.
 type Command struct {
 	// Index is its place in the group's log. Indexes rise, but not always by one.
 	Index uint64
 	// Level is the group's application level at Index.
 	Level uint16
+	// Stamp is for a machine with Kind.Open to store with the command's effect. Others are given none.
+	Stamp Stamp
 	// Data is what was proposed. Apply must copy whatever it keeps of it.
 	Data []byte
 	// Result is for Apply to set, and goes to the proposer. It must not be changed afterwards.
@@ -59,12 +87,14 @@ type Result struct {
 	Index uint64
 }
 
-// Point is the place in a group's log at which a snapshot was taken.
+// Point is a place in a group's log, such as the one at which a snapshot was taken.
 type Point struct {
 	// Index is the last entry that the snapshot covers. That need not be a command.
 	Index uint64
 	// Level is the group's application level at Index.
 	Level uint16
+	// Stamp is for a machine with Kind.Open to store, in Restore and in Sync. It is no part of a snapshot.
+	Stamp Stamp
 }
 
 // Kind is a kind of state machine. It sets either New or Open.
@@ -80,23 +110,33 @@ type Kind struct {
 	// ConcurrentQueries lets Query run beside other queries, Apply and Snapshot, though never
 	// beside Restore or Close. A query must then see all of every batch for which Apply has
 	// returned. Of a batch in progress it may see the first so many commands, each of them whole.
+	// Its answer is held until that Apply has returned, since a failed one may leave anything behind.
 	// Its context also ends when the request times out, or the machine is to be restored or closed.
 	ConcurrentQueries bool
 
 	// New makes an empty state machine.
 	New func(backend.GroupID) StateMachine
-	// Open is for a state machine that keeps its own state on disk. It also returns the index
-	// that the state reflects: that of the last command or snapshot, which the machine must store
-	// atomically with it. Commands up to there are not applied again. A machine that finds its files
-	// damaged deletes them and returns 0, and is then refilled. After an error, Open is called again later.
-	Open func(backend.GroupID) (sm StateMachine, applied uint64, err error)
+	// Open is for a state machine that keeps its own state on disk. It also returns the stamp that
+	// it stored with that state. Commands up to there are not applied again. Files with the stamp of
+	// another history are set aside. After an error, Open is called again later.
+	//
+	// Files without a stamp hold nothing of the group, and are replaced by Restore. The exception is
+	// on the host that proposes the group: whatever they hold there becomes the group's first state.
+	Open func(backend.GroupID) (StateMachine, Stamp, error)
+	// SetAside, which Open needs, durably moves a group's files out of the way, so that the next Open
+	// finds none. They may be the last copy of something, so it must delete and overwrite nothing.
+	// It is called while the machine is closed, for files that are damaged or of another history.
+	SetAside func(backend.GroupID) error
 	// Sync, which needs Open, keeps the state out of Afloat's store. It makes all that was applied
-	// or restored durable, and returns the index that Open would now return. The log is then cut. It is
+	// or restored durable, and returns the stamp that Open would now return. The log is then cut. It is
 	// called between batches, about every 8 MiB of log, and an error counts as one from Apply.
 	//
+	// It is also called as soon as the group's application level rises, which is the time to change
+	// the layout of the files. Store at.Stamp with such a change.
+	//
 	// Snapshot is then called only for a replica that needs the state, or for a backup.
-	Sync func(sm StateMachine) (applied uint64, err error)
-	// Close, if set, is the last call on a state machine. With removed, it must delete what it
-	// keeps on disk: the replica has left this host, or has lost the log that goes with it.
+	Sync func(sm StateMachine, at Point) (Stamp, error)
+	// Close, if set, is the last call on a state machine. With removed, it should delete what it
+	// keeps on disk: the group has removed this host, or has been dissolved.
 	Close func(sm StateMachine, removed bool)
 }

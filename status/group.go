@@ -2,7 +2,11 @@
 // These are plain values, and their JSON is part of the admin API. Package afloat has an alias for each type.
 package status
 
-import "github.com/afloat-raft/afloat/backend"
+import (
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
 
 // Group is one replica's view of its group.
 type Group struct {
@@ -13,9 +17,14 @@ type Group struct {
 	// Leader is 0 while none is known.
 	Leader backend.HostID `json:"leader"`
 	Term   uint64         `json:"term"`
-	// Standing is this replica's own.
+	// Standing is this replica's own, as its log judges it.
 	Standing Standing `json:"standing"`
-	// Founding is true until the founders have agreed that the group is new, and begun its first election.
+	// Seat is the one that this replica shows, or zero. It is stale to any replica that has another on record for it.
+	Seat backend.Position `json:"seat,omitzero"`
+	// AwaitsAcceptance is set on a stale replica that will not be given a seat, because too few of the
+	// other voters are on accepted stores. It lists the hosts whose stores an operator has yet to accept.
+	AwaitsAcceptance []backend.HostID `json:"awaits_acceptance,omitempty"`
+	// Founding is true while the replica has no entry of a group that, for all it knows, is still being founded.
 	Founding bool `json:"founding,omitempty"`
 
 	// The log holds the entries from First to Last.
@@ -41,12 +50,15 @@ type Group struct {
 	OtherHistory []backend.HostID `json:"other_history,omitempty"`
 }
 
-// Member is one replica of a group. Only the leader fills in more than Host, Role and Address.
+// Member is one replica of a group. Only the leader fills in more than Host, Role, Address, Seat and Accepted.
 type Member struct {
 	Host backend.HostID `json:"host"`
 	Role Role           `json:"role"`
 	// Address is where the membership says that the host is, or "" if it does not say.
 	Address string `json:"address,omitempty"`
+	// Seat names the store that the log has on record for it. Accepted means that an operator has accepted that store.
+	Seat     backend.Position `json:"seat,omitzero"`
+	Accepted bool             `json:"accepted,omitempty"`
 	// Standing is Stale for a member that has not been heard from.
 	Standing Standing `json:"standing,omitempty"`
 	Fitness  Fitness  `json:"fitness,omitempty"`
@@ -77,7 +89,7 @@ type Standing string
 const (
 	Proven   Standing = "proven"   // it counts, as in plain Raft
 	Unproven Standing = "unproven" // its machine has rebooted, so a quorum with it needs one more voter
-	Stale    Standing = "stale"    // it is new or has lost writes, and does not count until it has caught up
+	Stale    Standing = "stale"    // it is new, has lost writes or is on an earlier store, and does not count until it has caught up
 )
 
 // Fitness is how well placed a replica is to lead.
@@ -101,6 +113,11 @@ type Replicas struct {
 	Unproven   int `json:"unproven"`
 	Stale      int `json:"stale"`
 	Stopped    int `json:"stopped"`
+	// Waiting counts the stale replicas that wait for an operator to accept the stores of the hosts in AwaitsAcceptance.
+	Waiting          int              `json:"waiting"`
+	AwaitsAcceptance []backend.HostID `json:"awaits_acceptance,omitempty"`
+	// OtherHistory counts the replicas that have lately met another history of their group.
+	OtherHistory int `json:"other_history"`
 	// ApplyLag is the number of entries that are committed and not yet applied.
 	ApplyLag uint64 `json:"apply_lag"`
 	Draining bool   `json:"draining"`
@@ -122,4 +139,14 @@ type Peer struct {
 	MessagesSent     uint64 `json:"messages_sent"`
 	MessagesReceived uint64 `json:"messages_received"`
 	MessagesDropped  uint64 `json:"messages_dropped"`
+}
+
+// Stranger is a host of another cluster with the same name, whose connections have been refused.
+type Stranger struct {
+	Host      backend.HostID `json:"host"`
+	ClusterID uint64         `json:"cluster_id,string"`
+	// Address is where it says that it can be dialled.
+	Address  string    `json:"address"`
+	Refusals uint64    `json:"refusals"`
+	LastSeen time.Time `json:"last_seen"`
 }

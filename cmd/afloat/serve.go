@@ -32,7 +32,7 @@ func serveAcrossMounts(ctx context.Context, s hostSettings) error {
 	}
 	for {
 		err := serve(ctx, s)
-		if !errors.Is(err, afloat.ErrFolderReplaced) && !errors.Is(err, afloat.ErrOutlived) {
+		if !errors.Is(err, afloat.ErrFolderReplaced) {
 			return err
 		}
 		s.config.Logger.Warn("starting afresh as soon as the store's folder is there",

@@ -103,3 +103,14 @@ func (r *Reader) Bytes() []byte { return r.Take(r.Count(1)) }
 
 // Rest reads all that is left.
 func (r *Reader) Rest() []byte { return r.Take(len(r.rest)) }
+
+// AppendBool appends a flag as one byte.
+func AppendBool(b []byte, flag bool) []byte {
+	if flag {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+// Bool reads what AppendBool wrote.
+func (r *Reader) Bool() bool { return r.UpTo(1) == 1 }

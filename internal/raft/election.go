@@ -77,10 +77,6 @@ func (n *Node) PeerDown(host backend.HostID) {
 
 func (n *Node) tickElection() {
 	now := n.host.Now
-	if n.asking() {
-		n.askFounders()
-		return
-	}
 	if now >= n.quietUntil {
 		n.setLeader(0)
 	}
@@ -107,12 +103,14 @@ func (n *Node) tickElection() {
 
 // mayCampaign reports whether this node is a voter that counts. One whose removal
 // is not yet committed still is: the group may have nobody else to elect.
+// So is one that only its log makes stale, though it does not count its own vote. One that has
+// only the first snapshot is not: see founding.go.
 func (n *Node) mayCampaign() bool {
 	votes := func(members backend.Membership) bool {
 		m, ok := members.Find(n.host.ID)
 		return ok && m.Role != backend.Learner
 	}
-	if n.standing == backend.Stale || len(n.members) == 0 {
+	if n.standing == backend.Stale || n.log.lastPosition() == firstPosition && n.log.base == firstPosition {
 		return false
 	}
 	last := n.log.lastMembersChange()
@@ -122,9 +120,6 @@ func (n *Node) mayCampaign() bool {
 // delay is how long after the first in rank this node campaigns, so that one round is enough.
 func (n *Node) delay() time.Duration {
 	rank := n.rank(n.host.ID)
-	if n.term == 0 {
-		return n.host.Span(Ticks(rank) * Timeout) // the first founder should win
-	}
 	if n.fitness() != Fit {
 		rank += len(n.members) - 1
 	}
@@ -137,7 +132,7 @@ func (n *Node) delay() time.Duration {
 // replicas may remember different last leaders, and so both come first for ever.
 func (n *Node) rank(host backend.HostID) (rank int) {
 	start := 0
-	if n.term > 0 && len(n.members) > 0 {
+	if len(n.members) > 0 {
 		start = int((uint64(n.group) * 0x9e3779b97f4a7c15 >> 32) % uint64(len(n.members)))
 	}
 	for i := range n.members {
@@ -181,9 +176,6 @@ func (n *Node) canvass() {
 		}
 		if n.isSelf(p) || p.role == backend.Learner || (n.role != preCandidate && p.answer != silent) {
 			continue
-		}
-		if n.term == 0 {
-			n.askIfNew(p.host) // it may have crashed, even since it said yes, and forgotten that it is a founder
 		}
 		m := n.Send(p.host, MsgVote)
 		m.Index, m.LogTerm = last.Index, last.Term
@@ -267,12 +259,6 @@ func (n *Node) onPreVoteReply(m *Message) {
 
 func (n *Node) countPreVotes() {
 	n.observeSelf()
-	for i := range n.peers {
-		// Nobody leaves term 0 until every founder has agreed to found the group.
-		if n.term == 0 && n.peers[i].answer != granted {
-			return
-		}
-	}
 	if n.quorum(func(p *peer) bool { return p.answer == granted }) {
 		n.startElection()
 	}

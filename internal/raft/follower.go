@@ -58,6 +58,9 @@ func (n *Node) stepFromLeader(m *Message) {
 }
 
 func (n *Node) onAppend(m *Message) {
+	if n.standing == backend.Stale && n.Blank() && n.log.base == firstPosition && len(m.Entries) > 0 {
+		return // with the only copy of a group's first entry, it could neither lead nor let the group be founded again
+	}
 	n.arrivedBytes += SizeOf(m.Entries)
 	prev := backend.Position{Index: m.Index, Term: m.LogTerm}
 	if prev.Index >= n.log.base.Index && !n.log.has(prev) {
@@ -136,30 +139,27 @@ func (n *Node) append(entries ...backend.Entry) {
 	for i := range entries {
 		e := &entries[i]
 		n.savePin = n.savePin.Join(e.Level) // no older release may open a store that holds it
-		if e.Kind == backend.EntryRejoin {
-			n.noteRejoin(e)
-		}
 	}
 	if n.log.append(entries...) {
 		n.logReshaped()
 	}
 }
 
-// logReshaped follows a change to the log that may have changed the members.
+// logReshaped follows a change to the log that may have changed the members or their seats.
 func (n *Node) logReshaped() {
 	n.stateChanged()
-	n.members = n.log.membersAt(n.log.last)
+	n.members, n.seats = n.log.membersAt(n.log.last), n.log.seatsAt(n.log.last)
 	if n.role != leader {
 		n.endCampaign()
+	}
+	for i := range n.peers {
+		n.judgePeer(&n.peers[i])
 	}
 }
 
 func (n *Node) truncate(index uint64) {
 	n.log.truncate(index)
 	n.logReshaped()
-	if n.rejoinAt >= index {
-		n.rejoinAt = 0
-	}
 }
 
 func positionOf(e *backend.Entry) backend.Position {

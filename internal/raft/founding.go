@@ -1,162 +1,120 @@
 package raft
 
-import (
-	"bytes"
-	"cmp"
-	"slices"
-	"time"
+import "github.com/afloat-raft/afloat/backend"
 
-	"github.com/afloat-raft/afloat/backend"
-)
-
-// A founder with an empty disk cannot tell a new group from one that it has
-// forgotten, so it asks the other founders. Nobody leaves term 0 without the pre-vote
-// of every founder. So if all the others are still in term 0 after this boot began,
-// nobody has ever asked this replica for a promise, and it has forgotten none.
+// A group begins with a snapshot, at index 1 of term 1, which one founder makes once the
+// others have told it that the group is new (package replica asks them). That snapshot has
+// a seat for the boot that answered on each founder, so they become proven as any replica does.
 //
-// The application need only call one founder. Its question also tells the others to
-// make their replicas, which then ask in their turn.
+// Nobody else knows the new incarnation, so the proposer leads term 1 without an election. It
+// appends nothing until every founder is proven. A replica that has only the first snapshot
+// is blank, and never campaigns. So a founding in which all replicas are blank has
+// committed nothing, and can be thrown away for another.
 
-// founding is the state of a founder in term 0. None of it is stored, so a restart
-// never founds a group by itself: a disk that was restored to this stage would.
-type founding struct {
-	// begun means that this replica was made, in this boot, to found the group.
-	begun bool
-	// called means that the application asked for that, and not another founder.
-	called bool
-	// keepUntil is how long it keeps an incarnation to which all founders have agreed.
-	// It is only a while, since the founder that said so may lose its disk.
-	keepUntil time.Duration
-	// bystanders are hosts other than the founders that have yet to say that the group is new to them.
-	bystanders []backend.HostID
-	// existsOn is a host which said that the group is not new, or 0.
-	existsOn backend.HostID
-}
+// firstPosition is that of a group's first snapshot.
+var firstPosition = backend.Position{Index: 1, Term: 1}
 
-// NewState returns the state of a replica that holds nothing. With founders it
-// can take part in a founding; without, it waits for a leader.
-func NewState(group backend.GroupID, incarnation backend.Incarnation, kind string, since uint64, founders []backend.HostID) backend.Replica {
+// NewState returns the state of a replica that holds nothing, and waits for a leader.
+func NewState(group backend.GroupID, incarnation backend.Incarnation, kind string, since uint64) backend.Replica {
 	s := backend.State{Group: group, Incarnation: incarnation, Kind: kind, Since: since, Standing: backend.Stale}
 	s.Snapshot.Levels = backend.Levels{Active: backend.FirstLevel, Pending: backend.FirstLevel}
-	s.Snapshot.Members = Founders(founders)
 	return backend.Replica{State: s}
 }
 
-// Founders returns the first membership of a group.
-func Founders(hosts []backend.HostID) (members backend.Membership) {
-	for _, host := range hosts {
-		members = append(members, backend.Member{Host: host, Role: backend.Voter})
-	}
-	return members
+// Founder is what a founder has told the proposer.
+type Founder struct {
+	Host    backend.HostID
+	Address string
+	// Boot is the one that its replica will have. Accepted says whether its store is.
+	Boot     uint64
+	Accepted bool
 }
 
-// Found starts to ask whether the group is new, on the application's call: first the
-// bystanders, and then the other founders. It does nothing if that is over.
-func (n *Node) Found(bystanders []backend.HostID) {
-	if n.Blank() {
-		n.called, n.bystanders = true, slices.Clone(bystanders)
-		n.JoinFounding()
-	}
+// FirstState returns the state of a proposer's replica. The caller adds the snapshot's blob, if there is one.
+func FirstState(group backend.GroupID, incarnation backend.Incarnation, kind string, level backend.Level, founders []Founder) backend.Replica {
+	r := NewState(group, incarnation, kind, 0)
+	r.Snapshot = origin(firstPosition, level, founders)
+	r.Base, r.Last = firstPosition, firstPosition.Index
+	r.Term, r.Vote = firstPosition.Term, founders[0].Host
+	return r
 }
 
-// JoinFounding starts to ask the other founders whether the group is new.
-func (n *Node) JoinFounding() {
-	n.begun = true
+// origin returns the header of the snapshot with which an incarnation begins.
+func origin(at backend.Position, level backend.Level, founders []Founder) backend.Snapshot {
+	s := backend.Snapshot{Position: at, Levels: backend.Levels{Active: level, Pending: level}}
+	for _, f := range founders {
+		s.Members = append(s.Members, backend.Member{Host: f.Host, Role: backend.Voter, Address: f.Address})
+		s.Seats = append(s.Seats, backend.Seat{Host: f.Host, Boot: f.Boot, Began: at, Proof: at, Accepted: f.Accepted})
+	}
+	return s
+}
+
+// Found has the proposer lead, and invite the other founders. Call it once, when the
+// FirstState has been synced, and never after a restart: no term may be led twice.
+func (n *Node) Found() {
+	if n.failure != nil || n.term != firstPosition.Term {
+		return
+	}
 	n.resetPeers()
-	n.askFounders()
-}
-
-// Blank reports whether the replica has neither been found new nor heard of any term, so that it is as good as absent.
-func (n *Node) Blank() bool { return n.term == 0 && n.saveStanding == backend.Stale }
-
-// ExistsOn returns a host which has told this blank founder of an earlier group with its id. Otherwise it returns 0.
-func (n *Node) ExistsOn() backend.HostID {
-	if !n.Blank() {
-		return 0
+	n.role, n.leading = leader, leading{termStart: n.log.last + 1}
+	n.setLeader(n.host.ID)
+	for i := range n.peers {
+		if p := &n.peers[i]; !n.isSelf(p) {
+			p.mode = installing
+			n.invite(n.members[i])
+		}
 	}
-	return n.existsOn
 }
 
-// YieldsTo reports whether this founder must delete itself, and start again, for the one that
-// asks. If a disk was lost in the middle of a founding, and then came back, founders may have
-// agreed to two incarnations, and neither can leave term 0. The better proven wins, or else the lower.
-func (n *Node) YieldsTo(m *Message) bool {
-	if n.term > 0 || m.Term > 0 || n.Blank() || m.Standing == backend.Stale {
+// awaitsFounders reports whether this leader has yet to append the group's first entry.
+func (n *Node) awaitsFounders() bool { return n.log.last < n.termStart }
+
+// openLog appends the group's first entry, once every founder is proven. Each has then pinned the group's level too.
+func (n *Node) openLog() {
+	for i := range n.peers {
+		if n.peers[i].standing != backend.Proven {
+			return
+		}
+	}
+	n.appendOwn(backend.EntryNoop, backend.FirstLevel, nil)
+}
+
+// FoundingFailed reports whether a proposer will never append an entry: it has been deposed,
+// or a founder has restarted without its ticket, and so cannot take the seat that was made for it.
+func (n *Node) FoundingFailed() bool {
+	if !n.Blank() {
 		return false
 	}
-	return m.Incarnation != n.incarnation && cmp.Or(cmp.Compare(m.Standing, n.saveStanding), cmp.Compare(n.incarnation, m.Incarnation)) > 0
-}
-
-// asking reports whether this founder is still waiting to hear that the group is new.
-func (n *Node) asking() bool { return n.begun && n.term == 0 && n.standing == backend.Stale }
-
-func (n *Node) askFounders() {
-	unanswered := n.bystanders
-	if len(unanswered) == 0 {
-		unanswered = nil
-		for i := range n.peers {
-			if p := &n.peers[i]; !n.isSelf(p) && p.answer != granted {
-				unanswered = append(unanswered, p.host)
-			}
+	for i := range n.peers {
+		if p := &n.peers[i]; p.boot != 0 && p.boot != n.seat(p.host).Boot && p.standing != backend.Proven {
+			return true
 		}
 	}
-	if len(unanswered) == 0 {
-		n.prove()
-	} else if n.retry.due(n.host) {
-		for _, host := range unanswered {
-			n.askIfNew(host)
-		}
-	}
-	n.quietUntil = n.host.Now
+	return n.role != leader
 }
 
-func (n *Node) askIfNew(host backend.HostID) {
-	m := n.reply(host, MsgFound)
-	m.Kind, m.Data = n.kind, backend.AppendMembership(nil, n.members)
-	if n.called || !n.Blank() {
-		m.Token = MakeReplica // if every founder could, two that were refused would remake each other for ever
-	}
+// Blank reports whether the replica has no entry, and has heard of none that is committed. It may have the first snapshot.
+func (n *Node) Blank() bool {
+	return n.log.base == n.log.lastPosition() && n.HeardCommit() <= firstPosition.Index
 }
 
-func (n *Node) onFound(m *Message) {
-	if n.term > 0 && m.Incarnation == n.incarnation {
-		n.tellIfRemoved(m.From) // or else a leader will soon speak to it
-		return
-	}
-	if n.term > 0 || m.Kind != n.kind || !bytes.Equal(m.Data, backend.AppendMembership(nil, n.members)) {
-		reply := n.Send(m.From, MsgFoundReply)
-		reply.Incarnation, reply.Token = m.Incarnation, m.Boot
-		reply.Reject = true
-		return
-	}
-	// If several founders were called at once, each drew an incarnation. The lowest wins, until
-	// some founder has heard all agree to one. That founder keeps it, and the others follow.
-	final := m.Standing != backend.Stale
-	if final {
-		n.keepUntil = n.host.In(Timeout)
-	}
-	if n.Blank() && m.Incarnation != n.incarnation && (final || (n.host.Now >= n.keepUntil && m.Incarnation < n.incarnation)) {
-		n.incarnation = m.Incarnation
-		n.stateChanged()
-		n.becomeFollower(0)
-		n.resetPeers()
-	}
-	if m.Incarnation == n.incarnation && len(n.bystanders) == 0 {
-		n.Send(m.From, MsgFoundReply).Token = m.Boot
-	}
+// Founding reports whether, for all this replica knows, the group has yet to commit its first entry in its first term.
+func (n *Node) Founding() bool {
+	return n.term <= firstPosition.Term && n.HeardCommit() <= firstPosition.Index
 }
 
-func (n *Node) onFoundReply(m *Message) {
-	if n.term > 0 || m.Token != n.boot {
-		return
+// ServingLeader is Leader, but 0 for a proposer whose founding may yet be thrown away.
+func (n *Node) ServingLeader() backend.HostID {
+	if n.Founding() {
+		return 0
 	}
-	if m.Reject {
-		n.existsOn = m.From
-	} else if n.asking() && n.existsOn == 0 {
-		n.bystanders = slices.DeleteFunc(n.bystanders, func(host backend.HostID) bool { return host == m.From })
-		if p := n.peer(m.From); p != nil {
-			p.answer = granted
-		}
-		n.askFounders()
+	return n.leader
+}
+
+// LeaveFounding keeps a blank replica from taking the first entry of its founding, which may
+// still be on its way. Once PromiseSynced, it stays blank unless another replica has that entry.
+func (n *Node) LeaveFounding() {
+	if n.term <= firstPosition.Term {
+		n.enterTerm(firstPosition.Term + 1)
 	}
 }

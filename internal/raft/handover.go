@@ -152,7 +152,7 @@ func (n *Node) onPrepared(p *peer, m *Message) {
 }
 
 func (n *Node) onTakeOver() {
-	if n.standing == backend.Proven && n.mayCampaign() {
+	if n.Standing() == backend.Proven && n.mayCampaign() {
 		n.cause = CauseHandover
 		n.alignPeers() // a leader that stops sends this unprepared
 		n.startElection()

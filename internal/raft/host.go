@@ -7,7 +7,7 @@ import (
 )
 
 // Host is what the nodes that run on one goroutine share. Their owner keeps
-// Now, Beats, Fitness, Leaving and Credit up to date, and empties Outbox.
+// Now, Beats, Fitness, Leaving, Accepted and Credit up to date, and empties Outbox.
 type Host struct {
 	// AddressOf, unless nil, returns where this host would dial another, or "".
 	AddressOf func(backend.HostID) string
@@ -25,6 +25,8 @@ type Host struct {
 	Fitness Fitness
 	// Leaving makes leaders hand over to a follower whose host is fitter.
 	Leaving bool
+	// Accepted means that an operator has accepted this host's store: see seat.go.
+	Accepted bool
 	// Credit is how many bytes of entries each leader may have on their way here. 0 sets no limit.
 	Credit int
 

@@ -36,17 +36,14 @@ func (n *Node) becomeLeader() {
 		p.match, p.heardAt = 0, n.host.Now
 		p.startStreaming(n.termStart)
 	}
-	if n.log.last == 0 {
-		// Replicas that join later learn the founders from the log.
-		n.appendOwn(backend.EntryMembers, backend.FirstLevel, backend.AppendMembership(nil, n.members))
-	} else {
-		n.appendOwn(backend.EntryNoop, backend.FirstLevel, nil)
-	}
+	n.appendOwn(backend.EntryNoop, backend.FirstLevel, nil)
 }
 
 // Accepting reports whether Propose would append now. A leader that is handing
-// over does not: its caller holds proposals for whoever leads next.
-func (n *Node) Accepting() bool { return n.role == leader && !n.handover.holding }
+// over does not: its caller holds proposals for whoever leads next. Nor does one that waits for the other founders.
+func (n *Node) Accepting() bool {
+	return n.role == leader && !n.handover.holding && !n.awaitsFounders()
+}
 
 // Propose appends an entry, and returns where. The node must be Accepting, and
 // the entry's level active.
@@ -71,9 +68,12 @@ func (n *Node) mayReconfigure() bool {
 
 func (n *Node) flushLeader() {
 	n.observeSelf()
+	if n.awaitsFounders() {
+		n.openLog()
+	}
 	n.advanceCommit()
 	if n.Accepting() {
-		n.admitRejoiners()
+		n.seatPeers()
 	}
 	if n.mayReconfigure() && !n.leaveJoint() {
 		n.activateLevel()
@@ -115,7 +115,7 @@ func (n *Node) tickLeader(beat bool) {
 	if !beat {
 		return
 	}
-	if !n.quorum(func(p *peer) bool { return !n.host.Elapsed(Timeout, p.heardAt) }) {
+	if !n.awaitsFounders() && !n.quorum(func(p *peer) bool { return !n.host.Elapsed(Timeout, p.heardAt) }) {
 		n.becomeFollower(0)
 		return
 	}

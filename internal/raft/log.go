@@ -15,7 +15,7 @@ type log struct {
 	last     uint64
 	snapshot backend.Snapshot
 	terms    []backend.Position // the first entry of each term after base
-	changes  []backend.Entry    // membership and level entries after the snapshot
+	changes  []backend.Entry    // the entries after the snapshot that change members, seats or levels
 
 	tail      []backend.Entry // ends at last, and includes all that are not synced
 	tailBytes int
@@ -74,7 +74,7 @@ func (l *log) append(entries ...backend.Entry) (reshaped bool) {
 			l.terms = append(l.terms, backend.Position{Index: e.Index, Term: e.Term})
 			reshaped = true
 		}
-		if e.Kind == backend.EntryMembers || e.Kind == backend.EntryPropose || e.Kind == backend.EntryActivate {
+		if reconfigures(e) || e.Kind == backend.EntryRejoin || e.Kind == backend.EntryAccept {
 			change := *e
 			change.Data = bytes.Clone(e.Data) // or it would pin a whole frame
 			l.changes = append(l.changes, change)
@@ -195,8 +195,10 @@ func (l *log) lastJoined(host backend.HostID) uint64 {
 	member, _ := l.snapshot.Members.Find(host)
 	joined := member.Since
 	for i := range l.changes {
-		member, _ = l.membersAt(l.changes[i].Index).Find(host)
-		joined = max(joined, member.Since)
+		if e := &l.changes[i]; e.Kind == backend.EntryMembers {
+			member, _ = l.membersAt(e.Index).Find(host)
+			joined = max(joined, member.Since)
+		}
 	}
 	return joined
 }
@@ -231,10 +233,16 @@ func (l *log) levelsAt(index uint64) backend.Levels {
 
 // lastChange returns the index of the newest membership or level entry, or 0.
 func (l *log) lastChange() uint64 {
-	if len(l.changes) == 0 {
-		return 0
+	for i := len(l.changes) - 1; i >= 0; i-- {
+		if e := &l.changes[i]; reconfigures(e) {
+			return e.Index
+		}
 	}
-	return l.changes[len(l.changes)-1].Index
+	return 0
+}
+
+func reconfigures(e *backend.Entry) bool {
+	return e.Kind == backend.EntryMembers || e.Kind == backend.EntryPropose || e.Kind == backend.EntryActivate
 }
 
 // SizeOf adds up the sizes of some entries.

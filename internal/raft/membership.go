@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/afloat-raft/afloat/backend"
 )
@@ -17,6 +18,19 @@ const maxAddressBytes = 300
 
 // ErrNeedsJoint refuses a change of several voters below protocol level 2.
 var ErrNeedsJoint = errors.New("changing more than one voter at a time needs protocol level 2")
+
+// ErrNotAccepted refuses voters of which no majority would be on accepted stores: see seat.go.
+var ErrNotAccepted = errors.New("a majority of a group's voters must be on stores that an operator has accepted")
+
+// NotAccepted returns an ErrNotAccepted that says what to do about some hosts.
+func NotAccepted(hosts []backend.HostID) error {
+	return fmt.Errorf("%w. If these hosts are on their real volumes, accept their stores with Host.Accept, or: %s", ErrNotAccepted, AcceptCommand(hosts))
+}
+
+// AcceptCommand returns the command with which an operator accepts the stores of some hosts.
+func AcceptCommand(hosts []backend.HostID) string {
+	return "afloat host accept --host " + strings.ReplaceAll(strings.Trim(fmt.Sprint(hosts), "[]"), " ", ",")
+}
 
 // Change is a change of membership. Package afloat documents its fields.
 type Change struct {
@@ -53,21 +67,34 @@ func (n *Node) ChangeMembers(c Change) (Progress, error) {
 		n.fillAddresses(grown)
 		n.appendMembers(grown, backend.FirstLevel)
 	case slices.Equal(target, n.members):
-		return n.demoteOne(c.Demote), nil
-	case changedVoters > 0 && !n.readyFor(target):
-		return Waiting, nil
+		return n.demoteOne(c.Demote)
 	case changedVoters > 1:
-		n.appendMembers(target, LevelJoint)
-	default:
+		return n.changeVoters(target, target, LevelJoint)
+	case changedVoters == 1:
 		// Two configurations that differ by one voter have no disjoint majorities.
-		n.appendMembers(afterJoint(target), backend.FirstLevel)
+		return n.changeVoters(target, afterJoint(target), backend.FirstLevel)
+	default:
+		n.appendMembers(target, backend.FirstLevel)
 	}
+	return Appended, nil
+}
+
+// changeVoters appends the next membership on the way to a target, once the group could serve under that.
+func (n *Node) changeVoters(target, next backend.Membership, level backend.Level) (Progress, error) {
+	if !n.readyFor(target) {
+		return Waiting, nil
+	}
+	n.seatPeers() // the reply that made a learner ready may also have shown that its store is accepted
+	if final := afterJoint(target); !n.acceptedMajority(final, 0) {
+		return Waiting, NotAccepted(n.unaccepted(final, 0))
+	}
+	n.appendMembers(next, level)
 	return Appended, nil
 }
 
 // demoteOne makes one of some voters a learner. One at a time needs no joint consensus.
 // The leader goes last, since it must then hand over.
-func (n *Node) demoteOne(hosts []backend.HostID) Progress {
+func (n *Node) demoteOne(hosts []backend.HostID) (Progress, error) {
 	next := -1
 	for i, m := range n.members {
 		if m.Role == backend.Voter && slices.Contains(hosts, m.Host) && (next < 0 || m.Host != n.host.ID) {
@@ -75,14 +102,11 @@ func (n *Node) demoteOne(hosts []backend.HostID) Progress {
 		}
 	}
 	if next < 0 {
-		return Done
+		return Done, nil
 	}
 	target := slices.Clone(n.members)
-	if target[next].Role = backend.Learner; !n.readyFor(target) {
-		return Waiting
-	}
-	n.appendMembers(target, backend.FirstLevel)
-	return Appended
+	target[next].Role = backend.Learner
+	return n.changeVoters(target, target, backend.FirstLevel)
 }
 
 // fillAddresses adds those that this host knows and the membership lacks, so that a newcomer can reach every member.
@@ -209,9 +233,13 @@ func (n *Node) onMissing(host backend.HostID) {
 	}
 	n.peer(host).down = true
 	if member.Since <= n.commit {
-		m := n.Send(host, MsgInvite)
-		m.Kind, m.Index = n.kind, member.Since
+		n.invite(member)
 	}
+}
+
+func (n *Node) invite(member backend.Member) {
+	m := n.Send(member.Host, MsgInvite)
+	m.Kind, m.Index = n.kind, member.Since
 }
 
 // tellIfRemoved tells a host that the committed membership leaves it out.

@@ -11,7 +11,7 @@ type Type uint8
 
 // The messages. Each comment names the fields that the type uses besides Group,
 // Incarnation, Term and Boot. Those that answer a leader or a candidate also carry the
-// sender's Standing, Fitness, Supports, Pinned and Credit.
+// sender's Standing, Ticket, Accepted, Fitness, Supports, Pinned and Credit.
 const (
 	MsgAppend         Type = iota + 1 // Entries, which follow (Index, LogTerm); Commit; Token may be Background
 	MsgAppendReply                    // Index is synced; Token is applied. If Reject: Index did not match, try (Commit, LogTerm)
@@ -24,8 +24,8 @@ const (
 	MsgTakeOver                       // campaign now; Commit
 	MsgRead                           // a follower asks for a read index; Token numbers the question
 	MsgReadReply                      // Commit answers question Token of the boot in Index
-	MsgFound                          // is this group new to you? Kind; Data is the founders; Token may be MakeReplica
-	MsgFoundReply                     // it is, unless Reject; Token is the asker's boot id
+	MsgFound                          // is this group new to you? Kind; Token, unless 0, is the boot of a blank replica that is to be deleted
+	MsgFoundReply                     // it is, unless Reject; Token is the boot of a blank replica, or 0; Boot is that of the next; Accepted; Supports
 	MsgHello                          // from a non-voter that hears no leader: am I still a member?
 	MsgRemoved                        // you were not a member at the committed (Index, LogTerm)
 	MsgMissing                        // this host has no replica of the group
@@ -35,24 +35,24 @@ const (
 	MsgChunk                          // Data is chunk Index of blob Token; Needs
 	MsgForward                        // propose Entries[0]; Index numbers the proposal, and Token the attempt
 	MsgForwardReply                   // to proposal Token of the boot in LogTerm: outcome Commit, at Index, with Data
-	MsgOtherHistory                   // this host's replica is of another Incarnation than yours
+	MsgOtherHistory                   // this host's replica is of another Incarnation than yours; Commit
 	MsgRepair                         // my store is damaged: offer me a snapshot at Index or later
 	MsgRepairReply                    // as MsgSnapshot, but from any replica
 	MsgPrepare                        // prepare for handover Token: apply up to Index, and rehearse the election; Commit
 	MsgPrepared                       // this replica is ready for handover Token
 	MsgChange                         // take one step of the change of members or level in Data; Token numbers the attempt; Index is 1 if it has begun
 	MsgChangeReply                    // attempt Token of the boot in LogTerm made the Progress in Index, or met refusal Commit, whose words are Data
+	MsgProbe                          // from a replica that is asked to recover the group; Token numbers the probe
+	MsgProbeReply                     // Token; my log ends at (Index, LogTerm); Commit is the leader that I know of, or 0
 
 	// LastType is the highest type that exists.
-	LastType = MsgChangeReply
+	LastType = MsgProbeReply
 )
 
 // The marks that a message's Token can carry.
 const (
 	// Background marks an append or a snapshot that no write is waiting for.
 	Background = 1
-	// MakeReplica marks a MsgFound on which a founder that has no replica should make one.
-	MakeReplica = 1
 	// Rehearsal marks a pre-vote that the leader has asked for, and that starts no election.
 	Rehearsal = 1
 )
@@ -61,7 +61,7 @@ var typeNames = [...]string{
 	"", "Append", "AppendReply", "Heartbeat", "HeartbeatReply", "PreVote", "PreVoteReply", "Vote", "VoteReply",
 	"TakeOver", "Read", "ReadReply", "Found", "FoundReply", "Hello", "Removed", "Missing", "Invite",
 	"Snapshot", "Pull", "Chunk", "Forward", "ForwardReply", "OtherHistory", "Repair", "RepairReply",
-	"Prepare", "Prepared", "Change", "ChangeReply",
+	"Prepare", "Prepared", "Change", "ChangeReply", "Probe", "ProbeReply",
 }
 
 func (t Type) String() string {
@@ -95,7 +95,9 @@ type Message struct {
 	Type   Type
 	Reject bool
 	// Overdue says that writes have waited for too long: see progress.go.
-	Overdue  bool
+	Overdue bool
+	// Accepted says that an operator has accepted the sender's store.
+	Accepted bool
 	Standing backend.Standing
 	Fitness  Fitness
 	// Supports is the highest level that the sender can read, and Pinned is the
@@ -116,6 +118,8 @@ type Message struct {
 	Token                        uint64
 	// Credit is the sender's Host.Credit.
 	Credit uint32
+	// Ticket is matched with the sender's seat: see seat.go.
+	Ticket backend.Ticket
 
 	Kind string
 	// Entries of a MsgAppend are consecutive from Index+1. The one entry of a
@@ -137,7 +141,7 @@ func (t Type) FromLeader() bool {
 // ForReplica reports whether the type is for the node's owner, and not for [Node.Step].
 func (t Type) ForReplica() bool {
 	switch t {
-	case MsgForward, MsgForwardReply, MsgPull, MsgChunk, MsgRepair, MsgRepairReply, MsgChange, MsgChangeReply:
+	case MsgForward, MsgForwardReply, MsgPull, MsgChunk, MsgRepair, MsgRepairReply, MsgChange, MsgChangeReply, MsgProbeReply:
 		return true
 	default:
 		return false

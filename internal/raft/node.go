@@ -8,7 +8,7 @@
 //
 // It is Raft with pre-vote, check-quorum and membership that takes effect on
 // append, plus two ideas of its own. A replica's standing says how far its disk
-// is trusted (quorum.go, standing.go). A group's level says which entries all of
+// is trusted, and the log records which disk that is (quorum.go, seat.go). A group's level says which entries all of
 // its voters can read (level.go).
 package raft
 
@@ -64,14 +64,15 @@ type Node struct {
 	reads
 	leading
 	durability
-	founding
 
 	kind       string
 	since      uint64
 	vote       backend.HostID
 	lastLeader backend.HostID
 	members    backend.Membership // the latest in the log, committed or not
-	rejoinAt   uint64             // the index of the Rejoin entry for this boot
+	seats      []backend.Seat     // likewise
+	ticket     backend.Ticket     // durable, like standing
+	withdrawn  bool               // see Withdraw
 	removedAt  uint64
 	// laggedUntil is a while after it last handed over because it could not keep up.
 	laggedUntil time.Duration
@@ -88,10 +89,15 @@ func New(host *Host, stored backend.Replica, o Options) *Node {
 		log: restoreLog(host, stored), commit: stored.Snapshot.Index,
 		supports: o.Supports, pinned: o.Pinned,
 	}
-	n.members = n.log.membersAt(n.log.last)
+	n.members, n.seats = n.log.membersAt(n.log.last), n.log.seatsAt(n.log.last)
+	if n.standing != backend.Stale { // a store that is known to have lost something has lost its seat
+		n.ticket = stored.Ticket
+	}
 	n.matched = n.commit
-	n.saveStanding, n.savePin, n.askedPin = n.standing, n.pinned, n.pinned
+	n.saveStanding, n.saveTicket = n.standing, n.ticket
+	n.savePin, n.askedPin = n.pinned, n.pinned
 	if o.Unsaved {
+		n.savePin = n.savePin.Join(stored.Snapshot.Levels.Active)
 		n.stateChanged()
 	}
 	n.cause = CauseStart
@@ -101,14 +107,14 @@ func New(host *Host, stored backend.Replica, o Options) *Node {
 	return n
 }
 
-// Step handles one message, which must be of this incarnation or a MsgFound. It ignores any that is malformed.
+// Step handles one message, which must be of this incarnation. It ignores any that is malformed.
 func (n *Node) Step(m *Message) {
 	n.changed = n.changed || !n.repeats(m)
-	if n.failure != nil || m.From == n.host.ID || n.stepWithoutTerm(m) {
+	if n.halted() || m.From == n.host.ID || n.stepWithoutTerm(m) {
 		return
 	}
 	if m.Term == 0 && m.Type.FromLeader() {
-		return // nobody leads term 0, and a founder that followed would forget whom it waits for
+		return // nobody leads term 0
 	}
 	if m.Term < n.term {
 		if m.Type.FromLeader() {
@@ -150,10 +156,8 @@ func (n *Node) stepWithoutTerm(m *Message) bool {
 		n.onPreVote(m)
 	case MsgPreVoteReply:
 		n.onPreVoteReply(m)
-	case MsgFound:
-		n.onFound(m)
-	case MsgFoundReply:
-		n.onFoundReply(m)
+	case MsgProbe:
+		n.onProbe(m)
 	case MsgHello:
 		n.tellIfRemoved(m.From)
 	case MsgRemoved:
@@ -170,7 +174,7 @@ func (n *Node) stepWithoutTerm(m *Message) bool {
 // each [Tick] between them while the node is not Idle.
 func (n *Node) Tick(beat bool) {
 	switch {
-	case n.failure != nil:
+	case n.halted():
 	case n.role == leader:
 		n.tickLeader(beat)
 	default:
@@ -213,7 +217,7 @@ func (n *Node) repeats(m *Message) bool {
 	if p == nil || p.mode != streaming || p.next <= n.log.last || !n.answers(p) {
 		return false
 	}
-	if p.boot != m.Boot || p.standing != m.Standing || p.pinned != m.Pinned || p.fitness != m.Fitness {
+	if p.boot != m.Boot || p.claimed != m.Standing || p.ticket != m.Ticket || p.accepted != m.Accepted || p.pinned != m.Pinned || p.fitness != m.Fitness {
 		return false
 	}
 	if m.Type == MsgAppendReply {
@@ -224,7 +228,7 @@ func (n *Node) repeats(m *Message) bool {
 
 // Flush acts on all the inputs since the last call, so that they share messages.
 func (n *Node) Flush() {
-	if n.failure != nil {
+	if n.halted() {
 		return
 	}
 	n.changed = false
@@ -235,7 +239,7 @@ func (n *Node) Flush() {
 		n.acknowledge()
 		n.reportPrepared()
 	}
-	n.checkRejoined()
+	n.takeTicket()
 	n.pinPending()
 	n.log.evict(n.keepAfter(), n.applied, n.proposedAfter())
 }
@@ -278,6 +282,9 @@ func (n *Node) violated(format string, args ...any) {
 	n.Stop(fmt.Errorf("invariant violated in group %d: %s", n.group, fmt.Sprintf(format, args...)))
 }
 
+// halted reports whether the node takes no part in the protocol.
+func (n *Node) halted() bool { return n.failure != nil || n.withdrawn }
+
 // Err returns why the node has stopped, or nil.
 func (n *Node) Err() error { return n.failure }
 
@@ -302,8 +309,11 @@ func (n *Node) Last() uint64 { return n.log.last }
 // HeardCommit returns the highest index that it has heard is committed, which its own log may not hold.
 func (n *Node) HeardCommit() uint64 { return max(n.commit, n.leaderCommit) }
 
-// Standing returns the replica's durable standing.
-func (n *Node) Standing() backend.Standing { return n.standing }
+// Has reports whether the log has an entry, or begins just after it.
+func (n *Node) Has(at backend.Position) bool { return n.log.has(at) }
+
+// Changes returns how many entries after the snapshot change members, seats or levels. Each write of the replica's state repeats them.
+func (n *Node) Changes() int { return len(n.log.changes) }
 
 // Members returns the latest membership in the log.
 func (n *Node) Members() backend.Membership { return n.members }
@@ -362,7 +372,8 @@ func (n *Node) Send(to backend.HostID, t Type) *Message {
 // reply is Send for the messages by which a leader or a candidate judges this replica.
 func (n *Node) reply(to backend.HostID, t Type) *Message {
 	m := n.Send(to, t)
-	m.Standing, m.Fitness = n.standing, n.fitness()
+	m.Standing, m.Ticket, m.Accepted = n.standing, n.ticket, n.host.Accepted
+	m.Fitness = n.fitness()
 	m.Supports, m.Pinned = n.supports, n.pinned
 	m.Credit = uint32(n.host.Credit)
 	return m

@@ -36,7 +36,10 @@ type peer struct {
 
 	// Everything below was said by one boot, and is forgotten with it.
 	boot             uint64
-	standing         backend.Standing
+	claimed          backend.Standing // what it says of itself
+	ticket           backend.Ticket
+	standing         backend.Standing // what that counts for, by the seats in the log: see judgePeer
+	accepted         bool             // its store is
 	fitness          Fitness
 	supports, pinned backend.Level
 	answer           answer
@@ -53,7 +56,6 @@ type peer struct {
 	parked        bool          // it cannot read its next entry
 
 	readRound uint64 // the last read round that it confirmed
-	rejoinAt  uint64 // the index of the Rejoin entry for its boot
 }
 
 // startStreaming has entries sent from next on, without waiting for replies.
@@ -104,7 +106,12 @@ func (n *Node) observe(p *peer, m *Message) {
 		p.boot, p.supports, p.parked = m.Boot, m.Supports, false
 	}
 	// Within one boot these only rise, and replies may overtake each other.
-	p.standing, p.pinned = max(p.standing, m.Standing), p.pinned.Join(m.Pinned)
+	p.claimed, p.pinned = max(p.claimed, m.Standing), p.pinned.Join(m.Pinned)
+	p.accepted = p.accepted || m.Accepted
+	if m.Ticket.Proof.Index > p.ticket.Proof.Index || (m.Ticket.Proof == p.ticket.Proof && m.Ticket.Vouched) {
+		p.ticket = m.Ticket
+	}
+	n.judgePeer(p)
 	p.prod = p.prod || (p.mode != streaming && !n.answers(p))
 	p.fitness, p.credit = m.Fitness, int(m.Credit)
 	p.heardAt, p.down = n.host.Now, false
@@ -113,11 +120,16 @@ func (n *Node) observe(p *peer, m *Message) {
 // observeSelf is observe for this node. It counts only what it has synced.
 func (n *Node) observeSelf() {
 	if p := n.peer(n.host.ID); p != nil {
-		p.boot, p.knownBoot, p.standing, p.fitness = n.boot, n.boot, n.standing, n.fitness()
+		p.boot, p.knownBoot, p.fitness = n.boot, n.boot, n.fitness()
+		p.claimed, p.ticket, p.accepted = n.standing, n.ticket, n.host.Accepted
+		n.judgePeer(p)
 		p.supports, p.pinned, p.heardAt = n.supports, n.pinned, n.host.Now
 		p.mode, p.match, p.applied, p.readRound = streaming, n.log.synced, n.applied, n.readRound
 	}
 }
+
+// judgePeer must follow each change to what a peer shows, and to the seats.
+func (n *Node) judgePeer(p *peer) { p.standing = n.judge(p.host, p.claimed, p.ticket) }
 
 // canRead reports whether the peer's release is known to support a level.
 func (p *peer) canRead(level backend.Level) bool {

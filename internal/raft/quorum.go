@@ -71,3 +71,20 @@ func (t *tally) enough() bool {
 	majority := t.voters/2 + 1
 	return t.proven >= majority || t.counted > majority
 }
+
+// majority reports whether the hosts that pass a test are a majority of some members' voters, in both configurations if there are two.
+func majority(members backend.Membership, passes func(backend.HostID) bool) bool {
+	lead := func(absent backend.Role) (votes int) {
+		for _, m := range members {
+			switch {
+			case m.Role == backend.Learner || m.Role == absent:
+			case passes(m.Host):
+				votes++
+			default:
+				votes--
+			}
+		}
+		return votes
+	}
+	return lead(backend.Incoming) > 0 && lead(backend.Outgoing) > 0
+}

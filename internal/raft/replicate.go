@@ -93,9 +93,6 @@ func (n *Node) onAppendReply(p *peer, m *Message) {
 	default:
 		p.match = max(p.match, m.Index)
 		if p.match+1 >= p.next || p.mode == installing {
-			if p.mode == installing {
-				p.rejoinAt = 0 // the snapshot may have skipped it
-			}
 			p.startStreaming(p.match + 1)
 		}
 	}
@@ -128,8 +125,6 @@ func (n *Node) onRejection(p *peer, m *Message) {
 // quiet peer were lost, without sending their entries twice if they were not.
 func (n *Node) watch(p *peer) {
 	switch {
-	case p.rejoinAt != 0 && p.rejoinAt <= min(n.settled, p.match) && p.standing != backend.Proven:
-		p.rejoinAt = 0 // it has missed the entry somehow
 	case n.isSelf(p):
 		return
 	case !n.answers(p):

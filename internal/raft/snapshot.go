@@ -12,7 +12,7 @@ func (n *Node) Snapshot() *backend.Snapshot { return &n.log.snapshot }
 func (n *Node) HeaderAt(index uint64) backend.Snapshot {
 	return backend.Snapshot{
 		Position: backend.Position{Index: index, Term: n.log.term(index)},
-		Members:  n.log.membersAt(index), Levels: n.log.levelsAt(index),
+		Members:  n.log.membersAt(index), Seats: n.log.seatsAt(index), Levels: n.log.levelsAt(index),
 	}
 }
 
@@ -21,7 +21,7 @@ func (n *Node) HeaderAt(index uint64) backend.Snapshot {
 // from before its previous snapshot, so that a slow one cannot fill its disk.
 func (n *Node) Compact(s backend.Snapshot, upTo uint64, spare bool) {
 	previous := n.log.snapshot.Index
-	if n.failure != nil || s.Index < previous {
+	if n.halted() || s.Index < previous {
 		return
 	}
 	for i := range n.peers {
@@ -63,11 +63,11 @@ func (n *Node) SnapshotNeeded() (needed, urgent bool) {
 	return needed, urgent
 }
 
-// WasApplied tells a leader that its state machine applied an index before it was restarted. That
+// WasApplied tells a leader that its state machine applied an entry before it was restarted. That
 // entry was committed, and a leader's log holds every such entry, so it need not commit it again.
-func (n *Node) WasApplied(index uint64) {
-	if n.role == leader && n.commit < index && index < n.termStart {
-		n.commit, n.changed = index, true
+func (n *Node) WasApplied(at backend.Position) {
+	if n.role == leader && n.commit < at.Index && at.Index < n.termStart && n.log.has(at) {
+		n.commit, n.changed = at.Index, true
 	}
 }
 
@@ -89,10 +89,14 @@ func (n *Node) Offered() bool {
 
 func (n *Node) onSnapshot(m *Message) {
 	s, err := backend.DecodeSnapshot(m.Data)
-	if err != nil || s.Index > maxIndex || s.Term > m.Term || s.Size == 0 || s.Thin || len(s.Members) == 0 {
+	if err != nil || s.Index > maxIndex || s.Term > m.Term || (s.Size == 0 && s.Position != firstPosition) || s.Thin || len(s.Members) == 0 {
 		return
 	}
-	if n.supports.Covers(s.Levels.Active) && !n.covers(&s) {
+	switch {
+	case !n.supports.Covers(s.Levels.Active) || n.covers(&s):
+	case s.Size == 0: // the group began with an empty state, so there is nothing to pull
+		n.replaceLog(s)
+	default:
 		n.offer, n.offerUrgent = &s, m.Token != Background
 	}
 }
@@ -122,12 +126,12 @@ func (n *Node) OfferIsUrgent() bool { return n.offer != nil && n.offerUrgent }
 
 // Install replaces the log with a snapshot, unless the log has caught up meanwhile.
 func (n *Node) Install(s backend.Snapshot) {
-	if n.failure != nil || n.role == leader || n.covers(&s) {
-		return
+	if !n.halted() && n.role != leader && !n.covers(&s) {
+		n.replaceLog(s)
 	}
-	if n.rejoinAt > n.commit {
-		n.rejoinAt = 0
-	}
+}
+
+func (n *Node) replaceLog(s backend.Snapshot) {
 	n.log.replace(s, n.commit)
 	n.logReshaped()
 	n.commit, n.matched = s.Index, s.Index

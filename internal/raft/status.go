@@ -11,8 +11,9 @@ func (n *Node) Status() status.Group {
 	levels := n.log.levelsAt(n.commit)
 	last := n.log.lastPosition()
 	st := status.Group{
-		Group: n.group, Kind: n.kind, Incarnation: n.incarnation, Leader: n.leader, Term: n.term,
-		Standing: status.Standing(n.standing.String()), Founding: n.term == 0,
+		Group: n.group, Kind: n.kind, Incarnation: n.incarnation, Leader: n.ServingLeader(), Term: n.term,
+		Standing: status.Standing(n.Standing().String()), Seat: n.ticket.Began,
+		AwaitsAcceptance: n.AwaitsAcceptance(), Founding: n.Blank() || n.Founding(),
 		First: n.log.base.Index + 1, Last: last.Index, LastTerm: last.Term,
 		Commit: n.commit, Applied: n.applied, Snapshot: n.log.snapshot.Index, ThinSnapshot: n.log.snapshot.Thin,
 		Level: levels.Active, Pending: levels.Pending,
@@ -20,6 +21,9 @@ func (n *Node) Status() status.Group {
 	st.Members = slices.Grow(st.Members, len(n.members))
 	for _, m := range n.members {
 		ms := status.Member{Host: m.Host, Role: status.Role(m.Role.String()), Address: m.Address}
+		if seat := n.seat(m.Host); seat != nil {
+			ms.Seat, ms.Accepted = seat.Began, seat.Accepted
+		}
 		if n.role == leader {
 			p := n.peer(m.Host)
 			ms.Standing, ms.Fitness = status.Standing(p.standing.String()), status.Fitness(p.fitness.String())

@@ -35,6 +35,8 @@ const (
 	prepareTime = 2 * Timeout
 	// resignedTime is how long a leader that has resigned leaves the election to others.
 	resignedTime = 3 * Timeout
+	// LostLeaderTime is by when no replica knows of a leader that has lost its quorum: it steps down after one timeout, and is given up after another.
+	LostLeaderTime = 3 * Timeout
 	// SlowDisk is the wait for a sync that makes a host unfit to lead.
 	SlowDisk = Timeout / 4
 	// Memory is how long a slow disk, a slow state machine, another history or an unused snapshot is kept in mind.
@@ -57,8 +59,6 @@ const (
 	LongestBackOff = 30 * Timeout
 	// PollTime lies between the steps of a change that a follower asks its leader to take.
 	PollTime = Beat / 4
-	// VolumeTime is how long after its start a host whose volume is missing refuses to be refilled.
-	VolumeTime = 5 * Timeout
 	// QuietTime is how long it takes for a snapshot transfer, or a group's writes, to count as ended.
 	QuietTime = 3 * Timeout
 )

@@ -12,8 +12,9 @@ type durability struct {
 	version, savedVersion, syncedVersion uint32
 	promisedVersion                      uint32 // that of the latest term and vote
 
-	// These become standing and pinned once they are synced.
+	// These become standing, ticket and pinned once they are synced.
 	saveStanding      backend.Standing
+	saveTicket        backend.Ticket
 	savePin, askedPin backend.Level
 }
 
@@ -32,6 +33,7 @@ type Receipt struct {
 	cuts, version uint32
 	pin           backend.Level
 	standing      backend.Standing
+	ticket        backend.Ticket
 }
 
 func (n *Node) stateChanged() { n.version++ }
@@ -53,7 +55,7 @@ func (n *Node) TakeWrite(w *Write) bool {
 	}
 	*w = Write{
 		Update:  backend.Update{Group: n.group, Cut: l.cut, Entries: l.inMemory(l.saved+1, l.last, math.MaxInt)},
-		Receipt: Receipt{last: l.last, cuts: l.cuts, version: n.version, pin: n.savePin, standing: n.saveStanding},
+		Receipt: Receipt{last: l.last, cuts: l.cuts, version: n.version, pin: n.savePin, standing: n.saveStanding, ticket: n.saveTicket},
 	}
 	if n.askedPin != n.savePin {
 		w.Pin = n.savePin
@@ -61,7 +63,7 @@ func (n *Node) TakeWrite(w *Write) bool {
 	if n.savedVersion != n.version {
 		w.Update.State = &backend.State{
 			Group: n.group, Incarnation: n.incarnation, Kind: n.kind, Since: n.since,
-			Standing: n.saveStanding, Term: n.term, Vote: n.vote,
+			Standing: n.saveStanding, Ticket: n.saveTicket, Term: n.term, Vote: n.vote,
 			Base: l.base, Snapshot: l.snapshot, Terms: l.terms, Changes: l.changes,
 		}
 	}
@@ -80,8 +82,8 @@ func (n *Node) Synced(r Receipt) {
 	if n.failure != nil {
 		return
 	}
-	if r.standing != n.standing || r.pin != n.pinned {
-		n.standing, n.pinned = r.standing, r.pin
+	if r.standing != n.standing || r.ticket != n.ticket || r.pin != n.pinned {
+		n.standing, n.ticket, n.pinned = r.standing, r.ticket, r.pin
 		if n.role == follower && n.leader != 0 {
 			n.reply(n.leader, MsgHeartbeatReply).Index = n.applied // the leader may be waiting for this
 		} else if n.role == preCandidate {

@@ -24,15 +24,16 @@ type applier struct {
 	// These are the machine's, as of its last job.
 	applied uint64
 	level   backend.Level
-	past    past
+	kept    stamp
+	// keptQuestion, unless 0, is the read question whose answer must reach kept: see stamp.go.
+	keptQuestion uint64
 	// recentBytes is about how much it has applied in the last two beats.
 	recentBytes int
 
-	cleared bool // it has been told to delete a past that no log vouches for
-
 	// queryable is the state machine while queries may run beside its jobs, and otherwise nil.
-	queryable StateMachine
-	queries   []*queryJob // those that run so
+	queryable  StateMachine
+	queries    []*queryJob // those that run so
+	overlapped []*queryJob // those that have returned, and wait for the job that ran beside them
 	reopening
 }
 
@@ -75,8 +76,8 @@ func (o *outcomeAt) set(data []byte, refusal error) {
 // feedMachine gives the state machine its next job, if it is free and there is one.
 func (r *replica) feedMachine() {
 	r.startQueries()
-	if r.busy || r.awaitsReopening() {
-		return
+	if r.busy || r.awaitsReopening() || r.node.Blank() {
+		return // a founding may yet be thrown away, so it must leave no stamp
 	}
 	kind := r.machine.kind
 	if r.applied < r.node.Snapshot().Index || (r.machine.sm == nil && (kind.Open != nil || kind.ConcurrentQueries || r.broken != nil)) {
@@ -212,6 +213,15 @@ func (j *applyJob) abandon(err error) {
 	}
 }
 
+// dropCapture lets the state machine go of what a job has captured, if the shard has stopped before it could finish that job.
+func (j *applyJob) dropCapture() {
+	if j.captured != nil {
+		var unwanted taking
+		unwanted.cancelled.Store(true)
+		_ = j.captured(&unwanted)
+	}
+}
+
 // giveUpOnMachine ends the requests that wait for a state machine that is stuck. If another
 // replica leads by now, it does so early, since a retry there will get its answer.
 func (r *replica) giveUpOnMachine() {
@@ -240,6 +250,7 @@ func (j *applyJob) Finish() {
 	fault, upTo := j.fault, r.applied+uint64(len(j.entries))
 	*j = applyJob{winners: emptied(j.winners), reads: emptied(j.reads), outcomes: emptied(j.outcomes)}
 	r.machineReturned(fault, upTo)
+	r.answerOverlapped()
 	r.jobEnded()
 }
 
@@ -257,7 +268,8 @@ func (r *replica) machineReturned(fault error, index uint64) {
 	if !r.alive() || r.mustClose {
 		return
 	}
-	r.applied, r.past = r.machine.applied, r.machine.past()
+	r.applied = r.machine.applied
+	r.noteOpened()
 	r.node.Applied(r.applied)
 	r.setLevel(r.level.Join(r.machine.levels.Active)) // a reopened machine passes through earlier levels
 	r.checkReopened()

@@ -74,19 +74,27 @@ func prefetch(entries []backend.Entry) (unused byte) {
 
 // gather takes the next entry, and adds its command to the batch if that is to run.
 func (m *machine) gather(b *commandBatch, e *backend.Entry, outcome *outcomeAt) error {
-	if outcome != nil && e.Index <= m.kept {
-		return m.aheadOfGroup(e.Index)
+	at := backend.Position{Index: e.Index, Term: e.Term}
+	if err := m.kept.checkAgainst(at); err != nil {
+		return err
+	}
+	if outcome != nil && e.Index <= m.kept.Index { // to go on would skip the write, and acknowledge it
+		return foreign("they end with entry %d, and the group has only now made entry %d", m.kept.Index, e.Index)
 	}
 	if m.dissolved {
 		outcome.set(nil, ErrNoReplica)
 		return nil
 	}
+	level := m.levels.Active.App
 	m.levels = raft.NextLevels(m.levels, e)
 	if e.Index != m.applied+1 || !m.levels.Active.Covers(e.Level) {
 		return fmt.Errorf("entry %d of level %v cannot follow entry %d at level %v", e.Index, e.Level, m.applied, m.levels.Active)
 	}
-	m.applied = e.Index
+	m.applied, m.appliedTerm = e.Index, e.Term
 	m.dissolved = e.Kind == backend.EntryDissolve
+	if m.levels.Active.App > level && e.Index > m.kept.Index && m.kind.Sync != nil {
+		return m.announceLevel(b)
+	}
 	if !isCommand(e) {
 		return nil
 	}
@@ -110,15 +118,24 @@ func (m *machine) gather(b *commandBatch, e *backend.Entry, outcome *outcomeAt) 
 			return nil
 		}
 	}
-	if e.Index > m.kept { // or else it is replayed only for the sessions' sake
+	if e.Index > m.kept.Index { // or else it is replayed only for the sessions' sake
 		if err := m.checkLevel(m.levels.Active.App, e.Index); err != nil {
 			return err
 		}
-		b.commands = append(b.commands, Command{Index: e.Index, Level: m.levels.Active.App, Data: data})
+		b.commands = append(b.commands, Command{Index: e.Index, Level: level, Stamp: m.pointAt(at, level).Stamp, Data: data})
 		b.owners = append(b.owners, owner{session: s, seq: id.Seq, outcome: outcome})
 		b.bytes += len(data)
 	}
 	return nil
+}
+
+// announceLevel tells a machine on disk that the level has risen. No command may follow, and its files must not stay as they are for that.
+func (m *machine) announceLevel(b *commandBatch) error {
+	err := m.flush(b)
+	if err == nil {
+		_, err = m.sync()
+	}
+	return err
 }
 
 // flush applies the batch, hands out its results, and empties it.

@@ -34,7 +34,7 @@ func cutAtMarker(entries []backend.Entry) ([]backend.Entry, bool) {
 
 // beginChecksum reports whether the job that applies up to a marker should then capture the state.
 func (r *replica) beginChecksum(index uint64) bool {
-	if r.taking != nil || index < r.machine.kept || r.level.App < r.machine.kind.MinLevel {
+	if r.taking != nil || index < r.kept.Index || r.level.App < r.machine.kind.MinLevel {
 		return false
 	}
 	place := r.enter(background.Snapshot, true)
@@ -57,7 +57,7 @@ func (r *replica) hashState(write func(io.Writer) error) {
 		t.place.Leave()
 		if err == nil {
 			r.checksum = StateChecksum{Index: t.header.Index, Sum: [sha256.Size]byte(t.hash.Sum(nil))}
-		} else if stackOf(err) != nil {
+		} else if failsMachine(err) {
 			r.machineFailed(err, r.applied)
 		}
 	})

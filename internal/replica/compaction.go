@@ -25,6 +25,9 @@ const (
 	thinPerKeep = 8
 	// marksPerKeep is how many steps the kept log is dropped in.
 	marksPerKeep = 16
+	// maxChanges bounds the entries that change members, seats or levels between two snapshots. Each restart
+	// of a member may add one, and they are kept in memory and in the replica's state record.
+	maxChanges = 256
 )
 
 // compaction is what a replica knows of its log's size.
@@ -143,7 +146,7 @@ func (r *replica) snapshotDue() bool {
 		least /= thinPerKeep
 	}
 	interval := max(float64(least), size*logPerSnapshot*share) * (1 - snapshotSpread*own)
-	return fresh > 0 && float64(fresh) >= interval
+	return fresh > 0 && (float64(fresh) >= interval || r.node.Changes() > maxChanges)
 }
 
 // nextCapture says what the state should be captured for now. A snapshot that may not

@@ -3,12 +3,14 @@ package replica
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/field"
-	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/store"
 	"github.com/afloat-raft/afloat/statemachine"
 )
 
@@ -42,26 +44,30 @@ func findKind(kinds []Kind, name string) *Kind {
 // machine is a state machine with all that must stay in step with it. It belongs
 // to whichever job of its replica is running, never to the shard.
 type machine struct {
-	kind     *Kind
-	group    backend.GroupID
+	kind *Kind
+	history
+	log      *slog.Logger
 	sm       StateMachine
 	sessions *sessions
 	levels   backend.Levels
-	applied  uint64
-	// kept is how far the state machine had come by itself, on its own disk.
-	kept uint64
+	// applied and appliedTerm name the last entry that it has passed.
+	applied, appliedTerm uint64
+	// kept is how far the state machine had come by itself, on its own disk, when it was opened.
+	kept stamp
 	// lastCommand is the index of the last command that it was given since it was opened or restored, or 0.
 	lastCommand uint64
 	dissolved   bool
 }
 
-func newMachine(kind *Kind, group backend.GroupID, limits *raft.Limits) machine {
+func (s *Shard) newMachine(kind string, group backend.GroupID, incarnation backend.Incarnation) machine {
 	return machine{
-		kind: kind, group: group, sessions: &sessions{limits: limits},
+		kind: findKind(s.config.Kinds, kind), history: history{s.store.ClusterID(), group, incarnation},
+		log: s.config.Logger, sessions: &sessions{limits: &s.host.Limits},
 		levels: backend.Levels{Active: backend.FirstLevel, Pending: backend.FirstLevel},
 	}
 }
 
+// open opens the state machine, unless it is open.
 func (m *machine) open() error {
 	switch {
 	case m.sm != nil:
@@ -72,19 +78,50 @@ func (m *machine) open() error {
 			return nil
 		})
 	}
-	return guard("Open", func() error {
-		sm, kept, err := m.kind.Open(m.group)
+	var encoded statemachine.Stamp
+	err := guard("Open", func() error {
+		sm, stored, err := m.kind.Open(m.group)
 		if err == nil {
-			m.sm, m.kept = sm, kept
+			m.sm, encoded = sm, stored
 		}
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	if m.kept, err = m.readStamp(encoded); err != nil {
+		return errors.Join(err, m.close(false))
+	}
+	return nil
+}
+
+// openUpTo is open for a replica that can do without the files. It sets them aside if
+// they are damaged, are of another history, or go beyond an index.
+func (m *machine) openUpTo(index uint64) error {
+	if m.sm != nil {
+		return nil
+	}
+	err := m.open()
+	if err == nil && m.kept.Index > index {
+		err = foreign("they end with entry %d, and the store, which is new or was restored, with entry %d", m.kept.Index, index)
+	}
+	if spoilsFiles(err) {
+		if err = m.setFilesAside(err); err == nil {
+			err = m.open()
+		}
+	}
+	return err
+}
+
+// point describes the last entry that the machine has passed.
+func (m *machine) point() Point {
+	return m.pointAt(backend.Position{Index: m.applied, Term: m.appliedTerm}, m.levels.Active.App)
 }
 
 // close returns an error only if the application panics.
 func (m *machine) close(removed bool) error {
 	if removed && m.kind != nil && m.kind.Open != nil {
-		_ = m.open() // only the machine can delete its files; if they stay, see lineage.go
+		removed = m.open() == nil // only the machine can delete its files, and only those of this history may go
 	}
 	sm := m.sm
 	if m.sm = nil; sm == nil || m.kind.Close == nil {
@@ -105,15 +142,8 @@ func (m *machine) checkLevel(level uint16, index uint64) error {
 		"run the earlier build, raise the level, and take a snapshot on every replica", level, index, m.kind.MinLevel)
 }
 
-// aheadOfGroup is the fault of a state machine that claims to have applied an entry
-// made since it was opened. To go on would skip the write, and acknowledge it.
-func (m *machine) aheadOfGroup(index uint64) error {
-	return fmt.Errorf("the state machine has applied entry %d, but the group has only now made entry %d: "+
-		"its state is from a log that was lost; move its files away, and start the host again", m.kept, index)
-}
-
 // capture returns what writes a snapshot of the present: the sessions, after
-// their length, and then the application's bytes or, if it is thin, the index that the machine has made durable.
+// their length, and then the application's bytes or, if it is thin, the entry that the machine has made durable.
 func (m *machine) capture(thin bool) (write func(io.Writer) error, fault error) {
 	head := field.AppendBytes(nil, m.sessions.appendTo(nil))
 	if thin {
@@ -122,7 +152,7 @@ func (m *machine) capture(thin bool) (write func(io.Writer) error, fault error) 
 			return nil, fault
 		}
 		return func(w io.Writer) error {
-			_, err := w.Write(field.AppendUint(head, durable))
+			_, err := w.Write(field.AppendUint(field.AppendUint(head, durable.Index), durable.Term))
 			return err
 		}, nil
 	}
@@ -134,7 +164,7 @@ func (m *machine) capture(thin bool) (write func(io.Writer) error, fault error) 
 		_, err := w.Write(head)
 		// Called whatever happened, so that the state machine can let go of its capture.
 		restErr := writeRest(w)
-		if err == nil || stackOf(restErr) != nil {
+		if err == nil || failsMachine(restErr) {
 			return restErr
 		}
 		return err
@@ -145,7 +175,7 @@ func (m *machine) capture(thin bool) (write func(io.Writer) error, fault error) 
 func (m *machine) captureState() (write func(io.Writer) error, fault error) {
 	var unguarded func(io.Writer) error
 	fault = guard("Snapshot", func() error {
-		unguarded = m.sm.Snapshot(Point{Index: m.applied, Level: m.levels.Active.App})
+		unguarded = m.sm.Snapshot(m.point())
 		return nil
 	})
 	if fault != nil {
@@ -154,7 +184,19 @@ func (m *machine) captureState() (write func(io.Writer) error, fault error) {
 	return func(w io.Writer) error { return guard("Snapshot", func() error { return unguarded(w) }) }, nil
 }
 
+// restore brings the machine up to a snapshot. from is not used if that has no blob.
 func (m *machine) restore(header *backend.Snapshot, from io.Reader) error {
+	err := m.kept.checkAgainst(header.Position)
+	if err == nil && header.Blob != 0 {
+		err = m.readSnapshot(header, from)
+	}
+	if err == nil {
+		m.applied, m.appliedTerm, m.levels = header.Index, header.Term, header.Levels
+	}
+	return err
+}
+
+func (m *machine) readSnapshot(header *backend.Snapshot, from io.Reader) error {
 	r := bufio.NewReader(from)
 	size, err := binary.ReadUvarint(r)
 	if err != nil || size > uint64(header.Size) {
@@ -168,23 +210,29 @@ func (m *machine) restore(header *backend.Snapshot, from io.Reader) error {
 		return fmt.Errorf("the snapshot's session table: %w", err)
 	}
 	if header.Thin {
-		promised, err := binary.ReadUvarint(r)
-		if err != nil {
-			return fmt.Errorf("the thin snapshot's index: %w", field.ErrMalformed)
-		}
-		if m.kept < promised {
-			return fmt.Errorf("it has applied %d, and not %d: %w", m.kept, promised, errLacksState)
-		}
-	} else if header.Index > m.kept {
-		if err := m.checkLevel(header.Levels.Active.App, header.Index); err != nil {
-			return err
-		}
-		at := Point{Index: header.Index, Level: header.Levels.Active.App}
-		if err := guard("Restore", func() error { return m.sm.Restore(at, r) }); err != nil {
-			return err
-		}
-		m.lastCommand = 0
+		return m.checkPromise(r)
 	}
-	m.applied, m.levels = header.Index, header.Levels
-	return nil
+	if header.Index <= m.kept.Index {
+		return nil
+	}
+	if err := m.checkLevel(header.Levels.Active.App, header.Index); err != nil {
+		return err
+	}
+	m.lastCommand = 0
+	return guard("Restore", func() error { return m.sm.Restore(m.pointAt(header.Position, header.Levels.Active.App), r) })
+}
+
+// writeOrigin writes the full snapshot with which an incarnation begins to w, which leads to a blob, and completes its header.
+func (m *machine) writeOrigin(blob *store.SnapshotWriter, header *backend.Snapshot, w io.Writer) error {
+	if err := m.open(); err != nil {
+		return err
+	}
+	write, err := m.capture(false)
+	if err == nil {
+		err = write(w)
+	}
+	if err == nil {
+		err = blob.Finish(header)
+	}
+	return err
 }

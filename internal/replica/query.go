@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 )
 
@@ -13,14 +12,18 @@ import (
 //
 // Such a query may also see entries that are applied while it runs. That is linearizable:
 // they are committed, so any read that begins after this one ends waits for them too.
+// But an Apply that fails may leave anything behind, and the query may see that before the
+// error is returned. So its answer waits for the job that was running when it ended.
 
-// query runs one read on a state machine, and reports a panic as a fault.
+// query runs one read on a state machine, and reports a panic, or damaged files, as a fault.
 func query(ctx context.Context, sm StateMachine, q []byte) (result []byte, err, fault error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err, nil // nobody waits for it any more
 	}
 	fault = guard("Query", func() error {
-		result, err = sm.Query(ctx, q)
+		if result, err = sm.Query(ctx, q); spoilsFiles(err) {
+			return err
+		}
 		return nil
 	})
 	switch {
@@ -34,16 +37,17 @@ func query(ctx context.Context, sm StateMachine, q []byte) (result []byte, err, 
 
 // queryJob runs one query beside whatever else the state machine does.
 type queryJob struct {
-	replica *replica
-	sm      StateMachine
-	// read belongs to whoever sets answered: the job, or the shard once it has waited for too long.
+	replica  *replica
+	sm       StateMachine
 	read     Read
-	answered atomic.Bool
+	answered bool
 	cancel   context.CancelFunc
 
 	index     uint64 // what was applied when it started
 	startedAt time.Duration
-	fault     error
+	// These are the job's until it finishes.
+	data       []byte
+	err, fault error
 }
 
 // startQueries starts a job for each read that is ready, up to the limit.
@@ -51,7 +55,7 @@ func (r *replica) startQueries() {
 	if r.queryable == nil || len(r.reads) == 0 {
 		return
 	}
-	for _, q := range r.readyReads(r.applied, r.shard.host.Limits.Queries-len(r.queries), nil) {
+	for _, q := range r.readyReads(r.applied, r.shard.host.Limits.Queries-len(r.queries)-len(r.overlapped), nil) {
 		j := &queryJob{replica: r, sm: r.queryable, read: q, index: r.applied, startedAt: r.shard.host.Now}
 		j.read.Context, j.cancel = context.WithCancel(q.Context)
 		r.queries = append(r.queries, j)
@@ -62,14 +66,12 @@ func (r *replica) startQueries() {
 
 func (j *queryJob) Run() {
 	defer j.replica.working.Add(-1)
-	var data []byte
-	var err error
-	data, err, j.fault = query(j.read.Context, j.sm, j.read.Query)
-	j.answer(Result{Data: data, Index: j.index}, err)
+	j.data, j.err, j.fault = query(j.read.Context, j.sm, j.read.Query)
 }
 
 func (j *queryJob) answer(result Result, err error) {
-	if j.answered.CompareAndSwap(false, true) {
+	if !j.answered {
+		j.answered = true
 		j.read.Done(result, err)
 	}
 }
@@ -84,16 +86,28 @@ func (j *queryJob) Finish() {
 	r := j.replica
 	j.cancel()
 	r.queries = slices.DeleteFunc(r.queries, func(other *queryJob) bool { return other == j })
+	r.overlapped = append(r.overlapped, j)
 	if j.fault != nil {
 		r.machineFailed(j.fault, r.applied)
 	}
+	if r.job.replica == nil {
+		r.answerOverlapped()
+	}
 	r.jobEnded()
+}
+
+// answerOverlapped answers the queries that have returned. If the machine has failed, they have been abandoned.
+func (r *replica) answerOverlapped() {
+	for _, j := range r.overlapped {
+		j.answer(Result{Data: j.data, Index: j.index}, j.err)
+	}
+	r.overlapped = emptied(r.overlapped)
 }
 
 // stopQueries abandons those that run, and starts no more until a job returns the machine. It reports whether all have ended.
 func (r *replica) stopQueries(err error) (ended bool) {
 	r.queryable = nil
-	for _, j := range r.queries {
+	for _, j := range slices.Concat(r.queries, r.overlapped) {
 		j.abandon(err)
 	}
 	return len(r.queries) == 0

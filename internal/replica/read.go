@@ -55,6 +55,7 @@ func (s *Shard) Read(q Read) {
 }
 
 // readyReads takes up to limit of the reads that may be answered once an index is applied.
+// A linearizable one also waits until the log has borne out the state machine's own files.
 func (r *replica) readyReads(applied uint64, limit int, ready []Read) []Read {
 	if len(r.reads) == 0 || r.node.Standing() == backend.Stale {
 		return ready
@@ -65,7 +66,7 @@ func (r *replica) readyReads(applied uint64, limit int, ready []Read) []Read {
 		if w.question != 0 && w.question <= answered {
 			w.question, w.index = 0, index
 		}
-		if w.question == 0 && w.index <= applied && len(ready) < limit {
+		if w.question == 0 && w.index <= applied && (w.Stale || r.kept.Index <= applied) && len(ready) < limit {
 			r.charge(-w.Bytes())
 			ready = append(ready, w.Read)
 		} else {
@@ -81,7 +82,7 @@ func (r *replica) expireReads() {
 	if s := r.shard; len(r.reads) > 0 {
 		r.failReads(ErrUnavailable, func(w *waitingRead) bool { return s.host.Now-w.startedAt >= s.config.RequestTimeout })
 	}
-	for _, j := range r.queries {
+	for _, j := range slices.Concat(r.queries, r.overlapped) {
 		if r.shard.host.Now-j.startedAt >= r.shard.config.RequestTimeout {
 			j.abandon(ErrUnavailable)
 		}

@@ -38,7 +38,7 @@ const (
 )
 
 // changeRefusals are what a MsgChangeReply can give as the reason, by number. The numbers are on the wire.
-var changeRefusals = []error{nil, ErrLevel, ErrInvalid}
+var changeRefusals = []error{nil, ErrLevel, ErrInvalid, raft.ErrNotAccepted}
 
 // stepAtLeader is a task's step on a replica that does not lead.
 func (r *replica) stepAtLeader(t *runningTask) (raft.Progress, error) {
@@ -136,7 +136,7 @@ func decodeTask(data []byte) (Task, error) {
 			host := backend.HostID(r.Uint())
 			c.Addresses[host] = string(r.Bytes())
 		}
-		task = ChangeMembers(c)
+		task = changeMembers(c)
 	default:
 		r.Fail()
 	}

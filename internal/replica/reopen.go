@@ -70,6 +70,9 @@ func stackOf(err error) []byte {
 	return nil
 }
 
+// failsMachine reports whether an error in writing a snapshot is more than a reason to take another.
+func failsMachine(err error) bool { return stackOf(err) != nil || spoilsFiles(err) }
+
 // machineFailed stops the replica's service after an error in a job that was to apply up to an index.
 // If the error is not the application's, another machine would fare no better, so it stops for good.
 func (r *replica) machineFailed(err error, index uint64) {
@@ -103,8 +106,14 @@ func (r *replica) machineFailed(err error, index uint64) {
 func (r *replica) awaitsReopening() bool {
 	if r.mustClose && r.taking == nil && len(r.queries) == 0 {
 		r.busy, r.loaded = true, nil
-		var err error
-		r.background(func() { err = r.machine.close(false) }, func() {
+		err, broken := error(nil), r.broken
+		r.background(func() {
+			if spoilsFiles(broken) {
+				err = r.machine.setFilesAside(broken)
+			} else {
+				err = r.machine.close(false)
+			}
+		}, func() {
 			r.logClose(err)
 			r.resetMachine()
 			r.busy, r.mustClose = false, false
@@ -115,8 +124,8 @@ func (r *replica) awaitsReopening() bool {
 
 // resetMachine makes the replica as one that has applied nothing.
 func (r *replica) resetMachine() {
-	r.machine = newMachine(findKind(r.shard.config.Kinds, r.kind), r.group, &r.shard.host.Limits)
-	r.applied, r.past = 0, unopened
+	r.machine = r.shard.newMachine(r.kind, r.group, r.node.Incarnation())
+	r.applied, r.kept, r.keptQuestion = 0, stamp{}, 0
 	r.node.Applied(0)
 }
 

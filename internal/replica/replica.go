@@ -33,12 +33,13 @@ type replica struct {
 	group backend.GroupID
 	kind  string
 	boot  uint64
-	// startedBy is the host whose founding made this replica in this boot, or 0.
-	startedBy backend.HostID
 
 	// The leader and term that requests were last routed by.
 	leader backend.HostID
 	term   uint64
+
+	// recovery is set while, or since, a forced recovery has been asked for.
+	recovery *recovery
 
 	proposals
 	reads []waitingRead
@@ -53,7 +54,7 @@ type replica struct {
 }
 
 func (s *Shard) start(stored backend.Replica, unsaved bool) *replica {
-	r := &replica{shard: s, group: stored.Group, kind: stored.Kind, boot: s.boot}
+	r := &replica{shard: s, group: stored.Group, kind: stored.Kind, boot: s.nextBoot(stored.Group)}
 	r.node = raft.New(&s.host, stored, raft.Options{
 		Boot: r.boot, Unsaved: unsaved,
 		Supports: Supports(s.config.Protocol, s.config.Kinds, r.kind), Pinned: s.store.Floor(r.kind),
@@ -86,7 +87,7 @@ func (r *replica) scheduleNextAdvance() {
 			r.ticking, s.ticking = true, append(s.ticking, r)
 		}
 	case r.full || r.applyBy != 0 || r.pendingBytes > 0 || r.job.replica != nil || r.pull != nil || len(r.served) > 0,
-		r.broken != nil || len(r.queries) > 0 || r.holdsCopy() || now < r.fullUntil,
+		r.broken != nil || len(r.queries) > 0 || r.node.Withdrawn() || r.holdsCopy() || now < r.fullUntil,
 		r.pacing || r.node.Offer() != nil || r.peerOffer != nil || now < max(r.retryAt, r.loadAt, r.createAt):
 		r.idleUntil = s.nextBeat
 	default:
@@ -137,15 +138,20 @@ func (r *replica) advance() {
 	case r.node.Removed() != 0:
 		r.remove(r.node.Removed())
 		return
-	case r.node.ExistsOn() != 0:
-		r.giveUpFounding(r.node.ExistsOn())
-		return
 	case r.proposalsMayMove():
 		r.shard.touch(r)
 	}
+	if p := r.shard.proposers[r.group]; p != nil && p.replica == r {
+		r.followLeader() // so that the leader is known by the time that the founding ends
+		p.advance()
+	}
 	r.announce()
+	r.checkKeptCommitted()
 	r.keepFullForFollowers()
 	r.feedMachine()
+	if r.node.Withdrawn() {
+		r.finishRecovery()
+	}
 	r.loadForFollowers()
 	r.startPull()
 	r.startRepairPull()
@@ -156,7 +162,7 @@ func (r *replica) advance() {
 
 // followLeader reacts to a change of leader.
 func (r *replica) followLeader() {
-	leader, term := r.node.Leader(), r.node.Term()
+	leader, term := r.node.ServingLeader(), r.node.Term()
 	if leader == r.leader && (term == r.term || leader == 0) {
 		return
 	}
@@ -227,6 +233,9 @@ func (r *replica) stopped() error {
 	if r.failure == nil && r.blocked() {
 		return fmt.Errorf("%w; it waits for a snapshot from a peer, and if none has one, a backup must be restored", r.damage.Err)
 	}
+	if r.failure == nil && r.node.Withdrawn() {
+		return errRecovering
+	}
 	return cmp.Or(r.failure, r.broken)
 }
 
@@ -262,7 +271,7 @@ func (r *replica) remove(index uint64) {
 	r.gone = true
 	delete(s.replicas, r.group)
 	s.ordered = slices.DeleteFunc(s.ordered, func(other *replica) bool { return other == r })
-	s.boot++
+	s.deleted[r.group]++
 
 	s.next.write.Updates = append(s.next.write.Updates, update)
 	s.leaving[r.group] = true
@@ -274,7 +283,7 @@ func (r *replica) remove(index uint64) {
 func (r *replica) jobEnded() {
 	r.shard.touch(r)
 	if r.running--; r.running == 0 && r.gone {
-		removed := r.node.Term() > 0 // whatever the state machine holds before that is from another life
+		removed := r.shard.WasRemoved(r.group) // otherwise its files may be all that is left of some history
 		r.shard.env.Background(closureJob{
 			run:    func() { r.logClose(r.machine.close(removed)) },
 			finish: func() { delete(r.shard.leaving, r.group) },

@@ -150,6 +150,15 @@ func (t *sessions) trim(s *session) {
 	}
 }
 
+// forgetUpTo says that requests which are not on record may have run, up to an index.
+func (t *sessions) forgetUpTo(index uint64) {
+	t.forgotten = max(t.forgotten, index)
+	for e := t.order.Front(); e != nil; e = e.Next() {
+		s := sessionOf(e)
+		s.forgotten = max(s.forgotten, index)
+	}
+}
+
 // drop forgets a session's first n records.
 func (t *sessions) drop(s *session, n int) {
 	for _, r := range s.records[:n] {

@@ -86,15 +86,17 @@ type Shard struct {
 	env    Env
 	store  *store.Store
 	host   raft.Host
-	// boot is for the next replica. It changes whenever one is deleted, so that
-	// its successor is never taken for it.
-	boot uint64
 
 	replicas   map[backend.GroupID]*replica
 	ordered    []*replica
 	tombstones map[backend.GroupID]tombstone
-	// leaving has the groups whose deleted replica still has a job running.
+	proposers  map[backend.GroupID]*proposer
+	// leaving has the groups that have no replica, but a job that may use their state machine.
 	leaving map[backend.GroupID]bool
+	// deleted counts each group's replicas that have been deleted since the host started.
+	deleted map[backend.GroupID]uint64
+	// awaited are the hosts whose acceptance some replica was last found to wait for.
+	awaited []backend.HostID
 
 	// dirty has the replicas to advance in this round, and ticking those to tick before the next beat.
 	dirty, ticking []*replica
@@ -115,50 +117,46 @@ type Shard struct {
 
 // NewShard returns a shard without replicas. Its clock starts at 0.
 func NewShard(config Config, env Env, st *store.Store) *Shard {
-	return &Shard{
-		config: config, env: env, store: st, boot: config.Boot,
+	s := &Shard{
+		config: config, env: env, store: st,
 		host: raft.Host{
 			ID: config.Host, ElectionTimeout: config.ElectionTimeout, CacheBytes: raft.CacheFactor * config.MaxPendingBytes,
 			Limits: cmp.Or(config.Limits, raft.DefaultLimits()), AddressOf: config.AddressOf,
 		},
 		replicas: map[backend.GroupID]*replica{}, tombstones: map[backend.GroupID]tombstone{}, leaving: map[backend.GroupID]bool{},
+		proposers: map[backend.GroupID]*proposer{}, deleted: map[backend.GroupID]uint64{},
 	}
+	s.scheduler.Resize(0, max(1, config.Cores))
+	return s
 }
 
 // Restart takes on a replica, or a tombstone, that was found in the store.
 func (s *Shard) Restart(stored backend.Replica) {
-	switch {
-	case stored.Removed != 0:
+	if stored.Removed != 0 {
 		s.tombstones[stored.Group] = tombstone{stored.Incarnation, stored.Removed}
-	case stored.Term == 0 && stored.Standing == backend.Stale:
-		// Its founding was cut off, and it holds nothing. If that goes on, another founder will ask again.
-	default:
+	} else {
 		s.start(stored, false)
 	}
 }
 
 // Receive handles a message from a peer.
 func (s *Shard) Receive(m *raft.Message) {
+	if m.Type == raft.MsgFound || m.Type == raft.MsgFoundReply {
+		s.receiveFounding(m)
+		return
+	}
 	r := s.replicas[m.Group]
 	if r == nil {
 		if r = s.receiveForAbsent(m); r == nil {
 			return
 		}
 	}
-	if r.isCorrectedBy(m) {
-		r.withdraw() // the founder will ask again
-		return
-	}
-	if m.Type == raft.MsgFound && r.node.YieldsTo(m) {
-		r.giveUpFounding(m.From)
-		return
-	}
-	if m.Incarnation != r.node.Incarnation() && m.Type != raft.MsgFound {
+	if m.Incarnation != r.node.Incarnation() {
 		r.receiveFromOtherHistory(m)
 		return
 	}
 	switch {
-	case r.failure != nil:
+	case r.failure != nil || r.node.Withdrawn():
 	case m.Type == raft.MsgForward:
 		r.onForward(m)
 	case m.Type == raft.MsgForwardReply:
@@ -175,10 +173,8 @@ func (s *Shard) Receive(m *raft.Message) {
 		r.onRepairReply(m)
 	case m.Type == raft.MsgChunk:
 		r.onChunk(m)
-	case m.Type == raft.MsgFound && r.node.Term() == 0 && !r.machineIsNew():
-		// The group is not new to this host, whatever its store says.
-		// In a later term the node agrees to no founding, and may have to say "removed".
-	case m.Type.FromLeader() && !r.mayFollow(m):
+	case m.Type == raft.MsgProbeReply:
+		r.onProbeReply(m)
 	case m.Type == raft.MsgAppend && len(m.Entries) > 0 && s.unsyncedBytes > raft.DropFactor*s.config.MaxPendingBytes:
 		// Dropped, as the last defence of the memory against leaders that ignore their credit.
 	case m.Type == raft.MsgAppend && s.lacksRoomFor(m):
@@ -207,7 +203,7 @@ func (s *Shard) Drain() (leading int) {
 	s.draining = true
 	s.judgeFitness()
 	for _, r := range s.ordered {
-		if r.node.Leads() && r.node.HasOtherVoters() {
+		if r.node.Leads() && r.node.HasOtherVoters() && !r.node.Blank() {
 			leading++
 			if !r.node.HandingOver() {
 				r.node.Tick(false)
@@ -221,7 +217,7 @@ func (s *Shard) Drain() (leading int) {
 // Undrain undoes Drain.
 func (s *Shard) Undrain() { s.draining = false }
 
-// Vouch makes every unproven replica proven.
+// Vouch takes the operator's word that no replica has forgotten anything.
 func (s *Shard) Vouch() {
 	for _, r := range s.ordered {
 		r.node.Vouch()
@@ -234,12 +230,16 @@ func (s *Shard) Stop() {
 	for _, r := range s.ordered {
 		r.abandon(ErrStopped)
 	}
+	for _, group := range slices.Sorted(maps.Keys(s.proposers)) {
+		s.proposers[group].end(unknown(ErrStopped))
+	}
 }
 
 // Close closes the state machines, but for any that a job still has.
 func (s *Shard) Close() {
 	for _, r := range s.ordered {
 		if r.working.Load() == 0 {
+			r.job.dropCapture()
 			r.logClose(r.machine.close(false))
 			continue
 		}
@@ -253,6 +253,12 @@ func (s *Shard) Advance(clock time.Duration) {
 	s.host.Now += min(clock-s.clock, s.host.Span(raft.LongestStep))
 	s.clock = clock
 	s.offerCredit()
+	if s.store.Accepted() != s.host.Accepted {
+		s.host.Accepted = !s.host.Accepted
+		for _, r := range s.ordered {
+			s.touch(r) // a leader has its own seat to accept
+		}
+	}
 	wasFull := s.space.Full
 	if s.space = s.store.Space(); s.space.Full != wasFull {
 		s.judgeFitness()
@@ -298,10 +304,12 @@ func (s *Shard) tick() {
 		s.host.Beats++
 		s.pollDamage()
 		s.compactForMirror()
+		s.tickProposers()
 		eachTimeout := s.host.Beats%uint64(raft.Timeout/raft.Beat) == 1
 		if eachTimeout {
 			s.scheduler.Sweep()
 			s.announcePeers()
+			s.sayWhatIsAwaited()
 		}
 		if eachTimeout || s.space.Pressure > 0 {
 			s.watchRoom()

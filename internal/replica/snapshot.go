@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -57,7 +58,7 @@ func (t *taking) Write(p []byte) (int, error) {
 
 // beginSnapshot reports whether the job that applies up to index should then capture the state.
 func (r *replica) beginSnapshot(index uint64) bool {
-	if r.taking != nil || index < r.machine.kept || r.level.App < r.machine.kind.MinLevel || !r.mayCreateSnapshot() {
+	if r.taking != nil || r.node.Withdrawn() || index < r.kept.Index || r.level.App < r.machine.kind.MinLevel || !r.mayCreateSnapshot() {
 		return false
 	}
 	purpose := r.nextCapture()
@@ -116,7 +117,7 @@ func (r *replica) writeSnapshot(write func(io.Writer) error) {
 			r.shard.afterSync(t.writer.Release) // by then the state names the blob, or never will
 		}
 		switch {
-		case stackOf(err) != nil:
+		case failsMachine(err):
 			r.machineFailed(err, r.applied)
 		case !r.alive() || t.cancelled.Load():
 		case err != nil:
@@ -165,7 +166,8 @@ func (r *replica) restore() {
 	}
 	header := *r.node.Snapshot()
 	var source checkedReader
-	if header.Index > r.applied {
+	behind := header.Index > r.applied
+	if behind && header.Blob != 0 {
 		var err error
 		if source.reader, err = r.shard.store.OpenSnapshot(r.group, header); err != nil {
 			place.Leave()
@@ -174,13 +176,21 @@ func (r *replica) restore() {
 		}
 	}
 	r.busy, r.loaded, r.marks, r.bytesAtSnapshot = true, nil, nil, r.logBytes
+	// The store of a stale replica is not the one that the state machine's files were made from. If it
+	// has the state itself, as after an import, then that is the state that it is meant to have.
+	believedUpTo := uint64(math.MaxUint64)
+	if r.node.Standing() == backend.Stale && !header.Thin {
+		believedUpTo = r.node.Last()
+	}
 	var fault error
 	r.background(func() {
 		if source.reader != nil {
 			defer source.reader.Release()
 		}
-		if fault = r.machine.open(); fault == nil && source.reader != nil {
+		if fault = r.machine.openUpTo(believedUpTo); fault == nil && behind {
 			fault = r.machine.restore(&header, yielding{Reader: &source, place: place, env: r.shard.env})
+		}
+		if source.reader != nil && r.machine.sm != nil {
 			_, _ = io.Copy(io.Discard, &source) // the checksum is at the end, and source keeps the error
 		}
 	}, func() {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/status"
@@ -39,13 +41,16 @@ func (s *Shard) Count(c *Counts) {
 	}
 	for _, r := range s.ordered {
 		c.Total++
-		count(&c.Leading, r.node.Leads())
-		count(&c.Leaderless, r.node.Leader() == 0)
+		count(&c.Leading, r.node.ServingLeader() == s.host.ID)
+		count(&c.Leaderless, r.node.ServingLeader() == 0)
 		count(&c.Unproven, r.node.Standing() == backend.Unproven)
 		count(&c.Stale, r.node.Standing() == backend.Stale)
 		count(&c.Stopped, r.stopped() != nil)
+		count(&c.OtherHistory, len(r.strangerHosts()) > 0)
+		count(&c.Waiting, r.node.AwaitsAcceptance() != nil)
 		c.ApplyLag += r.node.Commit() - min(r.node.Commit(), r.applied)
 	}
+	c.AwaitsAcceptance = s.addAwaited(c.AwaitsAcceptance)
 	c.Draining = s.draining
 	if c.Elections == nil {
 		c.Elections = map[string]uint64{}
@@ -53,6 +58,30 @@ func (s *Shard) Count(c *Counts) {
 	for cause, n := range s.host.Elections {
 		c.Elections[raft.Cause(cause).String()] += n
 	}
+}
+
+// addAwaited adds the hosts whose acceptance some replica waits for to a sorted list.
+func (s *Shard) addAwaited(hosts []backend.HostID) []backend.HostID {
+	for _, r := range s.ordered {
+		hosts = append(hosts, r.node.AwaitsAcceptance()...)
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}
+
+// sayWhatIsAwaited logs what an operator must do for the replicas that wait for a seat, whenever that changes.
+func (s *Shard) sayWhatIsAwaited() {
+	hosts := s.addAwaited(nil)
+	if len(hosts) > 0 && !slices.Equal(hosts, s.awaited) {
+		s.config.Logger.Warn("replicas wait, since too many of their groups' other voters are on stores that nobody has accepted; "+
+			"mount the volumes that are missing, or if those hosts are on their real ones, accept their stores", "command", raft.AcceptCommand(hosts))
+	}
+	s.awaited = hosts
+}
+
+// AwaitsOwnAcceptance reports whether some replica that counts, and has a leader, does not yet know that its seat is accepted.
+func (s *Shard) AwaitsOwnAcceptance() bool {
+	return slices.ContainsFunc(s.ordered, func(r *replica) bool { return r.alive() && r.leader != 0 && r.node.SeatUnaccepted() })
 }
 
 func (r *replica) status() Status {

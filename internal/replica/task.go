@@ -16,10 +16,8 @@ import (
 type Task struct {
 	// step is called whenever the replica advances, until it is Done or fails.
 	step func(r *replica, started bool) (raft.Progress, error)
-	// endsGroup marks the task that succeeds by the group being dissolved.
-	endsGroup bool
-	// removes, unless 0, is a host whose removal is all that the task does.
-	removes backend.HostID
+	// doneByRemoval, unless nil, reports whether the task has succeeded if the replica is removed at a committed index.
+	doneByRemoval func(index uint64) bool
 	// encoded, unless nil, is how a follower passes the task to its leader.
 	encoded []byte
 }
@@ -62,7 +60,7 @@ func (r *replica) runTasks() {
 }
 
 func (t *runningTask) end(err error) {
-	if err != nil && (t.started || t.attempt != 0) {
+	if err != nil && (t.started || t.attempt != 0) && !errors.Is(err, raft.ErrNotAccepted) { // that one says what is left to do
 		err = unknown(err)
 	}
 	t.done(err)
@@ -71,7 +69,7 @@ func (t *runningTask) end(err error) {
 func (r *replica) failTasks(err error) {
 	for i := range r.tasks {
 		grave, removed := r.shard.tombstones[r.group]
-		if t := &r.tasks[i]; (t.endsGroup && grave.index == backend.Dissolved) || (t.removes == r.shard.host.ID && removed) {
+		if t := &r.tasks[i]; removed && t.doneByRemoval != nil && t.doneByRemoval(grave.index) {
 			t.end(nil)
 		} else {
 			t.end(err)
@@ -111,21 +109,44 @@ func ChangeMembers(c raft.Change) Task {
 		Add: slices.Clone(c.Add), Promote: slices.Clone(c.Promote), Demote: slices.Clone(c.Demote), Remove: slices.Clone(c.Remove),
 		Addresses: maps.Clone(c.Addresses),
 	}
-	var removes backend.HostID
-	if len(c.Remove) == 1 && len(c.Add)+len(c.Promote)+len(c.Demote)+len(c.Addresses) == 0 {
-		removes = c.Remove[0]
-	}
-	return Task{encoded: encodeMemberChange(c), removes: removes, step: func(r *replica, _ bool) (raft.Progress, error) {
+	// A replica that removes itself learns of its success only as news of a removal. That may be old news, if
+	// the host has been added again. So it first asks what is committed, and believes no removal before that.
+	onlyRemoves := len(c.Remove) == 1 && len(c.Add)+len(c.Promote)+len(c.Demote)+len(c.Addresses) == 0
+	var question, committed uint64
+	doneByRemoval := func(index uint64) bool { return committed != 0 && index >= committed }
+	askedAt := time.Duration(0)
+	return Task{encoded: encodeMemberChange(c), doneByRemoval: doneByRemoval, step: func(r *replica, _ bool) (raft.Progress, error) {
+		if onlyRemoves && c.Remove[0] == r.shard.host.ID && committed == 0 {
+			if question == 0 {
+				question, askedAt = r.node.AskRead(), r.shard.host.Now
+			}
+			answered, index := r.node.ReadAnswer()
+			switch {
+			case answered >= question:
+				committed = index
+			case r.shard.host.Now-askedAt >= r.shard.config.RequestTimeout:
+				return raft.Waiting, ErrUnavailable
+			default:
+				return raft.Waiting, nil
+			}
+		}
+		return changeMembers(c).step(r, false)
+	}}
+}
+
+// changeMembers is the leader's part of ChangeMembers.
+func changeMembers(c raft.Change) Task {
+	return Task{step: func(r *replica, _ bool) (raft.Progress, error) {
 		if !r.node.Leads() {
 			return raft.Waiting, r.notLeader()
 		}
 		progress, err := r.node.ChangeMembers(c)
 		if errors.Is(err, raft.ErrNeedsJoint) {
 			return progress, fmt.Errorf("%w: %w", err, ErrLevel)
-		} else if err != nil {
+		} else if err != nil && !errors.Is(err, raft.ErrNotAccepted) {
 			return progress, fmt.Errorf("%w: %w", err, ErrInvalid)
 		}
-		return progress, nil
+		return progress, err
 	}}
 }
 
@@ -177,32 +198,7 @@ func Dissolve() Task {
 		}
 		term = r.node.Propose(backend.EntryDissolve, backend.FirstLevel, nil).Term
 		return raft.Appended, nil
-	}, endsGroup: true}
-}
-
-// Recover makes this replica the only member of a new incarnation, for which it takes a
-// random number. It refuses if the replica goes on hearing a leader.
-func Recover(random uint64) Task {
-	var deadline time.Duration
-	return Task{step: func(r *replica, started bool) (raft.Progress, error) {
-		host := &r.shard.host
-		if deadline == 0 {
-			deadline = host.In(2 * raft.Timeout) // by then a leader that is gone has been given up
-		}
-		switch {
-		case r.node.Leads() && r.node.Established() && !r.node.HasOtherVoters():
-			return raft.Done, nil
-		case started:
-		case r.node.Empty():
-			return raft.Waiting, fmt.Errorf("this replica holds nothing to recover the group from: %w", ErrInvalid)
-		case r.node.Leader() == 0:
-			r.node.Recover(random)
-			return raft.Appended, nil
-		case host.Now >= deadline:
-			return raft.Waiting, fmt.Errorf("host %d leads the group, so it needs no recovery: %w", r.node.Leader(), ErrInvalid)
-		}
-		return raft.Waiting, nil
-	}}
+	}, doneByRemoval: func(index uint64) bool { return index == backend.Dissolved }}
 }
 
 // ConfirmLeadership waits until a quorum has answered a heartbeat that this leader sent
@@ -227,7 +223,7 @@ func ConfirmLeadership(term *atomic.Uint64) Task {
 // CommitIndex waits until a leader is known, and stores the highest index that the replica has heard is committed.
 func CommitIndex(index *atomic.Uint64) Task {
 	return Task{step: func(r *replica, _ bool) (raft.Progress, error) {
-		if r.node.Leader() == 0 || (r.node.Leads() && !r.node.Established()) {
+		if r.node.ServingLeader() == 0 || (r.node.Leads() && !r.node.Established()) {
 			return raft.Waiting, nil
 		}
 		index.Store(r.node.HeardCommit())

@@ -1,12 +1,13 @@
 package replica
 
 import (
-	"errors"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/store"
 )
@@ -35,7 +36,12 @@ type thinning struct {
 }
 
 // keepFull notes that somebody needs a full snapshot. They must say so again and again.
-func (r *replica) keepFull() { r.fullUntil = r.shard.host.In(raft.Memory) }
+// The founders need not, since the first snapshot is not replaced before all of them have it.
+func (r *replica) keepFull() {
+	if !r.node.Blank() {
+		r.fullUntil = r.shard.host.In(raft.Memory)
+	}
+}
 
 // takesThin reports whether a snapshot that began now would be thin.
 func (r *replica) takesThin() bool {
@@ -72,7 +78,7 @@ func (r *replica) keepFullForFollowers() {
 	if needed && !r.busy {
 		// No snapshot can be taken until the log is applied as far as the machine has come,
 		// and a new leader may be unable to commit until the follower has that snapshot.
-		r.node.WasApplied(r.machine.kept)
+		r.node.WasApplied(r.kept.Position)
 	}
 }
 
@@ -107,22 +113,32 @@ func FullSnapshot() Task {
 	}}
 }
 
-// sync makes the state machine durable, and returns the index that it will be opened at, or a later one.
-func (m *machine) sync() (durable uint64, fault error) {
-	fault = guard("Sync", func() (err error) {
-		if durable, err = m.kind.Sync(m.sm); err == nil && (durable < m.lastCommand || durable > m.applied) {
-			err = fmt.Errorf("it returned index %d, when its last command was %d and its log is applied up to %d", durable, m.lastCommand, m.applied)
+// sync makes the state machine durable, and returns the entry that it will be opened at, or after.
+func (m *machine) sync() (durable backend.Position, fault error) {
+	fault = guard("Sync", func() error {
+		encoded, err := m.kind.Sync(m.sm, m.point())
+		if err != nil {
+			return err
 		}
-		return err
+		s, err := m.readStamp(encoded)
+		if durable = s.Position; err != nil || s.Index < m.lastCommand || s.Index > m.applied {
+			return fmt.Errorf("it did not return the last stamp that it was given, but one for entry %d, when its last command was %d and its log is applied up to %d",
+				s.Index, m.lastCommand, m.applied)
+		}
+		return nil
 	})
 	return durable, fault
 }
 
-// writeOwnState writes the snapshot of what the state machine has on its own disk, for a replica that has stopped.
-func (m *machine) writeOwnState(w io.Writer) error {
-	if err := errors.Join(m.close(false), m.open()); err != nil {
-		return err
+// checkPromise reads the rest of a thin snapshot, and checks that the machine was opened with what it had made durable then.
+func (m *machine) checkPromise(r io.ByteReader) error {
+	index, err := binary.ReadUvarint(r)
+	term, termErr := binary.ReadUvarint(r)
+	switch {
+	case err != nil || termErr != nil:
+		return fmt.Errorf("the thin snapshot's entry: %w", field.ErrMalformed)
+	case m.kept.Index < index:
+		return fmt.Errorf("it has applied %d, and not %d: %w", m.kept.Index, index, errLacksState)
 	}
-	// The log may end before the state does, so its level is not known. The highest can express any state.
-	return guard("Snapshot", func() error { return m.sm.Snapshot(Point{Index: m.kept, Level: max(1, m.kind.Level)})(w) })
+	return m.kept.checkAgainst(backend.Position{Index: index, Term: term})
 }

@@ -56,10 +56,10 @@ func (r *replica) startPull() {
 	}
 	if p := r.pull; p != nil {
 		switch {
-		case p.from == r.leader:
+		case p.from == r.node.Leader():
 			return
 		case p.header.Sum == offer.Sum && p.header.Position == offer.Position:
-			p.from, p.header = r.leader, *offer
+			p.from, p.header = r.node.Leader(), *offer
 			r.askForChunk() // the last leader may never answer, and a quorum may be waiting
 			return
 		case p.writing:
@@ -67,7 +67,7 @@ func (r *replica) startPull() {
 		}
 		r.endPull()
 	}
-	r.beginPull(r.leader, offer)
+	r.beginPull(r.node.Leader(), offer)
 }
 
 // beginPull reports whether the pull could begin now.

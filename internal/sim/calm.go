@@ -99,7 +99,7 @@ func (h *host) upgrade() (restarting bool) {
 // blocksFounding reports whether the host remembers, from a disk that it has lost, a group that never came to serve.
 func (h *host) blocksFounding() bool {
 	return slices.ContainsFunc(h.founded, func(g *group) bool {
-		return g.commit() == 0 && h.stored[g.id].Standing == backend.Stale && h.running.store.HeldOnAnotherDisk(g.id)
+		return g.commit() == 0 && h.stored[g.id].Standing == backend.Stale
 	})
 }
 

@@ -191,7 +191,7 @@ func (g *group) loseEveryVolume() {
 		volumes[i] = h.unmount(how)
 	}
 	for i, h := range w.hosts {
-		if h.start(); marked[i] && h.running.store.Missing() == nil {
+		if h.start(); marked[i] && h.running.store.Accepted() {
 			w.fail("host %d does not say that its volume is missing", h.id)
 		}
 	}

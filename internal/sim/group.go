@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
 )
 
@@ -68,7 +67,10 @@ func (w *world) newHistory(id backend.GroupID, kind string, founders []backend.H
 		ranUnder: map[[2]uint64]*attempt{},
 		firstOf:  map[uint64]*entry{}, rejoinedAt: map[backend.HostID]time.Duration{}, countedAt: map[backend.HostID]time.Duration{},
 	}
-	root := &entry{members: raft.Founders(founders), active: backend.FirstLevel}
+	root := &entry{active: backend.FirstLevel}
+	for _, host := range founders {
+		root.members = append(root.members, backend.Member{Host: host, Role: backend.Voter})
+	}
 	g.entries, g.committed = map[backend.Position]*entry{{}: root}, []*entry{root}
 	w.histories[id-1] = append(w.histories[id-1], g)
 	return g

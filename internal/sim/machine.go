@@ -9,6 +9,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/replica"
+	"github.com/afloat-raft/afloat/statemachine"
 )
 
 // The kinds of state machine. Each has its own application level and floor.
@@ -60,11 +61,12 @@ func (p *process) kinds() []replica.Kind {
 		}
 	}
 	// Most processes leave the state to the machine's own disk. The rest stand for builds that do not.
-	var sync func(replica.StateMachine) (uint64, error)
+	var sync func(replica.StateMachine, replica.Point) (statemachine.Stamp, error)
 	if p.world.chance(0.85) {
-		sync = func(sm replica.StateMachine) (uint64, error) {
+		sync = func(sm replica.StateMachine, at replica.Point) (statemachine.Stamp, error) {
 			m, _ := sm.(*machine)
-			return m.sync()
+			_, err := m.sync()
+			return at.Stamp, err
 		}
 	}
 	return []replica.Kind{{
@@ -72,16 +74,16 @@ func (p *process) kinds() []replica.Kind {
 		New: func(id backend.GroupID) replica.StateMachine { return open(id) },
 	}, {
 		Name: diskKind, Level: p.release.appLevel, Close: closeMachine, Sync: sync, ConcurrentQueries: true,
-		Open: func(id backend.GroupID) (replica.StateMachine, uint64, error) {
+		Open: func(id backend.GroupID) (replica.StateMachine, statemachine.Stamp, error) {
 			if err := p.machineError("Open"); err != nil {
-				return nil, 0, err
+				return nil, statemachine.Stamp{}, err
 			}
 			m := open(id)
 			p.jobTakes = p.restoreTime(m.group)
 			if m.Index > 0 {
 				p.world.reach("state machine opens from its own disk")
 			}
-			return m, m.Index, nil
+			return m, statemachine.Stamp{}, nil
 		},
 	}}
 }

@@ -90,9 +90,11 @@ func (p *process) create(g *group, known []*host) {
 		founding.Peers = append(founding.Peers, h.id)
 	}
 	p.enqueue(func() {
-		if err := p.shard.Create(founding); err != nil && !errors.Is(err, replica.ErrExists) && !errors.Is(err, replica.ErrBusy) {
-			w.fail("host %d cannot create group %d: %v", p.id, g.id, err)
-		}
+		p.shard.Create(founding, func(err error) {
+			if err != nil && !errors.Is(err, replica.ErrExists) && !errors.Is(err, replica.ErrBusy) {
+				w.fail("host %d cannot create group %d: %v", p.id, g.id, err)
+			}
+		})
 	})
 }
 

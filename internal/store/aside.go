@@ -18,7 +18,6 @@ const (
 	asideFolder = "set-aside"
 	// A replica is set aside as a backup, or else, if it is damaged, as its remains.
 	asideSuffix, remainsSuffix = ".backup", ".damaged"
-	stateSuffix                = ".state"
 	remainsMagic               = "AFLOATD1"
 )
 
@@ -44,13 +43,6 @@ func (s *Store) SetAside(g backend.GroupID) (string, error) {
 		return "", fmt.Errorf("set the replica of group %d aside, leaving it as it was: %w", g, err)
 	}
 	return path, nil
-}
-
-// SetAsideState adds, beside a replica that was set aside at a path, the state that its thin snapshot leaves out.
-func (s *Store) SetAsideState(path string, write func(io.Writer) error) error {
-	s.asideMu.Lock()
-	defer s.asideMu.Unlock()
-	return s.writeAside(path+stateSuffix, write)
 }
 
 func (s *Store) newAsidePath(g backend.GroupID, suffix string) (string, error) {

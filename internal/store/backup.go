@@ -54,13 +54,31 @@ func ReadBackupHeader(r io.Reader) (clusterID uint64, err error) {
 // Backup writes the store's cluster id and canonical form while it serves. Each group is as it
 // was at one moment, though not all at the same one. It keeps one group's log in
 // memory at a time, so that a slow w never holds up compaction.
+//
+// A group that cannot be captured is left out, so that it does not cost the others their
+// backup. The stream is then whole, and the error matches [ErrPartialBackup].
 func (s *Store) Backup(w io.Writer) error {
 	s.mu.Lock()
 	groups := slices.Collect(maps.Keys(s.ledger.groups))
 	s.mu.Unlock()
 	slices.Sort(groups)
-	return s.backUp(w, groups, s.captureFull)
+	var leftOut []error
+	err := s.backUp(w, groups, func(g backend.GroupID) *capture {
+		c := s.captureFull(g)
+		if c.err != nil && s.Err() == nil {
+			leftOut = append(leftOut, fmt.Errorf("group %d: %w", g, c.err))
+			c.state, c.err = nil, nil
+		}
+		return c
+	})
+	if err == nil && leftOut != nil {
+		err = fmt.Errorf("%w: %w", ErrPartialBackup, errors.Join(leftOut...))
+	}
+	return err
 }
+
+// ErrPartialBackup means that a backup was written whole, but lacks some groups.
+var ErrPartialBackup = errors.New("the backup can be imported, but it lacks some groups")
 
 // ErrThin refuses a backup that would lack a state machine's state.
 var ErrThin = errors.New("its state machine keeps the state on a disk of its own, so only the running host can back it up")
@@ -80,7 +98,7 @@ func (s *Store) captureFull(g backend.GroupID) *capture {
 			err = s.options.FullSnapshot(g)
 		}
 		if err != nil {
-			return &capture{err: fmt.Errorf("group %d: %w", g, err)}
+			return &capture{err: err}
 		}
 	}
 }

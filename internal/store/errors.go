@@ -26,8 +26,6 @@ var (
 	ErrMismatch = errors.New("the mirror differs from the authority")
 	ErrNoSpace  = errors.New("too little free space for the mirror")
 
-	ErrDiskMissing    = errors.New("the host's disk is missing")
-	ErrOutlived       = errors.New("a copy of this store has run elsewhere since, so this one is old")
 	ErrFolderReplaced = disk.ErrReplaced
 )
 

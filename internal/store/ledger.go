@@ -166,3 +166,13 @@ func (l *ledger) names(id backend.BlobID) bool {
 	a := l.groups[id.Group]
 	return a != nil && a.blob() == id
 }
+
+// savedState returns nil if the store has no replica of the group.
+func (s *Store) savedState(g backend.GroupID) *backend.State {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if a := s.ledger.groups[g]; a != nil {
+		return a.state
+	}
+	return nil
+}

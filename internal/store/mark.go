@@ -119,16 +119,12 @@ func judge(found *mark, r *record, sequence uint64) verdict {
 	return behind
 }
 
-// trust returns the highest standing that a group's replica may keep, and why.
-func (s *Store) trust(v verdict, g backend.GroupID) (backend.Standing, string) {
-	c := s.claims.of(g)
-	ours := c.store == s.current().id
+// trust returns the highest standing that the store's replicas may keep, and why.
+func (s *Store) trust(v verdict) (backend.Standing, string) {
 	switch {
 	case v == behind:
 		return backend.Stale, "the disk is older than its mark, or the authority older than STORE"
-	case c.ran && !ours:
-		return backend.Stale, "this host has since run them on another disk"
-	case v == reached && c.ran, s.options.TrustDisk:
+	case v == reached, s.options.TrustDisk:
 		return backend.Proven, ""
 	}
 	return backend.Unproven, "no mark vouches for the disk"
@@ -146,54 +142,26 @@ func (s *Store) readMark() (*mark, error) {
 	return nil, nil
 }
 
-// ForgetMark deletes all that the runtime folder knows of the store at o.Dir, and
-// of one that is missing from there, as a reboot would. The host must be stopped.
-// The cluster and host are read from STORE if the options leave them out.
-func ForgetMark(o Options) (err error) {
-	s := newStore(o)
-	switch lock, err := s.fs.Lock(o.Dir); {
-	case errors.Is(err, ErrLocked):
-		return fmt.Errorf("store %s: %w; stop the host that runs on it first", o.Dir, err)
-	case err == nil:
-		defer lock.Close()
-	}
-	if err := s.readRecord(false); err != nil {
-		if o.Host == 0 || o.Cluster == "" {
-			return fmt.Errorf("store %s: %w, or name the host and its cluster", o.Dir, err)
+// ForgetMark deletes the mark of the store at o.Dir, as a reboot would. The host must be stopped.
+func ForgetMark(o Options) error {
+	s, err := begin(o, false, func(s *Store) error {
+		switch err := s.openRuntime(false); {
+		case errors.Is(err, errNotOurs):
+			return fmt.Errorf("%w; do this as the user that runs the host", err)
+		case err != nil && !errors.Is(err, errUnfit):
+			return err
+		case s.runtime == nil:
+			return nil
 		}
-		s.record.Store(&record{cluster: o.Cluster, host: o.Host})
-	}
-	switch err := s.openRuntime(false); {
-	case errors.Is(err, errNotOurs):
-		return fmt.Errorf("%w; do this as the user that runs the host", err)
-	case err != nil && !errors.Is(err, errUnfit):
-		return err
-	case s.runtime == nil:
+		if err := s.runtime.remove(markName(s.options.Host, s.current().id)); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 		return nil
-	}
-	defer s.runtime.Close()
-	if err := s.readTenant(); err != nil {
+	})
+	if err != nil {
 		return err
 	}
-	r, t := s.current(), s.tenant.Load()
-	names := []string{markName(r.host, r.id), markName(r.host, t.store)}
-	for _, clusterID := range []uint64{r.clusterID, t.clusterID} {
-		if err := s.claims.load(s.runtime, claimsName(r.cluster, clusterID, r.host)); err != nil {
-			return err
-		}
-		for _, c := range s.claims.byGroup {
-			names = append(names, markName(r.host, c.store))
-		}
-		names = append(names, s.claims.name)
-	}
-	slices.Sort(names)
-	// The tenant goes last, since a second try finds the others through it.
-	for _, name := range append(slices.Compact(names), tenantName(&s.options)) {
-		if err := s.runtime.remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
+	return s.release()
 }
 
 // markFile is the open mark. Until keepMark is called, advancing it does nothing.

@@ -36,7 +36,6 @@ func Open(o Options) (*Store, error) {
 	s.serving = true
 	s.mu.Unlock()
 	s.watchSpace()
-	s.loadEras()
 	return s, nil
 }
 
@@ -97,7 +96,7 @@ func newStore(o Options) *Store {
 		failed: make(chan struct{}), quit: make(chan struct{}),
 		writerWake: make(chan struct{}, 1), upkeepWake: make(chan struct{}, 1), mirrorWake: make(chan struct{}, 1),
 	}
-	s.spaceWake, s.erasWake = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.spaceWake = make(chan struct{}, 1)
 	s.space.expected = map[any]int64{}
 	s.space.undeletable = map[place]time.Duration{}
 	s.verdict.Store(&Space{SnapshotBytes: math.MaxInt64})
@@ -107,7 +106,6 @@ func newStore(o Options) *Store {
 	s.settled.L = &s.mu
 	s.mirror.s = s
 	s.pinned = pinned
-	s.tenant.Store(&tenant{})
 	return s
 }
 
@@ -194,7 +192,7 @@ func (s *Store) start() error {
 		return err
 	}
 	if err := s.openRuntime(true); errors.Is(err, errUnfit) {
-		s.log.Warn("keeping no mark, so every restart counts as a reboot and a missing volume goes unnoticed; "+
+		s.log.Warn("keeping no mark, so every restart counts as a reboot; "+
 			"give the host a runtime folder of its own on a tmpfs that does not hold the store", "err", err)
 	} else if err != nil {
 		return fmt.Errorf("%w; the runtime folder must be writable", err)
@@ -217,25 +215,16 @@ func (s *Store) start() error {
 			r.leaveMark(sequence)
 		case behind:
 			// An old copy goes on as another store. The mark stays with the newer disk,
-			// which may yet come back, and so do its claims.
-			r.id, r.leftMarks = s.newID(), nil
+			// which may yet come back, and so does the operator's acceptance.
+			r.id, r.leftMarks, r.accepted = s.newID(), nil, false
 		}
 		r.boot, r.priorBoot = s.newID(), priorBoot
-		if verdict != reached {
-			r.era, r.priorEra = r.boot, r.era
-		}
 		// A release that lacks the mirror's backend will not keep it in step.
 		r.authority.created, r.inStep = true, false
 		return nil
 	})
 	if err != nil {
 		return err
-	}
-	if err := s.claimHeld(s.opened); err != nil {
-		return err
-	}
-	if err := s.Missing(); err != nil {
-		s.log.Warn("starting without the replicas that were here", "err", err)
 	}
 	r := s.current()
 	return s.keepMark(mark{r.boot, s.sequence, r.generation})
@@ -245,12 +234,6 @@ func (s *Store) start() error {
 // returns the mark as it was before that, or nil.
 func (s *Store) recover() (*mark, error) {
 	found, err := s.readMark()
-	if err == nil {
-		err = s.readTenant()
-	}
-	if err == nil {
-		err = s.readClaims()
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -334,27 +317,21 @@ func (s *Store) stillInStep() bool {
 
 // lower durably brings every replica's standing down to what can be trusted, in one batch.
 func (s *Store) lower(v verdict) error {
-	type cause struct {
-		limit backend.Standing
-		why   string
-	}
+	limit, why := s.trust(v)
 	var updates []backend.Update
-	counts := map[cause]int{}
 	for i := range s.opened {
-		replica := &s.opened[i]
-		if limit, why := s.trust(v, replica.Group); replica.Standing > limit {
+		if replica := &s.opened[i]; replica.Standing > limit {
 			replica.Standing = limit
 			state := replica.State
 			updates = append(updates, backend.Update{Group: state.Group, State: &state})
-			counts[cause{limit, why}]++
 		}
 	}
 	// Even with nobody to lower, the authority must come level with STORE.
 	if len(updates) == 0 && s.authority.Sequence() == s.sequence {
 		return nil
 	}
-	for _, c := range slices.SortedFunc(maps.Keys(counts), func(a, b cause) int { return cmp.Compare(a.limit, b.limit) }) {
-		s.log.Warn("lowering the standing of replicas", "to", c.limit, "replicas", counts[c], "because", c.why)
+	if len(updates) > 0 {
+		s.log.Warn("lowering the standing of replicas", "to", limit, "replicas", len(updates), "because", why)
 	}
 	return s.commit(s.authority, updates)
 }

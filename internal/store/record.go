@@ -33,6 +33,8 @@ type record struct {
 	// id is random, and names the store's mark. Copies of the store share it, until
 	// one is found to be behind. clusterID is 0 until it is set, and never changes after.
 	id, clusterID uint64
+	// accepted means that an operator has said that this store is the host's real one.
+	accepted bool
 
 	// generation counts the writes of the record. sequence is a sync number that
 	// the authority had reached before this one.
@@ -40,8 +42,6 @@ type record struct {
 	// boot names the last start. priorBoot is that of the mark which the start
 	// found and matched, or 0: a crash may have come before the mark was replaced.
 	boot, priorBoot uint64
-	// era is drawn at each start that no mark vouches for, and priorEra is the one before, or 0. See era.go.
-	era, priorEra uint64
 	// leftMarks, oldest first, say where the store stood at each start that did not
 	// find its mark. They tell a mark that the disk has outrun from one that it has missed.
 	leftMarks []mark
@@ -134,13 +134,13 @@ func (r *record) clone() *record {
 }
 
 func (r *record) flags() []*bool {
-	return []*bool{&r.pending, &r.paused, &r.wayBack, &r.inStep, &r.importing, &r.abandoned}
+	return []*bool{&r.pending, &r.paused, &r.wayBack, &r.inStep, &r.importing, &r.abandoned, &r.accepted}
 }
 
 func (r *record) encode() []byte {
 	b := field.AppendBytes([]byte(recordMagic), r.cluster)
 	b = field.AppendBytes(field.AppendUint(b, r.host), r.release)
-	for _, n := range []uint64{r.id, r.clusterID, r.generation, r.sequence, r.boot, r.priorBoot, r.era, r.priorEra} {
+	for _, n := range []uint64{r.id, r.clusterID, r.generation, r.sequence, r.boot, r.priorBoot} {
 		b = field.AppendUint(b, n)
 	}
 	b = field.AppendUint(b, len(r.leftMarks))
@@ -153,7 +153,7 @@ func (r *record) encode() []byte {
 		b = appendPlace(b, p)
 	}
 	for _, flag := range r.flags() {
-		b = appendFlag(b, *flag)
+		b = field.AppendBool(b, *flag)
 	}
 	b = field.AppendBytes(b, r.evicted)
 	b = field.AppendBytes(b, r.checksum)
@@ -167,14 +167,7 @@ func (r *record) encode() []byte {
 
 func appendPlace(b []byte, p place) []byte {
 	b = field.AppendUint(field.AppendBytes(b, p.backend), p.instance)
-	return appendFlag(field.AppendBytes(b, p.parent), p.created)
-}
-
-func appendFlag(b []byte, flag bool) []byte {
-	if flag {
-		return append(b, 1)
-	}
-	return append(b, 0)
+	return field.AppendBool(field.AppendBytes(b, p.parent), p.created)
 }
 
 // seal appends the checksum of b, and unseal checks and removes it and the magic.
@@ -201,14 +194,14 @@ func decodeRecord(b []byte) (*record, error) {
 		cluster: string(in.Bytes()), host: backend.HostID(in.Uint()), release: string(in.Bytes()),
 		id: in.Uint(), clusterID: in.Uint(),
 		generation: in.Uint(), sequence: in.Uint(), boot: in.Uint(), priorBoot: in.Uint(),
-		era: in.Uint(), priorEra: in.Uint(), leftMarks: readMarks(&in),
+		leftMarks: readMarks(&in),
 		authority: readPlace(&in), mirror: readPlace(&in), appFloors: map[string]uint16{},
 	}
 	for range in.Count(4) {
 		r.dropping = append(r.dropping, readPlace(&in))
 	}
 	for _, flag := range r.flags() {
-		*flag = in.UpTo(1) == 1
+		*flag = in.Bool()
 	}
 	r.evicted = string(in.Bytes())
 	r.checksum = string(in.Bytes())
@@ -231,7 +224,7 @@ func readMarks(in *field.Reader) (marks []mark) {
 }
 
 func readPlace(in *field.Reader) place {
-	p := place{backend: string(in.Bytes()), instance: in.Uint(), parent: string(in.Bytes()), created: in.UpTo(1) == 1}
+	p := place{backend: string(in.Bytes()), instance: in.Uint(), parent: string(in.Bytes()), created: in.Bool()}
 	if strings.ContainsAny(p.backend, `/\`) { // it becomes part of a path that may be deleted
 		in.Fail()
 	}

@@ -10,9 +10,8 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// runtimeFolder holds the files that outlive the process but not the machine's
-// boot: marks (mark.go), claims (claims.go) and tenants (identity.go). Nothing
-// in it is synced. Each record is replaced by one small write, which a kill cannot tear.
+// runtimeFolder holds the marks (mark.go), which outlive the process but not the machine's
+// boot. Nothing in it is synced. Each mark is replaced by one small write, which a kill cannot tear.
 type runtimeFolder interface {
 	// open opens a file for reading and writing, and never empties it.
 	open(name string, create bool) (disk.File, error)

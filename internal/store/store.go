@@ -103,9 +103,6 @@ type Store struct {
 	lock    io.Closer
 	runtime runtimeFolder // nil if no mark is kept
 	mark    markFile
-	claims  claims
-	eras    eras
-	tenant  atomic.Pointer[tenant] // never nil
 	opened  []backend.Replica
 	// rereadBytes is the constant of that name, but in tests.
 	rereadBytes int64
@@ -154,7 +151,7 @@ type Store struct {
 
 	failed, quit                       chan struct{}
 	writerWake, upkeepWake, mirrorWake chan struct{}
-	spaceWake, scrubWake, erasWake     chan struct{}
+	spaceWake, scrubWake               chan struct{}
 	writer, background                 sync.WaitGroup
 }
 
@@ -212,13 +209,6 @@ func (s *Store) Run() {
 			s.watchSpace()
 			return false
 		}, s.spaceWake, time.Tick(2*tick))
-	})
-	s.background.Go(func() {
-		defer s.saveEras()
-		s.repeat(func() bool {
-			s.saveEras()
-			return false
-		}, s.erasWake, nil)
 	})
 	s.background.Go(func() { s.repeat(yielding(s.upkeep), s.upkeepWake, time.Tick(2*tick)) })
 	s.background.Go(func() {
@@ -375,7 +365,7 @@ func (s *Store) release() error {
 	if authority != nil {
 		err = authority.Close()
 	}
-	err = errors.Join(err, s.mark.close(), s.claims.close())
+	err = errors.Join(err, s.mark.close())
 	if s.runtime != nil {
 		err = errors.Join(err, s.runtime.Close())
 	}

@@ -100,9 +100,6 @@ func (s *Store) save(authority *instance, writes []Write) error {
 			updates = append(updates, writes[i].Updates...)
 		}
 	}
-	if err := s.claimUpdated(updates); err != nil {
-		return err
-	}
 	// A pin alone still takes a sync number. Offline tools advance the record's
 	// generation, so that could not show that a copy predates the pin.
 	return s.commit(authority, updates)

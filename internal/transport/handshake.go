@@ -72,10 +72,7 @@ func (t *Transport) greet(c *conn, to backend.HostID, lane laneID, addr string) 
 	if t.opts.Identity != nil && t.opts.Identity.ClusterID() != 0 && c.hello.ClusterID == 0 {
 		return ErrNotJoined // or its answer would have had our id
 	}
-	if err := t.checkIdentity(c.hello); err != nil {
-		return err
-	}
-	return t.checkEra(c.hello)
+	return t.checkIdentity(c.hello)
 }
 
 // answer is the part of the end that accepted. It tells a dialler why it is refused,
@@ -95,12 +92,7 @@ func (t *Transport) answer(c *conn) (err error) {
 	}
 	// A dialler of another cluster gets our whole answer, so that it can tell so itself.
 	mismatch := t.checkIdentity(c.hello)
-	if mismatch == nil {
-		mismatch = t.checkEra(c.hello)
-	}
-	ours := t.helloFor(c.hello.From, c.lane)
-	ours.Outlived = errors.Is(mismatch, errOutlived)
-	_, err = c.stream.Write(wire.AppendHello(nil, ours))
+	_, err = c.stream.Write(wire.AppendHello(nil, t.helloFor(c.hello.From, c.lane)))
 	return cmp.Or(mismatch, err)
 }
 
@@ -108,8 +100,7 @@ func (t *Transport) helloFor(to backend.HostID, lane laneID) *wire.Hello {
 	ours := t.hello
 	ours.To, ours.Lane = to, uint8(lane)
 	if id := t.opts.Identity; id != nil {
-		ours.ClusterID, ours.DiskMissing = id.ClusterID(), id.Missing() != nil
-		ours.Store, ours.Era, ours.PriorEra = id.Era()
+		ours.ClusterID, ours.Founding = id.ClusterID(), t.opts.Founding != nil && t.opts.Founding(to)
 		ours.Idle = t.opts.Idle != nil && t.opts.Idle()
 	}
 	return &ours

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/wire"
+	"github.com/afloat-raft/afloat/status"
 )
 
 // Two hosts exchange messages only once both have the same cluster id on their
@@ -19,62 +21,68 @@ import (
 type Identity interface {
 	// ClusterID returns 0 while the host belongs to no cluster.
 	ClusterID() uint64
-	// SetClusterID makes an id durable. It fails if the host already has another.
-	SetClusterID(id uint64) error
-	// Missing returns an error if the host's folder is empty although a store has run there.
-	Missing() error
-	// Era says which copy of its store the host runs on. MeetEra notes a peer's, and reports
-	// whether a later one has been met. Outlived is told if a peer says so of ours.
-	Era() (store, era, prior uint64)
-	MeetEra(peer backend.HostID, store, era, prior uint64) (outlived bool)
-	Outlived(peer backend.HostID)
+	// SetClusterID makes an id durable, and with it whether the store is accepted. It fails if the host already has another id.
+	SetClusterID(id uint64, accepted bool) error
 }
 
 var (
 	// ErrNoCluster ends a handshake between two hosts of which neither belongs to a cluster.
 	ErrNoCluster = errors.New("neither host belongs to a cluster yet")
-	// ErrPeerDiskMissing is ErrNoCluster from a peer that did belong to one.
-	ErrPeerDiskMissing = errors.New("the peer's folder is empty, although a store has run there")
 	// ErrNotJoined ends a handshake between a host that belongs to no cluster and an idle one that does.
 	ErrNotJoined = errors.New("one host belongs to no cluster yet, and joins the other's only once that leads a group")
-
-	errOutlived = errors.New("the peer runs on a store of which a later copy has run elsewhere")
+	// ErrStranger ends a handshake between hosts of two clusters that have the same name.
+	ErrStranger = errors.New("it belongs to another cluster of the same name")
 )
 
-// checkIdentity joins the peer's cluster, or checks that it is ours. Both ends apply it.
-func (t *Transport) checkIdentity(peer *wire.Hello) error {
-	if t.opts.Identity == nil {
-		return nil
-	}
-	switch ours := t.opts.Identity.ClusterID(); {
-	case ours == 0 && peer.ClusterID != 0 && peer.Idle:
-		t.metCluster.Store(peer.ClusterID)
-		return ErrNotJoined
-	case ours == 0 && peer.ClusterID != 0:
-		return t.opts.Identity.SetClusterID(peer.ClusterID)
-	case ours == 0 && peer.DiskMissing:
-		return ErrPeerDiskMissing
-	case ours == 0:
+// CheckIdentity joins the peer's cluster, or checks that it is ours. Both ends of a handshake apply it.
+func CheckIdentity(id Identity, peer *wire.Hello) error {
+	switch ours := id.ClusterID(); {
+	case ours == 0 && peer.ClusterID == 0:
 		return ErrNoCluster
+	case ours == 0 && peer.Idle:
+		return ErrNotJoined
+	case ours == 0:
+		return id.SetClusterID(peer.ClusterID, peer.Founding)
 	case peer.ClusterID != 0 && peer.ClusterID != ours:
-		t.opts.OtherCluster(peer.From)
-		return fmt.Errorf("host %d belongs to another cluster named %q: its id is %x, and that of host %d is %x; "+
-			"one of the two was started on the wrong disk", peer.From, peer.Cluster, peer.ClusterID, t.opts.Host, ours)
+		return fmt.Errorf("host %d at %.300q is a stranger: %w. Its cluster's id is %016x, and ours is %016x; check its addresses and its disk",
+			peer.From, peer.Advertise, ErrStranger, peer.ClusterID, ours)
 	}
 	return nil
 }
 
-// checkEra follows checkIdentity, at both ends.
-func (t *Transport) checkEra(peer *wire.Hello) error {
-	switch id := t.opts.Identity; {
-	case id == nil:
-	case peer.Outlived:
-		id.Outlived(peer.From)
-		return errShut
-	case id.MeetEra(peer.From, peer.Store, peer.Era, peer.PriorEra):
-		return errOutlived
+// checkIdentity is CheckIdentity, with a note of whom it has refused.
+func (t *Transport) checkIdentity(peer *wire.Hello) error {
+	if t.opts.Identity == nil {
+		return nil
 	}
-	return nil
+	err := CheckIdentity(t.opts.Identity, peer)
+	if errors.Is(err, ErrNotJoined) {
+		t.metCluster.Store(peer.ClusterID)
+	} else if errors.Is(err, ErrStranger) {
+		t.noteStranger(peer)
+	}
+	return err
+}
+
+// maxStrangers bounds how many are remembered. The one that was seen longest ago goes first.
+const maxStrangers = 32
+
+func (t *Transport) noteStranger(peer *wire.Hello) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	met := status.Stranger{Host: peer.From, ClusterID: peer.ClusterID, Address: peer.Advertise, Refusals: 1, LastSeen: time.Now()}
+	if i := slices.IndexFunc(t.strangers, func(s status.Stranger) bool { return s.Host == met.Host && s.ClusterID == met.ClusterID }); i >= 0 {
+		met.Refusals += t.strangers[i].Refusals
+		t.strangers = slices.Delete(t.strangers, i, i+1)
+	}
+	t.strangers = append(t.strangers[max(0, len(t.strangers)+1-maxStrangers):], met)
+}
+
+// Strangers returns the hosts of other clusters that have been refused, with the most recent last.
+func (t *Transport) Strangers() []status.Stranger {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return slices.Clone(t.strangers)
 }
 
 // MetCluster returns the id of the last cluster that this host met while it belonged to none, and did not join; or 0.

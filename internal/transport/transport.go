@@ -42,8 +42,8 @@ type Options struct {
 	Identity Identity
 	// Idle, unless nil, reports whether the host leads no group and is founding none.
 	Idle func() bool
-	// OtherCluster, unless nil, is told of a peer whose cluster has our name and another id.
-	OtherCluster func(host backend.HostID)
+	// Founding, unless nil, reports whether an operator is founding the cluster now, with a peer among its hosts.
+	Founding func(peer backend.HostID) bool
 
 	// Listener becomes the transport's, and is closed with it.
 	Listener net.Listener
@@ -89,8 +89,9 @@ type Transport struct {
 	running sync.WaitGroup
 	ticks   atomic.Int64 // the watchdog's clock
 
-	mu    sync.RWMutex
-	peers map[backend.HostID]*peer
+	mu        sync.RWMutex
+	peers     map[backend.HostID]*peer
+	strangers []status.Stranger
 }
 
 // New starts accepting connections. It dials nobody until there is something to send.
@@ -116,9 +117,6 @@ func start(opts Options, limits limits) (*Transport, error) {
 	}
 	if opts.Down == nil {
 		t.opts.Down = func(backend.HostID) {}
-	}
-	if opts.OtherCluster == nil {
-		t.opts.OtherCluster = func(backend.HostID) {}
 	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.running.Go(t.accept)

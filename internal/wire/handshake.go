@@ -41,22 +41,18 @@ type Hello struct {
 	Refusal string
 	// ClusterID is the random id that the cluster was founded with, or 0 if the sender has none yet.
 	ClusterID uint64
-	// DiskMissing says that the sender's folder is empty, although a store has run there.
-	DiskMissing bool
 	// Idle says that the sender leads no group and is founding none. Nothing then shows that
 	// its cluster is still at work, so a host that belongs to none does not join it.
 	Idle bool
-	// Store, Era and PriorEra say which copy of its store the sender runs on. Outlived, in
-	// an answer, says that a later copy of the dialler's has been met.
-	Store, Era, PriorEra uint64
-	Outlived             bool
+	// Founding says that an operator is founding the sender's cluster at this moment, on the
+	// hosts that it knows. One that joins it therefore takes its store as accepted.
+	Founding bool
 }
 
 // The flags of a Hello.
 const (
-	flagDiskMissing = 1 << iota
+	flagFounding = 1 << iota
 	flagIdle
-	flagOutlived
 )
 
 // Reads reports whether the sender of h can read what needs that level of that
@@ -84,17 +80,13 @@ func AppendHello(b []byte, h *Hello) []byte {
 	}
 	b = field.AppendBytes(b, h.Refusal)
 	var flags uint8
-	if h.DiskMissing {
-		flags |= flagDiskMissing
+	if h.Founding {
+		flags |= flagFounding
 	}
 	if h.Idle {
 		flags |= flagIdle
 	}
-	if h.Outlived {
-		flags |= flagOutlived
-	}
 	b = field.AppendUint(field.AppendUint(b, h.ClusterID), flags)
-	b = field.AppendUint(field.AppendUint(field.AppendUint(b, h.Store), h.Era), h.PriorEra)
 	SealFrame(b[start:])
 	return b
 }
@@ -144,9 +136,7 @@ func decodeHello(body []byte) (*Hello, error) {
 	h.Refusal = string(r.Bytes())
 	h.ClusterID = r.Uint()
 	flags := r.Uint()
-	h.DiskMissing, h.Idle = flags&flagDiskMissing != 0, flags&flagIdle != 0
-	h.Outlived = flags&flagOutlived != 0
-	h.Store, h.Era, h.PriorEra = r.Uint(), r.Uint(), r.Uint()
+	h.Founding, h.Idle = flags&flagFounding != 0, flags&flagIdle != 0
 	if err := r.Err(); err != nil {
 		return nil, fmt.Errorf("%w: handshake: %w", ErrDamaged, err)
 	}

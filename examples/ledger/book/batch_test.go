@@ -30,11 +30,12 @@ func TestMeasureApply(t *testing.T) {
 		path := t.TempDir() + "/book"
 		config.Kinds = []afloat.Kind{{
 			Name: "ledger",
-			Open: func(afloat.GroupID) (afloat.StateMachine, uint64, error) {
-				b, applied, err := Open(path)
-				return counted{b, &transactions}, applied, err
+			Open: func(afloat.GroupID) (afloat.StateMachine, afloat.Stamp, error) {
+				b, stamp, err := Open(path)
+				return counted{b, &transactions}, stamp, err
 			},
-			Close: func(sm afloat.StateMachine, _ bool) { sm.(counted).Close() },
+			SetAside: func(afloat.GroupID) error { return setAside(path) },
+			Close:    func(sm afloat.StateMachine, _ bool) { sm.(counted).Close() },
 		}}
 	}})
 	c.Create(1, "ledger")

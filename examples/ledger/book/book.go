@@ -2,12 +2,11 @@
 package book
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"math"
-
-	bolt "go.etcd.io/bbolt"
 
 	"github.com/afloat-raft/afloat"
 )
@@ -35,17 +34,15 @@ type Account struct {
 const maxNameBytes = 200
 
 // Apply answers each command with the reason for a refusal, or with nothing. The batch's entries,
-// both their sides and its last index are one transaction, so a crash keeps all or none, and they share one sync.
+// both their sides and its last stamp are one transaction, so a crash keeps all or none, and they share one sync.
 func (b *Book) Apply(batch []*afloat.Command) error {
-	return b.db.Update(func(tx *bolt.Tx) error {
-		r := recordsOf(tx)
+	return b.update(func(r *records) {
 		for _, cmd := range batch {
 			if refusal := r.apply(cmd); refusal != nil {
 				cmd.Result = []byte(refusal.Error())
 			}
 		}
-		r.put(appliedKey, batch[len(batch)-1].Index)
-		return r.err
+		r.put(stampKey, batch[len(batch)-1].Stamp)
 	})
 }
 
@@ -105,10 +102,15 @@ func (r *records) post(key string, e Entry) error {
 }
 
 // Query answers with every account, by name. It runs beside Apply, in a read transaction.
-func (b *Book) Query(context.Context, []byte) (answer []byte, err error) {
-	err = b.db.View(func(tx *bolt.Tx) (err error) {
-		answer, err = json.Marshal(recordsOf(tx).under(accountPrefix))
-		return err
+func (b *Book) Query(context.Context, []byte) ([]byte, error) {
+	r, accounts := b.begin(false), map[string]json.RawMessage{}
+	defer r.end()
+	r.each(accountPrefix, func(key, value []byte) error {
+		accounts[string(key[len(accountPrefix):])] = bytes.Clone(value)
+		return nil
 	})
-	return answer, err
+	if r.err != nil {
+		return nil, r.err
+	}
+	return json.Marshal(accounts)
 }

@@ -2,6 +2,7 @@ package book
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -17,13 +18,13 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func open(t *testing.T, path string, wantApplied uint64) *Book {
+func open(t *testing.T, path string, want afloat.Stamp) *Book {
 	t.Helper()
-	b, applied, err := Open(path)
+	b, stamp, err := Open(path)
 	check(t, err)
-	t.Cleanup(func() { b.db.Close() })
-	if applied != wantApplied {
-		t.Fatalf("the book has applied %d, want %d", applied, wantApplied)
+	t.Cleanup(func() { b.Close() })
+	if stamp != want {
+		t.Fatalf("the book has the stamp %x, want %x", stamp, want)
 	}
 	return b
 }
@@ -46,8 +47,8 @@ func transfer(id string, cents int64) []byte {
 }
 
 func TestOnlyASoundEntryIsBookedAndOnlyOnce(t *testing.T) {
-	b, reversal := open(t, t.TempDir()+"/book", 0), []byte(`{"verb":"reverse","id":"rent"}`)
-	for i, step := range []struct {
+	b, reversal := open(t, t.TempDir()+"/book", afloat.Stamp{}), []byte(`{"verb":"reverse","id":"rent"}`)
+	for _, step := range []struct {
 		level   uint16
 		command []byte
 		refusal string
@@ -63,7 +64,7 @@ func TestOnlyASoundEntryIsBookedAndOnlyOnce(t *testing.T) {
 		{2, reversal, ""},
 		{2, reversal, ""},
 	} {
-		got := string(apply(t, b, afloat.Command{Index: uint64(i + 1), Level: step.level, Data: step.command}))
+		got := string(apply(t, b, afloat.Command{Level: step.level, Data: step.command}))
 		if !strings.Contains(got, step.refusal) || (got == "") != (step.refusal == "") {
 			t.Errorf("%s at level %d is answered %q, want %q", step.command, step.level, got, step.refusal)
 		}
@@ -73,22 +74,40 @@ func TestOnlyASoundEntryIsBookedAndOnlyOnce(t *testing.T) {
 	}
 }
 
-func TestASnapshotCarriesItsMomentAndItsIndexToAnotherDisk(t *testing.T) {
+func TestASnapshotCarriesItsMomentToAnotherDisk(t *testing.T) {
 	dir := t.TempDir()
-	from, to := open(t, dir+"/from", 0), open(t, dir+"/to", 0)
-	apply(t, to, afloat.Command{Index: 1, Level: 1, Data: transfer("old", 1)})
-	apply(t, from, afloat.Command{Index: 7, Level: 1, Data: transfer("rent", 500)})
-	want, write := accounts(t, from), from.Snapshot(afloat.Point{})
-	apply(t, from, afloat.Command{Index: 8, Level: 1, Data: transfer("later", 9)})
+	from, to := open(t, dir+"/from", afloat.Stamp{}), open(t, dir+"/to", afloat.Stamp{})
+	apply(t, to, afloat.Command{Stamp: afloat.Stamp{1}, Level: 1, Data: transfer("old", 1)})
+	apply(t, from, afloat.Command{Stamp: afloat.Stamp{7}, Level: 1, Data: transfer("rent", 500)})
+	at := afloat.Point{Stamp: afloat.Stamp{7, 7}}
+	want, write := accounts(t, from), from.Snapshot(at)
+	apply(t, from, afloat.Command{Stamp: afloat.Stamp{8}, Level: 1, Data: transfer("later", 9)})
 
 	var snapshot bytes.Buffer
 	check(t, write(&snapshot))
-	if to.Restore(afloat.Point{}, bytes.NewReader(snapshot.Bytes()[:snapshot.Len()-3])) == nil {
+	if to.Restore(at, bytes.NewReader(snapshot.Bytes()[:snapshot.Len()-3])) == nil {
 		t.Error("a snapshot that was cut short was restored")
 	}
-	check(t, to.Restore(afloat.Point{}, &snapshot))
-	check(t, to.db.Close())
-	if got := accounts(t, open(t, dir+"/to", 7)); !bytes.Equal(got, want) {
+	check(t, to.Restore(at, &snapshot))
+	check(t, to.Close())
+	if got := accounts(t, open(t, dir+"/to", at.Stamp)); !bytes.Equal(got, want) {
 		t.Errorf("the accounts are %s, want %s", got, want)
+	}
+}
+
+// `afloat group checksum` compares snapshots, and replicas are synced at different moments.
+func TestSyncStoresItsStampAndChangesNoSnapshot(t *testing.T) {
+	path := t.TempDir() + "/book"
+	b, at := open(t, path, afloat.Stamp{}), afloat.Point{Level: 2, Stamp: afloat.Stamp{2}}
+	apply(t, b, afloat.Command{Stamp: afloat.Stamp{1}, Level: 1, Data: transfer("rent", 500)})
+	check(t, b.Close())
+	b = open(t, path, afloat.Stamp{1})
+	var before, after bytes.Buffer
+	check(t, b.Snapshot(at)(&before))
+	stamp, err := b.Sync(at)
+	check(t, errors.Join(err, b.Close()))
+	check(t, open(t, path, at.Stamp).Snapshot(at)(&after))
+	if stamp != at.Stamp || !bytes.Equal(before.Bytes(), after.Bytes()) {
+		t.Errorf("Sync returned %x, and changed the snapshot from %q to %q", stamp, &before, &after)
 	}
 }

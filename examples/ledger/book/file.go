@@ -3,9 +3,12 @@ package book
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
+	"sync"
+	"time"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -18,63 +21,92 @@ import (
 type Book struct {
 	path string
 	db   *bolt.DB
+
+	mu     sync.Mutex
+	damage error // see locked
 }
 
 // Kind keeps each group's book in a file in dir.
 func Kind(dir string) afloat.Kind {
+	path := func(group afloat.GroupID) string { return filepath.Join(dir, fmt.Sprint("book-", group)) }
 	return afloat.Kind{
 		Name: "ledger", Level: Level, ConcurrentQueries: true,
-		Open: func(group afloat.GroupID) (afloat.StateMachine, uint64, error) {
-			return Open(filepath.Join(dir, fmt.Sprint("book-", group)))
-		},
-		// Every transaction is synced, so there is nothing left to do but say how far they go.
-		Sync: func(sm afloat.StateMachine) (uint64, error) { return sm.(*Book).applied() },
+		Open:     func(group afloat.GroupID) (afloat.StateMachine, afloat.Stamp, error) { return Open(path(group)) },
+		Sync:     func(sm afloat.StateMachine, at afloat.Point) (afloat.Stamp, error) { return sm.(*Book).Sync(at) },
+		SetAside: func(group afloat.GroupID) error { return setAside(path(group)) },
 		Close: func(sm afloat.StateMachine, removed bool) {
 			if b := sm.(*Book); b.Close() == nil && removed {
-				_ = os.Remove(b.path) // if it stays, a later replica stops and says so
+				_ = os.Remove(b.path) // if it stays, its stamp tells a later replica what it is
 			}
 		},
 	}
 }
 
-// Open opens or creates a book, and returns the index of its last command.
-func Open(path string) (b *Book, applied uint64, err error) {
+// Open opens or creates a book, and returns the stamp that it stored last. That of a new book is zero.
+func Open(path string) (b *Book, stamp afloat.Stamp, err error) {
 	b = &Book{path: path}
-	if err = b.open(); err != nil {
-		return nil, 0, err
+	if stamp, err = b.open(); err != nil {
+		return nil, stamp, err
 	}
-	if applied, err = b.applied(); err != nil {
-		return nil, 0, errors.Join(err, b.Close())
-	}
-	return b, applied, nil
+	return b, stamp, nil
 }
 
-func (b *Book) open() error {
-	// A large map lets Apply grow the file while a snapshot reads it.
-	db, err := bolt.Open(b.path, 0o600, &bolt.Options{InitialMmapSize: min(64<<30, math.MaxInt/4), FreelistType: bolt.FreelistMapType})
+func (b *Book) open() (stamp afloat.Stamp, err error) {
+	err = guard(func() error {
+		// A large map lets Apply grow the file while a snapshot reads it. Never set NoSync: a power cut would corrupt the file.
+		db, err := bolt.Open(b.path, 0o600, &bolt.Options{
+			InitialMmapSize: min(64<<30, math.MaxInt/4), FreelistType: bolt.FreelistMapType, Timeout: time.Second,
+		})
+		if err == nil {
+			b.db = db
+		}
+		return err
+	})
 	if err != nil {
-		return err
+		return stamp, err
 	}
-	err = db.Update(func(tx *bolt.Tx) error {
-		_, err := tx.CreateBucketIfNotExists(bucketName)
-		return err
+	err = b.update(func(r *records) {
+		if r.createIfNew(); !r.get(stampKey, &stamp) {
+			r.fail(damaged("it has no stamp"))
+		}
 	})
 	// The log will be cut on this file's word, so its name must be durable too.
 	if err = errors.Join(err, disk.OS().SyncDir(filepath.Dir(b.path))); err != nil {
-		return errors.Join(err, db.Close())
+		return stamp, errors.Join(err, b.Close())
 	}
-	b.db = db
-	return nil
+	return stamp, nil
 }
 
-func (b *Book) applied() (index uint64, err error) {
-	err = b.db.View(func(tx *bolt.Tx) error {
-		r := recordsOf(tx)
-		r.get(appliedKey, &index)
-		return r.err
-	})
-	return index, err
+// Sync is called before the log is cut, and as soon as the application level has risen. Every transaction
+// is synced already, so it only stores the stamp. A version whose level brings a new layout would
+// convert the file here, in the same transaction: a book that takes no command hears of the level in no other way.
+func (b *Book) Sync(at afloat.Point) (afloat.Stamp, error) {
+	return at.Stamp, b.update(func(r *records) { r.put(stampKey, at.Stamp) })
 }
 
 // Close may be called more than once.
-func (b *Book) Close() error { return b.db.Close() }
+func (b *Book) Close() error {
+	if b.locked(func() error { return nil }) != nil {
+		go b.db.Close() //nolint:errcheck // it may wait for ever, and the file is about to be set aside
+		return nil
+	}
+	return b.db.Close()
+}
+
+// setAside gives a book that is damaged, or of another history, the first name such as book-7.aside-1 that is free.
+// It may be the last copy of some transfers, so only an operator deletes it.
+func setAside(path string) error {
+	for n := 1; ; n++ {
+		aside := fmt.Sprint(path, ".aside-", n)
+		if _, err := os.Lstat(aside); err == nil {
+			continue
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		// The book is gone already if an earlier call failed after this step.
+		if err := os.Rename(path, aside); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return disk.OS().SyncDir(filepath.Dir(path))
+	}
+}

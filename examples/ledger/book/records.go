@@ -1,16 +1,21 @@
 package book
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"encoding/json"
-	"strings"
+	"hash/crc32"
 
 	bolt "go.etcd.io/bbolt"
+
+	"github.com/afloat-raft/afloat"
 )
 
 // A book's file has one bucket of JSON values, under these keys.
+// bbolt would not notice a changed digit, so each value is followed by a checksum.
 const (
-	appliedKey     = "applied"
+	stampKey       = "stamp"
 	accountPrefix  = "account/"
 	transferPrefix = "transfer/"
 )
@@ -19,31 +24,105 @@ var bucketName = []byte("records")
 
 // records are a book's content, within one transaction.
 type records struct {
-	bucket *bolt.Bucket
-	// err is a failure to read or write. It must fail the whole transaction: to make it the
+	tx *bolt.Tx
+	// err is the first failure to read or write. It must fail the whole transaction: to make it the
 	// command's answer would skip a command that every other replica applies.
 	err error
 }
 
-func recordsOf(tx *bolt.Tx) *records { return &records{bucket: tx.Bucket(bucketName)} }
+// update runs f in a transaction, and commits and syncs that unless it has failed.
+func (b *Book) update(f func(*records)) error {
+	r := b.begin(true)
+	defer r.end()
+	if f(r); r.err != nil {
+		return r.err
+	}
+	return b.locked(r.tx.Commit)
+}
+
+// begin starts a transaction. If it cannot, the records have an error, and every call on them does nothing.
+func (b *Book) begin(writable bool) *records {
+	r := &records{}
+	r.err = b.locked(func() (err error) { r.tx, err = b.db.Begin(writable); return err })
+	return r
+}
+
+// end lets go of the transaction. It does not wait for bbolt's locks, which a panic may have left held.
+func (r *records) end() {
+	if r.tx != nil {
+		go guard(r.tx.Rollback) //nolint:errcheck // it fails only after a commit
+	}
+}
+
+func (r *records) fail(err error) { r.err = cmp.Or(r.err, err) }
+
+func (r *records) do(call func(*bolt.Bucket) error) {
+	if r.err == nil {
+		r.err = guard(func() error { return call(r.tx.Bucket(bucketName)) })
+	}
+}
+
+// createIfNew gives a file that holds nothing its bucket, and the zero stamp.
+func (r *records) createIfNew() {
+	r.do(func(*bolt.Bucket) (err error) {
+		if name, _ := r.tx.Cursor().First(); name == nil {
+			_, err = r.tx.CreateBucket(bucketName)
+			r.put(stampKey, afloat.Stamp{})
+		}
+		return cmp.Or(err, r.err)
+	})
+}
 
 func (r *records) get(key string, into any) (found bool) {
-	data := r.bucket.Get([]byte(key))
-	if data != nil {
-		r.err = cmp.Or(r.err, json.Unmarshal(data, into))
-	}
-	return data != nil
+	r.do(func(bucket *bolt.Bucket) error {
+		stored := bucket.Get([]byte(key))
+		if found = stored != nil; !found {
+			return nil
+		}
+		value, err := unseal([]byte(key), stored)
+		return cmp.Or(err, json.Unmarshal(value, into))
+	})
+	return found
 }
 
 func (r *records) put(key string, value any) {
 	data, err := json.Marshal(value)
-	r.err = cmp.Or(r.err, err, r.bucket.Put([]byte(key), data))
+	r.fail(err)
+	r.putJSON([]byte(key), data)
 }
 
-func (r *records) under(prefix string) map[string]json.RawMessage {
-	found, c := map[string]json.RawMessage{}, r.bucket.Cursor()
-	for key, value := c.Seek([]byte(prefix)); strings.HasPrefix(string(key), prefix); key, value = c.Next() {
-		found[string(key[len(prefix):])] = value
+func (r *records) putJSON(key, value []byte) {
+	r.do(func(bucket *bolt.Bucket) error {
+		return bucket.Put(key, binary.BigEndian.AppendUint32(value, checksum(key, value)))
+	})
+}
+
+// each visits the records under a prefix, in order. Their bytes are valid only during the visit.
+func (r *records) each(prefix string, visit func(key, value []byte) error) {
+	r.do(func(bucket *bolt.Bucket) error {
+		c := bucket.Cursor()
+		for key, stored := c.Seek([]byte(prefix)); key != nil; key, stored = c.Next() {
+			value, err := unseal(key, stored)
+			if err != nil || !bytes.HasPrefix(key, []byte(prefix)) {
+				return err
+			}
+			if err := visit(key, value); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func checksum(key, value []byte) uint32 {
+	return crc32.Update(crc32.ChecksumIEEE(key), crc32.IEEETable, value)
+}
+
+// unseal returns what putJSON was given.
+func unseal(key, stored []byte) (value []byte, err error) {
+	n := len(stored) - crc32.Size
+	if n < 0 || binary.BigEndian.Uint32(stored[n:]) != checksum(key, stored[:n]) {
+		return nil, damaged("a record fails its checksum")
 	}
-	return found
+	return stored[:n], nil
 }

@@ -14,7 +14,8 @@ import (
 )
 
 // A snapshot is each key and value in order, after its length, and then an empty key.
-// So equal books give equal bytes, however their files are laid out.
+// So equal books give equal bytes, however their files are laid out. The stamp is left out:
+// replicas store theirs at different moments, and Restore is given the right one.
 
 const (
 	// recordsPerTransaction bounds the memory that a restore takes.
@@ -24,21 +25,25 @@ const (
 
 // Snapshot holds a read transaction, which sees the book as it is now however Apply goes on.
 func (b *Book) Snapshot(afloat.Point) func(io.Writer) error {
-	tx, err := b.db.Begin(false)
+	r := b.begin(false)
 	return func(to io.Writer) error {
-		if err != nil {
-			return err
-		}
+		defer r.end()
 		w := bufio.NewWriterSize(to, 64<<10)
-		err := tx.Bucket(bucketName).ForEach(func(key, value []byte) error {
+		r.each("", func(key, value []byte) error {
+			if string(key) == stampKey {
+				return nil
+			}
 			return errors.Join(writeSized(w, key), writeSized(w, value))
 		})
-		return errors.Join(err, writeSized(w, nil), w.Flush(), tx.Rollback())
+		if r.err != nil {
+			return r.err
+		}
+		return errors.Join(writeSized(w, nil), w.Flush())
 	}
 }
 
 // Restore fills a new file, and renames it over the old, so a crash leaves one or the other.
-func (b *Book) Restore(_ afloat.Point, from io.Reader) error {
+func (b *Book) Restore(at afloat.Point, from io.Reader) error {
 	path := b.path + ".new"
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -48,11 +53,11 @@ func (b *Book) Restore(_ afloat.Point, from io.Reader) error {
 		return err
 	}
 	defer os.Remove(path)
-	r := bufio.NewReader(from)
+	in := bufio.NewReader(from)
 	for more := true; more && err == nil; {
-		err = staged.db.Update(func(tx *bolt.Tx) (err error) {
-			more, err = readSome(r, tx.Bucket(bucketName))
-			return err
+		err = staged.update(func(r *records) {
+			more = r.readSome(in)
+			r.put(stampKey, at.Stamp)
 		})
 	}
 	if err := errors.Join(err, staged.Close()); err != nil {
@@ -61,25 +66,22 @@ func (b *Book) Restore(_ afloat.Point, from io.Reader) error {
 	if err := errors.Join(b.Close(), os.Rename(path, b.path)); err != nil {
 		return err
 	}
-	return b.open()
+	_, err = b.open()
+	return err
 }
 
-func readSome(r *bufio.Reader, into *bolt.Bucket) (more bool, err error) {
-	into.FillPercent = 0.9 // the keys come in order
+func (r *records) readSome(in *bufio.Reader) (more bool) {
+	r.do(func(bucket *bolt.Bucket) error { bucket.FillPercent = 0.9; return nil }) // the keys come in order
 	for range recordsPerTransaction {
-		key, err := readSized(r)
-		if err != nil || len(key) == 0 {
-			return false, err
+		key, err := readSized(in)
+		if r.fail(err); len(key) == 0 {
+			return false
 		}
-		value, err := readSized(r)
-		if err == nil {
-			err = into.Put(key, value)
-		}
-		if err != nil {
-			return false, err
-		}
+		value, err := readSized(in)
+		r.fail(err)
+		r.putJSON(key, value)
 	}
-	return true, nil
+	return true
 }
 
 func writeSized(w *bufio.Writer, b []byte) error {

@@ -16,7 +16,7 @@ import (
 // A body is a head, a head for each entry, and then the bytes of Kind, of Data
 // and of each entry.
 const (
-	headBytes      = 96
+	headBytes      = 128
 	entryHeadBytes = 25
 )
 
@@ -56,6 +56,7 @@ func appendMessage(b []byte, m *raft.Message) []byte {
 	b = le.AppendUint32(le.AppendUint32(b, uint32(len(m.Kind))), uint32(len(m.Data)))
 	b = le.AppendUint64(b, uint64(m.Incarnation))
 	b = le.AppendUint32(b, m.Credit)
+	b = appendPosition(appendPosition(b, m.Ticket.Began), m.Ticket.Proof)
 	for i := range m.Entries {
 		e := &m.Entries[i]
 		b = le.AppendUint64(le.AppendUint64(b, e.Index), e.Term)
@@ -67,6 +68,14 @@ func appendMessage(b []byte, m *raft.Message) []byte {
 		b = append(b, m.Entries[i].Data...)
 	}
 	return b
+}
+
+func appendPosition(b []byte, p backend.Position) []byte {
+	return le.AppendUint64(le.AppendUint64(b, p.Index), p.Term)
+}
+
+func readPosition(b []byte) backend.Position {
+	return backend.Position{Index: le.Uint64(b), Term: le.Uint64(b[8:])}
 }
 
 func appendLevel(b []byte, l backend.Level) []byte {
@@ -151,6 +160,7 @@ func (d *decoder) readMessage(m *raft.Message, body []byte, slab []backend.Entry
 	m.Term, m.Index = le.Uint64(h[32:]), le.Uint64(h[40:])
 	m.LogTerm, m.Commit = le.Uint64(h[48:]), le.Uint64(h[56:])
 	m.Token, m.Incarnation = le.Uint64(h[64:]), backend.Incarnation(le.Uint64(h[84:]))
+	m.Ticket.Began, m.Ticket.Proof = readPosition(h[96:]), readPosition(h[112:])
 
 	count := int(le.Uint32(h[72:]))
 	heads, payload := body[headBytes:], body[headBytes+count*entryHeadBytes:]

@@ -2,7 +2,7 @@ package v2
 
 import "github.com/afloat-raft/afloat/internal/raft"
 
-// maxSlots bounds the table, at 96 bytes a slot. When it is full it starts afresh,
+// maxSlots bounds the table, at 128 bytes a slot. When it is full it starts afresh,
 // which is also how the slots of groups that have left are given back.
 const maxSlots = 1 << 16
 

@@ -33,12 +33,12 @@ const (
 
 // A record's mask has a bit for each word that changed, and then these.
 const (
-	hasEntries = 1 << (wordCount + iota)
+	hasEntries = 1 << (maskBits + iota)
 	hasKind
 	hasData
 	hasPackedData
 
-	wordBits = 1<<wordCount - 1
+	wordBits = 1<<maskBits - 1
 	allBits  = hasPackedData<<1 - 1
 )
 

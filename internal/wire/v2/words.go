@@ -23,7 +23,10 @@ const (
 	wordLevels
 	wordIncarnation
 	wordCredit
-	wordCount
+	// The four words of a ticket change together, and share one bit of the mask.
+	wordTicket
+	wordCount = wordTicket + 4
+	maskBits  = wordTicket + 1
 )
 
 // words is every fixed-size field of a message but its type, as numbers that can be
@@ -35,6 +38,7 @@ func (w *words) load(m *raft.Message) {
 	w[wordTerm], w[wordToken], w[wordLogTerm] = m.Term, m.Token, m.LogTerm
 	w[wordBoot], w[wordState], w[wordLevels] = m.Boot, stateWord(m), levelsWord(m)
 	w[wordIncarnation], w[wordCredit] = uint64(m.Incarnation), uint64(m.Credit)
+	*w.ticket() = ticketWords(m)
 	if m.Type == raft.MsgAppend {
 		// These are near Index and Term in every group, and far from another group's.
 		w[wordCommit] -= m.Index
@@ -47,6 +51,8 @@ func (w *words) store(m *raft.Message) {
 	m.Group, m.Index, m.Commit = backend.GroupID(w[wordGroup]), w[wordIndex], w[wordCommit]
 	m.Term, m.Token, m.LogTerm, m.Boot = w[wordTerm], w[wordToken], w[wordLogTerm], w[wordBoot]
 	m.Incarnation, m.Credit = backend.Incarnation(w[wordIncarnation]), uint32(w[wordCredit])
+	t := w.ticket()
+	m.Ticket.Began, m.Ticket.Proof = backend.Position{Index: t[0], Term: t[1]}, backend.Position{Index: t[2], Term: t[3]}
 	state, levels := w[wordState], w[wordLevels]
 	wire.SetFlags(m, byte(state))
 	m.Standing, m.Fitness = backend.Standing(state>>8), raft.Fitness(state>>16)
@@ -62,7 +68,14 @@ func (w *words) describe(m *raft.Message) bool {
 	return w[wordIndex] == m.Index && w[wordCommit] == m.Commit && w[wordToken] == m.Token &&
 		w[wordGroup] == uint64(m.Group) && w[wordTerm] == m.Term && w[wordLogTerm] == m.LogTerm &&
 		w[wordBoot] == m.Boot && w[wordState] == stateWord(m) && w[wordLevels] == levelsWord(m) &&
-		w[wordIncarnation] == uint64(m.Incarnation) && w[wordCredit] == uint64(m.Credit)
+		w[wordIncarnation] == uint64(m.Incarnation) && w[wordCredit] == uint64(m.Credit) && *w.ticket() == ticketWords(m)
+}
+
+func (w *words) ticket() *[4]uint64 { return (*[4]uint64)(w[wordTicket:]) }
+
+func ticketWords(m *raft.Message) [4]uint64 {
+	t := &m.Ticket
+	return [4]uint64{t.Began.Index, t.Began.Term, t.Proof.Index, t.Proof.Term}
 }
 
 func stateWord(m *raft.Message) uint64 {
@@ -84,9 +97,10 @@ func (w *words) appendChanges(b []byte, m *raft.Message, flags uint16) []byte {
 	next.load(m)
 	at, mask := len(b), flags
 	b = append(b, 0, 0)
+	newTicket := *next.ticket() != *w.ticket()
 	for i := range w {
-		if next[i] != w[i] {
-			mask |= 1 << i
+		if next[i] != w[i] || (i >= wordTicket && newTicket) {
+			mask |= 1 << min(i, wordTicket)
 			b = appendDifference(b, next[i], w[i])
 			w[i] = next[i]
 		}
@@ -105,6 +119,9 @@ func (w *words) readChanges(r *field.Reader, allowed uint16) uint16 {
 	mask := binary.LittleEndian.Uint16(b)
 	for changed := mask & wordBits; changed != 0; changed &= changed - 1 {
 		w[bits.TrailingZeros16(changed)] += readDifference(r)
+	}
+	for i := wordTicket + 1; i < wordCount && mask&(1<<wordTicket) != 0; i++ {
+		w[i] += readDifference(r)
 	}
 	return mask
 }

@@ -1,0 +1,69 @@
+package raft
+
+import "github.com/afloat-raft/afloat/backend"
+
+// A forced recovery makes one replica the only member of a new incarnation. The replica first
+// probes the members, to see that the group really cannot go on. It then withdraws from the
+// old incarnation, and its owner writes a snapshot of its state, with which the new one begins.
+
+// Probe asks every other member whether it may vote, and whether it knows a leader.
+func (n *Node) Probe(token uint64) {
+	for _, m := range n.members {
+		if m.Host != n.host.ID {
+			n.Send(m.Host, MsgProbe).Token = token
+		}
+	}
+}
+
+func (n *Node) onProbe(m *Message) {
+	reply, last := n.reply(m.From, MsgProbeReply), n.log.lastPosition()
+	reply.Token, reply.Commit = m.Token, uint64(n.leader)
+	reply.Index, reply.LogTerm = last.Index, last.Term
+}
+
+// WeighProbeReply reports whether its sender could count in an election, and whether it is the better survivor:
+// one that is not stale and has a newer log. This log cannot judge that one, or tell which voters it could be elected by.
+func (n *Node) WeighProbeReply(m *Message) (mayVote, better bool) {
+	return n.judge(m.From, m.Standing, m.Ticket) != backend.Stale, m.Standing != backend.Stale && n.compareLog(m) > 0
+}
+
+// IsMajority reports whether the hosts that pass a test are a majority of the voters.
+func (n *Node) IsMajority(passes func(backend.HostID) bool) bool { return majority(n.members, passes) }
+
+// Withdraw ends the replica's part in its incarnation, until Recover or a restart. With
+// wholeLog, every entry counts as committed from now on. Nothing of that is stored.
+func (n *Node) Withdraw(wholeLog bool) {
+	n.becomeFollower(0)
+	n.withdrawn, n.offer = true, nil
+	if wholeLog {
+		n.commit = n.log.last
+	}
+}
+
+// RecoveryHeader starts the header of the snapshot from which a withdrawn replica is recovered. Its
+// state may have come to an index, and an application level, that the log has not.
+//
+// The seat is accepted, since an operator has chosen this very store for what it holds.
+func (n *Node) RecoveryHeader(stateIndex uint64, stateLevel backend.Level) backend.Snapshot {
+	self, _ := n.members.Find(n.host.ID)
+	at := backend.Position{Index: max(n.log.last, stateIndex) + 1, Term: n.term + 1}
+	s := origin(at, n.log.levelsAt(n.log.last).Active.Join(stateLevel), []Founder{{n.host.ID, self.Address, n.boot, true}})
+	s.Members[0].Since = max(self.Since, n.since)
+	return s
+}
+
+// Recover begins a new incarnation from a snapshot that has a RecoveryHeader, and whose bytes are
+// durable. One write stores all of it. Whatever the other members have done belongs to the old one.
+func (n *Node) Recover(s backend.Snapshot, random uint64) {
+	n.withdrawn, n.incarnation = false, n.incarnation.Recovered(random)
+	n.enterTerm(s.Term)
+	n.replaceLog(s)
+	n.prove(backend.Ticket{Began: s.Position, Proof: s.Position})
+	n.quietUntil = n.host.Now // there is nobody to wait for
+}
+
+// Withdrawn reports whether the replica is between Withdraw and Recover.
+func (n *Node) Withdrawn() bool { return n.withdrawn }
+
+// Empty reports whether the replica holds neither an entry nor a snapshot.
+func (n *Node) Empty() bool { return n.log.last == 0 }

@@ -1,0 +1,185 @@
+package raft
+
+import (
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+// Raft assumes that each member has one disk, which never forgets. But a host may come back
+// on an empty disk, on an old copy, or on a disk that it left earlier. No disk can tell
+// whether its host has made promises from another one meanwhile, so the group's log records
+// which store is each member's. That record is the member's seat. spec/seats is the model.
+//
+//  1. A Rejoin entry names a host's boot. A replica that shows the seat on record keeps it.
+//     Any other gets a new seat, which is named by the position of that entry.
+//  2. A host's record is its last Rejoin in one's own log or snapshot, committed or not.
+//  3. Once a replica's own record names its boot and is committed, it syncs that seat
+//     and position as its ticket, and is proven. Every reply shows the ticket.
+//  4. Candidates and leaders judge every voter by the record, themselves included.
+//  5. A new seat is not accepted until an Accept entry says that an operator has accepted its store.
+//  6. A majority of the voters always keeps accepted seats.
+//
+// The first four clauses keep histories from conflicting. The last two keep every write
+// on a store that an operator knows of, and not only beneath volumes that were not mounted.
+
+// judge returns the standing with which a replica counts, given the standing and the ticket that it shows.
+//
+// One with another seat has been replaced. One with the right seat and another proof may be
+// a copy of the store that has missed a run of the original, or the reverse. That is no worse
+// than an old disk after a reboot.
+func (n *Node) judge(host backend.HostID, claimed backend.Standing, ticket backend.Ticket) backend.Standing {
+	switch seat := n.seat(host); {
+	case seat == nil || seat.Began != ticket.Began:
+		return backend.Stale
+	case seat.Proof != ticket.Proof && !ticket.Vouched:
+		return min(claimed, backend.Unproven)
+	}
+	return claimed
+}
+
+// Standing returns this replica's durable standing, as its own log judges it. A replica that
+// the log has removed has no seat, and counts in no quorum, but may still have to lead.
+func (n *Node) Standing() backend.Standing {
+	if _, member := n.members.Find(n.host.ID); !member {
+		return n.standing
+	}
+	return n.judge(n.host.ID, n.standing, n.ticket)
+}
+
+// seat returns a host's record, or nil if it has none.
+func (n *Node) seat(host backend.HostID) *backend.Seat {
+	for i := range n.seats {
+		if n.seats[i].Host == host {
+			return &n.seats[i]
+		}
+	}
+	return nil
+}
+
+// seatPeers appends the Rejoin and Accept entries that are due, for the leader too.
+//
+// A Rejoin names the replica's boot, so it is younger than anything that the
+// replica has forgotten. Once a quorum that does not rest on the replica has
+// committed it, no forgotten vote can still elect anyone, and every forgotten
+// entry that matters lies before it in the log.
+func (n *Node) seatPeers() {
+	for i := range n.peers {
+		p := &n.peers[i]
+		seat, keeps := n.seat(p.host), p.standing != backend.Stale
+		if keeps && p.accepted && !seat.Accepted {
+			n.appendOwn(backend.EntryAccept, backend.FirstLevel, field.AppendUint(nil, p.host))
+		}
+		// An operator's word covers only the past, so a Rejoin replaces it as soon as possible.
+		due := p.standing != backend.Proven || p.ticket.Vouched
+		if !due || p.boot == 0 || p.mode != streaming || p.parked || awaitsTicket(seat, p.boot, p.ticket) {
+			continue
+		}
+		if keeps || n.acceptedMajority(n.members, p.host) {
+			data := field.AppendUint(field.AppendUint(nil, p.host), p.boot)
+			n.appendOwn(backend.EntryRejoin, backend.FirstLevel, field.AppendBool(data, keeps))
+		}
+	}
+}
+
+// awaitsTicket reports whether a record was made for a boot that has yet to take it as its ticket.
+func awaitsTicket(seat *backend.Seat, boot uint64, ticket backend.Ticket) bool {
+	return seat != nil && seat.Boot == boot && seat.Proof != ticket.Proof
+}
+
+// takeTicket makes this replica proven once its own record is committed and synced.
+func (n *Node) takeTicket() {
+	if seat := n.seat(n.host.ID); awaitsTicket(seat, n.boot, n.saveTicket) && seat.Proof.Index <= min(n.commit, n.log.synced) {
+		n.prove(backend.Ticket{Began: seat.Began, Proof: seat.Proof})
+	}
+}
+
+// prove raises the standing. It shows once it is synced, so that a crash never takes it back.
+func (n *Node) prove(ticket backend.Ticket) {
+	n.saveStanding, n.saveTicket = backend.Proven, ticket
+	n.stateChanged()
+}
+
+// Vouch takes the operator's word that this replica has forgotten nothing. It cannot give a seat back.
+func (n *Node) Vouch() {
+	if ticket := n.saveTicket; n.standing != backend.Stale {
+		ticket.Vouched = true
+		n.prove(ticket)
+	}
+}
+
+// acceptedMajority reports whether a majority of some members' voters has accepted seats, without counting one host.
+func (n *Node) acceptedMajority(members backend.Membership, without backend.HostID) bool {
+	return majority(members, func(host backend.HostID) bool { return host != without && n.accepted(host) })
+}
+
+func (n *Node) accepted(host backend.HostID) bool {
+	seat := n.seat(host)
+	return seat != nil && seat.Accepted
+}
+
+// SeatUnaccepted reports whether this replica has a seat, and that is not accepted.
+func (n *Node) SeatUnaccepted() bool {
+	return n.seat(n.host.ID) != nil && n.Standing() != backend.Stale && !n.accepted(n.host.ID)
+}
+
+// unaccepted returns the voters among some members whose seats are not accepted, but for one host.
+func (n *Node) unaccepted(members backend.Membership, without backend.HostID) (hosts []backend.HostID) {
+	for _, m := range members {
+		if m.Role != backend.Learner && m.Host != without && !n.accepted(m.Host) {
+			hosts = append(hosts, m.Host)
+		}
+	}
+	return hosts
+}
+
+// AwaitsAcceptance returns the hosts whose stores an operator must accept before this replica is given a seat, or nil.
+func (n *Node) AwaitsAcceptance() []backend.HostID {
+	self := n.host.ID
+	if n.Standing() != backend.Stale || awaitsTicket(n.seat(self), n.boot, n.ticket) || n.acceptedMajority(n.members, self) {
+		return nil
+	}
+	return n.unaccepted(n.members, self)
+}
+
+// seatsAt returns the members' records as of an index at or after the snapshot.
+func (l *log) seatsAt(index uint64) []backend.Seat {
+	seats := slices.Clone(l.snapshot.Seats)
+	for i := range l.changes[:countBefore(l.changes, index+1, entryIndex)] {
+		seats = nextSeats(seats, &l.changes[i])
+	}
+	return seats
+}
+
+// nextSeats changes the records as an entry says.
+func nextSeats(seats []backend.Seat, e *backend.Entry) []backend.Seat {
+	data := field.NewReader(e.Data)
+	find := func(host backend.HostID) int {
+		return slices.IndexFunc(seats, func(s backend.Seat) bool { return s.Host == host })
+	}
+	switch e.Kind {
+	case backend.EntryMembers:
+		members, _ := backend.DecodeMembership(e.Data) // checked before it was appended
+		return slices.DeleteFunc(seats, func(s backend.Seat) bool {
+			_, member := members.Find(s.Host)
+			return !member
+		})
+	case backend.EntryAccept:
+		if i := find(backend.HostID(data.Uint())); i >= 0 {
+			seats[i].Accepted = true
+		}
+	case backend.EntryRejoin:
+		seat := backend.Seat{Host: backend.HostID(data.Uint()), Boot: data.Uint(), Began: positionOf(e), Proof: positionOf(e)}
+		i := find(seat.Host)
+		if i < 0 {
+			return append(seats, seat)
+		}
+		if keeps := data.Bool(); keeps {
+			seat.Began, seat.Accepted = seats[i].Began, seats[i].Accepted
+		}
+		seats[i] = seat
+	default:
+	}
+	return seats
+}

@@ -1,0 +1,310 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/background"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// Only a group's first founder proposes it. A host with an empty disk cannot tell a new group from
+// one that it has forgotten, so it first asks the other founders, who only answer. If none
+// has an entry, it makes the group's first snapshot, and package raft does the rest.
+//
+// An attempt that was cut off leaves blank replicas behind. Those may also belong to a group that
+// is at work, and has only just begun. So they are deleted only after every host has said that it has no entry.
+//
+// A proposal is not stored, so a restart never founds a group by itself: a disk that was restored to that stage would.
+
+// Founding describes a group that is to be founded.
+type Founding struct {
+	Group backend.GroupID
+	Kind  string
+	// Founders begins with this host.
+	Founders []backend.HostID
+	// Peers are all the other hosts that this one knows.
+	Peers []backend.HostID
+	// Level is the group's first. It is raised to the lowest that the kind supports.
+	Level backend.Level
+	// Snapshot, unless nil, writes the group's first state. It is called once for each attempt.
+	Snapshot func(io.Writer) error
+	// Random is a number drawn at random, for the incarnation.
+	Random uint64
+}
+
+// proposer works at a Founding until the group has committed an entry, or some host refuses.
+type proposer struct {
+	Founding
+	shard  *Shard
+	client background.Client
+	done   []func(error)
+
+	// The rest is of one attempt. Its incarnation also tells its answers from any others.
+	incarnation backend.Incarnation
+	// asked begins with the founders. answers has the latest MsgFoundReply of each that has answered.
+	asked   []backend.HostID
+	answers map[backend.HostID]raft.Message
+	// replica is this host's, once it is made. It is told to lead when its state has been synced.
+	replica *replica
+	led     bool
+}
+
+// Create founds a group, and calls done once that has committed its first entry, or cannot be founded.
+// A call that differs from one that is under way replaces it, unless it is too late for that.
+func (s *Shard) Create(f Founding, done func(error)) {
+	if err := s.checkFounding(&f); err != nil {
+		done(err)
+		return
+	}
+	switch p := s.proposers[f.Group]; {
+	case p == nil:
+	case p.Kind == f.Kind && p.Level == f.Level && slices.Equal(p.Founders, f.Founders):
+		p.done = append(p.done, done)
+		return
+	case p.replica != nil && !p.replica.node.Blank():
+		done(fmt.Errorf("group %d, which this host holds: %w", f.Group, ErrExists))
+		return
+	default:
+		p.end(fmt.Errorf("a later call has named another kind, level or founders for group %d: %w", f.Group, ErrInvalid))
+	}
+	p := &proposer{Founding: f, shard: s, done: []func(error){done}, asked: slices.Clone(f.Founders)}
+	p.client.Wake = p.advance
+	// Three founders would all have to lose their disks to take an old group for a new
+	// one. Fewer may have founded it and grown it since, so everyone else is asked too.
+	for _, host := range f.Peers {
+		if len(f.Founders) < 3 && !slices.Contains(p.asked, host) {
+			p.asked = append(p.asked, host)
+		}
+	}
+	s.proposers[f.Group] = p
+	p.startAttempt()
+}
+
+// checkFounding also raises the level to the lowest that the kind supports.
+func (s *Shard) checkFounding(f *Founding) error {
+	kind, distinct := findKind(s.config.Kinds, f.Kind), slices.Compact(slices.Sorted(slices.Values(f.Founders)))
+	switch {
+	case kind == nil:
+		return fmt.Errorf("kind %q is not in Config.Kinds: %w", f.Kind, ErrInvalid)
+	case len(f.Founders) == 0 || f.Founders[0] != s.host.ID || distinct[0] == 0 || len(distinct) != len(f.Founders) || len(distinct) > raft.MaxMembers:
+		return fmt.Errorf("the founders must be at most %d distinct hosts, this one first: %w", raft.MaxMembers, ErrInvalid)
+	}
+	for _, host := range f.Founders {
+		if s.host.AddressOf != nil && s.host.AddressOf(host) == "" {
+			return fmt.Errorf("no address is known for founder %d: %w", host, ErrInvalid)
+		}
+	}
+	f.Level = f.Level.Join(backend.FirstLevel).Join(backend.Level{App: kind.MinLevel})
+	return nil
+}
+
+func (p *proposer) startAttempt() {
+	p.incarnation = backend.NewIncarnation(p.Random)
+	p.Random += 0x9e3779b97f4a7c15 // any odd number gives the next attempt another
+	p.answers, p.replica, p.led = map[backend.HostID]raft.Message{}, nil, false
+	p.ask()
+}
+
+func (p *proposer) end(err error) {
+	delete(p.shard.proposers, p.Group)
+	for _, done := range p.done {
+		done(err)
+	}
+}
+
+func (p *proposer) ended() bool { return p.shard.proposers[p.Group] != p }
+
+// tickProposers repeats what may have been lost.
+func (s *Shard) tickProposers() {
+	for _, group := range slices.Sorted(maps.Keys(s.proposers)) {
+		s.proposers[group].ask()
+	}
+}
+
+// ask asks each host that has not said that it has no replica. Once all have answered, it has the blank ones deleted.
+func (p *proposer) ask() {
+	s := p.shard
+	for _, host := range p.asked {
+		answer, answered := p.answers[host]
+		if p.replica != nil || p.ended() || (answered && answer.Token == 0) {
+			continue
+		}
+		question := raft.Message{Type: raft.MsgFound, From: s.host.ID, To: host, Group: p.Group, Incarnation: p.incarnation, Kind: p.Kind}
+		if len(p.answers) == len(p.asked) {
+			question.Token = answer.Token
+		}
+		if host != s.host.ID {
+			*s.host.Outbox.Add(host) = question
+		} else if answer, ok := s.answerProposer(&question); ok {
+			p.note(&answer)
+		}
+	}
+	p.advance()
+}
+
+// receiveFounding handles a MsgFound or its reply.
+func (s *Shard) receiveFounding(m *raft.Message) {
+	if m.Type == raft.MsgFound {
+		if answer, ok := s.answerProposer(m); ok {
+			*s.host.Outbox.Add(m.From) = answer
+		}
+	} else if p := s.proposers[m.Group]; p != nil && p.replica == nil && m.Incarnation == p.incarnation && slices.Contains(p.asked, m.From) {
+		p.note(m)
+		p.advance()
+	}
+}
+
+// answerProposer says whether a group is new to this host, unless it is too early to say.
+func (s *Shard) answerProposer(m *raft.Message) (answer raft.Message, ok bool) {
+	answer = raft.Message{
+		Type: raft.MsgFoundReply, From: s.host.ID, To: m.From, Group: m.Group, Incarnation: m.Incarnation,
+		Boot: s.nextBoot(m.Group), Accepted: s.store.Accepted(),
+	}
+	if findKind(s.config.Kinds, m.Kind) != nil {
+		answer.Supports = Supports(s.config.Protocol, s.config.Kinds, m.Kind)
+	}
+	r := s.replicas[m.Group]
+	switch rival := s.proposers[m.Group] != nil && m.From != s.host.ID; {
+	case r != nil && r.node.Incarnation() == m.Incarnation:
+		return answer, false // the question is late, and its attempt has gone on
+	case s.WasRemoved(m.Group) || rival || (r != nil && !r.mayBeReplacedBy(m.From)):
+		answer.Reject = true
+		return answer, true
+	case r == nil:
+		return answer, !s.leaving[m.Group]
+	case m.Token == r.boot:
+		r.remove(0)
+		return answer, false
+	}
+	r.node.LeaveFounding()
+	s.touch(r)
+	answer.Token = r.boot
+	return answer, r.node.PromiseSynced()
+}
+
+// mayBeReplacedBy reports whether the replica may be left over from a host's earlier attempt.
+func (r *replica) mayBeReplacedBy(proposer backend.HostID) bool {
+	return r.node.Blank() && (r.node.Empty() || r.node.Members()[0].Host == proposer)
+}
+
+func (p *proposer) note(answer *raft.Message) {
+	switch {
+	case answer.Reject:
+		p.end(fmt.Errorf("group %d, which host %d knows: %w", p.Group, answer.From, ErrExists))
+	case slices.Contains(p.Founders, answer.From) && !answer.Supports.Covers(p.Level):
+		p.end(fmt.Errorf("host %d cannot run kind %q at level %v: %w", answer.From, p.Kind, p.Level, ErrInvalid))
+	default:
+		p.answers[answer.From] = *answer
+	}
+}
+
+// advance takes the next step that needs no message.
+func (p *proposer) advance() {
+	defer p.client.EndTurn()
+	switch r := p.replica; {
+	case p.ended():
+	case r == nil:
+		if !slices.ContainsFunc(p.asked, func(host backend.HostID) bool { a, ok := p.answers[host]; return !ok || a.Token != 0 }) {
+			p.propose()
+		}
+	case r.node.Commit() > 1:
+		p.end(nil)
+	case r.failure != nil:
+		p.end(unknown(r.refusal()))
+	case r.gone || (p.led && r.node.FoundingFailed()):
+		p.startAttempt()
+	}
+}
+
+// propose makes the group's first snapshot. No host has a replica.
+func (p *proposer) propose() {
+	s := p.shard
+	var founders []raft.Founder
+	var unaccepted []backend.HostID
+	for _, host := range p.Founders {
+		f := raft.Founder{Host: host, Boot: p.answers[host].Boot, Accepted: p.answers[host].Accepted}
+		if s.host.AddressOf != nil {
+			f.Address = s.host.AddressOf(host)
+		}
+		if founders = append(founders, f); !f.Accepted {
+			unaccepted = append(unaccepted, host)
+		}
+	}
+	if 2*len(unaccepted) >= len(founders) {
+		p.end(fmt.Errorf("group %d was not founded: %w", p.Group, raft.NotAccepted(unaccepted)))
+		return
+	}
+	if s.replicas[p.Group] != nil || s.nextBoot(p.Group) != founders[0].Boot { // a leader has invited this host meanwhile
+		p.startAttempt()
+		return
+	}
+	state := raft.FirstState(p.Group, p.incarnation, p.Kind, p.Level, founders)
+	if m := s.newMachine(p.Kind, p.Group, p.incarnation); p.Snapshot == nil && m.kind.Open == nil {
+		p.start(state)
+	} else if !s.leaving[p.Group] {
+		p.writeFirstState(&m, state)
+	}
+}
+
+// writeFirstState writes what the application has given, or else what its state machine has on its own disk.
+func (p *proposer) writeFirstState(m *machine, state backend.Replica) {
+	s := p.shard
+	place := s.scheduler.Enter(&p.client, background.Snapshot, background.Urgent)
+	if place == nil {
+		return
+	}
+	writer, err := s.store.CreateSnapshot(p.Group)
+	if err != nil {
+		place.Leave()
+		return // the next beat tries again
+	}
+	m.levels = state.Snapshot.Levels
+	if p.Snapshot != nil {
+		m.kind, m.sm = &Kind{}, firstState(p.Snapshot)
+	}
+	s.leaving[p.Group] = true // so that no replica opens the state machine meanwhile
+	s.env.Background(closureJob{func() {
+		err = m.writeOrigin(writer, &state.Snapshot, yielding{Writer: writer, place: place, env: s.env})
+		err = cmp.Or(err, m.close(false))
+	}, func() {
+		place.Leave()
+		delete(s.leaving, p.Group)
+		s.afterSync(writer.Release) // by then the state names the blob, or never will
+		switch {
+		case p.ended():
+		case errors.Is(err, errForeignFiles):
+			p.end(fmt.Errorf("group %d was not founded, since it may have existed: %w; move them away if it is new: %w", p.Group, err, ErrInvalid))
+		case err != nil:
+			p.end(fmt.Errorf("write the first snapshot of group %d: %w (%w)", p.Group, err, ErrNotApplied))
+		default:
+			p.start(state)
+		}
+	}})
+}
+
+func (p *proposer) start(state backend.Replica) {
+	r := p.shard.start(state, true)
+	p.replica = r
+	p.shard.afterSync(func() {
+		if p.replica == r && !p.ended() {
+			p.led = true
+			r.node.Found()
+			p.shard.touch(r)
+		}
+	})
+}
+
+// firstState is a state machine that can only write a snapshot.
+type firstState func(io.Writer) error
+
+func (f firstState) Snapshot(Point) func(io.Writer) error        { return f }
+func (firstState) Apply([]*Command) error                        { return errors.ErrUnsupported }
+func (firstState) Restore(Point, io.Reader) error                { return errors.ErrUnsupported }
+func (firstState) Query(context.Context, []byte) ([]byte, error) { return nil, errors.ErrUnsupported }

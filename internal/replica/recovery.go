@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/background"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// A forced recovery can lose acknowledged writes, so it first makes sure that the group cannot go on
+// by itself. The new incarnation then begins with a snapshot of this replica's state, and no
+// log. So every later member gets that very state, wherever it came from.
+
+var errRecovering = errors.New("the group is being recovered from this replica")
+
+// recovery is a replica's part in that. It is kept from the first probe until the new incarnation begins.
+type recovery struct {
+	// random numbers the probes, and goes into the new incarnation.
+	random uint64
+	// voters are the hosts that have answered, and may vote.
+	voters map[backend.HostID]bool
+	// better, unless 0, has answered with a newer log.
+	better backend.HostID
+	// leader is the last that any replica has known of, at leaderAt. Without one, that is when the probes began.
+	leader                       backend.HostID
+	startedAt, leaderAt, probeAt time.Duration
+}
+
+// Recover makes this replica the only member of a new incarnation, for which it takes a random number. It refuses
+// if a majority of the voters answers and may vote, if a newer replica answers, or unless a whole election timeout
+// passes in which nobody knows of a leader.
+func Recover(random uint64) Task {
+	var own *recovery
+	return Task{step: func(r *replica, started bool) (raft.Progress, error) {
+		now := r.shard.host.Now
+		switch {
+		case started && r.node.Leads() && r.node.Established():
+			return raft.Done, nil
+		case started:
+			return raft.Waiting, nil
+		case r.node.Empty() || r.node.Blank():
+			return raft.Waiting, fmt.Errorf("this replica holds nothing to recover the group from: %w", ErrInvalid)
+		case own == nil:
+			own = &recovery{random: random, voters: map[backend.HostID]bool{}, startedAt: now, leaderAt: now}
+			r.recovery = own
+		case r.recovery != own:
+			return raft.Waiting, fmt.Errorf("a later call is recovering the group: %w", ErrInvalid)
+		}
+		if needed, err := r.probe(); !needed || r.busy || r.applied < r.node.Commit() {
+			return raft.Waiting, err
+		}
+		r.withdraw()
+		return raft.Appended, nil
+	}}
+}
+
+// probe reports whether the group is now known to need a recovery. It returns an error once it is known not to.
+func (r *replica) probe() (needed bool, err error) {
+	h, rc := &r.shard.host, r.recovery
+	if h.Now >= rc.probeAt {
+		rc.probeAt = h.In(raft.Beat)
+		r.node.Probe(rc.random)
+	}
+	rc.voters[h.ID] = r.node.Standing() != backend.Stale
+	r.noteLeaderForRecovery(r.node.Leader())
+	switch {
+	case r.node.IsMajority(func(host backend.HostID) bool { return rc.voters[host] }):
+		return false, fmt.Errorf("a majority of the group's voters answers, so it needs no recovery; "+
+			"if they elect nobody after a reboot, vouch for their hosts: %w", ErrInvalid)
+	case rc.leaderAt-rc.startedAt >= h.Span(raft.LostLeaderTime):
+		return false, fmt.Errorf("host %d leads the group, so it needs no recovery: %w", rc.leader, ErrInvalid)
+	case !h.Elapsed(raft.Timeout, rc.leaderAt):
+		return false, nil
+	case rc.better != 0:
+		return false, fmt.Errorf("host %d has a newer log; recover the group there, or stop that host first: %w", rc.better, ErrInvalid)
+	}
+	return true, nil
+}
+
+func (r *replica) noteLeaderForRecovery(leader backend.HostID) {
+	if leader != 0 {
+		r.recovery.leader, r.recovery.leaderAt = leader, r.shard.host.Now
+	}
+}
+
+func (r *replica) onProbeReply(m *raft.Message) {
+	if rc := r.recovery; rc != nil && m.Token == rc.random {
+		mayVote, better := r.node.WeighProbeReply(m)
+		if rc.voters[m.From] = rc.voters[m.From] || mayVote; better {
+			rc.better = m.From
+		}
+		r.noteLeaderForRecovery(backend.HostID(m.Commit))
+	}
+}
+
+// withdraw leaves the old incarnation. Any entry of the log may have been acknowledged, so all are now applied.
+// The exception is a state machine whose files end with an entry that the log lacks, as after a power
+// loss. Those files hold more than the log does, and the log's last entries may be ones that were replaced.
+func (r *replica) withdraw() {
+	r.shard.config.Logger.Warn("recovering the group by force; writes that this replica lacks are lost", "group", r.group)
+	r.node.Withdraw(r.kept.Index <= r.node.Commit() || r.node.Has(r.kept.Position))
+	r.keptQuestion = 0
+	r.failProposals(r.refusal(), func(*Proposal) bool { return true })
+	r.failReads(r.refusal(), func(*waitingRead) bool { return true })
+	r.cancelSnapshot()
+	r.endTransfers()
+}
+
+// finishRecovery writes the new incarnation's snapshot, once a withdrawn replica has applied all that it will.
+func (r *replica) finishRecovery() {
+	if r.blocked() { // and no peer can be asked for a repair any more
+		r.fail(fmt.Errorf("the recovery has failed, and has changed nothing; restart the host: %w", r.damage.Err))
+	}
+	if !r.alive() || r.busy || r.broken != nil || r.applied < r.node.Commit() || r.taking != nil || r.pull != nil || !r.mayCreateSnapshot() {
+		return
+	}
+	place := r.enter(background.Snapshot, true)
+	if place == nil {
+		return
+	}
+	writer := r.createSnapshot(place)
+	if writer == nil {
+		return
+	}
+	m := &r.machine
+	header := r.node.RecoveryHeader(m.kept.Index, backend.Level{App: m.kept.level})
+	if m.kept.Index > m.applied {
+		m.sessions.forgetUpTo(m.kept.Index) // the table does not know which requests the files hold
+		m.applied, m.appliedTerm, m.levels = m.kept.Index, m.kept.Term, header.Levels
+	}
+	var err error
+	r.busy = true
+	r.background(func() { err = m.writeOrigin(writer, &header, yielding{Writer: writer, place: place, env: r.shard.env}) }, func() {
+		place.Leave()
+		r.shard.afterSync(writer.Release) // by then the state names the blob, or never will
+		switch r.busy = false; {
+		case !r.alive():
+		case failsMachine(err):
+			r.machineFailed(err, r.applied)
+		case err != nil:
+			r.retryLater(fmt.Errorf("write the recovered group's snapshot: %w", err))
+		default:
+			// The machine is now behind the snapshot, so it is restored from that, which also gives it the new stamp.
+			r.node.Recover(header, r.recovery.random)
+			r.recovery, m.incarnation = nil, r.node.Incarnation()
+		}
+	})
+}
