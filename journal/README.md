@@ -5,6 +5,9 @@ One file for each decision: the problem, the options with their figures, what fa
 **Consensus**
 - [own-core](own-core.md): a step function of our own, not a wrapper around etcd's.
 - [old-and-empty-disks](old-and-empty-disks.md): standings, so that a wiped or restored voter heals under its own name.
+- [seats](seats.md): the group's log says which store is each voter's, in place of four detectors that guessed.
+- [founding](founding.md): one proposer, and every incarnation begins with a snapshot, a recovered one too.
+- [stamps](stamps.md): a state machine's own files name their history.
 - [identity](identity.md): a cluster id and an incarnation for each group, so that two histories never mix.
 - [mark](mark.md): a record in tmpfs tells an old disk from a crashed one.
 - [missing volumes](missing-volumes.md): marks by store id, a claim on each group, and where a mark can be believed.

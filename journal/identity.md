@@ -1,5 +1,7 @@
 # Telling two histories apart
 
+*Eras, the founding by several proposers, and stopping a replica for a stranger, as told below, have since been replaced: see [seats](seats.md), [founding](founding.md) and [stamps](stamps.md).*
+
 ## The problem
 Raft compares terms and indexes, and those repeat in a group that is founded twice. The first design had applications call `Create` at every start, and let
 empty founders found. So a fleet whose volumes were not mounted founded every group again, answered from nothing, and when the volumes returned, let the two

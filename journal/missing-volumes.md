@@ -1,5 +1,7 @@
 # Missing volumes, and where a mark can be believed
 
+*Claims, tenants and the wait for a missing volume, as told below, have since been replaced: see [seats](seats.md), [founding](founding.md) and [stamps](stamps.md).*
+
 **The problem.** Hosts that started with their volumes unmounted founded the cluster again, and 100 + 1 gave 1. The mark was named by the store's path, so
 the empty store overwrote it, and the real volumes were stale when they returned. The mark was also believed wherever it lay: on the store's own disk, or behind
 another user's link. And one start with another runtime folder made a current disk stale, which on all hosts ended the cluster.

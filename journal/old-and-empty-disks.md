@@ -1,5 +1,7 @@
 # Old and empty disks
 
+*The founding and the check of a state machine's past, as told below, have since been replaced: see [seats](seats.md), [founding](founding.md) and [stamps](stamps.md).*
+
 ## The problem
 Raft assumes that a replica remembers its votes and entries. A replaced disk, a restored backup or a rolled-back virtual machine breaks
 that: commit on A and B, wipe B, cut off A, and C wins without the write. Operators do all three during a migration.

@@ -1,0 +1,38 @@
+# Seats: which store is a voter's own
+
+## The problem
+Standings tell how far one disk can be trusted. They cannot tell whether the host has made promises from *another* disk. Four detectors had been added to guess that: claims and tenants in tmpfs, eras in the
+handshake, and a wait of five election timeouts before a host without its volume was refilled. Tests by outsiders broke each of them.
+
+- Five machines rebooted one at a time without their volumes, and then together with them. A balance of 150 read 100, and status was healthy. All evidence of a missing volume was in tmpfs, and mounts fail at reboots.
+- A host ran on a new, empty machine, and its first machine returned with its mark. It outvoted five acknowledged writes, since eras caught only byte copies.
+- Copies of three volumes shook hands with the cluster for 150 ms. Eras then declared the three originals outlived, which ended the group.
+
+## Options
+| | what it costs | verdict |
+|---|---|---|
+| Another detector, such as a marker beneath the mount | It sits on one of the two disks, and so shares their fate. | Rejected without building it. |
+| An explicit format command, as TigerBeetle has | Every dead disk waits for an operator. It still needs records in the log, for a formatted disk that returns. | It holds in the model, and is the fallback. |
+| Records in the log, and no limit | Histories never conflict, but a group can move wholly to the disks beneath. It was stuck in 15,578 of 100,000 schedules. | Refuted. |
+| Records in the log, and a majority on accepted stores | One command for each new disk, needed only before a second (of three) or third (of five) disk is replaced. | Chosen. |
+
+[The model's entry](seats-model.md) has the weaker rules that it refuted. The extended model and the engine were written side by side, and the engine did not land until the model had given its verdict.
+
+## Decisions made while building it
+- **A stale replica shows no seat.** The store already lowers standings when a disk misses its mark, is imported or is taken up stale. With this rule none of those paths needs to know of seats.
+- **The records are in the snapshot's header, and Rejoin and Accept entries are listed in the replica's state**, like membership entries. So a start reads no log. That list needed a bound, and
+  `maxChanges` is the one threshold that this change adds. It removes `VolumeTime` and `maxErasOfAPeer`, and the repair in `watch` for a Rejoin that a snapshot had skipped.
+- **A vouching is a flag in the ticket, and the next Rejoin ends it**, even one for the boot that is already on record. Otherwise a store that was vouched for once would pass for proven for ever.
+- **A change of voters that would lose the accepted majority fails, and does not wait.** A call that hangs cannot say which command to run. `Host.Accept` returns only when the host's groups know, so that the next call does not race it.
+- **An imported store is not accepted.** It is tempting, since an operator made it by a command. But a restore drill beside a live fleet could then take a majority of the seats, and be thrown away.
+- **A recovered replica's seat is accepted, and its store is not.** The operator chose it for that group alone.
+- **Strangers are listed, and never counted.** The old rule stopped a replica once strangers were half as many as its voters, so that a second history would stop itself. It let any cluster of the same name stop a healthy
+  one. Now two histories both serve, and both say so. That is worse for a host that was wrongly founded again, and the documents forbid that.
+
+## Wrong guesses
+- We first let a replica campaign only if its own log did not make it stale. The model found a group stuck: the only replica with the newest log had an uncommitted Rejoin for its own replacement. It now
+  campaigns by its durable standing, and does not count its own vote.
+- The old tests expected an original to stop when its copy had run. It is now only unproven, and needs no restart.
+
+## What it costs
+A reply carries two more positions: 32 bytes in dialect v1, and in dialect v2 nothing when they repeat and about four bytes when they do not.
