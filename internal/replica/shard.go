@@ -300,11 +300,11 @@ func (s *Shard) tick() {
 	s.judgeFitness()
 	due := s.ticking
 	if beat {
+		s.tickProposers() // first, since it may delete a replica
 		s.nextBeat, due = s.host.In(raft.Beat), s.ordered
 		s.host.Beats++
 		s.pollDamage()
 		s.compactForMirror()
-		s.tickProposers()
 		eachTimeout := s.host.Beats%uint64(raft.Timeout/raft.Beat) == 1
 		if eachTimeout {
 			s.scheduler.Sweep()
