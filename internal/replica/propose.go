@@ -115,7 +115,7 @@ func (r *replica) gathering() bool {
 // proposalsMayMove reports whether a held proposal became free after they were
 // dispatched: a handover was given up, or a leader answered its own question.
 func (r *replica) proposalsMayMove() bool {
-	return len(r.held) > 0 && r.accepting() && !r.gathering() &&
+	return len(r.held) > 0 && r.accepting() && r.node.ServingLeader() != 0 && !r.gathering() &&
 		slices.ContainsFunc(r.held, func(p *Proposal) bool { return p.barrier == 0 || r.passed(p.barrier) })
 }
 
