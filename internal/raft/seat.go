@@ -65,12 +65,14 @@ func (n *Node) seat(host backend.HostID) *backend.Seat {
 // committed it, no forgotten vote can still elect anyone, and every forgotten
 // entry that matters lies before it in the log.
 func (n *Node) seatPeers() {
+	for i := range n.peers { // these come first, since each may make room for another host's new seat
+		if p := &n.peers[i]; p.standing != backend.Stale && p.accepted && !n.accepted(p.host) {
+			n.appendOwn(backend.EntryAccept, backend.FirstLevel, field.AppendUint(nil, p.host))
+		}
+	}
 	for i := range n.peers {
 		p := &n.peers[i]
 		seat, keeps := n.seat(p.host), p.standing != backend.Stale
-		if keeps && p.accepted && !seat.Accepted {
-			n.appendOwn(backend.EntryAccept, backend.FirstLevel, field.AppendUint(nil, p.host))
-		}
 		// An operator's word covers only the past, so a Rejoin replaces it as soon as possible.
 		due := p.standing != backend.Proven || p.ticket.Vouched
 		if !due || p.boot == 0 || p.mode != streaming || p.parked || awaitsTicket(seat, p.boot, p.ticket) {
