@@ -138,6 +138,11 @@ func (p *proposer) ask() {
 		}
 		question := raft.Message{Type: raft.MsgFound, From: s.host.ID, To: host, Group: p.Group, Incarnation: p.incarnation, Kind: p.Kind}
 		if len(p.answers) == len(p.asked) {
+			// A founder that is on the disk beneath its volume says "absent" whatever the volume holds.
+			if hosts := p.unaccepted(); len(hosts) > 0 {
+				p.end(fmt.Errorf("group %d was not founded, since an earlier attempt may have succeeded on other stores: %w", p.Group, raft.NotAccepted(hosts)))
+				return
+			}
 			question.Token = answer.Token
 		}
 		if host != s.host.ID {
@@ -223,21 +228,23 @@ func (p *proposer) advance() {
 	}
 }
 
+// unaccepted returns the founders that have not answered from an accepted store.
+func (p *proposer) unaccepted() []backend.HostID {
+	return slices.DeleteFunc(slices.Clone(p.Founders), func(host backend.HostID) bool { return p.answers[host].Accepted })
+}
+
 // propose makes the group's first snapshot. No host has a replica.
 func (p *proposer) propose() {
 	s := p.shard
 	var founders []raft.Founder
-	var unaccepted []backend.HostID
 	for _, host := range p.Founders {
 		f := raft.Founder{Host: host, Boot: p.answers[host].Boot, Accepted: p.answers[host].Accepted}
 		if s.host.AddressOf != nil {
 			f.Address = s.host.AddressOf(host)
 		}
-		if founders = append(founders, f); !f.Accepted {
-			unaccepted = append(unaccepted, host)
-		}
+		founders = append(founders, f)
 	}
-	if 2*len(unaccepted) >= len(founders) {
+	if unaccepted := p.unaccepted(); 2*len(unaccepted) >= len(founders) {
 		p.end(fmt.Errorf("group %d was not founded: %w", p.Group, raft.NotAccepted(unaccepted)))
 		return
 	}
