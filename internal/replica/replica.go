@@ -33,6 +33,8 @@ type replica struct {
 	group backend.GroupID
 	kind  string
 	boot  uint64
+	// found means that the host started with this replica in its store, and that it was not empty then.
+	found bool
 
 	// The leader and term that requests were last routed by.
 	leader backend.HostID
@@ -59,6 +61,7 @@ func (s *Shard) start(stored backend.Replica, unsaved bool) *replica {
 		Boot: r.boot, Unsaved: unsaved,
 		Supports: Supports(s.config.Protocol, s.config.Kinds, r.kind), Pinned: s.store.Floor(r.kind),
 	})
+	r.found = !unsaved && !r.node.Empty()
 	r.resetMachine()
 	r.saidSnapshot = stored.Snapshot.Index
 	s.replicas[r.group] = r
