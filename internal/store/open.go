@@ -203,6 +203,17 @@ func (s *Store) start() error {
 	}
 	sequence := s.authority.Sequence()
 	verdict := judge(found, s.current(), sequence)
+	if verdict == behind {
+		// Lowering takes a sync number, and may so bring the disk level with the mark. It must first stop naming that mark's boot.
+		// The operator's acceptance stays with the newer disk, which may yet come back.
+		err := s.amend(func(r *record) error {
+			r.boot, r.priorBoot, r.leftMarks, r.accepted = 0, 0, nil, false
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
 	if err := s.lower(verdict); err != nil {
 		return err
 	}
@@ -214,9 +225,7 @@ func (s *Store) start() error {
 		case unmarked:
 			r.leaveMark(sequence)
 		case behind:
-			// An old copy goes on as another store. The mark stays with the newer disk,
-			// which may yet come back, and so does the operator's acceptance.
-			r.id, r.leftMarks, r.accepted = s.newID(), nil, false
+			r.id = s.newID() // an old copy goes on as another store, and the mark stays with the newer disk
 		}
 		r.boot, r.priorBoot = s.newID(), priorBoot
 		// A release that lacks the mirror's backend will not keep it in step.
