@@ -81,10 +81,13 @@ func (w workload) state(group backend.GroupID, base uint64, snapshot backend.Sna
 	term := w.between(1, 1<<40)
 	snapshot.Position = backend.Position{Index: base, Term: term}
 	snapshot.Members = backend.Membership{{Host: 1, Role: backend.Voter}, {Host: 7, Role: backend.Role(w.IntN(4)), Since: base}}
+	seat := backend.Seat{Host: 7, Boot: term * term, Began: backend.Position{Index: base / 2, Term: 1}, Proof: snapshot.Position, Accepted: term&1 != 0}
+	snapshot.Seats = []backend.Seat{{Host: 1}, seat}[term%3:]
 	snapshot.Levels = backend.Levels{Active: backend.FirstLevel, Pending: backend.Level{Protocol: 2, App: uint16(w.Uint32())}}
 	return &backend.State{
 		Group: group, Kind: "kind", Since: w.between(0, 9), Standing: backend.Standing(w.IntN(3)),
 		Term: term, Vote: backend.HostID(w.IntN(8)), Base: snapshot.Position, Snapshot: snapshot,
+		Ticket:  backend.Ticket{Began: seat.Began, Proof: seat.Proof, Vouched: term&2 != 0},
 		Terms:   []backend.Position{{Index: base + 1, Term: term}},
 		Changes: []backend.Entry{w.entry(base+1, 12)}[:w.IntN(2)],
 	}

@@ -84,7 +84,7 @@ func TestChunksAreCompressedOnlyWhereThatPays(t *testing.T) {
 
 // A compressor may improve, so only the reading of this record is frozen: "ab", and then
 // a copy of 10 bytes from 2 back.
-var packedRecord = []byte{byte(raft.MsgChunk), 0x00, 0x40, 6, 0, 0, 0, 12, 0x04, 'a', 'b', 0x19, 2}
+var packedRecord = []byte{byte(raft.MsgChunk), 0x00, 0x80, 6, 0, 0, 0, 12, 0x04, 'a', 'b', 0x19, 2}
 
 func TestTheBytesOfACompressedChunkAreFrozen(t *testing.T) {
 	msgs, err := wire.DecodeAll(new(decoder), nil, wiretest.Frame(append(slices.Clone(packedRecord), endBare)))
@@ -100,7 +100,7 @@ func TestAFewBytesCannotUnpackToMuch(t *testing.T) {
 		"repeat of nothing":   {opRepeat, 1, endBare},
 		"jump past the table": slices.Concat(slot, []byte{opJump, 1, endBare}),
 		"two packed chunks":   slices.Concat(packedRecord, packedRecord, []byte{endBare}),
-		"a huge packed chunk": {byte(raft.MsgChunk), 0x00, 0x10, 5, 0, 0, 0, 0xff, 0xff, 0xff, 0xff, 0x07, endBare},
+		"a huge packed chunk": {byte(raft.MsgChunk), 0x00, 0x80, 5, 0, 0, 0, 0xff, 0xff, 0xff, 0xff, 0x07, endBare},
 		"entries not there":   {0, 0, 0, 0, 0, 0, 1, 0, endWithPayload},
 		"payload not there":   {0, 0, 1, 0, 0, 0, 0, 0, endWithPayload},
 	} {

@@ -15,6 +15,8 @@ const boot = 0x1122334455667788
 // Samples returns a short conversation that uses every field. The golden files hold it.
 func Samples() []raft.Message {
 	one, two := backend.FirstLevel, backend.Level{Protocol: 2, App: 3}
+	ticket := backend.Ticket{Began: backend.Position{Index: 17, Term: 2}, Proof: backend.Position{Index: 290, Term: 3}}
+	vouched := backend.Ticket{Began: ticket.Began, Proof: backend.Position{Index: 18, Term: 3}, Vouched: true}
 	beat := func(group backend.GroupID, commit uint64) raft.Message {
 		return raft.Message{Type: raft.MsgHeartbeat, Group: group, Boot: boot, Term: 4, Commit: commit}
 	}
@@ -26,12 +28,12 @@ func Samples() []raft.Message {
 		}},
 		{
 			Type: raft.MsgAppendReply, Group: 7, Boot: boot, Term: 5, Index: 300, LogTerm: 3, Commit: 250, Reject: true, Overdue: true, Credit: 4096,
-			Standing: backend.Proven, Fitness: raft.Copying, Supports: two, Pinned: one,
+			Standing: backend.Proven, Fitness: raft.Copying, Supports: two, Pinned: one, Accepted: true, Ticket: ticket,
 		},
 		beat(1, 10), beat(2, 20), beat(3, 30),
 		beat(1, 10), beat(2, 20), beat(3, 31),
 		beat(2, 20),
-		{Type: raft.MsgHeartbeatReply, Group: 2, Boot: boot, Term: 4, Index: 19, Token: 9, Standing: backend.Unproven},
+		{Type: raft.MsgHeartbeatReply, Group: 2, Boot: boot, Term: 4, Index: 19, Token: 9, Standing: backend.Unproven, Ticket: vouched},
 		{Type: raft.MsgForward, Group: 8, Token: 77, Entries: []backend.Entry{{Level: one, Data: []byte("set")}}},
 		{Type: raft.MsgChunk, Group: 8, Index: 2, Token: 6, Needs: two, Kind: "kv", Data: []byte("chunk")},
 	}
@@ -79,6 +81,7 @@ func Benchmark(b *testing.B, d wire.Dialect) {
 		m := &replies[i]
 		m.Type, m.Index, m.Commit = raft.MsgAppendReply, m.Commit, 0
 		m.Standing, m.Supports, m.Pinned = backend.Proven, backend.FirstLevel, backend.FirstLevel
+		m.Accepted, m.Ticket.Began, m.Ticket.Proof = true, backend.Position{Index: 1, Term: 1}, backend.Position{Index: m.Index / 2, Term: m.Term}
 	}
 	for i := range busy {
 		busy[i].Commit += 4

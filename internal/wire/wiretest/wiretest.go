@@ -108,10 +108,16 @@ func randomMessage(t *rapid.T) raft.Message {
 		part := rapid.SliceOfN(rapid.Byte(), 0, 8).Draw(t, "data")
 		return append([]byte(nil), bytes.Repeat(part, rapid.IntRange(0, 40).Draw(t, "copies"))...)
 	}
+	ticket := func(number func() uint64) backend.Ticket {
+		position := func() backend.Position { return backend.Position{Index: number(), Term: number()} }
+		return backend.Ticket{Began: position(), Proof: position(), Vouched: number()%2 == 1}
+	}
 	if rapid.Bool().Draw(t, "idle") {
+		seldom := func() uint64 { return rapid.Uint64Max(15).Draw(t, "seldom") / 15 } // so that many repeat, and some differ in one field
 		return raft.Message{
 			Type:  raft.MsgHeartbeat + raft.Type(rapid.IntRange(0, 1).Draw(t, "reply")),
 			Group: backend.GroupID(rapid.IntRange(0, 5).Draw(t, "group")), Commit: rapid.Uint64Max(1).Draw(t, "commit"),
+			Ticket: ticket(seldom), Accepted: seldom() == 1,
 		}
 	}
 	m := raft.Message{
@@ -120,6 +126,7 @@ func randomMessage(t *rapid.T) raft.Message {
 		Supports: level(), Pinned: level(), Needs: level(), Group: backend.GroupID(number()), Boot: number(),
 		Incarnation: backend.Incarnation(number()), Credit: uint32(number()), Overdue: number()%2 == 1,
 		Term: number(), Index: number(), LogTerm: number(), Commit: number(), Token: number(),
+		Ticket: ticket(number), Accepted: number()%2 == 1,
 		Kind: rapid.SampledFrom([]string{"", "kv", "directory"}).Draw(t, "kind"), Data: data(),
 	}
 	for i := range rapid.Uint64Max(3).Draw(t, "entries") {
