@@ -19,8 +19,13 @@ type afloat struct {
 }
 
 func newAfloat(s *seat, voters []id) replica {
-	r := &afloat{seat: s, stored: raft.NewState(group, 1, "interop", 0, voters)}
+	r := &afloat{seat: s, stored: raft.NewState(group, 1, "interop", 0)}
 	r.stored.Standing = backend.Proven
+	// The log begins at index 0, as etcd's does. So do the seats, which the zero ticket of every etcd replica then fits.
+	for _, v := range voters {
+		r.stored.Snapshot.Members = append(r.stored.Snapshot.Members, backend.Member{Host: v, Role: backend.Voter})
+		r.stored.Snapshot.Seats = append(r.stored.Snapshot.Seats, backend.Seat{Host: v, Accepted: true})
+	}
 	return r
 }
 

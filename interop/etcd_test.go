@@ -49,9 +49,6 @@ func (r *etcd) start(boot uint64) {
 }
 
 func (r *etcd) step(m *raft.Message) {
-	if m.Type == raft.MsgFound {
-		return // a voter in term 0 sends one with each pre-vote, in case its peer has lost its replica; etcd's never do
-	}
 	status := r.node.BasicStatus()
 	if reply, ok := r.rehearse(m); ok {
 		r.send(reply)
