@@ -2,31 +2,114 @@ package transport
 
 import (
 	"errors"
+	"sync"
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/wire"
 )
 
-// founded is the identity of a host that already belongs to a cluster.
-type founded uint64
+// identity is a store's cluster id and acceptance.
+type identity struct {
+	mu       sync.Mutex
+	id       uint64
+	accepted bool
+}
 
-func (f founded) ClusterID() uint64       { return uint64(f) }
-func (founded) SetClusterID(uint64) error { return errors.New("it has one") }
-func (founded) Missing() error            { return nil }
+func (i *identity) use(o *Options, _ *limits) { o.Identity = i }
 
-func (founded) Era() (store, era, prior uint64)                     { return 0, 0, 0 }
-func (founded) MeetEra(backend.HostID, uint64, uint64, uint64) bool { return false }
-func (founded) Outlived(backend.HostID)                             {}
+func (i *identity) state() (id uint64, accepted bool) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return i.id, i.accepted
+}
+
+func (i *identity) ClusterID() uint64 {
+	id, _ := i.state()
+	return id
+}
+
+func (i *identity) SetClusterID(id uint64, accepted bool) error {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if i.id != 0 && i.id != id {
+		return errors.New("it has another")
+	}
+	i.id, i.accepted = id, i.accepted || accepted
+	return nil
+}
 
 // Incarnations keep two groups apart. Only this keeps a leader from inviting a host of another cluster to its group.
 func TestHostsOfTwoClustersOfOneNameExchangeNothing(t *testing.T) {
-	of := func(id founded) setting {
-		return func(o *Options, _ *limits) { o.Identity, o.OtherCluster = id, func(backend.HostID) {} }
-	}
-	a, b := pair(t, of(7), of(8))
-	if err := a.Greet(2); err == nil {
-		t.Fatal("the handshake succeeded")
+	a, b := pair(t, (&identity{id: 7}).use, (&identity{id: 8}).use)
+	if err := a.Greet(2); !errors.Is(err, ErrStranger) {
+		t.Fatalf("the handshake gave %v", err)
 	}
 	requireRefused(t, a, b, a, "belongs to another cluster")
 	requireRefused(t, a, b, b, "belongs to another cluster")
+	for h, want := range map[*host]struct {
+		other   *host
+		cluster uint64
+	}{a: {b, 8}, b: {a, 7}} {
+		got := h.Strangers()
+		if len(got) != 1 || got[0].Host != want.other.opts.Host || got[0].ClusterID != want.cluster || got[0].Address != want.other.addr ||
+			got[0].Refusals == 0 || got[0].LastSeen.IsZero() {
+			t.Errorf("host %d lists the strangers %+v", h.opts.Host, got)
+		}
+	}
+}
+
+func TestOnlyTheStrangersThatWereSeenLastAreListed(t *testing.T) {
+	h := newHost(t, 1, (&identity{id: 7}).use)
+	meet := func(host backend.HostID, cluster uint64) {
+		_ = h.checkIdentity(&wire.Hello{From: host, ClusterID: cluster})
+	}
+	meet(2, 7)
+	meet(3, 0)
+	if got := h.Strangers(); len(got) != 0 {
+		t.Fatalf("a host of this cluster, or of none, is listed: %+v", got)
+	}
+	for cluster := range uint64(maxStrangers) {
+		meet(2, 100+cluster)
+	}
+	meet(2, 100)
+	full := h.Strangers()
+	meet(3, 100)
+	got := h.Strangers()
+	if len(full) != maxStrangers || full[0].ClusterID != 101 || len(got) != maxStrangers || got[0].ClusterID != 102 {
+		t.Fatalf("the list was %+v, and after one more is %+v", full, got)
+	}
+	if again, last := got[maxStrangers-2], got[maxStrangers-1]; again.ClusterID != 100 || again.Refusals != 2 || last.Host != 3 || last.Refusals != 1 {
+		t.Errorf("it ends with %+v and %+v", again, last)
+	}
+}
+
+func TestAStoreIsAcceptedOnlyIfItJoinsWhileTheClusterIsFoundedWithIt(t *testing.T) {
+	for name, tc := range map[string]struct {
+		foundsWith backend.HostID
+		idle       bool
+		had, want  uint64
+		accepted   bool
+	}{
+		"an empty host that is named":        {foundsWith: 2, want: 7, accepted: true},
+		"an empty host that is not":          {foundsWith: 3, want: 7},
+		"an empty host that an idle one met": {idle: true},
+		"a host that had joined":             {foundsWith: 2, had: 7, want: 7},
+		"a stranger":                         {foundsWith: 2, had: 8, want: 8},
+	} {
+		for _, founderDials := range []bool{true, false} {
+			own, other := &identity{id: 7}, &identity{id: tc.had}
+			a, b := newHost(t, 1, own.use, func(o *Options, _ *limits) {
+				o.Founding, o.Idle = func(peer backend.HostID) bool { return peer == tc.foundsWith }, func() bool { return tc.idle }
+			}), newHost(t, 2, other.use)
+			if !founderDials {
+				a, b = b, a
+			}
+			a.SetPeer(b.opts.Host, b.addr)
+			err := a.Greet(b.opts.Host)
+			if id, accepted := other.state(); id != tc.want || accepted != tc.accepted || (err == nil) != (tc.want == 7) {
+				t.Errorf("%s, where host %d dials, is of cluster %d and accepted: %v; the handshake gave %v", name, a.opts.Host, id, accepted, err)
+			}
+		}
+	}
 }
