@@ -96,50 +96,36 @@ func TestARollbackMakesTheRecordDurableBeforeItActsOnIt(t *testing.T) {
 
 func TestAStartInWhichAnyStepFailsTrustsNoDiskThatItShouldNot(t *testing.T) {
 	t.Parallel()
-	for name, outdate := range map[string]func(*rig){
-		"an old copy": func(r *rig) {
-			old := r.copyOf()
-			r.write(r.extend(1, 1, 10))
-			r.crash(false)
-			r.use(old)
-		},
-		"a volume whose group went on without it": func(r *rig) {
-			volume := r.disk
-			r.restartOn(disk.NewSim(2))
-			r.must(r.SetClusterID(7))
-			r.write(r.refill(1, backend.Proven))
-			r.crash(false)
-			r.use(volume)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t, 1)
-			r.open()
-			r.must(r.SetClusterID(7))
-			r.write(r.create(1, 1, 10))
-			outdate(r)
-			r.failEachStep(func() error {
-				s, err := Open(r.options)
-				if err == nil {
-					r.Store = s
-					r.wantStandings(backend.Stale)
-				}
-				return err
-			}, func(error) {
-				r.open()
-				r.wantStanding(backend.Stale)
-			})
-		})
-	}
+	r := newRig(t, 1)
+	r.open()
+	r.must(r.SetClusterID(7, true))
+	r.write(r.create(1, 1, 10))
+	old := r.copyOf()
+	r.write(r.extend(1, 1, 10))
+	r.crash(false)
+	r.use(old)
+	r.failEachStep(func() error {
+		s, err := Open(r.options)
+		if err == nil {
+			r.Store = s
+			r.wantStandings(backend.Stale)
+			r.wantAccepted(false)
+		}
+		return err
+	}, func(error) {
+		r.open()
+		r.wantStanding(backend.Stale)
+		r.wantAccepted(false)
+	})
 }
 
-// Whatever the stand-in has acknowledged, the volume must find out that it is behind.
-func TestAWriteInWhichAnyStepFailsIsNotAcknowledgedWithoutItsClaimAndItsMark(t *testing.T) {
+func TestAWriteInWhichAnyStepFailsIsNotAcknowledgedWithoutItsMark(t *testing.T) {
 	t.Parallel()
-	r, volume := unmounted(t)
-	r.must(r.SetClusterID(7))
+	r := newRig(t, 1)
+	r.open()
+	r.write(r.create(1, 1, 10))
 	r.crash(false)
-	u := r.refill(1, backend.Proven)
+	u := r.create(2, 1, 10)
 	var old *disk.Sim
 	r.failEachStep(func() error {
 		s, err := Open(r.options)
@@ -149,29 +135,35 @@ func TestAWriteInWhichAnyStepFailsIsNotAcknowledgedWithoutItsClaimAndItsMark(t *
 		r.Store, old = s, r.copyOf()
 		return r.try(Write{Updates: []backend.Update{u}})
 	}, func(err error) {
-		if err != nil {
-			return
+		if err == nil {
+			r.use(old)
+			r.open()
+			r.wantStandings(backend.Stale)
 		}
-		r.use(old)
-		if r.open(); r.current().id == r.claims.of(1).store {
-			t.Fatal("a copy from before the write passes for the store that made it")
-		}
-		r.restartOn(volume.Clone())
-		r.wantStandings(backend.Stale, backend.Proven, backend.Proven)
 	})
 }
 
-// An unproven replica's acknowledgements count, although it saves no new state for them.
-func TestAnUnprovenReplicaClaimsItsGroupWithItsFirstEntry(t *testing.T) {
-	r, volume := unmounted(t)
-	r.must(r.SetClusterID(7))
-	r.write(r.refill(1, backend.Proven))
-	r.reboot()
+// A store that says so may have its seats accepted at once, so a crash must not take it back.
+func TestAnAcceptanceInWhichAnyStepFailsShowsOnlyIfItIsDurable(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
 	r.open()
-	r.wantStandings(backend.Unproven)
-	r.write(r.extend(1, 1, 10))
-	r.restartOn(volume)
-	r.wantStandings(backend.Stale, backend.Unproven, backend.Unproven)
+	r.crash(false)
+	var shown bool
+	r.failEachStep(func() error {
+		s, err := Open(r.options)
+		if shown = false; err != nil {
+			return err
+		}
+		r.Store, err = s, s.Accept()
+		shown = s.Accepted()
+		return err
+	}, func(err error) {
+		r.disk.PowerLoss()
+		if r.open(); (err == nil && !shown) || (shown && !r.Accepted()) {
+			t.Fatalf("Accept gave %v; the store was then accepted: %v, and after a power loss: %v", err, shown, r.Accepted())
+		}
+	})
 }
 
 // underTheHold starts a migration that has a last write to copy once it holds the writer.
@@ -239,28 +231,6 @@ func TestACommandUnderTheHoldStopsTheSwitch(t *testing.T) {
 		r.open()
 		r.check()
 	}
-}
-
-// With TrustDisk a replica counts at once, and may do so without saving anything.
-func TestAStartInWhichAnyStepFailsServesNoReplicaThatItHasNotClaimed(t *testing.T) {
-	t.Parallel()
-	r, volume := unmounted(t)
-	r.must(r.SetClusterID(7))
-	r.write(r.refill(1, backend.Proven))
-	r.reboot()
-	r.options.TrustDisk = true
-	r.failEachStep(func() error {
-		s, err := Open(r.options)
-		if err == nil {
-			r.Store = s
-		}
-		return err
-	}, func(err error) {
-		r.use(volume.Clone())
-		if r.open(); err == nil {
-			r.wantStandings(backend.Stale, backend.Proven, backend.Proven)
-		}
-	})
 }
 
 func TestASwitchInWhichAnyStepFailsLosesNoLaterWrite(t *testing.T) {

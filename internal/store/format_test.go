@@ -11,8 +11,8 @@ import (
 
 var (
 	sampleRecord = &record{
-		cluster: "pay", host: 3, release: "v2", id: 8, clusterID: 9,
-		generation: 7, sequence: 300, boot: 11, priorBoot: 10, era: 5, priorEra: 4, leftMarks: []mark{{boot: 3, sequence: 2, generation: 1}},
+		cluster: "pay", host: 3, release: "v2", id: 8, clusterID: 9, accepted: true,
+		generation: 7, sequence: 300, boot: 11, priorBoot: 10, leftMarks: []mark{{boot: 3, sequence: 2, generation: 1}},
 		authority: place{backend: "pebble", instance: 5, parent: "/mnt", created: true},
 		mirror:    place{backend: "flat", instance: 4, created: true},
 		dropping:  []place{{backend: "bolt", instance: 6}},
@@ -23,9 +23,9 @@ var (
 
 const (
 	goldenRecord = "41464c4f41545331" + "03706179" + "03" + "027632" + "0809" + // magic, cluster, host, release, ids
-		"07ac020b0a0504" + "01030201" + // counters, boots, eras, left marks
+		"07ac020b0a" + "01030201" + // counters, boots, left marks
 		"06706562626c6505042f6d6e7401" + "04666c6174040001" + "0104626f6c74060000" + // authority, mirror, dropping
-		"010001000000" + "00" + "0163" + "0178" + "02" + "020364697201026b7602" + "d9faa4bd" // flags, evicted, checksum, mismatch, floors, CRC
+		"01000100000001" + "00" + "0163" + "0178" + "02" + "020364697201026b7602" + "b7e2223a" // flags, evicted, checksum, mismatch, floors, CRC
 	goldenMark = "41464c4f41544d31" + "000000000000000b" + "000000000000012c" + "0000000000000007" + "a3d40386"
 )
 

@@ -10,14 +10,13 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// unmounted returns a rig whose store, of cluster 7, ran groups 1 to 3 on the
+// unmounted returns a rig whose store, of cluster 7 and accepted, ran groups 1 to 3 on the
 // volume, and has now started on the empty disk beneath it.
 func unmounted(t *testing.T) (r *rig, volume *disk.Sim) {
 	r = newRig(t, 1)
 	r.open()
-	r.must(r.SetClusterID(7))
+	r.must(r.SetClusterID(7, true))
 	r.write(r.create(1, 1, 10), r.create(2, 1, 10), r.create(3, 1, 10))
-	r.must(r.Missing())
 	volume = r.disk
 	r.restartOn(disk.NewSim(2))
 	return r, volume
@@ -29,11 +28,11 @@ func (r *rig) restartOn(d *disk.Sim) {
 	r.open()
 }
 
-// refill saves a replica with some standing, as a leader's catching it up does.
-func (r *rig) refill(g backend.GroupID, standing backend.Standing) backend.Update {
-	u := r.create(g, 2, 10)
-	u.State.Standing = standing
-	return u
+func (r *rig) wantAccepted(want bool) {
+	r.t.Helper()
+	if r.Accepted() != want {
+		r.t.Fatalf("the store is accepted: %v", !want)
+	}
 }
 
 func (r *rig) wantStandings(want ...backend.Standing) {
@@ -47,16 +46,9 @@ func (r *rig) wantStandings(want ...backend.Standing) {
 	}
 }
 
-func TestAnEmptyFolderWhereReplicasRanIsMissingUntilThatIsForgotten(t *testing.T) {
-	r, _ := unmounted(t)
-	for range 2 {
-		r.wantErr(r.Missing(), ErrDiskMissing)
-		r.wantErr(r.SetClusterID(8), ErrDiskMissing)
-		if !r.HeldOnAnotherDisk(1) || r.HeldOnAnotherDisk(4) {
-			t.Fatal("the store does not know which groups the volume has")
-		}
-		r.restartOn(r.disk)
-	}
+func TestAMarkIsForgottenOnlyWhileTheHostIsStopped(t *testing.T) {
+	r := started(t)
+	r.must(r.Accept())
 	r.wantErr(ForgetMark(r.options), ErrLocked)
 	r.stopCleanly()
 	r.must(ForgetMark(r.tool()))
@@ -64,18 +56,18 @@ func TestAnEmptyFolderWhereReplicasRanIsMissingUntilThatIsForgotten(t *testing.T
 		t.Errorf("the runtime folder still has %v", left)
 	}
 	r.open()
-	r.must(r.Missing())
-	r.must(r.SetClusterID(8))
+	r.wantStanding(backend.Unproven)
+	r.wantAccepted(true)
 }
 
 func TestTheClusterIDIsSetOnceAndTravelsWithABackup(t *testing.T) {
 	r := started(t)
-	r.must(r.SetClusterID(7))
+	r.must(r.SetClusterID(7, false))
 	r.crash(true)
 	r.open()
 	r.wantStanding(backend.Proven)
-	r.must(r.SetClusterID(7))
-	r.wantErr(r.SetClusterID(8), ErrWrongStore)
+	r.must(r.SetClusterID(7, false))
+	r.wantErr(r.SetClusterID(8, false), ErrWrongStore)
 
 	imported := newRig(t, 2)
 	imported.must(Import(imported.options, "", bytes.NewReader(r.backup())))
@@ -84,49 +76,61 @@ func TestTheClusterIDIsSetOnceAndTravelsWithABackup(t *testing.T) {
 	}
 }
 
-func TestAVolumeThatReturnsIsStaleOnlyInTheGroupsThatWentOnWithoutIt(t *testing.T) {
+// Whether a group went on without the volume is for that group's log to say: see package raft.
+func TestTheStoreBeneathAVolumeIsNotAcceptedAndLeavesTheVolumeAsItWas(t *testing.T) {
 	r, volume := unmounted(t)
 	beneath := r.disk
-	r.must(r.SetClusterID(7))
-	r.write(r.refill(1, backend.Stale), r.refill(2, backend.Stale))
-	r.must(r.Missing())
-	r.write(r.refill(1, backend.Proven), r.refill(4, backend.Proven)) // the refill of group 2 never finishes
-
-	r.restartOn(volume)
-	r.wantStandings(backend.Stale, backend.Proven, backend.Proven)
-	if r.must(r.Missing()); !r.HeldOnAnotherDisk(4) || r.HeldOnAnotherDisk(2) {
-		t.Error("the volume does not know which groups the other disk has")
+	r.must(r.SetClusterID(7, false))
+	r.write(r.create(1, 2, 10))
+	for range 2 {
+		r.wantAccepted(false)
+		r.restartOn(volume)
+		r.wantStandings(backend.Proven, backend.Proven, backend.Proven)
+		r.wantAccepted(true)
+		r.restartOn(beneath)
 	}
-	r.write(r.refill(1, backend.Proven))
-
-	// The volume goes missing again, and what was left beneath it makes nothing of it stale.
-	r.restartOn(beneath)
-	r.wantStandings(backend.Stale, backend.Stale, backend.Proven)
-	r.restartOn(volume)
-	r.wantStandings(backend.Proven, backend.Proven, backend.Proven)
 }
 
-func TestTwoDisksNeverBothVouchForAGroupWhereverTheRefillCrashes(t *testing.T) {
-	r, volume := unmounted(t)
-	r.must(r.SetClusterID(7))
-	w := wreckAt(r, 1, 0)
-	r.write(r.refill(1, backend.Proven))
-	for _, w := range append(w.stop(), wreck{disk: r.disk, runtime: r.runtime}) {
-		r.options.RuntimeFS = w.runtime
-		r.use(w.disk.Clone())
+func TestOnlyTheWriteThatSetsTheClusterIDCanAcceptAStoreWithIt(t *testing.T) {
+	for _, first := range []bool{false, true} {
+		r := started(t)
+		r.wantAccepted(false)
+		r.must(r.SetClusterID(7, first))
+		r.must(r.SetClusterID(7, !first))
+		r.wantErr(r.SetClusterID(8, !first), ErrWrongStore)
+		r.crash(true)
 		r.open()
-		refilled := len(r.Replicas()) > 0
-		r.use(volume.Clone())
-		if r.open(); refilled && r.Replicas()[0].Standing != backend.Stale {
-			t.Fatal("the refill was saved, and yet the volume's replica counts")
-		}
+		r.wantAccepted(first)
 	}
+}
+
+func TestAcceptanceOutlastsJoiningPowerLossRebootsAndMigration(t *testing.T) {
+	r := started(t)
+	r.must(r.Accept())
+	r.crash(true)
+	r.open()
+	r.wantAccepted(true)
+	r.must(r.SetClusterID(7, false))
+	r.migrate("twin")
+	r.reboot()
+	r.open()
+	r.wantStanding(backend.Unproven)
+	r.wantAccepted(true)
+}
+
+func TestAnImportedStoreIsNotAccepted(t *testing.T) {
+	r, imported := started(t), newRig(t, 2)
+	r.must(r.SetClusterID(7, true))
+	r.must(Import(imported.options, "", bytes.NewReader(r.backup())))
+	imported.open()
+	imported.wantStanding(backend.Stale)
+	imported.wantAccepted(false)
 }
 
 func TestStartingOnAnOldCopyByMistakeCostsTheRightDiskNothing(t *testing.T) {
 	r := newRig(t, 1)
 	r.open()
-	r.must(r.SetClusterID(7))
+	r.must(r.SetClusterID(7, true))
 	empty := r.copyOf()
 	r.write(r.create(1, 1, 10))
 	old := r.copyOf()
@@ -134,19 +138,15 @@ func TestStartingOnAnOldCopyByMistakeCostsTheRightDiskNothing(t *testing.T) {
 	right := r.disk
 
 	r.restartOn(empty)
-	r.wantErr(r.Missing(), ErrDiskMissing)
-	r.restartOn(old)
-	r.wantStanding(backend.Stale)
+	r.wantAccepted(false)
+	for range 2 { // the second time, it has a mark of its own
+		r.restartOn(old)
+		r.wantStanding(backend.Stale)
+		r.wantAccepted(false)
+	}
 	r.restartOn(right)
 	r.wantStanding(backend.Proven)
-}
-
-func TestAMarkWithoutItsClaimsVouchesForNothing(t *testing.T) {
-	r := started(t)
-	r.stopCleanly()
-	r.must(r.runtime.Remove("/run/" + r.claims.name))
-	r.open()
-	r.wantStanding(backend.Unproven)
+	r.wantAccepted(true)
 }
 
 func TestANoteIsBelievedOnlyByTheStoreAndClusterThatSavedIt(t *testing.T) {
@@ -158,7 +158,7 @@ func TestANoteIsBelievedOnlyByTheStoreAndClusterThatSavedIt(t *testing.T) {
 	}
 	none(r, "a")
 	r.must(r.SaveNote("a", []byte("early")))
-	r.must(r.SetClusterID(7))
+	r.must(r.SetClusterID(7, false))
 	none(r, "a")
 	r.must(r.SaveNote("a", []byte("hello")))
 	r.crash(true)
@@ -177,7 +177,7 @@ func TestANoteIsBelievedOnlyByTheStoreAndClusterThatSavedIt(t *testing.T) {
 	none(r, "a")
 	other := newRig(t, 2)
 	other.open()
-	other.must(other.SetClusterID(7))
+	other.must(other.SetClusterID(7, false))
 	other.must(other.disk.MkdirAll("/data/notes"))
 	other.must(disk.ReplaceFile(other.disk, "/data/notes/a", saved))
 	none(other, "a")

@@ -111,8 +111,8 @@ func TestTheMarkIsNotWrittenThroughAnotherUsersLink(t *testing.T) {
 			victim := filepath.Join(memoryDir(t), "victim")
 			r.must(os.WriteFile(victim, []byte("precious"), 0o600))
 			paths, _ := filepath.Glob(r.options.RuntimeDir + "/*")
-			if len(paths) != 3 {
-				t.Fatalf("the runtime folder holds %v, not a mark, claims and a tenant", paths)
+			if len(paths) != 1 {
+				t.Fatalf("the runtime folder holds %v, not just a mark", paths)
 			}
 			for _, path := range paths {
 				r.must(errors.Join(os.Remove(path), link(victim, path)))

@@ -242,17 +242,3 @@ func TestStoresThatShareAMachineHaveTheirOwnMarks(t *testing.T) {
 	r.open()
 	r.wantStanding(backend.Proven)
 }
-
-func TestAMarkDoesNotVouchOnceItsHostHasRunAtAnotherPath(t *testing.T) {
-	r := started(t)
-	r.stopCleanly()
-	other := r.options
-	other.Dir = "/other"
-	r.openAs(other)
-	for g := range r.groups {
-		r.write(r.create(backend.GroupID(g+1), 1, 1))
-	}
-	r.stopCleanly()
-	r.open()
-	r.wantStanding(backend.Stale)
-}
