@@ -169,8 +169,8 @@ func TestAPreVoteEndsWhenTheMembersChangeUnderIt(t *testing.T) {
 	w := alone(t)
 	n := w.at(2)
 	n.startPreVote()
-	n.append(backend.Entry{Index: 3, Term: 1, Kind: backend.EntryMembers, Data: backend.AppendMembership(nil, Founders([]id{1, 2, 3, 4}))})
-	w.deliver(Message{Type: MsgPreVoteReply, From: 3, To: 2, Term: 2, Boot: w.at(3).boot, Token: n.boot, Standing: backend.Proven})
+	n.append(backend.Entry{Index: 3, Term: 1, Kind: backend.EntryMembers, Data: backend.AppendMembership(nil, voters(1, 2, 3, 4))})
+	w.deliver(Message{Type: MsgPreVoteReply, From: 3, To: 2, Term: 2, Boot: w.at(3).boot, Token: n.boot, Standing: backend.Proven, Ticket: firstTicket})
 	w.expect(n.term == 1, "a majority of the former members starts no election")
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/field"
 )
 
 // alone returns a world whose host 2 has followed host 1 up to entry 2 of term 1, and now hears only the script.
@@ -58,6 +59,10 @@ func TestAnEntryOfANewLevelIsPinnedBeforeItIsStored(t *testing.T) {
 	w.expect(len(w.at(2).writes) == 1 && w.at(2).writes[0].Pin == levelTwo, "the write of the entry has the floor")
 }
 
+func rejoinData(host id, boot uint64, keepsSeat bool) []byte {
+	return field.AppendBool(field.AppendUint(field.AppendUint(nil, host), boot), keepsSeat)
+}
+
 func TestARejoinThatWasReplacedProvesNothing(t *testing.T) {
 	for name, replace := range map[string]func(*world){
 		"an entry": func(w *world) {
@@ -66,13 +71,13 @@ func TestARejoinThatWasReplacedProvesNothing(t *testing.T) {
 			w.at(2).Step(&m)
 		},
 		"a snapshot": func(w *world) {
-			w.at(2).Install(backend.Snapshot{Position: backend.Position{Index: 5, Term: 2}, Members: w.at(2).members})
+			w.at(2).Install(backend.Snapshot{Position: backend.Position{Index: 5, Term: 2}, Members: w.at(2).members, Seats: w.at(1).seats})
 		},
 	} {
 		w := alone(t)
 		w.restore(2, w.at(2).disk)
 		n := w.at(2)
-		w.deliver(appendTo2(1, backend.Position{Index: 2, Term: 1}, backend.Entry{Index: 3, Term: 1, Kind: backend.EntryRejoin, Data: rejoinData(2, n.boot)}))
+		w.deliver(appendTo2(1, backend.Position{Index: 2, Term: 1}, backend.Entry{Index: 3, Term: 1, Kind: backend.EntryRejoin, Data: rejoinData(2, n.boot, true)}))
 		replace(w)
 		for write := (Write{}); n.TakeWrite(&write); n.Flush() {
 			n.Synced(write.Receipt)
@@ -85,11 +90,11 @@ func TestARejoinThatWasReplacedProvesNothing(t *testing.T) {
 func TestMembersThatAreCutFromTheLogNoLongerCount(t *testing.T) {
 	w := alone(t)
 	before := backend.Position{Index: 2, Term: 1}
-	w.deliver(appendTo2(3, before, backend.Entry{Index: 3, Term: 2, Kind: backend.EntryMembers, Data: backend.AppendMembership(nil, Founders([]id{2, 3}))}))
+	w.deliver(appendTo2(3, before, backend.Entry{Index: 3, Term: 2, Kind: backend.EntryMembers, Data: backend.AppendMembership(nil, voters(2, 3))}))
 	m := appendTo2(1, before, backend.Entry{Index: 3, Term: 1})
 	m.Term = 3
 	w.deliver(m)
-	w.expect(len(w.at(2).members) == 3 && len(w.at(2).disk.Changes) == 1, "the former members are back, on the disk too")
+	w.expect(len(w.at(2).members) == 3 && len(w.at(2).disk.Changes) == 0, "the former members are back, on the disk too")
 }
 
 func TestASnapshotThatIsFinishedLateDoesNotReplaceANewerOne(t *testing.T) {

@@ -2,75 +2,181 @@ package raft
 
 import (
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 )
 
-func TestAFounderAgreesOnlyToTheSameGroupAndOnlyInTermZero(t *testing.T) {
-	for name, differ := range map[string]func(*world, *Message){
-		"nothing":      func(*world, *Message) {},
-		"the kind":     func(_ *world, m *Message) { m.Kind = "other" },
-		"the founders": func(_ *world, m *Message) { m.Data = backend.AppendMembership(nil, Founders([]id{1, 2})) },
-		"the history":  func(w *world, m *Message) { w.elect(1); m.Incarnation++ },
-	} {
-		w := newWorld(t, 3)
-		m := Message{Type: MsgFound, From: 2, To: 1, Incarnation: 1, Kind: "test", Data: backend.AppendMembership(nil, w.at(1).members)}
-		differ(w, &m)
-		w.only()
-		w.deliver(m)
-		answers := w.heldOf(MsgFoundReply)
-		w.expect(len(answers) == 1 && answers[0].Reject == (name != "nothing"), "the answer is right when "+name+" differs")
+// proposed returns a world in which host 1 has stored the first snapshot of a group of n founders, and does not lead yet.
+func proposed(t *testing.T, n id, level backend.Level) *world {
+	w := emptyWorld(t)
+	founders := []Founder{{Host: 1, Boot: uint64(n), Accepted: true}} // it starts last
+	for host := id(2); host <= n; host++ {
+		w.wipe(host)
+		w.accept(host)
+		founders = append(founders, Founder{Host: host, Boot: w.at(host).boot, Accepted: true})
 	}
+	w.startOn(1, image{FirstState(1, 1, "test", level, founders), make([]backend.Entry, 1), true})
+	w.at(1).savePin = level // as Options.Unsaved has it
+	return w
 }
 
-func TestAFounderIsProvenOnlyInAnIncarnationThatAllHaveAgreedTo(t *testing.T) {
-	w := newWorld(t, 3)
-	w.only()
-	w.at(1).disk = image{Replica: NewState(1, 5, "test", 0, []id{1, 2, 3})}
-	w.restart(1)
+// found has the proposer lead, and lets a heartbeat's worth of messages pass.
+func (w *world) found() {
+	w.t.Helper()
+	w.at(1).Found()
+	w.beat(1)
+}
+
+// founded returns a group of n voters that host 1 has founded, and leads.
+func founded(t *testing.T, n id) *world {
+	w := proposed(t, n, backend.FirstLevel)
+	w.found()
+	w.expect(w.at(n).commit == 2 && w.at(1).log.last == 2, "the group has committed its first entry, and needed no other")
+	return w
+}
+
+// blank returns a world whose founders are all proven, and in which only host 1 has the first entry.
+func blank(t *testing.T) (w *world, firstEntry []Message) {
+	w = proposed(t, 3, backend.FirstLevel)
+	w.hold = func(m *Message) bool { return len(m.Entries) > 0 }
+	w.found()
+	w.expect(w.at(1).log.last == 2 && w.at(2).Blank() && w.at(3).Blank() && !w.at(1).Blank(), "the first entry is on its way")
+	return w, w.held
+}
+
+func TestTheFirstEntryWaitsUntilEveryFounderIsDurablyProven(t *testing.T) {
+	w := proposed(t, 3, levelTwo)
 	n := w.at(1)
-	n.Found(nil)
-	agree := func(from id) {
-		w.deliver(Message{Type: MsgFoundReply, From: from, To: 1, Incarnation: n.incarnation, Token: n.boot})
+	waits := func(why string) {
+		t.Helper()
+		w.pass(3 * time.Second)
+		w.expect(n.Leads() && n.log.last == 1 && !n.FoundingFailed(), "the proposer waits "+why)
+		w.expect(!n.Accepting() && n.ServingLeader() == 0 && w.at(2).ServingLeader() == 0 && n.Status().Founding, "nobody serves")
 	}
-	offer := func(incarnation backend.Incarnation) {
-		w.deliver(Message{Type: MsgFound, From: 3, To: 1, Incarnation: incarnation, Kind: "test", Data: backend.AppendMembership(nil, n.members)})
+	w.only(1)
+	w.found()
+	waits("without a quorum")
+	w.only(1, 2)
+	waits("with a majority")
+	w.heal()
+	w.at(3).stalled = true
+	waits("for the last founder's snapshot to be synced")
+	for w.at(3).saveStanding != backend.Proven {
+		w.at(3).syncOne()
+		w.settle()
 	}
-	agree(2)
-	offer(4)
-	agree(3)
-	w.expect(n.incarnation == 4 && n.standing == backend.Stale, "an agreement to the incarnation that it has left counts for nothing")
-	agree(2)
-	offer(3)
-	w.expect(n.incarnation == 4 && n.standing == backend.Proven, "it keeps the one that all have agreed to")
+	waits("for its ticket to be synced")
+
+	w.at(3).stalled = false
+	w.beat(1)
+	for _, m := range w.members {
+		w.expect(m.commit == 2 && m.log.last == 2 && m.term == 1 && m.ServingLeader() == 1 && !m.Status().Founding, "the group serves, without an election")
+		w.expect(m.ticket == firstTicket && m.pinned == levelTwo && m.Levels().Active == levelTwo, "each founder has its seat, and has pinned the level")
+	}
 }
 
-// The others may have left term 0 since, with this host's promise.
-func TestAWipedFounderIsNotProvenByAnswersToItsEarlierBoot(t *testing.T) {
-	w := newWorld(t, 2)
+func TestALeaderIsNotMadePublicBeforeTheFirstEntryIsCommitted(t *testing.T) {
+	w, firstEntry := blank(t)
+	w.expect(w.at(1).ServingLeader() == 0 && w.at(1).Status().Leader == 0, "the founding may yet be thrown away")
+	w.deliver(firstEntry[0])
+	w.expect(w.at(1).ServingLeader() == 1, "with a quorum it is not")
+}
+
+func TestAFoundingFailsOnceAFounderCannotTakeItsSeat(t *testing.T) {
+	for name, tc := range map[string]struct {
+		restart func(*world)
+		fails   bool
+	}{
+		"with its ticket": {func(w *world) { w.restart(2) }, false},
+		"after a reboot":  {func(w *world) { w.restore(2, w.at(2).disk) }, true},
+		"with nothing":    {func(w *world) { w.wipe(2) }, true},
+	} {
+		w := proposed(t, 3, backend.FirstLevel)
+		w.only(1, 2)
+		w.found()
+		tc.restart(w)
+		w.beat(1)
+		w.expect(w.at(1).FoundingFailed() == tc.fails, "the proposer judges a founder that restarts "+name)
+		w.heal()
+		w.pass(time.Second)
+		w.expect((w.at(1).log.last == 1) == tc.fails, "it appends the first entry, and no Rejoin before it, only if all are proven")
+	}
+}
+
+func TestAFoundingThatHasItsFirstEntryDoesNotFail(t *testing.T) {
+	w, _ := blank(t)
+	w.wipe(2)
+	w.beat(1)
+	w.at(1).becomeFollower(0)
+	w.expect(!w.at(1).FoundingFailed(), "that entry may yet be committed")
+}
+
+func TestAProposerThatHasLeftTheFirstTermDoesNotLead(t *testing.T) {
+	w := proposed(t, 3, backend.FirstLevel)
+	w.at(1).LeaveFounding()
+	w.found()
+	w.expect(!w.at(1).Leads() && w.at(1).FoundingFailed(), "it leads no term without an election")
+}
+
+func TestAFounderThatLeavesAFoundingDeposesItsProposer(t *testing.T) {
+	w := proposed(t, 3, backend.FirstLevel)
+	w.only(1, 2)
+	w.found()
+	w.at(2).LeaveFounding()
+	w.heal()
+	w.beat(1)
+	w.expect(w.at(1).FoundingFailed() && w.at(1).log.last == 1, "the founding has failed")
+}
+
+func TestAFounderThatHasLeftAFoundingTakesNoEntryOfIt(t *testing.T) {
+	w, firstEntry := blank(t)
+	n := w.at(2)
+	n.stalled = true
+	n.LeaveFounding()
+	w.settle()
+	w.expect(!n.PromiseSynced(), "its promise waits for the disk")
+	n.stalled = false
+	w.settle()
+	w.restart(2)
+	w.deliver(firstEntry...)
+	n.LeaveFounding()
+	w.expect(n.Blank() && n.term == 2, "it stays blank, and leaves only once")
+}
+
+func TestABlankReplicaVotesButNeverCampaigns(t *testing.T) {
+	w, _ := blank(t)
+	w.only(2, 3)
+	w.pass(5 * time.Second)
+	w.expect(w.at(2).term == 1 && w.at(3).term == 1 && len(w.heldOf(MsgPreVote)) > 0, "only the replica that has the entry asks for votes")
+	w.only(1, 2)
+	w.pass(2 * time.Second)
+	w.expect(w.at(1).Leads() && w.at(2).commit == 3, "a blank one elects it")
+}
+
+// It would tell every proposer that the group exists, and could not be elected.
+func TestAStaleReplicaTakesTheFirstEntryOnlyOnceThatIsCommitted(t *testing.T) {
+	w, _ := blank(t)
+	w.wipe(2)
+	w.only(1, 2)
+	w.pass(500 * time.Millisecond)
+	w.expect(w.at(2).Blank() && !w.at(2).Empty(), "it has the snapshot, and no entry")
+	w.heal()
+	w.pass(time.Second)
+	w.expect(w.at(2).standing == backend.Proven, "it is refilled once the others have committed")
+}
+
+func TestAReplicaThatHasHeardOfACommitIsNotBlank(t *testing.T) {
+	w, firstEntry := blank(t)
+	w.deliver(firstEntry[0])
+	w.expect(w.at(3).log.last == 1 && !w.at(3).Blank(), "it knows that the group exists, though it has no entry")
+}
+
+func TestOnlyAGroupsFirstSnapshotMayHaveNoBytes(t *testing.T) {
+	w := founded(t, 3)
+	header := w.at(1).HeaderAt(2)
 	w.only()
-	earlier := w.at(1).boot
-	w.at(1).disk = image{Replica: NewState(1, 1, "test", 0, []id{1, 2})}
-	w.restart(1)
-	w.at(1).Found(nil)
-	w.deliver(Message{Type: MsgFoundReply, From: 2, To: 1, Incarnation: 1, Token: earlier})
-	w.expect(w.at(1).standing == backend.Stale, "it goes on asking")
-}
-
-func TestAReplicaWithAHistoryDeletesItselfForNoFounder(t *testing.T) {
-	w := newWorld(t, 3)
-	w.deliver(Message{Type: MsgFoundReply, From: 2, To: 1, Token: w.at(1).boot, Reject: true})
-	w.elect(1)
-	w.expect(w.at(1).ExistsOn() == 0, "a refusal from before its election is forgotten")
-	w.expect(!w.at(1).YieldsTo(&Message{Type: MsgFound, Standing: backend.Proven, Incarnation: 0}), "it yields to no lower incarnation")
-}
-
-func TestAFounderAgreesToNothingUntilTheBystandersHaveAnswered(t *testing.T) {
-	w := newWorld(t, 2)
-	w.only()
-	w.at(1).disk = image{Replica: NewState(1, 1, "test", 0, []id{1, 2})}
-	w.restart(1)
-	w.at(1).Found([]id{3})
-	w.deliver(Message{Type: MsgFound, From: 2, To: 1, Incarnation: 1, Kind: "test", Data: backend.AppendMembership(nil, w.at(1).members)})
-	w.expect(len(w.heldOf(MsgFoundReply)) == 0, "it is silent")
+	w.wipe(2)
+	w.deliver(Message{Type: MsgSnapshot, From: 1, To: 2, Term: 1, Data: backend.AppendSnapshot(nil, &header)})
+	w.expect(w.at(2).Empty() && w.at(2).Offer() == nil, "it is ignored")
 }

@@ -9,16 +9,15 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-func TestAWipedFounderIsNotProvenByALeaderOfTermZero(t *testing.T) {
+func TestAWipedFounderNeitherFollowsNorIsProvenByALeaderOfTermZero(t *testing.T) {
 	w := newWorld(t, 3)
 	w.elect(1)
 	w.only()
-	w.at(2).disk = image{Replica: NewState(1, 1, "test", 0, []id{1, 2, 3})}
-	w.restart(2)
-	w.at(2).Found(nil)
+	w.wipe(2)
 	w.deliver(Message{Type: MsgHeartbeat, From: 1, To: 2})
+	w.expect(w.at(2).leader == 0, "it follows nobody")
 	w.pass(time.Second)
-	w.expect(w.at(2).standing == backend.Stale, "it has heard from no founder, and is still stale")
+	w.expect(w.at(2).standing == backend.Stale, "it is still stale")
 }
 
 // FuzzNoMessageMakesANodePanic sends nonsense to a leader, a follower and a
@@ -71,19 +70,28 @@ func nonsense(random *rand.Rand, n *Node) Message {
 		members = append(members, backend.Member{Host: id(random.IntN(5)), Role: backend.Role(random.IntN(4)), Since: near(2)})
 	}
 	last := n.log.lastPosition()
+	position := func() backend.Position { return backend.Position{Index: near(1), Term: near(1)} }
+	var seats []backend.Seat
+	for range random.IntN(4) {
+		seats = append(seats, backend.Seat{Host: id(random.IntN(5)), Boot: near(n.boot), Began: position(), Proof: position(), Accepted: random.IntN(2) == 0})
+	}
 	m := Message{
 		Type: Type(random.IntN(int(LastType) + 2)), From: id(1 + random.IntN(4)), Reject: random.IntN(3) == 0,
 		Standing: backend.Standing(random.IntN(4)), Fitness: Fitness(random.IntN(5)), Boot: near(2), Token: near(n.boot),
 		Term: near(n.term), Index: near(last.Index), LogTerm: near(last.Term), Commit: near(last.Index),
+		Ticket: backend.Ticket{Began: position(), Proof: position(), Vouched: random.IntN(4) == 0}, Accepted: random.IntN(2) == 0,
 		Data: backend.AppendSnapshot(nil, &backend.Snapshot{
-			Position: backend.Position{Index: near(last.Index + 1), Term: near(n.term)}, Members: members, Size: 1,
+			Position: backend.Position{Index: near(last.Index + 1), Term: near(n.term)}, Members: members, Seats: seats, Size: 1,
 		}),
 	}
 	if m.Type.FromLeader() && n.leader != 0 && random.IntN(50) > 0 {
 		m.From = n.leader // or it would only ever stop
 	}
 	for i := range random.Uint64N(3) {
-		data := [][]byte{nil, backend.AppendMembership(nil, members), backend.AppendLevel(nil, levelTwo)}[random.IntN(3)]
+		data := [][]byte{
+			nil, backend.AppendMembership(nil, members), backend.AppendLevel(nil, levelTwo),
+			rejoinData(id(random.IntN(5)), near(n.boot), random.IntN(2) == 0),
+		}[random.IntN(4)]
 		m.Entries = append(m.Entries, backend.Entry{
 			Index: m.Index + 1 + i, Term: near(m.Term), Kind: backend.EntryKind(random.IntN(10)), Data: data,
 		})

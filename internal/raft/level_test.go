@@ -78,6 +78,7 @@ func TestSeveralVotersChangeInOneStepOnlyAtLevelTwo(t *testing.T) {
 	w.elect(1)
 	w.wipe(4)
 	w.wipe(5)
+	w.accept(4, 5)
 	swap := Change{Add: []id{4, 5}, Promote: []id{4, 5}, Remove: []id{2, 3}}
 	last := w.at(1).log.last
 	_, err := w.change(1, swap)
@@ -191,7 +192,7 @@ func TestAReplicaWhoseReturnWasLostBelievesThatItIsRemoved(t *testing.T) {
 	}
 	_, _ = w.change(1, Change{Add: []id{3}})
 	_, member := w.at(3).members.Find(3)
-	w.at(2).Recover(0) // any later term whose log stays shorter will do; this world ignores incarnations
+	w.at(2).Recover(w.at(2).RecoveryHeader(0, backend.FirstLevel), 0) // any later term whose log stays shorter will do; this world ignores incarnations
 	w.only(2, 3)
 	w.pass(3 * time.Second)
 	w.expect(member && w.at(2).commit < w.at(3).log.last && w.at(3).Removed() != 0, "it goes")

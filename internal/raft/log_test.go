@@ -42,7 +42,7 @@ func (p plainLog) grow(rng *rand.Rand, term uint64) plainLog {
 	e := backend.Entry{Index: uint64(len(p) + 1), Term: term, Data: []byte{byte(rng.Uint32())}}
 	e.Kind = []backend.EntryKind{backend.EntryCommand, backend.EntryCommand, backend.EntryMembers, backend.EntryPropose, backend.EntryActivate}[rng.IntN(5)]
 	if e.Kind == backend.EntryMembers {
-		e.Data = backend.AppendMembership(nil, Founders([]id{1 + id(rng.IntN(99))}))
+		e.Data = backend.AppendMembership(nil, voters(1+id(rng.IntN(99))))
 	} else if e.Kind != backend.EntryCommand {
 		e.Data = backend.AppendLevel(nil, backend.Level{Protocol: 1, App: uint16(1 + rng.IntN(1+len(p)))})
 	}

@@ -83,7 +83,7 @@ func TestAChangeThatCannotBeMadeIsAnErrorAndAppendsNothing(t *testing.T) {
 
 func TestAReplicaThatWasInvitedBackDisbelievesTheNewsOfItsEarlierRemoval(t *testing.T) {
 	w := newWorld(t, 1)
-	w.at(1).disk = image{Replica: NewState(1, 1, "test", 10, nil)}
+	w.at(1).disk = image{Replica: NewState(1, 1, "test", 10)}
 	w.restart(1)
 	w.deliver(Message{Type: MsgRemoved, From: 2, To: 1, Index: 9, LogTerm: 1})
 	w.expect(w.at(1).Removed() == 0, "it stays, although its log does not show its return yet")

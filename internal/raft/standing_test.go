@@ -157,30 +157,6 @@ func TestAfterABlackoutFourOfFiveAreNeededUnlessVouchedFor(t *testing.T) {
 	}
 }
 
-func TestAGroupIsFoundedOnlyWhenEveryFounderSaysItIsNew(t *testing.T) {
-	w := newWorld(t, 3)
-	refound := func(host id) {
-		w.at(host).disk = image{Replica: NewState(1, 1, "test", 0, []id{1, 2, 3})}
-		w.restart(host)
-		w.at(host).Found(nil)
-	}
-	for host := range w.members {
-		refound(host)
-	}
-	w.only(1, 2)
-	w.pass(3 * time.Second)
-	w.expect(w.leader() == 0 && w.at(1).standing == backend.Stale, "a majority of founders is not enough")
-	w.heal()
-	w.pass(time.Second)
-	w.expect(w.leader() == 1, "the first founder leads")
-
-	w.propose(1, "x")
-	refound(2)
-	refound(3)
-	w.pass(5 * time.Second)
-	w.expect(w.leader() <= 1 && w.at(2).standing == backend.Stale, "two wiped founders do not found it again")
-}
-
 func TestAStaleReplicaGrantsNoVote(t *testing.T) {
 	w := newWorld(t, 3)
 	w.elect(1)
@@ -227,16 +203,6 @@ func TestAVoteForAnEarlierBootIsNotCounted(t *testing.T) {
 	w.expect(len(votes) == 2 && w.at(1).role == candidate && w.at(1).term == term, "it stands for the same term")
 	w.deliver(votes...)
 	w.expect(!w.at(1).Leads(), "the votes for its earlier boot do not elect it")
-}
-
-// It may have lost its disk since, and been called with another incarnation, in which it hears no pre-vote.
-func TestAFounderThatHasGrantedItsPreVoteIsStillAskedWhetherTheGroupIsNew(t *testing.T) {
-	w := newWorld(t, 3)
-	w.only(1, 2)
-	w.campaign(1)
-	w.only()
-	w.pass(time.Second)
-	w.expect(slices.ContainsFunc(w.heldOf(MsgFound), func(m Message) bool { return m.From == 1 && m.To == 2 }), "host 2 is asked again")
 }
 
 // That boot is younger than the term, so it may have voted the leader out and forgotten.

@@ -21,6 +21,8 @@ type world struct {
 	boots     uint64
 	committed map[uint64]backend.Entry
 	leaders   map[uint64]uint64 // term to boot
+	// empty is what a wiped replica starts with. If the logs begin at index 1, it has the members that a first snapshot would bring.
+	empty backend.Replica
 }
 
 type member struct {
@@ -37,10 +39,12 @@ type member struct {
 // image is a replica's disk.
 type image struct {
 	backend.Replica
-	entries []backend.Entry // from index 1: scripts do not compact
+	entries []backend.Entry // from index 1, with zero ones for those that came in a snapshot
+	// accepted is the store's flag.
+	accepted bool
 }
 
-func (d *image) clone() image { return image{d.Replica, slices.Clone(d.entries)} }
+func (d *image) clone() image { return image{d.Replica, slices.Clone(d.entries), d.accepted} }
 
 func (d *image) apply(u *backend.Update) {
 	if u.Cut != 0 {
@@ -49,22 +53,45 @@ func (d *image) apply(u *backend.Update) {
 	if u.State != nil {
 		d.State = *u.State
 	}
+	for len(d.entries) < int(d.Base.Index) {
+		d.entries = append(d.entries, backend.Entry{})
+	}
 	d.entries = append(d.entries, u.Entries...)
 	d.Last = uint64(len(d.entries))
 }
 
 var levelTwo = backend.Level{Protocol: 2, App: 2}
 
-// newWorld starts proven founders 1 to n. Each has a log with the given terms, if any are given.
-func newWorld(t *testing.T, n int, logs ...[]uint64) *world {
-	w := &world{t: t, members: map[id]*member{}, committed: map[uint64]backend.Entry{}, leaders: map[uint64]uint64{}}
-	var founders []id
-	for i := range n {
-		founders = append(founders, id(i+1))
+// firstTicket is that of a founder.
+var firstTicket = backend.Ticket{Began: firstPosition, Proof: firstPosition}
+
+func voters(hosts ...id) (members backend.Membership) {
+	for _, host := range hosts {
+		members = append(members, backend.Member{Host: host, Role: backend.Voter})
 	}
-	for i, host := range founders {
-		d := image{Replica: NewState(1, 1, "test", 0, founders)}
-		d.Standing = backend.Proven
+	return members
+}
+
+func emptyWorld(t *testing.T) *world {
+	return &world{
+		t: t, members: map[id]*member{}, committed: map[uint64]backend.Entry{}, leaders: map[uint64]uint64{},
+		empty: NewState(1, 1, "test", 0),
+	}
+}
+
+// newWorld starts proven voters 1 to n, on accepted seats. Each has a log with the given terms, if any are
+// given. As in the Raft paper, the logs begin at index 1, and nobody leads. See also founded.
+func newWorld(t *testing.T, n int, logs ...[]uint64) *world {
+	w := emptyWorld(t)
+	var founders []Founder
+	for i := range n {
+		founders = append(founders, Founder{Host: id(i + 1), Accepted: true})
+	}
+	w.empty.Snapshot = origin(firstPosition, backend.FirstLevel, founders)
+	w.empty.Snapshot.Position = backend.Position{}
+	for i, f := range founders {
+		d := image{Replica: w.empty, accepted: true}
+		d.Standing, d.Ticket = backend.Proven, firstTicket
 		if logs != nil {
 			for _, term := range logs[i] {
 				d.Last++
@@ -74,8 +101,7 @@ func newWorld(t *testing.T, n int, logs ...[]uint64) *world {
 				}
 			}
 		}
-		w.members[host] = &member{disk: d, supports: levelTwo}
-		w.restart(host)
+		w.startOn(f.Host, d)
 	}
 	return w
 }
@@ -86,24 +112,33 @@ func (w *world) restart(host id) {
 	m := w.at(host)
 	w.boots++
 	m.writes = nil
-	m.Node = New(&Host{ID: host, ElectionTimeout: time.Second, CacheBytes: 1 << 30, Limits: DefaultLimits()}, m.disk.Replica,
+	m.Node = New(&Host{ID: host, ElectionTimeout: time.Second, CacheBytes: 1 << 30, Limits: DefaultLimits(), Accepted: m.disk.accepted}, m.disk.Replica,
 		Options{Boot: w.boots, Supports: m.supports, Pinned: backend.FirstLevel})
+}
+
+// startOn starts a replica on a disk that believes all it holds, as one whose mark is intact does.
+func (w *world) startOn(host id, d image) {
+	if w.members[host] == nil {
+		w.members[host] = &member{supports: levelTwo}
+	}
+	w.at(host).disk = d.clone()
+	w.restart(host)
 }
 
 // restore restarts a replica on an old disk, after a reboot, so that nothing tells it so.
 func (w *world) restore(host id, backup image) {
-	backup.Standing = backend.Unproven
-	w.at(host).disk = backup
-	w.restart(host)
+	backup.Standing = min(backup.Standing, backend.Unproven)
+	w.startOn(host, backup)
 }
 
-// wipe restarts a replica with nothing, as an invitation would.
-func (w *world) wipe(host id) {
-	if w.members[host] == nil {
-		w.members[host] = &member{supports: levelTwo}
+// wipe restarts a replica with nothing, as an invitation would, on a store that is not accepted.
+func (w *world) wipe(host id) { w.startOn(host, image{Replica: w.empty}) }
+
+// accept is an operator accepting the stores that some hosts run on.
+func (w *world) accept(hosts ...id) {
+	for _, host := range hosts {
+		w.at(host).disk.accepted, w.at(host).host.Accepted = true, true
 	}
-	w.at(host).disk = image{Replica: NewState(1, 1, "test", 0, nil)}
-	w.restart(host)
 }
 
 // only holds back every message that is not between two of the hosts.
@@ -193,6 +228,9 @@ func (w *world) check(m *member) {
 		w.leaders[m.term] = m.boot
 	}
 	for _, e := range m.disk.entries[:min(m.commit, m.log.synced)] {
+		if e.Index == 0 {
+			continue
+		}
 		if first, ok := w.committed[e.Index]; ok && (first.Term != e.Term || string(first.Data) != string(e.Data)) {
 			w.t.Fatalf("host %d has committed %+v in place of %+v", m.host.ID, e, first)
 		}

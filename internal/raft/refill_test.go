@@ -1,0 +1,206 @@
+package raft
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// These are the schedules on which simpler rules than those of seat.go lose writes, or get stuck.
+// The world fails a test as soon as two replicas have committed different entries.
+
+// counting lets some hosts work among themselves, and has them take a write.
+// It returns how many of them are proven, or 0 if the write is not committed.
+func (w *world) counting(hosts ...id) (proven int) {
+	w.t.Helper()
+	w.only(hosts...)
+	w.pass(5 * time.Second)
+	for _, host := range hosts {
+		if n := w.at(host); n.Accepting() && w.propose(host, fmt.Sprint("write ", len(w.committed))) == n.commit {
+			for _, other := range hosts {
+				if n.peer(other).standing == backend.Proven {
+					proven++
+				}
+			}
+		}
+	}
+	return proven
+}
+
+func (w *world) serves(hosts ...id) bool {
+	w.t.Helper()
+	return w.counting(hosts...) > 0
+}
+
+// wantCounting is counting for all hosts. If they serve, each that counts must have every committed entry.
+func (w *world) wantCounting(want int, when string) {
+	w.t.Helper()
+	got := w.counting([]id{1, 2, 3, 4, 5}[:len(w.members)]...)
+	w.expect(got == want, fmt.Sprintf("%d hosts count %s, and not %d", want, when, got))
+	for index := range w.committed {
+		w.expect(got == 0 || w.at(w.leader()).commit >= index, "the leader has every write "+when)
+	}
+}
+
+// refilledBehindC has A and the new B commit a write, while C holds the Rejoin but not its commit.
+func refilledBehindC(t *testing.T) (w *world, oldB image, rejoin backend.Entry) {
+	const a, b, c = 1, 2, 3
+	w = founded(t, 3)
+	w.hold = func(m *Message) bool { return m.To == c && m.Commit > 2 }
+	oldB = w.refill(b)
+	w.only(a, b)
+	w.expect(w.propose(a, "x") == w.at(a).commit && w.at(c).log.last == 3 && w.at(c).commit == 2, "the write is committed without C")
+	return w, oldB, w.at(c).disk.entries[2]
+}
+
+func TestAReplacedVolumeAndAVoterThatHasOnlyHeardOfTheRejoinElectNobody(t *testing.T) {
+	w, oldB, _ := refilledBehindC(t)
+	w.startOn(2, oldB)
+	w.expect(!w.serves(2, 3) && w.at(3).term == 1, "neither wins")
+	w.wantCounting(3, "once A is back")
+}
+
+func TestAReplacedVolumeThatHasReceivedTheRejoinDoesNotCountItself(t *testing.T) {
+	for commit := uint64(2); commit <= 3; commit++ {
+		w, oldB, rejoin := refilledBehindC(t)
+		w.startOn(2, oldB)
+		w.only(2, 3)
+		w.deliver(Message{Type: MsgAppend, From: 1, To: 2, Term: 1, Index: 2, LogTerm: 1, Commit: commit, Entries: []backend.Entry{rejoin}})
+		w.campaign(2)
+		w.expect(w.at(2).log.last == 3 && !w.serves(2, 3) && w.at(2).term == 1, "neither wins")
+		w.wantCounting(3, "once A is back")
+	}
+}
+
+func TestAReplacedVolumeNeitherCommitsNorConfirmsAReadForADeposedLeader(t *testing.T) {
+	const a, b, c = 1, 2, 3
+	w := founded(t, 3)
+	oldB := w.refill(b)
+	w.only(b, c)
+	w.elect(c)
+	w.expect(w.propose(c, "kept") == w.at(c).commit, "the new B and C commit in a later term")
+
+	w.startOn(b, oldB)
+	w.only(a, b)
+	index, question := w.propose(a, "lost"), w.at(a).AskRead()
+	w.beat(a)
+	w.expect(w.at(a).Leads() && w.at(a).peer(b).match >= index, "the old B acknowledges A")
+	w.expect(w.at(a).commit < index && !w.at(a).hasAnswered(question) && !w.serves(a, b), "A gets nothing done")
+	w.wantCounting(3, "once C is back")
+}
+
+// rebootedWithoutVolumes has five hosts reboot in turn, each on the empty disk beneath its volume.
+func rebootedWithoutVolumes(t *testing.T) (w *world, volumes map[id]image) {
+	w, volumes = founded(t, 5), map[id]image{}
+	for i, want := range []int{5, 5, 4, 3, 0} {
+		host := id(i + 1)
+		volumes[host] = w.at(host).disk.clone()
+		w.wipe(host)
+		w.wantCounting(want, fmt.Sprintf("after host %d has lost its volume", host))
+	}
+	return w, volumes
+}
+
+func TestVolumesThatAllMissedARebootWaitForVouchingAndHaveEveryWrite(t *testing.T) {
+	w, volumes := rebootedWithoutVolumes(t)
+	for host, volume := range volumes {
+		w.restore(host, volume)
+	}
+	w.wantCounting(0, "after the blackout")
+	for _, m := range w.members {
+		m.Vouch()
+	}
+	w.wantCounting(5, "after vouching")
+}
+
+func TestVolumesThatAreMountedAgainFromLastToFirstNeedNoVouching(t *testing.T) {
+	w, volumes := rebootedWithoutVolumes(t)
+	for i, want := range []int{0, 4, 5, 5, 5} {
+		host := id(5 - i)
+		w.restore(host, volumes[host])
+		w.wantCounting(want, fmt.Sprintf("with the volume of host %d back", host))
+	}
+}
+
+func TestAHostThatHasRunElsewhereDoesNotCountInFullOnItsOriginal(t *testing.T) {
+	for name, move := range map[string]func(*world){
+		"empty":  func(w *world) { w.wipe(5) },
+		"a copy": func(w *world) { w.restore(5, w.at(5).disk) },
+	} {
+		w := founded(t, 5)
+		original := w.at(5).disk.clone()
+		move(w)
+		w.wantCounting(5, "after the move")
+		w.only(1, 2, 5)
+		w.expect(w.propose(1, "x") == w.at(1).commit, "three commit a write")
+		w.startOn(5, original)
+		w.expect(!w.serves(3, 4, 5), "the three that lack it elect nobody, if the other disk was "+name)
+		w.wantCounting(5, "once all are back")
+	}
+}
+
+func TestCopiesOfThreeVolumesThatAnswerTheLeaderDoNotEndTheGroup(t *testing.T) {
+	for _, getEntries := range []bool{false, true} {
+		w := founded(t, 5)
+		originals := []*member{w.at(3), w.at(4), w.at(5)}
+		for _, m := range originals {
+			delete(w.members, m.host.ID)
+			w.restore(m.host.ID, m.disk)
+		}
+		w.hold = func(m *Message) bool { return m.Type == MsgAppend && !getEntries }
+		w.at(1).Tick(true)
+		w.settle()
+		w.expect(w.at(1).peer(5).boot == w.at(5).boot && (w.entriesOf(2, backend.EntryRejoin) == 3) == getEntries, "the leader has heard the copies")
+		for _, m := range originals {
+			w.members[m.host.ID] = m
+		}
+		w.wantCounting(5, "once the copies have stopped")
+	}
+}
+
+func TestASecondBlackoutThatInterruptsTheRejoinsOfTheFirstNeedsNoOperator(t *testing.T) {
+	w := founded(t, 5)
+	blackout := func() {
+		for host := id(1); host <= 5; host++ {
+			w.restore(host, w.at(host).disk)
+		}
+	}
+	blackout()
+	w.hold = func(m *Message) bool { return m.Type == MsgAppend && m.To != 2 }
+	w.elect(1)
+	w.expect(w.entriesOf(2, backend.EntryRejoin) >= 4 && w.entriesOf(3, backend.EntryRejoin) == 0, "the Rejoins have reached two logs")
+	blackout()
+	w.wantCounting(5, "after the second")
+}
+
+func TestThreeFollowersThatRestartEmptyUnderOneLeaderLeaveAMajorityItsSeats(t *testing.T) {
+	w := founded(t, 5)
+	volumes := map[id]image{}
+	for host := id(3); host <= 5; host++ {
+		volumes[host] = w.at(host).disk.clone()
+		w.wipe(host)
+	}
+	w.beat(1)
+	w.expect(w.entriesOf(1, backend.EntryRejoin) == 2 && w.at(1).commit == 2, "only two are given seats, though neither is committed")
+	w.expect(w.at(3).AwaitsAcceptance() == nil && slices.Equal(w.at(5).AwaitsAcceptance(), []id{3, 4}), "only the third waits for an operator")
+	for host, volume := range volumes {
+		w.startOn(host, volume)
+	}
+	w.wantCounting(5, "with the volumes back")
+}
+
+func TestTheThirdDiskThatDiesWaitsUntilAnotherHasBeenAccepted(t *testing.T) {
+	w := founded(t, 5)
+	for i, want := range []int{5, 5, 4} {
+		w.wipe(id(i + 1))
+		w.wantCounting(want, fmt.Sprintf("after %d disks have died", i+1))
+	}
+	w.expect(slices.Equal(w.at(3).AwaitsAcceptance(), []id{1, 2}), "it names the two that were refilled")
+	w.accept(3)
+	w.wantCounting(4, "if only its own store is accepted")
+	w.accept(1)
+	w.wantCounting(5, "after one more acceptance")
+}
