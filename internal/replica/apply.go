@@ -80,6 +80,9 @@ func (r *replica) feedMachine() {
 		return // a founding may yet be thrown away, so it must leave no stamp
 	}
 	kind := r.machine.kind
+	if first := r.node.Snapshot(); r.applied < first.Index && first.Blob == 0 && kind.Open == nil && r.broken == nil {
+		r.machineReturned(r.machine.restore(first, nil), first.Index) // there is nothing to read, so it waits for no turn at the disk
+	}
 	if r.applied < r.node.Snapshot().Index || (r.machine.sm == nil && (kind.Open != nil || kind.ConcurrentQueries || r.broken != nil)) {
 		r.restore()
 		return
