@@ -3,11 +3,13 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"log"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -73,34 +75,39 @@ func (s afloatSetting) start(o nodeOptions) (system, error) {
 	for group := 1; group <= o.Groups; group++ {
 		sys.groups[group] = host.Group(afloat.GroupID(group))
 	}
-	if config.ID == 1 {
-		go func() {
-			if err := found(host, o.Groups); err != nil {
-				log.Fatal(err)
-			}
-		}()
-	}
+	go func() {
+		if err := found(host, o.Groups); err != nil {
+			log.Fatal(err)
+		}
+	}()
 	return sys, nil
 }
 
-// found founds the cluster and its groups, unless this host has been started before.
+// found has host 1 found the cluster, and each host the groups that it is to lead, unless an earlier start has done that.
 func found(host *afloat.Host, groups int) error {
 	ctx := context.Background()
-	if host.ClusterID() != 0 {
-		return nil
-	}
-	if err := host.Init(ctx); err != nil {
-		return err
+	if host.ID() == 1 && host.ClusterID() == 0 {
+		if err := host.Init(ctx); err != nil {
+			return err
+		}
 	}
 	var all errgroup.Group
-	for group := 1; group <= groups; group++ {
+	for group := int(host.ID()); group <= groups; group += hosts {
 		var founders []afloat.HostID
 		for i := range hosts {
 			founders = append(founders, afloat.HostID(preferredLeader(group+i)))
 		}
 		all.Go(func() error {
-			_, err := host.Create(ctx, afloat.GroupID(group), "sum", founders...)
-			return err
+			for {
+				switch _, err := host.Create(ctx, afloat.GroupID(group), "sum", founders...); {
+				case errors.Is(err, afloat.ErrNoCluster), errors.Is(err, afloat.ErrNotAccepted): // host 1's Init is still under way
+					time.Sleep(50 * time.Millisecond)
+				case errors.Is(err, afloat.ErrExists):
+					return nil
+				default:
+					return err
+				}
+			}
 		})
 	}
 	return all.Wait()

@@ -18,6 +18,20 @@ groups:
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} have stopped for a fault."
           action: "`afloat status` gives the reason."
+      - alert: AfloatReplicasAwaitAcceptance
+        expr: afloat_replicas_awaiting_acceptance > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} do not vote, because too many of their peers are on stores that are not yet accepted."
+          action: "Reboot no other host. Check the mounts, and run the `afloat host accept` that `afloat status` gives."
+      - alert: AfloatOtherHistory
+        expr: afloat_replicas_other_history > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} keep meeting another history of their group."
+          action: "`afloat status` names the groups and hosts. Stop those that hold the wrong history."
       - alert: AfloatBackendsDiffer
         expr: afloat_mirror_mismatch > 0
         labels: {severity: page}
@@ -60,6 +74,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
           action: "Start it, or run `afloat host replace`."
+      - alert: AfloatStoreNotAccepted
+        expr: afloat_store_accepted * on (job, instance) group_left (id) afloat_host_info == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} runs on a store that nobody has accepted. Its disk is new, or its volume is not mounted."
+          action: "Mount the volume. If the disk is meant to be new, run `afloat host accept --host {{ $labels.id }}`."
+      - alert: AfloatStrangerRefused
+        expr: increase(afloat_stranger_refusals_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has refused a host of another cluster with the same name."
+          action: "`afloat status` gives its address. Stop it, or mend its cluster file or its folder."
       - alert: AfloatGroupsDegraded
         expr: sum by (job) (afloat_groups_degraded) > 0 unless max by (job) (afloat_rollout_active) > 0
         for: 15m

@@ -67,8 +67,7 @@ func TestEmptyHostsWaitForInitAndHostsWithoutVolumesForThose(t *testing.T) {
 	add(100, 100)
 
 	restartAll(func(data string) error { return errors.Join(os.Rename(data, data+"-volume"), os.Mkdir(data, 0o700)) })
-	s.refuses("the volume is missing on hosts 1, 2, 3", newProgram, "init", "--cluster", file)
-	expectWaiting("Mount the volume", "the volume is missing")
+	expectWaiting("check that this host's volume is mounted", "mount the hosts' volumes")
 
 	restartAll(func(data string) error { return errors.Join(os.RemoveAll(data), os.Rename(data+"-volume", data)) })
 	add(1, 101)

@@ -46,6 +46,7 @@ func (r rig) replaceHost(old afloat.HostID) (steps []string) {
 	const bystander = 3
 	heir, err := r.Add(r.ctx, r.Hosts()[old-1].Zone, local.New)
 	r.check(err)
+	r.operate("host accept", "--host", heir)
 	r.operate("host replace", "--host", old, "--with", heir)
 	r.eventually("a bystander has seen it all", func() bool {
 		members := r.replica(bystander).Members
@@ -165,7 +166,8 @@ func TestAnOldReleaseOnAWipedDiskIsSentNothingOfLevel2(t *testing.T) {
 			})
 			load.flows()
 			r.statusSays("left behind: host 3")
-			if st := r.replica(3); st.Level.Protocol > 1 || st.Snapshot != 0 || st.Standing == "proven" || st.Stopped != "" {
+			// It may have the snapshot that the group was founded with, at index 1 and level 1.
+			if st := r.replica(3); st.Level.Protocol > 1 || st.Snapshot > 1 || st.Standing == "proven" || st.Stopped != "" {
 				t.Errorf("the old replica is %+v", st)
 			}
 			for _, e := range r.logOf(3) {

@@ -30,6 +30,7 @@ func TestHostsComeAndGoInAMixedFleet(t *testing.T) {
 	r.eventually("the retired hosts have stopped", func() bool { return !r.Running(1) && !r.Running(3) })
 	r.eventually("the fleet is healthy", func() bool { return r.status().Healthy })
 
+	r.operate("host accept", "--host=6,7")
 	r.operate("group remove-replica", "--group", 1, "--host", 4)
 	r.operate("group add-replica", "--group", 1, "--host", 4)
 	r.operate("group transfer", "--group", 1, "--host", 4)

@@ -105,6 +105,8 @@ func TestRebalanceMovesAScatteredFleetIntoCellsAndFillsANewCell(t *testing.T) {
 				_, err := r.Add(r.ctx, "", "")
 				r.check(err)
 			}
+			r.refuses("`afloat host accept --host 7,8,9`", newProgram, r.operatorArgs("rebalance", "--yes")...)
+			r.operate("host accept", "--host=7,8,9")
 			r.says(" 18 replicas are copied", "rebalance", "--yes")
 			r.says("0 replicas are copied", "rebalance", "--leaders=concentrated", "--yes")
 			r.says("0 groups change", "rebalance")

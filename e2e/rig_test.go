@@ -197,13 +197,16 @@ func (r rig) dial() *kv.Client {
 // status is spelled out here, and not taken from package fleet, so that a
 // renamed field breaks these tests as it would break a script.
 type status struct {
-	Healthy    bool `json:"healthy"`
-	Reversible bool `json:"reversible"`
-	Hosts      []struct {
+	Healthy          bool            `json:"healthy"`
+	Reversible       bool            `json:"reversible"`
+	Unaccepted       []afloat.HostID `json:"unaccepted"`
+	AwaitsAcceptance []afloat.HostID `json:"awaits_acceptance"`
+	Hosts            []struct {
 		ID        afloat.HostID `json:"id"`
 		Up        bool          `json:"up"`
 		Release   string        `json:"release"`
 		Build     string        `json:"build"`
+		Accepted  bool          `json:"accepted"`
 		TrustDisk bool          `json:"trust_disk"`
 		Authority string        `json:"authority"`
 		Mirror    string        `json:"mirror"`

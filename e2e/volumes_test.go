@@ -141,11 +141,9 @@ func TestHostsWhoseVolumesAreAllMissingWaitAndServeWhenTheyReturn(t *testing.T) 
 			for range 2 { // a restart on the empty folder must not make it look new
 				b.killAll()
 				b.startAll(b.runtime)
-				b.awaitAllSay("disk is missing")
-				b.refuses("disk is missing", newProgram, "init", "--cluster", b.file)
+				b.awaitAllSay("msg=waiting", "check that this host's volume is mounted")
 			}
-			b.refuses("disk is missing", newProgram, "host", "vouch", "--cluster", b.file, "--host", 1)
-			if status := b.status(); strings.Contains(status, "yes: all") {
+			if status := b.status(); strings.Contains(status, "yes: all") || !strings.Contains(status, "mount the hosts' volumes") {
 				t.Fatalf("with no volumes, the status is:\n%s", status)
 			}
 			giveBack(b, volumes)
@@ -158,13 +156,18 @@ func TestHostsWhoseVolumesAreAllMissingWaitAndServeWhenTheyReturn(t *testing.T) 
 func TestAClusterWhoseDataIsMeantToBeGoneCanBeFoundedAgain(t *testing.T) {
 	b := foundByHand(t)
 	b.unmountAll()
-	for _, h := range b.cluster.Hosts {
-		b.succeeds(newProgram, "store", "forget", "--data", h.Data, "--runtime-dir", b.runtime, "--id", h.ID, "--cluster-name", b.cluster.Name)
-	}
 	b.startAll(b.runtime)
 	b.succeeds(newProgram, "init", "--cluster", b.file)
 	b.awaitHealthy()
 	b.add(1, 1)
+}
+
+func TestAStoreWhoseMarkIsForgottenIsUnproven(t *testing.T) {
+	b := foundByHand(t)
+	b.killAll()
+	b.succeeds(newProgram, "store", "forget", "--data", b.cluster.Hosts[0].Data, "--runtime-dir", b.runtime)
+	b.startAll(b.runtime)
+	b.awaitLine([]string{b.hosts[0].log}, "lowering the standing", "to=unproven")
 }
 
 func TestVouchingForStaleReplicasFails(t *testing.T) {
@@ -207,15 +210,20 @@ func TestSevenOfTenVolumesGoMissingUnderLoadAndReturn(t *testing.T) {
 		r.check(os.Rename(r.data(id), r.data(id)+".away"))
 		r.check(r.Start(r.ctx, id, ""))
 	}
-	r.eventually(fmt.Sprintf("host %d has rejoined group %d without its volume", members[0], group.Group), func() bool {
-		held, _ := r.Fleet().Groups(r.ctx, members[0])
-		return slices.ContainsFunc(held, func(g afloat.GroupStatus) bool { return g.Group == group.Group && g.Standing == "proven" })
-	})
+	var beneath afloat.GroupStatus
+	provenWith := func(seat func(afloat.GroupStatus) bool) func() bool {
+		return func() bool {
+			held, _ := r.Fleet().Groups(r.ctx, members[0])
+			return slices.ContainsFunc(held, func(g afloat.GroupStatus) bool { return g.Group == group.Group && g.Standing == "proven" && seat(g) })
+		}
+	}
+	r.eventually(fmt.Sprintf("host %d has rejoined group %d without its volume", members[0], group.Group),
+		provenWith(func(g afloat.GroupStatus) bool { beneath = g; return true }))
 
 	for _, id := range missing {
 		r.check(errors.Join(os.Rename(r.data(id), r.data(id)+".beneath"), os.Rename(r.data(id)+".away", r.data(id))))
 	}
-	r.awaitLine([]string{r.LogFile(members[0])}, "to=stale", "on another disk")
+	r.eventually("its volume has had to rejoin, and has a new seat", provenWith(func(g afloat.GroupStatus) bool { return g.Seat.Index > beneath.Seat.Index }))
 	r.eventually("the fleet is healthy", func() bool {
 		out, _ := r.command(newProgram, r.operatorArgs("status")...).Output()
 		return strings.Contains(string(out), "yes: all 10 hosts are up")

@@ -36,7 +36,7 @@ func TestOnlyAnOperatorsCertificateChangesAnything(t *testing.T) {
 	nobody.http.Transport.(*http.Transport).TLSClientConfig = &tls.Config{InsecureSkipVerify: true} //nolint:gosec // a stranger
 
 	for _, c := range []*Client{host, client, nobody} {
-		for _, what := range []string{"init", "drain", "vouch", "restart", "upgrade", "storage/migrate", "storage/drop", "group/change", "group/recover"} {
+		for _, what := range []string{"init", "init/join", "accept", "drain", "vouch", "restart", "upgrade", "storage/migrate", "storage/drop", "group/change", "group/recover"} {
 			f.mustFail(c.order(f.ctx, 2, what, order{}), ErrDenied)
 		}
 		for _, path := range []string{"/v1/backup", "/v1/status", "/extra"} {

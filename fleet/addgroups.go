@@ -12,7 +12,7 @@ import (
 )
 
 // Groups are added in three steps. Their founders are recorded in Directory.Pending, so that a second run has the same.
-// The driver has them found each group, and raises it to the committed level. Only then do the groups
+// The driver has the first of them found each group, and raises it to the committed level. Only then do the groups
 // move to Directory.Groups, by which clients are routed. So a group that is lost before that held no write.
 
 // AddGroups founds groups in a running fleet until it has total of them, and returns once they are in the directory. They take the next
@@ -29,6 +29,9 @@ func (c *Client) AddGroups(ctx context.Context, total int, onEvent func(Event)) 
 		planned, err := s.placeNew(total)
 		if err != nil {
 			return err
+		}
+		if err := notAccepted(s.toAcceptForFounding(slices.Concat(s.dir.Pending, planned))); err != nil {
+			return fmt.Errorf("no group was added: %w", err)
 		}
 		if err := d.amend(ctx, command{Op: opPlanGroups, Placements: planned}); err != nil {
 			return err
@@ -100,7 +103,9 @@ func (d *driver) found(ctx context.Context, p Placement) error {
 	err := retry(ctx, d.patience, func() error {
 		st, err := d.leaderOf(ctx, p.Group, p.Hosts)
 		if err != nil {
-			if err = d.orderFounding(ctx, p); err == nil {
+			brief, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			if err = d.order(brief, p.Hosts[0], "group/create", order{holder: d.holder, Group: p.Group}); err == nil {
 				st, err = d.leaderOf(ctx, p.Group, p.Hosts)
 			}
 		}
@@ -110,32 +115,21 @@ func (d *driver) found(ctx context.Context, p Placement) error {
 		return errors.Join(errors.New("it is not at the committed level"), d.briefOrder(ctx, st.Leader, "upgrade"))
 	})
 	if err != nil {
-		return fmt.Errorf("group %d is not founded, which takes all of %s; start them, on empty folders if need be, and run this again: %w",
+		return fmt.Errorf("group %d is not founded, which takes all of %s; start them, and run this again: %w",
 			p.Group, listed("host", p.Hosts), err)
 	}
 	return nil
 }
 
-// orderFounding tells every founder, since one that has restarted takes no further part unless it is told to.
-func (d *driver) orderFounding(ctx context.Context, p Placement) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	errs := make([]error, len(p.Hosts))
-	fanOut(len(p.Hosts), func(i int) {
-		errs[i] = d.order(ctx, p.Hosts[i], "group/create", order{holder: d.holder, Group: p.Group})
-	})
-	return errors.Join(errs...)
-}
-
-// createPending is this host's part in founding a group. It believes the directory's quorum, and not the order, that the group is new.
+// createPending founds a group. It believes the directory's quorum, and not the order, that the group is new.
 func (a *Agent) createPending(ctx context.Context, o order) error {
 	if _, err := a.head(ctx); err != nil {
 		return err
 	}
 	dir := a.newest()
-	i := slices.IndexFunc(dir.Pending, func(p Placement) bool { return p.Group == o.Group && p.Has(a.self.ID) })
+	i := slices.IndexFunc(dir.Pending, func(p Placement) bool { return p.Group == o.Group })
 	if i < 0 {
-		return fmt.Errorf("%w: the directory has no group %d for this host to found", ErrRefused, o.Group)
+		return fmt.Errorf("%w: the directory has no group %d that is still to be founded", ErrRefused, o.Group)
 	}
 	a.meetPeers(dir)
 	return a.create(ctx, dir.Pending[i], dir.Kind)

@@ -50,6 +50,7 @@ type Agent struct {
 	options Options
 	config  afloat.Config
 	self    Host
+	place   StorePlace
 	host    *afloat.Host
 	client  *Client
 	log     *slog.Logger
@@ -65,8 +66,7 @@ type Agent struct {
 	offered atomic.Pointer[Directory] // the newest that was heard of
 	news    chan struct{}
 
-	blocksFounding atomic.Pointer[error] // why this host has refused to found a group, or nil
-	proposed       proposedIDs
+	proposed proposedIDs
 
 	orders     sync.Mutex // held while an order is checked and carried out
 	busy       atomic.Bool
@@ -117,7 +117,7 @@ func (a *Agent) start() error {
 	if a.host, err = afloat.Start(a.config); err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	a.book, a.client.ownCluster = dir, a.host.ClusterID
+	a.book, a.client.ownCluster, a.place = dir, a.host.ClusterID, placeOf(a.config.Dir)
 	if dir != nil {
 		a.meetPeers(dir)
 	}

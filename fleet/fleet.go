@@ -17,6 +17,8 @@
 // own: it reads the fleet and does what is missing, so it can be killed anywhere
 // and run again.
 //
+// No store is accepted but by [Client.Accept], or by [Client.Init] in a new cluster.
+//
 // A host is restarted only while every other voter of each of its groups is
 // healthy; only a rollback does without dead ones, as long as a majority remains.
 // No host accepts a command line or a binary: an order can only name a
@@ -31,6 +33,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/afloat-raft/afloat"
 )
 
 // Reasons for which an operation is refused. Each comes wrapped with its remedy.
@@ -61,7 +65,10 @@ var refusals = map[string]error{
 var errSlow = errors.New("still under way")
 
 // setbacks are the errors that callers tell apart, and after which trying again may help.
-var setbacks = map[string]error{"slow": errSlow, "missed": errMissed, "other_cluster": errOtherCluster}
+var setbacks = map[string]error{
+	"slow": errSlow, "missed": errMissed, "other_cluster": errOtherCluster, "partial_backup": afloat.ErrPartialBackup,
+	"not_accepted": afloat.ErrNotAccepted, // a seat is accepted a moment after its store
+}
 
 // fault is an error as it travels between processes.
 type fault struct {

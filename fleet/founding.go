@@ -1,15 +1,18 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"sync"
 	"time"
 
 	"github.com/afloat-raft/afloat"
 )
 
-// Once [Client.Init] has put the first directory in the directory's log, the hosts found
-// the application's groups by themselves, each with the founders that the directory names.
+// Once [Client.Init] has put the first directory in the directory's log, the first host of each
+// placement founds that group. The group's other hosts only answer it.
 //
 // A group that has had a leader is marked as founded in the directory, and is never
 // created again: if all its disks are lost, it stays down rather than come back empty.
@@ -19,25 +22,30 @@ import (
 
 // keepFounding tells the directory what it lacks of this host, until nothing is left.
 func (a *Agent) keepFounding() {
-	begun, said := false, ""
+	founding, settle := context.WithCancel(a.ctx)
+	defer settle()
+	begin := sync.OnceFunc(func() { a.loops.Go(func() { a.foundGroups(founding) }) })
+	said := ""
 	for start := time.Now(); ; {
 		e := a.edition.Load()
-		dir := e.dir
-		said = a.sayWhyWaiting(said)
-		cmd, settled := a.nextFoundingStep(dir)
+		if why := a.Waiting(); why != nil && why.Error() != said {
+			said = why.Error()
+			a.log.Info("waiting", "why", why)
+		}
+		cmd, settled := a.nextFoundingStep(e.dir)
 		if settled {
 			return
 		}
-		ctx, cancel := context.WithTimeout(a.ctx, callTimeout)
-		if dir.Version > 0 && !dir.founded() && !begun {
-			begun = a.beginFounding(ctx)
+		if e.dir.Version > 0 && !e.dir.founded() {
+			begin()
 		}
 		if cmd.Op != "" {
+			ctx, cancel := context.WithTimeout(a.ctx, callTimeout)
 			if _, err := a.client.submit(ctx, cmd); isFinal(err) {
 				a.stop(err)
 			}
+			cancel()
 		}
-		cancel()
 		select {
 		case <-e.outdated:
 			start = time.Now()
@@ -48,48 +56,45 @@ func (a *Agent) keepFounding() {
 	}
 }
 
-// beginFounding starts to found those of this host's groups that the directory's quorum calls new, and reports whether it got an answer.
-// Every founder does so at each start, since one that has restarted or lost its disk takes no further part unless it is told to.
-func (a *Agent) beginFounding(ctx context.Context) bool {
-	if _, err := a.head(ctx); err != nil {
-		return false
-	}
-	dir := a.newest()
-	a.meetPeers(dir)
-	for _, p := range dir.Groups {
-		if !p.Founded && p.Has(a.self.ID) {
-			a.loops.Go(func() {
-				if err := a.create(a.ctx, p, dir.Kind); err != nil && a.ctx.Err() == nil && !errors.Is(err, afloat.ErrStopped) {
-					a.log.Error("a group could not be founded", "group", p.Group, "kind", dir.Kind, "err", err)
-				}
-			})
+// foundGroups founds the groups that begin with this host, and that the directory's quorum calls new. It runs
+// at each start, since a restart forgets a proposal. It tries again after a failure, which an operator may mend meanwhile.
+func (a *Agent) foundGroups(ctx context.Context) {
+	said := ""
+	_ = retry(ctx, forever, func() error {
+		if _, err := a.head(ctx); err != nil {
+			return errAgain
 		}
-	}
-	return true
+		dir := a.newest()
+		a.meetPeers(dir)
+		errs := make([]error, len(dir.Groups))
+		var all sync.WaitGroup
+		for i, p := range dir.Groups {
+			if !p.Founded && p.Hosts[0] == a.self.ID {
+				all.Go(func() { errs[i] = a.create(ctx, p, dir.Kind) })
+			}
+		}
+		all.Wait()
+		err := cmp.Or(errs...)
+		if err != nil && ctx.Err() == nil && err.Error() != said {
+			said = err.Error()
+			a.log.Warn("not every group can be founded yet", "err", err)
+		}
+		return err
+	})
 }
 
-// create founds a group, unless that has been done. A host that held the group on a disk which is now missing cannot
-// tell whether it has. If the other founders have no leader either, the group waits for the operator, who is told why.
+// create founds a group that begins with this host, unless one of its hosts knows that this has been done.
 func (a *Agent) create(ctx context.Context, p Placement, kind string) error {
-	_, err := a.host.Create(ctx, p.Group, kind, p.Hosts...)
-	for start := time.Now(); errors.Is(err, afloat.ErrBusy) && sleep(ctx, pollGap(start)) == nil; { // an empty replica is being deleted
-		_, err = a.host.Create(ctx, p.Group, kind, p.Hosts...)
+	if p.Hosts[0] != a.self.ID {
+		return fmt.Errorf("%w: it is host %d that founds %s", ErrRefused, p.Hosts[0], groupName(p.Group))
 	}
-	if errors.Is(err, afloat.ErrExists) {
-		return nil
-	}
-	return err
-}
-
-// diskMissing returns what shows that the host was started without its volume, or nil.
-func (a *Agent) diskMissing() error {
-	if why := a.blocksFounding.Load(); why != nil && !a.edition.Load().dir.founded() {
-		return *why
+	if _, err := a.host.Create(ctx, p.Group, kind, p.Hosts...); !errors.Is(err, afloat.ErrExists) {
+		return err
 	}
 	return nil
 }
 
-// nextFoundingStep returns an empty command while it has to wait.
+// nextFoundingStep returns an empty command while it has to wait. A group has a leader only once its first entry is committed.
 func (a *Agent) nextFoundingStep(dir *Directory) (cmd command, settled bool) {
 	if dir.Version == 0 {
 		return command{}, false
@@ -109,7 +114,7 @@ func (a *Agent) nextFoundingStep(dir *Directory) (cmd command, settled bool) {
 	return command{Op: opFounded, Groups: led}, false
 }
 
-// Why a host has no directory to route clients by, besides [afloat.ErrDiskMissing].
+// Why a host has no directory to route clients by.
 var (
 	errNoCluster = errors.New("this host's store is empty, and it has found no cluster to join. " +
 		"If the cluster is new, run `afloat init` once all its hosts are up. If it is not, check that this host's volume is mounted")
@@ -121,26 +126,13 @@ var (
 // Waiting says why [Agent.Directory] is nil, and returns nil once it is not. A host that
 // is started on an empty folder founds nothing: it waits for its cluster, or for [Client.Init].
 func (a *Agent) Waiting() error {
-	switch dir, missing := a.edition.Load().dir, a.diskMissing(); {
+	switch dir := a.edition.Load().dir; {
 	case dir.founded():
 		return nil
-	case missing != nil:
-		return missing
 	case dir.Version > 0:
 		return errFounding
 	case a.host.ClusterID() != 0:
 		return errNoDirectory
 	}
 	return errNoCluster
-}
-
-// sayWhyWaiting logs the reason for which the host waits, unless it has just said that.
-func (a *Agent) sayWhyWaiting(said string) string {
-	switch err := a.Waiting(); {
-	case err == nil || err.Error() == said:
-		return said
-	default:
-		a.log.Info("waiting", "why", err)
-		return err.Error()
-	}
 }

@@ -58,7 +58,8 @@ type testFleet struct {
 	runtime string // holds the hosts' runtime folders
 	ip      string
 	file    Cluster
-	skewed  afloat.HostID // its counters start at one
+	skewed  afloat.HostID      // its counters start at one
+	amend   func(*afloat.Kind) // unless nil, it changes every host's counters
 
 	mu         sync.Mutex
 	agents     map[afloat.HostID]*Agent
@@ -153,6 +154,9 @@ func (f *testFleet) config(id afloat.HostID, release string) afloat.Config {
 	kind := afloat.Kind{Name: "counter", Level: 1, New: func(afloat.GroupID) afloat.StateMachine { return new(counter) }}
 	if id == f.skewed {
 		kind.New = func(afloat.GroupID) afloat.StateMachine { return &counter{n: 1} }
+	}
+	if f.amend != nil {
+		f.amend(&kind)
 	}
 	c := afloat.Config{
 		ID: id, Dir: filepath.Join(f.root, fmt.Sprint("host-", id)), RuntimeDir: filepath.Join(f.runtime, fmt.Sprint("run-", id)),

@@ -8,25 +8,24 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/afloat-raft/afloat"
 )
 
-// Init draws an id for the cluster, and proposes it to every host. The host with the lowest id then makes
-// three steps: it takes that id, founds the directory's group, and puts the draft of its cluster file in
-// that group's log. Each step is skipped if it has been made, so an Init that was cut off goes on.
+// Init draws an id for the cluster, and proposes it to every host. Each host then takes that id and accepts its store. Last, the
+// host with the lowest id founds the directory's group, and puts the draft of its cluster file in that group's log.
+// Each step is skipped if it has been made, so an Init that was cut off goes on.
 //
-// An empty host also learns the id of a peer that connects to it. So an id alone may be that of a cluster
-// whose volumes are missing, and Init goes on under it only if some host remembers that it was proposed.
+// An empty host also learns the id of a peer that connects to it. So an id alone may be that of a cluster whose volumes
+// are missing, and Init goes on under it only if some host remembers that it was proposed, or has accepted its store under it.
 
-// Init founds a cluster on hosts that were started empty, and returns once every group has a
-// leader. Nothing else founds one. It reports false, and changes nothing, if the cluster exists.
+// Init founds a cluster on hosts that were started empty, accepts their stores, and returns once every group has a
+// leader. Nothing else founds one. If the cluster exists it reports false, changes nothing, and accepts no store.
 //
-// Every host of the cluster file must answer. Init refuses if one of them has lost a store,
-// or holds anything but what an interrupted Init left behind.
+// Every host of the cluster file must answer. Init refuses if one of them holds anything but what an interrupted Init left
+// behind. It cannot tell new hosts from those of a cluster whose volumes are all missing, so never call it at every start.
 func (c *Client) Init(ctx context.Context) (founded bool, err error) {
-	id := drawClusterID()
+	drawn := afloat.ClusterID(max(rand.Uint64(), 1))
 	err = retry(ctx, c.patience, func() error {
 		s, err := c.surveyPatiently(ctx)
 		if err != nil {
@@ -36,41 +35,49 @@ func (c *Client) Init(ctx context.Context) (founded bool, err error) {
 			founded = founded || !s.dir.founded()
 			return c.checkExisting(ctx, s)
 		}
-		if _, err := s.checkEmpty(); err != nil {
+		begun, err := s.checkEmpty()
+		if err != nil {
 			return err
 		}
-		hosts := s.dir.hostIDs()
-		// It is enough that one host remembers the id, so a host that does not hear of it is no reason to stop.
-		fanOut(len(hosts), func(i int) { _ = c.order(ctx, hosts[i], "init/propose", order{ClusterID: id}) })
 		founded = true
-		return c.orderInit(ctx, s.dir.Own.Hosts)
+		return c.orderInit(ctx, s, cmp.Or(begun, drawn))
 	})
 	if err != nil || !founded {
 		return false, err
 	}
-	return true, c.awaitFounding(ctx)
+	return true, c.awaitFleet(ctx, (*survey).founding)
 }
 
-// awaitFounding waits for as long as the groups take, unless one of their founders is down or has lost its store. A founder that
-// has lost its store refuses to found again what it held there, so only the operator can end that wait.
-func (c *Client) awaitFounding(ctx context.Context) error {
-	whole := time.Now()
-	return retry(ctx, forever, func() error {
-		s, err := c.surveyPatiently(ctx)
-		if err != nil || s.led() == nil {
-			return err
-		}
-		trouble := s.missingDisks()
-		if down := sortedKeys(s.down); trouble == nil && len(down) > 0 {
-			trouble = fmt.Errorf("%w: not every group is founded; start %s, and run this again", ErrRefused, listed("host", down))
-		}
-		if trouble == nil {
-			whole = time.Now()
-		} else if time.Since(whole) > c.patience {
-			return trouble
-		}
-		return s.led()
-	})
+// orderInit founds the directory on hosts that a survey has found empty. A host that has restarted since then refuses its order.
+func (c *Client) orderInit(ctx context.Context, s *survey, id afloat.ClusterID) error {
+	tell := func(what string, hosts ...afloat.HostID) error {
+		return forHosts(hosts, func(i int) error {
+			return c.order(ctx, hosts[i], what, order{ClusterID: id, Boot: s.reports[hosts[i]].Boot})
+		})
+	}
+	hosts, first := s.dir.hostIDs(), s.dir.Own.Hosts[0]
+	// It is enough that one host remembers the id, so a host that does not hear of it is no reason to stop.
+	_ = tell("init/propose", hosts...)
+	// The first host takes the id before any other, and so decides between Inits that run at once.
+	if err := tell("init/join", first); err != nil {
+		return err
+	}
+	if err := tell("init/join", except(hosts, first)...); err != nil {
+		return err
+	}
+	return tell("init", first)
+}
+
+// founding says what keeps a new fleet from serving. Founding a group takes all of its hosts, and most of them on accepted stores.
+func (s *survey) founding() (pending, obstacle error) {
+	if pending = s.led(); pending == nil {
+		return nil, nil
+	}
+	if down := sortedKeys(s.down); len(down) > 0 {
+		return pending, fmt.Errorf("not every group is founded; start %s, and run this again", listed("host", down))
+	}
+	_, awaited := s.waiting()
+	return pending, cmp.Or(notAccepted(s.toAcceptForFounding(s.dir.Groups)), notAccepted(s.unaccepted(awaited)))
 }
 
 // checkExisting returns nil if the cluster that some host holds is at work. One that is not may be an
@@ -82,33 +89,15 @@ func (c *Client) checkExisting(ctx context.Context, s *survey) error {
 	if _, err := c.headOnce(ctx); err == nil {
 		return nil
 	}
-	if err := s.missingDisks(); err != nil {
-		return err
-	}
 	holders := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return s.reports[id].Directory == 0 })
 	return fmt.Errorf("cluster %s exists on %s, but its directory has no quorum; nothing was founded. Start its other hosts, with their volumes. "+
 		"If it is an earlier cluster that is meant to be gone, empty the folders of all hosts", s.dir.ClusterID, listed("host", holders))
 }
 
-// orderInit tells each of the directory's founders, of which the first leads. The others
-// have something to do only if they have restarted, or lost their disks, during an earlier Init.
-func (c *Client) orderInit(ctx context.Context, founders []afloat.HostID) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
-	defer cancel()
-	var outcome error
-	fanOut(len(founders), func(i int) {
-		if err := c.order(ctx, founders[i], "init", order{}); i == 0 {
-			outcome = err
-			cancel()
-		}
-	})
-	return outcome
-}
-
 // checkEmpty returns an error unless every host answers, and holds nothing but what an
 // interrupted Init left. It returns the cluster id that such an Init drew, or 0.
 func (s *survey) checkEmpty() (afloat.ClusterID, error) {
-	if err := cmp.Or(s.missingDisks(), s.otherClusters()); err != nil {
+	if err := s.otherClusters(); err != nil {
 		return 0, err
 	}
 	if down := sortedKeys(s.down); len(down) > 0 {
@@ -140,10 +129,9 @@ func (s *survey) checkEmpty() (afloat.ClusterID, error) {
 }
 
 // beingFounded reports whether hosts that checkEmpty has found empty got a cluster's id from an Init.
-// A replica of the directory that one of them holds shows that too, or else keeps it from being founded again.
 func (s *survey) beingFounded(id afloat.ClusterID) bool {
 	for _, r := range s.reports {
-		if slices.Contains(r.Proposed, id) || r.Replicas.Total > 0 {
+		if slices.Contains(r.Proposed, id) || (r.Cluster == id && r.Accepted) {
 			return true
 		}
 	}
@@ -165,39 +153,10 @@ func (p *proposedIDs) add(_ context.Context, o order) error {
 	return nil
 }
 
-// latest draws an id itself if none has been proposed.
-func (p *proposedIDs) latest() afloat.ClusterID {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.ids) == 0 {
-		p.ids = append(p.ids, drawClusterID())
-	}
-	return p.ids[len(p.ids)-1]
-}
-
-func drawClusterID() afloat.ClusterID { return afloat.ClusterID(max(rand.Uint64(), 1)) }
-
 func (p *proposedIDs) all() []afloat.ClusterID {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return slices.Clone(p.ids)
-}
-
-// withoutDisks returns the hosts that can tell that they were started without their volumes.
-func (s *survey) withoutDisks() []afloat.HostID {
-	return slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool {
-		r := s.reports[id]
-		return r.DiskMissing == "" || (r.Waiting == "" && len(r.Adrift) == 0) // the second lacks nothing that the directory places on it
-	})
-}
-
-func (s *survey) missingDisks() error {
-	hosts := s.withoutDisks()
-	if len(hosts) == 0 {
-		return nil
-	}
-	return fmt.Errorf("%w: the volume is missing on %s, so nothing more is founded. Host %d says: %s",
-		ErrRefused, listed("host", hosts), hosts[0], s.reports[hosts[0]].DiskMissing)
 }
 
 func (s *survey) otherClusters() error {
@@ -209,12 +168,25 @@ func (s *survey) otherClusters() error {
 	return nil
 }
 
-// initialize is this host's part in an Init. It checks the hosts of its own cluster
-// file, since the operator's may list only some of them.
+// joinNew makes this host a part of the cluster that Init is founding, and accepts its store.
+// It takes the id first, so a store that has meanwhile joined another cluster is not accepted.
+func (a *Agent) joinNew(ctx context.Context, o order) error {
+	if err := a.checkBoot(ctx, o); err != nil {
+		return err
+	}
+	if err := a.host.Join(o.ClusterID); err != nil {
+		return err
+	}
+	return a.host.Accept(ctx)
+}
+
+// initialize founds the directory. It checks the hosts of its own cluster file, since the operator's may list only some of them.
 func (a *Agent) initialize(ctx context.Context, _ order) error {
 	if a.newest().Version > 0 {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout) // so that Init looks again, and names a host that has stopped
+	defer cancel()
 	draft := a.options.Cluster.draftOrNil()
 	if draft == nil {
 		var err error
@@ -222,30 +194,18 @@ func (a *Agent) initialize(ctx context.Context, _ order) error {
 			return err
 		}
 	}
-	leader, _ := draft.Host(draft.Own.Hosts[0])
-	leads := leader.ID == a.self.ID
 	s := newSurvey(draft)
-	if s.ask(ctx, a.client, []Host{leader}, callTimeout); !leads && cmp.Or(s.reports[leader.ID], &Report{}).Cluster == 0 {
-		return fmt.Errorf("by this host's cluster file, it is host %d that founds the cluster", leader.ID)
-	}
 	s.ask(ctx, a.client, draft.Hosts, callTimeout)
 	a.client.Close() // it has no further use for a connection to every host
-	begun, err := s.checkEmpty()
-	if err != nil {
+	if _, err := s.checkEmpty(); err != nil {
 		return err
 	}
 	a.meetPeers(draft)
-	if leads && begun == 0 {
-		begun = a.proposed.latest()
-	}
-	if err = a.host.Join(begun); err == nil {
-		err = a.create(ctx, draft.Own, directoryKind)
-	}
-	if err != nil || !leads {
+	if err := a.create(ctx, draft.Own, directoryKind); err != nil {
 		return err
 	}
 	first := draft.next()
 	first.ClusterID, first.Own.Founded = a.host.ClusterID(), true
-	_, err = a.propose(ctx, command{Op: opFound, Directory: first})
+	_, err := a.propose(ctx, command{Op: opFound, Directory: first})
 	return err
 }

@@ -79,11 +79,9 @@ func TestHostsWithoutTheirVolumesWaitAndAreNotFoundedAgain(t *testing.T) {
 		f.must(os.Rename(h.Data, h.Data+"-unmounted"))
 	}
 	f.startAll()
-	_, err = f.Init(f.ctx)
-	f.mustFail(err, ErrRefused, "the volume is missing on hosts 1, 2, 3")
-	f.mustFail(f.order(f.ctx, 1, "init", order{}), ErrRefused, "the volume is missing")
-	f.expectAdvice("the volume is missing", "afloat init")
-	f.expectWaiting("Mount the volume")
+	f.mustFail(f.order(f.ctx, 1, "init", order{}), nil)
+	f.expectAdvice("mount the hosts' volumes", "recover")
+	f.expectWaiting("check that this host's volume is mounted")
 
 	f.stop(1, 2, 3)
 	for _, h := range f.file.Hosts {
@@ -143,6 +141,11 @@ func TestInitDoesNotFoundAgainUnderAnIDThatItsHostsLearnedFromAPeer(t *testing.T
 	}))
 	_, err = f.Init(f.ctx)
 	f.mustFail(err, ErrRefused, "nothing was founded", "Mount their volumes")
+	for _, h := range f.file.Hosts {
+		if r, err := f.agent(h.ID).Report(f.ctx); err != nil || r.Accepted {
+			t.Fatalf("the folder beneath the volume of host %d is accepted (%v)", h.ID, err)
+		}
+	}
 
 	f.stop(1, 2, 3)
 	for _, h := range f.file.Hosts {
@@ -194,10 +197,11 @@ func TestAFoundingOutlastsAHostThatDiesOrIsWipedAtAnyPoint(t *testing.T) {
 			}
 			f.must(f.start(victim, "v1"))
 			_, err := f.newClient(ClientOptions{Patience: 10 * time.Second}).Init(f.ctx)
-			if fault == wiped && err != nil { // it can tell that it has lost a store, so the operator has to give that up
-				f.mustFail(err, ErrRefused, fmt.Sprint("the volume is missing on host ", victim), "afloat store forget")
-				f.stop(victim)
-				f.must(errors.Join(afloat.ForgetMark(f.config(victim, "v1")), f.start(victim, "v1")))
+			if fault != died && errors.Is(err, afloat.ErrNotAccepted) { // the cluster exists, so it is for the operator to accept a new disk
+				f.mustAskFor(err, fmt.Sprint(victim))
+				_, err = f.Directory(f.ctx)
+				f.must(err)
+				f.accept(victim)
 				_, err = f.Init(f.ctx)
 			}
 			f.must(err)

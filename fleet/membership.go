@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -212,6 +213,9 @@ func (d *driver) move(ctx context.Context, wanted []Placement) error {
 		placed, _ := s.dir.placement(p.Group)
 		return p.equal(placed) && !s.misplaced(placed)
 	})
+	if err := notAccepted(s.toAcceptForMoves(wanted...)); err != nil {
+		return fmt.Errorf("no replica was moved: %w", err)
+	}
 	done := 0
 	for batch := range slices.Chunk(wanted, movesAtOnce) {
 		d.emit(Event{Phase: PhaseMoving, Done: int64(done), Total: int64(len(wanted))})
@@ -265,6 +269,9 @@ func (d *driver) converge(ctx context.Context, p Placement, hosts []afloat.HostI
 			}
 			return err
 		})
+		if errors.Is(err, afloat.ErrNotAccepted) { // a host has changed its store since the move was planned
+			err = cmp.Or(notAccepted(d.surveyOf(ctx, hosts).toAcceptForMoves(p)), err)
+		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", groupName(p.Group), err)
 		}
@@ -278,6 +285,7 @@ func (d *driver) converge(ctx context.Context, p Placement, hosts []afloat.HostI
 func (d *driver) grow(ctx context.Context, p Placement, st afloat.GroupStatus) error {
 	swaps := st.Level.Protocol >= jointLevel &&
 		slices.ContainsFunc(st.Members, func(m afloat.MemberStatus) bool { return m.Role == roleVoter && !p.Has(m.Host) })
+	orders := map[afloat.HostID]order{}
 	for _, id := range p.Hosts {
 		i := slices.IndexFunc(st.Members, func(m afloat.MemberStatus) bool { return m.Host == id })
 		o := order{holder: d.holder, Group: p.Group}
@@ -289,26 +297,34 @@ func (d *driver) grow(ctx context.Context, p Placement, st afloat.GroupStatus) e
 		case !swaps:
 			o.Promote = []afloat.HostID{id}
 		}
-		if r := d.surveyOf(ctx, []afloat.HostID{id}).reports[id]; r == nil {
-			return fmt.Errorf("host %d does not answer", id)
-		} else if !r.Supports[st.Kind].Covers(st.Pending) {
-			return final(fmt.Errorf("host %d runs %s, which cannot read level %s", id, r.Release, st.Pending))
-		}
-		if o.Add == nil && o.Promote == nil {
-			select {
-			case <-time.After(learnerPoll):
-				return errAgain
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-		// A large snapshot can outlast an order. The learner is up, so the wait goes on.
-		if err := d.order(ctx, st.Leader, "group/change", o); err != nil && !errors.Is(err, errSlow) {
-			return err
-		}
-		return errAgain
+		orders[id] = o
 	}
-	return nil
+	if len(orders) == 0 {
+		return nil
+	}
+	// Hosts with accepted stores go first, since each makes room for one without.
+	missing := sortedKeys(orders)
+	s := d.surveyOf(ctx, missing)
+	id := missing[max(0, slices.IndexFunc(missing, s.accepted))]
+	o := orders[id]
+	if r := s.reports[id]; r == nil {
+		return fmt.Errorf("host %d does not answer", id)
+	} else if !r.Supports[st.Kind].Covers(st.Pending) {
+		return final(fmt.Errorf("host %d runs %s, which cannot read level %s", id, r.Release, st.Pending))
+	}
+	if o.Add == nil && o.Promote == nil {
+		select {
+		case <-time.After(learnerPoll):
+			return errAgain
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	// A large snapshot can outlast an order. The learner is up, so the wait goes on.
+	if err := d.order(ctx, st.Leader, "group/change", o); err != nil && !errors.Is(err, errSlow) {
+		return err
+	}
+	return errAgain
 }
 
 // shrink removes the next member that is not wanted, unless the rest would lack a healthy majority.
@@ -318,7 +334,9 @@ func (d *driver) shrink(ctx context.Context, p Placement, st afloat.GroupStatus)
 	healthy := 0
 	for _, m := range st.Members {
 		if !p.Has(m.Host) {
-			unwanted = append(unwanted, m.Host)
+			if unwanted = append(unwanted, m.Host); !m.Accepted { // it goes first, since the rest may need the accepted ones
+				unwanted[0], unwanted[len(unwanted)-1] = m.Host, unwanted[0]
+			}
 			continue
 		}
 		if m.Healthy {

@@ -38,6 +38,7 @@ func TestHostsAreAddedReplacedAndRemovedInAMixedFleet(t *testing.T) {
 		t.Fatalf("host 4 holds %v, want half of its zone's four", dir.HeldBy(4))
 	}
 
+	f.accept(4)
 	f.join(5, "c", "v2")
 	f.stop(3)
 	f.must(f.ReplaceHost(f.ctx, 3, Host{ID: 5}, nil))
@@ -134,6 +135,8 @@ func TestGroupsThatLostTheirMajorityAreRecovered(t *testing.T) {
 		f.join(id+5, f.file.Hosts[id-1].Zone, "v1")
 	}
 	f.awaitStatus("the new hosts have enrolled", func(st Status) bool { return len(st.Hosts) == 5 })
+	f.mustAskFor(f.repair(), "6,7,8")
+	f.accept(6, 7, 8)
 	f.must(f.repair())
 	if dir := f.expectPlaced(); len(dir.Own.Hosts) != 5 || len(dir.Groups[0].Hosts) != 5 {
 		t.Fatalf("after the repair: %+v", dir.all())

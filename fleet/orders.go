@@ -67,7 +67,9 @@ func (a *Agent) mountOrders() {
 		mount(path, a.alone(a.fenced(act)))
 	}
 	for path, act := range map[string]action{
+		"accept":         a.accept,
 		"init/propose":   a.proposed.add,
+		"init/join":      a.joinNew,
 		"group/create":   a.createPending,
 		"upgrade":        a.upgrade,
 		"snapshot":       func(ctx context.Context, _ order) error { return a.host.SnapshotLongLogs(ctx) },
@@ -140,12 +142,21 @@ func (a *Agent) stillOpen(ctx context.Context, o order) error {
 	return a.newest().allows(Goal{Release: o.Release, Backend: o.Backend})
 }
 
+// checkBoot refuses an order that was meant for an earlier start of this host.
+func (a *Agent) checkBoot(ctx context.Context, o order) error {
+	st, err := a.host.Status(ctx)
+	if err == nil && o.Boot != 0 && o.Boot != st.Boot {
+		return errors.New("the host has restarted since the order was given")
+	}
+	return err
+}
+
 func (a *Agent) restart(ctx context.Context, o order) error {
 	if a.options.Restart == nil || !slices.Contains(a.options.Releases, o.Release) {
 		return notInstalled(a.self.ID, o.Release)
 	}
-	if st, err := a.host.Status(ctx); err != nil || (o.Boot != 0 && o.Boot != st.Boot) {
-		return cmp.Or(err, errors.New("the host has restarted since the order was given"))
+	if err := a.checkBoot(ctx, o); err != nil {
+		return err
 	}
 	if err := a.stillOpen(ctx, o); err != nil {
 		return err

@@ -222,6 +222,12 @@ func (c *Client) dryRun(ctx context.Context, action string, r Rollout) (Plan, er
 		return Plan{}, err
 	}
 	s, err := c.surveyAll(ctx)
+	// Going back does without a dead host, so the groups that it led get a moment to elect new leaders.
+	for start := time.Now(); err == nil && action == actionBack && len(s.down) > 0 && len(s.leaderless()) > 0 && time.Since(start) < callTimeout; {
+		if err = sleep(ctx, pollGap(start)); err == nil {
+			s, err = c.surveyAll(ctx)
+		}
+	}
 	if err != nil {
 		return Plan{}, err
 	}

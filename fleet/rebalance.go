@@ -29,14 +29,16 @@ func (c *Client) PlanRebalance(ctx context.Context, r Rebalance) (Relocation, er
 	if err != nil {
 		return Relocation{}, err
 	}
-	return s.dir.relocation(target.all()), nil
+	plan := s.dir.relocation(target.all())
+	plan.Accept = s.toAcceptForMoves(plan.Placements...)
+	return plan, nil
 }
 
 // Rebalance gives the fleet the shape that a new one on the same hosts would have: cells, in which replicas and leaders are even.
 // It keeps the cells, and the replicas, that it can. Groups serve throughout. If it is cut off, run it again.
 func (c *Client) Rebalance(ctx context.Context, r Rebalance) error {
-	if _, err := c.PlanRebalance(ctx, r); err != nil { // a refusal should not replace the claim
-		return err
+	if plan, err := c.PlanRebalance(ctx, r); err != nil || plan.Blocked() != nil { // a refusal should not replace the claim
+		return cmp.Or(err, plan.Blocked())
 	}
 	return c.drive(ctx, "rebalance", Goal{}, r.OnEvent, func(ctx context.Context, d *driver) error {
 		s, err := d.surveySettled(ctx)

@@ -23,6 +23,8 @@ type Recovery struct {
 	Others []afloat.HostID `json:"others"`
 	// Lost are the group's hosts that the operator has declared dead.
 	Lost []afloat.HostID `json:"lost"`
+	// Accept are the hosts whose stores must be accepted first, since too few of Others could otherwise vote again.
+	Accept []afloat.HostID `json:"accept,omitempty"`
 	// Rebuilt means that an earlier run has rebuilt the group on the survivor, and was then cut off.
 	Rebuilt bool `json:"rebuilt,omitempty"`
 }
@@ -30,10 +32,15 @@ type Recovery struct {
 // String says what would be kept, and what may be lost.
 func (r Recovery) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "%s would be rebuilt from host %d (%s), whose log ends at entry %d.\n", groupName(r.Group), r.Survivor, r.Standing, r.Last)
-	fmt.Fprintf(&b, "May be lost: every write after entry %d, even if it was acknowledged. Nothing that is left can say how many there were.\n", r.Last)
-	if r.Last > r.Commit {
-		fmt.Fprintf(&b, "Entries %d to %d will take effect, though they may never have been acknowledged.\n", r.Commit+1, r.Last)
+	if r.Rebuilt {
+		fmt.Fprintf(&b, "%s has been rebuilt from host %d by an earlier run, which this one finishes.\n", groupName(r.Group), r.Survivor)
+	} else {
+		fmt.Fprintf(&b, "%s would be rebuilt from host %d (%s), whose log ends at entry %d. A snapshot of its state takes the place of that log.\n",
+			groupName(r.Group), r.Survivor, r.Standing, r.Last)
+		fmt.Fprintf(&b, "May be lost: every write after entry %d, even if it was acknowledged. Nothing that is left can say how many there were.\n", r.Last)
+		if r.Last > r.Commit {
+			fmt.Fprintf(&b, "Entries %d to %d will take effect, though they may never have been acknowledged.\n", r.Commit+1, r.Last)
+		}
 	}
 	if len(r.Others) > 0 {
 		fmt.Fprintf(&b, "Copied afresh: %s. Their present replicas are set aside in their stores' folders.\n", listed("host", r.Others))
@@ -42,12 +49,19 @@ func (r Recovery) String() string {
 		fmt.Fprintf(&b, "Given up: %s. They must never return with their disks, or the group may split in two: retire them with `afloat host remove`.\n",
 			listed("host", r.Lost))
 	}
+	if err := r.Blocked(); err != nil {
+		fmt.Fprintf(&b, "blocked: %v\n", err)
+	}
 	return b.String()
 }
 
+// Blocked says why the plan cannot be carried out yet, or returns nil.
+func (r Recovery) Blocked() error { return notAccepted(r.Accept) }
+
 // PlanRecovery is the dry run of [Client.Recover]. dead are the hosts that the operator knows to be gone for good.
 // Silence on an admin port does not show that, so it refuses unless each of the group's hosts either answers or is named.
-// It also refuses if any of them hears a leader, or if the group could do without a recovery.
+// It also refuses if any of them hears a leader, or if the group could do without a recovery. It sees only
+// one moment, so the survivor checks both again, for a whole election timeout, before it changes anything.
 func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID, dead []afloat.HostID) (Recovery, error) {
 	s, err := c.surveyPatiently(ctx)
 	if err != nil {
@@ -78,9 +92,9 @@ func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID, dead []
 	}
 	// If a move was cut off, the survivor's log has other voters than the directory places.
 	best, sound := views[r.Survivor], 0
-	voters := briefly(&best).Voters
+	voters, seats := briefly(&best).Voters, seatsOf(&best)
 	for _, id := range voters {
-		if st := views[id]; usable(&st) && st.Standing != standingStale {
+		if st, ok := views[id]; ok && st.Stopped == "" && st.Standing != standingStale && st.Incarnation == best.Incarnation && st.Seat == seats[id] {
 			sound++
 		}
 		if !s.dir.isRetired(id) {
@@ -89,6 +103,7 @@ func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID, dead []
 	}
 	r.Lost = except(p.Hosts, sortedKeys(s.reports)...)
 	r.Others = except(except(p.Hosts, r.Lost...), r.Survivor)
+	r.Accept = s.toAccept(append(slices.Clone(r.Others), r.Survivor), []afloat.HostID{r.Survivor}) // a recovery accepts the survivor's seat
 	if err := cmp.Or(r.needless(s, views), s.declaredDead(r, dead)); err != nil || r.Rebuilt {
 		return r, err
 	}
@@ -112,8 +127,8 @@ func (s *survey) holders(p Placement) []afloat.HostID {
 	})
 }
 
-// usable reports whether a group can be rebuilt from a replica.
-func usable(st *afloat.GroupStatus) bool { return st.Stopped == "" && !st.Founding && st.Last > 0 }
+// usable reports whether a group can be rebuilt from a replica. Index 1 is only the snapshot that a founding begins with.
+func usable(st *afloat.GroupStatus) bool { return st.Stopped == "" && st.Last > 1 }
 
 // better reports whether a is the better replica to keep. Logs can be compared only within one incarnation.
 func better(a, b *afloat.GroupStatus) bool {
@@ -186,6 +201,9 @@ func (c *Client) Recover(ctx context.Context, plan Recovery) error {
 	}
 	if now.Survivor != plan.Survivor || !slices.Equal(now.Lost, plan.Lost) {
 		return fmt.Errorf("%w: hosts have come or gone since the plan was made; plan again", ErrRefused)
+	}
+	if err := now.Blocked(); err != nil {
+		return fmt.Errorf("nothing was changed: %w", err)
 	}
 	rebuild := func(by holder) error {
 		if now.Rebuilt {

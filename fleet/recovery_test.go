@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -116,6 +117,31 @@ func TestARecoveryCountsAndNamesAVoterThatTheDirectoryDoesNotPlace(t *testing.T)
 	f.write()()
 }
 
+// Hosts 2 and 3 are up and call themselves proven. But host 3 is back on a disk that has lost its seat, so they can elect no leader.
+func TestARecoveryDoesNotCountAVoterThatHasLostItsSeat(t *testing.T) {
+	f := startFleet(t, 3, 1, 3, "v1")
+	volume := f.file.Hosts[2].Data
+	f.stop(3)
+	f.must(errors.Join(os.Rename(volume, volume+".away"), f.start(3, "v1")))
+	f.awaitHealth()
+	f.write()()
+	before, err := f.count(1)
+	f.must(err)
+	for _, group := range []afloat.GroupID{DirectoryGroup, 1} { // so that nothing is in fact lost
+		_, err := f.agent(2).Host().Group(group).Read(f.ctx, nil)
+		f.must(err)
+	}
+	f.stop(1, 2, 3)
+	f.must(errors.Join(os.RemoveAll(volume), os.Rename(volume+".away", volume), f.start(2, "v1"), f.start(3, "v1")))
+	f.awaitStatus("status advises it", func(st Status) bool { return strings.Contains(st.Next, "group recover") })
+	for _, group := range []afloat.GroupID{DirectoryGroup, 1} {
+		f.must(f.Recover(f.ctx, f.planRecovery(group, 1)))
+	}
+	if after, err := f.count(1); err != nil || after != before {
+		t.Fatalf("the counter was %d, and is %d (%v)", before, after, err)
+	}
+}
+
 // A backup has no copy of the directory but the replicas of its group, and those are stale.
 func TestAFleetThatIsRestoredFromBackupsIsRecoveredAndNotFoundedAgain(t *testing.T) {
 	f := startFleet(t, 3, 1, 3, "v1")
@@ -136,6 +162,12 @@ func TestAFleetThatIsRestoredFromBackupsIsRecoveredAndNotFoundedAgain(t *testing
 	f.startAll()
 	_, err = f.newClient(ClientOptions{Patience: time.Millisecond}).Init(f.ctx)
 	f.mustFail(err, nil, "nothing was founded")
+	plan := f.planRecovery(DirectoryGroup)
+	f.mustAskFor(plan.Blocked(), strings.ReplaceAll(strings.Trim(fmt.Sprint(except([]afloat.HostID{1, 2, 3}, plan.Survivor)), "[]"), " ", ","))
+	if f.mustFail(f.Recover(f.ctx, plan), afloat.ErrNotAccepted); f.planRecovery(DirectoryGroup).Rebuilt {
+		t.Fatal("the directory was rebuilt before the refusal")
+	}
+	f.accept(1, 2, 3)
 	for _, group := range []afloat.GroupID{DirectoryGroup, 1} {
 		f.must(f.Recover(f.ctx, f.planRecovery(group)))
 	}

@@ -19,7 +19,9 @@ type Relocation struct {
 	// Lost hosts do not answer, and their replicas go to others. Those in Dead are then retired.
 	Lost []afloat.HostID `json:"lost,omitempty"`
 	Dead []afloat.HostID `json:"dead,omitempty"`
-	// Blockers say what the plan has to leave undone.
+	// Accept are the hosts whose stores must be accepted before the whole plan can be carried out.
+	Accept []afloat.HostID `json:"accept,omitempty"`
+	// Blockers say what else the plan has to leave undone.
 	Blockers []string `json:"blockers,omitempty"`
 }
 
@@ -58,12 +60,13 @@ func (r Relocation) over(dir *Directory) []Placement {
 	return next.all()
 }
 
-// blocked returns the blockers as an error, or nil if there are none.
-func (r Relocation) blocked() error {
-	if len(r.Blockers) == 0 {
-		return nil
+// Blocked says what the plan has to leave undone, or returns nil.
+func (r Relocation) Blocked() error {
+	errs := []error{notAccepted(r.Accept)}
+	for _, blocker := range r.Blockers {
+		errs = append(errs, errors.New(blocker))
 	}
-	return errors.New(strings.Join(r.Blockers, "; "))
+	return errors.Join(errs...)
 }
 
 // String lists the hosts that gain most first.
@@ -85,8 +88,8 @@ func (r Relocation) String() string {
 	if silent := except(r.Lost, r.Dead...); len(silent) > 0 {
 		fmt.Fprintf(&b, "  not answering, and free to return as spares: %s\n", listed("host", silent))
 	}
-	for _, blocker := range r.Blockers {
-		fmt.Fprintf(&b, "blocked: %s\n", blocker)
+	if err := r.Blocked(); err != nil {
+		fmt.Fprintf(&b, "blocked: %s\n", strings.ReplaceAll(err.Error(), "\n", "\nblocked: "))
 	}
 	return b.String()
 }

@@ -48,7 +48,7 @@ func (c *Client) Repair(ctx context.Context, plan Relocation, onEvent func(Event
 				return err
 			}
 		}
-		return now.blocked()
+		return now.Blocked()
 	})
 }
 
@@ -85,12 +85,16 @@ func (s *survey) fit(id afloat.HostID) bool {
 func (s *survey) planRepair(lost, dead []afloat.HostID) Relocation {
 	heirs, groups := newSuccession(s.dir, lost, s.fit), s.dir.all()
 	var leaderless, short []afloat.GroupID
-	held := map[afloat.HostID]bool{}
+	held, accept := map[afloat.HostID]bool{}, map[afloat.HostID]bool{}
 	for i, p := range groups {
 		if s.leads[p.Group] != nil {
 			groups[i] = heirs.topUp(heirs.replace(p))
 		}
+		unaccepted := s.toAcceptForMoves(groups[i])
 		switch lacking := len(groups[i].without(lost...).Hosts) < p.wanted(); {
+		case len(unaccepted) > 0:
+			groups[i] = p
+			mark(accept, unaccepted)
 		case s.leads[p.Group] == nil:
 			leaderless = append(leaderless, p.Group)
 		case lacking:
@@ -101,7 +105,7 @@ func (s *survey) planRepair(lost, dead []afloat.HostID) Relocation {
 	s.dir.evenLeadersOfChanged(groups)
 	r := s.dir.relocation(groups)
 	r.Lost = slices.DeleteFunc(slices.Clone(lost), func(id afloat.HostID) bool { return len(s.dir.HeldBy(id)) == 0 && !slices.Contains(dead, id) })
-	r.Dead = except(dead, sortedKeys(held)...)
+	r.Dead, r.Accept = except(dead, sortedKeys(held)...), sortedKeys(accept)
 	if len(short) > 0 {
 		r.Blockers = append(r.Blockers, fmt.Sprintf("no running host is left to take a replica of %s; start one with --join, and repair again",
 			listed("group", short)))

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/status"
 )
 
@@ -34,9 +35,10 @@ type Report struct {
 	// Directory is the version of its copy, or 0 if it has none. DirectoryIncarnation names the log that the copy came from.
 	Directory            uint64             `json:"directory"`
 	DirectoryIncarnation afloat.Incarnation `json:"directory_incarnation,string,omitzero"`
-	// Waiting says why it routes no client, and DiskMissing what shows that it was started without its volume.
-	Waiting     string `json:"waiting,omitempty"`
-	DiskMissing string `json:"disk_missing,omitempty"`
+	// Store says where its store is.
+	Store StorePlace `json:"store,omitzero"`
+	// Waiting says why it routes no client.
+	Waiting string `json:"waiting,omitempty"`
 	// Proposed are the cluster ids that Init has proposed to it since it started. They are left out once it has a directory.
 	Proposed []afloat.ClusterID `json:"proposed,omitempty"`
 	// Claim is given by the directory's replicas. It may lag.
@@ -45,6 +47,8 @@ type Report struct {
 	// One that the directory places here, and that the host lacks, counts as stale. Both are in the order of their groups.
 	Led    []Replica `json:"led,omitempty"`
 	Adrift []Replica `json:"adrift,omitempty"`
+	// OtherHistory lists, for each group of which it has lately met another history, the hosts that showed it.
+	OtherHistory map[afloat.GroupID][]afloat.HostID `json:"other_history,omitempty"`
 }
 
 // Replica is a host's view of a group, in brief.
@@ -59,6 +63,13 @@ type Replica struct {
 	Pending  afloat.Level    `json:"pending"`
 	Voters   []afloat.HostID `json:"voters"`
 	Learners []afloat.HostID `json:"learners,omitempty"`
+	// Unaccepted are the members that have no accepted seat. AwaitsAcceptance is [status.Group.AwaitsAcceptance].
+	Unaccepted       []afloat.HostID `json:"unaccepted,omitempty"`
+	AwaitsAcceptance []afloat.HostID `json:"awaits_acceptance,omitempty"`
+	// These are given while it knows no leader: where its log ends, the seat that it shows, and those that its log has on record.
+	Last  backend.Position                   `json:"last,omitzero"`
+	Seat  backend.Position                   `json:"seat,omitzero"`
+	Seats map[afloat.HostID]backend.Position `json:"seats,omitempty"`
 	// Wanted is how many voters the directory says it should have. It is given for the groups that the host leads.
 	Wanted int `json:"wanted,omitempty"`
 	// Only a leader knows these: the voters that it cannot rely on, and those that block Pending.
@@ -71,14 +82,11 @@ func (a *Agent) Report(ctx context.Context) (Report, error) { return a.report(ct
 
 func (a *Agent) report(ctx context.Context, withPeers bool) (Report, error) {
 	// Busy is read first: an order that ends after this has left its effect by the time that is read.
-	r := Report{Busy: a.busy.Load(), Failed: a.options.Failed}
+	r := Report{Busy: a.busy.Load(), Failed: a.options.Failed, Store: a.place, OtherHistory: map[afloat.GroupID][]afloat.HostID{}}
 	dir := a.edition.Load().dir
 	r.Directory, r.DirectoryIncarnation = dir.Version, dir.Incarnation
 	if err := a.Waiting(); err != nil {
 		r.Waiting = err.Error()
-	}
-	if err := a.diskMissing(); err != nil {
-		r.DiskMissing = err.Error()
 	}
 	r.Latency = a.latency.read()
 	if release := a.restarting.Load(); release != nil {
@@ -109,7 +117,10 @@ func (a *Agent) report(ctx context.Context, withPeers bool) (Report, error) {
 		case g.Leader == 0 || g.Standing != standingProven || g.Stopped != "":
 			r.Adrift = append(r.Adrift, briefly(g))
 		}
-		if g.Group == DirectoryGroup {
+		if len(g.OtherHistory) > 0 {
+			r.OtherHistory[g.Group] = g.OtherHistory
+		}
+		if g.Group == DirectoryGroup && g.Applied > 1 { // until it has applied an entry, a peek would wait
 			r.Claim = a.peekClaim(ctx)
 		}
 	}
@@ -137,9 +148,15 @@ func (a *Agent) peekClaim(ctx context.Context) *Claim {
 func briefly(g *afloat.GroupStatus) Replica {
 	r := Replica{
 		Group: g.Group, Kind: g.Kind, Leader: g.Leader, Term: g.Term, Standing: g.Standing, Stopped: g.Stopped,
-		Level: g.Level, Pending: g.Pending, Blockers: g.Blockers,
+		Level: g.Level, Pending: g.Pending, Blockers: g.Blockers, AwaitsAcceptance: g.AwaitsAcceptance,
+	}
+	if g.Leader == 0 {
+		r.Last, r.Seat, r.Seats = backend.Position{Index: g.Last, Term: g.LastTerm}, g.Seat, seatsOf(g)
 	}
 	for _, m := range g.Members {
+		if !m.Accepted {
+			r.Unaccepted = append(r.Unaccepted, m.Host)
+		}
 		if m.Role == roleLearner {
 			r.Learners = append(r.Learners, m.Host)
 			continue
@@ -150,4 +167,13 @@ func briefly(g *afloat.GroupStatus) Replica {
 		}
 	}
 	return r
+}
+
+// seatsOf returns the seats that a replica's log has on record.
+func seatsOf(g *afloat.GroupStatus) map[afloat.HostID]backend.Position {
+	seats := map[afloat.HostID]backend.Position{}
+	for _, m := range g.Members {
+		seats[m.Host] = m.Seat
+	}
+	return seats
 }

@@ -99,7 +99,6 @@ func TestAnEarlierClustersStoreAmongTheHostsMisleadsNobody(t *testing.T) {
 
 	f.must(stray.Close())
 	f.wipe(2)
-	f.must(afloat.ForgetMark(afloat.Config{Cluster: f.file.Name, ID: 2, Dir: f.file.Hosts[1].Data, RuntimeDir: f.config(2, "v1").RuntimeDir}))
 	f.must(f.start(2, "v1"))
 	f.awaitHealth()
 	verify()

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/status"
 )
 
 // Status is the fleet at a glance.
@@ -19,6 +21,12 @@ type Status struct {
 	Healthy bool `json:"healthy"`
 	// Problems say what is wrong and what to do, the worst first.
 	Problems []string `json:"problems"`
+	// Notices say what the operator should look into, though every group has what it needs.
+	Notices []string `json:"notices"`
+	// Unaccepted are the hosts that are up on stores that no operator has accepted yet. Replicas
+	// wait until those of AwaitsAcceptance are accepted, and the fleet is then not healthy.
+	Unaccepted       []afloat.HostID `json:"unaccepted,omitempty"`
+	AwaitsAcceptance []afloat.HostID `json:"awaits_acceptance,omitempty"`
 	// Reversible means that the fleet can still be rolled back.
 	Reversible bool `json:"reversible"`
 	// Next says what the operator would do next, or what is under way.
@@ -56,6 +64,13 @@ type HostStatus struct {
 	Build     string        `json:"build"`
 	Authority string        `json:"authority"`
 	Mirror    string        `json:"mirror"`
+	// Accepted means that an operator has accepted its store.
+	Accepted bool       `json:"accepted"`
+	Store    StorePlace `json:"store,omitzero"`
+	// Strangers are the hosts of other clusters that it has refused since it started.
+	Strangers []status.Stranger `json:"strangers,omitempty"`
+	// OtherHistory is [Report.OtherHistory].
+	OtherHistory map[afloat.GroupID][]afloat.HostID `json:"other_history,omitempty"`
 	// TrustDisk means that the host has given up the defence against old disks.
 	TrustDisk bool `json:"trust_disk,omitempty"`
 	// Phase is set while a driver works on the host.
@@ -116,7 +131,11 @@ func (s *survey) status() Status {
 			hs.Up, hs.Release, hs.Boot, hs.Replicas = true, r.Release, r.Boot, r.Replicas
 			hs.Authority, hs.Mirror, hs.Storage = r.Storage.Authority, r.Storage.Mirror, r.Storage
 			hs.Build, hs.TrustDisk = r.Build, r.TrustDisk
+			hs.Accepted, hs.Store, hs.Strangers, hs.OtherHistory = r.Accepted, r.Store, r.Strangers, r.OtherHistory
 			hs.Latency = r.Latency
+			if !r.Accepted && s.dir.Version > 0 {
+				st.Unaccepted = append(st.Unaccepted, h.ID)
+			}
 			tallies[Goal{r.Release, r.Storage.Authority}]++
 			for cause, n := range r.Replicas.Elections {
 				st.Elections[cause] += n
@@ -133,6 +152,8 @@ func (s *survey) status() Status {
 	st.Reversible = s.reversible()
 	st.Problems = s.problems(st.Groups)
 	st.Healthy = len(st.Problems) == 0
+	_, st.AwaitsAcceptance = s.waiting()
+	st.Notices = st.notices()
 	st.Next = s.next(&st)
 	return st
 }
@@ -201,6 +222,25 @@ func (s *survey) anyView(p Placement) *Replica {
 	return nil
 }
 
+// standing returns how far a group without a leader can count on a host's replica. A store that has returned after its host
+// was given a new seat cannot know that it is stale. So each replica is also judged by the latest log, as a candidate would judge it.
+func (s *survey) standing(p Placement, host afloat.HostID) afloat.Standing {
+	own := s.adrift(host, p.Group)
+	if own == nil || own.Stopped != "" {
+		return standingStale
+	}
+	latest := own
+	for _, id := range p.Hosts {
+		if r := s.adrift(id, p.Group); r != nil && cmp.Or(cmp.Compare(r.Last.Term, latest.Last.Term), cmp.Compare(r.Last.Index, latest.Last.Index)) > 0 {
+			latest = r
+		}
+	}
+	if own.Leader == 0 && latest.Seats[host] != own.Seat {
+		return standingStale
+	}
+	return own.Standing
+}
+
 // wantsVouching returns a leaderless group's unproven voters, if it has no
 // quorum as they are, and would have one were they proven.
 func (s *survey) wantsVouching(p Placement) []afloat.HostID {
@@ -211,11 +251,10 @@ func (s *survey) wantsVouching(p Placement) []afloat.HostID {
 	var unproven []afloat.HostID
 	proven, majority := 0, len(view.Voters)/2+1
 	for _, id := range view.Voters {
-		switch r := s.adrift(id, p.Group); {
-		case r == nil || r.Stopped != "":
-		case r.Standing == standingProven:
+		switch s.standing(p, id) {
+		case standingProven:
 			proven++
-		case r.Standing == standingUnproven:
+		case standingUnproven:
 			unproven = append(unproven, id)
 		}
 	}
@@ -235,23 +274,29 @@ func (s *survey) problems(sum GroupSummary) []string {
 			problems = append(problems, fmt.Sprintf(format, args...))
 		}
 	}
-	note(!s.dir.founded(), "not every group is founded yet, which takes all of its hosts; `afloat init` waits for that")
-	note(len(s.withoutDisks()) > 0, "started without its volume: %s; mount it, or if the disk is lost, wait until the groups have refilled it",
-		listed("host", s.withoutDisks()))
+	if unaccepted := s.toAcceptForFounding(s.dir.Groups); len(unaccepted) > 0 {
+		note(true, "not every group is founded yet: %v", notAccepted(unaccepted))
+	} else {
+		note(!s.dir.founded(), "not every group is founded yet, which takes all of its hosts; `afloat init` waits for that")
+	}
+	waiting, awaited := s.waiting()
+	note(len(waiting) > 0, "replicas wait on %s, because too many of their peers are on stores that are not yet accepted; %s",
+		listed("host", waiting), acceptAdvice(awaited))
 	silent := s.whyLeaderless()
 	note(len(silent.followed) > 0, "the leader of %s does not answer here, though its followers hear it; mend the route to its admin port",
 		listed("group", silent.followed))
 	note(len(silent.unseen) > 0, "no replica of %s answers; start their hosts, or mend the route to their admin ports", listed("group", silent.unseen))
 	note(len(silent.electing) > 0, "no leader: %s; most of their hosts are up, so if this lasts, check the network between them",
 		listed("group", silent.electing))
-	note(len(silent.short) > 0, "no leader: %s; start their hosts, or if most of their disks are gone for good, see `afloat group recover --dry-run`",
+	note(len(silent.short) > 0, "no leader: %s; start their hosts, with their volumes, or if most of their disks are gone for good, see `afloat group recover --dry-run`",
 		listed("group", silent.short))
 	note(len(sum.NeedVouching) > 0, "no quorum, only for want of vouching: %s; start another of their hosts, or if the disks of %s "+
 		"were not restored from a backup, run `afloat host vouch` on them", listed("group", sum.NeedVouching), listed("host", sum.VouchFor))
 	note(s.leads[DirectoryGroup] == nil && !s.followed(s.dir.Own), "the directory has no leader (%s): groups serve, but the fleet cannot be changed; "+
-		"if volumes have just been mounted again, see \"Limits\" in docs/storage.md", listed("host", s.dir.Own.Hosts))
+		"start its hosts, with their volumes", listed("host", s.dir.Own.Hosts))
 	if unproven := s.wantsVouching(s.dir.Own); s.leads[DirectoryGroup] == nil {
-		note(len(unproven) > 0, "the directory lacks a quorum only for want of vouching: %s", listed("host", unproven))
+		note(len(unproven) > 0, "the directory lacks a quorum only for want of vouching; if the disks of %s were not restored from a backup, "+
+			"run `afloat host vouch` on them", listed("host", unproven))
 	}
 	var down, strangers, restarting, leftBehind []afloat.HostID
 	var local []string
@@ -265,7 +310,7 @@ func (s *survey) problems(sum GroupSummary) []string {
 			down = append(down, h.ID)
 		} else if !s.dir.Commit.admits(r.Supports) {
 			leftBehind = append(leftBehind, h.ID)
-		} else if r.Waiting != "" && r.DiskMissing == "" && s.dir.founded() {
+		} else if r.Waiting != "" && s.dir.founded() {
 			local = append(local, fmt.Sprintf("host %d: %s", h.ID, r.Waiting))
 		} else if trouble := r.trouble(); trouble != "" {
 			local = append(local, fmt.Sprintf("host %d: %s", h.ID, trouble))
@@ -303,12 +348,41 @@ func (s *survey) problems(sum GroupSummary) []string {
 	return problems
 }
 
+// notices describes what harms no group by itself. A stranger or another history that takes a voter's place is a problem too, as a voter that is missing.
+func (st *Status) notices() []string {
+	notices := []string{}
+	if len(st.Unaccepted) > 0 {
+		notices = append(notices, "stores that are not yet accepted: "+acceptAdvice(st.Unaccepted))
+	}
+	var refusing []afloat.HostID
+	var latest status.Stranger
+	groups, hosts := map[afloat.GroupID]bool{}, map[afloat.HostID]bool{}
+	for i := range st.Hosts {
+		h := &st.Hosts[i]
+		if len(h.Strangers) > 0 {
+			refusing = append(refusing, h.ID)
+			latest = slices.MaxFunc(append([]status.Stranger{latest}, h.Strangers...), func(a, b status.Stranger) int { return a.LastSeen.Compare(b.LastSeen) })
+		}
+		for group, others := range h.OtherHistory {
+			groups[group], hosts[h.ID] = true, true
+			mark(hosts, others)
+		}
+	}
+	if len(refusing) > 0 {
+		notices = append(notices, fmt.Sprintf("strangers from another cluster of the same name were refused by %s, last at %s: id %d of cluster %s, "+
+			"at %s; if that goes on, stop it or mend its addresses", listed("host", refusing), latest.LastSeen.UTC().Format(time.DateTime+" MST"),
+			latest.Host, afloat.ClusterID(latest.ClusterID), latest.Address))
+	}
+	if len(groups) > 0 {
+		notices = append(notices, fmt.Sprintf("another history of %s has been met, among %s; each history ignores the other, "+
+			"so stop the hosts that hold the wrong one, move their folders away, and start them again", listed("group", sortedKeys(groups)), listed("host", sortedKeys(hosts))))
+	}
+	return notices
+}
+
 // problemsBeforeFounding describes a fleet in which no host that answers has a directory. It advises
 // an init only if nothing suggests that there is a cluster, on volumes that are missing or hosts that are down.
 func (s *survey) problemsBeforeFounding() []string {
-	if hosts := s.withoutDisks(); len(hosts) > 0 {
-		return []string{fmt.Sprintf("the volume is missing on %s; mount it, and start the host again", listed("host", hosts))}
-	}
 	if _, err := s.checkEmpty(); err != nil {
 		return []string{"no host that answers has the directory: " + err.Error()}
 	}
@@ -328,7 +402,7 @@ func (s *survey) whyLeaderless() leaderlessGroups {
 	for _, p := range s.dir.all() {
 		answering, sound := 0, 0
 		for _, id := range p.Hosts {
-			if r := s.adrift(id, p.Group); r != nil && r.Standing != standingStale && r.Stopped == "" {
+			if s.standing(p, id) != standingStale {
 				sound++
 			}
 			if s.reports[id] != nil {

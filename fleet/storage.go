@@ -2,9 +2,12 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -97,6 +100,7 @@ func (c *Client) DropMirror(ctx context.Context, host afloat.HostID) error {
 }
 
 // Backup streams a running host's store in the canonical form. It fails if the stream is cut short.
+// An error that matches [afloat.ErrPartialBackup] means that the stream is whole and usable, but lacks the groups that it names.
 func (c *Client) Backup(ctx context.Context, host afloat.HostID, w io.Writer) error {
 	h, err := c.find(ctx, host)
 	if err != nil {
@@ -107,7 +111,9 @@ func (c *Client) Backup(ctx context.Context, host afloat.HostID, w io.Writer) er
 		return err
 	}
 	defer resp.Body.Close()
-	_, err = io.Copy(w, resp.Body)
+	if _, err = io.Copy(w, resp.Body); err == nil && resp.Trailer.Get(partialTrailer) != "" {
+		err = &fault{Code: "partial_backup", Message: resp.Trailer.Get(partialTrailer)}
+	}
 	return h.wrap(err)
 }
 
@@ -191,13 +197,23 @@ func storageError(err error) error {
 	return final(err)
 }
 
+// partialTrailer follows a backup that lacks some groups, and says which. Go's client reads at most 4 KiB of trailers.
+const partialTrailer, maxTrailerBytes = "Afloat-Partial-Backup", 3 << 10
+
 func (a *Agent) serveBackup(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("Trailer", partialTrailer)
 	out := &steadyWriter{w: w, control: http.NewResponseController(w)}
 	_ = out.control.SetReadDeadline(time.Time{})
-	if err := a.host.Storage().Backup(out); err != nil && !out.begun {
+	switch err := a.host.Storage().Backup(out); {
+	case err == nil:
+	case errors.Is(err, afloat.ErrPartialBackup):
+		a.log.Warn("a backup lacks some groups", "err", err)
+		why := strings.Trim(strconv.QuoteToASCII(err.Error()), `"`)
+		w.Header().Set(partialTrailer, why[:min(len(why), maxTrailerBytes)])
+	case !out.begun:
 		reply(w, nil, err)
-	} else if err != nil {
+	default:
 		a.log.Warn("a backup was cut short", "err", err)
 		panic(http.ErrAbortHandler) // the caller must see a broken stream, not a short one
 	}

@@ -175,6 +175,18 @@ func (s *survey) adrift(host afloat.HostID, group afloat.GroupID) *Replica {
 	return &r.Adrift[i]
 }
 
+// waiting returns the hosts with replicas that wait for a seat, and the hosts whose stores must first be accepted.
+func (s *survey) waiting() (waiting, awaited []afloat.HostID) {
+	all := map[afloat.HostID]bool{}
+	for _, id := range sortedKeys(s.reports) {
+		if counts := s.reports[id].Replicas; counts.Waiting > 0 {
+			waiting = append(waiting, id)
+			mark(all, counts.AwaitsAcceptance)
+		}
+	}
+	return waiting, sortedKeys(all)
+}
+
 const lagging = "has not caught up"
 
 // unreliable says why a group cannot count on a voter, or returns "". The
@@ -188,6 +200,8 @@ func (s *survey) unreliable(lead *Replica, host afloat.HostID) string {
 		return "is restarting"
 	case adrift != nil && adrift.Stopped != "":
 		return "has stopped its replica (" + adrift.Stopped + ")"
+	case adrift != nil && len(adrift.AwaitsAcceptance) > 0:
+		return "waits for stores to be accepted; " + acceptAdvice(adrift.AwaitsAcceptance)
 	case adrift != nil && adrift.Standing != standingProven:
 		return "is " + string(adrift.Standing)
 	case adrift != nil || slices.Contains(lead.Unhealthy, host):

@@ -52,6 +52,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [rollout](rollout.md): a driver with no state, whose claim the host checks with every order.
 - [rollout-ends](rollout-ends.md): the directory records where a rollout began and where it goes.
 - [init](init.md): only an operator founds a fleet, and a directory names the log that it came from.
+- [accepting-stores](accepting-stores.md): one command says that a new disk is the real one, and every other names it.
 - [watching](watching.md): metrics and the console are views of one report.
 - [local-processes](local-processes.md): a supervisor for each host, and no daemon.
 - [damage](damage.md): a damaged snapshot or entry is replaced by a snapshot, and nothing is deleted first.

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -18,9 +19,12 @@ import (
 
 func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "backup --host N --out FILE",
-		Short:   "Save a running host's store in the canonical form",
-		Long:    "`afloat store import` restores it, onto any backend.",
+		Use:   "backup --host N --out FILE",
+		Short: "Save a running host's store in the canonical form",
+		Long: "`afloat store import` restores it, onto any backend." + `
+
+If some groups' state cannot be had, it saves the others, names those, and exits
+with status 1. Such a backup does not replace a file: it goes to FILE.incomplete.`,
 		Example: "  afloat storage backup --cluster cluster.json --host 3 --out host-3.backup",
 	}
 	out := outFlag(cmd)
@@ -46,7 +50,8 @@ func importCommand() *cobra.Command {
 		Use:   "import --data DIR --host N --in FILE",
 		Short: "Make a store in an empty folder from an export or a backup",
 		Long: `A backup is old, so its replicas catch up with their groups before they vote or
-answer. If no group is left to catch up with, see ` + "`afloat group recover`.",
+answer. If no group is left to catch up with, see ` + "`afloat group recover`." + `
+Once the host runs, accept its new store with ` + "`afloat host accept`.",
 		Example: "  afloat store import --data /var/lib/afloat/store --cluster cluster.json --host 3 --in host-3.backup --to pebble",
 	}
 	id := hostFlag(cmd)
@@ -84,7 +89,7 @@ func outFlag(cmd *cobra.Command) *string {
 }
 
 // writeWhole gives the file its name only once it is complete and synced, so a
-// backup that fails never replaces a good one.
+// backup that fails never replaces a good one. Nor does one that lacks some groups, though that is kept.
 func writeWhole(cmd *cobra.Command, path string, write func(io.Writer) error) error {
 	if path == "-" {
 		if isTerminal(cmd.OutOrStdout()) {
@@ -97,14 +102,24 @@ func writeWhole(cmd *cobra.Command, path string, write func(io.Writer) error) er
 		return err
 	}
 	defer os.Remove(f.Name())
-	if err := errors.Join(write(f), f.Sync(), f.Close()); err != nil {
+	lacking := write(f)
+	if lacking != nil && !errors.Is(lacking, afloat.ErrPartialBackup) {
+		return errors.Join(lacking, f.Close())
+	}
+	if err := errors.Join(f.Sync(), f.Close()); err != nil {
 		return err
+	}
+	if _, err := os.Stat(path); lacking != nil && err == nil {
+		path += ".incomplete"
 	}
 	if err := os.Rename(f.Name(), path); err != nil {
 		return err
 	}
 	if err := disk.OS().SyncDir(filepath.Dir(path)); err != nil {
 		return err
+	}
+	if lacking != nil {
+		return fmt.Errorf("%w\nThe other groups are in %s, which can be imported. Take those from another host, or mend them and run this again", lacking, path)
 	}
 	cmd.Printf("Wrote %s.\n", path)
 	return nil

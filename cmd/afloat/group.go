@@ -64,8 +64,8 @@ lost, and if the lost hosts return the group may split in two. If they are only
 down, start them instead. After a reboot, try ` + "`afloat host vouch`" + ` first.
 
 Name with --dead each host of the group that does not answer. The command refuses
-while any replica hears a leader. The replicas that it replaces are set aside in
-their stores' folders, and not deleted.
+while any replica hears a leader, or the survivor reaches a majority. The replicas
+that it replaces are set aside in their stores' folders, and not deleted.
 
 If the directory has lost its majority too, it is recovered first, in the same way.`,
 		Example: `  afloat group recover --cluster cluster.json --group 7 --dead 3,8,9 --dry-run
@@ -86,6 +86,11 @@ If the directory has lost its majority too, it is recovered first, in the same w
 		}
 		if *dryRun {
 			return nil
+		}
+		for _, plan := range plans {
+			if err := plan.Blocked(); err != nil {
+				return fmt.Errorf("nothing was changed: %w", err)
+			}
 		}
 		if !*yes {
 			if err := op.confirm(ctx, "Recover the group, and accept that loss?"); err != nil {

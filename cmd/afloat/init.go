@@ -14,9 +14,10 @@ func initCommand() *cobra.Command {
 		Long: `Start every host of the cluster file first. A host with an empty folder founds
 nothing by itself, since a volume that is not mounted looks just the same.
 
-This refuses if a host has lost its store, or holds another cluster's. If it is cut
-off, run it again. On a cluster that exists, it changes nothing. Do not put it in a
-start script: after a reboot, nothing can tell a missing volume from a new one.`,
+This accepts every host's store, so check first that their volumes are mounted. It
+refuses if a host holds another cluster's store. If it is cut off, run it again. On
+a cluster that exists, it changes nothing and accepts nothing. Do not put it in a
+start script: nothing can tell hosts whose volumes are all missing from new ones.`,
 		Example: "  afloat init --cluster cluster.json",
 	}
 	cmd.Flags().Duration("patience", 30*time.Second, "how long to wait for every host to answer")

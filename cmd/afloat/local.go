@@ -138,7 +138,8 @@ func localAddCommand() *cobra.Command {
 	suggest(cmd, "release", local.Old, local.New)
 	return onLocalCluster(cmd, func(ctx context.Context, c *local.Cluster) (string, error) {
 		id, err := c.Add(ctx, *zone, *release)
-		return fmt.Sprintf("Host %d serves. Give it replicas with:\n  afloat host add --cluster %s --host %[1]d", id, c.File()), err
+		return fmt.Sprintf("Host %d serves. Accept its store and give it replicas with:\n  afloat host accept --cluster %s --host %[1]d\n"+
+			"  afloat host add --cluster %[2]s --host %[1]d", id, c.File()), err
 	})
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -97,6 +98,21 @@ func TestAFailedBackupLeavesTheLastOneAlone(t *testing.T) {
 		files, _ := os.ReadDir(dir)
 		if kept, _ := os.ReadFile(dir + "/backup"); !errors.Is(err, outcome) || string(kept) != "whole" || len(files) != 1 {
 			t.Fatalf("got %v, with %q in the backup, and the files %v", err, kept, files)
+		}
+	}
+}
+
+func TestABackupThatLacksGroupsIsKeptAndFailsAndReplacesNoOther(t *testing.T) {
+	path, cmd := t.TempDir()+"/backup", &cobra.Command{}
+	for _, file := range []string{path, path + ".incomplete"} {
+		err := writeWhole(cmd, path, func(w io.Writer) error {
+			io.WriteString(w, file)
+			return fmt.Errorf("group 7: %w", afloat.ErrPartialBackup)
+		})
+		first, _ := os.ReadFile(path)
+		kept, _ := os.ReadFile(file)
+		if said := fmt.Sprint(err); !strings.Contains(said, "group 7") || !strings.Contains(said, file) || string(kept) != file || string(first) != path {
+			t.Fatalf("got %v, with %q in %s and %q in the first backup", err, kept, file, first)
 		}
 	}
 }

@@ -29,7 +29,7 @@ func hostSubcommands() []*cobra.Command {
 		}, func(ctx context.Context, op operator, id afloat.HostID) error {
 			return op.conclude(op.RemoveHost(ctx, id, op.printEvent), "Host %d is retired.", id)
 		}),
-		replaceCommand(),
+		replaceCommand(), acceptCommand(),
 		operateOnHost(&cobra.Command{
 			Use:   "vouch --host N",
 			Short: "Declare that a rebooted host's disk is the one it last ran on",
@@ -63,7 +63,8 @@ func replaceCommand() *cobra.Command {
 		Use:   "replace --host N --with M",
 		Short: "Move all of a host's replicas to a new host, and retire it",
 		Long: `Start the new host first, with --join. The old one may be dead. A host that has
-only lost its disk needs no replacing: start it again, and it heals by itself.`,
+only lost its disk needs no replacing: start it again, and it heals by itself.
+Either way, accept the new store with ` + "`afloat host accept`.",
 		Example: "  afloat host replace --cluster cluster.json --host 3 --with 11",
 	}
 	with := cmd.Flags().Uint64("with", 0, "the new host's `id`")

@@ -38,7 +38,7 @@ The fleet remembers --cell-size, --leaders and --replicas.`,
 		if *dryRun {
 			return nil
 		}
-		if len(plan.Placements) > 0 && !*yes {
+		if len(plan.Placements) > 0 && plan.Blocked() == nil && !*yes {
 			if err := op.confirm(ctx, "Move those replicas?"); err != nil {
 				return err
 			}

@@ -79,6 +79,9 @@ func printSummary(out io.Writer, st fleet.Status) error {
 	} else {
 		fmt.Fprintf(w, "Healthy\tNO: %s\n", strings.Join(st.Problems, "\n\t    "))
 	}
+	if len(st.Notices) > 0 {
+		fmt.Fprintf(w, "Notice\t%s\n", strings.Join(st.Notices, "\n\t"))
+	}
 	var tallies []string
 	for _, t := range st.Progress {
 		tallies = append(tallies, fmt.Sprintf("%d of %d hosts run %s", t.Hosts, len(st.Hosts), t.Goal))
@@ -150,9 +153,13 @@ func hostNote(h fleet.HostStatus) string {
 	note(!h.Storage.DiskFull && h.Storage.SpacePressure > 0.5, "disk short of room")
 	note(h.Storage.Evicted != "", "mirror on "+h.Storage.Evicted+" was deleted to make room")
 	note(h.TrustDisk, "--trust-disk: an old disk can lose writes")
+	note(!h.Accepted, "store not accepted")
 	note(h.Replicas.Draining, "drained")
 	note(h.Replicas.Stale > 0, fmt.Sprint(h.Replicas.Stale, " stale"))
+	note(h.Replicas.Waiting > 0, fmt.Sprint(h.Replicas.Waiting, " waiting for acceptance"))
 	note(h.Replicas.Unproven > 0, fmt.Sprint(h.Replicas.Unproven, " unproven"))
 	note(h.Replicas.Stopped > 0, fmt.Sprint(h.Replicas.Stopped, " stopped"))
+	note(h.Replicas.OtherHistory > 0, fmt.Sprint(h.Replicas.OtherHistory, " met another history"))
+	note(len(h.Strangers) > 0, "has refused strangers")
 	return strings.Join(notes, "; ")
 }

@@ -182,25 +182,20 @@ Once a commit has deleted the mirror it is refused.`,
 func forgetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "forget --data DIR",
-		Short: "Say that a store's data is meant to be gone",
-		Long: `A host that finds its folder empty, though it held replicas earlier in this boot of
-the machine, takes its volume to be missing. It helps to found nothing, and joins no
-other cluster. This deletes what the runtime folder remembers, as a reboot would.
-It deletes nothing in the store's folder.`,
-		Example: `  afloat store forget --data /var/lib/afloat/store --runtime-dir /run/afloat
-  afloat store forget --data /var/lib/afloat/store --id 3 --cluster-name payments`,
+		Short: "Delete a store's mark from the runtime folder, as a reboot would",
+		Long: `The mark shows that the disk has lost nothing since the host last ran. Without it,
+the store's replicas are unproven until their groups confirm them. This deletes
+nothing in the store's folder.`,
+		Example: "  afloat store forget --data /var/lib/afloat/store --runtime-dir /run/afloat",
 	}
-	id := cmd.Flags().Uint64("id", 0, "the host's `id`, if the folder has no store")
-	name := cmd.Flags().String("cluster-name", "", "the cluster's `name`, if the folder has no store")
 	return offline(cmd, func(c afloat.Config) error {
 		if err := actAsOwner(c.Dir); err != nil {
 			return err
 		}
-		c.ID, c.Cluster = afloat.HostID(*id), *name
 		if err := afloat.ForgetMark(c); err != nil {
 			return err
 		}
-		cmd.Printf("The runtime folder now remembers no store at %s.\n", c.Dir)
+		cmd.Printf("The runtime folder has no mark of the store at %s.\n", c.Dir)
 		return nil
 	})
 }

@@ -114,10 +114,12 @@ func TestSixHundredHostsFitOneScreenAndStayUpToDate(t *testing.T) {
 		st.Hosts[599].Release, st.Hosts[599].Authority = "v2", "pebble"
 		st.Reversible, st.Commit = false, &fleet.Commit{Goal: v2Pebble}
 		st.Problems = []string{`<img src="x" onerror="alert(1)">`}
+		st.Notices = []string{"run `afloat host accept --host 7`"}
 	})
 	b.reads("#way-back", "Closed")
 	b.await(`document.activeElement.matches('.tile.new[href="#/host/600"]')`)
 	b.reads("#obstacles", "<img")
+	b.reads("#notices code", "afloat host accept --host 7")
 
 	s.fail(errors.New("none of the 600 hosts answers"))
 	b.reads(".lost #pulse", "none of the 600 hosts answers")
@@ -136,6 +138,7 @@ func TestAHostsPageLeadsToItsGroupsAndBack(t *testing.T) {
 	b.do(chromedp.Click(chromedp.CSS(".tile.copying")))
 	b.reads("h1", "Host 3")
 	b.reads("#store", "pebble")
+	b.reads("#store", "afloat host accept --host 3")
 	b.reads("#peers", "Dialect 2")
 	b.has(maxRows, "#replicas tbody tr")
 	b.reads("#replicas tbody tr", "knows no leader")

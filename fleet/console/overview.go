@@ -102,6 +102,8 @@ func (c course) tile(h *fleet.HostStatus) tile {
 		t.Stage, t.Doing = troubled, "mirror failed"
 	case replicas.Stopped > 0:
 		t.Stage, t.Doing = troubled, fmt.Sprint(replicas.Stopped, " stopped")
+	case replicas.Waiting > 0:
+		t.Stage, t.Doing = troubled, "waits for acceptance"
 	case st.Target != "" || st.Stage == afloat.StorageCopying || st.Stage == afloat.StorageVerifying:
 		t.Stage, t.Doing, t.Percent = copying, string(st.Stage), min(100, 100*st.DoneBytes/max(1, st.TotalBytes))
 	case phase == fleet.PhaseCopying || phase == fleet.PhaseVerifying || phase == fleet.PhaseSwitching:
@@ -113,6 +115,8 @@ func (c course) tile(h *fleet.HostStatus) tile {
 	default:
 		if t.Stage = c.resting(h); replicas.Draining {
 			t.Doing = "drained"
+		} else if !h.Accepted {
+			t.Doing = "not accepted"
 		}
 	}
 	return t

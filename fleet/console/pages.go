@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
 )
 
 // maxRows is how many of a host's replicas its page lists.
@@ -13,7 +14,8 @@ const maxRows = 200
 
 type hostPage struct {
 	afloat.HostStatus
-	Installed []string `json:"installed"`
+	Installed []string         `json:"installed"`
+	Store     fleet.StorePlace `json:"store"`
 	// The quantiles are of all the time since it started.
 	CommitP50 time.Duration `json:"commit_p50_ns"`
 	CommitP99 time.Duration `json:"commit_p99_ns"`
@@ -45,7 +47,7 @@ func (c *console) host(ctx context.Context, id uint64) (any, error) {
 		}
 	}
 	return hostPage{
-		HostStatus: r.HostStatus, Installed: r.Installed, Groups: slices.Concat(ailing, sound)[:min(len(groups), maxRows)],
+		HostStatus: r.HostStatus, Installed: r.Installed, Store: r.Store, Groups: slices.Concat(ailing, sound)[:min(len(groups), maxRows)],
 		CommitP50: r.Latency.Commit.Quantile(0.5), CommitP99: r.Latency.Commit.Quantile(0.99), SyncP99: r.Latency.Sync.Quantile(0.99),
 	}, nil
 }
@@ -57,6 +59,10 @@ func rowOf(g afloat.GroupStatus) replicaRow {
 	switch {
 	case g.Stopped != "":
 		row.Trouble = "stopped: " + g.Stopped
+	case len(g.AwaitsAcceptance) > 0:
+		row.Trouble = "waits for other hosts' stores to be accepted"
+	case len(g.OtherHistory) > 0:
+		row.Trouble = "has met another history"
 	case g.Leader == 0:
 		row.Trouble = "knows no leader"
 	case g.Standing != "proven":

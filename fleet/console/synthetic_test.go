@@ -37,7 +37,7 @@ func midRollout(hosts int) *synthetic {
 		Groups:   fleet.GroupSummary{Total: 4000, Degraded: 33, MinProtocolLevel: 1, MaxProtocolLevel: 1, MinAppLevel: 1, MaxAppLevel: 1},
 	}
 	for i := range hosts {
-		h := fleet.HostStatus{ID: afloat.HostID(i + 1), Zone: string(rune('a' + i%5)), Up: true, Release: "v1", Authority: "flat"}
+		h := fleet.HostStatus{ID: afloat.HostID(i + 1), Zone: string(rune('a' + i%5)), Up: true, Accepted: true, Release: "v1", Authority: "flat"}
 		zone, place := i%5, i/5
 		if zone == 2 {
 			claim.Hosts = append(claim.Hosts, h.ID)

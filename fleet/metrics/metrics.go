@@ -59,6 +59,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.replicas(r.Replicas)
 	s.groups(r.Led)
 	s.peers(r.Peers)
+	s.identity(&r.HostStatus)
 	s.storage(r.Storage)
 	s.mirror(r.Storage)
 	s.rollout(r.Claim)
@@ -124,6 +125,18 @@ func (s scrape) peers(peers []afloat.PeerStatus) {
 	s.counter("peer_received_bytes_total", "Bytes received from peers.", float64(sum.BytesReceived))
 	s.counter("peer_sent_messages_total", "Messages sent to peers.", float64(sum.MessagesSent))
 	s.counter("peer_dropped_messages_total", "Messages dropped because a peer was away or slow.", float64(sum.MessagesDropped))
+}
+
+// identity shows whether the store is known to be the right one, and whether the host has met others that are not.
+func (s scrape) identity(h *afloat.HostStatus) {
+	s.gauge("store_accepted", "1 if an operator has accepted the store.", truth(h.Accepted))
+	s.gauge("replicas_awaiting_acceptance", "Replicas that wait until the stores of other hosts are accepted.", float64(h.Replicas.Waiting))
+	s.gauge("replicas_other_history", "Replicas that have lately met another history of their group.", float64(h.Replicas.OtherHistory))
+	var refusals uint64
+	for _, stranger := range h.Strangers {
+		refusals += stranger.Refusals
+	}
+	s.counter("stranger_refusals_total", "Handshakes that were refused, with hosts of another cluster of the same name.", float64(refusals))
 }
 
 func (s scrape) storage(st afloat.StorageStatus) {

@@ -312,7 +312,11 @@ func (c *Cluster) Down(ctx context.Context) error {
 	}
 	var errs []error
 	for _, h := range c.Hosts() {
-		errs = append(errs, afloat.ForgetMark(afloat.Config{Cluster: c.Spec().Name, ID: h.ID, Dir: h.Data}))
+		// A folder whose store is gone or unreadable has no mark that could vouch for it.
+		err := afloat.ForgetMark(afloat.Config{Cluster: c.Spec().Name, ID: h.ID, Dir: h.Data})
+		if !errors.Is(err, afloat.ErrNotStore) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, afloat.ErrStoreDamaged) {
+			errs = append(errs, err)
+		}
 	}
 	return errors.Join(errs...)
 }

@@ -120,7 +120,7 @@ func (r *round) expectSilence(hosts []afloat.HostID) {
 	replicas, _ := r.cluster.Fleet().Groups(r.ctx, r.victim) // a rollout may be restarting it
 	for i := range replicas {
 		g := &replicas[i]
-		r.expect(CatchesUp, g.Standing != "proven" || g.Founding, "host %d trusts its old replica of group %d", r.victim, g.Group)
+		r.expect(CatchesUp, g.Standing != "proven", "host %d trusts its old replica of group %d", r.victim, g.Group)
 	}
 	var asking sync.WaitGroup
 	for _, id := range hosts {

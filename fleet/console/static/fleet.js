@@ -76,7 +76,7 @@ function grid({hosts, rollout}) {
     h('div', {class: 'tiles'}, all.map(tile)))));
 }
 
-function next({next, obstacles, elections, directory_leader}) {
+function next({next, obstacles, notices, elections, directory_leader}) {
   const causes = Object.entries(elections).filter(([, n]) => n).map(([cause, n]) => `${count(n)} ${cause.replace('_', ' ')}`);
   return card('Next', {id: 'next'},
     h('p', {class: 'advice'}, prose(sentence(next))),
@@ -84,5 +84,6 @@ function next({next, obstacles, elections, directory_leader}) {
     obstacles.length
       ? h('ul', {id: 'obstacles'}, obstacles.map(text => h('li', {}, prose(sentence(text)))))
       : h('p', {class: 'good'}, 'Nothing'),
+    notices?.length > 0 && [h('h2', {}, 'To look into'), h('ul', {id: 'notices'}, notices.map(text => h('li', {}, prose(sentence(text)))))],
     facts(['Elections', causes.join(', ') || 'none'], ['Directory’s leader', hostLink(directory_leader)]));
 }

@@ -1,6 +1,6 @@
 // The page of one host.
 import {h} from './dom.js';
-import {badge, bytes, card, count, duration, facts, figure, groupLink, heading, hostLink, level, table, warning} from './parts.js';
+import {badge, bytes, card, count, duration, facts, figure, groupLink, heading, hostLink, level, prose, table, warning} from './parts.js';
 
 export function hostHeading(id, fleet) {
   const tile = fleet.hosts.find(host => host.id === id);
@@ -18,14 +18,16 @@ export function hostPage(host) {
         `${r.unproven} unproven, ${r.stale} stale, ${r.stopped} stopped`),
       figure('commit', 'Commit p99 since its start', '', duration(host.commit_p99_ns),
         `p50 ${duration(host.commit_p50_ns)}; sync p99 ${duration(host.sync_p99_ns)}`)),
-    h('div', {class: 'row'}, store(host.storage), peers(host.peers ?? [])),
+    h('div', {class: 'row'}, store(host), peers(host.peers ?? [], host.strangers ?? [])),
     replicas(host),
   ];
 }
 
-function store(s) {
+function store({id, storage: s, store: {folder, mount}, accepted}) {
   const moving = s.total_bytes > 0 && ['copying', 'verifying', 'paused'].includes(s.stage);
   return card('Store', {id: 'store'}, facts(
+    folder && ['Folder', mount ? `${folder}, on ${mount}` : folder],
+    ['Accepted', accepted ? 'yes' : prose(`No. If that is the real volume, run \`afloat host accept --host ${id}\``)],
     ['Authority', `${s.authority}, ${bytes(s.disk_bytes)}`],
     ['Mirror', s.mirror ? `${s.mirror}, ${bytes(s.mirror_bytes)}, ${s.stage}` : 'none'],
     moving && ['Copy', h('progress', {max: s.total_bytes, value: s.done_bytes}), ` ${bytes(s.bytes_per_second)}/s`],
@@ -37,11 +39,12 @@ function store(s) {
     (s.mismatch || s.error) && ['Trouble', warning(s.mismatch || s.error)]));
 }
 
-function peers(all) {
+function peers(all, strangers) {
   const link = peer => peer.connected ? `Dialect ${peer.dialect}` : 'Not connected';
   const kinds = [...new Set(all.map(link))].sort();
   return card('Peers', {id: 'peers'}, facts(
     ...kinds.map(kind => [kind, all.filter(peer => link(peer) === kind).map(peer => [hostLink(peer.host), ' '])]),
+    ...strangers.map(s => ['Stranger', warning(`id ${s.host} of another cluster, at ${s.address}; last refused at ${new Date(s.last_seen).toLocaleString()}`)]),
     ['Sent', bytes(all.reduce((sum, peer) => sum + peer.bytes_sent, 0))],
     ['Received', bytes(all.reduce((sum, peer) => sum + peer.bytes_received, 0))]));
 }

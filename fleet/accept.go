@@ -1,0 +1,209 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// No host can tell its real volume from the empty folder beneath it. So each group keeps a majority of its voters
+// on stores that an operator has accepted, and only [Client.Init] and [Client.Accept] accept any. The groups enforce
+// that by themselves. This package only foresees their refusals, so that it can name the remedy before it changes anything.
+
+// StorePlace says where a host keeps its store.
+type StorePlace struct {
+	// Folder is an absolute path on the host.
+	Folder string `json:"folder,omitempty"`
+	// Mount describes the file system that held the folder when the host started. It is "" where the system does not say.
+	Mount string `json:"mount,omitempty"`
+}
+
+// placeOf describes a folder on this machine.
+func placeOf(dir string) StorePlace {
+	folder, _ := filepath.Abs(dir)
+	resolved, _ := filepath.EvalSymlinks(folder)
+	mounts, _ := os.ReadFile("/proc/self/mounts") // only Linux has it
+	return StorePlace{Folder: cmp.Or(folder, dir), Mount: mountOf(resolved, string(mounts))}
+}
+
+// mountOf finds a path in a table of mounts. A later mount hides any earlier one at or below its mount point.
+func mountOf(path, table string) (mount string) {
+	for line := range strings.Lines(table) {
+		fields := strings.Fields(line)
+		if len(fields) < 3 {
+			continue
+		}
+		point, err := strconv.Unquote(`"` + fields[1] + `"`) // the table writes a space as \040
+		if err == nil && strings.HasPrefix(path+"/", strings.TrimSuffix(point, "/")+"/") && (point != "/" || mount == "") {
+			mount = fmt.Sprintf("%s (%s), mounted at %s", fields[0], fields[2], point)
+		}
+	}
+	return mount
+}
+
+// Accept declares that the store of each of some hosts is on that host's real volume, which will be there after a reboot.
+// See [afloat.Host.Accept] for the risk. It returns once their groups have recorded that. A group that has no leader does so later.
+//
+// review, unless it is nil, is first shown the hosts' reports, whose Store says where each folder is. If it returns an error, nothing
+// is accepted. A host that restarts after its report is not accepted either, since it may have come back on another disk.
+func (c *Client) Accept(ctx context.Context, hosts []afloat.HostID, review func([]Report) error) error {
+	reports := make([]Report, len(hosts))
+	err := forHosts(hosts, func(i int) (err error) { reports[i], err = c.Report(ctx, hosts[i]); return err })
+	if err == nil && review != nil {
+		err = review(reports)
+	}
+	if err != nil {
+		return fmt.Errorf("nothing was accepted: %w", err)
+	}
+	if err := forHosts(hosts, func(i int) error { return c.order(ctx, hosts[i], "accept", order{Boot: reports[i].Boot}) }); err != nil {
+		return err
+	}
+	start := time.Now()
+	err = c.awaitFleet(ctx, func(s *survey) (pending, obstacle error) {
+		return s.seatsAccepted(hosts, time.Since(start) < callTimeout)
+	})
+	if err != nil {
+		return fmt.Errorf("the store is accepted on %s, but not every group has recorded that yet: %w", listed("host", hosts), err)
+	}
+	return nil
+}
+
+// forHosts calls f with the index of each host, all at once, and joins the errors.
+func forHosts(hosts []afloat.HostID, f func(i int) error) error {
+	errs := make([]error, len(hosts))
+	fanOut(len(hosts), func(i int) { errs[i] = f(i) })
+	return errors.Join(errs...)
+}
+
+// awaitFleet surveys the fleet until nothing is pending. That may take any time, as long as the fleet can get there by itself.
+// An obstacle is what only the operator can remove. It ends the wait if it is final, or once it has lasted for the client's patience.
+func (c *Client) awaitFleet(ctx context.Context, look func(*survey) (pending, obstacle error)) error {
+	unhindered := time.Now()
+	return retry(ctx, forever, func() error {
+		var pending error
+		s, obstacle := c.surveyPatiently(ctx)
+		if obstacle == nil {
+			pending, obstacle = look(s)
+		}
+		if obstacle == nil {
+			unhindered = time.Now()
+		} else if time.Since(unhindered) > c.patience {
+			return final(obstacle)
+		}
+		return cmp.Or(obstacle, pending)
+	})
+}
+
+// seatsAccepted says what keeps some hosts from having accepted seats in all their groups. It passes over groups
+// that have no leader, unless it is to wait for elections: stores may have to be accepted before a group can be recovered.
+func (s *survey) seatsAccepted(hosts []afloat.HostID, awaitElections bool) (pending, obstacle error) {
+	for _, id := range hosts {
+		if !s.accepted(id) {
+			return nil, fmt.Errorf("host %d does not answer, or has started again on another store", id)
+		}
+		for _, p := range s.dir.HeldBy(id) {
+			switch lead, adrift := s.leads[p.Group], s.adrift(id, p.Group); {
+			case lead == nil && awaitElections:
+				pending = fmt.Errorf("%s has no leader", groupName(p.Group))
+			case lead == nil:
+			case adrift != nil && len(s.unaccepted(adrift.AwaitsAcceptance)) > 0:
+				return nil, final(fmt.Errorf("host %d waits in %s: %w", id, groupName(p.Group), notAccepted(adrift.AwaitsAcceptance)))
+			case adrift != nil && (adrift.Leader == 0 || adrift.Stopped != ""):
+				obstacle = fmt.Errorf("in %s, host %d %s; see `afloat status`", groupName(p.Group), id, s.unreliable(lead, id))
+			case adrift != nil || slices.Contains(lead.Unaccepted, id):
+				pending = fmt.Errorf("host %d has not caught up with %s", id, groupName(p.Group))
+			}
+		}
+	}
+	return pending, obstacle
+}
+
+// accepted reports whether a host answers from an accepted store.
+func (s *survey) accepted(id afloat.HostID) bool {
+	return s.reports[id] != nil && s.reports[id].Accepted
+}
+
+// unaccepted returns those of some hosts that do not.
+func (s *survey) unaccepted(hosts []afloat.HostID) []afloat.HostID {
+	return slices.DeleteFunc(slices.Clone(hosts), s.accepted)
+}
+
+// toAccept returns the hosts whose stores must be accepted before a group can have some voters, or nil if enough of them are.
+// seated are those that have accepted seats in the group. Any other voter gets one if its store is accepted.
+func (s *survey) toAccept(voters, seated []afloat.HostID) []afloat.HostID {
+	lacking := s.unaccepted(except(voters, seated...))
+	if len(voters)-len(lacking) > len(voters)/2 {
+		return nil
+	}
+	// A host that is down cannot be accepted, so it is named only if those that are up are not enough.
+	down := slices.DeleteFunc(slices.Clone(lacking), func(id afloat.HostID) bool { return s.reports[id] != nil })
+	if len(voters)-len(down) > len(voters)/2 {
+		return except(lacking, down...)
+	}
+	return lacking
+}
+
+// toAcceptForMoves returns the hosts whose stores must be accepted before some groups can move to new placements. A move first adds
+// voters, the accepted ones first, and then removes others, the accepted ones last. So it is enough to look between the two, and at the end.
+func (s *survey) toAcceptForMoves(wanted ...Placement) []afloat.HostID {
+	hosts := map[afloat.HostID]bool{}
+	for _, p := range wanted {
+		if lead := s.leads[p.Group]; lead != nil {
+			seated := except(slices.Concat(lead.Voters, lead.Learners), lead.Unaccepted...)
+			mark(hosts, s.toAccept(append(except(lead.Voters, p.Hosts...), p.Hosts...), seated))
+			mark(hosts, s.toAccept(p.Hosts, seated))
+		}
+	}
+	return sortedKeys(hosts)
+}
+
+// toAcceptForFounding returns the hosts whose stores must be accepted before those of some groups that are still new can be founded.
+// A first attempt takes a majority. To clear away the replicas of an earlier one takes all, since a store that is missing may show that it succeeded.
+func (s *survey) toAcceptForFounding(groups []Placement) []afloat.HostID {
+	hosts := map[afloat.HostID]bool{}
+	for _, p := range groups {
+		silent := func(id afloat.HostID) bool { return s.reports[id] == nil } // which stops a founding anyway
+		holds := func(id afloat.HostID) bool { r := s.adrift(id, p.Group); return r != nil && r.Kind != "" }
+		switch {
+		case p.Founded || s.leads[p.Group] != nil || slices.ContainsFunc(p.Hosts, silent):
+		case slices.ContainsFunc(p.Hosts, holds):
+			mark(hosts, s.unaccepted(p.Hosts))
+		default:
+			mark(hosts, s.toAccept(p.Hosts, nil))
+		}
+	}
+	return sortedKeys(hosts)
+}
+
+// acceptAdvice gives the one command that accepts the stores of some hosts.
+func acceptAdvice(hosts []afloat.HostID) string {
+	hosts = slices.Sorted(slices.Values(hosts))
+	ids := strings.ReplaceAll(strings.Trim(fmt.Sprint(hosts), "[]"), " ", ",")
+	return fmt.Sprintf("check that the real volume is mounted on %s, and run `afloat host accept --host %s`", listed("host", hosts), ids)
+}
+
+// notAccepted returns the refusal of something that waits for the stores of some hosts to be accepted, or nil if there are none.
+// It matches [ErrRefused] and [afloat.ErrNotAccepted].
+func notAccepted(hosts []afloat.HostID) error {
+	if len(hosts) == 0 {
+		return nil
+	}
+	return final(&fault{Code: "not_accepted", Message: "each group must keep a majority on accepted stores; first " + acceptAdvice(hosts)})
+}
+
+// accept is this host's part in [Client.Accept].
+func (a *Agent) accept(ctx context.Context, o order) error {
+	if err := a.checkBoot(ctx, o); err != nil {
+		return err
+	}
+	return a.host.Accept(ctx)
+}
