@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat/internal/torture"
 )
@@ -30,6 +31,19 @@ func TestEveryPromiseHoldsUnderTorture(t *testing.T) {
 		if report.Reached[situation] == 0 {
 			t.Errorf("the run never reached %q:\n%s", situation, out)
 		}
+	}
+}
+
+func TestVolumesThatMissARebootUnderTortureLoseNoWrite(t *testing.T) {
+	if os.Getenv("AFLOAT_LONG") == "" {
+		t.Skip("set AFLOAT_LONG=1")
+	}
+	report, err := torture.Run(t.Context(), torture.Options{Seed: 1, For: time.Minute, Fault: "missing-volumes", Releases: faultyReleases})
+	if err == nil {
+		err = report.Err()
+	}
+	if err != nil || report.Reached["hosts: replicas that waited for acceptance"] == 0 {
+		t.Fatalf("%v, in %+v", err, report)
 	}
 }
 

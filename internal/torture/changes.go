@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -61,7 +62,7 @@ func partly(whole change) change {
 	}}
 }
 
-// command runs an operator's command until it succeeds.
+// command runs an operator's command until it succeeds. It accepts new disks only if the command asks for that.
 func (r *run) command(p Promise, name string, do func(context.Context, *fleet.Client) error) {
 	// A driver that gives up soon is run again often.
 	client, err := fleet.NewClient(r.cluster.Spec(), fleet.ClientOptions{Patience: 4 * electionTimeout})
@@ -76,6 +77,11 @@ func (r *run) command(p Promise, name string, do func(context.Context, *fleet.Cl
 			last = err.Error()
 			r.reach("operator: commands run again", 1)
 			r.tell("  %s is run again after: %.300v", name, err)
+		}
+		if err != nil && strings.Contains(err.Error(), "afloat host accept") {
+			if status, err := client.Status(ctx); err == nil {
+				_ = r.acceptDisks(ctx, &status) // the command asks again if this fails
+			}
 		}
 		return err
 	})

@@ -46,6 +46,7 @@ var (
 		{name: "two-wiped-disks", strike: twoWipedDisks, severe: true},
 		{name: "restored-disk", strike: restoredDisk},
 		amnesiaFault,
+		{name: "missing-volumes", strike: missingVolumes, severe: true},
 		{name: "flipped-bit", strike: flippedBit},
 		{name: "flipped-bit-in-mirror", aim: flippedBitInMirror},
 		{name: "return-to-old-release", aim: returnToOldRelease},

@@ -156,7 +156,7 @@ func without(ids []afloat.HostID, gone ...afloat.HostID) []afloat.HostID {
 	return slices.DeleteFunc(slices.Clone(ids), func(id afloat.HostID) bool { return slices.Contains(gone, id) })
 }
 
-// heal waits until every replica is proven and every group has all its voters.
+// heal accepts new disks, and waits until every replica is proven and every group has all its voters.
 func (r *run) heal() {
 	r.checked(Heals, 1)
 	r.insist(Heals, "a healthy fleet", func(ctx context.Context) error {
@@ -169,7 +169,7 @@ func (r *run) heal() {
 		if err != nil {
 			return err
 		}
-		return r.ailment(ctx, &status)
+		return errors.Join(r.acceptDisks(ctx, &status), r.ailment(ctx, &status))
 	})
 	r.clients.flow()
 }

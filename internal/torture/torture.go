@@ -75,7 +75,9 @@ type run struct {
 	leaving afloat.HostID
 	// committing is set just before the operator first asks to commit.
 	committing atomic.Bool
-	operator   sync.WaitGroup
+	// unmounted is set while some hosts may be running without their volumes.
+	unmounted atomic.Bool
+	operator  sync.WaitGroup
 	// connectTime is a duration that every host's orders add to its dials.
 	connectTime atomic.Int64
 	// read is how much of each host's log has been looked through.
