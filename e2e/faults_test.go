@@ -1,12 +1,10 @@
 package e2e
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/local"
@@ -97,12 +95,7 @@ func TestARestoredHostDoesNotOutvoteAnAcknowledgedWrite(t *testing.T) {
 	for _, id := range []afloat.HostID{3, 4, 5} {
 		r.check(r.Start(r.ctx, id, ""))
 	}
-	// Only time can show that something does not happen: this is three election timeouts.
-	brief, cancel := context.WithTimeout(r.ctx, 3*time.Second)
-	defer cancel()
-	if value, _, err := client.Get(brief, "balance"); err == nil {
-		t.Fatalf("read %q from hosts that cannot know the last write", value)
-	}
+	r.expectNoBalance(client)
 
 	r.check(r.Start(r.ctx, 1, ""))
 	if value, _, err := client.Get(r.ctx, "balance"); err != nil || string(value) != "new" {

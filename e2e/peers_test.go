@@ -28,8 +28,9 @@ import (
 // process is a host that was started by hand, with its log in a file.
 type process struct {
 	shell
-	log  string
-	kill func()
+	log    string
+	kill   func()
+	signal func(os.Signal) error
 }
 
 func (s shell) spawn(args ...any) process {
@@ -39,7 +40,7 @@ func (s shell) spawn(args ...any) process {
 	cmd := s.command(newProgram, append([]any{"host"}, args...)...)
 	cmd.Stderr = log
 	s.check(cmd.Start())
-	p := process{s, log.Name(), func() { cmd.Process.Signal(syscall.SIGKILL); cmd.Wait() }}
+	p := process{s, log.Name(), func() { cmd.Process.Signal(syscall.SIGKILL); cmd.Wait() }, cmd.Process.Signal}
 	s.Cleanup(func() {
 		if p.kill(); s.Failed() {
 			text, _ := os.ReadFile(p.log)
