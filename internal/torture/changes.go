@@ -144,7 +144,6 @@ func prepareMove(r *round) func() {
 // prepareReplacement starts a new host. Two founders always stay, since a host
 // with an empty disk knows no others to ask.
 func prepareReplacement(r *round) func() {
-	const mostHosts = 12
 	if len(r.cluster.Hosts()) >= mostHosts {
 		return prepareMove(r)
 	}

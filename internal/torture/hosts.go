@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -71,8 +72,11 @@ func (r *run) reboot(id afloat.HostID, random *rand.Rand) {
 	r.reach("disk: unsynced names lost", loss.Names)
 }
 
-func (r *run) forgetMark(id afloat.HostID) {
-	r.must(afloat.ForgetMark(afloat.Config{Cluster: r.cluster.Spec().Name, ID: id, Dir: r.host(id).Data}))
+// forgetMark deletes the marks of all the stores that a host has had.
+func (r *run) forgetMark(id afloat.HostID) { r.must(os.RemoveAll(r.runtimeDir(id))) }
+
+func (r *run) runtimeDir(id afloat.HostID) string {
+	return filepath.Join(r.runtime, fmt.Sprint("host-", id))
 }
 
 // tool runs the new release's offline tool on a stopped store.
@@ -80,7 +84,7 @@ func (r *run) tool(id afloat.HostID, args ...string) ([]byte, error) {
 	program := r.Releases[slices.IndexFunc(r.Releases, func(p supervise.Release) bool { return p.Name == local.New })].Path
 	ctx, cancel := context.WithTimeout(r.ctx, patience)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, program, slices.Concat([]string{"store"}, args, []string{"--data", r.host(id).Data})...)
+	cmd := exec.CommandContext(ctx, program, slices.Concat([]string{"store"}, args, []string{"--data", r.host(id).Data, "--runtime-dir", r.runtimeDir(id)})...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // Ctrl-C must not look like a failure of the tool
 	out, err := cmd.Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {

@@ -31,6 +31,7 @@ import (
 
 const (
 	hostCount, groupCount = 5, 6
+	mostHosts             = 12 // with those that have been replaced
 	electionTimeout       = 500 * time.Millisecond
 	// pauseLimit is P5's "one election": up to two timeouts to notice a silent leader, one
 	// to elect the next, and two for a client that waits on silent hosts to find it.
@@ -68,6 +69,7 @@ type run struct {
 	ctx     context.Context //nolint:containedctx // the run's lifetime
 	cluster *local.Cluster
 	dir     string
+	runtime string // holds the hosts' runtime folders
 	clients *clients
 
 	// members are the hosts that are not retired, and leaving is the one that is being replaced.
@@ -134,10 +136,17 @@ func (r *run) setUp() (err error) {
 	// With little log, a host that was away for a moment needs snapshots. With more, a migration copies entries.
 	random := rand.New(rand.NewPCG(r.Seed, 3<<32))
 	flags := []string{"--keep-log", pick(random, []string{"4KiB", "24KiB", "24KiB", "1MiB"}), "--shards", pick(random, []string{"1", "3"})}
+	if r.runtime, err = os.MkdirTemp("/dev/shm", "afloat-torture-"); err != nil {
+		r.runtime = filepath.Join(r.dir, "run") // on a disk, where hosts keep no marks
+	}
+	byHost := map[afloat.HostID][]string{}
+	for id := range afloat.HostID(mostHosts) {
+		byHost[id+1] = []string{"--runtime-dir", r.runtimeDir(id + 1)}
+	}
 	r.cluster, err = local.Up(ctx, local.Options{
 		Dir: r.dir, Hosts: hostCount, Groups: groupCount, Releases: r.Releases, Release: local.Old, Tied: true,
 		HostArgs: slices.Concat([]string{"--faults", r.faultsDir(), "--election-timeout", electionTimeout.String()}, flags, r.HostArgs),
-		Env:      []string{"GOMAXPROCS=2"},
+		Env:      []string{"GOMAXPROCS=2"}, ArgsByHost: byHost,
 	})
 	if err != nil {
 		return err
@@ -152,6 +161,7 @@ func (r *run) setUp() (err error) {
 func (r *run) faultsDir() string { return filepath.Join(r.dir, "faults") }
 
 func (r *run) tearDown() error {
+	defer os.RemoveAll(r.runtime)
 	if r.cluster == nil {
 		return nil
 	}
