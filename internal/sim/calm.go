@@ -22,7 +22,10 @@ func (w *world) calm() {
 	for _, h := range w.hosts {
 		h.stepsToCrash, h.stepsToError = 0, 0
 		h.callsToMachineError, h.batchesToGarble = 0, 0
-		h.makeRoom()
+		h.own.makeRoom()
+		if h.dismissDouble(); h.volume != h.own {
+			h.crash(pick(w, killed, rebooted)) // its mount is mended
+		}
 		h.startAfter(0)
 	}
 	for _, h := range w.hosts {
@@ -57,7 +60,7 @@ func (w *world) serveWithout(dead *host, groups []*group) {
 	writes := make([]*operation, len(groups))
 	w.awaitWithHelp(func() (err error) {
 		for i, g := range groups {
-			if op := writes[i]; g.dissolved || g.commit() == 0 || (op != nil && op.answeredAt != 0) {
+			if op := writes[i]; g.dissolved || !g.isFounded() || (op != nil && op.answeredAt != 0) {
 				continue
 			} else if op == nil || op.ended {
 				writes[i] = w.write(g, g.anyHost(), replica.Request{}, false)
@@ -72,14 +75,18 @@ func (w *world) serveWithout(dead *host, groups []*group) {
 func (h *host) help() {
 	switch restarting := h.upgrade(); {
 	case restarting:
-	case h.running.stopped:
-		h.running.after(0, h.running.stop)
-	case h.blocksFounding():
-		h.note("mark of a disk lost in a founding is forgotten", "")
-		h.crash(rebooted)
+	case h.running.store.ClusterID() == otherCluster:
+		h.note("folder that has joined a stranger is emptied", "")
+		h.crash(killed)
+		h.wipe()
+	case h.holdsLostAttempt() && h.mayLose(false):
+		h.note("folder with an entry of a lost founding is moved away", "")
+		h.crash(killed)
+		h.wipe()
 	case h.neededToVouch():
 		h.vouch()
 	default:
+		h.running.acceptAwaited()
 		h.running.mendMirror()
 	}
 }
@@ -96,13 +103,6 @@ func (h *host) upgrade() (restarting bool) {
 	return p == nil || p.release != h.release
 }
 
-// blocksFounding reports whether the host remembers, from a disk that it has lost, a group that never came to serve.
-func (h *host) blocksFounding() bool {
-	return slices.ContainsFunc(h.founded, func(g *group) bool {
-		return g.commit() == 0 && h.stored[g.id].Standing == backend.Stale
-	})
-}
-
 // neededToVouch reports whether the host has an unproven replica in a group that pays the known price.
 func (h *host) neededToVouch() bool {
 	return slices.ContainsFunc(h.world.groups, func(g *group) bool {
@@ -114,6 +114,10 @@ func (h *host) neededToVouch() bool {
 // in a configuration that some member goes by.
 func (g *group) paysThePrice() bool {
 	for _, h := range g.world.hosts {
+		g := g
+		if !g.isFounded() { // an attempt that has an entry goes on by an election
+			g = g.world.history(g.id, h.stored[g.id].Incarnation)
+		}
 		if h.running != nil && h.standing(g) != backend.Stale && isMember(g.head().members, h.id) {
 			st, _ := h.running.shard.Status(g.id)
 			if members := membersOf(&st); g.tooFewCount(members, backend.Incoming) || g.tooFewCount(members, backend.Outgoing) {
@@ -133,15 +137,16 @@ func (g *group) tooFewCount(members backend.Membership, excluded backend.Role) b
 			voters++
 			proven += count(standing == backend.Proven)
 			counted += count(standing != backend.Stale)
-			lost += count(standing == backend.Stale && (h.retired || !h.honest()))
+			lost += count(standing == backend.Stale && (h.retired || !h.honest() || h.displaced()))
 		}
 	}
 	return (lost > 0 || voters < 3) && proven <= voters/2 && counted <= voters/2+1
 }
 
-// standing returns what a replica counts for. One that is missing, stopped or dead is as good as stale.
+// standing returns what a replica counts for. One that is missing, stopped or dead is as good as stale,
+// and so is one whose seat has been given away.
 func (h *host) standing(g *group) backend.Standing {
-	if h.retired {
+	if h.retired || !g.keepsSeat(h) {
 		return backend.Stale
 	}
 	if h.running != nil {
@@ -176,7 +181,7 @@ func (w *world) amiss() error {
 
 func (h *host) amiss() error {
 	p := h.running
-	if p == nil || p.exiting || p.stopped || p.release != h.release || max(h.pausedUntil, h.stalledUntil) > h.world.now {
+	if p == nil || p.exiting || p.release != h.release || max(h.pausedUntil, h.stalledUntil) > h.world.now {
 		return errors.New("is not up")
 	}
 	if p.store.Space().Full {

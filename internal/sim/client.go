@@ -118,9 +118,9 @@ func (g *group) anyHost() *host {
 		return p.host
 	}
 	if w.chance(0.15) {
-		return pick(w, w.hosts...)
+		return pick(w, w.hosts...).anyMachine()
 	}
-	return w.host(pick(w, g.head().members...).Host)
+	return w.host(pick(w, g.head().members...).Host).anyMachine()
 }
 
 func (w *world) begin(g *group) *operation {
@@ -330,7 +330,7 @@ func (w *world) checkHistory() {
 // firstWrites returns, for each register, a write from before all others that gives it its first value.
 func (g *group) firstWrites() *[keys][]porcupine.Operation {
 	var writes [keys][]porcupine.Operation
-	for key, value := range g.firstState().Values {
+	for key, value := range g.first.Values {
 		writes[key] = []porcupine.Operation{{Input: &operation{write: true, value: value}, Call: -2, Return: -1}}
 	}
 	return &writes

@@ -2,21 +2,21 @@ package sim
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
 )
 
 // group is the truth about one history of a group, as the observer has pieced it together.
 type group struct {
-	world    *world
-	id       backend.GroupID
-	kind     string
-	founders []backend.HostID
+	world *world
+	id    backend.GroupID
+	charter
 	origin
+	recovery
 
 	// entries has all that were ever sent or stored. They form a tree, and
 	// committed is the one path through it that must never change.
@@ -26,10 +26,12 @@ type group struct {
 	leaders   map[uint64]*process // by term
 	firstOf   map[uint64]*entry   // by term
 	images    map[uint64]image    // the state after each command
-	// rejoinedAt has, for each host, when its last committed Rejoin entry was made.
-	rejoinedAt map[backend.HostID]time.Duration
-	// countedAt has, for each host, when it last said that it is not stale.
-	countedAt map[backend.HostID]time.Duration
+	// speakers has the hosts that have led or campaigned.
+	speakers []backend.HostID
+	// rejoins has the Rejoin entries that may yet be committed, and some that no longer may.
+	rejoins []*entry
+	// countedAt has, for each store, when it last said that it is not stale.
+	countedAt map[*lineage]time.Duration
 	// confirmedAt is when a heartbeat was last answered. A sole voter needs no answer to serve a read.
 	confirmedAt  time.Duration
 	hadSoleVoter bool
@@ -40,6 +42,8 @@ type group struct {
 	// ranUnder has the write that was applied under each client and sequence number.
 	ranUnder map[[2]uint64]*attempt
 	changing bool // the operator is changing its members
+	// asked has the changes of members that have been asked for, and not been reported as done.
+	asked []*raft.Change
 }
 
 type blobOffer struct {
@@ -54,40 +58,12 @@ type entry struct {
 	change   *entry // the last that changed members or the active level
 	members  backend.Membership
 	active   backend.Level
-	syncedBy []backend.HostID
+	seats    []seat
+	syncedBy []*lineage
 	seenAt   time.Duration
+	run      *tentativeRun // nil unless a recovery has applied it
 	// committedIn is the term in which it was committed, or 0.
 	committedIn uint64
-}
-
-func (w *world) newHistory(id backend.GroupID, kind string, founders []backend.HostID) *group {
-	g := &group{
-		world: w, id: id, kind: kind, founders: founders,
-		leaders: map[uint64]*process{}, images: map[uint64]image{}, blobLevels: map[blobOffer]backend.Level{},
-		ranUnder: map[[2]uint64]*attempt{},
-		firstOf:  map[uint64]*entry{}, rejoinedAt: map[backend.HostID]time.Duration{}, countedAt: map[backend.HostID]time.Duration{},
-	}
-	root := &entry{active: backend.FirstLevel}
-	for _, host := range founders {
-		root.members = append(root.members, backend.Member{Host: host, Role: backend.Voter})
-	}
-	g.entries, g.committed = map[backend.Position]*entry{{}: root}, []*entry{root}
-	w.histories[id-1] = append(w.histories[id-1], g)
-	return g
-}
-
-func (w *world) newGroup(kind string, founders []backend.HostID) *group {
-	w.histories = append(w.histories, nil)
-	g := w.newHistory(backend.GroupID(len(w.histories)), kind, founders)
-	w.groups = append(w.groups, g)
-	w.tracef("group %d, of kind %s, is to be founded by %v", g.id, kind, founders)
-	for _, id := range founders {
-		h := w.host(id)
-		if h.founded = append(h.founded, g); h.running != nil {
-			h.running.create(g, w.hosts)
-		}
-	}
-	return g
 }
 
 func (g *group) commit() uint64 { return uint64(len(g.committed) - 1) }
@@ -117,9 +93,9 @@ func (g *group) see(e *backend.Entry, previousTerm uint64) *entry {
 // activating one that it has not pinned, nor by being promoted without the pin.
 func (g *group) extend(previous *entry, made *backend.Entry) *entry {
 	w := g.world
-	e := &entry{Entry: *made, previous: previous, change: previous.change, members: previous.members, active: previous.active}
+	e := &entry{Entry: *made, previous: previous, change: previous.change, members: previous.members, active: previous.active, seats: previous.seats}
 	e.Data, e.seenAt = bytes.Clone(e.Data), w.now
-	if e.Term != previous.Term {
+	if g.firstOf[e.Term] == nil {
 		g.firstOf[e.Term] = e
 	}
 	var err error
@@ -133,6 +109,9 @@ func (g *group) extend(previous *entry, made *backend.Entry) *entry {
 	if err != nil || !e.active.Covers(e.Level) || !e.active.Covers(previous.active) {
 		w.fail("group %d: entry %d of level %v takes level %v to %v (%v)", g.id, e.Index, e.Level, previous.active, e.active, err)
 	}
+	if g.reseat(e); e.Index == 2 && e.Term == 1 {
+		g.checkFirstEntry(e)
+	}
 	if e.Kind != backend.EntryMembers && e.Kind != backend.EntryActivate {
 		return e
 	}
@@ -140,18 +119,22 @@ func (g *group) extend(previous *entry, made *backend.Entry) *entry {
 		return majority(e.members, []backend.HostID{m.Host})
 	})
 	// Raft's rules for membership: one change at a time, and only by a leader that has committed.
-	if e.change = e; e.Index > 1 && e.Index != g.recoveredAt && (g.firstOf[e.Term].committedIn == 0 || previous.change.committedIn == 0) {
+	if e.change = e; g.firstOf[e.Term].committedIn == 0 || previous.change.committedIn == 0 {
 		w.fail("group %d: entry %d reconfigures before an earlier change, or its leader's first entry, is committed", g.id, e.Index)
 	}
-	for _, m := range e.members {
-		if pinned := w.host(m.Host).everPinned[g.kind]; m.Role != backend.Learner && !pinned.Covers(e.active) {
-			w.fail("group %d: at entry %d level %v is active, and voter %d has pinned only %v", g.id, e.Index, e.active, m.Host, pinned)
-		}
-	}
+	g.checkPinned(e)
 	if leader := g.leaders[e.Term]; leader != nil {
 		w.ambush(leader.host)
 	}
 	return e
+}
+
+func (g *group) checkPinned(e *entry) {
+	for _, m := range e.members {
+		if pinned := g.world.host(m.Host).everPinned[g.kind]; m.Role != backend.Learner && !pinned.Covers(e.active) {
+			g.world.fail("group %d: at entry %d level %v is active, and voter %d has pinned only %v", g.id, e.Index, e.active, m.Host, pinned)
+		}
+	}
 }
 
 // elect notes that a process leads a term, which no other may, nor any later boot of its host.
@@ -166,9 +149,10 @@ func (p *process) onLeader(id backend.GroupID, leader backend.HostID, term uint6
 	if leader != p.id {
 		return
 	}
-	g := p.historyHere(p.world.group(id))
+	st, _ := p.shard.Status(id)
+	g := p.world.history(id, st.Incarnation)
 	g.elect(p, term)
-	p.leads = append(slices.DeleteFunc(p.leads, func(l lead) bool { return l.group == g }), lead{g, term})
+	p.leads = append(slices.DeleteFunc(p.leads, func(l lead) bool { return l.group.id == id }), lead{g, term})
 	p.note("election won", "group %d, term %d", id, term)
 	if p.stored[id].Standing != backend.Proven {
 		p.world.reach("election won by an unproven replica")
@@ -178,16 +162,22 @@ func (p *process) onLeader(id backend.GroupID, leader backend.HostID, term uint6
 
 // watchCommits runs after each round. Only leaders decide what is committed.
 func (p *process) watchCommits() {
-	p.leads = slices.DeleteFunc(p.leads, func(l lead) bool {
+	kept := 0
+	for i := range p.leads {
+		l := &p.leads[i]
 		st, err := p.shard.Status(l.group.id)
-		if err == nil && p.world.history(st.Group, st.Incarnation) != l.group {
-			return true // it has been recovered since
+		if err != nil || st.Incarnation != l.group.incarnation {
+			continue // it has been removed or recovered since
 		}
-		if err == nil && st.Commit > l.group.commit() {
+		if st.Commit > l.group.commit() {
 			l.group.advance(backend.Position{Index: st.Commit, Term: l.term}, membersOf(&st))
 		}
-		return st.Leader != p.id
-	})
+		if st.Leader == p.id {
+			p.leads[kept] = *l
+			kept++
+		}
+	}
+	p.leads = p.leads[:kept]
 }
 
 // advance checks the decision of a term's leader to commit up to an index.
@@ -196,13 +186,7 @@ func (g *group) advance(to backend.Position, latest backend.Membership) {
 	if top == nil {
 		w.fail("group %d: the leader of term %d committed index %d, which is not of its term", g.id, term, to.Index)
 	}
-	counted := slices.DeleteFunc(slices.Clone(top.syncedBy), func(host backend.HostID) bool {
-		return g.countedAt[host] < top.seenAt && host != g.leaders[term].id
-	})
-	// The leader may have appended another membership since it counted.
-	if !majority(top.members, counted) && !majority(latest, counted) {
-		w.fail("group %d: entry %d was committed when only hosts %v had synced it and were not stale", g.id, top.Index, counted)
-	}
+	g.checkQuorum(top, latest)
 	var fresh []*entry
 	e := top
 	for ; e.Index > g.commit(); e = e.previous {
@@ -211,10 +195,35 @@ func (g *group) advance(to backend.Position, latest backend.Membership) {
 	if e != g.head() {
 		w.fail("group %d: the leader of term %d lacks the committed entry %d", g.id, term, e.Index)
 	}
+	if g.attemptAt != nil {
+		g = g.adopt()
+	}
 	for _, e := range slices.Backward(fresh) {
 		e.committedIn = term
 		g.committed = append(g.committed, e)
 		g.noteCommit(e)
+	}
+}
+
+// checkQuorum demands that an entry is on enough stores that count, and on one that the operator knows of.
+// The leader may have appended the latest membership after it counted.
+func (g *group) checkQuorum(e *entry, latest backend.Membership) {
+	w := g.world
+	var counted, seated []backend.HostID
+	for _, l := range e.syncedBy {
+		if g.countedAt[l] >= e.seenAt || l == g.leaders[e.Term].lineage {
+			if counted = append(counted, l.host); e.seat(l.host).isHeldBy(l) {
+				seated = append(seated, l.host)
+			}
+		}
+	}
+	switch {
+	case !majority(e.members, counted) && !majority(latest, counted):
+		w.fail("group %d: entry %d was committed when only hosts %v had synced it and were not stale", g.id, e.Index, counted)
+	case !majority(e.members, seated) && !majority(latest, seated):
+		w.charge("group %d: entry %d was committed when only hosts %v had it on the stores in their seats", g.id, e.Index, seated)
+	case !slices.ContainsFunc(e.syncedBy, g.isAccepted):
+		w.charge("group %d: entry %d was committed when no accepted store had it", g.id, e.Index)
 	}
 }
 
@@ -223,12 +232,22 @@ func (g *group) noteCommit(e *entry) {
 	if w.Trace != nil {
 		w.tracef("group %d commits %s", g.id, describeEntry(&e.Entry))
 	}
+	if run := e.run; run != nil { // its survivor will not apply it again
+		g.noteApplied(e.Index, run.attempt, run.state, run.result)
+	}
 	switch e.Kind {
+	case backend.EntryAccept:
+		w.reach("seat accepted")
 	case backend.EntryMembers:
+		g.checkAsked(e)
 		g.noteMembers(e)
 	case backend.EntryRejoin:
 		w.reach("rejoin committed")
-		g.rejoinedAt[rejoiner(&e.Entry)] = e.seenAt
+		if p := e.seat(subject(&e.Entry)).holder; p.original != nil {
+			w.reach("second machine is seated")
+		} else if p.beneath != nil && p.lineage == p.beneath.lineage {
+			w.reach("disk beneath a volume is seated")
+		}
 	case backend.EntryActivate:
 		w.reach("level activated")
 	case backend.EntryCompressed:
@@ -238,11 +257,6 @@ func (g *group) noteCommit(e *entry) {
 		g.dissolved = true
 	default:
 	}
-}
-
-func rejoiner(e *backend.Entry) backend.HostID {
-	host, _ := binary.Uvarint(e.Data)
-	return backend.HostID(host)
 }
 
 func (g *group) noteMembers(e *entry) {
@@ -297,35 +311,43 @@ func membersOf(st *replica.Status) (members backend.Membership) {
 
 // checkApply holds a state machine to the committed log, to the other replicas, and to what clients were told.
 func (m *machine) checkApply(cmd replica.Command, a *attempt, result uint64) {
-	p, g := m.process, m.group.owner(cmd.Index)
+	p, g := m.process, m.group
 	w := p.world
+	if m.applyTentatively(cmd, a, result) {
+		return
+	}
 	if cmd.Index > g.commit() {
 		w.fail("host %d applied entry %d of group %d, which is not committed", p.id, cmd.Index, g.id)
 	}
 	e := g.committed[cmd.Index]
 	first, applied := g.images[cmd.Index]
 	switch {
-	case e.Kind != backend.EntryCompressed && !bytes.HasSuffix(e.Data, cmd.Data):
+	case !e.carries(cmd.Data):
 		w.fail("host %d applied at %d of group %d what was not committed there", p.id, cmd.Index, g.id)
 	case cmd.Level != e.active.App || a.request.Level > cmd.Level || cmd.Level > p.release.appLevel:
 		w.fail("host %d applied entry %d of group %d at level %d, where %v is active", p.id, cmd.Index, g.id, cmd.Level, e.active)
 	case applied && first != m.image:
 		w.fail("host %d differs from another replica after entry %d of group %d", p.id, cmd.Index, g.id)
 	}
-	g.images[cmd.Index] = m.image
-	if a.group != g {
-		g.checkInherited(a, cmd.Index)
-		return
-	}
-	id := [2]uint64{a.request.ID.Client, a.request.ID.Seq}
+	g.noteApplied(cmd.Index, a, m.image, result)
+}
+
+func (e *entry) carries(command []byte) bool {
+	return e.Kind == backend.EntryCompressed || bytes.HasSuffix(e.Data, command)
+}
+
+func (g *group) noteApplied(index uint64, a *attempt, state image, result uint64) {
+	w, id := g.world, [2]uint64{a.request.ID.Client, a.request.ID.Seq}
 	switch other := g.ranUnder[id]; {
+	case a.group != g:
+		w.fail("write %d was sent to incarnation %v of group %d, and is applied in %v", a.value, a.group.incarnation, g.id, g.incarnation)
 	case id[0] != 0 && other != nil && other != a:
 		w.fail("writes %d and %d of group %d have one request id, and both are applied", other.value, a.value, g.id)
 	case a.mayRun == 0 || a.notApplied:
-		w.fail("write %d was reported not applied, and is applied at %d of group %d", a.value, cmd.Index, g.id)
-	case a.appliedAt != 0 && a.appliedAt != cmd.Index:
-		w.fail("write %d is applied twice, at %d and %d of group %d", a.value, a.appliedAt, cmd.Index, g.id)
+		w.fail("write %d was reported not applied, and is applied at %d of group %d", a.value, index, g.id)
+	case a.appliedAt != 0 && a.appliedAt != index:
+		w.fail("write %d is applied twice, at %d and %d of group %d", a.value, a.appliedAt, index, g.id)
 	}
-	g.ranUnder[id] = a
-	a.appliedAt, a.output = cmd.Index, result
+	g.images[index], g.ranUnder[id] = state, a
+	a.appliedAt, a.output = index, result
 }

@@ -24,16 +24,31 @@ type host struct {
 	life int
 	// retired keeps it down.
 	retired bool
-	// founded has the groups that it is a founder of.
-	founded []*group
+	// proposes has the groups that it is the first founder of.
+	proposes []*group
+	// processes has all that have run under its id, on any machine.
+	processes []*process
 
-	disk, runtime *disk.Sim
-	// images are what its disk-backed state machines have saved. They share the disk's fate.
-	images  map[backend.GroupID]image
-	backups []backup
-	record
-	loss
+	// The volume that is mounted is its own, or else the disk beneath that, which is nil until it is needed.
+	*volume
+	own, beneath *volume
+	// held keeps the volume that a script has mounted.
+	held    bool
+	runtime *disk.Sim
+	backups []backup // of its own volume
+	// greeted is set once the call that founds the cluster has reached the host, or if it never will.
+	greeted bool
+	// everPinned has the highest floors that any store has had under this id.
+	everPinned map[string]backend.Level
+
+	// double is a second machine that runs under this id, or nil. On that one, original is the first.
+	double, original *host
+	// A double that replaces the original keeps it down, and has its address. One that listens shares the address.
+	replaces, listens bool
+	absence
 	trouble
+	// heard has the last message that arrived for each token.
+	heard map[topic]echo
 }
 
 // trouble is what is wrong with a host for now.
@@ -46,17 +61,12 @@ type trouble struct {
 	callsToMachineError int
 	// batchesToGarble counts down the batches that the new backend is given as a mirror, unless it is 0.
 	batchesToGarble int
-	// garbled means that a mirror on this disk has stored the wrong thing.
-	garbled bool
 	// hearsOnly, unless it is 0, is the one group whose messages arrive.
 	hearsOnly backend.GroupID
 	// dying means that the process has ended in mid-call: it can do no more I/O.
 	dying bool
 	// hadError excuses a store that stops, or does not open, in this life.
 	hadError bool
-	// full means that the disk has little or no room. reserved means that a start
-	// on this disk had room for the store's reserve, so that no later one needs any.
-	full, reserved bool
 	// errorsGiven counts the single EIOs of this life by file name, which a snapshot has in both backends.
 	// Two on one file cannot be told from a bad sector.
 	errorsGiven map[string]int
@@ -75,22 +85,21 @@ const (
 	keptMarks ending = "power loss that keeps the mark"
 )
 
-func (w *world) newHost() *host {
-	h := &host{world: w, id: backend.HostID(len(w.hosts) + 1), release: w.newest(), record: newRecord()}
+func (w *world) newMachine(id backend.HostID) *host {
+	h := &host{world: w, id: id, release: w.newest(), greeted: true, everPinned: firstFloors(), heard: map[topic]echo{}}
 	h.logger = slog.New(logHandler{h})
 	h.errorsGiven = map[string]int{}
-	h.setDisk(disk.NewSim(w.random.Uint64()), map[backend.GroupID]image{})
+	h.own = h.newVolume()
+	h.volume = h.own
 	h.loseMark()
-	w.hosts = append(w.hosts, h)
 	return h
 }
 
-func (h *host) setDisk(d *disk.Sim, images map[backend.GroupID]image) {
-	h.disk, h.images = d, images
-	h.full, h.reserved = false, false
-	h.garbled = false
-	d.SetCapacity(diskBytes)
-	d.SetFault(h.onDiskOp)
+func (w *world) newHost() *host {
+	h := w.newMachine(backend.HostID(len(w.hosts) + 1))
+	h.greeted = h.id > 1 && w.chance(w.lateShare)
+	w.hosts = append(w.hosts, h)
+	return h
 }
 
 const (
@@ -151,7 +160,7 @@ func (h *host) storeOptions(r *release) store.Options {
 func (h *host) startAfter(delay time.Duration) {
 	life := h.life
 	h.world.after(delay, func() {
-		if h.life == life && h.running == nil && !h.retired {
+		if h.life == life && h.running == nil && !h.retired && (h.double == nil || !h.double.replaces) {
 			h.start()
 		}
 	})
@@ -161,6 +170,7 @@ func (h *host) start() {
 	if w := h.world; w.stormy && w.chance(w.ambushRate) {
 		h.stepsToCrash = 1 + w.random.IntN(20)
 	}
+	h.mount()
 	before := h.changes
 	st, err := store.Open(h.storeOptions(h.release))
 	switch {
@@ -271,12 +281,17 @@ func (h *host) end(how ending) {
 	switch how {
 	case killed:
 		h.disk.Kill()
-		w.closeConnections(h)
+		if p != nil {
+			p.hangUpAll()
+		}
 	case rebooted:
 		h.loseMark()
 		fallthrough
 	case keptMarks:
 		h.disk.PowerLoss()
+		if h.volume != h.own {
+			h.own.disk.PowerLoss()
+		}
 	}
 	if w.stormy {
 		h.startAfter(w.between(4*ms, w.longestOutage))

@@ -30,9 +30,11 @@ func (w *world) drawLimits(p *plan) {
 	shrink(w, share, &l.MaxKeepBytes, 800, 1500)
 	shrink(w, share, &l.ChunkBytes, 64, 128, 256)
 	shrink(w, share, &l.ServedChunks, 1, 2)
-	shrink(w, share, &l.Sessions, 1, 2, 3)
-	shrink(w, share, &l.SessionRecords, 1, 3)
-	shrink(w, share, &l.Records, 2, 6)
+	if !p.hasOrdeal { // whose clients would crowd each other out of the session table, and so complete no write
+		shrink(w, share, &l.Sessions, 1, 2, 3)
+		shrink(w, share, &l.SessionRecords, 1, 3)
+		shrink(w, share, &l.Records, 2, 6)
+	}
 	shrink(w, share, &l.ResultBytes, 1, 32)
 	shrink(w, share, &p.storeStepBytes, 200, 3000, 10_000)
 	p.snapshotPaddedBytes = pick(w, 0, 0, 150, 500)
@@ -70,7 +72,7 @@ func (w *world) drawTimeouts(p *plan) {
 
 // follower is another host's replica, as one term's leader sends to it.
 type follower struct {
-	lead
+	ballot
 	host backend.HostID
 }
 
@@ -96,14 +98,14 @@ func (p *process) checkAppendSize(g *group, m *raft.Message) {
 	if next := g.entries[backend.Position{Index: last.Index + 1, Term: last.Term}]; next != nil && bytes+last.Size()+next.Size() > w.limits.AppendBytes {
 		w.reach("append cut by its size")
 	}
-	to := follower{lead{g, m.Term}, m.To}
+	to := follower{g.ballot(m.Term), m.To}
 	p.flows[to] = flow{sent, p.flows[to].acknowledged}
 }
 
 // noteAppendReply counts the replies that find a full window, with more entries waiting behind it.
 func (p *process) noteAppendReply(m *raft.Message) {
 	w, g := p.world, p.world.history(m.Group, m.Incarnation)
-	from := follower{lead{g, m.Term}, m.From}
+	from := follower{g.ballot(m.Term), m.From}
 	f, inFlight := p.flows[from], 0
 	for e := g.entries[f.sent]; f.acknowledged > 0 && e.Index > f.acknowledged; e = e.previous {
 		inFlight += e.Size()
@@ -127,7 +129,9 @@ func (w *world) noteChunk(m *raft.Message) {
 func (g *group) mayHaveForgotten() bool {
 	l, applied := &g.world.limits, 0
 	for ; g != nil; g = g.parent {
-		applied += len(g.images)
+		if applied += len(g.images); g.forgotSessions {
+			return true
+		}
 	}
 	return applied > min(l.Sessions, l.SessionRecords, l.Records)
 }

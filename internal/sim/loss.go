@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"path/filepath"
 	"slices"
 	"time"
@@ -26,43 +25,41 @@ type loss struct {
 	stateLost bool
 	// takenUp means that the disk was replaced by nothing but its own mirror. That must never go unnoticed.
 	takenUp bool
-}
-
-type backup struct {
-	disk   *disk.Sim
-	images map[backend.GroupID]image
-	// alone means that the host was then the only voter of the first group.
-	alone              bool
-	garbled, stateLost bool
+	// imported means that the store has been made from a backup, and has not run since.
+	imported bool
+	// copied means that a byte copy of the disk has run on another machine.
+	copied bool
 }
 
 // mayLose reports whether a host's disk may be tampered with now.
 func (h *host) mayLose(hidden bool) bool {
-	w, others := h.world, 0
-	for _, other := range w.hosts {
-		if other != h && (other.retired || !other.honest()) {
-			if others++; hidden && other.hidden {
-				return false
-			}
-		}
-	}
-	if slices.ContainsFunc(w.groups, func(g *group) bool { return !g.dissolved && !g.grown() }) {
+	w := h.world
+	switch {
+	case h.volume != h.own || h.original != nil || h.double != nil || !h.leavesAMajority():
+		return false
+	case hidden && (w.trustDisk || w.countHosts(func(other *host) bool { return other != h && other.own.hidden }) > 0):
 		return false
 	}
-	return others < w.voters/2 && !(hidden && w.trustDisk)
+	return !slices.ContainsFunc(w.groups, func(g *group) bool { return !g.dissolved && !g.grown() })
 }
 
-// honest reports whether all that the host ever lost has healed.
+// leavesAMajority reports whether most voters of any group are sound without this host.
+func (h *host) leavesAMajority() bool {
+	w := h.world
+	return w.countHosts(func(other *host) bool { return other != h && (!other.honest() || other.retired || other.displaced()) }) < w.voters/2
+}
+
+// honest reports whether all that the host's own volume ever lost has healed.
 func (h *host) honest() bool {
-	if !h.lost {
+	if !h.own.lost {
 		return true
 	}
-	if h.replaced || h.flipped {
+	if h.volume != h.own || h.original != nil || h.replaced || h.flipped || (h.copied && h.displaced()) {
 		return false
 	}
 	for _, g := range h.world.groups {
 		standing := h.stored[g.id].Standing // stale if there is no replica
-		if standing == backend.Unproven || (standing == backend.Stale && !g.dissolved && isMember(g.head().members, h.id)) {
+		if standing == backend.Unproven || (!g.dissolved && isMember(g.head().members, h.id) && (standing == backend.Stale || !g.keepsSeat(h))) {
 			return false
 		}
 		if h.stateLost && !h.hasRestored(g) {
@@ -83,25 +80,15 @@ func (h *host) hasRestored(g *group) bool {
 	return err != nil || st.Applied >= st.Snapshot
 }
 
-// loseState empties the disk of a host's state machines, or puts back an old copy, and leaves its store alone.
-func (w *world) loseState() {
-	h := w.victim()
-	if !h.mayLose(false) {
-		return
-	}
-	h.crash(killed)
-	h.note("state machines lose their disk", "")
-	if h.images = map[backend.GroupID]image{}; len(h.backups) > 0 && w.chance(0.5) {
-		h.images = maps.Clone(pick(w, h.backups...).images)
-	}
-	h.lost, h.stateLost = true, true
-}
-
 // judgeLoss notes what a start has made of the disk.
 func (h *host) judgeLoss(found replicas, whole bool, best backend.Standing) {
 	w := h.world
 	switch {
 	case len(found) == 0:
+	case h.imported && best != backend.Stale:
+		w.fail("host %d has imported a backup, and its replicas count", h.id)
+	case h.imported:
+		w.reach("imported store is stale")
 	case h.takenUp && !whole && best != backend.Stale && !h.flipped:
 		w.fail("host %d has gone back to a mirror that lacks a write, and its replicas count", h.id)
 	case h.takenUp && best == backend.Stale:
@@ -112,6 +99,8 @@ func (h *host) judgeLoss(found replicas, whole bool, best backend.Standing) {
 		w.reach("old disk is noticed")
 	case !whole:
 		w.reach("old disk is not noticed")
+	case h.away && h.volume == h.own && best == backend.Proven:
+		w.reach("volume is proven when it returns")
 	case best == backend.Unproven:
 		w.reach("start with unproven replicas")
 	}
@@ -121,8 +110,8 @@ func (h *host) judgeLoss(found replicas, whole bool, best backend.Standing) {
 			w.fail("host %d took its own sound disk for an old one", h.id)
 		}
 	}
-	h.takenUp = false
-	h.replaced, h.hidden = false, h.flipped || (h.hidden && best != backend.Stale)
+	h.takenUp, h.imported = false, false
+	h.replaced, h.hidden = false, h.flipped || h.copied || (h.hidden && best != backend.Stale)
 }
 
 func (h *host) wipe() {
@@ -130,34 +119,45 @@ func (h *host) wipe() {
 	if h.world.founderCount == 1 && h.world.group(1).founders[0] == h.id {
 		h.world.reach("sole founder of a grown group loses its disk")
 	}
-	h.setDisk(disk.NewSim(h.world.random.Uint64()), map[backend.GroupID]image{})
+	h.setDisk(h.volume, disk.NewSim(h.world.random.Uint64()), shelf{}, &lineage{host: h.id})
 	h.loss = loss{lost: true, replaced: true}
 }
 
+// wipeHost replaces a disk, and now and then fills the new one from a backup of the old.
 func (w *world) wipeHost() {
-	if h := w.victim(); h.mayLose(false) {
-		h.crash(pick(w, killed, rebooted))
-		h.wipe()
+	h := w.victim()
+	if !h.mayLose(false) {
+		return
+	}
+	h.crash(pick(w, killed, rebooted))
+	old, files, imports := h.disk, h.files, !h.flipped && !h.garbled && w.chance(0.3)
+	if h.wipe(); imports {
+		h.importFrom(old)
+	}
+	if w.chance(0.3) { // they were on another disk
+		h.files = files
 	}
 }
 
-// mislayVolume has a host run without its volume for a while, perhaps long enough to be refilled.
-func (w *world) mislayVolume() {
-	h := w.victim()
-	if h.flipped || !h.mayLose(false) {
-		return
+// wipeFounders replaces the disks of all of a group's founders at once, if it has outgrown them.
+func (w *world) wipeFounders() {
+	g, wiped := pick(w, w.groups...), 0
+	for _, id := range g.founders {
+		if h := w.host(id); h.mayLose(false) {
+			h.crash(pick(w, killed, rebooted))
+			h.wipe()
+			wiped++
+		}
 	}
-	h.crash(killed)
-	h.backUp()
-	h.wipe()
-	n := len(h.backups) - 1
-	w.inStorm(w.between(20*ms, 4*time.Second), func() { h.restore(n) })
+	if wiped == len(g.founders) && wiped > 1 {
+		w.reach("both founders of a grown group lose their disks")
+	}
 }
 
 func (h *host) backUp() {
-	if !h.flipped {
+	if h.volume == h.own && !h.flipped {
 		h.tracef("is backed up as %d", len(h.backups))
-		h.backups = append(h.backups, backup{h.disk.Clone(), maps.Clone(h.images), slices.Equal(h.world.group(1).voterHosts(), []*host{h}), h.garbled, h.stateLost})
+		h.backups = append(h.backups, h.takeBackup())
 	}
 }
 
@@ -184,13 +184,10 @@ func (h *host) restore(n int) {
 	if h.backups[n].alone {
 		w.reach("backup from the time as the only voter is restored")
 	}
-	restored := h.backups[n].disk.Clone()
-	if w.chance(0.5) { // it was taken below the page cache
-		restored.PowerLoss()
+	files := h.files
+	if h.putBack(h.backups[n]); w.chance(0.2) { // they were on another disk
+		h.files, h.stateLost = files, true
 	}
-	h.setDisk(restored, maps.Clone(h.backups[n].images))
-	h.garbled = h.backups[n].garbled
-	h.loss = loss{lost: true, hidden: true, replaced: true, stateLost: h.backups[n].stateLost}
 }
 
 // flipBit damages a file, with wrong bytes or with a lasting EIO. That counts as hidden, since damage to the newest batch can pass for a torn write.

@@ -6,10 +6,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/replica"
 	"github.com/afloat-raft/afloat/statemachine"
+	"github.com/afloat-raft/afloat/status"
 )
 
 // The kinds of state machine. Each has its own application level and floor.
@@ -43,49 +45,88 @@ func (i *image) padding(size int) []byte {
 
 // machine is the state machine of one replica.
 type machine struct {
-	image
+	// files is what it would save now.
+	files
 	process *process
-	group   *group
-	closed  bool
+	id      backend.GroupID
+	// group is the history of its replica, whose incarnation may be one that is not stored yet.
+	group       *group
+	incarnation backend.Incarnation
+	openedAt    uint64
+	closed      bool
+	// foreign means that it was opened on another history's files, which nothing but SetAside may touch.
+	foreign bool
+	// aheadOfStaleStore means that its files are ahead of the stale replica that the process found, as after an import.
+	aheadOfStaleStore bool
+}
+
+func (p *process) openMachine(id backend.GroupID, kind string) *machine {
+	m := &machine{process: p, id: id, incarnation: p.lastHeld[id]} // a replica that has been removed opens its machine to delete it
+	m.findHistory()
+	if p.opened[id] = m; kind == diskKind {
+		m.files = p.files[id]
+		m.foreign = m.isForeignTo(id, m.incarnation)
+		st, _ := p.shard.Status(id)
+		found := p.found[id]
+		m.aheadOfStaleStore = (found.Standing == backend.Stale || st.Standing == status.Stale) && found.Last > 0 && m.stampedAt > found.Last
+	}
+	if m.openedAt = m.stampedAt; m.group.survivor == p.host {
+		m.group.filesAt = m.openedAt
+	}
+	return m
 }
 
 func (p *process) kinds() []replica.Kind {
-	open := func(id backend.GroupID) *machine {
-		return &machine{image: p.images[id], process: p, group: p.historyHere(p.world.history(id, p.lastHeld[id]))}
-	}
-	closeMachine := func(sm replica.StateMachine, removed bool) {
-		m, _ := sm.(*machine)
-		m.use()
-		if m.closed = true; removed {
-			delete(p.images, m.group.id)
-		}
-	}
+	w := p.world
 	// Most processes leave the state to the machine's own disk. The rest stand for builds that do not.
 	var sync func(replica.StateMachine, replica.Point) (statemachine.Stamp, error)
-	if p.world.chance(0.85) {
+	if p.syncsFiles = w.chance(0.85); p.syncsFiles {
 		sync = func(sm replica.StateMachine, at replica.Point) (statemachine.Stamp, error) {
 			m, _ := sm.(*machine)
-			_, err := m.sync()
-			return at.Stamp, err
+			return m.sync(at)
 		}
 	}
 	return []replica.Kind{{
 		Name: memoryKind, Level: p.release.appLevel, Close: closeMachine,
-		New: func(id backend.GroupID) replica.StateMachine { return open(id) },
+		New: func(id backend.GroupID) replica.StateMachine { return p.openMachine(id, memoryKind) },
 	}, {
-		Name: diskKind, Level: p.release.appLevel, Close: closeMachine, Sync: sync, ConcurrentQueries: true,
+		Name: diskKind, Level: p.release.appLevel, Close: closeMachine, Sync: sync, SetAside: p.setAside, ConcurrentQueries: true,
 		Open: func(id backend.GroupID) (replica.StateMachine, statemachine.Stamp, error) {
 			if err := p.machineError("Open"); err != nil {
 				return nil, statemachine.Stamp{}, err
 			}
-			m := open(id)
+			if p.files[id].damaged && w.chance(0.5) {
+				return nil, statemachine.Stamp{}, errDamagedFiles
+			}
+			m := p.openMachine(id, diskKind)
 			p.jobTakes = p.restoreTime(m.group)
 			if m.Index > 0 {
-				p.world.reach("state machine opens from its own disk")
+				w.reach("state machine opens from its own disk")
 			}
-			return m, statemachine.Stamp{}, nil
+			if m.Index > 0 && !m.foreign && p.found[id].Group == 0 && p.lost {
+				w.reach("files outlast their store")
+			}
+			return m, m.stamp, nil
 		},
 	}}
+}
+
+// closeMachine deletes the files if it is told to, which only the end of the replica's membership may bring about.
+func closeMachine(sm replica.StateMachine, removed bool) {
+	m, _ := sm.(*machine)
+	m.findHistory()
+	p, g := m.process, m.group
+	if m.closed {
+		p.world.fail("host %d closed the state machine of group %d twice", p.id, m.id)
+	}
+	if m.closed = true; !removed {
+		return
+	}
+	left := slices.ContainsFunc(g.committed[1:], func(e *entry) bool { return !isMember(e.members, p.id) })
+	if m.foreign || !(left || g.dissolved) {
+		p.world.fail("host %d deletes the files of group %d without cause", p.id, m.id)
+	}
+	delete(p.files, m.id)
 }
 
 var errMachine = errors.New("the state machine has failed")
@@ -113,15 +154,36 @@ func (w *world) failMachine() {
 	}
 }
 
-func (m *machine) use() {
-	m.group = m.process.historyHere(m.group)
-	if m.closed {
-		m.process.world.fail("host %d used the state machine of group %d after closing it", m.process.id, m.group.id)
+func (m *machine) findHistory() {
+	if st, err := m.process.shard.Status(m.id); err == nil {
+		m.incarnation = st.Incarnation
 	}
+	m.group = m.process.world.history(m.id, m.incarnation)
+}
+
+// use begins each call. It returns an error if the files are damaged.
+func (m *machine) use() error {
+	switch m.findHistory(); {
+	case m.closed:
+		m.process.world.fail("host %d used the state machine of group %d after closing it", m.process.id, m.id)
+	case m.foreign:
+		m.process.world.fail("host %d used another history's files for group %d", m.process.id, m.id)
+	case m.damaged:
+		return errDamagedFiles
+	}
+	return nil
+}
+
+// stampWith notes the last entry that the state reflects.
+func (m *machine) stampWith(stamp statemachine.Stamp, index uint64, level uint16) {
+	m.stamp, m.stampedAt, m.level = stamp, index, level
+	m.files.group, m.files.incarnation = m.id, m.incarnation
 }
 
 func (m *machine) Apply(batch []*replica.Command) error {
-	m.use()
+	if err := m.use(); err != nil {
+		return err
+	}
 	w := m.process.world
 	if len(batch) > 1 {
 		w.reach("batch of several commands")
@@ -145,31 +207,46 @@ func (m *machine) apply(cmd replica.Command) []byte {
 	old := m.Values[a.key]
 	m.Values[a.key], m.Index, m.History = a.value, cmd.Index, mixed(m.History, cmd.Index<<32|a.value)
 	m.checkApply(cmd, a, old)
+	if m.group.kind == diskKind && m.process.syncsFiles && cmd.Level > m.level {
+		w.fail("host %d applied entry %d of group %d at a level that Sync was not told of", m.process.id, cmd.Index, m.id)
+	}
+	m.stampWith(cmd.Stamp, cmd.Index, cmd.Level)
 	m.maybeSave()
 	return binary.LittleEndian.AppendUint64(nil, old)
 }
 
 func (m *machine) maybeSave() {
 	if p := m.process; m.group.kind == diskKind && !p.dying && p.world.chance(0.3) {
-		p.images[m.group.id] = m.image
+		p.files[m.id] = m.files
 	}
 }
 
-func (m *machine) sync() (uint64, error) {
-	m.use()
+func (m *machine) sync(at replica.Point) (statemachine.Stamp, error) {
 	p := m.process
-	if err := p.machineError("Sync"); err != nil {
-		return 0, err
+	err := m.use()
+	if err == nil {
+		err = p.machineError("Sync")
+	}
+	if err != nil {
+		return statemachine.Stamp{}, err
+	}
+	if at.Level > m.level {
+		p.world.reach("state machine learns of a level")
+	}
+	if m.checkPoint(at); at.Level > m.level || p.world.chance(0.5) { // or else it keeps the stamp of its last command
+		m.stampWith(at.Stamp, at.Index, at.Level)
 	}
 	if !p.dying {
 		p.world.reach("state machine makes itself durable")
-		p.images[m.group.id] = m.image
+		p.files[m.id] = m.files
 	}
-	return m.Index, nil
+	return m.stamp, nil
 }
 
 func (m *machine) Query(_ context.Context, query []byte) ([]byte, error) {
-	m.use()
+	if err := m.use(); err != nil {
+		return nil, err
+	}
 	if p := m.process; p.callsToMachineError > 0 && p.world.chance(0.2) {
 		if err := p.machineError("Query"); err != nil {
 			return nil, err
@@ -178,49 +255,59 @@ func (m *machine) Query(_ context.Context, query []byte) ([]byte, error) {
 	return binary.LittleEndian.AppendUint64(nil, m.Values[query[0]]), nil
 }
 
-// checkPoint holds a snapshot's index and level to the committed log, and to the state.
+// checkPoint holds an index and its level to the committed log, and to the state. A founding
+// and a recovery also take snapshots, of states that are not committed.
 func (m *machine) checkPoint(at replica.Point) {
-	if m.process.world.group(m.group.id).incarnation.Replaces(m.group.incarnation) && at.Index == m.Index {
-		return // it is being set aside, at whatever level
-	}
-	g := m.group.owner(at.Index)
-	if at.Index < m.Index || at.Index > g.commit() || (at.Index > 0 && at.Level != g.committed[at.Index].active.App) {
-		m.process.world.fail("host %d names %+v for a snapshot of group %d, whose last command is %d", m.process.id, at, g.id, m.Index)
+	g := m.group
+	if at.Index < m.Index || (at.Index > 0 && g.survivor != m.process.host && (at.Index > g.commit() || at.Level != g.committed[at.Index].active.App)) {
+		m.process.world.fail("host %d names entry %d at level %d for group %d, whose last command is %d", m.process.id, at.Index, at.Level, g.id, m.Index)
 	}
 }
 
 func (m *machine) Snapshot(at replica.Point) func(io.Writer) error {
-	m.use()
+	damage := m.use()
 	m.checkPoint(at)
 	p, captured, written := m.process, m.image, false
+	if m.group.survivor == p.host {
+		m.group.captured, m.group.capturedAt = captured, at.Index
+	}
 	p.captures++
 	return func(w io.Writer) error {
 		if written {
-			p.world.fail("host %d wrote one capture of group %d twice", p.id, m.group.id)
+			p.world.fail("host %d wrote one capture of group %d twice", p.id, m.id)
 		}
 		written = true
-		p.captures--
-		b, err := binary.Append(nil, binary.LittleEndian, captured)
-		if err == nil {
-			_, err = w.Write(b)
+		if p.captures--; damage != nil {
+			return damage
 		}
-		if err == nil {
-			err = p.machineError("a snapshot") // when half of it is written
-		}
-		if err == nil {
-			_, err = w.Write(captured.padding(p.world.snapshotPaddedBytes))
-		}
-		return err
+		return p.writeImage(captured, w)
 	}
 }
 
+func (p *process) writeImage(state image, w io.Writer) error {
+	b, err := binary.Append(nil, binary.LittleEndian, state)
+	if err == nil {
+		_, err = w.Write(b)
+	}
+	if err == nil {
+		err = p.machineError("a snapshot") // when half of it is written
+	}
+	if err == nil {
+		_, err = w.Write(state.padding(p.world.snapshotPaddedBytes))
+	}
+	return err
+}
+
 func (m *machine) Restore(at replica.Point, r io.Reader) error {
-	m.use()
-	m.process.jobTakes = m.process.restoreTime(m.group)
+	if err := m.use(); err != nil {
+		return err
+	}
+	p, g := m.process, m.group
+	p.jobTakes = p.restoreTime(g)
 	if err := binary.Read(r, binary.LittleEndian, &m.image); err != nil {
 		return err
 	}
-	if err := m.process.machineError("Restore"); err != nil {
+	if err := p.machineError("Restore"); err != nil {
 		m.Values = [keys]uint64{} // it is left with half of the state
 		return err
 	}
@@ -228,14 +315,20 @@ func (m *machine) Restore(at replica.Point, r io.Reader) error {
 	if err != nil {
 		return err
 	}
-	m.process.world.reach("state machine restored")
+	p.world.reach("state machine restored")
 	m.checkPoint(at)
-	if m.process.stateLost && m.group.kind == diskKind {
-		m.process.world.reach("state machine that lost its own disk is refilled")
+	if p.stateLost && g.kind == diskKind {
+		p.world.reach("state machine that lost its own disk is refilled")
 	}
-	if m.image != m.group.owner(m.Index).images[m.Index] || !bytes.Equal(padding, m.padding(m.process.world.snapshotPaddedBytes)) {
-		m.process.world.fail("host %d restored group %d to a state that it never had: %+v", m.process.id, m.group.id, m.image)
+	want := g.stateAt(m.Index)
+	if m.incarnation != g.incarnation { // its recovery is not stored yet
+		want = g.captured
 	}
+	if m.image != want || !bytes.Equal(padding, m.padding(p.world.snapshotPaddedBytes)) {
+		p.world.fail("host %d restored group %d to a state that it never had: %+v", p.id, m.id, m.image)
+	}
+	m.stampWith(at.Stamp, at.Index, at.Level)
+	m.tentative = false
 	m.maybeSave()
 	return nil
 }

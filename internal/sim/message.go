@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
@@ -11,31 +13,43 @@ func (p *process) checkMessage(m *raft.Message) {
 	if w.Messages {
 		p.tracef("sends %s", describeMessage(m))
 	}
+	if m.Accepted && !p.lineage.accepted {
+		w.fail("host %d sent %s, and its store has not been accepted", p.id, describeMessage(m))
+	}
+	if m.Type == raft.MsgFoundReply && m.Token != 0 && stored.Term < 2 {
+		w.fail("host %d sent %s, and could still take the first entry of an earlier founding", p.id, describeMessage(m))
+	}
 	if m.Type.FromLeader() {
 		g.elect(p, m.Term)
 		if m.Commit > g.commit() { // its replica was removed in the round in which it committed
 			g.advance(backend.Position{Index: m.Commit, Term: m.Term}, nil)
+			g = w.history(m.Group, m.Incarnation)
 		}
 	}
+	if m.Incarnation == g.incarnation && !slices.Contains(g.speakers, p.id) && (m.Type.FromLeader() || m.Type == raft.MsgPreVote || m.Type == raft.MsgVote) {
+		g.speakers = append(g.speakers, p.id)
+	}
 	if m.Standing != backend.Stale {
-		g.countedAt[p.id] = w.now
+		g.countedAt[p.lineage] = w.now
 	}
 	grant := (m.Type == raft.MsgVoteReply || m.Type == raft.MsgPreVoteReply) && !m.Reject
+	// A proposer leads before it has its ticket, but only to hand the first snapshot round.
+	leads := m.Type.FromLeader() && (m.Term > 1 || m.Commit > 1 || len(m.Entries) > 0)
 	complaint := ""
 	switch {
-	case stored.Standing == backend.Stale && (grant || m.Type == raft.MsgVote || m.Type == raft.MsgPreVote || m.Type.FromLeader()):
+	case stored.Standing == backend.Stale && (grant || m.Type == raft.MsgVote || m.Type == raft.MsgPreVote || leads):
 		complaint = "is stale"
-	case m.Standing > stored.Standing:
+	case m.Standing > stored.Standing || (m.Standing != backend.Stale && m.Ticket.Proof.Index > stored.Ticket.Proof.Index):
 		complaint = "has not synced that standing"
 	case m.Pinned != (backend.Level{}) && !p.floors[g.kind].Covers(m.Pinned):
 		complaint = "has not synced that floor"
 	case m.Type == raft.MsgVoteReply && grant && (stored.Term != m.Term || stored.Vote != m.To):
 		complaint = "has not synced that vote"
-	case m.Type == raft.MsgVoteReply && grant && p.votes[lead{g, m.Term}]:
+	case m.Type == raft.MsgVoteReply && grant && p.votes[g.ballot(m.Term)]:
 		complaint = "has granted that vote before"
 	case m.Type == raft.MsgAppendReply && !m.Reject && (stored.Term != m.Term || !g.holdsPrefix(&stored, m.Term, m.Index)):
 		complaint = "has not synced that much of the leader's log"
-	case (grant || m.Type == raft.MsgAppendReply) && w.host(m.To).holdsAnotherFounding(m):
+	case (grant || m.Type == raft.MsgAppendReply) && !slices.Contains(g.speakers, m.To):
 		complaint = "answers another history"
 	case !backend.FirstLevel.Join(m.Needs).Covers(g.levelOf(m)):
 		complaint = "has not said what level that needs"
@@ -50,7 +64,7 @@ func (p *process) checkMessage(m *raft.Message) {
 		// it, and so have led its term. No follower can take them; they are seen later.
 		term := m.LogTerm
 		if g.entries[backend.Position{Index: m.Index, Term: term}] == nil {
-			if !p.stood[lead{g, term}] && g.leaders[term] != p {
+			if !p.stood[g.ballot(term)] && g.leaders[term] != p {
 				w.fail("host %d sent %s, after an entry that nobody made", p.id, describeMessage(m))
 			}
 			g.elect(p, term)
@@ -63,9 +77,9 @@ func (p *process) checkMessage(m *raft.Message) {
 	case raft.MsgHeartbeatReply:
 		g.confirmedAt = w.now
 	case raft.MsgVote:
-		p.stood[lead{g, m.Term}] = true
+		p.stood[g.ballot(m.Term)] = true
 	case raft.MsgVoteReply:
-		p.votes[lead{g, m.Term}] = p.votes[lead{g, m.Term}] || grant
+		p.votes[g.ballot(m.Term)] = p.votes[g.ballot(m.Term)] || grant
 		fallthrough
 	case raft.MsgTakeOver, raft.MsgChunk:
 		w.ambush(pick(w, p.host, w.host(m.To)))
@@ -77,12 +91,6 @@ func (p *process) checkMessage(m *raft.Message) {
 	if m.Type == raft.MsgChunk {
 		w.noteChunk(m)
 	}
-}
-
-// holdsAnotherFounding reports whether the host's replica comes from another founding than a message does.
-func (h *host) holdsAnotherFounding(m *raft.Message) bool {
-	r := h.stored[m.Group]
-	return r.Term > 0 && uint32(r.Incarnation) != uint32(m.Incarnation) && h.world.group(m.Group).hasSiblings()
 }
 
 // holdsPrefix reports whether a stored log equals that of a term's leader up to an index.

@@ -68,8 +68,8 @@ func (m *mix) exercise() {
 		m.installSnapshotOn(h)
 	}
 	for _, spare := range [][]backend.HostID{{6}, {7}} {
-		m.do(replica.ChangeMembers(raft.Change{Add: spare, Promote: spare}))
-		m.do(replica.ChangeMembers(raft.Change{Remove: spare}))
+		m.do(m.g.ask(&raft.Change{Add: spare, Promote: spare}))
+		m.do(m.g.ask(&raft.Change{Remove: spare}))
 	}
 	for _, h := range m.followers() {
 		m.transfer(h)
@@ -87,8 +87,8 @@ func (m *mix) exercise() {
 	m.transfer(m.leader)
 
 	spare := []backend.HostID{6 + backend.HostID(count(m.down.release != m.oldest()))}
-	m.do(replica.ChangeMembers(raft.Change{Add: spare, Promote: spare}))
-	m.do(replica.ChangeMembers(raft.Change{Remove: []backend.HostID{m.down.id}}))
+	m.do(m.g.ask(&raft.Change{Add: spare, Promote: spare}))
+	m.do(m.g.ask(&raft.Change{Remove: []backend.HostID{m.down.id}}))
 	m.expect(len(m.g.head().members) == 5 && !isMember(m.g.head().members, m.down.id), "the dead replica is replaced")
 	m.expect(m.reached["switch to "+newBackend] > 0 && m.reached["switch to "+oldBackend] > 0, "stores have switched both ways")
 

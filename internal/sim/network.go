@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/wire"
 )
@@ -20,11 +21,11 @@ type network struct {
 
 type route struct{ from, to *host }
 
-// link is one direction between two hosts.
+// link is one direction between two machines.
 type link struct {
 	cutUntil time.Duration
 	messages int
-	// The connection is made afresh whenever either process is another.
+	// The dialect is chosen afresh whenever either process is another.
 	from, to *process
 	dialect  wire.Dialect
 	encoder  wire.Encoder
@@ -36,6 +37,7 @@ type packet struct {
 	from     *process
 	to       *host
 	messages []raft.Message
+	sentAt   time.Duration
 }
 
 func (n *network) link(from, to *host) *link {
@@ -50,12 +52,10 @@ func (n *network) link(from, to *host) *link {
 	return l
 }
 
-func (w *world) send(p packet) {
+// carry takes a packet that has left on a connection to the machine at its other end, or loses it.
+func (w *world) carry(p packet) {
 	l := w.link(p.from.host, p.to)
 	l.messages += len(p.messages)
-	for i := range p.messages {
-		p.from.checkMessage(&p.messages[i])
-	}
 	if w.now < l.cutUntil {
 		return
 	}
@@ -76,19 +76,50 @@ func (w *world) send(p packet) {
 }
 
 func (w *world) sendLate(p packet, m raft.Message) {
+	w.sendAfter(w.between(ms, w.longestDelay()), p, m)
+}
+
+func (w *world) longestDelay() time.Duration { return 6 * w.electionTimeout }
+
+func (w *world) sendAfter(delay time.Duration, p packet, m raft.Message) {
 	p.messages = []raft.Message{m}
-	delay := w.between(ms, 6*w.electionTimeout)
 	w.lastLateAt = max(w.lastLateAt, w.now+delay)
 	w.after(delay, func() { w.deliver(w.link(p.from.host, p.to), p) })
+}
+
+// topic is what a question and its answer have in common.
+type topic struct {
+	peer  backend.HostID
+	group backend.GroupID
+	token uint64
+}
+
+// echo is a message that a process was once given.
+type echo struct {
+	from, to *process
+	sentAt   time.Duration
+	message  raft.Message
+}
+
+// maybeEcho answers a message with what the peer said under the same token to an earlier process, or in
+// an earlier term. A random delay seldom brings an old answer just when it could be taken for a new one.
+func (p *process) maybeEcho(m *raft.Message) {
+	w := p.world
+	if !w.stormy || w.echoRate == 0 {
+		return
+	}
+	old, found := p.heard[topic{m.To, m.Group, m.Token}]
+	if found && (old.to != p || old.message.Term < m.Term) && w.now < old.sentAt+w.longestDelay() && w.chance(w.echoRate) {
+		delete(p.heard, topic{m.To, m.Group, m.Token})
+		w.reach("answer outlives a restart or a term")
+		w.sendAfter(w.around(w.latency), packet{from: old.from, to: p.host, sentAt: old.sentAt}, old.message)
+	}
 }
 
 // deliver passes messages through the dialect of the two ends, as the transport does.
 func (w *world) deliver(l *link, p packet) {
 	to := p.to.running
-	if to == nil {
-		if w.chance(0.1) {
-			w.hintDown(p.from, p.to) // the connection was refused
-		}
+	if to == nil || to.store.ClusterID() != p.from.store.ClusterID() {
 		return
 	}
 	if l.from != p.from || l.to != to {
@@ -102,6 +133,10 @@ func (w *world) deliver(l *link, p packet) {
 		}
 		return unreadable
 	})
+	for i := 0; i < len(messages) && w.stormy && w.echoRate > 0; i++ {
+		about := topic{p.from.id, messages[i].Group, messages[i].Token}
+		to.heard[about] = echo{p.from, to, p.sentAt, messages[i]}
+	}
 	w.frame = l.encoder.Encode(w.frame[:0], messages)
 	w.mix(uint64(crc32.ChecksumIEEE(w.frame)))
 	first := len(to.messages)
@@ -135,17 +170,13 @@ func (l *link) connect(from, to *process) {
 	}
 }
 
-// closeConnections tells the peers of a killed process, as its kernel would.
-func (w *world) closeConnections(dead *host) {
-	for _, h := range w.hosts {
-		if l := w.links[route{dead, h}]; l != nil && w.now >= l.cutUntil && h.running != nil {
-			w.hintDown(h.running, dead)
-		}
-	}
+func (w *world) hintDown(p *process, peer backend.HostID) {
+	p.after(w.around(2*w.latency), func() { p.enqueue(func() { p.shard.PeerDown(peer) }) })
 }
 
-func (w *world) hintDown(p *process, peer *host) {
-	p.after(w.around(2*w.latency), func() { p.enqueue(func() { p.shard.PeerDown(peer.id) }) })
+func (w *world) isCut(from, to *host) bool {
+	l := w.links[route{from, to}]
+	return l != nil && w.now < l.cutUntil
 }
 
 // cut loses all that one host sends to another for a while.

@@ -19,13 +19,14 @@ const taskTimeout = 4 * time.Second
 func (g *group) leader() (leader *process) {
 	var term uint64
 	for _, m := range g.head().members {
-		p := g.world.host(m.Host).running
-		if p == nil {
-			continue
-		}
-		for _, l := range p.leads {
-			if l.group == g && l.term > term {
-				leader, term = p, l.term
+		for h := g.world.host(m.Host); h != nil; h = h.double {
+			if h.running == nil {
+				continue
+			}
+			for _, l := range h.running.leads {
+				if l.group == g && l.term > term {
+					leader, term = h.running, l.term
+				}
 			}
 		}
 	}
@@ -76,9 +77,10 @@ func (p *process) runTaskAtAnyMember(g *group, name string, task replica.Task, t
 }
 
 // checkChanged demands that a change which is reported as done has been committed, at or after an index.
-func (g *group) checkChanged(c raft.Change, from uint64) {
+func (g *group) checkChanged(c *raft.Change, from uint64) {
+	g.asked = slices.DeleteFunc(g.asked, func(other *raft.Change) bool { return other == c })
 	for index := g.commit(); index >= from && index > 0; index-- {
-		members := g.owner(index).committed[index].members
+		members := g.committed[index].members
 		all := func(hosts []backend.HostID, ok func(role backend.Role, member bool) bool) bool {
 			return !slices.ContainsFunc(hosts, func(host backend.HostID) bool {
 				m, member := members.Find(host)
@@ -93,6 +95,44 @@ func (g *group) checkChanged(c raft.Change, from uint64) {
 		}
 	}
 	g.world.fail("the change %+v of group %d was reported as done, and is not committed", c, g.id)
+}
+
+// ask returns the task for a change, whose steps may be committed from now on.
+func (g *group) ask(c *raft.Change) replica.Task {
+	g.asked = append(g.asked, c)
+	return replica.ChangeMembers(*c)
+}
+
+func changeName(c raft.Change) string {
+	if len(c.Demote) > 0 {
+		return "demotion"
+	}
+	return "change"
+}
+
+// checkAsked demands that a committed membership does only what was asked for. So a
+// change that comes late, after it has been reported as done, does not undo a later one.
+func (g *group) checkAsked(e *entry) {
+	for _, m := range slices.Concat(e.previous.members, e.members) {
+		before, was := e.previous.members.Find(m.Host)
+		after, is := e.members.Find(m.Host)
+		if was && (before.Role > backend.Voter || (is && after.Role == before.Role)) {
+			continue // it stays as it is, or leaves a joint configuration
+		}
+		if !slices.ContainsFunc(g.asked, func(c *raft.Change) bool {
+			switch {
+			case !was:
+				return after.Role == backend.Learner && slices.Contains(c.Add, m.Host)
+			case !is || after.Role == backend.Outgoing:
+				return slices.Contains(c.Remove, m.Host)
+			case after.Role == backend.Learner:
+				return slices.Contains(c.Demote, m.Host)
+			}
+			return slices.Contains(c.Promote, m.Host)
+		}) {
+			g.world.fail("group %d: entry %d changes the part of host %d, which nobody has asked for", g.id, e.Index, m.Host)
+		}
+	}
 }
 
 // atLeader has the group's leader, if there is one, do something in a round.
@@ -133,7 +173,7 @@ func (w *world) raise(g *group, to backend.Level) {
 func (w *world) foundOrDissolve() {
 	if len(w.groups) < w.groupCount+2 && w.chance(0.6) {
 		w.reach("group founded in the storm")
-		w.newGroup(pick(w, kinds...), w.someHosts(w.voters))
+		w.foundAny(w.someHosts(w.voters))
 	} else if len(w.groups) > 1 {
 		pick(w, w.groups...).atLeader(func(p *process, g *group) {
 			if g.id > 1 { // one group is left to show progress
@@ -151,7 +191,7 @@ func (w *world) changeAny() { pick(w, w.groups...).changeMembers(w.drawChange) }
 func (w *world) growAny() {
 	g, h := pick(w, w.groups...), pick(w, w.hosts...)
 	if voters := g.voterHosts(); !g.grown() && !slices.Contains(voters, h) {
-		if len(voters) == 1 && len(voters[0].backups) < 2 && g.commit() > 0 {
+		if len(voters) == 1 && len(voters[0].backups) < 2 && g.isFounded() {
 			voters[0].backUp()
 		}
 		ids := []backend.HostID{h.id}
@@ -180,10 +220,14 @@ func (g *group) changeMembers(draw func(backend.Membership) raft.Change) {
 		p.tracef("is to change group %d: %+v", g.id, change)
 		g.changing = true
 		from := g.commit()
-		p.runTaskAtAnyMember(g, "change", replica.ChangeMembers(change), func(err error) {
+		p.runTaskAtAnyMember(g, changeName(change), g.ask(&change), func(err error) {
 			g.changing = false
 			if err == nil {
-				w.after(0, func() { g.checkChanged(change, from) }) // the observer learns of commits at the end of the round
+				w.after(0, func() { g.checkChanged(&change, from) }) // the observer learns of commits at the end of the round
+			}
+			if errors.Is(err, raft.ErrNotAccepted) {
+				w.reach("change is refused for want of accepted stores")
+				w.inStorm(w.outage(), w.acceptAll)
 			}
 			if errors.Is(err, replica.ErrLevel) {
 				w.reach("joint change refused below its level")
@@ -224,9 +268,9 @@ func (w *world) drawChange(members backend.Membership) (c raft.Change) {
 	return c
 }
 
-// vouch is the operator's word for a disk, which is only given when it is true.
+// vouch is the operator's word that the disk in use is no old copy, which is only given when it is true.
 func (h *host) vouch() {
-	if p := h.running; p != nil && h.honest() {
+	if p := h.running; p != nil && (h.volume != h.own || h.honest()) {
 		h.note("vouch", "")
 		p.vouched = true
 		p.enqueue(p.shard.Vouch)

@@ -42,8 +42,7 @@ type pauses struct {
 // maybeImpair puts some of the runs through an ordeal.
 func (w *world) maybeImpair() {
 	// Damage that has yet to be found would be a second impairment.
-	// So would a budget for only two writes, which the ordeal's own clients overload.
-	if !w.chance(0.4) || w.maxPendingBytes < 1<<20 || slices.ContainsFunc(w.hosts, func(h *host) bool { return h.flipped }) {
+	if !w.hasOrdeal || slices.ContainsFunc(w.hosts, func(h *host) bool { return h.flipped }) {
 		return
 	}
 	if o := w.newOrdeal(pick(w, impairments...)); o != nil {

@@ -21,6 +21,8 @@ type plan struct {
 	voters, founderCount int
 	// oldShare of the hosts begin on the old release.
 	oldShare float64
+	// lateShare of the hosts are not known when the cluster is founded. They join by a handshake, and are not accepted.
+	lateShare float64
 
 	stormTime, faultGap, choreGap, requestGap time.Duration
 	// longestOutage bounds how long one fault lasts.
@@ -33,13 +35,15 @@ type plan struct {
 	misuseRate float64
 	// casualty ends the storm with a host that stays down until the others have shown that they serve.
 	casualty bool
+	// hasOrdeal puts the healed cluster through an ordeal.
+	hasOrdeal bool
 	// trueClocks makes every process's clock keep time.
 	trueClocks bool
 
 	electionTimeout, requestTimeout      time.Duration
 	latency, syncTime, roundGap          time.Duration
 	lossRate, repeatRate, lateRate       float64
-	lagRate                              float64
+	lagRate, echoRate                    float64
 	keepLogBytes, segmentBytes           int64
 	maxPendingBytes, snapshotPaddedBytes int
 	trustDisk, createAtEveryStart        bool
@@ -64,13 +68,19 @@ func (w *world) drawPlan() plan {
 		keepLogBytes: pick[int64](w, 0, 1, 100, 600, 4000, 1<<20), segmentBytes: pick[int64](w, 512, 4<<10, 32<<10),
 		maxPendingBytes: pick(w, 1<<10, 1<<20, 1<<20, 1<<20, 1<<20, 1<<20),
 		misuseRate:      pick(w, 0, 0, 0.05, 0.3),
-		sharesBlobs:     w.seed%2 == 0,
-		trustDisk:       w.chance(0.1), createAtEveryStart: w.chance(0.5),
+		lateShare:       pick(w, 0, 0, 0.3), echoRate: pick(w, 0, 0, 0.1, 0.5),
+		sharesBlobs: w.seed%2 == 0,
+		trustDisk:   w.chance(0.1), createAtEveryStart: w.chance(0.5),
 	}
 	p.hostCount, p.casualty = p.voters+w.random.IntN(3), p.voters >= 3 && w.chance(0.5)
+	// A budget for only two writes would be a second impairment, since the ordeal's own clients overload it.
+	p.hasOrdeal = p.maxPendingBytes == 1<<20 && w.chance(0.4)
 	w.drawLimits(&p)
 	w.drawTimeouts(&p)
 	p.faults, p.chores = w.drawActions(faults), w.drawActions(chores)
+	if w.chance(0.25) { // while many hosts are away no disk may be lost, so most seeds go without
+		p.faults = append(p.faults, w.drawActions(absences)...)
+	}
 	if focus := pick(w, focuses...); focus != nil {
 		focus(w, &p)
 	}
@@ -101,10 +111,20 @@ var focuses = []func(*world, *plan){
 		p.hostCount, p.groupCount = p.voters+pick(w, 0, 0, 1), 1
 		p.faults = favour(favour(p.faults, faults, "isolate"), faults, pick(w, "restore", "restore", "wipe"))
 	},
+	func(w *world, p *plan) { // hosts that run on other stores than their own
+		p.voters = pick(w, 3, 3, 5)
+		p.hostCount, p.groupCount, p.faultGap = p.voters+pick(w, 0, 0, 1), 1, max(p.faultGap, 700*ms)
+		p.faults = favour(favour(p.faults, faults, "isolate"), absences, pick(w, absences...).name)
+	},
 	func(w *world, p *plan) { // groups that grow from one or two voters, and then lose disks
-		p.voters, p.founderCount, p.trustDisk = 3, pick(w, 1, 1, 2), false
-		p.hostCount, p.groupCount = pick(w, 3, 3, 4), pick(w, 1, 1, 2)
-		p.faults = favour(p.faults, faults, pick(w, "restore", "wipe"))
+		p.voters, p.founderCount, p.trustDisk = pick(w, 3, 3, 5), pick(w, 1, 1, 2), false
+		p.hostCount, p.groupCount = p.voters+pick(w, 0, 0, 1), pick(w, 1, 1, 2)
+		p.faults = favour(p.faults, faults, pick(w, "restore", "wipe", "wipe the founders"))
+	},
+	func(w *world, p *plan) { // foundings that are cut off
+		p.ambushRate, p.stormTime = pick(w, 0.3, 0.6), 4*time.Second
+		p.faults = favour(p.faults, slices.Concat(faults, absences), pick(w, "restore", "wipe", "missing volume", "second machine"))
+		p.chores = favour(p.chores, chores, "found or dissolve")
 	},
 	func(w *world, p *plan) { // upgrades
 		p.choreGap = 200 * ms
@@ -168,7 +188,7 @@ func (w *world) populate(p plan) {
 		h.startAfter(w.between(ms, 200*ms))
 	}
 	for range p.groupCount {
-		w.newGroup(pick(w, kinds...), w.someHosts(cmp.Or(p.founderCount, p.voters)))
+		w.foundAny(w.someHosts(cmp.Or(p.founderCount, p.voters)))
 	}
 }
 
@@ -184,9 +204,9 @@ func (w *world) someHosts(n int) (hosts []backend.HostID) {
 func (p *process) config() replica.Config {
 	w := p.world
 	return replica.Config{
-		Host: p.id, Boot: w.random.Uint64()>>1 + 1, Protocol: p.release.Level, Kinds: p.kinds(),
+		Host: p.id, Boot: p.boot, Protocol: p.release.Level, Kinds: p.kinds(),
 		ElectionTimeout: w.electionTimeout, RequestTimeout: w.requestTimeout,
 		MaxPendingBytes: w.maxPendingBytes, KeepLogBytes: w.keepLogBytes, SharedLogBytes: 2000, Limits: w.limits,
-		Logger: p.logger, OnLeader: p.onLeader,
+		Logger: p.logger, OnLeader: p.onLeader, OnPeers: p.keepConnected,
 	}
 }

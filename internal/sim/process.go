@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
 	"github.com/afloat-raft/afloat/internal/store"
+	"github.com/afloat-raft/afloat/internal/transport"
+	"github.com/afloat-raft/afloat/internal/wire"
 )
 
 // process is one start of a host. It owns a shard as the event loop of package
@@ -17,6 +20,9 @@ import (
 type process struct {
 	*host
 	release *release
+	// lineage is that of the store that it runs on, and boot is what it gives its shard.
+	lineage *lineage
+	boot    uint64
 	store   *store.Store
 	shard   *replica.Shard
 
@@ -27,22 +33,33 @@ type process struct {
 	flushing               bool
 	exiting                bool // a planned restart is under way
 
-	messages []raft.Message // for the next round
-	inbox    []func()
-	outbox   []packet
-	postedAt time.Duration
-	jobs     []replica.Job // that have not run
-	calls    []*call       // that have no answer
-	jobTakes time.Duration // how long the state machine says that the running job lasts
-	leads    []lead
-	captures int // snapshots of state machines that are not written yet
-	switches uint64
-	vouched  bool
-	// stopped means that a replica has stopped for a cause that a restart cures.
-	stopped bool
-	votes   map[lead]bool // that it has granted
-	stood   map[lead]bool // for election
-	flows   map[follower]flow
+	peers       map[backend.HostID]*peer
+	connections []*connection
+	creating    int // calls of Create that are under way
+
+	messages   []raft.Message // for the next round
+	inbox      []func()
+	outbox     []parcel
+	postedAt   time.Duration
+	jobs       []replica.Job // that have not run
+	calls      []*call       // that have no answer
+	jobTakes   time.Duration // how long the state machine says that the running job lasts
+	leads      []lead
+	captures   int // snapshots of state machines that are not written yet
+	switches   uint64
+	vouched    bool
+	syncsFiles bool                         // its kind has Sync
+	found      replicas                     // in the store, at its start
+	opened     map[backend.GroupID]*machine // the last state machine of each group
+	votes      map[ballot]bool              // that it has granted
+	stood      map[ballot]bool              // for election
+	flows      map[follower]flow
+}
+
+// parcel is what a round has for one host id.
+type parcel struct {
+	to       backend.HostID
+	messages []raft.Message
 }
 
 // lead is one term of one group.
@@ -50,6 +67,15 @@ type lead struct {
 	group *group
 	term  uint64
 }
+
+// ballot names a term of a history for good, even one of an attempt that later becomes the group.
+type ballot struct {
+	group       backend.GroupID
+	incarnation backend.Incarnation
+	term        uint64
+}
+
+func (g *group) ballot(term uint64) ballot { return ballot{g.id, g.incarnation, term} }
 
 // call is a request that is owed exactly one answer.
 type call struct {
@@ -60,42 +86,27 @@ type call struct {
 func (h *host) run(st *store.Store) {
 	w := h.world
 	p := &process{
-		host: h, release: h.release, store: st,
+		host: h, release: h.release, store: st, found: maps.Clone(h.stored), lineage: h.lineage, boot: w.random.Uint64()>>1 + 1, opened: map[backend.GroupID]*machine{},
 		startedAt: w.now, setAt: w.now, speed: pick[time.Duration](w, 80, 100, 100, 125), roundAt: never,
-		votes: map[lead]bool{}, stood: map[lead]bool{}, flows: map[follower]flow{},
+		votes: map[ballot]bool{}, stood: map[ballot]bool{}, flows: map[follower]flow{}, peers: map[backend.HostID]*peer{},
 	}
 	if w.trueClocks {
 		p.speed = 100
 	}
-	h.running = p
+	first := w.host(h.id)
+	h.running, first.processes = p, append(first.processes, p)
 	p.shard = replica.NewShard(p.config(), p, st)
 	for _, stored := range st.Replicas() {
 		p.shard.Restart(stored)
 	}
-	for _, g := range h.founded {
-		// Once every founder has lost its tombstone, a dissolved group would rightly be founded anew.
-		if forgotten := g.dissolved && h.stored[g.id].Removed == 0; g.commit() == 0 || (w.createAtEveryStart && !forgotten) {
+	for _, g := range first.proposes {
+		if !g.isFounded() || (w.createAtEveryStart && g.mayCreateAgain(h)) {
 			p.create(g, w.hosts)
 		}
 	}
 	p.wake(0)
 	p.work()
-}
-
-// create calls Create on a host that knows of some others.
-func (p *process) create(g *group, known []*host) {
-	w := p.world
-	founding := replica.Founding{Group: g.id, Kind: g.kind, Founders: g.founders, Random: w.random.Uint64()}
-	for _, h := range known {
-		founding.Peers = append(founding.Peers, h.id)
-	}
-	p.enqueue(func() {
-		p.shard.Create(founding, func(err error) {
-			if err != nil && !errors.Is(err, replica.ErrExists) && !errors.Is(err, replica.ErrBusy) {
-				w.fail("host %d cannot create group %d: %v", p.id, g.id, err)
-			}
-		})
-	})
+	p.awaitGreeting()
 }
 
 func (p *process) alive() bool { return p.running == p }
@@ -121,16 +132,34 @@ func (p *process) onDisk(delay time.Duration, do func()) {
 			return
 		}
 		do()
-		switch err := p.store.Err(); {
-		case p.dying:
-			p.crashInCall()
-		case err == nil:
-		case p.hadError || p.flipped:
-			p.note("store stops on an I/O error", "%v", err)
-			p.stop()
-		default:
-			p.world.fail("the store of host %d stopped on a sound disk: %v", p.id, err)
-		}
+		p.checkIO()
+	})
+}
+
+// checkIO ends the process if its last I/O has.
+func (p *process) checkIO() {
+	switch err := p.store.Err(); {
+	case p.dying:
+		p.crashInCall()
+	case err == nil:
+	case p.hadError || p.flipped:
+		p.note("store stops on an I/O error", "%v", err)
+		p.stop()
+	default:
+		p.world.fail("the store of host %d stopped on a sound disk: %v", p.id, err)
+	}
+}
+
+// awaitGreeting stands for Host.Init, which repeats its handshake with each host that it knows until that has joined.
+func (p *process) awaitGreeting() {
+	if p.greeted || p.volume != p.own {
+		return
+	}
+	p.onDisk(p.world.around(ms), func() {
+		err := transport.CheckIdentity(p.store, &wire.Hello{ClusterID: ourCluster, Founding: true})
+		p.lineage.accepted = true
+		p.greeted = err == nil || errors.Is(err, transport.ErrStranger)
+		p.after(50*ms, p.awaitGreeting)
 	})
 }
 
@@ -176,8 +205,12 @@ func (p *process) round() {
 		p.wake(w.around(w.roundGap))
 	}
 	p.watchCommits()
-	for _, packet := range p.outbox {
-		w.send(packet)
+	for _, out := range p.outbox {
+		for i := range out.messages {
+			p.checkMessage(&out.messages[i])
+			p.maybeEcho(&out.messages[i])
+		}
+		p.transmit(out.to, out.messages)
 	}
 	p.outbox = p.outbox[:0]
 	if !p.flushing && p.shard.Usage().Writes > 0 {
@@ -273,7 +306,7 @@ func (p *process) abandonCalls() {
 
 // Send implements replica.Env.
 func (p *process) Send(to backend.HostID, messages []raft.Message) {
-	p.outbox = append(p.outbox, packet{from: p, to: p.world.host(to), messages: slices.Clone(messages)})
+	p.outbox = append(p.outbox, parcel{to, slices.Clone(messages)})
 }
 
 // Post implements replica.Env. Posts keep their order, as they do in production.

@@ -21,15 +21,11 @@ type record struct {
 	// doubtful is a batch that was applied and not acknowledged. A start may find it or not.
 	doubtful []backend.Update
 	synced   int // of those updates
-	// promised has, for each group, the last record of a replica that was not stale, on whichever
-	// disk: without and with the batch that was in doubt.
-	promised map[backend.GroupID][2]backend.Replica
 	// takenAway has what each disk held when it was replaced, until that disk returns.
 	takenAway []holdings
 	// lastHeld has the incarnation of each group's last replica here, whose jobs may outlast it.
 	lastHeld map[backend.GroupID]backend.Incarnation
-	// floors are this disk's. everPinned is the highest that any of the host's disks had.
-	floors, everPinned map[string]backend.Level
+	floors   map[string]backend.Level
 
 	// writing is set during the writer's step. At other times a batch is for the mirror.
 	writing bool
@@ -47,11 +43,11 @@ type holdings struct {
 }
 
 func newRecord() record {
-	first := map[string]backend.Level{memoryKind: backend.FirstLevel, diskKind: backend.FirstLevel}
-	return record{
-		stored: replicas{}, lastHeld: map[backend.GroupID]backend.Incarnation{},
-		promised: map[backend.GroupID][2]backend.Replica{}, floors: first, everPinned: maps.Clone(first),
-	}
+	return record{stored: replicas{}, lastHeld: map[backend.GroupID]backend.Incarnation{}, floors: firstFloors()}
+}
+
+func firstFloors() map[string]backend.Level {
+	return map[string]backend.Level{memoryKind: backend.FirstLevel, diskKind: backend.FirstLevel}
 }
 
 // watched is a backend that the observer listens to.
@@ -153,20 +149,17 @@ func positionIn(r *backend.Replica, index uint64) backend.Position {
 func (h *host) checkUpdate(u *backend.Update) {
 	w, before := h.world, h.stored[u.Group]
 	after := h.stored.apply(u)
-	h.checkIncarnation(&after)
+	h.checkIncarnation(&after, before.Last)
 	g := w.history(u.Group, cmp.Or(after.Incarnation, before.Incarnation))
 	if w.Messages {
 		h.tracef("syncs %s", describeReplica(&after))
 	}
 	if u.Erase {
 		h.checkErase(g, &before, &after)
-		if before.Standing != backend.Stale { // what it promised is on no disk now
-			delete(h.promised, u.Group)
-		}
 		return
 	}
 	h.seeEntries(&after, u.Entries)
-	for index := max(u.Cut, after.Base.Index+1); u.Cut != 0 && index <= before.Last; index++ {
+	for index := max(u.Cut, after.Base.Index+1); u.Cut != 0 && index <= before.Last && after.Incarnation == before.Incarnation; index++ {
 		w.reach("entry replaced")
 		// A leader from before the commit may still replace it on a replica that knows no better.
 		at := positionIn(&before, index)
@@ -177,16 +170,10 @@ func (h *host) checkUpdate(u *backend.Update) {
 	if after.Term < before.Term || (after.Term == before.Term && before.Vote != 0 && after.Vote != before.Vote) {
 		w.fail("host %d took back a term or a vote: %s became %s", h.id, describeReplica(&before), describeReplica(&after))
 	}
-	if after.Snapshot.Blob != before.Snapshot.Blob {
+	if after.Snapshot.Blob != before.Snapshot.Blob || after.Snapshot.Position != before.Snapshot.Position {
 		h.checkNewSnapshot(g, &before, &after)
 	}
-	if after.Standing > before.Standing && before.Term > 0 && after.Incarnation == before.Incarnation { // neither a founder nor a survivor
-		if p := h.running; g.rejoinedAt[h.id] < p.startedAt && (!p.vouched || before.Standing == backend.Stale) {
-			w.fail("host %d is proven in group %d, with no Rejoin committed since it started", h.id, g.id)
-		}
-		w.reach(before.Standing.String() + " replica becomes proven")
-		w.ambush(h)
-	}
+	h.checkTicket(g, &before, &after)
 }
 
 // seeEntries checks entries that a replica has synced.
@@ -198,8 +185,8 @@ func (h *host) seeEntries(r *backend.Replica, entries []backend.Entry) {
 			h.world.fail("host %d has entry %d in term %d, which belies %s", h.id, e.Index, e.Term, describeReplica(r))
 		}
 		h.checkLevel(g, e.Level)
-		if !slices.Contains(e.syncedBy, h.id) {
-			e.syncedBy = append(e.syncedBy, h.id)
+		if !slices.Contains(e.syncedBy, h.lineage) {
+			e.syncedBy = append(e.syncedBy, h.lineage)
 		}
 	}
 }
@@ -230,7 +217,9 @@ func (h *host) checkNewSnapshot(g *group, before, after *backend.Replica) {
 	s := &after.Snapshot
 	g.checkSnapshot(h.id, s)
 	h.checkLevel(g, s.Levels.Active)
-	if s.Index > before.Last {
+	if s.Index == g.committed[1].Index {
+		h.world.reach("first snapshot stored")
+	} else if s.Index > before.Last {
 		h.note("snapshot installed", "group %d at %d", g.id, s.Index)
 	} else {
 		h.world.reach("snapshot taken")
@@ -239,7 +228,7 @@ func (h *host) checkNewSnapshot(g *group, before, after *backend.Replica) {
 
 func (g *group) checkSnapshot(holder backend.HostID, s *backend.Snapshot) {
 	e := g.entries[s.Position]
-	if e == nil || e.committedIn == 0 || e.active != s.Levels.Active || !slices.Equal(e.members, s.Members) {
+	if e == nil || e.committedIn == 0 || e.active != s.Levels.Active || !slices.Equal(e.members, s.Members) || !e.hasSeats(s.Seats) {
 		g.world.fail("host %d has a snapshot of group %d that is not of the committed log: %+v", holder, g.id, *s)
 	}
 }
@@ -247,8 +236,9 @@ func (g *group) checkSnapshot(holder backend.HostID, s *backend.Snapshot) {
 // checkErase allows a replica to delete itself only if it was removed. Damage is no reason.
 func (h *host) checkErase(g *group, before, tombstone *backend.Replica) {
 	switch index := tombstone.Removed; {
-	case index == 0 && before.Term == 0 && before.Last == 0: // it has cast no vote, and holds no entry
-		h.note(before.Standing.String()+" founder gives up", "group %d", g.id)
+	case index == 0 && before.Last <= 1 && (before.Standing == backend.Stale || !g.isFounded() || h.world.countHosts(func(h *host) bool { return h.away }) > 0):
+		// It holds no entry. If it counts, its founding has failed, or looks so while the stores that have an entry are away.
+		h.note("blank replica gives way", "group %d", g.id)
 	case index == 0 && h.world.group(g.id).incarnation.Replaces(before.Incarnation):
 		h.checkSetAside(before)
 	case index == backend.Dissolved && g.dissolved:
@@ -284,7 +274,6 @@ func (h *host) checkRecovery(st *store.Store) {
 			w.fail("host %d runs release %q below its floor", h.id, h.release.Name)
 		}
 	}
-	h.notePromises(withDoubtful)
 	excused := (h.replaced || h.flipped) && best != backend.Proven
 	if back := h.hasItsDiskBack(st, found, withDoubtful, best); !whole && !excused {
 		if !back {
@@ -293,7 +282,7 @@ func (h *host) checkRecovery(st *store.Store) {
 		w.reach("disk that was taken away is proven when it returns")
 	}
 	for _, r := range st.Replicas() {
-		h.checkIncarnation(&r)
+		h.checkIncarnation(&r, h.stored[r.Group].Last)
 	}
 	h.judgeLoss(found, whole, best)
 	h.noteFloors(st)
@@ -311,17 +300,7 @@ func (h *host) checkRecovery(st *store.Store) {
 	}
 }
 
-func (h *host) notePromises(withDoubtful replicas) {
-	for _, g := range h.world.groups {
-		if synced, doubtful := h.stored[g.id], withDoubtful[g.id]; max(synced.Standing, doubtful.Standing) != backend.Stale {
-			h.promised[g.id] = [2]backend.Replica{synced, doubtful}
-		}
-	}
-}
-
-// hasItsDiskBack reports whether a replaced disk is one that was taken away, with all that it held then, and
-// each proven replica on it is just as the host last made promises with it. What ran on another disk
-// in between was stale, and promised nothing.
+// hasItsDiskBack reports whether a replaced disk is one that was taken away, with all that it held then.
 func (h *host) hasItsDiskBack(st *store.Store, found, withDoubtful replicas, best backend.Standing) bool {
 	if !h.replaced {
 		return false
@@ -334,12 +313,6 @@ func (h *host) hasItsDiskBack(st *store.Store, found, withDoubtful replicas, bes
 	})
 	back := len(h.takenAway) < away
 	h.takenAway = append(h.takenAway, holdings{h.stored, withDoubtful, maps.Clone(h.floors)})
-	for id, r := range found {
-		same := func(was backend.Replica) bool { return replicas{id: r}.recovers(replicas{id: was}) }
-		if promised := h.promised[id]; r.Standing == backend.Proven && !slices.ContainsFunc(promised[:], same) {
-			return false
-		}
-	}
 	return back
 }
 

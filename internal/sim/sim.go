@@ -78,6 +78,8 @@ func (w *world) judge(script func()) (result Result) {
 			result.Err = w.failure
 		case cause != nil:
 			result.Err = &Failure{w.seed, fmt.Sprintf("panic: %v\n%s", cause, debug.Stack())}
+		case w.charged != "":
+			result.Err = &Failure{w.seed, w.charged}
 		}
 	}()
 	script()

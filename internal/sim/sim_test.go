@@ -53,17 +53,29 @@ var required = []string{
 
 	"append cut by its size", "flow control holds entries back", "snapshot of many chunks sent",
 	"request is older than the session table", "retry finds its result dropped",
-	"verification finds that the mirror stored the wrong thing", "disk that was taken away is proven when it returns",
+	"verification finds that the mirror stored the wrong thing", "volume is proven when it returns",
 	"reused id is refused", "After in the future is refused",
 
 	"state machine makes itself durable", "state machine fails in Sync", "state machine that lost its own disk is refilled",
-	"voter demoted", "relayed change succeeds", "relayed raise succeeds",
+	"voter demoted", "relayed change succeeds", "relayed demotion succeeds", "relayed raise succeeds",
 	"batch of several commands", "state machine fails in Apply", "state machine fails in Query",
 	"state machine fails in Open", "state machine fails in Restore", "state machine fails in a snapshot", "failed state machine stops its replica",
 	"sole founder of a grown group loses its disk", "backup from the time as the only voter is restored",
-	"recovery is refused while a leader is heard", "group recovered", "recovery leaves committed entries behind",
-	"recovery keeps entries that were not committed", "replaced replica is set aside",
-	"founding is tried while every volume is missing", "two histories meet", "replica that meets another history stops",
+	"recovery is refused while the group can serve", "group recovered", "recovery leaves committed entries behind",
+	"recovery keeps entries that were not committed", "recovery from files that are ahead of the log", "recovery is given up after a crash",
+	"replaced replica is set aside", "founding is refused while every volume is missing", "two histories meet", "two clusters meet",
+
+	"empty host joins the cluster", "empty host joins a stranger", "stranger is refused", "connections reset",
+	"connection is replaced by one from another machine", "answer outlives a restart or a term",
+	"most hosts are without their volumes", "disk beneath a volume is seated", "store that was replaced gets a new seat",
+	"empty folder runs on another machine", "imported copy runs on another machine", "byte copy runs on another machine", "second machine is seated",
+	"imported store is stale", "seat accepted", "replica waits for another store to be accepted",
+	"founding is refused for want of accepted stores", "change is refused for want of accepted stores",
+
+	"founding starts again", "blank replica gives way", "founding outlasts its proposer's disk", "both founders of a grown group lose their disks",
+	"group founded at a level", "group founded from a first snapshot", "group founded on the proposer's files",
+	"state machine learns of a level", "files outlast their store", "damaged files are set aside", "another history's files are set aside",
+	"files that are ahead of a stale store are set aside",
 }
 
 // rare ones are required only of the long run.
@@ -151,8 +163,7 @@ func TestPlainRaftIsCaughtOnAnOldDisk(t *testing.T) {
 		h.backUp()
 		w.probe(w.group(1))
 		h.crash(rebooted)
-		h.setDisk(h.backups[0].disk, h.backups[0].images)
-		h.loss = loss{lost: true, replaced: true}
+		h.putBack(h.backups[0])
 		w.pass(w.electionTimeout)
 	}).Err
 	if err == nil || !strings.Contains(err.Error(), "has lost what it had synced") {

@@ -19,6 +19,8 @@ var faults = []action{
 	{"partition", 2, (*world).partition},
 	{"pause", 2, func(w *world) { w.pause(w.victim()) }},
 	{"false hint", 1, (*world).falseHint},
+	{"reset", 1, (*world).resetConnections},
+	{"strangers", 1, (*world).sendStrangers},
 	{"kill", 2, func(w *world) { w.victim().crash(killed) }},
 	{"power loss", 2, func(w *world) { w.victim().crash(pick(w, rebooted, rebooted, keptMarks)) }},
 	{"crash in I/O", 3, func(w *world) { w.victim().stepsToCrash = 1 + w.random.IntN(pick(w, 4, 30)) }},
@@ -30,13 +32,21 @@ var faults = []action{
 	{"garbling mirror", 1, (*world).garbleMirror},
 	{"flip", 1, (*world).flipBit},
 	{"wipe", 2, (*world).wipeHost},
-	{"lost state", 2, (*world).loseState},
-	{"missing volume", 2, (*world).mislayVolume},
+	{"wipe the founders", 1, (*world).wipeFounders},
+	{"spoiled files", 3, (*world).spoilFiles},
 	{"restore", 4, (*world).restoreHost},
+}
+
+// absences are the faults by which a host runs on another store than its own.
+var absences = []action{
+	{"missing volume", 2, (*world).breakMount},
+	{"every volume missing", 1, (*world).breakEveryMount},
+	{"second machine", 2, (*world).runElsewhere},
 }
 
 var chores = []action{
 	{"vouch", 1, func(w *world) { w.victim().vouch() }},
+	{"accept", 1, func(w *world) { w.victim().accept() }},
 	{"drain", 1, (*world).drainForAWhile},
 	{"transfer", 2, (*world).transferAny},
 	{"snapshot", 2, (*world).snapshotAny},
@@ -128,7 +138,7 @@ func (w *world) victim() *host {
 	if p := pick(w, w.groups...).leader(); p != nil && w.chance(0.4) {
 		return p.host
 	}
-	return pick(w, w.hosts...)
+	return pick(w, w.hosts...).anyMachine()
 }
 
 func (w *world) outage() time.Duration { return w.between(w.longestOutage/16, w.longestOutage) }
@@ -136,7 +146,7 @@ func (w *world) outage() time.Duration { return w.between(w.longestOutage/16, w.
 func (w *world) cutOneWay() {
 	h, d, outward := w.victim(), w.outage(), w.chance(0.5)
 	for _, id := range w.someHosts(1 + w.random.IntN(len(w.hosts))) {
-		from, to := h, w.host(id)
+		from, to := h, w.host(id).anyMachine()
 		if !outward {
 			from, to = to, from
 		}
@@ -148,14 +158,14 @@ func (w *world) cutOneWay() {
 func (w *world) isolate(h *host) { w.separate([]*host{h}) }
 
 func (w *world) partition() {
-	w.separate(slices.DeleteFunc(slices.Clone(w.hosts), func(*host) bool { return w.chance(0.5) }))
+	w.separate(slices.DeleteFunc(w.machines(), func(*host) bool { return w.chance(0.5) }))
 }
 
 func (w *world) separate(side []*host) {
 	d := w.outage()
 	for _, inside := range side {
 		inside.note("partition", "for %v", d)
-		for _, outside := range w.hosts {
+		for _, outside := range w.machines() {
 			if !slices.Contains(side, outside) {
 				w.cut(inside, outside, d)
 				w.cut(outside, inside, d)
@@ -178,15 +188,15 @@ func (w *world) falseHint() {
 	slandered := w.victim()
 	slandered.note("false hint", "")
 	for _, h := range w.hosts {
-		if h != slandered && h.running != nil && w.chance(0.7) {
-			w.hintDown(h.running, slandered)
+		if h.id != slandered.id && h.running != nil && w.chance(0.7) {
+			w.hintDown(h.running, slandered.id)
 		}
 	}
 }
 
 func (w *world) blackout() {
 	w.reach("blackout")
-	for _, h := range w.hosts {
+	for _, h := range w.machines() {
 		h.crash(rebooted)
 	}
 }
@@ -200,11 +210,11 @@ func (w *world) fillDisk() {
 		h.note("full disk", "")
 		h.full = true
 		h.disk.SetCapacity(h.disk.Used() + pick(w, w.random.Int64N(300), w.random.Int64N(reserveBytes)))
-		w.after(w.outage(), h.makeRoom)
+		w.after(w.outage(), h.volume.makeRoom)
 	}
 }
 
-func (h *host) makeRoom() {
-	h.full = false
-	h.disk.SetCapacity(diskBytes)
+func (v *volume) makeRoom() {
+	v.full = false
+	v.disk.SetCapacity(diskBytes)
 }

@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
@@ -24,9 +25,17 @@ func (w *world) tracef(format string, args ...any) {
 	}
 }
 
+// name tells a second machine from the first by a prime.
+func (h *host) name() string {
+	if h.original != nil {
+		return fmt.Sprintf("host %d'", h.id)
+	}
+	return fmt.Sprint("host ", h.id)
+}
+
 func (h *host) tracef(format string, args ...any) {
 	if h.world.Trace != nil {
-		h.world.tracef("host %d %s", h.id, fmt.Sprintf(format, args...))
+		h.world.tracef("%s %s", h.name(), fmt.Sprintf(format, args...))
 	}
 }
 
@@ -34,7 +43,7 @@ func (h *host) tracef(format string, args ...any) {
 func (h *host) note(situation, format string, args ...any) {
 	h.world.reach(situation)
 	if h.world.Trace != nil {
-		h.world.tracef("host %d: %s", h.id, strings.TrimSpace(strings.ToUpper(situation)+" "+fmt.Sprintf(format, args...)))
+		h.world.tracef("%s: %s", h.name(), strings.TrimSpace(strings.ToUpper(situation)+" "+fmt.Sprintf(format, args...)))
 	}
 }
 
@@ -60,7 +69,7 @@ func (w *world) tracePlan() {
 
 func (w *world) traceReplicas() {
 	for _, h := range w.hosts {
-		h.tracef("is on release %q; %+v", h.release.Name, h.loss)
+		h.tracef("is on release %q; %+v; %+v", h.release.Name, h.loss, h.absence)
 		if h.running != nil {
 			for _, st := range h.running.shard.Statuses() {
 				h.tracef("has %+v", st)
@@ -70,14 +79,17 @@ func (w *world) traceReplicas() {
 }
 
 func describeEntry(e *backend.Entry) string {
-	names := [...]string{"command", "noop", "members", "rejoin", "propose", "activate", "dissolve", "compressed"}
+	names := [...]string{"command", "noop", "members", "rejoin", "propose", "activate", "dissolve", "compressed", "accept"}
 	text := fmt.Sprintf("%d/%d %s", e.Index, e.Term, names[e.Kind])
 	switch e.Kind {
 	case backend.EntryMembers:
 		members, _ := backend.DecodeMembership(e.Data)
 		return fmt.Sprint(text, " ", members)
 	case backend.EntryRejoin:
-		return fmt.Sprint(text, " of host ", rejoiner(e))
+		data := field.NewReader(e.Data)
+		return fmt.Sprintf("%s of host %d, boot %04x, keeps its seat: %v", text, data.Uint(), uint16(data.Uint()), data.Bool())
+	case backend.EntryAccept:
+		return fmt.Sprint(text, " of host ", subject(e))
 	case backend.EntryPropose, backend.EntryActivate:
 		level, _ := backend.DecodeLevel(e.Data)
 		return fmt.Sprint(text, " ", level)
@@ -94,7 +106,7 @@ func describeMessage(m *raft.Message) string {
 		}
 	}
 	if m.Supports != (backend.Level{}) {
-		text += fmt.Sprintf(" %v %v pinned %v", m.Standing, m.Fitness, m.Pinned)
+		text += fmt.Sprintf(" %v %v %v pinned %v", m.Standing, m.Ticket, m.Fitness, m.Pinned)
 	}
 	if m.Reject {
 		text += " REJECT"
@@ -109,8 +121,8 @@ func describeReplica(r *backend.Replica) string {
 	if r.Removed != 0 {
 		return fmt.Sprintf("group %d: removed at %d", r.Group, r.Removed)
 	}
-	return fmt.Sprintf("group %d: incarnation %v, %v, term %d, vote %d, since %d, log after %v to %d, terms %v, snapshot %d",
-		r.Group, r.Incarnation, r.Standing, r.Term, r.Vote, r.Since, r.Base, r.Last, r.Terms, r.Snapshot.Index)
+	return fmt.Sprintf("group %d: incarnation %v, %v, ticket %v, term %d, vote %d, since %d, log after %v to %d, terms %v, snapshot %d",
+		r.Group, r.Incarnation, r.Standing, r.Ticket, r.Term, r.Vote, r.Since, r.Base, r.Last, r.Terms, r.Snapshot.Index)
 }
 
 func describeAll(rs replicas) string {
@@ -134,14 +146,12 @@ func (l logHandler) WithGroup(string) slog.Handler                    { return l
 func (p *process) excusesStop(attrs []slog.Attr, cause error) bool {
 	w := p.world
 	id, _ := attrs[0].Value.Any().(backend.GroupID)
-	g := p.historyHere(w.group(id))
+	st, _ := p.shard.Status(id)
 	switch {
 	case errors.Is(cause, errMachine):
 		w.reach("failed state machine stops its replica") // it must mend itself, without a restart
-	case w.group(id).incarnation.Replaces(g.incarnation): // it is to be set aside
-	case g.hasSiblings() && w.group(id).parent == nil && strings.Contains(cause.Error(), "two histories"):
-		w.reach("replica that meets another history stops")
-		p.stopped = true
+	case w.group(id).incarnation.Replaces(st.Incarnation): // it is to be set aside
+	case p.opened[id] != nil && (p.opened[id].foreign || p.opened[id].tentative): // its files are
 	default:
 		return false
 	}

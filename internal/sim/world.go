@@ -15,6 +15,8 @@ const ms = time.Millisecond
 type world struct {
 	// failure is the first. It is kept here since a replica recovers from a panic in its state machine.
 	failure *Failure
+	// charged is the first breach of the rule on seats, or "".
+	charged string
 
 	Options
 	plan
@@ -36,9 +38,11 @@ type world struct {
 
 	releases []*release // oldest first
 	hosts    []*host    // host n is at n-1
+	doubles  []*host    // second machines that run under their ids
 	groups   []*group   // and so is group n: the history that clients use
-	// histories has all of them for each group, oldest first.
+	// histories has all of them for each group, oldest first. wanted has the one that the application last asked for.
 	histories [][]*group
+	wanted    []*group
 	network
 	clients
 	// raised is set once any group has been asked to raise its level.
@@ -94,10 +98,21 @@ func mixed(hash, n uint64) uint64 {
 func (w *world) fail(format string, args ...any) {
 	reason := fmt.Sprintf(format, args...)
 	w.tracef("FAILED: %s", reason)
+	if w.charged != "" {
+		reason += "; earlier, " + w.charged
+	}
 	if w.failure == nil {
 		w.failure = &Failure{w.seed, fmt.Sprintf("at %.6fs, %s", w.now.Seconds(), reason)}
 	}
 	panic(w.failure)
+}
+
+// charge fails the run at its end. Until then it goes on, so that the report shows what harm the breach does.
+func (w *world) charge(format string, args ...any) {
+	if w.charged == "" {
+		w.charged = fmt.Sprintf("at %.6fs, %s", w.now.Seconds(), fmt.Sprintf(format, args...))
+		w.tracef("WILL FAIL: %s", w.charged)
+	}
 }
 
 // reach counts a situation.

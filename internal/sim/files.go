@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/statemachine"
+)
+
+// files are what a disk-backed state machine has saved.
+type files struct {
+	image
+	stamp statemachine.Stamp
+	// level is the highest that the machine has been told of.
+	level uint16
+	// damaged makes the machine say so, in Open or in a later call.
+	damaged bool
+
+	// The machine does not know the rest. It says where the stamp is from, unless that has been garbled.
+	group       backend.GroupID
+	incarnation backend.Incarnation
+	stampedAt   uint64
+	// tentative means that a recovery has applied entries to them which were not committed.
+	tentative bool
+}
+
+// shelf is a disk with the files of each group.
+type shelf map[backend.GroupID]files
+
+var errDamagedFiles = fmt.Errorf("%w: %w", errMachine, statemachine.ErrDamaged)
+
+func (f files) isStamped() bool { return f.stamp != statemachine.Stamp{} }
+
+// isForeignTo reports whether the files have a stamp, and that is not of a history.
+func (f files) isForeignTo(group backend.GroupID, incarnation backend.Incarnation) bool {
+	return f.isStamped() && (f.group != group || f.incarnation != incarnation)
+}
+
+// setAside is Kind.SetAside. Sound files of the right history may go only if they are ahead of the store.
+func (p *process) setAside(id backend.GroupID) error {
+	w, f, last := p.world, p.files[id], p.opened[id]
+	switch {
+	case last != nil && !last.closed:
+		w.fail("host %d sets the files of group %d aside while they are open", p.id, id)
+	case f.damaged:
+		w.reach("damaged files are set aside")
+	case last != nil && last.foreign:
+		w.reach("another history's files are set aside")
+	case f.tentative:
+		w.reach("files of a recovery that was given up are set aside")
+	case last != nil && last.aheadOfStaleStore:
+		w.reach("files that are ahead of a stale store are set aside")
+	default:
+		w.fail("host %d sets the sound files of group %d aside: %+v", p.id, id, f)
+	}
+	if !p.dying {
+		delete(p.files, id)
+	}
+	return nil
+}
+
+// spoilFiles tampers with the disk of a host's state machines, and leaves its store alone.
+func (w *world) spoilFiles() {
+	h := w.victim()
+	if !h.mayLose(false) {
+		return
+	}
+	h.crash(killed)
+	id, other := pick(w, w.groups...).id, pick(w, w.hosts...)
+	f, how := h.files[id], ""
+	switch choice := w.random.IntN(6); {
+	case choice == 0 && len(h.backups) > 0:
+		h.files, how = maps.Clone(pick(w, h.backups...).files), "an old copy"
+	case choice == 1 && other.own.files[id].isStamped():
+		h.files[id], how = other.own.files[id], "another host's"
+	case choice == 2 && len(w.groups) > 1:
+		h.files[id], how = other.own.files[pick(w, w.groups...).id], "another group's"
+	case choice == 3 && f.isStamped():
+		f.stamp[w.random.IntN(len(f.stamp))]++
+		f.group = 0
+		h.files[id], how = f, "those with a garbled stamp"
+	case choice == 4 && f.isStamped():
+		f.damaged = true
+		h.files[id], how = f, "damaged ones"
+	default:
+		h.files, how = shelf{}, "none"
+	}
+	h.note("state machines lose their files", "and have %s", how)
+	h.lost, h.stateLost = true, true
+}

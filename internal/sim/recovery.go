@@ -1,0 +1,261 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"path/filepath"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/replica"
+	"github.com/afloat-raft/afloat/internal/store"
+)
+
+// recovery is what the observer knows of the operator's attempt to recover a history by force.
+type recovery struct {
+	// survivor is the host that has been told to, or nil.
+	survivor *host
+	// captured is the last state that its machine has given a snapshot of, and the point that that was named by.
+	captured   image
+	capturedAt uint64
+	// filesAt is how far its files had come when they were last opened.
+	filesAt uint64
+}
+
+// tentativeRun is what came of an entry that a survivor applied although it was not committed.
+type tentativeRun struct {
+	attempt *attempt
+	state   image
+	result  uint64
+}
+
+// recoverByForce cuts one replica off, recovers the group from it, and brings the others back.
+// Those were only thought to be dead: they may have gone on with the old history all along.
+func (g *group) recoverByForce() {
+	w, members := g.world, g.liveMembers()
+	if w.chance(0.4) {
+		g.recoverNeedlessly()
+	}
+	if len(g.voterHosts()) < 2 {
+		return
+	}
+	survivor := pick(w, members...)
+	g.keepBusy(members, w.electionTimeout)
+	w.pass(w.between(w.electionTimeout/4, w.electionTimeout))
+	stalls := w.chance(0.3) // its state machine then gets ahead of its log
+	if stalls {
+		survivor.stalledUntil = w.now + w.electionTimeout
+		w.pass(w.electionTimeout / 2)
+	}
+	rest := w.split([]*host{survivor})
+	if stalls {
+		survivor.crash(pick(w, rebooted, keptMarks))
+	}
+	w.pass(w.electionTimeout) // so that no request for the old history is still to be sent to the survivor
+	g.keepBusy(rest, 2*w.requestTimeout)
+	w.await(healingTime, survivor.amiss)
+	if w.chance(0.3) {
+		survivor.crash(pick(w, killed, rebooted))
+	}
+	recovered := g.recoverFrom(survivor)
+	if recovered == g {
+		return
+	}
+	recovered.keepBusy([]*host{survivor}, w.electionTimeout)
+	w.pass(2 * w.requestTimeout) // so that no request for the old history is still to be sent to anyone
+
+	w.heal()
+	var refill raft.Change
+	for _, h := range members {
+		if h != survivor {
+			refill.Add = append(refill.Add, h.id)
+			h.stepsToCrash = pick(w, 0, 1+w.random.IntN(20))
+		}
+	}
+	recovered.keepBusy(w.hosts, 2*w.electionTimeout)
+	recovered.change(refill)
+	for _, id := range refill.Add {
+		recovered.change(raft.Change{Promote: []backend.HostID{id}})
+	}
+}
+
+// recoverNeedlessly asks for a recovery while every member is up: at rest, in a handover, or before the first election after a restart.
+func (g *group) recoverNeedlessly() {
+	w, members := g.world, g.liveMembers()
+	switch w.random.IntN(3) {
+	case 0:
+		g.atLeader(func(p *process, g *group) { p.runTask(g, "transfer", replica.Transfer(0), nil) })
+		w.pass(w.between(ms/10, 20*ms))
+	case 1:
+		for _, h := range members {
+			h.crash(pick(w, killed, rebooted))
+			h.start()
+		}
+	}
+	asked := pick(w, members...)
+	if err := asked.attemptTask(g, "recovery", replica.Recover(w.random.Uint64())); !errors.Is(err, replica.ErrInvalid) {
+		w.fail("host %d did not refuse to recover group %d, all of whose members are up: %v", asked.id, g.id, err)
+	}
+	w.reach("recovery is refused while the group can serve")
+	w.awaitWithHelp(w.amiss)
+}
+
+// recoverFrom repeats the call until there is a new history, which it returns. If the survivor
+// crashes on the way, the operator may also think better of it, and the old history is returned.
+func (g *group) recoverFrom(survivor *host) *group {
+	w := g.world
+	g.survivor = survivor
+	if p := survivor.running; p != nil && p.opened[g.id] != nil {
+		g.filesAt = p.opened[g.id].openedAt
+	}
+	w.awaitWithHelp(func() error {
+		if w.group(g.id) != g {
+			return w.group(g.id).amiss()
+		}
+		if w.chance(0.3) {
+			survivor.crashOnceWithdrawn(g)
+		}
+		err := survivor.attemptTask(g, "recovery", replica.Recover(w.random.Uint64()))
+		if errors.Is(err, errDied) {
+			w.await(healingTime, survivor.amiss) // only its next start shows what it had stored
+		}
+		switch stored := w.group(g.id) != g; {
+		case err == nil && !stored:
+			w.fail("host %d reports that it has recovered group %d, and has stored no new incarnation", survivor.id, g.id)
+		case errors.Is(err, errDied) && !stored && w.chance(0.5):
+			survivor.note("recovery is given up after a crash", "")
+			g.survivor = nil
+			return nil
+		}
+		return err
+	})
+	return w.group(g.id)
+}
+
+// crashOnceWithdrawn ends the host's process at some step after its replica has left the old history.
+func (h *host) crashOnceWithdrawn(g *group) {
+	w, p := h.world, h.running
+	if p == nil || g.survivor != h || w.group(g.id) != g {
+		return
+	}
+	p.after(w.around(w.syncTime), func() {
+		switch st, _ := p.shard.Status(g.id); {
+		case st.Stopped == "":
+			h.crashOnceWithdrawn(g)
+		case w.chance(0.5):
+			h.stepsToCrash = 1 + w.random.IntN(12)
+		default:
+			p.after(w.between(ms/10, 6*w.syncTime+ms), func() { h.crash(pick(w, killed, rebooted)) })
+		}
+	})
+}
+
+// change repeats a change of members until it is done.
+func (g *group) change(c raft.Change) {
+	g.world.awaitWithHelp(func() error {
+		p := g.leader()
+		if p == nil {
+			return fmt.Errorf("group %d has no leader to make the change %+v", g.id, c)
+		}
+		err := p.attemptTask(g, "change", g.ask(&c))
+		if errors.Is(err, raft.ErrNotAccepted) {
+			g.world.acceptAll()
+		}
+		return err
+	})
+}
+
+// applyTentatively checks a command that a survivor applies, and reports whether that is beyond the committed log.
+// It must then be from the survivor's own log, and must not have run before in that.
+func (m *machine) applyTentatively(cmd replica.Command, a *attempt, result uint64) bool {
+	p, g := m.process, m.group
+	st, err := p.shard.Status(g.id)
+	if g.survivor != p.host || err != nil || st.Incarnation != g.incarnation || cmd.Index > st.Last {
+		return false
+	}
+	e := g.entries[backend.Position{Index: st.Last, Term: st.LastTerm}]
+	for e.Index > cmd.Index {
+		e = e.previous
+	}
+	if e.committedIn != 0 {
+		return false
+	}
+	if st.Stopped == "" || !e.carries(cmd.Data) {
+		p.world.fail("host %d applied at %d of group %d what was not committed there", p.id, cmd.Index, g.id)
+	}
+	for before := e.previous; before != nil; before = before.previous {
+		if (before.committedIn != 0 && before.Index == a.appliedAt) || (before.run != nil && before.run.attempt == a) {
+			p.world.fail("write %d is applied twice in the recovery of group %d, at %d and %d", a.value, g.id, before.Index, cmd.Index)
+		}
+	}
+	e.run, m.tentative = &tentativeRun{a, m.image, result}, true
+	return true
+}
+
+// fork starts the history that a recovery makes of the survivor's state. That must be
+// the state after its whole log, unless its files had come to an entry that the log lacks.
+func (g *group) fork(h *host, r *backend.Replica, lastIndex uint64) *group {
+	w := g.world
+	if (g.capturedAt < lastIndex && g.capturedAt != g.filesAt) || g.capturedAt < g.filesAt || r.Snapshot.Index <= max(lastIndex, g.capturedAt) {
+		w.fail("host %d recovers group %d from its state at %d, when its log ends at %d and its files at %d", h.id, g.id, g.capturedAt, lastIndex, g.filesAt)
+	}
+	if s := r.Snapshot; len(s.Members) != 1 || s.Members[0].Host != h.id || s.Thin || r.Last != s.Index {
+		w.fail("host %d begins the recovered group %d with more than itself, or with less than its state: %+v", h.id, g.id, s)
+	}
+	next := w.newHistory(g.id, g.charter)
+	next.parent, next.recoveredFrom, next.first = g, h.lineage, g.captured
+	next.begin(r)
+	for i := range g.sessions {
+		next.sessions[i].seq = g.sessions[i].seq
+	}
+	switch state, committed := g.images[g.captured.Index]; {
+	case g.captured != g.first && (!committed || state != g.captured):
+		w.reach("recovery keeps entries that were not committed")
+	case g.capturedAt < g.commit():
+		w.reach("recovery leaves committed entries behind")
+	}
+	if next.forgotSessions = g.filesAt > 0 && g.capturedAt == g.filesAt; g.filesAt > lastIndex {
+		w.reach("recovery from files that are ahead of the log")
+	}
+	return next
+}
+
+// checkSetAside demands a copy of a replica that a recovery has replaced, such as would outlast a power loss.
+func (h *host) checkSetAside(r *backend.Replica) {
+	durable := h.disk.Clone()
+	durable.PowerLoss()
+	for _, file := range filesUnder(durable, "/data/set-aside") {
+		if filepath.Ext(file.Name) == ".backup" && h.world.isCopyOf(durable, file, r) {
+			h.note("replaced replica is set aside", "%s", describeReplica(r))
+			return
+		}
+	}
+	h.world.fail("host %d deleted a replica that it had not set aside: %s", h.id, describeReplica(r))
+}
+
+func (w *world) isCopyOf(fs disk.FS, file disk.Info, r *backend.Replica) bool {
+	must := func(err error) {
+		if err != nil {
+			w.fail("read %s: %v", file.Name, err)
+		}
+	}
+	f, err := fs.Open(file.Name)
+	must(err)
+	content := make([]byte, file.Size)
+	_, err = f.ReadAt(content, 0)
+	must(err)
+	stream := bytes.NewReader(content)
+	_, err = store.ReadBackupHeader(stream)
+	must(err)
+	scratch := disk.NewSim(0)
+	scratch.SetCapacity(math.MaxInt64)
+	imported, err := w.oldest().Backends[0].Open(backend.Options{Dir: "/copy", Instance: 1, Create: true, FS: scratch, Bulk: scratch})
+	must(err)
+	must(backend.Import(stream, imported))
+	found, err := imported.Replicas()
+	must(err)
+	return len(found) == 1 && replicas{r.Group: found[0]}.recovers(replicas{r.Group: *r})
+}

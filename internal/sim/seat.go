@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/replica"
+	"github.com/afloat-raft/afloat/status"
+)
+
+// The engine matches tickets with seats, since it cannot see which disk a message comes from. The observer
+// can. It works out the seats from the entries by itself, and holds each to the store that was really given it.
+
+// seat is a member's record, with the process whose boot that names.
+type seat struct {
+	backend.Seat
+	holder *process
+}
+
+// seat returns the zero seat if the host has none.
+func (e *entry) seat(host backend.HostID) seat {
+	if i := slices.IndexFunc(e.seats, func(s seat) bool { return s.Host == host }); i >= 0 {
+		return e.seats[i]
+	}
+	return seat{}
+}
+
+func (s seat) isHeldBy(l *lineage) bool { return s.holder != nil && s.holder.lineage == l }
+
+// booted returns the process that a host's boot belongs to. Its replicas count up from the boot that it was given.
+func (w *world) booted(id backend.HostID, boot uint64) *process {
+	for _, p := range slices.Backward(w.host(id).processes) {
+		if boot-p.boot < 1<<32 {
+			return p
+		}
+	}
+	w.fail("no process of host %d has had the boot %x", id, boot)
+	return nil
+}
+
+// subject returns the host that a Rejoin or an Accept is about.
+func subject(e *backend.Entry) backend.HostID {
+	data := field.NewReader(e.Data)
+	return backend.HostID(data.Uint())
+}
+
+// reseat works out the seats after an entry, and checks what it changes.
+func (g *group) reseat(e *entry) {
+	w, at := g.world, backend.Position{Index: e.Index, Term: e.Term}
+	switch e.Kind {
+	case backend.EntryMembers:
+		e.seats = slices.DeleteFunc(slices.Clone(e.seats), func(s seat) bool { return !isMember(e.members, s.Host) })
+	case backend.EntryRejoin:
+		data := field.NewReader(e.Data)
+		next := seat{Seat: backend.Seat{Host: backend.HostID(data.Uint()), Boot: data.Uint(), Began: at, Proof: at}}
+		next.holder = w.booted(next.Host, next.Boot)
+		if last := e.seat(next.Host); data.Bool() {
+			if next.Began, next.Accepted = last.Began, last.Accepted; !last.isHeldBy(next.holder.lineage) {
+				w.charge("group %d: entry %d lets another store keep the seat of host %d", g.id, e.Index, next.Host)
+			}
+		}
+		e.put(next)
+		g.rejoins = append(slices.DeleteFunc(g.rejoins, func(e *entry) bool { return !g.mayCommit(e) }), e)
+	case backend.EntryAccept:
+		next := e.seat(subject(&e.Entry))
+		if next.Accepted = true; next.holder == nil || !g.isAccepted(next.holder.lineage) {
+			w.charge("group %d: entry %d accepts a store of host %d that the operator has not", g.id, e.Index, next.Host)
+		}
+		e.put(next)
+	default:
+		return
+	}
+	g.checkAcceptedMajority(e)
+}
+
+func (e *entry) put(next seat) {
+	e.seats = append(slices.DeleteFunc(slices.Clone(e.seats), func(s seat) bool { return s.Host == next.Host }), next)
+}
+
+// isAccepted reports whether the operator has accepted a store, or has chosen it to recover this history from.
+func (g *group) isAccepted(l *lineage) bool { return l.accepted || l == g.recoveredFrom }
+
+func (g *group) checkAcceptedMajority(e *entry) {
+	var accepted []backend.HostID
+	for _, s := range e.seats {
+		if s.Accepted && s.holder != nil && g.isAccepted(s.holder.lineage) {
+			accepted = append(accepted, s.Host)
+		}
+	}
+	if !majority(e.members, accepted) {
+		g.world.charge("group %d: after entry %d, only hosts %v have seats on accepted stores", g.id, e.Index, accepted)
+	}
+}
+
+// hasSeats reports whether a snapshot's seats are those of the log that ends in the entry.
+func (e *entry) hasSeats(seats []backend.Seat) bool {
+	return len(seats) == len(e.seats) && !slices.ContainsFunc(seats, func(s backend.Seat) bool { return e.seat(s.Host).Seat != s })
+}
+
+// checkTicket allows a replica to count for more only by a committed record that names this very process, or on the operator's word.
+func (h *host) checkTicket(g *group, before, after *backend.Replica) {
+	w, p, ticket := h.world, h.running, after.Ticket
+	if after.Standing == backend.Stale || (after.Standing <= before.Standing && ticket == before.Ticket) {
+		return
+	}
+	record := g.entries[ticket.Proof]
+	switch {
+	case ticket.Vouched && !p.vouched:
+		w.fail("host %d says in group %d that it was vouched for, and was not since it started", h.id, g.id)
+	case ticket.Vouched && before.Standing != backend.Stale && ticket.Began == before.Ticket.Began && ticket.Proof == before.Ticket.Proof:
+	case record == nil || record.committedIn == 0 || record.seat(h.id).holder != p || record.seat(h.id).Began != ticket.Began:
+		w.fail("host %d is proven in group %d, with no Rejoin committed since it started", h.id, g.id)
+	case before.Standing != backend.Stale && ticket.Began != before.Ticket.Began && after.Incarnation == before.Incarnation:
+		w.reach("store that was replaced gets a new seat")
+	}
+	if after.Standing > before.Standing {
+		w.reach(before.Standing.String() + " replica becomes proven")
+		w.ambush(h)
+	}
+}
+
+// mayCommit reports whether an entry is not committed, and still could be.
+func (g *group) mayCommit(e *entry) bool { return e.Index > g.commit() && e.Term >= g.head().Term }
+
+// keepsSeat reports whether the host's replica has the ticket for its seat in every log that could yet be committed.
+func (g *group) keepsSeat(h *host) bool {
+	r := h.stored[g.id]
+	loses := func(e *entry) bool { return e.seat(h.id).Began != r.Ticket.Began }
+	return r.Incarnation == g.incarnation && !loses(g.head()) &&
+		!slices.ContainsFunc(g.rejoins, func(e *entry) bool { return g.mayCommit(e) && subject(&e.Entry) == h.id && loses(e) })
+}
+
+// hasTakenBack reports whether the group is done with any other store that ran under a host's id.
+// It is not while its leader has last heard from that one, since it may still give it the seat.
+func (g *group) hasTakenBack(h *host) bool {
+	leader := g.leader()
+	if leader == nil {
+		return false
+	}
+	st, _ := leader.shard.Status(g.id)
+	i := slices.IndexFunc(st.Members, func(m status.Member) bool { return m.Host == h.id })
+	pending := slices.ContainsFunc(g.rejoins, func(e *entry) bool { return g.mayCommit(e) && subject(&e.Entry) == h.id })
+	return i < 0 || (st.Members[i].Standing == status.Proven && !pending && h.stored[g.id].Ticket.Proof == g.head().seat(h.id).Proof)
+}
+
+// accept is the operator's word that the host is on its real volume, which is only given when it is true.
+func (h *host) accept() {
+	if p := h.running; p != nil && h.volume == h.own && h.original == nil && !p.store.Accepted() {
+		p.lineage.accepted = true
+		p.command("accept its store", p.store.Accept)
+	}
+}
+
+func (w *world) acceptAll() {
+	for _, h := range w.hosts {
+		h.accept()
+	}
+}
+
+// acceptAwaited accepts the stores that a host's status names, and no others.
+func (p *process) acceptAwaited() {
+	var counts replica.Counts
+	p.shard.Count(&counts)
+	for _, id := range counts.AwaitsAcceptance {
+		p.world.reach("replica waits for another store to be accepted")
+		p.world.host(id).accept()
+	}
+}

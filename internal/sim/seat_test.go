@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+var fiveHosts = []backend.HostID{1, 2, 3, 4, 5}
+
+func newServingGroup(w *world) *mix {
+	w.populate(quietPlan(5))
+	m := &mix{world: w, g: w.newGroup(memoryKind, fiveHosts)}
+	m.settle()
+	m.transfer(w.host(1))
+	return m
+}
+
+// Yesterday's copies of three volumes are started within reach of the cluster, as in a restore drill. They take
+// the originals' connections over, and may answer the leader, but are stopped before they would campaign.
+func TestCopiesThatOnlyShakeHandsDoNotEndTheGroup(t *testing.T) {
+	for _, drill := range []time.Duration{10 * ms, 50 * ms, 150 * ms} {
+		t.Run(drill.String(), func(t *testing.T) {
+			script(t, func(w *world) {
+				m := newServingGroup(w)
+				originals := w.hosts[2:]
+				for _, h := range originals {
+					h.backUp()
+				}
+				m.settle()
+				for _, h := range originals {
+					d := h.newDouble()
+					d.putBack(h.backups[0])
+					d.start()
+					d.running.keepConnected([]backend.HostID{1, 2})
+					h.running.hangUpAll() // so that the copy's are the only ones
+				}
+				w.pass(drill)
+				for _, h := range originals {
+					met := w.link(w.host(1), h.double).messages > 0
+					m.expect(met || drill < 150*ms, "the leader has spoken to each copy")
+					h.dismissDouble()
+				}
+
+				starts := w.reached["start"]
+				w.pass(2 * w.electionTimeout)
+				m.settle() // with no operator
+				m.expect(w.reached["start"] == starts, "no original has stopped")
+				for _, h := range originals {
+					m.expect(m.g.head().seat(h.id).Began.Index == 1, "each original has kept its seat")
+				}
+				w.finish()
+			})
+		})
+	}
+}
+
+func TestOnlyAMinorityIsRefilledBeneathItsVolumes(t *testing.T) {
+	script(t, func(w *world) {
+		m := newServingGroup(w)
+		for _, h := range w.hosts {
+			h.unmount(rebooted)
+			h.away = true
+			w.pass(4 * w.electionTimeout)
+		}
+		refilled := w.countHosts(func(h *host) bool { return h.stored[m.g.id].Standing != backend.Stale })
+		m.expect(refilled == 2, fmt.Sprint("two hosts are refilled, and not ", refilled))
+		for _, h := range w.hosts {
+			h.crash(rebooted)
+		}
+		for _, h := range w.hosts {
+			h.remount(rebooted)
+		}
+		w.pass(4 * w.electionTimeout)
+		m.expect(m.g.leader() == nil, "the three volumes that have kept their seats wait to be vouched for")
+		w.calm()
+		w.finish()
+	})
+}
+
+// TestAFoundingOutlastsItsProposersDiskAtEveryStep empties the proposer's disk at each moment of a founding.
+// The application calls Create again, and the observer holds every attempt to its first state.
+func TestAFoundingOutlastsItsProposersDiskAtEveryStep(t *testing.T) {
+	var again, wentOn int
+	for step := range 60 {
+		script(t, func(w *world) {
+			p := quietPlan(3)
+			p.voters = 3
+			w.populate(p)
+			w.await(healingTime, w.amiss)
+			w.pass(100 * ms)
+			w.raised = true
+			g := w.found(charter{
+				kind: diskKind, founders: fiveHosts[:3], level: w.newest().supports(), given: new(w.inventState()), cluster: ourCluster,
+			})
+			w.pass(time.Duration(step) * ms)
+			proposed := len(w.histories[0])
+			w.host(1).crash(rebooted)
+			w.host(1).wipe()
+			w.calm()
+			w.finish()
+			if proposed > 0 && w.histories[0][0] != g {
+				again++
+			} else if proposed > 0 {
+				wentOn++
+			}
+		})
+	}
+	if again == 0 || wentOn == 0 {
+		t.Errorf("the steps do not straddle the first entry: %d foundings started again, and %d went on", again, wentOn)
+	}
+}
