@@ -87,6 +87,7 @@ func (h *host) help() {
 		h.vouch()
 	default:
 		h.running.acceptAwaited()
+		h.useDamagedFiles()
 		h.running.mendMirror()
 	}
 }
@@ -241,6 +242,8 @@ func (g *group) amiss() error {
 		switch st, err := h.running.shard.Status(g.id); {
 		case err != nil || st.Stopped != "":
 			return fmt.Errorf("has no replica that runs on host %d", h.id)
+		case h.files[g.id].damaged:
+			return fmt.Errorf("has damaged files on host %d", h.id)
 		case st.Standing != status.Proven:
 			return fmt.Errorf("is %s on host %d", st.Standing, h.id)
 		case st.Incarnation != g.incarnation || st.Leader != leader.id || st.Applied != g.commit() || st.Last != g.commit():

@@ -60,6 +60,15 @@ func (p *process) setAside(id backend.GroupID) error {
 	return nil
 }
 
+// useDamagedFiles sends a read to each replica whose files are damaged, since only a request may bring that to light.
+func (h *host) useDamagedFiles() {
+	for _, g := range h.world.groups {
+		if h.files[g.id].damaged && h.holds(g) && h.world.openReads == 0 {
+			h.world.read(g, h)
+		}
+	}
+}
+
 // spoilFiles tampers with the disk of a host's state machines, and leaves its store alone.
 func (w *world) spoilFiles() {
 	h := w.victim()
@@ -68,7 +77,8 @@ func (w *world) spoilFiles() {
 	}
 	h.crash(killed)
 	id, other := pick(w, w.groups...).id, pick(w, w.hosts...)
-	f, how := h.files[id], ""
+	f := h.files[id]
+	var how string
 	switch choice := w.random.IntN(6); {
 	case choice == 0 && len(h.backups) > 0:
 		h.files, how = maps.Clone(pick(w, h.backups...).files), "an old copy"

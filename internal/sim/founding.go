@@ -176,8 +176,8 @@ func (g *group) checkFirstEntry(e *entry) {
 }
 
 // adopt makes an attempt that has committed an entry the group that its clients have been waiting for, and returns that.
-func (attempt *group) adopt() *group {
-	w, g := attempt.world, attempt.attemptAt
+func (w *world) adopt(attempt *group) *group {
+	g := attempt.attemptAt
 	if g.isFounded() {
 		w.fail("group %d is founded twice, as %v and %v", g.id, g.incarnation, attempt.incarnation)
 	}

@@ -196,7 +196,7 @@ func (g *group) advance(to backend.Position, latest backend.Membership) {
 		w.fail("group %d: the leader of term %d lacks the committed entry %d", g.id, term, e.Index)
 	}
 	if g.attemptAt != nil {
-		g = g.adopt()
+		g = w.adopt(g)
 	}
 	for _, e := range slices.Backward(fresh) {
 		e.committedIn = term

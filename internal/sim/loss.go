@@ -77,7 +77,7 @@ func (h *host) hasRestored(g *group) bool {
 		return false
 	}
 	st, err := h.running.shard.Status(g.id)
-	return err != nil || st.Applied >= st.Snapshot
+	return err != nil || (st.Applied >= st.Snapshot && !h.files[g.id].damaged)
 }
 
 // judgeLoss notes what a start has made of the disk.

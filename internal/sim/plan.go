@@ -35,6 +35,8 @@ type plan struct {
 	misuseRate float64
 	// casualty ends the storm with a host that stays down until the others have shown that they serve.
 	casualty bool
+	// foundsInStorm begins the storm at once. A founding needs every founder, so it may then take most of the storm.
+	foundsInStorm bool
 	// hasOrdeal puts the healed cluster through an ordeal.
 	hasOrdeal bool
 	// trueClocks makes every process's clock keep time.
@@ -69,8 +71,9 @@ func (w *world) drawPlan() plan {
 		maxPendingBytes: pick(w, 1<<10, 1<<20, 1<<20, 1<<20, 1<<20, 1<<20),
 		misuseRate:      pick(w, 0, 0, 0.05, 0.3),
 		lateShare:       pick(w, 0, 0, 0.3), echoRate: pick(w, 0, 0, 0.1, 0.5),
-		sharesBlobs: w.seed%2 == 0,
-		trustDisk:   w.chance(0.1), createAtEveryStart: w.chance(0.5),
+		foundsInStorm: w.chance(0.3),
+		sharesBlobs:   w.seed%2 == 0,
+		trustDisk:     w.chance(0.1), createAtEveryStart: w.chance(0.5),
 	}
 	p.hostCount, p.casualty = p.voters+w.random.IntN(3), p.voters >= 3 && w.chance(0.5)
 	// A budget for only two writes would be a second impairment, since the ordeal's own clients overload it.
@@ -122,7 +125,7 @@ var focuses = []func(*world, *plan){
 		p.faults = favour(p.faults, faults, pick(w, "restore", "wipe", "wipe the founders"))
 	},
 	func(w *world, p *plan) { // foundings that are cut off
-		p.ambushRate, p.stormTime = pick(w, 0.3, 0.6), 4*time.Second
+		p.foundsInStorm, p.ambushRate, p.stormTime = true, pick(w, 0.3, 0.6), 4*time.Second
 		p.faults = favour(p.faults, slices.Concat(faults, absences), pick(w, "restore", "wipe", "missing volume", "second machine"))
 		p.chores = favour(p.chores, chores, "found or dissolve")
 	},

@@ -59,6 +59,9 @@ var chores = []action{
 
 // storm runs the clients, the operator and the faults together.
 func (w *world) storm() {
+	if !w.foundsInStorm {
+		w.awaitWithHelp(w.amiss)
+	}
 	w.stormy = true
 	w.repeatInStorm(w.faultGap, func() { pick(w, w.faults...).do(w) })
 	w.repeatInStorm(w.choreGap, func() { pick(w, w.chores...).do(w) })
