@@ -9,7 +9,7 @@ import (
 
 func TestARetryInTheBatchOfItsFirstAttemptRunsOnceAndGetsTheResult(t *testing.T) {
 	sm := &recorder{}
-	m := newMachine(&blankKind, 1, &defaults)
+	m := blankMachine(&defaults)
 	m.sm = sm
 	pay, other := RequestID{Client: 1, Seq: 1}, RequestID{Client: 1, Seq: 2}
 	var entries []backend.Entry

@@ -19,14 +19,18 @@ type trio struct {
 	held []raft.Message
 }
 
-func newTrio(t *testing.T) *trio {
+// emptyTrio returns three hosts that hold no group.
+func emptyTrio(t *testing.T) *trio {
 	c := &trio{sent: map[raft.Type]int{}}
 	for i := range c.hosts {
 		c.hosts[i] = newDistant(t, backend.HostID(i+1))
-		if err := c.hosts[i].shard.Create(Founding{Group: 1, Kind: blankKind.Name, Founders: []backend.HostID{1, 2, 3}}); err != nil {
-			t.Fatal(err)
-		}
 	}
+	return c
+}
+
+func newTrio(t *testing.T) *trio {
+	c := emptyTrio(t)
+	create(c.hosts[0].shard, 1, 1, 2, 3)
 	c.pass(time.Second)
 	if !c.replica(1).node.Leads() {
 		t.Fatal("host 1 does not lead")

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
@@ -30,7 +32,8 @@ func TestOnlyALaterInvitationEndsATombstone(t *testing.T) {
 		if taken := s.replicas[1] != nil; taken != tc.taken {
 			t.Errorf("an invitation %s is taken: %v", tc.name, taken)
 		}
-		if err := s.Create(Founding{Group: 1, Kind: blankKind.Name, Founders: []backend.HostID{1}}); !errors.Is(err, ErrExists) {
+		s.Receive(&raft.Message{Type: raft.MsgHeartbeat, Group: 1, From: 2, Term: 3, Incarnation: tc.incarnation, Commit: 11})
+		if err := create(s, 1, 1).err; !errors.Is(err, ErrExists) {
 			t.Errorf("after an invitation %s, founding the group gives %v", tc.name, err)
 		}
 	}
@@ -38,53 +41,69 @@ func TestOnlyALaterInvitationEndsATombstone(t *testing.T) {
 
 // The deletion closes the state machine, which would take the files of its successor with it.
 func TestNoReplicaIsMadeWhileItsPredecessorIsBeingDeleted(t *testing.T) {
-	founders := []backend.HostID{1, 2, 3}
 	c := newTrio(t)
 	s, incarnation := c.hosts[2].shard, c.replica(3).node.Incarnation()
 	c.replica(3).remove(0)
 	s.Receive(&raft.Message{Type: raft.MsgInvite, Group: 1, From: 1, Term: 1, Kind: blankKind.Name, Incarnation: incarnation})
-	s.Receive(&raft.Message{
-		Type: raft.MsgFound, Group: 1, From: 1, Kind: blankKind.Name, Incarnation: incarnation,
-		Token: raft.MakeReplica, Data: backend.AppendMembership(nil, raft.Founders(founders)),
-	})
-	if err := s.Create(Founding{Group: 1, Kind: blankKind.Name, Founders: founders}); !errors.Is(err, ErrBusy) || c.replica(3) != nil {
-		t.Fatalf("founding gives %v, and there is a replica: %v", err, c.replica(3) != nil)
+	if founding := create(s, 1, 3); founding.ended || c.replica(3) != nil {
+		t.Fatalf("founding gives %+v, and there is a replica: %v", founding, c.replica(3) != nil)
 	}
 }
 
-func TestAFoundingNeedsAKnownKindAndTheSameDistinctFounders(t *testing.T) {
+func TestAFoundingNeedsAKnownKindAndDistinctFoundersWithAddresses(t *testing.T) {
 	s := newDistant(t, 1).shard
-	found := func(kind string, founders ...backend.HostID) error {
-		return s.Create(Founding{Group: 1, Kind: kind, Founders: founders})
+	s.host.AddressOf = func(host backend.HostID) string { return map[bool]string{true: "known"}[host != 99] }
+	var crowd []backend.HostID
+	for host := range backend.HostID(raft.MaxMembers + 1) {
+		crowd = append(crowd, host+1)
 	}
-	kind := blankKind.Name
-	for i, err := range []error{found("other", 1), found(kind), found(kind, 2, 3), found(kind, 0, 1), found(kind, 1, 2, 1)} {
-		if !errors.Is(err, ErrInvalid) {
-			t.Errorf("mistake %d gives %v", i, err)
+	propose(s, Founding{Group: 1, Kind: "other", Founders: []backend.HostID{1}}).want(t, ErrInvalid)
+	for _, founders := range [][]backend.HostID{nil, {2, 3}, {2, 1}, {1, 0}, {1, 2, 1}, {1, 99}, crowd} {
+		if founding := create(s, 1, founders...); !errors.Is(founding.err, ErrInvalid) {
+			t.Errorf("the founders %v give %+v", founders, founding)
 		}
 	}
-	if first, second := found(kind, 1, 2, 3), found(kind, 1, 2, 4); first != nil || !errors.Is(second, ErrNotApplied) {
-		t.Errorf("two foundings that differ give %v and %v", first, second)
-	}
 }
 
-func TestAFoundingOfAnotherKindDoesNotPassForTheOneUnderWay(t *testing.T) {
-	s, founders := newDistant(t, 1).shard, []backend.HostID{1, 2, 3}
-	s.config.Kinds = append(s.config.Kinds, Kind{Name: "other", New: blankKind.New})
-	first := s.Create(Founding{Group: 1, Kind: blankKind.Name, Founders: founders})
-	if second := s.Create(Founding{Group: 1, Kind: "other", Founders: founders}); first != nil || !errors.Is(second, ErrNotApplied) {
-		t.Errorf("the foundings give %v and %v", first, second)
+func TestAFoundingThatDiffersReplacesTheOneUnderWayUntilThatHasAnEntry(t *testing.T) {
+	for name, differ := range map[string]func(*Founding){
+		"kind":     func(f *Founding) { f.Kind = "other" },
+		"level":    func(f *Founding) { f.Level.Protocol = 2 },
+		"founders": func(f *Founding) { f.Founders = f.Founders[:2] },
+	} {
+		for _, late := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", late: ", late), func(t *testing.T) {
+				c := emptyTrio(t)
+				c.run(blankKind, Kind{Name: "other", New: blankKind.New})
+				c.hold = func(m *raft.Message) bool { return len(m.Entries) > 0 || (!late && m.Type == raft.MsgSnapshot) }
+				first, same := c.create(1, 2, 3), c.create(1, 2, 3)
+				c.pass(300 * time.Millisecond)
+				f := Founding{Group: 1, Kind: blankKind.Name, Founders: []backend.HostID{1, 2, 3}, Random: 99}
+				differ(&f)
+				second := propose(c.hosts[0].shard, f)
+				c.hold = nil
+				c.pass(2 * time.Second)
+				wantFirst, wantSecond := ErrInvalid, error(nil)
+				if late {
+					wantFirst, wantSecond = nil, ErrExists
+				}
+				first.want(t, wantFirst)
+				same.want(t, wantFirst)
+				second.want(t, wantSecond)
+				if st := c.replica(2).status(); (st.Kind == f.Kind && st.Level.Covers(f.Level) && len(st.Members) == len(f.Founders)) == late {
+					t.Errorf("the group is %+v", st)
+				}
+			})
+		}
 	}
 }
 
 // Its disk was restored from the time of a founding that lost. The founding that won has since been dissolved.
-func TestAFounderInTermZeroGivesUpOnceItHearsThatItsGroupWasDissolved(t *testing.T) {
-	d := newDistant(t, 1)
-	stored := raft.NewState(1, backend.NewIncarnation(5), blankKind.Name, 0, []backend.HostID{1, 2, 3})
-	stored.Standing = backend.Unproven
-	d.shard.Restart(stored)
-	d.shard.Receive(&raft.Message{Type: raft.MsgRemoved, Group: 1, From: 2, Incarnation: backend.NewIncarnation(6), Index: backend.Dissolved})
-	if d.shard.replicas[1] != nil {
-		t.Fatal("it goes on asking for votes")
+func TestABlankFounderGivesUpOnceItHearsThatItsGroupWasDissolved(t *testing.T) {
+	c := emptyTrio(t)
+	c.restartAsFounder(t, 1, 5, backend.Unproven)
+	c.deliver(raft.Message{Type: raft.MsgRemoved, Group: 1, From: 2, To: 1, Incarnation: 6, Index: backend.Dissolved})
+	if c.replica(1) != nil {
+		t.Fatal("it goes on waiting")
 	}
 }

@@ -1,29 +1,72 @@
 package replica
 
 import (
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// restartAsFounder gives a host the disk of a founder that has heard all agree to an incarnation, and nothing more.
+// restartAsFounder gives a host the disk of a founder that has the first snapshot of an incarnation, and nothing more.
 func (c *trio) restartAsFounder(t *testing.T, host backend.HostID, incarnation backend.Incarnation, standing backend.Standing) {
-	stored := raft.NewState(1, incarnation, blankKind.Name, 0, []backend.HostID{1, 2, 3})
-	stored.Standing = standing
-	c.hosts[host-1] = newDistant(t, host)
+	stored := raft.FirstState(1, incarnation, blankKind.Name, backend.FirstLevel, []raft.Founder{{Host: 1}, {Host: 2}, {Host: 3}})
+	stored.Standing, stored.Ticket = standing, backend.Ticket{Began: stored.Base, Proof: stored.Base}
+	c.wipe(t, host)
 	c.hosts[host-1].shard.start(stored, true)
 }
 
+// crash restarts a host on what it has synced.
+func (c *trio) crash(t *testing.T, host backend.HostID) {
+	d := c.hosts[host-1].disk.Clone()
+	d.PowerLoss()
+	c.restartOn(t, host, d)
+}
+
+// wipe restarts a host on an empty store, which is accepted.
+func (c *trio) wipe(t *testing.T, host backend.HostID) {
+	c.restartOn(t, host, disk.NewSim(1))
+	must(t, c.hosts[host-1].shard.store.SetClusterID(7, true))
+}
+
+func (c *trio) restartOn(t *testing.T, host backend.HostID, d *disk.Sim) {
+	config := c.hosts[host-1].shard.config
+	config.Boot += 1000
+	c.hosts[host-1] = &distant{disk: d}
+	c.hosts[host-1].start(t, config)
+}
+
+// run gives every host these kinds.
+func (c *trio) run(kinds ...Kind) {
+	for _, h := range c.hosts {
+		h.shard.config.Kinds = kinds
+	}
+}
+
+// create has the first of some founders propose group 1.
+func (c *trio) create(founders ...backend.HostID) *call {
+	return create(c.hosts[founders[0]-1].shard, 1, founders...)
+}
+
+// wantOneGroup waits until all three hosts are proven replicas of one history, and have its leader's whole log committed.
 func (c *trio) wantOneGroup(t *testing.T) {
 	t.Helper()
-	c.pass(5 * time.Second)
-	for host := 1; host <= 3; host++ {
-		if r := c.replica(host); r == nil || r.failure != nil || r.node.Leader() == 0 || r.node.Incarnation() != c.replica(1).node.Incarnation() {
-			t.Fatalf("host %d is not part of the group", host)
+	c.await(t, "all hosts are part of one group", func() bool {
+		for host := 1; host <= 3; host++ {
+			r := c.replica(host)
+			if r == nil || r.failure != nil || r.leader == 0 || r.node.Standing() != backend.Proven {
+				return false
+			}
+			leader := c.replica(int(r.leader))
+			if leader == nil || !leader.node.Leads() || r.node.Commit() != leader.node.Last() || r.node.Incarnation() != c.replica(1).node.Incarnation() {
+				return false
+			}
 		}
-	}
+		return true
+	})
 }
 
 func TestAFounderThatAgreedToALosingIncarnationJoinsTheGroup(t *testing.T) {
@@ -39,23 +82,31 @@ func TestFoundersThatAgreedToTwoIncarnationsFoundOneGroup(t *testing.T) {
 			c.restartAsFounder(t, 1, 5, backend.Proven)
 			c.restartAsFounder(t, 2, odd, standing)
 			c.restartAsFounder(t, 3, 5, backend.Proven)
+			founding := c.create(1, 2, 3)
 			c.wantOneGroup(t)
+			founding.want(t, nil)
 		}
 	}
 }
 
-func TestAReplicaStopsOnceHalfAsManyHostsAsItHasVotersShowAnotherHistory(t *testing.T) {
-	for voters, enough := range map[int]int{1: 1, 2: 1, 3: 2, 4: 2, 5: 3} {
-		s := newDistant(t, 1).shard
-		stored := raft.NewState(1, 1, blankKind.Name, 0, []backend.HostID{1, 2, 3, 4, 5}[:voters])
-		stored.Term = 1
-		r := s.start(stored, true)
-		for strangers := 1; strangers <= enough; strangers++ {
-			s.Receive(&raft.Message{Type: raft.MsgHeartbeat, Group: 1, From: backend.HostID(1 + strangers), Term: 1, Incarnation: 2})
-			if stopped := r.failure != nil; stopped != (strangers == enough) {
-				t.Errorf("with %d voters and %d strangers, it has stopped: %v", voters, strangers, stopped)
-			}
+func TestHostsOfAnotherHistoryAreListedAndChangeNothing(t *testing.T) {
+	c := newTrio(t)
+	r := c.replica(1)
+	before := r.status()
+	c.hold = func(m *raft.Message) bool { return m.Incarnation == 99 || m.Type == raft.MsgOtherHistory }
+	for _, from := range []backend.HostID{2, 3, 4, 5} {
+		for typ := raft.MsgAppend; typ <= raft.LastType; typ++ {
+			c.deliver(raft.Message{Type: typ, Group: 1, From: from, To: 1, Term: 9, Index: 9, Commit: 9, Incarnation: 99})
 		}
+	}
+	var counts Counts
+	r.shard.Count(&counts)
+	if st := r.status(); !slices.Equal(st.OtherHistory, []backend.HostID{2, 3, 4, 5}) || counts.OtherHistory != 1 {
+		t.Fatalf("it lists %v, and %d replicas are counted", st.OtherHistory, counts.OtherHistory)
+	}
+	c.pass(6 * time.Second)
+	if after := c.replica(1).status(); !reflect.DeepEqual(before, after) {
+		t.Fatalf("it was %+v, and is now %+v", before, after)
 	}
 }
 
@@ -63,7 +114,7 @@ func TestAReplicaStopsOnceHalfAsManyHostsAsItHasVotersShowAnotherHistory(t *test
 func TestARecoveryIsNotAnnouncedBeforeItIsSynced(t *testing.T) {
 	c := newTrio(t)
 	h, old := c.hosts[2], c.replica(3).node.Incarnation()
-	c.replica(3).node.Recover(5)
+	c.replica(3).node.Recover(c.replica(3).node.RecoveryHeader(0, backend.FirstLevel), 5)
 	h.shard.Receive(&raft.Message{Type: raft.MsgHeartbeat, Group: 1, From: 1, Term: 1, Incarnation: old})
 	if h.shard.Flush(); len(h.sent) > 0 {
 		t.Fatalf("it has sent %+v", h.sent)

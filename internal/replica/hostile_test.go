@@ -27,6 +27,13 @@ func (blank) Restore(Point, io.Reader) error                { return nil }
 
 var blankKind = Kind{Name: "blank", New: func(backend.GroupID) StateMachine { return blank{} }}
 
+func blankMachine(limits *raft.Limits) machine {
+	return machine{
+		kind: &blankKind, sessions: &sessions{limits: limits},
+		levels: backend.Levels{Active: backend.FirstLevel, Pending: backend.FirstLevel},
+	}
+}
+
 // inline is a shard's world on one goroutine, where nobody listens.
 type inline struct{ posted []func() }
 
@@ -66,13 +73,14 @@ func FuzzNoMessageMakesAShardPanic(f *testing.F) {
 			t.Fatal(err)
 		}
 		defer st.Close()
+		must(t, st.Accept())
 		env, random := &inline{}, rand.New(rand.NewPCG(seed, 0))
 		s := NewShard(Config{
 			Host: 1, Boot: 1, Protocol: 2, Kinds: []Kind{blankKind}, Logger: slog.New(slog.DiscardHandler),
 			ElectionTimeout: time.Second, RequestTimeout: time.Second, MaxPendingBytes: 1 << 20, KeepLogBytes: 1,
 		}, env, st)
-		if err := s.Create(Founding{Group: 1, Kind: blankKind.Name, Founders: []backend.HostID{1}}); err != nil {
-			t.Fatal(err)
+		for founding := create(s, 1, 1); !founding.ended; {
+			env.round(s, 0)
 		}
 		for range 200 {
 			env.round(s, 20*time.Millisecond)
@@ -84,7 +92,10 @@ func FuzzNoMessageMakesAShardPanic(f *testing.F) {
 
 func nonsense(random *rand.Rand, data []byte) raft.Message {
 	small := func() uint64 { return []uint64{0, 0, 1, 1, 1, 2, random.Uint64N(200), 1<<64 - 1}[random.IntN(8)] }
-	types := []raft.Type{raft.MsgInvite, raft.MsgSnapshot, raft.MsgChunk, raft.MsgForwardReply, raft.MsgPull, raft.MsgForward, raft.MsgFound, raft.MsgOtherHistory, raft.MsgChange, raft.MsgChangeReply}
+	types := []raft.Type{
+		raft.MsgInvite, raft.MsgSnapshot, raft.MsgChunk, raft.MsgForwardReply, raft.MsgPull, raft.MsgForward, raft.MsgFound, raft.MsgOtherHistory, raft.MsgChange, raft.MsgChangeReply,
+		raft.MsgFoundReply, raft.MsgProbe, raft.MsgProbeReply,
+	}
 	i := random.IntN(len(types))
 	m := raft.Message{
 		Type: types[i], Group: backend.GroupID(2 - min(i/4, 1)), From: 2, Term: 1, Kind: blankKind.Name, Data: data,
@@ -106,7 +117,7 @@ func FuzzSnapshotStream(f *testing.F) {
 	f.Add([]byte("\xff\xff\xff\xff\xff\xff\xff\x7f"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		m := machine{kind: &blankKind, sessions: &sessions{limits: &defaults}, sm: blank{}}
-		header := backend.Snapshot{Position: backend.Position{Index: 9}, Size: int64(len(data))}
+		header := backend.Snapshot{Position: backend.Position{Index: 9}, Blob: 1, Size: int64(len(data))}
 		if err := m.restore(&header, bytes.NewReader(data)); (err == nil) != (m.applied == header.Index) {
 			t.Fatalf("it has applied %d after %v", m.applied, err)
 		}

@@ -5,34 +5,13 @@ import (
 	"errors"
 	"io"
 	"testing"
-	"time"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/internal/raft"
 )
-
-// An empty replica may learn its leader's term from a candidate, before that leader speaks to it.
-func TestAStateMachineThatHasOutlivedItsLogFollowsNoLeaderOfItsOwnTerm(t *testing.T) {
-	d := newDistant(t, 2)
-	d.shard.config.Kinds = []Kind{{Name: "kept", Open: func(backend.GroupID) (StateMachine, uint64, error) { return blank{}, 7, nil }}}
-	stored := raft.NewState(1, 1, "kept", 0, nil)
-	stored.Term = 3
-	r := d.shard.start(stored, true)
-	for range 10 {
-		d.shard.Receive(&raft.Message{
-			Type: raft.MsgAppend, Group: 1, From: 1, Term: 3, Incarnation: 1,
-			Entries: []backend.Entry{{Index: 1, Term: 3, Level: backend.FirstLevel}},
-		})
-		d.round(d.shard, time.Millisecond)
-	}
-	if !r.node.Empty() || !errors.Is(r.failure, errForeignPast) {
-		t.Fatalf("its log ends at %d, and its failure is %v", r.node.Last(), r.failure)
-	}
-}
 
 func TestAWriteAtTheVeryIndexThatAStateMachineHasKeptIsNotAcknowledged(t *testing.T) {
 	c, _ := newRecordingTrio(t)
-	c.replica(1).machine.kept = c.replica(1).node.Last() + 1
+	c.replica(1).machine.kept.Position = backend.Position{Index: c.replica(1).node.Last() + 1, Term: 1}
 	c.writeThrough(1, "pay").wantUnknown(t)
 }
 
@@ -60,7 +39,7 @@ func (unwritable) Snapshot(Point) func(io.Writer) error {
 
 func TestASnapshotThatIsNotWholeIsNeitherWrittenNorRestored(t *testing.T) {
 	write := func(sm StateMachine, to io.Writer) error {
-		m := newMachine(&blankKind, 1, &defaults)
+		m := blankMachine(&defaults)
 		m.sm = sm
 		write, _ := m.capture(false)
 		return write(to)
@@ -71,16 +50,16 @@ func TestASnapshotThatIsNotWholeIsNeitherWrittenNorRestored(t *testing.T) {
 		t.Error("a snapshot passes for written, although a part of it failed")
 	}
 	for _, cut := range []string{"", "\x02\x00", "\x02\x00\x01"} {
-		m := newMachine(&blankKind, 1, &defaults)
+		m := blankMachine(&defaults)
 		m.sm = blank{}
-		if err := m.restore(&backend.Snapshot{Position: backend.Position{Index: 9}, Size: 9}, bytes.NewBufferString(cut)); err == nil {
+		if err := m.restore(&backend.Snapshot{Position: backend.Position{Index: 9}, Blob: 1, Size: 9}, bytes.NewBufferString(cut)); err == nil {
 			t.Errorf("%q passes for a session table", cut)
 		}
 	}
 }
 
 func TestACommandAboveTheActiveLevelStopsTheStateMachine(t *testing.T) {
-	m, machine := newMachine(&blankKind, 1, &defaults), &recorder{}
+	m, machine := blankMachine(&defaults), &recorder{}
 	m.sm = machine
 	e, _ := encodeRequest(&Request{Level: 2})
 	e.Index = 1
@@ -105,7 +84,7 @@ func TestABatchThatFailedIsNotAppliedAgainWithTheNext(t *testing.T) {
 	for name, applyBytes := range map[string]int{"ended by its size": 1, "ended by a retry": 1 << 20} {
 		limits, machine := defaults, &failsOnce{}
 		limits.ApplyBytes = applyBytes
-		m := newMachine(&blankKind, 1, &limits)
+		m := blankMachine(&limits)
 		m.sm = machine
 		first, _ := encodeRequest(&Request{Command: []byte("pay"), ID: RequestID{Client: 1, Seq: 1}})
 		retry := first

@@ -60,10 +60,9 @@ func newStrained(t *testing.T) *strained {
 	for i := range g.hosts {
 		g.hosts[i] = &slowHost{group: g, fs: disk.NewSim(1)}
 		g.hosts[i].start(backend.HostID(i + 1))
-		if err := g.hosts[i].shard.Create(Founding{Group: 1, Kind: blankKind.Name, Founders: []backend.HostID{1, 2, 3}}); err != nil {
-			t.Fatal(err)
-		}
+		must(t, g.hosts[i].shard.store.Accept())
 	}
+	create(g.hosts[0].shard, 1, 1, 2, 3)
 	t.Cleanup(func() {
 		for _, h := range g.hosts {
 			h.shard.store.Close()
@@ -166,15 +165,15 @@ func (g *strained) transmit(m raft.Message) {
 
 // addGroups founds the groups from 2 to last, with their leaders spread over so many hosts.
 func (g *strained) addGroups(last backend.GroupID, leaders backend.HostID) {
+	var foundings []*call
 	for group := backend.GroupID(2); group <= last; group++ {
 		first := backend.HostID(group) % leaders
-		for _, h := range g.hosts {
-			if err := h.shard.Create(Founding{Group: group, Kind: blankKind.Name, Founders: []backend.HostID{first%3 + 1, (first+1)%3 + 1, (first+2)%3 + 1}}); err != nil {
-				g.t.Fatal(err)
-			}
-		}
+		foundings = append(foundings, create(g.hosts[first].shard, group, first+1, (first+1)%3+1, (first+2)%3+1))
 	}
 	g.pass(2 * timeout)
+	for _, founding := range foundings {
+		founding.want(g.t, nil)
+	}
 }
 
 func (g *strained) write(through, bytes int) { g.writeTo(1, through, bytes) }

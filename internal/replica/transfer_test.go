@@ -2,6 +2,8 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -30,25 +32,81 @@ func (d *distant) Send(_ backend.HostID, messages []raft.Message) {
 	}
 }
 
+// newDistant starts a host on an empty store, which is accepted.
 func newDistant(t *testing.T, id backend.HostID) *distant {
 	d := &distant{disk: disk.NewSim(1)}
-	st, err := store.Open(store.Options{Dir: "/data", Host: id, FS: d.disk, Drivers: []backend.Driver{flat.Driver()}})
+	d.start(t, Config{
+		Host: id, Boot: 100 * uint64(id), Protocol: 2, Kinds: []Kind{blankKind}, Logger: slog.New(slog.DiscardHandler),
+		ElectionTimeout: time.Second, RequestTimeout: time.Second, MaxPendingBytes: 1 << 20, KeepLogBytes: 1,
+	})
+	must(t, d.shard.store.SetClusterID(7, true))
+	return d
+}
+
+// start runs the host on what its disk holds, and believes all of that.
+func (d *distant) start(t *testing.T, config Config) {
+	st, err := store.Open(store.Options{
+		Dir: "/data", Host: config.Host, FS: d.disk, Drivers: []backend.Driver{flat.Driver()}, TrustDisk: true,
+		Supports: func(kind string) backend.Level { return Supports(config.Protocol, config.Kinds, kind) },
+	})
+	must(t, err)
+	t.Cleanup(func() { st.Close() })
+	d.shard = NewShard(config, d, st)
+	for _, stored := range st.Replicas() {
+		d.shard.Restart(stored)
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { st.Close() })
-	d.shard = NewShard(Config{
-		Host: id, Boot: 100 * uint64(id), Protocol: 2, Kinds: []Kind{blankKind}, Logger: slog.New(slog.DiscardHandler),
-		ElectionTimeout: time.Second, RequestTimeout: time.Second, MaxPendingBytes: 1 << 20, KeepLogBytes: 1,
-	}, d, st)
-	return d
+}
+
+// call is how a founding or a task has ended, if it has.
+type call struct {
+	ended bool
+	err   error
+}
+
+func (c *call) done(err error) {
+	if c.ended {
+		panic("a call has ended twice")
+	}
+	c.ended, c.err = true, err
+}
+
+func (c *call) want(t *testing.T, err error) {
+	t.Helper()
+	if !c.ended || !errors.Is(c.err, err) {
+		t.Fatalf("the call has ended: %v, with %v; want %v", c.ended, c.err, err)
+	}
+}
+
+func (c *call) wantWaiting(t *testing.T) {
+	t.Helper()
+	if c.ended {
+		t.Fatalf("the call has ended, with %v", c.err)
+	}
+}
+
+// create has a host propose a group of its first kind.
+func create(s *Shard, group backend.GroupID, founders ...backend.HostID) *call {
+	return propose(s, Founding{Group: group, Kind: s.config.Kinds[0].Name, Founders: founders})
+}
+
+// propose draws a number that differs for each start of a host, unless the founding has one.
+func propose(s *Shard, f Founding) *call {
+	c := &call{}
+	f.Random = cmp.Or(f.Random, s.config.Boot/100)
+	s.Create(f, c.done)
+	return c
 }
 
 func TestASnapshotCanBePulledThoughItWasReplacedSinceTheOffer(t *testing.T) {
 	leader, learner := newDistant(t, 1), newDistant(t, 2)
-	if err := leader.shard.Create(Founding{Group: 1, Kind: blankKind.Name, Founders: []backend.HostID{1}}); err != nil {
-		t.Fatal(err)
-	}
+	create(leader.shard, 1, 1)
 	// The leader takes a new snapshot while each message is on its way.
 	exchange := func() {
 		toLearner, toLeader := leader.sent, learner.sent
@@ -84,7 +142,7 @@ func TestAPullGoesOnAtOnceFromANewLeaderThatHasTheSameSnapshot(t *testing.T) {
 	d := newDistant(t, 3)
 	d.shard.Receive(&raft.Message{Type: raft.MsgInvite, Group: 1, From: 1, Term: 1, Kind: blankKind.Name})
 	header := backend.Snapshot{
-		Position: backend.Position{Index: 9, Term: 1}, Members: raft.Founders([]backend.HostID{1, 2, 3}), Size: 100,
+		Position: backend.Position{Index: 9, Term: 1}, Members: backend.Membership{{Host: 1, Role: backend.Voter}, {Host: 2, Role: backend.Voter}, {Host: 3, Role: backend.Voter}}, Size: 100,
 		Levels: backend.Levels{Active: backend.FirstLevel, Pending: backend.FirstLevel},
 	}
 	for _, leader := range []backend.HostID{1, 2} {

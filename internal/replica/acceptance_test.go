@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// refilledTrio returns a trio whose host 3 has been refilled on a store that is not accepted.
+func refilledTrio(t *testing.T) *trio {
+	c := newTrio(t)
+	c.beneath(t, 3)
+	c.wantOneGroup(t)
+	return c
+}
+
+func TestAChangeThatNeedsAnAcceptanceSaysSoThroughAnyHost(t *testing.T) {
+	for through := 1; through <= 3; through++ {
+		for _, change := range []raft.Change{{Remove: []backend.HostID{2}}, {Demote: []backend.HostID{2}}} {
+			c := refilledTrio(t)
+			refused := c.finish(t, c.start(through, ChangeMembers(change)))
+			refused.want(t, raft.ErrNotAccepted)
+			if err := refused.err; !strings.Contains(err.Error(), "afloat host accept --host 3") || errors.Is(err, ErrUnknown) || errors.Is(err, ErrRefused) {
+				t.Errorf("through host %d, %+v gives %v", through, change, err)
+			}
+			must(t, c.hosts[2].shard.store.Accept())
+			c.await(t, "its seat is accepted", func() bool { return !c.hosts[2].shard.AwaitsOwnAcceptance() })
+			c.finish(t, c.start(through, ChangeMembers(change))).want(t, nil)
+		}
+	}
+}
+
+func TestALearnerThatCannotBePromotedForWantOfAnAcceptanceStays(t *testing.T) {
+	c := emptyTrio(t)
+	c.beneath(t, 2)
+	c.finish(t, c.create(1)).want(t, nil)
+	refused := c.finish(t, c.start(1, ChangeMembers(raft.Change{Add: []backend.HostID{2}, Promote: []backend.HostID{2}})))
+	refused.want(t, raft.ErrNotAccepted)
+	if m, member := c.replica(1).node.Members().Find(2); !member || m.Role != backend.Learner || errors.Is(refused.err, ErrUnknown) {
+		t.Fatalf("after %v, the members are %v", refused.err, c.replica(1).node.Members())
+	}
+}
+
+func TestARestingLeaderAcceptsItsOwnSeatAtOnce(t *testing.T) {
+	c := refilledTrio(t)
+	c.finish(t, c.start(1, Transfer(3))).want(t, nil)
+	c.pass(2 * time.Second)
+	s := c.hosts[2].shard
+	awaited := s.AwaitsOwnAcceptance()
+	must(t, s.store.Accept())
+	if c.settle(); !awaited || s.AwaitsOwnAcceptance() {
+		t.Fatalf("it is %+v", c.replica(3).status())
+	}
+}
+
+func TestAReplicaThatWaitsForASeatAnswersNoReadAndSaysOnceWhatToRun(t *testing.T) {
+	c := refilledTrio(t)
+	c.beneath(t, 2)
+	var log bytes.Buffer
+	var counts Counts
+	s := c.hosts[1].shard
+	s.config.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	c.pass(4 * time.Second)
+	s.Count(&counts)
+	if counts.Waiting != 1 || counts.Stale != 1 || !slices.Equal(counts.AwaitsAcceptance, []backend.HostID{3}) || strings.Count(log.String(), "afloat host accept --host 3") != 1 {
+		t.Fatalf("it counts %+v, and has logged:\n%s", counts, &log)
+	}
+	stale := &answer{}
+	s.Read(Read{Group: 1, Stale: true, Done: func(result Result, err error) { *stale = answer{true, result, err} }})
+	if read := c.readThrough(2); read.given || !errors.Is(stale.err, ErrUnavailable) {
+		t.Fatalf("a read has ended with %+v, and a stale one with %+v", read, stale)
+	}
+	must(t, c.hosts[2].shard.store.Accept())
+	c.wantOneGroup(t)
+}

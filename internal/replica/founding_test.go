@@ -1,0 +1,449 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// cutOff holds back every message to or from some hosts.
+func (c *trio) cutOff(hosts ...backend.HostID) {
+	c.held, c.hold = nil, func(m *raft.Message) bool { return slices.Contains(hosts, m.From) || slices.Contains(hosts, m.To) }
+}
+
+// holdEntries lets a founding go on until every founder is proven, and only the proposer has the first entry.
+func (c *trio) holdEntries() {
+	c.held, c.hold = nil, func(m *raft.Message) bool { return len(m.Entries) > 0 }
+}
+
+// beneath restarts a host on an empty store that nobody has accepted.
+func (c *trio) beneath(t *testing.T, host backend.HostID) {
+	c.restartOn(t, host, disk.NewSim(1))
+	must(t, c.hosts[host-1].shard.store.SetClusterID(7, false))
+}
+
+// await lets time pass until a condition holds.
+func (c *trio) await(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for steps := 0; !holds(); steps++ {
+		if c.step(5 * time.Millisecond); steps == 6000 {
+			t.Fatalf("30 election timeouts have passed, and still not: %s", what)
+		}
+	}
+}
+
+func (c *trio) finish(t *testing.T, pending *call) *call {
+	t.Helper()
+	c.await(t, "the call has ended", func() bool { return pending.ended })
+	return pending
+}
+
+func (c *trio) wantNoReplica(t *testing.T) {
+	t.Helper()
+	for _, h := range c.hosts {
+		if h.shard.replicas[1] != nil {
+			t.Fatalf("host %d has a replica", h.shard.host.ID)
+		}
+	}
+}
+
+// Every host is struck after every round. In the end, all that was ever sent arrives once more.
+func TestAFoundingEndsInOneGroupWhereverItIsCutOff(t *testing.T) {
+	for name, strike := range map[string]func(*trio, *testing.T, backend.HostID){
+		"crash": (*trio).crash, "wipe": (*trio).wipe, "lost message": nil,
+	} {
+		for victim := backend.HostID(1); victim <= 3; victim++ {
+			t.Run(fmt.Sprint(name, " of host ", victim), func(t *testing.T) {
+				t.Parallel()
+				for n := 0; foundDespite(t, n, victim, strike); n++ {
+				}
+			})
+		}
+	}
+}
+
+// foundDespite strikes after n rounds, or with nil loses the victim's messages of that round. It reports whether that was before the end.
+func foundDespite(t *testing.T, n int, victim backend.HostID, strike func(*trio, *testing.T, backend.HostID)) bool {
+	c := emptyTrio(t)
+	var sent []raft.Message
+	var committed backend.Incarnation
+	losing := false
+	c.hold = func(m *raft.Message) bool {
+		sent = append(sent, *m)
+		if m.Type.FromLeader() && m.Commit > 1 {
+			if committed != 0 && committed != m.Incarnation {
+				t.Fatalf("after round %d, two incarnations have committed", n)
+			}
+			committed = m.Incarnation
+		}
+		return losing && m.From == victim
+	}
+	founding := c.create(1, 2, 3)
+	for range n {
+		c.step(0)
+	}
+	if founding.ended {
+		return false
+	}
+	if losing = strike == nil; !losing {
+		strike(c, t, victim)
+	}
+	c.step(0)
+	if losing = false; strike != nil && victim == 1 {
+		founding = c.create(1, 2, 3)
+	}
+	c.finish(t, founding)
+	if founding.err != nil && (strike == nil || victim != 1 || !errors.Is(founding.err, ErrExists)) {
+		t.Fatalf("after round %d, the founding gives %v", n, founding.err)
+	}
+	c.wantOneGroup(t)
+	c.deliver(slices.Clone(sent)...)
+	c.wantOneGroup(t)
+	return true
+}
+
+func TestNothingIsStoredUntilEveryFounderHasAnswered(t *testing.T) {
+	c := emptyTrio(t)
+	c.cutOff(3)
+	founding := c.create(1, 2, 3)
+	c.pass(2 * time.Second)
+	c.wantNoReplica(t)
+	c.hold = nil
+	c.finish(t, founding).want(t, nil)
+	if c.replica(1).leader != 1 {
+		t.Error("the call has ended before the leader was known")
+	}
+}
+
+func TestAFoundingEndsOnlyOnceItsFirstEntryIsCommittedAndWritesWaitForThat(t *testing.T) {
+	c := emptyTrio(t)
+	leaders := 0
+	c.hosts[0].shard.config.OnLeader = func(backend.GroupID, backend.HostID, uint64) { leaders++ }
+	c.holdEntries()
+	founding := c.create(1, 2, 3)
+	c.pass(100 * time.Millisecond)
+	write := c.writeThrough(1, "pay")
+	if founding.wantWaiting(t); write.given || leaders != 0 || c.replica(1).node.Last() != 2 {
+		t.Fatalf("the write has ended with %+v, %d leaders were announced, and the log ends at %d", write, leaders, c.replica(1).node.Last())
+	}
+	c.hold = nil
+	c.finish(t, founding).want(t, nil)
+	if c.settle(); !write.given || write.err != nil {
+		t.Fatalf("the write has ended with %+v", write)
+	}
+}
+
+func TestAProposerLeadsOnlyOnceItsFirstSnapshotIsSyncedAndNeverAfterARestart(t *testing.T) {
+	c := emptyTrio(t)
+	s := c.hosts[0].shard
+	c.create(1)
+	for range 5 {
+		s.Advance(s.clock)
+		s.Flush()
+	}
+	if c.replica(1).node.Leads() {
+		t.Fatal("it leads before its state is durable")
+	}
+	s.store.Flush()
+	c.crash(t, 1)
+	if c.pass(3 * time.Second); !c.replica(1).node.Blank() || c.replica(1).node.Leads() {
+		t.Fatalf("after a restart it is %+v", c.replica(1).status())
+	}
+}
+
+func TestAGroupIsNotFoundedAgainWhileAnyHostThatIsAskedKnowsIt(t *testing.T) {
+	for name, tc := range map[string]struct {
+		founders, peers []backend.HostID
+		removed         bool
+	}{
+		"a founder's replica":         {founders: []backend.HostID{1, 2, 3}},
+		"a founder's tombstone":       {founders: []backend.HostID{1, 2, 3}, removed: true},
+		"the peer of a sole founder":  {founders: []backend.HostID{1}, peers: []backend.HostID{2, 3}},
+		"the peer of a pair":          {founders: []backend.HostID{1, 2}, peers: []backend.HostID{2, 3}},
+		"the tombstone of their peer": {founders: []backend.HostID{1, 2}, peers: []backend.HostID{3}, removed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTrio(t)
+			c.wipe(t, 1)
+			c.wipe(t, 2)
+			if tc.removed {
+				c.replica(3).remove(9)
+			}
+			c.cutOff(3)
+			founding := propose(c.hosts[0].shard, Founding{Group: 1, Kind: blankKind.Name, Founders: tc.founders, Peers: tc.peers})
+			c.pass(time.Second)
+			founding.wantWaiting(t)
+			c.hold = nil
+			if c.finish(t, founding).want(t, ErrExists); c.replica(1) != nil || c.replica(2) != nil {
+				t.Fatal("a replica was made")
+			}
+		})
+	}
+}
+
+func TestPeersAreAskedOnlyByFewerThanThreeFoundersAndNeedNotKnowTheKind(t *testing.T) {
+	c := emptyTrio(t)
+	c.cutOff(4)
+	c.finish(t, propose(c.hosts[0].shard, Founding{Group: 1, Kind: blankKind.Name, Founders: []backend.HostID{1, 2, 3}, Peers: []backend.HostID{4}})).want(t, nil)
+
+	c = emptyTrio(t)
+	c.beneath(t, 3)
+	c.hosts[2].shard.config.Kinds = nil
+	c.finish(t, propose(c.hosts[0].shard, Founding{Group: 1, Kind: blankKind.Name, Founders: []backend.HostID{1}, Peers: []backend.HostID{3}})).want(t, nil)
+	if len(c.replica(1).node.Members()) != 1 || c.replica(3) != nil {
+		t.Error("the peer has become a member")
+	}
+}
+
+// blankTrio returns three proven founders of incarnation 5, none of which has an entry.
+func blankTrio(t *testing.T) *trio {
+	c := emptyTrio(t)
+	for host := backend.HostID(1); host <= 3; host++ {
+		c.restartAsFounder(t, host, 5, backend.Proven)
+	}
+	c.settle()
+	return c
+}
+
+// It may only lag behind a group that has committed, and be the next to be needed.
+func TestABlankReplicaIsDeletedOnlyOnceNoHostHasAnEntry(t *testing.T) {
+	c := emptyTrio(t)
+	c.hold = func(m *raft.Message) bool { return m.To == 3 && (len(m.Entries) > 0 || m.Commit > 1) }
+	c.finish(t, c.create(1, 2, 3)).want(t, nil)
+	lagging := c.replica(3)
+	c.wipe(t, 1)
+	c.cutOff(2)
+	founding := c.create(1, 2, 3)
+	c.pass(time.Second)
+	if !lagging.node.Blank() || c.replica(3) != lagging {
+		t.Fatal("it is gone, although host 2 has not answered")
+	}
+	c.hold = nil
+	c.finish(t, founding).want(t, ErrExists)
+	if c.wantOneGroup(t); c.replica(3) != lagging {
+		t.Fatal("it was deleted")
+	}
+}
+
+func TestAnAnswerToAnotherAttemptOrFromAHostThatWasNotAskedCountsForNothing(t *testing.T) {
+	c := emptyTrio(t)
+	c.holdOnly(raft.MsgFoundReply)
+	c.create(1, 2, 3)
+	c.settle()
+	late := c.held
+	c.crash(t, 1)
+	c.cutOff(2, 3)
+	founding := c.create(1, 2)
+	c.deliver(late...)
+	c.deliver(raft.Message{Type: raft.MsgFoundReply, Group: 1, From: 3, To: 1, Incarnation: c.held[0].Incarnation, Reject: true})
+	founding.wantWaiting(t)
+	c.wantNoReplica(t)
+}
+
+func TestAReplicaSaysThatItIsBlankOnlyOnceItCanDurablyTakeNoEntryOfItsFounding(t *testing.T) {
+	c := blankTrio(t)
+	s, question := c.hosts[1].shard, raft.Message{Type: raft.MsgFound, Group: 1, From: 1, To: 2, Incarnation: 6, Kind: blankKind.Name}
+	if _, ok := s.answerProposer(&question); ok {
+		t.Fatal("it answers before its sync")
+	}
+	c.settle()
+	if answer, ok := s.answerProposer(&question); !ok || answer.Reject || answer.Token != c.replica(2).boot {
+		t.Fatalf("it answers %+v: %v", answer, ok)
+	}
+	c.crash(t, 2)
+	c.deliver(raft.Message{
+		Type: raft.MsgAppend, Group: 1, From: 1, To: 2, Incarnation: 5, Term: 1, Index: 1, LogTerm: 1,
+		Entries: []backend.Entry{{Index: 2, Term: 1, Kind: backend.EntryNoop, Level: backend.FirstLevel}},
+	})
+	if !c.replica(2).node.Blank() {
+		t.Fatal("it has taken the entry")
+	}
+}
+
+func TestAnOrderToDeleteAReplicaHoldsOnlyForItsBootItsProposerAndWhileItIsBlank(t *testing.T) {
+	for name, change := range map[string]func(*trio, *raft.Message){
+		"nothing":           func(*trio, *raft.Message) {},
+		"another boot":      func(_ *trio, m *raft.Message) { m.Token-- },
+		"another proposer":  func(_ *trio, m *raft.Message) { m.From = 3 },
+		"the attempt's own": func(_ *trio, m *raft.Message) { m.Incarnation = 5 },
+		"it has heard of more": func(c *trio, _ *raft.Message) {
+			c.deliver(raft.Message{Type: raft.MsgHeartbeat, Group: 1, From: 3, To: 2, Incarnation: 5, Term: 2, Commit: 3})
+		},
+	} {
+		c := blankTrio(t)
+		c.cutOff(2)
+		r := c.replica(2)
+		order := raft.Message{Type: raft.MsgFound, Group: 1, From: 1, To: 2, Incarnation: 6, Kind: blankKind.Name, Token: r.boot}
+		change(c, &order)
+		if c.deliver(order); r.gone != (name == "nothing") || r.shard.WasRemoved(1) {
+			t.Errorf("if %s differs, it is deleted: %v", name, r.gone)
+		}
+		if r.gone && r.shard.nextBoot(1) == r.boot {
+			t.Error("its successor would pass for it")
+		}
+	}
+}
+
+func TestALateQuestionDoesNotDisturbItsOwnAttempt(t *testing.T) {
+	c := emptyTrio(t)
+	c.holdEntries()
+	founding := c.create(1, 2, 3)
+	c.pass(100 * time.Millisecond)
+	c.deliver(raft.Message{Type: raft.MsgFound, Group: 1, From: 1, To: 2, Incarnation: c.replica(1).node.Incarnation(), Kind: blankKind.Name})
+	c.hold = nil
+	if c.finish(t, founding).want(t, nil); c.replica(2).node.Term() != 1 {
+		t.Error("the founder has left the first term")
+	}
+}
+
+func TestOfTwoRivalProposersAtMostOneFoundsTheGroup(t *testing.T) {
+	for head := range 30 {
+		c := emptyTrio(t)
+		first := c.create(1, 2, 3)
+		for range head {
+			c.step(0)
+		}
+		second := c.create(2, 1, 3)
+		c.finish(t, second).want(t, ErrExists)
+		if c.finish(t, first); first.err != nil { // each has refused the other, and either may try again
+			first.want(t, ErrExists)
+			c.wantNoReplica(t)
+			c.finish(t, c.create(2, 1, 3)).want(t, nil)
+		}
+		c.wantOneGroup(t)
+	}
+}
+
+func TestAFoundingNeedsAMajorityOfAcceptedStoresAndAcceptsNone(t *testing.T) {
+	c := emptyTrio(t)
+	c.beneath(t, 1)
+	c.beneath(t, 3)
+	for command, founders := range map[string][]backend.HostID{"1": {1}, "3": {2, 3}, "1,3": {1, 2, 3}} {
+		founding := c.finish(t, c.create(founders...))
+		if founding.want(t, raft.ErrNotAccepted); !strings.HasSuffix(founding.err.Error(), "--host "+command) {
+			t.Errorf("the founders %v give %v", founders, founding.err)
+		}
+		c.wantNoReplica(t)
+	}
+	must(t, c.hosts[0].shard.store.Accept())
+	c.finish(t, c.create(1, 2, 3)).want(t, nil)
+	c.wantOneGroup(t)
+	for _, m := range c.replica(2).status().Members {
+		if m.Accepted != (m.Host != 3) || c.hosts[2].shard.store.Accepted() {
+			t.Errorf("the seat of host %d is accepted: %v", m.Host, m.Accepted)
+		}
+	}
+}
+
+// The volume that is missing may hold the first entry, committed.
+func TestNoBlankReplicaIsDeletedOnTheWordOfAStoreThatIsNotAccepted(t *testing.T) {
+	c := blankTrio(t)
+	c.beneath(t, 2)
+	c.finish(t, c.create(1, 2, 3)).want(t, raft.ErrNotAccepted)
+	if c.settle(); c.replica(1) == nil || c.replica(3) == nil {
+		t.Fatal("one was deleted")
+	}
+}
+
+func TestEveryFounderMustSupportTheKindAndItsLowestLevel(t *testing.T) {
+	newer := Kind{Name: blankKind.Name, New: blankKind.New, Level: 3, MinLevel: 2}
+	for _, kinds := range [][]Kind{nil, {blankKind}, {newer}} {
+		c := emptyTrio(t)
+		c.run(newer)
+		c.hosts[2].shard.config.Kinds = kinds
+		founding := c.finish(t, c.create(1, 2, 3))
+		if len(kinds) == 0 || kinds[0].Level == 0 {
+			founding.want(t, ErrInvalid)
+			c.wantNoReplica(t)
+		} else if founding.want(t, nil); c.replica(3).node.Snapshot().Levels.Active.App != 2 || c.hosts[2].shard.store.Floor(newer.Name).App != 2 {
+			t.Errorf("the group begins as %+v", c.replica(3).status())
+		}
+	}
+}
+
+func TestAProposalCarriesTheAddressesAndTheFirstState(t *testing.T) {
+	c, folders := onDisk(t, true)
+	c.hosts[0].shard.host.AddressOf = func(host backend.HostID) string { return fmt.Sprint("host-", host) }
+	f := Founding{Group: 1, Kind: diskKind, Founders: []backend.HostID{1, 2, 3}, Snapshot: func(io.Writer) error { return io.ErrShortWrite }}
+	failed := c.finish(t, propose(c.hosts[0].shard, f))
+	failed.want(t, io.ErrShortWrite)
+	failed.want(t, ErrNotApplied)
+	c.wantNoReplica(t)
+
+	f.Snapshot = func(w io.Writer) error { return second(io.WriteString(w, "old")) }
+	c.finish(t, propose(c.hosts[0].shard, f)).want(t, nil)
+	c.writeThrough(1, "+new")
+	c.wantState(t, folders, "old+new")
+	if got := c.replica(3).node.Members()[1].Address; got != "host-2" {
+		t.Errorf("host 3 would dial host 2 at %q", got)
+	}
+}
+
+func second[T any](_ T, err error) error { return err }
+
+func TestAFoundingThatIsStoppedHasAnUnknownOutcome(t *testing.T) {
+	c := emptyTrio(t)
+	founding := c.create(1, 2, 3)
+	c.hosts[0].shard.Stop()
+	if founding.want(t, ErrUnknown); errors.Is(founding.err, ErrRefused) {
+		t.Error(founding.err)
+	}
+}
+
+func TestABlankReplicaGivesWayOnlyToAHistoryThatItCannotBeNeededAgainst(t *testing.T) {
+	for _, tc := range []struct {
+		typ           raft.Type
+		commit        uint64
+		stale, proven bool // whether such a replica goes
+	}{
+		{raft.MsgHeartbeat, 1, true, false},
+		{raft.MsgHeartbeat, 2, true, true},
+		{raft.MsgOtherHistory, 1, false, false},
+		{raft.MsgOtherHistory, 2, true, true},
+		{raft.MsgVote, 2, false, false},
+		{raft.MsgRemoved, 2, false, false},
+	} {
+		for standing, goes := range map[backend.Standing]bool{backend.Stale: tc.stale, backend.Unproven: tc.proven, backend.Proven: tc.proven} {
+			c := emptyTrio(t)
+			c.restartAsFounder(t, 2, 5, standing)
+			c.deliver(raft.Message{Type: tc.typ, Group: 1, From: 1, To: 2, Incarnation: 6, Term: 1, Index: 2, Commit: tc.commit})
+			if gone := c.replica(2) == nil; gone != goes {
+				t.Errorf("after a %v with commit %d, a %v replica is gone: %v", tc.typ, tc.commit, standing, gone)
+			}
+		}
+	}
+}
+
+// That founder has said that it had no replica, so the proposer must ask it again.
+func TestAProposerStartsAgainIfAFounderIsHeldByAnotherAttempt(t *testing.T) {
+	c := emptyTrio(t)
+	c.holdOnly(raft.MsgInvite)
+	founding := c.create(1, 2, 3)
+	c.settle()
+	c.restartAsFounder(t, 2, 5, backend.Proven)
+	c.hold = nil
+	c.finish(t, founding).want(t, nil)
+	c.wantOneGroup(t)
+}
+
+func TestAProposerThatIsInvitedMeanwhileKeepsThatReplica(t *testing.T) {
+	c := emptyTrio(t)
+	c.holdOnly(raft.MsgFoundReply)
+	founding := c.create(1, 2)
+	c.settle()
+	answers := c.held
+	c.cutOff(1)
+	c.deliver(raft.Message{Type: raft.MsgInvite, Group: 1, From: 3, To: 1, Incarnation: 6, Term: 4, Commit: 9, Kind: blankKind.Name})
+	c.deliver(answers...)
+	if founding.want(t, ErrExists); c.replica(1).node.Incarnation() != 6 {
+		t.Fatal("it has been replaced")
+	}
+}

@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"errors"
+	"io"
+	"testing"
+	"time"
+)
+
+// paused is a host whose state machine's jobs wait until the test runs them.
+type paused struct {
+	*distant
+	jobs []Job
+}
+
+func (p *paused) Apply(jobs []Job) { p.jobs = append(p.jobs, jobs...) }
+
+// overlap has a query return while an Apply, which has had its effect, is still to be taken back.
+func overlap(t *testing.T, failure error) (c *trio, read *answer, apply Job) {
+	c, folders := onDisk(t, false)
+	c.hosts[0].shard.config.Kinds[0].ConcurrentQueries = true
+	c.finish(t, c.create(1, 2, 3)).want(t, nil)
+	c.settle()
+	env := &paused{distant: c.hosts[0]}
+	env.shard.env = env
+	read = c.readThrough(1)
+	c.writeThrough(1, "a")
+	env.shard.env = env.distant
+	query, apply := env.jobs[0], env.jobs[1]
+	if failure != nil {
+		folders[1].failing, folders[1].failure = "Apply", failure
+	}
+	apply.Run()
+	query.Run()
+	query.Finish()
+	if c.settle(); read.given {
+		t.Fatalf("the read has ended with %+v", read)
+	}
+	return c, read, apply
+}
+
+func TestAQueryIsAnsweredOnceTheApplyBesideItHasSucceeded(t *testing.T) {
+	_, read, apply := overlap(t, nil)
+	if apply.Finish(); read.err != nil || string(read.result.Data) != "a" {
+		t.Fatalf("the read has ended with %+v", read)
+	}
+}
+
+func TestAQueryBesideAnApplyThatFailsIsNotAnsweredFromWhatThatLeft(t *testing.T) {
+	_, read, apply := overlap(t, io.ErrShortWrite)
+	if apply.Finish(); !errors.Is(read.err, ErrStopped) {
+		t.Fatalf("the read has ended with %+v", read)
+	}
+}
+
+func TestAQueryBesideAnApplyThatHangsTimesOut(t *testing.T) {
+	c, read, _ := overlap(t, nil)
+	c.hosts[0].shard.config.RequestTimeout = time.Second
+	if c.pass(1500 * time.Millisecond); !errors.Is(read.err, ErrUnavailable) {
+		t.Fatalf("the read has ended with %+v", read)
+	}
+}

@@ -1,0 +1,203 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// wantRefused has a host try to recover the group, which must change nothing.
+func (c *trio) wantRefused(t *testing.T, host int, reason string) {
+	t.Helper()
+	r := c.replica(host)
+	before, recovery := r.node.Incarnation(), c.finish(t, c.start(host, Recover(5)))
+	if recovery.want(t, ErrInvalid); !strings.Contains(recovery.err.Error(), reason) || r.stopped() != nil || r.node.Incarnation() != before {
+		t.Fatalf("the recovery gives %v, and the replica is %+v", recovery.err, r.status())
+	}
+}
+
+func TestNoGroupIsRecoveredWhileAMajorityAnswers(t *testing.T) {
+	c := newTrio(t)
+	c.hold = func(m *raft.Message) bool { return m.From == 1 || m.To == 1 || m.Type == raft.MsgPreVote }
+	c.pass(3 * time.Second)
+	c.wantRefused(t, 2, "majority")
+
+	lost := 0
+	c.hold = func(m *raft.Message) bool {
+		if m.Type == raft.MsgProbeReply && m.From == 3 {
+			lost++
+			return lost < 8
+		}
+		return m.From == 1 || m.To == 1 || m.Type == raft.MsgPreVote
+	}
+	c.wantRefused(t, 2, "majority")
+}
+
+func TestNoGroupIsRecoveredWhileAnyoneHearsALeader(t *testing.T) {
+	c := newTrio(t)
+	c.holdOnly(raft.MsgProbeReply)
+	c.wantRefused(t, 3, "host 1 leads")
+
+	c.hold = func(m *raft.Message) bool { return m.From+m.To == 1+3 }
+	c.restartStale(t, 3)
+	c.wantRefused(t, 3, "host 1 leads")
+}
+
+func TestNoGroupIsRecoveredFromAReplicaWhileANewerOneAnswers(t *testing.T) {
+	c := newTrio(t)
+	c.cutOff(3)
+	c.writeThrough(1, "pay")
+	c.cutOff(1)
+	c.restartStale(t, 3)
+	c.wantRefused(t, 3, "host 2 has a newer log")
+	c.finish(t, c.start(2, Recover(5))).want(t, nil)
+}
+
+func TestNoGroupIsRecoveredFromAReplicaThatHoldsNothing(t *testing.T) {
+	blankTrio(t).wantRefused(t, 2, "holds nothing")
+
+	c := emptyTrio(t)
+	c.deliver(raft.Message{Type: raft.MsgInvite, Group: 1, From: 1, To: 2, Incarnation: 6, Term: 4, Commit: 9, Kind: blankKind.Name})
+	c.wantRefused(t, 2, "holds nothing")
+}
+
+func TestARecoveryWaitsAWholeTimeoutAfterTheLastLeaderAndHearsOnlyItsOwnProbes(t *testing.T) {
+	c := newTrio(t)
+	c.holdOnly(raft.MsgProbeReply)
+	earlier := c.start(3, Recover(4))
+	c.settle()
+	late := c.held
+	c.cutOff(3)
+	r, recovery := c.replica(3), c.start(3, Recover(5))
+	c.settle()
+	c.deliver(late...)
+	earlier.want(t, ErrInvalid)
+	c.await(t, "it has given its leader up", func() bool { return r.node.Leader() == 0 })
+	old := r.node.Incarnation()
+	if c.pass(950 * time.Millisecond); r.node.Withdrawn() || r.node.Incarnation() != old {
+		t.Fatal("it has not waited")
+	}
+	if c.finish(t, recovery).want(t, nil); r.node.Incarnation() != old.Recovered(5) || !r.node.Established() {
+		t.Fatalf("it is now %+v", r.status())
+	}
+}
+
+// lastSurvivor returns a group whose host 2 is cut off. Its log ends with a write, "c", that it does not know to be committed.
+func lastSurvivor(t *testing.T, thin bool) (*trio, map[int]*folder) {
+	c, folders := foundedOnDisk(t, thin)
+	c.hold = func(m *raft.Message) bool { return m.To == 2 && m.Commit > 4 }
+	c.writeThrough(1, "c")
+	c.cutOff(2)
+	if n := c.replica(2).node; n.Last() != 5 || n.Commit() != 4 {
+		t.Fatalf("host 2 is %+v", n.Status())
+	}
+	return c, folders
+}
+
+// regrow adds host 3 to the group that host 2 has recovered, in place of the replica that it has.
+func (c *trio) regrow(t *testing.T) {
+	t.Helper()
+	c.cutOff(1)
+	c.finish(t, c.start(2, ChangeMembers(raft.Change{Add: []backend.HostID{3}, Promote: []backend.HostID{3}}))).want(t, nil)
+}
+
+func TestARecoveredGroupBeginsWithAllThatItsSurvivorsLogHeld(t *testing.T) {
+	thinAndFull(t, "recovery", func(t *testing.T, thin bool) {
+		c, folders := lastSurvivor(t, thin)
+		c.writeThrough(1, "lost")
+		c.wantState(t, map[int]*folder{3: folders[3]}, "abclost")
+		replaced := folders[3].files
+		c.finish(t, c.start(2, Recover(5))).want(t, nil)
+		c.writeThrough(2, "d")
+		c.regrow(t)
+		c.crash(t, 2)
+		delete(folders, 1)
+		c.wantState(t, folders, "abcd")
+		folders[2].wantAside(t)
+		folders[3].wantAside(t, replaced)
+	})
+}
+
+func TestARecoveringReplicaTakesNoRequestAndEndsThoseThatWait(t *testing.T) {
+	c, _ := lastSurvivor(t, false)
+	write, read := c.writeThrough(2, "pay"), c.readThrough(2)
+	c.start(2, Recover(5))
+	c.await(t, "it has withdrawn", c.replica(2).node.Withdrawn)
+	refused := &answer{}
+	c.hosts[1].shard.Propose(refused.proposal("late"))
+	if write.wantUnknown(t); !errors.Is(read.err, ErrStopped) || !errors.Is(refused.err, ErrStopped) {
+		t.Fatalf("the read has ended with %+v, and a new write with %+v", read, refused)
+	}
+}
+
+func TestACrashAtAnyStepOfARecoveryLeavesTheOldReplicaOrTheNew(t *testing.T) {
+	thinAndFull(t, "crash", func(t *testing.T, thin bool) {
+		for rounds, ended := 0, false; !ended; rounds++ {
+			c, folders := lastSurvivor(t, thin)
+			old, recovery := c.replica(2).node.Incarnation(), c.start(2, Recover(5))
+			c.await(t, "it has withdrawn", c.replica(2).node.Withdrawn)
+			for range rounds {
+				c.step(time.Millisecond)
+			}
+			ended = recovery.ended
+			c.crash(t, 2)
+			if n := c.replica(2).node; n.Incarnation() == old {
+				if ended || len(n.Members()) != 3 || n.Last() != 5 {
+					t.Fatalf("after %d rounds it is %+v", rounds, n.Status())
+				}
+				c.finish(t, c.start(2, Recover(6))).want(t, nil)
+			}
+			c.wantState(t, map[int]*folder{2: folders[2]}, "abc")
+		}
+	})
+}
+
+// The store has lost its last writes, which the machine's own files have kept.
+func TestFilesThatAreAheadOfTheLogAreRecoveredWithItAndNoRetryRunsTwice(t *testing.T) {
+	for _, replacedTail := range []bool{false, true} {
+		thinAndFull(t, fmt.Sprint("the log ends with a replaced entry: ", replacedTail), func(t *testing.T, thin bool) {
+			c, folders := foundedOnDisk(t, thin)
+			write := func(host int, command string, id RequestID) *answer {
+				a := &answer{}
+				p, _ := NewProposal(1, Request{Command: []byte(command), ID: id}, func(result Result, err error) { *a = answer{true, result, err} })
+				c.hosts[host-1].shard.Propose(p)
+				c.await(t, "the write has ended", func() bool { return a.given })
+				return a
+			}
+			known, unknown := RequestID{Client: 1, Seq: 2, After: 4}, RequestID{Client: 2, Seq: 1, After: 4}
+			write(1, "c", RequestID{Client: 1, Seq: 1, After: 4})
+			c.finish(t, c.start(1, Transfer(2))).want(t, nil)
+			if c.settle(); replacedTail {
+				c.cutOff(2)
+				for range 10 {
+					c.writeThrough(2, "never")
+				}
+			}
+			store := c.hosts[1].disk.Clone()
+			c.crash(t, 2)
+			c.cutOff(2)
+			must(t, errors.Join(write(3, "d", known).err, write(3, "e", unknown).err))
+			c.hold = nil
+			c.wantState(t, folders, "abcde")
+
+			c.restartOn(t, 2, store)
+			c.cutOff(2)
+			c.finish(t, c.start(2, Recover(5))).want(t, nil)
+			c.regrow(t)
+			for command, id := range map[string]RequestID{"d": known, "e": unknown} {
+				if retry := write(3, command, id); !errors.Is(retry.err, ErrTooOld) {
+					t.Errorf("the retry of %q gives %+v", command, retry)
+				}
+			}
+			must(t, write(3, "f", RequestID{Client: 3, Seq: 1, After: c.replica(3).node.Commit()}).err)
+			delete(folders, 1)
+			c.wantState(t, folders, "abcdef")
+			folders[2].wantAside(t)
+		})
+	}
+}

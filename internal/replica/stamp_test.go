@@ -1,0 +1,396 @@
+package replica
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/statemachine"
+)
+
+const diskKind = "disk"
+
+// files are what a state machine keeps on its own disk: all its commands, joined.
+type files struct {
+	state string
+	stamp statemachine.Stamp
+}
+
+// folder is such a machine, and outlasts its host's restarts.
+type folder struct {
+	files
+	aside []files
+	// levels has the level of each Sync, and restores counts the calls of Restore.
+	levels   []uint16
+	restores int
+	open     bool
+	// failing names a call that fails once, with failure.
+	failing string
+	failure error
+}
+
+func (f *folder) enter(call string) error {
+	if f.failing != call {
+		return nil
+	}
+	f.failing = ""
+	return fmt.Errorf("in %s: %w", call, f.failure)
+}
+
+func (f *folder) Apply(batch []*Command) error {
+	if err := f.enter("Apply"); err != nil {
+		return err
+	}
+	for _, c := range batch {
+		f.files = files{f.state + string(c.Data), c.Stamp}
+	}
+	return nil
+}
+
+func (f *folder) Query(context.Context, []byte) ([]byte, error) {
+	return []byte(f.state), f.enter("Query")
+}
+
+func (f *folder) Snapshot(Point) func(io.Writer) error {
+	state := f.state
+	return func(w io.Writer) error { return errors.Join(second(io.WriteString(w, state)), f.enter("Snapshot")) }
+}
+
+func (f *folder) Restore(at Point, r io.Reader) error {
+	state, err := io.ReadAll(r)
+	f.files, f.restores = files{string(state), at.Stamp}, f.restores+1
+	return errors.Join(err, f.enter("Restore"))
+}
+
+// kind has Sync if its snapshots are to be thin.
+func (f *folder) kind(thin bool) Kind {
+	k := Kind{
+		Name: diskKind, Level: 2,
+		Open: func(backend.GroupID) (StateMachine, statemachine.Stamp, error) {
+			err := f.enter("Open")
+			f.open = err == nil
+			return f, f.stamp, err
+		},
+		SetAside: func(backend.GroupID) error {
+			if f.open {
+				return errors.New("the machine is open")
+			}
+			f.files, f.aside = files{}, append(f.aside, f.files)
+			return nil
+		},
+		Close: func(_ StateMachine, removed bool) {
+			if f.open = false; removed {
+				f.files = files{}
+			}
+		},
+	}
+	if thin {
+		k.Sync = func(_ StateMachine, at Point) (statemachine.Stamp, error) {
+			f.stamp, f.levels = at.Stamp, append(f.levels, at.Level)
+			return f.stamp, f.enter("Sync")
+		}
+	}
+	return k
+}
+
+// onDisk returns three hosts without a group, and their folders by host. They keep their whole logs.
+func onDisk(t *testing.T, thin bool) (*trio, map[int]*folder) {
+	c, folders := emptyTrio(t), map[int]*folder{}
+	for i, h := range c.hosts {
+		folders[i+1] = &folder{}
+		config := &h.shard.config
+		config.Kinds, config.KeepLogBytes, config.RequestTimeout = []Kind{folders[i+1].kind(thin)}, 1<<30, time.Hour
+		c.crash(t, config.Host)
+	}
+	return c, folders
+}
+
+// foundedOnDisk is onDisk with a group whose state is "ab".
+func foundedOnDisk(t *testing.T, thin bool) (*trio, map[int]*folder) {
+	c, folders := onDisk(t, thin)
+	c.finish(t, c.create(1, 2, 3)).want(t, nil)
+	c.writeThrough(1, "a")
+	c.writeThrough(1, "b")
+	c.wantState(t, folders, "ab")
+	return c, folders
+}
+
+func thinAndFull(t *testing.T, name string, test func(t *testing.T, thin bool)) {
+	for _, thin := range []bool{false, true} {
+		t.Run(fmt.Sprint(name, ", thin: ", thin), func(t *testing.T) { test(t, thin) })
+	}
+}
+
+func (c *trio) readThrough(host int) *answer {
+	a := &answer{}
+	c.hosts[host-1].shard.Read(Read{Group: 1, Done: func(result Result, err error) { *a = answer{true, result, err} }})
+	c.settle()
+	return a
+}
+
+func (c *trio) start(host int, task Task) *call {
+	pending := &call{}
+	c.hosts[host-1].shard.Run(1, task, func() error { return nil }, pending.done)
+	return pending
+}
+
+// wantState reads through each folder's host until that answers. The first answer must be right.
+func (c *trio) wantState(t *testing.T, folders map[int]*folder, want string) {
+	t.Helper()
+	for host := 1; host <= len(c.hosts); host++ {
+		if folders[host] == nil {
+			continue
+		}
+		read := c.readThrough(host)
+		c.await(t, fmt.Sprintf("host %d answers a read", host), func() bool {
+			if read.err != nil {
+				read = c.readThrough(host)
+			}
+			return read.given && read.err == nil
+		})
+		if got := string(read.result.Data); got != want || folders[host].state != want {
+			t.Fatalf("host %d reads %q, and holds %q; want %q", host, got, folders[host].state, want)
+		}
+	}
+}
+
+func (f *folder) wantAside(t *testing.T, want ...files) {
+	t.Helper()
+	if !slices.Equal(f.aside, want) {
+		t.Fatalf("%v were set aside, want %v", f.aside, want)
+	}
+}
+
+// restamp changes the stamp of a host's files.
+func (c *trio) restamp(t *testing.T, host int, f *folder, change func(*stamp)) {
+	t.Helper()
+	s, err := c.replica(host).machine.readStamp(f.stamp)
+	must(t, err)
+	change(&s)
+	f.stamp = s.encode()
+}
+
+func TestAStampKeepsItsBytesAndShowsAnyChange(t *testing.T) {
+	s := stamp{history{1, 2, 3}, backend.Position{Index: 5, Term: 4}, 6}
+	const want = "0000000000000001" + "0000000000000002" + "0000000000000003" + "0000000000000004" + "0000000000000005" + "0006" + "74a83c11"
+	m, encoded := machine{history: s.history}, s.encode()
+	if got, err := m.readStamp(encoded); hex.EncodeToString(encoded[:]) != want || got != s || err != nil {
+		t.Errorf("%x is read as %+v, %v", encoded[:], got, err)
+	}
+	for bit := range 8 * len(encoded) {
+		damaged := encoded
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if _, err := m.readStamp(damaged); !errors.Is(err, errForeignFiles) {
+			t.Fatalf("with bit %d flipped it gives %v", bit, err)
+		}
+	}
+}
+
+func TestALogBearsAStampOutOnlyWithItsTermAtItsIndex(t *testing.T) {
+	s := stamp{Position: backend.Position{Index: 5, Term: 3}}
+	for at, fits := range map[backend.Position]bool{
+		{Index: 4, Term: 2}: true, {Index: 4, Term: 3}: true, {Index: 4, Term: 4}: false,
+		{Index: 5, Term: 2}: false, {Index: 5, Term: 3}: true, {Index: 5, Term: 4}: false,
+		{Index: 6, Term: 3}: true, {Index: 6, Term: 4}: true,
+	} {
+		if err := s.checkAgainst(at); (err == nil) != fits {
+			t.Errorf("entry %+v gives %v", at, err)
+		}
+	}
+}
+
+func TestACommandsStampNamesItsHistoryAndItsEntry(t *testing.T) {
+	c, folders := foundedOnDisk(t, false)
+	want := stamp{history{7, 1, c.replica(1).node.Incarnation()}, backend.Position{Index: 4, Term: 1}, 1}
+	if folders[2].stamp != want.encode() {
+		t.Fatalf("it is %x", folders[2].stamp)
+	}
+}
+
+func TestFilesThatFailACheckAreSetAsideAndRefilledBeforeAnyRead(t *testing.T) {
+	for name, change := range map[string]func(*stamp){
+		"another cluster":            func(s *stamp) { s.cluster++ },
+		"another group":              func(s *stamp) { s.group++ },
+		"another incarnation":        func(s *stamp) { s.incarnation++ },
+		"a later term":               func(s *stamp) { s.Term++ },
+		"an earlier term":            func(s *stamp) { s.Term-- },
+		"an entry not yet committed": func(s *stamp) { s.Index++ },
+	} {
+		for _, snapshot := range []bool{false, true} {
+			thinAndFull(t, fmt.Sprint(name, ", snapshot: ", snapshot), func(t *testing.T, thin bool) {
+				c, folders := foundedOnDisk(t, thin)
+				if snapshot {
+					c.finish(t, c.start(2, TakeSnapshot())).want(t, nil)
+					c.settle()
+				}
+				c.restamp(t, 2, folders[2], change)
+				folders[2].state = "wrong"
+				wrong := folders[2].files
+				c.crash(t, 2)
+				c.wantState(t, folders, "ab")
+				folders[2].wantAside(t, wrong)
+			})
+		}
+	}
+}
+
+// The group then commits as far as the stamp, in the same term, and only the order of events shows that the files are not its own.
+func TestFilesThatAreAheadOfTheGroupAreNotBelievedOnceItHasCaughtUp(t *testing.T) {
+	c, folders := foundedOnDisk(t, false)
+	c.restamp(t, 2, folders[2], func(s *stamp) { s.Index++ })
+	c.holdOnly(raft.MsgReadReply)
+	c.crash(t, 2)
+	c.await(t, "the leader has answered", func() bool { return len(c.held) > 0 })
+	c.writeThrough(1, "c")
+	c.pass(200 * time.Millisecond)
+	c.deliver(c.held[0])
+	c.hold = nil
+	c.wantState(t, folders, "abc")
+}
+
+func TestFilesOfTheRightHistoryAreKeptAndGivenNoCommandTwice(t *testing.T) {
+	for name, restart := range map[string]func(*trio, *testing.T, backend.HostID){"crash": (*trio).crash, "lost store": (*trio).wipe} {
+		thinAndFull(t, name, func(t *testing.T, thin bool) {
+			c, folders := foundedOnDisk(t, thin)
+			restores := folders[2].restores
+			restart(c, t, 2)
+			c.wantState(t, folders, "ab")
+			c.writeThrough(1, "c")
+			c.wantState(t, folders, "abc")
+			if folders[2].wantAside(t); folders[2].restores != restores {
+				t.Error("they were replaced")
+			}
+		})
+	}
+}
+
+func TestNoReadIsAnsweredFromFilesThatTheLogHasNotReached(t *testing.T) {
+	c, folders := foundedOnDisk(t, false)
+	c.restamp(t, 2, folders[2], func(s *stamp) { s.Index++ })
+	c.crash(t, 2)
+	r := c.replica(2)
+	c.holdOnly(raft.MsgReadReply)
+	read := c.readThrough(2)
+	c.pass(500 * time.Millisecond)
+	r.keptQuestion = 0 // as if the group had committed that far, and the entry were slow to come
+	if c.deliver(c.held...); read.given || r.applied != 4 {
+		t.Fatalf("with %d entries applied, the read has ended with %+v", r.applied, read)
+	}
+}
+
+func TestAStoreThatWasImportedSetsAsideTheFilesThatGoBeyondIt(t *testing.T) {
+	c, folders := foundedOnDisk(t, false)
+	backup := c.hosts[1].disk.Clone()
+	c.writeThrough(1, "c")
+	c.wantState(t, folders, "abc")
+	later := folders[2].files
+	c.restartOn(t, 2, backup)
+	c.restartStale(t, 2)
+	c.wantState(t, folders, "abc")
+	folders[2].wantAside(t, later)
+}
+
+// restartStale restarts a host whose store has been found to be behind.
+func (c *trio) restartStale(t *testing.T, host backend.HostID) {
+	c.crash(t, host)
+	d := c.hosts[host-1]
+	stored := d.shard.store.Replicas()[0]
+	stored.Standing = backend.Stale
+	d.shard = NewShard(d.shard.config, d, d.shard.store)
+	d.shard.Restart(stored)
+}
+
+func TestFilesAreSetAsideIfAnyCallSaysThatTheyAreDamagedAndNotForAnotherError(t *testing.T) {
+	for _, failing := range []string{"Open", "Apply", "Query", "Snapshot", "Sync", "Restore"} {
+		for failure, setAside := range map[error]int{statemachine.ErrDamaged: 1, io.ErrShortWrite: 0} {
+			t.Run(fmt.Sprint(failing, ": ", failure), func(t *testing.T) {
+				c, folders := foundedOnDisk(t, failing == "Sync")
+				f := folders[2]
+				f.failing, f.failure = failing, failure
+				if failing == "Restore" {
+					f.files = files{}
+				}
+				if failing == "Open" || failing == "Restore" {
+					c.crash(t, 2)
+				}
+				c.writeThrough(1, "c")
+				c.readThrough(2)
+				c.start(2, TakeSnapshot())
+				c.await(t, "the call has failed", func() bool { return f.failing == "" })
+				if c.wantState(t, folders, "abc"); len(f.aside) != setAside {
+					t.Fatalf("%v were set aside", f.aside)
+				}
+			})
+		}
+	}
+}
+
+func TestASyncThatReturnsAWrongStampIsAFailure(t *testing.T) {
+	m := blankMachine(&defaults)
+	m.lastCommand, m.applied = 4, 6
+	for s, right := range map[stamp]bool{
+		{Position: backend.Position{Index: 3}}: false, {Position: backend.Position{Index: 4}}: true,
+		{Position: backend.Position{Index: 6}}: true, {Position: backend.Position{Index: 7}}: false,
+		{history: history{group: 9}, Position: backend.Position{Index: 4}}: false,
+	} {
+		m.kind = &Kind{Sync: func(StateMachine, Point) (statemachine.Stamp, error) { return s.encode(), nil }}
+		if _, err := m.sync(); (err == nil) != right {
+			t.Errorf("%+v gives %v", s, err)
+		}
+	}
+}
+
+func TestAMachineOnDiskIsToldOfANewLevelOnceAndWithoutACommand(t *testing.T) {
+	c, folders := foundedOnDisk(t, true)
+	c.finish(t, c.start(1, Upgrade(backend.Level{App: 2}))).want(t, nil)
+	c.wantState(t, folders, "ab")
+	c.crash(t, 2)
+	c.wantState(t, folders, "ab")
+	if levels := folders[2].levels; slices.Index(levels, 2) != len(levels)-1 || len(levels) == 0 {
+		t.Fatalf("it was synced at the levels %v", levels)
+	}
+}
+
+func TestFilesAreDeletedOnlyForARemovalFromTheirOwnHistory(t *testing.T) {
+	c, folders := foundedOnDisk(t, false)
+	c.replica(1).remove(0)
+	c.replica(2).remove(9)
+	c.restamp(t, 3, folders[3], func(s *stamp) { s.incarnation++ })
+	c.crash(t, 3)
+	c.replica(3).remove(9)
+	if c.settle(); folders[1].state != "ab" || folders[2].state != "" || folders[3].state != "ab" {
+		t.Fatalf("the folders hold %q, %q and %q", folders[1].state, folders[2].state, folders[3].state)
+	}
+}
+
+func TestOnlyTheProposersFilesBecomeTheFirstStateAndOnlyIfTheyHaveNoStamp(t *testing.T) {
+	thinAndFull(t, "founding", func(t *testing.T, thin bool) {
+		c, folders := onDisk(t, thin)
+		earlier := files{"earlier", stamp{history: history{7, 1, 99}}.encode()}
+		folders[1].files, folders[2].state = earlier, "other"
+		c.finish(t, c.create(1, 2, 3)).want(t, ErrInvalid)
+		if c.wantNoReplica(t); folders[1].files != earlier || folders[1].open {
+			t.Fatalf("the proposer's folder is now %+v", folders[1])
+		}
+
+		folders[1].files = files{state: "old"}
+		c.holdEntries()
+		c.create(1, 2, 3)
+		c.pass(500 * time.Millisecond)
+		if c.replica(2).node.Empty() || folders[2].files != (files{state: "other"}) {
+			t.Fatalf("a founding that may yet be thrown away has left %+v", folders[2].files)
+		}
+		c.hold = nil
+		c.wantState(t, folders, "old")
+		folders[3].files = files{}
+		c.wipe(t, 3)
+		c.wantState(t, folders, "old")
+	})
+}
