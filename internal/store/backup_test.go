@@ -1,0 +1,81 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// withThinSnapshot returns a store of groups 1 to 3, of which the second has a thin snapshot.
+func withThinSnapshot(t *testing.T, makeFull func(*rig) error) *rig {
+	r := newRig(t, 1)
+	if makeFull != nil {
+		r.options.FullSnapshot = func(backend.GroupID) error { return makeFull(r) }
+	}
+	r.open()
+	r.write(r.create(1, 2, 10), r.create(2, 2, 10), r.create(3, 2, 10))
+	r.snapshot(2, 100)
+	r.setThin(true)
+	return r
+}
+
+func (r *rig) setThin(thin bool) {
+	state := r.replica(2).State
+	state.Snapshot.Thin = thin
+	r.write(backend.Update{Group: 2, State: &state})
+}
+
+func TestAGroupWhoseStateCannotBeHadIsNamedAndCostsNoOtherItsBackup(t *testing.T) {
+	for cause, makeFull := range map[error]func(*rig) error{
+		ErrThin:          nil,
+		io.ErrShortWrite: func(*rig) error { return io.ErrShortWrite },
+	} {
+		r, imported := withThinSnapshot(t, makeFull), newRig(t, 2)
+		var b bytes.Buffer
+		err := r.Backup(&b)
+		if !errors.Is(err, ErrPartialBackup) || !errors.Is(err, cause) || strings.Count(err.Error(), "group 2") != 1 {
+			t.Fatalf("the backup gives %v", err)
+		}
+		r.must(Import(imported.options, "", &b))
+		imported.open()
+		if got := imported.Replicas(); len(got) != 2 || got[0].Group != 1 || got[1].Group != 3 || got[1].Last != 2 {
+			t.Errorf("it holds %+v", got)
+		}
+	}
+}
+
+func TestABackupWaitsForAFullSnapshot(t *testing.T) {
+	r := withThinSnapshot(t, func(r *rig) error {
+		r.setThin(false)
+		return nil
+	})
+	if got := r.canonical(r.backup()); r.replica(2).Snapshot.Thin || !bytes.Equal(got, export(t, r.model)) {
+		t.Fatal("the backup is not of the full snapshot")
+	}
+}
+
+func TestABackupWhoseWriterOrStoreFailsDoesNotPassForAPartialOne(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "backup"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for to, fail := range map[io.Writer]func(*rig) error{
+		file: func(*rig) error { return errors.Join(file.Close(), io.ErrShortWrite) },
+		io.Discard: func(r *rig) error {
+			r.disk.SetFault(func(disk.Op) error { return syscall.EIO })
+			return r.try(Write{Updates: []backend.Update{r.extend(1, 1, 10)}})
+		},
+	} {
+		if err := withThinSnapshot(t, fail).Backup(to); err == nil || errors.Is(err, ErrPartialBackup) {
+			t.Errorf("the backup gives %v", err)
+		}
+	}
+}
