@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -176,15 +177,41 @@ func VerifyStore(c Config) (StoreVerification, error) { return store.VerifyOffli
 // would undo the first.
 //
 // A mirror that is provably complete is taken up as it is. Any other is brought up to
-// date, with the same checks as [Storage.Migrate]. If that cannot be done, because
-// c.Release lacks the authority's backend or cannot read it, the mirror's replicas become
-// stale: each catches up with its group before it votes or answers. Do not do that
-// to more replicas of a group at once than it can spare.
-func RollbackStore(c Config, to string) error {
+// date, with the same checks as [Storage.Migrate]. If that cannot be done, because c.Release
+// lacks the authority's backend, cannot read it or has no room, the error matches
+// [ErrStaleMirror] and nothing is switched, unless [AllowStale] is given.
+func RollbackStore(c Config, to string, options ...RollbackOption) error {
 	if err := c.checkOwner(); err != nil {
 		return err
 	}
-	return store.Rollback(c.storeOptions(), to)
+	o := c.storeOptions()
+	o.AllowStale = slices.Contains(options, AllowStale)
+	return store.Rollback(o, to)
+}
+
+// RollbackOption changes what [RollbackStore] may do.
+type RollbackOption int
+
+// AllowStale lets [RollbackStore] take up a mirror that may lack acknowledged writes. Its
+// replicas become stale: each catches up with its group before it votes or answers. So use it
+// on a minority of each group at a time. The former authority is kept until they have all
+// caught up (see [status.Kept]), and a rollback to it brings back those that are still stale.
+const AllowStale RollbackOption = 1
+
+// ErrStaleMirror means that [RollbackStore] could go back only with [AllowStale].
+var ErrStaleMirror = store.ErrStale
+
+// ExportKept is [ExportStore] for the newest former authority that a stopped store keeps.
+// It is the way to read the writes that a forced recovery has left out.
+func ExportKept(c Config, w io.Writer) error { return store.ExportKept(c.storeOptions(), w) }
+
+// DiscardKept deletes the former authorities that a stopped store keeps.
+// Acknowledged writes that only they hold are lost for good.
+func DiscardKept(c Config) error {
+	if err := c.checkOwner(); err != nil {
+		return err
+	}
+	return store.DiscardKept(c.storeOptions())
 }
 
 // checkOwner refuses to leave files that the host's own user could not open.

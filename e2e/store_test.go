@@ -84,7 +84,12 @@ func TestTheOldReleaseGoesBackAloneUnderLoad(t *testing.T) {
 		}
 		folders, _ := filepath.Glob(filepath.Join(r.data(id), "pebble-*"))
 		r.check(os.RemoveAll(folders[0]))
-		if out := r.succeeds(oldProgram, "store", "rollback", "--data", r.data(id)); strings.Contains(out, "stale") != crashes {
+		rollback := []any{"store", "rollback", "--data", r.data(id)}
+		if crashes {
+			r.refuses("--allow-stale", oldProgram, rollback...)
+			rollback = append(rollback, "--allow-stale")
+		}
+		if out := r.succeeds(oldProgram, rollback...); strings.Contains(out, "stale") != crashes {
 			t.Fatalf("after a crash (%v), the rollback said: %s", crashes, out)
 		}
 		r.check(r.Start(r.ctx, id, local.Old))

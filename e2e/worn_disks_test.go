@@ -41,7 +41,7 @@ func TestHostsGoForwardAndBackOnDisksThatFillAndRot(t *testing.T) {
 		if fills {
 			r.fillDisk(id)
 		}
-		r.succeeds(program, "store", "rollback", "--data", r.data(id))
+		r.succeeds(program, "store", "rollback", "--allow-stale", "--data", r.data(id))
 		r.check(r.Start(r.ctx, id, local.Old))
 		load.flows()
 		if fills {

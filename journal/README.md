@@ -27,6 +27,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [mirror](mirror.md): one reconciler for the first copy, following and the way back.
 - [authority-alone](authority-alone.md): a write does not wait for the mirror.
 - [way-back](way-back.md): a mirror that is always whole, and that the old release can take up alone.
+- [stale-take-up](stale-take-up.md): why the former authority is kept, when it is let go, and how a stale take-up is undone.
 - [cheap-migration](cheap-migration.md): shared snapshots, and a mirror that starts at one.
 - [snapshots-ahead](snapshots-ahead.md): a rollout takes each host's snapshots before its restart, and a wave ahead.
 - [io-budget](io-budget.md): bulk work is paced by the latency of the log's own syncs.

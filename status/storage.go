@@ -92,6 +92,17 @@ type Storage struct {
 	// Evicted names the backend of a mirror that was deleted to make room, or is "". To
 	// switch to that backend, forward or back, now needs a new copy.
 	Evicted string `json:"evicted,omitempty"`
+	// Kept lists the former authorities that are kept since a stale take-up, oldest first.
+	Kept []Kept `json:"kept,omitempty"`
+}
+
+// Kept is a former authority whose mirror was taken up with stale replicas. It may hold the last
+// copy of an acknowledged write, so it stays as it was until they have caught up, or it is discarded.
+type Kept struct {
+	Backend string `json:"backend"`
+	Dir     string `json:"dir"`
+	// Why says what keeps it.
+	Why string `json:"why"`
 }
 
 // StoreReport describes a stopped store.
@@ -111,6 +122,7 @@ type StoreReport struct {
 	Replicas      []backend.Replica        `json:"replicas"`
 	// SetAside has the paths of the replicas that were replaced. Each file is a backup, or what was left of a damaged replica.
 	SetAside []string `json:"set_aside,omitempty"`
+	Kept     []Kept   `json:"kept,omitempty"`
 }
 
 // StoreVerification is what was read in checking a stopped store.

@@ -40,8 +40,13 @@ func exportCommand() *cobra.Command {
 		Example: "  afloat store export --data /var/lib/afloat/store --out host-3.backup",
 	}
 	out := outFlag(cmd)
+	kept := cmd.Flags().Bool("kept", false, "export the former authority that a rollback with --allow-stale has kept")
 	return offline(cmd, func(c afloat.Config) error {
-		return writeWhole(cmd, *out, func(w io.Writer) error { return afloat.ExportStore(c, w) })
+		export := afloat.ExportStore
+		if *kept {
+			export = afloat.ExportKept
+		}
+		return writeWhole(cmd, *out, func(w io.Writer) error { return export(c, w) })
 	})
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/kv"
+	"github.com/afloat-raft/afloat/status"
 )
 
 func storeCommand() *cobra.Command {
@@ -30,7 +31,7 @@ STORE record alone says which backend is the authority. Those that change a
 store, when run as root, act as the user who owns its folder.`,
 		Example: `  afloat store inspect --data /var/lib/afloat/store
   afloat store rollback --data /var/lib/afloat/store`,
-	}, inspectCommand(), verifyCommand(), rollbackCommand(), exportCommand(), importCommand(), forgetCommand())
+	}, inspectCommand(), verifyCommand(), rollbackCommand(), exportCommand(), importCommand(), discardCommand(), forgetCommand())
 }
 
 // offline gives cmd the flags that name a stopped store, and makes run its body.
@@ -99,6 +100,9 @@ func printStore(out io.Writer, r afloat.StoreReport) error {
 		fmt.Fprintf(w, "set aside\t%s\n", path)
 	}
 	fmt.Fprintf(w, "authority\t%s, %s\nmirror\t%s\n", r.Authority, bytesText(r.DiskBytes), cmp.Or(r.Mirror, "none"))
+	for _, k := range r.Kept {
+		fmt.Fprintf(w, "kept\tthe former authority in %s, because %s\n", k.Dir, k.Why)
+	}
 	if r.Target != "" {
 		fmt.Fprintf(w, "switching to\t%s\n", r.Target)
 	}
@@ -149,24 +153,32 @@ func rollbackCommand() *cobra.Command {
 
 If the flat files are provably complete, as after a clean stop, they are taken up as
 they are. If not, the new release's program brings them up to date and verifies them.
-If it cannot read the new backend, or this is the old release's program, they are taken
-up as stale replicas, which catch up from their peers before they vote or answer. So
-do that on one replica of a group at a time, and wait until the fleet is healthy.
+If it cannot read the new backend, or this is the old release's program, the command
+is refused. With --allow-stale they are then taken up as stale replicas, which catch up
+from their peers before they vote or answer. So do that on a minority of each group, and
+wait until the fleet is healthy. The new backend is kept as it was until they have caught
+up, and --to with its name, with the new release's program, undoes the rollback.
 
 Once a commit has deleted the mirror it is refused.`,
 		Example: "  afloat store rollback --data /var/lib/afloat/store",
 	}
 	to := cmd.Flags().String("to", "flat", "the `backend` to go back to")
+	allowStale := cmd.Flags().Bool("allow-stale", false, "go back even if the replicas may then lack acknowledged writes")
 	return offline(cmd, func(c afloat.Config) error {
 		if err := actAsOwner(c.Dir); err != nil {
 			return err
 		}
 		// If the store cannot be inspected, the rollback says why.
-		if r, err := afloat.InspectStore(c); err == nil && r.ProtocolFloor > 1 && *to != r.Authority && *to != r.Mirror {
+		if r, err := afloat.InspectStore(c); err == nil && r.ProtocolFloor > 1 && *to != r.Authority && *to != r.Mirror &&
+			!slices.ContainsFunc(r.Kept, func(k status.Kept) bool { return k.Backend == *to }) {
 			return fmt.Errorf("the store is committed to level %d and has no mirror on %s, so there is no way back; "+
 				"nothing was changed. Start release %s, or a later one", r.ProtocolFloor, *to, r.Release)
 		}
-		if err := afloat.RollbackStore(c, *to); err != nil {
+		var options []afloat.RollbackOption
+		if *allowStale {
+			options = append(options, afloat.AllowStale)
+		}
+		if err := afloat.RollbackStore(c, *to, options...); err != nil {
 			return err
 		}
 		cmd.Printf("The store's authority is %s.\n", *to)
@@ -175,6 +187,37 @@ Once a commit has deleted the mirror it is refused.`,
 		if slices.ContainsFunc(r.Replicas, isStale) {
 			cmd.Println("It has stale replicas. Start the host, and let it catch up before you do this on another.")
 		}
+		for _, k := range r.Kept {
+			cmd.Printf("The former authority is kept in %s, because %s.\n", k.Dir, k.Why)
+		}
+		return nil
+	})
+}
+
+func discardCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "discard --data DIR --lose-writes",
+		Short: "Delete the former authority that a stale rollback has kept",
+		Long: `After a rollback with --allow-stale, the former authority is kept until a host that can
+read it has seen all its replicas catch up. That never happens if a group was recovered by
+force, if the backend is damaged, or if the host stays on the old release. This deletes it.
+
+ACKNOWLEDGED WRITES THAT ONLY IT HOLDS ARE LOST FOR GOOD. It holds none if the fleet is
+healthy and no group was recovered. To save it first, use "afloat store export --kept".`,
+		Example: "  afloat store discard --data /var/lib/afloat/store --lose-writes",
+	}
+	sure := cmd.Flags().Bool("lose-writes", false, "accept the loss of any write that only the former authority holds")
+	return offline(cmd, func(c afloat.Config) error {
+		if !*sure {
+			return errors.New("the former authority may hold the last copy of acknowledged writes; nothing was changed. To delete it all the same, add --lose-writes")
+		}
+		if err := actAsOwner(c.Dir); err != nil {
+			return err
+		}
+		if err := afloat.DiscardKept(c); err != nil {
+			return err
+		}
+		cmd.Println("The store keeps no former authority. Any write that only such a one held is lost.")
 		return nil
 	})
 }

@@ -236,6 +236,7 @@ func (h *host) goBackOrForward() {
 		h.lost, h.replaced = true, true
 	}
 	o, clock := h.storeOptions(tool), w.now
+	o.AllowStale = true
 	o.Now = func() time.Duration {
 		if clock += ms; clock > w.now+time.Hour {
 			w.fail("host %d: the offline rollback does not end", h.id)

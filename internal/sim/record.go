@@ -66,7 +66,9 @@ func (h *host) watchedDrivers(r *release) (drivers []backend.Driver) {
 			if err != nil {
 				return nil, err
 			}
-			h.instances[d.Name] = b
+			if !o.ReadOnly { // a kept backend may have the authority's name
+				h.instances[d.Name] = b
+			}
 			return watched{b, b.(backend.Sharer), h, d.Name}, nil
 		}})
 	}

@@ -25,6 +25,7 @@ var (
 	ErrNoMirror = errors.New("the store has no mirror; a migration makes one")
 	ErrMismatch = errors.New("the mirror differs from the authority")
 	ErrNoSpace  = errors.New("too little free space for the mirror")
+	ErrStale    = errors.New("the mirror may lack acknowledged writes")
 
 	ErrFolderReplaced = disk.ErrReplaced
 )

@@ -16,6 +16,7 @@ var (
 		authority: place{backend: "pebble", instance: 5, parent: "/mnt", created: true},
 		mirror:    place{backend: "flat", instance: 4, created: true},
 		dropping:  []place{{backend: "bolt", instance: 6}},
+		kept:      []kept{{place{backend: "bolt", instance: 2, created: true}, backend.Unproven, 9, 3}},
 		pending:   true, wayBack: true, mismatch: "x", checksum: "c", protocolFloor: 2, appFloors: map[string]uint16{"kv": 2, "dir": 1},
 	}
 	sampleMark = mark{boot: 11, sequence: 300, generation: 7}
@@ -25,7 +26,8 @@ const (
 	goldenRecord = "41464c4f41545331" + "03706179" + "03" + "027632" + "0809" + // magic, cluster, host, release, ids
 		"07ac020b0a" + "01030201" + // counters, boots, left marks
 		"06706562626c6505042f6d6e7401" + "04666c6174040001" + "0104626f6c74060000" + // authority, mirror, dropping
-		"01000100000001" + "00" + "0163" + "0178" + "02" + "020364697201026b7602" + "b7e2223a" // flags, evicted, checksum, mismatch, floors, CRC
+		"01" + "04626f6c74020001" + "010903" + // kept
+		"01000100000001" + "00" + "0163" + "0178" + "02" + "020364697201026b7602" + "d56ac691" // flags, evicted, checksum, mismatch, floors, CRC
 	goldenMark = "41464c4f41544d31" + "000000000000000b" + "000000000000012c" + "0000000000000007" + "a3d40386"
 )
 

@@ -95,6 +95,9 @@ func (s *Store) mirrorStep() effort {
 	}
 	m.verifyAll = m.verifyAll || asked.verifies != m.asked.verifies
 	m.asked = asked
+	if err := s.releaseKept(); err != nil {
+		s.log.Debug("could not let go of a former authority; will try again", "err", err)
+	}
 	did, err := m.step(s.current())
 	if err != nil {
 		m.fail(err)

@@ -49,6 +49,10 @@ func Inspect(o Options) (report Report, err error) {
 			Sequence: s.authority.Sequence(), ProtocolFloor: r.floor("").Protocol, Floors: r.floors(),
 			DiskBytes: s.space.usedBytes, Replicas: s.opened,
 		}
+		for _, k := range r.kept {
+			s.surveyKept(k)
+		}
+		report.Kept = s.Status().Kept
 		report.SetAside, err = s.setAsideFiles()
 		return err
 	})
@@ -67,14 +71,16 @@ func ReadNote(o Options, name string) ([]byte, error) {
 
 // Export writes a backup of a stopped store's authority.
 func Export(o Options, w io.Writer) error {
-	return view(o, func(s *Store) error {
-		replicas, err := s.authority.Replicas()
-		if err != nil {
-			return err
-		}
-		if i := slices.IndexFunc(replicas, func(r backend.Replica) bool { return r.Snapshot.Thin }); i >= 0 {
-			return fmt.Errorf("group %d: %w", replicas[i].Group, ErrThin)
-		}
-		return backend.Export(s.beginBackup(w), s.authority)
-	})
+	return view(o, func(s *Store) error { return s.export(w) })
+}
+
+func (s *Store) export(w io.Writer) error {
+	replicas, err := s.authority.Replicas()
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(replicas, func(r backend.Replica) bool { return r.Snapshot.Thin }); i >= 0 {
+		return fmt.Errorf("group %d: %w", replicas[i].Group, ErrThin)
+	}
+	return backend.Export(s.beginBackup(w), s.authority)
 }

@@ -17,7 +17,9 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-const refillRemedy = "empty the folder and start the host again, and it will catch up from its peers"
+// refillRemedy deletes nothing, since the peers may have lost their copies too.
+const refillRemedy = "empty the folder by moving its files elsewhere, and start the host again: it will catch up from its peers. " +
+	"Keep the files until it has"
 
 // Open opens the store in o.Dir, or makes one if that is empty or absent.
 //
@@ -97,6 +99,7 @@ func newStore(o Options) *Store {
 		writerWake: make(chan struct{}, 1), upkeepWake: make(chan struct{}, 1), mirrorWake: make(chan struct{}, 1),
 	}
 	s.spaceWake = make(chan struct{}, 1)
+	s.awaited = map[uint64]awaited{}
 	s.space.expected = map[any]int64{}
 	s.space.undeletable = map[place]time.Duration{}
 	s.verdict.Store(&Space{SnapshotBytes: math.MaxInt64})
@@ -256,7 +259,10 @@ func (s *Store) recover() (*mark, error) {
 			return nil, err
 		}
 	}
-	return found, s.load(asAuthority)
+	if err := s.load(asAuthority); err != nil {
+		return nil, err
+	}
+	return found, s.inheritMark(found)
 }
 
 // planAuthority records the authority that a new store is about to make.
@@ -289,7 +295,7 @@ func (s *Store) load(how access) error {
 	}
 	if errors.Is(err, backend.ErrDamaged) && r.mirror.created {
 		return fmt.Errorf("%w; the mirror may lack saved writes, so it is no fallback unless you say so: "+
-			"afloat store rollback --data %s --to %s. Or else %s",
+			"afloat store rollback --data %s --to %s --allow-stale. Or else %s",
 			err, s.options.Dir, r.mirror.backend, refillRemedy)
 	}
 	if errors.Is(err, backend.ErrDamaged) {
@@ -327,6 +333,15 @@ func (s *Store) stillInStep() bool {
 // lower durably brings every replica's standing down to what can be trusted, in one batch.
 func (s *Store) lower(v verdict) error {
 	limit, why := s.trust(v)
+	err := s.amend(func(r *record) error {
+		if !r.lowerKept(limit) {
+			return errUnchanged
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
 	var updates []backend.Update
 	for i := range s.opened {
 		if replica := &s.opened[i]; replica.Standing > limit {

@@ -49,6 +49,8 @@ type record struct {
 	authority, mirror place
 	// dropping lists former mirrors whose files are not yet all deleted.
 	dropping []place
+	// kept lists the former authorities that may hold the last copy of a write, oldest first.
+	kept []kept
 
 	pending   bool // the mirror is to become the authority
 	paused    bool
@@ -127,6 +129,7 @@ func (r *record) pin(p Pin) {
 func (r *record) clone() *record {
 	next := *r
 	next.dropping = slices.Clone(r.dropping)
+	next.kept = slices.Clone(r.kept)
 	next.leftMarks = slices.Clone(r.leftMarks)
 	next.appFloors = map[string]uint16{}
 	maps.Copy(next.appFloors, r.appFloors)
@@ -151,6 +154,10 @@ func (r *record) encode() []byte {
 	b = field.AppendUint(b, len(r.dropping))
 	for _, p := range r.dropping {
 		b = appendPlace(b, p)
+	}
+	b = field.AppendUint(b, len(r.kept))
+	for _, k := range r.kept {
+		b = field.AppendUint(field.AppendUint(field.AppendUint(appendPlace(b, k.place), k.limit), k.sequence), k.boot)
 	}
 	for _, flag := range r.flags() {
 		b = field.AppendBool(b, *flag)
@@ -199,6 +206,9 @@ func decodeRecord(b []byte) (*record, error) {
 	}
 	for range in.Count(4) {
 		r.dropping = append(r.dropping, readPlace(&in))
+	}
+	for range in.Count(7) {
+		r.kept = append(r.kept, kept{readPlace(&in), backend.Standing(in.UpTo(uint64(backend.Proven))), in.Uint(), in.Uint()})
 	}
 	for _, flag := range r.flags() {
 		*flag = in.Bool()

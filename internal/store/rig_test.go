@@ -63,8 +63,8 @@ func newRig(t testing.TB, seed uint64, backends ...string) *rig {
 	r := &rig{t: t, disk: disk.NewSim(seed), runtime: disk.NewSim(seed), history: newHistory(seed)}
 	r.options = Options{
 		Dir: "/data", RuntimeDir: "/run", FS: r.disk, RuntimeFS: r.runtime,
-		ReserveBytes: 64 << 10,
-		Cluster:      "test", Host: 1, Release: "new", Drivers: drivers(backends...),
+		ReserveBytes: 64 << 10, AllowStale: true,
+		Cluster: "test", Host: 1, Release: "new", Drivers: drivers(backends...),
 		Supports: func(string) backend.Level { return backend.Level{Protocol: 2, App: 2} },
 		Now:      func() time.Duration { return time.Duration(r.now.Load()) },
 		Rand:     rand.New(rand.NewPCG(seed, 1)).Uint64,

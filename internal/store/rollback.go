@@ -21,14 +21,21 @@ var errIncomplete = errors.New("the mirror is not known to be complete")
 //  1. If the mirror is provably complete, it becomes the authority as it is.
 //  2. If the authority can be read, the mirror is reconciled, verified and switched
 //     to, as by Migrate. One that was already known to differ is made afresh.
-//  3. The mirror becomes the authority with what was verified of it, and with every
-//     replica stale. The groups see what they would after a restored backup.
+//  3. With o.AllowStale, the mirror becomes the authority with what was verified of it, and
+//     with every replica stale. The groups see what they would after a restored backup.
+//     The former authority is kept (kept.go), and a rollback to it first undoes this.
 //
 // The first and the last never open the authority, so a release that lacks it can take them.
 func Rollback(o Options, to string) error {
 	s, err := begin(o, false, func(s *Store) error {
 		to = s.current().rollbackTarget(to)
-		return nil
+		if _, linked := o.driver(to); !linked || s.current().lastKept(to) < 0 {
+			return nil
+		}
+		if err := s.startOffline(); err != nil {
+			return err
+		}
+		return s.undoTakeUp(to)
 	})
 	if err != nil {
 		return err
@@ -36,7 +43,7 @@ func Rollback(o Options, to string) error {
 	if err := s.release(); err != nil {
 		return err
 	}
-	obstacle := withMirror(o, to, (*Store).takeUpComplete)
+	obstacle := withMirror(o, to, readOnly, (*Store).takeUpComplete)
 	if obstacle == nil || errors.Is(obstacle, ErrFloor) {
 		return obstacle
 	}
@@ -49,8 +56,12 @@ func Rollback(o Options, to string) error {
 		return cause
 	case !errors.Is(obstacle, errIncomplete):
 		return fmt.Errorf("neither backend can be used; nothing was switched. The mirror: %w. The authority: %w", obstacle, cause)
+	case !o.AllowStale:
+		return fmt.Errorf("%w, and cannot be brought up to date; nothing was switched. Run this with the program of the release that last ran here. "+
+			"If that cannot do it, add --allow-stale: the replicas then count only once they have caught up from their peers, "+
+			"so do it on a minority of each group, and wait until the fleet is healthy. The authority: %w", ErrStale, cause)
 	}
-	return withMirror(o, to, func(s *Store, m *closedMirror) error { return s.takeUpStale(m, cause) })
+	return withMirror(o, to, asMirror, func(s *Store, m *closedMirror) error { return s.takeUpStale(m, cause) })
 }
 
 // outOfReach reports whether an error means that the authority's newest writes cannot be copied to the mirror.
@@ -62,6 +73,9 @@ func outOfReach(err error) bool {
 func (r *record) rollbackTarget(to string) string {
 	if r.wayBack {
 		return cmp.Or(to, r.mirror.backend)
+	}
+	if i := r.lastKept(""); i >= 0 {
+		return cmp.Or(to, r.kept[i].backend)
 	}
 	return cmp.Or(to, r.authority.backend)
 }
@@ -75,7 +89,7 @@ type closedMirror struct {
 }
 
 // withMirror opens the mirror alone, and calls do. It returns ErrNoMirror unless that is on the named backend.
-func withMirror(o Options, to string, do func(*Store, *closedMirror) error) error {
+func withMirror(o Options, to string, how access, do func(*Store, *closedMirror) error) error {
 	s, err := begin(o, false, func(s *Store) error {
 		r := s.current()
 		if _, linked := o.driver(r.mirror.backend); !linked || !r.mirror.created || r.mirror.backend != to {
@@ -86,7 +100,7 @@ func withMirror(o Options, to string, do func(*Store, *closedMirror) error) erro
 				return err
 			}
 		}
-		m, err := s.openMirrorAlone()
+		m, err := s.openMirrorAlone(how)
 		if err != nil {
 			return err
 		}
@@ -98,7 +112,7 @@ func withMirror(o Options, to string, do func(*Store, *closedMirror) error) erro
 	return s.release()
 }
 
-func (s *Store) openMirrorAlone() (*closedMirror, error) {
+func (s *Store) openMirrorAlone(how access) (*closedMirror, error) {
 	r, m := s.current(), &closedMirror{}
 	if err := s.openRuntime(false); err != nil && !errors.Is(err, errUnfit) {
 		return nil, err
@@ -111,7 +125,7 @@ func (s *Store) openMirrorAlone() (*closedMirror, error) {
 		m.verified, err = s.readVerified()
 	}
 	if err == nil {
-		s.follower, _, err = s.openInstance(r.mirror, asMirror)
+		s.follower, _, err = s.openInstance(r.mirror, how)
 	}
 	if err == nil {
 		m.replicas, err = s.follower.Replicas()
@@ -141,7 +155,8 @@ func (s *Store) takeUpComplete(m *closedMirror) error {
 		return errors.Join(errIncomplete, err)
 	}
 	s.log.Info("switching to a mirror that is complete", "authority", r.mirror.backend, "checksum", checksum)
-	return s.takeUp(checksum)
+	// The former authority stays as the mirror, with nothing verified: it may be why the operator is going back.
+	return s.takeUp(func(r *record) { r.swapRoles(checksum) })
 }
 
 // checksumAlone reads all of a small mirror. Of a large one it reads the records, as a switch does.
@@ -171,21 +186,18 @@ func (s *Store) takeUpStale(m *closedMirror, cause error) error {
 	if err != nil {
 		return err
 	}
-	batch := backend.Batch{Sequence: s.follower.Sequence()}
+	batch := backend.Batch{Sequence: s.sequence}
 	for _, replica := range m.replicas {
 		if replica.Removed == 0 {
 			batch.Updates = append(batch.Updates, staleUpTo(replica, m.verified.groups[replica.Group].checked))
 		}
 	}
-	if err = s.follower.Apply(batch); err == nil {
-		err = s.follower.Sync()
-	}
-	if err != nil {
+	if err := applyAndSync(s.follower, batch); err != nil {
 		return fmt.Errorf("make the mirror's replicas stale; nothing was switched: %w", err)
 	}
 	s.log.Warn("the mirror may lack saved writes, so its replicas are stale until they have caught up with their peers",
 		"replicas", len(batch.Updates), "because", cause)
-	return s.takeUp("")
+	return s.takeUp(func(r *record) { r.keepAuthority(s.sequence) })
 }
 
 // staleUpTo makes a stale replica of the mirror's copy of a group, without the
@@ -208,11 +220,10 @@ func staleUpTo(r backend.Replica, checked uint64) backend.Update {
 	return u
 }
 
-// takeUp swaps the roles in STORE. The former authority stays as the mirror, with
-// nothing verified: it may be why the operator is going back.
-func (s *Store) takeUp(checksum string) error {
+// takeUp makes the mirror the authority in STORE, by the given change of roles.
+func (s *Store) takeUp(swap func(*record)) error {
 	err := s.amend(func(r *record) error {
-		r.swapRoles(checksum)
+		swap(r)
 		r.paused, r.inStep, r.mismatch = false, false, ""
 		return nil
 	})
@@ -260,6 +271,9 @@ func (s *Store) startOffline() error {
 }
 
 func (s *Store) rollBack(to string) error {
+	if err := s.releaseKept(); err != nil { // after an undo, so that it serves as the mirror
+		return err
+	}
 	r, dir := s.current(), ""
 	if r.mismatch != "" && to == r.mirror.backend {
 		if err := s.admitFreshCopy(); err != nil {

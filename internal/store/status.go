@@ -119,7 +119,7 @@ func (s *Store) Status() Status {
 		MirrorLagBytes:       int64(s.ledger.tailBytes), VerifyPasses: p.passes, Switches: p.switches, SwitchHold: p.hold,
 		ProtocolFloor: r.floor("").Protocol, Floors: r.floors(),
 		DiskBytes: s.space.usedBytes, FreeBytes: s.space.freeBytes,
-		SpacePressure: s.Space().Pressure, DiskFull: s.Space().Full, Evicted: r.evicted,
+		SpacePressure: s.Space().Pressure, DiskFull: s.Space().Full, Evicted: r.evicted, Kept: s.keptStatus(r),
 		DamageFound: s.damage.found, ScrubbedBytes: s.scrubbed.bytes, ScrubPasses: s.scrubbed.passes,
 	}
 	if damage := s.knownDamage(); len(damage) > 0 {

@@ -64,6 +64,8 @@ type Options struct {
 
 	// TrustDisk keeps every standing when there is no mark.
 	TrustDisk bool
+	// AllowStale lets [Rollback] take up a mirror that may lack acknowledged writes.
+	AllowStale bool
 
 	// Compacts promises that the caller answers [Store.WantsCompacted].
 	Compacts bool
@@ -143,6 +145,7 @@ type Store struct {
 	space      space
 	damage     damageList
 	scrubbed   scrubTally
+	awaited    map[uint64]awaited // by the instance of a kept backend
 
 	copying atomic.Bool
 	verdict atomic.Pointer[Space]

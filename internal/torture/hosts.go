@@ -121,7 +121,7 @@ func (r *run) rollBack(id afloat.HostID) {
 	r.must(r.panel(id).Flush())
 	r.checked(Reversible, 1)
 	r.reach("operator: offline rollback", 1)
-	if _, err := r.tool(id, "rollback"); err != nil {
+	if _, err := r.tool(id, "rollback", "--allow-stale"); err != nil {
 		r.broke(Reversible, "host %d's store cannot be rolled back: %v", id, err)
 	}
 }

@@ -26,7 +26,7 @@ return_volume() { mv "$store" "$disk/beneath" && mv "$disk/volume" "$store"; }
 
 # roll_back takes the stopped store back with the given program, and makes the next start one of v1.
 roll_back() {
-	{ echo "$1:" && "$bin/$1" store rollback --data "$store" --runtime-dir "$runtime"; } >>"$logs/rollbacks" 2>&1
+	{ echo "$1:" && "$bin/$1" store rollback --allow-stale --data "$store" --runtime-dir "$runtime"; } >>"$logs/rollbacks" 2>&1
 	release=(--start v1)
 }
 

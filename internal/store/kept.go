@@ -1,0 +1,304 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/status"
+)
+
+// kept is a former authority whose mirror was taken up stale. If the same was done on
+// other hosts, it may hold the last copy of an acknowledged write. So it is only ever
+// opened for reading, and nothing but releaseKept and DiscardKept takes it out of STORE.
+type kept struct {
+	place
+	// limit is the highest standing that its replicas may have again. Whatever lowers
+	// the authority's replicas lowers this too, since they may have made promises meanwhile.
+	limit backend.Standing
+	// sequence is a sync number that it is known to have reached. If it has less, it is an old copy.
+	sequence uint64
+	// boot is its last run, or 0 once the authority has come level with it. See inheritMark.
+	boot uint64
+}
+
+// keepAuthority makes the mirror the authority, and keeps the former one. Any that was kept
+// earlier can count no more: only this one knows which promises were made after it.
+func (r *record) keepAuthority(sequence uint64) {
+	r.lowerKept(backend.Stale)
+	r.kept = append(r.kept, kept{r.authority, backend.Proven, sequence, r.boot})
+	r.authority, r.mirror, r.checksum = r.mirror, place{}, ""
+	r.dropMirror()
+}
+
+func (r *record) lowerKept(limit backend.Standing) (changed bool) {
+	for i := range r.kept {
+		if r.kept[i].limit > limit {
+			r.kept[i].limit, changed = limit, true
+		}
+	}
+	return changed
+}
+
+// lastKept returns the index of the newest former authority on a backend, or with "" on any. It returns -1 if there is none.
+func (r *record) lastKept(name string) int {
+	i := len(r.kept) - 1
+	for i >= 0 && name != "" && r.kept[i].backend != name {
+		i--
+	}
+	return i
+}
+
+// inheritMark deals with a mark that the kept backend's last run has left. Its sync number is
+// that backend's to reach. The authority is known to lack it, and is not an old copy for that.
+func (s *Store) inheritMark(found *mark) error {
+	r := s.current()
+	i := r.lastKept("")
+	if found == nil || i < 0 || r.kept[i].boot != r.boot || found.sequence <= s.sequence {
+		return nil
+	}
+	err := s.amend(func(r *record) error {
+		r.kept[i].sequence = found.sequence
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.skipTo(found.sequence)
+}
+
+// skipTo raises the authority's sync number, before the store serves.
+func (s *Store) skipTo(sequence uint64) error {
+	s.sequence = max(s.sequence, sequence)
+	return applyAndSync(s.authority, backend.Batch{Sequence: s.sequence})
+}
+
+func applyAndSync(i *instance, batch backend.Batch) error {
+	if err := i.Apply(batch); err != nil {
+		return err
+	}
+	return i.Sync()
+}
+
+// caughtUp reports whether a group no longer needs a kept replica, going by the state that
+// the authority has of it, or nil. To prove a replica, or to remove it, takes a quorum, whose
+// leader has every acknowledged write. A forced recovery takes none, but changes the incarnation.
+func caughtUp(now, former *backend.State) bool {
+	return now != nil && now.Incarnation == former.Incarnation &&
+		(now.Standing != backend.Stale || max(now.Since, now.Removed) > former.Since)
+}
+
+// awaited is what a kept backend is kept for: its replicas that have not caught up, or the reason why they cannot be listed.
+type awaited struct {
+	replicas []backend.Replica
+	err      error
+}
+
+// surveyKept reports whether a kept backend is needed no more. It goes by the backend's own list
+// of replicas, since the mirror may have lacked whole groups. That is read once in each run.
+func (s *Store) surveyKept(k kept) (needless bool) {
+	s.mu.Lock()
+	a, known := s.awaited[k.instance]
+	s.mu.Unlock()
+	if !known {
+		var former *instance
+		if former, _, a.err = s.openInstance(k.place, readOnly); a.err == nil {
+			a.replicas, a.err = former.Replicas()
+			_ = former.Close() // nothing was written
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	a.replicas = slices.DeleteFunc(a.replicas, func(former backend.Replica) bool {
+		now := s.ledger.groups[former.Group]
+		return former.Last == 0 || now != nil && caughtUp(now.state, &former.State)
+	})
+	s.awaited[k.instance] = a
+	return a.err == nil && len(a.replicas) == 0
+}
+
+// releaseKept lets go of each former authority whose replicas have all caught up. It becomes
+// the mirror, as after any other switch, or is deleted if there is one. It needs mirrorMu.
+func (s *Store) releaseKept() error {
+	for _, k := range s.current().kept {
+		if !s.surveyKept(k) {
+			continue
+		}
+		err := s.amend(func(r *record) error {
+			r.kept = slices.DeleteFunc(r.kept, func(other kept) bool { return other.place == k.place })
+			if r.mirror.exists() || r.authority.backend == k.backend {
+				r.dropping = append(r.dropping, k.place)
+				return nil
+			}
+			r.dropMirror()
+			r.mirror, r.wayBack = k.place, true
+			return s.forgetVerified() // in case the take-up died before it did
+		})
+		if err != nil {
+			return err
+		}
+		s.log.Info("the replicas have caught up, so the former authority is no longer kept for them", "backend", k.backend)
+	}
+	return nil
+}
+
+// keptStatus needs mu.
+func (s *Store) keptStatus(r *record) (list []status.Kept) {
+	for _, k := range r.kept {
+		a := s.awaited[k.instance]
+		why := "the host has yet to see that its replicas have caught up"
+		switch {
+		case a.err != nil:
+			why = fmt.Sprintf("it cannot be read to see whether every replica has caught up (%v)", a.err)
+		case len(a.replicas) > 0:
+			why = fmt.Sprintf("%d of its replicas, such as that of group %d, have not caught up, "+
+				"or their groups were recovered by force", len(a.replicas), a.replicas[0].Group)
+		}
+		list = append(list, status.Kept{Backend: k.backend, Dir: k.dir(s.options.Dir), Why: why})
+	}
+	return list
+}
+
+// undoTakeUp copies the replicas of the newest former authority on a backend, with their
+// standings, over those that are still stale. It does nothing if no such backend is kept.
+//
+// Those have promised nothing since the take-up, so to their groups the host has merely been
+// down. Every other replica, and all of STORE, stay as they are, so nothing newer is forgotten.
+// Each group is one atomic batch and the kept backend is only read, so this can be run again after a crash.
+func (s *Store) undoTakeUp(name string) error {
+	i := s.current().lastKept(name)
+	if i < 0 {
+		return nil
+	}
+	k := s.current().kept[i]
+	former, _, err := s.openInstance(k.place, readOnly)
+	if err != nil {
+		return err
+	}
+	defer former.Close()
+	replicas, err := former.Replicas()
+	if err != nil {
+		return err
+	}
+	if former.Sequence() < k.sequence {
+		k.limit = backend.Stale
+	}
+	// This tool may not see the mark. The next start then holds the kept backend's sync number against it.
+	if err := s.skipTo(former.Sequence()); err != nil {
+		return err
+	}
+	err = s.amend(func(r *record) error {
+		r.kept[i].boot = 0
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	var first error // one replica that cannot come back is no reason to leave the others
+	for _, replica := range replicas {
+		if err := s.restore(former, replica, k.limit); err != nil && first == nil {
+			first = fmt.Errorf("the replica of group %d cannot be brought back from %s, which is still kept: %w", replica.Group, name, err)
+		}
+	}
+	return first
+}
+
+// restore copies one replica of a kept backend to the authority, unless the authority's has moved on.
+func (s *Store) restore(former *instance, want backend.Replica, limit backend.Standing) error {
+	var have extent
+	if a := s.ledger.groups[want.Group]; a != nil {
+		have = a.extent
+	}
+	if want.Standing == backend.Stale || have.state != nil && !mayReplace(&want.State, have.state) {
+		return nil
+	}
+	if want.Standing = min(want.Standing, limit); want.Standing == backend.Stale {
+		return errors.New("the store may have made promises since that are not in it")
+	}
+	u := backend.Update{Group: want.Group, State: &want.State, Erase: have.state != nil && !continues(have.state, &want.State)}
+	agreed, err := want.Base.Index, error(nil)
+	if have.state != nil && !u.Erase {
+		agreed, err = lastAgreed(agreed, min(have.last, want.Last), func(index uint64) (bool, error) {
+			entries, err := former.Entries(want.Group, index, index, 1)
+			if err != nil {
+				return false, err
+			}
+			same, _ := sameTerm(s.authority, want.Group, &entries[0]) // one that cannot be read is replaced
+			return same, nil
+		})
+		u.Cut = agreed + 1
+	}
+	if err == nil && agreed < want.Last {
+		u.Entries, err = former.Entries(want.Group, agreed+1, want.Last, math.MaxInt)
+	}
+	if id := extentOf(want).blob(); err == nil && id.Number != 0 && id != have.blob() {
+		err = s.authority.DeleteBlob(id) // an earlier try, or the mirror, may have left a part
+		for n := 0; n < want.Snapshot.Chunks() && err == nil; n++ {
+			var chunk []byte
+			if chunk, err = former.Chunk(id, n); err == nil {
+				err = s.authority.AppendChunk(id, n, chunk)
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return applyAndSync(s.authority, backend.Batch{Sequence: s.sequence, Updates: []backend.Update{u}})
+}
+
+// mayReplace reports whether the authority's replica is stale, and is the kept one or came before it.
+func mayReplace(former, now *backend.State) bool {
+	return now.Standing == backend.Stale && !caughtUp(now, former) &&
+		(now.Incarnation == 0 || now.Incarnation == former.Incarnation || former.Incarnation.Replaces(now.Incarnation))
+}
+
+var errNoneKept = errors.New("it keeps no former authority")
+
+// ExportKept writes a backup of the newest former authority of a stopped store. It does not open the authority.
+func ExportKept(o Options, w io.Writer) error {
+	s, err := begin(o, false, func(s *Store) (err error) {
+		r := s.current()
+		if len(r.kept) == 0 {
+			return errNoneKept
+		}
+		s.authority, _, err = s.openInstance(r.kept[r.lastKept("")].place, readOnly)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.export(w), s.release())
+}
+
+// DiscardKept deletes every former authority of a stopped store, with any write that only they hold.
+func DiscardKept(o Options) error {
+	s, err := begin(o, false, func(s *Store) error {
+		s.sequence = s.current().sequence
+		if err := s.fs.SyncDir(o.Dir); err != nil { // see recover
+			return err
+		}
+		err := s.amend(func(r *record) error {
+			if len(r.kept) == 0 {
+				return errUnchanged
+			}
+			for _, k := range r.kept {
+				r.dropping = append(r.dropping, k.place)
+			}
+			r.kept = nil
+			return nil
+		})
+		for _, p := range s.current().dropping {
+			if err == nil {
+				err = s.deleteDropped(p)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.release()
+}
