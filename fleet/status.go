@@ -27,8 +27,9 @@ type Status struct {
 	// wait until those of AwaitsAcceptance are accepted, and the fleet is then not healthy.
 	Unaccepted       []afloat.HostID `json:"unaccepted,omitempty"`
 	AwaitsAcceptance []afloat.HostID `json:"awaits_acceptance,omitempty"`
-	// Reversible means that the fleet can still be rolled back.
-	Reversible bool `json:"reversible"`
+	// Reversible means that the fleet can be rolled back as it stands, and WayBack says what that would take.
+	Reversible bool    `json:"reversible"`
+	WayBack    WayBack `json:"way_back"`
 	// Next says what the operator would do next, or what is under way.
 	Next string `json:"next"`
 	// Progress counts the hosts that are up, by release and backend.
@@ -149,7 +150,8 @@ func (s *survey) status() Status {
 		st.Progress = append(st.Progress, Tally{goal, n})
 	}
 	slices.SortFunc(st.Progress, func(a, b Tally) int { return cmp.Compare(a.String(), b.String()) })
-	st.Reversible = s.reversible()
+	st.WayBack = s.wayBack()
+	st.Reversible = st.WayBack.State == WayBackOpen || st.WayBack.State == WayBackNarrowed
 	st.Problems = s.problems(st.Groups)
 	st.Healthy = len(st.Problems) == 0
 	_, st.AwaitsAcceptance = s.waiting()
@@ -283,6 +285,11 @@ func (s *survey) problems(sum GroupSummary) []string {
 	note(len(waiting) > 0, "replicas wait on %s, because too many of their peers are on stores that are not yet accepted; %s",
 		listed("host", waiting), acceptAdvice(awaited))
 	silent := s.whyLeaderless()
+	if hosts, former := s.takenUpStale(); len(hosts) > 0 {
+		note(len(silent.short) > 0 || s.leads[DirectoryGroup] == nil, "rolled back with stale replicas: %s; if their groups find no leader, do not recover them: "+
+			"stop those hosts, and run `afloat store rollback --to %s` on each with the new release's program",
+			listed("host", hosts), former)
+	}
 	note(len(silent.followed) > 0, "the leader of %s does not answer here, though its followers hear it; mend the route to its admin port",
 		listed("group", silent.followed))
 	note(len(silent.unseen) > 0, "no replica of %s answers; start their hosts, or mend the route to their admin ports", listed("group", silent.unseen))
@@ -488,7 +495,7 @@ func (s *survey) next(st *Status) string {
 		return "run `afloat rollout commit` again, to delete the old backend where it remains"
 	case len(st.Progress) > 1:
 		return "the fleet is mixed: run `afloat rollout forward`, with the --to-release and --to-backend that all are to have"
-	case !st.Reversible:
+	case st.WayBack.State == WayBackClosed:
 		return "nothing: the fleet is committed"
 	}
 	return "run `afloat rollout forward` when a new release is installed"

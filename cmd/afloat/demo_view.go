@@ -164,12 +164,8 @@ func (v *demoView) picture() string {
 	for _, zone := range slices.Sorted(maps.Keys(zones)) {
 		columns = append(columns, lipgloss.JoinVertical(lipgloss.Center, append([]string{faint.Render("zone " + zone)}, zones[zone]...)...))
 	}
-	wayBack := "closed"
-	if v.status.Reversible {
-		wayBack = "open"
-	}
 	return lipgloss.JoinVertical(lipgloss.Left, "",
-		bold.Render(v.phase+v.wave)+faint.Render(fmt.Sprintf("   groups at %s   way back %s", levelText(v.status.Groups), wayBack)),
+		bold.Render(v.phase+v.wave)+faint.Render(fmt.Sprintf("   groups at %s   way back %s", levelText(v.status.Groups), v.status.WayBack.State)),
 		lipgloss.JoinHorizontal(lipgloss.Top, append(columns, " ", latencyPanel(v.seconds))...))
 }
 

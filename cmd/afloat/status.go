@@ -87,25 +87,9 @@ func printSummary(out io.Writer, st fleet.Status) error {
 		tallies = append(tallies, fmt.Sprintf("%d of %d hosts run %s", t.Hosts, len(st.Hosts), t.Goal))
 	}
 	fmt.Fprintf(w, "Progress\t%s; groups are at %s\n", strings.Join(tallies, ", "), levelText(st.Groups))
-	fmt.Fprintf(w, "Way back\t%s\n", wayBackText(st))
+	fmt.Fprintf(w, "Way back\t%s\n", strings.Join(append([]string{string(st.WayBack.State)}, st.WayBack.Needs...), "\n\t    "))
 	fmt.Fprintf(w, "Next\t%s\n\n", st.Next)
 	return w.Flush()
-}
-
-func wayBackText(st fleet.Status) string {
-	var evicted []string
-	for _, h := range st.Hosts {
-		if h.Storage.Evicted != "" && h.Storage.Error == "" {
-			evicted = append(evicted, fmt.Sprint("host ", h.ID))
-		}
-	}
-	switch {
-	case !st.Reversible:
-		return "closed"
-	case len(evicted) > 0:
-		return "open, but going back needs a copy, and room for it, on " + strings.Join(evicted, ", ")
-	}
-	return "open"
 }
 
 func levelText(g fleet.GroupSummary) string {
@@ -152,6 +136,9 @@ func hostNote(h fleet.HostStatus) string {
 	note(h.Storage.DiskFull, "DISK FULL")
 	note(!h.Storage.DiskFull && h.Storage.SpacePressure > 0.5, "disk short of room")
 	note(h.Storage.Evicted != "", "mirror on "+h.Storage.Evicted+" was deleted to make room")
+	for _, k := range h.Storage.Kept {
+		notes = append(notes, fmt.Sprintf("keeps its former authority on %s, because %s", k.Backend, k.Why))
+	}
 	note(h.TrustDisk, "--trust-disk: an old disk can lose writes")
 	note(!h.Accepted, "store not accepted")
 	note(h.Replicas.Draining, "drained")

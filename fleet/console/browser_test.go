@@ -112,7 +112,7 @@ func TestSixHundredHostsFitOneScreenAndStayUpToDate(t *testing.T) {
 
 	s.after(5*time.Second, func(st *fleet.Status) {
 		st.Hosts[599].Release, st.Hosts[599].Authority = "v2", "pebble"
-		st.Reversible, st.Commit = false, &fleet.Commit{Goal: v2Pebble}
+		st.WayBack.State, st.Commit = fleet.WayBackClosed, &fleet.Commit{Goal: v2Pebble}
 		st.Problems = []string{`<img src="x" onerror="alert(1)">`}
 		st.Notices = []string{"run `afloat host accept --host 7`"}
 	})

@@ -32,6 +32,7 @@ func midRollout(hosts int) *synthetic {
 	claim := &fleet.Claim{Epoch: 1, Driver: "ada@bastion", Held: true, Action: "forward", Goal: v2Pebble, Wave: 3, Waves: 5}
 	st := fleet.Status{
 		Cluster: "payments", Reversible: true, Rollout: claim, DirectoryLeader: 1, Elections: map[string]uint64{"handover": 3301},
+		WayBack:  fleet.WayBack{State: fleet.WayBackOpen},
 		Next:     "forward to v2 on pebble is at wave 3 of 5; if that has died, run `afloat rollout forward` again",
 		Problems: []string{"down: host 5; start or replace"},
 		Groups:   fleet.GroupSummary{Total: 4000, Degraded: 33, MinProtocolLevel: 1, MaxProtocolLevel: 1, MinAppLevel: 1, MaxAppLevel: 1},

@@ -31,8 +31,9 @@ function progress({rollout, hosts, progress}) {
     `${sentence(rollout.action)} to ${rollout.goal.release} on ${rollout.goal.backend}${wave}${state}`);
 }
 
-function wayBack({reversible, commit}) {
-  if (reversible) return figure('way-back', 'Way back', 'good', 'Open', 'Until you commit, every host can return');
+function wayBack({way_back: {state, needs}, commit}) {
+  const tone = {open: 'good', narrowed: 'warn', blocked: 'bad'}[state];
+  if (tone) return figure('way-back', 'Way back', tone, sentence(state), needs ? sentence(needs[0]) : 'Until you commit, every host can return');
   return figure('way-back', 'Way back', '', 'Closed',
     commit ? `Committed to ${commit.goal.release} on ${commit.goal.backend}` : 'A level has been raised');
 }
@@ -44,11 +45,11 @@ function health({groups}) {
     groups.degraded ? `${count(groups.degraded)} with a voter down or behind` : groups.leaderless ? 'The others take no requests' : 'Every voter keeps up');
 }
 
-function levels({groups: g, reversible}) {
+function levels({groups: g, way_back}) {
   const range = (low, high) => low === high ? `${low}` : `${low}–${high}`;
   return figure('levels', 'Level', g.level_blockers ? 'warn' : '',
     [range(g.min_protocol_level, g.max_protocol_level), h('small', {}, ' protocol '), range(g.min_app_level, g.max_app_level), h('small', {}, ' application')],
-    g.raising ? `${plural(g.raising, 'group')} being raised` : reversible ? 'New features wait for a commit' : 'No raise is under way');
+    g.raising ? `${plural(g.raising, 'group')} being raised` : way_back.state !== 'closed' ? 'New features wait for a commit' : 'No raise is under way');
 }
 
 function tally(hosts) {

@@ -1,0 +1,46 @@
+package fleet
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/afloat-raft/afloat"
+)
+
+func TestStatusCallsTheWayBackOpenOnlyWhenItIs(t *testing.T) {
+	type storage = afloat.StorageStatus
+	on := func(stage afloat.StorageStage) *storage {
+		return &storage{Authority: "pebble", Mirror: "flat", Stage: stage}
+	}
+	for _, tc := range []struct {
+		storage *storage // of host 2, or nil if that is down
+		state   WayBackState
+		needs   string
+	}{
+		{&storage{Authority: "flat", Mirror: "pebble", Stage: afloat.StorageFailed}, WayBackOpen, ""},
+		{on(afloat.StorageFollowing), WayBackOpen, "after a crash, going back without loss needs the new release's program on host 2"},
+		{on(afloat.StorageCopying), WayBackNarrowed, "still being copied"},
+		{on(afloat.StorageVerifying), WayBackNarrowed, "still being copied or verified"},
+		{on(afloat.StoragePaused), WayBackNarrowed, "paused"},
+		{&storage{Authority: "pebble", Evicted: "flat"}, WayBackNarrowed, "needs a copy"},
+		{&storage{Authority: "pebble", Mirror: "bolt", Stage: afloat.StorageFollowing}, WayBackNarrowed, "needs a copy"},
+		{nil, WayBackNarrowed, "no answer from host 2"},
+		{&storage{Authority: "pebble", DiskFull: true}, WayBackBlocked, "no room"},
+		{on(afloat.StorageFailed), WayBackBlocked, "has failed"},
+		{&storage{Authority: "pebble", Mirror: "flat", Stage: afloat.StorageFailed, Mismatch: "group 1"}, WayBackBlocked, "differs"},
+	} {
+		s := survey{
+			dir:     &Directory{Hosts: []Host{{ID: 1}, {ID: 2}}, Rollout: &Ends{From: Goal{"v1", "flat"}, To: Goal{"v2", "pebble"}}},
+			reports: map[afloat.HostID]*Report{1: {HostStatus: afloat.HostStatus{Storage: storage{Authority: "flat"}}}},
+			down:    map[afloat.HostID]error{2: ErrRefused},
+		}
+		if tc.storage != nil {
+			s.reports[2] = &Report{HostStatus: afloat.HostStatus{Storage: *tc.storage}}
+		}
+		st := s.status()
+		needs := strings.Join(st.WayBack.Needs, "; ")
+		if st.WayBack.State != tc.state || st.Reversible != (tc.state != WayBackBlocked) || !strings.Contains(needs, tc.needs) || (needs == "") != (tc.needs == "") {
+			t.Errorf("with %+v, the way back is %+v, and reversible is %v", tc.storage, st.WayBack, st.Reversible)
+		}
+	}
+}
