@@ -206,17 +206,6 @@ func (s *Store) start() error {
 	}
 	sequence := s.authority.Sequence()
 	verdict := judge(found, s.current(), sequence)
-	if verdict == behind {
-		// Lowering takes a sync number, and may so bring the disk level with the mark. It must first stop naming that mark's boot.
-		// The operator's acceptance stays with the newer disk, which may yet come back.
-		err := s.amend(func(r *record) error {
-			r.boot, r.priorBoot, r.leftMarks, r.accepted = 0, 0, nil, false
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
 	if err := s.lower(verdict); err != nil {
 		return err
 	}
@@ -334,8 +323,13 @@ func (s *Store) stillInStep() bool {
 func (s *Store) lower(v verdict) error {
 	limit, why := s.trust(v)
 	err := s.amend(func(r *record) error {
-		if !r.lowerKept(limit) {
+		if changed := r.lowerKept(limit); v != behind && !changed {
 			return errUnchanged
+		}
+		if v == behind {
+			// Lowering takes a sync number, and may so bring the disk level with the mark. It must first stop naming
+			// that mark's boot. The operator's acceptance stays with the newer disk, which may yet come back.
+			r.boot, r.priorBoot, r.leftMarks, r.accepted = 0, 0, nil, false
 		}
 		return nil
 	})
