@@ -45,6 +45,8 @@ type proposer struct {
 	shard  *Shard
 	client background.Client
 	done   []func(error)
+	// blanks has the boot of the last blank replica that each host has told of, in any attempt.
+	blanks map[backend.HostID]uint64
 
 	// The rest is of one attempt. Its incarnation also tells its answers from any others.
 	incarnation backend.Incarnation
@@ -74,7 +76,7 @@ func (s *Shard) Create(f Founding, done func(error)) {
 	default:
 		p.end(fmt.Errorf("a later call has named another kind, level or founders for group %d: %w", f.Group, ErrInvalid))
 	}
-	p := &proposer{Founding: f, shard: s, done: []func(error){done}, asked: slices.Clone(f.Founders)}
+	p := &proposer{Founding: f, shard: s, done: []func(error){done}, blanks: map[backend.HostID]uint64{}, asked: slices.Clone(f.Founders)}
 	p.client.Wake = p.advance
 	// Three founders would all have to lose their disks to take an old group for a new
 	// one. Fewer may have founded it and grown it since, so everyone else is asked too.
@@ -205,6 +207,10 @@ func (p *proposer) note(answer *raft.Message) {
 		p.end(fmt.Errorf("group %d, which host %d knows: %w", p.Group, answer.From, ErrExists))
 	case slices.Contains(p.Founders, answer.From) && !answer.Supports.Covers(p.Level):
 		p.end(fmt.Errorf("host %d cannot run kind %q at level %v: %w", answer.From, p.Kind, p.Level, ErrInvalid))
+	case answer.Token != 0 && answer.Token != p.blanks[answer.From]:
+		// Another process with this host's id may have founded the group since the others answered, so they are asked again.
+		p.blanks[answer.From] = answer.Token
+		p.startAttempt()
 	default:
 		p.answers[answer.From] = *answer
 	}

@@ -112,3 +112,29 @@ func TestAFoundingOutlastsItsProposersDiskAtEveryStep(t *testing.T) {
 		t.Errorf("the steps do not straddle the first entry: %d foundings started again, and %d went on", again, wentOn)
 	}
 }
+
+// One process of host 1 hears that the group is new to host 2. A second then founds it, and host 3 lags behind with
+// only the first snapshot. The first process must not take that for what is left of a founding that has failed.
+func TestAnOldAnswerDoesNotUndoAFoundingByAnotherProcess(t *testing.T) {
+	script(t, func(w *world) {
+		w.populate(quietPlan(3))
+		w.await(healingTime, w.amiss)
+		first, lagging := w.host(1), w.host(3)
+		w.cut(first, lagging, time.Hour)
+		g := w.newGroup(memoryKind, fiveHosts[:3])
+		w.pass(w.electionTimeout)
+
+		second := first.newDouble()
+		second.start()
+		for lagging.stored[g.id].Standing != backend.Proven && w.now < healingTime {
+			w.pass(ms / 10)
+		}
+		w.cut(second, lagging, time.Hour)
+		w.pass(w.electionTimeout / 2)
+		if !g.isFounded() || lagging.stored[g.id].Last != 1 {
+			w.fail("the second process has not founded the group without host 3")
+		}
+		w.calm()
+		w.finish()
+	})
+}
