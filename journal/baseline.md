@@ -17,6 +17,8 @@ If one does, pin again with a commit of the same subject, and say why here. The 
 
 ## The pin has moved
 
-Nothing has been published, so the formats changed in place for [identities](identity.md), sessions, credit and Pebble's layout, and the golden bytes with them.
+Nothing has been published, so the formats changed in place for [identities](identity.md), sessions, credit, Pebble's layout and seats, and the golden bytes with them.
 A release from before such a change cannot talk to one from after it, so each was followed by a new commit of that subject. For now the test therefore shows little more than
 one tree does. Speed is still measured against a709bea.
+
+To move the pin: `git commit --allow-empty -m "release: baseline, with ..."`.
