@@ -1,18 +1,22 @@
 #!/bin/sh
-# Checks every model with spin, and that spin rejects every broken variant.
+# Checks every model, and that every broken variant is rejected.
 # Usage: check.sh [list], or check.sh followed by one line of a list.
-# It needs spin and a C compiler. JOBS checks run at a time.
+# It needs Go, and for the .pml files spin and a C compiler. JOBS checks run at a time.
 set -eu
 here=$(cd "$(dirname "$0")" && pwd)
 
-# verify EXPECTED MODEL DEFINE... runs one line of a list.
-verify() {
-	expected=$1 model=$2
-	shift 2
-	work=$(mktemp -d)
-	trap 'rm -rf "$work"' EXIT
-	cd "$work"
-	began=$(date +%s)
+# Each of the next two searches a model, writes the file out, and sets found, size and reason.
+
+search_seats() {
+	found=incomplete
+	if go run -C "$here/seats" . "$@" >out 2>&1; then
+		found=fails
+		[ "$(head -n 1 out)" != holds ] || found=holds
+	fi
+	size=$(sed -n 2p out) reason=$(sed 2d out)
+}
+
+search_promela() {
 	# States are stored whole: no hashing that could skip one.
 	# shellcheck disable=SC2046
 	{ spin $(printf -- '-D%s ' "$@") -a "$here/$model.pml" &&
@@ -26,9 +30,21 @@ verify() {
 	else
 		found=incomplete
 	fi
-	states=$(awk '/states, stored/ { printf "%d", $1 }' out)
-	printf '%-10s %9s states %4d s  %s %s\n' "$found" "$states" $(($(date +%s) - began)) "$model" "$*"
-	[ -z "${VERBOSE:-}" ] || grep 'assertion violated' out | cut -c1-160
+	size=$(awk '/states, stored/ { printf "%d states", $1 }' out)
+	reason=$(grep 'assertion violated' out | cut -c1-160)
+}
+
+# verify EXPECTED MODEL WORD... runs one line of a list.
+verify() {
+	expected=$1 model=$2
+	shift 2
+	work=$(mktemp -d)
+	trap 'rm -rf "$work"' EXIT
+	cd "$work"
+	began=$(date +%s)
+	if [ "$model" = seats ]; then search_seats "$@"; else search_promela "$@"; fi
+	printf '%-10s %24s %4d s  %s %s\n' "$found" "$size" $(($(date +%s) - began)) "$model" "$*"
+	[ -z "${VERBOSE:-}" ] || echo "$reason"
 	[ "$found" = "$expected" ] || { echo "FAIL: expected that it $expected"; cat out; exit 1; }
 }
 

@@ -1,0 +1,283 @@
+package main
+
+// The kinds of action. Each says what it makes of the fields i, c and x.
+const (
+	doStand   = iota // store i campaigns for term x
+	doVote           // store i votes for campaign c
+	doAppend         // store i takes leader c's log up to x; with x = 0 it is a heartbeat
+	doLearn          // the same, and it learns what is committed
+	doInstall        // store i installs leader c's snapshot
+	doDeliver        // held reply x arrives
+
+	doRead    // a read arrives at leader c
+	doWrite   // leader c appends a write
+	doRejoin  // leader c appends a Rejoin for host x
+	doConfirm // leader c appends an Accept for host x
+	doAdd     // leader c adds host x as a learner
+	doDismiss // leader c removes the learner x
+	doDemote  // leader c demotes the voter x
+	doReplace // leader c promotes the learners, and removes the voters, in the set x
+	doLeave   // leader c leaves a joint configuration
+
+	doEmpty   // host x starts on a new store
+	doLower   // store i as it is now starts again, stale: restored under its mark, imported, or (x = 1) taken up and still accepted
+	doReboot  // store i loses its mark
+	doCrash   // store i restarts with its mark
+	doCopy    // store i is copied byte for byte
+	doWake    // the copy i starts, without a mark
+	doRetire  // every other started copy of store i is destroyed
+	doCompact // store i takes a snapshot
+	doDelete  // store i hears that it was removed, and deletes its replica
+	doVouch   // an operator vouches for store i
+	doAccept  // an operator accepts store i
+)
+
+// What becomes of a reply.
+const (
+	heard = iota
+	lost
+	held // and above: the place where it is held
+)
+
+type action struct{ kind, i, c, x, fate uint8 }
+
+// try takes an action if it can be taken, and reports whether it could.
+func (m *model) try(s *state, a action) bool {
+	ok := m.enabled(s, a)
+	if ok {
+		m.apply(s, a)
+	}
+	return ok
+}
+
+func (m *model) enabled(s *state, a action) bool {
+	if a.i >= s.nStores || a.c >= s.nCampaigns {
+		return false
+	}
+	t, c := &s.stores[a.i], &s.campaigns[a.c]
+	switch {
+	case a.kind == doDeliver:
+		return s.held[a.x].boot != 0
+	case a.kind >= doEmpty:
+		return m.mayBefall(s, t, a)
+	case a.kind >= doRead:
+		return c.running && c.won && m.leaderMay(s, c, a)
+	case !t.runs():
+		return false
+	case a.kind == doStand:
+		return a.x > t.term && s.nCampaigns < m.campaigns && m.mayCampaign(s, t)
+	case a.kind == doVote:
+		return t.standing != stale && !c.won && t.host != c.host && !s.newer(t.last, c.last) &&
+			(c.term > t.term || (c.term == t.term && !t.voted))
+	case a.kind == doInstall:
+		return c.won && c.term >= t.term && t.host != c.host && !s.has(t.last, c.base)
+	}
+	return c.won && c.term >= t.term && s.has(c.last, a.x) && (t.host != c.host || (c.running && c.store == a.i))
+}
+
+func (m *model) leaderMay(s *state, c *campaign, a action) bool {
+	switch {
+	case a.kind == doRead:
+		return !c.reading && s.used.reads < m.most.reads
+	case s.nEntries >= m.entries:
+		return false
+	case a.kind == doWrite:
+		return true
+	case a.kind == doRejoin:
+		return m.mayRejoin(s, c, a.x)
+	case a.kind == doConfirm:
+		p, r := s.peer(c, a.x), m.record(s, c.log, a.x)
+		return p.accepted && !r.accepted && m.keepsSeat(&p, r)
+	}
+	e := &s.entries[c.last]
+	return (a.kind == doLeave) == (e.before != e.after) && m.mayChange(s, c, s.target(c, a))
+}
+
+func (m *model) mayBefall(s *state, t *store, a action) bool {
+	used, most, room := &s.used, &m.most, s.nStores < maxStores
+	switch {
+	case a.kind == doEmpty:
+		return used.empties < most.empties && room
+	case a.kind == doWake:
+		return t.asleep && m.mayFork(s, t)
+	case !t.runs():
+		return false
+	}
+	switch a.kind {
+	case doLower:
+		return used.lowered < most.lowered && room && t.standing != stale
+	case doReboot:
+		return used.reboots < most.reboots
+	case doCrash:
+		return used.crashes < most.crashes
+	case doCopy:
+		return used.copies < most.copies && room
+	case doRetire: // a fork ends when one copy has rejoined since, and the others never run again
+		return s.forked == t.id+1 && t.proof > s.forkedAt && !s.anyCopy(t, func(o *store) bool { return o.proof > t.proof })
+	case doCompact:
+		return used.snapshots < most.snapshots && s.committed(t.last, t.term) > t.base
+	case doDelete:
+		return t.standing != stale && s.removed(t)
+	case doVouch: // the operator's word must be true: no copy of the store has gone on without it
+		return used.vouches < most.vouches && t.standing != stale && !t.vouched && s.forked != t.id+1
+	}
+	return used.accepts < most.accepts && !t.accepted
+}
+
+// mayFork holds the assumptions about byte copies: those of only one store have
+// diverged at a time, and none starts between a vouching and the Rejoin that ends it.
+func (m *model) mayFork(s *state, t *store) bool {
+	return (m.manyForks || s.forked == 0 || s.forked == t.id+1) &&
+		(m.forkWhileVouched || !s.anyCopy(t, func(o *store) bool { return o.runs() && o.vouched }))
+}
+
+func (s *state) anyCopy(t *store, is func(*store) bool) bool {
+	for i := range s.nStores {
+		if o := &s.stores[i]; o.id == t.id && is(o) {
+			return true
+		}
+	}
+	return false
+}
+
+// apply takes an action that is enabled.
+func (m *model) apply(s *state, a action) {
+	t, c := &s.stores[a.i], &s.campaigns[a.c]
+	switch {
+	case a.kind >= doEmpty:
+		m.befall(s, t, a)
+	case a.kind >= doRead:
+		m.act(s, c, a)
+	case a.kind == doDeliver:
+		m.hear(s, s.held[a.x])
+	case a.kind == doStand:
+		s.enterTerm(a.i, a.x)
+		t.voted = true
+		c = &s.campaigns[s.nCampaigns]
+		*c = campaign{store: a.i, host: t.host, term: a.x, log: t.log, commit: t.commit, boots: s.boots, running: true}
+		s.nCampaigns++
+		m.count(s, c)
+	default:
+		m.answer(s, t, c, a)
+	}
+}
+
+// answer has a store act on a request, and reply.
+func (m *model) answer(s *state, t *store, c *campaign, a action) {
+	s.enterTerm(a.i, c.term)
+	switch {
+	case a.kind == doVote:
+		t.voted = true
+	case a.kind == doInstall:
+		t.log, a.x = log{c.base, c.base, c.records}, c.base
+	case !s.has(t.last, a.x):
+		t.last = a.x
+	}
+	if a.kind >= doLearn {
+		m.learn(s, t, a.x, c.term)
+	}
+	r := reply{a.c, t.host, t.says()}
+	r.voted, r.match, r.round = a.kind == doVote, a.x, c.round
+	if m.mustReach {
+		r.last = t.last
+	}
+	switch {
+	case t.host == c.host:
+		m.count(s, c)
+	case a.fate == heard:
+		m.hear(s, r)
+	case a.fate >= held:
+		s.held[a.fate-held] = r
+	}
+}
+
+// act takes a leader's action.
+func (m *model) act(s *state, c *campaign, a action) {
+	switch a.kind {
+	case doRead:
+		s.used.reads++
+		c.reading, c.round, c.mustSee = true, c.round+1, s.lastCommitted()
+		m.count(s, c)
+	case doWrite:
+		m.add(s, c, entry{})
+	case doRejoin:
+		p, r := s.peer(c, a.x), m.record(s, c.log, a.x)
+		e := entry{kind: rejoin, host: a.x, boot: p.boot, id: p.id, seat: r.seat, accepted: r.accepted}
+		if !m.keepsSeat(&p, r) {
+			e.seat, e.accepted = s.nEntries+1, m.acceptAtOnce && p.accepted
+		}
+		m.add(s, c, e)
+	case doConfirm:
+		m.add(s, c, entry{kind: accept, host: a.x})
+	default:
+		if a.kind != doLeave {
+			s.used.changes++
+		}
+		m.add(s, c, entry{kind: change, config: s.target(c, a)})
+	}
+}
+
+// befall takes the actions that need no message.
+func (m *model) befall(s *state, t *store, a action) {
+	switch a.kind {
+	case doEmpty:
+		s.used.empties++
+		s.addStale(store{host: a.x, ticket: ticket{seat: noSeat}})
+	case doLower:
+		s.used.lowered++
+		n := store{host: t.host, term: t.term, log: t.log, ticket: ticket{seat: noSeat}, accepted: t.accepted && a.x == 1}
+		if m.staleKeepsSeat {
+			n.ticket = t.ticket
+		}
+		s.addStale(n)
+	case doReboot:
+		s.used.reboots++
+		s.restart(a.i, unproven)
+	case doCrash:
+		s.used.crashes++
+		s.restart(a.i, proven)
+	case doCopy:
+		s.used.copies++
+		s.stores[s.nStores] = *t
+		s.stores[s.nStores].asleep = true
+		s.nStores++
+	case doWake:
+		t.asleep, s.forked, s.forkedAt = false, t.id+1, s.nEntries
+		s.restart(a.i, unproven)
+	case doRetire:
+		for i := range s.nStores {
+			if o := &s.stores[i]; i != a.i && o.id == t.id && !o.asleep {
+				o.gone = true
+				s.resign(i)
+			}
+		}
+		s.forked, s.forkedAt = 0, 0
+	case doCompact:
+		s.used.snapshots++
+		m.compact(s, a.i)
+	case doDelete:
+		*t = store{host: t.host, id: t.id, accepted: t.accepted, ticket: ticket{seat: noSeat}}
+		s.restart(a.i, stale)
+	case doVouch:
+		s.used.vouches++
+		s.vouch(a.i)
+	case doAccept:
+		s.used.accepts++
+		t.accepted = true
+	}
+}
+
+func (s *state) addStale(t store) {
+	s.boots++
+	t.id, t.boot = s.nStores, s.boots
+	s.stores[s.nStores] = t
+	s.nStores++
+}
+
+func (s *state) vouch(stores ...uint8) {
+	for _, i := range stores {
+		if t := &s.stores[i]; t.standing != stale {
+			t.standing, t.vouched = proven, true
+		}
+	}
+}

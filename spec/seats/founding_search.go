@@ -1,0 +1,183 @@
+package main
+
+import (
+	"fmt"
+	"hash/maphash"
+	"math/rand/v2"
+	"slices"
+	"strings"
+)
+
+func runFounding(words []string) (outcome, error) {
+	var m foundingModel
+	var walks int
+	err := parse(words, map[string]*bool{
+		"late": &m.late, "return": &m.oldDisksRun, "heal": &m.heal, "always": &m.always,
+		"NO_TOKEN": &m.noToken, "NO_FENCE": &m.noFence, "DELETE_AT_ONCE": &m.deleteAtOnce, "DELETE_UNCHECKED": &m.deleteUnchecked,
+		"ANY_BOOT": &m.anyBoot, "MAJORITY_SHOWN": &m.majorityShown,
+		"BLANK_CAMPAIGNS": &m.blankCampaigns, "STALE_TAKES_ENTRY": &m.staleTakesEntry,
+		"YIELDS_TO_ANYONE": &m.yieldsToAnyone, "NEVER_YIELDS": &m.neverYields,
+	}, map[string]any{"founders": &m.founders, "attempts": &m.attempts, "crashes": &m.crashes, "disks": &m.newDisks, "walks": &walks},
+		func() { m.attempts, m.crashes, m.late = maxAttempts-1, 6, true })
+	switch {
+	case err != nil:
+		return outcome{}, err
+	case m.founders < 2 || m.founders > maxHosts || m.founders+m.newDisks > maxDisks || m.attempts >= maxAttempts:
+		return outcome{}, fmt.Errorf("there must be 2 to %d founders, and at most %d disks and %d attempts", maxHosts, maxDisks, maxAttempts-1)
+	case walks > 0:
+		return m.walks(walks), nil
+	}
+	return m.search(), nil
+}
+
+// check requires that at most one incarnation has committed. With heal, founding must also finish if the faults end here, on any
+// choice of one disk for each host. Unless "always" is given, it need not after an attempt has overlooked another.
+func (m *foundingModel) check(s *founding) string {
+	committed := 0
+	for k := range s.nAttempts {
+		if m.committed(&s.attempts[k]) {
+			committed++
+		}
+	}
+	switch {
+	case committed > 1:
+		return "two incarnations commit"
+	case m.heal && (m.always || !s.overlooked) && !m.finishesOnAnyDisks(*s, 0):
+		return "founding cannot finish"
+	}
+	return holds.String()
+}
+
+func (m *foundingModel) finishesOnAnyDisks(s founding, host uint8) bool {
+	if host == m.founders {
+		return m.finishes(&s)
+	}
+	for keep, t := range s.disks[:s.nDisks] {
+		if t.host != host || t.gone {
+			continue
+		}
+		next := s
+		for d := range s.nDisks {
+			if s.disks[d].host == host && int(d) != keep {
+				next.disks[d] = disk{host: host, gone: true}
+			}
+		}
+		if !m.finishesOnAnyDisks(next, host+1) {
+			return false
+		}
+	}
+	return true
+}
+
+// finishes restarts every host, lets any incarnation go on that can, and calls Create once more.
+// Every founder must end with index 2 of the only incarnation that has committed.
+func (m *foundingModel) finishes(s *founding) bool {
+	u := *m
+	u.attempts = maxAttempts
+	each := func(k uint8, kinds ...uint8) {
+		for _, kind := range kinds {
+			for d := range s.nDisks {
+				if kind != ask || !s.attempts[k].founded {
+					u.try(s, step{kind, k, d})
+				}
+			}
+		}
+	}
+	for d := range s.nDisks {
+		s.reboot(d)
+	}
+	for k := range s.nAttempts {
+		s.attempts[k].elected = false
+		if each(k, elect); s.attempts[k].elected {
+			each(k, take, invite, invite, take)
+			return m.allHold(s, k)
+		}
+	}
+	k := s.nAttempts
+	each(k, create, ask, erase, ask, invite, take)
+	return m.allHold(s, k)
+}
+
+func (m *foundingModel) allHold(s *founding, k uint8) bool {
+	for i := range s.nAttempts {
+		if m.committed(&s.attempts[i]) != (i == k) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(s.disks[:s.nDisks], func(t disk) bool { return !t.gone && (t.incarnation != k+1 || !t.full) })
+}
+
+// search goes breadth first, so the schedule that it finds is a shortest one.
+func (m *foundingModel) search() outcome {
+	type link struct {
+		from uint64
+		step
+	}
+	seed, first := maphash.MakeSeed(), m.start()
+	hash := func(s *founding) uint64 { return maphash.Bytes(seed, bytesOf(s)) }
+	seen := map[uint64]link{hash(&first): {}}
+	for queue := []founding{first}; len(queue) > 0; queue = queue[1:] {
+		s, next := &queue[0], queue[0]
+		from := hash(s)
+		for n := range int(nSteps * max(s.nAttempts, 1) * s.nDisks) {
+			x := step{kind: uint8(n % nSteps), d: uint8(n/nSteps) % s.nDisks, k: uint8(n/nSteps) / s.nDisks}
+			if !m.try(&next, x) {
+				continue
+			}
+			at := hash(&next)
+			if _, ok := seen[at]; !ok {
+				seen[at], queue = link{from, x}, append(queue, next)
+				if v := m.check(&next); v != holds.String() {
+					var trace []step
+					for ; seen[at].from != 0; at = seen[at].from {
+						trace = slices.Insert(trace, 0, seen[at].step)
+					}
+					return outcome{v, fmt.Sprintf("%d states", len(seen)), m.narrate(trace)}
+				}
+			}
+			next = *s
+		}
+	}
+	return outcome{verdict: holds.String(), size: fmt.Sprintf("%d states", len(seen))}
+}
+
+// walks runs the random schedules with the seeds from 1 to n. Most steps belong to the latest attempt, so that it gets somewhere.
+func (m *foundingModel) walks(n int) outcome {
+	out, failed, shortest := outcome{verdict: holds.String()}, 0, 0
+	for seed := range uint64(n) {
+		rng := rand.New(rand.NewPCG(seed+1, 1))
+		pick := func(n uint8) uint8 { return uint8(rng.UintN(uint(n))) }
+		s, calm := m.start(), 2+pick(30)
+		var trace []step
+		for range rng.IntN(400 * int(m.founders)) {
+			x := step{pick(nSteps), max(s.nAttempts, 1) - 1, pick(s.nDisks)}
+			if pick(3) == 0 {
+				x.k = pick(x.k + 1)
+			}
+			if fault := x.kind == create || x.kind >= crash; (!fault || pick(calm) == 0) && m.try(&s, x) {
+				trace = append(trace, x)
+			}
+		}
+		if v := m.check(&s); v != holds.String() {
+			if failed++; failed == 1 || len(trace) < shortest {
+				out.verdict, out.story, shortest = v, m.narrate(trace), len(trace)
+			}
+		}
+	}
+	out.size = fmt.Sprintf("%d/%d schedules", failed, n)
+	return out
+}
+
+func (m *foundingModel) narrate(trace []step) string {
+	var story strings.Builder
+	s := m.start()
+	for _, x := range trace {
+		m.try(&s, x)
+		t, k := s.disks[x.d], fmt.Sprint(x.k+1)
+		fmt.Fprintf(&story, "    %c%d %s; it has %+v\n", 'A'+t.host, x.d, [...]string{
+			"calls Create", "answers attempt " + k, "answers attempt " + k + ", late", "waits as the late answer reaches attempt " + k,
+			"is deleted by attempt " + k, "hears from the leader of incarnation " + k, "takes index 2", "is elected", "restarts", "is replaced",
+		}[x.kind], t.replica)
+	}
+	return story.String()
+}

@@ -1,0 +1,235 @@
+package main
+
+// record is what a log says of a host.
+type record struct {
+	ticket
+	boot, id             uint8
+	accepted, inSnapshot bool
+}
+
+// record returns what a log says of a host: its last Rejoin, committed or not, unless it has been removed since.
+func (m *model) record(s *state, l log, host uint8) (r record) {
+	for at := l.last; ; at = s.entries[at].parent {
+		if at == l.base && at != 0 && !r.inSnapshot {
+			at, r.inSnapshot = l.records, true
+		}
+		switch e := &s.entries[at]; {
+		case !e.members.has(host) && (at == 0 || !m.keepsRecords):
+			return record{ticket: ticket{seat: noRecord}, id: noRecord}
+		case at == 0:
+			return record{boot: 1, id: host, accepted: true}
+		case e.kind == rejoin && e.host == host:
+			return record{ticket{e.seat, at}, e.boot, e.id, r.accepted || e.accepted, r.inSnapshot}
+		case e.kind == accept && e.host == host:
+			r.accepted = true
+		case m.promotionAccepts && e.votes(host) && !s.entries[e.parent].votes(host):
+			r.accepted = true
+		}
+	}
+}
+
+// judge returns what a reply counts for, by a log.
+func (m *model) judge(s *state, l log, host uint8, p *peer) uint8 {
+	if p.standing == stale {
+		return stale
+	}
+	switch r := m.record(s, l, host); {
+	case m.noRecord, m.trustsNewcomers && r.seat == noRecord:
+	case m.byStore:
+		if p.id != r.id || (m.mustReach && !s.has(p.last, r.proof)) {
+			return stale
+		}
+	case p.seat != r.seat:
+		return stale
+	case p.proof != r.proof && !p.vouched && !m.noProof:
+		if m.proofOrStale && p.boot != r.boot {
+			return stale
+		}
+		return unproven
+	}
+	return p.standing
+}
+
+// ownStanding is a replica's standing as judged by its own log.
+func (m *model) ownStanding(s *state, t *store) uint8 {
+	p := t.says()
+	p.last = t.last
+	return m.judge(s, t.log, t.host, &p)
+}
+
+// standing is how a candidate or leader judges a member, itself included.
+func (m *model) standing(s *state, c *campaign, host uint8, p *peer) uint8 {
+	switch {
+	case m.trustsSelf && host == c.host:
+		return p.standing
+	case m.committedOnly:
+		return m.judge(s, log{last: c.commit}, host, p)
+	}
+	return m.judge(s, c.log, host, p)
+}
+
+// quorum reports whether enough voters agree, in both halves of the configuration. Enough is a
+// majority of proven voters, or a majority plus one, counting unproven boots that are older than the campaign.
+func (m *model) quorum(s *state, c *campaign, judged bool, agrees func(peer) bool) bool {
+	var sure, counted set
+	for h := range m.hosts {
+		p := s.peer(c, h)
+		if !agrees(p) {
+			continue
+		}
+		weight := p.standing
+		if judged {
+			weight = m.standing(s, c, h, &p)
+		}
+		if weight == proven {
+			sure |= only(h)
+		}
+		if weight == proven || (weight == unproven && p.boot <= c.boots) {
+			counted |= only(h)
+		}
+	}
+	enough := func(voters set) bool {
+		return sure.majorityOf(voters) || (counted&voters).size() > voters.size()/2+1
+	}
+	return enough(s.entries[c.last].before) && enough(s.entries[c.last].after)
+}
+
+// withinLimit reports whether a majority of a configuration's voters has accepted seats, not counting some hosts.
+func (m *model) withinLimit(s *state, c *campaign, in config, without set) bool {
+	l, accepted := c.log, set(0)
+	if m.limitOnCommit {
+		l = log{last: c.commit}
+	}
+	for h := range m.hosts {
+		if m.record(s, l, h).accepted {
+			accepted |= only(h)
+		}
+	}
+	if m.limitOnOneHalf {
+		in.after = in.before
+	}
+	return m.noLimit || in.majority(accepted&^without)
+}
+
+func (m *model) keepsSeat(p *peer, r record) bool {
+	if m.byStore {
+		return p.id == r.id
+	}
+	return p.seat == r.seat
+}
+
+// mayRejoin reports whether a leader appends a Rejoin for a member.
+func (m *model) mayRejoin(s *state, c *campaign, host uint8) bool {
+	p, r, in := s.peer(c, host), m.record(s, c.log, host), s.entries[c.last].config
+	switch {
+	case p.boot == 0 || !in.members.has(host):
+		return false
+	case p.boot == r.boot: // only a further Rejoin ends the vouching of a boot that has taken its ticket
+		return p.vouched && p.ticket == r.ticket && !m.vouchingLasts
+	case !p.vouched && m.standing(s, c, host, &p) == proven:
+		return false
+	case m.keepsSeat(&p, r) || (m.acceptAtOnce && p.accepted):
+		return true
+	}
+	return m.withinLimit(s, c, in, only(host))
+}
+
+// mayCampaign goes by the durable standing. A replica that its own log makes stale does not count itself, but
+// must campaign all the same: it may have the longest log, and so refuse its vote to everyone else.
+// For the same reason a former voter campaigns until it knows the change to be committed.
+func (m *model) mayCampaign(s *state, t *store) bool {
+	e := &s.entries[t.last]
+	return t.standing != stale && (e.votes(t.host) || s.entries[s.entries[e.changed].parent].votes(t.host) || m.learnersCampaign) &&
+		(!m.staleNeverCampaigns || m.ownStanding(s, t) != stale)
+}
+
+// mayChange reports whether a leader may go to a configuration. It follows membership.go in internal/raft.
+func (m *model) mayChange(s *state, c *campaign, to config) bool {
+	e := &s.entries[c.last]
+	if s.entries[c.commit].term != c.term || e.changed > c.commit {
+		return false
+	}
+	if e.before != e.after {
+		return to == s.afterJoint(c)
+	}
+	if s.used.changes == m.most.changes || to == e.config || to.after == 0 {
+		return false
+	}
+	var sound set
+	for h := range m.hosts {
+		if p := s.peer(c, h); m.standing(s, c, h, &p) == proven {
+			sound |= only(h)
+		}
+	}
+	ready := to.after == e.after || (to.after&^e.after&^sound == 0 && sound.majorityOf(to.after))
+	return ready && (m.changesFreely || m.withinLimit(s, c, to, 0))
+}
+
+// target returns the configuration that an action asks for.
+// Hosts are added as learners. Voters are demoted one at a time, and promoted or removed in any number.
+func (s *state) target(c *campaign, a action) config {
+	to, hosts := s.entries[c.last].config, set(a.x)
+	switch a.kind {
+	case doAdd:
+		to.members |= only(a.x)
+	case doDemote:
+		to.after &^= only(a.x)
+		to.before = to.after
+	case doDismiss:
+		if !to.votes(a.x) {
+			to.members &^= only(a.x)
+		}
+	case doReplace: // of the hosts in x, the learners are promoted and the voters removed
+		hosts &= to.members
+		if to.after ^= hosts; hosts.size() == 1 {
+			to.members, to.before = to.members&^(hosts&to.before), to.after
+		}
+	default:
+		return s.afterJoint(c)
+	}
+	return to
+}
+
+func (s *state) afterJoint(c *campaign) config {
+	e := &s.entries[c.last]
+	return config{e.members &^ (e.before &^ e.after), e.after, e.after}
+}
+
+// learn has a replica learn what is committed up to an entry. It takes the ticket
+// on its own record, if that names its boot and is committed, as all in a snapshot is.
+func (m *model) learn(s *state, t *store, upTo, term uint8) {
+	upTo = s.committed(upTo, term)
+	if m.committedOnly {
+		t.commit = max(t.commit, upTo)
+	}
+	r := m.record(s, t.log, t.host)
+	if r.inSnapshot && m.noTicketFromSnapshot {
+		return
+	}
+	if r.boot == t.boot && (r.proof > t.proof) && (r.inSnapshot || s.has(upTo, r.proof)) {
+		t.ticket, t.standing, t.vouched = r.ticket, proven, false
+	}
+}
+
+// refusesRecovery is Recover's guard: a majority of the voters answers and is not stale.
+// A peer with a newer log is taken at its word, which is how its own log judges it.
+func (m *model) refusesRecovery(s *state, asker *store, on []uint8) bool {
+	var able set
+	for _, i := range on {
+		t := &s.stores[i]
+		if m.refusesOlder && t.standing != stale && s.newer(t.last, asker.last) {
+			return true
+		}
+		p := t.says()
+		standing := m.judge(s, asker.log, t.host, &p)
+		if m.recoverUnjudged {
+			standing = t.standing
+		} else if s.newer(t.last, asker.last) && !m.recoverByOwnLog {
+			standing = m.ownStanding(s, t)
+		}
+		if standing == proven || (standing == unproven && !m.recoverCountsProven) {
+			able |= only(t.host)
+		}
+	}
+	return s.entries[asker.last].majority(able)
+}

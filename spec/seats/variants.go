@@ -1,0 +1,84 @@
+package main
+
+// rule is Afloat's rule when it is zero. Each field departs from it in one way.
+type rule struct {
+	// Seats.
+	noRecord            bool // standings alone
+	committedOnly       bool // a replica goes by the last Rejoin that it knows to be committed
+	byStore             bool // the record names a store, and not a seat
+	mustReach           bool // with byStore: the voter's log must also hold its last Rejoin
+	trustsSelf          bool // a candidate or leader does not judge itself
+	noProof             bool // a proven replica counts as proven whatever Rejoin it shows
+	proofOrStale        bool // a replica that shows an earlier Rejoin is stale, not unproven
+	staleKeepsSeat      bool // a replica that is lowered to stale still shows its seat
+	staleNeverCampaigns bool // a replica that its own log makes stale does not campaign
+	vouchingLasts       bool // no Rejoin is appended for the boot on record, so nothing ends its vouching
+
+	// Acceptance.
+	noLimit       bool // new seats are given without limit
+	limitOnCommit bool // the limit looks only at committed entries
+	acceptAtOnce  bool // an accepted store's seat is accepted before the store has taken it up
+
+	// Reads and snapshots.
+	unjudgedReads        bool // a read's quorum takes each voter at its word
+	firstRecords         bool // every snapshot has the founders' records
+	recordsOfTail        bool // a snapshot has the records of the whole log, uncommitted ones too
+	noTicketFromSnapshot bool // a replica takes a ticket only from an entry
+
+	// Membership.
+	keepsRecords     bool // a record outlives its host's removal
+	trustsNewcomers  bool // a member without a record is taken at its word
+	changesFreely    bool // a change may leave the accepted seats in a minority
+	limitOnOneHalf   bool // the limit looks only at the old half of a joint configuration
+	promotionAccepts bool // promoting a learner accepts its seat
+
+	// Recover.
+	recoverUnjudged     bool // it goes by durable standings
+	recoverByOwnLog     bool // it judges a peer with a newer log by the asker's too
+	recoverCountsProven bool // it does not count unproven voters
+
+	// Broken assumptions.
+	manyForks        bool // several hosts run on diverged byte copies at once
+	forkWhileVouched bool // a byte copy starts while its original is vouched for
+
+	// Remedies for the known limits, which show that nothing else is wrong.
+	learnersCampaign bool // any replica that is not stale may campaign
+	vouchesTwice     bool // the operator vouches again if once was not enough
+	refusesOlder     bool // Recover refuses if a peer that is not stale has a newer log
+}
+
+// variants names the fields.
+func (r *rule) variants() map[string]*bool {
+	return map[string]*bool{
+		"NO_RECORD":               &r.noRecord,
+		"COMMITTED_ONLY":          &r.committedOnly,
+		"BY_STORE":                &r.byStore,
+		"MUST_REACH":              &r.mustReach,
+		"TRUSTS_SELF":             &r.trustsSelf,
+		"NO_PROOF":                &r.noProof,
+		"PROOF_OR_STALE":          &r.proofOrStale,
+		"STALE_KEEPS_SEAT":        &r.staleKeepsSeat,
+		"STALE_NEVER_CAMPAIGNS":   &r.staleNeverCampaigns,
+		"VOUCHING_LASTS":          &r.vouchingLasts,
+		"NO_LIMIT":                &r.noLimit,
+		"LIMIT_ON_COMMIT":         &r.limitOnCommit,
+		"ACCEPT_AT_ONCE":          &r.acceptAtOnce,
+		"UNJUDGED_READS":          &r.unjudgedReads,
+		"FIRST_RECORDS":           &r.firstRecords,
+		"RECORDS_OF_TAIL":         &r.recordsOfTail,
+		"NO_TICKET_FROM_SNAPSHOT": &r.noTicketFromSnapshot,
+		"KEEPS_RECORDS":           &r.keepsRecords,
+		"TRUSTS_NEWCOMERS":        &r.trustsNewcomers,
+		"CHANGES_FREELY":          &r.changesFreely,
+		"LIMIT_ON_ONE_HALF":       &r.limitOnOneHalf,
+		"PROMOTION_ACCEPTS":       &r.promotionAccepts,
+		"RECOVER_UNJUDGED":        &r.recoverUnjudged,
+		"RECOVER_BY_OWN_LOG":      &r.recoverByOwnLog,
+		"RECOVER_COUNTS_PROVEN":   &r.recoverCountsProven,
+		"MANY_FORKS":              &r.manyForks,
+		"FORK_WHILE_VOUCHED":      &r.forkWhileVouched,
+		"LEARNERS_CAMPAIGN":       &r.learnersCampaign,
+		"VOUCHES_TWICE":           &r.vouchesTwice,
+		"REFUSES_OLDER":           &r.refusesOlder,
+	}
+}
