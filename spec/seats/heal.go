@@ -140,7 +140,7 @@ func (m *model) checkRecover(s *state, on []uint8, host uint8) (verdict, []uint8
 func (m *model) checkGuard(s *state, on []uint8) verdict {
 	refused, allowed, harmful := false, false, false
 	for _, i := range on {
-		if t := &s.stores[i]; t.standing != stale && s.entries[t.last].members.has(t.host) {
+		if t := &s.stores[i]; t.standing != stale {
 			no := m.refusesRecovery(s, t, on)
 			lacks := !s.has(t.last, s.lastCommitted())
 			refused, allowed, harmful = refused || no, allowed || !no, harmful || (lacks && !no)

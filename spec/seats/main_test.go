@@ -12,7 +12,7 @@ func TestTheRulesHoldAndTheirVariantsFail(t *testing.T) {
 		"voters=3 entries=2 campaigns=2 empties=1 recover bits=20":                  "holds",
 		"voters=3 entries=2 campaigns=2 empties=1 recover bits=20 RECOVER_UNJUDGED": noRecovery.String(),
 		"walks=3000 voters=3 durable":                                               "holds",
-		"walks=3000 voters=3 NO_RECORD":                                             lostWrite.String(),
+		"walks=3000 voters=3 NO_RECORD":                                             twoLeaders.String(),
 		"walks=3000 voters=3 UNJUDGED_READS":                                        staleRead.String(),
 		"walks=3000 voters=3 durable CHANGES_FREELY":                                notDurable.String(),
 		"walks=1000 voters=3 copies=0 heal":                                         "holds",

@@ -212,7 +212,7 @@ func (m *model) learn(s *state, t *store, upTo, term uint8) {
 }
 
 // refusesRecovery is Recover's guard: a majority of the voters answers and is not stale.
-// A peer with a newer log is taken at its word, which is how its own log judges it.
+// Each says how its own log judges it. One with a newer log is taken at that word, and the asker's log judges the others too.
 func (m *model) refusesRecovery(s *state, asker *store, on []uint8) bool {
 	var able set
 	for _, i := range on {
@@ -221,11 +221,12 @@ func (m *model) refusesRecovery(s *state, asker *store, on []uint8) bool {
 			return true
 		}
 		p := t.says()
-		standing := m.judge(s, asker.log, t.host, &p)
-		if m.recoverUnjudged {
-			standing = t.standing
-		} else if s.newer(t.last, asker.last) && !m.recoverByOwnLog {
+		standing := t.standing
+		if !m.recoverUnjudged && s.entries[t.last].members.has(t.host) {
 			standing = m.ownStanding(s, t)
+		}
+		if !m.recoverUnjudged && (m.recoverByOwnLog || !s.newer(t.last, asker.last)) {
+			standing = min(standing, m.judge(s, asker.log, t.host, &p))
 		}
 		if standing == proven || (standing == unproven && !m.recoverCountsProven) {
 			able |= only(t.host)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"hash/maphash"
 	"runtime"
 	"slices"
@@ -22,7 +23,7 @@ func (r *result) fail(v verdict, trace []action) {
 	r.failed.Add(1)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.verdict == holds || len(trace) < len(r.trace) {
+	if r.verdict == holds || cmp.Or(cmp.Compare(len(trace), len(r.trace)), cmp.Compare(v, r.verdict)) < 0 {
 		r.verdict, r.trace = v, slices.Clone(trace)
 	}
 }
