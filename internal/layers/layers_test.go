@@ -18,7 +18,7 @@ const module = "github.com/afloat-raft/afloat"
 // tiers lists the folders from the top down. A package may import its own tier
 // and those below it. A folder stands for all beneath it that is not listed itself.
 var tiers = [][]string{
-	{"cmd", "e2e", "examples", "mutants", "internal/layers"},
+	{"cmd", "e2e", "examples", "mutants", "spec", "internal/layers"},
 	{"internal/local", "internal/supervise", "internal/handoff", "internal/load", "internal/torture", "internal/witness", "internal/sim"},
 	{"kv", "fleet", "afloattest"},
 	{"."},

@@ -17,16 +17,17 @@ const (
 
 // foundingRule is Afloat's rule when it is zero. Each field breaks a clause.
 type foundingRule struct {
-	noToken         bool // an attempt believes the answers to another
-	noFence         bool // a replica that says blank stays in term 1
-	deleteAtOnce    bool // blank replicas are deleted before all have answered
-	deleteUnchecked bool // a replica obeys that order even if it is no longer blank
-	anyBoot         bool // any boot of a founder may take its first seat
-	majorityShown   bool // index 2 is appended once a majority is proven
-	blankCampaigns  bool // a blank replica campaigns
-	staleTakesEntry bool // a stale replica takes index 2 before that is committed
-	yieldsToAnyone  bool // a proven blank replica deletes itself for any leader of another incarnation
-	neverYields     bool // no replica deletes itself for such a leader
+	noToken          bool // an attempt believes the answers to another
+	noFence          bool // a replica that says blank stays in term 1
+	deleteAtOnce     bool // blank replicas are deleted before all have answered
+	deleteUnaccepted bool // blank replicas are deleted though some founder has answered from a disk that is not accepted
+	deleteUnchecked  bool // a replica obeys that order even if it is no longer blank
+	anyBoot          bool // any boot of a founder may take its first seat
+	majorityShown    bool // index 2 is appended once a majority is proven
+	blankCampaigns   bool // a blank replica campaigns
+	staleTakesEntry  bool // a stale replica takes index 2 before that is committed
+	yieldsToAnyone   bool // a proven blank replica deletes itself for any leader of another incarnation
+	neverYields      bool // no replica deletes itself for such a leader
 }
 
 // foundingModel is a rule, and the bounds within which it is tried.
@@ -35,6 +36,8 @@ type foundingModel struct {
 	founders, attempts, crashes, newDisks uint8
 	late                                  bool // an answer may be late
 	oldDisksRun                           bool // a replaced disk may return at any time, even beside its successor
+	unaccepted                            bool // nobody accepts the new disks: they lie beneath volumes that are missing
+	alone                                 bool // but a host runs on one disk at a time
 	heal, always                          bool // see foundingModel.check
 }
 
@@ -46,9 +49,10 @@ type replica struct {
 }
 
 type disk struct {
-	host uint8
-	boot uint8 // of its replica, or of the next one: the disk's number plus 1 (see renew)
-	gone bool
+	host     uint8
+	boot     uint8 // of its replica, or of the next one: the disk's number plus 1 (see renew)
+	gone     bool
+	accepted bool
 	replica
 }
 
@@ -61,7 +65,10 @@ const (
 )
 
 // answer names the boot of a blank replica, or the one that the next replica will have.
-type answer struct{ says, boot uint8 }
+type answer struct {
+	says, boot uint8
+	accepted   bool
+}
 
 type attempt struct {
 	disk    uint8
@@ -113,13 +120,13 @@ func (m *foundingModel) committed(a *attempt) bool { return a.holders.majorityOf
 
 func (m *foundingModel) start() (s founding) {
 	for h := range m.founders {
-		s.addDisk(h)
+		s.addDisk(h, true)
 	}
 	return s
 }
 
-func (s *founding) addDisk(host uint8) {
-	s.disks[s.nDisks] = disk{host: host, boot: 1 + s.nDisks}
+func (s *founding) addDisk(host uint8, accepted bool) {
+	s.disks[s.nDisks] = disk{host: host, boot: 1 + s.nDisks, accepted: accepted}
 	s.nDisks++
 }
 
@@ -165,6 +172,11 @@ func (m *foundingModel) try(s *founding, x step) bool {
 		return false
 	}
 	before := *s
+	for d := range s.nDisks {
+		if m.alone && x.kind != deliver && d != x.d && s.disks[d].host == t.host {
+			s.reboot(d)
+		}
+	}
 	reaches := t.host != 0 || (a.running && a.disk == x.d) // a host sends nothing to itself
 	switch {
 	case x.kind == create && t.host == 0 && s.nAttempts < m.attempts:
@@ -175,7 +187,7 @@ func (m *foundingModel) try(s *founding, x step) bool {
 		s.crashes++
 		s.reboot(x.d)
 	case x.kind == replace && s.nDisks < m.founders+m.newDisks:
-		if s.addDisk(t.host); !m.oldDisksRun {
+		if s.addDisk(t.host, !m.unaccepted); !m.oldDisksRun {
 			*t = disk{host: t.host, gone: true}
 			s.abandon(x.d)
 		}
@@ -216,12 +228,12 @@ func (s *founding) seated(k uint8) (hosts set) {
 func (m *foundingModel) answer(t *disk) answer {
 	switch {
 	case t.incarnation == 0:
-		return answer{absent, t.boot}
+		return answer{absent, t.boot, t.accepted}
 	case t.full:
-		return answer{exists, t.boot}
+		return answer{exists, t.boot, t.accepted}
 	}
 	t.pastTerm1 = !m.noFence
-	return answer{blank, t.boot}
+	return answer{blank, t.boot, t.accepted}
 }
 
 // hear has an attempt act on an answer. Once all have answered it deletes the blank replicas, and once all are absent it founds.
@@ -234,20 +246,26 @@ func (m *foundingModel) hear(s *founding, k, host uint8, said answer) {
 		return
 	}
 	a.answers[host] = said
-	var answered, blanks set
+	var answered, blanks, accepted set
 	for h := range m.founders {
 		if a.answers[h].says != silent {
 			answered |= only(h)
+		}
+		if a.answers[h].accepted {
+			accepted |= only(h)
 		}
 		if a.answers[h].says == blank {
 			blanks |= only(h)
 		}
 	}
 	enough := answered == m.everyone()
-	if !enough && !m.deleteAtOnce {
+	switch {
+	case !enough && !m.deleteAtOnce, enough && !accepted.majorityOf(answered):
 		return
+	case blanks != 0 && accepted != answered && !m.deleteUnaccepted:
+		return // the missing volume may have index 2
 	}
-	s.overlooked = s.overlooked || s.overlooks(k)
+	s.overlooked = s.overlooked || m.overlooks(s, k)
 	for h := range m.founders {
 		if blanks.has(h) {
 			a.doomed[h] = a.answers[h].boot
@@ -262,10 +280,13 @@ func (m *foundingModel) hear(s *founding, k, host uint8, said answer) {
 	}
 }
 
-// overlooks reports whether attempt k goes ahead though another founding has had an election, or a disk that k has not heard from could take one further.
-func (s *founding) overlooks(k uint8) bool {
+// overlooks reports whether attempt k goes ahead though another founding has had an election,
+// or a disk that k has not heard from could take one further.
+func (m *foundingModel) overlooks(s *founding, k uint8) bool {
 	if slices.ContainsFunc(s.attempts[:], func(a attempt) bool { return a.elected }) {
 		return true
+	} else if m.unaccepted && m.alone {
+		return false // a missing volume is no excuse
 	}
 	for _, t := range s.disks[:s.nDisks] {
 		heard := s.attempts[k].answers[t.host].boot&^past == t.boot

@@ -12,9 +12,9 @@ func runFounding(words []string) (outcome, error) {
 	var m foundingModel
 	var walks int
 	err := parse(words, map[string]*bool{
-		"late": &m.late, "return": &m.oldDisksRun, "heal": &m.heal, "always": &m.always,
+		"late": &m.late, "return": &m.oldDisksRun, "unaccepted": &m.unaccepted, "alone": &m.alone, "heal": &m.heal, "always": &m.always,
 		"NO_TOKEN": &m.noToken, "NO_FENCE": &m.noFence, "DELETE_AT_ONCE": &m.deleteAtOnce, "DELETE_UNCHECKED": &m.deleteUnchecked,
-		"ANY_BOOT": &m.anyBoot, "MAJORITY_SHOWN": &m.majorityShown,
+		"DELETE_UNACCEPTED": &m.deleteUnaccepted, "ANY_BOOT": &m.anyBoot, "MAJORITY_SHOWN": &m.majorityShown,
 		"BLANK_CAMPAIGNS": &m.blankCampaigns, "STALE_TAKES_ENTRY": &m.staleTakesEntry,
 		"YIELDS_TO_ANYONE": &m.yieldsToAnyone, "NEVER_YIELDS": &m.neverYields,
 	}, map[string]any{"founders": &m.founders, "attempts": &m.attempts, "crashes": &m.crashes, "disks": &m.newDisks, "walks": &walks},
@@ -31,7 +31,7 @@ func runFounding(words []string) (outcome, error) {
 }
 
 // check requires that at most one incarnation has committed. With heal, founding must also finish if the faults end here, on any
-// choice of one disk for each host. Unless "always" is given, it need not after an attempt has overlooked another.
+// choice of one accepted disk for each host. Unless "always" is given, it need not after an attempt has overlooked another.
 func (m *foundingModel) check(s *founding) string {
 	committed := 0
 	for k := range s.nAttempts {
@@ -53,7 +53,7 @@ func (m *foundingModel) finishesOnAnyDisks(s founding, host uint8) bool {
 		return m.finishes(&s)
 	}
 	for keep, t := range s.disks[:s.nDisks] {
-		if t.host != host || t.gone {
+		if t.host != host || !t.accepted {
 			continue
 		}
 		next := s

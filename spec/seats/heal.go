@@ -136,20 +136,20 @@ func (m *model) checkRecover(s *state, on []uint8, host uint8) (verdict, []uint8
 }
 
 // checkGuard requires that a survivor which lacks a committed entry is refused if the stores can elect
-// a leader, and that some survivor is let through if they cannot, even after vouching.
+// a leader. An exact guard then refuses every survivor, and lets one through if they cannot, even after vouching.
 func (m *model) checkGuard(s *state, on []uint8) verdict {
 	refused, allowed, harmful := false, false, false
 	for _, i := range on {
 		if t := &s.stores[i]; t.standing != stale {
 			no := m.refusesRecovery(s, t, on)
-			lacks := !s.has(t.last, s.lastCommitted())
+			lacks := m.exact || !s.has(t.last, s.lastCommitted())
 			refused, allowed, harmful = refused || no, allowed || !no, harmful || (lacks && !no)
 		}
 	}
 	switch {
 	case harmful && m.canElect(s, on, nil):
 		return needlessRecovery
-	case refused && !allowed && !m.canElect(s, on, on):
+	case m.exact && refused && !allowed && !m.canElect(s, on, on):
 		return noRecovery
 	}
 	return holds

@@ -8,18 +8,18 @@ import (
 // This is a sample of ../checks.txt that takes a few seconds.
 func TestTheRulesHoldAndTheirVariantsFail(t *testing.T) {
 	for line, want := range map[string]string{
-		"voters=3 entries=2 campaigns=2 empties=1 reads=1 heal durable bits=20":     "holds",
-		"voters=3 entries=2 campaigns=2 empties=1 recover bits=20":                  "holds",
-		"voters=3 entries=2 campaigns=2 empties=1 recover bits=20 RECOVER_UNJUDGED": noRecovery.String(),
-		"walks=3000 voters=3 durable":                                               "holds",
-		"walks=3000 voters=3 NO_RECORD":                                             twoLeaders.String(),
-		"walks=3000 voters=3 UNJUDGED_READS":                                        staleRead.String(),
-		"walks=3000 voters=3 durable CHANGES_FREELY":                                notDurable.String(),
-		"walks=1000 voters=3 copies=0 heal":                                         "holds",
-		"walks=1000 voters=3 copies=0 heal NO_TICKET_FROM_SNAPSHOT":                 stuck.String(),
-		"founding founders=3 attempts=2 crashes=1 heal always":                      "holds",
-		"founding founders=3 attempts=2 heal always STALE_TAKES_ENTRY":              "founding cannot finish",
-		"founding founders=3 attempts=2 disks=1 return MAJORITY_SHOWN":              "two incarnations commit",
+		"voters=3 entries=2 campaigns=2 empties=1 reads=1 heal durable bits=20":           "holds",
+		"voters=3 entries=2 campaigns=2 empties=1 recover exact bits=20":                  "holds",
+		"voters=3 entries=2 campaigns=2 empties=1 recover exact bits=20 RECOVER_UNJUDGED": noRecovery.String(),
+		"walks=3000 voters=3 durable":                                                     "holds",
+		"walks=3000 voters=3 NO_RECORD":                                                   twoLeaders.String(),
+		"walks=3000 voters=3 UNJUDGED_READS":                                              staleRead.String(),
+		"walks=3000 voters=3 durable CHANGES_FREELY":                                      notDurable.String(),
+		"walks=1000 voters=3 copies=0 heal":                                               "holds",
+		"walks=1000 voters=3 copies=0 heal NO_TICKET_FROM_SNAPSHOT":                       stuck.String(),
+		"founding founders=3 attempts=2 crashes=1 heal always":                            "holds",
+		"founding founders=3 attempts=2 heal always STALE_TAKES_ENTRY":                    "founding cannot finish",
+		"founding founders=3 attempts=2 disks=1 return MAJORITY_SHOWN":                    "two incarnations commit",
 	} {
 		if out, err := run(strings.Fields(line)); err != nil || out.verdict != want {
 			t.Errorf("%s: got %q (%v), want %q\n%s", line, out.verdict, err, want, out.story)

@@ -211,22 +211,21 @@ func (m *model) learn(s *state, t *store, upTo, term uint8) {
 	}
 }
 
-// refusesRecovery is Recover's guard: a majority of the voters answers and is not stale.
-// Each says how its own log judges it. One with a newer log is taken at that word, and the asker's log judges the others too.
+// refusesRecovery is Recover's guard: a replica that is not stale answers with a newer
+// log, or a majority of the voters answers and is not stale by the asker's log.
 func (m *model) refusesRecovery(s *state, asker *store, on []uint8) bool {
 	var able set
 	for _, i := range on {
 		t := &s.stores[i]
-		if m.refusesOlder && t.standing != stale && s.newer(t.last, asker.last) {
-			return true
-		}
 		p := t.says()
-		standing := t.standing
-		if !m.recoverUnjudged && s.entries[t.last].members.has(t.host) {
+		standing := m.judge(s, asker.log, t.host, &p)
+		switch newer := t.standing != stale && s.newer(t.last, asker.last); {
+		case newer && m.recoverAtWord:
 			standing = m.ownStanding(s, t)
-		}
-		if !m.recoverUnjudged && (m.recoverByOwnLog || !s.newer(t.last, asker.last)) {
-			standing = min(standing, m.judge(s, asker.log, t.host, &p))
+		case newer:
+			return true
+		case m.recoverUnjudged:
+			standing = t.standing
 		}
 		if standing == proven || (standing == unproven && !m.recoverCountsProven) {
 			able |= only(t.host)

@@ -36,7 +36,8 @@ type model struct {
 	bounds
 	durable bool // every committed entry is on an accepted store
 	heal    bool // see mend
-	recover bool // see checkRecover
+	recover bool // see checkGuard
+	exact   bool // the same
 }
 
 // set is a set of hosts.

@@ -34,7 +34,7 @@ type rule struct {
 
 	// Recover.
 	recoverUnjudged     bool // it goes by durable standings
-	recoverByOwnLog     bool // it judges a peer with a newer log by the asker's too
+	recoverAtWord       bool // a peer with a newer log only counts as a voter, at its own word
 	recoverCountsProven bool // it does not count unproven voters
 
 	// Broken assumptions.
@@ -44,7 +44,6 @@ type rule struct {
 	// Remedies for the known limits, which show that nothing else is wrong.
 	learnersCampaign bool // any replica that is not stale may campaign
 	vouchesTwice     bool // the operator vouches again if once was not enough
-	refusesOlder     bool // Recover refuses if a peer that is not stale has a newer log
 }
 
 // variants names the fields.
@@ -73,12 +72,11 @@ func (r *rule) variants() map[string]*bool {
 		"LIMIT_ON_ONE_HALF":       &r.limitOnOneHalf,
 		"PROMOTION_ACCEPTS":       &r.promotionAccepts,
 		"RECOVER_UNJUDGED":        &r.recoverUnjudged,
-		"RECOVER_BY_OWN_LOG":      &r.recoverByOwnLog,
+		"RECOVER_AT_WORD":         &r.recoverAtWord,
 		"RECOVER_COUNTS_PROVEN":   &r.recoverCountsProven,
 		"MANY_FORKS":              &r.manyForks,
 		"FORK_WHILE_VOUCHED":      &r.forkWhileVouched,
 		"LEARNERS_CAMPAIGN":       &r.learnersCampaign,
 		"VOUCHES_TWICE":           &r.vouchesTwice,
-		"REFUSES_OLDER":           &r.refusesOlder,
 	}
 }

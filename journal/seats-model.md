@@ -1,0 +1,35 @@
+# Modelling seats before building them
+
+**The problem.** The rule of seats came with a model of a fixed membership, without reads, snapshots, founding or `Recover`.
+It was extended to those while the engine was written. [spec/README.md](../spec/README.md) has the bounds and the results.
+With the additions switched off, seven searches visit exactly as many states as the first model did.
+
+**Why Go, and two models.** Healing is checked by running a whole election and refill from each state, which a program does easily.
+Founding needs none of the log's detail, so it has a small model of its own. `standing.pml` stays: it is still true, and alone tries the clauses on votes.
+
+**What the first design got wrong.** The first three were found by hand while the model was written, and the search confirmed them.
+
+| first design | what happens | found within | now |
+|---|---|---:|---|
+| A replica that its own log makes stale does not campaign | Of two voters, the leader appends its own removal, and restarts. It has the longer log and no record, and the other needs its vote. | 500 states | It campaigns by its durable standing, and does not count itself. |
+| A stale blank replica takes entries | A deleted founder gets a late invitation and index 2. It answers "exists" for ever, and cannot lead. | 1,000 states | It waits until index 2 is committed. |
+| Nothing said that an answer names its attempt | A late "absent" has the blank replicas of a live founding deleted. | 6,000 states | Answers name the incarnation. |
+| `Recover` takes a peer with a newer log at its word | A deposed leader's uncommitted Rejoin makes a voter look stale, so it recovers without a committed write, though the survivors could elect. | 9 of 5,000 schedules of five voters | It refuses if a newer log answers. |
+
+The simulator found a fifth, which the model then lacked the acceptance to see: a founder on the disk beneath its volume says "absent", and
+proven blank replicas are deleted. They now go only if every founder answers from an accepted store (`DELETE_UNACCEPTED`).
+
+**What was left as it is.**
+- A byte copy that starts between a vouching and its Rejoin can lose a write (2 of 100,000 schedules): the vouched original returns, and counts
+  as proven. An operator's word has no position in the log, so this became an assumption.
+- A learner with the newest log can block an election (1 of 200,000 schedules), and a vouching may need repeating (2 of 2 million).
+  Neither loses anything, and each remedy would add a rule to the engine.
+
+**Wrong guesses.**
+- That vouching for a healthy replica is free. It causes a Rejoin, and until the replica has taken that ticket it rests on the operator's word.
+  So the check that a group heals without vouching applies only if nobody was vouched for.
+- That deleting blank replicas only on the word of accepted stores rules out a second incarnation, however many volumes are missing. Answers are
+  given at different times, and a replica that has said "blank" may still vote and take index 2 in a later term. Two founders that change disks suffice.
+- That dropping a removed host's record is only tidy. If it is kept, a host that is added again is promoted on a seat that it then deletes (36 of 20,000 schedules stick).
+- That `Recover`'s count of voters could be exact. It is for three voters that never change. Otherwise the model asks only that no committed entry is given up needlessly.
+- Three "second leaders" in 2.5 million schedules were the model's own fault: a snapshot gave a candidate the log that it had taken from a leader meanwhile.
