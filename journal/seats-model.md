@@ -2,7 +2,7 @@
 
 **The problem.** The rule of seats came with a model of a fixed membership, without reads, snapshots, founding or `Recover`.
 It was extended to those while the engine was written. [spec/README.md](../spec/README.md) has the bounds and the results.
-With the additions switched off, seven searches visit exactly as many states as the first model did.
+With the additions switched off, nine searches visit exactly as many states as the first model did.
 
 **Why Go, and two models.** Healing is checked by running a whole election and refill from each state, which a program does easily.
 Founding needs none of the log's detail, so it has a small model of its own. `standing.pml` stays: it is still true, and alone tries the clauses on votes.
@@ -29,7 +29,8 @@ proven blank replicas are deleted. They now go only if every founder answers fro
 - That vouching for a healthy replica is free. It causes a Rejoin, and until the replica has taken that ticket it rests on the operator's word.
   So the check that a group heals without vouching applies only if nobody was vouched for.
 - That deleting blank replicas only on the word of accepted stores rules out a second incarnation, however many volumes are missing. Answers are
-  given at different times, and a replica that has said "blank" may still vote and take index 2 in a later term. Two founders that change disks suffice.
+  given at different times, and a replica that has said "blank" may still vote and take index 2 in a later term. Two founders that change disks suffice,
+  and one can leave the founding stuck. That clause is a complete mend only while the earlier founding holds no election.
 - That dropping a removed host's record is only tidy. If it is kept, a host that is added again is promoted on a seat that it then deletes (36 of 20,000 schedules stick).
 - That `Recover`'s count of voters could be exact. It is for three voters that never change. Otherwise the model asks only that no committed entry is given up needlessly.
 - Three "second leaders" in 2.5 million schedules were the model's own fault: a snapshot gave a candidate the log that it had taken from a leader meanwhile.

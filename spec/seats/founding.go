@@ -38,6 +38,7 @@ type foundingModel struct {
 	oldDisksRun                           bool // a replaced disk may return at any time, even beside its successor
 	unaccepted                            bool // nobody accepts the new disks: they lie beneath volumes that are missing
 	alone                                 bool // but a host runs on one disk at a time
+	noElections                           bool // nobody is elected after term 1 until the faults end
 	heal, always                          bool // see foundingModel.check
 }
 
@@ -209,7 +210,7 @@ func (m *foundingModel) try(s *founding, x step) bool {
 		}
 		// A stale replica takes no entry of a founding that may yet fail: it would answer "exists" for ever.
 		t.full = t.proven || m.committed(a) || m.staleTakesEntry
-	case x.kind == elect && t.proven && (t.full || m.blankCampaigns) && s.seated(x.k).majorityOf(m.everyone()):
+	case x.kind == elect && !m.noElections && t.proven && (t.full || m.blankCampaigns) && s.seated(x.k).majorityOf(m.everyone()):
 		a.elected, a.appended, t.full = true, true, true
 	}
 	return *s != before
@@ -265,7 +266,7 @@ func (m *foundingModel) hear(s *founding, k, host uint8, said answer) {
 	case blanks != 0 && accepted != answered && !m.deleteUnaccepted:
 		return // the missing volume may have index 2
 	}
-	s.overlooked = s.overlooked || m.overlooks(s, k)
+	s.overlooked = s.overlooked || s.overlooks(k)
 	for h := range m.founders {
 		if blanks.has(h) {
 			a.doomed[h] = a.answers[h].boot
@@ -282,11 +283,9 @@ func (m *foundingModel) hear(s *founding, k, host uint8, said answer) {
 
 // overlooks reports whether attempt k goes ahead though another founding has had an election,
 // or a disk that k has not heard from could take one further.
-func (m *foundingModel) overlooks(s *founding, k uint8) bool {
+func (s *founding) overlooks(k uint8) bool {
 	if slices.ContainsFunc(s.attempts[:], func(a attempt) bool { return a.elected }) {
 		return true
-	} else if m.unaccepted && m.alone {
-		return false // a missing volume is no excuse
 	}
 	for _, t := range s.disks[:s.nDisks] {
 		heard := s.attempts[k].answers[t.host].boot&^past == t.boot

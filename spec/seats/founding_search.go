@@ -12,7 +12,7 @@ func runFounding(words []string) (outcome, error) {
 	var m foundingModel
 	var walks int
 	err := parse(words, map[string]*bool{
-		"late": &m.late, "return": &m.oldDisksRun, "unaccepted": &m.unaccepted, "alone": &m.alone, "heal": &m.heal, "always": &m.always,
+		"late": &m.late, "return": &m.oldDisksRun, "unaccepted": &m.unaccepted, "alone": &m.alone, "no-elections": &m.noElections, "heal": &m.heal, "always": &m.always,
 		"NO_TOKEN": &m.noToken, "NO_FENCE": &m.noFence, "DELETE_AT_ONCE": &m.deleteAtOnce, "DELETE_UNCHECKED": &m.deleteUnchecked,
 		"DELETE_UNACCEPTED": &m.deleteUnaccepted, "ANY_BOOT": &m.anyBoot, "MAJORITY_SHOWN": &m.majorityShown,
 		"BLANK_CAMPAIGNS": &m.blankCampaigns, "STALE_TAKES_ENTRY": &m.staleTakesEntry,
@@ -73,7 +73,7 @@ func (m *foundingModel) finishesOnAnyDisks(s founding, host uint8) bool {
 // Every founder must end with index 2 of the only incarnation that has committed.
 func (m *foundingModel) finishes(s *founding) bool {
 	u := *m
-	u.attempts = maxAttempts
+	u.attempts, u.noElections = maxAttempts, false
 	each := func(k uint8, kinds ...uint8) {
 		for _, kind := range kinds {
 			for d := range s.nDisks {
