@@ -180,3 +180,10 @@ func TestOnlyAGroupsFirstSnapshotMayHaveNoBytes(t *testing.T) {
 	w.deliver(Message{Type: MsgSnapshot, From: 1, To: 2, Term: 1, Data: backend.AppendSnapshot(nil, &header)})
 	w.expect(w.at(2).Empty() && w.at(2).Offer() == nil, "it is ignored")
 }
+
+func TestTheFirstSnapshotsLevelIsPinnedBeforeItIsStored(t *testing.T) {
+	n := New(&Host{ID: 1}, FirstState(1, 1, "test", levelTwo, []Founder{{Host: 1, Boot: 1}}), Options{Boot: 1, Pinned: backend.FirstLevel, Unsaved: true})
+	if w := (Write{}); !n.TakeWrite(&w) || w.Pin != levelTwo || w.Update.State == nil {
+		t.Fatalf("its first write is %+v", w)
+	}
+}

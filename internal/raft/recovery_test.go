@@ -66,6 +66,9 @@ func TestAWithdrawnReplicaIsSilentAndHasStoredNothing(t *testing.T) {
 		n.Withdraw(wholeLog)
 		w.only()
 		w.deliver(Message{Type: MsgVote, From: 2, To: 1, Term: 9, Boot: 9, Index: 9, LogTerm: 9})
+		n.Compact(n.HeaderAt(2), 2, false)
+		n.Install(backend.Snapshot{Position: backend.Position{Index: 9, Term: 1}, Members: n.members})
+		n.AskRead()
 		w.pass(5 * time.Second)
 		w.expect(n.Withdrawn() && !n.Leads() && !slices.ContainsFunc(w.held, func(m Message) bool { return m.From == 1 }), "it says nothing")
 		w.expect((n.commit == 3) == wholeLog && reflect.DeepEqual(n.disk, before), "its last entry counts as committed if it is told so, in memory only")
@@ -106,4 +109,30 @@ func TestOneWriteMakesEvenAStaleReplicaTheOnlyVoterOfANewIncarnation(t *testing.
 	n.stalled = false
 	w.restart(2)
 	w.expect(w.counting(2) == 1, "it serves, after a restart too")
+}
+
+// Otherwise it would believe the news of an earlier removal, or be invited back as the replica that it was before.
+func TestARecoveredReplicaRemembersWhenItJoined(t *testing.T) {
+	w := founded(t, 1)
+	w.wipe(2)
+	_, _ = w.change(1, Change{Add: []id{2}})
+	w.beat(1)
+	w.expect(w.at(2).RecoveryHeader(0, backend.FirstLevel).Members[0] == backend.Member{Host: 2, Role: backend.Voter, Since: 3}, "the learner votes, and keeps its index")
+}
+
+func TestOnlyALeaderTakesAnEarlierTermsEntryThatWasAppliedForCommitted(t *testing.T) {
+	w := founded(t, 3)
+	w.only(1, 2)
+	w.alsoHold(MsgAppendReply)
+	w.propose(1, "x")
+	n, applied := w.at(2), backend.Position{Index: 3, Term: 1}
+	n.WasApplied(applied)
+	w.only(2, 3)
+	w.alsoHold(MsgAppend)
+	w.elect(2)
+	n.WasApplied(backend.Position{Index: 3, Term: 2})
+	n.WasApplied(n.log.lastPosition())
+	w.expect(n.commit == 2, "neither a follower, nor an entry that the log lacks or has only now made, commits anything")
+	n.WasApplied(applied)
+	w.expect(n.commit == 3, "the leader's inherited entry is committed")
 }

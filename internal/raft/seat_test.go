@@ -277,6 +277,7 @@ func TestASeatIsAcceptedOnlyOnceAnAcceptedStoreShowsIt(t *testing.T) {
 	w.only(1, 2)
 	w.beat(1)
 	w.expect(w.at(1).seat(2).Began.Index == 3 && !w.at(1).seat(2).Accepted, "a seat that is not taken yet is not accepted")
+	w.expect(!w.at(2).SeatUnaccepted(), "nor is it the replica's own yet")
 	w.heal()
 	w.beat(1)
 	w.expect(w.at(3).seat(2).Accepted && w.entriesOf(1, backend.EntryAccept) == 1 && !w.at(2).SeatUnaccepted(), "it is then accepted, once")
@@ -470,4 +471,55 @@ func TestAReplicaThatOnlyItsLogMakesStaleCampaignsWithoutItsOwnVote(t *testing.T
 	w.pass(2 * time.Second)
 	w.expect(w.at(2).Status().Standing == "stale" && slices.ContainsFunc(w.heldOf(MsgPreVote), func(m Message) bool { return m.From == 2 }), "it asks")
 	w.expect(!w.serves(2, 3), "one other vote is not enough")
+}
+
+func TestAMajorityIsOneOfEachHalfOfAJointConfiguration(t *testing.T) {
+	joint := backend.Membership{
+		{Host: 1, Role: backend.Voter}, {Host: 2, Role: backend.Outgoing}, {Host: 3, Role: backend.Incoming}, {Host: 4, Role: backend.Learner},
+	}
+	for set := range 16 {
+		if got := majority(joint, func(host id) bool { return set>>(host-1)&1 != 0 }); got != (set&7 == 7) {
+			t.Errorf("the hosts %04b are a majority: %v", set, got)
+		}
+	}
+}
+
+func TestAStaleReplicaNeverCampaignsAndOnlyAProvenOneTakesOver(t *testing.T) {
+	w := founded(t, 3)
+	w.restore(2, w.at(2).disk)
+	w.at(3).disk.Standing = backend.Stale
+	w.restart(3)
+	w.only()
+	for _, to := range []id{2, 3} {
+		w.deliver(Message{Type: MsgTakeOver, From: 1, To: to, Term: 1})
+		w.expect(w.at(to).term == 1, "it starts no election, since it would have to skip the pre-vote")
+	}
+	w.pass(3 * time.Second)
+	w.expect(!slices.ContainsFunc(w.heldOf(MsgPreVote), func(m Message) bool { return m.From == 3 }), "the stale one asks for no vote")
+}
+
+func TestAVouchingThatARebootHasEndedCanBeRepeated(t *testing.T) {
+	w := founded(t, 3)
+	w.only()
+	for range 2 {
+		w.restore(2, w.at(2).disk)
+		w.expect(w.at(2).Standing() == backend.Unproven, "the reboot leaves it unproven")
+		w.at(2).Vouch()
+		w.settle()
+		w.expect(w.at(2).Standing() == backend.Proven, "it is proven")
+	}
+}
+
+func TestAReplyThatWasOvertakenTakesBackNoVouching(t *testing.T) {
+	w := founded(t, 3)
+	w.only(1, 2)
+	w.restore(2, w.at(2).disk)
+	w.alsoHold(MsgHeartbeat) // so it never hears that its Rejoin is committed
+	early := *w.at(2).reply(1, MsgHeartbeatReply)
+	w.beat(1)
+	w.at(2).Vouch()
+	w.settle()
+	w.only()
+	w.deliver(early)
+	w.expect(w.at(1).seat(2).Proof != w.at(2).ticket.Proof && w.at(1).peer(2).standing == backend.Proven, "it counts in full, with its old proof")
 }

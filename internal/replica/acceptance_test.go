@@ -72,8 +72,7 @@ func TestAReplicaThatWaitsForASeatAnswersNoReadAndSaysOnceWhatToRun(t *testing.T
 	if counts.Waiting != 1 || counts.Stale != 1 || !slices.Equal(counts.AwaitsAcceptance, []backend.HostID{3}) || strings.Count(log.String(), "afloat host accept --host 3") != 1 {
 		t.Fatalf("it counts %+v, and has logged:\n%s", counts, &log)
 	}
-	stale := &answer{}
-	s.Read(Read{Group: 1, Stale: true, Done: func(result Result, err error) { *stale = answer{true, result, err} }})
+	stale := c.read(2, Read{Stale: true})
 	if read := c.readThrough(2); read.given || !errors.Is(stale.err, ErrUnavailable) {
 		t.Fatalf("a read has ended with %+v, and a stale one with %+v", read, stale)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/statemachine"
 )
 
 // cutOff holds back every message to or from some hosts.
@@ -446,4 +447,33 @@ func TestAProposerThatIsInvitedMeanwhileKeepsThatReplica(t *testing.T) {
 	if founding.want(t, ErrExists); c.replica(1).node.Incarnation() != 6 {
 		t.Fatal("it has been replaced")
 	}
+}
+
+func TestAFirstStateReachesAStateMachineInMemoryToo(t *testing.T) {
+	c, f := emptyTrio(t), &folder{}
+	c.run(Kind{Name: diskKind, New: func(backend.GroupID) StateMachine { return f }})
+	snapshot := func(w io.Writer) error { return second(io.WriteString(w, "old")) }
+	c.finish(t, propose(c.hosts[0].shard, Founding{Group: 1, Kind: diskKind, Founders: []backend.HostID{1}, Snapshot: snapshot})).want(t, nil)
+	c.wantState(t, map[int]*folder{1: f}, "old")
+}
+
+func TestTheFilesOfAFirstStateAreOpenedByOneMachineAtATime(t *testing.T) {
+	c, folders := onDisk(t, false)
+	c.hosts[0].shard.config.Kinds[0].Open = func(backend.GroupID) (StateMachine, statemachine.Stamp, error) {
+		folders[1].open = true
+		c.hosts[0].shard.Receive(&raft.Message{Type: raft.MsgInvite, Group: 1, From: 3, Incarnation: 6, Term: 4, Kind: diskKind})
+		return folders[1], statemachine.Stamp{}, nil
+	}
+	if c.create(1); c.replica(1) != nil || folders[1].open {
+		t.Fatalf("an invitation meanwhile has made a replica: %v; the machine is open: %v", c.replica(1) != nil, folders[1].open)
+	}
+}
+
+func TestAFoundingWhoseReplicaStopsHasAnUnknownOutcome(t *testing.T) {
+	c := emptyTrio(t)
+	c.holdEntries()
+	founding := c.create(1, 2, 3)
+	c.pass(100 * time.Millisecond)
+	c.replica(1).fail(io.ErrShortWrite)
+	c.finish(t, founding).want(t, ErrUnknown)
 }

@@ -120,3 +120,23 @@ func TestARecoveryIsNotAnnouncedBeforeItIsSynced(t *testing.T) {
 		t.Fatalf("it has sent %+v", h.sent)
 	}
 }
+
+func TestAReplicaTellsAnotherHistoryOfItsOwnUnlessThatIsItselfAnAnswerOrATombstone(t *testing.T) {
+	c := newTrio(t)
+	r := c.replica(3)
+	c.cutOff(3)
+	c.deliver(raft.Message{Type: raft.MsgRemoved, Group: 1, From: 1, To: 3, Incarnation: r.node.Incarnation().Recovered(5), Index: backend.Dissolved})
+	c.deliver(raft.Message{Type: raft.MsgOtherHistory, Group: 1, From: 2, To: 3, Incarnation: 99, Term: 1})
+	c.deliver(raft.Message{Type: raft.MsgHeartbeat, Group: 1, From: 2, To: 3, Incarnation: 99, Term: 1})
+	if len(c.held) != 1 || c.held[0].Type != raft.MsgOtherHistory || c.held[0].Commit != 2 || r.stopped() != nil {
+		t.Fatalf("it has sent %+v, and is %+v", c.held, r.status())
+	}
+}
+
+func TestAHostTellsEveryoneWhoAsksThatAGroupWasDissolved(t *testing.T) {
+	c := newTrio(t)
+	c.hold = func(m *raft.Message) bool { return m.To == 3 }
+	c.finish(t, c.start(1, Dissolve())).want(t, nil)
+	c.hold = nil
+	c.await(t, "the replica that missed it has gone", func() bool { return c.hosts[2].shard.tombstones[1].index == backend.Dissolved })
+}

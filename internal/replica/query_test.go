@@ -15,12 +15,18 @@ type paused struct {
 
 func (p *paused) Apply(jobs []Job) { p.jobs = append(p.jobs, jobs...) }
 
-// overlap has a query return while an Apply, which has had its effect, is still to be taken back.
-func overlap(t *testing.T, failure error) (c *trio, read *answer, apply Job) {
+// concurrent returns a group whose leader runs queries beside its other jobs.
+func concurrent(t *testing.T) (*trio, map[int]*folder) {
 	c, folders := onDisk(t, false)
 	c.hosts[0].shard.config.Kinds[0].ConcurrentQueries = true
 	c.finish(t, c.create(1, 2, 3)).want(t, nil)
 	c.settle()
+	return c, folders
+}
+
+// overlap has a query return while an Apply, which has had its effect, is still to be taken back.
+func overlap(t *testing.T, failure error) (c *trio, read *answer, apply Job) {
+	c, folders := concurrent(t)
 	env := &paused{distant: c.hosts[0]}
 	env.shard.env = env
 	read = c.readThrough(1)
@@ -58,5 +64,33 @@ func TestAQueryBesideAnApplyThatHangsTimesOut(t *testing.T) {
 	c.hosts[0].shard.config.RequestTimeout = time.Second
 	if c.pass(1500 * time.Millisecond); !errors.Is(read.err, ErrUnavailable) {
 		t.Fatalf("the read has ended with %+v", read)
+	}
+}
+
+func TestAQueryThatWaitsForAnApplyKeepsItsPlaceAndOneThatNeedNotGivesItUp(t *testing.T) {
+	c, _, apply := overlap(t, nil)
+	c.hosts[0].shard.host.Limits.Queries = 1
+	next := c.read(1, Read{Stale: true})
+	if held := len(c.replica(1).overlapped); held != 1 {
+		t.Fatalf("%d answers are held", held)
+	}
+	apply.Finish()
+	if last := c.readThrough(1); !next.given || !last.given {
+		t.Fatalf("the next reads have ended with %+v and %+v", next, last)
+	}
+}
+
+// Only that call lets a machine end the transaction that its capture holds, which Close would wait for.
+func TestACaptureIsWrittenOnceThoughTheHostClosesBeforeItsJobIsFinished(t *testing.T) {
+	c, folders := foundedOnDisk(t, false)
+	env := &paused{distant: c.hosts[0]}
+	env.shard.env = env
+	c.start(1, TakeSnapshot())
+	c.settle()
+	env.jobs[0].Run()
+	folders[1].failing = "Snapshot" // the write clears it
+	env.shard.Stop()
+	if env.shard.Close(); folders[1].failing != "" || folders[1].open {
+		t.Fatalf("the machine is left as %+v", folders[1])
 	}
 }

@@ -3,12 +3,14 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/statemachine"
 )
 
 // wantRefused has a host try to recover the group, which must change nothing.
@@ -172,6 +174,7 @@ func TestFilesThatAreAheadOfTheLogAreRecoveredWithItAndNoRetryRunsTwice(t *testi
 			known, unknown := RequestID{Client: 1, Seq: 2, After: 4}, RequestID{Client: 2, Seq: 1, After: 4}
 			write(1, "c", RequestID{Client: 1, Seq: 1, After: 4})
 			c.finish(t, c.start(1, Transfer(2))).want(t, nil)
+			c.finish(t, c.start(2, TakeSnapshot())).want(t, nil) // so the table knows the first client
 			if c.settle(); replacedTail {
 				c.cutOff(2)
 				for range 10 {
@@ -199,5 +202,56 @@ func TestFilesThatAreAheadOfTheLogAreRecoveredWithItAndNoRetryRunsTwice(t *testi
 			c.wantState(t, folders, "abcdef")
 			folders[2].wantAside(t)
 		})
+	}
+}
+
+func TestARecoveryWaitsForTheStateMachineToApplyTheWholeLog(t *testing.T) {
+	c, folders := foundedOnDisk(t, false)
+	c.cutOff(1)
+	for _, command := range []string{"c", "d", "e"} {
+		c.writeThrough(1, command)
+	}
+	env := &paused{distant: c.hosts[0]}
+	env.shard.env, env.shard.host.Limits.ApplyBytes = env, 1
+	recovery := c.start(1, Recover(5))
+	for steps := 0; !recovery.ended && steps < 20; steps++ {
+		c.pass(time.Second)
+		env.inline.Apply(env.jobs)
+		env.jobs = nil
+	}
+	recovery.want(t, nil)
+	env.shard.env = env.distant
+	env.inline.Apply(env.jobs)
+	c.wantState(t, map[int]*folder{1: folders[1]}, "abcde")
+}
+
+func TestNoGroupIsRecoveredFromASnapshotThatFailed(t *testing.T) {
+	for failure, setAside := range map[error]int{io.ErrShortWrite: 0, statemachine.ErrDamaged: 1} {
+		c, folders := lastSurvivor(t, false)
+		folders[2].failing, folders[2].failure = "Snapshot", failure
+		r := c.replica(2)
+		old := r.node.Incarnation()
+		c.start(2, Recover(5))
+		c.await(t, "the snapshot has failed", func() bool { return folders[2].failing == "" })
+		if c.settle(); r.node.Incarnation() != old {
+			t.Fatalf("after %v, the group is recovered", failure)
+		}
+		if c.wantState(t, map[int]*folder{2: folders[2]}, "abc"); len(folders[2].aside) != setAside {
+			t.Errorf("after %v, %v were set aside", failure, folders[2].aside)
+		}
+	}
+}
+
+func TestARecoveredGroupHasTheLevelThatItsFilesHaveReached(t *testing.T) {
+	c, folders := foundedOnDisk(t, true)
+	store := c.hosts[1].disk.Clone()
+	c.finish(t, c.start(1, Upgrade(backend.Level{App: 2}))).want(t, nil)
+	c.wantState(t, folders, "ab")
+	reached := c.replica(2).applied
+	c.restartOn(t, 2, store)
+	c.cutOff(2)
+	c.finish(t, c.start(2, Recover(5))).want(t, nil)
+	if at := folders[2].captured; at.Index != reached || at.Level != 2 || c.replica(2).node.Levels().Active.App != 2 {
+		t.Fatalf("its state was captured at %+v, and it is %+v", at, c.replica(2).status())
 	}
 }

@@ -30,6 +30,7 @@ type folder struct {
 	// levels has the level of each Sync, and restores counts the calls of Restore.
 	levels   []uint16
 	restores int
+	captured Point // by the last Snapshot
 	open     bool
 	// failing names a call that fails once, with failure.
 	failing string
@@ -58,8 +59,9 @@ func (f *folder) Query(context.Context, []byte) ([]byte, error) {
 	return []byte(f.state), f.enter("Query")
 }
 
-func (f *folder) Snapshot(Point) func(io.Writer) error {
+func (f *folder) Snapshot(at Point) func(io.Writer) error {
 	state := f.state
+	f.captured = at
 	return func(w io.Writer) error { return errors.Join(second(io.WriteString(w, state)), f.enter("Snapshot")) }
 }
 
@@ -128,9 +130,12 @@ func thinAndFull(t *testing.T, name string, test func(t *testing.T, thin bool)) 
 	}
 }
 
-func (c *trio) readThrough(host int) *answer {
+func (c *trio) readThrough(host int) *answer { return c.read(host, Read{}) }
+
+func (c *trio) read(host int, q Read) *answer {
 	a := &answer{}
-	c.hosts[host-1].shard.Read(Read{Group: 1, Done: func(result Result, err error) { *a = answer{true, result, err} }})
+	q.Group, q.Done = 1, func(result Result, err error) { *a = answer{true, result, err} }
+	c.hosts[host-1].shard.Read(q)
 	c.settle()
 	return a
 }
@@ -256,7 +261,17 @@ func TestFilesThatAreAheadOfTheGroupAreNotBelievedOnceItHasCaughtUp(t *testing.T
 }
 
 func TestFilesOfTheRightHistoryAreKeptAndGivenNoCommandTwice(t *testing.T) {
-	for name, restart := range map[string]func(*trio, *testing.T, backend.HostID){"crash": (*trio).crash, "lost store": (*trio).wipe} {
+	for name, restart := range map[string]func(*trio, *testing.T, backend.HostID){
+		"crash": (*trio).crash, "lost store": (*trio).wipe,
+		"crash as the refill begins": func(c *trio, t *testing.T, host backend.HostID) {
+			c.wipe(t, host)
+			c.holdOnly(raft.MsgSnapshot)
+			c.await(t, "it is invited", func() bool { return len(c.held) > 0 })
+			c.crash(t, host)
+			c.pass(500 * time.Millisecond)
+			c.hold = nil
+		},
+	} {
 		thinAndFull(t, name, func(t *testing.T, thin bool) {
 			c, folders := foundedOnDisk(t, thin)
 			restores := folders[2].restores
@@ -280,8 +295,9 @@ func TestNoReadIsAnsweredFromFilesThatTheLogHasNotReached(t *testing.T) {
 	read := c.readThrough(2)
 	c.pass(500 * time.Millisecond)
 	r.keptQuestion = 0 // as if the group had committed that far, and the entry were slow to come
-	if c.deliver(c.held...); read.given || r.applied != 4 {
-		t.Fatalf("with %d entries applied, the read has ended with %+v", r.applied, read)
+	stale := c.read(2, Read{Stale: true})
+	if c.deliver(c.held...); read.given || r.applied != 4 || string(stale.result.Data) != "ab" {
+		t.Fatalf("with %d entries applied, the read has ended with %+v, and a stale one with %+v", r.applied, read, stale)
 	}
 }
 
@@ -361,6 +377,8 @@ func TestAMachineOnDiskIsToldOfANewLevelOnceAndWithoutACommand(t *testing.T) {
 func TestFilesAreDeletedOnlyForARemovalFromTheirOwnHistory(t *testing.T) {
 	c, folders := foundedOnDisk(t, false)
 	c.replica(1).remove(0)
+	c.crash(t, 2) // so its machine is not open
+	folders[2].open = false
 	c.replica(2).remove(9)
 	c.restamp(t, 3, folders[3], func(s *stamp) { s.incarnation++ })
 	c.crash(t, 3)
@@ -393,4 +411,18 @@ func TestOnlyTheProposersFilesBecomeTheFirstStateAndOnlyIfTheyHaveNoStamp(t *tes
 		c.wipe(t, 3)
 		c.wantState(t, folders, "old")
 	})
+}
+
+// The leader can take no snapshot until its log is applied as far as its files, and can commit nothing until the follower has one.
+func TestALeaderWhoseFilesAreAheadOfItsCommitIndexRefillsTheFollowerThatItNeeds(t *testing.T) {
+	c, folders := foundedOnDisk(t, true)
+	c.cutOff(3)
+	c.writeThrough(1, "c")
+	c.pass(2 * time.Second)
+	c.finish(t, c.start(1, TakeSnapshot())).want(t, nil)
+	c.writeThrough(1, "d")
+	c.crash(t, 1)
+	c.cutOff(2)
+	delete(folders, 2)
+	c.wantState(t, folders, "abcd")
 }
