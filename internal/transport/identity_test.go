@@ -91,11 +91,12 @@ func TestAStoreIsAcceptedOnlyIfItJoinsWhileTheClusterIsFoundedWithIt(t *testing.
 		had, want  uint64
 		accepted   bool
 	}{
-		"an empty host that is named":        {foundsWith: 2, want: 7, accepted: true},
-		"an empty host that is not":          {foundsWith: 3, want: 7},
-		"an empty host that an idle one met": {idle: true},
-		"a host that had joined":             {foundsWith: 2, had: 7, want: 7},
-		"a stranger":                         {foundsWith: 2, had: 8, want: 8},
+		"an empty host that is named":         {foundsWith: 2, want: 7, accepted: true},
+		"an empty host that is not":           {foundsWith: 3, want: 7},
+		"an empty host that an idle one met":  {idle: true},
+		"a host that had joined":              {foundsWith: 2, had: 7, want: 7},
+		"one that had, and meets an idle one": {idle: true, had: 7, want: 7},
+		"a stranger":                          {foundsWith: 2, had: 8, want: 8},
 	} {
 		for _, founderDials := range []bool{true, false} {
 			own, other := &identity{id: 7}, &identity{id: tc.had}
@@ -107,6 +108,9 @@ func TestAStoreIsAcceptedOnlyIfItJoinsWhileTheClusterIsFoundedWithIt(t *testing.
 			}
 			a.SetPeer(b.opts.Host, b.addr)
 			err := a.Greet(b.opts.Host)
+			if met := max(a.MetCluster(), b.MetCluster()); (met == 7) != (tc.want == 0) {
+				t.Errorf("%s has met the cluster %d without joining it", name, met)
+			}
 			if id, accepted := other.state(); id != tc.want || accepted != tc.accepted || (err == nil) != (tc.want == 7) {
 				t.Errorf("%s, where host %d dials, is of cluster %d and accepted: %v; the handshake gave %v", name, a.opts.Host, id, accepted, err)
 			}
