@@ -3,15 +3,16 @@ GO ?= go
 JOBS ?= 8
 ONLY ?= .
 
-# `make random` draws COUNT mutations from each of the PARTS, and tries each with at most SEEDS of the simulator's.
-PARTS ?= core,requests,store
+# `make random` draws COUNT mutations from each of the PARTS, which are folders, and tries each with at most SEEDS of the simulator's.
+PARTS ?= internal/raft,internal/replica,internal/store,internal/transport,.,fleet,kv
 COUNT ?= 300
 SEED ?= 1
 SEEDS ?= 2000
+TESTS ?= .
 
 .PHONY: all random
 all:
 	$(GO) run . -jobs $(JOBS) -only '$(ONLY)'
 
 random:
-	$(GO) run . -jobs $(JOBS) -only '$(ONLY)' -parts $(PARTS) -count $(COUNT) -seed $(SEED) -seeds $(SEEDS)
+	$(GO) run . -jobs $(JOBS) -only '$(ONLY)' -tests '$(TESTS)' -parts $(PARTS) -count $(COUNT) -seed $(SEED) -seeds $(SEEDS)

@@ -39,7 +39,7 @@ func main() {
 	jobs := flag.Int("jobs", 8, "cores to use")
 	only := flag.String("only", ".", "plant only the bugs whose names match this `pattern`")
 	var s sample
-	flag.StringVar(&s.parts, "parts", "", "draw random mutations from these parts, such as core,requests,store")
+	flag.StringVar(&s.parts, "parts", "", "draw random mutations from the packages in these `folders`, such as internal/raft,kv")
 	flag.IntVar(&s.count, "count", 150, "how many mutations to draw from each part")
 	flag.IntVar(&s.seeds, "seeds", sweepSeeds, "try each with at most so many of the simulator's seeds that reach it")
 	flag.IntVar(&s.seed, "seed", 1, "the seed of the draw")

@@ -2,11 +2,11 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	_ "embed"
 	"fmt"
 	"go/ast"
-	"go/parser"
 	"go/token"
 	"os"
 	"path/filepath"
@@ -22,6 +22,9 @@ var switches string
 
 // uninteresting matches statements whose loss says nothing about the checks.
 var uninteresting = regexp.MustCompile(`^panic\(|(?i:log(ger)?(\(\))?)\.(Debug|Info|Warn|Error)\(|\.R?(Lock|Unlock)\(\)$`)
+
+// makesError matches calls that only put an error into words.
+var makesError = regexp.MustCompile(`^(fmt\.Errorf|errors\.New)\(`)
 
 // mutation is one small change to one function. It is compiled in together with
 // all the others, and takes effect only in a process that is given its id.
@@ -42,8 +45,20 @@ type edit struct {
 	order int
 }
 
+// Of two edits that wrap the same bytes, the one in the later layer is outside.
+const (
+	innermost = iota
+	swapped   // and the next, since an argument may be swapped with either neighbour
+	_
+	forced
+	skipped
+	outermost
+	layers
+)
+
 // finder lists the mutations of one file.
 type finder struct {
+	*checked
 	seed           int
 	file, function string
 	text           string
@@ -52,28 +67,51 @@ type finder struct {
 	found          []*mutation
 }
 
-func findMutations(tree, file string, seed int) ([]*mutation, error) {
-	text, err := os.ReadFile(filepath.Join(tree, file))
+// findMutations lists the mutations of the package in one of the tree's folders.
+func findMutations(ctx context.Context, tree, folder string, seed int) (found []*mutation, err error) {
+	pkg, err := load(ctx, filepath.Join(tree, folder))
 	if err != nil {
 		return nil, err
 	}
-	files := token.NewFileSet()
-	syntax, err := parser.ParseFile(files, file, text, parser.SkipObjectResolution)
-	if err != nil {
-		return nil, err
-	}
-	f := finder{seed: seed, file: file, text: string(text), positions: files.File(syntax.Pos()), repeats: map[string]int{}}
-	for _, declaration := range syntax.Decls {
-		if function, ok := declaration.(*ast.FuncDecl); ok && function.Name.Name != "String" {
-			f.function = function.Name.Name
-			ast.Inspect(function, f.visit)
+	for _, syntax := range pkg.syntax {
+		positions := pkg.files.File(syntax.Pos())
+		text, err := os.ReadFile(positions.Name())
+		if err != nil {
+			return nil, err
 		}
+		file := filepath.Join(folder, filepath.Base(positions.Name()))
+		f := finder{checked: pkg, seed: seed, file: file, text: string(text), positions: positions, repeats: map[string]int{}}
+		for _, declaration := range syntax.Decls {
+			if function, ok := declaration.(*ast.FuncDecl); ok && function.Name.Name != "String" {
+				f.function = function.Name.Name
+				f.returnEarly(function)
+				ast.Inspect(function.Body, f.visit)
+			}
+		}
+		found = append(found, f.found...)
 	}
-	return f.found, nil
+	return found, nil
 }
 
 func (f *finder) visit(node ast.Node) bool {
+	if e, ok := node.(ast.Expr); ok && (f.info.Types[e].Value != nil || f.info.Types[e].IsType()) {
+		return false // its parts must stay constant
+	}
 	switch n := node.(type) {
+	case *ast.GenDecl:
+		return n.Tok == token.VAR
+	case *ast.ExprStmt:
+		return !uninteresting.MatchString(f.source(n))
+	case *ast.AssignStmt:
+		f.wrongValues(n.Rhs...)
+		f.skipCalls(n.Rhs...)
+	case *ast.ReturnStmt:
+		f.wrongValues(n.Results...)
+		f.skipCalls(n.Results...)
+	case *ast.KeyValueExpr:
+		f.wrongValues(n.Value)
+	case *ast.RangeStmt:
+		f.stopAfterFirst(n)
 	case *ast.IfStmt:
 		if len(n.Body.List) == 1 && uninteresting.MatchString(f.source(n.Body.List[0])) {
 			return false // an assertion, or a line for the log
@@ -93,7 +131,15 @@ func (f *finder) visit(node ast.Node) bool {
 		f.skipEach(n.Body)
 	case *ast.BinaryExpr:
 		f.binary(n)
+		f.wrongValues(n.X, n.Y)
 	case *ast.CallExpr:
+		if makesError.MatchString(f.source(n)) { // of its arguments, only the errors that it wraps decide anything
+			f.wrongValues(slices.DeleteFunc(slices.Clone(n.Args), func(e ast.Expr) bool { return !isError(f.typeOf(e)) })...)
+			return false
+		}
+		f.wrongValues(n.Args...)
+		f.skipCalls(n.Args...)
+		f.swapArguments(n)
 		if name := f.source(n.Fun); (name == "min" || name == "max") && len(n.Args) == 2 {
 			f.add(n, "min and max are swapped in", f.replace(n.Pos(), n.Lparen+1, "mutated_"+name+"(@, "))
 		}
@@ -104,7 +150,7 @@ func (f *finder) visit(node ast.Node) bool {
 func (f *finder) binary(n *ast.BinaryExpr) {
 	call := func(function, description string) {
 		operator := f.replace(n.X.End(), n.Y.Pos(), ", ")
-		f.add(n, description, append(f.wrap(n, 0, "mutated_"+function+"(@, ", ")"), operator)...)
+		f.add(n, description, append(f.wrap(n, innermost, "mutated_"+function+"(@, ", ")"), operator)...)
 	}
 	switch n.Op {
 	case token.LAND, token.LOR:
@@ -117,8 +163,7 @@ func (f *finder) binary(n *ast.BinaryExpr) {
 		names := map[token.Token]string{token.LSS: "lt", token.LEQ: "le", token.GTR: "gt", token.GEQ: "ge"}
 		call(names[n.Op], "equality goes the other way in")
 	case token.ADD, token.SUB:
-		// A constant would get a type of its own in a call.
-		if f.source(n.Y) == "1" && !strings.Contains(f.text, "const "+f.source(n.X)+" ") {
+		if f.source(n.Y) == "1" {
 			call(map[token.Token]string{token.ADD: "plus", token.SUB: "minus"}[n.Op], "the 1 is left out of")
 		}
 	default:
@@ -126,31 +171,14 @@ func (f *finder) binary(n *ast.BinaryExpr) {
 }
 
 func (f *finder) force(condition ast.Expr, value bool) {
-	f.add(condition, fmt.Sprintf("always %v:", value), f.wrap(condition, 1, "mutated_bool(@, ", fmt.Sprintf(", %v)", value))...)
+	f.add(condition, fmt.Sprintf("always %v:", value), f.wrap(condition, forced, "mutated_bool(@, ", fmt.Sprintf(", %v)", value))...)
 }
 
-func (f *finder) skipEach(statements []ast.Stmt) {
-	for _, statement := range statements {
-		switch s := statement.(type) {
-		case *ast.ExprStmt, *ast.IncDecStmt:
-		case *ast.AssignStmt:
-			if s.Tok == token.DEFINE {
-				continue
-			}
-		default:
-			continue
-		}
-		if !uninteresting.MatchString(f.source(statement)) {
-			f.add(statement, "skipped:", f.wrap(statement, 2, "if !mutated(@) { ", " }")...)
-		}
-	}
-}
-
-// wrap puts text around a node. Of two that wrap the same bytes, the higher layer is outside.
+// wrap puts text around a node.
 func (f *finder) wrap(n ast.Node, layer int, before, after string) []edit {
 	start, end := f.positions.Offset(n.Pos()), f.positions.Offset(n.End())
-	size := 3*(end-start) + layer
-	return []edit{{start, start, before, -size}, {end, end, after, size - 4*len(f.text)}}
+	size := layers*(end-start) + layer
+	return []edit{{start, start, before, -size}, {end, end, after, size - 2*layers*len(f.text)}}
 }
 
 func (f *finder) replace(start, end token.Pos, text string) edit {

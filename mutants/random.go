@@ -12,15 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// parts are the code that mutations are drawn from.
-var parts = map[string]string{
-	"core":     "internal/raft/{election follower leader quorum read standing founding membership level snapshot log write}",
-	"requests": "internal/replica/{session forward propose apply batch machine history create lineage} ./{session}",
-	"store":    "internal/store/{switch verify mark claims rollback}",
-}
-
 // sample says which mutations to draw, and which tests to judge them by.
 type sample struct {
+	// parts are the folders of packages, with commas between them.
 	parts       string
 	count, seed int
 	only, tests string
@@ -32,14 +26,14 @@ type sample struct {
 func (s sample) run(ctx context.Context, tree, dir string, jobs int) error {
 	var mutations []*mutation
 	for part := range strings.SplitSeq(s.parts, ",") {
-		drawn, err := s.draw(tree, part)
+		drawn, err := s.draw(ctx, tree, part)
 		if err != nil {
 			return err
 		}
 		mutations = append(mutations, drawn...)
 	}
 	if len(mutations) == 0 {
-		return fmt.Errorf("no mutation matches %q; the parts are core, requests and store", s.only)
+		return fmt.Errorf("no mutation matches %q", s.only)
 	}
 	slices.SortFunc(mutations, byID) // so that a run which is cut short is a random sample too
 	changed, err := weave(tree, mutations)
@@ -78,23 +72,19 @@ func (s sample) run(ctx context.Context, tree, dir string, jobs int) error {
 }
 
 // draw takes the mutations with the lowest ids, so a larger sample contains every smaller one.
-func (s sample) draw(tree, part string) (all []*mutation, err error) {
+func (s sample) draw(ctx context.Context, tree, part string) ([]*mutation, error) {
 	wanted, err := regexp.Compile(s.only)
 	if err != nil {
 		return nil, err
 	}
-	for _, folder := range regexp.MustCompile(`(\S+)/{(.*?)}`).FindAllStringSubmatch(parts[part], -1) {
-		for name := range strings.FieldsSeq(folder[2]) {
-			found, err := findMutations(tree, filepath.Join(folder[1], name+".go"), s.seed)
-			if err != nil {
-				return nil, err
-			}
-			all = append(all, found...)
-		}
+	all, err := findMutations(ctx, tree, part, s.seed)
+	if err != nil {
+		return nil, err
 	}
+	all = slices.DeleteFunc(all, func(m *mutation) bool { return !wanted.MatchString(m.id + " " + m.file + " " + m.description) })
 	slices.SortFunc(all, byID)
-	drawn := slices.DeleteFunc(all[:min(s.count, len(all))], func(m *mutation) bool { return !wanted.MatchString(m.id + " " + m.file) })
-	fmt.Printf("Seed %d draws %d of the %d mutations of the part %q.\n", s.seed, len(drawn), len(all), part)
+	drawn := all[:min(s.count, len(all))]
+	fmt.Printf("Seed %d draws %d of the %d mutations in %s.\n", s.seed, len(drawn), len(all), part)
 	return drawn, nil
 }
 

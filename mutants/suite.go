@@ -71,10 +71,13 @@ func prepareSuites(ctx context.Context, b *build, pattern string, jobs int) ([]*
 	suites := []*suite{
 		{folder: "internal/raft"},
 		{folder: "internal/replica"},
+		{folder: "internal/wire/v2"},
+		{folder: "internal/transport", realTime: true},
 		{folder: "internal/store", realTime: true},
 		{folder: "internal/sim", seeds: true},
 		{folder: ".", realTime: true},
 		{folder: "kv", realTime: true},
+		{folder: "fleet", realTime: true},
 		{folder: "internal/sim"},
 	}
 	var controls errgroup.Group
