@@ -164,11 +164,28 @@ func TestAQuerysErrorGoesToItsReaderAlone(t *testing.T) {
 
 func TestAPanickingStateMachineStopsOnlyItsReplica(t *testing.T) {
 	c, f := startFaulty(t, true)
+	b, sound := f.build(), kindOf(1, tally{})[0]
+	sound.Name = "sound"
+	b.Kinds = append(b.Kinds, sound)
+	c.Restart(3, with(b, func(config *afloat.Config) {
+		b.Configure(config)
+		config.Shards = 1 // so that both groups share a goroutine and its workers
+	}))
+	c.Create(2, "sound", 3)
+	g, neighbour := c.Host(3).Group(1), c.Host(3).Group(2)
+	write(t, neighbour, 1)
+
 	f.set("Query", 1)
-	if _, err := c.Host(3).Group(1).Read(t.Context(), nil); err == nil {
-		t.Fatal("the query was answered")
-	}
-	write(t, c.Host(1).Group(1), 1)
+	_, err := g.Read(t.Context(), nil)
+	wantErr(t, err, errInjected, afloat.ErrStopped)
+	f.set("Apply", 1<<30) // from here on it stays stopped
+	_, err = c.Host(1).Group(1).NewSession().Propose(c.Context(), nil)
+	check(t, err)
+	c.Eventually("it stops in Apply", func() bool { return strings.Contains(statusOf(t, g).Stopped, "panicked in Apply") })
+
+	write(t, neighbour, 1)
+	wantCount(t, neighbour, 2)
+	wantCount(t, c.Host(1).Group(1), 4)
 }
 
 func TestAPanicWhileASnapshotIsWrittenStopsOnlyItsReplica(t *testing.T) {

@@ -233,6 +233,9 @@ func TestDeletedDataGivesItsRoomBackWithoutAnotherWrite(t *testing.T) {
 	for h.total < 8<<20 {
 		check(t, h.add())
 	}
+	for _, id := range h.IDs() { // the size is measured only once a second, so a small one may be from before the writes
+		h.Eventually("the store has grown", func() bool { return h.Host(id).Storage().Status().DiskBytes >= 8<<20 })
+	}
 	h.empty()
 	for _, id := range h.IDs() {
 		h.Eventually("the store has shrunk", func() bool { return h.Host(id).Storage().Status().DiskBytes < 1<<20 })

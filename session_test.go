@@ -29,8 +29,27 @@ func crowd(t *testing.T, g *afloat.Group, clients int) {
 	all.Wait()
 }
 
-// A new session has seen no index, and an old one has been forgotten.
+// Once the group has forgotten anyone, it takes a second try, with the index that the refusal gives.
 func TestANewClientWithAnAfterOfZeroIsServed(t *testing.T) {
+	c := startGroup(t, 3, 3, oldBuild)
+	send := func(through afloat.HostID, id afloat.RequestID) (afloat.Result, error) {
+		return c.Host(through).Group(1).NewSession().Do(c.Context(), afloat.Request{ID: id})
+	}
+	for _, host := range c.IDs() {
+		_, err := send(host, afloat.RequestID{Client: uint64(host), Seq: 1})
+		check(t, err)
+	}
+	crowd(t, c.Leader(1), 4200)
+	for _, host := range c.IDs() {
+		refusal, err := send(host, afloat.RequestID{Client: 10 + uint64(host), Seq: 1})
+		wantErr(t, err, afloat.ErrTooOld)
+		_, err = send(host, afloat.RequestID{Client: 10 + uint64(host), Seq: 2, After: refusal.Index})
+		check(t, err)
+	}
+	wantCount(t, c.Leader(1), 4206)
+}
+
+func TestNewSessionsAndThoseThatTheGroupHasForgottenAreServed(t *testing.T) {
 	c := startGroup(t, 3, 3, oldBuild)
 	old := c.Host(3).Group(1).NewSession()
 	_, err := old.Propose(t.Context(), nil)

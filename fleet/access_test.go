@@ -50,6 +50,8 @@ func TestOnlyAnOperatorsCertificateChangesAnything(t *testing.T) {
 	f.mustFail(client.get(f.ctx, 2, "/v1/directory", nil), ErrDenied)
 	f.mustFail(nobody.get(f.ctx, 2, "/v1/report", nil), ErrDenied)
 	f.must(host.get(f.ctx, 2, "/v1/directory", nil))
+	elsewhere := command{Op: opFounded, Groups: []afloat.GroupID{1, 2, 3}}
+	f.mustFail(host.call(f.ctx, f.file.Hosts[1], callTimeout, "/v1/directory", elsewhere, nil), nil, "not known here to hold")
 
 	other, err := certs.OpenAuthority(filepath.Join(f.root, "other"), f.file.Name)
 	f.must(err)

@@ -8,11 +8,13 @@ PARTS ?= internal/raft,internal/replica,internal/store,internal/transport,.,flee
 COUNT ?= 300
 SEED ?= 1
 SEEDS ?= 2000
+# Only the tests whose names match TESTS, in the folders that match SUITES, take part.
 TESTS ?= .
+SUITES ?= .
 
 .PHONY: all random
 all:
 	$(GO) run . -jobs $(JOBS) -only '$(ONLY)'
 
 random:
-	$(GO) run . -jobs $(JOBS) -only '$(ONLY)' -tests '$(TESTS)' -parts $(PARTS) -count $(COUNT) -seed $(SEED) -seeds $(SEEDS)
+	$(GO) run . -jobs $(JOBS) -only '$(ONLY)' -tests '$(TESTS)' -suites '$(SUITES)' -parts $(PARTS) -count $(COUNT) -seed $(SEED) -seeds $(SEEDS)

@@ -44,6 +44,7 @@ func main() {
 	flag.IntVar(&s.seeds, "seeds", sweepSeeds, "try each with at most so many of the simulator's seeds that reach it")
 	flag.IntVar(&s.seed, "seed", 1, "the seed of the draw")
 	flag.StringVar(&s.tests, "tests", ".", "judge mutations only by the tests that match this `pattern`")
+	flag.StringVar(&s.suites, "suites", ".", "and only by those in the folders that match this `pattern`")
 	flag.Parse()
 	s.only = *only
 	if err := run(s, max(1, *jobs)); err != nil {

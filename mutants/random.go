@@ -17,7 +17,9 @@ type sample struct {
 	// parts are the folders of packages, with commas between them.
 	parts       string
 	count, seed int
-	only, tests string
+	only        string
+	// tests and suites are patterns for the names of tests, and for their folders.
+	tests, suites string
 	// seeds is the most seeds of the simulator that one mutation is tried with.
 	seeds int
 }
@@ -45,7 +47,7 @@ func (s sample) run(ctx context.Context, tree, dir string, jobs int) error {
 	if err != nil {
 		return err
 	}
-	suites, err := prepareSuites(ctx, b, s.tests, jobs)
+	suites, err := prepareSuites(ctx, b, s, jobs)
 	if err != nil {
 		return err
 	}

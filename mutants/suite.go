@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -67,7 +68,11 @@ type outcome struct {
 }
 
 // prepareSuites compiles the tests and runs each once without a mutation. One that fails then is left out.
-func prepareSuites(ctx context.Context, b *build, pattern string, jobs int) ([]*suite, error) {
+func prepareSuites(ctx context.Context, b *build, sample sample, jobs int) ([]*suite, error) {
+	wanted, err := regexp.Compile(sample.suites)
+	if err != nil {
+		return nil, err
+	}
 	suites := []*suite{
 		{folder: "internal/raft"},
 		{folder: "internal/replica"},
@@ -80,6 +85,7 @@ func prepareSuites(ctx context.Context, b *build, pattern string, jobs int) ([]*
 		{folder: "fleet", realTime: true},
 		{folder: "internal/sim"},
 	}
+	suites = slices.DeleteFunc(suites, func(s *suite) bool { return !wanted.MatchString(s.folder) })
 	var controls errgroup.Group
 	controls.SetLimit(jobs)
 	for i, s := range suites {
@@ -89,7 +95,7 @@ func prepareSuites(ctx context.Context, b *build, pattern string, jobs int) ([]*
 		if out, err := b.run(ctx, "go", "test", "-vet=off", "-c", "-o", s.program, "./"+s.folder); err != nil {
 			return nil, fmt.Errorf("DOES NOT COMPILE: %w\n%s", err, out)
 		}
-		names, err := b.run(ctx, s.program, "-test.list", pattern)
+		names, err := b.run(ctx, s.program, "-test.list", sample.tests)
 		if err != nil {
 			return nil, fmt.Errorf("list the tests of %s: %w\n%s", s.folder, err, names)
 		}

@@ -1,0 +1,214 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// errand is a task that a test has started, and how it ended, if it has.
+type errand struct {
+	answer
+	cancelled error
+}
+
+func (c *trio) start(host int, task Task) *errand {
+	e := &errand{}
+	c.hosts[host-1].shard.Run(1, task, func() error { return e.cancelled }, func(err error) { e.given, e.err = true, err })
+	c.settle()
+	return e
+}
+
+// finish runs a task to its end.
+func (c *trio) finish(t *testing.T, host int, task Task) error {
+	t.Helper()
+	e := c.start(host, task)
+	c.until(t, "the task ends", func() bool { return e.given })
+	return e.err
+}
+
+func (c *trio) until(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for steps := 0; !holds(); steps++ {
+		if c.step(time.Millisecond); steps == 20_000 {
+			t.Fatalf("it never happens that %s", what)
+		}
+	}
+}
+
+// roles returns the roles of a host's members as text, such as "1 voter, 2 learner, ".
+func (c *trio) roles(host int) (text string) {
+	for _, m := range c.replica(host).node.Members() {
+		text += fmt.Sprintf("%d %v, ", m.Host, m.Role)
+	}
+	return text
+}
+
+func hosts(ids ...backend.HostID) []backend.HostID { return ids }
+
+const allVote, thirdLearns = "1 voter, 2 voter, 3 voter, ", "1 voter, 2 voter, 3 learner, "
+
+var demoteThird, promoteThird = raft.Change{Demote: hosts(3)}, raft.Change{Promote: hosts(3)}
+
+func TestEachKindOfChangeThroughAFollowerEndsOnlyOnceItIsCommitted(t *testing.T) {
+	c := newTrio(t)
+	for _, step := range []struct {
+		change raft.Change
+		roles  string
+	}{
+		{demoteThird, thirdLearns},
+		{promoteThird, allVote},
+		{raft.Change{Remove: hosts(3)}, "1 voter, 2 voter, "},
+		{raft.Change{Add: hosts(3), Addresses: map[backend.HostID]string{2: "two", 3: "three"}}, thirdLearns},
+	} {
+		c.holdOnly(raft.MsgAppendReply)
+		e := c.start(2, ChangeMembers(step.change))
+		if c.pass(300 * time.Millisecond); e.given {
+			t.Fatalf("%+v ended with %v before it was committed", step.change, e.err)
+		}
+		c.hold = nil
+		if c.until(t, "the change ends", func() bool { return e.given }); e.err != nil || c.roles(1) != step.roles {
+			t.Fatalf("%+v ended with %v, and the members %s", step.change, e.err, c.roles(1))
+		}
+	}
+	if m := c.replica(1).node.Members(); m[1].Address != "two" || m[2].Address != "three" {
+		t.Fatalf("the members are %+v", m)
+	}
+}
+
+func TestALevelIsRaisedThroughAFollowerInThePartThatWasAskedFor(t *testing.T) {
+	c, to := newTrio(t), backend.Level{Protocol: 2, App: 1}
+	if err := c.finish(t, 2, Upgrade(to)); err != nil || c.replica(1).node.Levels().Active != to {
+		t.Fatalf("it ended with %v, at %+v", err, c.replica(1).node.Levels())
+	}
+	unsupported := c.start(2, Upgrade(backend.Level{Protocol: 2, App: 2}))
+	if c.pass(time.Second); unsupported.given && unsupported.err == nil {
+		t.Fatal("a raise that no voter supports has succeeded")
+	}
+}
+
+func TestALeadersRefusalOfAChangeReachesTheFollowerAsItIs(t *testing.T) {
+	c := newTrio(t)
+	for want, change := range map[error]raft.Change{ErrLevel: {Remove: hosts(1, 3)}, ErrInvalid: {Promote: hosts(9)}} {
+		direct, relayed := c.finish(t, 1, ChangeMembers(change)), c.finish(t, 2, ChangeMembers(change))
+		if !errors.Is(relayed, want) || !errors.Is(relayed, ErrNotApplied) || relayed.Error() != direct.Error() {
+			t.Errorf("the leader says %q, and the follower %q", direct, relayed)
+		}
+	}
+}
+
+func TestARepeatedRequestForAChangeDoesNotUndoALaterChange(t *testing.T) {
+	for _, newTerm := range []bool{false, true} {
+		c := newTrio(t)
+		var requests []raft.Message
+		c.hold = func(m *raft.Message) bool {
+			if m.Type == raft.MsgChange {
+				requests = append(requests, *m)
+			}
+			return false
+		}
+		err := c.finish(t, 2, ChangeMembers(demoteThird))
+		c.hold = nil
+		if err = errors.Join(err, c.finish(t, 1, ChangeMembers(promoteThird))); err != nil {
+			t.Fatal(err)
+		}
+		if newTerm {
+			c.transfer(t, 1, 3)
+			if c.deliver(requests...); c.roles(1) != allVote {
+				t.Fatalf("a former leader has made the members %s", c.roles(1))
+			}
+			c.transfer(t, 3, 1)
+		}
+		for _, m := range requests {
+			if c.deliver(m); c.roles(1) != allVote {
+				t.Fatalf("the members are %s (in a new term: %v)", c.roles(1), newTerm)
+			}
+		}
+	}
+}
+
+func TestAnAnswerEndsOnlyTheChangeThatItNames(t *testing.T) {
+	c := newTrio(t)
+	c.holdOnly(raft.MsgChangeReply)
+	demotion := c.start(2, ChangeMembers(demoteThird))
+	needless := c.start(2, ChangeMembers(raft.Change{Add: hosts(1)}))
+	done := c.held[1]
+	toEarlierBoot, toNothing := done, done
+	toEarlierBoot.Token, toEarlierBoot.LogTerm = c.held[0].Token, c.replica(2).boot-1
+	toNothing.Token = 0
+	c.deliver(toEarlierBoot, done, done, c.held[0], toNothing)
+	if demotion.given || !needless.given || needless.err != nil {
+		t.Fatalf("the changes have come to %+v and %+v", *demotion, *needless)
+	}
+}
+
+func TestAChangeThatIsGivenUpIsDeniedOnlyIfNoLeaderCanHaveTakenAStep(t *testing.T) {
+	for name, end := range map[string]func(*trio){
+		"its request is unanswered": func(c *trio) { c.hosts[1].shard.Stop() },
+		"a step was taken": func(c *trio) {
+			c.deliver(c.held[0])
+			c.hosts[1].shard.Stop()
+		},
+		"its repetition is refused": func(c *trio) {
+			c.until(t, "it is repeated", func() bool { return len(c.held) == 2 })
+			c.held[1].Index, c.held[1].Commit, c.held[1].Data = 0, 2, []byte("invalid")
+			c.deliver(c.held[1])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTrio(t)
+			c.holdOnly(raft.MsgChangeReply)
+			e := c.start(2, ChangeMembers(demoteThird))
+			end(c)
+			e.wantUnknown(t)
+		})
+	}
+	c := newTrio(t)
+	c.hold = func(*raft.Message) bool { return true }
+	c.until(t, "host 2 gives its leader up", func() bool { return c.replica(2).leader == 0 })
+	if err := c.finish(t, 2, ChangeMembers(demoteThird)); !errors.Is(err, ErrUnavailable) || !errors.Is(err, ErrNotApplied) {
+		t.Fatalf("a change that never left ended with %v", err)
+	}
+}
+
+func TestAChangeThroughAFollowerGoesOnUnderTheNextLeaderUnlessItsCallerHasGone(t *testing.T) {
+	for cancelled, want := range map[error]string{nil: "1 learner, 2 voter, 3 voter, ", context.Canceled: allVote} {
+		c := newTrio(t)
+		c.holdOnly(raft.MsgChange)
+		e := c.start(2, ChangeMembers(raft.Change{Demote: hosts(1)}))
+		e.cancelled = cancelled
+		c.transfer(t, 1, 3)
+		c.hold = nil
+		if c.pass(2 * time.Second); !e.given || (e.err == nil) != (cancelled == nil) || c.roles(3) != want {
+			t.Fatalf("it has come to %+v, and the members are %s", *e, c.roles(3))
+		}
+	}
+}
+
+// The replica is not advanced between the two terms, as when one round brings the news of both.
+func TestATaskDoesNotTakeItsLeadersNextTermForTheOneThatItBeganIn(t *testing.T) {
+	for name, task := range map[string]Task{
+		"a confirmation": ConfirmLeadership(new(atomic.Uint64)), "a checksum": StartChecksum(new(atomic.Uint64)), "a dissolution": Dissolve(),
+	} {
+		c := newTrio(t)
+		c.hold = func(m *raft.Message) bool { return m.From == 1 }
+		e, r := c.start(1, task), c.replica(1)
+		waiting := r.tasks
+		r.tasks = nil
+		c.until(t, "another host leads", func() bool { return r.leader > 1 })
+		c.hold = nil
+		c.pass(time.Second)
+		c.transfer(t, int(r.leader), 1)
+		r.tasks = waiting
+		r.shard.touch(r)
+		if c.pass(time.Second); !e.given || e.err == nil {
+			t.Errorf("%s that no follower heard of has come to %+v", name, *e)
+		}
+	}
+}

@@ -1,0 +1,196 @@
+package kv
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+func TestAnOpThatIsRefusedAtOnceIsNotAppliedAndKeepsNoPlace(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	c := s.dial(ClientOptions{MaxInFlight: 1})
+	for _, op := range []Op{{}, MSet(nil), Set(keyOne, make([]byte, maxCommandBytes))} {
+		s.fails(background(t.Context(), c, op), afloat.ErrInvalid)
+	}
+	for range 3 {
+		call := background(t.Context(), c, Del(keyOne))
+		a := s.next()
+		s.fails(background(t.Context(), c, Del(keyOne)), afloat.ErrBusy)
+		a.answer(":1\r\n")
+		s.succeeds(call)
+	}
+}
+
+// A host that has gone silent is owed every request that was moved away from it.
+func TestALinkWhoseBacklogIsFullTakesNoMoreAndForgetsNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		op          Op
+		maxInFlight int
+	}{"requests": {Del(keyOne), 10}, "bytes": {Set(keyOne, make([]byte, MaxValueBytes)), 1000}} {
+		s := &session{wake: make(chan struct{}, 1), waiting: map[uint64]waiter{}}
+		l := &link{client: &Client{options: ClientOptions{MaxInFlight: c.maxInFlight}}, session: s}
+		taken := 0
+		for taken < 50 && l.send(&c.op, afloat.RequestID{}, waiterFunc(func(answer) {})) == nil {
+			taken++
+		}
+		if taken == 50 || len(s.waiting) != taken || strings.Count(string(s.unsent), "TAG") != taken {
+			t.Errorf("by %s: %d were taken, %d wait, and %d bytes are unsent", name, taken, len(s.waiting), len(s.unsent))
+		}
+	}
+}
+
+func TestOnlyTheStateMachinesOwnRefusalSettlesAWriteThatWasInDoubt(t *testing.T) {
+	for reply, want := range map[string]error{
+		string(replyNotInteger): afloat.ErrInvalid, string(replyOverflow): afloat.ErrInvalid,
+		string(replyDiskFull): afloat.ErrUnknown, "-ERR anything else\r\n": afloat.ErrUnknown, "-NOAUTH\r\n": afloat.ErrUnknown,
+	} {
+		s := newStage(t, ServerOptions{})
+		call := background(t.Context(), s.dial(ClientOptions{}), IncrBy(keyOne, 1))
+		s.next().fail(afloat.ErrUnknown)
+		s.next().answer(reply)
+		s.fails(call, want)
+	}
+}
+
+func TestOnlyAWriteWhoseReplyGoesWithoutSayingSucceedsWithoutItsResult(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	c := s.dial(ClientOptions{})
+	for i, op := range []Op{Set(keyOne, nil), MSet(map[string][]byte{keyOne: nil}), SetNX(keyOne, nil), CompareAndSwap(keyOne, nil, nil), Del(keyOne), IncrBy(keyOne, 1)} {
+		call := background(t.Context(), c, op)
+		s.next().fail(afloat.ErrResultLost)
+		if o := receive(t, call); (i < 2) != (o.err == nil && o.OK) || (i >= 2) != errors.Is(o.err, afloat.ErrResultLost) {
+			t.Errorf("op %d ended with %+v", i, o)
+		}
+	}
+}
+
+func TestAFullDiskRefusesAWriteForGoodAndSendsAReadElsewhere(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	call := background(t.Context(), s.dial(ClientOptions{}), Set(keyOne, nil))
+	s.next().fail(afloat.ErrDiskFull)
+	s.fails(call, afloat.ErrDiskFull)
+
+	c := s.terminal(1).send("GET b")
+	s.next().fail(afloat.ErrDiskFull)
+	c.expect("-MOVED ")
+
+	c = s.terminal(1).send("SET b 1", "DEL b")
+	set := s.next()
+	set.fail(afloat.ErrDiskFull)
+	del := s.next() // the delete is what makes room, so it runs behind the refusal
+	del.answer(":1\r\n")
+	if c.expect("-DISKFULL ", ":1"); set.Frees || !del.Frees {
+		t.Errorf("the write frees room: %v; the delete does: %v", set.Frees, del.Frees)
+	}
+}
+
+// Its reply goes to the client as the state machine gave it, so a pooled request must bring nothing along from its last use.
+func TestARequestIsNotColouredByTheOneBeforeIt(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	c := s.terminal(1)
+	for range 20 {
+		for _, step := range []struct {
+			command, result, reply string
+			id                     afloat.RequestID
+			level                  uint16
+		}{
+			{"SETNX b 1", "+OK", ":1", afloat.RequestID{}, 0},
+			{"ONCE 5 6 3 4 SET b 1", "+OK", "+OK", afloat.RequestID{Client: 5, Seq: 6, Done: 3, After: 4}, 0},
+			{"MSET b 1", "+OK", "+OK", afloat.RequestID{}, LevelMSet},
+			{"SETNX b 1", "$-1", ":0", afloat.RequestID{}, 0},
+			{"GET b", "$-1", "$-1", afloat.RequestID{}, 0},
+		} {
+			c.send(step.command)
+			a := s.next()
+			if a.answer(step.result + "\r\n"); a.ID != step.id || max(a.Level, 1) != max(step.level, 1) {
+				t.Fatalf("%s was submitted as %+v", step.command, a.Request)
+			}
+			c.expect(step.reply)
+		}
+	}
+}
+
+func TestClosuresBeyondTheTableHoldEverySlotUntilTheLastOnesTimeIsUp(t *testing.T) {
+	o := order{pipelines: true}
+	var failed []*request
+	for slot := range maxClosedSlots + 2 {
+		failed = append(failed, &request{slot: slot})
+		o.close(failed[slot], errorReply("UNKNOWN"))
+	}
+	wait := func() {
+		o.lastReported = time.Now().Add(-2 * refusalTime)
+		o.waitedSince(o.lastReported)
+	}
+	first, last := failed[maxClosedSlots], failed[maxClosedSlots+1]
+	if len(o.closed) != maxClosedSlots || first.closure.choice != last.closure.choice {
+		t.Fatalf("%d slots are listed, and the rest go to hosts %d and %d", len(o.closed), first.closure.choice, last.closure.choice)
+	}
+	for _, r := range failed[:maxClosedSlots+1] {
+		o.report(r)
+	}
+	if wait(); len(o.closed) != 0 || o.all == nil {
+		t.Fatalf("while a failure has yet to be reported, %d slots are listed, and all are closed by %v", len(o.closed), o.all)
+	}
+	o.report(last)
+	if wait(); o.all != nil {
+		t.Fatal("the slots stay closed")
+	}
+}
+
+func TestCommandsTellAnEmptyValueFromNoneAndTakeEffectWholeOrNotAtAll(t *testing.T) {
+	m := Kind(2).New(1).(*machine)
+	for _, step := range []struct {
+		op           byte
+		args, result string
+	}{
+		{opSetIfEq, "a,1,", "$-1"}, {opSet, "a,", "+OK"}, {opSetNX, "a,1", "$-1"}, {opIncrBy, "a,1", "-ERR value"},
+		{opSetIfEq, "a,007,", "+OK"}, {opIncrBy, "a,1", "-ERR value"}, {opDel, "a,a,b", ":1"},
+		{opIncrBy, "n,+1", "-ERR value"}, {opIncrBy, "n," + strings.Repeat("1", 30), "-ERR value"},
+		{opIncrBy, "n,9223372036854775806", ":9223372036854775806"}, {opIncrBy, "n,1", ":9223372036854775807"}, {opIncrBy, "n,1", "-ERR incr"},
+		{opIncrBy, "m,-9223372036854775807", ":-9223372036854775807"}, {opIncrBy, "m,-1", ":-9223372036854775808"}, {opIncrBy, "m,-1", "-ERR incr"},
+		{opMSet, "x,1,y", "-ERR the command"}, {opSet, "x,1,y,2", "-ERR the command"}, {99, "x,1", "-ERR the command"}, {opDel, "x,y", ":0"},
+	} {
+		command := []byte{step.op}
+		for arg := range strings.SplitSeq(step.args, ",") {
+			command = appendString(command, []byte(arg))
+		}
+		if got := m.apply(afloat.Command{Data: command, Level: 2}); !strings.HasPrefix(string(got), step.result) {
+			t.Errorf("op %d of %q gave %q, want %q", step.op, step.args, got, step.result)
+		}
+	}
+}
+
+func TestASnapshotOfAnotherFormatIsRefused(t *testing.T) {
+	for _, data := range []string{"afloat kv 2\n\x00", snapshotMagic + "\x02\x01a\x01b\x00"} {
+		if err := Kind(2).New(1).Restore(afloat.Point{}, strings.NewReader(data)); !errors.Is(err, errBadSnapshot) {
+			t.Errorf("%q gave %v", data, err)
+		}
+	}
+}
+
+// full takes so many bytes, and then fails.
+type full int
+
+func (f *full) Write(p []byte) (int, error) {
+	if *f -= full(len(p)); *f < 0 {
+		return 0, afloat.ErrDiskFull
+	}
+	return len(p), nil
+}
+
+func TestASnapshotThatIsCutShortAnywhereFailsAndLeavesTheStateWhole(t *testing.T) {
+	m := Kind(2).New(1).(*machine)
+	for i := range 100 {
+		m.table.set(fmt.Append(nil, i), make([]byte, 1000))
+	}
+	whole := snapshotOf(t, m)
+	for _, room := range []full{0, full(len(whole) / 2), full(len(whole) - 1)} {
+		if err := m.Snapshot(afloat.Point{})(&room); !errors.Is(err, afloat.ErrDiskFull) || snapshotOf(t, m) != whole {
+			t.Errorf("it gave %v", err)
+		}
+	}
+}
