@@ -1,0 +1,69 @@
+package store
+
+import (
+	"io"
+	"maps"
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// tools are all that can be done to a stopped store that has gone from the backend "former" to flat.
+var tools = map[string]func(*rig) error{
+	"inspect":     func(r *rig) error { _, err := Inspect(r.tool()); return err },
+	"verify":      func(r *rig) error { _, err := VerifyOffline(r.tool()); return err },
+	"export":      func(r *rig) error { return Export(r.tool(), io.Discard) },
+	"stay":        func(r *rig) error { return Rollback(r.tool(), "flat") },
+	"go back":     func(r *rig) error { return Rollback(r.tool(), "former") },
+	"copy afresh": func(r *rig) error { return Rollback(r.tool(), "fresh") },
+}
+
+func TestNoOfflineToolChangesWhatTheNextStartMakesOfADisk(t *testing.T) {
+	t.Parallel()
+	for name, tool := range tools {
+		for _, fate := range fates {
+			t.Run(name+"/"+fate.name, func(t *testing.T) {
+				r := started(t, "former", "flat", "twin", "fresh")
+				r.migrate("flat")
+				r.idle()
+				fate.happen(r)
+				for range 2 {
+					r.must(tool(r))
+				}
+				r.open()
+				r.wantStanding(fate.want)
+			})
+		}
+	}
+}
+
+// Here the mark vouches for the disk, and it is the disk that says which replicas have yet to catch up.
+func TestNoOfflineToolRaisesOrLowersAStoredStanding(t *testing.T) {
+	want := map[backend.GroupID]backend.Standing{1: backend.Stale, 2: backend.Unproven, 3: backend.Proven}
+	for name, tool := range tools {
+		for _, clean := range []bool{true, false} {
+			r := newRig(t, 1, "former", "flat", "twin", "fresh")
+			r.open()
+			r.migrate("flat")
+			for g := range backend.GroupID(3) {
+				u := r.create(g+1, 2, 10)
+				u.State.Standing = want[g+1]
+				r.write(u)
+			}
+			if clean {
+				r.drain()
+				r.stopCleanly()
+			}
+			r.crash(false)
+			r.must(tool(r))
+			r.open()
+			got := map[backend.GroupID]backend.Standing{}
+			for _, replica := range r.Replicas() {
+				got[replica.Group] = replica.Standing
+			}
+			if !maps.Equal(got, want) {
+				t.Errorf("after %s (stopped cleanly: %v) the standings are %v", name, clean, got)
+			}
+		}
+	}
+}
