@@ -84,7 +84,7 @@ func (f *finder) neighbours(value ast.Expr) (texts []string) {
 	distance := func(o types.Object) token.Pos { return max(o.Pos()-right.Pos(), right.Pos()-o.Pos()) }
 	slices.SortStableFunc(others, func(a, b types.Object) int { return cmp.Compare(distance(a), distance(b)) })
 	for _, o := range others {
-		if o != right && types.Identical(o.Type(), right.Type()) {
+		if o.Name() != right.Name() && types.Identical(o.Type(), right.Type()) {
 			texts = append(texts, prefix+o.Name())
 		}
 	}

@@ -97,7 +97,10 @@ func TestEntriesThatAreReadForReplayAreDroppedIfASnapshotOvertakesThem(t *testin
 	r, slow := c.replica(3), c.delayJobs(3)
 	r.resetMachine() // as after a restart
 	r.shard.touch(r)
-	c.until(t, "it has read its log", func() bool { return r.busy && len(slow.ended) == 1 })
+	c.until(t, "it has restored its snapshot", func() bool { return len(slow.ended) == 1 })
+	slow.resume()
+	slow = c.delayJobs(3)
+	c.until(t, "it has read the log after that", func() bool { return len(slow.ended) == 1 })
 	slow.shard.env = slow.distant
 	c.leaveBehind(t, "b")
 	c.until(t, "it has installed a snapshot", func() bool { return r.node.Snapshot().Index == c.replica(1).node.Snapshot().Index })

@@ -124,6 +124,7 @@ func TestARepeatedRequestForAChangeDoesNotUndoALaterChange(t *testing.T) {
 				t.Fatalf("a former leader has made the members %s", c.roles(1))
 			}
 			c.transfer(t, 3, 1)
+			c.writeThrough(2, "other") // for which the leader forgets the attempts of its earlier term
 		}
 		for _, m := range requests {
 			if c.deliver(m); c.roles(1) != allVote {
