@@ -37,7 +37,7 @@ func TestALinkWhoseBacklogIsFullTakesNoMoreAndForgetsNothing(t *testing.T) {
 		for taken < 50 && l.send(&c.op, afloat.RequestID{}, waiterFunc(func(answer) {})) == nil {
 			taken++
 		}
-		if taken == 50 || len(s.waiting) != taken || strings.Count(string(s.unsent), "TAG") != taken {
+		if taken < 20 || taken == 50 || len(s.waiting) != taken || strings.Count(string(s.unsent), "TAG") != taken {
 			t.Errorf("by %s: %d were taken, %d wait, and %d bytes are unsent", name, taken, len(s.waiting), len(s.unsent))
 		}
 	}

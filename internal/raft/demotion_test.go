@@ -100,3 +100,20 @@ func TestADemotionThatCannotBeMadeIsAnErrorAndAppendsNothing(t *testing.T) {
 		w.expect(err != nil && w.at(1).log.last == last, fmt.Sprintf("%+v is refused", c))
 	}
 }
+
+func TestTheOldVotersOfAJointConfigurationAloneCommitAndElectNothing(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.wipe(4)
+	w.wipe(5)
+	w.at(1).ProposeLevel(levelTwo)
+	w.beat(1)
+	swap := Change{Add: []id{4, 5}, Promote: []id{4, 5}, Remove: []id{2, 3}}
+	_, _ = w.change(1, Change{Add: swap.Add})
+	w.only(1, 2, 3)
+	_, _ = w.change(1, swap)
+	w.expect(w.at(2).joint() && !w.at(1).MembersCommitted(), "the change is not committed")
+	w.at(1).becomeFollower(0)
+	w.campaign(2)
+	w.expect(w.leader() == 0, "nobody is elected")
+}

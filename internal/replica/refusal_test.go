@@ -2,10 +2,13 @@ package replica
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
@@ -96,5 +99,134 @@ func TestAChecksumIsOfItsOwnMarkerAndOfNothingAfterIt(t *testing.T) {
 	}
 	if late, err := sum(1, &first); !errors.Is(err, ErrBusy) {
 		t.Fatalf("a checksum that was replaced is %v, %v", late, err)
+	}
+}
+
+func (c *trio) request(host int, req Request) *answer {
+	a := &answer{}
+	p, err := NewProposal(1, req, func(result Result, err error) { *a = answer{true, result, err} })
+	if err != nil {
+		return &answer{given: true, err: err}
+	}
+	c.hosts[host-1].shard.Propose(p)
+	c.settle()
+	return a
+}
+
+func TestARequestThatCannotBeRunIsRefusedBeforeItIsAppended(t *testing.T) {
+	c := newTrio(t)
+	last := c.replica(1).node.Last()
+	for i, tc := range []struct {
+		req  Request
+		want error
+	}{
+		{Request{ID: RequestID{Seq: 1}}, ErrInvalid},
+		{Request{ID: RequestID{Client: 1}}, ErrInvalid},
+		{Request{ID: RequestID{Client: 1, Seq: 1, Done: 2}}, ErrInvalid},
+		{Request{Command: make([]byte, MaxCommandBytes+1)}, ErrInvalid},
+		{Request{Level: 2}, ErrLevel},
+		{Request{Compress: true}, ErrLevel},
+	} {
+		for _, host := range []int{1, 2} {
+			if a := c.request(host, tc.req); !errors.Is(a.err, tc.want) || c.replica(1).node.Last() != last {
+				t.Errorf("request %d through host %d has come to %+v", i, host, *a)
+			}
+		}
+	}
+}
+
+func TestAFollowerThatHasMissedARaiseDoesNotRefuseItsLevel(t *testing.T) {
+	c, _ := newRecordingTrio(t)
+	c.writeThrough(1, "so that its commit index is above the number of its question")
+	c.hold = func(m *raft.Message) bool {
+		return m.To == 2 && m.Type == raft.MsgAppend && slices.ContainsFunc(m.Entries, func(e backend.Entry) bool { return e.Kind == backend.EntryActivate })
+	}
+	if err := c.finish(t, 1, Upgrade(backend.Level{Protocol: 2, App: 1})); err != nil {
+		t.Fatal(err)
+	}
+	a := c.request(2, Request{Command: []byte("pay"), Compress: true})
+	if a.given {
+		t.Fatalf("before it has caught up, the write has come to %+v", *a)
+	}
+	c.hold = nil
+	if c.until(t, "the write ends", func() bool { return a.given }); a.err != nil {
+		t.Fatal(a.err)
+	}
+}
+
+// A follower numbers its attempts, its changes and its request ids, and after a resend or a change those numbers differ.
+func TestAFollowersWritesEachRunOnceAndLeaveNothingBehindHoweverTheyEnd(t *testing.T) {
+	c, machine := newRecordingTrio(t)
+	follower, leader := c.replica(2), c.replica(1)
+	var want []string
+	for i, mishap := range []raft.Type{raft.MsgForward, raft.MsgForwardReply, raft.MsgChange, raft.MsgForward} {
+		c.holdOnly(mishap)
+		want = append(want, fmt.Sprint(i))
+		a := c.writeThrough(2, want[i])
+		if mishap == raft.MsgChange {
+			c.start(2, ChangeMembers(promoteThird))
+		}
+		if i == 3 { // its session is crowded out meanwhile, so it needs another id
+			leader.machine.sessions = &sessions{limits: &defaults, forgotten: leader.applied + 1}
+			c.hosts[0].shard.Run(1, StartChecksum(new(atomic.Uint64)), func() error { return nil }, func(error) {})
+			c.settle()
+			c.deliver(c.held...)
+		}
+		c.hold = nil
+		if c.resend(); string(a.result.Data) != want[i] {
+			t.Fatalf("write %d has come to %+v", i, *a)
+		}
+		if len(follower.open) != 0 || follower.forwardedBytes != 0 || follower.pendingBytes != 0 || leader.machine.sessions.records != 1 {
+			t.Fatalf("after write %d the ids %v are open, %d and %d bytes are held, and the group has %d records",
+				i, follower.open, follower.forwardedBytes, follower.pendingBytes, leader.machine.sessions.records)
+		}
+	}
+	machine.want(t, want...)
+}
+
+func TestARetryWhoseResultWasLostSaysThatItWasApplied(t *testing.T) {
+	c, machine := newRecordingTrio(t)
+	for _, h := range c.hosts {
+		h.shard.host.Limits.ResultBytes = 1
+	}
+	c.holdOnly(raft.MsgForwardReply)
+	a := c.writeThrough(2, "pay")
+	c.hold = nil
+	c.resend()
+	if machine.want(t, "pay"); !errors.Is(a.err, ErrResultLost) {
+		t.Fatalf("it has come to %+v", *a)
+	}
+}
+
+func TestLeadershipIsConfirmedOnlyByAQuorumThatAnswersAfterTheCall(t *testing.T) {
+	c := newTrio(t)
+	c.readThrough(1)
+	c.readThrough(1)
+	var term atomic.Uint64
+	c.holdOnly(raft.MsgHeartbeatReply)
+	e := c.start(1, ConfirmLeadership(&term))
+	if e.given {
+		t.Fatalf("before any reply it has come to %+v", *e)
+	}
+	c.deliver(c.held[0])
+	if c.until(t, "one reply ends it", func() bool { return e.given }); e.err != nil || term.Load() != c.replica(1).node.Term() {
+		t.Fatalf("it has come to %+v, with term %d", *e, term.Load())
+	}
+}
+
+func TestATaskEndsOnlyOnceItsWorkIsDoneAndDoesItOnce(t *testing.T) {
+	c := newListingTrio(t)
+	r := c.replica(1)
+	for range 2 {
+		c.writeThrough(1, "a")
+		if err := c.finish(t, 1, TakeSnapshot()); err != nil || r.node.Snapshot().Index != r.node.Commit() || r.node.First() <= r.node.Commit() {
+			t.Fatalf("the snapshot ended with %v, at %+v", err, r.node.Status())
+		}
+	}
+	last := r.node.Last()
+	c.holdOnly(raft.MsgAppendReply)
+	e := c.start(1, Dissolve())
+	if c.pass(200 * time.Millisecond); e.given || r.node.Last() != last+1 {
+		t.Fatalf("a dissolution that is not committed has made %d entries, and come to %+v", r.node.Last()-last, *e)
 	}
 }
