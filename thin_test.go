@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -271,17 +272,59 @@ func TestAStateMachineWithItsOwnDiskRestartsWithoutReadingACopyOfItself(t *testi
 	}
 }
 
+// edition is one of several versions of an application. Each level brings a command, which adds a hundred
+// times what the last one did, and a format of snapshots. An edition knows none above its own level.
+type edition struct {
+	*lazyTally
+	t     *testing.T
+	level uint16
+}
+
+func (e edition) Apply(batch []*afloat.Command) error {
+	for _, c := range batch {
+		if needs := uint16(c.Data[0]); needs > c.Level || c.Level > e.level {
+			e.t.Errorf("version %d is given a command of level %d, at level %d", e.level, needs, c.Level)
+		}
+		e.count += []uint64{1: 1, 2: 100, 3: 10_000}[c.Data[0]] - 1 // the tally adds the last one
+	}
+	return e.lazyTally.Apply(batch)
+}
+
+func (e edition) Snapshot(at afloat.Point) func(io.Writer) error {
+	write := e.lazyTally.Snapshot(at)
+	return func(w io.Writer) error { return errors.Join(binary.Write(w, binary.BigEndian, at.Level), write(w)) }
+}
+
+func (e edition) Restore(at afloat.Point, r io.Reader) error {
+	var format uint16
+	err := binary.Read(r, binary.BigEndian, &format)
+	if err == nil && (format != at.Level || format > e.level) {
+		e.t.Errorf("version %d is given a snapshot in format %d, at level %d", e.level, format, at.Level)
+	}
+	return errors.Join(err, e.lazyTally.Restore(at, r))
+}
+
+func (d *ownDisk) edition(t *testing.T, level uint16) afloat.Kind {
+	plain, kind := d.kind(), d.kind()
+	kind.Level = level
+	kind.Open = func(g afloat.GroupID) (afloat.StateMachine, afloat.Stamp, error) {
+		sm, stamp, err := plain.Open(g)
+		return edition{sm.(*lazyTally), t, level}, stamp, err
+	}
+	kind.Sync = func(sm afloat.StateMachine, at afloat.Point) (afloat.Stamp, error) {
+		return plain.Sync(sm.(edition).lazyTally, at)
+	}
+	return kind
+}
+
 func TestTwoUpgradesInARow(t *testing.T) {
 	var disks [4]ownDisk
 	version := func(level uint16) afloattest.Build {
-		return afloattest.Build{Configure: func(c *afloat.Config) {
-			c.Kinds = []afloat.Kind{disks[c.ID].kind()}
-			c.Kinds[0].Level = level
-		}}
+		return afloattest.Build{Configure: func(c *afloat.Config) { c.Kinds = []afloat.Kind{disks[c.ID].edition(t, level)} }}
 	}
 	c := startGroup(t, 3, 3, version(1))
 	do := func(level uint16) error {
-		_, err := c.Leader(1).Do(c.Context(), afloat.Request{Level: level})
+		_, err := c.Leader(1).Do(c.Context(), afloat.Request{Command: []byte{byte(level)}, Level: level})
 		return err
 	}
 	for _, level := range []uint16{2, 3} {
@@ -290,7 +333,8 @@ func TestTwoUpgradesInARow(t *testing.T) {
 				check(t, do(1))
 				check(t, c.Leader(1).Snapshot(c.Context()))
 				c.Stop(id)
-				c.Wipe(id) // so that it restores what another version wrote
+				c.Wipe(id)
+				disks[id].save(0, afloat.Stamp{}) // so that it restores what another version wrote
 				check(t, c.Start(id, version(running)))
 				c.Accept(id)
 				c.WaitHealthy(1, id)
@@ -301,7 +345,9 @@ func TestTwoUpgradesInARow(t *testing.T) {
 		check(t, do(level))
 	}
 	for _, id := range c.IDs() {
-		wantCount(t, c.Host(id).Group(1), 20)
+		if wantCount(t, c.Host(id).Group(1), 10_118); disks[id].restores.Load() < 6 {
+			t.Errorf("host %d was wiped six times, and restored %d times", id, disks[id].restores.Load())
+		}
 	}
 }
 

@@ -106,6 +106,7 @@ func TestTheOldVotersOfAJointConfigurationAloneCommitAndElectNothing(t *testing.
 	w.elect(1)
 	w.wipe(4)
 	w.wipe(5)
+	w.accept(4, 5)
 	w.at(1).ProposeLevel(levelTwo)
 	w.beat(1)
 	swap := Change{Add: []id{4, 5}, Promote: []id{4, 5}, Remove: []id{2, 3}}

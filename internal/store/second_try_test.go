@@ -47,8 +47,8 @@ func TestACopyThatIsSetAsideTakesNothingFromOneThatFailedAndCouldNotBeRemoved(t 
 	r.wantBackupOf(path, 2, 1)
 }
 
-// The caller deletes the replica once both calls have succeeded.
-func TestBothPartsOfWhatIsSetAsideOutliveAPowerLossUnlessAnErrorWasReturned(t *testing.T) {
+// The caller deletes the replica once the call has succeeded.
+func TestWhatIsSetAsideOutlivesAPowerLossUnlessAnErrorWasReturned(t *testing.T) {
 	r := newRig(t, 1)
 	r.open()
 	r.write(r.create(1, 3, 10))
@@ -62,16 +62,11 @@ func TestBothPartsOfWhatIsSetAsideOutliveAPowerLossUnlessAnErrorWasReturned(t *t
 			return err
 		}
 		r.Store = s
-		if path, err = s.SetAside(1); err != nil {
-			return err
-		}
-		return s.SetAsideState(path, func(w io.Writer) error { _, err := io.WriteString(w, "state"); return err })
+		path, err = s.SetAside(1)
+		return err
 	}, func(err error) {
 		if r.disk.PowerLoss(); err == nil {
 			r.wantBackupOf(path, 1, 5)
-			if state, err := disk.ReadFile(r.disk, path+stateSuffix); string(state) != "state" {
-				t.Fatalf("the state is %q, %v", state, err)
-			}
 		}
 	})
 }
@@ -107,7 +102,7 @@ func TestAnImportInWhichAnyStepFailsLeavesAllOrNothing(t *testing.T) {
 	u := source.create(2, 2, 10)
 	u.Entries[1].Level.Protocol = 2
 	source.write(source.create(1, 2, 10), u)
-	source.must(source.SetClusterID(7))
+	source.must(source.SetClusterID(7, true))
 	backup := source.backup()
 
 	r := newRig(t, 2)
@@ -121,7 +116,7 @@ func TestAnImportInWhichAnyStepFailsLeavesAllOrNothing(t *testing.T) {
 			r.must(load())
 		}
 		r.open()
-		if r.wantStanding(backend.Stale); len(r.Replicas()) != 2 || r.ClusterID() != 7 || r.Floor("kv").Protocol != 2 {
+		if r.wantStanding(backend.Stale); len(r.Replicas()) != 2 || r.ClusterID() != 7 || r.Accepted() || r.Floor("kv").Protocol != 2 {
 			t.Fatalf("the store has cluster %d, the floor %v, and %+v", r.ClusterID(), r.Floor("kv"), r.Replicas())
 		}
 	})
