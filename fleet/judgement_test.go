@@ -124,7 +124,7 @@ func TestARepairUsesNoUnfitHostAndLeavesAGroupWithoutALeaderAlone(t *testing.T) 
 		s := surveyWithout(dir, lost...)
 		trouble(s, s.reports[except(dir.hostIDs(), dir.Own.Hosts...)[0]])
 		plan := s.planRepair(lost, lost)
-		if possible := name == ""; (len(plan.Placements) > 0) != possible || (len(plan.Dead) > 0) != possible || (plan.blocked() == nil) != possible {
+		if possible := name == ""; (len(plan.Placements) > 0) != possible || (len(plan.Dead) > 0) != possible || (plan.Blocked() == nil) != possible {
 			t.Errorf("with the trouble %q, the plan is\n%s", name, plan)
 		}
 	}

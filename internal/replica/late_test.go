@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -26,29 +25,25 @@ func (l *lister) Snapshot(Point) func(io.Writer) error {
 	return func(w io.Writer) error { return json.NewEncoder(w).Encode(commands) }
 }
 
-func (l *lister) Restore(_ Point, r io.Reader) error {
-	if err := json.NewDecoder(r).Decode(&l.commands); !errors.Is(err, io.EOF) { // the trio's first snapshot is empty
-		return err
-	}
-	return nil
-}
+func (l *lister) Restore(_ Point, r io.Reader) error { return json.NewDecoder(r).Decode(&l.commands) }
 
 // newListingTrio returns a trio that takes snapshots only when it is told to, and sends them in many chunks.
 func newListingTrio(t *testing.T) *trio {
-	c := newTrio(t)
+	c := emptyTrio(t)
+	c.run(Kind{Name: blankKind.Name, New: func(backend.GroupID) StateMachine { return &lister{} }})
 	for _, h := range c.hosts {
 		s := h.shard
 		s.config.KeepLogBytes, s.config.RequestTimeout, s.host.Limits.ChunkBytes = 1<<30, time.Hour, 4
-		s.config.Kinds = []Kind{{Name: blankKind.Name, New: func(backend.GroupID) StateMachine { return &lister{} }}}
-		s.replicas[1].resetMachine()
 	}
+	c.finish(t, c.create(1, 2, 3)).want(t, nil)
+	c.pass(time.Second)
 	return c
 }
 
 // wantListed waits until a host has applied all that is committed, and checks what that was.
 func (c *trio) wantListed(t *testing.T, host int, commands ...string) {
 	t.Helper()
-	c.until(t, "the host catches up", func() bool { return c.replica(host).applied == c.replica(1).node.Last() })
+	c.await(t, "the host catches up", func() bool { return c.replica(host).applied == c.replica(1).node.Last() })
 	c.replica(host).machine.sm.(*lister).want(t, commands...)
 }
 
@@ -59,7 +54,7 @@ func (c *trio) leaveBehind(t *testing.T, commands ...string) {
 	for _, command := range commands {
 		c.writeThrough(1, command)
 	}
-	if err := c.finish(t, 1, TakeSnapshot()); err != nil {
+	if err := c.perform(t, 1, TakeSnapshot()); err != nil {
 		t.Fatal(err)
 	}
 	c.deaf = 0
@@ -97,13 +92,10 @@ func TestEntriesThatAreReadForReplayAreDroppedIfASnapshotOvertakesThem(t *testin
 	r, slow := c.replica(3), c.delayJobs(3)
 	r.resetMachine() // as after a restart
 	r.shard.touch(r)
-	c.until(t, "it has restored its snapshot", func() bool { return len(slow.ended) == 1 })
-	slow.resume()
-	slow = c.delayJobs(3)
-	c.until(t, "it has read the log after that", func() bool { return len(slow.ended) == 1 })
+	c.await(t, "it has read the log after its first snapshot", func() bool { return r.applied == 1 && len(slow.ended) == 1 })
 	slow.shard.env = slow.distant
 	c.leaveBehind(t, "b")
-	c.until(t, "it has installed a snapshot", func() bool { return r.node.Snapshot().Index == c.replica(1).node.Snapshot().Index })
+	c.await(t, "it has installed a snapshot", func() bool { return r.node.Snapshot().Index == c.replica(1).node.Snapshot().Index })
 	slow.resume()
 	c.writeThrough(1, "c")
 	c.wantListed(t, 3, "a", "b", "c")
@@ -113,7 +105,7 @@ func TestOnlyTheChunkThatWasAskedForIsStored(t *testing.T) {
 	c := newListingTrio(t)
 	c.leaveBehind(t, "a", "b")
 	c.holdOnly(raft.MsgChunk)
-	c.until(t, "a chunk is on its way", func() bool { return len(c.held) > 0 })
+	c.await(t, "a chunk is on its way", func() bool { return len(c.held) > 0 })
 	for r := c.replica(3); r.pull != nil; {
 		right := c.held[len(c.held)-1]
 		wrong := slices.Repeat([]raft.Message{right}, 5)
@@ -158,7 +150,7 @@ func TestASnapshotIsPulledAgainAfterItsStoringAndItsCleanUpHaveFailed(t *testing
 		}
 		return nil
 	})
-	c.until(t, "it has failed more than once", func() bool { return failures > 1 })
+	c.await(t, "it has failed more than once", func() bool { return failures > 1 })
 	if index := c.replica(3).node.Snapshot().Index; index == c.replica(1).node.Snapshot().Index {
 		t.Fatalf("it has installed the snapshot at %d", index)
 	}
@@ -238,7 +230,7 @@ func TestAnswersToADeletedReplicaDoNotServeItsSuccessor(t *testing.T) {
 	ask("a")
 	late := c.held
 	for _, change := range []raft.Change{{Remove: hosts(3)}, {Add: hosts(3), Promote: hosts(3)}} {
-		if err := c.finish(t, 1, ChangeMembers(change)); err != nil {
+		if err := c.perform(t, 1, ChangeMembers(change)); err != nil {
 			t.Fatal(err)
 		}
 		c.pass(time.Second)

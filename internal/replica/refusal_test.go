@@ -12,13 +12,6 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-func (c *trio) readThrough(host int) *answer {
-	a := &answer{}
-	c.hosts[host-1].shard.Read(Read{Group: 1, Done: func(result Result, err error) { *a = answer{true, result, err} }})
-	c.settle()
-	return a
-}
-
 func TestReadsThatWaitAreBoundedAndGiveTheirRoomBackHoweverTheyEnd(t *testing.T) {
 	for name, end := range map[string]func(*trio){
 		"answered":  func(c *trio) { c.hold = nil },
@@ -45,17 +38,17 @@ func TestReadsThatWaitAreBoundedAndGiveTheirRoomBackHoweverTheyEnd(t *testing.T)
 
 func TestATaskThatCannotBeginSaysWhyAndChangesNothing(t *testing.T) {
 	c := newTrio(t)
-	if err := c.finish(t, 1, ChangeMembers(demoteThird)); err != nil {
+	if err := c.perform(t, 1, ChangeMembers(demoteThird)); err != nil {
 		t.Fatal(err)
 	}
 	term, last := c.replica(1).node.Term(), c.replica(1).node.Last()
 	for i, task := range []Task{Transfer(2), Transfer(0), Dissolve(), StartChecksum(new(atomic.Uint64)), ConfirmLeadership(new(atomic.Uint64))} {
-		if refusal, ok := errors.AsType[*NotLeaderError](c.finish(t, 2, task)); !ok || refusal.Leader != 1 {
+		if refusal, ok := errors.AsType[*NotLeaderError](c.perform(t, 2, task)); !ok || refusal.Leader != 1 {
 			t.Errorf("task %d on a follower gives %v", i, refusal)
 		}
 	}
 	for _, to := range hosts(3, 9) {
-		if err := c.finish(t, 1, Transfer(to)); !errors.Is(err, ErrInvalid) || !errors.Is(err, ErrNotApplied) {
+		if err := c.perform(t, 1, Transfer(to)); !errors.Is(err, ErrInvalid) || !errors.Is(err, ErrNotApplied) {
 			t.Errorf("a transfer to host %d, which does not vote, gives %v", to, err)
 		}
 	}
@@ -66,12 +59,12 @@ func TestATaskThatCannotBeginSaysWhyAndChangesNothing(t *testing.T) {
 
 func TestATransferSucceedsOnlyIfTheHostThatItNamesLeads(t *testing.T) {
 	c := newTrio(t)
-	if err := c.finish(t, 1, Transfer(0)); err != nil || c.replica(1).leader <= 1 {
+	if err := c.perform(t, 1, Transfer(0)); err != nil || c.replica(1).leader <= 1 {
 		t.Fatalf("a transfer to the best ended with %v, and host %d leads", err, c.replica(1).leader)
 	}
 	c = newTrio(t)
 	c.hold = func(m *raft.Message) bool { return m.Type == raft.MsgTakeOver && m.To == 2 }
-	if err := c.finish(t, 1, Transfer(2)); (err == nil) != c.replica(2).node.Leads() {
+	if err := c.perform(t, 1, Transfer(2)); (err == nil) != c.replica(2).node.Leads() {
 		t.Fatalf("it ended with %v, and host %d leads", err, c.replica(1).leader)
 	}
 }
@@ -81,11 +74,11 @@ func TestAChecksumIsOfItsOwnMarkerAndOfNothingAfterIt(t *testing.T) {
 	var first, second atomic.Uint64
 	sum := func(host int, marker *atomic.Uint64) (*StateChecksum, error) {
 		var result atomic.Pointer[StateChecksum]
-		err := c.finish(t, host, AwaitChecksum(marker.Load(), &result))
+		err := c.perform(t, host, AwaitChecksum(marker.Load(), &result))
 		return result.Load(), err
 	}
 	c.deaf = 3 // so that it gets the marker in one batch with a later write
-	err := c.finish(t, 1, StartChecksum(&first))
+	err := c.perform(t, 1, StartChecksum(&first))
 	c.writeThrough(1, "later")
 	c.deaf = 0
 	leaders, leadersErr := sum(1, &first)
@@ -93,7 +86,7 @@ func TestAChecksumIsOfItsOwnMarkerAndOfNothingAfterIt(t *testing.T) {
 	if err = errors.Join(err, leadersErr, followersErr); err != nil || *leaders != *followers {
 		t.Fatalf("the checksums are %v and %v: %v", leaders, followers, err)
 	}
-	err = c.finish(t, 1, StartChecksum(&second))
+	err = c.perform(t, 1, StartChecksum(&second))
 	if next, nextErr := sum(1, &second); err != nil || nextErr != nil || next.Sum == leaders.Sum {
 		t.Fatalf("after a write the checksum is %v: %v, %v", next, err, nextErr)
 	}
@@ -141,7 +134,7 @@ func TestAFollowerThatHasMissedARaiseDoesNotRefuseItsLevel(t *testing.T) {
 	c.hold = func(m *raft.Message) bool {
 		return m.To == 2 && m.Type == raft.MsgAppend && slices.ContainsFunc(m.Entries, func(e backend.Entry) bool { return e.Kind == backend.EntryActivate })
 	}
-	if err := c.finish(t, 1, Upgrade(backend.Level{Protocol: 2, App: 1})); err != nil {
+	if err := c.perform(t, 1, Upgrade(backend.Level{Protocol: 2, App: 1})); err != nil {
 		t.Fatal(err)
 	}
 	a := c.request(2, Request{Command: []byte("pay"), Compress: true})
@@ -149,7 +142,7 @@ func TestAFollowerThatHasMissedARaiseDoesNotRefuseItsLevel(t *testing.T) {
 		t.Fatalf("before it has caught up, the write has come to %+v", *a)
 	}
 	c.hold = nil
-	if c.until(t, "the write ends", func() bool { return a.given }); a.err != nil {
+	if c.await(t, "the write ends", func() bool { return a.given }); a.err != nil {
 		t.Fatal(a.err)
 	}
 }
@@ -164,7 +157,7 @@ func TestAFollowersWritesEachRunOnceAndLeaveNothingBehindHoweverTheyEnd(t *testi
 		want = append(want, fmt.Sprint(i))
 		a := c.writeThrough(2, want[i])
 		if mishap == raft.MsgChange {
-			c.start(2, ChangeMembers(promoteThird))
+			c.begin(2, ChangeMembers(promoteThird))
 		}
 		if i == 3 { // its session is crowded out meanwhile, so it needs another id
 			leader.machine.sessions = &sessions{limits: &defaults, forgotten: leader.applied + 1}
@@ -204,12 +197,12 @@ func TestLeadershipIsConfirmedOnlyByAQuorumThatAnswersAfterTheCall(t *testing.T)
 	c.readThrough(1)
 	var term atomic.Uint64
 	c.holdOnly(raft.MsgHeartbeatReply)
-	e := c.start(1, ConfirmLeadership(&term))
-	if e.given {
+	e := c.begin(1, ConfirmLeadership(&term))
+	if e.ended {
 		t.Fatalf("before any reply it has come to %+v", *e)
 	}
 	c.deliver(c.held[0])
-	if c.until(t, "one reply ends it", func() bool { return e.given }); e.err != nil || term.Load() != c.replica(1).node.Term() {
+	if c.await(t, "one reply ends it", func() bool { return e.ended }); e.err != nil || term.Load() != c.replica(1).node.Term() {
 		t.Fatalf("it has come to %+v, with term %d", *e, term.Load())
 	}
 }
@@ -219,14 +212,20 @@ func TestATaskEndsOnlyOnceItsWorkIsDoneAndDoesItOnce(t *testing.T) {
 	r := c.replica(1)
 	for range 2 {
 		c.writeThrough(1, "a")
-		if err := c.finish(t, 1, TakeSnapshot()); err != nil || r.node.Snapshot().Index != r.node.Commit() || r.node.First() <= r.node.Commit() {
+		slow := c.delayJobs(1)
+		snapshot := c.begin(1, TakeSnapshot())
+		if snapshot.ended {
+			t.Fatalf("while it was being written, the snapshot ended with %v", snapshot.err)
+		}
+		slow.resume()
+		if err := c.finish(t, snapshot).err; err != nil || r.node.Snapshot().Index != r.node.Commit() || r.node.First() <= r.node.Commit() {
 			t.Fatalf("the snapshot ended with %v, at %+v", err, r.node.Status())
 		}
 	}
 	last := r.node.Last()
 	c.holdOnly(raft.MsgAppendReply)
-	e := c.start(1, Dissolve())
-	if c.pass(200 * time.Millisecond); e.given || r.node.Last() != last+1 {
+	e := c.begin(1, Dissolve())
+	if c.pass(200 * time.Millisecond); e.ended || r.node.Last() != last+1 {
 		t.Fatalf("a dissolution that is not committed has made %d entries, and come to %+v", r.node.Last()-last, *e)
 	}
 }

@@ -12,34 +12,15 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// errand is a task that a test has started, and how it ended, if it has.
-type errand struct {
-	answer
-	cancelled error
+// begin starts a task, and takes it as far as it goes while time stands still.
+func (c *trio) begin(host int, task Task) *call {
+	defer c.settle()
+	return c.start(host, task)
 }
 
-func (c *trio) start(host int, task Task) *errand {
-	e := &errand{}
-	c.hosts[host-1].shard.Run(1, task, func() error { return e.cancelled }, func(err error) { e.given, e.err = true, err })
-	c.settle()
-	return e
-}
-
-// finish runs a task to its end.
-func (c *trio) finish(t *testing.T, host int, task Task) error {
+func (c *trio) perform(t *testing.T, host int, task Task) error {
 	t.Helper()
-	e := c.start(host, task)
-	c.until(t, "the task ends", func() bool { return e.given })
-	return e.err
-}
-
-func (c *trio) until(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for steps := 0; !holds(); steps++ {
-		if c.step(time.Millisecond); steps == 20_000 {
-			t.Fatalf("it never happens that %s", what)
-		}
-	}
+	return c.finish(t, c.begin(host, task)).err
 }
 
 // roles returns the roles of a host's members as text, such as "1 voter, 2 learner, ".
@@ -68,12 +49,12 @@ func TestEachKindOfChangeThroughAFollowerEndsOnlyOnceItIsCommitted(t *testing.T)
 		{raft.Change{Add: hosts(3), Addresses: map[backend.HostID]string{2: "two", 3: "three"}}, thirdLearns},
 	} {
 		c.holdOnly(raft.MsgAppendReply)
-		e := c.start(2, ChangeMembers(step.change))
-		if c.pass(300 * time.Millisecond); e.given {
+		e := c.begin(2, ChangeMembers(step.change))
+		if c.pass(300 * time.Millisecond); e.ended {
 			t.Fatalf("%+v ended with %v before it was committed", step.change, e.err)
 		}
 		c.hold = nil
-		if c.until(t, "the change ends", func() bool { return e.given }); e.err != nil || c.roles(1) != step.roles {
+		if c.await(t, "the change ends", func() bool { return e.ended }); e.err != nil || c.roles(1) != step.roles {
 			t.Fatalf("%+v ended with %v, and the members %s", step.change, e.err, c.roles(1))
 		}
 	}
@@ -84,11 +65,11 @@ func TestEachKindOfChangeThroughAFollowerEndsOnlyOnceItIsCommitted(t *testing.T)
 
 func TestALevelIsRaisedThroughAFollowerInThePartThatWasAskedFor(t *testing.T) {
 	c, to := newTrio(t), backend.Level{Protocol: 2, App: 1}
-	if err := c.finish(t, 2, Upgrade(to)); err != nil || c.replica(1).node.Levels().Active != to {
+	if err := c.perform(t, 2, Upgrade(to)); err != nil || c.replica(1).node.Levels().Active != to {
 		t.Fatalf("it ended with %v, at %+v", err, c.replica(1).node.Levels())
 	}
-	unsupported := c.start(2, Upgrade(backend.Level{Protocol: 2, App: 2}))
-	if c.pass(time.Second); unsupported.given && unsupported.err == nil {
+	unsupported := c.begin(2, Upgrade(backend.Level{Protocol: 2, App: 2}))
+	if c.pass(time.Second); unsupported.ended && unsupported.err == nil {
 		t.Fatal("a raise that no voter supports has succeeded")
 	}
 }
@@ -96,7 +77,7 @@ func TestALevelIsRaisedThroughAFollowerInThePartThatWasAskedFor(t *testing.T) {
 func TestALeadersRefusalOfAChangeReachesTheFollowerAsItIs(t *testing.T) {
 	c := newTrio(t)
 	for want, change := range map[error]raft.Change{ErrLevel: {Remove: hosts(1, 3)}, ErrInvalid: {Promote: hosts(9)}} {
-		direct, relayed := c.finish(t, 1, ChangeMembers(change)), c.finish(t, 2, ChangeMembers(change))
+		direct, relayed := c.perform(t, 1, ChangeMembers(change)), c.perform(t, 2, ChangeMembers(change))
 		if !errors.Is(relayed, want) || !errors.Is(relayed, ErrNotApplied) || relayed.Error() != direct.Error() {
 			t.Errorf("the leader says %q, and the follower %q", direct, relayed)
 		}
@@ -113,9 +94,9 @@ func TestARepeatedRequestForAChangeDoesNotUndoALaterChange(t *testing.T) {
 			}
 			return false
 		}
-		err := c.finish(t, 2, ChangeMembers(demoteThird))
+		err := c.perform(t, 2, ChangeMembers(demoteThird))
 		c.hold = nil
-		if err = errors.Join(err, c.finish(t, 1, ChangeMembers(promoteThird))); err != nil {
+		if err = errors.Join(err, c.perform(t, 1, ChangeMembers(promoteThird))); err != nil {
 			t.Fatal(err)
 		}
 		if newTerm {
@@ -137,14 +118,14 @@ func TestARepeatedRequestForAChangeDoesNotUndoALaterChange(t *testing.T) {
 func TestAnAnswerEndsOnlyTheChangeThatItNames(t *testing.T) {
 	c := newTrio(t)
 	c.holdOnly(raft.MsgChangeReply)
-	demotion := c.start(2, ChangeMembers(demoteThird))
-	needless := c.start(2, ChangeMembers(raft.Change{Add: hosts(1)}))
+	demotion := c.begin(2, ChangeMembers(demoteThird))
+	needless := c.begin(2, ChangeMembers(raft.Change{Add: hosts(1)}))
 	done := c.held[1]
 	toEarlierBoot, toNothing := done, done
 	toEarlierBoot.Token, toEarlierBoot.LogTerm = c.held[0].Token, c.replica(2).boot-1
 	toNothing.Token = 0
 	c.deliver(toEarlierBoot, done, done, c.held[0], toNothing)
-	if demotion.given || !needless.given || needless.err != nil {
+	if demotion.ended || !needless.ended || needless.err != nil {
 		t.Fatalf("the changes have come to %+v and %+v", *demotion, *needless)
 	}
 }
@@ -157,7 +138,7 @@ func TestAChangeThatIsGivenUpIsDeniedOnlyIfNoLeaderCanHaveTakenAStep(t *testing.
 			c.hosts[1].shard.Stop()
 		},
 		"its repetition is refused": func(c *trio) {
-			c.until(t, "it is repeated", func() bool { return len(c.held) == 2 })
+			c.await(t, "it is repeated", func() bool { return len(c.held) == 2 })
 			c.held[1].Index, c.held[1].Commit, c.held[1].Data = 0, 2, []byte("invalid")
 			c.deliver(c.held[1])
 		},
@@ -165,15 +146,15 @@ func TestAChangeThatIsGivenUpIsDeniedOnlyIfNoLeaderCanHaveTakenAStep(t *testing.
 		t.Run(name, func(t *testing.T) {
 			c := newTrio(t)
 			c.holdOnly(raft.MsgChangeReply)
-			e := c.start(2, ChangeMembers(demoteThird))
+			e := c.begin(2, ChangeMembers(demoteThird))
 			end(c)
-			e.wantUnknown(t)
+			(&answer{err: e.err}).wantUnknown(t)
 		})
 	}
 	c := newTrio(t)
 	c.hold = func(*raft.Message) bool { return true }
-	c.until(t, "host 2 gives its leader up", func() bool { return c.replica(2).leader == 0 })
-	if err := c.finish(t, 2, ChangeMembers(demoteThird)); !errors.Is(err, ErrUnavailable) || !errors.Is(err, ErrNotApplied) {
+	c.await(t, "host 2 gives its leader up", func() bool { return c.replica(2).leader == 0 })
+	if err := c.perform(t, 2, ChangeMembers(demoteThird)); !errors.Is(err, ErrUnavailable) || !errors.Is(err, ErrNotApplied) {
 		t.Fatalf("a change that never left ended with %v", err)
 	}
 }
@@ -182,12 +163,15 @@ func TestAChangeThroughAFollowerGoesOnUnderTheNextLeaderUnlessItsCallerHasGone(t
 	for cancelled, want := range map[error]string{nil: "1 learner, 2 voter, 3 voter, ", context.Canceled: allVote} {
 		c := newTrio(t)
 		c.holdOnly(raft.MsgChange)
-		e := c.start(2, ChangeMembers(raft.Change{Demote: hosts(1)}))
-		e.cancelled = cancelled
+		var e call
+		var now error
+		c.hosts[1].shard.Run(1, ChangeMembers(raft.Change{Demote: hosts(1)}), func() error { return now }, e.done)
+		c.settle()
+		now = cancelled
 		c.transfer(t, 1, 3)
 		c.hold = nil
-		if c.pass(2 * time.Second); !e.given || (e.err == nil) != (cancelled == nil) || c.roles(3) != want {
-			t.Fatalf("it has come to %+v, and the members are %s", *e, c.roles(3))
+		if c.pass(2 * time.Second); !e.ended || (e.err == nil) != (cancelled == nil) || c.roles(3) != want {
+			t.Fatalf("it has come to %+v, and the members are %s", e, c.roles(3))
 		}
 	}
 }
@@ -199,16 +183,16 @@ func TestATaskDoesNotTakeItsLeadersNextTermForTheOneThatItBeganIn(t *testing.T) 
 	} {
 		c := newTrio(t)
 		c.hold = func(m *raft.Message) bool { return m.From == 1 }
-		e, r := c.start(1, task), c.replica(1)
+		e, r := c.begin(1, task), c.replica(1)
 		waiting := r.tasks
 		r.tasks = nil
-		c.until(t, "another host leads", func() bool { return r.leader > 1 })
+		c.await(t, "another host leads", func() bool { return r.leader > 1 })
 		c.hold = nil
 		c.pass(time.Second)
 		c.transfer(t, int(r.leader), 1)
 		r.tasks = waiting
 		r.shard.touch(r)
-		if c.pass(time.Second); !e.given || e.err == nil {
+		if c.pass(time.Second); !e.ended || e.err == nil {
 			t.Errorf("%s that no follower heard of has come to %+v", name, *e)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
@@ -122,7 +123,7 @@ func TestAnImportInWhichAnyStepFailsLeavesAllOrNothing(t *testing.T) {
 	})
 }
 
-func TestANewMirrorTakesNothingFromOneThatCouldNotBeDeleted(t *testing.T) {
+func TestANewMirrorSharesNothingWithOneThatCouldNotBeDeleted(t *testing.T) {
 	r := started(t)
 	r.write(r.create(9, 3, 10))
 	r.mirrorOnly("twin")
@@ -132,5 +133,11 @@ func TestANewMirrorTakesNothingFromOneThatCouldNotBeDeleted(t *testing.T) {
 	r.disk.SetFault(nil)
 	r.write(backend.Update{Group: 9, Erase: true}, r.create(1, 2, 10))
 	r.migrate("twin")
+	r.pass(time.Hour) // after which the deletion is tried again
+	r.drain()
+	r.crash(true)
+	r.open()
 	r.check()
+	r.drain()
+	r.wantFolders("flat", "twin")
 }

@@ -73,7 +73,7 @@ func TestASharedSnapshotIsReadFromTheDeviceAndItsDamageIsTheAuthoritys(t *testin
 }
 
 // Unlike a snapshot, the new backend's own files can be lost without harm to flat's.
-func TestDamageInTheNewBackendDoesNotCloseTheWayBackWhenSnapshotsAreShared(t *testing.T) {
+func TestLosingTheNewBackendsFolderDoesNotCloseTheWayBackWhenSnapshotsAreShared(t *testing.T) {
 	r := sharing(t)
 	r.migrate("pebble")
 	r.churn(10)
