@@ -190,3 +190,15 @@ Nothing in the simulator or in torture changed.
 
 The independent check's own two changes were read by someone else afterwards. Its checker takes `DISKFULL` for a refusal, so that write must leave no trace, and it fails a run in which one full disk causes one:
 that is a new answer, held to the rule for the others. Its fix in `kv/conn.go` (131a6ca) only stops a read of no bytes from counting as input.
+
+## Tests that showed less than their names said
+
+Each now fails with its mechanism switched off, by the [planted bug](../mutants) in the last column.
+
+| test | it was | it is | bug |
+|---|---|---|---|
+| `TestDeletedDataGivesItsRoomBackWithoutAnotherWrite` | satisfied by a size that was measured before the writes | made to see the store grow first | `room-deletes-not-weighed` |
+| `TestAPanickingStateMachineStopsOnlyItsReplica` | without a second group | given one on the same goroutine, which serves through panics in `Query` and `Apply` | `failed-machine-stops-its-shard` |
+| `TestTwoUpgradesInARow` | one counter as all three versions | three versions, each with a command and a snapshot format that the last lacks; every wipe must end in a restore | `level-snapshot-in-the-builds-format` |
+| `TestANewClientWithAnAfterOfZeroIsServed` | only sessions, which never send 0 | raw ids with an After of 0, before and after the group has forgotten anyone; the old test goes on under another name | `sessions-refusal-without-index` |
+| the store's test of damage in the new backend | true only of snapshots that are not shared | renamed to say so; two new tests show that damage to a shared one is noticed and repaired | `damage-in-a-snapshot-not-noted` |

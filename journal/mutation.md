@@ -3,7 +3,7 @@
 **Problem.** The checks caught 45 of 45 planted bugs, but one mind had chosen both. Of 13 bugs that a reviewer
 planted, 8 survived `go test ./...`, and three of those applied a write twice.
 
-**Method.** `mutants/operator.go` lists every small change to the core, the request path and the store's switch: a
+**Method.** (The tool has since learned [wrong values and shortcuts](wrong-values.md).) `mutants/operator.go` lists every small change to the core, the request path and the store's switch: a
 condition or one of its clauses made constant, a statement skipped, `<` for `<=`, a `+ 1` or `- 1` dropped, `min` for `max`.
 A hash of the seed and the change orders them, and the first are the sample. To repeat it on today's code:
 

@@ -194,3 +194,37 @@ func TestASnapshotThatIsCutShortAnywhereFailsAndLeavesTheStateWhole(t *testing.T
 		}
 	}
 }
+
+func TestEveryRequestOnABrokenConnectionIsSentAgainAndTheHostIsTrustedOnceItAnswers(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	c := s.dial(ClientOptions{})
+	var calls []<-chan outcome
+	var lost []asked
+	for range 3 {
+		calls = append(calls, background(t.Context(), c, Del(keyOne)))
+		lost = append(lost, s.next())
+	}
+	s.servers[1].eachConn((*conn).cut)
+	for range calls {
+		s.next().answer(":1\r\n")
+	}
+	for i, call := range calls {
+		s.succeeds(call)
+		lost[i].fail(afloat.ErrUnknown)
+	}
+	eventually(t, "host 1 is used again", c.linkTo(s.topology.Hosts[1]).usable)
+}
+
+// The client may by then have sent them again on another connection, which they must not overtake.
+func TestCommandsThatWaitInThePipelineOfAClientThatWasDroppedAreNeverStarted(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.terminal(1).send("SET b 1", "SET b 2", "SET a 3")
+	first, third := s.next(), s.next()
+	s.servers[1].eachConn((*conn).cut)
+	first.answer("+OK\r\n")
+	third.answer("+OK\r\n")
+	eventually(t, "the connection has ended", func() bool { return len(s.asked) > 0 || s.servers[1].stats().Connections == 0 })
+	if len(s.asked) > 0 {
+		t.Fatalf("%q was started", s.next().Command)
+	}
+}
