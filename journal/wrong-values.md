@@ -6,7 +6,7 @@
 **Decision.** Three things, of which the second found the most for its cost.
 1. The tool checks types, and also makes wrong values and shortcuts, in any package. There are about 26,000 mutations of the engine, `fleet` and `kv`. All compile into one program, as before.
 2. The coverage of the packages' tests was merged, and each line that none ran was read. Among them were the queue of requests for chunks, the check of a pulled snapshot's
-   checksum, a load that ends in a later term, a session's full window, and the refusal to shrink a group below a healthy majority. The simulator reaches some of those, but seldom, and with nothing at stake.
+   checksum, a load that ends in a later term, a session's full window, and the refusal to shrink a group below a healthy majority. The simulator was left out of that merge.
 3. Each such place got a script: `late_test.go`, `relay_test.go` and `refusal_test.go` in the core, `shortcuts_test.go` for the public API, `second_try_test.go` in the store, `judgement_test.go` in `fleet`
    and `bounds_test.go` in `kv`. Each test was seen to fail on a bug that was planted by hand. About half of those bugs are kept in [mutants/](../mutants).
 
