@@ -183,7 +183,8 @@ type NewGroup struct {
 	// supports, so that founding a group in the middle of a rollout does not close the way back.
 	Level Level
 	// Snapshot, unless nil, writes the state that the group starts with, as [StateMachine.Restore]
-	// reads it at that level. It is called again if a founder restarts during the founding.
+	// reads it at that level. It is called again if a founder restarts during the founding, which may be
+	// after CreateGroup has given up. No replica can serve a group whose first state Restore rejects.
 	Snapshot func(io.Writer) error
 }
 
@@ -202,7 +203,8 @@ func (h *Host) Create(ctx context.Context, id GroupID, kind string, founders ...
 // founders must be on accepted stores; otherwise it matches [ErrNotAccepted].
 //
 // If ctx ends first, the founding goes on until this host stops. Calling again is safe, and
-// can correct a founding that is stuck because it named a wrong host.
+// can correct a founding that is stuck because it named a wrong host. Only the same first founder can
+// replace a founding that it has begun, so if its machine is lost, start its id on another and call again there.
 func (h *Host) CreateGroup(ctx context.Context, group NewGroup) (*Group, error) {
 	if h.ClusterID() == 0 && slices.Index(group.Founders, h.ID()) <= 0 {
 		return nil, fmt.Errorf("afloat: create group %d: %w", group.ID, ErrNoCluster)

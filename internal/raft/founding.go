@@ -98,6 +98,11 @@ func (n *Node) Blank() bool {
 	return n.log.base == n.log.lastPosition() && n.HeardCommit() <= firstPosition.Index
 }
 
+// BlankOnDisk reports whether a crash could leave the replica blank.
+func (n *Node) BlankOnDisk() bool {
+	return n.Blank() || max(n.log.synced, n.Snapshot().Index) <= firstPosition.Index
+}
+
 // Founding reports whether, for all this replica knows, the group has yet to commit its first entry in its first term.
 func (n *Node) Founding() bool {
 	return n.term <= firstPosition.Term && n.HeardCommit() <= firstPosition.Index

@@ -24,8 +24,8 @@ const (
 	MsgTakeOver                       // campaign now; Commit
 	MsgRead                           // a follower asks for a read index; Token numbers the question
 	MsgReadReply                      // Commit answers question Token of the boot in Index
-	MsgFound                          // is this group new to you? Kind; Token, unless 0, is the boot of a blank replica that is to be deleted
-	MsgFoundReply                     // it is, unless Reject; Token is the boot of a blank replica, or 0; Boot is that of the next; Accepted; Supports
+	MsgFound                          // is this group new to you? Kind; Supports is its level; Token, unless 0, is the boot of a blank replica that is to be deleted
+	MsgFoundReply                     // it is, unless Reject; Token is the boot of a blank replica, or 0; Boot is that of the next; Accepted; Supports, or zero if I cannot run it
 	MsgHello                          // from a non-voter that hears no leader: am I still a member?
 	MsgRemoved                        // you were not a member at the committed (Index, LogTerm)
 	MsgMissing                        // this host has no replica of the group
@@ -43,7 +43,7 @@ const (
 	MsgChange                         // take one step of the change of members or level in Data; Token numbers the attempt; Index is 1 if it has begun
 	MsgChangeReply                    // attempt Token of the boot in LogTerm made the Progress in Index, or met refusal Commit, whose words are Data
 	MsgProbe                          // from a replica that is asked to recover the group; Token numbers the probe
-	MsgProbeReply                     // Token; my log ends at (Index, LogTerm); Commit is the leader that I know of, or 0
+	MsgProbeReply                     // Token; my log ends at (Index, LogTerm); Commit is the leader that I know of, or 0; with Reject, I had left the group by Index
 
 	// LastType is the highest type that exists.
 	LastType = MsgProbeReply

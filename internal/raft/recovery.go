@@ -21,10 +21,13 @@ func (n *Node) onProbe(m *Message) {
 	reply.Index, reply.LogTerm = last.Index, last.Term
 }
 
-// WeighProbeReply reports whether its sender could count in an election, and whether it is the better survivor:
-// one that is not stale and has a newer log. This log cannot judge that one, or tell which voters it could be elected by.
-func (n *Node) WeighProbeReply(m *Message) (mayVote, better bool) {
-	return n.judge(m.From, m.Standing, m.Ticket) != backend.Stale, m.Standing != backend.Stale && n.compareLog(m) > 0
+// WeighProbeReply reports whether its sender could count in an election, and whether it has, or has seen, a newer log.
+// This log cannot tell what that one holds, or which voters could elect its holder.
+func (n *Node) WeighProbeReply(m *Message) (mayVote, newer bool) {
+	if m.Reject {
+		return false, m.Index > n.log.last
+	}
+	return n.judge(m.From, m.Standing, m.Ticket) != backend.Stale, n.compareLog(m) > 0
 }
 
 // IsMajority reports whether the hosts that pass a test are a majority of the voters.

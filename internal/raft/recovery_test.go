@@ -47,7 +47,7 @@ func TestTheAnswerToAProbeShowsWhoMayVoteAndWhoHasMore(t *testing.T) {
 			ahead(w)
 			w.at(2).disk.Standing = backend.Stale
 			w.restart(2)
-		}, false, false},
+		}, false, true},
 	} {
 		w := founded(t, 5)
 		tc.befall(w)

@@ -76,7 +76,7 @@ func (o *outcomeAt) set(data []byte, refusal error) {
 // feedMachine gives the state machine its next job, if it is free and there is one.
 func (r *replica) feedMachine() {
 	r.startQueries()
-	if r.busy || r.awaitsReopening() || r.node.Blank() {
+	if r.busy || r.awaitsReopening() || r.node.BlankOnDisk() {
 		return // a founding may yet be thrown away, so it must leave no stamp
 	}
 	kind := r.machine.kind

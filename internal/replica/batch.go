@@ -91,7 +91,7 @@ func (m *machine) gather(b *commandBatch, e *backend.Entry, outcome *outcomeAt) 
 		return fmt.Errorf("entry %d of level %v cannot follow entry %d at level %v", e.Index, e.Level, m.applied, m.levels.Active)
 	}
 	m.applied, m.appliedTerm = e.Index, e.Term
-	m.dissolved = e.Kind == backend.EntryDissolve
+	m.dissolved = e.Kind == backend.EntryDissolve && !m.isTentative(e.Index)
 	if m.levels.Active.App > level && e.Index > m.kept.Index && m.kind.Sync != nil {
 		return m.announceLevel(b)
 	}

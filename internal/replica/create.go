@@ -40,6 +40,9 @@ func (s *Shard) receiveForAbsent(m *raft.Message) *replica {
 			delete(s.tombstones, m.Group)
 			return s.start(raft.NewState(m.Group, m.Incarnation, m.Kind, m.Index), true)
 		}
+	case m.Type == raft.MsgProbe && removed && m.Incarnation == grave.incarnation:
+		answer := s.send(m.From, raft.MsgProbeReply, m.Group, m.Incarnation)
+		answer.Token, answer.Reject, answer.Index = m.Token, true, grave.index
 	case m.Type.FromLeader():
 		s.send(m.From, raft.MsgMissing, m.Group, m.Incarnation)
 	}

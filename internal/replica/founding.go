@@ -59,34 +59,40 @@ type proposer struct {
 }
 
 // Create founds a group, and calls done once that has committed its first entry, or cannot be founded.
-// A call that differs from one that is under way replaces it, unless it is too late for that.
+// A call that may differ from one that is under way replaces it, unless it is too late for that.
 func (s *Shard) Create(f Founding, done func(error)) {
 	if err := s.checkFounding(&f); err != nil {
 		done(err)
 		return
 	}
+	asked := f.hostsToAsk()
 	switch p := s.proposers[f.Group]; {
 	case p == nil:
-	case p.Kind == f.Kind && p.Level == f.Level && slices.Equal(p.Founders, f.Founders):
+	case p.Kind == f.Kind && p.Level == f.Level && slices.Equal(p.Founders, f.Founders) && slices.Equal(p.asked, asked) && p.Snapshot == nil && f.Snapshot == nil:
 		p.done = append(p.done, done)
 		return
 	case p.replica != nil && !p.replica.node.Blank():
 		done(fmt.Errorf("group %d, which this host holds: %w", f.Group, ErrExists))
 		return
 	default:
-		p.end(fmt.Errorf("a later call has named another kind, level or founders for group %d: %w", f.Group, ErrInvalid))
+		p.end(fmt.Errorf("a later call has described group %d otherwise: %w", f.Group, ErrInvalid))
 	}
-	p := &proposer{Founding: f, shard: s, done: []func(error){done}, blanks: map[backend.HostID]uint64{}, asked: slices.Clone(f.Founders)}
+	p := &proposer{Founding: f, shard: s, done: []func(error){done}, blanks: map[backend.HostID]uint64{}, asked: asked}
 	p.client.Wake = p.advance
-	// Three founders would all have to lose their disks to take an old group for a new
-	// one. Fewer may have founded it and grown it since, so everyone else is asked too.
-	for _, host := range f.Peers {
-		if len(f.Founders) < 3 && !slices.Contains(p.asked, host) {
-			p.asked = append(p.asked, host)
-		}
-	}
 	s.proposers[f.Group] = p
 	p.startAttempt()
+}
+
+// hostsToAsk begins with the founders. Three would all have to lose their disks to take an old group
+// for a new one. Fewer may have founded it and grown it since, so everyone else is asked too.
+func (f *Founding) hostsToAsk() []backend.HostID {
+	asked := slices.Clone(f.Founders)
+	for _, host := range slices.Sorted(slices.Values(f.Peers)) {
+		if len(f.Founders) < 3 && !slices.Contains(asked, host) {
+			asked = append(asked, host)
+		}
+	}
+	return asked
 }
 
 // checkFounding also raises the level to the lowest that the kind supports.
@@ -138,7 +144,7 @@ func (p *proposer) ask() {
 		if p.replica != nil || p.ended() || (answered && answer.Token == 0) {
 			continue
 		}
-		question := raft.Message{Type: raft.MsgFound, From: s.host.ID, To: host, Group: p.Group, Incarnation: p.incarnation, Kind: p.Kind}
+		question := raft.Message{Type: raft.MsgFound, From: s.host.ID, To: host, Group: p.Group, Incarnation: p.incarnation, Kind: p.Kind, Supports: p.Level}
 		if len(p.answers) == len(p.asked) {
 			// A founder that is on the disk beneath its volume says "absent" whatever the volume holds.
 			if hosts := p.unaccepted(); len(hosts) > 0 {
@@ -174,7 +180,7 @@ func (s *Shard) answerProposer(m *raft.Message) (answer raft.Message, ok bool) {
 		Type: raft.MsgFoundReply, From: s.host.ID, To: m.From, Group: m.Group, Incarnation: m.Incarnation,
 		Boot: s.nextBoot(m.Group), Accepted: s.store.Accepted(),
 	}
-	if findKind(s.config.Kinds, m.Kind) != nil {
+	if kind := findKind(s.config.Kinds, m.Kind); kind != nil && kind.MinLevel <= m.Supports.App {
 		answer.Supports = Supports(s.config.Protocol, s.config.Kinds, m.Kind)
 	}
 	r := s.replicas[m.Group]

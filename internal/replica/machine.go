@@ -56,7 +56,9 @@ type machine struct {
 	kept stamp
 	// lastCommand is the index of the last command that it was given since it was opened or restored, or 0.
 	lastCommand uint64
-	dissolved   bool
+	// firstTentative, unless 0, is the first entry that only a forced recovery counts as committed.
+	firstTentative uint64
+	dissolved      bool
 }
 
 func (s *Shard) newMachine(kind string, group backend.GroupID, incarnation backend.Incarnation) machine {
@@ -187,8 +189,14 @@ func (m *machine) captureState() (write func(io.Writer) error, fault error) {
 // restore brings the machine up to a snapshot. from is not used if that has no blob.
 func (m *machine) restore(header *backend.Snapshot, from io.Reader) error {
 	err := m.kept.checkAgainst(header.Position)
-	if err == nil && header.Blob != 0 {
+	switch {
+	case err != nil:
+	case header.Blob != 0:
 		err = m.readSnapshot(header, from)
+	case m.kind.Open != nil && m.kept == stamp{}: // the group began empty, and there is nothing to call Restore with
+		if err = m.setFilesAside(foreign("they have no stamp")); err == nil {
+			err = m.open()
+		}
 	}
 	if err == nil {
 		m.applied, m.appliedTerm, m.levels = header.Index, header.Term, header.Levels

@@ -27,6 +27,8 @@ type recovery struct {
 	// leader is the last that any replica has known of, at leaderAt. Without one, that is when the probes began.
 	leader                       backend.HostID
 	startedAt, leaderAt, probeAt time.Duration
+	// firstTentative follows the last entry that was known to be committed when the replica withdrew.
+	firstTentative uint64
 }
 
 // Recover makes this replica the only member of a new incarnation, for which it takes a random number. It refuses
@@ -75,7 +77,7 @@ func (r *replica) probe() (needed bool, err error) {
 	case !h.Elapsed(raft.Timeout, rc.leaderAt):
 		return false, nil
 	case rc.better != 0:
-		return false, fmt.Errorf("host %d has a newer log; recover the group there, or stop that host first: %w", rc.better, ErrInvalid)
+		return false, fmt.Errorf("host %d has a newer log, or has seen one; recover the group where that is, or stop that host first: %w", rc.better, ErrInvalid)
 	}
 	return true, nil
 }
@@ -101,6 +103,8 @@ func (r *replica) onProbeReply(m *raft.Message) {
 // loss. Those files hold more than the log does, and the log's last entries may be ones that were replaced.
 func (r *replica) withdraw() {
 	r.shard.config.Logger.Warn("recovering the group by force; writes that this replica lacks are lost", "group", r.group)
+	r.recovery.firstTentative = r.node.Commit() + 1
+	r.machine.firstTentative = r.recovery.firstTentative
 	r.node.Withdraw(r.kept.Index <= r.node.Commit() || r.node.Has(r.kept.Position))
 	r.keptQuestion = 0
 	r.failProposals(r.refusal(), func(*Proposal) bool { return true })
@@ -109,10 +113,15 @@ func (r *replica) withdraw() {
 	r.endTransfers()
 }
 
+// abortRecovery stops a withdrawn replica. Its store is as it was, so a restart brings it back into the old incarnation.
+func (r *replica) abortRecovery(why error) {
+	r.fail(fmt.Errorf("the recovery has failed, and has changed nothing; restart the host: %w", why))
+}
+
 // finishRecovery writes the new incarnation's snapshot, once a withdrawn replica has applied all that it will.
 func (r *replica) finishRecovery() {
 	if r.blocked() { // and no peer can be asked for a repair any more
-		r.fail(fmt.Errorf("the recovery has failed, and has changed nothing; restart the host: %w", r.damage.Err))
+		r.abortRecovery(r.damage.Err)
 	}
 	if !r.alive() || r.busy || r.broken != nil || r.applied < r.node.Commit() || r.taking != nil || r.pull != nil || !r.mayCreateSnapshot() {
 		return
@@ -145,7 +154,7 @@ func (r *replica) finishRecovery() {
 		default:
 			// The machine is now behind the snapshot, so it is restored from that, which also gives it the new stamp.
 			r.node.Recover(header, r.recovery.random)
-			r.recovery, m.incarnation = nil, r.node.Incarnation()
+			r.recovery, m.incarnation, m.firstTentative = nil, r.node.Incarnation(), 0
 		}
 	})
 }

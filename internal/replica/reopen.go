@@ -125,6 +125,9 @@ func (r *replica) awaitsReopening() bool {
 // resetMachine makes the replica as one that has applied nothing.
 func (r *replica) resetMachine() {
 	r.machine = r.shard.newMachine(r.kind, r.group, r.node.Incarnation())
+	if r.node.Withdrawn() {
+		r.machine.firstTentative = r.recovery.firstTentative
+	}
 	r.applied, r.kept, r.keptQuestion = 0, stamp{}, 0
 	r.node.Applied(0)
 }

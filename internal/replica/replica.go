@@ -277,7 +277,7 @@ func (r *replica) remove(index uint64) {
 	s.deleted[r.group]++
 
 	s.next.write.Updates = append(s.next.write.Updates, update)
-	s.leaving[r.group] = true
+	s.leaving[r.group], s.departed = true, append(s.departed, r)
 	r.running++
 	s.afterSync(r.jobEnded)
 }
@@ -286,6 +286,7 @@ func (r *replica) remove(index uint64) {
 func (r *replica) jobEnded() {
 	r.shard.touch(r)
 	if r.running--; r.running == 0 && r.gone {
+		r.shard.departed = slices.DeleteFunc(r.shard.departed, func(other *replica) bool { return other == r })
 		removed := r.shard.WasRemoved(r.group) // otherwise its files may be all that is left of some history
 		r.shard.env.Background(closureJob{
 			run:    func() { r.logClose(r.machine.close(removed)) },

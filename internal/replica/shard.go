@@ -13,6 +13,7 @@ package replica
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -93,6 +94,8 @@ type Shard struct {
 	proposers  map[backend.GroupID]*proposer
 	// leaving has the groups that have no replica, but a job that may use their state machine.
 	leaving map[backend.GroupID]bool
+	// departed has the deleted replicas whose state machines no job has been told to close yet.
+	departed []*replica
 	// deleted counts each group's replicas that have been deleted since the host started.
 	deleted map[backend.GroupID]uint64
 	// awaited are the hosts whose acceptance some replica was last found to wait for.
@@ -156,6 +159,8 @@ func (s *Shard) Receive(m *raft.Message) {
 		return
 	}
 	switch {
+	case r.node.Withdrawn() && m.Type.FromLeader(): // the snapshot may take minutes
+		r.abortRecovery(fmt.Errorf("host %d has come to lead the group", m.From))
 	case r.failure != nil || r.node.Withdrawn():
 	case m.Type == raft.MsgForward:
 		r.onForward(m)
@@ -237,10 +242,10 @@ func (s *Shard) Stop() {
 
 // Close closes the state machines, but for any that a job still has.
 func (s *Shard) Close() {
-	for _, r := range s.ordered {
+	for _, r := range slices.Concat(s.ordered, s.departed) {
 		if r.working.Load() == 0 {
 			r.job.dropCapture()
-			r.logClose(r.machine.close(false))
+			r.logClose(r.machine.close(r.gone && s.WasRemoved(r.group)))
 			continue
 		}
 		s.config.Logger.Error("the state machine is stuck, so it is not closed", "group", r.group)

@@ -19,6 +19,9 @@ import (
 // old disks. So the log must also bear the stamp out before any read is answered: it must have
 // that term at that index, and the group must have committed that far when the files were opened.
 //
+// The one exception is a forced recovery, which applies the whole log. If it is cut off, the files end with
+// an entry that may never be committed. Such a stamp is tentative: it proves nothing, and must be borne out first.
+//
 // Files that fail a check are set aside, and the replica goes on as if it had lost them.
 
 var errForeignFiles = errors.New("its files are not of this replica's history")
@@ -34,14 +37,21 @@ type history struct {
 type stamp struct {
 	history
 	backend.Position
-	level uint16
+	level     uint16
+	tentative bool
 }
+
+// tentativeBit is set in the term of a stamp that is tentative.
+const tentativeBit = 1 << 63
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // encode follows docs/formats/store.md.
 func (s stamp) encode() (encoded statemachine.Stamp) {
 	b := encoded[:0]
+	if s.tentative {
+		s.Term |= tentativeBit
+	}
 	for _, n := range [...]uint64{s.cluster, uint64(s.group), uint64(s.incarnation), s.Term, s.Index} {
 		b = binary.BigEndian.AppendUint64(b, n)
 	}
@@ -58,7 +68,8 @@ func (m *machine) readStamp(encoded statemachine.Stamp) (stamp, error) {
 	number := func(i int) uint64 { return binary.BigEndian.Uint64(encoded[8*i:]) }
 	s := stamp{
 		history:  history{number(0), backend.GroupID(number(1)), backend.Incarnation(number(2))},
-		Position: backend.Position{Term: number(3), Index: number(4)}, level: binary.BigEndian.Uint16(encoded[8*5:]),
+		Position: backend.Position{Term: number(3) &^ tentativeBit, Index: number(4)},
+		level:    binary.BigEndian.Uint16(encoded[8*5:]), tentative: number(3)&tentativeBit != 0,
 	}
 	switch {
 	case s.encode() != encoded:
@@ -73,9 +84,13 @@ func (m *machine) readStamp(encoded statemachine.Stamp) (stamp, error) {
 func (m *machine) pointAt(at backend.Position, level uint16) Point {
 	p := Point{Index: at.Index, Level: level}
 	if m.kind.Open != nil {
-		p.Stamp = stamp{m.history, at, level}.encode()
+		p.Stamp = stamp{m.history, at, level, m.isTentative(at.Index)}.encode()
 	}
 	return p
+}
+
+func (m *machine) isTentative(index uint64) bool {
+	return m.firstTentative != 0 && index >= m.firstTentative
 }
 
 // checkAgainst returns an error if the log cannot have an entry, and also the one that the files end with.

@@ -183,7 +183,7 @@ func (c *trio) restamp(t *testing.T, host int, f *folder, change func(*stamp)) {
 }
 
 func TestAStampKeepsItsBytesAndShowsAnyChange(t *testing.T) {
-	s := stamp{history{1, 2, 3}, backend.Position{Index: 5, Term: 4}, 6}
+	s := stamp{history{1, 2, 3}, backend.Position{Index: 5, Term: 4}, 6, false}
 	const want = "0000000000000001" + "0000000000000002" + "0000000000000003" + "0000000000000004" + "0000000000000005" + "0006" + "74a83c11"
 	m, encoded := machine{history: s.history}, s.encode()
 	if got, err := m.readStamp(encoded); hex.EncodeToString(encoded[:]) != want || got != s || err != nil {
@@ -213,7 +213,7 @@ func TestALogBearsAStampOutOnlyWithItsTermAtItsIndex(t *testing.T) {
 
 func TestACommandsStampNamesItsHistoryAndItsEntry(t *testing.T) {
 	c, folders := foundedOnDisk(t, false)
-	want := stamp{history{7, 1, c.replica(1).node.Incarnation()}, backend.Position{Index: 4, Term: 1}, 1}
+	want := stamp{history{7, 1, c.replica(1).node.Incarnation()}, backend.Position{Index: 4, Term: 1}, 1, false}
 	if folders[2].stamp != want.encode() {
 		t.Fatalf("it is %x", folders[2].stamp)
 	}

@@ -75,7 +75,7 @@ func (r *replica) keepFullForFollowers() {
 	if t := r.taking; urgent && t != nil && t.writer != nil && t.endHurry == nil && r.node.Snapshot().Thin {
 		t.endHurry = r.shard.store.Hurry()
 	}
-	if needed && !r.busy {
+	if needed && !r.busy && !r.kept.tentative {
 		// No snapshot can be taken until the log is applied as far as the machine has come,
 		// and a new leader may be unable to commit until the follower has that snapshot.
 		r.node.WasApplied(r.kept.Position)
@@ -98,7 +98,7 @@ func FullSnapshot() Task {
 		if deadline == 0 {
 			r.takeErr = nil
 		}
-		if deadline == 0 || r.taking != nil || r.busy {
+		if deadline == 0 || ((r.taking != nil || r.busy) && r.job.replica == nil) { // one call of Apply may hang for ever
 			deadline = r.shard.host.In(raft.LongestBackOff)
 		}
 		switch r.keepFull(); {
@@ -107,7 +107,7 @@ func FullSnapshot() Task {
 		case r.takeErr != nil:
 			return raft.Waiting, r.takeErr
 		case r.shard.host.Now >= deadline:
-			return raft.Waiting, fmt.Errorf("no snapshot could begin; is there room on the disk? %w", ErrBusy)
+			return raft.Waiting, fmt.Errorf("no snapshot could begin; is the disk full, or the state machine stuck? %w", ErrBusy)
 		}
 		return raft.Waiting, nil
 	}}

@@ -65,6 +65,9 @@ func (s *Store) Backup(w io.Writer) error {
 	var leftOut []error
 	err := s.backUp(w, groups, func(g backend.GroupID) *capture {
 		c := s.captureFull(g)
+		if c.err == nil {
+			c.err = c.checkSnapshot()
+		}
 		if c.err != nil && s.Err() == nil {
 			leftOut = append(leftOut, fmt.Errorf("group %d: %w", g, c.err))
 			c.state, c.err = nil, nil
@@ -166,6 +169,16 @@ func (c *capture) read(s *Store, g backend.GroupID) (err error) {
 		return errMoved
 	}
 	return asDamage(err)
+}
+
+// checkSnapshot reads the snapshot through, since a group cannot be left out once the stream has a part of it.
+func (c *capture) checkSnapshot() (err error) {
+	if c.snapshot != nil {
+		for n := 0; n < c.state.Snapshot.Chunks() && err == nil; n++ {
+			_, err = c.snapshot.Chunk(n)
+		}
+	}
+	return err
 }
 
 func (c *capture) release() {
