@@ -346,6 +346,9 @@ func TestAReplicaThatKeepsItsSeatWaitsForNoAcceptance(t *testing.T) {
 	w.expect(w.at(3).AwaitsAcceptance() == nil, "it asks for none")
 	w.beat(1)
 	w.expect(w.at(3).Standing() == backend.Proven && w.at(1).seat(3).Accepted, "it rejoins, and its seat stays accepted")
+	w.restore(2, w.at(2).disk)
+	w.beat(1)
+	w.expect(w.at(2).Standing() == backend.Proven && !w.at(1).seat(2).Accepted, "one that was not accepted does not become so")
 }
 
 func TestALearnerIsGivenASeatAndMakesNoAcceptedMajority(t *testing.T) {
@@ -374,6 +377,7 @@ func TestNoChangeOfMembersEndsTheAcceptedMajority(t *testing.T) {
 		{Change{Demote: []id{2}}, []id{3}},
 		{Change{Promote: []id{4, 5}}, []id{3, 4, 5}},
 		{Change{Promote: []id{4}, Remove: []id{2}}, []id{3, 4}},
+		{Change{Promote: []id{4, 5}, Remove: []id{3}}, []id{4, 5}},
 		{Change{Promote: []id{6}}, nil},
 		{Change{Remove: []id{3}}, nil},
 		{Change{Demote: []id{3}}, nil},
@@ -522,4 +526,27 @@ func TestAReplyThatWasOvertakenTakesBackNoVouching(t *testing.T) {
 	w.only()
 	w.deliver(early)
 	w.expect(w.at(1).seat(2).Proof != w.at(2).ticket.Proof && w.at(1).peer(2).standing == backend.Proven, "it counts in full, with its old proof")
+}
+
+func TestARejoinIsNotTakenForCommittedOnTheWordOfALeaderThatMayLackIt(t *testing.T) {
+	w := founded(t, 3)
+	w.wipe(2)
+	w.only(1, 2)
+	w.beat(1)
+	w.only()
+	w.deliver(Message{Type: MsgHeartbeat, From: 3, To: 2, Term: 2, Commit: 9})
+	w.expect(w.at(2).log.synced == 3 && w.at(2).saveStanding == backend.Stale, "it takes no ticket")
+}
+
+func TestACandidateCountsItselfOnlyWithTheStandingThatItHasSynced(t *testing.T) {
+	w := founded(t, 3)
+	w.restore(2, w.at(2).disk)
+	w.only(2, 3)
+	w.at(2).stalled = true
+	w.at(2).Vouch()
+	w.campaign(2)
+	w.expect(w.at(2).term == 1, "it does not pass the pre-vote")
+	w.at(2).stalled = false
+	w.settle()
+	w.expect(w.at(2).Leads(), "and then does, at once")
 }

@@ -416,7 +416,7 @@ func TestABlankReplicaGivesWayOnlyToAHistoryThatItCannotBeNeededAgainst(t *testi
 			c := emptyTrio(t)
 			c.restartAsFounder(t, 2, 5, standing)
 			c.deliver(raft.Message{Type: tc.typ, Group: 1, From: 1, To: 2, Incarnation: 6, Term: 1, Index: 2, Commit: tc.commit})
-			if gone := c.replica(2) == nil; gone != goes {
+			if gone := c.replica(2) == nil; gone != goes || c.hosts[1].shard.WasRemoved(1) {
 				t.Errorf("after a %v with commit %d, a %v replica is gone: %v", tc.typ, tc.commit, standing, gone)
 			}
 		}
@@ -476,4 +476,13 @@ func TestAFoundingWhoseReplicaStopsHasAnUnknownOutcome(t *testing.T) {
 	c.pass(100 * time.Millisecond)
 	c.replica(1).fail(io.ErrShortWrite)
 	c.finish(t, founding).want(t, ErrUnknown)
+}
+
+func TestNoBlankReplicaIsDeletedBeforeThePeersHaveAnsweredToo(t *testing.T) {
+	c := blankTrio(t)
+	c.cutOff(3)
+	propose(c.hosts[0].shard, Founding{Group: 1, Kind: blankKind.Name, Founders: []backend.HostID{1, 2}, Peers: []backend.HostID{3}})
+	if c.pass(time.Second); c.replica(1) == nil || c.replica(2) == nil {
+		t.Fatal("one was deleted")
+	}
 }

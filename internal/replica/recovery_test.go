@@ -171,7 +171,7 @@ func TestFilesThatAreAheadOfTheLogAreRecoveredWithItAndNoRetryRunsTwice(t *testi
 				c.await(t, "the write has ended", func() bool { return a.given })
 				return a
 			}
-			known, unknown := RequestID{Client: 1, Seq: 2, After: 4}, RequestID{Client: 2, Seq: 1, After: 4}
+			known, unknown := RequestID{Client: 1, Seq: 2, After: 4}, RequestID{Client: 2, Seq: 1}
 			write(1, "c", RequestID{Client: 1, Seq: 1, After: 4})
 			c.finish(t, c.start(1, Transfer(2))).want(t, nil)
 			c.finish(t, c.start(2, TakeSnapshot())).want(t, nil) // so the table knows the first client
@@ -184,7 +184,9 @@ func TestFilesThatAreAheadOfTheLogAreRecoveredWithItAndNoRetryRunsTwice(t *testi
 			store := c.hosts[1].disk.Clone()
 			c.crash(t, 2)
 			c.cutOff(2)
-			must(t, errors.Join(write(3, "d", known).err, write(3, "e", unknown).err))
+			d := write(3, "d", known)
+			unknown.After = d.result.Index // the latest that its client could give
+			must(t, errors.Join(d.err, write(3, "e", unknown).err))
 			c.hold = nil
 			c.wantState(t, folders, "abcde")
 
@@ -253,5 +255,28 @@ func TestARecoveredGroupHasTheLevelThatItsFilesHaveReached(t *testing.T) {
 	c.finish(t, c.start(2, Recover(5))).want(t, nil)
 	if at := folders[2].captured; at.Index != reached || at.Level != 2 || c.replica(2).node.Levels().Active.App != 2 {
 		t.Fatalf("its state was captured at %+v, and it is %+v", at, c.replica(2).status())
+	}
+}
+
+// slowDisk is a host whose jobs in the background wait until the test runs them.
+type slowDisk struct {
+	*distant
+	jobs []Job
+}
+
+func (s *slowDisk) Background(job Job) { s.jobs = append(s.jobs, job) }
+
+func TestARecoveryWritesOneSnapshotAndNothingComesOfThatIfTheReplicaHasStopped(t *testing.T) {
+	c, _ := lastSurvivor(t, false)
+	env, r := &slowDisk{distant: c.hosts[1]}, c.replica(2)
+	env.shard.env = env
+	old, recovery := r.node.Incarnation(), c.start(2, Recover(5))
+	if c.pass(5 * time.Second); len(env.jobs) != 1 {
+		t.Fatalf("%d jobs have the state machine", len(env.jobs))
+	}
+	r.fail(io.ErrShortWrite)
+	env.inline.Apply(env.jobs)
+	if c.settle(); r.node.Incarnation() != old || recovery.err == nil {
+		t.Fatalf("the recovery gives %v, and the replica is %+v", recovery.err, r.status())
 	}
 }

@@ -211,9 +211,12 @@ func TestALogBearsAStampOutOnlyWithItsTermAtItsIndex(t *testing.T) {
 	}
 }
 
-func TestACommandsStampNamesItsHistoryAndItsEntry(t *testing.T) {
+func TestACommandsStampNamesItsHistoryItsEntryAndItsLevel(t *testing.T) {
 	c, folders := foundedOnDisk(t, false)
-	want := stamp{history{7, 1, c.replica(1).node.Incarnation()}, backend.Position{Index: 4, Term: 1}, 1, false}
+	c.finish(t, c.start(1, Upgrade(backend.Level{App: 2}))).want(t, nil)
+	write := c.writeThrough(1, "c")
+	c.wantState(t, folders, "abc")
+	want := stamp{history{7, 1, c.replica(1).node.Incarnation()}, backend.Position{Index: write.result.Index, Term: 1}, 2, false}
 	if folders[2].stamp != want.encode() {
 		t.Fatalf("it is %x", folders[2].stamp)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
@@ -108,6 +109,10 @@ func TestAStoreIsAcceptedOnlyIfItJoinsWhileTheClusterIsFoundedWithIt(t *testing.
 			}
 			a.SetPeer(b.opts.Host, b.addr)
 			err := a.Greet(b.opts.Host)
+			if err == nil {
+				a.sendOne(b, raft.MsgHeartbeat) // once, since only a second handshake would mend a first that one end has refused
+				b.await(t, 1)
+			}
 			if met := max(a.MetCluster(), b.MetCluster()); (met == 7) != (tc.want == 0) {
 				t.Errorf("%s has met the cluster %d without joining it", name, met)
 			}
