@@ -147,8 +147,7 @@ func TestAProposerLeadsOnlyOnceItsFirstSnapshotIsSyncedAndNeverAfterARestart(t *
 	s := c.hosts[0].shard
 	c.create(1)
 	for range 5 {
-		s.Advance(s.clock)
-		s.Flush()
+		c.hosts[0].roundWithoutSync(s, 0)
 	}
 	if c.replica(1).node.Leads() {
 		t.Fatal("it leads before its state is durable")
@@ -484,5 +483,32 @@ func TestNoBlankReplicaIsDeletedBeforeThePeersHaveAnsweredToo(t *testing.T) {
 	propose(c.hosts[0].shard, Founding{Group: 1, Kind: blankKind.Name, Founders: []backend.HostID{1, 2}, Peers: []backend.HostID{3}})
 	if c.pass(time.Second); c.replica(1) == nil || c.replica(2) == nil {
 		t.Fatal("one was deleted")
+	}
+}
+
+func TestAFounderThatNoLongerSupportsTheGroupsLevelRefusesIt(t *testing.T) {
+	c := emptyTrio(t)
+	c.hosts[2].shard.config.Kinds = []Kind{{Name: blankKind.Name, New: blankKind.New, Level: 2, MinLevel: 2}}
+	c.finish(t, c.create(1, 2, 3)).want(t, ErrInvalid)
+}
+
+func TestARepeatedCallsPeersAndFirstStateAreTheOnesThatCount(t *testing.T) {
+	state := func(s string) func(io.Writer) error {
+		return func(w io.Writer) error { return second(io.WriteString(w, s)) }
+	}
+	for want, calls := range map[string][2]Founding{
+		"":     {{Peers: []backend.HostID{4}}, {}},
+		"new":  {{Snapshot: state("old")}, {Snapshot: state("new")}},
+		"only": {{}, {Snapshot: state("only")}},
+	} {
+		c, folders := onDisk(t, false)
+		c.cutOff(4)
+		var last *call
+		for _, f := range calls {
+			f.Group, f.Kind, f.Founders = 1, diskKind, []backend.HostID{1, 2}
+			last = propose(c.hosts[0].shard, f)
+		}
+		c.finish(t, last).want(t, nil)
+		c.wantState(t, map[int]*folder{2: folders[2]}, want)
 	}
 }

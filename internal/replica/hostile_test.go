@@ -49,6 +49,11 @@ func (e *inline) Apply(jobs []Job) {
 }
 
 func (e *inline) round(s *Shard, elapsed time.Duration) {
+	e.roundWithoutSync(s, elapsed)
+	s.store.Flush()
+}
+
+func (e *inline) roundWithoutSync(s *Shard, elapsed time.Duration) {
 	s.Advance(s.clock + elapsed)
 	posted := e.posted
 	e.posted = nil
@@ -56,7 +61,6 @@ func (e *inline) round(s *Shard, elapsed time.Duration) {
 		f()
 	}
 	s.Flush()
-	s.store.Flush()
 }
 
 // FuzzNoMessageMakesAShardPanic is for what this layer reads itself: forwarded

@@ -280,3 +280,73 @@ func TestARecoveryWritesOneSnapshotAndNothingComesOfThatIfTheReplicaHasStopped(t
 		t.Fatalf("the recovery gives %v, and the replica is %+v", recovery.err, r.status())
 	}
 }
+
+// overtaken has host 1 withdraw with a last entry that the others never get, and holds up its snapshot.
+func overtaken(t *testing.T, c *trio, appendLast func()) (recovery *call, env *slowDisk) {
+	c.cutOff(1)
+	appendLast()
+	c.settle()
+	env = &slowDisk{distant: c.hosts[0]}
+	env.shard.env = env
+	recovery = c.start(1, Recover(5))
+	c.await(t, "it has applied its whole log", func() bool { return len(env.jobs) > 0 })
+	return recovery, env
+}
+
+func TestARecoveryStopsOnceItHearsALeaderAndLeavesNothingThatIsBelieved(t *testing.T) {
+	c, folders := foundedOnDisk(t, false)
+	recovery, env := overtaken(t, c, func() { c.writeThrough(1, "never") })
+	c.writeThrough(2, "c")
+	c.hold = nil
+	c.finish(t, recovery).want(t, ErrUnknown)
+	env.inline.Apply(env.jobs)
+	c.settle()
+	tentative := folders[1].files
+
+	c.cutOff(1)
+	c.crash(t, 1)
+	if read := c.read(1, Read{Stale: true}); read.given || tentative.state != "abnever" {
+		t.Fatalf("with the files %+v, a stale read has ended with %+v", tentative, read)
+	}
+	c.hold = nil
+	c.wantState(t, folders, "abc")
+	folders[1].wantAside(t, tentative)
+}
+
+func TestOnlyTheStampsOfEntriesNotKnownToBeCommittedAreTentative(t *testing.T) {
+	c, folders := foundedOnDisk(t, false)
+	c.cutOff(1)
+	c.writeThrough(1, "c")
+	r, tentative := c.replica(1), map[string]bool{}
+	folders[1].failing, folders[1].failure = "Apply", io.ErrShortWrite // so that another machine is given the entry
+	recovery := c.start(1, Recover(5))
+	c.await(t, "it has a new incarnation", func() bool {
+		if s, err := r.machine.readStamp(folders[1].stamp); err == nil {
+			tentative[folders[1].state] = s.tentative
+		}
+		return len(r.node.Members()) == 1
+	})
+	c.wantState(t, map[int]*folder{1: folders[1]}, "abc")
+	if s, _ := r.machine.readStamp(folders[1].stamp); tentative["ab"] || !tentative["abc"] || s.tentative || s.Index == 0 {
+		t.Fatalf("the stamps were tentative: %v, and the last is %+v; the call has ended with %+v", tentative, s, recovery)
+	}
+}
+
+func TestARecoveryDoesNotCarryOutADissolveThatWasNotCommitted(t *testing.T) {
+	c, folders := foundedOnDisk(t, false)
+	recovery, env := overtaken(t, c, func() { c.start(1, Dissolve()) })
+	env.shard.env = env.distant
+	env.inline.Apply(env.jobs)
+	c.finish(t, recovery).want(t, nil)
+	c.wantState(t, map[int]*folder{1: folders[1]}, "ab")
+}
+
+func TestNoGroupIsRecoveredFromALogThatEndsBeforeARemovalOfAHostThatAnswers(t *testing.T) {
+	c := newTrio(t)
+	c.cutOff(3)
+	c.replica(2).remove(c.replica(3).node.Last() + 1)
+	c.cutOff(1)
+	c.wantRefused(t, 3, "host 2 has a newer log")
+	c.hosts[1].shard.tombstones[1] = tombstone{c.replica(3).node.Incarnation(), c.replica(3).node.Last()}
+	c.finish(t, c.start(3, Recover(5))).want(t, nil)
+}

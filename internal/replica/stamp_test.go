@@ -429,3 +429,52 @@ func TestALeaderWhoseFilesAreAheadOfItsCommitIndexRefillsTheFollowerThatItNeeds(
 	delete(folders, 2)
 	c.wantState(t, folders, "abcd")
 }
+
+// A restart would find the replica blank, and the next founding would need the files as they were.
+func TestTheProposersFilesAreLeftAloneUntilItsFirstEntryIsSynced(t *testing.T) {
+	c, folders := onDisk(t, false)
+	folders[1].state = "old"
+	h := c.hosts[0]
+	c.create(1)
+	for c.replica(1) == nil || c.replica(1).node.Blank() {
+		h.shard.store.Flush()
+		h.roundWithoutSync(h.shard, 0)
+	}
+	for range 5 {
+		h.roundWithoutSync(h.shard, 0)
+	}
+	if folders[1].files != (files{state: "old"}) {
+		t.Fatalf("they are now %+v", folders[1].files)
+	}
+}
+
+func TestFilesWithoutAStampAreSetAsideInAGroupThatBeganEmptyInMemory(t *testing.T) {
+	c, f := emptyTrio(t), &folder{files: files{state: "stray"}}
+	c.run(Kind{Name: diskKind, New: blankKind.New})
+	c.hosts[1].shard.config.Kinds = []Kind{f.kind(false)}
+	c.finish(t, c.create(1, 2, 3)).want(t, nil)
+	c.writeThrough(1, "a")
+	c.wantState(t, map[int]*folder{2: f}, "a")
+	f.wantAside(t, files{state: "stray"})
+}
+
+func TestAMachineIsClosedThoughItsHostStopsJustAfterItsReplicaIsDeleted(t *testing.T) {
+	c, folders := foundedOnDisk(t, false)
+	for host, removedAt := range map[int]uint64{2: 0, 3: 9} {
+		c.replica(host).remove(removedAt)
+		if c.hosts[host-1].shard.Close(); folders[host].open || (folders[host].state == "") != (removedAt != 0) {
+			t.Errorf("the folder of host %d is left as %+v", host, folders[host])
+		}
+	}
+}
+
+func TestNobodyWaitsForEverForAFullSnapshotOfAMachineThatIsStuck(t *testing.T) {
+	c, _ := foundedOnDisk(t, true)
+	c.finish(t, c.start(2, TakeSnapshot())).want(t, nil)
+	c.await(t, "the snapshot is thin", func() bool { return c.replica(2).node.Snapshot().Thin })
+	c.hosts[1].shard.env = &paused{distant: c.hosts[1]}
+	c.writeThrough(2, "c")
+	full := c.start(2, FullSnapshot())
+	c.pass(5 * time.Second)
+	c.finish(t, full).want(t, ErrBusy)
+}

@@ -79,3 +79,16 @@ func TestABackupWhoseWriterOrStoreFailsDoesNotPassForAPartialOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupWhoseSnapshotCannotBeReadIsLeftOutOfABackup(t *testing.T) {
+	r := withThinSnapshot(t, nil)
+	r.setThin(false)
+	for path := range files(t, r.disk, "/data") {
+		if strings.HasSuffix(path, ".blob") {
+			r.must(r.disk.FlipBit(path, 50))
+		}
+	}
+	var b bytes.Buffer
+	r.wantErr(r.Backup(&b), ErrPartialBackup)
+	r.must(Import(newRig(t, 2).options, "", &b))
+}
