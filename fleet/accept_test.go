@@ -167,11 +167,11 @@ func (f *testFleet) joinCell() {
 	f.awaitStatus("they have enrolled", func(st Status) bool { return st.Healthy && len(st.Hosts) == 6 })
 }
 
-// Two of each cell's three hosts are accepted. In the order of their ids, the additions and the removals would each lose that majority.
+// Two of each cell's three hosts are accepted. In the order of their placements, the additions and the removals would each lose that majority.
 func TestAGroupMovesBetweenCellsThatEachHaveABareMajorityOfAcceptedStores(t *testing.T) {
 	f := startFleet(t, 3, 1, 3, "v1")
 	verify := f.write()
-	f.renew(3)
+	f.renew(f.awaitHealth().Directory.Groups[0].Hosts[2])
 	f.joinCell()
 	f.accept(5, 6)
 	f.must(f.drive(f.ctx, "move", Goal{}, nil, func(ctx context.Context, d *driver) error {
