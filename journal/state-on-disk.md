@@ -39,3 +39,21 @@ paced at 8 to 70 MiB/s by the disk's budget. So staging doubles the time. Neithe
 That run also showed a bug. The leader kept its full snapshot while *any* follower lacked log that could be cut, and under steady writes with little kept log one always did. Now only the follower that is being refilled counts.
 
 Our first ledger sent its bbolt file as the snapshot. That is quick, but equal books then differ, and `afloat group checksum` would have said that they had diverged.
+
+## What the ledger calls damage
+Afloat refills files that their machine calls damaged, so the ledger must tell damage from other failures. bbolt returns an error only for a bad head. It meets a bad page with a panic, a missing one with a
+memory fault, and a changed value with nothing. So every call into it is guarded, and each record has a checksum.
+
+- Our first thought was one `recover` around each transaction. A bug in the ledger's own rules would then have had every replica set its book aside at the same entry. Only the calls into bbolt are guarded.
+- A panic in `Begin` leaves bbolt's locks held, and `Close` would wait for ever. After one, the book makes no more calls that take them.
+- Errors count as damage only if they are on a list, since bbolt flattens some system errors into text. "All but an errno" would have set a book aside for a full disk.
+
+We harmed a closed book of 500 transfers 1,500 times, at a random page past its head, and then read all of it and wrote to it:
+
+| harm | called damaged | no effect seen | wrong content, unnoticed | no end within 2 s |
+|---|---|---|---|---|
+| one bit anywhere in the page | 172 | 327 | 1 | 0 |
+| one bit in its first 64 bytes | 327 | 166 | 5 | 2 |
+| the whole page | 456 | 44 | 0 | 0 |
+
+To catch the rest takes a walk of the whole file at each start, as `backend/bolt` does. That would undo the quick restart above, so the guide states the limit.
