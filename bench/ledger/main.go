@@ -80,7 +80,7 @@ func run(system string) error {
 	defer os.RemoveAll(dir)
 	defer os.RemoveAll(runtimeDir(dir))
 	addrs, err := freeAddrs()
-	if err = errors.Join(err, pad(hostDir(dir, hosts))); err != nil {
+	if err != nil {
 		return err
 	}
 	var all [hosts]*process
@@ -113,6 +113,9 @@ func run(system string) error {
 	}
 
 	all[hosts-1].kill()
+	if err := pad(hostDir(dir, hosts)); err != nil {
+		return err
+	}
 	began := time.Now()
 	if all[hosts-1], err = start(system, dir, hosts, addrs); err != nil {
 		return err
@@ -156,9 +159,6 @@ func size(path string) (bytes int64) {
 
 // pad stands for years of transfers, with a bucket of large values that the book never reads.
 func pad(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
 	db, err := bolt.Open(dir+"/book-1", 0o600, &bolt.Options{InitialMmapSize: 64 << 30})
 	if err != nil {
 		return err

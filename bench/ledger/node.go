@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -113,9 +114,9 @@ func startAfloat(dir string, id int, addrs []string, unbatched bool) (replica, e
 	kind := book.Kind(hostDir(dir, id))
 	if open := kind.Open; unbatched {
 		kind.Sync, kind.Close = nil, nil
-		kind.Open = func(group afloat.GroupID) (afloat.StateMachine, uint64, error) {
-			sm, applied, err := open(group)
-			return oneByOne{sm}, applied, err
+		kind.Open = func(group afloat.GroupID) (afloat.StateMachine, afloat.Stamp, error) {
+			sm, stamp, err := open(group)
+			return oneByOne{sm}, stamp, err
 		}
 	}
 	host, err := afloat.Start(afloat.Config{
@@ -177,21 +178,23 @@ func startDragonboat(dir string, id int, addrs []string) (replica, error) {
 	}, err
 }
 
-// onDisk is the same book behind Dragonboat's interface.
+// onDisk is the same book behind Dragonboat's interface. Where Afloat stores a stamp, it stores an index.
 type onDisk struct {
 	*book.Book
-	path string
+	path  string
+	stamp afloat.Stamp
 }
 
 func (d *onDisk) Open(<-chan struct{}) (applied uint64, err error) {
-	d.Book, applied, err = book.Open(d.path)
-	return applied, err
+	d.Book, d.stamp, err = book.Open(d.path)
+	return binary.BigEndian.Uint64(d.stamp[:]), err
 }
 
 func (d *onDisk) Update(entries []statemachine.Entry) ([]statemachine.Entry, error) {
 	batch := make([]*afloat.Command, len(entries))
 	for i, e := range entries {
-		batch[i] = &afloat.Command{Index: e.Index, Level: 1, Data: e.Cmd}
+		binary.BigEndian.PutUint64(d.stamp[:], e.Index)
+		batch[i] = &afloat.Command{Index: e.Index, Stamp: d.stamp, Level: 1, Data: e.Cmd}
 	}
 	err := d.Apply(batch)
 	for i := range entries {
@@ -200,14 +203,24 @@ func (d *onDisk) Update(entries []statemachine.Entry) ([]statemachine.Entry, err
 	return entries, err
 }
 
-func (d *onDisk) Lookup(any) (any, error)       { return d.Query(context.Background(), nil) }
-func (d *onDisk) Sync() error                   { return nil }
-func (d *onDisk) PrepareSnapshot() (any, error) { return d.Snapshot(afloat.Point{}), nil }
+func (d *onDisk) Lookup(any) (any, error) { return d.Query(context.Background(), nil) }
+func (d *onDisk) Sync() error             { return nil }
+
+func (d *onDisk) PrepareSnapshot() (any, error) {
+	stamp, write := d.stamp, d.Snapshot(afloat.Point{})
+	return func(w io.Writer) error {
+		_, err := w.Write(stamp[:])
+		return errors.Join(err, write(w))
+	}, nil
+}
 
 func (d *onDisk) SaveSnapshot(write any, w io.Writer, _ <-chan struct{}) error {
 	return write.(func(io.Writer) error)(w)
 }
 
 func (d *onDisk) RecoverFromSnapshot(r io.Reader, _ <-chan struct{}) error {
-	return d.Restore(afloat.Point{}, r)
+	if _, err := io.ReadFull(r, d.stamp[:]); err != nil {
+		return err
+	}
+	return d.Restore(afloat.Point{Stamp: d.stamp}, r)
 }
