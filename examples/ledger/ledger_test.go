@@ -10,7 +10,7 @@ import (
 )
 
 func TestTheBooksBalanceThroughoutALiveUpgrade(t *testing.T) {
-	c := startCluster(t)
+	c := startCluster(t, replicas+1)
 	clerks := c.hireClerks()
 	reverse := func(want int) {
 		t.Helper()
@@ -45,6 +45,8 @@ func TestTheBooksBalanceThroughoutALiveUpgrade(t *testing.T) {
 	c.crash(2) // it comes back with nothing
 	check(t, os.RemoveAll(c.data(2)))
 	c.start(2)
+	c.awaitAnswers()
+	c.afloat("host", "accept", "--host", "2")
 	c.awaitHealthy()
 	clerks.work()
 
@@ -65,7 +67,7 @@ func TestTheBooksBalanceThroughoutALiveUpgrade(t *testing.T) {
 }
 
 func TestBooksAreAddedToARunningFleet(t *testing.T) {
-	c := startCluster(t)
+	c := startCluster(t, replicas+1)
 	clerks := c.hireClerks()
 	const added = books + 2
 	c.afloat("group", "add", "--total", fmt.Sprint(added))
@@ -80,7 +82,7 @@ func TestBooksAreAddedToARunningFleet(t *testing.T) {
 	c.afloat("group", "checksum", "--group", "1")
 	clerks.dismiss()
 	for book, want := range clerks.books {
-		if got := c.accounts(anyHost(), book); !maps.Equal(got, want) {
+		if got := c.accounts(c.anyHost(), book); !maps.Equal(got, want) {
 			t.Errorf("book %d is\n%v\nbut what was acknowledged comes to\n%v", book, got, want)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os/exec"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -34,8 +35,7 @@ func check(t *testing.T, err error) {
 	}
 }
 
-// With more hosts than replicas, some requests must be sent on.
-const hosts, replicas, books = 4, 3, 4
+const replicas, books = 3, 4
 
 // cluster is real processes, each under `afloat supervise`.
 type cluster struct {
@@ -47,7 +47,8 @@ type cluster struct {
 	supervisors map[afloat.HostID]*exec.Cmd
 }
 
-func startCluster(t *testing.T) *cluster {
+// startCluster founds a fleet. With more hosts than replicas, some requests must be sent on.
+func startCluster(t *testing.T, hosts int) *cluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
 	c := &cluster{t: t, ctx: ctx, dir: t.TempDir(), runtime: afloattest.RuntimeDir(t), supervisors: map[afloat.HostID]*exec.Cmd{}}
@@ -123,15 +124,27 @@ func (c *cluster) eventually(condition func() bool) bool {
 	return false
 }
 
-func (c *cluster) awaitHealthy() (st fleet.Status) {
+func (c *cluster) awaitStatus(what string, condition func(fleet.Status) bool) (st fleet.Status) {
 	c.t.Helper()
 	client, err := fleet.NewClient(c.Cluster, fleet.ClientOptions{})
 	check(c.t, err)
 	defer client.Close()
-	if !c.eventually(func() bool { st, err = client.Status(c.ctx); return err == nil && st.Healthy }) {
-		c.t.Fatalf("the fleet is not healthy: %v %v", st.Problems, err)
+	if !c.eventually(func() bool { st, err = client.Status(c.ctx); return err == nil && condition(st) }) {
+		c.t.Fatalf("gave up waiting until %s: %v %v", what, st.Problems, err)
 	}
 	return st
+}
+
+func (c *cluster) awaitHealthy() fleet.Status {
+	c.t.Helper()
+	return c.awaitStatus("the fleet is healthy", func(st fleet.Status) bool { return st.Healthy })
+}
+
+func (c *cluster) awaitAnswers() {
+	c.t.Helper()
+	c.awaitStatus("every host answers", func(st fleet.Status) bool {
+		return !slices.ContainsFunc(st.Hosts, func(h fleet.HostStatus) bool { return !h.Up })
+	})
 }
 
 func (c *cluster) expectRelease(release string) {
@@ -143,11 +156,15 @@ func (c *cluster) expectRelease(release string) {
 
 // insist sends a request to one host, and then to others until it has a definite answer.
 func (c *cluster) insist(first afloat.HostID, method, path string, value any) (status int, body []byte) {
+	return c.insistAmong(c.Hosts, first, method, path, value)
+}
+
+func (c *cluster) insistAmong(hosts []fleet.Host, first afloat.HostID, method, path string, value any) (status int, body []byte) {
 	data, _ := json.Marshal(value)
 	to := c.Hosts[first-1]
 	c.eventually(func() bool {
 		req, _ := http.NewRequestWithContext(c.ctx, method, "http://"+to.Client+path, bytes.NewReader(data))
-		to = c.Hosts[rand.IntN(hosts)]
+		to = hosts[rand.IntN(len(hosts))]
 		resp, err := http.DefaultClient.Do(req)
 		if err != nil {
 			return false
@@ -167,7 +184,7 @@ func (c *cluster) accounts(first afloat.HostID, book int) (accounts map[string]A
 	return accounts
 }
 
-func anyHost() afloat.HostID { return afloat.HostID(1 + rand.IntN(hosts)) }
+func (c *cluster) anyHost() afloat.HostID { return c.Hosts[rand.IntN(len(c.Hosts))].ID }
 
 // clerks book transfers without pause, one clerk to a book, and audit after each.
 type clerks struct {
@@ -199,7 +216,7 @@ func (c *cluster) hireClerks() *clerks {
 }
 
 func (k *clerks) book(book int, id string, e Entry) {
-	if status, body := k.insist(anyHost(), http.MethodPut, fmt.Sprint("/books/", book, "/transfer/", id), e); status != http.StatusNoContent {
+	if status, body := k.insist(k.anyHost(), http.MethodPut, fmt.Sprint("/books/", book, "/transfer/", id), e); status != http.StatusNoContent {
 		k.t.Errorf("transfer %s in book %d is answered %d %s", id, book, status, body)
 	}
 	k.note(book, e)
@@ -221,7 +238,7 @@ func (k *clerks) audit(book int) {
 	k.mu.Lock()
 	acknowledged := total(k.books[book])
 	k.mu.Unlock()
-	if sum := total(k.accounts(anyHost(), book)); sum.Debits != sum.Credits || sum.Debits < acknowledged.Debits {
+	if sum := total(k.accounts(k.anyHost(), book)); sum.Debits != sum.Credits || sum.Debits < acknowledged.Debits {
 		k.t.Errorf("book %d sums to %+v, after %+v was acknowledged", book, sum, acknowledged)
 	}
 	k.audits[book-1].Add(1)

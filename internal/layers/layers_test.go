@@ -19,7 +19,7 @@ const module = "github.com/afloat-raft/afloat"
 // and those below it. A folder stands for all beneath it that is not listed itself.
 var tiers = [][]string{
 	{"cmd", "e2e", "examples", "mutants", "spec", "internal/layers"},
-	{"internal/local", "internal/supervise", "internal/handoff", "internal/load", "internal/torture", "internal/witness", "internal/sim"},
+	{"internal/local", "internal/supervise", "internal/handoff", "internal/load", "internal/torture", "internal/witness", "internal/sim", "internal/runbook"},
 	{"kv", "fleet", "afloattest"},
 	{"."},
 	{"internal/replica", "internal/store", "internal/transport", "certs"},

@@ -1,0 +1,81 @@
+package e2e
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/local"
+	"github.com/afloat-raft/afloat/internal/runbook"
+	"github.com/afloat-raft/afloat/kv"
+)
+
+// The hosts of one group are restored, and it goes back to the backup. Groups that have a replica on another host
+// lose nothing, though those that had their majority among the restored hosts must be recovered too.
+// examples/ledger restores a whole fleet.
+func TestTheReferenceServiceIsRestoredAsDocumented(t *testing.T) {
+	const page, keys = "../docs/backup.md", 64
+	r, backups := newRig(t, local.Options{Groups: 6, Replicas: 3}), t.TempDir()
+	st, err := r.Fleet().Status(r.ctx)
+	r.check(err)
+	hosts := st.Directory.Groups[0].Hosts
+	var lost []afloat.GroupID
+	survivors := map[afloat.GroupID]int{}
+	for _, p := range st.Directory.Groups {
+		survivors[p.Group] = len(slices.DeleteFunc(slices.Clone(p.Hosts), func(id afloat.HostID) bool { return slices.Contains(hosts, id) }))
+		if survivors[p.Group] < 2 {
+			lost = append(lost, p.Group)
+		}
+	}
+	if counts := slices.Collect(maps.Values(survivors)); !slices.Contains(counts, 1) || !slices.Contains(counts, 2) {
+		t.Fatalf("the placement lacks a case: %v", st.Directory.Groups)
+	}
+	words := func(list any) string { return strings.Trim(fmt.Sprint(list), "[]") }
+	run := func(step runbook.Step, host afloat.HostID) {
+		t.Helper()
+		step.Run(r.ctx, t, newProgram, "AFLOAT_CLUSTER="+r.File(), "BACKUPS="+backups, "HOSTS="+words(hosts), "LOST="+words(lost),
+			fmt.Sprint("HOST=", host), "STORE="+r.data(host), "RUNTIME=/dev/shm")
+	}
+	add := func(amount int64) (sums [keys]int64) {
+		t.Helper()
+		client := r.dial()
+		for n := range sums {
+			sums[n], err = client.IncrBy(r.ctx, fmt.Sprint(n), amount)
+			r.check(err)
+		}
+		for group := range survivors {
+			r.operate("group checksum", "--group", group) // after which every replica has every write
+		}
+		return sums
+	}
+
+	add(5)
+	run(runbook.Steps(t, page, "Taking backups", 1)[0], hosts[0])
+	add(50)
+
+	steps := runbook.Steps(t, page, "Restoring a group, or the whole fleet", 3)
+	for _, id := range hosts {
+		r.check(r.Kill(r.ctx, id))
+	}
+	for _, id := range hosts {
+		run(steps[0], id)
+		r.check(r.Start(r.ctx, id, ""))
+	}
+	run(steps[1], hosts[0])
+	run(steps[2], hosts[0])
+	r.expectFleet("v1", "flat", "", 1)
+
+	topology := r.dial().Topology()
+	for n, sum := range add(100) {
+		group, want := st.Directory.Groups[topology.IndexOf(kv.Slot(fmt.Sprint(n)))].Group, int64(155)
+		if survivors[group] == 0 {
+			want = 105
+		}
+		if sum != want {
+			t.Errorf("key %d of group %d is %d, want %d", n, group, sum, want)
+		}
+	}
+}
