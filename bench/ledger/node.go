@@ -112,8 +112,9 @@ func (r replica) total() (debits int64) {
 
 func startAfloat(dir string, id int, addrs []string, unbatched bool) (replica, error) {
 	kind := book.Kind(hostDir(dir, id))
-	if open := kind.Open; unbatched {
-		kind.Sync, kind.Close = nil, nil
+	if open, shut := kind.Open, kind.Close; unbatched {
+		kind.Sync = nil
+		kind.Close = func(sm afloat.StateMachine, removed bool) { shut(sm.(oneByOne).StateMachine, removed) }
 		kind.Open = func(group afloat.GroupID) (afloat.StateMachine, afloat.Stamp, error) {
 			sm, stamp, err := open(group)
 			return oneByOne{sm}, stamp, err

@@ -87,7 +87,7 @@ func (b *Book) Sync(at afloat.Point) (afloat.Stamp, error) {
 // Close may be called more than once.
 func (b *Book) Close() error {
 	if b.locked(func() error { return nil }) != nil {
-		go b.db.Close() //nolint:errcheck // it may wait for ever, and the file is about to be set aside
+		go b.db.Close() // it may wait for ever, and the file is about to be set aside
 		return nil
 	}
 	return b.db.Close()
