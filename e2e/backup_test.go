@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/local"
 	"github.com/afloat-raft/afloat/internal/runbook"
 	"github.com/afloat-raft/afloat/kv"
@@ -24,12 +25,13 @@ func TestTheReferenceServiceIsRestoredAsDocumented(t *testing.T) {
 	hosts := st.Directory.Groups[0].Hosts
 	var lost []afloat.GroupID
 	survivors := map[afloat.GroupID]int{}
-	for _, p := range st.Directory.Groups {
+	for _, p := range append([]fleet.Placement{st.Directory.Own}, st.Directory.Groups...) {
 		survivors[p.Group] = len(slices.DeleteFunc(slices.Clone(p.Hosts), func(id afloat.HostID) bool { return slices.Contains(hosts, id) }))
-		if survivors[p.Group] < 2 {
+		if survivors[p.Group] <= len(p.Hosts)/2 {
 			lost = append(lost, p.Group)
 		}
 	}
+	delete(survivors, fleet.DirectoryGroup)
 	if counts := slices.Collect(maps.Values(survivors)); !slices.Contains(counts, 1) || !slices.Contains(counts, 2) {
 		t.Fatalf("the placement lacks a case: %v", st.Directory.Groups)
 	}

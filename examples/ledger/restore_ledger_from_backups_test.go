@@ -20,7 +20,7 @@ func TestRestoreLedgerFromBackups(t *testing.T) {
 	c, backups := startCluster(t, 3), t.TempDir()
 	run := func(step runbook.Step, host afloat.HostID) {
 		t.Helper()
-		step.Run(c.ctx, t, c.dir+"/afloat", "AFLOAT_CLUSTER="+c.dir+"/cluster.json", "BACKUPS="+backups, "HOSTS=1 2 3", "LOST=1 2 3 4",
+		step.Run(c.ctx, t, c.dir+"/afloat", "AFLOAT_CLUSTER="+c.dir+"/cluster.json", "BACKUPS="+backups, "HOSTS=1 2 3", "LOST=1000000 1 2 3 4",
 			fmt.Sprint("HOST=", host), "STORE="+c.data(host)+"/store", "RUNTIME="+c.runtime)
 	}
 
@@ -41,8 +41,11 @@ func TestRestoreLedgerFromBackups(t *testing.T) {
 
 	t.Log("The fleet is restored, which undoes the mistake.")
 	steps = runbook.Steps(t, page, "Restoring a group, or the whole fleet", 3)
+	newer := map[afloat.HostID]string{} // where each host's present book is to be kept
 	for _, h := range c.Hosts {
 		c.crash(h.ID)
+		taken, _ := filepath.Glob(c.data(h.ID) + "/book-1.aside-*")
+		newer[h.ID] = fmt.Sprint(c.data(h.ID), "/book-1.aside-", len(taken)+1)
 	}
 	for _, h := range c.Hosts {
 		run(steps[0], h.ID)
@@ -58,11 +61,7 @@ func TestRestoreLedgerFromBackups(t *testing.T) {
 	c.expectEverywhere(`{"bank":{"debits":105,"credits":0},"before":{"debits":0,"credits":5},"later":{"debits":0,"credits":100}}`)
 
 	for _, h := range c.Hosts {
-		aside, _ := filepath.Glob(c.data(h.ID) + "/book-1.aside-*")
-		if len(aside) == 0 {
-			t.Fatalf("host %d has not kept its newer book", h.ID)
-		}
-		old, _, err := book.Open(aside[len(aside)-1])
+		old, _, err := book.Open(newer[h.ID])
 		check(t, err)
 		accounts, err := old.Query(c.ctx, nil)
 		if !strings.Contains(string(accounts), `"mistake":{"debits":0,"credits":50}`) {
