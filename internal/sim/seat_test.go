@@ -21,8 +21,10 @@ func newServingGroup(w *world) *mix {
 // Yesterday's copies of three volumes are started within reach of the cluster, as in a restore drill. They take
 // the originals' connections over, and may answer the leader, but are stopped before they would campaign.
 func TestCopiesThatOnlyShakeHandsDoNotEndTheGroup(t *testing.T) {
-	for _, drill := range []time.Duration{10 * ms, 50 * ms, 150 * ms} {
-		t.Run(drill.String(), func(t *testing.T) {
+	for step := range 8 {
+		// A leader that notices the loss of its connections steps down. Otherwise it goes on, and its Rejoins for the copies are committed.
+		drill, noticed := time.Duration(1+step/2)*50*ms, step%2 == 0
+		t.Run(fmt.Sprint(drill, "/noticed=", noticed), func(t *testing.T) {
 			script(t, func(w *world) {
 				m := newServingGroup(w)
 				originals := w.hosts[2:]
@@ -35,7 +37,12 @@ func TestCopiesThatOnlyShakeHandsDoNotEndTheGroup(t *testing.T) {
 					d.putBack(h.backups[0])
 					d.start()
 					d.running.keepConnected([]backend.HostID{1, 2})
-					h.running.hangUpAll() // so that the copy's are the only ones
+					if noticed {
+						h.running.hangUpAll()
+					}
+					for _, c := range h.running.connections { // so that the copy's are the only ones
+						c.closed = true
+					}
 				}
 				w.pass(drill)
 				for _, h := range originals {
