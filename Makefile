@@ -11,7 +11,7 @@ LAB_HOSTS := cmd/afloat-lab/hosts
 BUILD ?= $(shell git describe --always --dirty --abbrev=7 --exclude='*' 2>/dev/null)
 STAMP = -X $(MODULE)/internal/buildinfo.stamp=$(BUILD)
 
-.PHONY: build demo test test-full check format lint api vuln bench fuzz mutants clean
+.PHONY: build demo test test-full check format lint api vuln bench fuzz mutants known-failures clean
 
 build: ## bin/afloat, the new release; bin/afloat-v1, the old one; and bin/afloat-lab, the simulator and the torture
 	CGO_ENABLED=0 $(GO) build -ldflags='$(STAMP)' -o bin/afloat ./cmd/afloat
@@ -69,6 +69,7 @@ format:
 
 lint:
 	$(GO) vet ./...
+	$(GO) vet -tags known_failures ./internal/sim
 	$(GO) vet -tags afloat_v1 ./cmd/afloat
 	$(GO) vet -tags afloat_lab ./cmd/afloat
 	$(GO) vet -C tools/powercut .
@@ -98,6 +99,9 @@ fuzz: ## fuzz every decoder, each for FUZZTIME
 
 mutants: ## plant known bugs one at a time, and see each one caught
 	$(MAKE) -C mutants
+
+known-failures: ## the fault tests that docs/known-failures.md lists; it fails while any of them does
+	$(GO) test -count=1 -timeout 60m -tags known_failures -run '^TestKnownFailure' ./internal/sim
 
 clean:
 	rm -rf bin $(LAB_HOSTS) bench/out
