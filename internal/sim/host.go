@@ -220,43 +220,6 @@ func (h *host) refused(err error, changed bool) {
 	}
 }
 
-// goBackOrForward rolls a switched store back offline, or else starts the new release again.
-func (h *host) goBackOrForward() {
-	w := h.world
-	// The old release cannot read the authority, and on a full disk the new one
-	// cannot copy it. Either may then take up a mirror that is stale, which is a loss.
-	tool := pick(w, w.newest(), w.oldest())
-	mayGoStale := tool == w.oldest() || h.full
-	if w.chance(0.4) || mayGoStale && !h.mayLose(false) {
-		h.release = w.newest()
-		return
-	}
-	if mayGoStale {
-		h.takenUp = h.takenUp || !h.replaced && !h.flipped
-		h.lost, h.replaced = true, true
-	}
-	o, clock := h.storeOptions(tool), w.now
-	o.AllowStale = true
-	o.Now = func() time.Duration {
-		if clock += ms; clock > w.now+time.Hour {
-			w.fail("host %d: the offline rollback does not end", h.id)
-		}
-		return clock
-	}
-	h.synced = 0 // a mirror is complete if it has all that was acknowledged, so it may lack a batch in doubt
-	switch err := store.Rollback(o, oldBackend); {
-	case err == nil:
-		h.note("offline rollback", "by release %q", tool.Name)
-	case tool == w.oldest() && (errors.Is(err, store.ErrUnknownBackend) || errors.Is(err, store.ErrFloor)): // there is no way back
-		h.release = w.newest()
-	case h.full && errors.Is(err, store.ErrNoSpace): // the mirror was dropped, and a new copy does not fit
-	case !h.dying && !h.hadError && !h.flipped:
-		w.fail("host %d cannot roll back: %v", h.id, err)
-	default:
-		h.release = w.newest()
-	}
-}
-
 func (h *host) crashInCall() {
 	h.world.reach("crash at an I/O step")
 	h.crash(pick(h.world, killed, rebooted, keptMarks))

@@ -25,6 +25,9 @@ type loss struct {
 	stateLost bool
 	// takenUp means that the disk was replaced by nothing but its own mirror. That must never go unnoticed.
 	takenUp bool
+	// former, unless nil, is what the store held before that. undone means that the operator has just gone back to it.
+	former               *holdings
+	undone, undoneAtOnce bool
 	// imported means that the store has been made from a backup, and has not run since.
 	imported bool
 	// copied means that a byte copy of the disk has run on another machine.
@@ -84,7 +87,7 @@ func (h *host) hasRestored(g *group) bool {
 func (h *host) judgeLoss(found replicas, whole bool, best backend.Standing) {
 	w := h.world
 	switch {
-	case len(found) == 0:
+	case len(found) == 0 || h.undone:
 	case h.imported && best != backend.Stale:
 		w.fail("host %d has imported a backup, and its replicas count", h.id)
 	case h.imported:
@@ -111,6 +114,7 @@ func (h *host) judgeLoss(found replicas, whole bool, best backend.Standing) {
 		}
 	}
 	h.takenUp, h.imported = false, false
+	h.undone, h.undoneAtOnce = false, false
 	h.replaced, h.hidden = false, h.flipped || h.copied || (h.hidden && best != backend.Stale)
 }
 

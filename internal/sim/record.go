@@ -263,10 +263,7 @@ func (h *host) checkRecovery(st *store.Store) {
 	for _, r := range st.Replicas() {
 		found[r.Group], best = r, max(best, r.Standing)
 	}
-	withDoubtful := maps.Clone(h.stored)
-	for i := range h.doubtful {
-		withDoubtful.apply(&h.doubtful[i])
-	}
+	withDoubtful := h.withDoubtful()
 	// Only tampering excuses the loss of a batch that was synced, even if nobody was told.
 	owed := h.synced == len(h.doubtful) && !h.replaced && !h.flipped
 	whole := found.recovers(withDoubtful) || (!owed && found.recovers(h.stored))
@@ -277,6 +274,10 @@ func (h *host) checkRecovery(st *store.Store) {
 		}
 	}
 	excused := (h.replaced || h.flipped) && best != backend.Proven
+	if h.undone && h.replaced && !h.flipped {
+		excused = h.isUndone(found, withDoubtful)
+		whole = whole && excused
+	}
 	if back := h.hasItsDiskBack(st, found, withDoubtful, best); !whole && !excused {
 		if !back {
 			w.fail("host %d has lost what it had synced.\n  had:   %s\n  found: %s", h.id, describeAll(h.stored), describeAll(found))
@@ -300,6 +301,15 @@ func (h *host) checkRecovery(st *store.Store) {
 	for _, r := range st.Replicas() {
 		h.readBack(st, &r)
 	}
+}
+
+// withDoubtful returns the replicas as they are if the batch in doubt was stored.
+func (r *record) withDoubtful() replicas {
+	rs := maps.Clone(r.stored)
+	for i := range r.doubtful {
+		rs.apply(&r.doubtful[i])
+	}
+	return rs
 }
 
 // hasItsDiskBack reports whether a replaced disk is one that was taken away, with all that it held then.

@@ -33,7 +33,7 @@ type tentativeRun struct {
 }
 
 // recoverByForce cuts one replica off, recovers the group from it, and brings the others back.
-// Those were only thought to be dead: they may have gone on with the old history all along.
+// Those may only have been thought to be dead, and have gone on with the old history all along.
 func (g *group) recoverByForce() {
 	w, members := g.world, g.liveMembers()
 	if w.chance(0.4) {
@@ -50,7 +50,12 @@ func (g *group) recoverByForce() {
 		survivor.stalledUntil = w.now + w.electionTimeout
 		w.pass(w.electionTimeout / 2)
 	}
-	rest := w.split([]*host{survivor})
+	rest, dead := w.split([]*host{survivor}), w.chance(0.4)
+	for _, h := range rest {
+		if h.retired = dead; dead {
+			h.crash(killed)
+		}
+	}
 	if stalls {
 		survivor.crash(pick(w, rebooted, keptMarks))
 	}
@@ -61,7 +66,13 @@ func (g *group) recoverByForce() {
 		survivor.crash(pick(w, killed, rebooted))
 	}
 	recovered := g.recoverFrom(survivor)
+	for _, h := range rest {
+		h.retired = false
+		h.startAfter(w.between(ms, 2*w.electionTimeout))
+	}
 	if recovered == g {
+		w.heal()
+		g.keepBusy(members, 2*w.electionTimeout)
 		return
 	}
 	recovered.keepBusy([]*host{survivor}, w.electionTimeout)

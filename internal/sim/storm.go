@@ -53,6 +53,7 @@ var chores = []action{
 	{"change members", 4, (*world).changeAny},
 	{"found or dissolve", 1, (*world).foundOrDissolve},
 	{"change release", 3, (*world).changeRelease},
+	{"crash into the old release", 2, (*world).crashIntoOldRelease},
 	{"migrate", 3, (*world).migrateAny},
 	{"raise level", 2, (*world).raiseAny},
 }

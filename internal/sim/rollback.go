@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"errors"
+	"maps"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/store"
+)
+
+// crashIntoOldRelease starts the old release on a store that has switched, after a crash.
+func (w *world) crashIntoOldRelease() {
+	if p := w.victim().running; p != nil && p.store.Status().Authority == newBackend {
+		p.host.release = w.oldest()
+		p.crash(pick(w, killed, rebooted))
+	}
+}
+
+// goBackOrForward rolls a switched store back offline, or else starts the new release again.
+func (h *host) goBackOrForward() {
+	w := h.world
+	if w.chance(0.3) {
+		h.release = w.newest()
+		return
+	}
+	// The old release cannot read the authority, and on a full disk the new one cannot copy it.
+	// With the operator's flag either may then take up a mirror that is stale, which is a loss.
+	tool := pick(w, w.newest(), w.oldest())
+	o := h.toolOptions(tool)
+	if o.AllowStale = (tool == w.oldest() || h.full) && w.chance(0.7) && h.mayLose(false); o.AllowStale {
+		if h.former, h.undone = nil, false; !h.replaced && !h.flipped {
+			h.takenUp, h.former = true, &holdings{maps.Clone(h.stored), h.withDoubtful(), nil}
+		}
+		h.lost, h.replaced = true, true
+	}
+	h.synced = 0 // a mirror is complete if it has all that was acknowledged, so it may lack a batch in doubt
+	switch err := store.Rollback(o, oldBackend); {
+	case err == nil:
+		h.note("offline rollback", "by release %q", tool.Name)
+		if o.AllowStale && w.chance(0.5) {
+			w.inStorm(w.between(ms, w.longestOutage), h.undoTakeUp)
+		}
+	case errors.Is(err, store.ErrStale) && !o.AllowStale && (tool == w.oldest() || h.full):
+		w.reach("stale take-up is refused without the flag")
+		h.release = w.newest()
+	case tool == w.oldest() && (errors.Is(err, store.ErrUnknownBackend) || errors.Is(err, store.ErrFloor)): // there is no way back
+		h.release = w.newest()
+	case h.full && errors.Is(err, store.ErrNoSpace): // the mirror was dropped, and a new copy does not fit
+	case !h.dying && !h.hadError && !h.flipped:
+		w.fail("host %d cannot roll back: %v", h.id, err)
+	default:
+		h.release = w.newest()
+	}
+}
+
+// toolOptions are for an offline tool, which has a clock of its own.
+func (h *host) toolOptions(tool *release) store.Options {
+	w := h.world
+	o, clock := h.storeOptions(tool), w.now
+	o.Now = func() time.Duration {
+		if clock += ms; clock > w.now+time.Hour {
+			w.fail("host %d: the offline rollback does not end", h.id)
+		}
+		return clock
+	}
+	return o
+}
+
+// undoTakeUp goes back to the former authority, whether or not the host has run on the stale one meanwhile.
+func (h *host) undoTakeUp() {
+	w := h.world
+	if h.volume != h.own || h.former == nil || h.flipped || h.full || h.double != nil {
+		return
+	}
+	h.crash(killed)
+	h.release, h.synced = w.newest(), 0
+	ran := !h.takenUp
+	h.takenUp, h.undone, h.replaced, h.stateLost = false, true, true, true
+	switch err := store.Rollback(h.toolOptions(w.newest()), newBackend); {
+	case h.dying:
+		h.crashInCall()
+	case err == nil:
+		h.note("take-up is undone", "")
+		h.undoneAtOnce = !ran
+	case !h.hadError:
+		w.fail("host %d cannot undo its take-up: %v", h.id, err)
+	}
+}
+
+// isUndone reports whether each replica that counts is either the one that ran last, or else, if that
+// has promised nothing, the one that the former authority had.
+func (h *host) isUndone(found, withDoubtful replicas) bool {
+	for _, g := range h.world.groups {
+		r, last := found[g.id], h.stored[g.id]
+		is := func(rs replicas) bool { return replicas{g.id: r}.recovers(replicas{g.id: rs[g.id]}) }
+		switch wasFormer := is(h.former.stored) || is(h.former.withDoubtful); {
+		case h.undoneAtOnce && min(last.Standing, withDoubtful[g.id].Standing) != backend.Stale && (!wasFormer || r.Standing == backend.Stale):
+			return false // nothing has run in between, so all that counted must count again
+		case is(h.stored) || is(withDoubtful):
+		case last.Standing != backend.Stale && !(replicas{g.id: last}).recovers(replicas{g.id: h.former.stored[g.id]}):
+			return false // it has caught up since, and forgotten that
+		case r.Standing == backend.Stale:
+		case wasFormer:
+			h.world.reach("replica that was stale counts again after an undo")
+		default:
+			return false
+		}
+	}
+	return true
+}
