@@ -136,6 +136,53 @@ With two of five silent it found no second election, though the review saw some 
 | `Recover` ignores a leader; a replaced replica is not set aside | 9; 9 |
 | a chunk is taken out of order | not caught: the snapshot's checksum fails, and it is pulled again |
 
+## Connections, volumes and second machines
+
+**Problem.** A host was one machine with one disk, and messages needed no connection. So the simulator could not produce what a review found by hand:
+acknowledged writes were lost when volumes missed a reboot, and when a replaced machine came back.
+
+**Choices.**
+- A connection decides only whether a message leaves, and for which machine. After that the message may still be lost, repeated or late. Real connections
+  are kinder, but modelling their order would have taken faults away.
+- Each disk has a record of its own, so a volume that returns must hold all that it ever synced. Before, it was excused as a restored backup.
+- The observer ignores tickets when it counts a quorum. It maps each boot to the store that the process really ran on, and so cannot share a mistake in the engine's matching.
+- A breach of the rule on seats fails a run only at its end. Failing at once would show that the rule was broken, and never that it is needed.
+- In the storm a stranger is only a handshake, since nothing gets further. A whole second cluster, with replicas, is in one of the disasters.
+- I first gave these faults to as many seeds as any other. But no disk may be lost while most hosts are away, and a founding in a storm may take all of it, so
+  replaced entries and flipped bits fell to about a half. Now a quarter of the seeds have absences, besides those that focus on them, and most storms wait for the founding.
+
+**Does it find the losses by itself?** Seeds 1 to 10,000, with `afloat-lab sim --seeds 10000 --keep-going`. "Lost" counts seeds in which a committed entry was dropped or replaced.
+
+| engine | seeds that fail | lost | of those: missing volumes; a second machine; both | first seeds of each |
+|---|---|---|---|---|
+| 65a2d14, with an earlier draft of the simulator, and no eras in the handshake | 616 | 23 | 9; 4; 10 | 975; 3868; 196 |
+| c1e5baa with `mutants/seat-rule-off.patch` | 1,428 | 25 | 15; 8; 2 | 1063; 510; 5142 |
+| with `seat-no-records.patch` | 797 | 21 | 7; 8; 6 | 1063; 510; 1186 |
+| with `seat-no-limit.patch` | 797 | 0, and 88 are stuck | | |
+
+**Bugs in the new engine.** All were found within its first hour.
+
+| what happened | cause | fix |
+|---|---|---|
+| A host panicked in a founding's second attempt. | The beat had listed the replicas before the proposer deleted one. | 7d47b88 |
+| `Create` never returned on a host without replicas. | Its scheduler had no places yet. | 7d0d8c5 |
+| A shard spun until it had no memory left. | A write that was held before the group's first commit looked ready, and was not. | 57fb086 |
+| A new seat waited for a beat. | An Accept for a later peer made room for it. | ed427a8 |
+| About one founding in 500 was stuck for good. | A founder on the disk beneath its volume said "absent", and the proposer deleted the others' replicas. | eaadb95 |
+| A state machine's files were set aside whenever its store was refilled. | The empty replica took them for being ahead of an import. | d0035c7 |
+| A committed group was stuck for good. | A proposer kept an "absent" from before a second process with its id founded the group. | c1e5baa |
+
+**Checks that were wrong.**
+
+| the mistake | now |
+|---|---|
+| Seed 5063799 at 65a2d14 took a stale disk with the same log for the one that had been taken away. | Only a disk that is not stale can be that one. |
+| Seed 220982 at 621737f probed while a step that the storm had slowed was still running. | The probes wait for those, as they do for late messages. |
+| An answer of "too old" counted as a completed write in an ordeal. | It does not. A seed then paused for 2.02 election timeouts, because the ordeal's own writes crowded each other out of a table of a few records. So a seed with an ordeal now keeps the table's real size, where such an answer is itself a failure. |
+| A mirror was taken up stale only in the storm. | The dead host counts as a lost one, so it may happen at any time. |
+
+Two pauses over the bound turned out to be older than the seats, and are [known failures](../docs/known-failures.md).
+
 ## Fleets
 
 `AFLOAT_LONG=1 AFLOAT_HUGE=1 go test ./internal/sim -run 'CostDoes|Thousand' -v -timeout 0`, on abfc8be: five replicas a group, forward, back, forward
