@@ -120,9 +120,13 @@ var focuses = []func(*world, *plan){
 		p.faults = favour(favour(p.faults, faults, "isolate"), absences, pick(w, absences...).name)
 	},
 	func(w *world, p *plan) { // groups that grow from one or two voters, and then lose disks
-		p.voters, p.founderCount, p.trustDisk = pick(w, 3, 3, 5), pick(w, 1, 1, 2), false
-		p.hostCount, p.groupCount = p.voters+pick(w, 0, 0, 1), pick(w, 1, 1, 2)
-		p.faults = favour(p.faults, faults, pick(w, "restore", "wipe", "wipe the founders"))
+		p.voters, p.founderCount, p.trustDisk = 3, pick(w, 1, 1, 2), false
+		p.hostCount, p.groupCount = pick(w, 3, 3, 4), pick(w, 1, 1, 2)
+		p.faults = favour(p.faults, faults, pick(w, "restore", "restore", "wipe"))
+	},
+	func(w *world, p *plan) { // groups that outgrow two founders, and then lose both
+		p.voters, p.founderCount, p.hostCount, p.groupCount, p.createAtEveryStart = 5, 2, 5, 1, true
+		p.faults = favour(p.faults, faults, "wipe the founders")
 	},
 	func(w *world, p *plan) { // foundings that are cut off
 		p.foundsInStorm, p.ambushRate, p.stormTime = true, pick(w, 0.3, 0.6), 4*time.Second
