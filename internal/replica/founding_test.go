@@ -496,19 +496,23 @@ func TestARepeatedCallsPeersAndFirstStateAreTheOnesThatCount(t *testing.T) {
 	state := func(s string) func(io.Writer) error {
 		return func(w io.Writer) error { return second(io.WriteString(w, s)) }
 	}
-	for want, calls := range map[string][2]Founding{
-		"":     {{Peers: []backend.HostID{4}}, {}},
-		"new":  {{Snapshot: state("old")}, {Snapshot: state("new")}},
-		"only": {{}, {Snapshot: state("only")}},
+	for _, tc := range []struct {
+		first, last Founding
+		want        string
+	}{
+		{first: Founding{Peers: []backend.HostID{4}}},
+		{first: Founding{Snapshot: state("old")}},
+		{last: Founding{Snapshot: state("new")}, want: "new"},
+		{first: Founding{Snapshot: state("old")}, last: Founding{Snapshot: state("new")}, want: "new"},
 	} {
 		c, folders := onDisk(t, false)
 		c.cutOff(4)
 		var last *call
-		for _, f := range calls {
+		for _, f := range []Founding{tc.first, tc.last} {
 			f.Group, f.Kind, f.Founders = 1, diskKind, []backend.HostID{1, 2}
 			last = propose(c.hosts[0].shard, f)
 		}
 		c.finish(t, last).want(t, nil)
-		c.wantState(t, map[int]*folder{2: folders[2]}, want)
+		c.wantState(t, map[int]*folder{2: folders[2]}, tc.want)
 	}
 }

@@ -417,17 +417,25 @@ func TestOnlyTheProposersFilesBecomeTheFirstStateAndOnlyIfTheyHaveNoStamp(t *tes
 }
 
 // The leader can take no snapshot until its log is applied as far as its files, and can commit nothing until the follower has one.
-func TestALeaderWhoseFilesAreAheadOfItsCommitIndexRefillsTheFollowerThatItNeeds(t *testing.T) {
-	c, folders := foundedOnDisk(t, true)
-	c.cutOff(3)
-	c.writeThrough(1, "c")
-	c.pass(2 * time.Second)
-	c.finish(t, c.start(1, TakeSnapshot())).want(t, nil)
-	c.writeThrough(1, "d")
-	c.crash(t, 1)
-	c.cutOff(2)
-	delete(folders, 2)
-	c.wantState(t, folders, "abcd")
+func TestALeaderTakesItsFilesForCommittedToRefillTheFollowerThatItNeedsUnlessTheyAreTentative(t *testing.T) {
+	for _, tentative := range []bool{false, true} {
+		c, folders := foundedOnDisk(t, true)
+		c.cutOff(3)
+		c.writeThrough(1, "c")
+		c.pass(2 * time.Second)
+		c.finish(t, c.start(1, TakeSnapshot())).want(t, nil)
+		last := c.writeThrough(1, "d").result.Index
+		c.restamp(t, 1, folders[1], func(s *stamp) { s.tentative = tentative })
+		c.crash(t, 1)
+		c.cutOff(2)
+		c.pass(5 * time.Second)
+		if n := c.replica(1).node; !tentative {
+			delete(folders, 2)
+			c.wantState(t, folders, "abcd")
+		} else if n.Term() == 1 || n.Commit() >= last {
+			t.Fatalf("with a tentative stamp it is %+v", n.Status())
+		}
+	}
 }
 
 // A restart would find the replica blank, and the next founding would need the files as they were.
@@ -454,6 +462,8 @@ func TestFilesWithoutAStampAreSetAsideInAGroupThatBeganEmptyInMemory(t *testing.
 	c.hosts[1].shard.config.Kinds = []Kind{f.kind(false)}
 	c.finish(t, c.create(1, 2, 3)).want(t, nil)
 	c.writeThrough(1, "a")
+	c.wantState(t, map[int]*folder{2: f}, "a")
+	c.crash(t, 2)
 	c.wantState(t, map[int]*folder{2: f}, "a")
 	f.wantAside(t, files{state: "stray"})
 }
