@@ -2,7 +2,9 @@ package afloat_test
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -219,5 +221,115 @@ func TestADamagedReplicaThatARecoveryReplacesIsSetAsideAndRefilled(t *testing.T)
 	remains, err := os.ReadFile(filepath.Join(c.Dir(1), "set-aside", "group-1-1.damaged"))
 	if check(t, err); !strings.Contains(string(remains), "a payment that the recovery loses") {
 		t.Error("an entry that could be read was not kept")
+	}
+}
+
+// firstCount writes a tally's first state.
+func firstCount(n uint64) func(io.Writer) error {
+	return func(w io.Writer) error { return binary.Write(w, binary.BigEndian, n) }
+}
+
+func TestAGroupStartsWithTheSnapshotOfTheCallThatSucceeded(t *testing.T) {
+	t.Parallel()
+	c := afloattest.Start(t, 3, oldBuild)
+	c.Kill(3)
+	create := func(ctx context.Context, count uint64) error {
+		_, err := c.Host(1).CreateGroup(ctx, afloat.NewGroup{ID: 1, Kind: "tally", Founders: ids(1, 2, 3), Snapshot: firstCount(count)})
+		return err
+	}
+	wantErr(t, create(within(t, 300*time.Millisecond), 7), afloat.ErrUnknown)
+
+	type outcome struct {
+		count uint64
+		err   error
+	}
+	outcomes, ctx := make(chan outcome, 2), c.Context()
+	for _, count := range []uint64{1000, 2000} {
+		go func() { outcomes <- outcome{count, create(ctx, count)} }()
+	}
+	wantErr(t, (<-outcomes).err, afloat.ErrInvalid) // the later of the two has replaced it
+	check(t, c.Start(3, oldBuild))
+	last := <-outcomes
+	check(t, last.err)
+	wantCount(t, c.Host(1).Group(1), last.count)
+}
+
+// With fewer than three founders, every peer that is known at the latest call is asked.
+func TestAFoundingThatWaitsForARetiredPeerCanBeCorrected(t *testing.T) {
+	t.Parallel()
+	c := afloattest.Start(t, 3, oldBuild)
+	c.Kill(3)
+	_, err := c.Host(1).Create(within(t, 300*time.Millisecond), 1, "tally", 1, 2)
+	wantErr(t, err, afloat.ErrUnknown)
+	c.Host(1).BanPeer(3)
+	_, err = c.Host(1).Create(within(t, 5*time.Second), 2, "tally", 1, 2)
+	check(t, err) // any other group can be founded now
+	_, err = c.Host(1).Create(within(t, 5*time.Second), 1, "tally", 1, 2)
+	check(t, err)
+}
+
+// Only the same first founder may replace a founding that it has begun, but it may do so from another machine.
+func TestAFoundingWhoseProposerIsGoneForGoodCanBeRepeatedElsewhere(t *testing.T) {
+	t.Parallel()
+	c := afloattest.Start(t, 4, oldBuild)
+	go c.Host(1).CreateGroup(t.Context(), afloat.NewGroup{ID: 1, Kind: "tally", Founders: ids(1, 2, 3), Snapshot: func(w io.Writer) error {
+		c.Isolate(3)
+		return firstCount(7)(w)
+	}})
+	c.Eventually("host 2 has the first snapshot", func() bool { st, _ := c.Host(2).Group(1).Status(t.Context()); return st.Snapshot == 1 })
+	c.Kill(1)
+	c.Heal()
+	_, err := c.Host(2).Create(c.Context(), 1, "tally", 2, 3, 4)
+	wantErr(t, err, afloat.ErrExists)
+
+	restartEmpty(t, c, 1)
+	check(t, c.Host(1).Join(c.Host(2).ClusterID()))
+	c.Accept(1)
+	_, err = c.Host(1).CreateGroup(c.Context(), afloat.NewGroup{ID: 1, Kind: "tally", Founders: ids(1, 2, 3), Snapshot: firstCount(1000)})
+	check(t, err)
+	for _, id := range ids(1, 2, 3) {
+		wantCount(t, c.Host(id).Group(1), 1000)
+	}
+}
+
+// lenientTally takes an empty snapshot for a count of 0.
+type lenientTally struct{ tally }
+
+func (s *lenientTally) Restore(at afloat.Point, r io.Reader) error {
+	if err := s.tally.Restore(at, r); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+// As for a command that Apply always fails on, the remedy is a build that can read it.
+func TestAGroupWhoseFirstSnapshotCannotBeRestoredCanBeGotRidOf(t *testing.T) {
+	t.Parallel()
+	c := afloattest.Start(t, 3, oldBuild)
+	group := afloat.NewGroup{ID: 1, Kind: "tally", Founders: ids(1, 2, 3), Snapshot: func(io.Writer) error { return nil }}
+	_, err := c.Host(1).CreateGroup(c.Context(), group)
+	check(t, err)
+	for _, id := range c.IDs() {
+		c.Eventually("its status names the cause", func() bool {
+			st, _ := c.Host(id).Group(1).Status(t.Context())
+			return strings.Contains(st.Stopped, "failed in Restore: EOF")
+		})
+	}
+
+	mended := oldBuild
+	mended.Kinds = []afloat.Kind{{Name: "tally", New: func(afloat.GroupID) afloat.StateMachine { return &lenientTally{} }}}
+	for _, id := range c.IDs() {
+		c.Kill(id)
+		check(t, c.Start(id, mended))
+	}
+	c.WaitHealthy(1, c.IDs()...)
+	write(t, c.Leader(1), 1)
+	wantCount(t, c.Leader(1), 1)
+	check(t, c.Leader(1).Dissolve(c.Context()))
+	for _, id := range c.IDs() {
+		c.Eventually("its replica is gone", func() bool {
+			_, err := c.Host(id).Group(1).Status(t.Context())
+			return errors.Is(err, afloat.ErrNoReplica)
+		})
 	}
 }

@@ -98,6 +98,13 @@ func wantErr(t *testing.T, err error, want ...error) {
 	}
 }
 
+// within returns a context that ends after a time.
+func within(t *testing.T, d time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), d)
+	t.Cleanup(cancel)
+	return ctx
+}
+
 func write(t *testing.T, g *afloat.Group, n int) {
 	t.Helper()
 	for range n {

@@ -32,6 +32,8 @@ type ownDisk struct {
 	// padding is the size of the rest of the state. snapshots and restores count those calls.
 	padding             int64
 	snapshots, restores atomic.Int64
+	// restoredAt is the index of the last Restore that was counted.
+	restoredAt atomic.Uint64
 }
 
 func (d *ownDisk) save(count uint64, stamp afloat.Stamp) {
@@ -63,6 +65,7 @@ func (m *lazyTally) Snapshot(at afloat.Point) func(io.Writer) error {
 func (m *lazyTally) Restore(at afloat.Point, r io.Reader) error {
 	if at.Index > 1 {
 		m.disk.restores.Add(1)
+		m.disk.restoredAt.Store(at.Index)
 	}
 	return m.filed.Restore(at, r)
 }
@@ -98,13 +101,14 @@ type ownDisks struct {
 	*afloattest.Cluster
 	build afloattest.Build
 	disks [4]ownDisk
+	count uint64
 }
 
 var firstPayment = afloat.Request{ID: afloat.RequestID{Client: 9, Seq: 1}}
 
 func startOwnDisks(t *testing.T) *ownDisks {
 	t.Helper()
-	c := &ownDisks{}
+	c := &ownDisks{count: 3}
 	for i := range c.disks {
 		c.disks[i].padding = 3 << 19
 	}
@@ -129,13 +133,13 @@ func startOwnDisks(t *testing.T) *ownDisks {
 func (c *ownDisks) wantWhole(t *testing.T, id afloat.HostID) {
 	t.Helper()
 	g := c.Host(id).Group(1)
-	c.Eventually("it serves", func() bool { _, err := g.Read(t.Context(), nil); return err == nil })
-	wantCount(t, g, 3)
+	waitForCount(t, c.Cluster, id, c.count)
+	wantCount(t, g, c.count)
 	check(t, transfer(c.Cluster, id))
 	if again, err := g.Do(t.Context(), firstPayment); err != nil || binary.BigEndian.Uint64(again.Data) != 1 {
 		t.Fatalf("a retry gave %v, %v", again.Data, err)
 	}
-	wantCount(t, g, 3)
+	wantCount(t, g, c.count)
 	for _, id := range c.IDs() {
 		c.Eventually("no store keeps a copy", func() bool { return statusOf(t, c.Host(id).Group(1)).ThinSnapshot })
 	}
@@ -143,7 +147,7 @@ func (c *ownDisks) wantWhole(t *testing.T, id afloat.HostID) {
 
 func TestStateOnItsOwnDiskIsSentOnlyToAReplicaThatLacksIt(t *testing.T) {
 	for name, lost := range map[string]struct{ store, state bool }{
-		"nothing": {}, "its store": {store: true}, "its state": {state: true}, "both": {true, true},
+		"nothing": {}, "its state": {state: true}, "both": {true, true},
 	} {
 		t.Run("it loses "+name, func(t *testing.T) {
 			c := startOwnDisks(t)
@@ -155,8 +159,34 @@ func TestStateOnItsOwnDiskIsSentOnlyToAReplicaThatLacksIt(t *testing.T) {
 			}
 			check(t, c.Start(3, c.build))
 			c.wantWhole(t, 3)
-			if restored := c.disks[3].restores.Load() > 0; restored != (lost.store || lost.state) {
+			if restored := c.disks[3].restores.Load() > 0; restored != lost.state {
 				t.Fatalf("restored: %v", restored)
+			}
+		})
+	}
+}
+
+// Files of the right history are kept. They are restored only from a snapshot that goes beyond them.
+func TestStateOnItsOwnDiskOutlivesItsStore(t *testing.T) {
+	for name, movedOn := range map[string]bool{"the group has not moved on": false, "it has, and has cut its log": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startOwnDisks(t)
+			held := statusOf(t, c.Host(3).Group(1)).Snapshot
+			c.Stop(3)
+			if c.Wipe(3); movedOn {
+				write(t, c.Leader(1), 1)
+				c.count++
+				for _, id := range ids(1, 2) {
+					wantCount(t, c.Host(id).Group(1), c.count)
+					check(t, c.Host(id).Group(1).Snapshot(t.Context()))
+				}
+			}
+			check(t, c.Start(3, c.build))
+			c.wantWhole(t, 3)
+			c.Kill(3)
+			d := &c.disks[3]
+			if at := d.restoredAt.Load(); len(d.aside) > 0 || ((movedOn || at != 0) && at <= held) {
+				t.Fatalf("the files ended at %d; they were restored at %d, and %v were set aside", held, at, d.aside)
 			}
 		})
 	}

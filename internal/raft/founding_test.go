@@ -187,3 +187,16 @@ func TestTheFirstSnapshotsLevelIsPinnedBeforeItIsStored(t *testing.T) {
 		t.Fatalf("its first write is %+v", w)
 	}
 }
+
+func TestAReplicaIsBlankOnDiskUntilItHasSyncedAnEntry(t *testing.T) {
+	w, firstEntry := blank(t)
+	n := w.at(2)
+	w.expect(n.BlankOnDisk() && !w.at(1).BlankOnDisk(), "only the proposer has synced the first entry")
+	n.stalled, w.hold = true, nil
+	w.deliver(firstEntry...)
+	w.beat(1)
+	w.expect(n.log.last == 2 && n.HeardCommit() == 2 && !n.Blank() && n.BlankOnDisk(), "a crash would lose the entry, and the news of its commit")
+	n.stalled = false
+	w.settle()
+	w.expect(!n.BlankOnDisk(), "the entry is synced")
+}

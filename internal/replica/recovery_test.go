@@ -350,3 +350,11 @@ func TestNoGroupIsRecoveredFromALogThatEndsBeforeARemovalOfAHostThatAnswers(t *t
 	c.hosts[1].shard.tombstones[1] = tombstone{c.replica(3).node.Incarnation(), c.replica(3).node.Last()}
 	c.finish(t, c.start(3, Recover(5))).want(t, nil)
 }
+
+func TestATombstoneOfAnotherHistoryDoesNotRefuseARecovery(t *testing.T) {
+	c := newTrio(t)
+	c.cutOff(1)
+	c.replica(2).remove(99)
+	c.hosts[1].shard.tombstones[1] = tombstone{c.replica(3).node.Incarnation() + 1, 99}
+	c.finish(t, c.start(3, Recover(5))).want(t, nil)
+}

@@ -183,17 +183,22 @@ func (c *trio) restamp(t *testing.T, host int, f *folder, change func(*stamp)) {
 }
 
 func TestAStampKeepsItsBytesAndShowsAnyChange(t *testing.T) {
-	s := stamp{history{1, 2, 3}, backend.Position{Index: 5, Term: 4}, 6, false}
-	const want = "0000000000000001" + "0000000000000002" + "0000000000000003" + "0000000000000004" + "0000000000000005" + "0006" + "74a83c11"
-	m, encoded := machine{history: s.history}, s.encode()
-	if got, err := m.readStamp(encoded); hex.EncodeToString(encoded[:]) != want || got != s || err != nil {
-		t.Errorf("%x is read as %+v, %v", encoded[:], got, err)
-	}
-	for bit := range 8 * len(encoded) {
-		damaged := encoded
-		damaged[bit/8] ^= 1 << (bit % 8)
-		if _, err := m.readStamp(damaged); !errors.Is(err, errForeignFiles) {
-			t.Fatalf("with bit %d flipped it gives %v", bit, err)
+	const ofHistory = "0000000000000001" + "0000000000000002" + "0000000000000003"
+	for tentative, want := range map[bool]string{
+		false: ofHistory + "0000000000000004" + "0000000000000005" + "0006" + "74a83c11",
+		true:  ofHistory + "8000000000000004" + "0000000000000005" + "0006" + "d9ac6946",
+	} {
+		s := stamp{history{1, 2, 3}, backend.Position{Index: 5, Term: 4}, 6, tentative}
+		m, encoded := machine{history: s.history}, s.encode()
+		if got, err := m.readStamp(encoded); hex.EncodeToString(encoded[:]) != want || got != s || err != nil {
+			t.Errorf("%x is read as %+v, %v", encoded[:], got, err)
+		}
+		for bit := range 8 * len(encoded) {
+			damaged := encoded
+			damaged[bit/8] ^= 1 << (bit % 8)
+			if _, err := m.readStamp(damaged); !errors.Is(err, errForeignFiles) {
+				t.Fatalf("with bit %d flipped it gives %v", bit, err)
+			}
 		}
 	}
 }
