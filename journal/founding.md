@@ -22,6 +22,12 @@ proven, and a replica without an entry never campaigns.
 - **One counter of boots for a whole shard.** Throwing away one attempt would have changed the boot that other attempts had been told, and so thrown those away too. It is now counted for each group.
 - **A stale blank replica that took the first entry** could neither lead nor agree to another founding. The model found that, with no disk lost.
 - **The proposer's leadership was public at once.** The fleet would have noted a group as founded whose attempt could still be thrown away.
+- **Believing any founder's "absent".** One that runs on the disk beneath its volume says that whatever the volume holds, and proven blank replicas were deleted on its word. In the simulator about one seed in 500 was stuck
+  for good. They are now deleted only if every founder answers from an accepted store.
+- **Keeping an "absent" for ever.** A second process with the proposer's id founded the group meanwhile, and the first then deleted a founder that lagged, so a committed group was stuck (seed 14450 at 92ee1a1).
+  The first "blank" from each replica now starts a new attempt, in which all are asked again.
+- **Restoring the proposer's files once the first entry was appended.** A power loss before its sync left a blank replica beside files that had been replaced, and a count of 1000 was founded again as 0. A state machine now waits for that sync.
+- **Joining a second call to the first** if kind, level and founders were equal. The group began with the first call's state, and the second reported success. A call that may differ now replaces an attempt that has no entry.
 
 ## Recovery
 It asks every member for a whole election timeout, and refuses if a majority could vote or anyone hears a leader. We first took a peer with a newer log at its word, and counted it. The model showed
@@ -30,5 +36,19 @@ a lagging survivor going ahead beside a replica that could be elected, so it now
 We weighed switching to the new incarnation first and taking the snapshot afterwards. That needs a durable note of the fork, and a rule that accepts the old incarnation's stamps up to it. Instead the replica withdraws in memory, applies its
 log, writes the snapshot, and switches in one write. A crash before that leaves the old replica.
 
+## What an attack on recovery found
+Tests by someone who had not written it broke it in three ways that have one cause: **a recovery works on uncommitted entries before it has stored anything.**
+
+- It carried out a `Dissolve` that no majority had seen, and its tombstone made the serving majority delete every copy.
+- It was deaf while it wrote its snapshot. The majority returned and served, and was then replaced: 102 read 2.
+- Cut off by a crash, it left an uncommitted entry in a state machine's own files. Elected later, that replica took the stamp for proof, and committed the entry alone.
+
+1. **Store the decision first**, and apply the tail under the new incarnation. That removes the cause, but a majority that returns during a snapshot of minutes has already lost.
+2. **Mark the tail's stamps as [tentative](stamps.md#tentative-stamps), skip a `Dissolve` in it, and stop on hearing a leader.** Chosen, since until the one write nothing has changed, and a returning majority wins.
+
+The probe also overlooked two witnesses. A stale peer's newer log did not count, so of two imported backups the older could be recovered. And hosts that had left the group did not answer, so a replica that the group had left
+behind could replace it with every host up. Any newer log now refuses a recovery, and so does a tombstone beyond the asker's log.
+
 ## What is left
 A proposer that restarts before the first entry must be called again. If it is called again while a disk with the uncommitted first entry is away, that disk returns as a stranger, and must be emptied.
+Only the same first founder can repeat a founding, and a first state that `Restore` rejects needs a build that reads it. [The limits](../docs/limits.md#replaced-disks-founding-and-recovery) have the rest.

@@ -33,6 +33,8 @@ handshake, and a wait of five election timeouts before a host without its volume
 - We first let a replica campaign only if its own log did not make it stale. The model found a group stuck: the only replica with the newest log had an uncommitted Rejoin for its own replacement. It now
   campaigns by its durable standing, and does not count its own vote.
 - The old tests expected an original to stop when its copy had run. It is now only unproven, and needs no restart.
+- A start first lowered the standings of an old copy, and then took its acceptance away. The first step takes a sync number, which brought a copy that was one write behind level with its mark. If the start then failed, the next one
+  trusted that copy, and the right disk came back stale. A test that fails each step of a start found it. The copy now loses its acceptance, and its claim to the mark, first.
 
 ## What it costs
 A reply carries two more positions: 32 bytes in dialect v1, and in dialect v2 nothing when they repeat and about four bytes when they do not.
