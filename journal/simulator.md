@@ -156,9 +156,9 @@ acknowledged writes were lost when volumes missed a reboot, and when a replaced 
 | engine | seeds that fail | lost | of those: missing volumes; a second machine; both | first seeds of each |
 |---|---|---|---|---|
 | 65a2d14, with an earlier draft of the simulator, and no eras in the handshake | 616 | 23 | 9; 4; 10 | 975; 3868; 196 |
-| c1e5baa with `mutants/seat-rule-off.patch` | 1,428 | 25 | 15; 8; 2 | 1063; 510; 5142 |
-| with `seat-no-records.patch` | 797 | 21 | 7; 8; 6 | 1063; 510; 1186 |
-| with `seat-no-limit.patch` | 797 | 0, and 88 are stuck | | |
+| b2322ab with `mutants/seat-rule-off.patch` | 1,342 | 29 | 19; 7; 3 | 250; 50; 51 |
+| with `seat-no-records.patch` | 756 | 25 | 12; 9; 4 | 250; 50; 51 |
+| with `seat-no-limit.patch` | 753 | 0, and 81 are stuck | | |
 
 **Bugs in the new engine.** All were found within its first hour.
 
@@ -179,6 +179,7 @@ acknowledged writes were lost when volumes missed a reboot, and when a replaced 
 | Seed 5063799 at 65a2d14 took a stale disk with the same log for the one that had been taken away. | Only a disk that is not stale can be that one. |
 | Seed 220982 at 621737f probed while a step that the storm had slowed was still running. | The probes wait for those, as they do for late messages. |
 | An answer of "too old" counted as a completed write in an ordeal. | It does not. A seed then paused for 2.02 election timeouts, because the ordeal's own writes crowded each other out of a table of a few records. So a seed with an ordeal now keeps the table's real size, where such an answer is itself a failure. |
+| Seeds 2013013 and 2014943 at b2322ab waited for damage to be found in files that had been put in place for a group in memory. | Only files that a machine opens count. |
 | A mirror was taken up stale only in the storm. | The dead host counts as a lost one, so it may happen at any time. |
 
 Two pauses over the bound turned out to be older than the seats, and are [known failures](../docs/known-failures.md).

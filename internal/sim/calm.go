@@ -242,7 +242,7 @@ func (g *group) amiss() error {
 		switch st, err := h.running.shard.Status(g.id); {
 		case err != nil || st.Stopped != "":
 			return fmt.Errorf("has no replica that runs on host %d", h.id)
-		case h.files[g.id].damaged:
+		case h.hasDamagedFiles(g):
 			return fmt.Errorf("has damaged files on host %d", h.id)
 		case st.Standing != status.Proven:
 			return fmt.Errorf("is %s on host %d", st.Standing, h.id)

@@ -60,10 +60,13 @@ func (p *process) setAside(id backend.GroupID) error {
 	return nil
 }
 
+// hasDamagedFiles ignores those that have been put in place for a group which keeps its state in memory, and opens none.
+func (h *host) hasDamagedFiles(g *group) bool { return g.kind == diskKind && h.files[g.id].damaged }
+
 // useDamagedFiles sends a read to each replica whose files are damaged, since only a request may bring that to light.
 func (h *host) useDamagedFiles() {
 	for _, g := range h.world.groups {
-		if h.files[g.id].damaged && h.holds(g) && h.world.openReads == 0 {
+		if h.hasDamagedFiles(g) && h.holds(g) && h.world.openReads == 0 {
 			h.world.read(g, h)
 		}
 	}

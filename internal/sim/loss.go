@@ -80,7 +80,7 @@ func (h *host) hasRestored(g *group) bool {
 		return false
 	}
 	st, err := h.running.shard.Status(g.id)
-	return err != nil || (st.Applied >= st.Snapshot && !h.files[g.id].damaged)
+	return err != nil || (st.Applied >= st.Snapshot && !h.hasDamagedFiles(g))
 }
 
 // judgeLoss notes what a start has made of the disk.
