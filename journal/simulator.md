@@ -182,7 +182,7 @@ acknowledged writes were lost when volumes missed a reboot, and when a replaced 
 | Seeds 2013013 and 2014943 at b2322ab waited for damage to be found in files that had been put in place for a group in memory. | Only files that a machine opens count. |
 | A mirror was taken up stale only in the storm. | The dead host counts as a lost one, so it may happen at any time. |
 
-At 7138e78, seeds 2,000,001 to 2,020,000 and 3,000,001 to 3,060,000 all pass.
+At e280ded, seeds 2,000,001 to 2,020,000 and 3,000,001 to 3,060,000 all pass.
 In earlier sweeps, pauses over the bound under two impairments turned out to be older than the seats, and are [known failures](../docs/known-failures.md).
 
 ## Fleets
