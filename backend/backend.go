@@ -53,6 +53,9 @@ type Driver struct {
 	// SharesBlobs says that what Open returns is a [Sharer] too. Between two such
 	// backends on one file system, a snapshot is linked and not copied.
 	SharesBlobs bool
+	// ReadsFromFiles says that Entries reads through Options.FS each time, and keeps no entry in memory. What was
+	// verified of such a mirror came from the device. Any other is reopened, and read in full, before each switch to it.
+	ReadsFromFiles bool
 }
 
 // Options say where an instance lives and how it reaches its disk.

@@ -178,3 +178,6 @@ func (p *Pinned) Lock(dir string) (io.Closer, error) {
 
 // Free implements [FS].
 func (p *Pinned) Free(dir string) (int64, error) { return OS().Free(dir) }
+
+// SameFile serves [SameFile].
+func (p *Pinned) SameFile(a, b string) bool { return SameFile(OS(), a, b) && p.Check() == nil }

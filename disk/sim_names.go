@@ -221,6 +221,15 @@ func (s *Sim) Link(from, to string) error {
 	})
 }
 
+// SameFile serves [SameFile].
+func (s *Sim) SameFile(a, b string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	first, firstErr := s.findFile(a)
+	second, secondErr := s.findFile(b)
+	return firstErr == nil && secondErr == nil && first.inode == second.inode
+}
+
 // MkdirAll implements [FS].
 func (s *Sim) MkdirAll(dir string) error {
 	return s.do(Op{Kind: OpMkdir, Path: dir}, func() error {

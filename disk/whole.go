@@ -79,14 +79,29 @@ func shrinkIfNameless(f File) error {
 }
 
 // EvictAll is [File.Evict] for every file under a folder.
-func EvictAll(fsys FS, dir string) error {
+func EvictAll(fsys FS, dir string) error { return eachFile(fsys, dir, File.Evict) }
+
+// EvictUnshared is [EvictAll], but for the files that have other names too.
+func EvictUnshared(fsys FS, dir string) error {
+	return eachFile(fsys, dir, func(f File) error {
+		if links, err := f.Links(); err != nil || links > 1 {
+			return err
+		}
+		return f.Evict()
+	})
+}
+
+// Evict is [File.Evict] for the file with a name, if there is one.
+func Evict(fsys FS, path string) error { return withFile(fsys, path, File.Evict) }
+
+func eachFile(fsys FS, dir string, do func(File) error) error {
 	list, err := fsys.List(dir)
 	for i := 0; i < len(list) && err == nil; i++ {
-		evict := Evict
+		visit := withFile
 		if list[i].IsDir {
-			evict = EvictAll
+			visit = eachFile
 		}
-		err = evict(fsys, filepath.Join(dir, list[i].Name))
+		err = visit(fsys, filepath.Join(dir, list[i].Name), do)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -94,15 +109,20 @@ func EvictAll(fsys FS, dir string) error {
 	return err
 }
 
-// Evict is [File.Evict] for the file with a name, if there is one.
-func Evict(fsys FS, path string) error {
+func withFile(fsys FS, path string, do func(File) error) error {
 	f, err := fsys.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return errors.Join(f.Evict(), f.Close())
+	return errors.Join(do(f), f.Close())
+}
+
+// SameFile reports whether two paths are known to name one file. Only a file system with a method of this name can tell.
+func SameFile(fsys FS, a, b string) bool {
+	teller, ok := fsys.(interface{ SameFile(a, b string) bool })
+	return ok && teller.SameFile(a, b)
 }
 
 // RemoveAll durably removes a folder and all that it holds, if it exists.

@@ -21,7 +21,7 @@ type WayBackState string
 
 // The states of the way back. [Status.Reversible] is true in the first two.
 const (
-	WayBackOpen     WayBackState = "open"     // every host is on its old backend, or has a verified mirror on it that follows
+	WayBackOpen     WayBackState = "open"     // every host is on its old backend, or writes to an attached mirror on it
 	WayBackNarrowed WayBackState = "narrowed" // some host must first copy or verify, or does not answer
 	WayBackBlocked  WayBackState = "blocked"  // some host cannot go back until an operator has mended it
 	WayBackClosed   WayBackState = "closed"   // the fleet is committed, or a level has been raised
@@ -39,14 +39,13 @@ var (
 	noRoomForCopy = hindrance{WayBackBlocked, "going back needs a copy on %s, for which the disk has no room"}
 	noMirror      = hindrance{WayBackNarrowed, "going back needs a copy, room for it, and the new release, on %s"}
 	mirrorPaused  = hindrance{WayBackNarrowed, "the mirror is paused on %s: going back needs the new release to bring it up to date"}
-	mirrorBehind  = hindrance{WayBackNarrowed, "the mirror is still being copied or verified on %s: going back needs the new release to finish that"}
+	mirrorBehind  = hindrance{WayBackNarrowed, "the mirror is detached, and catching up, on %s: until it has, going back without loss needs the new release's program"}
 	hostSilent    = hindrance{WayBackNarrowed, "no answer from %s: going back may need the new release's program there"}
-	mirrorTrails  = hindrance{WayBackOpen, "after a crash, going back without loss needs the new release's program on %s, where the mirror trails the writes"}
 
-	hindrances = []hindrance{mirrorDiffers, mirrorFails, noRoomForCopy, noMirror, mirrorPaused, mirrorBehind, hostSilent, mirrorTrails}
+	hindrances = []hindrance{mirrorDiffers, mirrorFails, noRoomForCopy, noMirror, mirrorPaused, mirrorBehind, hostSilent}
 )
 
-// hindranceOf returns the zero hindrance for a store that is on the old backend.
+// hindranceOf returns the zero hindrance for a store that the old release can take as it is.
 func hindranceOf(st *afloat.StorageStatus, old string) hindrance {
 	switch {
 	case st.Authority == old:
@@ -61,8 +60,8 @@ func hindranceOf(st *afloat.StorageStatus, old string) hindrance {
 		return mirrorFails
 	case st.Stage == afloat.StoragePaused:
 		return mirrorPaused
-	case st.Stage == afloat.StorageFollowing, st.Stage == afloat.StorageSwitching:
-		return mirrorTrails
+	case st.MirrorAttached:
+		return hindrance{}
 	}
 	return mirrorBehind
 }

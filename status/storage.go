@@ -44,7 +44,11 @@ type Storage struct {
 	// BudgetBytesPerSecond is what bulk work may now use of the disk, or 0 if it is not paced.
 	BudgetBytesPerSecond int64 `json:"budget_bytes_per_second"`
 
-	// MirrorLagBytes are queued for the mirror. DirtyGroups wait to be reconciled.
+	// MirrorAttached means that each write goes to the mirror too before it is acknowledged. MirrorDetaches
+	// counts how often, since the store was opened, the mirror was too slow for that, or lacked a snapshot.
+	MirrorAttached bool   `json:"mirror_attached"`
+	MirrorDetaches uint64 `json:"mirror_detaches"`
+	// MirrorLagBytes is about how much a detached mirror lacks. DirtyGroups wait to be reconciled.
 	MirrorLagBytes int64 `json:"mirror_lag_bytes"`
 	DirtyGroups    int   `json:"dirty_groups"`
 	// VerifyPasses counts the passes that were finished since the store was

@@ -54,7 +54,7 @@ func Driver(options ...Option) backend.Driver {
 	for _, option := range options {
 		option(&t)
 	}
-	return backend.Driver{Name: "flat", SharesBlobs: true, Open: t.open}
+	return backend.Driver{Name: "flat", SharesBlobs: true, ReadsFromFiles: true, Open: t.open}
 }
 
 // instance is an open folder. Its locks are taken in the order reclaimer, writer, mu.

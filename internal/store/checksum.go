@@ -31,13 +31,15 @@ func (s *entrySum) add(other entrySum) { subtle.XORBytes(s[:], s[:], other[:]) }
 // digest stands for a range of entries as they were read from a backend.
 type digest struct {
 	first, last uint64
+	term        uint64 // that of the last
 	bytes       int
 	sum         entrySum
 }
 
 func digestOf(entries []backend.Entry) digest {
-	d := digest{first: entries[0].Index, last: entries[len(entries)-1].Index, bytes: entryBytes(entries)}
-	b := make([]byte, 0, 8<<10)
+	last := &entries[len(entries)-1]
+	d := digest{first: entries[0].Index, last: last.Index, term: last.Term, bytes: entryBytes(entries)}
+	b := make([]byte, 0, 1<<10)
 	for i := range entries {
 		b = backend.AppendEntry(b[:0], &entries[i])
 		d.sum.add(sha256.Sum256(b))
@@ -81,7 +83,7 @@ func (ds digests) with(d digest) digests {
 		return slices.Insert(ds, at, d)
 	}
 	before := &ds[at-1]
-	before.last = d.last
+	before.last, before.term = d.last, d.term
 	before.bytes += d.bytes
 	before.sum.add(d.sum)
 	return ds

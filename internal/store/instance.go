@@ -25,10 +25,22 @@ type instance struct {
 	// tidying is held to reclaim space or delete blobs.
 	tidying sync.Mutex
 
+	// writing is held to call a mirror's Apply or Sync, and guards what follows.
+	writing       sync.Mutex
+	unsyncedBytes int
+	ours, theirs  []byte // for comparing entries
+
 	// These are under Store.mu.
 	users   int // calls in flight that keep it from being closed
 	blobs   map[backend.BlobID]bool
 	garbage []backend.BlobID // dead blobs, not yet deleted
+	// arrivals says how each snapshot that was finished since it was opened has come into it.
+	arrivals map[backend.BlobID]arrival
+	// stalled counts the snapshots whose arrival nobody waits for any more. closing says that no more should begin.
+	stalled int
+	closing bool
+	// fault is the first failure of work that was done on a mirror by another goroutine than its own.
+	fault error
 }
 
 func (i *instance) pace(p disk.Pacing) { i.pacing.Store(int32(p)) }
@@ -66,7 +78,7 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 			return nil, nil, err
 		}
 	}
-	i := &instance{store: s, dir: dir, reserve: s.reserve, blobs: map[backend.BlobID]bool{}}
+	i := &instance{store: s, dir: dir, reserve: s.reserve, blobs: map[backend.BlobID]bool{}, arrivals: map[backend.BlobID]arrival{}}
 	if p.parent != "" {
 		i.reserve = &reserve{fs: s.options.FS, path: p.reservePath()}
 		i.reserve.measure()

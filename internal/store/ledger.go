@@ -6,14 +6,8 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-const (
-	// followBytes of queued entries wake the mirror before its tick.
-	followBytes = 1 << 20
-	// maxTailBytes bounds the entries queued for the mirror.
-	maxTailBytes = 16 << 20
-	// everything is an index beyond any log.
-	everything = math.MaxUint64
-)
+// everything is an index beyond any log.
+const everything = math.MaxUint64
 
 // extent is what a backend holds of a group. A nil state is nothing at all.
 // States are immutable, so two extents that are == hold the same record.
@@ -51,52 +45,85 @@ func (e extent) after(u *backend.Update) extent {
 	return e
 }
 
-func rewritesLog(u *backend.Update) bool { return u.Erase || u.Cut != 0 }
+// holds returns those of some consecutive entries that come after the base, and up to an index.
+func (e extent) holds(entries []backend.Entry, last uint64) []backend.Entry {
+	if e.state == nil || len(entries) == 0 {
+		return nil
+	}
+	countUpTo := func(index uint64) uint64 { return min(index-min(index, entries[0].Index-1), uint64(len(entries))) }
+	return entries[countUpTo(min(e.state.Base.Index, last)):countUpTo(last)]
+}
 
-// ledger is what the authority has synced, and how that has changed since the
-// mirror last looked. It is all that the writer does for the mirror.
-//
-// It keeps a net change for each group, not a list of operations, so it cannot
-// overflow: only the tails are bounded, and they are a cache of what the mirror
-// could read from the authority instead. It is under Store.mu.
+func rewritesLog(u *backend.Update) bool   { return u.Erase || u.Cut != 0 }
+func changesRecord(u *backend.Update) bool { return rewritesLog(u) || u.State != nil }
+
+// leavesIntact returns the index up to which an update replaces no entry.
+func leavesIntact(u *backend.Update) uint64 {
+	if u.Erase {
+		return 0
+	}
+	return u.Cut - 1 // which is everything if there is no cut
+}
+
+// ledger is what the authority has synced, and how that has changed since the mirror last looked.
+// It keeps a net change for each group, not a list of operations, so it cannot overflow. It is under Store.mu.
 type ledger struct {
 	groups map[backend.GroupID]*account
-	// watched is set while a mirror collects the changes.
-	watched   bool
-	changed   []backend.GroupID
-	tailBytes int
+	// watched is set while a mirror collects the changes, and attachment is that mirror's latest, or nil.
+	watched    bool
+	attachment *attachment
+	changed    []backend.GroupID
+	// retired are blobs that the writer has had the mirror stop naming. bytes counts the entries that were saved.
+	retired []backend.BlobID
+	bytes   int
 }
 
 type account struct {
 	extent
-	changed bool
-	// intact is the index up to which no entry has been replaced since the
-	// mirror last looked. erased says that the whole group was dropped.
-	intact uint64
-	erased bool
-	// rewriting says that a batch which replaces entries is being applied. It is
+	change
+	// rewriting says that a batch which does more than append is being applied. It is
 	// visible to reads before it is posted here.
 	rewriting bool
 	// rewrites counts the updates that have replaced entries, for readers other than the mirror.
 	rewrites uint64
-	// tail is the end of the log, or empty.
-	tail []backend.Entry
+}
+
+// change is what has happened to a group since the mirror last looked.
+type change struct {
+	// intact is the index up to which no entry has been replaced. erased says that the whole group was dropped.
+	intact uint64
+	erased bool
+	// given says that the writer has given the mirror some updates, which have left it with mirrored.
+	// withheld says that there were others, after those.
+	given, withheld bool
+	mirrored        extent
+}
+
+var noChange = change{intact: everything}
+
+func (l *ledger) extentOf(g backend.GroupID) extent {
+	if a := l.groups[g]; a != nil {
+		return a.extent
+	}
+	return extent{}
 }
 
 // announce comes before a batch is applied.
 func (l *ledger) announce(updates []backend.Update) {
 	for i := range updates {
-		if a := l.groups[updates[i].Group]; a != nil && rewritesLog(&updates[i]) {
-			a.rewriting = true
+		if changesRecord(&updates[i]) {
+			if a := l.groups[updates[i].Group]; a != nil {
+				a.rewriting = true
+			}
 		}
 	}
 }
 
-// post enters a synced update, and returns the blob that it stops naming, if any.
-func (l *ledger) post(u *backend.Update) (superseded backend.BlobID) {
+// post enters a synced update, which the mirror may have been given too. It returns the blob that it stops naming, if any.
+func (l *ledger) post(u *backend.Update, given bool) (superseded backend.BlobID) {
 	a := l.groups[u.Group]
 	if a == nil {
-		a = &account{intact: everything}
+		a = &account{change: noChange}
 		l.groups[u.Group] = a
 	}
 	before := a.extent
@@ -113,23 +140,15 @@ func (l *ledger) post(u *backend.Update) (superseded backend.BlobID) {
 		}
 		return superseded
 	}
-	if !a.changed {
-		a.changed = true
+	if a.change == noChange {
 		l.changed = append(l.changed, u.Group)
 	}
-	a.erased = a.erased || u.Erase
-	if u.Cut != 0 {
-		a.intact = min(a.intact, u.Cut-1)
+	a.erased, a.intact = a.erased || u.Erase, min(a.intact, leavesIntact(u))
+	if a.withheld = !given; given {
+		a.given, a.mirrored = true, a.extent
 	}
-	bytes := entryBytes(u.Entries)
-	fits := l.tailBytes+bytes <= maxTailBytes
-	if rewritesLog(u) || !fits || a.last != before.last+uint64(len(u.Entries)) {
-		l.tailBytes -= entryBytes(a.tail)
-		a.tail = nil
-	}
-	if fits {
-		a.tail = append(a.tail, u.Entries...)
-		l.tailBytes += bytes
+	if given && superseded.Number != 0 {
+		l.retired = append(l.retired, superseded)
 	}
 	return superseded
 }
@@ -139,26 +158,24 @@ func (l *ledger) collect(visit func(backend.GroupID, *account)) {
 	for _, g := range l.changed {
 		a := l.groups[g]
 		visit(g, a)
-		a.changed, a.intact, a.erased, a.tail = false, everything, false, nil
-		if a.state == nil {
+		if a.change = noChange; a.state == nil {
 			delete(l.groups, g)
 		}
 	}
-	l.changed, l.tailBytes = l.changed[:0], 0
+	l.changed, l.retired, l.bytes = l.changed[:0], nil, 0
 }
 
 // unwatch stops keeping changes.
 func (l *ledger) unwatch() {
 	l.collect(func(backend.GroupID, *account) {})
-	l.watched = false
+	l.watched, l.attachment = false, nil
 }
 
-// rewritten reports whether any of a group's entries up to last may have been
-// replaced since the mirror last looked. If not, all that was read of them
-// meanwhile is of one log.
-func (l *ledger) rewritten(g backend.GroupID, last uint64) bool {
+// moved reports whether any of a group's entries from first to last may have been replaced or dropped
+// since the mirror last looked. If not, all that was read of them meanwhile, from either backend, is of one log.
+func (l *ledger) moved(g backend.GroupID, first, last uint64) bool {
 	a := l.groups[g]
-	return a == nil || a.rewriting || a.erased || a.intact < last
+	return a == nil || a.rewriting || a.intact < last || a.state.Base.Index >= first
 }
 
 // names reports whether a durable state names a blob.

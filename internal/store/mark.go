@@ -24,7 +24,11 @@ const (
 //
 // STORE and the authority each have their own counter, since either could be
 // put back without the other.
-type mark struct{ boot, sequence, generation uint64 }
+type mark struct {
+	boot, sequence, generation uint64
+	// mirrored, unless 0, names a pair of instances that have both been given all up to sequence: see dual.go.
+	mirrored uint64
+}
 
 // markName is by the store's id and not its path, so that a store which is made
 // where a volume is missing leaves that volume's mark alone.
@@ -33,15 +37,15 @@ func markName(host backend.HostID, store uint64) string {
 }
 
 func (m mark) append(b []byte) []byte {
-	return appendNumbers(b, markMagic, m.boot, m.sequence, m.generation)
+	return appendNumbers(b, markMagic, m.boot, m.sequence, m.generation, m.mirrored)
 }
 
 func decodeMark(b []byte) (mark, bool) {
-	n, ok := decodeNumbers(b, markMagic, 3)
+	n, ok := decodeNumbers(b, markMagic, 4)
 	if !ok {
 		return mark{}, false
 	}
-	return mark{boot: n[0], sequence: n[1], generation: n[2]}, true
+	return mark{boot: n[0], sequence: n[1], generation: n[2], mirrored: n[3]}, true
 }
 
 // appendNumbers encodes a record of fixed size into the empty buffer b.
@@ -77,7 +81,7 @@ func (m mark) covers(other mark) bool {
 func (r *record) lastMarks(sequence uint64) (marks []mark) {
 	for _, boot := range []uint64{r.priorBoot, r.boot} {
 		if boot != 0 {
-			marks = append(marks, mark{boot, sequence, r.generation})
+			marks = append(marks, mark{boot: boot, sequence: sequence, generation: r.generation})
 		}
 	}
 	return marks
@@ -169,7 +173,7 @@ type markFile struct {
 	mu   sync.Mutex
 	file disk.File
 	at   mark
-	buf  [40]byte
+	buf  [48]byte
 }
 
 // keepMark starts to keep the mark, at m.
@@ -184,7 +188,7 @@ func (s *Store) keepMark(m mark) error {
 		return fmt.Errorf("open the mark: %w; the runtime folder must be writable", err)
 	}
 	s.mark.file, s.mark.at = file, m
-	if err := s.mark.advance(0, 0); err != nil {
+	if err := s.mark.advance(m); err != nil {
 		return err
 	}
 	if err := file.Truncate(int64(len(m.append(nil)))); err != nil {
@@ -193,14 +197,32 @@ func (s *Store) keepMark(m mark) error {
 	return nil
 }
 
-// advance raises the counters with one small write, which a kill cannot tear.
-func (f *markFile) advance(sequence, generation uint64) error {
+// advance raises the counters. What is said of the mirror goes with the sync number.
+func (f *markFile) advance(to mark) error {
+	return f.change(func(m *mark) {
+		if m.generation = max(m.generation, to.generation); to.sequence > m.sequence {
+			m.sequence, m.mirrored = to.sequence, to.mirrored
+		}
+	})
+}
+
+// vouchFor says which pair of instances is complete, unless the disk has gone beyond a sync number.
+func (f *markFile) vouchFor(pair, sequence uint64) error {
+	return f.change(func(m *mark) {
+		if m.sequence <= sequence {
+			m.mirrored = pair
+		}
+	})
+}
+
+// change makes one small write, which a kill cannot tear.
+func (f *markFile) change(change func(*mark)) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.file == nil {
 		return nil
 	}
-	f.at.sequence, f.at.generation = max(f.at.sequence, sequence), max(f.at.generation, generation)
+	change(&f.at)
 	if _, err := f.file.WriteAt(f.at.append(f.buf[:0]), 0); err != nil {
 		return fmt.Errorf("write the mark: %w", err)
 	}

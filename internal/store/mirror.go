@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"io/fs"
-	"maps"
 	"slices"
 	"syscall"
 	"time"
@@ -26,7 +25,7 @@ const (
 
 // mirror keeps the second backend. This file opens it, closes it and deals with
 // its failures; pass.go decides what to do next; reconcile.go, verify.go and
-// switch.go do it. All of it is under Store.mirrorMu, which the writer never takes.
+// switch.go do it; dual.go hands it to the writer. All of it is under Store.mirrorMu, which the writer never takes.
 //
 // What the mirror holds is found out by reading it, so a first copy, a resumed one
 // and the way back are all the same work. Only what was verified is saved (verified.go).
@@ -60,6 +59,7 @@ type effort int
 const (
 	rested   effort = iota
 	followed        // only what is better done in batches, so the next step can wait
+	trickled        // a small piece of verification
 	laboured
 )
 
@@ -109,7 +109,7 @@ func (s *Store) mirrorStep() effort {
 
 func (m *mirror) step(r *record) (effort, error) {
 	if m.session != nil && (m.place.instance != r.mirror.instance || r.mismatch != "") {
-		m.detach()
+		m.endSession()
 	}
 	if m.session == nil && m.instance != nil && !m.close() {
 		return rested, nil
@@ -117,14 +117,14 @@ func (m *mirror) step(r *record) (effort, error) {
 	if m.sweep(r.dropping) {
 		return laboured, nil
 	}
-	_, linked := m.s.options.driver(r.mirror.backend)
-	switch {
+	switch _, linked := m.s.options.driver(r.mirror.backend); {
 	case !linked || r.paused || r.mismatch != "" || m.trouble != nil:
+		m.detach()
 		return rested, nil
 	case m.spoiled == r.mirror.instance:
 		return laboured, m.replace()
 	case m.session == nil:
-		return laboured, m.attach(r.mirror)
+		return laboured, m.beginSession(r.mirror, everything)
 	case m.verifyAll:
 		m.verifyAll = false
 		m.startOver(true)
@@ -176,8 +176,9 @@ func (s *Store) deleteDropped(dropped place) error {
 	})
 }
 
-// attach opens the mirror, and starts to collect the writer's changes.
-func (m *mirror) attach(p place) error {
+// beginSession opens the mirror, and starts to collect the writer's changes. The mirror
+// is known to hold all that was acknowledged, if it has come as far as a sync number.
+func (m *mirror) beginSession(p place, complete uint64) error {
 	s := m.s
 	m.place = p
 	if err := s.checkSpace(p, 0); err != nil {
@@ -207,7 +208,7 @@ func (m *mirror) attach(p place) error {
 	}
 	m.expected = nil
 
-	m.session = &session{pair: s.current().authority.instance + p.instance, shadows: map[backend.GroupID]*shadow{}}
+	m.session = &session{shadows: map[backend.GroupID]*shadow{}, complete: m.Sequence() >= complete, cached: true}
 	s.mu.Lock()
 	s.ledger.watched, m.sequence = true, s.sequence
 	for g, a := range s.ledger.groups {
@@ -216,21 +217,29 @@ func (m *mirror) attach(p place) error {
 		s.blobs.mirrored[c.blob.id] = true
 	}
 	s.mu.Unlock()
-	if m.Sequence() > m.sequence {
+	if m.Sequence() > m.sequence+1 { // it may have been given a batch that the authority did not save
 		return writeFailure{errors.New("the mirror is newer than the authority, which must have been restored")}
 	}
+	level := m.complete && m.Sequence() == m.sequence
 	for _, replica := range stored {
 		c := m.shadow(replica.Group)
 		c.have, c.unrelated = extentOf(replica), true
-	}
-	for _, b := range blobs {
-		if c := m.shadows[b.Group]; c != nil && c.blob.id == b.BlobID {
-			c.blob.chunks = b.Chunks
+		if level && c.want.state != nil && compareRecords([]backend.Replica{c.want.replica()}, []backend.Replica{replica}) == nil {
+			c.have, c.unrelated = c.want, false
+		} else if !m.complete {
+			c.inherited = replica.Last
 		}
 	}
+	m.noteBlobs(blobs)
 	m.startOver(false)
 	m.askForCompaction()
-	return m.recall()
+	if v := s.readVerified(); v.mirror != 0 || m.complete {
+		for _, replica := range stored {
+			v.recall(m.shadows[replica.Group], m)
+		}
+		m.mustReopen, m.recalled = false, true
+	}
+	return nil
 }
 
 // open opens m.place as the follower, and returns what it holds.
@@ -262,21 +271,29 @@ func (m *mirror) open(how access) ([]backend.Replica, []backend.Blob, error) {
 	return stored, blobs, nil
 }
 
-// detach stops using the mirror, and forgets what was known of it.
-func (m *mirror) detach() {
+// endSession stops using the mirror, and forgets what was known of it.
+func (m *mirror) endSession() {
 	m.session = nil
 	m.s.mu.Lock()
 	defer m.s.mu.Unlock()
+	m.s.attached = nil
 	m.s.ledger.unwatch()
 	m.s.compaction.wanted = nil
 }
 
-// close closes the instance, unless reads from its time as authority still need it.
+// close closes the instance, unless calls in flight, or reads from its time as authority, still need it.
+// A snapshot that was begun in that time, and is not yet finished, is lost.
 func (m *mirror) close() bool {
 	s := m.s
 	s.mu.Lock()
-	needed := m.inUse() || slices.ContainsFunc(slices.Collect(maps.Values(s.blobs.held)),
-		func(h *blobHold) bool { return h.home == m.instance })
+	m.closing = true
+	needed := m.inUse()
+	for _, h := range s.blobs.held {
+		if h.home == m.instance && h.unfinished {
+			h.home = nil
+		}
+		needed = needed || h.home == m.instance
+	}
 	if !needed {
 		s.follower = nil
 	}
@@ -296,12 +313,14 @@ func (m *mirror) close() bool {
 // again would hide a fault. Anything else is tried again.
 func (m *mirror) fail(cause error) {
 	s := m.s
-	m.detach()
+	m.endSession()
 	// An engine whose background write has failed may show it first by failing a read.
 	if errors.Is(cause, ErrMismatch) && m.instance != nil {
+		m.writing.Lock()
 		if failed, ok := errors.AsType[writeFailure](spoiling(m.Sync())); ok {
 			cause = failed
 		}
+		m.writing.Unlock()
 	}
 	m.backoff = min(max(2*m.backoff, firstRetry), lastRetry)
 	m.trouble, m.retryAt = cause, s.options.Now()+m.backoff
@@ -352,29 +371,24 @@ func (m *mirror) replace() error {
 	})
 }
 
-// finish brings the mirror up to date at a clean stop, as far as that is cheap, and
-// reports whether it then holds everything. If it is the way back, the rest of it is
-// verified too, so that the old release can take it up as it is.
+// finish syncs the mirror at a clean stop, and reports whether it then holds everything.
+// A detached one is first attached, as far as that is cheap.
 func (m *mirror) finish() bool {
 	r := m.s.current()
 	if m.session == nil || r.paused || r.mirror.instance != m.place.instance {
 		return false
 	}
 	_, err := m.follow()
-	if err == nil {
-		err = m.settle()
-	}
 	did, until := laboured, m.s.options.Now()+finishTime
-	for err == nil && r.wayBack && did == laboured && m.s.options.Now() < until && m.survey().leftBytes <= finishBytes {
-		m.verifyAt = 0
+	for err == nil && m.attachment == nil && (r.wayBack || !m.full) && did == laboured && m.s.options.Now() < until && m.survey().leftBytes <= finishBytes {
+		m.attachAt = 0
 		did, err = m.work(false)
 	}
-	if err == nil {
-		err = m.settle()
+	if err == nil && m.instance != nil {
+		err = m.sync()
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, errMoved) {
 		m.fail(err)
-		return false
 	}
-	return m.instance != nil && m.survey().dirty == 0
+	return err == nil && m.attachment != nil && m.phase != reopening
 }

@@ -89,7 +89,7 @@ func newStore(o Options) *Store {
 	o.ReserveBytes = cmp.Or(o.ReserveBytes, defaultReserveBytes)
 	o.ScrubInterval = cmp.Or(o.ScrubInterval, defaultScrubInterval)
 	s := &Store{
-		options: o, rereadBytes: cmp.Or(o.RereadBytes, rereadBytes), budget: disk.NewBudget(o.Budget, o.Now),
+		options: o, budget: disk.NewBudget(o.Budget, o.Now),
 		log:    cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
 		ledger: ledger{groups: map[backend.GroupID]*account{}},
 		blobs:  blobHolds{held: map[backend.BlobID]*blobHold{}, mirrored: map[backend.BlobID]bool{}},
@@ -227,8 +227,16 @@ func (s *Store) start() error {
 	if err != nil {
 		return err
 	}
-	r := s.current()
-	return s.keepMark(mark{r.boot, s.sequence, r.generation})
+	if s.mirror.expected != nil {
+		s.mirror.resume(sequence)
+	} else if verdict == reached && found.mirrored == s.current().pair() {
+		s.mirror.resume(found.sequence)
+	}
+	first := mark{boot: s.current().boot, sequence: s.sequence, generation: s.current().generation}
+	if s.attached != nil {
+		first.mirrored = s.attached.pair
+	}
+	return s.keepMark(first)
 }
 
 // recover opens the authority for writing, making it if the store is new. It
@@ -295,7 +303,7 @@ func (s *Store) load(how access) error {
 	}
 	s.sequence = max(authority.Sequence(), r.sequence)
 	for _, replica := range s.opened {
-		s.ledger.groups[replica.Group] = &account{extent: extentOf(replica), intact: everything}
+		s.ledger.groups[replica.Group] = &account{extent: extentOf(replica), change: noChange}
 		s.blobs.last = max(s.blobs.last, replica.Snapshot.Blob)
 	}
 	for _, b := range blobs {

@@ -23,8 +23,11 @@ const (
 	// verifyInterval is how often new data is verified while no switch is
 	// pending. What is compacted sooner than that never has to be read.
 	verifyInterval = 5 * time.Second
-	// idleTime without a write brings that forward, so that an idle store's mirror is known to be complete.
-	idleTime = time.Second
+	// That is done in steps too small for a write to feel, trickleInterval apart. Each
+	// reads trickleBytes, and trickleFactor times what has been written since the last.
+	trickleInterval = 10 * time.Millisecond
+	trickleBytes    = 8 << 10
+	trickleFactor   = 4
 )
 
 // phase is the part of a pass that is under way. A pass gives each group one
@@ -41,24 +44,24 @@ const (
 
 // session is what is known of a mirror while it is in use.
 type session struct {
-	pair    uint64 // see record.pair
 	shadows map[backend.GroupID]*shadow
-	// sequence is the authority's, as of the shadows' want. It last changed at changedAt.
-	sequence  uint64
-	changedAt time.Duration
+	// sequence is the authority's, as of the shadows' want.
+	sequence uint64
 	// retired are blobs that the mirror names no longer, once its batch is synced.
 	retired []backend.BlobID
+	// complete means that when it was opened, it was known to hold all that had been acknowledged.
+	complete bool
 
-	// equalAt is the last sequence at which the file VERIFIED was told that both backends are equal.
-	equalAt uint64
-	// saveAt is when that file is next due. overstated means that it vouches for entries which the batch replaces.
-	saveAt     time.Duration
-	overstated bool
+	// attachment is set from when the writer begins to write to the mirror until it has quite ended.
+	attachment           *attachment
+	attachedAt, attachAt time.Duration
+	// attachTries counts the recent failures to attach it, or to keep it so, and catchUps the passes since the last try.
+	attachTries, catchUps int
 
 	batch             []backend.Update // not yet applied
-	unsyncedBytes     int
-	syncAt            time.Duration
-	spent, passBytes  int // read in this step, and in this pass
+	syncAt, saveAt    time.Duration    // when the mirror is next synced, and VERIFIED next saved
+	stride            int              // how much this step may read
+	spent, passBytes  int              // read in this step, and in this pass
 	entries, entrySum int64
 
 	phase phase
@@ -68,6 +71,11 @@ type session struct {
 	// full is set until a pass has verified everything from nothing. requested
 	// says that the operator asked for it, and mustReopen that the mirror is to be reopened first.
 	full, requested, mustReopen bool
+	// recalled says that the full pass builds on earlier verdicts.
+	recalled bool
+	// rereading is set from a switch until the former authority has been read from the
+	// device. cached says that what it wrote may still be in the page cache.
+	rereading, cached bool
 	// verifyAt is when a pass should next verify as well as copy.
 	verifyAt time.Duration
 	approach approach
@@ -82,10 +90,11 @@ var errMoved = errors.New("the authority has moved on")
 // startOver forgets what was verified, and begins a full pass.
 func (m *mirror) startOver(requested bool) {
 	for _, c := range m.shadows {
-		c.keepUpTo(0)
-		c.blob = shadowBlob{id: c.blob.id, chunks: c.blob.chunks, linked: c.blob.linked}
+		if c.forgetVerified(); requested {
+			c.blob.checked = 0
+		}
 	}
-	m.full, m.mustReopen = true, true
+	m.full, m.mustReopen, m.recalled = true, true, false
 	m.requested, m.approach.close = requested, false
 	m.enter(copying)
 }
@@ -102,19 +111,26 @@ func (m *mirror) enter(p phase) {
 	slices.Sort(m.todo)
 }
 
-// work is one step: pass on the new writes, then go on with the pass.
+// work is one step: look at what the writer has done, then go on with the pass.
 func (m *mirror) work(pending bool) (effort, error) {
-	did := rested
-	if changed, err := m.follow(); err != nil {
+	did, before := rested, m.sequence
+	written, err := m.follow()
+	if errors.Is(err, errMoved) {
+		return rested, nil
+	} else if err != nil {
 		return did, err
-	} else if changed || m.phase != resting {
+	}
+	if m.sequence != before || m.phase != resting {
 		did = followed
 	}
 	if err := m.apply(); err != nil {
 		return did, err
 	}
 	m.intend(pending)
-	m.spent = 0
+	progress := laboured
+	if m.spent, m.stride = 0, m.stepBytes(); m.attachment != nil && !pending && !m.full && !m.rereading {
+		progress, m.stride = trickled, min(trickleBytes, m.stride)+trickleFactor*written
+	}
 	moved, err := m.advance(pending)
 	if errors.Is(err, errMoved) || m.s.awaitsRepair(err) {
 		did, moved, err = followed, false, nil
@@ -125,14 +141,16 @@ func (m *mirror) work(pending bool) (effort, error) {
 	if err := m.apply(); err != nil {
 		return did, err
 	}
-	if m.unsyncedBytes >= lazySyncBytes || len(m.retired) > 0 || m.s.options.Now() >= m.syncAt {
+	if len(m.retired) > 0 || m.s.options.Now() >= m.syncAt {
 		if err := m.sync(); err != nil {
 			return did, err
 		}
 	}
 	more, err := m.s.tidy(m.instance)
-	if moved || more {
+	if more {
 		did = laboured
+	} else if moved {
+		did = progress
 	}
 	// The last rounds before a switch read only what was just written. To slow
 	// them would let more be written meanwhile, and save the disk nothing.
@@ -153,28 +171,31 @@ func (m *mirror) advance(pending bool) (bool, error) {
 			m.enter(copying)
 			return false, nil
 		}
-		return true, m.endCopying(pending)
+		return m.endCopying(pending)
 	case reopening:
 		return m.reopen()
 	case verifying:
+		if m.shouldAttach() {
+			break // that comes first, and no verdict is lost by it
+		}
 		m.verifyAbreast()
 		switch err := m.takeTurns(m.verifySome); {
 		case err == nil && len(m.todo) == 0:
 			return m.endPass(pending)
 		case err == nil && m.s.options.Now() >= m.saveAt:
-			return true, m.saveVerified("")
+			m.saveVerified()
+			return true, nil
 		default:
 			return true, err
 		}
 	case resting:
-	}
-	left := m.survey()
-	due := left.unchecked > 0 && pending || (left.unchecked > 0 || m.equalAt != m.sequence) && m.verifyDue()
-	if pending {
-		m.closeGate(left)
-	}
-	if left.dirty == 0 && !due && !(pending && m.maySwitch()) {
-		return false, nil
+		due := pending || m.verifyDue()
+		if !due && m.attachment != nil {
+			return false, nil
+		}
+		if left := m.survey(); left.dirty == 0 && !(due && left.unchecked > 0) && !(pending && m.maySwitch()) && !m.shouldAttach() {
+			return false, nil
+		}
 	}
 	m.passBytes = 0
 	m.enter(copying)
@@ -183,12 +204,16 @@ func (m *mirror) advance(pending bool) (bool, error) {
 
 func (m *mirror) stepBytes() int { return cmp.Or(m.s.options.StepBytes, stepBytes) }
 
-func (m *mirror) verifyDue() bool { return m.s.options.Now() >= min(m.verifyAt, m.changedAt+idleTime) }
+// verifyDue reports whether a pass should verify as well as copy. A detached mirror may be waiting for that.
+func (m *mirror) verifyDue() bool {
+	now := m.s.options.Now()
+	return m.full || m.rereading || now >= m.verifyAt || m.attachment == nil && now >= m.attachAt
+}
 
 // takeTurns calls some for the first group in todo until that says it is done,
 // then for the next, up to a step's worth.
 func (m *mirror) takeTurns(some func(c *shadow, goal extent) (done bool, err error)) error {
-	for len(m.todo) > 0 && m.spent < m.stepBytes() {
+	for len(m.todo) > 0 && m.spent < m.stride {
 		done := true
 		if c := m.shadows[m.todo[0]]; c != nil {
 			if m.goal == nil {
@@ -207,23 +232,52 @@ func (m *mirror) takeTurns(some func(c *shadow, goal extent) (done bool, err err
 	return nil
 }
 
-func (m *mirror) endCopying(pending bool) error {
+// endCopying attaches the mirror once a pass has had little to copy, and goes on to verify it if that is due.
+func (m *mirror) endCopying(pending bool) (bool, error) {
 	if err := m.apply(); err != nil {
-		return err
+		return true, err
 	}
-	switch {
-	case m.mustReopen:
+	if m.mustReopen {
+		m.detach()
 		m.enter(reopening)
-	case m.full || pending || m.verifyDue():
-		if err := m.sync(); err != nil {
-			return err
-		}
-		m.enter(verifying)
-		return m.verifyRecords()
-	default:
-		m.enter(resting)
+		return true, nil
 	}
-	return nil
+	if m.shouldAttach() {
+		if m.catchUps++; m.passBytes > nearBytes && m.catchUps < nearRounds {
+			m.passBytes = 0
+			m.enter(copying)
+			return true, nil
+		}
+		m.catchUps = 0
+		if err := m.tryAttach(); err != nil {
+			return true, err
+		}
+	}
+	if !pending && !m.verifyDue() {
+		m.enter(resting)
+		return false, nil
+	}
+	if err := m.sync(); err != nil {
+		return true, err
+	}
+	if m.cached {
+		if err := m.evict(); err != nil {
+			return true, err
+		}
+	}
+	if m.enter(verifying); m.attachment != nil { // then each record was read back as it was written
+		return true, nil
+	}
+	return true, m.verifyRecords()
+}
+
+// evict empties the page cache of the mirror. Files that it shares stay, unless they are to be read.
+func (m *mirror) evict() error {
+	dir := m.place.dir(m.s.options.Dir)
+	if m.cached = false; m.requested {
+		return disk.EvictAll(m.s.fs, dir)
+	}
+	return disk.EvictUnshared(m.s.fs, dir)
 }
 
 // reopen closes the mirror, empties the page cache of it and opens it, so that what is
@@ -232,23 +286,22 @@ func (m *mirror) reopen() (bool, error) {
 	if err := m.sync(); err != nil || !m.close() {
 		return false, err
 	}
-	if err := disk.EvictAll(m.s.fs, m.place.dir(m.s.options.Dir)); err != nil {
+	if err := m.evict(); err != nil {
 		return true, err
 	}
 	if _, _, err := m.open(asMirror); err != nil {
 		return true, err
 	}
-	m.mustReopen = false
-	m.enter(verifying)
+	m.mustReopen, m.passBytes = false, 0
+	m.enter(copying)
 	return true, m.verifyRecords()
 }
 
 func (m *mirror) endPass(pending bool) (bool, error) {
 	if m.full || !pending || m.s.options.Now() >= m.saveAt { // the last passes before a switch follow each other closely
-		if err := m.noteProgress(); err != nil {
-			return true, err
-		}
+		m.saveVerified()
 	}
+	m.rereading = false
 	if m.full {
 		m.full, m.requested, m.backoff = false, false, 0
 		m.tally.passes++
@@ -262,36 +315,43 @@ func (m *mirror) endPass(pending bool) (bool, error) {
 	return m.nearSwitch()
 }
 
-// apply hands the batch to the mirror.
+// apply hands the batch to a detached mirror. It has no sync number, since the mirror is not known to be complete up to any.
 func (m *mirror) apply() error {
 	if len(m.batch) == 0 {
 		return nil
 	}
-	if m.overstated {
-		if err := m.saveVerified(""); err != nil {
-			return err
-		}
-	}
-	bytes := 0
-	for i := range m.batch {
-		bytes += entryBytes(m.batch[i].Entries) + 32
-	}
-	m.unsyncedBytes += bytes
-	batch := backend.Batch{Sequence: m.sequence, Updates: m.batch}
+	batch := backend.Batch{Updates: m.batch}
 	m.batch = nil
-	return spoiling(m.Apply(batch))
+	return m.write(batch)
 }
 
-// sync makes the batch durable, and lets go of the snapshots that the mirror has replaced.
+func (m *mirror) write(batch backend.Batch) error {
+	records := map[backend.GroupID]extent{}
+	for i := range batch.Updates {
+		if u := &batch.Updates[i]; changesRecord(u) {
+			if records[u.Group] = (extent{}); m.shadows[u.Group] != nil {
+				records[u.Group] = m.shadows[u.Group].have
+			}
+		}
+	}
+	m.writing.Lock()
+	defer m.writing.Unlock()
+	if err := m.put(batch, records); err != nil || m.unsyncedBytes < lazySyncBytes {
+		return err
+	}
+	return m.syncLazily()
+}
+
+// sync makes the mirror durable, and lets go of the snapshots that it has replaced.
 func (m *mirror) sync() error {
 	if err := m.apply(); err != nil {
 		return err
 	}
-	if m.unsyncedBytes > 0 {
-		m.unsyncedBytes, m.syncAt = 0, m.s.options.Now()+lazySyncTime
-		if err := m.Sync(); err != nil {
-			return spoiling(err)
-		}
+	m.writing.Lock()
+	err := m.syncLazily()
+	m.writing.Unlock()
+	if m.syncAt = m.s.options.Now() + lazySyncTime; err != nil {
+		return err
 	}
 	m.s.mu.Lock()
 	defer m.s.mu.Unlock()
@@ -303,24 +363,11 @@ func (m *mirror) sync() error {
 	return nil
 }
 
-// settle makes the mirror durable at the authority's sync number.
-func (m *mirror) settle() error {
-	if err := m.apply(); err != nil {
-		return err
-	}
-	if m.Sequence() != m.sequence {
-		m.unsyncedBytes++
-		if err := m.Apply(backend.Batch{Sequence: m.sequence}); err != nil {
-			return spoiling(err)
-		}
-	}
-	return m.sync()
-}
-
 // backlog is what is left to do. Its bytes are estimates.
 type backlog struct {
 	dirty, unchecked                 int // groups
 	totalBytes, leftBytes, blobBytes int64
+	lagBytes                         int64 // of those left, the ones to be copied
 }
 
 func (m *mirror) survey() backlog {
@@ -342,6 +389,7 @@ func (m *mirror) survey() backlog {
 		left.totalBytes += 2 * (after(base) + size)
 		left.leftBytes += after(c.have.last) + after(c.checked) + blobBytes
 		left.blobBytes += blobBytes
+		left.lagBytes += after(c.have.last) + max(0, size-int64(c.blob.chunks)*backend.ChunkBytes)
 	}
 	return left
 }

@@ -1,9 +1,10 @@
 package store
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"hash"
+	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
 )
@@ -20,12 +21,12 @@ type shadow struct {
 	// unrelated is set for a group that was found in the mirror, until it is
 	// known how much of it is the authority's log.
 	unrelated bool
-	// checked is the index up to which entries were read back and found equal.
-	checked uint64
+	// inherited is the index up to which it was found with entries that nobody is known to have compared.
+	inherited uint64
+	// checked is the index up to which entries were read from the device and found equal. checkedTerm is that entry's, or 0.
+	checked, checkedTerm uint64
 	// sums are of those that come after the snapshot. One is lost when a cut or a snapshot falls inside its range.
 	sums digests
-	// saved is the most that the file VERIFIED may give for checked.
-	saved uint64
 	// synced is how much of the log was on the device when this pass began to verify.
 	synced uint64
 	// digests are of the ranges that the copy read from the authority.
@@ -82,10 +83,20 @@ func (c *shadow) toCheck(limit uint64) (first, last uint64) {
 
 // keepUpTo takes back all that was known of the entries after an index.
 func (c *shadow) keepUpTo(index uint64) {
-	c.checked = min(c.checked, index)
+	if index < c.checked {
+		c.checked, c.checkedTerm = index, 0
+	}
 	c.synced = min(c.synced, index)
 	c.sums = c.sums.within(0, index)
 	c.digests = c.digests.within(0, index)
+}
+
+// forgetVerified takes back every verdict, except that a file which both backends name is equal to itself.
+func (c *shadow) forgetVerified() {
+	c.keepUpTo(0)
+	if c.blob = (shadowBlob{id: c.blob.id, chunks: c.blob.chunks, linked: c.blob.linked}); c.blob.linked {
+		c.blob.checked = c.blob.chunks
+	}
 }
 
 func (m *mirror) shadow(g backend.GroupID) *shadow {
@@ -97,49 +108,68 @@ func (m *mirror) shadow(g backend.GroupID) *shadow {
 	return c
 }
 
-// follow takes the writer's changes, and adds to the batch what can be passed
-// on without reading the authority. It reports whether there were any.
-func (m *mirror) follow() (bool, error) {
-	type change struct {
+// follow learns what the writer has done since the last look, and returns the size of its entries.
+// It returns errMoved, and learns nothing, while a detached mirror may still be given a batch.
+func (m *mirror) follow() (bytes int, err error) {
+	type changed struct {
 		group backend.GroupID
 		account
 	}
-	s, now := m.s, m.s.options.Now()
+	s, a := m.s, m.attachment
 	s.mu.Lock()
-	changes := make([]change, 0, len(s.ledger.changed))
+	detached, fault := a != s.attached, m.fault
+	if fault != nil || detached && a.unsettled > 0 {
+		s.mu.Unlock()
+		return 0, cmp.Or(fault, errMoved)
+	}
+	changes, retired := make([]changed, 0, len(s.ledger.changed)), s.ledger.retired
+	bytes, m.sequence = s.ledger.bytes, s.sequence
 	s.ledger.collect(func(g backend.GroupID, a *account) {
-		changes = append(changes, change{g, *a})
+		changes = append(changes, changed{g, *a})
 		s.blobs.mirrored[a.blob()] = true
 	})
-	if m.sequence != s.sequence {
-		m.changedAt = now
-	}
-	m.sequence = s.sequence
 	s.mu.Unlock()
 
+	if detached {
+		m.noteDetached(a.ended)
+	}
 	for i := range changes {
-		change := &changes[i]
-		c := m.shadow(change.group)
-		c.want, c.intact, c.erased = change.extent, min(c.intact, change.intact), c.erased || change.erased
-		if id := c.want.blob(); id != c.blob.id {
-			superseded := c.blob.id
-			c.blob = shadowBlob{id: id}
-			m.retire(c, superseded)
-			// At once, or the old snapshot would take its room until the next pass.
-			if _, err := m.link(c); err != nil {
-				return true, err
-			}
-		}
-		if !c.unrelated && !c.awaitsSnapshot() {
-			m.mend(c, change.tail)
+		if err := m.followGroup(m.shadow(changes[i].group), &changes[i].account); err != nil {
+			return bytes, err
 		}
 	}
-	return len(changes) > 0, nil
+	for _, id := range retired {
+		m.retire(id)
+	}
+	return bytes, nil
+}
+
+func (m *mirror) followGroup(c *shadow, a *account) error {
+	c.want, c.intact, c.erased = a.extent, min(c.intact, a.intact), c.erased || a.erased
+	if a.given {
+		c.have = a.mirrored
+	}
+	if id := c.want.blob(); id != c.blob.id {
+		superseded := c.blob.id
+		c.blob = shadowBlob{id: id}
+		m.retire(superseded)
+		// At once, or the old snapshot would take its room until the next pass.
+		if _, err := m.findSnapshot(c); err != nil {
+			return err
+		}
+	}
+	switch {
+	case !a.withheld:
+		m.noteMended(c, c.intact)
+	case !c.unrelated && !c.awaitsSnapshot():
+		m.mend(c, nil)
+	}
+	return nil
 }
 
 // mend adds the update that makes the mirror's copy of a group a prefix of the
 // authority's, with its state, and then appends those of entries that come next.
-// Every change to the mirror's log goes through here.
+// Every change to a detached mirror's log goes through here.
 //
 // The mirror must have the state's snapshot. Until it does, it keeps the group as it
 // was, with the old snapshot. So each of its records names a snapshot that is all
@@ -160,29 +190,32 @@ func (m *mirror) mend(c *shadow, entries []backend.Entry) {
 	if u.Erase || before.state == nil {
 		kept = 0
 	}
-	c.keepUpTo(kept)
-	m.overstated = m.overstated || min(kept, before.last) < c.saved
-	if u.State != nil {
-		c.sums = c.sums.within(u.State.Snapshot.Index, everything)
-		c.digests = c.digests.within(u.State.Base.Index, everything)
-	}
 	if next := before.after(&u).last + 1; len(entries) > 0 && entries[0].Index <= next {
 		u.Entries = entries[min(next-entries[0].Index, uint64(len(entries))):]
 	}
 	c.have = before.after(&u)
-	c.intact, c.erased = everything, false
-	m.retire(c, before.blob())
-	if rewritesLog(&u) || u.State != nil || len(u.Entries) > 0 {
+	m.noteMended(c, kept)
+	m.retire(before.blob())
+	if changesRecord(&u) || len(u.Entries) > 0 {
 		m.batch = append(m.batch, u)
-	}
-	if c.want.state == nil {
-		delete(m.shadows, c.group)
 	}
 }
 
+// noteMended follows a change that has given the mirror the authority's state, and has left its entries alone up to an index.
+func (m *mirror) noteMended(c *shadow, kept uint64) {
+	c.keepUpTo(kept)
+	c.intact, c.erased, c.inherited = everything, false, min(c.inherited, kept)
+	if c.want.state == nil {
+		delete(m.shadows, c.group)
+		return
+	}
+	c.sums = c.sums.within(c.want.state.Snapshot.Index, everything)
+	c.digests = c.digests.within(c.want.state.Base.Index, everything)
+}
+
 // retire lets the mirror delete a blob after its next sync, unless the group still needs it.
-func (m *mirror) retire(c *shadow, id backend.BlobID) {
-	if id != c.have.blob() && id != c.blob.id && id.Number != 0 {
+func (m *mirror) retire(id backend.BlobID) {
+	if c := m.shadows[id.Group]; id.Number != 0 && (c == nil || id != c.have.blob() && id != c.blob.id) {
 		m.retired = append(m.retired, id)
 	}
 }
@@ -199,7 +232,7 @@ func (m *mirror) copySome(c *shadow, goal extent) (done bool, err error) {
 	case c.awaitsSnapshot() && c.want.blob() != goal.blob(), m.s.awaitsCompaction(c.group):
 		return true, nil
 	case c.awaitsSnapshot():
-		err = m.copySnapshot(c)
+		return m.copySnapshot(c)
 	case c.unrelated:
 		err = m.relate(c)
 	case c.have.state != c.want.state:
@@ -257,7 +290,7 @@ func lastAgreed(base, last uint64, agree func(index uint64) (bool, error)) (uint
 }
 
 func (m *mirror) copyEntries(c *shadow) error {
-	entries, err := m.readAuthority(c.group, c.have.last+1, min(endOfRange(c.have.last+1), c.want.last), m.stepBytes()-m.spent)
+	entries, err := m.readAuthority(c.group, c.have.last+1, min(endOfRange(c.have.last+1), c.want.last), m.stride-m.spent)
 	if err != nil {
 		return err
 	}
@@ -267,36 +300,60 @@ func (m *mirror) copyEntries(c *shadow) error {
 	return nil
 }
 
-// copySnapshot links the snapshot, or else copies its next chunk.
-func (m *mirror) copySnapshot(c *shadow) error {
-	if linked, err := m.link(c); linked || err != nil {
-		m.spent += 8 * turnCostBytes
-		return err
+// copySnapshot links the snapshot, or else copies its next chunk. It leaves alone one that its writer is still sending.
+func (m *mirror) copySnapshot(c *shadow) (done bool, err error) {
+	m.spent += 8 * turnCostBytes
+	if busy, err := m.findSnapshot(c); busy || err != nil || !c.awaitsSnapshot() {
+		return busy, err
 	}
-	return m.copyChunk(c)
+	return false, m.copyChunk(c)
 }
 
-// link gives the mirror the authority's file of a snapshot, if the two can share it.
-func (m *mirror) link(c *shadow) (linked bool, err error) {
-	ours := m.s.authority.sharer
-	if ours == nil || m.sharer == nil || c.blob.chunks > 0 {
+// findSnapshot learns how much the mirror has of a snapshot, and links it if that is nothing.
+func (m *mirror) findSnapshot(c *shadow) (busy bool, err error) {
+	s, b := m.s, &c.blob
+	if b.chunks > 0 || !c.awaitsSnapshot() {
 		return false, nil
 	}
-	file, err := ours.BlobFile(c.blob.id)
-	if err != nil || file.Chunks != c.wantChunks() {
-		return false, nil // copyChunk finds out whether it is superseded or damaged
+	s.mu.Lock()
+	how, exists := m.arrivals[b.id], m.blobs[b.id]
+	s.mu.Unlock()
+	switch {
+	case how == arriving:
+		return true, nil
+	case how == copied || how == linked:
+	case exists:
+		blobs, err := m.Blobs()
+		m.noteBlobs(slices.DeleteFunc(blobs, func(found backend.Blob) bool { return found.BlobID != b.id }))
+		return false, err
+	default:
+		if ok, err := linkBlob(backend.Blob{BlobID: b.id, Chunks: c.wantChunks()}, s.authority, m.instance); !ok {
+			return false, err
+		}
+		how = linked
+		s.mu.Lock()
+		m.blobs[b.id] = true
+		s.mu.Unlock()
 	}
-	if err := m.sharer.LinkBlob(file); errors.Is(err, backend.ErrNotLinked) {
-		return false, nil
-	} else if err != nil {
-		return false, spoiling(err)
+	b.chunks, b.checked, b.linked = c.wantChunks(), c.wantChunks(), how == linked
+	if size := c.want.state.Snapshot.Size; b.linked {
+		m.tally.linkedBytes += size
+	} else {
+		m.tally.copiedBytes += size
+		m.tally.verifiedBytes += size
 	}
-	c.blob.chunks, c.blob.linked = file.Chunks, true
-	m.tally.linkedBytes += c.want.state.Snapshot.Size
-	m.s.mu.Lock()
-	defer m.s.mu.Unlock()
-	m.blobs[c.blob.id] = true
-	return true, nil
+	return false, nil
+}
+
+// noteBlobs takes in blobs that were found in the mirror.
+func (m *mirror) noteBlobs(found []backend.Blob) {
+	for _, b := range found {
+		if c := m.shadows[b.Group]; c != nil && c.blob.id == b.BlobID {
+			if c.blob.chunks, c.blob.linked = b.Chunks, m.sharesFile(b.BlobID); c.blob.linked {
+				c.blob.checked = b.Chunks
+			}
+		}
+	}
 }
 
 func (m *mirror) copyChunk(c *shadow) error {
@@ -333,19 +390,20 @@ func (m *mirror) readAuthority(g backend.GroupID, first, last uint64, maxBytes i
 // could end with one log and begin with another, and comparing terms after a
 // crash would not show it.
 func (m *mirror) readUnmoved(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
-	s := m.s
-	entries, err := s.authority.Entries(g, first, last, max(maxBytes, 1))
-	s.mu.Lock()
-	moved := s.ledger.rewritten(g, last) ||
-		errors.Is(err, backend.ErrNotFound) && (s.applying || s.ledger.groups[g].changed)
-	s.mu.Unlock()
+	entries, err := m.s.authority.Entries(g, first, last, max(maxBytes, 1))
 	switch {
-	case moved:
+	case m.moved(g, first, last):
 		return nil, errMoved
 	case err != nil:
 		return nil, fmt.Errorf("read entries %d to %d of group %d from the authority: %w", first, last, g, asDamage(err))
 	}
 	return entries, nil
+}
+
+func (m *mirror) moved(g backend.GroupID, first, last uint64) bool {
+	m.s.mu.Lock()
+	defer m.s.mu.Unlock()
+	return m.s.ledger.moved(g, first, last)
 }
 
 // readAuthorityChunk does not hold the blob: once it is superseded the rest of it is not wanted.

@@ -301,7 +301,7 @@ func (s *Store) install(next *record) error {
 		err = s.fs.SyncDir(dir)
 	}
 	if err == nil {
-		err = s.mark.advance(next.sequence, next.generation)
+		err = s.mark.advance(mark{sequence: next.sequence, generation: next.generation})
 	}
 	if err != nil {
 		return s.stop(fmt.Errorf("replace %s: %w", recordName, err))

@@ -11,6 +11,9 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
+// rereadBytes is the size up to which all of a mirror's log is read before it is taken up. That takes a few seconds.
+const rereadBytes = 256 << 20
+
 // errIncomplete says that the mirror may lack a write that was acknowledged.
 var errIncomplete = errors.New("the mirror is not known to be complete")
 
@@ -83,9 +86,17 @@ func (r *record) rollbackTarget(to string) string {
 // closedMirror is what a mirror holds, and what is known of it, without the authority.
 type closedMirror struct {
 	replicas []backend.Replica
-	verified verified
-	// verdict is the mark's, were the mirror the authority.
-	verdict verdict
+	// complete says that a clean stop, or the mark, shows that it holds every write that was acknowledged.
+	complete bool
+}
+
+// shadowOf describes one of a closed mirror's replicas as if the authority had the same.
+func (s *Store) shadowOf(replica backend.Replica, v *verified) *shadow {
+	e := extentOf(replica)
+	c := &shadow{group: replica.Group, want: e, have: e, blob: shadowBlob{id: e.blob()}}
+	c.blob.chunks = c.wantChunks()
+	v.recall(c, s.follower)
+	return c
 }
 
 // withMirror opens the mirror alone, and calls do. It returns ErrNoMirror unless that is on the named backend.
@@ -122,9 +133,6 @@ func (s *Store) openMirrorAlone(how access) (*closedMirror, error) {
 		err = s.fs.SyncDir(s.options.Dir) // see recover
 	}
 	if err == nil {
-		m.verified, err = s.readVerified()
-	}
-	if err == nil {
 		s.follower, _, err = s.openInstance(r.mirror, how)
 	}
 	if err == nil {
@@ -133,47 +141,80 @@ func (s *Store) openMirrorAlone(how access) (*closedMirror, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.sequence = max(s.follower.Sequence(), r.sequence)
-	if m.verdict = judge(found, r, s.follower.Sequence()); m.verdict == reached {
-		err = s.keepMark(mark{r.boot, found.sequence, found.generation})
+	sequence := s.follower.Sequence()
+	s.sequence = max(sequence, r.sequence)
+	verdict := judge(found, r, sequence)
+	m.complete = r.mismatch == "" && (verdict == reached && found.mirrored == r.pair() || verdict != behind && r.inStep && r.sequence == sequence)
+	if verdict == reached {
+		found.boot = r.boot
+		err = s.keepMark(*found)
 	}
 	return m, err
 }
 
-// takeUpComplete switches to the mirror, if it can be shown to hold every write
-// that was acknowledged. VERIFIED must say that the two backends were equal at
-// some sync number, the mirror must still have the checksum that both had then,
-// and a clean stop or the mark must show that no later sync was acknowledged.
+// takeUpComplete switches to a mirror that is complete. All that it holds was compared with what the
+// authority was given. What was not yet synced and read from the device is now.
 func (s *Store) takeUpComplete(m *closedMirror) error {
-	r, sequence := s.current(), s.follower.Sequence()
-	wasLast := m.verdict == reached || m.verdict == unmarked && r.inStep && r.sequence == sequence
-	if !wasLast || m.verified.equalAt != sequence || r.mismatch != "" {
+	if !m.complete {
 		return errIncomplete
 	}
-	checksum, err := s.checksumAlone(m)
-	if err != nil || checksum != m.verified.checksum {
+	if err := s.syncAndReopen(m); err != nil {
 		return errors.Join(errIncomplete, err)
 	}
-	s.log.Info("switching to a mirror that is complete", "authority", r.mirror.backend, "checksum", checksum)
+	checksum, err := s.checksumAlone(m)
+	if err != nil {
+		return errors.Join(errIncomplete, err)
+	}
+	s.log.Info("switching to a mirror that is complete", "authority", s.current().mirror.backend, "checksum", checksum)
 	// The former authority stays as the mirror, with nothing verified: it may be why the operator is going back.
-	return s.takeUp(func(r *record) { r.swapRoles(checksum) })
+	if err := s.takeUp(func(r *record) { r.swapRoles(checksum) }); err != nil {
+		return err
+	}
+	return s.mark.vouchFor(0, everything)
 }
 
-// checksumAlone reads all of a small mirror. Of a large one it reads the records, as a switch does.
-func (s *Store) checksumAlone(m *closedMirror) (string, error) {
-	sum := newChecksummer()
-	if s.follower.DiskBytes() > s.rereadBytes {
-		for _, r := range m.replicas {
-			sum.add(&r.State, r.Last, m.verified.groups[r.Group].sums.sum())
+// syncAndReopen makes durable what a killed process has left in the page cache, and checks that the device gives the same back.
+func (s *Store) syncAndReopen(m *closedMirror) (err error) {
+	p, sequence := s.current().mirror, s.follower.Sequence()
+	for _, how := range [...]access{asMirror, readOnly} {
+		err = cmp.Or(s.follower.Close(), disk.EvictUnshared(s.fs, p.dir(s.options.Dir)))
+		if s.follower = nil; err == nil {
+			s.follower, _, err = s.openInstance(p, how)
 		}
-		return sum.String(), nil
+		if err != nil {
+			return err
+		}
 	}
-	a := audit{authority: s.follower, result: &Verification{}, checksum: sum}
-	err := disk.EvictAll(s.fs, s.current().mirror.dir(s.options.Dir))
-	for i := 0; i < len(m.replicas) && err == nil; i++ {
-		err = a.group(&m.replicas[i])
+	stored, err := s.follower.Replicas()
+	if err == nil && s.follower.Sequence() != sequence {
+		err = mismatch("its last writes have not reached the device")
 	}
-	return sum.String(), err
+	return cmp.Or(err, compareRecords(m.replicas, stored))
+}
+
+// checksumAlone reads the entries that are not verified, which in a small mirror counts as all.
+func (s *Store) checksumAlone(m *closedMirror) (string, error) {
+	v, sum := s.readVerified(), newChecksummer()
+	small := s.follower.DiskBytes() <= cmp.Or(s.options.RereadBytes, rereadBytes)
+	for _, replica := range m.replicas {
+		c := s.shadowOf(replica, &v)
+		if small {
+			for _, d := range c.sums {
+				if err := compareEntries(s.follower, c.group, d); err != nil {
+					return "", err
+				}
+			}
+		}
+		for first, last := c.toCheck(replica.Last); first <= last; first, last = c.toCheck(replica.Last) {
+			entries, err := readMirror(s.follower, c.group, first, last, stepBytes)
+			if err != nil {
+				return "", err
+			}
+			c.matched(digestOf(entries))
+		}
+		sum.add(&replica.State, replica.Last, c.sums.sum())
+	}
+	return sum.String(), nil
 }
 
 // takeUpStale switches to the mirror, once none of its replicas counts any more.
@@ -183,13 +224,13 @@ func (s *Store) takeUpStale(m *closedMirror, cause error) error {
 		r.inStep = false
 		return nil
 	})
-	if err != nil {
+	if err = cmp.Or(err, s.mark.vouchFor(0, everything)); err != nil {
 		return err
 	}
-	batch := backend.Batch{Sequence: s.sequence}
+	batch, v := backend.Batch{Sequence: s.sequence}, s.readVerified()
 	for _, replica := range m.replicas {
 		if replica.Removed == 0 {
-			batch.Updates = append(batch.Updates, staleUpTo(replica, m.verified.groups[replica.Group].checked))
+			batch.Updates = append(batch.Updates, staleUpTo(replica, s.shadowOf(replica, &v).checked))
 		}
 	}
 	if err := applyAndSync(s.follower, batch); err != nil {
@@ -259,7 +300,8 @@ func (s *Store) startOffline() error {
 	case behind: // now, while there is evidence
 		err = s.lower(behind)
 	case reached:
-		err = s.keepMark(mark{r.boot, found.sequence, found.generation})
+		found.boot = r.boot
+		err = s.keepMark(*found)
 	}
 	if err != nil {
 		return err

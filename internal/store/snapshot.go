@@ -14,8 +14,7 @@ import (
 // again. It is under Store.mu.
 type blobHolds struct {
 	held map[backend.BlobID]*blobHold
-	// writers counts unreleased writers. A switch waits until there are none,
-	// since their blobs are in the authority alone and may yet be named.
+	// writers counts unreleased writers.
 	writers  int
 	last     uint64 // the last number given out
 	doubtful []backend.BlobID
@@ -26,9 +25,11 @@ type blobHolds struct {
 
 type blobHold struct {
 	count int
-	// home has the blob. It is the authority, except for a blob that was no
-	// longer named at the time of a switch, and so was never copied.
+	// home has the blob. It is the authority, except for a blob that at the time of a switch was not
+	// yet finished, or no longer named. It is nil for an unfinished one whose home has been closed.
 	home *instance
+	// unfinished is set until its writer has finished it, and unsaved from then until that writer is released.
+	unfinished, unsaved bool
 }
 
 func (s *Store) blobLives(id backend.BlobID) bool {
@@ -43,6 +44,7 @@ func (s *Store) review(id backend.BlobID) {
 	for _, i := range [...]*instance{s.authority, s.follower} {
 		if i != nil && i.blobs[id] && (i != s.follower || !s.blobs.mirrored[id]) {
 			delete(i.blobs, id)
+			delete(i.arrivals, id)
 			i.garbage = append(i.garbage, id)
 			signal(s.upkeepWake)
 		}
@@ -84,6 +86,10 @@ func (b *blobHandle) use(do func(home *instance) error) error {
 		s.mu.Unlock()
 		return fmt.Errorf("snapshot of group %d was released, or %w", b.id.Group, ErrClosed)
 	}
+	if s.blobs.held[b.id].home == nil {
+		s.mu.Unlock()
+		return errLeftBehind
+	}
 	home := s.holdBlob(b.id).home
 	home.users++
 	s.mu.Unlock()
@@ -107,24 +113,21 @@ type SnapshotWriter struct {
 	err    error
 }
 
-// CreateSnapshot begins a snapshot, without I/O. While a switch is being
-// prepared, or the disk has room for no second one, it returns [ErrBusy], and the caller tries later.
+// CreateSnapshot begins a snapshot, without I/O. While the disk has
+// room for no second one, it returns [ErrBusy], and the caller tries later.
 func (s *Store) CreateSnapshot(g backend.GroupID) (*SnapshotWriter, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.err != nil {
 		return nil, s.err
 	}
-	if r := s.current(); s.hold != nil || r.pending && !r.paused && s.options.Now() < s.gateUntil {
-		return nil, ErrBusy
-	}
-	if !s.hasRoomForAnotherSnapshot() || s.wouldOutrunMirror(g) {
+	if !s.hasRoomForAnotherSnapshot() {
 		return nil, ErrBusy
 	}
 	s.blobs.last++
 	s.blobs.writers++
 	id := backend.BlobID{Group: g, Number: s.blobs.last}
-	s.holdBlob(id)
+	s.holdBlob(id).unfinished = true
 	s.authority.blobs[id] = true
 	return &SnapshotWriter{blobHandle: blobHandle{s: s, id: id}, sum: sha256.New()}, nil
 }
@@ -154,15 +157,17 @@ func (w *SnapshotWriter) storeChunk() {
 	w.chunks++
 }
 
-// Finish makes the bytes durable, and fills in h.Blob, h.Size and h.Sum.
+// Finish makes the bytes durable, in the mirror too if it can, and fills in h.Blob, h.Size and h.Sum.
 func (w *SnapshotWriter) Finish(h *backend.Snapshot) error {
 	if len(w.chunk) > 0 && w.err == nil {
 		w.storeChunk()
 	}
+	if w.chunk = nil; w.err == nil {
+		w.err = w.use(w.share)
+	}
 	if w.err != nil {
 		return w.err
 	}
-	w.chunk = nil
 	h.Blob, h.Size = w.id.Number, w.size
 	w.sum.Sum(h.Sum[:0])
 	return nil
@@ -179,10 +184,9 @@ func (w *SnapshotWriter) Release() {
 	}
 	w.released = true
 	s.space.unfinishedBytes -= w.size
+	s.blobs.held[w.id].unsaved = false
 	s.letGo(w.id)
-	if s.blobs.writers--; s.blobs.writers == 0 && s.current().pending {
-		signal(s.mirrorWake)
-	}
+	s.blobs.writers--
 }
 
 // SnapshotReader reads the bytes of a snapshot, which last until its Release

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 )
 
@@ -68,24 +67,6 @@ func (s *space) largestSnapshot() (largest int64) {
 func (s *Store) hasRoomForAnotherSnapshot() bool {
 	others := int64(s.blobs.writers + len(s.authority.garbage))
 	return others == 0 || (others+2)*s.space.largestSnapshot() <= s.Space().SnapshotBytes
-}
-
-// wouldOutrunMirror reports whether a group's next snapshot must wait for the mirror, which keeps
-// each old one until it has the new. On a disk that is short of room, a burst of snapshots
-// would otherwise take more than it frees, and so bring on the next. It needs mu.
-func (s *Store) wouldOutrunMirror(g backend.GroupID) bool {
-	r, own := s.current(), s.ledger.groups[g]
-	if s.Space().Pressure == 0 || s.follower == nil || r.paused || r.mirror.parent != r.authority.parent || own == nil || !s.follower.blobs[own.blob()] {
-		return false
-	}
-	behind := s.blobs.writers + len(s.follower.garbage)
-	for _, a := range s.ledger.groups {
-		if id := a.blob(); id.Number != 0 && !s.follower.blobs[id] {
-			behind++
-		}
-	}
-	// They may take a quarter of the room that is left.
-	return behind > 0 && 4*int64(behind+1)*s.space.largestSnapshot() > s.space.freeBytes
 }
 
 // measureSpace asks the authority for its size.

@@ -11,8 +11,8 @@
 // It guarantees that a write is durable in the authority before it is reported
 // done; that after any crash STORE names one backend that holds every such
 // write; that the authority changes only to a mirror that was read back and
-// found equal; and that writes wait for the mirror only during a switch, and
-// then for a bounded time. docs/storage.md has the argument.
+// found equal; and that writes wait for the mirror only
+// for a bounded time. docs/storage.md has the argument.
 //
 // There are five lines of work: the writer (writer.go), the authority's upkeep
 // (upkeep.go), watching the free space (space.go), the scrub (scrub.go) and the
@@ -36,8 +36,7 @@ import (
 )
 
 const (
-	// tick is how long background work rests when it has nothing to do. It is
-	// also how long writes gather before the mirror gets them as one batch.
+	// tick is how long background work rests when it has nothing to do.
 	tick = 100 * time.Millisecond
 	// closePatience is how long Close waits for background work that hangs.
 	closePatience = 10 * time.Second
@@ -78,7 +77,7 @@ type Options struct {
 	ReserveBytes int64
 	// ScrubInterval is how often all that is stored is read back. 0 means a day, and less than 0 never.
 	ScrubInterval time.Duration
-	// RereadBytes is the size up to which a store trusts no earlier verification. Only tests
+	// RereadBytes is the size up to which [Rollback] trusts no earlier verification. Only tests
 	// set it, to a negative number, so that their small stores act as large ones. 0 means 256 MiB.
 	RereadBytes int64
 	// Now and Rand default to the real ones. With both set, and without Run,
@@ -106,8 +105,6 @@ type Store struct {
 	runtime runtimeFolder // nil if no mark is kept
 	mark    markFile
 	opened  []backend.Replica
-	// rereadBytes is the constant of that name, but in tests.
-	rereadBytes int64
 
 	// The locks are taken in this order. The writer needs recordMu only to raise a floor.
 	flushMu   sync.Mutex // the writer's step
@@ -129,16 +126,15 @@ type Store struct {
 	closing   bool // Close has begun
 	sealed    bool // and has flushed for the last time
 	authority *instance
-	follower  *instance // the mirror, while it is open
+	follower  *instance   // the mirror, while it is open
+	attached  *attachment // set while the writer writes to it
 
-	queue    []Write
-	applying bool   // a batch is on its way to the authority
-	sequence uint64 // of the last batch synced
-	ledger   ledger
-	blobs    blobHolds
-	hold     *hold
-	// gateUntil is when new snapshots are no longer refused for a switch's sake.
-	gateUntil  time.Duration
+	queue      []Write
+	applying   bool   // a batch is on its way to the authority
+	sequence   uint64 // of the last batch synced
+	ledger     ledger
+	blobs      blobHolds
+	hold       *hold
 	compaction compaction
 	asked      requests
 	progress   progress
@@ -218,8 +214,20 @@ func (s *Store) Run() {
 		s.repeat(yielding(func() bool { return !s.budget.Hurried() && s.scrubStep() }), s.scrubWake, time.Tick(5*tick))
 	})
 	s.background.Go(func() {
-		s.repeat(yielding(func() bool { return !s.budget.Hurried() && s.mirrorStep() == laboured }), s.mirrorWake, time.Tick(tick))
+		s.repeat(yielding(s.pacedMirrorStep), s.mirrorWake, time.Tick(tick))
 	})
+}
+
+// pacedMirrorStep reports whether the next step should follow at once.
+func (s *Store) pacedMirrorStep() bool {
+	if s.budget.Hurried() {
+		return false
+	}
+	did := s.mirrorStep()
+	if did == trickled {
+		time.Sleep(trickleInterval)
+	}
+	return did >= trickled
 }
 
 // Linger has the writer that Run starts wait before its next batch, so that writes which are about to follow share the sync.

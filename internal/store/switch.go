@@ -22,17 +22,8 @@ const (
 	nearBytes  = 256 << 10
 	nearRounds = 8
 
-	// New snapshots are refused once the old ones have less than gateBytes to go,
-	// or after gateRounds of passes. Logs cannot be compacted meanwhile, so the gate
-	// opens by itself, at first after firstGate, and then stays open for as long.
-	gateBytes  = 64 << 20
-	gateRounds = 3
-	firstGate  = 5 * time.Second
-	lastGate   = 160 * time.Second
-
-	// rereadBytes is the most that is verified afresh, rather than trusted from
-	// earlier passes, when a switch is asked for. That much takes a few seconds.
-	rereadBytes = 256 << 20
+	// closeBytes is the most that may be left for a switch to count as close.
+	closeBytes = 16 << 20
 )
 
 // approach is the state of one pending switch.
@@ -41,9 +32,9 @@ type approach struct {
 	// rounds counts the passes since the mirror was first verified in full.
 	rounds int
 	// close says that only recent writes are left.
-	close                 bool
-	tries, gates          int
-	tryAt, gateAgainAfter time.Duration
+	close bool
+	tries int
+	tryAt time.Duration
 }
 
 // hold keeps the writer from starting a batch. It is under Store.mu.
@@ -51,7 +42,7 @@ type approach struct {
 // It is the writer that ends a hold which lasts too long, by setting Store.hold
 // to nil. So the bound does not depend on the mirror ever returning from a call.
 type hold struct {
-	patience time.Duration
+	patience, began time.Duration
 	// replacing is the old record, from the moment that the switch is decided.
 	// After that there is no giving up.
 	replacing *record
@@ -75,39 +66,18 @@ func (s *Store) awaitSwitch() {
 	for s.hold != nil && s.hold.replacing != nil {
 		s.settled.Wait()
 	}
-	s.hold, s.gateUntil = nil, 0
+	s.hold = nil
 }
 
-// intend notes whether a switch is pending.
+// intend notes whether a switch is pending. A backend that may have answered from its memory is reopened, and all of it read again.
 func (m *mirror) intend(pending bool) {
 	if pending == m.approach.pending {
 		return
 	}
 	m.approach = approach{pending: pending}
-	if pending && !m.full && m.isSmall() {
-		m.startOver(false)
+	if driver, _ := m.s.options.driver(m.place.backend); pending && !driver.ReadsFromFiles && (!m.full || m.recalled) {
+		m.startOver(m.requested)
 	}
-}
-
-// isSmall reports whether the store is quick to read, so that no earlier verification need be trusted.
-func (m *mirror) isSmall() bool { return m.survey().totalBytes/2 <= m.s.rereadBytes }
-
-// closeGate refuses new snapshots for a while, if that would let the switch come.
-func (m *mirror) closeGate(left backlog) {
-	a, now := &m.approach, m.s.options.Now()
-	if now < a.gateAgainAfter || now < a.tryAt || left.blobBytes > gateBytes && a.rounds < gateRounds {
-		return
-	}
-	length := doubled(firstGate, lastGate, a.gates)
-	a.gates++
-	a.gateAgainAfter = now + 2*length
-	m.s.setGate(now + length)
-}
-
-func (s *Store) setGate(until time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.gateUntil = until
 }
 
 func doubled(first, last time.Duration, times int) time.Duration {
@@ -118,7 +88,7 @@ func (m *mirror) maySwitch() bool {
 	s := m.s
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.blobs.writers == 0 && s.asked.verifies == m.asked.verifies && s.options.Now() >= m.approach.tryAt
+	return s.mirrorHasUnsavedSnapshots() && s.asked.verifies == m.asked.verifies && s.options.Now() >= m.approach.tryAt
 }
 
 // nearSwitch ends a pass while a switch is pending: it switches if little is
@@ -126,8 +96,7 @@ func (m *mirror) maySwitch() bool {
 func (m *mirror) nearSwitch() (bool, error) {
 	a, left := &m.approach, m.survey()
 	a.rounds++
-	a.close = left.blobBytes == 0 && left.leftBytes <= maxTailBytes
-	m.closeGate(left)
+	a.close = left.blobBytes == 0 && left.leftBytes <= closeBytes
 	if !m.maySwitch() {
 		return false, nil
 	}
@@ -144,8 +113,7 @@ func (m *mirror) nearSwitch() (bool, error) {
 		m.s.log.Info("the switch gave way to writes, and will be tried again", "tries", a.tries+1)
 		a.tryAt = m.s.options.Now() + doubled(firstSwitchRetry, lastSwitchRetry, a.tries)
 		a.tries++
-		a.rounds, a.gateAgainAfter = 0, 0
-		m.s.setGate(0)
+		a.rounds = 0
 		return false, nil
 	}
 	return true, err
@@ -153,51 +121,52 @@ func (m *mirror) nearSwitch() (bool, error) {
 
 // trySwitch holds the writer, proves the mirror equal, and makes it the authority.
 func (m *mirror) trySwitch() error {
+	return m.whileHeld(m.approach.tries, func(h *hold) error {
+		if m.survey().blobBytes > 0 { // a snapshot came just before the hold, and copying it is paced
+			return nil
+		}
+		if err := m.proveEqual(h); err != nil {
+			return err
+		}
+		if switched, err := m.decide(h); !switched {
+			return err
+		}
+		m.swap(m.s.options.Now() - h.began)
+		return nil
+	})
+}
+
+// whileHeld holds the writer, for longer after more tries, and calls do once the shadows know all that it has saved.
+func (m *mirror) whileHeld(tries int, do func(*hold) error) error {
 	s := m.s
 	if err := m.sync(); err != nil { // so that little is left to sync under the hold
 		return err
 	}
-	m.pace(disk.PaceNothing)
-	defer func() { m.pace(disk.PaceWrites) }() // by then it may be the old authority
-	h := s.beginHold(doubled(firstPatience, lastPatience, m.approach.tries) + 4*s.budget.Resting())
-	if h == nil {
-		return nil
+	h := s.beginHold(doubled(firstPatience, lastPatience, tries) + 4*s.budget.Resting())
+	_, err := m.follow()
+	if m.pace(disk.PaceNothing); err == nil {
+		err = do(h)
 	}
-	defer s.endHold(h)
-	began := s.options.Now()
-	if _, err := m.follow(); err != nil {
-		return err
+	s.endHold(h)
+	if m.enter(resting); m.attachment == nil {
+		m.pace(disk.PaceWrites)
 	}
-	if m.survey().blobBytes > 0 { // a snapshot came just before the hold, and copying it is paced
-		return nil
-	}
-	err := m.proveEqual(h)
-	m.enter(resting)
 	if errors.Is(err, errMoved) {
-		err = errGaveUp
+		return errGaveUp
 	}
-	if err != nil {
-		return err
-	}
-	if switched, err := m.decide(h); !switched {
-		return err
-	}
-	m.swap(s.options.Now() - began)
-	return nil
+	return err
 }
 
-// beginHold returns once the batch in flight is done. It returns nil if a snapshot is being written.
+// beginHold returns once the batch in flight is done.
 func (s *Store) beginHold(patience time.Duration) *hold {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.blobs.writers > 0 {
-		return nil
-	}
 	h := &hold{patience: patience, ended: make(chan struct{})}
 	s.hold = h
 	for s.applying && s.hold == h {
 		s.settled.Wait()
 	}
+	h.began = s.options.Now()
 	return h
 }
 
@@ -215,26 +184,32 @@ func (s *Store) holds(h *hold) bool {
 	return s.hold == h
 }
 
-// proveEqual copies, syncs and verifies what is left, and compares all records as both backends read them.
-func (m *mirror) proveEqual(h *hold) error {
-	for _, p := range []struct {
-		phase
-		some func(*shadow, extent) (bool, error)
-	}{{copying, m.copySome}, {verifying, m.verifySome}} {
-		for m.enter(p.phase); len(m.todo) > 0; {
-			if m.spent = 0; !m.s.holds(h) {
-				return errGaveUp
-			}
-			if p.phase == verifying {
-				m.verifyAbreast()
-			}
-			if err := errors.Join(m.takeTurns(p.some), m.apply()); err != nil {
-				return err
-			}
+// finishPhase does the whole of a phase under a hold.
+func (m *mirror) finishPhase(h *hold, p phase, some func(*shadow, extent) (bool, error)) error {
+	for m.enter(p); len(m.todo) > 0; {
+		if m.spent, m.stride = 0, m.stepBytes(); !m.s.holds(h) {
+			return errGaveUp
 		}
-		if err := m.settle(); err != nil {
+		if p == verifying {
+			m.verifyAbreast()
+		}
+		if err := errors.Join(m.takeTurns(some), m.apply()); err != nil {
 			return err
 		}
+	}
+	return m.apply()
+}
+
+// proveEqual copies, syncs and verifies what is left, and compares all records as both backends read them.
+func (m *mirror) proveEqual(h *hold) error {
+	if err := m.attach(h); err != nil {
+		return err
+	}
+	if err := m.sync(); err != nil {
+		return err
+	}
+	if err := m.finishPhase(h, verifying, m.verifySome); err != nil {
+		return err
 	}
 	ours, err := m.s.authority.Replicas()
 	if err != nil {
@@ -268,7 +243,7 @@ func (m *mirror) decide(h *hold) (bool, error) {
 		return false, err
 	}
 	s.mu.Lock()
-	held := s.hold == h && s.err == nil && s.asked.verifies == m.asked.verifies
+	held := s.hold == h && s.err == nil && m.fault == nil && s.asked.verifies == m.asked.verifies && s.mirrorHasUnsavedSnapshots()
 	if held {
 		h.replacing = s.current()
 	}
@@ -283,11 +258,17 @@ func (m *mirror) decide(h *hold) (bool, error) {
 	return true, nil
 }
 
-// swap exchanges the roles. The two backends are equal, so every shadow is as
-// true of the old authority as it was of the old mirror: the way back is verified.
+// swap exchanges the roles. The two backends are equal, so the way back is complete from the start. But what
+// the former authority wrote was read from its caches, so that is verified again, against the sums that are known.
 func (m *mirror) swap(held time.Duration) {
 	s := m.s
 	m.approach, m.measureAt = approach{}, 0
+	for _, c := range m.shadows {
+		sums := c.sums
+		c.forgetVerified()
+		c.digests, c.sums, c.inherited = sums, nil, 0
+	}
+	m.rereading, m.cached = true, true
 	m.tally.switches++
 	m.tally.hold = held
 
@@ -297,11 +278,12 @@ func (m *mirror) swap(held time.Duration) {
 	s.authority.isMirror.Store(false)
 	s.follower.isMirror.Store(true)
 	for id, h := range s.blobs.held {
-		if s.authority.blobs[id] && s.ledger.names(id) {
+		if s.authority.blobs[id] && (h.unsaved || s.ledger.names(id)) {
 			h.home = s.authority
 		}
 	}
-	s.gateUntil, s.space.measureAt = 0, 0
+	m.beginDualWriting()
+	s.space.measureAt = 0
 	s.progress.tally = m.tally
 	s.mu.Unlock()
 }

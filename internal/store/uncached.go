@@ -17,16 +17,6 @@ type uncachedFS struct {
 func (u uncachedFS) Create(path string) (disk.File, error) { return u.wrap(u.FS.Create(path)) }
 func (u uncachedFS) Edit(path string) (disk.File, error)   { return u.wrap(u.FS.Edit(path)) }
 
-// Link is how a snapshot that the authority has just written reaches the mirror.
-func (u uncachedFS) Link(from, to string) error {
-	if u.isMirror.Load() {
-		if err := disk.Evict(u.FS, from); err != nil {
-			return err
-		}
-	}
-	return u.FS.Link(from, to)
-}
-
 func (u uncachedFS) wrap(f disk.File, err error) (disk.File, error) {
 	if err != nil {
 		return nil, err

@@ -18,8 +18,8 @@ import (
 // to the authority. After a restart that need not be read again, and a release
 // which cannot read the authority knows how much of the mirror to believe.
 //
-// The file may say less than is true, or be missing, but it never says more: it
-// lists only what is synced, and it is rewritten before any of that is replaced.
+// The file lists only what is synced, and may be missing. The mirror's log may have been cut since it
+// was written, so a group's part counts only if the mirror still has the last entry that it names.
 
 const (
 	verifiedName  = "VERIFIED"
@@ -28,30 +28,29 @@ const (
 
 // verified is the content of VERIFIED. The zero value vouches for nothing.
 type verified struct {
-	// pair names the two instances, whichever of them is the authority.
-	pair uint64
-	// checksum, unless "", is that of both when the authority's sync number was equalAt.
-	checksum string
-	equalAt  uint64
-	groups   map[backend.GroupID]verifiedGroup
+	// mirror is the instance that was read.
+	mirror uint64
+	groups map[backend.GroupID]verifiedGroup
 }
 
-// verifiedGroup repeats a shadow's checked and sums. blob is the number of a verified snapshot, or 0.
+// verifiedGroup repeats a shadow's checked, checkedTerm and sums. blob is the number of a verified snapshot, or 0.
 type verifiedGroup struct {
-	checked, blob uint64
-	sums          digests
+	incarnation         backend.Incarnation
+	checked, term, blob uint64
+	sums                digests
 }
 
 func (v *verified) encode() []byte {
-	b := field.AppendUint([]byte(verifiedMagic), v.pair)
-	b = field.AppendUint(field.AppendBytes(b, v.checksum), v.equalAt)
-	b = field.AppendUint(b, len(v.groups))
+	b := field.AppendUint(field.AppendUint([]byte(verifiedMagic), v.mirror), len(v.groups))
 	for _, id := range slices.Sorted(maps.Keys(v.groups)) {
 		g := v.groups[id]
-		b = field.AppendUint(field.AppendUint(field.AppendUint(b, id), g.checked), g.blob)
-		b = field.AppendUint(b, len(g.sums))
+		for _, n := range [...]uint64{uint64(id), uint64(g.incarnation), g.checked, g.term, g.blob, uint64(len(g.sums))} {
+			b = field.AppendUint(b, n)
+		}
 		for _, d := range g.sums {
-			b = field.AppendUint(field.AppendUint(field.AppendUint(b, d.first), d.last), d.bytes)
+			for _, n := range [...]uint64{d.first, d.last, d.term, uint64(d.bytes)} {
+				b = field.AppendUint(b, n)
+			}
 			b = append(b, d.sum[:]...)
 		}
 	}
@@ -64,12 +63,12 @@ func decodeVerified(b []byte) (v verified, ok bool) {
 		return verified{}, false
 	}
 	in := field.NewReader(body)
-	v = verified{pair: in.Uint(), checksum: string(in.Bytes()), equalAt: in.Uint(), groups: map[backend.GroupID]verifiedGroup{}}
-	for range in.Count(4) {
+	v = verified{mirror: in.Uint(), groups: map[backend.GroupID]verifiedGroup{}}
+	for range in.Count(6) {
 		id := backend.GroupID(in.Uint())
-		g := verifiedGroup{checked: in.Uint(), blob: in.Uint()}
+		g := verifiedGroup{incarnation: backend.Incarnation(in.Uint()), checked: in.Uint(), term: in.Uint(), blob: in.Uint()}
 		for range in.Count(len(entrySum{})) {
-			d := digest{first: in.Uint(), last: in.Uint(), bytes: int(in.UpTo(math.MaxInt))}
+			d := digest{first: in.Uint(), last: in.Uint(), term: in.Uint(), bytes: int(in.UpTo(math.MaxInt))}
 			copy(d.sum[:], in.Take(len(d.sum)))
 			g.sums = append(g.sums, d)
 		}
@@ -80,17 +79,13 @@ func decodeVerified(b []byte) (v verified, ok bool) {
 
 func (s *Store) verifiedPath() string { return filepath.Join(s.options.Dir, verifiedName) }
 
-// readVerified returns the zero value for a file that is missing, damaged or of another mirror.
-func (s *Store) readVerified() (verified, error) {
-	b, err := disk.ReadFile(s.fs, s.verifiedPath())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		// It may be readable later, and by then be wrong.
-		return verified{}, s.forgetVerified()
+// readVerified returns the zero value for a file that is missing, unreadable or of another mirror.
+func (s *Store) readVerified() verified {
+	b, _ := disk.ReadFile(s.fs, s.verifiedPath())
+	if v, ok := decodeVerified(b); ok && v.mirror == s.current().mirror.instance {
+		return v
 	}
-	if v, ok := decodeVerified(b); ok && v.pair == s.current().pair() {
-		return v, nil
-	}
-	return verified{}, nil
+	return verified{}
 }
 
 // forgetVerified durably removes the file, which takes no free space.
@@ -105,58 +100,39 @@ func (s *Store) forgetVerified() error {
 	return nil
 }
 
-// recall gives the shadows of a mirror that was just opened what was verified
-// before. A small store is read again instead, in case it has decayed meanwhile.
-func (m *mirror) recall() error {
-	v, err := m.s.readVerified()
-	for g, saved := range v.groups {
-		m.shadow(g).saved = saved.checked
+// recall gives the shadow of a mirror that was just opened what was verified before. By Log
+// Matching, a log that has the last of those entries has all the others.
+func (v *verified) recall(c *shadow, mirror backend.Source) {
+	saved, state := v.groups[c.group], c.have.state
+	if state == nil || saved.incarnation != state.Incarnation {
+		return
 	}
-	if len(v.groups) == 0 || m.isSmall() {
-		return err
+	if saved.blob == c.blob.id.Number && !c.awaitsSnapshot() {
+		c.blob.checked = c.wantChunks()
 	}
-	for g, saved := range v.groups {
-		c := m.shadows[g]
-		if c.have.state == nil || c.have.last < saved.checked {
-			continue
-		}
-		c.checked, c.sums = saved.checked, saved.sums.within(c.have.state.Snapshot.Index, saved.checked)
-		if saved.blob == c.blob.id.Number && !c.awaitsSnapshot() {
-			c.blob.checked = c.wantChunks()
-		}
+	if saved.checked <= state.Base.Index || saved.checked > c.have.last {
+		return
 	}
-	m.mustReopen = false
-	return nil
+	if same, _ := sameTerm(mirror, c.group, &backend.Entry{Index: saved.checked, Term: saved.term}); same {
+		c.checked, c.checkedTerm, c.sums = saved.checked, saved.term, saved.sums.within(state.Snapshot.Index, saved.checked)
+	}
 }
 
-// saveVerified rewrites the file. If that fails it removes it, so that it never says too much.
-func (m *mirror) saveVerified(checksum string) error {
-	v := verified{pair: m.pair, checksum: checksum, equalAt: m.sequence, groups: map[backend.GroupID]verifiedGroup{}}
+// saveVerified rewrites the file. If that fails, the one before it is still true.
+func (m *mirror) saveVerified() {
+	v := verified{mirror: m.place.instance, groups: map[backend.GroupID]verifiedGroup{}}
 	for g, c := range m.shadows {
-		saved := verifiedGroup{checked: c.checked, sums: c.sums}
+		if c.have.state == nil {
+			continue
+		}
+		saved := verifiedGroup{incarnation: c.have.state.Incarnation, checked: c.checked, term: c.checkedTerm, sums: c.sums}
 		if c.blob.checked == c.wantChunks() {
 			saved.blob = c.blob.id.Number
 		}
-		v.groups[g], c.saved = saved, c.checked
+		v.groups[g] = saved
 	}
-	m.overstated, m.saveAt = false, m.s.options.Now()+verifyInterval
-	err := disk.ReplaceFile(m.s.options.FS, m.s.verifiedPath(), v.encode())
-	if err != nil {
+	m.saveAt = m.s.options.Now() + verifyInterval
+	if err := disk.ReplaceFile(m.s.options.FS, m.s.verifiedPath(), v.encode()); err != nil {
 		m.s.log.Warn("could not save what is verified; after a restart it will be read again", "err", err)
-		return m.s.forgetVerified()
 	}
-	return nil
-}
-
-// noteProgress saves what is verified. If that is everything, the file also shows
-// that the mirror is complete, for as long as the authority takes no more writes.
-func (m *mirror) noteProgress() error {
-	if left := m.survey(); left.dirty+left.unchecked > 0 {
-		return m.saveVerified("")
-	}
-	if err := m.settle(); err != nil {
-		return err
-	}
-	m.equalAt = m.sequence
-	return m.saveVerified(m.checksum())
 }

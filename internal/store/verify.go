@@ -35,7 +35,7 @@ func (m *mirror) verifySome(c *shadow, goal extent) (done bool, err error) {
 
 // verifyEntries compares the next range. If the copy has read
 // that range from the authority, it need not be read a second time. Entries that
-// came through the queue have not been read back yet, and are now.
+// the writer gave to both backends are read from both.
 func (m *mirror) verifyEntries(c *shadow, first, last uint64) error {
 	if first > c.checked {
 		c.digests = c.digests.within(first-1, everything)
@@ -49,13 +49,16 @@ func (m *mirror) verifyEntries(c *shadow, first, last uint64) error {
 		if len(c.digests) > 0 && c.digests[0].first > first {
 			last = min(last, c.digests[0].first-1)
 		}
-		entries, err := m.readAuthority(c.group, first, last, m.stepBytes()/2)
+		entries, err := m.readAuthority(c.group, first, last, (m.stride-m.spent)/2)
 		if err != nil {
 			return err
 		}
 		ours = digestOf(entries)
 	}
 	if err := compareEntries(m, c.group, ours); err != nil {
+		if m.moved(c.group, ours.first, ours.last) { // the writer may have changed an attached mirror too
+			return errMoved
+		}
 		return err
 	}
 	c.matched(ours)
@@ -66,7 +69,9 @@ func (m *mirror) verifyEntries(c *shadow, first, last uint64) error {
 
 // matched records that both backends have the same entries in a range that toCheck gave.
 func (c *shadow) matched(d digest) {
-	c.checked = max(c.checked, d.last)
+	if d.last >= c.checked {
+		c.checked, c.checkedTerm = d.last, d.term
+	}
 	if d.first > c.want.state.Snapshot.Index {
 		c.sums = c.sums.with(d)
 	}
@@ -77,6 +82,7 @@ func endOfRange(index uint64) uint64 { return index | (rangeEntries - 1) }
 // verifyChunk reads the next chunk back, and after the last checks the SHA-256
 // in the authority's header. If the file is shared, or was just copied, a good sum
 // vouches for both backends, and the authority is read again only to locate a fault.
+// A shared file is read only if the operator has asked for that.
 func (m *mirror) verifyChunk(c *shadow) error {
 	b := &c.blob
 	readBoth := b.copied < c.wantChunks() && !b.linked

@@ -116,39 +116,44 @@ func (s *Store) raiseFloors(writes []Write) error {
 	})
 }
 
-// commit is the acknowledgement path: the authority, then the mark. A failure is
-// final, since a second sync can succeed without the first one's bytes.
+// commit is the acknowledgement path: the authority and any attached mirror, then the mark. The
+// authority's failure is final, since a second sync can succeed without the first one's bytes.
 func (s *Store) commit(authority *instance, updates []backend.Update) error {
-	bytes, rewrites := 0, false
+	bytes := 0
 	for i := range updates {
 		bytes += entryBytes(updates[i].Entries)
-		rewrites = rewrites || rewritesLog(&updates[i])
 	}
-	if rewrites {
-		s.mu.Lock()
-		s.ledger.announce(updates)
-		s.mu.Unlock()
+	batch := backend.Batch{Sequence: s.sequence + 1, Updates: updates} // only the writer changes that number
+	s.mu.Lock()
+	s.ledger.announce(updates)
+	toMirror := s.prepareDelivery(batch)
+	s.mu.Unlock()
+	if batch.Sequence%2 == 0 { // without Run the backends take turns to go first, so that a crash can leave either ahead
+		toMirror.start()
 	}
-	sequence := s.sequence + 1 // only the writer changes it
 	s.budget.SyncStarted()
-	err := authority.Apply(backend.Batch{Sequence: sequence, Updates: updates})
-	if err == nil {
-		err = authority.Sync()
-	}
+	err := applyAndSync(authority, batch)
 	took := s.budget.SyncEnded(bytes)
+	mirrored, mirrorErr := toMirror.await()
 	if err != nil {
 		return fmt.Errorf("save a batch: %w", err)
 	}
-	if err := s.mark.advance(sequence, 0); err != nil {
+	if err := s.mark.advance(mark{sequence: batch.Sequence, mirrored: mirrored}); err != nil {
 		return err
 	}
 
 	s.mu.Lock()
-	s.sequence = sequence
+	s.sequence = batch.Sequence
 	s.noteLogged(bytes)
+	s.ledger.bytes += bytes
+	given := s.settleDelivery(toMirror, mirrorErr)
 	for i := range updates {
-		if superseded := s.ledger.post(&updates[i]); superseded.Number != 0 {
+		u := &updates[i]
+		if superseded := s.ledger.post(u, given); superseded.Number != 0 {
 			s.blobs.doubtful = append(s.blobs.doubtful, superseded)
+		}
+		if given && u.State != nil {
+			s.blobs.mirrored[extent{state: u.State}.blob()] = true
 		}
 	}
 	// Only now: a later update of the batch may name a blob again.
@@ -156,9 +161,6 @@ func (s *Store) commit(authority *instance, updates []backend.Update) error {
 		s.review(id)
 	}
 	s.blobs.doubtful = s.blobs.doubtful[:0]
-	if s.ledger.tailBytes >= followBytes {
-		signal(s.mirrorWake)
-	}
 	s.mu.Unlock()
 	if s.options.OnSync != nil {
 		s.options.OnSync(took, bytes)

@@ -1,0 +1,351 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// Once a mirror has caught up it is attached. The writer then gives each batch to both
+// backends, and syncs only the authority. Meanwhile the batch is read back from the mirror and
+// compared, and the mark says so before anything is acknowledged. So after a crash of the
+// process, the mark and the mirror's sync number show whether the mirror is complete.
+//
+// A mirror that fails, keeps the writer waiting or lacks a snapshot is detached. It
+// catches up as a new one does (reconcile.go), and is attached again.
+
+const (
+	// The writer waits for the way back for at most wayBackPatience at a stretch, and for
+	// another mirror for at most firstPatience. In the long run it waits for half of its time at most.
+	wayBackPatience = 250 * time.Millisecond
+	// unfeltWait is the part of each wait that does not count.
+	unfeltWait = time.Millisecond
+)
+
+var (
+	errSlow          = errors.New("it keeps writes waiting")
+	errLacksSnapshot = errors.New("it lacks a snapshot")
+)
+
+// attachment is one spell of dual-writing.
+type attachment struct {
+	mirror *instance
+	pair   uint64 // see record.pair
+
+	// credit is how long the writer would have waited at waitedUntil. These are the writer's alone.
+	patience, credit time.Duration
+	waitedUntil      time.Time
+
+	// unsettled counts what is under way for the last batch: the mirror's work, and
+	// the ledger's. ended says why the writer has ended the spell. They are under Store.mu.
+	unsettled int
+	ended     error
+}
+
+// delivery is a batch on its way to an attached mirror.
+type delivery struct {
+	to *attachment
+	// put does the work. It is nil once it has been started.
+	put  func()
+	done chan error
+}
+
+// prepareDelivery returns nil unless a mirror is attached, and can take the batch. It needs mu.
+func (s *Store) prepareDelivery(batch backend.Batch) *delivery {
+	a := s.attached
+	if a == nil {
+		return nil
+	}
+	for i := range batch.Updates {
+		u := &batch.Updates[i]
+		if id := (extent{state: u.State}).blob(); id.Number != 0 && !s.ledger.names(id) && !a.mirror.hasWhole(id) {
+			s.attached, a.ended = nil, errLacksSnapshot
+			return nil
+		}
+	}
+	records := recordsAfter(batch.Updates, s.ledger.extentOf)
+	d := &delivery{to: a, done: make(chan error, 1)}
+	a.unsettled += 2
+	a.mirror.users++
+	d.put = func() {
+		defer s.giveBack(a.mirror)
+		a.mirror.writing.Lock()
+		defer a.mirror.writing.Unlock()
+		err := a.mirror.put(batch, records)
+		s.mu.Lock()
+		a.unsettled--
+		a.mirror.fault = cmp.Or(a.mirror.fault, err)
+		s.mu.Unlock()
+		if d.done <- err; err == nil && a.mirror.unsyncedBytes >= lazySyncBytes {
+			_ = a.mirror.syncLazily() // the next call fails too
+		}
+	}
+	if s.running {
+		go d.put()
+		d.put = nil
+	}
+	return d
+}
+
+// start does the mirror's work now, unless it has been started.
+func (d *delivery) start() {
+	if d != nil && d.put != nil {
+		d.put()
+		d.put = nil
+	}
+}
+
+// await returns what the mark should say once the mirror has the batch, or else why it must be detached.
+func (d *delivery) await() (mirrored uint64, err error) {
+	if d != nil {
+		if err = d.outcome(); err == nil {
+			mirrored = d.to.pair
+		}
+	}
+	return mirrored, err
+}
+
+func (d *delivery) outcome() error {
+	d.start()
+	select {
+	case err := <-d.done:
+		return err
+	default:
+	}
+	a, began := d.to, time.Now()
+	a.credit = min(a.credit+min(began.Sub(a.waitedUntil), a.patience), a.patience)
+	timer := time.NewTimer(a.credit + unfeltWait)
+	defer timer.Stop()
+	select {
+	case err := <-d.done:
+		a.waitedUntil = time.Now()
+		a.credit -= max(a.waitedUntil.Sub(began)-unfeltWait, 0)
+		return err
+	case <-timer.C:
+		return errSlow
+	}
+}
+
+// settleDelivery detaches a mirror that has not taken a batch in time. It reports whether the
+// ledger should count the batch as given to the mirror, which then has it, will have it, or has failed. It needs mu.
+func (s *Store) settleDelivery(d *delivery, err error) (given bool) {
+	if d == nil {
+		return false
+	}
+	d.to.unsettled--
+	if err != nil && s.attached == d.to {
+		s.attached, d.to.ended = nil, err
+		signal(s.mirrorWake)
+	}
+	return s.ledger.attachment == d.to
+}
+
+// recordsAfter returns what a batch leaves of each group to which it does more than append.
+func recordsAfter(updates []backend.Update, before func(backend.GroupID) extent) (records map[backend.GroupID]extent) {
+	for i := range updates {
+		if u := &updates[i]; changesRecord(u) {
+			if records == nil {
+				records = map[backend.GroupID]extent{}
+			}
+			records[u.Group] = before(u.Group)
+		}
+	}
+	for i := range updates {
+		if e, ok := records[updates[i].Group]; ok {
+			records[updates[i].Group] = e.after(&updates[i])
+		}
+	}
+	return records
+}
+
+// put applies a batch to a mirror, reads it back, and compares the canonical
+// forms. It is given what recordsAfter returns. It needs the lock for writing.
+func (i *instance) put(batch backend.Batch, records map[backend.GroupID]extent) error {
+	i.unsyncedBytes++
+	if err := i.Apply(batch); err != nil {
+		return spoiling(err)
+	}
+	intact := map[backend.GroupID]uint64{} // how much of each log the later updates have left alone
+	for n := len(batch.Updates) - 1; n >= 0; n-- {
+		u := &batch.Updates[n]
+		entries := u.Entries
+		i.unsyncedBytes += entryBytes(entries) + 32
+		if record, changed := records[u.Group]; changed {
+			last, seen := intact[u.Group]
+			if !seen {
+				last = everything
+				if err := i.readBackRecord(u.Group, record); err != nil {
+					return err
+				}
+			}
+			entries, intact[u.Group] = record.holds(entries, last), min(last, leavesIntact(u))
+		}
+		if err := i.readBackEntries(u.Group, entries); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i *instance) readBackRecord(g backend.GroupID, want extent) error {
+	var ours, theirs []backend.Replica
+	if want.state != nil {
+		ours = append(ours, want.replica())
+	}
+	if stored, err := i.Replica(g); err == nil {
+		theirs = append(theirs, stored)
+	} else if !errors.Is(err, backend.ErrNotFound) {
+		return mismatchIn(g, "its record cannot be read: %v", err)
+	}
+	return compareRecords(ours, theirs)
+}
+
+func (i *instance) readBackEntries(g backend.GroupID, ours []backend.Entry) error {
+	if len(ours) == 0 {
+		return nil
+	}
+	first, last := ours[0].Index, ours[len(ours)-1].Index
+	theirs, err := readMirror(i.Backend, g, first, last, entryBytes(ours))
+	if err != nil {
+		return err
+	}
+	same := len(theirs) == len(ours)
+	for n := 0; n < len(ours) && same; n++ {
+		i.ours, i.theirs = backend.AppendEntry(i.ours[:0], &ours[n]), backend.AppendEntry(i.theirs[:0], &theirs[n])
+		same = bytes.Equal(i.ours, i.theirs)
+	}
+	if !same {
+		return mismatchIn(g, "entries %d to %d", first, last)
+	}
+	return nil
+}
+
+// syncLazily syncs a mirror, if it has been written to. It needs the lock for writing.
+func (i *instance) syncLazily() error {
+	if i.unsyncedBytes > 0 {
+		if err := i.Sync(); err != nil {
+			return spoiling(err)
+		}
+	}
+	i.unsyncedBytes = 0
+	return nil
+}
+
+// shouldAttach reports whether the mirror is detached, and would be complete if it were given what it lacks.
+// All that it was found with must have been compared by then, and so must every snapshot that was copied.
+func (m *mirror) shouldAttach() bool {
+	if m.attachment != nil || m.mustReopen || m.s.options.Now() < m.attachAt {
+		return false
+	}
+	for _, c := range m.shadows {
+		if c.want.state != nil && (c.inherited > max(c.checked, c.want.state.Base.Index) || !c.blob.linked && c.blob.checked < c.wantChunks()) {
+			return false
+		}
+	}
+	return true
+}
+
+// tryAttach holds the writer while the mirror is given the little that it lacks.
+func (m *mirror) tryAttach() error {
+	err := m.whileHeld(m.attachTries, func(h *hold) error {
+		if !m.shouldAttach() { // a snapshot came just before the hold
+			return nil
+		}
+		return m.attach(h)
+	})
+	if errors.Is(err, errGaveUp) {
+		m.putOffAttaching()
+		return nil
+	}
+	return err
+}
+
+// attach copies what is left, and has the writer write to the mirror from its next batch on.
+// The hold is nil if there is no writer yet.
+func (m *mirror) attach(h *hold) error {
+	if m.attachment != nil {
+		return nil
+	}
+	if err := m.finishPhase(h, copying, m.copySome); err != nil {
+		return err
+	}
+	if m.survey().dirty > 0 {
+		return errGaveUp
+	}
+	if err := m.write(backend.Batch{Sequence: m.sequence}); err != nil {
+		return err
+	}
+	s := m.s
+	s.mu.Lock()
+	held := s.hold == h
+	if held {
+		m.beginDualWriting()
+	}
+	s.mu.Unlock()
+	if !held {
+		return errGaveUp
+	}
+	return s.mark.vouchFor(m.attachment.pair, m.sequence)
+}
+
+// beginDualWriting needs mu.
+func (m *mirror) beginDualWriting() {
+	s, r := m.s, m.s.current()
+	a := &attachment{mirror: m.instance, pair: r.authority.instance + m.place.instance, patience: firstPatience}
+	if r.wayBack {
+		a.patience = wayBackPatience
+	}
+	m.attachment, s.attached, s.ledger.attachment = a, a, a
+	m.attachedAt = s.options.Now()
+	m.pace(disk.PaceNothing)
+}
+
+// detach has the writer leave the mirror alone from its next batch on.
+func (m *mirror) detach() {
+	m.s.mu.Lock()
+	defer m.s.mu.Unlock()
+	m.s.attached = nil
+}
+
+// noteDetached follows a spell of dual-writing, once nothing of it is under way.
+func (m *mirror) noteDetached(why error) {
+	m.attachment = nil
+	m.pace(disk.PaceWrites)
+	if why == nil {
+		return
+	}
+	m.tally.detaches++
+	m.s.log.Warn("the mirror is detached, and is incomplete until it has caught up", "backend", m.place.backend, "because", why)
+	if m.s.options.Now()-m.attachedAt > lastSwitchRetry {
+		m.attachTries = 0
+	}
+	if errors.Is(why, errSlow) {
+		m.putOffAttaching()
+	}
+}
+
+func (m *mirror) putOffAttaching() {
+	m.attachAt = m.s.options.Now() + doubled(firstSwitchRetry, lastSwitchRetry, m.attachTries)
+	m.attachTries++
+}
+
+// resume attaches the way back before a start takes any write, if the mirror held all that was acknowledged
+// up to a sync number. Otherwise a release that crashes soon after each start would leave it incomplete.
+// A mirror on another disk is left to the background, since that disk may hang.
+func (m *mirror) resume(sequence uint64) {
+	s, r := m.s, m.s.current()
+	if _, linked := s.options.driver(r.mirror.backend); !linked || !r.wayBack || r.paused || r.mismatch != "" || r.mirror.parent != r.authority.parent {
+		return
+	}
+	err := m.beginSession(r.mirror, sequence)
+	if err == nil && m.complete {
+		err = m.attach(nil)
+	}
+	if err != nil && !errors.Is(err, errGaveUp) && !s.awaitsRepair(err) {
+		m.fail(err)
+	}
+}

@@ -1,0 +1,160 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// A snapshot is written to one backend, and put into the other as it is finished: by a
+// hard link if they can share the file, and otherwise by a copy that is read back. So the mirror
+// has it before any state names it, and a switch need wait for no snapshot that is being written.
+
+// sharePatience is how long a snapshot waits for the other backend to take one chunk.
+const sharePatience = 5 * time.Second
+
+var errLeftBehind = fmt.Errorf("the store has switched backends since the snapshot began: %w", ErrBusy)
+
+// arrival is how a snapshot has come into a backend.
+type arrival int
+
+const (
+	arriving arrival = iota + 1
+	written
+	copied // and read back from the device
+	linked
+)
+
+// hasWhole reports whether a snapshot is known to have arrived. It needs mu.
+func (i *instance) hasWhole(id backend.BlobID) bool { return i != nil && i.arrivals[id] > arriving }
+
+// share puts a finished snapshot into the other backend. It fails only if the authority is then without it.
+func (w *SnapshotWriter) share(home *instance) error {
+	s := w.s
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	home.arrivals[w.id] = written
+	other := s.authority
+	if home == other {
+		other = s.follower
+	}
+	if other != nil && (other == s.authority || s.ledger.watched && !s.current().paused && !other.closing && other.stalled == 0) {
+		s.sendSnapshot(backend.Blob{BlobID: w.id, Chunks: w.chunks}, home, other)
+	}
+	if !s.authority.hasWhole(w.id) || s.hold != nil && s.hold.replacing != nil && !s.follower.hasWhole(w.id) {
+		return errLeftBehind
+	}
+	h := s.blobs.held[w.id]
+	h.home, h.unfinished, h.unsaved = s.authority, false, !w.released
+	return nil
+}
+
+// sendSnapshot returns once the snapshot has arrived, has failed to, or has stalled. It needs mu, and lets go of it meanwhile.
+func (s *Store) sendSnapshot(blob backend.Blob, from, to *instance) {
+	to.blobs[blob.BlobID], to.arrivals[blob.BlobID] = true, arriving
+	s.holdBlob(blob.BlobID)
+	from.users++
+	to.users++
+	progress, stalled := make(chan struct{}, 1), false
+	send := func() {
+		defer close(progress)
+		defer s.giveBack(from)
+		defer s.giveBack(to)
+		how, err := transferBlob(blob, from, to, func() { signal(progress) })
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		to.arrivals[blob.BlobID] = how
+		if to == s.follower {
+			to.fault = cmp.Or(to.fault, err)
+		}
+		if stalled {
+			to.stalled--
+		}
+		s.letGo(blob.BlobID)
+	}
+	running := s.running
+	s.mu.Unlock()
+	if running {
+		go send()
+	} else {
+		send()
+	}
+	for more := true; more; {
+		select {
+		case _, more = <-progress:
+		case <-time.After(sharePatience):
+			more = false
+		}
+	}
+	s.mu.Lock()
+	if stalled = to.arrivals[blob.BlobID] == arriving; stalled {
+		to.stalled++
+	}
+}
+
+// transferBlob returns only the receiver's errors. If the sender cannot be read, the snapshot just does not arrive.
+func transferBlob(blob backend.Blob, from, to *instance, progressed func()) (arrival, error) {
+	if ok, err := linkBlob(blob, from, to); err != nil {
+		return 0, err
+	} else if ok {
+		return linked, nil
+	}
+	for n := range blob.Chunks {
+		ours, err := from.Chunk(blob.BlobID, n)
+		if err != nil {
+			return 0, nil //nolint:nilerr // the store has noted any damage
+		}
+		if err := to.AppendChunk(blob.BlobID, n, ours); err != nil {
+			return 0, spoiling(err)
+		}
+		theirs, err := readMirrorChunk(to, blob.BlobID, n)
+		if err == nil {
+			err = compareChunks(blob.BlobID, n, ours, theirs)
+		}
+		if err != nil {
+			return 0, err
+		}
+		to.store.budget.Spend(len(theirs))
+		progressed()
+	}
+	return copied, nil
+}
+
+// linkBlob gives one backend the other's file of a snapshot, if the two can share it.
+func linkBlob(blob backend.Blob, from, to *instance) (bool, error) {
+	if from.sharer == nil || to.sharer == nil {
+		return false, nil
+	}
+	file, err := from.sharer.BlobFile(blob.BlobID)
+	if err != nil || file.Blob != blob {
+		return false, nil //nolint:nilerr // a copy finds out whether it is superseded or damaged
+	}
+	if err = to.sharer.LinkBlob(file); errors.Is(err, backend.ErrNotLinked) {
+		return false, nil
+	}
+	return err == nil, spoiling(err)
+}
+
+// sharesFile reports whether the mirror's file of a snapshot is the authority's.
+func (m *mirror) sharesFile(id backend.BlobID) bool {
+	if m.s.authority.sharer == nil || m.sharer == nil {
+		return false
+	}
+	ours, ourErr := m.s.authority.sharer.BlobFile(id)
+	theirs, theirErr := m.sharer.BlobFile(id)
+	return ourErr == nil && theirErr == nil && disk.SameFile(m.s.options.FS, ours.Path, theirs.Path)
+}
+
+// mirrorHasUnsavedSnapshots reports whether the mirror has every snapshot that a write may be about to name. It needs mu.
+func (s *Store) mirrorHasUnsavedSnapshots() bool {
+	for id, h := range s.blobs.held {
+		if h.unsaved && !s.ledger.names(id) && !s.follower.hasWhole(id) {
+			return false
+		}
+	}
+	return true
+}
