@@ -62,7 +62,7 @@ func (r *rig) churnHeavily(n int) {
 		if g := backend.GroupID(1 + r.rng.IntN(r.groups)); r.replica(g).Kind != "" {
 			r.write(r.extend(g, 1+r.rng.IntN(8), r.rng.IntN(20_000)))
 		}
-		r.pass(idleTime / 4)
+		r.pass(lazySyncTime / 4)
 	}
 	if err := r.Status().Err; err != nil {
 		r.t.Fatal(err)

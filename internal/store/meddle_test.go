@@ -52,7 +52,6 @@ func noOrderOfCommandsLosesAWriteOrRaisesAFalseAlarm(t *testing.T, shares bool) 
 	r.options.Now = nil
 	r.open()
 	for life := range lives {
-		r.rereadBytes = int64(life % 2 * rereadBytes)
 		r.Run()
 		stopReading, stopMeddling := readAllTheTime(r), meddle(r, life)
 		for r.Status().Switches < 2 && !t.Failed() {

@@ -95,7 +95,6 @@ func switchingToAndFroWhileLogsAreRewrittenLosesAndRevivesNothing(t *testing.T, 
 	r.options.Now = nil
 	r.open()
 	r.Run()
-	r.rereadBytes = 0
 	rounds := 10
 	if long {
 		rounds = 2000
@@ -204,7 +203,7 @@ func TestAQueueThatOverflowsCostsOnlyARead(t *testing.T) {
 	r.must(r.Pause())
 	for range 5 {
 		r.write(r.extend(1, 4, 1<<20))
-		if r.Work(); r.Status().MirrorLagBytes > maxTailBytes {
+		if r.Work(); r.Status().MirrorLagBytes > 16<<20 {
 			t.Fatalf("the queue is unbounded: %+v", r.Status())
 		}
 	}

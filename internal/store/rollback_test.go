@@ -23,7 +23,7 @@ func switched(t *testing.T) *rig {
 // idle lets the mirror catch up and be verified, as it does soon after the last write.
 func (r *rig) idle() {
 	r.drain()
-	r.pass(idleTime)
+	r.pass(verifyInterval)
 	r.drain()
 }
 
@@ -49,7 +49,7 @@ func TestTheOldReleaseTakesUpAMirrorAsItIsOnlyIfThatIsProvablyComplete(t *testin
 		{"a kill when idle", true, func(r *rig) { r.idle(); r.crash(false) }},
 		{"a kill after a write", false, func(r *rig) { r.idle(); r.write(r.extend(1, 1, 1)); r.crash(false) }},
 		{"a kill after a vote", false, func(r *rig) { r.idle(); r.write(r.replace(1, 11, 0, 0)); r.crash(false) }},
-		{"a kill before the last write was verified", false, func(r *rig) { r.drain(); r.must(r.mirror.settle()); r.crash(false) }},
+		{"a kill before the last write was verified", false, func(r *rig) { r.drain(); r.must(r.mirror.sync()); r.crash(false) }},
 		{"a power loss when idle", false, func(r *rig) { r.idle(); r.reboot() }},
 		{"a clean stop, and a run without the mirror", false, func(r *rig) {
 			r.stopCleanly()

@@ -57,7 +57,6 @@ func TestASnapshotThatCannotBeLinkedIsCopied(t *testing.T) {
 
 func TestASharedSnapshotIsReadFromTheDeviceAndItsDamageIsTheAuthoritys(t *testing.T) {
 	r := sharing(t)
-	r.rereadBytes = 0
 	r.migrate("pebble")
 	chunk, _ := r.model.Chunk(backend.BlobID{Group: 1, Number: r.snapshot(1, 5000).Blob}, 0)
 	r.loseSector(r.current().authority, chunk[1000:1100])
@@ -66,7 +65,6 @@ func TestASharedSnapshotIsReadFromTheDeviceAndItsDamageIsTheAuthoritys(t *testin
 	if s := r.Status(); s.Authority != "pebble" || s.Mismatch != "" || len(r.Damage()) != 1 {
 		t.Fatalf("%+v, with damage %v", s, r.Damage())
 	}
-	r.pass(firstGate)
 	r.snapshot(1, 5000) // as the replica would
 	r.reach(Following)
 	r.check()

@@ -100,7 +100,6 @@ func TestSnapshotsAreRefusedOnlyForAWhileWhenTheSwitchCannotCome(t *testing.T) {
 	r.drain()
 	_, err := r.CreateSnapshot(2)
 	r.wantErr(err, ErrBusy)
-	r.pass(firstGate)
 	r.drain()
 	r.write(r.create(2, 1, 1))
 	if r.snapshot(2, 10); r.Status().Stage != Switching {
@@ -133,7 +132,6 @@ func TestASupersededSnapshotStaysReadableAcrossASwitchAndADrop(t *testing.T) {
 func TestTheWayBackReadsOnlyWhatIsNew(t *testing.T) {
 	t.Parallel()
 	r := started(t)
-	r.rereadBytes = 0 // as for a large store
 	r.write(r.create(1, 500, 100))
 	r.migrate("twin")
 	r.write(r.extend(1, 500, 100))

@@ -157,7 +157,7 @@ func TestAMismatchIsNotHiddenByWhatWasVerifiedBeforeIt(t *testing.T) {
 }
 
 func TestTheFileVerifiedKeepsItsBytes(t *testing.T) {
-	v := verified{pair: 1, checksum: "c", equalAt: 2, groups: map[backend.GroupID]verifiedGroup{
+	v := verified{mirror: 1, groups: map[backend.GroupID]verifiedGroup{
 		3: {checked: 4, blob: math.MaxUint8, sums: digests{{first: 1, last: 4, bytes: 5, sum: entrySum{6}}}},
 	}}
 	const golden = "41464c4f41545631" + "01016302" + "01" + "0304ff01" + "01010405" + // magic, pair, checksum, equal at, a group, a range

@@ -188,7 +188,7 @@ func (r *rig) rot(p place, data []byte) {
 
 func TestABitThatRotsAfterVerificationIsFound(t *testing.T) {
 	for name, look := range map[string]func(*rig){
-		"by Verify":                  func(r *rig) { r.rereadBytes = 0; r.must(r.Verify()) },
+		"by Verify":                  func(r *rig) { r.must(r.Verify()) },
 		"before a small store moves": func(r *rig) { r.must(r.Migrate("flat", "")) },
 		"after a restart":            func(r *rig) { r.stopCleanly(); r.open() },
 	} {
