@@ -36,6 +36,8 @@ type host struct {
 	held    bool
 	runtime *disk.Sim
 	backups []backup // of its own volume
+	// attachedOn is the volume of the last process, if that ended with its way back attached, and neither the power nor the disk has failed since.
+	attachedOn *volume
 	// greeted is set once the call that founds the cluster has reached the host, or if it never will.
 	greeted bool
 	// everPinned has the highest floors that any store has had under this id.
@@ -117,7 +119,9 @@ func (h *host) loseMark() {
 func (h *host) onOp(op disk.Op) error {
 	if h.stepsToCrash > 0 && op.Kind.Changes() {
 		h.stepsToCrash--
-		h.dying = h.stepsToCrash == 0
+		if h.dying = h.stepsToCrash == 0; h.dying && h.running != nil {
+			h.running.noteWayBack()
+		}
 	}
 	if h.dying {
 		return disk.ErrCrashed
@@ -234,6 +238,12 @@ func (h *host) crash(how ending) {
 // end cleans up after a process, and has the next one start.
 func (h *host) end(how ending) {
 	w, p := h.world, h.running
+	if p != nil {
+		p.noteWayBack()
+	}
+	if how != killed || h.hadError {
+		h.attachedOn = nil
+	}
 	h.running, h.instances = nil, nil
 	h.life++
 	h.dying, h.hadError, h.pausedUntil = false, false, 0

@@ -32,6 +32,7 @@ type process struct {
 	roundAt                time.Duration
 	flushing               bool
 	exiting                bool // a planned restart is under way
+	ending                 bool // its status counts no more
 
 	peers       map[backend.HostID]*peer
 	connections []*connection
@@ -236,9 +237,9 @@ func (p *process) emptyInbox() {
 
 // flush is the store's writer.
 func (p *process) flush() {
-	p.flushing, p.writing = false, true
+	p.flushing, p.writingTo = false, p.store.Status().Authority
 	wrote := p.store.Flush()
-	p.writing = false
+	p.writingTo = ""
 	if wrote && p.store.Err() == nil {
 		p.acknowledged()
 	}
@@ -266,6 +267,7 @@ func (p *process) stop() {
 	p.emptyInbox()
 	p.shard.Stop()
 	p.flush()
+	p.noteWayBack()
 	_ = p.store.Close() // whatever it leaves is checked at the next start
 	for _, job := range p.jobs {
 		job.Run()

@@ -27,8 +27,8 @@ type record struct {
 	lastHeld map[backend.GroupID]backend.Incarnation
 	floors   map[string]backend.Level
 
-	// writing is set during the writer's step. At other times a batch is for the mirror.
-	writing bool
+	// writingTo names the authority during the writer's step. Any other batch is for the mirror.
+	writingTo string
 	// mirroring is set during a step of the mirror's work.
 	mirroring bool
 	instances map[string]backend.Backend // the last opened of each backend
@@ -61,8 +61,9 @@ type watched struct {
 func (h *host) watchedDrivers(r *release) (drivers []backend.Driver) {
 	h.instances = map[string]backend.Backend{}
 	for _, d := range r.Backends {
-		drivers = append(drivers, backend.Driver{Name: d.Name, SharesBlobs: d.SharesBlobs, Open: func(o backend.Options) (backend.Backend, error) {
-			b, err := d.Open(o)
+		open := d.Open
+		d.Open = func(o backend.Options) (backend.Backend, error) {
+			b, err := open(o)
 			if err != nil {
 				return nil, err
 			}
@@ -70,16 +71,16 @@ func (h *host) watchedDrivers(r *release) (drivers []backend.Driver) {
 				h.instances[d.Name] = b
 			}
 			return watched{b, b.(backend.Sharer), h, d.Name}, nil
-		}})
+		}
+		drivers = append(drivers, d)
 	}
 	return drivers
 }
 
 func (b watched) Apply(batch backend.Batch) error {
-	if b.host.writing {
+	if b.name == b.host.writingTo {
 		b.host.doubtful = append(b.host.doubtful, batch.Updates...)
-	}
-	if b.name == newBackend && b.host.mirroring {
+	} else if b.name == newBackend && (b.host.mirroring || b.host.writingTo != "") {
 		batch = b.host.maybeGarble(batch)
 	}
 	return b.Backend.Apply(batch)
@@ -99,7 +100,7 @@ func (b watched) AppendChunk(blob backend.BlobID, n int, chunk []byte) error {
 
 func (b watched) Sync() error {
 	err := b.Backend.Sync()
-	if b.host.writing && err == nil {
+	if b.name == b.host.writingTo && err == nil {
 		b.host.synced = len(b.host.doubtful)
 	}
 	return err
@@ -287,6 +288,7 @@ func (h *host) checkRecovery(st *store.Store) {
 	for _, r := range st.Replicas() {
 		h.checkIncarnation(&r, h.stored[r.Group].Last)
 	}
+	h.checkStandingsKept(found, withDoubtful)
 	h.judgeLoss(found, whole, best)
 	h.noteFloors(st)
 	for _, u := range h.doubtful { // damage elsewhere in the log may keep these from being read back

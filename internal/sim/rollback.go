@@ -13,7 +13,34 @@ import (
 func (w *world) crashIntoOldRelease() {
 	if p := w.victim().running; p != nil && p.store.Status().Authority == newBackend {
 		p.host.release = w.oldest()
-		p.crash(pick(w, killed, rebooted))
+		if w.chance(0.3) {
+			p.stepsToCrash = 1 + w.random.IntN(20)
+		} else {
+			p.crash(pick(w, killed, rebooted))
+		}
+	}
+}
+
+// noteWayBack takes the last status that a process could have shown.
+func (p *process) noteWayBack() {
+	if p.ending {
+		return
+	}
+	p.ending, p.attachedOn = true, nil
+	if st := p.store.Status(); st.MirrorAttached && st.Mirror == oldBackend {
+		p.attachedOn = p.volume
+	}
+}
+
+// hasWayBack reports whether the old release must be able to take the store as it is.
+func (h *host) hasWayBack() bool { return h.attachedOn == h.volume && !h.replaced && !h.flipped }
+
+// checkStandingsKept is for a start. A kill costs no replica its standing, whichever backend the host returns on.
+func (h *host) checkStandingsKept(found, withDoubtful replicas) {
+	for _, g := range h.world.groups {
+		if had := min(h.stored[g.id].Standing, withDoubtful[g.id].Standing); h.hasWayBack() && found[g.id].Standing < had {
+			h.world.fail("host %d was killed with its mirror attached, and was %v in group %d, and is now %v", h.id, had, g.id, found[g.id].Standing)
+		}
 	}
 }
 
@@ -27,8 +54,11 @@ func (h *host) goBackOrForward() {
 	// The old release cannot read the authority, and on a full disk the new one cannot copy it.
 	// With the operator's flag either may then take up a mirror that is stale, which is a loss.
 	tool := pick(w, w.newest(), w.oldest())
-	o := h.toolOptions(tool)
-	if o.AllowStale = (tool == w.oldest() || h.full) && w.chance(0.7) && h.mayLose(false); o.AllowStale {
+	o, flagRate := h.toolOptions(tool), 0.7
+	if h.hasWayBack() {
+		flagRate = 0.1
+	}
+	if o.AllowStale = (tool == w.oldest() || h.full) && w.chance(flagRate) && h.mayLose(false); o.AllowStale {
 		if h.former, h.undone = nil, false; !h.replaced && !h.flipped {
 			h.takenUp, h.former = true, &holdings{maps.Clone(h.stored), h.withDoubtful(), nil}
 		}
@@ -38,9 +68,14 @@ func (h *host) goBackOrForward() {
 	switch err := store.Rollback(o, oldBackend); {
 	case err == nil:
 		h.note("offline rollback", "by release %q", tool.Name)
+		if h.hasWayBack() && tool == w.oldest() {
+			w.reach("old release takes up an attached mirror without the flag")
+		}
 		if o.AllowStale && w.chance(0.5) {
 			w.inStorm(w.between(ms, w.longestOutage), h.undoTakeUp)
 		}
+	case h.hasWayBack() && !h.dying && !h.hadError && !errors.Is(err, store.ErrFloor):
+		w.fail("host %d was killed with its mirror attached, and release %q cannot go back: %v", h.id, tool.Name, err)
 	case errors.Is(err, store.ErrStale) && !o.AllowStale && (tool == w.oldest() || h.full):
 		w.reach("stale take-up is refused without the flag")
 		h.release = w.newest()
