@@ -103,6 +103,9 @@ func (n *Node) BlankOnDisk() bool {
 	return n.Blank() || max(n.log.synced, n.Snapshot().Index) <= firstPosition.Index
 }
 
+// JoinedLater reports whether the replica was invited as a member that some entry has added. Its group then exists, however little it holds.
+func (n *Node) JoinedLater() bool { return n.since != 0 }
+
 // Founding reports whether, for all this replica knows, the group has yet to commit its first entry in its first term.
 func (n *Node) Founding() bool {
 	return n.term <= firstPosition.Term && n.HeardCommit() <= firstPosition.Index

@@ -32,7 +32,6 @@ func TestOnlyALaterInvitationEndsATombstone(t *testing.T) {
 		if taken := s.replicas[1] != nil; taken != tc.taken {
 			t.Errorf("an invitation %s is taken: %v", tc.name, taken)
 		}
-		s.Receive(&raft.Message{Type: raft.MsgHeartbeat, Group: 1, From: 2, Term: 3, Incarnation: tc.incarnation, Commit: 11})
 		if err := create(s, 1, 1).err; !errors.Is(err, ErrExists) {
 			t.Errorf("after an invitation %s, founding the group gives %v", tc.name, err)
 		}

@@ -204,7 +204,7 @@ func (s *Shard) answerProposer(m *raft.Message) (answer raft.Message, ok bool) {
 
 // mayBeReplacedBy reports whether the replica may be left over from a host's earlier attempt.
 func (r *replica) mayBeReplacedBy(proposer backend.HostID) bool {
-	return r.node.Blank() && (r.node.Empty() || r.node.Members()[0].Host == proposer)
+	return r.node.Blank() && !r.node.JoinedLater() && (r.node.Empty() || r.node.Members()[0].Host == proposer)
 }
 
 func (p *proposer) note(answer *raft.Message) {
