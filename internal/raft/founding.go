@@ -76,6 +76,11 @@ func (n *Node) openLog() {
 			return
 		}
 	}
+	for i := range n.peers {
+		if p := &n.peers[i]; p.mode == installing { // its ticket came from the snapshot, whose acknowledgement is late
+			p.startStreaming(n.termStart)
+		}
+	}
 	n.appendOwn(backend.EntryNoop, backend.FirstLevel, nil)
 }
 

@@ -76,6 +76,18 @@ func TestTheFirstEntryWaitsUntilEveryFounderIsDurablyProven(t *testing.T) {
 	}
 }
 
+// Otherwise a state machine with its own disk would be asked for a copy that nobody wants.
+func TestAFounderThatShowsItsTicketNeedsNoSnapshot(t *testing.T) {
+	w := proposed(t, 3, backend.FirstLevel)
+	w.hold = func(m *Message) bool { return m.Type == MsgSnapshot && m.To == 3 }
+	w.found()
+	w.pass(time.Second)
+	w.hold = func(m *Message) bool { return m.Type == MsgAppendReply && m.From == 3 }
+	w.pass(time.Second)
+	needed, _ := w.at(1).SnapshotNeeded()
+	w.expect(w.at(1).commit == 2 && !needed && w.at(3).log.last == 2, "a heartbeat's reply has shown that host 3 has the first one")
+}
+
 func TestALeaderIsNotMadePublicBeforeTheFirstEntryIsCommitted(t *testing.T) {
 	w, firstEntry := blank(t)
 	w.expect(w.at(1).ServingLeader() == 0 && w.at(1).Status().Leader == 0, "the founding may yet be thrown away")
