@@ -76,6 +76,7 @@ func TestRecoverRefusesAnOlderBackupBesideANewerOne(t *testing.T) {
 	for _, id := range ids(1, 2) {
 		check(t, afloat.ImportStore(afloat.Config{ID: id, Dir: c.Dir(id), RuntimeDir: afloattest.RuntimeDir(t), Release: oldBuild.Release, Kinds: oldBuild.Kinds}, "", &backups[id]))
 		check(t, c.Start(id, oldBuild))
+		c.Accept(id)
 	}
 	wantErr(t, c.Host(1).Group(1).Recover(c.Context()), afloat.ErrInvalid)
 	check(t, c.Host(2).Group(1).Recover(c.Context()))

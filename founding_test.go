@@ -186,6 +186,8 @@ func TestWhatARecoveryReplacesIsSetAside(t *testing.T) {
 	c.Isolate(1)
 	check(t, afloat.ImportStore(afloat.Config{ID: 1, Dir: c.Dir(1), RuntimeDir: t.TempDir(), Release: oldBuild.Release}, "", backup))
 	check(t, c.Start(1, oldBuild))
+	wantErr(t, c.Host(1).Group(1).Recover(c.Context()), afloat.ErrNotAccepted)
+	c.Accept(1)
 	check(t, c.Host(1).Group(1).Recover(c.Context()))
 	wantCount(t, c.Host(1).Group(1), 12)
 }
@@ -247,11 +249,14 @@ func TestAGroupStartsWithTheSnapshotOfTheCallThatSucceeded(t *testing.T) {
 	for _, count := range []uint64{1000, 2000} {
 		go func() { outcomes <- outcome{count, create(ctx, count)} }()
 	}
-	wantErr(t, (<-outcomes).err, afloat.ErrInvalid) // the later of the two has replaced it
 	check(t, c.Start(3, oldBuild))
-	last := <-outcomes
-	check(t, last.err)
-	wantCount(t, c.Host(1).Group(1), last.count)
+	winner, loser := <-outcomes, <-outcomes
+	if winner.err != nil {
+		winner, loser = loser, winner
+	}
+	check(t, winner.err)
+	wantErr(t, loser.err, afloat.ErrExists)
+	wantCount(t, c.Host(1).Group(1), winner.count)
 }
 
 // With fewer than three founders, every peer that is known at the latest call is asked.

@@ -160,9 +160,15 @@ func TestReplicasAgreeAfterARecoveryThatWasCutOff(t *testing.T) {
 	c.Isolate(1)
 	_, err := group(1).Propose(t.Context(), nil)
 	wantErr(t, err, afloat.ErrUnknown)
-	failed := hooks[1].failAll()
+	var snapshots atomic.Int32
+	hooks[1].set(func() error {
+		if snapshots.Add(1) > 1 { // the first is of what is committed
+			return errInjected
+		}
+		return nil
+	})
 	go group(1).Recover(t.Context())
-	c.Eventually("the recovery writes its snapshot", failed)
+	c.Eventually("the recovery writes its snapshot", func() bool { return snapshots.Load() > 1 })
 	c.Kill(1)
 	disks[1].save(3, disks[1].latest)
 
@@ -176,12 +182,12 @@ func TestReplicasAgreeAfterARecoveryThatWasCutOff(t *testing.T) {
 	})
 	c.Kill(2)
 
-	// Host 1 is elected, and is cut off before host 3 has its snapshot.
+	// Host 1 is elected, and is then cut off. It has committed the third write by then if host 3 has caught up.
 	c.Heal()
 	hooks[1].set(func() error { c.Isolate(1); return nil })
 	check(t, c.Start(1, b))
 	c.Eventually("host 1 leads", func() bool { return group(1).Leader() == 1 })
-	time.Sleep(time.Second) // time for a snapshot that it must not take
+	time.Sleep(time.Second) // time for a snapshot of that write, which it must not take sooner
 	c.Isolate(1)
 	hooks[1].clear()
 
@@ -190,7 +196,11 @@ func TestReplicasAgreeAfterARecoveryThatWasCutOff(t *testing.T) {
 	c.Eventually("hosts 2 and 3 serve", func() bool { _, err := group(2).Read(t.Context(), nil); return err == nil })
 	write(t, group(2), 10)
 	c.Heal()
-	waitForCount(t, c, 1, 12)
+	want := countAt(t, group(2))
+	if want != 12 && want != 13 {
+		t.Fatalf("the count is %d after 12 acknowledged writes, and one that may have been applied", want)
+	}
+	waitForCount(t, c, 1, want)
 }
 
 // waitForCount waits until a host answers a read, which it does not while its files are set aside. The first answer must be right.

@@ -226,6 +226,7 @@ func TestABackupHoldsStateThatIsOnItsOwnDisk(t *testing.T) {
 	}
 	check(t, afloat.ImportStore(config, "", &backup))
 	check(t, c.Start(3, c.build))
+	c.Accept(3)
 	check(t, c.Host(3).Group(1).Recover(c.Context()))
 	wantCount(t, c.Host(3).Group(1), 3)
 }

@@ -48,6 +48,7 @@ Tests by someone who had not written it broke it in three ways that have one cau
 
 The probe also overlooked two witnesses. A stale peer's newer log did not count, so of two imported backups the older could be recovered. And hosts that had left the group did not answer, so a replica that the group had left
 behind could replace it with every host up. Any newer log now refuses a recovery, and so does a tombstone beyond the asker's log.
+A second attack added that a replica which has stopped must answer too, and that the survivor's store must be accepted: a recovery had accepted the disk beneath a missing volume by itself.
 
 ## What is left
 A proposer that restarts before the first entry must be called again. If it is called again while a disk with the uncommitted first entry is away, that disk returns as a stranger, and must be emptied.

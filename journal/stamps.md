@@ -21,7 +21,10 @@ was healthy. The one guard, which deleted the files of a replica whose log was e
 
 ## Tentative stamps
 We first held that every stamp names a committed entry, and a leader and `Peek` both relied on that. But a recovery applies its whole log, and can be cut off before the new incarnation is stored.
-The stamps of entries that only a recovery counts as committed now have the top bit of their term set. Such a stamp commits nothing, and no read is answered from its files until the log has borne it out.
+The stamps of entries that only a recovery counts as committed now have the top bit of their term set. Files with such a stamp are set aside when they are next opened, and a recovery first stores a full snapshot, so that they can be made again.
+
+Our first mend kept those files, and distrusted them in the two places that we knew of. A second attack found two more within minutes: a leader with such files and a thin snapshot could never commit, and a second
+recovery preferred them to its own log, which lost an acknowledged write. Files that are half believed need a rule at each use. Files that are never believed need one, and cost a rare operation a second snapshot.
 [The entry on founding](founding.md#what-an-attack-on-recovery-found) has the other option, and why it lost.
 
 ## A query beside a failed Apply

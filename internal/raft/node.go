@@ -157,7 +157,7 @@ func (n *Node) stepWithoutTerm(m *Message) bool {
 	case MsgPreVoteReply:
 		n.onPreVoteReply(m)
 	case MsgProbe:
-		n.onProbe(m)
+		n.AnswerProbe(m)
 	case MsgHello:
 		n.tellIfRemoved(m.From)
 	case MsgRemoved:

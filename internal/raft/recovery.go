@@ -15,10 +15,13 @@ func (n *Node) Probe(token uint64) {
 	}
 }
 
-func (n *Node) onProbe(m *Message) {
+// AnswerProbe works on a node that has stopped or withdrawn too. It may not vote then, but its log may be the newest.
+func (n *Node) AnswerProbe(m *Message) {
 	reply, last := n.reply(m.From, MsgProbeReply), n.log.lastPosition()
 	reply.Token, reply.Commit = m.Token, uint64(n.leader)
-	reply.Index, reply.LogTerm = last.Index, last.Term
+	if reply.Index, reply.LogTerm = last.Index, last.Term; n.halted() {
+		reply.Standing, reply.Ticket = backend.Stale, backend.Ticket{}
+	}
 }
 
 // WeighProbeReply reports whether its sender could count in an election, and whether it has, or has seen, a newer log.
@@ -46,7 +49,7 @@ func (n *Node) Withdraw(wholeLog bool) {
 // RecoveryHeader starts the header of the snapshot from which a withdrawn replica is recovered. Its
 // state may have come to an index, and an application level, that the log has not.
 //
-// The seat is accepted, since an operator has chosen this very store for what it holds.
+// The store must be accepted.
 func (n *Node) RecoveryHeader(stateIndex uint64, stateLevel backend.Level) backend.Snapshot {
 	self, _ := n.members.Find(n.host.ID)
 	at := backend.Position{Index: max(n.log.last, stateIndex) + 1, Term: n.term + 1}

@@ -120,19 +120,18 @@ func TestARecoveredReplicaRemembersWhenItJoined(t *testing.T) {
 	w.expect(w.at(2).RecoveryHeader(0, backend.FirstLevel).Members[0] == backend.Member{Host: 2, Role: backend.Voter, Since: 3}, "the learner votes, and keeps its index")
 }
 
-func TestOnlyALeaderTakesAnEarlierTermsEntryThatWasAppliedForCommitted(t *testing.T) {
+func TestAnEarlierTermsEntryThatWasAppliedIsTakenForCommitted(t *testing.T) {
 	w := founded(t, 3)
 	w.only(1, 2)
 	w.alsoHold(MsgAppendReply)
 	w.propose(1, "x")
 	n, applied := w.at(2), backend.Position{Index: 3, Term: 1}
-	n.WasApplied(applied)
 	w.only(2, 3)
 	w.alsoHold(MsgAppend)
 	w.elect(2)
 	n.WasApplied(backend.Position{Index: 3, Term: 2})
 	n.WasApplied(n.log.lastPosition())
-	w.expect(n.commit == 2, "neither a follower, nor an entry that the log lacks or has only now made, commits anything")
+	w.expect(n.commit == 2, "an entry that the log lacks, or has only now made, commits nothing")
 	n.WasApplied(applied)
 	w.expect(n.commit == 3, "the leader's inherited entry is committed")
 }

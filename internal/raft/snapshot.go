@@ -63,10 +63,10 @@ func (n *Node) SnapshotNeeded() (needed, urgent bool) {
 	return needed, urgent
 }
 
-// WasApplied tells a leader that its state machine applied an entry before it was restarted. That
-// entry was committed, and a leader's log holds every such entry, so it need not commit it again.
+// WasApplied says that the state machine applied an entry before it was restarted.
+// That entry was committed, so if the log holds it, it need not be committed again.
 func (n *Node) WasApplied(at backend.Position) {
-	if n.role == leader && n.commit < at.Index && at.Index < n.termStart && n.log.has(at) {
+	if n.commit < at.Index && (n.role != leader || at.Index < n.termStart) && n.log.has(at) {
 		n.commit, n.changed = at.Index, true
 	}
 }

@@ -45,6 +45,8 @@ type proposer struct {
 	shard  *Shard
 	client background.Client
 	done   []func(error)
+	// offered numbers the first states that callers have given. proposed is the one that was last used.
+	offered, proposed int
 	// blanks has the boot of the last blank replica that each host has told of, in any attempt.
 	blanks map[backend.HostID]uint64
 
@@ -59,7 +61,7 @@ type proposer struct {
 }
 
 // Create founds a group, and calls done once that has committed its first entry, or cannot be founded.
-// A call that may differ from one that is under way replaces it, unless it is too late for that.
+// A call that differs from one that is under way replaces it, unless it is too late for that.
 func (s *Shard) Create(f Founding, done func(error)) {
 	if err := s.checkFounding(&f); err != nil {
 		done(err)
@@ -68,8 +70,8 @@ func (s *Shard) Create(f Founding, done func(error)) {
 	asked := f.hostsToAsk()
 	switch p := s.proposers[f.Group]; {
 	case p == nil:
-	case p.Kind == f.Kind && p.Level == f.Level && slices.Equal(p.Founders, f.Founders) && slices.Equal(p.asked, asked) && p.Snapshot == nil && f.Snapshot == nil:
-		p.done = append(p.done, done)
+	case p.Kind == f.Kind && p.Level == f.Level && slices.Equal(p.Founders, f.Founders) && slices.Equal(p.asked, asked):
+		p.join(f.Snapshot, done)
 		return
 	case p.replica != nil && !p.replica.node.Blank():
 		done(fmt.Errorf("group %d, which this host holds: %w", f.Group, ErrExists))
@@ -77,10 +79,27 @@ func (s *Shard) Create(f Founding, done func(error)) {
 	default:
 		p.end(fmt.Errorf("a later call has described group %d otherwise: %w", f.Group, ErrInvalid))
 	}
-	p := &proposer{Founding: f, shard: s, done: []func(error){done}, blanks: map[backend.HostID]uint64{}, asked: asked}
+	p := &proposer{Founding: f, shard: s, blanks: map[backend.HostID]uint64{}, asked: asked}
 	p.client.Wake = p.advance
+	p.join(f.Snapshot, done)
 	s.proposers[f.Group] = p
 	p.startAttempt()
+}
+
+// join adds a caller, whose first state is used from the next proposal on. If the group
+// is founded with another caller's, this one is told that it exists.
+func (p *proposer) join(snapshot func(io.Writer) error, done func(error)) {
+	if snapshot != nil || p.Snapshot != nil {
+		p.Snapshot = snapshot
+		p.offered++
+	}
+	own := p.offered
+	p.done = append(p.done, func(err error) {
+		if err == nil && p.proposed != own {
+			err = fmt.Errorf("group %d, with the first state of another call: %w", p.Group, ErrExists)
+		}
+		done(err)
+	})
 }
 
 // hostsToAsk begins with the founders. Three would all have to lose their disks to take an old group
@@ -264,6 +283,7 @@ func (p *proposer) propose() {
 		p.startAttempt()
 		return
 	}
+	p.proposed = p.offered
 	state := raft.FirstState(p.Group, p.incarnation, p.Kind, p.Level, founders)
 	if m := s.newMachine(p.Kind, p.Group, p.incarnation); p.Snapshot == nil && m.kind.Open == nil {
 		p.start(state)

@@ -91,9 +91,14 @@ func (m *machine) open() error {
 	if err != nil {
 		return err
 	}
-	if m.kept, err = m.readStamp(encoded); err != nil {
+	kept, err := m.readStamp(encoded)
+	if kept.tentative {
+		err = foreign("a forced recovery that did not end has applied entries to them that may never be committed")
+	}
+	if err != nil {
 		return errors.Join(err, m.close(false))
 	}
+	m.kept = kept
 	return nil
 }
 

@@ -66,7 +66,7 @@ func (r *replica) readyReads(applied uint64, limit int, ready []Read) []Read {
 		if w.question != 0 && w.question <= answered {
 			w.question, w.index = 0, index
 		}
-		if w.question == 0 && w.index <= applied && (r.kept.Index <= applied || w.Stale && !r.kept.tentative) && len(ready) < limit {
+		if w.question == 0 && w.index <= applied && (w.Stale || r.kept.Index <= applied) && len(ready) < limit {
 			r.charge(-w.Bytes())
 			ready = append(ready, w.Read)
 		} else {

@@ -51,7 +51,7 @@ func Recover(random uint64) Task {
 		case r.recovery != own:
 			return raft.Waiting, fmt.Errorf("a later call is recovering the group: %w", ErrInvalid)
 		}
-		if needed, err := r.probe(); !needed || r.busy || r.applied < r.node.Commit() {
+		if needed, err := r.probe(); !needed || !r.mayWithdraw() {
 			return raft.Waiting, err
 		}
 		r.withdraw()
@@ -78,6 +78,8 @@ func (r *replica) probe() (needed bool, err error) {
 		return false, nil
 	case rc.better != 0:
 		return false, fmt.Errorf("host %d has a newer log, or has seen one; recover the group where that is, or stop that host first: %w", rc.better, ErrInvalid)
+	case !h.Accepted: // it may be the disk beneath a volume that holds more
+		return false, raft.NotAccepted([]backend.HostID{h.ID})
 	}
 	return true, nil
 }
@@ -98,14 +100,30 @@ func (r *replica) onProbeReply(m *raft.Message) {
 	}
 }
 
-// withdraw leaves the old incarnation. Any entry of the log may have been acknowledged, so all are now applied.
-// The exception is a state machine whose files end with an entry that the log lacks, as after a power
-// loss. Those files hold more than the log does, and the log's last entries may be ones that were replaced.
+// mayWithdraw brings the state machine as far as is known to be committed. What it is given after that spoils
+// its files, unless the recovery ends. So the store must first have all that is needed to make them again.
+func (r *replica) mayWithdraw() bool {
+	if r.node.WasApplied(r.kept.Position); r.busy || r.applied < r.node.Commit() {
+		return false
+	}
+	if r.machine.kind.Sync == nil || r.filesOutrunLog() || r.node.Commit() == r.node.Last() {
+		return true
+	}
+	r.keepFull()
+	current := r.node.Snapshot()
+	return !current.Thin && r.shard.store.HasSaved(r.group, current.Blob)
+}
+
+// filesOutrunLog reports whether the state machine's files end with an entry that the log lacks, as after a
+// power loss. Those files hold more than the log does, and the log's last entries may be ones that were replaced.
+func (r *replica) filesOutrunLog() bool { return r.kept.Index > r.node.Commit() }
+
+// withdraw leaves the old incarnation. Any entry of the log may have been acknowledged, so all are now applied, unless the files hold more.
 func (r *replica) withdraw() {
 	r.shard.config.Logger.Warn("recovering the group by force; writes that this replica lacks are lost", "group", r.group)
 	r.recovery.firstTentative = r.node.Commit() + 1
 	r.machine.firstTentative = r.recovery.firstTentative
-	r.node.Withdraw(r.kept.Index <= r.node.Commit() || r.node.Has(r.kept.Position))
+	r.node.Withdraw(!r.filesOutrunLog())
 	r.keptQuestion = 0
 	r.failProposals(r.refusal(), func(*Proposal) bool { return true })
 	r.failReads(r.refusal(), func(*waitingRead) bool { return true })

@@ -305,7 +305,7 @@ func TestARecoveryStopsOnceItHearsALeaderAndLeavesNothingThatIsBelieved(t *testi
 
 	c.cutOff(1)
 	c.crash(t, 1)
-	if read := c.read(1, Read{Stale: true}); read.given || tentative.state != "abnever" {
+	if read := c.read(1, Read{Stale: true}); string(read.result.Data) != "" || tentative.state != "abnever" {
 		t.Fatalf("with the files %+v, a stale read has ended with %+v", tentative, read)
 	}
 	c.hold = nil

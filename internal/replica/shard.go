@@ -159,6 +159,8 @@ func (s *Shard) Receive(m *raft.Message) {
 		return
 	}
 	switch {
+	case m.Type == raft.MsgProbe:
+		r.node.AnswerProbe(m)
 	case r.node.Withdrawn() && m.Type.FromLeader(): // the snapshot may take minutes
 		r.abortRecovery(fmt.Errorf("host %d has come to lead the group", m.From))
 	case r.failure != nil || r.node.Withdrawn():

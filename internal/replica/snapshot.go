@@ -178,9 +178,9 @@ func (r *replica) restore() {
 	r.busy, r.loaded, r.marks, r.bytesAtSnapshot = true, nil, nil, r.logBytes
 	// The store of a stale replica is not the one that the state machine's files were made from. If it
 	// has the state itself, as after an import, then that is the state that it is meant to have.
-	// One that is being refilled keeps the files, which may be the last copy of the state.
+	// One that is being refilled keeps the files, which may be the last copy of the state. So does one that was taken up stale, since that can be undone.
 	believedUpTo := uint64(math.MaxUint64)
-	if r.found && r.node.Standing() == backend.Stale && !header.Thin {
+	if r.found && r.node.Standing() == backend.Stale && !header.Thin && !r.shard.store.KeepsFormerAuthority() {
 		believedUpTo = r.node.Last()
 	}
 	var fault error

@@ -20,7 +20,7 @@ import (
 // that term at that index, and the group must have committed that far when the files were opened.
 //
 // The one exception is a forced recovery, which applies the whole log. If it is cut off, the files end with
-// an entry that may never be committed. Such a stamp is tentative: it proves nothing, and must be borne out first.
+// an entry that may never be committed. Such a stamp is tentative, and fails the first check.
 //
 // Files that fail a check are set aside, and the replica goes on as if it had lost them.
 

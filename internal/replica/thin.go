@@ -75,7 +75,7 @@ func (r *replica) keepFullForFollowers() {
 	if t := r.taking; urgent && t != nil && t.writer != nil && t.endHurry == nil && r.node.Snapshot().Thin {
 		t.endHurry = r.shard.store.Hurry()
 	}
-	if needed && !r.busy && !r.kept.tentative {
+	if needed && !r.busy {
 		// No snapshot can be taken until the log is applied as far as the machine has come,
 		// and a new leader may be unable to commit until the follower has that snapshot.
 		r.node.WasApplied(r.kept.Position)

@@ -21,7 +21,7 @@ type files struct {
 	group       backend.GroupID
 	incarnation backend.Incarnation
 	stampedAt   uint64
-	// tentative means that a recovery has applied entries to them which were not committed.
+	// tentative means that a recovery has applied entries to them which it did not know to be committed.
 	tentative bool
 }
 
@@ -48,6 +48,9 @@ func (p *process) setAside(id backend.GroupID) error {
 	case last != nil && last.foreign:
 		w.reach("another history's files are set aside")
 	case f.tentative:
+		if st, err := p.shard.Status(id); err == nil && st.ThinSnapshot {
+			w.fail("host %d sets aside the files that a recovery of group %d has left, and its snapshot is thin", p.id, id)
+		}
 		w.reach("files of a recovery that was given up are set aside")
 	case last != nil && last.aheadOfStaleStore:
 		w.reach("files that are ahead of a stale store are set aside")

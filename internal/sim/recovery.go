@@ -132,6 +132,8 @@ func (g *group) recoverFrom(survivor *host) *group {
 		err := survivor.attemptTask(g, "recovery", replica.Recover(w.random.Uint64()))
 		if errors.Is(err, errDied) {
 			w.await(healingTime, survivor.amiss) // only its next start shows what it had stored
+		} else if errors.Is(err, raft.ErrNotAccepted) {
+			w.acceptAll()
 		}
 		switch stored := w.group(g.id) != g; {
 		case err == nil && !stored:
@@ -192,6 +194,7 @@ func (m *machine) applyTentatively(cmd replica.Command, a *attempt, result uint6
 		e = e.previous
 	}
 	if e.committedIn != 0 {
+		m.tentative = m.tentative || st.Stopped != "" // the survivor may not know that it is committed
 		return false
 	}
 	if st.Stopped == "" || !e.carries(cmd.Data) {

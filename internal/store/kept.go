@@ -25,10 +25,11 @@ type kept struct {
 	boot uint64
 }
 
-// keepAuthority makes the mirror the authority, and keeps the former one. Any that was kept
-// earlier can count no more: only this one knows which promises were made after it.
+// KeepsFormerAuthority reports whether a stale take-up can still be undone.
+func (s *Store) KeepsFormerAuthority() bool { return len(s.current().kept) > 0 }
+
+// keepAuthority makes the mirror the authority, and keeps the former one.
 func (r *record) keepAuthority(sequence uint64) {
-	r.lowerKept(backend.Stale)
 	r.kept = append(r.kept, kept{r.authority, backend.Proven, sequence, r.boot})
 	r.authority, r.mirror, r.checksum = r.mirror, place{}, ""
 	r.dropMirror()
@@ -162,17 +163,28 @@ func (s *Store) keptStatus(r *record) (list []status.Kept) {
 	return list
 }
 
-// undoTakeUp copies the replicas of the newest former authority on a backend, with their
-// standings, over those that are still stale. It does nothing if no such backend is kept.
+// undoTakeUps copies the replicas of the former authorities, with their standings, over those that are
+// still stale. It goes from the newest back to the oldest on a backend, and does nothing if none is on that.
 //
 // Those have promised nothing since the take-up, so to their groups the host has merely been
-// down. Every other replica, and all of STORE, stay as they are, so nothing newer is forgotten.
-// Each group is one atomic batch and the kept backend is only read, so this can be run again after a crash.
-func (s *Store) undoTakeUp(name string) error {
-	i := s.current().lastKept(name)
-	if i < 0 {
-		return nil
+// down. Every other replica, and the floors, stay as they are, so nothing newer is forgotten.
+// Each group is one atomic batch and a kept backend is only read, so this can be run again after a crash.
+func (s *Store) undoTakeUps(name string) (err error) {
+	all, u := s.current().kept, undoing{limit: backend.Proven, later: map[backend.GroupID][]*backend.State{}}
+	oldest := slices.IndexFunc(all, func(k kept) bool { return k.backend == name })
+	for i := len(all) - 1; oldest >= 0 && i >= oldest && err == nil; i-- {
+		err = s.undoTakeUp(i, &u)
 	}
+	return err
+}
+
+// undoing is what the newer former authorities have shown: only they know which promises were made after an older one.
+type undoing struct {
+	limit backend.Standing
+	later map[backend.GroupID][]*backend.State
+}
+
+func (s *Store) undoTakeUp(i int, u *undoing) error {
 	k := s.current().kept[i]
 	former, _, err := s.openInstance(k.place, readOnly)
 	if err != nil {
@@ -183,8 +195,8 @@ func (s *Store) undoTakeUp(name string) error {
 	if err != nil {
 		return err
 	}
-	if former.Sequence() < k.sequence {
-		k.limit = backend.Stale
+	if u.limit = min(u.limit, k.limit); former.Sequence() < k.sequence {
+		u.limit = backend.Stale
 	}
 	// This tool may not see the mark. The next start then holds the kept backend's sync number against it.
 	if err := s.skipTo(former.Sequence()); err != nil {
@@ -199,8 +211,12 @@ func (s *Store) undoTakeUp(name string) error {
 	}
 	var first error // one replica that cannot come back is no reason to leave the others
 	for _, replica := range replicas {
-		if err := s.restore(former, replica, k.limit); err != nil && first == nil {
-			first = fmt.Errorf("the replica of group %d cannot be brought back from %s, which is still kept: %w", replica.Group, name, err)
+		movedOn := slices.ContainsFunc(u.later[replica.Group], func(later *backend.State) bool { return !mayReplace(&replica.State, later) })
+		if u.later[replica.Group] = append(u.later[replica.Group], &replica.State); movedOn {
+			continue
+		}
+		if err := s.restore(former, replica, u.limit); err != nil && first == nil {
+			first = fmt.Errorf("the replica of group %d cannot be brought back from %s, which is still kept: %w", replica.Group, k.backend, err)
 		}
 	}
 	return first
@@ -242,6 +258,9 @@ func (s *Store) restore(former *instance, want backend.Replica, limit backend.St
 				err = s.authority.AppendChunk(id, n, chunk)
 			}
 		}
+	}
+	if err == nil {
+		err = s.DropMirror() // it was made from the stale replicas, and no sync number will show what it lacks
 	}
 	if err != nil {
 		return err

@@ -176,3 +176,8 @@ func (s *Store) savedState(g backend.GroupID) *backend.State {
 	}
 	return nil
 }
+
+// HasSaved reports whether a group's durable state names a blob.
+func (s *Store) HasSaved(g backend.GroupID, blob uint64) bool {
+	return extent{state: s.savedState(g)}.blob().Number == blob
+}

@@ -35,7 +35,7 @@ func Rollback(o Options, to string) error {
 		if err := s.startOffline(); err != nil {
 			return err
 		}
-		return s.undoTakeUp(to)
+		return s.undoTakeUps(to)
 	})
 	if err != nil {
 		return err

@@ -315,7 +315,7 @@ func TestAnUndoTrustsTheKeptBackendNoMoreThanAStartWould(t *testing.T) {
 	}
 }
 
-func TestASecondStaleTakeUpKeepsBothBackendsAndTheFirstCountsNoMore(t *testing.T) {
+func TestASecondStaleTakeUpKeepsBothBackendsAndTheLaterOneComesBack(t *testing.T) {
 	r := newRig(t, 1, "flat", "twin", "triplet")
 	r.open()
 	r.write(r.create(1, 5, 10), r.create(2, 5, 10))
@@ -327,13 +327,11 @@ func TestASecondStaleTakeUpKeepsBothBackendsAndTheFirstCountsNoMore(t *testing.T
 		r.open()
 	}
 	r.stopCleanly()
-	if Rollback(r.tool(), "twin") == nil {
-		t.Error("a replica came back that has made promises since")
-	}
-	r.open()
-	r.wantStanding(backend.Stale)
-	r.drain()
 	r.wantFolders("flat", "triplet", "twin")
+	r.must(Rollback(r.tool(), "twin"))
+	r.open()
+	r.wantStanding(backend.Proven)
+	r.check() // so group 1 is not the one on twin, which has made promises since
 }
 
 func TestAKeptBackendThatCannotBeReadIsNotLetGo(t *testing.T) {
