@@ -76,6 +76,11 @@ func (n *Node) openLog() {
 			return
 		}
 	}
+	for i := range n.peers {
+		if p := &n.peers[i]; p.mode == installing { // its ticket came from the snapshot, whose acknowledgement is late
+			p.startStreaming(n.termStart)
+		}
+	}
 	n.appendOwn(backend.EntryNoop, backend.FirstLevel, nil)
 }
 
@@ -102,6 +107,9 @@ func (n *Node) Blank() bool {
 func (n *Node) BlankOnDisk() bool {
 	return n.Blank() || max(n.log.synced, n.Snapshot().Index) <= firstPosition.Index
 }
+
+// JoinedLater reports whether the replica was invited as a member that some entry has added. Its group then exists, however little it holds.
+func (n *Node) JoinedLater() bool { return n.since != 0 }
 
 // Founding reports whether, for all this replica knows, the group has yet to commit its first entry in its first term.
 func (n *Node) Founding() bool {
