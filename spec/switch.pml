@@ -2,7 +2,7 @@
  * Mirroring a store onto a second backend and switching to it, there and back, while
  * writes go on and the process is killed or loses power at any step, recovery included.
  * On a stopped store, the old release may also take up its mirror without the authority.
- * It follows writer.go, reconcile.go, verify.go, verified.go, switch.go, rollback.go and
+ * It follows writer.go, dual.go, reconcile.go, verify.go, verified.go, switch.go, rollback.go and
  * open.go in internal/store. Each step below is one system call, or one hold of Store.mu.
  *
  * The store has one group. An entry is the number of the write that made it, which
@@ -14,6 +14,7 @@
  * reported unless a copy was wrong. The one exception is a mirror that was taken up: it may
  * hold less, but then it is stale, and so has no part in any quorum (see standing.pml).
  * Stale or not, no authority ever holds a wrong entry, or lacks the snapshot that it names.
+ * And the way back is open: if the process is killed while the mirror is attached, that mirror is taken up as complete.
  */
 
 /* A log is a number with four bits for each entry. */
@@ -30,11 +31,13 @@ bit record, syncedRecord;       /* the authority that STORE names */
 bit names[2], syncedNames[2];   /* the snapshot, 0 or 1, that each backend's state names */
 byte blobs[2] = 1;              /* a bit for each snapshot that it has */
 bool stale;                     /* the standing in backend 0 */
-byte saved;                     /* VERIFIED: the entries that were found equal */
-bool savedEqual;                /* VERIFIED: the backends were equal, at a sync number */
-bool savedLast;                 /* and that number is the last that was acknowledged */
-bool evidence;                  /* the mark, or STORE after a clean stop, shows which is the last */
-bool stoppedCleanly;
+byte number[2] = 1, syncedNumber[2] = 1;  /* each backend's sync number. A detached mirror's is 0 */
+byte saved, savedEntry;         /* VERIFIED: how many entries were found equal, and the last of them */
+bool inStep;                    /* STORE, after a clean stop with the mirror attached */
+
+/* The mark. It outlives the process, and may outlive a power loss too. */
+bool marked, vouched;
+byte markNumber;
 
 /* The process. */
 mtype = { down, syncedFolder, serving, takingUp,
@@ -47,11 +50,18 @@ bool hold, replacing;
 byte cut;                       /* the entries that the writer's batch keeps */
 byte ledgerLast, ledgerIntact;  /* the account */
 byte want, intact, checked;     /* the shadow. Its have is the mirror's length */
+byte inherited;                 /* the entries that were found in the mirror, and not compared */
+bool attached;
+bool owed, given;               /* the writer's batch has yet to reach the mirror; it has been given to it */
+short owedLog;                  /* what that batch leaves */
+byte owedNumber;
+bool withheld;                  /* the ledger has a change that the mirror was not given */
 
 /* What the outside knows. */
 short acked, inFlight;
 byte writes;
 bool corrupted;
+bool mustBeComplete;            /* the process was killed while the mirror was attached */
 
 #define A      shown[authority]
 #define M      shown[1 - authority]
@@ -70,40 +80,75 @@ bool corrupted;
 
 inline forget() {
 	process = down; writer = idle; mirror = closed; oldRelease = false; authority = 0; target = 0;
-	hold = false; replacing = false; cut = 0; ledgerLast = 0; ledgerIntact = 0; want = 0; intact = 0; checked = 0
+	hold = false; replacing = false; cut = 0; ledgerLast = 0; ledgerIntact = 0; want = 0; intact = 0; checked = 0;
+	inherited = 0; attached = false; owed = false; given = false; owedLog = 0; owedNumber = 0; withheld = false
 }
 
-inline sync(b) { synced[b] = shown[b]; syncedNames[b] = names[b] }
-inline lose(b) { shown[b] = synced[b]; names[b] = syncedNames[b] }
+inline sync(b) { synced[b] = shown[b]; syncedNames[b] = names[b]; syncedNumber[b] = number[b] }
+inline lose(b) { shown[b] = synced[b]; names[b] = syncedNames[b]; number[b] = syncedNumber[b] }
 
-inline mend() {
-#ifndef VERIFIED_OUTLIVES_CUT
-	if
-	:: min(intact, have) < saved -> saved = min(checked, intact); savedEqual = false; savedLast = false
-	:: else
-	fi;
+/* mirror.apply. */
+inline unnumber() {
+#ifndef VERIFIED_OUTLIVES_COPY
+	saved = min(min(saved, checked), intact); savedEntry = (saved > 0 -> at(M, saved - 1) : 0);
 #endif
-	M = upTo(M, intact);
+#ifdef COPY_KEEPS_NUMBER
+	number[other] = number[authority]
+#else
+	number[other] = 0
+#endif
+}
+
+inline noteMended() {
 #ifndef VERDICT_OUTLIVES_CUT
 	checked = min(checked, intact);
 #endif
-	intact = LENGTH
+	inherited = min(inherited, intact); intact = LENGTH
 }
+
+inline mend() { M = upTo(M, intact); unnumber(); noteMended() }
 
 inline follow() {
 	want = ledgerLast; intact = min(intact, ledgerIntact); ledgerIntact = LENGTH;
 	if
-	:: mirror != unrelated -> mend()
+	:: mirror != unrelated && withheld -> mend()
+	:: mirror != unrelated && !withheld -> noteMended()
 	:: else
-	fi
+	fi;
+	withheld = false
 }
+
+/* A detached mirror is left alone until its last batch has reached both it and the ledger. */
+#ifdef CATCH_UP_BESIDE_A_LATE_BATCH
+#define settled true
+#else
+#define settled (!owed && !given)
+#endif
+#define mayWrite (!attached && settled)
+
+/* verified.recall, for backend b. */
+#ifdef VERIFIED_OUTLIVES_CUT
+#define recalled(b) min(saved, length(shown[b]))
+#else
+#define recalled(b) (saved > 0 && sameTerm(at(shown[b], saved - 1), savedEntry) -> saved : 0)
+#endif
+
+#ifdef TAKE_UP_WITHOUT_EVIDENCE
+#define complete(b) (number[b] > 0)
+#elif defined(MARK_WITHOUT_VOUCHING)
+#define complete(b) (inStep || marked && number[b] >= markNumber)
+#elif defined(VOUCHING_WITHOUT_NUMBER)
+#define complete(b) (inStep || marked && vouched)
+#else
+#define complete(b) (inStep || marked && vouched && number[b] >= markNumber)
+#endif
 
 /* lastAgreed trusts the last index at which the terms agree. */
 #define agrees(n) ((n) < min(have, want) && sameTerm(at(A, n), at(M, n)))
 #define agreed    (agrees(2) -> 3 : (agrees(1) -> 2 : (agrees(0) -> 1 : 0)))
 
-#define mayCopy   ((mirror == following || mirror == copying) && have < want && !moved(want))
-#define mayVerify ((mirror == following || mirror == verifying) && checked < have && !moved(have) && \
+#define mayCopy   ((mirror == following || mirror == copying) && mayWrite && have < want && !moved(want))
+#define mayVerify ((mirror == following || mirror == verifying) && checked < min(have, want) && !moved(checked + 1) && (attached || settled) && \
 	upTo(synced[other], checked + 1) == upTo(M, checked + 1))
 
 #ifdef NO_VERIFY
@@ -112,34 +157,41 @@ inline follow() {
 #define equal (have == want && checked >= want && have == length(A) && names[0] == names[1])
 #endif
 
+inline begin() {
+	mirror = unrelated; want = ledgerLast; ledgerIntact = LENGTH; intact = LENGTH; withheld = false;
+#ifndef NUMBER_OUTLIVES_SESSION
+	number[other] = 0;
+#endif
+	sync(other); checked = recalled(other); inherited = have
+}
+
 active proctype store() {
 	do
 	/* Faults. */
-	:: d_step { process != down -> forget() }
-	:: atomic { forget();
-		evidence = stoppedCleanly;
+	:: d_step { process != down -> mustBeComplete = (up -> attached : mustBeComplete); forget() }
+	:: atomic { forget(); mustBeComplete = false;
+		if :: marked = false; vouched = false; markNumber = 0 :: true fi;
 		if :: lose(0) :: sync(0) fi;
 		if :: lose(1) :: sync(1) fi;
 		if :: record = syncedRecord :: syncedRecord = record fi }
 
-	:: d_step { up && writer == idle && savedLast -> forget(); stoppedCleanly = true }
+	:: d_step { up && writer == idle && attached -> sync(other); forget(); inStep = true; mustBeComplete = true }
 
 	/* Rollback, by a release that cannot read backend 1. */
-#ifdef TAKE_UP_WITHOUT_EVIDENCE
-#define complete savedEqual
-#else
-#define complete (savedEqual && savedLast && evidence)
+	:: d_step { process == syncedFolder && record == 1 && complete(0) -> process = takingUp;
+#ifndef TAKE_UP_NOT_SYNCED
+		sync(0)
 #endif
-	:: d_step { process == syncedFolder && record == 1 && complete -> sync(0); process = takingUp }
-	:: d_step { process == syncedFolder && record == 1 && !complete ->
+		}
+	:: d_step { process == syncedFolder && record == 1 && !complete(0) -> assert(!mustBeComplete);
 #ifndef TAKE_UP_UNVERIFIED
-		shown[0] = upTo(shown[0], saved);
+		shown[0] = upTo(shown[0], recalled(0));
 #endif
 #ifndef TAKE_UP_NOT_STALE
 		stale = true;
 #endif
-		sync(0); savedEqual = false; savedLast = false; process = takingUp }
-	:: d_step { process == takingUp -> record = 0; syncedRecord = 0; saved = 0; savedEqual = false; savedLast = false; process = down;
+		number[0] = (number[0] > 0 -> number[0] : 1); sync(0); vouched = false; process = takingUp }
+	:: d_step { process == takingUp -> record = 0; syncedRecord = 0; saved = 0; savedEntry = 0; inStep = false; vouched = false; mustBeComplete = false; process = down;
 #ifdef WITNESS_TAKE_UP
 		assert(stale || length(shown[0]) < LENGTH)
 #endif
@@ -164,8 +216,14 @@ active proctype store() {
 		assert(whole(authority) && !anyWrong(A));
 		assert(A == acked || A == inFlight || authority == 0 && stale);
 		/* A stale replica starts afresh: what it acknowledged before is its peers' to give back. */
-		stale = stale && authority == 1; savedLast = savedLast && A == acked; evidence = true; stoppedCleanly = false;
-		acked = A; inFlight = A; ledgerLast = length(A); process = serving }
+		stale = stale && authority == 1;
+		acked = A; inFlight = A; ledgerLast = length(A); process = serving;
+		/* mirror.resume: a mirror that is complete is not compared again before it is attached. */
+		if
+		:: !oldRelease && complete(other) -> begin(); inherited = 0
+		:: true
+		fi;
+		inStep = false; marked = true; vouched = false; markNumber = number[authority]; mustBeComplete = false }
 
 	/* Store.Flush. The writer ends a hold that it has tired of, unless the switch is decided. */
 #ifdef GIVE_UP_AFTER_DECIDING
@@ -181,64 +239,95 @@ active proctype store() {
 		:: ledgerLast > 1 -> cut = 1
 		:: ledgerLast > 2 -> cut = 2
 		fi;
-		writes++; target = authority; writer = taken }
-	:: d_step { writer == taken -> inFlight = upTo(acked, cut) | writes << 4 * cut;
-		shown[target] = upTo(shown[target], cut) | writes << 4 * cut; writer = applied }
-	:: d_step { writer == applied -> synced[target] = shown[target]; writer = flushed }
-	:: d_step { writer == flushed -> acked = inFlight; savedLast = false;
+		writes++; target = authority; writer = taken; inFlight = upTo(acked, cut) | writes << 4 * cut;
+		if
+		:: attached -> given = true; owed = true; owedLog = inFlight; owedNumber = number[authority] + 1
+		:: else
+		fi }
+	:: d_step { writer == taken -> shown[target] = upTo(shown[target], cut) | writes << 4 * cut; number[target]++; writer = applied }
+	:: d_step { writer == applied -> sync(target); writer = flushed }
+	/* The mirror takes the batch at any time, and it is read back. */
+	:: d_step { owed -> M = owedLog; number[other] = owedNumber; owed = false; owedLog = 0; owedNumber = 0 }
+	:: d_step { owed && !corrupted -> corrupted = true; M = owedLog | WRONG << 4 * (length(owedLog) - 1); number[other] = owedNumber;
+		owed = false; owedLog = 0; owedNumber = 0;
+#ifndef NO_READ_BACK
+		vouched = false; attached = false; mirror = mismatched; hold = false
+#endif
+		}
+	/* The writer waits for it, or detaches it. */
+	:: d_step { writer == flushed && owed -> attached = false }
+#ifdef VOUCH_BEFORE_THE_MIRROR_HAS_IT
+	:: d_step { writer == flushed ->
+#else
+	:: d_step { writer == flushed && !(owed && attached) ->
+#endif
+		acked = inFlight; markNumber = number[authority]; vouched = given && attached; withheld = !given; given = false;
 		ledgerIntact = (cut < ledgerLast -> min(ledgerIntact, cut) : ledgerIntact); ledgerLast = cut + 1;
 		cut = 0; target = 0; writer = idle; assert(A == acked) }
 
-	/* A new snapshot, whose state is synced at once. */
-	:: d_step { up && writer == idle && !hold && names[authority] == 0 ->
-		blobs[authority] = 2; names[authority] = 1; sync(authority); savedLast = false }
+	/* A new snapshot, whose state is synced at once. An attached mirror has been given the snapshot, or is detached. */
+	:: atomic { up && writer == idle && !hold && !owed && names[authority] == 0 ->
+		blobs[authority] = 2; names[authority] = 1; number[authority]++; sync(authority); markNumber = number[authority];
+		if
+		:: attached -> blobs[other] = blobs[other] | 2; names[other] = 1; number[other] = markNumber
+#ifdef ATTACHED_WITHOUT_SNAPSHOT
+		:: attached -> names[other] = 1; number[other] = markNumber
+#endif
+		:: true -> attached = false; vouched = false
+		fi }
 
-	/* The mirror: attach, relate, follow, copy, verify and sync, in any order. */
-	:: d_step { up && !oldRelease && mirror == closed ->
-		mirror = unrelated; want = ledgerLast; ledgerIntact = LENGTH; intact = LENGTH; checked = saved; sync(other) }
+	/* The mirror: open, relate, follow, copy, verify and sync, in any order. */
+	:: d_step { up && !oldRelease && mirror == closed && settled -> begin() }
 	:: d_step { mirror == unrelated && !moved(min(have, want)) ->
 		intact = min(intact, agreed); mend(); stale = false; mirror = following }
 	/* The snapshot comes first, then the state, and the old snapshot goes once that is synced. */
 	:: d_step { mirror == following -> blobs[other] = blobs[other] | 1 << names[authority] }
 #ifdef STATE_BEFORE_SNAPSHOT
-	:: d_step { mirror == following -> names[other] = names[authority] }
+	:: d_step { mirror == following && mayWrite -> names[other] = names[authority]; unnumber() }
 #else
-	:: d_step { mirror == following && ((blobs[other] >> names[authority]) & 1) -> names[other] = names[authority] }
+	:: d_step { mirror == following && mayWrite && ((blobs[other] >> names[authority]) & 1) -> names[other] = names[authority]; unnumber() }
 #endif
 #ifdef SNAPSHOT_DELETED_EARLY
 	:: d_step { mirror == following && blobs[other] == 3 && names[other] == 1 && names[authority] == 1 -> blobs[other] = 2 }
 #else
 	:: d_step { mirror == following && blobs[other] == 3 && syncedNames[other] == 1 && names[authority] == 1 -> blobs[other] = 2 }
 #endif
-	:: d_step { mirror == following -> saved = checked;
-		savedEqual = equal && M == synced[other] && syncedNames[other] == names[other] && whole(other) &&
-			ledgerIntact == LENGTH && writer == idle;
-		savedLast = savedEqual }
-	:: d_step { mirror == unrelated || mirror == following -> follow() }
-	:: d_step { mayCopy -> M = M | at(A, have) << 4 * have }
-	:: d_step { mayCopy && !corrupted -> corrupted = true; M = M | (at(A, have) | WRONG) << 4 * have }
+	:: d_step { mirror == following && checked > 0 && !moved(checked) -> saved = checked; savedEntry = at(A, checked - 1) }
+	:: d_step { (mirror == unrelated || mirror == following) && (attached || settled) -> follow() }
+	:: d_step { mayCopy -> M = M | at(A, have) << 4 * have; unnumber() }
+	/* A wrong copy is read back at once, but the process may die before that. */
+	:: atomic { mayCopy && !corrupted -> corrupted = true; M = M | (at(A, have) | WRONG) << 4 * have; unnumber();
+		if :: mirror = mismatched; hold = false :: forget() fi }
 	:: d_step { mayVerify && at(A, checked) == at(M, checked) -> checked++ }
-	:: d_step { mayVerify && at(A, checked) != at(M, checked) -> assert(corrupted); mirror = mismatched; hold = false }
+	:: d_step { mayVerify && at(A, checked) != at(M, checked) -> assert(corrupted); mirror = mismatched; attached = false; hold = false }
 	:: d_step { mirror == following -> sync(other) }
 	/* The operator drops it, and may ask for another. */
-	:: d_step { mirror == following || mirror == mismatched ->
-		M = 0; blobs[other] = 1 << names[authority]; names[other] = names[authority]; sync(other);
-		saved = 0; savedEqual = false; savedLast = false; stale = false; mirror = closed; want = 0; intact = 0; checked = 0 }
+	:: d_step { mirror == following -> attached = false }
+	:: d_step { (mirror == following || mirror == mismatched) && mayWrite ->
+		M = 0; blobs[other] = 1 << names[authority]; names[other] = names[authority]; number[other] = 0; sync(other);
+		saved = 0; savedEntry = 0; vouched = false; stale = false; mirror = closed; want = 0; intact = 0; checked = 0; inherited = 0 }
 
-	/* trySwitch. */
+	/* whileHeld, to attach the mirror and then perhaps to switch. */
 	:: d_step { mirror == following -> hold = true; mirror = awaitingWriter }
 #ifdef HOLD_SKIPS_BATCH
 	:: d_step { mirror == awaitingWriter -> mirror = behindHold }
 #else
 	:: d_step { mirror == awaitingWriter && (writer == idle || !hold) -> mirror = behindHold }
 #endif
-	:: d_step { mirror == behindHold -> follow(); mirror = copying }
+	:: d_step { mirror == behindHold && (attached || settled) -> follow(); mirror = copying }
+#ifdef ATTACH_UNCOMPARED
+#define compared true
+#else
+#define compared (checked >= inherited)
+#endif
+	:: d_step { mirror == copying && mayWrite && hold && have == want && names[0] == names[1] && compared ->
+		number[other] = number[authority]; attached = true; vouched = true }
 	:: d_step { mirror == copying && have == want -> mirror = verifying;
 #ifndef MIRROR_NOT_SYNCED
 		sync(other)
 #endif
 		}
-	:: d_step { mirror == verifying && hold && equal -> mirror = proved }
+	:: d_step { mirror == verifying && hold && attached && equal -> mirror = proved }
 	:: d_step { mirror == copying || mirror == verifying || mirror == proved -> hold = false; mirror = following }
 	/* decide. */
 #ifdef DECIDE_WITHOUT_HOLD
@@ -254,6 +343,7 @@ active proctype store() {
 		}
 	/* swap and endHold. */
 	:: d_step { mirror == installed -> authority = 1 - authority; hold = false; replacing = false; mirror = following;
+		checked = 0; inherited = 0; saved = 0; savedEntry = 0;
 		assert(A == acked && whole(authority));
 #ifdef WITNESS
 		assert(!(authority == 0 && writes == WRITES && length(A) == LENGTH))

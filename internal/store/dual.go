@@ -76,6 +76,9 @@ func (s *Store) prepareDelivery(batch backend.Batch) *delivery {
 		a.mirror.writing.Lock()
 		defer a.mirror.writing.Unlock()
 		err := a.mirror.put(batch, records)
+		if err != nil {
+			_ = s.mark.vouchFor(0, everything) // at once, since the mirror may hold a wrong batch. The writer meets any error next
+		}
 		s.mu.Lock()
 		a.unsettled--
 		a.mirror.fault = cmp.Or(a.mirror.fault, err)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -221,6 +222,11 @@ func (m *mirror) beginSession(p place, complete uint64) error {
 		return writeFailure{errors.New("the mirror is newer than the authority, which must have been restored")}
 	}
 	level := m.complete && m.Sequence() == m.sequence
+	if !level && m.Sequence() != 0 { // the authority may give that number to another batch, and a power loss must not bring it back
+		if err := cmp.Or(m.write(backend.Batch{}), m.sync()); err != nil {
+			return err
+		}
+	}
 	for _, replica := range stored {
 		c := m.shadow(replica.Group)
 		c.have, c.unrelated = extentOf(replica), true
@@ -237,7 +243,7 @@ func (m *mirror) beginSession(p place, complete uint64) error {
 		for _, replica := range stored {
 			v.recall(m.shadows[replica.Group], m)
 		}
-		m.mustReopen, m.recalled = false, true
+		m.mustReopen, m.recalled, m.overstated = false, true, v.mirror != 0
 	}
 	return nil
 }

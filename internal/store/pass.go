@@ -58,6 +58,9 @@ type session struct {
 	// attachTries counts the recent failures to attach it, or to keep it so, and catchUps the passes since the last try.
 	attachTries, catchUps int
 
+	// overstated means that the file VERIFIED may vouch for entries which have been cut since.
+	overstated bool
+
 	batch             []backend.Update // not yet applied
 	syncAt, saveAt    time.Duration    // when the mirror is next synced, and VERIFIED next saved
 	stride            int              // how much this step may read
@@ -183,8 +186,7 @@ func (m *mirror) advance(pending bool) (bool, error) {
 		case err == nil && len(m.todo) == 0:
 			return m.endPass(pending)
 		case err == nil && m.s.options.Now() >= m.saveAt:
-			m.saveVerified()
-			return true, nil
+			return true, m.saveVerified()
 		default:
 			return true, err
 		}
@@ -299,7 +301,9 @@ func (m *mirror) reopen() (bool, error) {
 
 func (m *mirror) endPass(pending bool) (bool, error) {
 	if m.full || !pending || m.s.options.Now() >= m.saveAt { // the last passes before a switch follow each other closely
-		m.saveVerified()
+		if err := m.saveVerified(); err != nil {
+			return true, err
+		}
 	}
 	m.rereading = false
 	if m.full {
@@ -319,6 +323,11 @@ func (m *mirror) endPass(pending bool) (bool, error) {
 func (m *mirror) apply() error {
 	if len(m.batch) == 0 {
 		return nil
+	}
+	if m.overstated {
+		if err := m.saveVerified(); err != nil {
+			return err
+		}
 	}
 	batch := backend.Batch{Updates: m.batch}
 	m.batch = nil

@@ -203,6 +203,7 @@ func (m *mirror) mend(c *shadow, entries []backend.Entry) {
 
 // noteMended follows a change that has given the mirror the authority's state, and has left its entries alone up to an index.
 func (m *mirror) noteMended(c *shadow, kept uint64) {
+	m.overstated = m.overstated || kept < c.checked
 	c.keepUpTo(kept)
 	c.intact, c.erased, c.inherited = everything, false, min(c.inherited, kept)
 	if c.want.state == nil {

@@ -20,6 +20,7 @@ import (
 //
 // The file lists only what is synced, and may be missing. The mirror's log may have been cut since it
 // was written, so a group's part counts only if the mirror still has the last entry that it names.
+// A copy can put that very entry back, so the file is brought up to date before one.
 
 const (
 	verifiedName  = "VERIFIED"
@@ -118,8 +119,8 @@ func (v *verified) recall(c *shadow, mirror backend.Source) {
 	}
 }
 
-// saveVerified rewrites the file. If that fails, the one before it is still true.
-func (m *mirror) saveVerified() {
+// saveVerified rewrites the file. If that fails it removes it, so that it never says too much.
+func (m *mirror) saveVerified() error {
 	v := verified{mirror: m.place.instance, groups: map[backend.GroupID]verifiedGroup{}}
 	for g, c := range m.shadows {
 		if c.have.state == nil {
@@ -131,8 +132,10 @@ func (m *mirror) saveVerified() {
 		}
 		v.groups[g] = saved
 	}
-	m.saveAt = m.s.options.Now() + verifyInterval
+	m.overstated, m.saveAt = false, m.s.options.Now()+verifyInterval
 	if err := disk.ReplaceFile(m.s.options.FS, m.s.verifiedPath(), v.encode()); err != nil {
 		m.s.log.Warn("could not save what is verified; after a restart it will be read again", "err", err)
+		return m.s.forgetVerified()
 	}
+	return nil
 }
