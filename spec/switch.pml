@@ -315,7 +315,7 @@ active proctype store() {
 	:: d_step { mirror == awaitingWriter && (writer == idle || !hold) -> mirror = behindHold }
 #endif
 	:: d_step { mirror == behindHold && (attached || settled) -> follow(); mirror = copying }
-#ifdef ATTACH_UNCOMPARED
+#if defined(ATTACH_UNCOMPARED) || defined(NO_VERIFY)
 #define compared true
 #else
 #define compared (checked >= inherited)
