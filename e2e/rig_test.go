@@ -210,6 +210,9 @@ type status struct {
 		TrustDisk bool          `json:"trust_disk"`
 		Authority string        `json:"authority"`
 		Mirror    string        `json:"mirror"`
+		Storage   struct {
+			MirrorAttached bool `json:"mirror_attached"`
+		} `json:"storage"`
 	} `json:"hosts"`
 	Groups struct {
 		Total      int `json:"total"`

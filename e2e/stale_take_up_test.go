@@ -6,22 +6,26 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/local"
 )
 
-// crashedFleet is a fleet on Pebble whose hosts were all killed under load.
+// crashedFleet is a fleet on Pebble whose hosts are all killed under load.
 type crashedFleet struct {
 	rig
 	acknowledged map[string]int64
 }
 
+// crashOnPebble leaves every mirror incomplete.
 func crashOnPebble(t *testing.T, hosts, groups int) crashedFleet {
 	f := crashedFleet{newRig(t, local.Options{Hosts: hosts, Groups: groups}), map[string]int64{}}
 	f.operate("rollout forward", "--yes")
-	f.statusSays("after a crash, going back without loss needs the new release's program")
+	f.awaitDualWriting()
 	f.each(func(id afloat.HostID) { f.operate("storage pause", "--host", id) }) // so that every mirror is sure to lack a write
 	f.statusSays("narrowed")
+	f.eventually("status says that every mirror is detached", func() bool { return strings.Count(f.statusText(), "mirror detached") == hosts })
 	client := f.dial()
 	for i := range 200 {
 		key := fmt.Sprint("balance-", i%50)
@@ -47,7 +51,23 @@ func (f crashedFleet) each(do func(afloat.HostID)) {
 	}
 }
 
-func (f crashedFleet) killAll() { f.each(func(id afloat.HostID) { f.check(f.Kill(f.ctx, id)) }) }
+// killAll sends every host SIGKILL at once.
+func (f crashedFleet) killAll() {
+	var kills errgroup.Group
+	f.each(func(id afloat.HostID) { kills.Go(func() error { return f.Kill(f.ctx, id) }) })
+	f.check(kills.Wait())
+}
+
+func (f crashedFleet) awaitDualWriting() {
+	f.eventually("every mirror is attached", func() bool {
+		for _, h := range f.status().Hosts {
+			if !h.Storage.MirrorAttached {
+				return false
+			}
+		}
+		return true
+	})
+}
 
 func (f crashedFleet) startAll(release string) {
 	f.each(func(id afloat.HostID) { f.check(f.Start(f.ctx, id, release)) })
