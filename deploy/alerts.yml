@@ -151,6 +151,13 @@ groups:
         annotations:
           summary: "The mirror on {{ $labels.instance }} has failed. The authority serves on."
           action: "`afloat status` gives the reason."
+      - alert: AfloatWayBackDetached
+        expr: afloat_mirror_attached == 0 and on (job, instance) afloat_store_info{mirror="flat"}
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The flat mirror on {{ $labels.instance }} is detached. After a crash, only the new program could take the host back without loss."
+          action: "`afloat status` says whether it is paused, has failed or is catching up. Resume it, or look at its disk."
       - alert: AfloatRolloutHalted
         expr: max by (job) (afloat_rollout_halted) > 0
         for: 5m

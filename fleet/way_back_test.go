@@ -18,9 +18,11 @@ func TestStatusCallsTheWayBackOpenOnlyWhenItIs(t *testing.T) {
 		needs   string
 	}{
 		{&storage{Authority: "flat", Mirror: "pebble", Stage: afloat.StorageFailed}, WayBackOpen, ""},
-		{on(afloat.StorageFollowing), WayBackOpen, "after a crash, going back without loss needs the new release's program on host 2"},
-		{on(afloat.StorageCopying), WayBackNarrowed, "still being copied"},
-		{on(afloat.StorageVerifying), WayBackNarrowed, "still being copied or verified"},
+		{&storage{Authority: "pebble", Mirror: "flat", Stage: afloat.StorageFollowing, MirrorAttached: true}, WayBackOpen, ""},
+		{&storage{Authority: "pebble", Mirror: "flat", Stage: afloat.StorageVerifying, MirrorAttached: true}, WayBackOpen, ""},
+		{on(afloat.StorageFollowing), WayBackNarrowed, "detached, and catching up, on host 2"},
+		{on(afloat.StorageCopying), WayBackNarrowed, "detached, and catching up, on host 2"},
+		{on(afloat.StorageVerifying), WayBackNarrowed, "detached, and catching up, on host 2"},
 		{on(afloat.StoragePaused), WayBackNarrowed, "paused"},
 		{&storage{Authority: "pebble", Evicted: "flat"}, WayBackNarrowed, "needs a copy"},
 		{&storage{Authority: "pebble", Mirror: "bolt", Stage: afloat.StorageFollowing}, WayBackNarrowed, "needs a copy"},

@@ -153,7 +153,9 @@ func (s scrape) storage(st afloat.StorageStatus) {
 func (s scrape) mirror(st afloat.StorageStatus) {
 	s.gauge("mirror_stage", "What is being done to the mirror. Always 1.", 1, "stage", string(st.Stage))
 	s.gauge("mirror_bytes", "Disk space that the mirror uses.", float64(st.MirrorBytes))
-	s.gauge("mirror_lag_bytes", "Bytes queued for the mirror.", float64(st.MirrorLagBytes))
+	s.gauge("mirror_attached", "1 while each write goes to the mirror too before it is acknowledged.", truth(st.MirrorAttached))
+	s.counter("mirror_detaches_total", "Times that the mirror was detached because it was slow or lacked a snapshot.", float64(st.MirrorDetaches))
+	s.gauge("mirror_lag_bytes", "Bytes that a detached mirror lacks; an estimate.", float64(st.MirrorLagBytes))
 	s.gauge("mirror_dirty_groups", "Groups that wait to be reconciled in the mirror.", float64(st.DirtyGroups))
 	s.gauge("mirror_mismatch", "1 if verification found that the backends differ.", truth(st.Mismatch != ""))
 	s.gauge("mirror_evicted", "1 if the mirror was deleted to make room, so that a switch needs a new copy.", truth(st.Evicted != ""))
