@@ -282,7 +282,12 @@ func (c course) reached(r *Report, goal Goal) bool {
 	if c.action == actionRestart {
 		return r != nil && !c.restart.awaits(r)
 	}
-	return r.at(goal)
+	return r.at(goal) && !c.awaitsWayBack(r.Storage)
+}
+
+// awaitsWayBack reports whether a store that is going forward has its mirror on the old backend, and does not yet write to it.
+func (c course) awaitsWayBack(st afloat.StorageStatus) bool {
+	return c.action == actionForward && c.ends != nil && st.Mirror != "" && st.Mirror == c.ends.From.Backend && !st.MirrorAttached
 }
 
 // plan starts with the wave of the hosts in begun, which an earlier driver left half done.

@@ -388,7 +388,29 @@ func (j *hostJob) spare(s *survey, groups []Placement) error {
 	return cmp.Or(s.threat(strays, groups), s.spare(j.id, groups))
 }
 
+// changeBackend ends once the store is on the goal's backend, with its way back attached.
 func (j *hostJob) changeBackend(ctx context.Context) error {
+	st := j.report.Storage
+	if settledOn(st, j.goal.Backend) && !j.course.awaitsWayBack(st) {
+		return nil
+	}
+	if err := j.switchBackend(ctx); err != nil {
+		return err
+	}
+	if settledOn(st, j.goal.Backend) && st.Stage == afloat.StoragePaused { // as a migration that is ordered again would be
+		if err := j.order(ctx, j.id, "storage/resume", order{holder: j.holder}); err != nil {
+			return err
+		}
+	}
+	return j.watchStorage(ctx, j.id, func(st afloat.StorageStatus) (bool, error) {
+		if !j.course.awaitsWayBack(st) {
+			return true, nil
+		}
+		return false, j.interrupted()
+	})
+}
+
+func (j *hostJob) switchBackend(ctx context.Context) error {
 	if settledOn(j.report.Storage, j.goal.Backend) {
 		return nil
 	}

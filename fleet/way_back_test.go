@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -45,4 +46,22 @@ func TestStatusCallsTheWayBackOpenOnlyWhenItIs(t *testing.T) {
 			t.Errorf("with %+v, the way back is %+v, and reversible is %v", tc.storage, st.WayBack, st.Reversible)
 		}
 	}
+}
+
+func TestAHostHasGoneForwardOnlyOnceItsWayBackIsAttached(t *testing.T) {
+	f := startFleet(t, 3, 2, 3, "v1")
+	verify := f.write()
+	f.must(f.Forward(f.ctx, Rollout{}))
+	f.must(f.PauseStorage(f.ctx, 2))
+	f.awaitStatus("host 2's mirror is detached", func(st Status) bool { return !st.Hosts[1].Storage.MirrorAttached })
+
+	plan, err := f.PlanForward(f.ctx, Rollout{})
+	if f.must(err); slices.Contains(plan.Done, 2) {
+		t.Fatalf("host 2 counts as done:\n%s", plan)
+	}
+	f.must(f.Forward(f.ctx, Rollout{}))
+	if st := f.agent(2).host.Storage().Status(); !st.MirrorAttached || f.restartCount() != 3 {
+		t.Fatalf("after %d restarts, host 2 is left with %+v", f.restartCount(), st)
+	}
+	verify()
 }
