@@ -14,7 +14,10 @@ func (w *world) crashIntoOldRelease() {
 	if p := w.victim().running; p != nil && p.store.Status().Authority == newBackend {
 		p.host.release = w.oldest()
 		if w.chance(0.3) {
-			p.stepsToCrash = 1 + w.random.IntN(20)
+			if w.chance(0.5) { // this detaches the mirror, so the crash may come as it is attached again
+				p.command("verify", p.store.Verify)
+			}
+			p.stepsToCrash = 1 + w.random.IntN(30)
 		} else {
 			p.crash(pick(w, killed, rebooted))
 		}
