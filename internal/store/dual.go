@@ -282,17 +282,18 @@ func (m *mirror) attach(h *hold) error {
 	if err := m.write(backend.Batch{Sequence: m.sequence}); err != nil {
 		return err
 	}
+	// The mark says so before the status does. If the hold has ended, the writer's next batch takes that back.
 	s := m.s
-	s.mu.Lock()
-	held := s.hold == h
-	if held {
-		m.beginDualWriting()
+	if err := s.mark.vouchFor(s.current().authority.instance+m.place.instance, m.sequence); err != nil {
+		return err
 	}
-	s.mu.Unlock()
-	if !held {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.hold != h {
 		return errGaveUp
 	}
-	return s.mark.vouchFor(m.attachment.pair, m.sequence)
+	m.beginDualWriting()
+	return nil
 }
 
 // beginDualWriting needs mu.
