@@ -90,7 +90,10 @@ inline lose(b) { shown[b] = synced[b]; names[b] = syncedNames[b]; number[b] = sy
 /* mirror.apply. */
 inline unnumber() {
 #ifndef VERIFIED_OUTLIVES_COPY
-	saved = min(min(saved, checked), intact); savedEntry = (saved > 0 -> at(M, saved - 1) : 0);
+	if
+	:: min(checked, intact) < saved -> saved = 0; savedEntry = 0
+	:: else
+	fi;
 #endif
 #ifdef COPY_KEEPS_NUMBER
 	number[other] = number[authority]
