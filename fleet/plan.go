@@ -286,8 +286,9 @@ func (c course) reached(r *Report, goal Goal) bool {
 }
 
 // awaitsWayBack reports whether a store that is going forward has its mirror on the old backend, and does not yet write to it.
+// A release that lacks that backend leaves the mirror idle.
 func (c course) awaitsWayBack(st afloat.StorageStatus) bool {
-	return c.action == actionForward && c.ends != nil && st.Mirror != "" && st.Mirror == c.ends.From.Backend && !st.MirrorAttached
+	return c.action == actionForward && c.ends != nil && st.Mirror == c.ends.From.Backend && st.Stage != afloat.StorageIdle && !st.MirrorAttached
 }
 
 // plan starts with the wave of the hosts in begun, which an earlier driver left half done.

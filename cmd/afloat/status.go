@@ -133,7 +133,7 @@ func hostNote(h fleet.HostStatus) string {
 		return strings.Join(append(notes, "DOWN: "+h.Error), "; ")
 	}
 	note(h.Storage.Stage != afloat.StorageIdle && h.Storage.Stage != afloat.StorageFollowing, "mirror "+progressLine(h.Storage))
-	note(h.Storage.Mirror != "" && h.Storage.Target == "" && !h.Storage.MirrorAttached, "mirror detached")
+	note(h.Storage.Mirror != "" && h.Storage.Stage != afloat.StorageIdle && h.Storage.Target == "" && !h.Storage.MirrorAttached, "mirror detached")
 	note(h.Storage.DiskFull, "DISK FULL")
 	note(!h.Storage.DiskFull && h.Storage.SpacePressure > 0.5, "disk short of room")
 	note(h.Storage.Evicted != "", "mirror on "+h.Storage.Evicted+" was deleted to make room")

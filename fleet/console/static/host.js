@@ -31,7 +31,7 @@ function store({id, storage: s, store: {folder, mount}, accepted}) {
     ['Authority', `${s.authority}, ${bytes(s.disk_bytes)}`],
     ['Mirror', s.mirror ? `${s.mirror}, ${bytes(s.mirror_bytes)}, ${s.stage}` : 'none'],
     moving && ['Copy', h('progress', {max: s.total_bytes, value: s.done_bytes}), ` ${bytes(s.bytes_per_second)}/s`],
-    s.mirror && ['Dual-writing', s.mirror_attached ? 'yes: the mirror is attached' :
+    s.mirror && s.stage !== 'idle' && ['Dual-writing', s.mirror_attached ? 'yes: the mirror is attached' :
       `no: the mirror is detached, and lacks ${bytes(s.mirror_lag_bytes)} in ${count(s.dirty_groups)} groups`],
     s.mirror_detaches > 0 && ['Detached', `${count(s.mirror_detaches)} times since the start`],
     s.switches > 0 && ['Last switch', `held writes for ${duration(s.switch_hold_ns)}`],
