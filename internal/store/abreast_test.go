@@ -12,10 +12,10 @@ func TestReadersAbreastVouchOnlyForWhatIsEqual(t *testing.T) {
 	mirror := r.spyOn("flat")
 	r.open()
 	r.migrate("twin")
-	changeEntry(5, flipByte)(mirror) // of group 1
 	for g := range backend.GroupID(groups) {
 		r.write(r.create(g+1, 5, 10))
 	}
+	mirror.changeOnRead(5) // of group 1
 	m := &r.mirror
 	_, _ = m.follow() // which fails only in linking a snapshot
 	r.must(m.apply())

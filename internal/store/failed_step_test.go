@@ -166,34 +166,54 @@ func TestAnAcceptanceInWhichAnyStepFailsShowsOnlyIfItIsDurable(t *testing.T) {
 	})
 }
 
-// underTheHold starts a migration that has a last write to copy once it holds the writer.
-// It calls do before each call on the mirror from then on.
-func underTheHold(t *testing.T, do func(r *rig, call string) error) *rig {
+// toTheHold begins a migration that has a last write to copy whenever it holds
+// the writer. It calls do before each call on the mirror under a hold.
+// The first hold either attaches the mirror, or else is the switch's own.
+func toTheHold(t *testing.T, attaches bool, do func(r *rig, call string) error) *rig {
 	r := newRig(t, 1)
-	mirror := r.spyOn("twin")
+	authority, mirror := r.spyOn("flat"), r.spyOn("twin")
 	r.open()
 	r.write(r.create(1, 5, 10))
-	written := false
-	mirror.before = func(call string) error {
-		if r.hold != nil {
-			return do(r, call)
-		}
-		if call == "Entries" && !written {
-			written = true
+	r.must(r.Migrate("twin", ""))
+	r.workUntil("the reopening", func() bool { return r.mirror.session != nil && r.mirror.phase == reopening })
+	if !attaches {
+		r.mirror.attachAt = firstSwitchRetry
+	}
+	r.write(r.extend(1, 1, 10))
+	held := func() bool {
+		r.Store.mu.Lock()
+		defer r.Store.mu.Unlock()
+		return r.hold != nil
+	}
+	var written atomic.Bool
+	writeOnce := func(call string, now bool) {
+		if call == "Entries" && now && !written.Swap(true) {
 			r.write(r.extend(1, 1, 10))
 		}
+	}
+	authority.before = func(call string) error { writeOnce(call, attaches); return nil }
+	mirror.before = func(call string) error {
+		if held() {
+			return do(r, call)
+		}
+		writeOnce(call, !attaches && !written.Load() && r.mirror.phase == verifying)
 		return nil
 	}
-	r.must(r.Migrate("twin", ""))
+	return r
+}
+
+func underTheHold(t *testing.T, attaches bool, do func(r *rig, call string) error) *rig {
+	r := toTheHold(t, attaches, do)
 	r.drain()
 	return r
 }
 
 func TestAMirrorThatFailsUnderTheHoldIsNotSwitchedTo(t *testing.T) {
 	for _, failing := range []string{"Apply", "Sync", "Entries"} {
-		for _, nth := range []int{1, 2} {
+		for i := range 4 {
+			nth, attaches := 1+i%2, i < 2
 			var calls []string
-			r := underTheHold(t, func(_ *rig, call string) error {
+			r := underTheHold(t, attaches, func(_ *rig, call string) error {
 				if call == failing {
 					if calls = append(calls, call); len(calls) == nth {
 						return syscall.EIO
@@ -201,7 +221,7 @@ func TestAMirrorThatFailsUnderTheHoldIsNotSwitchedTo(t *testing.T) {
 				}
 				return nil
 			})
-			if len(calls) >= nth && r.Status().Authority != "flat" || len(calls) == 0 {
+			if len(calls) >= nth && r.Status().Authority != "flat" || len(calls) == 0 && !(attaches && failing == "Sync") {
 				t.Fatalf("with call %d of %d to %s failing: %+v", nth, len(calls), failing, r.Status())
 			}
 			r.crash(true)
@@ -218,7 +238,7 @@ func TestACommandUnderTheHoldStopsTheSwitch(t *testing.T) {
 		"start anew": func(s *Store) error { return errors.Join(s.Abort(), s.Migrate("twin", "")) },
 	} {
 		var calls []string
-		r := underTheHold(t, func(r *rig, call string) error {
+		r := underTheHold(t, false, func(r *rig, call string) error {
 			if calls = append(calls, call); len(calls) == 1 {
 				r.must(command(r.Store))
 			}

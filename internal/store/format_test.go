@@ -19,7 +19,7 @@ var (
 		kept:      []kept{{place{backend: "bolt", instance: 2, created: true}, backend.Unproven, 9, 3}},
 		pending:   true, wayBack: true, mismatch: "x", checksum: "c", protocolFloor: 2, appFloors: map[string]uint16{"kv": 2, "dir": 1},
 	}
-	sampleMark = mark{boot: 11, sequence: 300, generation: 7}
+	sampleMark = mark{boot: 11, sequence: 300, generation: 7, mirrored: 9}
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 		"06706562626c6505042f6d6e7401" + "04666c6174040001" + "0104626f6c74060000" + // authority, mirror, dropping
 		"01" + "04626f6c74020001" + "010903" + // kept
 		"01000100000001" + "00" + "0163" + "0178" + "02" + "020364697201026b7602" + "d56ac691" // flags, evicted, checksum, mismatch, floors, CRC
-	goldenMark = "41464c4f41544d31" + "000000000000000b" + "000000000000012c" + "0000000000000007" + "a3d40386"
+	goldenMark = "41464c4f41544d31" + "000000000000000b" + "000000000000012c" + "0000000000000007" + "0000000000000009" + "9637c9d2"
 )
 
 func TestTheRecordAndTheMarkKeepTheirBytes(t *testing.T) {
@@ -80,7 +80,7 @@ func FuzzRecord(f *testing.F) {
 }
 
 func FuzzMark(f *testing.F) {
-	f.Add(sampleMark.append(nil)[:32])
+	f.Add(sampleMark.append(nil)[:40])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_, _ = decodeMark(body)
 		b := seal(body[:len(body):len(body)])

@@ -315,6 +315,7 @@ func TestAPausedMirrorHoldsUpNoSnapshot(t *testing.T) {
 func TestTheWayBackNeedsNoQuota(t *testing.T) {
 	r := switched(t)
 	r.idle()
+	r.detach()
 	r.write(r.extend(1, 10, 10_000))
 	r.crash(false)
 	flat := r.current().mirror.dir("/data")

@@ -128,11 +128,12 @@ func TestWritesAfterARollbackSurviveTheNextMigration(t *testing.T) {
 	r.check()
 }
 
-func TestAMirrorThatMissedItsQueueIsReconciledBeforeItCounts(t *testing.T) {
+func TestAMirrorThatMissedWritesIsReconciledBeforeItCounts(t *testing.T) {
 	t.Parallel()
 	r := started(t)
 	r.write(r.create(1, 20, 10))
 	r.migrate("twin")
+	r.detach()
 	r.write(r.replace(1, 8, 2, 10)) // the mirror's log is now the longer, and wrong
 	r.write(r.replace(1, 10, 0, 0)) // and its term and vote are old
 	r.crash(true)
@@ -193,7 +194,7 @@ func TestAReadThatMeetsAnUnsyncedRewriteIsNotCopied(t *testing.T) {
 	r.check()
 }
 
-func TestAQueueThatOverflowsCostsOnlyARead(t *testing.T) {
+func TestWhatAPausedMirrorMissesIsCopiedFromTheAuthority(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1)
 	r.options.Drivers = []backend.Driver{bigFlat("flat"), bigFlat("twin")}
@@ -202,15 +203,13 @@ func TestAQueueThatOverflowsCostsOnlyARead(t *testing.T) {
 	r.mirrorOnly("twin")
 	r.must(r.Pause())
 	for range 5 {
+		r.Work()
 		r.write(r.extend(1, 4, 1<<20))
-		if r.Work(); r.Status().MirrorLagBytes > 16<<20 {
-			t.Fatalf("the queue is unbounded: %+v", r.Status())
-		}
 	}
 	r.write(r.extend(1, 1, 1))
 	r.must(r.Resume())
 	r.drain()
-	if last, _ := r.follower.Replica(1); last.Last != 22 || r.Status().CopiedBytes == 0 {
+	if last, _ := r.follower.Replica(1); last.Last != 22 || r.Status().CopiedBytes < 20<<20 || !r.Status().MirrorAttached {
 		t.Fatalf("the mirror ends at %d: %+v", last.Last, r.Status())
 	}
 }
@@ -399,7 +398,12 @@ func TestCopyingIsTrueFromTheBulkCopyToTheSwitch(t *testing.T) {
 		}
 		done = status.DoneBytes
 	}
-	if status := r.Status(); r.Copying() || status.Stage != Following || status.DoneBytes != status.TotalBytes {
-		t.Fatalf("copying is %v at %+v", r.Copying(), status)
+	for more := true; more; more = r.Work() { // while the former authority is read again
+		if status := r.Status(); r.Copying() || status.Stage != Following {
+			t.Fatalf("copying is %v at %+v", r.Copying(), status)
+		}
+	}
+	if status := r.Status(); status.DoneBytes != status.TotalBytes {
+		t.Fatalf("%+v", status)
 	}
 }

@@ -19,6 +19,7 @@ func (r *rig) tool() Options {
 func TestToolsReadTheAuthorityThatTheRecordNamesAndChangeNothing(t *testing.T) {
 	r := started(t)
 	r.migrate("twin")
+	r.detach()
 	r.write(r.create(77, 3, 10)) // which the mirror never gets
 	_, err := Inspect(r.tool())
 	r.wantErr(err, ErrLocked)
@@ -66,6 +67,7 @@ func TestOfflineVerificationSaysWhichSideHasRotted(t *testing.T) {
 func TestOfflineRollbackGivesTheOldReleaseEveryWriteWhereverItCrashes(t *testing.T) {
 	r := started(t)
 	r.migrate("twin")
+	r.detach()
 	for range 10 {
 		r.writeSomething()
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -46,6 +47,7 @@ type rig struct {
 	disk, runtime *disk.Sim
 	options       Options
 	now           atomic.Int64
+	ticking       atomic.Bool // see run
 	*Store
 	*history
 
@@ -66,8 +68,14 @@ func newRig(t testing.TB, seed uint64, backends ...string) *rig {
 		ReserveBytes: 64 << 10, AllowStale: true,
 		Cluster: "test", Host: 1, Release: "new", Drivers: drivers(backends...),
 		Supports: func(string) backend.Level { return backend.Level{Protocol: 2, App: 2} },
-		Now:      func() time.Duration { return time.Duration(r.now.Load()) },
 		Rand:     rand.New(rand.NewPCG(seed, 1)).Uint64,
+	}
+	made := time.Now()
+	r.options.Now = func() time.Duration {
+		if r.ticking.Load() {
+			return time.Duration(r.now.Load()) + time.Since(made)
+		}
+		return time.Duration(r.now.Load())
 	}
 	t.Cleanup(func() {
 		if r.Store != nil {
@@ -132,6 +140,9 @@ func (r *rig) openAs(o Options) {
 	r.must(err)
 	r.Store = s
 }
+
+// run is Run, with a clock that from now on moves by itself too, as pacing needs.
+func (r *rig) run() { r.ticking.Store(true); r.Run() }
 
 func (r *rig) stopCleanly() { r.t.Helper(); r.must(r.Close()) }
 
@@ -471,6 +482,8 @@ type hooks struct {
 	// apply may change a batch, whose updates are a copy.
 	apply func(*backend.Batch)
 	chunk func([]byte) []byte
+	// read may change the entries that were read, which are a copy.
+	read func(backend.GroupID, []backend.Entry)
 	// before is called ahead of Apply, Sync and Entries, and may fail them.
 	before func(call string) error
 	opens  atomic.Int32
@@ -520,7 +533,12 @@ func (s spy) Entries(g backend.GroupID, first, last uint64, maxBytes int) ([]bac
 	if err := s.call("Entries"); err != nil {
 		return nil, err
 	}
-	return s.Backend.Entries(g, first, last, maxBytes)
+	entries, err := s.Backend.Entries(g, first, last, maxBytes)
+	if s.read != nil {
+		entries = slices.Clone(entries)
+		s.read(g, entries)
+	}
+	return entries, err
 }
 
 func (s spy) AppendChunk(id backend.BlobID, n int, chunk []byte) error {

@@ -20,7 +20,16 @@ func switched(t *testing.T) *rig {
 	return r
 }
 
-// idle lets the mirror catch up and be verified, as it does soon after the last write.
+// lagging is switched, with a mirror that lacks the last write.
+func lagging(t *testing.T) *rig {
+	r := switched(t)
+	r.idle()
+	r.detach()
+	r.write(r.extend(1, 5, 10))
+	return r
+}
+
+// idle lets the mirror catch up and be verified, as it is soon after the last write.
 func (r *rig) idle() {
 	r.drain()
 	r.pass(verifyInterval)
@@ -47,19 +56,23 @@ func TestTheOldReleaseTakesUpAMirrorAsItIsOnlyIfThatIsProvablyComplete(t *testin
 		{"a clean stop", true, (*rig).stopCleanly},
 		{"a clean stop and a reboot", true, func(r *rig) { r.stopCleanly(); r.reboot() }},
 		{"a kill when idle", true, func(r *rig) { r.idle(); r.crash(false) }},
-		{"a kill after a write", false, func(r *rig) { r.idle(); r.write(r.extend(1, 1, 1)); r.crash(false) }},
-		{"a kill after a vote", false, func(r *rig) { r.idle(); r.write(r.replace(1, 11, 0, 0)); r.crash(false) }},
-		{"a kill before the last write was verified", false, func(r *rig) { r.drain(); r.must(r.mirror.sync()); r.crash(false) }},
+		{"a kill after a write", true, func(r *rig) { r.idle(); r.write(r.extend(1, 1, 1)); r.crash(false) }},
+		{"a kill after a vote", true, func(r *rig) { r.idle(); r.write(r.replace(1, 11, 0, 0)); r.crash(false) }},
+		{"a kill before anything was verified", true, func(r *rig) { r.crash(false) }},
+		{"a kill after a write while detached", false, func(r *rig) { r.idle(); r.detach(); r.write(r.extend(1, 1, 1)); r.crash(false) }},
+		{"a kill after a vote while detached", false, func(r *rig) { r.idle(); r.detach(); r.write(r.replace(1, 11, 0, 0)); r.crash(false) }},
+		{"a clean stop while detached", true, func(r *rig) { r.detach(); r.write(r.extend(1, 1, 1)); r.stopCleanly(); r.reboot() }},
 		{"a power loss when idle", false, func(r *rig) { r.idle(); r.reboot() }},
-		{"a clean stop, and a run without the mirror", false, func(r *rig) {
+		{"a clean stop, a run and a power loss", false, func(r *rig) {
 			r.stopCleanly()
 			r.open()
 			r.write(r.extend(1, 1, 1))
 			r.reboot()
 		}},
-		{"a clean stop while paused", false, func(r *rig) { r.must(r.Pause()); r.stopCleanly() }},
+		{"a clean stop while paused", false, func(r *rig) { r.must(r.Pause()); r.Work(); r.write(r.extend(1, 1, 1)); r.stopCleanly() }},
 		{"a mirror that has the last write's sync number, and not the write", false, func(r *rig) {
 			r.idle()
+			r.detach()
 			r.write(r.extend(1, 1, 1))
 			r.crash(false)
 			p := r.current().mirror
@@ -109,6 +122,8 @@ func TestTheWayBackNeedsNoFreeSpace(t *testing.T) {
 				r.write(r.create(1, 20, 64<<10))
 				r.migrate("twin")
 				r.idle()
+				r.write(r.extend(1, 1, 64<<10)) // which the mirror has, but has not synced
+				r.detach()
 				for range behindBytes >> 20 {
 					r.write(r.extend(1, 16, 64<<10))
 				}
@@ -131,6 +146,7 @@ func TestAStaleTakeUpKeepsNoEntryThatWasNotVerified(t *testing.T) {
 	r.open()
 	r.write(r.create(1, 5, 10))
 	r.migrate("twin")
+	r.idle()
 	changeEntry(7, flipByte)(flat)
 	u := r.extend(1, 5, 10)
 	state := r.replica(1).State
@@ -147,7 +163,7 @@ func TestAStaleTakeUpKeepsNoEntryThatWasNotVerified(t *testing.T) {
 }
 
 func TestTheNewReleaseFallsBackOnTheMirrorWhenItsBackendIsLost(t *testing.T) {
-	r := switched(t)
+	r := lagging(t)
 	r.crash(false)
 	r.must(disk.RemoveAll(r.disk, r.current().authority.dir("/data")))
 	r.must(Rollback(r.tool(), ""))
@@ -157,6 +173,7 @@ func TestTheNewReleaseFallsBackOnTheMirrorWhenItsBackendIsLost(t *testing.T) {
 
 func TestAMirrorThatDiffersIsNotDeletedForAnAuthorityThatCannotReplaceIt(t *testing.T) {
 	r := switched(t)
+	r.drain()
 	u := r.extend(1, 1, 64)
 	r.write(u)
 	r.churnOthers()
@@ -199,6 +216,9 @@ func theMirrorIsAWholeReplicaAtEveryStep(t *testing.T, shares bool) {
 	r.migrate("twin")
 	w := wreckAt(r, 1, 0)
 	for i := range 40 {
+		if i%3 == 0 {
+			r.detach()
+		}
 		r.churn(1 + i%4)
 		if i%8 == 0 {
 			r.idle()

@@ -55,11 +55,12 @@ func TestASnapshotThatCannotBeLinkedIsCopied(t *testing.T) {
 	}
 }
 
-func TestASharedSnapshotIsReadFromTheDeviceAndItsDamageIsTheAuthoritys(t *testing.T) {
+func TestVerifyReadsASharedSnapshotFromTheDeviceAndItsDamageIsTheAuthoritys(t *testing.T) {
 	r := sharing(t)
 	r.migrate("pebble")
 	chunk, _ := r.model.Chunk(backend.BlobID{Group: 1, Number: r.snapshot(1, 5000).Blob}, 0)
 	r.loseSector(r.current().authority, chunk[1000:1100])
+	r.must(r.Verify())
 	r.must(r.Migrate("flat", ""))
 	r.workAWhile()
 	if s := r.Status(); s.Authority != "pebble" || s.Mismatch != "" || len(r.Damage()) != 1 {

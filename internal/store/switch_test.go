@@ -8,45 +8,43 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 )
 
 func TestAMirrorThatHangsUnderTheHoldLetsWritesGoOn(t *testing.T) {
 	t.Parallel()
-	for _, hangIn := range []string{"Apply", "Sync", "Entries"} {
-		r := newRig(t, 1)
-		mirror := r.spyOn("twin")
-		r.open()
-		r.write(r.create(1, 5, 10))
-		r.must(r.Migrate("twin", ""))
-		r.workUntil("the last pass", func() bool { return r.mirror.session != nil && r.mirror.phase == verifying })
-		r.write(r.extend(1, 1, 10))
-
+	for _, tc := range []struct {
+		hangIn   string
+		attaches bool
+	}{{"Apply", false}, {"Sync", false}, {"Entries", false}, {"Apply", true}, {"Entries", true}} {
 		hung, release := make(chan struct{}), make(chan struct{})
-		mirror.before = func(call string) error {
-			if call == "Entries" && r.hold == nil { // so that the hold has a tail to copy
-				r.write(r.extend(1, 1, 10))
-			} else if call == hangIn && r.hold != nil {
-				mirror.before = nil
-				close(hung)
-				<-release
+		hang := sync.OnceFunc(func() { close(hung); <-release })
+		r := toTheHold(t, tc.attaches, func(_ *rig, call string) error {
+			if call == tc.hangIn {
+				hang()
 			}
 			return nil
-		}
+		})
 		var worker sync.WaitGroup
-		worker.Go(r.drain)
+		worker.Go(func() {
+			for r.mirrorStep() != rested && !r.ticking.Load() {
+			}
+		})
 		<-hung
+		if r.Status().MirrorAttached {
+			r.run() // only then can the writer leave it behind
+		}
 		r.write(r.replace(1, 3, 9, 10))
 		r.snapshot(1, 10)
 		r.must(r.Pause())
 		r.must(r.Resume())
 		close(release)
 		worker.Wait()
-		if status := r.Status(); status.Authority != "flat" || status.Stage != Switching {
-			t.Fatalf("hanging in %s: a switch that had given up went on: %+v", hangIn, status)
+		if status := r.Status(); !tc.attaches && (status.Authority != "flat" || status.Stage != Switching) {
+			t.Fatalf("hanging in %s: a switch that had given up went on: %+v", tc.hangIn, status)
 		}
-		r.pass(lastSwitchRetry)
-		r.reach(Following)
+		r.workUntil("the switch", func() bool { r.pass(lastSwitchRetry); return r.Status().Stage == Following })
 		r.check()
 	}
 }
@@ -92,21 +90,19 @@ func TestASwitchGetsItsTurnAlthoughSnapshotsOverlap(t *testing.T) {
 	r.snapshot(1, 10)
 }
 
-func TestSnapshotsAreRefusedOnlyForAWhileWhenTheSwitchCannotCome(t *testing.T) {
+func TestASwitchNeitherRefusesASnapshotNorWaitsForOneThatIsUnfinished(t *testing.T) {
 	t.Parallel()
 	r := started(t)
 	stuck, _ := r.CreateSnapshot(1)
-	r.must(r.Migrate("twin", ""))
-	r.drain()
-	_, err := r.CreateSnapshot(2)
-	r.wantErr(err, ErrBusy)
-	r.drain()
+	defer stuck.Release()
 	r.write(r.create(2, 1, 1))
-	if r.snapshot(2, 10); r.Status().Stage != Switching {
-		t.Fatalf("switched under a snapshot that was being written: %+v", r.Status())
+	r.must(r.Migrate("twin", ""))
+	for step := 0; r.Status().Authority != "twin"; step++ {
+		if r.snapshot(2, 10); step > 100 {
+			t.Fatalf("%+v", r.Status())
+		}
+		r.Work()
 	}
-	stuck.Release()
-	r.reach(Following)
 	r.check()
 }
 
@@ -148,16 +144,21 @@ func TestTheWayBackReadsOnlyWhatIsNew(t *testing.T) {
 }
 
 // Its bytes would stay with the old authority, and the new one would name them.
-func TestASnapshotThatBeginsJustBeforeTheHoldPutsTheSwitchOff(t *testing.T) {
+func TestAFinishedSnapshotThatTheMirrorLacksPutsTheSwitchOff(t *testing.T) {
 	r := started(t)
+	r.write(r.create(1, 1, 1))
 	r.mirrorOnly("twin")
-	w, err := r.CreateSnapshot(1)
-	r.must(err)
-	defer w.Release()
+	r.must(r.Pause())
+	state := r.replica(1).State
+	w := r.storeSnapshot(1, &state.Snapshot, 100)
 	r.must(r.Migrate("twin", ""))
-	if r.must(r.mirror.trySwitch()); r.Status().Authority != "flat" {
+	if r.wantErr(r.mirror.trySwitch(), errGaveUp); r.Status().Authority != "flat" {
 		t.Fatal("it switched")
 	}
+	r.write(backend.Update{Group: 1, State: &state})
+	w.Release()
+	r.reach(Following)
+	r.check()
 }
 
 // A write to the old authority would be lost once STORE names the new one.

@@ -31,6 +31,7 @@ func aheadOfTheMirror(t *testing.T) (*rig, backend.Entry) {
 	r.migrate("twin")
 	r.write(r.extend(1, 5, 10))
 	r.idle()
+	r.detach()
 	r.snapshot(2, 3000)
 	u := r.extend(1, 1, 64)
 	r.write(u, r.replace(3, 4, 1, 10), r.create(4, 5, 10))
@@ -321,6 +322,8 @@ func TestASecondStaleTakeUpKeepsBothBackendsAndTheLaterOneComesBack(t *testing.T
 	r.write(r.create(1, 5, 10), r.create(2, 5, 10))
 	for _, name := range []string{"twin", "triplet"} {
 		r.migrate(name)
+		r.idle()
+		r.detach()
 		r.catchUp(1)
 		r.crash(false)
 		r.must(Rollback(r.oldRelease(), "flat"))
@@ -343,4 +346,47 @@ func TestAKeptBackendThatCannotBeReadIsNotLetGo(t *testing.T) {
 	r.must(disk.RemoveAll(r.disk, r.Status().Kept[0].Dir)) // as if its volume were not mounted
 	r.open()
 	r.wantKept(true)
+}
+
+// What the first authority wrote was compared from the page cache, so going back must read it from the device.
+func TestTheWayBackReadsTheFirstAuthorityFromTheDevice(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.RereadBytes = -1
+	r.open()
+	r.write(r.create(1, 5, 10))
+	u := r.extend(1, 50, 64)
+	r.write(u)
+	r.churnOthers()
+	r.loseSector(r.current().authority, u.Entries[9].Data) // before anything is verified, so it is not later decay
+	r.migrate("twin")
+	r.idle()
+	r.wantErr(r.Migrate("flat", ""), ErrMismatch) // it was read straight after the switch
+	r.drain()
+	if s := r.Status(); s.Authority == "flat" {
+		r.stopCleanly()
+		_, err := VerifyOffline(r.tool())
+		t.Fatalf("switched, with checksum %.8s, to a log that was never read from the device. Read from there: %v", s.Checksum, err)
+	}
+}
+
+// A shared snapshot is damaged in both backends or in neither, so it is no reason to distrust the
+// mirror's votes and log, least of all those of other groups. Its replica repairs it, as after any start.
+func TestOneRottenSharedSnapshotDoesNotMakeEveryReplicaStale(t *testing.T) {
+	r := newRig(t, 1).shareBlobs(true)
+	r.open()
+	r.write(r.create(1, 5, 10), r.create(2, 5, 10))
+	r.snapshot(2, 4<<10)
+	r.migrate("twin")
+	r.write(r.extend(1, 5, 10))
+	r.stopCleanly()
+	for path := range files(t, r.disk, r.current().authority.dir("/data")) {
+		if strings.HasSuffix(path, ".blob") {
+			r.must(r.disk.FlipBit(path, 100))
+		}
+	}
+	r.must(Rollback(r.toolWithClock(), "flat"))
+	r.openAs(r.oldRelease())
+	if got := r.Replicas()[0]; got.Standing == backend.Stale {
+		t.Fatalf("after a clean stop, group %d is stale because of a bit in the snapshot of group 2", got.Group)
+	}
 }

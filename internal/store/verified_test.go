@@ -24,16 +24,21 @@ func (r *rig) loseSector(p place, data []byte) {
 }
 
 func TestVerificationReadsFromTheDevice(t *testing.T) {
-	t.Run("what was there before", func(t *testing.T) {
-		r := switched(t)
-		u := r.extend(1, 50, 64)
-		r.write(u)
-		r.churnOthers()
-		r.idle()
-		r.loseSector(r.current().mirror, u.Entries[9].Data)
-		r.must(r.Migrate("flat", ""))
-		r.wantMismatch("twin", "")
-	})
+	for name, readsFromFiles := range map[string]bool{"what was there before, for Verify": true, "what was there before, for a switch": false} {
+		t.Run(name, func(t *testing.T) {
+			r := switched(t)
+			r.options.Drivers[0].ReadsFromFiles = readsFromFiles
+			u := r.extend(1, 50, 64)
+			r.write(u)
+			r.churnOthers()
+			r.idle()
+			if r.loseSector(r.current().mirror, u.Entries[9].Data); readsFromFiles {
+				r.must(r.Verify())
+			}
+			r.must(r.Migrate("flat", ""))
+			r.wantMismatch("twin", "")
+		})
+	}
 	t.Run("what has just been written", func(t *testing.T) {
 		r := newRig(t, 1)
 		r.options.RereadBytes = -1
@@ -98,6 +103,7 @@ func TestWhatWasVerifiedSurvivesAPowerLoss(t *testing.T) {
 	r.write(r.create(1, 2000, 100))
 	r.snapshot(1, 5000)
 	r.migrate("twin")
+	r.idle()
 	u := r.extend(1, 3, 100)
 	r.write(u)
 	r.reboot()
@@ -117,6 +123,7 @@ func TestDroppingOldEntriesCostsNoReading(t *testing.T) {
 	r.snapshot(1, 10)
 	r.write(r.extend(1, 100, 100))
 	r.migrate("twin")
+	r.idle()
 	before, state := r.Status().VerifiedBytes, r.replica(1).State
 	state.Base.Index = 50
 	r.write(backend.Update{Group: 1, State: &state})
@@ -132,10 +139,11 @@ func TestEntriesThatReplaceVerifiedOnesAreNotTrustedAfterARestart(t *testing.T) 
 	r.open()
 	r.write(r.create(1, 9, 10))
 	r.migrate("twin")
-	changeEntry(4, flipByte)(flat)
+	r.drain()
 	r.write(r.replace(1, 3, 9, 10))
 	r.drain()
 	r.crash(false)
+	flat.changeOnRead(4)
 	r.open()
 	r.wantMismatch("twin", "group 1, entries")
 }
@@ -157,10 +165,10 @@ func TestAMismatchIsNotHiddenByWhatWasVerifiedBeforeIt(t *testing.T) {
 }
 
 func TestTheFileVerifiedKeepsItsBytes(t *testing.T) {
-	v := verified{mirror: 1, groups: map[backend.GroupID]verifiedGroup{
-		3: {checked: 4, blob: math.MaxUint8, sums: digests{{first: 1, last: 4, bytes: 5, sum: entrySum{6}}}},
+	v := verified{mirror: 1, sequence: 8, records: "c", groups: map[backend.GroupID]verifiedGroup{
+		3: {incarnation: 2, checked: 4, term: 7, blob: math.MaxUint8, sums: digests{{first: 1, last: 4, term: 7, bytes: 5, sum: entrySum{6}}}},
 	}}
-	const golden = "41464c4f41545631" + "01016302" + "01" + "0304ff01" + "01010405" + // magic, pair, checksum, equal at, a group, a range
+	const golden = "41464c4f41545631" + "01080163" + "01" + "03020407ff01" + "0101040705" + // magic, mirror, sync number, records, a group, a range
 		"0600000000000000000000000000000000000000000000000000000000000000" + "b2c487ec"
 	if got := fmt.Sprintf("%x", v.encode()); got != golden {
 		t.Errorf("the file is %s", got)

@@ -41,6 +41,15 @@ func changeUpdate(g backend.GroupID, change func(*backend.Update)) func(*hooks) 
 	}
 }
 
+// changeOnRead has an entry of group 1 come back wrong, although it was right when it was written.
+func (h *hooks) changeOnRead(index uint64) {
+	h.read = func(g backend.GroupID, entries []backend.Entry) {
+		if i := slices.IndexFunc(entries, func(e backend.Entry) bool { return e.Index == index }); g == 1 && i >= 0 {
+			flipByte(&entries[i])
+		}
+	}
+}
+
 func flipByte(e *backend.Entry) {
 	e.Data = bytes.Clone(e.Data)
 	e.Data[0]++
@@ -83,7 +92,7 @@ func TestOneDifferenceInTheMirrorBlocksTheSwitch(t *testing.T) {
 		{"snapshot byte", "group 1, snapshot bytes 0 to 99", func(h *hooks) {
 			h.chunk = func(b []byte) []byte { b[50]++; return b }
 		}},
-		{"failed read", "group 1, entries 1 to 1023 cannot be read", func(h *hooks) {
+		{"failed read", "group 1, entries 1024 to 1100 cannot be read", func(h *hooks) {
 			h.before = func(call string) error { return map[string]error{"Entries": syscall.EIO}[call] }
 		}},
 	} {
@@ -133,7 +142,7 @@ func TestADifferenceInTheLastWriteBeforeTheSwitchBlocksIt(t *testing.T) {
 		r.open()
 		r.write(r.create(1, 5, 10))
 		mirror.before = func(call string) error {
-			if call == "Entries" { // the last pass is reading: only the hold will see this write
+			if call == "Entries" && r.mirror.phase == verifying { // the last pass is reading: only the hold will see this write
 				mirror.before = nil
 				plant(mirror)
 				r.write(r.replace(1, 5, 2, 10))
@@ -151,8 +160,9 @@ func TestVerificationGoesOnAfterTheSwitchAndRepeatsWhatWasReplaced(t *testing.T)
 	r.open()
 	r.write(r.create(1, 9, 10))
 	r.migrate("twin")
-	changeEntry(4, flipByte)(old)
+	r.idle()
 	r.write(r.replace(1, 3, 3, 10))
+	old.changeOnRead(4)
 	r.pass(verifyInterval)
 	r.wantMismatch("twin", "entries 3 to 5")
 }
@@ -163,12 +173,30 @@ func TestTheMirrorIsReopenedBeforeItIsVerified(t *testing.T) {
 	r.open()
 	r.write(r.create(1, 9, 10))
 	mirror.before = func(call string) error {
-		if call == "Entries" && mirror.opens.Load() < 2 {
-			t.Error("the mirror was read back from the instance that it was written through")
+		if call == "Entries" && mirror.opens.Load() < 2 && (r.mirror.phase == verifying || r.Status().VerifiedBytes > 0) {
+			t.Error("the mirror was verified through the instance that it was written through")
 		}
 		return nil
 	}
 	r.migrate("twin")
+}
+
+func TestAMirrorThatMayAnswerFromMemoryIsReopenedAndReadAgainBeforeEachSwitch(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.Drivers[0].ReadsFromFiles = false
+	mirror := r.spyOn("flat")
+	r.open()
+	u := r.create(1, 9, 10)
+	r.write(u)
+	for range 2 {
+		r.migrate("twin")
+		r.idle()
+		opens, before := mirror.opens.Load(), r.Status().VerifiedBytes
+		r.migrate("flat")
+		if read := r.Status().VerifiedBytes - before; mirror.opens.Load() == opens || read != int64(entryBytes(u.Entries)) {
+			t.Fatalf("it was opened %d times, and %d bytes were read", mirror.opens.Load()-opens, read)
+		}
+	}
 }
 
 // rot flips a bit of the bytes wherever they lie in a backend's files.
@@ -229,7 +257,7 @@ func TestAVoteChangedWhileTheStoreWasStoppedBlocksTheSwitch(t *testing.T) {
 	_, err = VerifyOffline(r.options)
 	r.wantErr(err, ErrMismatch)
 	r.open()
-	r.must(r.Migrate("flat", ""))
+	r.wantErr(r.Migrate("flat", ""), ErrMismatch)
 	r.wantMismatch("twin", "group 1, term and vote")
 }
 
@@ -241,7 +269,7 @@ func TestVerifyCountsOnlyAPassThatBeganAfterIt(t *testing.T) {
 	u := r.create(1, 9, 10)
 	r.write(u)
 	mirror.before = func(call string) error {
-		if call == "Entries" {
+		if call == "Entries" && r.mirror.phase == verifying {
 			mirror.before = nil
 			r.must(r.Verify())
 		}
@@ -270,16 +298,17 @@ func TestLastAgreedFindsEveryFork(t *testing.T) {
 	}
 }
 
-// Entries that came through the queue have no digest, and those that were copied after them have.
+// Entries that the writer gave to the mirror have no digest, and those that were copied after them have.
 func TestEntriesBeforeTheFirstDigestAreVerifiedToo(t *testing.T) {
 	r := newRig(t, 1)
 	r.options.StepBytes = 1 << 20
-	changeEntry(7, flipByte)(r.spyOn("twin"))
+	mirror := r.spyOn("twin")
 	r.open()
 	r.write(r.create(1, 1100, 4))
 	r.must(r.Migrate("twin", ""))
 	r.workUntil("the copy", func() bool { return r.Status().CopiedBytes > 0 })
 	r.must(r.mirror.sync())
+	mirror.changeOnRead(7)
 	c := r.mirror.shadows[1]
 	c.digests = c.digests[1:]
 	r.wantErr(r.mirror.verifyEntries(c, 1, 1100), ErrMismatch)

@@ -38,7 +38,8 @@ func TestQueuedWritesShareOneSyncAndCompleteInOrderAfterTheMark(t *testing.T) {
 	if !r.Flush() || r.Flush() {
 		t.Fatal("one flush should have taken all")
 	}
-	if want := []string{"Apply", "Sync", "mark", "a", "b", "c"}; !slices.Equal(events, want) {
+	readBack := slices.Repeat([]string{"mirror Entries"}, 3)
+	if want := slices.Concat([]string{"Apply", "Sync", "mirror Apply"}, readBack, []string{"mark", "a", "b", "c"}); !slices.Equal(events, want) {
 		t.Fatalf("got %v, want %v", events, want)
 	}
 	if found, err := r.readMark(); err != nil || found.sequence != r.authority.Sequence() {
