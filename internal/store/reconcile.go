@@ -336,7 +336,9 @@ func (m *mirror) findSnapshot(c *shadow) (busy bool, err error) {
 		m.blobs[b.id] = true
 		s.mu.Unlock()
 	}
-	b.chunks, b.checked, b.linked = c.wantChunks(), c.wantChunks(), how == linked
+	if b.chunks, b.linked = c.wantChunks(), how == linked; !b.linked || !m.requested {
+		b.checked = b.chunks
+	}
 	if size := c.want.state.Snapshot.Size; b.linked {
 		m.tally.linkedBytes += size
 	} else {
