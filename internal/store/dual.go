@@ -24,6 +24,8 @@ const (
 	wayBackPatience = 250 * time.Millisecond
 	// unfeltWait is the part of each wait that does not count.
 	unfeltWait = time.Millisecond
+	// resumeBytes is how much a start copies in one batch. If that is all, a crash at no point leaves the way back incomplete.
+	resumeBytes = 64 << 20
 )
 
 var (
@@ -273,13 +275,20 @@ func (m *mirror) attach(h *hold) error {
 	if m.attachment != nil {
 		return nil
 	}
+	found := m.Sequence()
 	if err := m.finishPhase(h, copying, m.copySome); err != nil {
 		return err
 	}
 	if m.survey().dirty > 0 {
 		return errGaveUp
 	}
-	if err := m.write(backend.Batch{Sequence: m.sequence}); err != nil {
+	last := backend.Batch{Sequence: m.sequence, Updates: m.batch}
+	m.batch = nil
+	err := m.write(last)
+	if err == nil && found >= m.sequence { // the authority may give that number to another batch, and a power loss must not bring it back
+		err = m.sync()
+	}
+	if err != nil {
 		return err
 	}
 	// The mark says so before the status does. If the hold has ended, the writer's next batch takes that back.

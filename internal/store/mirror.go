@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -222,11 +221,6 @@ func (m *mirror) beginSession(p place, complete uint64) error {
 		return writeFailure{errors.New("the mirror is newer than the authority, which must have been restored")}
 	}
 	level := m.complete && m.Sequence() == m.sequence
-	if !level && m.Sequence() != 0 { // the authority may give that number to another batch, and a power loss must not bring it back
-		if err := cmp.Or(m.write(backend.Batch{}), m.sync()); err != nil {
-			return err
-		}
-	}
 	for _, replica := range stored {
 		c := m.shadow(replica.Group)
 		c.have, c.unrelated = extentOf(replica), true

@@ -209,6 +209,12 @@ func (s *Store) start() error {
 	if err := s.lower(verdict); err != nil {
 		return err
 	}
+	// This comes before STORE names a sync number that the mirror may lack.
+	if s.mirror.expected != nil {
+		s.mirror.resume(sequence)
+	} else if verdict == reached && found.mirrored == s.current().pair() {
+		s.mirror.resume(found.sequence)
+	}
 	err = s.amend(func(r *record) error {
 		priorBoot := uint64(0)
 		switch verdict {
@@ -226,11 +232,6 @@ func (s *Store) start() error {
 	})
 	if err != nil {
 		return err
-	}
-	if s.mirror.expected != nil {
-		s.mirror.resume(sequence)
-	} else if verdict == reached && found.mirrored == s.current().pair() {
-		s.mirror.resume(found.sequence)
 	}
 	first := mark{boot: s.current().boot, sequence: s.sequence, generation: s.current().generation}
 	if s.attached != nil {

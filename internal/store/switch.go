@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -148,6 +149,7 @@ func (m *mirror) whileHeld(tries int, do func(*hold) error) error {
 		err = do(h)
 	}
 	s.endHold(h)
+	err = cmp.Or(m.apply(), err) // what was left by a try that gave up
 	if m.enter(resting); m.attachment == nil {
 		m.pace(disk.PaceWrites)
 	}
@@ -184,20 +186,25 @@ func (s *Store) holds(h *hold) bool {
 	return s.hold == h
 }
 
-// finishPhase does the whole of a phase under a hold.
+// finishPhase does the whole of a phase under a hold, or before there is a writer. It leaves its last batch unapplied.
 func (m *mirror) finishPhase(h *hold, p phase, some func(*shadow, extent) (bool, error)) error {
 	for m.enter(p); len(m.todo) > 0; {
-		if m.spent, m.stride = 0, m.stepBytes(); !m.s.holds(h) {
+		if err := m.apply(); err != nil {
+			return err
+		}
+		if m.spent, m.stride = 0, m.stepBytes(); h == nil {
+			m.stride = resumeBytes
+		} else if !m.s.holds(h) {
 			return errGaveUp
 		}
 		if p == verifying {
 			m.verifyAbreast()
 		}
-		if err := errors.Join(m.takeTurns(some), m.apply()); err != nil {
+		if err := m.takeTurns(some); err != nil {
 			return err
 		}
 	}
-	return m.apply()
+	return nil
 }
 
 // proveEqual copies, syncs and verifies what is left, and compares all records as both backends read them.
