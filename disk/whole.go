@@ -119,6 +119,16 @@ func withFile(fsys FS, path string, do func(File) error) error {
 	return errors.Join(do(f), f.Close())
 }
 
+// Linked reports whether a file is known to have other names too.
+func Linked(fsys FS, path string) bool {
+	var links int
+	err := withFile(fsys, path, func(f File) (err error) {
+		links, err = f.Links()
+		return err
+	})
+	return err == nil && links > 1
+}
+
 // SameFile reports whether two paths are known to name one file. Only a file system with a method of this name can tell.
 func SameFile(fsys FS, a, b string) bool {
 	teller, ok := fsys.(interface{ SameFile(a, b string) bool })

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -192,7 +193,7 @@ func (s *Store) syncAndReopen(m *closedMirror) (err error) {
 	return cmp.Or(err, compareRecords(m.replicas, stored))
 }
 
-// checksumAlone reads the entries that are not verified, which in a small mirror counts as all.
+// checksumAlone reads the entries and snapshots that are not verified, which in a small mirror counts as all.
 func (s *Store) checksumAlone(m *closedMirror) (string, error) {
 	v, sum := s.readVerified(), newChecksummer()
 	small := s.follower.DiskBytes() <= cmp.Or(s.options.RereadBytes, rereadBytes)
@@ -212,9 +213,33 @@ func (s *Store) checksumAlone(m *closedMirror) (string, error) {
 			}
 			c.matched(digestOf(entries))
 		}
+		if small || c.unchecked() {
+			if err := s.checkSnapshotAlone(&replica.State); err != nil {
+				return "", err
+			}
+		}
 		sum.add(&replica.State, replica.Last, c.sums.sum())
 	}
 	return sum.String(), nil
+}
+
+// checkSnapshotAlone reads the mirror's snapshot against its SHA-256. A file that has another name too is the authority's as well, and is not read.
+func (s *Store) checkSnapshotAlone(state *backend.State) error {
+	id, sum := extent{state: state}.blob(), sha256.New()
+	if id.Number == 0 || state.Snapshot.Size == 0 || s.follower.hasLinked(id) {
+		return nil
+	}
+	for n := range state.Snapshot.Chunks() {
+		chunk, err := readMirrorChunk(s.follower, id, n)
+		if err != nil {
+			return err
+		}
+		sum.Write(chunk)
+	}
+	if [sha256.Size]byte(sum.Sum(nil)) != state.Snapshot.Sum {
+		return mismatchIn(id.Group, "snapshot: its bytes fail the SHA-256 in its header")
+	}
+	return nil
 }
 
 // takeUpStale switches to the mirror, once none of its replicas counts any more.

@@ -149,6 +149,15 @@ func (m *mirror) sharesFile(id backend.BlobID) bool {
 	return ourErr == nil && theirErr == nil && disk.SameFile(m.s.options.FS, ours.Path, theirs.Path)
 }
 
+// hasLinked reports whether the file of a snapshot has more names than one. It serves where the other backend cannot be asked.
+func (i *instance) hasLinked(id backend.BlobID) bool {
+	if i.sharer == nil {
+		return false
+	}
+	file, err := i.sharer.BlobFile(id)
+	return err == nil && disk.Linked(i.store.fs, file.Path)
+}
+
 // mirrorHasUnsavedSnapshots reports whether the mirror has every snapshot that a write may be about to name. It needs mu.
 func (s *Store) mirrorHasUnsavedSnapshots() bool {
 	for id, h := range s.blobs.held {
