@@ -387,6 +387,9 @@ func (m *mirror) finish() bool {
 	if err == nil && m.instance != nil {
 		err = m.sync()
 	}
+	if err == nil && m.attachment != nil {
+		err = m.saveVerified()
+	}
 	if err != nil && !errors.Is(err, errMoved) {
 		m.fail(err)
 	}

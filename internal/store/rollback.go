@@ -195,7 +195,7 @@ func (s *Store) syncAndReopen(m *closedMirror) (err error) {
 
 // checksumAlone reads the entries and snapshots that are not verified, which in a small mirror counts as all.
 func (s *Store) checksumAlone(m *closedMirror) (string, error) {
-	v, sum := s.readVerified(), newChecksummer()
+	v, sum, records := s.readVerified(), newChecksummer(), newChecksummer()
 	small := s.follower.DiskBytes() <= cmp.Or(s.options.RereadBytes, rereadBytes)
 	for _, replica := range m.replicas {
 		c := s.shadowOf(replica, &v)
@@ -219,6 +219,10 @@ func (s *Store) checksumAlone(m *closedMirror) (string, error) {
 			}
 		}
 		sum.add(&replica.State, replica.Last, c.sums.sum())
+		records.add(&replica.State, replica.Last, entrySum{})
+	}
+	if v.mirror != 0 && v.sequence == s.follower.Sequence() && v.records != records.String() {
+		return "", mismatch("its records are not those that the authority had")
 	}
 	return sum.String(), nil
 }

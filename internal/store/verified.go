@@ -31,6 +31,9 @@ const (
 type verified struct {
 	// mirror is the instance that was read.
 	mirror uint64
+	// records is the checksum of the authority's records when its sync number was sequence.
+	sequence uint64
+	records  string
 	groups map[backend.GroupID]verifiedGroup
 }
 
@@ -42,7 +45,8 @@ type verifiedGroup struct {
 }
 
 func (v *verified) encode() []byte {
-	b := field.AppendUint(field.AppendUint([]byte(verifiedMagic), v.mirror), len(v.groups))
+	b := field.AppendUint(field.AppendUint([]byte(verifiedMagic), v.mirror), v.sequence)
+	b = field.AppendUint(field.AppendBytes(b, v.records), len(v.groups))
 	for _, id := range slices.Sorted(maps.Keys(v.groups)) {
 		g := v.groups[id]
 		for _, n := range [...]uint64{uint64(id), uint64(g.incarnation), g.checked, g.term, g.blob, uint64(len(g.sums))} {
@@ -64,7 +68,7 @@ func decodeVerified(b []byte) (v verified, ok bool) {
 		return verified{}, false
 	}
 	in := field.NewReader(body)
-	v = verified{mirror: in.Uint(), groups: map[backend.GroupID]verifiedGroup{}}
+	v = verified{mirror: in.Uint(), sequence: in.Uint(), records: string(in.Bytes()), groups: map[backend.GroupID]verifiedGroup{}}
 	for range in.Count(6) {
 		id := backend.GroupID(in.Uint())
 		g := verifiedGroup{incarnation: backend.Incarnation(in.Uint()), checked: in.Uint(), term: in.Uint(), blob: in.Uint()}
@@ -121,8 +125,13 @@ func (v *verified) recall(c *shadow, mirror backend.Source) {
 
 // saveVerified rewrites the file. If that fails it removes it, so that it never says too much.
 func (m *mirror) saveVerified() error {
-	v := verified{mirror: m.place.instance, groups: map[backend.GroupID]verifiedGroup{}}
-	for g, c := range m.shadows {
+	v := verified{mirror: m.place.instance, sequence: m.sequence, groups: map[backend.GroupID]verifiedGroup{}}
+	records := newChecksummer()
+	for _, g := range slices.Sorted(maps.Keys(m.shadows)) {
+		c := m.shadows[g]
+		if c.want.state != nil {
+			records.add(c.want.state, c.want.last, entrySum{})
+		}
 		if c.have.state == nil {
 			continue
 		}
@@ -132,6 +141,7 @@ func (m *mirror) saveVerified() error {
 		}
 		v.groups[g] = saved
 	}
+	v.records = records.String()
 	m.overstated, m.saveAt = false, m.s.options.Now()+verifyInterval
 	if err := disk.ReplaceFile(m.s.options.FS, m.s.verifiedPath(), v.encode()); err != nil {
 		m.s.log.Warn("could not save what is verified; after a restart it will be read again", "err", err)

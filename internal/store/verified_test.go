@@ -169,7 +169,7 @@ func TestTheFileVerifiedKeepsItsBytes(t *testing.T) {
 		3: {incarnation: 2, checked: 4, term: 7, blob: math.MaxUint8, sums: digests{{first: 1, last: 4, term: 7, bytes: 5, sum: entrySum{6}}}},
 	}}
 	const golden = "41464c4f41545631" + "01080163" + "01" + "03020407ff01" + "0101040705" + // magic, mirror, sync number, records, a group, a range
-		"0600000000000000000000000000000000000000000000000000000000000000" + "b2c487ec"
+		"0600000000000000000000000000000000000000000000000000000000000000" + "ee44ca38"
 	if got := fmt.Sprintf("%x", v.encode()); got != golden {
 		t.Errorf("the file is %s", got)
 	}
