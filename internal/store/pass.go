@@ -324,17 +324,17 @@ func (m *mirror) apply() error {
 	if len(m.batch) == 0 {
 		return nil
 	}
-	if m.overstated {
-		if err := m.saveVerified(); err != nil {
-			return err
-		}
-	}
 	batch := backend.Batch{Updates: m.batch}
 	m.batch = nil
 	return m.write(batch)
 }
 
 func (m *mirror) write(batch backend.Batch) error {
+	if m.overstated && len(batch.Updates) > 0 {
+		if err := m.saveVerified(); err != nil {
+			return err
+		}
+	}
 	records := map[backend.GroupID]extent{}
 	for i := range batch.Updates {
 		if u := &batch.Updates[i]; changesRecord(u) {
