@@ -289,6 +289,7 @@ func (h *host) checkRecovery(st *store.Store) {
 		h.checkIncarnation(&r, h.stored[r.Group].Last)
 	}
 	h.checkStandingsKept(found, withDoubtful)
+	h.checkStillAttached(st)
 	h.judgeLoss(found, whole, best)
 	h.noteFloors(st)
 	for _, u := range h.doubtful { // damage elsewhere in the log may keep these from being read back

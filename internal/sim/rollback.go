@@ -38,6 +38,20 @@ func (p *process) noteWayBack() {
 // hasWayBack reports whether the old release must be able to take the store as it is.
 func (h *host) hasWayBack() bool { return h.attachedOn == h.volume && !h.replaced && !h.flipped }
 
+// checkStillAttached is for a start, which must take no write that the way back lacks. Otherwise a second kill would close it.
+func (h *host) checkStillAttached(st *store.Store) {
+	if !h.hasWayBack() || h.hadError || h.full {
+		return
+	}
+	switch status := st.Status(); {
+	case status.Mirror != oldBackend || status.Stage == store.Paused:
+	case status.MirrorAttached:
+		h.world.reach("start finds its way back attached")
+	default:
+		h.world.fail("host %d was killed with its mirror attached, and starts with it detached: %+v", h.id, status)
+	}
+}
+
 // checkStandingsKept is for a start. A kill costs no replica its standing, whichever backend the host returns on.
 func (h *host) checkStandingsKept(found, withDoubtful replicas) {
 	for _, g := range h.world.groups {

@@ -50,7 +50,8 @@ var required = []string{
 	"joint change refused below its level", "old release refuses a pinned store", "old release refuses a switched store",
 	"switch to " + newBackend, "switch to " + oldBackend, "offline rollback", "mirror is taken up stale", "mirror is taken up as it is",
 	"stale take-up is refused without the flag", "take-up is undone", "replica that was stale counts again after an undo",
-	"old release takes up an attached mirror without the flag", "snapshot linked into a mirror", "snapshot copied to a mirror",
+	"old release takes up an attached mirror without the flag", "start finds its way back attached",
+	"snapshot linked into a mirror", "snapshot copied to a mirror",
 
 	"append cut by its size", "flow control holds entries back", "snapshot of many chunks sent",
 	"request is older than the session table", "retry finds its result dropped",
