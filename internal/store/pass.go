@@ -285,6 +285,7 @@ func (m *mirror) evict() error {
 // reopen closes the mirror, empties the page cache of it and opens it, so that what is
 // verified is what its recovery finds on the device, not what it remembers having been given.
 func (m *mirror) reopen() (bool, error) {
+	before := m.instance
 	if err := m.sync(); err != nil || !m.close() {
 		return false, err
 	}
@@ -294,6 +295,7 @@ func (m *mirror) reopen() (bool, error) {
 	if _, _, err := m.open(asMirror); err != nil {
 		return true, err
 	}
+	m.inheritArrivals(before)
 	m.mustReopen, m.passBytes = false, 0
 	m.enter(copying)
 	return true, m.verifyRecords()

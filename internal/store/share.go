@@ -32,6 +32,17 @@ const (
 // hasWhole reports whether a snapshot is known to have arrived. It needs mu.
 func (i *instance) hasWhole(id backend.BlobID) bool { return i != nil && i.arrivals[id] > arriving }
 
+// inheritArrivals tells a mirror that was reopened which snapshots it had whole. They count as not yet read back.
+func (m *mirror) inheritArrivals(before *instance) {
+	m.s.mu.Lock()
+	defer m.s.mu.Unlock()
+	for id := range m.blobs {
+		if before.hasWhole(id) {
+			m.arrivals[id] = written
+		}
+	}
+}
+
 // share puts a finished snapshot into the other backend. It fails only if the authority is then without it.
 func (w *SnapshotWriter) share(home *instance) error {
 	s := w.s
