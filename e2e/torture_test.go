@@ -38,12 +38,16 @@ func TestVolumesThatMissARebootUnderTortureLoseNoWrite(t *testing.T) {
 	if os.Getenv("AFLOAT_LONG") == "" {
 		t.Skip("set AFLOAT_LONG=1")
 	}
-	report, err := torture.Run(t.Context(), torture.Options{Seed: 1, For: time.Minute, Fault: "missing-volumes", Releases: faultyReleases})
-	if err == nil {
-		err = report.Err()
-	}
-	if err != nil || report.Reached["hosts: replicas that waited for acceptance"] == 0 {
-		t.Fatalf("%v, in %+v", err, report)
+	for fault, mustWait := range map[string]bool{"missing-volumes": true, "few-missing-volumes": false} {
+		t.Run(fault, func(t *testing.T) {
+			report, err := torture.Run(t.Context(), torture.Options{Seed: 1, For: time.Minute, Fault: fault, Releases: faultyReleases})
+			if err == nil {
+				err = report.Err()
+			}
+			if err != nil || (mustWait && report.Reached["hosts: replicas that waited for acceptance"] == 0) {
+				t.Fatalf("%v, in %+v", err, report)
+			}
+		})
 	}
 }
 

@@ -160,7 +160,8 @@ func without(ids []afloat.HostID, gone ...afloat.HostID) []afloat.HostID {
 	return slices.DeleteFunc(slices.Clone(ids), func(id afloat.HostID) bool { return slices.Contains(gone, id) })
 }
 
-// heal accepts new disks, and waits until every replica is proven and every group has all its voters.
+// heal waits until every replica is proven and every group has all its voters. New disks must
+// catch up by themselves, so they are accepted only after that, unless status asks for it.
 func (r *run) heal() {
 	r.checked(Heals, 1)
 	r.insist(Heals, "a healthy fleet", func(ctx context.Context) error {
@@ -173,7 +174,10 @@ func (r *run) heal() {
 		if err != nil {
 			return err
 		}
-		return errors.Join(r.acceptDisks(ctx, &status), r.ailment(ctx, &status))
+		if err = r.ailment(ctx, &status); err != nil && len(status.AwaitsAcceptance) == 0 {
+			return err
+		}
+		return errors.Join(err, r.acceptDisks(ctx, &status))
 	})
 	r.clients.flow()
 }

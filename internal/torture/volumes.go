@@ -30,12 +30,15 @@ func (r *run) acceptDisks(ctx context.Context, status *fleet.Status) error {
 	})
 }
 
-// missingVolumes reboots most hosts in turn, each on the empty folder beneath its volume, while clients write. Then the
+// The two faults below have names of their own, since only a majority reaches the limit on stores that are not accepted.
+func mostVolumesMissing(r *round) { r.missVolumes(r.hosts[:len(r.hosts)-r.random.IntN(hostCount/2+1)]) }
+func fewVolumesMissing(r *round)  { r.missVolumes(r.hosts[:1+r.random.IntN(hostCount/2)]) }
+
+// missVolumes reboots some hosts in turn, each on the empty folder beneath its volume, while clients write. Then the
 // mounts are mended, and all hosts reboot together. Every write that was saved meanwhile must be on a volume.
-func missingVolumes(r *round) {
+func (r *round) missVolumes(missing []afloat.HostID) {
 	// The volumes come back old, and until they have caught up no group has a voter to spare.
 	r.rewound, r.short = true, true
-	missing := r.hosts[:len(r.hosts)-r.random.IntN(hostCount/2+1)] // a majority, since fewer would only be wiped disks
 	move := func(id afloat.HostID, from, to string) {
 		if data := r.host(id).Data; r.ctx.Err() == nil {
 			r.must(errors.Join(r.panel(id).Flush(), os.RemoveAll(data+to), os.Rename(data+from, data+to)))
