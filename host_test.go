@@ -205,8 +205,8 @@ func TestAStateMachineWithItsOwnDiskIsGivenOnlyTheRest(t *testing.T) {
 	wantErr(t, err, afloat.ErrResultLost)
 	third, err := do(3)
 	check(t, err)
-	if binary.BigEndian.Uint64(third.Data) != 3 || files[1].applies != 3 || closes.Load() != 1 {
-		t.Fatalf("the count is %v after %d applies and %d closes", third.Data, files[1].applies, closes.Load())
+	if binary.BigEndian.Uint64(third.Data) != 3 || files[1].applies != 3 || files[1].overwrites != 0 || closes.Load() != 1 {
+		t.Fatalf("the count is %v after %d applies, %d restores and %d closes", third.Data, files[1].applies, files[1].overwrites, closes.Load())
 	}
 }
 

@@ -18,9 +18,10 @@ import (
 type filed struct {
 	tally
 	stamp afloat.Stamp
-	// applies counts the commands that it has been given, and aside has the count in each set of files that was set aside.
-	applies int
-	aside   []uint64
+	// applies counts the commands that it has been given, and overwrites the calls of Restore on files that had a stamp.
+	applies, overwrites int
+	// aside has the count in each set of files that was set aside.
+	aside []uint64
 }
 
 func (f *filed) Apply(batch []*afloat.Command) error {
@@ -30,6 +31,9 @@ func (f *filed) Apply(batch []*afloat.Command) error {
 }
 
 func (f *filed) Restore(at afloat.Point, from io.Reader) error {
+	if f.stamp != (afloat.Stamp{}) {
+		f.overwrites++
+	}
 	f.stamp = at.Stamp
 	return f.tally.Restore(at, from)
 }

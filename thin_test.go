@@ -367,8 +367,8 @@ func TestTwoUpgradesInARow(t *testing.T) {
 				c.Wipe(id)
 				disks[id].save(0, afloat.Stamp{}) // so that it restores what another version wrote
 				check(t, c.Start(id, version(running)))
-				c.Accept(id)
 				c.WaitHealthy(1, id)
+				c.Accept(id)
 			}
 		}
 		wantErr(t, do(level), afloat.ErrLevel)

@@ -79,7 +79,7 @@ func TestHostsWithoutTheirVolumesWaitAndAreNotFoundedAgain(t *testing.T) {
 		f.must(os.Rename(h.Data, h.Data+"-unmounted"))
 	}
 	f.startAll()
-	f.mustFail(f.order(f.ctx, 1, "init", order{}), nil)
+	f.mustFail(f.order(f.ctx, 1, "init", order{}), nil, "belongs to no cluster")
 	f.expectAdvice("mount the hosts' volumes", "recover")
 	f.expectWaiting("check that this host's volume is mounted")
 

@@ -193,8 +193,9 @@ func TestAGroupWhoseFilesAreAllAheadOfItsStoresKeepsThemAndAnswersNothing(t *tes
 func refill(t *testing.T, c *afloattest.Cluster, id afloat.HostID, files shelf, build afloattest.Build) {
 	t.Helper()
 	loseStore(c, id)
-	check(t, errors.Join(os.RemoveAll(files.path(id, 1)), c.Start(id, build), c.Host(id).Accept(c.Context())))
+	check(t, errors.Join(os.RemoveAll(files.path(id, 1)), c.Start(id, build)))
 	c.WaitHealthy(1, id)
+	c.Accept(id)
 }
 
 // Whoever adopts Afloat has data already, in files that have no stamp. The log alone would not bring it to another host.

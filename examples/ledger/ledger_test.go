@@ -45,9 +45,8 @@ func TestTheBooksBalanceThroughoutALiveUpgrade(t *testing.T) {
 	c.crash(2) // it comes back with nothing
 	check(t, os.RemoveAll(c.data(2)))
 	c.start(2)
-	c.awaitAnswers()
-	c.afloat("host", "accept", "--host", "2")
 	c.awaitHealthy()
+	c.afloat("host", "accept", "--host", "2")
 	clerks.work()
 
 	c.afloat("rollout", "forward")

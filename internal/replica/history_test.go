@@ -51,22 +51,20 @@ func (c *trio) create(founders ...backend.HostID) *call {
 	return create(c.hosts[founders[0]-1].shard, 1, founders...)
 }
 
-// wantOneGroup waits until all three hosts are proven replicas of one history, and have its leader's whole log committed.
+// wantOneGroup demands that after five election timeouts all three hosts are proven replicas of one history, and have its leader's whole log committed.
 func (c *trio) wantOneGroup(t *testing.T) {
 	t.Helper()
-	c.await(t, "all hosts are part of one group", func() bool {
-		for host := 1; host <= 3; host++ {
-			r := c.replica(host)
-			if r == nil || r.failure != nil || r.leader == 0 || r.node.Standing() != backend.Proven {
-				return false
-			}
-			leader := c.replica(int(r.leader))
-			if leader == nil || !leader.node.Leads() || r.node.Commit() != leader.node.Last() || r.node.Incarnation() != c.replica(1).node.Incarnation() {
-				return false
-			}
+	c.pass(5 * time.Second)
+	for host := 1; host <= 3; host++ {
+		r := c.replica(host)
+		if r == nil || r.failure != nil || r.leader == 0 || r.node.Standing() != backend.Proven {
+			t.Fatalf("host %d is not part of the group", host)
 		}
-		return true
-	})
+		leader := c.replica(int(r.leader))
+		if leader == nil || !leader.node.Leads() || r.node.Commit() != leader.node.Last() || r.node.Incarnation() != c.replica(1).node.Incarnation() {
+			t.Fatalf("host %d has not caught up with the group's leader", host)
+		}
+	}
 }
 
 func TestAFounderThatAgreedToALosingIncarnationJoinsTheGroup(t *testing.T) {
