@@ -101,7 +101,8 @@ mutants: ## plant known bugs one at a time, and see each one caught
 	$(MAKE) -C mutants
 
 known-failures: ## the fault tests that docs/known-failures.md lists; it fails while any of them does
-	$(GO) test -count=1 -timeout 60m -tags known_failures -run '^TestKnownFailure' ./internal/sim
+	spec/check.sh spec/known-failures.txt; models=$$?; \
+	$(GO) test -count=1 -timeout 60m -tags known_failures -run '^TestKnownFailure' ./internal/sim && exit $$models
 
 clean:
 	rm -rf bin $(LAB_HOSTS) bench/out

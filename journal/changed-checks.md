@@ -202,3 +202,43 @@ Each now fails with its mechanism switched off, by the [planted bug](../mutants)
 | `TestTwoUpgradesInARow` | one counter as all three versions | three versions, each with a command and a snapshot format that the last lacks; every wipe must end in a restore | `level-snapshot-in-the-builds-format` |
 | `TestANewClientWithAnAfterOfZeroIsServed` | only sessions, which never send 0 | raw ids with an After of 0, before and after the group has forgotten anyone; the old test goes on under another name | `sessions-refusal-without-index` |
 | the store's test of damage in the new backend | true only of snapshots that are not shared | renamed to say so; two new tests show that damage to a shared one is noticed and repaired | `damage-in-a-snapshot-not-noted` |
+
+## Seats, founding and stamps
+
+Of every change to a test from 65a2d14 to **9c310e4**, and of the review's tests as they were taken in, by someone who wrote none of them.
+"Deliberate" means that it follows from a deliberate change of behaviour, and demands as much of the new one.
+
+**Eased, and restored.**
+
+| the change | now |
+|---|---|
+| After a seed paused for 2.02 timeouts, ordeals kept the session table's real size. | They draw small tables again. That had hidden failures: see [the known ones](../docs/known-failures.md). I could not replay the seed. |
+| The simulator no longer called `Create` again once a founder had left. | It does, unless the group is dissolved. |
+| Torture accepted new disks before they had caught up, so nothing showed that they do so by themselves. So did the ledger's upgrade, `TestTwoUpgradesInARow` and `statemachine`'s refill. | They accept afterwards. Torture does so sooner only if status or a command asks. |
+| Torture's missing volumes always took a majority, after a run had not reached the limit. | `few-missing-volumes` has the other cases. |
+| `wantOneGroup` waited for 30 election timeouts. | Five, as before, with the stricter condition. |
+| `TestAStateMachineWithItsOwnDiskIsGivenOnlyTheRest` no longer failed on a `Restore`, and fleet's test of missing volumes took any error. | Each demands its answer again. |
+| `TestOnlyALaterInvitationEndsATombstone` gained a heartbeat, which hid a bug. | Its author restored it, with the fix (8647ee2). |
+| The model excused healing after any vouching, foundings that overlook another, and `Recover` around a change. The simulator makes no byte copy of a store that was just vouched for, and its operator wipes a store with a lost founding's entry. | These are real failures, which had been made limits. `spec/known-failures.txt` runs them without excuse. The simulator is left: without its two excuses, 1 more of 53,000 seeds fails. |
+
+With the first two restored, 53,000 seeds leave four failures, which are listed with the known ones.
+
+**Left as they are.**
+
+| the change | verdict |
+|---|---|
+| Probes wait for steps that the storm has slowed. A disk that is all stale is not the one that was taken away. Files that no machine opens are not waited for. | As strict: the old checks were wrong. The wait comes after healing, and is bounded by the injected lag. Read, not replayed. |
+| A disk that returns is no longer compared with the host's last promises. | Deliberate. Every commit is now held to the stores in the seats. |
+| Most storms begin after the founding, and missing volumes are in fewer seeds. | For coverage, not after a failure. Each has a focus of its own. |
+| `init` no longer refuses on missing volumes; claims, eras and stopping for strangers have lost their tests; stores are accepted before a change or a recovery; `Snapshot` may be 1. | Deliberate. The successors demand that the first history is unharmed, and the second reported. |
+| The root's tests of lineage, founding, copies, failure, interruption, membership, progress and thin snapshots. | Deliberate, or stricter. |
+| The tests of a lost proposer and of a first snapshot that cannot be restored show a remedy, where they first demanded that none is needed. | **Weaker than first written.** Both cases are documented limits, and lose nothing that was committed. |
+| `TestReplicasAgreeAfterARecoveryThatWasCutOff` judges the first answer, and allows 12 or 13. | As strict: one write's outcome is unknown, and the replicas must agree. Three of three runs gave 12, the case that it is for. |
+| `TestRecoverRefusesAnOlderBackupBesideANewerOne` waits for a sync. A stale peer with a newer log makes `Recover` refuse. | Stricter than before. The wait serves only the added assertion, and rests on a documented limit. |
+| After a recovery that was given up, a stale read may answer from the first snapshot. | Deliberate. It still must not see the files. |
+| The store's rigs, torture and the worn disks pass `AllowStale`. `TestTheOldReleaseGoesBackAloneUnderLoad` is refused first. | As strict: that was the only behaviour before, and the refusal has its own tests. |
+| Frozen bytes were regenerated. | Deliberate: the formats changed. I did not derive them again. |
+| `TestTheLastCopyOfTheStateIsNotDeleted`, `TestOneStoppedMachineDoesNotStopAHostsBackup`, and the ledger's tests of closing and damage. | Stricter. Damage now mends itself, so another fault stops the machine. |
+
+All the review's tests of wrong answers and lost data are here under their names, and its four scripts are tests in `e2e` and `examples/ledger`.
+Going back after a crash with the old program alone is not tested, since it does not work yet.

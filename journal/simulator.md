@@ -178,7 +178,7 @@ acknowledged writes were lost when volumes missed a reboot, and when a replaced 
 |---|---|
 | Seed 5063799 at 65a2d14 took a stale disk with the same log for the one that had been taken away. | Only a disk that is not stale can be that one. |
 | Seed 220982 at 621737f probed while a step that the storm had slowed was still running. | The probes wait for those, as they do for late messages. |
-| An answer of "too old" counted as a completed write in an ordeal. | It does not. A seed then paused for 2.02 election timeouts, because the ordeal's own writes crowded each other out of a table of a few records. So a seed with an ordeal now keeps the table's real size, where such an answer is itself a failure. |
+| An answer of "too old" counted as a completed write in an ordeal. | It does not. A seed then paused for 2.02 election timeouts, because the ordeal's own writes crowded each other out of a table of a few records. Ordeals were then given the table's real size, which [hid failures and was undone](changed-checks.md#seats-founding-and-stamps). |
 | Seeds 2013013 and 2014943 at b2322ab waited for damage to be found in files that had been put in place for a group in memory. | Only files that a machine opens count. |
 | A mirror was taken up stale only in the storm. | The dead host counts as a lost one, so it may happen at any time. |
 

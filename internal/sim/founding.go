@@ -67,11 +67,9 @@ func (w *world) found(c charter) *group {
 
 func (g *group) isFounded() bool { return g.commit() > 1 }
 
-// mayCreateAgain reports whether the hosts that a proposer asks must know of a group that is founded. Once the
-// founders have left it and lost their tombstones, a call of Create would rightly found it anew.
+// mayCreateAgain is false for a dissolved group whose tombstones may all be lost, which Create would rightly found anew.
 func (g *group) mayCreateAgain(proposer *host) bool {
-	left := slices.ContainsFunc(g.founders, func(id backend.HostID) bool { return !isMember(g.head().members, id) })
-	return proposer.stored[g.id].Removed != 0 || (!g.dissolved && !left)
+	return !g.dissolved || proposer.stored[g.id].Removed != 0
 }
 
 // create calls Create on a proposer that knows of some other hosts, until the group is founded.

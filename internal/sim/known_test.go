@@ -12,8 +12,18 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// These tests fail, and docs/known-failures.md says why. Each is the ordeal of the random sweep, with
-// its bound, aimed at one impairment, since a single seed would mean another run after any change.
+// These tests fail, and docs/known-failures.md says why.
+
+func TestKnownFailureSingleSeedsKeepThePromises(t *testing.T) {
+	for _, seed := range []uint64{28820, 35077, 40028} {
+		if err := Run(seed, options).Err; err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// Each of the next two is the ordeal of the random sweep, with its bound, aimed at
+// one impairment, since a single seed would mean another run after any change.
 
 func TestKnownFailureFlappingPartialCutsPauseNoGroupForTwoElectionTimeouts(t *testing.T) {
 	impairUnderSmallLimits(t, "flapping partial cuts")

@@ -30,11 +30,9 @@ func (w *world) drawLimits(p *plan) {
 	shrink(w, share, &l.MaxKeepBytes, 800, 1500)
 	shrink(w, share, &l.ChunkBytes, 64, 128, 256)
 	shrink(w, share, &l.ServedChunks, 1, 2)
-	if !p.hasOrdeal { // whose clients would crowd each other out of the session table, and so complete no write
-		shrink(w, share, &l.Sessions, 1, 2, 3)
-		shrink(w, share, &l.SessionRecords, 1, 3)
-		shrink(w, share, &l.Records, 2, 6)
-	}
+	shrink(w, share, &l.Sessions, 1, 2, 3)
+	shrink(w, share, &l.SessionRecords, 1, 3)
+	shrink(w, share, &l.Records, 2, 6)
 	shrink(w, share, &l.ResultBytes, 1, 32)
 	shrink(w, share, &p.storeStepBytes, 200, 3000, 10_000)
 	p.snapshotPaddedBytes = pick(w, 0, 0, 150, 500)

@@ -15,7 +15,7 @@ func (m *model) check(s *state) verdict {
 }
 
 // mend ends the faults: every host runs on its volume, and every other store is gone.
-// The group must heal, by itself if no mark was lost and nobody was vouched for, and otherwise at worst after vouching.
+// The group must heal, by itself if no mark was lost, and otherwise at worst after vouching. VOUCHES_TWICE also lets an earlier vouching be repeated.
 func (m *model) mend(s *state) verdict {
 	u, on := m.unbounded(), m.volumes(s)
 	if v := u.heals(s, on, false); v != stuck {
@@ -24,7 +24,7 @@ func (m *model) mend(s *state) verdict {
 	t := *s
 	t.vouch(on...)
 	v := u.heals(&t, on, m.vouchesTwice)
-	if v == holds && s.used.reboots == 0 && s.used.vouches == 0 {
+	if v == holds && s.used.reboots == 0 && (s.used.vouches == 0 || !m.vouchesTwice) {
 		return needsVouch
 	}
 	return v
