@@ -37,3 +37,20 @@ func TestARollingRestartThatIsCutOffRestartsEachHostOnce(t *testing.T) {
 	f.mustFail(f.Restart(f.ctx, Rollout{}), ErrRefused, "host 3 does not answer")
 	verify()
 }
+
+// The process that follows the crash is the one that gets drained, and only a restart ends that.
+func TestACrashBeforeTheDrainDoesNotPassForTheRestart(t *testing.T) {
+	f := startFleet(t, 5, 2, 5, "v1")
+	var restarted error
+	f.must(f.Restart(f.ctx, Rollout{Hosts: []afloat.HostID{2}, OnEvent: func(e Event) {
+		if e.Phase == PhaseDraining {
+			f.stop(2)
+			restarted = f.start(2, "v1")
+		}
+	}}))
+	f.must(restarted)
+	if n := f.restartCount(); n != 1 {
+		t.Fatalf("%d restarts, want 1", n)
+	}
+	f.expectAll("v1", "flat", "") // and not drained
+}

@@ -44,3 +44,13 @@ func TestStatusCallsTheWayBackOpenOnlyWhenItIs(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWayBackIsAsHardAsOnItsWorstHost(t *testing.T) {
+	s := soundFleet()
+	for id, stage := range map[afloat.HostID]afloat.StorageStage{1: afloat.StorageFollowing, 2: afloat.StorageFailed, 3: afloat.StoragePaused} {
+		s.reports[id].Storage.Mirror, s.reports[id].Storage.Stage = "flat", stage
+	}
+	if way := s.wayBack(); way.State != WayBackBlocked || len(way.Needs) != 3 || !strings.Contains(way.Needs[0], "has failed on host 2") {
+		t.Errorf("with one mirror that follows, one that has failed and one that is paused, the way back is %+v", way)
+	}
+}

@@ -111,6 +111,16 @@ func TestAFloorIsDurableBeforeTheUpdatesThatNeedIt(t *testing.T) {
 	}
 }
 
+func TestEveryPinOfABatchRaisesItsFloor(t *testing.T) {
+	r := started(t)
+	level := backend.Level{Protocol: 2, App: 2}
+	r.Submit(Write{Pins: []Pin{{"kv", level}}})
+	r.must(r.try(Write{Pins: []Pin{{"directory", backend.FirstLevel}}}))
+	if floor := r.Floor("kv"); floor != level {
+		t.Fatalf("the floor is %v after a batch whose last pin raises nothing", floor)
+	}
+}
+
 func TestEveryWriteIsAnsweredOnceAroundClose(t *testing.T) {
 	r := newRig(t, 1)
 	r.open()
