@@ -69,6 +69,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [simulator](simulator.md): an observer outside the code, and the bugs that it found.
 - [mutation](mutation.md): the share of random bugs that the checks catch, and the gaps that this closed.
 - [wrong-values](wrong-values.md): why bugs that people plant got past the checks, and the tests for late answers, full tables and caches.
+- [blind-bugs](blind-bugs.md): thirty more bugs that were planted blind, of which the checks caught 28.
 - [torture](torture.md): how a real process loses its unsynced writes.
 - [lab-program](lab-program.md): fault hooks live in a program of their own, so that no shipped host can turn its syncs off.
 - [seats-model](seats-model.md): what the model of seats and founding refuted before the design was built.
