@@ -116,7 +116,7 @@ func (s *survey) seatsAccepted(hosts []afloat.HostID, awaitElections bool) (pend
 				pending = fmt.Errorf("%s has no leader", groupName(p.Group))
 			case lead == nil:
 			case adrift != nil && len(s.unaccepted(adrift.AwaitsAcceptance)) > 0:
-				return nil, final(fmt.Errorf("host %d waits in %s: %w", id, groupName(p.Group), notAccepted(adrift.AwaitsAcceptance)))
+				return nil, final(fmt.Errorf("host %d waits in %s: %w", id, groupName(p.Group), notAccepted(s.awaited(adrift.AwaitsAcceptance))))
 			case adrift != nil && (adrift.Leader == 0 || adrift.Stopped != ""):
 				obstacle = fmt.Errorf("in %s, host %d %s; see `afloat status`", groupName(p.Group), id, s.unreliable(lead, id))
 			case adrift != nil || slices.Contains(lead.Unaccepted, id):
@@ -135,6 +135,26 @@ func (s *survey) accepted(id afloat.HostID) bool {
 // unaccepted returns those of some hosts that do not.
 func (s *survey) unaccepted(hosts []afloat.HostID) []afloat.HostID {
 	return slices.DeleteFunc(slices.Clone(hosts), s.accepted)
+}
+
+// awaited returns those of some hosts, which replicas wait for, that the operator should accept now. A host that
+// is down cannot be accepted, and would fail the whole command, so it is named only once no other is left.
+func (s *survey) awaited(hosts []afloat.HostID) []afloat.HostID {
+	hosts = s.unaccepted(hosts)
+	if up := except(hosts, sortedKeys(s.down)...); len(up) > 0 {
+		return up
+	}
+	return hosts
+}
+
+// waitAdvice says how to end the wait of replicas for the stores of some hosts.
+func (s *survey) waitAdvice(hosts []afloat.HostID) string {
+	if awaited := s.awaited(hosts); len(awaited) > 0 && s.reports[awaited[0]] != nil {
+		return acceptAdvice(awaited)
+	}
+	// They are down, or their stores are accepted. The groups learn of that at once, unless those are not the stores that have the seats.
+	return fmt.Sprintf("if this lasts, start %s on the store that the groups last counted on, which a mount may have hidden. "+
+		"A group that has no leader even then needs `afloat group recover`", listed("host", hosts))
 }
 
 // toAccept returns the hosts whose stores must be accepted before a group can have some voters, or nil if enough of them are.
@@ -184,11 +204,13 @@ func (s *survey) toAcceptForFounding(groups []Placement) []afloat.HostID {
 	return sortedKeys(hosts)
 }
 
-// acceptAdvice gives the one command that accepts the stores of some hosts.
+// acceptAdvice gives the one command that accepts the stores of some hosts. It warns against simply mounting
+// a volume that is missing: the folder beneath has the host's seats, and a group that needs their votes cannot give out new ones.
 func acceptAdvice(hosts []afloat.HostID) string {
 	hosts = slices.Sorted(slices.Values(hosts))
 	ids := strings.ReplaceAll(strings.Trim(fmt.Sprint(hosts), "[]"), " ", ",")
-	return fmt.Sprintf("check that the real volume is mounted on %s, and run `afloat host accept --host %s`", listed("host", hosts), ids)
+	return fmt.Sprintf("check that the real volume is mounted on %s, and run `afloat host accept --host %s`. "+
+		"If it is not, and a group cannot spare the host, do not mount over the store: move the store onto the volume", listed("host", hosts), ids)
 }
 
 // notAccepted returns the refusal of something that waits for the stores of some hosts to be accepted, or nil if there are none.

@@ -100,6 +100,11 @@ func (s *survey) checkEmpty() (afloat.ClusterID, error) {
 	if err := s.otherClusters(); err != nil {
 		return 0, err
 	}
+	if restored := s.restored(); len(restored) > 0 {
+		return 0, fmt.Errorf("%w: the directory has old replicas on %s; nothing was founded. Start the cluster's other hosts, with their volumes. "+
+			"If it was restored from backups, run `afloat host accept` for each host, and then `afloat group recover --group %d`",
+			ErrRefused, listed("host", restored), DirectoryGroup)
+	}
 	if down := sortedKeys(s.down); len(down) > 0 {
 		return 0, fmt.Errorf("nothing is founded until every host answers; start %s: %w", listed("host", down), s.down[down[0]])
 	}
@@ -126,6 +131,14 @@ func (s *survey) checkEmpty() (afloat.ClusterID, error) {
 			"Mount their volumes, or if that cluster is meant to be gone, stop all its hosts and empty their folders", ErrRefused, begun)
 	}
 	return begun, nil
+}
+
+// restored returns the hosts whose replica of the directory is as an import leaves it: stale, with entries, and without a leader.
+func (s *survey) restored() []afloat.HostID {
+	return slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool {
+		r := s.adrift(id, DirectoryGroup)
+		return r == nil || r.Standing != standingStale || r.Last.Index <= 1
+	})
 }
 
 // beingFounded reports whether hosts that checkEmpty has found empty got a cluster's id from an Init.

@@ -23,7 +23,8 @@ type Recovery struct {
 	Others []afloat.HostID `json:"others"`
 	// Lost are the group's hosts that the operator has declared dead.
 	Lost []afloat.HostID `json:"lost"`
-	// Accept are the hosts whose stores must be accepted first, since too few of Others could otherwise vote again.
+	// Accept are the hosts whose stores must be accepted first: the survivor, which will for a while hold the
+	// only copy, and Others, if too few of them could otherwise vote again.
 	Accept []afloat.HostID `json:"accept,omitempty"`
 	// Rebuilt means that an earlier run has rebuilt the group on the survivor, and was then cut off.
 	Rebuilt bool `json:"rebuilt,omitempty"`
@@ -79,14 +80,18 @@ func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID, dead []
 		return Recovery{}, err
 	}
 	r := Recovery{Group: group}
+	var newest afloat.HostID // which is not the survivor if its replica has stopped
 	for _, id := range sortedKeys(views) {
 		st := views[id]
+		if other := views[newest]; hasLog(&st) && (newest == 0 || better(&st, &other)) {
+			newest = id
+		}
 		if st.Leader == id && len(st.Members) == 1 && len(p.Hosts) > 1 {
 			r.Rebuilt = true
 			r.keep(id, &st)
 			break
 		}
-		if best := views[r.Survivor]; usable(&st) && (r.Survivor == 0 || better(&st, &best)) {
+		if best := views[r.Survivor]; st.Stopped == "" && hasLog(&st) && (r.Survivor == 0 || better(&st, &best)) {
 			r.keep(id, &st)
 		}
 	}
@@ -103,16 +108,23 @@ func (c *Client) PlanRecovery(ctx context.Context, group afloat.GroupID, dead []
 	}
 	r.Lost = except(p.Hosts, sortedKeys(s.reports)...)
 	r.Others = except(except(p.Hosts, r.Lost...), r.Survivor)
-	r.Accept = s.toAccept(append(slices.Clone(r.Others), r.Survivor), []afloat.HostID{r.Survivor}) // a recovery accepts the survivor's seat
+	r.Accept = s.toAccept(append(slices.Clone(r.Others), r.Survivor), []afloat.HostID{r.Survivor})
+	if r.Survivor != 0 && !r.Rebuilt && !s.accepted(r.Survivor) {
+		r.Accept = append(r.Accept, r.Survivor)
+	}
 	if err := cmp.Or(r.needless(s, views), s.declaredDead(r, dead)); err != nil || r.Rebuilt {
 		return r, err
 	}
-	switch {
+	switch stopped := views[newest]; {
+	case newest != 0 && (r.Survivor == 0 || better(&stopped, &best)):
+		return r, fmt.Errorf("%w: host %d has the newest log of %s, but its replica has stopped (%s). Restart that host. "+
+			"If the replica stops again, and you would give up its writes, stop the host and name it with --dead",
+			ErrRefused, newest, groupName(group), stopped.Stopped)
 	case r.Survivor == 0:
 		return r, fmt.Errorf("%w: no replica of %s is left; restore one of its hosts from a backup first", ErrRefused, groupName(group))
-	case group == DirectoryGroup && s.dir.Incarnation.Replaces(views[r.Survivor].Incarnation): // no host would take what came of it
-		return r, fmt.Errorf("%w: an earlier recovery has replaced the directory's replica on host %d; restore a later one from a backup first",
-			ErrRefused, r.Survivor)
+	case group == DirectoryGroup && !s.dir.mayGoOnFrom(best.Incarnation):
+		return r, fmt.Errorf("%w: an earlier recovery has replaced the directory's replica on host %d; restore a later one from a backup first, "+
+			"or if there is none, see \"Restoring the directory a second time\" in docs/backup.md", ErrRefused, r.Survivor)
 	case sound > len(voters)/2:
 		return r, fmt.Errorf("%w: a majority of %s is up, so nothing need be lost; mend the network, or vouch for its hosts", ErrRefused, groupName(group))
 	}
@@ -127,8 +139,8 @@ func (s *survey) holders(p Placement) []afloat.HostID {
 	})
 }
 
-// usable reports whether a group can be rebuilt from a replica. Index 1 is only the snapshot that a founding begins with.
-func usable(st *afloat.GroupStatus) bool { return st.Stopped == "" && st.Last > 1 }
+// hasLog reports whether a replica holds anything to rebuild a group from. Index 1 is only the snapshot that a founding begins with.
+func hasLog(st *afloat.GroupStatus) bool { return st.Last > 1 }
 
 // better reports whether a is the better replica to keep. Logs can be compared only within one incarnation.
 func better(a, b *afloat.GroupStatus) bool {

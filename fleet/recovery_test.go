@@ -93,6 +93,7 @@ func (f *testFleet) growUnrecorded() {
 func TestARecoveryKeepsTheWritesOfAVoterThatTheDirectoryDoesNotPlace(t *testing.T) {
 	f := startFleet(t, 3, 1, 3, "v1")
 	f.growUnrecorded()
+	f.accept(4)
 	f.stop(3)
 	f.write()()
 	before, err := f.count(1)
@@ -163,7 +164,7 @@ func TestAFleetThatIsRestoredFromBackupsIsRecoveredAndNotFoundedAgain(t *testing
 	_, err = f.newClient(ClientOptions{Patience: time.Millisecond}).Init(f.ctx)
 	f.mustFail(err, nil, "nothing was founded")
 	plan := f.planRecovery(DirectoryGroup)
-	f.mustAskFor(plan.Blocked(), strings.ReplaceAll(strings.Trim(fmt.Sprint(except([]afloat.HostID{1, 2, 3}, plan.Survivor)), "[]"), " ", ","))
+	f.mustAskFor(plan.Blocked(), "1,2,3")
 	if f.mustFail(f.Recover(f.ctx, plan), afloat.ErrNotAccepted); f.planRecovery(DirectoryGroup).Rebuilt {
 		t.Fatal("the directory was rebuilt before the refusal")
 	}
@@ -231,4 +232,52 @@ func TestARecoveryEndsTheClaimThatItBringsBack(t *testing.T) {
 	f.must(err)
 	_, plan := f.loseClaim(1)
 	f.recoverUnder(superseded, plan)
+}
+
+// brittle fails to apply anything while its flag is set.
+type brittle struct {
+	counter
+	broken *atomic.Bool
+}
+
+func (b *brittle) Apply(batch []*afloat.Command) error {
+	if b.broken.Load() {
+		return errors.New("out of order")
+	}
+	return b.counter.Apply(batch)
+}
+
+func TestARecoveryDoesNotPassOverAStoppedReplicaWithANewerLog(t *testing.T) {
+	var broken atomic.Bool
+	f := newFleet(t, 3, 1, 3)
+	f.amend = func(k *afloat.Kind) {
+		k.New = func(afloat.GroupID) afloat.StateMachine { return &brittle{broken: &broken} }
+	}
+	f.up("v1").awaitHealth()
+	f.stop(3)
+	f.write()()
+	before, err := f.count(1)
+	f.must(err)
+	broken.Store(true)
+	var stopped afloat.HostID
+	f.must(retry(f.ctx, forever, func() error {
+		for _, stopped = range []afloat.HostID{1, 2} {
+			if st, err := f.agent(stopped).Host().Group(1).Status(f.ctx); err == nil && st.Stopped != "" {
+				return nil
+			}
+		}
+		_, err := f.agent(1).Host().Group(1).Propose(f.ctx, []byte("+"))
+		return errors.Join(errors.New("no replica has stopped"), err)
+	}))
+	dead := 3 - stopped
+	f.stop(dead)
+	broken.Store(false)
+	f.must(f.start(3, "v1"))
+	_, err = f.PlanRecovery(f.ctx, 1, []afloat.HostID{dead})
+	f.mustFail(err, ErrRefused, fmt.Sprintf("host %d has the newest log", stopped), "Restart that host")
+	f.stop(stopped)
+	f.must(f.start(stopped, "v1"))
+	if after, err := f.count(1); err != nil || after <= before {
+		t.Fatalf("the counter was %d before its last command, and is %d (%v)", before, after, err)
+	}
 }

@@ -43,6 +43,11 @@ func (r revision) replaces(old revision) bool {
 	return r.version > old.version
 }
 
+// mayGoOnFrom reports whether hosts that hold this copy could take a directory that was recovered from a replica of some incarnation.
+func (d *Directory) mayGoOnFrom(incarnation afloat.Incarnation) bool {
+	return d.Version == 0 || incarnation == d.Incarnation || incarnation.Replaces(d.Incarnation)
+}
+
 // errOtherCluster marks a host whose cluster has our name and another id. Like a host that is down, it halts nothing at once.
 var errOtherCluster = errors.New("it belongs to another cluster of the same name")
 

@@ -154,7 +154,8 @@ func (s *survey) status() Status {
 	st.Reversible = st.WayBack.State == WayBackOpen || st.WayBack.State == WayBackNarrowed
 	st.Problems = s.problems(st.Groups)
 	st.Healthy = len(st.Problems) == 0
-	_, st.AwaitsAcceptance = s.waiting()
+	_, awaited := s.waiting()
+	st.AwaitsAcceptance = s.awaited(awaited)
 	st.Notices = st.notices()
 	st.Next = s.next(&st)
 	return st
@@ -283,7 +284,7 @@ func (s *survey) problems(sum GroupSummary) []string {
 	}
 	waiting, awaited := s.waiting()
 	note(len(waiting) > 0, "replicas wait on %s, because too many of their peers are on stores that are not yet accepted; %s",
-		listed("host", waiting), acceptAdvice(awaited))
+		listed("host", waiting), s.waitAdvice(awaited))
 	silent := s.whyLeaderless()
 	if hosts, former := s.takenUpStale(); len(hosts) > 0 {
 		note(len(silent.short) > 0 || s.leads[DirectoryGroup] == nil, "rolled back with stale replicas: %s; if their groups find no leader, do not recover them: "+

@@ -201,7 +201,7 @@ func (s *survey) unreliable(lead *Replica, host afloat.HostID) string {
 	case adrift != nil && adrift.Stopped != "":
 		return "has stopped its replica (" + adrift.Stopped + ")"
 	case adrift != nil && len(adrift.AwaitsAcceptance) > 0:
-		return "waits for stores to be accepted; " + acceptAdvice(adrift.AwaitsAcceptance)
+		return "waits for stores to be accepted; " + s.waitAdvice(adrift.AwaitsAcceptance)
 	case adrift != nil && adrift.Standing != standingProven:
 		return "is " + string(adrift.Standing)
 	case adrift != nil || slices.Contains(lead.Unhealthy, host):

@@ -37,3 +37,15 @@ sound voters, advised checking the network, and `group recover` refused where it
 
 **What was given up.** `init` used to refuse hosts whose volumes had gone missing without a reboot. It can no longer tell, and founds a second cluster with another id.
 The first is unharmed, and the two refuse each other (`TestAStrangerClusterIsRefusedAndReportedAndStopsNothing`).
+
+**Advice can do harm.** Status used to say only that the real volume should be mounted. With one host refilled beneath its volume and another waiting on a new disk, that mount took
+the second of three votes, and every group stopped. There were three ways to mend it:
+
+| | cost |
+|---|---|
+| seat a waiting replica whose own store is accepted | It changes a rule that the model has checked. |
+| accept the folder beneath, let the other host be seated, then mount | No pause, but writes can meanwhile rest only on folders that a mount will hide. |
+| **move the store onto the volume** | Groups pause while the host is stopped, and nothing is accepted that is not true. |
+
+We guessed that a mount which came too soon could be undone by unmounting. That holds only for some groups: a leader may already have appended a new seat for the volume's old store, which it cannot
+commit, and it then counts the folder beneath as stale. Those groups need a recovery (`TestMountingTheVolumeThatStatusAsksForStopsNoGroup`).

@@ -67,7 +67,9 @@ Name with --dead each host of the group that does not answer. The command refuse
 while any replica hears a leader, or the survivor reaches a majority. The replicas
 that it replaces are set aside in their stores' folders, and not deleted.
 
-If the directory has lost its majority too, it is recovered first, in the same way.`,
+The survivor's store must be accepted. If the directory has lost its majority too,
+it is recovered first, in the same way. That takes a host with a cached copy of it.
+After a restore of every host there is none, so begin with --group 1000000.`,
 		Example: `  afloat group recover --cluster cluster.json --group 7 --dead 3,8,9 --dry-run
   afloat group recover --cluster cluster.json --group 7 --dead 3,8,9`,
 	}
