@@ -74,7 +74,7 @@ func (s *Shard) sayWhatIsAwaited() {
 	hosts := s.addAwaited(nil)
 	if len(hosts) > 0 && !slices.Equal(hosts, s.awaited) {
 		s.config.Logger.Warn("replicas wait, since too many of their groups' other voters are on stores that nobody has accepted; "+
-			"mount the volumes that are missing, or if those hosts are on their real ones, accept their stores", "command", raft.AcceptCommand(hosts))
+			"if those hosts are on their real volumes, accept their stores; if not, read afloat status before you mount one", "command", raft.AcceptCommand(hosts))
 	}
 	s.awaited = hosts
 }

@@ -170,7 +170,7 @@ func (s *Store) keptStatus(r *record) (list []status.Kept) {
 // down. Every other replica, and the floors, stay as they are, so nothing newer is forgotten.
 // Each group is one atomic batch and a kept backend is only read, so this can be run again after a crash.
 func (s *Store) undoTakeUps(name string) (err error) {
-	all, u := s.current().kept, undoing{limit: backend.Proven, later: map[backend.GroupID][]*backend.State{}}
+	all, u := s.current().kept, undoing{limit: backend.Proven, later: map[backend.GroupID][]extent{}}
 	oldest := slices.IndexFunc(all, func(k kept) bool { return k.backend == name })
 	for i := len(all) - 1; oldest >= 0 && i >= oldest && err == nil; i-- {
 		err = s.undoTakeUp(i, &u)
@@ -181,7 +181,7 @@ func (s *Store) undoTakeUps(name string) (err error) {
 // undoing is what the newer former authorities have shown: only they know which promises were made after an older one.
 type undoing struct {
 	limit backend.Standing
-	later map[backend.GroupID][]*backend.State
+	later map[backend.GroupID][]extent
 }
 
 func (s *Store) undoTakeUp(i int, u *undoing) error {
@@ -211,8 +211,8 @@ func (s *Store) undoTakeUp(i int, u *undoing) error {
 	}
 	var first error // one replica that cannot come back is no reason to leave the others
 	for _, replica := range replicas {
-		movedOn := slices.ContainsFunc(u.later[replica.Group], func(later *backend.State) bool { return !mayReplace(&replica.State, later) })
-		if u.later[replica.Group] = append(u.later[replica.Group], &replica.State); movedOn {
+		movedOn := slices.ContainsFunc(u.later[replica.Group], func(later extent) bool { return !mayReplace(&replica.State, later) })
+		if u.later[replica.Group] = append(u.later[replica.Group], extentOf(replica)); movedOn {
 			continue
 		}
 		if err := s.restore(former, replica, u.limit); err != nil && first == nil {
@@ -228,7 +228,7 @@ func (s *Store) restore(former *instance, want backend.Replica, limit backend.St
 	if a := s.ledger.groups[want.Group]; a != nil {
 		have = a.extent
 	}
-	if want.Standing == backend.Stale || have.state != nil && !mayReplace(&want.State, have.state) {
+	if want.Standing == backend.Stale || have.state != nil && !mayReplace(&want.State, have) {
 		return nil
 	}
 	if want.Standing = min(want.Standing, limit); want.Standing == backend.Stale {
@@ -268,10 +268,12 @@ func (s *Store) restore(former *instance, want backend.Replica, limit backend.St
 	return applyAndSync(s.authority, backend.Batch{Sequence: s.sequence, Updates: []backend.Update{u}})
 }
 
-// mayReplace reports whether the authority's replica is stale, and is the kept one or came before it.
-func mayReplace(former, now *backend.State) bool {
-	return now.Standing == backend.Stale && !caughtUp(now, former) &&
-		(now.Incarnation == 0 || now.Incarnation == former.Incarnation || former.Incarnation.Replaces(now.Incarnation))
+// mayReplace reports whether the authority's replica is stale, and is the kept one or came
+// before it. One that has nothing beyond a group's first snapshot may be of a founding that failed.
+func mayReplace(former *backend.State, now extent) bool {
+	ours, theirs := former.Incarnation, now.state.Incarnation
+	return now.state.Standing == backend.Stale && !caughtUp(now.state, former) &&
+		(ours == theirs || ours.Replaces(theirs) || now.last <= 1 && now.state.Removed == 0 && !theirs.Replaces(ours))
 }
 
 var errNoneKept = errors.New("it keeps no former authority")

@@ -194,6 +194,9 @@ func (s *Store) queueFits() bool {
 			bytes += int64(updateOverheadBytes + entryBytes(queue[i].Updates[j].Entries))
 		}
 	}
+	if bytes > 0 {
+		bytes += disk.PageBytes // a file grows by whole pages
+	}
 	fits := ended || bytes <= max(0, authority.reserve.left(logAllowance))
 	if !fits {
 		free, err := s.fs.Free(authority.dir)

@@ -71,3 +71,25 @@ func TestTwoStaleTakeUpsInARowLeaveAWayToTheLastCopy(t *testing.T) {
 		t.Fatalf("neither the undo nor the export reaches the acknowledged write; kept: %+v", r.Status().Kept)
 	}
 }
+
+func TestAnUndoReplacesABlankReplicaOfAFoundingThatFailed(t *testing.T) {
+	r := newRig(t, 1)
+	r.open()
+	found := func(incarnation backend.Incarnation, entries int) backend.Update {
+		u := r.create(1, entries, 10)
+		u.State.Incarnation, u.State.Since = incarnation, 0
+		r.write(u)
+		return u
+	}
+	found(7, 1)
+	r.migrate("twin")
+	r.must(r.Pause())
+	r.drain()
+	acknowledged := found(8, 3).Entries[2]
+	r.crash(false)
+	r.must(Rollback(r.oldRelease(), "flat"))
+	r.must(Rollback(r.tool(), "twin"))
+	if r.open(); !r.serves(1, acknowledged) {
+		t.Fatalf("the later founding has not come back: %+v", r.Replicas())
+	}
+}
