@@ -41,10 +41,11 @@ const (
 	// appendAllowance is for entries. The replicas keep to it: see [Space.Exhausted].
 	appendAllowance allowance = 12
 	// bulkAllowance is for snapshots and reclaiming, which need a little room to free more.
-	bulkAllowance allowance = 26
-	// logAllowance leaves some for terms and votes.
-	logAllowance allowance = 31
-	// startAllowance is for STORE, a start and the offline tools, which so always find half of the reserve.
+	bulkAllowance allowance = 22
+	// logAllowance leaves some for terms and votes. What is left after it must hold a copy of what it
+	// let through and of what was stored before, an eighth at most, since a start flushes Pebble's log.
+	logAllowance allowance = 26
+	// startAllowance is for STORE, a start and the offline tools, which so always find over half of the reserve.
 	startAllowance allowance = reservePieces
 )
 

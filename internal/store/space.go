@@ -144,15 +144,15 @@ func (s *Store) watchSpace() {
 	}
 }
 
-// refill keeps a reserve at four to eight times the bytes that it protects, within its
+// refill keeps a reserve at eight to sixteen times the bytes that it protects, within its
 // bounds, so that a small store holds little. It returns the free space that is left.
 func (s *Store) refill(r *reserve, dir string, storedBytes int64) (freeBytes int64, err error) {
 	if freeBytes, err = s.fs.Free(dir); err != nil {
 		return 0, err
 	}
 	most := s.options.ReserveBytes
-	wanted := min(max(1<<bits.Len64(uint64(4*storedBytes)), most/32), most)
-	if before := r.wantedBytes.Load(); before == 2*wanted && before <= most && storedBytes > wanted/6 {
+	wanted := min(max(1<<bits.Len64(uint64(8*storedBytes)), most/32), most)
+	if before := r.wantedBytes.Load(); before == 2*wanted && before <= most && storedBytes > wanted/12 {
 		wanted = before // or a store near a power of two would resize it again and again
 	}
 	held := r.heldBytes.Load()
