@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -150,10 +151,10 @@ func reportLatency(b *testing.B, took []time.Duration) {
 	}
 }
 
-// BenchmarkSteady times Apply and Sync at 1,250 appends a second over 33 groups,
+// BenchmarkSteady times Apply and Sync at 1,250 appends of 256 bytes a second over 33 groups,
 // with what falls due meanwhile sharing the next commit. The control is a plain file.
 func BenchmarkSteady(b *testing.B) {
-	const entryBytes, appends, gap = 1024, 40 * 1250, time.Second / 1250
+	const entryBytes, appends, gap = 256, 40 * 1250, time.Second / 1250
 	pace := func(b *testing.B, write func(n int)) {
 		var took []time.Duration
 		for began := time.Now(); len(took) < appends; {
@@ -187,6 +188,79 @@ func BenchmarkSteady(b *testing.B) {
 			check(b, f.Sync())
 		})
 	})
+}
+
+// slowFS lets each write take as long as it would at 4 MiB a second, as a budget near its floor does.
+type slowFS struct{ disk.FS }
+
+type slowFile struct{ disk.File }
+
+func (s slowFS) Edit(path string) (disk.File, error) {
+	f, err := s.FS.Edit(path)
+	return slowFile{f}, err
+}
+
+func (f slowFile) WriteAt(p []byte, offset int64) (int, error) {
+	time.Sleep(time.Duration(len(p)) * time.Second / (4 << 20))
+	return f.File.WriteAt(p, offset)
+}
+
+// BenchmarkMirror times Apply alone, while another goroutine syncs ten times a second and bulk
+// writes are slow. There are 1,250 batches a second over 33 groups, of 1 or 100 entries of 256 bytes.
+func BenchmarkMirror(b *testing.B) {
+	const batches, gap = 30 * 1250, time.Second / 1250
+	for _, entries := range []int{1, 100} {
+		b.Run(fmt.Sprint("rate=", entries*1250), func(b *testing.B) {
+			l := benchLogs(b)
+			check(b, l.Close())
+			l.options.Bulk = slowFS{l.options.Bulk}
+			l.Backend, l.keep = must(Driver().Open(l.options)), uint64(200*entries)
+			var took []time.Duration
+			l.measure(b, func() {
+				var done atomic.Bool
+				var syncer sync.WaitGroup
+				syncer.Go(func() {
+					for ; !done.Load(); time.Sleep(100 * time.Millisecond) {
+						must(0, l.Sync())
+					}
+				})
+				for began := time.Now(); len(took) < batches; {
+					time.Sleep(time.Until(began.Add(time.Duration(len(took)) * gap)))
+					for range min(entries, 20) {
+						l.add(backend.GroupID(rand.IntN(33)), max(1, entries/20), 256)
+					}
+					woke := time.Now()
+					check(b, l.apply())
+					took = append(took, time.Since(woke))
+				}
+				done.Store(true)
+				syncer.Wait()
+			})
+			reportLatency(b, took)
+		})
+	}
+}
+
+// BenchmarkChurn writes 3 GiB in entries of 512 KiB to 30 groups, which keep about 100 MiB, and a trickle
+// to 3 that keep all. It reports the space that is taken half a minute after the last write.
+func BenchmarkChurn(b *testing.B) {
+	l := benchLogs(b)
+	l.measure(b, func() {
+		for i := range 6000 {
+			l.keep = 0
+			l.add(backend.GroupID(i%3), 1, 256)
+			l.keep = 5
+			l.add(backend.GroupID(3+rand.IntN(30)), 1, 512<<10)
+			check(b, l.commit())
+		}
+		time.Sleep(30 * time.Second)
+	})
+	var live uint64
+	for group := range backend.GroupID(30) {
+		live += l.last[3+group] - l.base[3+group]
+	}
+	b.ReportMetric(float64(live/2), "live-MiB")
+	b.ReportMetric(float64(l.DiskBytes()>>20), "left-MiB")
 }
 
 // BenchmarkPeak appends 4 million entries of 256 bytes in synced batches of 4,000.

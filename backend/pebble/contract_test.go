@@ -16,8 +16,7 @@ var small = Driver(WithMemory(1 << 20))
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 func TestContract(t *testing.T) {
-	eagerToSweep := func(s *settings) { s.slackBytes = 1 }
-	backendtest.Run(t, backendtest.Suite{Driver: Driver(WithMemory(1<<20), eagerToSweep)})
+	backendtest.Run(t, backendtest.Suite{Driver: small})
 }
 
 func must[T any](v T, err error) T {

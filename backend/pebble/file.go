@@ -1,7 +1,6 @@
 package pebble
 
 import (
-	"bufio"
 	"io"
 	"io/fs"
 	"path/filepath"
@@ -12,27 +11,16 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-const (
-	// Work that is at leisure rests after so many bytes, which makes about 16 MiB a second.
-	trickleBytes, trickleRest = 256 << 10, 15 * time.Millisecond
-	// syncBytes is how much of a table a sync of the log may have to wait for.
-	syncBytes = 1 << 20
-)
-
 // file is one of Pebble's open files.
 type file struct {
 	files *files
 	name  string
-	// compacted means that a compaction is writing the file, and flushed that a flush is.
-	compacted, flushed bool
-	syncedAt           int64 // the offset at which it last made way for the log
-	// gathered holds back what those two write. Pebble hands it over a few KiB at
-	// a time and out of step with pages, which the kernel is slow to take.
-	gathered *bufio.Writer
+	// compacted means that a compaction is writing the file.
+	compacted bool
 	// direct is nil if the file was never really made. paced is a second
 	// handle, opened when it is first needed.
 	direct, paced disk.File
-	size          int64 // when it was opened, which is when Pebble asks; a log's is kept up
+	size          int64 // when it was opened, which is when Pebble asks
 	offset        int64 // of the next Read or Write
 }
 
@@ -40,9 +28,12 @@ type file struct {
 // A write is repeatable, and a sync is not.
 func (f *file) change(repeatable bool, do func(disk.File) error) {
 	f.files.fuse.change(func() (err error) {
-		if !f.compacted || f.files.scheduler.urgent() {
+		s := f.files.scheduler
+		if !f.compacted || s.urgent() {
 			return do(f.direct)
 		}
+		s.paced.Add(1)
+		defer s.paced.Add(-1)
 		if f.paced == nil {
 			if f.paced, err = f.files.bulk.Edit(f.name); err != nil {
 				return err
@@ -58,31 +49,7 @@ func (f *file) change(repeatable bool, do func(disk.File) error) {
 
 func (f *file) Write(p []byte) (int, error) {
 	f.offset += int64(len(p))
-	if f.gathered != nil {
-		n, err := f.gathered.Write(p)
-		if f.offset-f.syncedAt >= trickleBytes {
-			f.makeWay()
-		}
-		return n, err
-	}
 	return f.WriteAt(p, f.offset-int64(len(p)))
-}
-
-// makeWay keeps a flush or a compaction out of the log's way, by syncing it in
-// small pieces. One that a write may come to wait for must not go through the
-// budget, whose waits have no bound, so it rests for a fixed moment instead. And
-// a flush that is behind does neither: writes are about to stop for it.
-func (f *file) makeWay() {
-	s := f.files.scheduler
-	rest := (f.flushed || s.urgent()) && s.atLeisure(f.flushed)
-	if !rest && (f.offset-f.syncedAt < syncBytes || f.flushed && s.flushIsBehind()) {
-		return
-	}
-	f.syncedAt = f.offset
-	_ = f.Sync() // an error blows the fuse
-	if rest {
-		time.Sleep(trickleRest)
-	}
 }
 
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
@@ -94,9 +61,6 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 }
 
 func (f *file) Sync() error {
-	if f.gathered != nil {
-		_ = f.gathered.Flush() // an error blows the fuse
-	}
 	f.change(false, disk.File.Sync)
 	return nil
 }
@@ -124,7 +88,7 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 func (f *file) Stat() (vfs.FileInfo, error) { return fileInfo{name: f.name, size: f.size}, nil }
 
 func (f *file) Close() error {
-	if _, open := f.files.open.LoadAndDelete(f); !open {
+	if _, open := f.files.opened.LoadAndDelete(f); !open {
 		return nil
 	}
 	for _, handle := range []disk.File{f.direct, f.paced} {

@@ -1,16 +1,14 @@
 package pebble
 
 import (
-	"bufio"
 	"errors"
 	"io"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,23 +22,23 @@ type files struct {
 	fs, bulk  disk.FS
 	fuse      *fuse
 	scheduler *scheduler
-	open      sync.Map // of *file
-	log       logTail
-	values    values
+	scarce    func() bool
+	// emptyLogs makes a log that is reused begin empty.
+	emptyLogs atomic.Bool
+	opened    sync.Map // of *file
 }
 
 func (fsys *files) track(f *file) *file {
 	f.files = fsys
-	fsys.open.Store(f, nil)
+	fsys.opened.Store(f, nil)
 	return f
 }
 
 // closeAll closes what Pebble left open when it failed.
 func (fsys *files) closeAll() {
-	for f := range fsys.open.Range {
+	for f := range fsys.opened.Range {
 		_ = f.(*file).Close()
 	}
-	fsys.values.retire(slices.Collect(maps.Keys(fsys.values.handles)))
 }
 
 // refused marks a read's error, except those by which Pebble finds its way.
@@ -61,15 +59,8 @@ func (fsys *files) orderMarker(name string) {
 }
 
 func (fsys *files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if id, ok := parseFileName(name); ok {
-		return fsys.createLog(name, id), nil
-	}
 	fsys.orderMarker(name)
-	f := &file{name: name}
-	f.compacted, f.flushed = category == "pebble-compaction", category == "pebble-memtable-flush"
-	if f.compacted || f.flushed {
-		f.gathered = bufio.NewWriterSize(io.NewOffsetWriter(f, 0), trickleBytes)
-	}
+	f := &file{name: name, compacted: category == "pebble-compaction"}
 	fsys.fuse.change(func() (err error) {
 		f.direct, err = fsys.fs.Create(name)
 		return err
@@ -77,40 +68,32 @@ func (fsys *files) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	return fsys.track(f), nil
 }
 
-// createLog makes the next log file, out of a spare one if it can.
-func (fsys *files) createLog(name string, id fileID) vfs.File {
-	f := &file{name: name}
+// ReuseForWrite recycles a log. Overwriting is cheaper to sync than growing.
+func (fsys *files) ReuseForWrite(oldname, newname string, _ vfs.DiskWriteCategory) (vfs.File, error) {
+	f := &file{name: newname}
+	open := fsys.fs.Edit
+	if fsys.emptyLogs.Load() {
+		open = fsys.fs.Create
+	}
 	fsys.fuse.change(func() (err error) {
-		spare, ok := fsys.values.takeSpare()
-		if !ok {
-			f.direct, err = fsys.fs.Create(name)
-			return err
-		}
-		if err = fsys.fs.Rename(fsys.values.path(spare), name); err == nil {
-			f.direct, err = fsys.fs.Edit(name)
-		}
-		if err == nil {
-			f.size, err = f.direct.Size()
+		if err = fsys.fs.Rename(oldname, newname); err == nil {
+			f.direct, err = open(newname)
 		}
 		return err
 	})
-	log := &logFile{file: fsys.track(f), id: id, smallBatches: true}
-	fsys.log.begin(log)
-	return log
+	return fsys.track(f), nil
 }
 
 func (fsys *files) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
-	if id, ok := parseFileName(name); ok {
-		return fsys.openLog(name, id)
+	if filepath.Ext(name) == valuesSuffix {
+		if err := fsys.tryValueFile(name); err != nil {
+			return nil, err
+		}
 	}
-	f, err := fsys.openToRead(name)
-	if err != nil {
-		return nil, err
-	}
-	return f, nil
+	return fsys.open(name)
 }
 
-func (fsys *files) openToRead(name string) (*file, error) {
+func (fsys *files) open(name string) (vfs.File, error) {
 	if err := fsys.fuse.err(); err != nil {
 		return nil, readError{err}
 	}
@@ -130,16 +113,13 @@ func (fsys *files) OpenDir(name string) (vfs.File, error) {
 	return folder{&file{name: name, files: fsys}}, nil
 }
 
-// Remove keeps a log file, since it still holds runs. A sweep removes it later.
 func (fsys *files) Remove(name string) error {
-	if id, ok := parseFileName(name); ok {
-		fsys.values.finish(id)
-		return nil
-	}
 	fsys.orderMarker(name)
 	through, remove := fsys.fs, disk.FS.Remove
 	// Pebble removes these from a goroutine that nothing waits for, once no start will read them.
-	if filepath.Ext(name) == ".sst" && !fsys.scheduler.urgent() {
+	// They go at once when room is wanted, as it may be at a start, which has just copied its logs.
+	hurry := fsys.scheduler.urgent() || !fsys.scheduler.started.Load() || fsys.scarce()
+	if ext := filepath.Ext(name); (ext == ".sst" || ext == ".log" || ext == valuesSuffix) && !hurry {
 		through, remove = fsys.bulk, disk.RemoveInSteps
 	}
 	fsys.fuse.change(func() error {
@@ -173,12 +153,21 @@ func (fsys *files) Stat(name string) (vfs.FileInfo, error) {
 	if name == fsys.dir || name == filepath.Dir(fsys.dir) {
 		return fileInfo{name: name, mode: fs.ModeDir}, nil
 	}
-	f, err := fsys.openToRead(name)
+	f, err := fsys.open(name)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
 	return f.Stat()
+}
+
+// GetDiskUsage lets Pebble keep its compactions small when there is little room for their output.
+func (fsys *files) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	free, err := fsys.fs.Free(dir)
+	if err != nil {
+		return vfs.DiskUsage{}, vfs.ErrUnsupported // any other error would count as a failed compaction
+	}
+	return vfs.DiskUsage{AvailBytes: uint64(free)}, nil
 }
 
 // The folder is made and locked before Pebble is opened.
@@ -195,14 +184,6 @@ func (*files) Unwrap() vfs.FS                 { return nil }
 
 func (*files) Link(string, string) error { return vfs.ErrUnsupported }
 func (*files) RemoveAll(string) error    { return vfs.ErrUnsupported }
-
-func (*files) ReuseForWrite(string, string, vfs.DiskWriteCategory) (vfs.File, error) {
-	return nil, vfs.ErrUnsupported
-}
-
-func (*files) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{}, vfs.ErrUnsupported
-}
 
 func (*files) OpenReadWrite(string, vfs.DiskWriteCategory, ...vfs.OpenOption) (vfs.File, error) {
 	return nil, vfs.ErrUnsupported

@@ -18,9 +18,6 @@ import (
 
 // These tests look for panics on goroutines that no caller owns, which end the process.
 
-// tiny has flushes, compactions and sweeps under way all the time.
-var tiny = Driver(WithMemory(1<<20), func(s *settings) { s.slackBytes = 1 })
-
 // tangle writes until a call fails. Unlike churn it cuts and erases, so that
 // tables have range deletions, and has enough groups for tables of many blocks.
 func (l *logs) tangle(random *rand.Rand, batches int) error {
@@ -50,7 +47,7 @@ func (l *logs) tangle(random *rand.Rand, batches int) error {
 	return nil
 }
 
-// harms each spoil a table or a file of runs, which may just have been deleted.
+// harms each spoil a table or a value file, which may just have been deleted.
 var harms = []func(*disk.Sim, disk.Info, *rand.Rand){
 	func(sim *disk.Sim, f disk.Info, _ *rand.Rand) { _ = sim.Remove(f.Name) },
 	func(sim *disk.Sim, f disk.Info, r *rand.Rand) { _ = sim.FlipBit(f.Name, r.Int64N(f.Size)) },
@@ -64,7 +61,7 @@ var harms = []func(*disk.Sim, disk.Info, *rand.Rand){
 	},
 	func(sim *disk.Sim, f disk.Info, r *rand.Rand) {
 		if file, err := sim.Edit(f.Name); err == nil {
-			_, _ = file.WriteAt(zeroPage[:], r.Int64N(f.Size))
+			_, _ = file.WriteAt(make([]byte, 4<<10), r.Int64N(f.Size))
 			_ = file.Close()
 		}
 	},
@@ -99,14 +96,14 @@ func TestAnyOneHarmWhileRunningOrOpeningOnlyFails(t *testing.T) {
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			l, sim := simLogs(t, tiny)
+			l, sim := simLogs(t, small)
 			random := rand.New(rand.NewPCG(seed, 1))
 			check(t, l.tangle(random, 5+random.IntN(20)))
 			reopen := seed%2 == 1
 			if reopen {
 				check(t, l.Close())
 			}
-			if files := dataFiles(sim); seed%3 == 0 && len(files) > 0 {
+			if files := append(find(sim, ".sst"), find(sim, valuesSuffix)...); seed%3 == 0 && len(files) > 0 {
 				if f := files[random.IntN(len(files))]; f.Size > 0 {
 					harms[random.IntN(len(harms))](sim, f, random)
 				}
@@ -123,7 +120,7 @@ func TestAnyOneHarmWhileRunningOrOpeningOnlyFails(t *testing.T) {
 			var err error
 			if reopen {
 				var b backend.Backend
-				if b, err = tiny.Open(l.options); err == nil {
+				if b, err = small.Open(l.options); err == nil {
 					l.Backend = b
 				}
 			}

@@ -11,82 +11,75 @@ import (
 // Option changes a default of the [Driver].
 type Option func(*settings)
 
-// WithMemory sets how much an instance may hold in memtables and cached blocks.
-// The default is 96 MiB, and the least is 1 MiB. Memory is taken only as it is
-// needed. Go's collector may let the heap grow to twice as much.
+// WithMemory sets how much an instance may hold in memtables. The default is
+// 64 MiB, and the least is 1 MiB. Memory is taken only as it is needed. Go's
+// collector may let the heap grow to twice as much.
 func WithMemory(bytes int64) Option {
-	return func(s *settings) { s.memoryBytes = min(max(bytes, 1<<20), 12<<30) }
+	return func(s *settings) { s.memtableBytes = min(max(bytes, 1<<20), 8<<30) / memtables }
 }
 
-type settings struct {
-	memoryBytes int64
-	// slackBytes of dead entries are not worth moving live ones for. 0 means two log files.
-	slackBytes int64
-}
+// memtables is how many may be full or filling before Apply waits for a flush.
+const memtables = 4
 
-func (s settings) memtableBytes() int64 { return s.memoryBytes / 6 }
+type settings struct{ memtableBytes int64 }
 
-// logBytes is the size at which the log moves on to a new file, and the memtable is flushed.
-func (s settings) logBytes() int64 { return 2 * s.memtableBytes() }
+var defaultSettings = settings{memtableBytes: 16 << 20}
 
-var defaultSettings = settings{memoryBytes: 96 << 20}
-
+// engineOptions leaves the comparer and the merger alone, so that any program can open the database.
 func (b *instance) engineOptions(s settings) *pebble.Options {
-	memtableBytes := s.memtableBytes()
 	o := &pebble.Options{
 		FS:               b.files,
 		ReadOnly:         b.options.ReadOnly,
 		ErrorIfNotExists: !b.options.Create,
 		// Named, so that a newer Pebble cannot raise it behind an older release's back.
 		FormatMajorVersion: pebble.FormatValueSeparation,
-		Cleaner:            newLogKeeper(pebble.ArchiveCleaner{}.Clean),
-		Merger:             headMerger,
-		Logger:             logger{b.options.Logger, b.fuse},
+		Logger:             logger{b.options.Logger},
 		EventListener:      b.listener(),
 
-		Cache:                       b.cache.Cache,
-		MemTableSize:                uint64(memtableBytes),
-		MemTableStopWritesThreshold: 4,
+		// No block fits in the cache. A log is seldom read twice, and a cached block would hide damage from the scrub.
+		CacheSize:                   1,
+		MemTableSize:                uint64(s.memtableBytes),
+		MemTableStopWritesThreshold: memtables,
 		MaxOpenFiles:                512,
 		MaxManifestFileSize:         8 << 20,
 
-		BytesPerSync:               math.MaxInt32, // see file.makeWay
-		FlushSplitBytes:            4 * memtableBytes,
-		LBaseMaxBytes:              memtableBytes / 4, // the tree holds only pointers, a hundredth of the data
-		L0CompactionThreshold:      10,                // five sublevels: each time, the level below is written again whole
-		L0StopWritesThreshold:      math.MaxInt32,     // see scheduler
+		LBaseMaxBytes:              4 * s.memtableBytes,
+		L0CompactionThreshold:      2 * compactDepth, // Pebble counts the depth twice
+		L0CompactionFileThreshold:  100,
+		L0StopWritesThreshold:      math.MaxInt32, // see scheduler
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
 	}
 	for level := range o.Levels {
-		o.TargetFileSizes[level] = memtableBytes / 16
+		o.TargetFileSizes[level] = s.memtableBytes / 2
 		o.Levels[level].BlockSize = 16 << 10
 	}
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	o.Experimental.CompactionScheduler = b.scheduler
-	o.Experimental.FileCacheShards = 2
 	o.Experimental.ReadSamplingMultiplier = -1 // reading a log is no reason to rewrite it
+	o.Experimental.ValueSeparationPolicy = b.valuePolicy
+	// States stay in tables of their own, so that a start reads no value file.
+	o.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(pebble.DefaultComparer.Compare,
+		pebble.KeyRange{Start: key(commitPrefix), End: key(entryPrefix)},
+		pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency})
 	return o
 }
 
 func (b *instance) listener() *pebble.EventListener {
 	return &pebble.EventListener{
-		BackgroundError: func(err error) { b.fuse.blow(classify(err)) },
+		BackgroundError: b.backgroundFailed,
 		// By default this ends the process. Whoever was reading gets the error too.
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			if b.fuse.err() == nil {
 				b.options.Logger.Error("pebble found a damaged file", "path", info.Path)
 			}
 		},
-		FlushBegin:      b.scheduler.flushBegan,
-		CompactionBegin: b.scheduler.compactionBegan,
-		CompactionEnd:   b.scheduler.compactionEnded,
+		CompactionBegin: func(c pebble.CompactionInfo) { b.sweeper.toBottom.Store(c.Output.Level == bottomLevel) },
+		// Some compactions only delete tables, and the scheduler does not hear of those.
+		CompactionEnd: func(pebble.CompactionInfo) { signal(b.scheduler.stale) },
 	}
 }
 
-type logger struct {
-	log  *slog.Logger
-	fuse *fuse
-}
+type logger struct{ log *slog.Logger }
 
 func (l logger) Infof(format string, args ...any) {
 	l.log.Debug("pebble: " + fmt.Sprintf(format, args...))
@@ -96,8 +89,5 @@ func (l logger) Errorf(format string, args ...any) {
 	l.log.Warn("pebble: " + fmt.Sprintf(format, args...))
 }
 
-// Fatalf returns, which Pebble does not expect: it goes on to report success.
-// That is safe only because, with the fuse blown, nobody hears the report.
-func (l logger) Fatalf(format string, args ...any) {
-	l.fuse.blow(fmt.Errorf("pebble gave up: "+format, args...))
-}
+// Fatalf must not return. No I/O error leads here, because of the fuse, so Pebble has found a bug of its own.
+func (l logger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

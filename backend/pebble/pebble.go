@@ -1,7 +1,7 @@
 // Package pebble is a backend on the Pebble key-value engine.
 //
-// It owns one Pebble database, which holds states and finds entries, and a folder of
-// blobs. The entries' bytes stay in the files of Pebble's log (see log.go). It assumes of the disk only what package disk does, and reaches it only
+// It owns one Pebble database, which holds states and entries, and a folder of
+// blobs. It assumes of the disk only what package disk does, and reaches it only
 // through [backend.Options]. Pebble alone would end the process on some I/O
 // errors, and open without complaint after losing synced writes to damage; here
 // the first is an error (see fuse.go) and the second is [backend.ErrDamaged]
@@ -9,12 +9,13 @@
 package pebble
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -22,7 +23,6 @@ import (
 	"github.com/afloat-raft/afloat/backend/blobdir"
 	"github.com/afloat-raft/afloat/backend/grouptable"
 	"github.com/afloat-raft/afloat/backend/syncguard"
-	"github.com/afloat-raft/afloat/disk"
 )
 
 var (
@@ -54,8 +54,8 @@ type instance struct {
 	fuse      *fuse
 	scheduler *scheduler
 	sweeper   sweeper
-	logBytes  int64
-	cache     blockCache
+	// liveEntries counts the entries of all groups.
+	liveEntries atomic.Uint64
 
 	// db is used only inside use. gate is held for reading by each use, and for
 	// writing to close db.
@@ -63,46 +63,37 @@ type instance struct {
 	gate      sync.RWMutex
 	workers   sync.WaitGroup
 	closeOnce sync.Once
-	// writing guards folder and writer, since the Sync in Close may overlap with a caller's calls.
-	writing sync.Mutex
-	writer  writer
+	// syncing guards folder.
+	syncing sync.Mutex
 
 	// mu is held across each commit, so that the fields below always agree with
 	// what a new iterator sees. It is not held across a sync or a read.
-	mu     sync.RWMutex
-	head   head
-	groups grouptable.Table
-	// garbage has the groups that may have runs before their base.
-	garbage map[backend.GroupID]struct{}
-	// erasures counts erased groups, whose indexes may be used again.
-	erasures uint64
-	activity activity
+	mu sync.RWMutex
+	// commits counts the batches ever applied, and sequence is that of the last.
+	commits, sequence uint64
+	groups            grouptable.Table
+	scratch           []byte // for encoding an entry
 }
 
 func open(o backend.Options, s settings) (_ *instance, err error) {
 	if o.Bulk == nil {
 		o.Bulk = o.FS
 	}
+	if o.Scarce == nil {
+		o.Scarce = func() bool { return false }
+	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
 	b := &instance{
-		options: o, fuse: newFuse(), scheduler: newScheduler(s.memtableBytes()),
-		groups: grouptable.Table{}, garbage: map[backend.GroupID]struct{}{},
+		options: o, fuse: newFuse(), scheduler: newScheduler(),
+		groups: grouptable.Table{},
 	}
-	b.logBytes = s.logBytes()
-	b.sweeper = sweeper{slackBytes: cmp.Or(s.slackBytes, 2*b.logBytes), wastefulSince: -1, lastMoved: 1}
-	b.writer.keptBytes = int(s.memtableBytes())
-	b.files = &files{dir: filepath.Join(o.Dir, "db"), fs: o.FS, bulk: o.Bulk, fuse: b.fuse, scheduler: b.scheduler}
-	b.files.log.opened = make(chan struct{}, 1)
-	b.files.values = values{
-		dir: b.files.dir, fs: o.FS,
-		handles: map[fileID]disk.File{}, finished: map[fileID]bool{}, unsound: map[fileID]bool{},
-	}
+	b.sweeper.slackBytes, b.sweeper.wanted = uint64(s.memtableBytes), make(chan struct{}, 1)
+	b.files = &files{dir: filepath.Join(o.Dir, "db"), fs: o.FS, bulk: o.Bulk, fuse: b.fuse, scheduler: b.scheduler, scarce: o.Scarce}
 	if b.folder, err = syncguard.Claim(o); err != nil {
 		return nil, err
 	}
-	b.cache.Cache = pebble.NewCache(s.memoryBytes) // memtables are charged to it
 	if err = b.prepare(); err == nil {
 		err = b.use(func() (err error) {
 			b.db, err = pebble.Open(b.files.dir, b.engineOptions(s))
@@ -116,13 +107,17 @@ func open(o backend.Options, s settings) (_ *instance, err error) {
 		b.Dir, err = blobdir.Open(o)
 	}
 	if err == nil {
-		err = b.folder.Recovered(b.head.commits)
+		err = b.folder.Recovered(b.commits)
 	}
 	if err != nil {
 		b.fuse.blow(err)
 	}
+	sweeps, stopSweeps := context.WithCancel(context.Background())
+	b.workers.Go(func() { b.runSweeps(sweeps) })
 	b.workers.Go(func() {
 		b.watch()
+		// Not before: Pebble panics if told to start a compaction that was called off.
+		stopSweeps()
 		b.closeEngine()
 	})
 	if err != nil {
@@ -170,7 +165,6 @@ func (b *instance) closeEngine() {
 	b.gate.Lock()
 	defer b.gate.Unlock()
 	defer b.files.closeAll()
-	defer b.cache.Unref()
 	defer func() {
 		if r := recover(); r != nil {
 			b.fuse.panicked.Store(true)

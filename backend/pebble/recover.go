@@ -2,14 +2,15 @@ package pebble
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/wal"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/backend/syncguard"
@@ -19,146 +20,150 @@ import (
 // Pebble often takes damage in its log or its manifest for a torn tail, and
 // opens without what follows. So commits are counted, and three things must agree
 // with the count that it recovers: the file SYNCED, the witnesses in the log,
-// and the tally in the head.
+// and the keys that the commits left.
 
-// prepare learns how much Pebble must recover, and makes the newest log durable.
-// Pebble itself copies the keys that it recovers into new tables, and syncs those.
+// prepare learns how much Pebble must recover. Nothing need be synced here:
+// Pebble copies what it recovers into new tables and a new manifest, and syncs those.
 func (b *instance) prepare() error {
 	o, dir := b.options, b.files.dir
 	if o.Create {
 		return o.FS.MkdirAll(dir)
 	}
-	sizes, err := b.files.values.sizes()
+	list, err := o.FS.List(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return classify(err)
 	} else if err != nil {
 		return err
 	}
-	var newest fileID
-	for id := range sizes {
-		if id.moved() {
-			b.sweeper.lastMoved = max(b.sweeper.lastMoved, id)
-			b.files.values.finish(id)
-		} else {
-			newest = max(newest, id)
+	var newestLog string
+	var newest wal.NumWAL
+	for _, info := range list {
+		if number, _, isLog := wal.ParseLogFilename(info.Name); isLog && number >= newest {
+			newest, newestLog = number, info.Name
 		}
 	}
-	if newest == 0 {
+	if newestLog == "" {
 		return nil
 	}
-	content, err := disk.ReadFile(o.FS, b.files.values.path(newest))
+	// Pebble itself insists that older logs are whole. It is about to replace
+	// this one, so what it proves is recorded first.
+	commits, err := lastWitness(o.FS, filepath.Join(dir, newestLog), o.Instance)
 	if err != nil {
 		return err
 	}
-	// Pebble itself insists that older logs are whole. It is about to move on from
-	// this one, so what it proves is recorded first.
-	if err := b.folder.Raise(lastWitness(content, o.Instance)); err != nil || o.ReadOnly {
-		return err
-	}
-	_, end := walkFrames(newest, content)
-	return writeAgain(o.FS, b.files.values.path(newest), content[:end])
+	return b.folder.Raise(commits)
 }
 
-// writeAgain makes the start of a file durable. If the last process ended on a failed sync, the kernel
-// may still show bytes that it has given up writing, and only writing them again makes a sync mean anything.
-func writeAgain(fsys disk.FS, path string, content []byte) error {
-	f, err := fsys.Edit(path)
-	if err != nil {
-		return err
-	}
-	if _, err = f.WriteAt(content, 0); err == nil {
-		err = f.Sync()
-	}
-	if err = errors.Join(err, f.Close()); err != nil {
-		return err
-	}
-	return fsys.SyncDir(filepath.Dir(path))
+// witness goes into the log with each sync, and says what the sync before it made
+// durable. It has the stamp twice, as Pebble may put a header of its own into one.
+func (b *instance) witness() []byte {
+	once := syncguard.AppendStamp(make([]byte, 0, 2*syncguard.StampBytes), b.options.Instance, b.folder.Synced())
+	return append(once, once...)
 }
 
 // lastWitness returns the most commits that any stamp in a log says were synced.
 // It searches the raw bytes, so that no damage can hide what comes after it. A
 // stamp is written only once it is true, so one left in a recycled log is true too.
-func lastWitness(log []byte, instance uint64) (commits uint64) {
-	for ; ; log = log[1:] {
-		at := bytes.Index(log, []byte(syncguard.StampMagic))
-		if at < 0 {
-			return commits
+func lastWitness(fsys disk.FS, path string, instance uint64) (commits uint64, err error) {
+	f, err := fsys.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	window := make([]byte, 256<<10)
+	for offset := int64(0); ; offset += int64(len(window) - syncguard.StampBytes) {
+		n, err := f.ReadAt(window, offset)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return 0, err
 		}
-		log = log[at:]
-		if owner, count, ok := syncguard.DecodeStamp(log); ok && owner == instance {
-			commits = max(commits, count)
+		for rest := window[:n]; ; rest = rest[1:] {
+			at := bytes.Index(rest, []byte(syncguard.StampMagic))
+			if at < 0 {
+				break
+			}
+			rest = rest[at:]
+			if owner, count, ok := syncguard.DecodeStamp(rest); ok && owner == instance {
+				commits = max(commits, count)
+			}
+		}
+		if n < len(window) {
+			return commits, nil
 		}
 	}
 }
 
-// checkFiles makes sure that every file which holds runs is there.
-func (b *instance) checkFiles(it *pebble.Iterator) error {
-	sizes, err := b.files.values.sizes()
-	it.SetBounds([]byte{filePrefix}, []byte{filePrefix + 1})
-	for valid := it.First(); valid && err == nil; valid = it.Next() {
-		if len(it.Key()) != len(fileKey(0)) {
-			return fmt.Errorf("%w: the key %x does not name a file", backend.ErrDamaged, it.Key())
-		}
-		if id := fileID(binary.BigEndian.Uint64(it.Key()[1:])); sizes[id] == 0 {
-			return missingFile(id)
-		}
-	}
-	return cmp.Or(err, classify(it.Error()))
-}
-
-// load reads the head and every group's record. It reads no entries.
+// load reads the number of commits and every group's record.
 func (b *instance) load() error {
+	if err := b.checkValueFiles(); err != nil {
+		return err
+	}
 	it, err := b.db.NewIter(nil)
 	if err != nil {
 		return err
 	}
-	if err = b.loadRecords(it); err == nil {
-		err = b.checkFiles(it)
+	for _, step := range []func(*pebble.Iterator) error{b.loadCommits, b.loadStates, b.loadLastIndexes} {
+		if err == nil && it.Error() == nil { // moving it again would clear the error
+			err = step(it)
+		}
 	}
 	if closeErr := it.Close(); closeErr != nil {
 		return classify(closeErr)
 	}
-	if err == nil && b.head.tally != b.head.commits {
-		return fmt.Errorf("%w: only %d of %d commits are left", backend.ErrDamaged, b.head.tally, b.head.commits)
-	}
 	return err
 }
 
-func (b *instance) loadRecords(it *pebble.Iterator) error {
-	var replicas []*backend.Replica
-	it.SetBounds(headKey, []byte{runPrefix})
+// loadCommits checks that no commit is missing from the middle of the history, as
+// happens when the manifest loses a flush. The first commit writes the keys 0 and 1,
+// and each later one deletes the key of the one before. So a whole history leaves
+// the key 0 and the last. A hole at its start leaves no 0, and any other a third key.
+func (b *instance) loadCommits(it *pebble.Iterator) error {
+	var found []uint64
+	it.SetBounds(key(commitPrefix), key(commitPrefix+1))
 	for valid := it.First(); valid; valid = it.Next() {
 		value, err := it.ValueAndErr()
 		if err != nil {
 			return classify(err)
 		}
-		if bytes.Equal(it.Key(), headKey) {
-			if b.head, err = decodeHead(value); err != nil {
-				return err
-			}
-			continue
+		if len(it.Key()) != len(commitKey(0)) || len(value) != 8 {
+			return malformed(it.Key())
+		}
+		b.commits, b.sequence = binary.BigEndian.Uint64(it.Key()[1:]), binary.BigEndian.Uint64(value)
+		found = append(found, b.commits)
+	}
+	if len(found) > 0 && (len(found) != 2 || found[0] != 0) {
+		return fmt.Errorf("%w: some commits before number %d are missing", backend.ErrDamaged, b.commits)
+	}
+	return nil
+}
+
+func (b *instance) loadStates(it *pebble.Iterator) error {
+	it.SetBounds(key(statePrefix), key(statePrefix+1))
+	for valid := it.First(); valid; valid = it.Next() {
+		value, err := it.ValueAndErr()
+		if err != nil {
+			return classify(err)
 		}
 		state, err := backend.DecodeState(value)
 		if err != nil || !bytes.Equal(it.Key(), stateKey(state.Group)) {
-			return fmt.Errorf("%w: the state under the key %x is malformed", backend.ErrDamaged, it.Key())
+			return malformed(it.Key())
 		}
-		replicas = append(replicas, &backend.Replica{State: state, Last: state.Base.Index})
+		b.groups[state.Group] = &backend.Replica{State: state, Last: state.Base.Index}
 	}
-	for _, r := range replicas {
-		if it.Error() != nil { // moving it again would clear the error
+	return nil
+}
+
+// loadLastIndexes finds each group's last key. To store that index would take a second key for each append.
+func (b *instance) loadLastIndexes(it *pebble.Iterator) error {
+	for group, r := range b.groups {
+		if it.SetBounds(entryKey(group, r.Base.Index), endOfEntries(group)); it.Last() {
+			if len(it.Key()) != len(entryKey(group, 0)) {
+				return malformed(it.Key())
+			}
+			r.Last = binary.BigEndian.Uint64(it.Key()[1+8:])
+			b.liveEntries.Add(r.Last - r.Base.Index)
+		} else if it.Error() != nil {
 			break
 		}
-		if it.SetBounds(run{group: r.Group}.key(), endOfRuns(r.Group).key()); it.Last() {
-			last, err := decodeRun(it.Key())
-			if err != nil {
-				return err
-			}
-			r.Last = max(r.Last, last.end()-1)
-		}
-		b.activity.liveEntries += r.Last - r.Base.Index
-		if b.groups[r.Group] = r; r.Base.Index > 0 {
-			b.garbage[r.Group] = struct{}{}
-		}
 	}
-	return classify(it.Error())
+	return nil
 }

@@ -42,11 +42,6 @@ func find(sim *disk.Sim, word string) (found []disk.Info) {
 	return found
 }
 
-// dataFiles returns the tables, and the files that hold runs.
-func dataFiles(sim *disk.Sim) []disk.Info {
-	return slices.Concat(find(sim, ".sst"), find(sim, logSuffix), find(sim, movedSuffix))
-}
-
 func newest(sim *disk.Sim, word string) disk.Info {
 	found := find(sim, word)
 	return found[len(found)-1]
@@ -121,19 +116,23 @@ func TestDamageInTheLastSyncIsReportedUnlessPowerWasLost(t *testing.T) {
 }
 
 // Bare Pebble takes this for a torn manifest, and replays the newest log over
-// the tables as they were before the last flush. The head is then up to date.
+// the tables as they were before the last flush. The last commit is then there.
 func TestDamageInTheManifestLeavesNoHole(t *testing.T) {
-	l, sim := simLogs(t, small)
-	l.add(1, 0, 0) // no entry, or the loss of the log that holds it would give the damage away
-	check(t, l.commit(), l.Backend.(*instance).db.Flush())
-	l.add(2, 1, 10)
-	check(t, l.commit(), l.Close())
-	logs, manifest := find(sim, ".log"), newest(sim, "MANIFEST")
-	for _, flushed := range logs[:len(logs)-1] {
-		check(t, sim.Remove(flushed.Name))
+	for before := range 3 { // the hole is at the first commit, the second or the third
+		l, sim := simLogs(t, small)
+		for range before + 1 {
+			l.add(1, 1, 10)
+			check(t, l.commit(), l.Backend.(*instance).db.Flush())
+		}
+		l.add(2, 1, 10)
+		check(t, l.commit(), l.Close())
+		logs, manifest := find(sim, ".log"), newest(sim, "MANIFEST")
+		for _, flushed := range logs[:len(logs)-1] {
+			check(t, sim.Remove(flushed.Name))
+		}
+		check(t, sim.FlipBit(manifest.Name, manifest.Size-1))
+		staysDamaged(t, sim)
 	}
-	check(t, sim.FlipBit(manifest.Name, manifest.Size-1))
-	staysDamaged(t, sim)
 }
 
 func TestCloseMayOverlapWithWrites(t *testing.T) {
@@ -178,12 +177,12 @@ func TestAPowerLossWhileTheManifestChangesLeavesOne(t *testing.T) {
 
 func TestAMissingValueFileIsFoundAtTheStart(t *testing.T) {
 	l, sim := simLogs(t, small)
-	check(t, l.churn(1), l.Backend.(*instance).db.Flush(), l.Close(), sim.Remove(find(sim, logSuffix)[0].Name))
+	check(t, l.churn(1), l.Backend.(*instance).db.Flush(), l.Close(), sim.Remove(newest(sim, valuesSuffix).Name))
 	staysDamaged(t, sim)
 }
 
 // churn writes until a call fails. One group in three is never compacted, so
-// that runs come to be moved.
+// that value files come to be copied.
 func (l *logs) churn(batches int) error {
 	for i := range batches {
 		l.keep = 0
@@ -204,18 +203,15 @@ func (l *logs) churn(batches int) error {
 func TestNoFailingFileEndsTheProcessOrHangsACaller(t *testing.T) {
 	writes := []disk.OpKind{disk.OpCreate, disk.OpWrite, disk.OpSync}
 	for word, kinds := range map[string][]disk.OpKind{
-		".log":     append(writes, disk.OpRead, disk.OpRemove, disk.OpRename, disk.OpOpen, disk.OpSize),
+		".log":     append(writes, disk.OpRename, disk.OpOpen),
 		".sst":     append(writes, disk.OpRemove, disk.OpOpen, disk.OpRead),
-		".moved":   append(writes, disk.OpRemove, disk.OpOpen, disk.OpRead),
+		".blob":    append(writes, disk.OpRemove, disk.OpOpen, disk.OpRead),
 		"MANIFEST": {disk.OpWrite, disk.OpSync},
 		"db":       {disk.OpSyncDir},
 	} {
 		for _, kind := range kinds {
 			t.Run(fmt.Sprint(kind, " ", word), func(t *testing.T) {
 				l, sim := simLogs(t, small)
-				if word == ".log" && kind == disk.OpRemove { // otherwise every old log may be reused, and none removed
-					l.Backend.(*instance).options.Scarce = func() bool { return true }
-				}
 				sim.SetFault(func(op disk.Op) error {
 					if op.Kind == kind && strings.Contains(filepath.Base(op.Path), word) {
 						return syscall.ENOSPC
@@ -237,19 +233,31 @@ func TestNoFailingFileEndsTheProcessOrHangsACaller(t *testing.T) {
 	}
 }
 
-func TestAMoveThatMeetsADamagedFileOnlyFails(t *testing.T) {
+// Bare Pebble panics on the compaction's goroutine. Here only the sweep fails.
+func TestACompactionThatMeetsADamagedValueFileOnlyFails(t *testing.T) {
 	for name, harm := range map[string]func(*disk.Sim, disk.Info) error{
 		"block":   func(sim *disk.Sim, f disk.Info) error { return sim.FlipBit(f.Name, 100) },
-		"short":   func(sim *disk.Sim, f disk.Info) error { return must(sim.Edit(f.Name)).Truncate(1000) },
+		"footer":  func(sim *disk.Sim, f disk.Info) error { return sim.FlipBit(f.Name, f.Size-1) },
 		"empty":   func(sim *disk.Sim, f disk.Info) error { return must(sim.Create(f.Name)).Close() },
 		"missing": func(sim *disk.Sim, f disk.Info) error { return sim.Remove(f.Name) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			l, sim := simLogs(t, small)
-			check(t, l.churn(3), l.Backend.(*instance).db.Flush(), harm(sim, find(sim, logSuffix)[0]))
+			check(t, l.churn(3), l.Backend.(*instance).db.Flush())
+			harmed := newest(sim, valuesSuffix)
+			check(t, harm(sim, harmed))
 			if err := l.churn(5000); !errors.Is(err, backend.ErrDamaged) {
 				t.Fatalf("got %v", err)
 			}
+			// The instance goes on, and once the damaged entries are dropped, so do sweeps.
+			l.keep = 1
+			l.add(0, 0, 0)
+			check(t, l.commit())
+			for len(slices.DeleteFunc(find(sim, valuesSuffix), func(f disk.Info) bool { return f.Name != harmed.Name })) > 0 {
+				check(t, l.churn(1))
+			}
+			check(t, l.churn(200))
+			l.readAll()
 		})
 	}
 }
@@ -263,7 +271,7 @@ func TestHarmAtRandomWhileRunningOnlyFails(t *testing.T) {
 	}
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			l, sim := simLogs(t, Driver(WithMemory(1<<20), func(s *settings) { s.slackBytes = 1 }))
+			l, sim := simLogs(t, small)
 			random := rand.New(rand.NewPCG(seed, 0))
 			check(t, l.churn(20+random.IntN(20)))
 			var readsLeft atomic.Int64
@@ -279,7 +287,7 @@ func TestHarmAtRandomWhileRunningOnlyFails(t *testing.T) {
 			var err error
 			for round := 0; round < 8 && err == nil; round++ {
 				if seed%2 == 1 {
-					for _, f := range dataFiles(sim) {
+					for _, f := range append(find(sim, ".sst"), find(sim, valuesSuffix)...) {
 						if f.Size > 0 && random.IntN(4) == 0 {
 							_ = sim.FlipBit(f.Name, random.Int64N(f.Size)) // it may just have been deleted
 						}
@@ -299,13 +307,10 @@ func TestHarmAtRandomWhileRunningOnlyFails(t *testing.T) {
 
 // A scrub reads each entry once a day, and must not be answered from yesterday's read.
 func TestTheBlockCacheDoesNotHideDamageFromALaterRead(t *testing.T) {
-	for _, suffix := range []string{logSuffix, ".sst"} {
+	for _, suffix := range []string{valuesSuffix, ".sst"} {
 		l, sim := simLogs(t, Driver())
 		check(t, l.churn(3), l.Backend.(*instance).db.Flush())
-		check(t, backend.Export(io.Discard, l.Backend), sim.FlipBit(find(sim, suffix)[0].Name, 100))
-		for range 2 {
-			_, _ = l.Reclaim() // which may meet the damage too
-		}
+		check(t, backend.Export(io.Discard, l.Backend), sim.FlipBit(newest(sim, suffix).Name, 100))
 		if err := backend.Export(io.Discard, l.Backend); !errors.Is(err, backend.ErrDamaged) {
 			t.Fatalf("with a bit flipped in a %s file, got %v", suffix, err)
 		}
