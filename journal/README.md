@@ -32,13 +32,11 @@ One file for each decision: the problem, the options with their figures, what fa
 - [snapshots-ahead](snapshots-ahead.md): a rollout takes each host's snapshots before its restart, and a wave ahead.
 - [io-budget](io-budget.md): bulk work is paced by the latency of the log's own syncs.
 - [flat-format](flat-format.md): a log, with checkpoints of its index.
-- [pebble-layout](pebble-layout.md): one key for each run of entries.
+- [pebble-keys](pebble-keys.md): entries are Pebble's own keys and values; what that costs, and the two layouts before it.
 - [pebble-snapshots](pebble-snapshots.md): snapshots are files, not keys.
 - [space](space.md): a reserve file outlives a full disk, and snapshots trade room against writes.
-- [pebble-space](pebble-space.md): sweeps, since range deletions gave no space back.
 - [pebble-failures](pebble-failures.md): a fuse, so that Pebble never sees a failed write.
-- [pebble-peak](pebble-peak.md): one copy, an early sync, and a flush that may hurry.
-- [pebble-once](pebble-once.md): entries stay in the files of its log. This replaces the separated values and sweeps above.
+- [pebble-peak](pebble-peak.md): tuning for peak throughput, since given up for a plainer backend.
 
 **The wire**
 - [transport-connections](transport-connections.md): a connection for each lane, and what counts as a peer being gone.

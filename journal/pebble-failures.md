@@ -1,5 +1,7 @@
 # Keeping Pebble's failures inside the backend
 
+The fuse stands. [pebble-keys.md](pebble-keys.md) says which of the other answers have changed since.
+
 **Problem.** A mirror that is full or failing must only return errors. Pebble v2.1.7, by its source, panics with locks held when its
 log cannot be rotated, calls `Fatalf` from a background goroutine when its manifest cannot be written, and retries a failed flush for
 ever while writers wait. Earlier experiments had shown that with a `Fatalf` that returns, a failed sync is reported as a success, and

@@ -1,5 +1,7 @@
 # Pebble at peak
 
+Superseded by [pebble-keys.md](pebble-keys.md), which gave up most of this. It explains the figures of [the comparison](../docs/results/peers.md).
+
 **Problem.** At 1,000 groups Afloat on Pebble did 0.86 of Dragonboat on Pebble. We blamed copying on the store's one writer.
 
 **What timers showed.** That was half of it. The writer spent about 500 ms of each second in `Apply` and 300 in `Sync`, one after the other, and

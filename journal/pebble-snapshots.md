@@ -6,7 +6,7 @@ durable on return, so each goes through the log that votes and entries wait for.
 **Built both.** Chunks as keys is commit d7699ce, and passed the same tests. The other is a file for each snapshot, in the instance's own
 folder. Ingested tables were not built: a table and a manifest sync for each MiB, to end up with the same bytes in a file.
 
-**Measured** with `-bench Snapshots`, three alternating runs, with the command and machine of [pebble-layout.md](pebble-layout.md) (load
+**Measured** with `-bench Snapshots`, three alternating runs, on a shared 32-core Xeon VM (load
 average 35). It writes 16 snapshots of 64 MiB without pacing and keeps 4, while timing small commits.
 
 | | keys | files |
