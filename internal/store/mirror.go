@@ -232,7 +232,9 @@ func (m *mirror) beginSession(p place, complete uint64) error {
 	}
 	m.noteBlobs(blobs)
 	m.startOver(false)
-	m.askForCompaction()
+	if !m.complete { // one that is lacks a log only if it was given an erase that the authority did not save, and must not wait
+		m.askForCompaction()
+	}
 	if v := s.readVerified(); v.mirror != 0 || m.complete {
 		for _, replica := range stored {
 			v.recall(m.shadows[replica.Group], m)
