@@ -348,10 +348,12 @@ func (m *mirror) putOffAttaching() {
 
 // resume attaches the way back before a start takes any write, if the mirror held all that was acknowledged
 // up to a sync number. Otherwise a release that crashes soon after each start would leave it incomplete.
+// The same goes for a new mirror that keeps nothing in memory, such as a flat one that replaces a lost way back.
 // A mirror on another disk is left to the background, since that disk may hang.
 func (m *mirror) resume(sequence uint64) {
 	s, r := m.s, m.s.current()
-	if _, linked := s.options.driver(r.mirror.backend); !linked || !r.wayBack || r.paused || r.mismatch != "" || r.mirror.parent != r.authority.parent {
+	driver, linked := s.options.driver(r.mirror.backend)
+	if !linked || !r.wayBack && !driver.ReadsFromFiles || r.paused || r.mismatch != "" || r.mirror.parent != r.authority.parent {
 		return
 	}
 	err := m.beginSession(r.mirror, sequence)
