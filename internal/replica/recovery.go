@@ -102,11 +102,12 @@ func (r *replica) onProbeReply(m *raft.Message) {
 
 // mayWithdraw brings the state machine as far as is known to be committed. What it is given after that spoils
 // its files, unless the recovery ends. So the store must first have all that is needed to make them again.
+// That holds even for a kind without Sync, whose snapshot an earlier build may have left thin.
 func (r *replica) mayWithdraw() bool {
 	if r.node.WasApplied(r.kept.Position); r.busy || r.applied < r.node.Commit() {
 		return false
 	}
-	if r.machine.kind.Sync == nil || r.filesOutrunLog() || r.node.Commit() == r.node.Last() {
+	if r.machine.kind.Open == nil || r.filesOutrunLog() || r.node.Commit() == r.node.Last() {
 		return true
 	}
 	r.keepFull()
