@@ -400,20 +400,21 @@ func TestASharedSnapshotIsReadByVerifyButByNoSwitch(t *testing.T) {
 		r := sharing(t)
 		read := r.countReads(".blob")
 		start(r)
-		r.migrate("pebble")
-		r.snapshot(1, bigSnapshot)
-		for _, to := range []string{"flat", "pebble"} {
-			r.migrate(to)
+		switchTo := func(to string) {
+			if r.migrate(to); read.Load() >= backend.ChunkBytes {
+				t.Fatalf("%d bytes of the snapshot were read on the way to %s", read.Load(), to)
+			}
 		}
+		switchTo("pebble")
+		r.snapshot(1, bigSnapshot)
+		switchTo("flat")
+		switchTo("pebble")
 		for _, to := range []string{"flat", "pebble"} {
 			r.reboot()
 			read = r.countReads(".blob")
 			r.open()
 			start(r)
-			r.migrate(to)
-			if read.Load() >= backend.ChunkBytes {
-				t.Fatalf("%d bytes of the snapshot were read on the way to %s", read.Load(), to)
-			}
+			switchTo(to)
 		}
 		passes := r.Status().VerifyPasses
 		r.must(r.Verify())
