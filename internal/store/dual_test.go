@@ -562,3 +562,22 @@ func TestVerificationWhileAttachedGoesInSmallStepsAndKeepsUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAMirrorKeepsAGroupAsItWasUntilItHasTheNewSnapshot(t *testing.T) {
+	r := dualWriting(t, 1, false)
+	r.write(r.create(1, 5, 10))
+	state := r.replica(1).State
+	r.must(r.Pause())
+	w := r.storeSnapshot(1, &state.Snapshot, 3*backend.ChunkBytes)
+	r.write(backend.Update{Group: 1, State: &state})
+	w.Release()
+	r.must(r.Resume())
+	for r.Work() {
+		held, err := r.follower.Replica(1)
+		r.must(err)
+		if _, err := r.follower.Chunk(backend.BlobID{Group: 1, Number: state.Snapshot.Blob}, 2); err != nil && held.Snapshot.Blob == state.Snapshot.Blob {
+			t.Fatalf("the mirror names a snapshot that it lacks: %v", err)
+		}
+	}
+	r.wantCompleteWayBack()
+}

@@ -34,7 +34,7 @@ type verified struct {
 	// records is the checksum of the authority's records when its sync number was sequence.
 	sequence uint64
 	records  string
-	groups map[backend.GroupID]verifiedGroup
+	groups   map[backend.GroupID]verifiedGroup
 }
 
 // verifiedGroup repeats a shadow's checked, checkedTerm and sums. blob is the number of a verified snapshot, or 0.

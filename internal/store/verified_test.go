@@ -39,24 +39,29 @@ func TestVerificationReadsFromTheDevice(t *testing.T) {
 			r.wantMismatch("twin", "")
 		})
 	}
-	t.Run("what has just been written", func(t *testing.T) {
-		r := newRig(t, 1)
-		r.options.RereadBytes = -1
-		r.open()
-		r.write(r.create(1, 5, 10))
-		r.migrate("twin")
-		u := r.extend(1, 50, 64)
-		r.write(u)
-		r.disk.SetFault(func(op disk.Op) error {
-			if op.Kind == disk.OpSync && strings.Contains(op.Path, "flat-") {
-				r.disk.SetFault(nil)
-				r.loseSector(r.current().mirror, u.Entries[9].Data)
+	for name, rests := range map[string]bool{"what has just been written": false, "what has just been written, long after the switch": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.options.RereadBytes = -1
+			r.open()
+			r.write(r.create(1, 5, 10))
+			r.migrate("twin")
+			if rests { // the pass that follows a switch empties the cache by itself
+				r.idle()
 			}
-			return nil
+			u := r.extend(1, 50, 64)
+			r.write(u)
+			r.disk.SetFault(func(op disk.Op) error {
+				if op.Kind == disk.OpSync && strings.Contains(op.Path, "flat-") {
+					r.disk.SetFault(nil)
+					r.loseSector(r.current().mirror, u.Entries[9].Data)
+				}
+				return nil
+			})
+			r.must(r.Migrate("flat", ""))
+			r.wantMismatch("twin", "group 1, entries 6 to 55")
 		})
-		r.must(r.Migrate("flat", ""))
-		r.wantMismatch("twin", "group 1, entries 6 to 55")
-	})
+	}
 }
 
 func TestTheSwitchReportsTheChecksumOfEverythingStored(t *testing.T) {
@@ -176,4 +181,26 @@ func TestTheFileVerifiedKeepsItsBytes(t *testing.T) {
 	if again, ok := decodeVerified(v.encode()); !ok || !bytes.Equal(again.encode(), v.encode()) {
 		t.Errorf("it decodes to %+v", again)
 	}
+}
+
+func TestAnEntryThatACopyPutsBackIsNotTrustedAfterARestart(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.RereadBytes = -1
+	flat := r.spyOn("flat")
+	r.open()
+	first := r.create(1, 9, 10)
+	r.write(first)
+	r.migrate("twin")
+	r.drain()
+	r.must(r.Pause())
+	r.Work()
+	r.write(r.replace(1, 3, 9, 10))
+	r.write(backend.Update{Group: 1, State: first.State, Cut: 3, Entries: first.Entries[2:]})
+	r.must(r.Resume())
+	for !r.Status().MirrorAttached && r.Work() {
+	}
+	r.crash(false)
+	flat.changeOnRead(4)
+	r.open()
+	r.wantMismatch("twin", "group 1, entries")
 }
