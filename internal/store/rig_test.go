@@ -224,8 +224,10 @@ func (r *rig) writeSomething() {
 	}
 }
 
-// storeSnapshot writes a blob to the store and the model. It returns nil if the store is busy.
+// storeSnapshot writes a blob to the store and the model. It returns nil if the store is busy,
+// or if it has switched meanwhile and closed the backend that the blob was begun in.
 func (r *rig) storeSnapshot(g backend.GroupID, h *backend.Snapshot, size int) *SnapshotWriter {
+	switches := r.Status().Switches
 	w, err := r.CreateSnapshot(g)
 	if errors.Is(err, ErrBusy) {
 		return nil
@@ -233,12 +235,22 @@ func (r *rig) storeSnapshot(g backend.GroupID, h *backend.Snapshot, size int) *S
 	r.must(err)
 	data := r.bytes(size)
 	_, err = w.Write(data)
-	r.must(errors.Join(err, w.Finish(h)))
+	if err = errors.Join(err, w.Finish(h)); errors.Is(err, errLeftBehind) && r.Status().Switches > switches && r.hasLostItsHome(w) {
+		w.Release()
+		return nil
+	}
+	r.must(err)
 	for n := range h.Chunks() {
 		chunk := data[n*backend.ChunkBytes : min(size, (n+1)*backend.ChunkBytes)]
 		r.must(r.model.AppendChunk(backend.BlobID{Group: g, Number: h.Blob}, n, chunk))
 	}
 	return w
+}
+
+func (r *rig) hasLostItsHome(w *SnapshotWriter) bool {
+	r.Store.mu.Lock()
+	defer r.Store.mu.Unlock()
+	return r.blobs.held[w.id].home == nil
 }
 
 // snapshot replaces a group's snapshot with one at its last entry, and returns its header.
