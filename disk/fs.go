@@ -59,6 +59,7 @@ type File interface {
 	Truncate(size int64) error
 	// Allocate grows the file to size with zeros, and takes their room on the disk, which
 	// Truncate need not. If there is too little, the file may grow part of the way.
+	// On Linux it also takes the room of any holes that the file has.
 	Allocate(size int64) error
 	Size() (int64, error)
 	// Links returns how many names the file has.

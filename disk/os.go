@@ -131,7 +131,7 @@ func (f *osFile) WriteAt(b []byte, offset int64) (int, error) {
 // Allocate writes the zeros, where the file system cannot set blocks aside without.
 func (f *osFile) Allocate(size int64) error {
 	at, err := f.Size()
-	if err != nil || at >= size {
+	if err != nil || at > size {
 		return err
 	}
 	if err := preallocate(f.File, at, size); !errors.Is(err, errors.ErrUnsupported) {

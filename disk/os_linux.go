@@ -39,7 +39,15 @@ func openDirect(f *os.File) (direct *os.File) {
 }
 
 // preallocate sets aside the blocks between two offsets of a file, and grows it to the second.
+// It begins at 0 only if the file has holes, since XFS wants free space even for blocks that are there.
 func preallocate(f *os.File, from, to int64) error {
+	var stat unix.Stat_t
+	if unix.Fstat(int(f.Fd()), &stat) == nil && stat.Blocks*512 < from {
+		from = 0
+	}
+	if from == to {
+		return nil
+	}
 	err := error(unix.EINTR)
 	for err == unix.EINTR {
 		err = unix.Fallocate(int(f.Fd()), 0, from, to-from)

@@ -58,6 +58,8 @@ type reserve struct {
 	// the size that it should have. Both may be read without the lock.
 	mu                     sync.Mutex
 	heldBytes, wantedBytes atomic.Int64
+	// allocated is false until this process has given the file its blocks. A copy of it may have none.
+	allocated bool
 }
 
 // measure learns the size of the file, if there is one. It changes nothing.
@@ -102,7 +104,7 @@ func (r *reserve) refill(wantedBytes, freeBytes int64) error {
 	}
 	r.wantedBytes.Store(wantedBytes)
 	size := min(wantedBytes, held+freeBytes)
-	if size == held || size < wantedBytes && size-held < r.pieces(1) {
+	if r.allocated && (size == held || size < wantedBytes && size-held < r.pieces(1)) {
 		return nil
 	}
 	return r.resize(size)
@@ -128,8 +130,9 @@ func (r *reserve) resize(size int64) error {
 		return err
 	}
 	defer f.Close()
-	if size > r.heldBytes.Load() {
+	if size >= r.heldBytes.Load() {
 		err = errors.Join(err, f.Allocate(size))
+		r.allocated = r.allocated || err == nil
 	} else {
 		err = errors.Join(err, f.Truncate(size))
 	}
