@@ -44,7 +44,7 @@ type FS interface {
 	// Lock takes an exclusive lock on an existing folder without changing it,
 	// or fails at once with ErrLocked. The lock ends with the process.
 	Lock(dir string) (io.Closer, error)
-	// Free returns how many more bytes fit on the disk that holds dir.
+	// Free returns how many more bytes fit on the disk that holds dir, which is 0 if it has no inode left.
 	Free(dir string) (int64, error)
 }
 

@@ -40,6 +40,9 @@ func (osFS) Free(dir string) (int64, error) {
 	if err := unix.Statfs(dir, &stat); err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: dir, Err: err}
 	}
+	if stat.Files > 0 && stat.Ffree == 0 { // some file systems do not count inodes
+		return 0, nil
+	}
 	return int64(stat.Bavail) * int64(stat.Bsize), nil //nolint:unconvert // the types differ between systems
 }
 

@@ -450,7 +450,7 @@ func (r *Report) trouble() string {
 		return "its backends differ: " + r.Storage.Mismatch
 	}
 	if r.Storage.DiskFull {
-		return "its disk is full, so it takes no more data; free some space, delete data or move replicas away"
+		return "its disk is full, so it takes no more data; free some space (or inodes: see df -i), delete data or move replicas away"
 	}
 	if r.Storage.Damage != "" {
 		return "its disk is damaged, and not yet repaired: " + r.Storage.Damage

@@ -190,7 +190,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (evict bool) {
 	s.verdict.Store(&next)
 	switch {
 	case next.Full && !last.Full:
-		s.log.Error("the disk is full, so this host takes no more data; reads and deletes go on", "free_bytes", freeBytes)
+		s.log.Error("the disk is full, or out of inodes, so this host takes no more data; reads and deletes go on", "free_bytes", freeBytes)
 	case last.Full && !next.Full:
 		s.log.Info("the disk has room again", "free_bytes", freeBytes)
 	}
