@@ -261,7 +261,7 @@ func (a *Agent) shed(context.Context, order) error {
 	if name := cmp.Or(st.Target, st.Authority); dir.leftBackend(name) {
 		return fmt.Errorf("%w: the store has gone back to %s", ErrRefused, name)
 	}
-	if !dir.leftBackend(st.Mirror) {
+	if !dir.leftBackend(cmp.Or(st.Mirror, st.Evicted)) { // an evicted one would be made again
 		return nil
 	}
 	for _, p := range dir.HeldBy(a.self.ID) {

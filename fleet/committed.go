@@ -93,7 +93,7 @@ func (s *survey) newCommit(goal Goal, open *Ends) *Commit {
 		}
 	}
 	for _, r := range s.reports {
-		left = append(left, r.Storage.Mirror)
+		left = append(left, r.Storage.Mirror, r.Storage.Evicted)
 	}
 	slices.Sort(left)
 	c.LeftBackends = slices.DeleteFunc(slices.Compact(left), func(name string) bool { return name == "" || name == goal.Backend })

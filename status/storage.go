@@ -94,7 +94,8 @@ type Storage struct {
 	// DiskFull means that the host takes no more data. Reads, elections and deletes go on.
 	DiskFull bool `json:"disk_full"`
 	// Evicted names the backend of a mirror that was deleted to make room, or is "". To
-	// switch to that backend, forward or back, now needs a new copy.
+	// switch to that backend, forward or back, now needs a new copy. The host makes
+	// one by itself once there is room, if that mirror was the way back.
 	Evicted string `json:"evicted,omitempty"`
 	// Kept lists the former authorities that are kept since a stale take-up, oldest first.
 	Kept []Kept `json:"kept,omitempty"`

@@ -14,28 +14,27 @@ func (s *Store) expectsToShare(a, b place) bool {
 	return first.SharesBlobs && second.SharesBlobs && a.parent == b.parent
 }
 
-// copyBytes estimates the room that a new mirror takes by the time of the switch.
-func (s *Store) copyBytes(p place) int64 {
+// mirrorBytes estimates the free space that a new mirror needs: what it takes by the time of the switch, and what it must leave.
+func (s *Store) mirrorBytes(p place) int64 {
 	shares := s.expectsToShare(s.current().authority, p)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var snapshots, largest int64
+	var snapshots int64
 	for _, a := range s.ledger.groups {
 		if a.state != nil {
 			snapshots += a.state.Snapshot.Size
-			largest = max(largest, a.state.Snapshot.Size)
 		}
 	}
 	log := max(s.space.usedBytes-snapshots, 0)
 	log += log / 4 // the other backend may be less compact
 	switch {
 	case !shares:
-		return snapshots + log
+		log += snapshots
 	case s.options.Compacts:
 		// The replicas turn a longer log into snapshots, which frees more than it takes.
-		return min(log, snapshots/LogWorthCopying+2*largest)
+		log = min(log, snapshots/LogWorthCopying)
 	}
-	return log
+	return log + reserveBytes(s.space.usedBytes)
 }
 
 // checkSpace refuses to make a mirror that would leave its disk too full.
@@ -52,10 +51,7 @@ func (s *Store) checkSpace(p place, freedBytes int64) error {
 	if err != nil {
 		return fmt.Errorf("measure the free space in %s: %w", dir, err)
 	}
-	s.mu.Lock()
-	used := s.space.usedBytes
-	s.mu.Unlock()
-	need := reserveBytes(used) + s.copyBytes(p)
+	need := s.mirrorBytes(p)
 	if free+freedBytes < need {
 		return fmt.Errorf("%w: %s has %d MiB free, and needs %d MiB; free some, or put the mirror on another disk",
 			ErrNoSpace, dir, free>>20, need>>20)

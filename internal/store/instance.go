@@ -89,7 +89,7 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 	}
 	i.isMirror.Store(how == asMirror)
 	view := func(c allowance, pacing func() disk.Pacing) disk.FS {
-		fsys := s.drawingOn(i.reserve, func() allowance { return s.allowanceOf(i, c) })
+		fsys := s.drawingOn(i.reserve, i, func() allowance { return s.allowanceOf(i, c) })
 		return uncachedFS{disk.Paced(fsys, s.budget, pacing), &i.isMirror}
 	}
 	var err error

@@ -339,8 +339,8 @@ func (m *mirror) fail(cause error) {
 		})
 	} else if _, ok := errors.AsType[writeFailure](cause); ok {
 		m.spoiled = m.place.instance
-		if disk.OutOfSpace(cause) { // a disk that is still short evicts it, rather than have it made afresh
-			s.watchSpace()
+		if disk.OutOfSpace(cause) && !s.evictIfShort() {
+			return // Close has ended its wait for room, which leaves it as a crash would
 		}
 		if s.isServing() { // an offline rollback may still have a use for it
 			err = m.replace()

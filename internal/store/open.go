@@ -104,7 +104,7 @@ func newStore(o Options) *Store {
 	s.space.undeletable = map[place]time.Duration{}
 	s.verdict.Store(&Space{SnapshotBytes: math.MaxInt64})
 	s.reserve = &reserve{fs: o.FS, path: filepath.Join(o.Dir, reserveName)}
-	s.fs = s.drawingOn(s.reserve, func() allowance { return startAllowance })
+	s.fs = s.drawingOn(s.reserve, nil, func() allowance { return startAllowance })
 	s.bulk = disk.Paced(s.fs, s.budget, func() disk.Pacing { return disk.PaceWrites })
 	s.settled.L = &s.mu
 	s.mirror.s = s

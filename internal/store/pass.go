@@ -311,6 +311,7 @@ func (m *mirror) endPass(pending bool) (bool, error) {
 	if m.full {
 		m.full, m.requested, m.backoff = false, false, 0
 		m.tally.passes++
+		m.measureAt = 0 // judgeSpace counts on its size
 		m.s.log.Info("the mirror is verified", "backend", m.place.backend)
 	}
 	m.verifyAt = m.s.options.Now() + verifyInterval

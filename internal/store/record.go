@@ -54,7 +54,7 @@ type record struct {
 
 	pending   bool // the mirror is to become the authority
 	paused    bool
-	wayBack   bool // the mirror has been the authority
+	wayBack   bool // the mirror has been the authority; or the evicted one had, and is to be made again
 	inStep    bool // the store was closed with the mirror holding everything
 	importing bool
 	mismatch  string

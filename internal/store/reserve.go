@@ -36,7 +36,7 @@ const (
 type allowance int64
 
 const (
-	// mirrorAllowance is nothing: a mirror can be made again.
+	// mirrorAllowance is nothing: a mirror can wait, and catch up.
 	mirrorAllowance allowance = 0
 	// appendAllowance is for entries. The replicas keep to it: see [Space.Exhausted].
 	appendAllowance allowance = 12
@@ -145,13 +145,13 @@ func (r *reserve) resize(size int64) error {
 }
 
 // drawingOn returns a view of the disk whose writes use up a reserve, as far as the
-// allowance allows that they have at that moment. When the log has used up its allowance it
-// waits for room, so that to the rest of the host the disk has only stalled.
-func (s *Store) drawingOn(r *reserve, allowed func() allowance) disk.FS {
+// allowance allows that they have at that moment. When the log or a mirror has used up its allowance
+// it waits for room, so that to the rest of the host the disk has only stalled. The instance may be nil.
+func (s *Store) drawingOn(r *reserve, i *instance, allowed func() allowance) disk.FS {
 	return &patientFS{FS: s.options.FS, freed: r.takeBack, makeRoom: func(bytes int) bool {
 		c := allowed()
 		signal(s.spaceWake)
-		return r.release(c, bytes) || c == logAllowance && s.awaitRoom()
+		return r.release(c, bytes) || c == logAllowance && s.awaitRoom() || c == mirrorAllowance && s.awaitRoom() && s.mirrorMayWait(i)
 	}}
 }
 

@@ -75,7 +75,7 @@ func outOfReach(err error) bool {
 
 // rollbackTarget resolves the backend that Rollback was given.
 func (r *record) rollbackTarget(to string) string {
-	if r.wayBack {
+	if r.wayBack && r.mirror.exists() {
 		return cmp.Or(to, r.mirror.backend)
 	}
 	if i := r.lastKept(""); i >= 0 {

@@ -10,11 +10,16 @@ import (
 )
 
 // A disk that is filling costs, in this order: kept log, the mirror, and new writes.
-// This file measures the disk and drops the mirror. The replicas give up the other
-// two, by what [Store.Space] tells them. docs/storage.md has the thresholds.
+// This file measures the disk, drops the mirror and makes it again. The replicas give up
+// the other two, by what [Store.Space] tells them. docs/storage.md has the thresholds.
 
-// spaceInterval is how often a backend is asked for its size, and failed upkeep tried again.
-const spaceInterval = time.Second
+const (
+	// spaceInterval is how often a backend is asked for its size, and failed upkeep tried again.
+	spaceInterval = time.Second
+	// lasting is how long a shortage must last to cost the mirror, and room to bring it back.
+	// The latter doubles each time, up to an hour, in case the mirror was itself the cause.
+	lasting = 20 * time.Second
+)
 
 // Space says how much room the authority's disk has.
 type Space struct {
@@ -38,6 +43,14 @@ type space struct {
 	// unfinishedBytes are in snapshots that are being written.
 	unfinishedBytes int64
 	judged          bool // there has been a verdict since the start
+	// lasted is how long, as of judgedAt, the disk has been too short for the mirror,
+	// or has had room for one that was dropped. returns counts those that were made again.
+	lasted, judgedAt time.Duration
+	returns          int
+	// shortBytes were saved since the disk last had room for the mirror.
+	shortBytes int64
+	// refusedUntil is a moment after the mirror last found no space. Nothing else shows a quota.
+	refusedUntil time.Duration
 	// expected has the size of the largest snapshot that each caller of ExpectSnapshot may take.
 	expected map[any]int64
 	// undeletable has the former mirrors whose deletion has ever failed, and when each is tried again.
@@ -65,8 +78,23 @@ func (s *space) largestSnapshot() (largest int64) {
 // hasRoomForAnotherSnapshot reports whether one more fits beside those that are being
 // written, and the old ones that they have replaced. It needs mu.
 func (s *Store) hasRoomForAnotherSnapshot() bool {
-	others := int64(s.blobs.writers + len(s.authority.garbage))
+	others := int64(s.blobs.writers + s.deadSnapshots())
 	return others == 0 || (others+2)*s.space.largestSnapshot() <= s.Space().SnapshotBytes
+}
+
+// deadSnapshots counts those that are about to be deleted. A shared file is freed only with
+// its last name, so a mirror that is at work on the same disk may be the one to count. It needs mu.
+func (s *Store) deadSnapshots() int {
+	r, mirrored := s.current(), 0
+	if s.follower != nil && s.ledger.watched && r.mirror.exists() && !r.paused && r.mirror.parent == r.authority.parent {
+		mirrored = len(s.follower.garbage)
+		for id := range s.blobs.mirrored {
+			if s.follower.blobs[id] && !s.blobLives(id) {
+				mirrored++
+			}
+		}
+	}
+	return max(len(s.authority.garbage), mirrored)
 }
 
 // measureSpace asks the authority for its size.
@@ -83,6 +111,7 @@ func (s *Store) measureSpace(authority *instance) {
 // noteLogged has the disk watched more closely the faster the log grows. It needs mu.
 func (s *Store) noteLogged(bytes int) {
 	s.space.loggedBytes += int64(bytes)
+	s.space.shortBytes += int64(bytes)
 	if s.space.unwatchedBytes += int64(bytes); s.space.unwatchedBytes > s.authority.reserve.pieces(4) {
 		signal(s.spaceWake)
 	}
@@ -120,8 +149,8 @@ func (s *Store) watchSpace() {
 	if s.starved.Load() {
 		signal(s.writerWake)
 	}
-	if s.judgeSpace(authority, free) {
-		s.evictMirror()
+	if change := s.judgeSpace(authority, free); change != nil {
+		change()
 	}
 }
 
@@ -143,48 +172,55 @@ func (s *Store) refill(r *reserve, dir string, storedBytes int64) (freeBytes int
 	return max(0, freeBytes+held-r.heldBytes.Load()), nil
 }
 
-// judgeSpace publishes a verdict, and reports whether the mirror must go.
-func (s *Store) judgeSpace(authority *instance, freeBytes int64) (evict bool) {
-	r, reserve, last := s.current(), authority.reserve, s.Space()
+// judgeSpace publishes a verdict, and returns what must be done about the mirror, if anything.
+func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func()) {
+	r, reserve, last, now := s.current(), authority.reserve, s.Space(), s.options.Now()
 	// Free space beyond a whole reserve. It is negative once the reserve is in use.
 	room := freeBytes + reserve.left(mirrorAllowance)
-	mirrorRoom := room
-	if r.mirror.exists() && r.mirror.parent != r.authority.parent {
+	mirrorRoom, beside := room, r.mirror.parent == r.authority.parent
+	_, awaited := s.options.driver(r.evicted)
+	if awaited = awaited && r.wayBack; !beside && (r.mirror.exists() || awaited) {
 		var err error
 		if mirrorRoom, err = s.fs.Free(cmp.Or(r.mirror.parent, s.options.Dir)); err != nil {
 			mirrorRoom = 1 << 62 // the mirror's own I/O will say what is wrong
 		}
 	}
+	if beside = beside && r.mirror.exists(); awaited {
+		mirrorRoom -= s.mirrorBytes(place{backend: r.evicted})
+	}
 
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.space.freeBytes = freeBytes
 	first := !s.space.judged // the last run may have been full, and a little garbage should not hide that
 	s.space.judged = true
 	// The room for compaction is the largest snapshot, less what is being written now.
 	headroom := max(0, s.space.largestSnapshot()-s.space.unfinishedBytes)
 	comfort := max(s.space.usedBytes/4, 2*reserve.pieces(reservePieces), 1)
-	deleting := len(authority.garbage) > 0 && room > 0
+	dead := s.deadSnapshots() > 0
 	dropping := slices.ContainsFunc(r.dropping, func(p place) bool {
 		return p.parent == r.authority.parent && s.space.undeletable[p] == 0
 	})
 	// A snapshot gives back what it borrows from the reserve, once the one before it is deleted.
 	borrowed := s.space.unfinishedBytes
-	if len(authority.garbage) > 0 {
+	if dead {
 		borrowed += s.space.largestSnapshot()
 	}
-	s.mu.Unlock()
+	forEntries := freeBytes + min(reserve.left(appendAllowance)+borrowed, reserve.left(logAllowance-2))
 
 	margin := reserve.pieces(reservePieces / 8)
 	mirrorNeeds, writesNeed := headroom+2*margin, headroom+margin
 	if last.Full {
 		writesNeed = mirrorNeeds // so that the verdict does not flap
 	}
-	// Nothing more is given up while what was given up before is still being deleted.
-	evict = r.mirror.exists() && mirrorRoom < mirrorNeeds && !deleting
-	relief := evict || dropping || deleting && !first
+	if beside { // its room is there to be had, and will be before the reserve runs out
+		writesNeed -= s.progress.mirrorBytes
+	}
+	// No more writes are refused while what was given up is still being deleted.
+	relief := dropping || dead && room > 0 && !first
 
 	next := Space{Pressure: min(max(1-float64(room-mirrorNeeds)/float64(comfort), 0), 1)}
-	next.Exhausted = freeBytes+min(reserve.left(appendAllowance)+borrowed, reserve.left(logAllowance-2)) <= 0 || s.starved.Load()
+	next.Exhausted = forEntries <= 0 || s.starved.Load()
 	next.Full = next.Exhausted || room < writesNeed && (last.Full || !relief)
 	next.SnapshotBytes = max(0, freeBytes+reserve.left(bulkAllowance))
 	s.verdict.Store(&next)
@@ -194,7 +230,32 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (evict bool) {
 	case last.Full && !next.Full:
 		s.log.Info("the disk has room again", "free_bytes", freeBytes)
 	}
-	return evict
+
+	// A compaction takes room before it gives more back, so the clock stands still for it, unless writes are refused.
+	compacting := (s.blobs.writers > 0 || dead) && !next.Full
+	short := r.mirror.exists() && (mirrorRoom < mirrorNeeds || now < s.space.refusedUntil)
+	roomy := awaited && mirrorRoom >= mirrorNeeds
+	switch {
+	case !short && !roomy && !(awaited && compacting):
+		s.space.lasted = 0
+	case !compacting && !first:
+		s.space.lasted += now - s.space.judgedAt
+	}
+	if s.space.judgedAt = now; !short {
+		s.space.shortBytes = 0
+	}
+	// A shortage has also lasted long enough once new entries are about to use up their share of the reserve.
+	half := reserve.pieces(appendAllowance / 2)
+	switch {
+	case short && (s.space.lasted >= lasting || beside && forEntries <= half && s.space.shortBytes >= half):
+		s.space.lasted, s.space.shortBytes = 0, 0
+		return s.evictMirror
+	case roomy && s.space.lasted >= doubled(lasting, time.Hour, s.space.returns):
+		s.space.lasted = 0
+		s.space.returns++
+		return s.remakeMirror
+	}
+	return nil
 }
 
 // evictMirror drops the mirror to make room, and records why there is none.
@@ -204,13 +265,51 @@ func (s *Store) evictMirror() {
 		if r.mirror.instance != doomed.instance || !doomed.exists() {
 			return errUnchanged
 		}
-		pending := r.pending
+		// STORE cannot remember another folder, a pause or a mismatch, so such a mirror waits for the operator.
+		pending, returns := r.pending, r.wayBack && doomed.parent == "" && !r.paused && r.mismatch == ""
 		r.dropMirror()
-		r.evicted, r.abandoned = doomed.backend, pending
-		s.log.Error("the disk is nearly full, so the mirror is deleted; to switch to it now needs a new copy", "backend", doomed.backend)
+		r.evicted, r.abandoned, r.wayBack = doomed.backend, pending, returns
 		return nil
 	})
 	if err != nil {
 		s.log.Warn("could not drop the mirror to make room; will try again", "err", err)
+		return
 	}
+	s.log.Error("the disk is nearly full, so the mirror is deleted; to switch to it now needs a new copy", "backend", doomed.backend)
+}
+
+// evictIfShort is for a mirror that has failed for want of space, and so is lost anyway. A disk that is still
+// short evicts it at once, rather than have it made afresh. It does nothing, and reports false, during Close.
+func (s *Store) evictIfShort() bool {
+	s.mu.Lock()
+	open := !s.closing
+	s.space.lasted = lasting
+	s.mu.Unlock()
+	s.watchSpace()
+	return open
+}
+
+// remakeMirror begins a new copy of the way back that evictMirror has dropped.
+func (s *Store) remakeMirror() {
+	err := s.amend(func(r *record) error {
+		if r.evicted == "" || !r.wayBack {
+			return errUnchanged
+		}
+		s.log.Info("the disk has had room for a while, so the mirror is made again", "backend", r.evicted)
+		r.mirror = place{backend: r.evicted, instance: s.newID()}
+		r.evicted, r.abandoned = "", false
+		return nil
+	})
+	if err != nil {
+		s.log.Warn("could not make the mirror again; will try later", "err", err)
+	}
+}
+
+// mirrorMayWait notes that a mirror's write has found no space, and reports whether that mirror is
+// still wanted. If so the write waits, and the writer detaches the mirror as it would any slow one.
+func (s *Store) mirrorMayWait(i *instance) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.space.refusedUntil = s.options.Now() + spaceInterval
+	return s.current().mirror.dir(s.options.Dir) == i.dir
 }
