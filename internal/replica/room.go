@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -20,7 +21,11 @@ func (s *Shard) watchRoom() {
 		if !r.alive() {
 			continue
 		}
-		largest = max(largest, r.snapshotBound())
+		bound := r.snapshotBound()
+		if t := r.taking; t != nil && t.writer != nil {
+			bound = cmp.Or(t.bound, bound)
+		}
+		largest = max(largest, bound)
 		if r.ageLog(); r.mayTrim() || r.nextCapture() != captureNothing {
 			s.touch(r)
 		}

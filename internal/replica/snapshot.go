@@ -37,6 +37,8 @@ type taking struct {
 	writer    *store.SnapshotWriter // nil if it is only weighed
 	hash      hash.Hash             // nil unless it is only hashed
 	cancelled atomic.Bool
+	// bound is as large as it can be, since what is applied later is not in it. It is 0 until the state is captured.
+	bound int64
 	// endHurry is set once a quorum has come to wait for it, and it is no longer paced.
 	endHurry func()
 	// afterDeletes means that it is weighed because data may have been deleted.
@@ -100,6 +102,7 @@ func (r *replica) createSnapshot(place *background.Place) *store.SnapshotWriter 
 // writeSnapshot stores a capture while the group goes on, and then drops the log that it replaces.
 func (r *replica) writeSnapshot(write func(io.Writer) error) {
 	t, bytes := r.taking, r.logBytes
+	t.bound = r.snapshotBound()
 	err := errCancelled
 	r.background(func() {
 		if write != nil {

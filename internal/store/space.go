@@ -196,7 +196,8 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	s.space.judged = true
 	// The room for compaction is the largest snapshot, less what is being written now.
 	headroom := max(0, s.space.largestSnapshot()-s.space.unfinishedBytes)
-	comfort := max(s.space.usedBytes/4, 2*reserve.pieces(reservePieces), 1)
+	// A large snapshot must begin early, since the log grows for as long as it takes.
+	comfort := max(s.space.usedBytes/4, s.space.largestSnapshot(), 2*reserve.pieces(reservePieces), 1)
 	dead := s.deadSnapshots() > 0
 	dropping := slices.ContainsFunc(r.dropping, func(p place) bool {
 		return p.parent == r.authority.parent && s.space.undeletable[p] == 0

@@ -57,7 +57,7 @@ func (r *record) pair() uint64 { return r.authority.instance + r.mirror.instance
 func (m *mirror) report() {
 	s, r := m.s, m.s.current()
 	p := progress{tally: m.tally, asked: m.asked, stage: Copying, trouble: m.trouble}
-	s.budget.SetMirrored(m.session != nil && !r.paused)
+	s.budget.SetMirrored(m.session != nil && !r.paused || s.Space().Pressure > 0) // more snapshots need the higher floor too
 	bulk := false
 	if m.session != nil && m.place.instance == r.mirror.instance {
 		if now := s.options.Now(); now >= m.measureAt {
