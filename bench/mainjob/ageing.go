@@ -17,21 +17,27 @@ const (
 	storedValueBytes = 4 << 10
 	// leastRoundBytes is the log that a host keeps by default. A round of ageing writes at least that much to each host.
 	leastRoundBytes = 1 << 30
-	// stepsPerRound is how often in a round the hosts are left to finish their snapshots and compaction.
-	stepsPerRound = 16
+	// stepsPerRound is how often in a round the disk use is looked at.
+	stepsPerRound = 64
 	// A store has levelled off once a round's highest disk use is within levelTolerance of an earlier one's.
 	levelTolerance         = 1.03
 	leastRounds, maxRounds = 3, 8
 )
 
-// fill sets some keys as fast as the fleet takes them, in some steps with a rest after each.
-func (r *rig) fill(clients, keys, valueBytes, steps int) error {
-	for range clients {
+// unevenTags has a hash tag for each client that stores values. Keys with one tag are in one group, so a
+// quarter of the values are in one large group, and an eighth in another. The rest are spread over all groups.
+var unevenTags = []string{"{large}", "{large}", "{medium}", "", "", "", "", ""}
+
+// fill sets some keys as fast as the fleet takes them, in some steps with a rest after each. It has a client for each tag.
+func (r *rig) fill(tags []string, keys, valueBytes, steps int) error {
+	clients := len(tags)
+	for _, tag := range tags {
 		client, err := r.dial()
 		if err != nil {
 			return err
 		}
 		filler, err := load.NewFiller(client, load.Options{
+			Name: fmt.Sprintf("%sfiller-%d", tag, len(r.fillers)),
 			Keys: keys / clients, Sizes: []load.Size{{Bytes: valueBytes, Weight: 1}}, Timeout: 2 * time.Minute,
 		})
 		if err != nil {
@@ -67,9 +73,8 @@ func (r *rig) overwrite(keys int) error {
 // age overwrites the values until the subject's disk use has levelled off. It notes
 // the highest use in the last two rounds, and the bytes written for each byte of values.
 //
-// Days of load are packed into a minute, on a disk without its cap. That is fair
-// because snapshots and compaction fall due by bytes, not by time, and because they
-// are left to finish after every step, as they would at the real load.
+// Days of load are packed into minutes, on a disk without its cap. That is fair because snapshots and
+// compaction fall due by bytes, not by time. The overwrites never pause, so the log grows while they run.
 func (r *rig) age(name string) error {
 	if err := r.caps.limitDisks(0, 0); err != nil {
 		return err
@@ -83,7 +88,7 @@ func (r *rig) age(name string) error {
 		}
 		peak := 0.0
 		for range stepsPerRound {
-			if err := inTurn(func() error { return r.overwrite(r.shape.keys(stepBytes)) }, r.awaitQuiet, r.awaitMirror); err != nil {
+			if err := r.overwrite(r.shape.keys(stepBytes)); err != nil {
 				return err
 			}
 			peak = max(peak, r.stored(subject))
@@ -93,6 +98,9 @@ func (r *rig) age(name string) error {
 			return fmt.Errorf("host %d died with %.2f GB stored, while its values were overwritten: %s", subject, peak/1e9, r.cluster.lastError(subject))
 		}
 		r.say("%s: round %d stored at most %.2f GB", name, len(peaks), peak/1e9)
+	}
+	if err := inTurn(r.awaitQuiet, r.awaitMirror); err != nil {
+		return err
 	}
 	r.note(name+"_gb", slices.Max(peaks[len(peaks)-2:])/1e9)
 	if _, written := r.traffic(); written > 0 {

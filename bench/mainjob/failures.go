@@ -72,7 +72,7 @@ func kill(r *rig) error {
 		return err
 	}
 	start := time.Now()
-	if err := r.fill(clients, probeWrites, 256, 1); err != nil {
+	if err := r.fill(make([]string, clients), probeWrites, 256, 1); err != nil {
 		return err
 	}
 	peak := float64(probeWrites) / time.Since(start).Seconds()

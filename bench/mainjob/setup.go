@@ -65,7 +65,11 @@ func (r *rig) up(s shape) error {
 	}
 	if s.valueBytes > 0 {
 		r.note("values_gb", s.valueBytes/1e9)
-		if err := inTurn(func() error { return r.fill(4, s.keys(s.valueBytes), storedValueBytes, 4) }, r.awaitQuiet); err != nil {
+		tags := make([]string, 4)
+		if s.aged {
+			tags = unevenTags
+		}
+		if err := inTurn(func() error { return r.fill(tags, s.keys(s.valueBytes), storedValueBytes, 4) }, r.awaitQuiet); err != nil {
 			return err
 		}
 	}
