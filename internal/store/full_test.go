@@ -18,6 +18,14 @@ func (r *rig) fill() { r.disk.SetCapacity(r.disk.Used()) }
 
 func (r *rig) makeRoom() { r.disk.SetCapacity(1 << 40) }
 
+// workFor lets time pass, with all the work that there is done at each second.
+func (r *rig) workFor(d time.Duration) {
+	for r.drain(); d > 0; d -= spaceInterval {
+		r.pass(spaceInterval)
+		r.drain()
+	}
+}
+
 // eachBackend runs a test on flat and on Pebble, with a reserve that is to
 // Pebble's memory here as it is in production.
 func eachBackend(t *testing.T, test func(r *rig)) {
@@ -60,7 +68,7 @@ func TestAFillingDiskCostsKeptLogThenTheMirrorThenWrites(t *testing.T) {
 	for free = 1 << 20; r.Status().Mirror != ""; free -= 1000 {
 		before := r.Space()
 		r.disk.SetCapacity(r.disk.Used() + free)
-		if r.Work(); r.Space().Full || r.Status().Mirror == "" && before.Pressure < 0.99 {
+		if r.workFor(lasting); r.Space().Full || r.Status().Mirror == "" && before.Pressure < 0.99 {
 			t.Fatalf("with %d bytes free, %+v came after %+v", free, r.Status(), before)
 		}
 	}
@@ -81,6 +89,7 @@ func TestAMirrorThatWasDroppedForRoomIsRememberedAndCanBeMadeAgain(t *testing.T)
 	r := started(t)
 	r.migrate("twin")
 	r.fill()
+	r.workFor(lasting)
 	r.wantFolders("twin")
 	r.crash(true)
 	r.open()
@@ -245,6 +254,7 @@ func TestGoingBackToACompleteMirrorNeedsNoReserve(t *testing.T) {
 	}
 }
 
+// A shared snapshot is freed only when both backends have deleted it, and here only the authority does.
 func TestOnAShortDiskSnapshotsWaitForTheMirror(t *testing.T) {
 	r := newRig(t, 1).shareBlobs(true)
 	r.open()
@@ -255,9 +265,20 @@ func TestOnAShortDiskSnapshotsWaitForTheMirror(t *testing.T) {
 	r.ExpectSnapshot(t, 20_000)
 	r.disk.SetCapacity(r.disk.Used() + 130_000)
 	r.drain()
-	r.snapshot(1, 20_000)
-	_, err := r.CreateSnapshot(2)
-	r.wantErr(err, ErrBusy)
+	for g := backend.GroupID(1); ; g = 3 - g {
+		w, err := r.CreateSnapshot(g)
+		if err != nil {
+			r.wantErr(err, ErrBusy)
+			break
+		}
+		w.Release()
+		r.snapshot(g, 20_000)
+		for r.upkeep() {
+		}
+		if r.watchSpace(); r.Space().Full || r.reserve.left(mirrorAllowance) < 0 {
+			t.Fatalf("snapshots have outrun the mirror: %+v", r.Status())
+		}
+	}
 	r.drain()
 	r.snapshot(2, 20_000)
 	r.checkMirror()

@@ -1,0 +1,214 @@
+package store
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// withWayBack returns a store of a megabyte on twin, whose mirror on flat is attached.
+func withWayBack(t *testing.T) *rig {
+	r := newRig(t, 1).shareBlobs(true)
+	r.open()
+	r.write(r.create(1, 100, 10_000))
+	r.migrate("twin")
+	r.idle()
+	return r
+}
+
+// leave has another program take all of the disk but some bytes.
+func (r *rig) leave(bytes int64) { r.disk.SetCapacity(r.disk.Used() + bytes) }
+
+// loseMirror has a shortage last until the mirror is gone, and then ends it.
+func (r *rig) loseMirror() {
+	r.t.Helper()
+	r.leave(10_000)
+	r.workFor(lasting + spaceInterval)
+	r.wantMirror("")
+	r.makeRoom()
+}
+
+func (r *rig) wantMirror(name string) {
+	r.t.Helper()
+	if r.Status().Mirror != name {
+		r.t.Fatalf("want the mirror %q: %+v", name, r.Status())
+	}
+}
+
+func TestBriefShortagesCostKeptLogAndNotTheMirror(t *testing.T) {
+	r := withWayBack(t)
+	mirror := r.current().mirror
+	for range 3 {
+		r.leave(10_000)
+		if r.workFor(lasting - 2*spaceInterval); r.Space().Pressure < 1 || r.Space().Full {
+			t.Fatalf("want all kept log given up, and no write refused: %+v", r.Status())
+		}
+		r.makeRoom()
+		r.workFor(spaceInterval)
+	}
+	if r.current().mirror != mirror {
+		t.Fatalf("the mirror was given up: %+v", r.Status())
+	}
+}
+
+func TestAShortageDoesNotCountWhileASnapshotIsWritten(t *testing.T) {
+	r := withWayBack(t)
+	w, err := r.CreateSnapshot(1)
+	r.must(err)
+	r.leave(10_000)
+	r.workFor(3 * lasting)
+	r.wantMirror("flat")
+	w.Release()
+	r.workFor(lasting)
+	r.wantMirror("")
+}
+
+// Otherwise the host could be left unable to compact, even without its mirror.
+func TestWritesAreRefusedWhenTheMirrorsRoomWouldNotDoAndThenNoSnapshotPutsOffItsEnd(t *testing.T) {
+	r := withWayBack(t)
+	w, err := r.CreateSnapshot(1)
+	r.must(err)
+	defer w.Release()
+	r.ExpectSnapshot(t, 5<<20)
+	r.leave(3 << 20)
+	if r.drain(); !r.Space().Full {
+		t.Fatalf("%+v", r.Status())
+	}
+	r.wantMirror("flat")
+	r.workFor(lasting)
+	r.wantMirror("")
+}
+
+// refuseMirror has the mirror's writes find no space, for as long as the result is true.
+func (r *rig) refuseMirror() *atomic.Bool {
+	full, dir := &atomic.Bool{}, r.current().mirror.dir("/data")
+	full.Store(true)
+	r.disk.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpWrite && strings.HasPrefix(op.Path, dir) && full.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	r.Run()
+	r.write(r.extend(1, 10, 1000))
+	if r.Status().MirrorAttached {
+		r.t.Fatalf("a mirror that lacks a write is attached: %+v", r.Status())
+	}
+	return full
+}
+
+func TestAMirrorThatFindsNoSpaceWaitsAndIsAttachedAgain(t *testing.T) {
+	r := withWayBack(t)
+	mirror := r.current().mirror
+	r.refuseMirror().Store(false)
+	r.workUntil("the mirror's return", func() bool { r.pass(tick); return r.Status().MirrorAttached })
+	if r.current().mirror != mirror {
+		t.Fatalf("the mirror was made afresh: %+v", r.Status())
+	}
+	r.crash(false)
+	r.options.AllowStale = false
+	r.goBackAlone()
+	r.check()
+}
+
+// The disk says that it has room, as it does under a quota.
+func TestAMirrorThatKeepsFindingNoSpaceIsDeleted(t *testing.T) {
+	r := withWayBack(t)
+	r.refuseMirror()
+	r.workUntil("its deletion", func() bool {
+		r.pass(tick / 50)
+		return r.Status().Evicted == "flat" && r.Status().Stage == Idle
+	})
+}
+
+func TestAStopDuringAShortageKeepsTheMirror(t *testing.T) {
+	r := withWayBack(t)
+	mirror := r.current().mirror
+	full := r.refuseMirror()
+	r.stopCleanly()
+	full.Store(false)
+	if r.open(); r.current().mirror != mirror {
+		t.Fatalf("the mirror was given up: %+v", r.Status())
+	}
+	r.checkMirror()
+}
+
+func TestTheWayBackIsMadeAgainOnceThereIsLastingRoom(t *testing.T) {
+	r := withWayBack(t)
+	r.loseMirror()
+	r.crash(true)
+	r.open()
+	r.leave(10 << 20) // it would fit, but leave too little
+	r.workFor(3 * lasting)
+	r.makeRoom()
+	r.workFor(lasting - 2*spaceInterval)
+	r.wantMirror("")
+	r.workFor(2 * spaceInterval)
+	if status := r.Status(); status.Authority != "twin" || !status.MirrorAttached || status.Evicted != "" {
+		t.Fatalf("%+v", status)
+	}
+	r.write(r.extend(1, 1, 10))
+	r.crash(false)
+	r.options.AllowStale = false
+	r.goBackAlone()
+	r.check()
+}
+
+func TestAMirrorThatIsLostAgainWaitsTwiceAsLong(t *testing.T) {
+	r := withWayBack(t)
+	for wait := lasting; wait <= 4*lasting; wait *= 2 {
+		r.loseMirror()
+		r.workFor(wait - 2*spaceInterval)
+		r.wantMirror("")
+		r.workFor(2 * spaceInterval)
+		r.wantMirror("flat")
+	}
+}
+
+func TestNoMirrorIsMadeAgainThatTheOperatorDoesNotWant(t *testing.T) {
+	for name, lose := range map[string]func(r *rig){
+		"dropped since": func(r *rig) { r.loseMirror(); r.must(r.DropMirror()) },
+		"paused":        func(r *rig) { r.must(r.Pause()); r.loseMirror() },
+		"never the authority": func(r *rig) {
+			r.must(r.DropMirror())
+			r.mirrorOnly("flat")
+			r.loseMirror()
+			r.must(r.Abort())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := withWayBack(t)
+			lose(r)
+			r.workFor(3 * lasting)
+			r.wantMirror("")
+		})
+	}
+}
+
+func TestALargeSnapshotIsUrgedOnWhileThereIsStillRoomForTheLogToGrow(t *testing.T) {
+	r := withWayBack(t)
+	r.ExpectSnapshot(t, 100<<20)
+	r.leave(150 << 20)
+	if r.drain(); r.Space().Pressure < 0.5 {
+		t.Fatalf("%+v", r.Space())
+	}
+}
+
+// The replicas compact before the copy, in room that the host keeps for that anyway.
+func TestAMirrorOfOneLargeGroupNeedsRoomOnlyForTheLogThatItCopies(t *testing.T) {
+	r := newRig(t, 1).shareBlobs(true)
+	r.options.Compacts = true
+	r.open()
+	r.write(r.create(1, 100, 10_000))
+	r.snapshot(1, 1<<20)
+	r.leave(reserveBytes(0) + 1<<20/LogWorthCopying - 1)
+	if err := r.Migrate("twin", ""); !errors.Is(err, ErrNoSpace) {
+		t.Fatal(err)
+	}
+	r.leave(reserveBytes(0) + 1<<20/LogWorthCopying)
+	r.must(r.Migrate("twin", ""))
+}
