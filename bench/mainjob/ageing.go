@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -17,8 +18,11 @@ const (
 	storedValueBytes = 4 << 10
 	// leastRoundBytes is the log that a host keeps by default. A round of ageing writes at least that much to each host.
 	leastRoundBytes = 1 << 30
-	// stepsPerRound is how often in a round the disk use is looked at.
-	stepsPerRound = 64
+	// ageingRate is in bytes a second for each host: ten times the real load. At all that a disk
+	// takes, the log would leave snapshots too little of it, and any volume would fill.
+	ageingRate = 10 * agedAppends * storedValueBytes
+	// stepsPerRound is how often in a round the rate is kept to, and the disk use looked at.
+	stepsPerRound = 256
 	// A store has levelled off once a round's highest disk use is within levelTolerance of an earlier one's.
 	levelTolerance         = 1.03
 	leastRounds, maxRounds = 3, 8
@@ -74,7 +78,7 @@ func (r *rig) overwrite(keys int) error {
 // the highest use in the last two rounds, and the bytes written for each byte of values.
 //
 // Days of load are packed into minutes, on a disk without its cap. That is fair because snapshots and
-// compaction fall due by bytes, not by time. The overwrites never pause, so the log grows while they run.
+// compaction fall due by bytes, not by time. The overwrites wait for neither, so the log grows while they run.
 func (r *rig) age(name string) error {
 	if err := r.caps.limitDisks(0, 0); err != nil {
 		return err
@@ -88,7 +92,8 @@ func (r *rig) age(name string) error {
 		}
 		peak := 0.0
 		for range stepsPerRound {
-			if err := r.overwrite(r.shape.keys(stepBytes)); err != nil {
+			next := time.Now().Add(time.Duration(stepBytes / ageingRate * float64(time.Second)))
+			if err := errors.Join(r.overwrite(r.shape.keys(stepBytes)), r.sleep(time.Until(next))); err != nil {
 				return err
 			}
 			peak = max(peak, r.stored(subject))
