@@ -57,7 +57,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has deleted its mirror to make room. Going back needs a copy."
-          action: "Add space. Then copy again with `afloat storage migrate`, or accept the loss with `afloat storage drop`."
+          action: "Add space, and the way back is made again by itself. Copy any other mirror with `afloat storage migrate`, or accept the loss with `afloat storage drop`."
       - alert: AfloatDiskFull
         expr: afloat_store_full == 1
         for: 1m
