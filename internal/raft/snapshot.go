@@ -19,10 +19,14 @@ func (n *Node) HeaderAt(index uint64) backend.Snapshot {
 // Compact adopts a snapshot that this replica took, and drops the log up to
 // upTo. With spare set, a leader keeps what live followers still need, but never
 // from before its previous snapshot, so that a slow one cannot fill its disk.
+// One that is taken again at the same index does not count, since the log has not grown.
 func (n *Node) Compact(s backend.Snapshot, upTo uint64, spare bool) {
 	previous := n.log.snapshot.Index
 	if n.halted() || s.Index < previous {
 		return
+	}
+	if s.Index == previous {
+		previous = 0
 	}
 	for i := range n.peers {
 		if p := &n.peers[i]; spare && n.keepsLogFor(p) {
