@@ -117,10 +117,15 @@ func TestAMirrorThatFindsNoSpaceWaitsAndIsAttachedAgain(t *testing.T) {
 
 // The disk says that it has room, as it does under a quota.
 func TestAMirrorThatKeepsFindingNoSpaceIsDeleted(t *testing.T) {
+	t.Parallel()
 	r := withWayBack(t)
 	r.refuseMirror()
 	r.workUntil("its deletion", func() bool {
-		r.pass(tick / 50)
+		r.Store.mu.Lock()
+		if r.space.refusedUntil == r.options.Now()+spaceInterval || !r.current().mirror.exists() { // time passes between refusals
+			r.pass(spaceInterval - tick)
+		}
+		r.Store.mu.Unlock()
 		return r.Status().Evicted == "flat" && r.Status().Stage == Idle
 	})
 }
