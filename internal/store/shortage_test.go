@@ -217,3 +217,18 @@ func TestAMirrorOfOneLargeGroupNeedsRoomOnlyForTheLogThatItCopies(t *testing.T) 
 	r.leave(reserveBytes(0) + 1<<20/LogWorthCopying)
 	r.must(r.Migrate("twin", ""))
 }
+
+// The mirror is paused, so that no failed write of its own ends it first.
+func TestAShortageThatEntriesWouldNotOutlastCostsTheMirrorAtOnce(t *testing.T) {
+	r := withWayBack(t)
+	r.must(r.Pause())
+	r.drain()
+	r.leave(20_000)
+	for range 100 {
+		r.write(r.extend(1, 1, 1000))
+		if r.drain(); r.Space().Full {
+			t.Fatalf("writes are refused although the mirror's room would do: %+v", r.Status())
+		}
+	}
+	r.wantMirror("")
+}
