@@ -53,7 +53,7 @@ type Driver struct {
 	// SharesBlobs says that what Open returns is a [Sharer] too. Between two such
 	// backends on one file system, a snapshot is linked and not copied.
 	SharesBlobs bool
-	// ReadsFromFiles says that Entries reads through Options.FS each time, and keeps no entry in memory. What was
+	// ReadsFromFiles says that Entries reads through Options.FS each time, or does so after [Flusher.Flush]. What was
 	// verified of such a mirror came from the device. Any other is reopened, and read in full, before each switch to it.
 	ReadsFromFiles bool
 }
@@ -138,6 +138,12 @@ type Sharer interface {
 	// LinkBlob durably adds a blob that another instance has complete, and this one
 	// has none of. If no link can be made it changes nothing, and returns ErrNotLinked.
 	LinkBlob(BlobFile) error
+}
+
+// Flusher is a backend that keeps its newest entries in memory.
+type Flusher interface {
+	// Flush has all entries that were applied so far read from files from now on. It may overlap with any call.
+	Flush() error
 }
 
 // BlobFile is the file that holds a blob.

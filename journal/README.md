@@ -25,7 +25,8 @@ One file for each decision: the problem, the options with their figures, what fa
 **Storage**
 - [past-the-cache](past-the-cache.md): large batches are written directly.
 - [mirror](mirror.md): one reconciler for the first copy, following and the way back.
-- [authority-alone](authority-alone.md): a write does not wait for the mirror.
+- [authority-alone](authority-alone.md): why only the authority is synced.
+- [dual-writing](dual-writing.md): each batch goes to both backends before it is acknowledged, and the mark says so.
 - [way-back](way-back.md): a mirror that is always whole, and that the old release can take up alone.
 - [stale-take-up](stale-take-up.md): why the former authority is kept, when it is let go, and how a stale take-up is undone.
 - [cheap-migration](cheap-migration.md): shared snapshots, and a mirror that starts at one.

@@ -1,5 +1,7 @@
 # Acknowledging on the authority alone
 
+*Since then the mirror is given each batch before the acknowledgement, though it is still not synced for it: see [dual-writing](dual-writing.md).*
+
 **Problem.** While a host has two backends, a write could wait for one of them or for both.
 
 **Both** would keep the mirror complete at every moment, so either could be taken up as it is. But each batch would take two syncs, the slower backend would set the

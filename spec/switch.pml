@@ -163,6 +163,7 @@ inline follow() {
 inline begin() {
 	mirror = unrelated; want = ledgerLast; ledgerIntact = LENGTH; intact = LENGTH; withheld = false;
 #ifndef NUMBER_OUTLIVES_SESSION
+	/* The store gets rid of the old number later, but before it attaches the mirror. */
 	number[other] = 0;
 #endif
 	sync(other); checked = recalled(other); inherited = have

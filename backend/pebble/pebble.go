@@ -36,7 +36,7 @@ func Driver(opts ...Option) backend.Driver {
 	for _, opt := range opts {
 		opt(&s)
 	}
-	return backend.Driver{Name: "pebble", SharesBlobs: true, Open: func(o backend.Options) (backend.Backend, error) {
+	return backend.Driver{Name: "pebble", SharesBlobs: true, ReadsFromFiles: true, Open: func(o backend.Options) (backend.Backend, error) {
 		b, err := open(o, s)
 		if err != nil {
 			return nil, fmt.Errorf("open pebble in %s: %w", o.Dir, err)

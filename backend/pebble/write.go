@@ -119,3 +119,17 @@ func (b *instance) Sync() error {
 		return nil
 	})
 }
+
+// Flush implements [backend.Flusher]. There is no block cache, so only the memtables answer from memory.
+func (b *instance) Flush() error {
+	return b.write(func() error {
+		flushed, err := b.db.AsyncFlush()
+		if err == nil {
+			select {
+			case <-flushed:
+			case <-b.fuse.Done():
+			}
+		}
+		return err
+	})
+}

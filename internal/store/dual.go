@@ -20,7 +20,7 @@ import (
 
 const (
 	// The writer waits for the way back for at most wayBackPatience at a stretch, and for
-	// another mirror for at most firstPatience. In the long run it waits for half of its time at most.
+	// a new mirror that is about to be switched to for at most firstPatience. In the long run it waits for half of its time at most.
 	wayBackPatience = 250 * time.Millisecond
 	// unfeltWait is the part of each wait that does not count.
 	unfeltWait = time.Millisecond
@@ -309,7 +309,7 @@ func (m *mirror) attach(h *hold) error {
 func (m *mirror) beginDualWriting() {
 	s, r := m.s, m.s.current()
 	a := &attachment{mirror: m.instance, pair: r.authority.instance + m.place.instance, patience: firstPatience}
-	if r.wayBack {
+	if r.wayBack || !r.pending {
 		a.patience = wayBackPatience
 	}
 	m.attachment, s.attached, s.ledger.attachment = a, a, a
@@ -346,14 +346,12 @@ func (m *mirror) putOffAttaching() {
 	m.attachTries++
 }
 
-// resume attaches the way back before a start takes any write, if the mirror held all that was acknowledged
+// resume attaches the mirror before a start takes any write, if it held all that was acknowledged
 // up to a sync number. Otherwise a release that crashes soon after each start would leave it incomplete.
-// The same goes for a new mirror that keeps nothing in memory, such as a flat one that replaces a lost way back.
 // A mirror on another disk is left to the background, since that disk may hang.
 func (m *mirror) resume(sequence uint64) {
 	s, r := m.s, m.s.current()
-	driver, linked := s.options.driver(r.mirror.backend)
-	if !linked || !r.wayBack && !driver.ReadsFromFiles || r.paused || r.mismatch != "" || r.mirror.parent != r.authority.parent {
+	if _, linked := s.options.driver(r.mirror.backend); !linked || r.paused || r.mismatch != "" || r.mirror.parent != r.authority.parent {
 		return
 	}
 	err := m.beginSession(r.mirror, sequence)

@@ -21,7 +21,7 @@ var (
 // Errors of a store that is open.
 var (
 	ErrClosed   = errors.New("the store is closed")
-	ErrBusy     = errors.New("the store is about to switch backends; try again shortly")
+	ErrBusy     = errors.New("the store cannot take a snapshot now; try again shortly")
 	ErrNoMirror = errors.New("the store has no mirror; a migration makes one")
 	ErrMismatch = errors.New("the mirror differs from the authority")
 	ErrNoSpace  = errors.New("too little free space for the mirror")

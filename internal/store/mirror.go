@@ -232,7 +232,7 @@ func (m *mirror) beginSession(p place, complete uint64) error {
 	}
 	m.noteBlobs(blobs)
 	m.startOver(false)
-	if !m.complete { // one that is lacks a log only if it was given an erase that the authority did not save, and must not wait
+	if !m.complete { // a complete one lacks a batch at most, and a start must not wait
 		m.askForCompaction()
 	}
 	if v := s.readVerified(); v.mirror != 0 || m.complete {

@@ -259,18 +259,25 @@ func (m *mirror) endCopying(pending bool) (bool, error) {
 		m.enter(resting)
 		return false, nil
 	}
-	if err := m.sync(); err != nil {
+	if err := m.leaveMemory(); err != nil {
 		return true, err
-	}
-	if m.cached {
-		if err := m.evict(); err != nil {
-			return true, err
-		}
 	}
 	if m.enter(verifying); m.attachment != nil { // then each record was read back as it was written
 		return true, nil
 	}
 	return true, m.verifyRecords()
+}
+
+// leaveMemory sees to it that the mirror's next reads of what it holds come from the device.
+func (m *mirror) leaveMemory() error {
+	err := m.sync()
+	if flusher, ok := m.Backend.(backend.Flusher); ok && err == nil && m.survey().unchecked > 0 {
+		err = spoiling(flusher.Flush())
+	}
+	if m.cached && err == nil {
+		err = m.evict()
+	}
+	return err
 }
 
 // evict empties the page cache of the mirror. Files that it shares stay, unless they are to be read.

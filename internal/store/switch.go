@@ -212,7 +212,9 @@ func (m *mirror) proveEqual(h *hold) error {
 	if err := m.attach(h); err != nil {
 		return err
 	}
-	if err := m.sync(); err != nil {
+	endHurry := m.s.budget.Hurry() // a flush is bulk work, and this one the writer waits for
+	err := m.leaveMemory()
+	if endHurry(); err != nil {
 		return err
 	}
 	if err := m.finishPhase(h, verifying, m.verifySome); err != nil {

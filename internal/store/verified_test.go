@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -203,4 +204,32 @@ func TestAnEntryThatACopyPutsBackIsNotTrustedAfterARestart(t *testing.T) {
 	flat.changeOnRead(4)
 	r.open()
 	r.wantMismatch("twin", "group 1, entries")
+}
+
+func TestPebblesNewestEntriesAreReadFromItsFilesBeforeASwitch(t *testing.T) {
+	r := started(t, "flat", "pebble")
+	r.mirrorOnly("pebble")
+	r.write(r.create(1, 1, 10))
+	var read sync.Map
+	r.disk.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpRead {
+			read.Store(op.Path, true)
+		}
+		return nil
+	})
+	r.must(r.Migrate("pebble", ""))
+	var last []byte
+	for r.Status().Authority != "pebble" {
+		u := r.extend(1, 1, 500)
+		r.write(u)
+		last = u.Entries[0].Data
+		r.Work()
+	}
+	r.disk.SetFault(nil)
+	for path, content := range files(t, r.disk, r.current().authority.dir("/data")) {
+		if _, wasRead := read.Load(path); wasRead && strings.Contains(content, string(last)) {
+			return
+		}
+	}
+	t.Fatal("no file that holds the last write was read")
 }

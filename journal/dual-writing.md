@@ -1,0 +1,44 @@
+# Writing to both backends
+
+**The problem.** The mirror trailed the acknowledgement by up to a tenth of a second. So after any crash of a busy host the old program found it incomplete, which is
+the one case that the way back exists for. And the week of dual-writing had the worst p99, because verification reread five seconds of entries in one pass.
+
+**What was built.** A mirror that has caught up is attached. The writer hands each batch to it on another goroutine while the authority syncs, waits for both, and writes
+the mark. The mark names the pair of instances that have the batch. [docs/storage.md](../docs/storage.md#why-it-is-safe) has the rest, and [the results](../docs/results/migration.md) the figures.
+
+## Choices
+None of the alternatives below was built. They were rejected on the arguments given, so they have no figures.
+
+**How the old program knows that the mirror is complete.**
+- By the mirror's sync number alone. The model refutes it: a batch can arrive after the writer has given up on it.
+- By a checksum of the whole store in the mark. A cut or a compaction would have to take entries out of that sum, and so read them on the write path.
+- **By reading each batch back before the acknowledgement, and a word in the mark.** Chosen. The comparison runs beside the authority's sync. The device is read later, or at the take-up.
+
+**Who syncs the mirror.** We first meant to let `Sync` overlap `Apply`, which changes the contract of every backend. One lock does as well: a batch that finds the mirror syncing waits
+beside the authority's own sync. Pebble's backend allows the overlap anyway.
+
+**When a mirror is slow.** One fixed patience is either too short for a hiccup, which then closes the way back, or lets a mirror that is always slow cost every write that much. So the
+writer has a credit of 250 ms, which it earns back while it is not waiting. Waits of under a millisecond are free, or a fast authority would detach every mirror at full load.
+
+**Snapshots.** A state must not reach the mirror before the snapshot that it names. Chasing snapshots needed a gate that refused new ones before a switch, and let one stuck snapshot
+block it. Now the writer of a snapshot links or copies it as it finishes. The gate, and the rule that made snapshots wait for the mirror on a short disk, are gone.
+
+**Reading from the device.** After a switch the former authority is read again, since it had been compared from the page cache. Pebble is flushed before each pass, since its newest entries
+are in its memtables. That lengthens the hold by a flush, which we took over switching to entries that nobody had read from the device.
+
+## What the model found
+`spec/switch.pml` was extended after the store was written, and before the store's tests had run. It found two holes at once.
+
+- A mirror that was a batch ahead at a crash kept that sync number on the device. The authority gave the number to another batch, and a power loss that spared the mark brought the first one back as complete.
+- `VERIFIED` was to be trusted if the mirror still had the last entry that it names, so that the writer need never rewrite it. But a copy can put that very entry back, wrongly. The file is now rewritten before a copy.
+
+Three other failures were the model's own. Its bounds went down from 4 and 6 writes to 3 and 4, since it has about twenty times the states.
+
+## What the tests found
+All were windows in which status called the way back open, or a start left it closed: the status spoke before the mark did; a start wrote `STORE` before the mirror had its last batch; and a start
+waited for a compaction before it attached. A take-up had also stopped reading copied snapshots.
+
+## Wrong guesses
+- **That the store would get shorter.** The queue of entries, the gate and the proof by `VERIFIED` went. But a mirror that can be detached must still catch up, so the reconciler stayed, and attaching,
+  reading back and sending snapshots are new.
+- That a mirror could be attached as soon as it had everything. What it was found with after a crash has not been compared, and must be first.
