@@ -85,6 +85,12 @@ func (n *Node) seatPeers() {
 	}
 }
 
+// IsOtherBoot reports whether a host is a member, and this leader knows it by another boot, or by none yet.
+func (n *Node) IsOtherBoot(host backend.HostID, boot uint64) bool {
+	p := n.peer(host)
+	return p != nil && p.boot != boot
+}
+
 // awaitsTicket reports whether a record was made for a boot that has yet to take it as its ticket.
 func awaitsTicket(seat *backend.Seat, boot uint64, ticket backend.Ticket) bool {
 	return seat != nil && seat.Boot == boot && seat.Proof != ticket.Proof

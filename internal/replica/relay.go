@@ -18,7 +18,8 @@ import (
 // nothing, so a change goes on under a new leader, and ends when its caller gives up.
 //
 // A leader takes each message at most once, in order, and only in the term that it was sent
-// to. So once the last is answered, no earlier one can come late and undo a later change.
+// to. So once the last is answered, no earlier one can come late and undo a later change. A replica
+// that removes itself may never get that answer, so a leader heeds only the member that it knows now.
 
 // relay is a task's state at the follower.
 type relay struct {
@@ -69,7 +70,7 @@ func (r *replica) stepAtLeader(t *runningTask) (raft.Progress, error) {
 }
 
 func (r *replica) onChange(m *raft.Message) {
-	if !r.node.Leads() || m.Term != r.node.Term() || !r.firstSight(m) {
+	if !r.node.Leads() || m.Term != r.node.Term() || r.node.IsOtherBoot(m.From, m.Boot) || !r.firstSight(m) {
 		return
 	}
 	progress := raft.Waiting
