@@ -149,7 +149,15 @@ func (s *Store) watchSpace() {
 	if s.starved.Load() {
 		signal(s.writerWake)
 	}
-	if change := s.judgeSpace(authority, free); change != nil {
+	wasFull := s.Space().Full
+	change := s.judgeSpace(authority, free)
+	switch full := s.Space().Full; {
+	case full && !wasFull:
+		s.log.Error("the disk is full, so this host takes no more data; reads and deletes go on", "free_bytes", free)
+	case wasFull && !full:
+		s.log.Info("the disk has room again", "free_bytes", free)
+	}
+	if change != nil {
 		change()
 	}
 }
@@ -225,12 +233,6 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	next.Full = next.Exhausted || room < writesNeed && (last.Full || !relief)
 	next.SnapshotBytes = max(0, freeBytes+reserve.left(bulkAllowance))
 	s.verdict.Store(&next)
-	switch {
-	case next.Full && !last.Full:
-		s.log.Error("the disk is full, or out of inodes, so this host takes no more data; reads and deletes go on", "free_bytes", freeBytes)
-	case last.Full && !next.Full:
-		s.log.Info("the disk has room again", "free_bytes", freeBytes)
-	}
 
 	// A compaction takes room before it gives more back, so the clock stands still for it, unless writes are refused.
 	compacting := (s.blobs.writers > 0 || dead) && !next.Full
