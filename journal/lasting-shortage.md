@@ -29,12 +29,16 @@ it gets the higher floor that a mirror brings. A migration no longer asks for tw
 | before | 342 MiB | 10,500 | never admitted |
 | with the timer and the admission alone | 102 MiB | 0 | kept |
 | with all of it, twice | 142 and 289 MiB | 0 | kept |
+| the same, with entries as Pebble's own values | 200 MiB | 0 | kept |
 
 ## What failed
 
 - The timer was first cut short by any use of the reserve, and the spike still cost the mirror: it brings on snapshots and reclaiming, which borrow from the reserve. Now only new entries count.
 - The benchmark first aged its host at full speed, about 240 MB/s. Snapshots need 1.2 times the log's rate on top, which the volume did not have, so 8 GiB were full in the third round, and
   writes were refused. That is now a documented limit: nothing slows writes down for the sake of snapshots. Ageing runs at 51 MB/s, ten times the real load. The host then stored at most 5.8 GB.
+- **`crowded` does not pass with that ageing.** The host went forward from 70% full, but lost its mirror after 48 s of dual-writing at 51 MB/s, and was then full again and again. Two logs used up the
+  1 GB in which pressure rises in 9 s, too little for 2.4 GB of snapshots taken one at a time. The large group's snapshot had not begun when it ceased to fit; small ones may have kept taking its turn.
+  Untried remedies: pressure that follows the rate at which the disk fills, and letting the largest snapshot go first.
 
 ## Inodes, and a copied reserve
 
