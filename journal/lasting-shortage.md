@@ -38,6 +38,7 @@ it gets the higher floor that a mirror brings. A migration no longer asks for tw
   writes were refused. That is now a documented limit: nothing slows writes down for the sake of snapshots. Ageing runs at 51 MB/s, ten times the real load. The host then stored at most 5.8 GB.
 - **`crowded` does not pass with that ageing.** The host went forward from 70% full, but lost its mirror after 48 s of dual-writing at 51 MB/s, and was then full again and again. Two logs used up the
   1 GB in which pressure rises in 9 s, too little for 2.4 GB of snapshots taken one at a time. The large group's snapshot had not begun when it ceased to fit; small ones may have kept taking its turn.
+  With equal groups and no ageing (`-aged=false`), the whole cycle passed from 70% full, with no failed write.
   Untried remedies: pressure that follows the rate at which the disk fills, and letting the largest snapshot go first.
 
 ## Inodes, and a copied reserve
