@@ -50,6 +50,7 @@ type hostStatus struct {
 		Stage          string
 		DirtyGroups    int     `json:"dirty_groups"`
 		MirrorLagBytes int64   `json:"mirror_lag_bytes"`
+		MirrorDetaches float64 `json:"mirror_detaches"`
 		SwitchHoldNS   float64 `json:"switch_hold_ns"`
 	}
 }

@@ -29,6 +29,7 @@ import (
 
 var scenarios = map[string]func(*rig) error{
 	"migrate": migrate, "copy": copyAcross, "tight": tight, "crowded": crowded,
+	"switches": switches, "bytes": bytesWritten, "storm": storm,
 	"rollout": rollout, "many": many, "cost": cost, "mirror": mirror,
 	"restart": restart, "freeze": freeze, "crash": crash, "kill": kill,
 	"large": large, "unpaced": unpaced, "dense": dense, "regions": regions,
@@ -77,7 +78,7 @@ func (s *settings) declareFlags() {
 func main() {
 	var s settings
 	s.declareFlags()
-	names := flag.String("run", usualScenarios, "scenarios to run in turn; there is also unpaced")
+	names := flag.String("run", usualScenarios, "scenarios to run in turn; there are also switches, bytes, storm and unpaced")
 	against := flag.String("against", "", "a folder with the programs of another commit, to run each scenario with as well")
 	summaryFile := flag.String("summary", "", "summary.json, in which to add or replace the rows of these targets")
 	flag.Parse()

@@ -52,11 +52,58 @@ func (r *rig) thereAndBack(into string) error {
 		forward,
 		r.dualWrite, r.steady("dual"),
 		func() error { return r.switchCold("back", "flat", "") },
-		r.uncapped(r.command("storage", "migrate", "--host", subject, "--to", "pebble")), r.steadyFor("", r.duration/4),
+		r.migrateUnmeasured, r.steadyFor("", r.duration/4),
 		r.cutPower,
 		func() error { return r.switchTo("power_back", "flat", "") },
 		r.uncapped(func() error { return r.startSubject(oldRelease) }),
 	)
+}
+
+// switches times each way in which an aged host changes its backend: from a long log, back, back after a restart or a power loss,
+// and with its snapshots taken ahead by a rollout. Between them it rests on flat, on both backends, and on Pebble.
+func switches(r *rig) error {
+	cold := func(phase, to string) func() error { return func() error { return r.switchCold(phase, to, "") } }
+	restartOn := func(release string) func() error { return func() error { return r.startSubject(release) } }
+	return inTurn(
+		func() error { return r.upAged(roomyVolumeBytes) }, r.offer(agedAppends),
+		r.uncapped(restartOn(newRelease)), r.steady("flat"),
+		cold("forward", "pebble"), r.steady("dual"), r.noteDetaches, cold("back", "flat"),
+		r.migrateUnmeasured, r.steadyFor("", r.duration/4),
+		func() error { return r.stop(subject) },
+		func() error { return r.timed("restart", restartOn(newRelease), subject) }, cold("restarted_back", "flat"),
+		r.migrateUnmeasured, r.steadyFor("", r.duration/4),
+		r.cutPower, func() error { return r.switchTo("power_back", "flat", "") },
+		r.dropMirror, r.uncapped(restartOn(oldRelease)),
+		func() error { return r.drive("ahead", "rollout", "forward", "--hosts", subject) },
+		r.dropMirror, r.steady("pebble"),
+	)
+}
+
+// bytesWritten ages a host on flat, then on both backends, and then on Pebble alone.
+func bytesWritten(r *rig) error {
+	return inTurn(
+		func() error { return r.upAged(roomyVolumeBytes) },
+		r.uncapped(func() error { return r.startSubject(newRelease) }), r.migrateUnmeasured,
+		func() error { return r.age("dual") }, r.noteDetaches,
+		r.dropMirror, func() error { return r.age("pebble") },
+	)
+}
+
+func (r *rig) migrateUnmeasured() error {
+	return r.uncapped(r.command("storage", "migrate", "--host", subject, "--to", "pebble"))()
+}
+
+func (r *rig) dropMirror() error {
+	return inTurn(r.command("storage", "drop", "--host", subject, "--yes"), func() error {
+		return r.await("the mirror is deleted", func(s status) bool { return s.host(subject).Storage.Stage == "idle" })
+	})
+}
+
+// noteDetaches notes how often the subject's mirror has been detached since the host started.
+func (r *rig) noteDetaches() error {
+	s, err := r.cluster.status(r.ctx)
+	r.note("detaches", s.host(subject).Storage.MirrorDetaches)
+	return err
 }
 
 // uncapped is a step that is not measured, and so need not wait for the cap.
@@ -167,7 +214,7 @@ func (r *rig) wholeCycle(fullAtStart float64) error {
 	}
 	err := inTurn(
 		func() error { return r.upAged(tightVolumeBytes) }, crowd, r.offer(agedAppends),
-		roll("forward", "forward"), r.dualWrite, roll("back", "back"), roll("again", "forward"), roll("commit", "commit"),
+		roll("forward", "forward"), r.dualWrite, r.noteDetaches, roll("back", "back"), roll("again", "forward"), roll("commit", "commit"),
 	)
 	if errors.Is(err, errSkipped) {
 		delete(r.figures, r.name+".completed")

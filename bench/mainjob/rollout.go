@@ -52,6 +52,7 @@ func (r *rig) evictAll() error {
 // After the last wave that return is the phase "return".
 func (r *rig) drive(phase string, command ...any) error {
 	var working []afloat.HostID
+	var migratingSince time.Time
 	done := 0
 	follow := func(line string) {
 		r.say("%s", line)
@@ -67,6 +68,9 @@ func (r *rig) drive(phase string, command ...any) error {
 			working = append(working, id)
 			r.enter(phase, working...)
 		}
+		if id == subject {
+			migratingSince = r.timeMigration(phase, step, migratingSince)
+		}
 		if strings.HasPrefix(step, "draining") {
 			r.background.Go(r.countElections) // not here, since the next line must not wait
 		} else if step == "done" {
@@ -79,6 +83,20 @@ func (r *rig) drive(phase string, command ...any) error {
 	r.enter("return", working...)
 	defer r.enter("")
 	return r.awaitLeadersHome()
+}
+
+// timeMigration follows the steps of one host in a rollout, and notes how long its migration took.
+// It is given, and returns, when the migration under way began.
+func (r *rig) timeMigration(phase, step string, since time.Time) time.Time {
+	migrating := slices.Contains([]string{"copying", "verifying", "switching"}, strings.TrimRight(step, ",:"))
+	switch {
+	case migrating && since.IsZero():
+		return time.Now()
+	case !migrating && !since.IsZero():
+		r.note(phase+"_migrate_s", time.Since(since).Seconds())
+		return time.Time{}
+	}
+	return since
 }
 
 // replaceHost moves all the replicas of a live host to a new one in its zone.

@@ -19,6 +19,8 @@ import (
 // So the kernel can say what one host stores, reads and writes. It needs root.
 type volume struct {
 	dir, device string
+	// bound, if set, is where one of its folders is mounted too.
+	bound string
 	// emptyBytes is what the file system uses while it holds no file.
 	emptyBytes float64
 }
@@ -63,8 +65,20 @@ func unmount(dir string) error {
 	return nil
 }
 
+// bind mounts one of the volume's folders on another.
+func (v *volume) bind(folder, on string) error {
+	err := errors.Join(os.MkdirAll(on, 0o755), unix.Mount(folder, on, "", unix.MS_BIND, ""))
+	if err == nil {
+		v.bound = on
+	}
+	return err
+}
+
 func (v *volume) remove() error {
 	unmountErr := unmount(v.dir)
+	if v.bound != "" {
+		unmountErr = errors.Join(unmountErr, unmount(v.bound))
+	}
 	_, err := output("losetup", "--detach", v.device)
 	return errors.Join(unmountErr, err)
 }
