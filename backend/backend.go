@@ -146,6 +146,13 @@ type Flusher interface {
 	Flush() error
 }
 
+// Rereader is a backend that can check what its next Open would read, such as a log of states that it keeps in memory.
+type Rereader interface {
+	// Reread returns a function that reads that a piece at a time, and returns ErrDamaged if it is wrong. It is done once it has
+	// come as far as is synced, and goes on from there if it is called again. Its calls do not overlap with Reclaim.
+	Reread() func(maxBytes int) (bytes int, done bool, err error)
+}
+
 // BlobFile is the file that holds a blob.
 type BlobFile struct {
 	Blob

@@ -56,6 +56,8 @@ type instance struct {
 	sweeper   sweeper
 	// liveEntries counts the entries of all groups.
 	liveEntries atomic.Uint64
+	// flushed counts the commits at the last call of Flush.
+	flushed atomic.Uint64
 
 	// db is used only inside use. gate is held for reading by each use, and for
 	// writing to close db.

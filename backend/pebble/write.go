@@ -123,6 +123,12 @@ func (b *instance) Sync() error {
 // Flush implements [backend.Flusher]. There is no block cache, so only the memtables answer from memory.
 func (b *instance) Flush() error {
 	return b.write(func() error {
+		b.mu.RLock()
+		commits := b.commits
+		b.mu.RUnlock()
+		if b.flushed.Swap(commits) == commits {
+			return nil
+		}
 		flushed, err := b.db.AsyncFlush()
 		if err == nil {
 			select {

@@ -58,8 +58,9 @@ type delivery struct {
 
 // prepareDelivery returns nil unless a mirror is attached, and can take the batch. It needs mu.
 func (s *Store) prepareDelivery(batch backend.Batch) *delivery {
-	a := s.attached
-	if a == nil {
+	a, r := s.attached, s.current()
+	if a == nil || r.paused || r.pair() != a.pair { // the mirror's own goroutine may be slow to see a command
+		s.attached = nil
 		return nil
 	}
 	for i := range batch.Updates {
@@ -143,7 +144,7 @@ func (s *Store) settleDelivery(d *delivery, err error) (given bool) {
 	}
 	d.to.unsettled--
 	if err != nil && s.attached == d.to {
-		s.attached, d.to.ended = nil, err
+		s.attached, d.to.ended, d.to.mirror.slow = nil, err, true
 		signal(s.mirrorWake)
 	}
 	return s.ledger.attachment == d.to
@@ -204,7 +205,7 @@ func (i *instance) readBackRecord(g backend.GroupID, want extent) error {
 	if stored, err := i.Replica(g); err == nil {
 		theirs = append(theirs, stored)
 	} else if !errors.Is(err, backend.ErrNotFound) {
-		return mismatchIn(g, "its record cannot be read: %v", err)
+		return unlessPassing(err, mismatchIn(g, "its record cannot be read: %v", err))
 	}
 	return compareRecords(ours, theirs)
 }
@@ -348,10 +349,11 @@ func (m *mirror) putOffAttaching() {
 
 // resume attaches the mirror before a start takes any write, if it held all that was acknowledged
 // up to a sync number. Otherwise a release that crashes soon after each start would leave it incomplete.
-// A mirror on another disk is left to the background, since that disk may hang.
+// A start must not hang on what the host may have fled from, so this is only for the release's first
+// backend, which the old release has too, and only on a disk that the host cannot do without.
 func (m *mirror) resume(sequence uint64) {
 	s, r := m.s, m.s.current()
-	if _, linked := s.options.driver(r.mirror.backend); !linked || r.paused || r.mismatch != "" || r.mirror.parent != r.authority.parent {
+	if r.mirror.backend != s.options.Drivers[0].Name || r.paused || r.mismatch != "" || r.mirror.parent != "" && r.mirror.parent != r.authority.parent {
 		return
 	}
 	err := m.beginSession(r.mirror, sequence)

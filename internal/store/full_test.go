@@ -14,7 +14,11 @@ import (
 )
 
 // fill does what another program might: it leaves the disk not one byte.
-func (r *rig) fill() { r.disk.SetCapacity(r.disk.Used()) }
+func (r *rig) fill() {
+	for used := int64(-1); used != r.disk.Used(); r.disk.SetCapacity(used) { // a running store may grow its reserve meanwhile
+		used = r.disk.Used()
+	}
+}
 
 func (r *rig) makeRoom() { r.disk.SetCapacity(1 << 40) }
 

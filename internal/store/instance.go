@@ -39,6 +39,8 @@ type instance struct {
 	// stalled counts the snapshots whose arrival nobody waits for any more. closing says that no more should begin.
 	stalled int
 	closing bool
+	// slow is set from when the writer gives up on it until it is next tried.
+	slow bool
 	// fault is the first failure of work that was done on a mirror by another goroutine than its own.
 	fault error
 }

@@ -255,15 +255,13 @@ func (m *mirror) open(how access) ([]backend.Replica, []backend.Blob, error) {
 		return nil, nil, err
 	}
 	m.instance = opened
-	s.mu.Lock()
-	s.follower = opened
-	s.mu.Unlock()
 	stored, err := m.records()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.follower = opened // only now, or a snapshot that it names could be deleted from it
 	if err != nil {
 		return nil, nil, err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	for _, replica := range stored {
 		s.blobs.mirrored[extentOf(replica).blob()] = true
 	}

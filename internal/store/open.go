@@ -210,11 +210,14 @@ func (s *Store) start() error {
 		return err
 	}
 	// This comes before STORE names a sync number that the mirror may lack.
-	if s.mirror.expected != nil {
-		s.mirror.resume(sequence)
-	} else if verdict == reached && found.mirrored == s.current().pair() {
-		s.mirror.resume(found.sequence)
+	complete, mirroredUpTo := s.mirror.expected != nil, sequence
+	if !complete && verdict == reached && found.mirrored == s.current().pair() {
+		complete, mirroredUpTo = true, found.sequence
 	}
+	if complete {
+		s.mirror.resume(mirroredUpTo)
+	}
+	complete = s.attached != nil || complete && s.mirror.session == nil && s.mirror.trouble == nil && mirroredUpTo == s.sequence
 	err = s.amend(func(r *record) error {
 		priorBoot := uint64(0)
 		switch verdict {
@@ -226,18 +229,26 @@ func (s *Store) start() error {
 			r.id = s.newID() // an old copy goes on as another store, and the mark stays with the newer disk
 		}
 		r.boot, r.priorBoot = s.newID(), priorBoot
-		// A release that lacks the mirror's backend will not keep it in step.
-		r.authority.created, r.inStep = true, false
+		r.authority.created, r.inStep = true, r.inStep && complete
 		return nil
 	})
 	if err != nil {
 		return err
 	}
 	first := mark{boot: s.current().boot, sequence: s.sequence, generation: s.current().generation}
-	if s.attached != nil {
-		first.mirrored = s.attached.pair
+	if complete {
+		first.mirrored = s.current().pair()
 	}
-	return s.keepMark(first)
+	if err := s.keepMark(first); err != nil {
+		return err
+	}
+	return s.amend(func(r *record) error { // only now, so that the mirror is never without a witness
+		if !r.inStep {
+			return errUnchanged
+		}
+		r.inStep = false
+		return nil
+	})
 }
 
 // recover opens the authority for writing, making it if the store is new. It

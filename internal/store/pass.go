@@ -129,6 +129,16 @@ func (m *mirror) work(pending bool) (effort, error) {
 	if err := m.apply(); err != nil {
 		return did, err
 	}
+	if m.overstated { // the writer has cut what was verified
+		if err := m.saveVerified(); err != nil {
+			return did, err
+		}
+	}
+	if m.attachment != nil || m.s.options.Now() >= m.attachAt {
+		m.s.mu.Lock()
+		m.slow = m.slow && m.attachment != m.s.attached
+		m.s.mu.Unlock()
+	}
 	m.intend(pending)
 	progress := laboured
 	if m.spent, m.stride = 0, m.stepBytes(); m.attachment != nil && !pending && !m.full && !m.rereading {
@@ -184,6 +194,9 @@ func (m *mirror) advance(pending bool) (bool, error) {
 		m.verifyAbreast()
 		switch err := m.takeTurns(m.verifySome); {
 		case err == nil && len(m.todo) == 0:
+			if done, err := m.rereadSome(); !done {
+				return true, err
+			}
 			return m.endPass(pending)
 		case err == nil && m.s.options.Now() >= m.saveAt:
 			return true, m.saveVerified()
@@ -271,7 +284,7 @@ func (m *mirror) endCopying(pending bool) (bool, error) {
 // leaveMemory sees to it that the mirror's next reads of what it holds come from the device.
 func (m *mirror) leaveMemory() error {
 	err := m.sync()
-	if flusher, ok := m.Backend.(backend.Flusher); ok && err == nil && m.survey().unchecked > 0 {
+	if flusher, ok := m.Backend.(backend.Flusher); ok && err == nil {
 		err = spoiling(flusher.Flush())
 	}
 	if m.cached && err == nil {
@@ -303,7 +316,7 @@ func (m *mirror) reopen() (bool, error) {
 		return true, err
 	}
 	m.inheritArrivals(before)
-	m.mustReopen, m.passBytes = false, 0
+	m.mustReopen, m.passBytes, m.approach.reread = false, 0, nil
 	m.enter(copying)
 	return true, m.verifyRecords()
 }

@@ -534,6 +534,13 @@ func (s spy) Apply(b backend.Batch) error {
 	return s.Backend.Apply(b)
 }
 
+func (s spy) Flush() error {
+	if flusher, ok := s.Backend.(backend.Flusher); ok {
+		return flusher.Flush()
+	}
+	return nil
+}
+
 func (s spy) Sync() error {
 	if err := s.call("Sync"); err != nil {
 		return err

@@ -14,8 +14,12 @@ import (
 // hard link if they can share the file, and otherwise by a copy that is read back. So the mirror
 // has it before any state names it, and a switch need wait for no snapshot that is being written.
 
-// sharePatience is how long a snapshot waits for the other backend to take one chunk.
-const sharePatience = 5 * time.Second
+const (
+	// sharePatience is how long a snapshot waits for the other backend to take one chunk.
+	sharePatience = 5 * time.Second
+	// A mirror may keep a dead snapshot for each group, and spareSnapshots more.
+	spareSnapshots = 64
+)
 
 var errLeftBehind = fmt.Errorf("the store has switched backends since the snapshot began: %w", ErrBusy)
 
@@ -53,7 +57,7 @@ func (w *SnapshotWriter) share(home *instance) error {
 	if home == other {
 		other = s.follower
 	}
-	if other != nil && (other == s.authority || s.ledger.watched && !s.current().paused && !other.closing && other.stalled == 0) {
+	if other != nil && (other == s.authority || s.mirrorKeepsUp()) {
 		s.sendSnapshot(backend.Blob{BlobID: w.id, Chunks: w.chunks}, home, other)
 	}
 	if !s.authority.hasWhole(w.id) || s.hold != nil && s.hold.replacing != nil && !s.follower.hasWhole(w.id) {
@@ -62,6 +66,18 @@ func (w *SnapshotWriter) share(home *instance) error {
 	h := s.blobs.held[w.id]
 	h.home, h.unfinished, h.unsaved = s.authority, false, !w.released
 	return nil
+}
+
+// mirrorKeepsUp reports whether the mirror should be given new snapshots as they are finished. If not, it
+// fetches those that it needs. One that hangs deletes none, and must not collect them. It needs mu.
+func (s *Store) mirrorKeepsUp() bool {
+	m, dead := s.follower, len(s.follower.garbage)
+	for id := range m.blobs {
+		if !s.blobLives(id) {
+			dead++
+		}
+	}
+	return s.ledger.watched && !s.current().paused && !m.closing && !m.slow && m.stalled == 0 && dead <= len(s.ledger.groups)+spareSnapshots
 }
 
 // sendSnapshot returns once the snapshot has arrived, has failed to, or has stalled. It needs mu, and lets go of it meanwhile.

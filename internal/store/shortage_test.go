@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"io/fs"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -119,14 +120,20 @@ func TestAMirrorThatFindsNoSpaceWaitsAndIsAttachedAgain(t *testing.T) {
 func TestAMirrorThatKeepsFindingNoSpaceIsDeleted(t *testing.T) {
 	t.Parallel()
 	r := withWayBack(t)
+	mirror := r.current().mirror
 	r.refuseMirror()
-	r.workUntil("its deletion", func() bool {
+	r.workUntil("its eviction", func() bool {
 		r.Store.mu.Lock()
-		if r.space.refusedUntil == r.options.Now()+spaceInterval || !r.current().mirror.exists() { // time passes between refusals
+		if r.space.refusedUntil == r.options.Now()+spaceInterval { // time passes between refusals
 			r.pass(spaceInterval - tick)
 		}
 		r.Store.mu.Unlock()
-		return r.Status().Evicted == "flat" && r.Status().Stage == Idle
+		return r.Status().Evicted == "flat"
+	})
+	r.workUntil("its deletion", func() bool {
+		r.pass(tick) // deletion is paced
+		_, err := r.disk.List(mirror.dir("/data"))
+		return errors.Is(err, fs.ErrNotExist)
 	})
 }
 

@@ -237,7 +237,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	// A compaction takes room before it gives more back, so the clock stands still for it, unless writes are refused.
 	compacting := (s.blobs.writers > 0 || dead) && !next.Full
 	short := r.mirror.exists() && (mirrorRoom < mirrorNeeds || now < s.space.refusedUntil)
-	roomy := awaited && mirrorRoom >= mirrorNeeds
+	roomy := awaited && !dropping && mirrorRoom >= mirrorNeeds
 	switch {
 	case !short && !roomy && !(awaited && compacting):
 		s.space.lasted = 0

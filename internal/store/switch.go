@@ -36,6 +36,8 @@ type approach struct {
 	close bool
 	tries int
 	tryAt time.Duration
+	// reread is from [backend.Rereader], or nil.
+	reread func(int) (int, bool, error)
 }
 
 // hold keeps the writer from starting a batch. It is under Store.mu.
@@ -75,7 +77,12 @@ func (m *mirror) intend(pending bool) {
 	if pending == m.approach.pending {
 		return
 	}
-	m.approach = approach{pending: pending}
+	if m.approach = (approach{pending: pending}); pending {
+		m.cached = true
+		if m.phase == verifying {
+			m.enter(copying) // so that the cache is emptied first
+		}
+	}
 	if driver, _ := m.s.options.driver(m.place.backend); pending && !driver.ReadsFromFiles && (!m.full || m.recalled) {
 		m.startOver(m.requested)
 	}
@@ -219,6 +226,11 @@ func (m *mirror) proveEqual(h *hold) error {
 	}
 	if err := m.finishPhase(h, verifying, m.verifySome); err != nil {
 		return err
+	}
+	for done := false; !done && m.s.holds(h); {
+		if done, err = m.rereadSome(); err != nil {
+			return err
+		}
 	}
 	ours, err := m.s.authority.Replicas()
 	if err != nil {

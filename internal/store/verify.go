@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"maps"
 	"slices"
+	"syscall"
 
 	"github.com/afloat-raft/afloat/backend"
 )
@@ -136,9 +138,35 @@ func (m *mirror) verifyRecords() error {
 func (m *mirror) records() ([]backend.Replica, error) {
 	stored, err := m.Replicas()
 	if err != nil {
-		return nil, mismatch("its records cannot be read: " + err.Error())
+		return nil, unlessPassing(err, mismatch("its records cannot be read: "+err.Error()))
 	}
 	return stored, nil
+}
+
+// unlessPassing returns a verdict on a read that has failed, unless it was the process that lacked something.
+func unlessPassing(err, verdict error) error {
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
+		return err
+	}
+	return verdict
+}
+
+// rereadSome has a mirror that is about to be switched to read on in what its next start would need, such as votes.
+func (m *mirror) rereadSome() (done bool, err error) {
+	rereader, ok := m.Backend.(backend.Rereader)
+	if !ok || !m.approach.pending {
+		return true, nil
+	}
+	if m.approach.reread == nil {
+		m.approach.reread = rereader.Reread()
+	}
+	m.tidying.Lock()
+	defer m.tidying.Unlock()
+	bytes, done, err := m.approach.reread(m.stride)
+	if m.spent += bytes; err != nil {
+		return false, unlessPassing(err, mismatch("it could not be opened again: "+err.Error()))
+	}
+	return done, nil
 }
 
 // readMirror reads entries that should add up to so many bytes. A checksum that
@@ -146,7 +174,7 @@ func (m *mirror) records() ([]backend.Replica, error) {
 func readMirror(mirror backend.Source, g backend.GroupID, first, last uint64, bytes int) ([]backend.Entry, error) {
 	theirs, err := mirror.Entries(g, first, last, bytes+1)
 	if err != nil || len(theirs) == 0 {
-		return nil, mismatchIn(g, "entries %d to %d cannot be read: %v", first, last, err)
+		return nil, unlessPassing(err, mismatchIn(g, "entries %d to %d cannot be read: %v", first, last, err))
 	}
 	return theirs, nil
 }
@@ -162,7 +190,7 @@ func compareEntries(mirror backend.Source, g backend.GroupID, ours digest) error
 func readMirrorChunk(mirror backend.Source, id backend.BlobID, n int) ([]byte, error) {
 	chunk, err := mirror.Chunk(id, n)
 	if err != nil {
-		return nil, mismatchIn(id.Group, "snapshot bytes from %d cannot be read: %v", n*backend.ChunkBytes, err)
+		return nil, unlessPassing(err, mismatchIn(id.Group, "snapshot bytes from %d cannot be read: %v", n*backend.ChunkBytes, err))
 	}
 	return chunk, nil
 }

@@ -1,0 +1,73 @@
+package flat
+
+// rereader reads what a start would: the index file, and the log after that.
+type rereader struct {
+	in *instance
+	// checkpoint is the one that the index file had when it was last read, and at is the next frame.
+	checkpoint, at position
+}
+
+// Reread implements [backend.Rereader].
+func (in *instance) Reread() func(int) (int, bool, error) { return (&rereader{in: in}).next }
+
+func (r *rereader) next(maxBytes int) (bytes int, done bool, err error) {
+	in, saved := r.in, r.in.reclaimer.saved
+	if r.checkpoint != saved {
+		scratch := &instance{tuning: in.tuning, options: in.options, index: newIndex()}
+		if at, err := scratch.loadIndex(); err != nil {
+			return 0, false, err
+		} else if at.before(saved) {
+			return 0, false, damaged("the index file lacks its last checkpoint")
+		}
+		if r.checkpoint = saved; r.at.before(saved) {
+			r.at = saved
+		}
+		return int(scratch.fileBytes.Load()), false, nil
+	}
+	w := &in.writer
+	w.Lock()
+	synced := r.at // just after a rotation, nothing is known to be
+	if w.active != nil && (w.unsynced == nil || w.unsynced == w.active) {
+		synced = position{w.active.id, w.synced}
+	}
+	w.Unlock()
+	if !r.at.before(synced) {
+		return 0, true, nil
+	}
+	in.mu.Lock()
+	s := in.segments[r.at.segment]
+	in.mu.Unlock()
+	left := int(s.size.Load()) - int(r.at.offset)
+	if s.id == synced.segment {
+		left = int(synced.offset - r.at.offset)
+	}
+	for n := min(max(maxBytes, pageBytes), left); ; n = min(2*n, left) { // a frame may be longer
+		if moved, err := r.walk(s, n); moved || err != nil {
+			return n, !r.at.before(synced), err
+		} else if n == left {
+			return n, false, damaged("the batch at byte %d of %s was synced, and fails its checksum", r.at.offset, s.path)
+		}
+	}
+}
+
+// walk passes the whole frames among the next n bytes of a segment, and reports whether there were any.
+func (r *rereader) walk(s *segment, n int) (moved bool, err error) {
+	b := make([]byte, n)
+	if err := s.readAt(s.file, b, r.at.offset); err != nil {
+		return false, err
+	}
+	for walk := (frames{s.salt, r.at.offset, b}); r.at.segment == s.id; moved = true {
+		f, _ := walk.next()
+		if len(f.body) == 0 {
+			break
+		}
+		if r.at.offset = walk.offset; f.next > s.id {
+			r.at = position{segment: f.next}
+		}
+	}
+	return moved, nil
+}
+
+func (p position) before(q position) bool {
+	return p.segment < q.segment || p.segment == q.segment && p.offset < q.offset
+}

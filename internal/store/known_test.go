@@ -1,0 +1,77 @@
+//go:build known_failures
+
+package store
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// These tests fail, and docs/known-failures.md says why.
+
+// The kill comes after the mirror has stored a batch wrongly, and before that is read back.
+func TestKnownFailureABatchThatWasNeverComparedIsNotTakenUpAsComplete(t *testing.T) {
+	r, mirror := wayBackSpied(t, nil)
+	changeEntry(6, flipByte)(mirror)
+	var w wreck
+	mirror.before = func(call string) error {
+		if call == "Entries" && w.disk == nil {
+			w = r.wreckNow()
+		}
+		return nil
+	}
+	u := r.extend(1, 1, 10)
+	r.write(u)
+	again, err := r.goBackOnACopy(w)
+	if err != nil {
+		return
+	}
+	again.openAs(again.oldRelease())
+	defer again.Close()
+	if got, err := again.Entries(1, 6, 6, 1); err == nil && !bytes.Equal(got[0].Data, u.Entries[0].Data) {
+		t.Fatalf("a %v replica holds entry 6 of term %d with the wrong data", again.Replicas()[0].Standing, got[0].Term)
+	}
+}
+
+// The mirror alone got a batch that compacts a long log, so the start copies that log again.
+func TestKnownFailureAStartThatCopiesALongLogAgainLeavesTheWayBackComplete(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.Drivers = []backend.Driver{bigFlat("flat"), bigFlat("twin")}
+	flat, twin := r.spyOn("flat"), r.spyOn("twin")
+	r.open()
+	r.write(r.create(1, 5, 10))
+	r.migrate("twin")
+	for range 70 {
+		r.write(r.extend(1, 1, 1<<20))
+	}
+	r.snapshot(1, 100)
+	if r.sequence%2 == 0 { // the mirror goes first for even numbers
+		r.write(r.extend(1, 1, 1))
+	}
+	r.wantAttached(true)
+	state := r.replica(1).State
+	state.Base = backend.Position{Index: 1, Term: state.Term}
+	twin.before = func(string) error { return disk.ErrCrashed }
+	r.wantErr(r.try(Write{Updates: []backend.Update{{Group: 1, State: &state}}}), disk.ErrCrashed)
+	twin.before = nil
+	r.crash(false)
+	var w wreck
+	batches := 0
+	flat.before = func(call string) error {
+		if call == "Apply" {
+			if batches++; batches == 2 {
+				w = r.wreckNow()
+			}
+		}
+		return nil
+	}
+	if r.open(); w.disk == nil {
+		return
+	}
+	if _, err := r.goBackOnACopy(w); err != nil {
+		t.Fatalf("after a kill before the second of the start's %d batches: %v", batches, err)
+	}
+}
