@@ -118,3 +118,29 @@ func TestTheOldVotersOfAJointConfigurationAloneCommitAndElectNothing(t *testing.
 	w.campaign(2)
 	w.expect(w.leader() == 0, "nobody is elected")
 }
+
+// Host 1 alone has the promotion of host 4, so it needs that vote, and it refuses its own to host 2.
+func TestALearnerWhoseNewerLogBlocksAnElectionWinsItAndHandsOver(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.wipe(4)
+	w.accept(4)
+	_, _ = w.change(1, Change{Add: []id{4}})
+	w.beat(1)
+	w.only()
+	_, _ = w.at(1).ChangeMembers(Change{Promote: []id{4}})
+	w.only(2, 3, 4)
+	w.alsoHold(MsgAppend)
+	w.elect(3)
+	entry := w.at(3).log.lastPosition()
+	w.only(3, 4)
+	w.deliver(Message{Type: MsgAppend, From: 3, To: 4, Term: entry.Term, Index: entry.Index - 1, LogTerm: 1,
+		Entries: []backend.Entry{{Index: entry.Index, Term: entry.Term, Kind: backend.EntryNoop, Level: backend.FirstLevel}}})
+	w.expect(len(w.at(1).learners()) == 0 && w.at(4).log.lastPosition() == entry && w.at(2).log.last < entry.Index, "only the learner has the second leader's entry")
+	w.at(3).becomeFollower(0)
+	w.only(1, 2, 4)
+	w.pass(2 * time.Second)
+	leader := w.leader()
+	w.expect((leader == 1 || leader == 2) && w.at(leader).Established(), "a voter leads without host 3")
+	w.expect(slices.Equal(w.at(1).learners(), []id{4}) && !w.at(4).mayCampaign(), "the learner is one again")
+}

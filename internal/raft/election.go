@@ -35,6 +35,8 @@ type campaign struct {
 	yieldedIn    uint64         // the coming term for which it has stood back, since it last knew a leader
 	backed       backend.HostID // the last candidate that it stood back or voted for
 	owedVote     owedVote
+	// outdoes means that, since it last knew a leader, a candidate with an older log has asked for its vote.
+	outdoes bool
 	// replaced counts the leaders in a row that left work waiting: see grace.
 	replaced     int
 	workWaitedAt time.Duration
@@ -105,6 +107,9 @@ func (n *Node) tickElection() {
 // is not yet committed still is: the group may have nobody else to elect.
 // So is one that only its log makes stale, though it does not count its own vote. One that has
 // only the first snapshot is not: see founding.go.
+//
+// A learner campaigns only if a candidate needs its vote and cannot have it. That one holds a
+// promotion which the learner's newer log lacks, and may in turn refuse every other voter.
 func (n *Node) mayCampaign() bool {
 	votes := func(members backend.Membership) bool {
 		m, ok := members.Find(n.host.ID)
@@ -114,7 +119,8 @@ func (n *Node) mayCampaign() bool {
 		return false
 	}
 	last := n.log.lastMembersChange()
-	return votes(n.members) || (last > n.commit && votes(n.log.membersAt(last-1)))
+	_, member := n.members.Find(n.host.ID)
+	return votes(n.members) || (member && n.outdoes) || (last > n.commit && votes(n.log.membersAt(last-1)))
 }
 
 // delay is how long after the first in rank this node campaigns, so that one round is enough.
@@ -222,6 +228,7 @@ func (n *Node) onPreVote(m *Message) {
 	if grant {
 		reply.Term = m.Term
 	}
+	n.outdoes = n.outdoes || (n.leader == 0 && !rehearsal && n.compareLog(m) < 0)
 	if !grant || rehearsal {
 		return
 	}

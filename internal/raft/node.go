@@ -353,7 +353,7 @@ func (n *Node) setLeader(host backend.HostID) {
 	if n.leader = host; host != 0 {
 		n.lastLeader = host
 		n.cause, n.attempts = CauseTimeout, 0
-		n.yieldedIn = 0
+		n.yieldedIn, n.outdoes = 0, false
 	} else {
 		n.leaderLostAt, n.rehearsal.unanswered = n.host.Now, false
 	}
