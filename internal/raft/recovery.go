@@ -1,15 +1,25 @@
 package raft
 
-import "github.com/afloat-raft/afloat/backend"
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/afloat-raft/afloat/backend"
+)
 
 // A forced recovery makes one replica the only member of a new incarnation. The replica first
 // probes the members, to see that the group really cannot go on. It then withdraws from the
 // old incarnation, and its owner writes a snapshot of its state, with which the new one begins.
 
-// Probe asks every other member whether it may vote, and whether it knows a leader.
+// Probe asks every other member whether it may vote, and whether it knows a leader. One whose removal may not be committed is asked too.
 func (n *Node) Probe(token uint64) {
-	for _, m := range n.members {
-		if m.Host != n.host.ID {
+	members := n.members
+	if !n.MembersCommitted() {
+		members = slices.Concat(members, n.log.membersAt(n.log.lastMembersChange()-1))
+	}
+	for i, m := range members {
+		if m.Host != n.host.ID && !slices.ContainsFunc(members[:i], func(o backend.Member) bool { return o.Host == m.Host }) {
 			n.Send(m.Host, MsgProbe).Token = token
 		}
 	}
@@ -35,6 +45,32 @@ func (n *Node) WeighProbeReply(m *Message) (mayVote, newer bool) {
 
 // IsMajority reports whether the hosts that pass a test are a majority of the voters.
 func (n *Node) IsMajority(passes func(backend.HostID) bool) bool { return majority(n.members, passes) }
+
+// CouldElectOlder reports whether those that have answered a probe could elect one of them that has an
+// older log. Such a candidate goes by the members and seats that this log had before its later entries.
+func (n *Node) CouldElectOlder(answers map[backend.HostID]Message) bool {
+	for _, c := range answers {
+		newer := func(term, index uint64) bool {
+			return cmp.Or(cmp.Compare(term, c.LogTerm), cmp.Compare(index, c.Index)) > 0
+		}
+		if c.Standing == backend.Stale || n.compareLog(&c) >= 0 || newer(n.log.term(n.commit), n.commit) {
+			continue
+		}
+		at := n.commit + uint64(sort.Search(int(n.log.last-n.commit), func(i int) bool {
+			next := n.commit + uint64(i) + 1
+			return newer(n.log.term(next), next)
+		}))
+		seats := n.log.seatsAt(at)
+		if majority(n.log.membersAt(at), func(host backend.HostID) bool {
+			v, answered := answers[host]
+			seated := func(s backend.Seat) bool { return s.Host == host && s.Began == v.Ticket.Began }
+			return answered && v.Standing != backend.Stale && !newer(v.LogTerm, v.Index) && slices.ContainsFunc(seats, seated)
+		}) {
+			return true
+		}
+	}
+	return false
+}
 
 // Withdraw ends the replica's part in its incarnation, until Recover or a restart. With
 // wholeLog, every entry counts as committed from now on. Nothing of that is stored.

@@ -135,3 +135,31 @@ func TestAnEarlierTermsEntryThatWasAppliedIsTakenForCommitted(t *testing.T) {
 	n.WasApplied(applied)
 	w.expect(n.commit == 3, "the leader's inherited entry is committed")
 }
+
+func TestAnOlderLogCanWinOnlyByTheMembersAndSeatsThatItHas(t *testing.T) {
+	for name, tc := range map[string]struct {
+		reached []id
+		want    bool
+	}{"no other host has the entry": {nil, true}, "one of the voters has it": {[]id{2}, false}} {
+		for _, entry := range []func(*member){
+			func(n *member) { n.appendMembers(voters(1, 2, 4), backend.FirstLevel) },
+			func(n *member) { n.appendOwn(backend.EntryRejoin, backend.FirstLevel, []byte{3, 99, 0}) }, // a new seat for host 3
+		} {
+			w := founded(t, 3)
+			w.only(append(tc.reached, 1)...)
+			w.alsoHold(MsgAppendReply)
+			entry(w.at(1))
+			w.settle()
+			w.only(1, 2, 3)
+			w.alsoHold(MsgProbeReply)
+			w.held = nil
+			w.at(1).Probe(77)
+			w.settle()
+			answers := map[id]Message{}
+			for _, m := range w.heldOf(MsgProbeReply) {
+				answers[m.From] = m
+			}
+			w.expect(len(answers) == 2 && w.at(1).CouldElectOlder(answers) == tc.want, "the asker is right if "+name)
+		}
+	}
+}

@@ -22,6 +22,8 @@ type recovery struct {
 	random uint64
 	// voters are the hosts that have answered, and may vote.
 	voters map[backend.HostID]bool
+	// answers has the last that each replica has given.
+	answers map[backend.HostID]raft.Message
 	// better, unless 0, has answered with a newer log.
 	better backend.HostID
 	// leader is the last that any replica has known of, at leaderAt. Without one, that is when the probes began.
@@ -46,7 +48,7 @@ func Recover(random uint64) Task {
 		case r.node.Empty() || r.node.Blank():
 			return raft.Waiting, fmt.Errorf("this replica holds nothing to recover the group from: %w", ErrInvalid)
 		case own == nil:
-			own = &recovery{random: random, voters: map[backend.HostID]bool{}, startedAt: now, leaderAt: now}
+			own = &recovery{random: random, voters: map[backend.HostID]bool{}, answers: map[backend.HostID]raft.Message{}, startedAt: now, leaderAt: now}
 			r.recovery = own
 		case r.recovery != own:
 			return raft.Waiting, fmt.Errorf("a later call is recovering the group: %w", ErrInvalid)
@@ -69,7 +71,7 @@ func (r *replica) probe() (needed bool, err error) {
 	rc.voters[h.ID] = r.node.Standing() != backend.Stale
 	r.noteLeaderForRecovery(r.node.Leader())
 	switch {
-	case r.node.IsMajority(func(host backend.HostID) bool { return rc.voters[host] }):
+	case r.node.IsMajority(func(host backend.HostID) bool { return rc.voters[host] }), r.node.CouldElectOlder(rc.answers):
 		return false, fmt.Errorf("a majority of the group's voters answers, so it needs no recovery; "+
 			"if they elect nobody after a reboot, vouch for their hosts: %w", ErrInvalid)
 	case rc.leaderAt-rc.startedAt >= h.Span(raft.LostLeaderTime):
@@ -95,6 +97,9 @@ func (r *replica) onProbeReply(m *raft.Message) {
 		mayVote, better := r.node.WeighProbeReply(m)
 		if rc.voters[m.From] = rc.voters[m.From] || mayVote; better {
 			rc.better = m.From
+		}
+		if !m.Reject {
+			rc.answers[m.From] = *m
 		}
 		r.noteLeaderForRecovery(backend.HostID(m.Commit))
 	}

@@ -40,6 +40,17 @@ func TestNoGroupIsRecoveredWhileAMajorityAnswers(t *testing.T) {
 	c.wantRefused(t, 2, "majority")
 }
 
+// By its own log, the voters are host 3 and host 1 itself, which is stale. But hosts 2 and 3 could elect a leader.
+func TestNoGroupIsRecoveredWhileAMajorityAnswersThatLacksTheSurvivorsLastEntries(t *testing.T) {
+	c := newTrio(t)
+	c.hold = func(m *raft.Message) bool { return len(m.Entries) > 0 || m.Type == raft.MsgPreVote }
+	c.start(1, ChangeMembers(raft.Change{Remove: []backend.HostID{2}}))
+	c.await(t, "host 1 has appended the change", func() bool { return !c.replica(1).node.MembersCommitted() })
+	c.restartStale(t, 1)
+	c.pass(3 * time.Second)
+	c.wantRefused(t, 1, "majority")
+}
+
 func TestNoGroupIsRecoveredWhileAnyoneHearsALeader(t *testing.T) {
 	c := newTrio(t)
 	c.holdOnly(raft.MsgProbeReply)
