@@ -219,7 +219,7 @@ Of every change to a test from 65a2d14 to **9c310e4**, and of the review's tests
 | `wantOneGroup` waited for 30 election timeouts. | Five, as before, with the stricter condition. |
 | `TestAStateMachineWithItsOwnDiskIsGivenOnlyTheRest` no longer failed on a `Restore`, and fleet's test of missing volumes took any error. | Each demands its answer again. |
 | `TestOnlyALaterInvitationEndsATombstone` gained a heartbeat, which hid a bug. | Its author restored it, with the fix (8647ee2). |
-| The model excused healing after any vouching, foundings that overlook another, and `Recover` around a change. The simulator makes no byte copy of a store that was just vouched for, and its operator wipes a store with a lost founding's entry. | These are real failures, which had been made limits. `spec/known-failures.txt` runs them without excuse. The simulator is left: without its two excuses, 1 more of 53,000 seeds fails. |
+| The model excused healing after any vouching, foundings that overlook another, and `Recover` around a change. The simulator makes no byte copy of a store that was just vouched for, and its operator wipes a store with a lost founding's entry. | These are real failures, which had been made limits. They are judged [below](#six-checks-of-the-model). The simulator is left: without its two excuses, 1 more of 53,000 seeds fails. |
 
 With the first two restored, 53,000 seeds leave four failures, which are listed with the known ones.
 
@@ -242,3 +242,22 @@ With the first two restored, 53,000 seeds leave four failures, which are listed 
 
 All the review's tests of wrong answers and lost data are here under their names, and its four scripts are tests in `e2e` and `examples/ledger`.
 Going back after a crash with the old program alone is not tested, since it does not work yet.
+
+## Six checks of the model
+
+Six checks of `spec/seats` failed against the rules as built. Someone who wrote neither judged each by what was promised.
+
+| check | promised? | outcome |
+|---|---|---|
+| A byte copy starts after a vouching, and a write is lost. | **Yes.** Another position is "at most unproven, unless vouched for *since*", and here the vouching came first. It was true when given, and only one voter has copies. | **Still fails.** The schedule stays in one term and one boot of the original, so ending a vouching with either does nothing. |
+| Two founders change disks, and two incarnations commit. | **Not as written:** it destroys a majority of the disks and accepts their successors, and P1 covers "any minority". **Yes** for disks that are not accepted: "any number of earlier stores may return, even together". | That version failed too, in two ways, and **is mended**: `ELECTS_UNACCEPTED` and `KEEPS_BOOT` are the old rules. |
+| One founder loses its disk while `Create` is repeated, and the founding cannot finish. | **Yes.** A host with an empty disk "still catches up by itself" while a majority stays on accepted stores. | **Still fails.** A dead leader's first entry reaches one blank replica after it has answered, and the other is deleted. |
+| `Recover` is exact around a change of members. | **In part.** It "refuses while a majority of voters that may vote answers". That forbids the schedule that was listed. It also *demands* refusals that `exact` calls wrong, so no rule passes both. | The promised part **is mended**, and is the check `strict`, which also found 240 of 20,000 random schedules. It leaves out a membership that is uncommitted, and that the survivor's newer log lacks. I do not take those for the group's voters; hearing a leader still stops such a recovery. |
+| A vouching is needed, though no mark was lost. | **Yes**, but **the model was wrong.** Both schedules append a Rejoin on a late reply of a boot that has ended. The engine first probes that boot at the end of its log. | With `probes` the same seeds hold, and a million more. `TestALateReplyOfABootThatHasEndedGetsNoRejoin` ties that to the engine. Safety is still checked without it. |
+| A learner's newer log blocks an election. | **Yes.** P5: with one replica down, "writes continue". One host down is enough, and the pause has no end. | **Mended:** such a learner campaigns, and hands over. The check is unchanged. |
+
+**What failed.** Asking that *every* founder is accepted mends both holes in founding with one rule fewer. But a cluster's founding then no longer outlasts a wiped host, and
+`TestAFoundingOutlastsAHostThatDiesOrIsWipedAtAnyPoint` rightly failed. The model also lacked the engine's rule that the first "blank" has everyone asked again. It has that now.
+
+**Not tried.** A replica that has said "blank" could refuse entries until it hears of a commit, but a founding that lives would then need a second rule to release it.
+A vouching could adopt the newest record that the replica has been told of, in place of a flag. That gives it a position, but candidates would have to send their records.

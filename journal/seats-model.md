@@ -19,7 +19,7 @@ Founding needs none of the log's detail, so it has a small model of its own. `st
 The simulator found a fifth, which the model then lacked the acceptance to see: a founder on the disk beneath its volume says "absent", and
 proven blank replicas are deleted. They now go only if every founder answers from an accepted store (`DELETE_UNACCEPTED`).
 
-**What was left as it is.**
+**What was left as it is,** at first. [A later reader](changed-checks.md#six-checks-of-the-model) had some of it mended, and listed the rest as failures.
 - A byte copy that starts between a vouching and its Rejoin can lose a write (2 of 100,000 schedules): the vouched original returns, and counts
   as proven. An operator's word has no position in the log, so this became an assumption.
 - A learner with the newest log can block an election (1 of 200,000 schedules), and a vouching may need repeating (2 of 2 million).

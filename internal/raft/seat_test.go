@@ -550,3 +550,21 @@ func TestACandidateCountsItselfOnlyWithTheStandingThatItHasSynced(t *testing.T) 
 	w.settle()
 	w.expect(w.at(2).Leads(), "and then does, at once")
 }
+
+// A Rejoin for that boot would leave its successor unproven, and two voters could not commit another. The model's "probes" rests on this.
+func TestALateReplyOfABootThatHasEndedGetsNoRejoin(t *testing.T) {
+	w := founded(t, 2)
+	w.only(1, 2)
+	w.alsoHold(MsgAppendReply)
+	w.propose(1, "x")
+	late := w.heldOf(MsgAppendReply)
+	w.heal()
+	w.restart(2)
+	w.at(2).Vouch()
+	w.pass(time.Second)
+	last := w.at(1).log.last
+	w.expect(len(late) > 0 && w.at(2).ticket.Proof.Index == last, "the new boot has rejoined")
+	w.deliver(late...)
+	w.pass(5 * time.Second)
+	w.expect(w.at(1).log.last == last && w.propose(1, "y") == w.at(1).commit, "the group goes on as it was")
+}

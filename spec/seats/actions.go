@@ -176,8 +176,11 @@ func (m *model) answer(s *state, t *store, c *campaign, a action) {
 	if a.kind >= doLearn {
 		m.learn(s, t, a.x, c.term)
 	}
-	r := reply{a.c, t.host, t.says()}
+	r := reply{campaign: a.c, host: t.host, peer: t.says()}
 	r.voted, r.match, r.round = a.kind == doVote, a.x, c.round
+	if m.probes {
+		r.asOf = c.last
+	}
 	if m.mustReach {
 		r.last = t.last
 	}

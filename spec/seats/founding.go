@@ -19,12 +19,15 @@ const (
 type foundingRule struct {
 	noToken          bool // an attempt believes the answers to another
 	noFence          bool // a replica that says blank stays in term 1
+	keepsAnswers     bool // the first word of a blank replica does not have everyone asked again
+	keepsBoot        bool // a disk without a replica offers the same boot to every attempt
 	deleteAtOnce     bool // blank replicas are deleted before all have answered
 	deleteUnaccepted bool // blank replicas are deleted though some founder has answered from a disk that is not accepted
 	deleteUnchecked  bool // a replica obeys that order even if it is no longer blank
 	anyBoot          bool // any boot of a founder may take its first seat
 	majorityShown    bool // index 2 is appended once a majority is proven
 	blankCampaigns   bool // a blank replica campaigns
+	electsUnaccepted bool // blank replicas elect a disk that is not accepted, though index 2 is not committed
 	staleTakesEntry  bool // a stale replica takes index 2 before that is committed
 	yieldsToAnyone   bool // a proven blank replica deletes itself for any leader of another incarnation
 	neverYields      bool // no replica deletes itself for such a leader
@@ -38,7 +41,6 @@ type foundingModel struct {
 	oldDisksRun                           bool // a replaced disk may return at any time, even beside its successor
 	unaccepted                            bool // nobody accepts the new disks: they lie beneath volumes that are missing
 	alone                                 bool // but a host runs on one disk at a time
-	noElections                           bool // nobody is elected after term 1 until the faults end
 	heal, always                          bool // see foundingModel.check
 }
 
@@ -75,6 +77,7 @@ type attempt struct {
 	disk    uint8
 	running bool
 	answers [maxHosts]answer
+	blanks  [maxHosts]uint8 // the boot of the last blank replica that each host has told of
 	doomed  [maxHosts]uint8 // the boots that it has told to delete themselves
 
 	// The incarnation.
@@ -140,7 +143,7 @@ func (s *founding) reboot(d uint8) {
 func (s *founding) abandon(d uint8) {
 	for k := range s.nAttempts {
 		if a := &s.attempts[k]; a.disk == d {
-			a.running, a.answers, a.shown = false, [maxHosts]answer{}, 0
+			a.running, a.answers, a.blanks, a.shown = false, [maxHosts]answer{}, [maxHosts]uint8{}, 0
 		}
 	}
 }
@@ -161,6 +164,7 @@ func (s *founding) renew(t *disk) {
 	for k := range s.nAttempts {
 		a := &s.attempts[k]
 		retire(&a.answers[t.host].boot, t.boot|past)
+		retire(&a.blanks[t.host], t.boot|past)
 		retire(&a.doomed[t.host], 0)
 		retire(&a.seats[t.host], 0)
 	}
@@ -194,9 +198,9 @@ func (m *foundingModel) try(s *founding, x step) bool {
 		}
 	case x.k >= s.nAttempts:
 	case x.kind == ask && reaches:
-		m.hear(s, x.k, t.host, m.answer(t))
+		m.hear(s, x.k, t.host, m.answer(s, x.k, t))
 	case x.kind == askLate && m.late && t.host != 0 && (a.running || m.noToken):
-		s.late.answer, s.late.attempt, s.late.host = m.answer(t), x.k, t.host
+		s.late.answer, s.late.attempt, s.late.host = m.answer(s, x.k, t), x.k, t.host
 	case x.kind == deliver && s.late.says != silent && (s.late.attempt == x.k || m.noToken):
 		m.hear(s, x.k, s.late.host, s.late.answer)
 	case x.kind == erase && reaches && t.boot == a.doomed[t.host] && (!t.full || m.deleteUnchecked):
@@ -210,7 +214,8 @@ func (m *foundingModel) try(s *founding, x step) bool {
 		}
 		// A stale replica takes no entry of a founding that may yet fail: it would answer "exists" for ever.
 		t.full = t.proven || m.committed(a) || m.staleTakesEntry
-	case x.kind == elect && !m.noElections && t.proven && (t.full || m.blankCampaigns) && s.seated(x.k).majorityOf(m.everyone()):
+	case x.kind == elect && !t.accepted && !a.elected && !m.committed(a) && !m.electsUnaccepted:
+	case x.kind == elect && t.proven && (t.full || m.blankCampaigns) && s.seated(x.k).majorityOf(m.everyone()):
 		a.elected, a.appended, t.full = true, true, true
 	}
 	return *s != before
@@ -226,9 +231,16 @@ func (s *founding) seated(k uint8) (hosts set) {
 }
 
 // answer has a blank replica first move past term 1, so that it takes no entry from the proposer any more.
-func (m *foundingModel) answer(t *disk) answer {
+// A disk without a replica takes back the boot that it has offered to any attempt but k.
+func (m *foundingModel) answer(s *founding, k uint8, t *disk) answer {
 	switch {
 	case t.incarnation == 0:
+		if own, late := s.attempts[k], s.late; !m.keepsBoot {
+			s.renew(t)
+			if s.attempts[k] = own; late.attempt == k {
+				s.late = late
+			}
+		}
 		return answer{absent, t.boot, t.accepted}
 	case t.full:
 		return answer{exists, t.boot, t.accepted}
@@ -244,6 +256,13 @@ func (m *foundingModel) hear(s *founding, k, host uint8, said answer) {
 		return
 	} else if said.says == exists {
 		s.abandon(a.disk)
+		return
+	} else if said.says == blank && said.boot != a.blanks[host] && !m.keepsAnswers {
+		// Another process may have founded the group since the others answered. The questions get a new token.
+		a.answers, a.blanks[host] = [maxHosts]answer{}, said.boot
+		if s.late.attempt == k && !m.noToken {
+			s.late = founding{}.late
+		}
 		return
 	}
 	a.answers[host] = said
@@ -276,7 +295,7 @@ func (m *foundingModel) hear(s *founding, k, host uint8, said answer) {
 		for h := range m.founders {
 			a.seats[h] = a.answers[h].boot
 		}
-		a.founded, a.shown, a.answers = true, only(0), [maxHosts]answer{}
+		a.founded, a.shown, a.answers, a.blanks = true, only(0), [maxHosts]answer{}, [maxHosts]uint8{}
 		own.replica = replica{incarnation: k + 1, proven: true}
 	}
 }

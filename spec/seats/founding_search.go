@@ -12,10 +12,10 @@ func runFounding(words []string) (outcome, error) {
 	var m foundingModel
 	var walks int
 	err := parse(words, map[string]*bool{
-		"late": &m.late, "return": &m.oldDisksRun, "unaccepted": &m.unaccepted, "alone": &m.alone, "no-elections": &m.noElections, "heal": &m.heal, "always": &m.always,
-		"NO_TOKEN": &m.noToken, "NO_FENCE": &m.noFence, "DELETE_AT_ONCE": &m.deleteAtOnce, "DELETE_UNCHECKED": &m.deleteUnchecked,
+		"late": &m.late, "return": &m.oldDisksRun, "unaccepted": &m.unaccepted, "alone": &m.alone, "heal": &m.heal, "always": &m.always,
+		"KEEPS_ANSWERS": &m.keepsAnswers, "KEEPS_BOOT": &m.keepsBoot, "NO_TOKEN": &m.noToken, "NO_FENCE": &m.noFence, "DELETE_AT_ONCE": &m.deleteAtOnce, "DELETE_UNCHECKED": &m.deleteUnchecked,
 		"DELETE_UNACCEPTED": &m.deleteUnaccepted, "ANY_BOOT": &m.anyBoot, "MAJORITY_SHOWN": &m.majorityShown,
-		"BLANK_CAMPAIGNS": &m.blankCampaigns, "STALE_TAKES_ENTRY": &m.staleTakesEntry,
+		"ELECTS_UNACCEPTED": &m.electsUnaccepted, "BLANK_CAMPAIGNS": &m.blankCampaigns, "STALE_TAKES_ENTRY": &m.staleTakesEntry,
 		"YIELDS_TO_ANYONE": &m.yieldsToAnyone, "NEVER_YIELDS": &m.neverYields,
 	}, map[string]any{"founders": &m.founders, "attempts": &m.attempts, "crashes": &m.crashes, "disks": &m.newDisks, "walks": &walks},
 		func() { m.attempts, m.crashes, m.late = maxAttempts-1, 6, true })
@@ -73,7 +73,7 @@ func (m *foundingModel) finishesOnAnyDisks(s founding, host uint8) bool {
 // Every founder must end with index 2 of the only incarnation that has committed.
 func (m *foundingModel) finishes(s *founding) bool {
 	u := *m
-	u.attempts, u.noElections = maxAttempts, false
+	u.attempts = maxAttempts
 	each := func(k uint8, kinds ...uint8) {
 		for _, kind := range kinds {
 			for d := range s.nDisks {
@@ -94,7 +94,7 @@ func (m *foundingModel) finishes(s *founding) bool {
 		}
 	}
 	k := s.nAttempts
-	each(k, create, ask, erase, ask, invite, take)
+	each(k, create, ask, ask, erase, ask, invite, take)
 	return m.allHold(s, k)
 }
 

@@ -74,9 +74,12 @@ func (m *model) heals(s *state, on []uint8, vouchAgain bool) verdict {
 	return v
 }
 
-// elect has store i campaign among the given stores. A former voter does not, if the change is committed.
+// elect has store i campaign among the given stores. A former voter does not if the change is committed, nor a learner unless one of them asks it to vote.
 func (m *model) elect(s *state, i uint8, on []uint8) (c uint8, won bool) {
-	if e := &s.entries[s.stores[i].last]; !e.votes(s.stores[i].host) && s.entries[e.changed].committedIn != 0 && !m.learnersCampaign {
+	t := &s.stores[i]
+	e := &s.entries[t.last]
+	former := s.entries[s.entries[e.changed].parent].votes(t.host) && s.entries[e.changed].committedIn == 0
+	if !e.votes(t.host) && !former && !m.askedToVote(s, t, on) {
 		return 0, false
 	}
 	term := uint8(0)
@@ -135,31 +138,36 @@ func (m *model) checkRecover(s *state, on []uint8, host uint8) (verdict, []uint8
 	return v, wrong
 }
 
-// checkGuard requires that a survivor which lacks a committed entry is refused if the stores can elect
-// a leader. An exact guard then refuses every survivor, and lets one through if they cannot, even after vouching.
+// checkGuard requires that a survivor which lacks a committed entry is refused if the stores can elect a leader.
+// A strict guard refuses any survivor if they can elect one by a membership that the survivor's log has, at any index.
+// An exact one refuses all if they can elect anyone, and lets one through if they cannot, even after vouching.
 func (m *model) checkGuard(s *state, on []uint8) verdict {
-	refused, allowed, harmful := false, false, false
+	refused, allowed := false, false
 	for _, i := range on {
-		if t := &s.stores[i]; t.standing != stale {
-			no := m.refusesRecovery(s, t, on)
-			lacks := m.exact || !s.has(t.last, s.lastCommitted())
-			refused, allowed, harmful = refused || no, allowed || !no, harmful || (lacks && !no)
+		t := &s.stores[i]
+		if t.standing == stale {
+			continue
+		} else if m.refusesRecovery(s, t, on) {
+			refused = true
+			continue
+		}
+		allowed = true
+		lacks := m.exact || !s.has(t.last, s.lastCommitted())
+		for _, c := range on {
+			if (lacks || (m.strict && s.has(t.last, s.entries[s.stores[c].last].changed))) && m.canElect(s, c, on, nil) {
+				return needlessRecovery
+			}
 		}
 	}
-	switch {
-	case harmful && m.canElect(s, on, nil):
-		return needlessRecovery
-	case m.exact && refused && !allowed && !m.canElect(s, on, on):
+	if m.exact && refused && !allowed && !slices.ContainsFunc(on, func(c uint8) bool { return m.canElect(s, c, on, on) }) {
 		return noRecovery
 	}
 	return holds
 }
 
-func (m *model) canElect(s *state, on, vouched []uint8) bool {
-	return slices.ContainsFunc(on, func(i uint8) bool {
-		t := *s
-		t.vouch(vouched...)
-		_, won := m.elect(&t, i, on)
-		return won
-	})
+func (m *model) canElect(s *state, i uint8, on, vouched []uint8) bool {
+	t := *s
+	t.vouch(vouched...)
+	_, won := m.elect(&t, i, on)
+	return won
 }

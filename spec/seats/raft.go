@@ -77,12 +77,20 @@ func (s *state) onAcceptedStore(e uint8) bool {
 }
 
 // hear is Node.observe: all that a boot said is forgotten with it, and within a boot things only rise.
+// The engine probes a boot that displaces another at the end of its log, and appends no Rejoin
+// for it until that is answered. Without probes the model does not wait, which allows more schedules.
 func (m *model) hear(s *state, r reply) {
 	c := &s.campaigns[r.campaign]
 	if !c.running || !s.entries[c.last].members.has(r.host) {
 		return
 	}
 	p := &c.peers[r.host]
+	if r.probe = p.probe; m.probes && p.boot != r.boot && p.boot != 0 {
+		r.probe = c.last
+	}
+	if r.asOf >= r.probe {
+		r.probe = 0
+	}
 	if p.boot == r.boot {
 		r.vouched = r.vouched || (p.vouched && p.proof == r.proof)
 		if p.proof > r.proof {

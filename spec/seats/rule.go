@@ -1,5 +1,7 @@
 package main
 
+import "slices"
+
 // record is what a log says of a host.
 type record struct {
 	ticket
@@ -122,7 +124,7 @@ func (m *model) keepsSeat(p *peer, r record) bool {
 func (m *model) mayRejoin(s *state, c *campaign, host uint8) bool {
 	p, r, in := s.peer(c, host), m.record(s, c.log, host), s.entries[c.last].config
 	switch {
-	case p.boot == 0 || !in.members.has(host):
+	case p.boot == 0 || p.probe != 0 || !in.members.has(host):
 		return false
 	case p.boot == r.boot: // only a further Rejoin ends the vouching of a boot that has taken its ticket
 		return p.vouched && p.ticket == r.ticket && !m.vouchingLasts
@@ -136,11 +138,22 @@ func (m *model) mayRejoin(s *state, c *campaign, host uint8) bool {
 
 // mayCampaign goes by the durable standing. A replica that its own log makes stale does not count itself, but
 // must campaign all the same: it may have the longest log, and so refuse its vote to everyone else.
-// For the same reason a former voter campaigns until it knows the change to be committed.
+// For the same reason a former voter campaigns until it knows the change to be committed, and so does a learner that is asked to vote.
 func (m *model) mayCampaign(s *state, t *store) bool {
 	e := &s.entries[t.last]
-	return t.standing != stale && (e.votes(t.host) || s.entries[s.entries[e.changed].parent].votes(t.host) || m.learnersCampaign) &&
+	return t.standing != stale && (e.votes(t.host) || s.entries[s.entries[e.changed].parent].votes(t.host) || m.askedToVote(s, t, nil)) &&
 		(!m.staleNeverCampaigns || m.ownStanding(s, t) != stale)
+}
+
+// askedToVote reports whether a member is a voter in the older log of a replica that campaigns: one on the given stores, or with nil on any.
+func (m *model) askedToVote(s *state, t *store, on []uint8) bool {
+	for i := range s.nStores {
+		o := &s.stores[i]
+		if e := &s.entries[o.last]; o.standing != stale && e.votes(o.host) && e.votes(t.host) && s.newer(t.last, o.last) && (on == nil || slices.Contains(on, i)) {
+			return s.entries[t.last].members.has(t.host) && !m.learnersNeverCampaign
+		}
+	}
+	return false
 }
 
 // mayChange reports whether a leader may go to a configuration. It follows membership.go in internal/raft.
@@ -211,8 +224,8 @@ func (m *model) learn(s *state, t *store, upTo, term uint8) {
 	}
 }
 
-// refusesRecovery is Recover's guard: a replica that is not stale answers with a newer
-// log, or a majority of the voters answers and is not stale by the asker's log.
+// refusesRecovery is Recover's guard: a replica that is not stale answers with a newer log, or a majority of the voters answers and is
+// not stale. It counts that by the asker's log, and again by the part of that log which each other replica would campaign with.
 func (m *model) refusesRecovery(s *state, asker *store, on []uint8) bool {
 	var able set
 	for _, i := range on {
@@ -230,6 +243,24 @@ func (m *model) refusesRecovery(s *state, asker *store, on []uint8) bool {
 		if standing == proven || (standing == unproven && !m.recoverCountsProven) {
 			able |= only(t.host)
 		}
+		if t.standing != stale && s.newer(asker.last, t.last) && !s.newer(asker.base, t.last) && !m.recoverByOwnLog && m.couldWin(s, asker.log, t.last, on) {
+			return true
+		}
 	}
 	return s.entries[asker.last].majority(able)
+}
+
+// couldWin reports whether a majority could vote for a log that ends at last, for all that a newer log can tell.
+func (m *model) couldWin(s *state, l log, last uint8, on []uint8) bool {
+	for l.last > l.base && s.newer(l.last, last) {
+		l.last = s.entries[l.last].parent
+	}
+	var able set
+	for _, i := range on {
+		t := &s.stores[i]
+		if p := t.says(); !s.newer(t.last, last) && m.judge(s, l, t.host, &p) != stale {
+			able |= only(t.host)
+		}
+	}
+	return s.entries[l.last].majority(able)
 }

@@ -37,6 +37,8 @@ type model struct {
 	durable bool // every committed entry is on an accepted store
 	heal    bool // see mend
 	recover bool // see checkGuard
+	probes  bool // see hear
+	strict  bool // the same
 	exact   bool // the same
 }
 
@@ -99,6 +101,7 @@ type entry struct {
 type peer struct {
 	boot, id, standing, last, match uint8
 	round                           uint8 // the last read that it has confirmed
+	probe                           uint8 // unless 0, it has displaced another boot, and has yet to answer the leader since this entry
 	ticket
 	voted, accepted, vouched bool
 }
@@ -117,6 +120,7 @@ type campaign struct {
 
 type reply struct {
 	campaign, host uint8
+	asOf           uint8 // with probes: the leader's last entry when it was given
 	peer
 }
 

@@ -26,24 +26,25 @@ type rule struct {
 	noTicketFromSnapshot bool // a replica takes a ticket only from an entry
 
 	// Membership.
-	keepsRecords     bool // a record outlives its host's removal
-	trustsNewcomers  bool // a member without a record is taken at its word
-	changesFreely    bool // a change may leave the accepted seats in a minority
-	limitOnOneHalf   bool // the limit looks only at the old half of a joint configuration
-	promotionAccepts bool // promoting a learner accepts its seat
+	keepsRecords          bool // a record outlives its host's removal
+	trustsNewcomers       bool // a member without a record is taken at its word
+	changesFreely         bool // a change may leave the accepted seats in a minority
+	limitOnOneHalf        bool // the limit looks only at the old half of a joint configuration
+	promotionAccepts      bool // promoting a learner accepts its seat
+	learnersNeverCampaign bool // not even if a candidate with an older log needs their vote
 
 	// Recover.
 	recoverUnjudged     bool // it goes by durable standings
 	recoverAtWord       bool // a peer with a newer log only counts as a voter, at its own word
 	recoverCountsProven bool // it does not count unproven voters
+	recoverByOwnLog     bool // it counts only by the members and seats at the end of its log
 
 	// Broken assumptions.
 	manyForks        bool // several hosts run on diverged byte copies at once
 	forkWhileVouched bool // a byte copy starts while its original is vouched for
 
-	// Remedies for the known limits, which show that nothing else is wrong.
-	learnersCampaign bool // any replica that is not stale may campaign
-	vouchesTwice     bool // the operator vouches again if once was not enough
+	// A remedy for a known failure, which shows that nothing else is wrong.
+	vouchesTwice bool // the operator vouches again if once was not enough
 }
 
 // variants names the fields.
@@ -74,9 +75,10 @@ func (r *rule) variants() map[string]*bool {
 		"RECOVER_UNJUDGED":        &r.recoverUnjudged,
 		"RECOVER_AT_WORD":         &r.recoverAtWord,
 		"RECOVER_COUNTS_PROVEN":   &r.recoverCountsProven,
+		"RECOVER_BY_OWN_LOG":      &r.recoverByOwnLog,
 		"MANY_FORKS":              &r.manyForks,
 		"FORK_WHILE_VOUCHED":      &r.forkWhileVouched,
-		"LEARNERS_CAMPAIGN":       &r.learnersCampaign,
+		"LEARNERS_NEVER_CAMPAIGN": &r.learnersNeverCampaign,
 		"VOUCHES_TWICE":           &r.vouchesTwice,
 	}
 }
