@@ -267,6 +267,24 @@ func (s *survey) wantsVouching(p Placement) []afloat.HostID {
 	return unproven
 }
 
+// vouchingCaveat explains why a host is to be vouched for though its store is old: each group replaces a store by itself, and some have not.
+func (s *survey) vouchingCaveat(sum GroupSummary) string {
+	old := map[afloat.HostID]bool{}
+	for _, id := range sum.NeedVouching {
+		p, _ := s.dir.placement(id)
+		for _, host := range sum.VouchFor {
+			if p.Has(host) && s.standing(p, host) == standingStale {
+				old[host] = true
+			}
+		}
+	}
+	if len(old) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(". Only some of those groups need %s; in the others those replicas are stale or replaced, and stay so when you vouch",
+		listed("host", sortedKeys(old)))
+}
+
 func (s *survey) problems(sum GroupSummary) []string {
 	if s.dir.Version == 0 {
 		return s.problemsBeforeFounding()
@@ -299,9 +317,13 @@ func (s *survey) problems(sum GroupSummary) []string {
 	note(len(silent.short) > 0, "no leader: %s; start their hosts, with their volumes, or if most of their disks are gone for good, see `afloat group recover --dry-run`",
 		listed("group", silent.short))
 	note(len(sum.NeedVouching) > 0, "no quorum, only for want of vouching: %s; start another of their hosts, or if the disks of %s "+
-		"were not restored from a backup, run `afloat host vouch` on them", listed("group", sum.NeedVouching), listed("host", sum.VouchFor))
-	note(s.leads[DirectoryGroup] == nil && !s.followed(s.dir.Own), "the directory has no leader (%s): groups serve, but the fleet cannot be changed; "+
-		"start its hosts, with their volumes", listed("host", s.dir.Own.Hosts))
+		"were not restored from a backup, run `afloat host vouch` on them%s", listed("group", sum.NeedVouching), listed("host", sum.VouchFor), s.vouchingCaveat(sum))
+	effect := "the fleet cannot be changed"
+	if sum.Leaderless == 0 {
+		effect = "groups serve, but " + effect
+	}
+	note(s.leads[DirectoryGroup] == nil && !s.followed(s.dir.Own), "the directory has no leader (%s): %s; "+
+		"start its hosts, with their volumes", listed("host", s.dir.Own.Hosts), effect)
 	if unproven := s.wantsVouching(s.dir.Own); s.leads[DirectoryGroup] == nil {
 		note(len(unproven) > 0, "the directory lacks a quorum only for want of vouching; if the disks of %s were not restored from a backup, "+
 			"run `afloat host vouch` on them", listed("host", unproven))

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -63,6 +64,36 @@ func TestOnlyProvenHealthyIdleVotersCountAsSpare(t *testing.T) {
 		}
 		if err := s.spare(c.host, s.groups()); (err == nil) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) {
 			t.Errorf("%s: got %v, want %q", name, err, c.want)
+		}
+	}
+}
+
+// Five hosts have rebooted without their volumes, and those are now back. Host 1 is down. Each group has given away one more seat meanwhile.
+func TestVouchingIsAdvisedOnlyForStoresThatSomeGroupStillCountsOn(t *testing.T) {
+	for name, c := range map[string]struct {
+		replaced [2]afloat.HostID // in groups 1 and 2
+		want     string
+	}{
+		"by every group": {[2]afloat.HostID{2, 2}, "disks of hosts 3, 4, 5 were not restored from a backup, run `afloat host vouch` on them\n"},
+		"by one group":   {[2]afloat.HostID{2, 3}, "Only some of those groups need hosts 2, 3;"},
+	} {
+		dir := Cluster{Hosts: hostsIn(5, 5), Groups: 2}.draft().next()
+		s := newSurvey(dir)
+		s.down[1] = errors.New("down")
+		for id := afloat.HostID(2); id <= 5; id++ {
+			r := &Report{HostStatus: afloat.HostStatus{ID: id}}
+			for i, p := range dir.Groups {
+				replica := Replica{Group: p.Group, Standing: standingUnproven, Voters: p.Hosts}
+				if id != c.replaced[i] {
+					replica.Last = backend.Position{Index: 9, Term: 2}
+					replica.Seats = map[afloat.HostID]backend.Position{c.replaced[i]: replica.Last}
+				}
+				r.Adrift = append(r.Adrift, replica)
+			}
+			s.add(r)
+		}
+		if said := strings.Join(s.problems(s.summary()), "\n"); !strings.Contains(said, c.want) || strings.Contains(said, "groups serve") {
+			t.Errorf("replaced %s: status says\n%s", name, said)
 		}
 	}
 }
