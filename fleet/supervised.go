@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+
+	"github.com/afloat-raft/afloat"
 )
 
 // The protocol between a host and `afloat supervise`. The supervisor sets
@@ -17,12 +19,14 @@ import (
 // release started after it has exited with status 0. If that release fails, the
 // supervisor starts the last one again, and names the failed one in SupervisorFailedEnv.
 // After SupervisorAgain and status 0, it chooses a release as it did when it began.
+// After SupervisorUnfit and a failure, it revives the host on the next release of its list.
 const (
 	SupervisorFailedEnv = "AFLOAT_FAILED_RELEASE"
 	SupervisorEnv       = "AFLOAT_RELEASES"
 	SupervisorUp        = "up"
 	SupervisorNext      = "next "
 	SupervisorAgain     = "again"
+	SupervisorUnfit     = "unfit"
 	supervisorFD        = 3
 )
 
@@ -77,6 +81,15 @@ func (s *Supervisor) Again() error {
 		return errors.New("this host has no supervisor to start it again")
 	}
 	return s.say(SupervisorAgain)
+}
+
+// NotStarted takes the error of [Start], and returns it. If it means that only another release can open the store, the supervisor
+// is told so. That happens when a volume or a disk returns from before the host's last change of release.
+func (s *Supervisor) NotStarted(err error) error {
+	if s != nil && (errors.Is(err, afloat.ErrUnknownBackend) || errors.Is(err, afloat.ErrStoreTooNew)) {
+		return errors.Join(err, s.say(SupervisorUnfit))
+	}
+	return err
 }
 
 // ask chooses the release to run next.

@@ -88,7 +88,7 @@ func serve(ctx context.Context, s hostSettings) error {
 		Releases: supervisor.Releases(), Restart: supervisor.Restart(restart), Failed: supervisor.Failed(),
 	})
 	if err != nil {
-		return err
+		return supervisor.NotStarted(err)
 	}
 	s.mountViews(agent)
 	if err := port.attach(agent); err != nil {

@@ -25,8 +25,9 @@ func superviseCommand() *cobra.Command {
 		Short: "Run a host, and change its release when a rollout asks",
 		Long: `Runs one of the installed releases with ARGS. When a rollout wants another, the
 host drains and exits, and the supervisor starts that one. If it does not come
-up, or soon crashes, the last one returns. Nothing but a release's name ever
-crosses the network.`,
+up, or soon crashes, the last one returns. A release that cannot open the store
+yields to the next that is listed, so list the oldest first. Nothing but a
+release's name ever crosses the network.`,
 		Example: `  afloat supervise --release v1=/opt/afloat/afloat-v1 --release v2=/opt/afloat/afloat \
       --state /var/lib/afloat/release -- host --config /etc/afloat/host.json`,
 		RunE: func(cmd *cobra.Command, args []string) (err error) {

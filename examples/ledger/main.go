@@ -54,7 +54,7 @@ func run(cluster fleet.Cluster, dir string, config afloat.Config) error {
 	supervisor := fleet.Supervised()
 	agent, err := fleet.Start(config, fleet.Options{Cluster: cluster, Releases: supervisor.Releases(), Restart: supervisor.Restart(stop), Failed: supervisor.Failed()})
 	if err != nil {
-		return err
+		return supervisor.NotStarted(err)
 	}
 	console.Mount(agent)
 	metrics.Mount(agent, fleet.HostsToo)

@@ -25,6 +25,7 @@ type ending struct {
 	cameUp bool
 	next   Release // what it asked for, if anything
 	again  bool    // it asked for a fresh start
+	unfit  bool    // it said that only another release can open the store
 	killed bool    // by somebody else's SIGKILL
 	err    error   // nil if it exited with status 0
 }
@@ -102,6 +103,8 @@ func (o *Options) listen(pipe *os.File, r Release, end *ending, discard *time.Ti
 			}
 		} else if lines.Text() == fleet.SupervisorAgain {
 			end.again = true
+		} else if lines.Text() == fleet.SupervisorUnfit {
+			end.unfit = true
 		} else if lines.Text() == fleet.SupervisorUp {
 			end.cameUp = true
 			discard.Stop()

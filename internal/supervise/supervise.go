@@ -5,7 +5,7 @@
 // protocol of [fleet.Supervised], and that a release which cannot use a store
 // refuses it without harm. It guarantees that at most one host runs at a time,
 // and that a new release which does not come up, or soon crashes, is followed by
-// the one before it.
+// the one before it. A host is revived on a release that can open its store, if one is installed.
 package supervise
 
 import (
@@ -110,13 +110,22 @@ func Run(ctx context.Context, o Options) error {
 				return end.err
 			}
 			pause = min(2*pause, maxRevivePause)
-			// One that we fell back on may have refused a store that has switched since.
 			o.Start = ""
-			if last, err := o.first(); err == nil && !end.cameUp {
-				release = last
-			}
+			release = o.revival(release, end)
 		}
 	}
+}
+
+// revival chooses the release that follows one that has died. Only the release's own word that it cannot
+// open the store leads to one that nobody chose: a port that is taken must not upgrade a host.
+func (o *Options) revival(died Release, end ending) Release {
+	if end.unfit {
+		return o.Releases[(slices.Index(o.Releases, died)+1)%len(o.Releases)]
+	}
+	if last, err := o.first(); err == nil && !end.cameUp {
+		return last
+	}
+	return died
 }
 
 // first chooses the release to begin with.

@@ -55,6 +55,16 @@ func TestWhichReleaseRunsNext(t *testing.T) {
 			adjust: func(s *stage) { s.Revive = true },
 		},
 		{
+			rule: "a release that cannot open the store yields to the next of the list",
+			v1:   "[ $starts != 1 ] || { echo unfit >&3; exit 1; }", v2: up, starts: "v1 v2", remembered: "v2",
+			adjust: func(s *stage) { s.Revive = true },
+		},
+		{
+			rule: "a release that fails for another reason is tried again",
+			v1:   "[ $starts != 1 ] || exit 1;" + up, v2: up, starts: "v1 v1", remembered: "v1",
+			adjust: func(s *stage) { s.Revive = true },
+		},
+		{
 			rule: "a release that hangs yields to the last", v1: asksOnce, v2: "exec sleep 600", starts: "v1 v2 v1", remembered: "v1",
 			adjust: func(s *stage) { s.UpTimeout = time.Second },
 		},
