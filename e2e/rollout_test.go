@@ -134,3 +134,69 @@ func TestARolloutCanRestartHostsWithTheOperatorsOwnCommand(t *testing.T) {
 	r.expectFleet("v2", "pebble", "flat", 1)
 	load.verify()
 }
+
+// hideVolume restarts a host on the empty folder beneath its volume, and returns once it has been refilled there.
+func (r rig) hideVolume(id afloat.HostID, release string) {
+	r.Helper()
+	r.check(r.Stop(r.ctx, id))
+	r.check(os.Rename(r.data(id), r.data(id)+".volume"))
+	r.check(r.Start(r.ctx, id, release))
+	r.check(r.AwaitCaughtUp(r.ctx, id))
+}
+
+// returnVolume stops a host, and puts its volume back.
+func (r rig) returnVolume(id afloat.HostID) {
+	r.Helper()
+	r.check(r.Stop(r.ctx, id))
+	r.reboot(id)
+	r.check(errors.Join(os.RemoveAll(r.data(id)), os.Rename(r.data(id)+".volume", r.data(id))))
+}
+
+func TestGoingBackLeavesAHostAloneUntilItsVolumeIsBackOrItsStoreIsAccepted(t *testing.T) {
+	r := newRig(t, local.Options{Groups: 4})
+	r.operate("rollout forward")
+	load := r.startTraffic()
+	r.hideVolume(1, local.New)
+	r.hideVolume(2, local.Old) // which looks as if it were back already
+	if plan := r.operate("rollout back", "--dry-run"); !strings.Contains(plan, "0 of 5 hosts are there") || !strings.Contains(plan, "afloat host accept --host 2") {
+		t.Errorf("the plan is:\n%s", plan)
+	}
+	r.refuses("every host is back but hosts 1, 2", newProgram, r.operatorArgs("rollout back", "--patience", "5s")...)
+	if st := r.status(); st.Hosts[0].Release != local.New || st.Hosts[4].Release != local.Old {
+		t.Fatalf("the hosts are %+v", st.Hosts)
+	}
+
+	r.returnVolume(1)
+	r.revive(1)
+	r.operate("host accept", "--host", 2, "--yes")
+	r.operate("rollout back")
+	for _, h := range r.status().Hosts {
+		if h.Release != local.Old || h.Authority != "flat" {
+			t.Errorf("a host is %+v", h)
+		}
+	}
+	load.verify()
+}
+
+func TestAHostWhoseVolumeReturnsToAReleaseThatCannotOpenItComesBackByItself(t *testing.T) {
+	r := newRig(t, local.Options{Hosts: 3, Groups: 4})
+	r.operate("rollout forward")
+	load := r.startTraffic()
+	r.hideVolume(1, local.Old)
+	r.returnVolume(1)
+
+	// The rig's own supervisors revive no host. This one is as it is deployed, and remembers the old release.
+	state := filepath.Join(t.TempDir(), "release")
+	r.check(os.WriteFile(state, []byte(local.Old), 0o600))
+	supervisor := r.command(oldProgram, "supervise", "--state", state, "--release", local.Old+"="+oldProgram, "--release", local.New+"="+newProgram,
+		"--", "host", "--cluster", r.File(), "--id", 1)
+	supervisor.Stderr, supervisor.Cancel = t.Output(), func() error { return supervisor.Process.Signal(os.Interrupt) }
+	r.check(supervisor.Start())
+	defer supervisor.Wait()
+	defer supervisor.Cancel()
+	r.awaitStatusText("yes: all ")
+
+	r.operate("rollout back")
+	r.expectFleet("v1", "flat", "pebble", 1)
+	load.verify()
+}

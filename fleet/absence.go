@@ -50,7 +50,7 @@ func (r *roller) surveyOf(ctx context.Context, ids []afloat.HostID) *survey {
 // A host that did not survive its restart is not passed over: the release that it was to run may do the same to them all.
 func (r *roller) passOver(ctx context.Context, id afloat.HostID, err error) bool {
 	pass := err != nil && r.course.action == actionBack && !errors.Is(err, errNotUp) && r.interrupted() == nil &&
-		(errors.Is(err, errLastMajority) || len(r.surveyOf(ctx, []afloat.HostID{id}).dead) > 0)
+		(errors.Is(err, errLastMajority) || errors.Is(err, errStandIn) || len(r.surveyOf(ctx, []afloat.HostID{id}).dead) > 0)
 	if pass {
 		r.emit(Event{Host: id, Phase: PhasePassedOver, Detail: err.Error()})
 	}

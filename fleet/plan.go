@@ -244,6 +244,11 @@ func (c *Client) dryRun(ctx context.Context, action string, r Rollout) (Plan, er
 	if err := s.spareEach(p); err != nil && len(p.Blockers) == 0 { // else it repeats a problem
 		p.Blockers = append(p.Blockers, err.Error())
 	}
+	for _, id := range slices.Concat(p.Waves...) {
+		if err := course.standIn(s.dir, s.reports[id]); err != nil {
+			p.Blockers = append(p.Blockers, err.Error())
+		}
+	}
 	if err := s.equipped(p, r); err != nil {
 		p.Blockers = append(p.Blockers, err.Error())
 	}
@@ -277,6 +282,18 @@ func (r *Report) at(goal Goal) bool {
 	return r != nil && r.Release == goal.Release && r.Restarting == "" && settledOn(r.Storage, goal.Backend)
 }
 
+// errStandIn marks a host that a rollout leaves alone, because its store may only stand in for a volume that is missing.
+var errStandIn = errors.New("runs on a store that is not accepted")
+
+// standIn returns the reason to leave a host alone, or nil. An unaccepted store says nothing of the one on the host's volume, which
+// the goal's release may be unable to open. A host that a commit has left behind cannot catch up until it is moved, so it is not left alone.
+func (c course) standIn(dir *Directory, r *Report) error {
+	if r == nil || r.Accepted || (c.action != actionForward && c.action != actionBack) || dir.leftBehind(r) {
+		return nil
+	}
+	return fmt.Errorf("host %d %w; %s", r.ID, errStandIn, acceptAdvice([]afloat.HostID{r.ID}))
+}
+
 // reached reports whether nothing is left to do for a host.
 func (c course) reached(r *Report, goal Goal) bool {
 	if c.action == actionRestart {
@@ -304,7 +321,7 @@ func (s *survey) plan(c course, begun []afloat.HostID) Plan {
 			r := s.reports[id]
 			goal := c.goalOf(s.dir, id, r)
 			switch {
-			case c.reached(r, goal):
+			case c.reached(r, goal) && c.standIn(s.dir, r) == nil:
 				p.Done = append(p.Done, id)
 			case slices.Contains(begun, id):
 				first = append(first, id)

@@ -129,6 +129,10 @@ func (j *hostJob) drain(ctx context.Context) error {
 		if s.reports[j.id] == nil {
 			return fmt.Errorf("host %d does not answer", j.id)
 		}
+		// The report stays the old one, by which setBack sees that the host has restarted by itself.
+		if err := j.course.standIn(s.dir, s.reports[j.id]); err != nil {
+			return final(err)
+		}
 		j.report = s.reports[j.id]
 		return nil
 	})

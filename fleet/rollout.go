@@ -367,11 +367,16 @@ func (j *hostJob) migratesFirst() bool {
 
 func (j *hostJob) enter(phase Phase) { j.emit(Event{Host: j.id, Phase: phase}) }
 
-// awaitReport waits for a host that an earlier driver may have left restarting.
+// awaitReport waits for a host that an earlier driver may have left restarting, and for its store to be an accepted one.
 func (j *hostJob) awaitReport(ctx context.Context) error {
+	var told sync.Once
 	return j.await(ctx, []afloat.HostID{j.id}, func(s *survey) error {
 		if j.report = s.reports[j.id]; j.report != nil && j.report.Restarting == "" && !j.report.Busy {
-			return nil
+			err := j.course.standIn(s.dir, j.report)
+			if err != nil {
+				told.Do(func() { j.emit(Event{Host: j.id, Phase: PhaseChecking, Detail: "waiting, since " + err.Error()}) })
+			}
+			return err
 		}
 		err := fmt.Errorf("host %d is down; start it, or replace it. If its release will not start, "+
 			"switch its store back with `afloat store rollback`, and start the old one", j.id)

@@ -372,7 +372,32 @@ func TestACommitDeletesTheMirrorOfAHostThatHoldsNothing(t *testing.T) {
 	f := startFleet(t, 3, 2, 3, "v2")
 	f.join(4, "a", "v2")
 	f.awaitStatus("host 4 has enrolled", func(st Status) bool { return st.Healthy && len(st.Hosts) == 4 })
+	f.accept(4)
 	f.must(f.Forward(f.ctx, Rollout{}))
 	f.must(f.Commit(f.ctx, Rollout{}))
 	f.expectCommitted()
+}
+
+func TestAHostThatLosesItsVolumeDuringItsTurnIsNotRestartedUntilItsStoreIsAccepted(t *testing.T) {
+	f := startFleet(t, 3, 2, 3, "v1")
+	f.must(f.Forward(f.ctx, Rollout{}))
+	var lost, waited bool
+	f.must(f.Back(f.ctx, Rollout{OnEvent: func(e Event) {
+		switch {
+		case e.Host != 1:
+		case e.Phase == PhaseDraining && !lost:
+			lost = true
+			f.stop(1)
+			f.wipe(1)
+			f.must(f.start(1, "v2"))
+		case strings.Contains(e.Detail, "afloat host accept --host 1") && !waited:
+			waited = true
+			f.accept(1)
+		case e.Phase == PhaseRestarting && !waited:
+			t.Error("host 1 was restarted on a store that is not accepted")
+		}
+	}}))
+	if !waited {
+		t.Error("the driver did not ask for host 1 to be accepted")
+	}
 }
