@@ -185,6 +185,7 @@ func (n *Node) canvass() {
 		}
 		m := n.Send(p.host, MsgVote)
 		m.Index, m.LogTerm = last.Index, last.Term
+		m.Commit, m.Accepted = n.HeardCommit(), n.host.Accepted
 		if n.role != candidate {
 			m.Type, m.Term = MsgPreVote, n.term+1
 			m.Overdue = n.complains()
@@ -199,6 +200,11 @@ func (n *Node) canvass() {
 func (n *Node) compareLog(m *Message) int {
 	last := n.log.lastPosition()
 	return cmp.Or(cmp.Compare(m.LogTerm, last.Term), cmp.Compare(m.Index, last.Index))
+}
+
+// mayVoteFor reports whether this replica may vote for a candidate at all, whatever their logs.
+func (n *Node) mayVoteFor(m *Message) bool {
+	return n.standing != backend.Stale && !n.mayBeOverlooked(m)
 }
 
 // defendsLeader reports whether a candidate should be refused, whatever its log.
@@ -222,7 +228,7 @@ func (n *Node) defendsLeader(m *Message) bool {
 func (n *Node) onPreVote(m *Message) {
 	// A successor's log will be complete before it campaigns, since its leader waits for that.
 	rehearsal := m.Token == Rehearsal
-	grant := (rehearsal || (!n.defendsLeader(m) && n.compareLog(m) >= 0)) && m.Term > n.term && n.standing != backend.Stale
+	grant := (rehearsal || (!n.defendsLeader(m) && n.compareLog(m) >= 0)) && m.Term > n.term && n.mayVoteFor(m)
 	reply := n.reply(m.From, MsgPreVoteReply)
 	reply.Token, reply.Reject = m.Boot, !grant
 	if grant {
@@ -294,7 +300,7 @@ func (n *Node) onVote(m *Message) {
 	if n.owedVote == (owedVote{m.From, m.Boot}) {
 		return // the answer is on its way to the disk
 	}
-	if n.vote != 0 || n.leader != 0 || n.standing == backend.Stale || n.compareLog(m) < 0 {
+	if n.vote != 0 || n.leader != 0 || !n.mayVoteFor(m) || n.compareLog(m) < 0 {
 		reply := n.reply(m.From, MsgVoteReply)
 		reply.Token, reply.Reject = m.Boot, true
 		return

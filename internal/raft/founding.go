@@ -103,6 +103,12 @@ func (n *Node) Blank() bool {
 	return n.log.base == n.log.lastPosition() && n.HeardCommit() <= firstPosition.Index
 }
 
+// mayBeOverlooked reports whether a blank replica must refuse a candidate, whose founding may yet be thrown away. That is decided
+// by asking the accepted stores, so no other may be elected unseen, and give the first entry to those that have answered "blank".
+func (n *Node) mayBeOverlooked(candidate *Message) bool {
+	return n.Blank() && !candidate.Accepted && candidate.LogTerm == firstPosition.Term && candidate.Commit <= firstPosition.Index
+}
+
 // BlankOnDisk reports whether a crash could leave the replica blank.
 func (n *Node) BlankOnDisk() bool {
 	return n.Blank() || max(n.log.synced, n.Snapshot().Index) <= firstPosition.Index

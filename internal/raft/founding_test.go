@@ -212,3 +212,24 @@ func TestAReplicaIsBlankOnDiskUntilItHasSyncedAnEntry(t *testing.T) {
 	w.settle()
 	w.expect(!n.BlankOnDisk(), "the entry is synced")
 }
+
+// Its volume would tell the next proposer that it has no replica, and the blank ones would be deleted.
+func TestNoBlankReplicaElectsAStoreThatIsNotAcceptedBeforeTheFirstCommit(t *testing.T) {
+	w, _ := blank(t)
+	w.at(1).host.Accepted = false
+	w.at(1).becomeFollower(0)
+	w.heal()
+	w.pass(3 * time.Second)
+	w.expect(w.leader() == 0 && w.at(2).Blank() && w.at(3).Blank(), "the others stay blank")
+	w.accept(1)
+	w.pass(3 * time.Second)
+	w.expect(w.leader() == 1 && w.at(3).commit > 1, "the founding goes on once the store is accepted")
+
+	w, _ = blank(t)
+	w.only(1, 2)
+	w.beat(1)
+	w.at(2).host.Accepted = false
+	w.only(2, 3)
+	w.elect(2)
+	w.expect(w.at(3).commit > 1, "one that has heard of the commit is elected")
+}
