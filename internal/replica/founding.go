@@ -210,6 +210,7 @@ func (s *Shard) answerProposer(m *raft.Message) (answer raft.Message, ok bool) {
 		answer.Reject = true
 		return answer, true
 	case r == nil:
+		answer.Boot = s.offerBoot(m.Group, m.Incarnation)
 		return answer, !s.leaving[m.Group]
 	case m.Token == r.boot:
 		r.remove(0)
@@ -219,6 +220,16 @@ func (s *Shard) answerProposer(m *raft.Message) (answer raft.Message, ok bool) {
 	s.touch(r)
 	answer.Token = r.boot
 	return answer, r.node.PromiseSynced()
+}
+
+// offerBoot returns the boot of the next replica, for one attempt's seat. It takes back the offer to any
+// other attempt, which could otherwise still seat this host after it has said that it has no replica.
+func (s *Shard) offerBoot(group backend.GroupID, attempt backend.Incarnation) uint64 {
+	if last, offered := s.offeredTo[group]; offered && last != attempt {
+		s.deleted[group]++
+	}
+	s.offeredTo[group] = attempt
+	return s.nextBoot(group)
 }
 
 // mayBeReplacedBy reports whether the replica may be left over from a host's earlier attempt.

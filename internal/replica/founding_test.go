@@ -343,6 +343,21 @@ func TestAFoundingNeedsAMajorityOfAcceptedStoresAndAcceptsNone(t *testing.T) {
 	}
 }
 
+// Another process with the proposer's id may be asking, and may go on to found the group on that answer.
+func TestAFounderThatTellsAnotherAttemptItHasNoReplicaTakesNoSeatInTheFirst(t *testing.T) {
+	c := emptyTrio(t)
+	c.hold = func(m *raft.Message) bool { return m.Type == raft.MsgInvite && m.To == 3 }
+	founding := c.create(1, 2, 3)
+	c.await(t, "the group is proposed", func() bool { return c.replica(2) != nil })
+	first := c.replica(2).node.Incarnation()
+	c.hosts[2].shard.answerProposer(&raft.Message{Type: raft.MsgFound, From: 1, Group: 1, Incarnation: backend.NewIncarnation(99), Kind: blankKind.Name})
+	c.hold = nil
+	c.finish(t, founding).want(t, nil)
+	if c.wantOneGroup(t); c.replica(3).node.Incarnation() == first {
+		t.Fatal("the first attempt has committed")
+	}
+}
+
 // The volume that is missing may hold the first entry, committed.
 func TestNoBlankReplicaIsDeletedOnTheWordOfAStoreThatIsNotAccepted(t *testing.T) {
 	c := blankTrio(t)

@@ -96,8 +96,10 @@ type Shard struct {
 	leaving map[backend.GroupID]bool
 	// departed has the deleted replicas whose state machines no job has been told to close yet.
 	departed []*replica
-	// deleted counts each group's replicas that have been deleted since the host started.
+	// deleted counts the boots that each group has used up since the host started: see nextBoot and offerBoot.
 	deleted map[backend.GroupID]uint64
+	// offeredTo has the attempt at founding that was last told that a group has no replica here.
+	offeredTo map[backend.GroupID]backend.Incarnation
 	// awaited are the hosts whose acceptance some replica was last found to wait for.
 	awaited []backend.HostID
 
@@ -128,6 +130,7 @@ func NewShard(config Config, env Env, st *store.Store) *Shard {
 		},
 		replicas: map[backend.GroupID]*replica{}, tombstones: map[backend.GroupID]tombstone{}, leaving: map[backend.GroupID]bool{},
 		proposers: map[backend.GroupID]*proposer{}, deleted: map[backend.GroupID]uint64{},
+		offeredTo: map[backend.GroupID]backend.Incarnation{},
 	}
 	s.scheduler.Resize(0, max(1, config.Cores))
 	return s
