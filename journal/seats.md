@@ -38,3 +38,7 @@ handshake, and a wait of five election timeouts before a host without its volume
 
 ## What it costs
 A reply carries two more positions: 32 bytes in dialect v1, and in dialect v2 nothing when they repeat and about four bytes when they do not.
+
+## A seat that could not be committed
+A leader used to give a stale replica a new seat even if it knew of no quorum. That ends the old seat at once. So when an operator mounted a volume too soon, and then unmounted it,
+both of that host's stores were stale, and only a forced recovery helped. A new seat now waits until the leader knows of a quorum. That only leaves out entries, so the model's safety covers it.

@@ -183,9 +183,28 @@ func TestThreeFollowersThatRestartEmptyUnderOneLeaderLeaveAMajorityItsSeats(t *t
 		volumes[host] = w.at(host).disk.clone()
 		w.wipe(host)
 	}
-	w.beat(1)
+	for heard := id(3); heard <= 5; heard++ { // one by one, so that the leader still believes in a quorum
+		w.hold = func(m *Message) bool { return m.From > heard }
+		w.beat(1)
+	}
+	w.hold = nil
 	w.expect(w.entriesOf(1, backend.EntryRejoin) == 2 && w.at(1).commit == 2, "only two are given seats, though neither is committed")
 	w.expect(w.at(3).AwaitsAcceptance() == nil && slices.Equal(w.at(5).AwaitsAcceptance(), []id{3, 4}), "only the third waits for an operator")
+	for host, volume := range volumes {
+		w.startOn(host, volume)
+	}
+	w.wantCounting(5, "with the volumes back")
+}
+
+func TestALeaderThatKnowsOfNoQuorumEndsNoSeat(t *testing.T) {
+	w := founded(t, 5)
+	volumes := map[id]image{}
+	for host := id(3); host <= 5; host++ {
+		volumes[host] = w.at(host).disk.clone()
+		w.wipe(host)
+	}
+	w.beat(1)
+	w.expect(w.entriesOf(1, backend.EntryRejoin) == 0, "no seat is given that could not be committed")
 	for host, volume := range volumes {
 		w.startOn(host, volume)
 	}

@@ -78,7 +78,8 @@ func (n *Node) seatPeers() {
 		if !due || p.boot == 0 || p.mode != streaming || p.parked || awaitsTicket(seat, p.boot, p.ticket) {
 			continue
 		}
-		if keeps || n.acceptedMajority(n.members, p.host) {
+		// A new seat ends the old one at once, so it waits for a quorum that could commit it.
+		if keeps || n.acceptedMajority(n.members, p.host) && n.quorum(func(*peer) bool { return true }) {
 			data := field.AppendUint(field.AppendUint(nil, p.host), p.boot)
 			n.appendOwn(backend.EntryRejoin, backend.FirstLevel, field.AppendBool(data, keeps))
 		}
