@@ -69,7 +69,7 @@ format:
 
 lint:
 	$(GO) vet ./...
-	$(GO) vet -tags known_failures ./internal/sim ./internal/store
+	$(GO) vet -tags known_failures ./internal/sim ./internal/store ./backend/pebble
 	$(GO) vet -tags afloat_v1 ./cmd/afloat
 	$(GO) vet -tags afloat_lab ./cmd/afloat
 	$(GO) vet -C tools/powercut .
@@ -102,7 +102,7 @@ mutants: ## plant known bugs one at a time, and see each one caught
 
 known-failures: ## the fault tests that docs/known-failures.md lists; it fails while any of them does
 	spec/check.sh spec/known-failures.txt; models=$$?; \
-	$(GO) test -count=1 -timeout 60m -tags known_failures -run '^TestKnownFailure' ./internal/sim ./internal/store && exit $$models
+	$(GO) test -count=1 -timeout 60m -tags known_failures -run '^TestKnownFailure' ./internal/sim ./internal/store ./backend/pebble && exit $$models
 
 clean:
 	rm -rf bin $(LAB_HOSTS) bench/out

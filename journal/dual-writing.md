@@ -39,14 +39,15 @@ All were windows in which status called the way back open, or a start left it cl
 waited for a compaction before it attached. A take-up had also stopped reading copied snapshots.
 
 ## What an attack found
-Someone who had only the documents and the code brought back thirteen failing tests. They had four causes.
+Someone who had only the documents and the code brought back seventeen failing tests. Most had one of five causes.
 
-- **Only entries were read from the device.** Votes were compared from flat's memory, so a switch back could lose them. Before a switch a backend now rereads what its next start would.
+- **Only entries were read from the device.** Votes were compared from flat's memory, so a switch back could lose them, and so could entries that flat had moved. Before a switch a backend now rereads what its next start would.
 - **A start left the mirror without a witness** for a few steps, or for good if the new backend was on another disk. The clean stop's flag now lasts until the mark is written.
 - **A slow or hung mirror was still given snapshots,** which it could not delete, and a start waited for a Pebble that the host had fled from.
+- **A mirror without room** could use up the reserve at a start, or wait for ever for room that only its own deletion could give.
 - **Every failed read was a mismatch,** also one for want of a file descriptor.
 
-Two remain as [known failures](../docs/known-failures.md#the-way-back). One test failed for another reason than it meant to, since the entries had been verified before their sector was lost; it now loses them first.
+Three remain as [known failures](../docs/known-failures.md#the-way-back). It also measured that a read from Pebble takes 19 ms once a memtable has 35,000 range deletions, which a Pebble mirror's read-back would feel. One test failed for another reason than it meant to, since the entries had been verified before their sector was lost; it now loses them first.
 
 ## Wrong guesses
 - **That the store would get shorter.** The queue of entries, the gate and the proof by `VERIFIED` went. But a mirror that can be detached must still catch up, so the reconciler stayed, and attaching,

@@ -1,10 +1,19 @@
 package flat
 
-// rereader reads what a start would: the index file, and the log after that.
+import (
+	"errors"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// rereader reads what a start would: the index file, and the log after that. It also
+// reads the entries that have been moved, since whoever compared those may have read the originals.
 type rereader struct {
 	in *instance
 	// checkpoint is the one that the index file had when it was last read, and at is the next frame.
 	checkpoint, at position
+	// movedUpTo is the id up to which segments of moved entries have been read.
+	movedUpTo uint32
 }
 
 // Reread implements [backend.Rereader].
@@ -23,6 +32,10 @@ func (r *rereader) next(maxBytes int) (bytes int, done bool, err error) {
 			r.at = saved
 		}
 		return int(scratch.fileBytes.Load()), false, nil
+	}
+	if s := r.nextMoved(); s != nil {
+		r.movedUpTo = s.id
+		return int(s.size.Load()), false, in.readEntriesIn(s)
 	}
 	w := &in.writer
 	w.Lock()
@@ -48,6 +61,32 @@ func (r *rereader) next(maxBytes int) (bytes int, done bool, err error) {
 			return n, false, damaged("the batch at byte %d of %s was synced, and fails its checksum", r.at.offset, s.path)
 		}
 	}
+}
+
+func (r *rereader) nextMoved() (next *segment) {
+	r.in.mu.Lock()
+	defer r.in.mu.Unlock()
+	for _, s := range r.in.segments {
+		if s.kind == movedKind && s.id > r.movedUpTo && (next == nil || s.id < next.id) {
+			next = s
+		}
+	}
+	return next
+}
+
+func (in *instance) readEntriesIn(s *segment) error {
+	for _, g := range in.groups() {
+		first := g.replica().Base.Index + 1
+		for i := range g.spots.len() {
+			if g.spots.at(i).segment != s.id {
+				continue
+			}
+			if _, err := in.Entries(g.id, first+uint64(i), first+uint64(i), 1); err != nil && !errors.Is(err, backend.ErrNotFound) {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // walk passes the whole frames among the next n bytes of a segment, and reports whether there were any.

@@ -67,6 +67,7 @@ func (s *Store) prepareDelivery(batch backend.Batch) *delivery {
 		u := &batch.Updates[i]
 		if id := (extent{state: u.State}).blob(); id.Number != 0 && !s.ledger.names(id) && !a.mirror.hasWhole(id) {
 			s.attached, a.ended = nil, errLacksSnapshot
+			s.detaches++
 			return nil
 		}
 	}
@@ -145,6 +146,7 @@ func (s *Store) settleDelivery(d *delivery, err error) (given bool) {
 	d.to.unsettled--
 	if err != nil && s.attached == d.to {
 		s.attached, d.to.ended, d.to.mirror.slow = nil, err, true
+		s.detaches++
 		signal(s.mirrorWake)
 	}
 	return s.ledger.attachment == d.to
@@ -332,7 +334,6 @@ func (m *mirror) noteDetached(why error) {
 	if why == nil {
 		return
 	}
-	m.tally.detaches++
 	m.s.log.Warn("the mirror is detached, and is incomplete until it has caught up", "backend", m.place.backend, "because", why)
 	if m.s.options.Now()-m.attachedAt > lastSwitchRetry {
 		m.attachTries = 0

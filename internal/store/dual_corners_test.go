@@ -369,31 +369,89 @@ func TestAMirrorThatIsPausedOrDroppedGetsNoMoreWrites(t *testing.T) {
 func TestASwitchBackReadsEntriesThatTheMirrorHasMoved(t *testing.T) {
 	r := newRig(t, 1)
 	r.open()
-	first := r.create(1, 20, 64)
-	r.write(first)
+	first := r.create(1, 1, 64)
+	r.write(first, r.create(2, 1, 20<<10))
 	r.migrate("twin")
 	r.idle()
 	where := func() (path string) {
 		for name, content := range files(t, r.disk, r.current().mirror.dir("/data")) {
-			if strings.Contains(content, string(first.Entries[10].Data)) {
+			if strings.Contains(content, string(first.Entries[0].Data)) {
 				path += name
 			}
 		}
 		return path
 	}
 	for n, verified := 0, where(); strings.Contains(where(), verified); n++ {
-		if r.write(r.create(2, 1, 4000), r.create(backend.GroupID(3+n), 1, 10)); n == 2000 {
-			t.Skip("the entries were never moved")
+		if r.write(r.create(2, 1, 4000), r.create(backend.GroupID(3+n), 1, 100)); n == 2000 {
+			t.Fatal("the entries were never moved")
 		}
 		r.drain()
 	}
 	r.idle()
-	r.loseSector(r.current().mirror, first.Entries[10].Data)
+	r.loseSector(r.current().mirror, first.Entries[0].Data)
 	r.must(r.Migrate("flat", ""))
 	r.workUntil("a verdict", func() bool { return r.Status().Authority == "flat" || r.Status().Stage == Failed })
 	r.reboot()
 	r.open()
-	if _, err := r.Entries(1, 1, 20, 1<<20); err != nil {
+	if _, err := r.Entries(1, 1, 1, 1); err != nil {
 		t.Fatalf("the authority is %s: %v", r.Status().Authority, err)
+	}
+}
+
+// The room that the mirror waits for is in a dead snapshot that only it names, and that stops the clock of the shortage too.
+func TestAMirrorThatWaitsForRoomIsAttachedAgainOrGivenUp(t *testing.T) {
+	r := newRig(t, 1).shareBlobs(true)
+	r.open()
+	r.write(r.create(1, 5, 10), r.create(2, 100, 10<<10))
+	r.snapshot(1, bigSnapshot)
+	r.migrate("twin")
+	r.idle()
+	state := r.replica(1).State
+	w := r.storeSnapshot(1, &state.Snapshot, 100)
+	r.run()
+	r.disk.SetCapacity(r.disk.Used())
+	for r.Status().MirrorAttached {
+		r.write(r.extend(2, 1, 500))
+	}
+	r.write(backend.Update{Group: 1, State: &state})
+	w.Release()
+	for range 40 {
+		r.pass(time.Minute)
+		time.Sleep(tick)
+		if s := r.Status(); s.MirrorAttached || s.Evicted != "" {
+			return
+		}
+	}
+	t.Fatalf("after 40 minutes, with %d bytes used: %+v", r.disk.Used(), r.Status())
+}
+
+// What the mirror lacks is larger than the reserve.
+func TestAStartOnAFullDiskDoesNotSpendItsReserveOnTheMirror(t *testing.T) {
+	r := newRig(t, 1).shareBlobs(true)
+	flat := r.spyOn("flat")
+	r.open()
+	r.write(r.create(1, 5, 10))
+	r.migrate("twin")
+	if r.idle(); r.sequence%2 == 1 { // the authority goes first for odd numbers
+		r.write(r.extend(1, 1, 1))
+	}
+	var w wreck
+	flat.before = func(call string) error {
+		if call == "Apply" {
+			w = r.wreckNow()
+		}
+		return nil
+	}
+	r.write(r.extend(1, 10, 20<<10))
+	flat.before = nil
+	again := r.after(w)
+	again.disk.SetCapacity(again.disk.Used())
+	for try := range 3 {
+		s, err := Open(again.options)
+		if err == nil {
+			r.must(s.Close())
+			return
+		}
+		t.Errorf("start %d: %v", try+1, err)
 	}
 }

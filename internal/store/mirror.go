@@ -336,10 +336,10 @@ func (m *mirror) fail(cause error) {
 			return nil
 		})
 	} else if _, ok := errors.AsType[writeFailure](cause); ok {
-		m.spoiled = m.place.instance
 		if disk.OutOfSpace(cause) && !s.evictIfShort() {
-			return // Close has ended its wait for room, which leaves it as a crash would
+			return // a start or Close has not let it wait for room, which leaves it as a crash would
 		}
+		m.spoiled = m.place.instance
 		if s.isServing() { // an offline rollback may still have a use for it
 			err = m.replace()
 		}

@@ -35,7 +35,7 @@ func Open(o Options) (*Store, error) {
 		return nil, err
 	}
 	s.mu.Lock()
-	s.serving = true
+	s.serving, s.starting = true, false
 	s.mu.Unlock()
 	s.watchSpace()
 	return s, nil
@@ -191,6 +191,7 @@ func (s *Store) admitAuthority(r *record) error {
 // start takes a store into service. A crash between any two of its steps leaves
 // one that the next start judges no more kindly, and no more harshly, than this.
 func (s *Store) start() error {
+	s.starting = true
 	if err := s.admit(s.current()); err != nil {
 		return err
 	}

@@ -160,6 +160,7 @@ func (s *Store) allowanceOf(i *instance, asAuthority allowance) allowance {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
+	case s.starting && s.authority != nil && s.authority != i:
 	case !s.serving:
 		return startAllowance
 	case s.authority == i:

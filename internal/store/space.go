@@ -234,8 +234,8 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	next.SnapshotBytes = max(0, freeBytes+reserve.left(bulkAllowance))
 	s.verdict.Store(&next)
 
-	// A compaction takes room before it gives more back, so the clock stands still for it, unless writes are refused.
-	compacting := (s.blobs.writers > 0 || dead) && !next.Full
+	// A compaction takes room before it gives more back, so the clock stands still for it, unless writes are refused, or the mirror's.
+	compacting := (s.blobs.writers > 0 || dead) && !next.Full && now >= s.space.refusedUntil
 	short := r.mirror.exists() && (mirrorRoom < mirrorNeeds || now < s.space.refusedUntil)
 	roomy := awaited && !dropping && mirrorRoom >= mirrorNeeds
 	switch {
@@ -282,11 +282,13 @@ func (s *Store) evictMirror() {
 }
 
 // evictIfShort is for a mirror that has failed for want of space, and so is lost anyway. A disk that is still
-// short evicts it at once, rather than have it made afresh. It does nothing, and reports false, during Close.
+// short evicts it at once, rather than have it made afresh. It does nothing, and reports false, during a start or Close.
 func (s *Store) evictIfShort() bool {
 	s.mu.Lock()
-	open := !s.closing
-	s.space.lasted = lasting
+	open := !s.closing && !s.starting
+	if open {
+		s.space.lasted = lasting
+	}
 	s.mu.Unlock()
 	s.watchSpace()
 	return open

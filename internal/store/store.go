@@ -122,12 +122,14 @@ type Store struct {
 	settled   sync.Cond // the writer has finished a batch, or an instance has lost its last user
 	err       error
 	serving   bool // a host has started on it, rather than an offline tool
+	starting  bool // a host is about to
 	running   bool
 	closing   bool // Close has begun
 	sealed    bool // and has flushed for the last time
 	authority *instance
 	follower  *instance   // the mirror, while it is open
 	attached  *attachment // set while the writer writes to it
+	detaches  uint64      // how often the writer has ended that
 
 	queue      []Write
 	applying   bool   // a batch is on its way to the authority
