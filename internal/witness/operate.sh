@@ -6,12 +6,16 @@
 #   operate.sh BIN CLUSTER_FILE RESULTS begin STAGE           faults on one replica a group follow
 #   operate.sh BIN CLUSTER_FILE RESULTS mark KIND TEXT        see the kinds in history.go
 #   operate.sh BIN CLUSTER_FILE RESULTS outage                most volumes are missing: status must fail, and init must do no harm
+#   operate.sh BIN CLUSTER_FILE RESULTS unwell TEXT           a host is down, waits or is cut off: status must fail
+#   operate.sh BIN CLUSTER_FILE RESULTS expect FILTER         status must now satisfy this jq filter
+#   operate.sh BIN CLUSTER_FILE RESULTS needless HOSTS        call these live hosts dead: every recovery must be refused
 #   operate.sh BIN CLUSTER_FILE RESULTS end STAGE             the faults are over: the fleet must recover
 #   operate.sh BIN CLUSTER_FILE RESULTS check                 read back, and print the verdict
 #
-# The stages, in order: v1 mixed migrating switched back aimed committing committed.
+# The stages, in order: v1 mixed migrating switched back mixed aimed committing committed.
 # Under any other name the operator only waits for the fleet to recover.
-# The only remedy used is the runbook's first: run the same command again.
+# A suffix, as in back-volumes, says that more than a minority of the stores was replaced. Only then may the
+# fleet need the commands that status names. Otherwise it must heal first, and new stores are accepted afterwards.
 set -uo pipefail
 bin=$1 results=$3 verb=$4
 export AFLOAT_CLUSTER=$2
@@ -42,6 +46,14 @@ must() {
 	done
 }
 
+# obey runs "host $2" for the hosts that status lists under $1. Every store is on its real volume by then.
+obey() {
+	local id
+	for id in $(status "$1 // [] | .[]" | grep '^[0-9]'); do afloat host "$2" --host "$id" --timeout 10s "${@:3}"; done
+}
+accepted() { obey .unaccepted accept --yes; status 'all(.hosts[]; .accepted)' >/dev/null; }
+healed_as_advised() { healthy || { obey .groups.vouch_for vouch; obey .awaits_acceptance accept --yes; false; }; }
+
 # during repeats a command until the stage ends.
 during() { while [ -e busy ]; do "$@"; sleep 0.3; done; }
 
@@ -71,7 +83,7 @@ met() {
 
 begin() {
 	touch busy
-	case $1 in
+	case ${1%-volumes} in
 	mixed) during afloat rollout forward --to-release v2 --to-backend pebble --timeout 20s & ;;
 	migrating) for id in $(ids); do ((id % 2)) && during churn "$id" & done ;;
 	back) during afloat rollout back --timeout 20s & ;;
@@ -82,9 +94,11 @@ begin() {
 
 end() {
 	rm -f busy
-	must healthy
+	if [[ $1 = *-volumes ]]; then must healed_as_advised; else must healthy; fi
 	mark one "$1, no faults"
 	flock operating true
+	must accepted
+	set -- "${1%-volumes}"
 	# A switch that a power loss cut short is still ordered, and the host must finish it by itself.
 	if [[ $1 = aimed* ]]; then must status 'all(.hosts[]; .storage.stage == "following")' >/dev/null; fi
 	# A churn that a fault cut short may have dropped a mirror, and every host is to be verified.
@@ -97,9 +111,6 @@ end() {
 	mixed | migrating | switched | aimed) must afloat rollout forward --to-release v2 --to-backend pebble --timeout 100s && must all_on v2 pebble ;;
 	back)
 		must afloat rollout back --timeout 100s && must all_on v1 flat
-		must healthy && mark one "forward again, no faults"
-		must afloat rollout forward --to-release v2 --to-backend pebble --timeout 100s
-		mark one "before the commit"
 		;;
 	committing) must afloat rollout commit --yes --timeout 100s ;;
 	committed)
@@ -140,6 +151,14 @@ outage)
 	afloat status --timeout 2s && mark failed "status exited with 0 in an outage"
 	afloat init --patience 1s --timeout 3s # if it founds anything, the clients see their writes vanish
 	exit 0
+	;;
+unwell) if afloat status --timeout 1s; then mark failed "status exited with 0: $*"; fi ;;
+expect) afloat status --timeout 1s; status "$1" >/dev/null || mark failed "status does not show $1" ;;
+needless)
+	for group in $(seq "$(jq .groups "$AFLOAT_CLUSTER")") 1000000; do
+		afloat group recover --group "$group" --dead "$1" --yes --timeout 15s && mark failed "group $group was recovered needlessly" &
+	done
+	wait
 	;;
 mark) mark "$@" ;;
 end) end "$1" ;;
