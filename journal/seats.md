@@ -42,3 +42,9 @@ A reply carries two more positions: 32 bytes in dialect v1, and in dialect v2 no
 ## A seat that could not be committed
 A leader used to give a stale replica a new seat even if it knew of no quorum. That ends the old seat at once. So when an operator mounted a volume too soon, and then unmounted it,
 both of that host's stores were stale, and only a forced recovery helped. A new seat now waits until the leader knows of a quorum. That only leaves out entries, so the model's safety covers it.
+
+## What is left: a vouching has no position
+A vouched ticket passes the check of its proof against any record, even one that a byte copy gets later. That can lose a write ([known failures](../docs/known-failures.md#the-model-of-seats)).
+A mend was thought through, and neither modelled nor built. Each pre-vote would carry the candidate's record for the voter, and a vouching would take as its proof the record in the newest log that it knows of.
+It would then cover that one record, and a Rejoin for the boot that shows it, and no other. The price is that a restart before that Rejoin commits needs a second vouching.
+Covering every record up to a position is not enough, since a deposed leader's Rejoin can be committed later.
