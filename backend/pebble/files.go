@@ -79,6 +79,9 @@ func (fsys *files) ReuseForWrite(oldname, newname string, _ vfs.DiskWriteCategor
 		if err = fsys.fs.Rename(oldname, newname); err == nil {
 			f.direct, err = open(newname)
 		}
+		if err == nil { // Pebble asks, to know how much its spare logs take
+			f.size, err = f.direct.Size()
+		}
 		return err
 	})
 	return fsys.track(f), nil
