@@ -96,7 +96,7 @@ func TestAnyOneHarmWhileRunningOrOpeningOnlyFails(t *testing.T) {
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			l, sim := simLogs(t, small)
+			l, sim := simLogs(t, eager)
 			random := rand.New(rand.NewPCG(seed, 1))
 			check(t, l.tangle(random, 5+random.IntN(20)))
 			reopen := seed%2 == 1
@@ -120,7 +120,7 @@ func TestAnyOneHarmWhileRunningOrOpeningOnlyFails(t *testing.T) {
 			var err error
 			if reopen {
 				var b backend.Backend
-				if b, err = small.Open(l.options); err == nil {
+				if b, err = eager.Open(l.options); err == nil {
 					l.Backend = b
 				}
 			}

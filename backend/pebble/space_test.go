@@ -2,7 +2,10 @@ package pebble
 
 import (
 	"errors"
+	"io"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -65,7 +68,7 @@ func TestTheSpaceOfAChurnOfLargeValuesComesBackWithoutAnotherWrite(t *testing.T)
 	l.keep = 1
 	l.add(2, 0, 0)
 	check(t, l.commit())
-	for deadline := time.Now().Add(time.Minute); l.DiskBytes() > 1200<<10; time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); l.DiskBytes() > 800<<10; time.Sleep(time.Millisecond) {
 		if must(l.Reclaim()); time.Now().After(deadline) {
 			t.Fatalf("under 300 KiB of entries take %d KiB", l.DiskBytes()>>10)
 		}
@@ -151,5 +154,43 @@ func TestAFailureWakesAWriterThatWaitsForLevel0(t *testing.T) {
 	b.fuse.blow(syscall.EIO)
 	if err := <-result; !errors.Is(err, syscall.EIO) {
 		t.Fatalf("got %v", err)
+	}
+}
+
+// The batch that empties the files is not synced, as in a mirror.
+func TestAPowerLossWhileSpaceIsGivenBackLosesNoEntry(t *testing.T) {
+	l, sim := simLogs(t, eager)
+	b := l.Backend.(*instance)
+	for range 3 {
+		l.add(1, 1, 1000)
+		l.add(2, 50, 1000)
+		check(t, l.commit(), b.db.Flush())
+	}
+	synced, pinned := l.batch.Sequence, find(sim, valuesSuffix)
+	l.batch.Updates = append(l.batch.Updates, backend.Update{Group: 2, Erase: true})
+	check(t, l.apply())
+	var images []*disk.Sim
+	var mu sync.Mutex
+	sim.SetFault(func(op disk.Op) error {
+		if mu.Lock(); op.Kind.Changes() {
+			images = append(images, sim.Clone())
+		}
+		mu.Unlock()
+		return nil
+	})
+	check(t, b.sweep(t.Context(), true), b.emptySpareLogs(), l.Close())
+	if sim.SetFault(nil); slices.Contains(find(sim, valuesSuffix), pinned[0]) {
+		t.Fatalf("the value files are still %v", find(sim, valuesSuffix))
+	}
+	for _, image := range images {
+		for seed := range uint64(8) {
+			crashed := image.Clone()
+			crashed.Reseed(seed)
+			crashed.PowerLoss()
+			b := must(openSim(crashed))
+			if check(t, backend.Export(io.Discard, b), b.Close()); b.Sequence() < synced {
+				t.Fatalf("batch %d was synced, and a power loss left %d", synced, b.Sequence())
+			}
+		}
 	}
 }

@@ -118,10 +118,11 @@ func TestDamageInTheLastSyncIsReportedUnlessPowerWasLost(t *testing.T) {
 // Bare Pebble takes this for a torn manifest, and replays the newest log over
 // the tables as they were before the last flush. The last commit is then there.
 func TestDamageInTheManifestLeavesNoHole(t *testing.T) {
-	for before := range 3 { // the hole is at the first commit, the second or the third
+	for i := range 6 {
+		before, entries := i/2, i%2 // the hole is at the first commit, the second or the third, with an entry or without
 		l, sim := simLogs(t, small)
 		for range before + 1 {
-			l.add(1, 1, 10)
+			l.add(1, entries, 10)
 			check(t, l.commit(), l.Backend.(*instance).db.Flush())
 		}
 		l.add(2, 1, 10)
@@ -181,6 +182,33 @@ func TestAMissingValueFileIsFoundAtTheStart(t *testing.T) {
 	staysDamaged(t, sim)
 }
 
+// Only a start reads a log, or removes one: while it runs, Pebble reuses them.
+func TestALogThatCannotBeReadOrRemovedAtAStartLosesNothing(t *testing.T) {
+	for _, kind := range []disk.OpKind{disk.OpOpen, disk.OpSize, disk.OpRead, disk.OpRemove} {
+		for nth, met := int64(1), true; met; nth++ {
+			l, sim := simLogs(t, small)
+			check(t, l.churn(20), l.Close())
+			var calls atomic.Int64
+			sim.SetFault(func(op disk.Op) error {
+				if op.Kind == kind && filepath.Ext(op.Path) == ".log" && calls.Add(1) >= nth {
+					return syscall.EIO
+				}
+				return nil
+			})
+			b, err := small.Open(l.options)
+			if err == nil {
+				_ = b.Close()
+			}
+			if met = calls.Load() >= nth; !met && nth == 1 || err != nil && !errors.Is(err, syscall.EIO) {
+				t.Fatalf("with call %d of %d to %v failing, the start gave %v", nth, calls.Load(), kind, err)
+			}
+			sim.SetFault(nil)
+			l.Backend = must(small.Open(l.options))
+			l.readAll()
+		}
+	}
+}
+
 // churn writes until a call fails. One group in three is never compacted, so
 // that value files come to be copied.
 func (l *logs) churn(batches int) error {
@@ -237,6 +265,7 @@ func TestNoFailingFileEndsTheProcessOrHangsACaller(t *testing.T) {
 func TestACompactionThatMeetsADamagedValueFileOnlyFails(t *testing.T) {
 	for name, harm := range map[string]func(*disk.Sim, disk.Info) error{
 		"block":   func(sim *disk.Sim, f disk.Info) error { return sim.FlipBit(f.Name, 100) },
+		"short":   func(sim *disk.Sim, f disk.Info) error { return must(sim.Edit(f.Name)).Truncate(1000) },
 		"footer":  func(sim *disk.Sim, f disk.Info) error { return sim.FlipBit(f.Name, f.Size-1) },
 		"empty":   func(sim *disk.Sim, f disk.Info) error { return must(sim.Create(f.Name)).Close() },
 		"missing": func(sim *disk.Sim, f disk.Info) error { return sim.Remove(f.Name) },
@@ -271,7 +300,7 @@ func TestHarmAtRandomWhileRunningOnlyFails(t *testing.T) {
 	}
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			l, sim := simLogs(t, small)
+			l, sim := simLogs(t, eager)
 			random := rand.New(rand.NewPCG(seed, 0))
 			check(t, l.churn(20+random.IntN(20)))
 			var readsLeft atomic.Int64
