@@ -215,19 +215,27 @@ func (r *rig) rot(p place, data []byte) {
 }
 
 func TestABitThatRotsAfterVerificationIsFound(t *testing.T) {
-	for name, look := range map[string]func(*rig){
-		"by Verify":                  func(r *rig) { r.must(r.Verify()) },
-		"before a small store moves": func(r *rig) { r.must(r.Migrate("flat", "")) },
-		"after a restart":            func(r *rig) { r.stopCleanly(); r.open() },
+	back := func(r *rig) { r.must(r.Migrate("flat", "")) }
+	for _, tc := range []struct {
+		name           string
+		readsFromFiles bool
+		look           func(*rig)
+	}{
+		{"by Verify", true, func(r *rig) { r.must(r.Verify()) }},
+		{"before a switch to a backend that may answer from memory", false, back},
+		{"before such a switch after a restart", false, func(r *rig) { r.stopCleanly(); r.open(); back(r) }},
 	} {
-		t.Run(name, func(t *testing.T) {
-			r := started(t)
+		t.Run(tc.name, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.options.Drivers[0].ReadsFromFiles = tc.readsFromFiles
+			r.open()
 			u := r.create(1, 50, 64)
 			r.write(u)
 			r.churnOthers()
 			r.migrate("twin")
+			r.idle() // or the reading that follows a switch would find it
 			r.rot(r.current().mirror, u.Entries[9].Data)
-			look(r)
+			tc.look(r)
 			r.wantMismatch("twin", "")
 		})
 	}
