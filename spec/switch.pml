@@ -258,6 +258,9 @@ active proctype store() {
 		vouched = false; attached = false; mirror = mismatched; hold = false
 #endif
 		}
+	/* The new backend may answer that read from its memory. Then only the verification before a switch finds the fault. */
+	:: d_step { owed && !corrupted && other == 1 -> corrupted = true; M = owedLog | WRONG << 4 * (length(owedLog) - 1); number[other] = owedNumber;
+		owed = false; owedLog = 0; owedNumber = 0 }
 	/* The writer waits for it, or detaches it. */
 	:: d_step { writer == flushed && owed -> attached = false }
 #ifdef VOUCH_BEFORE_THE_MIRROR_HAS_IT
@@ -319,7 +322,7 @@ active proctype store() {
 	:: d_step { mirror == awaitingWriter && (writer == idle || !hold) -> mirror = behindHold }
 #endif
 	:: d_step { mirror == behindHold && (attached || settled) -> follow(); mirror = copying }
-#if defined(ATTACH_UNCOMPARED) || defined(NO_VERIFY)
+#ifdef ATTACH_UNCOMPARED
 #define compared true
 #else
 #define compared (checked >= inherited)
