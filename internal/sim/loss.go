@@ -226,8 +226,9 @@ func (w *world) garbleMirror() {
 	}
 }
 
-// maybeGarble changes a command or a vote in the batch that was chosen for it.
-func (h *host) maybeGarble(batch backend.Batch) backend.Batch {
+// maybeGarble changes a command or a vote in the batch that was chosen for it. Three commands
+// in four are remembered as they were given, so that they pass the read-back, and only verification can find them.
+func (h *host) maybeGarble(batch backend.Batch, remembered map[backend.GroupID]backend.Entry) backend.Batch {
 	if h.batchesToGarble == 0 || len(batch.Updates) == 0 {
 		return batch
 	}
@@ -238,6 +239,9 @@ func (h *host) maybeGarble(batch backend.Batch) backend.Batch {
 	u := &batch.Updates[len(batch.Updates)-1]
 	switch last := len(u.Entries) - 1; {
 	case last >= 0 && u.Entries[last].Kind == backend.EntryCommand:
+		if u.Entries[last].Index%4 != 0 {
+			remembered[u.Group] = u.Entries[last]
+		}
 		u.Entries = slices.Clone(u.Entries)
 		u.Entries[last].Data = slices.Clone(u.Entries[last].Data)
 		u.Entries[last].Data[1]++

@@ -56,6 +56,8 @@ type watched struct {
 	backend.Sharer
 	host *host
 	name string
+	// remembered has what it was given, for the entries that it has garbled since its last sync.
+	remembered map[backend.GroupID]backend.Entry
 }
 
 func (h *host) watchedDrivers(r *release) (drivers []backend.Driver) {
@@ -70,7 +72,7 @@ func (h *host) watchedDrivers(r *release) (drivers []backend.Driver) {
 			if !o.ReadOnly { // a kept backend may have the authority's name
 				h.instances[d.Name] = b
 			}
-			return watched{b, b.(backend.Sharer), h, d.Name}, nil
+			return watched{b, b.(backend.Sharer), h, d.Name, map[backend.GroupID]backend.Entry{}}, nil
 		}
 		drivers = append(drivers, d)
 	}
@@ -81,9 +83,20 @@ func (b watched) Apply(batch backend.Batch) error {
 	if b.name == b.host.writingTo {
 		b.host.doubtful = append(b.host.doubtful, batch.Updates...)
 	} else if b.name == newBackend && (b.host.mirroring || b.host.writingTo != "") {
-		batch = b.host.maybeGarble(batch)
+		batch = b.host.maybeGarble(batch, b.remembered)
 	}
 	return b.Backend.Apply(batch)
+}
+
+func (b watched) Entries(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
+	entries, err := b.Backend.Entries(g, first, last, maxBytes)
+	if given, ok := b.remembered[g]; ok {
+		if i := slices.IndexFunc(entries, func(e backend.Entry) bool { return e.Index == given.Index && e.Term == given.Term }); i >= 0 {
+			entries = slices.Clone(entries)
+			entries[i] = given
+		}
+	}
+	return entries, err
 }
 
 func (b watched) LinkBlob(f backend.BlobFile) error {
@@ -99,6 +112,7 @@ func (b watched) AppendChunk(blob backend.BlobID, n int, chunk []byte) error {
 }
 
 func (b watched) Sync() error {
+	clear(b.remembered)
 	err := b.Backend.Sync()
 	if b.name == b.host.writingTo && err == nil {
 		b.host.synced = len(b.host.doubtful)
