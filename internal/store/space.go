@@ -153,7 +153,7 @@ func (s *Store) watchSpace() {
 	change := s.judgeSpace(authority, free)
 	switch full := s.Space().Full; {
 	case full && !wasFull:
-		s.log.Error("the disk is full, so this host takes no more data; reads and deletes go on", "free_bytes", free)
+		s.log.Error("the disk is full, or out of inodes, so this host takes no more data; reads and deletes go on", "free_bytes", free)
 	case wasFull && !full:
 		s.log.Info("the disk has room again", "free_bytes", free)
 	}
