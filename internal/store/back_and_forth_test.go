@@ -28,10 +28,10 @@ func TestAStoreGoesBackAndForthThroughCrashesAndFullDisks(t *testing.T) {
 			r.options.ReserveBytes, r.options.TrustDisk = 2<<20, true
 			r.options.RereadBytes = -int64(seed / 2 % 2)
 			r.open()
-			for range 25 {
+			for round := range 25 {
 				r.orderSomething()
 				r.churnHeavily(r.rng.IntN(30))
-				r.interrupt()
+				r.interrupt(round%3 > 0)
 			}
 			r.migrate("flat")
 			r.migrate("pebble")
@@ -82,7 +82,8 @@ func (r *rig) dieSoon() {
 }
 
 // interrupt stops the store in some way, perhaps rolls it back, and starts it again.
-func (r *rig) interrupt() {
+// If it fills the disk, that may last for long enough to cost the mirror.
+func (r *rig) interrupt(shortageLasts bool) {
 	switch r.rng.IntN(4) {
 	case 0:
 		r.stopCleanly()
@@ -95,13 +96,16 @@ func (r *rig) interrupt() {
 	default:
 		r.crash(r.rng.IntN(2) == 0)
 	}
-	if r.rng.IntN(5) == 0 {
+	full := r.rng.IntN(5) == 0
+	if full {
 		r.fill()
 	}
 	if r.rng.IntN(2) == 0 {
 		r.rollBackSomehow()
 	}
-	r.open()
+	if r.open(); full && shortageLasts {
+		r.workFor(lasting)
+	}
 	r.makeRoom()
 	if slices.ContainsFunc(r.Replicas(), func(p backend.Replica) bool { return p.Removed == 0 && p.Standing == backend.Stale }) {
 		r.wantStanding(backend.Stale)

@@ -47,14 +47,17 @@ func (r *rig) failEachStep(act func() error, judge func(err error)) {
 
 func TestARollbackInWhichAnyStepFailsLetsNoIncompleteReplicaCount(t *testing.T) {
 	t.Parallel()
-	for ending, end := range map[string]func(*rig){"clean stop": (*rig).stopCleanly, "kill": func(r *rig) { r.crash(false) }} {
+	kill := func(r *rig) { r.crash(false) }
+	for ending, end := range map[string]func(*rig){"clean stop": (*rig).stopCleanly, "kill": kill, "kill while detached": kill} {
 		for release, tool := range map[string]func(*rig) Options{"old": (*rig).oldRelease, "new": (*rig).tool} {
 			t.Run(ending+", "+release+" release", func(t *testing.T) {
 				r := newRig(t, 1)
 				r.open()
 				r.write(r.create(1, 5, 10))
 				r.migrate("twin")
-				r.idle()
+				if r.idle(); ending == "kill while detached" {
+					r.detach()
+				}
 				r.write(r.extend(1, 5, 10))
 				end(r)
 				sequence := r.current().sequence
@@ -81,17 +84,18 @@ func TestARollbackInWhichAnyStepFailsLetsNoIncompleteReplicaCount(t *testing.T) 
 
 // A killed process may have renamed STORE without syncing the folder.
 func TestARollbackMakesTheRecordDurableBeforeItActsOnIt(t *testing.T) {
-	r := switched(t)
-	r.crash(false)
-	r.disk.SetFault(func(op disk.Op) error {
-		if op.Kind == disk.OpSyncDir && op.Path == "/data" {
-			r.disk.SetFault(nil)
-		} else if op.Kind.Changes() {
-			t.Errorf("%v of %s came before STORE was durable", op.Kind, op.Path)
-		}
-		return nil
-	})
-	r.must(Rollback(r.oldRelease(), "flat"))
+	for _, r := range []*rig{switched(t), lagging(t)} {
+		r.crash(false)
+		r.disk.SetFault(func(op disk.Op) error {
+			if op.Kind == disk.OpSyncDir && op.Path == "/data" {
+				r.disk.SetFault(nil)
+			} else if op.Kind.Changes() {
+				t.Errorf("%v of %s came before STORE was durable", op.Kind, op.Path)
+			}
+			return nil
+		})
+		r.must(Rollback(r.oldRelease(), "flat"))
+	}
 }
 
 func TestAStartInWhichAnyStepFailsTrustsNoDiskThatItShouldNot(t *testing.T) {

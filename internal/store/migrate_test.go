@@ -151,11 +151,14 @@ func TestTheMirrorFollowsEveryKindOfUpdate(t *testing.T) {
 }
 
 func theMirrorFollowsEveryKindOfUpdate(t *testing.T, shares bool) {
-	for seed := range uint64(4) {
-		r := newRig(t, seed).shareBlobs(shares)
+	for i := range uint64(8) {
+		r := newRig(t, i/2).shareBlobs(shares)
 		r.open()
 		r.mirrorOnly("twin")
 		for range 20 {
+			if i%2 == 1 { // so that it follows by copying
+				r.detach()
+			}
 			r.churn(10)
 			r.checkMirror()
 		}

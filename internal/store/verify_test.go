@@ -136,6 +136,14 @@ func TestADifferenceInTheLastWriteBeforeTheSwitchBlocksIt(t *testing.T) {
 	for want, plant := range map[string]func(*hooks){
 		"entries 5 to 6": changeEntry(5, flipByte),
 		"term and vote":  changeState(1, func(s *backend.State) { s.Vote++ }),
+		"entries 5 to": func(h *hooks) { // which passes the read-back, and is wrong from the next sync on
+			h.before = func(call string) error {
+				if call == "Sync" {
+					h.changeOnRead(5)
+				}
+				return nil
+			}
+		},
 	} {
 		r := newRig(t, 1)
 		mirror := r.spyOn("twin")
