@@ -102,7 +102,7 @@ mutants: ## plant known bugs one at a time, and see each one caught
 
 known-failures: ## the fault tests that docs/known-failures.md lists; it fails while any of them does
 	spec/check.sh spec/known-failures.txt; models=$$?; \
-	$(GO) test -count=1 -timeout 60m -tags known_failures -run '^TestKnownFailure' ./internal/sim ./internal/store ./backend/pebble ./e2e && exit $$models
+	$(GO) test -count=1 -timeout 60m -tags known_failures -run '^TestKnownFailure' ./internal/sim ./internal/store ./backend/pebble && exit $$models
 
 clean:
 	rm -rf bin $(LAB_HOSTS) bench/out

@@ -261,3 +261,42 @@ Six checks of `spec/seats` failed against the rules as built. Someone who wrote 
 
 **Not tried.** A replica that has said "blank" could refuse entries until it hears of a commit, but a founding that lives would then need a second rule to release it.
 A vouching could adopt the newest record that the replica has been told of, in place of a flag. That gives it a position, but candidates would have to send their records.
+
+## Dual-writing and Pebble's own keys
+
+Of every change to a test from 0b93d9b to **d61b26a**, and of the review's storage tests and scripts as they were taken in, by someone who wrote none of them.
+Comparing the functions that each test of the store reaches, before and after, showed most of those that had not changed and yet tested less.
+
+**Eased, and restored.**
+
+| the change | now |
+|---|---|
+| The limit on Pebble's files after a churn went from 800 to 1,200 KiB, after it failed. | 800. **It hid a bug:** a reused log reported no size, so a sweep left spare logs full. Mended, and 40 runs of 40 pass. |
+| Pebble's contract and its tests of harm no longer swept all the time. A short value file, a hole without entries, faults in reading and removing a log, and a power loss while space comes back were gone. | All are back, and pass. The log's faults now come at a start, which alone reads it. |
+| `TestABitThatRotsAfterVerificationIsFound` passed even if nobody looked, since the former authority is read after a switch. | It waits for that reading first. |
+| The read-back caught `TestADifferenceInTheLastWriteBeforeTheSwitchBlocksIt` and the simulator's garbling before verification could. So did the model's, whose `NO_VERIFY` failed only because it had been given a second bug. | In all three a wrong entry can pass the read-back. `NO_VERIFY` is one bug again, and `switch-without-last-writes` has its old check too. Its first form is `switch-without-copying`. |
+| Five more tests of the store no longer reached a stale take-up, a spoiled mirror, the copy or an eviction, since the mirror does not trail and a brief shortage costs nothing. | They detach the mirror, or let the shortage last. All pass. |
+| `no-inodes.sh` no longer started a host, or took it back, without inodes. | It tries both, and demands that the host comes back afterwards. Going back without any **still fails**, as [storage.md](../docs/storage.md) says. |
+| `TestMountingTheVolumeThatStatusAsksForStopsNoGroup` recovers groups after a mount that came too soon. | Status no longer asks for that mount, and it takes away a majority of seats, so the first form no longer applies. But undoing it should be enough, and is not: [a known failure](../docs/known-failures.md#a-volume-that-is-mounted-too-soon). |
+
+**Weaker, and left.**
+
+| the change | why |
+|---|---|
+| `switch.pml` is searched for 3 and 4 writes, not 4 and 6. | Six no longer fit in memory. Four hold, and a partial search of six, of over 100 million states, found nothing. |
+| `switch-readers-do-not-compare` has lost its simulator check. | The simulator catches it again, but first at seed 11,259. Its own test catches it. |
+| `TestDamageThatWasRepairedDoesNotStopTheNextStart` flushes Pebble first. | Follows from entries being Pebble's values. Damage in its log used to be repaired, and now costs the store at the next start: [a limit](../docs/limits.md#storage). |
+| Decay after verification does not block a switch to flat; no switch reads a shared snapshot; Pebble may write three bytes for one. | Deliberate. `Verify`, the scrub and an offline take-up of a small store still read it all. |
+| The benchmark ages at 51 MB/s, after full speed filled the disk. | Not a fault test, and harder than its old form, which paused. `crowded` [still fails](lasting-shortage.md) with it. |
+
+**As strict, or deliberate.**
+
+| the change | verdict |
+|---|---|
+| The store's rig accepts a snapshot that was left behind. | Deliberate: the old refusal came at the snapshot's start. It is excused only after a switch and the closing of its backend, and a replica tries again. |
+| `TestOnAShortDiskSnapshotsWaitForTheMirror` and the other tests of full disks. | Deliberate. They demand the same order of losses, and the first now states the purpose in place of the mechanism. |
+| The other tests that detach the mirror, the holds, the simulator's rollback, the fleet's status, and the other three mutants' checks. | As strict, or stricter. |
+| Pebble's tests of runs, moves, early syncs and leisure, and their three mutants, are gone. | With the code. The test of a damaged value file demands more. |
+| `TestAHostOutlivesMoreDataThanItsDiskTakes` | Unchanged. On Pebble it passed 28 runs of 28 on a busy machine, in 28 s at most, which does not prove that it cannot hang. |
+
+The review's three tests of storage and its five scripts are here under their names, and but for `no-inodes.sh` none was weaker. Of the changes to `spec/seats`, I read the lists and the section above, and ran nothing.
