@@ -87,51 +87,35 @@ func (r rig) acceptAndRecover(hosts []afloat.HostID, groups []afloat.GroupID) {
 	r.awaitStatusText("yes: all")
 }
 
-// recoverLeaderless recovers those of a host's groups that cannot elect a leader. The command refuses the others.
-func (r rig) recoverLeaderless(id afloat.HostID) {
-	r.Helper()
-	groups, _ := r.groupsOf(id)
-	for _, group := range groups {
-		out, err := r.begin("group recover", "--group", group, "--yes")()
-		if err != nil && !strings.Contains(out, "needs no recovery") && !strings.Contains(out, "nothing need be lost") {
-			r.Fatalf("group %d: %v\n%s", group, err, out)
-		}
-	}
-}
-
-func TestMountingTheVolumeThatStatusAsksForStopsNoGroup(t *testing.T) {
-	t.Run("the store is moved onto it", func(t *testing.T) { mountLate(t, false, false) })
-	t.Run("a mount that came too soon is undone", func(t *testing.T) { mountLate(t, true, true) })
-}
-
 // Host 3 runs beneath its volume, and host 2 has a new disk. The groups serve on hosts 1 and 3, so they cannot do without that folder.
-func mountLate(t *testing.T, tooSoon, recovers bool) {
-	r := newRig(t, local.Options{Hosts: 3, Groups: 2})
-	store := r.data(3)
-	r.refillBeneathVolume(3)
-	r.startBeneathVolume(2)
-	r.check(os.RemoveAll(r.data(2) + ".volume"))
-	r.awaitStatusText("`afloat host accept --host 3`. If it is not, and a group cannot spare the host, do not mount over the store")
-	r.refuses("cannot be spared", newProgram, r.operatorArgs("host safe-to-stop", "--host", 3)...)
-	r.expectWrite(1)
+func TestMountingTheVolumeThatStatusAsksForStopsNoGroup(t *testing.T) {
+	for name, tooSoon := range map[string]bool{"the store is moved onto it": false, "a mount that came too soon is undone": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, local.Options{Hosts: 3, Groups: 2})
+			store := r.data(3)
+			r.refillBeneathVolume(3)
+			r.startBeneathVolume(2)
+			r.check(os.RemoveAll(r.data(2) + ".volume"))
+			r.awaitStatusText("`afloat host accept --host 3`. If it is not, and a group cannot spare the host, do not mount over the store")
+			r.refuses("cannot be spared", newProgram, r.operatorArgs("host safe-to-stop", "--host", 3)...)
+			r.expectWrite(1)
 
-	r.kill(3)
-	r.check(os.Rename(store, store+".beneath"))
-	if tooSoon {
-		r.check(errors.Join(os.Rename(store+".volume", store), r.Start(r.ctx, 3, "")))
-		if text := r.awaitStatusText("start host 3 on the store that the groups last counted on"); strings.Contains(text, "accept --host 3") {
-			t.Fatalf("the store of host 3 is accepted, and status says:\n%s", text)
-		}
-		r.kill(3)
-		r.check(os.Rename(store, store+".volume"))
+			r.kill(3)
+			r.check(os.Rename(store, store+".beneath"))
+			if tooSoon {
+				r.check(errors.Join(os.Rename(store+".volume", store), r.Start(r.ctx, 3, "")))
+				if text := r.awaitStatusText("start host 3 on the store that the groups last counted on"); strings.Contains(text, "accept --host 3") {
+					t.Fatalf("the store of host 3 is accepted, and status says:\n%s", text)
+				}
+				r.kill(3)
+				r.check(os.Rename(store, store+".volume"))
+			}
+			r.check(errors.Join(os.CopyFS(store, os.DirFS(store+".beneath")), r.Start(r.ctx, 3, "")))
+			r.operate("host accept", "--host", "2,3")
+			r.expectWrite(2)
+			r.awaitStatusText("yes: all")
+		})
 	}
-	r.check(errors.Join(os.CopyFS(store, os.DirFS(store+".beneath")), r.Start(r.ctx, 3, "")))
-	r.operate("host accept", "--host", "2,3")
-	if recovers {
-		r.recoverLeaderless(1)
-	}
-	r.expectWrite(2)
-	r.awaitStatusText("yes: all")
 }
 
 func TestTheAcceptThatStatusNamesWorksWhileAHostIsDown(t *testing.T) {

@@ -277,7 +277,7 @@ Comparing the functions that each test of the store reaches, before and after, s
 | The read-back caught `TestADifferenceInTheLastWriteBeforeTheSwitchBlocksIt` and the simulator's garbling before verification could. So did the model's, whose `NO_VERIFY` failed only because it had been given a second bug. | In all three a wrong entry can pass the read-back. `NO_VERIFY` is one bug again, and `switch-without-last-writes` has its old check too. Its first form is `switch-without-copying`. |
 | Five more tests of the store no longer reached a stale take-up, a spoiled mirror, the copy or an eviction, since the mirror does not trail and a brief shortage costs nothing. | They detach the mirror, or let the shortage last. All pass. |
 | `no-inodes.sh` no longer started a host, or took it back, without inodes. | It tries both, and demands that the host comes back afterwards. Going back without any **still fails**, as [storage.md](../docs/storage.md) says. |
-| `TestMountingTheVolumeThatStatusAsksForStopsNoGroup` recovers groups after a mount that came too soon. | Status no longer asks for that mount, and it takes away a majority of seats, so the first form no longer applies. But undoing it should be enough, and is not: [a known failure](../docs/known-failures.md#a-volume-that-is-mounted-too-soon). |
+| `TestMountingTheVolumeThatStatusAsksForStopsNoGroup` recovered groups after a mount that came too soon. | Status no longer asks for that mount, and it takes away a majority of seats, so the first form no longer applies. But undoing it should be enough. **The recovery hid a bug:** without it 3 runs of 3 failed. f1ca3fe mends that, and the test no longer recovers. |
 
 **Weaker, and left.**
 
