@@ -264,7 +264,7 @@ A vouching could adopt the newest record that the replica has been told of, in p
 
 ## Dual-writing and Pebble's own keys
 
-Of every change to a test from 0b93d9b to **d61b26a**, and of the review's storage tests and scripts as they were taken in, by someone who wrote none of them.
+Of every change to a test from 0b93d9b to **089438b**, and of the review's storage tests and scripts as they were taken in, by someone who wrote none of them.
 Comparing the functions that each test of the store reaches, before and after, showed most of those that had not changed and yet tested less.
 
 **Eased, and restored.**
@@ -296,6 +296,7 @@ Comparing the functions that each test of the store reaches, before and after, s
 | The store's rig accepts a snapshot that was left behind. | Deliberate: the old refusal came at the snapshot's start. It is excused only after a switch and the closing of its backend, and a replica tries again. |
 | `TestOnAShortDiskSnapshotsWaitForTheMirror` and the other tests of full disks. | Deliberate. They demand the same order of losses, and the first now states the purpose in place of the mechanism. |
 | The other tests that detach the mirror, the holds, the simulator's rollback, the fleet's status, and the other three mutants' checks. | As strict, or stricter. |
+| `TestThreeFollowersThatRestartEmptyUnderOneLeaderLeaveAMajorityItsSeats` has the leader hear them one by one. | Deliberate, with the same assertions. Hearing all at once has a test of its own. |
 | Pebble's tests of runs, moves, early syncs and leisure, and their three mutants, are gone. | With the code. The test of a damaged value file demands more. |
 | `TestAHostOutlivesMoreDataThanItsDiskTakes` | Unchanged. On Pebble it passed 28 runs of 28 on a busy machine, in 28 s at most, which does not prove that it cannot hang. |
 
