@@ -133,7 +133,7 @@ func TestAMirrorThatKeepsFindingNoSpaceIsDeleted(t *testing.T) {
 	r.workUntil("its deletion", func() bool {
 		r.pass(tick) // deletion is paced
 		_, err := r.disk.List(mirror.dir("/data"))
-		return errors.Is(err, fs.ErrNotExist)
+		return errors.Is(err, fs.ErrNotExist) && (r.Status().Stage == Idle || r.current().mirror.exists()) // or it is made afresh already
 	})
 }
 
