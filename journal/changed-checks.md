@@ -301,3 +301,18 @@ Comparing the functions that each test of the store reaches, before and after, s
 | `TestAHostOutlivesMoreDataThanItsDiskTakes` | Unchanged. On Pebble it passed 28 runs of 28 on a busy machine, in 28 s at most, which does not prove that it cannot hang. |
 
 The review's three tests of storage and its five scripts are here under their names, and but for `no-inodes.sh` none was weaker. Of the changes to `spec/seats`, I read the lists and the section above, and ran nothing.
+
+## The last replacements
+
+By someone who wrote none of them. The two tightenings of tests here are this reviewer's own. They keep every seed, fault, workload and limit.
+
+| the change | was the old check wrong? | as strict? |
+|---|---|---|
+| `TestSnapshotsThatRotOnEveryHostUnderLoadCostNoAnswer` accepts that a host has replaced its broken snapshot unread. | Yes. In the failure the restarted host lacked the snapshot at 8,672, and all three hosts ended with one at 13,822, which `onRepair` has a peer take if its own is too old. Reproduced by giving the restarted host the newest snapshot, with the scrub off. | **No.** Any newer snapshot excused any peer. **Tightened:** only one that was too old for the restarted host, whose successor is new enough, and all that the host stores must then be readable. |
+| `rig.fill` repeats until the disk's use is stable. | Yes: a reserve that grew between its two calls left the disk over its capacity. Read, not replayed. | Yes. It ends with no byte free, and is unchanged for a store that is not running. |
+| `TestAMirrorThatKeepsFindingNoSpaceIsDeleted` waits for the eviction, and then for the folder to go. | Yes. The failure's status shows the old mirror gone and an empty new one: the test's fast clock ran past the state that it polled for. | Stricter in looking at the disk, but it no longer demanded that the store ends idle. **Tightened:** it does, unless the mirror is being made afresh. |
+| `TestEntriesThatTheWriterHasCutAndPutBackAreReadFromTheDeviceAgain` lets a pass end first. | Yes. In its first form a pass was due, and did read the new copies before they were lost. A sector lost before that pass is found, and the take-up refused. | Yes. It fails 10 runs of 10 without the fix, and passes 10 of 10 with it. |
+| `TestACommitDeletesTheMirrorOfAHostThatHoldsNothing` accepts the host. | Deliberate: a rollout now leaves an unaccepted store alone, which has its own tests. | Yes. The assertions are the same. |
+| The model's `probes`. | Yes. Replayed: the Rejoin follows a late reply of an ended boot, and the engine appends none while it probes. Its test fails without that condition. | Yes. The same schedules hold with one vouching, and `KEEPS_RECORDS` and `VOUCHING_LASTS` still fail with it. |
+| The model's `strict` for `exact`, around a change of members. | In part. In the schedule that now fails `exact`, both refusals are documented: one survivor hears a newer log, and the other a majority of its voters. | **Weaker, and left.** It does not demand that some survivor may recover, nor count a membership that the survivor lacks. Both are [limits](../docs/limits.md), and `exact` still runs without changes of members. It is stricter than plain `recover`, and catches `RECOVER_BY_OWN_LOG`. |
+| Two founders change to unaccepted disks, not to any. | Yes. Replayed: both disks that hold the commit are destroyed, which P1 does not cover. | Narrower by just that, and wider in that the old disks return. It holds in 17,918,120 states, and both old rules fail it. Only `long.txt` has it. |
