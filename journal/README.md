@@ -78,6 +78,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [baseline](baseline.md): the old release is pinned to a commit.
 - [load](load.md): a generator that does not flatter.
 - [scale-runs](scale-runs.md): what a fleet of real machines showed.
+- [election-storm](election-storm.md): what it takes to provoke one, and which guards prevent it.
 - [scale-one-core](scale-one-core.md): a host on one core gains nothing from a second P.
 - [shown-on-real-processes](shown-on-real-processes.md): three faults that only the real programs showed.
 - [make-test](make-test.md): which tests may share the cores.
