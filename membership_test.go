@@ -107,6 +107,7 @@ func TestALeaderThatIsCutOffCannotConfirmItsLeadership(t *testing.T) {
 	old := c.Host(1).Group(1)
 	term, err := old.ConfirmLeadership(t.Context(), 0)
 	check(t, err)
+	wantCount(t, old, 0) // a read, so that no earlier question is still waiting for its answer
 	c.Isolate(1)
 	if again, err := old.ConfirmLeadership(t.Context(), time.Hour); again != term && old.Leader() == 1 {
 		t.Fatalf("a recent confirmation gave term %d, %v", again, err)
