@@ -162,11 +162,15 @@ func TestAStaleReplicaGrantsNoVote(t *testing.T) {
 	w.elect(1)
 	w.wipe(2)
 	w.only()
-	for _, request := range []Type{MsgPreVote, MsgVote} {
-		w.deliver(Message{Type: request, From: 3, To: 2, Term: 2, Boot: w.at(3).boot, Index: 1, LogTerm: 1})
+	// A blank replica has a second reason to refuse a founder whose store is not accepted.
+	for _, accepted := range []bool{false, true} {
+		for _, request := range []Type{MsgPreVote, MsgVote} {
+			w.deliver(Message{Type: request, From: 3, To: 2, Term: 2, Boot: w.at(3).boot, Index: 1, LogTerm: 1, Accepted: accepted})
+		}
 	}
 	answers := slices.Concat(w.heldOf(MsgPreVoteReply), w.heldOf(MsgVoteReply))
-	w.expect(len(answers) == 2 && answers[0].Reject && answers[1].Reject, "it refuses both, though it is asked without a pre-vote")
+	granted := slices.ContainsFunc(answers, func(m Message) bool { return !m.Reject })
+	w.expect(len(answers) == 4 && !granted, "it refuses all, though it is asked for a vote without having granted a pre-vote")
 }
 
 func TestARejoinOfAnEarlierBootProvesNothing(t *testing.T) {
