@@ -52,17 +52,32 @@ func TestVerificationReadsFromTheDevice(t *testing.T) {
 			}
 			u := r.extend(1, 50, 64)
 			r.write(u)
-			r.disk.SetFault(func(op disk.Op) error {
-				if op.Kind == disk.OpSync && strings.Contains(op.Path, "flat-") {
-					r.disk.SetFault(nil)
-					r.loseSector(r.current().mirror, u.Entries[9].Data)
-				}
-				return nil
-			})
+			r.loseSectorAtNextSync(u.Entries[9].Data)
 			r.must(r.Migrate("flat", ""))
 			r.wantMismatch("twin", "group 1, entries 6 to 55")
 		})
 	}
+	// Asking for a switch empties the cache of the whole mirror. Otherwise only each sync does, for its own file.
+	t.Run("what has just been written, with no switch asked for", func(t *testing.T) {
+		r := switched(t)
+		r.idle()
+		u := r.extend(1, 50, 64)
+		r.write(u)
+		r.loseSectorAtNextSync(u.Entries[9].Data)
+		r.idle()
+		r.wantMismatch("twin", "group 1, entries")
+	})
+}
+
+// loseSectorAtNextSync has the device lose some data of the mirror, which must be flat, as that is synced.
+func (r *rig) loseSectorAtNextSync(data []byte) {
+	r.disk.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpSync && strings.Contains(op.Path, "flat-") {
+			r.disk.SetFault(nil)
+			r.loseSector(r.current().mirror, data)
+		}
+		return nil
+	})
 }
 
 func TestTheSwitchReportsTheChecksumOfEverythingStored(t *testing.T) {
