@@ -224,6 +224,15 @@ func theMirrorIsAWholeReplicaAtEveryStep(t *testing.T, shares bool) {
 			r.idle()
 		}
 	}
+	// A snapshot that takes several steps to copy replaces one that the mirror names.
+	r.write(r.create(9, 5, 10))
+	r.snapshot(9, 10)
+	r.idle()
+	r.must(r.Pause()) // or the mirror would be given each chunk as it is written
+	r.Work()
+	r.snapshot(9, backend.ChunkBytes+1)
+	r.must(r.Resume())
+	r.idle()
 	outcomes := map[bool]int{}
 	for i, wreck := range w.stop() {
 		again := &rig{t: t, disk: wreck.disk, runtime: wreck.runtime, options: r.options}
