@@ -134,6 +134,8 @@ func TestANewMirrorSharesNothingWithOneThatCouldNotBeDeleted(t *testing.T) {
 	r.write(backend.Update{Group: 9, Erase: true}, r.create(1, 2, 10))
 	r.migrate("twin")
 	r.pass(time.Hour) // after which the deletion is tried again
+	r.workAWhile()
+	r.check() // first, since a mirror would wait for ever for a damaged authority to be repaired
 	r.drain()
 	r.crash(true)
 	r.open()
