@@ -22,7 +22,8 @@ type Group struct {
 	// Seat is the one that this replica shows, or zero. It is stale to any replica that has another on record for it.
 	Seat backend.Position `json:"seat,omitzero"`
 	// AwaitsAcceptance is set on a stale replica that will not be given a seat, because too few of the
-	// other voters are on accepted stores. It lists the hosts whose stores an operator has yet to accept.
+	// other voters are on accepted stores, and on a founder whose group's first entry is only on a store
+	// that is not. It lists the hosts whose stores an operator has yet to accept.
 	AwaitsAcceptance []backend.HostID `json:"awaits_acceptance,omitempty"`
 	// Founding is true while the replica has no entry of a group that, for all it knows, is still being founded.
 	Founding bool `json:"founding,omitempty"`

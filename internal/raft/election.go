@@ -37,6 +37,8 @@ type campaign struct {
 	owedVote     owedVote
 	// outdoes means that, since it last knew a leader, a candidate with an older log has asked for its vote.
 	outdoes bool
+	// overlooked, unless 0, is the last candidate, which this blank replica has refused only for its store.
+	overlooked backend.HostID
 	// replaced counts the leaders in a row that left work waiting: see grace.
 	replaced     int
 	workWaitedAt time.Duration
@@ -233,6 +235,9 @@ func (n *Node) onPreVote(m *Message) {
 	reply.Token, reply.Reject = m.Boot, !grant
 	if grant {
 		reply.Term = m.Term
+	}
+	if n.overlooked = 0; n.mayBeOverlooked(m) {
+		n.overlooked = m.From
 	}
 	n.outdoes = n.outdoes || (n.leader == 0 && !rehearsal && n.compareLog(m) < 0)
 	if !grant || rehearsal {

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -221,9 +222,10 @@ func TestNoBlankReplicaElectsAStoreThatIsNotAcceptedBeforeTheFirstCommit(t *test
 	w.heal()
 	w.pass(3 * time.Second)
 	w.expect(w.leader() == 0 && w.at(2).Blank() && w.at(3).Blank(), "the others stay blank")
+	w.expect(slices.Equal(w.at(2).AwaitsAcceptance(), []id{1}), "they say whose store they wait for")
 	w.accept(1)
 	w.pass(3 * time.Second)
-	w.expect(w.leader() == 1 && w.at(3).commit > 1, "the founding goes on once the store is accepted")
+	w.expect(w.leader() == 1 && w.at(3).commit > 1 && w.at(2).AwaitsAcceptance() == nil, "the founding goes on once the store is accepted")
 
 	w, _ = blank(t)
 	w.only(1, 2)

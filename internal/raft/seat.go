@@ -143,9 +143,12 @@ func (n *Node) unaccepted(members backend.Membership, without backend.HostID) (h
 	return hosts
 }
 
-// AwaitsAcceptance returns the hosts whose stores an operator must accept before this replica is given a seat, or nil.
+// AwaitsAcceptance returns the hosts whose stores an operator must accept before this replica is given a seat, or a first entry; or nil.
 func (n *Node) AwaitsAcceptance() []backend.HostID {
 	self := n.host.ID
+	if n.overlooked != 0 && n.Blank() {
+		return []backend.HostID{n.overlooked}
+	}
 	if n.Standing() != backend.Stale || awaitsTicket(n.seat(self), n.boot, n.ticket) || n.acceptedMajority(n.members, self) {
 		return nil
 	}
