@@ -248,3 +248,37 @@ func TestPebblesNewestEntriesAreReadFromItsFilesBeforeASwitch(t *testing.T) {
 	}
 	t.Fatal("no file that holds the last write was read")
 }
+
+// A start brings a complete mirror up to date before the mirror has taken a step of its own.
+func TestAnEntryThatAStartPutsBackIsNotTrustedAfterAnotherRestart(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.RereadBytes = -1
+	flat := r.spyOn("flat")
+	r.open()
+	first := r.create(1, 9, 10)
+	r.write(first)
+	r.migrate("twin")
+	r.drain()
+	r.write(r.replace(1, 3, 9, 10))
+
+	// The host dies when only the authority has the next batch, so the mark still calls the mirror complete.
+	r.runtime.SetFault(func(disk.Op) error { return disk.ErrCrashed })
+	r.disk.SetFault(func(op disk.Op) error {
+		if strings.Contains(op.Path, "flat-") {
+			return disk.ErrCrashed
+		}
+		return nil
+	})
+	back := []backend.Update{{Group: 1, State: first.State, Cut: 3, Entries: first.Entries[2:]}}
+	r.wantErr(r.try(Write{Updates: back}), disk.ErrCrashed)
+	r.crash(false)
+	r.runtime.SetFault(nil)
+	r.must(r.model.Apply(backend.Batch{Updates: back}))
+	r.open()
+	r.wantAttached(true)
+
+	r.crash(false)
+	flat.changeOnRead(4)
+	r.open()
+	r.wantMismatch("twin", "group 1, entries")
+}
