@@ -30,6 +30,16 @@ roll_back() {
 	release=(--start v1)
 }
 
+# take_back is roll_back without the flag. It fails unless the program succeeds and leaves no replica stale.
+take_back() {
+	{ echo "$1:" && "$bin/$1" store rollback --data "$store" --runtime-dir "$runtime"; } >>"$logs/rollbacks" 2>&1
+	"$bin/$1" store inspect --data "$store" --runtime-dir "$runtime" >"$logs/inspected"
+	if grep -i stale "$logs/inspected"; then return 1; fi
+	release=(--start v1)
+}
+
+contents() { find "$store" -type f -exec cksum {} + | sort; }
+
 for action; do
 	echo "$(date +%s%N) $action" >>"$logs/actions"
 	case $action in
@@ -69,6 +79,14 @@ for action; do
 	free) rm -f "$disk"/filler* && sync -f "$disk" ;;
 	old-rollback) roll_back afloat-v1 ;;
 	new-rollback) roll_back afloat ;;
+	old-take-back) take_back afloat-v1 ;;
+	new-take-back) take_back afloat ;;
+	old-refusal) # the old program must refuse to go back, and change nothing
+		before=$(contents)
+		if "$bin/afloat-v1" store rollback --data "$store" --runtime-dir "$runtime" >>"$logs/rollbacks" 2>&1; then exit 1; fi
+		[ "$before" = "$(contents)" ]
+		;;
+	together) sleep "$((4000 - $(date +%s%3N) % 4000))e-3" ;; # until a moment that all machines' clocks agree on
 	aim) # order a switch, and freeze the host in it: odd hosts before STORE is replaced, even ones just after
 		files=(STORE STORE.tmp)
 		rm -f "$spare/sprung"
