@@ -82,3 +82,24 @@ func TestPebblesToolChecksAndScansTheFolder(t *testing.T) {
 	}
 	wantUnharmed(t, l, canonical)
 }
+
+// With its defaults, stock Pebble replaces a value file that holds dropped entries by one with another number.
+func TestValueFilesThatStockPebbleHasRewrittenAreNotMissed(t *testing.T) {
+	l := newLogs(t, small, disk.OS(), t.TempDir())
+	l.add(3, 50, 100)
+	check(t, l.commit(), l.Backend.(backend.Flusher).Flush())
+	state := must(l.Replica(3)).State
+	state.Base = backend.Position{Index: 25, Term: state.Term}
+	l.batch.Updates = append(l.batch.Updates, backend.Update{Group: 3, State: &state})
+	check(t, l.commit(), l.Backend.(*instance).db.Compact(t.Context(), key(0), key(entryPrefix+1), false))
+	var form bytes.Buffer
+	check(t, backend.Export(&form, l.Backend), l.Close())
+
+	rewritten := make(chan struct{}, 1)
+	db := must(pebble.Open(filepath.Join(l.options.Dir, "db"), &pebble.Options{EventListener: &pebble.EventListener{
+		BlobFileRewriteEnd: func(pebble.BlobFileRewriteInfo) { signal(rewritten) },
+	}}))
+	<-rewritten
+	check(t, db.Close())
+	wantUnharmed(t, l, form.Bytes())
+}

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -41,24 +44,43 @@ func (b *instance) valuePolicy() pebble.ValueSeparationPolicy {
 }
 
 // checkValueFiles makes sure that every value file in use exists, as Pebble does only for tables.
+//
+// Stock Pebble may have rewritten one under a higher number, and its interface does not say which. So a later
+// file that no table names may stand in for a missing one. If that is wrong, the damage is found when it is read.
 func (b *instance) checkValueFiles() error {
 	list, err := b.options.FS.List(b.files.dir)
 	if err != nil {
 		return err
 	}
-	present := map[string]bool{}
-	for _, info := range list {
-		present[info.Name] = true
-	}
 	levels, err := b.db.SSTables()
+	if err != nil {
+		return classify(err)
+	}
+	missing := map[uint64]bool{}
 	for _, table := range slices.Concat(levels...) {
 		for _, number := range table.GetBlobReferenceFiles() {
-			if name := fmt.Sprintf("%06d%s", uint64(number), valuesSuffix); !present[name] {
-				return fmt.Errorf("%w: %s is missing", backend.ErrDamaged, name)
-			}
+			missing[uint64(number)] = true
 		}
 	}
-	return classify(err)
+	var unnamed []uint64
+	for _, info := range list {
+		digits, isValues := strings.CutSuffix(info.Name, valuesSuffix)
+		if number, err := strconv.ParseUint(digits, 10, 64); isValues && err == nil {
+			if !missing[number] {
+				unnamed = append(unnamed, number)
+			}
+			delete(missing, number)
+		}
+	}
+	slices.Sort(unnamed)
+	for _, number := range slices.Sorted(maps.Keys(missing)) {
+		standIn, _ := slices.BinarySearch(unnamed, number)
+		if standIn == len(unnamed) {
+			return fmt.Errorf("%w: %06d%s is missing", backend.ErrDamaged, number, valuesSuffix)
+		}
+		unnamed = unnamed[standIn+1:]
+	}
+	return nil
 }
 
 // tryValueFile opens a value file with Pebble's own reader. It reports damage as a
