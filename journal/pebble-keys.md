@@ -51,3 +51,4 @@ four of them are what the store's reserve must hold at a start. Copying values w
 - A small store could not start on a full disk, since a start copies the log. The zeros ahead of the log had hidden that. Its reserve is now twice as large, and the log may use less of it.
 - A host said that its disk was full while this backend held tens of MiB of old logs and dropped entries, and had room again after a restart. On a disk that is running short, a sweep and its deletions now wait for nothing.
 - I took a value file's id for its name. Stock Pebble rewrites such files under new numbers, so after it had opened a folder we sometimes called that damaged. The test of stock Pebble failed once, by chance, and one now forces the rewrite.
+  Letting any later file stand in for a missing one hid real losses. The new number is now taken from `DebugString`, whose form Pebble does not promise.

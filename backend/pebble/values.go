@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -44,43 +42,37 @@ func (b *instance) valuePolicy() pebble.ValueSeparationPolicy {
 }
 
 // checkValueFiles makes sure that every value file in use exists, as Pebble does only for tables.
-//
-// Stock Pebble may have rewritten one under a higher number, and its interface does not say which. So a later
-// file that no table names may stand in for a missing one. If that is wrong, the damage is found when it is read.
 func (b *instance) checkValueFiles() error {
 	list, err := b.options.FS.List(b.files.dir)
 	if err != nil {
 		return err
 	}
-	levels, err := b.db.SSTables()
-	if err != nil {
-		return classify(err)
+	present := map[string]bool{}
+	for _, info := range list {
+		present[info.Name] = true
 	}
-	missing := map[uint64]bool{}
+	levels, err := b.db.SSTables()
 	for _, table := range slices.Concat(levels...) {
 		for _, number := range table.GetBlobReferenceFiles() {
-			missing[uint64(number)] = true
-		}
-	}
-	var unnamed []uint64
-	for _, info := range list {
-		digits, isValues := strings.CutSuffix(info.Name, valuesSuffix)
-		if number, err := strconv.ParseUint(digits, 10, 64); isValues && err == nil {
-			if !missing[number] {
-				unnamed = append(unnamed, number)
+			if name := fmt.Sprintf("%06d%s", uint64(number), valuesSuffix); !present[name] && !b.wasRewritten(uint64(number), present) {
+				return fmt.Errorf("%w: %s is missing", backend.ErrDamaged, name)
 			}
-			delete(missing, number)
 		}
 	}
-	slices.Sort(unnamed)
-	for _, number := range slices.Sorted(maps.Keys(missing)) {
-		standIn, _ := slices.BinarySearch(unnamed, number)
-		if standIn == len(unnamed) {
-			return fmt.Errorf("%w: %06d%s is missing", backend.ErrDamaged, number, valuesSuffix)
-		}
-		unnamed = unnamed[standIn+1:]
+	return classify(err)
+}
+
+// wasRewritten reports whether a value file is needed no more, or another that is present holds its contents. Only stock
+// Pebble rewrites one, and nothing but Pebble's description of its tree tells of that.
+func (b *instance) wasRewritten(id uint64, present map[string]bool) bool {
+	pin, err := b.db.NewIter(nil) // the description takes no hold on the tree, which a deletion may replace meanwhile
+	if err != nil {
+		return false
 	}
-	return nil
+	defer pin.Close()
+	_, rest, needed := strings.Cut(b.db.DebugString(), fmt.Sprintf("B%06d physical:{", id))
+	number, _, _ := strings.Cut(rest, " ")
+	return !needed || present[number+valuesSuffix]
 }
 
 // tryValueFile opens a value file with Pebble's own reader. It reports damage as a
