@@ -91,9 +91,6 @@ func EvictUnshared(fsys FS, dir string) error {
 	})
 }
 
-// Evict is [File.Evict] for the file with a name, if there is one.
-func Evict(fsys FS, path string) error { return withFile(fsys, path, File.Evict) }
-
 func eachFile(fsys FS, dir string, do func(File) error) error {
 	list, err := fsys.List(dir)
 	for i := 0; i < len(list) && err == nil; i++ {

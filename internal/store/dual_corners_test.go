@@ -54,6 +54,24 @@ func TestAKillInTheFirstStartAfterACleanStopAndARebootLeavesTheWayBackComplete(t
 	}
 }
 
+// wantRecordsAfterAReboot demands that the store opens with each term and last index that it has acknowledged.
+func (r *rig) wantRecordsAfterAReboot() {
+	r.t.Helper()
+	authority := r.Status().Authority
+	r.reboot()
+	s, err := Open(r.options)
+	if err != nil {
+		r.t.Fatalf("the authority is %s, and the store no longer opens: %v", authority, err)
+	}
+	r.Store = s
+	for _, replica := range r.Replicas() {
+		if want := r.replica(replica.Group); replica.Term != want.Term || replica.Last != want.Last {
+			r.t.Fatalf("the authority is %s, and has a %v replica with term %d and last index %d; it acknowledged %d and %d",
+				authority, replica.Standing, replica.Term, replica.Last, want.Term, want.Last)
+		}
+	}
+}
+
 // The device has dropped a write that holds only votes, so no entry is touched.
 func TestASwitchBackReadsTheVotesFromTheDevice(t *testing.T) {
 	r := newRig(t, 1, "flat", "pebble")
@@ -73,19 +91,7 @@ func TestASwitchBackReadsTheVotesFromTheDevice(t *testing.T) {
 	r.loseSector(r.current().mirror, lost)
 	r.must(r.Migrate("flat", ""))
 	r.workUntil("a verdict", func() bool { return r.Status().Authority == "flat" || r.Status().Stage == Failed })
-	authority := r.Status().Authority
-	r.reboot()
-	s, err := Open(r.options)
-	if err != nil {
-		t.Fatalf("the authority is %s, and the store no longer opens: %v", authority, err)
-	}
-	r.Store = s
-	for _, replica := range r.Replicas() {
-		if want := r.replica(replica.Group); replica.Term != want.Term || replica.Last != want.Last {
-			t.Fatalf("the authority is %s, and has a %v replica with term %d and last index %d; it acknowledged %d and %d",
-				authority, replica.Standing, replica.Term, replica.Last, want.Term, want.Last)
-		}
-	}
+	r.wantRecordsAfterAReboot()
 }
 
 // The switch is paused once Pebble has been reopened, so what follows is verified from its memtables.
@@ -107,19 +113,7 @@ func TestASwitchThatWasPausedReadsPebbleFromTheDevice(t *testing.T) {
 	r.must(r.mirror.sync())
 	r.loseSector(r.current().mirror, u.Entries[250].Data)
 	r.workUntil("a verdict", func() bool { return r.Status().Authority == "pebble" || r.Status().Stage == Failed })
-	authority := r.Status().Authority
-	r.reboot()
-	s, err := Open(r.options)
-	if err != nil {
-		t.Fatalf("the authority is %s, and the store no longer opens: %v", authority, err)
-	}
-	r.Store = s
-	for _, replica := range r.Replicas() {
-		if want := r.replica(replica.Group); replica.Term != want.Term || replica.Last != want.Last {
-			t.Fatalf("the authority is %s, and has a %v replica with term %d and last index %d; it acknowledged %d and %d",
-				authority, replica.Standing, replica.Term, replica.Last, want.Term, want.Last)
-		}
-	}
+	r.wantRecordsAfterAReboot()
 }
 
 // A later leader may bring back entries that were cut, as in figure 8 of the Raft paper.
