@@ -309,9 +309,6 @@ func (n *Node) Last() uint64 { return n.log.last }
 // HeardCommit returns the highest index that it has heard is committed, which its own log may not hold.
 func (n *Node) HeardCommit() uint64 { return max(n.commit, n.leaderCommit) }
 
-// Has reports whether the log has an entry, or begins just after it.
-func (n *Node) Has(at backend.Position) bool { return n.log.has(at) }
-
 // Changes returns how many entries after the snapshot change members, seats or levels. Each write of the replica's state repeats them.
 func (n *Node) Changes() int { return len(n.log.changes) }
 
