@@ -126,11 +126,9 @@ type Seat struct {
 }
 
 // Ticket is what a replica shows to be matched with its [Seat]: the last one that
-// named its boot, and that it knew to be committed. A stale replica's ticket means nothing.
+// named its boot, and that it knew to be committed; or the last when an operator vouched for it. A stale replica's ticket means nothing.
 type Ticket struct {
 	Began, Proof Position
-	// Vouched means that an operator has since said that the replica has forgotten nothing.
-	Vouched bool
 }
 
 // Role is a member's part in quorums.

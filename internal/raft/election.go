@@ -39,6 +39,7 @@ type campaign struct {
 	outdoes bool
 	// overlooked, unless 0, is the last candidate, which this blank replica has refused only for its store.
 	overlooked backend.HostID
+	quoted     quotedRecord
 	// replaced counts the leaders in a row that left work waiting: see grace.
 	replaced     int
 	workWaitedAt time.Duration
@@ -191,6 +192,9 @@ func (n *Node) canvass() {
 		if n.role != candidate {
 			m.Type, m.Term = MsgPreVote, n.term+1
 			m.Overdue = n.complains()
+			if seat := n.seat(p.host); seat != nil {
+				m.Ticket = backend.Ticket{Began: seat.Began, Proof: seat.Proof}
+			}
 		}
 		if n.role == follower {
 			m.Token = Rehearsal
@@ -236,6 +240,7 @@ func (n *Node) onPreVote(m *Message) {
 	if grant {
 		reply.Term = m.Term
 	}
+	n.noteRecord(m)
 	if n.overlooked = 0; n.mayBeOverlooked(m) {
 		n.overlooked = m.From
 	}

@@ -105,12 +105,12 @@ func (n *Node) observe(p *peer, m *Message) {
 		}
 		p.boot, p.supports, p.parked = m.Boot, m.Supports, false
 	}
-	// Within one boot these only rise, and replies may overtake each other.
-	p.claimed, p.pinned = max(p.claimed, m.Standing), p.pinned.Join(m.Pinned)
-	p.accepted = p.accepted || m.Accepted
-	if m.Ticket.Proof.Index > p.ticket.Proof.Index || (m.Ticket.Proof == p.ticket.Proof && m.Ticket.Vouched) {
-		p.ticket = m.Ticket
+	// Replies may overtake each other, and within one boot these only rise. A vouching alone
+	// can move a ticket back, to suit another candidate, so a candidate believes the latest reply.
+	if m.Standing > p.claimed || m.Standing == p.claimed && (n.role != leader || isLater(m.Ticket.Proof, p.ticket.Proof)) {
+		p.claimed, p.ticket = m.Standing, m.Ticket
 	}
+	p.pinned, p.accepted = p.pinned.Join(m.Pinned), p.accepted || m.Accepted
 	n.judgePeer(p)
 	p.prod = p.prod || (p.mode != streaming && !n.answers(p))
 	p.fitness, p.credit = m.Fitness, int(m.Credit)

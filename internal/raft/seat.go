@@ -1,7 +1,9 @@
 package raft
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/field"
@@ -33,19 +35,55 @@ func (n *Node) judge(host backend.HostID, claimed backend.Standing, ticket backe
 	switch seat := n.seat(host); {
 	case seat == nil || seat.Began != ticket.Began:
 		return backend.Stale
-	case seat.Proof != ticket.Proof && !ticket.Vouched:
+	case seat.Proof != ticket.Proof:
 		return min(claimed, backend.Unproven)
 	}
 	return claimed
 }
 
-// Standing returns this replica's durable standing, as its own log judges it. A replica that
-// the log has removed has no seat, and counts in no quorum, but may still have to lead.
+// Standing returns this replica's durable standing, as the newest log that it knows of judges it. A replica
+// that the log has removed has no seat, and counts in no quorum, but may still have to lead.
 func (n *Node) Standing() backend.Standing {
 	if _, member := n.members.Find(n.host.ID); !member {
 		return n.standing
 	}
-	return n.judge(n.host.ID, n.standing, n.ticket)
+	standing := n.judge(n.host.ID, n.standing, n.ticket)
+	if n.latestProof() != n.ticket.Proof {
+		return min(standing, backend.Unproven)
+	}
+	return standing
+}
+
+// quotedRecord is this host's record in a candidate's log, as a pre-vote has quoted it.
+type quotedRecord struct {
+	backend.Ticket
+	last backend.Position // of that log
+	at   time.Duration
+}
+
+// noteRecord keeps the record from the newest log that still asks for this replica's vote.
+func (n *Node) noteRecord(m *Message) {
+	last := backend.Position{Index: m.Index, Term: m.LogTerm}
+	if !isLater(n.quoted.last, last) || n.host.Elapsed(Timeout, n.quoted.at) {
+		n.quoted = quotedRecord{m.Ticket, last, n.host.Now}
+	}
+}
+
+// latestProof returns the last Rejoin for this replica's seat, in the newest log that it knows of.
+func (n *Node) latestProof() backend.Position {
+	seat, began := n.seat(n.host.ID), n.saveTicket.Began
+	switch q := &n.quoted; {
+	case q.Began == began && isLater(q.last, n.log.lastPosition()) && !n.host.Elapsed(Timeout, q.at):
+		return q.Proof
+	case seat != nil && seat.Began == began:
+		return seat.Proof
+	}
+	return n.saveTicket.Proof
+}
+
+// isLater orders the positions of entries, and so the logs that end in them.
+func isLater(a, b backend.Position) bool {
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index)) > 0
 }
 
 // seat returns a host's record, or nil if it has none.
@@ -73,9 +111,7 @@ func (n *Node) seatPeers() {
 	for i := range n.peers {
 		p := &n.peers[i]
 		seat, keeps := n.seat(p.host), p.standing != backend.Stale
-		// An operator's word covers only the past, so a Rejoin replaces it as soon as possible.
-		due := p.standing != backend.Proven || p.ticket.Vouched
-		if !due || p.boot == 0 || p.mode != streaming || p.parked || awaitsTicket(seat, p.boot, p.ticket) {
+		if p.standing == backend.Proven || p.boot == 0 || p.mode != streaming || p.parked || awaitsTicket(seat, p.boot, p.ticket) {
 			continue
 		}
 		// A new seat ends the old one at once, so it waits for a quorum that could commit it.
@@ -94,7 +130,7 @@ func (n *Node) IsOtherBoot(host backend.HostID, boot uint64) bool {
 
 // awaitsTicket reports whether a record was made for a boot that has yet to take it as its ticket.
 func awaitsTicket(seat *backend.Seat, boot uint64, ticket backend.Ticket) bool {
-	return seat != nil && seat.Boot == boot && seat.Proof != ticket.Proof
+	return seat != nil && seat.Boot == boot && isLater(seat.Proof, ticket.Proof)
 }
 
 // takeTicket makes this replica proven once its own record is committed and synced.
@@ -110,12 +146,18 @@ func (n *Node) prove(ticket backend.Ticket) {
 	n.stateChanged()
 }
 
-// Vouch takes the operator's word that this replica has forgotten nothing. It cannot give a seat back.
+// Vouch takes the operator's word that this replica has forgotten nothing, and that no copy of its store has
+// run without it. Every Rejoin for its seat so far was then for a boot of its own, so it takes the latest as
+// its proof. A copy that starts later gets another, which that word does not cover. It cannot give a seat back.
 func (n *Node) Vouch() {
-	if ticket := n.saveTicket; n.standing != backend.Stale {
-		ticket.Vouched = true
-		n.prove(ticket)
+	if n.standing == backend.Stale {
+		return
 	}
+	proof := n.latestProof()
+	if proof.Term > n.term {
+		n.enterTerm(proof.Term) // every Rejoin that it can be given from now on is then later than this one
+	}
+	n.prove(backend.Ticket{Began: n.saveTicket.Began, Proof: proof})
 }
 
 // acceptedMajority reports whether a majority of some members' voters has accepted seats, without counting one host.

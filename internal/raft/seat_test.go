@@ -38,16 +38,15 @@ func TestAReplicaIsJudgedByItsSeatAndItsProof(t *testing.T) {
 		ticket backend.Ticket
 		atMost backend.Standing
 	}{
-		"the ticket on record":         {backend.Ticket{Began: began, Proof: proof}, backend.Proven},
-		"an older proof":               {backend.Ticket{Began: began, Proof: began}, backend.Unproven},
-		"a newer proof":                {backend.Ticket{Began: began, Proof: backend.Position{Index: 10, Term: 3}}, backend.Unproven},
-		"a proof of another term":      {backend.Ticket{Began: began, Proof: backend.Position{Index: 9, Term: 2}}, backend.Unproven},
-		"an older proof, vouched for":  {backend.Ticket{Began: began, Proof: began, Vouched: true}, backend.Proven},
-		"an older seat":                {firstTicket, backend.Stale},
-		"an older seat, vouched for":   {backend.Ticket{Began: firstPosition, Proof: proof, Vouched: true}, backend.Stale},
-		"a newer seat":                 {backend.Ticket{Began: proof, Proof: proof}, backend.Stale},
-		"a seat given in another term": {backend.Ticket{Began: backend.Position{Index: 5, Term: 1}, Proof: proof}, backend.Stale},
-		"no ticket":                    {backend.Ticket{}, backend.Stale},
+		"the ticket on record":          {backend.Ticket{Began: began, Proof: proof}, backend.Proven},
+		"an older proof":                {backend.Ticket{Began: began, Proof: began}, backend.Unproven},
+		"a newer proof":                 {backend.Ticket{Began: began, Proof: backend.Position{Index: 10, Term: 3}}, backend.Unproven},
+		"a proof of another term":       {backend.Ticket{Began: began, Proof: backend.Position{Index: 9, Term: 2}}, backend.Unproven},
+		"an older seat":                 {firstTicket, backend.Stale},
+		"an older seat, with the proof": {backend.Ticket{Began: firstPosition, Proof: proof}, backend.Stale},
+		"a newer seat":                  {backend.Ticket{Began: proof, Proof: proof}, backend.Stale},
+		"a seat given in another term":  {backend.Ticket{Began: backend.Position{Index: 5, Term: 1}, Proof: proof}, backend.Stale},
+		"no ticket":                     {backend.Ticket{}, backend.Stale},
 	} {
 		for claimed := range backend.Proven + 1 {
 			if got := n.judge(1, claimed, tc.ticket); got != min(claimed, tc.atMost) || n.judge(2, claimed, tc.ticket) != backend.Stale {
@@ -220,7 +219,7 @@ func TestNoRejoinIsAppendedForAReplicaThatCannotTakeItYet(t *testing.T) {
 	w.expect(w.at(1).peer(2).boot == w.at(2).boot && w.entriesOf(1, backend.EntryRejoin) == 0, "the old store keeps the seat while the new one has nothing")
 }
 
-func TestAVouchingIsDurableAndLastsUntilTheRejoinThatItBrings(t *testing.T) {
+func TestAVouchingIsDurableAndNeedsNoRejoin(t *testing.T) {
 	w := founded(t, 3)
 	w.only()
 	w.restore(2, w.at(2).disk)
@@ -232,15 +231,71 @@ func TestAVouchingIsDurableAndLastsUntilTheRejoinThatItBrings(t *testing.T) {
 	n.stalled = false
 	w.settle()
 	w.restart(2)
-	w.expect(n.Standing() == backend.Proven && n.ticket.Vouched, "it outlasts a restart")
-
+	w.expect(n.Standing() == backend.Proven, "it outlasts a restart")
 	w.heal()
-	for rejoins := 1; rejoins <= 2; rejoins++ { // the second time, the record names this very boot
-		w.beat(1)
-		w.expect(w.entriesOf(1, backend.EntryRejoin) == rejoins && !n.disk.Ticket.Vouched && !w.at(1).peer(2).ticket.Vouched, "one Rejoin ends it")
-		w.expect(n.ticket.Began == firstPosition && n.Standing() == backend.Proven, "the seat is kept")
-		n.Vouch()
+	w.beat(1)
+	w.expect(w.entriesOf(1, backend.EntryRejoin) == 0 && w.at(1).peer(2).standing == backend.Proven, "the leader counts it as it is")
+}
+
+func TestAVouchingDoesNotCoverACopyThatStartsAfterIt(t *testing.T) {
+	w := founded(t, 3)
+	copied := w.at(2).disk.clone()
+	w.at(2).Vouch()
+	w.settle()
+	original := w.at(2).disk.clone()
+	w.restore(2, copied)
+	w.beat(1)
+	w.only(1, 2)
+	w.expect(w.propose(1, "x") == w.at(1).commit, "the copy has rejoined, and commits a write")
+	w.only()
+	delete(w.members, 2)
+	w.startOn(2, original)
+	w.expect(!w.serves(2, 3), "the original lacks that write, and makes no quorum with a voter that lacks it too")
+}
+
+// missedRejoin returns a group that has lost all its marks. Only the given hosts have a Rejoin for an earlier boot of host 2.
+func missedRejoin(t *testing.T, holders ...id) *world {
+	w := founded(t, 3)
+	w.only(1, 2)
+	w.alsoHold(MsgAppendReply)
+	w.restore(2, w.at(2).disk)
+	w.hold = func(m *Message) bool {
+		return m.Type == MsgAppend && len(m.Entries) > 0 && !slices.Contains(holders, m.To)
 	}
+	w.beat(1)
+	w.only()
+	for host := id(1); host <= 3; host++ {
+		w.restore(host, w.at(host).disk)
+	}
+	w.expect(w.at(1).seat(2).Proof != w.at(2).seat(2).Proof, "host 2 lacks its Rejoin")
+	return w
+}
+
+func TestVouchingCoversARejoinThatOnlyACandidateHas(t *testing.T) {
+	w := missedRejoin(t, 3)
+	w.expect(!w.serves(2, 3), "two unproven voters wait")
+	w.at(2).Vouch()
+	w.at(3).Vouch()
+	w.expect(w.serves(2, 3), "one vouching each is enough")
+}
+
+func TestAReplicaThatWasVouchedForTooSoonSaysThatItIsUnproven(t *testing.T) {
+	w := missedRejoin(t, 3)
+	w.at(2).Vouch()
+	w.at(3).Vouch()
+	w.expect(!w.serves(2, 3) && w.at(2).Standing() == backend.Unproven, "it had not heard of the record")
+	w.at(2).Vouch()
+	w.expect(w.serves(2, 3), "a second vouching covers it")
+}
+
+func TestAVouchingThatSuitedACandidateWhichIsGoneCanBeRepeated(t *testing.T) {
+	w := missedRejoin(t)
+	w.expect(!w.serves(1, 2), "two unproven voters wait")
+	w.at(2).Vouch()
+	w.at(3).Vouch()
+	w.expect(!w.serves(2, 3) && w.at(2).Standing() == backend.Unproven, "no log that is left has the record that it took")
+	w.at(2).Vouch()
+	w.expect(w.serves(2, 3), "a second vouching takes theirs")
 }
 
 func TestVouchingCoversARejoinThatWasNeverTaken(t *testing.T) {
@@ -301,10 +356,10 @@ func TestALeaderAcceptsItsOwnSeat(t *testing.T) {
 	w.expect(w.at(3).seat(2).Accepted, "it is on record")
 }
 
-func TestARestingLeaderNoticesAnAcceptanceOrAVouching(t *testing.T) {
+func TestARestingLeaderNoticesAnAcceptanceOrANewTicket(t *testing.T) {
 	for name, act := range map[string]func(*world){
 		"an acceptance": func(w *world) { w.accept(2) },
-		"a vouching":    func(w *world) { w.at(2).ticket.Vouched = true },
+		"another proof": func(w *world) { w.at(2).ticket.Proof.Index++ },
 	} {
 		w := founded(t, 3)
 		w.refill(2)
@@ -525,7 +580,7 @@ func TestAReplyThatWasOvertakenTakesBackNoVouching(t *testing.T) {
 	w.settle()
 	w.only()
 	w.deliver(early)
-	w.expect(w.at(1).seat(2).Proof != w.at(2).ticket.Proof && w.at(1).peer(2).standing == backend.Proven, "it counts in full, with its old proof")
+	w.expect(early.Standing == backend.Unproven && w.at(1).peer(2).standing == backend.Proven, "it counts in full")
 }
 
 func TestARejoinIsNotTakenForCommittedOnTheWordOfALeaderThatMayLackIt(t *testing.T) {
@@ -559,11 +614,11 @@ func TestALateReplyOfABootThatHasEndedGetsNoRejoin(t *testing.T) {
 	w.propose(1, "x")
 	late := w.heldOf(MsgAppendReply)
 	w.heal()
-	w.restart(2)
+	w.restore(2, w.at(2).disk)
 	w.at(2).Vouch()
 	w.pass(time.Second)
 	last := w.at(1).log.last
-	w.expect(len(late) > 0 && w.at(2).ticket.Proof.Index == last, "the new boot has rejoined")
+	w.expect(len(late) > 0 && w.at(1).peer(2).standing == backend.Proven, "the new boot counts")
 	w.deliver(late...)
 	w.pass(5 * time.Second)
 	w.expect(w.at(1).log.last == last && w.propose(1, "y") == w.at(1).commit, "the group goes on as it was")

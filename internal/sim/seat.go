@@ -106,9 +106,7 @@ func (h *host) checkTicket(g *group, before, after *backend.Replica) {
 	}
 	record := g.entries[ticket.Proof]
 	switch {
-	case ticket.Vouched && !p.vouched:
-		w.fail("host %d says in group %d that it was vouched for, and was not since it started", h.id, g.id)
-	case ticket.Vouched && before.Standing != backend.Stale && ticket.Began == before.Ticket.Began && ticket.Proof == before.Ticket.Proof:
+	case p.vouched && before.Standing != backend.Stale && ticket.Began == before.Ticket.Began && record != nil && record.seat(h.id).Proof == ticket.Proof:
 	case record == nil || record.committedIn == 0 || record.seat(h.id).holder != p || record.seat(h.id).Began != ticket.Began:
 		w.fail("host %d is proven in group %d, with no Rejoin committed since it started", h.id, g.id)
 	case before.Standing != backend.Stale && ticket.Began != before.Ticket.Began && after.Incarnation == before.Incarnation:

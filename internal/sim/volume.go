@@ -175,8 +175,7 @@ func (h *host) newDouble() *host {
 
 // isVouchedFor reports whether the operator's word for the host's store may still be in force. A copy that ran now would make that untrue.
 func (h *host) isVouchedFor() bool {
-	stored := slices.ContainsFunc(h.world.groups, func(g *group) bool { return h.stored[g.id].Ticket.Vouched })
-	return stored || len(h.doubtful) > 0 || (h.running != nil && h.running.vouched)
+	return len(h.doubtful) > 0 || (h.running != nil && h.running.vouched)
 }
 
 // dismissDouble stops the host's second machine, if it has one, for good.
