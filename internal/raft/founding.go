@@ -130,10 +130,12 @@ func (n *Node) ServingLeader() backend.HostID {
 	return n.leader
 }
 
-// LeaveFounding keeps a blank replica from taking the first entry of its founding, which may
-// still be on its way. Once PromiseSynced, it stays blank unless another replica has that entry.
-func (n *Node) LeaveFounding() {
-	if n.term <= firstPosition.Term {
-		n.enterTerm(firstPosition.Term + 1)
+// LeaveFounding moves a blank replica to a term after the first, and no lower than fence, in which it has not voted.
+// Once PromiseSynced, it takes no entry that is still on its way from the proposer, or from a leader of an earlier term.
+func (n *Node) LeaveFounding(fence uint64) {
+	if fence = max(fence, firstPosition.Term+1); n.term < fence {
+		n.enterTerm(fence)
+	} else if n.vote != 0 {
+		n.enterTerm(n.term + 1)
 	}
 }

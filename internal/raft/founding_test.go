@@ -127,7 +127,7 @@ func TestAFoundingThatHasItsFirstEntryDoesNotFail(t *testing.T) {
 
 func TestAProposerThatHasLeftTheFirstTermDoesNotLead(t *testing.T) {
 	w := proposed(t, 3, backend.FirstLevel)
-	w.at(1).LeaveFounding()
+	w.at(1).LeaveFounding(0)
 	w.found()
 	w.expect(!w.at(1).Leads() && w.at(1).FoundingFailed(), "it leads no term without an election")
 }
@@ -136,7 +136,7 @@ func TestAFounderThatLeavesAFoundingDeposesItsProposer(t *testing.T) {
 	w := proposed(t, 3, backend.FirstLevel)
 	w.only(1, 2)
 	w.found()
-	w.at(2).LeaveFounding()
+	w.at(2).LeaveFounding(0)
 	w.heal()
 	w.beat(1)
 	w.expect(w.at(1).FoundingFailed() && w.at(1).log.last == 1, "the founding has failed")
@@ -146,14 +146,14 @@ func TestAFounderThatHasLeftAFoundingTakesNoEntryOfIt(t *testing.T) {
 	w, firstEntry := blank(t)
 	n := w.at(2)
 	n.stalled = true
-	n.LeaveFounding()
+	n.LeaveFounding(0)
 	w.settle()
 	w.expect(!n.PromiseSynced(), "its promise waits for the disk")
 	n.stalled = false
 	w.settle()
 	w.restart(2)
 	w.deliver(firstEntry...)
-	n.LeaveFounding()
+	n.LeaveFounding(0)
 	w.expect(n.Blank() && n.term == 2, "it stays blank, and leaves only once")
 }
 

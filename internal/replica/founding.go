@@ -19,7 +19,9 @@ import (
 // has an entry, it makes the group's first snapshot, and package raft does the rest.
 //
 // An attempt that was cut off leaves blank replicas behind. Those may also belong to a group that
-// is at work, and has only just begun. So they are deleted only after every host has said that it has no entry.
+// is at work, and has only just begun. So they are deleted only after every host has said that it has no entry,
+// in two rounds of equal answers. A leader that has lost its disk may have had the first entry, which may still be on
+// its way. But it was gone by the end of the first round, and the second finds every replica past its term.
 //
 // A proposal is not stored, so a restart never founds a group by itself: a disk that was restored to that stage would.
 
@@ -47,8 +49,9 @@ type proposer struct {
 	done   []func(error)
 	// offered numbers the first states that callers have given. proposed is the one that was last used.
 	offered, proposed int
-	// blanks has the boot of the last blank replica that each host has told of, in any attempt.
-	blanks map[backend.HostID]uint64
+	// blanks has what the blank replicas said when all hosts had last answered. fence is the highest of their terms.
+	blanks map[backend.HostID]blankReplica
+	fence  uint64
 
 	// The rest is of one attempt. Its incarnation also tells its answers from any others.
 	incarnation backend.Incarnation
@@ -59,6 +62,9 @@ type proposer struct {
 	replica *replica
 	led     bool
 }
+
+// blankReplica is what a blank replica says of itself.
+type blankReplica struct{ boot, term uint64 }
 
 // Create founds a group, and calls done once that has committed its first entry, or cannot be founded.
 // A call that differs from one that is under way replaces it, unless it is too late for that.
@@ -79,7 +85,7 @@ func (s *Shard) Create(f Founding, done func(error)) {
 	default:
 		p.end(fmt.Errorf("a later call has described group %d otherwise: %w", f.Group, ErrInvalid))
 	}
-	p := &proposer{Founding: f, shard: s, blanks: map[backend.HostID]uint64{}, asked: asked}
+	p := &proposer{Founding: f, shard: s, asked: asked}
 	p.client.Wake = p.advance
 	p.join(f.Snapshot, done)
 	s.proposers[f.Group] = p
@@ -163,7 +169,10 @@ func (p *proposer) ask() {
 		if p.replica != nil || p.ended() || (answered && answer.Token == 0) {
 			continue
 		}
-		question := raft.Message{Type: raft.MsgFound, From: s.host.ID, To: host, Group: p.Group, Incarnation: p.incarnation, Kind: p.Kind, Supports: p.Level}
+		question := raft.Message{
+			Type: raft.MsgFound, From: s.host.ID, To: host, Group: p.Group, Incarnation: p.incarnation,
+			Kind: p.Kind, Supports: p.Level, LogTerm: p.fence,
+		}
 		if len(p.answers) == len(p.asked) {
 			// A founder that is on the disk beneath its volume says "absent" whatever the volume holds.
 			if hosts := p.unaccepted(); len(hosts) > 0 {
@@ -216,9 +225,9 @@ func (s *Shard) answerProposer(m *raft.Message) (answer raft.Message, ok bool) {
 		r.remove(0)
 		return answer, false
 	}
-	r.node.LeaveFounding()
+	r.node.LeaveFounding(m.LogTerm)
 	s.touch(r)
-	answer.Token = r.boot
+	answer.Token, answer.LogTerm = r.boot, r.node.Term()
 	return answer, r.node.PromiseSynced()
 }
 
@@ -243,12 +252,23 @@ func (p *proposer) note(answer *raft.Message) {
 		p.end(fmt.Errorf("group %d, which host %d knows: %w", p.Group, answer.From, ErrExists))
 	case slices.Contains(p.Founders, answer.From) && !answer.Supports.Covers(p.Level):
 		p.end(fmt.Errorf("host %d cannot run kind %q at level %v: %w", answer.From, p.Kind, p.Level, ErrInvalid))
-	case answer.Token != 0 && answer.Token != p.blanks[answer.From]:
-		// Another process with this host's id may have founded the group since the others answered, so they are asked again.
-		p.blanks[answer.From] = answer.Token
-		p.startAttempt()
 	default:
-		p.answers[answer.From] = *answer
+		if p.answers[answer.From] = *answer; len(p.answers) == len(p.asked) {
+			p.compareRounds()
+		}
+	}
+}
+
+// compareRounds has everyone asked again, unless no replica is left or all have said the same as last time.
+func (p *proposer) compareRounds() {
+	blanks, earlier := map[backend.HostID]blankReplica{}, p.blanks
+	for host, answer := range p.answers {
+		if answer.Token != 0 {
+			blanks[host], p.fence = blankReplica{answer.Token, answer.LogTerm}, max(p.fence, answer.LogTerm)
+		}
+	}
+	if p.blanks = blanks; len(blanks) > 0 && !maps.Equal(blanks, earlier) {
+		p.startAttempt()
 	}
 }
 

@@ -43,7 +43,7 @@ func (r *replica) receiveFromOtherHistory(m *raft.Message) {
 		r.setAside()
 		return
 	case r.node.Blank() && r.node.Leads(): // a founder is held by an earlier attempt, so the next must ask it to let go
-		r.node.LeaveFounding()
+		r.node.LeaveFounding(0)
 		r.shard.touch(r)
 	default:
 		r.meetStranger(m.From)
