@@ -130,12 +130,18 @@ func (n *Node) ServingLeader() backend.HostID {
 	return n.leader
 }
 
-// LeaveFounding moves a blank replica to a term after the first, and no lower than fence, in which it has not voted.
-// Once PromiseSynced, it takes no entry that is still on its way from the proposer, or from a leader of an earlier term.
+// LeaveFounding moves a blank replica to a term after the first, and no lower than fence. Once
+// PromiseSynced, it takes no entry that is still on its way from the proposer, or from a leader of an earlier term.
 func (n *Node) LeaveFounding(fence uint64) {
 	if fence = max(fence, firstPosition.Term+1); n.term < fence {
 		n.enterTerm(fence)
-	} else if n.vote != 0 {
-		n.enterTerm(n.term + 1)
 	}
+}
+
+// FirstOpenTerm returns the lowest term for which this replica has helped to elect nobody, and still could.
+func (n *Node) FirstOpenTerm() uint64 {
+	if n.vote != 0 {
+		return n.term + 1
+	}
+	return n.term
 }

@@ -105,9 +105,8 @@ func (n *Node) observe(p *peer, m *Message) {
 		}
 		p.boot, p.supports, p.parked = m.Boot, m.Supports, false
 	}
-	// Replies may overtake each other, and within one boot these only rise. A vouching alone
-	// can move a ticket back, to suit another candidate, so a candidate believes the latest reply.
-	if m.Standing > p.claimed || m.Standing == p.claimed && (n.role != leader || isLater(m.Ticket.Proof, p.ticket.Proof)) {
+	// Replies may overtake each other, and within one boot these only rise. But a vouching may move a ticket back.
+	if m.Standing >= p.claimed {
 		p.claimed, p.ticket = m.Standing, m.Ticket
 	}
 	p.pinned, p.accepted = p.pinned.Join(m.Pinned), p.accepted || m.Accepted

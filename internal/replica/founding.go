@@ -227,7 +227,7 @@ func (s *Shard) answerProposer(m *raft.Message) (answer raft.Message, ok bool) {
 	}
 	r.node.LeaveFounding(m.LogTerm)
 	s.touch(r)
-	answer.Token, answer.LogTerm = r.boot, r.node.Term()
+	answer.Token, answer.LogTerm = r.boot, r.node.FirstOpenTerm()
 	return answer, r.node.PromiseSynced()
 }
 
@@ -253,7 +253,7 @@ func (p *proposer) note(answer *raft.Message) {
 	case slices.Contains(p.Founders, answer.From) && !answer.Supports.Covers(p.Level):
 		p.end(fmt.Errorf("host %d cannot run kind %q at level %v: %w", answer.From, p.Kind, p.Level, ErrInvalid))
 	default:
-		if p.answers[answer.From] = *answer; len(p.answers) == len(p.asked) {
+		if p.answers[answer.From] = *answer; len(p.answers) == len(p.asked) && len(p.unaccepted()) == 0 {
 			p.compareRounds()
 		}
 	}

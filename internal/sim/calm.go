@@ -107,7 +107,8 @@ func (h *host) upgrade() (restarting bool) {
 // neededToVouch reports whether the host has an unproven replica in a group that pays the known price.
 func (h *host) neededToVouch() bool {
 	return slices.ContainsFunc(h.world.groups, func(g *group) bool {
-		return h.stored[g.id].Standing == backend.Unproven && h.honest() && g.paysThePrice()
+		st, _ := h.running.shard.Status(g.id)
+		return st.Standing == status.Unproven && h.honest() && g.paysThePrice()
 	})
 }
 
@@ -153,6 +154,8 @@ func (h *host) standing(g *group) backend.Standing {
 	if h.running != nil {
 		if st, err := h.running.shard.Status(g.id); err != nil || st.Stopped != "" {
 			return backend.Stale
+		} else if st.Standing == status.Unproven {
+			return min(h.stored[g.id].Standing, backend.Unproven)
 		}
 	}
 	return h.stored[g.id].Standing

@@ -98,6 +98,12 @@ func (e *entry) hasSeats(seats []backend.Seat) bool {
 	return len(seats) == len(e.seats) && !slices.ContainsFunc(seats, func(s backend.Seat) bool { return e.seat(s.Host).Seat != s })
 }
 
+// heldTicket is one that a replica has had on its disk. It goes on showing it until it learns that the next is synced.
+type heldTicket struct {
+	group *group
+	backend.Ticket
+}
+
 // checkTicket allows a replica to count for more only by a committed record that names this very process, or on the operator's word.
 func (h *host) checkTicket(g *group, before, after *backend.Replica) {
 	w, p, ticket := h.world, h.running, after.Ticket
@@ -107,6 +113,7 @@ func (h *host) checkTicket(g *group, before, after *backend.Replica) {
 	record := g.entries[ticket.Proof]
 	switch {
 	case p.vouched && before.Standing != backend.Stale && ticket.Began == before.Ticket.Began && record != nil && record.seat(h.id).Proof == ticket.Proof:
+		p.givenUp = append(p.givenUp, heldTicket{g, before.Ticket})
 	case record == nil || record.committedIn == 0 || record.seat(h.id).holder != p || record.seat(h.id).Began != ticket.Began:
 		w.fail("host %d is proven in group %d, with no Rejoin committed since it started", h.id, g.id)
 	case before.Standing != backend.Stale && ticket.Began != before.Ticket.Began && after.Incarnation == before.Incarnation:
