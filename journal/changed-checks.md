@@ -251,7 +251,7 @@ Six checks of `spec/seats` failed against the rules as built. Someone who wrote 
 |---|---|---|
 | A byte copy starts after a vouching, and a write is lost. | **Yes.** Another position is "at most unproven, unless vouched for *since*", and here the vouching came first. It was true when given, and only one voter has copies. | **Still fails.** The schedule stays in one term and one boot of the original, so ending a vouching with either does nothing. |
 | Two founders change disks, and two incarnations commit. | **Not as written:** it destroys a majority of the disks and accepts their successors, and P1 covers "any minority". **Yes** for disks that are not accepted: "any number of earlier stores may return, even together". | That version failed too, in two ways, and **is mended**: `ELECTS_UNACCEPTED` and `KEEPS_BOOT` are the old rules. |
-| One founder loses its disk while `Create` is repeated, and the founding cannot finish. | **Yes.** A host with an empty disk "still catches up by itself" while a majority stays on accepted stores. | **Still fails.** A dead leader's first entry reaches one blank replica after it has answered, and the other is deleted. |
+| One founder loses its disk while `Create` is repeated, and the founding cannot finish. | **Yes.** A host with an empty disk "still catches up by itself" while a majority stays on accepted stores. | A dead leader's first entry reached one blank replica after it had answered, and the other was deleted. It **is mended** by [two equal rounds](founding.md#a-leader-that-loses-its-disk). |
 | `Recover` is exact around a change of members. | **In part.** It "refuses while a majority of voters that may vote answers". That forbids the schedule that was listed. It also *demands* refusals that `exact` calls wrong, so no rule passes both. | The promised part **is mended**, and is the check `strict`, which also found 240 of 20,000 random schedules. It leaves out a membership that is uncommitted, and that the survivor's newer log lacks. I do not take those for the group's voters; hearing a leader still stops such a recovery. |
 | A vouching is needed, though no mark was lost. | **Yes**, but **the model was wrong.** Both schedules append a Rejoin on a late reply of a boot that has ended. The engine first probes that boot at the end of its log. | With `probes` the same seeds hold, and a million more. `TestALateReplyOfABootThatHasEndedGetsNoRejoin` ties that to the engine. Safety is still checked without it. |
 | A learner's newer log blocks an election. | **Yes.** P5: with one replica down, "writes continue". One host down is enough, and the pause has no end. | **Mended:** such a learner campaigns, and hands over. The check is unchanged. |

@@ -25,9 +25,31 @@ proven, and a replica without an entry never campaigns.
 - **Believing any founder's "absent".** One that runs on the disk beneath its volume says that whatever the volume holds, and proven blank replicas were deleted on its word. In the simulator about one seed in 500 was stuck
   for good. They are now deleted only if every founder answers from an accepted store.
 - **Keeping an "absent" for ever.** A second process with the proposer's id founded the group meanwhile, and the first then deleted a founder that lagged, so a committed group was stuck (seed 14450 at 92ee1a1).
-  The first "blank" from each replica now starts a new attempt, in which all are asked again.
+  All are now asked again before a blank replica is deleted: see below.
 - **Restoring the proposer's files once the first entry was appended.** A power loss before its sync left a blank replica beside files that had been replaced, and a count of 1000 was founded again as 0. A state machine now waits for that sync.
 - **Joining a second call to the first** if kind, level and founders were equal. The group began with the first call's state, and the second reported success. A call that may differ now replaces an attempt that has no entry.
+
+## A leader that loses its disk
+One founder takes the first entry, is elected, and loses its disk. `Create` is repeated, and all say that they have no entry. The dead leader's append then reaches one blank replica, and the other is deleted.
+The first can never be elected, and answers "exists" for ever. Moving a blank replica past term 1, as we did, stops only the proposer's own append.
+
+So the question carries a **fence**, the highest term that a blank replica has shown in a complete round. A blank replica enters that term, and shows the first term in which it could still vote.
+Blank replicas are deleted only after **two rounds with the same boots and terms**, answered by accepted stores. A leader whose disk is lost was dead when the first of them ended. One of its voters
+survives, and shows a higher term in the second. Equal rounds have every replica at the fence, so all are past the dead leader's term.
+
+[The model](../spec/README.md#seats-founding) got terms and votes for this, and refutes each simpler rule:
+
+| the rule | what defeats it | variant |
+|---|---|---|
+| One round; or a new round for each replica's first "blank", as before | The election falls between two answers. | `KEEPS_ANSWERS`, `FIRST_BLANK` |
+| Two rounds with the same boots | The second shows the vote, but the others have not been moved. | `IGNORES_TERMS` |
+| The fence stays at term 2 | The replica that did not vote stays in a term that takes the entry. | `FENCE_STAYS` |
+| A replica shows its term, voted or not | The leader's term is the fence itself. | `HIDES_VOTE` |
+| A store that is not accepted may answer the first round | The host's volume returns between the rounds, leads, and is lost. | `COUNTS_UNACCEPTED` |
+| A second round in which all show the fence | With five founders, one that was blank takes a dead leader's entry, leads, and is lost too. It passes every search with three. | `IGNORES_BOOTS` |
+
+We first had a replica *leave* a term in which it had voted, at every question. That is as safe, but in the simulator it deposed a slow first leader for ever.
+The model's random schedules missed the old rule's fault in 300,000 tries, with three founders or five. Schedules that lose only elected disks find it in one of about 4,000.
 
 ## Recovery
 It asks every member for a whole election timeout, and refuses if a majority could vote or anyone hears a leader. We first took a peer with a newer log at its word, and counted it. The model showed

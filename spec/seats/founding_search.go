@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"hash/maphash"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -12,13 +14,16 @@ func runFounding(words []string) (outcome, error) {
 	var m foundingModel
 	var walks int
 	err := parse(words, map[string]*bool{
-		"late": &m.late, "return": &m.oldDisksRun, "unaccepted": &m.unaccepted, "alone": &m.alone, "heal": &m.heal, "always": &m.always,
+		"late": &m.late, "return": &m.oldDisksRun, "unaccepted": &m.unaccepted, "alone": &m.alone, "accepts": &m.accepts, "heal": &m.heal, "always": &m.always,
 		"KEEPS_ANSWERS": &m.keepsAnswers, "KEEPS_BOOT": &m.keepsBoot, "NO_TOKEN": &m.noToken, "NO_FENCE": &m.noFence, "DELETE_AT_ONCE": &m.deleteAtOnce, "DELETE_UNCHECKED": &m.deleteUnchecked,
 		"DELETE_UNACCEPTED": &m.deleteUnaccepted, "ANY_BOOT": &m.anyBoot, "MAJORITY_SHOWN": &m.majorityShown,
 		"ELECTS_UNACCEPTED": &m.electsUnaccepted, "BLANK_CAMPAIGNS": &m.blankCampaigns, "STALE_TAKES_ENTRY": &m.staleTakesEntry,
 		"YIELDS_TO_ANYONE": &m.yieldsToAnyone, "NEVER_YIELDS": &m.neverYields,
-	}, map[string]any{"founders": &m.founders, "attempts": &m.attempts, "crashes": &m.crashes, "disks": &m.newDisks, "walks": &walks},
-		func() { m.attempts, m.crashes, m.late = maxAttempts-1, 6, true })
+		"FENCE_STAYS": &m.fenceStays, "HIDES_VOTE": &m.hidesVote, "IGNORES_TERMS": &m.ignoresTerms, "IGNORES_BOOTS": &m.ignoresBoots, "FIRST_BLANK": &m.firstBlank,
+		"COUNTS_UNACCEPTED": &m.countsUnaccepted,
+	}, map[string]any{"founders": &m.founders, "attempts": &m.attempts, "crashes": &m.crashes, "disks": &m.newDisks, "campaigns": &m.campaigns, "walks": &walks},
+		func() { m.attempts, m.crashes, m.campaigns, m.late = maxAttempts-1, 6, 20, true })
+	m.campaigns = cmp.Or(m.campaigns, m.newDisks+1) // one for each leader that is lost, and one for a survivor
 	switch {
 	case err != nil:
 		return outcome{}, err
@@ -73,12 +78,17 @@ func (m *foundingModel) finishesOnAnyDisks(s founding, host uint8) bool {
 // Every founder must end with index 2 of the only incarnation that has committed.
 func (m *foundingModel) finishes(s *founding) bool {
 	u := *m
-	u.attempts = maxAttempts
+	u.attempts, u.campaigns = maxAttempts, math.MaxUint8
 	each := func(k uint8, kinds ...uint8) {
 		for _, kind := range kinds {
 			for d := range s.nDisks {
+				x := step{kind: kind, k: k, d: d}
+				if kind == elect {
+					x.voters, x.term = s.electorate(k)
+					x.term++
+				}
 				if kind != ask || !s.attempts[k].founded {
-					u.try(s, step{kind, k, d})
+					u.try(s, x)
 				}
 			}
 		}
@@ -87,14 +97,14 @@ func (m *foundingModel) finishes(s *founding) bool {
 		s.reboot(d)
 	}
 	for k := range s.nAttempts {
-		s.attempts[k].elected = false
-		if each(k, elect); s.attempts[k].elected {
+		s.attempts[k].led = 0
+		if each(k, elect); s.attempts[k].led != 0 {
 			each(k, take, invite, invite, take)
 			return m.allHold(s, k)
 		}
 	}
 	k := s.nAttempts
-	each(k, create, ask, ask, erase, ask, invite, take)
+	each(k, create, ask, ask, ask, erase, ask, ask, invite, take)
 	return m.allHold(s, k)
 }
 
@@ -107,6 +117,34 @@ func (m *foundingModel) allHold(s *founding, k uint8) bool {
 	return !slices.ContainsFunc(s.disks[:s.nDisks], func(t disk) bool { return !t.gone && (t.incarnation != k+1 || !t.full) })
 }
 
+// steps appends every step that might be taken. A campaign has any voters, and any term up to two beyond the highest.
+func (m *foundingModel) steps(s *founding, all []step) []step {
+	for k := range max(s.nAttempts, 1) {
+		for d := range s.nDisks {
+			for kind := range uint8(nSteps) {
+				if kind != elect {
+					all = append(all, step{kind: kind, k: k, d: d})
+				}
+			}
+			if !m.mayCampaign(s, k, d) {
+				continue
+			}
+			electorate, highest := s.electorate(k)
+			if !m.losesDisks() {
+				electorate, highest = 0, 0
+			}
+			for term := uint8(2); term <= highest+2; term++ {
+				for voters := range int(electorate) + 1 {
+					if set(voters)&^electorate == 0 {
+						all = append(all, step{elect, k, d, term, set(voters)})
+					}
+				}
+			}
+		}
+	}
+	return all
+}
+
 // search goes breadth first, so the schedule that it finds is a shortest one.
 func (m *foundingModel) search() outcome {
 	type link struct {
@@ -116,11 +154,12 @@ func (m *foundingModel) search() outcome {
 	seed, first := maphash.MakeSeed(), m.start()
 	hash := func(s *founding) uint64 { return maphash.Bytes(seed, bytesOf(s)) }
 	seen := map[uint64]link{hash(&first): {}}
+	var steps []step
 	for queue := []founding{first}; len(queue) > 0; queue = queue[1:] {
 		s, next := &queue[0], queue[0]
 		from := hash(s)
-		for n := range int(nSteps * max(s.nAttempts, 1) * s.nDisks) {
-			x := step{kind: uint8(n % nSteps), d: uint8(n/nSteps) % s.nDisks, k: uint8(n/nSteps) / s.nDisks}
+		steps = m.steps(s, steps[:0])
+		for _, x := range steps {
 			if !m.try(&next, x) {
 				continue
 			}
@@ -141,24 +180,55 @@ func (m *foundingModel) search() outcome {
 	return outcome{verdict: holds.String(), size: fmt.Sprintf("%d states", len(seen))}
 }
 
-// walks runs the random schedules with the seeds from 1 to n. Most steps belong to the latest attempt, so that it gets somewhere.
+// walk runs a random schedule. Most steps belong to the latest attempt, so that it gets somewhere.
+// A harsh one has many disks take the same step in a row, and replaces only those that have been elected.
+func (m *foundingModel) walk(rng *rand.Rand, harsh bool) (s founding, trace []step) {
+	pick := func(n uint8) uint8 { return uint8(rng.UintN(uint(n))) }
+	s = m.start()
+	calm := 2 + pick(30)
+	for range rng.IntN(400 * int(m.founders)) {
+		x, disks := step{kind: pick(nSteps), k: max(s.nAttempts, 1) - 1}, only(pick(s.nDisks))
+		if pick(3) == 0 {
+			x.k = pick(x.k + 1)
+		}
+		switch fault := x.kind == create || x.kind >= crash; {
+		case harsh && x.kind == replace:
+			disks = math.MaxUint8
+		case fault && pick(calm) != 0:
+			continue
+		case harsh && x.kind == take && pick(calm) > 1:
+			continue
+		case harsh && !fault && x.kind != take:
+			disks = set(rng.Uint32() | rng.Uint32())
+		}
+		for x.d = range s.nDisks {
+			if !disks.has(x.d) || (harsh && x.kind == replace && !s.disks[x.d].elected) {
+				continue
+			}
+			if x.kind == elect {
+				electorate, highest := s.electorate(x.k)
+				x.term, x.voters = max(2, highest+2-pick(3)), electorate&set(rng.Uint32())
+			}
+			if m.try(&s, x) {
+				trace = append(trace, x)
+			}
+		}
+	}
+	return s, trace
+}
+
+// walks runs the random schedules with the seeds from 1 to n. If disks can be lost, each seed has a harsh one too.
 func (m *foundingModel) walks(n int) outcome {
 	out, failed, shortest := outcome{verdict: holds.String()}, 0, 0
 	for seed := range uint64(n) {
 		rng := rand.New(rand.NewPCG(seed+1, 1))
-		pick := func(n uint8) uint8 { return uint8(rng.UintN(uint(n))) }
-		s, calm := m.start(), 2+pick(30)
-		var trace []step
-		for range rng.IntN(400 * int(m.founders)) {
-			x := step{pick(nSteps), max(s.nAttempts, 1) - 1, pick(s.nDisks)}
-			if pick(3) == 0 {
-				x.k = pick(x.k + 1)
-			}
-			if fault := x.kind == create || x.kind >= crash; (!fault || pick(calm) == 0) && m.try(&s, x) {
-				trace = append(trace, x)
-			}
+		s, trace := m.walk(rng, false)
+		v := m.check(&s)
+		if v == holds.String() && m.losesDisks() {
+			s, trace = m.walk(rng, true)
+			v = m.check(&s)
 		}
-		if v := m.check(&s); v != holds.String() {
+		if v != holds.String() {
 			if failed++; failed == 1 || len(trace) < shortest {
 				out.verdict, out.story, shortest = v, m.narrate(trace), len(trace)
 			}
@@ -176,7 +246,8 @@ func (m *foundingModel) narrate(trace []step) string {
 		t, k := s.disks[x.d], fmt.Sprint(x.k+1)
 		fmt.Fprintf(&story, "    %c%d %s; it has %+v\n", 'A'+t.host, x.d, [...]string{
 			"calls Create", "answers attempt " + k, "answers attempt " + k + ", late", "waits as the late answer reaches attempt " + k,
-			"is deleted by attempt " + k, "hears from the leader of incarnation " + k, "takes index 2", "is elected", "restarts", "is replaced",
+			"is deleted by attempt " + k, "hears from the leader of incarnation " + k, "takes index 2", fmt.Sprintf("campaigns for term %d, and asks the disks %b", x.term, x.voters),
+			"enters the leader's term", "restarts", "is replaced", "is accepted",
 		}[x.kind], t.replica)
 	}
 	return story.String()
