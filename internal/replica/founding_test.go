@@ -233,6 +233,42 @@ func TestABlankReplicaIsDeletedOnlyOnceNoHostHasAnEntry(t *testing.T) {
 	}
 }
 
+// While Create is repeated, host 1 elects host 2, which alone has the first entry and then loses its disk. The entry
+// reaches host 3 before each of the proposer's messages in turn. Were host 1 deleted as well, nobody could elect host 3.
+func TestNoBlankReplicaIsDeletedWhileAnotherCanTakeALostLeadersEntry(t *testing.T) {
+	for n, ended := 0, false; !ended; n++ {
+		c := blankTrio(t)
+		c.hold = func(m *raft.Message) bool {
+			return m.From == 2 && (m.To == 3 || m.Type.FromLeader()) || m.To == 2 && m.Type == raft.MsgFound
+		}
+		noop := backend.Entry{Index: 2, Term: 1, Kind: backend.EntryNoop, Level: backend.FirstLevel}
+		entry := raft.Message{Type: raft.MsgAppend, Group: 1, From: 1, To: 2, Incarnation: 5, Term: 1, Index: 1, LogTerm: 1, Entries: []backend.Entry{noop}}
+		c.deliver(entry)
+		founding := c.create(1, 2, 3)
+		c.await(t, "host 2 leads", c.replica(2).node.Leads)
+		entry.From, entry.To, entry.Term = 2, 3, c.replica(2).node.Term()
+		c.wipe(t, 2)
+
+		// The new disk answers before host 1 has been asked again, so the first round does not show the vote.
+		question := c.held[slices.IndexFunc(c.held, func(m raft.Message) bool { return m.Type == raft.MsgFound })]
+		c.hosts[1].shard.Receive(&question)
+		sent := 0
+		c.hold = func(m *raft.Message) bool {
+			if m.Type == raft.MsgFound {
+				if sent++; sent == n+1 {
+					c.hosts[2].shard.Receive(&entry)
+				}
+			}
+			return false
+		}
+		if c.finish(t, founding); founding.err != nil {
+			founding.want(t, ErrExists)
+		}
+		c.wantOneGroup(t)
+		ended = sent <= n
+	}
+}
+
 func TestAnAnswerToAnotherAttemptOrFromAHostThatWasNotAskedCountsForNothing(t *testing.T) {
 	c := emptyTrio(t)
 	c.holdOnly(raft.MsgFoundReply)
