@@ -208,12 +208,14 @@ func (w *world) adopt(attempt *group) *group {
 }
 
 // holdsLostAttempt reports whether the host has an entry of a founding that was given up, or cannot go on, because
-// a founder's disk was lost or copied in the middle of it. The host cannot tell that from a group that has existed.
+// a founder has run on an old copy of its disk. The host cannot tell that from a group that has existed.
+// A founding must outlast a disk that is merely lost.
 func (h *host) holdsLostAttempt() bool {
 	w := h.world
 	return slices.ContainsFunc(w.groups, func(g *group) bool {
 		attempt := w.history(g.id, h.stored[g.id].Incarnation)
-		if attempt.attemptAt == nil || h.stored[g.id].Last < 2 {
+		copied := slices.ContainsFunc(g.founders, func(id backend.HostID) bool { return w.host(id).ranOnOldCopy })
+		if attempt.attemptAt == nil || h.stored[g.id].Last < 2 || !copied {
 			return false
 		}
 		if st, _ := h.running.shard.Status(g.id); g.isFounded() {

@@ -48,6 +48,8 @@ type host struct {
 	// A double that replaces the original keeps it down, and has its address. One that listens shares the address.
 	replaces, listens bool
 	absence
+	// ranOnOldCopy means that it has ever started on a disk that was restored, copied, imported or damaged, and had replicas.
+	ranOnOldCopy bool
 	trouble
 	// heard has the last message that arrived for each token.
 	heard map[topic]echo

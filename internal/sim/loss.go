@@ -113,6 +113,9 @@ func (h *host) judgeLoss(found replicas, whole bool, best backend.Standing) {
 			w.fail("host %d took its own sound disk for an old one", h.id)
 		}
 	}
+	if len(found) > 0 && (h.replaced || h.flipped) {
+		w.host(h.id).ranOnOldCopy = true
+	}
 	h.takenUp, h.imported = false, false
 	h.undone, h.undoneAtOnce = false, false
 	h.replaced, h.hidden = false, h.flipped || h.copied || (h.hidden && best != backend.Stale)
