@@ -47,7 +47,15 @@ Someone who had only the documents and the code brought back seventeen failing t
 - **A mirror without room** could use up the reserve at a start, or wait for ever for room that only its own deletion could give.
 - **Every failed read was a mismatch,** also one for want of a file descriptor.
 
-Three remain as [known failures](../docs/known-failures.md#the-way-back). It also measured that a read from Pebble takes 19 ms once a memtable has 35,000 range deletions, which a Pebble mirror's read-back would feel. One test failed for another reason than it meant to, since the entries had been verified before their sector was lost; it now loses them first.
+Three were left, and are mended below or in [Pebble's entry](pebble-keys.md). It also measured that a read from Pebble takes 19 ms once a memtable has 35,000 range deletions, which a Pebble mirror's read-back would feel. One test failed for another reason than it meant to, since the entries had been verified before their sector was lost; it now loses them first.
+
+## The batch that a kill interrupts
+Two of those three were in the moment when the mirror has a batch that was not yet acknowledged.
+
+- **It was stored wrongly, and never read back.** Refusing every mirror that is ahead of the mark would close the way back after ordinary crashes, and the old program cannot drop a batch without knowing what it was.
+  So the ranges that the batch leaves, and one checksum of them, are first written beside the mark. That is one more write to a tmpfs, on the mirror's goroutine while the authority syncs.
+- **It had compacted a log that the authority still had,** so the next start copied that log again, and a second kill left no way back. We had bounded that copy at 64 MiB. Now only appends may reach the mirror
+  before the authority has synced them, the start has at most one batch to make up for, and the bound is gone. Votes and compactions wait for the mirror after the sync, instead of beside it.
 
 ## What it cost
 An aged host migrates in 12 to 19 s in a rollout, against 52 at 65a2d14, and in 40 to 53 s from a long log, against 87. The first switch holds writes for 20 to 31 ms, against 4. `internal/store` grew from 7,381 lines to about 8,300.

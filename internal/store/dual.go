@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"time"
@@ -12,7 +11,7 @@ import (
 
 // Once a mirror has caught up it is attached. The writer then gives each batch to both
 // backends, and syncs only the authority. Meanwhile the batch is read back from the mirror and
-// compared, and the mark says so before anything is acknowledged. So after a crash of the
+// compared (readback.go), and the mark says so before anything is acknowledged. So after a crash of the
 // process, the mark and the mirror's sync number show whether the mirror is complete.
 //
 // A mirror that fails, keeps the writer waiting or lacks a snapshot is detached. It
@@ -24,8 +23,6 @@ const (
 	wayBackPatience = 250 * time.Millisecond
 	// unfeltWait is the part of each wait that does not count.
 	unfeltWait = time.Millisecond
-	// resumeBytes is how much a start copies in one batch. If that is all, a crash at no point leaves the way back incomplete.
-	resumeBytes = 64 << 20
 )
 
 var (
@@ -50,13 +47,30 @@ type attachment struct {
 
 // delivery is a batch on its way to an attached mirror.
 type delivery struct {
-	to *attachment
-	// put does the work. It is nil once it has been started.
-	put  func()
+	to   *attachment
 	done chan error
 }
 
-// prepareDelivery returns nil unless a mirror is attached, and can take the batch. It needs mu.
+// deliver starts to give a batch to the mirror. It returns nil unless one is attached, and can take it.
+func (s *Store) deliver(batch backend.Batch) *delivery {
+	s.mu.Lock()
+	d, running := s.prepareDelivery(batch), s.running
+	var records map[backend.GroupID]extent
+	if d != nil {
+		records = recordsAfter(batch.Updates, s.ledger.extentOf)
+	}
+	s.mu.Unlock()
+	switch {
+	case d == nil:
+	case running:
+		go s.putDelivery(d, batch, records)
+	default:
+		s.putDelivery(d, batch, records)
+	}
+	return d
+}
+
+// prepareDelivery needs mu.
 func (s *Store) prepareDelivery(batch backend.Batch) *delivery {
 	a, r := s.attached, s.current()
 	if a == nil || r.paused || r.pair() != a.pair { // the mirror's own goroutine may be slow to see a command
@@ -71,38 +85,26 @@ func (s *Store) prepareDelivery(batch backend.Batch) *delivery {
 			return nil
 		}
 	}
-	records := recordsAfter(batch.Updates, s.ledger.extentOf)
-	d := &delivery{to: a, done: make(chan error, 1)}
 	a.unsettled += 2
 	a.mirror.users++
-	d.put = func() {
-		defer s.giveBack(a.mirror)
-		a.mirror.writing.Lock()
-		defer a.mirror.writing.Unlock()
-		err := a.mirror.put(batch, records)
-		if err != nil {
-			_ = s.mark.vouchFor(0, everything) // at once, since the mirror may hold a wrong batch. The writer meets any error next
-		}
-		s.mu.Lock()
-		a.unsettled--
-		a.mirror.fault = cmp.Or(a.mirror.fault, err)
-		s.mu.Unlock()
-		if d.done <- err; err == nil && a.mirror.unsyncedBytes >= lazySyncBytes {
-			_ = a.mirror.syncLazily() // the next call fails too
-		}
-	}
-	if s.running {
-		go d.put()
-		d.put = nil
-	}
-	return d
+	return &delivery{to: a, done: make(chan error, 1)}
 }
 
-// start does the mirror's work now, unless it has been started.
-func (d *delivery) start() {
-	if d != nil && d.put != nil {
-		d.put()
-		d.put = nil
+func (s *Store) putDelivery(d *delivery, batch backend.Batch, records map[backend.GroupID]extent) {
+	mirror := d.to.mirror
+	defer s.giveBack(mirror)
+	mirror.writing.Lock()
+	defer mirror.writing.Unlock()
+	err := mirror.put(batch, portionsOf(batch.Updates, records))
+	if err != nil {
+		_ = s.mark.vouchFor(0, everything) // at once, since the mirror may hold a wrong batch. The writer meets any error next
+	}
+	s.mu.Lock()
+	d.to.unsettled--
+	mirror.fault = cmp.Or(mirror.fault, err)
+	s.mu.Unlock()
+	if d.done <- err; err == nil && mirror.unsyncedBytes >= lazySyncBytes {
+		_ = mirror.syncLazily() // the next call fails too
 	}
 }
 
@@ -117,7 +119,6 @@ func (d *delivery) await() (mirrored uint64, err error) {
 }
 
 func (d *delivery) outcome() error {
-	d.start()
 	select {
 	case err := <-d.done:
 		return err
@@ -150,86 +151,6 @@ func (s *Store) settleDelivery(d *delivery, err error) (given bool) {
 		signal(s.mirrorWake)
 	}
 	return s.ledger.attachment == d.to
-}
-
-// recordsAfter returns what a batch leaves of each group to which it does more than append.
-func recordsAfter(updates []backend.Update, before func(backend.GroupID) extent) (records map[backend.GroupID]extent) {
-	for i := range updates {
-		if u := &updates[i]; changesRecord(u) {
-			if records == nil {
-				records = map[backend.GroupID]extent{}
-			}
-			records[u.Group] = before(u.Group)
-		}
-	}
-	for i := range updates {
-		if e, ok := records[updates[i].Group]; ok {
-			records[updates[i].Group] = e.after(&updates[i])
-		}
-	}
-	return records
-}
-
-// put applies a batch to a mirror, reads it back, and compares the canonical
-// forms. It is given what recordsAfter returns. It needs the lock for writing.
-func (i *instance) put(batch backend.Batch, records map[backend.GroupID]extent) error {
-	i.unsyncedBytes++
-	if err := i.Apply(batch); err != nil {
-		return spoiling(err)
-	}
-	intact := map[backend.GroupID]uint64{} // how much of each log the later updates have left alone
-	for n := len(batch.Updates) - 1; n >= 0; n-- {
-		u := &batch.Updates[n]
-		entries := u.Entries
-		i.unsyncedBytes += entryBytes(entries) + 32
-		if record, changed := records[u.Group]; changed {
-			last, seen := intact[u.Group]
-			if !seen {
-				last = everything
-				if err := i.readBackRecord(u.Group, record); err != nil {
-					return err
-				}
-			}
-			entries, intact[u.Group] = record.holds(entries, last), min(last, leavesIntact(u))
-		}
-		if err := i.readBackEntries(u.Group, entries); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (i *instance) readBackRecord(g backend.GroupID, want extent) error {
-	var ours, theirs []backend.Replica
-	if want.state != nil {
-		ours = append(ours, want.replica())
-	}
-	if stored, err := i.Replica(g); err == nil {
-		theirs = append(theirs, stored)
-	} else if !errors.Is(err, backend.ErrNotFound) {
-		return unlessPassing(err, mismatchIn(g, "its record cannot be read: %v", err))
-	}
-	return compareRecords(ours, theirs)
-}
-
-func (i *instance) readBackEntries(g backend.GroupID, ours []backend.Entry) error {
-	if len(ours) == 0 {
-		return nil
-	}
-	first, last := ours[0].Index, ours[len(ours)-1].Index
-	theirs, err := readMirror(i.Backend, g, first, last, entryBytes(ours))
-	if err != nil {
-		return err
-	}
-	same := len(theirs) == len(ours)
-	for n := 0; n < len(ours) && same; n++ {
-		i.ours, i.theirs = backend.AppendEntry(i.ours[:0], &ours[n]), backend.AppendEntry(i.theirs[:0], &theirs[n])
-		same = bytes.Equal(i.ours, i.theirs)
-	}
-	if !same {
-		return mismatchIn(g, "entries %d to %d", first, last)
-	}
-	return nil
 }
 
 // syncLazily syncs a mirror, if it has been written to. It needs the lock for writing.
@@ -296,7 +217,7 @@ func (m *mirror) attach(h *hold) error {
 	}
 	// The mark says so before the status does. If the hold has ended, the writer's next batch takes that back.
 	s := m.s
-	if err := s.mark.vouchFor(s.current().authority.instance+m.place.instance, m.sequence); err != nil {
+	if err := s.mark.vouchFor(m.pair(), m.sequence); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -308,10 +229,15 @@ func (m *mirror) attach(h *hold) error {
 	return nil
 }
 
+// pair names the authority and the open mirror, which STORE may have replaced meanwhile.
+func (m *mirror) pair() uint64 {
+	return (&record{authority: m.s.current().authority, mirror: m.place}).pair()
+}
+
 // beginDualWriting needs mu.
 func (m *mirror) beginDualWriting() {
 	s, r := m.s, m.s.current()
-	a := &attachment{mirror: m.instance, pair: r.authority.instance + m.place.instance, patience: firstPatience}
+	a := &attachment{mirror: m.instance, pair: m.pair(), patience: firstPatience}
 	if r.wayBack || !r.pending {
 		a.patience = wayBackPatience
 	}

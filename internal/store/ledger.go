@@ -20,6 +20,14 @@ func extentOf(r backend.Replica) extent { return extent{&r.State, r.Last} }
 
 func (e extent) replica() backend.Replica { return backend.Replica{State: *e.state, Last: e.last} }
 
+// replicas returns the record, if there is one.
+func (e extent) replicas() []backend.Replica {
+	if e.state == nil {
+		return nil
+	}
+	return []backend.Replica{e.replica()}
+}
+
 // blob names the snapshot's bytes. Its number is 0 if there are none.
 func (e extent) blob() backend.BlobID {
 	if e.state == nil {

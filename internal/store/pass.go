@@ -368,7 +368,7 @@ func (m *mirror) write(batch backend.Batch) error {
 	}
 	m.writing.Lock()
 	defer m.writing.Unlock()
-	if err := m.put(batch, records); err != nil || m.unsyncedBytes < lazySyncBytes {
+	if err := m.put(batch, portionsOf(batch.Updates, records)); err != nil || m.unsyncedBytes < lazySyncBytes {
 		return err
 	}
 	return m.syncLazily()

@@ -145,7 +145,7 @@ func (s *Store) openMirrorAlone(how access) (*closedMirror, error) {
 	sequence := s.follower.Sequence()
 	s.sequence = max(sequence, r.sequence)
 	verdict := judge(found, r, sequence)
-	m.complete = r.mismatch == "" && (verdict == reached && found.mirrored == r.pair() || verdict != behind && r.inStep)
+	m.complete = r.mismatch == "" && (verdict == reached && found.mirrored == r.pair() && s.comparedUpTo(s.follower, found.sequence) || verdict != behind && r.inStep)
 	if verdict == reached {
 		found.boot = r.boot
 		err = s.keepMark(*found)

@@ -94,17 +94,18 @@ type Options struct {
 
 // Store is an open store. Its methods are safe for concurrent use.
 type Store struct {
-	options Options
-	pinned  *disk.Pinned // the same as options.FS, or nil if the caller gave one
-	fs      disk.FS      // it may use up the whole reserve
-	reserve *reserve
-	bulk    disk.FS
-	budget  *disk.Budget
-	log     *slog.Logger
-	lock    io.Closer
-	runtime runtimeFolder // nil if no mark is kept
-	mark    markFile
-	opened  []backend.Replica
+	options   Options
+	pinned    *disk.Pinned // the same as options.FS, or nil if the caller gave one
+	fs        disk.FS      // it may use up the whole reserve
+	reserve   *reserve
+	bulk      disk.FS
+	budget    *disk.Budget
+	log       *slog.Logger
+	lock      io.Closer
+	runtime   runtimeFolder // nil if no mark is kept
+	mark      markFile
+	lastBatch lastBatchFile
+	opened    []backend.Replica
 
 	// The locks are taken in this order. The writer needs recordMu only to raise a floor.
 	flushMu   sync.Mutex // the writer's step
@@ -378,7 +379,7 @@ func (s *Store) release() error {
 	if authority != nil {
 		err = authority.Close()
 	}
-	err = errors.Join(err, s.mark.close())
+	err = errors.Join(err, s.mark.close(), s.lastBatch.close())
 	if s.runtime != nil {
 		err = errors.Join(err, s.runtime.Close())
 	}

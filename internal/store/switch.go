@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/afloat-raft/afloat/disk"
@@ -200,7 +201,7 @@ func (m *mirror) finishPhase(h *hold, p phase, some func(*shadow, extent) (bool,
 			return err
 		}
 		if m.spent, m.stride = 0, m.stepBytes(); h == nil {
-			m.stride = resumeBytes
+			m.stride = math.MaxInt32 // a start has one batch to make up for, and does so in one
 		} else if !m.s.holds(h) {
 			return errGaveUp
 		}

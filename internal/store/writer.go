@@ -119,21 +119,28 @@ func (s *Store) raiseFloors(writes []Write) error {
 // commit is the acknowledgement path: the authority and any attached mirror, then the mark. The
 // authority's failure is final, since a second sync can succeed without the first one's bytes.
 func (s *Store) commit(authority *instance, updates []backend.Update) error {
-	bytes := 0
+	bytes, appends := 0, true
 	for i := range updates {
 		bytes += entryBytes(updates[i].Entries)
+		appends = appends && !changesRecord(&updates[i])
 	}
 	batch := backend.Batch{Sequence: s.sequence + 1, Updates: updates} // only the writer changes that number
 	s.mu.Lock()
 	s.ledger.announce(updates)
-	toMirror := s.prepareDelivery(batch)
+	// The mirror may get ahead only by appends, which is all that a start can take back without copying a whole log
+	// again. Without Run the backends take turns to go first, so that a crash can leave either ahead.
+	early := appends && (s.running || batch.Sequence%2 == 0)
 	s.mu.Unlock()
-	if batch.Sequence%2 == 0 { // without Run the backends take turns to go first, so that a crash can leave either ahead
-		toMirror.start()
+	var toMirror *delivery
+	if early {
+		toMirror = s.deliver(batch)
 	}
 	s.budget.SyncStarted()
 	err := applyAndSync(authority, batch)
 	took := s.budget.SyncEnded(bytes)
+	if !early && err == nil {
+		toMirror = s.deliver(batch)
+	}
 	mirrored, mirrorErr := toMirror.await()
 	if err != nil {
 		return fmt.Errorf("save a batch: %w", err)

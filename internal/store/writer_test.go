@@ -19,12 +19,15 @@ func TestQueuedWritesShareOneSyncAndCompleteInOrderAfterTheMark(t *testing.T) {
 	authority, mirror := r.spyOn("flat"), r.spyOn("twin")
 	r.open()
 	r.mirrorOnly("twin")
+	r.write(r.create(9, 1, 1)) // this opens the note's file
 	var events []string
 	authority.before = func(call string) error { events = append(events, call); return nil }
 	mirror.before = func(call string) error { events = append(events, "mirror "+call); return nil }
 	r.runtime.SetFault(func(op disk.Op) error {
-		// Only the mark may be written once the batch is on its way.
-		if strings.HasSuffix(op.Path, ".mark") || len(events) > 0 {
+		// Only the note of the batch, and the mark, may be written once the batch is on its way.
+		if strings.HasSuffix(op.Path, ".batch") {
+			events = append(events, "note")
+		} else if strings.HasSuffix(op.Path, ".mark") || len(events) > 0 {
 			events = append(events, "mark")
 		}
 		return nil
@@ -39,7 +42,7 @@ func TestQueuedWritesShareOneSyncAndCompleteInOrderAfterTheMark(t *testing.T) {
 		t.Fatal("one flush should have taken all")
 	}
 	readBack := slices.Repeat([]string{"mirror Entries"}, 3)
-	if want := slices.Concat([]string{"Apply", "Sync", "mirror Apply"}, readBack, []string{"mark", "a", "b", "c"}); !slices.Equal(events, want) {
+	if want := slices.Concat([]string{"Apply", "Sync", "note", "mirror Apply"}, readBack, []string{"mark", "a", "b", "c"}); !slices.Equal(events, want) {
 		t.Fatalf("got %v, want %v", events, want)
 	}
 	if found, err := r.readMark(); err != nil || found.sequence != r.authority.Sequence() {

@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package store
 
 import (
@@ -10,10 +8,8 @@ import (
 	"github.com/afloat-raft/afloat/disk"
 )
 
-// These tests fail, and docs/known-failures.md says why.
-
 // The kill comes after the mirror has stored a batch wrongly, and before that is read back.
-func TestKnownFailureABatchThatWasNeverComparedIsNotTakenUpAsComplete(t *testing.T) {
+func TestABatchThatWasNeverComparedIsNotTakenUpAsComplete(t *testing.T) {
 	r, mirror := wayBackSpied(t, nil)
 	changeEntry(6, flipByte)(mirror)
 	var w wreck
@@ -36,8 +32,33 @@ func TestKnownFailureABatchThatWasNeverComparedIsNotTakenUpAsComplete(t *testing
 	}
 }
 
-// The mirror alone got a batch that compacts a long log, so the start copies that log again.
-func TestKnownFailureAStartThatCopiesALongLogAgainLeavesTheWayBackComplete(t *testing.T) {
+// The same kill, but the new program starts again first, and must not vouch for that batch either.
+func TestAStartDoesNotCallAMirrorCompleteWhoseLastBatchIsWrong(t *testing.T) {
+	for _, wrong := range []bool{false, true} {
+		r, mirror := wayBackSpied(t, nil)
+		if r.sequence%2 == 1 { // the authority goes first for odd numbers
+			r.write(r.create(2, 1, 1))
+		}
+		if wrong {
+			changeEntry(6, flipByte)(mirror)
+		}
+		var w wreck
+		mirror.before = func(call string) error {
+			if call == "Entries" && w.disk == nil {
+				w = r.wreckNow()
+			}
+			return nil
+		}
+		r.write(r.extend(1, 1, 10))
+		again := r.after(w)
+		again.open()
+		again.wantAttached(!wrong)
+		again.must(again.Close())
+	}
+}
+
+// Had the mirror alone got a batch that compacts a long log, the start would copy that log again.
+func TestAStartThatCopiesALongLogAgainLeavesTheWayBackComplete(t *testing.T) {
 	r := newRig(t, 1)
 	r.options.Drivers = []backend.Driver{bigFlat("flat"), bigFlat("twin")}
 	flat, twin := r.spyOn("flat"), r.spyOn("twin")
