@@ -67,7 +67,7 @@ func AppendState(b []byte, s *State) []byte {
 	b = field.AppendBytes(b, s.Kind)
 	b = field.AppendUint(field.AppendUint(b, s.Since), s.Removed)
 	b = field.AppendUint(b, s.Standing)
-	b = appendPosition(appendPosition(b, s.Ticket.Began), s.Ticket.Proof)
+	b = field.AppendBool(appendPosition(appendPosition(b, s.Ticket.Began), s.Ticket.Proof), s.Ticket.Vouched)
 	b = field.AppendUint(field.AppendUint(b, s.Term), s.Vote)
 	b = AppendSnapshot(appendPosition(b, s.Base), &s.Snapshot)
 	b = field.AppendUint(b, len(s.Terms))
@@ -173,7 +173,7 @@ func readState(r *field.Reader) State {
 		Group: GroupID(r.Uint()), Incarnation: Incarnation(r.Uint()),
 		Kind: string(r.Bytes()), Since: r.Uint(), Removed: r.Uint(),
 		Standing: Standing(r.UpTo(uint64(Proven))),
-		Ticket:   Ticket{Began: readPosition(r), Proof: readPosition(r)},
+		Ticket:   Ticket{Began: readPosition(r), Proof: readPosition(r), Vouched: r.Bool()},
 		Term:     r.Uint(), Vote: HostID(r.Uint()),
 		Base: readPosition(r), Snapshot: readSnapshot(r),
 	}

@@ -14,7 +14,7 @@ var (
 	sampleEntry = backend.Entry{Index: 9, Term: 5, Kind: backend.EntryMembers, Level: backend.Level{Protocol: 1, App: 3}, Data: []byte("hi")}
 	sampleState = backend.State{
 		Group: 300, Incarnation: 0xabcdef, Kind: "kv", Since: 11, Standing: backend.Proven, Term: 5, Vote: 12,
-		Ticket: backend.Ticket{Began: backend.Position{Index: 16, Term: 17}, Proof: backend.Position{Index: 18, Term: 19}},
+		Ticket: backend.Ticket{Began: backend.Position{Index: 16, Term: 17}, Proof: backend.Position{Index: 18, Term: 19}, Vouched: true},
 		Base:   backend.Position{Index: 6, Term: 3},
 		Snapshot: backend.Snapshot{
 			Position: backend.Position{Index: 7, Term: 4},
@@ -34,7 +34,7 @@ var (
 func TestTheEncodingKeepsItsBytes(t *testing.T) {
 	const entry = "0905" + "02" + "0103" + "026869"
 	const seats = "02" + "0cac02" + "2021" + "2223" + "01" + "0e0f" + "0000" + "0000" + "00"
-	const ticket = "1011" + "1213"
+	const ticket = "1011" + "1213" + "01"
 	snapshot := "0704" + "02" + "0c0100" + "0e0302" + seats + "0102" + "0304" + "0d08" + "aa" + strings.Repeat("00", 30) + "bb"
 	state := "ac02" + "ef9baf05" + "026b76" + "0b00" + "02" + ticket + "050c" + "0603" + snapshot + "02" + "0704" + "0905" + "01" + entry
 	for want, b := range map[string][]byte{

@@ -129,6 +129,8 @@ type Seat struct {
 // named its boot, and that it knew to be committed; or the last when an operator vouched for it. A stale replica's ticket means nothing.
 type Ticket struct {
 	Began, Proof Position
+	// Vouched means that it rests on the operator's word, and so asks the leader for a Rejoin.
+	Vouched bool
 }
 
 // Role is a member's part in quorums.

@@ -87,7 +87,7 @@ func (w workload) state(group backend.GroupID, base uint64, snapshot backend.Sna
 	return &backend.State{
 		Group: group, Kind: "kind", Since: w.between(0, 9), Standing: backend.Standing(w.IntN(3)),
 		Term: term, Vote: backend.HostID(w.IntN(8)), Base: snapshot.Position, Snapshot: snapshot,
-		Ticket:  backend.Ticket{Began: seat.Began, Proof: seat.Proof},
+		Ticket:  backend.Ticket{Began: seat.Began, Proof: seat.Proof, Vouched: term&2 != 0},
 		Terms:   []backend.Position{{Index: base + 1, Term: term}},
 		Changes: []backend.Entry{w.entry(base+1, 12)}[:w.IntN(2)],
 	}

@@ -192,7 +192,7 @@ func (n *Node) canvass() {
 		if n.role != candidate {
 			m.Type, m.Term = MsgPreVote, n.term+1
 			m.Overdue = n.complains()
-			if seat := n.seat(p.host); seat != nil {
+			if seat := n.seat(p.host); seat != nil && p.boot != 0 && n.answers(p) { // one that cannot hear the voter will not need it
 				m.Ticket = backend.Ticket{Began: seat.Began, Proof: seat.Proof}
 			}
 		}

@@ -79,7 +79,7 @@ func nonsense(random *rand.Rand, n *Node) Message {
 		Type: Type(random.IntN(int(LastType) + 2)), From: id(1 + random.IntN(4)), Reject: random.IntN(3) == 0,
 		Standing: backend.Standing(random.IntN(4)), Fitness: Fitness(random.IntN(5)), Boot: near(2), Token: near(n.boot),
 		Term: near(n.term), Index: near(last.Index), LogTerm: near(last.Term), Commit: near(last.Index),
-		Ticket: backend.Ticket{Began: position(), Proof: position()}, Accepted: random.IntN(2) == 0,
+		Ticket: backend.Ticket{Began: position(), Proof: position(), Vouched: random.IntN(4) == 0}, Accepted: random.IntN(2) == 0,
 		Data: backend.AppendSnapshot(nil, &backend.Snapshot{
 			Position: backend.Position{Index: near(last.Index + 1), Term: near(n.term)}, Members: members, Seats: seats, Size: 1,
 		}),

@@ -17,7 +17,7 @@ const (
 	MsgAppendReply                    // Index is synced; Token is applied. If Reject: Index did not match, try (Commit, LogTerm)
 	MsgHeartbeat                      // Commit; Overdue; Token is the leader's read round
 	MsgHeartbeatReply                 // Token; Index is applied
-	MsgPreVote                        // the candidate's log ends at (Index, LogTerm); Commit; Accepted; Overdue; Ticket is its record of the receiver; Token may be Rehearsal
+	MsgPreVote                        // the candidate's log ends at (Index, LogTerm); Commit; Accepted; Overdue; Ticket is its record of a receiver that has answered; Token may be Rehearsal
 	MsgPreVoteReply                   // Reject; Token is the candidate's boot id
 	MsgVote                           // the candidate's log ends at (Index, LogTerm); Commit; Accepted
 	MsgVoteReply                      // as MsgPreVoteReply

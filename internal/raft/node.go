@@ -221,7 +221,7 @@ func (n *Node) repeats(m *Message) bool {
 		return false
 	}
 	if m.Type == MsgAppendReply {
-		return !m.Reject && m.Index <= n.commit
+		return !m.Reject && m.Index <= n.commit && n.inStep(p)
 	}
 	return p.readRound == m.Token
 }

@@ -105,8 +105,10 @@ func (n *Node) observe(p *peer, m *Message) {
 		}
 		p.boot, p.supports, p.parked = m.Boot, m.Supports, false
 	}
-	// Replies may overtake each other, and within one boot these only rise. But a vouching may move a ticket back.
-	if m.Standing >= p.claimed {
+	// Replies may overtake each other, and within one boot these only rise. But while
+	// there is no leader, a vouching may move a ticket back to suit another candidate.
+	later := isLater(m.Ticket.Proof, p.ticket.Proof) || m.Ticket.Proof == p.ticket.Proof && m.Ticket.Vouched
+	if m.Standing > p.claimed || m.Standing == p.claimed && (later || n.role != leader) {
 		p.claimed, p.ticket = m.Standing, m.Ticket
 	}
 	p.pinned, p.accepted = p.pinned.Join(m.Pinned), p.accepted || m.Accepted
@@ -140,9 +142,11 @@ func (n *Node) answers(p *peer) bool {
 	return !p.down && !n.host.Elapsed(Timeout, p.heardAt)
 }
 
+// inStep reports whether the peer answers, and has synced what was committed a moment ago.
+func (n *Node) inStep(p *peer) bool { return n.answers(p) && p.match >= max(n.settled, n.termStart) }
+
 // healthy reports whether the group can rely on the peer: it counts, it answers,
 // and it has synced and applied what was committed a moment ago.
 func (n *Node) healthy(p *peer) bool {
-	return p.standing == backend.Proven && n.answers(p) && p.mode == streaming && !p.parked && p.fitness != Damaged &&
-		p.match >= max(n.settled, n.termStart) && p.applied >= n.settled
+	return p.standing == backend.Proven && n.inStep(p) && p.mode == streaming && !p.parked && p.fitness != Damaged && p.applied >= n.settled
 }

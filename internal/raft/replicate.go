@@ -42,7 +42,7 @@ func (n *Node) room(p *peer) int {
 // needs reports whether writes wait for a peer that is behind, or would.
 func (n *Node) needs(p *peer) bool {
 	return p.role != backend.Learner && (n.overdue || !n.quorum(func(q *peer) bool {
-		return n.isSelf(q) || (q != p && n.answers(q) && q.match >= max(n.settled, n.termStart))
+		return n.isSelf(q) || (q != p && n.inStep(q))
 	}))
 }
 

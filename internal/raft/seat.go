@@ -47,11 +47,13 @@ func (n *Node) Standing() backend.Standing {
 	if _, member := n.members.Find(n.host.ID); !member {
 		return n.standing
 	}
-	standing := n.judge(n.host.ID, n.standing, n.ticket)
-	if n.latestProof() != n.ticket.Proof {
-		return min(standing, backend.Unproven)
+	switch seat := n.seat(n.host.ID); {
+	case seat == nil || seat.Began != n.ticket.Began:
+		return backend.Stale
+	case n.latestProof() != n.ticket.Proof:
+		return min(n.standing, backend.Unproven)
 	}
-	return standing
+	return n.standing
 }
 
 // quotedRecord is this host's record in a candidate's log, as a pre-vote has quoted it.
@@ -64,7 +66,7 @@ type quotedRecord struct {
 // noteRecord keeps the record from the newest log that still asks for this replica's vote.
 func (n *Node) noteRecord(m *Message) {
 	last := backend.Position{Index: m.Index, Term: m.LogTerm}
-	if !isLater(n.quoted.last, last) || n.host.Elapsed(Timeout, n.quoted.at) {
+	if m.Ticket != (backend.Ticket{}) && (!isLater(n.quoted.last, last) || n.host.Elapsed(Timeout, n.quoted.at)) {
 		n.quoted = quotedRecord{m.Ticket, last, n.host.Now}
 	}
 }
@@ -75,10 +77,12 @@ func (n *Node) latestProof() backend.Position {
 	switch q := &n.quoted; {
 	case q.Began == began && isLater(q.last, n.log.lastPosition()) && !n.host.Elapsed(Timeout, q.at):
 		return q.Proof
-	case seat != nil && seat.Began == began:
-		return seat.Proof
+	case seat == nil || seat.Began != began:
+		return n.saveTicket.Proof
+	case n.leader != 0 && isLater(n.saveTicket.Proof, seat.Proof):
+		return n.saveTicket.Proof // its own log has yet to catch up
 	}
-	return n.saveTicket.Proof
+	return seat.Proof
 }
 
 // isLater orders the positions of entries, and so the logs that end in them.
@@ -111,7 +115,8 @@ func (n *Node) seatPeers() {
 	for i := range n.peers {
 		p := &n.peers[i]
 		seat, keeps := n.seat(p.host), p.standing != backend.Stale
-		if p.standing == backend.Proven || p.boot == 0 || p.mode != streaming || p.parked || awaitsTicket(seat, p.boot, p.ticket) {
+		due := p.standing != backend.Proven || p.ticket.Vouched && n.servesWithout(p)
+		if !due || p.boot == 0 || p.mode != streaming || p.parked || awaitsTicket(seat, p.boot, p.ticket) {
 			continue
 		}
 		// A new seat ends the old one at once, so it waits for a quorum that could commit it.
@@ -120,6 +125,11 @@ func (n *Node) seatPeers() {
 			n.appendOwn(backend.EntryRejoin, backend.FirstLevel, field.AppendBool(data, keeps))
 		}
 	}
+}
+
+// servesWithout reports whether the voters that are in step would be a quorum without a peer, as they must be to commit its Rejoin.
+func (n *Node) servesWithout(p *peer) bool {
+	return n.quorum(func(q *peer) bool { return q != p && n.inStep(q) })
 }
 
 // IsOtherBoot reports whether a host is a member, and this leader knows it by another boot, or by none yet.
@@ -149,6 +159,8 @@ func (n *Node) prove(ticket backend.Ticket) {
 // Vouch takes the operator's word that this replica has forgotten nothing, and that no copy of its store has
 // run without it. Every Rejoin for its seat so far was then for a boot of its own, so it takes the latest as
 // its proof. A copy that starts later gets another, which that word does not cover. It cannot give a seat back.
+//
+// If this store is itself a copy, its original has the same proof, and a mark. So a Rejoin follows once the group can spare this replica.
 func (n *Node) Vouch() {
 	if n.standing == backend.Stale {
 		return
@@ -157,7 +169,7 @@ func (n *Node) Vouch() {
 	if proof.Term > n.term {
 		n.enterTerm(proof.Term) // every Rejoin that it can be given from now on is then later than this one
 	}
-	n.prove(backend.Ticket{Began: n.saveTicket.Began, Proof: proof})
+	n.prove(backend.Ticket{Began: n.saveTicket.Began, Proof: proof, Vouched: true})
 }
 
 // acceptedMajority reports whether a majority of some members' voters has accepted seats, without counting one host.

@@ -219,7 +219,7 @@ func TestNoRejoinIsAppendedForAReplicaThatCannotTakeItYet(t *testing.T) {
 	w.expect(w.at(1).peer(2).boot == w.at(2).boot && w.entriesOf(1, backend.EntryRejoin) == 0, "the old store keeps the seat while the new one has nothing")
 }
 
-func TestAVouchingIsDurableAndNeedsNoRejoin(t *testing.T) {
+func TestAVouchingIsDurableAndLastsUntilTheRejoinThatItBrings(t *testing.T) {
 	w := founded(t, 3)
 	w.only()
 	w.restore(2, w.at(2).disk)
@@ -232,9 +232,18 @@ func TestAVouchingIsDurableAndNeedsNoRejoin(t *testing.T) {
 	w.settle()
 	w.restart(2)
 	w.expect(n.Standing() == backend.Proven, "it outlasts a restart")
+	w.at(1).PeerDown(3)
+	w.only(1, 2)
+	w.pass(2 * time.Second)
+	w.expect(w.entriesOf(1, backend.EntryRejoin) == 0 && w.at(1).peer(2).standing == backend.Proven, "it counts as it is while the group cannot spare it")
+
 	w.heal()
-	w.beat(1)
-	w.expect(w.entriesOf(1, backend.EntryRejoin) == 0 && w.at(1).peer(2).standing == backend.Proven, "the leader counts it as it is")
+	for rejoins := 1; rejoins <= 2; rejoins++ { // the second time, the record names this very boot
+		w.beat(1)
+		w.expect(w.entriesOf(1, backend.EntryRejoin) == rejoins && !n.disk.Ticket.Vouched && !w.at(1).peer(2).ticket.Vouched, "one Rejoin ends it")
+		w.expect(n.ticket.Began == firstPosition && n.Standing() == backend.Proven, "the seat is kept")
+		n.Vouch()
+	}
 }
 
 func TestAVouchingDoesNotCoverACopyThatStartsAfterIt(t *testing.T) {
@@ -356,10 +365,10 @@ func TestALeaderAcceptsItsOwnSeat(t *testing.T) {
 	w.expect(w.at(3).seat(2).Accepted, "it is on record")
 }
 
-func TestARestingLeaderNoticesAnAcceptanceOrANewTicket(t *testing.T) {
+func TestARestingLeaderNoticesAnAcceptanceOrAVouching(t *testing.T) {
 	for name, act := range map[string]func(*world){
 		"an acceptance": func(w *world) { w.accept(2) },
-		"another proof": func(w *world) { w.at(2).ticket.Proof.Index++ },
+		"a vouching":    func(w *world) { w.at(2).ticket.Vouched = true },
 	} {
 		w := founded(t, 3)
 		w.refill(2)
@@ -576,6 +585,7 @@ func TestAReplyThatWasOvertakenTakesBackNoVouching(t *testing.T) {
 	w.alsoHold(MsgHeartbeat) // so it never hears that its Rejoin is committed
 	early := *w.at(2).reply(1, MsgHeartbeatReply)
 	w.beat(1)
+	w.at(1).PeerDown(3) // so no further Rejoin is due
 	w.at(2).Vouch()
 	w.settle()
 	w.only()

@@ -86,6 +86,7 @@ const (
 	flagReject = 1 << iota
 	flagOverdue
 	flagAccepted
+	flagVouched
 	// AllFlags has every bit that Flags can set.
 	AllFlags = 1<<iota - 1
 )
@@ -101,11 +102,14 @@ func Flags(m *raft.Message) (flags byte) {
 	if m.Accepted {
 		flags |= flagAccepted
 	}
+	if m.Ticket.Vouched {
+		flags |= flagVouched
+	}
 	return flags
 }
 
 // SetFlags is the inverse of Flags.
 func SetFlags(m *raft.Message, flags byte) {
 	m.Reject, m.Overdue = flags&flagReject != 0, flags&flagOverdue != 0
-	m.Accepted = flags&flagAccepted != 0
+	m.Accepted, m.Ticket.Vouched = flags&flagAccepted != 0, flags&flagVouched != 0
 }

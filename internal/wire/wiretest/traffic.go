@@ -16,7 +16,7 @@ const boot = 0x1122334455667788
 func Samples() []raft.Message {
 	one, two := backend.FirstLevel, backend.Level{Protocol: 2, App: 3}
 	ticket := backend.Ticket{Began: backend.Position{Index: 17, Term: 2}, Proof: backend.Position{Index: 290, Term: 3}}
-	older := backend.Ticket{Began: ticket.Began, Proof: backend.Position{Index: 18, Term: 3}}
+	vouched := backend.Ticket{Began: ticket.Began, Proof: backend.Position{Index: 18, Term: 3}, Vouched: true}
 	beat := func(group backend.GroupID, commit uint64) raft.Message {
 		return raft.Message{Type: raft.MsgHeartbeat, Group: group, Boot: boot, Term: 4, Commit: commit}
 	}
@@ -33,7 +33,7 @@ func Samples() []raft.Message {
 		beat(1, 10), beat(2, 20), beat(3, 30),
 		beat(1, 10), beat(2, 20), beat(3, 31),
 		beat(2, 20),
-		{Type: raft.MsgHeartbeatReply, Group: 2, Boot: boot, Term: 4, Index: 19, Token: 9, Standing: backend.Unproven, Ticket: older},
+		{Type: raft.MsgHeartbeatReply, Group: 2, Boot: boot, Term: 4, Index: 19, Token: 9, Standing: backend.Unproven, Ticket: vouched},
 		{Type: raft.MsgForward, Group: 8, Token: 77, Entries: []backend.Entry{{Level: one, Data: []byte("set")}}},
 		{Type: raft.MsgChunk, Group: 8, Index: 2, Token: 6, Needs: two, Kind: "kv", Data: []byte("chunk")},
 	}

@@ -110,7 +110,7 @@ func randomMessage(t *rapid.T) raft.Message {
 	}
 	ticket := func(number func() uint64) backend.Ticket {
 		position := func() backend.Position { return backend.Position{Index: number(), Term: number()} }
-		return backend.Ticket{Began: position(), Proof: position()}
+		return backend.Ticket{Began: position(), Proof: position(), Vouched: number()%2 == 1}
 	}
 	if rapid.Bool().Draw(t, "idle") {
 		seldom := func() uint64 { return rapid.Uint64Max(15).Draw(t, "seldom") / 15 } // so that many repeat, and some differ in one field
