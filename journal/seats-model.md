@@ -25,9 +25,15 @@ proven blank replicas are deleted. They now go only if every founder answers fro
 - A learner with the newest log can block an election (1 of 200,000 schedules), and a vouching may need repeating (2 of 2 million).
   Neither loses anything, and each remedy would add a rule to the engine.
 
+**A vouching that takes a record** ([the rule](seats.md#a-vouching-takes-a-record-as-its-proof)) was modelled while it was built, and ended the assumption about copies.
+The old flag is the variant `VOUCHING_IS_A_FLAG`. Three things came of it.
+- The engine first let a leader keep the later of two tickets from one boot. The check of healing passed, since it always held a new election. It now also tries a leader that
+  stays in office, and that never appended a Rejoin for a replica whose proof a second vouching had moved back (`TICKETS_ONLY_RISE`). Now the latest reply gives the ticket.
+- A vouching no longer brings a Rejoin. That Rejoin was the only reason why healing needed the leader's probes, or a repeated vouching. The model lost both, and heals in more schedules than before.
+- The one random schedule in 200,000 that showed why a learner must campaign had such Rejoins in it, and is no longer drawn. A script of six steps shows the same.
+
 **Wrong guesses.**
-- That vouching for a healthy replica is free. It causes a Rejoin, and until the replica has taken that ticket it rests on the operator's word.
-  So the check that a group heals without vouching applies only if nobody was vouched for.
+- That vouching for a healthy replica was free under the first rule. It caused a Rejoin, and until the replica had taken that ticket it rested on the operator's word.
 - That deleting blank replicas only on the word of accepted stores rules out a second incarnation, however many volumes are missing. Answers are
   given at different times, and a replica that has said "blank" may still vote and take index 2 in a later term. Two founders that change disks suffice,
   and one can leave the founding stuck. That clause is a complete mend only while the earlier founding holds no election.

@@ -28,7 +28,7 @@ const (
 	doRetire  // every other started copy of store i is destroyed
 	doCompact // store i takes a snapshot
 	doDelete  // store i hears that it was removed, and deletes its replica
-	doVouch   // an operator vouches for store i
+	doVouch   // an operator vouches for store i, and the newest log that it knows of ends at entry x
 	doAccept  // an operator accepts store i
 )
 
@@ -98,8 +98,8 @@ func (m *model) mayBefall(s *state, t *store, a action) bool {
 	switch {
 	case a.kind == doEmpty:
 		return used.empties < most.empties && room
-	case a.kind == doWake:
-		return t.asleep && m.mayFork(s, t)
+	case a.kind == doWake: // the assumption about byte copies: those of only one store have diverged at a time
+		return t.asleep && (m.manyForks || s.forked == 0 || s.forked == t.id+1)
 	case !t.runs():
 		return false
 	}
@@ -119,16 +119,10 @@ func (m *model) mayBefall(s *state, t *store, a action) bool {
 	case doDelete:
 		return t.standing != stale && s.removed(t)
 	case doVouch: // the operator's word must be true: no copy of the store has gone on without it
-		return used.vouches < most.vouches && t.standing != stale && !t.vouched && s.forked != t.id+1
+		// Any log that ever existed may be the one that it goes by. Only healing relies on that not being older than its own.
+		return used.vouches < most.vouches && t.standing != stale && s.forked != t.id+1 && a.x <= s.nEntries && (!m.heal || !s.newer(t.last, a.x))
 	}
 	return used.accepts < most.accepts && !t.accepted
-}
-
-// mayFork holds the assumptions about byte copies: those of only one store have
-// diverged at a time, and none starts between a vouching and the Rejoin that ends it.
-func (m *model) mayFork(s *state, t *store) bool {
-	return (m.manyForks || s.forked == 0 || s.forked == t.id+1) &&
-		(m.forkWhileVouched || !s.anyCopy(t, func(o *store) bool { return o.runs() && o.vouched }))
 }
 
 func (s *state) anyCopy(t *store, is func(*store) bool) bool {
@@ -178,9 +172,6 @@ func (m *model) answer(s *state, t *store, c *campaign, a action) {
 	}
 	r := reply{campaign: a.c, host: t.host, peer: t.says()}
 	r.voted, r.match, r.round = a.kind == doVote, a.x, c.round
-	if m.probes {
-		r.asOf = c.last
-	}
 	if m.mustReach {
 		r.last = t.last
 	}
@@ -263,7 +254,7 @@ func (m *model) befall(s *state, t *store, a action) {
 		s.restart(a.i, stale)
 	case doVouch:
 		s.used.vouches++
-		s.vouch(a.i)
+		m.vouch(s, a.i, a.x)
 	case doAccept:
 		s.used.accepts++
 		t.accepted = true
@@ -277,10 +268,9 @@ func (s *state) addStale(t store) {
 	s.nStores++
 }
 
-func (s *state) vouch(stores ...uint8) {
-	for _, i := range stores {
-		if t := &s.stores[i]; t.standing != stale {
-			t.standing, t.vouched = proven, true
-		}
-	}
+// vouch makes store i proven. It enters the term of its new proof, so that every Rejoin that it can still be sent is later.
+func (m *model) vouch(s *state, i, newest uint8) {
+	t := &s.stores[i]
+	t.standing, t.proof, t.vouched = proven, m.vouchedProof(s, t, newest), m.vouchingIsAFlag
+	s.enterTerm(i, s.entries[t.proof].term)
 }

@@ -15,19 +15,37 @@ func (m *model) check(s *state) verdict {
 }
 
 // mend ends the faults: every host runs on its volume, and every other store is gone.
-// The group must heal, by itself if no mark was lost, and otherwise at worst after vouching. VOUCHES_TWICE also lets an earlier vouching be repeated.
+// The group must heal, by itself if no mark was lost, and otherwise at worst after vouching.
 func (m *model) mend(s *state) verdict {
 	u, on := m.unbounded(), m.volumes(s)
-	if v := u.heals(s, on, false); v != stuck {
+	if v := u.leaderHeals(s, on); v != holds {
+		return v
+	} else if v := u.heals(s, on); v != stuck {
 		return v
 	}
 	t := *s
-	t.vouch(on...)
-	v := u.heals(&t, on, m.vouchesTwice)
-	if v == holds && s.used.reboots == 0 && (s.used.vouches == 0 || !m.vouchesTwice) {
+	m.vouchAll(&t, on)
+	v := u.heals(&t, on)
+	if v == holds && s.used.reboots == 0 {
 		return needsVouch
 	}
 	return v
+}
+
+// vouchAll vouches for the given stores. Each goes by the newest log among its own and those of them that ask for its vote.
+func (m *model) vouchAll(s *state, on []uint8) {
+	for _, i := range on {
+		t := &s.stores[i]
+		newest := t.last
+		for _, k := range on {
+			if o := &s.stores[k]; o.standing != stale && m.stands(s, o, on) && s.entries[o.last].votes(t.host) && s.newer(o.last, newest) {
+				newest = o.last
+			}
+		}
+		if t.standing != stale {
+			m.vouch(s, i, newest)
+		}
+	}
 }
 
 // volumes returns, for each host, the accepted store that was last given a seat, or else its first.
@@ -48,24 +66,32 @@ func (m *model) unbounded() *model {
 	return &u
 }
 
+// leaderHeals requires that a leader which can go on committing among the stores, and so is never replaced, makes every member proven.
+func (m *model) leaderHeals(s *state, on []uint8) verdict {
+	for c := range s.nCampaigns {
+		k := &s.campaigns[c]
+		if !k.running || !k.won || !slices.Contains(on, k.store) || slices.ContainsFunc(on, func(i uint8) bool { return s.stores[i].term > k.term }) {
+			continue
+		}
+		t := *s
+		if committed, sound := m.lead(&t, c, on); t.broken != holds {
+			return t.broken
+		} else if committed && sound != t.entries[t.campaigns[c].last].members {
+			return stuck
+		}
+	}
+	return holds
+}
+
 // heals requires that someone can be elected among the stores, and that whoever is makes every member proven.
-func (m *model) heals(s *state, on []uint8, vouchAgain bool) verdict {
+func (m *model) heals(s *state, on []uint8) verdict {
 	v := stuck
 	for _, i := range on {
 		t := *s
 		if c, won := m.elect(&t, i, on); won {
-			healed := func() bool {
-				committed, sound := m.lead(&t, c, on)
-				return committed && sound == t.entries[t.campaigns[c].last].members
-			}
-			ok := healed()
-			if !ok && vouchAgain {
-				t.vouch(on...)
-				ok = healed()
-			}
-			if t.broken != holds {
+			if committed, sound := m.lead(&t, c, on); t.broken != holds {
 				return t.broken
-			} else if !ok {
+			} else if !committed || sound != t.entries[t.campaigns[c].last].members {
 				return stuck
 			}
 			v = holds
@@ -74,12 +100,17 @@ func (m *model) heals(s *state, on []uint8, vouchAgain bool) verdict {
 	return v
 }
 
-// elect has store i campaign among the given stores. A former voter does not if the change is committed, nor a learner unless one of them asks it to vote.
-func (m *model) elect(s *state, i uint8, on []uint8) (c uint8, won bool) {
-	t := &s.stores[i]
+// stands reports whether a replica's role has it campaign among the given stores.
+// A former voter does not if the change is committed, nor a learner unless one of them asks it to vote.
+func (m *model) stands(s *state, t *store, on []uint8) bool {
 	e := &s.entries[t.last]
 	former := s.entries[s.entries[e.changed].parent].votes(t.host) && s.entries[e.changed].committedIn == 0
-	if !e.votes(t.host) && !former && !m.askedToVote(s, t, on) {
+	return e.votes(t.host) || former || m.askedToVote(s, t, on)
+}
+
+// elect has store i campaign among the given stores.
+func (m *model) elect(s *state, i uint8, on []uint8) (c uint8, won bool) {
+	if !m.stands(s, &s.stores[i], on) {
 		return 0, false
 	}
 	term := uint8(0)
@@ -97,7 +128,7 @@ func (m *model) elect(s *state, i uint8, on []uint8) (c uint8, won bool) {
 }
 
 // lead has leader c make a write and do all that it can among the given stores. It reports
-// whether the write was committed, and which members ended up proven without resting on an operator's word.
+// whether the write was committed, and which members ended up proven.
 func (m *model) lead(s *state, c uint8, on []uint8) (committed bool, sound set) {
 	k := &s.campaigns[c]
 	m.try(s, action{kind: doWrite, c: c})
@@ -116,7 +147,7 @@ func (m *model) lead(s *state, c uint8, on []uint8) (committed bool, sound set) 
 		}
 	}
 	for _, i := range on {
-		if t := &s.stores[i]; k.running && t.last == k.last && !t.vouched && m.ownStanding(s, t) == proven {
+		if t := &s.stores[i]; k.running && t.last == k.last && m.ownStanding(s, t) == proven {
 			sound |= only(t.host)
 		}
 	}
@@ -167,7 +198,7 @@ func (m *model) checkGuard(s *state, on []uint8) verdict {
 
 func (m *model) canElect(s *state, i uint8, on, vouched []uint8) bool {
 	t := *s
-	t.vouch(vouched...)
+	m.vouchAll(&t, vouched)
 	_, won := m.elect(&t, i, on)
 	return won
 }

@@ -77,26 +77,20 @@ func (s *state) onAcceptedStore(e uint8) bool {
 }
 
 // hear is Node.observe: all that a boot said is forgotten with it, and within a boot things only rise.
+// The exception is the ticket, which comes with the standing, and which a late reply may move back.
 // The engine probes a boot that displaces another at the end of its log, and appends no Rejoin
-// for it until that is answered. Without probes the model does not wait, which allows more schedules.
+// for it until that is answered. The model does not wait, which allows more schedules.
 func (m *model) hear(s *state, r reply) {
 	c := &s.campaigns[r.campaign]
 	if !c.running || !s.entries[c.last].members.has(r.host) {
 		return
 	}
 	p := &c.peers[r.host]
-	if r.probe = p.probe; m.probes && p.boot != r.boot && p.boot != 0 {
-		r.probe = c.last
-	}
-	if r.asOf >= r.probe {
-		r.probe = 0
-	}
 	if p.boot == r.boot {
-		r.vouched = r.vouched || (p.vouched && p.proof == r.proof)
-		if p.proof > r.proof {
-			r.ticket, r.vouched = p.ticket, p.vouched
+		if p.standing > r.standing || (m.ticketsOnlyRise && c.won && p.standing == r.standing && s.newer(p.proof, r.proof)) {
+			r.standing, r.ticket, r.vouched = p.standing, p.ticket, p.vouched
 		}
-		r.standing, r.match, r.last, r.round = max(r.standing, p.standing), max(r.match, p.match), max(r.last, p.last), max(r.round, p.round)
+		r.match, r.last, r.round = max(r.match, p.match), max(r.last, p.last), max(r.round, p.round)
 		r.voted, r.accepted = r.voted || p.voted, r.accepted || p.accepted
 	}
 	r.voted = r.voted && !c.won

@@ -120,14 +120,32 @@ func (m *model) keepsSeat(p *peer, r record) bool {
 	return p.seat == r.seat
 }
 
+// awaitsTicket reports whether a record was made for a boot that has yet to take it as its ticket.
+func (s *state) awaitsTicket(r record, boot uint8, t ticket) bool {
+	return r.boot == boot && s.newer(r.proof, t.proof)
+}
+
+// vouchedProof returns the proof that a vouching gives a replica, if the newest log that it knows of ends at an entry.
+func (m *model) vouchedProof(s *state, t *store, newest uint8) uint8 {
+	if m.vouchesByOwnLog {
+		newest = t.last
+	}
+	for _, last := range [...]uint8{newest, t.last} {
+		if r := m.record(s, log{last: last}, t.host); r.seat == t.seat && !m.vouchingKeepsProof && !m.vouchingIsAFlag {
+			return r.proof
+		}
+	}
+	return t.proof
+}
+
 // mayRejoin reports whether a leader appends a Rejoin for a member.
 func (m *model) mayRejoin(s *state, c *campaign, host uint8) bool {
 	p, r, in := s.peer(c, host), m.record(s, c.log, host), s.entries[c.last].config
 	switch {
-	case p.boot == 0 || p.probe != 0 || !in.members.has(host):
+	case p.boot == 0 || !in.members.has(host):
 		return false
-	case p.boot == r.boot: // only a further Rejoin ends the vouching of a boot that has taken its ticket
-		return p.vouched && p.ticket == r.ticket && !m.vouchingLasts
+	case s.awaitsTicket(r, p.boot, p.ticket):
+		return false
 	case !p.vouched && m.standing(s, c, host, &p) == proven:
 		return false
 	case m.keepsSeat(&p, r) || (m.acceptAtOnce && p.accepted):
@@ -219,7 +237,7 @@ func (m *model) learn(s *state, t *store, upTo, term uint8) {
 	if r.inSnapshot && m.noTicketFromSnapshot {
 		return
 	}
-	if r.boot == t.boot && (r.proof > t.proof) && (r.inSnapshot || s.has(upTo, r.proof)) {
+	if s.awaitsTicket(r, t.boot, t.ticket) && (r.inSnapshot || s.has(upTo, r.proof)) {
 		t.ticket, t.standing, t.vouched = r.ticket, proven, false
 	}
 }

@@ -147,7 +147,7 @@ var plays = []struct {
 		p.at = firstStores
 		p.reboot()
 		p.tell("back")
-		p.vouch(p.on()...)
+		p.vouchAll(&p.state, p.on())
 		p.tell("vouched")
 	}},
 	{"The same, but the volumes are mounted from the last host to the first", 5, func(p *play) {
@@ -225,5 +225,23 @@ func TestScriptedSchedulesHaveTheirOutcomes(t *testing.T) {
 	}
 	if want, err := os.ReadFile("testdata/scripts.txt"); err != nil || got.String() != string(want) {
 		t.Errorf("the outcomes differ from testdata/scripts.txt (%v):\n%s", err, &got)
+	}
+}
+
+// The searches are too shallow for this schedule, and fewer than one in 100,000 random ones is like it.
+func TestALearnerMustCampaignIfItsLogIsNewerThanItsPromotion(t *testing.T) {
+	for never, want := range map[bool]verdict{false: holds, true: stuck} {
+		m := (&model{bounds: bounds{hosts: 4, voters: 3, learners: 1, most: budget{empties: 1, changes: 1}}}).unbounded()
+		m.learnersNeverCampaign = never
+		p := &play{model: m, state: m.start(), at: firstStores}
+		p.empty(2)
+		p.serve()
+		p.do(action{kind: doReplace, x: uint8(only(3))}) // only A has the promotion of D
+		c, _ := p.elect(&p.state, p.at[2], []uint8{1})
+		p.do(action{kind: doWrite, c: c})
+		p.do(action{kind: doAppend, i: 3, c: c, x: p.nEntries}) // only D has the write, once C is back on its volume
+		if got := p.mend(&p.state); got != want {
+			t.Errorf("with LEARNERS_NEVER_CAMPAIGN=%v: got %q, want %q", never, got, want)
+		}
 	}
 }

@@ -37,7 +37,6 @@ type model struct {
 	durable bool // every committed entry is on an accepted store
 	heal    bool // see mend
 	recover bool // see checkGuard
-	probes  bool // see hear
 	strict  bool // the same
 	exact   bool // the same
 }
@@ -58,8 +57,8 @@ type config struct{ members, before, after set }
 func (c config) votes(host uint8) bool { return (c.before | c.after).has(host) }
 func (c config) majority(s set) bool   { return s.majorityOf(c.before) && s.majorityOf(c.after) }
 
-// ticket is what a replica shows: the last Rejoin for one of its boots that it knows
-// to be committed, and the Rejoin that began that one's seat. Founders show 0 and 0.
+// ticket is what a replica shows: the Rejoin that began its seat, and as proof the last Rejoin for one
+// of its boots that it knows to be committed, or the one that a vouching took. Founders show 0 and 0.
 type ticket struct{ seat, proof uint8 }
 
 // log is a log and the snapshot beneath it. Each field is the number of an entry.
@@ -75,8 +74,9 @@ type store struct {
 	term, commit             uint8
 	log
 	ticket
-	voted, accepted, vouched bool
-	asleep, gone             bool // a backup that has not been started; destroyed
+	voted, accepted bool
+	vouched         bool // only with vouchingIsAFlag
+	asleep, gone    bool // a backup that has not been started; destroyed
 }
 
 // The kinds of entry.
@@ -101,7 +101,6 @@ type entry struct {
 type peer struct {
 	boot, id, standing, last, match uint8
 	round                           uint8 // the last read that it has confirmed
-	probe                           uint8 // unless 0, it has displaced another boot, and has yet to answer the leader since this entry
 	ticket
 	voted, accepted, vouched bool
 }
@@ -120,7 +119,6 @@ type campaign struct {
 
 type reply struct {
 	campaign, host uint8
-	asOf           uint8 // with probes: the leader's last entry when it was given
 	peer
 }
 

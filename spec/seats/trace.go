@@ -91,6 +91,8 @@ func (s *state) tell(a action, leaders []string) string {
 		return fmt.Sprintf("%s, an Accept for host %c", appends, 'A'+a.x)
 	case doAdd, doDismiss, doDemote, doReplace, doLeave:
 		return fmt.Sprintf("%s: members %v, voters %v and %v", appends, e.members, e.before, e.after)
+	case doVouch:
+		return fmt.Sprintf("%s is vouched for, and shows entry %d as its proof", who, s.stores[a.i].proof)
 	case doEmpty:
 		return s.name(s.nStores-1) + " is a new store"
 	case doLower:
@@ -100,6 +102,6 @@ func (s *state) tell(a action, leaders []string) string {
 	}
 	return who + map[uint8]string{
 		doReboot: " reboots", doCrash: " restarts with its mark", doWake: " starts, without a mark", doRetire: " is the only copy left",
-		doCompact: " takes a snapshot", doDelete: " deletes its replica", doVouch: " is vouched for", doAccept: " is accepted",
+		doCompact: " takes a snapshot", doDelete: " deletes its replica", doAccept: " is accepted",
 	}[a.kind]
 }

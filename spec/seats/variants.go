@@ -12,7 +12,12 @@ type rule struct {
 	proofOrStale        bool // a replica that shows an earlier Rejoin is stale, not unproven
 	staleKeepsSeat      bool // a replica that is lowered to stale still shows its seat
 	staleNeverCampaigns bool // a replica that its own log makes stale does not campaign
-	vouchingLasts       bool // no Rejoin is appended for the boot on record, so nothing ends its vouching
+
+	// Vouching.
+	vouchingIsAFlag    bool // a vouched ticket passes against any record, until a Rejoin replaces it
+	vouchingKeepsProof bool // a vouching only raises the standing
+	vouchesByOwnLog    bool // pre-votes carry no record
+	ticketsOnlyRise    bool // a leader keeps the latest proof that a boot has shown
 
 	// Acceptance.
 	noLimit       bool // new seats are given without limit
@@ -40,11 +45,8 @@ type rule struct {
 	recoverByOwnLog     bool // it counts only by the members and seats at the end of its log
 
 	// Broken assumptions.
-	manyForks        bool // several hosts run on diverged byte copies at once
-	forkWhileVouched bool // a byte copy starts while its original is vouched for
+	manyForks bool // several hosts run on diverged byte copies at once
 
-	// A remedy for a known failure, which shows that nothing else is wrong.
-	vouchesTwice bool // the operator vouches again if once was not enough
 }
 
 // variants names the fields.
@@ -59,7 +61,10 @@ func (r *rule) variants() map[string]*bool {
 		"PROOF_OR_STALE":          &r.proofOrStale,
 		"STALE_KEEPS_SEAT":        &r.staleKeepsSeat,
 		"STALE_NEVER_CAMPAIGNS":   &r.staleNeverCampaigns,
-		"VOUCHING_LASTS":          &r.vouchingLasts,
+		"VOUCHING_IS_A_FLAG":      &r.vouchingIsAFlag,
+		"VOUCHING_KEEPS_PROOF":    &r.vouchingKeepsProof,
+		"VOUCHES_BY_OWN_LOG":      &r.vouchesByOwnLog,
+		"TICKETS_ONLY_RISE":       &r.ticketsOnlyRise,
 		"NO_LIMIT":                &r.noLimit,
 		"LIMIT_ON_COMMIT":         &r.limitOnCommit,
 		"ACCEPT_AT_ONCE":          &r.acceptAtOnce,
@@ -77,8 +82,6 @@ func (r *rule) variants() map[string]*bool {
 		"RECOVER_COUNTS_PROVEN":   &r.recoverCountsProven,
 		"RECOVER_BY_OWN_LOG":      &r.recoverByOwnLog,
 		"MANY_FORKS":              &r.manyForks,
-		"FORK_WHILE_VOUCHED":      &r.forkWhileVouched,
 		"LEARNERS_NEVER_CAMPAIGN": &r.learnersNeverCampaign,
-		"VOUCHES_TWICE":           &r.vouchesTwice,
 	}
 }

@@ -99,10 +99,17 @@ func (w *walk) disturb() {
 		if blackout || w.chance(w.reboots/3) {
 			w.do(action{kind: doReboot, i: i})
 		}
-		for _, odds := range [...][2]uint8{{doRetire, 20}, {doCrash, 3}, {doDelete, 30}, {doVouch, 4}} {
+		for _, odds := range [...][2]uint8{{doRetire, 20}, {doCrash, 3}, {doDelete, 30}} {
 			if w.chance(int(odds[1])) {
 				w.do(action{kind: odds[0], i: i})
 			}
+		}
+		if w.chance(4) { // it goes by the log of some store, or by any that ever existed
+			newest := w.s.stores[w.pick(w.s.nStores)].last
+			if w.chance(25) {
+				newest = w.pick(w.s.nEntries + 1)
+			}
+			_ = w.do(action{kind: doVouch, i: i, x: newest}) || w.do(action{kind: doVouch, i: i, x: w.s.stores[i].last})
 		}
 	}
 }
