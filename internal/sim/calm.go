@@ -45,9 +45,11 @@ func (w *world) heal() {
 }
 
 func (w *world) awaitWithHelp(amiss func() error) {
+	v := vouchings{settledAt: max(w.now, w.lastLateAt), ledAt: map[*group]time.Duration{}, given: map[vouching]time.Duration{}}
 	w.await(healingTime, func() error {
+		v.watch(w)
 		for _, h := range w.hosts {
-			h.help()
+			h.help(&v)
 		}
 		return amiss()
 	})
@@ -72,7 +74,7 @@ func (w *world) serveWithout(dead *host, groups []*group) {
 }
 
 // help is what an operator would do for a host.
-func (h *host) help() {
+func (h *host) help(v *vouchings) {
 	switch restarting := h.upgrade(); {
 	case restarting:
 	case h.running.store.ClusterID() == otherCluster:
@@ -83,7 +85,7 @@ func (h *host) help() {
 		h.note("folder with an entry of a lost founding is moved away", "")
 		h.crash(killed)
 		h.wipe()
-	case h.neededToVouch():
+	case v.isDue(h):
 		h.vouch()
 	default:
 		h.running.acceptAwaited()
@@ -104,12 +106,51 @@ func (h *host) upgrade() (restarting bool) {
 	return p == nil || p.release != h.release
 }
 
-// neededToVouch reports whether the host has an unproven replica in a group that pays the known price.
-func (h *host) neededToVouch() bool {
-	return slices.ContainsFunc(h.world.groups, func(g *group) bool {
+// vouchings limits how often the operator vouches for a replica: once as soon as that is needed, which may be before the
+// candidates have spoken, and once more when its group has had no leader for two election timeouts. That must be enough.
+type vouchings struct {
+	settledAt time.Duration // since when no host has started, and no message has been late
+	ledAt     map[*group]time.Duration
+	given     map[vouching]time.Duration
+}
+
+type vouching struct {
+	host  *host
+	group *group
+	final bool
+}
+
+func (v *vouchings) watch(w *world) {
+	for _, h := range w.hosts {
+		if h.running != nil {
+			v.settledAt = max(v.settledAt, h.running.startedAt)
+		}
+	}
+	for _, g := range w.groups {
+		if g.leader() != nil {
+			v.ledAt[g] = w.now
+		}
+	}
+}
+
+// isDue reports whether the operator now vouches for a host, which has an unproven replica in a group that pays the known price.
+func (v *vouchings) isDue(h *host) (due bool) {
+	w := h.world
+	isGiven := func(g *group, final bool) bool {
+		at, given := v.given[vouching{h, g, final}]
+		return given && (at >= v.settledAt || !final)
+	}
+	for _, g := range w.groups {
+		final := w.now >= max(v.settledAt, v.ledAt[g])+2*w.electionTimeout
 		st, _ := h.running.shard.Status(g.id)
-		return st.Standing == status.Unproven && h.honest() && g.paysThePrice()
-	})
+		if st.Standing == status.Unproven && h.honest() && g.paysThePrice() && !isGiven(g, true) && !isGiven(g, final) {
+			if isGiven(g, false) {
+				w.reach("second vouching is needed")
+			}
+			v.given[vouching{h, g, final}], due = w.now, true
+		}
+	}
+	return due
 }
 
 // paysThePrice reports whether, with a lost disk or a dead host among them, or with fewer than three, too few voters count

@@ -268,12 +268,16 @@ func (w *world) drawChange(members backend.Membership) (c raft.Change) {
 	return c
 }
 
-// vouch is the operator's word that the disk in use is no old copy, which is only given when it is true.
+// vouch is the operator's word that the disk in use is no old copy, which is only given if it is true when the host takes it.
 func (h *host) vouch() {
-	if p := h.running; p != nil && (h.volume != h.own || h.honest()) {
-		h.note("vouch", "")
-		p.vouched = true
-		p.enqueue(p.shard.Vouch)
+	if p := h.running; p != nil {
+		p.enqueue(func() {
+			if h.volume != h.own || h.honest() {
+				h.note("vouch", "")
+				p.vouched = true
+				p.shard.Vouch()
+			}
+		})
 	}
 }
 

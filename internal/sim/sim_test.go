@@ -71,6 +71,7 @@ var required = []string{
 	"connection is replaced by one from another machine", "answer outlives a restart or a term",
 	"most hosts are without their volumes", "disk beneath a volume is seated", "store that was replaced gets a new seat",
 	"empty folder runs on another machine", "imported copy runs on another machine", "byte copy runs on another machine", "second machine is seated",
+	"byte copy starts after a vouching", "second vouching is needed",
 	"imported store is stale", "seat accepted", "replica waits for another store to be accepted",
 	"founding is refused for want of accepted stores", "change is refused for want of accepted stores",
 

@@ -41,7 +41,8 @@ var faults = []action{
 var absences = []action{
 	{"missing volume", 2, (*world).breakMount},
 	{"every volume missing", 1, (*world).breakEveryMount},
-	{"second machine", 2, (*world).runElsewhere},
+	{"second machine", 2, func(w *world) { w.victim().runElsewhere(w.chance(1.0 / 3)) }},
+	{"byte copy after a vouching", 1, (*world).vouchAndCopy},
 }
 
 var chores = []action{

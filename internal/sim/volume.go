@@ -134,24 +134,27 @@ func (w *world) breakEveryMount() {
 
 // runElsewhere starts a host's id on a second machine for a while: beside the first, or in its place.
 // The second has an empty folder, or an imported backup, or a byte copy of the first's volume.
-func (w *world) runElsewhere() {
-	h := w.victim()
+func (h *host) runElsewhere(onByteCopy bool) {
+	w := h.world
 	if h.double != nil || h.volume != h.own || h.flipped || !h.mayLeave() {
 		return
 	}
-	mayCopy := h.mayLose(true) && !h.isVouchedFor()
+	mayCopy, original := h.mayLose(true), h.running
 	d := h.newDouble()
 	d.replaces, d.listens = w.chance(0.5), w.chance(0.5)
 	if d.replaces {
 		h.crash(pick(w, killed, killed, rebooted))
 	}
-	switch how := w.random.IntN(3); {
-	case how == 0 && mayCopy:
+	switch {
+	case onByteCopy && mayCopy:
 		// Each of the two is an old disk as soon as the other has gone on.
 		d.putBack(h.takeBackup())
 		h.lost, h.hidden, h.copied = true, true, true
 		h.note("byte copy runs on another machine", "")
-	case how == 1 && d.importFrom(h.disk):
+		if original != nil && original.vouched {
+			w.reach("byte copy starts after a vouching")
+		}
+	case !onByteCopy && w.chance(0.5) && d.importFrom(h.disk):
 		h.note("imported copy runs on another machine", "")
 	default:
 		d.listens = true // it knows of nobody to dial
@@ -165,17 +168,19 @@ func (w *world) runElsewhere() {
 	})
 }
 
+// vouchAndCopy starts a byte copy soon after its original was vouched for, which chance alone seldom does.
+func (w *world) vouchAndCopy() {
+	h := w.victim()
+	h.vouch()
+	w.inStorm(w.between(ms, w.electionTimeout), func() { h.runElsewhere(true) })
+}
+
 func (h *host) newDouble() *host {
 	w := h.world
 	d := w.newMachine(h.id)
 	d.original, d.release, d.everPinned = h, h.release, h.everPinned
 	h.double, h.away, w.doubles = d, true, append(w.doubles, d)
 	return d
-}
-
-// isVouchedFor reports whether the operator's word for the host's store may still be in force. A copy that ran now would make that untrue.
-func (h *host) isVouchedFor() bool {
-	return len(h.doubtful) > 0 || (h.running != nil && h.running.vouched)
 }
 
 // dismissDouble stops the host's second machine, if it has one, for good.
