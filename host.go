@@ -276,6 +276,9 @@ func (h *Host) SnapshotLongLogs(ctx context.Context) error {
 // unproven replicas count fully. It revives a group that lacks a quorum after a
 // reboot. If the disk is in fact older, acknowledged writes may be lost.
 //
+// It suits the candidates that the host hears at that moment. It may have to be repeated if the
+// group's hosts have not yet run for two election timeouts, or if one stops or starts afterwards.
+//
 // It cannot help a replica that is stale, which is known to lack something or to have been
 // replaced. If there are any it returns an error, having vouched for the rest.
 func (h *Host) Vouch(ctx context.Context) error {

@@ -22,7 +22,6 @@ handshake, and a wait of five election timeouts before a host without its volume
 - **A stale replica shows no seat.** The store already lowers standings when a disk misses its mark, is imported or is taken up stale. With this rule none of those paths needs to know of seats.
 - **The records are in the snapshot's header, and Rejoin and Accept entries are listed in the replica's state**, like membership entries. So a start reads no log. That list needed a bound, and
   `maxChanges` is the one threshold that this change adds. It removes `VolumeTime` and `maxErasOfAPeer`, and the repair in `watch` for a Rejoin that a snapshot had skipped.
-- **A vouching is a flag in the ticket, and the next Rejoin ends it**, even one for the boot that is already on record. Otherwise a store that was vouched for once would pass for proven for ever.
 - **A change of voters that would lose the accepted majority fails, and does not wait.** A call that hangs cannot say which command to run. `Host.Accept` returns only when the host's groups know, so that the next call does not race it.
 - **An imported store is not accepted.** It is tempting, since an operator made it by a command. But a restore drill beside a live fleet could then take a majority of the seats, and be thrown away.
 - **A recovered replica's seat is accepted, and its store is not.** The operator chose it for that group alone.
@@ -43,8 +42,14 @@ A reply carries two more positions: 32 bytes in dialect v1, and in dialect v2 no
 A leader used to give a stale replica a new seat even if it knew of no quorum. That ends the old seat at once. So when an operator mounted a volume too soon, and then unmounted it,
 both of that host's stores were stale, and only a forced recovery helped. A new seat now waits until the leader knows of a quorum. That only leaves out entries, so the model's safety covers it.
 
-## What is left: a vouching has no position
-A vouched ticket passes the check of its proof against any record, even one that a byte copy gets later. That can lose a write ([known failures](../docs/known-failures.md#the-model-of-seats)).
-A mend was thought through, and neither modelled nor built. Each pre-vote would carry the candidate's record for the voter, and a vouching would take as its proof the record in the newest log that it knows of.
-It would then cover that one record, and a Rejoin for the boot that shows it, and no other. The price is that a restart before that Rejoin commits needs a second vouching.
-Covering every record up to a position is not enough, since a deposed leader's Rejoin can be committed later.
+## A vouching takes a record as its proof
+At first a vouched ticket had a flag, and passed the check of its proof against any record, even one that a byte copy got later. The model lost a write that way in eleven steps.
+Now each pre-vote carries the candidate's record for the voter, and a vouching takes as its proof the record in the newest log that the replica knows of. It covers that one record, and no other.
+
+| other mends | why not |
+|---|---|
+| Cover every record up to a position | A deposed leader's Rejoin can be committed later. |
+| Take the record in the replica's own log | A candidate may hold a Rejoin that the replica never got. 158 of 100,000 schedules stuck. |
+
+The price is a second vouching if the first came before the candidates had asked, or if it suited a candidate that has since gone. Status then calls the replica unproven again.
+The simulator's operator may vouch once at any time, and once more after two election timeouts without a leader. The group must then heal.

@@ -36,7 +36,10 @@ func hostSubcommands() []*cobra.Command {
 			Long: `After a reboot nothing shows that a disk was not restored from a backup, so its
 replicas count for less until their groups confirm them. Vouching revives groups
 that lack a quorum for that reason. If the disk is in fact older, acknowledged
-writes may be lost. It fails if the host has stale replicas, which it cannot help.`,
+writes may be lost. It fails if the host has stale replicas, which it cannot help.
+
+First start every host that you can, and let them run for two election timeouts.
+If you vouch sooner, or a host stops or starts afterwards, status may ask again.`,
 			Example: "  afloat host vouch --cluster cluster.json --host 3",
 		}, hostAction((*fleet.Client).Vouch, "counts fully again")),
 		operateOnHost(&cobra.Command{
