@@ -30,6 +30,8 @@ type group struct {
 	speakers []backend.HostID
 	// rejoins has the Rejoin entries that may yet be committed, and some that no longer may.
 	rejoins []*entry
+	// quoted has the records that pre-votes have shown before their entries were seen.
+	quoted []backend.Seat
 	// countedAt has, for each store, when it last said that it is not stale.
 	countedAt map[*lineage]time.Duration
 	// confirmedAt is when a heartbeat was last answered. A sole voter needs no answer to serve a read.

@@ -76,6 +76,11 @@ func (p *process) checkMessage(m *raft.Message) {
 		p.checkAppendSize(g, m)
 	case raft.MsgHeartbeatReply:
 		g.confirmedAt = w.now
+	case raft.MsgPreVote:
+		// A former leader may quote a Rejoin of its own that it has neither sent nor synced. No other entry can ever have that position.
+		if at := m.Ticket.Proof; g.entries[at] == nil && p.stood[g.ballot(at.Term)] {
+			g.quoted = append(g.quoted, backend.Seat{Host: m.To, Began: m.Ticket.Began, Proof: at})
+		}
 	case raft.MsgVote:
 		p.stood[g.ballot(m.Term)] = true
 	case raft.MsgVoteReply:

@@ -111,8 +111,10 @@ func (h *host) checkTicket(g *group, before, after *backend.Replica) {
 		return
 	}
 	record := g.entries[ticket.Proof]
+	isOwn := record != nil && record.seat(h.id).Proof == ticket.Proof ||
+		record == nil && slices.Contains(g.quoted, backend.Seat{Host: h.id, Began: ticket.Began, Proof: ticket.Proof})
 	switch {
-	case p.vouched && before.Standing != backend.Stale && ticket.Began == before.Ticket.Began && record != nil && record.seat(h.id).Proof == ticket.Proof:
+	case p.vouched && before.Standing != backend.Stale && ticket.Began == before.Ticket.Began && isOwn:
 		p.givenUp = append(p.givenUp, heldTicket{g, before.Ticket})
 	case record == nil || record.committedIn == 0 || record.seat(h.id).holder != p || record.seat(h.id).Began != ticket.Began:
 		w.fail("host %d is proven in group %d, with no Rejoin committed since it started", h.id, g.id)
