@@ -317,7 +317,7 @@ func (s *survey) problems(sum GroupSummary) []string {
 	note(len(silent.short) > 0, "no leader: %s; start their hosts, with their volumes, or if most of their disks are gone for good, see `afloat group recover --dry-run`",
 		listed("group", silent.short))
 	note(len(sum.NeedVouching) > 0, "no quorum, only for want of vouching: %s; start another of their hosts, or if the disks of %s "+
-		"were not restored from a backup, run `afloat host vouch` on them%s", listed("group", sum.NeedVouching), listed("host", sum.VouchFor), s.vouchingCaveat(sum))
+		"were not restored from a backup, and no copy of them has run, run `afloat host vouch` on them%s", listed("group", sum.NeedVouching), listed("host", sum.VouchFor), s.vouchingCaveat(sum))
 	effect := "the fleet cannot be changed"
 	if sum.Leaderless == 0 {
 		effect = "groups serve, but " + effect
@@ -325,7 +325,7 @@ func (s *survey) problems(sum GroupSummary) []string {
 	note(s.leads[DirectoryGroup] == nil && !s.followed(s.dir.Own), "the directory has no leader (%s): %s; "+
 		"start its hosts, with their volumes", listed("host", s.dir.Own.Hosts), effect)
 	if unproven := s.wantsVouching(s.dir.Own); s.leads[DirectoryGroup] == nil {
-		note(len(unproven) > 0, "the directory lacks a quorum only for want of vouching; if the disks of %s were not restored from a backup, "+
+		note(len(unproven) > 0, "the directory lacks a quorum only for want of vouching; if the disks of %s were not restored from a backup, and no copy of them has run, "+
 			"run `afloat host vouch` on them", listed("host", unproven))
 	}
 	var down, strangers, restarting, leftBehind []afloat.HostID
