@@ -41,9 +41,10 @@ type FS interface {
 	List(dir string) ([]Info, error)
 	// SyncDir makes the names in a folder durable.
 	SyncDir(dir string) error
-	// Lock takes an exclusive lock on an existing folder without changing it,
-	// or fails at once with ErrLocked. The lock ends with the process.
-	Lock(dir string) (io.Closer, error)
+	// Lock takes an exclusive lock on an existing folder or file without changing it,
+	// or fails at once with ErrLocked. The lock ends with the process. That on a file
+	// also keeps out programs that lock it with fcntl, or on Windows by not sharing it.
+	Lock(path string) (io.Closer, error)
 	// Free returns how many more bytes fit on the disk that holds dir, which is 0 if it has no inode left.
 	Free(dir string) (int64, error)
 }

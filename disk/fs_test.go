@@ -76,12 +76,13 @@ func TestMisuseIsAnError(t *testing.T) {
 	})
 }
 
-func TestAFolderHasOneLockHolderAtATime(t *testing.T) {
+func TestAFolderOrAFileHasOneLockHolderAtATime(t *testing.T) {
 	onBoth(t, func(t *testing.T, fsys disk.FS, dir string) {
-		for range 2 {
-			lock, err := fsys.Lock(dir)
+		succeed(t, disk.ReplaceFile(fsys, dir+"/f", nil))
+		for _, path := range []string{dir, dir, dir + "/f", dir + "/f"} {
+			lock, err := fsys.Lock(path)
 			succeed(t, err)
-			if _, err := fsys.Lock(dir); !errors.Is(err, disk.ErrLocked) {
+			if _, err := fsys.Lock(path); !errors.Is(err, disk.ErrLocked) {
 				t.Errorf("got %v", err)
 			}
 			succeed(t, lock.Close())

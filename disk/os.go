@@ -75,12 +75,15 @@ func (osFS) SyncDir(dir string) error {
 	return errors.Join(syncDir(f), f.Close())
 }
 
-func (osFS) Lock(dir string) (io.Closer, error) {
-	f, err := os.Open(dir)
+func (osFS) Lock(path string) (io.Closer, error) {
+	if info, err := os.Stat(path); err == nil && !info.IsDir() {
+		return lockFile(path)
+	}
+	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	return lockOS(f, dir)
+	return lockOS(f, path)
 }
 
 type osFile struct {

@@ -57,3 +57,13 @@ func preallocate(f *os.File, from, to int64) error {
 	}
 	return nil
 }
+
+// setRecordLock locks an open file description, which excludes the ordinary locks of fcntl, even in this process.
+// An ordinary one would end as soon as this process closed any descriptor of the file, as [EvictAll] does.
+func setRecordLock(f *os.File, locked bool) error {
+	whole := unix.Flock_t{Type: unix.F_UNLCK}
+	if locked {
+		whole.Type = unix.F_WRLCK
+	}
+	return unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &whole)
+}

@@ -16,23 +16,43 @@ import (
 func syncDir(f *os.File) error { return f.Sync() }
 
 // lockOS locks the open folder f, which it closes on failure.
-func lockOS(f *os.File, dir string) (io.Closer, error) {
-	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		f.Close()
+func lockOS(f *os.File, dir string) (io.Closer, error) { return osLock{f, setFlock}.take(dir) }
+
+func lockFile(path string) (io.Closer, error) {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	return osLock{f, setRecordLock}.take(path)
+}
+
+func setFlock(f *os.File, locked bool) error {
+	if !locked {
+		return unix.Flock(int(f.Fd()), unix.LOCK_UN)
+	}
+	return unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+}
+
+type osLock struct {
+	file *os.File
+	set  func(f *os.File, locked bool) error
+}
+
+func (l osLock) take(path string) (io.Closer, error) {
+	if err := l.set(l.file, true); err != nil {
+		l.file.Close()
 		if errors.Is(err, unix.EWOULDBLOCK) {
 			err = ErrLocked
 		}
-		return nil, fmt.Errorf("lock %s: %w", dir, err)
+		return nil, fmt.Errorf("lock %s: %w", path, err)
 	}
-	return osLock{f}, nil
+	return l, nil
 }
-
-type osLock struct{ *os.File }
 
 // Close unlocks first: a child process that is just being started shares the
 // descriptor, and would keep the lock a moment longer.
 func (l osLock) Close() error {
-	return errors.Join(unix.Flock(int(l.Fd()), unix.LOCK_UN), l.File.Close())
+	return errors.Join(l.set(l.file, false), l.file.Close())
 }
 
 func (osFS) Free(dir string) (int64, error) {

@@ -32,6 +32,23 @@ func lockOS(f *os.File, dir string) (io.Closer, error) {
 	return os.NewFile(uintptr(handle), dir), nil
 }
 
+// lockFile locks a byte, and not the file's sharing, since [EvictAll] must still be able to open it.
+// A program that will not share the file cannot open it while it is open here, nor the other way round.
+func lockFile(path string) (io.Closer, error) {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err == nil {
+		const exclusiveAtOnce = windows.LOCKFILE_EXCLUSIVE_LOCK | windows.LOCKFILE_FAIL_IMMEDIATELY
+		if err = windows.LockFileEx(windows.Handle(f.Fd()), exclusiveAtOnce, 0, 1, 0, new(windows.Overlapped)); err == nil {
+			return f, nil
+		}
+		f.Close()
+	}
+	if errors.Is(err, windows.ERROR_SHARING_VIOLATION) || errors.Is(err, windows.ERROR_LOCK_VIOLATION) {
+		err = ErrLocked
+	}
+	return nil, fmt.Errorf("lock %s: %w", path, err)
+}
+
 func (osFS) Free(dir string) (int64, error) {
 	var free uint64
 	name, err := windows.UTF16PtrFromString(dir)

@@ -83,7 +83,7 @@ type node struct {
 	*inode
 	// names is nil for a file. durable is what a power loss is sure to leave of it.
 	names, durable map[string]*node
-	lockedIn       uint64 // the life in which the folder is locked, or 0
+	lockedIn       uint64 // the life in which it is locked, or 0
 }
 
 func newFolder() *node {

@@ -283,33 +283,37 @@ func (s *Sim) Free(dir string) (free int64, err error) {
 }
 
 // Lock implements [FS].
-func (s *Sim) Lock(dir string) (lock io.Closer, err error) {
-	err = s.inFolder(Op{Kind: OpLock, Path: dir}, func(folder *node) error {
-		if folder.lockedIn == s.life {
+func (s *Sim) Lock(path string) (lock io.Closer, err error) {
+	err = s.do(Op{Kind: OpLock, Path: path}, func() error {
+		n, err := s.find(path)
+		if err != nil {
+			return err
+		}
+		if n.lockedIn == s.life {
 			return ErrLocked
 		}
-		folder.lockedIn = s.life
-		lock = &simLock{s, folder, s.life}
+		n.lockedIn = s.life
+		lock = &simLock{s, n, s.life}
 		return nil
 	})
 	return lock, err
 }
 
 type simLock struct {
-	sim    *Sim
-	folder *node // nil once released
-	life   uint64
+	sim  *Sim
+	node *node // nil once released
+	life uint64
 }
 
 func (l *simLock) Close() error {
 	l.sim.mu.Lock()
 	defer l.sim.mu.Unlock()
-	if l.folder == nil {
+	if l.node == nil {
 		return fs.ErrClosed
 	}
 	if l.life == l.sim.life {
-		l.folder.lockedIn = 0
+		l.node.lockedIn = 0
 	}
-	l.folder = nil
+	l.node = nil
 	return nil
 }

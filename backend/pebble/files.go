@@ -26,6 +26,8 @@ type files struct {
 	// emptyLogs makes a log that is reused begin empty.
 	emptyLogs atomic.Bool
 	opened    sync.Map // of *file
+	readOnly  bool
+	lock      io.Closer // nil until Pebble asks for it
 }
 
 func (fsys *files) track(f *file) *file {
@@ -34,10 +36,13 @@ func (fsys *files) track(f *file) *file {
 	return f
 }
 
-// closeAll closes what Pebble left open when it failed.
+// closeAll closes what Pebble left open when it failed, and then the lock.
 func (fsys *files) closeAll() {
 	for f := range fsys.opened.Range {
 		_ = f.(*file).Close()
+	}
+	if fsys.lock != nil {
+		_ = fsys.lock.Close()
 	}
 }
 
@@ -173,10 +178,27 @@ func (fsys *files) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{AvailBytes: uint64(free)}, nil
 }
 
-// The folder is made and locked before Pebble is opened.
+// Lock keeps every other Pebble out of the folder. It lasts until closeAll, since a Pebble that has panicked
+// would never release it. An instance that only reads takes none, for it may not even make the file.
+func (fsys *files) Lock(name string) (io.Closer, error) {
+	if fsys.readOnly {
+		return io.NopCloser(nil), nil
+	}
+	lock, err := fsys.fs.Lock(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		f, _ := fsys.Create(name, vfs.WriteCategoryUnspecified) // a failure blows the fuse
+		_ = f.Close()
+		lock, err = fsys.fs.Lock(name)
+	}
+	if err != nil {
+		return nil, readError{err} // which is not damage
+	}
+	fsys.lock = lock
+	return io.NopCloser(nil), nil
+}
 
+// MkdirAll has nothing to do: the folder is made before Pebble is opened.
 func (*files) MkdirAll(string, os.FileMode) error { return nil }
-func (*files) Lock(string) (io.Closer, error)     { return io.NopCloser(nil), nil }
 
 func (*files) PathBase(path string) string    { return filepath.Base(path) }
 func (*files) PathDir(path string) string     { return filepath.Dir(path) }

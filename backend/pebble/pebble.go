@@ -92,7 +92,10 @@ func open(o backend.Options, s settings) (_ *instance, err error) {
 		groups: grouptable.Table{},
 	}
 	b.sweeper.slackBytes, b.sweeper.wanted = uint64(s.memtableBytes), make(chan struct{}, 1)
-	b.files = &files{dir: filepath.Join(o.Dir, "db"), fs: o.FS, bulk: o.Bulk, fuse: b.fuse, scheduler: b.scheduler, scarce: o.Scarce}
+	b.files = &files{
+		dir: filepath.Join(o.Dir, "db"), fs: o.FS, bulk: o.Bulk,
+		fuse: b.fuse, scheduler: b.scheduler, scarce: o.Scarce, readOnly: o.ReadOnly,
+	}
 	if b.folder, err = syncguard.Claim(o); err != nil {
 		return nil, err
 	}
