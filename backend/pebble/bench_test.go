@@ -241,6 +241,44 @@ func BenchmarkMirror(b *testing.B) {
 	}
 }
 
+// BenchmarkReadBack times the read of each entry just after its Apply, as a mirror's, while 33 groups drop their logs
+// in steps. The first read after a drop costs in proportion to the drops in the memtable. A host's own step is about
+// 7,000 entries of this size, and 110 on a disk that is nearly full. With 4,000 groups it is 60, and 1.
+func BenchmarkReadBack(b *testing.B) {
+	for _, step := range []uint64{7000, 110, 60, 1} {
+		b.Run(fmt.Sprint("step=", step), func(b *testing.B) {
+			l := benchLogs(b)
+			l.keep = step
+			var took []time.Duration
+			for range min(600_000, 50_000*step) {
+				group := backend.GroupID(rand.IntN(33))
+				l.add(group, 1, 256)
+				check(b, l.apply())
+				began := time.Now()
+				must(l.Entries(group, l.last[group], l.last[group], 0))
+				took = append(took, time.Since(began))
+			}
+			reportLatency(b, took)
+		})
+	}
+}
+
+// BenchmarkFlush times what a switch to this backend adds to its hold of writes: a Flush of the few entries that came last.
+func BenchmarkFlush(b *testing.B) {
+	l := benchLogs(b)
+	var took []time.Duration
+	for range 100 {
+		for range 20 {
+			l.add(backend.GroupID(rand.IntN(33)), 1, 256)
+		}
+		check(b, l.commit())
+		began := time.Now()
+		check(b, l.Backend.(backend.Flusher).Flush())
+		took = append(took, time.Since(began))
+	}
+	reportLatency(b, took)
+}
+
 // BenchmarkChurn writes 3 GiB in entries of 512 KiB to 30 groups, which keep about 100 MiB, and a trickle
 // to 3 that keep all. It reports the space that is taken half a minute after the last write.
 func BenchmarkChurn(b *testing.B) {

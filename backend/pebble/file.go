@@ -4,6 +4,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,7 +17,7 @@ type file struct {
 	files *files
 	name  string
 	// compacted means that a compaction is writing the file.
-	compacted bool
+	compacted atomic.Bool
 	// direct is nil if the file was never really made. paced is a second
 	// handle, opened when it is first needed.
 	direct, paced disk.File
@@ -29,7 +30,7 @@ type file struct {
 func (f *file) change(repeatable bool, do func(disk.File) error) {
 	f.files.fuse.change(func() (err error) {
 		s := f.files.scheduler
-		if !f.compacted || s.urgent() {
+		if !f.compacted.Load() || s.urgent() {
 			return do(f.direct)
 		}
 		s.paced.Add(1)

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -54,23 +53,38 @@ func refused(err error) error {
 	return readError{err}
 }
 
-// orderMarker makes earlier names durable before a marker is made or removed.
+// holdsData reports whether a file is a log, a table or a value file.
+func holdsData(name string) bool {
+	ext := filepath.Ext(name)
+	return ext == ".log" || ext == ".sst" || ext == valuesSuffix
+}
+
+// orderNames makes earlier names durable before any other kind of file is made or removed, which is rare.
 // Pebble makes a manifest, makes the marker that names it, removes the old marker,
 // and only then syncs the folder. A power loss may keep any of the three.
-func (fsys *files) orderMarker(name string) {
-	if strings.HasPrefix(filepath.Base(name), "marker.") {
+func (fsys *files) orderNames(name string) {
+	if !holdsData(name) {
 		fsys.fuse.change(func() error { return fsys.fs.SyncDir(fsys.dir) })
 	}
 }
 
-func (fsys *files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	fsys.orderMarker(name)
-	f := &file{name: name, compacted: category == "pebble-compaction"}
+func (fsys *files) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
+	fsys.orderNames(name)
+	f := &file{name: name}
 	fsys.fuse.change(func() (err error) {
 		f.direct, err = fsys.fs.Create(name)
 		return err
 	})
 	return fsys.track(f), nil
+}
+
+// created hears from Pebble why it has made a table or a value file, before it writes to it.
+func (fsys *files) created(name, reason string) {
+	for f := range fsys.opened.Range {
+		if f := f.(*file); f.name == name {
+			f.compacted.Store(reason == "compacting")
+		}
+	}
 }
 
 // ReuseForWrite recycles a log. Overwriting is cheaper to sync than growing.
@@ -122,12 +136,12 @@ func (fsys *files) OpenDir(name string) (vfs.File, error) {
 }
 
 func (fsys *files) Remove(name string) error {
-	fsys.orderMarker(name)
+	fsys.orderNames(name)
 	through, remove := fsys.fs, disk.FS.Remove
 	// Pebble removes these from a goroutine that nothing waits for, once no start will read them.
 	// They go at once when room is wanted, as it may be at a start, which has just copied its logs.
 	hurry := fsys.scheduler.urgent() || !fsys.scheduler.started.Load() || fsys.scarce()
-	if ext := filepath.Ext(name); (ext == ".sst" || ext == ".log" || ext == valuesSuffix) && !hurry {
+	if holdsData(name) && !hurry {
 		through, remove = fsys.bulk, disk.RemoveInSteps
 	}
 	fsys.fuse.change(func() error {

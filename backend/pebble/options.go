@@ -73,6 +73,8 @@ func (b *instance) listener() *pebble.EventListener {
 				b.options.Logger.Error("pebble found a damaged file", "path", info.Path)
 			}
 		},
+		TableCreated:    func(t pebble.TableCreateInfo) { b.files.created(t.Path, t.Reason) },
+		BlobFileCreated: func(v pebble.BlobFileCreateInfo) { b.files.created(v.Path, v.Reason) },
 		CompactionBegin: func(c pebble.CompactionInfo) { b.sweeper.toBottom.Store(c.Output.Level == bottomLevel) },
 		// Some compactions only delete tables, and the scheduler does not hear of those.
 		CompactionEnd: func(pebble.CompactionInfo) { signal(b.scheduler.stale) },

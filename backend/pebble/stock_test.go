@@ -2,7 +2,10 @@ package pebble
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -84,8 +87,8 @@ func TestPebblesToolChecksAndScansTheFolder(t *testing.T) {
 }
 
 // With its defaults, stock Pebble replaces a value file that holds dropped entries by one with another number.
-func TestValueFilesThatStockPebbleHasRewrittenAreNotMissed(t *testing.T) {
-	l := newLogs(t, small, disk.OS(), t.TempDir())
+func rewrittenByStock(t *testing.T) (l *logs, canonical []byte) {
+	l = newLogs(t, small, disk.OS(), t.TempDir())
 	l.add(3, 50, 100)
 	check(t, l.commit(), l.Backend.(backend.Flusher).Flush())
 	state := must(l.Replica(3)).State
@@ -101,5 +104,27 @@ func TestValueFilesThatStockPebbleHasRewrittenAreNotMissed(t *testing.T) {
 	}}))
 	<-rewritten
 	check(t, db.Close())
-	wantUnharmed(t, l, form.Bytes())
+	return l, form.Bytes()
+}
+
+func TestValueFilesThatStockPebbleHasRewrittenAreNotMissed(t *testing.T) {
+	l, canonical := rewrittenByStock(t)
+	check(t, disk.ReplaceFile(disk.OS(), filepath.Join(l.options.Dir, "db", "000999"+valuesSuffix), []byte("left by a kill")))
+	readOnly := l.options
+	readOnly.ReadOnly = true
+	b := must(small.Open(readOnly))
+	check(t, backend.Export(io.Discard, b), b.Close())
+	wantUnharmed(t, l, canonical)
+}
+
+func TestTheLossOfARewrittenValueFileIsFoundAtTheStart(t *testing.T) {
+	l, _ := rewrittenByStock(t)
+	for _, name := range must(filepath.Glob(filepath.Join(l.options.Dir, "db", "*"+valuesSuffix))) {
+		check(t, os.Remove(name))
+	}
+	if b, err := small.Open(l.options); err == nil {
+		t.Fatalf("it opened (%v)", b.Close())
+	} else if !errors.Is(err, backend.ErrDamaged) {
+		t.Fatal(err)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
@@ -179,6 +180,21 @@ func TestAPowerLossWhileTheManifestChangesLeavesOne(t *testing.T) {
 func TestAMissingValueFileIsFoundAtTheStart(t *testing.T) {
 	l, sim := simLogs(t, small)
 	check(t, l.churn(1), l.Backend.(*instance).db.Flush(), l.Close(), sim.Remove(newest(sim, valuesSuffix).Name))
+	staysDamaged(t, sim)
+}
+
+// A kill can leave a file that nothing refers to. Here it is as large as the lost one, and slow to go.
+func TestAnObsoleteValueFileDoesNotStandInForALostOne(t *testing.T) {
+	l, sim := simLogs(t, small)
+	check(t, l.churn(1), l.Backend.(*instance).db.Flush(), l.Close())
+	obsolete := simDir + "/db/000999" + valuesSuffix
+	check(t, sim.Rename(newest(sim, valuesSuffix).Name, obsolete))
+	sim.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpRemove && op.Path == obsolete {
+			time.Sleep(50 * time.Millisecond)
+		}
+		return nil
+	})
 	staysDamaged(t, sim)
 }
 

@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
-	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -42,37 +43,51 @@ func (b *instance) valuePolicy() pebble.ValueSeparationPolicy {
 }
 
 // checkValueFiles makes sure that every value file in use exists, as Pebble does only for tables.
+// It would panic on reading from one that was missing when it opened.
 func (b *instance) checkValueFiles() error {
-	list, err := b.options.FS.List(b.files.dir)
+	present, _, err := b.listValueFiles()
 	if err != nil {
 		return err
 	}
-	present := map[string]bool{}
-	for _, info := range list {
-		present[info.Name] = true
-	}
 	levels, err := b.db.SSTables()
 	for _, table := range slices.Concat(levels...) {
-		for _, number := range table.GetBlobReferenceFiles() {
-			if name := fmt.Sprintf("%06d%s", uint64(number), valuesSuffix); !present[name] && !b.wasRewritten(uint64(number), present) {
-				return fmt.Errorf("%w: %s is missing", backend.ErrDamaged, name)
+		for _, id := range table.GetBlobReferenceFiles() {
+			if name := fmt.Sprintf("%06d%s", uint64(id), valuesSuffix); !present[name] {
+				return b.countValueFiles(name)
 			}
 		}
 	}
 	return classify(err)
 }
 
-// wasRewritten reports whether a value file is needed no more, or another that is present holds its contents. Only stock
-// Pebble rewrites one, and nothing but Pebble's description of its tree tells of that.
-func (b *instance) wasRewritten(id uint64, present map[string]bool) bool {
-	pin, err := b.db.NewIter(nil) // the description takes no hold on the tree, which a deletion may replace meanwhile
-	if err != nil {
-		return false
+// countValueFiles decides whether a file is lost, or stock Pebble has rewritten it under another number. Pebble tells only how
+// many files are in use, and their size. So that no obsolete file stands in for a lost one, this waits until Pebble has deleted
+// those. It deletes none if it only reads, and a loss may then go unnoticed until a read fails.
+func (b *instance) countValueFiles(absent string) error {
+	for ; ; time.Sleep(time.Millisecond) {
+		before := b.db.Metrics().BlobFiles
+		present, bytes, err := b.listValueFiles()
+		switch after := b.db.Metrics().BlobFiles; {
+		case err != nil:
+			return err
+		case uint64(len(present)) < after.LiveCount || bytes < after.LiveSize:
+			return fmt.Errorf("%w: %s is missing", backend.ErrDamaged, absent)
+		case after == before && after.ObsoleteCount+after.ZombieCount == 0:
+			return nil
+		}
 	}
-	defer pin.Close()
-	_, rest, needed := strings.Cut(b.db.DebugString(), fmt.Sprintf("B%06d physical:{", id))
-	number, _, _ := strings.Cut(rest, " ")
-	return !needed || present[number+valuesSuffix]
+}
+
+func (b *instance) listValueFiles() (names map[string]bool, bytes uint64, err error) {
+	list, err := b.options.FS.List(b.files.dir)
+	names = map[string]bool{}
+	for _, info := range list {
+		if filepath.Ext(info.Name) == valuesSuffix {
+			names[info.Name] = true
+			bytes += uint64(info.Size)
+		}
+	}
+	return names, bytes, err
 }
 
 // tryValueFile opens a value file with Pebble's own reader. It reports damage as a
