@@ -146,6 +146,7 @@ func (m *foundingModel) steps(s *founding, all []step) []step {
 }
 
 // search goes breadth first, so the schedule that it finds is a shortest one.
+// To save memory it keeps only hashes, and makes a state again from its schedule.
 func (m *foundingModel) search() outcome {
 	type link struct {
 		from uint64
@@ -154,27 +155,33 @@ func (m *foundingModel) search() outcome {
 	seed, first := maphash.MakeSeed(), m.start()
 	hash := func(s *founding) uint64 { return maphash.Bytes(seed, bytesOf(s)) }
 	seen := map[uint64]link{hash(&first): {}}
+	schedule := func(at uint64) (trace []step) {
+		for l := seen[at]; l.from != 0; l = seen[l.from] {
+			trace = append(trace, l.step)
+		}
+		slices.Reverse(trace)
+		return trace
+	}
 	var steps []step
-	for queue := []founding{first}; len(queue) > 0; queue = queue[1:] {
-		s, next := &queue[0], queue[0]
-		from := hash(s)
-		steps = m.steps(s, steps[:0])
+	for queue := []uint64{hash(&first)}; len(queue) > 0; queue = queue[1:] {
+		from, s := queue[0], first
+		for _, x := range schedule(from) {
+			m.try(&s, x)
+		}
+		next := s
+		steps = m.steps(&s, steps[:0])
 		for _, x := range steps {
 			if !m.try(&next, x) {
 				continue
 			}
 			at := hash(&next)
 			if _, ok := seen[at]; !ok {
-				seen[at], queue = link{from, x}, append(queue, next)
+				seen[at], queue = link{from, x}, append(queue, at)
 				if v := m.check(&next); v != holds.String() {
-					var trace []step
-					for ; seen[at].from != 0; at = seen[at].from {
-						trace = slices.Insert(trace, 0, seen[at].step)
-					}
-					return outcome{v, fmt.Sprintf("%d states", len(seen)), m.narrate(trace)}
+					return outcome{v, fmt.Sprintf("%d states", len(seen)), m.narrate(schedule(at))}
 				}
 			}
-			next = *s
+			next = s
 		}
 	}
 	return outcome{verdict: holds.String(), size: fmt.Sprintf("%d states", len(seen))}
