@@ -25,15 +25,21 @@ proven blank replicas are deleted. They now go only if every founder answers fro
 - A learner with the newest log can block an election (1 of 200,000 schedules), and a vouching may need repeating (2 of 2 million).
   Neither loses anything, and each remedy would add a rule to the engine.
 
-**A vouching that takes a record** ([the rule](seats.md#a-vouching-takes-a-record-as-its-proof)) was modelled while it was built, and ended the assumption about copies.
-The old flag is the variant `VOUCHING_IS_A_FLAG`. Three things came of it.
-- The engine first let a leader keep the later of two tickets from one boot. The check of healing passed, since it always held a new election. It now also tries a leader that
-  stays in office, and that never appended a Rejoin for a replica whose proof a second vouching had moved back (`TICKETS_ONLY_RISE`). Now the latest reply gives the ticket.
-- A vouching no longer brings a Rejoin. That Rejoin was the only reason why healing needed the leader's probes, or a repeated vouching. The model lost both, and heals in more schedules than before.
-- The one random schedule in 200,000 that showed why a learner must campaign had such Rejoins in it, and is no longer drawn. A script of six steps shows the same.
+**A vouching that takes a record** ([the rule](seats.md#a-vouching-takes-a-record-as-its-proof)) was modelled while it was built, and ended the assumption about copies that start later.
+The old rule is the variant `VOUCHING_IS_A_FLAG`. Three drafts of the new one were refuted.
+
+| draft | what happens | variant |
+|---|---|---|
+| A second vouching may always move the proof back | A leader keeps the later ticket, and never appends the Rejoin that the replica needs. Healing had passed, since it always held a new election. It now also tries a leader that stays in office. | `MOVES_BACK_WHEN_LED` |
+| No Rejoin follows a vouching | The original of a store that was moved keeps a valid ticket, and a write is lost. **The model missed this,** and a test by hand found it: nobody could vouch for a copy. A host may now move to one. | `NO_REJOIN_AFTER_VOUCHING` |
+| A Rejoin follows every vouching | A healthy replica is unproven until it has taken that ticket, so one more failure stops a group that has lost no mark (425 of 50,000 schedules). | `FLAGS_THE_PROVEN` |
+
+Random schedules then showed when a moved original is harmless. That its copy has rejoined is not enough: every other store must know, even one that has since been replaced, and a sole voter asks nobody.
+
+Healing no longer needs the leader's probes, or a repeated vouching, so the model lost both and allows more schedules. The one random schedule in 200,000 that showed
+why a learner must campaign is no longer drawn, and a short script shows the same.
 
 **Wrong guesses.**
-- That vouching for a healthy replica was free under the first rule. It caused a Rejoin, and until the replica had taken that ticket it rested on the operator's word.
 - That deleting blank replicas only on the word of accepted stores rules out a second incarnation, however many volumes are missing. Answers are
   given at different times, and a replica that has said "blank" may still vote and take index 2 in a later term. Two founders that change disks suffice,
   and one can leave the founding stuck. That clause is a complete mend only while the earlier founding holds no election.

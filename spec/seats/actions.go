@@ -1,5 +1,7 @@
 package main
 
+import "slices"
+
 // The kinds of action. Each says what it makes of the fields i, c and x.
 const (
 	doStand   = iota // store i campaigns for term x
@@ -23,8 +25,9 @@ const (
 	doLower   // store i as it is now starts again, stale: restored under its mark, imported, or (x = 1) taken up and still accepted
 	doReboot  // store i loses its mark
 	doCrash   // store i restarts with its mark
-	doCopy    // store i is copied byte for byte
-	doWake    // the copy i starts, without a mark
+	doCopy    // store i is copied byte for byte; with x = 1 the host moves to the copy, and leaves the original with its mark
+	doWake    // the copy i starts without a mark, or the original i with its own
+	doRelease // the group is whole, so the original i may start again
 	doRetire  // every other started copy of store i is destroyed
 	doCompact // store i takes a snapshot
 	doDelete  // store i hears that it was removed, and deletes its replica
@@ -99,7 +102,9 @@ func (m *model) mayBefall(s *state, t *store, a action) bool {
 	case a.kind == doEmpty:
 		return used.empties < most.empties && room
 	case a.kind == doWake: // the assumption about byte copies: those of only one store have diverged at a time
-		return t.asleep && (m.manyForks || s.forked == 0 || s.forked == t.id+1)
+		return t.asleep && (m.manyForks || s.forked == 0 || s.forked == t.id+1) && (!t.barred || m.earlyOriginal)
+	case a.kind == doRelease: // nothing can keep a sole voter from electing itself
+		return t.barred && s.isWhole() && !s.entries[t.last].majority(only(t.host))
 	case !t.runs():
 		return false
 	}
@@ -119,10 +124,32 @@ func (m *model) mayBefall(s *state, t *store, a action) bool {
 	case doDelete:
 		return t.standing != stale && s.removed(t)
 	case doVouch: // the operator's word must be true: no copy of the store has gone on without it
-		// Any log that ever existed may be the one that it goes by. Only healing relies on that not being older than its own.
-		return used.vouches < most.vouches && t.standing != stale && s.forked != t.id+1 && a.x <= s.nEntries && (!m.heal || !s.newer(t.last, a.x))
+		return used.vouches < most.vouches && t.standing != stale && s.forked != t.id+1 && m.mayGoBy(s, t, a.x)
 	}
 	return used.accepts < most.accepts && !t.accepted
+}
+
+// mayGoBy reports whether a vouching may go by the log that ends at an entry. For safety any log that ever existed will do.
+// Healing relies on the engine's choice: the log is not older than the replica's own, and under a leader the proof does not move back.
+func (m *model) mayGoBy(s *state, t *store, last uint8) bool {
+	if last > s.nEntries || !m.heal {
+		return last <= s.nEntries
+	}
+	return !s.newer(t.last, last) && (m.movesBackWhenLed || !s.isLed(t) || !s.newer(t.proof, m.vouchedProof(s, t, last)))
+}
+
+// isWhole reports whether every store that may vote, even one that was replaced, has all that is committed, and is proven without a vouching.
+func (s *state) isWhole() bool {
+	return !slices.ContainsFunc(s.stores[:s.nStores], func(t store) bool {
+		return t.runs() && t.standing != stale && (t.standing != proven || t.vouched || !s.has(t.last, s.lastCommitted()))
+	})
+}
+
+// isLed reports whether a replica surely follows a leader: there is one that would have stepped down without it.
+func (s *state) isLed(t *store) bool {
+	return slices.ContainsFunc(s.campaigns[:s.nCampaigns], func(c campaign) bool {
+		return c.running && c.won && c.term == t.term && !s.entries[c.last].spares(t.host)
+	})
 }
 
 func (s *state) anyCopy(t *store, is func(*store) bool) bool {
@@ -233,11 +260,20 @@ func (m *model) befall(s *state, t *store, a action) {
 	case doCopy:
 		s.used.copies++
 		s.stores[s.nStores] = *t
-		s.stores[s.nStores].asleep = true
-		s.nStores++
+		left := &s.stores[s.nStores]
+		left.asleep, left.marked, left.barred = true, a.x == 1, a.x == 1
+		if s.nStores++; left.marked { // the two are alike, so i may as well be the copy
+			s.restart(a.i, unproven)
+		}
 	case doWake:
 		t.asleep, s.forked, s.forkedAt = false, t.id+1, s.nEntries
-		s.restart(a.i, unproven)
+		if t.marked {
+			s.restart(a.i, proven)
+		} else {
+			s.restart(a.i, unproven)
+		}
+	case doRelease:
+		t.barred = false
 	case doRetire:
 		for i := range s.nStores {
 			if o := &s.stores[i]; i != a.i && o.id == t.id && !o.asleep {
@@ -271,6 +307,7 @@ func (s *state) addStale(t store) {
 // vouch makes store i proven. It enters the term of its new proof, so that every Rejoin that it can still be sent is later.
 func (m *model) vouch(s *state, i, newest uint8) {
 	t := &s.stores[i]
-	t.standing, t.proof, t.vouched = proven, m.vouchedProof(s, t, newest), m.vouchingIsAFlag
+	t.vouched = (t.vouched || t.standing != proven || m.flagsTheProven || m.vouchingIsAFlag) && !m.noRejoinAfterVouching
+	t.standing, t.proof = proven, m.vouchedProof(s, t, newest)
 	s.enterTerm(i, s.entries[t.proof].term)
 }

@@ -128,7 +128,7 @@ func (m *model) elect(s *state, i uint8, on []uint8) (c uint8, won bool) {
 }
 
 // lead has leader c make a write and do all that it can among the given stores. It reports
-// whether the write was committed, and which members ended up proven.
+// whether the write was committed, and which members ended up proven, and with a ticket of their own if the group can spare them.
 func (m *model) lead(s *state, c uint8, on []uint8) (committed bool, sound set) {
 	k := &s.campaigns[c]
 	m.try(s, action{kind: doWrite, c: c})
@@ -147,7 +147,7 @@ func (m *model) lead(s *state, c uint8, on []uint8) (committed bool, sound set) 
 		}
 	}
 	for _, i := range on {
-		if t := &s.stores[i]; k.running && t.last == k.last && m.ownStanding(s, t) == proven {
+		if t := &s.stores[i]; k.running && t.last == k.last && !(t.vouched && s.entries[k.last].spares(t.host)) && m.ownStanding(s, t) == proven {
 			sound |= only(t.host)
 		}
 	}

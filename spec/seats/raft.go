@@ -3,19 +3,19 @@ package main
 // count has a candidate or leader act on what it has heard.
 func (m *model) count(s *state, c *campaign) {
 	if !c.won {
-		if m.quorum(s, c, true, func(p peer) bool { return p.voted }) {
+		if m.quorum(s, c, true, func(_ uint8, p peer) bool { return p.voted }) {
 			s.win(c)
 		}
 		return
 	}
 	for e := c.last; e > c.commit && s.entries[e].term == c.term; e = s.entries[e].parent {
-		if m.quorum(s, c, true, func(p peer) bool { return p.match >= e }) {
+		if m.quorum(s, c, true, func(_ uint8, p peer) bool { return p.match >= e }) {
 			m.commit(s, c, e)
 			break
 		}
 	}
 	// ReadIndex: the answer is the commit index, once the leader has committed in its term and a quorum has confirmed it.
-	if c.reading && s.entries[c.commit].term == c.term && m.quorum(s, c, !m.unjudgedReads, func(p peer) bool { return p.round == c.round }) {
+	if c.reading && s.entries[c.commit].term == c.term && m.quorum(s, c, !m.unjudgedReads, func(_ uint8, p peer) bool { return p.round == c.round }) {
 		if c.reading = false; !s.has(c.commit, c.mustSee) {
 			s.broken = staleRead
 		}
@@ -77,7 +77,7 @@ func (s *state) onAcceptedStore(e uint8) bool {
 }
 
 // hear is Node.observe: all that a boot said is forgotten with it, and within a boot things only rise.
-// The exception is the ticket, which comes with the standing, and which a late reply may move back.
+// The exception is the ticket, which a vouching may move back: a candidate believes the latest reply.
 // The engine probes a boot that displaces another at the end of its log, and appends no Rejoin
 // for it until that is answered. The model does not wait, which allows more schedules.
 func (m *model) hear(s *state, r reply) {
@@ -87,7 +87,8 @@ func (m *model) hear(s *state, r reply) {
 	}
 	p := &c.peers[r.host]
 	if p.boot == r.boot {
-		if p.standing > r.standing || (m.ticketsOnlyRise && c.won && p.standing == r.standing && s.newer(p.proof, r.proof)) {
+		later := s.newer(r.proof, p.proof) || (r.proof == p.proof && r.vouched)
+		if r.standing < p.standing || (r.standing == p.standing && c.won && !later) {
 			r.standing, r.ticket, r.vouched = p.standing, p.ticket, p.vouched
 		}
 		r.match, r.last, r.round = max(r.match, p.match), max(r.last, p.last), max(r.round, p.round)
@@ -119,7 +120,6 @@ func (s *state) restart(i, atMost uint8) {
 	s.boots++
 	t := &s.stores[i]
 	t.boot, t.standing = s.boots, min(t.standing, atMost)
-	t.vouched = t.vouched && t.standing == proven
 }
 
 // add has a leader append an entry.

@@ -43,7 +43,7 @@ func (m *model) judge(s *state, l log, host uint8, p *peer) uint8 {
 		}
 	case p.seat != r.seat:
 		return stale
-	case p.proof != r.proof && !p.vouched && !m.noProof:
+	case p.proof != r.proof && !(p.vouched && m.vouchingIsAFlag) && !m.noProof:
 		if m.proofOrStale && p.boot != r.boot {
 			return stale
 		}
@@ -72,11 +72,11 @@ func (m *model) standing(s *state, c *campaign, host uint8, p *peer) uint8 {
 
 // quorum reports whether enough voters agree, in both halves of the configuration. Enough is a
 // majority of proven voters, or a majority plus one, counting unproven boots that are older than the campaign.
-func (m *model) quorum(s *state, c *campaign, judged bool, agrees func(peer) bool) bool {
+func (m *model) quorum(s *state, c *campaign, judged bool, agrees func(host uint8, p peer) bool) bool {
 	var sure, counted set
 	for h := range m.hosts {
 		p := s.peer(c, h)
-		if !agrees(p) {
+		if !agrees(h, p) {
 			continue
 		}
 		weight := p.standing
@@ -138,6 +138,12 @@ func (m *model) vouchedProof(s *state, t *store, newest uint8) uint8 {
 	return t.proof
 }
 
+// servesWithout reports whether the voters that are in step with a leader would be a quorum without a host.
+func (m *model) servesWithout(s *state, c *campaign, host uint8) bool {
+	return s.entries[c.commit].term == c.term &&
+		m.quorum(s, c, true, func(h uint8, p peer) bool { return h != host && p.match >= c.commit })
+}
+
 // mayRejoin reports whether a leader appends a Rejoin for a member.
 func (m *model) mayRejoin(s *state, c *campaign, host uint8) bool {
 	p, r, in := s.peer(c, host), m.record(s, c.log, host), s.entries[c.last].config
@@ -146,8 +152,8 @@ func (m *model) mayRejoin(s *state, c *campaign, host uint8) bool {
 		return false
 	case s.awaitsTicket(r, p.boot, p.ticket):
 		return false
-	case !p.vouched && m.standing(s, c, host, &p) == proven:
-		return false
+	case m.standing(s, c, host, &p) == proven: // a vouched copy shares its proof with its original, until it gets another
+		return p.vouched && (m.rejoinsAtOnce || m.servesWithout(s, c, host))
 	case m.keepsSeat(&p, r) || (m.acceptAtOnce && p.accepted):
 		return true
 	}

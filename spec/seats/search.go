@@ -43,6 +43,9 @@ func (m *model) actions(s *state, list []action) []action {
 			offer(action{kind: k, i: i})
 		}
 		offer(action{kind: doLower, i: i, x: 1})
+		if s.used.vouches < m.most.vouches { // otherwise an original that runs on, beside its copy, does the same
+			offer(action{kind: doCopy, i: i, x: 1})
+		}
 		for x := uint8(1); x <= s.nEntries && s.used.vouches < m.most.vouches; x++ {
 			offer(action{kind: doVouch, i: i, x: x})
 		}

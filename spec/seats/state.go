@@ -55,7 +55,11 @@ func (s set) majorityOf(voters set) bool {
 type config struct{ members, before, after set }
 
 func (c config) votes(host uint8) bool { return (c.before | c.after).has(host) }
-func (c config) majority(s set) bool   { return s.majorityOf(c.before) && s.majorityOf(c.after) }
+
+// spares reports whether the other members can be a quorum without a host.
+func (c config) spares(host uint8) bool { return c.majority(c.members &^ only(host)) }
+
+func (c config) majority(s set) bool { return s.majorityOf(c.before) && s.majorityOf(c.after) }
 
 // ticket is what a replica shows: the Rejoin that began its seat, and as proof the last Rejoin for one
 // of its boots that it knows to be committed, or the one that a vouching took. Founders show 0 and 0.
@@ -75,8 +79,10 @@ type store struct {
 	log
 	ticket
 	voted, accepted bool
-	vouched         bool // only with vouchingIsAFlag
+	vouched         bool // since it last took a ticket
 	asleep, gone    bool // a backup that has not been started; destroyed
+	marked          bool // an original that the host has left, with its mark
+	barred          bool // the group has not been whole since then
 }
 
 // The kinds of entry.

@@ -97,11 +97,16 @@ func (s *state) tell(a action, leaders []string) string {
 		return s.name(s.nStores-1) + " is a new store"
 	case doLower:
 		return s.name(s.nStores-1) + " is a stale copy of " + who
+	case doWake:
+		return who + map[bool]string{false: " starts, without a mark", true: " starts with its mark"}[s.stores[a.i].marked]
 	case doCopy:
+		if a.x == 1 {
+			return who + " moves to another machine, and leaves behind " + s.name(s.nStores-1) + " with its mark"
+		}
 		return s.name(s.nStores-1) + " is a byte copy of " + who
 	}
 	return who + map[uint8]string{
-		doReboot: " reboots", doCrash: " restarts with its mark", doWake: " starts, without a mark", doRetire: " is the only copy left",
+		doReboot: " reboots", doCrash: " restarts with its mark", doRelease: " may start, since the group is whole", doRetire: " is the only copy left",
 		doCompact: " takes a snapshot", doDelete: " deletes its replica", doAccept: " is accepted",
 	}[a.kind]
 }

@@ -14,10 +14,13 @@ type rule struct {
 	staleNeverCampaigns bool // a replica that its own log makes stale does not campaign
 
 	// Vouching.
-	vouchingIsAFlag    bool // a vouched ticket passes against any record, until a Rejoin replaces it
-	vouchingKeepsProof bool // a vouching only raises the standing
-	vouchesByOwnLog    bool // pre-votes carry no record
-	ticketsOnlyRise    bool // a leader keeps the latest proof that a boot has shown
+	vouchingIsAFlag       bool // a vouched ticket passes against any record, until a Rejoin replaces it
+	vouchingKeepsProof    bool // a vouching only raises the standing
+	vouchesByOwnLog       bool // pre-votes carry no record
+	noRejoinAfterVouching bool // a vouched copy goes on sharing its proof with its original
+	rejoinsAtOnce         bool // that Rejoin does not wait until the group can spare the replica
+	flagsTheProven        bool // it also follows a vouching for a replica that has kept its mark
+	movesBackWhenLed      bool // a vouching moves the proof back even under a leader
 
 	// Acceptance.
 	noLimit       bool // new seats are given without limit
@@ -45,43 +48,48 @@ type rule struct {
 	recoverByOwnLog     bool // it counts only by the members and seats at the end of its log
 
 	// Broken assumptions.
-	manyForks bool // several hosts run on diverged byte copies at once
+	earlyOriginal bool // an original starts with its mark though the group has not been whole since its host moved
+	manyForks     bool // several hosts run on diverged byte copies at once
 
 }
 
 // variants names the fields.
 func (r *rule) variants() map[string]*bool {
 	return map[string]*bool{
-		"NO_RECORD":               &r.noRecord,
-		"COMMITTED_ONLY":          &r.committedOnly,
-		"BY_STORE":                &r.byStore,
-		"MUST_REACH":              &r.mustReach,
-		"TRUSTS_SELF":             &r.trustsSelf,
-		"NO_PROOF":                &r.noProof,
-		"PROOF_OR_STALE":          &r.proofOrStale,
-		"STALE_KEEPS_SEAT":        &r.staleKeepsSeat,
-		"STALE_NEVER_CAMPAIGNS":   &r.staleNeverCampaigns,
-		"VOUCHING_IS_A_FLAG":      &r.vouchingIsAFlag,
-		"VOUCHING_KEEPS_PROOF":    &r.vouchingKeepsProof,
-		"VOUCHES_BY_OWN_LOG":      &r.vouchesByOwnLog,
-		"TICKETS_ONLY_RISE":       &r.ticketsOnlyRise,
-		"NO_LIMIT":                &r.noLimit,
-		"LIMIT_ON_COMMIT":         &r.limitOnCommit,
-		"ACCEPT_AT_ONCE":          &r.acceptAtOnce,
-		"UNJUDGED_READS":          &r.unjudgedReads,
-		"FIRST_RECORDS":           &r.firstRecords,
-		"RECORDS_OF_TAIL":         &r.recordsOfTail,
-		"NO_TICKET_FROM_SNAPSHOT": &r.noTicketFromSnapshot,
-		"KEEPS_RECORDS":           &r.keepsRecords,
-		"TRUSTS_NEWCOMERS":        &r.trustsNewcomers,
-		"CHANGES_FREELY":          &r.changesFreely,
-		"LIMIT_ON_ONE_HALF":       &r.limitOnOneHalf,
-		"PROMOTION_ACCEPTS":       &r.promotionAccepts,
-		"RECOVER_UNJUDGED":        &r.recoverUnjudged,
-		"RECOVER_AT_WORD":         &r.recoverAtWord,
-		"RECOVER_COUNTS_PROVEN":   &r.recoverCountsProven,
-		"RECOVER_BY_OWN_LOG":      &r.recoverByOwnLog,
-		"MANY_FORKS":              &r.manyForks,
-		"LEARNERS_NEVER_CAMPAIGN": &r.learnersNeverCampaign,
+		"NO_RECORD":                &r.noRecord,
+		"COMMITTED_ONLY":           &r.committedOnly,
+		"BY_STORE":                 &r.byStore,
+		"MUST_REACH":               &r.mustReach,
+		"TRUSTS_SELF":              &r.trustsSelf,
+		"NO_PROOF":                 &r.noProof,
+		"PROOF_OR_STALE":           &r.proofOrStale,
+		"STALE_KEEPS_SEAT":         &r.staleKeepsSeat,
+		"STALE_NEVER_CAMPAIGNS":    &r.staleNeverCampaigns,
+		"VOUCHING_IS_A_FLAG":       &r.vouchingIsAFlag,
+		"VOUCHING_KEEPS_PROOF":     &r.vouchingKeepsProof,
+		"VOUCHES_BY_OWN_LOG":       &r.vouchesByOwnLog,
+		"FLAGS_THE_PROVEN":         &r.flagsTheProven,
+		"MOVES_BACK_WHEN_LED":      &r.movesBackWhenLed,
+		"NO_REJOIN_AFTER_VOUCHING": &r.noRejoinAfterVouching,
+		"REJOINS_AT_ONCE":          &r.rejoinsAtOnce,
+		"EARLY_ORIGINAL":           &r.earlyOriginal,
+		"NO_LIMIT":                 &r.noLimit,
+		"LIMIT_ON_COMMIT":          &r.limitOnCommit,
+		"ACCEPT_AT_ONCE":           &r.acceptAtOnce,
+		"UNJUDGED_READS":           &r.unjudgedReads,
+		"FIRST_RECORDS":            &r.firstRecords,
+		"RECORDS_OF_TAIL":          &r.recordsOfTail,
+		"NO_TICKET_FROM_SNAPSHOT":  &r.noTicketFromSnapshot,
+		"KEEPS_RECORDS":            &r.keepsRecords,
+		"TRUSTS_NEWCOMERS":         &r.trustsNewcomers,
+		"CHANGES_FREELY":           &r.changesFreely,
+		"LIMIT_ON_ONE_HALF":        &r.limitOnOneHalf,
+		"PROMOTION_ACCEPTS":        &r.promotionAccepts,
+		"RECOVER_UNJUDGED":         &r.recoverUnjudged,
+		"RECOVER_AT_WORD":          &r.recoverAtWord,
+		"RECOVER_COUNTS_PROVEN":    &r.recoverCountsProven,
+		"RECOVER_BY_OWN_LOG":       &r.recoverByOwnLog,
+		"MANY_FORKS":               &r.manyForks,
+		"LEARNERS_NEVER_CAMPAIGN":  &r.learnersNeverCampaign,
 	}
 }

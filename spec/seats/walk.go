@@ -82,7 +82,7 @@ func (w *walk) replaceDisks() {
 			w.at[h] = w.s.nStores - 1
 		}
 		if w.chance(w.copies) {
-			w.do(action{kind: doCopy, i: w.at[w.pick(w.hosts)]})
+			w.do(action{kind: doCopy, i: w.at[w.pick(w.hosts)], x: w.pick(3) / 2})
 		}
 		if w.chance(w.accepts) {
 			w.do(action{kind: doAccept, i: w.at[w.pick(w.hosts)]})
@@ -99,7 +99,7 @@ func (w *walk) disturb() {
 		if blackout || w.chance(w.reboots/3) {
 			w.do(action{kind: doReboot, i: i})
 		}
-		for _, odds := range [...][2]uint8{{doRetire, 20}, {doCrash, 3}, {doDelete, 30}} {
+		for _, odds := range [...][2]uint8{{doRelease, 80}, {doRetire, 20}, {doCrash, 3}, {doDelete, 30}} {
 			if w.chance(int(odds[1])) {
 				w.do(action{kind: odds[0], i: i})
 			}
