@@ -46,9 +46,14 @@ both of that host's stores were stale, and only a forced recovery helped. A new 
 At first a vouched ticket had a flag, and passed the check of its proof against any record, even one that a byte copy got later. The model lost a write that way in eleven steps.
 Now each pre-vote carries the candidate's record for the voter, and a vouching takes as its proof the record in the newest log that the replica knows of. It covers that one record, and no other.
 
+The flag remains, but passes nothing. A store that was vouched for may be a copy, whose original has the same proof and still has its mark. So the flag asks for a Rejoin,
+which the leader appends once the other voters are a quorum. Until they all have it, the original and a voter that lags could elect a leader, and no rule can prevent that:
+those two have seen nothing of the move.
+
 | other mends | why not |
 |---|---|
 | Cover every record up to a position | A deposed leader's Rejoin can be committed later. |
+| Delete the flag | It was built. The original of a moved store could lose writes at any later time. |
 | Take the record in the replica's own log | A candidate may hold a Rejoin that the replica never got. 158 of 100,000 schedules stuck. |
 
 The price is a second vouching if the first came before the candidates had asked, or if it suited a candidate that has since gone. Status then calls the replica unproven again.
