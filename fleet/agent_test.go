@@ -125,6 +125,21 @@ func TestStatusNamesTheHostsToVouchFor(t *testing.T) {
 	f.awaitStatus("they have leaders", func(st Status) bool { return st.Groups.Leaderless == 0 })
 }
 
+// Two voters cannot make a majority plus one, so a reboot stops them although both are up.
+func TestStatusAdvisesVouchingForAGroupOfTwoVoters(t *testing.T) {
+	f := startFleet(t, 3, 3, 2, "v1")
+	f.awaitHealth()
+	f.stop(2)
+	f.must(afloat.ForgetMark(f.config(2, "v1")))
+	f.must(f.start(2, "v1"))
+	st := f.awaitStatus("each of its three groups needs vouching", func(st Status) bool { return len(st.Groups.NeedVouching) == 3 })
+	if !slices.Equal(st.Groups.VouchFor, []afloat.HostID{2}) {
+		t.Fatalf("groups: %+v", st.Groups)
+	}
+	f.must(f.Vouch(f.ctx, 2))
+	f.awaitHealth()
+}
+
 func TestOneHostMigratesVerifiesAndIsBackedUp(t *testing.T) {
 	f := startFleet(t, 3, 2, 3, "v2")
 	verify := f.write()

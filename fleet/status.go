@@ -261,7 +261,7 @@ func (s *survey) wantsVouching(p Placement) []afloat.HostID {
 			unproven = append(unproven, id)
 		}
 	}
-	if present := proven + len(unproven); present != majority || present == len(view.Voters) {
+	if present := proven + len(unproven); present != majority {
 		return nil
 	}
 	return unproven
