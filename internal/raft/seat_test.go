@@ -633,3 +633,18 @@ func TestALateReplyOfABootThatHasEndedGetsNoRejoin(t *testing.T) {
 	w.pass(5 * time.Second)
 	w.expect(w.at(1).log.last == last && w.propose(1, "y") == w.at(1).commit, "the group goes on as it was")
 }
+
+// Only a boot that was not proven could be given one. The log has moved on, so its reply does not end the probing.
+func TestALateReplyOfAnUnprovenBootThatHasEndedGetsNoRejoin(t *testing.T) {
+	w := founded(t, 2)
+	w.restore(2, w.at(2).disk)
+	w.alsoHold(MsgAppendReply)
+	w.propose(1, "x")
+	late := w.heldOf(MsgAppendReply)
+	w.heal()
+	w.restore(2, w.at(2).disk)
+	w.at(2).Vouch()
+	w.expect(len(late) > 0 && w.serves(1, 2), "the new boot counts")
+	w.deliver(late...)
+	w.expect(w.serves(1, 2) && w.entriesOf(1, backend.EntryRejoin) == 0, "the group goes on with no Rejoin")
+}

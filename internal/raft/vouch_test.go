@@ -1,6 +1,8 @@
 package raft
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -69,4 +71,87 @@ func TestACandidateThatHearsNobodyDoesNotSpoilAVouching(t *testing.T) {
 	}
 	w.pass(5 * time.Second)
 	w.expect(w.leader() != 0, "two of three, which are vouched for and hear each other, elect a leader")
+}
+
+func TestAVouchingTakesTheRecordOfItsSeatFromTheNewestLogThatStillAsks(t *testing.T) {
+	older, newer, newest := firstPosition, backend.Position{Index: 8, Term: 3}, backend.Position{Index: 9, Term: 4}
+	quote := func(began, proof, last backend.Position) Message {
+		return Message{Type: MsgPreVote, From: 3, To: 2, Term: 5, Index: last.Index, LogTerm: last.Term, Ticket: backend.Ticket{Began: began, Proof: proof}}
+	}
+	for name, tc := range map[string]struct {
+		first, second Message
+		between       time.Duration
+		want          backend.Position
+	}{
+		"an older log than its own": {second: quote(firstPosition, newer, older), want: firstPosition},
+		"another seat":              {second: quote(newer, newer, newer), want: firstPosition},
+		"two candidates":            {quote(firstPosition, newest, newest), quote(firstPosition, newer, newer), 0, newest},
+		"one that has gone silent":  {quote(firstPosition, newest, newest), quote(firstPosition, newer, newer), 2 * time.Second, newer},
+	} {
+		w := founded(t, 3)
+		w.only()
+		w.deliver(tc.first)
+		w.pass(tc.between)
+		w.deliver(tc.second)
+		w.at(2).Vouch()
+		w.settle()
+		stored := w.at(2).disk
+		w.expect(stored.Ticket.Proof == tc.want, fmt.Sprintf("with %s it takes %v", name, tc.want))
+		w.expect(stored.Term >= tc.want.Term, "no leader of an earlier term can give it a Rejoin")
+	}
+}
+
+// Hosts reboot and are vouched for at random, while links fail. No disk is old.
+func TestOneVouchingByStatusRevivesAnyBareMajority(t *testing.T) {
+	for seed := range uint64(300) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 1))
+			voters := 2 + random.IntN(4)
+			w := founded(t, id(voters))
+			for range random.IntN(60) {
+				w.disturb(random)
+			}
+			var up []id
+			for _, i := range random.Perm(voters)[:voters/2+1] {
+				up = append(up, id(i+1))
+			}
+			if !w.serves(up...) {
+				for _, host := range up {
+					if w.at(host).Standing() == backend.Unproven {
+						w.at(host).Vouch()
+					}
+				}
+				w.expect(w.serves(up...), fmt.Sprint("the hosts ", up, " serve"))
+			}
+			w.wantCounting(voters, "once all are back")
+			for _, m := range w.members { // two voters can spare neither
+				w.expect(m.Standing() == backend.Proven && (voters == 2 || !m.ticket.Vouched), "a Rejoin has ended every vouching")
+			}
+		})
+	}
+}
+
+func (w *world) disturb(random *rand.Rand) {
+	switch host := id(1 + random.IntN(len(w.members))); random.IntN(10) {
+	case 0, 1:
+		w.restore(host, w.at(host).disk)
+	case 2:
+		w.restart(host)
+	case 3, 4:
+		w.at(host).Vouch()
+		w.settle()
+	case 5:
+		cut, slow := random.Uint64()&random.Uint64(), random.Uint64()
+		w.hold = func(m *Message) bool {
+			link := uint64(1) << (6*m.From + m.To)
+			return cut&link != 0 || (slow&link != 0 && len(m.Entries) > 0)
+		}
+	case 6:
+		if leader := w.leader(); leader != 0 && w.at(leader).Accepting() {
+			w.propose(leader, fmt.Sprint(random.Int()))
+		}
+	default:
+		w.pass(time.Duration(random.IntN(1500)) * time.Millisecond)
+	}
 }

@@ -567,3 +567,20 @@ func TestARepeatedCallsPeersAndFirstStateAreTheOnesThatCount(t *testing.T) {
 		c.wantState(t, map[int]*folder{2: folders[2]}, tc.want)
 	}
 }
+
+// Its volume may have been at work until just before the acceptance, and its last entry may still be on its way.
+func TestARoundInWhichAFounderWasNotAcceptedIsNotTheFirstOfTwo(t *testing.T) {
+	c := blankTrio(t)
+	c.cutOff(2, 3)
+	c.create(1, 2, 3)
+	p := c.hosts[0].shard.proposers[1]
+	answer := func(accepted bool) backend.Incarnation {
+		for host := backend.HostID(1); host <= 3; host++ {
+			p.note(&raft.Message{From: host, Supports: p.Level, Accepted: accepted || host != 2, Token: map[backend.HostID]uint64{3: 7}[host], LogTerm: 2})
+		}
+		return p.incarnation
+	}
+	if before := answer(false); answer(true) == before {
+		t.Fatal("the hosts are not asked again")
+	}
+}
