@@ -316,3 +316,22 @@ By someone who wrote none of them. The two tightenings of tests here are this re
 | The model's `probes`. | Yes. Replayed: the Rejoin follows a late reply of an ended boot, and the engine appends none while it probes. Its test fails without that condition. | Yes. The same schedules hold with one vouching, and `KEEPS_RECORDS` and `VOUCHING_LASTS` still fail with it. |
 | The model's `strict` for `exact`, around a change of members. | In part. In the schedule that now fails `exact`, both refusals are documented: one survivor hears a newer log, and the other a majority of its voters. | **Weaker, and left.** It does not demand that some survivor may recover, nor count a membership that the survivor lacks. Both are [limits](../docs/limits.md), and `exact` still runs without changes of members. It is stricter than plain `recover`, and catches `RECOVER_BY_OWN_LOG`. |
 | Two founders change to unaccepted disks, not to any. | Yes. Replayed: both disks that hold the commit are destroyed, which P1 does not cover. | Narrower by just that, and wider in that the old disks return. It holds in 17,918,120 states, and both old rules fail it. Only `long.txt` has it. |
+
+## The new vouching, and two rounds of founding
+
+By someone who wrote none of these changes, from 6ea1191 to a02dc67. I ran the founding lines of `spec/checks.txt` and most of those on vouching, but not `long.txt`, and no sweep of the simulator.
+
+| the change | was the old check wrong? | as strict? |
+|---|---|---|
+| A vouching needs no Rejoin (6ea1191), in raft's tests and in the model. | **No, the old check was right.** That Rejoin fenced the original of a moved store, and without it real hosts lost five acknowledged writes. | Restored in 30769d6, with that schedule as a test. |
+| The judge's table loses two rows, and a resting leader and an overtaken reply are tested for the new ticket. | Deliberate: the flag passes nothing now. | Yes. Both tests fail when their rule is removed. |
+| `TestALateReplyOfABootThatHasEndedGetsNoRejoin` | Deliberate: two voters get no Rejoin after a vouching. | **No.** It passed without the rule that it names. **Tightened:** a second test, with an unproven boot, fails without it. If the log has not moved on, such a reply does get a Rejoin, and two voters need another vouching. |
+| The simulator's operator vouches by status (eeee826). | Deliberate: a vouching that comes before the candidates have spoken may not suit them. | **No**, since it vouched at every poll. Since 18642e4 it vouches twice at most, as the limits allow. That is still one more than before. |
+| The simulator allows a vouched proof that is any record of the seat, a quoted one, or one that was just given up. | Deliberate. I did not replay seeds 6378 and 18058. | Weaker for a process that was vouched for, since it does not check *which* record. **Tightened** in raft's tests: six clauses of that choice could be removed unnoticed there, and now none can. |
+| The simulator loses two excuses: copies after a vouching, and foundings that have merely lost a disk. | They hid known failures. | Stricter. New draws give seeds other runs. |
+| The simulator's slowdowns (748069b). | It only adds. | Yes. Without its option it draws no other numbers. |
+| The model of founding has terms, and asks in more rounds to heal. | Yes: it let a lost leader's entry pass any term, so no fence could hold. | Yes. It keeps that while the leader's disk exists, and every `fails` line of `checks.txt` still fails. The engine had no test of the round that does not count, and now has one. |
+| The model drops `probes` and `VOUCHES_TWICE`, and a script replaces the walks for `LEARNERS_NEVER_CAMPAIGN`. | Deliberate. | Stricter. The walks no longer show that they would find that one variant. |
+| The model's move to a copy got its assumption in three steps, each after a lost entry. | The action is new. | These are limits, and documented: the original and the voters that it would need have seen nothing of the move. The simulator never vouches for a copy, so only the model and two scripted tests cover that. |
+
+My own test of status for two voters at first vouched as soon as one group needed it, and 2 runs in about 50 then needed a second vouching. The limits allow that, so it now waits until all three groups need it.
