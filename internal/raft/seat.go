@@ -169,7 +169,8 @@ func (n *Node) Vouch() {
 	if proof.Term > n.term {
 		n.enterTerm(proof.Term) // every Rejoin that it can be given from now on is then later than this one
 	}
-	n.prove(backend.Ticket{Began: n.saveTicket.Began, Proof: proof, Vouched: true})
+	mayBeACopy := n.saveTicket.Vouched || n.saveStanding != backend.Proven
+	n.prove(backend.Ticket{Began: n.saveTicket.Began, Proof: proof, Vouched: mayBeACopy})
 }
 
 // acceptedMajority reports whether a majority of some members' voters has accepted seats, without counting one host.

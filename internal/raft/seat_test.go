@@ -238,9 +238,9 @@ func TestAVouchingIsDurableAndLastsUntilTheRejoinThatItBrings(t *testing.T) {
 	w.expect(w.entriesOf(1, backend.EntryRejoin) == 0 && w.at(1).peer(2).standing == backend.Proven, "it counts as it is while the group cannot spare it")
 
 	w.heal()
-	for rejoins := 1; rejoins <= 2; rejoins++ { // the second time, the record names this very boot
+	for range 2 { // the second time it is proven already, and a Rejoin would only make it unproven for a while
 		w.beat(1)
-		w.expect(w.entriesOf(1, backend.EntryRejoin) == rejoins && !n.disk.Ticket.Vouched && !w.at(1).peer(2).ticket.Vouched, "one Rejoin ends it")
+		w.expect(w.entriesOf(1, backend.EntryRejoin) == 1 && !n.disk.Ticket.Vouched && !w.at(1).peer(2).ticket.Vouched, "one Rejoin ends it")
 		w.expect(n.ticket.Began == firstPosition && n.Standing() == backend.Proven, "the seat is kept")
 		n.Vouch()
 	}
