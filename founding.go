@@ -203,7 +203,7 @@ func (h *Host) Create(ctx context.Context, id GroupID, kind string, founders ...
 // founders must be on accepted stores; otherwise it matches [ErrNotAccepted].
 //
 // If ctx ends first, the founding goes on until this host stops. Calling again is safe, and
-// can correct a founding that is stuck because it named a wrong host. Only the same first founder can
+// can correct a founding that is stuck because it named a wrong host; after a restart, only if that host has never answered. Only the same first founder can
 // replace a founding that it has begun, so if its machine is lost, start its id on another, have that join and accept it, and call again there.
 // If the group is founded with an earlier call's Snapshot, the error matches [ErrExists].
 func (h *Host) CreateGroup(ctx context.Context, group NewGroup) (*Group, error) {

@@ -51,6 +51,9 @@ survives, and shows a higher term in the second. Equal rounds have every replica
 We first had a replica *leave* a term in which it had voted, at every question. That is as safe, but in the simulator it deposed a slow first leader for ever.
 The model's random schedules missed the old rule's fault in 300,000 tries, with three founders or five. Schedules that lose only elected disks find it in one of about 4,000.
 
+A third attack found two more. A call that was repeated while the first state was being written reported success with the earlier call's state, because each beat proposed again beside that job.
+And a call with other founders had a blank replica deleted without the word of that replica's own founders, one of whom had committed a write. It now ends with an error, unless this very process proposed that replica and never gave it an entry.
+
 ## Recovery
 It asks every member for a whole election timeout, and refuses if a majority could vote or anyone hears a leader. We first took a peer with a newer log at its word, and counted it. The model showed
 a lagging survivor going ahead beside a replica that could be elected, so it now refuses, and names the better survivor.

@@ -52,6 +52,8 @@ type proposer struct {
 	// blanks has what the blank replicas said when all hosts had last answered. fence is the highest of their terms.
 	blanks map[backend.HostID]blankReplica
 	fence  uint64
+	// unopened, unless 0, is an incarnation that this process proposed, and has given up before its first entry.
+	unopened backend.Incarnation
 
 	// The rest is of one attempt. Its incarnation also tells its answers from any others.
 	incarnation backend.Incarnation
@@ -86,6 +88,9 @@ func (s *Shard) Create(f Founding, done func(error)) {
 		p.end(fmt.Errorf("a later call has described group %d otherwise: %w", f.Group, ErrInvalid))
 	}
 	p := &proposer{Founding: f, shard: s, asked: asked}
+	if r := s.replicas[f.Group]; r != nil && r.proposed && r.node.Blank() {
+		p.unopened = r.node.Incarnation() // the first question deposes it
+	}
 	p.client.Wake = p.advance
 	p.join(f.Snapshot, done)
 	s.proposers[f.Group] = p
@@ -228,6 +233,7 @@ func (s *Shard) answerProposer(m *raft.Message) (answer raft.Message, ok bool) {
 	r.node.LeaveFounding(m.LogTerm)
 	s.touch(r)
 	answer.Token, answer.LogTerm = r.boot, r.node.FirstOpenTerm()
+	answer.Index, answer.Data = uint64(r.node.Incarnation()), backend.AppendMembership(nil, r.node.Members())
 	return answer, r.node.PromiseSynced()
 }
 
@@ -247,7 +253,11 @@ func (r *replica) mayBeReplacedBy(proposer backend.HostID) bool {
 }
 
 func (p *proposer) note(answer *raft.Message) {
+	earlier, _ := backend.DecodeMembership(answer.Data) // the founders of a blank replica, any of whom may have an entry
+	unasked := slices.IndexFunc(earlier, func(m backend.Member) bool { return !slices.Contains(p.asked, m.Host) })
 	switch {
+	case unasked >= 0 && backend.Incarnation(answer.Index) != p.unopened:
+		p.end(fmt.Errorf("group %d, which an earlier call may have founded with host %d; call again with that call's founders: %w", p.Group, earlier[unasked].Host, ErrExists))
 	case answer.Reject:
 		p.end(fmt.Errorf("group %d, which host %d knows: %w", p.Group, answer.From, ErrExists))
 	case slices.Contains(p.Founders, answer.From) && !answer.Supports.Covers(p.Level):
@@ -277,6 +287,7 @@ func (p *proposer) advance() {
 	defer p.client.EndTurn()
 	switch r := p.replica; {
 	case p.ended():
+	case r == nil && p.shard.leaving[p.Group]: // a job has the state machine, perhaps to write this very proposal
 	case r == nil:
 		if !slices.ContainsFunc(p.asked, func(host backend.HostID) bool { a, ok := p.answers[host]; return !ok || a.Token != 0 }) {
 			p.propose()
@@ -318,7 +329,7 @@ func (p *proposer) propose() {
 	state := raft.FirstState(p.Group, p.incarnation, p.Kind, p.Level, founders)
 	if m := s.newMachine(p.Kind, p.Group, p.incarnation); p.Snapshot == nil && m.kind.Open == nil {
 		p.start(state)
-	} else if !s.leaving[p.Group] {
+	} else {
 		p.writeFirstState(&m, state)
 	}
 }
@@ -348,7 +359,7 @@ func (p *proposer) writeFirstState(m *machine, state backend.Replica) {
 		delete(s.leaving, p.Group)
 		s.afterSync(writer.Release) // by then the state names the blob, or never will
 		switch {
-		case p.ended():
+		case p.ended() || p.incarnation != state.Incarnation:
 		case errors.Is(err, errForeignFiles):
 			p.end(fmt.Errorf("group %d was not founded, since it may have existed: %w; move them away if it is new: %w", p.Group, err, ErrInvalid))
 		case err != nil:
@@ -361,7 +372,7 @@ func (p *proposer) writeFirstState(m *machine, state backend.Replica) {
 
 func (p *proposer) start(state backend.Replica) {
 	r := p.shard.start(state, true)
-	p.replica = r
+	p.replica, r.proposed = r, true
 	p.shard.afterSync(func() {
 		if p.replica == r && !p.ended() {
 			p.led = true

@@ -584,3 +584,71 @@ func TestARoundInWhichAFounderWasNotAcceptedIsNotTheFirstOfTwo(t *testing.T) {
 		t.Fatal("the hosts are not asked again")
 	}
 }
+
+// Host 1 has lost its disk, and host 2 is down, so the repeated call waits. The operator corrects it, and names host 4 in place of host 2.
+func TestNoBlankReplicaIsDeletedWithoutTheWordOfEachOfItsOwnFounders(t *testing.T) {
+	c, fourth := emptyTrio(t), newDistant(t, 4)
+	c.hold = func(m *raft.Message) bool { return m.To == 3 && (len(m.Entries) > 0 || m.Commit > 1) }
+	c.finish(t, c.create(1, 2, 3)).want(t, nil)
+	if write := c.writeThrough(1, "pay"); !write.given || write.err != nil {
+		t.Fatalf("the write has ended with %+v", write)
+	}
+	lagging := c.replica(3)
+	c.wipe(t, 1)
+	c.cutOff(2, 4)
+	founding := propose(c.hosts[0].shard, Founding{Group: 1, Kind: blankKind.Name, Founders: []backend.HostID{1, 3, 4}, Peers: []backend.HostID{2, 3, 4}, Random: 99})
+	for range 3000 {
+		c.held = nil
+		c.step(time.Millisecond)
+		for i := range c.held {
+			if m := &c.held[i]; m.To == 4 && m.From != 2 {
+				fourth.shard.Receive(m)
+			}
+		}
+		fourth.round(fourth.shard, time.Millisecond)
+		for i := range fourth.sent {
+			c.hosts[fourth.sent[i].To-1].shard.Receive(&fourth.sent[i])
+		}
+		fourth.sent = nil
+	}
+	if c.replica(3) != lagging {
+		t.Fatalf("host 3 knew that host 2 is a founder, and is deleted; the call has ended: %v, with %v", founding.ended, founding.err)
+	}
+}
+
+// A large first state takes longer than the first caller waits, so it calls again.
+func TestACallThatIsRepeatedWhileTheFirstStateIsBeingWrittenSucceedsOnlyWithItsOwn(t *testing.T) {
+	state := func(s string) func(io.Writer) error {
+		return func(w io.Writer) error { return second(io.WriteString(w, s)) }
+	}
+	for want, snapshot := range map[string]func(io.Writer) error{"new": state("new"), "": nil} {
+		t.Run("state "+want, func(t *testing.T) {
+			c, folders := emptyTrio(t), map[int]*folder{}
+			for i, h := range c.hosts {
+				f := &folder{}
+				folders[i+1], h.shard.config.Kinds = f, []Kind{{Name: diskKind, New: func(backend.GroupID) StateMachine { return f }}}
+			}
+			slow := c.delayJobs(1)
+			f := Founding{Group: 1, Kind: diskKind, Founders: []backend.HostID{1, 2, 3}, Snapshot: state("old")}
+			propose(c.hosts[0].shard, f)
+			c.await(t, "the first state is being written", func() bool { return len(slow.ended) > 0 })
+			f.Snapshot = snapshot
+			repeated := propose(c.hosts[0].shard, f)
+			c.holdEntries()
+			c.pass(300 * time.Millisecond)
+			slow.resume()
+			c.settle()
+			c.hold = nil
+			if errors.Is(c.finish(t, repeated).err, ErrExists) {
+				want = "old"
+			} else {
+				repeated.want(t, nil)
+			}
+			if c.pass(time.Second); len(c.hosts[0].shard.ordered) != 1 {
+				t.Errorf("host 1 has %d replicas of the group", len(c.hosts[0].shard.ordered))
+			}
+			c.writeThrough(1, "+")
+			c.wantState(t, folders, want+"+")
+		})
+	}
+}

@@ -35,6 +35,8 @@ type replica struct {
 	boot  uint64
 	// found means that the host started with this replica in its store, and that it was not empty then.
 	found bool
+	// proposed means that this process has founded it.
+	proposed bool
 
 	// The leader and term that requests were last routed by.
 	leader backend.HostID
