@@ -10,6 +10,9 @@ LAB_HOSTS := cmd/afloat-lab/hosts
 # BUILD names the programs where Go records no commit, as in a linked worktree or a source archive.
 BUILD ?= $(shell git describe --always --dirty --abbrev=7 --exclude='*' 2>/dev/null)
 STAMP = -X $(MODULE)/internal/buildinfo.stamp=$(BUILD)
+# The test files that fail, which only the build tag known_failures brings in, and their packages.
+KNOWN_FILES = $(shell grep -rlx --include='*_test.go' '//go:build known_failures' .)
+KNOWN_PACKAGES = $(sort $(dir $(KNOWN_FILES)))
 
 .PHONY: build demo test test-full check format lint api vuln bench fuzz mutants known-failures clean
 
@@ -69,12 +72,12 @@ format:
 
 lint:
 	$(GO) vet ./...
-	$(GO) vet -tags known_failures ./internal/sim ./internal/store ./backend/pebble
+	$(GO) vet -tags known_failures $(KNOWN_PACKAGES)
 	$(GO) vet -tags afloat_v1 ./cmd/afloat
 	$(GO) vet -tags afloat_lab ./cmd/afloat
 	$(GO) vet -C tools/powercut .
 	for os in darwin windows; do GOOS=$$os $(GO) build . ./afloattest ./backend/... ./certs ./disk ./fleet/... ./kv || exit 1; done
-	$(TOOL) golangci-lint run
+	$(TOOL) golangci-lint run --build-tags known_failures
 
 api: ## compare the public API with the last release's
 	GO=$(GO) tools/api.sh
@@ -101,7 +104,8 @@ mutants: ## plant known bugs one at a time, and see each one caught
 	$(MAKE) -C mutants
 
 known-failures: ## the fault tests that docs/known-failures.md lists; it fails while any of them does
-	$(GO) test -count=1 -timeout 60m -tags known_failures -run '^TestKnownFailure' ./internal/sim ./internal/store ./backend/pebble
+	tests=$$(sed -n 's/^func \(Test[A-Za-z0-9]*\)(.*/\1/p' $(KNOWN_FILES) | paste -sd '|' -); \
+	$(GO) test -count=1 -timeout 60m -p 1 -tags known_failures -run "^($$tests)$$" $(KNOWN_PACKAGES)
 
 clean:
 	rm -rf bin $(LAB_HOSTS) bench/out

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -12,48 +11,35 @@ import (
 
 // Each link carries 1 MB a second. The writes go through all hosts, and are spread evenly over the groups.
 func TestAnOverloadedNetworkStaysUsefulWithLargeWritesOrManyGroups(t *testing.T) {
-	for _, load := range []struct {
-		groups, leaders, bytes, perSecond int
+	for _, l := range []struct {
+		load
 		// Until settledAt a write may time out, since the first windows of all groups are more than the link carries in time.
 		settledAt time.Duration
 	}{
-		{1, 1, 64 << 10, 100, 0}, {1, 1, 900 << 10, 1, 0}, {10, 3, 64 << 10, 200, 0},
-		{100, 3, 4 << 10, 3000, 0}, {300, 3, 1 << 10, 4000, 0}, {100, 1, 4 << 10, 2000, 10 * time.Second},
+		{load{1, 1, 64 << 10, 100}, 0}, {load{1, 1, 900 << 10, 1}, 0}, {load{10, 3, 64 << 10, 200}, 0},
+		{load{100, 3, 4 << 10, 3000}, 0}, {load{300, 3, 1 << 10, 4000}, 0}, {load{100, 1, 4 << 10, 2000}, 10 * time.Second},
 	} {
-		t.Run(fmt.Sprintf("%+v", load), func(t *testing.T) {
+		t.Run(fmt.Sprintf("%+v", l), func(t *testing.T) {
 			t.Parallel()
 			const seconds = 15
-			g := newStrained(t)
-			g.addGroups(backend.GroupID(load.groups), backend.HostID(load.leaders))
+			g := newLoaded(t, l.load)
 			g.byteTime = time.Microsecond
-			for _, h := range g.hosts {
-				h.shard.config.RequestTimeout = 5 * timeout
-			}
-			began, sent := g.now, 0
+			began := g.now
 			g.pass(seconds*time.Second, func() {
-				if g.now-began < load.settledAt {
+				if g.now-began < l.settledAt {
 					g.failed = nil
 				}
-				for ; sent < int((g.now-began)*time.Duration(load.perSecond)/time.Second); sent++ {
-					g.writeTo(backend.GroupID(sent%load.groups+1), sent/load.groups%3+1, load.bytes)
-				}
-			})
-			read := errors.New("it is not answered")
-			g.hosts[1].shard.Read(Read{Group: 1, Done: func(_ Result, err error) { read = err }})
-			if g.pass(time.Second); read != nil {
-				t.Errorf("a read, a second after the overload: %v", read)
+			}, g.offer(l.load))
+			read := g.read(2)
+			if g.pass(time.Second); *read != nil {
+				t.Errorf("a read, a second after the overload: %v", *read)
 			}
 			g.pass(5 * timeout)
-			notBusy := 0
-			for _, err := range g.failed {
-				if !errors.Is(err, ErrBusy) || errors.Is(err, ErrUnknown) {
-					notBusy++
-				}
-			}
-			oneLink := min(sent, seconds*1_000_000/load.bytes)
-			if elections := g.elections(raft.CauseNoProgress); g.done < oneLink/2 || notBusy > 0 || elections > 0 {
+			sent := seconds * l.perSecond
+			oneLink := min(sent, seconds*1_000_000/l.bytes)
+			if elections := g.allElections(); g.done < oneLink/2 || g.notRefused() > 0 || elections > 0 {
 				t.Errorf("of %d writes %d were done, and %d neither done nor refused, with %d elections; one link could carry %d",
-					sent, g.done, notBusy, elections, oneLink)
+					sent, g.done, g.notRefused(), elections, oneLink)
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -16,7 +17,7 @@ import (
 // The election timeout of a strained group, and a time that no test reaches.
 const timeout, forever = time.Second, 24 * time.Hour
 
-// strained is group 1 on three hosts whose disks, state machines and links can be slow.
+// strained is group 1 on three hosts whose disks, processors, state machines and links can be slow.
 // Host 1 leads at first. Time passes only when the test says, so every figure is exact.
 type strained struct {
 	t     *testing.T
@@ -28,8 +29,10 @@ type strained struct {
 	slowGroup backend.GroupID
 	// byteTime is what a byte of entries takes on each link.
 	byteTime time.Duration
-	onWire   []timed[raft.Message]
-	freeAt   [4][4]time.Duration // by sender and receiver
+	// latency is what every message takes besides. None arrives before stalledUntil, and none is lost for that.
+	latency, stalledUntil time.Duration
+	onWire                []timed[raft.Message]
+	freeAt                [4][4]time.Duration // by sender and receiver
 
 	// done counts the writes that succeeded, and failed holds the errors of the rest.
 	done         int
@@ -53,6 +56,13 @@ type slowHost struct {
 	jobTime  time.Duration
 	syncedAt time.Duration
 	jobs     []timed[Job]
+	// diskByteTime is what the disk takes for a byte. It reports its syncs when it is free again.
+	diskByteTime, diskFreeAt time.Duration
+	syncs                    []timed[func()]
+	// sendByteTime is what the processor takes to send a byte of entries. Until it is free again the host
+	// has no round, and messages wait in its inbox.
+	sendByteTime, freeAt, roundAt time.Duration
+	inbox                         []raft.Message
 }
 
 func newStrained(t *testing.T) *strained {
@@ -82,7 +92,7 @@ func (h *slowHost) start(id backend.HostID) {
 	if err != nil {
 		h.group.t.Fatal(err)
 	}
-	h.distant, h.jobs = distant{}, nil
+	h.distant, h.jobs, h.syncs = distant{}, nil, nil
 	h.shard = NewShard(Config{
 		Host: id, Boot: uint64(id)<<56 + uint64(h.group.now), Protocol: 2, Kinds: []Kind{blankKind}, Logger: slog.New(slog.DiscardHandler),
 		ElectionTimeout: timeout, RequestTimeout: 20 * timeout, MaxPendingBytes: 64 << 20, KeepLogBytes: 1 << 30,
@@ -116,18 +126,47 @@ func takeDue[T any](list *[]timed[T], now time.Duration, use func(T)) {
 	})
 }
 
-func (h *slowHost) step(elapsed time.Duration) {
+func (h *slowHost) step() {
 	s, now := h.shard, h.group.now
+	if now < h.freeAt {
+		return
+	}
+	for i := range h.inbox {
+		s.Receive(&h.inbox[i])
+	}
+	takeDue(&h.syncs, now, h.Post)
 	takeDue(&h.jobs, now, h.inline.Background)
-	s.Advance(s.clock + elapsed)
+	s.Advance(s.clock + now - h.roundAt)
+	h.inbox, h.roundAt = nil, now
 	posted := h.posted
 	h.posted = nil
 	for _, f := range posted {
 		f()
 	}
 	if s.Flush(); len(s.syncing) == 0 || now >= h.syncedAt+h.syncTime {
-		s.store.Flush()
-		h.syncedAt = now
+		h.sync()
+	}
+}
+
+func (h *slowHost) sync() {
+	now, earlier := h.group.now, len(h.posted)
+	if now < h.diskFreeAt {
+		return
+	}
+	h.syncedAt, h.diskFreeAt = now, now+h.diskByteTime*time.Duration(h.shard.unsyncedBytes)
+	if h.shard.store.Flush(); h.diskFreeAt > now {
+		for _, report := range h.posted[earlier:] {
+			h.syncs = append(h.syncs, timed[func()]{h.diskFreeAt, report})
+		}
+		h.posted = h.posted[:earlier]
+	}
+}
+
+func (h *slowHost) receive(m raft.Message) {
+	if h.group.now < h.freeAt || len(h.inbox) > 0 {
+		h.inbox = append(h.inbox, m)
+	} else {
+		h.shard.Receive(&m)
 	}
 }
 
@@ -139,13 +178,16 @@ func (g *strained) pass(d time.Duration, every ...func()) {
 			f()
 		}
 		for _, h := range g.hosts {
-			h.step(time.Millisecond)
+			h.step()
 			for _, m := range h.sent {
+				h.freeAt = max(h.freeAt, g.now) + h.sendByteTime*time.Duration(raft.SizeOf(m.Entries))
 				g.transmit(m)
 			}
 			h.sent = nil
 		}
-		takeDue(&g.onWire, g.now, func(m raft.Message) { g.hosts[m.To-1].shard.Receive(&m) })
+		if g.now >= g.stalledUntil {
+			takeDue(&g.onWire, g.now, func(m raft.Message) { g.hosts[m.To-1].receive(m) })
+		}
 	}
 }
 
@@ -160,7 +202,7 @@ func (g *strained) transmit(m raft.Message) {
 		*free = max(*free, g.now) + g.byteTime*time.Duration(raft.SizeOf(m.Entries))
 		at = *free
 	}
-	g.onWire = append(g.onWire, timed[raft.Message]{at, m})
+	g.onWire = append(g.onWire, timed[raft.Message]{at + g.latency, m})
 }
 
 // addGroups founds the groups from 2 to last, with their leaders spread over so many hosts.
@@ -218,4 +260,53 @@ func (g *strained) elections(cause raft.Cause) (n uint64) {
 		n += h.shard.host.Elections[cause]
 	}
 	return n
+}
+
+// allElections counts the campaigns of all groups, whatever their cause.
+func (g *strained) allElections() (n uint64) {
+	for cause := range g.hosts[0].shard.host.Elections {
+		n += g.elections(raft.Cause(cause))
+	}
+	return n
+}
+
+// notRefused counts the failed writes that ended with anything but a plain ErrBusy.
+func (g *strained) notRefused() (n int) {
+	for _, err := range g.failed {
+		if !errors.Is(err, ErrBusy) || errors.Is(err, ErrUnknown) {
+			n++
+		}
+	}
+	return n
+}
+
+// load is writes of one size at a fixed rate. They go through all hosts, and are spread evenly
+// over the groups from 1 on, which are led by so many hosts.
+type load struct{ groups, leaders, bytes, perSecond int }
+
+// newLoaded founds a load's groups, and gives requests production's five election timeouts.
+func newLoaded(t *testing.T, l load) *strained {
+	g := newStrained(t)
+	g.addGroups(backend.GroupID(l.groups), backend.HostID(l.leaders))
+	for _, h := range g.hosts {
+		h.shard.config.RequestTimeout = 5 * timeout
+	}
+	return g
+}
+
+// offer returns a function for pass, which sends the writes that have come due since now.
+func (g *strained) offer(l load) func() {
+	began, sent := g.now, 0
+	return func() {
+		for ; sent < int((g.now-began)*time.Duration(l.perSecond)/time.Second); sent++ {
+			g.writeTo(backend.GroupID(sent%l.groups+1), sent/l.groups%3+1, l.bytes)
+		}
+	}
+}
+
+// read asks a host to read group 1, and returns where the outcome will be.
+func (g *strained) read(through int) *error {
+	outcome := errors.New("it is not answered")
+	g.hosts[through-1].shard.Read(Read{Group: 1, Done: func(_ Result, err error) { outcome = err }})
+	return &outcome
 }
