@@ -39,7 +39,7 @@ func (p *process) checkMessage(m *raft.Message) {
 	switch {
 	case stored.Standing == backend.Stale && (grant || m.Type == raft.MsgVote || m.Type == raft.MsgPreVote || leads):
 		complaint = "is stale"
-	case m.Standing > stored.Standing || (m.Standing != backend.Stale && m.Ticket.Proof.Index > stored.Ticket.Proof.Index && !slices.Contains(p.givenUp, heldTicket{g, m.Ticket})):
+	case m.Standing > stored.Standing || (m.Standing != backend.Stale && m.Ticket != stored.Ticket && !slices.Contains(p.givenUp, heldTicket{m.Group, m.Incarnation, m.Ticket})):
 		complaint = "has not synced that standing"
 	case m.Pinned != (backend.Level{}) && !p.floors[g.kind].Covers(m.Pinned):
 		complaint = "has not synced that floor"

@@ -49,7 +49,7 @@ type process struct {
 	captures   int // snapshots of state machines that are not written yet
 	switches   uint64
 	vouched    bool
-	givenUp    []heldTicket                 // those that a vouching has moved back from
+	givenUp    []heldTicket                 // those that it has replaced on its disk
 	syncsFiles bool                         // its kind has Sync
 	found      replicas                     // in the store, at its start
 	opened     map[backend.GroupID]*machine // the last state machine of each group

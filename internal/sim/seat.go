@@ -100,7 +100,8 @@ func (e *entry) hasSeats(seats []backend.Seat) bool {
 
 // heldTicket is one that a replica has had on its disk. It goes on showing it until it learns that the next is synced.
 type heldTicket struct {
-	group *group
+	group       backend.GroupID
+	incarnation backend.Incarnation
 	backend.Ticket
 }
 
@@ -110,12 +111,14 @@ func (h *host) checkTicket(g *group, before, after *backend.Replica) {
 	if after.Standing == backend.Stale || (after.Standing <= before.Standing && ticket == before.Ticket) {
 		return
 	}
+	if before.Standing != backend.Stale {
+		p.givenUp = append(p.givenUp, heldTicket{g.id, before.Incarnation, before.Ticket})
+	}
 	record := g.entries[ticket.Proof]
 	isOwn := record != nil && record.seat(h.id).Proof == ticket.Proof ||
 		record == nil && slices.Contains(g.quoted, backend.Seat{Host: h.id, Began: ticket.Began, Proof: ticket.Proof})
 	switch {
 	case p.vouched && before.Standing != backend.Stale && ticket.Began == before.Ticket.Began && isOwn:
-		p.givenUp = append(p.givenUp, heldTicket{g, before.Ticket})
 	case record == nil || record.committedIn == 0 || record.seat(h.id).holder != p || record.seat(h.id).Began != ticket.Began:
 		w.fail("host %d is proven in group %d, with no Rejoin committed since it started", h.id, g.id)
 	case before.Standing != backend.Stale && ticket.Began != before.Ticket.Began && after.Incarnation == before.Incarnation:
