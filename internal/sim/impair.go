@@ -53,6 +53,8 @@ type handicap struct {
 	handicapUntil                       time.Duration
 	diskDelay, applyDelay, restoreDelay time.Duration
 	losesLargeSent, losesLargeReceived  bool
+	// commandDelay is for each command that is applied, where applyDelay is for each batch. linkDelay is for each way.
+	commandDelay, linkDelay time.Duration
 	// restoreOnly, unless it is nil, is the one group that restoreDelay applies to.
 	restoreOnly *group
 	losesChunks bool

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/replica"
@@ -188,6 +189,7 @@ func (m *machine) Apply(batch []*replica.Command) error {
 	if len(batch) > 1 {
 		w.reach("batch of several commands")
 	}
+	m.process.jobTakes += m.process.delay(m.process.commandDelay * time.Duration(len(batch)))
 	for _, cmd := range batch {
 		cmd.Result = m.apply(*cmd)
 		// Applies are so many that most must pass, or no other call would ever be the one to fail.

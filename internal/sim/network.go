@@ -17,6 +17,8 @@ type network struct {
 	frame []byte
 	// lastLateAt is when the last delayed message arrives.
 	lastLateAt time.Duration
+	// keepsOrder means that no packet overtakes another, as on a TCP connection.
+	keepsOrder bool
 }
 
 type route struct{ from, to *host }
@@ -25,6 +27,8 @@ type route struct{ from, to *host }
 type link struct {
 	cutUntil time.Duration
 	messages int
+	// arrivalAt is when the last packet that was sent arrives.
+	arrivalAt time.Duration
 	// The dialect is chosen afresh whenever either process is another.
 	from, to *process
 	dialect  wire.Dialect
@@ -72,7 +76,12 @@ func (w *world) carry(p packet) {
 			return w.chance(w.lossRate)
 		})
 	}
-	w.after(w.around(w.latency), func() { w.deliver(l, p) })
+	at := w.now + w.around(w.latency) + p.from.delay(p.from.linkDelay) + p.to.delay(p.to.linkDelay)
+	if w.keepsOrder {
+		at = max(at, l.arrivalAt)
+	}
+	l.arrivalAt = at
+	w.after(at-w.now, func() { w.deliver(l, p) })
 }
 
 func (w *world) sendLate(p packet, m raft.Message) {

@@ -23,6 +23,9 @@ type ordeal struct {
 	// judged are the groups with enough voters to do without the struck hosts.
 	judged []*group
 	until  time.Duration
+	// Under a slowdown, slowerBy is the delay that was drawn, and offered are the writes that goodput is judged by.
+	slowerBy time.Duration
+	offered  []offer
 }
 
 // pauses is what the clients of one group saw of an ordeal.
@@ -45,7 +48,11 @@ func (w *world) maybeImpair() {
 	if !w.hasOrdeal || slices.ContainsFunc(w.hosts, func(h *host) bool { return h.flipped }) {
 		return
 	}
-	if o := w.newOrdeal(pick(w, impairments...)); o != nil {
+	all := impairments
+	if w.Goodput {
+		all = slices.Concat(impairments, slowdowns)
+	}
+	if o := w.newOrdeal(pick(w, all...)); o != nil {
 		o.judge(o.undergo(6*w.electionTimeout, w.electionTimeout/10))
 		o.end()
 		w.probeAll()
@@ -112,13 +119,17 @@ func (w *world) undrainAll() {
 
 func (o *ordeal) left() time.Duration { return o.until - o.now }
 
+func (o *ordeal) healthyMembers(g *group) []*host {
+	return slices.DeleteFunc(g.liveMembers(), func(h *host) bool { return slices.Contains(o.struck, h) })
+}
+
 // undergo lets the impairment last, while each judged group is sent a write every gap.
 func (o *ordeal) undergo(length, gap time.Duration) (all []*pauses) {
 	if o.impairment.prepare != nil {
 		o.impairment.prepare(o)
 	}
 	for _, g := range o.judged {
-		healthy := slices.DeleteFunc(g.liveMembers(), func(h *host) bool { return slices.Contains(o.struck, h) })
+		healthy := o.healthyMembers(g)
 		all = append(all, &pauses{group: g, healthy: healthy, writes: make([]*operation, len(healthy)), waitingSince: never})
 	}
 	run := func(until time.Duration) {
@@ -199,8 +210,9 @@ func (p *pauses) waitedUntil(end time.Duration) {
 	}
 }
 
-// judge holds the pauses to the promise.
+// judge holds the goodput and the pauses to their promises.
 func (o *ordeal) judge(all []*pauses) {
+	o.judgeGoodput()
 	name := o.impairment.name
 	for _, p := range all {
 		switch {
@@ -219,6 +231,7 @@ func (o *ordeal) end() {
 	for _, h := range o.hosts {
 		h.handicap, h.retired = handicap{}, false
 	}
+	o.keepsOrder = false
 	o.undrainAll()
 	o.calm()
 }

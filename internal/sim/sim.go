@@ -33,6 +33,9 @@ type Options struct {
 	// Trace, unless nil, is told what happens. With Messages, that includes every message.
 	Trace    io.Writer
 	Messages bool
+	// Goodput lets ordeals also draw the slowdowns of goodput.go, which judge how many writes get done.
+	// The engine does not pass them yet: see docs/known-failures.md. It changes what a seed means.
+	Goodput bool
 }
 
 // Counts says how often each situation was reached.

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/replica"
+)
+
+// A group can complete a write now and then, and so never pause, while one slow replica holds it to a fraction of what
+// the others could do. The clients of an ordeal cannot show that, since each waits for its answer. So under a slowdown
+// the target group is also offered writes at a fixed rate, and must get nine tenths of them done.
+
+// slowdowns are the impairments that leave a host working. Each ranges from harmless to severe. The mild
+// ones are the harder to get right, because the slow replica never falls far behind.
+var slowdowns = []impairment{
+	slowdown("slower syncs", func(o *ordeal) *time.Duration { return &o.bad.diskDelay }, 400),
+	slowdown("slower batches", func(o *ordeal) *time.Duration { return &o.bad.applyDelay }, 400),
+	slowdown("slower commands", func(o *ordeal) *time.Duration { return &o.bad.commandDelay }, 25),
+	slowdown("slower links", func(o *ordeal) *time.Duration { return &o.bad.linkDelay }, 12),
+}
+
+const (
+	// writesPerTimeout is the rate that is offered. A sound group does all of it, since simulated work takes no processor.
+	writesPerTimeout = 200
+	// A slowdown lasts for so many election timeouts in each of three spans. In the first the group may find a better leader.
+	// The writes of the second are judged. The third is how long each has for its answer, which is the bound on a pause.
+	settlingTimeouts, judgedTimeouts, answerTimeouts = 4, 4, 2
+)
+
+// slowdown draws one of the bad host's delays, from a 500th of an election timeout up to some percent of one.
+func slowdown(name string, delay func(*ordeal) *time.Duration, mostPercent time.Duration) impairment {
+	return impairment{name, 1, nil, func(o *ordeal) {
+		*delay(o) = o.between(o.electionTimeout/500, o.electionTimeout*mostPercent/100)
+		o.bad.tracef("is slower by %v", *delay(o))
+		o.slowerBy = *delay(o)
+		// Small limits allow so little in flight that any delay sets the pace. Such a run is judged only by its pauses.
+		if o.limits == raft.DefaultLimits() {
+			o.offerSteadily()
+		}
+	}}
+}
+
+// offer is a write of the steady load, and the time by which it must be acknowledged.
+type offer struct {
+	write *operation
+	dueAt time.Duration
+}
+
+// offerSteadily sends writes through the healthy members in turn, whatever becomes of the earlier ones. None is retried.
+func (o *ordeal) offerSteadily() {
+	timeout, healthy, sent := o.electionTimeout, o.healthyMembers(o.target), 0
+	judgedFrom := o.now + settlingTimeouts*timeout
+	o.until = judgedFrom + (judgedTimeouts+answerTimeouts)*timeout
+	o.bad.handicapUntil = o.until
+	o.keepsOrder = true // at this rate, packets that overtake each other would be a second impairment
+	o.reach("goodput is judged")
+	o.every(timeout/writesPerTimeout, func() {
+		op := o.newWrite(o.target, replica.Request{}, false)
+		op.padding = largeBytes
+		o.try(op, healthy[sent%len(healthy)])
+		sent++
+		if dueAt := o.now + answerTimeouts*timeout; o.now >= judgedFrom && dueAt < o.until {
+			o.offered = append(o.offered, offer{op, dueAt})
+		}
+	})
+}
+
+func (o *ordeal) judgeGoodput() {
+	done := 0
+	for _, offered := range o.offered {
+		done += count(offered.write.answerTime != 0 && offered.write.answerTime <= offered.dueAt)
+	}
+	if 10*done < 9*len(o.offered) {
+		o.traceReplicas()
+		o.fail("with host %d impaired (%s, by %v), group %d did only %d of %d writes in time; the election timeout is %v",
+			o.bad.id, o.impairment.name, o.slowerBy, o.target.id, done, len(o.offered), o.electionTimeout)
+	}
+}
