@@ -247,19 +247,26 @@ func TestAVouchingIsDurableAndLastsUntilTheRejoinThatItBrings(t *testing.T) {
 }
 
 func TestAVouchingDoesNotCoverACopyThatStartsAfterIt(t *testing.T) {
-	w := founded(t, 3)
-	copied := w.at(2).disk.clone()
-	w.at(2).Vouch()
-	w.settle()
-	original := w.at(2).disk.clone()
-	w.restore(2, copied)
-	w.beat(1)
-	w.only(1, 2)
-	w.expect(w.propose(1, "x") == w.at(1).commit, "the copy has rejoined, and commits a write")
-	w.only()
-	delete(w.members, 2)
-	w.startOn(2, original)
-	w.expect(!w.serves(2, 3), "the original lacks that write, and makes no quorum with a voter that lacks it too")
+	for _, rebooted := range []bool{false, true} {
+		w := founded(t, 3)
+		if rebooted { // only then does the vouching set the ticket's flag
+			w.only()
+			w.restore(2, w.at(2).disk)
+		}
+		copied := w.at(2).disk.clone()
+		w.at(2).Vouch()
+		w.settle()
+		original := w.at(2).disk.clone()
+		w.restore(2, copied)
+		w.heal()
+		w.beat(1)
+		w.only(1, 2)
+		w.expect(w.propose(1, "x") == w.at(1).commit, "the copy has rejoined, and commits a write")
+		w.only()
+		delete(w.members, 2)
+		w.startOn(2, original)
+		w.expect(!w.serves(2, 3), "the original lacks that write, and makes no quorum with a voter that lacks it too")
+	}
 }
 
 // missedRejoin returns a group that has lost all its marks. Only the given hosts have a Rejoin for an earlier boot of host 2.
