@@ -154,7 +154,7 @@ func (r *replica) finishRecovery() {
 	if place == nil {
 		return
 	}
-	writer := r.createSnapshot(place)
+	writer := r.createSnapshot(place, r.snapshotBound())
 	if writer == nil {
 		return
 	}

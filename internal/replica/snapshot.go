@@ -79,7 +79,7 @@ func (r *replica) beginSnapshot(index uint64) bool {
 	if purpose == captureToWeigh {
 		t.afterDeletes = r.freed || r.reweigh
 		r.freed = false
-	} else if t.writer = r.createSnapshot(place); t.writer == nil {
+	} else if t.writer = r.createSnapshot(place, r.snapshotBound()); t.writer == nil {
 		return false
 	}
 	r.taking, r.worthwhile = t, captureNothing
@@ -89,8 +89,8 @@ func (r *replica) beginSnapshot(index uint64) bool {
 func (r *replica) mayCreateSnapshot() bool { return r.mayUseDisk() && r.shard.host.Now >= r.createAt }
 
 // createSnapshot returns a writer, or else leaves its place and lets some time pass.
-func (r *replica) createSnapshot(place *background.Place) *store.SnapshotWriter {
-	writer, err := r.shard.store.CreateSnapshot(r.group)
+func (r *replica) createSnapshot(place *background.Place, bytes int64) *store.SnapshotWriter {
+	writer, err := r.shard.store.CreateSnapshotOf(r.group, bytes)
 	if err != nil {
 		place.Leave()
 		r.createAt = r.shard.host.In(raft.Beat)

@@ -79,7 +79,7 @@ func (r *replica) beginPull(from backend.HostID, header *backend.Snapshot) bool 
 	if place == nil {
 		return false
 	}
-	writer := r.createSnapshot(place)
+	writer := r.createSnapshot(place, header.Size)
 	if writer != nil {
 		r.pull = &pull{from: from, header: *header, writer: writer, place: place, movedAt: r.shard.host.Now}
 		r.askForChunk()

@@ -3,11 +3,13 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 )
 
@@ -238,4 +240,59 @@ func TestAShortageThatEntriesWouldNotOutlastCostsTheMirrorAtOnce(t *testing.T) {
 		}
 	}
 	r.wantMirror("")
+}
+
+// The groups ask in the order that is worst for the oldest, and each is due again as soon as it is done.
+func TestOnAShortDiskTheGroupWithTheOldestLogTakesItsSnapshotFirst(t *testing.T) {
+	r := newRig(t, 1)
+	r.open()
+	oldestFirst := []backend.GroupID{3, 2, 4, 1}
+	for _, g := range oldestFirst {
+		r.write(r.create(g, 1, 1))
+		r.snapshot(g, 1000)
+	}
+	r.ExpectSnapshot(t, 1<<20)
+	r.leave(3 << 19)
+	r.drain()
+	admitted := func(groups ...backend.GroupID) backend.GroupID {
+		for _, g := range groups {
+			if w, err := r.CreateSnapshot(g); err == nil {
+				w.Release()
+				return g
+			}
+		}
+		return 0
+	}
+	r.snapshot(1, 1000)
+	for _, want := range slices.Repeat(oldestFirst, 2) {
+		if g := admitted(1, 2, 3, 4); g != 0 {
+			t.Fatalf("group %d began before the last snapshot's room was free", g)
+		}
+		r.drain()
+		for g := backend.GroupID(1); g <= 4; g++ {
+			if g != want && admitted(g) != 0 {
+				t.Fatalf("group %d took the turn of group %d", g, want)
+			}
+		}
+		r.write(r.extend(want, 1, 1))
+		r.snapshot(want, 1000)
+	}
+	admitted(3)
+	r.workFor(spaceInterval) // group 3 has stopped asking
+	r.snapshot(1, 1000)
+}
+
+func TestOnAShortDiskSmallSnapshotsAreWrittenBesideALargeOneAsFarAsTheyFit(t *testing.T) {
+	r := newRig(t, 1)
+	r.open()
+	r.ExpectSnapshot(t, 1<<20)
+	r.leave(3 << 19)
+	r.drain()
+	for i, bytes := range []int64{1 << 20, 150_000, 150_000} {
+		w, err := r.CreateSnapshotOf(backend.GroupID(1+i), bytes)
+		r.must(err)
+		defer w.Release()
+	}
+	_, err := r.CreateSnapshotOf(4, 150_000)
+	r.wantErr(err, ErrBusy)
 }

@@ -111,25 +111,36 @@ type SnapshotWriter struct {
 	size   int64
 	sum    hash.Hash
 	err    error
+	// admitted is the size that it was expected to reach.
+	admitted int64
 }
 
-// CreateSnapshot begins a snapshot, without I/O. While the disk has
-// room for no second one, it returns [ErrBusy], and the caller tries later.
+// CreateSnapshot is [Store.CreateSnapshotOf] for one that may be as large as any that is expected.
 func (s *Store) CreateSnapshot(g backend.GroupID) (*SnapshotWriter, error) {
+	s.mu.Lock()
+	bytes := s.space.largestSnapshot()
+	s.mu.Unlock()
+	return s.CreateSnapshotOf(g, bytes)
+}
+
+// CreateSnapshotOf begins a snapshot that is expected to take at most so many bytes, without I/O.
+// If it must wait for room or for its turn, the error is [ErrBusy], and the caller should soon ask again.
+func (s *Store) CreateSnapshotOf(g backend.GroupID, bytes int64) (*SnapshotWriter, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.err != nil {
 		return nil, s.err
 	}
-	if !s.hasRoomForAnotherSnapshot() {
+	if !s.admitSnapshot(g, bytes) {
 		return nil, ErrBusy
 	}
 	s.blobs.last++
 	s.blobs.writers++
+	s.space.admittedBytes += bytes
 	id := backend.BlobID{Group: g, Number: s.blobs.last}
 	s.holdBlob(id).unfinished = true
 	s.authority.blobs[id] = true
-	return &SnapshotWriter{blobHandle: blobHandle{s: s, id: id}, sum: sha256.New()}, nil
+	return &SnapshotWriter{blobHandle: blobHandle{s: s, id: id}, admitted: bytes, sum: sha256.New()}, nil
 }
 
 // Write adds bytes. It waits for the disk's budget.
@@ -184,6 +195,7 @@ func (w *SnapshotWriter) Release() {
 	}
 	w.released = true
 	s.space.unfinishedBytes -= w.size
+	s.space.admittedBytes -= w.admitted
 	s.blobs.held[w.id].unsaved = false
 	s.letGo(w.id)
 	s.blobs.writers--

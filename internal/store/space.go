@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 )
 
@@ -40,9 +41,9 @@ type space struct {
 	measureAt, tidyAt    time.Duration
 	// loggedBytes were saved since usedBytes was measured, and unwatchedBytes since freeBytes was.
 	loggedBytes, unwatchedBytes int64
-	// unfinishedBytes are in snapshots that are being written.
-	unfinishedBytes int64
-	judged          bool // there has been a verdict since the start
+	// unfinishedBytes are in snapshots that are being written, which may come to admittedBytes.
+	unfinishedBytes, admittedBytes int64
+	judged                         bool // there has been a verdict since the start
 	// lasted is how long, as of judgedAt, the disk has been too short for the mirror,
 	// or has had room for one that was dropped. returns counts those that were made again.
 	lasted, judgedAt time.Duration
@@ -53,6 +54,8 @@ type space struct {
 	refusedUntil time.Duration
 	// expected has the size of the largest snapshot that each caller of ExpectSnapshot may take.
 	expected map[any]int64
+	// next is the claim of the group with the oldest log, among those that were refused a snapshot.
+	next claim
 	// undeletable has the former mirrors whose deletion has ever failed, and when each is tried again.
 	undeletable map[place]time.Duration
 }
@@ -75,11 +78,32 @@ func (s *space) largestSnapshot() (largest int64) {
 	return largest
 }
 
-// hasRoomForAnotherSnapshot reports whether one more fits beside those that are being
-// written, and the old ones that they have replaced. It needs mu.
-func (s *Store) hasRoomForAnotherSnapshot() bool {
-	others := int64(s.blobs.writers + s.deadSnapshots())
-	return others == 0 || (others+2)*s.space.largestSnapshot() <= s.Space().SnapshotBytes
+// claim is a group's place at the head of the line for a snapshot. It lapses unless the group asks again.
+type claim struct {
+	// blob is the number of the group's last snapshot, so the lower it is, the older is the group's log.
+	blob  uint64
+	until time.Duration
+}
+
+// admitSnapshot reports whether a group may begin a snapshot of so many bytes. It must fit twice, beside the
+// rest of those that are being written, and while the dead ones are still there; or else be the only one. Of the groups that
+// must wait, the one with the oldest log goes next: all share the log's files, so little is freed until it has compacted. It needs mu.
+func (s *Store) admitSnapshot(g backend.GroupID, bytes int64) bool {
+	now, dead := s.options.Now(), s.deadSnapshots()
+	mine := claim{until: now + spaceInterval}
+	if a := s.ledger.groups[g]; a != nil {
+		mine.blob = a.blob().Number
+	}
+	if now < s.space.next.until && s.space.next.blob < mine.blob {
+		return false
+	}
+	toCome := max(0, s.space.admittedBytes-s.space.unfinishedBytes)
+	if s.blobs.writers+dead > 0 && toCome+int64(dead+2)*bytes > s.Space().SnapshotBytes {
+		s.space.next = mine
+		return false
+	}
+	s.space.next = claim{}
+	return true
 }
 
 // deadSnapshots counts those that are about to be deleted. A shared file is freed only with
