@@ -205,9 +205,13 @@ func (b *Budget) Rate() int64 {
 	return int64(b.rate)
 }
 
-func (b *Budget) logBytesPerSecond() int64 {
+// LogRate returns the bytes a second that the log has lately been growing by.
+func (b *Budget) LogRate() int64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.now()-b.window.start > time.Second { // only I/O ends a window, so there has been none
+		return 0
+	}
 	return int64(b.logRate)
 }
 

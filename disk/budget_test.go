@@ -176,7 +176,7 @@ func TestBulkWorkThatGoesToTheLogDoesNotRaiseItsOwnFloor(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 			b.SyncEnded(mib)
 		}
-		if rate := b.logBytesPerSecond(); rate != 0 {
+		if rate := b.LogRate(); rate != 0 {
 			t.Errorf("%d bytes a second are taken for the log's own", rate)
 		}
 	})

@@ -145,7 +145,7 @@ func (f *pacedFile) Truncate(size int64) error {
 	left, err := f.Size()
 	for err == nil && f.fs.active() {
 		f.fs.pay(opCostBytes)
-		if left -= max(freePieceBytes, f.fs.budget.logBytesPerSecond()); left <= size {
+		if left -= max(freePieceBytes, f.fs.budget.LogRate()); left <= size {
 			break
 		}
 		err = f.File.Truncate(left)

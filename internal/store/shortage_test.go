@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
@@ -295,4 +296,27 @@ func TestOnAShortDiskSmallSnapshotsAreWrittenBesideALargeOneAsFarAsTheyFit(t *te
 	}
 	_, err := r.CreateSnapshotOf(4, 150_000)
 	r.wantErr(err, ErrBusy)
+}
+
+func TestTheFasterTheLogGrowsTheSoonerItIsGivenUp(t *testing.T) {
+	var r *rig
+	pressure := func(between time.Duration, free int64) float64 {
+		r = withWayBack(t)
+		for range 20 {
+			r.pass(between)
+			r.write(r.extend(1, 1, 10_000))
+		}
+		r.leave(free)
+		r.watchSpace()
+		return r.Space().Pressure
+	}
+	const quick = 100 * time.Millisecond
+	slow, roomy, fast := pressure(100*quick, 1<<20), pressure(quick, 4<<20), pressure(quick, 1<<20)
+	if slow > 0 || fast < 0.4 || roomy > 0 {
+		t.Fatalf("the pressure is %v for a slow log, %v for a fast one, and %v with room for the whole store again", slow, fast, roomy)
+	}
+	r.pass(2 * time.Second)
+	if r.watchSpace(); r.Space().Pressure > 0 {
+		t.Fatalf("the pressure outlasts the writes: %+v", r.Space())
+	}
 }

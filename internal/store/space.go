@@ -20,6 +20,8 @@ const (
 	// lasting is how long a shortage must last to cost the mirror, and room to bring it back.
 	// The latter doubles each time, up to an hour, in case the mirror was itself the cause.
 	lasting = 20 * time.Second
+	// foresight is how long before the log would fill the disk, at its present rate, the pressure begins to rise.
+	foresight = time.Minute
 )
 
 // Space says how much room the authority's disk has.
@@ -207,6 +209,7 @@ func (s *Store) refill(r *reserve, dir string, storedBytes int64) (freeBytes int
 // judgeSpace publishes a verdict, and returns what must be done about the mirror, if anything.
 func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func()) {
 	r, reserve, last, now := s.current(), authority.reserve, s.Space(), s.options.Now()
+	logRate := s.budget.LogRate()
 	// Free space beyond a whole reserve. It is negative once the reserve is in use.
 	room := freeBytes + reserve.left(mirrorAllowance)
 	mirrorRoom, beside := room, r.mirror.parent == r.authority.parent
@@ -228,8 +231,13 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	s.space.judged = true
 	// The room for compaction is the largest snapshot, less what is being written now.
 	headroom := max(0, s.space.largestSnapshot()-s.space.unfinishedBytes)
-	// A large snapshot must begin early, since the log grows for as long as it takes.
-	comfort := max(s.space.usedBytes/4, s.space.largestSnapshot(), 2*reserve.pieces(reservePieces), 1)
+	// The log grows for as long as the snapshots take, so they must begin the earlier the larger they are, and the
+	// faster it grows. A store's size bounds that: to rewrite a small one takes no time, and a burst should not cost its log.
+	growth, stored := logRate*int64(foresight/time.Second), s.space.usedBytes
+	if beside {
+		growth, stored = 2*growth, stored+s.progress.mirrorBytes
+	}
+	comfort := max(s.space.usedBytes/4, s.space.largestSnapshot(), min(growth, stored), 2*reserve.pieces(reservePieces), 1)
 	dead := s.deadSnapshots() > 0
 	dropping := slices.ContainsFunc(r.dropping, func(p place) bool {
 		return p.parent == r.authority.parent && s.space.undeletable[p] == 0
