@@ -142,6 +142,9 @@ func (m *mirror) work(pending bool) (effort, error) {
 	m.intend(pending)
 	progress := laboured
 	if m.spent, m.stride = 0, m.stepBytes(); m.attachment != nil && !pending && !m.full && !m.rereading {
+		if m.s.makingRoom() { // the snapshots need the budget more, and will drop those entries
+			written = 0
+		}
 		progress, m.stride = trickled, min(trickleBytes, m.stride)+trickleFactor*written
 	}
 	moved, err := m.advance(pending)

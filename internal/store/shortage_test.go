@@ -320,3 +320,29 @@ func TestTheFasterTheLogGrowsTheSoonerItIsGivenUp(t *testing.T) {
 		t.Fatalf("the pressure outlasts the writes: %+v", r.Space())
 	}
 }
+
+func TestVerificationMakesWayForSnapshotsOnlyOnAShortDisk(t *testing.T) {
+	const rounds, entryBytes = 50, 4 * trickleBytes
+	verified := func(freeBytes int64) int64 {
+		r := withWayBack(t)
+		for range 4 * rounds {
+			r.write(r.extend(1, 8, trickleBytes/2))
+		}
+		w, err := r.CreateSnapshot(1)
+		r.must(err)
+		defer w.Release()
+		r.ExpectSnapshot(t, 16<<20)
+		r.leave(freeBytes)
+		r.pass(verifyInterval)
+		r.watchSpace()
+		began := r.Status().VerifiedBytes
+		for range rounds {
+			r.write(r.extend(1, 1, entryBytes))
+			r.mirrorStep()
+		}
+		return r.Status().VerifiedBytes - began
+	}
+	if short, roomy := verified(24<<20), verified(1<<30); short > rounds*entryBytes/2 || roomy < rounds*entryBytes {
+		t.Fatalf("%d bytes were verified on a short disk, and %d on a roomy one, while %d were written", short, roomy, rounds*entryBytes)
+	}
+}

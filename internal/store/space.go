@@ -108,6 +108,13 @@ func (s *Store) admitSnapshot(g backend.GroupID, bytes int64) bool {
 	return true
 }
 
+// makingRoom reports whether snapshots are being written on a disk that is filling.
+func (s *Store) makingRoom() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.blobs.writers > 0 && s.Space().Pressure > 0
+}
+
 // deadSnapshots counts those that are about to be deleted. A shared file is freed only with
 // its last name, so a mirror that is at work on the same disk may be the one to count. It needs mu.
 func (s *Store) deadSnapshots() int {
