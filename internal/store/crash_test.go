@@ -102,7 +102,7 @@ func (v *revival) revive(w wreck, power bool, oneIn int) []wreck {
 			fail("finishing the work changed the data: %+v", status)
 		}
 		names, _ := r.disk.List("/data")
-		folders := slices.DeleteFunc(names, func(i disk.Info) bool { return !i.IsDir })
+		folders := slices.DeleteFunc(names, func(i disk.Info) bool { return !i.IsDir || i.Name == spareName })
 		if want := 1 + min(1, len(s.Status().Mirror)); len(folders) != want {
 			fail("the store has the folders %v, want %d", folders, want)
 		}

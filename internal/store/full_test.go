@@ -170,6 +170,41 @@ func TestAStoreStartsAgainAndAgainOnADiskThatIsKeptFull(t *testing.T) {
 	})
 }
 
+// takeInodes has another program take every free inode. A new file then needs one that has been removed since.
+func (r *rig) takeInodes() {
+	var free atomic.Int64
+	r.disk.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpRemove && strings.Contains(op.Path, spareName) {
+			free.Add(1)
+		}
+		if op.Kind == disk.OpCreate && free.Add(-1) < 0 {
+			free.Add(1)
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+}
+
+func TestAStoreStartsAndGoesBackWithNoFreeInode(t *testing.T) {
+	r := newRig(t, 1, "flat", "pebble")
+	r.options.ReserveBytes, r.options.AllowStale = defaultReserveBytes, false
+	r.open()
+	r.write(r.create(1, 100, 5000))
+	r.migrate("pebble")
+	r.idle()
+	for range 10 { // which takes more spare files than there are, unless they are made again
+		r.crash(false)
+		r.takeInodes()
+		r.open()
+		r.disk.SetFault(nil)
+		r.idle()
+	}
+	r.crash(false)
+	r.takeInodes()
+	r.goBackAlone()
+	r.check()
+}
+
 func TestAWriteThatFindsNoRoomWaitsForSome(t *testing.T) {
 	eachBackend(t, func(r *rig) {
 		r.open()

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math/bits"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,9 @@ const (
 	// reservePieces is how many pieces a reserve is given up in. They are small, because
 	// the program that filled the disk may take whatever the store does not use at once.
 	reservePieces = 64
+	// spareName is a folder of empty files, which are to inodes what the reserve is to bytes. It
+	// has one for each bytesPerSpare of the largest reserve, and only a start and the offline tools may use them.
+	spareName, bytesPerSpare = "SPARE", 2 << 20
 	// updateOverheadBytes is about the most that a backend stores for an update besides its entries.
 	updateOverheadBytes = 512
 )
@@ -144,6 +148,33 @@ func (r *reserve) resize(size int64) error {
 	return err
 }
 
+// refillSpares makes the spare files that are missing, as far as there are inodes for them.
+func (s *Store) refillSpares() {
+	count := s.options.ReserveBytes / bytesPerSpare
+	if count == 0 || s.sparesWhole.Swap(true) {
+		return
+	}
+	fsys, dir := s.options.FS, filepath.Join(s.options.Dir, spareName)
+	err := fsys.MkdirAll(dir)
+	for n := int64(0); err == nil && n < count; n++ {
+		var f disk.File
+		if f, err = fsys.Create(filepath.Join(dir, strconv.FormatInt(n, 10))); err == nil {
+			err = f.Close()
+		}
+	}
+	if err != nil {
+		s.sparesWhole.Store(false)
+	}
+}
+
+// releaseSpare frees an inode. It reports false if no spare file is left.
+func (s *Store) releaseSpare() bool {
+	fsys, dir := s.options.FS, filepath.Join(s.options.Dir, spareName)
+	spares, _ := fsys.List(dir)
+	// As with blocks, a journaling file system may let nobody use the inode before the sync.
+	return len(spares) > 0 && fsys.Remove(filepath.Join(dir, spares[0].Name)) == nil && fsys.SyncDir(dir) == nil
+}
+
 // drawingOn returns a view of the disk whose writes use up a reserve, as far as the
 // allowance allows that they have at that moment. When the log or a mirror has used up its allowance
 // it waits for room, so that to the rest of the host the disk has only stalled. The instance may be nil.
@@ -151,6 +182,9 @@ func (s *Store) drawingOn(r *reserve, i *instance, allowed func() allowance) dis
 	return &patientFS{FS: s.options.FS, freed: r.takeBack, makeRoom: func(bytes int) bool {
 		c := allowed()
 		signal(s.spaceWake)
+		if bytes == 0 && c == startAllowance && r == s.reserve && !s.isServing() && s.releaseSpare() { // a new name may lack an inode
+			return true
+		}
 		return r.release(c, bytes) || c == logAllowance && s.awaitRoom() || c == mirrorAllowance && s.awaitRoom() && s.mirrorMayWait(i)
 	}}
 }

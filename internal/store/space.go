@@ -168,6 +168,7 @@ func (s *Store) watchSpace() {
 	if s.options.Now() >= measureAt {
 		s.measureSpace(authority)
 	}
+	s.refillSpares()
 	if authority.reserve != s.reserve {
 		_, _ = s.refill(s.reserve, s.options.Dir, 0) // for STORE alone
 	}

@@ -150,6 +150,8 @@ type Store struct {
 	verdict atomic.Pointer[Space]
 	starved atomic.Bool  // the writer waits for room
 	linger  atomic.Int64 // how long it should wait before its next batch
+	// sparesWhole means that no spare file is missing: see reserve.go.
+	sparesWhole atomic.Bool
 
 	failed, quit                       chan struct{}
 	writerWake, upkeepWake, mirrorWake chan struct{}
