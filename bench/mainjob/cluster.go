@@ -123,10 +123,15 @@ func (c cluster) hosts() []host {
 // data returns the folder of a host's store.
 func (c cluster) data(id afloat.HostID) string { return filepath.Join(c.dir, fmt.Sprint("host-", id)) }
 
+// log returns all that a host has logged.
+func (c cluster) log(id afloat.HostID) []byte {
+	log, _ := os.ReadFile(c.data(id) + ".log") // it has none before its first start
+	return log
+}
+
 // lastError returns the line with which a host's log says why it ended.
 func (c cluster) lastError(id afloat.HostID) string {
-	log, _ := os.ReadFile(c.data(id) + ".log")
-	_, words, _ := strings.Cut(string(log), "\nError: ")
+	_, words, _ := strings.Cut(string(c.log(id)), "\nError: ")
 	words, _, _ = strings.Cut(words, "\n")
 	return words
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -155,6 +156,9 @@ func (r *rig) dualWrite() error {
 	}
 	if err := inTurn(steps...); err != nil {
 		return err
+	}
+	if bytes.Contains(r.cluster.log(subject), []byte("the mirror is deleted")) { // it may have been made again since
+		return fmt.Errorf("host %d gave up its mirror for want of room", subject)
 	}
 	s, err := r.cluster.status(r.ctx)
 	if h := s.host(subject); err == nil && (h.Authority != "pebble" || h.Mirror != "flat" || h.Storage.Stage == "failed") {
