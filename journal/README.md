@@ -36,7 +36,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [pebble-keys](pebble-keys.md): entries are Pebble's own keys and values; what that costs, and the two layouts before it.
 - [pebble-snapshots](pebble-snapshots.md): snapshots are files, not keys.
 - [space](space.md): a reserve file outlives a full disk, and snapshots trade room against writes.
-- [lasting-shortage](lasting-shortage.md): when a short disk costs the mirror, when that returns, and why one large group was refused writes.
+- [lasting-shortage](lasting-shortage.md): when a short disk costs the mirror, when that returns, and why one large group, and uneven ones, did not fit.
 - [pebble-failures](pebble-failures.md): a fuse, so that Pebble never sees a failed write.
 - [pebble-peak](pebble-peak.md): tuning for peak throughput, since given up for a plainer backend.
 

@@ -287,7 +287,7 @@ Comparing the functions that each test of the store reaches, before and after, s
 | `switch-readers-do-not-compare` has lost its simulator check. | The simulator catches it again, but first at seed 11,259. Its own test catches it. |
 | `TestDamageThatWasRepairedDoesNotStopTheNextStart` flushes Pebble first. | Follows from entries being Pebble's values. Damage in its log used to be repaired, and now costs the store at the next start: [a limit](../docs/limits.md#storage). |
 | Decay after verification does not block a switch to flat; no switch reads a shared snapshot; Pebble may write three bytes for one. | Deliberate. `Verify`, the scrub and an offline take-up of a small store still read it all. |
-| The benchmark ages at 51 MB/s, after full speed filled the disk. | Not a fault test, and harder than its old form, which paused. `crowded` [still fails](lasting-shortage.md) with it. |
+| The benchmark ages at 51 MB/s, after full speed filled the disk. | Not a fault test, and harder than its old form, which paused. `crowded` failed with it, until [the system was mended](lasting-shortage.md). |
 
 **As strict, or deliberate.**
 
