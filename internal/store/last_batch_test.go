@@ -96,3 +96,40 @@ func TestAStartThatCopiesALongLogAgainLeavesTheWayBackComplete(t *testing.T) {
 		t.Fatalf("after a kill before the second of the start's %d batches: %v", batches, err)
 	}
 }
+
+// A batch is all that was queued, so it may append to a log, cut it, compact it and erase it. Its note must describe only what is left.
+func TestABatchThatChangesOneGroupSeveralTimesIsCompleteAfterAKillAtAnyStep(t *testing.T) {
+	t.Parallel()
+	bothWays(t, func(t *testing.T, shares bool) {
+		r := dualWriting(t, 5, shares)
+		r.groups = 2
+		for round := range 60 {
+			var updates []backend.Update
+			var writers []*SnapshotWriter
+			for range 2 + r.rng.IntN(7) {
+				g := backend.GroupID(1 + r.rng.IntN(r.groups))
+				updates = append(updates, r.randomUpdate(g, func(h *backend.Snapshot) bool {
+					writers = append(writers, r.storeSnapshot(g, h, 100))
+					return true
+				}))
+				r.must(r.model.Apply(backend.Batch{Updates: updates[len(updates)-1:]}))
+			}
+			r.note(r.saving, export(t, r.model))
+			w := wreckAt(r, 1, 0)
+			r.Submit(Write{Updates: updates})
+			r.Flush()
+			wrecks := w.stop()
+			r.wantAttached(true)
+			for _, w := range writers {
+				w.Release()
+			}
+			for _, w := range wrecks {
+				r.must(r.after(w).takeUpAlone(w.step, round))
+				restarted := r.after(w)
+				restarted.open()
+				restarted.wantAttached(true)
+				restarted.crash(false)
+			}
+		}
+	})
+}
