@@ -78,7 +78,9 @@ func TestAStartThatCopiesALongLogAgainLeavesTheWayBackComplete(t *testing.T) {
 	twin.before = func(string) error { return disk.ErrCrashed }
 	r.wantErr(r.try(Write{Updates: []backend.Update{{Group: 1, State: &state}}}), disk.ErrCrashed)
 	twin.before = nil
-	r.crash(false)
+	if r.crash(false); r.mirrorsLead() != 0 {
+		t.Fatal("the mirror has compacted a log that the authority has not")
+	}
 	var w wreck
 	batches := 0
 	flat.before = func(call string) error {
