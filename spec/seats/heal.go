@@ -172,6 +172,7 @@ func (m *model) checkRecover(s *state, on []uint8, host uint8) (verdict, []uint8
 // checkGuard requires that a survivor which lacks a committed entry is refused if the stores can elect a leader.
 // A strict guard refuses any survivor if they can elect one by a membership that the survivor's log has, at any index.
 // An exact one refuses all if they can elect anyone, and lets one through if they cannot, even after vouching.
+// With stop, where there have been byte copies, the operator may first have to stop the stores that were replaced.
 func (m *model) checkGuard(s *state, on []uint8) verdict {
 	refused, allowed := false, false
 	for _, i := range on {
@@ -191,9 +192,24 @@ func (m *model) checkGuard(s *state, on []uint8) verdict {
 		}
 	}
 	if m.exact && refused && !allowed && !slices.ContainsFunc(on, func(c uint8) bool { return m.canElect(s, c, on, on) }) {
-		return noRecovery
+		if !m.stop || s.used.copies == 0 || !m.recoversWithoutReplaced(s, on) {
+			return noRecovery
+		}
 	}
 	return holds
+}
+
+// recoversWithoutReplaced reports whether a survivor with the newest log is let through, once the stores that this log has replaced are stopped.
+func (m *model) recoversWithoutReplaced(s *state, on []uint8) bool {
+	return slices.ContainsFunc(on, func(i uint8) bool {
+		t := &s.stores[i]
+		isNewer := func(k uint8) bool { return s.stores[k].standing != stale && s.newer(s.stores[k].last, t.last) }
+		rest := slices.DeleteFunc(slices.Clone(on), func(k uint8) bool {
+			o := &s.stores[k]
+			return k != i && o.seat != m.record(s, t.log, o.host).seat
+		})
+		return t.standing != stale && !slices.ContainsFunc(on, isNewer) && !m.refusesRecovery(s, t, rest)
+	})
 }
 
 func (m *model) canElect(s *state, i uint8, on, vouched []uint8) bool {

@@ -39,6 +39,7 @@ type model struct {
 	recover bool // see checkGuard
 	strict  bool // the same
 	exact   bool // the same
+	stop    bool // the same
 }
 
 // set is a set of hosts.
