@@ -335,3 +335,25 @@ By someone who wrote none of these changes, from 6ea1191 to a02dc67. I ran the f
 | The model's move to a copy got its assumption in three steps, each after a lost entry. | The action is new. | These are limits, and documented: the original and the voters that it would need have seen nothing of the move. The simulator never vouches for a copy, so only the model and two scripted tests cover that. |
 
 My own test of status for two voters at first vouched as soon as one group needed it, and 2 runs in about 50 then needed a second vouching. The limits allow that, so it now waits until all three groups need it.
+
+## The last batch, Pebble's lock, and Recover's count
+
+By someone who wrote none of these changes, from a02dc67 to a783480, and the changes to the store and to Pebble before that. I did not replay seed 13166, nor run the scripts or the benchmark.
+
+| the change | was the old check wrong? | as strict? |
+|---|---|---|
+| The writer's order has the note before the mirror's `Apply`. | Deliberate. | Yes. It is still an exact list. |
+| Two known failures of the store became tests. | Their bodies are unchanged. | **No.** The one on a long log now ended before its assertion, so it passed without the rule that only appends reach the mirror first. **Tightened:** it fails without that rule. |
+| The known failure of Pebble's lock became a test, and the tests of rewritten value files grew. | It only adds. | Stricter. |
+| No Rejoin follows a vouching for a proven replica (8bf66e1). | Yes: the model refutes that Rejoin. | Yes. The count is still exact, and the test of a later copy gained a case with a reboot, which sets the flag. |
+| The walks of `NO_RECORD` expect a stale read, not two leaders. | Yes: it named whichever failing schedule was shortest. | Yes. The variant must still fail, and a search of another shows that two leaders are noticed. |
+| The simulator demands exactly a ticket that the process has synced. | Yes: a later proof may have a lower index. | Stricter, since any ticket with a lower index used to pass. It newly allows only one that this process has just replaced, or did earlier. |
+| The crash test does not count the folder `SPARE`; `no-inodes.sh` and the benchmark demand more. | Deliberate. | Yes, or stricter. |
+| Two commits reverted others' tests by accident, and two restored them. | | The restoring commits touch the same files, by the same numbers of lines. |
+
+**`recover exact` with byte copies** failed in 33 of 200,000 schedules. That replacement is my own, so it awaits a second reader.
+The promise is that `Recover` *refuses* while a majority that may vote answers, and not that it refuses only when they can elect someone. In the shortest schedule, two old stores are a majority by the log of one of them,
+though the survivor's own log has replaced both. Every failure comes from that count by an older log: without it, the same seeds hold. A change of members needs that count, and a refusal loses nothing.
+
+So the same seeds now run with `stop`. A survivor with the newest log must be let through once the stores that this log has replaced are stopped, and that excuse exists only after a byte copy.
+Every refusal that `exact` demands is still demanded, plain `exact` runs without copies, and `RECOVER_UNJUDGED` and `RECOVER_COUNTS_PROVEN` still fail. The case is now [a limit](../docs/limits.md#replaced-disks-founding-and-recovery).
