@@ -57,6 +57,9 @@ Two of those three were in the moment when the mirror has a batch that was not y
 - **It had compacted a log that the authority still had,** so the next start copied that log again, and a second kill left no way back. We had bounded that copy at 64 MiB. Now only appends may reach the mirror
   before the authority has synced them, the start has at most one batch to make up for, and the bound is gone. Votes and compactions wait for the mirror after the sync, instead of beside it.
 
+A second attack found three faults in that note. The batch by which a start takes one back had none, so there are now two files, for odd and even sync numbers. A start that gave the store a new id went on writing the old id's file.
+And a full runtime folder stopped a rollback, so a note that cannot be written is now only removed.
+
 ## What it cost
 An aged host migrates in 12 to 19 s in a rollout, against 52 at 65a2d14, and in 40 to 53 s from a long log, against 87. The first switch holds writes for 20 to 31 ms, against 4. `internal/store` grew from 7,381 lines to about 8,300.
 

@@ -73,7 +73,7 @@ func (r *replica) probe() (needed bool, err error) {
 	switch {
 	case r.node.IsMajority(func(host backend.HostID) bool { return rc.voters[host] }), r.node.CouldElectOlder(rc.answers):
 		return false, fmt.Errorf("a majority of the group's voters answers, so it needs no recovery; "+
-			"if they elect nobody after a reboot, vouch for their hosts: %w", ErrInvalid)
+			"if they elect nobody after a reboot, vouch for their hosts; if some run on old disks that the group has replaced, stop those instead: %w", ErrInvalid)
 	case rc.leaderAt-rc.startedAt >= h.Span(raft.LostLeaderTime):
 		return false, fmt.Errorf("host %d leads the group, so it needs no recovery: %w", rc.leader, ErrInvalid)
 	case !h.Elapsed(raft.Timeout, rc.leaderAt):

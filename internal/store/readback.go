@@ -15,12 +15,13 @@ import (
 
 // Each batch that a mirror is given is read back, and compared in its canonical form. A kill can
 // come in between, and the old program cannot read the authority to make up for that. So what the batch
-// should leave is first noted beside the mark, and whoever finds the mirror ahead of the mark compares it then.
+// should leave is first noted beside the mark, and whoever opens the mirror after a kill compares it then.
 
 const lastBatchMagic = "AFLOATB1"
 
-func lastBatchName(host backend.HostID, store uint64) string {
-	return fmt.Sprintf("host-%d-%016x.batch", host, store)
+// lastBatchName alternates between two files. A start that takes a batch back must keep its note until then.
+func lastBatchName(host backend.HostID, store, sequence uint64) string {
+	return fmt.Sprintf("host-%d-%016x.%d.batch", host, store, sequence%2)
 }
 
 // portion is part of what a batch leaves of a group: some entries, or else its record.
@@ -107,10 +108,8 @@ func readPortion(mirror backend.Backend, at span, bytes int) (p portion, err err
 
 // put applies a batch to a mirror, reads it back, and compares it with the portions that it should leave. It needs the lock for writing.
 func (i *instance) put(batch backend.Batch, portions []portion) error {
-	if batch.Sequence > i.Sequence() {
-		if err := i.store.noteLastBatch(batch.Sequence, portions); err != nil {
-			return err
-		}
+	if batch.Sequence != 0 && batch.Sequence != i.Sequence() {
+		i.store.noteLastBatch(batch.Sequence, portions)
 	}
 	i.unsyncedBytes++
 	for n := range batch.Updates {
@@ -136,24 +135,25 @@ func (i *instance) put(batch backend.Batch, portions []portion) error {
 	return nil
 }
 
-// lastBatchFile is the open file that describes the last batch which a mirror was given.
-type lastBatchFile struct {
-	mu        sync.Mutex
-	file      disk.File
+// lastBatchFiles are those that describe the last batches which a mirror was given.
+type lastBatchFiles struct {
+	mu sync.Mutex
+	// files are those of a store id, which a start may change. Each is nil until it is needed.
+	store     uint64
+	files     [2]disk.File
 	note, buf []byte
 }
 
 // noteLastBatch writes a length, and then the sync number, the span of each portion and the checksum of them all.
-func (s *Store) noteLastBatch(sequence uint64, portions []portion) (err error) {
+// Without a note, only a kill during this very batch closes the way back. So a failure just removes what is there.
+func (s *Store) noteLastBatch(sequence uint64, portions []portion) {
 	f := &s.lastBatch
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if s.runtime == nil {
-		return nil
-	} else if f.file == nil {
-		if f.file, err = s.runtime.open(lastBatchName(s.options.Host, s.current().id), true); err != nil {
-			return fmt.Errorf("open the note of the last batch: %w", err)
-		}
+		return
+	} else if id := s.current().id; f.store != id {
+		f.store, _ = id, f.close()
 	}
 	b, sum := field.AppendUint(field.AppendUint(append(f.note[:0], lastBatchMagic...), sequence), len(portions)), uint32(0)
 	for i := range portions {
@@ -164,23 +164,33 @@ func (s *Store) noteLastBatch(sequence uint64, portions []portion) (err error) {
 	}
 	f.note = seal(field.AppendUint(b, sum))
 	f.buf = field.AppendBytes(f.buf[:0], f.note)
-	if _, err = f.file.WriteAt(f.buf, 0); err != nil {
-		return fmt.Errorf("note the last batch: %w", err)
+	var err error
+	file := &f.files[sequence%2]
+	if *file == nil {
+		*file, err = s.runtime.open(lastBatchName(s.options.Host, f.store, sequence), true)
 	}
-	return nil
+	if err == nil {
+		_, err = (*file).WriteAt(f.buf, 0)
+	} else {
+		*file = nil
+	}
+	if err != nil {
+		_, _ = f.close(), s.runtime.remove(lastBatchName(s.options.Host, f.store, sequence))
+	}
 }
 
-// comparedUpTo reports whether a mirror has all up to the mark's sync number, and has stored rightly what it was given beyond that.
+// comparedUpTo reports whether a mirror has all up to the mark's sync number, and has stored its last batch rightly.
 func (s *Store) comparedUpTo(mirror backend.Backend, marked uint64) bool {
-	if mirror.Sequence() <= marked {
-		return mirror.Sequence() == marked
+	sequence := mirror.Sequence()
+	if sequence < marked {
+		return false
 	}
-	b, _ := readRuntimeFile(s.runtime, lastBatchName(s.options.Host, s.current().id))
+	b, _ := readRuntimeFile(s.runtime, lastBatchName(s.options.Host, s.current().id, sequence))
 	file := field.NewReader(b)
 	body, err := unseal(file.Bytes(), lastBatchMagic)
 	in, sum := field.NewReader(body), uint32(0)
-	if err != nil || in.Uint() != mirror.Sequence() {
-		return false
+	if err != nil || in.Uint() != sequence {
+		return sequence == marked // then that was compared before it was acknowledged
 	}
 	for range in.Count(3) {
 		p, err := readPortion(mirror, span{backend.GroupID(in.Uint()), in.Uint(), in.Uint()}, math.MaxInt32)
@@ -192,11 +202,12 @@ func (s *Store) comparedUpTo(mirror backend.Backend, marked uint64) bool {
 	return in.Uint() == uint64(sum) && in.End() == nil
 }
 
-func (f *lastBatchFile) close() error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.file == nil {
-		return nil
+// close needs mu, unless the store has stopped.
+func (f *lastBatchFiles) close() (err error) {
+	for i, file := range f.files {
+		if f.files[i] = nil; file != nil {
+			err = errors.Join(err, file.Close())
+		}
 	}
-	return f.file.Close()
+	return err
 }

@@ -162,15 +162,20 @@ func (s *Store) refillSpares() {
 			err = f.Close()
 		}
 	}
-	if err != nil {
+	if err != nil || fsys.SyncDir(dir) != nil {
 		s.sparesWhole.Store(false)
 	}
 }
 
-// releaseSpare frees an inode. It reports false if no spare file is left.
+// releaseSpare frees an inode. It reports false if no spare file is left. A start leaves half, or a crash loop would take the way back.
 func (s *Store) releaseSpare() bool {
 	fsys, dir := s.options.FS, filepath.Join(s.options.Dir, spareName)
 	spares, _ := fsys.List(dir)
+	s.mu.Lock()
+	if s.starting {
+		spares = spares[min(len(spares), int(s.options.ReserveBytes/bytesPerSpare/2)):]
+	}
+	s.mu.Unlock()
 	// As with blocks, a journaling file system may let nobody use the inode before the sync.
 	return len(spares) > 0 && fsys.Remove(filepath.Join(dir, spares[0].Name)) == nil && fsys.SyncDir(dir) == nil
 }

@@ -80,11 +80,13 @@ func (s *space) largestSnapshot() (largest int64) {
 	return largest
 }
 
-// claim is a group's place at the head of the line for a snapshot. It lapses unless the group asks again.
+// claim is a group's place at the head of the line for a snapshot. It lapses unless the group asks again, and holds
+// the others back for no longer than foresight, since what it waits for may be stuck.
 type claim struct {
 	// blob is the number of the group's last snapshot, so the lower it is, the older is the group's log.
-	blob  uint64
-	until time.Duration
+	blob         uint64
+	group        backend.GroupID
+	since, until time.Duration
 }
 
 // admitSnapshot reports whether a group may begin a snapshot of so many bytes. It must fit twice, beside the
@@ -92,19 +94,26 @@ type claim struct {
 // must wait, the one with the oldest log goes next: all share the log's files, so little is freed until it has compacted. It needs mu.
 func (s *Store) admitSnapshot(g backend.GroupID, bytes int64) bool {
 	now, dead := s.options.Now(), s.deadSnapshots()
-	mine := claim{until: now + spaceInterval}
+	mine, next := claim{group: g, since: now, until: now + spaceInterval}, &s.space.next
 	if a := s.ledger.groups[g]; a != nil {
 		mine.blob = a.blob().Number
 	}
-	if now < s.space.next.until && s.space.next.blob < mine.blob {
+	first := now >= next.until || mine.blob <= next.blob
+	if !first && now < next.since+foresight {
 		return false
+	} else if now < next.until && next.group == g {
+		mine.since = next.since
 	}
 	toCome := max(0, s.space.admittedBytes-s.space.unfinishedBytes)
 	if s.blobs.writers+dead > 0 && toCome+int64(dead+2)*bytes > s.Space().SnapshotBytes {
-		s.space.next = mine
+		if first {
+			*next = mine
+		}
 		return false
 	}
-	s.space.next = claim{}
+	if first {
+		*next = claim{}
+	}
 	return true
 }
 

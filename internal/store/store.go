@@ -104,7 +104,7 @@ type Store struct {
 	lock      io.Closer
 	runtime   runtimeFolder // nil if no mark is kept
 	mark      markFile
-	lastBatch lastBatchFile
+	lastBatch lastBatchFiles
 	opened    []backend.Replica
 
 	// The locks are taken in this order. The writer needs recordMu only to raise a floor.

@@ -19,7 +19,8 @@ func TestQueuedWritesShareOneSyncAndCompleteInOrderAfterTheMark(t *testing.T) {
 	authority, mirror := r.spyOn("flat"), r.spyOn("twin")
 	r.open()
 	r.mirrorOnly("twin")
-	r.write(r.create(9, 1, 1)) // this opens the note's file
+	r.write(r.create(8, 1, 1)) // these open the files for the notes
+	r.write(r.create(9, 1, 1))
 	var events []string
 	authority.before = func(call string) error { events = append(events, call); return nil }
 	mirror.before = func(call string) error { events = append(events, "mirror "+call); return nil }
