@@ -25,9 +25,11 @@ const (
 	budgetWindow = 100 * time.Millisecond
 	// budgetHeadroom is the default cap, above the floor.
 	budgetHeadroom = 256 << 20
-	// firstStep is the least that is added in each window until the first harm. A twentieth of
+	// firstStep is the least that is added in each window while no limit is known. A twentieth of
 	// the floor is so little that a host which has just started took 5 s to find a disk of 100 MiB/s.
 	firstStep = 2 << 20
+	// sameRate is how close two rates must be for harm at both to confirm a limit.
+	sameRate = 0.9
 	// probeStep is added to a rate of probeRate in each window, for each second since the last harm.
 	probeStep, probeRate = 96 << 10, 32 << 20
 	// mirroredFactor is the bulk I/O that each byte of log brings with it: its
@@ -44,9 +46,12 @@ const (
 //
 // From the floor, the rate climbs by a twentieth, or by firstStep, in each window that it was used in and did no
 // harm: a quota stalls the log for as long as it was overshot by. Harm cuts it to 70% of
-// what was really moved. It then returns quickly to just below that, and probes above it
-// by a step that grows with the time since the harm. Budgets on one disk see the same harm.
-// The one with the higher rate is cut by more and steps up by less, which brings them to equal shares.
+// what was really moved, and it then returns quickly to just below that. A disk's limit does harm at
+// the same rate each time, and noise at any rate. So the rate climbs on as before, unless the last two
+// harms came at about the same one. Then it probes by a step that grows with the time since the harm.
+//
+// Budgets on one disk see the same harm. The one with the higher rate is cut
+// by more and steps up by less, which brings them to equal shares.
 type Budget struct {
 	options BudgetOptions
 	now     func() time.Duration
@@ -64,14 +69,15 @@ type Budget struct {
 
 	// These are in bytes a second.
 	rate, logRate, bulkRate float64
-	// ceiling is the bulk rate that last did harm, or 0, and harmedAt says when.
-	ceiling  float64
-	harmedAt time.Duration
+	// ceiling is the bulk rate at the last harm, or 0, and harmedAt says when. It is
+	// confirmed if the harm before came at about the same rate.
+	ceiling   float64
+	harmedAt  time.Duration
+	confirmed bool
 
 	// resting is the sync latency, in seconds, while there is no bulk work.
 	// noise is the length of the stalls that come whatever the rate.
 	resting, noise float64
-	stallsAtFloor  int
 
 	mirrored bool
 	// spacing is the least time from one sync's start to the next: see spacing.go.
@@ -113,7 +119,7 @@ func (b *Budget) Enforce(sleep func(time.Duration)) {
 		b.sleep = sleep
 	}
 	// What went on while nobody waited says nothing of what the disk can bear.
-	b.paid, b.logRate, b.bulkRate, b.ceiling = b.charged, 0, 0, 0
+	b.paid, b.logRate, b.bulkRate, b.ceiling, b.confirmed = b.charged, 0, 0, 0, false
 	b.rate, b.window = b.clamp(0), window{start: b.now()}
 }
 
@@ -251,21 +257,14 @@ func (b *Budget) learn(latency float64, atFloor bool) {
 	switch {
 	case b.resting == 0:
 		b.resting = latency
-	case latency < b.resting:
+	case latency < b.resting || atFloor:
 		b.resting += 0.05 * (latency - b.resting)
-	case atFloor: // slowly, since the cause may be a neighbour's bulk work
-		b.resting += 0.01 * (latency - b.resting)
 	}
-	// Stalls that go on although bulk work was cut to the floor are not its doing.
-	// A neighbour's budget would have been cut by them as well.
+	// A stall that comes although bulk work has been cut twice, or to the floor, is not its
+	// doing. A neighbour's budget would have been cut as well.
 	b.noise *= 0.998
-	switch {
-	case b.rate > 1.5*b.clamp(0):
-		b.stallsAtFloor = 0
-	case latency > b.tolerated():
-		if b.stallsAtFloor++; b.stallsAtFloor > 2 {
-			b.noise, b.ceiling = 1.5*b.tolerated(), 0
-		}
+	if latency > b.tolerated() && b.rate <= max(0.6*b.ceiling, 1.05*b.clamp(0)) {
+		b.noise = 1.5 * b.tolerated()
 	}
 }
 
@@ -290,14 +289,15 @@ func (b *Budget) adjust(now time.Duration) {
 	case harmed:
 		// One stall spans windows: the second cut would punish the same mistake.
 		if b.ceiling == 0 || now-b.harmedAt > 3*budgetWindow {
-			b.ceiling = min(b.rate, max(b.bulkRate, w.bulkBytes/seconds))
+			moved := min(b.rate, max(b.bulkRate, w.bulkBytes/seconds))
+			b.ceiling, b.confirmed = moved, min(moved, b.ceiling) > sameRate*max(moved, b.ceiling)
 		}
 		b.rate, b.harmedAt = 0.7*min(b.rate, b.ceiling), now
 	case b.bulkRate < b.rate/2: // unused, so there is no evidence for more
-	case b.ceiling == 0:
-		b.rate += max(b.rate/20, firstStep)
 	case b.rate < 0.85*b.ceiling:
 		b.rate = min(1.1*b.rate, 0.85*b.ceiling)
+	case !b.confirmed:
+		b.rate += max(b.rate/20, firstStep)
 	default:
 		b.rate += min((now-b.harmedAt).Seconds()*probeStep*probeRate/b.rate, b.rate/10)
 	}

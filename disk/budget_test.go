@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,8 @@ type quotaDisk struct {
 	busyUntil time.Time
 	// hiccups makes the last 30 ms of every half second a stall that nobody caused.
 	hiccups bool
+	// noise, if set, makes one transfer in 250 take up to 30 ms longer. It is under mu.
+	noise *rand.Rand
 }
 
 func (d *quotaDisk) transfer(bytes int) {
@@ -33,6 +36,9 @@ func (d *quotaDisk) transfer(bytes int) {
 	}
 	d.busyUntil = d.busyUntil.Add(time.Duration(bytes) * time.Second / d.rate)
 	wait := max(time.Until(d.busyUntil.Truncate(period)), 0) + d.latency
+	if d.noise != nil && d.noise.IntN(250) == 0 {
+		wait += time.Duration(d.noise.IntN(30)) * time.Millisecond
+	}
 	d.mu.Unlock()
 	if left := time.Until(time.Now().Truncate(5 * period).Add(5 * period)); d.hiccups && left < 30*time.Millisecond {
 		wait += left
@@ -132,6 +138,13 @@ func TestADiskThatIsSlowAtRestIsNotMistakenForHarm(t *testing.T) {
 func TestStallsThatBulkWorkDoesNotCauseDoNotPinItToTheFloor(t *testing.T) {
 	h := share(t, &quotaDisk{rate: 1000 * mib, latency: time.Millisecond, hiccups: true}, 1, BudgetOptions{}, 8<<10)[0]
 	if t.Logf("%d MiB/s", h.mibPerSecond()); h.mibPerSecond() < 50 {
+		t.Fail()
+	}
+}
+
+func TestANeighboursNoiseCostsACopyLessThanAThirdOfACappedDisk(t *testing.T) {
+	h := share(t, &quotaDisk{rate: 100 * mib, latency: time.Millisecond, noise: rand.New(rand.NewPCG(1, 1))}, 1, BudgetOptions{}, 8<<10)[0]
+	if t.Logf("%d MiB/s", h.mibPerSecond()); h.mibPerSecond() < 67 {
 		t.Fail()
 	}
 }
