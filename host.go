@@ -249,19 +249,26 @@ func (h *Host) Undrain(ctx context.Context) error {
 	return h.eachShard(ctx, (*replica.Shard).Undrain)
 }
 
-// SnapshotLongLogs has each replica take its next snapshot now, if its log has grown to a quarter
+// SnapshotLongLogs has each replica take its next snapshot now, if its log has grown to a thirty-second
 // of its last one. A restart then replays little, and a migration copies little. Unlike
-// [Group.Snapshot] it leaves the log that is kept for followers. The work goes on if ctx ends.
+// [Group.Snapshot] it leaves the log that is kept for followers. The work goes on if ctx ends,
+// and a call that finds it under way only waits for it, or a busy host would never be done.
 func (h *Host) SnapshotLongLogs(ctx context.Context) error {
-	if err := h.eachShard(ctx, (*replica.Shard).SnapshotLongLogs); err != nil {
+	countLeft := func() (left int, err error) {
+		err = h.eachShard(context.WithoutCancel(ctx), func(s *replica.Shard) { left += s.EarlySnapshots() })
+		return left, err
+	}
+	left, err := countLeft()
+	if err == nil && left == 0 {
+		err = h.eachShard(ctx, (*replica.Shard).SnapshotLongLogs)
+	}
+	if err != nil {
 		return err
 	}
 	poll := time.NewTicker(50 * time.Millisecond)
 	defer poll.Stop()
 	for {
-		left := 0
-		err := h.eachShard(context.WithoutCancel(ctx), func(s *replica.Shard) { left += s.EarlySnapshots() })
-		if err != nil || left == 0 {
+		if left, err = countLeft(); err != nil || left == 0 {
 			return err
 		}
 		select {
