@@ -2,8 +2,12 @@ package replica
 
 import "github.com/afloat-raft/afloat/internal/store"
 
-// replayingEntries is how many entries may be unapplied while the rest still tell how long the log is.
-const replayingEntries = 1024
+const (
+	// replayingEntries is how many entries may be unapplied while the rest still tell how long the log is.
+	replayingEntries = 1024
+	// Ahead of a migration a log counts as long at half the length, since it grows until the mirror asks.
+	earlyParts = 2 * store.LogWorthCopying
+)
 
 // compactForMirror runs once a heartbeat. It shortens the logs that a new mirror is waiting to copy.
 func (s *Shard) compactForMirror() {
@@ -22,7 +26,7 @@ func (r *replica) compactForMirror() (done bool) {
 	case r.taking != nil || r.wanted > current.Index:
 		return false
 	case r.compactedForMirror: // once, or a busy group would never be done
-	case r.logIsLong():
+	case r.logExceeds(store.LogWorthCopying):
 		r.wanted, r.compactedForMirror = r.applied, true
 		return false
 	case max(r.node.Commit(), current.Index)-min(r.applied, r.node.Commit()) > replayingEntries:
@@ -35,16 +39,16 @@ func (r *replica) compactForMirror() (done bool) {
 	return true
 }
 
-// logIsLong reports whether the log after the snapshot would cost a migration more than a new snapshot.
-func (r *replica) logIsLong() bool {
-	return r.logBytes-r.bytesAtSnapshot > max(r.node.Snapshot().Size/store.LogWorthCopying, r.shard.host.Limits.MinKeepBytes)
+// logExceeds reports whether the log after the snapshot is longer than one of so many parts of that snapshot.
+func (r *replica) logExceeds(parts int64) bool {
+	return r.logBytes-r.bytesAtSnapshot > max(r.node.Snapshot().Size/parts, r.shard.host.Limits.MinKeepBytes)
 }
 
 // SnapshotLongLogs begins the snapshots that a new mirror would ask for, as far as there is room for them.
 // They are like any other, so followers can still count on the log that is kept for them.
 func (s *Shard) SnapshotLongLogs() {
 	for _, r := range s.ordered {
-		if r.alive() && r.logIsLong() && r.snapshotFits() {
+		if r.alive() && r.logExceeds(earlyParts) && r.snapshotFits() {
 			r.early = true
 			s.touch(r)
 		}
@@ -54,7 +58,7 @@ func (s *Shard) SnapshotLongLogs() {
 // EarlySnapshots returns how many of the snapshots that SnapshotLongLogs began are still to come.
 func (s *Shard) EarlySnapshots() (count int) {
 	for _, r := range s.ordered {
-		if r.early = r.early && r.alive() && r.logIsLong() && r.snapshotFits(); r.early {
+		if r.early = r.early && r.alive() && r.logExceeds(earlyParts) && r.snapshotFits(); r.early {
 			count++
 		}
 	}
