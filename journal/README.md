@@ -31,6 +31,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [stale-take-up](stale-take-up.md): why the former authority is kept, when it is let go, and how a stale take-up is undone.
 - [cheap-migration](cheap-migration.md): shared snapshots, and a mirror that starts at one.
 - [snapshots-ahead](snapshots-ahead.md): a rollout takes each host's snapshots before its restart, and a wave ahead.
+- [short-logs](short-logs.md): a migration copies next to no log, and the budget believes a limit only when it has met it twice.
 - [io-budget](io-budget.md): bulk work is paced by the latency of the log's own syncs.
 - [flat-format](flat-format.md): a log, with checkpoints of its index.
 - [pebble-keys](pebble-keys.md): entries are Pebble's own keys and values; what that costs, and the two layouts before it.

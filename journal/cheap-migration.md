@@ -30,7 +30,7 @@ All of these are in 7e95510. One host, 33 groups, 1 GB of values, 1,000 requests
 
 Waiting is free and takes as long as the interval between snapshots, which at this load is hours. The other two cross at about a third of the snapshot's size.
 So each replica chooses: a fresh snapshot if its log is more than a quarter of that. It errs towards snapshots since they also free room, which a tight disk needs.
-With Pebble writing once the crossing is probably later; I did not measure it again.
+With Pebble writing once the crossing is probably later; I did not measure it again. It is [now a sixteenth](short-logs.md).
 
 ## Result
 `bench/out/mainjob -run migrate -for 20s -volumes-in-memory`: the aged host of 2.4 GB.

@@ -63,7 +63,7 @@ And a full runtime folder stopped a rollback, so a note that cannot be written i
 ## What it cost
 An aged host migrates in 12 to 19 s in a rollout, against 52 at 65a2d14, and in 40 to 53 s from a long log, against 87. The first switch holds writes for 20 to 31 ms, against 4. `internal/store` grew from 7,381 lines to about 8,300.
 
-Going back just after a switch and a power loss takes 15 to 18 s, against 1.4. To mend that, each backend should keep its own verdicts across a switch, so that only what it wrote as the authority is read again.
+Going back just after a switch and a power loss took 15 to 18 s, against 1.4. [Shorter logs](short-logs.md) have since changed these figures.
 
 ## Wrong guesses
 - **That the store would get shorter.** The queue of entries, the gate and the proof by `VERIFIED` went. But a mirror that can be detached must still catch up, so the reconciler stayed, and attaching,

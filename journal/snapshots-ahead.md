@@ -25,6 +25,6 @@ What was left was mostly the budget, which after a restart climbed from its floo
 So a very slow disk pays with a somewhat longer stall. Two rollouts then took 52 and 70 s; [the results](../docs/results/migration.md) have their latencies.
 
 **Not solved.** The budget takes every slow sync for its own doing, and remembers the rate of that moment as the disk's limit. On a real disk with a stray slow sync every few seconds it drifts down to
-about 60% of the cap. That is the likely reason why a host of 2.4 GB takes 76 to 85 s there, and took 52 in memory. Trying the same rate again before believing one stall should mend it, at some cost in p99. I did not build that.
+about 60% of the cap. That is the likely reason why a host of 2.4 GB takes 76 to 85 s there, and took 52 in memory. Trying the same rate again before believing one stall should mend it, at some cost in p99. That was [built later](short-logs.md).
 
 **Wrong guess.** Pebble was suspected of moving gigabytes of entries while dual-writing. With its moves counted, it moved 3 MB while the host wrote 24 GB. The one run that had cost 5.4 bytes a byte was not reproduced.
