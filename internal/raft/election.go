@@ -175,7 +175,7 @@ func (n *Node) resetAnswers() {
 	}
 }
 
-// canvass asks the voters that have not said yes, or whose vote is still open.
+// canvass asks the voters. A campaign goes on asking those that have answered, since a vouching needs a recent record: see noteRecord.
 func (n *Node) canvass() {
 	last := n.log.lastPosition()
 	for i := range n.peers {
@@ -183,7 +183,7 @@ func (n *Node) canvass() {
 		if p.role == backend.Learner && !n.isSelf(p) && n.retry.gap == n.host.Span(Beat) && n.role == preCandidate {
 			n.Send(p.host, MsgHello) // it drags on: perhaps we were removed, and only a learner is left to say so
 		}
-		if n.isSelf(p) || p.role == backend.Learner || (n.role != preCandidate && p.answer != silent) {
+		if n.isSelf(p) || p.role == backend.Learner || (n.role == follower && p.answer != silent) {
 			continue
 		}
 		m := n.Send(p.host, MsgVote)
@@ -192,9 +192,9 @@ func (n *Node) canvass() {
 		if n.role != candidate {
 			m.Type, m.Term = MsgPreVote, n.term+1
 			m.Overdue = n.complains()
-			if seat := n.seat(p.host); seat != nil && p.boot != 0 && n.answers(p) { // one that cannot hear the voter will not need it
-				m.Ticket = backend.Ticket{Began: seat.Began, Proof: seat.Proof}
-			}
+		}
+		if seat := n.seat(p.host); seat != nil && p.boot != 0 && n.answers(p) { // one that cannot hear the voter will not need it
+			m.Ticket = backend.Ticket{Began: seat.Began, Proof: seat.Proof}
 		}
 		if n.role == follower {
 			m.Token = Rehearsal
@@ -307,7 +307,7 @@ func (n *Node) startElection() {
 // onVote grants at most one vote a term, and never repeats it. A repeat would
 // let a former leader with a restored disk win its old term a second time.
 func (n *Node) onVote(m *Message) {
-	if n.owedVote == (owedVote{m.From, m.Boot}) {
+	if n.noteRecord(m); n.owedVote == (owedVote{m.From, m.Boot}) {
 		return // the answer is on its way to the disk
 	}
 	if n.vote != 0 || n.leader != 0 || !n.mayVoteFor(m) || n.compareLog(m) < 0 {

@@ -19,7 +19,7 @@ const (
 	MsgHeartbeatReply                 // Token; Index is applied
 	MsgPreVote                        // the candidate's log ends at (Index, LogTerm); Commit; Accepted; Overdue; Ticket is its record of a receiver that has answered; Token may be Rehearsal
 	MsgPreVoteReply                   // Reject; Token is the candidate's boot id
-	MsgVote                           // the candidate's log ends at (Index, LogTerm); Commit; Accepted
+	MsgVote                           // the candidate's log ends at (Index, LogTerm); Commit; Accepted; Ticket, as in MsgPreVote
 	MsgVoteReply                      // as MsgPreVoteReply
 	MsgTakeOver                       // campaign now; Commit
 	MsgRead                           // a follower asks for a read index; Token numbers the question
