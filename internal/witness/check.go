@@ -75,6 +75,7 @@ func Check(history []Attempt, marks []Mark, limits Limits) *Verdict {
 	}
 	v.checkReadBack(history, objects)
 	v.checkPauses(history, limits.Pause)
+	v.checkOverload(history)
 	v.checkOrder(objects, limits.Search)
 	return v
 }
@@ -152,7 +153,7 @@ func (v *Verdict) checkPauses(history []Attempt, limit time.Duration) {
 		if done[a.Group] == nil {
 			done[a.Group] = []int64{0, math.MaxInt64}
 		}
-		if a.Op != opGet && a.Error == "" && !a.Replay && a.Stream == "" {
+		if a.Op != opGet && a.Error == "" && !a.Replay && (a.Stream == "" || a.Stream == streamFlood) {
 			done[a.Group] = append(done[a.Group], a.Return)
 		}
 	}
@@ -172,13 +173,38 @@ func (v *Verdict) checkPauses(history []Attempt, limit time.Duration) {
 		}
 	}
 	for _, s := range v.spans {
-		if s.Kind == markOne && s.pause > limit {
+		if s.Kind != markMany && s.pause > limit {
 			v.fail("P5: group %d completed no write for %v, from %.1f s into %q", s.pauseGroup, s.pause, s.offset(), s.Text)
 		}
 	}
 }
 
 func (s *span) offset() float64 { return time.Duration(s.pauseAt - s.At).Seconds() }
+
+// checkOverload demands that whatever was sent during an overload was either done or refused as
+// too much. Something must have been refused, or the span was no overload and shows nothing.
+func (v *Verdict) checkOverload(history []Attempt) {
+	for _, s := range v.spans {
+		if s.Kind != markOverload {
+			continue
+		}
+		busy, others := false, map[string]int{}
+		for _, a := range history {
+			if s.At <= a.Call && a.Call < s.end {
+				busy = busy || a.Busy
+				if !a.orderly() {
+					others[a.Error]++
+				}
+			}
+		}
+		if !busy {
+			v.fail("overload: nothing was refused at the door in %q", s.Text)
+		}
+		for word, n := range others {
+			v.fail("overload: %d commands were neither done nor refused at the door in %q, but ended in %s", n, s.Text, word)
+		}
+	}
+}
 
 func (v *Verdict) checkOrder(objects map[string][]*Attempt, search time.Duration) {
 	var mu sync.Mutex

@@ -73,6 +73,34 @@ func TestEachBrokenPromiseIsFound(t *testing.T) {
 	}
 }
 
+func TestAnOverloadMayOnlyBeRefusedAtTheDoor(t *testing.T) {
+	const busy = "TRYAGAIN overloaded, try again shortly"
+	for name, c := range map[string]struct {
+		errors []string
+		end    int64
+		want   string
+	}{
+		"refused at the door": {[]string{busy, "MOVED 1 h"}, 100, ""},
+		"no overload":         {nil, 100, "nothing was refused"},
+		"timed out":           {[]string{busy, "TRYAGAIN no leader with a quorum answered in time"}, 100, "ended in TRYAGAIN"},
+		"outcome unknown":     {[]string{busy, "UNKNOWN"}, 100, "ended in UNKNOWN"},
+		"all is refused":      {[]string{busy}, 200, "P5"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			history := []Attempt{{Op: opGet, Call: 300, Return: 301, Final: true}}
+			for _, text := range c.errors {
+				a := Attempt{Op: opSet, Value: "a", Call: 2, Return: 3}
+				a.conclude(reply{text: text, failed: true}, nil)
+				history = append(history, a)
+			}
+			broken := Check(history, []Mark{{At: 1, Kind: markOverload}, {At: c.end, Kind: markMany}}, testLimits).Broken
+			if found := strings.Join(broken, "; "); (found == "") != (c.want == "") || !strings.Contains(found, c.want) {
+				t.Fatalf("found %q, want %q", found, c.want)
+			}
+		})
+	}
+}
+
 func TestAPipelineOutOfOrderIsFound(t *testing.T) {
 	for name, c := range map[string]struct {
 		answers [4]string // to the adds of 1, 2 and 4, and to the read-back

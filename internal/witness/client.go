@@ -173,6 +173,9 @@ func (c *client) send(r *request, host string) string {
 	a, text := c.attempt(r, host)
 	if words := strings.Fields(text); a.Error == "MOVED" && c.roams && len(words) == 3 {
 		a, _ = c.attempt(r, words[2])
+		if c.stream == streamFlood {
+			c.home = words[2] // or most of the flood would be sent twice
+		}
 	}
 	g := c.group
 	g.mu.Lock()
@@ -222,6 +225,7 @@ func (a *Attempt) conclude(got reply, err error) {
 		a.Error = noReply
 	case got.failed:
 		a.Error, _, _ = strings.Cut(got.text, " ")
+		a.Busy = a.Error == "TRYAGAIN" && strings.Contains(got.text, "overloaded")
 	default:
 		a.Reply = digest(got.text)
 	}

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 )
 
@@ -32,8 +33,9 @@ type Attempt struct {
 	Stream string `json:"s,omitempty"`     // empty for the ordinary clients
 	Call   int64  `json:"t0"`              // Unix nanoseconds
 	Return int64  `json:"t1"`
-	Reply  string `json:"r,omitempty"` // empty for nil
-	Error  string `json:"e,omitempty"` // the first word of an error reply, or notSent or noReply
+	Reply  string `json:"r,omitempty"`    // empty for nil
+	Error  string `json:"e,omitempty"`    // the first word of an error reply, or notSent or noReply
+	Busy   bool   `json:"busy,omitempty"` // the error was a TRYAGAIN that named overload as its cause
 }
 
 const (
@@ -47,6 +49,7 @@ const (
 
 	streamLarge = "large"
 	streamPiped = "pipelined"
+	streamFlood = "flood"
 
 	notSent = "not-sent"
 	noReply = "no-reply"
@@ -70,6 +73,11 @@ func (a *Attempt) documented() bool {
 	return a.refused() || a.Error == "" || a.Error == noReply || a.Error == "UNKNOWN" || a.Error == "RESULTLOST"
 }
 
+// orderly reports whether a command may end this way when overload is the only trouble.
+func (a *Attempt) orderly() bool {
+	return a.Busy || slices.Contains([]string{"", "MOVED", "FEATURE"}, a.Error) || a.Error == "ERR" && a.refused()
+}
+
 // A Mark is a line that the operator wrote on the recorder's machine.
 type Mark struct {
 	At   int64 // Unix nanoseconds
@@ -80,6 +88,7 @@ type Mark struct {
 const (
 	markOne      = "one"      // from here, faults hit one replica of a group at a time
 	markMany     = "many"     // from here, they may hit any number
+	markOverload = "overload" // from here, there is no fault, but more load than the fleet can take
 	markFeatures = "features" // before this, some voter of each group cannot have agreed to level 2
 	markFailed   = "failed"   // something that the operator was promised did not happen
 )

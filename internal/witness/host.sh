@@ -64,6 +64,9 @@ for action; do
 	stutter) # stand still for times on both sides of those after which peers suspect a host, and elect
 		for seconds in 0.05 0.12 0.2 0.4 1.1; do frozen sleep "$seconds" && sleep 0.5; done
 		;;
+	flap) # stand still again and again, for ever longer, and run only just enough between to be heard
+		for seconds in 0.15{,,,,,,,,,,,} 0.8{,,,} 1.3{,,}; do frozen sleep "$seconds" && sleep 0.05; done
+		;;
 	unmount) rm -rf "${disk:?}/beneath" && mv "$store" "$disk/volume" && mkdir "$store" ;; # of a stopped host
 	remount) frozen return_volume ;;
 	twin) # a start that follows runs a copy of the store, with a runtime folder of its own, as another machine would

@@ -9,6 +9,9 @@
 #   operate.sh BIN CLUSTER_FILE RESULTS unwell TEXT           a host is down, waits or is cut off: status must fail
 #   operate.sh BIN CLUSTER_FILE RESULTS expect FILTER         status must now satisfy this jq filter
 #   operate.sh BIN CLUSTER_FILE RESULTS needless HOSTS        call these live hosts dead: every recovery must be refused
+#   operate.sh BIN CLUSTER_FILE RESULTS leads HOST            wait until this host leads some group, so that a fault hits a leader
+#   operate.sh BIN CLUSTER_FILE RESULTS settle                wait until every group has its preferred leader, and count the elections
+#   operate.sh BIN CLUSTER_FILE RESULTS overload SECONDS      flood half of the groups: there must have been no election since settle
 #   operate.sh BIN CLUSTER_FILE RESULTS end STAGE             the faults are over: the fleet must recover
 #   operate.sh BIN CLUSTER_FILE RESULTS check                 read back, and print the verdict
 #
@@ -159,6 +162,15 @@ needless)
 		afloat group recover --group "$group" --dead "$1" --yes --timeout 15s && mark failed "group $group was recovered needlessly" &
 	done
 	wait
+	;;
+leads) must status ".hosts[] | select(.id == $1) | .replicas.leading > 0" >/dev/null ;;
+settle) must status '.healthy and .groups.displaced == 0' >/dev/null && status -c .elections >elections ;;
+overload)
+	mark overload overload
+	kill -HUP "$(cat recording)" && sleep "$1" && kill -HUP "$(cat recording)"
+	sleep 5 # what was admitted ends within the hosts' own timeout
+	after=$(status -c .elections)
+	[ "$after" = "$(cat elections)" ] || mark failed "overload changed the elections from $(cat elections) to $after"
 	;;
 mark) mark "$@" ;;
 end) end "$1" ;;

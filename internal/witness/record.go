@@ -19,6 +19,8 @@ type Load struct {
 	LargeThink   time.Duration // the same between large values
 	PipedThink   time.Duration // and between pipelines
 	BallastBytes int           // written first, so that copies and snapshots take long enough to be hit
+	FloodGap     time.Duration // between the writes of a flood, in each group that it hits
+	Flooding     func() bool   // whether the flood is on just now
 	OnReady      func()        // called once the ballast is in
 }
 
@@ -89,6 +91,10 @@ func Record(ctx context.Context, load Load, history io.Writer) error {
 		}
 	})
 	load.OnReady()
+	var floods sync.WaitGroup
+	for i := 0; i < len(groups); i += 2 {
+		floods.Go(func() { flood(ctx, rec, groups[i], load) })
+	}
 	each(func(c *client) {
 		switch c.stream {
 		case streamLarge:
@@ -99,6 +105,7 @@ func Record(ctx context.Context, load Load, history io.Writer) error {
 			c.run(ctx, load.Think)
 		}
 	})
+	floods.Wait()
 	each((*client).readBack)
 	return rec.err
 }

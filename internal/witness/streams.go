@@ -3,16 +3,21 @@ package witness
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"strings"
+	"sync"
 	"time"
 )
 
 // Two thin streams run beside the ordinary clients, and reach what small single
 // commands do not. Neither counts as progress when pauses are measured.
+// A third, the flood, runs only when it is turned on, and does count.
 
 const (
 	leastLargeValue = 200 << 10 // and up to twice that
 	largeKeys       = 2         // in each group
+
+	floodValue = 64 << 10
 
 	pipedKey = "piped"
 	// pipedTimeout outlasts the host's own, so that its verdicts on slow writes are heard.
@@ -40,6 +45,32 @@ func (c *client) runLarge(ctx context.Context, think time.Duration) {
 		c.deliver(ctx, c.request(opGet, key, ""))
 		c.deliver(ctx, c.identify(c.request(opSet, key, c.noise(leastLargeValue+c.random.IntN(leastLargeValue)))))
 	}
+}
+
+// flood writes at a fixed rate, whatever the answers, so it takes a new connection whenever all
+// are waiting. Each write has its own key, so the read-back shows what became of every one.
+func flood(ctx context.Context, rec *recorder, g *group, load Load) {
+	var writes sync.WaitGroup
+	idle := make(chan *client, 1024)
+	ticker := time.NewTicker(load.FloodGap)
+	defer ticker.Stop()
+	for n := uint64(0); ctx.Err() == nil; n++ {
+		if <-ticker.C; !load.Flooding() {
+			continue
+		}
+		writes.Go(func() {
+			var c *client
+			select {
+			case c = <-idle:
+			default:
+				c = newClient(rec, g, g.members[0], true, rand.New(rand.NewPCG(load.Seed+uint64(g.index), n)))
+				c.stream = streamFlood
+			}
+			c.send(c.request(opSet, fmt.Sprint(g.tag, "flood", n), c.noise(floodValue)), c.home)
+			idle <- c
+		})
+	}
+	writes.Wait()
 }
 
 // runPiped sends pipelines without request ids. After any failure it takes a

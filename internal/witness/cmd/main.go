@@ -1,6 +1,6 @@
 // Witness records clients' histories, and checks them. See docs/promises.md.
 //
-//	witness record ADDRESS SEED >history    until SIGTERM, then reads everything back
+//	witness record ADDRESS SEED >history    until SIGTERM, then reads everything back; SIGHUP turns the flood on or off
 //	witness check MARKS <history
 package main
 
@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -23,7 +24,7 @@ import (
 var (
 	load = witness.Load{
 		Think: 30 * time.Millisecond, LargeThink: 20 * time.Second, PipedThink: 300 * time.Millisecond,
-		BallastBytes: 100 << 20,
+		BallastBytes: 100 << 20, FloodGap: 25 * time.Millisecond,
 	}
 	limits = witness.Limits{Pause: 2 * time.Second, Search: 30 * time.Second}
 )
@@ -49,6 +50,15 @@ func record(addr, seed string) (err error) {
 	load.Addr, load.OnReady = addr, func() { fmt.Fprintln(os.Stderr, "ready") }
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	var flooding atomic.Bool
+	load.Flooding = flooding.Load
+	toggles := make(chan os.Signal, 1)
+	signal.Notify(toggles, syscall.SIGHUP)
+	go func() {
+		for range toggles {
+			flooding.Store(!flooding.Load())
+		}
+	}()
 	out := bufio.NewWriter(os.Stdout)
 	return errors.Join(witness.Record(ctx, load, out), out.Flush())
 }
