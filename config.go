@@ -59,7 +59,7 @@ type Config struct {
 	// ElectionTimeout is how long a silent leader is waited for. The default is
 	// 1 s. A leader that speaks but gets nothing done is waited for a little longer.
 	ElectionTimeout time.Duration
-	// RequestTimeout ends a write or read that has had no answer. The default is 5 s.
+	// RequestTimeout ends a write or read that has had no answer. The default is 5 s, or five election timeouts if that is more.
 	RequestTimeout time.Duration
 	// KeepLogBytes is how much of its newest log each replica keeps, for followers that
 	// fall behind. It takes a snapshot after about that much new log, or four fifths of
@@ -140,7 +140,7 @@ func (c Config) withDefaults() (Config, error) {
 	c.Advertise = cmp.Or(c.Advertise, c.Peers[c.ID])
 	c.RuntimeDir = cmp.Or(c.RuntimeDir, defaultRuntimeDir())
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, time.Second)
-	c.RequestTimeout = cmp.Or(c.RequestTimeout, 5*time.Second)
+	c.RequestTimeout = cmp.Or(c.RequestTimeout, 5*max(time.Second, c.ElectionTimeout))
 	c.MaxPendingBytes = cmp.Or(c.MaxPendingBytes, 64<<20)
 	c.Shards = cmp.Or(c.Shards, min(4, max(1, runtime.GOMAXPROCS(0)/3)))
 	c.Logger = cmp.Or(c.Logger, slog.Default()).With("host", c.ID)

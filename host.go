@@ -89,7 +89,8 @@ func (h *Host) connect() error {
 		Listener: listener, Advertise: c.Advertise, Dial: c.Dial, TLS: c.TLS,
 		Dialects: c.Release.codecs(), Protocol: c.Release.Level, AppLevels: appLevels,
 		Identity: h.store, Founding: h.initsWith, Idle: func() bool { return h.duties.Load() == 0 },
-		Deliver: h.deliver, Down: h.peerDown, ElectionTimeout: c.ElectionTimeout, Logger: c.Logger,
+		Deliver: h.deliver, Down: h.tellShards((*replica.Shard).PeerDown), Lost: h.tellShards((*replica.Shard).Lost),
+		Failing: h.tellShards((*replica.Shard).PathFailing), ElectionTimeout: c.ElectionTimeout, Logger: c.Logger,
 	})
 	if err != nil {
 		return errors.Join(fmt.Errorf("afloat: %w", err), listener.Close())
@@ -124,9 +125,12 @@ func (h *Host) noteLeader(group GroupID, leader HostID) {
 	}
 }
 
-func (h *Host) peerDown(peer HostID) {
-	for _, l := range h.loops {
-		l.post(func() { l.shard.PeerDown(peer) })
+// tellShards returns a function that passes the transport's news of a peer to every shard.
+func (h *Host) tellShards(tell func(*replica.Shard, HostID)) func(HostID) {
+	return func(peer HostID) {
+		for _, l := range h.loops {
+			l.post(func() { tell(l.shard, peer) })
+		}
 	}
 }
 

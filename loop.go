@@ -232,7 +232,8 @@ func (l *loop) admit(bytes int) error {
 	if l.closed {
 		return errClosed
 	}
-	if l.inbox.requestBytes > l.maxBytes {
+	// As in the shard, there is room for small requests when large ones have filled their share.
+	if used := l.inbox.requestBytes; used > 2*l.maxBytes || used > l.maxBytes && bytes > l.maxBytes/raft.ModestParts {
 		return ErrBusy
 	}
 	l.inbox.requestBytes += bytes

@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package afloat_test
 
 import (
@@ -82,6 +80,11 @@ func TestLargeWritesThatOverloadTheNetworkLeaveTheGroupUseful(t *testing.T) {
 		return err == nil
 	})
 	t.Logf("the first write after the load took %v; the term is %d", time.Since(ended).Round(time.Second), statusOf(t, c.Host(1).Group(1)).Term)
+	for _, id := range c.IDs() {
+		s, err := c.Host(id).Status(t.Context())
+		check(t, err)
+		t.Logf("host %d has campaigned for these causes: %v", id, s.Replicas.Elections)
+	}
 	time.Sleep(time.Until(ended.Add(6 * time.Second))) // so that every write has its answer
 	for i, o := range periods {
 		if o.done.Load() < 7 || o.other.Load() > 0 {

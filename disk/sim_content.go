@@ -42,7 +42,9 @@ func resized(b []byte, size int64) []byte {
 	if size <= int64(len(b)) {
 		return b[:size]
 	}
-	return append(b, make([]byte, size-int64(len(b)))...)
+	grown := slices.Grow(b, int(size)-len(b))[:size] // under the race detector, appending a new slice would allocate each time
+	clear(grown[len(b):])
+	return grown
 }
 
 func (c *content) write(p []byte, offset int64) {

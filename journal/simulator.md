@@ -185,6 +185,30 @@ acknowledged writes were lost when volumes missed a reboot, and when a replaced 
 At e280ded, seeds 2,000,001 to 2,020,000 and 3,000,001 to 3,060,000 all pass.
 In earlier sweeps, pauses over the bound under two impairments turned out to be older than the seats, and are [known failures](../docs/known-failures.md).
 
+## Connections that behave as TCP does
+
+**Problem.** The engine came to count on the transport: a write is sent again only when a loss is reported, and a failing path is found by the
+transport's detector. A network that lost single packets and told nobody could neither run that nor test it. The choice above, to leave order out, no longer held.
+
+**Choices.**
+- Outside a storm a connection keeps its order, and holds what it cannot send. A storm still does its worst, and reports that as a loss, so safety is tested as before.
+- The detector and the choice of lanes are production's. The dials and the watchdog are copied, since the transport's are bound to sockets and goroutines.
+- Keepalives are events like any other. A seed takes about 45 ms of CPU where it took 27, and the detectors' beats are a twentieth of that.
+- Retransmission has no back-off. A connection that resumes in a gap of 2 ms makes a flapping leader harder to see than TCP would.
+
+**What it found,** in the engine that first had the detector. None was a wrong answer.
+
+| found by | cause |
+|---|---|
+| a stalled disk while a follower returns | Nothing could be committed without the leader's disk, so no follower seemed to be ahead of it. Then each group found out in turn, behind the shared window. |
+| a leader that cannot receive large packets, or anything | The watchdog's keepalives on a second connection broke up the silence. An end that no longer listened went on talking. |
+| flapping links | Only the part of a silence beyond the allowance counted. A refused repeat got no answer. An offer that had waited out a cut named a snapshot that was gone. |
+| two of five silent | Voters suspect at different times, so the early ones had already stood back once when the vote split. |
+| a slow state machine | A lag of a whole election timeout could fall between two samples. |
+| the calm | Each report of a loss had a write appended again, 145 times in all. Urgent pulls overtook each other. A candidate quoted no record for a vouching. Writes beneath a restored snapshot were not settled. |
+
+With reports of loss switched off, the searches in `search_test.go` fail under flapping partial cuts. Without the detector's verdict, they also fail when large packets are lost.
+
 ## Fleets
 
 `AFLOAT_LONG=1 AFLOAT_HUGE=1 go test ./internal/sim -run 'CostDoes|Thousand' -v -timeout 0`, on abfc8be: five replicas a group, forward, back, forward

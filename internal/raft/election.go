@@ -16,7 +16,7 @@ const (
 	CauseTimeout                 // the leader fell silent
 	CauseLeaderDown              // the leader's connection closed
 	CauseHandover                // the leader asked
-	CauseNoProgress              // the leader spoke, but got nothing done
+	CauseNoProgress              // the leader spoke, but its entries did not get through
 	causes
 )
 
@@ -34,15 +34,15 @@ type campaign struct {
 	retry        retry
 	yieldedIn    uint64         // the coming term for which it has stood back, since it last knew a leader
 	backed       backend.HostID // the last candidate that it stood back or voted for
-	owedVote     owedVote
+	// rival, unless 0, is a better candidate that has had its pre-vote. deferredIn is like yieldedIn, for that one.
+	rival      backend.HostID
+	deferredIn uint64
+	owedVote   owedVote
 	// outdoes means that, since it last knew a leader, a candidate with an older log has asked for its vote.
 	outdoes bool
 	// overlooked, unless 0, is the last candidate, which this blank replica has refused only for its store.
 	overlooked backend.HostID
 	quoted     quotedRecord
-	// replaced counts the leaders in a row that left work waiting: see grace.
-	replaced     int
-	workWaitedAt time.Duration
 }
 
 // owedVote is a granted vote that waits for its sync.
@@ -72,6 +72,9 @@ func (n *Node) PeerDown(host backend.HostID) {
 			n.countVotes()
 		}
 	}
+	if n.rival == host {
+		n.rival = 0
+	}
 	if (n.leader == host && n.role != leader) || (n.role == follower && n.leader == 0 && n.backed == host) {
 		n.backed = 0
 		n.becomeFollower(0)
@@ -85,7 +88,7 @@ func (n *Node) tickElection() {
 	if now >= n.quietUntil {
 		n.setLeader(0)
 	}
-	if n.role == preCandidate && n.leader != 0 && !n.complains() {
+	if n.role == preCandidate && n.leader != 0 && !n.distrustsLeader() {
 		n.endCampaign() // the leader has got going again
 	}
 	if n.role != follower && n.retry.due(n.host) {
@@ -94,7 +97,7 @@ func (n *Node) tickElection() {
 	switch {
 	case n.role == preCandidate:
 	case n.leader != 0:
-		if n.complains() && n.mayCampaign() {
+		if n.distrustsLeader() && n.mayCampaign() {
 			n.cause = CauseNoProgress
 			n.startPreVote()
 		}
@@ -191,7 +194,6 @@ func (n *Node) canvass() {
 		m.Commit, m.Accepted = n.HeardCommit(), n.host.Accepted
 		if n.role != candidate {
 			m.Type, m.Term = MsgPreVote, n.term+1
-			m.Overdue = n.complains()
 		}
 		if seat := n.seat(p.host); seat != nil && p.boot != 0 && n.answers(p) { // one that cannot hear the voter will not need it
 			m.Ticket = backend.Ticket{Began: seat.Began, Proof: seat.Proof}
@@ -218,15 +220,14 @@ func (n *Node) defendsLeader(m *Message) bool {
 	if m.From == n.leader && m.Term > n.term {
 		n.becomeFollower(0) // it has stepped down, or restarted
 	}
-	convinced := m.Overdue && n.leader != 0 && n.hearComplaint()
 	switch {
 	case n.role == leader || n.owedVote.boot != 0:
 		return true
 	case n.leader == 0:
 		// Whatever cost the last leader its place may strike again, so the others go first.
 		return m.From == n.lastLeader && !n.host.Elapsed(yieldTime, n.leaderLostAt)
-	case convinced:
-		return false
+	case n.distrustsLeader():
+		return n.host.failedAsLately(m.From, n.leader) // then it would do no better
 	}
 	return n.host.Now < n.quietUntil
 }
@@ -248,15 +249,21 @@ func (n *Node) onPreVote(m *Message) {
 	if !grant || rehearsal {
 		return
 	}
-	// Stand back, so that the vote does not split. Only once until it knows a leader or a new term, since the
-	// candidate may be unable to hear anyone.
-	better := n.compareLog(m) > 0 || n.rank(m.From) < n.rank(n.host.ID)
-	if n.yieldedIn <= n.term && (n.role == follower || (n.role == preCandidate && better)) {
-		n.yieldedIn, n.backed = n.term+1, m.From
-		until := n.quietUntil
-		n.becomeFollower(yieldTime)
-		n.quietUntil, n.movedAt = max(n.quietUntil, until), n.host.Now
+	if n.compareLog(m) > 0 || n.rank(m.From) < n.rank(n.host.ID) {
+		n.rival = m.From
 	}
+	if n.role == follower && n.yieldedIn <= n.term {
+		n.yieldedIn = n.term + 1
+		n.standBackFor(m.From)
+	}
+}
+
+// standBackFor leaves a candidate time to win, so that the vote does not split. A voter does so once before it campaigns,
+// and once more when it could begin the election. It does no more, since the candidate may be unable to hear anyone.
+func (n *Node) standBackFor(candidate backend.HostID) {
+	until := n.quietUntil
+	n.becomeFollower(yieldTime)
+	n.backed, n.quietUntil = candidate, max(n.quietUntil, until)
 }
 
 func (n *Node) onPreVoteReply(m *Message) {
@@ -282,7 +289,12 @@ func (n *Node) onPreVoteReply(m *Message) {
 
 func (n *Node) countPreVotes() {
 	n.observeSelf()
-	if n.quorum(func(p *peer) bool { return p.answer == granted }) {
+	switch {
+	case !n.quorum(func(p *peer) bool { return p.answer == granted }):
+	case n.rival != 0 && n.deferredIn <= n.term:
+		n.deferredIn = n.term + 1
+		n.standBackFor(n.rival)
+	default:
 		n.startElection()
 	}
 }

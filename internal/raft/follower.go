@@ -1,6 +1,10 @@
 package raft
 
-import "github.com/afloat-raft/afloat/backend"
+import (
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
 
 // following is what a follower knows of its leader. It starts afresh with each
 // term and each boot.
@@ -18,7 +22,8 @@ type following struct {
 	// offerUrgent means that the leader has no quorum until this replica has installed the offer.
 	offerUrgent bool
 	rehearsal   rehearsal
-	progress
+	// distrustUntil is a while after the path to this leader was last found to be failing.
+	distrustUntil time.Duration
 }
 
 func (n *Node) stepFromLeader(m *Message) {
@@ -26,11 +31,7 @@ func (n *Node) stepFromLeader(m *Message) {
 		n.violated("hosts %d and %d both lead term %d", n.leader, m.From, n.term)
 		return
 	}
-	if m.Type == MsgHeartbeat {
-		n.leaderOverdue = m.Overdue
-	}
-	// A follower that complains goes on following, in case the leader is the best there is.
-	if n.role == candidate || (n.role == preCandidate && !n.complains()) {
+	if n.role == candidate || (n.role == preCandidate && !n.distrustsLeader()) {
 		n.endCampaign()
 	}
 	n.setLeader(m.From)
@@ -61,7 +62,6 @@ func (n *Node) onAppend(m *Message) {
 	if n.standing == backend.Stale && n.Blank() && n.log.base == firstPosition && len(m.Entries) > 0 {
 		return // with the only copy of a group's first entry, it could neither lead nor let the group be founded again
 	}
-	n.arrivedBytes += SizeOf(m.Entries)
 	prev := backend.Position{Index: m.Index, Term: m.LogTerm}
 	if prev.Index >= n.log.base.Index && !n.log.has(prev) {
 		hint := max(n.log.mayAgreeUpTo(prev), n.matched)

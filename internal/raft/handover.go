@@ -16,8 +16,8 @@ type handover struct {
 	to      backend.HostID // 0 while there is none
 	fitness Fitness        // the successor's, when it was chosen
 	goal    uint64         // what the successor must have applied
-	// holding means that the successor is prepared, so that no more entries are appended.
-	holding  bool
+	// holdFor, unless 0, means that the successor is prepared. No more entries are appended, for that long after the last commit.
+	holdFor  time.Duration
 	deadline time.Duration // to give up; or, with no successor, to try again
 	retry    retry
 }
@@ -26,6 +26,7 @@ type handover struct {
 type rehearsal struct {
 	// attempt is the leader's number for the handover, or 0 if none is being prepared.
 	attempt, goal uint64
+	askedAt       uint64 // by the leader's clock
 	// unanswered means that the leader has asked, and has not been told that this replica is prepared.
 	unanswered bool
 }
@@ -113,11 +114,11 @@ func (n *Node) advanceHandover() {
 		}
 		*h = handover{deadline: n.host.In(Beat << min(n.handovers-1, 5))}
 		n.changed = true // entries may be appended again
-	case !h.holding && h.retry.due(n.host):
+	case h.holdFor == 0 && h.retry.due(n.host):
 		m := n.Send(h.to, MsgPrepare)
 		m.Commit = n.commit
-		m.Index, m.Token = h.goal, n.handovers
-	case h.holding && min(p.match, n.commit) == n.log.last && h.retry.due(n.host):
+		m.Index, m.Token, m.LogTerm = h.goal, n.handovers, uint64(n.host.Now)
+	case h.holdFor != 0 && p.match == n.log.last && (n.commit == n.log.last || n.stalled()) && h.retry.due(n.host):
 		n.Send(h.to, MsgTakeOver).Commit = n.commit
 	}
 }
@@ -129,7 +130,7 @@ func (n *Node) onPrepare(m *Message) {
 		n.resetAnswers()
 	}
 	if m.Token == n.rehearsal.attempt && n.peers != nil {
-		n.rehearsal.unanswered = true
+		n.rehearsal.unanswered, n.rehearsal.askedAt = true, m.LogTerm
 		n.canvass()
 	}
 }
@@ -139,15 +140,18 @@ func (n *Node) reportPrepared() {
 	r := &n.rehearsal
 	if r.unanswered && min(n.log.synced, n.applied) >= r.goal && n.quorum(func(p *peer) bool { return p.answer == granted }) {
 		r.unanswered = false
-		n.reply(n.leader, MsgPrepared).Token = r.attempt
+		m := n.reply(n.leader, MsgPrepared)
+		m.Token, m.LogTerm = r.attempt, r.askedAt
 	}
 }
 
 func (n *Node) onPrepared(p *peer, m *Message) {
 	n.observe(p, m)
-	if h := &n.handover; h.to == p.host && m.Token == n.handovers && !h.holding {
-		h.holding = true
-		h.deadline, h.retry = n.host.In(Patience), retry{}
+	if h := &n.handover; h.to == p.host && m.Token == n.handovers && h.holdFor == 0 {
+		// It takes one round trip to sync the last entries, and one until the successor asks for this leader's vote.
+		roundTrip := min(n.host.Now-time.Duration(m.LogTerm), n.host.ElectionTimeout)
+		h.holdFor = n.host.Span(Patience) + 2*roundTrip
+		h.deadline, h.retry = n.host.Now+h.holdFor, retry{}
 	}
 }
 

@@ -35,25 +35,21 @@ type Host struct {
 	Elections [causes]uint64
 
 	cachedBytes int
-	inflows     map[backend.HostID]inflow
+	failedAt    map[backend.HostID]time.Duration
 }
 
-// inflow is how many bytes of entries a host had lately sent, at some beat. They count for half with each later one.
-type inflow struct {
-	bytes int
-	beat  uint64
-}
-
-func (h *Host) inflow(from backend.HostID) int {
-	f := h.inflows[from]
-	return f.bytes >> (h.Beats - f.beat)
-}
-
-func (h *Host) noteInflow(from backend.HostID, bytes int) {
-	if h.inflows == nil {
-		h.inflows = map[backend.HostID]inflow{}
+// PathFailing notes that the path to a host carries entries badly or not at all, though it may carry heartbeats.
+func (h *Host) PathFailing(to backend.HostID) {
+	if h.failedAt == nil {
+		h.failedAt = map[backend.HostID]time.Duration{}
 	}
-	h.inflows[from] = inflow{min(h.inflow(from)+bytes, SlowLinkBytes/2), h.Beats}
+	h.failedAt[to] = h.Now
+}
+
+// failedAsLately reports whether the path to one host was failing at about the time that the path to another last was.
+func (h *Host) failedAsLately(to, as backend.HostID) bool {
+	at, failed := h.failedAt[to]
+	return failed && at+h.Span(Patience) > h.failedAt[as]
 }
 
 // Outbox gathers messages by destination, so that many groups share one send.

@@ -14,11 +14,17 @@ type leading struct {
 	announceAt uint64
 	// settled is the commit index of between a half and a whole election timeout ago.
 	settled, nextSettled uint64
-	// outrun is how far the quickest voter had come by then.
-	outrun, nextOutrun uint64
-	settledAt          time.Duration
-	handover           handover
-	handovers          uint64 // how many it has begun
+	settledAt            time.Duration
+	// outrun is how far the quickest voter had come at outrunAt. They move on once this leader has come as far.
+	outrun   reach
+	outrunAt time.Duration
+	// hadLast is the last index as of settledAt. allSlowUntil is a while after no voter had kept up with those.
+	hadLast      uint64
+	allSlowUntil time.Duration
+	// movedAt is when it last committed an entry, or had none waiting.
+	movedAt   time.Duration
+	handover  handover
+	handovers uint64 // how many it has begun
 	// offered is the index of the last snapshot that was offered to a peer which answers.
 	offered uint64
 }
@@ -30,7 +36,8 @@ func (n *Node) becomeLeader() {
 	n.role = leader
 	n.setLeader(n.host.ID)
 	// The log that it inherits settles early, so that it soon hands over if it is still restoring.
-	n.leading = leading{termStart: n.log.last + 1, nextSettled: n.log.last, nextOutrun: n.log.last, settledAt: n.host.In(startDelay - Patience)}
+	early := n.host.In(startDelay - Patience)
+	n.leading = leading{termStart: n.log.last + 1, nextSettled: n.log.last, settledAt: early, outrun: reach{n.log.last, n.log.last}, outrunAt: early, movedAt: n.host.Now}
 	for i := range n.peers {
 		p := &n.peers[i]
 		p.match, p.heardAt = 0, n.host.Now
@@ -42,7 +49,7 @@ func (n *Node) becomeLeader() {
 // Accepting reports whether Propose would append now. A leader that is handing
 // over does not: its caller holds proposals for whoever leads next. Nor does one that waits for the other founders.
 func (n *Node) Accepting() bool {
-	return n.role == leader && !n.handover.holding && !n.awaitsFounders()
+	return n.role == leader && n.handover.holdFor == 0 && !n.awaitsFounders()
 }
 
 // Propose appends an entry, and returns where. The node must be Accepting, and
@@ -98,7 +105,10 @@ func (n *Node) advanceCommit() {
 		return
 	}
 	before := n.commit
-	n.commit = index
+	n.commit, n.movedAt = index, n.host.Now
+	if h := &n.handover; h.holdFor != 0 {
+		h.deadline = n.host.Now + h.holdFor
+	}
 	if change := n.log.lastMembersChange(); before < change && change <= index {
 		for _, m := range n.log.membersAt(before) {
 			n.tellIfRemoved(m.Host)
@@ -115,16 +125,15 @@ func (n *Node) tickLeader(beat bool) {
 	if !beat {
 		return
 	}
-	if !n.awaitsFounders() && !n.quorum(func(p *peer) bool { return !n.host.Elapsed(Timeout, p.heardAt) }) {
+	if n.commit == n.log.last {
+		n.movedAt = n.host.Now
+	}
+	heard := n.awaitsFounders() || n.quorum(func(p *peer) bool { return !n.host.Elapsed(Timeout, p.heardAt) })
+	if n.advanceCommit(); !heard || n.stalled() && n.electionWouldCommit() {
 		n.becomeFollower(0)
 		return
 	}
-	if n.host.Elapsed(Patience, n.settledAt) {
-		n.settled, n.nextSettled = min(n.nextSettled, n.commit), n.commit
-		furthest := n.furthestVoter()
-		n.outrun, n.nextOutrun = min(n.nextOutrun, furthest), furthest
-		n.settledAt = n.host.Now
-	}
+	n.watchProgress()
 	for i := range n.peers {
 		if p := &n.peers[i]; !n.isSelf(p) && n.heartbeatDue(p) {
 			n.heartbeat(p)
@@ -137,7 +146,7 @@ func (n *Node) tickLeader(beat bool) {
 // ones it does only if something waits for one, and appends are not doing its work.
 func (n *Node) heartbeatDue(p *peer) bool {
 	lacks := p.mode != streaming || p.applied < n.commit || p.standing != backend.Proven
-	return n.host.Beats%beatsPerHeartbeat == 0 || len(n.questions) > 0 || n.overdue || (lacks && n.host.Elapsed(Beat/2, p.heardAt))
+	return n.host.Beats%beatsPerHeartbeat == 0 || len(n.questions) > 0 || (lacks && n.host.Elapsed(Beat/2, p.heardAt))
 }
 
 func (n *Node) broadcastHeartbeat() {
@@ -151,7 +160,6 @@ func (n *Node) broadcastHeartbeat() {
 func (n *Node) heartbeat(p *peer) {
 	m := n.Send(p.host, MsgHeartbeat)
 	m.Commit, m.Token = n.commit, n.readRound
-	m.Overdue = n.overdue
 }
 
 func (n *Node) onHeartbeatReply(p *peer, m *Message) {

@@ -14,9 +14,9 @@ type Limits struct {
 	// LoadBytes is how much of the stored log to read at a time, to replay it or for a follower
 	// that is behind. Only about that much is in flight, so that catching up stays gentle.
 	LoadBytes int
-	// FirstWindowBytes is how much a replica may at first have appended and not applied, or forwarded. MinWindowBytes
-	// is the least that the windows of a shard come down to, all together: see admission.go in package replica.
-	FirstWindowBytes, MinWindowBytes int
+	// WindowBytes is the least that a shared window comes down to, and those of a shard's groups all together. A write is
+	// large if it is more than that. Idle groups may pass a shared window by OvertakeBytes: see window.go in package replica.
+	WindowBytes, OvertakeBytes int
 	// GatherBytes is about as much as it pays to gather for one message.
 	GatherBytes int
 	// Questions bounds the ReadIndex requests that a leader holds. Askers repeat theirs.
@@ -56,8 +56,8 @@ func DefaultLimits() Limits {
 		GatherBytes:   64 << 10,
 		Questions:     4096,
 
-		FirstWindowBytes: 16 << 10,
-		MinWindowBytes:   8 << 10,
+		WindowBytes:   16 << 10,
+		OvertakeBytes: 64 << 10,
 
 		ApplyBytes:  1 << 20,
 		Queries:     64,
@@ -79,10 +79,6 @@ func DefaultLimits() Limits {
 const (
 	// PieceBytes is how much of a snapshot a state machine reads or writes between two chances to yield.
 	PieceBytes = 64 << 10
-	// SlowLinkBytes is what even a slow network is taken to carry in an election timeout.
-	SlowLinkBytes = 1 << 20
-	// busyLinkBytes is the inflow from which a link may have a queue: see complains in progress.go.
-	busyLinkBytes = SlowLinkBytes / 32
 	// WeighBytes bounds the state that is weighed again and again, in an election timeout.
 	WeighBytes = 1 << 20
 )

@@ -15,9 +15,9 @@ type Type uint8
 const (
 	MsgAppend         Type = iota + 1 // Entries, which follow (Index, LogTerm); Commit; Token may be Background
 	MsgAppendReply                    // Index is synced; Token is applied. If Reject: Index did not match, try (Commit, LogTerm)
-	MsgHeartbeat                      // Commit; Overdue; Token is the leader's read round
+	MsgHeartbeat                      // Commit; Token is the leader's read round
 	MsgHeartbeatReply                 // Token; Index is applied
-	MsgPreVote                        // the candidate's log ends at (Index, LogTerm); Commit; Accepted; Overdue; Ticket is its record of a receiver that has answered; Token may be Rehearsal
+	MsgPreVote                        // the candidate's log ends at (Index, LogTerm); Commit; Accepted; Ticket is its record of a receiver that has answered; Token may be Rehearsal
 	MsgPreVoteReply                   // Reject; Token is the candidate's boot id
 	MsgVote                           // the candidate's log ends at (Index, LogTerm); Commit; Accepted; Ticket, as in MsgPreVote
 	MsgVoteReply                      // as MsgPreVoteReply
@@ -32,21 +32,22 @@ const (
 	MsgInvite                         // make a stale replica of Kind, a member since Index
 	MsgSnapshot                       // pull the snapshot whose header is Data; Needs; Token may be Background
 	MsgPull                           // send chunk Index of blob Token; Overdue if a quorum waits for it
-	MsgChunk                          // Data is chunk Index of blob Token; Needs
-	MsgForward                        // propose Entries[0]; Index numbers the proposal, and Token the attempt
+	MsgChunk                          // Data is chunk Index of blob Token; Needs. With Reject, that blob is gone
+	MsgForward                        // propose Entries[0]; Index numbers the proposal, and Token the attempt; Overdue if it has been sent before, or is part of a backlog
 	MsgForwardReply                   // to proposal Token of the boot in LogTerm: outcome Commit, at Index, with Data
 	MsgOtherHistory                   // this host's replica is of another Incarnation than yours; Commit
 	MsgRepair                         // my store is damaged: offer me a snapshot at Index or later
 	MsgRepairReply                    // as MsgSnapshot, but from any replica
-	MsgPrepare                        // prepare for handover Token: apply up to Index, and rehearse the election; Commit
-	MsgPrepared                       // this replica is ready for handover Token
+	MsgPrepare                        // prepare for handover Token: apply up to Index, and rehearse the election; Commit; LogTerm is the time
+	MsgPrepared                       // this replica is ready for handover Token; LogTerm is that of the last MsgPrepare
 	MsgChange                         // take one step of the change of members or level in Data; Token numbers the attempt; Index is 1 if it has begun
 	MsgChangeReply                    // attempt Token of the boot in LogTerm made the Progress in Index, or met refusal Commit, whose words are Data
 	MsgProbe                          // from a replica that is asked to recover the group; Token numbers the probe
 	MsgProbeReply                     // Token; my log ends at (Index, LogTerm); Commit is the leader that I know of, or 0; with Reject, I had left the group by Index
+	MsgSilence                        // from one transport to the other: I use our data lane, which has lately been silent for Index nanoseconds. With 0, a keepalive on that lane
 
 	// LastType is the highest type that exists.
-	LastType = MsgProbeReply
+	LastType = MsgSilence
 )
 
 // The marks that a message's Token can carry.
@@ -61,7 +62,7 @@ var typeNames = [...]string{
 	"", "Append", "AppendReply", "Heartbeat", "HeartbeatReply", "PreVote", "PreVoteReply", "Vote", "VoteReply",
 	"TakeOver", "Read", "ReadReply", "Found", "FoundReply", "Hello", "Removed", "Missing", "Invite",
 	"Snapshot", "Pull", "Chunk", "Forward", "ForwardReply", "OtherHistory", "Repair", "RepairReply",
-	"Prepare", "Prepared", "Change", "ChangeReply", "Probe", "ProbeReply",
+	"Prepare", "Prepared", "Change", "ChangeReply", "Probe", "ProbeReply", "Silence",
 }
 
 func (t Type) String() string {
@@ -94,7 +95,7 @@ func (f Fitness) String() string {
 type Message struct {
 	Type   Type
 	Reject bool
-	// Overdue says that writes have waited for too long: see progress.go.
+	// Overdue says that the request must not be put off.
 	Overdue bool
 	// Accepted says that an operator has accepted the sender's store.
 	Accepted bool

@@ -56,7 +56,6 @@ type Node struct {
 	failure          error
 	// changed means that some input since the last Flush may have left it something to do.
 	changed bool
-	overdue bool   // see SetOverdue
 	peers   []peer // one for each member, while founding, campaigning or leading
 
 	following
@@ -178,13 +177,7 @@ func (n *Node) Tick(beat bool) {
 	case n.role == leader:
 		n.tickLeader(beat)
 	default:
-		if beat {
-			n.watchProgress()
-		}
 		n.tickElection()
-	}
-	if beat && n.replaced > 0 {
-		n.forgetReplaced()
 	}
 	if beat && n.answered < n.asked {
 		n.sent, n.changed = n.answered, true // the question or its answer may be lost
@@ -198,9 +191,9 @@ func (n *Node) Idle() bool {
 	case n.failure != nil:
 		return true
 	case n.role == leader:
-		return !n.changed && !n.HandingOver() && !n.hasFullPeer()
+		return !n.changed && !n.HandingOver()
 	}
-	return !n.changed && n.role == follower && n.leader != 0 && n.host.In(Beat) < n.quietUntil && !n.complains()
+	return !n.changed && n.role == follower && n.leader != 0 && n.host.In(Beat) < n.quietUntil && !n.distrustsLeader()
 }
 
 // repeats reports whether a message only shows that its sender is still there, or has what is already committed.
@@ -221,7 +214,7 @@ func (n *Node) repeats(m *Message) bool {
 		return false
 	}
 	if m.Type == MsgAppendReply {
-		return !m.Reject && m.Index <= n.commit && n.inStep(p)
+		return !m.Reject && m.Index <= n.commit
 	}
 	return p.readRound == m.Token
 }
@@ -319,11 +312,8 @@ func (n *Node) Members() backend.Membership { return n.members }
 func (n *Node) Applied(index uint64) { n.applied = index }
 
 func (n *Node) enterTerm(term uint64) {
-	if n.leftWorkWaiting() {
-		n.replaced, n.workWaitedAt = n.replaced+1, n.host.Now
-	}
-	n.term, n.vote, n.owedVote = term, 0, owedVote{}
-	n.following = following{matched: n.commit, progress: progress{movedAt: n.host.Now}}
+	n.term, n.vote, n.owedVote, n.rival = term, 0, owedVote{}, 0
+	n.following = following{matched: n.commit}
 	n.promise()
 	n.becomeFollower(yieldTime) // someone is campaigning: let them finish
 }
@@ -350,7 +340,7 @@ func (n *Node) setLeader(host backend.HostID) {
 	if n.leader = host; host != 0 {
 		n.lastLeader = host
 		n.cause, n.attempts = CauseTimeout, 0
-		n.yieldedIn, n.outdoes = 0, false
+		n.yieldedIn, n.deferredIn, n.rival, n.outdoes = 0, 0, 0, false
 	} else {
 		n.leaderLostAt, n.rehearsal.unanswered = n.host.Now, false
 	}

@@ -1,109 +1,89 @@
 package raft
 
-import (
-	"time"
+import "github.com/afloat-raft/afloat/backend"
 
-	"github.com/afloat-raft/afloat/backend"
-)
-
-// Raft replaces a leader that is silent. But a leader can send heartbeats and finish
-// nothing, so it is also judged by one rule of progress: if work waits and does not
-// move, while another voter could do better, leadership moves.
+// Raft replaces a leader that is silent. But a leader can send heartbeats and get little done.
+// A group's own timers cannot tell that from overload, so it is judged by those who can.
 //
-// The leader sees one half of that, when followers have synced and applied what it has
-// not. It then hands over (handover.go). The followers see the other half, when requests
-// are overdue and nothing is committed. They then complain, by asking for pre-votes, and
-// a voter that has heard complaints for a while stops defending the leader.
-//
-// Leadership does not go round when all are slow. A leader hands over only to a voter
-// that is well ahead of it, and a follower that is itself behind neither complains nor listens.
+// If its disk or its state machine is the cause, the leader sees that a follower is well ahead of it, and
+// hands over (handover.go). Under overload they are all equally slow. If the network is the cause, the transport
+// sees that the path carries nothing, where under overload bytes keep arriving. The followers then campaign.
 
-// progress is how a follower judges its leader. It starts afresh with each term.
-type progress struct {
-	// movedAt is when a commit was last heard of, or this replica was last behind with its own work.
-	movedAt time.Duration
-	// behindUntil is a little after that work last moved. Until then the group may be waiting for it.
-	behindUntil time.Duration
-	// These are the indexes as of the last beat.
-	hadHeard, hadMatched, hadCommitted uint64
-	// arrivedBytes is how much the leader has sent since then.
-	arrivedBytes int
-	// leaderOverdue means that the last heartbeat said that the leader's requests are overdue.
-	leaderOverdue bool
-	// Complaints have come from complaintsSince to complaintAt, with no long gap.
-	complained                   bool
-	complaintsSince, complaintAt time.Duration
-}
-
-// SetOverdue says whether a request at this replica has waited for longer than [Patience].
-func (n *Node) SetOverdue(overdue bool) { n.overdue = overdue }
-
-// Installing says that the replica is getting on with a snapshot from its leader.
-// If the group waits for that, another leader would do no better.
-func (n *Node) Installing() { n.movedAt, n.behindUntil = n.host.Now, n.host.In(Timeout) }
-
-// watchProgress runs on each beat, on a replica that does not lead.
-func (n *Node) watchProgress() {
-	if n.log.synced < n.hadMatched || n.applied < n.hadCommitted || n.commit > n.hadCommitted {
-		n.movedAt, n.behindUntil = n.host.Now, max(n.behindUntil, n.host.In(2*Beat))
-	} else if n.leaderCommit > n.hadHeard {
-		n.movedAt = n.host.Now
+// PathFailing tells a node what [Host.PathFailing] has been told.
+func (n *Node) PathFailing(host backend.HostID) {
+	if n.leader == host && n.role != leader {
+		n.distrustUntil, n.changed = n.host.In(Timeout), true
 	}
-	if n.arrivedBytes > 0 {
-		n.host.noteInflow(n.leader, n.arrivedBytes)
-		n.arrivedBytes = 0
+}
+
+// distrustsLeader reports whether this follower would rather have another. It goes on following meanwhile.
+func (n *Node) distrustsLeader() bool { return n.host.Now < n.distrustUntil }
+
+// stalled reports whether this leader has had entries waiting for a while, and has committed none.
+func (n *Node) stalled() bool { return n.host.Elapsed(Patience, n.movedAt) }
+
+// electionWouldCommit reports whether the next entry lacks a quorum only because some voters have rebooted
+// since this leader's election, and so count for nothing until the next (see weight).
+func (n *Node) electionWouldCommit() bool {
+	return n.quorumBy(func(p *peer) backend.Standing {
+		if n.answers(p) && p.match > max(n.commit, n.termStart-1) {
+			return p.standing
+		}
+		return backend.Stale
+	})
+}
+
+// reach is how far a replica has synced, and has applied.
+type reach struct{ synced, applied uint64 }
+
+func (r reach) covers(other reach) bool {
+	return r.synced >= other.synced && r.applied >= other.applied
+}
+
+func (n *Node) ownReach() reach { return reach{n.log.synced, n.applied} }
+
+// furthestVoters returns the most that any voter has synced, and that any has applied.
+func (n *Node) furthestVoters() (r reach) {
+	for i := range n.peers {
+		if p := &n.peers[i]; p.role == backend.Voter {
+			r = reach{max(r.synced, p.match), max(r.applied, min(p.match, p.applied))}
+		}
 	}
-	n.hadHeard = n.leaderCommit
-	n.hadMatched = n.matched
-	n.hadCommitted = n.commit
-}
-
-// complains reports whether this follower knows of overdue work that is not moving. While the leader's
-// host sends much for other groups, this one's entries may only be queued behind theirs, so it waits for longer.
-func (n *Node) complains() bool {
-	return (n.overdue || n.leaderOverdue) && n.host.Elapsed(Patience, n.movedAt) &&
-		(n.host.inflow(n.leader) < busyLinkBytes || n.host.Elapsed(Memory, n.movedAt))
-}
-
-// hearComplaint notes one, and reports whether they have gone on for long enough. The
-// first proves nothing: it may come from a follower whose link has only just healed.
-// One that stays cut off while the group commits is refused anyway, for its short log.
-// A gap of less than a timeout does not end them: one commit silences a follower for half of one.
-func (n *Node) hearComplaint() bool {
-	if !n.complained || n.host.Elapsed(Timeout, n.complaintAt) {
-		n.complained, n.complaintsSince = true, n.host.Now
-	}
-	n.complaintAt = n.host.Now
-	return n.host.Elapsed(n.grace(), n.complaintsSince) && n.host.Now >= n.behindUntil
-}
-
-// grace is how long complaints must last. If one leader after another is replaced, leaders are not
-// what is wrong. So it doubles each time, until one of them has the time to finish its work.
-func (n *Node) grace() Ticks { return Patience << min(max(0, n.replaced-1), maxGraceDoublings) }
-
-// leftWorkWaiting reports whether this replica knows of writes that its leader has been late with.
-func (n *Node) leftWorkWaiting() bool {
-	return (n.leader != 0 && (n.overdue || n.leaderOverdue)) || (n.complained && !n.host.Elapsed(Timeout, n.complaintAt))
-}
-
-// forgetReplaced runs on each beat. It ends the doubling once no work has waited for a timeout.
-func (n *Node) forgetReplaced() {
-	if n.leftWorkWaiting() {
-		n.workWaitedAt = n.host.Now
-	} else if n.host.Elapsed(Timeout, n.workWaitedAt) {
-		n.replaced = 0
-	}
+	return r
 }
 
 // lags reports whether this leader has not synced and applied what a follower had a moment ago.
-// Replicas that are all slow take turns at being ahead, but seldom by so much.
-func (n *Node) lags() bool { return min(n.log.synced, n.applied) < n.outrun }
+// Replicas that are all slow take turns at being ahead, so it is given longer unless some voter has kept up for a while.
+func (n *Node) lags() bool {
+	patience := Patience
+	if n.host.Now < n.allSlowUntil {
+		patience = Timeout + Patience
+	}
+	return !n.ownReach().covers(n.outrun) && n.host.Elapsed(patience, n.outrunAt)
+}
 
-// furthestVoter returns the most that any voter has both synced and applied.
-func (n *Node) furthestVoter() (index uint64) {
+// watchProgress runs on each beat of a leader.
+func (n *Node) watchProgress() {
+	furthest := n.furthestVoters()
+	if n.ownReach().covers(n.outrun) {
+		n.outrun, n.outrunAt = furthest, n.host.Now
+	}
+	if !n.host.Elapsed(Patience, n.settledAt) {
+		return
+	}
+	n.settled, n.nextSettled = min(n.nextSettled, n.commit), n.commit
+	if n.hadLast > n.termStart && !furthest.covers(reach{n.hadLast, n.settled}) {
+		n.allSlowUntil = n.host.In(Timeout + Patience)
+	}
+	n.hadLast, n.settledAt = n.log.last, n.host.Now
+}
+
+// FurthestApplied returns the most that has been applied by this replica, or by one that could take over from it.
+func (n *Node) FurthestApplied() uint64 {
+	index := n.applied
 	for i := range n.peers {
-		if p := &n.peers[i]; p.role == backend.Voter {
-			index = max(index, min(p.match, p.applied))
+		if p := &n.peers[i]; p.applied > index && n.maySucceed(p) && p.fitness < Draining {
+			index = p.applied
 		}
 	}
 	return index

@@ -10,16 +10,22 @@ import "github.com/afloat-raft/afloat/backend"
 // it made. One or two voters cannot make the second kind, and must not: the group
 // may have grown, and gone on, since the old disk was copied.
 func (n *Node) quorum(agrees func(*peer) bool) bool {
+	return n.quorumBy(func(p *peer) backend.Standing {
+		if agrees(p) {
+			return p.weight()
+		}
+		return backend.Stale
+	})
+}
+
+func (n *Node) quorumBy(weigh func(*peer) backend.Standing) bool {
 	var before, after tally
 	for i := range n.peers {
 		p := &n.peers[i]
 		if p.role == backend.Learner {
 			continue
 		}
-		weight := backend.Stale
-		if agrees(p) {
-			weight = p.weight()
-		}
+		weight := weigh(p)
 		if p.role != backend.Incoming {
 			before.add(weight)
 		}

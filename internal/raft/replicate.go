@@ -41,7 +41,7 @@ func (n *Node) room(p *peer) int {
 
 // needs reports whether writes wait for a peer that is behind, or would.
 func (n *Node) needs(p *peer) bool {
-	return p.role != backend.Learner && (n.overdue || !n.quorum(func(q *peer) bool {
+	return p.role != backend.Learner && (n.stalled() || !n.quorum(func(q *peer) bool {
 		return n.isSelf(q) || (q != p && n.inStep(q))
 	}))
 }
@@ -134,10 +134,7 @@ func (n *Node) watch(p *peer) {
 		p.mode = probing
 	case p.mode != streaming || (p.match+1 < p.next && n.host.Elapsed(Beat, p.waitingSince)):
 		p.prod = true
-	case p.match == n.log.last:
-		return
 	}
-	n.changed = true
 }
 
 // keepAfter returns the index after which entries are still to be sent to someone.

@@ -34,8 +34,7 @@ func TestAFollowerIsNeededOnceWritesWaitForAnotherThatAnswersButCannotSync(t *te
 	w := returned(t)
 	w.at(2).stalled = true
 	index := w.propose(1, "x")
-	w.at(1).SetOverdue(true)
-	w.pass(100 * time.Millisecond)
+	w.pass(w.at(1).host.Span(Patience) + 100*time.Millisecond)
 	w.expect(w.at(1).commit == index, "the write commits with the follower that returned")
 }
 

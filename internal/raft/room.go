@@ -21,17 +21,6 @@ func (n *Node) OutOfRoom() bool {
 	return anyFull && !n.quorum(func(p *peer) bool { return p.fitness != Full && n.answers(p) })
 }
 
-// hasFullPeer reports whether this leader may be withholding entries. Mere time can end
-// that, when another peer falls silent, so such a leader is never idle.
-func (n *Node) hasFullPeer() bool {
-	for i := range n.peers {
-		if n.peers[i].fitness == Full {
-			return true
-		}
-	}
-	return false
-}
-
 // withholds reports whether a peer is sent no entries, because its disk is full. Once it
 // has fallen behind, even other full voters are preferred: they have less to take.
 func (n *Node) withholds(p *peer) bool {

@@ -14,8 +14,6 @@ const (
 	Timeout Ticks = 200
 	// Patience is how long work may wait before that counts against the group: see progress.go.
 	Patience = Timeout / 2
-	// maxGraceDoublings bounds how much longer than Patience a leader is given, after several were replaced in vain.
-	maxGraceDoublings = 4
 	// beatsPerHeartbeat is how many beats lie between heartbeats to a follower that lacks nothing.
 	beatsPerHeartbeat = 3
 	// LongestStep is the most that the clock moves at once, so that after a pause
@@ -49,17 +47,18 @@ const (
 	PutOffTime = Beat / 2
 	// CrowdedTime is how long writes go on being gathered after they last queued for the disk.
 	CrowdedTime = Beat / 4
-	// ShedTime is how long a write may queue behind others before it is refused as overload.
-	// It is less than Timeout, after which a follower sends its write again.
-	ShedTime = Timeout * 3 / 4
-	// AppendTime and ForwardTime are how long a write should take once it is within its window.
-	// Twice ForwardTime allows for the queue at the leader, and still ends before the write is sent again.
-	AppendTime, ForwardTime = Patience / 2, ShedTime / 2
+	// Under overload, an entry takes about FlightTime to be committed and ApplyTime to be applied, and a
+	// forwarded write ForwardTime to be answered: see window.go in package replica.
+	FlightTime, ApplyTime, ForwardTime = Timeout * 3 / 4, Timeout / 3, Timeout
+	// QueueTime is how long a write may wait for its windows. A forwarded one does so twice.
+	QueueTime = FlightTime
+	// RequestTime is the timeout of a request that leaves room for those. With a shorter one they shrink.
+	RequestTime = 5 * Timeout
 	// LongestBackOff is the most that a state machine which keeps failing waits to be reopened. The first wait is a Beat.
 	LongestBackOff = 30 * Timeout
 	// PollTime lies between the steps of a change that a follower asks its leader to take.
 	PollTime = Beat / 4
-	// QuietTime is how long it takes for a snapshot transfer, or a group's writes, to count as ended.
+	// QuietTime is how long it takes for a snapshot transfer or a group's writes to count as ended.
 	QuietTime = 3 * Timeout
 )
 

@@ -4,71 +4,32 @@ import (
 	"slices"
 	"time"
 
-	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// A write that is in the log can no longer be refused, and every later read waits for it.
-// So a leader appends only as much as its group gets through in a moment, whether the disks,
-// the network, the processors or the state machine are the limit. It finds that window as
-// TCP does, from how long its writes take. The rest are held, and once they have queued
-// for long, they and all new ones are refused with ErrBusy. A follower does the same with
-// what it forwards, or the queue would grow in the network, where nothing can be refused.
-// Windows count bytes, and come down to one write, since many groups may share one limit.
+// Writes that do not fit the windows (window.go) are held, where they can still be refused. A burst, such as the
+// backlog of a failover, is worked off. But once a write has queued for so long that it might not finish
+// in time, the group is overloaded. Until its queue is empty, it then holds no more than half of what it has in flight.
 
 // admission bounds a replica's requests.
 type admission struct {
-	// window bounds unappliedBytes, which this leader has appended, and forwardedBytes. One write may pass it.
-	window, unappliedBytes, forwardedBytes int
+	window window
+	logged logged
+	// queues means that the first held write waits for a window. waitsFor is that window, if it is a shared one.
+	queues   bool
+	waitsFor *sharedWindow
+	// backlog is how old the oldest write was when it began to wait for nothing but a window. While a group keeps up, none gets older.
+	backlog time.Duration
 
 	pendingBytes int
+	overloaded   bool
 	// full means that new writes are refused before they reach the shard.
 	full bool
-	// Time in the queue counts from queueingSince at the earliest. That is when the leader became
-	// known, or the last beat at which the writes that had waited for it were being worked off.
-	queueingSince time.Duration
-	// oldestAge is that of the first held write, at the last beat. answeredAt is when a write last got through.
-	oldestAge, answeredAt time.Duration
-}
-
-// congestion is what a shard knows of the queues that its groups share, at disks and in the network. While writes get
-// through slowly, one that waits for about as long is not lost, and its leader is not to blame. To send it
-// again, or to another leader, would only make those queues longer.
-type congestion struct {
-	// slowWrite is how long the slowest of the recent writes took. It is forgotten at congestedUntil.
-	slowWrite, congestedUntil time.Duration
-	// slowGroup is the last that had a slow write. One group may be slow for reasons of its own, so
-	// the others count it only until sharedUntil, which two slow groups set.
-	slowGroup   backend.GroupID
-	sharedUntil time.Duration
-}
-
-// queueTime is how much longer than usual a write may take now.
-func (r *replica) queueTime() time.Duration {
-	s := r.shard
-	if s.host.Now >= s.congestedUntil || (s.slowGroup != r.group && s.host.Now >= s.sharedUntil) {
-		return 0
-	}
-	return 2 * s.slowWrite
-}
-
-// noteSlowWrite follows the answer to a write that has taken longer than it should.
-func (s *Shard) noteSlowWrite(p *Proposal) {
-	now := s.host.Now
-	if now >= s.congestedUntil {
-		s.congestion = congestion{slowGroup: p.group}
-	}
-	took := now - p.sentAt
-	s.slowWrite = max(took, (s.slowWrite+took)/2) // it rises at once, and falls by degrees
-	s.congestedUntil = max(s.congestedUntil, s.host.In(raft.Patience+p.transferTime()), now+took)
-	if p.group != s.slowGroup {
-		s.slowGroup, s.sharedUntil = p.group, s.congestedUntil
-	}
 }
 
 // admit holds a proposal, or refuses it at once.
 func (r *replica) admit(p *Proposal) {
-	if r.overloaded() {
+	if r.refuses() && !(p.insists() && r.hasRoom()) {
 		r.setFull(true)
 		p.fail(ErrBusy)
 		return
@@ -78,8 +39,11 @@ func (r *replica) admit(p *Proposal) {
 	r.held = append(r.held, p)
 }
 
-func (r *replica) overloaded() bool {
-	return !r.hasRoom() || (len(r.held) > 0 && r.queuedFor(raft.Patience, r.held[0]))
+// insists reports whether a write is refused only for want of memory.
+func (p *Proposal) insists() bool { return p.ambiguous || p.overdue }
+
+func (r *replica) refuses() bool {
+	return !r.hasRoom() || r.overloaded && len(r.held) > 0 && 2*r.pendingBytes >= 3*r.window.inFlight()
 }
 
 // hasRoom reports whether there is memory for another request. Busy groups share
@@ -89,80 +53,41 @@ func (r *replica) hasRoom() bool {
 	return used <= limit/raft.BusyParts || (used <= limit && r.pendingBytes <= limit/raft.ModestParts)
 }
 
-// queuedFor reports whether a held write has spent some time behind others. If those
-// are not getting through either, that is no overload, and it waits for a better leader.
-func (r *replica) queuedFor(t raft.Ticks, p *Proposal) bool {
-	h := &r.shard.host
-	moving := r.answeredAt > r.queueingSince && !h.Elapsed(raft.Patience+p.transferTime(), r.answeredAt)
-	return h.Elapsed(t, max(p.startedAt, r.queueingSince)) && (moving || (r.leader != 0 && r.queueTime() > 0))
-}
-
-// shed refuses the held writes that have queued for too long. One that may have been applied waits on.
+// shed runs on each beat, and refuses the held writes that have queued for too long while others got through.
 func (r *replica) shed() {
-	if h := &r.shard.host; len(r.held) > 0 {
-		age := h.Now - r.held[0].startedAt
-		if age < r.oldestAge && !h.Elapsed(raft.Patience, r.queueingSince) {
-			r.queueingSince = h.Now
-		}
-		r.oldestAge = age
+	s, h := r.shard, &r.shard.host
+	if len(r.held) == 0 || !r.queues && !r.overloaded {
+		r.startQueueing()
+		return
+	}
+	limit := r.backlog + s.pace(raft.QueueTime)
+	if len(r.held) == 1 && r.window.inFlight() == 0 { // a lone writer waits for a window that is still opening
+		limit *= 2
 	}
 	r.held = slices.DeleteFunc(r.held, func(p *Proposal) bool {
-		if p.ambiguous || !r.queuedFor(raft.ShedTime, p) {
+		if p.insists() || s.movedAt <= p.startedAt || h.Now-p.startedAt < limit {
 			return false
 		}
+		r.overloaded, r.backlog = true, 0
 		r.release(p)
 		p.fail(ErrBusy)
 		return true
 	})
 }
 
-// hasWindow reports whether a leader may append another write.
-func (r *replica) hasWindow() bool {
-	if r.applied >= r.node.Last() {
-		r.unappliedBytes = 0
-	}
-	return r.unappliedBytes < r.window
-}
-
-// resizeWindow follows the answers to some writes, of which p was the last. They should take between once and twice the target.
-func (r *replica) resizeWindow(p *Proposal, answeredBytes int, target raft.Ticks) {
-	h := &r.shard.host
-	r.answeredAt = h.Now
-	took, aim := h.Now-p.sentAt, h.Span(target)
-	if h.Elapsed(raft.AppendTime, p.sentAt) {
-		r.shard.noteSlowWrite(p)
-	}
-	switch {
-	case took > 2*aim:
-		r.shrinkWindow(int(int64(p.backlog) * aim.Microseconds() / max(1, took.Microseconds())))
-	case took < aim && 2*p.backlog >= r.window:
-		r.window += answeredBytes
+// startQueueing follows each moment at which the held writes wait for something else than a window, such as a leader.
+func (r *replica) startQueueing() {
+	r.overloaded, r.backlog = r.overloaded && len(r.held) > 0, 0
+	for _, p := range r.held {
+		r.excuse(p)
 	}
 }
 
-func (r *replica) shrinkWindow(to int) {
-	least := max(1, r.shard.host.Limits.MinWindowBytes/max(1, len(r.shard.ordered)))
-	r.window = max(least, min(r.window, to))
-}
-
-// overdue reports whether the oldest write here, or the oldest read that the leader has yet to confirm, has waited for long enough to count against it.
-func (r *replica) overdue() bool {
-	answered, _ := r.node.ReadAnswer()
-	i := slices.IndexFunc(r.reads, func(w waitingRead) bool { return w.question > answered })
-	if i >= 0 && r.shard.host.Elapsed(raft.Patience, r.reads[i].startedAt+r.queueTime()) {
-		return true
+// excuse counts a write's age so far as a backlog, unless the group was overloaded before.
+func (r *replica) excuse(p *Proposal) {
+	if !r.overloaded {
+		r.backlog = max(r.backlog, min(r.shard.host.Now-p.startedAt, r.shard.config.RequestTimeout/2))
 	}
-	for _, list := range [...][]*Proposal{r.appended, r.forwarded, r.held} {
-		if len(list) > 0 {
-			return r.shard.host.Elapsed(raft.Patience+list[0].transferTime(), list[0].startedAt+r.queueTime())
-		}
-	}
-	return false
-}
-
-// transferTime is what a large write is allowed for crossing a slow network.
-func (p *Proposal) transferTime() raft.Ticks {
-	return raft.Timeout * raft.Ticks(p.bytes) / raft.SlowLinkBytes
 }
 
 // setFull tells the shard's owner, which can then refuse writes before they cost anything.

@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package replica
 
 import (
@@ -86,5 +84,21 @@ func TestAFailoversBacklogIsNotRefused(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The load is nine tenths of what the state machines can do, and there is no leader for three election timeouts.
+func TestALongBacklogIsNotRefusedWhileItIsBeingWorkedOff(t *testing.T) {
+	g := newStrained(t)
+	for _, h := range g.hosts {
+		h.applyTime = 900 * time.Microsecond
+	}
+	stream := func() { g.write(2, 500) }
+	g.lose = func(*raft.Message) bool { return true }
+	g.pass(3*timeout, stream)
+	g.lose = nil
+	g.pass(30*timeout, stream)
+	if g.pass(2 * timeout); len(g.failed) > 0 || g.done != 33_000 {
+		t.Errorf("%d writes were done, and %d failed", g.done, len(g.failed))
 	}
 }

@@ -240,10 +240,8 @@ func (j *applyJob) Finish() {
 	r, logBytes := j.replica, j.replica.logBytes
 	r.countLog(j.entries)
 	r.recentBytes += int(r.logBytes - logBytes)
-	bytes := raft.SizeOf(j.entries) + proposalBytes*len(j.entries)
-	r.unappliedBytes = max(0, r.unappliedBytes-bytes)
-	if n := len(j.winners); n > 0 {
-		r.resizeWindow(j.winners[n-1], bytes, raft.AppendTime)
+	if len(j.entries) > 0 {
+		r.shard.movedAt = r.shard.host.Now
 	}
 	if j.capture {
 		r.writeSnapshot(j.captured)
@@ -272,6 +270,7 @@ func (r *replica) machineReturned(fault error, index uint64) {
 		return
 	}
 	r.applied = r.machine.applied
+	r.settleRestored()
 	r.noteOpened()
 	r.node.Applied(r.applied)
 	r.setLevel(r.level.Join(r.machine.levels.Active)) // a reopened machine passes through earlier levels

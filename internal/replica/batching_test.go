@@ -185,7 +185,8 @@ func TestALeaderWhoseStateMachineHangsDoesNotKeepItsWholeLogInMemory(t *testing.
 	for host := range 3 { // all hang, or the leader would hand over
 		c.replica(host + 1).busy = true // as if a job had the machine, and never gave it back
 	}
-	leader.window = 2 * writes * writeBytes // as good times have left it
+	limits := &leader.shard.host.Limits
+	limits.WindowBytes, limits.OvertakeBytes = 2*writes*writeBytes, 2*writes*writeBytes // as good times would have left them
 	before := leader.node.Commit()
 	for range writes {
 		c.write(writeBytes)

@@ -52,9 +52,6 @@ func (r *replica) loadForFollowers() {
 }
 
 func (r *replica) receiveAppend(m *raft.Message) {
-	if m.Index > r.node.Last() {
-		r.resendAfterLoss()
-	}
 	if m.Token != raft.Background {
 		r.owedBytes = 0 // a write waits for this replica after all
 	} else if bytes := raft.SizeOf(m.Entries); bytes > r.trifleBytes() {

@@ -24,8 +24,10 @@ func (s *Shard) noteDiskWait(since time.Duration) {
 // only slow, or catching up, keeps the leaderships that it has while they make progress.
 func (s *Shard) judgeFitness() {
 	h := &s.host
+	hangs := false
 	if len(s.syncing) > 0 {
 		s.noteDiskWait(s.syncing[0].sentAt)
+		hangs = h.Elapsed(raft.Patience, s.syncing[0].sentAt)
 	}
 	copying := s.store.Copying()
 	switch {
@@ -40,5 +42,5 @@ func (s *Shard) judgeFitness() {
 	default:
 		h.Fitness = raft.Fit
 	}
-	h.Leaving = s.draining || s.space.Full || copying
+	h.Leaving = s.draining || s.space.Full || copying || hangs
 }

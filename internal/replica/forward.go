@@ -4,23 +4,21 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
 // A follower passes its proposals to the leader, and repeats them when the
-// leader changes or is silent. It gives each a request id first, if the
+// leader changes or the transport may have lost them, but never because the answer is slow. It gives each a request id first, if the
 // application has not, so that repeating is safe.
 
 // forwarding is a proposal's passage from a follower to a leader, at either end.
 type forwarding struct {
 	// At the follower.
-	number   uint64 // of its first attempt, which the answer to any attempt names
-	resendAt time.Duration
-	seq      uint64 // of the request id that this replica gave it, or 0
-	open     bool   // it counts against the window
+	number uint64 // of its first attempt, which the answer to any attempt names
+	seq    uint64 // of the request id that this replica gave it, or 0
+	flight flight
 
 	// At the leader: the term that it was sent to, which is never 0.
 	term uint64
@@ -28,6 +26,8 @@ type forwarding struct {
 
 type forwarder struct {
 	lastAttempt uint64
+	// forwardedTo is the last leadership that this replica knew of. It outlasts a wrong suspicion of that leader.
+	forwardedTo leadership
 	// lookedUpAt is the applied index at which answerFromOwnMachine last looked.
 	lookedUpAt uint64
 	// The request ids that this replica has given out: those up to finishedSeq
@@ -37,6 +37,16 @@ type forwarder struct {
 	// senders has the last attempt that this leader took from each follower.
 	senders     []sender
 	sendersTerm uint64
+	// taken has the proposals of theirs that it has yet to answer.
+	taken map[proposalOf]bool
+}
+
+// proposalOf names a proposal by its follower's boot, and its number there.
+type proposalOf struct{ boot, number uint64 }
+
+type leadership struct {
+	leader backend.HostID
+	term   uint64
 }
 
 type sender struct{ boot, attempt uint64 }
@@ -48,11 +58,13 @@ func (p *Proposal) fromFollower() bool { return p.forward != nil && p.forward.te
 
 // forwardToLeader sends a proposal to the leader, unless it must wait for the window or for a request id.
 func (r *replica) forwardToLeader(p *Proposal) (sent bool) {
-	if r.forwardedBytes >= r.window {
-		return false
-	}
 	// The group remembers only so many requests of one client, and of all clients together.
 	if limits := &r.shard.host.Limits; !hasID(p.entry.Data) && len(r.open) >= max(1, min(limits.SessionRecords, limits.Records/8)) {
+		r.queues = true
+		return false
+	}
+	flight, ok := r.takeOff(p)
+	if !ok {
 		return false
 	}
 	r.lastAttempt++
@@ -62,26 +74,21 @@ func (r *replica) forwardToLeader(p *Proposal) (sent bool) {
 	if !hasID(p.entry.Data) {
 		r.giveID(p)
 	}
-	// A resend adds to whatever made the answer slow, so a large write waits longer for it.
-	host := &r.shard.host
-	p.forward.resendAt = host.Now + min(host.Span(raft.Timeout+p.transferTime()), max(host.ElectionTimeout, r.shard.config.RequestTimeout/2))
 	at, _ := r.findForwarded(p.forward.number)
 	r.forwarded = slices.Insert(r.forwarded, at, p)
-	p.forward.open = true
-	r.forwardedBytes += p.bytes
-	p.sentAt, p.backlog = host.Now, r.forwardedBytes
+	p.forward.flight = flight
 
 	m := r.node.Send(r.leader, raft.MsgForward)
 	m.Token, m.Index, m.Entries = r.lastAttempt, p.forward.number, []backend.Entry{p.entry}
+	m.Overdue = p.insists() || r.backlog > 0
 	m.Require(r.kind, p.entry.Level)
 	return true
 }
 
-// endAttempt gives back a proposal's part of the window, if it is forwarded.
-func (r *replica) endAttempt(p *Proposal) {
-	if p.forward != nil && p.forward.open {
-		p.forward.open = false
-		r.forwardedBytes -= p.bytes
+// endAttempt gives back a proposal's place in the windows, if it is forwarded.
+func (r *replica) endAttempt(p *Proposal, gotThrough bool) {
+	if p.forward != nil {
+		r.land(&p.forward.flight, gotThrough)
 	}
 }
 
@@ -119,37 +126,23 @@ func (r *replica) finishID(p *Proposal) {
 	}
 }
 
-// recallForwarded holds proposals again, to be sent afresh. They are older than those that are held already.
-func (r *replica) recallForwarded(pick func(*Proposal) bool) {
-	var recalled []*Proposal
-	r.forwarded = slices.DeleteFunc(r.forwarded, func(p *Proposal) bool {
-		if !pick(p) {
-			return false
-		}
+// recallForwarded holds the forwarded proposals again, to be sent afresh. They are older than those that are held already.
+func (r *replica) recallForwarded() {
+	for _, p := range r.forwarded {
 		p.ambiguous = true
-		r.endAttempt(p)
-		recalled = append(recalled, p)
-		return true
-	})
-	r.held = slices.Insert(r.held, 0, recalled...)
+		r.endAttempt(p, false)
+	}
+	r.held, r.forwarded = append(r.forwarded, r.held...), nil
 }
 
-// resendLate sends again the writes whose answer is late. If one is late for a second time, the
-// network may be choked with such repeats, so the window starts again from its least.
-func (r *replica) resendLate() {
-	r.recallForwarded(func(p *Proposal) bool {
-		late := r.shard.host.Now >= p.forward.resendAt+r.queueTime()
-		if late && p.ambiguous {
-			r.shrinkWindow(0)
+// Lost says that messages to or from a host may have been lost.
+func (s *Shard) Lost(host backend.HostID) {
+	for _, r := range s.ordered {
+		if r.forwardedTo.leader == host && len(r.forwarded) > 0 {
+			r.recallForwarded()
+			s.touch(r)
 		}
-		return late
-	})
-}
-
-// resendAfterLoss follows a gap in the leader's appends. Forwarded writes share their
-// connection, so those that are not answered by now are most likely lost as well.
-func (r *replica) resendAfterLoss() {
-	r.recallForwarded(func(p *Proposal) bool { return r.shard.host.Elapsed(raft.Beat+p.transferTime(), p.sentAt) })
+	}
 }
 
 // onForward takes each attempt at most once, and only in the term that it was
@@ -162,18 +155,23 @@ func (r *replica) onForward(m *raft.Message) {
 	if !isCommand(&e) || len(e.Data) > MaxCommandBytes+maxIDBytes {
 		return
 	}
-	from, boot, number := m.From, m.Boot, m.Index
+	from, id, taken := m.From, proposalOf{m.Boot, m.Index}, r.taken
+	if taken[id] {
+		return // an earlier attempt has arrived after all, and its answer will do
+	}
+	taken[id] = true
 	r.admit(&Proposal{
-		group: r.group, entry: backend.Entry{Kind: e.Kind, Level: e.Level, Data: e.Data}, forward: &forwarding{term: m.Term},
+		group: r.group, entry: backend.Entry{Kind: e.Kind, Level: e.Level, Data: e.Data},
+		forward: &forwarding{term: m.Term}, overdue: m.Overdue,
 		done: func(result Result, err error) {
 			outcome := slices.IndexFunc(outcomes, func(o error) bool { return errors.Is(err, o) })
-			if outcome < 0 {
-				return // the follower will try again
-			}
 			r.shard.env.Post(func() {
+				if delete(taken, id); outcome < 0 {
+					return // the follower sends it to the next leader, or gives up at about the same time
+				}
 				reply := r.node.Send(from, raft.MsgForwardReply)
 				// The message borrows Raft's fields: see MsgForwardReply.
-				reply.Token, reply.LogTerm = number, boot
+				reply.Token, reply.LogTerm = id.number, id.boot
 				reply.Commit, reply.Index, reply.Data = uint64(outcome), result.Index, result.Data
 			})
 		},
@@ -182,7 +180,7 @@ func (r *replica) onForward(m *raft.Message) {
 
 func (r *replica) firstSight(m *raft.Message) bool {
 	if r.sendersTerm != m.Term {
-		r.senders, r.sendersTerm = nil, m.Term
+		r.senders, r.sendersTerm, r.taken = nil, m.Term, map[proposalOf]bool{}
 	}
 	i := slices.IndexFunc(r.senders, func(s sender) bool { return s.boot == m.Boot })
 	if i < 0 {
@@ -205,7 +203,7 @@ func (r *replica) answerFromOwnMachine() {
 	r.forwarded = slices.DeleteFunc(r.forwarded, func(p *Proposal) bool {
 		result, found := r.machine.sessions.resultOf(&p.entry)
 		if found {
-			r.resizeWindow(p, p.bytes, raft.ForwardTime)
+			r.endAttempt(p, true)
 			r.release(p)
 			p.answer(Result{Data: slices.Clone(result), Index: r.applied}, nil)
 		}
@@ -219,22 +217,16 @@ func (r *replica) onForwardReply(m *raft.Message) {
 		return
 	}
 	p, outcome := r.forwarded[i], outcomes[m.Commit]
-	if p.ambiguous && errors.Is(outcome, ErrBusy) {
-		return // an earlier attempt may be what keeps the leader busy: ask again later
+	if errors.Is(outcome, ErrRefused) && m.From != r.forwardedTo.leader {
+		return // it has been sent to the next leader since
 	}
 	copy(r.forwarded[1:], r.forwarded[:i]) // it is nearly always the first
 	r.forwarded = dropFront(r.forwarded, 1)
-	r.endAttempt(p)
+	r.endAttempt(p, !errors.Is(outcome, ErrBusy))
 	if errors.Is(outcome, ErrTooOld) && p.forward.seq != 0 && !p.ambiguous {
 		r.takeBackID(p) // other clients have crowded this replica's session out; the next id has a later After
 		r.held = append(r.held, p)
 		return
-	}
-	if outcome == nil {
-		r.resizeWindow(p, p.bytes, raft.ForwardTime)
-	} else if errors.Is(outcome, ErrBusy) {
-		r.answeredAt = r.shard.host.Now
-		r.shrinkWindow(p.backlog / 2) // what the leader refuses has crossed the network in vain
 	}
 	r.release(p)
 	p.answer(Result{Data: slices.Clone(m.Data), Index: m.Index}, outcome)

@@ -245,14 +245,14 @@ func TestAnswersToADeletedReplicaDoNotServeItsSuccessor(t *testing.T) {
 func TestALeaderDropsAFollowersWriteThatItHeldInAnEarlierTerm(t *testing.T) {
 	c, machine := newRecordingTrio(t)
 	r := c.replica(1)
-	r.window = 0
+	r.window.sent += 1 << 30 // so that the write is held
 	c.writeThrough(2, "pay")
 	held := r.held
 	r.held = nil
 	c.hosts[1].shard.Stop() // the follower gives the write up
 	c.transfer(t, 1, 3)
 	c.transfer(t, 3, 1)
-	r.held, r.window = held, 1<<20
+	r.held, r.window.finished = held, r.window.sent
 	c.writeThrough(1, "other")
 	machine.want(t, "other")
 }

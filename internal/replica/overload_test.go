@@ -11,25 +11,15 @@ import (
 
 // Each link carries 1 MB a second. The writes go through all hosts, and are spread evenly over the groups.
 func TestAnOverloadedNetworkStaysUsefulWithLargeWritesOrManyGroups(t *testing.T) {
-	for _, l := range []struct {
-		load
-		// Until settledAt a write may time out, since the first windows of all groups are more than the link carries in time.
-		settledAt time.Duration
-	}{
-		{load{1, 1, 64 << 10, 100}, 0}, {load{1, 1, 900 << 10, 1}, 0}, {load{10, 3, 64 << 10, 200}, 0},
-		{load{100, 3, 4 << 10, 3000}, 0}, {load{300, 3, 1 << 10, 4000}, 0}, {load{100, 1, 4 << 10, 2000}, 10 * time.Second},
+	for _, l := range []load{
+		{1, 1, 64 << 10, 100}, {1, 1, 900 << 10, 1}, {10, 3, 64 << 10, 200}, {100, 3, 4 << 10, 3000}, {300, 3, 1 << 10, 4000}, {100, 1, 4 << 10, 2000},
 	} {
 		t.Run(fmt.Sprintf("%+v", l), func(t *testing.T) {
 			t.Parallel()
 			const seconds = 15
-			g := newLoaded(t, l.load)
+			g := newLoaded(t, l)
 			g.byteTime = time.Microsecond
-			began := g.now
-			g.pass(seconds*time.Second, func() {
-				if g.now-began < l.settledAt {
-					g.failed = nil
-				}
-			}, g.offer(l.load))
+			g.pass(seconds*time.Second, g.offer(l))
 			read := g.read(2)
 			if g.pass(time.Second); *read != nil {
 				t.Errorf("a read, a second after the overload: %v", *read)

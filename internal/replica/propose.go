@@ -17,11 +17,10 @@ type Proposal struct {
 
 	startedAt time.Duration
 	bytes     int
-	// sentAt is when this host appended or forwarded it, and backlog how much of the window was then in use.
-	sentAt  time.Duration
-	backlog int
 	// ambiguous means that some attempt may have been applied, or may yet be.
 	ambiguous bool
+	// overdue means that it has been in a log already, or that its follower would rather wait than have it refused.
+	overdue bool
 	// callersID means that it came with a request id, so the caller may have sent it before.
 	callersID bool
 	// barrier is the read question that must be answered before its level is refused.
@@ -85,12 +84,13 @@ func (s *Shard) Propose(p *Proposal) {
 // release gives back the room of a proposal that has left the lists.
 func (r *replica) release(p *Proposal) {
 	r.charge(-p.bytes)
-	r.endAttempt(p)
+	r.endAttempt(p, false)
 	r.finishID(p)
 }
 
 func (r *replica) dispatchProposals() {
-	if len(r.held) == 0 || r.leader == 0 || r.gathering() {
+	r.landLogged()
+	if r.queues = false; len(r.held) == 0 || r.leader == 0 || r.gathering() {
 		return
 	}
 	// Once one write finds no room, those behind it are not tried: under overload they are many.
@@ -115,7 +115,7 @@ func (r *replica) gathering() bool {
 // proposalsMayMove reports whether a held proposal became free after they were
 // dispatched: a handover was given up, or a leader answered its own question.
 func (r *replica) proposalsMayMove() bool {
-	return len(r.held) > 0 && r.accepting() && r.node.ServingLeader() != 0 && !r.gathering() &&
+	return len(r.held) > 0 && !r.queues && r.accepting() && r.node.ServingLeader() != 0 && !r.gathering() &&
 		slices.ContainsFunc(r.held, func(p *Proposal) bool { return p.barrier == 0 || r.passed(p.barrier) })
 }
 
@@ -143,10 +143,13 @@ func (r *replica) dispatch(p *Proposal) bool {
 		r.release(p)
 		p.fail(ErrDiskFull)
 	case r.accepting():
+		flight, ok := r.takeOff(p)
+		if !ok {
+			return false
+		}
 		at := r.node.Propose(p.entry.Kind, p.entry.Level, p.entry.Data)
 		p.entry.Index, p.entry.Term = at.Index, at.Term
-		r.unappliedBytes += p.Bytes()
-		p.sentAt, p.backlog = r.shard.host.Now, r.unappliedBytes
+		r.noteLogged(at.Index, flight)
 		r.appended = append(r.appended, p)
 	default:
 		return false
@@ -154,12 +157,12 @@ func (r *replica) dispatch(p *Proposal) bool {
 	return true
 }
 
-// accepting reports whether this replica leads, and may append. Writes wait while its window
-// is full; while its own disk is behind or has no room at all, or they would pile up in memory;
+// accepting reports whether this replica leads, and may append. Writes wait
+// while its own disk is behind or has no room at all, or they would pile up in memory;
 // and while an expired write is still not committed, since they would fare no better.
 func (r *replica) accepting() bool {
 	stuck := r.expired.Term == r.term && r.expired.Index > r.node.Commit()
-	return r.node.Accepting() && r.hasWindow() && !r.shard.diskBehind() && !r.shard.space.Exhausted && !stuck
+	return r.node.Accepting() && !r.shard.diskBehind() && !r.shard.space.Exhausted && !stuck
 }
 
 // passed reports whether this replica knows of all that was committed when a question was asked.
@@ -184,19 +187,32 @@ func (r *replica) settle(entries []backend.Entry, winners []*Proposal) []*Propos
 			winners = append(winners, p)
 			continue
 		}
-		// Either another entry has its place for good, or a snapshot hides what has.
-		p.ambiguous = p.ambiguous || at.Index < first
-		if at.Index < first && !hasID(at.Data) {
-			r.release(p)
-			p.fail(ErrUnavailable)
-			continue
-		}
-		at.Index, at.Term = 0, 0
-		r.held = append(r.held, p)
-		r.shard.touch(r)
+		r.startAgain(p, at.Index < first)
 	}
 	r.appended = dropFront(r.appended, n)
 	return winners
+}
+
+// settleRestored takes the proposals whose places a restored snapshot covers. No further entry may come to settle them.
+func (r *replica) settleRestored() {
+	for len(r.appended) > 0 && r.appended[0].entry.Index <= r.applied {
+		p := r.appended[0]
+		r.appended = dropFront(r.appended, 1)
+		r.startAgain(p, true)
+	}
+}
+
+// startAgain holds a proposal whose place another entry has for good, or a snapshot hides.
+func (r *replica) startAgain(p *Proposal, hidden bool) {
+	if p.ambiguous = p.ambiguous || hidden; hidden && !hasID(p.entry.Data) {
+		r.release(p)
+		p.fail(ErrUnavailable)
+		return
+	}
+	p.entry.Index, p.entry.Term, p.overdue = 0, 0, true
+	r.excuse(p)
+	r.held = append(r.held, p)
+	r.shard.touch(r)
 }
 
 // dropFront removes a queue's first n items, reusing its space when that is cheap.
@@ -213,7 +229,6 @@ func (r *replica) expireProposals() {
 	s := r.shard
 	r.shed()
 	r.failProposals(ErrUnavailable, func(p *Proposal) bool { return s.host.Now-p.startedAt >= s.config.RequestTimeout })
-	r.resendLate()
 	r.giveUpOnMachine()
 }
 

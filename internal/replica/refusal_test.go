@@ -169,9 +169,9 @@ func TestAFollowersWritesEachRunOnceAndLeaveNothingBehindHoweverTheyEnd(t *testi
 		if c.resend(); string(a.result.Data) != want[i] {
 			t.Fatalf("write %d has come to %+v", i, *a)
 		}
-		if len(follower.open) != 0 || follower.forwardedBytes != 0 || follower.pendingBytes != 0 || leader.machine.sessions.records != 1 {
+		if len(follower.open) != 0 || follower.window.sent != follower.window.finished || follower.pendingBytes != 0 || leader.machine.sessions.records != 1 {
 			t.Fatalf("after write %d the ids %v are open, %d and %d bytes are held, and the group has %d records",
-				i, follower.open, follower.forwardedBytes, follower.pendingBytes, leader.machine.sessions.records)
+				i, follower.open, follower.window.sent-follower.window.finished, follower.pendingBytes, leader.machine.sessions.records)
 		}
 	}
 	machine.want(t, want...)

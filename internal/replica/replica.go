@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,9 +20,7 @@ type replica struct {
 	gone    bool  // it is deleted
 	// dirty and ticking say whether it is in the shard's lists of those names.
 	dirty, ticking bool
-	// idleUntil is when it must next be advanced even if nothing happens.
-	idleUntil time.Duration
-	client    background.Client
+	client         background.Client
 	// running counts its jobs that the shard has not taken back, and working those that have not returned.
 	running int
 	working atomic.Int32
@@ -70,7 +67,6 @@ func (s *Shard) start(stored backend.Replica, unsaved bool) *replica {
 	s.ordered = append(s.ordered, r)
 	s.scheduler.Resize(len(s.ordered), max(1, s.config.Cores))
 	r.client.Wake = func() { s.touch(r) }
-	r.window = s.host.Limits.FirstWindowBytes
 	s.touch(r)
 	r.setLevel(stored.Snapshot.Levels.Active)
 	if r.machine.kind == nil {
@@ -79,35 +75,14 @@ func (s *Shard) start(stored backend.Replica, unsaved bool) *replica {
 	return r
 }
 
-// idle reports whether advancing the replica would do nothing. The simulator checks that, with CheckIdle.
-func (r *replica) idle() bool { return r.node.Idle() && r.shard.host.Now < r.idleUntil }
-
-// scheduleNextAdvance notes what the replica is left waiting for, other than messages, jobs and syncs.
-func (r *replica) scheduleNextAdvance() {
-	s := r.shard
-	switch now := s.host.Now; {
-	case !r.node.Idle() || len(r.tasks) > 0:
-		r.idleUntil = now
-		if !r.ticking {
-			r.ticking, s.ticking = true, append(s.ticking, r)
-		}
-	case r.full || r.applyBy != 0 || r.pendingBytes > 0 || r.job.replica != nil || r.pull != nil || len(r.served) > 0,
-		r.broken != nil || len(r.queries) > 0 || r.node.Withdrawn() || r.holdsCopy() || now < r.fullUntil,
-		r.pacing || r.node.Offer() != nil || r.peerOffer != nil || now < max(r.retryAt, r.loadAt, r.createAt):
-		r.idleUntil = s.nextBeat
-	default:
-		r.idleUntil = math.MaxInt64
-	}
-}
+// idle reports whether the replica can wait for the next beat, on which every replica is advanced.
+func (r *replica) idle() bool { return r.node.Idle() && len(r.tasks) == 0 }
 
 func (r *replica) tick(beat bool) {
 	if beat {
 		r.recentBytes /= 2
-		r.node.SetOverdue(r.overdue())
 	}
-	if r.node.Tick(beat); r.idle() {
-		return
-	}
+	r.node.Tick(beat)
 	r.shard.touch(r)
 	if beat {
 		r.expireProposals()
@@ -161,8 +136,10 @@ func (r *replica) advance() {
 	r.startPull()
 	r.startRepairPull()
 	r.client.EndTurn()
-	r.setFull(r.full && r.overloaded())
-	r.scheduleNextAdvance()
+	r.setFull(r.full && r.refuses())
+	if !r.idle() && !r.ticking {
+		r.ticking, r.shard.ticking = true, append(r.shard.ticking, r)
+	}
 }
 
 // followLeader reacts to a change of leader.
@@ -172,8 +149,12 @@ func (r *replica) followLeader() {
 		return
 	}
 	r.leader, r.term = leader, term
-	r.queueingSince, r.unappliedBytes = r.shard.host.Now, 0
-	r.recallForwarded(func(*Proposal) bool { return true })
+	r.forgetLogged()
+	if now := (leadership{leader, term}); leader != 0 && now != r.forwardedTo {
+		r.forwardedTo = now
+		r.recallForwarded()
+	}
+	r.startQueueing()
 	if on := r.shard.config.OnLeader; on != nil {
 		on(r.group, leader, term)
 	}

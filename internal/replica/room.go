@@ -26,9 +26,7 @@ func (s *Shard) watchRoom() {
 			bound = cmp.Or(t.bound, bound)
 		}
 		largest = max(largest, bound)
-		if r.ageLog(); r.mayTrim() || r.nextCapture() != captureNothing {
-			s.touch(r)
-		}
+		r.ageLog()
 	}
 	s.store.ExpectSnapshot(s, largest)
 }

@@ -116,7 +116,7 @@ type Shard struct {
 	nextTick, nextBeat time.Duration
 	space              store.Space // as of the start of this round
 	saving
-	congestion
+	windows
 	fitness
 }
 
@@ -130,7 +130,7 @@ func NewShard(config Config, env Env, st *store.Store) *Shard {
 		},
 		replicas: map[backend.GroupID]*replica{}, tombstones: map[backend.GroupID]tombstone{}, leaving: map[backend.GroupID]bool{},
 		proposers: map[backend.GroupID]*proposer{}, deleted: map[backend.GroupID]uint64{},
-		offeredTo: map[backend.GroupID]backend.Incarnation{},
+		offeredTo: map[backend.GroupID]backend.Incarnation{}, windows: windows{routes: map[backend.HostID]*route{}},
 	}
 	s.scheduler.Resize(0, max(1, config.Cores))
 	return s
@@ -208,6 +208,16 @@ func (s *Shard) PeerDown(host backend.HostID) {
 	}
 }
 
+// PathFailing says that the path to a host carries entries badly or not at all, though it may carry heartbeats.
+func (s *Shard) PathFailing(host backend.HostID) {
+	s.host.PathFailing(host)
+	for _, r := range s.ordered {
+		if r.node.PathFailing(host); !r.idle() {
+			s.touch(r)
+		}
+	}
+}
+
 // Drain gives leadership away from now on. It returns how many groups still have to.
 func (s *Shard) Drain() (leading int) {
 	s.draining = true
@@ -262,6 +272,7 @@ func (s *Shard) Close() {
 func (s *Shard) Advance(clock time.Duration) {
 	s.host.Now += min(clock-s.clock, s.host.Span(raft.LongestStep))
 	s.clock = clock
+	s.rounds++
 	s.offerCredit()
 	if s.store.Accepted() != s.host.Accepted {
 		s.host.Accepted = !s.host.Accepted
@@ -278,7 +289,7 @@ func (s *Shard) Advance(clock time.Duration) {
 // Flush ends a round. It returns the time on the owner's clock by which the next must begin.
 func (s *Shard) Flush() (wakeAt time.Duration) {
 	s.tick()
-	for s.scheduler.CallNext(); len(s.dirty) > 0; s.scheduler.CallNext() {
+	for s.callWaiting(); len(s.dirty) > 0; s.callWaiting() {
 		for i := 0; i < len(s.dirty); i++ { // a replica may touch itself again
 			r := s.dirty[i]
 			r.dirty = false
@@ -294,7 +305,9 @@ func (s *Shard) Flush() (wakeAt time.Duration) {
 	s.host.Outbox.Drain(s.env.Send)
 
 	next := s.nextBeat
-	if len(s.ticking) > 0 {
+	if s.wantsRound() {
+		next = s.host.Now
+	} else if len(s.ticking) > 0 {
 		next = min(next, s.nextTick)
 	}
 	return s.clock + max(0, next-s.host.Now)

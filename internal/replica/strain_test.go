@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"slices"
@@ -22,17 +23,19 @@ const timeout, forever = time.Second, 24 * time.Hour
 type strained struct {
 	t     *testing.T
 	now   time.Duration
-	hosts [3]*slowHost
-	// lose, unless nil, picks messages that never arrive.
+	hosts []*slowHost
+	// lose, unless nil, picks messages that never arrive. It is asked of keepalives too: see path_test.go.
 	lose func(*raft.Message) bool
 	// slowGroup, unless 0, has state machines that take much of an election timeout for each batch.
 	slowGroup backend.GroupID
+	// slowGroupTime, unless 0, is what they take instead.
+	slowGroupTime time.Duration
 	// byteTime is what a byte of entries takes on each link.
 	byteTime time.Duration
 	// latency is what every message takes besides. None arrives before stalledUntil, and none is lost for that.
 	latency, stalledUntil time.Duration
 	onWire                []timed[raft.Message]
-	freeAt                [4][4]time.Duration // by sender and receiver
+	paths                 [6][6]path // by sender and receiver
 
 	// done counts the writes that succeeded, and failed holds the errors of the rest.
 	done         int
@@ -63,10 +66,15 @@ type slowHost struct {
 	// has no round, and messages wait in its inbox.
 	sendByteTime, freeAt, roundAt time.Duration
 	inbox                         []raft.Message
+	// linkByteTime is what a byte takes on this host's links, if that is more than on the rest.
+	linkByteTime time.Duration
 }
 
-func newStrained(t *testing.T) *strained {
-	g := &strained{t: t}
+func newStrained(t *testing.T) *strained { return newStrainedAmong(t, 3) }
+
+// newStrainedAmong starts up to five hosts. Group 1 is on the first three.
+func newStrainedAmong(t *testing.T, hosts int) *strained {
+	g := &strained{t: t, hosts: make([]*slowHost, hosts)}
 	for i := range g.hosts {
 		g.hosts[i] = &slowHost{group: g, fs: disk.NewSim(1)}
 		g.hosts[i].start(backend.HostID(i + 1))
@@ -77,6 +85,7 @@ func newStrained(t *testing.T) *strained {
 		for _, h := range g.hosts {
 			h.shard.store.Close()
 		}
+		*g = strained{} // a subtest holds on to its cleanups until its parent ends, and the disks are large
 	})
 	g.pass(2 * timeout)
 	g.wantLeader(1, 1)
@@ -109,7 +118,7 @@ func (h *slowHost) Background(job Job) {
 func (h *slowHost) Apply(jobs []Job) {
 	for _, job := range jobs {
 		if job.(*applyJob).replica.group == h.group.slowGroup {
-			h.jobs = append(h.jobs, timed[Job]{h.group.now + timeout*4/5, job})
+			h.jobs = append(h.jobs, timed[Job]{h.group.now + cmp.Or(h.group.slowGroupTime, timeout*4/5), job})
 			continue
 		}
 		h.jobs = append(h.jobs, timed[Job]{h.group.now + h.jobTime + h.applyTime*time.Duration(len(job.(*applyJob).entries)), job})
@@ -186,23 +195,12 @@ func (g *strained) pass(d time.Duration, every ...func()) {
 			h.sent = nil
 		}
 		if g.now >= g.stalledUntil {
-			takeDue(&g.onWire, g.now, func(m raft.Message) { g.hosts[m.To-1].receive(m) })
+			takeDue(&g.onWire, g.now, g.arrive)
+		}
+		if g.now%pace.Beat() == 0 {
+			g.watchPaths()
 		}
 	}
-}
-
-// transmit queues what shares the transport's data lane behind the entries that are ahead of it.
-func (g *strained) transmit(m raft.Message) {
-	if g.lose != nil && g.lose(&m) {
-		return
-	}
-	at := g.now
-	if slices.Contains([]raft.Type{raft.MsgAppend, raft.MsgAppendReply, raft.MsgForward, raft.MsgForwardReply}, m.Type) {
-		free := &g.freeAt[m.From][m.To]
-		*free = max(*free, g.now) + g.byteTime*time.Duration(raft.SizeOf(m.Entries))
-		at = *free
-	}
-	g.onWire = append(g.onWire, timed[raft.Message]{at + g.latency, m})
 }
 
 // addGroups founds the groups from 2 to last, with their leaders spread over so many hosts.

@@ -110,9 +110,10 @@ func (r *replica) onChunk(m *raft.Message) {
 	if p == nil || m.From != p.from || m.Token != p.header.Blob || m.Index != uint64(p.next) || p.waiting != nil {
 		return
 	}
-	if len(m.Data) > 0 && int64(len(m.Data)) == r.chunkBytes(&p.header, m.Index) {
+	if m.Reject && !p.writing {
+		r.endPull()
+	} else if len(m.Data) > 0 && int64(len(m.Data)) == r.chunkBytes(&p.header, m.Index) {
 		p.waiting, p.movedAt = m.Data, r.shard.host.Now
-		r.node.Installing()
 		p.next++
 		r.writeChunk()
 	}
@@ -178,14 +179,15 @@ func (r *replica) endPull() {
 func (r *replica) onPull(m *raft.Message) {
 	s := r.shard
 	sv := r.serve(m.Token)
-	limit := s.host.Limits.ServedChunks
-	if m.Overdue {
-		limit *= 2
-	}
-	if sv == nil || r.chunkBytes(&sv.header, m.Index) == 0 {
+	if sv == nil { // the offer may have waited out a long cut
+		reply := r.node.Send(m.From, raft.MsgChunk)
+		reply.Token, reply.Index, reply.Reject = m.Token, m.Index, true
 		return
 	}
-	if s.serving >= limit {
+	if r.chunkBytes(&sv.header, m.Index) == 0 {
+		return
+	}
+	if !s.mayServe(m) {
 		s.queuePull(m)
 		return
 	}
@@ -234,11 +236,19 @@ func (s *Shard) queuePull(m *raft.Message) {
 	}
 }
 
+// mayServe allows twice as many reads for the chunks that a quorum waits for.
+func (s *Shard) mayServe(m *raft.Message) bool {
+	limit := s.host.Limits.ServedChunks
+	return s.serving < limit || m.Overdue && s.serving < 2*limit
+}
+
 func (s *Shard) servePulls() {
-	for len(s.pulls) > 0 && s.serving < s.host.Limits.ServedChunks {
-		m := s.pulls[0]
-		s.pulls = dropFront(s.pulls, 1)
-		s.Receive(&m)
+	for i := 0; i < len(s.pulls); i++ {
+		if s.mayServe(&s.pulls[i]) {
+			m := s.pulls[i]
+			s.pulls, i = slices.Delete(s.pulls, i, i+1), i-1
+			s.Receive(&m)
+		}
 	}
 }
 
@@ -269,7 +279,6 @@ func (r *replica) tickTransfer() {
 	switch p := r.pull; {
 	case p == nil:
 	case p.writing:
-		r.node.Installing()
 		r.hurryIfUrgent()
 	case h.Elapsed(raft.QuietTime, p.movedAt) || !r.wants(p):
 		r.endPull()

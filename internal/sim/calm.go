@@ -42,6 +42,7 @@ func (w *world) heal() {
 	for _, l := range w.links {
 		l.cutUntil = 0
 	}
+	w.retransmit()
 }
 
 func (w *world) awaitWithHelp(amiss func() error) {
@@ -109,7 +110,7 @@ func (h *host) upgrade() (restarting bool) {
 // vouchings limits how often the operator vouches for a replica: once as soon as that is needed, which may be before the
 // candidates have spoken, and once more when its group has had no leader for two election timeouts. That must be enough.
 type vouchings struct {
-	settledAt time.Duration // since when no host has started, and no message has been late
+	settledAt time.Duration // since when no host has started, been frozen or had its disk stalled, and no message has been late
 	ledAt     map[*group]time.Duration
 	given     map[vouching]time.Duration
 }
@@ -123,7 +124,7 @@ type vouching struct {
 func (v *vouchings) watch(w *world) {
 	for _, h := range w.hosts {
 		if h.running != nil {
-			v.settledAt = max(v.settledAt, h.running.startedAt)
+			v.settledAt = max(v.settledAt, h.running.startedAt, h.pausedUntil, h.stalledUntil)
 		}
 	}
 	for _, g := range w.groups {

@@ -1,222 +1,201 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"time"
 
-	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
-	"github.com/afloat-raft/afloat/internal/transport"
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
-// A process sends only over a connection, which begins with production's handshake. A connection
-// decides whether a message leaves, and for which machine. From there on it is at the network's mercy.
+// A connection is two sockets, and behaves as TCP does. What is written arrives in order, or waits: behind
+// a cut, or behind a large packet that the path loses. Each end learns of a close by itself, from a FIN
+// that waits like any other segment, or from the reset that answers its next write. Only a storm does worse.
 
-// The ids of the simulated cluster, and of another that has the same name and the same host ids.
+// socket is one process's end of a connection.
+type socket struct {
+	*lane
+	side side
+	// far is nil until the connection is accepted.
+	far    *socket
+	closed bool
+	// backlog is what has been written, and cannot leave yet. arrivalAt is when all that has left will have arrived.
+	backlog   []segment
+	arrivalAt time.Duration
+	// These are the ticks of the watchdog at which it last wrote, at which a message last passed, and since which it has listened in vain.
+	wroteAt, activeAt, silentSince int
+}
+
+// side says which end dialled.
+type side int
+
 const (
-	ourCluster   = 0xaf10a7
-	otherCluster = 0xbad
+	dialled side = iota
+	accepted
 )
 
-// connection joins two processes.
-type connection struct {
-	dialler, acceptor *process
-	closed            bool
+// segment is one write. An empty one is a keepalive.
+type segment struct {
+	messages []raft.Message
+	// report stands for a MsgSilence, and silence for its Index.
+	report  bool
+	silence time.Duration
+	hello   *wire.Hello
+	fin     bool
 }
 
-// peer is what a process has for one host id. As in the transport, it keeps one connection that it
-// has dialled and one that it has accepted, and a newer one replaces the older of the same origin.
-type peer struct {
-	dialled, accepted *connection
-	// current is the one that it sends on.
-	current  *connection
-	dialling bool
-	// queue waits for the dial, and is lost if that fails.
-	queue []raft.Message
-}
+// closeReason is what an end can tell of why its connection is gone.
+type closeReason bool
 
-func (c *connection) isOpen() bool {
-	return c != nil && !c.closed && c.dialler.alive() && c.acceptor.alive()
-}
+const (
+	unexplained closeReason = false
+	// hungUp means that the far machine has closed, reset or refused it.
+	hungUp closeReason = true
+)
 
-func (c *connection) otherEnd(p *process) *process {
-	if c.dialler == p {
-		return c.acceptor
+func (s *socket) write(seg segment) {
+	w := s.owner.world
+	s.signs.Spoke = true
+	if s.wroteAt = s.owner.ticks; len(seg.messages) > 0 || seg.report {
+		s.activeAt = s.owner.ticks
 	}
-	return c.dialler
-}
-
-// open returns the connection to send on, or nil.
-func (pe *peer) open() *connection {
-	for _, c := range [...]*connection{pe.current, pe.dialled, pe.accepted} {
-		if c.isOpen() {
-			pe.current = c
-			return c
-		}
+	if len(seg.messages) > 0 {
+		w.link(s.owner.host, s.far.owner.host).messages += len(seg.messages)
 	}
-	return nil
-}
-
-func (p *process) peer(id backend.HostID) *peer {
-	if p.peers[id] == nil {
-		p.peers[id] = &peer{}
-	}
-	return p.peers[id]
-}
-
-// transmit sends messages to a host id, or has them wait for a connection.
-func (p *process) transmit(to backend.HostID, messages []raft.Message) {
-	pe := p.peer(to)
-	if c := pe.open(); c != nil {
-		p.world.carry(packet{p, c.otherEnd(p).host, messages, p.world.now})
+	if len(s.backlog) == 0 && s.mayLeave(&seg) {
+		s.launch(seg)
 		return
 	}
-	pe.queue = append(pe.queue, messages...)
-	p.dial(to)
+	if len(s.backlog) == 0 {
+		w.backlogged = append(w.backlogged, s)
+	}
+	s.backlog = append(s.backlog, seg)
 }
 
-// keepConnected dials the voters before there is anything to tell them.
-func (p *process) keepConnected(peers []backend.HostID) {
-	for _, id := range slices.Sorted(slices.Values(peers)) {
-		if p.peer(id).open() == nil {
-			p.dial(id)
+func (s *socket) mayLeave(seg *segment) bool {
+	from, to := s.owner.host, s.far.owner.host
+	for i := range seg.messages {
+		if from.losesSent(&seg.messages[i]) || to.losesReceived(&seg.messages[i]) {
+			return false
 		}
 	}
+	return !from.world.isCut(from, to)
 }
 
-// dial makes one attempt to connect, unless one is under way. It takes a round trip, and needs both directions.
-func (p *process) dial(id backend.HostID) {
-	w, pe := p.world, p.peer(id)
-	if pe.dialling {
-		return
-	}
-	pe.dialling = true
-	far, hello := w.host(id).atItsAddress(), p.hello()
-	reaches := !w.isCut(p.host, far)
-	w.after(w.around(w.latency), func() {
-		var c *connection
-		var answer *wire.Hello
-		switch q := far.running; {
-		case !reaches || !p.alive():
-		case q == nil:
-			if w.chance(0.1) {
-				w.hintDown(p, id) // the connection was refused
-			}
-		case q.meet(hello) && !w.isCut(far, p.host):
-			c, answer = &connection{dialler: p, acceptor: q}, q.hello()
-			q.adopt(c)
+// retransmit sends what has waited for a cut or an impairment to end. The kernel does so even
+// for a socket that is closed, or whose process is dead, unless the power has failed.
+func (w *world) retransmit() {
+	w.backlogged = slices.DeleteFunc(w.backlogged, func(s *socket) bool {
+		for len(s.backlog) > 0 && s.mayLeave(&s.backlog[0]) {
+			w.reach("segment arrives after a cut")
+			s.launch(s.backlog[0])
+			s.backlog = s.backlog[1:]
 		}
-		p.after(w.around(w.latency), func() {
-			if pe.dialling = false; c.isOpen() && p.meet(answer) {
-				p.adopt(c)
-			}
-			pe.queue = nil
-		})
+		return len(s.backlog) == 0
 	})
 }
 
-func (p *process) hello() *wire.Hello {
-	return &wire.Hello{From: p.id, ClusterID: p.store.ClusterID(), Idle: len(p.leads) == 0 && p.creating == 0}
+// launch puts a segment on the wire.
+func (s *socket) launch(seg segment) {
+	w, to := s.owner.world, s.far.owner.host
+	p := packet{s.owner, to, seg.messages, w.now}
+	at, disturbed := w.now+w.transit(s.owner.host, to), false
+	if len(p.messages) > 0 {
+		p, disturbed = w.disturb(p)
+	}
+	if at < s.arrivalAt && w.stormy && len(p.messages) > 0 {
+		disturbed = true // it overtakes another
+	} else {
+		s.arrivalAt = max(s.arrivalAt, at)
+		at = s.arrivalAt
+	}
+	if disturbed { // the engine may count on being told
+		s.lost, s.far.lost = true, true
+	}
+	w.after(at-w.now, func() { s.far.receive(seg, p) })
 }
 
-// meet is one end's part of a handshake. It reports whether the process will talk to the sender.
-func (p *process) meet(hello *wire.Hello) bool {
-	w, before := p.world, p.store.ClusterID()
-	if p.pausedUntil > w.now || (before == 0 && p.stalledUntil > w.now) {
-		return false // it does not answer in time
-	}
-	err := transport.CheckIdentity(p.store, hello)
-	switch after := p.store.ClusterID(); {
-	case before != 0 && after != before:
-		w.fail("host %d has left its cluster for another", p.id)
-	case err == nil && hello.ClusterID != 0 && hello.ClusterID != after:
-		w.fail("host %d talks to host %d of another cluster", p.id, hello.From)
-	case before == after:
-	case hello.Idle:
-		w.fail("host %d has joined the cluster of a host that neither leads nor founds anything", p.id)
-	case after == ourCluster:
-		p.note("empty host joins the cluster", "of host %d", hello.From)
-	default:
-		p.note("empty host joins a stranger", "")
-	}
-	if errors.Is(err, transport.ErrStranger) {
-		w.reach("stranger is refused")
-	}
-	p.checkIO()
-	return err == nil && p.alive()
-}
-
-// adopt puts a connection to work at one end.
-func (p *process) adopt(c *connection) {
-	far := c.otherEnd(p)
-	pe := p.peer(far.id)
-	slot := &pe.accepted
-	if c.dialler == p {
-		slot = &pe.dialled
-	}
-	old := *slot
-	if *slot = c; pe.current == old {
-		pe.current = c
-	}
-	if old.isOpen() {
-		if old.otherEnd(p) != far {
-			p.note("connection is replaced by one from another machine", "of host %d", far.id)
+// receive is given a segment, and what the network has left of its messages.
+func (s *socket) receive(seg segment, pk packet) {
+	p := s.owner
+	w := p.world
+	switch {
+	case s.closed || !p.alive():
+		if !seg.fin {
+			s.reset()
 		}
-		p.hangUp(old)
+		if !w.stormy {
+			return
+		}
+	case seg.fin:
+		s.far.backlog = nil
+		s.close(hungUp)
+	case seg.hello != nil:
+		p.after(0, func() { s.finishDial(seg.hello) })
+	default:
+		s.hear(&seg)
 	}
-	p.connections = append(slices.DeleteFunc(p.connections, func(c *connection) bool { return !c.isOpen() }), c)
-	if queue := pe.queue; len(queue) > 0 && pe.open() != nil {
-		pe.queue = nil
-		p.transmit(far.id, queue)
+	if len(pk.messages) > 0 {
+		w.deliver(pk)
 	}
 }
 
-// hangUp closes a connection. If it was the other end's last, that takes it for a sign that this process has died.
-func (p *process) hangUp(c *connection) {
-	w, far := p.world, c.otherEnd(p)
-	if c.closed {
+// reset has the far end close, unless this machine cannot tell it.
+func (s *socket) reset() {
+	w, from, to := s.owner.world, s.owner.host, s.far.owner.host
+	if !from.poweredOff && !w.isCut(from, to) && !s.far.closed {
+		w.after(max(w.transit(from, to), s.arrivalAt-w.now), func() {
+			s.far.backlog = nil
+			s.far.close(hungUp)
+		})
+	}
+}
+
+// close ends the connection, or the dial, at this end. If the far machine has hung up on the last, its process is taken for dead.
+func (s *socket) close(why closeReason) {
+	p := s.owner
+	if s.closed || !p.alive() {
 		return
 	}
-	if c.closed = true; far.alive() && !w.isCut(p.host, far.host) && far.peer(p.id).open() == nil {
-		w.hintDown(far, p.id)
+	if s.closed = true; s.far != nil && why != hungUp {
+		s.write(segment{fin: true})
+	}
+	if s.dialling == s {
+		s.failDial()
+	} else {
+		s.disown(s)
+	}
+	if why == hungUp && len(s.sockets()) == 0 {
+		p.enqueue(func() { p.shard.PeerDown(s.id) })
 	}
 }
 
 // hangUpAll is what the kernel does for a process that is killed.
 func (p *process) hangUpAll() {
-	told := map[*process]bool{}
-	for _, c := range p.connections {
-		if far := c.otherEnd(p); !c.closed && !told[far] {
-			told[far] = true
-			p.hangUp(c)
+	for _, s := range p.sockets() {
+		s.write(segment{fin: true})
+	}
+}
+
+// powerOff closes no connection, and loses what they had yet to send.
+func (h *host) powerOff() {
+	h.poweredOff = true
+	for _, s := range h.world.backlogged {
+		if s.owner.host == h {
+			s.backlog = nil
 		}
 	}
 }
 
-// resetConnections closes some of a host's connections, as a firewall may.
+// resetConnections has some of a host's connections fail, as a firewall may.
 func (w *world) resetConnections() {
 	if p := w.victim().running; p != nil {
 		p.note("connections reset", "")
-		for _, c := range p.connections {
-			if c.isOpen() && w.chance(0.7) {
-				p.hangUp(c)
+		for _, s := range p.sockets() {
+			if w.chance(0.7) {
+				s.reset()
+				s.close(hungUp)
 			}
 		}
-	}
-}
-
-// sendStrangers gives the hosts of another cluster our addresses for a while. They get no further than
-// the handshake, so that is all there is of them here. The disaster foundAgain has strangers with replicas.
-func (w *world) sendStrangers() {
-	idle, founding := w.chance(0.3), w.chance(0.3)
-	for at, end := time.Duration(0), w.outage(); at < end; at += w.around(end / 10) {
-		w.inStorm(at, func() {
-			hello := &wire.Hello{From: pick(w, w.hosts...).id, ClusterID: otherCluster, Idle: idle, Founding: founding && !idle}
-			if p := pick(w, w.hosts...).atItsAddress().running; p != nil && p.id != hello.From {
-				p.meet(hello)
-			}
-		})
 	}
 }

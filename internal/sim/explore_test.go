@@ -104,7 +104,7 @@ func TestExplore(t *testing.T) {
 	if !long() {
 		t.Skip("it is a measurement; set AFLOAT_LONG=1")
 	}
-	for _, i := range append(slices.Concat(impairments, slowdowns), aroundAHub) {
+	for _, i := range append(slices.Clone(impairments), aroundAHub) {
 		t.Run(i.name, func(t *testing.T) {
 			t.Parallel()
 			all := exploreSeeds(t, 200, i, false)

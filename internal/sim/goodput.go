@@ -11,15 +11,6 @@ import (
 // the others could do. The clients of an ordeal cannot show that, since each waits for its answer. So under a slowdown
 // the target group is also offered writes at a fixed rate, and must get nine tenths of them done.
 
-// slowdowns are the impairments that leave a host working. Each ranges from harmless to severe. The mild
-// ones are the harder to get right, because the slow replica never falls far behind.
-var slowdowns = []impairment{
-	slowdown("slower syncs", func(o *ordeal) *time.Duration { return &o.bad.diskDelay }, 400),
-	slowdown("slower batches", func(o *ordeal) *time.Duration { return &o.bad.applyDelay }, 400),
-	slowdown("slower commands", func(o *ordeal) *time.Duration { return &o.bad.commandDelay }, 25),
-	slowdown("slower links", func(o *ordeal) *time.Duration { return &o.bad.linkDelay }, 12),
-}
-
 const (
 	// writesPerTimeout is the rate that is offered. A sound group does all of it, since simulated work takes no processor.
 	writesPerTimeout = 200
@@ -28,7 +19,8 @@ const (
 	settlingTimeouts, judgedTimeouts, answerTimeouts = 4, 4, 2
 )
 
-// slowdown draws one of the bad host's delays, from a 500th of an election timeout up to some percent of one.
+// slowdown is an impairment that leaves a host working. It draws one of its delays, from a 500th of an election timeout up
+// to some percent of one. The mild ones are the harder to get right, because the slow replica never falls far behind.
 func slowdown(name string, delay func(*ordeal) *time.Duration, mostPercent time.Duration) impairment {
 	return impairment{name, 1, nil, func(o *ordeal) {
 		*delay(o) = o.between(o.electionTimeout/500, o.electionTimeout*mostPercent/100)
@@ -53,7 +45,6 @@ func (o *ordeal) offerSteadily() {
 	judgedFrom := o.now + settlingTimeouts*timeout
 	o.until = judgedFrom + (judgedTimeouts+answerTimeouts)*timeout
 	o.bad.handicapUntil = o.until
-	o.keepsOrder = true // at this rate, packets that overtake each other would be a second impairment
 	o.reach("goodput is judged")
 	o.every(timeout/writesPerTimeout, func() {
 		op := o.newWrite(o.target, replica.Request{}, false)

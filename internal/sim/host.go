@@ -24,6 +24,8 @@ type host struct {
 	life int
 	// retired keeps it down.
 	retired bool
+	// poweredOff lasts from a power loss to the next start. Meanwhile it answers no packet.
+	poweredOff bool
 	// proposes has the groups that it is the first founder of.
 	proposes []*group
 	// processes has all that have run under its id, on any machine.
@@ -176,6 +178,7 @@ func (h *host) start() {
 	if w := h.world; w.stormy && w.chance(w.ambushRate) {
 		h.stepsToCrash = 1 + w.random.IntN(20)
 	}
+	h.poweredOff = false
 	h.mount()
 	before := h.changes
 	st, err := store.Open(h.storeOptions(h.release))
@@ -264,6 +267,7 @@ func (h *host) end(how ending) {
 		h.loseMark()
 		fallthrough
 	case keptMarks:
+		h.powerOff()
 		h.disk.PowerLoss()
 		if h.volume != h.own {
 			h.own.disk.PowerLoss()

@@ -45,6 +45,10 @@ var impairments = []impairment{
 	{"restoring while the others restore another group", 1, (*ordeal).addGroup, (*ordeal).restartAllIntoRestores},
 	{"waiting for a snapshot", 1, func(o *ordeal) { o.leaveBehind(o.bad) }, func(o *ordeal) { o.bad.losesChunks = true; o.comeBack() }},
 	{"two of five silent", 2, nil, (*ordeal).silenceTwo},
+	slowdown("slower syncs", func(o *ordeal) *time.Duration { return &o.bad.diskDelay }, 400),
+	slowdown("slower batches", func(o *ordeal) *time.Duration { return &o.bad.applyDelay }, 400),
+	slowdown("slower commands", func(o *ordeal) *time.Duration { return &o.bad.commandDelay }, 25),
+	slowdown("slower links", func(o *ordeal) *time.Duration { return &o.bad.linkDelay }, 12),
 }
 
 // handicap is what an impairment does to a host, beyond the troubles of a storm.
@@ -83,7 +87,7 @@ func isLarge(m *raft.Message) bool {
 func (h *host) losesSent(m *raft.Message) bool { return h.losesLargeSent && isLarge(m) }
 
 func (h *host) losesReceived(m *raft.Message) bool {
-	return (h.hearsOnly != 0 && m.Group != h.hearsOnly) || (h.losesLargeReceived && isLarge(m)) || (h.losesChunks && m.Type == raft.MsgChunk)
+	return (h.losesLargeReceived && isLarge(m)) || (h.losesChunks && m.Type == raft.MsgChunk)
 }
 
 func (o *ordeal) die() {

@@ -76,13 +76,14 @@ func (p *process) checkMessage(m *raft.Message) {
 		p.checkAppendSize(g, m)
 	case raft.MsgHeartbeatReply:
 		g.confirmedAt = w.now
-	case raft.MsgPreVote:
+	case raft.MsgPreVote, raft.MsgVote:
 		// A former leader may quote a Rejoin of its own that it has neither sent nor synced. No other entry can ever have that position.
 		if at := m.Ticket.Proof; g.entries[at] == nil && p.stood[g.ballot(at.Term)] {
 			g.quoted = append(g.quoted, backend.Seat{Host: m.To, Began: m.Ticket.Began, Proof: at})
 		}
-	case raft.MsgVote:
-		p.stood[g.ballot(m.Term)] = true
+		if m.Type == raft.MsgVote {
+			p.stood[g.ballot(m.Term)] = true
+		}
 	case raft.MsgVoteReply:
 		p.votes[g.ballot(m.Term)] = p.votes[g.ballot(m.Term)] || grant
 		fallthrough
@@ -145,6 +146,9 @@ func (g *group) levelOf(m *raft.Message) backend.Level {
 		g.blobLevels[blobOffer{m.From, header.Blob}] = header.Levels.Active
 		return header.Levels.Active
 	case raft.MsgChunk:
+		if m.Reject && len(m.Data) == 0 {
+			return level
+		}
 		return level.Join(g.blobLevels[blobOffer{m.From, m.Token}])
 	default:
 		return level

@@ -10,15 +10,15 @@ import (
 	"github.com/afloat-raft/afloat/internal/wire"
 )
 
-// network does worse than the transport ever would: it repeats messages, and
-// delivers them long after either end has restarted.
+// network is what lies between the machines. In a storm it does worse than the transport ever would: it
+// loses, repeats and reorders single messages, and delivers them long after either end has restarted.
 type network struct {
 	links map[route]*link
 	frame []byte
 	// lastLateAt is when the last delayed message arrives.
 	lastLateAt time.Duration
-	// keepsOrder means that no packet overtakes another, as on a TCP connection.
-	keepsOrder bool
+	// backlogged are the sockets that have something to retransmit.
+	backlogged []*socket
 }
 
 type route struct{ from, to *host }
@@ -27,8 +27,6 @@ type route struct{ from, to *host }
 type link struct {
 	cutUntil time.Duration
 	messages int
-	// arrivalAt is when the last packet that was sent arrives.
-	arrivalAt time.Duration
 	// The dialect is chosen afresh whenever either process is another.
 	from, to *process
 	dialect  wire.Dialect
@@ -56,32 +54,32 @@ func (n *network) link(from, to *host) *link {
 	return l
 }
 
-// carry takes a packet that has left on a connection to the machine at its other end, or loses it.
-func (w *world) carry(p packet) {
-	l := w.link(p.from.host, p.to)
-	l.messages += len(p.messages)
-	if w.now < l.cutUntil {
-		return
+// transit is how long a packet takes from one machine to another.
+func (w *world) transit(from, to *host) time.Duration {
+	return w.around(w.latency) + from.delay(from.linkDelay) + to.delay(to.linkDelay)
+}
+
+// disturb returns what is left of a packet, and whether any message was lost, delayed or repeated.
+func (w *world) disturb(p packet) (left packet, disturbed bool) {
+	if !w.stormy && p.to.hearsOnly == 0 {
+		return p, false
 	}
-	p.messages = slices.DeleteFunc(p.messages, func(m raft.Message) bool { return p.from.losesSent(&m) || p.to.losesReceived(&m) })
-	if w.stormy {
-		p.messages = slices.DeleteFunc(p.messages, func(m raft.Message) bool {
-			if w.chance(w.repeatRate) {
-				w.sendLate(p, m)
-			}
-			if w.chance(w.lateRate) {
-				w.sendLate(p, m)
-				return true
-			}
-			return w.chance(w.lossRate)
-		})
-	}
-	at := w.now + w.around(w.latency) + p.from.delay(p.from.linkDelay) + p.to.delay(p.to.linkDelay)
-	if w.keepsOrder {
-		at = max(at, l.arrivalAt)
-	}
-	l.arrivalAt = at
-	w.after(at-w.now, func() { w.deliver(l, p) })
+	sent := len(p.messages)
+	p.messages = slices.DeleteFunc(p.messages, func(m raft.Message) bool {
+		if !w.stormy {
+			return m.Group != p.to.hearsOnly
+		}
+		if w.chance(w.repeatRate) {
+			disturbed = true
+			w.sendLate(p, m)
+		}
+		if w.chance(w.lateRate) {
+			w.sendLate(p, m)
+			return true
+		}
+		return w.chance(w.lossRate)
+	})
+	return p, disturbed || len(p.messages) < sent
 }
 
 func (w *world) sendLate(p packet, m raft.Message) {
@@ -93,7 +91,7 @@ func (w *world) longestDelay() time.Duration { return 6 * w.electionTimeout }
 func (w *world) sendAfter(delay time.Duration, p packet, m raft.Message) {
 	p.messages = []raft.Message{m}
 	w.lastLateAt = max(w.lastLateAt, w.now+delay)
-	w.after(delay, func() { w.deliver(w.link(p.from.host, p.to), p) })
+	w.after(delay, func() { w.deliver(p) })
 }
 
 // topic is what a question and its answer have in common.
@@ -126,8 +124,8 @@ func (p *process) maybeEcho(m *raft.Message) {
 }
 
 // deliver passes messages through the dialect of the two ends, as the transport does.
-func (w *world) deliver(l *link, p packet) {
-	to := p.to.running
+func (w *world) deliver(p packet) {
+	l, to := w.link(p.from.host, p.to), p.to.running
 	if to == nil || to.store.ClusterID() != p.from.store.ClusterID() {
 		return
 	}
@@ -188,8 +186,9 @@ func (w *world) isCut(from, to *host) bool {
 	return l != nil && w.now < l.cutUntil
 }
 
-// cut loses all that one host sends to another for a while.
+// cut holds up all that one host sends to another for a while.
 func (w *world) cut(from, to *host, d time.Duration) {
 	l := w.link(from, to)
 	l.cutUntil = max(l.cutUntil, w.now+d)
+	w.after(d, w.retransmit)
 }

@@ -48,11 +48,7 @@ func (w *world) maybeImpair() {
 	if !w.hasOrdeal || slices.ContainsFunc(w.hosts, func(h *host) bool { return h.flipped }) {
 		return
 	}
-	all := impairments
-	if w.Goodput {
-		all = slices.Concat(impairments, slowdowns)
-	}
-	if o := w.newOrdeal(pick(w, all...)); o != nil {
+	if o := w.newOrdeal(pick(w, impairments...)); o != nil {
 		o.judge(o.undergo(6*w.electionTimeout, w.electionTimeout/10))
 		o.end()
 		w.probeAll()
@@ -231,7 +227,6 @@ func (o *ordeal) end() {
 	for _, h := range o.hosts {
 		h.handicap, h.retired = handicap{}, false
 	}
-	o.keepsOrder = false
 	o.undrainAll()
 	o.calm()
 }

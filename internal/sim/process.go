@@ -34,9 +34,10 @@ type process struct {
 	exiting                bool // a planned restart is under way
 	ending                 bool // its status counts no more
 
-	peers       map[backend.HostID]*peer
-	connections []*connection
-	creating    int // calls of Create that are under way
+	peers    []*peer
+	peerByID map[backend.HostID]*peer
+	ticks    int // of the watchdog
+	creating int // calls of Create that are under way
 
 	messages   []raft.Message // for the next round
 	inbox      []func()
@@ -90,7 +91,7 @@ func (h *host) run(st *store.Store) {
 	p := &process{
 		host: h, release: h.release, store: st, found: maps.Clone(h.stored), lineage: h.lineage, boot: w.random.Uint64()>>1 + 1, opened: map[backend.GroupID]*machine{},
 		startedAt: w.now, setAt: w.now, speed: pick[time.Duration](w, 80, 100, 100, 125), roundAt: never,
-		votes: map[ballot]bool{}, stood: map[ballot]bool{}, flows: map[follower]flow{}, peers: map[backend.HostID]*peer{},
+		votes: map[ballot]bool{}, stood: map[ballot]bool{}, flows: map[follower]flow{}, peerByID: map[backend.HostID]*peer{},
 	}
 	if w.trueClocks {
 		p.speed = 100
@@ -108,6 +109,7 @@ func (h *host) run(st *store.Store) {
 	}
 	p.wake(0)
 	p.work()
+	p.watchPeers()
 	p.awaitGreeting()
 }
 
@@ -198,9 +200,6 @@ func (p *process) round() {
 	p.shard.Advance(clock)
 	p.emptyInbox()
 	wakeAt := p.shard.Flush()
-	if err := p.shard.CheckIdle(); err != nil {
-		w.fail("host %d: %v", p.id, err)
-	}
 	p.roundAt = never
 	p.wake((wakeAt-clock)*100/p.speed + 2) // rounded up
 	if len(p.inbox) > 0 {
@@ -212,7 +211,7 @@ func (p *process) round() {
 			p.checkMessage(&out.messages[i])
 			p.maybeEcho(&out.messages[i])
 		}
-		p.transmit(out.to, out.messages)
+		p.peer(out.to).send(out.messages)
 	}
 	p.outbox = p.outbox[:0]
 	if !p.flushing && p.shard.Usage().Writes > 0 {

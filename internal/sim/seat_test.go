@@ -21,10 +21,11 @@ func newServingGroup(w *world) *mix {
 // Yesterday's copies of three volumes are started within reach of the cluster, as in a restore drill. They take
 // the originals' connections over, and may answer the leader, but are stopped before they would campaign.
 func TestCopiesThatOnlyShakeHandsDoNotEndTheGroup(t *testing.T) {
-	for step := range 8 {
+	for step := range 16 {
 		// A leader that notices the loss of its connections steps down. Otherwise it goes on, and its Rejoins for the copies are committed.
-		drill, noticed := time.Duration(1+step/2)*50*ms, step%2 == 0
-		t.Run(fmt.Sprint(drill, "/noticed=", noticed), func(t *testing.T) {
+		// An original dials again as soon as its connections are closed, so the copy's are the only ones only if it is cut off.
+		drill, noticed, cutOff := time.Duration(1+step/4)*50*ms, step%2 == 0, step%4 < 2
+		t.Run(fmt.Sprint(drill, "/noticed=", noticed, "/cutOff=", cutOff), func(t *testing.T) {
 			script(t, func(w *world) {
 				m := newServingGroup(w)
 				originals := w.hosts[2:]
@@ -40,14 +41,15 @@ func TestCopiesThatOnlyShakeHandsDoNotEndTheGroup(t *testing.T) {
 					if noticed {
 						h.running.hangUpAll()
 					}
-					for _, c := range h.running.connections { // so that the copy's are the only ones
-						c.closed = true
+					if cutOff {
+						w.cut(h, w.host(1), drill)
+						w.cut(h, w.host(2), drill)
 					}
 				}
 				w.pass(drill)
 				for _, h := range originals {
 					met := w.link(w.host(1), h.double).messages > 0
-					m.expect(met || drill < 150*ms, "the leader has spoken to each copy")
+					m.expect(met || drill < 150*ms || !cutOff, "the leader has spoken to each copy")
 					h.dismissDouble()
 				}
 

@@ -1,8 +1,8 @@
 // Package sim is the deterministic simulator: a whole cluster on one goroutine,
 // with a clock, a network and disks that a seed decides.
 //
-// It runs the production protocol, replicas, store, flat backend and dialects,
-// and stands in only for their owner, the event loop, and for the transport. A
+// It runs the production protocol, replicas, store, flat backend, dialects and failure
+// detector, and stands in only for the event loop and the rest of the transport. A
 // run injects faults while clients and an operator work, then ends the faults and
 // demands that everything heals. An observer that sees every message, every sync
 // and every applied command checks the promises at each step.
@@ -33,9 +33,6 @@ type Options struct {
 	// Trace, unless nil, is told what happens. With Messages, that includes every message.
 	Trace    io.Writer
 	Messages bool
-	// Goodput lets ordeals also draw the slowdowns of goodput.go, which judge how many writes get done.
-	// The engine does not pass them yet: see docs/known-failures.md. It changes what a seed means.
-	Goodput bool
 }
 
 // Counts says how often each situation was reached.

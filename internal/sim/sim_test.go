@@ -69,6 +69,7 @@ var required = []string{
 
 	"empty host joins the cluster", "empty host joins a stranger", "stranger is refused", "connections reset",
 	"connection is replaced by one from another machine", "answer outlives a restart or a term",
+	"segment arrives after a cut", "silent connection is closed", "peer is suspected", "path is failing", "loss is reported", "goodput is judged",
 	"most hosts are without their volumes", "disk beneath a volume is seated", "store that was replaced gets a new seat",
 	"empty folder runs on another machine", "imported copy runs on another machine", "byte copy runs on another machine", "second machine is seated",
 	"byte copy starts after a vouching", "second vouching is needed",

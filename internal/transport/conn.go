@@ -136,7 +136,7 @@ func (c *conn) tryWriteFrames(p *peer, frames []byte) bool {
 		c.close(err)
 		return false
 	}
-	p.spoke.Store(true)
+	p.lanes[c.lane].spoke.Store(true)
 	p.bytesSent.Add(uint64(len(frames)))
 	return true
 }

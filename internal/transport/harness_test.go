@@ -79,7 +79,7 @@ func blocking(lanes ...laneID) (setting, func()) {
 	return func(o *Options, _ *limits) {
 		deliver := o.Deliver
 		o.Deliver = func(msgs []raft.Message) {
-			if slices.Contains(lanes, laneOf(&msgs[0])) {
+			if slices.Contains(lanes, laneOf(&msgs[0], false)) {
 				<-gate
 			}
 			deliver(msgs)

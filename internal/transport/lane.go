@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"iter"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -22,7 +24,23 @@ const (
 
 func (id laneID) String() string { return [...]string{"control", "data", "bulk"}[id] }
 
-func laneOf(m *raft.Message) laneID {
+// OnDataLane reports whether a message that is sent by itself takes the data lane.
+func OnDataLane(m *raft.Message) bool { return laneOf(m, false) == dataLane }
+
+// Lanes yields the number of the lane that each message of one Send takes. It is for the simulator.
+func Lanes(msgs []raft.Message, dataIsIdle bool) iter.Seq2[int, *raft.Message] {
+	return func(yield func(int, *raft.Message) bool) {
+		together := dataIsIdle && smallWithData(msgs)
+		for i := range msgs {
+			if !yield(int(laneOf(&msgs[i], together)), &msgs[i]) {
+				return
+			}
+		}
+	}
+}
+
+// laneOf lets heartbeats and short answers share the packets of a few entries, but never wait behind many.
+func laneOf(m *raft.Message, together bool) laneID {
 	switch m.Type {
 	case raft.MsgPreVote:
 		// A rehearsal's answer comes back on the control lane, so it shows that both lanes are open.
@@ -30,8 +48,18 @@ func laneOf(m *raft.Message) laneID {
 			return dataLane
 		}
 		return controlLane
-	case raft.MsgAppend, raft.MsgAppendReply, raft.MsgForward, raft.MsgForwardReply, raft.MsgChange:
+	case raft.MsgHeartbeat, raft.MsgHeartbeatReply, raft.MsgAppendReply, raft.MsgForwardReply:
+		if together || len(m.Data) > smallBytes {
+			return dataLane
+		}
+		return controlLane
+	case raft.MsgAppend, raft.MsgForward, raft.MsgChange:
 		return dataLane
+	case raft.MsgSilence:
+		if m.Index == 0 {
+			return dataLane
+		}
+		return controlLane
 	case raft.MsgChunk:
 		return bulkLane
 	default:
@@ -39,15 +67,17 @@ func laneOf(m *raft.Message) laneID {
 	}
 }
 
+// smallBytes is what does not hold up the messages behind it.
+const smallBytes = 8 << 10
+
 // smallWithData reports whether some messages need the data lane, and are few enough for heartbeats to share their packets.
 func smallWithData(msgs []raft.Message) (data bool) {
-	const maxBytes = 8 << 10
 	bytes := 0
 	for i := range msgs {
-		if bytes += wire.Size(&msgs[i]); bytes > maxBytes {
+		if bytes += wire.Size(&msgs[i]); bytes > smallBytes {
 			return false
 		}
-		data = data || laneOf(&msgs[i]) == dataLane
+		data = data || OnDataLane(&msgs[i])
 	}
 	return data
 }
@@ -66,6 +96,15 @@ type lane struct {
 	// dialled at once; each end then sends on the one that it had first.
 	conns   [2]*conn
 	current *conn
+
+	// For the detector: bytes have been read, some of them of a message; bytes have
+	// been written; and a shard's message has been queued. These need no lock.
+	heard, heardMessage, spoke, used atomic.Bool
+	// lost means that messages may have been lost since [Options.Lost] was last called.
+	lost bool
+
+	// crowdedUntil is a tick well after it was last given much at once. The kernel may hold megabytes of a lane that looks idle.
+	crowdedUntil int64
 
 	dialling bool
 	failures int
@@ -102,6 +141,9 @@ func (b *batch) recycle() {
 
 // enqueue reports whether there was room for m, and any hope of sending it.
 func (l *lane) enqueue(m *raft.Message) bool {
+	if m.Type != raft.MsgSilence && !l.used.Load() {
+		l.used.Store(true)
+	}
 	if l.closed || (l.current == nil && !l.startDialling()) {
 		return false
 	}
@@ -116,7 +158,9 @@ func (l *lane) enqueue(m *raft.Message) bool {
 	if l.queue.bytes >= l.t.limits.queueBytes[l.id] {
 		return false
 	}
-	l.queue.add(m, size)
+	if l.queue.add(m, size); l.queue.bytes > pieceBytes {
+		l.crowdedUntil = l.t.ticks.Load() + l.t.limits.crowdedTicks
+	}
 	return true
 }
 
@@ -127,7 +171,7 @@ func (l *lane) discardQueue() {
 	if l.queue != nil {
 		l.dropped.Add(uint64(len(l.queue.msgs)))
 		l.queue.recycle()
-		l.queue = nil
+		l.queue, l.lost = nil, true
 	}
 }
 
@@ -217,6 +261,7 @@ func (l *lane) adopt(c *conn) {
 
 // disown forgets a closed connection. What is still queued takes the next one.
 func (l *lane) disown(c *conn) {
+	l.lost = true
 	if l.conns[c.origin] == c {
 		l.conns[c.origin] = nil
 	}

@@ -10,6 +10,7 @@ type limits struct {
 	keepaliveTicks int64 // say something at least this often
 	silenceTicks   int64 // a peer that says nothing for this long is cut off
 	frameTicks     int64 // so is one that takes this long over a single frame
+	crowdedTicks   int64 // a lane that was given much at once may still be sending it for this long
 	idleTicks      int64 // a connection that carries no messages for this long is closed
 
 	dialTimeout   time.Duration // for connecting, and again for the dialler's handshake
@@ -28,7 +29,7 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	tick: 250 * time.Millisecond, keepaliveTicks: 2, silenceTicks: 8, frameTicks: 240, idleTicks: 1200,
+	tick: 250 * time.Millisecond, keepaliveTicks: 2, silenceTicks: 8, frameTicks: 240, crowdedTicks: 40, idleTicks: 1200,
 	dialTimeout: 2 * time.Second, acceptTimeout: 5 * time.Second,
 	minBackoff: 10 * time.Millisecond, maxBackoff: 250 * time.Millisecond,
 	handshakes: 512, peers: 4096,

@@ -22,9 +22,9 @@ type peer struct {
 
 	bytesSent, bytesReceived atomic.Uint64
 	sent, received, dropped  atomic.Uint64
-	// spoke and heard mean that bytes have passed since the last beat.
-	spoke, heard atomic.Bool
-	rhythm       rhythm
+	// reported is from the last MsgSilence. detector belongs to the goroutine that beats.
+	reported atomic.Int64
+	detector Detector
 
 	// mu guards the rest, lanes included. It is never held over I/O or a callback.
 	// Goroutines are started only under it and while closed is false, or by one that
@@ -36,16 +36,18 @@ type peer struct {
 	failedAddress string // the one at which a dial last failed
 	release       string
 	dialect       uint16
-	readers       int   // connections that may still deliver
-	activeAt      int64 // the tick by which any of them had last carried a message
-	wantedAt      int64 // the tick after the last KeepConnected, or 0
+	readers       int    // connections that may still deliver
+	activeAt      int64  // the tick by which any of them had last carried a message
+	wantedAt      int64  // the tick after the last KeepConnected, or 0
+	boot          uint64 // of the process that last connected
+	restarted     bool   // since the last beat
 	closed        bool
 }
 
 func newPeer(t *Transport, host backend.HostID) *peer {
 	p := &peer{t: t, host: host}
 	for id := range p.lanes {
-		p.lanes[id] = lane{peer: p, id: laneID(id)}
+		p.lanes[id].peer, p.lanes[id].id = p, laneID(id)
 	}
 	return p
 }
@@ -58,20 +60,18 @@ func (p *peer) send(msgs []raft.Message) {
 		dropped uint64
 	)
 	p.mu.Lock()
-	// Heartbeats share the packets of a few entries, unless they would have to wait behind others.
-	together := p.lanes[dataLane].idle() && smallWithData(msgs)
+	data := &p.lanes[dataLane]
+	together := data.idle() && p.t.ticks.Load() >= data.crowdedUntil && smallWithData(msgs)
 	for i := range msgs {
 		if msgs[i].Type == raft.MsgPreVote {
 			p.connect() // if this host is elected, it will need both lanes at once
 		}
-		id := laneOf(&msgs[i])
-		if t := msgs[i].Type; together && (t == raft.MsgHeartbeat || t == raft.MsgHeartbeatReply) {
-			id = dataLane
-		}
+		id := laneOf(&msgs[i], together)
 		if p.lanes[id].enqueue(&msgs[i]) {
 			touched[id] = true
 		} else {
 			dropped++
+			p.lanes[id].lost = true
 		}
 	}
 	for id := range p.lanes {
@@ -133,6 +133,10 @@ func (p *peer) attachLocked(c *conn) {
 		c.close(errShut)
 		return
 	}
+	if p.boot != c.hello.Boot { // a machine that has lost power has closed none of its connections
+		p.boot, p.restarted = c.hello.Boot, true
+		p.closeAll(errReplaced)
+	}
 	p.advertised, p.release, p.dialect = c.hello.Advertise, c.hello.Release, c.dialect
 	p.forgetFailures()
 	p.readers++
@@ -169,11 +173,21 @@ func (p *peer) shut() {
 	p.closed = true
 	for id := range p.lanes {
 		p.lanes[id].discardQueue()
-		for _, c := range p.lanes[id].conns {
+	}
+	p.closeAll(errShut)
+}
+
+// closeAll needs the lock.
+func (p *peer) closeAll(cause error) {
+	for id := range p.lanes {
+		l := &p.lanes[id]
+		for _, c := range l.conns {
 			if c != nil {
-				c.close(errShut)
+				c.close(cause)
+				l.lost = true
 			}
 		}
+		l.conns, l.current = [2]*conn{}, nil
 	}
 }
 

@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/tls"
 	"math"
+	"slices"
 
 	"github.com/afloat-raft/afloat/certs"
 	"github.com/afloat-raft/afloat/internal/raft"
@@ -34,6 +35,7 @@ func (c *conn) read(p *peer) error {
 	if secured, ok := c.stream.(*tls.Conn); ok {
 		defer certs.Watch(p.t.opts.TLS, secured.ConnectionState(), c.close)()
 	}
+	c.socket.heardMore = &p.lanes[c.lane].heardMessage
 	r := reader{conn: c, from: p, buf: make([]byte, 0, quietReadBytes)}
 	for {
 		now := p.t.ticks.Load()
@@ -41,9 +43,10 @@ func (c *conn) read(p *peer) error {
 		if c.frameSince.Load() == notWaiting {
 			c.frameSince.Store(now)
 		}
+		c.socket.reads = 0
 		n, readErr := c.stream.Read(r.buf[len(r.buf):cap(r.buf)])
 		c.waitingSince.Store(notWaiting)
-		p.heard.Store(true)
+		p.lanes[c.lane].heard.Store(true)
 		p.bytesReceived.Add(uint64(n))
 
 		arrived := r.buf[:len(r.buf)+n]
@@ -55,7 +58,9 @@ func (c *conn) read(p *peer) error {
 			return readErr
 		}
 		r.keep(rest, len(arrived))
-		c.inFrame.Store(len(rest) > 0)
+		if c.inFrame.Store(len(rest) > 0); len(rest) > 0 {
+			p.lanes[c.lane].heardMessage.Store(true)
+		}
 	}
 }
 
@@ -75,15 +80,29 @@ func (r *reader) deliver(src []byte) (rest []byte, err error) {
 		for i := range msgs {
 			msgs[i].From, msgs[i].To = r.from.host, t.opts.Host
 		}
+		r.from.lanes[r.lane].heardMessage.Store(true)
 		r.activeAt.Store(t.ticks.Load())
 		r.from.received.Add(uint64(len(msgs)))
-		t.opts.Deliver(msgs)
+		if msgs = r.takeReports(msgs); len(msgs) > 0 {
+			t.opts.Deliver(msgs)
+		}
 		clear(msgs) // or they would keep their payloads alive
 	}
 	if r.isClosed() {
 		return nil, r.cause
 	}
 	return src, nil
+}
+
+// takeReports removes the messages that are for the detector.
+func (r *reader) takeReports(msgs []raft.Message) []raft.Message {
+	for i := len(msgs) - 1; i >= 0; i-- {
+		if msgs[i].Type == raft.MsgSilence {
+			r.from.reported.Store(max(r.from.reported.Load(), int64(min(msgs[i].Index, math.MaxInt64))))
+			msgs = slices.Delete(msgs, i, i+1)
+		}
+	}
+	return msgs
 }
 
 // keep moves the start of the next frame to the front of a buffer of a fitting size.

@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/afloat-raft/afloat/rawtcp"
 )
@@ -18,6 +20,16 @@ type socket struct {
 	deferred bool
 	flushing bool
 	backlog  *[]byte
+	// heardMore, unless nil, is set whenever the reader asks for more before it has been given anything, as TLS does within a record.
+	heardMore *atomic.Bool
+	reads     int
+}
+
+func (s *socket) Read(b []byte) (int, error) {
+	if s.reads++; s.reads > 1 && s.heardMore != nil {
+		s.heardMore.Store(true)
+	}
+	return s.Conn.Read(b)
 }
 
 // deferWrites ends the handshake's ordinary, blocking writes.
@@ -48,6 +60,10 @@ func (s *socket) backlogged() bool {
 	return s.backlog != nil
 }
 
+// pieceBytes bounds a write that may block. A connection that limits its rate may send
+// nothing of a write until it has paid for all, and the peer would take that for silence.
+const pieceBytes = 64 << 10
+
 // flush blocks until the backlog is written.
 func (s *socket) flush() (err error) {
 	for err == nil {
@@ -58,7 +74,11 @@ func (s *socket) flush() (err error) {
 		if backlog == nil {
 			break
 		}
-		_, err = s.Conn.Write(*backlog)
+		for piece := range slices.Chunk(*backlog, pieceBytes) {
+			if _, err = s.Conn.Write(piece); err != nil {
+				break
+			}
+		}
 		recycleBuffer(backlog)
 	}
 	return err

@@ -7,7 +7,7 @@
 //
 // It assumes that its caller repeats whatever matters, and so it may drop any
 // message. It guarantees that Send never blocks, that every queue is bounded, that
-// a lane keeps its order while a connection lasts (heartbeats may take either of two),
+// a lane keeps its order while a connection lasts (heartbeats and short answers may take either of two),
 // that a message is delivered
 // only from the host that it names, and that no peer is sent what it has said, on
 // that very connection, that it cannot read.
@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -69,7 +70,11 @@ type Options struct {
 	// Down hints that a peer's process is gone. Either it closed or refused our connections, and the hint
 	// follows the delivery of all that was read from them; or it has broken its rhythm. It may be repeated.
 	Down func(host backend.HostID)
-	// ElectionTimeout is the silence after which such a hint would come too late. If it is 0, no rhythm is kept.
+	// Failing says that the path to a peer carries entries badly or not at all. It is repeated while that lasts.
+	Failing func(host backend.HostID)
+	// Lost says that messages on the control or the data lane may have been lost, in either direction, and that both are open again.
+	Lost func(host backend.HostID)
+	// ElectionTimeout sets the pace of the failure detector. If it is 0 there is none, and neither Failing nor Lost is called.
 	ElectionTimeout time.Duration
 
 	Logger *slog.Logger
@@ -102,7 +107,7 @@ func start(opts Options, limits limits) (*Transport, error) {
 		opts: opts, limits: limits, peers: map[backend.HostID]*peer{},
 		log: newThrottledLog(cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))),
 		hello: wire.Hello{
-			Cluster: opts.Cluster, From: opts.Host, Release: opts.Release, Advertise: opts.Advertise,
+			Cluster: opts.Cluster, From: opts.Host, Boot: rand.Uint64(), Release: opts.Release, Advertise: opts.Advertise,
 			Protocol: opts.Protocol, AppLevels: maps.Clone(opts.AppLevels),
 		},
 	}
@@ -115,14 +120,16 @@ func start(opts Options, limits limits) (*Transport, error) {
 	if opts.Dial == nil {
 		t.opts.Dial = dialTCP
 	}
-	if opts.Down == nil {
-		t.opts.Down = func(backend.HostID) {}
+	for _, tell := range []*func(backend.HostID){&t.opts.Down, &t.opts.Failing, &t.opts.Lost} {
+		if *tell == nil {
+			*tell = func(backend.HostID) {}
+		}
 	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.running.Go(t.accept)
 	t.running.Go(t.watch)
 	if opts.ElectionTimeout > 0 {
-		t.running.Go(t.keepRhythm)
+		t.running.Go(t.detect)
 	}
 	return t, nil
 }

@@ -36,7 +36,7 @@ func TestEachLaneKeepsEachSendersOrderFromTheFirstMessage(t *testing.T) {
 			for _, h := range []*host{a, b} {
 				var next [senders][laneCount]uint64
 				for _, m := range h.await(t, senders*rounds*len(laneTypes)) {
-					want := &next[m.Group][laneOf(&m)]
+					want := &next[m.Group][laneOf(&m, false)]
 					if m.Token != *want || m.To != h.opts.Host || m.From != 3-m.To {
 						t.Fatalf("got %v %d from %d to %d, want number %d", m.Type, m.Token, m.From, m.To, *want)
 					}
@@ -88,7 +88,7 @@ func TestWhatTheSocketCannotTakeAtOnceFollowsInOrder(t *testing.T) {
 
 func TestAStuckLaneDropsItsOwnMessagesAndHoldsUpNoOther(t *testing.T) {
 	for stuck, free := range map[raft.Type][]raft.Type{raft.MsgChunk: {raft.MsgAppend, raft.MsgVote}, raft.MsgAppend: {raft.MsgHeartbeat}} {
-		block, release := blocking(laneOf(&raft.Message{Type: stuck}))
+		block, release := blocking(laneOf(&raft.Message{Type: stuck}, false))
 		defer release()
 		a, b := pair(t, plain, block)
 		big := wiretest.Chunk(false)

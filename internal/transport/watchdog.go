@@ -12,8 +12,8 @@ import (
 // and one that hears nothing closes the connection; the next message dials a new one.
 // An end whose Deliver is blocked still talks, so back-pressure is not taken for death.
 //
-// A connection that carries no messages says nothing either, except for the rhythm that hosts with few
-// peers keep (rhythm.go). The end that sends on it again waits anew for an answer from then on.
+// A connection that carries no messages says nothing either, except as the failure detector
+// asks (detector.go). The end that sends on it again waits anew for an answer from then on.
 
 var (
 	errSilent = errors.New("the peer has gone silent")

@@ -47,6 +47,8 @@ type Hello struct {
 	// Founding says that an operator is founding the sender's cluster at this moment, on the
 	// hosts that it knows. One that joins it therefore takes its store as accepted.
 	Founding bool
+	// Boot is drawn at random by each process, so that a peer can tell its connections from those of an earlier one.
+	Boot uint64
 }
 
 // The flags of a Hello.
@@ -86,7 +88,7 @@ func AppendHello(b []byte, h *Hello) []byte {
 	if h.Idle {
 		flags |= flagIdle
 	}
-	b = field.AppendUint(field.AppendUint(b, h.ClusterID), flags)
+	b = field.AppendUint(field.AppendUint(field.AppendUint(b, h.ClusterID), flags), h.Boot)
 	SealFrame(b[start:])
 	return b
 }
@@ -137,6 +139,7 @@ func decodeHello(body []byte) (*Hello, error) {
 	h.ClusterID = r.Uint()
 	flags := r.Uint()
 	h.Founding, h.Idle = flags&flagFounding != 0, flags&flagIdle != 0
+	h.Boot = r.Uint()
 	if err := r.Err(); err != nil {
 		return nil, fmt.Errorf("%w: handshake: %w", ErrDamaged, err)
 	}

@@ -15,18 +15,18 @@ import (
 var sampleHello = Hello{
 	Cluster: "pay", From: 300, To: 2, Lane: 1, Release: "v2", Advertise: "h:1",
 	Dialects: []uint16{1, 2}, Protocol: 2, AppLevels: map[string]uint16{"kv": 3, "dir": 1}, Refusal: "no",
-	ClusterID: 9, Founding: true,
+	ClusterID: 9, Founding: true, Boot: 5,
 }
 
 func TestHandshakeAndKeepaliveBytesAreFrozen(t *testing.T) {
-	const want = "41464c4f41540d0a" + "3a14f707" + "22000000" + // magic, checksum, length
+	const want = "41464c4f41540d0a" + "aed0741c" + "23000000" + // magic, checksum, length
 		"03706179" + "ac02" + "02" + "01" + "027632" + "03683a31" + // cluster, from, to, lane, release, address
 		"020102" + "02" + "02" + "0364697201" + "026b7603" + "026e6f" + // dialects, protocol, levels, refusal
-		"09" + "01" // cluster id, flags
+		"09" + "01" + "05" // cluster id, flags, boot
 	if got := hex.EncodeToString(AppendHello(nil, &sampleHello)); got != want {
 		t.Errorf("handshake:\n got %s\nwant %s", got, want)
 	}
-	if got := AppendHello(nil, &Hello{Idle: true}); got[len(got)-1] != 2 {
+	if got := AppendHello(nil, &Hello{Idle: true}); got[len(got)-2] != 2 {
 		t.Errorf("the handshake of an idle host: got %x", got)
 	}
 	if got := hex.EncodeToString(AppendKeepalive(nil)); got != "c74b674800000000" {

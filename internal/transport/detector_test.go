@@ -15,19 +15,19 @@ func silenceToSuspect(t *testing.T, before, pause, after, ownLateness int) int {
 	var r rhythm
 	steady := func(beats int) {
 		for i := range beats {
-			if r.beat((beats-i)%speakingBeats == 1, 0) {
+			if r.beat((beats-i)%speakingBeats == 1, 0, speakingBeats) {
 				t.Fatal("a steady peer was suspected")
 			}
 		}
 	}
 	steady(before)
 	for range pause {
-		r.beat(false, 0)
+		r.beat(false, 0, speakingBeats)
 	}
-	r.beat(true, ownLateness)
+	r.beat(true, ownLateness, speakingBeats)
 	steady(after)
 	for silence := 1; silence < 10*beatsPerTimeout; silence++ {
-		if r.beat(false, 0) {
+		if r.beat(false, 0, speakingBeats) {
 			return silence
 		}
 	}

@@ -1,0 +1,108 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// detect runs each peer's Detector.
+func (t *Transport) detect() {
+	pace := Pace{ElectionTimeout: t.opts.ElectionTimeout}
+	timer := time.NewTimer(pace.Beat())
+	defer timer.Stop()
+	var peers []*peer
+	for last := time.Now(); ; {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-timer.C:
+		}
+		ownLateness, wanted := int(time.Since(last)/pace.Beat())-1, 0
+		peers = t.allPeers(peers[:0])
+		for _, p := range peers {
+			signs := p.signs()
+			if signs.OwnLateness = ownLateness; signs.Wanted {
+				wanted++
+			}
+			p.obey(p.detector.Beat(pace, signs))
+			if p.takeLoss() {
+				t.opts.Lost(p.host)
+			}
+		}
+		pace.Peers, last = wanted, time.Now()
+		timer.Reset(pace.Beat())
+	}
+}
+
+// signs collects what has passed since the last call.
+func (p *peer) signs() Signs {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := Signs{
+		Connected: p.lanes[controlLane].current != nil, Wanted: p.isWanted(p.t.ticks.Load()),
+		Reported: time.Duration(p.reported.Swap(0)),
+	}
+	if p.restarted {
+		p.detector, p.restarted = Detector{}, false
+	}
+	for id := range p.lanes {
+		l := &p.lanes[id]
+		heard, heardMessage, spoke := l.heard.Swap(false), l.heardMessage.Swap(false), l.spoke.Swap(false)
+		for _, c := range l.conns {
+			heardMessage = heardMessage || c != nil && c.waitingSince.Load() == notWaiting
+		}
+		if s.Heard, s.Spoke = s.Heard || heard || heardMessage, s.Spoke || spoke; l.id == dataLane {
+			s.HeardData, s.UsedData = heardMessage, l.used.Swap(false)
+		}
+	}
+	return s
+}
+
+func (p *peer) obey(v Verdict) {
+	if v.Speak {
+		p.lanes[controlLane].speak()
+	}
+	if v.SpeakData {
+		p.send([]raft.Message{{Type: raft.MsgSilence}})
+	}
+	if v.Report != 0 {
+		p.send([]raft.Message{{Type: raft.MsgSilence, Index: uint64(v.Report)}})
+	}
+	if v.Suspect {
+		p.t.opts.Down(p.host)
+	}
+	if v.Failing {
+		p.t.opts.Failing(p.host)
+	}
+}
+
+// speak sends a keepalive, unless the lane has something else to write. It is called without the lock.
+func (l *lane) speak() {
+	l.mu.Lock()
+	c, idle := l.current, l.idle()
+	if idle {
+		c.writing = true
+	} else if c == nil && !l.closed {
+		l.startDialling()
+	}
+	l.mu.Unlock()
+	if idle {
+		c.tryWriteFrames(l.peer, keepalive)
+		l.spoke.Store(false)
+		l.endWrite(c)
+	}
+}
+
+// takeLoss reports whether forwarded writes or their answers may have been lost, once both their lanes can take them again.
+func (p *peer) takeLoss() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	control, data := &p.lanes[controlLane], &p.lanes[dataLane]
+	crowded := data.queue != nil && data.queue.bytes >= p.t.limits.queueBytes[dataLane]/2
+	if !control.lost && !data.lost || control.current == nil || data.current == nil || crowded {
+		return false
+	}
+	control.lost, data.lost = false, false
+	return true
+}

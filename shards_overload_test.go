@@ -1,0 +1,57 @@
+//go:build known_failures
+
+package afloat_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/afloattest"
+)
+
+// All shards of a host share its links, which carry about 900 KiB a second. Eight groups with one leader are offered three times that.
+func TestOverloadOfSeveralShardsFinishesWhatItAdmits(t *testing.T) {
+	for _, shards := range []int{1, 4} {
+		for _, size := range []int{200 << 10, 900 << 10} {
+			t.Run(fmt.Sprintf("%d shards, %d bytes", shards, size), func(t *testing.T) {
+				t.Parallel()
+				const groups = 8
+				build := limitedBy("network")
+				configure := build.Configure
+				build.Configure = func(c *afloat.Config) { configure(c); c.Shards = shards }
+				c := afloattest.Start(t, 3, build)
+				for id := range afloat.GroupID(groups) {
+					c.Create(id+1, "tally")
+				}
+				var good, busy, other atomic.Int64
+				writes, command := 20*(2700<<10)/size, bytes.Repeat([]byte{'x'}, size)
+				for i := range writes {
+					time.Sleep(20 * time.Second / time.Duration(writes))
+					c.Host(afloat.HostID(i%3+1)).Group(afloat.GroupID(i%groups+1)).Submit(afloat.Request{Command: command}, func(_ afloat.Result, err error) {
+						switch {
+						case err == nil:
+							good.Add(1)
+						case errors.Is(err, afloat.ErrBusy) && !errors.Is(err, afloat.ErrUnknown):
+							busy.Add(1)
+						default:
+							other.Add(1)
+						}
+					})
+				}
+				c.Eventually("every write is answered", func() bool { return good.Load()+busy.Load()+other.Load() == int64(writes) })
+				elections := uint64(0)
+				for id := range afloat.GroupID(groups) {
+					elections += statusOf(t, c.Leader(id+1)).Term - 1
+				}
+				if t.Logf("%d writes were done, %d refused and %d neither, with %d elections", good.Load(), busy.Load(), other.Load(), elections); other.Load() > 0 || elections > 0 {
+					t.Fail()
+				}
+			})
+		}
+	}
+}
