@@ -75,3 +75,123 @@ func TestAPeerWhoseLinkDiesInSilenceIsSuspected(t *testing.T) {
 	network.deadUpTo.Store(network.dials.Load())
 	await("a suspects b", func() bool { return len(a.hints()) > hints })
 }
+
+// ends are the detectors at both ends of a path, which delivers by the next beat. The election timeout is a second.
+type ends struct {
+	pace      Pace
+	now       time.Duration
+	detectors [2]Detector
+	next      [2]Signs
+	// sends says which end has entries for the other. Nothing on the data lane reaches an end that is starved, and nothing at all one that is deaf.
+	sends, starved, deaf [2]bool
+	// These count the verdicts of each end.
+	failing, suspected, keepalives [2]int
+}
+
+func newEnds() *ends { return &ends{pace: Pace{ElectionTimeout: time.Second, Peers: 2}} }
+
+func (e *ends) pass(d time.Duration) {
+	count := func(n *int, verdict bool) {
+		if verdict {
+			*n++
+		}
+	}
+	for until := e.now + d; e.now < until; e.now += e.pace.Beat() {
+		signs := e.next
+		e.next = [2]Signs{}
+		for i, s := range signs {
+			s.Connected, s.Wanted, s.UsedData = true, true, e.sends[i]
+			v := e.detectors[i].Beat(e.pace, s)
+			count(&e.failing[i], v.Failing)
+			count(&e.suspected[i], v.Suspect)
+			count(&e.keepalives[i], v.SpeakData)
+			if other := 1 - i; !e.deaf[other] {
+				data := (v.SpeakData || e.sends[i]) && !e.starved[other]
+				e.next[other] = Signs{Heard: data || v.Speak || v.Report != 0, HeardData: data, Reported: v.Report}
+			}
+		}
+	}
+}
+
+const tenth = time.Second / 10
+
+// The ends stop listening at different times, which depend on when the last report was sent.
+func TestASoundPathShowsNoSilenceWhileItsUseBeginsAndEnds(t *testing.T) {
+	for use := tenth; use < 25*tenth; use += tenth {
+		e := newEnds()
+		for tenths := range time.Duration(80) {
+			e.sends[0] = tenths*tenth < use
+			if e.pass(tenth); e.detectors[0].sum+e.detectors[1].sum > 2*time.Nanosecond {
+				t.Fatalf("%v after a use of %v began, the detectors are %+v", e.now, use, e.detectors)
+			}
+		}
+		before := e.keepalives
+		if e.pass(10 * tenth); e.keepalives != before {
+			t.Fatalf("long after a use of %v, they still talk on the data lane", use)
+		}
+	}
+}
+
+func TestALastingSilenceInEitherDirectionIsFailingAtBothEndsAgainAndAgain(t *testing.T) {
+	for starved := range 2 {
+		e := newEnds()
+		e.sends[0], e.starved[starved] = true, true
+		if e.pass(7 * tenth); e.failing != [2]int{} {
+			t.Fatalf("end %d is starved, and the verdicts come too early: %v", starved, e.failing)
+		}
+		if e.pass(2 * tenth); e.failing != [2]int{1, 1} {
+			t.Fatalf("end %d is starved, and within an election timeout the verdicts are %v", starved, e.failing)
+		}
+		// Each verdict has every group looked at.
+		if e.pass(20 * tenth); min(e.failing[0], e.failing[1]) < 5 || max(e.failing[0], e.failing[1]) > 25 {
+			t.Fatalf("end %d is starved, and after three election timeouts the verdicts are %v", starved, e.failing)
+		}
+	}
+}
+
+func TestSilencesAddUpUnlessTheyAreShortOrRare(t *testing.T) {
+	for name, c := range map[string]struct {
+		silent, open time.Duration
+		fails        bool
+	}{
+		"flapping":        {4 * tenth, tenth / 2, true},
+		"flapping faster": {3 * tenth, tenth / 2, true},
+		"short":           {tenth * 3 / 2, tenth / 5, false},
+		"rare":            {6 * tenth, 20 * tenth, false},
+	} {
+		e := newEnds()
+		e.sends[0] = true
+		for range 20 {
+			e.starved[1] = true
+			e.pass(c.silent)
+			e.starved[1] = false
+			e.pass(c.open)
+		}
+		if (e.failing[1] > 0) != c.fails {
+			t.Errorf("%s: there were %d verdicts", name, e.failing[1])
+		}
+	}
+}
+
+// End 0 has stopped listening, so it misses nothing itself, and it gets no report.
+func TestAnEndThatHasGoneDeafDoesNotHideThatByTalkingOn(t *testing.T) {
+	e := newEnds()
+	e.sends[0] = true
+	e.pass(tenth)
+	e.sends[0] = false
+	e.pass(21 * tenth)
+	e.deaf[0], e.sends[1] = true, true
+	if e.pass(10 * tenth); e.failing[1] == 0 {
+		t.Fatal("the other end has found nothing within an election timeout")
+	}
+}
+
+func TestAHostWithTooManyPeersForARhythmStillSuspectsOneThatSendsItEntries(t *testing.T) {
+	e := newEnds()
+	e.pace.Peers, e.sends[0] = 10*maxRhythmPeers, true
+	e.pass(100 * tenth)
+	e.deaf[1], e.suspected = true, [2]int{}
+	if e.pass(3 * tenth); e.suspected[1] != 1 {
+		t.Fatalf("after 300 ms, the suspicions are %v", e.suspected)
+	}
+}
