@@ -1,9 +1,11 @@
 package afloat_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/afloattest"
 )
 
 // Both groups are on one shard, whose loop is held up while large writes to group 1 arrive.
@@ -21,4 +23,21 @@ func TestLargeWritesThatFillTheInboxGetNoSmallWriteOfAnotherGroupRefused(t *test
 	host.Group(2).Submit(afloat.Request{}, func(_ afloat.Result, err error) { small <- err })
 	close(release)
 	check(t, <-small)
+}
+
+// BenchmarkRefusal is what a write costs that is refused, because its group's state machine hangs and its memory is full.
+func BenchmarkRefusal(b *testing.B) {
+	for _, bytes := range []int{100, 64 << 10} {
+		b.Run(fmt.Sprint(bytes), func(b *testing.B) {
+			release := make(chan struct{})
+			defer close(release)
+			c := afloattest.Start(b, 1, waiters(func(afloat.HostID, afloat.GroupID) { <-release }, func(c *afloat.Config) { c.MaxPendingBytes = 1 << 20 }))
+			c.Create(1, "tally")
+			group, request := c.Host(1).Group(1), afloat.Request{Command: make([]byte, bytes)}
+			b.ReportAllocs()
+			for b.Loop() {
+				group.Submit(request, func(afloat.Result, error) {})
+			}
+		})
+	}
 }

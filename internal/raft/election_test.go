@@ -1,6 +1,8 @@
 package raft
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -226,4 +228,86 @@ func TestAVoterStandsBackAgainOnceItHasHeardItsLeaderAgain(t *testing.T) {
 		w.pass(time.Second)
 		w.expect(voter.leader == 1 && voter.term == 1, "it was a false alarm")
 	}
+}
+
+// passWithLatency is pass for some hosts only, between which each message takes 5 ms. So their campaigns can cross.
+func (w *world) passWithLatency(d time.Duration, hosts ...id) {
+	w.hold = func(*Message) bool { return true }
+	for range d / (5 * time.Millisecond) {
+		due := slices.DeleteFunc(w.held, func(m Message) bool { return !slices.Contains(hosts, m.From) || !slices.Contains(hosts, m.To) })
+		w.held = nil
+		w.deliver(due...)
+		w.pass(5 * time.Millisecond)
+	}
+}
+
+// All three are needed. The last to suspect the leader has two requests before it, and grants both.
+func TestVotersThatSuspectTheLeaderAtDifferentTimesDoNotSplitTheVote(t *testing.T) {
+	for _, order := range [][]id{{3, 4, 5}, {3, 5, 4}, {4, 3, 5}, {4, 5, 3}, {5, 3, 4}, {5, 4, 3}} {
+		for gap := 50 * time.Millisecond; gap < 400*time.Millisecond; gap += 5 * time.Millisecond {
+			w := newWorld(t, 5)
+			w.elect(1)
+			for _, host := range order {
+				w.at(host).PeerDown(1)
+				w.passWithLatency(gap, order...)
+			}
+			w.passWithLatency(300*time.Millisecond, order...)
+			stood := uint64(0)
+			for _, host := range order {
+				stood += w.at(host).host.Elections[CauseLeaderDown]
+			}
+			w.expect(stood == 1 && w.at(order[0]).leader > 2, fmt.Sprintf("one stands, and wins, if the hosts %v suspect it %v apart", order, gap))
+		}
+	}
+}
+
+func TestAPreCandidateDoesNotStandBackForARivalWhoseConnectionClosed(t *testing.T) {
+	w := newWorld(t, 3, []uint64{1, 1}, []uint64{1}, []uint64{1})
+	w.alsoHold(MsgPreVoteReply)
+	w.campaign(1)
+	w.only(2, 3)
+	w.at(2).PeerDown(1)
+	w.at(3).PeerDown(1)
+	w.pass(100 * time.Millisecond)
+	w.expect(w.leader() > 1, "the other two have elected one of themselves")
+}
+
+func TestASplitVoteIsTriedAgainWellWithinAnElectionTimeout(t *testing.T) {
+	w := newWorld(t, 3)
+	w.only(2, 3)
+	w.alsoHold(MsgVote)
+	w.at(2).startPreVote()
+	w.at(3).startPreVote()
+	for _, host := range []id{2, 3} {
+		w.at(host).startElection()
+	}
+	w.settle()
+	w.only(2, 3)
+	w.pass(500 * time.Millisecond)
+	w.expect(w.leader() > 1 && w.at(w.leader()).term == 2, "the term after the split has a leader")
+}
+
+// Otherwise a host that is still restoring, or is about to stop, would win as often as any, and there would be a second pause.
+func TestAFitVoterWinsWhateverItsRank(t *testing.T) {
+	for unfit := id(2); unfit <= 3; unfit++ {
+		w := newWorld(t, 3)
+		w.elect(1)
+		w.at(unfit).host.Fitness = Copying
+		w.only(2, 3)
+		w.pass(1200 * time.Millisecond)
+		w.expect(w.leader() == 5-unfit, "the fit one leads")
+	}
+}
+
+// Its log is as long as any, and it is back before the others have elected anyone. In a crash loop it would win every time.
+func TestALeaderThatHasJustRestartedLetsTheOthersGoFirst(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.hold = func(m *Message) bool { return m.From != 1 && m.Type == MsgPreVote }
+	w.restart(1)
+	w.at(1).startPreVote()
+	w.pass(100 * time.Millisecond)
+	w.expect(w.leader() == 0, "it is refused")
+	w.pass(time.Second)
+	w.expect(w.leader() == 1, "it is elected once nobody else has been")
 }

@@ -184,6 +184,41 @@ func TestRequestsForChunksBeyondTheLimitWaitTheirTurnOneForEachPeer(t *testing.T
 	}
 }
 
+// One ordinary read goes on for long. The urgent requests have a second place, and take turns at that.
+func TestAnUrgentRequestForAChunkGetsTheNextPlaceThatIsOpenToIt(t *testing.T) {
+	c := newListingTrio(t)
+	c.leaveBehind(t, "a", "b")
+	c.wantListed(t, 3, "a", "b")
+	leader, slow := c.replica(1), c.delayJobs(1)
+	leader.shard.host.Limits.ServedChunks = 1
+	leader.shard.serving++
+	c.holdOnly(raft.MsgChunk)
+	for from := backend.HostID(2); from <= 3; from++ {
+		c.deliver(raft.Message{
+			Type: raft.MsgPull, Group: 1, Incarnation: leader.node.Incarnation(), From: from, To: 1, Token: leader.node.Snapshot().Blob, Overdue: true,
+		})
+	}
+	slow.resume()
+	if c.settle(); len(c.held) != 2 {
+		t.Fatalf("%d of 2 chunks were sent", len(c.held))
+	}
+}
+
+// The offer may have waited out a long cut. The follower would otherwise ask in vain for three election timeouts.
+func TestAPullOfASnapshotThatIsGoneEndsAtOnce(t *testing.T) {
+	c := newListingTrio(t)
+	c.leaveBehind(t, "a", "b")
+	c.holdOnly(raft.MsgPull)
+	c.pass(500 * time.Millisecond)
+	gone := c.replica(3).pull
+	gone.header.Blob, c.held[0].Token = 999, 999
+	c.hold = nil
+	if c.deliver(c.held[0]); c.replica(3).pull == gone {
+		t.Fatal("it goes on")
+	}
+	c.wantListed(t, 3, "a", "b")
+}
+
 func TestAChunkThatCouldNotBeReadIsNotSentAndGivesItsTurnBack(t *testing.T) {
 	c := newListingTrio(t)
 	c.leaveBehind(t, "a", "b")

@@ -21,7 +21,7 @@ const timeout, forever = time.Second, 24 * time.Hour
 // strained is group 1 on three hosts whose disks, processors, state machines and links can be slow.
 // Host 1 leads at first. Time passes only when the test says, so every figure is exact.
 type strained struct {
-	t     *testing.T
+	t     testing.TB
 	now   time.Duration
 	hosts []*slowHost
 	// lose, unless nil, picks messages that never arrive. It is asked of keepalives too: see path_test.go.
@@ -70,10 +70,10 @@ type slowHost struct {
 	linkByteTime time.Duration
 }
 
-func newStrained(t *testing.T) *strained { return newStrainedAmong(t, 3) }
+func newStrained(t testing.TB) *strained { return newStrainedAmong(t, 3) }
 
 // newStrainedAmong starts up to five hosts. Group 1 is on the first three.
-func newStrainedAmong(t *testing.T, hosts int) *strained {
+func newStrainedAmong(t testing.TB, hosts int) *strained {
 	g := &strained{t: t, hosts: make([]*slowHost, hosts)}
 	for i := range g.hosts {
 		g.hosts[i] = &slowHost{group: g, fs: disk.NewSim(1)}

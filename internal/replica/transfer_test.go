@@ -57,7 +57,7 @@ func (d *distant) start(t *testing.T, config Config) {
 	}
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -77,7 +77,7 @@ func (c *call) done(err error) {
 	c.ended, c.err = true, err
 }
 
-func (c *call) want(t *testing.T, err error) {
+func (c *call) want(t testing.TB, err error) {
 	t.Helper()
 	if !c.ended || !errors.Is(c.err, err) {
 		t.Fatalf("the call has ended: %v, with %v; want %v", c.ended, c.err, err)

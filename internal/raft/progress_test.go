@@ -1,0 +1,52 @@
+package raft
+
+import (
+	"testing"
+	"time"
+)
+
+// pathFailing tells a host what its transport would.
+func (w *world) pathFailing(at, to id) {
+	w.at(at).host.PathFailing(to)
+	w.at(at).PathFailing(to)
+}
+
+// It is host 3's own network that is bad, so both followers distrust the leader only if host 2's path has a bad moment too.
+func TestAVoterThatDistrustsItsLeaderRefusesACandidateWhosePathIsFailingToo(t *testing.T) {
+	for _, failing := range []bool{false, true} {
+		w := newWorld(t, 3)
+		w.elect(1)
+		w.hold = func(m *Message) bool { return m.From == 2 && m.Type == MsgPreVote }
+		w.pathFailing(3, 1)
+		if w.pathFailing(2, 1); failing {
+			w.pathFailing(2, 3)
+		}
+		w.pass(500 * time.Millisecond)
+		w.expect((w.leader() == 3) != failing, "host 3 is elected only if its path is sound")
+	}
+}
+
+// Hosts 4 and 5 count for nothing under this leader, and host 3 still answers, so it never lacks a quorum of answers.
+func TestALeaderThatCanCommitOnlyAfterAnElectionStepsDown(t *testing.T) {
+	w := newWorld(t, 5)
+	w.elect(1)
+	w.at(3).stalled = true
+	for _, host := range []id{4, 5} {
+		w.restore(host, w.at(host).disk)
+	}
+	index := w.propose(1, "x")
+	w.pass(2 * time.Second)
+	w.expect(w.at(2).commit >= index, "the write is committed")
+}
+
+// Host 2 is the only one that has the entry, so it can neither be committed nor applied.
+func TestALeaderWhoseDiskIsStalledHandsOverThoughNothingIsCommittedWithoutIt(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.pass(time.Second)
+	w.at(1).stalled = true
+	w.hold = func(m *Message) bool { return m.From == 1 && m.To == 3 && m.Type == MsgAppend } // as if it needed that disk's snapshot
+	index := w.propose(1, "x")
+	w.pass(2 * time.Second)
+	w.expect(w.leader() == 2 && w.at(2).commit >= index, "the follower that has the write leads, and commits it")
+}
