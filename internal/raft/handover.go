@@ -88,8 +88,7 @@ func (n *Node) considerHandover() {
 	case n.HandingOver() || n.host.Now < n.handover.deadline:
 	case !n.votes() && n.MembersCommitted():
 		n.startHandover(n.successor(Draining + 1)) // it has removed or demoted itself
-	case n.lags() && n.startHandover(n.successor(Draining)):
-		n.laggedUntil = n.host.In(Memory)
+	case n.lags() && n.startHandover(n.successor(Draining)): // it cannot keep up, and another can
 	case n.host.Leaving || n.damaged:
 		n.startHandover(n.successor(n.fitness()))
 	}

@@ -14,7 +14,6 @@ package raft
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 )
@@ -73,10 +72,8 @@ type Node struct {
 	ticket     backend.Ticket     // durable, like standing
 	withdrawn  bool               // see Withdraw
 	removedAt  uint64
-	// laggedUntil is a while after it last handed over because it could not keep up.
-	laggedUntil time.Duration
-	damaged     bool // see SetDamaged
-	log         log
+	damaged    bool // see SetDamaged
+	log        log
 }
 
 // New starts a node as a follower, whatever it was before.

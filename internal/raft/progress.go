@@ -94,7 +94,7 @@ func (n *Node) fitness() Fitness {
 	switch {
 	case n.damaged:
 		return Damaged
-	case n.applied < n.log.snapshot.Index || n.host.Now < n.laggedUntil:
+	case n.applied < n.log.snapshot.Index:
 		return max(n.host.Fitness, Stalled)
 	}
 	return n.host.Fitness

@@ -37,7 +37,7 @@ const (
 	LostLeaderTime = 3 * Timeout
 	// SlowDisk is the wait for a sync that makes a host unfit to lead.
 	SlowDisk = Timeout / 4
-	// Memory is how long a slow disk, a slow state machine, another history or an unused snapshot is kept in mind.
+	// Memory is how long a slow disk, another history or an unused snapshot is kept in mind.
 	Memory = 5 * Timeout
 )
 
