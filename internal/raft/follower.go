@@ -88,9 +88,6 @@ func (n *Node) onAppend(m *Message) {
 		n.append(entries...)
 	}
 	n.matched = max(n.matched, end)
-	if n.host.Credit == 1 && len(entries) > 0 {
-		n.reply(m.From, MsgHeartbeatReply).Index = n.applied // the disk may be stalled, so this cannot wait for the sync
-	}
 }
 
 // acceptable returns a message's entries up to the first that is malformed, or
