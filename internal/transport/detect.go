@@ -83,8 +83,6 @@ func (l *lane) speak() {
 	c, idle := l.current, l.idle()
 	if idle {
 		c.writing = true
-	} else if c == nil && !l.closed {
-		l.startDialling()
 	}
 	l.mu.Unlock()
 	if idle {

@@ -184,7 +184,6 @@ func (p *peer) closeAll(cause error) {
 		for _, c := range l.conns {
 			if c != nil {
 				c.close(cause)
-				l.lost = true
 			}
 		}
 		l.conns, l.current = [2]*conn{}, nil
