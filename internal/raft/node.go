@@ -105,7 +105,7 @@ func New(host *Host, stored backend.Replica, o Options) *Node {
 
 // Step handles one message, which must be of this incarnation. It ignores any that is malformed.
 func (n *Node) Step(m *Message) {
-	n.changed = n.changed || !n.repeats(m)
+	n.changed = true
 	if n.halted() || m.From == n.host.ID || n.stepWithoutTerm(m) {
 		return
 	}
@@ -182,7 +182,6 @@ func (n *Node) Tick(beat bool) {
 }
 
 // Idle reports whether Flush has nothing to do, and no timer can fire before the next beat.
-// Most heartbeats and their replies leave a node idle, and Flush is most of their cost.
 func (n *Node) Idle() bool {
 	switch {
 	case n.failure != nil:
@@ -191,29 +190,6 @@ func (n *Node) Idle() bool {
 		return !n.changed && !n.HandingOver()
 	}
 	return !n.changed && n.role == follower && n.leader != 0 && n.host.In(Beat) < n.quietUntil && !n.distrustsLeader()
-}
-
-// repeats reports whether a message only shows that its sender is still there, or has what is already committed.
-func (n *Node) repeats(m *Message) bool {
-	switch {
-	case m.Term != n.term:
-		return false
-	case m.Type == MsgHeartbeat:
-		return m.From == n.leader && m.Commit <= n.leaderCommit
-	case (m.Type != MsgHeartbeatReply && m.Type != MsgAppendReply) || n.role != leader:
-		return false
-	}
-	p := n.peer(m.From)
-	if p == nil || p.mode != streaming || p.next <= n.log.last || !n.answers(p) {
-		return false
-	}
-	if p.boot != m.Boot || p.claimed != m.Standing || p.ticket != m.Ticket || p.accepted != m.Accepted || p.pinned != m.Pinned || p.fitness != m.Fitness {
-		return false
-	}
-	if m.Type == MsgAppendReply {
-		return !m.Reject && m.Index <= n.commit
-	}
-	return p.readRound == m.Token
 }
 
 // Flush acts on all the inputs since the last call, so that they share messages.

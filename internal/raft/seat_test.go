@@ -372,21 +372,6 @@ func TestALeaderAcceptsItsOwnSeat(t *testing.T) {
 	w.expect(w.at(3).seat(2).Accepted, "it is on record")
 }
 
-func TestARestingLeaderNoticesAnAcceptanceOrAVouching(t *testing.T) {
-	for name, act := range map[string]func(*world){
-		"an acceptance": func(w *world) { w.accept(2) },
-		"a vouching":    func(w *world) { w.at(2).ticket.Vouched = true },
-	} {
-		w := founded(t, 3)
-		w.refill(2)
-		w.idle(2 * beatsPerHeartbeat)
-		w.expect(w.at(1).Idle(), "it rests")
-		act(w)
-		w.idle(beatsPerHeartbeat)
-		w.expect(!w.at(1).Idle(), name+" wakes it")
-	}
-}
-
 func TestAHostWaitsForASeatUntilAMajorityWouldKeepAcceptedOnesWithoutIt(t *testing.T) {
 	for voters, refills := range map[id]id{2: 0, 3: 1, 4: 1, 5: 2} {
 		w := founded(t, voters)
