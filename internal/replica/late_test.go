@@ -283,7 +283,9 @@ func TestALeaderDropsAFollowersWriteThatItHeldInAnEarlierTerm(t *testing.T) {
 	r.window.sent += 1 << 30 // so that the write is held
 	c.writeThrough(2, "pay")
 	held := r.held
-	r.held = nil
+	if r.held = nil; len(held) != 1 {
+		t.Fatal("the leader does not hold the write")
+	}
 	c.hosts[1].shard.Stop() // the follower gives the write up
 	c.transfer(t, 1, 3)
 	c.transfer(t, 3, 1)

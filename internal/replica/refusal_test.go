@@ -173,6 +173,9 @@ func TestAFollowersWritesEachRunOnceAndLeaveNothingBehindHoweverTheyEnd(t *testi
 			t.Fatalf("after write %d the ids %v are open, %d and %d bytes are held, and the group has %d records",
 				i, follower.open, follower.window.sent-follower.window.finished, follower.pendingBytes, leader.machine.sessions.records)
 		}
+		if shared := &follower.shard.routes[1].small; shared.inFlight() != 0 {
+			t.Fatalf("after write %d, %d bytes still count against the shared window", i, shared.inFlight())
+		}
 	}
 	machine.want(t, want...)
 }
