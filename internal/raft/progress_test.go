@@ -50,3 +50,15 @@ func TestALeaderWhoseDiskIsStalledHandsOverThoughNothingIsCommittedWithoutIt(t *
 	w.pass(2 * time.Second)
 	w.expect(w.leader() == 2 && w.at(2).commit >= index, "the follower that has the write leads, and commits it")
 }
+
+func TestAPathThatHasHealedBarsNoCandidate(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.hold = func(m *Message) bool { return m.From == 2 && m.Type == MsgPreVote }
+	w.pathFailing(2, 3)
+	w.pass(time.Second)
+	w.pathFailing(2, 1)
+	w.pathFailing(3, 1)
+	w.pass(500 * time.Millisecond)
+	w.expect(w.leader() == 3, "host 3 is elected")
+}

@@ -640,3 +640,16 @@ func TestALateReplyOfAnUnprovenBootThatHasEndedGetsNoRejoin(t *testing.T) {
 	w.deliver(late...)
 	w.expect(w.serves(1, 2) && w.entriesOf(1, backend.EntryRejoin) == 0, "the group goes on with no Rejoin")
 }
+
+// After failed elections it waits for up to eight timeouts, and a vouching takes only a record that was quoted within the last one.
+func TestACandidateKeepsQuotingItsRecordsWhileItWaitsForVotes(t *testing.T) {
+	w := founded(t, 5)
+	w.at(1).becomeFollower(0)
+	w.hold = func(m *Message) bool { // all grant the pre-vote, and only host 3 gets to vote
+		return m.From != 2 && m.Type != MsgPreVoteReply && m.Type != MsgVoteReply || m.Type == MsgVote && m.To != 3
+	}
+	w.at(2).attempts = 3
+	w.campaign(2)
+	w.pass(3 * time.Second)
+	w.expect(w.at(2).role == candidate && !w.at(3).host.Elapsed(Timeout, w.at(3).quoted.at), "the voter that has answered has a recent record")
+}

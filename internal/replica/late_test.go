@@ -293,3 +293,19 @@ func TestALeaderDropsAFollowersWriteThatItHeldInAnEarlierTerm(t *testing.T) {
 	c.writeThrough(1, "other")
 	machine.want(t, "other")
 }
+
+// The group is idle from then on, so no later entry comes to settle it.
+func TestAWriteWhosePlaceASnapshotCoversEndsOnceThatIsRestored(t *testing.T) {
+	c := newListingTrio(t)
+	c.transfer(t, 1, 3)
+	c.hold = func(m *raft.Message) bool { return m.From == 3 || m.To == 3 }
+	c.hosts[2].shard.config.RequestTimeout = time.Hour
+	lost := c.writeThrough(3, "lost")
+	c.pass(3 * time.Second)
+	leader := int(c.replica(1).leader)
+	c.writeThrough(leader, "a")
+	must(t, c.perform(t, leader, TakeSnapshot()))
+	c.hold = nil
+	c.wantListed(t, 3, "a")
+	lost.wantUnknown(t)
+}
