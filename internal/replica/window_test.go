@@ -8,32 +8,66 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// Group 1's write fills the window of large writes, and is never applied.
+// Group 1's write fills host 2's window of large writes, and is never answered.
 func TestAWriteThatWaitsBehindAStuckGroupsIsNeitherRefusedNorHeldForGood(t *testing.T) {
 	g := newLoaded(t, load{groups: 2, leaders: 1})
 	for _, h := range g.hosts {
 		h.shard.replicas[1].busy = true // as if a job had the machine, and never gave it back
 	}
-	g.writeTo(1, 1, 512<<10)
+	g.writeTo(1, 2, 512<<10)
 	g.pass(timeout / 10)
-	g.writeTo(2, 1, 512<<10)
+	g.writeTo(2, 2, 512<<10)
 	if g.pass(4 * timeout); g.done != 1 {
 		t.Fatalf("the second group's write is not done; the errors are %v", g.failed)
 	}
 }
 
-// Group 1 is offered three times what the link carries, in writes of the same size as group 2's.
+// Group 1 is offered far more than the link carries, in writes of the same size as group 2's.
 func TestGroupsTakeTurnsAtASharedWindow(t *testing.T) {
 	g := newLoaded(t, load{groups: 2, leaders: 1})
 	g.byteTime = time.Microsecond
-	flood := func() { g.writeTo(1, 1, 3000) }
+	const bytes = 100 << 10 // too large to overtake
+	flood := g.every(timeout/25, func() { g.write(1, bytes) })
 	g.pass(3*timeout, flood)
 	for range 10 {
 		a := &call{}
-		p, _ := NewProposal(2, Request{Command: make([]byte, 3000)}, func(_ Result, err error) { a.done(err) })
+		p, _ := NewProposal(2, Request{Command: make([]byte, bytes)}, func(_ Result, err error) { a.done(err) })
 		g.hosts[0].shard.Propose(p)
-		g.pass(timeout, flood)
+		g.pass(2*timeout, flood)
 		a.want(t, nil)
+	}
+}
+
+// Group 1 has quick followers, and keeps the shared window wide open. Group 2 is offered three times what its own followers' links carry.
+func TestAGroupThatIsSlowerThanItsNeighboursFinishesWhatItAdmits(t *testing.T) {
+	g := newStrainedAmong(t, 5)
+	founding := create(g.hosts[0].shard, 2, 1, 4, 5)
+	g.pass(2 * timeout)
+	founding.want(t, nil)
+	g.hosts[0].shard.config.RequestTimeout = 5 * timeout
+	g.hosts[3].linkByteTime, g.hosts[4].linkByteTime = 10*time.Microsecond, 10*time.Microsecond
+	g.pass(10*timeout, func() { g.write(1, 300) }, g.every(timeout/50, func() { g.writeTo(2, 1, 6000) }))
+	if g.pass(6 * timeout); g.notRefused() > 0 {
+		t.Fatalf("%d writes were neither done nor refused", g.notRefused())
+	}
+}
+
+// Both sizes queue for one link, so the small ones take as long as the large ones, however few are in flight.
+func TestAStreamOfSmallWritesDoesNotYieldToAFloodOfLargeOnes(t *testing.T) {
+	g := newLoaded(t, load{groups: 2, leaders: 1})
+	g.byteTime = time.Microsecond
+	done := 0
+	small := func() {
+		p, _ := NewProposal(2, Request{Command: make([]byte, 1000)}, func(_ Result, err error) {
+			if err == nil {
+				done++
+			}
+		})
+		g.hosts[0].shard.Propose(p)
+	}
+	g.pass(20*timeout, g.every(10*time.Millisecond, func() { g.write(1, 32<<10) }), g.every(5*time.Millisecond, small))
+	if done < 3000 {
+		t.Fatalf("%d of 4,000 small writes were done, though they need only a quarter of the link", done)
 	}
 }
 

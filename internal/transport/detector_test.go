@@ -156,12 +156,13 @@ func TestSilencesAddUpUnlessTheyAreShortOrRare(t *testing.T) {
 	}{
 		"flapping":        {4 * tenth, tenth / 2, true},
 		"flapping faster": {3 * tenth, tenth / 2, true},
+		"flapping mildly": {3 * tenth, 5 * tenth, true},
 		"short":           {tenth * 3 / 2, tenth / 5, false},
 		"rare":            {6 * tenth, 20 * tenth, false},
 	} {
 		e := newEnds()
 		e.sends[0] = true
-		for range 20 {
+		for n := 0; n < 10 || n < 100 && !c.fails; n++ {
 			e.starved[1] = true
 			e.pass(c.silent)
 			e.starved[1] = false
