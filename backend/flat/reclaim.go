@@ -167,6 +167,9 @@ func (in *instance) prepareSpare() (err error) {
 func (in *instance) reuse(old *segment) (*segment, error) {
 	s := in.nextSegment(logKind)
 	if err := in.options.Bulk.Rename(old.path, s.path); err != nil {
+		if errors.Is(err, fs.ErrNotExist) { // a removal has failed after it took the name away
+			in.forget(old)
+		}
 		return nil, err
 	}
 	old.path = s.path // to be reused or removed under this name, should the rest fail
