@@ -78,7 +78,7 @@ func (p *process) checkMessage(m *raft.Message) {
 		g.confirmedAt = w.now
 	case raft.MsgPreVote, raft.MsgVote:
 		// A former leader may quote a Rejoin of its own that it has neither sent nor synced. No other entry can ever have that position.
-		if at := m.Ticket.Proof; g.entries[at] == nil && p.stood[g.ballot(at.Term)] {
+		if at := m.Ticket.Proof; g.entries[at] == nil && (p.stood[g.ballot(at.Term)] || g.leaders[at.Term] == p) {
 			g.quoted = append(g.quoted, backend.Seat{Host: m.To, Began: m.Ticket.Began, Proof: at})
 		}
 		if m.Type == raft.MsgVote {
