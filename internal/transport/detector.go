@@ -13,7 +13,7 @@ import "time"
 //
 // A path is failing when it flaps, or loses large packets, so that heartbeats get through and entries do not.
 // While the data lane is in use, both ends keep talking on it. Its silences are added up, and forgotten only slowly. An end that
-// uses it, or misses the other, reports its sum on the control lane. So both listen, and a silence in either direction counts at both.
+// uses it, begins to listen, or misses the other, reports its sum on the control lane. So both listen, and a silence in either direction counts at both.
 
 const (
 	// minBeat is the beat, unless that would be less than a beatsPerTimeout-th of the election timeout.
@@ -107,11 +107,12 @@ type Detector struct {
 
 // Beat advances by one beat.
 func (d *Detector) Beat(pace Pace, s Signs) (v Verdict) {
+	listened := d.inUse > pace.listening()
 	if d.inUse = max(d.inUse-pace.Beat(), 0); s.UsedData || s.Reported != 0 {
 		d.inUse = 2 * pace.listening()
 	}
 	listens := s.Connected && d.inUse > pace.listening()
-	if d.nextReport = max(d.nextReport-pace.Beat(), 0); s.UsedData && d.nextReport == 0 {
+	if d.nextReport = max(d.nextReport-pace.Beat(), 0); s.UsedData && d.nextReport == 0 || listens && !listened {
 		v.Report, d.nextReport = max(d.sum, 1), pace.listening()/2
 	}
 	d.sumSilences(pace, s, listens, &v)

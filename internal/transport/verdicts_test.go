@@ -83,8 +83,8 @@ func TestABlockedDataLaneIsFoundWithinAnElectionTimeout(t *testing.T) {
 	for _, timeout := range []time.Duration{50, 100, 150, 200, 500, 1000, 10_000} {
 		pace := Pace{timeout * time.Millisecond, 2}
 		var d Detector
-		d.Beat(pace, Signs{Connected: true, Wanted: true, Heard: true, HeardData: true, UsedData: true})
-		var took time.Duration
+		d.Beat(pace, Signs{Connected: true, Wanted: true, Heard: true, UsedData: true, Reported: 1}) // the peer says that it listens
+		took := pace.Beat()
 		for took < 10*pace.ElectionTimeout {
 			if took += pace.Beat(); d.Beat(pace, Signs{Connected: true, Wanted: true, Heard: true, UsedData: true}).Failing {
 				break
