@@ -57,7 +57,7 @@ type Config struct {
 	TrustDisk bool
 
 	// ElectionTimeout is how long a silent leader is waited for. The default is
-	// 1 s. A leader that speaks but gets nothing done is waited for a little longer.
+	// 1 s. All hosts must have the same, and it should be ten round trips or more.
 	ElectionTimeout time.Duration
 	// RequestTimeout ends a write or read that has had no answer. The default is 5 s, or five election timeouts if that is more.
 	RequestTimeout time.Duration

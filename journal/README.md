@@ -18,8 +18,10 @@ One file for each decision: the problem, the options with their figures, what fa
 - [batching](batching.md): writes gather by group, and only on a crowded disk; why overload collapsed.
 - [scarcity](scarcity.md): a host that stalls releases its requests in batches, in step with its peers.
 - [progress-rule](progress-rule.md): followers replace a leader that gets nothing done; what became simpler, and what did not.
+- [judging-the-path](judging-the-path.md): the transport finds a failing path, and a leader finds that it lags. It replaces that rule.
 - [prepared-handover](prepared-handover.md): a successor rehearses its election, and voters keep their connections open.
 - [admission](admission.md): a window at the leader and at each follower refuses overload.
+- [windows](windows.md): windows that groups share, sized by rate. It replaces that one.
 - [background](background.md): one scheduler with priorities, and how one core restores and still answers.
 
 **Storage**

@@ -1,0 +1,44 @@
+# The transport judges a path, and a leader judges itself
+
+This replaces [the rule of progress](progress-rule.md), and adds to [the detector](failure-detection.md).
+
+## The problem
+Followers judged a leader by their group's timers: if writes waited and nothing was committed, they complained. Such a timer cannot tell a queued message from a lost one. Four rules corrected it, and overload still
+caused elections: 516 in 15 s with 300 groups on slow links. Five writes of 900 KiB a second stopped a group for good. And a flapping leader broke the bound of two timeouts in about one simulated run of 20,000.
+
+## Options
+| | verdict |
+|---|---|
+| A leader that commits nothing for a timeout resigns. | The plainest. An outside trial had it pass 23 of the simulator's 24 impairments. But with 300 groups behind one slow link, most commit nothing for a timeout, so overload alone causes elections. We rejected it on that argument, and **did not build it**. |
+| The transport closes every connection of a silent path, and a padded handshake keeps it closed. | An outside prototype had no elections under overload, but broke the bound in 13 of 15,000 seeds. And a stall of half a timeout would cost the whole time for which the path stays closed. |
+| **The transport sums a path's silences, and only gives a verdict.** | Chosen. Nothing is closed, and a follower that distrusts its leader goes on following it, so a wrong verdict costs one election at most. |
+
+A sum finds a path that flaps, where no single silence is long. A write needs both directions, so the ends tell each other their sums. The watchdog that closes a connection after 2 s is as it was, with its own clock.
+
+## What failed on the way
+- **Each end listened for a while after its last message.** Whatever the two times, there was a gap in which one end talked and the other did not listen. An end that sends, or begins to listen, now says so on the control lane.
+- **Any bytes counted as life.** Two hosts that dial at once have two connections on a lane, and the idle one's keepalives hid the blocked one, in 4% of the seeds that lose large packets.
+- **Only the excess of each silence counted.** Silences of 0.29 timeouts were then found after 2.3. Those under 0.2 timeouts are still not judged.
+- **TLS gives nothing until a record is whole,** so a slow path looked silent. The socket beneath it is watched now. A connection that limits its rate may likewise hold a whole write back, so writes go in pieces.
+- **Heartbeats shared the data lane whenever it looked idle,** though the kernel held a second's worth of it. We think that this caused elections under the race detector; they did not recur.
+- **A leader's lag was first compared in one number** with its followers', so their sync counted against its state machine. Overloaded state machines then handed over 17 to 24 times in 12 s.
+- **Without a timer, a lost answer is lost for good.** So the transport reports a loss on either lane, and a leader keeps the first attempt of a write that is repeated.
+
+[The simulator's entry](simulator.md#connections-that-behave-as-tcp-does) has what it found with the real detector, and [another](rules-that-are-needed.md) says which rule each test needs.
+
+## What is not mended
+A leader whose own links or processor are slow looks exactly like overload: bytes arrive, and nobody is ahead of it. To tell them apart, two followers would have to measure the path between them, under that load.
+Handing over on trial would make overload cause elections. [The known failures](../docs/known-failures.md) have the tests.
+
+## Is it simpler?
+In the core, yes. In all, hardly: the rules of complaint went, and [the windows](windows.md) brought as much as they took away.
+
+| | before | after |
+|---|---|---|
+| fields of `Node`, and the timers among them | 83, 15 | 75, 14 |
+| fields of `replica`, and the timers among them | 92, 14 | 94, 13 |
+| fields of `Shard`, and the timers among them | 37, 12 | 37, 10 |
+| named times | 23 | 24 |
+| thresholds of size | 29 | 27 |
+| places in `raft` and `replica` that set or test a timer | 77 | 67 |
+| lines of `raft`, `replica` and `transport`, without tests | 3,818, 5,915, 1,697 | 3,765, 6,055, 1,945 |
