@@ -138,3 +138,31 @@ func TestALeaderWhoseDiskHangsHoldsABoundedAmountForIt(t *testing.T) {
 		t.Fatalf("%d bytes wait for the disk", leader.shard.unsyncedBytes)
 	}
 }
+
+// What is in flight takes longer than a hold would last, and what is held meanwhile must not grow old.
+func TestADrainOverAnOverloadedNetworkEndsAndLeavesNoWriteInDoubt(t *testing.T) {
+	l := load{1, 1, 4 << 10, 750}
+	g := newLoaded(t, l)
+	g.byteTime = time.Microsecond
+	offer := g.offer(l)
+	g.pass(5*timeout, offer)
+	g.hosts[0].shard.Drain()
+	g.pass(20*timeout, offer)
+	if g.wantLeader(0, 2); g.notRefused() > 0 {
+		t.Errorf("%d writes were neither done nor refused", g.notRefused())
+	}
+}
+
+// Each of eight groups has one, and their shared window takes some round trips to open.
+func TestALoneWriterIsNotRefusedWhileAWindowOpens(t *testing.T) {
+	g := newLoaded(t, load{groups: 8, leaders: 1})
+	g.latency = timeout / 10
+	var last *writer
+	var runs []func()
+	for group := range backend.GroupID(8) {
+		last = &writer{group: group + 1, through: 2, bytes: 200 << 10}
+		runs = append(runs, last.run(g))
+	}
+	g.pass(10*timeout, runs...)
+	last.wantServed(t)
+}

@@ -221,3 +221,17 @@ func TestAHeartbeatDoesNotFollowLargeEntriesOnTheirLane(t *testing.T) {
 		return slices.ContainsFunc(b.messages(), func(m raft.Message) bool { return m.Type == raft.MsgHeartbeat })
 	})
 }
+
+// Short answers to forwarded writes travel there.
+func TestALossOnTheControlLaneIsReportedToo(t *testing.T) {
+	t.Parallel()
+	var atA verdicts
+	a, b := pair(t, atA.use, plain)
+	a.openLanes(t, b)
+	p := a.allPeers(nil)[0]
+	p.mu.Lock()
+	p.lanes[controlLane].current.close(errSilent)
+	p.mu.Unlock()
+	a.reach(t, b, raft.MsgVote)
+	eventually(t, "the loss is reported", func() bool { return atA.lost.Load() > 0 })
+}
