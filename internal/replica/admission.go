@@ -83,11 +83,9 @@ func (r *replica) startQueueing() {
 	}
 }
 
-// excuse counts a write's age so far as a backlog, unless the group was overloaded before.
+// excuse counts a write's age so far as a backlog.
 func (r *replica) excuse(p *Proposal) {
-	if !r.overloaded {
-		r.backlog = max(r.backlog, min(r.shard.host.Now-p.startedAt, r.shard.config.RequestTimeout/2))
-	}
+	r.backlog = max(r.backlog, min(r.shard.host.Now-p.startedAt, r.shard.config.RequestTimeout/2))
 }
 
 // setFull tells the shard's owner, which can then refuse writes before they cost anything.
