@@ -19,7 +19,7 @@ type Proposal struct {
 	bytes     int
 	// ambiguous means that some attempt may have been applied, or may yet be.
 	ambiguous bool
-	// overdue means that it has been in a log already, or that its follower would rather wait than have it refused.
+	// overdue means that its follower would rather wait than have it refused.
 	overdue bool
 	// callersID means that it came with a request id, so the caller may have sent it before.
 	callersID bool
@@ -209,7 +209,7 @@ func (r *replica) startAgain(p *Proposal, hidden bool) {
 		p.fail(ErrUnavailable)
 		return
 	}
-	p.entry.Index, p.entry.Term, p.overdue = 0, 0, true
+	p.entry.Index, p.entry.Term = 0, 0
 	r.excuse(p)
 	r.held = append(r.held, p)
 	r.shard.touch(r)
