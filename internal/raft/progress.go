@@ -54,9 +54,10 @@ func (n *Node) furthestVoters() (r reach) {
 
 // lags reports whether this leader has not synced and applied what a follower had a moment ago.
 // Replicas that are all slow take turns at being ahead, so it is given longer unless some voter has kept up for a while.
+// So it is if its disk is slow, and so is that of every voter that could take over.
 func (n *Node) lags() bool {
 	patience := Patience
-	if n.host.Now < n.allSlowUntil {
+	if n.host.Now < n.allSlowUntil || n.host.Fitness == Stalled && n.successor(Stalled) == nil {
 		patience = Timeout + Patience
 	}
 	return !n.ownReach().covers(n.outrun) && n.host.Elapsed(patience, n.outrunAt)
