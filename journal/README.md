@@ -21,6 +21,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [judging-the-path](judging-the-path.md): the transport finds a failing path, and a leader finds that it lags. It replaces that rule.
 - [prepared-handover](prepared-handover.md): a successor rehearses its election, and voters keep their connections open.
 - [admission](admission.md): a window at the leader and at each follower refuses overload.
+- [rules-that-are-needed](rules-that-are-needed.md): each rule for pauses and overload was switched off, and is deleted or has a test that needs it.
 - [windows](windows.md): windows that groups share, sized by rate. It replaces that one.
 - [background](background.md): one scheduler with priorities, and how one core restores and still answers.
 
