@@ -370,7 +370,7 @@ By someone who wrote none of these changes. I did not replay the simulator's see
 | Seven new tests of overload moved to `known_test.go`. | No. Their bodies are unchanged, and some of their cases fail. | **No:** their passing cases left `make test` too, and four rules lost their only guard. **Tightened:** two tests there guard those. |
 | In the rig a lost entry blocks its lane, and the real detector runs. | Deliberate: TCP. | **No test loses only one group's entries any more**, and the engine would not notice that. `TestASlowGroupDoesNotShield...` now passes by the path's verdict. |
 | Tests call `Lost` where they ran out a timer, and set the new windows. | Deliberate. | **No.** One no longer covered a write that was taken back, one did not see that its write was held, and one missed the shared window. **Tightened**, all three. |
-| The tests of a blocked data lane first let the sender hear the other end. | Deliberate: a first round trip passed for silence. | **No.** A way back that is blocked from the start is found only once its own sender uses it. |
+| The tests of a blocked data lane first let the sender hear the other end. | No. A new rule had broken them. | **No. Restored:** the engine was mended, and a lane that is blocked from the start is found again. |
 | A follower is needed after a real wait, a read comes half a timeout sooner, the first seconds of overload are not excused, and known failures became tests. | Deliberate. | Yes, or stricter. |
 | `TestARestingLeaderNoticesAnAcceptanceOrAVouching` and the simulator's `CheckIdle` are gone. | The rules that they checked are. | Nothing to check: every message and every beat advances a replica. The first deletion is my own. |
 | The simulator's network behaves as TCP does. | Deliberate. | **Weaker for liveness:** packets overtake only in a storm, and every loss is reported. A storm still loses, repeats and delays at the old rates. Silence now gives hints, which is harsher. |

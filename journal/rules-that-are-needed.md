@@ -61,7 +61,7 @@ those are in election timeouts. Where nothing failed, we looked for a realistic 
 | A silence counts at both ends, and the verdict is repeated. | kept | `ALastingSilenceInEitherDirectionIsFailingAtBothEndsAgainAndAgain`, `APathThatLosesLargePacketsIsFailingAtBothEnds` |
 | Silences add up, short ones do not count, and all are slowly forgotten. | kept | `SilencesAddUpUnlessTheyAreShortOrRare` |
 | A report makes the other end listen. One that has stopped only answers. | kept | `ASoundPathShowsNoSilenceWhileItsUseBeginsAndEnds`, `AnEndThatHasGoneDeafDoesNotHideThatByTalkingOn` |
-| A sender misses only an end that it has heard (`expects`). | kept | `RareWritesAtALongRoundTripCauseNoElection` |
+| A sender misses only an end that it has heard, and one that begins to listen says so. | kept | `RareWritesAtALongRoundTripCauseNoElection`, `ALastingSilenceInEitherDirection...` |
 | Suspicion goes by the rhythm's gap, and needs no rhythm where entries flow. | kept | `APeerIsNotSuspectedWhenItsLoadEnds`, `AHostWithTooManyPeersForARhythmStillSuspectsOneThatSendsItEntries` |
 | The beat shrinks with a short timeout. | kept | `ABlockedDataLaneIsFoundWithinAnElectionTimeout` |
 | A busy reader counts as hearing. | kept | `BackPressureIsNoFailureAndWhatItDropsIsReportedOnceThereIsRoom` |

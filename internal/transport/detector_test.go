@@ -135,10 +135,7 @@ func TestASoundPathShowsNoSilenceWhileItsUseBeginsAndEnds(t *testing.T) {
 func TestALastingSilenceInEitherDirectionIsFailingAtBothEndsAgainAndAgain(t *testing.T) {
 	for starved := range 2 {
 		e := newEnds()
-		if e.sends[0] = true; starved == 0 { // a sender misses the other end only once it has heard it
-			e.pass(10 * tenth)
-		}
-		e.starved[starved] = true
+		e.sends[0], e.starved[starved] = true, true
 		if e.pass(7 * tenth); e.failing != [2]int{} {
 			t.Fatalf("end %d is starved, and the verdicts come too early: %v", starved, e.failing)
 		}
