@@ -13,7 +13,7 @@ caused elections: 516 in 15 s with 300 groups on slow links. Five writes of 900 
 | The transport closes every connection of a silent path, and a padded handshake keeps it closed. | An outside prototype had no elections under overload, but broke the bound in 13 of 15,000 seeds. And a stall of half a timeout would cost the whole time for which the path stays closed. |
 | **The transport sums a path's silences, and only gives a verdict.** | Chosen. Nothing is closed, and a follower that distrusts its leader goes on following it, so a wrong verdict costs one election at most. |
 
-A sum finds a path that flaps, where no single silence is long. A write needs both directions, so the ends tell each other their sums. The watchdog that closes a connection after 2 s is as it was, with its own clock.
+A sum finds a path that flaps, where no single silence is long. A write needs both directions, so the ends tell each other their sums. The watchdog that closes a silent connection keeps its own clock.
 
 ## What failed on the way
 - **Each end listened for a while after its last message.** Whatever the two times, there was a gap in which one end talked and the other did not listen. An end that sends, or begins to listen, now says so on the control lane.
@@ -22,6 +22,7 @@ A sum finds a path that flaps, where no single silence is long. A write needs bo
 - **TLS gives nothing until a record is whole,** so a slow path looked silent. The socket beneath it is watched now. A connection that limits its rate may likewise hold a whole write back, so writes go in pieces.
 - **Heartbeats shared the data lane whenever it looked idle,** though the kernel held a second's worth of it. We think that this caused elections under the race detector; they did not recur.
 - **A leader's lag was first compared in one number** with its followers', so their sync counted against its state machine. Overloaded state machines then handed over 17 to 24 times in 12 s.
+- **The watchdog closed a connection after 2 s, whatever the election timeout.** With a timeout of 2 s, a deaf leader lost its connections just before it stepped down, and could not say so. Two seeds in 300,000 paused for 2.05 timeouts. It now waits for one and a half.
 - **Without a timer, a lost answer is lost for good.** So the transport reports a loss on either lane, and a leader keeps the first attempt of a write that is repeated.
 
 [The simulator's entry](simulator.md#connections-that-behave-as-tcp-does) has what it found with the real detector, and [another](rules-that-are-needed.md) says which rule each test needs.

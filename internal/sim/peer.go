@@ -19,11 +19,8 @@ const (
 	laneCount
 )
 
-// The watchdog's times. As in the transport, they do not follow the election timeout.
-const (
-	watchdogTick                 = 250 * ms
-	keepaliveTicks, silenceTicks = 2, 8
-)
+// The watchdog's times, as in the transport.
+const keepaliveTicks, silenceTicks = 2, 8
 
 // peer is what a process has for one host id.
 type peer struct {
@@ -194,7 +191,7 @@ func (p *process) watchPeers() {
 		}
 		pace.Peers = wanted
 	})
-	p.every(watchdogTick, func(int) {
+	p.every(pace.WatchdogTick(), func(int) {
 		p.ticks++
 		for _, s := range p.sockets() {
 			s.inspect()

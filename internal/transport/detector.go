@@ -61,6 +61,12 @@ func (p Pace) Beat() time.Duration {
 	return max(min(minBeat, p.ElectionTimeout/10), p.ElectionTimeout/beatsPerTimeout)
 }
 
+// WatchdogTick is the period of the watchdog. It closes no silent connection within one and a half election timeouts,
+// so that a leader that hears nobody can still say that it has stepped down.
+func (p Pace) WatchdogTick() time.Duration {
+	return max(defaultLimits.tick, p.ElectionTimeout*3/2/time.Duration(defaultLimits.silenceTicks))
+}
+
 // The data lane's times.
 func (p Pace) gap() time.Duration       { return max(p.ElectionTimeout/10, 2*p.Beat()) }  // between keepalives
 func (p Pace) allowance() time.Duration { return 2 * p.gap() }                            // the longest silence that does not count

@@ -100,7 +100,11 @@ type Transport struct {
 }
 
 // New starts accepting connections. It dials nobody until there is something to send.
-func New(opts Options) (*Transport, error) { return start(opts, defaultLimits) }
+func New(opts Options) (*Transport, error) {
+	limits := defaultLimits
+	limits.tick = Pace{ElectionTimeout: opts.ElectionTimeout}.WatchdogTick()
+	return start(opts, limits)
+}
 
 func start(opts Options, limits limits) (*Transport, error) {
 	t := &Transport{
