@@ -105,7 +105,8 @@ mutants: ## plant known bugs one at a time, and see each one caught
 
 known-failures: ## the fault tests that docs/known-failures.md lists; it fails while any of them does
 	tests=$$(sed -n 's/^func \(Test[A-Za-z0-9]*\)(.*/\1/p' $(KNOWN_FILES) | paste -sd '|' -); \
-	$(GO) test -count=1 -timeout 60m -p 1 -tags known_failures -run "^($$tests)$$" $(KNOWN_PACKAGES)
+	$(GO) test -count=1 -timeout 60m -p 1 -tags known_failures -run "^($$tests)$$" $(KNOWN_PACKAGES); tagged=$$?; \
+	$(GO) test -count=1 -timeout 60m -race . && exit $$tagged
 
 clean:
 	rm -rf bin $(LAB_HOSTS) bench/out
