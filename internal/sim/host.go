@@ -76,6 +76,8 @@ type trouble struct {
 	// errorsGiven counts the single EIOs of this life by file name, which a snapshot has in both backends.
 	// Two on one file cannot be told from a bad sector.
 	errorsGiven map[string]int
+	// failedReads has the reads of entries that got one in this life. An entry may move to another file between two.
+	failedReads []failedRead
 	// spared is set while the observer reads.
 	spared  bool
 	changes int // I/O operations that changed the disk
@@ -253,6 +255,7 @@ func (h *host) end(how ending) {
 	h.life++
 	h.dying, h.hadError, h.pausedUntil = false, false, 0
 	clear(h.errorsGiven)
+	h.failedReads = nil
 	if p != nil {
 		p.abandonCalls()
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/store"
@@ -90,6 +91,7 @@ func (b watched) Apply(batch backend.Batch) error {
 
 func (b watched) Entries(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
 	entries, err := b.Backend.Entries(g, first, last, maxBytes)
+	b.noteRead(g, first, last, err)
 	if given, ok := b.remembered[g]; ok {
 		if i := slices.IndexFunc(entries, func(e backend.Entry) bool { return e.Index == given.Index && e.Term == given.Term }); i >= 0 {
 			entries = slices.Clone(entries)
@@ -97,6 +99,38 @@ func (b watched) Entries(g backend.GroupID, first, last uint64, maxBytes int) ([
 		}
 	}
 	return entries, err
+}
+
+func (b watched) Reclaim() (more bool, err error) {
+	more, err = b.Backend.Reclaim()
+	if e, ok := errors.AsType[*backend.EntryError](err); ok {
+		b.noteRead(e.Group, e.Index, e.Index, err)
+	}
+	return more, err
+}
+
+// failedRead is a read of entries that has ended in an EIO.
+type failedRead struct {
+	from        backend.Backend
+	group       backend.GroupID
+	first, last uint64
+	at          time.Duration
+	err         error
+}
+
+func (b watched) noteRead(g backend.GroupID, first, last uint64, err error) {
+	if h := b.host; errors.Is(err, syscall.EIO) {
+		h.failedReads = append(h.failedReads, failedRead{b.Backend, g, first, last, h.world.now, err})
+	}
+}
+
+// entryFailedTwice reports whether cause is of a read of one entry, which a read had also failed to get a second or more before.
+func (h *host) entryFailedTwice(cause error) bool {
+	i := slices.IndexFunc(h.failedReads, func(r failedRead) bool { return r.first == r.last && errors.Is(cause, r.err) })
+	return i >= 0 && slices.ContainsFunc(h.failedReads, func(r failedRead) bool {
+		again := h.failedReads[i]
+		return r.from == again.from && r.group == again.group && r.first <= again.first && again.first <= r.last && r.at+time.Second <= again.at
+	})
 }
 
 func (b watched) LinkBlob(f backend.BlobFile) error {

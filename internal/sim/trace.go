@@ -181,7 +181,7 @@ func (l logHandler) Handle(_ context.Context, record slog.Record) error {
 	if strings.HasPrefix(record.Message, "damage found") {
 		failed, _ := errors.AsType[*fs.PathError](cause)
 		twice := errors.Is(cause, syscall.EIO) && failed != nil && h.errorsGiven[filepath.Base(failed.Path)] >= 2
-		if !(h.flipped || twice) || !errors.Is(cause, backend.ErrDamaged) {
+		if !(h.flipped || twice || h.entryFailedTwice(cause)) || !errors.Is(cause, backend.ErrDamaged) {
 			h.world.fail("host %d finds damage on a sound disk: %v", h.id, attrs)
 		}
 		h.world.reach("damage found")
