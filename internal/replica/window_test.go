@@ -117,8 +117,9 @@ func TestAFollowerWhoseDiskHangsHoldsABoundedAmountForManyGroups(t *testing.T) {
 	follower.syncTime, follower.shard.config.MaxPendingBytes = forever, limit
 	g.pass(timeout)
 	for group := range backend.GroupID(2 * groups) {
-		g.writeTo(group%groups+1, 1, bytes)
-		g.pass(time.Millisecond) // what arrives is counted only when its round ends
+		if g.writeTo(group%groups+1, 1, bytes); (group+1)%(limit/bytes) == 0 {
+			g.pass(time.Millisecond) // a real inbox ends the round once it holds as much as the limit
+		}
 	}
 	if g.pass(2 * timeout); g.done != 2*groups || follower.shard.unsyncedBytes > (raft.DropFactor+1)*limit {
 		t.Fatalf("%d writes are done, and %d bytes wait for the follower's disk", g.done, follower.shard.unsyncedBytes)

@@ -192,7 +192,7 @@ func TestAHostWithTooManyPeersForARhythmStillSuspectsOneThatSendsItEntries(t *te
 	e.pace.Peers, e.sends[0] = 10*maxRhythmPeers, true
 	e.pass(100 * tenth)
 	e.deaf[1], e.suspected = true, [2]int{}
-	if e.pass(3 * tenth); e.suspected[1] != 1 {
-		t.Fatalf("after 300 ms, the suspicions are %v", e.suspected)
+	if e.pass(240 * time.Millisecond); e.suspected[1] != 1 {
+		t.Fatalf("after 240 ms, the suspicions are %v", e.suspected)
 	}
 }
