@@ -382,3 +382,29 @@ By someone who wrote none of these changes. I did not replay the simulator's see
 **`recover exact stop`, second reading.** I ran 20,000 walks of each line. `stop` holds, as does plain `exact` without copies or without the count by an older log, and both variants still fail.
 In the shortest schedule the survivor's log has indeed replaced the two stores that block it. The old check was not wrong, but demanded more than any document promised. The new one is **weaker** in just that way:
 after a byte copy, `Recover` may need those hosts stopped. No refusal is given up, the excuse is empty unless a store is stopped, and the error and the limits say what to do. I accept it.
+
+### A second reading of those changes
+
+By someone else again, who wrote none of them, from 200e580 to 33e1ab7.
+
+| the change | was the old check wrong? | as strict? |
+|---|---|---|
+| "Forwards to it are lost" has a second writer. | **No.** With one writer, the whole ten timeouts pass without a write. The promise assumes writes to each healthy voter, but the engine used to do better. | **No. Restored** as a [known failure](../docs/known-failures.md). |
+| The case of lost acknowledgements loses the whole lane. | Its fault is one that TCP does not produce, but it used to pass. | **No:** a deaf leader is found by another rule. **Restored** in the same known failure. |
+| A host that is cut off only from its leader need only disturb no other. | No. The limit is accepted, and the README states it. | **No. Restored** as a known failure, beside the new test. |
+| `TestABlockedDataLaneIsFoundWithinAnElectionTimeout` is given the peer's report. | In part: its peer never reported, and a real one does. | **No:** the report takes no time. With a detector at each end, the verdict takes up to 1.3 timeouts if those are 200 ms or less. **Added** as a known failure. |
+| The follower whose disk hangs gets one write in each round, not 200 in one. | Yes: a real inbox ends the round at the limit, and the rig has no such bound. | **No**, since a round may hold four. **Tightened** to four, with the same limit. |
+| A host with too many peers has 300 ms to suspect one, not 200. | Deliberate: the shorter patience suspected sound peers. | **No. Tightened** to 240 ms, which is what the rule takes. |
+| The set-up of the writes that wait for the next round, of the leader that answers no read, and of the drained leader. | Deliberate. | Yes. The assertions are the same. The read comes sooner because that leader is now replaced within a timeout. |
+| The simulator's cuts, dials, order and hints follow TCP and the real detector. | Yes for liveness: the transport never loses one message in silence. | For safety yes, since storms keep their rates. It reports a loss at both ends, where a full queue reports it only at the sender, but seeds 1 to 2,000 also pass that way. |
+| The slowdowns are ordinary impairments, and the searches ordinary tests. | It only adds. | Yes with `AFLOAT_LONG`, which `make test-full` sets. The search for flapping links covers the deleted seed's fault. |
+| The second vouching waits for a pause or a stall to end. | Yes: it was spent while a fault still lasted. **Not replayed:** 10509 and 1003534 pass with the old operator on the commits that I tried. | The count and the time to heal are the same, and no seed from 1 to 30,000 needs the change. The documents now tell the operator the same. |
+| The copies that shake hands. | Yes. | Yes. The leader lasts as long in the old cases as it did. Contrary to the test's comment, the seat that I watched gets no Rejoin during the drill, in either form. |
+| A refused pull needs no level, and a vote or a founder may quote an unsent Rejoin. | Yes, or deliberate. | Yes. The quote is still excused only for the one process that stood in that term or led it. |
+
+**Two EIOs on an entry that has moved** (seed 4105296 at dc3328d). The observer was wrong. The store [calls it damage](../docs/storage.md) if an entry gives EIO twice, a second apart, and cannot know which file holds it.
+The observer now also excuses an error from a read of one entry, if a read that covered that entry had failed in the same backend and process at least a second before. That seed then passes,
+and a store that believes a single EIO on an entry is still caught, by 3 of 1,000 seeds. This change is my own, so it awaits a second reader.
+
+**Three of those 30,000 seeds fail at 33e1ab7** whichever operator runs, and no check was changed for them. In 6077 a deposed leader reports as done the removal of a host that its successor has just added.
+In 18406 a blob is never deleted, and in 22369 a group pauses for 2.03 election timeouts.
