@@ -581,3 +581,24 @@ func TestAMirrorKeepsAGroupAsItWasUntilItHasTheNewSnapshot(t *testing.T) {
 	}
 	r.wantCompleteWayBack()
 }
+
+// The drop holds from the rename of STORE on, which is before the store goes by the new record.
+func TestAMirrorThatIsBeingDroppedIsShownAsAttachedOnlyWhileItCanBeTakenUp(t *testing.T) {
+	t.Parallel()
+	r := dualWriting(t, 1, true)
+	r.wantAttached(true)
+	var wrecks []wreck
+	r.disk.SetFault(func(op disk.Op) error {
+		if op.Kind.Changes() && r.Status().MirrorAttached {
+			wrecks = append(wrecks, wreck{r.disk.Clone(), r.runtime.Clone(), fmt.Sprint(op.Kind, " ", op.Path), r.saved, r.saving})
+		}
+		return nil
+	})
+	r.must(r.DropMirror())
+	r.disk.SetFault(nil)
+	for i, w := range wrecks {
+		if err := r.after(w).takeUpAlone(w.step, i); err != nil {
+			t.Errorf("status says attached, but after a kill before %s: %v", w.step, err)
+		}
+	}
+}

@@ -295,6 +295,9 @@ func (s *Store) stage(change func(*record) error) (*record, error) {
 // install makes the staged record the record. After a failure nobody knows
 // which of the two a restart will find, so the store stops. It needs recordMu.
 func (s *Store) install(next *record) error {
+	s.mu.Lock()
+	s.newestPair = next.pair()
+	s.mu.Unlock()
 	dir := s.options.Dir
 	err := s.fs.Rename(filepath.Join(dir, stagedName), filepath.Join(dir, recordName))
 	if err == nil {

@@ -116,7 +116,7 @@ func (s *Store) Status() Status {
 		Authority: r.authority.backend, Mirror: r.mirror.backend, Target: r.target(), Mismatch: r.mismatch, Checksum: r.checksum,
 		BytesPerSecond: p.rate, CopiedBytes: p.copiedBytes, VerifiedBytes: p.verifiedBytes, LinkedBytes: p.linkedBytes,
 		BudgetBytesPerSecond: rate,
-		MirrorAttached:       s.attached != nil && s.attached.pair == r.pair(), MirrorDetaches: s.detaches, VerifyPasses: p.passes, Switches: p.switches, SwitchHold: p.hold,
+		MirrorAttached:       s.attached != nil && s.attached.pair == s.newestPair, MirrorDetaches: s.detaches, VerifyPasses: p.passes, Switches: p.switches, SwitchHold: p.hold,
 		ProtocolFloor: r.floor("").Protocol, Floors: r.floors(),
 		DiskBytes: s.space.usedBytes, FreeBytes: s.space.freeBytes,
 		SpacePressure: s.Space().Pressure, DiskFull: s.Space().Full, Evicted: r.evicted, Kept: s.keptStatus(r),

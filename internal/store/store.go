@@ -131,6 +131,8 @@ type Store struct {
 	follower  *instance   // the mirror, while it is open
 	attached  *attachment // set while the writer writes to it
 	detaches  uint64      // how often the writer has ended that
+	// newestPair is the pair that STORE names, or is about to. It changes ahead of the record.
+	newestPair uint64
 
 	queue      []Write
 	applying   bool   // a batch is on its way to the authority
