@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -132,4 +133,23 @@ func TestAMirrorDoesNotWaitForARemovedReplicaToCompact(t *testing.T) {
 	}
 	r.reach(Following)
 	r.check()
+}
+
+func TestAMirrorThatHasFailedToTakeASnapshotIsNotShownAsFollowing(t *testing.T) {
+	t.Parallel()
+	r := dualWriting(t, 1, false)
+	r.reach(Following)
+	dir := r.current().mirror.dir(r.options.Dir)
+	r.disk.SetFault(func(op disk.Op) error {
+		if op.Kind.Changes() && strings.HasPrefix(op.Path, dir) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	r.storeSnapshot(1, &backend.Snapshot{}, 100).Release()
+	r.disk.SetFault(nil)
+	if status := r.Status(); status.Stage == Following {
+		t.Fatalf("before the mirror's next step: %+v", status)
+	}
+	r.reach(Failed)
 }

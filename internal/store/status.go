@@ -165,7 +165,7 @@ func (s *Store) stageOf(r *record) (Stage, error) {
 		return Paused, nil
 	case p.trouble != nil && p.asked.retries == s.asked.retries:
 		return Failed, p.trouble
-	case p.pair != r.pair():
+	case p.pair != r.pair(), s.follower != nil && s.follower.fault != nil: // the report is out of date
 		return Copying, nil
 	case p.asked.verifies != s.asked.verifies:
 		return Verifying, nil
