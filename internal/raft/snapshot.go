@@ -125,6 +125,13 @@ func (n *Node) Offer() *backend.Snapshot {
 	return n.offer
 }
 
+// ForgetOffer drops the Offer if it is of a blob that the sender no longer has. The leader will offer another.
+func (n *Node) ForgetOffer(blob uint64) {
+	if n.offer != nil && n.offer.Blob == blob {
+		n.offer = nil
+	}
+}
+
 // OfferIsUrgent reports whether the group has no quorum until this replica has installed its Offer.
 func (n *Node) OfferIsUrgent() bool { return n.offer != nil && n.offerUrgent }
 

@@ -111,6 +111,7 @@ func (r *replica) onChunk(m *raft.Message) {
 		return
 	}
 	if m.Reject && !p.writing {
+		r.node.ForgetOffer(m.Token)
 		r.endPull()
 	} else if len(m.Data) > 0 && int64(len(m.Data)) == r.chunkBytes(&p.header, m.Index) {
 		p.waiting, p.movedAt = m.Data, r.shard.host.Now

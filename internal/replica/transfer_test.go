@@ -156,3 +156,38 @@ func TestAPullGoesOnAtOnceFromANewLeaderThatHasTheSameSnapshot(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise it would begin a pull, and leave the store a snapshot to delete, in every round trip.
+func TestASnapshotThatIsGoneIsNotAskedForAgainUntilItIsOfferedAgain(t *testing.T) {
+	d := newDistant(t, 2)
+	header := backend.Snapshot{
+		Position: backend.Position{Index: 9, Term: 1}, Members: backend.Membership{{Host: 1, Role: backend.Voter}, {Host: 2, Role: backend.Voter}}, Size: 100,
+		Levels: backend.Levels{Active: backend.FirstLevel, Pending: backend.FirstLevel},
+	}
+	offer := func(blob uint64) raft.Message {
+		header.Blob = blob
+		return raft.Message{Type: raft.MsgSnapshot, Data: backend.AppendSnapshot(nil, &header)}
+	}
+	refusal := func(blob uint64) raft.Message { return raft.Message{Type: raft.MsgChunk, Token: blob, Reject: true} }
+	for i, step := range []struct {
+		message raft.Message
+		pulls   bool
+	}{
+		{raft.Message{Type: raft.MsgInvite, Kind: blankKind.Name}, false},
+		{offer(1), true},
+		{refusal(1), false},
+		{offer(1), true},
+		{offer(2), false},
+		{refusal(1), true}, // the newer offer stands
+	} {
+		m := step.message
+		m.Group, m.From, m.Term, d.sent = 1, 1, 1, nil
+		d.shard.Receive(&m)
+		for range 5 {
+			d.round(d.shard, time.Millisecond)
+		}
+		if pulls := slices.ContainsFunc(d.sent, func(m raft.Message) bool { return m.Type == raft.MsgPull }); pulls != step.pulls {
+			t.Fatalf("after message %d, it pulls: %v", i, pulls)
+		}
+	}
+}
