@@ -197,3 +197,25 @@ func TestATaskDoesNotTakeItsLeadersNextTermForTheOneThatItBeganIn(t *testing.T) 
 		}
 	}
 }
+
+// Host 1 still believes that it leads, and that host 4 is no member, which is what it is asked for.
+func TestADeposedLeaderDoesNotReportAChangeAsDoneThatItsSuccessorHasUndone(t *testing.T) {
+	g := newStrained(t)
+	errPending := errors.New("it has no answer yet")
+	change := func(through int, c raft.Change) *error {
+		outcome := errPending
+		g.hosts[through-1].shard.Run(1, ChangeMembers(c), func() error { return nil }, func(err error) { outcome = err })
+		g.pass(timeout / 10)
+		return &outcome
+	}
+	g.lose = func(m *raft.Message) bool { return m.From == 1 || m.To == 1 }
+	g.hosts[1].shard.PeerDown(1)
+	g.hosts[2].shard.PeerDown(1)
+	g.pass(timeout / 5)
+	if err := *change(2, raft.Change{Add: hosts(4)}); err != nil || !g.node(1).Leads() {
+		t.Fatalf("the setup failed: %v", err)
+	}
+	if err := *change(1, raft.Change{Remove: hosts(4)}); err == nil {
+		t.Error("host 4 is a member, and its removal has succeeded")
+	}
+}

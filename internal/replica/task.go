@@ -109,21 +109,22 @@ func ChangeMembers(c raft.Change) Task {
 		Add: slices.Clone(c.Add), Promote: slices.Clone(c.Promote), Demote: slices.Clone(c.Demote), Remove: slices.Clone(c.Remove),
 		Addresses: maps.Clone(c.Addresses),
 	}
-	// A replica that removes itself learns of its success only as news of a removal. That may be old news, if
-	// the host has been added again. So it first asks what is committed, and believes no removal before that.
+	// A change begins as a read does, by asking what is committed. Otherwise a deposed leader might find that there is nothing to do.
+	// And a replica that removes itself learns of its success only as news of a removal, which is old news if the host has been added again.
 	onlyRemoves := len(c.Remove) == 1 && len(c.Add)+len(c.Promote)+len(c.Demote)+len(c.Addresses) == 0
 	var question, committed uint64
-	doneByRemoval := func(index uint64) bool { return committed != 0 && index >= committed }
+	removesItself := false
+	doneByRemoval := func(index uint64) bool { return removesItself && index >= committed }
 	askedAt := time.Duration(0)
 	return Task{encoded: encodeMemberChange(c), doneByRemoval: doneByRemoval, step: func(r *replica, _ bool) (raft.Progress, error) {
-		if onlyRemoves && c.Remove[0] == r.shard.host.ID && committed == 0 {
+		if committed == 0 {
 			if question == 0 {
 				question, askedAt = r.node.AskRead(), r.shard.host.Now
 			}
 			answered, index := r.node.ReadAnswer()
 			switch {
 			case answered >= question:
-				committed = index
+				committed, removesItself = index, onlyRemoves && c.Remove[0] == r.shard.host.ID
 			case r.shard.host.Now-askedAt >= r.shard.config.RequestTimeout:
 				return raft.Waiting, ErrUnavailable
 			default:
