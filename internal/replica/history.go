@@ -38,6 +38,9 @@ func (r *replica) receiveFromOtherHistory(m *raft.Message) {
 		r.remove(0)
 		return
 	case m.Term == 0: // it comes from a tombstone
+		if m.Type == raft.MsgRemoved && m.Index == backend.Dissolved { // no replica of that history is left to show it
+			r.meetStranger(m.From)
+		}
 		return
 	case m.Incarnation.Replaces(ours):
 		r.setAside()

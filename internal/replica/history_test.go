@@ -108,6 +108,16 @@ func TestHostsOfAnotherHistoryAreListedAndChangeNothing(t *testing.T) {
 	}
 }
 
+// It has an entry, so it cannot tell a founding that lost from a group that has served, and must stay. Only an operator can remove it.
+func TestAReplicaReportsThatAnotherHistoryOfItsGroupWasDissolved(t *testing.T) {
+	c := newTrio(t)
+	r := c.replica(3)
+	c.deliver(raft.Message{Type: raft.MsgRemoved, Group: 1, From: 1, To: 3, Incarnation: 99, Index: backend.Dissolved})
+	if st := r.status(); !slices.Equal(st.OtherHistory, []backend.HostID{1}) || r.stopped() != nil {
+		t.Fatalf("it is %+v", st)
+	}
+}
+
 // The others would step aside for a recovery that a crash could still take back.
 func TestARecoveryIsNotAnnouncedBeforeItIsSynced(t *testing.T) {
 	c := newTrio(t)
