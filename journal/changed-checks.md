@@ -408,3 +408,15 @@ and a store that believes a single EIO on an entry is still caught, by 3 of 1,00
 
 **Three of those 30,000 seeds fail at 33e1ab7** whichever operator runs, and no check was changed for them. In 6077 a deposed leader reports as done the removal of a host that its successor has just added.
 In 18406 a blob is never deleted, and in 22369 a group pauses for 2.03 election timeouts.
+
+## Two things that the simulated operator left undone
+
+At 33e1ab7, two seeds failed because the operator did not do what the documents and status ask. This change awaits a second reader.
+
+- **5233812.** Two changes of members crossed and left two voters, of which one rebooted, so the group [needs a vouching](../docs/limits.md#by-design). The operator never vouched for a disk with flipped bits,
+  though this one had lost nothing. Once the faults have ended it now does, if nothing else has happened to the disk and every start has found all that was synced. When and how often it may vouch is unchanged.
+- **5119194.** A byte copy of a founder had the others give up an attempt whose first entry the original holds, which is [a limit](../docs/limits.md#replaced-disks-founding-and-recovery). The operator did not count it as an old copy,
+  since it had no replica. But it was accepted, and that is all it takes. Such a copy now counts. A founding must still outlast a lost disk, or an empty folder on a second machine, with no store emptied.
+
+Both allow help in a case that had none. No check, limit or draw has changed, and seeds 1 to 3,000 have the same hashes as before.
+Seed 5001225 looked alike, but was the engine's fault: nothing reported that the history which won had been dissolved. It passes with the operator as it was.

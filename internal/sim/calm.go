@@ -144,7 +144,7 @@ func (v *vouchings) isDue(h *host) (due bool) {
 	for _, g := range w.groups {
 		final := w.now >= max(v.settledAt, v.ledAt[g])+2*w.electionTimeout
 		st, _ := h.running.shard.Status(g.id)
-		if st.Standing == status.Unproven && h.honest() && g.paysThePrice() && !isGiven(g, true) && !isGiven(g, final) {
+		if st.Standing == status.Unproven && h.deservesVouching() && g.paysThePrice() && !isGiven(g, true) && !isGiven(g, final) {
 			if isGiven(g, false) {
 				w.reach("second vouching is needed")
 			}

@@ -50,7 +50,8 @@ type host struct {
 	// A double that replaces the original keeps it down, and has its address. One that listens shares the address.
 	replaces, listens bool
 	absence
-	// ranOnOldCopy means that it has ever started on a disk that was restored, copied, imported or damaged, and had replicas.
+	// ranOnOldCopy means that it has ever started on a disk that was restored, copied, imported or damaged, and had replicas,
+	// or on a byte copy of an accepted store on a second machine.
 	ranOnOldCopy bool
 	trouble
 	// heard has the last message that arrived for each token.

@@ -21,6 +21,8 @@ type loss struct {
 	hidden bool
 	// replaced lasts until the next start, and flipped until the disk is replaced.
 	replaced, flipped bool
+	// onlyFlipped means that nothing else has happened to the disk, and that every start since has found all that was synced.
+	onlyFlipped bool
 	// stateLost means that its state machines may have less than they had made durable.
 	stateLost bool
 	// takenUp means that the disk was replaced by nothing but its own mirror. That must never go unnoticed.
@@ -74,6 +76,12 @@ func (h *host) honest() bool {
 	return true
 }
 
+// deservesVouching reports whether it is true that the host's own volume is no old copy.
+// A flipped disk is never honest again, but once the faults have ended it is vouched for if it has lost nothing.
+func (h *host) deservesVouching() bool {
+	return h.honest() || (!h.world.stormy && h.onlyFlipped && !h.stateLost)
+}
+
 // hasRestored reports whether the host runs, and has the state that its snapshot of a group stands for.
 func (h *host) hasRestored(g *group) bool {
 	if h.running == nil {
@@ -113,9 +121,11 @@ func (h *host) judgeLoss(found replicas, whole bool, best backend.Standing) {
 			w.fail("host %d took its own sound disk for an old one", h.id)
 		}
 	}
-	if len(found) > 0 && (h.replaced || h.flipped) {
+	// Even without a replica, an accepted copy beside its original can have the other founders give up the original's attempt.
+	if (len(found) > 0 || (h.original != nil && h.lineage.accepted)) && (h.replaced || h.flipped) {
 		w.host(h.id).ranOnOldCopy = true
 	}
+	h.onlyFlipped = h.onlyFlipped && whole && !h.replaced
 	h.takenUp, h.imported = false, false
 	h.undone, h.undoneAtOnce = false, false
 	h.replaced, h.hidden = false, h.flipped || h.copied || (h.hidden && best != backend.Stale)
@@ -206,6 +216,7 @@ func (w *world) flipBit() {
 	if len(files) == 0 || !h.mayLose(true) {
 		return
 	}
+	h.onlyFlipped = h.onlyFlipped || !h.lost
 	h.lost, h.hidden, h.flipped = true, true, true
 	for range pick(w, 1, 1, 4) {
 		file := pick(w, files...)

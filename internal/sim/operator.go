@@ -272,7 +272,7 @@ func (w *world) drawChange(members backend.Membership) (c raft.Change) {
 func (h *host) vouch() {
 	if p := h.running; p != nil {
 		p.enqueue(func() {
-			if h.volume != h.own || h.honest() {
+			if h.volume != h.own || h.deservesVouching() {
 				h.note("vouch", "")
 				p.vouched = true
 				p.shard.Vouch()
