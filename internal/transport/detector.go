@@ -133,7 +133,8 @@ func (d *Detector) Beat(pace Pace, s Signs) (v Verdict) {
 	}
 	rhythmic := s.Connected && s.Wanted && pace.Peers <= maxRhythmPeers
 	gap := speakingBeats * (1 + (min(pace.Peers, maxRhythmPeers)-1)/peersPerRhythm)
-	v.Speak = rhythmic && !v.SpeakData && d.quiet >= gap
+	// A peer that listens on the data lane watches this host's rhythm too, and would learn any slower one as lateness.
+	v.Speak = (rhythmic || s.Connected && d.inUse > 0) && !v.SpeakData && d.quiet >= gap
 	if v.Speak || v.SpeakData {
 		d.quiet = 0
 	}

@@ -119,3 +119,26 @@ func TestOneSlowConnectIsNoFailingPath(t *testing.T) {
 		t.Errorf("the path was said to be failing %d times", verdicts.Load())
 	}
 }
+
+// The hosts of a new group exchange entries for up to an election timeout before each is told to keep the other connected.
+func TestTheTimeBeforeAPeerIsWantedDoesNotDelayItsSuspicion(t *testing.T) {
+	pace, wantedFrom := Pace{time.Second, 4}, [2]int{beatsPerTimeout / 2, beatsPerTimeout}
+	var ends [2]Detector
+	var said [2]Verdict
+	for beat := range 2 * learningBeats {
+		last := said
+		for i := range ends {
+			other := last[1-i]
+			said[i] = ends[i].Beat(pace, Signs{
+				Connected: true, Wanted: beat >= wantedFrom[i], UsedData: beat == 0, Reported: other.Report,
+				Heard: other.Speak || other.SpeakData || other.Report != 0, HeardData: other.SpeakData,
+			})
+		}
+	}
+	for range speakingBeats + suspectBeats {
+		if ends[0].Beat(pace, Signs{Connected: true, Wanted: true}).Suspect {
+			return
+		}
+	}
+	t.Errorf("a frozen peer was not suspected in time: %+v", ends[0].rhythm)
+}
