@@ -200,7 +200,7 @@ func TestATaskDoesNotTakeItsLeadersNextTermForTheOneThatItBeganIn(t *testing.T) 
 
 // Host 1 still believes that it leads, and that host 4 is no member, which is what it is asked for.
 func TestADeposedLeaderDoesNotReportAChangeAsDoneThatItsSuccessorHasUndone(t *testing.T) {
-	g := newStrained(t)
+	g := newStrainedAmong(t, 4)
 	errPending := errors.New("it has no answer yet")
 	change := func(through int, c raft.Change) *error {
 		outcome := errPending
