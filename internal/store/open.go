@@ -141,6 +141,7 @@ func (s *Store) readRecord(create bool) error {
 			ErrWrongStore, r.host, r.cluster, o.Host, o.Cluster)
 	}
 	s.record.Store(r)
+	s.newestPair = r.pair()
 	return nil
 }
 
