@@ -404,14 +404,15 @@ By someone else again, who wrote none of them, from 200e580 to 33e1ab7.
 
 **Two EIOs on an entry that has moved** (seed 4105296 at dc3328d). The observer was wrong. The store [calls it damage](../docs/storage.md) if an entry gives EIO twice, a second apart, and cannot know which file holds it.
 The observer now also excuses an error from a read of one entry, if a read that covered that entry had failed in the same backend and process at least a second before. That seed then passes,
-and a store that believes a single EIO on an entry is still caught, by 3 of 1,000 seeds. This change is my own, so it awaits a second reader.
+and a store that believes a single EIO on an entry is still caught, by 3 of 1,000 seeds.
+A second reader, who did not write it, agrees by reading the code. The old check asked more than the documents do. The new excuse needs the same entry and the second's gap, which the one for files does not, and it ends with the process.
 
 **Three of those 30,000 seeds fail at 33e1ab7** whichever operator runs, and no check was changed for them. In 6077 a deposed leader reports as done the removal of a host that its successor has just added.
 In 18406 a blob is never deleted, and in 22369 a group pauses for 2.03 election timeouts.
 
 ## Two things that the simulated operator left undone
 
-At 33e1ab7, two seeds failed because the operator did not do what the documents and status ask. This change awaits a second reader.
+At 33e1ab7, two seeds failed because the operator did not do what the documents and status ask.
 
 - **5233812.** Two changes of members crossed and left two voters, of which one rebooted, so the group [needs a vouching](../docs/limits.md#by-design). The operator never vouched for a disk with flipped bits,
   though this one had lost nothing. Once the faults have ended it now does, if nothing else has happened to the disk and every start has found all that was synced. When and how often it may vouch is unchanged.
@@ -420,3 +421,10 @@ At 33e1ab7, two seeds failed because the operator did not do what the documents 
 
 Both allow help in a case that had none. No check, limit or draw has changed, and seeds 1 to 3,000 have the same hashes as before.
 Seed 5001225 looked alike, but was the engine's fault: nothing reported that the history which won had been dissolved. It passes with the operator as it was.
+
+A second reader, who did not write these, agrees with both by reading the code, and did not replay the seeds.
+
+- The [runbook](../docs/rollout.md#when-a-group-has-no-quorum) has the operator vouch for any disk that was not restored or copied, so the old operator did too little. A disk that was also wiped, restored, copied or
+  rolled back, or that came up short at any start, is still not vouched for. No check of safety is relaxed.
+- An accepted byte copy is an old copy in the words that the limit had before, so the clause that was added there only spells it out. The excuse is as coarse as it was: it lasts for the whole run,
+  and does not ask whether the copy ran during the founding. So in runs with such a copy, a founding that sticks for another reason may now be helped too.
