@@ -219,3 +219,40 @@ func TestADeposedLeaderDoesNotReportAChangeAsDoneThatItsSuccessorHasUndone(t *te
 		t.Error("host 4 is a member, and its removal has succeeded")
 	}
 }
+
+// Host 1 still believes that it leads, and so does its learner. Neither knows that host 5 has become a voter.
+func TestNoTaskIsDecidedByWhatADeposedLeaderBelieves(t *testing.T) {
+	for name, test := range map[string]struct {
+		through int
+		task    Task
+	}{
+		"it is to lead":                     {1, Transfer(1)},
+		"its follower wants it to lead":     {4, Transfer(1)},
+		"the new voter is to lead":          {1, Transfer(5)},
+		"its follower removes the newcomer": {4, ChangeMembers(raft.Change{Remove: hosts(5)})},
+		"its follower demotes the newcomer": {4, ChangeMembers(raft.Change{Demote: hosts(5)})},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newStrainedAmong(t, 5)
+			run := func(through int, task Task, wait time.Duration) error {
+				outcome := errors.New("it has no answer yet")
+				g.hosts[through-1].shard.Run(1, task, func() error { return nil }, func(err error) { outcome = err })
+				g.pass(wait)
+				return outcome
+			}
+			must(t, run(1, ChangeMembers(raft.Change{Add: hosts(4)}), timeout))
+			g.lose = func(m *raft.Message) bool { return (m.From == 1 || m.From == 4) != (m.To == 1 || m.To == 4) }
+			g.hosts[1].shard.PeerDown(1)
+			g.hosts[2].shard.PeerDown(1)
+			g.pass(timeout / 5)
+			must(t, run(2, ChangeMembers(raft.Change{Add: hosts(5)}), timeout/10))
+			_ = run(2, ChangeMembers(raft.Change{Promote: hosts(5)}), timeout*3/10)
+			if m, _ := g.node(2).Members().Find(5); m.Role != backend.Voter || !g.node(2).MembersCommitted() || !g.node(1).Leads() || g.node(4).Leader() != 1 {
+				t.Fatalf("the setup failed: %+v", g.node(2).Members())
+			}
+			if err := run(test.through, test.task, timeout/10); err == nil || errors.Is(err, ErrInvalid) {
+				t.Errorf("it ended with %v", err)
+			}
+		})
+	}
+}

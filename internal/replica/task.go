@@ -80,10 +80,41 @@ func (r *replica) failTasks(err error) {
 
 func (r *replica) notLeader() error { return &NotLeaderError{Leader: r.node.Leader()} }
 
+// readIndex lets a task begin as a read does, by asking what is committed.
+// Otherwise a deposed leader, or its follower, might find that there is nothing to do, or that it cannot be done.
+type readIndex struct {
+	question, committed uint64
+	askedAt             time.Duration
+}
+
+// await reports whether a leader has answered, with a quorum behind it.
+func (q *readIndex) await(r *replica) (bool, error) {
+	if q.committed != 0 {
+		return true, nil
+	}
+	if q.question == 0 {
+		q.question, q.askedAt = r.node.AskRead(), r.shard.host.Now
+	}
+	if answered, index := r.node.ReadAnswer(); answered >= q.question {
+		q.committed = index
+		return true, nil
+	}
+	if r.shard.host.Now-q.askedAt >= r.shard.config.RequestTimeout {
+		return false, ErrUnavailable
+	}
+	return false, nil
+}
+
 // Transfer hands leadership to a voter, or with 0 to the best.
 func Transfer(to backend.HostID) Task {
+	var read readIndex
 	return Task{step: func(r *replica, started bool) (raft.Progress, error) {
 		n, self := r.node, r.shard.host.ID
+		if n.Leads() || (to != 0 && n.Leader() == to) { // any other replica refuses at once
+			if answered, err := read.await(r); !answered {
+				return raft.Waiting, err
+			}
+		}
 		member, _ := n.Members().Find(to)
 		switch leader := n.Leader(); {
 		case leader != 0 && (leader == to || (to == 0 && started && leader != self)):
@@ -109,28 +140,17 @@ func ChangeMembers(c raft.Change) Task {
 		Add: slices.Clone(c.Add), Promote: slices.Clone(c.Promote), Demote: slices.Clone(c.Demote), Remove: slices.Clone(c.Remove),
 		Addresses: maps.Clone(c.Addresses),
 	}
-	// A change begins as a read does, by asking what is committed. Otherwise a deposed leader might find that there is nothing to do.
-	// And a replica that removes itself learns of its success only as news of a removal, which is old news if the host has been added again.
+	// A replica that removes itself learns of its success only as news of a removal. That may be old news, if
+	// the host has been added again. So it believes no removal before what was committed when it began.
 	onlyRemoves := len(c.Remove) == 1 && len(c.Add)+len(c.Promote)+len(c.Demote)+len(c.Addresses) == 0
-	var question, committed uint64
+	var read readIndex
 	removesItself := false
-	doneByRemoval := func(index uint64) bool { return removesItself && index >= committed }
-	askedAt := time.Duration(0)
+	doneByRemoval := func(index uint64) bool { return removesItself && index >= read.committed }
 	return Task{encoded: encodeMemberChange(c), doneByRemoval: doneByRemoval, step: func(r *replica, _ bool) (raft.Progress, error) {
-		if committed == 0 {
-			if question == 0 {
-				question, askedAt = r.node.AskRead(), r.shard.host.Now
-			}
-			answered, index := r.node.ReadAnswer()
-			switch {
-			case answered >= question:
-				committed, removesItself = index, onlyRemoves && c.Remove[0] == r.shard.host.ID
-			case r.shard.host.Now-askedAt >= r.shard.config.RequestTimeout:
-				return raft.Waiting, ErrUnavailable
-			default:
-				return raft.Waiting, nil
-			}
+		if answered, err := read.await(r); !answered {
+			return raft.Waiting, err
 		}
+		removesItself = onlyRemoves && c.Remove[0] == r.shard.host.ID
 		return changeMembers(c).step(r, false)
 	}}
 }
