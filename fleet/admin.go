@@ -115,7 +115,13 @@ func (a *Agent) groupStatus(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, final(err)
 	}
-	return a.host.Group(afloat.GroupID(id)).Status(r.Context())
+	g := a.host.Group(afloat.GroupID(id))
+	if r.URL.Query().Has("confirmed") { // an empty change ends once a leader with a quorum has committed all earlier ones
+		if err := g.Change(r.Context(), afloat.Change{}); err != nil {
+			return nil, err
+		}
+	}
+	return g.Status(r.Context())
 }
 
 // ownHead reads the directory through this host's replica.

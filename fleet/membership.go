@@ -134,7 +134,7 @@ func (c *Client) Transfer(ctx context.Context, group afloat.GroupID, to afloat.H
 	}
 	return retry(ctx, c.patience, func() error {
 		st, err := c.leaderOf(ctx, group, p.Hosts)
-		if err != nil || st.Leader == to {
+		if err != nil {
 			return err
 		}
 		return c.order(ctx, st.Leader, "group/transfer", order{Group: group, To: to})
@@ -263,6 +263,11 @@ func (d *driver) converge(ctx context.Context, p Placement, hosts []afloat.HostI
 			st, err := d.leaderOf(ctx, p.Group, hosts)
 			if err == nil {
 				err = step(ctx, p, st)
+			}
+			if err == nil { // by the status of a leader that may be deposed, or whose last change may never commit
+				if st, err = d.confirmedStatus(ctx, p.Group, st.Leader); err == nil {
+					err = step(ctx, p, st)
+				}
 			}
 			if again = errors.Is(err, errAgain); again {
 				return nil
@@ -413,4 +418,14 @@ func (c *Client) leaderOf(ctx context.Context, group afloat.GroupID, hosts []afl
 		return st, nil
 	}
 	return afloat.GroupStatus{}, errors.New("the group has no leader")
+}
+
+// confirmedStatus returns a leader's view of a group, once a quorum has shown that it is current.
+func (c *Client) confirmedStatus(ctx context.Context, group afloat.GroupID, leader afloat.HostID) (st afloat.GroupStatus, err error) {
+	h, _ := c.known.Load().Host(leader)
+	err = c.call(ctx, h, c.timeout, fmt.Sprintf("/v1/groups/%d?confirmed", group), nil, &st)
+	if err == nil && st.Leader != leader {
+		err = fmt.Errorf("host %d no longer leads", leader)
+	}
+	return st, err
 }

@@ -1,8 +1,12 @@
 package fleet
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
+	"io"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -143,5 +147,29 @@ func TestGroupsThatLostTheirMajorityAreRecovered(t *testing.T) {
 	}
 	if after, err := f.count(1); err != nil || after != before {
 		t.Fatalf("the counter was %d, and is %d (%v)", before, after, err)
+	}
+}
+
+// A leader that is cut off shows a removal that it has appended, and that will never commit.
+func TestAMoveDoesNotEndOnALeadersUnconfirmedStatus(t *testing.T) {
+	f := startFleet(t, 4, 1, 4, "v1")
+	gone := f.awaitHealth().Directory.Groups[0].Hosts[3]
+	c := f.newClient(ClientOptions{})
+	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+		resp, err := send()
+		if err != nil || resp.StatusCode != http.StatusOK || r.URL.RequestURI() != "/v1/groups/1" {
+			return resp, err
+		}
+		var st afloat.GroupStatus
+		err = errors.Join(json.NewDecoder(resp.Body).Decode(&st), resp.Body.Close())
+		st.Members = slices.DeleteFunc(st.Members, func(m afloat.MemberStatus) bool { return m.Host == gone })
+		body, _ := json.Marshal(st)
+		resp.Body = io.NopCloser(bytes.NewReader(body))
+		return resp, err
+	}}
+	f.must(c.RemoveReplica(f.ctx, 1, gone))
+	st, err := f.leaderOf(f.ctx, 1, f.known.Load().hostIDs())
+	if f.must(err); len(st.Members) != 3 {
+		t.Fatalf("the removal has succeeded, and the group has %d members", len(st.Members))
 	}
 }
