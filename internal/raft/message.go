@@ -40,7 +40,7 @@ const (
 	MsgRepairReply                    // as MsgSnapshot, but from any replica
 	MsgPrepare                        // prepare for handover Token: apply up to Index, and rehearse the election; Commit; LogTerm is the time
 	MsgPrepared                       // this replica is ready for handover Token; LogTerm is that of the last MsgPrepare
-	MsgChange                         // take one step of the change of members or level in Data; Token numbers the attempt; Index is 1 if it has begun
+	MsgChange                         // take one step of the change of members or level in Data; Token numbers the attempt; Index is 1 if it has begun; Commit
 	MsgChangeReply                    // attempt Token of the boot in LogTerm made the Progress in Index, or met refusal Commit, whose words are Data
 	MsgProbe                          // from a replica that is asked to recover the group; Token numbers the probe
 	MsgProbeReply                     // Token; my log ends at (Index, LogTerm); Commit is the leader that I know of, or 0; with Reject, I had left the group by Index

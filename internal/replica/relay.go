@@ -19,7 +19,8 @@ import (
 //
 // A leader takes each message at most once, in order, and only in the term that it was sent
 // to. So once the last is answered, no earlier one can come late and undo a later change. A replica
-// that removes itself may never get that answer, so a leader heeds only the member that it knows now.
+// that removes itself may never get that answer, so a leader heeds only the member that it knows now, and
+// only what that has sent since it last joined.
 
 // relay is a task's state at the follower.
 type relay struct {
@@ -62,7 +63,7 @@ func (r *replica) stepAtLeader(t *runningTask) (raft.Progress, error) {
 	t.sendAt = h.In(raft.Patience)
 
 	m := r.node.Send(r.leader, raft.MsgChange)
-	m.Token, m.Data = t.attempt, t.encoded
+	m.Token, m.Data, m.Commit = t.attempt, t.encoded, r.node.HeardCommit()
 	if t.started {
 		m.Index = 1
 	}
@@ -70,7 +71,8 @@ func (r *replica) stepAtLeader(t *runningTask) (raft.Progress, error) {
 }
 
 func (r *replica) onChange(m *raft.Message) {
-	if !r.node.Leads() || m.Term != r.node.Term() || r.node.IsOtherBoot(m.From, m.Boot) || !r.firstSight(m) {
+	sender, _ := r.node.Members().Find(m.From)
+	if !r.node.Leads() || m.Term != r.node.Term() || m.Commit < sender.Since || r.node.IsOtherBoot(m.From, m.Boot) || !r.firstSight(m) {
 		return
 	}
 	progress := raft.Waiting
