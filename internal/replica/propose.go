@@ -217,7 +217,7 @@ func (r *replica) startAgain(p *Proposal, hidden bool) {
 
 // dropFront removes a queue's first n items, reusing its space when that is cheap.
 func dropFront[T any](queue []T, n int) []T {
-	if len(queue) <= 2*n {
+	if len(queue) <= 8*n {
 		return slices.Delete(queue, 0, n)
 	}
 	clear(queue[:n])
