@@ -174,7 +174,7 @@ func (r *replica) finishRecovery() {
 		case failsMachine(err):
 			r.machineFailed(err, r.applied)
 		case err != nil:
-			r.retryLater(fmt.Errorf("write the recovered group's snapshot: %w", err))
+			r.createLater(fmt.Errorf("write the recovered group's snapshot: %w", err))
 		default:
 			// The machine is now behind the snapshot, so it is restored from that, which also gives it the new stamp.
 			r.node.Recover(header, r.recovery.random)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,5 +24,19 @@ func TestDamageThatBlocksTheStateMachineIsMendedBeforeDamageThatItHasPassed(t *t
 		if !r.blocked() {
 			t.Errorf("after %+v, the replica does not ask its peers for a snapshot", found)
 		}
+	}
+}
+
+// The store lists only a group's first damaged entry, so reads of later ones go on failing until that one is gone.
+func TestAFailedReadDoesNotDelayTheSnapshotThatMendsDamage(t *testing.T) {
+	c := newTrio(t)
+	r := c.replica(2)
+	r.shard.config.KeepLogBytes = 1 << 20 // so that no snapshot is due otherwise
+	c.write(1)
+	c.pass(time.Second)
+	r.noteDamage(store.Damage{Group: 1, Index: r.applied})
+	r.retryLater(syscall.EIO)
+	if r.feedMachine(); r.taking == nil {
+		t.Error("no snapshot is being taken")
 	}
 }

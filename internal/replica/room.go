@@ -52,7 +52,7 @@ func (r *replica) hasRoomToPull(offer *backend.Snapshot) bool {
 	case space.Full && !r.blocked():
 		return offer.Size <= min(space.SnapshotBytes, r.storedBytes())
 	case offer.Size > space.SnapshotBytes:
-		r.retryLater(fmt.Errorf("the disk has no room for the leader's snapshot of %d MiB", offer.Size>>20))
+		r.createLater(fmt.Errorf("the disk has no room for the leader's snapshot of %d MiB", offer.Size>>20))
 		return false
 	}
 	return true

@@ -21,7 +21,7 @@ var errCancelled = errors.New("the snapshot is no longer wanted")
 // snapshots is a replica's part in writing them. compaction.go decides when.
 type snapshots struct {
 	taking *taking
-	// createAt delays the next snapshot after the store has refused one.
+	// createAt delays the next snapshot after the store has refused one, or failed to write it.
 	createAt time.Duration
 	// checksum is the last that was computed; see checksum.go.
 	checksum StateChecksum
@@ -86,7 +86,14 @@ func (r *replica) beginSnapshot(index uint64) bool {
 	return true
 }
 
-func (r *replica) mayCreateSnapshot() bool { return r.mayUseDisk() && r.shard.host.Now >= r.createAt }
+// mayCreateSnapshot does not wait after a failed read, since a snapshot is what replaces the unreadable.
+func (r *replica) mayCreateSnapshot() bool { return r.shard.host.Now >= r.createAt }
+
+// createLater follows a snapshot that could not be written, or has no room.
+func (r *replica) createLater(err error) {
+	r.retryLater(err)
+	r.createAt = r.retryAt
+}
 
 // createSnapshot returns a writer, or else leaves its place and lets some time pass.
 func (r *replica) createSnapshot(place *background.Place, bytes int64) *store.SnapshotWriter {
@@ -126,7 +133,7 @@ func (r *replica) writeSnapshot(write func(io.Writer) error) {
 		case err != nil:
 			r.reweigh = r.reweigh || t.afterDeletes || t.purpose == captureToShrink
 			r.takeErr = fmt.Errorf("write a snapshot: %w", err)
-			r.retryLater(r.takeErr)
+			r.createLater(r.takeErr)
 		case t.writer == nil:
 			r.weighed(t.header.Size, t.afterDeletes)
 		default:

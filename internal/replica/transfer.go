@@ -150,7 +150,7 @@ func (r *replica) writeChunk() {
 		switch {
 		case !r.alive():
 		case err != nil:
-			r.retryLater(fmt.Errorf("store a snapshot from host %d: %w", p.from, err))
+			r.createLater(fmt.Errorf("store a snapshot from host %d: %w", p.from, err))
 		case last && p.repairs:
 			r.adoptRepair(&header)
 		case last:
