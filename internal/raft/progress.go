@@ -54,13 +54,24 @@ func (n *Node) furthestVoters() (r reach) {
 
 // lags reports whether this leader has not synced and applied what a follower had a moment ago.
 // Replicas that are all slow take turns at being ahead, so it is given longer unless some voter has kept up for a while.
-// So it is if its disk is slow, and so is that of every voter that could take over.
+// So it is if its disk is slow, and so is that of every other voter.
 func (n *Node) lags() bool {
 	patience := Patience
-	if n.host.Now < n.allSlowUntil || n.host.Fitness == Stalled && n.successor(Stalled) == nil {
+	if n.host.Now < n.allSlowUntil || n.host.Fitness == Stalled && !n.hasQuickVoter() {
 		patience = Timeout + Patience
 	}
 	return !n.ownReach().covers(n.outrun) && n.host.Elapsed(patience, n.outrunAt)
+}
+
+// hasQuickVoter reports whether another voter answers and has a quick disk. One that is behind
+// counts too, since it may be waiting for what this leader's disk is slow to read.
+func (n *Node) hasQuickVoter() bool {
+	for i := range n.peers {
+		if p := &n.peers[i]; !n.isSelf(p) && p.role == backend.Voter && n.answers(p) && p.fitness < Stalled {
+			return true
+		}
+	}
+	return false
 }
 
 // watchProgress runs on each beat of a leader.

@@ -51,6 +51,20 @@ func TestALeaderWhoseDiskIsStalledHandsOverThoughNothingIsCommittedWithoutIt(t *
 	w.expect(w.leader() == 2 && w.at(2).commit >= index, "the follower that has the write leads, and commits it")
 }
 
+// Host 2 is the only one that can take over, and its disk was slow a while ago.
+func TestALeaderWhoseDiskIsStalledIsNotGivenLongerWhileAVoterWithAQuickDiskIsBehind(t *testing.T) {
+	w := newWorld(t, 3)
+	w.elect(1)
+	w.hold = func(m *Message) bool { return m.From == 1 && m.To == 3 && m.Type == MsgAppend }
+	w.propose(1, "x")
+	w.at(1).host.Fitness, w.at(2).host.Fitness = Stalled, Stalled
+	w.pass(2 * time.Second)
+	w.at(1).stalled = true
+	w.propose(1, "y")
+	w.pass(time.Second)
+	w.expect(w.leader() == 2, "host 2 leads within an election timeout")
+}
+
 func TestAPathThatHasHealedBarsNoCandidate(t *testing.T) {
 	w := newWorld(t, 3)
 	w.elect(1)
