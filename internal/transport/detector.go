@@ -12,8 +12,9 @@ import "time"
 // and a wrong suspicion is not repeated. The peer's next message ends a suspicion.
 //
 // A path is failing when it flaps, or loses large packets, so that heartbeats get through and entries do not.
-// While the data lane is in use, both ends keep talking on it. Its silences are added up, and forgotten only slowly. An end that
-// uses it, begins to listen, or misses the other, reports its sum on the control lane. So both listen, and a silence in either direction counts at both.
+// While the data lane is in use, both ends keep talking on it, and one long silence there is enough. Shorter ones are added up, and forgotten
+// only slowly, but only if no lane is heard: on a full link, each connection stalls now and then while TCP retransmits. An end that
+// uses the lane, begins to listen, or misses the other, reports its sum on the control lane. So both listen, and a silence in either direction counts at both.
 
 const (
 	// minBeat is the beat, unless that would be less than a beatsPerTimeout-th of the election timeout.
@@ -103,8 +104,10 @@ type Detector struct {
 	rhythm rhythm
 	quiet  int // beats since this host last spoke
 
-	// These are of the data lane. inUse and nextReport count down, and sum is of its silences.
-	inUse, nextReport, silent, quietData, sum time.Duration
+	// These are of the data lane. inUse and nextReport count down.
+	inUse, nextReport, blocked, quietData time.Duration
+	// silent is for how long no lane has been heard while that one was expected, and sum is of such silences.
+	silent, sum time.Duration
 	// unanswered means that the peer has been heard on it since this host last spoke.
 	unanswered bool
 	// expects means that the peer is known to be talking there.
@@ -149,7 +152,8 @@ func (d *Detector) Beat(pace Pace, s Signs) (v Verdict) {
 
 func (d *Detector) sumSilences(pace Pace, s Signs, listens bool, v *Verdict) {
 	// An end that has just begun to use the lane must wait a round trip for the other. That one has its report, and listens at once.
-	if d.expects = listens && (d.expects || s.HeardData || s.Reported != 0); s.HeardData || !d.expects {
+	d.expects = listens && (d.expects || s.HeardData || s.Reported != 0)
+	if s.Heard || s.HeardData || !d.expects {
 		if d.silent <= pace.allowance() {
 			d.sum = max(d.sum-(d.silent+pace.Beat())/2, 0)
 		}
@@ -159,6 +163,11 @@ func (d *Detector) sumSilences(pace Pace, s Signs, listens bool, v *Verdict) {
 			d.sum += d.silent - pace.Beat() // it counts from its beginning
 		}
 		v.Report = d.sum
+	}
+	if d.blocked += pace.Beat(); s.HeardData || !d.expects {
+		d.blocked = 0
+	} else if d.blocked >= pace.failure() {
+		d.sum, v.Report, d.blocked = pace.failure(), pace.failure(), pace.failure()-pace.allowance()
 	}
 	if d.sum = max(d.sum, s.Reported); d.sum >= pace.failure() {
 		v.Failing = true
