@@ -18,6 +18,7 @@ import (
 // handshake runs one end's part, which is greet or answer, against the clock. It
 // returns a connection that is ready for messages, or closes raw.
 func (t *Transport) handshake(raw net.Conn, timeout time.Duration, part func(*conn) error) (*conn, error) {
+	retransmitSteadily(raw)
 	c := &conn{socket: &socket{Conn: rawtcp.Wrap(raw)}}
 	c.stream = c.socket
 
