@@ -67,8 +67,6 @@ type sharedWindow struct {
 	waiting []*replica
 	// turn is the replica that has just been called from waiting.
 	turn *replica
-	// alone is what the last large write took that had the window to itself.
-	alone time.Duration
 }
 
 // windows are a shard's.
@@ -110,20 +108,6 @@ type flight struct {
 	shared            *sharedWindow
 	aim               time.Duration
 	inGroup, inShared place
-	large, alone      bool
-}
-
-// leaveShared ends a write's flight in its shared window. A few large writes fill any link. More would only
-// overflow its queue, and then every connection loses packets. So their window aims at little more than one takes alone.
-func (f *flight) leaveShared(h *raft.Host) {
-	w, aim := f.shared, f.aim
-	if f.large && aim > 0 {
-		if f.alone {
-			w.alone = h.Now - f.inShared.since
-		}
-		aim = min(aim, w.alone*3/2+h.Span(raft.Beat/4))
-	}
-	w.leave(h, f.inShared, aim)
 }
 
 // takeOff gives a write its place in the windows, or reports false if it must wait for one.
@@ -156,8 +140,7 @@ func (r *replica) takeOff(p *Proposal) (f flight, ok bool) {
 		w.inTurn = w.sent + p.bytes
 	}
 	w.burst += p.bytes
-	alone := w.inFlight() == 0
-	return flight{w, aim, r.window.enter(s.host.Now, p.bytes), w.enter(s.host.Now, p.bytes), w == &way.large, alone}, true
+	return flight{w, aim, r.window.enter(s.host.Now, p.bytes), w.enter(s.host.Now, p.bytes)}, true
 }
 
 // land ends a forwarded write's flight, if it has one.
@@ -171,7 +154,7 @@ func (r *replica) land(f *flight, gotThrough bool) {
 		f.aim = 0
 	}
 	r.window.leave(&r.shard.host, f.inGroup, 2*f.aim)
-	f.leaveShared(&r.shard.host)
+	f.shared.leave(&r.shard.host, f.inShared, f.aim)
 	*f = flight{}
 }
 
@@ -234,7 +217,7 @@ func (r *replica) landLogged() {
 	}
 	for ; l.committed < len(l.flights) && l.flights[l.committed].index <= r.node.Commit(); l.committed++ {
 		f := &l.flights[l.committed]
-		f.leaveShared(h)
+		f.shared.leave(h, f.inShared, f.aim)
 		f.inMachine.since = h.Now
 	}
 	n, applied, aim := 0, r.node.FurthestApplied(), r.shard.pace(raft.ApplyTime)
