@@ -27,6 +27,21 @@ A sum finds a path that flaps, where no single silence is long. A write needs bo
 
 [The simulator's entry](simulator.md#connections-that-behave-as-tcp-does) has what it found with the real detector, and [another](rules-that-are-needed.md) says which rule each test needs.
 
+## Real links drop packets
+The design rests on bytes that keep arriving under overload. The rig and the simulator only queue them, so there it held. On ten machines with links of 40 Mbit/s and packets of 60,000 bytes, a quarter to a third of all bytes were retransmitted,
+and sound connections fell silent for 0.3 to 3 s, each by itself. That was our worst guess, and we learned of it last. **In this test the new design is worse than the old,** which had four elections and a longest pause of 1.4 s.
+
+| under 20 s of overload | elections for no progress, by timeout, by handover | longest pause, s |
+|---|---|---|
+| Every silence of the data lane adds up. | 57, 14, 4 and 34, 5, 8 | 5.7 and 7.1 |
+| Linear retransmission for thin streams, and a shallow window of large writes (1ed5590). | 40, 3, 12 | 3.6 |
+| **Linear retransmission, and only silences of all lanes add up.** Chosen. | 0, 0, 0 and 16, 10, 7 | 4.2 and 4.6 |
+| The same, with the shallow window. | 15, 14, 5 | 5.4 |
+
+These are few runs, and noisy. The shallow window aimed at one and a half times what a write takes alone, so that the link's queue would never fill. It helped in the rig, and not here.
+The sockets still held up to 4 MB, which is what a group may have in flight to one follower. We infer that a write leaves its window once a quorum has it, while the copies for slower followers keep the link full.
+The next thing to try is a window for each peer, sized by that peer's acknowledgements. The rig needs a link that drops packets first.
+
 ## What is not mended
 A leader whose own links or processor are slow looks exactly like overload: bytes arrive, and nobody is ahead of it. To tell them apart, two followers would have to measure the path between them, under that load.
 Handing over on trial would make overload cause elections. [The known failures](../docs/known-failures.md) have the tests.

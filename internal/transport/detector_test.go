@@ -84,6 +84,9 @@ type ends struct {
 	next      [2]Signs
 	// sends says which end has entries for the other. Nothing on the data lane reaches an end that is starved, and nothing at all one that is deaf.
 	sends, starved, deaf [2]bool
+	// What is sent to an end that is stalled waits, as it does in TCP.
+	stalled [2]bool
+	waiting [2]time.Duration
 	// These count the verdicts of each end.
 	failing, suspected, keepalives [2]int
 }
@@ -105,7 +108,11 @@ func (e *ends) pass(d time.Duration) {
 			count(&e.failing[i], v.Failing)
 			count(&e.suspected[i], v.Suspect)
 			count(&e.keepalives[i], v.SpeakData)
-			if other := 1 - i; !e.deaf[other] {
+			other := 1 - i
+			if e.waiting[other] = max(e.waiting[other], v.Report); !e.stalled[other] {
+				v.Report, e.waiting[other] = e.waiting[other], 0
+			}
+			if !e.deaf[other] && !e.stalled[other] {
 				data := (v.SpeakData || e.sends[i]) && !e.starved[other]
 				e.next[other] = Signs{Heard: data || v.Speak || v.Report != 0, HeardData: data, Reported: v.Report}
 			}
@@ -149,7 +156,26 @@ func TestALastingSilenceInEitherDirectionIsFailingAtBothEndsAgainAndAgain(t *tes
 	}
 }
 
-func TestSilencesAddUpUnlessTheyAreShortOrRare(t *testing.T) {
+func TestSilencesOfAllLanesAddUpUnlessTheyAreShortOrRare(t *testing.T) {
+	addUpSilences(t, func(e *ends, silent bool) { e.stalled[1] = silent })
+}
+
+// That is what a connection does while TCP retransmits on a full link.
+func TestShortSilencesOfTheDataLaneAloneDoNotAddUp(t *testing.T) {
+	e := newEnds()
+	e.sends[0] = true
+	for range 100 {
+		e.starved[1] = true
+		e.pass(6 * tenth)
+		e.starved[1] = false
+		e.pass(tenth)
+	}
+	if e.failing != [2]int{} {
+		t.Errorf("the verdicts are %v", e.failing)
+	}
+}
+
+func addUpSilences(t *testing.T, silence func(e *ends, silent bool)) {
 	for name, c := range map[string]struct {
 		silent, open time.Duration
 		fails        bool
@@ -163,9 +189,9 @@ func TestSilencesAddUpUnlessTheyAreShortOrRare(t *testing.T) {
 		e := newEnds()
 		e.sends[0] = true
 		for n := 0; n < 10 || n < 100 && !c.fails; n++ {
-			e.starved[1] = true
+			silence(e, true)
 			e.pass(c.silent)
-			e.starved[1] = false
+			silence(e, false)
 			e.pass(c.open)
 		}
 		if (e.failing[1] > 0) != c.fails {

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Some cases of this test fail, and docs/known-failures.md says why.
+// Some cases of these tests fail, and docs/known-failures.md says why.
 
 // Each end has a detector, so the peer's report takes its round trip. The lane may be blocked before its first use.
 func TestADataLaneThatIsBlockedEitherWayIsFoundAtBothEndsWithinAnElectionTimeout(t *testing.T) {
@@ -25,4 +25,8 @@ func TestADataLaneThatIsBlockedEitherWayIsFoundAtBothEndsWithinAnElectionTimeout
 			}
 		}
 	}
+}
+
+func TestSilencesAddUpUnlessTheyAreShortOrRare(t *testing.T) {
+	addUpSilences(t, func(e *ends, silent bool) { e.starved[1] = silent })
 }
