@@ -268,7 +268,7 @@ func (p *process) stop() {
 	p.shard.Stop()
 	p.flush()
 	p.noteWayBack()
-	_ = p.store.Close() // whatever it leaves is checked at the next start
+	p.closeStore()
 	for _, job := range p.jobs {
 		job.Run()
 	}
@@ -282,6 +282,18 @@ func (p *process) stop() {
 		p.note("clean stop", "")
 		p.end(killed)
 	}
+}
+
+// closeStore is the store's writer for the last time: Close tries once more to store the
+// writes that have found no room. An empty write behind them tells how that has ended.
+func (p *process) closeStore() {
+	p.writingTo = p.store.Status().Authority
+	p.store.Submit(store.Write{Done: func(err error) {
+		if p.writingTo = ""; err == nil {
+			p.acknowledged()
+		}
+	}})
+	_ = p.store.Close() // whatever it leaves is checked at the next start
 }
 
 // expect returns the callback for a request. If the process dies first, answer is given errDied.

@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/store"
+)
+
+// On a full disk, a write can stay queued through the last flush and yet be stored by Close.
+func TestAHostIsHeldToWhatItsStoreSavesWhileClosing(t *testing.T) {
+	t.Parallel()
+	script(t, func(w *world) {
+		w.populate(quietPlan(3))
+		g := w.newGroup(memoryKind, []backend.HostID{1, 2, 3})
+		w.await(healingTime, w.amiss)
+		h := w.host(1)
+		st, state := h.running.store, h.stored[g.id].State
+		state.Term++
+		st.Submit(store.Write{Done: func(error) { // the last flush calls this
+			st.Submit(store.Write{Updates: []backend.Update{{Group: g.id, State: &state}}})
+		}})
+		h.running.stop()
+		if got := h.stored[g.id].Term; got != state.Term {
+			w.fail("the record has term %d, and the store has saved term %d", got, state.Term)
+		}
+		w.await(healingTime, w.amiss)
+	})
+}
