@@ -38,7 +38,10 @@ and sound connections fell silent for 0.3 to 3 s, each by itself. That was our w
 | **Linear retransmission, and only silences of all lanes add up.** Chosen. | 0, 0, 0 and 16, 10, 7 | 4.2 and 4.6 |
 | The same, with the shallow window. | 15, 14, 5 | 5.4 |
 
-These are few runs, and noisy. The shallow window aimed at one and a half times what a write takes alone, so that the link's queue would never fill. It helped in the rig, and not here.
+These are few runs, and noisy. The size of the packets matters, since the link's queue holds only about eight of them. With packets of 9,000 bytes, the first and the last row had no election in one run each,
+and paused for 1.9 and 1.5 s, but 41 and 21 commands still timed out.
+
+The shallow window aimed at one and a half times what a write takes alone, so that the link's queue would never fill. It helped in the rig, and not here.
 The sockets still held up to 4 MB, which is what a group may have in flight to one follower. We infer that a write leaves its window once a quorum has it, while the copies for slower followers keep the link full.
 The next thing to try is a window for each peer, sized by that peer's acknowledgements. The rig needs a link that drops packets first.
 
