@@ -249,6 +249,11 @@ func (s *Store) checkSnapshotAlone(state *backend.State) error {
 // takeUpStale switches to the mirror, once none of its replicas counts any more.
 // A crash in between leaves a mirror that is merely behind.
 func (s *Store) takeUpStale(m *closedMirror, cause error) error {
+	// The authority may never have saved the mirror's last batch, and is not an old copy for
+	// that. If the batch was acknowledged the mark says so, and inheritMark takes its number.
+	if s.sequence > s.current().sequence {
+		s.sequence--
+	}
 	err := s.amend(func(r *record) error {
 		r.inStep = false
 		return nil

@@ -390,3 +390,19 @@ func TestOneRottenSharedSnapshotDoesNotMakeEveryReplicaStale(t *testing.T) {
 		t.Fatalf("after a clean stop, group %d is stale because of a bit in the snapshot of group 2", got.Group)
 	}
 }
+
+// The mirror is given a batch while the authority saves it, so a crash can leave it ahead by one.
+func TestATakeUpCanBeUndoneThoughTheMirrorHadABatchThatTheAuthorityNeverSaved(t *testing.T) {
+	r := newRig(t, 1)
+	r.open()
+	r.write(r.create(1, 5, 10))
+	r.migrate("twin")
+	r.idle()
+	r.must(applyAndSync(r.follower, backend.Batch{Sequence: r.sequence + 1}))
+	r.crash(false)
+	r.reboot()
+	r.must(Rollback(r.oldRelease(), "flat"))
+	r.must(Rollback(r.tool(), "twin"))
+	r.open()
+	r.wantStanding(backend.Unproven) // as after any reboot
+}
