@@ -35,7 +35,15 @@ func (w *world) calm() {
 			h.startAfter(0)
 		}
 	}
-	w.awaitWithHelp(w.amiss)
+	w.awaitWithHelp(func() error {
+		// amiss excuses a garbled mirror, but the operator stays until the abort of one that was found out has taken effect.
+		for _, h := range w.hosts {
+			if h.running != nil && h.garbled && !h.flipped && h.running.store.Status().Stage == store.Failed {
+				return fmt.Errorf("host %d still has a mirror that has failed", h.id)
+			}
+		}
+		return w.amiss()
+	})
 }
 
 func (w *world) heal() {
