@@ -428,3 +428,14 @@ A second reader, who did not write these, agrees with both by reading the code, 
   rolled back, or that came up short at any start, is still not vouched for. No check of safety is relaxed.
 - An accepted byte copy is an old copy in the words that the limit had before, so the clause that was added there only spells it out. The excuse is as coarse as it was: it lasts for the whole run,
   and does not ask whether the copy ran during the founding. So in runs with such a copy, a founding that sticks for another reason may now be helped too.
+
+
+## Three late changes
+
+Read at 81b92f4 by someone who wrote none of them.
+
+| the change | was the old check wrong? | as strict? |
+|---|---|---|
+| The observer also sees the batch that a store saves while closing. | Yes. It held the next start to a record that lacked a synced and acknowledged batch. Seed 6183496 fails at ac99da4 and passes there with the change, and the new test fails without it. | Stricter. That batch gets every check, and the next start must find it. The empty write that tells the outcome causes no sync. |
+| The calm lasts until the abort of a garbled mirror has taken effect. | Yes. In seed 6188270 the calm ended at the instant of the abort, so the deletion had 3 s, where [the document](../docs/simulator.md) gives a migration 40 s. It takes 4.9 s, and a served snapshot is held for 5. | As strict as the document, though this one case has longer than it had. The 40 s are not begun again, and a failed mirror that stays is no longer excused. |
+| `TestSilencesAddUpUnlessTheyAreShortOrRare` is a known failure, and two tests are new. | **No.** It passed until e0730ac, which gave up finding a data lane that flaps alone. | The old test has the same fault, cases and limits, and its three flapping cases fail. **The new ones do not replace it:** one stalls all lanes, which is easier to find, and the other demands the new behaviour. So the engine does less than it did, and `make test` does not show that. |
