@@ -63,4 +63,4 @@ In the core, yes. In all, hardly: the rules of complaint went, and [the windows]
 | cores that 4,000 idle groups take | 0.27 to 0.29 | 0.33 to 0.39 |
 | lines of `raft`, `replica` and `transport`, without tests | 3,818, 5,915, 1,697 | 3,765, 6,055, 1,945 |
 
-The idle cost is the price of one deletion: every replica is now advanced on every beat, where a list of fourteen conditions said which could be skipped.
+The idle cost is the price of one deletion: every replica is now advanced on every beat, where a long list of conditions said which could be skipped.

@@ -209,6 +209,30 @@ transport's detector. A network that lost single packets and told nobody could n
 
 With reports of loss switched off, the searches in `search_test.go` fail under flapping partial cuts. Without the detector's verdict, they also fail when large packets are lost.
 
+## What large sweeps found after that
+
+About one seed in 30,000 failed, nearly always for a cause of its own, and most were older than the detector. Any change to the engine makes each seed another run, so every sweep is a fresh sample.
+We had taken a few thousand passing seeds for enough. They would have shown none of these.
+
+| sweep | failed |
+|---|---|
+| 225,000 seeds, on a draft | 5 |
+| 330,000 seeds, at 33e1ab7 | 13 |
+| 200,000 seeds, after the mends for those | 8 |
+
+| what the engine did | cause |
+|---|---|
+| **It reported the removal of a host that was still a member.** | A deposed leader found nothing to do. A change of members now begins as a read does. An attack then found the same in `Transfer`, and in the fleet's moves. |
+| **It removed a host a second time,** just after that was added again. | A late reply made the old boot known again, so a late request counted. A request now says what its sender knew to be committed. |
+| It could not undo a stale take-up. | The mirror had one batch that the authority never saved, so the authority passed for an old copy. |
+| Its status showed a way back that was gone, or a sound mirror that had failed. | Both went by a report that came a step later. |
+| It never repaired its store. | A failing read and the snapshot that would mend it shared one delay, and the read always went first. |
+| It kept dead files. | A refused pull began again in every round trip, and a segment whose removal had failed half way was tried as a spare for ever. |
+| It campaigned for ever, and did not say why. | The other history had been dissolved, and tombstones were not reported. |
+| It paused for just over two timeouts. | The watchdog was quicker than a deaf leader's resignation. A hung leader was given longer, since its only successor had once been slow. |
+
+In seven seeds the observer or the simulated operator was wrong: see [the changed checks](changed-checks.md).
+
 ## Fleets
 
 `AFLOAT_LONG=1 AFLOAT_HUGE=1 go test ./internal/sim -run 'CostDoes|Thousand' -v -timeout 0`, on abfc8be: five replicas a group, forward, back, forward
