@@ -53,12 +53,17 @@ func (r *record) lastKept(name string) int {
 	return i
 }
 
+// justTakenUp reports whether the host has not run since a stale take-up.
+func (r *record) justTakenUp() bool {
+	return len(r.kept) > 0 && r.kept[len(r.kept)-1].boot == r.boot
+}
+
 // inheritMark deals with a mark that the kept backend's last run has left. Its sync number is
 // that backend's to reach. The authority is known to lack it, and is not an old copy for that.
 func (s *Store) inheritMark(found *mark) error {
 	r := s.current()
 	i := r.lastKept("")
-	if found == nil || i < 0 || r.kept[i].boot != r.boot || found.sequence <= s.sequence {
+	if found == nil || !r.justTakenUp() || found.sequence <= s.sequence {
 		return nil
 	}
 	err := s.amend(func(r *record) error {

@@ -344,6 +344,7 @@ func (s *Store) stillInStep() bool {
 // lower durably brings every replica's standing down to what can be trusted, in one batch.
 func (s *Store) lower(v verdict) error {
 	limit, why := s.trust(v)
+	takenUp := s.current().justTakenUp()
 	err := s.amend(func(r *record) error {
 		if changed := r.lowerKept(limit); v != behind && !changed {
 			return errUnchanged
@@ -357,6 +358,9 @@ func (s *Store) lower(v verdict) error {
 	})
 	if err != nil {
 		return err
+	}
+	if takenUp { // they are stale already, unless the backend has been put back to before that
+		limit, why = backend.Stale, "it was taken up from a mirror that may lack saved writes"
 	}
 	var updates []backend.Update
 	for i := range s.opened {
