@@ -128,3 +128,19 @@ func TestTheLossOfARewrittenValueFileIsFoundAtTheStart(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// An obsolete file stands in for the lost one at the start, so only a read finds out.
+func TestALostValueFileThatTheStartHasMissedIsDamage(t *testing.T) {
+	l, _ := rewrittenByStock(t)
+	db := filepath.Join(l.options.Dir, "db")
+	for i, name := range must(filepath.Glob(filepath.Join(db, "*"+valuesSuffix))) {
+		check(t, os.Rename(name, filepath.Join(db, fmt.Sprintf("%06d%s", 900+i, valuesSuffix))))
+	}
+	readOnly := l.options
+	readOnly.ReadOnly = true
+	b := must(small.Open(readOnly))
+	defer b.Close()
+	if err := backend.Export(io.Discard, b); !errors.Is(err, backend.ErrDamaged) {
+		t.Fatal(err)
+	}
+}
