@@ -143,7 +143,7 @@ func (b *instance) use(f func() error) (err error) {
 	defer func() {
 		if r := recover(); r != nil {
 			b.fuse.panicked.Store(true)
-			b.fuse.blow(classify(fmt.Errorf("pebble panicked: %v", r))) // which is how it reports a value file that it does not know
+			b.fuse.blow(fmt.Errorf("pebble panicked: %v", r))
 		}
 		if cause := b.fuse.err(); cause != nil {
 			err = cause

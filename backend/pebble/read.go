@@ -69,7 +69,7 @@ func readEntries(it *pebble.Iterator, group backend.GroupID, first, last uint64,
 	entries := make([]backend.Entry, 0, min(last-first+1, 256))
 	next := first
 	for valid := it.First(); valid; valid = it.Next() {
-		value, err := it.ValueAndErr()
+		value, err := valueOf(it)
 		if err != nil {
 			return nil, classify(err)
 		}

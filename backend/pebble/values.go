@@ -29,6 +29,8 @@ const (
 	valuesSuffix = ".blob"
 	// valuesDepth is how many value files a range of keys may be spread over before a compaction copies its values.
 	valuesDepth = 4096
+	// lostValueFile is what Pebble panics with, holding no lock, when it reads from a value file that was missing at the start.
+	lostValueFile = "unknown metadata type: <nil>"
 )
 
 // valuePolicy is asked by each compaction as it begins. Values are copied only into
@@ -88,6 +90,18 @@ func (b *instance) listValueFiles() (names map[string]bool, bytes uint64, err er
 		}
 	}
 	return names, bytes, err
+}
+
+// valueOf reads a value that may be in a value file. The start can miss the loss of one: see countValueFiles.
+func valueOf(it *pebble.Iterator) (value []byte, err error) {
+	defer func() {
+		if r := recover(); r == lostValueFile {
+			err = errors.New("its value file is missing")
+		} else if r != nil {
+			panic(r)
+		}
+	}()
+	return it.ValueAndErr()
 }
 
 // tryValueFile opens a value file with Pebble's own reader. It reports damage as a
