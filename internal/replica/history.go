@@ -42,6 +42,9 @@ func (r *replica) receiveFromOtherHistory(m *raft.Message) {
 			r.meetStranger(m.From)
 		}
 		return
+	case m.Incarnation.Replaces(ours) && r.node.Empty(): // there is nothing to set aside, and the store may not even have it yet
+		r.remove(0)
+		return
 	case m.Incarnation.Replaces(ours):
 		r.setAside()
 		return
