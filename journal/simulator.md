@@ -211,7 +211,7 @@ With reports of loss switched off, the searches in `search_test.go` fail under f
 
 ## What large sweeps found after that
 
-About one seed in 30,000 failed, nearly always for a cause of its own, and most were older than the detector. Any change to the engine makes each seed another run, so every sweep is a fresh sample.
+At first about one seed in 30,000 failed, nearly always for a cause of its own, and most were older than the detector. Any change to the engine makes each seed another run, so every sweep is a fresh sample.
 We had taken a few thousand passing seeds for enough. They would have shown none of these.
 
 | sweep | failed |
@@ -219,6 +219,7 @@ We had taken a few thousand passing seeds for enough. They would have shown none
 | 225,000 seeds, on a draft | 5 |
 | 330,000 seeds, at 33e1ab7 | 13 |
 | 200,000 seeds, after the mends for those | 8 |
+| 300,000 seeds, at 81b92f4, after the next mends | 2 |
 
 | what the engine did | cause |
 |---|---|
@@ -227,6 +228,7 @@ We had taken a few thousand passing seeds for enough. They would have shown none
 | It could not undo a stale take-up. | The mirror had one batch that the authority never saved, so the authority passed for an old copy. |
 | Its status showed a way back that was gone, or a sound mirror that had failed. | Both went by a report that came a step later. |
 | It never repaired its store. | A failing read and the snapshot that would mend it shared one delay, and the read always went first. |
+| It never stepped aside for a recovery. | An empty replica was stopped before it was first stored, so it could not be set aside. |
 | It kept dead files. | A refused pull began again in every round trip, and a segment whose removal had failed half way was tried as a spare for ever. |
 | It campaigned for ever, and did not say why. | The other history had been dissolved, and tombstones were not reported. |
 | It paused for just over two timeouts. | The watchdog was quicker than a deaf leader's resignation. A hung leader was given longer, since its only successor had once been slow. |
