@@ -449,3 +449,22 @@ func TestAStartOnAFullDiskDoesNotSpendItsReserveOnTheMirror(t *testing.T) {
 		t.Errorf("start %d: %v", try+1, err)
 	}
 }
+
+// A compaction's write finds no space while its backend is the mirror, and the switch comes while it waits.
+func TestAMirrorsWriteThatWaitsForSpaceIsTriedAgainAfterASwitch(t *testing.T) {
+	r := started(t, "flat", "pebble")
+	r.migrate("pebble")
+	r.run()
+	i := r.authority
+	path := i.dir + "/table"
+	var refused atomic.Bool
+	r.disk.SetFault(func(op disk.Op) error {
+		if op.Path == path && !refused.Swap(true) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	f, err := r.drawingOn(i.reserve, i, func() allowance { return mirrorAllowance }).Create(path)
+	r.must(err)
+	r.must(f.Close())
+}

@@ -365,5 +365,6 @@ func (s *Store) mirrorMayWait(i *instance) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.space.refusedUntil = s.options.Now() + spaceInterval
-	return s.current().mirror.dir(s.options.Dir) == i.dir
+	r := s.current()
+	return r.mirror.dir(s.options.Dir) == i.dir || r.authority.dir(s.options.Dir) == i.dir // it may have been switched to meanwhile
 }
