@@ -4,9 +4,7 @@ package afloat_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,27 +26,18 @@ func TestOverloadOfSeveralShardsFinishesWhatItAdmits(t *testing.T) {
 				for id := range afloat.GroupID(groups) {
 					c.Create(id+1, "tally")
 				}
-				var good, busy, other atomic.Int64
+				var o outcomes
 				writes, command := 20*(2700<<10)/size, bytes.Repeat([]byte{'x'}, size)
 				for i := range writes {
 					time.Sleep(20 * time.Second / time.Duration(writes))
-					c.Host(afloat.HostID(i%3+1)).Group(afloat.GroupID(i%groups+1)).Submit(afloat.Request{Command: command}, func(_ afloat.Result, err error) {
-						switch {
-						case err == nil:
-							good.Add(1)
-						case errors.Is(err, afloat.ErrBusy) && !errors.Is(err, afloat.ErrUnknown):
-							busy.Add(1)
-						default:
-							other.Add(1)
-						}
-					})
+					c.Host(afloat.HostID(i%3+1)).Group(afloat.GroupID(i%groups+1)).Submit(afloat.Request{Command: command}, o.count)
 				}
-				c.Eventually("every write is answered", func() bool { return good.Load()+busy.Load()+other.Load() == int64(writes) })
+				c.Eventually("every write is answered", func() bool { return o.done.Load()+o.busy.Load()+o.other.Load() == int64(writes) })
 				elections := uint64(0)
 				for id := range afloat.GroupID(groups) {
 					elections += statusOf(t, c.Leader(id+1)).Term - 1
 				}
-				if t.Logf("%d writes were done, %d refused and %d neither, with %d elections", good.Load(), busy.Load(), other.Load(), elections); other.Load() > 0 || elections > 0 {
+				if t.Logf("%d writes were done, %d refused and %d neither, with %d elections", o.done.Load(), o.busy.Load(), o.other.Load(), elections); o.other.Load() > 0 || elections > 0 {
 					t.Fail()
 				}
 			})
