@@ -1,0 +1,68 @@
+//go:build known_failures
+
+package fleet
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// hiddenFrom returns a client that cannot reach one host, which goes on serving.
+func (f *testFleet) hiddenFrom(id afloat.HostID) *Client {
+	c := f.newClient(ClientOptions{Patience: 2 * time.Second})
+	h, _ := f.file.Host(id)
+	c.http.Transport = withoutRoute{h.Admin, c.http.Transport}
+	return c
+}
+
+type withoutRoute struct {
+	to   string
+	next http.RoundTripper
+}
+
+func (w withoutRoute) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Host == w.to {
+		return nil, errors.New("no route")
+	}
+	return w.next.RoundTrip(r)
+}
+
+// leadFrom returns once one host leads all its groups, and is preferred in them.
+func (f *testFleet) leadFrom(id afloat.HostID) {
+	dir, err := f.Directory(f.ctx)
+	f.must(err)
+	for _, p := range dir.HeldBy(id) {
+		f.must(retry(f.ctx, forever, func() error { return f.Transfer(f.ctx, p.Group, id) }))
+	}
+	f.awaitHealth()
+}
+
+// If host 4 were dead, the other cell would go back. It is only out of the driver's reach, and every group has a leader.
+func TestAHostThatTheDriverCannotReachKeepsNoOtherCellFromGoingBack(t *testing.T) {
+	f := startFleet(t, 6, 2, 3, "v1")
+	f.must(f.Forward(f.ctx, Rollout{}))
+	f.leadFrom(4)
+	err := f.hiddenFrom(4).Back(f.ctx, Rollout{})
+	for id := afloat.HostID(1); id <= 3; id++ {
+		if r, _ := f.Report(f.ctx, id); r.Release != "v1" {
+			t.Fatalf("host %d shares no group with host 4, and is still on %s: %v", id, r.Release, err)
+		}
+	}
+}
+
+// This passes at present. It guards against a fix of the above that takes a group whose leader is out of reach for one that has none.
+func TestGoingBackRestartsNoHostThatALeaderOutOfReachNeeds(t *testing.T) {
+	f := startFleet(t, 6, 2, 3, "v1")
+	f.must(f.Forward(f.ctx, Rollout{}))
+	f.leadFrom(4)
+	f.stop(5)
+	before := f.restartCount()
+	err := f.hiddenFrom(4).Back(f.ctx, Rollout{Hosts: []afloat.HostID{6}, StartTimeout: 5 * time.Second})
+	if f.restartCount() > before {
+		t.Fatalf("hosts 4 and 6 were serving without host 5, and host 6 was restarted: %v", err)
+	}
+}

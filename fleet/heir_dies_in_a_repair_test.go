@@ -1,0 +1,63 @@
+//go:build known_failures
+
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// Before the commit, a repair gives the new host its vote, and removes the dead voter only once all 32 groups of the batch have been
+// copied. Meanwhile a group of three has four voters, one dead, and needs the new host, which is the one under strain.
+func TestARepairDoesNotMakeAGroupDependOnItsNewHostWhileOthersAreCopied(t *testing.T) {
+	f := startFleet(t, 3, 2, 3, "v1")
+	f.join(4, "c", "v1")
+	f.awaitStatus("host 4 has enrolled", func(st Status) bool { return st.Healthy && len(st.Hosts) == 4 })
+	f.accept(4)
+	f.stop(3)
+
+	c := f.newClient(ClientOptions{})
+	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+		if r.URL.Path == "/v1/group/change" {
+			body, _ := io.ReadAll(r.Body)
+			if r.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte(`"group":2,`)) { // it is large, and takes long
+				<-r.Context().Done()
+				return nil, r.Context().Err()
+			}
+		}
+		return send()
+	}}
+	plan, err := c.PlanRepair(f.ctx, nil)
+	f.must(err)
+	repairing, kill := context.WithCancel(f.ctx)
+	ended := make(chan struct{})
+	go func() { defer close(ended); _ = c.Repair(repairing, plan, nil) }()
+	defer func() { kill(); <-ended }()
+
+	var voters []afloat.HostID
+	look := func() error {
+		st, err := f.leaderOf(f.ctx, 1, []afloat.HostID{1, 2, 4})
+		if voters = briefly(&st).Voters; err == nil && !slices.Contains(voters, 4) {
+			err = errors.New("not yet")
+		}
+		return err
+	}
+	_ = retry(f.ctx, 10*time.Second, look) // to keep it a learner until the others are ready is right too
+	time.Sleep(3 * time.Second)
+	_ = look()
+	f.stop(4)
+
+	ctx, cancel := context.WithTimeout(f.ctx, 10*time.Second)
+	defer cancel()
+	if err := retry(ctx, forever, func() error { _, err := f.agent(1).Host().Group(1).Propose(ctx, []byte("+")); return err }); err != nil {
+		t.Fatalf("hosts 1 and 2 served group 1 before the repair, and are both up. It now has the voters %v, and takes no write: %v", voters, err)
+	}
+}

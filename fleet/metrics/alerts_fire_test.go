@@ -1,0 +1,63 @@
+//go:build known_failures
+
+package metrics_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// expectAlert has promtool run the shipped rules over an hour of some series, and asks for one that fires at the end.
+func expectAlert(t *testing.T, selector string, series map[string]string) {
+	t.Helper()
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("this test needs promtool on PATH")
+	}
+	rules, err := filepath.Abs(alertsFile)
+	check(t, err)
+	var unit strings.Builder
+	fmt.Fprintf(&unit, "rule_files: [%q]\ntests:\n- interval: 1m\n  input_series:\n", rules)
+	for name, values := range series {
+		fmt.Fprintf(&unit, "  - {series: %q, values: %q}\n", name, values)
+	}
+	fmt.Fprintf(&unit, "  promql_expr_test:\n  - {expr: %q, eval_time: 60m, exp_samples: [{labels: '{}', value: 1}]}\n",
+		fmt.Sprintf(`count(ALERTS{alertstate="firing",%s}) > bool 0`, selector))
+	file := filepath.Join(t.TempDir(), "unit.yml")
+	check(t, os.WriteFile(file, []byte(unit.String()), 0o600))
+	if out, err := exec.Command("promtool", "test", "rules", file).CombinedOutput(); err != nil {
+		t.Errorf("after an hour, no alert with %s fires: %s", selector, out)
+	}
+}
+
+// Only a running replica reports that it has no leader. So the worst outages raise nothing but tickets.
+func TestSomebodyIsPagedWhenAllHostsOfAGroupAreDown(t *testing.T) {
+	for name, down := range map[string]int{"the whole fleet": 10, "one cell of two": 5} {
+		t.Run(name, func(t *testing.T) {
+			series := map[string]string{}
+			for host := 1; host <= 10; host++ {
+				labels := fmt.Sprintf(`{job="afloat",instance="host%d"}`, host)
+				series["up"+labels], series["afloat_replicas_leaderless"+labels] = "1x60", "0x60"
+				if host > 10-down {
+					series["up"+labels], series["afloat_replicas_leaderless"+labels] = "1 0x59", "0 stale"
+				}
+			}
+			expectAlert(t, `severity="page"`, series)
+		})
+	}
+}
+
+// A repair that gets nowhere holds the claim and beats, as long as `repair --watch` runs. That mutes the alerts about what it is to mend.
+func TestARepairThatGetsNowhereDoesNotMuteTheAlertsAboutItsGroups(t *testing.T) {
+	const labels = `{job="afloat",instance="host1"}`
+	expectAlert(t, `alertname!=""`, map[string]string{
+		"up" + labels: "1x60",
+		"afloat_groups_under_replicated" + labels: "32x60",
+		"afloat_groups_degraded" + labels:         "32x60",
+		"afloat_rollout_active" + labels:          "1x60",
+		"afloat_rollout_beats_total" + labels:     "0+180x60",
+	})
+}

@@ -1,0 +1,29 @@
+//go:build known_failures
+
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// Hosts 1 and 2 commit a write, and then lose their disks, so that write is gone. But host 3 has the ticket of that founding, and
+// can see that a majority of its founders has no replica. To report a new, empty group as a success hides the loss.
+func TestCreateRefusesWhileAProvenFounderShowsThatTheGroupMayHaveServed(t *testing.T) {
+	c := emptyTrio(t)
+	c.hold = func(m *raft.Message) bool { return m.To == 3 && (len(m.Entries) > 0 || m.Commit > 1) }
+	c.finish(t, c.create(1, 2, 3)).want(t, nil)
+	write := c.writeThrough(1, "pay")
+	if c.settle(); !write.given || write.err != nil {
+		t.Fatalf("the write has ended with %+v", write)
+	}
+	c.wipe(t, 1)
+	c.wipe(t, 2)
+	c.hold, c.held = nil, nil
+	again := c.create(1, 2, 3)
+	if c.pass(10 * time.Second); again.ended && again.err == nil {
+		t.Fatal("the group was founded again, without its acknowledged write")
+	}
+}

@@ -1,0 +1,110 @@
+//go:build known_failures
+
+package replica
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// bulky is a state machine whose snapshots have some size.
+type bulky struct {
+	blank
+	bytes int64
+}
+
+func (b bulky) Snapshot(Point) func(io.Writer) error {
+	return func(w io.Writer) error {
+		_, err := io.CopyN(w, rand.NewChaCha8([32]byte{}), b.bytes)
+		return err
+	}
+}
+
+// bulkLaneTo is the lane on which chunks reach one host. It loses nothing, keeps their order, and has a fixed rate.
+type bulkLaneTo struct {
+	g              *strained
+	host           backend.HostID
+	bytesPerSecond int
+	freeAt         time.Duration
+	queue          []timed[raft.Message]
+	carried        int
+}
+
+// take reports whether a message is for this lane, and then queues it.
+func (l *bulkLaneTo) take(m *raft.Message) bool {
+	if m.Type != raft.MsgChunk || m.To != l.host {
+		return false
+	}
+	l.carried += len(m.Data)
+	l.freeAt = max(l.freeAt, l.g.now) + time.Second*time.Duration(len(m.Data))/time.Duration(l.bytesPerSecond)
+	l.queue = append(l.queue, timed[raft.Message]{l.freeAt, *m})
+	return true
+}
+
+func (l *bulkLaneTo) deliver() { takeDue(&l.queue, l.g.now, l.g.hosts[l.host-1].receive) }
+
+// leftBehindASnapshot returns groups in which host 3 has been cut off, until host 1 has dropped the log that it lacks.
+func leftBehindASnapshot(t *testing.T, groups int, bytes int64) *strained {
+	g := newLoaded(t, load{groups: groups, leaders: 1})
+	g.lose = func(m *raft.Message) bool { return m.From == 3 || m.To == 3 }
+	for _, h := range g.hosts[:2] {
+		for _, r := range h.shard.ordered {
+			r.machine.sm = bulky{bytes: bytes}
+			g.writeTo(r.group, 1, 100)
+		}
+	}
+	g.pass(3 * timeout)
+	var snapshots []*call
+	for _, h := range g.hosts[:2] {
+		for _, r := range h.shard.ordered {
+			snapshots = append(snapshots, &call{})
+			h.shard.Run(r.group, TakeSnapshot(), func() error { return nil }, snapshots[len(snapshots)-1].done)
+		}
+	}
+	g.pass(timeout)
+	for _, snapshot := range snapshots {
+		snapshot.want(t, nil)
+	}
+	return g
+}
+
+// Nothing is lost, and nothing else uses the link. The host is allowed twice the time that its snapshots take to cross it.
+// With host 2 down, no write can be committed until host 3 has them.
+func TestASnapshotCrossesANarrowLinkInTheTimeThatItsBytesTake(t *testing.T) {
+	for _, c := range []struct {
+		groups, mebibytes, bytesPerSecond int
+		oneDown                           bool
+	}{
+		{1, 16, 10_000_000, false}, {1, 16, 1_250_000, false}, {1, 16, 1_250_000, true}, {1, 6, 250_000, true},
+		{4, 16, 2_500_000, false}, {4, 16, 5_000_000, true},
+	} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			g := leftBehindASnapshot(t, c.groups, int64(c.mebibytes)<<20)
+			lane := &bulkLaneTo{g: g, host: 3, bytesPerSecond: c.bytesPerSecond}
+			g.lose = func(m *raft.Message) bool { return c.oneDown && (m.From == 2 || m.To == 2) || lane.take(m) }
+			behind := func() (n int) {
+				for _, r := range g.hosts[2].shard.ordered {
+					if r.node.Commit() < g.hosts[0].shard.replicas[r.group].node.Snapshot().Index {
+						n++
+					}
+				}
+				return n
+			}
+			bytes, began := c.groups*c.mebibytes<<20, g.now
+			needed := time.Second * time.Duration(bytes) / time.Duration(c.bytesPerSecond)
+			for behind() > 0 && g.now < began+4*needed+3*timeout {
+				g.pass(timeout/10, lane.deliver)
+			}
+			took := g.now - began
+			if t.Logf("after %v, %d groups are behind, and %d MiB were sent; the link needs %v for the %d MiB", took, behind(), lane.carried>>20, needed, bytes>>20); took > 2*needed+3*timeout {
+				t.Fail()
+			}
+		})
+	}
+}

@@ -1,0 +1,61 @@
+//go:build known_failures
+
+package store
+
+import (
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// writeThroughALackOfDescriptors writes for a second, during which the process can open no file. The writes may wait until it can.
+func (r *rig) writeThroughALackOfDescriptors() error {
+	var lacking atomic.Bool
+	lacking.Store(true)
+	r.disk.SetFault(func(op disk.Op) error {
+		opens := op.Kind == disk.OpOpen || op.Kind == disk.OpCreate || op.Kind == disk.OpList || op.Kind == disk.OpSyncDir
+		if opens && lacking.Load() {
+			return syscall.EMFILE
+		}
+		return nil
+	})
+	time.AfterFunc(time.Second, func() { lacking.Store(false) })
+	for n := 0; lacking.Load() || n < 100; n++ {
+		if err := r.try(Write{Updates: []backend.Update{r.extend(1, 1, 8<<10)}}); err != nil {
+			return err
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+	return nil
+}
+
+// Clients' connections can use up a process's descriptors, and nothing is wrong with the disk. An open that is refused has lost nothing.
+func TestAMomentWithoutFileDescriptorsCostsNeitherTheHostNorTheWayBack(t *testing.T) {
+	t.Run("the host", func(t *testing.T) {
+		r := newRig(t, 1, "pebble")
+		r.open()
+		r.write(r.create(1, 1, 10))
+		r.run()
+		r.must(r.writeThroughALackOfDescriptors())
+		r.check()
+	})
+	t.Run("the way back", func(t *testing.T) {
+		r := newRig(t, 1, "flat")
+		r.options.Drivers = append(r.options.Drivers, bigFlat("twin")) // which needs no new file meanwhile
+		r.open()
+		r.write(r.create(1, 1, 10))
+		r.migrate("twin")
+		r.idle()
+		wayBack := r.current().mirror
+		r.run()
+		r.must(r.writeThroughALackOfDescriptors())
+		r.awaitAttached()
+		if r.current().mirror != wayBack {
+			t.Fatal("the flat files were deleted, and until the new copy ended only the new release could go back")
+		}
+	})
+}

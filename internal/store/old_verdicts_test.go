@@ -1,0 +1,111 @@
+//go:build known_failures
+
+package store
+
+import (
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// wantSoundAuthority stops the store as a power loss would, and reads all of its authority from the device.
+func (r *rig) wantSoundAuthority() {
+	r.t.Helper()
+	r.reboot()
+	if err := Export(r.tool(), io.Discard); err != nil {
+		r.t.Fatalf("the store has switched to a copy that cannot be read: %.260s", err)
+	}
+}
+
+// settleMigration works until a switch has been made or refused.
+func (r *rig) settleMigration(to string) {
+	if r.Migrate(to, "") != nil {
+		return
+	}
+	for range 5 {
+		r.drain()
+		r.pass(lastSwitchRetry)
+	}
+}
+
+// withRottenMirror returns a store on pebble. Its flat mirror was verified, and an entry there has rotted since.
+func withRottenMirror(t *testing.T) *rig {
+	r := newRig(t, 1, "flat", "pebble")
+	r.options.RereadBytes, r.options.ScrubInterval, r.options.AllowStale = -1, -1, false // a log of over 256 MiB, between two scrubs
+	r.open()
+	u := r.create(1, 50, 64)
+	r.write(u)
+	r.churnOthers()
+	r.migrate("pebble")
+	r.idle()
+	r.pass(time.Hour)
+	r.rot(r.current().mirror, u.Entries[9].Data)
+	return r
+}
+
+// The authority is sound, so to refuse, or to copy afresh, costs nothing but time.
+func TestNoSwitchRestsOnAVerdictFromBeforeItWasAskedFor(t *testing.T) {
+	t.Run("while serving", func(t *testing.T) {
+		r := withRottenMirror(t)
+		r.settleMigration("flat")
+		r.wantSoundAuthority()
+	})
+	t.Run("offline, with the new program", func(t *testing.T) {
+		r := withRottenMirror(t)
+		r.stopCleanly()
+		_ = Rollback(r.toolWithClock(), "flat") // it may refuse
+		r.wantSoundAuthority()
+	})
+}
+
+// The second copies of the entries are never read from the device, where one of their sectors was lost.
+func TestEntriesThatWereCutAndPutBackJustBeforeAKillAreVerifiedAgain(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.RereadBytes, r.options.ScrubInterval = -1, -1
+	r.open()
+	first := r.create(1, 50, 64)
+	r.write(first)
+	r.migrate("twin")
+	r.idle()
+	r.write(r.replace(1, 3, 1, 10))
+	r.write(backend.Update{Group: 1, State: first.State, Cut: 3, Entries: first.Entries[2:]})
+	r.churnOthers()
+	r.crash(false)
+	r.open()
+	for range 8 { // so that flat's start no longer replays them
+		r.write(r.create(2, 10, 4<<10))
+		for more := true; more; {
+			more, _ = r.tidy(r.follower)
+		}
+	}
+	r.must(r.follower.Sync())
+	for path, content := range files(t, r.disk, r.current().mirror.dir("/data")) {
+		if at := strings.LastIndex(content, string(first.Entries[20].Data)); at >= 0 {
+			r.must(r.disk.LoseSector(path, int64(at)))
+		}
+	}
+	r.settleMigration("flat")
+	r.wantSoundAuthority()
+}
+
+// Pebble writes a new manifest each time that it is opened, so the one that the reopening has read is not the one that the next start needs.
+func TestASwitchToPebbleReadsItsManifestFromTheDevice(t *testing.T) {
+	r := newRig(t, 1, "flat", "pebble")
+	r.open()
+	r.write(r.create(1, 50, 64))
+	var first atomic.Pointer[string]
+	r.disk.SetFault(func(op disk.Op) error { // the device loses the first sector of each manifest but the first, as that is synced
+		if op.Kind == disk.OpSync && strings.Contains(op.Path, "/MANIFEST-") && !first.CompareAndSwap(nil, &op.Path) && *first.Load() != op.Path {
+			return r.disk.LoseSector(op.Path, 0)
+		}
+		return nil
+	})
+	r.settleMigration("pebble")
+	r.disk.SetFault(nil)
+	r.wantSoundAuthority()
+}

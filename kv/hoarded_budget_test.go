@@ -1,0 +1,60 @@
+//go:build known_failures
+
+package kv
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// servesSoon reports the last reply that a client gets which sends a small command again and again, for a few seconds.
+func servesSoon(s *stage, command string) (last string, served bool) {
+	c := s.terminal(1)
+	for start := time.Now(); time.Since(start) < 3*time.Second; time.Sleep(50 * time.Millisecond) {
+		if last, _ = c.send(command).in.ReadString('\n'); !strings.HasPrefix(last, "-") {
+			return last, true
+		}
+	}
+	return last, false
+}
+
+// The server's budget is charged with the length that a command announces. So a few hundred clients that
+// stall behind the header of a value, having sent some 10 KiB in all, leave nothing for the others.
+func TestHalfSentCommandsDoNotStarveOtherClients(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	budget := s.servers[1].options.MaxBufferedBytes
+	for range budget / MaxValueBytes {
+		// With its overhead, each of these counts for exactly 1 MiB.
+		s.terminal(1).send("*3", "$3", "SET", "$1", "b", fmt.Sprint("$", MaxValueBytes-argumentBytes))
+	}
+	time.Sleep(500 * time.Millisecond) // for the server to read them
+	if reply, served := servesSoon(s, "SET a 1"); !served {
+		t.Fatalf("for three seconds a small write got only %q", reply)
+	}
+}
+
+// Five clients ask for large values, and do not read them. Each may hold a quarter of the budget. One
+// that reads a single reply every 30 s is never dropped.
+func TestClientsThatDoNotReadDoNotStarveOtherClients(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	s.machine.table.set([]byte("b"), bytes.Repeat([]byte("x"), MaxValueBytes))
+	s.machine.table.set([]byte("c"), bytes.Repeat([]byte("x"), 1000))
+	for range 5 {
+		s.terminal(1).send(slices.Repeat([]string{"GET b"}, 100)...)
+		time.Sleep(300 * time.Millisecond) // for the server to answer them
+	}
+	if reply, served := servesSoon(s, "GET b"); !served {
+		t.Errorf("for three seconds a read of that value got only %q", reply)
+	}
+	s.terminal(1).send(slices.Repeat([]string{"GET c"}, 20_000)...)
+	time.Sleep(500 * time.Millisecond)
+	if reply, served := servesSoon(s, "SET a 1"); !served {
+		t.Errorf("for three seconds a small write got only %q", reply)
+	}
+}

@@ -1,0 +1,41 @@
+//go:build known_failures
+
+package afloat_test
+
+import (
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/afloattest"
+)
+
+// The first state is a file in the wrong format. The founding may be refused; if not, there must be a way to end the group.
+func TestAGroupWhoseFirstStateIsRejectedIsRefusedOrCanBeDissolved(t *testing.T) {
+	t.Parallel()
+	c := afloattest.Start(t, 3, oldBuild)
+	_, err := c.Host(1).CreateGroup(c.Context(), afloat.NewGroup{ID: 1, Kind: "tally", Founders: c.IDs(), Snapshot: func(w io.Writer) error {
+		_, err := w.Write([]byte("short"))
+		return err
+	}})
+	if errors.Is(err, afloat.ErrNotApplied) {
+		c.Create(1, "tally")
+		return
+	}
+	t.Log("CreateGroup says:", err)
+	time.Sleep(time.Second)
+	for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(100 * time.Millisecond) {
+		gone := 0
+		for _, id := range c.IDs() {
+			if err = c.Host(id).Group(1).Dissolve(within(t, time.Second)); errors.Is(err, afloat.ErrNoReplica) {
+				gone++
+			}
+		}
+		if gone == len(c.IDs()) {
+			return
+		}
+	}
+	t.Errorf("the group was founded, cannot serve, and cannot be dissolved: %v", err)
+}
