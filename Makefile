@@ -14,7 +14,7 @@ STAMP = -X $(MODULE)/internal/buildinfo.stamp=$(BUILD)
 KNOWN_FILES = $(shell grep -rlx --include='*_test.go' '//go:build known_failures' .)
 KNOWN_PACKAGES = $(sort $(dir $(KNOWN_FILES)))
 
-.PHONY: build demo test test-full check format lint api vuln bench fuzz mutants known-failures clean
+.PHONY: build demo test test-full check format lint api vuln bench fuzz mutants known-failures promises clean
 
 build: ## bin/afloat, the new release; bin/afloat-v1, the old one; and bin/afloat-lab, the simulator and the torture
 	CGO_ENABLED=0 $(GO) build -ldflags='$(STAMP)' -o bin/afloat ./cmd/afloat
@@ -66,6 +66,7 @@ test-full: ## also the long tests, and those that need stock Redis clients, spin
 check: format lint api vuln ## format, lint, import rules, links, API diff, known vulnerabilities
 	$(GO) test -count=1 ./internal/layers
 	$(GO) test -C tools -count=1 .
+	$(GO) test -C tools/promises -count=1 .
 
 format:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; }
@@ -76,6 +77,7 @@ lint:
 	$(GO) vet -tags afloat_v1 ./cmd/afloat
 	$(GO) vet -tags afloat_lab ./cmd/afloat
 	$(GO) vet -C tools/powercut .
+	$(GO) vet -C tools/promises .
 	for os in darwin windows; do GOOS=$$os $(GO) build . ./afloattest ./backend/... ./certs ./disk ./fleet/... ./kv || exit 1; done
 	$(TOOL) golangci-lint run --build-tags known_failures
 
@@ -107,6 +109,12 @@ known-failures: ## the fault tests that docs/known-failures.md lists; it fails w
 	tests=$$(sed -n 's/^func \(Test[A-Za-z0-9]*\)(.*/\1/p' $(KNOWN_FILES) | paste -sd '|' -); \
 	$(GO) test -count=1 -timeout 60m -p 1 -tags known_failures -run "^($$tests)$$" $(KNOWN_PACKAGES); tagged=$$?; \
 	$(GO) test -count=1 -timeout 60m -race . && exit $$tagged
+
+SEED ?= 1
+OUT ?= bin/promises
+promises: build ## as root: hold what clients see under faults against the promises; takes SEED, STAGES and OUT
+	.ci/install ip:iproute2 tc:iproute2 nft:nftables unshare:util-linux setpriv:util-linux mkfs.ext4:e2fsprogs /usr/lib/python3/dist-packages/redis:python3-redis
+	SEED=$(SEED) tools/promises/run.sh . $(OUT) $(STAGES)
 
 clean:
 	rm -rf bin $(LAB_HOSTS) bench/out
