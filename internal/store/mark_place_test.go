@@ -200,6 +200,28 @@ func TestAStoreWhoseFolderIsReplacedStopsAndLeavesTheNewOneAlone(t *testing.T) {
 	}
 }
 
+func TestAMarkServesOneCopyOfAStoreAtATime(t *testing.T) {
+	r := realRig(t)
+	r.restarted()
+	twin := r.options
+	twin.Dir = filepath.Join(t.TempDir(), "twin")
+	r.must(os.CopyFS(twin.Dir, os.DirFS(r.options.Dir)))
+	before := files(t, disk.OS(), twin.Dir)
+	_, err := Open(twin)
+	r.wantErr(err, ErrLocked)
+	r.wantErr(ForgetMark(twin), ErrLocked)
+	if !maps.Equal(before, files(t, disk.OS(), twin.Dir)) {
+		t.Error("the refusal has changed the copy")
+	}
+	r.stopCleanly()
+	r.open()
+	r.wantStanding(backend.Proven)
+	r.stopCleanly()
+	r.options = twin
+	r.open()
+	r.wantStanding(backend.Stale)
+}
+
 func TestADiskThatHasOftenRunWithoutItsMarkExcusesOnlyAnOlderMark(t *testing.T) {
 	r := &record{}
 	for n := range uint64(2 * maxLeftMarks) {
