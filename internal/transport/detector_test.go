@@ -55,6 +55,7 @@ func TestAPeerWhoseLinkDiesInSilenceIsSuspected(t *testing.T) {
 	a, b := pair(t, both(rhythmic, network.use), rhythmic)
 	a.KeepConnected([]backend.HostID{2})
 	a.reach(t, b, raft.MsgVote)
+	a.reach(t, b, raft.MsgAppend) // or b might dial that lane, and the black hole takes only a's connections
 	b.KeepConnected([]backend.HostID{1})
 	// On a machine that stalls for much of an election timeout, it is right to suspect nobody.
 	polled := time.Now()
