@@ -439,3 +439,17 @@ Read at 81b92f4 by someone who wrote none of them.
 | The observer also sees the batch that a store saves while closing. | Yes. It held the next start to a record that lacked a synced and acknowledged batch. Seed 6183496 fails at ac99da4 and passes there with the change, and the new test fails without it. | Stricter. That batch gets every check, and the next start must find it. The empty write that tells the outcome causes no sync. |
 | The calm lasts until the abort of a garbled mirror has taken effect. | Yes. In seed 6188270 the calm ended at the instant of the abort, so the deletion had 3 s, where [the document](../docs/simulator.md) gives a migration 40 s. It takes 4.9 s, and a served snapshot is held for 5. | As strict as the document, though this one case has longer than it had. The 40 s are not begun again, and a failed mirror that stays is no longer excused. |
 | `TestSilencesAddUpUnlessTheyAreShortOrRare` is a known failure, and two tests are new. | **No.** It passed until e0730ac, which gave up finding a data lane that flaps alone. | The old test has the same fault, cases and limits, and its three flapping cases fail. **The new ones do not replace it:** one stalls all lanes, which is easier to find, and the other demands the new behaviour. So the engine does less than it did, and `make test` does not show that. |
+
+## Tests that failed now and then
+
+Each has a file of its own, which says why the test was wrong.
+
+| the change | file |
+|---|---|
+| `TestAMachineIsClosedThoughItsHostStopsJustAfterItsReplicaIsDeleted` stops as a host does. | [flakes-1](flakes-1-files-deleted-before-the-replica.md) |
+| `TestAConnectionThatIsReplacedAtOnceIsReportedAsALoss` reopens both lanes. | [flakes-2](flakes-2-loss-needs-both-lanes.md) |
+| The simulator's operator waits for slowed syncs before its last vouching. | [flakes-3](flakes-3-operator-vouched-too-early.md) |
+| `TestARecoveryDoesNotPassOverAStoppedReplicaWithANewerLog` has a group that does lack a quorum. | [flakes-4](flakes-4-recovery-test-raced-an-election.md) |
+| The meter of the overload tests makes up for a sleep that overran. | [flakes-7](flakes-7-meter-slower-than-it-said.md) |
+| `TestAFullLeaderHandsOverAndAFullFollowerStopsNothing` excuses measured stalls, and has an exact twin. | [flakes-9](flakes-9-full-follower-test.md) |
+| `TestAPeerWhoseLinkDiesInSilenceIsSuspected` opens both lanes from one end. | [flakes-11](flakes-11-black-hole-missed-a-connection.md) |
