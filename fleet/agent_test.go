@@ -125,7 +125,7 @@ func TestStatusNamesTheHostsToVouchFor(t *testing.T) {
 	f.awaitStatus("they have leaders", func(st Status) bool { return st.Groups.Leaderless == 0 })
 }
 
-// Two voters cannot make a majority plus one, so a reboot stops them although both are up.
+// Unproven voters never count in a group of two, so a reboot stops them although both are up.
 func TestStatusAdvisesVouchingForAGroupOfTwoVoters(t *testing.T) {
 	f := startFleet(t, 3, 3, 2, "v1")
 	f.awaitHealth()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -74,7 +75,7 @@ func TestVouchingIsAdvisedOnlyForStoresThatSomeGroupStillCountsOn(t *testing.T) 
 		replaced [2]afloat.HostID // in groups 1 and 2
 		want     string
 	}{
-		"by every group": {[2]afloat.HostID{2, 2}, "disks of hosts 3, 4, 5 were not restored from a backup, and no copy of them has run, run `afloat host vouch` on them\n"},
+		"by every group": {[2]afloat.HostID{2, 2}, "disks of hosts 3, 4, 5 were not restored from a backup, and no copy of them has run, run `afloat host vouch --host 3,4,5`\n"},
 		"by one group":   {[2]afloat.HostID{2, 3}, "Only some of those groups need hosts 2, 3;"},
 	} {
 		dir := Cluster{Hosts: hostsIn(5, 5), Groups: 2}.draft().next()
@@ -94,6 +95,54 @@ func TestVouchingIsAdvisedOnlyForStoresThatSomeGroupStillCountsOn(t *testing.T) 
 		}
 		if said := strings.Join(s.problems(s.summary()), "\n"); !strings.Contains(said, c.want) || strings.Contains(said, "groups serve") {
 			t.Errorf("replaced %s: status says\n%s", name, said)
+		}
+	}
+}
+
+// Host 10 has not come back from a blackout. The directory is on other hosts than the groups that miss it.
+func TestStatusNamesOneVouchingForAllTheHostsThatNeedIt(t *testing.T) {
+	dir := Cluster{Hosts: hostsIn(10, 5), Groups: 3}.draft().next()
+	dir.Own.Hosts = []afloat.HostID{1, 2, 3, 9, 10}
+	for i, hosts := range [][]afloat.HostID{{1, 2, 3, 4, 10}, {5, 6, 7, 8, 10}, {1, 2, 3, 4, 5}} {
+		dir.Groups[i].Hosts = hosts
+	}
+	s := newSurvey(dir)
+	s.down[10] = errors.New("down")
+	for id := afloat.HostID(1); id <= 9; id++ {
+		r := &Report{HostStatus: afloat.HostStatus{ID: id}}
+		for _, p := range slices.Concat(dir.Groups, []Placement{dir.Own}) {
+			if p.Has(id) {
+				r.Adrift = append(r.Adrift, Replica{Group: p.Group, Standing: standingUnproven, Voters: p.Hosts})
+			}
+		}
+		s.add(r)
+	}
+	sum := s.summary()
+	said := strings.Join(s.problems(sum), "\n")
+	if !slices.Equal(sum.NeedVouching, []afloat.GroupID{1, 2}) || strings.Count(said, "`afloat host vouch --host 1,2,3,4,5,6,7,8,9`") != strings.Count(said, "host vouch") {
+		t.Errorf("groups %v need vouching, and status says\n%s", sum.NeedVouching, said)
+	}
+}
+
+// Host 3's disk hangs. It still answers, so host 1 goes on leading, and commits nothing.
+func TestStatusAdvisesVouchingThoughAGroupHasALeader(t *testing.T) {
+	for _, c := range []struct{ unhealthy, want []afloat.HostID }{
+		{[]afloat.HostID{3, 4, 5}, []afloat.HostID{4, 5}},
+		{[]afloat.HostID{4, 5}, nil},
+	} {
+		dir := Cluster{Hosts: hostsIn(5, 5), Groups: 1}.draft().next()
+		s, view := newSurvey(dir), Replica{Group: 1, Leader: 1, Standing: standingUnproven, Voters: dir.Groups[0].Hosts}
+		for id := afloat.HostID(1); id <= 5; id++ {
+			r := &Report{HostStatus: afloat.HostStatus{ID: id}}
+			if id == 1 {
+				r.Led = []Replica{{Group: 1, Leader: 1, Standing: standingProven, Voters: view.Voters, Unhealthy: c.unhealthy}}
+			} else if id >= 4 {
+				r.Adrift = []Replica{view}
+			}
+			s.add(r)
+		}
+		if got := s.summary().VouchFor; !slices.Equal(got, c.want) {
+			t.Errorf("with hosts %v unhealthy, a vouching is advised for %v, and not for %v", c.unhealthy, got, c.want)
 		}
 	}
 }

@@ -453,3 +453,12 @@ Each has a file of its own, which says why the test was wrong.
 | The meter of the overload tests makes up for a sleep that overran. | [flakes-7](flakes-7-meter-slower-than-it-said.md) |
 | `TestAFullLeaderHandsOverAndAFullFollowerStopsNothing` excuses measured stalls, and has an exact twin. | [flakes-9](flakes-9-full-follower-test.md) |
 | `TestAPeerWhoseLinkDiesInSilenceIsSuspected` opens both lanes from one end. | [flakes-11](flakes-11-black-hole-missed-a-connection.md) |
+## Quorums with unproven voters
+
+| the change | was the old check wrong? | as strict? |
+|---|---|---|
+| `TestFourSoundVotersServeBesideAHungDiskAfterTwoHaveRebooted` is now `TestTwoRebootedVotersOfFiveWaitForTheFifthOrAVouching`, and `TestALeaderThatCanCommitOnlyAfterAnElectionStepsDown` is `TestTwoRebootedVotersBesideAStalledOneCommitOnlyOnceItGoesOnOrTheyAreVouchedFor`. The latter's mutant went with the rule that it broke. | Yes. They demanded a quorum of four with two unproven, which [loses writes](core-1-two-old-disks.md). | The same faults and limits. They demand that nothing is committed until the fifth returns or the two are vouched for, and that it is then, for each remedy. |
+| `TestAfterABlackoutFourOfFiveAreNeededUnlessVouchedFor` is `TestAfterABlackoutEveryVoterIsNeededUnlessVouchedFor`. `TestVolumesThatAreMountedAgainFromLastToFirstNeedNoVouching`, and the same script of the seats model, wait at the step where four served. | Yes, for the same reason. | Four must now wait. The steps that follow are unchanged, and still need no vouching. |
+| The simulator's operator vouches when a dead host or a lost disk leaves neither a proven majority nor every voter. Its storms, and both models, allow a minority of unnoticed old disks. `TWO_OLD_DISKS` is `OLD_MAJORITY`, and `ANY_BOOT_COUNTS` needs a third restore, within which the rule holds too. | Yes. It withheld a vouching that the rule now needs, and the limit of one old disk hid the bug. | More faults, and help only where the documents ask for it. |
+| The mutant `standing-no-pre-vote-clause` is caught by a test of three restores in turn. | No, but two no longer make a quorum. | The test of two stays. |
+| Two tests of status expect the hosts in the command that it advises. | No. | Stricter. |

@@ -10,9 +10,9 @@ that: commit on A and B, wipe B, cut off A, and C wins without the write. Operat
 1. **Remove and add again under a new name** (etcd, Dragonboat, Kafka). Safe only if the operator knows; a restored disk looks fine.
 2. **Distrust every restart** until it has caught up. Then a group cannot come back from a blackout, and killing three of five processes stops it for good.
 3. **Standings.** Chosen. A mark in tmpfs vouches for the disk across a process restart ([mark.md](mark.md)). Without the mark a replica is unproven,
-   and a quorum that counts it needs one more. With a mark that the disk does not reach, it is stale and never counts. `quorum.go` and `standing.go` give the argument.
+   and counts only in a quorum of every voter. With a mark that the disk does not reach, it is stale and never counts. `quorum.go` and `standing.go` give the argument.
 
-The price: after a blackout four of five are needed, and three of three. `afloat host vouch` or `Config.TrustDisk` gives plain Raft back.
+The price: after a blackout every voter is needed. ([It was four of five](core-1-two-old-disks.md), which lost writes.) `afloat host vouch` or `Config.TrustDisk` gives plain Raft back.
 
 ## Decisions made while building it
 - **A boot id belongs to a replica, not to a process.** A replica that is removed and added again within one process is a wiped replica. With the

@@ -33,7 +33,7 @@ those are in election timeouts. Where nothing failed, we looked for a realistic 
 | That does not begin with the term. | kept | `ALeaderThatStillReplaysAfterABlackoutIsReplacedSoonAfterTheOthersHaveFinished`. We had deleted it, and one seed in 10,000 then paused for 2.11. |
 | It also goes by what is synced (`hadLast`). | kept | **Only a measurement**, from before the rule on all disks: with syncs of 1.5 timeouts and more, 9 handovers in 180 timeouts, and 23 without. |
 | A pre-candidate stands back for a rival, once, unless that is down. | kept | `VotersThatSuspectTheLeaderAtDifferentTimesDoNotSplitTheVote`, `ACandidateThatHearsNobodyDoesNotSpoilAVouching`, `APreCandidateDoesNotStandBackForARivalWhoseConnectionClosed` |
-| A leader steps down if an election would commit. | kept | `ALeaderThatCanCommitOnlyAfterAnElectionStepsDown` |
+| A leader steps down if an election would commit. | kept, and [later deleted](core-1-two-old-disks.md) | none any more |
 | A stalled leader hands over what is not committed. | kept | `ALeaderWhoseDiskIsStalledHandsOverThoughNothingIsCommittedWithoutIt` |
 | A hold allows for the round trip, and lasts while entries commit. | kept | `ALeadershipTransferWorksAtAnyRoundTripThatElectionsWorkAt`, `ADrainOverAnOverloadedNetworkEndsAndLeavesNoWriteInDoubt` |
 | A candidate keeps quoting its records. | kept | `ACandidateKeepsQuotingItsRecordsWhileItWaitsForVotes` |

@@ -67,10 +67,12 @@ hidden byte i, j, knows;
 #endif
 
 /* tally.enough */
-#ifdef NO_PLUS_ONE
+#if defined(NO_PLUS_ONE)
 #define enough(y) (size(y.counted) >= MAJORITY)
+#elif defined(MAJORITY_PLUS_ONE)
+#define enough(y) (size(y.proven) >= MAJORITY || size(y.counted) > MAJORITY)
 #else
-#define enough(y) (size(y.proven) >= MAJORITY || size(y.counted) > MAJORITY || size(y.counted) == HOSTS)
+#define enough(y) (size(y.proven) >= MAJORITY || size(y.counted) == HOSTS)
 #endif
 
 /* peer.weight */
@@ -217,12 +219,12 @@ inline lose(to) {
 	H.missed = (to == UNPROVEN -> campaigns : 0)
 }
 
-/* The assumption: one replica at a time has an old disk that nothing has noticed. */
-#ifdef TWO_OLD_DISKS
+/* The assumption: only a minority at a time has old disks that nothing has noticed. */
+#ifdef OLD_MAJORITY
 #define mayRestore true
 #else
 #define old(k)     (k < HOSTS && k != h && host[k % HOSTS].standing == UNPROVEN)
-#define mayRestore (!(old(0) || old(1) || old(2) || old(3) || old(4)))
+#define mayRestore (old(0) + old(1) + old(2) + old(3) + old(4) < (HOSTS - 1) / 2)
 #endif
 
 #define leads (C.won && C.running && C.host == h)

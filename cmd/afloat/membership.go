@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -29,19 +31,7 @@ func hostSubcommands() []*cobra.Command {
 		}, func(ctx context.Context, op operator, id afloat.HostID) error {
 			return op.conclude(op.RemoveHost(ctx, id, op.printEvent), "Host %d is retired.", id)
 		}),
-		replaceCommand(), acceptCommand(),
-		operateOnHost(&cobra.Command{
-			Use:   "vouch --host N",
-			Short: "Declare that a rebooted host's disk is the one it last ran on",
-			Long: `After a reboot nothing shows that a disk was not restored from a backup, so its
-replicas count for less until their groups confirm them. Vouching revives groups
-that lack a quorum for that reason. If the disk is in fact older, acknowledged
-writes may be lost. It fails if the host has stale replicas, which it cannot help.
-
-First start every host that you can, and let them run for two election timeouts.
-If you vouch sooner, or a host stops or starts afterwards, status may ask again.`,
-			Example: "  afloat host vouch --cluster cluster.json --host 3",
-		}, hostAction((*fleet.Client).Vouch, "counts fully again")),
+		replaceCommand(), acceptCommand(), vouchCommand(),
 		operateOnHost(&cobra.Command{
 			Use:     "drain --host N",
 			Short:   "Have a host lead nothing, until it restarts or is undrained",
@@ -75,5 +65,36 @@ Either way, accept the new store with ` + "`afloat host accept`.",
 	return operateOnHost(cmd, func(ctx context.Context, op operator, id afloat.HostID) error {
 		err := op.ReplaceHost(ctx, id, fleet.Host{ID: afloat.HostID(*with)}, op.printEvent)
 		return op.conclude(err, "Host %d has taken over, and host %d is retired.", *with, id)
+	})
+}
+
+func vouchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "vouch --host N,M",
+		Short: "Declare that rebooted hosts' disks are the ones they last ran on",
+		Long: `After a reboot nothing shows that a disk was not restored from a backup, so its
+replicas count for less until their groups confirm them. Vouching revives groups
+that lack a quorum for that reason. If the disk is in fact older, acknowledged
+writes may be lost. It fails if a host has stale replicas, which it cannot help.
+
+First start every host that you can, and let them run for two election timeouts.
+If you vouch sooner, or a host stops or starts afterwards, status may ask again.`,
+		Example: "  afloat host vouch --cluster cluster.json --host 1,2,4",
+	}
+	var hosts hostList
+	cmd.Flags().Var(&hosts, "host", "the hosts' `ids`, such as 3,8")
+	require(cmd, "host")
+	return operate(cmd, func(ctx context.Context, op operator) error {
+		// A host that fails or hangs must not keep the others from serving.
+		errs := make([]error, len(hosts))
+		var all sync.WaitGroup
+		for i, id := range hosts {
+			all.Go(func() { errs[i] = op.Vouch(ctx, id) })
+		}
+		all.Wait()
+		for i, id := range hosts {
+			errs[i] = op.conclude(adviseStart(errs[i]), "Host %d counts fully again.", id)
+		}
+		return errors.Join(errs...)
 	})
 }

@@ -61,13 +61,15 @@ func operate(cmd *cobra.Command, run func(ctx context.Context, op operator) erro
 // operateOnHost is operate for a command about the one host that --host names.
 func operateOnHost(cmd *cobra.Command, run func(ctx context.Context, op operator, id afloat.HostID) error) *cobra.Command {
 	id := hostFlag(cmd)
-	return operate(cmd, func(ctx context.Context, op operator) error {
-		err := run(ctx, op, *id)
-		if errors.Is(err, syscall.ECONNREFUSED) {
-			return fmt.Errorf("%w\nStart that host, and run this again", err)
-		}
-		return err
-	})
+	return operate(cmd, func(ctx context.Context, op operator) error { return adviseStart(run(ctx, op, *id)) })
+}
+
+// adviseStart adds the remedy to an error from a host that does not run.
+func adviseStart(err error) error {
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return fmt.Errorf("%w\nStart that host, and run this again", err)
+	}
+	return err
 }
 
 // hostAction is the body of a command that makes one call, and then says that the host is so.

@@ -10,15 +10,12 @@ import (
 )
 
 // Disks are wiped, restored and damaged within what the protocol assumes: groups
-// have three voters or more, and at most one host at a time has an old disk that
-// nobody has noticed. So that progress can be demanded, the hosts that have lost
-// anything are also always a minority.
+// have three voters or more, and the hosts that have lost anything, whether or not
+// they have noticed, are always a minority.
 
 // loss is what has happened to a host's disk, and has not healed.
 type loss struct {
 	lost bool
-	// hidden means that the host may not know.
-	hidden bool
 	// replaced lasts until the next start, and flipped until the disk is replaced.
 	replaced, flipped bool
 	// onlyFlipped means that nothing else has happened to the disk, and that every start since has found all that was synced.
@@ -36,13 +33,13 @@ type loss struct {
 	copied bool
 }
 
-// mayLose reports whether a host's disk may be tampered with now.
+// mayLose reports whether a host's disk may be tampered with now. hidden means that the host may not notice.
 func (h *host) mayLose(hidden bool) bool {
 	w := h.world
 	switch {
 	case h.volume != h.own || h.original != nil || h.double != nil || !h.leavesAMajority():
 		return false
-	case hidden && (w.trustDisk || w.countHosts(func(other *host) bool { return other != h && other.own.hidden }) > 0):
+	case hidden && w.trustDisk:
 		return false
 	}
 	return !slices.ContainsFunc(w.groups, func(g *group) bool { return !g.dissolved && !g.grown() })
@@ -128,7 +125,7 @@ func (h *host) judgeLoss(found replicas, whole bool, best backend.Standing) {
 	h.onlyFlipped = h.onlyFlipped && whole && !h.replaced
 	h.takenUp, h.imported = false, false
 	h.undone, h.undoneAtOnce = false, false
-	h.replaced, h.hidden = false, h.flipped || h.copied || (h.hidden && best != backend.Stale)
+	h.replaced = false
 }
 
 func (h *host) wipe() {
@@ -217,7 +214,7 @@ func (w *world) flipBit() {
 		return
 	}
 	h.onlyFlipped = h.onlyFlipped || !h.lost
-	h.lost, h.hidden, h.flipped = true, true, true
+	h.lost, h.flipped = true, true
 	for range pick(w, 1, 1, 4) {
 		file := pick(w, files...)
 		offset := w.random.Int64N(file.Size)

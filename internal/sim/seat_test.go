@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/replica"
 )
 
 var fiveHosts = []backend.HostID{1, 2, 3, 4, 5}
@@ -64,6 +65,28 @@ func TestCopiesThatOnlyShakeHandsDoNotEndTheGroup(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Hosts 1, 2 and 3 save some writes. The first two then boot on older disks, and meet the two that lagged.
+func TestTwoRestoredHostsOfFiveWaitForTheOneThatHasTheirWrites(t *testing.T) {
+	script(t, func(w *world) {
+		m := newServingGroup(w)
+		for _, h := range w.hosts[:2] {
+			h.backUp()
+		}
+		w.split(w.hosts[3:])
+		w.awaitSuccess(w.write(m.g, w.host(1), replica.Request{}, false), w.host(1))
+		for _, h := range w.hosts[:2] {
+			h.crash(rebooted)
+			h.putBack(h.backups[0])
+		}
+		w.heal()
+		w.split(w.hosts[2:3])
+		w.pass(6 * w.electionTimeout)
+		m.expect(m.g.leader() == nil, "the four that lack the write elect nobody")
+		w.calm()
+		w.finish()
+	})
 }
 
 func TestOnlyAMinorityIsRefilledBeneathItsVolumes(t *testing.T) {

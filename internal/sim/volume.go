@@ -149,7 +149,7 @@ func (h *host) runElsewhere(onByteCopy bool) {
 	case onByteCopy && mayCopy:
 		// Each of the two is an old disk as soon as the other has gone on.
 		d.putBack(h.takeBackup())
-		h.lost, h.hidden, h.copied = true, true, true
+		h.lost, h.copied = true, true
 		h.note("byte copy runs on another machine", "")
 		if original != nil && original.vouched {
 			w.reach("byte copy starts after a vouching")
@@ -257,5 +257,5 @@ func (h *host) putBack(b backup) {
 	}
 	h.setDisk(h.volume, restored, maps.Clone(b.files), b.lineage)
 	h.garbled = b.garbled
-	h.loss = loss{lost: true, hidden: true, replaced: true, stateLost: b.stateLost}
+	h.loss = loss{lost: true, replaced: true, stateLost: b.stateLost}
 }

@@ -101,8 +101,8 @@ func (m *model) mayBefall(s *state, t *store, a action) bool {
 	switch {
 	case a.kind == doEmpty:
 		return used.empties < most.empties && room
-	case a.kind == doWake: // the assumption about byte copies: those of only one store have diverged at a time
-		return t.asleep && (m.manyForks || s.forked == 0 || s.forked == t.id+1) && (!t.barred || m.earlyOriginal)
+	case a.kind == doWake:
+		return t.asleep && m.mayFork(s, t) && (!t.barred || m.earlyOriginal)
 	case a.kind == doRelease: // nothing can keep a sole voter from electing itself
 		return t.barred && s.isWhole() && !s.entries[t.last].majority(only(t.host))
 	case !t.runs():
@@ -118,15 +118,25 @@ func (m *model) mayBefall(s *state, t *store, a action) bool {
 	case doCopy:
 		return used.copies < most.copies && room
 	case doRetire: // a fork ends when one copy has rejoined since, and the others never run again
-		return s.forked == t.id+1 && t.proof > s.forkedAt && !s.anyCopy(t, func(o *store) bool { return o.proof > t.proof })
+		return s.forkedAt[t.id] != 0 && t.proof >= s.forkedAt[t.id] && !s.anyCopy(t, func(o *store) bool { return o.proof > t.proof })
 	case doCompact:
 		return used.snapshots < most.snapshots && s.committed(t.last, t.term) > t.base
 	case doDelete:
 		return t.standing != stale && s.removed(t)
 	case doVouch: // the operator's word must be true: no copy of the store has gone on without it
-		return used.vouches < most.vouches && t.standing != stale && s.forked != t.id+1 && m.mayGoBy(s, t, a.x)
+		return used.vouches < most.vouches && t.standing != stale && s.forkedAt[t.id] == 0 && m.mayGoBy(s, t, a.x)
 	}
 	return used.accepts < most.accepts && !t.accepted
+}
+
+// mayFork is the assumption about byte copies: those of only a minority of the voters have diverged at a time.
+// Where the voters change, and so may be few, that is one.
+func (m *model) mayFork(s *state, t *store) bool {
+	others := uint8(0)
+	for id, at := range s.forkedAt {
+		others += bit(at != 0 && uint8(id) != t.id)
+	}
+	return m.manyForks || others == 0 || (m.most.changes == 0 && others < (m.voters-1)/2)
 }
 
 // mayGoBy reports whether a vouching may go by the log that ends at an entry. For safety any log that ever existed will do.
@@ -266,7 +276,7 @@ func (m *model) befall(s *state, t *store, a action) {
 			s.restart(a.i, unproven)
 		}
 	case doWake:
-		t.asleep, s.forked, s.forkedAt = false, t.id+1, s.nEntries
+		t.asleep, s.forkedAt[t.id] = false, s.nEntries+1
 		if t.marked {
 			s.restart(a.i, proven)
 		} else {
@@ -281,7 +291,7 @@ func (m *model) befall(s *state, t *store, a action) {
 				s.resign(i)
 			}
 		}
-		s.forked, s.forkedAt = 0, 0
+		s.forkedAt[t.id] = 0
 	case doCompact:
 		s.used.snapshots++
 		m.compact(s, a.i)

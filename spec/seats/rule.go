@@ -71,7 +71,7 @@ func (m *model) standing(s *state, c *campaign, host uint8, p *peer) uint8 {
 }
 
 // quorum reports whether enough voters agree, in both halves of the configuration. Enough is a
-// majority of proven voters, or a majority plus one, counting unproven boots that are older than the campaign.
+// majority of proven voters, or every one of three or more, counting unproven boots that are older than the campaign.
 func (m *model) quorum(s *state, c *campaign, judged bool, agrees func(host uint8, p peer) bool) bool {
 	var sure, counted set
 	for h := range m.hosts {
@@ -91,7 +91,10 @@ func (m *model) quorum(s *state, c *campaign, judged bool, agrees func(host uint
 		}
 	}
 	enough := func(voters set) bool {
-		return sure.majorityOf(voters) || (counted&voters).size() > voters.size()/2+1
+		if m.majorityPlusOne && (counted&voters).size() > voters.size()/2+1 {
+			return true
+		}
+		return sure.majorityOf(voters) || (counted&voters == voters && voters.size() > 2)
 	}
 	return enough(s.entries[c.last].before) && enough(s.entries[c.last].after)
 }

@@ -121,7 +121,7 @@ func bit(b bool) byte {
 
 // fingerprint is the same for states that differ only in the hosts' names, or in acknowledgements that can commit nothing.
 func (m *model) fingerprint(s *state, seed maphash.Seed, b []byte) uint64 {
-	b = append(append(b[:0], s.nStores, s.nEntries, s.nCampaigns, s.boots, s.forkedAt, byte(s.broken)), bytesOf(&s.used)...)
+	b = append(append(b[:0], s.nStores, s.nEntries, s.nCampaigns, s.boots, byte(s.broken)), bytesOf(&s.used)...)
 	for _, e := range s.entries[1 : s.nEntries+1] {
 		b = append(b, e.term, e.parent, e.kind, e.boot, e.seat, bit(e.accepted), e.committedIn)
 	}
@@ -164,7 +164,7 @@ func (m *model) describe(s *state, h uint8, b []byte) []byte {
 	b = append(b, 255)
 	for i := range s.nStores {
 		if t := s.stores[i]; t.host == h {
-			b = append(b, bit(s.forked == t.id+1))
+			b = append(b, s.forkedAt[t.id])
 			for k := range s.nCampaigns {
 				b = append(b, bit(s.campaigns[k].running && s.campaigns[k].store == i))
 			}

@@ -132,7 +132,7 @@ type reply struct {
 type counts struct {
 	nStores, nEntries, nCampaigns, boots uint8
 	used                                 budget
-	forked, forkedAt                     uint8 // the id, plus 1, of the store whose copies have diverged; and when
+	forkedAt                             [maxStores]uint8 // by id: 0, or since the store's copies have diverged the number of the next entry as of then
 	broken                               verdict
 	held                                 [maxHeld]reply
 }

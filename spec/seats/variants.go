@@ -2,6 +2,9 @@ package main
 
 // rule is Afloat's rule when it is zero. Each field departs from it in one way.
 type rule struct {
+	// Quorums.
+	majorityPlusOne bool // unproven voters count in any quorum that is one more than a majority
+
 	// Seats.
 	noRecord            bool // standings alone
 	committedOnly       bool // a replica goes by the last Rejoin that it knows to be committed
@@ -49,13 +52,14 @@ type rule struct {
 
 	// Broken assumptions.
 	earlyOriginal bool // an original starts with its mark though the group has not been whole since its host moved
-	manyForks     bool // several hosts run on diverged byte copies at once
+	manyForks     bool // any number of hosts run on diverged byte copies at once
 
 }
 
 // variants names the fields.
 func (r *rule) variants() map[string]*bool {
 	return map[string]*bool{
+		"MAJORITY_PLUS_ONE":        &r.majorityPlusOne,
 		"NO_RECORD":                &r.noRecord,
 		"COMMITTED_ONLY":           &r.committedOnly,
 		"BY_STORE":                 &r.byStore,
