@@ -49,15 +49,20 @@ func (n *Node) queueQuestion(from backend.HostID, boot, token uint64) {
 	}
 }
 
+// startRound sends heartbeats whose replies can be told from all earlier ones.
+func (n *Node) startRound() {
+	n.readRound++
+	n.observeSelf()
+	n.broadcastHeartbeat()
+}
+
 // confirmReads starts a round for new questions, and answers those whose round a quorum has confirmed.
 func (n *Node) confirmReads() {
 	if len(n.questions) == 0 {
 		return
 	}
 	if n.questions[len(n.questions)-1].round > n.readRound {
-		n.readRound++
-		n.observeSelf()
-		n.broadcastHeartbeat()
+		n.startRound()
 	}
 	if !n.Established() {
 		return

@@ -92,7 +92,7 @@ func TestATicketIsTakenOnceItsRejoinIsCommittedAndSyncedAndShownOnceItIsSynced(t
 	w := founded(t, 3)
 	w.restore(2, w.at(2).disk)
 	n := w.at(2)
-	w.only(1, 2)
+	w.onlyButForHeartbeats(1, 2)
 	w.pass(500 * time.Millisecond)
 	w.expect(n.log.synced == 3 && n.commit == 2 && n.saveTicket == firstTicket, "it waits for the commit")
 	w.expect(w.entriesOf(1, backend.EntryRejoin) == 1, "one Rejoin is enough for a boot")
@@ -115,7 +115,7 @@ func TestARecordCountsFromItsAppendUntilItIsCut(t *testing.T) {
 	w := founded(t, 5)
 	old := w.at(2).disk.clone()
 	w.wipe(2)
-	w.only(1, 2, 3)
+	w.onlyButForHeartbeats(1, 2, 3)
 	w.beat(1)
 	w.restart(3)
 	w.expect(w.at(3).seat(2).Began.Index == 3 && w.at(1).commit == 2, "an uncommitted Rejoin is the record, after a restart too")
@@ -203,7 +203,7 @@ func TestAReplyThatWasOvertakenTakesBackNoTicketAndNoAcceptance(t *testing.T) {
 func TestARejoinIsReplacedAsSoonAsItsBootIs(t *testing.T) {
 	w := founded(t, 3)
 	w.wipe(2)
-	w.only(1, 2)
+	w.onlyButForHeartbeats(1, 2)
 	w.beat(1)
 	w.restart(2)
 	w.heal()
@@ -317,8 +317,9 @@ func TestAVouchingThatSuitedACandidateWhichIsGoneCanBeRepeated(t *testing.T) {
 func TestVouchingCoversARejoinThatWasNeverTaken(t *testing.T) {
 	w := founded(t, 3)
 	w.restore(2, w.at(2).disk)
-	w.only(1, 2)
+	w.onlyButForHeartbeats(1, 2)
 	w.beat(1)
+	w.expect(w.entriesOf(2, backend.EntryRejoin) == 1 && w.at(1).commit == 2, "a Rejoin is appended, and not committed")
 	w.restore(1, w.at(1).disk)
 	w.restore(2, w.at(2).disk)
 	w.expect(!w.serves(1, 2), "two unproven voters wait")
@@ -345,7 +346,7 @@ func TestASeatIsAcceptedOnlyOnceAnAcceptedStoreShowsIt(t *testing.T) {
 	old := w.at(2).disk.clone()
 	w.wipe(2)
 	w.accept(2)
-	w.only(1, 2)
+	w.onlyButForHeartbeats(1, 2)
 	w.beat(1)
 	w.expect(w.at(1).seat(2).Began.Index == 3 && !w.at(1).seat(2).Accepted, "a seat that is not taken yet is not accepted")
 	w.expect(!w.at(2).SeatUnaccepted(), "nor is it the replica's own yet")
@@ -498,7 +499,7 @@ func TestDuringAJointChangeANewSeatNeedsAnAcceptedMajorityOfBothHalves(t *testin
 			w.refill(unaccepted)
 		}
 		w.beat(1)
-		w.only(1, 2)
+		w.onlyButForHeartbeats(1, 2)
 		w.wipe(2)
 		progress, _ := w.at(1).ChangeMembers(Change{Promote: []id{4}, Remove: []id{3}})
 		w.beat(1)
@@ -523,7 +524,7 @@ func TestAReplicaThatOnlyItsLogMakesStaleCampaignsWithoutItsOwnVote(t *testing.T
 	w := founded(t, 3)
 	old := w.at(2).disk.clone()
 	w.wipe(2)
-	w.only(1, 2)
+	w.onlyButForHeartbeats(1, 2)
 	w.beat(1)
 	old.Term, old.Changes, old.entries, old.Last = 1, w.at(2).disk.Changes, w.at(2).disk.entries, w.at(2).disk.Last
 	w.startOn(2, old)
@@ -572,12 +573,13 @@ func TestAVouchingThatARebootHasEndedCanBeRepeated(t *testing.T) {
 
 func TestAReplyThatWasOvertakenTakesBackNoVouching(t *testing.T) {
 	w := founded(t, 3)
-	w.only(1, 2)
+	w.onlyButForHeartbeats(1, 2)
 	w.restore(2, w.at(2).disk)
-	w.alsoHold(MsgHeartbeat) // so it never hears that its Rejoin is committed
 	early := *w.at(2).reply(1, MsgHeartbeatReply)
 	w.beat(1)
-	w.at(1).PeerDown(3) // so no further Rejoin is due
+	w.only(1, 2)
+	w.alsoHold(MsgHeartbeat) // so it never hears that its Rejoin is committed
+	w.at(1).PeerDown(3)      // so no further Rejoin is due
 	w.at(2).Vouch()
 	w.settle()
 	w.only()
@@ -588,7 +590,7 @@ func TestAReplyThatWasOvertakenTakesBackNoVouching(t *testing.T) {
 func TestARejoinIsNotTakenForCommittedOnTheWordOfALeaderThatMayLackIt(t *testing.T) {
 	w := founded(t, 3)
 	w.wipe(2)
-	w.only(1, 2)
+	w.onlyButForHeartbeats(1, 2)
 	w.beat(1)
 	w.only()
 	w.deliver(Message{Type: MsgHeartbeat, From: 3, To: 2, Term: 2, Commit: 9})

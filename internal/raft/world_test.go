@@ -147,6 +147,13 @@ func (w *world) only(hosts ...id) {
 	w.hold = func(m *Message) bool { return !slices.Contains(hosts, m.From) || !slices.Contains(hosts, m.To) }
 }
 
+// onlyButForHeartbeats is only, but the others still answer heartbeats. So a leader takes them for a quorum that could commit a Rejoin.
+func (w *world) onlyButForHeartbeats(hosts ...id) {
+	w.only(hosts...)
+	cut := w.hold
+	w.hold = func(m *Message) bool { return cut(m) && m.Type != MsgHeartbeat && m.Type != MsgHeartbeatReply }
+}
+
 // alsoHold holds back one more type of message.
 func (w *world) alsoHold(t Type) {
 	before := w.hold
