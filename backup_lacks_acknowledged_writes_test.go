@@ -1,10 +1,11 @@
-//go:build known_failures
-
 package afloat_test
 
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"io"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -96,5 +97,56 @@ func TestABackupThatSucceedsHoldsEveryWriteThatWasAcknowledgedBeforeIt(t *testin
 				t.Errorf("the backup succeeded, and holds %d of the 15 writes that were acknowledged before it", binary.BigEndian.Uint64(got))
 			}
 		})
+	}
+}
+
+func TestABackupSaysSoIfTheHostMayLackAWholeGroup(t *testing.T) {
+	c := startGroup(t, 3, 3, oldBuild)
+	c.Kill(3)
+	c.Wipe(3)
+	c.Isolate(3)
+	check(t, c.Start(3, oldBuild))
+	storage := c.Host(3).Storage()
+	if err := storage.Backup(beforeWriting(func() { t.Error("a host of no cluster writes a backup") })); err == nil {
+		t.Error("the backup of a host of no cluster succeeds")
+	}
+	check(t, c.Host(3).Join(c.Host(1).ClusterID()))
+	wantErr(t, storage.BackupWith(io.Discard, []afloat.GroupID{1}), afloat.ErrPartialBackup)
+	check(t, c.Host(3).Accept(c.Context()))
+	wantErr(t, storage.Backup(io.Discard), afloat.ErrPartialBackup)
+
+	c.Heal()
+	c.WaitHealthy(1, 3)
+	check(t, storage.Backup(io.Discard))
+	err := storage.BackupWith(io.Discard, []afloat.GroupID{1, 2})
+	if wantErr(t, err, afloat.ErrPartialBackup); strings.Contains(err.Error(), "group 1") || !strings.Contains(err.Error(), "group 2") {
+		t.Errorf("the error does not name group 2 alone: %v", err)
+	}
+}
+
+// beforeWriting calls a function for each write, and discards the bytes.
+type beforeWriting func()
+
+func (f beforeWriting) Write(p []byte) (int, error) {
+	f()
+	return len(p), nil
+}
+
+func TestABackupNamesAGroupThatLeavesTheHostBeforeItsTurn(t *testing.T) {
+	c := startGroup(t, 3, 3, oldBuild)
+	c.Create(2, "tally")
+	_, err := c.Leader(1).Propose(c.Context(), make([]byte, 4<<20)) // too much to be buffered until group 2 has been read
+	check(t, err)
+	err = c.Host(3).Storage().Backup(beforeWriting(sync.OnceFunc(func() {
+		check(t, c.Host(1).Group(2).Change(c.Context(), afloat.Change{Remove: ids(3)}))
+		c.Eventually("host 3 has deleted its replica", func() bool {
+			_, err := c.Host(3).Group(2).Status(c.Context())
+			return errors.Is(err, afloat.ErrNoReplica)
+		})
+		write(t, c.Leader(1), 1)
+		check(t, c.Host(3).Storage().BackupWith(io.Discard, nil)) // by which that deletion is stored
+	})))
+	if wantErr(t, err, afloat.ErrPartialBackup); !strings.Contains(err.Error(), "group 2") {
+		t.Errorf("the error does not name group 2: %v", err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -22,10 +23,26 @@ import (
 // logOf returns what a host has stored of group 1's log, read from a backup.
 func (r rig) logOf(id afloat.HostID) []backend.Entry {
 	r.Helper()
+	return r.logIn(r.operate("storage backup", "--host", id))
+}
+
+// logOfStale is logOf for a host that lacks acknowledged writes, and whose backup must say so.
+func (r rig) logOfStale(id afloat.HostID) []backend.Entry {
+	r.Helper()
+	file := filepath.Join(r.TempDir(), "backup")
+	r.refuses("it is partial", newProgram, r.operatorArgs("storage backup", "--host", id, "--out", file)...)
+	backup, err := os.ReadFile(file)
+	r.check(err)
+	return r.logIn(string(backup))
+}
+
+// logIn returns group 1's log in a backup.
+func (r rig) logIn(data string) []backend.Entry {
+	r.Helper()
 	restored, err := flat.Driver().Open(backend.Options{Dir: r.TempDir(), Instance: 1, Create: true, FS: disk.OS(), Bulk: disk.OS()})
 	r.check(err)
 	defer restored.Close()
-	backup := strings.NewReader(r.operate("storage backup", "--host", id))
+	backup := strings.NewReader(data)
 	_, err = store.ReadBackupHeader(backup)
 	r.check(err)
 	r.check(backend.Import(backup, restored))
@@ -170,7 +187,7 @@ func TestAnOldReleaseOnAWipedDiskIsSentNothingOfLevel2(t *testing.T) {
 			if st := r.replica(3); st.Level.Protocol > 1 || st.Snapshot > 1 || st.Standing == "proven" || st.Stopped != "" {
 				t.Errorf("the old replica is %+v", st)
 			}
-			for _, e := range r.logOf(3) {
+			for _, e := range r.logOfStale(3) {
 				if e.Level.Protocol > 1 || e.Level.App > 1 {
 					t.Errorf("the old replica holds entry %d, of level %v", e.Index, e.Level)
 				}

@@ -1,9 +1,8 @@
-//go:build known_failures
-
 package fleet
 
 import (
 	"bytes"
+	"io"
 	"testing"
 	"time"
 
@@ -30,4 +29,31 @@ func TestABackupOfAHostThatHasLostItsGroupsIsNotCalledWhole(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The directory says which groups the host should hold, so nobody need have accepted its store.
+func TestAHostThatHasBeenRefilledIsBackedUpWhole(t *testing.T) {
+	f := startFleet(t, 3, 4, 3, "v1")
+	f.stop(3)
+	f.wipe(3)
+	f.must(f.start(3, "v1"))
+	f.must(retry(f.ctx, forever, func() error {
+		if err := f.Backup(f.ctx, 3, io.Discard); err != nil {
+			return errAgain
+		}
+		return nil
+	}))
+	if held, err := f.agent(3).Host().Groups(f.ctx); len(held) != 5 {
+		t.Fatalf("the backup has succeeded, and the host holds %d of its 5 replicas (%v)", len(held), err)
+	}
+}
+
+// The host's copy of the directory may be as old as its disk.
+func TestABackupIsPartialWhileTheDirectoryCannotConfirmTheHostsGroups(t *testing.T) {
+	f := startFleet(t, 3, 1, 3, "v1")
+	f.join(4, "", "v1")
+	f.must(retry(f.ctx, forever, f.agent(4).ready))
+	f.must(f.Backup(f.ctx, 4, io.Discard)) // a spare should hold nothing
+	f.stop(1, 2, 3)
+	f.mustFail(f.Backup(f.ctx, 4, io.Discard), afloat.ErrPartialBackup, "the directory has not confirmed")
 }

@@ -23,8 +23,10 @@ func backupCommand() *cobra.Command {
 		Short: "Save a running host's store in the canonical form",
 		Long: "`afloat store import` restores it, onto any backend." + `
 
-If some groups' state cannot be had, it saves the others, names those, and exits
-with status 1. Such a backup does not replace a file: it goes to FILE.incomplete.`,
+If it succeeds, the backup has every write that was acknowledged before it began,
+in every group that the directory places on the host. Otherwise it saves what it
+can, says what that may lack, and exits with status 1. Such a backup replaces no
+file: if FILE exists it goes to FILE.incomplete, FILE.incomplete-2, and so on.`,
 		Example: "  afloat storage backup --cluster cluster.json --host 3 --out host-3.backup",
 	}
 	out := outFlag(cmd)
@@ -46,8 +48,26 @@ func exportCommand() *cobra.Command {
 		if *kept {
 			export = afloat.ExportKept
 		}
-		return writeWhole(cmd, *out, func(w io.Writer) error { return export(c, w) })
+		return writeWhole(cmd, *out, func(w io.Writer) error {
+			if err := export(c, w); err != nil {
+				return err
+			}
+			return keepEarlier(cmd, *out)
+		})
 	})
+}
+
+// keepEarlier moves away the file that an export would replace, since a stopped store cannot show that it holds as much.
+func keepEarlier(cmd *cobra.Command, path string) error {
+	if earlier, err := os.Stat(path); path == "-" || err != nil || !earlier.Mode().IsRegular() {
+		return nil //nolint:nilerr // there is no such file
+	}
+	kept := unusedName(path, ".earlier")
+	if err := os.Rename(path, kept); err != nil {
+		return err
+	}
+	cmd.Printf("The earlier %s is kept as %s.\n", path, kept)
+	return nil
 }
 
 func importCommand() *cobra.Command {
@@ -94,7 +114,8 @@ func outFlag(cmd *cobra.Command) *string {
 }
 
 // writeWhole gives the file its name only once it is complete and synced, so a
-// backup that fails never replaces a good one. Nor does one that lacks some groups, though that is kept.
+// backup that fails never replaces a good one. One that is partial is kept, and replaces no file at all:
+// an earlier partial one may be the last copy of a group that had lost its quorum.
 func writeWhole(cmd *cobra.Command, path string, write func(io.Writer) error) error {
 	if path == "-" {
 		if isTerminal(cmd.OutOrStdout()) {
@@ -114,8 +135,8 @@ func writeWhole(cmd *cobra.Command, path string, write func(io.Writer) error) er
 	if err := errors.Join(f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	if _, err := os.Stat(path); lacking != nil && err == nil {
-		path += ".incomplete"
+	if lacking != nil {
+		path = unusedName(path, ".incomplete")
 	}
 	if err := os.Rename(f.Name(), path); err != nil {
 		return err
@@ -124,8 +145,20 @@ func writeWhole(cmd *cobra.Command, path string, write func(io.Writer) error) er
 		return err
 	}
 	if lacking != nil {
-		return fmt.Errorf("%w\nThe other groups are in %s, which can be imported. Take those from another host, or mend them and run this again", lacking, path)
+		return fmt.Errorf("%w\nWhat the host has is in %s. Keep your earlier backups. Take those groups from another host, or mend them and run this again", lacking, path)
 	}
 	cmd.Printf("Wrote %s.\n", path)
 	return nil
+}
+
+// unusedName returns path, or if a file has that name, path with a suffix and perhaps a number.
+func unusedName(path, suffix string) string {
+	for n, name := 1, path; ; n++ {
+		if _, err := os.Lstat(name); err != nil {
+			return name
+		}
+		if name = path + suffix; n > 1 {
+			name = fmt.Sprintf("%s-%d", name, n)
+		}
+	}
 }

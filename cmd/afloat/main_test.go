@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
 )
 
 func eachCommand(cmd *cobra.Command, visit func(*cobra.Command)) {
@@ -104,7 +105,7 @@ func TestAFailedBackupLeavesTheLastOneAlone(t *testing.T) {
 
 func TestABackupThatLacksGroupsIsKeptAndFailsAndReplacesNoOther(t *testing.T) {
 	path, cmd := t.TempDir()+"/backup", &cobra.Command{}
-	for _, file := range []string{path, path + ".incomplete"} {
+	for _, file := range []string{path, path + ".incomplete", path + ".incomplete-2"} {
 		err := writeWhole(cmd, path, func(w io.Writer) error {
 			io.WriteString(w, file)
 			return fmt.Errorf("group 7: %w", afloat.ErrPartialBackup)
@@ -114,5 +115,24 @@ func TestABackupThatLacksGroupsIsKeptAndFailsAndReplacesNoOther(t *testing.T) {
 		if said := fmt.Sprint(err); !strings.Contains(said, "group 7") || !strings.Contains(said, file) || string(kept) != file || string(first) != path {
 			t.Fatalf("got %v, with %q in %s and %q in the first backup", err, kept, file, first)
 		}
+	}
+}
+
+func TestAnExportKeepsTheFileThatItWouldReplace(t *testing.T) {
+	dir := t.TempDir()
+	store, runtime, out := filepath.Join(dir, "store"), filepath.Join(dir, "run"), filepath.Join(dir, "backup")
+	empty, err := afloat.Start(afloat.Config{ID: 1, Dir: store, RuntimeDir: runtime, Listen: "127.0.0.1:0", Insecure: true, Kinds: []afloat.Kind{fleet.DirectoryKind()}})
+	if err == nil {
+		err = errors.Join(empty.Close(), os.WriteFile(out, []byte("the only copy"), 0o600))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	root := rootCommand()
+	root.SetOut(io.Discard)
+	root.SetArgs([]string{"store", "export", "--data", store, "--runtime-dir", runtime, "--out", out})
+	err = root.Execute()
+	if kept, _ := os.ReadFile(out + ".earlier"); err != nil || string(kept) != "the only copy" {
+		t.Fatalf("got %v, and %q was kept", err, kept)
 	}
 }

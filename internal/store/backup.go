@@ -57,7 +57,10 @@ func ReadBackupHeader(r io.Reader) (clusterID uint64, err error) {
 //
 // A group that cannot be captured is left out, so that it does not cost the others their
 // backup. The stream is then whole, and the error matches [ErrPartialBackup].
-func (s *Store) Backup(w io.Writer) error {
+func (s *Store) Backup(w io.Writer) error { return s.BackupEach(w, func(backend.Replica) {}) }
+
+// BackupEach is Backup, and shows each replica or tombstone that goes into it to included.
+func (s *Store) BackupEach(w io.Writer, included func(backend.Replica)) error {
 	s.mu.Lock()
 	groups := slices.Collect(maps.Keys(s.ledger.groups))
 	s.mu.Unlock()
@@ -72,6 +75,9 @@ func (s *Store) Backup(w io.Writer) error {
 			leftOut = append(leftOut, fmt.Errorf("group %d: %w", g, c.err))
 			c.state, c.err = nil, nil
 		}
+		if c.err == nil && c.state != nil {
+			included(c.replica())
+		}
 		return c
 	})
 	if err == nil && leftOut != nil {
@@ -80,8 +86,8 @@ func (s *Store) Backup(w io.Writer) error {
 	return err
 }
 
-// ErrPartialBackup means that a backup was written whole, but lacks some groups.
-var ErrPartialBackup = errors.New("the backup can be imported, but it lacks some groups")
+// ErrPartialBackup means that a backup was written whole, but is not known to hold all that it should.
+var ErrPartialBackup = errors.New("the backup can be imported, but it is partial")
 
 // ErrThin refuses a backup that would lack a state machine's state.
 var ErrThin = errors.New("its state machine keeps the state on a disk of its own, so only the running host can back it up")

@@ -1,0 +1,20 @@
+# A backup succeeded though it lacked acknowledged writes (library-1, fleet-2)
+
+**How it showed.** A host that came back on an empty folder wrote a backup of 37 bytes, exited 0, and replaced the good file. A follower that was cut off, and
+a leader whose disk was a moment behind, each gave a backup with 5 of 15 acknowledged writes, and no error.
+
+**The cause.** A backup copied what the store had, and asked nobody.
+
+**The fix.**
+- Each replica asks what is committed, as a read does, and waits until it has stored that (`replica.AwaitStored`). What is then written is held against the answer, by incarnation
+  and index, since a replica can be removed or replaced before its turn. A group that nobody confirms is written as it is, and named in `ErrPartialBackup`.
+- No host can know of a group that it has lost. `fleet` asks the directory's quorum, and passes the host's groups to `Storage.BackupWith`. The host's own copy of the directory would not do: it is as old as its disk.
+  Plain `Storage.Backup` calls a store partial that is not accepted, or that holds no replica. It cannot see that an accepted store lacks one group of several, and says so in its comment.
+- A partial backup replaces no file, not even an earlier partial one, which may be the last copy of a group that had lost its quorum.
+- `afloat store export` can ask nobody, so it keeps the file that it would replace.
+
+**The tests.** Without the fix all three cases of `TestABackupThatSucceedsHoldsEveryWriteThatWasAcknowledgedBeforeIt`, both of `TestABackupOfAHostThatHasLostItsGroupsIsNotCalledWhole` and
+`scripts/backup/empty-backup-replaces-a-good-one.sh` fail. With it they pass, as do the tests beside them, of a group that leaves during the backup, of a directory that is down, and of the export.
+
+**The cost.** One round of heartbeats for each group, and one question to the directory; not measured. Where nobody answers, a backup first waits `RequestTimeout`, and up to 5 s for the directory.
+While the directory has no quorum every backup in the fleet is partial, and so is that of a host with a stopped state machine. Partial files add up until somebody deletes them. No format changes.
