@@ -53,9 +53,12 @@ type ClientOptions struct {
 // it takes effect at most once. A write's error matches afloat.ErrNotApplied only
 // if no attempt can have taken effect, and otherwise afloat.ErrUnknown or
 // afloat.ErrResultLost. Requests in flight together may take effect in any order.
+//
+// It stays with the cluster that it first reached. A host of another, at whatever address, counts as down.
 type Client struct {
 	options  ClientOptions
 	id       uint64
+	cluster  atomic.Uint64 // the afloat.ClusterID that it first heard, or 0
 	topology atomic.Pointer[Topology]
 	routes   []*route // one for each of the topology's groups
 	inFlight atomic.Int64
