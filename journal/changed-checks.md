@@ -465,3 +465,4 @@ Each has a file of its own, which says why the test was wrong.
 | Scripts of `internal/raft` that need a Rejoin which is never committed let the voters that are cut off answer heartbeats (`onlyButForHeartbeats`). `TestThreeFollowersThatRestartEmptyUnderOneLeaderLeaveAMajorityItsSeats` empties each disk in its turn. | No, but they got that entry from a leader that had no quorum for it, which [was the bug](core-5-stray-store.md). | Their demands are unchanged. |
 | `TestCopiesOfThreeVolumesThatAnswerTheLeaderDoNotEndTheGroup` demands that no Rejoin is appended, where it demanded three. | Yes: no quorum could commit them. | The rest is unchanged, and a new test has the copies get their Rejoins in turn. |
 | `TestAnOldReleaseOnAWipedDiskIsSentNothingOfLevel2` demands that the stale host's backup is called partial (library-1). | Yes. It looked into the host through a backup that lacked acknowledged writes, and demanded that this succeed. | Stricter. The faults, the load and the checks of the log are the same, and the command must also fail and say why. |
+| The stage of `kv`'s tests answers the Go client's read of `afloat-index-N` by itself, and names a cluster. | No. The client now asks for both before its first write, and the tests expect the write to come first. | Yes. The answer has no index, so every test sees the same request ids as before, and none was edited. `kv/hold_test.go` plays that read itself. |

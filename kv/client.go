@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -76,7 +77,10 @@ func Dial(ctx context.Context, o ClientOptions) (*Client, error) {
 	if len(o.Addrs) == 0 {
 		return nil, errors.New("kv: ClientOptions.Addrs must name a host")
 	}
-	o.Patience = cmp.Or(o.Patience, 250*time.Millisecond)
+	if o.Patience < 0 || o.MaxInFlight < 0 {
+		return nil, errors.New("kv: ClientOptions.Patience and MaxInFlight must not be negative")
+	}
+	o.Patience = min(cmp.Or(o.Patience, 250*time.Millisecond), math.MaxInt64/4) // a call may wait four times as long
 	o.MaxInFlight = cmp.Or(o.MaxInFlight, 1<<16)
 	if o.Dial == nil {
 		o.Dial = dialTCP

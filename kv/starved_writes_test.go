@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package kv
 
 import (
@@ -62,5 +60,15 @@ func TestAClientWithNoBoundOnItsRequestsWorksOrIsRefused(t *testing.T) {
 	}
 	if ctx.Err() != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestNegativeClientOptionsAreRefused(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	for _, o := range []ClientOptions{{MaxInFlight: -1}, {Patience: -1}} {
+		o.Addrs = []string{s.topology.Hosts[1]}
+		if _, err := Dial(t.Context(), o); err == nil {
+			t.Errorf("%+v was taken", o)
+		}
 	}
 }

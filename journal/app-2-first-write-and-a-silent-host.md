@@ -1,0 +1,15 @@
+# app-2: with one host silent, a client's first write took 10 to 20 s
+
+**How it showed.** On a group that had seen over 4,096 clients, a new or idle client's write waited until the silent host's connection was given up, and could then end in `ErrUnknown`.
+
+**The cause.** The write's `after` was 0, or old, so the member that it moved to said `TOOOLD`. It could not take a new number while the silent host had an attempt under the old one.
+
+**The fix** (`kv/hold.go`). A write is held, without a number, until the client has heard the group's index within the last second. If need be a read fetches that. The read is a call like any other, so it leaves
+a silent host as soon as the group serves through another. The rule for taking a new number is unchanged, so a write still takes effect once. A write that ends while it is held is "not applied".
+
+What remains: if the group forgets the client between that index and the retry, which takes 4,096 other clients, or 65,536 of their requests under way, in about two seconds, the write still waits for the silent host. Nobody else can say whether it ran.
+
+**The tests.** In `TestAClientsFirstWriteDoesNotWaitForASilentHost` the cases with 4,200 earlier clients took 10 s and 20 s without the fix, and take a fraction of a second with it. `kv/hold_test.go` has the rules.
+The tests' stage answers the new read by itself, with no index, so that the older tests see what they saw before.
+
+**The cost.** One linearizable read before a write to a group that the client has not heard of for a second; not measured. No format changes.
