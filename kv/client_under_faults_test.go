@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package kv
 
 import (
@@ -71,7 +69,7 @@ func faultyRelay(ctx context.Context, addr string, calm *atomic.Bool, life conte
 	return client, nil
 }
 
-// This passes. It runs for the time in AFLOAT_STRESS, such as 60s.
+// It runs for the time in AFLOAT_STRESS, such as 60s.
 func TestTheClientKeepsItsWordThroughAFaultyNetwork(t *testing.T) {
 	span, err := time.ParseDuration(os.Getenv("AFLOAT_STRESS"))
 	if err != nil {
