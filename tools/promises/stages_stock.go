@@ -1,0 +1,181 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os/exec"
+	"strings"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// An outcome is what a stock client told its caller of one command of a pipeline.
+type outcome struct {
+	Count   int64 // the reply to INCR
+	Error   string
+	Refused bool // the error is the server's, and means "not applied"
+}
+
+type stockClient struct {
+	name string
+	send func(ctx context.Context, through *host, commands [][]string) ([]outcome, error)
+}
+
+func sendWithGoRedis(ctx context.Context, through *host, commands [][]string) (outcomes []outcome, _ error) {
+	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{through.ip() + ":7001"}})
+	defer client.Close()
+	pipe := client.Pipeline()
+	for _, c := range commands {
+		switch c[0] {
+		case "INCR":
+			pipe.Incr(ctx, c[1])
+		case "GET":
+			pipe.Get(ctx, c[1])
+		default:
+			pipe.Set(ctx, c[1], c[2], 0)
+		}
+	}
+	sent, _ := pipe.Exec(ctx) // each command has its own error
+	for _, c := range sent {
+		var o outcome
+		if err := c.Err(); err != nil && !errors.Is(err, redis.Nil) {
+			_, said := errors.AsType[redis.Error](err)
+			word, _, _ := strings.Cut(err.Error(), " ")
+			o.Error, o.Refused = err.Error(), said && (&attempt{Error: word}).refused()
+		} else if incr, ok := c.(*redis.IntCmd); ok {
+			o.Count = incr.Val()
+		}
+		outcomes = append(outcomes, o)
+	}
+	return outcomes, ctx.Err()
+}
+
+//go:embed pipeline.py
+var pipelineScript string
+
+func sendWithRedisPy(ctx context.Context, through *host, commands [][]string) (outcomes []outcome, _ error) {
+	input, err := json.Marshal(commands)
+	must(err)
+	cmd := exec.CommandContext(ctx, "/usr/bin/python3", "-c", pipelineScript, through.ip())
+	var complaints bytes.Buffer
+	cmd.Stdin, cmd.Stderr = bytes.NewReader(input), &complaints
+	printed, err := cmd.Output()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s", err, tail(complaints.String()))
+	}
+	return outcomes, json.Unmarshal(printed, &outcomes)
+}
+
+// A plan is a pipeline of so many INCRs, which go round some counters. If it has bytes, a GET and a SET of that size follow each.
+type plan struct{ incrs, counters, bytes int }
+
+// pipeline has a stock client carry out a plan on fresh keys. The server may refuse any part of it, but a counter must
+// read what the client was told: each INCR that was answered once and in order, and none that was refused.
+func (r *run) pipeline(client stockClient, p plan, when string) {
+	what := fmt.Sprintf("%s, %s, %d INCRs of %d counters with values of %d bytes", when, client.name, p.incrs, p.counters, p.bytes)
+	c := r.load.newClient(r.load.groups[0], r.hosts[0], true, "")
+	defer c.close()
+	counter := func(i int) string { return fmt.Sprint(keyMark, "stock", c.name, "-", i%p.counters) }
+	value := c.noise(p.bytes)
+	var commands [][]string
+	for i := range p.incrs {
+		if commands = append(commands, []string{"INCR", counter(i)}); p.bytes > 0 {
+			large := "{" + counter(i) + "}large"
+			commands = append(commands, []string{"GET", large}, []string{"SET", large, value})
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), healLimit)
+	defer cancel()
+	from := now()
+	r.count("stock pipeline")
+	told, err := client.send(ctx, r.hosts[int(c.name)%len(r.hosts)], commands)
+	took := round(now() - from)
+	if ctx.Err() != nil {
+		r.expect(pStockPipelines, false, "%s: the pipeline did not end in %v", what, healLimit)
+		return
+	} else if err != nil || len(told) != len(commands) {
+		r.doubt("%s: the client did not run: %v", what, err)
+		return
+	}
+
+	type sums struct{ done, unknown, last int64 }
+	counters, ended, example, swapped := make([]sums, p.counters), map[string]int{}, "", 0
+	for i := range p.incrs {
+		switch o, s := told[i*len(commands)/p.incrs], &counters[i%p.counters]; {
+		case o.Error == "":
+			if ended["done"]++; o.Count <= s.last {
+				swapped++
+			}
+			s.done, s.last = s.done+1, max(s.last, o.Count)
+		case o.Refused:
+			ended["refused"]++
+			example = o.Error
+		default:
+			ended["unknown"]++
+			s.unknown, example = s.unknown+1, o.Error
+		}
+	}
+	sleep(0.5) // for what a dropped connection has left behind
+	var wrong []string
+	for i, s := range counters {
+		n, ok := r.readCounter(c, counter(i))
+		if !ok {
+			r.giveUp([]promise{pHeals}, "%s: a counter cannot be read", what)
+		}
+		if n < max(s.done, s.last) || n > s.done+s.unknown {
+			wrong = append(wrong, fmt.Sprintf("%d INCRs were answered and %d unknown, and the counter reads %d", s.done, s.unknown, n))
+		}
+	}
+	r.note("%s: %s, in %v %.80s", what, show(ended), took, example)
+	r.expect(pStockPipelines, wrong == nil, "%s: %d counters are wrong: %v", what, len(wrong), wrong[:min(1, len(wrong))])
+	r.expect(pStockPipelines, swapped == 0, "%s: %d INCRs ran before an earlier one of their key", what, swapped)
+	if ended["done"] == 0 && wrong == nil {
+		r.expectInTime(pStockPipelines, interval{from, now()}, false, "%s: not one was answered: %s", what, example)
+	}
+}
+
+func (r *run) readCounter(c *client, key string) (int64, bool) {
+	for deadline := now() + readBackLimit; now() < deadline; sleep(0.05) {
+		if got, err := c.line(c.home).do("TAG", "1", "GET", key); err == nil && len(got.items) == 4 && !got.items[3].failed {
+			return number(got.items[3].text), true
+		}
+	}
+	return 0, false
+}
+
+// stockPipelines has go-redis and redis-py, with their default options, send long, large and wide pipelines beside the ordinary
+// load: to a fleet at rest, to one whose commits take as long as on separate machines, and through a planned rollout.
+func stockPipelines(r *run) {
+	r.found(shape{groups: 4, start: "v1"})
+	r.ordinaryLoad(1)
+	clients := []stockClient{{"go-redis", sendWithGoRedis}, {"redis-py", sendWithRedisPy}}
+	all := func(when string, plans ...plan) {
+		r.mark(when, pOneElection)
+		for _, p := range plans {
+			each(clients, func(c stockClient) { r.attempt(func() { r.pipeline(c, p, when) }) })
+		}
+	}
+	all("at rest", plan{12000, 1, 0}, plan{1000, 1, 32000}, plan{3000, 1, 32000}, plan{20000, 2000, 0})
+
+	op := r.begin("rollout forward")
+	for rolling := true; rolling && now() < stageLimit/2; {
+		all("in a rollout", plan{3000, 50, 0}, plan{300, 3, 32000})
+		select {
+		case <-op.done:
+			rolling = false
+		default:
+		}
+	}
+	op.finish(pRunAgain)
+	r.heal()
+
+	setRoundTrip := r.delay()
+	setRoundTrip(6 * time.Millisecond)
+	all("with a round trip of 6 ms", plan{1000, 1, 0})
+	setRoundTrip(0)
+}
