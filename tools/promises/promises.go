@@ -71,4 +71,9 @@ const (
 	pRetiresSafely    promise = 94
 	pRetiredKey       promise = 95
 	pNarrowLink       promise = 96
+	pGivenUp          promise = 97
+	pDrill            promise = 98
+	pStrangers        promise = 99
+	pDescriptors      promise = 100
+	pFirstWrite       promise = 101
 )

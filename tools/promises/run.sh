@@ -9,7 +9,7 @@ set -u
 [ "$(id -u)" = 0 ] || { echo "$0: needs root, for namespaces and loop devices" >&2; exit 2; }
 here=$(dirname "$(realpath "$0")") bin=$(realpath -m "$1/bin") out=$(realpath -m "$2")
 shift 2
-for tool in "$bin/afloat" "$bin/afloat-v1" go ip tc nft unshare nsenter setpriv mkfs.ext4 /usr/bin/python3; do
+for tool in "$bin/afloat" "$bin/afloat-v1" go ip tc nft unshare nsenter setpriv prlimit mkfs.ext4 /usr/bin/python3; do
 	command -v "$tool" >/dev/null || { echo "$0: $tool is missing" >&2; exit 2; }
 done
 mkdir -p "$out" && (cd "$here" && GOWORK=off go build -buildvcs=false -o "$out/rig" .) || exit 2

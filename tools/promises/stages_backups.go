@@ -17,7 +17,9 @@ func (r *run) nightly(h *host, when string) (succeeded bool) {
 	err := r.afloat("storage backup --timeout 30s --host %d --out %s", h.id, file)
 	after, _ := os.ReadFile(file)
 	r.count("backup")
-	r.note("the backup of a host that %s succeeded: %v", when, err == nil)
+	if when != "is sound" {
+		r.note("the backup of a host that %s succeeded: %v", when, err == nil)
+	}
 	if err != nil {
 		r.expect(pWholeBackup, bytes.Equal(before, after), "the backup of host %d, which %s, failed and yet replaced the good file: %v", h.id, when, err)
 		return false

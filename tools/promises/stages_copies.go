@@ -140,15 +140,16 @@ func restoredAuthority(r *run) {
 		each(r.hosts, up)
 		sleep(8)
 		served := slices.ContainsFunc(l.groups, func(g *group) bool { return l.servedSince(g, from) })
+		mended := served && r.becomes(returnLimit, r.healthy)
 		r.kill(r.hosts...)
 		r.note("with every authority restored, and reboot %v, the fleet served: %v", reboot, served)
 		r.expect(pSeenOld, len(lacking()) == 0, "with reboot %v, hosts %v destroyed the mirrors, which had the only copies of saved writes", reboot, lacking())
-		if served {
+		if mended {
 			each(r.hosts, func(h *host) { shell("rm -rf %s/copy", h.disk.root) })
 			each(r.hosts, r.start)
 			continue
 		}
-		// Nothing was acknowledged meanwhile, so the disks as they were at the stop have every write.
+		// A fleet that waits has acknowledged nothing meanwhile, so the disks as they were at the stop have every write.
 		r.mark("the true disks are put back", 0, pSeenOld)
 		r.powerOff(r.hosts...)
 		each(r.hosts, r.restoreDisk)

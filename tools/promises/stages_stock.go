@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -71,6 +73,8 @@ func sendWithRedisPy(ctx context.Context, through *host, commands [][]string) (o
 	return outcomes, json.Unmarshal(printed, &outcomes)
 }
 
+const inRollout = "in a rollout"
+
 // A plan is a pipeline of so many INCRs, which go round some counters. If it has bytes, a GET and a SET of that size follow each.
 type plan struct{ incrs, counters, bytes int }
 
@@ -131,7 +135,11 @@ func (r *run) pipeline(client stockClient, p plan, when string) {
 			wrong = append(wrong, fmt.Sprintf("%d INCRs were answered and %d unknown, and the counter reads %d", s.done, s.unknown, n))
 		}
 	}
-	r.note("%s: %s, in %v %.80s", what, show(ended), took, example)
+	tell := r.note
+	if when == inRollout && example == "" { // there are many of those
+		tell = r.logf
+	}
+	tell("%s: %s, in %v %.80s", what, show(ended), took, example)
 	r.expect(pStockPipelines, wrong == nil, "%s: %d counters are wrong: %v", what, len(wrong), wrong[:min(1, len(wrong))])
 	r.expect(pStockPipelines, swapped == 0, "%s: %d INCRs ran before an earlier one of their key", what, swapped)
 	if ended["done"] == 0 && wrong == nil {
@@ -146,6 +154,56 @@ func (r *run) readCounter(c *client, key string) (int64, bool) {
 		}
 	}
 	return 0, false
+}
+
+// goClient has new clients of the Go package, which `afloat bench` uses, write to groups that have forgotten earlier ones, while a host is silent.
+func goClient(r *run) {
+	r.found(shape{groups: 4, size: 6, voters: 3, start: pick(r, "v1", "v2")})
+	l := r.connect()
+	each(slices.Repeat(l.groups, 8), func(g *group) {
+		c := l.newClient(g, r.hosts[0], true, streamBallast)
+		defer c.close()
+		for after, i := "0", 0; i < 600; i++ { // a group remembers 4,096 clients
+			c.id++
+			for deadline := now() + healLimit; now() < deadline; {
+				got, _ := c.line(c.home).do("TAG", "1", "ONCE", fmt.Sprint(c.id), "1", "0", after, "SET", g.tag+"aged", "1")
+				if len(got.items) != 4 {
+					continue
+				}
+				if after = got.items[1].text; !got.items[3].failed {
+					break
+				}
+				c.home = r.all[c.random.IntN(len(r.all))]
+			}
+		}
+	})
+	// The rig's own clients never say what index they have seen, so these groups would refuse their ids, and they send none.
+	for _, g := range l.groups {
+		for _, h := range r.hosts {
+			l.spawn(l.newClient(g, h, false, ""), func(c *client) {
+				for c.rest(think) {
+					c.send(c.draw(), c.home)
+				}
+			})
+		}
+	}
+	const line = "bench --for 2s --rate 100 --keys 50 --accounts 50 --watch=false --quiet --request-timeout %v"
+	if err := r.afloat(line, replyTimeout); err != nil {
+		r.doubt("the Go client fails with no fault: %v", err)
+	}
+	for _, group := range shuffled(r, 1, 2, 3, 4)[:2] {
+		r.settle()
+		h := r.leader(group)
+		s := r.mark(fmt.Sprint("host ", h, " is frozen"), pImpaired)
+		r.count(paused.name)
+		r.signal(syscall.SIGSTOP, h)
+		sleep(2.5)
+		each(make([]int, 4), func(int) {
+			err := r.afloat(line, replyTimeout)
+			r.expectInTime(pFirstWrite, interval{s.From, now()}, err == nil, "with host %d frozen, a new Go client's requests were not all done in %v: %v", h.id, replyTimeout, err)
+		})
+		r.signal(syscall.SIGCONT, h)
+	}
 }
 
 // stockPipelines has go-redis and redis-py, with their default options, send long, large and wide pipelines beside the ordinary
@@ -164,7 +222,7 @@ func stockPipelines(r *run) {
 
 	op := r.begin("rollout forward")
 	for rolling := true; rolling && now() < stageLimit/2; {
-		all("in a rollout", plan{3000, 50, 0}, plan{300, 3, 32000})
+		all(inRollout, plan{3000, 50, 0}, plan{300, 3, 32000})
 		select {
 		case <-op.done:
 			rolling = false
