@@ -125,12 +125,15 @@ func (r *replica) resignIfBlocked() {
 	}
 }
 
+// askForSnapshot asks every peer for an offer. Once a repair is being pulled it asks only the
+// sender, whose answers show that it is still there while a chunk is slow to arrive.
 func (r *replica) askForSnapshot() {
-	if r.peerOffer = nil; !r.blocked() || r.pull != nil || r.damage.Index > r.node.Commit() {
+	p := r.pull
+	if r.peerOffer = nil; !r.blocked() || (p != nil && !p.repairs) || r.damage.Index > r.node.Commit() {
 		return
 	}
 	for _, member := range r.node.Members() {
-		if member.Host != r.shard.host.ID {
+		if member.Host != r.shard.host.ID && (p == nil || member.Host == p.from) {
 			r.node.Send(member.Host, raft.MsgRepair).Index = r.damage.Index
 		}
 	}
@@ -157,6 +160,10 @@ func (r *replica) onRepair(m *raft.Message) {
 }
 
 func (r *replica) onRepairReply(m *raft.Message) {
+	if p := r.pull; p != nil && p.repairs && p.from == m.From {
+		p.offeredAt = r.shard.host.Now
+		return
+	}
 	offer, err := backend.DecodeSnapshot(m.Data)
 	if err == nil && r.peerOffer == nil && r.mendedBy(&offer) {
 		r.peerOffer, r.offeredBy = &offer, m.From

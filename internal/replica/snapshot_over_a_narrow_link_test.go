@@ -1,8 +1,7 @@
-//go:build known_failures
-
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
@@ -107,4 +107,44 @@ func TestASnapshotCrossesANarrowLinkInTheTimeThatItsBytesTake(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Host 3's snapshot has rotted, and only host 2, which does not lead, offers another. Each chunk takes over four election timeouts.
+func TestARepairCrossesANarrowLinkInTheTimeThatItsBytesTake(t *testing.T) {
+	const bytes, bytesPerSecond = 6 << 20, 250_000
+	g := newLoaded(t, load{groups: 1, leaders: 1})
+	g.write(1, 100)
+	g.pass(timeout)
+	for _, h := range g.hosts {
+		h.shard.replicas[1].machine.sm = bulky{bytes: bytes}
+		h.shard.Run(1, TakeSnapshot(), func() error { return nil }, func(err error) { must(t, err) })
+	}
+	g.pass(timeout)
+	damaged := g.hosts[2]
+	must(t, damaged.fs.FlipBit(largeFile(t, damaged.fs, "/data", bytes), 100))
+	damaged.start(3)
+	lane := &bulkLaneTo{g: g, host: 3, bytesPerSecond: bytesPerSecond}
+	g.lose = func(m *raft.Message) bool { return m.Type == raft.MsgRepairReply && m.From == 1 || lane.take(m) }
+	r, needed := damaged.shard.replicas[1], time.Second*bytes/bytesPerSecond
+	for end := g.now + 2*needed; r.applied < g.node(1).Commit() && g.now < end; {
+		damaged.shard.store.Work()
+		g.pass(timeout/10, lane.deliver)
+	}
+	if r.applied < g.node(1).Commit() || lane.carried < bytes {
+		t.Fatalf("after twice the time that %d MiB need, %d MiB were sent, and it has applied %d", bytes>>20, lane.carried>>20, r.applied)
+	}
+}
+
+// largeFile returns the path of a file of at least some size under a folder, or "".
+func largeFile(t *testing.T, fs *disk.Sim, dir string, bytes int64) (found string) {
+	list, err := fs.List(dir)
+	must(t, err)
+	for _, info := range list {
+		if path := dir + "/" + info.Name; info.IsDir {
+			found = cmp.Or(found, largeFile(t, fs, path, bytes))
+		} else if info.Size >= bytes {
+			found = path
+		}
+	}
+	return found
 }
