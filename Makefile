@@ -10,9 +10,6 @@ LAB_HOSTS := cmd/afloat-lab/hosts
 # BUILD names the programs where Go records no commit, as in a linked worktree or a source archive.
 BUILD ?= $(shell git describe --always --dirty --abbrev=7 --exclude='*' 2>/dev/null)
 STAMP = -X $(MODULE)/internal/buildinfo.stamp=$(BUILD)
-# The test files that fail, which only the build tag known_failures brings in, and their packages.
-KNOWN_FILES = $(shell grep -rlx --include='*_test.go' '//go:build known_failures' .)
-KNOWN_PACKAGES = $(sort $(dir $(KNOWN_FILES)))
 
 .PHONY: build demo test test-full check format lint api vuln bench fuzz mutants known-failures promises clean
 
@@ -55,10 +52,10 @@ test: ## every test that needs no system package
 	CGO_ENABLED=0 $(GO) test -C interop -count=1 ./...
 
 test-full: ## also the long tests, and those that need stock Redis clients, spin, Chromium or root
-	.ci/install redis-cli:redis-tools spin:spin chromium:chromium mkfs.xfs:xfsprogs node:nodejs npm:npm /usr/lib/python3/dist-packages/redis:python3-redis
+	.ci/install redis-cli:redis-tools spin:spin chromium:chromium mkfs.xfs:xfsprogs node:nodejs npm:npm ip:iproute2 nft:nftables jq:jq curl:curl /usr/lib/python3/dist-packages/redis:python3-redis
 	npm ci --prefix e2e/testdata/clients --no-audit --no-fund
 	$(GO) test -race -count=1 -timeout 60m -p 1 -parallel 6 . $(UNRACED) ./e2e
-	AFLOAT_LONG=1 $(GO) test -count=1 -timeout 90m ./...
+	AFLOAT_LONG=1 AFLOAT_STRESS=60s $(GO) test -count=1 -timeout 90m ./...
 	AFLOAT_LONG=1 $(GO) test -C interop -count=1 ./...
 	AFLOAT_LONG=1 $(GO) test -C tools/powercut -count=1 -timeout 40m -v .
 	spec/check.sh
@@ -73,10 +70,11 @@ format:
 
 lint:
 	$(GO) vet ./...
-	$(GO) vet -tags known_failures $(KNOWN_PACKAGES)
+	$(GO) vet -tags known_failures ./...
 	$(GO) vet -tags afloat_v1 ./cmd/afloat
 	$(GO) vet -tags afloat_lab ./cmd/afloat
-	$(GO) vet -C tools/powercut .
+	$(GO) vet -C tools/powercut -tags known_failures .
+	$(GO) vet -C tools ./...
 	$(GO) vet -C tools/promises .
 	for os in darwin windows; do GOOS=$$os $(GO) build . ./afloattest ./backend/... ./certs ./disk ./fleet/... ./kv || exit 1; done
 	$(TOOL) golangci-lint run --build-tags known_failures
@@ -105,10 +103,8 @@ fuzz: ## fuzz every decoder, each for FUZZTIME
 mutants: ## plant known bugs one at a time, and see each one caught
 	$(MAKE) -C mutants
 
-known-failures: ## the fault tests that docs/known-failures.md lists; it fails while any of them does
-	tests=$$(sed -n 's/^func \(Test[A-Za-z0-9]*\)(.*/\1/p' $(KNOWN_FILES) | paste -sd '|' -); \
-	$(GO) test -count=1 -timeout 60m -p 1 -tags known_failures -run "^($$tests)$$" $(KNOWN_PACKAGES); tagged=$$?; \
-	$(GO) test -count=1 -timeout 60m -race . && exit $$tagged
+known-failures: ## the tests of open bugs, which docs/known-failures.md lists; each is expected to fail. ONLY picks some by name
+	$(GO) run -C tools ./knownfailures -run '$(ONLY)'
 
 SEED ?= 1
 OUT ?= bin/promises

@@ -1,0 +1,33 @@
+//go:build known_failures
+
+package e2e
+
+import "testing"
+
+func TestGoingBackGetsPastAHostThatIsCutOffFromItsPeers(t *testing.T) {
+	runScript(t, "driver/back-with-a-host-cut-off.sh", "peers")
+}
+
+func TestTheRunbookForAMissingVolumeStopsNoGroup(t *testing.T) {
+	runScript(t, "driver/step-one-stops-a-group.sh")
+}
+
+func TestTheRunbooksOfflineRollbackWorksUnderTheShippedUnit(t *testing.T) {
+	runScript(t, "driver/rollback-misses-the-mark.sh")
+}
+
+func TestARepairDoesNotFillAHost(t *testing.T) {
+	runScript(t, "repair/repair-fills-a-host.sh")
+}
+
+func TestFullDisksDoNotBlockTheCommandThatRelievesThem(t *testing.T) {
+	runScript(t, "repair/full-disks-block-every-change.sh")
+}
+
+func TestOverloadOfLinksThatDropPacketsCausesNoElectionOrTimeout(t *testing.T) {
+	runScript(t, "links/on-real-links.sh", "overload")
+}
+
+func TestAHostThatCannotSendLargePacketsIsNotMadeLeaderAgainAndAgain(t *testing.T) {
+	runScript(t, "links/on-real-links.sh", "large-out")
+}

@@ -1,0 +1,42 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// runScript runs one of the scripts that take a checkout, in network, mount and process namespaces that end with it.
+// Each says at its top what it holds the fleet to, and exits with 2 if it could not set that up.
+func runScript(t *testing.T, name string, args ...string) {
+	rootShell(t)
+	for _, program := range []string{"unshare", "ip", "tc", "nft", "jq", "curl", "setpriv", "redis-cli"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip("this needs ", program)
+		}
+	}
+	if out, err := exec.Command("unshare", "--net", "--mount", "--pid", "--fork", "true").CombinedOutput(); err != nil {
+		t.Skipf("this needs namespaces: %s", out)
+	}
+	const inside = `mkdir -p /run/netns && mount -t tmpfs netns /run/netns && mount -t tmpfs shm /dev/shm && ip link set lo up && bash "$@"`
+	cmd := exec.CommandContext(t.Context(), "unshare", append([]string{
+		"--net", "--mount", "--pid", "--kill-child", "--mount-proc", "bash", "-c", inside, "bash", filepath.Join("../scripts", name), "..",
+	}, args...)...)
+	cmd.Env = append(os.Environ(), "BIN="+filepath.Dir(newProgram))
+	out, err := cmd.CombinedOutput()
+	lines := strings.Split(strings.TrimSpace(string(out)), "\n")
+	if exit := (*exec.ExitError)(nil); errors.As(err, &exit) && exit.ExitCode() == 1 {
+		t.Fatalf("%s\n%s", lines[len(lines)-1], out)
+	} else if err != nil {
+		t.Fatalf("could not set up: %v\n%s", err, out)
+	}
+}
+
+func TestAFleetOfCellsIsOperatedUnderLoad(t *testing.T) { runScript(t, "driver/cells-under-load.sh") }
+
+func TestRolloutsAreSafeUnderLastingPartitions(t *testing.T) {
+	runScript(t, "driver/lasting-partitions.sh")
+}
