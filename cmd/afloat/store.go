@@ -140,6 +140,8 @@ func verifyCommand() *cobra.Command {
 		cmd.Printf("Its checksum is %s.\n", v.Checksum)
 		if v.Mirror != "" {
 			cmd.Printf("The mirror on %s agrees. It has yet to catch up in %d groups.\n", v.Mirror, v.Behind)
+		} else {
+			cmd.Println("No mirror was compared: the store has none that this program can read.")
 		}
 		return nil
 	})

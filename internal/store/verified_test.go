@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -183,6 +184,24 @@ func TestAMismatchIsNotHiddenByWhatWasVerifiedBeforeIt(t *testing.T) {
 	r.crash(true)
 	r.open()
 	r.wantMismatch("twin", "snapshot")
+}
+
+func TestARequestedVerificationOutlastsAFailureOfTheMirror(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.RereadBytes = -1
+	flat := r.spyOn("flat")
+	r.open()
+	r.write(r.create(1, 10, 100))
+	r.migrate("twin")
+	r.idle()
+	flat.read = func(_ backend.GroupID, entries []backend.Entry) { entries[0].Data = []byte("rot") }
+	r.must(r.Verify())
+	r.Work()
+	r.mirrorMu.Lock()
+	r.mirror.fail(errors.New("too many open files"))
+	r.mirrorMu.Unlock()
+	r.idle()
+	r.wantMismatch("twin", "group 1")
 }
 
 func TestTheFileVerifiedKeepsItsBytes(t *testing.T) {
