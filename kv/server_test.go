@@ -353,6 +353,7 @@ type recordedSocket struct {
 func (s *recordedSocket) Read(p []byte) (int, error)     { return s.in.Read(p) }
 func (s *recordedSocket) Write(p []byte) (int, error)    { return s.out.Write(p) }
 func (*recordedSocket) Close() error                     { return nil }
+func (*recordedSocket) RemoteAddr() net.Addr             { return nil }
 func (*recordedSocket) SetReadDeadline(time.Time) error  { return nil }
 func (*recordedSocket) SetWriteDeadline(time.Time) error { return nil }
 

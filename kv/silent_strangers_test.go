@@ -1,12 +1,15 @@
-//go:build known_failures
-
 package kv
 
 import (
+	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -43,4 +46,37 @@ func TestSilentStrangersCannotLockClientsOut(t *testing.T) {
 		t.Fatalf("a client with the password cannot connect: %v", err)
 	}
 	_ = c.Close()
+}
+
+// Each client has one try. All have connected before any shakes hands, and strangers were there first.
+func TestAThousandClientsThatConnectAtOnceAllGetIn(t *testing.T) {
+	host, client, _ := credentials(t, certs.Operator)
+	s := newStage(t, ServerOptions{TLS: host.OpenServerConfig(), Password: "sesame"})
+	for range 1500 {
+		s.terminal(1)
+	}
+	var sockets []net.Conn
+	for range 1000 {
+		sockets = append(sockets, s.terminal(1).Conn)
+	}
+	var clients sync.WaitGroup
+	for _, socket := range sockets {
+		clients.Go(func() {
+			secure, reply := tls.Client(socket, client.ClientConfig()), make([]byte, 5)
+			_, _ = io.WriteString(secure, "AUTH sesame\r\n")
+			if _, err := io.ReadFull(secure, reply); string(reply) != "+OK\r\n" {
+				t.Errorf("a client got %q, %v", reply, err)
+			}
+		})
+	}
+	clients.Wait()
+}
+
+func TestALargeCommandMayFollowThePasswordAtOnce(t *testing.T) {
+	host, client, _ := credentials(t, certs.Operator)
+	s := newStage(t, ServerOptions{TLS: host.OpenServerConfig(), Password: "sesame"})
+	s.automatic.Store(true)
+	secure := tls.Client(s.terminal(1).Conn, client.ClientConfig())
+	c := &terminal{t, secure, bufio.NewReader(secure)}
+	c.send("AUTH sesame", "*3", "$3", "SET", "$1", "k", "$500000", strings.Repeat("v", 500_000)).expect("+OK", "+OK")
 }

@@ -1,0 +1,29 @@
+# service-6: strangers killed a host, or locked everyone out
+
+**How it showed.** With no credential, unfinished TLS handshakes filled the memory, at 337 KiB each. Silent sockets took every descriptor, and the host exited. And they took every place on the client and admin ports.
+
+**The cause.** Those two ports counted strangers with everyone else, turned away the newest, and had limits that ignored the process's.
+
+**The fix.** All three ports share the package `lobby`. [SECURITY.md](../SECURITY.md#strangers) has its rules. It is public because `kv` and `fleet` use only the public API.
+
+- To close the oldest stranger at once would have a crowd of true clients push one another out. To give each a time of grace would let strangers keep the kernel's queue full. So a full lobby waits for a place,
+  but only as long as admissions have paid for: 5 ms each, and 1 s at most.
+- A connection is admitted only after its handshake, password or first request, and never in `VerifyConnection`, which runs before the key is proved.
+
+**The tests.** `TestUnfinishedHandshakesCannotFillTheMemory`, `TestSilentStrangersCannotLockClientsOut`, `TestStrangersWithoutACertificateCannotCloseTheAdminPort` and `scripts/service/strangers-use-up-descriptors.sh`
+fail without the fix, and pass with it. `TestAThousandClientsThatConnectAtOnceAllGetIn` and the tests of `lobby` guard the rules.
+
+One real host shared three cores with its clients and with 9,000 strangers, who came back to all three ports as soon as they were closed. Each true client had one try, from the strangers' own address.
+
+| the strangers | true clients |
+|---|---|
+| none | 6,000 at once all got in |
+| silent, 15,000 a second | 1,000 at once all got in, within 6 s; `afloat status` worked |
+| 32 KiB of a handshake each, 12,000 a second | the same, within 3 s |
+| a valid TLS greeting each, 4,500 a second, which saturates the cores | ten in turn all got in, after 1.5 s each |
+
+The host never held over 4,000 descriptors, or 400 MB. **What remains:** in the last case `afloat status`, which gives a host 1 s, failed in three tries of five. With only one port flooded so, it did not fail.
+To refuse such strangers before their handshake would also refuse the true clients that share their address.
+
+**The cost.** Under a limit of 20,000 open files a host takes fewer clients than before, and under 16,384 fewer admin connections. The first flood after a calm holds up new connections for 1 s. A scraper without a certificate shakes hands for each scrape.
+An admin port that is full of operators and hosts now closes a newcomer, which used to wait. No format changes. Speed was not measured.

@@ -1,0 +1,187 @@
+// Package lobby bounds a port's connections, so that those who have no credential can neither
+// use up the process's memory or file descriptors, nor keep out those who have one.
+//
+// A connection is a stranger until its server admits it. Only so many strangers may wait, and each may send only
+// so much. When the lobby is full, a stranger is closed and not the newcomer, so to sit there keeps nobody out.
+package lobby
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxStrangers lets a thousand clients shake hands at once.
+	maxStrangers = 1280
+	// maxStrangerBytes fits a TLS handshake, and the largest record after it.
+	maxStrangerBytes = 32 << 10
+	// maxLeaving bounds the strangers that were closed, and whose servers still hold their memory.
+	maxLeaving = 64
+
+	// A crowd of true clients must not push one another out. So at a full lobby a newcomer first waits for a
+	// place, while the kernel queues those behind it. If strangers could cause that wait, they would keep the kernel's
+	// queue full. So the wait is paid for from the lobby's patience, which only admissions restore.
+	maxPatience, patiencePerAdmission = time.Second, 5 * time.Millisecond
+)
+
+var errTooMuch = errors.New("the caller has sent too much without showing a credential")
+
+// Lobby counts one port's connections. It is safe for concurrent use.
+type Lobby struct {
+	limit, room int // for all connections, and for the strangers among them
+	changed     chan struct{}
+	door        sync.Mutex // held throughout Enter
+
+	mu                sync.Mutex
+	strangers         []*Guest // oldest first
+	admitted, leaving int
+	patience          time.Duration
+}
+
+// New returns a lobby for so many connections, or for fewer if they would take more than
+// one in every share of the process's file descriptors. Strangers get half of that part at most.
+func New(connections, share int) *Lobby { return newLobby(connections, descriptors()/share) }
+
+func newLobby(connections, descriptors int) *Lobby {
+	limit := min(connections, max(descriptors, 1))
+	room := min(limit, maxStrangers, max(descriptors/2, 1))
+	return &Lobby{limit: limit, room: room, patience: maxPatience, changed: make(chan struct{}, 1)}
+}
+
+// Limit returns how many connections the lobby takes.
+func (l *Lobby) Limit() int { return l.limit }
+
+// Enter takes a connection that was just accepted. It may wait a moment for a place, and may close a stranger's
+// connection. It returns nil if admitted connections have every place. Otherwise the caller must see to [Guest.Leave].
+func (l *Lobby) Enter(conn net.Conn) *Guest {
+	l.door.Lock()
+	defer l.door.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for len(l.strangers) >= l.room || len(l.strangers)+l.admitted >= l.limit {
+		switch {
+		case len(l.strangers) == 0:
+			return nil
+		case l.patience > 0:
+			waited := l.await(l.patience)
+			l.patience -= waited
+		case l.leaving >= maxLeaving:
+			l.await(maxPatience)
+		default:
+			g := leastPromising(l.strangers)
+			g.become(leaving)
+			l.mu.Unlock()
+			_ = g.conn.Close() // its server's next read fails
+			l.mu.Lock()
+		}
+	}
+	g := &Guest{lobby: l, conn: conn, source: sourceOf(conn), entered: time.Now()}
+	l.strangers = append(l.strangers, g)
+	return g
+}
+
+// await lets go of the lock until a guest has changed its state. It returns how much of the time it has used.
+func (l *Lobby) await(most time.Duration) time.Duration {
+	l.mu.Unlock()
+	defer l.mu.Lock()
+	began := time.Now()
+	select {
+	case <-l.changed:
+	case <-time.After(most):
+	}
+	return min(time.Since(began), most)
+}
+
+// Guest is one connection's place.
+type Guest struct {
+	lobby   *Lobby
+	conn    net.Conn
+	source  source
+	entered time.Time
+	state   state // guarded by the lobby's mutex
+
+	trusted atomic.Bool
+	sent    atomic.Int64 // the bytes that it has sent as a stranger
+}
+
+type state int
+
+const (
+	stranger state = iota
+	admitted
+	leaving
+	gone
+)
+
+// Admit says that the caller has proved its credential. It costs next to nothing to repeat.
+func (g *Guest) Admit() {
+	if g.trusted.Load() {
+		return
+	}
+	g.trusted.Store(true)
+	l := g.lobby
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if g.state == stranger {
+		g.become(admitted)
+		l.patience = min(l.patience+patiencePerAdmission, maxPatience)
+	}
+}
+
+// Leave gives up the place. It does not close the connection, and may be repeated.
+func (g *Guest) Leave() {
+	g.lobby.mu.Lock()
+	defer g.lobby.mu.Unlock()
+	g.become(gone)
+}
+
+func (g *Guest) become(next state) {
+	l := g.lobby
+	if g.state == stranger {
+		at := slices.Index(l.strangers, g)
+		l.strangers = slices.Delete(l.strangers, at, at+1)
+	}
+	l.count(g.state, -1)
+	l.count(next, 1)
+	g.state = next
+	select {
+	case l.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (l *Lobby) count(s state, n int) {
+	switch s {
+	case admitted:
+		l.admitted += n
+	case leaving:
+		l.leaving += n
+	case stranger, gone:
+	}
+}
+
+// Meter wraps the guest's connection, so that reads fail once it has sent 32 KiB as a
+// stranger. It belongs beneath TLS, which would keep a quarter of a MiB of a handshake.
+func (g *Guest) Meter(conn net.Conn) net.Conn { return metered{conn, g} }
+
+type metered struct {
+	net.Conn
+	guest *Guest
+}
+
+func (c metered) Read(p []byte) (int, error) {
+	if c.guest.trusted.Load() {
+		return c.Conn.Read(p)
+	}
+	left := maxStrangerBytes - int(c.guest.sent.Load())
+	if left <= 0 {
+		return 0, errTooMuch
+	}
+	n, err := c.Conn.Read(p[:min(len(p), left)])
+	c.guest.sent.Add(int64(n))
+	return n, err
+}
