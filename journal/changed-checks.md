@@ -466,3 +466,4 @@ Each has a file of its own, which says why the test was wrong.
 | `TestCopiesOfThreeVolumesThatAnswerTheLeaderDoNotEndTheGroup` demands that no Rejoin is appended, where it demanded three. | Yes: no quorum could commit them. | The rest is unchanged, and a new test has the copies get their Rejoins in turn. |
 | `TestAnOldReleaseOnAWipedDiskIsSentNothingOfLevel2` demands that the stale host's backup is called partial (library-1). | Yes. It looked into the host through a backup that lacked acknowledged writes, and demanded that this succeed. | Stricter. The faults, the load and the checks of the log are the same, and the command must also fail and say why. |
 | The stage of `kv`'s tests answers the Go client's read of `afloat-index-N` by itself, and names a cluster. | No. The client now asks for both before its first write, and the tests expect the write to come first. | Yes. The answer has no index, so every test sees the same request ids as before, and none was edited. `kv/hold_test.go` plays that read itself. |
+| The `SetAside` of five test machines (`failure_test.go`, `lineage_test.go`, `thin_test.go`, `stamp_test.go`, `diary_test.go`) and of the simulator does nothing if there are no files (library-2). | They followed the old contract, under which files without a stamp were overwritten and `SetAside` was not called for them. | As strict for any files that hold something or have a stamp. The simulator also fails now if unstamped data is overwritten or deleted. |

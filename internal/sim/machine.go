@@ -124,7 +124,7 @@ func closeMachine(sm replica.StateMachine, removed bool) {
 		return
 	}
 	left := slices.ContainsFunc(g.committed[1:], func(e *entry) bool { return !isMember(e.members, p.id) })
-	if m.foreign || !(left || g.dissolved) {
+	if m.foreign || m.predateGroup() && p.files[m.id].predateGroup() || !(left || g.dissolved) {
 		p.world.fail("host %d deletes the files of group %d without cause", p.id, m.id)
 	}
 	delete(p.files, m.id)
@@ -305,6 +305,9 @@ func (m *machine) Restore(at replica.Point, r io.Reader) error {
 		return err
 	}
 	p, g := m.process, m.group
+	if c := p.world.wanted[m.id-1]; g.kind == diskKind && p.files[m.id].predateGroup() && (p.id != c.founders[0] || c.given != nil) {
+		p.world.fail("host %d overwrites files that group %d was not founded on", p.id, m.id)
+	}
 	p.jobTakes = p.restoreTime(g)
 	if err := binary.Read(r, binary.LittleEndian, &m.image); err != nil {
 		return err

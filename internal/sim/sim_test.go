@@ -78,7 +78,7 @@ var required = []string{
 
 	"founding starts again", "blank replica gives way", "founding outlasts its proposer's disk", "both founders of a grown group lose their disks",
 	"group founded at a level", "group founded from a first snapshot", "group founded on the proposer's files",
-	"state machine learns of a level", "files outlast their store", "damaged files are set aside", "another history's files are set aside",
+	"state machine learns of a level", "files outlast their store", "damaged files are set aside", "another history's files are set aside", "files without a stamp are set aside",
 	"files that are ahead of a stale store are set aside",
 }
 
