@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package afloat_test
 
 import (
@@ -75,8 +73,8 @@ func (f lateSyncFile) Sync() error {
 	return f.File.Sync()
 }
 
-// Command.Data is the log's own copy of the entry, which may not be on this host's disk yet. No rule forbids
-// Apply to change it, or to return it as the result, which the proposer then holds.
+// A command may be applied before it is on this host's disk. No rule forbids
+// Apply to change its bytes, or to return them as the result, which the proposer then holds.
 func TestWhatBecomesOfACommandsBytesInApplyDoesNotChangeTheLog(t *testing.T) {
 	t.Parallel()
 	for name, decodes := range map[string]bool{"Apply decodes in place": true, "the proposer reuses an echoed result": false} {
@@ -110,6 +108,72 @@ func TestWhatBecomesOfACommandsBytesInApplyDoesNotChangeTheLog(t *testing.T) {
 			got, err := c.Host(1).Group(1).Read(c.Context(), nil)
 			if check(t, err); string(got) != string(want) {
 				t.Errorf("after a restart host 1 answers %q, and host 2 answers %q", got, want)
+			}
+		})
+	}
+}
+
+// register holds the last command. It hands out its state itself, overwrites that in place, and scribbles on its queries.
+type register struct{ transcript }
+
+func (m *register) Apply(batch []*afloat.Command) error {
+	for _, c := range batch {
+		m.text = append(m.text[:0], c.Data...)
+		c.Result = m.text
+	}
+	return nil
+}
+
+func (m *register) Query(_ context.Context, query []byte) ([]byte, error) {
+	clear(query)
+	return m.text, nil
+}
+
+func TestAStateMachineAndItsCallersShareNoBytes(t *testing.T) {
+	t.Parallel()
+	for name, concurrent := range map[string]bool{"queries in turn": false, "concurrent queries": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := afloattest.Start(t, 3, afloattest.Build{Kinds: []afloat.Kind{{
+				Name: "register", ConcurrentQueries: concurrent, New: func(afloat.GroupID) afloat.StateMachine { return new(register) },
+			}}})
+			c.Create(1, "register")
+			for _, id := range c.IDs() { // a leader, and followers that forward
+				g := c.Host(id).Group(1)
+				want := func(what string, got []byte, text string) {
+					t.Helper()
+					if string(got) != text {
+						t.Errorf("on host %d, %s is %q, and not %q", id, what, got, text)
+					}
+				}
+				read := func() []byte {
+					t.Helper()
+					state, err := g.Read(c.Context(), nil)
+					check(t, err)
+					return state
+				}
+				session := g.NewSession()
+				first, err := session.Prepare(c.Context(), afloat.Request{Command: []byte("one")})
+				check(t, err)
+				one, err := session.Do(c.Context(), first)
+				check(t, err)
+				early := read()
+				two, err := g.Propose(c.Context(), []byte("two"))
+				check(t, err)
+				clear(two)
+				clear(read())
+				want("the state, after its callers have reused their answers", read(), "two")
+				want("an earlier write's answer", one.Data, "one")
+				want("an earlier read's answer", early, "one")
+				clear(one.Data)
+				retried, err := session.Do(c.Context(), first)
+				check(t, err)
+				want("the answer to a retry", retried.Data, "one")
+
+				query, answered := []byte("query"), make(chan error, 1)
+				g.SubmitRead(query, func(_ afloat.Result, err error) { answered <- err })
+				check(t, <-answered)
+				want("the caller's query", query, "query")
 			}
 		})
 	}

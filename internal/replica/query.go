@@ -32,7 +32,7 @@ func query(ctx context.Context, sm StateMachine, q []byte) (result []byte, err, 
 	case err != nil:
 		return nil, fmt.Errorf("the query failed: %w", err), nil
 	}
-	return result, nil, nil
+	return slices.Clone(result), nil, nil // it may be a part of the state, and the reader may change what it gets
 }
 
 // queryJob runs one query beside whatever else the state machine does.
