@@ -43,4 +43,4 @@ lowered the limit. Nor can the take-up settle this, since it may be run without 
 | the advice to empty the folder of a damaged store | It now says to move the files, and keep them until the host has caught up. |
 
 Two cases remain, and both need a disk that has already lost an acknowledged write. If the authority alone is restored from a backup, or rots, the mirror may hold more than it does, and is
-still reconciled or evicted. And a take-up cuts the mirror's unverified entries, even if the authority's are damaged. The peers hold those writes, unless their disks have failed as well.
+still reconciled or evicted. And a take-up cuts the mirror's unverified entries, even if the authority's are damaged ([since mended](storage-4-cut-entries-are-set-aside.md)). The peers hold those writes, unless their disks have failed as well.

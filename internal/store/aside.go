@@ -37,7 +37,8 @@ func (s *Store) SetAside(g backend.GroupID) (string, error) {
 	}
 	path, err := s.newAsidePath(g, suffix)
 	if err == nil {
-		err = s.writeAside(path, write)
+		// The file stays until an operator deletes it, so it must not draw on the reserve.
+		err = s.writeAside(disk.Paced(s.options.FS, s.budget, func() disk.Pacing { return disk.PaceWrites }), path, write)
 	}
 	if err != nil {
 		return "", fmt.Errorf("set the replica of group %d aside, leaving it as it was: %w", g, err)
@@ -52,22 +53,26 @@ func (s *Store) newAsidePath(g backend.GroupID, suffix string) (string, error) {
 	if s.savedState(g) == nil {
 		return "", backend.ErrNotFound
 	}
+	return s.freeAsidePath(fmt.Sprint("group-", g), suffix)
+}
+
+// freeAsidePath makes the folder, and returns the path in it with the lowest number that is free.
+func (s *Store) freeAsidePath(name, suffix string) (string, error) {
 	dir := filepath.Join(s.options.Dir, asideFolder)
 	if err := s.fs.MkdirAll(dir); err != nil {
 		return "", err
 	}
 	taken, err := s.setAsideFiles()
 	for n := 1; ; n++ {
-		if path := filepath.Join(dir, fmt.Sprintf("group-%d-%d%s", g, n, suffix)); !slices.Contains(taken, path) {
+		if path := filepath.Join(dir, fmt.Sprintf("%s-%d%s", name, n, suffix)); !slices.Contains(taken, path) {
 			return path, err
 		}
 	}
 }
 
-func (s *Store) writeAside(path string, write func(io.Writer) error) error {
+func (s *Store) writeAside(fsys disk.FS, path string, write func(io.Writer) error) error {
 	staged := filepath.Join(filepath.Dir(path), "next.tmp")
-	// The file stays until an operator deletes it, so it must not draw on the reserve.
-	f, err := disk.Paced(s.options.FS, s.budget, func() disk.Pacing { return disk.PaceWrites }).Create(staged)
+	f, err := fsys.Create(staged)
 	if err != nil {
 		return err
 	}
@@ -96,28 +101,45 @@ func (s *Store) writeRemains(w io.Writer, g backend.GroupID) error {
 	}
 	defer snapshot.Release()
 
-	out := bufio.NewWriter(w) // it repeats its first error at Flush
-	put := func(tag byte, number uint64, body []byte) {
-		_, _ = out.Write(field.AppendBytes(field.AppendUint([]byte{tag}, number), body))
-	}
-	_, _ = out.Write(appendNumbers(nil, remainsMagic, s.ClusterID()))
-	put('R', held.last, backend.AppendState(nil, held.state))
+	out := s.beginRemains(w)
+	out.put('R', held.last, backend.AppendState(nil, held.state))
 	for n := range held.state.Snapshot.Chunks() {
 		if chunk, err := snapshot.Chunk(n); err == nil {
-			put('C', uint64(n), chunk)
+			out.put('C', uint64(n), chunk)
 		} else if !unreadable(asDamage(err)) {
 			return err
 		}
 	}
-	for index := held.state.Base.Index + 1; index <= held.last; index++ {
-		if entries, err := s.Entries(g, index, index, stepBytes); err == nil {
-			s.budget.Spend(entryBytes(entries))
-			put('E', index, backend.AppendEntry(nil, &entries[0]))
-		} else if !unreadable(asDamage(err)) {
-			return err
-		}
+	if err := s.putEntries(out, s.Entries, g, held.state.Base.Index+1, held.last); err != nil {
+		return err
 	}
 	return out.Flush()
+}
+
+// remains writes the records of such a file. It repeats its first error at Flush.
+type remains struct{ *bufio.Writer }
+
+func (s *Store) beginRemains(w io.Writer) remains {
+	out := remains{bufio.NewWriter(w)}
+	_, _ = out.Write(appendNumbers(nil, remainsMagic, s.ClusterID()))
+	return out
+}
+
+func (out remains) put(tag byte, number uint64, body []byte) {
+	_, _ = out.Write(field.AppendBytes(field.AppendUint([]byte{tag}, number), body))
+}
+
+// putEntries writes each entry in a range that can be read.
+func (s *Store) putEntries(out remains, read func(backend.GroupID, uint64, uint64, int) ([]backend.Entry, error), g backend.GroupID, first, last uint64) error {
+	for index := first; index <= last; index++ {
+		if entries, err := read(g, index, index, stepBytes); err == nil {
+			s.budget.Spend(entryBytes(entries))
+			out.put('E', index, backend.AppendEntry(nil, &entries[0]))
+		} else if !unreadable(asDamage(err)) {
+			return err
+		}
+	}
+	return nil
 }
 
 // setAsideFiles returns the paths of the replicas that were set aside.

@@ -1,10 +1,11 @@
-//go:build known_failures
-
 package store
 
 import (
 	"strings"
 	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 )
 
 // Flat was the authority a moment ago, and has synced every one of these entries itself. Pebble cannot be read, so there is no other copy on this host.
@@ -32,5 +33,60 @@ func TestAStaleTakeUpDoesNotDestroyEntriesThatOnlyTheMirrorCanStillRead(t *testi
 			}
 		}
 		t.Fatalf("the flat files had all 50 acknowledged entries, sound and synced. The take-up has left %d", got.Last)
+	}
+}
+
+// onlyInTheMirror returns a store that has lost its power just after a switch, and then its authority. It returns the last entry too.
+func onlyInTheMirror(t *testing.T, entryBytes int) (*rig, backend.Entry) {
+	r := newRig(t, 1)
+	r.open()
+	u := r.create(1, 50, entryBytes)
+	r.write(u)
+	r.migrate("twin")
+	r.reboot()
+	r.must(disk.RemoveAll(r.disk, r.current().authority.dir("/data")))
+	return r, u.Entries[49]
+}
+
+// hasSetAside reports whether a finished file in set-aside has these bytes in it.
+func (r *rig) hasSetAside(data []byte) bool {
+	for path, content := range files(r.t, r.disk, "/data") {
+		if strings.HasSuffix(path, remainsSuffix) && strings.Contains(content, string(data)) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestWhatAStaleTakeUpCutsIsSetAsideWhereverItCrashes(t *testing.T) {
+	r, last := onlyInTheMirror(t, 64)
+	w := wreckAt(r, 1, 0)
+	r.must(Rollback(r.oldRelease(), "flat"))
+	for _, w := range append(w.stop(), wreck{disk: r.disk, runtime: r.runtime}) {
+		again := r.on(w)
+		if again.must(Rollback(again.oldRelease(), "flat")); !again.hasSetAside(last.Data) {
+			t.Fatalf("after a crash before %s, the entries are gone", w.step)
+		}
+	}
+}
+
+func TestAFullDiskDoesNotMakeAStaleTakeUpDestroyTheLastCopy(t *testing.T) {
+	for name, tool := range map[string]func(*rig) Options{"old": (*rig).oldRelease, "new": (*rig).tool} {
+		t.Run(name+" release, and the entries fit in the reserve", func(t *testing.T) {
+			r, last := onlyInTheMirror(t, 64)
+			r.fill()
+			if r.must(Rollback(tool(r), "flat")); !r.hasSetAside(last.Data) {
+				t.Fatal("the entries are gone")
+			}
+		})
+		t.Run(name+" release, and they do not", func(t *testing.T) {
+			r, last := onlyInTheMirror(t, 4<<10)
+			r.fill()
+			r.wantErr(Rollback(tool(r), "flat"), ErrNoSpace)
+			r.makeRoom()
+			if r.must(Rollback(tool(r), "flat")); !r.hasSetAside(last.Data) {
+				t.Fatal("the entries are gone")
+			}
+		})
 	}
 }

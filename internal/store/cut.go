@@ -1,0 +1,94 @@
+package store
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// cut is the end of a mirror's log that a stale take-up is about to drop, from the index first on.
+type cut struct {
+	backend.Replica
+	first uint64
+}
+
+// setCutsAside durably copies what is about to be cut to one new file. Nobody has verified those entries, but
+// the authority may be why the operator is going back, and they are then the last copies on this host.
+// Without room for the file, it succeeds only if the authority is shown to have them too.
+func (s *Store) setCutsAside(cuts []cut) error {
+	if len(cuts) == 0 {
+		return nil
+	}
+	var size byteCount
+	if err := s.writeCuts(&size, cuts); err != nil {
+		return err
+	}
+	free, err := s.fs.Free(s.options.Dir)
+	if err != nil {
+		return err
+	}
+	// The file stays until an operator deletes it, so it may take no more of the reserve than entries may.
+	if room := free + max(0, s.reserve.left(appendAllowance)); int64(size) > room {
+		if err := s.authorityHolds(cuts); err != nil {
+			return fmt.Errorf("%w: free %d bytes on its disk, and run this again. The authority cannot be shown to have them: %v", ErrNoSpace, int64(size)-room, err)
+		}
+		return nil
+	}
+	path, err := s.freeAsidePath("cut", remainsSuffix)
+	if err == nil {
+		err = s.writeAside(s.fs, path, func(w io.Writer) error { return s.writeCuts(w, cuts) })
+	}
+	if err == nil {
+		s.log.Warn("the entries that were not verified are set aside", "groups", len(cuts), "path", path)
+	}
+	return err
+}
+
+func (s *Store) writeCuts(w io.Writer, cuts []cut) error {
+	out := s.beginRemains(w)
+	for _, c := range cuts {
+		out.put('R', c.Last, backend.AppendState(nil, &c.State))
+		if err := s.putEntries(out, s.follower.Entries, c.Group, c.first, c.Last); err != nil {
+			return err
+		}
+	}
+	return out.Flush()
+}
+
+// authorityHolds reads the authority from the device. It returns nil if that is no old copy, and all
+// that it has of the groups that are cut is sound. The mirror then has nothing which was saved and is not there.
+func (s *Store) authorityHolds(cuts []cut) error {
+	p := s.current().authority
+	if err := disk.EvictAll(s.fs, p.dir(s.options.Dir)); err != nil {
+		return err
+	}
+	authority, _, err := s.openInstance(p, readOnly)
+	if err != nil {
+		return err
+	}
+	defer authority.Close()
+	if authority.Sequence() < s.current().sequence || authority.Sequence()+1 < s.follower.Sequence() {
+		return fmt.Errorf("it is an old copy, at the sync number %d", authority.Sequence())
+	}
+	a := audit{authority: authority, result: new(Verification), checksum: newChecksummer()}
+	for _, c := range cuts {
+		replica, err := authority.Replica(c.Group)
+		if err == nil {
+			err = a.group(&replica)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// byteCount is a writer that only counts.
+type byteCount int64
+
+func (n *byteCount) Write(b []byte) (int, error) {
+	*n += byteCount(len(b))
+	return len(b), nil
+}
