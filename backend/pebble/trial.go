@@ -1,0 +1,64 @@
+package pebble
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// Pebble's recovery replaces its log and its manifest with as much as it could read of them, and
+// only then can the commits be counted. An instance that is refused for a low count would so have
+// lost all that lay behind the damage. So it is first opened for reading, which changes nothing.
+
+func openAfterTrial(o backend.Options, s settings) (*instance, error) {
+	read := readings{}
+	if !o.Create && !o.ReadOnly {
+		if err := tryOpen(o, s, read); err != nil {
+			return nil, err
+		}
+	}
+	return open(o, s, read)
+}
+
+func tryOpen(o backend.Options, s settings, read readings) error {
+	// A reader takes no lock by itself, and would take another program's changes for damage.
+	for _, path := range []string{o.Dir, filepath.Join(o.Dir, "db", "LOCK")} {
+		if lock, err := o.FS.Lock(path); err == nil {
+			defer lock.Close()
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	o.ReadOnly = true
+	b, err := open(o, s, read)
+	if err == nil {
+		b.release()
+	}
+	return err
+}
+
+// readings has the checksum of each piece of a log or a manifest that was read. Only an opening reads those.
+type readings map[reading]uint32
+
+type reading struct {
+	name   string
+	offset int64
+}
+
+// check fails if a piece reads otherwise than it did in the trial, which then proves nothing.
+func (r readings) check(name string, offset int64, piece []byte) error {
+	if filepath.Ext(name) != ".log" && !strings.HasPrefix(filepath.Base(name), "MANIFEST-") {
+		return nil
+	}
+	at, sum := reading{name, offset}, crc32.ChecksumIEEE(piece)
+	if before, again := r[at]; again && before != sum {
+		return fmt.Errorf("two reads of %s from byte %d gave different bytes; nothing was lost, but check the disk", name, offset)
+	}
+	r[at] = sum
+	return nil
+}
