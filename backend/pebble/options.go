@@ -21,6 +21,9 @@ func WithMemory(bytes int64) Option {
 // memtables is how many may be full or filling before Apply waits for a flush.
 const memtables = 4
 
+// maxCompactions is how many may run at once.
+const maxCompactions = 2
+
 type settings struct{ memtableBytes int64 }
 
 var defaultSettings = settings{memtableBytes: 16 << 20}
@@ -47,7 +50,7 @@ func (b *instance) engineOptions(s settings) *pebble.Options {
 		L0CompactionThreshold:      2 * compactDepth, // Pebble counts the depth twice
 		L0CompactionFileThreshold:  100,
 		L0StopWritesThreshold:      math.MaxInt32, // see scheduler
-		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, maxCompactions },
 	}
 	for level := range o.Levels {
 		o.TargetFileSizes[level] = s.memtableBytes / 2

@@ -3,11 +3,14 @@ package pebble
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/afloat-raft/afloat/backend"
 )
 
 // Apply drops entries with range deletions. A value file goes once compactions have
@@ -40,8 +43,11 @@ type sweeper struct {
 	// copying makes compactions copy values instead of pointing at them. toBottom
 	// says that the latest compaction to begin writes the bottom level.
 	copying, toBottom atomic.Bool
-	// failed holds why a copy ended, until Reclaim has reported it.
-	failed atomic.Pointer[error]
+	// excused is how many failures may yet be those of compactions that copy. copyFailed says that one was.
+	excused    atomic.Int64
+	copyFailed atomic.Bool
+	// culprit is the entry that a failed copy was traced to, until Reclaim has dealt with it.
+	culprit atomic.Pointer[backend.EntryError]
 }
 
 // Reclaim only wakes the sweeper. A sweep may have to wait for room, which the
@@ -52,8 +58,11 @@ func (b *instance) Reclaim() (more bool, err error) {
 	}
 	b.scheduler.start()
 	signal(b.sweeper.wanted)
-	if failed := b.sweeper.failed.Swap(nil); failed != nil {
-		return false, *failed
+	// A copy can fail long after it began. An entry that has been dropped meanwhile is no damage any more.
+	if e := b.sweeper.culprit.Swap(nil); e != nil {
+		if _, e.Err = b.Entries(e.Group, e.Index, e.Index, 1); e.Err != nil && !errors.Is(e.Err, backend.ErrNotFound) {
+			return false, e
+		}
 	}
 	return false, b.fuse.err()
 }
@@ -67,6 +76,9 @@ func (b *instance) runSweeps(ctx context.Context) {
 		case <-s.wanted:
 		case <-ctx.Done():
 			return
+		}
+		if s.copyFailed.Swap(false) {
+			s.culprit.Store(b.findUnreadable())
 		}
 		since, scarce := time.Since(last), b.options.Scarce()
 		credit := s.credit.Load() + uint64(since.Seconds()*creditPerSecond)
@@ -123,11 +135,31 @@ func (b *instance) emptySpareLogs() (err error) {
 // read a value only ends: the entry will be found damaged, and replaced by a snapshot. If
 // the failure had another cause, it comes again.
 func (b *instance) backgroundFailed(err error) {
-	if err = classify(err); b.sweeper.copying.Swap(false) {
-		b.sweeper.failed.Store(&err)
+	if b.sweeper.copying.Store(false); b.sweeper.excused.Add(-1) >= 0 {
+		b.sweeper.copyFailed.Store(true)
 	} else {
-		b.fuse.blow(err)
+		b.fuse.blow(classify(err))
 	}
+}
+
+// findUnreadable returns the first live entry that cannot be read, or nil.
+func (b *instance) findUnreadable() *backend.EntryError {
+	replicas, _ := b.Replicas() // there are none once the fuse has blown
+	for _, r := range replicas {
+		for index, maxBytes := r.Base.Index+1, 1<<20; index <= r.Last; {
+			switch entries, err := b.Entries(r.Group, index, r.Last, maxBytes); {
+			case err == nil:
+				index += uint64(len(entries))
+			case errors.Is(err, backend.ErrNotFound): // the log has changed, and the next copy will tell
+				index = r.Last + 1
+			case maxBytes > 1:
+				maxBytes = 1
+			default:
+				return &backend.EntryError{Group: r.Group, Index: index, Err: err}
+			}
+		}
+	}
+	return nil
 }
 
 // worthCopying reports whether to copy the live values, so that the files which slow groups

@@ -307,6 +307,29 @@ func TestACompactionThatMeetsADamagedValueFileOnlyFails(t *testing.T) {
 	}
 }
 
+// Two compactions may be copying at once, and both may have begun before the damaged entries were dropped.
+func TestCopiesThatFailLateNeitherStopTheInstanceNorReportWhatWasDropped(t *testing.T) {
+	l, sim := simLogs(t, small)
+	b := l.Backend.(*instance)
+	l.add(1, 3, 200)
+	check(t, l.commit(), b.Flush(), sim.FlipBit(newest(sim, valuesSuffix).Name, 100))
+	b.sweeper.copying.Store(true)
+	b.sweeper.toBottom.Store(true)
+	b.valuePolicy()
+	for range maxCompactions {
+		b.backgroundFailed(errors.New("a value cannot be read"))
+	}
+	check(t, b.fuse.err())
+	culprit := b.findUnreadable()
+	if culprit == nil || culprit.Group != 1 || !errors.Is(culprit, backend.ErrDamaged) {
+		t.Fatalf("the failure was traced to %v", culprit)
+	}
+	check(t, b.Apply(backend.Batch{Updates: []backend.Update{{Group: 1, Erase: true}}}))
+	b.sweeper.culprit.Store(culprit)
+	_, err := b.Reclaim()
+	check(t, err)
+}
+
 // Pebble's paths for failed reads are its least trodden. A panic on one of its
 // goroutines ends this test, and a recovered one is caught here.
 func TestHarmAtRandomWhileRunningOnlyFails(t *testing.T) {

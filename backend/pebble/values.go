@@ -40,6 +40,7 @@ func (b *instance) valuePolicy() pebble.ValueSeparationPolicy {
 	depth := valuesDepth
 	if b.sweeper.copying.Load() && b.sweeper.toBottom.Load() {
 		depth = 1
+		b.sweeper.excused.Store(maxCompactions) // each that is running may have had this answer
 	}
 	return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 32, MaxBlobReferenceDepth: depth, TargetGarbageRatio: 1}
 }
