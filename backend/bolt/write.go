@@ -74,13 +74,22 @@ func (b *instance) update(u *backend.Update) error {
 // put keeps body until the commit.
 func (b *instance) put(key, body []byte) error {
 	value := seal(key, body)
-	b.head.digest += sealOf(value) - sealOf(b.bucket.Get(key))
+	b.discount(key)
+	b.head.digest += sealOf(value)
 	b.heldBytes += keyBytes + len(value)
 	return b.bucket.Put(key, value)
 }
 
+// discount takes a key's value out of the digest. If that is damaged, its checksum may not be the one that was added.
+func (b *instance) discount(key []byte) {
+	if value := b.bucket.Get(key); value != nil {
+		_, err := unseal(key, value)
+		b.head.digest, b.recount = b.head.digest-sealOf(value), b.recount || err != nil
+	}
+}
+
 func (b *instance) delete(key []byte) error {
-	b.head.digest -= sealOf(b.bucket.Get(key))
+	b.discount(key)
 	b.heldBytes += keyBytes
 	return b.bucket.Delete(key)
 }
@@ -109,6 +118,13 @@ func (b *instance) Sync() error {
 }
 
 func (b *instance) commit() error {
+	if b.recount {
+		b.head.digest, b.recount = 0, false
+		cursor := b.bucket.Cursor()
+		for key, value := cursor.Seek([]byte{statePrefix}); key != nil; key, value = cursor.Next() {
+			b.head.digest += sealOf(value)
+		}
+	}
 	b.head.commits++
 	if err := b.bucket.Put(headKey, seal(headKey, b.head.append(nil))); err != nil {
 		return err

@@ -181,6 +181,14 @@ func (in *instance) setIndexBytes(n int64) {
 	in.reclaimer.indexBytes = n
 }
 
+// Renew implements [backend.Renewer]. After a complete checkpoint a start reads nothing that was written before it.
+func (in *instance) Renew() (bytes int, done bool, err error) {
+	in.reclaimer.Lock()
+	defer in.reclaimer.Unlock()
+	in.reclaimer.indexWeight = 0
+	return 0, true, in.saveCheckpoint()
+}
+
 // saveCheckpoint saves the index, and retires the segments that it does not need.
 func (in *instance) saveCheckpoint() error {
 	r := &in.reclaimer

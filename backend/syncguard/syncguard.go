@@ -171,6 +171,12 @@ func (f *Folder) Recovered(commits uint64) error {
 	if err := o.FS.SyncDir(o.Dir); err != nil {
 		return err
 	}
+	return f.Renew()
+}
+
+// Renew writes INSTANCE afresh, since only a start reads it. It may overlap with any other call.
+func (f *Folder) Renew() error {
+	o := f.options
 	return disk.ReplaceFile(o.FS, filepath.Join(o.Dir, instanceName), AppendStamp(nil, o.Instance, 0))
 }
 

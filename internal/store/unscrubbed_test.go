@@ -1,10 +1,12 @@
-//go:build known_failures
-
 package store
 
 import (
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/afloat-raft/afloat/disk"
 )
 
 // scrubFully lets the scrub make two whole passes.
@@ -36,4 +38,46 @@ func TestRotInWhatAStartReadsIsMendedByTheScrub(t *testing.T) {
 		r.open()
 		r.check()
 	})
+}
+
+// These groups have no entries, since their replicas would mend those.
+func TestRotAnywhereInTheRecordsOfABackendIsMendedByTheScrub(t *testing.T) {
+	for name, patterns := range map[string][]string{
+		"flat":   {"index", "*.log"},
+		"pebble": {"INSTANCE", "db/MANIFEST-*", "db/OPTIONS-*", "db/*.log"},
+	} {
+		for _, pattern := range patterns {
+			t.Run(name+"/"+pattern, func(t *testing.T) {
+				const places = 16
+				for place := range places {
+					r := newRig(t, 1, name)
+					r.open()
+					r.write(r.create(1, 0, 0), r.create(2, 0, 0))
+					r.stopCleanly()
+					r.open()
+					r.write(r.replace(1, 1, 0, 0))
+					r.write(r.create(3, 0, 0))
+					path := r.newestFile(filepath.Join(r.current().authority.dir("/data"), pattern))
+					content, err := disk.ReadFile(r.disk, path)
+					r.must(err)
+					r.must(r.disk.FlipBit(path, int64(len(strings.TrimRight(string(content), "\x00"))*place/places)))
+					r.scrubFully()
+					r.crash(true)
+					r.open()
+					r.check()
+				}
+			})
+		}
+	}
+}
+
+func (r *rig) newestFile(pattern string) (path string) {
+	list, err := r.disk.List(filepath.Dir(pattern))
+	r.must(err)
+	for _, info := range list {
+		if ok, _ := filepath.Match(filepath.Base(pattern), info.Name); ok {
+			path = filepath.Join(filepath.Dir(pattern), info.Name)
+		}
+	}
+	return path
 }

@@ -1,0 +1,70 @@
+package pebble
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+)
+
+// Renew implements [backend.Renewer]. A start reads INSTANCE, the manifest, the options and the log.
+func (b *instance) Renew() (bytes int, done bool, err error) {
+	if b.options.ReadOnly {
+		return 0, true, errReadOnly
+	}
+	if err = b.files.mendCopies(); err == nil {
+		err = b.write(b.flush) // after which no start reads the log so far
+	}
+	return 0, true, errors.Join(err, b.folder.Renew())
+}
+
+// copies has what was written to each file that holds no data, by name. Those are the manifest and the
+// options, which each opening writes anew and only ever appends to, and which Pebble cannot be asked to write again.
+type copies struct {
+	sync.Mutex
+	of map[string][]byte
+}
+
+func (c *copies) add(name string, b []byte) {
+	if !holdsData(name) {
+		c.Lock()
+		defer c.Unlock()
+		c.of[name] = append(c.of[name], b...)
+	}
+}
+
+// move follows a file to its new name, or forgets it if that is "".
+func (c *copies) move(from, to string) {
+	if holdsData(from) { // such a file must not wait for a mending
+		return
+	}
+	c.Lock()
+	defer c.Unlock()
+	if b, ok := c.of[from]; ok && to != "" {
+		c.of[to] = b
+	}
+	delete(c.of, from)
+}
+
+// mendCopies writes each file again that does not begin with its copy. A crash in that changes no sound byte.
+func (fsys *files) mendCopies() error {
+	fsys.copies.Lock()
+	defer fsys.copies.Unlock()
+	for name, want := range fsys.copies.of {
+		f, err := fsys.fs.Edit(name)
+		if err != nil {
+			return err
+		}
+		_ = f.Evict() // failing that, the cache is read
+		found := make([]byte, len(want))
+		if n, _ := f.ReadAt(found, 0); !bytes.Equal(found[:n], want) {
+			fsys.fuse.change(func() error {
+				if _, err := f.WriteAt(want, 0); err != nil {
+					return err
+				}
+				return f.Sync()
+			})
+		}
+		_ = f.Close() // what had to be durable was synced
+	}
+	return fsys.fuse.err()
+}

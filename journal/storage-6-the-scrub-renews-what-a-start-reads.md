@@ -1,0 +1,22 @@
+# storage-6: rot in what only a start reads outlived the scrub
+
+**How it showed.** One bit turns in Pebble's log or in `STORE`. The host runs on through any number of scrubs, and its next start refuses the whole store.
+
+**The cause.** The scrub read only entries and snapshots, and Pebble answered those from memory. The same held for flat's index and the states in its log, for Pebble's manifest and options, for `INSTANCE`, and for bolt's tree.
+
+**The fix.** Each pass first writes those afresh from memory (`backend.Renewer`). To read them would only tell the operator that the store is doomed.
+
+| | what a pass does |
+|---|---|
+| `STORE` | reads it from the device, and replaces it if it differs |
+| flat | saves a complete checkpoint |
+| Pebble | compares the manifest and the options with copies in memory, and mends them in place; flushes |
+| bolt | puts every value again, which moves the tree to fresh pages. A sibling: an entry whose checksum had rotted left the digest wrong for good when it was dropped. The digest is now added up afresh then |
+
+**The test.** `internal/store/unscrubbed_test.go` turns a bit at 16 places in each kind of file, and `backend/bolt/renew_test.go` has bolt's cases. Without the fix the next start is refused as damaged.
+
+**The cost.** Once a pass: one index, one flush, or bolt's whole log is written. bolt holds its lock for 4 MiB at a time, and checks each value that it deletes. Pebble's manifests, up to 8 MiB each, are also held in memory. None of it was measured.
+
+**What is left.** Damage that comes after the last pass. Pebble's tables of states and keys (`TestRotInPebblesTableOfStatesIsMendedByTheScrub`, expected to fail). Writing all states again under one range deletion was tried:
+reads then pass over the damaged table, but in level 0 Pebble does not drop it unread, and a start still reads its properties. A page of bolt's tree that rots while it is not in memory.
+The mirror is not renewed, so such rot in it is found by the next start or switch, and costs the mirror.
