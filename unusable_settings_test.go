@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package afloat_test
 
 import (
@@ -11,6 +9,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
+	"github.com/afloat-raft/afloat/backend"
 )
 
 // Start must refuse each of these, or else work. Each runs in a process of its own, since the first ends that.
@@ -19,6 +18,12 @@ func TestStartRefusesASettingThatCannotWork(t *testing.T) {
 	for name, change := range map[string]func(*afloat.Config){
 		"ElectionTimeout_without_a_unit":  func(c *afloat.Config) { c.ElectionTimeout = 5 },
 		"MaxPendingBytes_without_a_limit": func(c *afloat.Config) { c.MaxPendingBytes, c.Shards = math.MaxInt, 1 },
+		"ElectionTimeout_without_a_limit": func(c *afloat.Config) { c.ElectionTimeout = math.MaxInt64 },
+		"RequestTimeout_without_a_unit":   func(c *afloat.Config) { c.RequestTimeout = 5 },
+		"RequestTimeout_without_a_limit":  func(c *afloat.Config) { c.RequestTimeout = math.MaxInt64 },
+		"KeepLogBytes_without_a_limit":    func(c *afloat.Config) { c.KeepLogBytes = math.MaxInt64 },
+		"Shards_without_a_limit":          func(c *afloat.Config) { c.Shards = math.MaxInt },
+		"Driver_without_Open":             func(c *afloat.Config) { c.Release.Backends = []backend.Driver{{Name: "mine"}} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			if os.Getenv("AFLOAT_UNUSABLE_SETTING") == "" {
