@@ -1,6 +1,7 @@
 package certs
 
 import (
+	"bytes"
 	"cmp"
 	"crypto"
 	"crypto/ecdsa"
@@ -94,6 +95,29 @@ type Request struct {
 	Addresses []string
 	// Expires defaults to a year from now.
 	Expires time.Time
+}
+
+// MayIssue returns an error if dir has the files of a party that trusts none of the authorities that this one lists.
+// To renew those would cut the party off from its peers. While one authority replaces another, list both in ca.crt.
+func (a *Authority) MayIssue(dir string) error {
+	theirs, err := os.ReadFile(filepath.Join(dir, authorityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("certs: %w", err)
+	}
+	block, rest := pem.Decode(theirs)
+	if block == nil {
+		return nil // it is damaged, so nothing that works is lost
+	}
+	for ; block != nil; block, rest = pem.Decode(rest) {
+		for ours, more := pem.Decode(a.trusted); ours != nil; ours, more = pem.Decode(more) {
+			if bytes.Equal(ours.Bytes, block.Bytes) {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("certs: %s has the certificates of another authority: use that one, or move the folder away", dir)
 }
 
 // Issue writes a new key and certificate into dir, with the authority's own

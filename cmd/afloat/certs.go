@@ -3,7 +3,9 @@ package main
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -24,7 +26,8 @@ Give each machine only its own, and keep the folder named authority to yourself.
 Then name DIR as "certs" in the cluster file, or pass it as --certs.
 
 Running this again renews them under the same authority. Hosts pick up new files
-without a restart.`,
+without a restart. It makes an authority only if neither DIR nor the cluster
+file's folder has certificates, and never replaces those of another authority.`,
 		Example: `  afloat certs --cluster cluster.json --dir certs
   afloat certs --cluster cluster.json --dir certs --host 11 --address 10.0.0.11
   redis-cli -c -p 7001 --tls --cacert certs/client/ca.crt --cert certs/client/tls.crt --key certs/client/tls.key`,
@@ -45,12 +48,18 @@ without a restart.`,
 		if root == "" {
 			return errors.New("where to? Name a folder with --dir")
 		}
-		authority, err := certs.OpenAuthority(filepath.Join(root, "authority"), cmp.Or(cluster.Name, "afloat"))
+		authority, err := openAuthority(cmd, cluster, root)
 		if err != nil {
 			return err
 		}
 		requests := certificateRequests(cluster, root, afloat.HostID(*only), *addresses)
-		for _, folder := range slices.Sorted(maps.Keys(requests)) {
+		folders := slices.Sorted(maps.Keys(requests))
+		for _, folder := range folders { // before any is written
+			if err := authority.MayIssue(folder); err != nil {
+				return err
+			}
+		}
+		for _, folder := range folders {
 			request := requests[folder]
 			request.Expires = time.Now().Add(*life)
 			if err := authority.Issue(folder, request); err != nil {
@@ -61,6 +70,34 @@ without a restart.`,
 		return nil
 	}
 	return cmd
+}
+
+// openAuthority makes no second authority for a cluster that is seen to have one, since no host would accept what that issues.
+func openAuthority(cmd *cobra.Command, cluster fleet.Cluster, root string) (*certs.Authority, error) {
+	dir := filepath.Join(root, "authority")
+	isNew := !hasAuthorityFile(dir)
+	for _, inUse := range []string{root, cluster.Certs} {
+		if !isNew || inUse == "" {
+			continue
+		}
+		parties, _ := os.ReadDir(inUse) // one that cannot be read holds nothing that this could replace
+		for _, party := range parties {
+			if found := filepath.Join(inUse, party.Name()); hasAuthorityFile(found) {
+				return nil, fmt.Errorf("%s has no authority, but %s shows that the cluster has one, so nothing was written.\n"+
+					"Check --dir, or put the folder named authority back. To start afresh, first move %s away", root, found, inUse)
+			}
+		}
+	}
+	authority, err := certs.OpenAuthority(dir, cmp.Or(cluster.Name, "afloat"))
+	if err == nil && isNew {
+		cmd.PrintErrf("Made a new authority in %s. Hosts with the certificates of another will refuse these.\n", dir)
+	}
+	return authority, err
+}
+
+func hasAuthorityFile(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, "ca.crt"))
+	return err == nil
 }
 
 // certificateRequests says what goes into which folder: everybody's certificate, or only one host's.
