@@ -148,3 +148,18 @@ func TestAHostTellsEveryoneWhoAsksThatAGroupWasDissolved(t *testing.T) {
 	c.hold = nil
 	c.await(t, "the replica that missed it has gone", func() bool { return c.hosts[2].shard.tombstones[1].index == backend.Dissolved })
 }
+
+func TestOnlyTheLeaderOfARecoveredGroupHasAReplicaSetAside(t *testing.T) {
+	for typ := raft.MsgAppend; typ <= raft.LastType; typ++ {
+		if typ == raft.MsgFound || typ == raft.MsgFoundReply { // they ask about a founding, and are of no replica
+			continue
+		}
+		c := newTrio(t)
+		r := c.replica(1)
+		c.deliver(raft.Message{Type: typ, Group: 1, From: 3, To: 1, Term: 1, Incarnation: r.node.Incarnation().Recovered(5)})
+		c.pass(100 * time.Millisecond)
+		if r.failure == nil || r.gone != typ.FromLeader() {
+			t.Errorf("after %v the replica has stopped for %v, and gone is %v", typ, r.failure, r.gone)
+		}
+	}
+}

@@ -1,0 +1,14 @@
+# core-3: a rehearsed recovery deleted the live group
+
+**How it showed.** A backup was imported and recovered on a spare machine, which later had a route to the cluster for five seconds. All four serving replicas removed themselves.
+
+**The cause.** Any message of a later incarnation set a replica aside, even a mere answer to its heartbeat. A backup keeps the cluster's id, so nothing tells a rehearsal from a real recovery.
+
+**The fix.** Such news only stops the replica. It is set aside on a message from the recovered group's leader, which is sent only to a host that an operator has added.
+A rehearsal that has itself added the live hosts' ids, and then reaches them, is a real recovery in every byte. The replicas are then in `set-aside/`.
+
+**The tests.** `TestARecoveryOfABackupElsewhereDoesNotDeleteAGroupThatServes`: without the fix four hosts have no replica, and with it all five read 102.
+`TestOnlyTheLeaderOfARecoveredGroupHasAReplicaSetAside` tries every type of message. Three tests that demanded the old rule [were changed](changed-checks.md).
+
+**The cost.** A replaced replica takes room, and is reported as stopped, until its host is added, emptied or retired. The stop does not outlast a restart, since a restart is what undoes a rehearsal.
+So without package `fleet`, a replaced majority that is restarted out of the survivor's reach serves again, even if it had met the survivor before. No format changes.
