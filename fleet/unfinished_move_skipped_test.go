@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package fleet
 
 import (
@@ -47,7 +45,7 @@ func startHalfReplaced(t *testing.T) *testFleet {
 		return send()
 	}}
 	if err := c.ReplaceHost(f.ctx, 6, Host{ID: 7}, nil); err == nil || !placed.Load() {
-		t.Skipf("the replacement was not cut off after it had recorded a placement: %v", err)
+		t.Fatalf("the replacement was not cut off after it had recorded a placement: %v", err)
 	}
 	return f
 }
@@ -111,5 +109,25 @@ func TestARepeatedReplacementDoesNotSkipAGroupWhoseLeaderOneSurveyMissed(t *test
 	}))
 	if slices.Contains(voters, 6) || !slices.Contains(voters, 7) {
 		t.Fatalf("the command says that host 7 has taken over and host 6 is retired, but group 1 has the voters %v", voters)
+	}
+}
+
+// A group without a leader cannot show that it is in place, so a command that retires nobody must not report success either.
+func TestARepeatedMoveFailsForAGroupThatShowsNoLeader(t *testing.T) {
+	f := startHalfReplaced(t)
+	f.stop(4, 5)
+	f.awaitStatus("group 1 has no leader", func(st Status) bool { return st.Groups.Leaderless == 1 })
+	f.mustFail(f.newClient(ClientOptions{Patience: 3 * time.Second}).RemoveReplica(f.ctx, 1, 6), nil, "no leader has confirmed", "group 1")
+}
+
+func TestARepairDoesNotRetireADeadHostThatALeaderlessGroupStillCountsOn(t *testing.T) {
+	f := startHalfReplaced(t)
+	f.stop(5, 6)
+	f.awaitStatus("group 1 has no leader", func(st Status) bool { return st.Groups.Leaderless == 1 })
+	dead := []afloat.HostID{6}
+	err := f.newClient(ClientOptions{Patience: 3 * time.Second}).Repair(f.ctx, Relocation{Lost: dead, Dead: dead}, nil)
+	f.mustFail(err, nil, "group 1")
+	if dir, err := f.Directory(f.ctx); err != nil || dir.isRetired(6) {
+		t.Fatalf("host 6 votes in group 1, and the directory is %+v (%v)", dir, err)
 	}
 }

@@ -1,0 +1,56 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// A survey cannot show that a group is where the directory places it. It may have missed the leader, and a
+// leader that it found may be deposed, or show a change that is never committed. So a quorum has to confirm it.
+
+// confirmTime is how long a group that needs no copying may take to show a leader: several elections, or two surveys that wait for a silent host.
+const confirmTime = 10 * time.Second
+
+// confirmMembers returns the groups whose committed members are not the hosts of their placements. The error names
+// those for which no leader could say. It begins with the leaders of a survey, and looks for others while it has to.
+func (d *driver) confirmMembers(ctx context.Context, s *survey, groups []Placement) (misplaced []Placement, err error) {
+	err = retry(ctx, min(d.patience, confirmTime), func() (err error) {
+		if s == nil {
+			if s, err = d.surveyPatiently(ctx); err != nil {
+				return err
+			}
+		}
+		shown := make([]*Replica, len(groups))
+		fanOut(len(groups), func(i int) {
+			if lead := s.leads[groups[i].Group]; lead != nil {
+				if st, err := d.confirmedStatus(ctx, lead.Group, lead.Leader); err == nil {
+					shown[i] = new(briefly(&st))
+				}
+			}
+		})
+		var silent []Placement
+		var ids []afloat.GroupID
+		for i, p := range groups {
+			if shown[i] == nil {
+				silent, ids = append(silent, p), append(ids, p.Group)
+			} else if !shown[i].isAt(p) {
+				misplaced = append(misplaced, p)
+			}
+		}
+		if s, groups = nil, silent; len(silent) > 0 {
+			return fmt.Errorf("no leader has confirmed the members of %s, so a change there may be unfinished, and no host was retired; "+
+				"`afloat status` says how to get a leader; then run this again", listed("group", ids))
+		}
+		return nil
+	})
+	return misplaced, err
+}
+
+// isAt reports whether a replica's members are the hosts of a placement, and all vote.
+func (r *Replica) isAt(p Placement) bool {
+	return len(r.Learners) == 0 && len(r.Voters) == len(p.Hosts) && !slices.ContainsFunc(r.Voters, func(id afloat.HostID) bool { return !p.Has(id) })
+}

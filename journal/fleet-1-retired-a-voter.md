@@ -1,0 +1,13 @@
+# fleet-1: a repeated replacement retired a voter
+
+**How it showed.** `host replace` was cut off after it had recorded the new placement, and was run again while the group showed no leader. It retired the old host, which still voted. The loss of one disk then lost all ten writes.
+
+**The cause.** A move skipped each group that one survey did not show to be out of place. That took a missing leader, a deposed one, and an uncommitted change, all for a group in place.
+
+**The fix.** After it has moved the others, a move has a quorum of each remaining group confirm its committed members (`fleet/confirm.go`). It finishes those that turn out to be out of place, and fails for those that show no leader within 10 s.
+`host remove`, `host replace` and `repair --dead` all move every group before they retire a host, so retiring needs no rule of its own.
+Going by the replicas of a group without a leader was rejected: they may lag, and after a restart they do not know what is committed.
+
+**The tests.** `fleet/unfinished_move_skipped_test.go`. Without the fix the group ends with 0 of 10 writes, a command reports success with the old voters in place, and a repair retires a voter. With it all four pass.
+
+**The cost.** One more call for each group, and one round of heartbeats, in each command that moves replicas (not measured). While any group lacks a leader no host can be retired, and `host add` and `rebalance` do what they can, and then fail. No format changes.
