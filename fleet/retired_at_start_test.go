@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package fleet
 
 import (
@@ -17,9 +15,9 @@ import (
 	v1 "github.com/afloat-raft/afloat/internal/wire/v1"
 )
 
-// Retiring a host is the only way to revoke its certificate. But a host that starts opens its peer port
-// before it has read who is retired. Whoever has a retired host's key keeps knocking until some host restarts,
-// and says that a group has been dissolved. That host deletes its replica, and then tells the other members to.
+// Retiring a host is the only way to revoke its certificate. So a host must know who is retired before it opens its peer port.
+// Whoever has a retired host's key keeps knocking until some host restarts, and says that a group has been dissolved.
+// A host that believed it would delete its replica, and then tell the other members to.
 func TestARetiredHostIsRefusedEvenWhileItsPeerStarts(t *testing.T) {
 	f := newFleet(t, 4, 400, 3)
 	f.secure()

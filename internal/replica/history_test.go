@@ -163,3 +163,14 @@ func TestOnlyTheLeaderOfARecoveredGroupHasAReplicaSetAside(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAMemberIsBelievedThatAGroupWasDissolved(t *testing.T) {
+	for from, believed := range map[backend.HostID]bool{2: true, 4: false} {
+		c := newTrio(t)
+		r := c.replica(3)
+		c.deliver(raft.Message{Type: raft.MsgRemoved, Group: 1, From: from, To: 3, Incarnation: r.node.Incarnation(), Index: backend.Dissolved})
+		if c.pass(100 * time.Millisecond); r.gone != believed {
+			t.Errorf("on the word of host %d, gone is %v", from, r.gone)
+		}
+	}
+}
