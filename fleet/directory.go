@@ -27,6 +27,8 @@ type Directory struct {
 	Hosts []Host `json:"hosts"`
 	// Retired hosts are refused by all, and their ids are never used again.
 	Retired []afloat.HostID `json:"retired,omitempty"`
+	// Recoveries are the forced ones. A host that learns of one stops the replica that it gave up.
+	Recoveries afloat.Recoveries `json:"recoveries,omitempty"`
 	// Policy is how groups are placed, and Replicas is how many a new group gets.
 	Policy   Policy `json:"policy,omitzero"`
 	Replicas int    `json:"replicas,omitempty"`
@@ -103,6 +105,11 @@ func (d *Directory) hostIDs() []afloat.HostID {
 }
 
 func (d *Directory) isRetired(host afloat.HostID) bool { return slices.Contains(d.Retired, host) }
+
+// gaveUp reports whether a recovery has left an incarnation of a group behind. It may be called on a nil directory.
+func (d *Directory) gaveUp(group afloat.GroupID, old afloat.Incarnation) bool {
+	return d != nil && d.Recoveries.GaveUp(group, old)
+}
 
 // member finds a host, or says why there is none.
 func (d *Directory) member(id afloat.HostID) (Host, error) {

@@ -1,0 +1,18 @@
+# fleet-3: hosts that a recovery gave up served the old history
+
+**How it showed.** After `group recover --dead 5,6` the group left its survivor. Hosts 5 and 6 returned, fetched the directory, elected a leader, and answered from the old history. Status was healthy.
+
+**The cause.** Only a message of the new incarnation ended an old replica. The directory did not record the recovery, and reports named no incarnation.
+
+**The fix.** The directory lists the incarnations that each group's recoveries have made. A host stops any replica that those have left behind, and follows no leader of such a history.
+It does so before it delivers its first message, by its cached copy or [by what it is told as it starts](check-1-retired-hosts-return.md).
+- It keeps a list, and not only the last, since an incarnation cannot tell by itself that it is two recoveries behind, or which of two rivals counts.
+- The replica stops, and is not set aside: the directory could be [a rehearsal's](core-3-rehearsed-recovery.md).
+- A stale replica is left running, since it may be the backup that the group must next be recovered from.
+
+Reports name each replica's incarnation. Two of one group, or one that was given up, are status's first problem, and a leader of such a history is not taken for the group's.
+
+**The tests.** `fleet/given_up_hosts_test.go`. Without the fix host 5 reads 0 after write 1 was acknowledged; with it the read is refused. `scripts/fleet/given-up-hosts.sh` does the same with real processes.
+
+**The cost.** The directory has a new op and a new field, of about 20 bytes for each recovery. A replica of the directory from before this change refuses the op, or does not apply it, so bring those hosts to this build before a recovery.
+A host that was given up and returns keeps status unhealthy until it is added, retired or emptied. Each message costs one more look into a map that is nearly always empty (not measured).
