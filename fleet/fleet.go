@@ -75,6 +75,8 @@ type fault struct {
 	// Code is a key of refusals or of setbacks, or "" for any other error.
 	Code    string `json:"code,omitempty"`
 	Message string `json:"error"`
+
+	by afloat.HostID // the host that answered with it, if that is known
 }
 
 func (f *fault) Error() string { return f.Message }
