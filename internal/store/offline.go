@@ -69,6 +69,15 @@ func ReadNote(o Options, name string) ([]byte, error) {
 	return data, errors.Join(err, s.release())
 }
 
+// WriteNote is [Store.SaveNote] for a stopped store.
+func WriteNote(o Options, name string, data []byte) error {
+	s, err := begin(o, false, func(*Store) error { return nil })
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.SaveNote(name, data), s.release())
+}
+
 // Export writes a backup of a stopped store's authority.
 func Export(o Options, w io.Writer) error {
 	return view(o, func(s *Store) error { return s.export(w) })

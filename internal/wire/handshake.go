@@ -39,6 +39,8 @@ type Hello struct {
 	AppLevels map[string]uint16
 	// Refusal, in an answer, says why the connection is about to be closed.
 	Refusal string
+	// Removed, in a refusal, says that the dialler is banned. Cluster, From and ClusterID then name who says so.
+	Removed bool
 	// ClusterID is the random id that the cluster was founded with, or 0 if the sender has none yet.
 	ClusterID uint64
 	// Idle says that the sender leads no group and is founding none. Nothing then shows that
@@ -55,6 +57,7 @@ type Hello struct {
 const (
 	flagFounding = 1 << iota
 	flagIdle
+	flagRemoved
 )
 
 // Reads reports whether the sender of h can read what needs that level of that
@@ -87,6 +90,9 @@ func AppendHello(b []byte, h *Hello) []byte {
 	}
 	if h.Idle {
 		flags |= flagIdle
+	}
+	if h.Removed {
+		flags |= flagRemoved
 	}
 	b = field.AppendUint(field.AppendUint(field.AppendUint(b, h.ClusterID), flags), h.Boot)
 	SealFrame(b[start:])
@@ -138,7 +144,7 @@ func decodeHello(body []byte) (*Hello, error) {
 	h.Refusal = string(r.Bytes())
 	h.ClusterID = r.Uint()
 	flags := r.Uint()
-	h.Founding, h.Idle = flags&flagFounding != 0, flags&flagIdle != 0
+	h.Founding, h.Idle, h.Removed = flags&flagFounding != 0, flags&flagIdle != 0, flags&flagRemoved != 0
 	h.Boot = r.Uint()
 	if err := r.Err(); err != nil {
 		return nil, fmt.Errorf("%w: handshake: %w", ErrDamaged, err)

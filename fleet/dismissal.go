@@ -1,0 +1,164 @@
+package fleet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// Hosts that were retired or given up while they were away can be a quorum by themselves, and their own copies of the
+// directory say that all is well. So a host asks around before it opens a port: many hosts at once, since those that it
+// would pick may have been away with it. It waits for one timeout at most, so that groups serve while the directory is down.
+//
+// A host that is told of its retirement stops, and keeps a note of who said so. But that may be a retired host, of which this one
+// has not heard. So it first asks around again, and at each later start, and takes no word from a host that the others call retired.
+
+const (
+	// dismissalNote is the name under which the store keeps the id of the host that said that this one is retired.
+	dismissalNote = "retired"
+	// bystanders is how many hosts are asked beside the directory's, in case those have all been replaced.
+	bystanders = 8
+)
+
+// dismissal is the error of a host that is retired, by the word of another.
+type dismissal struct{ self, by afloat.HostID }
+
+func (d dismissal) Error() string {
+	if d.by == 0 {
+		return retiredError(d.self).Error()
+	}
+	return fmt.Sprintf("%v (host %d says so)", retiredError(d.self), d.by)
+}
+
+func (d dismissal) Unwrap() error { return ErrRetired }
+
+func (d dismissal) note() []byte { return strconv.AppendUint(nil, uint64(d.by), 10) }
+
+// dismisses reports whether an answer says that a host is retired.
+func (a answer) dismisses(id afloat.HostID) bool {
+	return errors.Is(a.err, ErrRetired) || (a.dir != nil && a.dir.isRetired(id))
+}
+
+// askAround returns the newest directory that other hosts have, or a [dismissal]. known may be nil.
+// What was heard earlier is weighed with their answers, unless the same host now shows a directory.
+func (a *Agent) askAround(known *Directory, earlier ...answer) (*Directory, error) {
+	self := a.config.ID
+	answers := a.client.hearAll(a.ctx, a.witnesses(known, earlier))
+	for _, old := range earlier {
+		if !slices.ContainsFunc(answers, func(now answer) bool { return now.by != 0 && now.by == old.by && now.dir.revision().version > 0 }) {
+			answers = append(answers, old)
+		}
+	}
+	if known.revision().version > 0 {
+		answers = slices.DeleteFunc(answers, func(heard answer) bool {
+			_, member := known.Host(heard.by)
+			replaced := heard.dir != nil && known.Incarnation.Replaces(heard.dir.Incarnation)
+			return replaced || known.isRetired(heard.by) || (heard.by != 0 && !member && heard.dismisses(self))
+		})
+	}
+	answers, err := believable(answers)
+	if err != nil {
+		return nil, err
+	}
+	newest, err := newestIn(answers)
+	for _, heard := range answers {
+		// A host that cannot name its cluster may have been refused by another, so it goes by a directory if it was shown one.
+		if heard.dismisses(self) && (heard.dir != nil || a.client.clusterID() != 0 || newest.revision().version == 0) {
+			return nil, dismissal{self, heard.by}
+		}
+	}
+	return newest, err
+}
+
+// witnesses returns whom to ask: the directory's replicas, those that were heard earlier, some others at random, and the join addresses.
+func (a *Agent) witnesses(known *Directory, earlier []answer) []Host {
+	var hosts []Host
+	if known != nil {
+		asked := known.Own
+		for _, heard := range earlier {
+			asked = asked.with(heard.by)
+		}
+		others := except(known.hostIDs(), append(slices.Clip(asked.Hosts), a.config.ID)...)
+		rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		for _, id := range slices.Concat(asked.Hosts, others[:min(len(others), bystanders)]) {
+			if h, ok := known.Host(id); ok && id != a.config.ID {
+				hosts = append(hosts, h)
+			}
+		}
+	}
+	for _, addr := range a.options.Join {
+		if !slices.ContainsFunc(hosts, func(h Host) bool { return h.Admin == addr }) {
+			hosts = append(hosts, Host{Admin: addr})
+		}
+	}
+	return hosts
+}
+
+// askFirst is askAround for a host that has not opened its store yet.
+func (a *Agent) askFirst(known *Directory) (*Directory, error) {
+	var earlier []answer
+	if note, err := afloat.ReadNote(a.config, dismissalNote); err == nil && len(note) > 0 {
+		by, _ := strconv.ParseUint(string(note), 10, 64)
+		earlier = append(earlier, answer{by: afloat.HostID(by), err: ErrRetired})
+	}
+	heard, err := a.askAround(known, earlier...)
+	if d, ok := errors.AsType[dismissal](err); ok {
+		a.checkNoted(afloat.WriteNote(a.config, dismissalNote, d.note()))
+	} else if len(earlier) > 0 {
+		a.log.Warn("this host is not retired after all", "said by", earlier[0].by)
+		a.checkNoted(afloat.WriteNote(a.config, dismissalNote, nil))
+	}
+	return heard, err
+}
+
+// reconsider is askAround for a host that runs. It stops the host if that is retired.
+func (a *Agent) reconsider(earlier ...answer) (*Directory, error) {
+	heard, err := a.askAround(cmp.Or(a.offered.Load(), a.book), earlier...)
+	if d, ok := errors.AsType[dismissal](err); ok {
+		a.checkNoted(a.host.Storage().SaveNote(dismissalNote, d.note()))
+		a.stop(err)
+	}
+	return heard, err
+}
+
+// checkNoted only warns, since nothing must keep a retired host from stopping. An empty folder has nothing to serve, and needs no note.
+func (a *Agent) checkNoted(err error) {
+	if err != nil && a.client.clusterID() != 0 && a.ctx.Err() == nil {
+		a.log.Warn("what was heard of this host's retirement could not be saved, so its next start must hear it again", "err", err)
+	}
+}
+
+// tapBans has the host tell heedBans of each peer that refuses it. One that finds no room will do so again.
+func (a *Agent) tapBans(events afloat.Events) afloat.Events {
+	theirs := events.Banned
+	events.Banned = func(by afloat.HostID) {
+		select {
+		case a.bans <- by:
+		default:
+		}
+		if theirs != nil {
+			theirs(by)
+		}
+	}
+	return events
+}
+
+// heedBans takes a peer's refusal for its word that this host is retired. That needs no admin port, and does not wait for a long poll.
+func (a *Agent) heedBans() {
+	for {
+		select {
+		case <-a.ctx.Done():
+			return
+		case by := <-a.bans:
+			if dir, err := a.reconsider(answer{by: by, err: ErrRetired}); err == nil {
+				a.offerOurs(dir)
+			}
+			_ = sleep(a.ctx, refreshPause)
+		}
+	}
+}
