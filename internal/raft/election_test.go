@@ -159,7 +159,7 @@ func TestTwoCandidatesThatSplitAVoteDoNotStandTogetherAgain(t *testing.T) {
 		for i, host := range []id{2, 3} {
 			w.at(host).lastLeader = lastLeaders[i]
 			for range 3 {
-				w.at(host).startElection()
+				w.at(host).startElection(w.at(host).term + 1)
 			}
 		}
 		gap := (w.at(2).delay() - w.at(3).delay()).Abs()
@@ -181,7 +181,7 @@ func TestTheLateSyncOfALostElectionsOwnVoteCountsNoPreVotes(t *testing.T) {
 	n := w.at(2)
 	n.stalled = true
 	n.startPreVote()
-	n.startElection()
+	n.startElection(n.term + 1)
 	w.deliver(Message{Type: MsgHeartbeat, From: 3, To: 2, Term: 2})
 	n.resetAnswers() // as when its leader prepares it to take over
 	n.peer(3).answer, n.peer(3).standing = granted, backend.Proven
@@ -279,7 +279,7 @@ func TestASplitVoteIsTriedAgainWellWithinAnElectionTimeout(t *testing.T) {
 	w.at(2).startPreVote()
 	w.at(3).startPreVote()
 	for _, host := range []id{2, 3} {
-		w.at(host).startElection()
+		w.at(host).startElection(w.at(host).term + 1)
 	}
 	w.settle()
 	w.only(2, 3)

@@ -155,3 +155,26 @@ func (w *world) disturb(random *rand.Rand) {
 		w.pass(time.Duration(random.IntN(1500)) * time.Millisecond)
 	}
 }
+
+// Every disk is put back, twice. What each lost history has written may live on in a state machine's files.
+func TestAGroupOnOldDisksDoesNotElectTheSameTermsAgain(t *testing.T) {
+	for name, putBack := range map[string]func(*world, id, image){
+		"all three vote":       (*world).restore,
+		"they are vouched for": func(w *world, host id, d image) { w.restore(host, d); w.at(host).Vouch() },
+		"disks are trusted":    func(w *world, host id, d image) { w.startOn(host, d); w.at(host).host.TrustsDisk = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := founded(t, 3)
+			old, term := []image{w.at(1).disk.clone(), w.at(2).disk.clone(), w.at(3).disk.clone()}, w.at(1).term
+			w.elect(2)
+			w.expect(w.at(2).term == term+1, "proven voters elect the very next term")
+			for range 2 {
+				clear(w.committed)
+				for i, d := range old {
+					putBack(w, id(i+1), d)
+				}
+				w.elect(2) // the world fails if a term has a second leader
+			}
+		})
+	}
+}

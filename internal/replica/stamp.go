@@ -15,9 +15,9 @@ import (
 // stores a stamp with them, which names their history and their last entry.
 //
 // A machine is given only committed entries, so files of the right history hold a prefix of
-// the group's log, wherever they come from. Only an operator can break that, by vouching for
-// old disks. So the log must also bear the stamp out before any read is answered: it must have
-// that term at that index, and the group must have committed that far when the files were opened.
+// the group's log, wherever they come from. Only a group that goes on from old disks can break
+// that, and it then elects terms that it never had (raft.Node.nextTerm). So the log must also bear the stamp out before
+// any read is answered: it must have that term at that index, and the group must have committed that far when the files were opened.
 //
 // The one exception is a forced recovery, which applies the whole log. If it is cut off, the files end with
 // an entry that may never be committed. Such a stamp is tentative, and fails the first check.
