@@ -201,6 +201,11 @@ func (m *model) mayChange(s *state, c *campaign, to config) bool {
 			sound |= only(h)
 		}
 	}
+	for h := range m.hosts {
+		if to.after == only(h) && to.after != e.after && s.peer(c, h).vouched && !m.vouchedSoleVoter {
+			return false
+		}
+	}
 	ready := to.after == e.after || (to.after&^e.after&^sound == 0 && sound.majorityOf(to.after))
 	return ready && (m.changesFreely || m.withinLimit(s, c, to, 0))
 }

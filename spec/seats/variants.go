@@ -23,6 +23,7 @@ type rule struct {
 	noRejoinAfterVouching bool // a vouched copy goes on sharing its proof with its original
 	rejoinsAtOnce         bool // that Rejoin does not wait until the group can spare the replica
 	flagsTheProven        bool // it also follows a vouching for a replica that has kept its mark
+	vouchedSoleVoter      bool // a change may leave a vouched replica as the only voter
 	movesBackWhenLed      bool // a vouching moves the proof back even under a leader
 
 	// Acceptance.
@@ -76,6 +77,7 @@ func (r *rule) variants() map[string]*bool {
 		"MOVES_BACK_WHEN_LED":      &r.movesBackWhenLed,
 		"NO_REJOIN_AFTER_VOUCHING": &r.noRejoinAfterVouching,
 		"REJOINS_AT_ONCE":          &r.rejoinsAtOnce,
+		"VOUCHED_SOLE_VOTER":       &r.vouchedSoleVoter,
 		"EARLY_ORIGINAL":           &r.earlyOriginal,
 		"NO_LIMIT":                 &r.noLimit,
 		"LIMIT_ON_COMMIT":          &r.limitOnCommit,
