@@ -178,3 +178,11 @@ func TestAGroupOnOldDisksDoesNotElectTheSameTermsAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestAVouchingIsNotUndoneByARejoinThatOnlyAVoterWhichHasJustGoneCouldCommit(t *testing.T) {
+	w := founded(t, 3)
+	w.only(1, 2)
+	w.restore(2, w.at(2).disk)
+	w.at(2).Vouch()
+	w.expect(w.serves(1, 2), "one vouching is enough")
+}
