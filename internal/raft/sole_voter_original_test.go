@@ -54,7 +54,7 @@ func TestAVouchedVoterBecomesTheOnlyOneOnlyOnceItHasRejoined(t *testing.T) {
 	w.restore(2, w.at(2).disk)
 	w.at(2).Vouch()
 	w.expect(w.serves(1, 2), "the vouching revives the group")
-	w.elect(1)
+	w.expect(w.leader() == 1, "host 1 still leads")
 	_, _ = w.change(1, Change{Demote: []id{3}})
 	for _, change := range []Change{{Demote: []id{1}}, {Remove: []id{1}}} {
 		_, err := w.change(1, change)
