@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package raft
 
 import (
@@ -23,4 +21,15 @@ func TestAFollowerThatIsPutBackWithItsMemoryCatchesUp(t *testing.T) {
 	w.propose(1, "next")
 	w.pass(30 * time.Second)
 	w.expect(w.at(2).log.synced >= saved, "host 2 has the write again, after a minute with its leader")
+}
+
+func TestAFollowerThatIsPutBackWithItsMemoryAndItsConnectionsCatchesUpAtTheNextWrite(t *testing.T) {
+	w := founded(t, 3)
+	boot, old := w.at(2).boot, w.at(2).disk.clone()
+	w.propose(1, "saved")
+	w.startOn(2, old)
+	w.at(2).boot = boot
+	next := w.propose(1, "next")
+	w.pass(3 * time.Second)
+	w.expect(w.at(2).log.synced == next, "host 2 has both writes")
 }
