@@ -203,3 +203,30 @@ func TestNoLevelIsProposedWhileAnotherChangeIsUncommitted(t *testing.T) {
 	_, _ = w.at(1).ChangeMembers(Change{Add: []id{4}})
 	w.expect(!w.at(1).ProposeLevel(levelTwo), "it waits")
 }
+
+// Host 3 runs on the disk beneath its volume, and is given no seat. The store that has the seat is the voter, and it has promised nothing.
+func TestALevelDoesNotRiseOnThePinOfAStoreThatHasNoSeat(t *testing.T) {
+	w := founded(t, 3)
+	w.refill(2) // so that no further seat is given
+	volume := w.at(3).disk.clone()
+	w.wipe(3)
+	w.beat(1)
+	w.at(1).ProposeLevel(levelTwo)
+	w.beat(1)
+	w.expect(w.at(3).Standing() == backend.Stale && w.at(1).seat(3).Began == volume.Ticket.Began, "the volume still has the seat")
+	w.expect(w.at(1).Levels().Active == backend.FirstLevel, "the level waits for the store that is the voter")
+}
+
+func TestALevelDoesNotRiseOnThePinOfACopyUntilThatIsProven(t *testing.T) {
+	w := founded(t, 3)
+	w.restore(3, w.at(3).disk)
+	w.hold = func(m *Message) bool { return m.From == 2 && m.Type == MsgHeartbeatReply && m.Token != 0 } // so the copy gets no Rejoin
+	w.at(1).ProposeLevel(levelTwo)
+	w.beat(1)
+	w.deliver(*w.at(2).reply(1, MsgHeartbeatReply))
+	w.expect(w.at(1).peer(2).pinned == levelTwo && w.at(1).peer(3).pinned == levelTwo, "both have pinned it")
+	w.expect(w.at(1).Levels().Active == backend.FirstLevel, "the level waits, since the original may still be the voter")
+	w.heal()
+	w.beat(1)
+	w.expect(w.at(1).Levels().Active == levelTwo, "it rises once the copy is proven")
+}
