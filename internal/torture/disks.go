@@ -21,7 +21,7 @@ func (r *round) wipe() {
 	if r.ctx.Err() != nil {
 		return // the store is evidence
 	}
-	r.rewound = true
+	r.old, r.rewound = r.victim, true
 	data := r.host(r.victim).Data
 	r.must(errors.Join(r.panel(r.victim).Flush(), os.RemoveAll(data)))
 	if r.coin() {

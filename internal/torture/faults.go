@@ -1,12 +1,16 @@
 package torture
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/torture/faulty"
 )
 
@@ -214,7 +218,7 @@ func (r *round) failingDisk(o faulty.Orders) {
 }
 
 // aftershock strikes again before the fleet has healed. It never leaves a group
-// for good without a quorum: it adds no old disk to another, and no reboot to
+// with too few sound disks for a quorum: it adds no old disk to another, and no reboot to
 // an old disk in a group that is short of a voter.
 func (r *round) aftershock() {
 	r.linger(0, pick(r.random, []time.Duration{tick, 10 * tick, electionTimeout}))
@@ -251,6 +255,27 @@ func (r *round) aftershock() {
 		r.tell("  aftershock: %s of hosts %v", name, some)
 		r.crash(power, some...)
 		r.start(some...)
+		if power && r.rewound {
+			r.vouchIfAsked()
+		}
 	}
 	r.reach("aftershock: "+name, 1)
+}
+
+// vouchIfAsked follows status after reboots that came while a lost disk may not have healed. Unproven voters
+// count only if every voter does, so the groups may then need a vouching. The old disk gets none.
+func (r *round) vouchIfAsked() {
+	r.insist(Heals, "a leader for every group, after reboots beside a lost disk", func(ctx context.Context) error {
+		status, err := r.cluster.Fleet().Status(ctx)
+		if err != nil || (status.DirectoryLeader != 0 && status.Groups.Leaderless == 0) {
+			return err
+		}
+		asked := slices.ContainsFunc(status.Problems, func(p string) bool { return strings.Contains(p, "afloat host vouch") })
+		report, err := r.cluster.Fleet().Report(ctx, r.old)
+		if asked && err == nil && slices.ContainsFunc(report.Adrift, func(g fleet.Replica) bool { return g.Standing == "stale" }) {
+			r.reach("operator: vouching beside a lost disk", 1)
+			each(without(r.members, r.old), func(id afloat.HostID) { _ = r.cluster.Fleet().Vouch(ctx, id) }) // status will ask again
+		}
+		return fmt.Errorf("status says %q", status.Problems)
+	})
 }

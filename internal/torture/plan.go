@@ -20,6 +20,8 @@ type round struct {
 	victim afloat.HostID
 	// flipped is the victim, if its bits were flipped.
 	flipped afloat.HostID
+	// old is the last host whose disk was wiped or restored.
+	old afloat.HostID
 	// rewound is set once a disk was wiped or restored, and short while a group may lack a further voter.
 	rewound, short bool
 }
