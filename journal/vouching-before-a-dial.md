@@ -1,0 +1,13 @@
+# After a blackout and a vouching, the only viable candidate never won (seed 9248238)
+
+**How it showed.** On ea7e7c7 with the trial fixes for pauses, a group of five had one host dead and one stale, and the other three were vouched for twice. Host 4 had the longest log, and never won.
+
+**The cause.** A vouching takes the record that the best candidate quotes. Host 4 had dialled host 1 while their link was cut, and the dial waited for its next try, until 0.87 s after the faults had ended. The election timeout was 0.3 s.
+So the simulated operator gave its second and last vouching before host 1 had heard host 4. From then on host 1 said that it was unproven, as status would have, and nobody asked again.
+
+**The fix.** None in the engine. A vouching cannot cover a record that it has not seen, since that may be for a copy which started later (the mutant `seat-vouching-covers-any-record`), and `Host.Vouch` says so.
+The simulator already put off the last vouching while a host was frozen or a message was late, and now does while votes wait for a dial. The documents now name a cut link among the reasons to vouch again.
+
+**The test.** On that tree the seed fails without the change. With it the same two vouchings are given, and host 4 wins 73 ms after the second.
+
+**The cost.** None.
