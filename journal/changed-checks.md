@@ -476,3 +476,4 @@ Each has a file of its own, which says why the test was wrong.
 | `TestARetiredHostThatReturnsDoesNoHarm` demands that the retired host's first start is refused. | Yes. It demanded that the host starts, and stops only later, and in that time [it served the old history](check-1-retired-hosts-return.md). | Stricter: the same fault and load, and the same error, before any port is open. `TestRetiredHostsThatServeStopWhenAPeerRefusesThem` and `TestHostsAreAddedReplacedAndRemovedInAMixedFleet` have a host that is told while it runs. |
 | The torture's operator vouches for the sound disks if an aftershock reboots hosts while a wiped one is still stale, and status asks for it. | Yes. It demanded that four unproven voters of five elect a leader. | The same faults and draws. Nobody is vouched for in any other case, and the lost disk never. |
 | The simulator's operator gives the last vouching two election timeouts after no vote has waited for a dial. | Yes: see [the trace](vouching-before-a-dial.md). | Still at most two vouchings, and the same 40 s. |
+| `TestALeaderThatStillReplaysAfterABlackoutIsReplacedSoonAfterTheOthersHaveFinished` and `TestLeadershipDoesNotGoRoundWhileAllReplayAfterABlackout` expect the term to which the first election [leaps](library-4-same-terms-again.md), and not term 2. | They were right until then. | Yes: the exact term, so still one election, and then one handover. |

@@ -253,6 +253,11 @@ func (g *strained) wantLeader(host int, term uint64) {
 	}
 }
 
+// termAfterBlackout is the one that a host stands for in the first election after a blackout in term 1.
+func (g *strained) termAfterBlackout(host int) uint64 {
+	return 1 + raft.TermLeap + g.hosts[host-1].shard.config.Boot%raft.TermLeap
+}
+
 func (g *strained) elections(cause raft.Cause) (n uint64) {
 	for _, h := range g.hosts {
 		n += h.shard.host.Elections[cause]
