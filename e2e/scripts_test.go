@@ -37,6 +37,10 @@ func runScript(t *testing.T, name string, args ...string) {
 
 func TestAFleetOfCellsIsOperatedUnderLoad(t *testing.T) { runScript(t, "driver/cells-under-load.sh") }
 
+func TestHostsThatARecoveryGaveUpAnswerNothingFromTheOldHistory(t *testing.T) {
+	runScript(t, "repair/given-up-hosts.sh")
+}
+
 func TestRolloutsAreSafeUnderLastingPartitions(t *testing.T) {
 	runScript(t, "driver/lasting-partitions.sh")
 }

@@ -12,7 +12,7 @@ It does so before it delivers its first message, by its cached copy or [by what 
 
 Reports name each replica's incarnation. Two of one group, or one that was given up, are status's first problem, and a leader of such a history is not taken for the group's.
 
-**The tests.** `fleet/given_up_hosts_test.go`. Without the fix host 5 reads 0 after write 1 was acknowledged; with it the read is refused. `scripts/fleet/given-up-hosts.sh` does the same with real processes.
+**The tests.** `fleet/given_up_hosts_test.go`. Without the fix host 5 reads 0 after write 1 was acknowledged; with it the read is refused. `scripts/repair/given-up-hosts.sh` does the same with real processes.
 
 **The cost.** The directory has a new op and a new field, of about 20 bytes for each recovery. A replica of the directory from before this change refuses the op, or does not apply it, so bring those hosts to this build before a recovery.
 A host that was given up and returns keeps status unhealthy until it is added, retired or emptied. Each message costs one more look into a map that is nearly always empty (not measured).

@@ -39,7 +39,7 @@ type Hello struct {
 	AppLevels map[string]uint16
 	// Refusal, in an answer, says why the connection is about to be closed.
 	Refusal string
-	// Removed, in a refusal, says that the dialler is banned. Cluster, From and ClusterID then name who says so.
+	// Removed, in a refusal, says that the dialler is banned. ClusterID then says from which cluster.
 	Removed bool
 	// ClusterID is the random id that the cluster was founded with, or 0 if the sender has none yet.
 	ClusterID uint64
