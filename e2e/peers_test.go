@@ -167,6 +167,8 @@ func TestHostsWithBadCertificatesAreRefusedAndGoodOnesNeedNoRestart(t *testing.T
 	dir, cluster := s.handMade(3)
 	file, folder := dir+"/cluster.json", dir+"/certs"
 	s.succeeds(newProgram, "certs", "--cluster", file, "--dir", folder)
+	foreign := dir + "/foreign" // made now, since no second authority is made once the file names the first
+	s.succeeds(newProgram, "certs", "--cluster", file, "--dir", foreign, "--host", 3)
 	cluster.Certs = folder
 	s.check(cluster.Save(file))
 	runtime := afloattest.RuntimeDir(t)
@@ -183,8 +185,6 @@ func TestHostsWithBadCertificatesAreRefusedAndGoodOnesNeedNoRestart(t *testing.T
 	s.eventually("the fleet is healthy", healthy)
 
 	// Host 3 comes back with a bad certificate, and is given a good one while it runs.
-	foreign := dir + "/foreign"
-	s.succeeds(newProgram, "certs", "--cluster", file, "--dir", foreign, "--host", 3)
 	for _, bad := range []struct {
 		reason string
 		spoil  func()

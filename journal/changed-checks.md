@@ -477,3 +477,7 @@ Each has a file of its own, which says why the test was wrong.
 | The torture's operator vouches for the sound disks if an aftershock reboots hosts while a wiped one is still stale, and status asks for it. | Yes. It demanded that four unproven voters of five elect a leader. | The same faults and draws. Nobody is vouched for in any other case, and the lost disk never. |
 | The simulator's operator gives the last vouching two election timeouts after no vote has waited for a dial. | Yes: see [the trace](vouching-before-a-dial.md). | Still at most two vouchings, and the same 40 s. |
 | `TestALeaderThatStillReplaysAfterABlackoutIsReplacedSoonAfterTheOthersHaveFinished` and `TestLeadershipDoesNotGoRoundWhileAllReplayAfterABlackout` expect the term to which the first election [leaps](library-4-same-terms-again.md), and not term 2. | They were right until then. | Yes: the exact term, so still one election, and then one handover. |
+
+## A second authority
+
+`TestHostsWithBadCertificatesAreRefusedAndGoodOnesNeedNoRestart` made its foreign authority by the very slip that [service-10](service-10-second-authority.md) now refuses. It makes it before the cluster file names a folder. Its faults and assertions are the same.
