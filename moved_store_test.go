@@ -1,9 +1,12 @@
 package afloat_test
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
@@ -38,4 +41,60 @@ func TestAnOriginalIsNotProvenOnceItsCopyHasBeenVouchedForAndHasServed(t *testin
 	check(t, c.Start(1, oldBuild))
 	c.WaitHealthy(1, c.IDs()...)
 	wantCount(t, c.Host(2).Group(1), 6)
+}
+
+// Each store is copied to a volume, and the original stays beneath. The mount then breaks, and the machines
+// reboot one at a time. At last the mount is mended, and all reboot together.
+func TestOriginalsBeneathTheirVolumesDoNotTakeTheGroupBack(t *testing.T) {
+	for name, reboot := range map[string]bool{"the copies find the marks": false, "a reboot follows each copy": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startGroup(t, 3, 3, oldBuild)
+			show := func(id afloat.HostID, folder, hidden string) {
+				check(t, errors.Join(os.Rename(c.Dir(id), c.Dir(id)+hidden), os.Rename(c.Dir(id)+folder, c.Dir(id))))
+			}
+			for _, id := range c.IDs() {
+				if c.Stop(id); reboot {
+					c.Reboot(id)
+				}
+				check(t, os.CopyFS(c.Dir(id)+".volume", os.DirFS(c.Dir(id))))
+				show(id, ".volume", ".beneath")
+				check(t, c.Start(id, oldBuild))
+				c.WaitHealthy(1, c.IDs()...)
+				write(t, c.Leader(1), 10)
+				c.WaitHealthy(1, c.IDs()...)
+			}
+			for _, id := range c.IDs() {
+				c.Kill(id)
+				c.Reboot(id)
+				show(id, ".beneath", ".volume")
+				check(t, c.Start(id, oldBuild))
+				switch id {
+				case 1:
+					c.WaitHealthy(1, c.IDs()...)
+				case 2:
+					waitForAcceptance(t, c, 2, 1)
+				case 3:
+					continue
+				}
+				write(t, c.Leader(1), 10)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			if _, err := c.Host(1).Group(1).Read(ctx, nil); err == nil {
+				t.Fatal("the group serves from beneath its volumes")
+			}
+			for _, id := range c.IDs() {
+				c.Kill(id)
+				c.Reboot(id)
+				show(id, ".volume", ".beneath")
+			}
+			for _, id := range c.IDs() {
+				check(t, c.Start(id, oldBuild))
+			}
+			wantCountOrNoAnswer(t, c.Host(1).Group(1), 50)
+			check(t, errors.Join(c.Host(2).Vouch(c.Context()), c.Host(3).Vouch(c.Context())))
+			c.WaitHealthy(1, c.IDs()...)
+			wantCount(t, c.Host(1).Group(1), 50)
+		})
+	}
 }

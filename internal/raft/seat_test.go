@@ -49,7 +49,7 @@ func TestAReplicaIsJudgedByItsSeatAndItsProof(t *testing.T) {
 		"no ticket":                     {backend.Ticket{}, backend.Stale},
 	} {
 		for claimed := range backend.Proven + 1 {
-			if got := n.judge(1, claimed, tc.ticket); got != min(claimed, tc.atMost) || n.judge(2, claimed, tc.ticket) != backend.Stale {
+			if got := n.judge(1, 1, claimed, tc.ticket); got != min(claimed, tc.atMost) || n.judge(2, 1, claimed, tc.ticket) != backend.Stale {
 				t.Errorf("a replica that calls itself %v, and shows %s, is %v", claimed, name, got)
 			}
 		}

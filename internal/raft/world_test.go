@@ -42,9 +42,11 @@ type image struct {
 	entries []backend.Entry // from index 1, with zero ones for those that came in a snapshot
 	// accepted is the store's flag.
 	accepted bool
+	// folder is 0 unless the test tells folders apart.
+	folder uint64
 }
 
-func (d *image) clone() image { return image{d.Replica, slices.Clone(d.entries), d.accepted} }
+func (d *image) clone() image { return image{d.Replica, slices.Clone(d.entries), d.accepted, d.folder} }
 
 func (d *image) apply(u *backend.Update) {
 	if u.Cut != 0 {
@@ -112,8 +114,12 @@ func (w *world) restart(host id) {
 	m := w.at(host)
 	w.boots++
 	m.writes = nil
+	boot := w.boots
+	if m.disk.folder != 0 {
+		boot = NewBoot(m.disk.folder, boot)
+	}
 	m.Node = New(&Host{ID: host, ElectionTimeout: time.Second, CacheBytes: 1 << 30, Limits: DefaultLimits(), Accepted: m.disk.accepted}, m.disk.Replica,
-		Options{Boot: w.boots, Supports: m.supports, Pinned: backend.FirstLevel})
+		Options{Boot: boot, Supports: m.supports, Pinned: backend.FirstLevel})
 }
 
 // startOn starts a replica on a disk that believes all it holds, as one whose mark is intact does.
@@ -218,6 +224,9 @@ func (w *world) step(m *member) (busy bool) {
 }
 
 func (m *member) syncOne() {
+	if m.writes[0].Supplanted {
+		m.disk.accepted, m.host.Accepted = false, false
+	}
 	m.disk.apply(&m.writes[0].Update)
 	m.Synced(m.writes[0].Receipt)
 	m.writes = m.writes[1:]

@@ -23,6 +23,8 @@ type Write struct {
 	// Pin, unless zero, is a floor that must be durable before Update is.
 	Pin    backend.Level
 	Update backend.Update
+	// Supplanted says that the store must lose its acceptance before Update is durable: see folder.go.
+	Supplanted bool
 	// Receipt goes to Synced once both are durable. Receipts must come back in order.
 	Receipt Receipt
 }
@@ -61,6 +63,7 @@ func (n *Node) TakeWrite(w *Write) bool {
 		w.Pin = n.savePin
 	}
 	if n.savedVersion != n.version {
+		w.Supplanted = n.host.Accepted && n.isSupplanted()
 		w.Update.State = &backend.State{
 			Group: n.group, Incarnation: n.incarnation, Kind: n.kind, Since: n.since,
 			Standing: n.saveStanding, Ticket: n.saveTicket, Term: n.term, Vote: n.vote,

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -30,13 +31,16 @@ func (s seat) isHeldBy(l *lineage) bool { return s.holder != nil && s.holder.lin
 
 // booted returns the process that a host's boot belongs to. Its replicas count up from the boot that it was given.
 func (w *world) booted(id backend.HostID, boot uint64) *process {
-	for _, p := range slices.Backward(w.host(id).processes) {
-		if boot-p.boot < 1<<32 {
-			return p
+	var nearest *process
+	for _, p := range w.host(id).processes {
+		if boot-p.boot < 1<<32 && (nearest == nil || p.boot > nearest.boot) {
+			nearest = p
 		}
 	}
-	w.fail("no process of host %d has had the boot %x", id, boot)
-	return nil
+	if nearest == nil {
+		w.fail("no process of host %d has had the boot %x", id, boot)
+	}
+	return nearest
 }
 
 // subject returns the host that a Rejoin or an Accept is about.
@@ -133,10 +137,15 @@ func (h *host) checkTicket(g *group, before, after *backend.Replica) {
 // mayCommit reports whether an entry is not committed, and still could be.
 func (g *group) mayCommit(e *entry) bool { return e.Index > g.commit() && e.Term >= g.head().Term }
 
-// keepsSeat reports whether the host's replica has the ticket for its seat in every log that could yet be committed.
+// keepsSeat reports whether the host's replica has the ticket for its seat, and has not been left for a copy, in every log that could yet be committed.
 func (g *group) keepsSeat(h *host) bool {
 	r := h.stored[g.id]
-	loses := func(e *entry) bool { return e.seat(h.id).Began != r.Ticket.Began }
+	loses := func(e *entry) bool {
+		s := e.seat(h.id)
+		left := r.Standing == backend.Unproven && s.holder != nil && s.holder.folder != h.folder &&
+			cmp.Or(cmp.Compare(s.Proof.Term, r.Ticket.Proof.Term), cmp.Compare(s.Proof.Index, r.Ticket.Proof.Index)) > 0
+		return s.Began != r.Ticket.Began || left
+	}
 	return r.Incarnation == g.incarnation && !loses(g.head()) &&
 		!slices.ContainsFunc(g.rejoins, func(e *entry) bool { return g.mayCommit(e) && subject(&e.Entry) == h.id && loses(e) })
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -110,6 +111,53 @@ func TestOnlyAMinorityIsRefilledBeneathItsVolumes(t *testing.T) {
 		w.calm()
 		w.finish()
 	})
+}
+
+// moveToVolume copies the host's files to a new folder, and returns the original.
+func (h *host) moveToVolume(how ending) *volume {
+	h.crash(how)
+	original := *h.own
+	original.record = newRecord()
+	maps.Copy(original.stored, h.stored)
+	original.disk, original.files = h.disk.Clone(), maps.Clone(h.files)
+	original.disk.SetFault(h.onDiskOp)
+	h.world.folders++
+	h.folder = h.world.folders
+	return &original
+}
+
+// Each store is copied to a volume, and the original stays beneath. The mount then breaks, and the hosts reboot one at a time.
+func TestOnlyAMinorityIsRefilledOnTheOriginalsBeneathItsVolumes(t *testing.T) {
+	for _, how := range []ending{killed, rebooted} {
+		script(t, func(w *world) {
+			m := newServingGroup(w)
+			for _, h := range w.hosts {
+				h.beneath = h.moveToVolume(how)
+				w.pass(4 * w.electionTimeout)
+				m.settle() // with no operator
+			}
+			for _, h := range w.hosts {
+				h.crash(rebooted)
+				h.volume, h.held, h.away = h.beneath, true, true
+				h.loss = loss{lost: true, replaced: true}
+				w.pass(4 * w.electionTimeout)
+			}
+			onVolumes := w.countHosts(func(h *host) bool {
+				s := m.g.head().seat(h.id)
+				return s.Accepted && s.holder.folder == h.own.folder
+			})
+			m.expect(onVolumes == 3, fmt.Sprint("three volumes keep their accepted seats, and not ", onVolumes))
+			m.expect(m.g.leader() == nil, "nothing is served from beneath the volumes")
+			for _, h := range w.hosts {
+				h.crash(rebooted)
+			}
+			for _, h := range w.hosts {
+				h.remount(rebooted)
+			}
+			w.calm()
+			w.finish()
+		})
+	}
 }
 
 // TestAFoundingOutlastsItsProposersDiskAtEveryStep empties the proposer's disk at each moment of a founding.

@@ -22,6 +22,8 @@ type volume struct {
 	files shelf
 	// lineage changes when the disk is emptied or replaced.
 	lineage *lineage
+	// folder is kept by a copy of the whole disk, and not by a copy of its files.
+	folder uint64
 	// garbled means that a mirror on this disk has stored the wrong thing.
 	garbled bool
 	// full means that the disk has little or no room. reserved means that a start
@@ -31,7 +33,7 @@ type volume struct {
 	loss
 }
 
-// lineage is one store and all its byte copies, which nothing can tell from it.
+// lineage is one store and all its byte copies, which only their folders can tell from it.
 type lineage struct {
 	host backend.HostID
 	// accepted means that the operator has called it the host's real store.
@@ -56,7 +58,8 @@ func (h *host) newVolume() *volume {
 }
 
 func (h *host) setDisk(v *volume, d *disk.Sim, files shelf, l *lineage) {
-	v.disk, v.files, v.lineage = d, files, l
+	h.world.folders++
+	v.disk, v.files, v.lineage, v.folder = d, files, l, h.world.folders
 	v.full, v.reserved, v.garbled = false, false, false
 	d.SetCapacity(diskBytes)
 	d.SetFault(h.onDiskOp)
@@ -239,6 +242,7 @@ type backup struct {
 	disk    *disk.Sim
 	files   shelf
 	lineage *lineage
+	folder  uint64
 	// alone means that the host was then the only voter of the first group.
 	alone              bool
 	garbled, stateLost bool
@@ -246,7 +250,7 @@ type backup struct {
 
 func (h *host) takeBackup() backup {
 	alone := slices.Equal(h.world.group(1).voterHosts(), []*host{h})
-	return backup{h.disk.Clone(), maps.Clone(h.files), h.lineage, alone, h.garbled, h.stateLost}
+	return backup{h.disk.Clone(), maps.Clone(h.files), h.lineage, h.folder, alone, h.garbled, h.stateLost}
 }
 
 // putBack replaces the host's disk with a byte copy.
@@ -256,6 +260,9 @@ func (h *host) putBack(b backup) {
 		restored.PowerLoss()
 	}
 	h.setDisk(h.volume, restored, maps.Clone(b.files), b.lineage)
+	if w := h.world; !w.stormy || w.now%2 == 0 { // in a storm, half are copies of the files
+		h.folder = b.folder
+	}
 	h.garbled = b.garbled
 	h.loss = loss{lost: true, replaced: true, stateLost: b.stateLost}
 }

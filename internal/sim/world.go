@@ -35,6 +35,8 @@ type world struct {
 	target *host
 	// delicate is the last host that was at a delicate moment.
 	delicate *host
+	// folders counts those that stores have been put in.
+	folders uint64
 
 	releases []*release // oldest first
 	hosts    []*host    // host n is at n-1

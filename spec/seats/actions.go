@@ -25,7 +25,7 @@ const (
 	doLower   // store i as it is now starts again, stale: restored under its mark, imported, or (x = 1) taken up and still accepted
 	doReboot  // store i loses its mark
 	doCrash   // store i restarts with its mark
-	doCopy    // store i is copied byte for byte; with x = 1 the host moves to the copy, and leaves the original with its mark
+	doCopy    // store i is copied byte for byte; with x = 1 the host moves to the copy, and leaves the original with its mark; see also toVolume
 	doWake    // the copy i starts without a mark, or the original i with its own
 	doRelease // the group is whole, so the original i may start again
 	doRetire  // every other started copy of store i is destroyed
@@ -90,7 +90,7 @@ func (m *model) leaderMay(s *state, c *campaign, a action) bool {
 		return m.mayRejoin(s, c, a.x)
 	case a.kind == doConfirm:
 		p, r := s.peer(c, a.x), m.record(s, c.log, a.x)
-		return p.accepted && !r.accepted && m.keepsSeat(&p, r)
+		return p.accepted && !r.accepted && m.keepsSeat(s, &p, r)
 	}
 	e := &s.entries[c.last]
 	return (a.kind == doLeave) == (e.before != e.after) && m.mayChange(s, c, s.target(c, a))
@@ -102,7 +102,7 @@ func (m *model) mayBefall(s *state, t *store, a action) bool {
 	case a.kind == doEmpty:
 		return used.empties < most.empties && room
 	case a.kind == doWake:
-		return t.asleep && m.mayFork(s, t) && (!t.barred || m.earlyOriginal)
+		return t.asleep && m.mayFork(s, t) && (!t.barred || m.earlyOriginal) && (!t.beneath || m.moveIsCommitted(s, t))
 	case a.kind == doRelease: // nothing can keep a sole voter from electing itself
 		return t.barred && s.isWhole() && !s.entries[t.last].majority(only(t.host))
 	case !t.runs():
@@ -116,7 +116,7 @@ func (m *model) mayBefall(s *state, t *store, a action) bool {
 	case doCrash:
 		return used.crashes < most.crashes
 	case doCopy:
-		return used.copies < most.copies && room
+		return used.copies < most.copies && room && (m.folders || a.x != toVolume)
 	case doRetire: // a fork ends when one copy has rejoined since, and the others never run again
 		return s.forkedAt[t.id] != 0 && t.proof >= s.forkedAt[t.id] && !s.anyCopy(t, func(o *store) bool { return o.proof > t.proof })
 	case doCompact:
@@ -204,6 +204,7 @@ func (m *model) answer(s *state, t *store, c *campaign, a action) {
 	case !s.has(t.last, a.x):
 		t.last = a.x
 	}
+	m.noteSupplanted(s, t)
 	if a.kind >= doLearn {
 		m.learn(s, t, a.x, c.term)
 	}
@@ -233,13 +234,13 @@ func (m *model) act(s *state, c *campaign, a action) {
 		m.add(s, c, entry{})
 	case doRejoin:
 		p, r := s.peer(c, a.x), m.record(s, c.log, a.x)
-		e := entry{kind: rejoin, host: a.x, boot: p.boot, id: p.id, seat: r.seat, accepted: r.accepted}
-		if !m.keepsSeat(&p, r) {
+		e := entry{kind: rejoin, host: a.x, boot: p.boot, id: p.id, folder: p.folder, beneath: p.beneath, seat: r.seat, accepted: r.accepted}
+		if !m.keepsSeat(s, &p, r) {
 			e.seat, e.accepted = s.nEntries+1, m.acceptAtOnce && p.accepted
 		}
 		m.add(s, c, e)
 	case doConfirm:
-		m.add(s, c, entry{kind: accept, host: a.x})
+		m.add(s, c, entry{kind: accept, host: a.x, beneath: s.peer(c, a.x).beneath})
 	default:
 		if a.kind != doLeave {
 			s.used.changes++
@@ -253,10 +254,10 @@ func (m *model) befall(s *state, t *store, a action) {
 	switch a.kind {
 	case doEmpty:
 		s.used.empties++
-		s.addStale(store{host: a.x, ticket: ticket{seat: noSeat}})
+		s.addStale(store{host: a.x, folder: m.newFolder(s), ticket: ticket{seat: noSeat}})
 	case doLower:
 		s.used.lowered++
-		n := store{host: t.host, term: t.term, log: t.log, ticket: ticket{seat: noSeat}, accepted: t.accepted && a.x == 1}
+		n := store{host: t.host, folder: m.newFolder(s), term: t.term, log: t.log, ticket: ticket{seat: noSeat}, accepted: t.accepted && a.x == 1}
 		if m.staleKeepsSeat {
 			n.ticket = t.ticket
 		}
@@ -268,13 +269,20 @@ func (m *model) befall(s *state, t *store, a action) {
 		s.used.crashes++
 		s.restart(a.i, proven)
 	case doCopy:
-		s.used.copies++
+		if s.used.copies++; a.x == toVolume {
+			m.moveToVolume(s, a.i)
+			return
+		}
 		s.stores[s.nStores] = *t
 		left := &s.stores[s.nStores]
 		left.asleep, left.marked, left.barred = true, a.x == 1, a.x == 1
-		if s.nStores++; left.marked { // the two are alike, so i may as well be the copy
+		if left.marked { // the two are alike, so i may as well be the copy
+			t.folder = m.newFolder(s)
 			s.restart(a.i, unproven)
+		} else {
+			left.folder = m.newFolder(s)
 		}
+		s.nStores++
 	case doWake:
 		t.asleep, s.forkedAt[t.id] = false, s.nEntries+1
 		if t.marked {
@@ -296,14 +304,14 @@ func (m *model) befall(s *state, t *store, a action) {
 		s.used.snapshots++
 		m.compact(s, a.i)
 	case doDelete:
-		*t = store{host: t.host, id: t.id, accepted: t.accepted, ticket: ticket{seat: noSeat}}
+		*t = store{host: t.host, id: t.id, folder: t.folder, beneath: t.beneath, accepted: t.accepted, ticket: ticket{seat: noSeat}}
 		s.restart(a.i, stale)
 	case doVouch:
 		s.used.vouches++
 		m.vouch(s, a.i, a.x)
 	case doAccept:
 		s.used.accepts++
-		t.accepted = true
+		t.accepted, t.acceptedAfresh, t.beneath = true, m.folders, false
 	}
 }
 

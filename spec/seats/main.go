@@ -42,7 +42,7 @@ func run(words []string) (outcome, error) {
 	var walks, bits int
 	switches := m.variants()
 	switches["durable"], switches["heal"], switches["recover"], switches["exact"] = &m.durable, &m.heal, &m.recover, &m.exact
-	switches["strict"], switches["stop"] = &m.strict, &m.stop
+	switches["strict"], switches["stop"], switches["folders"] = &m.strict, &m.stop, &m.folders
 	err := parse(words, switches, map[string]any{
 		"hosts": &m.hosts, "voters": &m.voters, "learners": &m.learners, "entries": &m.entries, "campaigns": &m.campaigns, "late": &m.held,
 		"empties": &m.most.empties, "lowered": &m.most.lowered, "reboots": &m.most.reboots, "crashes": &m.most.crashes,

@@ -11,6 +11,8 @@ func TestTheRulesHoldAndTheirVariantsFail(t *testing.T) {
 		"voters=3 entries=2 campaigns=2 empties=1 reads=1 heal durable bits=20":           "holds",
 		"voters=3 entries=2 campaigns=2 empties=1 recover exact bits=20":                  "holds",
 		"voters=3 entries=2 campaigns=2 empties=1 recover exact bits=20 RECOVER_UNJUDGED": noRecovery.String(),
+		"voters=3 entries=3 campaigns=1 copies=1 bits=20 folders":                         "holds",
+		"voters=3 entries=3 campaigns=1 copies=1 bits=20 folders LEFT_KEEPS_SEAT":         acceptedBeneath.String(),
 		"walks=3000 voters=3 durable":                                                     "holds",
 		"voters=3 entries=0 campaigns=3 copies=1 vouches=1 bits=20 EARLY_ORIGINAL":        twoLeaders.String(),
 		"voters=3 entries=2 campaigns=2 copies=1 vouches=1 bits=22 VOUCHING_IS_A_FLAG":    lostWrite.String(),

@@ -58,6 +58,9 @@ func (m *model) commit(s *state, c *campaign, e uint8) {
 		}
 	}
 	for ; e != 0; e = s.entries[e].parent {
+		if x := &s.entries[e]; x.beneath && (x.accepted || x.kind == accept) && s.broken == holds {
+			s.broken = acceptedBeneath
+		}
 		if t := &s.entries[e].committedIn; *t == 0 || *t > c.term {
 			*t = c.term
 		}
@@ -88,11 +91,14 @@ func (m *model) hear(s *state, r reply) {
 	p := &c.peers[r.host]
 	if p.boot == r.boot {
 		later := s.newer(r.proof, p.proof) || (r.proof == p.proof && r.vouched)
+		said := r.ticket
 		if r.standing < p.standing || (r.standing == p.standing && c.won && !later) {
 			r.standing, r.ticket, r.vouched = p.standing, p.ticket, p.vouched
 		}
 		r.match, r.last, r.round = max(r.match, p.match), max(r.last, p.last), max(r.round, p.round)
-		r.voted, r.accepted = r.voted || p.voted, r.accepted || p.accepted
+		r.voted, r.beneath = r.voted || p.voted, r.beneath && p.beneath
+		// A store may lose its acceptance on the way to a ticket.
+		r.accepted = (r.accepted && said == r.ticket) || (p.accepted && (p.ticket == r.ticket || m.acceptanceSticks))
 	}
 	r.voted = r.voted && !c.won
 	*p = r.peer
@@ -119,7 +125,7 @@ func (s *state) restart(i, atMost uint8) {
 	s.resign(i)
 	s.boots++
 	t := &s.stores[i]
-	t.boot, t.standing = s.boots, min(t.standing, atMost)
+	t.boot, t.standing, t.acceptedAfresh = s.boots, min(t.standing, atMost), false
 }
 
 // add has a leader append an entry.

@@ -5,7 +5,7 @@ import "slices"
 // record is what a log says of a host.
 type record struct {
 	ticket
-	boot, id             uint8
+	boot, id, folder     uint8
 	accepted, inSnapshot bool
 }
 
@@ -21,7 +21,7 @@ func (m *model) record(s *state, l log, host uint8) (r record) {
 		case at == 0:
 			return record{boot: 1, id: host, accepted: true}
 		case e.kind == rejoin && e.host == host:
-			return record{ticket{e.seat, at}, e.boot, e.id, r.accepted || e.accepted, r.inSnapshot}
+			return record{ticket{e.seat, at}, e.boot, e.id, e.folder, r.accepted || e.accepted, r.inSnapshot}
 		case e.kind == accept && e.host == host:
 			r.accepted = true
 		case m.promotionAccepts && e.votes(host) && !s.entries[e.parent].votes(host):
@@ -41,7 +41,7 @@ func (m *model) judge(s *state, l log, host uint8, p *peer) uint8 {
 		if p.id != r.id || (m.mustReach && !s.has(p.last, r.proof)) {
 			return stale
 		}
-	case p.seat != r.seat:
+	case p.seat != r.seat, m.wasLeft(s, r, p):
 		return stale
 	case p.proof != r.proof && !(p.vouched && m.vouchingIsAFlag) && !m.noProof:
 		if m.proofOrStale && p.boot != r.boot {
@@ -116,11 +116,11 @@ func (m *model) withinLimit(s *state, c *campaign, in config, without set) bool 
 	return m.noLimit || in.majority(accepted&^without)
 }
 
-func (m *model) keepsSeat(p *peer, r record) bool {
+func (m *model) keepsSeat(s *state, p *peer, r record) bool {
 	if m.byStore {
 		return p.id == r.id
 	}
-	return p.seat == r.seat
+	return p.seat == r.seat && !m.wasLeft(s, r, p)
 }
 
 // awaitsTicket reports whether a record was made for a boot that has yet to take it as its ticket.
@@ -155,12 +155,12 @@ func (m *model) mayRejoin(s *state, c *campaign, host uint8) bool {
 		return false
 	case s.awaitsTicket(r, p.boot, p.ticket):
 		return false
-	case m.standing(s, c, host, &p) == proven: // a vouched copy shares its proof with its original, until it gets another
-		return p.vouched && (m.rejoinsAtOnce || m.servesWithout(s, c, host))
-	case m.keepsSeat(&p, r) || (m.acceptAtOnce && p.accepted):
+	case m.standing(s, c, host, &p) == proven: // a vouched or moved copy shares its proof with its original, until it gets another
+		return (p.vouched || p.folder != r.folder) && (m.rejoinsAtOnce || m.servesWithout(s, c, host))
+	case m.keepsSeat(s, &p, r) || (m.acceptAtOnce && p.accepted):
 		return true
 	}
-	return m.withinLimit(s, c, in, only(host))
+	return m.withinLimit(s, c, in, only(host)) && !m.mayNotKnowItIsSupplanted(s, c, r, &p)
 }
 
 // mayCampaign goes by the durable standing. A replica that its own log makes stale does not count itself, but

@@ -43,6 +43,7 @@ func (m *model) actions(s *state, list []action) []action {
 			offer(action{kind: k, i: i})
 		}
 		offer(action{kind: doLower, i: i, x: 1})
+		offer(action{kind: doCopy, i: i, x: toVolume})
 		if s.used.vouches < m.most.vouches { // otherwise an original that runs on, beside its copy, does the same
 			offer(action{kind: doCopy, i: i, x: 1})
 		}
@@ -143,14 +144,14 @@ func (m *model) describe(s *state, h uint8, b []byte) []byte {
 		if e := &s.entries[i]; i == 0 || e.kind == change {
 			b = append(b, i, bit(e.members.has(h))+bit(e.before.has(h))<<1+bit(e.after.has(h))<<2)
 		} else if e.kind != write && e.host == h {
-			b = append(b, i, id(e.id))
+			b = append(b, i, id(e.id), e.folder, bit(e.beneath))
 		}
 	}
 	b = append(b, 255)
 	for i := range s.nCampaigns {
 		c := &s.campaigns[i]
 		p := c.peers[h]
-		if p.id = id(p.id); p.match <= c.commit || s.entries[p.match].term != c.term {
+		if p.id = id(p.id); (p.match <= c.commit || s.entries[p.match].term != c.term) && !m.folders {
 			p.match = 0
 		}
 		b = append(append(b, bit(c.host == h)), bytesOf(&p)...)

@@ -35,6 +35,7 @@ type model struct {
 	rule
 	bounds
 	durable bool // every committed entry is on an accepted store
+	folders bool // see folder.go; no original beneath a volume is given an accepted seat, unless an operator accepts it
 	heal    bool // see mend
 	recover bool // see checkGuard
 	strict  bool // the same
@@ -83,6 +84,9 @@ type store struct {
 	vouched         bool // since it last took a ticket
 	asleep, gone    bool // a backup that has not been started; destroyed
 	marked          bool // an original that the host has left, with its mark
+	folder          uint8
+	beneath         bool // an original that a volume has hidden, and that no operator has accepted since
+	acceptedAfresh  bool // since it started
 	barred          bool // the group has not been whole since then
 }
 
@@ -98,6 +102,8 @@ const (
 type entry struct {
 	term, parent, kind   uint8
 	host, boot, seat, id uint8 // of a Rejoin
+	folder               uint8 // likewise
+	beneath              bool  // a Rejoin or an Accept is for such a store
 	accepted             bool
 	config                     // of the log that ends here
 	changed              uint8 // the entry that brought that configuration
@@ -109,7 +115,9 @@ type peer struct {
 	boot, id, standing, last, match uint8
 	round                           uint8 // the last read that it has confirmed
 	ticket
+	folder                   uint8
 	voted, accepted, vouched bool
+	beneath                  bool // only the check looks at this
 }
 
 // campaign is a candidacy, and the leadership that it may become.
@@ -152,6 +160,7 @@ const (
 	lostWrite
 	staleRead
 	notDurable
+	acceptedBeneath
 	stuck
 	needsVouch
 	needlessRecovery
@@ -161,7 +170,8 @@ const (
 func (v verdict) String() string {
 	return [...]string{
 		"holds", "two leaders in a term", "a committed entry is lost", "a read misses a committed entry",
-		"a committed entry is on no accepted store", "stuck with every volume back", "needs vouching though no mark was lost",
+		"a committed entry is on no accepted store", "an original beneath a volume has an accepted seat",
+		"stuck with every volume back", "needs vouching though no mark was lost",
 		"Recover replaces a group that can elect a leader", "Recover refuses though nobody can be elected",
 	}[v]
 }
@@ -218,7 +228,7 @@ func (s *state) lastCommitted() uint8 {
 func (t *store) runs() bool { return !t.asleep && !t.gone }
 
 func (t *store) says() peer {
-	return peer{boot: t.boot, id: t.id, standing: t.standing, ticket: t.ticket, accepted: t.accepted, vouched: t.vouched}
+	return peer{boot: t.boot, id: t.id, standing: t.standing, ticket: t.ticket, accepted: t.accepted, vouched: t.vouched, folder: t.folder, beneath: t.beneath}
 }
 
 // peer returns what a candidate or leader knows of a host, which may be itself.

@@ -100,6 +100,9 @@ func (s *state) tell(a action, leaders []string) string {
 	case doWake:
 		return who + map[bool]string{false: " starts, without a mark", true: " starts with its mark"}[s.stores[a.i].marked]
 	case doCopy:
+		if a.x == toVolume {
+			return who + " moves to a volume, and leaves " + s.name(s.nStores-1) + " beneath it"
+		}
 		if a.x == 1 {
 			return who + " moves to another machine, and leaves behind " + s.name(s.nStores-1) + " with its mark"
 		}

@@ -31,6 +31,12 @@ type rule struct {
 	limitOnCommit bool // the limit looks only at committed entries
 	acceptAtOnce  bool // an accepted store's seat is accepted before the store has taken it up
 
+	// Folders.
+	leftKeepsSeat      bool // an original that was left passes for a reboot
+	leftStaysAccepted  bool // it gets a new seat, and that is accepted at once
+	seatsBeforeItKnows bool // it gets that seat before it has seen the record of its copy
+	acceptanceSticks   bool // a leader remembers that a boot was accepted, whatever it says later
+
 	// Reads and snapshots.
 	unjudgedReads        bool // a read's quorum takes each voter at its word
 	firstRecords         bool // every snapshot has the founders' records
@@ -79,6 +85,10 @@ func (r *rule) variants() map[string]*bool {
 		"REJOINS_AT_ONCE":          &r.rejoinsAtOnce,
 		"VOUCHED_SOLE_VOTER":       &r.vouchedSoleVoter,
 		"EARLY_ORIGINAL":           &r.earlyOriginal,
+		"LEFT_KEEPS_SEAT":          &r.leftKeepsSeat,
+		"LEFT_STAYS_ACCEPTED":      &r.leftStaysAccepted,
+		"SEATS_BEFORE_IT_KNOWS":    &r.seatsBeforeItKnows,
+		"ACCEPTANCE_STICKS":        &r.acceptanceSticks,
 		"NO_LIMIT":                 &r.noLimit,
 		"LIMIT_ON_COMMIT":          &r.limitOnCommit,
 		"ACCEPT_AT_ONCE":           &r.acceptAtOnce,

@@ -82,7 +82,11 @@ func (w *walk) replaceDisks() {
 			w.at[h] = w.s.nStores - 1
 		}
 		if w.chance(w.copies) {
-			w.do(action{kind: doCopy, i: w.at[w.pick(w.hosts)], x: w.pick(3) / 2})
+			a := action{kind: doCopy, i: w.at[w.pick(w.hosts)], x: w.pick(3) / 2}
+			if w.folders && w.chance(60) {
+				a.x = toVolume
+			}
+			w.do(a)
 		}
 		if w.chance(w.accepts) {
 			w.do(action{kind: doAccept, i: w.at[w.pick(w.hosts)]})

@@ -1,0 +1,120 @@
+package raft
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+const beneath, volume = 1, 2
+
+// moveTo restarts a host, with its mark, on a copy of its store in another folder. It returns the original.
+func (w *world) moveTo(host id, folder uint64) image {
+	original := w.at(host).disk.clone()
+	w.at(host).disk.folder = folder
+	w.restart(host)
+	return original
+}
+
+// movedToVolumes returns three hosts whose stores were copied to volumes in turn, and the originals.
+func movedToVolumes(t *testing.T) (*world, map[id]image) {
+	w, originals := founded(t, 3), map[id]image{}
+	for _, folder := range []uint64{beneath, volume} {
+		for host := id(1); host <= 3; host++ {
+			originals[host] = w.moveTo(host, folder)
+			w.wantCounting(3, "after a move")
+			w.expect(w.at(host).seat(host).Boot == w.at(host).boot && w.at(host).ticket.Began == firstPosition, "the move is on record")
+		}
+	}
+	return w, originals
+}
+
+func TestABootKeepsItsFolderWhileItsReplicasCountUp(t *testing.T) {
+	for _, folder := range []uint64{0, 1, math.MaxUint64} {
+		for _, random := range []uint64{0, math.MaxUint64 - 1<<34, math.MaxUint64} {
+			boot := NewBoot(folder, random)
+			if boot == 0 || (folderOf(boot) == 0) != (folder == 0) || folder != 0 && folderOf(boot+1<<32) != folderOf(NewBoot(folder, 0)) {
+				t.Errorf("folder %x and %x give the boot %x", folder, random, boot)
+			}
+		}
+	}
+}
+
+func TestAMovedStoreServesAGroupThatCannotSpareIt(t *testing.T) {
+	w, _ := movedToVolumes(t)
+	w.only(1, 2)
+	w.pass(2 * time.Second)
+	w.moveTo(2, volume+1)
+	w.expect(w.counting(1, 2) == 2, "two of three serve")
+	w.wantCounting(3, "with the third back")
+	w.expect(w.at(2).seat(2).Boot == w.at(2).boot, "the move is on record once the group can spare the host")
+}
+
+func TestOriginalsThatReturnInTurnAreNoBetterThanEmptyFolders(t *testing.T) {
+	w, originals := movedToVolumes(t)
+	w.restore(1, originals[1])
+	w.wantCounting(3, "with one original")
+	w.expect(!w.at(1).disk.accepted && !w.at(1).accepted(1), "neither the original nor its seat is accepted")
+	w.restore(2, originals[2])
+	w.wantCounting(2, "with two originals")
+	w.expect(len(w.at(2).AwaitsAcceptance()) == 1, "the second waits for the first to be accepted")
+	w.restore(3, originals[3])
+	w.wantCounting(0, "with three originals")
+	w.at(2).Vouch()
+	w.at(3).Vouch()
+	w.wantCounting(0, "after a vouching for stores that were left")
+}
+
+func TestAnOriginalSeesThatItWasLeftBeforeItIsGivenASeat(t *testing.T) {
+	w, originals := movedToVolumes(t)
+	lead := w.leader()
+	host := lead%3 + 1
+	w.restore(host, originals[host])
+	w.hold = func(m *Message) bool { return m.To == host && len(m.Entries) > 0 }
+	w.pass(time.Second / 2)
+	w.expect(w.at(lead).peer(host).mode == streaming && w.at(lead).accepted(host), "the volume keeps its seat while the original lacks its record")
+	w.wantCounting(3, "once it has that")
+	w.expect(!w.at(lead).accepted(host), "the new seat is not accepted")
+}
+
+func TestAStoreThatWasReplacedByAnAcceptedOneLosesItsAcceptance(t *testing.T) {
+	for _, accepted := range []bool{false, true} {
+		w, _ := movedToVolumes(t)
+		first := w.at(2).disk.clone()
+		w.startOn(2, image{Replica: w.empty, folder: volume + 1})
+		w.wantCounting(3, "with a second store")
+		if accepted {
+			w.accept(2)
+			w.wantCounting(3, "once that is accepted")
+		}
+		w.startOn(2, first)
+		w.wantCounting(3, "with the first store back")
+		w.expect(w.at(2).accepted(2) == !accepted, "a host has one accepted store, the last that the operator named")
+	}
+}
+
+func TestARejoinThatACrashHasCutShortDoesNotMakeAStoreStale(t *testing.T) {
+	w, _ := movedToVolumes(t)
+	host := w.leader()%3 + 1
+	before := w.at(host).disk.clone()
+	for range 3 {
+		w.restore(host, before)
+		w.wantCounting(3, "after a reboot")
+		w.expect(w.at(host).ticket.Began == firstPosition && w.at(host).disk.accepted, "it keeps its seat and its acceptance")
+	}
+}
+
+func TestAnOriginalThatHasKeptItsMarkOutlivesADrillOnItsCopy(t *testing.T) {
+	w, _ := movedToVolumes(t)
+	originals := map[id]image{}
+	for host := id(1); host <= 3; host++ {
+		originals[host] = w.moveTo(host, volume+1)
+		w.pass(5 * time.Second)
+		w.startOn(host, originals[host])
+		w.expect(w.at(host%3+1).judge(host, w.at(host).boot, backend.Proven, w.at(host).ticket) == backend.Unproven, "the original is only unproven")
+		w.wantCounting(3, "with the original back")
+		w.expect(w.at(host).ticket.Began == firstPosition && w.at(host).disk.accepted, "it keeps its seat and its acceptance")
+	}
+}
