@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/afloat-raft/afloat"
 )
@@ -99,10 +100,26 @@ func (s *survey) wayBack() WayBack {
 	return way
 }
 
+// keepsOnlyForExport reports whether a host has stale replicas, and keeps a backend that may have more of them, but that no rollback can bring back.
+func (r *Report) keepsOnlyForExport() bool {
+	kept := r.Storage.Kept
+	return len(kept) > 0 && kept[len(kept)-1].Stale && r.Replicas.Stale > 0
+}
+
+// newerCopies warns against a recovery from stale replicas whose hosts keep newer ones. It returns one problem, or none.
+func (s *survey) newerCopies() []string {
+	hosts := slices.DeleteFunc(sortedKeys(s.reports), func(id afloat.HostID) bool { return !s.reports[id].keepsOnlyForExport() })
+	if len(hosts) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("stale, with a kept backend that may be newer: %s; before you recover their groups, "+
+		"stop those hosts, and restore each from what `afloat store export --kept` writes", listed("host", hosts))}
+}
+
 // takenUpStale returns the hosts that have stale replicas, and keep the former authority that could bring those back.
 func (s *survey) takenUpStale() (hosts []afloat.HostID, backend string) {
 	for _, id := range sortedKeys(s.reports) {
-		if r := s.reports[id]; len(r.Storage.Kept) > 0 && r.Replicas.Stale > 0 {
+		if r := s.reports[id]; len(r.Storage.Kept) > 0 && r.Replicas.Stale > 0 && !r.keepsOnlyForExport() {
 			hosts, backend = append(hosts, id), r.Storage.Kept[len(r.Storage.Kept)-1].Backend
 		}
 	}

@@ -1,12 +1,15 @@
-//go:build known_failures
-
 package store
 
 import (
+	"bytes"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -116,4 +119,152 @@ func TestAMirrorThatIsNewerThanItsAuthorityMakesTheReplicasStale(t *testing.T) {
 			}
 		})
 	}
+}
+
+func (r *rig) wantNewerMirrorKept(acknowledged backend.Entry) {
+	r.t.Helper()
+	r.wantStanding(backend.Stale)
+	r.idle()
+	hasIt := func(content string) bool { return strings.Contains(content, string(acknowledged.Data)) }
+	if kept := r.Status().Kept; len(kept) != 1 || !kept[0].Stale || !slices.ContainsFunc(slices.Collect(maps.Values(files(r.t, r.disk, kept[0].Dir))), hasIt) {
+		r.t.Fatalf("the newer copy is not kept: %+v", kept)
+	}
+}
+
+func onEitherVolume(t *testing.T, test func(r *rig, acknowledged backend.Entry)) {
+	for _, volume := range []string{"/data", "/second"} {
+		t.Run(volume[1:], func(t *testing.T) { test(withOneVolumeRestored(t, volume)) })
+	}
+}
+
+// rebootCleanly loses only the mark. A power loss may cost the mirror its writes too.
+func (r *rig) rebootCleanly() { r.must(ForgetMark(r.options)) }
+
+func TestAStartLooksAtTheMirrorBeforeItsReplicasCount(t *testing.T) {
+	onEitherVolume(t, func(r *rig, acknowledged backend.Entry) {
+		r.rebootCleanly()
+		r.open()
+		r.wantNewerMirrorKept(acknowledged)
+		r.stopCleanly()
+		var backup bytes.Buffer
+		if r.must(ExportKept(r.options, &backup)); !bytes.Contains(backup.Bytes(), acknowledged.Data) {
+			t.Error("the export lacks the last write")
+		}
+
+		r.open()
+		r.catchUp(1)
+		r.workUntil("a mirror again", func() bool { return r.Status().MirrorAttached })
+		r.wantKept(false)
+		r.reboot()
+		r.open()
+		r.wantStanding(backend.Unproven)
+	})
+}
+
+func TestACrashWhileANewerMirrorIsKeptDoesNotChangeTheVerdict(t *testing.T) {
+	onEitherVolume(t, func(r *rig, acknowledged backend.Entry) {
+		r.rebootCleanly()
+		restored := r.copyOf()
+		for steps := int64(0); ; steps++ {
+			var left atomic.Int64
+			left.Store(steps)
+			r.disk, r.runtime = restored.Clone(), disk.NewSim(0)
+			r.options.FS, r.options.RuntimeFS = r.disk, r.runtime
+			r.disk.SetFault(func(op disk.Op) error {
+				if op.Kind.Changes() && left.Add(-1) < 0 || left.Load() < 0 {
+					return disk.ErrCrashed
+				}
+				return nil
+			})
+			s, err := Open(r.options)
+			if err == nil {
+				r.Store = s
+			}
+			r.crash(false)
+			r.rebootCleanly()
+			r.open()
+			r.wantNewerMirrorKept(acknowledged)
+			if r.crash(false); err == nil {
+				return
+			}
+		}
+	})
+}
+
+func TestARollbackDoesNotReplaceAMirrorThatIsNewerThanItsAuthority(t *testing.T) {
+	onEitherVolume(t, func(r *rig, acknowledged backend.Entry) {
+		r.rebootCleanly()
+		r.must(Rollback(r.options, r.storedMirror()))
+		r.open()
+		r.wantNewerMirrorKept(acknowledged)
+	})
+}
+
+// storedMirror returns the backend that a stopped store's record names as the mirror.
+func (r *rig) storedMirror() string {
+	report, err := Inspect(r.options)
+	r.must(err)
+	return report.Mirror
+}
+
+// By the time that the mirror can be read, the authority has passed its sync number.
+func TestANewerMirrorThatAStartCouldNotReadStopsTheStoreOnceItCan(t *testing.T) {
+	onEitherVolume(t, func(r *rig, acknowledged backend.Entry) {
+		r.rebootCleanly()
+		folder := "/" + r.storedMirror() + "-"
+		r.disk.SetFault(func(op disk.Op) error {
+			if strings.Contains(op.Path, folder) {
+				return syscall.EACCES
+			}
+			return nil
+		})
+		r.open()
+		for g := range backend.GroupID(40) {
+			r.write(r.create(g+2, 1, 10))
+		}
+		r.disk.SetFault(nil)
+		r.drain()
+		r.wantErr(r.Err(), errNewerMirror)
+		r.crash(false)
+		r.rebootCleanly()
+		r.open()
+		r.wantNewerMirrorKept(acknowledged)
+	})
+}
+
+func TestAStartAfterARebootWaitsOnlyAWhileForAMirrorThatHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := started(t)
+		r.migrate("twin")
+		r.migrate("flat")
+		r.reboot()
+		release := make(chan struct{})
+		r.options.Now, r.options.Drivers[1].Open = nil, func(backend.Options) (backend.Backend, error) {
+			<-release
+			return nil, syscall.EIO
+		}
+		r.open()
+		close(release)
+		r.wantStanding(backend.Unproven)
+	})
+}
+
+// The former authority is twenty batches ahead, and no mark has told the authority of that.
+func TestAFormerAuthorityThatBecomesTheMirrorDoesNotPassForANewerDisk(t *testing.T) {
+	r := newRig(t, 1)
+	r.open()
+	r.write(r.create(1, 5, 10))
+	r.migrate("twin")
+	r.detach()
+	for range 20 {
+		r.write(r.extend(1, 1, 10))
+	}
+	r.reboot()
+	r.must(Rollback(r.oldRelease(), "flat"))
+	r.open()
+	r.catchUp(1)
+	r.workUntil("a mirror again", func() bool { return r.Status().MirrorAttached })
+	r.reboot()
+	r.open()
+	r.wantStanding(backend.Unproven)
 }

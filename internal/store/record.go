@@ -275,7 +275,7 @@ func (s *Store) stage(change func(*record) error) (*record, error) {
 		return nil, err
 	}
 	next.generation++
-	next.sequence = sequence
+	next.sequence = max(next.sequence, sequence)
 	if s.options.Release != "" {
 		next.release = s.options.Release
 	}

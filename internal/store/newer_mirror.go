@@ -1,0 +1,114 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// The authority and the mirror may be on two volumes, and one of those may be put back alone: the authority's, or that of STORE,
+// to a time when the roles were the other way round. After a reboot no mark shows that. But the mirror is given a batch
+// at most one ahead of the authority, so one that is further ahead proves that the authority has lost acknowledged writes.
+
+const (
+	// lookPatience is how long a start waits to see the mirror's sync number. A mirror that hangs must not stop the host.
+	lookPatience = 20 * time.Second
+	// unreachable is more batches than a store can save between finding a newer mirror and stopping.
+	unreachable = 1 << 32
+)
+
+var errNewerMirror = errors.New("the mirror is newer than the authority, which must have been restored")
+
+// unseenMirror is one whose sync number a start could not read, with the number that the authority had then.
+type unseenMirror struct{ instance, authority uint64 }
+
+// judgeWithMirror is judge for a store whose authority is open, before it serves. Unless the mark vouches for the authority, it looks at the mirror too.
+func (s *Store) judgeWithMirror(found *mark) (verdict, error) {
+	r, sequence := s.current(), s.authority.Sequence()
+	v := judge(found, r, sequence)
+	if _, linked := s.options.driver(r.mirror.backend); v == reached || !linked {
+		return v, nil
+	}
+	mirrored, err := s.lookAt(r.mirror)
+	switch {
+	case err != nil && r.mirror.created:
+		s.log.Warn("could not see whether the mirror is newer than the authority; will look again when it is opened", "err", err)
+		s.mirror.unseen = unseenMirror{r.mirror.instance, sequence}
+	case mirrored > sequence+1, mirrored > sequence && v == behind: // then even its last batch may have been acknowledged
+		err = s.keepNewerMirror(r.mirror, mirrored)
+		s.sequence, s.mirror.expected = s.current().sequence, nil
+		return behind, err
+	}
+	return v, nil
+}
+
+// lookAt returns a mirror's sync number, and changes nothing.
+func (s *Store) lookAt(p place) (uint64, error) {
+	type sight struct {
+		sequence uint64
+		err      error
+	}
+	seen := make(chan sight, 1)
+	p.created = true // a STORE that was put back may not know that it was
+	look := func() {
+		i, _, err := s.openInstance(p, readOnly)
+		if err != nil { // only an error that lasts hides it
+			i, _, err = s.openInstance(p, readOnly)
+		}
+		if err != nil {
+			seen <- sight{err: err}
+			return
+		}
+		sequence := i.Sequence()
+		_ = i.Close() // nothing was written
+		seen <- sight{sequence: sequence}
+	}
+	var timeout <-chan time.Time
+	if s.realTime {
+		timeout = time.After(lookPatience)
+		go look()
+	} else {
+		look()
+	}
+	select {
+	case result := <-seen:
+		return result.sequence, result.err
+	case <-timeout:
+		return 0, fmt.Errorf("it has not opened in %v", lookPatience)
+	}
+}
+
+// keepNewerMirror keeps a mirror that may hold the last copy of acknowledged writes. It may lack some too, so no undo can make its
+// replicas count. The same write gives STORE a sync number that the authority lacks, so any start from here on finds the disk behind.
+func (s *Store) keepNewerMirror(p place, sequence uint64) error {
+	s.log.Error(errNewerMirror.Error()+"; it is kept, and the replicas are stale", "mirror", p.dir(s.options.Dir))
+	return s.amend(func(r *record) error {
+		if r.mirror.instance == p.instance {
+			r.dropMirror()
+		}
+		r.dropping = slices.DeleteFunc(r.dropping, func(other place) bool { return other.instance == p.instance })
+		p.created = true
+		r.kept = append(r.kept, kept{place: p, limit: backend.Stale, sequence: sequence})
+		r.sequence = sequence + unreachable
+		return nil
+	})
+}
+
+// checkNotNewer stops the store if the mirror that has just been opened is newer than the authority, or than that was at a start which could not see it.
+func (m *mirror) checkNotNewer() error {
+	s := m.s
+	s.mu.Lock()
+	authority := s.sequence
+	s.mu.Unlock()
+	if m.unseen.instance == m.place.instance {
+		authority = m.unseen.authority
+	}
+	if m.Sequence() <= authority+1 {
+		m.unseen = unseenMirror{}
+		return nil
+	}
+	return s.stop(errors.Join(errNewerMirror, s.keepNewerMirror(m.place, m.Sequence())))
+}

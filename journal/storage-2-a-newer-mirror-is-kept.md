@@ -1,0 +1,22 @@
+# storage-2: a host that saw that its authority was old deleted the newer mirror, and served
+
+**How it showed.** Three hosts were on Pebble on a second volume. The machines went down, and those volumes came back from a snapshot. Each host logged that its flat mirror was newer, deleted it, and served: 120 read 20.
+If the volume of `STORE` was put back instead, to a time when Pebble was the mirror, the real authority was deleted.
+
+**The cause.** The mirror was opened in the background, after the host had begun to vote, and one that was too new counted as a failed write.
+
+**The fix** (`internal/store/newer_mirror.go`). Unless the mark vouches for the authority, a start and an offline rollback first read the mirror's sync number, changing nothing. If it is more than one ahead,
+one write of `STORE` makes the mirror a kept backend and raises the record's sync number. From then on the disk is behind by the ordinary rule, wherever the start crashes: the replicas are stale, and the store is not accepted.
+The kept backend goes once they have caught up. If too many hosts are stale, status names `store export --kept`. A rollback does not bring those replicas back, since a mirror is not synced and may lack the last writes.
+
+A mirror that cannot be read, or hangs for 20 s, must not stop the host, which then starts unproven. When that mirror does open, it is compared with the authority's number at that start, and if it is newer it is kept and the store stops.
+A former authority that is let go while it is ahead is now made afresh, or it would pass for a newer disk.
+
+**The test.** The two first tests of `newer_mirror_test.go` and `scripts/storage/restored-second-volume.sh` failed without the fix: the mirror was gone, and the count was 20. With it nothing is served, and the advice of status brings 120 back.
+The other tests there cover a crash at each step, the rollback, and a mirror that is unreadable or hangs.
+
+**The cost.** No format changes. A start without a mark opens its mirror once more, and waits up to 20 s for one that hangs; the time was not measured.
+Such a host has no way back until it has caught up. It stays stale if the right volume is mounted afterwards.
+
+**What is left.** A host cannot see a mirror that its release lacks, that is detached and catching up (its batches carry no sync number), or that the restored `STORE` does not name. The last is left untouched.
+It is then an old disk like any other, which is safe for a minority.
