@@ -481,3 +481,9 @@ Each has a file of its own, which says why the test was wrong.
 ## A second authority
 
 `TestHostsWithBadCertificatesAreRefusedAndGoodOnesNeedNoRestart` made its foreign authority by the very slip that [service-10](service-10-second-authority.md) now refuses. It makes it before the cluster file names a folder. Its faults and assertions are the same.
+## Pipelines
+
+| the change | was the old check wrong? | as strict? |
+|---|---|---|
+| `TestAFullDiskRefusesAWriteForGoodAndSendsAReadElsewhere` demands that a `DEL` pipelined behind `DISKFULL` in its slot is held back (service-9). | Yes. It demanded that it ran, against the promise "none after a failure". | It still demands that a `DEL` sent after the refusal runs on that connection, and frees room; and now that one for another slot runs. Not yet checked by someone else. |
+| `TestATransactionFailsWholeAndRunsNothing` reads its key on a second connection (service-9). | Yes. It demanded that a `GET` ran behind refused commands of its slot, in one pipeline. | The same commands and the same value, and the pipelined `GET` must now be held back. Not yet checked by someone else. |

@@ -78,12 +78,19 @@ func TestAFullDiskRefusesAWriteForGoodAndSendsAReadElsewhere(t *testing.T) {
 	s.next().fail(afloat.ErrDiskFull)
 	c.expect("-MOVED ")
 
-	c = s.terminal(1).send("SET b 1", "DEL b")
-	set := s.next()
+	c = s.terminal(1).send("SET b 1", "DEL b", "DEL a")
+	set, other := s.next(), s.next()
 	set.fail(afloat.ErrDiskFull)
-	del := s.next() // the delete is what makes room, so it runs behind the refusal
+	other.answer(":1\r\n")
+	c.expect("-DISKFULL ", "-ERR an earlier", ":1")
+
+	// The delete is what makes room, so it runs once its caller knows of the refusal.
+	c = s.terminal(1).send("SET b 1")
+	s.next().fail(afloat.ErrDiskFull)
+	c.expect("-DISKFULL ").send("DEL b")
+	del := s.next()
 	del.answer(":1\r\n")
-	if c.expect("-DISKFULL ", ":1"); set.Frees || !del.Frees {
+	if c.expect(":1"); set.Frees || !del.Frees {
 		t.Errorf("the write frees room: %v; the delete does: %v", set.Frees, del.Frees)
 	}
 }

@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package kv
 
 import (
@@ -39,4 +37,53 @@ func TestAThousandPipelinedIncrementsCountOnceEachWithDefaultOptions(t *testing.
 	if count, _ := c.Get(t.Context(), keyOne).Int(); count > 1000 {
 		t.Fatalf("1000 increments were asked for, and the counter reads %d; the pipeline ended with: %v", count, err)
 	}
+}
+
+// go-redis sends a pipeline again if it cannot write it in time, so none of one may run before all of it has come.
+func TestNothingRunsOfAPipelineThatGoRedisCouldNotSendWhole(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	// Each piece ends in the middle of a command.
+	c := s.terminal(1).named("go-redis").sendSlowly([]string{"INCR b\r\nINCR a\r\nIN", "CR b\r\nIN", "CR b\r\nIN"})
+	_ = c.Close()
+	eventually(t, "the connection has ended", func() bool { return s.servers[1].stats().Connections == 0 })
+	s.terminal(1).send("GET b", "GET a").expect("$-1", "$-1")
+}
+
+func TestGoRedisIsAnsweredBeforeItTimesOutThoughAGroupIsNot(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, ServerOptions{})
+	c := s.terminal(1).named("go-redis").send("INCR a", "INCR b", "INCR b")
+	s.next().answer(":1\r\n")
+	slow := s.next()
+	c.expect(":1", "-UNKNOWN", "-ERR an earlier")
+	slow.answer(":1\r\n")
+	if c.send("PING").expect("+PONG"); len(s.asked) > 0 {
+		t.Fatalf("%q was started", s.next().Command)
+	}
+}
+
+func TestACommandIsNotStartedWhenNodeRedisIsAboutToGiveUpOnIt(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, ServerOptions{})
+	c := s.terminal(1).named("node-redis").send("INCR b", "INCR b", "INCR b", "TAG 1 PING").expect("*4", ":1", ":0", ":0", "+PONG")
+	first := s.next()
+	time.Sleep(startWithin) // the passing of this time is what is tested
+	s.automatic.Store(true)
+	first.answer(":1\r\n")
+	c.expect(":1", "-ERR not run", "-ERR not run")
+}
+
+// Its full-duplex mode, which is not the default, never waits for all of its replies.
+func TestAStreamOfCommandsFromGoRedisIsNoOnePipeline(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, ServerOptions{})
+	c := s.terminal(1).named("go-redis").send("INCR b", "INCR b")
+	for began := time.Now(); time.Since(began) < answerWithin; c.expect(":1") {
+		c.send("INCR b")
+		s.next().answer(":1\r\n")
+	}
+	s.next().answer(":1\r\n")
+	s.next().answer(":1\r\n")
+	c.expect(":1", ":1")
 }

@@ -259,8 +259,9 @@ func TestATransactionFailsWholeAndRunsNothing(t *testing.T) {
 	if _, err := pipe.Exec(t.Context()); err == nil {
 		t.Error("the transaction succeeded")
 	}
-	s.terminal(1).send("MULTI", "INCR b", "EXEC", "MULTI", "INCR b", "DISCARD", "EXEC", "GET b").
-		expect("+OK", "-ERR", "-EXECABORT", "+OK", "-ERR", "+OK", "-ERR", "$-1")
+	s.terminal(1).send("MULTI", "INCR b", "EXEC", "MULTI", "INCR b", "DISCARD", "EXEC", "GET b", "GET a").
+		expect("+OK", "-ERR", "-EXECABORT", "+OK", "-ERR", "+OK", "-ERR", "-ERR an earlier", "$-1")
+	s.terminal(1).send("GET b").expect("$-1")
 }
 
 // refusingOnce is a replica that refuses the first write that it is given.

@@ -52,12 +52,12 @@ func (r *request) redirect() []byte {
 	case leader == s.self:
 	case s.redirectsAll():
 		if to := s.otherHost(r.topology, r.slot, 0); to != 0 {
-			return r.movedTo(r.topology, to)
+			return r.movedTo(r.topology.Hosts[to])
 		}
-	case r.library == goRedis:
+	case r.client == goRedis:
 		// It reads the slots every minute by itself, and a redirect would cost it one of only four attempts.
 	case settled && r.alone && !r.anywhere && r.topology.Hosts[leader] != "":
-		return r.movedTo(r.topology, leader)
+		return r.movedTo(r.topology.Hosts[leader])
 	}
 	return nil
 }
@@ -91,17 +91,7 @@ func (s *Server) otherHost(t *Topology, slot, choice int) afloat.HostID {
 	return others[choice%len(others)]
 }
 
-// movedElsewhere refuses a command of a pipeline. It never invites a retry on this host.
-func (r *request) movedElsewhere(choice int) []byte {
-	s := r.conn.server
-	t := s.options.Topology()
-	if to := s.otherHost(t, r.slot, choice); to != 0 {
-		return r.movedTo(t, to)
-	}
-	return replyNowhereToGo
-}
-
-func (r *request) movedTo(t *Topology, host afloat.HostID) []byte {
+func (r *request) movedTo(address string) []byte {
 	r.conn.server.redirected.Add(1)
-	return errorReply(fmt.Sprintf("MOVED %d %s", r.slot, t.Hosts[host]))
+	return errorReply(fmt.Sprintf("MOVED %d %s", r.slot, address))
 }

@@ -1,11 +1,11 @@
-//go:build known_failures
-
 package kv
 
 import (
 	"context"
 	"fmt"
+	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -82,4 +82,88 @@ func TestTheTailOfAPipelineOnASlowLinkDoesNotOvertakeItsRefusedHead(t *testing.T
 	if got := strings.TrimSpace(c.Get(t.Context(), keyOne).Val()); got != last {
 		t.Errorf("the pipeline ended with error %v. The last SET that was acknowledged wrote version %s, and the key holds version %s", err, last, got)
 	}
+}
+
+// sendSlowly writes some pieces 5 ms apart, and reads nothing meanwhile.
+func (c *terminal) sendSlowly(pieces []string) *terminal {
+	c.t.Helper()
+	for _, piece := range pieces {
+		if _, err := io.WriteString(c, piece); err != nil {
+			c.t.Fatal(err)
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+	return c
+}
+
+// Over TLS, redis-py's pipeline comes in pieces of whole commands, however slow the link.
+func TestASlotStaysClosedToTheEndOfASlowPipelineHoweverItIsCutUp(t *testing.T) {
+	const pieces = 400
+	pings := strings.Repeat("PING\r\n", 200)
+	for name, c := range map[string]struct {
+		library, piece string
+		replies        int
+	}{
+		"full packets of whole commands":               {"redis-py", pings, 200},
+		"full packets of whole commands, from ioredis": {"ioredis", pings, 200},
+		"one command at a time":                        {"redis-py", "SET b 2\r\n", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, ServerOptions{})
+			client := s.terminal(1).named(c.library).send("SET b 1", "SET b 1")
+			s.next().fail(afloat.ErrUnavailable)
+			s.automatic.Store(true)
+			client.sendSlowly(slices.Repeat([]string{c.piece}, pieces)).send("SET b 3")
+			moved := s.expectMovedAway(client, 1, 2)
+			client.expect(slices.Repeat([]string{""}, pieces*c.replies)...).expect(moved)
+			s.terminal(1).send("GET b").expect("$-1")
+		})
+	}
+}
+
+func TestASlotOpensAgainForAClientThatAlwaysFillsItsPackets(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	c := s.terminal(1).send("SET b 1 EX 1", "SET b 2").expect("-ERR syntax", "-ERR an earlier")
+	eventually(t, "the slot opened, though nothing was sent for it", func() (open bool) {
+		c.send("SET a " + strings.Repeat("x", 2000)).expect("+OK")
+		s.servers[1].eachConn(func(c *conn) {
+			c.pipeline.mu.Lock()
+			defer c.pipeline.mu.Unlock()
+			open = !c.pipeline.order.anyClosed()
+		})
+		return open
+	})
+	c.send("SET b 3").expect("+OK")
+}
+
+func TestAHostThatBecomesTheLeaderRedirectsTheRestOfAPipelineAllTheSame(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	s.servers[2].catchingUp.Store(true)
+	c := s.terminal(2).send("SET b "+strings.Repeat("x", 2000), "SET b 2").expect(s.movedTo(1), s.movedTo(1))
+	s.leader.Store(2)
+	c.send("SET b 3").expect(s.movedTo(1))
+}
+
+// If the connection ended before that, the client would send all of it again, with the commands that were applied.
+func TestShutdownReadsAPipelineToItsEnd(t *testing.T) {
+	const pieces, each = 100, 100
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	piece, stopped := strings.Repeat("INCR b\r\n", each), make(chan error)
+	c := s.terminal(1).sendSlowly([]string{piece}).expect(slices.Repeat([]string{":"}, each)...)
+	go func() { stopped <- s.servers[1].Shutdown(t.Context()) }()
+	c.sendSlowly(slices.Repeat([]string{piece}, pieces)).expect(slices.Repeat([]string{":"}, pieces*each)...).expectEnd()
+	if err := receive(t, stopped); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALargeCommandOnASlowLinkIsNoStall(t *testing.T) {
+	s := newStage(t, ServerOptions{StallTimeout: time.Second})
+	s.automatic.Store(true)
+	c := s.terminal(1).send("*3", "$3", "SET", "$1", "b", "$300000")
+	c.sendSlowly(slices.Repeat([]string{strings.Repeat("x", 1000)}, 300)).send("").expect("+OK")
 }

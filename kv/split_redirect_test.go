@@ -1,10 +1,9 @@
-//go:build known_failures
-
 package kv
 
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -75,4 +74,16 @@ func TestALargeCommandThatIsNotReadIsRedirectedWithTheRestOfItsSlot(t *testing.T
 	if strings.HasPrefix(first, "-MOVED ") && !strings.HasPrefix(second, "-ERR ") && first != second {
 		t.Fatalf("two SETs of one key got %q and %q", first, second)
 	}
+}
+
+func TestASlotsRedirectsNameOneHostThoughItsLeaderChanges(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.servers[2].catchingUp.Store(true)
+	var reads []string
+	for i := range 2 * maxClosedSlots {
+		reads = append(reads, fmt.Sprint("GET ", i))
+	}
+	c := s.terminal(2).send(append(reads, "SET b 1")...).expect(slices.Repeat([]string{"-MOVED"}, len(reads))...).expect(s.movedTo(1))
+	s.leader.Store(3)
+	c.send("SET b 2").expect(s.movedTo(1))
 }

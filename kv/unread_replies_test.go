@@ -1,10 +1,11 @@
-//go:build known_failures
-
 package kv
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -76,4 +77,67 @@ func TestAPipelineThatIsWrittenWholeBeforeItIsReadRunsOnce(t *testing.T) {
 	if count, _ := c.Get(ctx, "{t}count").Int(); count != acknowledged {
 		t.Errorf("%d of %d increments were acknowledged, and the counter reads %d", acknowledged, len(adds), count)
 	}
+}
+
+// serveWithFixedBuffers starts a further server for the stage, whose sockets hold little.
+func (s *stage) serveWithFixedBuffers(options ServerOptions) (*Server, string) {
+	l := listen(s.t, "127.0.0.1:0")
+	options.Topology, options.RedirectTime = func() *Topology { return &s.topology }, time.Nanosecond
+	server := newServer(1, func(afloat.GroupID) replica { return answersLater{stageReplica{s, 1}} }, options)
+	serve(s.t, server, fixedBuffers{l})
+	return server, l.Addr().String()
+}
+
+func TestAPipelineBeyondTheMemoryIsReadToItsEndAndItsTailRefused(t *testing.T) {
+	const budget, steps = 1 << 20, 3000
+	for _, library := range []string{"redis-py", "go-redis"} {
+		s := newStage(t, ServerOptions{})
+		s.automatic.Store(true)
+		server, addr := s.serveWithFixedBuffers(ServerOptions{MaxBufferedBytes: budget})
+		c := dialTerminal(t, addr).named(library)
+		c.send(slices.Repeat([]string{"INCR b", "ECHO " + strings.Repeat("x", 8000)}, steps)...)
+		if held := server.stats().BufferedBytes; held > budget/2 {
+			t.Errorf("%s holds %d bytes", library, held)
+		}
+		acknowledged := 0
+		for step := range steps {
+			if line, _ := c.in.ReadString('\n'); line == fmt.Sprint(":", step+1, "\r\n") && acknowledged == step {
+				acknowledged++
+			} else if !strings.HasPrefix(line, "-ERR ") {
+				t.Fatalf("%s: after %d sums, addition %d got %q", library, acknowledged, step, line)
+			}
+			if line, _ := c.in.ReadString('\n'); strings.HasPrefix(line, "$") {
+				c.expect("xxx")
+			}
+		}
+		s.terminal(1).send("INCR b").expect(fmt.Sprint(":", acknowledged+1, "\r"))
+		_ = c.Close()
+	}
+}
+
+func TestReadsWhoseRepliesExceedTheMemoryKeepToTheClientsPace(t *testing.T) {
+	const budget, reads = 8 << 20, 200
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	s.machine.table.set([]byte(keyOne), bytes.Repeat([]byte("x"), 100_000))
+	server, addr := s.serveWithFixedBuffers(ServerOptions{MaxBufferedBytes: budget})
+	c := dialTerminal(t, addr).send(slices.Repeat([]string{"GET b"}, reads)...)
+	eventually(t, "the connection was full", func() bool { return server.stats().BufferedBytes > budget/4 })
+	for range reads {
+		if c.expect("$100000", "xxx"); server.stats().BufferedBytes > budget/2 {
+			t.Fatalf("it holds %d bytes", server.stats().BufferedBytes)
+		}
+	}
+}
+
+// redis-py reads one host's replies to their end before it turns to the next host's.
+func TestAClientThatHasWrittenIsNotDroppedForBeingBusyElsewhere(t *testing.T) {
+	const stall, reads = 500 * time.Millisecond, 20
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	s.machine.table.set([]byte(keyOne), bytes.Repeat([]byte("x"), MaxValueBytes))
+	_, addr := s.serveWithFixedBuffers(ServerOptions{StallTimeout: stall})
+	c := dialTerminal(t, addr).send(append([]string{"INCR a"}, slices.Repeat([]string{"GET b"}, reads)...)...)
+	time.Sleep(3 * stall) // the passing of this time is what is tested
+	c.expect(":1").expect(slices.Repeat([]string{"$1048576", "xxx"}, reads)...)
 }

@@ -1,0 +1,16 @@
+# The tail of a slow pipeline overtook its refused head
+
+**How it showed.** Over 2 Mbit/s, go-redis set a key to 1, 2, ... 500 in one pipeline whose first command was refused. All were acknowledged, and the key held about 260.
+
+**The cause.** A closed slot opened after a second of waiting for input, and the waits between packets counted. It also opened at once if its host became the leader.
+
+**The fix.** `kv/input.go`. Only the client's own pauses count. A wait in the middle of a command does not, and one behind a full packet hardly does. Packets are measured beneath TLS,
+since redis-py's records hold whole commands. A client that always fills its packets, or keeps using the closed slot, has its last reply withheld: if it falls silent for a second, its pipeline has ended.
+A new leader opens a redirected slot only behind a pause.
+
+That cannot be done to ioredis and node-redis, whose other callers never fall silent. For them a wait behind a full packet counts a thirtieth, or a busy connection's slot would never open.
+No rule can tell an endless slow pipeline from callers that have seen the failure and gone on; [the document](../docs/kv.md#pipelines-and-tags) lists what is left.
+
+**The test.** `kv/slow_pipeline_test.go` fails without the fix, and passes with it.
+
+**The cost.** After a failure, a slot can stay closed on that connection for two or three seconds in place of one, and one reply can come a second late. On a shared connection that always fills its packets it can be 30 s. Speed: not measured.

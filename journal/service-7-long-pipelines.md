@@ -1,0 +1,18 @@
+# A long pipeline outlasted go-redis's timeout, and counted twice
+
+**How it showed.** On healthy hosts, 9,000 pipelined `INCR`s of one key read 15,428.
+
+**The cause.** A slot's commands commit one after another. go-redis allows 5 s to write a pipeline and 5 s to read its replies, and then sends all of it again.
+
+**The fix.** `kv/intime.go`. On a connection that calls itself go-redis, nothing starts until the pipeline has arrived whole, so one that could not be written in time has no effect. What has not started after 3 s,
+less the time that it took to arrive, is refused; what is under way after 4 s gets `UNKNOWN`. A pipeline beyond the connection's memory is refused whole, since its refusals alone might take too long to read.
+node-redis times out too, though it sends nothing again, and gets the refusal after 3 s.
+
+Two cases remain. The end of a pipeline is judged by a silence behind a whole command, four times the longest wait so far. A packet that happens to end with a command, before any wait was seen or just before
+a much longer one, is taken for the end: the head then runs early, which matters only if the rest takes over 5 s to write. And a link may be too slow for the values that a pipeline reads. `INCR a; GET b` is too much
+for 1 Mbit/s if `b` holds 1 MiB, and nothing tells the server so before the `INCR` has run and the value is in the kernel's hands.
+
+**The test.** `kv/long_pipeline_test.go` fails without the fix, and passes with it. On real processes, see [service-3](service-3-unread-replies.md): of 12,000 additions some 4,000 ran, each once, and the rest were refused.
+
+**The cost.** A go-redis pipeline that needs over 3 s, 1.5 s to arrive, or 64 MiB, gets errors, even if its timeouts are longer. `DisableIdentity` lifts that.
+One of over 16 KiB starts 20 ms or more later. Throughput: not measured.

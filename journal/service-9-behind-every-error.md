@@ -1,0 +1,13 @@
+# Commands ran behind some errors
+
+**How it showed.** `MSET {t}new ...; DEL {t}old` before the commit left the value under neither key. So did a `SET` that met `DISKFULL`, or had an option that is not supported.
+
+**The cause.** Only an error that a client might retry, or an unknown outcome, closed the slot.
+
+**The fix.** Every error does, those of the parser and of the state machine included. An unknown command is taken to begin with its key; one with keys in several slots closes all.
+Behind an error that is not retried nothing is redirected either, whichever failure became known first, since the client would run it elsewhere.
+
+**The test.** `kv/behind_refusal_test.go` fails without the fix, and passes with it. Two tests demanded the bug: see [changed checks](changed-checks.md#pipelines).
+
+**The cost.** Redis goes on behind an error, and `kv` does not. After a mistake in a pipeline, its slot is refused on that connection for a second or two. With ioredis and node-redis that hits every caller,
+and while disks are full it hits `GET` and `DEL` of the slots that are being written. A mistake that comes alone from another client costs nothing.

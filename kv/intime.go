@@ -1,0 +1,121 @@
+package kv
+
+import (
+	"math"
+	"time"
+)
+
+// By default, go-redis allows 5 s for sending a pipeline and 5 s for all of its replies. If either runs out, it
+// sends the whole pipeline again. So its pipeline starts only once it has arrived whole, and what
+// has not started in time is refused. node-redis gives up on a command after 5 s, and sends nothing
+// again, so only the second rule holds for it. redis-py and ioredis wait for ever.
+
+const (
+	// startWithin is the time in which a command must be started, and answerWithin that in which it must be answered.
+	startWithin, answerWithin = 3 * time.Second, 4 * time.Second
+	// flushPause is allowed between two parts of a pipeline that is too large to be written at once.
+	flushPause = 20 * time.Millisecond
+
+	never = time.Duration(math.MaxInt64)
+)
+
+var (
+	// replyLate is short, since a slow link may have to carry one for each command.
+	replyLate       = errorReply("ERR not run: the pipeline is too long")
+	replyUnanswered = errorReply("UNKNOWN the command may or may not be applied: its group did not answer before the client would time out")
+)
+
+// batch is what a client with a timeout has sent in one go. For go-redis that is a pipeline.
+type batch struct {
+	began           time.Time
+	bytes, commands int
+	longestWait     time.Duration // for any of its parts
+	gathering       bool          // more of it may be on its way, so none of it is started
+	due             time.Time     // none of it is started after this
+}
+
+// extendBatch notes n bytes of input, which took so long to come.
+func (p *pipeline) extendBatch(n int, waited time.Duration) {
+	if p.client != goRedis && p.client != nodeRedis {
+		return
+	}
+	if !p.batch.gathering && (!p.input.midCommand || p.client == nodeRedis) {
+		now := time.Now()
+		p.batch = &batch{began: now, due: now.Add(startWithin)}
+		if p.told == p.added {
+			waited = 0 // the client had nothing to send
+		}
+	}
+	p.batch.bytes += n
+	p.batch.longestWait = max(p.batch.longestWait, waited)
+}
+
+// joinBatch gives a read or a write its deadline, if it has one.
+func (p *pipeline) joinBatch(r *request) {
+	b := p.batch
+	if b.began.IsZero() {
+		return
+	}
+	r.batch = b
+	if p.client != goRedis {
+		return
+	}
+	b.commands++
+	if b.gathering = true; p.overflowing {
+		// There may be more refusals than it can read in time, and then it sends everything again. So none of it runs.
+		b.due = b.began
+	}
+}
+
+// endingSilence is how long nothing must follow a whole command, for the batch to count as whole.
+func (p *pipeline) endingSilence() time.Duration {
+	b := p.batch
+	switch {
+	case b.commands == 1 || !p.input.bulk:
+		return 0
+	case b.bytes >= smallBytes:
+		return min(4*b.longestWait+flushPause, stallTime/2)
+	}
+	return min(4*b.longestWait, stallTime/2)
+}
+
+// reviewBatch ends the gathering of a batch that is whole. It returns how soon it must be called again.
+func (p *pipeline) reviewBatch() time.Duration {
+	b, in := p.batch, &p.input
+	if !b.gathering || in.since.IsZero() || in.midCommand {
+		return never
+	}
+	if left := p.endingSilence() - time.Since(in.since); left > 0 {
+		return left
+	}
+	b.gathering = false
+	// The refusals may take as long to go back as the commands took to come.
+	if due := b.began.Add(startWithin - in.since.Sub(b.began)); b.commands > 1 && due.Before(b.due) {
+		b.due = due
+	}
+	p.work.Signal()
+	return never
+}
+
+// reviewDeadlines gives up on the commands of go-redis's pipelines that are still under way when
+// it must have their replies. It returns how soon the next deadline is.
+func (p *pipeline) reviewDeadlines() time.Duration {
+	for r := p.first; r != nil && p.client == goRedis; r = r.next {
+		if r.reply != nil || r.batch == nil || r.batch.commands < 2 {
+			continue
+		}
+		for _, deadline := range [...]time.Time{r.batch.due, r.batch.began.Add(answerWithin)} {
+			if left := time.Until(deadline); left > 0 {
+				return left
+			}
+		}
+		if r.started {
+			r.givenUp = true
+			p.conclude(r, replyUnanswered)
+		}
+	}
+	return never
+}
+
+// late reports whether it is too late to start r.
+func (r *request) late() bool { return r.batch != nil && !time.Now().Before(r.batch.due) }
