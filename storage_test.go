@@ -2,12 +2,14 @@ package afloat_test
 
 import (
 	"bytes"
+	"os"
 	"testing"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/backend/pebble"
+	"github.com/afloat-raft/afloat/disk"
 )
 
 var pebbleBuild = afloattest.Build{
@@ -22,6 +24,24 @@ func migrate(t *testing.T, c *afloattest.Cluster, id afloat.HostID, to string) {
 	if status := storage.Status(); status.Authority != to || status.Stage != afloat.StorageFollowing {
 		t.Fatalf("host %d: %+v", id, status)
 	}
+}
+
+func TestAVerificationWhoseMirrorWasDeletedForWantOfSpaceDoesNotPass(t *testing.T) {
+	if os.Getenv("AFLOAT_LONG") == "" {
+		t.Skip("a shortage must last 20 s; set AFLOAT_LONG=1")
+	}
+	t.Parallel()
+	sim, build := disk.NewSim(1), pebbleBuild
+	build.Configure = func(c *afloat.Config) { c.FS = sim }
+	c := afloattest.Start(t, 1, build)
+	migrate(t, c, 1, "pebble")
+	storage := c.Host(1).Storage()
+	check(t, storage.Verify())
+	c.Eventually("the mirror is deleted", func() bool {
+		sim.SetCapacity(sim.Used())
+		return storage.Status().Evicted != ""
+	})
+	wantErr(t, storage.Wait(c.Context(), nil), afloat.ErrNoSpace)
 }
 
 func TestEveryHostSwitchesUnderLoadAndGoesBackToTheOldRelease(t *testing.T) {

@@ -13,5 +13,6 @@
 `group checksum` already fails unless every voter gave one. A migration is recorded in `STORE`, and so outlasts a restart.
 
 **The tests.** `TestAVerificationThatARestartCutOffIsNotReportedAsPassed` and `TestARequestedVerificationOutlastsAFailureOfTheMirror` saw a rotten mirror pass without the fix, and pass with it.
+`TestAVerificationWhoseMirrorWasDeletedForWantOfSpaceDoesNotPass` is a long test.
 
 **The cost.** Two more requests for each verification. No format changes.
