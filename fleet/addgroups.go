@@ -58,6 +58,9 @@ func (s *survey) placeNew(total int) ([]Placement, error) {
 	if total <= known {
 		return nil, nil
 	}
+	if err := s.checkUnused(afloat.GroupID(known+1), afloat.GroupID(total)); err != nil {
+		return nil, err
+	}
 	hosts := slices.DeleteFunc(slices.Clone(dir.Hosts), func(h Host) bool { return !s.fit(h.ID) })
 	if !dir.founded() || dir.Replicas == 0 || len(hosts) < dir.Replicas {
 		return nil, fmt.Errorf("%w: a new group needs a founded fleet, and %d hosts that are up and have room", ErrRefused, dir.Replicas)
@@ -83,6 +86,21 @@ func (s *survey) placeNew(total int) ([]Placement, error) {
 		spreadLeaders(groups, func(i int) bool { return i >= known })
 	}
 	return groups[known:], nil
+}
+
+// checkUnused refuses numbers that some host has a group of. A directory that was restored from a backup has forgotten the groups that were added since.
+func (s *survey) checkUnused(first, last afloat.GroupID) error {
+	for _, id := range s.dir.hostIDs() {
+		if report := s.reports[id]; report != nil {
+			for _, r := range slices.Concat(report.Led, report.Adrift) {
+				if r.Group >= first && r.Group <= last {
+					return fmt.Errorf("%w: host %d holds a group %d that the directory does not know, as after a restore of the directory; "+
+						"to add one of that number would give it a second history", ErrRefused, id, r.Group)
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // amend submits a command about some placements, unless there are none, and reads the directory again.

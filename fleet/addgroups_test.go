@@ -57,3 +57,11 @@ func TestAGroupWhoseFounderDiesIsAddedOnceThatIsBack(t *testing.T) {
 	}
 	verify()
 }
+
+// A directory that was restored from a backup has forgotten the groups that were added since.
+func TestNoGroupIsAddedUnderTheNumberOfOneThatTheDirectoryHasForgotten(t *testing.T) {
+	f := startFleet(t, 6, 1, 3, "v1")
+	_, err := f.agent(4).Host().Create(f.ctx, 2, f.agent(4).Directory().Kind, 4, 5, 6)
+	f.must(err)
+	f.mustFail(f.AddGroups(f.ctx, 2, nil), ErrRefused, "a second history")
+}
