@@ -487,3 +487,6 @@ Each has a file of its own, which says why the test was wrong.
 |---|---|---|
 | `TestAFullDiskRefusesAWriteForGoodAndSendsAReadElsewhere` demands that a `DEL` pipelined behind `DISKFULL` in its slot is held back (service-9). | Yes. It demanded that it ran, against the promise "none after a failure". | It still demands that a `DEL` sent after the refusal runs on that connection, and frees room; and now that one for another slot runs. Not yet checked by someone else. |
 | `TestATransactionFailsWholeAndRunsNothing` reads its key on a second connection (service-9). | Yes. It demanded that a `GET` ran behind refused commands of its slot, in one pipeline. | The same commands and the same value, and the pipelined `GET` must now be held back. Not yet checked by someone else. |
+| `TestAFoundingWhoseProposerIsGoneForGoodCanBeRepeatedElsewhere` expects a refusal, and then success with `NeverServed` (core-9). | Yes. What the hosts say in it is what they say in core-9's test, in which a write was acknowledged, so both cannot pass. | The same faults, and the same outcome once the caller has given its word. It also waits until host 2 has its ticket, so that the refusal is certain. |
+| The simulator's application, and the model's last `Create`, set `NeverServed` if the group has truly committed nothing (core-9). | They demanded that a founding ends with nobody's word, in states that cannot be told from a group that has served. | As strict about safety, and stricter by the model's new lines. A founding must still end, but may take that one more call. |
+| `TestPeersAreAskedOnlyByFewerThanThreeFounders…` is now `TestPeersMustAnswerOnlyFewerThanThreeFounders…` (core-4). | Its name was. | Only the name has changed. |

@@ -1,11 +1,10 @@
-//go:build known_failures
-
 package replica
 
 import (
 	"testing"
 	"time"
 
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
@@ -26,4 +25,32 @@ func TestCreateRefusesWhileAProvenFounderShowsThatTheGroupMayHaveServed(t *testi
 	if c.pass(10 * time.Second); again.ended && again.err == nil {
 		t.Fatal("the group was founded again, without its acknowledged write")
 	}
+	if again.want(t, ErrExists); c.replica(3) == nil {
+		t.Fatal("the founder that shows it was deleted")
+	}
+	c.finish(t, propose(c.hosts[0].shard, Founding{Group: 1, Kind: blankKind.Name, Founders: []backend.HostID{1, 2, 3}, NeverServed: true, Random: 99})).want(t, nil)
+	c.wantOneGroup(t)
+}
+
+// So a proposer that is blank proves that its group has not served, whatever has become of the other founders.
+func TestAProposerSendsTheFirstEntryOnlyOnceItHasSyncedIt(t *testing.T) {
+	c := emptyTrio(t)
+	sent := false
+	c.hold = func(m *raft.Message) bool {
+		if len(m.Entries) > 0 && !sent {
+			if sent = true; c.replica(1).node.BlankOnDisk() {
+				t.Error("a crash could leave the proposer blank")
+			}
+		}
+		return false
+	}
+	c.finish(t, c.create(1, 2, 3)).want(t, nil)
+}
+
+func TestABlankProposerFoundsItsGroupAgainThoughNoOtherFounderHasAReplica(t *testing.T) {
+	c := blankTrio(t)
+	c.wipe(t, 2)
+	c.wipe(t, 3)
+	c.finish(t, c.create(1, 2, 3)).want(t, nil)
+	c.wantOneGroup(t)
 }

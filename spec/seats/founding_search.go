@@ -20,7 +20,7 @@ func runFounding(words []string) (outcome, error) {
 		"ELECTS_UNACCEPTED": &m.electsUnaccepted, "BLANK_CAMPAIGNS": &m.blankCampaigns, "STALE_TAKES_ENTRY": &m.staleTakesEntry,
 		"YIELDS_TO_ANYONE": &m.yieldsToAnyone, "NEVER_YIELDS": &m.neverYields,
 		"FENCE_STAYS": &m.fenceStays, "HIDES_VOTE": &m.hidesVote, "IGNORES_TERMS": &m.ignoresTerms, "IGNORES_BOOTS": &m.ignoresBoots, "FIRST_BLANK": &m.firstBlank,
-		"COUNTS_UNACCEPTED": &m.countsUnaccepted,
+		"COUNTS_UNACCEPTED": &m.countsUnaccepted, "IGNORES_TICKETS": &m.ignoresTickets, "synced": &m.synced, "NEVER_SERVED": &m.neverServed,
 	}, map[string]any{"founders": &m.founders, "attempts": &m.attempts, "crashes": &m.crashes, "disks": &m.newDisks, "campaigns": &m.campaigns, "walks": &walks},
 		func() { m.attempts, m.crashes, m.campaigns, m.late = maxAttempts-1, 6, 20, true })
 	m.campaigns = cmp.Or(m.campaigns, m.newDisks+1) // one for each leader that is lost, and one for a survivor
@@ -74,7 +74,7 @@ func (m *foundingModel) finishesOnAnyDisks(s founding, host uint8) bool {
 	return true
 }
 
-// finishes restarts every host, lets any incarnation go on that can, and calls Create once more.
+// finishes restarts every host, lets any incarnation go on that can, and calls Create once more, with NeverServed if that is true.
 // Every founder must end with index 2 of the only incarnation that has committed.
 func (m *foundingModel) finishes(s *founding) bool {
 	u := *m
@@ -104,7 +104,8 @@ func (m *foundingModel) finishes(s *founding) bool {
 		}
 	}
 	k := s.nAttempts
-	each(k, create, ask, ask, ask, erase, ask, ask, invite, take)
+	u.neverServed = !slices.ContainsFunc(s.attempts[:k], func(a attempt) bool { return m.committed(&a) })
+	each(k, create, ask, ask, ask, erase, ask, ask, invite, take, take)
 	return m.allHold(s, k)
 }
 
