@@ -461,6 +461,7 @@ Each has a file of its own, which says why the test was wrong.
 | `TestAfterABlackoutFourOfFiveAreNeededUnlessVouchedFor` is `TestAfterABlackoutEveryVoterIsNeededUnlessVouchedFor`. `TestVolumesThatAreMountedAgainFromLastToFirstNeedNoVouching`, and the same script of the seats model, wait at the step where four served. | Yes, for the same reason. | Four must now wait. The steps that follow are unchanged, and still need no vouching. |
 | The simulator's operator vouches when a dead host or a lost disk leaves neither a proven majority nor every voter. Its storms, and both models, allow a minority of unnoticed old disks. `TWO_OLD_DISKS` is `OLD_MAJORITY`, and `ANY_BOOT_COUNTS` needs a third restore, within which the rule holds too. | Yes. It withheld a vouching that the rule now needs, and the limit of one old disk hid the bug. | More faults, and help only where the documents ask for it. |
 | The mutant `standing-no-pre-vote-clause` is caught by a test of three restores in turn. | No, but two no longer make a quorum. | The test of two stays. |
+| The mutant `standing-rejoin-not-committed` names the test of tickets, and not `TestAWipedVoterDoesNotCommitForTheLeaderThatItVotedOut`. | No, but the deposed leader of that test now appends no Rejoin at all. | That test is unchanged, and the simulator still catches the mutant too. |
 | Two tests of status expect the hosts in the command that it advises. | No. | Stricter. |
 | Scripts of `internal/raft` that need a Rejoin which is never committed let the voters that are cut off answer heartbeats (`onlyButForHeartbeats`). `TestThreeFollowersThatRestartEmptyUnderOneLeaderLeaveAMajorityItsSeats` empties each disk in its turn. | No, but they got that entry from a leader that had no quorum for it, which [was the bug](core-5-stray-store.md). | Their demands are unchanged. |
 | `TestCopiesOfThreeVolumesThatAnswerTheLeaderDoNotEndTheGroup` demands that no Rejoin is appended, where it demanded three. | Yes: no quorum could commit them. | The rest is unchanged, and a new test has the copies get their Rejoins in turn. |
