@@ -2,12 +2,15 @@ package powercut
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"log"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -22,7 +25,41 @@ func TestMain(m *testing.M) {
 	if dir := os.Getenv(dirVariable); dir != "" {
 		work(dir, os.Getenv(backendVariable), os.Getenv(bugVariable) != "")
 	}
+	if os.Getenv("AFLOAT_LONG") == "1" && os.Geteuid() == 0 && os.Getenv(privateVariable) == "" {
+		runWithPrivateMounts()
+	}
 	m.Run()
+}
+
+// privateVariable is set once the tests have a mount namespace of their own.
+const privateVariable = "POWERCUT_PRIVATE_MOUNTS"
+
+// runWithPrivateMounts runs the tests again in a new mount namespace, and exits as they do. Any namespace that another
+// program made from ours would keep the file system mounted across a cut, and its cache would then pass for damage.
+// It returns if the system permits no such namespace. It then permits no mount either, and the tests skip themselves.
+func runWithPrivateMounts() {
+	runtime.LockOSThread() // the child dies with the thread that started it
+	defer runtime.UnlockOSThread()
+	cmd := exec.Command(must(os.Executable()), os.Args[1:]...)
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), privateVariable+"=1"), os.Stdout, os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
+	if err := cmd.Start(); errors.Is(err, syscall.EPERM) {
+		return
+	} else if err != nil {
+		log.Fatal(err)
+	}
+	_ = cmd.Wait() // the status says it all
+	os.Exit(cmd.ProcessState.ExitCode())
+}
+
+func TestNoOtherProgramSeesTheMounts(t *testing.T) {
+	m := newMachine(t, []string{"mkfs.ext4", "-q", "-F"})
+	check(m.whileMounted(func() error {
+		if mounts := must(os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", os.Getppid()))); bytes.Contains(mounts, []byte(m.mount)) {
+			t.Error("the process that started the tests has the file system mounted too")
+		}
+		return nil
+	}))
 }
 
 func TestAPowerCutLosesNothingThatWasAcknowledged(t *testing.T) {
