@@ -191,10 +191,13 @@ func FuzzWalk(f *testing.F) {
 		for i, m := range mask {
 			harmed[(uint(offset)+uint(i))%uint(len(harmed))] ^= m
 		}
-		err := walk(bytes.NewReader(harmed), int64(len(harmed)), func(key, value []byte) error {
-			_, _ = decodeHead(value)
-			return second(unseal(key, value))
-		})
+		m, err := newestMeta(bytes.NewReader(harmed), int64(len(harmed)))
+		if err == nil {
+			err = walk(bytes.NewReader(harmed), int64(len(harmed)), m, func(key, value []byte) error {
+				_, _ = decodeHead(value)
+				return second(unseal(key, value))
+			})
+		}
 		if err != nil && !errors.Is(err, backend.ErrDamaged) {
 			t.Fatal(err)
 		}

@@ -69,11 +69,14 @@ func (b *instance) load() error {
 	}
 	defer f.Close()
 	size, err := f.Size()
+	if err == nil {
+		b.meta, err = newestMeta(f, size)
+	}
 	if err != nil {
 		return err
 	}
 	var digest uint64
-	err = walk(f, size, func(key, value []byte) error {
+	err = walk(f, size, b.meta, func(key, value []byte) error {
 		body, err := unseal(key, value)
 		if err != nil {
 			return err

@@ -43,13 +43,15 @@ func malformed(page uint64, how string) error {
 	return fmt.Errorf("%w: page %d %s", backend.ErrDamaged, page, how)
 }
 
-// walk checks a file's structure, and visits the keys of its one bucket in order.
-func walk(file io.ReaderAt, size int64, visit visitor) error {
-	meta, err := newestMeta(file, size)
-	if err != nil {
-		return err
-	}
-	root, freelist, pages := native.Uint64(meta[16:]), native.Uint64(meta[32:]), native.Uint64(meta[40:])
+// meta is the part of one of the first two pages that names a commit.
+type meta struct {
+	offset int64
+	bytes  []byte
+}
+
+// walk checks the structure of a commit, and visits the keys of its one bucket in order.
+func walk(file io.ReaderAt, size int64, m meta, visit visitor) error {
+	root, freelist, pages := native.Uint64(m.bytes[16:]), native.Uint64(m.bytes[32:]), native.Uint64(m.bytes[40:])
 	if pages < 2 || pages > uint64(size/pageBytes) {
 		return malformed(pages, "is past the end of the file")
 	}
@@ -59,7 +61,7 @@ func walk(file io.ReaderAt, size int64, visit visitor) error {
 		return err
 	}
 	var bucket []byte
-	err = w.tree(root, nil, 0, 1, func(key, value []byte) error {
+	err := w.tree(root, nil, 0, 1, func(key, value []byte) error {
 		if bucket = value; !bytes.Equal(key, bucketName) {
 			return malformed(root, "names another bucket")
 		}
@@ -81,20 +83,20 @@ func walk(file io.ReaderAt, size int64, visit visitor) error {
 }
 
 // newestMeta picks between the first two pages as bbolt will.
-func newestMeta(file io.ReaderAt, size int64) (newest []byte, err error) {
+func newestMeta(file io.ReaderAt, size int64) (newest meta, err error) {
 	for page := int64(0); page < 2 && size >= 2*pageBytes; page++ {
-		meta := make([]byte, 64)
-		if _, err := file.ReadAt(meta, page*pageBytes+headerBytes); err != nil {
-			return nil, err
+		b, offset := make([]byte, 64), page*pageBytes+headerBytes
+		if _, err := file.ReadAt(b, offset); err != nil {
+			return meta{}, err
 		}
 		sum := fnv.New64a()
-		sum.Write(meta[:56])
-		if sum.Sum64() == native.Uint64(meta[56:]) && (newest == nil || native.Uint64(meta[48:]) > native.Uint64(newest[48:])) {
-			newest = meta
+		sum.Write(b[:56])
+		if sum.Sum64() == native.Uint64(b[56:]) && (newest.bytes == nil || native.Uint64(b[48:]) > native.Uint64(newest.bytes[48:])) {
+			newest = meta{offset, b}
 		}
 	}
-	if newest == nil {
-		return nil, malformed(0, "and page 1 both fail their checksums")
+	if newest.bytes == nil {
+		return meta{}, malformed(0, "and page 1 both fail their checksums")
 	}
 	return newest, nil
 }
