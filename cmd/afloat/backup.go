@@ -43,10 +43,11 @@ func exportCommand() *cobra.Command {
 	}
 	out := outFlag(cmd)
 	kept := cmd.Flags().Bool("kept", false, "export the former authority that a rollback with --allow-stale has kept")
+	which := whichFlag(cmd)
 	return offline(cmd, func(c afloat.Config) error {
 		export := afloat.ExportStore
-		if *kept {
-			export = afloat.ExportKept
+		if *kept || *which != "" {
+			export = func(c afloat.Config, w io.Writer) error { return afloat.ExportKept(c, *which, w) }
 		}
 		return writeWhole(cmd, *out, func(w io.Writer) error {
 			if err := export(c, w); err != nil {

@@ -196,6 +196,10 @@ Once a commit has deleted the mirror it is refused.`,
 	})
 }
 
+func whichFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("which", "", "the former authority's `folder`, if the store keeps several")
+}
+
 func discardCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "discard --data DIR --lose-writes",
@@ -205,10 +209,12 @@ read it has seen all its replicas catch up. That never happens if a group was re
 force, if the backend is damaged, or if the host stays on the old release. This deletes it.
 
 ACKNOWLEDGED WRITES THAT ONLY IT HOLDS ARE LOST FOR GOOD. It holds none if the fleet is
-healthy and no group was recovered. To save it first, use "afloat store export --kept".`,
+healthy and no group was recovered. To save it first, use "afloat store export --kept", and
+if that fails, copy its folder. If the store keeps several, both commands need --which.`,
 		Example: "  afloat store discard --data /var/lib/afloat/store --lose-writes",
 	}
 	sure := cmd.Flags().Bool("lose-writes", false, "accept the loss of any write that only the former authority holds")
+	which := whichFlag(cmd)
 	return offline(cmd, func(c afloat.Config) error {
 		if !*sure {
 			return errors.New("the former authority may hold the last copy of acknowledged writes; nothing was changed. To delete it all the same, add --lose-writes")
@@ -216,10 +222,10 @@ healthy and no group was recovered. To save it first, use "afloat store export -
 		if err := actAsOwner(c.Dir); err != nil {
 			return err
 		}
-		if err := afloat.DiscardKept(c); err != nil {
+		if err := afloat.DiscardKept(c, *which); err != nil {
 			return err
 		}
-		cmd.Println("The store keeps no former authority. Any write that only such a one held is lost.")
+		cmd.Println("The store no longer keeps that former authority. Any write that only it held is lost.")
 		return nil
 	})
 }

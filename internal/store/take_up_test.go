@@ -337,6 +337,56 @@ func TestASecondStaleTakeUpKeepsBothBackendsAndTheLaterOneComesBack(t *testing.T
 	r.check() // so group 1 is not the one on twin, which has made promises since
 }
 
+// keepingTwo returns a stopped store with two former authorities, their folders, and a write that only each of them has.
+func keepingTwo(t *testing.T) (r *rig, dirs []string, writes [][]byte) {
+	r = newRig(t, 1, "flat", "twin", "triplet")
+	r.open()
+	r.write(r.create(1, 5, 10))
+	for _, name := range []string{"twin", "triplet"} {
+		r.migrate(name)
+		r.idle()
+		r.detach()
+		r.catchUp(1)
+		u := r.extend(1, 1, 64)
+		r.write(u)
+		dirs, writes = append(dirs, r.current().authority.dir("/data")), append(writes, u.Entries[0].Data)
+		r.crash(false)
+		r.must(Rollback(r.oldRelease(), "flat"))
+		r.open()
+	}
+	r.stopCleanly()
+	return r, dirs, writes
+}
+
+func TestADiscardDeletesNothingThatTheSameExportHasNotSaved(t *testing.T) {
+	r, dirs, writes := keepingTwo(t)
+	var saved bytes.Buffer
+	for _, which := range []string{"", "no-such-folder", dirs[1], dirs[1], dirs[0]} {
+		o := r.tool()
+		o.Kept = which
+		_, _ = ExportKept(o, &saved), DiscardKept(o) // either may refuse
+		for _, data := range writes {
+			if !r.holds(data) && !bytes.Contains(saved.Bytes(), data) {
+				t.Fatalf("a write is gone after an export and a discard of %q", which)
+			}
+		}
+	}
+	r.open()
+	r.wantKept(false)
+}
+
+func TestAnOlderKeptBackendDoesNotCountAgainOnceALaterOneIsDiscarded(t *testing.T) {
+	r, dirs, _ := keepingTwo(t)
+	o := r.tool()
+	o.Kept = dirs[1]
+	r.must(DiscardKept(o))
+	if err := Rollback(r.tool(), "twin"); err == nil {
+		t.Error("the undo has succeeded")
+	}
+	r.open()
+	r.wantStanding(backend.Stale)
+}
+
 func TestAKeptBackendThatCannotBeReadIsNotLetGo(t *testing.T) {
 	r, _ := takenUpStale(t)
 	r.openAs(r.oldRelease())
