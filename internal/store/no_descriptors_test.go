@@ -1,8 +1,7 @@
-//go:build known_failures
-
 package store
 
 import (
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -58,4 +57,31 @@ func TestAMomentWithoutFileDescriptorsCostsNeitherTheHostNorTheWayBack(t *testin
 			t.Fatal("the flat files were deleted, and until the new copy ended only the new release could go back")
 		}
 	})
+}
+
+// A store that does not run, as at its start and its stop, cannot wait. The call then fails, and has still lost nothing.
+func TestAMirrorThatCannotWaitForADescriptorIsNotDeleted(t *testing.T) {
+	r := newRig(t, 1, "flat")
+	r.options.Drivers = append(r.options.Drivers, bigFlat("twin"))
+	r.open()
+	r.write(r.create(1, 1, 10))
+	r.migrate("twin")
+	r.idle()
+	wayBack := r.current().mirror
+	r.disk.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpCreate && strings.HasPrefix(op.Path, wayBack.dir("/data")) {
+			return syscall.ENFILE
+		}
+		return nil
+	})
+	for range 20 {
+		r.write(r.extend(1, 1, 8<<10))
+		r.Work()
+	}
+	r.disk.SetFault(nil)
+	r.pass(lastRetry)
+	r.idle()
+	if r.checkMirror(); r.current().mirror != wayBack {
+		t.Fatal("the flat files were deleted")
+	}
 }
