@@ -1,12 +1,15 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/examples/ledger/book"
@@ -60,7 +63,15 @@ func command(w http.ResponseWriter, r *http.Request, g *afloat.Group) {
 		http.Error(w, "this version has no such command", http.StatusNotImplemented)
 		return
 	}
-	if err := json.NewDecoder(r.Body).Decode(&c.Entry); err != nil && err != io.EOF {
+	body, err := io.ReadAll(r.Body)
+	if err == nil && len(bytes.TrimSpace(body)) > 0 {
+		err = json.Unmarshal(body, &c.Entry)
+	}
+	// JSON turns whatever is not Unicode into U+FFFD, so two ids, or two accounts, would become one.
+	if err == nil && (!utf8.ValidString(c.ID) || strings.ContainsRune(c.Entry.Debit+c.Entry.Credit, utf8.RuneError)) {
+		err = errors.New("ids and names must be valid UTF-8")
+	}
+	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}

@@ -1,9 +1,9 @@
-//go:build known_failures
-
 package main
 
 import (
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 )
 
@@ -18,5 +18,22 @@ func TestTwoTransfersWithDifferentIDsAreNotTakenForOne(t *testing.T) {
 	}
 	if got := c.accounts(1, 1)["bob"].Credits; got != acknowledged {
 		t.Errorf("transfers of %d cents were acknowledged, and %d were booked", acknowledged, got)
+	}
+}
+
+func TestARequestThatCannotBeBookedAsItWasSentIsRefused(t *testing.T) {
+	const entry = `{"debit":"ada","credit":"bob","cents":1}`
+	for _, tc := range []struct{ id, body string }{
+		{"m\xfcller", entry},
+		{"1", strings.Replace(entry, "ada", "m\xfcller", 1)},
+		{"1", strings.Replace(entry, "bob", `\ud800`, 1)},
+		{"1", entry + entry},
+	} {
+		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/", strings.NewReader(tc.body))
+		r.SetPathValue("verb", "transfer")
+		r.SetPathValue("id", tc.id)
+		if command(w, r, nil); w.Code != http.StatusBadRequest {
+			t.Errorf("the id %q with the body %q got %d", tc.id, tc.body, w.Code)
+		}
 	}
 }
