@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package book
 
 import (
@@ -11,6 +9,8 @@ import (
 	"os"
 	"slices"
 	"testing"
+
+	bolt "go.etcd.io/bbolt"
 
 	"github.com/afloat-raft/afloat"
 )
@@ -56,5 +56,55 @@ func TestABookWithHiddenRecordsNeitherBooksARetryTwiceNorIsSentToAPeer(t *testin
 				t.Errorf("with the error %v it gave %d bytes, %.90q, and a sound book gives %d, %.90q", err, got.Len(), got.Bytes(), want.Len(), want.Bytes())
 			}
 		})
+	}
+}
+
+// behindItsBack changes a book's file as a program would that knows nothing of the list.
+func behindItsBack(t *testing.T, b *Book, change func(*bolt.Tx) error) {
+	t.Helper()
+	check(t, b.db.Update(change))
+}
+
+func dropList(tx *bolt.Tx) error { return tx.DeleteBucket(listName) }
+
+func hideOne(tx *bolt.Tx) error { return tx.Bucket(bucketName).Delete([]byte(transferPrefix + "250")) }
+
+func TestARecordThatGoesMissingWhileTheBookIsOpenIsNoticed(t *testing.T) {
+	b := filled(t)
+	behindItsBack(t, b, hideOne)
+	for _, err := range []error{b.Snapshot(afloat.Point{})(io.Discard), b.Apply([]*afloat.Command{{Level: 1, Data: transfer("250", 1)}})} {
+		if !errors.Is(err, afloat.ErrStateDamaged) {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func TestABookThatAnEarlierProgramHasWrittenOpensUnlessItLacksARecord(t *testing.T) {
+	// goBack is what is left when the earlier program has booked the last transfer in a file that had a list.
+	goBack := func(tx *bolt.Tx) error {
+		list := tx.Bucket(listName)
+		return errors.Join(list.Delete([]byte(transferPrefix+"499")),
+			list.Put([]byte(stampKey), []byte("past")), list.Put([]byte(accountPrefix+"bob"), []byte("past")))
+	}
+	for name, earlier := range map[string]func(*bolt.Tx) error{"it has no list": dropList, "its list is behind": goBack} {
+		for _, lacks := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", and lacks a record: ", lacks), func(t *testing.T) {
+				var want, got bytes.Buffer
+				b := filled(t)
+				check(t, b.Snapshot(afloat.Point{})(&want))
+				if behindItsBack(t, b, earlier); lacks {
+					behindItsBack(t, b, hideOne)
+				}
+				check(t, b.Close())
+				b, _, err := Open(b.path)
+				if err == nil {
+					defer b.Close()
+					err = b.Snapshot(afloat.Point{})(&got)
+				}
+				if errors.Is(err, afloat.ErrStateDamaged) != lacks || !lacks && !bytes.Equal(got.Bytes(), want.Bytes()) {
+					t.Errorf("got %d bytes of %d, and %v", got.Len(), want.Len(), err)
+				}
+			})
+		}
 	}
 }

@@ -13,7 +13,8 @@ import (
 )
 
 // A book's file has one bucket of JSON values, under these keys.
-// bbolt would not notice a changed digit, so each value is followed by a checksum.
+// bbolt would not notice a changed digit, so each value is followed by a checksum. Nor would it notice
+// a record that a harmed page hides, so a second bucket lists every key with that checksum: see list.go.
 const (
 	stampKey       = "stamp"
 	accountPrefix  = "account/"
@@ -66,7 +67,9 @@ func (r *records) do(call func(*bolt.Bucket) error) {
 func (r *records) createIfNew() {
 	r.do(func(*bolt.Bucket) (err error) {
 		if name, _ := r.tx.Cursor().First(); name == nil {
-			_, err = r.tx.CreateBucket(bucketName)
+			if _, err = r.tx.CreateBucket(bucketName); err == nil {
+				_, err = r.tx.CreateBucket(listName)
+			}
 			r.put(stampKey, afloat.Stamp{})
 		}
 		return cmp.Or(err, r.err)
@@ -76,6 +79,9 @@ func (r *records) createIfNew() {
 func (r *records) get(key string, into any) (found bool) {
 	r.do(func(bucket *bolt.Bucket) error {
 		stored := bucket.Get([]byte(key))
+		if !bytes.Equal(sumOf(stored), r.list().Get([]byte(key))) {
+			return errUnlisted
+		}
 		if found = stored != nil; !found {
 			return nil
 		}
@@ -93,15 +99,20 @@ func (r *records) put(key string, value any) {
 
 func (r *records) putJSON(key, value []byte) {
 	r.do(func(bucket *bolt.Bucket) error {
-		return bucket.Put(key, binary.BigEndian.AppendUint32(value, checksum(key, value)))
+		stored := binary.BigEndian.AppendUint32(value, checksum(key, value))
+		return cmp.Or(bucket.Put(key, stored), r.list().Put(key, sumOf(stored)))
 	})
 }
 
 // each visits the records under a prefix, in order. Their bytes are valid only during the visit.
 func (r *records) each(prefix string, visit func(key, value []byte) error) {
 	r.do(func(bucket *bolt.Bucket) error {
-		c := bucket.Cursor()
-		for key, stored := c.Seek([]byte(prefix)); key != nil; key, stored = c.Next() {
+		c, list := bucket.Cursor(), r.list().Cursor()
+		key, stored := c.Seek([]byte(prefix))
+		for listed, sum := list.Seek([]byte(prefix)); key != nil || listed != nil; listed, sum = list.Next() {
+			if !bytes.Equal(key, listed) || !bytes.Equal(sumOf(stored), sum) {
+				return errUnlisted
+			}
 			value, err := unseal(key, stored)
 			if err != nil || !bytes.HasPrefix(key, []byte(prefix)) {
 				return err
@@ -109,6 +120,7 @@ func (r *records) each(prefix string, visit func(key, value []byte) error) {
 			if err := visit(key, value); err != nil {
 				return err
 			}
+			key, stored = c.Next()
 		}
 		return nil
 	})

@@ -71,7 +71,7 @@ func (b *Book) Restore(at afloat.Point, from io.Reader) error {
 }
 
 func (r *records) readSome(in *bufio.Reader) (more bool) {
-	r.do(func(bucket *bolt.Bucket) error { bucket.FillPercent = 0.9; return nil }) // the keys come in order
+	r.do(func(bucket *bolt.Bucket) error { bucket.FillPercent, r.list().FillPercent = 0.9, 0.9; return nil }) // the keys come in order
 	for range recordsPerTransaction {
 		key, err := readSized(in)
 		if r.fail(err); len(key) == 0 {
