@@ -60,6 +60,7 @@ func (b *instance) engineOptions(s settings) *pebble.Options {
 	o.Experimental.CompactionScheduler = b.scheduler
 	o.Experimental.ReadSamplingMultiplier = -1 // reading a log is no reason to rewrite it
 	o.Experimental.ValueSeparationPolicy = b.valuePolicy
+	o.Experimental.DisableIngestAsFlushable = func() bool { return true } // so that the log holds only batches
 	// States stay in tables of their own, so that a start reads no value file.
 	o.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(pebble.DefaultComparer.Compare,
 		pebble.KeyRange{Start: key(commitPrefix), End: key(entryPrefix)},

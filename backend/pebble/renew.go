@@ -6,12 +6,15 @@ import (
 	"sync"
 )
 
-// Renew implements [backend.Renewer]. A start reads INSTANCE, the manifest, the options and the log.
+// Renew implements [backend.Renewer]. A start reads INSTANCE, the manifest, the options, the tables of states, and the log.
 func (b *instance) Renew() (bytes int, done bool, err error) {
 	if b.options.ReadOnly {
 		return 0, true, errReadOnly
 	}
 	if err = b.files.mendCopies(); err == nil {
+		err = b.mendStates()
+	}
+	if err == nil {
 		err = b.write(b.flush) // after which no start reads the log so far
 	}
 	return 0, true, errors.Join(err, b.folder.Renew())

@@ -44,7 +44,7 @@ func TestRotInWhatAStartReadsIsMendedByTheScrub(t *testing.T) {
 func TestRotAnywhereInTheRecordsOfABackendIsMendedByTheScrub(t *testing.T) {
 	for name, patterns := range map[string][]string{
 		"flat":   {"index", "*.log"},
-		"pebble": {"INSTANCE", "db/MANIFEST-*", "db/OPTIONS-*", "db/*.log"},
+		"pebble": {"INSTANCE", "db/MANIFEST-*", "db/OPTIONS-*", "db/*.log", "db/*.sst"},
 	} {
 		for _, pattern := range patterns {
 			t.Run(name+"/"+pattern, func(t *testing.T) {
@@ -54,7 +54,7 @@ func TestRotAnywhereInTheRecordsOfABackendIsMendedByTheScrub(t *testing.T) {
 					r.open()
 					r.write(r.create(1, 0, 0), r.create(2, 0, 0))
 					r.stopCleanly()
-					r.open()
+					r.open() // Pebble now has a table
 					r.write(r.replace(1, 1, 0, 0))
 					r.write(r.create(3, 0, 0))
 					path := r.newestFile(filepath.Join(r.current().authority.dir("/data"), pattern))
