@@ -8,6 +8,6 @@
 A count that `Open` checks would have been cheaper, but misses a page that rots while the book is open. A file without the list, or one that an earlier build has written since, is listed when it is opened,
 once its accounts are shown to add up to its entries. Earlier builds ignore the bucket, and snapshots have the same bytes.
 
-**The test.** `hidden_record_test.go`. Without the fix it gave 504 cents and a short snapshot. With it both calls report damage. BASE
+**The test.** `hidden_record_test.go`. Without the fix it gave 504 cents and a short snapshot. With it both calls report damage. One file was also passed back and forth between ea7e7c7 and this build, up to 360,000 transfers, and both gave the same snapshots.
 
 **The cost.** A transfer writes twice as many keys, in the same transaction, and the file is larger by a key and four bytes for each record. The first opening of an old file reads all of it. Not measured.

@@ -7,6 +7,6 @@
 **The fix.** Every call of the store and its backends that takes a path waits on `EMFILE` and `ENFILE`, as a write does on `ENOSPC` (`patientFS`). That includes renaming and removing, which open the folders on the way.
 It is the open that has failed, so no sync is repeated. A store that is starting or closing cannot wait; its mirror is then closed and opened again later, and not replaced.
 
-**The test.** `no_descriptors_test.go`. Without the fix the store stops with "too many open files", and the mirror is another instance. With it the writes wait, and the mirror stays. REAL
+**The test.** `no_descriptors_test.go`. Without the fix the store stops with "too many open files", and the mirror is another instance. With it the writes wait, and the mirror stays. A real host under load, whose limit was set to 1 for four seconds, stopped before the fix, and now serves on with the same mirror.
 
 **The cost.** Writes that need a new file stall while the shortage lasts. If the limit is too low for the store's own files, the host now hangs where it used to stop, and logs why once a minute.

@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -111,15 +110,6 @@ func newFaultyMachine(t *testing.T, system string) *faultyMachine {
 		t.Skip(err)
 	}
 	return m
-}
-
-// untilNotBusy waits for the kernel to let go of what a dead process had mapped.
-func (m *faultyMachine) untilNotBusy(unmount func() error) {
-	for tries := 0; unmount() != nil; tries++ {
-		if time.Sleep(100 * time.Millisecond); tries == 300 {
-			m.t.Fatal("the file system stays busy")
-		}
-	}
 }
 
 // mountedFor mounts the file system, calls f, and cuts the power.

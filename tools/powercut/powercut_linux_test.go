@@ -48,7 +48,9 @@ func runWithPrivateMounts() {
 	} else if err != nil {
 		log.Fatal(err)
 	}
-	_ = cmd.Wait() // the status says it all
+	// The namespace must outlive the tests. If they left a mount and their exit undid it, that would wait for ever for the device that they serve.
+	namespace := must(os.Open(fmt.Sprintf("/proc/%d/ns/mnt", cmd.Process.Pid)))
+	_, _ = cmd.Wait(), namespace.Close() // the status says it all
 	os.Exit(cmd.ProcessState.ExitCode())
 }
 
@@ -119,11 +121,7 @@ func newMachine(t *testing.T, mkfs []string) *machine {
 	if err != nil {
 		t.Skipf("this system does not permit FUSE: %v", err)
 	}
-	t.Cleanup(func() {
-		if err := server.Unmount(); err != nil {
-			t.Error(err)
-		}
-	})
+	t.Cleanup(func() { m.untilNotBusy(server.Unmount) })
 	if err := run(mkfs[0], append(mkfs[1:], m.file)...); err != nil {
 		t.Fatal(err)
 	}
@@ -137,12 +135,17 @@ func (m *machine) whileMounted(f func() error) error {
 	if err := run("mount", "-o", "loop", m.file, m.mount); err != nil {
 		return err
 	}
-	defer func() {
-		if err := run("umount", m.mount); err != nil { // which frees the loop device too
-			m.t.Fatal(err)
-		}
-	}()
+	defer m.untilNotBusy(func() error { return run("umount", m.mount) }) // which frees the loop device too
 	return f()
+}
+
+// untilNotBusy waits for the kernel to let go of what a dead process had mapped.
+func (m *machine) untilNotBusy(unmount func() error) {
+	for tries := 0; unmount() != nil; tries++ {
+		if time.Sleep(100 * time.Millisecond); tries == 300 {
+			m.t.Fatal("the file system stays busy")
+		}
+	}
 }
 
 // cutRepeatedly returns the first complaint of a start. Each start checks the cut before it.
