@@ -21,8 +21,11 @@ func flipLastByte(t *testing.T, b *instance, key []byte) {
 }
 
 func renew(t *testing.T, b *instance) {
-	for done, err := false, error(nil); !done; check(t, err) {
-		_, done, err = b.Renew()
+	for {
+		_, done, err := b.Renew()
+		if check(t, err); done {
+			return
+		}
 	}
 }
 

@@ -213,6 +213,10 @@ func TestALogThatCannotBeReadOrRemovedAtAStartLosesNothing(t *testing.T) {
 			})
 			b, err := small.Open(l.options)
 			if err == nil {
+				// Pebble removes its old logs in the background, and a Close that came first would leave them.
+				for deadline := time.Now().Add(time.Minute); calls.Load() == 0 && time.Now().Before(deadline); {
+					time.Sleep(time.Millisecond)
+				}
 				_ = b.Close()
 			}
 			if met = calls.Load() >= nth; !met && nth == 1 || err != nil && !errors.Is(err, syscall.EIO) {
