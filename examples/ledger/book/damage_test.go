@@ -3,9 +3,11 @@ package book
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -101,6 +103,13 @@ func limit(t *testing.T, resource int, f func()) {
 }
 
 func TestASoundBookIsNeverCalledDamaged(t *testing.T) {
+	// The limits hold for the whole process, and would also fail the log that go test has it write for its cache.
+	if log := flag.Lookup("test.testlogfile"); log != nil && log.Value.String() != "" {
+		if out, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$").CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return
+	}
 	b, failures := filled(t), map[string]error{}
 	_, _, failures["locked"] = Open(b.path)
 	limit(t, syscall.RLIMIT_NOFILE, func() { _, _, failures["out of descriptors"] = Open(b.path) })
