@@ -12,6 +12,7 @@
 
 **The tests.** `TestUnfinishedHandshakesCannotFillTheMemory`, `TestSilentStrangersCannotLockClientsOut`, `TestStrangersWithoutACertificateCannotCloseTheAdminPort` and `scripts/service/strangers-use-up-descriptors.sh`
 fail without the fix, and pass with it. `TestAThousandClientsThatConnectAtOnceAllGetIn` and the tests of `lobby` guard the rules.
+The two cases with thousands of handshakes are long tests. `TestAStrangerWhoseHandshakeIsTooLargeIsCutOff` and `TestAStrangerGetsOneAnswerOnAConnectionToTheAdminPort` are their quick guards.
 
 One real host shared three cores with its clients and with 9,000 strangers, who came back to all three ports as soon as they were closed. Each true client had one try, from the strangers' own address.
 
