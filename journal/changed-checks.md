@@ -494,3 +494,5 @@ Each has a file of its own, which says why the test was wrong.
 | `TestALogThatCannotBeReadOrRemovedAtAStartLosesNothing` waits for the first call on a log before it closes. | On busy cores its `Close` could come before Pebble's background removal, and it then failed for having met no fault. | It still fails if no fault is met, and the faults and checks are the same. Not yet checked by someone else. |
 | `TestASoundBookIsNeverCalledDamaged` runs in a process of its own when `go test` keeps a log for its cache. | Its limit on the size of files also failed a write to that log, and with it the package. | Its body is the same. Not yet checked by someone else. |
 | `tools/powercut` runs in a mount namespace of its own, and repeats an unmount that is busy for up to 30 s. | It took another namespace's hold on the mount for damage, and failed once on a mount that a killed process had not yet let go. | The faults, the load and the checks are the same. Not yet checked by someone else. |
+| The model's lines for `KEEPS_BOOT`, and for `KEEPS_ANSWERS` with disks that are not accepted, also have `IGNORES_TICKETS` (core-9). | The new refusal covers for those two variants within these bounds, so they held. | With it switched off they are the searches that they were. The old clauses are still needed for a caller that sets `NeverServed`. |
+| The mutant `founding-asks-only-founders` is caught by `TestTwoFoundersWaitForASilentPeerHoweverLongItTakes` (core-4). | Its former test gives up after a second, and a silent peer is now waited for longer than that in any case. | The former test is unchanged. The new one waits ten election timeouts. |
