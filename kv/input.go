@@ -104,7 +104,7 @@ func (p *pipeline) withholds() bool {
 	if p.ended || p.abandoned {
 		return false
 	}
-	return p.batch.gathering || p.client == unknownClient && (p.order.lingers || p.input.stop != nil) && !p.full()
+	return p.batch.gathering || p.client == unknownClient && (p.order.lingers || p.input.stop != nil) && !p.blocked
 }
 
 // stopBetweenPipelines calls stop once the client is not in the midst of sending a pipeline. If its
