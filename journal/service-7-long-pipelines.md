@@ -8,11 +8,14 @@
 less the time that it took to arrive, is refused; what is under way after 4 s gets `UNKNOWN`. A pipeline beyond the connection's memory is refused whole, since its refusals alone might take too long to read.
 node-redis times out too, though it sends nothing again, and gets the refusal after 3 s.
 
-Two cases remain. The end of a pipeline is judged by a silence behind a whole command, four times the longest wait so far. A packet that happens to end with a command, before any wait was seen or just before
-a much longer one, is taken for the end: the head then runs early, which matters only if the rest takes over 5 s to write. And a link may be too slow for the values that a pipeline reads. `INCR a; GET b` is too much
-for 1 Mbit/s if `b` holds 1 MiB, and nothing tells the server so before the `INCR` has run and the value is in the kernel's hands.
+A link may also be too slow for the values that a pipeline reads: `INCR a; GET b` counted four times over 1 Mbit/s, when `b` held 1 MiB. Nothing tells the server so before the `INCR` has run.
+So when go-redis closes a connection 4 to 20 s after a pipeline that wrote, and had large replies, the host answers the same pipeline with `UNKNOWN` for 20 s (`kv/repeats.go`).
 
-**The test.** `kv/long_pipeline_test.go` fails without the fix, and passes with it. On real processes, see [service-3](service-3-unread-replies.md): of 12,000 additions some 4,000 ran, each once, and the rest were refused.
+Two coincidences remain. The end of a pipeline is judged by a silence behind a whole command, four times the longest wait so far. A packet that happens to end with a command, before any wait was seen or just before
+a much longer one, is taken for the end: the head then runs early, which matters only if go-redis then times out. And a pipeline that timed out is not known again if it goes to another host,
+as it does after a redirect, or if the leader has changed meanwhile.
+
+**The test.** `kv/long_pipeline_test.go` and `kv/slow_replies_test.go` fail without the fix, and pass with it. On real processes, see [service-3](service-3-unread-replies.md): of 12,000 additions some 4,000 ran, each once, and the rest were refused.
 
 **The cost.** A go-redis pipeline that needs over 3 s, 1.5 s to arrive, or 64 MiB, gets errors, even if its timeouts are longer. `DisableIdentity` lifts that.
-One of over 16 KiB starts 20 ms or more later. Throughput: not measured.
+One of over 16 KiB starts 20 ms or more later. A new pipeline that equals one which seems to have timed out gets `UNKNOWN`, and is not run. Throughput: not measured.

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"hash/maphash"
 	"math"
 	"time"
 )
@@ -32,6 +33,12 @@ type batch struct {
 	longestWait     time.Duration // for any of its parts
 	gathering       bool          // more of it may be on its way, so none of it is started
 	due             time.Time     // none of it is started after this
+	refusal         []byte        // for what has not been started by then
+
+	// These tell whether it is sent again: see repeats.
+	digest     uint64
+	wrote      bool
+	replyBytes int
 }
 
 // extendBatch notes n bytes of input, which took so long to come.
@@ -41,7 +48,7 @@ func (p *pipeline) extendBatch(n int, waited time.Duration) {
 	}
 	if !p.batch.gathering && (!p.input.midCommand || p.client == nodeRedis) {
 		now := time.Now()
-		p.batch = &batch{began: now, due: now.Add(startWithin)}
+		p.batch = &batch{began: now, due: now.Add(startWithin), refusal: replyLate}
 		if p.told == p.added {
 			waited = 0 // the client had nothing to send
 		}
@@ -61,6 +68,7 @@ func (p *pipeline) joinBatch(r *request) {
 		return
 	}
 	b.commands++
+	b.digest = maphash.Comparable(digestSeed, [...]uint64{b.digest, maphash.Bytes(digestSeed, r.command)})
 	if b.gathering = true; p.overflowing {
 		// There may be more refusals than it can read in time, and then it sends everything again. So none of it runs.
 		b.due = b.began
@@ -92,6 +100,9 @@ func (p *pipeline) reviewBatch() time.Duration {
 	// The refusals may take as long to go back as the commands took to come.
 	if due := b.began.Add(startWithin - in.since.Sub(b.began)); b.commands > 1 && due.Before(b.due) {
 		b.due = due
+	}
+	if b.commands > 1 && p.server.repeats.expected(b.digest) {
+		b.due, b.refusal = b.began, replyRepeated
 	}
 	p.work.Signal()
 	return never

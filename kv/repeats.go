@@ -1,0 +1,58 @@
+package kv
+
+import (
+	"hash/maphash"
+	"maps"
+	"sync"
+	"time"
+)
+
+// A link may be too slow for the values that a pipeline reads, which shows only when its writes have run.
+// go-redis then closes the connection, and sends the same pipeline again on another. The server knows it by
+// its digest, and answers UNKNOWN in place of running it. That is safe if it errs, and the pipeline is a new one.
+
+const (
+	// goRedisTimeout is how long go-redis waits for a pipeline to be written, and again for its replies.
+	goRedisTimeout = 5 * time.Second
+	// slowReplyBytes is the least that a link is believed to need so long for.
+	slowReplyBytes = 4 << 10
+	// repeatTime is how long a pipeline is expected again, and maxRepeats how many are.
+	repeatTime, maxRepeats = 4 * goRedisTimeout, 10_000
+)
+
+var (
+	replyRepeated = errorReply("UNKNOWN it may have run before a timeout")
+	digestSeed    = maphash.MakeSeed()
+)
+
+// repeats holds the digests of the pipelines that are expected again, and until when.
+type repeats struct {
+	mu    sync.Mutex
+	until map[uint64]time.Time
+}
+
+// mayHaveTimedOut reports whether a client that has just closed its connection may send b again, and so repeat a write.
+func (b *batch) mayHaveTimedOut() bool {
+	age := time.Since(b.began)
+	return b.wrote && b.replyBytes >= slowReplyBytes && age > answerWithin && age < repeatTime
+}
+
+func (r *repeats) expect(digest uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(r.until, func(_ uint64, until time.Time) bool { return until.Before(now) })
+	if r.until == nil {
+		r.until = map[uint64]time.Time{}
+	}
+	if len(r.until) < maxRepeats {
+		r.until[digest] = now.Add(repeatTime)
+	}
+}
+
+// expected stays true for a while, since several callers may have sent the same pipeline.
+func (r *repeats) expected(digest uint64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Now().Before(r.until[digest])
+}

@@ -1,0 +1,46 @@
+package kv
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// slowReplies receives a packet every 10 ms, which is about 1 Mbit/s.
+type slowReplies struct{ net.Conn }
+
+func (c slowReplies) Read(p []byte) (int, error) {
+	time.Sleep(10 * time.Millisecond)
+	return c.Conn.Read(p[:min(len(p), 1448)])
+}
+
+// The value takes over 5 s to arrive, so go-redis sends the pipeline again.
+func TestAPipelineCountsOnceThoughItsRepliesAreTooLargeForTheLink(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	s.machine.table.set([]byte(keyOne), bytes.Repeat([]byte("x"), MaxValueBytes))
+	c := redis.NewClusterClient(&redis.ClusterOptions{
+		Addrs: []string{s.topology.Hosts[1]},
+		Dialer: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			socket, err := new(net.Dialer).DialContext(ctx, network, addr)
+			if err != nil {
+				return nil, err
+			}
+			return slowReplies{socket}, nil
+		},
+	})
+	defer c.Close()
+
+	pipe := c.Pipeline()
+	pipe.Incr(t.Context(), keyTwo)
+	pipe.Get(t.Context(), keyOne)
+	_, err := pipe.Exec(t.Context())
+	if count, _ := c.Get(t.Context(), keyTwo).Int(); count > 1 {
+		t.Errorf("one increment was asked for, and the counter reads %d; the pipeline ended with: %v", count, err)
+	}
+}
