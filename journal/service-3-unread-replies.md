@@ -6,14 +6,16 @@
 Beyond a connection's memory the reader waited for the writer by design.
 
 **The fix.** Commands start without the writer. When the memory is full and a write has waited 100 ms, the reader goes on, and refuses the rest by count, in constant memory.
-A read whose reply does not fit is put off until it is the next to be written, where it used to be redirected. Three siblings also broke the connection under a pipeline that had partly run:
+A read whose reply does not fit is put off until it is the next to be written, where it used to be redirected. Four siblings also broke the connection under a pipeline that had partly run:
 - A client that did not read for 30 s was dropped, though it was still sending, or was reading another host's replies. It now stays, if it has written and memory is not short.
 - A command that took 30 s to arrive was a stall, however steadily it came.
 - `Shutdown` stopped reading in the middle of a pipeline. It now reads to the end, within its context.
+- Node falls silent while it works through thousands of redirects, and a stopping host took that for its leave. On crowded cores ioredis then lost its order, and once counted twice.
+  The host now waits 3 s behind a large pipeline, and up to 6 s for the client to close. Longer stalls of the client, of 3 to 11 s beside eight busy loops on four cores, still cost ioredis its order.
 
 **The test.** `kv/unread_replies_test.go`, `TestShutdownReadsAPipelineToItsEnd` and `TestALargeCommandOnASlowLinkIsNoStall` fail without the fix, and pass with it.
 `AFLOAT_LONG=1 go test ./e2e -run LargePipelines` sends that pipeline and three others to real processes, with and without TLS, and then through a rollout and back, with go-redis 9.24.0,
 redis-py 4.3.4, ioredis 6.2.0 and node-redis 6.4.0. The pipeline above now takes about 3 s, and counts 1,000.
 
-**The cost.** A client that has written and never reads keeps up to a quarter of the budget, until less than a quarter is free. A stop takes a second longer if a client has just sent a large pipeline.
+**The cost.** A client that has written and never reads keeps up to a quarter of the budget, until less than a quarter is free. A stop takes a second longer if a client has just sent a large pipeline, and 3 s or more if that is a Node client.
 Speed: not measured.

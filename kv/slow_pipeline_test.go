@@ -2,6 +2,7 @@ package kv
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -166,4 +167,26 @@ func TestALargeCommandOnASlowLinkIsNoStall(t *testing.T) {
 	s.automatic.Store(true)
 	c := s.terminal(1).send("*3", "$3", "SET", "$1", "b", "$300000")
 	c.sendSlowly(slices.Repeat([]string{strings.Repeat("x", 1000)}, 300)).send("").expect("+OK")
+}
+
+func TestShutdownWaitsForNodeWhileItIsBusyWithALargePipeline(t *testing.T) {
+	t.Parallel()
+	const commands = 2000
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	c, stopped := s.terminal(1).named("ioredis"), make(chan error)
+	c.send(slices.Repeat([]string{"INCR b"}, commands)...).expect(slices.Repeat([]string{":"}, commands)...)
+	go func() { stopped <- s.servers[1].Shutdown(t.Context()) }()
+	time.Sleep(stallTime + stallTime/4) // the passing of this time is what is tested
+	c.send("INCR b").expect(":2001")
+
+	// It may be busy again when the connection ends, and must be able to write before it reads.
+	if _, err := c.in.Peek(1); !errors.Is(err, io.EOF) {
+		t.Fatal(err)
+	}
+	time.Sleep(3 * lingerTime)
+	c.sendSlowly(slices.Repeat([]string{"INCR b\r\n"}, 10)).expectEnd()
+	if err := receive(t, stopped); err != nil {
+		t.Error(err)
+	}
 }
