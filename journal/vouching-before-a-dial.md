@@ -11,3 +11,6 @@ The simulator already put off the last vouching while a host was frozen or a mes
 **The test.** On that tree the seed fails without the change. With it the same two vouchings are given, and host 4 wins 73 ms after the second.
 
 **The cost.** None.
+
+**Attack.** The first form of this waited while any vote waited for a dial. A wiped host that has yet to join refuses every dial, so the wait never ended and the last vouching never came: seeds 2487, 3663 and 7100640 had no leader.
+Now only a dial that began before the faults ended puts it off, which is for two seconds at most, and those seeds pass.

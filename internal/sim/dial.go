@@ -29,7 +29,7 @@ func (l *lane) dial() bool {
 		return l.dialling != nil
 	}
 	s := &socket{lane: l, side: dialled}
-	l.dialling = s
+	l.dialling, l.dialledAt = s, p.world.now
 	p.after(0, s.knock)
 	p.after(dialTimeout, func() {
 		if l.dialling == s {

@@ -44,10 +44,11 @@ type lane struct {
 	// lost means that messages may have been lost since the shard was last told.
 	lost bool
 
-	dialling *socket
-	queue    []raft.Message // waits for the dial
-	failures int
-	retryAt  time.Duration
+	dialling  *socket
+	dialledAt time.Duration
+	queue     []raft.Message // waits for the dial
+	failures  int
+	retryAt   time.Duration
 }
 
 func (p *process) peer(id backend.HostID) *peer {
