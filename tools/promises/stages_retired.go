@@ -3,6 +3,7 @@ package main
 // These stages retire a host: with a command that is cut off, and under TLS, after which someone else has its key and its address.
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -183,11 +184,32 @@ func hello(cluster string, clusterID uint64, from, to *host) []byte {
 	return append([]byte(magic), frame(append(binary.AppendUvarint(body, clusterID), 0, 1))...)
 }
 
-// welcomed reports whether the other end answers a hello, and does not refuse. A refusal has no cluster's name.
+// welcomed reports whether the other end answers a hello, and does not refuse.
 func welcomed(conn net.Conn) bool {
-	answer := make([]byte, len(magic)+8+1)
-	_, err := io.ReadFull(conn, answer)
-	return err == nil && answer[len(answer)-1] != 0
+	head := make([]byte, len(magic)+8)
+	if _, err := io.ReadFull(conn, head); err != nil {
+		return false
+	}
+	body := make([]byte, binary.LittleEndian.Uint32(head[len(magic)+4:]))
+	if _, err := io.ReadFull(conn, body); err != nil {
+		return false
+	}
+	fields := bytes.NewBuffer(body)
+	number := func() int {
+		n, err := binary.ReadUvarint(fields)
+		must(err)
+		return int(n)
+	}
+	text := func() []byte { return fields.Next(number()) }
+	_, _, _, _, _, _ = text(), number(), number(), number(), text(), text() // the cluster, from, to, the lane, the release and the address
+	for range number() {                                                    // the dialects
+		number()
+	}
+	number()             // the protocol level
+	for range number() { // the application levels
+		_, _ = text(), number()
+	}
+	return len(text()) == 0 // the refusal
 }
 
 // dissolved says that a group has ended everywhere.

@@ -108,12 +108,15 @@ func (r *run) pipeline(client stockClient, p plan, when string) {
 	}
 
 	type sums struct{ done, unknown, last int64 }
-	counters, ended, example, swapped := make([]sums, p.counters), map[string]int{}, "", 0
+	counters, ended, example, swapped, ahead := make([]sums, p.counters), map[string]int{}, "", 0, 0
 	for i := range p.incrs {
 		switch o, s := told[i*len(commands)/p.incrs], &counters[i%p.counters]; {
 		case o.Error == "":
 			if ended["done"]++; o.Count <= s.last {
 				swapped++
+			}
+			if o.Count > int64(i/p.counters+1) {
+				ahead++
 			}
 			s.done, s.last = s.done+1, max(s.last, o.Count)
 		case o.Refused:
@@ -142,7 +145,10 @@ func (r *run) pipeline(client stockClient, p plan, when string) {
 	tell("%s: %s, in %v %.80s", what, show(ended), took, example)
 	r.expect(pStockPipelines, wrong == nil, "%s: %d counters are wrong: %v", what, len(wrong), wrong[:min(1, len(wrong))])
 	r.expect(pStockPipelines, swapped == 0, "%s: %d INCRs ran before an earlier one of their key", what, swapped)
-	if ended["done"] == 0 && wrong == nil {
+	r.expect(pStockPipelines, ahead == 0, "%s: %d INCRs got a sum above their place in the pipeline", what, ahead)
+	// What is larger than a connection's memory may be refused whole, but then nothing may be left in doubt.
+	refusedWhole := p.incrs*p.bytes > 64<<20 && ended["refused"] == p.incrs
+	if ended["done"] == 0 && wrong == nil && !refusedWhole {
 		r.expectInTime(pStockPipelines, interval{from, now()}, false, "%s: not one was answered: %s", what, example)
 	}
 }
