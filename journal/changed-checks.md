@@ -496,3 +496,13 @@ Each has a file of its own, which says why the test was wrong.
 | `tools/powercut` runs in a mount namespace of its own, and repeats an unmount that is busy for up to 30 s. | It took another namespace's hold on the mount for damage, and failed once on a mount that a killed process had not yet let go. | The faults, the load and the checks are the same. Not yet checked by someone else. |
 | The model's lines for `KEEPS_BOOT`, and for `KEEPS_ANSWERS` with disks that are not accepted, also have `IGNORES_TICKETS` (core-9). | The new refusal covers for those two variants within these bounds, so they held. | With it switched off they are the searches that they were. The old clauses are still needed for a caller that sets `NeverServed`. |
 | The mutant `founding-asks-only-founders` is caught by `TestTwoFoundersWaitForASilentPeerHoweverLongItTakes` (core-4). | Its former test gives up after a second, and a silent peer is now waited for longer than that in any case. | The former test is unchanged. The new one waits ten election timeouts. |
+
+## The rig of the promises
+
+These are of stages that were new that day. Their author made the changes, and nobody else has checked them yet.
+
+| the change | was the old check wrong? | as strict? |
+|---|---|---|
+| `retired-calls` reads the refusal of a handshake. It had taken any answer with a cluster's name for a welcome. | Yes. At f3e4f02 a refusal had that name, and the host's log shows each knock refused. | Yes. It still fails at ea7e7c7, with seed 22. |
+| `stock-pipelines` lets a pipeline of over 64 MiB be refused whole. It had demanded that some of each be done. | Yes. A server may refuse what it cannot hold, and promise 93 forbids only repeats and swaps. | For all other pipelines. Of that one every `INCR` must be refused and the counter be 0; at ea7e7c7 all ended unknown. |
+| The background clients of `go-client` stay with their hosts. | Yes. They all followed a redirect to the host that was then frozen, and their own timeout was the pause. | Yes. The bound on pauses stays, and the stage still fails at ea7e7c7. |
