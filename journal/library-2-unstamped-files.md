@@ -12,3 +12,7 @@ Afloat cannot tell such files from none, so every new replica calls `SetAside`, 
 
 **The cost.** One more `Close`, `SetAside` and `Open` for each new replica; not measured. **The contract changes:** an application whose `SetAside` fails when there are no files must mend that, or its new replicas stay stopped,
 and say why. One whose `Open` makes empty files collects empty copies, unless it deletes them. A proposer that restarts before its first `Restore` keeps one needless copy. No format changes.
+
+**Attack.** Someone else crashed or wiped each founder after each round of a founding on the proposer's files, with thin and full snapshots, and no file was lost. The ledger's `Close` deletes no book that is damaged, has a record, or is another program's (read, not run).
+One flaw was found. Whether the first state came from the files was decided after it had been written, so a `Create` that joined a `CreateGroup` with a `Snapshot` meanwhile had them overwritten.
+It is now decided before (`TestTheProposersFilesAreKeptIfTheGroupBeginsWithAnotherCallsState`, which failed first).
