@@ -3,6 +3,8 @@ package fleet
 import (
 	"bytes"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -56,4 +58,24 @@ func TestABackupIsPartialWhileTheDirectoryCannotConfirmTheHostsGroups(t *testing
 	f.must(f.Backup(f.ctx, 4, io.Discard)) // a spare should hold nothing
 	f.stop(1, 2, 3)
 	f.mustFail(f.Backup(f.ctx, 4, io.Discard), afloat.ErrPartialBackup, "the directory has not confirmed")
+}
+
+// An earlier build asks nobody what a backup should hold, and a proxy may drop the trailer that calls one partial.
+func TestABackupIsPartialUnlessItsHostSaysThatItIsWhole(t *testing.T) {
+	earlier := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Trailer", partialTrailer)
+		io.WriteString(w, "what the host has")
+	}))
+	defer earlier.Close()
+	cluster := Cluster{Hosts: hostsIn(3, 3), Groups: 1}
+	cluster.Hosts[0].Admin = earlier.Listener.Addr().String()
+	c, err := NewClient(cluster, ClientOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	var backup bytes.Buffer
+	if mustFail(t, c.Backup(t.Context(), 1, &backup), afloat.ErrPartialBackup, "has not confirmed"); backup.String() != "what the host has" {
+		t.Errorf("the backup holds %q", &backup)
+	}
 }
