@@ -18,3 +18,10 @@ a leader whose disk was a moment behind, each gave a backup with 5 of 15 acknowl
 
 **The cost.** One round of heartbeats for each group, and one question to the directory; not measured. Where nobody answers, a backup first waits `RequestTimeout`, and up to 5 s for the directory.
 While the directory has no quorum every backup in the fleet is partial, and so is that of a host with a stopped state machine. Partial files add up until somebody deletes them. No format changes.
+
+**Attack.** Someone else found two more ways to lose the good file, each with a test that failed first.
+- After a second `afloat init`, a whole backup of the new, empty cluster replaced the old cluster's. The file is now kept unless it is of the same cluster (`TestABackupOfAnotherClusterKeepsTheFileThatItWouldReplace`).
+- The client took the lack of a trailer for success, so a host of ea7e7c7 still gave 37 bytes and exit status 0. It now needs the trailer `Afloat-Whole-Backup` (`TestABackupIsPartialUnlessItsHostSaysThatItIsWhole`).
+  That costs a new trailer, and every backup of a host on an earlier build is partial.
+
+A whole backup still replaces a file of its own cluster that has more, as after a forced recovery: the operator has given those writes up.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/store"
 )
 
 // This file has the three commands that write or read the canonical form:
@@ -26,7 +27,8 @@ func backupCommand() *cobra.Command {
 If it succeeds, the backup has every write that was acknowledged before it began,
 in every group that the directory places on the host. Otherwise it saves what it
 can, says what that may lack, and exits with status 1. Such a backup replaces no
-file: if FILE exists it goes to FILE.incomplete, FILE.incomplete-2, and so on.`,
+file: if FILE exists it goes to FILE.incomplete, FILE.incomplete-2, and so on.
+If FILE is not a backup of this cluster, it is kept as FILE.earlier.`,
 		Example: "  afloat storage backup --cluster cluster.json --host 3 --out host-3.backup",
 	}
 	out := outFlag(cmd)
@@ -58,7 +60,7 @@ func exportCommand() *cobra.Command {
 	})
 }
 
-// keepEarlier moves away the file that an export would replace, since a stopped store cannot show that it holds as much.
+// keepEarlier moves away the file that a backup would replace. An export always does, since a stopped store cannot show that it holds as much.
 func keepEarlier(cmd *cobra.Command, path string) error {
 	if earlier, err := os.Stat(path); path == "-" || err != nil || !earlier.Mode().IsRegular() {
 		return nil //nolint:nilerr // there is no such file
@@ -138,6 +140,10 @@ func writeWhole(cmd *cobra.Command, path string, write func(io.Writer) error) er
 	}
 	if lacking != nil {
 		path = unusedName(path, ".incomplete")
+	} else if !ofOneCluster(path, f.Name()) { // a cluster that was founded anew has nothing of the old one
+		if err := keepEarlier(cmd, path); err != nil {
+			return err
+		}
 	}
 	if err := os.Rename(f.Name(), path); err != nil {
 		return err
@@ -150,6 +156,22 @@ func writeWhole(cmd *cobra.Command, path string, write func(io.Writer) error) er
 	}
 	cmd.Printf("Wrote %s.\n", path)
 	return nil
+}
+
+// ofOneCluster reports whether two files are known to be backups of the same cluster.
+func ofOneCluster(a, b string) bool {
+	clusterOf := func(path string) (id uint64) {
+		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() { // to open a pipe would block
+			return 0
+		}
+		if f, err := os.Open(path); err == nil {
+			defer f.Close()
+			id, _ = store.ReadBackupHeader(f)
+		}
+		return id
+	}
+	id := clusterOf(a)
+	return id != 0 && id == clusterOf(b)
 }
 
 // unusedName returns path, or if a file has that name, path with a suffix and perhaps a number.

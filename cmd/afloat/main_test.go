@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -134,5 +135,31 @@ func TestAnExportKeepsTheFileThatItWouldReplace(t *testing.T) {
 	err = root.Execute()
 	if kept, _ := os.ReadFile(out + ".earlier"); err != nil || string(kept) != "the only copy" {
 		t.Fatalf("got %v, and %q was kept", err, kept)
+	}
+}
+
+// The hosts have lost their volumes, and someone has run `afloat init` again. The new cluster is whole, and holds nothing of the old one.
+func TestABackupOfAnotherClusterKeepsTheFileThatItWouldReplace(t *testing.T) {
+	path, cmd := filepath.Join(t.TempDir(), "backup"), &cobra.Command{}
+	cmd.SetOut(io.Discard)
+	backUpTwice := func() []byte {
+		dir := t.TempDir()
+		h, err := afloat.Start(afloat.Config{
+			ID: 1, Dir: filepath.Join(dir, "store"), RuntimeDir: filepath.Join(dir, "run"), Listen: "127.0.0.1:0", Insecure: true, Kinds: []afloat.Kind{fleet.DirectoryKind()},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		backUp := func(w io.Writer) error { return h.Storage().BackupWith(w, nil) }
+		if err := errors.Join(h.Init(t.Context()), writeWhole(cmd, path, backUp), writeWhole(cmd, path, backUp), h.Close()); err != nil {
+			t.Fatal(err)
+		}
+		written, _ := os.ReadFile(path)
+		return written
+	}
+	old, current := backUpTwice(), backUpTwice()
+	files, _ := os.ReadDir(filepath.Dir(path))
+	if kept, _ := os.ReadFile(path + ".earlier"); !bytes.Equal(kept, old) || bytes.Equal(current, old) || len(files) != 2 {
+		t.Fatalf("the old cluster's backup was %q, and %q is kept, among the files %v", old, kept, files)
 	}
 }
