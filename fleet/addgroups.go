@@ -55,10 +55,7 @@ func (c *Client) AddGroups(ctx context.Context, total int, onEvent func(Event)) 
 func (s *survey) placeNew(total int) ([]Placement, error) {
 	dir, groups := s.dir, slices.Concat(s.dir.Groups, s.dir.Pending)
 	known := len(groups)
-	if total <= known {
-		return nil, nil
-	}
-	if err := s.checkUnused(afloat.GroupID(known+1), afloat.GroupID(total)); err != nil {
+	if err := s.checkUnused(afloat.GroupID(max(known, total))); err != nil || total <= known {
 		return nil, err
 	}
 	hosts := slices.DeleteFunc(slices.Clone(dir.Hosts), func(h Host) bool { return !s.fit(h.ID) })
@@ -88,15 +85,23 @@ func (s *survey) placeNew(total int) ([]Placement, error) {
 	return groups[known:], nil
 }
 
-// checkUnused refuses numbers that some host has a group of. A directory that was restored from a backup has forgotten the groups that were added since.
-func (s *survey) checkUnused(first, last afloat.GroupID) error {
+// checkUnused refuses the numbers that are still to be founded, up to last, if a host has such a group and is not among its pending founders.
+// A directory that was restored from a backup has forgotten the groups that were added since, or that they have served and moved.
+func (s *survey) checkUnused(last afloat.GroupID) error {
 	for _, id := range s.dir.hostIDs() {
-		if report := s.reports[id]; report != nil {
-			for _, r := range slices.Concat(report.Led, report.Adrift) {
-				if r.Group >= first && r.Group <= last {
-					return fmt.Errorf("%w: host %d holds a group %d that the directory does not know, as after a restore of the directory; "+
-						"to add one of that number would give it a second history", ErrRefused, id, r.Group)
-				}
+		report := s.reports[id]
+		if report == nil {
+			continue
+		}
+		held := slices.Clone(report.Unrouted) // which an earlier build does not give
+		for _, r := range slices.Concat(report.Led, report.Adrift) {
+			held = append(held, r.Group)
+		}
+		for _, group := range held {
+			if group > afloat.GroupID(len(s.dir.Groups)) && group <= last &&
+				!slices.ContainsFunc(s.dir.Pending, func(p Placement) bool { return p.Group == group && p.Has(id) }) {
+				return fmt.Errorf("%w: host %d holds a group %d that the directory does not place there, as after a restore of the directory; "+
+					"to add one of that number would give it a second history", ErrRefused, id, group)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -64,4 +65,39 @@ func TestNoGroupIsAddedUnderTheNumberOfOneThatTheDirectoryHasForgotten(t *testin
 	_, err := f.agent(4).Host().Create(f.ctx, 2, f.agent(4).Directory().Kind, 4, 5, 6)
 	f.must(err)
 	f.mustFail(f.AddGroups(f.ctx, 2, nil), ErrRefused, "a second history")
+}
+
+// A directory that was restored may have a group as pending that has since served, and moved to other hosts.
+func TestNoPendingGroupIsFoundedWhileOtherHostsHoldIt(t *testing.T) {
+	f := startFleet(t, 6, 1, 3, "v1")
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	f.mustFail(f.AddGroups(ctx, 2, func(e Event) {
+		if e.Phase == PhaseFounding {
+			cancel()
+		}
+	}), context.Canceled, "")
+	dir := f.known.Load()
+	others := except(dir.hostIDs(), dir.Pending[0].Hosts...)
+	_, err := f.agent(others[0]).Host().CreateGroup(f.ctx, afloat.NewGroup{ID: 2, Kind: dir.Kind, Founders: others, NeverServed: true})
+	f.must(err)
+	f.mustFail(f.AddGroups(f.ctx, 2, nil), ErrRefused, "a second history")
+}
+
+// The leader may be on a host that the restored directory has forgotten too.
+func TestAFollowerAloneKeepsItsGroupsNumberFromBeingUsedAgain(t *testing.T) {
+	f := startFleet(t, 3, 1, 3, "v1")
+	_, err := f.agent(1).Host().Create(f.ctx, 2, f.agent(1).Directory().Kind, 1, 2, 3)
+	f.must(err)
+	f.must(retry(f.ctx, forever, func() error {
+		if report, err := f.Report(f.ctx, 3); err != nil || len(report.Adrift) > 0 {
+			return errAgain
+		}
+		return nil
+	}))
+	report, err := f.Report(f.ctx, 3)
+	f.must(err)
+	s := newSurvey(f.agent(3).Directory())
+	s.reports[3] = &report
+	f.mustFail(s.checkUnused(2), ErrRefused, "host 3 holds a group 2")
 }

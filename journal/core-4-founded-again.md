@@ -15,3 +15,11 @@ So `afloat group add` now refuses a number that any host reports a group of.
 
 **The cost.** One question to each known host, and so a connection, which also makes a host of no cluster join. Two election timeouts for each founding while one of them is silent. Not measured.
 The messages are the old ones. A group's id can no longer be used again while a known host has its tombstone.
+
+**Attack.** Someone else found three ways to a second history beside a host that knew the first, each with a test that failed first.
+- The two timeouts ran from the call, and then the silent hosts were asked no more. A founding that had waited for a founder, as after a blackout, went on without them. They now run from the last answer that is needed,
+  in each attempt, and the question is repeated until the proposal (`TestAHostThatKnowsTheGroupIsHeardThoughItWasSilentWhileAFounderWasDown`). An attempt that is begun again can cost two more timeouts.
+- `group add` did not check the groups that the directory had as pending, and saw only leaders and replicas that are adrift. It now checks those too, and a report names every group that its host does not route to, in a new field
+  (`TestNoPendingGroupIsFoundedWhileOtherHostsHoldIt`, `TestAFollowerAloneKeepsItsGroupsNumberFromBeingUsedAgain`).
+
+`afloat init` makes its own check that every host is empty, and a host of ea7e7c7 answers the question as a new one does (both read, not run).
