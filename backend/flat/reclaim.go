@@ -14,7 +14,7 @@ import (
 // which syncs faster than growing a new one.
 const reusableFiles = 3
 
-// reclaimer is the state of the background work. Only Close shares its lock.
+// reclaimer is the state of the background work. Only Close, Renew and Reread share its lock.
 type reclaimer struct {
 	sync.Mutex
 	saved      position // of the last checkpoint

@@ -20,6 +20,8 @@ type rereader struct {
 func (in *instance) Reread() func(int) (int, bool, error) { return (&rereader{in: in}).next }
 
 func (r *rereader) next(maxBytes int) (bytes int, done bool, err error) {
+	r.in.reclaimer.Lock() // against Renew
+	defer r.in.reclaimer.Unlock()
 	in, saved := r.in, r.in.reclaimer.saved
 	if r.checkpoint != saved {
 		scratch := &instance{tuning: in.tuning, options: in.options, index: newIndex()}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
 )
 
@@ -80,4 +81,38 @@ func (r *rig) newestFile(pattern string) (path string) {
 		}
 	}
 	return path
+}
+
+// waitingRenewer stands for a Renew whose write waits for room, as Pebble's flush does.
+type waitingRenewer struct {
+	backend.Backend
+	began, room chan struct{}
+}
+
+func (w waitingRenewer) Renew() (bytes int, done bool, err error) {
+	signal(w.began)
+	<-w.room
+	return 0, true, nil
+}
+
+// Deleting it may be what makes that room.
+func TestADeadSnapshotIsDeletedWhileTheScrubWaitsForRoom(t *testing.T) {
+	r, w := newRig(t, 1, "flat"), waitingRenewer{began: make(chan struct{}, 1), room: make(chan struct{})}
+	defer close(w.room)
+	open := r.options.Drivers[0].Open
+	r.options.Drivers[0].Open = func(o backend.Options) (_ backend.Backend, err error) {
+		w.Backend, err = open(o)
+		return w, err
+	}
+	r.open()
+	r.write(r.create(1, 3, 64))
+	r.snapshot(1, 100)
+	r.pass(time.Hour)
+	r.run()
+	<-w.began
+	r.snapshot(1, 100)
+	r.workUntil("one snapshot", func() bool {
+		blobs, _ := w.Blobs()
+		return len(blobs) == 1
+	})
 }
