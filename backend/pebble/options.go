@@ -75,6 +75,7 @@ func (b *instance) listener() *pebble.EventListener {
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			if b.fuse.err() == nil {
 				b.options.Logger.Error("pebble found a damaged file", "path", info.Path)
+				b.mendTable(info.Path)
 			}
 		},
 		TableCreated:    func(t pebble.TableCreateInfo) { b.files.created(t.Path, t.Reason) },

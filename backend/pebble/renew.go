@@ -6,13 +6,13 @@ import (
 	"sync"
 )
 
-// Renew implements [backend.Renewer]. A start reads INSTANCE, the manifest, the options, the tables of states, and the log.
+// Renew implements [backend.Renewer]. A start reads INSTANCE, the manifest, the options, the tables, and the log.
 func (b *instance) Renew() (bytes int, done bool, err error) {
 	if b.options.ReadOnly {
 		return 0, true, errReadOnly
 	}
 	if err = b.files.mendCopies(); err == nil {
-		err = b.mendStates()
+		err = b.checkTables()
 	}
 	if err == nil {
 		err = b.write(b.flush) // after which no start reads the log so far

@@ -25,43 +25,73 @@ import (
 // stagedStates is the new table until Pebble has taken it. Pebble ignores a file of this name.
 const stagedStates = "states.sst"
 
-// mendStates reads those tables from the device, and replaces them all if one is damaged.
-func (b *instance) mendStates() error {
-	var levels [][]pebble.SSTableInfo
-	err := b.use(func() (err error) {
-		levels, err = b.db.SSTables(pebble.WithKeyRangeFilter(key(commitPrefix), key(entryPrefix)))
-		return err
-	})
+// checkTables reads every table from the device, and mends what its parity can. If one of the states' is still damaged, it replaces those.
+func (b *instance) checkTables() error {
+	paths, err := b.tables()
 	if err != nil {
 		return err
 	}
-	for _, table := range slices.Concat(levels...) {
-		switch err := b.checkTable(table.BackingSSTNum.String() + ".sst"); {
-		case errors.Is(err, fs.ErrNotExist): // it has just been compacted
-		case errors.Is(err, backend.ErrDamaged), errors.Is(err, syscall.EIO):
-			b.options.Logger.Error("a table of states is damaged, and is written again from memory; check the disk", "err", err)
-			return b.write(b.replaceStates)
+	damaged := map[string]error{}
+	for _, path := range paths {
+		switch err := b.checkTable(path); {
+		case errors.Is(err, backend.ErrDamaged), errors.Is(err, syscall.EIO), errors.Is(err, fs.ErrNotExist):
+			damaged[path] = err
 		case err != nil:
 			return err
 		}
 	}
-	return nil
+	// A table that has been compacted meanwhile may have been read while it was being deleted.
+	paths, err = b.tables(pebble.WithKeyRangeFilter(key(commitPrefix), key(entryPrefix)))
+	for _, path := range paths {
+		if damaged[path] != nil {
+			b.options.Logger.Error("a table of states is damaged, and is written again from memory; check the disk", "err", damaged[path])
+			return b.write(b.replaceStates)
+		}
+	}
+	return err
 }
 
-func (b *instance) checkTable(name string) error {
-	path := filepath.Join(b.files.dir, name)
+// tables returns the paths of those that are in use.
+func (b *instance) tables(filter ...pebble.SSTablesOption) (paths []string, err error) {
+	err = b.use(func() error {
+		levels, err := b.db.SSTables(filter...)
+		for _, table := range slices.Concat(levels...) {
+			paths = append(paths, filepath.Join(b.files.dir, table.BackingSSTNum.String()+".sst"))
+		}
+		return err
+	})
+	return paths, err
+}
+
+// checkTable also learns the parity of a sound table, which an earlier process may have written.
+func (b *instance) checkTable(path string) error {
 	if f, err := b.options.FS.Open(path); err == nil {
 		_, _ = f.Evict(), f.Close() // failing that, the cache is read
 	}
+	content, err := b.readTable(path)
+	if err != nil {
+		b.mendTable(path)
+		content, err = b.readTable(path)
+	}
+	if err == nil {
+		p := new(parity)
+		p.add(content)
+		b.files.parities.LoadOrStore(path, p)
+	}
+	return err
+}
+
+// readTable fails unless every block passes its checksum.
+func (b *instance) readTable(path string) ([]byte, error) {
 	content, err := disk.ReadFile(b.options.Bulk, path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	table, err := sstable.NewMemReader(content, sstable.ReaderOptions{})
 	if err == nil {
 		err = errors.Join(table.ValidateBlockChecksums(), table.Close())
 	}
-	return classify(err)
+	return content, classify(err)
 }
 
 // replaceStates holds mu throughout, so the new table is that of the last commit. That commit is durable before the table is:

@@ -138,6 +138,7 @@ func (b *instance) backgroundFailed(err error) {
 	if b.sweeper.copying.Store(false); b.sweeper.excused.Add(-1) >= 0 {
 		b.sweeper.copyFailed.Store(true)
 	} else {
+		b.mendTables() // or every start would meet the same damage, with no parity
 		b.fuse.blow(classify(err))
 	}
 }
