@@ -11,3 +11,5 @@ On a full disk the file may use the entries' share of the reserve. If that is to
 
 **The cost.** The cut entries are read twice and written once (not measured), and the file stays until an operator deletes it. It is in the form of a damaged replica's remains, so it cannot be imported.
 The old program's stale take-up needed no free space. It is now refused on a full disk if more than 24 MiB are unverified, until room is made.
+
+**Attack.** It held with no free inode (`TestAStaleTakeUpSetsItsCutsAsideWithNoFreeInode`). By reading, `authorityHolds` misses only an old authority that an ordinary rollback would miss too: one that is a single batch behind, or whose mirror carries no sync number.

@@ -90,3 +90,17 @@ func TestAFullDiskDoesNotMakeAStaleTakeUpDestroyTheLastCopy(t *testing.T) {
 		})
 	}
 }
+
+func TestAStaleTakeUpSetsItsCutsAsideWithNoFreeInode(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.ReserveBytes = defaultReserveBytes
+	r.open()
+	u := r.create(1, 50, 64)
+	r.write(u)
+	r.migrate("twin")
+	r.reboot()
+	r.takeInodes()
+	if r.must(Rollback(r.oldRelease(), "flat")); !r.hasSetAside(u.Entries[49].Data) {
+		t.Fatal("the entries are gone")
+	}
+}
