@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -345,4 +346,56 @@ func TestVerificationMakesWayForSnapshotsOnlyOnAShortDisk(t *testing.T) {
 	if short, roomy := verified(24<<20), verified(1<<30); short > rounds*entryBytes/2 || roomy < rounds*entryBytes {
 		t.Fatalf("%d bytes were verified on a short disk, and %d on a roomy one, while %d were written", short, roomy, rounds*entryBytes)
 	}
+}
+
+// soundOnlyInTheMirror returns a store whose authority is known to have lost its entry 50, and that entry's data.
+func soundOnlyInTheMirror(t *testing.T) (*rig, []byte) {
+	r := withWayBack(t)
+	entries, err := r.Entries(1, 50, 50, 1)
+	r.must(err)
+	r.rot(r.current().authority, entries[0].Data)
+	r.scrubFully()
+	if len(r.Damage()) == 0 {
+		t.Fatal("the damage was not found")
+	}
+	return r, entries[0].Data
+}
+
+func TestAFailedWriteDoesNotCostTheMirrorWhileItHasTheOnlySoundCopyOfAnEntry(t *testing.T) {
+	r, data := soundOnlyInTheMirror(t)
+	dir := r.current().mirror.dir("/data")
+	r.disk.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpWrite && strings.HasPrefix(op.Path, dir) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	r.write(r.extend(1, 1, 100))
+	r.workFor(firstRetry)
+	r.disk.SetFault(nil)
+	r.workFor(lastRetry)
+	if r.Status().Err == nil || !strings.Contains(strings.Join(slices.Collect(maps.Values(files(t, r.disk, "/data"))), ""), string(data)) {
+		t.Fatalf("the entry is gone, or nobody is told: %+v", r.Status())
+	}
+}
+
+// A repair needs room, so it may be late just then.
+func TestAShortageDoesNotCostTheMirrorWhileItHasTheOnlySoundCopyOfAnEntry(t *testing.T) {
+	r, _ := soundOnlyInTheMirror(t)
+	r.leave(1000)
+	r.workFor(2 * lasting)
+	r.wantMirror("flat")
+	if !r.Space().Full {
+		t.Fatal("new data may use up the room for the repair, as if the mirror's were to be had")
+	}
+
+	r.snapshot(1, 100)
+	state := r.replica(1).State
+	state.Base = backend.Position{Index: 50, Term: state.Term}
+	r.write(backend.Update{Group: 1, State: &state})
+	for range 2 * lasting / spaceInterval {
+		r.leave(1000)
+		r.workFor(spaceInterval)
+	}
+	r.wantMirror("")
 }

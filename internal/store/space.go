@@ -271,7 +271,9 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	if last.Full {
 		writesNeed = mirrorNeeds // so that the verdict does not flap
 	}
-	if beside { // its room is there to be had, and will be before the reserve runs out
+	// The mirror may have the only sound copy of what the authority cannot read, so it stays until that is replaced.
+	expendable := len(s.knownDamage()) == 0
+	if beside && expendable { // its room is there to be had, and will be before the reserve runs out
 		writesNeed -= s.progress.mirrorBytes
 	}
 	// No more writes are refused while what was given up is still being deleted.
@@ -299,7 +301,7 @@ func (s *Store) judgeSpace(authority *instance, freeBytes int64) (change func())
 	// A shortage has also lasted long enough once new entries are about to use up their share of the reserve.
 	half := reserve.pieces(appendAllowance / 2)
 	switch {
-	case short && (s.space.lasted >= lasting || beside && forEntries <= half && s.space.shortBytes >= half):
+	case short && expendable && (s.space.lasted >= lasting || beside && forEntries <= half && s.space.shortBytes >= half):
 		s.space.lasted, s.space.shortBytes = 0, 0
 		return s.evictMirror
 	case roomy && s.space.lasted >= doubled(lasting, time.Hour, s.space.returns):
