@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 	"time"
 
@@ -147,4 +148,84 @@ func largeFile(t *testing.T, fs *disk.Sim, dir string, bytes int64) (found strin
 		}
 	}
 	return found
+}
+
+// pullOverANarrowLink has host 3 pull a snapshot, and fails if that takes twice the time that its bytes need.
+func pullOverANarrowLink(t *testing.T, g *strained, bytes, bytesPerSecond int, lose func(*raft.Message) bool) {
+	t.Helper()
+	lane := &bulkLaneTo{g: g, host: 3, bytesPerSecond: bytesPerSecond}
+	g.lose = func(m *raft.Message) bool { return lose(m) || lane.take(m) }
+	end := g.now + 2*time.Second*time.Duration(bytes)/time.Duration(bytesPerSecond) + 3*timeout
+	for g.node(3).Commit() < g.node(1).Snapshot().Index {
+		if g.pass(timeout/10, lane.deliver); g.now > end {
+			t.Fatalf("after twice the time that %d MiB need, %d MiB were sent, and it has not arrived", bytes>>20, lane.carried>>20)
+		}
+	}
+}
+
+// Heartbeats wait on a narrow link too. Every ten election timeouts, host 3 gives up its leader for a moment.
+func TestAPullOutlastsAMomentWithoutItsLeader(t *testing.T) {
+	g := leftBehindASnapshot(t, 1, 6<<20)
+	pullOverANarrowLink(t, g, 6<<20, 100_000, func(m *raft.Message) bool {
+		return m.To == 3 && m.Type != raft.MsgChunk && g.now%(10*timeout) < 2*timeout
+	})
+}
+
+func TestAPullOutlastsReadsThatFailNowAndThenAtItsSender(t *testing.T) {
+	g := leftBehindASnapshot(t, 1, 16<<20)
+	failedAt, failures := g.now, 0
+	g.hosts[0].fs.SetFault(func(op disk.Op) error {
+		if op.Kind != disk.OpRead || g.now < failedAt+8*timeout {
+			return nil
+		}
+		failedAt, failures = g.now, failures+1
+		return syscall.ENOMEM
+	})
+	if pullOverANarrowLink(t, g, 16<<20, 500_000, func(*raft.Message) bool { return false }); failures == 0 {
+		t.Fatal("no read failed")
+	}
+}
+
+func TestAPullOutlastsLostChunksAndLostQuestionsAndAnswers(t *testing.T) {
+	g, random := leftBehindASnapshot(t, 1, 16<<20), rand.New(rand.NewPCG(1, 1))
+	pullOverANarrowLink(t, g, 16<<20, 500_000, func(m *raft.Message) bool {
+		return (m.Type == raft.MsgChunk || m.Type == raft.MsgPull) && random.IntN(4) == 0
+	})
+}
+
+// A chunk waits for 100 election timeouts behind those that another shard is sent.
+func TestAPullWaitsWhileItsSenderDeliversToAnotherShard(t *testing.T) {
+	for _, delivers := range []bool{true, false} {
+		g := leftBehindASnapshot(t, 1, 2<<20)
+		g.lose = func(m *raft.Message) bool { return m.Type == raft.MsgChunk }
+		g.pass(2 * timeout)
+		r := g.hosts[2].shard.replicas[1]
+		pull := r.pull
+		for range 10 {
+			if g.pass(10 * timeout); delivers {
+				r.shard.config.Chunks.add(1, 1)
+			}
+		}
+		if pull == nil || (r.pull == pull) != delivers {
+			t.Errorf("delivers is %t, and the pull was %p and is %p", delivers, pull, r.pull)
+		}
+	}
+}
+
+func TestAPullEndsIfItsSenderCanNoLongerRead(t *testing.T) {
+	g := leftBehindASnapshot(t, 1, 2<<20)
+	g.hosts[0].fs.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpRead {
+			return syscall.ENOMEM
+		}
+		return nil
+	})
+	refused := false
+	g.lose = func(m *raft.Message) bool {
+		refused = refused || m.Type == raft.MsgChunk && m.Reject
+		return false
+	}
+	if g.pass(6 * timeout); !refused {
+		t.Fatal("the peer is not told, and so holds its place for pulls")
+	}
 }
