@@ -38,6 +38,7 @@ type Lobby struct {
 
 	mu                sync.Mutex
 	strangers         []*Guest // oldest first
+	crowds            map[source]*crowd
 	admitted, leaving int
 	patience          time.Duration
 }
@@ -49,7 +50,7 @@ func New(connections, share int) *Lobby { return newLobby(connections, descripto
 func newLobby(connections, descriptors int) *Lobby {
 	limit := min(connections, max(descriptors, 1))
 	room := min(limit, maxStrangers, max(descriptors/2, 1))
-	return &Lobby{limit: limit, room: room, patience: maxPatience, changed: make(chan struct{}, 1)}
+	return &Lobby{limit: limit, room: room, crowds: map[source]*crowd{}, patience: maxPatience, changed: make(chan struct{}, 1)}
 }
 
 // Limit returns how many connections the lobby takes.
@@ -79,7 +80,12 @@ func (l *Lobby) Enter(conn net.Conn) *Guest {
 			l.mu.Lock()
 		}
 	}
-	g := &Guest{lobby: l, conn: conn, source: sourceOf(conn), entered: time.Now()}
+	from := sourceOf(conn)
+	if l.crowds[from] == nil {
+		l.crowds[from] = &crowd{source: from}
+	}
+	g := &Guest{lobby: l, conn: conn, crowd: l.crowds[from], entered: time.Now()}
+	g.crowd.size++
 	l.strangers = append(l.strangers, g)
 	return g
 }
@@ -100,7 +106,7 @@ func (l *Lobby) await(most time.Duration) time.Duration {
 type Guest struct {
 	lobby   *Lobby
 	conn    net.Conn
-	source  source
+	crowd   *crowd
 	entered time.Time
 	state   state // guarded by the lobby's mutex
 
@@ -144,6 +150,9 @@ func (g *Guest) become(next state) {
 	if g.state == stranger {
 		at := slices.Index(l.strangers, g)
 		l.strangers = slices.Delete(l.strangers, at, at+1)
+		if g.crowd.size--; g.crowd.size == 0 {
+			delete(l.crowds, g.crowd.source)
+		}
 	}
 	l.count(g.state, -1)
 	l.count(next, 1)

@@ -95,6 +95,33 @@ func TestAFloodDoesNotPushOutAClientThatDiffersFromIt(t *testing.T) {
 	}
 }
 
+func TestAFloodFromSeveralAddressesDoesNotPushOutAClientAtAnother(t *testing.T) {
+	for _, addresses := range []int{2, 3, 50} {
+		l := impatient(10_000, 10_000)
+		client := enter(l, "10.0.0.1").speak()
+		for i := range 3 * maxStrangers {
+			enter(l, net.IPv4(10, 1, 0, byte(i%addresses)).String()).speak()
+		}
+		if client.closed.Load() {
+			t.Errorf("a flood from %d addresses pushed it out", addresses)
+		}
+	}
+}
+
+func TestAFewConnectionsFromOneAddressAreNotTakenForTheFlood(t *testing.T) {
+	l := impatient(10_000, 10_000)
+	flood := func(from, to int) {
+		for i := from; i < to; i++ {
+			enter(l, net.IPv4(10, 1, byte(i>>8), byte(i)).String()).speak()
+		}
+	}
+	flood(0, maxStrangers)
+	lanes := []*caller{enter(l, "10.0.0.1").speak(), enter(l, "10.0.0.1").speak(), enter(l, "10.0.0.1").speak()}
+	if flood(maxStrangers, maxStrangers+1000); lanes[0].closed.Load() {
+		t.Error("it was pushed out before strangers who came earlier")
+	}
+}
+
 func TestANewcomerIsNotTheOneToGoForBeingSilent(t *testing.T) {
 	l := impatient(10, 1000)
 	for range 10 {
