@@ -28,3 +28,8 @@ To refuse such strangers before their handshake would also refuse the true clien
 
 **The cost.** Under a limit of 20,000 open files a host takes fewer clients than before, and under 16,384 fewer admin connections. The first flood after a calm holds up new connections for 1 s. A scraper without a certificate shakes hands for each scrape.
 An admin port that is full of operators and hosts now closes a newcomer, which used to wait. No format changes. Speed was not measured.
+
+**Attack.** Someone else found two more ways to keep others out, and both are mended.
+- The lobby looked for one address with most of the places, so a flood from two pushed out a client at a third. It now picks among all addresses that have at least half as many as the largest
+  (`TestAFloodFromSeveralAddressesDoesNotPushOutAClientAtAnother`).
+- With `--open-metrics`, four scrapes of strangers had every other refused. Scrapes now share one reading (`TestNoScrapeIsRefusedForThoseOfOthers`; 16 of 20 were refused). The cost: answers are not compressed.

@@ -15,15 +15,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	model "github.com/prometheus/client_model/go"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
 )
 
-const (
-	scrapeTimeout = 5 * time.Second
-	maxScrapes    = 4 // at once; more are refused
-)
+const scrapeTimeout = 5 * time.Second
 
 // Mount serves /metrics on an agent's admin port to the given callers, and
 // /debug/pprof/ to operators alone. An application can add its own metrics to
@@ -31,9 +30,23 @@ const (
 func Mount(agent *fleet.Agent, scrapers fleet.Access) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(Collector(agent), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	agent.Mount("GET /metrics", scrapers, promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
+	agent.Mount("GET /metrics", scrapers, sharedScrapes(registry))
 	agent.Mount("GET /debug/pprof/{profile...}", fleet.OperatorsOnly, http.HandlerFunc(serveProfile))
 	return registry
+}
+
+// sharedScrapes has scrapes that overlap share one reading. So any number cost the host little, and none is refused,
+// which would let strangers have it reported as down. Answers are not compressed, since that takes a MiB for each.
+func sharedScrapes(registry prometheus.Gatherer) http.Handler {
+	var reading singleflight.Group
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case read := <-reading.DoChan("", func() (any, error) { return registry.Gather() }):
+			shared := prometheus.GathererFunc(func() ([]*model.MetricFamily, error) { return read.Val.([]*model.MetricFamily), read.Err })
+			promhttp.HandlerFor(shared, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(w, r)
+		case <-r.Context().Done(): // a stranger that was closed gives up its place at once
+		}
+	})
 }
 
 // Collector returns a host's metrics, for an application that serves its own registry.

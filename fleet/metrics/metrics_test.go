@@ -17,6 +17,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
 	"github.com/afloat-raft/afloat"
@@ -37,6 +38,11 @@ func check(t *testing.T, err error) {
 
 // startFleet starts two hosts, and returns the first.
 func startFleet(t *testing.T, groups int) *fleet.Agent {
+	agent, _ := startFleetWithRegistry(t, groups)
+	return agent
+}
+
+func startFleetWithRegistry(t *testing.T, groups int) (*fleet.Agent, *prometheus.Registry) {
 	cluster, listeners := fleet.Cluster{Groups: groups}, map[string]net.Listener{}
 	listen := func() string {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
@@ -60,8 +66,7 @@ func startFleet(t *testing.T, groups int) *fleet.Agent {
 	}
 	_, err := agents[0].Client().Init(t.Context())
 	check(t, err)
-	metrics.Mount(agents[0], fleet.HostsToo)
-	return agents[0]
+	return agents[0], metrics.Mount(agents[0], fleet.HostsToo)
 }
 
 func get(t *testing.T, agent *fleet.Agent, path string) (status int, body string) {
