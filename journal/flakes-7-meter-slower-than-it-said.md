@@ -5,3 +5,5 @@
 **Cause.** Probably the test: this was not proven. Its meter made up for only 20 ms of a late wake-up. With the process stopped for 80 ms in every 160, the slowest write took 4.5 s in place of 3.9, against a timeout of 5 s.
 
 **Fix.** The meter also makes up for what its last sleep overran. The rate, the load and every limit are the same. **Cost.** None.
+
+**Attack.** A second reader found that the first remedy also saved up idle time, without bound, which made the link faster than the tests say. Only a sleep that overran counts now (`TestTheMeterSavesUpNothingWhileItIsHardlyUsed`).
