@@ -12,3 +12,5 @@
 and excuses entries or a refusal only if it has measured a stall of half an election timeout, or, for entries, an election.
 
 **Test.** With `withholds` switched off, both tests fail. The old one then passed 400 runs of 400, with sixteen processes on three cores. **Cost.** None.
+
+**Attack.** A second reader found that one stall excused the whole run. It now excuses only what came before it. So the test passed 240 runs of 240, with fifteen processes on four cores.
