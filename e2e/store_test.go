@@ -56,6 +56,9 @@ func TestTheOldReleaseRefusesASwitchedStoreUntilItIsRolledBack(t *testing.T) {
 		r.succeeds(newProgram, "store", "rollback", "--data", r.data(3))
 	}
 	r.succeeds(newProgram, "store", "verify", "--data", r.data(3))
+	if out := r.succeeds(oldProgram, "store", "verify", "--data", r.data(3)); !strings.Contains(out, "No mirror was compared") {
+		t.Errorf("the old release cannot read Pebble, and said: %s", out)
+	}
 	r.succeeds(newProgram, start("--release", "v1")...)
 	if h := r.status().Hosts[2]; h.Release != "v1" || h.Authority != "flat" {
 		t.Fatalf("host 3 is %+v", h)

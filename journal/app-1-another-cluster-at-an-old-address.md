@@ -15,3 +15,7 @@ under the same ids and addresses. Another cluster passes that only if it runs su
 
 **The cost.** One more round trip for each connection, and two for a client's first or for an older build; not measured. `Dial` waits for a restarting host's store, if that host is the only one it was given.
 A client does not follow a cluster that is founded anew. One command is new; older clients do not send it.
+
+**Attack.** Someone else found no way past the check between builds that name their cluster. Two things remain, both only beside a build that does not.
+Another cluster of such a build at most of the same addresses is taken for the client's own: `TestAClientIsNotServedByAnOlderBuildsClusterAtTheSameAddresses` is expected to fail. Such a host sends the same bytes as
+one of the client's own after going back, so a client that refused the one would refuse the other. And, by reading, a client that was idle while half of its hosts were replaced refuses its own hosts of such a build, until it is dialled again.

@@ -13,3 +13,6 @@ What remains: if the group forgets the client between that index and the retry, 
 The tests' stage answers the new read by itself, with no index, so that the older tests see what they saw before.
 
 **The cost.** One linearizable read before a write to a group that the client has not heard of for a second; not measured. No format changes.
+
+**Attack.** Someone else sent a million increments with deadlines from 1 µs up, while connections were cut, the index went stale and the client was closed, and again under the race detector.
+Each callback came once, and every count lay within what the errors allowed. What remains takes 20 s and ends in `ErrUnknown`: `TestAWriteOfAClientThatIsForgottenMeanwhileDoesNotWaitForASilentHost` is expected to fail.

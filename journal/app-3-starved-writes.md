@@ -9,3 +9,5 @@
 **The tests.** `TestNoWriteStarvesBehindItsOwnClientsLaterOnes` fails without the fix, and passes with it. `TestWritesBeyondTheWindowWaitInOrderForTheOldest` has the rule.
 
 **The cost.** One client completes at most 8,192 writes to one group in a round trip, and a request that is slow holds up those that are so far behind it; not measured. No format changes.
+
+**Attack.** The load that [app-2](app-2-first-write-and-a-silent-host.md) describes went far beyond the window. No write was left waiting, or ran twice.

@@ -9,3 +9,5 @@
 **The tests.** `TestAClientWithNoBoundOnItsRequestsWorksOrIsRefused` ran out its 5 s without the fix, and passes at once with it. `TestNegativeClientOptionsAreRefused` is new.
 
 **The cost.** None.
+
+**Attack.** Someone else read the options' arithmetic, and found no other overflow.

@@ -453,6 +453,19 @@ Each has a file of its own, which says why the test was wrong.
 | The meter of the overload tests makes up for a sleep that overran. | [flakes-7](flakes-7-meter-slower-than-it-said.md) |
 | `TestAFullLeaderHandsOverAndAFullFollowerStopsNothing` excuses measured stalls, and has an exact twin. | [flakes-9](flakes-9-full-follower-test.md) |
 | `TestAPeerWhoseLinkDiesInSilenceIsSuspected` opens both lanes from one end. | [flakes-11](flakes-11-black-hole-missed-a-connection.md) |
+
+A second reader, who wrote none of these, found:
+
+| the change | was the old check wrong? | as strict? |
+|---|---|---|
+| flakes-1 | Yes. It demanded that files go with no tombstone stored. | Yes. Without the fix both new tests fail. |
+| flakes-2 | Yes. A loss is reported only once both lanes are open. | Yes. It still catches the mutant `path-loss-not-reported`. |
+| flakes-3 | Yes. The last vouching is meant to follow the storm, and a slowed sync is part of that. The seed fails at ea7e7c7, and passes there with this line alone. | Yes: no more vouchings, the same 40 s, and no check of safety is touched. |
+| flakes-4 | Yes. Two of three voters were up, so the other refusal was right. | Yes, by reading: the same refusal and the same count. The vouching at its end only undoes the lost mark. |
+| flakes-7 | **Not confirmed.** The old meter did run slow on a busy machine, but nobody has shown that this caused the one failure. | **It was not.** The meter saved up idle time without bound, so half a second's bytes passed in 3 µs. It now makes up only for a sleep that overran, and `TestTheMeterSavesUpNothingWhileItIsHardlyUsed` holds it to that. |
+| flakes-9 | Yes. `withholds` and `hasRoomToPull` do on purpose what it forbade. | **It was not:** one stall excused the whole run. Now a stall excuses only what came before it, and 1 MiB at least must follow without one. It and its twin fail if `withholds` is switched off. |
+| flakes-11 | Yes. The fault could miss a lane. | Yes, by reading: the fault now covers what it was meant to. |
+
 ## Quorums with unproven voters
 
 | the change | was the old check wrong? | as strict? |
@@ -482,6 +495,18 @@ Each has a file of its own, which says why the test was wrong.
 ## A second authority
 
 `TestHostsWithBadCertificatesAreRefusedAndGoodOnesNeedNoRestart` made its foreign authority by the very slip that [service-10](service-10-second-authority.md) now refuses. It makes it before the cluster file names a folder. Its faults and assertions are the same.
+A second reader agrees: the foreign certificate is still another authority's, and is put in place at the same step.
+
+## Strangers, and the Go client's stage
+
+Read by someone who wrote none of them.
+
+| the change | was the old check wrong? | as strict? |
+|---|---|---|
+| `TestUnfinishedHandshakesCannotFillTheMemory`, and one case of `TestStrangersWithoutACertificateCannotCloseTheAdminPort`, are long tests (service-6). | No. They were new, and too slow. | Their bodies are the same. Each quick guard fails when its line of the fix is taken out. |
+| `recordedSocket` has a `RemoteAddr`, and the test of layers has `lobby` in its lowest tier. | No. | Yes. No demand has changed, and `lobby` may import nothing of the project. |
+| `kv`'s stage names a cluster, and answers the read of the index (app-1, app-2). | No. | Yes. Only keys that begin with `afloat-index-` are answered, and with no index. The tests with real hosts take the whole path. |
+
 ## Pipelines
 
 | the change | was the old check wrong? | as strict? |

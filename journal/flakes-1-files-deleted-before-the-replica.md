@@ -11,3 +11,5 @@ disk failed in that write, came back with the replica and without its files. A g
 `TestAMachineIsClosedThoughItsHostStopsJustAfterItsReplicaIsDeleted` demanded the deletion with no tombstone stored. It now stops as a host does, and its assertion is the same.
 
 **Cost.** None.
+
+**Attack.** Someone else read the last round and the count of stored batches, and saw both tests fail with the fix taken out. It held.

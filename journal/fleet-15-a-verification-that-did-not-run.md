@@ -16,3 +16,5 @@
 `TestAVerificationWhoseMirrorWasDeletedForWantOfSpaceDoesNotPass` is a long test.
 
 **The cost.** Two more requests for each verification. No format changes.
+
+**Attack.** Someone else read it, and found no other way to a false pass. `TestTheOldReleaseRefusesASwitchedStoreUntilItIsRolledBack` now demands the line of `store verify`.

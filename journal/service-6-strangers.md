@@ -33,3 +33,5 @@ An admin port that is full of operators and hosts now closes a newcomer, which u
 - The lobby looked for one address with most of the places, so a flood from two pushed out a client at a third. It now picks among all addresses that have at least half as many as the largest
   (`TestAFloodFromSeveralAddressesDoesNotPushOutAClientAtAnother`).
 - With `--open-metrics`, four scrapes of strangers had every other refused. Scrapes now share one reading (`TestNoScrapeIsRefusedForThoseOfOthers`; 16 of 20 were refused). The cost: answers are not compressed.
+
+The flood of valid greetings is still open: `TestAnOperatorIsAnsweredInAFloodOfTLSGreetings` is expected to fail.

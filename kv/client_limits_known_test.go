@@ -1,0 +1,68 @@
+//go:build known_failures
+
+package kv
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// Every address has passed to another cluster of the same shape, whose build is older than CLUSTER ID.
+// Such a host says nothing that one of the client's own would not say after going back to that build.
+func TestAClientIsNotServedByAnOlderBuildsClusterAtTheSameAddresses(t *testing.T) {
+	ours, theirs := newStage(t, ServerOptions{}), newStage(t, ServerOptions{})
+	foreign := map[string]string{}
+	for id, addr := range ours.topology.Hosts {
+		foreign[addr] = theirs.topology.Hosts[id]
+	}
+	theirs.topology = ours.topology
+	theirs.cluster.Store(2)
+	theirs.automatic.Store(true)
+	var passed atomic.Bool
+	c := ours.dial(ClientOptions{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		if !passed.Load() {
+			return dialTCP(ctx, addr)
+		}
+		socket, err := dialTCP(ctx, foreign[addr])
+		return olderBuild{socket}, err
+	}})
+	passed.Store(true)
+	for _, server := range ours.servers {
+		server.eachConn((*conn).cut)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if c.Set(ctx, keyOne, []byte("saved")) == nil {
+		t.Fatal("the other cluster's acknowledgement was taken")
+	}
+}
+
+// The write goes to a host that has just fallen silent. Before the client reaches another, the group has forgotten it.
+func TestAWriteOfAClientThatIsForgottenMeanwhileDoesNotWaitForASilentHost(t *testing.T) {
+	s := newService(t, ServerOptions{})
+	g := s.topology.Groups[s.topology.IndexOf(Slot("k"))]
+	victim := s.hosts[g.Members[0]].Group(g.ID).Leader()
+	var gone atomic.Bool
+	forgotten := make(chan struct{})
+	c := dial(t, ClientOptions{Addrs: []string{s.topology.Hosts[victim]}, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		if addr != s.topology.Hosts[victim] {
+			<-forgotten
+			return dialTCP(ctx, addr)
+		}
+		socket, err := dialTCP(ctx, addr)
+		return vanishingConn{socket, &gone}, err
+	}})
+	s.must(c.Set(s.context(), "k", []byte("0")))
+	gone.Store(true)
+	call := background(s.context(), c, IncrBy("k", 1))
+	s.must(s.hosts[victim].Drain(s.context()))
+	s.passClients(g, 4200)
+	close(forgotten)
+	began := time.Now()
+	if o := <-call; o.err != nil || time.Since(began) > 5*time.Second {
+		t.Fatalf("the write took %v more, and ended with %v", time.Since(began).Round(time.Millisecond), o.err)
+	}
+}
