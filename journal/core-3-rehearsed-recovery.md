@@ -10,5 +10,8 @@ A rehearsal that has itself added the live hosts' ids, and then reaches them, is
 **The tests.** `TestARecoveryOfABackupElsewhereDoesNotDeleteAGroupThatServes`: without the fix four hosts have no replica, and with it all five read 102.
 `TestOnlyTheLeaderOfARecoveredGroupHasAReplicaSetAside` tries every type of message. Three tests that demanded the old rule [were changed](changed-checks.md).
 
-**The cost.** A replaced replica takes room, and is reported as stopped, until its host is added, emptied or retired. The stop does not outlast a restart, since a restart is what undoes a rehearsal.
-So without package `fleet`, a replaced majority that is restarted out of the survivor's reach serves again, even if it had met the survivor before. No format changes.
+**The cost.** A replaced replica takes room, and is reported as stopped, until its host is added, emptied or retired. After a rehearsal, the replicas that met it need every voter, or a vouching. No format changes.
+
+**Attack.** At first the stop was kept only in memory. So without package `fleet`, a replaced majority that had met the survivor, and was restarted out of its reach, acknowledged writes again, which the old rule had ruled out.
+A replica is now stored as unproven when it stops. It counts only in a quorum of every voter, and the survivor is one of those: after a real recovery it never answers for the old history, and after a rehearsal its real store does.
+`TestReplicasThatHaveMetARecoveryAcknowledgeNothingAfterARestart` saw the write acknowledged without that. It does not help if the survivor was only a learner of the old history. A rehearsal that adds the live hosts [stays open](what-a-host-cannot-know.md).
