@@ -14,5 +14,11 @@ Reports name each replica's incarnation. Two of one group, or one that was given
 
 **The tests.** `fleet/given_up_hosts_test.go`. Without the fix host 5 reads 0 after write 1 was acknowledged; with it the read is refused. `scripts/repair/given-up-hosts.sh` does the same with real processes.
 
-**The cost.** The directory has a new op and a new field, of about 20 bytes for each recovery. A replica of the directory from before this change refuses the op, or does not apply it, so bring those hosts to this build before a recovery.
+**The cost.** The directory has a new field, of about 20 bytes for each recovery. `group recover` refuses while one of the directory's hosts runs a build from before it.
 A host that was given up and returns keeps status unhealthy until it is added, retired or emptied. Each message costs one more look into a map that is nearly always empty (not measured).
+
+**Attack.** The tests are in `fleet/recorded_recoveries_test.go`, and each failed before its mend.
+- The record was a new op. With a real host of ea7e7c7 among the directory's three, the command succeeded, and left that replica at version 6 and the others at 7. Other ops depend on the version.
+  The record now rides on `place`, so every build counts the same versions, even in a replay after a rollback, and the command refuses beside such a host. A replica that goes back later lacks the field, and only that.
+- A command that was killed after the rebuild left no record, and a repair then led to the old bug. Every move now records a recovery that the group's leader shows, unless that is a rival of a recorded one.
+- An incarnation that was drawn a second time stayed in its old place in the list, which gave up the true history. It now goes last.
