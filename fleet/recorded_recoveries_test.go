@@ -2,14 +2,17 @@ package fleet
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 )
@@ -94,5 +97,25 @@ func TestTheRecoveryThatWasRecordedLastIsNeverGivenUp(t *testing.T) {
 		if dir.noteRecovery(1, made); dir.gaveUp(1, made) || !dir.gaveUp(1, founding) {
 			t.Fatalf("after %v the record is %v", made, dir.Recoveries)
 		}
+	}
+}
+
+// The incarnation of host 5 cannot tell that it is two recoveries behind, but the directory can.
+func TestAHostThatHasMissedTwoRecoveriesIsAddedAgainAsStatusAdvises(t *testing.T) {
+	f := startRecovered(t, func(*testFleet) {})
+	f.must(errors.Join(f.start(5, "v1"), f.start(6, "v1"), f.AddReplica(f.ctx, 1, 5)))
+	f.stop(5)
+	f.must(f.Recover(f.ctx, f.planRecovery(1, 5)))
+	f.must(f.AddReplica(f.ctx, 1, 6))
+	f.stop(6)
+	f.must(f.Recover(f.ctx, f.planRecovery(1, 6)))
+
+	f.must(f.start(5, "v1"))
+	f.expectStopped(5)
+	ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
+	defer cancel()
+	f.must(f.AddReplica(ctx, 1, 5))
+	if aside, _ := filepath.Glob(filepath.Join(f.config(5, "v1").Dir, "set-aside", "*")); len(aside) != 2 {
+		t.Fatalf("host 5 was replaced twice, and has set aside %v", aside)
 	}
 }

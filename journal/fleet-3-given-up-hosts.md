@@ -22,3 +22,4 @@ A host that was given up and returns keeps status unhealthy until it is added, r
   The record now rides on `place`, so every build counts the same versions, even in a replay after a rollback, and the command refuses beside such a host. A replica that goes back later lacks the field, and only that.
 - A command that was killed after the rebuild left no record, and a repair then led to the old bug. Every move now records a recovery that the group's leader shows, unless that is a rival of a recorded one.
 - An incarnation that was drawn a second time stayed in its old place in the list, which gave up the true history. It now goes last.
+- Adding a host again, as status advises, hung if its replica was two recoveries behind, or a rival. The leader of the last recorded incarnation now has it set aside.
