@@ -1,9 +1,12 @@
 package fleet
 
 import (
+	"bytes"
 	"errors"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -113,4 +116,42 @@ func TestAHostStartsThoughAllThatItAsksAreSilent(t *testing.T) {
 	if f.must(f.start(1, "v1")); time.Since(began) > longPoll || f.agent(1).Directory() == nil {
 		t.Fatalf("it took %v, and has the directory %v", time.Since(began), f.agent(1).Directory())
 	}
+}
+
+// rehearseInPlaceOf3 stops a fleet of three, and follows the runbook on a backup of host 3, at that host's address.
+// Host 3's own disk is gone.
+func (f *testFleet) rehearseInPlaceOf3() {
+	f.t.Helper()
+	var backup bytes.Buffer
+	f.must(f.agent(3).Host().Storage().Backup(&backup))
+	f.stop(1, 2, 3)
+	f.discard(3)
+	c := f.config(3, "v1")
+	c.Cluster, c.Kinds = f.file.Name, append(c.Kinds, DirectoryKind())
+	f.must(errors.Join(afloat.ImportStore(c, "", &backup), f.start(3, "v1")))
+	f.Client = f.newClient(ClientOptions{})
+	f.accept(3)
+	dead := []afloat.HostID{1, 2}
+	for _, group := range []afloat.GroupID{DirectoryGroup, 1} {
+		f.must(f.Recover(f.ctx, f.planRecovery(group, dead...)))
+	}
+	f.mustFail(f.Repair(f.ctx, Relocation{Lost: dead, Dead: dead}, nil), nil, "no running host is left")
+	f.awaitRetired(1, 3)
+	f.awaitRetired(2, 3)
+}
+
+// The host that said so never takes its word back, and the fleet that could retire it is stopped. So the refusal must say how to go on.
+func TestHostsThatARehearsalHasRetiredSayHowTheyAreStartedAgain(t *testing.T) {
+	f := startFleet(t, 3, 1, 3, "v1")
+	f.awaitHealth()
+	f.rehearseInPlaceOf3()
+	for _, id := range []afloat.HostID{1, 2} {
+		f.mustFail(f.start(id, "v1"), ErrRetired, "host 3 says so")
+	}
+	f.stop(3)
+	for _, id := range []afloat.HostID{1, 2} {
+		f.mustFail(f.start(id, "v1"), ErrRetired, "rehearsal", "delete notes/retired")
+		f.must(errors.Join(os.Remove(filepath.Join(f.config(id, "v1").Dir, "notes", "retired")), f.start(id, "v1")))
+	}
+	f.write()()
 }

@@ -17,3 +17,7 @@ The stage `recovery` of `tools/promises` failed without the fix, and passes with
 
 **The cost.** A start fetches the directory from up to 13 hosts and its join addresses, and takes up to a second longer if one of them is silent. A host that is told of its retirement while it runs serves for up to that second more.
 While one of the directory's hosts is down, each host asks around once a minute. The handshake has a new flag, which earlier builds ignore, and the store a new note.
+
+**Attack.** A rehearsal at a host's address that follows the runbook retires the others. They noted that, and never started again unless that host came back with a directory. The error told the operator to empty their folders.
+No host can tell that from a real retirement, so the error and the runbook now name the note (`TestHostsThatARehearsalHasRetiredSayHowTheyAreStartedAgain`). By reading, another cluster's host cannot dismiss one that knows its cluster,
+and a ban that outlives a retirement which a recovery forgot is overruled by the directory that the same host shows. [What stays open](what-a-host-cannot-know.md) has tests.
