@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -117,5 +118,72 @@ func TestAHostThatHasMissedTwoRecoveriesIsAddedAgainAsStatusAdvises(t *testing.T
 	f.must(f.AddReplica(ctx, 1, 5))
 	if aside, _ := filepath.Glob(filepath.Join(f.config(5, "v1").Dir, "set-aside", "*")); len(aside) != 2 {
 		t.Fatalf("host 5 was replaced twice, and has set aside %v", aside)
+	}
+}
+
+// filedCounter stands for a machine with files of its own: it outlives its host, and its snapshots are thin.
+type filedCounter struct {
+	counter
+	stamp afloat.Stamp
+}
+
+func (c *filedCounter) Apply(batch []*afloat.Command) error {
+	c.stamp = batch[len(batch)-1].Stamp
+	return c.counter.Apply(batch)
+}
+
+func (c *filedCounter) Restore(at afloat.Point, r io.Reader) error {
+	c.stamp = at.Stamp
+	return c.counter.Restore(at, r)
+}
+
+func (c *filedCounter) amend(kind *afloat.Kind) {
+	kind.New = nil
+	kind.Open = func(afloat.GroupID) (afloat.StateMachine, afloat.Stamp, error) { return c, c.stamp, nil }
+	kind.SetAside = func(afloat.GroupID) error { *c = filedCounter{}; return nil }
+	kind.Sync = func(_ afloat.StateMachine, at afloat.Point) (afloat.Stamp, error) {
+		c.stamp = at.Stamp
+		return c.stamp, nil
+	}
+}
+
+// The survivor is lost too, and host 5 has the last copy, of which no backup can be made. A store that is older than its mark is stale, as an imported one is.
+func TestAReplicaThatWasGivenUpAndCannotBeExportedIsRecoveredFromAsTheRunbookSays(t *testing.T) {
+	f := newFleet(t, 6, 1, 3)
+	f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{4, 5, 6}}, []afloat.HostID{1, 2, 3}
+	var files [7]filedCounter
+	start := func(id afloat.HostID) {
+		f.amend = files[id].amend
+		f.must(f.start(id, "v1"))
+	}
+	for _, h := range f.file.Hosts {
+		start(h.ID)
+	}
+	f.Client = f.newClient(ClientOptions{})
+	_, err := f.Init(f.ctx)
+	f.must(err)
+	f.awaitHealth()
+	written, err := f.add(1, afloat.RequestID{Client: 1, Seq: 1, Done: 1})
+	f.must(err)
+	_, err = f.agent(5).Host().Group(1).Read(f.ctx, nil)
+	f.must(errors.Join(err, f.agent(5).Host().Group(1).Snapshot(f.ctx)))
+	f.stop(5, 6)
+	f.must(f.Recover(f.ctx, f.planRecovery(1, 5, 6)))
+	f.stop(4)
+
+	c := f.config(5, "v1")
+	c.Cluster, c.Kinds = f.file.Name, append(c.Kinds, DirectoryKind())
+	f.mustFail(afloat.ExportStore(c, io.Discard), nil, "only the running host")
+	f.must(os.CopyFS(c.Dir+".copy", os.DirFS(c.Dir)))
+	start(5)
+	_, err = f.PlanRecovery(f.ctx, 1, []afloat.HostID{4, 6})
+	f.mustFail(err, ErrRefused, "an earlier recovery gave", "docs/rollout.md")
+	f.stop(5)
+	f.must(errors.Join(os.Rename(c.Dir, c.Dir+".given-up"), os.Rename(c.Dir+".copy", c.Dir)))
+	start(5)
+	f.accept(5)
+	f.must(f.Recover(f.ctx, f.planRecovery(1, 4, 6)))
+	if n, err := f.count(1); err != nil || n != written {
+		t.Fatalf("it reads %d (%v) after %d writes", n, err, written)
 	}
 }

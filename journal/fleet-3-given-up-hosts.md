@@ -23,3 +23,4 @@ A host that was given up and returns keeps status unhealthy until it is added, r
 - A command that was killed after the rebuild left no record, and a repair then led to the old bug. Every move now records a recovery that the group's leader shows, unless that is a rival of a recorded one.
 - An incarnation that was drawn a second time stayed in its old place in the list, which gave up the true history. It now goes last.
 - Adding a host again, as status advises, hung if its replica was two recoveries behind, or a rival. The leader of the last recorded incarnation now has it set aside.
+- If the recovered group was lost too, `recover` advised a restart that could not help, and a given-up replica with thin snapshots cannot be exported. The runbook now has a way, by hand, and the refusal names it.
