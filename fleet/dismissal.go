@@ -62,6 +62,9 @@ func (a *Agent) askAround(known *Directory, earlier ...answer) (*Directory, erro
 			return replaced || known.isRetired(heard.by) || (heard.by != 0 && !member && heard.dismisses(self))
 		})
 	}
+	if _, tie := believable(answers); tie != nil {
+		answers = a.client.withoutStrays(a.ctx, answers)
+	}
 	answers, err := believable(answers)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package fleet
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/certs"
 )
 
 var lostThree = []afloat.HostID{1, 2, 3}
@@ -154,4 +156,31 @@ func TestHostsThatARehearsalHasRetiredSayHowTheyAreStartedAgain(t *testing.T) {
 		f.must(errors.Join(os.Remove(filepath.Join(f.config(id, "v1").Dir, "notes", "retired")), f.start(id, "v1")))
 	}
 	f.write()()
+}
+
+// One address shows each cluster, so only a quorum can break the tie.
+func TestANewHostWithCertificatesThatIsPointedAtAStrayStoreTooJoinsTheClusterThatHasAQuorum(t *testing.T) {
+	f := newFleet(t, 3, 1, 3)
+	f.must(f.secure().Issue(HostCerts(f.file.Certs, 4), certs.Request{Role: certs.Host, Host: 4}))
+	f.up("v1").awaitHealth()
+	f.stop(1, 2, 3)
+	leftover := filepath.Join(f.root, "leftover")
+	f.must(os.Rename(f.file.Hosts[1].Data, leftover))
+	for _, h := range f.file.Hosts {
+		f.discard(h.ID)
+	}
+	ours := f.up("v1").awaitHealth().ClusterID
+	f.stop(2)
+	f.discard(2)
+	f.must(errors.Join(os.Rename(leftover, f.file.Hosts[1].Data), f.start(2, "v1")))
+
+	join := []string{f.file.Hosts[1].Admin, f.file.Hosts[2].Admin}
+	f.options[4] = Options{Cluster: Cluster{Name: f.file.Name, Certs: f.file.Certs}, Join: join, Self: f.describe(4, "a")}
+	f.must(f.start(4, "v1"))
+	f.must(retry(f.ctx, 20*time.Second, func() error {
+		if got := f.agent(4).Host().ClusterID(); got != ours {
+			return fmt.Errorf("host 4 is of cluster %s, and not of %s", got, ours)
+		}
+		return nil
+	}))
 }

@@ -14,3 +14,7 @@ What is left cannot be mended without signatures: a host that has never heard of
 **The tests.** `fleet/retired_directory_test.go`. Without the fix all three hosts end on the forged directory, in both cases; with it none does. Two more tests have the operator's client, and a forgery that a sound host hands on.
 
 **The cost.** An operator's command fetches the directory from three hosts at first, and not from one (not measured). No format changes.
+
+**Attack.** With certificates, a new host whose two join addresses showed two clusters never joined either, though only one had a quorum. The old test passed only because, without certificates, one answer counted twice.
+A quorum now breaks such a tie (`TestANewHostWithCertificatesThatIsPointedAtAStrayStoreTooJoinsTheClusterThatHasAQuorum`, which passes at ea7e7c7, and failed after the fix).
+[What stays open](what-a-host-cannot-know.md) has a test. Read, and not tried: a host with no copy that hears only an earlier cluster as it starts bans that cluster's retired ids until it is restarted.
