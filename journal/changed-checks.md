@@ -486,8 +486,9 @@ A second reader, who wrote none of these, found:
 | the change | was the old check wrong? | as strict? |
 |---|---|---|
 | The store's test helper `wantFolders` passes over `set-aside/`. | It took every folder for a backend's, and a stale take-up now makes that one (storage-4). | It demands the same backends' folders as before. Not yet checked by someone else. |
-| `TestWhatARecoveryReplacesIsSetAside`, `TestARecoveryDoesNotCarryOutADissolveThatWasNeverCommitted` and `e2e`'s `TestAGroupThatLostItsMajorityCanBeRecovered` add a replaced replica's host before they look for the copy. | Yes. They demanded that a replica is set aside on mere news of a recovery, which is how [a rehearsal deleted a live group](core-3-rehearsed-recovery.md). | The same faults and load. They demand that the replica stops on that same news, that it is not set aside yet, and that it is once its host is added. The first two also demand that it refuses reads and writes meanwhile, and has the recovered state afterwards. |
-| `TestARetiredHostThatReturnsDoesNoHarm` demands that the retired host's first start is refused. | Yes. It demanded that the host starts, and stops only later, and in that time [it served the old history](check-1-retired-hosts-return.md). | Stricter: the same fault and load, and the same error, before any port is open. `TestRetiredHostsThatServeStopWhenAPeerRefusesThem` and `TestHostsAreAddedReplacedAndRemovedInAMixedFleet` have a host that is told while it runs. |
+| `TestWhatARecoveryReplacesIsSetAside`, `TestARecoveryDoesNotCarryOutADissolveThatWasNeverCommitted` and `e2e`'s `TestAGroupThatLostItsMajorityCanBeRecovered` add a replaced replica's host before they look for the copy. | Yes. They demanded that a replica is set aside on mere news of a recovery, which is how [a rehearsal deleted a live group](core-3-rehearsed-recovery.md). | The same faults and load. They demand that the replica stops on that same news, that it is not set aside yet, and that it is once its host is added. The first two also demand that it refuses reads and writes meanwhile, and has the recovered state afterwards. **Second reader:** the old ones were wrong, but the new were weaker in one point: a replica that was gone could not serve after a restart. It could now, which [was a bug](core-3-rehearsed-recovery.md). `TestReplicasThatHaveMetARecoveryAcknowledgeNothingAfterARestart` demands that again. |
+| `TestARetiredHostThatReturnsDoesNoHarm` demands that the retired host's first start is refused. | Yes. It demanded that the host starts, and stops only later, and in that time [it served the old history](check-1-retired-hosts-return.md). | Stricter: the same fault and load, and the same error, before any port is open. `TestRetiredHostsThatServeStopWhenAPeerRefusesThem` and `TestHostsAreAddedReplacedAndRemovedInAMixedFleet` have a host that is told while it runs. **Second reader:** agreed. |
+| The set-up of [fleet-1's](fleet-1-retired-a-voter.md) tests fails, where it skipped, if the replacement was not cut off. | Yes. A skip would hide that the tests no longer reach their fault. | Stricter, and the cut does not depend on timing. **Second reader:** agreed. |
 | The torture's operator vouches for the sound disks if an aftershock reboots hosts while a wiped one is still stale, and status asks for it. | Yes. It demanded that four unproven voters of five elect a leader. | The same faults and draws. Nobody is vouched for in any other case, and the lost disk never. |
 | The simulator's operator gives the last vouching two election timeouts after no vote has waited for a dial. | Yes: see [the trace](vouching-before-a-dial.md). | Still at most two vouchings, and the same 40 s. |
 | `TestALeaderThatStillReplaysAfterABlackoutIsReplacedSoonAfterTheOthersHaveFinished` and `TestLeadershipDoesNotGoRoundWhileAllReplayAfterABlackout` expect the term to which the first election [leaps](library-4-same-terms-again.md), and not term 2. | They were right until then. | Yes: the exact term, so still one election, and then one handover. |

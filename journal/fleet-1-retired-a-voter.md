@@ -11,3 +11,6 @@ Going by the replicas of a group without a leader was rejected: they may lag, an
 **The tests.** `fleet/unfinished_move_skipped_test.go`. Without the fix the group ends with 0 of 10 writes, a command reports success with the old voters in place, and a repair retires a voter. With it all four pass.
 
 **The cost.** One more call for each group, and one round of heartbeats, in each command that moves replicas (not measured). While any group lacks a leader no host can be retired, and `host add` and `rebalance` do what they can, and then fail. No format changes.
+
+**Attack.** It held. Two hosts of five were lost, and with them the majority of the directory and of three groups. `repair --dead` between the recoveries named the groups that were left, and retired nobody; after the last it retired both.
+A group that is lost with no replica and no backup does keep every host from being retired, and so every key from being revoked.

@@ -10,3 +10,5 @@ A host that was down during the retirement learns of it before it opens a port: 
 **The tests.** `TestARetiredHostIsRefusedEvenWhileItsPeerStarts`: without the fix it is admitted at the first restart, and with it at none of 60. `TestOnlyAMemberIsBelievedThatAGroupWasDissolved` has the second rule.
 
 **The cost.** A replica that has missed the arrival of every present member, and knows none as a leader, stays after a `Dissolve`. No format changes.
+
+**Attack.** Its tests fail without either rule. By reading, no port opens before the bans are in place. A key of whose retirement a host has not heard is [still believed](what-a-host-cannot-know.md).
