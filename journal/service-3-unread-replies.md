@@ -19,3 +19,7 @@ redis-py 4.3.4, ioredis 6.2.0 and node-redis 6.4.0. The pipeline above now takes
 
 **The cost.** A client that has written and never reads keeps up to a quarter of the budget, until less than a quarter is free. A stop takes a second longer if a client has just sent a large pipeline, and 3 s or more if that is a Node client.
 Speed: not measured.
+
+**Attack.** Someone else found these, and saw each test fail without its mend.
+- A read that was put off could bring the deadlock back, and now for good. Large writes filled the connection and were answered, and 1,024 commands then waited behind the read, which waited for the client.
+  Such a read now waits only while the connection is full (`TestAReadThatWasPutOffDoesNotStopTheReader`).

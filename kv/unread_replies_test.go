@@ -141,3 +141,45 @@ func TestAClientThatHasWrittenIsNotDroppedForBeingBusyElsewhere(t *testing.T) {
 	time.Sleep(3 * stall) // the passing of this time is what is tested
 	c.expect(":1").expect(slices.Repeat([]string{"$1048576", "xxx"}, reads)...)
 }
+
+// awaitPipeline waits until something holds of a connection's pipeline.
+func awaitPipeline(t *testing.T, server *Server, what string, holds func(*pipeline) bool) {
+	t.Helper()
+	eventually(t, what, func() (held bool) {
+		server.eachConn(func(c *conn) {
+			c.pipeline.mu.Lock()
+			defer c.pipeline.mu.Unlock()
+			held = held || holds(&c.pipeline)
+		})
+		return held
+	})
+}
+
+// The read is put off while large writes fill the connection. They are then answered, so that the connection is no longer full of
+// bytes, but only of commands that wait behind the read; and the client reads nothing until it has sent them all.
+func TestAReadThatWasPutOffDoesNotStopTheReader(t *testing.T) {
+	const budget, writes, adds = 32 << 20, 7, 20_000
+	s := newStage(t, ServerOptions{})
+	server, addr := s.serveWithFixedBuffers(ServerOptions{MaxBufferedBytes: budget})
+	c, large := dialTerminal(t, addr), strings.Repeat("x", MaxValueBytes)
+	_ = c.Conn.(*net.TCPConn).SetReadBuffer(128 << 10)
+	c.send("GET a")
+	s.next().answer("$1048576\r\n" + large + "\r\n")
+	c.send("SET c 1")
+	ahead := s.next()
+	c.send("GET b")
+	read := s.next()
+	c.send(slices.Repeat([]string{"*3\r\n$3\r\nSET\r\n$1\r\nd\r\n$1048576\r\n" + large}, writes)...)
+	awaitPipeline(t, server, "the connection was full", func(p *pipeline) bool { return p.heldBytes > budget/4 })
+	read.answer("$1000\r\n" + large[:1000] + "\r\n")
+	s.automatic.Store(true)
+	s.next().answer("+OK\r\n")
+	eventually(t, "the writes were done", func() bool { return server.stats().BufferedBytes < budget/16 })
+	ahead.answer("+OK\r\n")
+
+	c.send(slices.Repeat([]string{"INCRBY e 1" + strings.Repeat(" ", 1000)}, adds)...)
+	c.expect("$1048576", "xxx", "+OK", "$-1").expect(slices.Repeat([]string{"+OK"}, writes)...)
+	for sum := range adds {
+		c.expect(fmt.Sprint(":", sum+1, "\r"))
+	}
+}
