@@ -23,3 +23,4 @@ Speed: not measured.
 **Attack.** Someone else found these, and saw each test fail without its mend.
 - A read that was put off could bring the deadlock back, and now for good. Large writes filled the connection and were answered, and 1,024 commands then waited behind the read, which waited for the client.
   Such a read now waits only while the connection is full (`TestAReadThatWasPutOffDoesNotStopTheReader`).
+- If a pipeline ended while the connection was full, the next one was refused whole, however much later it came (`TestAPipelineBeyondTheMemoryDoesNotCostTheNextOne`).

@@ -183,3 +183,23 @@ func TestAReadThatWasPutOffDoesNotStopTheReader(t *testing.T) {
 		c.expect(fmt.Sprint(":", sum+1, "\r"))
 	}
 }
+
+// redis-py writes to every host before it reads from any, so the connection is still full when its pipeline ends.
+func TestAPipelineBeyondTheMemoryDoesNotCostTheNextOne(t *testing.T) {
+	t.Parallel()
+	const echoes = 1000
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	server, addr := s.serveWithFixedBuffers(ServerOptions{MaxBufferedBytes: 1 << 20})
+	c := dialTerminal(t, addr).send(slices.Repeat([]string{"ECHO " + strings.Repeat("x", 8000)}, echoes)...)
+	awaitPipeline(t, server, "all was read", func(p *pipeline) bool {
+		return p.overflow != nil && int(p.added)+p.overflow.repeats == echoes && !p.input.since.IsZero()
+	})
+	for range echoes {
+		if line, _ := c.in.ReadString('\n'); strings.HasPrefix(line, "$") {
+			c.expect("xxx")
+		}
+	}
+	time.Sleep(2 * refusalTime) // the passing of this time is what is tested
+	c.send("INCR a", "INCR a").expect(":1", ":2")
+}
