@@ -14,3 +14,7 @@ No rule can tell an endless slow pipeline from callers that have seen the failur
 **The test.** `kv/slow_pipeline_test.go` fails without the fix, and passes with it.
 
 **The cost.** After a failure, a slot can stay closed on that connection for two or three seconds in place of one, and one reply can come a second late. On a shared connection that always fills its packets it can be 30 s. Speed: not measured.
+
+**Attack.** Someone else found these, and saw each test fail without its mend.
+- A host that was frozen for a second between two commands took that for the client's pause, and ran the tail. Silences are now measured by a clock that stops with the process (`kv/clock.go`),
+  which costs ten wakeups a second while a client is connected. `TestAHostThatWasFrozenDoesNotTakeThatForTheClientsPause` stops a real process.

@@ -49,8 +49,9 @@ type input struct {
 	arrivals uint64
 	// The reader has waited since this time, or else it is zero.
 	since      time.Time
-	midCommand bool // or it waits for the first byte of a command
-	bulk       bool // what came last was a full packet or more
+	sinceRan   time.Duration // the same by the server's clock
+	midCommand bool          // or it waits for the first byte of a command
+	bulk       bool          // what came last was a full packet or more
 
 	stop  func() // if set, it is called once the client is between pipelines
 	timer *time.Timer
@@ -59,7 +60,7 @@ type input struct {
 // awaitInput is called when the reader has added all that it has read.
 func (p *pipeline) awaitInput(midCommand bool) {
 	p.mu.Lock()
-	p.input.since, p.input.midCommand = time.Now(), midCommand
+	p.input.since, p.input.sinceRan, p.input.midCommand = time.Now(), p.server.clock.now(), midCommand
 	p.review()
 	p.startReady()
 }
@@ -73,7 +74,7 @@ func (p *pipeline) inputArrived(n int, bulk bool) {
 	if n > 0 { // a stop, or the end of input, does not make a lone command into a pipeline
 		o.pipelines = o.pipelines || p.lastKeyed > p.told
 		if o.anyClosed() && !in.midCommand && !p.batch.gathering {
-			p.countPause(waited)
+			p.countPause(p.silence())
 		}
 		p.extendBatch(n, waited)
 		in.arrivals++
@@ -81,6 +82,9 @@ func (p *pipeline) inputArrived(n int, bulk bool) {
 	}
 	in.since = time.Time{}
 }
+
+// silence returns how long the reader has been waiting, less any time for which this host stood still.
+func (p *pipeline) silence() time.Duration { return p.server.clock.now() - p.input.sinceRan }
 
 // countPause brings the closed slots nearer to opening, by as much of a wait between two commands as was the client's.
 func (p *pipeline) countPause(waited time.Duration) {
@@ -123,7 +127,7 @@ func (p *pipeline) review() {
 	next := p.reviewBatch()
 	next = min(next, p.reviewDeadlines())
 	if !in.since.IsZero() && (o.lingers || in.stop != nil) {
-		silence := time.Since(in.since)
+		silence := p.silence()
 		if silence >= stallTime && o.lingers && !in.midCommand {
 			o.lingers = false
 			o.open(func(c *closure) bool { return time.Since(c.reported) >= refusalTime })
