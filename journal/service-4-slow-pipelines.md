@@ -18,3 +18,5 @@ No rule can tell an endless slow pipeline from callers that have seen the failur
 **Attack.** Someone else found these, and saw each test fail without its mend.
 - A host that was frozen for a second between two commands took that for the client's pause, and ran the tail. Silences are now measured by a clock that stops with the process (`kv/clock.go`),
   which costs ten wakeups a second while a client is connected. `TestAHostThatWasFrozenDoesNotTakeThatForTheClientsPause` stops a real process.
+- Under TLS, the wait for a whole record counted as one silence. Below some 130 kbit/s a connection, that is a second, and the tail ran though no packet was late.
+  Part of a record now counts as part of a command (`TestTheWaitForTheRestOfATLSRecordIsNoPause`).

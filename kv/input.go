@@ -30,11 +30,19 @@ type meter struct {
 	run int
 	// atRest says that this is so now, and filled that the last read may have left some input in the socket.
 	atRest, filled bool
+	// TLS yields nothing until a record is whole. If it reads again though something has come, it
+	// has part of one, and the pipeline, which is set after the handshake, is told so.
+	came     bool
+	pipeline *pipeline
 }
 
 func (m *meter) Read(p []byte) (int, error) {
+	if m.came && m.pipeline != nil {
+		m.pipeline.inputArrived(1, true) // the record's bytes are counted when it is whole
+		m.pipeline.awaitInput(true)
+	}
 	n, err := m.Conn.Read(p)
-	if n > 0 {
+	if m.came = n > 0; m.came {
 		if m.atRest && !m.filled {
 			m.run = 0
 		}

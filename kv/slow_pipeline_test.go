@@ -1,7 +1,9 @@
 package kv
 
 import (
+	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +17,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/certs"
 )
 
 // steadyLink sends a packet every 5 ms, which is about 2 Mbit/s. It never stalls.
@@ -189,4 +192,40 @@ func TestShutdownWaitsForNodeWhileItIsBusyWithALargePipeline(t *testing.T) {
 	if err := receive(t, stopped); err != nil {
 		t.Error(err)
 	}
+}
+
+// TLS yields nothing until a record is whole. These take longer than a pause would, though a packet comes every 150 ms.
+func TestTheWaitForTheRestOfATLSRecordIsNoPause(t *testing.T) {
+	t.Parallel()
+	const pings = 2500
+	host, guest, _ := credentials(t, "")
+	server, client := host.ServerConfig(certs.Client), guest.ClientConfig()
+	s := newStage(t, ServerOptions{TLS: server})
+	link := &narrowLink{Conn: s.terminal(1).Conn}
+	client.DynamicRecordSizingDisabled = true
+	secure := tls.Client(link, client)
+	c := (&terminal{t, secure, bufio.NewReader(secure)}).send("SET b 1", "SET b 2")
+	s.next().fail(afloat.ErrUnavailable)
+	s.automatic.Store(true)
+	link.pause = 150 * time.Millisecond
+	c.send(append(slices.Repeat([]string{"PING"}, pings), "SET b 3")...)
+	link.pause = 0
+	moved := s.expectMovedAway(c, 1, 2)
+	c.expect(slices.Repeat([]string{"+PONG"}, pings)...).expect(moved)
+}
+
+// narrowLink pauses behind each packet.
+type narrowLink struct {
+	net.Conn
+	pause time.Duration
+}
+
+func (c *narrowLink) Write(p []byte) (sent int, err error) {
+	for sent < len(p) && err == nil {
+		var n int
+		n, err = c.Conn.Write(p[sent:min(sent+1448, len(p))])
+		sent += n
+		time.Sleep(c.pause)
+	}
+	return sent, err
 }
