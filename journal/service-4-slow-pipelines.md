@@ -13,10 +13,13 @@ No rule can tell an endless slow pipeline from callers that have seen the failur
 
 **The test.** `kv/slow_pipeline_test.go` fails without the fix, and passes with it.
 
-**The cost.** After a failure, a slot can stay closed on that connection for two or three seconds in place of one, and one reply can come a second late. On a shared connection that always fills its packets it can be 30 s. Speed: not measured.
+**The cost.** After a failure, a slot can stay closed on that connection for two or three seconds in place of one, and one reply can come a second late. On a shared connection that always fills its packets it can be 30 s.
+If the library that shares it is not known by name, it is 11 s, and with full packets 15 minutes. Speed: not measured.
 
 **Attack.** Someone else found these, and saw each test fail without its mend.
 - A host that was frozen for a second between two commands took that for the client's pause, and ran the tail. Silences are now measured by a clock that stops with the process (`kv/clock.go`),
   which costs ten wakeups a second while a client is connected. `TestAHostThatWasFrozenDoesNotTakeThatForTheClientsPause` stops a real process.
 - Under TLS, the wait for a whole record counted as one silence. Below some 130 kbit/s a connection, that is a second, and the tail ran though no packet was late.
   Part of a record now counts as part of a command (`TestTheWaitForTheRestOfATLSRecordIsNoPause`).
+- For a library that shares its connection and is not known by name, each use of a closed slot prolonged it, so one error closed a busy slot for good.
+  That now ends after 10 s (`TestASlotOpensAgainForAnUnknownClientWhoseCallersKeepUsingIt`).

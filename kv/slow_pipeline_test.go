@@ -229,3 +229,22 @@ func (c *narrowLink) Write(p []byte) (sent int, err error) {
 	}
 	return sent, err
 }
+
+// Many libraries send all their callers' commands on one connection, and are not known by name. It is never silent.
+func TestASlotOpensAgainForAnUnknownClientWhoseCallersKeepUsingIt(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	c := s.terminal(1).send("SET b 1 EX 1", "SET b 2").expect("-ERR syntax", "-ERR an earlier")
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			_, _ = io.WriteString(c, "SET b 3\r\n")
+		}
+	}()
+	eventually(t, "the slot opened", func() bool {
+		line, _ := c.in.ReadString('\n')
+		return line == "+OK\r\n"
+	})
+}
