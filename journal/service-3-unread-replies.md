@@ -24,3 +24,5 @@ Speed: not measured.
 - A read that was put off could bring the deadlock back, and now for good. Large writes filled the connection and were answered, and 1,024 commands then waited behind the read, which waited for the client.
   Such a read now waits only while the connection is full (`TestAReadThatWasPutOffDoesNotStopTheReader`).
 - If a pipeline ended while the connection was full, the next one was refused whole, however much later it came (`TestAPipelineBeyondTheMemoryDoesNotCostTheNextOne`).
+- A stopping host that still led read on, and ran commands, until it was cut off, so that some had run and got no answer. A busy ioredis was enough, since it never pauses.
+  In its last 3 s it now refuses what it cannot redirect, and stops reading a Node client (`TestShutdownAnswersAllThatRanThoughItsTimeRunsOut`).

@@ -141,7 +141,9 @@ func (p *pipeline) review() {
 			o.open(func(c *closure) bool { return time.Since(c.reported) >= refusalTime })
 			p.work.Signal()
 		}
-		if in.stop != nil && !p.batch.gathering && (!in.midCommand && (!in.bulk || p.client == goRedis) || silence >= stallTime) {
+		between := !in.midCommand && (!in.bulk || p.client == goRedis) || silence >= stallTime
+		// A shared connection may never pause. Its client sends again only what has no answer.
+		if in.stop != nil && !p.batch.gathering && (between || p.client.shared() && p.server.outOfTime.Load()) {
 			in.stop()
 			in.stop = nil
 		}

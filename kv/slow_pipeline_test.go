@@ -248,3 +248,41 @@ func TestASlotOpensAgainForAnUnknownClientWhoseCallersKeepUsingIt(t *testing.T) 
 		return line == "+OK\r\n"
 	})
 }
+
+// This host still leads, as the only member of a group does, and has more to run than it has time for. If the
+// connection were cut, the client would send again what it had no answer to, or all, and some of that has run.
+func TestShutdownAnswersAllThatRanThoughItsTimeRunsOut(t *testing.T) {
+	t.Parallel()
+	for library, send := range map[string]func(*terminal){
+		"redis-py": func(c *terminal) { _, _ = io.WriteString(c, strings.Repeat("INCR b\r\n", 5000)) },
+		"ioredis": func(c *terminal) { // its callers never pause
+			for err := error(nil); err == nil; time.Sleep(20 * time.Millisecond) {
+				_, err = io.WriteString(c, strings.Repeat("INCR b\r\n", 100))
+			}
+		},
+	} {
+		t.Run(library, func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, ServerOptions{})
+			s.automatic.Store(true)
+			l := listen(t, "127.0.0.1:0")
+			options := ServerOptions{Topology: func() *Topology { return &s.topology }, RedirectTime: time.Nanosecond}
+			server := newServer(1, func(afloat.GroupID) replica { return takesACommit{stageReplica{s, 1}} }, options)
+			serve(t, server, l)
+			c := dialTerminal(t, l.Addr().String()).named(library)
+			go send(c)
+			c.expect(":1")
+			ctx, cancel := context.WithTimeout(t.Context(), 3*lastCallTime)
+			defer cancel()
+			stopped := make(chan error)
+			go func() { stopped <- server.Shutdown(ctx) }()
+			replies, _ := io.ReadAll(c.in)
+			_ = c.Close()
+			if err := receive(t, stopped); err != nil {
+				t.Error(err)
+			}
+			acknowledged := 1 + strings.Count("\n"+string(replies), "\n:")
+			s.terminal(1).send("GET b").expect("$", fmt.Sprint(acknowledged, "\r"))
+		})
+	}
+}
