@@ -7,7 +7,7 @@ A sibling needs no copy: after an empty volume had been mounted over a store, re
 
 **The fix** (`internal/raft/folder.go`, and `spec/seats/folder.go`). A boot now carries a hash of its folder's inode number and time of birth. Every record has a boot, so the log says which folder has the seat.
 A store in another folder than its record's gets a `Rejoin` once the group can spare it. A store without a mark, whose record is later than its ticket and names another folder, is stale.
-A stale store that finds an accepted record of another folder loses its own acceptance, and gets no seat before it has seen that record. The limit on stores that are not accepted does the rest.
+A stale store that finds a later accepted record of another folder loses its own acceptance, and gets no seat before it has seen that record. The limit on stores that are not accepted does the rest.
 
 | what else was weighed | why not |
 |---|---|
@@ -24,11 +24,22 @@ A stale store that finds an accepted record of another folder loses its own acce
 **The cost.** No format changes; an older program takes a boot for a random number. 43 bits of a boot are random, and were 63. Speed was not measured.
 - Each replica gets one `Rejoin` after a move, and after its first start under this rule. It is unproven for that round trip.
 - A store that returns after another of its host was accepted needs `host accept` again. So does a new disk that is accepted, and restarts before its groups have seated it.
-- A store that is copied between a `Rejoin` and its ticket is stale in the new folder. So is an original that reboots after a stray copy has had a `Rejoin`. Each is refilled, and must be accepted. If that strikes a majority, the group needs `group recover`, where a vouching used to do.
+- A store that is copied when its `Rejoin` has reached another voter, but not itself, looks just like an original. So does one whose stray copy has had a `Rejoin`, if it reboots before it has seen that. Each is refilled, and must be accepted.
+  If that strikes a majority, status names `group recover`, which loses nothing while every voter answers. A vouching still works too, but status cannot know that it would be true.
 
 **What is left.** An original is not recognised, and is then an old disk as before, in these cases. Writes are lost only if most of a group's hosts go on to change disks at once.
 - The copy was of the whole device, the system is not Linux, or two hashes collide (one move in 500,000).
-- No group could spare the host since the move, as in a group of one or two, or the leader runs an older program.
-- A third store, which is not accepted, has had the seat in between (`TestAnOriginalIsNotAcceptedAfterAThirdStoreHasHadItsSeat`, expected to fail). A record has no room for the last accepted folder, and without that the original looks just like a volume that returns.
+- No group could spare the host since the move, as in a group of one or two (`TestAnOriginalIsNotAcceptedThoughNoGroupCouldSpareItsCopy`, expected to fail), or the leader runs an older program.
+  Only a `Rejoin` changes a record, and it takes the standing that such a group needs. Another kind of entry would need a new level. The original then counts only with every voter, or after a vouching, and its own `Rejoin` makes the copy stale.
+- The host runs with `TrustDisk`, so that the original says that it has its mark.
+- A third store, which is not accepted, has had the seat in between, and a snapshot has replaced the copy's record (`TestAnOriginalIsNotAcceptedAfterASnapshotHasOnlyAThirdStore`, expected to fail). A record has no room for the last accepted folder, and without that the original looks just like a volume that returns, which must heal by itself.
 
 If every original returns at once, nothing on those disks can tell.
+
+**Attack.** Someone else found three flaws, each with a test in `internal/raft/folder_test.go` that failed.
+- Stores that were copied with their `Rejoin` in their logs, and no ticket yet, were all stale, so two blackouts and a move ended the group. An original loses its acceptance before it syncs such a record,
+  so a store that starts with one and is still accepted now takes it as its proof, and stays unproven (`TestStoresThatAreCopiedBetweenTheirRejoinsAndTheirTicketsAreNotLeft`).
+- An honest store lost its acceptance when a replica that was made afresh went through the records of an earlier disk. One without a ticket now judges only once it has caught up (`TestAnOldRecordOnTheWayDoesNotTakeAStoresAcceptance`).
+- A third store hid the copy's record even while that was in the log. The last accepted record now counts (`TestAnOriginalIsNotAcceptedAfterAThirdStoreHasHadItsSeat`).
+
+The model has all three, and `mutants/` two more bugs. `TestStatusAsksForNoVouchingForAnOriginalBeneathItsVolume` now tests `Member.Left`.

@@ -1,6 +1,10 @@
 package raft
 
-import "github.com/afloat-raft/afloat/backend"
+import (
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+)
 
 // A store is often moved to a volume by copying it, and the original is left beneath the mount. The two have the same
 // seat, ticket and acceptance. If the mount later fails, the original must not pass for the host's store after a reboot,
@@ -9,8 +13,9 @@ import "github.com/afloat-raft/afloat/backend"
 //  1. A replica that runs in another folder than its record names has been moved. It keeps its standing
 //     and its seat, and gets a Rejoin once the group can spare it. That Rejoin records the move.
 //  2. A replica without a mark, whose record is later than its ticket and names another folder, has been left. It is stale.
-//  3. A stale replica whose record names another folder, and is accepted, takes the acceptance from its store.
-//     It gets no Rejoin until it has synced that record.
+//  3. A stale replica whose last accepted record is later than its ticket, and names another folder, takes
+//     the acceptance from its store. It gets no Rejoin until it has synced that record.
+//  4. So a store that starts with such a record, and is still accepted, was not left: see inheritRecord.
 //
 // An original that returns is then no better than an empty folder. One that has kept its mark is not beneath a volume, since
 // the copy would have taken the mark over. The copy may well be the stray one then, so the original is only unproven: see judge.
@@ -54,10 +59,44 @@ func wasLeft(seat *backend.Seat, boot uint64, claimed backend.Standing, ticket b
 	return claimed == backend.Unproven && isElsewhere(seat, boot) && isLater(seat.Proof, ticket.Proof)
 }
 
-// isSupplanted reports whether the group counts on an accepted store of this host in another folder, and not on this one.
+// inheritRecord follows a start. A store that is copied between a Rejoin and its ticket has a later record of another folder, as an
+// original has once its leader has sent it the log. But the original lost its acceptance before it synced that. The copy takes
+// the record as its proof, and stays unproven. Should it be old after all, it is no worse than any old disk after a reboot.
+func (n *Node) inheritRecord() {
+	if seat := n.seat(n.host.ID); wasLeft(seat, n.boot, n.standing, n.ticket) && seat.Began == n.ticket.Began && seat.Accepted && n.host.Accepted {
+		n.saveTicket.Proof = seat.Proof
+		n.stateChanged()
+	}
+}
+
+// isSupplanted reports whether an accepted store of this host, in another folder, has had the seat since this one.
+//
+// A replica that is made afresh, as by a repair, has no ticket to tell such a record from those of the stores
+// before its own. So it judges only by a log that has caught up, or that has come as far as its own Rejoin.
 func (n *Node) isSupplanted() bool {
-	seat := n.seat(n.host.ID)
-	return isElsewhere(seat, n.boot) && seat.Accepted && n.Standing() == backend.Stale
+	if n.Standing() != backend.Stale {
+		return false
+	}
+	own := n.seat(n.host.ID)
+	caughtUp := n.leader != 0 && n.log.last >= n.leaderCommit || own != nil && own.Boot == n.boot
+	last := n.log.lastAccepted(n.host.ID)
+	return isElsewhere(&last, n.boot) && isLater(last.Proof, n.saveTicket.Proof) && (n.standing != backend.Stale || caughtUp)
+}
+
+// lastAccepted returns the last accepted record of a member, or a zero one if the snapshot has none, or that is of an earlier membership.
+func (l *log) lastAccepted(host backend.HostID) (last backend.Seat) {
+	seats := slices.Clone(l.snapshot.Seats)
+	for i := 0; ; i++ {
+		if j := slices.IndexFunc(seats, func(s backend.Seat) bool { return s.Host == host }); j < 0 {
+			last = backend.Seat{}
+		} else if seats[j].Accepted {
+			last = seats[j]
+		}
+		if i == len(l.changes) {
+			return last
+		}
+		seats = nextSeats(seats, &l.changes[i])
+	}
 }
 
 // mayNotKnowItIsSupplanted reports whether a stale peer's next record could hide the present one from it, by coming in the same message or snapshot.

@@ -118,3 +118,80 @@ func TestAnOriginalThatHasKeptItsMarkOutlivesADrillOnItsCopy(t *testing.T) {
 		w.expect(w.at(host).ticket.Began == firstPosition && w.at(host).disk.accepted, "it keeps its seat and its acceptance")
 	}
 }
+
+// A second blackout comes when the Rejoins of the first are in every log, and no ticket is. The stores then go to new machines.
+func TestStoresThatAreCopiedBetweenTheirRejoinsAndTheirTicketsAreNotLeft(t *testing.T) {
+	w, _ := movedToVolumes(t)
+	for host := id(1); host <= 3; host++ {
+		w.restore(host, w.at(host).disk)
+	}
+	lastRejoin := func(host id) uint64 { return w.at(1).seat(host).Proof.Index }
+	before := w.at(1).Last()
+	w.hold = func(m *Message) bool {
+		return m.Type == MsgAppendReply && min(lastRejoin(1), lastRejoin(2), lastRejoin(3)) > before
+	}
+	w.elect(1)
+	w.beat(1)
+	for host := id(1); host <= 3; host++ {
+		m := w.at(host)
+		w.expect(awaitsTicket(m.seat(host), m.boot, m.disk.Ticket), "each has its Rejoin, and no ticket")
+	}
+	for host := id(1); host <= 3; host++ {
+		w.moveTo(host, volume+1)
+	}
+	w.wantCounting(3, "on the new machines")
+	for host := id(1); host <= 3; host++ {
+		w.expect(w.at(host).ticket.Began == firstPosition && w.at(host).disk.accepted, "each keeps its seat and its acceptance")
+	}
+}
+
+func TestAnOriginalThatHasSeenItsCopysRecordIsStillLeftAfterARestart(t *testing.T) {
+	w, originals := movedToVolumes(t)
+	w.restore(1, originals[1])
+	w.wantCounting(3, "with one original")
+	w.restore(2, originals[2])
+	w.wantCounting(2, "with two originals")
+	w.restart(2)
+	w.wantCounting(2, "after the second has restarted")
+}
+
+// A replica is made afresh when it is repaired, or its group returns to the host. It then goes through the records of the stores before its own.
+func TestAnOldRecordOnTheWayDoesNotTakeAStoresAcceptance(t *testing.T) {
+	w, _ := movedToVolumes(t)
+	lead := w.leader()
+	host := lead%3 + 1
+	w.startOn(host, image{Replica: w.empty, accepted: true, folder: volume})
+	w.hold = func(m *Message) bool { return m.To == host && m.Type == MsgAppend && len(m.Entries) > 0 }
+	for range 100 { // the log arrives one entry at a time
+		w.pass(100 * time.Millisecond)
+		held := w.held
+		w.held = nil
+		for _, m := range held {
+			for ; len(m.Entries) > 0; m.Index, m.LogTerm, m.Entries = m.Index+1, m.Entries[0].Term, m.Entries[1:] {
+				one := m
+				one.Entries = m.Entries[:1]
+				w.deliver(one)
+			}
+		}
+	}
+	w.wantCounting(3, "once it is refilled")
+	w.expect(w.at(host).disk.accepted && w.at(lead).accepted(host), "the store and its new seat are accepted")
+}
+
+// The original is invited to a group that its host has joined since the move.
+func TestAnOriginalLosesItsAcceptanceInAGroupOfWhichItHasNothing(t *testing.T) {
+	w, _ := movedToVolumes(t)
+	host := w.leader()%3 + 1
+	w.startOn(host, image{Replica: w.empty, accepted: true, folder: beneath})
+	w.wantCounting(3, "with the original")
+	w.expect(!w.at(host).disk.accepted && !w.at(host).accepted(host), "neither the original nor its seat is accepted")
+}
+
+func TestAnOriginalIsNotAcceptedAfterAThirdStoreHasHadItsSeat(t *testing.T) {
+	w, originals := movedToVolumes(t)
+	w.startOn(2, image{Replica: w.empty, folder: volume + 1})
+	w.wantCounting(3, "with an empty folder")
+	w.restore(2, originals[2])
+	w.wantCounting(3, "with the original")
+	w.expect(!w.at(2).accepted(2), "the original's seat is not accepted")
+}

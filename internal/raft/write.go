@@ -62,8 +62,8 @@ func (n *Node) TakeWrite(w *Write) bool {
 	if n.askedPin != n.savePin {
 		w.Pin = n.savePin
 	}
+	w.Supplanted = n.host.Accepted && n.isSupplanted()
 	if n.savedVersion != n.version {
-		w.Supplanted = n.host.Accepted && n.isSupplanted()
 		w.Update.State = &backend.State{
 			Group: n.group, Incarnation: n.incarnation, Kind: n.kind, Since: n.since,
 			Standing: n.saveStanding, Ticket: n.saveTicket, Term: n.term, Vote: n.vote,

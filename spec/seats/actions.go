@@ -204,7 +204,7 @@ func (m *model) answer(s *state, t *store, c *campaign, a action) {
 	case !s.has(t.last, a.x):
 		t.last = a.x
 	}
-	m.noteSupplanted(s, t)
+	m.noteSupplanted(s, t, c)
 	if a.kind >= doLearn {
 		m.learn(s, t, a.x, c.term)
 	}
@@ -251,6 +251,11 @@ func (m *model) act(s *state, c *campaign, a action) {
 
 // befall takes the actions that need no message.
 func (m *model) befall(s *state, t *store, a action) {
+	defer func(boot uint8) {
+		if t.boot != boot {
+			m.inheritRecord(s, t)
+		}
+	}(t.boot)
 	switch a.kind {
 	case doEmpty:
 		s.used.empties++

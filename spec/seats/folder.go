@@ -30,13 +30,28 @@ func (m *model) wasLeft(s *state, r record, p *peer) bool {
 	return p.standing == unproven && r.seat != noRecord && r.folder != p.folder && s.newer(r.proof, p.proof) && !m.leftKeepsSeat
 }
 
-// noteSupplanted takes a store's acceptance, if its log has an accepted store of its host in another folder.
-func (m *model) noteSupplanted(s *state, t *store) {
-	if !m.folders || m.leftStaysAccepted || t.acceptedAfresh {
+// noteSupplanted takes a store's acceptance, if its log has a later accepted store of its host in another folder.
+// One without a ticket judges only once it has caught up with a leader, or has its own Rejoin.
+func (m *model) noteSupplanted(s *state, t *store, c *campaign) {
+	if !m.folders || m.leftStaysAccepted || t.acceptedAfresh || m.ownStanding(s, t) != stale {
 		return
 	}
-	if r := m.record(s, t.log, t.host); r.accepted && r.folder != t.folder && m.ownStanding(s, t) == stale {
+	l, r := t.log, m.record(s, t.log, t.host)
+	caughtUp := c.won && s.has(t.last, c.commit) || r.boot == t.boot
+	for !r.accepted && r.seat != noRecord && !r.inSnapshot && !m.onlyLastRecord {
+		l.last = s.entries[r.proof].parent
+		r = m.record(s, l, t.host)
+	}
+	if r.accepted && r.folder != t.folder && (t.standing == stale && caughtUp || t.standing != stale && s.newer(r.proof, t.proof)) {
 		t.accepted = false
+	}
+}
+
+// inheritRecord follows a start. An accepted store that has an accepted record for its seat was copied with that.
+func (m *model) inheritRecord(s *state, t *store) {
+	p := t.says()
+	if r := m.record(s, t.log, t.host); m.wasLeft(s, r, &p) && r.seat == t.seat && r.accepted && (t.accepted || m.anyStoreInherits) {
+		t.proof = r.proof
 	}
 }
 

@@ -36,6 +36,8 @@ type rule struct {
 	leftStaysAccepted  bool // it gets a new seat, and that is accepted at once
 	seatsBeforeItKnows bool // it gets that seat before it has seen the record of its copy
 	acceptanceSticks   bool // a leader remembers that a boot was accepted, whatever it says later
+	onlyLastRecord     bool // a third store that is not accepted hides the copy's record, even if no snapshot does
+	anyStoreInherits   bool // an original that has seen its copy's record, and restarts, passes for a copy of that
 
 	// Reads and snapshots.
 	unjudgedReads        bool // a read's quorum takes each voter at its word
@@ -89,6 +91,8 @@ func (r *rule) variants() map[string]*bool {
 		"LEFT_STAYS_ACCEPTED":      &r.leftStaysAccepted,
 		"SEATS_BEFORE_IT_KNOWS":    &r.seatsBeforeItKnows,
 		"ACCEPTANCE_STICKS":        &r.acceptanceSticks,
+		"ONLY_LAST_RECORD":         &r.onlyLastRecord,
+		"ANY_STORE_INHERITS":       &r.anyStoreInherits,
 		"NO_LIMIT":                 &r.noLimit,
 		"LIMIT_ON_COMMIT":          &r.limitOnCommit,
 		"ACCEPT_AT_ONCE":           &r.acceptAtOnce,
