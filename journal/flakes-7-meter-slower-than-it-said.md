@@ -7,3 +7,4 @@
 **Fix.** The meter also makes up for what its last sleep overran. The rate, the load and every limit are the same. **Cost.** None.
 
 **Attack.** A second reader found that the first remedy also saved up idle time, without bound, which made the link faster than the tests say. Only a sleep that overran counts now (`TestTheMeterSavesUpNothingWhileItIsHardlyUsed`).
+With that meter the test passed 36 runs of 36 on busy cores. The cause of its one failure is still not proven.

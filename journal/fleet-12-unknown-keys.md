@@ -7,3 +7,5 @@
 **Test.** `TestAClusterFileWithAKeyThatMeansNothingIsRefused`, which fails without the fix.
 
 **Cost.** A file that used a spare key as a comment is now refused.
+
+**Attack.** Someone else tried unknown keys within a host and within the placement. Both were refused by name.

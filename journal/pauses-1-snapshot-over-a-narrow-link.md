@@ -22,3 +22,4 @@ A leader that is heard, but whose chunks are all lost, holds one of the shard's 
 - One failed read at the sender ended it, which at ea7e7c7 it did not (`TestAPullOutlastsReadsThatFailNowAndThenAtItsSender`).
 
 Lost chunks, questions and answers did no harm. A new leader whose snapshot differs still has the pull begin again.
+Real hosts on a link of 10 Mbit/s, with one of three killed, wrote again after 18 s, having sent 22 MB for 20. With a host of ea7e7c7 at either end they had not after two minutes, just as with one at both: the fix needs both ends.

@@ -10,3 +10,5 @@ An authority can still be replaced, by listing both in its `ca.crt`.
 **Test.** `TestRenewingWithoutTheAuthorityDoesNotOverwriteWorkingCertificates`, `TestAMistypedFolderDoesNotSilentlyMakeAnotherAuthority` and `TestAnotherAuthorityDoesNotOverwriteWorkingCertificates`. All fail without the fix.
 
 **Cost.** None.
+
+**Attack.** Someone else tried an authority without its key, one without its certificate, and another `--dir` with `--host`. Each was refused, and no working file changed.
