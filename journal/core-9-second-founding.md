@@ -9,10 +9,14 @@
 - A blank replica's answer now says whether it is stale. An older host says nothing, and counts as having its ticket.
 - A proposer that is lost early leaves the very same answers as a majority that is lost late. Only the caller can know, and says so with `NewGroup.NeverServed`. A fleet does, since it routes no client to a group until its directory has it as founded.
 
-An old copy of the proposer's disk, beside a lost majority, still deceives this. So do old disks in general, when they and the lost ones are a majority.
+If no founder has anything of the founding left, there is no witness, and the hosts are exactly as those of a new group.
 
 **The tests.** Without the fix `TestCreateRefusesWhileAProvenFounderShowsThatTheGroupMayHaveServed` sees the call succeed; with it the call is refused, and deletes nothing.
 The model now holds with two of three disks lost (`founders=3 attempts=2 disks=2 campaigns=1 synced`), and fails with `IGNORES_TICKETS`, or without `synced`. The simulator checks the proposer's sync, and meets the refusal.
 It never loses a committed majority, so only the test and the model catch the mutant `founding-hides-a-lost-majority`. The simulator catches `founding-entry-sent-unsynced`.
 
 **The cost.** One more sync in a row for each founding; not measured. After the loss of the proposer's disk in a founding, a second call may need `NeverServed`. One field of `MsgFoundReply` that was unused has a meaning.
+
+**Attack.** A copy of a founder's disk from while it was blank, beside lost ones, still deceived this. Someone else mended that: only a founder that is proven shows that it never had an entry
+(`TestABlankFounderThatMayBeOnAnOldDiskDoesNotShowThatTheGroupNeverServed`, three of whose cases failed first, and the mutant `founding-trusts-a-rebooted-founder`). That only refuses more, so the model is unchanged.
+It costs a call with `NeverServed` after a blackout in the midst of a founding, and one more value of that field. A host of ea7e7c7, or one under `TrustDisk`, counts as proven.

@@ -54,3 +54,28 @@ func TestABlankProposerFoundsItsGroupAgainThoughNoOtherFounderHasAReplica(t *tes
 	c.finish(t, c.create(1, 2, 3)).want(t, nil)
 	c.wantOneGroup(t)
 }
+
+// After a reboot a blank founder may be on a copy that was made before it took the first entry. So it shows no more than one that has lost its disk.
+func TestABlankFounderThatMayBeOnAnOldDiskDoesNotShowThatTheGroupNeverServed(t *testing.T) {
+	const lost, old, sound = backend.Stale, backend.Unproven, backend.Proven
+	for name, tc := range map[string]struct {
+		founders [3]backend.Standing
+		want     error
+	}{
+		"the proposer, beside two that are lost":  {[3]backend.Standing{old, lost, lost}, ErrMayHaveServed},
+		"the proposer, beside one that is lost":   {[3]backend.Standing{old, lost, sound}, ErrMayHaveServed},
+		"another, beside a proposer that is lost": {[3]backend.Standing{lost, old, sound}, ErrMayHaveServed},
+		"the proposer, beside two that are sound": {[3]backend.Standing{old, sound, sound}, nil},
+		"two others, beside a sound proposer":     {[3]backend.Standing{sound, old, old}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := emptyTrio(t)
+			for i, standing := range tc.founders {
+				if standing != lost {
+					c.restartAsFounder(t, backend.HostID(i+1), 5, standing)
+				}
+			}
+			c.finish(t, c.create(1, 2, 3)).want(t, tc.want)
+		})
+	}
+}
