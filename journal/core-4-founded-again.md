@@ -23,3 +23,6 @@ The messages are the old ones. A group's id can no longer be used again while a 
   (`TestNoPendingGroupIsFoundedWhileOtherHostsHoldIt`, `TestAFollowerAloneKeepsItsGroupsNumberFromBeingUsedAgain`).
 
 `afloat init` makes its own check that every host is empty, and a host of ea7e7c7 answers the question as a new one does (both read, not run).
+
+What is left has a test that is expected to fail, `TestCreateDoesNotFoundAgainAGroupWhoseHostsAreAllSilent`. Where the group's hosts are unknown, no mend is possible: everything that the proposer can see is as for a new group.
+Where they are known and silent, the only mend is to wait for every known host, as fewer than three founders do. That is a choice, and was not made, since any dead host would then stop every founding.

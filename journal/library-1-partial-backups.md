@@ -25,3 +25,5 @@ While the directory has no quorum every backup in the fleet is partial, and so i
   That costs a new trailer, and every backup of a host on an earlier build is partial.
 
 A whole backup still replaces a file of its own cluster that has more, as after a forced recovery: the operator has given those writes up.
+Plain `Storage.Backup` on an accepted store that lacks one group has a test that is expected to fail, `TestAPlainBackupIsPartialIfAnAcceptedStoreLacksOneOfItsGroups`. That host has the same disk, and gets the same messages,
+as one that was never in the group, so the call could be right only by never succeeding.
