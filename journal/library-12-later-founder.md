@@ -9,3 +9,5 @@
 **The test.** `TestALaterFounderReportsNoGroupOfAnotherKindAndNoneOnceItIsClosed`: without the fix both calls return nil, and with it each gives its error.
 
 **The cost.** One round of the shard's loop; not measured.
+
+**Attack.** Someone else read it, and found nothing.

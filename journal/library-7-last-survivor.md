@@ -11,3 +11,5 @@ The backup has the group, and is called partial, since no quorum has confirmed i
 **The test.** `TestTheLastSurvivorOfAGroupWithStateOnDiskCanBeBackedUp`: without the fix the backup lacks the state, and with it the state is there.
 
 **The cost.** None is known; not measured.
+
+**Attack.** The cost was not none. After a vouching for old disks, a backup made a host that was cut off count abandoned entries as committed, and it then answered reads from them. A snapshot did the same before: see [library-13](library-13-committed-and-given-up.md).
