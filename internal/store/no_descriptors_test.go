@@ -59,6 +59,12 @@ func TestAMomentWithoutFileDescriptorsCostsNeitherTheHostNorTheWayBack(t *testin
 	})
 }
 
+func TestTheScrubDoesNotTakeALackOfDescriptorsForDamage(t *testing.T) {
+	r := started(t)
+	r.disk.SetFault(func(disk.Op) error { return syscall.EMFILE })
+	r.wantErr(r.unlessRecordReads(r.current()), syscall.EMFILE)
+}
+
 // A store that does not run, as at its start and its stop, cannot wait. The call then fails, and has still lost nothing.
 func TestAMirrorThatCannotWaitForADescriptorIsNotDeleted(t *testing.T) {
 	r := newRig(t, 1, "flat")
