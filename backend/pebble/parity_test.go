@@ -20,9 +20,9 @@ type tabled struct {
 }
 
 func newTabled(t *testing.T) *tabled {
-	l, sim := simLogs(t, Driver())
+	l, sim := simLogs(t, Driver(WithMemory(4<<20)))
 	for group := range backend.GroupID(200) {
-		l.add(group, 10, 40)
+		l.add(group, 3, 40)
 	}
 	b, want := l.Backend.(*instance), new(bytes.Buffer)
 	check(t, l.commit(), b.Flush(), backend.Export(want, b))
@@ -86,7 +86,7 @@ func TestOneDamagedPageOfATableIsMendedByWhoeverMeetsItFirst(t *testing.T) {
 	t.Run("a read", func(t *testing.T) {
 		x := newTabled(t)
 		check(t, x.sim.FlipBit(x.entries, 100))
-		_, _ = x.Entries(0, 1, 10, 1)
+		_, _ = x.Entries(0, 1, 3, 1)
 		x.wantWhole()
 	})
 }
