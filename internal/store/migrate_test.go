@@ -244,7 +244,7 @@ func (r *rig) wantFolders(want ...string) {
 	var got []string
 	list, _ := r.disk.List("/data")
 	for _, info := range list {
-		if name, _, _ := strings.Cut(info.Name, "-"); info.IsDir && info.Name != asideFolder {
+		if name, _, _ := strings.Cut(info.Name, "-"); info.IsDir {
 			got = append(got, name)
 		}
 	}
