@@ -485,7 +485,7 @@ A second reader, who wrote none of these, found:
 
 | the change | was the old check wrong? | as strict? |
 |---|---|---|
-| The store's test helper `wantFolders` passes over `set-aside/`. | It took every folder for a backend's, and a stale take-up now makes that one (storage-4). | It demands the same backends' folders as before. Not yet checked by someone else. |
+| The store's test helper `wantFolders` passes over `set-aside/`. | It took every folder for a backend's, and a stale take-up now makes that one (storage-4). | It demands the same backends' folders as before. **Second reader:** it was weaker, since any test could then leave that folder, and no test needs it. The old helper is back. |
 | `TestWhatARecoveryReplacesIsSetAside`, `TestARecoveryDoesNotCarryOutADissolveThatWasNeverCommitted` and `e2e`'s `TestAGroupThatLostItsMajorityCanBeRecovered` add a replaced replica's host before they look for the copy. | Yes. They demanded that a replica is set aside on mere news of a recovery, which is how [a rehearsal deleted a live group](core-3-rehearsed-recovery.md). | The same faults and load. They demand that the replica stops on that same news, that it is not set aside yet, and that it is once its host is added. The first two also demand that it refuses reads and writes meanwhile, and has the recovered state afterwards. **Second reader:** the old ones were wrong, but the new were weaker in one point: a replica that was gone could not serve after a restart. It could now, which [was a bug](core-3-rehearsed-recovery.md). `TestReplicasThatHaveMetARecoveryAcknowledgeNothingAfterARestart` demands that again. |
 | `TestARetiredHostThatReturnsDoesNoHarm` demands that the retired host's first start is refused. | Yes. It demanded that the host starts, and stops only later, and in that time [it served the old history](check-1-retired-hosts-return.md). | Stricter: the same fault and load, and the same error, before any port is open. `TestRetiredHostsThatServeStopWhenAPeerRefusesThem` and `TestHostsAreAddedReplacedAndRemovedInAMixedFleet` have a host that is told while it runs. **Second reader:** agreed. |
 | The set-up of [fleet-1's](fleet-1-retired-a-voter.md) tests fails, where it skipped, if the replacement was not cut off. | Yes. A skip would hide that the tests no longer reach their fault. | Stricter, and the cut does not depend on timing. **Second reader:** agreed. |
@@ -517,9 +517,10 @@ Read by someone who wrote none of them.
 | `TestAFoundingWhoseProposerIsGoneForGoodCanBeRepeatedElsewhere` expects a refusal, and then success with `NeverServed` (core-9). | Yes. What the hosts say in it is what they say in core-9's test, in which a write was acknowledged, so both cannot pass. | The same faults, and the same outcome once the caller has given its word. It also waits until host 2 has its ticket, so that the refusal is certain. |
 | The simulator's application, and the model's last `Create`, set `NeverServed` if the group has truly committed nothing (core-9). | They demanded that a founding ends with nobody's word, in states that cannot be told from a group that has served. | As strict about safety, and stricter by the model's new lines. A founding must still end, but may take that one more call. |
 | `TestPeersAreAskedOnlyByFewerThanThreeFounders…` is now `TestPeersMustAnswerOnlyFewerThanThreeFounders…` (core-4). | Its name was. | Only the name has changed. |
-| `TestALogThatCannotBeReadOrRemovedAtAStartLosesNothing` waits for the first call on a log before it closes. | On busy cores its `Close` could come before Pebble's background removal, and it then failed for having met no fault. | It still fails if no fault is met, and the faults and checks are the same. Not yet checked by someone else. |
-| `TestASoundBookIsNeverCalledDamaged` runs in a process of its own when `go test` keeps a log for its cache. | Its limit on the size of files also failed a write to that log, and with it the package. | Its body is the same. Not yet checked by someone else. |
-| `tools/powercut` runs in a mount namespace of its own, and repeats an unmount that is busy for up to 30 s. | It took another namespace's hold on the mount for damage, and failed once on a mount that a killed process had not yet let go. | The faults, the load and the checks are the same. Not yet checked by someone else. |
+| `TestALogThatCannotBeReadOrRemovedAtAStartLosesNothing` waits for the first call on a log before it closes. | On busy cores its `Close` could come before Pebble's background removal, and it then failed for having met no fault. | It still fails if no fault is met, and the faults and checks are the same. **Second reader:** agreed; the wait only makes the fault certain. |
+| `TestASoundBookIsNeverCalledDamaged` runs in a process of its own when `go test` keeps a log for its cache. | Its limit on the size of files also failed a write to that log, and with it the package. | Its body is the same. **Second reader:** agreed; the child's failure fails the parent. |
+| `tools/powercut` runs in a mount namespace of its own, and repeats an unmount that is busy for up to 30 s. | It took another namespace's hold on the mount for damage, and failed once on a mount that a killed process had not yet let go. | The faults, the load and the checks are the same. **Second reader:** agreed; an unmount that never succeeds still fails, and the child's status is passed on. |
+| `FuzzWalk` calls `newestMeta` itself, and the mutant `pebble-failed-copy-stops-it` patches the new condition. | No. The code that they follow was split or rewritten. | **Second reader:** yes. The same bytes pass through the same checks, and the mutant still excuses no failure. |
 | The model's lines for `KEEPS_BOOT`, and for `KEEPS_ANSWERS` with disks that are not accepted, also have `IGNORES_TICKETS` (core-9). | The new refusal covers for those two variants within these bounds, so they held. | With it switched off they are the searches that they were. The old clauses are still needed for a caller that sets `NeverServed`. |
 | The mutant `founding-asks-only-founders` is caught by `TestTwoFoundersWaitForASilentPeerHoweverLongItTakes` (core-4). | Its former test gives up after a second, and a silent peer is now waited for longer than that in any case. | The former test is unchanged. The new one waits ten election timeouts. |
 

@@ -10,3 +10,5 @@ That error named no entry either, against the contract, so the store could not h
 **The test.** The old one is unchanged, and now fails in 0 of 3,000 cases under the same load. `TestCopiesThatFailLateNeitherStopTheInstanceNorReportWhatWasDropped` takes both races step by step.
 
 **The cost.** A failed copy reads the live log once more, unpaced. Not measured.
+
+**Attack.** The new test fails if only one failure is excused. Excuses that a copy has not used stay, so up to two later failures of another kind are passed over. Pebble repeats the work, so a lasting one still stops the instance.

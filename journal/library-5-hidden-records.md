@@ -11,3 +11,5 @@ once its accounts are shown to add up to its entries. Earlier builds ignore the 
 **The test.** `hidden_record_test.go`. Without the fix it gave 504 cents and a short snapshot. With it both calls report damage. One file was also passed back and forth between ea7e7c7 and this build, up to 360,000 transfers, and both gave the same snapshots.
 
 **The cost.** A transfer writes twice as many keys, in the same transaction, and the file is larger by a key and four bytes for each record. The first opening of an old file reads all of it. Not measured.
+
+**Attack.** One bit was turned at each of 1,160 places in the heads of a book's pages, and every transfer retried. None was booked twice, and no snapshot was wrong. The search found [library-13](library-13-a-cycle-in-the-book.md), which is older than the fix.

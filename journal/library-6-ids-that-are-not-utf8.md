@@ -9,3 +9,5 @@
 **The test.** `ids_that_are_not_utf8_test.go`. Without the fix 200 cents were acknowledged and 100 booked.
 
 **The cost.** An account's name cannot hold U+FFFD.
+
+**Attack.** Both tests fail without the fix. Reading found no other way for two ids or names to become one.

@@ -10,3 +10,5 @@ Only a later backend knows which promises were made after an older one. So when 
 **The test.** `TestADiscardDeletesNothingThatTheSameExportHasNotSaved` loses a write under the old rule. `TestAnOlderKeptBackendDoesNotCountAgainOnceALaterOneIsDiscarded` fails without the lower limit.
 
 **The cost.** `ExportKept` and `DiscardKept` take one more argument.
+
+**Attack.** Each test fails without its half of the fix. Reading found nothing.

@@ -9,3 +9,5 @@
 **The test.** `TestWhatAStartShowsAfterAFailedSyncSurvivesAPowerCut` in `tools/powercut`, on ext4 and XFS, and the quick `TestACommitThatAStartShowsAfterAFailedSyncIsOnTheDevice`. Both fail on bolt without the fix, and pass with it.
 
 **The cost.** One page is written at each start.
+
+**Attack.** The quick test fails without the fix. Reading found no way for the page that is written again to differ from the one that was checked, and real hosts on bolt were killed and started again under load with no loss.

@@ -10,3 +10,5 @@ So the second opening is held to the checksums of what the first read from the l
 **The test.** `backend/pebble/refused_start_test.go`. Without the fix, one refused start makes the loss final, and after ten the log is gone. With it all 100 commits are read once the bit reads well, whichever read was wrong.
 
 **The cost.** A start replays Pebble's log twice, which is at most the 64 MiB of its memtables. Not measured.
+
+**Attack.** Both tests fail without the fix. Some hundreds of disks that a failed call, a kill or a power loss had left all passed the trial and opened whole. Nothing was found.

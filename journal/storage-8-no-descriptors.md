@@ -10,3 +10,5 @@ It is the open that has failed, so no sync is repeated. A store that is starting
 **The test.** `no_descriptors_test.go`. Without the fix the store stops with "too many open files", and the mirror is another instance. With it the writes wait, and the mirror stays. A real host under load, whose limit was set to 1 for four seconds, stopped before the fix, and now serves on with the same mirror.
 
 **The cost.** Writes that need a new file stall while the shortage lasts. If the limit is too low for the store's own files, the host now hangs where it used to stop, and logs why once a minute.
+
+**Attack.** Real hosts on each backend, under load and with a limit of 1, stopped within 2 s of a signal, started again, and had lost none of 19,131 writes. A start does not wait. The scrub called `STORE` damaged when a stop ended its wait, which is mended (`TestTheScrubDoesNotTakeALackOfDescriptorsForDamage`).
