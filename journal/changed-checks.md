@@ -520,6 +520,7 @@ Read by someone who wrote none of them.
 | `TestALogThatCannotBeReadOrRemovedAtAStartLosesNothing` waits for the first call on a log before it closes. | On busy cores its `Close` could come before Pebble's background removal, and it then failed for having met no fault. | It still fails if no fault is met, and the faults and checks are the same. **Second reader:** agreed; the wait only makes the fault certain. |
 | `TestASoundBookIsNeverCalledDamaged` runs in a process of its own when `go test` keeps a log for its cache. | Its limit on the size of files also failed a write to that log, and with it the package. | Its body is the same. **Second reader:** agreed; the child's failure fails the parent. |
 | `tools/powercut` runs in a mount namespace of its own, and repeats an unmount that is busy for up to 30 s. | It took another namespace's hold on the mount for damage, and failed once on a mount that a killed process had not yet let go. | The faults, the load and the checks are the same. **Second reader:** agreed; an unmount that never succeeds still fails, and the child's status is passed on. |
+| `TestReplacingTheTablesOfStatesLosesNothingWhereverThePowerFails` lets go of its own lock before it writes on. | Yes. A background write that was still in its hook waited for that lock, and the test hung, about once in 25 runs on busy cores. | Only the unlocking has moved. Not yet checked by someone else. |
 | `FuzzWalk` calls `newestMeta` itself, and the mutant `pebble-failed-copy-stops-it` patches the new condition. | No. The code that they follow was split or rewritten. | **Second reader:** yes. The same bytes pass through the same checks, and the mutant still excuses no failure. |
 | The model's lines for `KEEPS_BOOT`, and for `KEEPS_ANSWERS` with disks that are not accepted, also have `IGNORES_TICKETS` (core-9). | The new refusal covers for those two variants within these bounds, so they held. | With it switched off they are the searches that they were. The old clauses are still needed for a caller that sets `NeverServed`. |
 | The mutant `founding-asks-only-founders` is caught by `TestTwoFoundersWaitForASilentPeerHoweverLongItTakes` (core-4). | Its former test gives up after a second, and a silent peer is now waited for longer than that in any case. | The former test is unchanged. The new one waits ten election timeouts. |

@@ -29,8 +29,9 @@ func TestReplacingTheTablesOfStatesLosesNothingWhereverThePowerFails(t *testing.
 	check(t, b.write(b.replaceStates))
 	sim.SetFault(nil)
 	mu.Lock()
-	defer mu.Unlock()
-	for step, wreck := range append(wrecks, sim.Clone()) {
+	all := append([]*disk.Sim{}, wrecks...)
+	mu.Unlock() // a call of Pebble's background work may still be in the hook
+	for step, wreck := range append(all, sim.Clone()) {
 		wreck.SetFault(nil)
 		wreck.PowerLoss()
 		var got bytes.Buffer
