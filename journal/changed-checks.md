@@ -478,9 +478,9 @@ A second reader, who wrote none of these, found:
 | Two tests of status expect the hosts in the command that it advises. | No. | Stricter. |
 | Scripts of `internal/raft` that need a Rejoin which is never committed let the voters that are cut off answer heartbeats (`onlyButForHeartbeats`). `TestThreeFollowersThatRestartEmptyUnderOneLeaderLeaveAMajorityItsSeats` empties each disk in its turn. | No, but they got that entry from a leader that had no quorum for it, which [was the bug](core-5-stray-store.md). | Their demands are unchanged. |
 | `TestCopiesOfThreeVolumesThatAnswerTheLeaderDoNotEndTheGroup` demands that no Rejoin is appended, where it demanded three. | Yes: no quorum could commit them. | The rest is unchanged, and a new test has the copies get their Rejoins in turn. |
-| `TestAnOldReleaseOnAWipedDiskIsSentNothingOfLevel2` demands that the stale host's backup is called partial (library-1). | Yes. It looked into the host through a backup that lacked acknowledged writes, and demanded that this succeed. | Stricter. The faults, the load and the checks of the log are the same, and the command must also fail and say why. |
+| `TestAnOldReleaseOnAWipedDiskIsSentNothingOfLevel2` demands that the stale host's backup is called partial (library-1). | Yes. It looked into the host through a backup that lacked acknowledged writes, and demanded that this succeed. | Stricter. The faults, the load and the checks of the log are the same, and the command must also fail and say why. **Second reader:** the old one did demand the bug, and this is stricter. |
 | The stage of `kv`'s tests answers the Go client's read of `afloat-index-N` by itself, and names a cluster. | No. The client now asks for both before its first write, and the tests expect the write to come first. | Yes. The answer has no index, so every test sees the same request ids as before, and none was edited. `kv/hold_test.go` plays that read itself. |
-| The `SetAside` of five test machines (`failure_test.go`, `lineage_test.go`, `thin_test.go`, `stamp_test.go`, `diary_test.go`) and of the simulator does nothing if there are no files (library-2). | They followed the old contract, under which files without a stamp were overwritten and `SetAside` was not called for them. | As strict for any files that hold something or have a stamp. The simulator also fails now if unstamped data is overwritten or deleted. |
+| The `SetAside` of five test machines (`failure_test.go`, `lineage_test.go`, `thin_test.go`, `stamp_test.go`, `diary_test.go`) and of the simulator does nothing if there are no files (library-2). | They followed the old contract, under which files without a stamp were overwritten and `SetAside` was not called for them. | As strict for any files that hold something or have a stamp. The simulator also fails now if unstamped data is overwritten or deleted. **Second reader:** right, and as strict. The machine of `failure_test.go` no longer shows that an ordinary failure sets nothing aside, but it has no files, and `stamp_test.go` and the simulator show that. |
 ## The backends' folders, and the power cuts
 
 | the change | was the old check wrong? | as strict? |
@@ -524,6 +524,14 @@ Read by someone who wrote none of them.
 | `FuzzWalk` calls `newestMeta` itself, and the mutant `pebble-failed-copy-stops-it` patches the new condition. | No. The code that they follow was split or rewritten. | **Second reader:** yes. The same bytes pass through the same checks, and the mutant still excuses no failure. |
 | The model's lines for `KEEPS_BOOT`, and for `KEEPS_ANSWERS` with disks that are not accepted, also have `IGNORES_TICKETS` (core-9). | The new refusal covers for those two variants within these bounds, so they held. | With it switched off they are the searches that they were. The old clauses are still needed for a caller that sets `NeverServed`. |
 | The mutant `founding-asks-only-founders` is caught by `TestTwoFoundersWaitForASilentPeerHoweverLongItTakes` (core-4). | Its former test gives up after a second, and a silent peer is now waited for longer than that in any case. | The former test is unchanged. The new one waits ten election timeouts. |
+| `TestAFoundingWhoseProposerIsGoneForGoodCanBeRepeatedElsewhere` expects a refusal, and then success with `NeverServed` (core-9). | Yes. What the hosts say in it is what they say in core-9's test, in which a write was acknowledged, so both cannot pass. | The same faults, and the same outcome once the caller has given its word. It also waits until host 2 has its ticket, so that the refusal is certain. **Second reader:** right. One ticket beside two founders with nothing is just what a lost majority leaves. |
+| The simulator's application, and the model's last `Create`, set `NeverServed` if the group has truly committed nothing (core-9). | They demanded that a founding ends with nobody's word, in states that cannot be told from a group that has served. | As strict about safety, and stricter by the model's new lines. A founding must still end, but may take that one more call. **Second reader:** right where a disk was lost, but **looser**: both also forgive a refusal after mere crashes, and the model does not delete the proposer's replica last. **Tightened** by `TestCrashesAloneNeverMakeAFoundingNeedTheCallersWord`, which fails without that order. |
+| `TestPeersAreAskedOnlyByFewerThanThreeFounders…` is now `TestPeersMustAnswerOnlyFewerThanThreeFounders…` (core-4). | Its name was. | Only the name has changed. **Second reader:** only the name. |
+| `TestALogThatCannotBeReadOrRemovedAtAStartLosesNothing` waits for the first call on a log before it closes. | On busy cores its `Close` could come before Pebble's background removal, and it then failed for having met no fault. | It still fails if no fault is met, and the faults and checks are the same. Not yet checked by someone else. |
+| `TestASoundBookIsNeverCalledDamaged` runs in a process of its own when `go test` keeps a log for its cache. | Its limit on the size of files also failed a write to that log, and with it the package. | Its body is the same. Not yet checked by someone else. |
+| `tools/powercut` runs in a mount namespace of its own, and repeats an unmount that is busy for up to 30 s. | It took another namespace's hold on the mount for damage, and failed once on a mount that a killed process had not yet let go. | The faults, the load and the checks are the same. Not yet checked by someone else. |
+| The model's lines for `KEEPS_BOOT`, and for `KEEPS_ANSWERS` with disks that are not accepted, also have `IGNORES_TICKETS` (core-9). | The new refusal covers for those two variants within these bounds, so they held. | With it switched off they are the searches that they were. The old clauses are still needed for a caller that sets `NeverServed`. **Second reader:** these two are as strict. But the lines that hold now leaned on the new refusal, which a fleet switches off. **Tightened:** the six of `checks.txt` also hold with `NEVER_SERVED`, two there and four in `long.txt`. |
+| The mutant `founding-asks-only-founders` is caught by `TestTwoFoundersWaitForASilentPeerHoweverLongItTakes` (core-4). | Its former test gives up after a second, and a silent peer is now waited for longer than that in any case. | The former test is unchanged. The new one waits ten election timeouts. **Second reader:** right. The planted bug is the same, and is caught. |
 
 ## The rig of the promises
 

@@ -79,3 +79,22 @@ func TestABlankFounderThatMayBeOnAnOldDiskDoesNotShowThatTheGroupNeverServed(t *
 		})
 	}
 }
+
+// The proposer's replica is the proof that nothing was committed, so it must outlast the others.
+func TestCrashesAloneNeverMakeAFoundingNeedTheCallersWord(t *testing.T) {
+	for n, ended := 0, false; !ended; n++ {
+		c := emptyTrio(t)
+		c.restartAsFounder(t, 1, 5, backend.Proven)
+		c.restartAsFounder(t, 2, 5, backend.Proven)
+		c.settle()
+		c.hold = func(m *raft.Message) bool { return m.Type == raft.MsgFound && m.Token != 0 } // host 2 is not told to delete its replica
+		first := c.create(1, 2, 3)
+		for range n {
+			c.step(20 * time.Millisecond)
+		}
+		ended = first.ended || n == 40
+		c.crash(t, 1)
+		c.hold, c.held = nil, nil
+		c.finish(t, c.create(1, 2, 3)).want(t, nil)
+	}
+}
