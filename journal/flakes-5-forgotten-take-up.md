@@ -10,3 +10,6 @@ At the next start a replica was proven with a log up to 6, though 7 had been ack
 **The test.** `TestAStaleTakeUpIsRememberedAfterTheHostHasRun` found the replica proven in both its cases without the fix, and finds it stale with it. The seed passes.
 
 **The cost.** One more sync at that start. No format changes.
+
+**Attack.** Someone else found the same loss after `store discard` between the take-up and the first start, which then knew of no take-up (`TestAStaleTakeUpIsRememberedThoughTheFormerAuthorityIsDiscardedAtOnce`).
+Such a discard now raises the number in `STORE` itself. The start finds the disk behind, as it already did if it had a mark that was ahead, so that store must be accepted again.
