@@ -542,3 +542,9 @@ These are of stages that were new that day. Their author made the changes, and n
 | `retired-calls` reads the refusal of a handshake. It had taken any answer with a cluster's name for a welcome. | Yes. At f3e4f02 a refusal had that name, and the host's log shows each knock refused. | Yes. It still fails at ea7e7c7, with seed 22. |
 | `stock-pipelines` lets a pipeline of over 64 MiB be refused whole. It had demanded that some of each be done. | Yes. A server may refuse what it cannot hold, and promise 93 forbids only repeats and swaps. | For all other pipelines. Of that one every `INCR` must be refused and the counter be 0; at ea7e7c7 all ended unknown. |
 | The background clients of `go-client` stay with their hosts. | Yes. They all followed a redirect to the host that was then frozen, and their own timeout was the pause. | Yes. The bound on pauses stays, and the stage still fails at ea7e7c7. |
+| The simulator gives half of a storm's restores and copies a new folder, and `keepsSeat` says no for a store that was left (storage-1). | It knew no folders. | Checked by someone else: yes. 27 of 62 got a new one, and the rest are as before. `keepsSeat` excuses a recovery only beside a disk that was lost or displaced, so an honest store that was called left would still fail a seed. A storm never moves an honest store, which only scripts do. |
+| The simulator's `booted` takes the nearest boot, and not the latest that is near (storage-1). | With 43 random bits, two boots of one folder can lie within 2^32. | Checked by someone else: yes. It still fails for a boot that no process had. |
+| The model's `hear` forgets an acceptance when the ticket changes (storage-1). | It followed the old `observe`. | Checked by someone else: yes. It does what `observe` does now, and `ACCEPTANCE_STICKS` refutes the old rule. |
+| Six `seat-*` mutants follow the lines that storage-1 changed, and two tests in `internal/raft` pass a boot and a folder. | They no longer applied, or compiled. | Checked by someone else: yes. Each plants the same bug, for the same checks. The tests of core-2, flakes-5 and storage-2 only lost their tags. |
+| The simulator's `checkTicket` lets an unproven copy of an accepted store take its original's record as its proof (storage-1). | That step is new. | It must stay unproven, with its seat, and the record must be of its own lineage in another folder. Not yet checked by someone else. |
+| The model's `SEATS_BEFORE_IT_KNOWS` has a snapshot in place of an acceptance, and the line for a third store is a walk with snapshots (storage-1). | Only a snapshot can hide the copy's record now, so neither would fail without one. | Each still fails. New lines show that the rule holds within the first's bounds, and within the second's without snapshots. Not yet checked by someone else. |

@@ -13,3 +13,5 @@ If there is no mark yet, both are unproven, and the second to make the mark is r
 
 **The cost.** One `flock` and one descriptor for each start. `store rollback` and `store forget` on a copy are refused while the original runs, unless they are given another runtime folder.
 No format changes. A program from before this change takes no lock.
+
+**Attack.** Someone else read every user of the mark, and the orders in which a store and its copy can start, crash and be rolled back, and found no way for one mark to prove both. The tools that only read a store take no lock on it.

@@ -36,10 +36,14 @@ A stale store that finds a later accepted record of another folder loses its own
 
 If every original returns at once, nothing on those disks can tell.
 
-**Attack.** Someone else found three flaws, each with a test in `internal/raft/folder_test.go` that failed.
+**Attack.** Someone else found four flaws, each with a test in `internal/raft/folder_test.go` that failed.
 - Stores that were copied with their `Rejoin` in their logs, and no ticket yet, were all stale, so two blackouts and a move ended the group. An original loses its acceptance before it syncs such a record,
   so a store that starts with one and is still accepted now takes it as its proof, and stays unproven (`TestStoresThatAreCopiedBetweenTheirRejoinsAndTheirTicketsAreNotLeft`).
 - An honest store lost its acceptance when a replica that was made afresh went through the records of an earlier disk. One without a ticket now judges only once it has caught up (`TestAnOldRecordOnTheWayDoesNotTakeAStoresAcceptance`).
 - A third store hid the copy's record even while that was in the log. The last accepted record now counts (`TestAnOriginalIsNotAcceptedAfterAThirdStoreHasHadItsSeat`).
+- Two hosts had the new program, and the third, of ea7e7c7, was stopped. It handed its groups over, the new leaders recorded the folders at once, and it went before it had acknowledged that: in one run of ten on real processes, seven groups waited for a vouching.
+  A move is no longer recorded on the strength of a voter that is draining (`TestAMoveIsNotRecordedWhileTheGroupDependsOnAHostThatIsAboutToStop`). One that is killed within that round trip still has this effect, until it returns.
 
-The model has all three, and `mutants/` two more bugs. `TestStatusAsksForNoVouchingForAnOriginalBeneathItsVolume` now tests `Member.Left`.
+On real processes, 244 rounds of restarts, moves and single and double blackouts, with programs of ea7e7c7 mixed in or on overlayfs, needed no operator and lost nothing.
+An original that is invited to a new group before an old one has taken its acceptance still gets an accepted seat there, unless that group has a record of the copy. Its peers in that group have no evidence.
+The model has the first three, and `mutants/` two more bugs. `TestStatusAsksForNoVouchingForAnOriginalBeneathItsVolume` now tests `Member.Left`.

@@ -20,3 +20,7 @@ Such a host has no way back until it has caught up. It stays stale if the right 
 
 **What is left.** A host cannot see a mirror that its release lacks, that is detached and catching up (its batches carry no sync number), or that the restored `STORE` does not name. The last is left untouched.
 It is then an old disk like any other, which is safe for a minority.
+
+**Attack.** Someone else looked for an honest mirror that is two batches ahead, with a panic in place of `keepNewerMirror`. No other test of the store met it, nor did 1,500 seeds of the simulator.
+The four cases that are left have a test, `TestANewerBackendThatAStartCannotCompareMakesTheReplicasStale`, which is expected to fail. To take a mirror that cannot be read for a newer one would make honest stores stale, on all hosts at once
+if they share the fault. One that is catching up has no number to compare, and a folder that `STORE` does not name may be anywhere. Writes are lost only if most of a group's hosts are put back at once.

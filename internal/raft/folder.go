@@ -48,6 +48,12 @@ func hasMoved(seat *backend.Seat, boot uint64) bool {
 	return seat != nil && folderOf(boot) != 0 && folderOf(boot) != folderOf(seat.Boot)
 }
 
+// mayRecordMove reports whether a peer has moved, and the group can spare it. A voter that is about to stop is not
+// counted on: should it go before it has acknowledged the Rejoin, the group would wait for it, or for a vouching.
+func (n *Node) mayRecordMove(p *peer) bool {
+	return hasMoved(n.seat(p.host), p.boot) && n.quorum(func(q *peer) bool { return q != p && n.inStep(q) && q.fitness != Draining })
+}
+
 // isElsewhere reports whether a record is known to be that of another folder than a boot's.
 func isElsewhere(seat *backend.Seat, boot uint64) bool {
 	return hasMoved(seat, boot) && folderOf(seat.Boot) != 0

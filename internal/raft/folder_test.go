@@ -195,3 +195,19 @@ func TestAnOriginalIsNotAcceptedAfterAThirdStoreHasHadItsSeat(t *testing.T) {
 	w.wantCounting(3, "with the original")
 	w.expect(!w.at(2).accepted(2), "the original's seat is not accepted")
 }
+
+// A host that is about to stop hands its groups over. If it ran an older program, the new leader is the first to see the moves.
+func TestAMoveIsNotRecordedWhileTheGroupDependsOnAHostThatIsAboutToStop(t *testing.T) {
+	w, _ := movedToVolumes(t)
+	lead := w.leader()
+	moved, stopping := lead%3+1, (lead+1)%3+1
+	w.at(stopping).host.Fitness = Draining
+	w.pass(time.Second)
+	w.onlyButForHeartbeats(lead, moved) // it stops before it has acknowledged anything more
+	w.moveTo(moved, volume+1)
+	w.pass(time.Second / 2)
+	w.expect(w.counting(lead, moved) == 2, "two of three serve")
+	w.at(stopping).host.Fitness = Fit
+	w.wantCounting(3, "with the third back")
+	w.expect(w.at(moved).seat(moved).Boot == w.at(moved).boot, "the move is on record by then")
+}
