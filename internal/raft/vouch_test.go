@@ -186,3 +186,51 @@ func TestAVouchingIsNotUndoneByARejoinThatOnlyAVoterWhichHasJustGoneCouldCommit(
 	w.at(2).Vouch()
 	w.expect(w.serves(1, 2), "one vouching is enough")
 }
+
+// Host 1 is away while hosts 2 and 3 elect a leader. Those two are then put back, and host 1 is not.
+func TestACandidateThatWasNotPutBackDoesNotElectATermThatItsVotersHaveForgotten(t *testing.T) {
+	w := founded(t, 3)
+	old := map[id]image{2: w.at(2).disk.clone(), 3: w.at(3).disk.clone()}
+	w.only(2, 3)
+	w.elect(2)
+	clear(w.committed)
+	w.heal()
+	for host, d := range old {
+		w.startOn(host, d)
+	}
+	for _, m := range w.members {
+		m.host.TrustsDisk = true
+	}
+	w.elect(1) // the world fails if a term has a second leader
+}
+
+// putBackBesideAFrozenLeader returns a world whose first leader has missed all of term 2, and finds its followers on old disks.
+func putBackBesideAFrozenLeader(t *testing.T, putBack func(*world, id, image)) *world {
+	w := founded(t, 3)
+	old := map[id]image{2: w.at(2).disk.clone(), 3: w.at(3).disk.clone()}
+	w.only(2, 3)
+	w.elect(2)
+	clear(w.committed)
+	for host, d := range old {
+		putBack(w, host, d)
+	}
+	return w
+}
+
+// The world fails if a term has a second leader.
+func TestALeaderThatWasFrozenUntilAfterAVouchingLetsNoTermBeElectedAgain(t *testing.T) {
+	for name, replace := range map[string]func(w *world){
+		"an election": func(w *world) { w.wantCounting(3, "once all have met"); w.elect(3) },
+		"a handover":  func(w *world) { w.expect(w.serves(1, 2) && w.at(1).HandOver(2), "it hands over") },
+		"a stop":      func(w *world) { w.expect(w.serves(1, 2), "it serves"); w.at(1).Resign() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := putBackBesideAFrozenLeader(t, func(w *world, host id, d image) { w.restore(host, d); w.at(host).Vouch() })
+			replace(w)
+			w.wantCounting(3, "in the end")
+			for _, m := range w.members {
+				w.expect(m.term > 2 && !m.ticket.Vouched, "the forgotten term is behind it, and the vouching has ended")
+			}
+		})
+	}
+}
