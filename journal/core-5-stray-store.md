@@ -9,10 +9,18 @@ Without the real store the entry could never be committed.
 **The fix.** Every Rejoin waits until a quorum has answered a round of heartbeats that began after it became due, and each of those has synced what was committed a moment ago (`couldCommitRejoin`). It uses the rounds that reads use.
 To ask only that the quorum has answered within an election timeout mends the first case and not the second.
 
-A voter that dies in the round trip between its answer and the entry can still leave the Rejoin uncommitted, and so can one whose disk hangs while the group is idle. The group then waits for that voter. No rule can exclude the first.
+A voter that dies in the round trip between its answer and the entry can still leave the Rejoin uncommitted. The group then waits for that voter.
 
 **The tests.** `TestAStrayStoreDoesNotStopAGroupThatHasOneVoterDown`, `TestAStrayStoreDoesNotStopAGroupThatHasJustLostAVoterOrItsDisk`, `TestAStrayCopyDoesNotStopAGroupThatHasOneReplicaDown`,
 `TestOneStartOnTheWrongFolderDoesNotStopAGroupThatHasOneReplicaDown` and `TestUndoingTooManyTakeUpsAfterARebootBringsTheGroupBack`. Without the fix the group serves nothing until their limits, and with it at once.
 The seats model still appends a Rejoin without waiting, which allows more schedules, and so covers the safety of this.
 
-**The cost.** A replica is proven one round trip later, and each Rejoin costs a round of heartbeats. Not measured. No format changes.
+**The cost.** A replica is proven one round trip and one sync later, and each Rejoin costs a round of heartbeats and one more write of each proven follower's state. Not measured.
+
+**Attack.** A voter whose disk hung while the group was idle still passed for one that could commit, and the stray store stopped the group (the third case of `TestAStrayStoreDoesNotStopAGroupThatHasJustLostAVoterOrItsDisk`).
+Now that round asks each proven follower for a sync, in the heartbeat's `LogTerm`, and its replies have `Reject` until that is done. Earlier builds ignore both, and count as before.
+
+The voter that dies within the round trip stays open (`TestAStrayStoreDoesNotStopAGroupThatLosesAVoterWithinItsRejoin`). However the leader asks, a voter can die after its last answer. Nor can the entry be withdrawn in general:
+a leader that has restarted cannot tell this from a run in which it was committed, and the stray store and the dead voter went on to save writes. A change of members in plain Raft has the same window.
+
+Rounds do not leak between terms or boots, since a peer's are forgotten with both. A voter that is full, parked or slow holds up a Rejoin only if it would hold up its commit.
