@@ -227,3 +227,21 @@ func TestStatusOutlastsAHostThatStopsBetweenItsReportAndItsDirectory(t *testing.
 		t.Fatalf("the status is %+v, %v; want only host 1 down", st.Hosts, err)
 	}
 }
+
+// The blackout came while host 4 was being made a voter, which host 1 had yet to hear. Host 4 has not come back.
+func TestStatusAdvisesVouchingByTheVotersOfTheLatestLog(t *testing.T) {
+	dir := Cluster{Hosts: hostsIn(4, 4), Groups: 1, Replicas: 3}.draft().next()
+	dir.Groups[0].Hosts = []afloat.HostID{1, 2, 3}
+	s := newSurvey(dir)
+	s.down[4] = errors.New("down")
+	for id := afloat.HostID(1); id <= 3; id++ {
+		view := Replica{Group: 1, Standing: standingUnproven, Voters: []afloat.HostID{1, 2, 3}}
+		if id > 1 {
+			view.Last.Index, view.Voters = 9, append(view.Voters, 4)
+		}
+		s.add(&Report{HostStatus: afloat.HostStatus{ID: id}, Adrift: []Replica{view}})
+	}
+	if got := s.summary().VouchFor; !slices.Equal(got, []afloat.HostID{1, 2, 3}) {
+		t.Errorf("a vouching is advised for %v", got)
+	}
+}
