@@ -479,6 +479,15 @@ A second reader, who wrote none of these, found:
 | Scripts of `internal/raft` that need a Rejoin which is never committed let the voters that are cut off answer heartbeats (`onlyButForHeartbeats`). `TestThreeFollowersThatRestartEmptyUnderOneLeaderLeaveAMajorityItsSeats` empties each disk in its turn. | No, but they got that entry from a leader that had no quorum for it, which [was the bug](core-5-stray-store.md). | Their demands are unchanged. |
 | `TestCopiesOfThreeVolumesThatAnswerTheLeaderDoNotEndTheGroup` demands that no Rejoin is appended, where it demanded three. | Yes: no quorum could commit them. | The rest is unchanged, and a new test has the copies get their Rejoins in turn. |
 | `TestAnOldReleaseOnAWipedDiskIsSentNothingOfLevel2` demands that the stale host's backup is called partial (library-1). | Yes. It looked into the host through a backup that lacked acknowledged writes, and demanded that this succeed. | Stricter. The faults, the load and the checks of the log are the same, and the command must also fail and say why. **Second reader:** the old one did demand the bug, and this is stricter. |
+| `TestFourSoundVotersServeBesideAHungDiskAfterTwoHaveRebooted` is now `TestTwoRebootedVotersOfFiveWaitForTheFifthOrAVouching`, and `TestALeaderThatCanCommitOnlyAfterAnElectionStepsDown` is `TestTwoRebootedVotersBesideAStalledOneCommitOnlyOnceItGoesOnOrTheyAreVouchedFor`. The latter's mutant went with the rule that it broke. | Yes. They demanded a quorum of four with two unproven, which [loses writes](core-1-two-old-disks.md). | The same faults and limits. They demand that nothing is committed until the fifth returns or the two are vouched for, and that it is then, for each remedy. A second reader agrees: the old ones demanded the very quorum that loses writes. The new ones keep the faults and the 30 s, and the deleted rule could never apply again. |
+| `TestAfterABlackoutFourOfFiveAreNeededUnlessVouchedFor` is `TestAfterABlackoutEveryVoterIsNeededUnlessVouchedFor`. `TestVolumesThatAreMountedAgainFromLastToFirstNeedNoVouching`, and the same script of the seats model, wait at the step where four served. | Yes, for the same reason. | Four must now wait. The steps that follow are unchanged, and still need no vouching. A second reader agrees: only the steps with four voters changed, in the tests and the model's script alike. |
+| The simulator's operator vouches when a dead host or a lost disk leaves neither a proven majority nor every voter. Its storms, and both models, allow a minority of unnoticed old disks. `TWO_OLD_DISKS` is `OLD_MAJORITY`, and `ANY_BOOT_COUNTS` needs a third restore, within which the rule holds too. | Yes. It withheld a vouching that the rule now needs, and the limit of one old disk hid the bug. | More faults, and help only where the documents ask for it. A second reader agrees: the operator's condition is exactly the new rule, and still needs a lost disk or a dead host. The seats model puts back a minority only where the voters do not change, so a random test now does both. |
+| The mutant `standing-no-pre-vote-clause` is caught by a test of three restores in turn. | No, but two no longer make a quorum. | The test of two stays. A second reader agrees: the new test needs the clause, where the old one no longer does. |
+| The mutant `standing-rejoin-not-committed` names the test of tickets, and not `TestAWipedVoterDoesNotCommitForTheLeaderThatItVotedOut`. | No, but the deposed leader of that test now appends no Rejoin at all. | That test is unchanged, and the simulator still catches the mutant too. A second reader agrees: that schedule can no longer give a Rejoin, since the voter that would have to answer is in a later term. |
+| Two tests of status expect the hosts in the command that it advises. | No. | Stricter. A second reader agrees: stricter. |
+| Scripts of `internal/raft` that need a Rejoin which is never committed let the voters that are cut off answer heartbeats (`onlyButForHeartbeats`). `TestThreeFollowersThatRestartEmptyUnderOneLeaderLeaveAMajorityItsSeats` empties each disk in its turn. | No, but they got that entry from a leader that had no quorum for it, which [was the bug](core-5-stray-store.md). | Their demands are unchanged. A second reader agrees: each still comes to the uncommitted Rejoin that it is about. Heartbeats carry no entry and no vote, so they help no demand to pass. |
+| `TestCopiesOfThreeVolumesThatAnswerTheLeaderDoNotEndTheGroup` demands that no Rejoin is appended, where it demanded three. | Yes: no quorum could commit them. | The rest is unchanged, and a new test has the copies get their Rejoins in turn. A second reader agrees: the new test covers the Rejoins that the old one had. |
+| `TestAnOldReleaseOnAWipedDiskIsSentNothingOfLevel2` demands that the stale host's backup is called partial (library-1). | Yes. It looked into the host through a backup that lacked acknowledged writes, and demanded that this succeed. | Stricter. The faults, the load and the checks of the log are the same, and the command must also fail and say why. |
 | The stage of `kv`'s tests answers the Go client's read of `afloat-index-N` by itself, and names a cluster. | No. The client now asks for both before its first write, and the tests expect the write to come first. | Yes. The answer has no index, so every test sees the same request ids as before, and none was edited. `kv/hold_test.go` plays that read itself. |
 | The `SetAside` of five test machines (`failure_test.go`, `lineage_test.go`, `thin_test.go`, `stamp_test.go`, `diary_test.go`) and of the simulator does nothing if there are no files (library-2). | They followed the old contract, under which files without a stamp were overwritten and `SetAside` was not called for them. | As strict for any files that hold something or have a stamp. The simulator also fails now if unstamped data is overwritten or deleted. **Second reader:** right, and as strict. The machine of `failure_test.go` no longer shows that an ordinary failure sets nothing aside, but it has no files, and `stamp_test.go` and the simulator show that. |
 ## The backends' folders, and the power cuts
@@ -489,9 +498,9 @@ A second reader, who wrote none of these, found:
 | `TestWhatARecoveryReplacesIsSetAside`, `TestARecoveryDoesNotCarryOutADissolveThatWasNeverCommitted` and `e2e`'s `TestAGroupThatLostItsMajorityCanBeRecovered` add a replaced replica's host before they look for the copy. | Yes. They demanded that a replica is set aside on mere news of a recovery, which is how [a rehearsal deleted a live group](core-3-rehearsed-recovery.md). | The same faults and load. They demand that the replica stops on that same news, that it is not set aside yet, and that it is once its host is added. The first two also demand that it refuses reads and writes meanwhile, and has the recovered state afterwards. **Second reader:** the old ones were wrong, but the new were weaker in one point: a replica that was gone could not serve after a restart. It could now, which [was a bug](core-3-rehearsed-recovery.md). `TestReplicasThatHaveMetARecoveryAcknowledgeNothingAfterARestart` demands that again. |
 | `TestARetiredHostThatReturnsDoesNoHarm` demands that the retired host's first start is refused. | Yes. It demanded that the host starts, and stops only later, and in that time [it served the old history](check-1-retired-hosts-return.md). | Stricter: the same fault and load, and the same error, before any port is open. `TestRetiredHostsThatServeStopWhenAPeerRefusesThem` and `TestHostsAreAddedReplacedAndRemovedInAMixedFleet` have a host that is told while it runs. **Second reader:** agreed. |
 | The set-up of [fleet-1's](fleet-1-retired-a-voter.md) tests fails, where it skipped, if the replacement was not cut off. | Yes. A skip would hide that the tests no longer reach their fault. | Stricter, and the cut does not depend on timing. **Second reader:** agreed. |
-| The torture's operator vouches for the sound disks if an aftershock reboots hosts while a wiped one is still stale, and status asks for it. | Yes. It demanded that four unproven voters of five elect a leader. | The same faults and draws. Nobody is vouched for in any other case, and the lost disk never. |
-| The simulator's operator gives the last vouching two election timeouts after no vote has waited for a dial. | Yes: see [the trace](vouching-before-a-dial.md). | Still at most two vouchings, and the same 40 s. |
-| `TestALeaderThatStillReplaysAfterABlackoutIsReplacedSoonAfterTheOthersHaveFinished` and `TestLeadershipDoesNotGoRoundWhileAllReplayAfterABlackout` expect the term to which the first election [leaps](library-4-same-terms-again.md), and not term 2. | They were right until then. | Yes: the exact term, so still one election, and then one handover. |
+| The torture's operator vouches for the sound disks if an aftershock reboots hosts while a wiped one is still stale, and status asks for it. | Yes. It demanded that four unproven voters of five elect a leader. | The same faults and draws. Nobody is vouched for in any other case, and the lost disk never. A second reader agrees: it acts only after reboots beside a stale disk, and when status asks. It vouches for every sound host, so it does not check which ones status names. `e2e` does. |
+| The simulator's operator gives the last vouching two election timeouts after no vote has waited for a dial. | Yes: see [the trace](vouching-before-a-dial.md). | Still at most two vouchings, and the same 40 s. A second reader replayed the seed, and agrees that the engine was right. But the wait had no end while a wiped host refused dials, so it is now only for dials that began during the faults, which is stricter. |
+| `TestALeaderThatStillReplaysAfterABlackoutIsReplacedSoonAfterTheOthersHaveFinished` and `TestLeadershipDoesNotGoRoundWhileAllReplayAfterABlackout` expect the term to which the first election [leaps](library-4-same-terms-again.md), and not term 2. | They were right until then. | Yes: the exact term, so still one election, and then one handover. A second reader agrees: the terms are still exact. |
 
 ## A second authority
 

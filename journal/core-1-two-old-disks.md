@@ -22,3 +22,10 @@ allowed one, and the models refute the former rule (`MAJORITY_PLUS_ONE`). `TestA
 - when one voter is down, or its disk hangs, and two others reboot together.
 
 After a blackout it also resumes only once its slowest machine has booted. A group of seven needed five, and needs seven. No format changes, and speed was not measured: the count is the same work.
+
+**Attack.** `TestAnyMinorityOfOldEmptyOrCopiedDisksLosesNoWrite` moves a minority of three to six hosts between old, empty and copied disks, while the voters change and logs are compacted. It held for 2,000 seeds, and fails in about one of 200 under the former rule.
+On 15 real processes in several cells, with each release, and one or two machines dead after a blackout, the one command that status named gave every group a leader. The rule that was deleted can indeed never apply now.
+
+- Status went by the voters of the first replica that it found. If that had missed a promotion, and the new voter was dead, it advised no vouching. It now goes by the latest log (`TestStatusAdvisesVouchingByTheVotersOfTheLatestLog`).
+- Two cases of the advice are still inexact. It counts the voters of a joint change as one set. And it judges a group that has a leader by which voters lag, so it misses a disk that has hung since the last commit, and can be given for a moment while slow voters commit.
+- The old disks must also have been a minority when they were copied: see [core-10](core-10-old-disks-of-a-smaller-group.md).

@@ -10,3 +10,5 @@ Nothing can keep such a replica from voting before it has met a leader that know
 **The tests.** Without the fix, `TestAFollowerThatIsPutBackWithItsMemoryCatchesUp` and its sibling with unbroken connections find the write still missing. With it they pass.
 
 **The cost.** A rejection that really is late costs one more probe. Not measured. No format changes.
+
+**Attack.** We read what else depends on a peer's `match`. Compaction keeps no more than it would for a new peer, and the commit index never goes back. The random test of [core-1](core-1-two-old-disks.md) repeats late rejections, and every replica caught up.

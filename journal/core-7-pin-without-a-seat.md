@@ -9,3 +9,5 @@
 **The tests.** Without the fix the level rises in `TestALevelDoesNotRiseOnThePinOfAStoreThatHasNoSeat` and `TestALevelDoesNotRiseOnThePinOfACopyUntilThatIsProven`. With it, it waits.
 
 **The cost.** A raise waits for a voter that has rebooted until it is proven, and for one that waits for `host accept` until that is run. Status names it as a blocker. No format changes.
+
+**Attack.** We read it for a way round. Pins are forgotten with a boot, so a stray store lends none to the real one. A vouched voter is proven, so a group of two can still be raised. It held.

@@ -17,3 +17,9 @@ An original that was already the only voter when it was copied is beyond help: i
 `checks.txt` now samples 500,000 schedules, which refute `VOUCHED_SOLE_VOTER`. The rule held in 1,500,000.
 
 **The cost.** A group of two voters, which is vouched for at every reboot, cannot then shrink to the vouched one until it has had a third voter. No format changes.
+
+**Attack.** The commit index that a new leader infers is sound, since no change of members is appended before the last is committed. A recovery begins with no entries, and a joint change is two of them.
+An honest only voter never doubts itself, since nothing is committed without it. The random test of [core-1](core-1-two-old-disks.md) shrinks groups on sound disks to one voter, with joint changes and snapshots, and none was left waiting.
+
+We could not refute the case that is beyond help (`TestAnOriginalThatWasTheOnlyVoterWhenItWasCopiedDoesNotServe`, which is expected to fail). Nothing that the copy does reaches the original's disk or mark, and the original has no voter to ask.
+The only defence would be that a group of one waits for a vouching after every crash too, and not only after a reboot.

@@ -1,0 +1,59 @@
+//go:build known_failures
+
+package raft
+
+import (
+	"testing"
+	"time"
+)
+
+// Under TrustDisk, voters that were put back look to a leader that was frozen just like voters that have restarted.
+func TestALeaderThatWasFrozenLetsNoTermBeElectedAgainThoughDisksAreTrusted(t *testing.T) {
+	w := putBackBesideAFrozenLeader(t, func(w *world, host id, d image) { w.startOn(host, d); w.at(host).host.TrustsDisk = true })
+	w.wantCounting(3, "once all have met")
+	w.elect(3) // the world fails if a term has a second leader
+}
+
+// Host 3 answers the leader's question, and dies before the Rejoin of a stray store reaches it.
+func TestAStrayStoreDoesNotStopAGroupThatLosesAVoterWithinItsRejoin(t *testing.T) {
+	w := founded(t, 3)
+	own := w.at(2).disk.clone()
+	w.wipe(2)
+	w.onlyButForHeartbeats(1, 2)
+	w.beat(1)
+	w.only(1, 2)
+	w.startOn(2, own)
+	w.expect(w.serves(1, 2), "hosts 1 and 2, both on their own disks, serve again")
+}
+
+// Host 1 is the only voter when it moves to a copy. The copy is vouched for, and the group grows to three healthy voters.
+func TestAnOriginalThatWasTheOnlyVoterWhenItWasCopiedDoesNotServe(t *testing.T) {
+	w := founded(t, 3)
+	_, _ = w.change(1, Change{Demote: []id{2, 3}})
+	original := w.at(1).disk.clone()
+	w.restore(1, original)
+	w.at(1).Vouch()
+	w.pass(2 * time.Second)
+	for _, host := range []id{2, 3} {
+		_, _ = w.change(1, Change{Promote: []id{host}})
+	}
+	w.wantCounting(3, "once the group has grown")
+	w.startOn(1, original)
+	w.expect(!w.serves(1), "the original does not serve by itself")
+}
+
+// Host 3 is down while the group grows from three voters to five. Two of the five are then put back to disks from before that.
+func TestTwoOldDisksFromWhenTheGroupHadThreeVotersLoseNoWrite(t *testing.T) {
+	w := founded(t, 5)
+	_, _ = w.change(1, Change{Demote: []id{4, 5}})
+	w.beat(1)
+	old1, old2 := w.at(1).disk.clone(), w.at(2).disk.clone()
+	w.only(1, 2, 4, 5)
+	for _, host := range []id{4, 5} {
+		_, _ = w.change(1, Change{Promote: []id{host}})
+	}
+	w.expect(w.counting(1, 2, 4, 5) == 4 && countVoters(w.at(1).members) == 5, "four of five voters take a write")
+	w.restore(1, old1)
+	w.restore(2, old2)
+	w.expect(!w.serves(1, 2, 3), "the three that lack the write make no quorum")
+}
