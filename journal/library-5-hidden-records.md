@@ -12,4 +12,4 @@ once its accounts are shown to add up to its entries. Earlier builds ignore the 
 
 **The cost.** A transfer writes twice as many keys, in the same transaction, and the file is larger by a key and four bytes for each record. The first opening of an old file reads all of it. Not measured.
 
-**Attack.** One bit was turned at each of 1,160 places in the heads of a book's pages, and every transfer retried. None was booked twice, and no snapshot was wrong. The search found [library-13](library-13-a-cycle-in-the-book.md), which is older than the fix.
+**Attack.** One bit was turned at each of 1,160 places in the heads of a book's pages, and every transfer retried. None was booked twice, and no snapshot was wrong. The search found [library-14](library-14-a-cycle-in-the-book.md), which is older than the fix.
