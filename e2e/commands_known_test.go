@@ -1,0 +1,78 @@
+//go:build known_failures
+
+package e2e
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/afloattest"
+	"github.com/afloat-raft/afloat/internal/local"
+)
+
+// The last line is made from the plan's moves. Host 3 began where the rollout was going, so it has none.
+func TestGoingBackDoesNotSayThatEveryHostIsWhereOnlyMostAre(t *testing.T) {
+	r := newRig(t, local.Options{Hosts: 3, Groups: 1, Release: local.New})
+	r.operate("storage migrate", "--host", 3, "--to", "bolt")
+	r.eventually("host 3 serves from bolt", func() bool { return r.status().Hosts[2].Authority == "bolt" })
+	r.operate("rollout forward", "--to-backend=bolt")
+	said := r.operate("rollout back")
+	if on := r.status().Hosts[2].Authority; on != "pebble" && strings.Contains(said, "Every host is back on v2 on pebble") {
+		t.Fatalf("it says that every host is back on pebble, and host 3 is on %s", on)
+	}
+}
+
+// Each local host is given the cluster file of the founding, so a new one asks only the founders for the directory.
+func TestALocalHostJoinsThoughEveryFounderIsRetired(t *testing.T) {
+	r := newRig(t, local.Options{Hosts: 3, Groups: 1, Release: local.New})
+	for founder := afloat.HostID(1); founder <= 3; founder++ {
+		heir, err := r.Add(r.ctx, "", "")
+		r.check(err)
+		r.operate("host accept", "--host", heir)
+		r.operate("host replace", "--host", founder, "--with", heir)
+		r.eventually("the retired host has stopped", func() bool { return !r.Running(founder) })
+	}
+	last, err := r.Add(r.ctx, "", "")
+	r.check(err)
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		dir, err := r.Fleet().Directory(r.ctx)
+		r.check(err)
+		if _, joined := dir.Host(last); joined {
+			return
+		}
+		if time.Since(began) > 15*time.Second {
+			t.Fatalf("host %d has not joined", last)
+		}
+	}
+}
+
+// The hosts have no trace of the cluster. But this operator has founded it from this very file: see journal/impossible-init-again.md.
+func TestInitDoesNotFoundASecondClusterAfterEveryHostHasRebootedWithoutItsVolume(t *testing.T) {
+	s := newShell(t)
+	dir, cluster := s.handMade(3)
+	file := dir + "/cluster.json"
+	boot := func() (hosts []process) {
+		runtimeDir := afloattest.RuntimeDir(t)
+		for _, h := range cluster.Hosts {
+			hosts = append(hosts, s.spawn("--cluster", file, "--id", h.ID, "--runtime-dir", runtimeDir))
+		}
+		for _, p := range hosts {
+			s.awaitLine([]string{p.log}, "msg=serving")
+		}
+		return hosts
+	}
+	hosts := boot()
+	s.succeeds(newProgram, "init", "--cluster", file)
+	for i, h := range cluster.Hosts {
+		hosts[i].kill()
+		s.check(errors.Join(os.Rename(h.Data, h.Data+"-volume"), os.Mkdir(h.Data, 0o700)))
+	}
+	boot()
+	if said, _ := s.command(newProgram, "init", "--cluster", file).CombinedOutput(); strings.Contains(string(said), "is founded") {
+		t.Fatalf("the second init says: %s", said)
+	}
+}

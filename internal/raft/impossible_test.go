@@ -1,0 +1,162 @@
+//go:build known_failures
+
+package raft
+
+import (
+	"testing"
+	"time"
+)
+
+// The files journal/impossible-*.md say which of these no rule can mend. The world fails a
+// test as soon as an entry is committed in the place of another, which is how most of them end.
+
+// savedOn has host 1 commit a write among some hosts. It returns the disks as they were before.
+func (w *world) savedOn(hosts ...id) map[id]image {
+	w.t.Helper()
+	before := map[id]image{}
+	for host, m := range w.members {
+		before[host] = m.disk.clone()
+	}
+	w.only(hosts...)
+	if w.propose(1, "saved") != w.at(1).commit {
+		w.t.Fatal("could not set up: the write is not committed")
+	}
+	return before
+}
+
+func TestAWriteSurvivesThoughEveryDiskThatHasItIsPutBack(t *testing.T) {
+	w := founded(t, 3)
+	old := w.savedOn(1, 2)
+	w.restore(1, old[1])
+	w.restore(2, old[2])
+	w.serves(1, 2, 3)
+}
+
+// Nothing can bring the write back, but the loss need not be silent. Host 3 has not restarted, and has heard that the write was committed.
+func TestAVoterThatHasHeardOfACommitElectsNobodyWithoutIt(t *testing.T) {
+	w := founded(t, 3)
+	old := w.savedOn(1, 2)
+	w.hold = func(m *Message) bool { return m.To == 3 && len(m.Entries) > 0 }
+	w.pass(time.Second)
+	if w.at(3).leaderCommit <= w.at(3).log.last {
+		t.Fatal("could not set up: host 3 does not know that it lacks a committed entry")
+	}
+	w.restore(1, old[1])
+	w.restore(2, old[2])
+	w.serves(1, 2, 3)
+}
+
+// The three are a minority of the seven. But to themselves they are the whole group, after a blackout.
+func TestOldDisksThatWereOnceEveryVoterDoNotServeByThemselves(t *testing.T) {
+	w := founded(t, 3)
+	old := w.savedOn(1, 2, 3)
+	w.heal()
+	for host := id(4); host <= 7; host++ {
+		w.wipe(host)
+		w.accept(host)
+		_, _ = w.change(1, Change{Add: []id{host}})
+		w.pass(2 * time.Second)
+		_, _ = w.change(1, Change{Promote: []id{host}})
+	}
+	if w.counting(1, 2, 3, 4, 5, 6, 7) != 7 || !w.serves(4, 5, 6, 7) {
+		t.Fatal("could not set up: the group has not grown to seven voters")
+	}
+	for host, disk := range old {
+		w.restore(host, disk)
+	}
+	w.serves(1, 2, 3)
+}
+
+func TestAVouchingForAnOldDiskLosesNoWrite(t *testing.T) {
+	w := founded(t, 3)
+	w.restore(2, w.savedOn(1, 2)[2])
+	w.at(2).Vouch()
+	w.serves(2, 3)
+}
+
+// This one can be mended. Host 5 does not return from a blackout, and three others are vouched for as they
+// start. Two of them are on old disks. Host 2 has the write, is up, and refuses its vote to every older log.
+func TestAVouchingForOldDisksDoesNotOutvoteAVoterThatAnswersWithANewerLog(t *testing.T) {
+	w := founded(t, 5)
+	disks := w.savedOn(1, 2, 3)
+	disks[2] = w.at(2).disk
+	for host := id(1); host <= 4; host++ {
+		w.restore(host, disks[host])
+	}
+	for _, host := range []id{1, 3, 4} {
+		w.at(host).Vouch()
+	}
+	w.serves(1, 2, 3, 4)
+}
+
+// Every volume goes missing in turn, and the folders beneath are accepted. Then all machines reboot with their volumes.
+func TestAcceptingTheFoldersBeneathTheVolumesLosesNoWrite(t *testing.T) {
+	w := founded(t, 3)
+	volumes := map[id]image{}
+	for host := id(1); host <= 3; host++ {
+		volumes[host] = w.at(host).disk.clone()
+	}
+	for host := id(1); host <= 3; host++ {
+		w.wipe(host)
+		w.accept(host)
+		if w.counting(1, 2, 3) != 3 {
+			t.Fatal("could not set up: a folder was not refilled")
+		}
+	}
+	for host, disk := range volumes {
+		w.restore(host, disk)
+	}
+	w.serves(1, 2, 3)
+}
+
+// The operator's word is true when it is given. Host 3 is down from before the move until host 1 has died.
+func TestTheOriginalOfAVouchedCopyMakesNoQuorumWithAVoterThatMissedTheMove(t *testing.T) {
+	w, _ := movedToVolumes(t)
+	original := w.at(2).disk.clone()
+	copied := original.clone()
+	copied.folder++
+	w.only(1, 2)
+	w.restore(2, copied)
+	w.at(2).Vouch()
+	if !w.serves(1, 2) {
+		t.Fatal("could not set up: the copy does not serve")
+	}
+	w.startOn(2, original)
+	w.serves(2, 3)
+}
+
+// putBackWithMemory has a replica go on from an old disk, with its mark and its boot.
+func (w *world) putBackWithMemory(host id, old image) {
+	boot := w.at(host).boot
+	w.startOn(host, old)
+	w.at(host).boot = boot
+}
+
+func TestAVoterThatIsPutBackWithItsMemoryMakesNoQuorum(t *testing.T) {
+	w := founded(t, 3)
+	w.putBackWithMemory(2, w.savedOn(1, 2)[2])
+	w.serves(2, 3)
+}
+
+// This one can be mended: host 3 has heard from that very boot since, when it had the write.
+func TestAVoterThatIsPutBackWithItsMemoryIsNotCountedByAPeerThatHasHeardItSince(t *testing.T) {
+	w := founded(t, 3)
+	old := w.savedOn(1, 2)
+	w.only(2, 3)
+	w.alsoHold(MsgPreVoteReply)
+	w.campaign(2)
+	if len(w.heldOf(MsgPreVoteReply)) == 0 {
+		t.Fatal("could not set up: host 3 has not heard host 2")
+	}
+	w.putBackWithMemory(2, old[2])
+	w.serves(2, 3)
+}
+
+// No disk is old. But hosts 1 and 2 would have the same bytes if host 2 had served with host 3, and had then been put back.
+func TestTwoOfThreeServeAfterOneOfThemHasLostItsPower(t *testing.T) {
+	w := founded(t, 3)
+	w.savedOn(1, 2)
+	w.restore(2, w.at(2).disk)
+	w.pass(time.Minute)
+	w.expect(w.serves(1, 2), "writes continue with one replica down")
+}

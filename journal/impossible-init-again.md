@@ -1,0 +1,16 @@
+# `init` founds a second cluster if every volume is missing after a reboot
+
+**What happens.** Every host boots without its volume, and waits. If somebody then runs `afloat init`, as a start script would, it founds an empty cluster in the folders beneath the mounts.
+
+**The risk.** Clients read nothing where they had data, and their new writes are hidden when the volumes return. The first cluster's volumes are not touched. That breaks promise 45, "only once", and with it promise 3. Never put `init` in a start script.
+
+**The argument.** The stores are out of sight, and the reboot has erased the marks. The hosts are just what new ones are, and on new ones `init` must succeed.
+
+**What was tried against it,** by someone who had not written it.
+- *A trace beneath the mount.* A host cannot write there while its volume is mounted.
+- *Refusing folders that are not mount points.* Many sound stores are plain folders.
+- *A trace elsewhere.* **This works.** The argument looks only at the stores, but the cluster file outlives them, or no host would have started. `init` could write the cluster's id into that file, or beside it, and refuse from then on unless told that the old cluster is gone.
+  A host could leave the same on its system disk.
+
+**Verdict.** It cannot be mended where nothing writable outlives the reboot, as with a fresh container and a read-only cluster file. **Elsewhere it is an open bug.**
+`TestInitDoesNotFoundASecondClusterAfterEveryHostHasRebootedWithoutItsVolume` runs `init` twice from one file, and is expected to fail.

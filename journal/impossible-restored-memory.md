@@ -1,0 +1,18 @@
+# A machine is put back together with its memory
+
+**What happens.** A virtual machine is reverted to a snapshot of its disk and its memory. Its replicas keep their boot and their mark, so they are proven, but have forgotten what they acknowledged since.
+A leader that knows better [refills them](core-6-restored-memory.md). If that leader has died, such a replica makes a majority with a voter that lags.
+
+**The risk.** One reverted machine and one dead one can lose saved writes in silence, against promises 14 and 15. Restore disks only, and let the machine boot.
+
+**The argument.** Whatever a host could check is in its memory or on its disk, and went back with them. To itself, and to a peer that has not heard it since the snapshot, it was only paused. A paused voter must be able to make a majority with that peer.
+
+**What was tried against it,** by someone who had not written it.
+- *Doubting after a jump of the clock, or after all connections broke.* A pause and a partition look the same, and a reverted clock need not jump. Either of those and one death would then stop a group, and safety would rest on a clock.
+- *The hypervisor's generation id,* which some change at a revert. That would help on those machines only, and a host would have to read it before every answer. Not tried.
+- *The peers' memory.* The argument covers only a peer that has not heard the machine since. But hosts that share groups speak every 40 ms, so most peers have. Today only a leader uses what it heard.
+  A voter that has seen a boot with a longer log still counts that boot's vote after it went back.
+
+**Verdict.** It cannot be mended if the others in the majority have not heard the machine since its snapshot (`TestAVoterThatIsPutBackWithItsMemoryMakesNoQuorum`).
+**The commoner case is an open bug** (`TestAVoterThatIsPutBackWithItsMemoryIsNotCountedByAPeerThatHasHeardItSince`). Each host could show its store's sync number in its handshake and its signs of life, and a peer that sees one boot's number fall could take it for stale.
+That is a change of the protocol, and has not been built. Both tests are expected to fail.
