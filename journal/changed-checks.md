@@ -557,3 +557,28 @@ These are of stages that were new that day. Their author made the changes, and n
 | Six `seat-*` mutants follow the lines that storage-1 changed, and two tests in `internal/raft` pass a boot and a folder. | They no longer applied, or compiled. | Checked by someone else: yes. Each plants the same bug, for the same checks. The tests of core-2, flakes-5 and storage-2 only lost their tags. |
 | The simulator's `checkTicket` lets an unproven copy of an accepted store take its original's record as its proof (storage-1). | That step is new. | It must stay unproven, with its seat, and the record must be of its own lineage in another folder. Not yet checked by someone else. |
 | The model's `SEATS_BEFORE_IT_KNOWS` has a snapshot in place of an acceptance, and the line for a third store is a walk with snapshots (storage-1). | Only a snapshot can hide the copy's record now, so neither would fail without one. | Each still fails. New lines show that the rule holds within the first's bounds, and within the second's without snapshots. Not yet checked by someone else. |
+
+## The meter and the full follower
+
+Someone who wrote neither the remedies nor their tightenings (b80c9e7 and 11aa979) compared each with its test at ea7e7c7, in one program.
+
+**flakes-7: the old meter was wrong, and the new one is as strict. It stays.** The process was stopped and continued by signals. The rate is that of reads of 16 KiB, over 10 s.
+The runs are of `TestLargeWritesThatOverloadTheNetworkLeaveTheGroupUseful`.
+
+| stopped for | the old meter's rate | the new one's | failures with the old | with the new |
+|---|---|---|---|---|
+| no time | 100% | 100% | | |
+| 80 ms in 160 | 67% | 100% | 0 of 4 | 0 of 4 |
+| 120 ms in 180 | | | 4 of 4 | 0 of 4 |
+| 150 ms in 200 | 36% | 99% | 4 of 4 | 0 of 4 |
+
+At 120 ms the failure was the one that had been seen: one or two of 75 writes timed out. Whether that one run had this cause cannot be known. But the old link was not the one that the test names, and that alone is enough for the failure.
+Neither meter was ever more than 20 ms ahead of its rate, for any size from 1 to 900 KiB. The new one may pass what it owes in a burst, and keeps that debt while it is lightly used, but only as much as one sleep overran.
+That writes time out on a link which really is that slow is [a known limit](../docs/limits.md#pauses-and-overload), and not this test's subject.
+
+**flakes-9: the old test was wrong, and the new one is as strict, with its twin.** With the process stopped for 350 ms in every 750, the old one failed in 1 run of 30, and the new one in none.
+The failure was the `ErrDiskFull` that had only been inferred: the leader hears no follower with room, and refuses by its rule.
+
+Four bugs were planted: the full follower is always fed, or at every 64th entry, or just once for four entries; and writes are refused though a quorum has room. Each failed both tests in 10 runs of 10.
+A fifth, that a full host pulls a snapshot of any size, failed neither. The new test does excuse a fault that comes only before a stall of 150 ms or an election.
+`TestAFullFollowerIsSentEntriesOnlyWhileItsGroupNeedsIt` has no such excuse. Stalls that never end fail the test by its time limit.

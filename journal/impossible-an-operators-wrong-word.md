@@ -19,4 +19,4 @@ In the third case the word is true. But the original and the third voter have se
 
 **Verdict.** It cannot be mended while no host within reach knows better (`TestAVouchingForAnOldDiskLosesNoWrite`, `TestAcceptingTheFoldersBeneathTheVolumesLosesNoWrite`, `TestTheOriginalOfAVouchedCopyMakesNoQuorumWithAVoterThatMissedTheMove`).
 **One part is an open bug:** a candidate whose quorum rests on a vouching could wait an election timeout for the other voters, and give way to a newer log (`TestAVouchingForOldDisksDoesNotOutvoteAVoterThatAnswersWithANewerLog`).
-All four tests are expected to fail. An original that was its group's only voter is in [core-8](core-8-sole-voter.md).
+All four tests are expected to fail. So is `TestAnOriginalThatWasTheOnlyVoterWhenItWasCopiedDoesNotServe`, for an original that has nobody to ask ([core-8](core-8-sole-voter.md)).

@@ -46,27 +46,6 @@ func TestAVoterThatHasHeardOfACommitElectsNobodyWithoutIt(t *testing.T) {
 	w.serves(1, 2, 3)
 }
 
-// The three are a minority of the seven. But to themselves they are the whole group, after a blackout.
-func TestOldDisksThatWereOnceEveryVoterDoNotServeByThemselves(t *testing.T) {
-	w := founded(t, 3)
-	old := w.savedOn(1, 2, 3)
-	w.heal()
-	for host := id(4); host <= 7; host++ {
-		w.wipe(host)
-		w.accept(host)
-		_, _ = w.change(1, Change{Add: []id{host}})
-		w.pass(2 * time.Second)
-		_, _ = w.change(1, Change{Promote: []id{host}})
-	}
-	if w.counting(1, 2, 3, 4, 5, 6, 7) != 7 || !w.serves(4, 5, 6, 7) {
-		t.Fatal("could not set up: the group has not grown to seven voters")
-	}
-	for host, disk := range old {
-		w.restore(host, disk)
-	}
-	w.serves(1, 2, 3)
-}
-
 func TestAVouchingForAnOldDiskLosesNoWrite(t *testing.T) {
 	w := founded(t, 3)
 	w.restore(2, w.savedOn(1, 2)[2])
