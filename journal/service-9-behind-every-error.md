@@ -11,3 +11,6 @@ Behind an error that is not retried nothing is redirected either, whichever fail
 
 **The cost.** Redis goes on behind an error, and `kv` does not. After a mistake in a pipeline, its slot is refused on that connection for a second or two. With ioredis and node-redis that hits every caller,
 and while disks are full it hits `GET` and `DEL` of the slots that are being written. A mistake that comes alone from another client costs nothing.
+
+**Attack.** Someone else sent random pipelines with random failures, under every client's name, with and without TLS, on small budgets and under the race detector. One flaw showed. If replies waited for the link, the client's silence
+opened the slots before they were reported, and a command behind a failure for good was then redirected, and so run. It now remembers what had closed every slot (`TestNothingIsRedirectedBehindAFailureHoweverLongItsReplyWaits`, which fails without that).

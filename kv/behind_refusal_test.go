@@ -3,6 +3,7 @@ package kv
 import (
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -102,4 +103,19 @@ func TestAClientThatWouldComeStraightBackIsNotRedirectedByALeader(t *testing.T) 
 
 	s = newStage(t, ServerOptions{MaxBufferedBytes: 4096})
 	s.terminal(1).named("ioredis").send("SET b "+strings.Repeat("x", 5000), "SET b 2").expect("-ERR the host is overloaded", "-ERR an earlier")
+}
+
+// The client has sent its whole pipeline, and its silence opens the slots, while replies still wait for the link.
+func TestNothingIsRedirectedBehindAFailureHoweverLongItsReplyWaits(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, ServerOptions{})
+	server, addr := s.serveWithFixedBuffers(ServerOptions{})
+	c := dialTerminal(t, addr).send("SET b 1", "SET b 1")
+	_ = c.Conn.(*net.TCPConn).SetReadBuffer(128 << 10)
+	s.next().fail(afloat.ErrUnavailable)
+	c.send("DEL a b", "*2", "$4", "ECHO", fmt.Sprint("$", MaxValueBytes), strings.Repeat("x", MaxValueBytes))
+	awaitPipeline(t, server, "the writer waited", func(p *pipeline) bool { return p.stuck })
+	c.send("SET b 2")
+	awaitPipeline(t, server, "the slots opened", func(p *pipeline) bool { return !p.order.anyClosed() })
+	c.expect("-MOVED", "-MOVED", "-CROSSSLOT", "$", "xxx", "-ERR an earlier")
 }
