@@ -203,3 +203,23 @@ func TestAPipelineBeyondTheMemoryDoesNotCostTheNextOne(t *testing.T) {
 	time.Sleep(2 * refusalTime) // the passing of this time is what is tested
 	c.send("INCR a", "INCR a").expect(":1", ":2")
 }
+
+// Other clients may make room in the server at any moment, and that wakes no reader.
+func TestNoReplyIsWithheldWhileTheReaderWaitsForRoom(t *testing.T) {
+	const budget = 1 << 20
+	c := &conn{server: newServer(1, nil, ServerOptions{MaxBufferedBytes: budget})}
+	p := &c.pipeline
+	p.init(c.server)
+	p.order.lingers = true
+	p.add(c.newRequest(), make([]byte, 2*smallBytes), false)
+	c.server.bufferedBytes.Add(budget)
+	p.mu.Lock()
+	go p.waitForRoom()
+	defer p.abandon()
+	p.work.Wait() // the reader wakes the writer, and then waits
+	c.server.bufferedBytes.Add(-budget)
+	n := p.sendable()
+	if p.mu.Unlock(); n != 1 {
+		t.Error("the reader and the writer wait for each other")
+	}
+}
