@@ -31,6 +31,8 @@ type largePipeline struct {
 	Steps  int    `json:"steps"`
 	Keys   int    `json:"keys"`
 	Bytes  int    `json:"bytes"`
+	// Node's one thread stands still before it sends, for as long as there is a file at Stall.
+	Stall string `json:"stall"`
 }
 
 type pipelineResult struct {
@@ -166,19 +168,21 @@ func (r *stockRig) checkPipeline(p largePipeline, send func(largePipeline) (pipe
 	}
 	counts, refusals, reasons := map[string]int{}, map[string]string{}, map[string]int{}
 	inDoubt := map[string]int{}
+	// Two open bugs are excused, and only in a rollout. The tests in node_known_test.go show them without that.
+	excused := r.restarted.Load()
 	for i, reply := range replies {
 		key := p.key(i / perStep)
 		switch {
 		case strings.HasPrefix(reply, "-"):
 			// node-redis fails what it writes just as a connection closes, and goes on with the rest. The
 			// server never saw those commands (see docs/kv.md), and the counters show that none of them ran.
-			if refusals[key] == "" && !strings.Contains(reply, "Socket closed unexpectedly") {
+			if refusals[key] == "" && (!excused || !strings.Contains(reply, "Socket closed unexpectedly")) {
 				refusals[key] = reply
 			}
 			if reasons[fmt.Sprintf("%.90s", reply)]++; strings.Contains(reply, "UNKNOWN") && i%perStep == 0 {
 				inDoubt[key]++
 			}
-		case result.Split[key]:
+		case excused && result.Split[key]:
 			if i%perStep == 0 {
 				counts[key]++
 			}

@@ -521,8 +521,9 @@ Read by someone who wrote none of them.
 
 | the change | was the old check wrong? | as strict? |
 |---|---|---|
-| `TestAFullDiskRefusesAWriteForGoodAndSendsAReadElsewhere` demands that a `DEL` pipelined behind `DISKFULL` in its slot is held back (service-9). | Yes. It demanded that it ran, against the promise "none after a failure". | It still demands that a `DEL` sent after the refusal runs on that connection, and frees room; and now that one for another slot runs. Not yet checked by someone else. |
-| `TestATransactionFailsWholeAndRunsNothing` reads its key on a second connection (service-9). | Yes. It demanded that a `GET` ran behind refused commands of its slot, in one pipeline. | The same commands and the same value, and the pipelined `GET` must now be held back. Not yet checked by someone else. |
+| `TestAFullDiskRefusesAWriteForGoodAndSendsAReadElsewhere` demands that a `DEL` pipelined behind `DISKFULL` in its slot is held back (service-9). | Yes. It demanded that it ran, against the promise "none after a failure". | It still demands that a `DEL` sent after the refusal runs on that connection, and frees room; and now that one for another slot runs. Checked by someone else: the old one contradicted the promise, and the new one keeps both checks of `Frees`. Right, and as strict. |
+| `TestATransactionFailsWholeAndRunsNothing` reads its key on a second connection (service-9). | Yes. It demanded that a `GET` ran behind refused commands of its slot, in one pipeline. | The same commands and the same value, and the pipelined `GET` must now be held back. Checked by someone else: right, and as strict. The bodies of the known bugs' tests are unchanged. |
+| `TestStockClientsRunLargePipelinesOnceAndInOrder` was given two exemptions after it had failed: keys that ioredis splits, and commands behind node-redis's "Socket closed unexpectedly". | No. Both are wrong answers, which the server cannot mend. | No, says its second reader. They now apply only during the rollout, and `e2e/node_known_test.go` makes the same check without them, and is expected to fail. |
 | `TestAFoundingWhoseProposerIsGoneForGoodCanBeRepeatedElsewhere` expects a refusal, and then success with `NeverServed` (core-9). | Yes. What the hosts say in it is what they say in core-9's test, in which a write was acknowledged, so both cannot pass. | The same faults, and the same outcome once the caller has given its word. It also waits until host 2 has its ticket, so that the refusal is certain. |
 | The simulator's application, and the model's last `Create`, set `NeverServed` if the group has truly committed nothing (core-9). | They demanded that a founding ends with nobody's word, in states that cannot be told from a group that has served. | As strict about safety, and stricter by the model's new lines. A founding must still end, but may take that one more call. |
 | `TestPeersAreAskedOnlyByFewerThanThreeFounders…` is now `TestPeersMustAnswerOnlyFewerThanThreeFounders…` (core-4). | Its name was. | Only the name has changed. |

@@ -14,3 +14,6 @@ if followers refused them, those that happened to reach the leader would run. No
 **The test.** `kv/split_redirect_test.go` and `TestAClientThatWouldComeStraightBackIsNotRedirectedByALeader` fail without the fix, and pass with it.
 
 **The cost.** node-redis, and ioredis under overload, get `ERR` where they got `MOVED`. Speed: not measured.
+
+**Attack.** Random pipelines with random failures never had one slot sent to two hosts. Someone else read ioredis for a way out of the open case: by default it reads the slots only after a `MOVED`, or when all of its
+connections have ended, and no push message does it. Only handing the open sockets to the next process would help, and not under TLS or after a real stop.

@@ -19,3 +19,6 @@ as it does after a redirect, or if the leader has changed meanwhile.
 
 **The cost.** A go-redis pipeline that needs over 3 s, 1.5 s to arrive, or 64 MiB, gets errors, even if its timeouts are longer. `DisableIdentity` lifts that.
 One of over 16 KiB starts 20 ms or more later. A new pipeline that equals one which seems to have timed out gets `UNKNOWN`, and is not run. Throughput: not measured.
+
+**Attack.** In random pipelines under go-redis's name, on small budgets, nothing that was refused had run. A pipeline that is wrongly taken for a repeat is not run, and is told `UNKNOWN`, which is true.
+The two coincidences are real, and need a mark at a pipeline's end, or an id, which the protocol lacks. `TestNothingRunsOfAnUnfinishedPipelineWhoseFirstPacketEndsWithACommand` and `TestAPipelineThatTimedOutIsNotRunAgainByAnotherHost` are expected to fail.

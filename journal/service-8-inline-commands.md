@@ -9,3 +9,5 @@
 **The test.** `TestAnInlineCommandMeansWhatItDoesToRedisOrIsRefused` fails without the fix, and passes with it.
 
 **The cost.** A value with quotes must be sent as a bulk string, as every client library does.
+
+**Attack.** Someone else went through Redis's rules for a line, byte by byte: blanks, backslashes, quotes within a word, empty lines and bytes that are not UTF-8. This was read, not run against Redis. It held.

@@ -34,6 +34,7 @@ async function connect() {
 async function run(client, order) {
   const commands = [], document = 'x'.repeat(order.bytes);
   firstHosts.clear();
+  while (require('fs').existsSync(order.stall)) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 10);
   for (let step = 0; step < order.steps; step++) {
     const tag = `{${order.prefix}:${step % order.keys}}`;
     commands.push(client.incr(tag));
