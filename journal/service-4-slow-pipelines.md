@@ -23,5 +23,7 @@ If the library that shares it is not known by name, it is 11 s, and with full pa
   Part of a record now counts as part of a command (`TestTheWaitForTheRestOfATLSRecordIsNoPause`).
 - For a library that shares its connection and is not known by name, each use of a closed slot prolonged it, so one error closed a busy slot for good.
   That now ends after 10 s (`TestASlotOpensAgainForAnUnknownClientWhoseCallersKeepUsingIt`).
+- If the writer reported a failure before the reader had added the next command of the same packet, the last reply was withheld for a second, for nothing.
+  `TestTheRestOfAPipelineDoesNotOvertakeAFailureThatWasAlreadyTold` failed of that in four runs of four, on crowded cores under the race detector.
 
 Open: commands in short packets cannot be told from those of a caller who has read the redirect. `TestACommandInAShortPacketFollowsARedirectThoughItsHostHasBecomeTheLeader` is expected to fail.
