@@ -15,3 +15,4 @@ If there is no mark yet, both are unproven, and the second to make the mark is r
 No format changes. A program from before this change takes no lock.
 
 **Attack.** Someone else read every user of the mark, and the orders in which a store and its copy can start, crash and be rolled back, and found no way for one mark to prove both. The tools that only read a store take no lock on it.
+Since storage-1 the first test passes without the lock too, because the copy gets a `Rejoin` for its folder. It fails if folders are not told apart either, and the second test still fails without the lock alone.
