@@ -3,6 +3,8 @@ package replica
 import (
 	"reflect"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -172,5 +174,23 @@ func TestOnlyAMemberIsBelievedThatAGroupWasDissolved(t *testing.T) {
 		if c.pass(100 * time.Millisecond); r.gone != believed {
 			t.Errorf("on the word of host %d, gone is %v", from, r.gone)
 		}
+	}
+}
+
+// To set a replica aside takes time and room, so the host may well restart before it is gone.
+func TestAReplicaThatCouldNotBeSetAsideIsUnprovenAfterARestart(t *testing.T) {
+	c := newTrio(t)
+	c.cutOff(1)
+	c.hosts[0].disk.SetFault(func(op disk.Op) error {
+		if strings.Contains(op.Path, "set-aside") {
+			return syscall.EACCES
+		}
+		return nil
+	})
+	c.deliver(raft.Message{Type: raft.MsgHeartbeat, Group: 1, From: 3, To: 1, Term: 1, Incarnation: c.replica(1).node.Incarnation().Recovered(5)})
+	c.pass(100 * time.Millisecond)
+	c.crash(t, 1)
+	if standing := c.replica(1).node.Standing(); standing != backend.Unproven {
+		t.Fatalf("it is %v", standing)
 	}
 }
