@@ -187,3 +187,31 @@ func TestAReplicaThatWasGivenUpAndCannotBeExportedIsRecoveredFromAsTheRunbookSay
 		t.Fatalf("it reads %d (%v) after %d writes", n, err, written)
 	}
 }
+
+// The two recoveries are rivals, so their incarnations do not tell which came later. Only host 5 has the write that followed the second.
+func TestARecoveryKeepsTheLatestHistoryThoughAHostWasRestoredFromAnEarlierOne(t *testing.T) {
+	f := startRecovered(t, func(*testFleet) {})
+	restore := func(id afloat.HostID) {
+		c := f.config(id, "v1")
+		c.Cluster, c.Kinds = f.file.Name, append(c.Kinds, DirectoryKind())
+		var backup bytes.Buffer
+		f.must(afloat.ExportStore(c, &backup))
+		f.discard(id)
+		f.must(errors.Join(afloat.ImportStore(c, "", &backup), f.start(id, "v1")))
+		f.accept(id)
+	}
+	f.stop(4)
+	restore(5)
+	f.must(f.Recover(f.ctx, f.planRecovery(1, 4, 6)))
+	f.must(errors.Join(f.start(6, "v1"), f.AddReplica(f.ctx, 1, 6)))
+	written, err := f.add(1, afloat.RequestID{Client: 1, Seq: 1, Done: 1})
+	f.must(err)
+
+	f.stop(6)
+	restore(4)
+	plan := f.planRecovery(1, 6)
+	f.must(f.Recover(f.ctx, plan))
+	if n, err := f.count(1); err != nil || n != written {
+		t.Fatalf("it reads %d (%v) after %d writes, and the plan was: %v", n, err, written, plan)
+	}
+}

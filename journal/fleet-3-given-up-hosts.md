@@ -24,3 +24,7 @@ A host that was given up and returns keeps status unhealthy until it is added, r
 - An incarnation that was drawn a second time stayed in its old place in the list, which gave up the true history. It now goes last.
 - Adding a host again, as status advises, hung if its replica was two recoveries behind, or a rival. The leader of the last recorded incarnation now has it set aside.
 - If the recovered group was lost too, `recover` advised a restart that could not help, and a given-up replica with thin snapshots cannot be exported. The runbook now has a way, by hand, and the refusal names it.
+
+A third reader found that `recover` did not order histories by the record. Of two rivals, or two that are two recoveries apart, it kept the one on the host with the lower id. So it rebuilt a group from an old backup,
+and had a running replica with acknowledged writes set aside (`TestARecoveryKeepsTheLatestHistoryThoughAHostWasRestoredFromAnEarlierOne` read 0 after a write). It now keeps the one that was recorded later.
+By reading, a move records a rehearsal only after it has added the live hosts to it, which [stays open](what-a-host-cannot-know.md). A host of an earlier build blocks no recovery for good, since it can be restarted by hand, or stopped.
