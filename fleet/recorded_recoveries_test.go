@@ -66,9 +66,9 @@ func TestARecoveryIsRefusedWhileAHostOfTheDirectoryWouldNotRecordIt(t *testing.T
 	}
 }
 
-// The group serves again once its survivor has rebuilt it, so the operator may well go on with a repair.
-func TestARecoveryThatWasCutOffIsRecordedBeforeItsGroupMoves(t *testing.T) {
-	f := startWithoutMajority(t)
+// recoverAndBeKilled has the survivor rebuild its group, and tells the directory nothing.
+func (f *testFleet) recoverAndBeKilled(plan Recovery) {
+	f.t.Helper()
 	c := f.newClient(ClientOptions{})
 	var rebuilt atomic.Bool
 	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
@@ -79,7 +79,13 @@ func TestARecoveryThatWasCutOffIsRecordedBeforeItsGroupMoves(t *testing.T) {
 		rebuilt.CompareAndSwap(false, strings.HasSuffix(r.URL.Path, "group/recover"))
 		return resp, err
 	}}
-	f.mustFail(c.Recover(f.ctx, f.planRecovery(1, 5, 6)), nil, "killed")
+	f.mustFail(c.Recover(f.ctx, plan), nil, "killed")
+}
+
+// The group serves again once its survivor has rebuilt it, so the operator may well go on with a repair.
+func TestARecoveryThatWasCutOffIsRecordedBeforeItsGroupMoves(t *testing.T) {
+	f := startWithoutMajority(t)
+	f.recoverAndBeKilled(f.planRecovery(1, 5, 6))
 	f.must(f.repair())
 	f.must(f.RemoveHost(f.ctx, 4, nil))
 	f.stop(4)
@@ -188,30 +194,74 @@ func TestAReplicaThatWasGivenUpAndCannotBeExportedIsRecoveredFromAsTheRunbookSay
 	}
 }
 
+// reimport starts a stopped host on a backup of its own store.
+func (f *testFleet) reimport(id afloat.HostID) {
+	f.t.Helper()
+	c := f.config(id, "v1")
+	c.Cluster, c.Kinds = f.file.Name, append(c.Kinds, DirectoryKind())
+	var backup bytes.Buffer
+	f.must(afloat.ExportStore(c, &backup))
+	f.discard(id)
+	f.must(errors.Join(afloat.ImportStore(c, "", &backup), f.start(id, "v1")))
+	f.accept(id)
+}
+
 // The two recoveries are rivals, so their incarnations do not tell which came later. Only host 5 has the write that followed the second.
 func TestARecoveryKeepsTheLatestHistoryThoughAHostWasRestoredFromAnEarlierOne(t *testing.T) {
 	f := startRecovered(t, func(*testFleet) {})
-	restore := func(id afloat.HostID) {
-		c := f.config(id, "v1")
-		c.Cluster, c.Kinds = f.file.Name, append(c.Kinds, DirectoryKind())
-		var backup bytes.Buffer
-		f.must(afloat.ExportStore(c, &backup))
-		f.discard(id)
-		f.must(errors.Join(afloat.ImportStore(c, "", &backup), f.start(id, "v1")))
-		f.accept(id)
-	}
 	f.stop(4)
-	restore(5)
+	f.reimport(5)
 	f.must(f.Recover(f.ctx, f.planRecovery(1, 4, 6)))
 	f.must(errors.Join(f.start(6, "v1"), f.AddReplica(f.ctx, 1, 6)))
 	written, err := f.add(1, afloat.RequestID{Client: 1, Seq: 1, Done: 1})
 	f.must(err)
 
 	f.stop(6)
-	restore(4)
+	f.reimport(4)
 	plan := f.planRecovery(1, 6)
 	f.must(f.Recover(f.ctx, plan))
 	if n, err := f.count(1); err != nil || n != written {
 		t.Fatalf("it reads %d (%v) after %d writes, and the plan was: %v", n, err, written, plan)
 	}
+}
+
+// The directory places the group on host 4 alone. No move records a rival, so the command must be able to finish its work.
+func TestASecondRecoveryThatWasCutOffIsFinishedThoughTheGroupHadOneHost(t *testing.T) {
+	f := startRecovered(t, func(*testFleet) {})
+	f.stop(4)
+	f.reimport(5)
+	f.recoverAndBeKilled(f.planRecovery(1, 4, 6))
+	f.awaitStatus("host 5 leads", func(Status) bool { return f.agent(5).Host().Group(1).Leader() == 5 })
+	plan, err := f.PlanRecovery(f.ctx, 1, []afloat.HostID{4, 6})
+	f.must(err)
+	f.must(f.Recover(f.ctx, plan))
+	f.must(f.start(4, "v1"))
+	f.expectStopped(4)
+}
+
+// Host 4 goes on leading the first recovery, as it does on an earlier build, or while it reaches no other host.
+func TestASurvivorThatWasGivenUpIsNotTakenForThatOfARunThatWasCutOff(t *testing.T) {
+	f := startRecovered(t, func(*testFleet) {})
+	leading, err := f.agent(4).Host().Group(1).Status(f.ctx)
+	f.must(err)
+	f.stop(4)
+	f.reimport(5)
+	f.must(f.Recover(f.ctx, f.planRecovery(1, 4, 6)))
+	f.must(errors.Join(f.start(6, "v1"), f.AddReplica(f.ctx, 1, 6), f.start(4, "v1")))
+	f.stop(6)
+	f.planRecovery(1, 6) // once host 5 has stepped down
+
+	c := f.newClient(ClientOptions{})
+	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+		resp, err := send()
+		if err != nil || r.URL.Path != "/v1/groups" || r.URL.Host != f.file.Hosts[3].Admin {
+			return resp, err
+		}
+		data, err := json.Marshal([]afloat.GroupStatus{leading})
+		err = errors.Join(err, resp.Body.Close())
+		resp.Body = io.NopCloser(bytes.NewReader(data))
+		return resp, err
+	}}
+	_, err = c.PlanRecovery(f.ctx, 1, []afloat.HostID{6})
+	f.mustFail(err, ErrRefused, "host 4 hears a leader")
 }
