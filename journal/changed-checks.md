@@ -545,13 +545,23 @@ Read by someone who wrote none of them.
 
 ## The rig of the promises
 
-These are of stages that were new that day. Their author made the changes, and nobody else has checked them yet.
+These are of stages that were new that day. Their author made the changes. A second reader's verdicts follow the table.
 
 | the change | was the old check wrong? | as strict? |
 |---|---|---|
 | `retired-calls` reads the refusal of a handshake. It had taken any answer with a cluster's name for a welcome. | Yes. At f3e4f02 a refusal had that name, and the host's log shows each knock refused. | Yes. It still fails at ea7e7c7, with seed 22. |
 | `stock-pipelines` lets a pipeline of over 64 MiB be refused whole. It had demanded that some of each be done. | Yes. A server may refuse what it cannot hold, and promise 93 forbids only repeats and swaps. | For all other pipelines. Of that one every `INCR` must be refused and the counter be 0; at ea7e7c7 all ended unknown. |
 | The background clients of `go-client` stay with their hosts. | Yes. They all followed a redirect to the host that was then frozen, and their own timeout was the pause. | Yes. The bound on pauses stays, and the stage still fails at ea7e7c7. |
+
+The second reader wrote nothing of the rig or of the product, and agrees with all three. [Each stage still fails at ea7e7c7](../docs/results/promises/ea7e7c7-seed-31.txt), with a new seed.
+
+- `retired-calls` now decides as a dialling host does, by the field of the refusal. If the rig could not read a welcome, its knock with a member's key would leave the stage undecided.
+- In `stock-pipelines` only the plan of 96 MB can use the excuse, and only with a counter of 0. The same change added a check, that no sum is above its place in the pipeline. It alone caught two repeats at ea7e7c7.
+  The stage has never demanded that a whole pipeline is done, and go-redis now has much of a long one refused. The tables say how much.
+- The old pauses of `go-client`, of 4.04 s, were the rig's own timeout. Clients that stay still write through the five hosts that run, so a real pause would show.
+
+No limit, load or fault of the first 21 stages differs from the rig that made the first table: their files and the checker are the same, byte for byte.
+What they share has only gained options, such as TLS, which they leave off.
 | The simulator gives half of a storm's restores and copies a new folder, and `keepsSeat` says no for a store that was left (storage-1). | It knew no folders. | Checked by someone else: yes. 27 of 62 got a new one, and the rest are as before. `keepsSeat` excuses a recovery only beside a disk that was lost or displaced, so an honest store that was called left would still fail a seed. A storm never moves an honest store, which only scripts do. |
 | The simulator's `booted` takes the nearest boot, and not the latest that is near (storage-1). | With 43 random bits, two boots of one folder can lie within 2^32. | Checked by someone else: yes. It still fails for a boot that no process had. |
 | The model's `hear` forgets an acceptance when the ticket changes (storage-1). | It followed the old `observe`. | Checked by someone else: yes. It does what `observe` does now, and `ACCEPTANCE_STICKS` refutes the old rule. |
