@@ -29,4 +29,6 @@ A third reader found that `recover` did not order histories by the record. Of tw
 and had a running replica with acknowledged writes set aside (`TestARecoveryKeepsTheLatestHistoryThoughAHostWasRestoredFromAnEarlierOne` read 0 after a write). It now keeps the one that was recorded later.
 It also misjudged which run had been cut off, and each case has a test that failed first. It took a given-up survivor that had not stopped, as on an earlier build, for that of such a run, and would have recorded it as the last.
 And it could not finish a run for a group that the directory placed on one other host, so that rival was never recorded.
-By reading, a move records a rehearsal only after it has added the live hosts to it, which [stays open](what-a-host-cannot-know.md). A host of an earlier build blocks no recovery for good, since it can be restarted by hand, or stopped.
+By reading, a move records a rehearsal only after it has added the live hosts to it, which [stays open](what-a-host-cannot-know.md). A host of an earlier build blocks no recovery for good, since it can be restarted by hand, which was tried with real processes.
+One case is open. Such a host hands on the directory's version without the record, and whoever takes that copy takes no other of that version
+(`TestHostsThatWereGivenUpHearOfItThoughAnEarlierBuildHasShownThemTheSameVersion`, expected to fail). A copy would have to say which build has handed it on.

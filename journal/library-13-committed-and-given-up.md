@@ -11,3 +11,6 @@ It keeps all that it has, which may be the last copy of those writes, and says w
 **The test.** Both cases of `TestAReplicaThatHasCommittedWhatItsGroupGaveUpAnswersNoRead` read the wrong state without the fix, 5 times of 5, and pass with it. The simulator and the models never vouch for old disks.
 
 **The cost.** One comparison for each entry that a follower is sent; not measured. No format changes.
+
+**Attack.** Someone else looked for an honest replica that this stops, and found none. With the stop made a panic, 6,000 fresh seeds passed, with their recoveries, imports, stale take-ups, foundings and late messages.
+By reading, a leader never names an entry from before its log's base, whose term it would not know, and a commit index that rests on a recovery's tentative stamp never reaches the node.
