@@ -101,3 +101,23 @@ func TestTheFilesAndTestsThatADocumentNamesExist(t *testing.T) {
 		}
 	}
 }
+
+func TestThePageOfKnownFailuresNamesEveryTestThatIsExpectedToFailAndNoOther(t *testing.T) {
+	named := found(testName, files(t, ".md")["docs/known-failures.md"])
+	var tagged []string
+	for _, text := range files(t, "_test.go") {
+		if first, _, _ := strings.Cut(text, "\n"); strings.HasPrefix(first, "//go:build") && strings.Contains(first, "known_failures") {
+			tagged = append(tagged, slices.DeleteFunc(found(testFunc, text), func(name string) bool { return !strings.HasPrefix(name, "Test") })...)
+		}
+	}
+	for _, name := range tagged {
+		if !slices.Contains(named, name) {
+			t.Errorf("%s is expected to fail, and the page does not name it", name)
+		}
+	}
+	for _, name := range named {
+		if !slices.Contains(tagged, name) {
+			t.Errorf("the page names %s, which is not expected to fail", name)
+		}
+	}
+}
