@@ -1,5 +1,73 @@
 # Journal
 
+## Bugs
+
+Worst first. Each file says how the bug showed, its cause, the fix, the test and the cost. [The known failures](../docs/known-failures.md) list all that is open,
+and what is left of those that are mended in part. The cost of all the fixes in speed is [measured together](../docs/results/cost-of-the-fixes.md).
+
+| bug | what happened | state | cost |
+|---|---|---|---|
+| [core-1](core-1-two-old-disks.md) | Two old disks of five lost saved writes. | mended | After a blackout a group needs every voter, or a vouching. |
+| [storage-1](storage-1-originals-beneath-volumes.md) | An original that was left beneath a volume passed for the host's store. | in part | One `Rejoin` after a move; `host accept` is needed more often. |
+| [storage-2](storage-2-a-newer-mirror-is-kept.md) | A host that saw that its authority was old deleted the newer mirror, and served. | in part | A start after a reboot waits up to 20 s for a hung mirror. |
+| [library-1](library-1-partial-backups.md) | A backup succeeded though it lacked acknowledged writes. | in part | A backup asks every group. It is partial while the directory has no quorum, and on a host of ea7e7c7. |
+| [fleet-3](fleet-3-given-up-hosts.md) | Hosts that a recovery gave up served the old history. | in part | A new field in the directory. `recover` refuses while that is on ea7e7c7. |
+| [check-1](check-1-retired-hosts-return.md) | Retired hosts served the old history when they returned. | in part | A start takes up to 1 s longer. A new flag in the handshake. |
+| [fleet-1](fleet-1-retired-a-voter.md) | A repeated replacement retired a voter. | mended | No host is retired while any group lacks a leader. |
+| [service-1](service-1-retired-at-start.md) | A retired host got in while a peer started. | mended | None. |
+| [core-3](core-3-rehearsed-recovery.md) | A rehearsed recovery deleted the live group. | in part | Replicas that met a rehearsal are unproven. |
+| [core-2](core-2-one-mark-for-two-copies.md) | One mark proved a store and its copy at once. | mended | A copy cannot be opened while its original runs. |
+| [library-2](library-2-unstamped-files.md) | Files without a stamp were destroyed. | mended | `SetAside` must succeed if there are no files. |
+| [storage-4](storage-4-cut-entries-are-set-aside.md) | A stale take-up destroyed sound entries. | mended | A take-up can be refused on a full disk. |
+| [storage-5](storage-5-a-refusal-destroys-nothing.md) | A start that Pebble's backend refused had destroyed the log. | mended | A start replays Pebble's log twice. |
+| [storage-6](storage-6-the-scrub-renews-what-a-start-reads.md) | Rot in what only a start reads outlived the scrub. | in part | The scrub writes, and Pebble keeps a parity in memory. |
+| [storage-3](storage-3-bolt-after-a-failed-sync.md) | After a failed sync, bolt showed a commit that was not on the device. | mended | One page at each start. |
+| [app-1](app-1-another-cluster-at-an-old-address.md) | The Go client was served by another cluster at an old address. | in part | One or two round trips for each connection. |
+| [flakes-5](flakes-5-forgotten-take-up.md) | A stale take-up could be forgotten. | mended | None, unless the former authority is discarded at once. |
+| [core-8](core-8-sole-voter.md) | An original elected itself by a membership that it was only passing through. | in part | A vouched voter cannot become the only one. |
+| [storage-14](storage-14-discard-deletes-one.md) | `store discard` deleted more than its own advice had saved. | mended | `--which`, if several backends are kept. |
+| [storage-15](storage-15-the-last-sound-copy-is-in-the-mirror.md) | The mirror was deleted while it had the only sound copy of an entry. | mended | A host with damage may stay full. |
+| [core-10](core-10-old-disks-of-a-smaller-group.md) | Two old disks of five lose writes if the group then had three voters. | open |  |
+| [service-3](service-3-unread-replies.md) | A large pipeline deadlocked, and was sent again. | in part | A pipeline beyond the memory is refused. A stop can take longer. |
+| [service-7](service-7-long-pipelines.md) | A long pipeline outlasted go-redis's timeout, and counted twice. | in part | A go-redis pipeline that needs over 3 s gets errors. |
+| [service-4](service-4-slow-pipelines.md) | The tail of a slow pipeline overtook its refused head. | in part | An error closes its slot for longer. |
+| [service-5](service-5-one-host-for-a-key.md) | One key's commands were redirected to two hosts. | in part | None. |
+| [library-3](library-3-shared-bytes.md) | A state machine and its callers shared bytes with the log. | mended | Copies: probably a tenth more processor time for a write. |
+| [core-4](core-4-founded-again.md) | `Create` founded a live group a second time. | in part | A founding waits two timeouts for a silent host. |
+| [library-4](library-4-same-terms-again.md) | A group on old disks elected the same terms again. | in part | Terms leap. Two new flags in messages. |
+| [library-13](library-13-committed-and-given-up.md) | A replica answered reads from writes that its group had given up. | mended | Such a replica stops. |
+| [library-6](library-6-ids-that-are-not-utf8.md) | The ledger acknowledged a transfer that it did not book. | mended | Such ids are refused. |
+| [library-5](library-5-hidden-records.md) | One bit in the ledger's file booked retries twice. | mended | Twice the keys for each transfer. |
+| [service-9](service-9-behind-every-error.md) | Commands ran behind some errors. | in part | Reads too are refused behind an error. |
+| [service-8](service-8-inline-commands.md) | Inline commands were misread. | mended | An inline command with a quote is refused. |
+| [fleet-15](fleet-15-a-verification-that-did-not-run.md) | `storage verify` passed without verifying. | mended | None. |
+| [core-9](core-9-second-founding.md) | A second history was founded in silence after most founders had lost their disks. | mended | One sync for each founding. A repeat may need `NeverServed`. |
+| [library-12](library-12-later-founder.md) | `CreateGroup` on a later founder succeeded wrongly. | mended | None. |
+| [core-5](core-5-stray-store.md) | A stray store stopped a group that had one voter down. | in part | A round trip and a sync before a replica is proven. |
+| [pauses-1](pauses-1-snapshot-over-a-narrow-link.md) | A snapshot never arrived over a narrow or shared link. | mended | Both ends need the fix. |
+| [service-6](service-6-strangers.md) | Strangers killed a host, or locked everyone out. | in part | Fewer clients under a low limit of open files. Metrics are not compressed. |
+| [service-2](service-2-retired-directory.md) | A retired host was believed about the directory. | in part | Several hosts are asked. |
+| [app-2](app-2-first-write-and-a-silent-host.md) | With one host silent, a client's first write took 10 to 20 s. | in part | A read before a write to a quiet group. |
+| [storage-8](storage-8-no-descriptors.md) | A second without file descriptors stopped a host, and deleted the way back. | mended | The store waits for a descriptor. |
+| [app-3](app-3-starved-writes.md) | In a bulk load, some of a client's writes never returned. | mended | At most 8,192 writes go ahead of the oldest. |
+| [app-5](app-5-a-huge-maxinflight.md) | A huge `MaxInFlight` made `Dial` hang. | mended | None. |
+| [core-6](core-6-restored-memory.md) | A follower that was put back with its memory never caught up. | mended | None. |
+| [service-10](service-10-second-authority.md) | `afloat certs` made a new authority in silence, over working keys. | mended | None. |
+| [fleet-12](fleet-12-unknown-keys.md) | Unknown keys in the cluster file were ignored. | mended | A spare key is refused. |
+| [library-11](library-11-settings-that-cannot-work.md) | `Start` took settings that cannot work. | mended | None. |
+| [check-9](check-9-deletes-on-disks-that-are-kept-full.md) | Deletes hang while another program keeps a quorum's disks full. | open |  |
+| [library-14](library-14-a-cycle-in-the-book.md) | One bit in a branch of the ledger's file can end the process. | open |  |
+| [core-7](core-7-pin-without-a-seat.md) | A level rose on the pin of a store that had no seat. | mended | A raise waits for rebooted voters to be proven. |
+| [app-6](app-6-undo-after-reboots.md) | After reboots, undoing stale take-ups left groups without a leader. | mended | See core-5. |
+| [library-7](library-7-last-survivor.md) | The last survivor of a group with state on disk could not be backed up. | mended | None. |
+| [flakes-1](flakes-1-files-deleted-before-the-replica.md) | A state machine's files were deleted though its replica's deletion was not stored. | mended | None. |
+
+Tests that failed now and then: [flakes-2](flakes-2-loss-needs-both-lanes.md), [flakes-3](flakes-3-operator-vouched-too-early.md), [flakes-4](flakes-4-recovery-test-raced-an-election.md), [flakes-6](flakes-6-linters-lock.md), [flakes-7](flakes-7-meter-slower-than-it-said.md), [flakes-8](flakes-8-captured-by-another-test.md), [flakes-9](flakes-9-full-follower-test.md), [flakes-11](flakes-11-black-hole-missed-a-connection.md), [flakes-12](flakes-12-late-report-of-a-failed-copy.md), [flakes-13](flakes-13-powercut-shares-its-mounts.md).
+
+What was held to have no fix, and how much of that stood: [an operator's wrong word](impossible-an-operators-wrong-word.md), [damage while down](impossible-damage-while-down.md), [detached mirror](impossible-detached-mirror.md), [init again](impossible-init-again.md), [most disks lost](impossible-most-disks-lost.md), [reboot with none to spare](impossible-reboot-with-none-to-spare.md), [recovery beside a majority](impossible-recovery-beside-a-majority.md), [resend without an id](impossible-resend-without-an-id.md), [restored memory](impossible-restored-memory.md), [stalled command](impossible-stalled-command.md), [what a host cannot know](what-a-host-cannot-know.md).
+
+## Decisions
+
 One file for each decision: the problem, the options with their figures, what failed, and the wrong guesses.
 
 **Consensus**

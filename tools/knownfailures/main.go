@@ -132,8 +132,10 @@ func run(program, dir, name, tempDir string) (verdict, string) {
 	cmd.Dir, cmd.Env, cmd.WaitDelay = dir, append(os.Environ(), "AFLOAT_LONG=1", "TMPDIR="+tempDir), time.Second
 	out, err := cmd.CombinedOutput()
 	var why string
-	if all := reason.FindAllSubmatch(out, -1); all != nil {
-		why = string(all[len(all)-1][1])
+	for _, match := range reason.FindAllSubmatch(out, -1) {
+		if !bytes.Contains(match[1], []byte(": the log of ")) { // with which e2e follows a failure
+			why = string(match[1])
+		}
 	}
 	var exit *exec.ExitError
 	switch {
