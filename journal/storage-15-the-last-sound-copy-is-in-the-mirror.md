@@ -9,6 +9,11 @@ The two come together, since a repair needs room.
 
 **The test.** The two tests of `shortage_test.go` that end in `TheOnlySoundCopyOfAnEntry`. Without the fix the mirror is gone in each.
 
-**The cost.** If the repair does not fit beside the mirror, the host is full until an operator makes room or drops the mirror. After a failed write the operator must `abort` and `migrate`.
+**The cost.** If the repair does not fit beside the mirror, the host is full until an operator makes room, moves the replica or rolls the store back. After a failed write the operator must `abort` and `migrate`, once the damage is repaired.
 
-**What is left.** Damage that nobody has read yet, or not since the last start, protects nothing. `storage drop` and a commit delete the mirror whatever the authority's state.
+**What is left.** Damage that nobody has read yet, or not since the last start, protects nothing. Nothing takes the entry from the mirror by itself.
+
+**Attack.** Someone else found more ways to the same loss, each with a test in `shortage_test.go` that failed.
+- `storage drop`, a commit, a `migrate` into another folder, and the `abort` that a mismatch advises all deleted the mirror. Each is now refused while there is known damage, and the commit asks again (`TestNoCommandDeletesTheMirrorWhileItHasTheOnlySoundCopyOfAnEntry`).
+  That holds even if the mirror lacks the entry too, since one that is not open cannot be asked.
+- A mirror that had failed a write was still replaced after `storage verify`, or if it failed at a start or while `STORE` could not be written. The check is now where it is replaced (`TestAVerificationDoesNotCostASpoiledMirrorThatHasTheOnlySoundCopyOfAnEntry`).

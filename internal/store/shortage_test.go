@@ -399,3 +399,55 @@ func TestAShortageDoesNotCostTheMirrorWhileItHasTheOnlySoundCopyOfAnEntry(t *tes
 	}
 	r.wantMirror("")
 }
+
+func TestNoCommandDeletesTheMirrorWhileItHasTheOnlySoundCopyOfAnEntry(t *testing.T) {
+	commands := map[string]func(*rig) error{
+		"drop":              func(r *rig) error { return r.DropMirror() },
+		"migrate elsewhere": func(r *rig) error { return r.Migrate("flat", "/elsewhere") },
+		"abort": func(r *rig) error {
+			r.must(r.mirror.leaveToOperator("one entry differs"))
+			return r.Abort()
+		},
+	}
+	for name, command := range commands {
+		t.Run(name, func(t *testing.T) {
+			r, _ := soundOnlyInTheMirror(t)
+			r.must(r.disk.MkdirAll("/elsewhere"))
+			mirror := r.current().mirror
+			r.wantErr(command(r), backend.ErrDamaged)
+			if r.workFor(lastRetry); r.current().mirror != mirror {
+				t.Fatalf("the mirror is %+v", r.current().mirror)
+			}
+
+			r.snapshot(1, 100)
+			state := r.replica(1).State
+			state.Base = backend.Position{Index: 50, Term: state.Term}
+			r.write(backend.Update{Group: 1, State: &state})
+			r.must(command(r))
+		})
+	}
+}
+
+// A mirror that has failed a write is never used again, so a verification would begin with a new one.
+func TestAVerificationDoesNotCostASpoiledMirrorThatHasTheOnlySoundCopyOfAnEntry(t *testing.T) {
+	r, _ := soundOnlyInTheMirror(t)
+	mirror := r.current().mirror
+	r.mirror.fail(writeFailure{syscall.EIO})
+	r.must(r.Verify())
+	if r.workFor(lastRetry); r.current().mirror != mirror || r.Status().Err == nil {
+		t.Fatalf("the mirror is gone, or nobody is told: %+v", r.Status())
+	}
+}
+
+// That is what the refusal advises.
+func TestARollbackBringsBackAnEntryThatOnlyTheMirrorHas(t *testing.T) {
+	r, data := soundOnlyInTheMirror(t)
+	r.must(r.Close())
+	r.options.AllowStale = false
+	r.must(Rollback(r.options, "flat"))
+	r.open()
+	entries, err := r.Entries(1, 50, 50, 1)
+	if r.must(err); !slices.Equal(entries[0].Data, data) {
+		t.Fatal("the entry differs")
+	}
+}
