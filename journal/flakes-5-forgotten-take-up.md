@@ -13,3 +13,4 @@ At the next start a replica was proven with a log up to 6, though 7 had been ack
 
 **Attack.** Someone else found the same loss after `store discard` between the take-up and the first start, which then knew of no take-up (`TestAStaleTakeUpIsRememberedThoughTheFormerAuthorityIsDiscardedAtOnce`).
 Such a discard now raises the number in `STORE` itself. The start finds the disk behind, as it already did if it had a mark that was ahead, so that store must be accepted again.
+A third reader found that the discard of an *older* kept backend did so too, and the take-up could then not be undone. Only that of the last one does now (`TestATakeUpCanBeUndoneAfterAnOlderKeptBackendIsDiscarded`, which failed).

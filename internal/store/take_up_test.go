@@ -387,6 +387,26 @@ func TestAnOlderKeptBackendDoesNotCountAgainOnceALaterOneIsDiscarded(t *testing.
 	r.wantStanding(backend.Stale)
 }
 
+// The older one may be discarded to make room for the undo.
+func TestATakeUpCanBeUndoneAfterAnOlderKeptBackendIsDiscarded(t *testing.T) {
+	r, dirs, _ := keepingTwo(t)
+	r.open()
+	r.migrate("twin")
+	r.idle()
+	r.detach()
+	r.catchUp(1)
+	r.write(r.extend(1, 1, 64))
+	r.crash(false)
+	r.must(Rollback(r.oldRelease(), "flat"))
+	o := r.tool()
+	o.Kept = dirs[0]
+	r.must(DiscardKept(o))
+	r.must(Rollback(r.tool(), "twin"))
+	r.open()
+	r.wantStanding(backend.Proven)
+	r.check()
+}
+
 func TestAKeptBackendThatCannotBeReadIsNotLetGo(t *testing.T) {
 	r, _ := takenUpStale(t)
 	r.openAs(r.oldRelease())
