@@ -530,7 +530,8 @@ Read by someone who wrote none of them.
 | `TestALogThatCannotBeReadOrRemovedAtAStartLosesNothing` waits for the first call on a log before it closes. | On busy cores its `Close` could come before Pebble's background removal, and it then failed for having met no fault. | It still fails if no fault is met, and the faults and checks are the same. **Second reader:** agreed; the wait only makes the fault certain. |
 | `TestASoundBookIsNeverCalledDamaged` runs in a process of its own when `go test` keeps a log for its cache. | Its limit on the size of files also failed a write to that log, and with it the package. | Its body is the same. **Second reader:** agreed; the child's failure fails the parent. |
 | `tools/powercut` runs in a mount namespace of its own, and repeats an unmount that is busy for up to 30 s. | It took another namespace's hold on the mount for damage, and failed once on a mount that a killed process had not yet let go. | The faults, the load and the checks are the same. **Second reader:** agreed; an unmount that never succeeds still fails, and the child's status is passed on. |
-| `TestReplacingTheTablesOfStatesLosesNothingWhereverThePowerFails` lets go of its own lock before it writes on. | Yes. A background write that was still in its hook waited for that lock, and the test hung, about once in 25 runs on busy cores. | Only the unlocking has moved. Not yet checked by someone else. |
+| `TestReplacingTheTablesOfStatesLosesNothingWhereverThePowerFails` lets go of its own lock before it writes on. | Yes. A background write that was still in its hook waited for that lock, and the test hung, about once in 25 runs on busy cores. | Only the unlocking has moved. **Second reader:** agreed; the same wrecks are examined, and the writes that follow are the same. |
+| The tests of Pebble's parity have 3 entries a group for 10, and 4 MiB of memory. | No, only slow. | **Second reader:** as strict. They still demand tables of several pages, harm the first, a middle and the last, and fail if nothing is mended. |
 | `FuzzWalk` calls `newestMeta` itself, and the mutant `pebble-failed-copy-stops-it` patches the new condition. | No. The code that they follow was split or rewritten. | **Second reader:** yes. The same bytes pass through the same checks, and the mutant still excuses no failure. |
 | The model's lines for `KEEPS_BOOT`, and for `KEEPS_ANSWERS` with disks that are not accepted, also have `IGNORES_TICKETS` (core-9). | The new refusal covers for those two variants within these bounds, so they held. | With it switched off they are the searches that they were. The old clauses are still needed for a caller that sets `NeverServed`. |
 | The mutant `founding-asks-only-founders` is caught by `TestTwoFoundersWaitForASilentPeerHoweverLongItTakes` (core-4). | Its former test gives up after a second, and a silent peer is now waited for longer than that in any case. | The former test is unchanged. The new one waits ten election timeouts. |
@@ -566,8 +567,8 @@ What they share has only gained options, such as TLS, which they leave off.
 | The simulator's `booted` takes the nearest boot, and not the latest that is near (storage-1). | With 43 random bits, two boots of one folder can lie within 2^32. | Checked by someone else: yes. It still fails for a boot that no process had. |
 | The model's `hear` forgets an acceptance when the ticket changes (storage-1). | It followed the old `observe`. | Checked by someone else: yes. It does what `observe` does now, and `ACCEPTANCE_STICKS` refutes the old rule. |
 | Six `seat-*` mutants follow the lines that storage-1 changed, and two tests in `internal/raft` pass a boot and a folder. | They no longer applied, or compiled. | Checked by someone else: yes. Each plants the same bug, for the same checks. The tests of core-2, flakes-5 and storage-2 only lost their tags. |
-| The simulator's `checkTicket` lets an unproven copy of an accepted store take its original's record as its proof (storage-1). | That step is new. | It must stay unproven, with its seat, and the record must be of its own lineage in another folder. Not yet checked by someone else. |
-| The model's `SEATS_BEFORE_IT_KNOWS` has a snapshot in place of an acceptance, and the line for a third store is a walk with snapshots (storage-1). | Only a snapshot can hide the copy's record now, so neither would fail without one. | Each still fails. New lines show that the rule holds within the first's bounds, and within the second's without snapshots. Not yet checked by someone else. |
+| The simulator's `checkTicket` lets an unproven copy of an accepted store take its original's record as its proof (storage-1). | That step is new. | It must stay unproven, with its seat, and the record must be of its own lineage in another folder. **Second reader:** agreed, though no seed could reach it until a shard knew at its start whether its store is accepted. The simulator now counts it. |
+| The model's `SEATS_BEFORE_IT_KNOWS` has a snapshot in place of an acceptance, and the line for a third store is a walk with snapshots (storage-1). | Only a snapshot can hide the copy's record now, so neither would fail without one. | Each still fails. New lines show that the rule holds within the first's bounds, and within the second's without snapshots. **Second reader:** agreed; all seven lines came out as listed, each failure for the original's accepted seat. The walk finds it in 3 of its 20,000 schedules, which are fixed. |
 
 ## The meter and the full follower
 

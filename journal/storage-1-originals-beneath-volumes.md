@@ -47,3 +47,6 @@ If every original returns at once, nothing on those disks can tell.
 On real processes, 244 rounds of restarts, moves and single and double blackouts, with programs of ea7e7c7 mixed in or on overlayfs, needed no operator and lost nothing.
 An original that is invited to a new group before an old one has taken its acceptance still gets an accepted seat there, unless that group has a record of the copy. Its peers in that group have no evidence.
 The model has the first three, and `mutants/` two more bugs. `TestStatusAsksForNoVouchingForAnOriginalBeneathItsVolume` now tests `Member.Left`.
+
+A third reader found that the first of those four mends never ran outside the tests of `internal/raft`. A shard learnt whether its store is accepted in its first round, after it had started the replicas, so none inherited a record.
+It now knows from the start (`TestAStoreThatIsCopiedBetweenARejoinAndItsTicketKeepsItsSeat`, in which the store lost its seat and its acceptance). 18,000 fresh seeds passed; in the last 12,000, a record was inherited 71 times.

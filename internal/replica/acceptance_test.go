@@ -79,3 +79,29 @@ func TestAReplicaThatWaitsForASeatAnswersNoReadAndSaysOnceWhatToRun(t *testing.T
 	must(t, c.hosts[2].shard.store.Accept())
 	c.wantOneGroup(t)
 }
+
+// The replicas of a store are started before its shard's first round, and must know by then whether it is accepted.
+func TestAStoreThatIsCopiedBetweenARejoinAndItsTicketKeepsItsSeat(t *testing.T) {
+	c := newTrio(t)
+	restart := func() backend.Replica {
+		c.crash(t, 3)
+		return c.hosts[2].shard.store.Replicas()[0]
+	}
+	startIn := func(folder uint64, stored backend.Replica) {
+		d := c.hosts[2]
+		config := d.shard.config
+		config.Boot, stored.Standing = raft.NewBoot(folder, 0), backend.Unproven
+		d.shard = NewShard(config, d, d.shard.store)
+		d.shard.Restart(stored)
+		c.await(t, "it is proven", func() bool { return c.replica(3).node.Standing() == backend.Proven })
+		c.settle()
+	}
+	first := restart()
+	startIn(1, first)
+	copied := restart()
+	copied.Ticket = first.Ticket
+	startIn(2, copied)
+	if ticket := restart().Ticket; ticket.Began != first.Ticket.Began || !c.hosts[2].shard.store.Accepted() {
+		t.Fatalf("its ticket is %+v, and it is accepted: %v", ticket, c.hosts[2].shard.store.Accepted())
+	}
+}
