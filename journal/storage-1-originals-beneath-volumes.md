@@ -50,3 +50,5 @@ The model has the first three, and `mutants/` two more bugs. `TestStatusAsksForN
 
 A third reader found that the first of those four mends never ran outside the tests of `internal/raft`. A shard learnt whether its store is accepted in its first round, after it had started the replicas, so none inherited a record.
 It now knows from the start (`TestAStoreThatIsCopiedBetweenARejoinAndItsTicketKeepsItsSeat`, in which the store lost its seat and its acceptance). 18,000 fresh seeds passed; in the last 12,000, a record was inherited 71 times.
+The second mend has left a gap. In a group of which it has nothing, an original that lags keeps its acceptance if a snapshot brings its own `Rejoin` (`TestAnOriginalIsNotAcceptedThoughASnapshotBringsItsRejoin`, expected to fail).
+Any group that it held before the move still takes the acceptance. To withhold the `Rejoin` until it has caught up would keep a slow new disk stale for as long as the load lasts.

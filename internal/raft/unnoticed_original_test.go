@@ -34,3 +34,29 @@ func TestAnOriginalIsNotAcceptedThoughNoGroupCouldSpareItsCopy(t *testing.T) {
 	w.wantCounting(3, "with the third back")
 	w.expect(!w.at(2).accepted(2), "the original's seat is not accepted")
 }
+
+// In a group of which it has nothing, an original judges only by a log that has caught up, or has its own Rejoin. The leader
+// gives it that Rejoin as soon as it has the copy's record. If a snapshot then brings the Rejoin, it never judges that record.
+func TestAnOriginalIsNotAcceptedThoughASnapshotBringsItsRejoin(t *testing.T) {
+	w, _ := movedToVolumes(t)
+	lead := w.leader()
+	host, records := lead%3+1, w.at(lead).Last()
+	w.propose(lead, "x")
+	w.pass(time.Second)
+	w.startOn(host, image{Replica: w.empty, accepted: true, folder: beneath})
+	w.hold = func(m *Message) bool { return m.To == host && m.Type == MsgAppend && len(m.Entries) > 0 }
+	for range 30 { // the log arrives as far as the records
+		w.pass(100 * time.Millisecond)
+		held := w.held
+		w.held = nil
+		for _, m := range held {
+			if m.Index < records {
+				m.Entries = m.Entries[:min(uint64(len(m.Entries)), records-m.Index)]
+				w.deliver(m)
+			}
+		}
+	}
+	w.at(host).Install(w.at(lead).HeaderAt(w.at(lead).commit))
+	w.wantCounting(3, "with the original")
+	w.expect(!w.at(host).accepted(host), "the original's seat is not accepted")
+}
