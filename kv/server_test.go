@@ -185,7 +185,8 @@ func TestShutdownAnswersWhatWasReadAndStartsNothingElse(t *testing.T) {
 	first, stopped := s.next(), make(chan error)
 	go func() { stopped <- s.servers[1].Shutdown(context.Background()) }()
 	idle.expectEnd()
-	s.servers[1].eachConn(func(*conn) {}) // waits until every connection has been told
+	// A reader that has been told to stop, but has not yet woken, may still get what comes meanwhile.
+	awaitPipeline(t, s.servers[1], "the reader had ended", func(p *pipeline) bool { return p.ended && p.unanswered > 0 })
 	c.send("SET a 3")
 	first.answer("+OK\r\n")
 	s.next().answer("+OK\r\n")
