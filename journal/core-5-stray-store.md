@@ -15,7 +15,7 @@ A voter that dies in the round trip between its answer and the entry can still l
 `TestOneStartOnTheWrongFolderDoesNotStopAGroupThatHasOneReplicaDown` and `TestUndoingTooManyTakeUpsAfterARebootBringsTheGroupBack`. Without the fix the group serves nothing until their limits, and with it at once.
 The seats model still appends a Rejoin without waiting, which allows more schedules, and so covers the safety of this.
 
-**The cost.** A replica is proven one round trip and one sync later, and each Rejoin costs a round of heartbeats and one more write of each proven follower's state. Not measured.
+**The cost.** A replica is proven one round trip and one sync later, and each Rejoin costs a round of heartbeats and one more write of the leader's state and of each proven follower's. Not measured.
 
 **Attack.** A voter whose disk hung while the group was idle still passed for one that could commit, and the stray store stopped the group (the third case of `TestAStrayStoreDoesNotStopAGroupThatHasJustLostAVoterOrItsDisk`).
 Now that round asks each proven follower for a sync, in the heartbeat's `LogTerm`, and its replies have `Reject` until that is done. Earlier builds ignore both, and count as before.
@@ -24,3 +24,6 @@ The voter that dies within the round trip stays open (`TestAStrayStoreDoesNotSto
 a leader that has restarted cannot tell this from a run in which it was committed, and the stray store and the dead voter went on to save writes. A change of members in plain Raft has the same window.
 
 Rounds do not leak between terms or boots, since a peer's are forgotten with both. A voter that is full, parked or slow holds up a Rejoin only if it would hold up its commit.
+
+**Second attack.** The leader did not try its own disk. If that hung in an idle group, the stray store still got its Rejoin, and the two sound voters served nothing (`TestAStrayStoreDoesNotStopAGroupWhoseLeaderHasADiskThatHangs`, which fails without the mend).
+Now it makes the same write, at the same time as its followers. The rest held, by reading: a trial's reply names a round that a heartbeat of this term has brought, so it confirms no later read, and dialect 2 compares both fields before it calls a heartbeat a repeat.
