@@ -9,3 +9,13 @@ The three were every voter by their logs, elected a leader, and replaced committ
 To make a change of voters wait for every present voter would not help, since a dead one could then never be replaced. It would help never to count unproven voters, but every blackout would then need a vouching, which is no safer.
 
 **The test.** `TestTwoOldDisksFromWhenTheGroupHadThreeVotersLoseNoWrite` is expected to fail. The models and the simulator put back only one disk where the voters may be few.
+
+**Attack.** A second reader tried to refute the argument.
+
+- *Let a change wait only for the voters that it keeps.* That stops this schedule, and a dead voter can still be removed. But the removed one then returns with its old log, which names the same three voters, and the loss is the same.
+- *Count unproven voters only if all of them are unproven.* Host 3 need only have rebooted too.
+- *Ask the directory, or every known host.* The directory may be on the same old disks, and a silent host would then stop every group after a blackout.
+
+So the argument stands while the new voters are silent. **It does not cover new voters that are up.** With all five within reach, the writes survived when hosts 4 and 5 had already missed their leader and were campaigning, and were lost when the three were quicker
+(`TestTwoOldDisksFromWhenTheGroupHadThreeVotersDoNotOutvoteNewVotersThatAreUp`, expected to fail). A quorum that needs unproven voters could first wait an election timeout or two for a candidate with a newer log.
+That would slow the return from every blackout, and would narrow the case without closing it. It was not tried.

@@ -25,3 +25,7 @@ Still not covered: under `TrustDisk`, a leader that was frozen since before the 
 
 The frozen leader under `TrustDisk` is open (`TestALeaderThatWasFrozenLetsNoTermBeElectedAgainThoughDisksAreTrusted`). To it, voters that were put back have merely restarted, so it would have to step down in every rolling restart.
 Or every election would have to leap, which was tried. `TrustDisk` is the operator's word that no disk is ever put back.
+
+**Second attack.** No leader steps down twice for one cause, since the quorum that granted its pre-vote never counts as vouched for later. But the rule has a further cost, which is open. A voter whose disk is full or hangs still answers, so the leader does not step down.
+If the voters that keep up are a quorum only with one that was vouched for later, then every Rejoin waits, and that vouching does not end (`TestAVoterWhoseDiskHangsDoesNotHoldBackARejoinAfterAVouching`, expected to fail).
+The group serves meanwhile. Stopping the faulty host ends the wait, and so does a handover to the vouched one. To step down here too would risk doing so for ever, since the faulty voter can again be first to grant the pre-vote.

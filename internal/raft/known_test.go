@@ -5,6 +5,8 @@ package raft
 import (
 	"testing"
 	"time"
+
+	"github.com/afloat-raft/afloat/backend"
 )
 
 // Under TrustDisk, voters that were put back look to a leader that was frozen just like voters that have restarted.
@@ -42,8 +44,8 @@ func TestAnOriginalThatWasTheOnlyVoterWhenItWasCopiedDoesNotServe(t *testing.T) 
 	w.expect(!w.serves(1), "the original does not serve by itself")
 }
 
-// Host 3 is down while the group grows from three voters to five. Two of the five are then put back to disks from before that.
-func TestTwoOldDisksFromWhenTheGroupHadThreeVotersLoseNoWrite(t *testing.T) {
+// grownAndPutBack returns a group that grew from three voters to five while host 3 was down. Two of the five are on disks from before that.
+func grownAndPutBack(t *testing.T) *world {
 	w := founded(t, 5)
 	_, _ = w.change(1, Change{Demote: []id{4, 5}})
 	w.beat(1)
@@ -55,5 +57,29 @@ func TestTwoOldDisksFromWhenTheGroupHadThreeVotersLoseNoWrite(t *testing.T) {
 	w.expect(w.counting(1, 2, 4, 5) == 4 && countVoters(w.at(1).members) == 5, "four of five voters take a write")
 	w.restore(1, old1)
 	w.restore(2, old2)
+	return w
+}
+
+func TestTwoOldDisksFromWhenTheGroupHadThreeVotersLoseNoWrite(t *testing.T) {
+	w := grownAndPutBack(t)
 	w.expect(!w.serves(1, 2, 3), "the three that lack the write make no quorum")
+}
+
+// Hosts 4 and 5 are up and within reach. They have yet to miss their leader when the other three elect one.
+func TestTwoOldDisksFromWhenTheGroupHadThreeVotersDoNotOutvoteNewVotersThatAreUp(t *testing.T) {
+	w := grownAndPutBack(t)
+	w.wantCounting(5, "once all have met") // the world fails if a committed entry is replaced
+}
+
+// Host 4 was vouched for under this leader, and so counts towards no Rejoin. Host 3 answers, so the leader does not step down for it.
+func TestAVoterWhoseDiskHangsDoesNotHoldBackARejoinAfterAVouching(t *testing.T) {
+	w := founded(t, 5)
+	w.only(1, 2, 4)
+	w.pass(2 * time.Second)
+	w.restore(4, w.at(4).disk)
+	w.at(4).Vouch()
+	w.expect(w.serves(1, 2, 4), "the vouching keeps the leader in office")
+	w.at(3).stalled = true
+	w.restore(5, w.at(5).disk)
+	w.expect(w.serves(1, 2, 3, 4, 5) && w.at(5).Standing() == backend.Proven, "host 5 is proven again")
 }
