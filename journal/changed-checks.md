@@ -526,6 +526,7 @@ Read by someone who wrote none of them.
 | `TestATransactionFailsWholeAndRunsNothing` reads its key on a second connection (service-9). | Yes. It demanded that a `GET` ran behind refused commands of its slot, in one pipeline. | The same commands and the same value, and the pipelined `GET` must now be held back. Checked by someone else: right, and as strict. The bodies of the known bugs' tests are unchanged. |
 | `TestStockClientsRunLargePipelinesOnceAndInOrder` was given two exemptions after it had failed: keys that ioredis splits, and commands behind node-redis's "Socket closed unexpectedly". | No. Both are wrong answers, which the server cannot mend. | No, says its second reader. They now apply only during the rollout, and `e2e/node_known_test.go` makes the same check without them, and is expected to fail. A third reader checked that change: it only narrows both, the counters are still read back exactly, and the moved test of ioredis has the same faults. Within a rollout the test is still weaker than the promise. |
 | `TestShutdownAnswersWhatWasReadAndStartsNothingElse` waits until the reader has ended, and not only until it has been told to, before it sends one more command. | Yes. A read whose deadline has passed still gets what arrives before its goroutine runs. The server then rightly runs that command, and waits for an answer that the test never gave. On busy cores it hung about once in 150 runs, at ea7e7c7 too. | The same commands and demands, and the reader must now end while both commands are unanswered. It passed 2,634 times in a row on those cores. Not yet checked by someone else. |
+| In `TestAHostThatWasFrozenDoesNotTakeThatForTheClientsPause` the host freezes itself, as soon as it has answered the three clients (service-4). | Yes. Its first client was silent while the others connected and read. On starved cores that could be a real pause, which rightly opens a slot, and it failed three times in one minute. | The same commands, freeze and replies. With silence measured by the wall clock it fails 3 times of 3. It passed 11 times of 11 on those cores. Not yet checked by someone else. |
 | `TestAFoundingWhoseProposerIsGoneForGoodCanBeRepeatedElsewhere` expects a refusal, and then success with `NeverServed` (core-9). | Yes. What the hosts say in it is what they say in core-9's test, in which a write was acknowledged, so both cannot pass. | The same faults, and the same outcome once the caller has given its word. It also waits until host 2 has its ticket, so that the refusal is certain. |
 | The simulator's application, and the model's last `Create`, set `NeverServed` if the group has truly committed nothing (core-9). | They demanded that a founding ends with nobody's word, in states that cannot be told from a group that has served. | As strict about safety, and stricter by the model's new lines. A founding must still end, but may take that one more call. |
 | `TestPeersAreAskedOnlyByFewerThanThreeFounders…` is now `TestPeersMustAnswerOnlyFewerThanThreeFounders…` (core-4). | Its name was. | Only the name has changed. |

@@ -17,11 +17,25 @@ import (
 
 // The client sends its pipeline without a pause, but the host's process stands still between two of its packets.
 func TestAHostThatWasFrozenDoesNotTakeThatForTheClientsPause(t *testing.T) {
-	const variable = "AFLOAT_TEST_FROZEN_HOST"
+	const variable, pings = "AFLOAT_TEST_FROZEN_HOST", 200
+	libraries := []string{"redis-py", "ioredis", "node-redis"}
 	if os.Getenv(variable) != "" {
 		s := newStage(t, ServerOptions{})
 		s.automatic.Store(true)
 		fmt.Println(s.topology.Hosts[1])
+		// It freezes itself. If it waited for the other process to do that, the clients might really have paused.
+		eventually(t, "it had answered each client, and waited for more", func() bool {
+			waiting := 0
+			s.servers[1].eachConn(func(c *conn) {
+				c.pipeline.mu.Lock()
+				defer c.pipeline.mu.Unlock()
+				if p := &c.pipeline; p.told == 3+pings && !p.input.since.IsZero() {
+					waiting++
+				}
+			})
+			return waiting == len(libraries)
+		})
+		_ = syscall.Kill(os.Getpid(), syscall.SIGSTOP)
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		return
 	}
@@ -41,15 +55,14 @@ func TestAHostThatWasFrozenDoesNotTakeThatForTheClientsPause(t *testing.T) {
 	t.Cleanup(func() { _ = host.Wait() }) // the test's context has ended it by then
 	addr, _ := bufio.NewReader(out).ReadString('\n')
 
-	const pings = 200
 	var clients []*terminal
-	for _, library := range []string{"redis-py", "ioredis", "node-redis"} {
-		c := dialTerminal(t, strings.TrimSpace(addr)).named(library)
+	for _, library := range libraries {
+		clients = append(clients, dialTerminal(t, strings.TrimSpace(addr)).named(library))
+	}
+	for _, c := range clients {
 		c.send(append([]string{"SET b 1 EX 1", "SET b 2"}, slices.Repeat([]string{"PING"}, pings)...)...)
-		clients = append(clients, c.expect("-ERR syntax", "-ERR an earlier").expect(slices.Repeat([]string{"+PONG"}, pings)...))
 	}
 	var status syscall.WaitStatus
-	_ = host.Process.Signal(syscall.SIGSTOP)
 	if _, err := syscall.Wait4(host.Process.Pid, &status, syscall.WUNTRACED, nil); err != nil {
 		t.Fatal(err)
 	}
@@ -59,6 +72,6 @@ func TestAHostThatWasFrozenDoesNotTakeThatForTheClientsPause(t *testing.T) {
 	time.Sleep(2 * stallTime) // the passing of this time is what is tested
 	_ = host.Process.Signal(syscall.SIGCONT)
 	for _, c := range clients {
-		c.expect("-ERR an earlier")
+		c.expect("-ERR syntax", "-ERR an earlier").expect(slices.Repeat([]string{"+PONG"}, pings)...).expect("-ERR an earlier")
 	}
 }
