@@ -30,3 +30,7 @@ Speed: not measured.
 Open, each with a test that is expected to fail:
 - A link that has not carried a pipeline when a stop's time ends (`TestAPipelineThatOutlastsAStopIsAnsweredOrHasNoEffect`). Its head ran before the stop began, the client reads nothing yet, and a stop must end.
 - Node clients that write to a connection before they see that it has closed (`e2e/node_known_test.go`). The server never sees those commands, and any wait before the close can be outlasted.
+
+**Second attack.** A third person read the mends, and stopped 96 hosts in the midst of random pipelines, under the race detector: every client's name, with and without TLS, small budgets, and busy groups.
+Each counter held exactly what was acknowledged. On cores that were many times overloaded, the last 3 s of a stop were too few for redis-py's last replies and its second of silence,
+and `TestShutdownAnswersAllThatRanThoughItsTimeRunsOut` then failed, since its connection was cut.
