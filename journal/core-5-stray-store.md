@@ -27,3 +27,7 @@ Rounds do not leak between terms or boots, since a peer's are forgotten with bot
 
 **Second attack.** The leader did not try its own disk. If that hung in an idle group, the stray store still got its Rejoin, and the two sound voters served nothing (`TestAStrayStoreDoesNotStopAGroupWhoseLeaderHasADiskThatHangs`, which fails without the mend).
 Now it makes the same write, at the same time as its followers. The rest held, by reading: a trial's reply names a round that a heartbeat of this term has brought, so it confirms no later read, and dialect 2 compares both fields before it calls a heartbeat a repeat.
+
+The wait had also made status wrong. For that round and its sync every member was called healthy, though the Rejoin that ends a vouching or records a move was still to come. An operator who went by that could start an original too soon, and lose writes:
+`TestAnOriginalIsNotProvenOnceItsCopyHasBeenVouchedForAndHasServed` of the root package failed in 11 runs of 39 on busy cores. Now a member whose Rejoin waits is not called healthy, and that test passed 48 times of 48, unchanged.
+`TestAGroupIsNotCalledHealthyWhileTheRejoinThatEndsAVouchingWaitsForItsQuorum` fails without the mend.

@@ -234,3 +234,21 @@ func TestALeaderThatWasFrozenUntilAfterAVouchingLetsNoTermBeElectedAgain(t *test
 		})
 	}
 }
+
+// The original of a vouched copy is a danger until a Rejoin has ended the vouching. Operators are told that it has, once every member is healthy.
+func TestAGroupIsNotCalledHealthyWhileTheRejoinThatEndsAVouchingWaitsForItsQuorum(t *testing.T) {
+	w := founded(t, 3)
+	w.only(1, 2)
+	w.restore(2, w.at(2).disk)
+	w.at(2).Vouch()
+	w.expect(w.serves(1, 2), "the vouching revives the group")
+	w.campaign(1)
+	w.expect(w.serves(1, 2), "it has a leader that was elected after the vouching")
+	lead := w.at(w.leader())
+	w.hold = func(m *Message) bool { return m.Type == MsgHeartbeatReply && m.From == 3 && lead.syncRound != 0 }
+	w.pass(time.Second)
+	w.expect(lead.healthy(lead.peer(3)) && w.at(2).ticket.Vouched, "host 3 is back, and has yet to answer for the Rejoin")
+	w.expect(!lead.Status().Members[1].Healthy, "host 2 is not called healthy")
+	w.wantCounting(3, "in the end")
+	w.expect(lead.Status().Members[1].Healthy && !w.at(2).ticket.Vouched, "it is once the vouching has ended")
+}
