@@ -1,7 +1,7 @@
 # service-15: closed TLS connections use up a go-redis pipeline's attempts (open)
 
 **How it showed.** On busy cores, the case "rollout, TLS true" of `TestStockClientsSeeNoErrorAndNoDuplicate` fails now and then, at ea7e7c7 too.
-One to three pipelines of a run end with `MOVED`, after attempts that got `MOVED` from one host and `EOF` from the one that it named, by turns. The test excuses only `EOF`.
+One to four pipelines of a run end with `MOVED`, after attempts that got `MOVED` from one host and `EOF` from the one that it named, by turns. The test excuses only `EOF`.
 No counter was seen to be wrong. But a planned rollout should give a stock client no error.
 
 **The cause.** go-redis does not check a pooled TLS connection before it sends a pipeline, however old that is, and has four attempts. The connections that a restart closed stay in its pool
