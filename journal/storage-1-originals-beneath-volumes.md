@@ -52,3 +52,6 @@ A third reader found that the first of those four mends never ran outside the te
 It now knows from the start (`TestAStoreThatIsCopiedBetweenARejoinAndItsTicketKeepsItsSeat`, in which the store lost its seat and its acceptance). 18,000 fresh seeds passed; in the last 12,000, a record was inherited 71 times.
 The second mend has left a gap. In a group of which it has nothing, an original that lags keeps its acceptance if a snapshot brings its own `Rejoin` (`TestAnOriginalIsNotAcceptedThoughASnapshotBringsItsRejoin`, expected to fail).
 Any group that it held before the move still takes the acceptance. To withhold the `Rejoin` until it has caught up would keep a slow new disk stale for as long as the load lasts.
+
+Seed 81016811 found one more flaw. A store that inherits its record shows as stale until its first write, so a state machine's files that were ahead of its log were set aside, and refilled for nothing.
+They are now kept (`TestAStoreThatIsCopiedBetweenARejoinAndItsTicketKeepsItsMachinesFiles`, which fails without that). Nobody else has attacked this mend.

@@ -75,6 +75,11 @@ func (n *Node) inheritRecord() {
 	}
 }
 
+// Inherits reports whether the record that inheritRecord took has yet to be synced. Until then the replica shows as stale, and is not.
+func (n *Node) Inherits() bool {
+	return n.standing == backend.Unproven && n.saveStanding == n.standing && n.saveTicket != n.ticket
+}
+
 // isSupplanted reports whether an accepted store of this host, in another folder, has had the seat since this one.
 //
 // A replica that is made afresh, as by a repair, has no ticket to tell such a record from those of the stores

@@ -105,3 +105,31 @@ func TestAStoreThatIsCopiedBetweenARejoinAndItsTicketKeepsItsSeat(t *testing.T) 
 		t.Fatalf("its ticket is %+v, and it is accepted: %v", ticket, c.hosts[2].shard.store.Accepted())
 	}
 }
+
+// Such a store is only unproven, though it shows that only after its first write. Files that are ahead of its log are the group's own.
+func TestAStoreThatIsCopiedBetweenARejoinAndItsTicketKeepsItsMachinesFiles(t *testing.T) {
+	c, folders := foundedOnDisk(t, false)
+	d := c.hosts[2]
+	restart := func() backend.Replica {
+		c.crash(t, 3)
+		d = c.hosts[2]
+		return d.shard.store.Replicas()[0]
+	}
+	startIn := func(folder uint64, stored backend.Replica) {
+		config := d.shard.config
+		config.Boot, stored.Standing = raft.NewBoot(folder, 0), backend.Unproven
+		d.shard = NewShard(config, d, d.shard.store)
+		d.shard.Restart(stored)
+	}
+	first := restart()
+	startIn(1, first)
+	c.await(t, "it is proven", func() bool { return c.replica(3).node.Standing() == backend.Proven })
+	c.writeThrough(1, "c")
+	c.wantState(t, folders, "abc")
+	copied := restart()
+	copied.Ticket, copied.Last, c.deaf, folders[3].open = first.Ticket, copied.Last-1, 3, false
+	startIn(2, copied)
+	if c.pass(time.Second); len(folders[3].aside) > 0 {
+		t.Fatalf("its files were set aside: %+v", folders[3].aside)
+	}
+}
