@@ -52,6 +52,11 @@ func TestAGroupThatHasGrownIsNotFoundedAgainWhenAllItsFoundersAreLost(t *testing
 					check(t, c.Host(id).Join(c.Host(others[0]).ClusterID()))
 				}
 				create()
+				c.Isolate(founders...) // so that no other host can object, and only the stores that are not accepted prevent it
+				_, err := c.Host(1).CreateGroup(within(t, time.Second), afloat.NewGroup{ID: 1, Kind: "tally", Founders: founders, NeverServed: true})
+				if c.Heal(); err == nil {
+					t.Fatal("the group was founded again on stores that are not accepted")
+				}
 				if count < 3 { // then everyone is asked, so that not even stores which an operator has accepted are believed
 					c.Accept(founders...)
 					c.Isolate(founders...)
