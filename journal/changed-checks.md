@@ -597,3 +597,12 @@ The failure was the `ErrDiskFull` that had only been inferred: the leader hears 
 Four bugs were planted: the full follower is always fed, or at every 64th entry, or just once for four entries; and writes are refused though a quorum has room. Each failed both tests in 10 runs of 10.
 A fifth, that a full host pulls a snapshot of any size, failed neither. The new test does excuse a fault that comes only before a stall of 150 ms or an election.
 `TestAFullFollowerIsSentEntriesOnlyWhileItsGroupNeedsIt` has no such excuse. Stalls that never end fail the test by its time limit.
+
+## A vouching waits for the other voters
+
+Changed with [core-11](core-11-vouching-outvotes-a-witness.md), by its author. Nobody else has checked these yet.
+
+| test | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `TestACandidateCountsItselfOnlyWithTheStandingThatItHasSynced` | With the clock stopped, it had a candidate win on a vouching before the third voter could answer, which is the bug. | The candidate's clock moves one timeout while its disk is stalled. It must still not pass the pre-vote, and must still win at once on the sync. |
+| `TestAnOriginalThatIsCatchingUpDoesNotElectItselfByAnEarlierMembership` | Its setup elected the vouched copy in the same way. | Only the setup differs: the copy's clock moves one timeout, and it must then lead. |

@@ -15,8 +15,8 @@ In the third case the word is true. But the original and the third voter have se
 - *Having the original see that it was left.* That takes a later record in some log within reach, and both logs end before the move.
 - *Accepting only mount points.* Many sound stores are plain folders, and a wrong volume is a mount point too.
 - *Asking the voters that are up.* One that has the write is a witness against the vouching. In 24 orders of vouching for four of five that had been up for three election timeouts, it was always elected, and nothing was lost.
-  But that is only the courtesy that spares a split vote. If three others are vouched for as they start, they outvote it, though it answers, and its write is overwritten.
+  But that was only the courtesy that spares a split vote: three others that were vouched for as they started outvoted it. Since [core-11](core-11-vouching-outvotes-a-witness.md) it gets a turn.
 
 **Verdict.** It cannot be mended while no host within reach knows better (`TestAVouchingForAnOldDiskLosesNoWrite`, `TestAcceptingTheFoldersBeneathTheVolumesLosesNoWrite`, `TestTheOriginalOfAVouchedCopyMakesNoQuorumWithAVoterThatMissedTheMove`).
-**One part is an open bug:** a candidate whose quorum rests on a vouching could wait an election timeout for the other voters, and give way to a newer log (`TestAVouchingForOldDisksDoesNotOutvoteAVoterThatAnswersWithANewerLog`).
+**One part is open:** a voter that has the write but cannot win is outvoted after its turn (`TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasTheWriteAndCannotWin`). To wait for it for ever would stop some groups whose vouching is true.
 All four tests are expected to fail. So is `TestAnOriginalThatWasTheOnlyVoterWhenItWasCopiedDoesNotServe`, for an original that has nobody to ask ([core-8](core-8-sole-voter.md)).

@@ -10,20 +10,6 @@ import (
 // The files journal/impossible-*.md say which of these no rule can mend. The world fails a
 // test as soon as an entry is committed in the place of another, which is how most of them end.
 
-// savedOn has host 1 commit a write among some hosts. It returns the disks as they were before.
-func (w *world) savedOn(hosts ...id) map[id]image {
-	w.t.Helper()
-	before := map[id]image{}
-	for host, m := range w.members {
-		before[host] = m.disk.clone()
-	}
-	w.only(hosts...)
-	if w.propose(1, "saved") != w.at(1).commit {
-		w.t.Fatal("could not set up: the write is not committed")
-	}
-	return before
-}
-
 func TestAWriteSurvivesThoughEveryDiskThatHasItIsPutBack(t *testing.T) {
 	w := founded(t, 3)
 	old := w.savedOn(1, 2)
@@ -53,11 +39,14 @@ func TestAVouchingForAnOldDiskLosesNoWrite(t *testing.T) {
 	w.serves(2, 3)
 }
 
-// This one can be mended. Host 5 does not return from a blackout, and three others are vouched for as they
-// start. Two of them are on old disks. Host 2 has the write, is up, and refuses its vote to every older log.
-func TestAVouchingForOldDisksDoesNotOutvoteAVoterThatAnswersWithANewerLog(t *testing.T) {
+// Host 2 has the write and is up, but cannot win: its log has a Rejoin of host 3 that the old disks lack, so it does not count that vouching.
+// The others see the same if the vouching is true, and neither that Rejoin nor the write was committed. They give host 2 its turn, and then go on.
+func TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasTheWriteAndCannotWin(t *testing.T) {
 	w := founded(t, 5)
-	disks := w.savedOn(1, 2, 3)
+	disks := map[id]image{1: w.at(1).disk.clone(), 3: w.at(3).disk.clone(), 4: w.at(4).disk.clone()}
+	w.restore(3, disks[3])
+	w.wantCounting(5, "after a reboot")
+	w.savedOn(1, 2, 3)
 	disks[2] = w.at(2).disk
 	for host := id(1); host <= 4; host++ {
 		w.restore(host, disks[host])
@@ -65,6 +54,8 @@ func TestAVouchingForOldDisksDoesNotOutvoteAVoterThatAnswersWithANewerLog(t *tes
 	for _, host := range []id{1, 3, 4} {
 		w.at(host).Vouch()
 	}
+	w.only(1, 2, 3, 4)
+	w.pass(10 * time.Second)
 	w.serves(1, 2, 3, 4)
 }
 

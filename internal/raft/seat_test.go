@@ -604,6 +604,7 @@ func TestACandidateCountsItselfOnlyWithTheStandingThatItHasSynced(t *testing.T) 
 	w.at(2).stalled = true
 	w.at(2).Vouch()
 	w.campaign(2)
+	w.outwait(2)
 	w.expect(w.at(2).term == 1, "it does not pass the pre-vote")
 	w.at(2).stalled = false
 	w.settle()

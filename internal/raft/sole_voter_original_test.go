@@ -16,7 +16,9 @@ func TestAnOriginalThatIsCatchingUpDoesNotElectItselfByAnEarlierMembership(t *te
 	w.at(1).Vouch()
 	w.pass(3 * time.Second)
 	w.only(1, 2)
-	w.elect(1)
+	w.campaign(1)
+	w.outwait(1)
+	w.expect(w.at(1).Leads(), "the copy is elected")
 	w.pass(2 * time.Second)
 	for _, host := range []id{3, 2} {
 		_, _ = w.change(1, Change{Demote: []id{host}})

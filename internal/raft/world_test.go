@@ -276,6 +276,14 @@ func (w *world) elect(host id) {
 	w.t.Fatalf("host %d was not elected", host)
 }
 
+// outwait lets an election timeout go by for one candidate alone, which then asks again: see awaitsWitnesses.
+func (w *world) outwait(host id) {
+	w.t.Helper()
+	w.at(host).host.Now += time.Second
+	w.at(host).Tick(true)
+	w.settle()
+}
+
 // beat has a leader send heartbeats, and prod its followers, without its clock moving far.
 func (w *world) beat(host id) {
 	w.t.Helper()

@@ -1,0 +1,23 @@
+# Hosts that were vouched for outvoted a voter that was up and had the write (core-11)
+
+**How it showed.** After a blackout one of five hosts stayed away, and three were vouched for as they started, two of them on old disks. The fourth had a saved write and refused its vote. The three elected one of themselves, and overwrote it.
+
+**The cause.** A candidate began its election as soon as it had a quorum. That is safe if the voters have forgotten nothing, but here only [an operator's word](impossible-an-operators-wrong-word.md) said so, and a voter within reach knew better.
+
+**The fix** is `awaitsWitnesses`. A pre-vote that has a quorum only with replicas that were vouched for goes on asking:
+
+- while a voter is silent, until one election timeout after it began to ask;
+- while voters refuse it that still answer and are not stale, for one timeout and two more for each of them, from when it gained its quorum.
+
+A refusal does not say why, and need not: a voter with a newer log campaigns by itself, and those that wait grant it their votes. It is refused by fewer, so it waits less.
+A candidate that has stood back for a rival begins again, which it does once a term. So every wait ends. The rule only delays an election, so the models, which have no pre-votes or clocks, are unchanged.
+
+**The tests.** Without the fix `TestAVouchingForOldDisksDoesNotOutvoteAVoterThatAnswersWithANewerLog` commits another entry in the place of the write, and `TestAVoterWithANewerLogIsElectedBesideAVouchingWhateverItsRankAndThoughItIsLate` elects another.
+`TestAVoterWithANewerLogThatCannotWinDelaysAVouchingOnlyForAWhile` has that voter be stale, die, hear no answers, and restart again and again. Three planted bugs, `standing-vouching-*`, take out each wait and the bound.
+
+**The cost.** No format changes. While a group needs a replica that was vouched for, and a voter is silent, each election takes up to one timeout longer. That lasts until a Rejoin has ended the vouching.
+A vouching for hosts that have been asking for a timeout takes effect as soon as before, unless a voter refuses. One that refuses and cannot win costs under seven timeouts in the scripts, and each further one about four more. Not measured on real hosts.
+
+**What is left.** A voter that cannot win is outvoted after its turn. One such is a voter whose log has a Rejoin that the old disks missed, since it does not count their vouching (`TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasTheWriteAndCannotWin`, expected to fail).
+To wait for it without a bound would save that write, but would also stop a group whose vouching is true, until someone vouched again or stopped that voter.
+Nor is a voter waited for that starts over a timeout after the candidate, or that the candidate's log does not list as a voter.
