@@ -7,17 +7,21 @@
 **The fix** is `awaitsWitnesses`. A pre-vote that has a quorum only with replicas that were vouched for goes on asking:
 
 - while a voter is silent, until one election timeout after it began to ask;
-- while voters refuse it that still answer and are not stale, for one timeout and two more for each of them, from when it gained its quorum.
+- while voters refuse it that still answer and are neither stale nor damaged, for one timeout and two more for each of them, from when it gained its quorum.
 
 A refusal does not say why, and need not: a voter with a newer log campaigns by itself, and those that wait grant it their votes. It is refused by fewer, so it waits less.
 A candidate that has stood back for a rival begins again, which it does once a term. So every wait ends. The rule only delays an election, so the models, which have no pre-votes or clocks, are unchanged.
 
+**A first version stopped a group** in seed 77105465. The voter with the newer log could not read an entry that the others lacked. While they waited for it they were vouched for again, which suited its log and no longer theirs. It then won, resigned and won again for ever.
+So a damaged voter gets no turn. A vouching that suits such a voter from the start has no new guard, and is not known to be safe from the same end.
+A candidate also gives no further turn once one has brought it a leader but no entry (`TestAVoterWithANewerLogThatWinsButDeliversNoEntryIsNotElectedForEver`).
+
 **The tests.** Without the fix `TestAVouchingForOldDisksDoesNotOutvoteAVoterThatAnswersWithANewerLog` commits another entry in the place of the write, and `TestAVoterWithANewerLogIsElectedBesideAVouchingWhateverItsRankAndThoughItIsLate` elects another.
-`TestAVoterWithANewerLogThatCannotWinDelaysAVouchingOnlyForAWhile` has that voter be stale, die, hear no answers, and restart again and again. Three planted bugs, `standing-vouching-*`, take out each wait and the bound.
+`TestAVoterWithANewerLogThatCannotWinDelaysAVouchingOnlyForAWhile` has that voter be stale or damaged, die, hear no answers, and restart again and again. Three planted bugs, `standing-vouching-*`, take out each wait and the bound.
 
 **The cost.** No format changes. While a group needs a replica that was vouched for, and a voter is silent, each election takes up to one timeout longer. That lasts until a Rejoin has ended the vouching.
 A vouching for hosts that have been asking for a timeout takes effect as soon as before, unless a voter refuses. One that refuses and cannot win costs under seven timeouts in the scripts, and each further one about four more. Not measured on real hosts.
 
 **What is left.** A voter that cannot win is outvoted after its turn. One such is a voter whose log has a Rejoin that the old disks missed, since it does not count their vouching (`TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasTheWriteAndCannotWin`, expected to fail).
 To wait for it without a bound would save that write, but would also stop a group whose vouching is true, until someone vouched again or stopped that voter.
-Nor is a voter waited for that starts over a timeout after the candidate, or that the candidate's log does not list as a voter.
+So is one that wins, but loses office before it has sent an entry. Nor is a voter waited for that is damaged, starts over a timeout after the candidate, or is no voter by the candidate's log.

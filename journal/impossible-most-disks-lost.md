@@ -17,3 +17,7 @@ the group goes on without the write once every voter answers, and status is heal
 
 **Verdict.** The loss cannot be mended (`TestAWriteSurvivesThoughEveryDiskThatHasItIsPutBack`, `TestTwoOldDisksFromWhenTheGroupHadThreeVotersLoseNoWrite`).
 **One part is an open bug:** a voter that has heard of a later commit could refuse its vote, and the group would then stop and say so (`TestAVoterThatHasHeardOfACommitElectsNobodyWithoutIt`). All three tests are expected to fail.
+
+**An attempt at it was not kept.** Four lines had a replica remember, across terms, the highest commit that it had heard of, and neither campaign nor vote for a log that ends before it. The test passed, and so did the others of its package.
+But the group then stopped without saying why. Status would send the operator to check the network, and a restart of that voter, which is the natural next step, forgets the commit and lets the loss happen in the same silence.
+A remedy needs the voter to report it, status to name it, and a way on that the operator chooses. It would also miss an old log that is long enough but holds other entries, since a heartbeat gives no term for its commit.

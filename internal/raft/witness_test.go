@@ -86,6 +86,11 @@ func TestAVoterWithANewerLogThatCannotWinDelaysAVouchingOnlyForAWhile(t *testing
 			w.at(witness).disk.Standing = backend.Stale
 			w.restart(witness)
 		}},
+		"it is damaged": {within: 3 * time.Second, hinder: func(w *world) {
+			w.at(witness).SetDamaged(true)
+			cut := w.hold
+			w.hold = func(m *Message) bool { return cut(m) || m.To == witness && m.Type == MsgPreVoteReply }
+		}},
 		"it dies": {within: 3 * time.Second, hinder: func(w *world) {
 			w.pass(500 * time.Millisecond)
 			w.only(3, 4, 5)
@@ -108,4 +113,17 @@ func TestAVoterWithANewerLogThatCannotWinDelaysAVouchingOnlyForAWhile(t *testing
 			w.expect(w.leader() != 0 && w.leader() != witness, "the others have elected one of themselves")
 		})
 	}
+}
+
+func TestAVoterWithANewerLogThatWinsButDeliversNoEntryIsNotElectedForEver(t *testing.T) {
+	const away, witness = 1, 2
+	w, _ := vouchedBesideAWitness(t, away, witness)
+	cut := w.hold
+	w.hold = func(m *Message) bool { return cut(m) || m.From == witness && len(m.Entries) > 0 }
+	for range 100 {
+		if w.pass(200 * time.Millisecond); w.at(witness).Leads() {
+			w.at(witness).Resign()
+		}
+	}
+	w.expect(w.leader() != 0 && w.leader() != witness, "the others have elected one of themselves")
 }
