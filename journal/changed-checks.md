@@ -600,7 +600,8 @@ A fifth, that a full host pulls a snapshot of any size, failed neither. The new 
 
 ## A vouching waits for the other voters
 
-Changed with [core-11](core-11-vouching-outvotes-a-witness.md), by its author. Nobody else has checked these yet.
+Changed with [core-11](core-11-vouching-outvotes-a-witness.md), by its author. A second reader agrees with both: each needed an election at once on a vouching, beside a silent voter, and each keeps its assertions.
+The first now waits out the silence before it asserts, so that only the unsynced standing can be what holds the candidate back.
 
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|

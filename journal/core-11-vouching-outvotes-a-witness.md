@@ -10,7 +10,7 @@
 - while voters refuse it that still answer and are neither stale nor damaged, for one timeout and two more for each of them, from when it gained its quorum.
 
 A refusal does not say why, and need not: a voter with a newer log campaigns by itself, and those that wait grant it their votes. It is refused by fewer, so it waits less.
-A candidate that has stood back for a rival begins again, which it does once a term. So every wait ends. The rule only delays an election, so the models, which have no pre-votes or clocks, are unchanged.
+A candidate that has stood back for a rival begins again, which it does once a term. So every wait ends, though a new term begins another. The rule only delays an election, so the models, which have no pre-votes or clocks, are unchanged.
 
 **A first version stopped a group** in seed 77105465. The voter with the newer log could not read an entry that the others lacked. While they waited for it they were vouched for again, which suited its log and no longer theirs. It then won, resigned and won again for ever.
 So a damaged voter gets no turn. A vouching that suits such a voter from the start has no new guard, and is not known to be safe from the same end.
@@ -25,3 +25,10 @@ A vouching for hosts that have been asking for a timeout takes effect as soon as
 **What is left.** A voter that cannot win is outvoted after its turn. One such is a voter whose log has a Rejoin that the old disks missed, since it does not count their vouching (`TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasTheWriteAndCannotWin`, expected to fail).
 To wait for it without a bound would save that write, but would also stop a group whose vouching is true, until someone vouched again or stopped that voter.
 So is one that wins, but loses office before it has sent an entry. Nor is a voter waited for that is damaged, starts over a timeout after the candidate, or is no voter by the candidate's log.
+
+**Attack.** Three to five voters had a random past, a blackout and a vouching for a bare majority, 150 times for each fault of a voter with a newer log. It was deaf, mute, cut off from one peer, on a hung disk, flapping, restarting,
+dying at its first write, or never told of its votes. There was always a leader, within 6.5 timeouts, or 14.4 in the last case, where it had been within 2.1. Another 9,000 seeds of the simulator passed.
+
+One case is worse than before. If that voter dies in each of its elections, after it has asked for votes, and is back within a timeout, the others begin to wait afresh in each term
+(`TestAVoterWithANewerLogThatDiesInEachOfItsElectionsDoesNotDelayAVouchingForEver`, expected to fail; it passes without this fix). Stopping that host ends it.
+It is left, since to count a lost election as its turn would overwrite the write of a voter that has crashed just once.

@@ -83,3 +83,20 @@ func TestAVoterWhoseDiskHangsDoesNotHoldBackARejoinAfterAVouching(t *testing.T) 
 	w.restore(5, w.at(5).disk)
 	w.expect(w.serves(1, 2, 3, 4, 5) && w.at(5).Standing() == backend.Proven, "host 5 is proven again")
 }
+
+// Host 2 has a newer log, is killed in each of its elections, and is back within a timeout. Each time the others enter its term, and begin to wait afresh.
+func TestAVoterWithANewerLogThatDiesInEachOfItsElectionsDoesNotDelayAVouchingForEver(t *testing.T) {
+	const away, witness = 1, 2
+	w, _ := vouchedBesideAWitness(t, away, witness)
+	cut := w.hold
+	w.hold = func(m *Message) bool { return cut(m) || m.To == witness && m.Type == MsgVoteReply }
+	for range 400 {
+		if w.pass(100 * time.Millisecond); w.at(witness).role == candidate {
+			w.restart(witness)
+			for host := id(3); host <= 5; host++ {
+				w.at(host).PeerDown(witness)
+			}
+		}
+	}
+	w.expect(w.leader() != 0, "the others have elected one of themselves")
+}
