@@ -28,6 +28,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [storage-14](storage-14-discard-deletes-one.md) | `store discard` deleted more than its own advice had saved. | mended | `--which`, if several backends are kept. |
 | [storage-15](storage-15-the-last-sound-copy-is-in-the-mirror.md) | The mirror was deleted while it had the only sound copy of an entry. | mended | A host with damage may stay full. |
 | [core-10](core-10-old-disks-of-a-smaller-group.md) | Two old disks of five lose writes if the group then had three voters. | open |  |
+| [core-11](core-11-vouching-outvotes-a-witness.md) | A vouching for old disks outvoted a voter that was up and had the write. | in part | Such an election can take several timeouts longer. |
 | [service-3](service-3-unread-replies.md) | A large pipeline deadlocked, and was sent again. | in part | A pipeline beyond the memory is refused. A stop can take longer. |
 | [service-7](service-7-long-pipelines.md) | A long pipeline outlasted go-redis's timeout, and counted twice. | in part | A go-redis pipeline that needs over 3 s gets errors. |
 | [service-4](service-4-slow-pipelines.md) | The tail of a slow pipeline overtook its refused head. | in part | An error closes its slot for longer. |
@@ -60,6 +61,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [core-7](core-7-pin-without-a-seat.md) | A level rose on the pin of a store that had no seat. | mended | A raise waits for rebooted voters to be proven. |
 | [app-6](app-6-undo-after-reboots.md) | After reboots, undoing stale take-ups left groups without a leader. | mended | See core-5. |
 | [library-7](library-7-last-survivor.md) | The last survivor of a group with state on disk could not be backed up. | mended | None. |
+| [service-15](service-15-closed-tls-connections.md) | Closed TLS connections use up go-redis's attempts. | open | |
 | [flakes-1](flakes-1-files-deleted-before-the-replica.md) | A state machine's files were deleted though its replica's deletion was not stored. | mended | None. |
 
 Tests that failed now and then: [flakes-2](flakes-2-loss-needs-both-lanes.md), [flakes-3](flakes-3-operator-vouched-too-early.md), [flakes-4](flakes-4-recovery-test-raced-an-election.md), [flakes-6](flakes-6-linters-lock.md), [flakes-7](flakes-7-meter-slower-than-it-said.md), [flakes-8](flakes-8-captured-by-another-test.md), [flakes-9](flakes-9-full-follower-test.md), [flakes-10](flakes-10-tiny-chunks-on-a-slow-disk.md), [flakes-11](flakes-11-black-hole-missed-a-connection.md), [flakes-12](flakes-12-late-report-of-a-failed-copy.md), [flakes-13](flakes-13-powercut-shares-its-mounts.md).
