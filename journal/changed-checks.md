@@ -525,27 +525,30 @@ Read by someone who wrote none of them.
 | `TestAFullDiskRefusesAWriteForGoodAndSendsAReadElsewhere` demands that a `DEL` pipelined behind `DISKFULL` in its slot is held back (service-9). | Yes. It demanded that it ran, against the promise "none after a failure". | It still demands that a `DEL` sent after the refusal runs on that connection, and frees room; and now that one for another slot runs. Checked by someone else: the old one contradicted the promise, and the new one keeps both checks of `Frees`. Right, and as strict. |
 | `TestATransactionFailsWholeAndRunsNothing` reads its key on a second connection (service-9). | Yes. It demanded that a `GET` ran behind refused commands of its slot, in one pipeline. | The same commands and the same value, and the pipelined `GET` must now be held back. Checked by someone else: right, and as strict. The bodies of the known bugs' tests are unchanged. |
 | `TestStockClientsRunLargePipelinesOnceAndInOrder` was given two exemptions after it had failed: keys that ioredis splits, and commands behind node-redis's "Socket closed unexpectedly". | No. Both are wrong answers, which the server cannot mend. | No, says its second reader. They now apply only during the rollout, and `e2e/node_known_test.go` makes the same check without them, and is expected to fail. A third reader checked that change: it only narrows both, the counters are still read back exactly, and the moved test of ioredis has the same faults. Within a rollout the test is still weaker than the promise. |
-| `TestShutdownAnswersWhatWasReadAndStartsNothingElse` waits until the reader has ended, and not only until it has been told to, before it sends one more command. | Yes. A read whose deadline has passed still gets what arrives before its goroutine runs. The server then rightly runs that command, and waits for an answer that the test never gave. On busy cores it hung about once in 150 runs, at ea7e7c7 too. | The same commands and demands, and the reader must now end while both commands are unanswered. It passed 2,634 times in a row on those cores. Not yet checked by someone else. |
-| In `TestAHostThatWasFrozenDoesNotTakeThatForTheClientsPause` the host freezes itself, as soon as it has answered the three clients (service-4). | Yes. Its first client was silent while the others connected and read. On starved cores that could be a real pause, which rightly opens a slot, and it failed three times in one minute. | The same commands, freeze and replies. With silence measured by the wall clock it fails 3 times of 3. It passed 11 times of 11 on those cores. Not yet checked by someone else. |
-| `TestAFoundingWhoseProposerIsGoneForGoodCanBeRepeatedElsewhere` expects a refusal, and then success with `NeverServed` (core-9). | Yes. What the hosts say in it is what they say in core-9's test, in which a write was acknowledged, so both cannot pass. | The same faults, and the same outcome once the caller has given its word. It also waits until host 2 has its ticket, so that the refusal is certain. |
-| The simulator's application, and the model's last `Create`, set `NeverServed` if the group has truly committed nothing (core-9). | They demanded that a founding ends with nobody's word, in states that cannot be told from a group that has served. | As strict about safety, and stricter by the model's new lines. A founding must still end, but may take that one more call. |
-| `TestPeersAreAskedOnlyByFewerThanThreeFounders…` is now `TestPeersMustAnswerOnlyFewerThanThreeFounders…` (core-4). | Its name was. | Only the name has changed. |
+| `TestShutdownAnswersWhatWasReadAndStartsNothingElse` waits until the reader has ended, and not only until it has been told to, before it sends one more command. | Yes. A read whose deadline has passed still gets what arrives before its goroutine runs. The server then rightly runs that command, and waits for an answer that the test never gave. On busy cores it hung about once in 150 runs, at ea7e7c7 too. | The same commands and demands, and the reader must now end while both commands are unanswered. It passed 2,634 times in a row on those cores. **Second reader:** right. A command that is read during a stop may run, so the old demand was a race. The new test no longer sends in the instant between the order and the reader's end, where both outcomes are right. Otherwise it is as strict. |
+| In `TestAHostThatWasFrozenDoesNotTakeThatForTheClientsPause` the host freezes itself, as soon as it has answered the three clients (service-4). | Yes. Its first client was silent while the others connected and read. On starved cores that could be a real pause, which rightly opens a slot, and it failed three times in one minute. | The same commands, freeze and replies. With silence measured by the wall clock it fails 3 times of 3. It passed 11 times of 11 on those cores. **Second reader:** right, and as strict. The freeze still falls between two packets, with each reader waiting, and every reply is still demanded. I too saw it fail with the wall clock. |
+
+## Founding a group again
+
+| the change | was the old check wrong? | as strict? |
+|---|---|---|
+| `TestAFoundingWhoseProposerIsGoneForGoodCanBeRepeatedElsewhere` expects a refusal, and then success with `NeverServed` (core-9). | Yes. What the hosts say in it is what they say in core-9's test, in which a write was acknowledged, so both cannot pass. | The same faults, and the same outcome once the caller has given its word. It also waits until host 2 has its ticket, so that the refusal is certain. **Second reader:** right. One ticket beside two founders with nothing is just what a lost majority leaves. |
+| The simulator's application, and the model's last `Create`, set `NeverServed` if the group has truly committed nothing (core-9). | They demanded that a founding ends with nobody's word, in states that cannot be told from a group that has served. | As strict about safety, and stricter by the model's new lines. A founding must still end, but may take that one more call. **Second reader:** right where a disk was lost, but **looser**: both also forgive a refusal after mere crashes, and the model does not delete the proposer's replica last. **Tightened** by `TestCrashesAloneNeverMakeAFoundingNeedTheCallersWord`, which fails without that order. |
+| `TestPeersAreAskedOnlyByFewerThanThreeFounders…` is now `TestPeersMustAnswerOnlyFewerThanThreeFounders…` (core-4). | Its name was. | Only the name has changed. **Second reader:** only the name. |
+| The model's lines for `KEEPS_BOOT`, and for `KEEPS_ANSWERS` with disks that are not accepted, also have `IGNORES_TICKETS` (core-9). | The new refusal covers for those two variants within these bounds, so they held. | With it switched off they are the searches that they were. The old clauses are still needed for a caller that sets `NeverServed`. **Second reader:** these two are as strict. But the lines that hold now leaned on the new refusal, which a fleet switches off. **Tightened:** the six of `checks.txt` also hold with `NEVER_SERVED`, two there and four in `long.txt`. |
+| The mutant `founding-asks-only-founders` is caught by `TestTwoFoundersWaitForASilentPeerHoweverLongItTakes` (core-4). | Its former test gives up after a second, and a silent peer is now waited for longer than that in any case. | The former test is unchanged. The new one waits ten election timeouts. **Second reader:** right. The planted bug is the same, and is caught. |
+| `TestNoBlankReplicaIsDeletedWhileAnotherCanTakeALostLeadersEntry` also runs with the proposer as the entry's receiver, and demands that no deletion is ordered while the receiver could take the entry. | It had become too weak. Since core-9 the proposer's replica goes last, which saved the group in its one schedule, so three planted bugs survived it. | Stricter: the old case and its demands are unchanged. The new case catches `founding-fence-stays` and `founding-vote-not-shown`, and the new demand `founding-any-second-round`, which by reading does harm only among more than three founders. Only additions; not checked by someone else. |
+
+## Pebble, the ledger and the power cuts
+
+| the change | was the old check wrong? | as strict? |
+|---|---|---|
 | `TestALogThatCannotBeReadOrRemovedAtAStartLosesNothing` waits for the first call on a log before it closes. | On busy cores its `Close` could come before Pebble's background removal, and it then failed for having met no fault. | It still fails if no fault is met, and the faults and checks are the same. **Second reader:** agreed; the wait only makes the fault certain. |
 | `TestASoundBookIsNeverCalledDamaged` runs in a process of its own when `go test` keeps a log for its cache. | Its limit on the size of files also failed a write to that log, and with it the package. | Its body is the same. **Second reader:** agreed; the child's failure fails the parent. |
 | `tools/powercut` runs in a mount namespace of its own, and repeats an unmount that is busy for up to 30 s. | It took another namespace's hold on the mount for damage, and failed once on a mount that a killed process had not yet let go. | The faults, the load and the checks are the same. **Second reader:** agreed; an unmount that never succeeds still fails, and the child's status is passed on. |
 | `TestReplacingTheTablesOfStatesLosesNothingWhereverThePowerFails` lets go of its own lock before it writes on. | Yes. A background write that was still in its hook waited for that lock, and the test hung, about once in 25 runs on busy cores. | Only the unlocking has moved. **Second reader:** agreed; the same wrecks are examined, and the writes that follow are the same. |
 | The tests of Pebble's parity have 3 entries a group for 10, and 4 MiB of memory. | No, only slow. | **Second reader:** as strict. They still demand tables of several pages, harm the first, a middle and the last, and fail if nothing is mended. |
 | `FuzzWalk` calls `newestMeta` itself, and the mutant `pebble-failed-copy-stops-it` patches the new condition. | No. The code that they follow was split or rewritten. | **Second reader:** yes. The same bytes pass through the same checks, and the mutant still excuses no failure. |
-| The model's lines for `KEEPS_BOOT`, and for `KEEPS_ANSWERS` with disks that are not accepted, also have `IGNORES_TICKETS` (core-9). | The new refusal covers for those two variants within these bounds, so they held. | With it switched off they are the searches that they were. The old clauses are still needed for a caller that sets `NeverServed`. |
-| The mutant `founding-asks-only-founders` is caught by `TestTwoFoundersWaitForASilentPeerHoweverLongItTakes` (core-4). | Its former test gives up after a second, and a silent peer is now waited for longer than that in any case. | The former test is unchanged. The new one waits ten election timeouts. |
-| `TestAFoundingWhoseProposerIsGoneForGoodCanBeRepeatedElsewhere` expects a refusal, and then success with `NeverServed` (core-9). | Yes. What the hosts say in it is what they say in core-9's test, in which a write was acknowledged, so both cannot pass. | The same faults, and the same outcome once the caller has given its word. It also waits until host 2 has its ticket, so that the refusal is certain. **Second reader:** right. One ticket beside two founders with nothing is just what a lost majority leaves. |
-| The simulator's application, and the model's last `Create`, set `NeverServed` if the group has truly committed nothing (core-9). | They demanded that a founding ends with nobody's word, in states that cannot be told from a group that has served. | As strict about safety, and stricter by the model's new lines. A founding must still end, but may take that one more call. **Second reader:** right where a disk was lost, but **looser**: both also forgive a refusal after mere crashes, and the model does not delete the proposer's replica last. **Tightened** by `TestCrashesAloneNeverMakeAFoundingNeedTheCallersWord`, which fails without that order. |
-| `TestPeersAreAskedOnlyByFewerThanThreeFounders…` is now `TestPeersMustAnswerOnlyFewerThanThreeFounders…` (core-4). | Its name was. | Only the name has changed. **Second reader:** only the name. |
-| `TestALogThatCannotBeReadOrRemovedAtAStartLosesNothing` waits for the first call on a log before it closes. | On busy cores its `Close` could come before Pebble's background removal, and it then failed for having met no fault. | It still fails if no fault is met, and the faults and checks are the same. Not yet checked by someone else. |
-| `TestASoundBookIsNeverCalledDamaged` runs in a process of its own when `go test` keeps a log for its cache. | Its limit on the size of files also failed a write to that log, and with it the package. | Its body is the same. Not yet checked by someone else. |
-| `tools/powercut` runs in a mount namespace of its own, and repeats an unmount that is busy for up to 30 s. | It took another namespace's hold on the mount for damage, and failed once on a mount that a killed process had not yet let go. | The faults, the load and the checks are the same. Not yet checked by someone else. |
-| The model's lines for `KEEPS_BOOT`, and for `KEEPS_ANSWERS` with disks that are not accepted, also have `IGNORES_TICKETS` (core-9). | The new refusal covers for those two variants within these bounds, so they held. | With it switched off they are the searches that they were. The old clauses are still needed for a caller that sets `NeverServed`. **Second reader:** these two are as strict. But the lines that hold now leaned on the new refusal, which a fleet switches off. **Tightened:** the six of `checks.txt` also hold with `NEVER_SERVED`, two there and four in `long.txt`. |
-| The mutant `founding-asks-only-founders` is caught by `TestTwoFoundersWaitForASilentPeerHoweverLongItTakes` (core-4). | Its former test gives up after a second, and a silent peer is now waited for longer than that in any case. | The former test is unchanged. The new one waits ten election timeouts. **Second reader:** right. The planted bug is the same, and is caught. |
 
 ## The rig of the promises
 

@@ -31,3 +31,8 @@ Now it makes the same write, at the same time as its followers. The rest held, b
 The wait had also made status wrong. For that round and its sync every member was called healthy, though the Rejoin that ends a vouching or records a move was still to come. An operator who went by that could start an original too soon, and lose writes:
 `TestAnOriginalIsNotProvenOnceItsCopyHasBeenVouchedForAndHasServed` of the root package failed in 11 runs of 39 on busy cores. Now a member whose Rejoin waits is not called healthy, and that test passed 48 times of 48, unchanged.
 `TestAGroupIsNotCalledHealthyWhileTheRejoinThatEndsAVouchingWaitsForItsQuorum` fails without the mend.
+
+**Third attack**, on those two mends. Both held, and each one's test fails without it. The leader's trial starts afresh with each term, so no round of an earlier leader makes it skip its write.
+A member is called healthy again once its Rejoin is committed or no longer due. That was tried with each host moved, each other's disk hung for 0.1 or 20 s, and then freed or restarted (`TestAMovedStoreIsCalledHealthyAgainOnceItsRejoinNoLongerWaits`).
+By reading, the wait lasts only while the others could not commit the entry; the fleet's driver waits as long, and Raft's own changes of members do not read that flag. No real rollout was tried.
+One thing can mislead: while the disk of an idle voter hangs, status names the member whose Rejoin waits, and not that voter.

@@ -54,4 +54,6 @@ The second mend has left a gap. In a group of which it has nothing, an original 
 Any group that it held before the move still takes the acceptance. To withhold the `Rejoin` until it has caught up would keep a slow new disk stale for as long as the load lasts.
 
 Seed 81016811 found one more flaw. A store that inherits its record shows as stale until its first write, so a state machine's files that were ahead of its log were set aside, and refilled for nothing.
-They are now kept (`TestAStoreThatIsCopiedBetweenARejoinAndItsTicketKeepsItsMachinesFiles`, which fails without that). Nobody else has attacked this mend.
+They are now kept (`TestAStoreThatIsCopiedBetweenARejoinAndItsTicketKeepsItsMachinesFiles`, which fails without that).
+Someone else attacked this mend, and it held. `Inherits` is true only between such a start and its first sync, after which the replica is unproven and would open the same files.
+Files that end in another term, or beyond what the group has committed, are still set aside before a read is answered (`TestAStoreThatInheritsItsRecordDoesNotServeFromAbandonedFiles`). Real processes were not tried.

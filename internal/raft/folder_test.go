@@ -211,3 +211,31 @@ func TestAMoveIsNotRecordedWhileTheGroupDependsOnAHostThatIsAboutToStop(t *testi
 	w.wantCounting(3, "with the third back")
 	w.expect(w.at(moved).seat(moved).Boot == w.at(moved).boot, "the move is on record by then")
 }
+
+// A member whose Rejoin waits is not called healthy. That must end with the wait, whatever has held it up and however it ends.
+func TestAMovedStoreIsCalledHealthyAgainOnceItsRejoinNoLongerWaits(t *testing.T) {
+	for moved := id(1); moved <= 3; moved++ {
+		for stalled := id(1); stalled <= 3; stalled++ {
+			for _, restarts := range []bool{false, true} {
+				for _, wait := range []time.Duration{100 * time.Millisecond, 20 * time.Second} {
+					if moved == stalled {
+						continue
+					}
+					w, _ := movedToVolumes(t)
+					w.at(stalled).stalled = true
+					w.moveTo(moved, volume+1)
+					w.pass(wait)
+					if w.at(stalled).stalled = false; restarts {
+						w.restart(stalled)
+					}
+					w.wantCounting(3, "once the disk works")
+					w.pass(2 * time.Second)
+					for _, m := range w.at(w.leader()).Status().Members {
+						w.expect(m.Healthy, "every member is called healthy")
+					}
+					w.expect(w.at(moved).seat(moved).Boot == w.at(moved).boot, "the move is on record")
+				}
+			}
+		}
+	}
+}

@@ -108,6 +108,36 @@ func TestAStoreThatIsCopiedBetweenARejoinAndItsTicketKeepsItsSeat(t *testing.T) 
 
 // Such a store is only unproven, though it shows that only after its first write. Files that are ahead of its log are the group's own.
 func TestAStoreThatIsCopiedBetweenARejoinAndItsTicketKeepsItsMachinesFiles(t *testing.T) {
+	c, folders := inheritingBeside(t, func(*trio, *folder) {})
+	if c.pass(time.Second); len(folders[3].aside) > 0 {
+		t.Fatalf("its files were set aside: %+v", folders[3].aside)
+	}
+}
+
+// The files that it keeps are still checked against the group's log, as those of any unproven replica are.
+func TestAStoreThatInheritsItsRecordDoesNotServeFromAbandonedFiles(t *testing.T) {
+	for name, abandon := range map[string]func(*stamp){
+		"they end in another term":  func(s *stamp) { s.Term++ },
+		"they are beyond the group": func(s *stamp) { s.Index += 5 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, folders := inheritingBeside(t, func(c *trio, f *folder) {
+				s, err := c.replica(1).machine.readStamp(f.stamp)
+				must(t, err)
+				abandon(&s)
+				f.files = files{"abandoned", s.encode()}
+			})
+			c.deaf = 0
+			c.wantState(t, folders, "abc")
+			if aside := folders[3].aside; len(aside) != 1 || aside[0].state != "abandoned" {
+				t.Fatalf("%+v were set aside", aside)
+			}
+		})
+	}
+}
+
+// inheritingBeside starts host 3, deaf, on a store that inherits its record. Its files are ahead of its log, and may first be changed.
+func inheritingBeside(t *testing.T, change func(*trio, *folder)) (*trio, map[int]*folder) {
 	c, folders := foundedOnDisk(t, false)
 	d := c.hosts[2]
 	restart := func() backend.Replica {
@@ -128,8 +158,7 @@ func TestAStoreThatIsCopiedBetweenARejoinAndItsTicketKeepsItsMachinesFiles(t *te
 	c.wantState(t, folders, "abc")
 	copied := restart()
 	copied.Ticket, copied.Last, c.deaf, folders[3].open = first.Ticket, copied.Last-1, 3, false
+	change(c, folders[3])
 	startIn(2, copied)
-	if c.pass(time.Second); len(folders[3].aside) > 0 {
-		t.Fatalf("its files were set aside: %+v", folders[3].aside)
-	}
+	return c, folders
 }
