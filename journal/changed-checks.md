@@ -610,3 +610,7 @@ The first now waits out the silence before it asserts, so that only the unsynced
 |---|---|---|
 | `TestACandidateCountsItselfOnlyWithTheStandingThatItHasSynced` | With the clock stopped, it had a candidate win on a vouching before the third voter could answer, which is the bug. | The candidate's clock moves one timeout while its disk is stalled. It must still not pass the pre-vote, and must still win at once on the sync. |
 | `TestAnOriginalThatIsCatchingUpDoesNotElectItselfByAnEarlierMembership` | Its setup elected the vouched copy in the same way. | Only the setup differs: the copy's clock moves one timeout, and it must then lead. |
+
+## A scout ahead of the write
+
+Three tests of the Go client now make sure that the write is the first request ([flakes-14](flakes-14-a-scout-ahead-of-the-write.md)).

@@ -205,8 +205,8 @@ func TestAClosedConnectionSendsTheRequestToAnotherMemberWithoutWaiting(t *testin
 
 func TestASilentHostIsPassedOverAndItsLateAnswerStillCounts(t *testing.T) {
 	s := newStage(t, ServerOptions{})
-	call := background(t.Context(), s.dial(impatient), IncrBy(keyOne, 1))
-	first, second := s.next(), s.nextWrite()
+	call, first := s.incrementImpatiently()
+	second := s.nextWrite()
 	if second.host == first.host || second.ID != first.ID {
 		t.Errorf("host %d got %+v", second.host, second.ID)
 	}
@@ -233,8 +233,7 @@ func (s *stage) refuseTheRest() {
 
 func TestAWriteKeepsItsNumberWhileAnAttemptIsUnanswered(t *testing.T) {
 	s := newStage(t, ServerOptions{})
-	call := background(t.Context(), s.dial(impatient), IncrBy(keyOne, 1))
-	first := s.next()
+	call, first := s.incrementImpatiently()
 	for range 5 {
 		a := s.nextWrite()
 		if a.fail(afloat.ErrTooOld); a.ID != first.ID {

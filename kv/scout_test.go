@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"context"
+	"net"
 	"strconv"
 	"testing"
 	"time"
@@ -10,6 +12,28 @@ import (
 
 // impatient is a client that sends scouts after a few milliseconds.
 var impatient = ClientOptions{Patience: 20 * time.Millisecond}
+
+// incrementImpatiently returns an impatient client's write, and its first attempt. On a busy machine a
+// scout could get ahead of that, so no other host is reached until then, and the client needs no index.
+func (s *stage) incrementImpatiently() (<-chan outcome, asked) {
+	s.t.Helper()
+	o, arrived := impatient, make(chan struct{})
+	defer close(arrived)
+	o.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+		if addr != s.topology.Hosts[1] {
+			<-arrived
+		}
+		return dialTCP(ctx, addr)
+	}
+	client := s.dial(o)
+	for _, r := range client.routes {
+		r.mu.Lock()
+		r.indexAt = time.Now().Add(time.Hour)
+		r.mu.Unlock()
+	}
+	call := background(s.t.Context(), client, IncrBy(keyOne, 1))
+	return call, s.next()
+}
 
 // nextScout also checks that no write was sent again before it.
 func (s *stage) nextScout() asked {
@@ -35,8 +59,7 @@ func (s *stage) nextWrite() asked {
 
 func TestAWriteIsSentAgainOnlyOnceThereIsANewLeaderAndThenToIt(t *testing.T) {
 	s := newStage(t, ServerOptions{})
-	call := background(t.Context(), s.dial(impatient), IncrBy(keyOne, 1))
-	first := s.next()
+	call, first := s.incrementImpatiently()
 	one, other := s.nextScout(), s.nextScout()
 	s.leader.Store(uint64(other.host))
 	one.answer("$-1\r\n")
