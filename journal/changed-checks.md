@@ -614,3 +614,5 @@ The first now waits out the silence before it asserts, so that only the unsynced
 ## A scout ahead of the write
 
 Three tests of the Go client now make sure that the write is the first request ([flakes-14](flakes-14-a-scout-ahead-of-the-write.md)).
+**Second reader** (by reading): the tests were wrong, and are as strict; three others cover the read before a first write. The last changes to `TestNoBlankReplicaIsDeletedWhileAnotherCanTakeALostLeadersEntry` and
+`TestAGroupThatHasGrownIsNotFoundedAgainWhenAllItsFoundersAreLost` only add checks.
