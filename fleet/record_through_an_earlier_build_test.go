@@ -1,11 +1,10 @@
-//go:build known_failures
-
 package fleet
 
 import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 )
 
 // Host 4 stands for one on a build from before the record of recoveries, which hands on the directory's version without it.
-// Hosts 5 and 6 start while only that answers, and then take no other copy until the version changes. See journal/fleet-3-given-up-hosts.md.
+// Hosts 5 and 6 start while only that answers, and must take the same version again from a host that has the record.
 func TestHostsThatWereGivenUpHearOfItThoughAnEarlierBuildHasShownThemTheSameVersion(t *testing.T) {
 	f := startRecovered(t, func(f *testFleet) { f.secure() })
 	dir, err := f.Directory(f.ctx)
@@ -33,4 +32,42 @@ func TestHostsThatWereGivenUpHearOfItThoughAnEarlierBuildHasShownThemTheSameVers
 		}
 		return nil
 	}))
+}
+
+// The later version comes from a host on an earlier build, or from a replica of the directory that has been on one.
+func TestAHostKeepsTheRecordOfARecoveryThatALaterVersionLacks(t *testing.T) {
+	f := startRecovered(t, func(*testFleet) {})
+	f.must(f.start(5, "v1"))
+	stripped := f.agent(5).Directory().next()
+	stripped.Recoveries = nil
+	f.agent(5).offerOurs(stripped)
+	f.must(retry(f.ctx, forever, func() error {
+		if f.agent(5).Directory().Version < stripped.Version {
+			return errAgain
+		}
+		return nil
+	}))
+	f.stop(1, 2, 3, 4, 5)
+	f.must(f.start(5, "v1"))
+	f.expectStopped(5)
+}
+
+func TestCopiesThatAreMergedHaveTheLaterVersionAndTheFullerRecord(t *testing.T) {
+	type list = []afloat.Incarnation
+	for _, c := range []struct{ earlier, later, want list }{
+		{list{1, 2}, nil, list{1, 2}},
+		{list{1, 2}, list{1}, list{1, 2}},
+		{list{1, 2}, list{2}, list{1, 2}},
+		{list{1}, list{1, 2}, list{1, 2}},
+		{list{1, 2}, list{3}, list{3}},       // which is the one that counts
+		{list{1, 2}, list{2, 1}, list{2, 1}}, // 1 was drawn again
+	} {
+		earlier := &Directory{Version: 1, Recoveries: afloat.Recoveries{1: c.earlier}}
+		later := &Directory{Version: 2, Recoveries: afloat.Recoveries{1: c.later}}
+		for _, got := range []*Directory{earlier.merge(later), later.merge(earlier)} {
+			if got.Version != 2 || !slices.Equal(got.Recoveries[1], c.want) || !slices.Equal(later.Recoveries[1], c.later) {
+				t.Errorf("%v gives version %d with %v", c, got.Version, got.Recoveries)
+			}
+		}
+	}
 }

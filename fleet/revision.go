@@ -43,6 +43,11 @@ func (r revision) replaces(old revision) bool {
 	return r.version > old.version
 }
 
+// query asks a host for a copy that replaces r: see [Agent.serveDirectory].
+func (r revision) query() string {
+	return fmt.Sprintf("?after=%d&incarnation=%d", r.version, r.incarnation)
+}
+
 // mayGoOnFrom reports whether hosts that hold this copy could take a directory that was recovered from a replica of some incarnation.
 func (d *Directory) mayGoOnFrom(incarnation afloat.Incarnation) bool {
 	return d.Version == 0 || incarnation == d.Incarnation || incarnation.Replaces(d.Incarnation)

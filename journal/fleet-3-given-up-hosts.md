@@ -30,5 +30,10 @@ and had a running replica with acknowledged writes set aside (`TestARecoveryKeep
 It also misjudged which run had been cut off, and each case has a test that failed first. It took a given-up survivor that had not stopped, as on an earlier build, for that of such a run, and would have recorded it as the last.
 And it could not finish a run for a group that the directory placed on one other host, so that rival was never recorded.
 By reading, a move records a rehearsal only after it has added the live hosts to it, which [stays open](what-a-host-cannot-know.md). A host of an earlier build blocks no recovery for good, since it can be restarted by hand, which was tried with real processes.
-One case is open. Such a host hands on the directory's version without the record, and whoever takes that copy takes no other of that version
-(`TestHostsThatWereGivenUpHearOfItThoughAnEarlierBuildHasShownThemTheSameVersion`, expected to fail). A copy would have to say which build has handed it on.
+
+**Beside an earlier build.** Such a host hands on any version without the record. Whoever took that copy took no other of that version, and forgot a record that it had.
+Copies of one log are now merged: the later version, with the fuller list of each group. A long poll says how many recoveries its caller has, and is answered if the same version has more; an earlier build ignores that.
+Without this, in `fleet/record_through_an_earlier_build_test.go`, host 5 serves the old history, and forgets the record at a restart.
+
+One case is open, with a test that is expected to fail. A replica of the directory that has been back on ea7e7c7 lacks the record in its state, so its checksum differs; its host's copy has it. No command that every build takes can carry a whole list,
+and to record its entries one by one would give up the true history in between.
