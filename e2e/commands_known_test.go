@@ -3,14 +3,11 @@
 package e2e
 
 import (
-	"errors"
-	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/internal/local"
 )
 
@@ -47,32 +44,5 @@ func TestALocalHostJoinsThoughEveryFounderIsRetired(t *testing.T) {
 		if time.Since(began) > 15*time.Second {
 			t.Fatalf("host %d has not joined", last)
 		}
-	}
-}
-
-// The hosts have no trace of the cluster. But this operator has founded it from this very file: see journal/impossible-init-again.md.
-func TestInitDoesNotFoundASecondClusterAfterEveryHostHasRebootedWithoutItsVolume(t *testing.T) {
-	s := newShell(t)
-	dir, cluster := s.handMade(3)
-	file := dir + "/cluster.json"
-	boot := func() (hosts []process) {
-		runtimeDir := afloattest.RuntimeDir(t)
-		for _, h := range cluster.Hosts {
-			hosts = append(hosts, s.spawn("--cluster", file, "--id", h.ID, "--runtime-dir", runtimeDir))
-		}
-		for _, p := range hosts {
-			s.awaitLine([]string{p.log}, "msg=serving")
-		}
-		return hosts
-	}
-	hosts := boot()
-	s.succeeds(newProgram, "init", "--cluster", file)
-	for i, h := range cluster.Hosts {
-		hosts[i].kill()
-		s.check(errors.Join(os.Rename(h.Data, h.Data+"-volume"), os.Mkdir(h.Data, 0o700)))
-	}
-	boot()
-	if said, _ := s.command(newProgram, "init", "--cluster", file).CombinedOutput(); strings.Contains(string(said), "is founded") {
-		t.Fatalf("the second init says: %s", said)
 	}
 }

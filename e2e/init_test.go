@@ -72,3 +72,30 @@ func TestEmptyHostsWaitForInitAndHostsWithoutVolumesForThose(t *testing.T) {
 	restartAll(func(data string) error { return errors.Join(os.RemoveAll(data), os.Rename(data+"-volume", data)) })
 	add(1, 101)
 }
+
+// The hosts have no trace of the cluster. But this operator has founded it from this very file: see journal/impossible-init-again.md.
+func TestInitDoesNotFoundASecondClusterAfterEveryHostHasRebootedWithoutItsVolume(t *testing.T) {
+	s := newShell(t)
+	dir, cluster := s.handMade(3)
+	file := dir + "/cluster.json"
+	boot := func() (hosts []process) {
+		runtimeDir := afloattest.RuntimeDir(t)
+		for _, h := range cluster.Hosts {
+			hosts = append(hosts, s.spawn("--cluster", file, "--id", h.ID, "--runtime-dir", runtimeDir))
+		}
+		for _, p := range hosts {
+			s.awaitLine([]string{p.log}, "msg=serving")
+		}
+		return hosts
+	}
+	hosts := boot()
+	s.succeeds(newProgram, "init", "--cluster", file)
+	for i, h := range cluster.Hosts {
+		hosts[i].kill()
+		s.check(errors.Join(os.Rename(h.Data, h.Data+"-volume"), os.Mkdir(h.Data, 0o700)))
+	}
+	boot()
+	if said, _ := s.command(newProgram, "init", "--cluster", file).CombinedOutput(); strings.Contains(string(said), "is founded") {
+		t.Fatalf("the second init says: %s", said)
+	}
+}

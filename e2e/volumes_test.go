@@ -157,6 +157,8 @@ func TestAClusterWhoseDataIsMeantToBeGoneCanBeFoundedAgain(t *testing.T) {
 	b := foundByHand(t)
 	b.unmountAll()
 	b.startAll(b.runtime)
+	b.refuses("delete that file", newProgram, "init", "--cluster", b.file)
+	b.check(os.Remove(b.file + ".founded"))
 	b.succeeds(newProgram, "init", "--cluster", b.file)
 	b.awaitHealthy()
 	b.add(1, 1)

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/disk"
 )
 
 // Init draws an id for the cluster, and proposes it to every host. Each host then takes that id and accepts its store. Last, the
@@ -23,29 +25,46 @@ import (
 // leader. Nothing else founds one. If the cluster exists it reports false, changes nothing, and accepts no store.
 //
 // Every host of the cluster file must answer. Init refuses if one of them holds anything but what an interrupted Init left
-// behind. It cannot tell new hosts from those of a cluster whose volumes are all missing, so never call it at every start.
+// behind. After a reboot, hosts whose volumes are all missing are just like new ones. So it notes the cluster in the file
+// [Cluster.Founded], if it can write there, and founds none while that exists. Even so, never call it at every start.
 func (c *Client) Init(ctx context.Context) (founded bool, err error) {
 	drawn := afloat.ClusterID(max(rand.Uint64(), 1))
 	err = retry(ctx, c.patience, func() error {
+		_, unnoted := os.Lstat(c.cluster.Founded) // before the survey, since another Init may finish meanwhile
 		s, err := c.surveyPatiently(ctx)
 		if err != nil {
 			return err
 		}
 		if s.dir.Version > 0 {
 			founded = founded || !s.dir.founded()
+			c.noteFounded(s.dir.ClusterID)
 			return c.checkExisting(ctx, s)
 		}
 		begun, err := s.checkEmpty()
 		if err != nil {
 			return err
 		}
+		if unnoted == nil {
+			return fmt.Errorf("%w: the hosts are empty, but %s says that the cluster exists; nothing was founded. "+
+				"Mount their volumes, or if that cluster is meant to be gone, delete that file", ErrRefused, c.cluster.Founded)
+		}
 		founded = true
-		return c.orderInit(ctx, s, cmp.Or(begun, drawn))
+		if err = c.orderInit(ctx, s, cmp.Or(begun, drawn)); err == nil {
+			c.noteFounded(cmp.Or(begun, drawn))
+		}
+		return err
 	})
 	if err != nil || !founded {
 		return false, err
 	}
 	return true, c.awaitFleet(ctx, (*survey).founding)
+}
+
+// noteFounded leaves a trace of the cluster that outlives its volumes. A cluster file in a folder that is read-only must still work.
+func (c *Client) noteFounded(id afloat.ClusterID) {
+	if c.cluster.Founded != "" {
+		_ = disk.ReplaceFile(disk.OS(), c.cluster.Founded, fmt.Appendf(nil, "Cluster %s exists, so `afloat init` founds no other from this cluster file.\n", id))
+	}
 }
 
 // orderInit founds the directory on hosts that a survey has found empty. A host that has restarted since then refuses its order.

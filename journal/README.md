@@ -55,6 +55,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [core-6](core-6-restored-memory.md) | A follower that was put back with its memory never caught up. | mended | None. |
 | [service-10](service-10-second-authority.md) | `afloat certs` made a new authority in silence, over working keys. | mended | None. |
 | [fleet-12](fleet-12-unknown-keys.md) | Unknown keys in the cluster file were ignored. | mended | A spare key is refused. |
+| [init again](impossible-init-again.md) | `init` founded a second cluster while every volume was missing. | in part | A file beside the cluster file, which must be deleted to begin again. |
 | [library-11](library-11-settings-that-cannot-work.md) | `Start` took settings that cannot work. | mended | None. |
 | [check-9](check-9-deletes-on-disks-that-are-kept-full.md) | Deletes hang while another program keeps a quorum's disks full. | open |  |
 | [library-14](library-14-a-cycle-in-the-book.md) | One bit in a branch of the ledger's file can end the process. | open |  |

@@ -616,3 +616,9 @@ The first now waits out the silence before it asserts, so that only the unsynced
 Three tests of the Go client now make sure that the write is the first request ([flakes-14](flakes-14-a-scout-ahead-of-the-write.md)).
 **Second reader** (by reading): the tests were wrong, and are as strict; three others cover the read before a first write. The last changes to `TestNoBlankReplicaIsDeletedWhileAnotherCanTakeALostLeadersEntry` and
 `TestAGroupThatHasGrownIsNotFoundedAgainWhenAllItsFoundersAreLost` only add checks.
+
+## A second `init`
+
+| test | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `TestAClusterWhoseDataIsMeantToBeGoneCanBeFoundedAgain` | It demanded that a plain `init` found anew on hosts whose volumes are all missing, which is [the bug](impossible-init-again.md). | It demands the refusal, deletes the note as that advises, and then demands all that it did. |

@@ -12,5 +12,12 @@
 - *A trace elsewhere.* **This works.** The argument looks only at the stores, but the cluster file outlives them, or no host would have started. `init` could write the cluster's id into that file, or beside it, and refuse from then on unless told that the old cluster is gone.
   A host could leave the same on its system disk.
 
-**Verdict.** It cannot be mended where nothing writable outlives the reboot, as with a fresh container and a read-only cluster file. **Elsewhere it is an open bug.**
-`TestInitDoesNotFoundASecondClusterAfterEveryHostHasRebootedWithoutItsVolume` runs `init` twice from one file, and is expected to fail.
+**The fix.** `init` writes `FILE.founded` beside the cluster file once the directory is founded, and whenever it finds that the cluster exists, so a start script's own copy gets one too.
+While that file is there, it founds nothing on empty hosts, and says to mount the volumes or delete the file. If it cannot write the file it warns.
+
+**The test.** `TestInitDoesNotFoundASecondClusterAfterEveryHostHasRebootedWithoutItsVolume` runs `init` twice from one file. Without the fix the second says "The cluster is founded".
+
+**The cost.** To found a cluster anew from the same file, delete the note. For a cluster that an earlier build founded, run `init` once to get one.
+
+**What is left** cannot be mended: nothing writable outlives the reboot, as with a fresh container and a read-only cluster file, or a fresh copy of that file.
+`TestInitFoundsNoSecondClusterThoughNothingWritableOutlivesTheVolumes` is expected to fail.

@@ -22,8 +22,9 @@ import (
 // operator is what a command needs to work on a running fleet.
 type operator struct {
 	*fleet.Client
-	cmd *cobra.Command
-	out io.Writer
+	cluster fleet.Cluster
+	cmd     *cobra.Command
+	out     io.Writer
 }
 
 // operate gives cmd the flags by which it finds the fleet, and makes run its body.
@@ -49,7 +50,7 @@ func operate(cmd *cobra.Command, run func(ctx context.Context, op operator) erro
 			ctx, cancel = context.WithTimeout(ctx, *timeout)
 			defer cancel()
 		}
-		err = run(ctx, operator{client, cmd, cmd.OutOrStdout()})
+		err = run(ctx, operator{client, cluster, cmd, cmd.OutOrStdout()})
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("%w\nThe command was cut short. Run it again to go on", err)
 		}

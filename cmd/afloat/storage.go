@@ -98,7 +98,7 @@ func dropCommand() *cobra.Command {
 			}
 			if mirror := report.Storage.Mirror; mirror != "" && !yes {
 				// On standard error, so that --json prints only JSON.
-				err := operator{c, cmd, cmd.ErrOrStderr()}.confirm(ctx, fmt.Sprintf(
+				err := operator{Client: c, cmd: cmd, out: cmd.ErrOrStderr()}.confirm(ctx, fmt.Sprintf(
 					"Without its mirror, host %d's way back to %s is a whole new copy of its store. Delete the mirror?", id, mirror))
 				if err != nil {
 					return err
