@@ -18,10 +18,3 @@ func TestTheSeedWhoseGroupPausesTooLongBesideFlappingCuts(t *testing.T) {
 		t.Error(err)
 	}
 }
-
-// A host deletes a state machine's files after its group was dissolved, and the simulator does not see the cause.
-func TestTheSeedWhoseHostDeletesTheFilesOfADissolvedGroup(t *testing.T) {
-	if err := Run(81073392, options).Err; err != nil {
-		t.Error(err)
-	}
-}

@@ -124,7 +124,8 @@ func closeMachine(sm replica.StateMachine, removed bool) {
 		return
 	}
 	left := slices.ContainsFunc(g.committed[1:], func(e *entry) bool { return !isMember(e.members, p.id) })
-	if m.foreign || m.predateGroup() && p.files[m.id].predateGroup() || !(left || g.dissolved) {
+	unstamped := g.kind == diskKind && m.predateGroup() && p.files[m.id].predateGroup() // a machine in memory has no stamp, and opens no files
+	if m.foreign || unstamped || !(left || g.dissolved) {
 		p.world.fail("host %d deletes the files of group %d without cause", p.id, m.id)
 	}
 	delete(p.files, m.id)
