@@ -99,6 +99,21 @@ func TestVouchingIsAdvisedOnlyForStoresThatSomeGroupStillCountsOn(t *testing.T) 
 	}
 }
 
+func TestStatusSaysWhyAVoterWithholdsItsVoteOnceMostHostsAreUp(t *testing.T) {
+	dir := Cluster{Hosts: hostsIn(5, 5), Groups: 1}.draft().next()
+	s := newSurvey(dir)
+	for id := afloat.HostID(1); id <= 5; id++ {
+		replica := Replica{Group: 1, Standing: standingUnproven, Voters: dir.Groups[0].Hosts}
+		if id == 2 {
+			replica.Withholds = "its reason"
+		}
+		s.add(&Report{HostStatus: afloat.HostStatus{ID: id}, Adrift: []Replica{replica}})
+		if said := strings.Join(s.problems(s.summary()), "\n"); strings.Contains(said, "in group 1, host 2 says: its reason") != (id > 2) {
+			t.Errorf("with %d hosts up, status says\n%s", id, said)
+		}
+	}
+}
+
 // Host 10 has not come back from a blackout. The directory is on other hosts than the groups that miss it.
 func TestStatusNamesOneVouchingForAllTheHostsThatNeedIt(t *testing.T) {
 	dir := Cluster{Hosts: hostsIn(10, 5), Groups: 3}.draft().next()

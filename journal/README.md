@@ -27,8 +27,9 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [core-8](core-8-sole-voter.md) | An original elected itself by a membership that it was only passing through. | in part | A vouched voter cannot become the only one. |
 | [storage-14](storage-14-discard-deletes-one.md) | `store discard` deleted more than its own advice had saved. | mended | `--which`, if several backends are kept. |
 | [storage-15](storage-15-the-last-sound-copy-is-in-the-mirror.md) | The mirror was deleted while it had the only sound copy of an entry. | mended | A host with damage may stay full. |
-| [core-10](core-10-old-disks-of-a-smaller-group.md) | Two old disks of five lose writes if the group then had three voters. | open |  |
+| [core-10](core-10-old-disks-of-a-smaller-group.md) | Two old disks of five lose writes if the group then had three voters. | mended while a new voter is up | The first election after a blackout is 1.3 timeouts later. |
 | [core-11](core-11-vouching-outvotes-a-witness.md) | A vouching for old disks outvoted a voter that was up and had the write. | in part | Such an election can take several timeouts longer. |
+| [core-13](core-13-witnesses.md) | Old disks outvoted a host that was up and knew better. | mended | The group waits, and a vouching may have to be repeated. |
 | [service-3](service-3-unread-replies.md) | A large pipeline deadlocked, and was sent again. | in part | A pipeline beyond the memory is refused. A stop can take longer. |
 | [service-7](service-7-long-pipelines.md) | A long pipeline outlasted go-redis's timeout, and counted twice. | in part | A go-redis pipeline that needs over 3 s gets errors. |
 | [service-4](service-4-slow-pipelines.md) | The tail of a slow pipeline overtook its refused head. | in part | An error closes its slot for longer. |

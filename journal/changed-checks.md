@@ -626,3 +626,9 @@ Three tests of the Go client now make sure that the write is the first request (
 
 The simulator no longer fails a run in which a machine in memory is closed as removed while unstamped files lie in its group's place ([core-12](core-12-files-of-a-group-in-memory.md)). Such a machine has no files to delete.
 The check is the same for the kind that has, and both kinds still need a removal or a dissolve. A script replaces `TestTheSeedWhoseHostDeletesTheFilesOfADissolvedGroup`, since a seed is another run after each change to the engine.
+
+## Listening after a reboot
+
+The scripts' helper `campaign`, in `internal/raft/world_test.go`, holds an election without moving any clock. It already let each follower's leader expire, and now ends [an unproven replica's listening](core-13-witnesses.md) too.
+Without that every such script would meet a refusal, and those that expect no leader would pass for the wrong reason. No script's steps or assertions changed.
+`TestALeaderThatStillReplaysAfterABlackoutIsReplacedSoonAfterTheOthersHaveFinished` counted its times from the start, and so demanded an election within half a timeout of a blackout. It now first lets the 1.3 timeouts pass that the listening adds. Its other times and its assertions are the same.

@@ -1,4 +1,4 @@
-# Two old disks of five lose writes if the group then had three voters (core-10, open)
+# Two old disks of five lose writes if the group then had three voters (core-10, open while the new voters are silent)
 
 **How it showed.** Host 3 of three was down while the group grew to five, and saved writes. Hosts 1 and 2 were put back to disks from before that, and host 3 returned.
 The three were every voter by their logs, elected a leader, and replaced committed entries. Two of five are a minority, which the documents took to be enough.
@@ -16,6 +16,4 @@ To make a change of voters wait for every present voter would not help, since a 
 - *Count unproven voters only if all of them are unproven.* Host 3 need only have rebooted too.
 - *Ask the directory, or every known host.* The directory may be on the same old disks, and a silent host would then stop every group after a blackout.
 
-So the argument stands while the new voters are silent. **It does not cover new voters that are up.** With all five within reach, the writes survived when hosts 4 and 5 had already missed their leader and were campaigning, and were lost when the three were quicker
-(`TestTwoOldDisksFromWhenTheGroupHadThreeVotersDoNotOutvoteNewVotersThatAreUp`, expected to fail). A quorum that needs unproven voters could first wait an election timeout or two for a candidate with a newer log.
-That would slow the return from every blackout, and would narrow the case without closing it. It was not tried.
+So the argument stands while the new voters are silent. It did not cover new voters that are up, which were outvoted if the three were quicker. [That is mended](core-13-witnesses.md).

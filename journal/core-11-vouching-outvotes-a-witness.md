@@ -22,9 +22,8 @@ A candidate also gives no further turn once one has brought it a leader but no e
 **The cost.** No format changes. While a group needs a replica that was vouched for, and a voter is silent, each election takes up to one timeout longer. That lasts until a Rejoin has ended the vouching.
 A vouching for hosts that have been asking for a timeout takes effect as soon as before, unless a voter refuses. One that refuses and cannot win costs under seven timeouts in the scripts, and each further one about four more. Not measured on real hosts.
 
-**What is left.** A voter that cannot win is outvoted after its turn. One such is a voter whose log has a Rejoin that the old disks missed, since it does not count their vouching (`TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasTheWriteAndCannotWin`, expected to fail).
-To wait for it without a bound would save that write, but would also stop a group whose vouching is true, until someone vouched again or stopped that voter.
-So is one that wins, but loses office before it has sent an entry. Nor is a voter waited for that is damaged, starts over a timeout after the candidate, or is no voter by the candidate's log.
+**What is left.** A voter that hears the others, and still has no quorum, is [waited for without a bound](core-13-witnesses.md). One that hears nobody, or keeps restarting, is outvoted after its turn.
+So is one that wins, but loses office before it has sent an entry. Nor is a voter waited for that is damaged, or starts over a timeout after the candidate.
 
 **Attack.** Three to five voters had a random past, a blackout and a vouching for a bare majority, 150 times for each fault of a voter with a newer log. It was deaf, mute, cut off from one peer, on a hung disk, flapping, restarting,
 dying at its first write, or never told of its votes. There was always a leader, within 6.5 timeouts, or 14.4 in the last case, where it had been within 2.1. Another 9,000 seeds of the simulator passed.

@@ -18,5 +18,5 @@ In the third case the word is true. But the original and the third voter have se
   But that was only the courtesy that spares a split vote: three others that were vouched for as they started outvoted it. Since [core-11](core-11-vouching-outvotes-a-witness.md) it gets a turn.
 
 **Verdict.** It cannot be mended while no host within reach knows better (`TestAVouchingForAnOldDiskLosesNoWrite`, `TestAcceptingTheFoldersBeneathTheVolumesLosesNoWrite`, `TestTheOriginalOfAVouchedCopyMakesNoQuorumWithAVoterThatMissedTheMove`).
-**One part is open:** a voter that has the write but cannot win is outvoted after its turn (`TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasTheWriteAndCannotWin`). To wait for it for ever would stop some groups whose vouching is true.
-All four tests are expected to fail. So is `TestAnOriginalThatWasTheOnlyVoterWhenItWasCopiedDoesNotServe`, for an original that has nobody to ask ([core-8](core-8-sole-voter.md)).
+A voter that has the write, and hears the others, is [no longer outvoted after its turn](core-13-witnesses.md).
+All three tests are expected to fail. So is `TestAnOriginalThatWasTheOnlyVoterWhenItWasCopiedDoesNotServe`, for an original that has nobody to ask ([core-8](core-8-sole-voter.md)).

@@ -13,11 +13,7 @@ the group goes on without the write once every voter answers, and status is heal
 - *A witness outside the disks,* such as the directory or a client's last index, could turn some silent losses into a stop. It holds no data, and may have been put back too.
 - *Less than a majority.* The argument reaches further than it said. Disks from when the group was smaller judge by the voters of that time, so two of five can be enough ([core-10](core-10-old-disks-of-a-smaller-group.md)).
   So can three of seven, with no other voter's help, if those were once all three.
-- *The survivor's memory.* A voter that has not restarted may have heard of a commit that it lacks. It still helps to elect a leader without that entry.
+- *The survivor's memory.* A voter that has not restarted may have heard of a commit that it lacks. It used to help to elect a leader without that entry.
 
 **Verdict.** The loss cannot be mended (`TestAWriteSurvivesThoughEveryDiskThatHasItIsPutBack`, `TestTwoOldDisksFromWhenTheGroupHadThreeVotersLoseNoWrite`).
-**One part is an open bug:** a voter that has heard of a later commit could refuse its vote, and the group would then stop and say so (`TestAVoterThatHasHeardOfACommitElectsNobodyWithoutIt`). All three tests are expected to fail.
-
-**An attempt at it was not kept.** Four lines had a replica remember, across terms, the highest commit that it had heard of, and neither campaign nor vote for a log that ends before it. The test passed, and so did the others of its package.
-But the group then stopped without saying why. Status would send the operator to check the network, and a restart of that voter, which is the natural next step, forgets the commit and lets the loss happen in the same silence.
-A remedy needs the voter to report it, status to name it, and a way on that the operator chooses. It would also miss an old log that is long enough but holds other entries, since a heartbeat gives no term for its commit.
+Both are expected to fail. But [a voter that has heard of a later commit](core-13-witnesses.md) now stops the group, and says so.

@@ -18,45 +18,11 @@ func TestAWriteSurvivesThoughEveryDiskThatHasItIsPutBack(t *testing.T) {
 	w.serves(1, 2, 3)
 }
 
-// Nothing can bring the write back, but the loss need not be silent. Host 3 has not restarted, and has heard that the write was committed.
-func TestAVoterThatHasHeardOfACommitElectsNobodyWithoutIt(t *testing.T) {
-	w := founded(t, 3)
-	old := w.savedOn(1, 2)
-	w.hold = func(m *Message) bool { return m.To == 3 && len(m.Entries) > 0 }
-	w.pass(time.Second)
-	if w.at(3).leaderCommit <= w.at(3).log.last {
-		t.Fatal("could not set up: host 3 does not know that it lacks a committed entry")
-	}
-	w.restore(1, old[1])
-	w.restore(2, old[2])
-	w.serves(1, 2, 3)
-}
-
 func TestAVouchingForAnOldDiskLosesNoWrite(t *testing.T) {
 	w := founded(t, 3)
 	w.restore(2, w.savedOn(1, 2)[2])
 	w.at(2).Vouch()
 	w.serves(2, 3)
-}
-
-// Host 2 has the write and is up, but cannot win: its log has a Rejoin of host 3 that the old disks lack, so it does not count that vouching.
-// The others see the same if the vouching is true, and neither that Rejoin nor the write was committed. They give host 2 its turn, and then go on.
-func TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasTheWriteAndCannotWin(t *testing.T) {
-	w := founded(t, 5)
-	disks := map[id]image{1: w.at(1).disk.clone(), 3: w.at(3).disk.clone(), 4: w.at(4).disk.clone()}
-	w.restore(3, disks[3])
-	w.wantCounting(5, "after a reboot")
-	w.savedOn(1, 2, 3)
-	disks[2] = w.at(2).disk
-	for host := id(1); host <= 4; host++ {
-		w.restore(host, disks[host])
-	}
-	for _, host := range []id{1, 3, 4} {
-		w.at(host).Vouch()
-	}
-	w.only(1, 2, 3, 4)
-	w.pass(10 * time.Second)
-	w.serves(1, 2, 3, 4)
 }
 
 // Every volume goes missing in turn, and the folders beneath are accepted. Then all machines reboot with their volumes.

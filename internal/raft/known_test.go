@@ -44,31 +44,9 @@ func TestAnOriginalThatWasTheOnlyVoterWhenItWasCopiedDoesNotServe(t *testing.T) 
 	w.expect(!w.serves(1), "the original does not serve by itself")
 }
 
-// grownAndPutBack returns a group that grew from three voters to five while host 3 was down. Two of the five are on disks from before that.
-func grownAndPutBack(t *testing.T) *world {
-	w := founded(t, 5)
-	_, _ = w.change(1, Change{Demote: []id{4, 5}})
-	w.beat(1)
-	old1, old2 := w.at(1).disk.clone(), w.at(2).disk.clone()
-	w.only(1, 2, 4, 5)
-	for _, host := range []id{4, 5} {
-		_, _ = w.change(1, Change{Promote: []id{host}})
-	}
-	w.expect(w.counting(1, 2, 4, 5) == 4 && countVoters(w.at(1).members) == 5, "four of five voters take a write")
-	w.restore(1, old1)
-	w.restore(2, old2)
-	return w
-}
-
 func TestTwoOldDisksFromWhenTheGroupHadThreeVotersLoseNoWrite(t *testing.T) {
 	w := grownAndPutBack(t)
 	w.expect(!w.serves(1, 2, 3), "the three that lack the write make no quorum")
-}
-
-// Hosts 4 and 5 are up and within reach. They have yet to miss their leader when the other three elect one.
-func TestTwoOldDisksFromWhenTheGroupHadThreeVotersDoNotOutvoteNewVotersThatAreUp(t *testing.T) {
-	w := grownAndPutBack(t)
-	w.wantCounting(5, "once all have met") // the world fails if a committed entry is replaced
 }
 
 // Host 4 was vouched for under this leader, and so counts towards no Rejoin. Host 3 answers, so the leader does not step down for it.

@@ -2,6 +2,7 @@ package raft
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -126,4 +127,144 @@ func TestAVoterWithANewerLogThatWinsButDeliversNoEntryIsNotElectedForEver(t *tes
 		}
 	}
 	w.expect(w.leader() != 0 && w.leader() != witness, "the others have elected one of themselves")
+}
+
+// Nothing can bring the write back, but the loss need not be silent. Host 3 has not restarted, and has heard that the write was committed.
+func TestAVoterThatHasHeardOfACommitElectsNobodyWithoutIt(t *testing.T) {
+	w := founded(t, 3)
+	old := w.savedOn(1, 2)
+	w.hold = func(m *Message) bool { return m.To == 3 && len(m.Entries) > 0 }
+	w.pass(time.Second)
+	if w.at(3).leaderCommit <= w.at(3).log.last {
+		t.Fatal("could not set up: host 3 does not know that it lacks a committed entry")
+	}
+	w.restore(1, old[1])
+	w.restore(2, old[2])
+	w.serves(1, 2, 3)
+}
+
+// Host 2 has the write and is up, but cannot win: its log has a Rejoin of host 3 that the old disks lack, so it does not count that vouching.
+// The others see the same if the vouching is true, and neither that Rejoin nor the write was committed. They wait all the same.
+func TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasTheWriteAndCannotWin(t *testing.T) {
+	w := founded(t, 5)
+	disks := map[id]image{1: w.at(1).disk.clone(), 3: w.at(3).disk.clone(), 4: w.at(4).disk.clone()}
+	w.restore(3, disks[3])
+	w.wantCounting(5, "after a reboot")
+	w.savedOn(1, 2, 3)
+	disks[2] = w.at(2).disk
+	for host := id(1); host <= 4; host++ {
+		w.restore(host, disks[host])
+	}
+	for _, host := range []id{1, 3, 4} {
+		w.at(host).Vouch()
+	}
+	w.only(1, 2, 3, 4)
+	w.pass(10 * time.Second)
+	w.serves(1, 2, 3, 4)
+}
+
+// grownAndPutBack returns a group that grew from three voters to five while host 3 was down. Two of the five are on disks from before that.
+func grownAndPutBack(t *testing.T) *world {
+	w := founded(t, 5)
+	_, _ = w.change(1, Change{Demote: []id{4, 5}})
+	w.beat(1)
+	old1, old2 := w.at(1).disk.clone(), w.at(2).disk.clone()
+	w.only(1, 2, 4, 5)
+	for _, host := range []id{4, 5} {
+		_, _ = w.change(1, Change{Promote: []id{host}})
+	}
+	w.expect(w.counting(1, 2, 4, 5) == 4 && countVoters(w.at(1).members) == 5, "four of five voters take a write")
+	w.restore(1, old1)
+	w.restore(2, old2)
+	return w
+}
+
+// Hosts 4 and 5 are up and within reach. They have yet to miss their leader when the other three elect one.
+func TestTwoOldDisksFromWhenTheGroupHadThreeVotersDoNotOutvoteNewVotersThatAreUp(t *testing.T) {
+	w := grownAndPutBack(t)
+	w.wantCounting(5, "once all have met") // the world fails if a committed entry is replaced
+}
+
+func TestAVoterSaysWhichCommitItWaitsForAndGoesOnOnceAHostHasItOrItIsRestarted(t *testing.T) {
+	for _, givenUp := range []bool{false, true} {
+		w := founded(t, 3)
+		old := w.savedOn(1, 2)
+		w.hold = func(m *Message) bool { return m.To == 3 && len(m.Entries) > 0 }
+		w.pass(time.Second)
+		own := w.at(2).disk
+		w.restore(1, old[1])
+		w.restore(2, old[2])
+		w.expect(!w.serves(1, 2, 3) && strings.Contains(w.at(3).Status().Withholds, "entry 3 was saved"), "host 3 says why there is no leader")
+		if givenUp {
+			clear(w.committed)
+			w.restart(3)
+		} else {
+			w.restore(2, own)
+		}
+		w.wantCounting(3, "once the operator has acted")
+		w.expect(w.at(3).Status().Withholds == "", "it says so no more")
+	}
+}
+
+// Host 2's log has a Rejoin that host 3 has missed. Nothing was committed since, so the vouching is true.
+func TestAVouchingThatAWitnessDoesNotCountWaitsUntilItIsRepeatedOrTheWitnessIsStopped(t *testing.T) {
+	for _, stopped := range []bool{false, true} {
+		w := founded(t, 5)
+		w.restore(3, w.at(3).disk)
+		w.hold = func(m *Message) bool { return m.To != 2 && len(m.Entries) > 0 }
+		w.pass(time.Second / 2)
+		w.expect(w.at(2).seat(3).Boot == w.at(3).boot, "host 2 has the Rejoin")
+		for host := id(2); host <= 5; host++ {
+			if w.restore(host, w.at(host).disk); host != 2 {
+				w.at(host).Vouch()
+			}
+		}
+		w.only(2, 3, 4, 5)
+		w.pass(time.Minute)
+		w.expect(w.leader() == 0 && strings.Contains(w.at(4).Status().Withholds, "host 2 has a newer log"), "the others say whom they wait for")
+		if stopped {
+			w.expect(w.serves(3, 4, 5), "they serve without it")
+			continue
+		}
+		w.expect(w.at(3).Standing() == backend.Unproven, "status asks for another vouching")
+		w.at(3).Vouch()
+		w.expect(w.serves(2, 3, 4, 5) && w.leader() == 2, "the witness leads")
+	}
+}
+
+// The old disks have never heard of hosts 4 and 5. Host 3 was removed while it was down, so those do not ask it for its vote.
+func TestOldDisksDoNotOutvoteVotersOfWhichTheyHaveNeverHeard(t *testing.T) {
+	for name, tc := range map[string]struct {
+		up     []id
+		serves bool
+	}{"both are up": {[]id{1, 2, 3, 4, 5}, true}, "one is up, and cannot win": {[]id{1, 2, 3, 4}, false}} {
+		for late := time.Duration(0); late <= time.Second; late += 250 * time.Millisecond {
+			t.Run(fmt.Sprint(name, "/", late), func(t *testing.T) {
+				w := founded(t, 5)
+				for _, host := range []id{4, 5} {
+					_, _ = w.change(1, Change{Remove: []id{host}})
+				}
+				old1, old2 := w.at(1).disk.clone(), w.at(2).disk.clone()
+				w.only(1, 2, 4, 5)
+				for _, host := range []id{4, 5} {
+					w.startOn(host, image{Replica: w.empty, accepted: true})
+					_, _ = w.change(1, Change{Add: []id{host}})
+					w.pass(time.Second)
+					_, _ = w.change(1, Change{Promote: []id{host}})
+				}
+				_, _ = w.change(1, Change{Remove: []id{3}})
+				w.expect(w.counting(1, 2, 4, 5) == 4 && len(w.at(1).members) == 4, "four voters take a write")
+				w.only()
+				w.pass(2 * time.Second)
+				w.restore(1, old1)
+				w.restore(2, old2)
+				w.only(1, 2, 3)
+				w.pass(late)
+				w.only(tc.up...)
+				w.pass(20 * time.Second)
+				w.expect(tc.serves && w.serves(1, 2, 4, 5) || !tc.serves && w.leader() == 0, fmt.Sprint("whether it serves is ", tc.serves))
+				w.expect(tc.serves || strings.Contains(w.at(1).Status().Withholds, "host 4 has a newer log"), "host 1 says whom it waits for")
+			})
+		}
+	}
 }

@@ -254,13 +254,14 @@ func (w *world) check(m *member) {
 	}
 }
 
-// campaign lets every follower's leader expire, and has one host stand for election.
+// campaign lets every follower's leader expire, ends the listening after a reboot, and has one host stand for election.
 func (w *world) campaign(host id) {
 	w.t.Helper()
 	for _, m := range w.members {
 		if !m.Leads() || m == w.at(host) {
 			m.becomeFollower(0)
 		}
+		m.listensUntil = 0
 	}
 	w.at(host).startPreVote()
 	w.settle()

@@ -1,0 +1,90 @@
+package raft
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// Raft compares a candidate's log only with the voter's own. That is enough while a majority of the candidate's voters has
+// forgotten nothing. Where more disks are old than that allows, somebody who is up may still know better. So a replica also
+// withholds its pre-vote, from itself too, from a log that lacks what it has heard of:
+//
+//  1. an entry that a leader has said is committed;
+//  2. the log of a witness. That is a candidate with a newer log, whose refusal would not stop the election. Only a replica
+//     that is unproven or vouched for heeds one, and an unproven one first listens for a while after it has started.
+//
+// To withhold a vote is always safe. All of this is kept in memory, so the status says what is withheld, and what ends that.
+
+// hearsay is what a replica has heard of other logs than its own.
+type hearsay struct {
+	// heard is the highest index that a leader has said is committed, and that leader's term.
+	heard backend.Position
+	// witness is the one with the newest log that still asks.
+	witness      witness
+	listensUntil time.Duration
+}
+
+type witness struct {
+	host backend.HostID
+	last backend.Position
+	at   time.Duration
+}
+
+// noteCommit follows a message from the leader.
+func (n *Node) noteCommit(m *Message) {
+	if m.Commit > n.heard.Index || n.log.lastPosition().Term > n.heard.Term {
+		n.heard = backend.Position{Index: m.Commit, Term: m.Term}
+	}
+}
+
+// lacksHeardCommit reports whether a log is too short for an entry that was committed. One
+// that ends in a later term is not held to that, since its leader has already gone on without it.
+func (n *Node) lacksHeardCommit(last backend.Position) bool {
+	return last.Index < n.heard.Index && last.Term <= n.heard.Term
+}
+
+// noteWitness follows a pre-vote. A quorum with an unproven replica needs every voter, so its witnesses are those that
+// only a newer log has as voters. A vouching can also outvote a voter. That gets a turn (see awaitsWitnesses), and
+// becomes a witness if it hears this replica and still has no quorum, as when its log does not count the vouching.
+func (n *Node) noteWitness(m *Message) {
+	member, _ := n.members.Find(m.From)
+	vouched := n.standing == backend.Proven && n.ticket.Vouched
+	heeded := member.Role == backend.Learner && (vouched || n.standing == backend.Unproven) || vouched && m.Overdue
+	if last := logOf(m); heeded && n.compareLog(m) > 0 && !n.lacksWitnessedLog(last) {
+		n.witness = witness{m.From, last, n.host.Now}
+	}
+}
+
+func (n *Node) lacksWitnessedLog(last backend.Position) bool {
+	return isLater(n.witness.last, last) && !n.host.Elapsed(Timeout, n.witness.at)
+}
+
+// asksInVain reports whether this replica has asked for a timeout, and has no quorum, though it could lead.
+func (n *Node) asksInVain() bool {
+	return n.role == preCandidate && n.host.Now >= n.answersDue && n.turnsFrom == 0 && n.fitness() != Damaged
+}
+
+// withholdsFrom reports whether this replica refuses its pre-vote to a log, even if that is as new as its own.
+func (n *Node) withholdsFrom(last backend.Position) bool {
+	listens := n.standing == backend.Unproven && n.host.Now < n.listensUntil
+	return listens || n.lacksHeardCommit(last) || n.lacksWitnessedLog(last)
+}
+
+// withheld says why this replica would not vote for a log like its own, and what an operator can do; or it is "".
+func (n *Node) withheld() string {
+	switch last := n.log.lastPosition(); {
+	case n.leader != 0 || n.standing == backend.Stale || !n.votes():
+	case n.lacksWitnessedLog(last):
+		return fmt.Sprintf("host %d has a newer log, and may have saved writes that old disks lack; start the other voters of that log, "+
+			"or vouch for those whose disks are not old; to go on without those writes, stop host %[1]d", n.witness.host)
+	case n.lacksHeardCommit(last):
+		return fmt.Sprintf("entry %d was saved, as a leader has said, and this log ends at %d; start a host that has it, on the disk that it had; "+
+			"to go on without it, restart host %d", n.heard.Index, last.Index, n.host.ID)
+	}
+	return ""
+}
+
+// logOf returns where a candidate's log ends.
+func logOf(m *Message) backend.Position { return backend.Position{Index: m.Index, Term: m.LogTerm} }
