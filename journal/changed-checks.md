@@ -632,3 +632,10 @@ The check is the same for the kind that has, and both kinds still need a removal
 The scripts' helper `campaign`, in `internal/raft/world_test.go`, holds an election without moving any clock. It already let each follower's leader expire, and now ends [an unproven replica's listening](core-13-witnesses.md) too.
 Without that every such script would meet a refusal, and those that expect no leader would pass for the wrong reason. No script's steps or assertions changed.
 `TestALeaderThatStillReplaysAfterABlackoutIsReplacedSoonAfterTheOthersHaveFinished` counted its times from the start, and so demanded an election within half a timeout of a blackout. It now first lets the 1.3 timeouts pass that the listening adds. Its other times and its assertions are the same.
+
+## Damage and restored volumes
+
+| test | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `TestANewerBackendThatAStartCannotCompareMakesTheReplicasStale` | It was not. Three of its cases are mended ([storage-2](storage-2-a-newer-mirror-is-kept.md)). | The fourth moved, unchanged, to `TestANewerBackendThatSTOREDoesNotNameMakesTheReplicasStale`, which is expected to fail. |
+| `TestANewerMirrorThatAStartCouldNotReadStopsTheStoreOnceItCan` | With the same fault as the case "it is unreadable" above, it needed the start to miss the newer mirror. | The fault now hides the file beside the mirror too, as a volume that is away does. The assertions are the same. |

@@ -18,9 +18,13 @@ The other tests there cover a crash at each step, the rollback, and a mirror tha
 **The cost.** No format changes. A start without a mark opens its mirror once more, and waits up to 20 s for one that hangs; the time was not measured.
 Such a host has no way back until it has caught up. It stays stale if the right volume is mounted afterwards.
 
-**What is left.** A host cannot see a mirror that its release lacks, that is detached and catching up (its batches carry no sync number), or that the restored `STORE` does not name. The last is left untouched.
-It is then an old disk like any other, which is safe for a minority.
-
 **Attack.** Someone else looked for an honest mirror that is two batches ahead, with a panic in place of `keepNewerMirror`. No other test of the store met it, nor did 1,500 seeds of the simulator.
-The four cases that are left have a test, `TestANewerBackendThatAStartCannotCompareMakesTheReplicasStale`, which is expected to fail. To take a mirror that cannot be read for a newer one would make honest stores stale, on all hosts at once
-if they share the fault. One that is catching up has no number to compare, and a folder that `STORE` does not name may be anywhere. Writes are lost only if most of a group's hosts are put back at once.
+
+**A mirror with no number to compare.** A start could not see a mirror that is unreadable, that its release lacks, or that is catching up (those batches carry no sync number). To take each of those for a newer one would make honest stores stale,
+on all hosts at once if they share the fault. So the evidence now lies outside the backends (`internal/store/reached.go`): while authority and mirror are in different folders, a file beside each says how far the authority has come.
+The three cases of `TestANewerBackendThatAStartCannotCompareMakesTheReplicasStale` gave "unproven" without it, and "stale" with it. `TestAStoreOnTwoVolumesNeverTakesItselfForAnOldCopy` looks for false alarms.
+It costs such a store one small sync a second on each volume, and one on the mirror's for each step while that catches up under load; the time was not measured. Earlier builds ignore the files.
+
+**What is left.** The files lag by up to a second. If the mirror's whole volume is away, the store is unproven until it returns, and then stops.
+A `STORE` that is put back to before the migration does not name the other volume, and a start reads the very bytes that an honest disk would have: no fix is possible
+(`TestANewerBackendThatSTOREDoesNotNameMakesTheReplicasStale`, expected to fail). The newer folder is left untouched. It is then an old disk like any other, which is safe for a minority.

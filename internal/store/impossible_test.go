@@ -2,7 +2,11 @@
 
 package store
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+)
 
 // STORE has one copy. A second would mend this: see journal/impossible-damage-while-down.md.
 func TestOneBitThatTurnsInSTOREWhileAHostIsDownDoesNotCostItsReplicas(t *testing.T) {
@@ -54,4 +58,16 @@ func TestTheOldProgramGoesBackWithAWriteThatADetachedMirrorLacks(t *testing.T) {
 	}
 	r.openAs(r.oldRelease())
 	r.check()
+}
+
+// The volume of STORE goes back to before the second was first named. Nothing that a start can find differs from an honest disk's files.
+func TestANewerBackendThatSTOREDoesNotNameMakesTheReplicasStale(t *testing.T) {
+	r := onTwoVolumes(t)
+	old := r.copyOf()
+	moveToSecond(r)
+	writeMany(r)
+	r.reboot()
+	r.putVolumeBack(old, "/data")
+	r.open()
+	r.wantStanding(backend.Stale)
 }

@@ -29,10 +29,10 @@ type unseenMirror struct{ instance, authority uint64 }
 func (s *Store) judgeWithMirror(found *mark) (verdict, error) {
 	r, sequence := s.current(), s.authority.Sequence()
 	v := judge(found, r, sequence)
-	if _, linked := s.options.driver(r.mirror.backend); v == reached || !linked {
+	if v == reached || !r.mirror.exists() {
 		return v, nil
 	}
-	mirrored, err := s.lookAt(r.mirror)
+	mirrored, err := s.lookAt(r, sequence)
 	switch {
 	case err != nil && r.mirror.created:
 		s.log.Warn("could not see whether the mirror is newer than the authority; will look again when it is opened", "err", err)
@@ -45,15 +45,23 @@ func (s *Store) judgeWithMirror(found *mark) (verdict, error) {
 	return v, nil
 }
 
-// lookAt returns a mirror's sync number, and changes nothing.
-func (s *Store) lookAt(p place) (uint64, error) {
+// lookAt returns the highest sync number that a record's mirror may have been given, and changes nothing.
+func (s *Store) lookAt(r *record, authority uint64) (uint64, error) {
 	type sight struct {
 		sequence uint64
 		err      error
 	}
 	seen := make(chan sight, 1)
+	p := r.mirror
 	p.created = true // a STORE that was put back may not know that it was
 	look := func() {
+		if noted := s.readReached(r); noted > authority {
+			seen <- sight{sequence: noted + 1}
+			return
+		} else if _, linked := s.options.driver(p.backend); !linked {
+			seen <- sight{}
+			return
+		}
 		i, _, err := s.openInstance(p, readOnly)
 		if err != nil { // only an error that lasts hides it
 			i, _, err = s.openInstance(p, readOnly)
@@ -106,9 +114,10 @@ func (m *mirror) checkNotNewer() error {
 	if m.unseen.instance == m.place.instance {
 		authority = m.unseen.authority
 	}
-	if m.Sequence() <= authority+1 {
+	mirrored := max(m.Sequence(), s.readReached(s.current())+1)
+	if mirrored <= authority+1 {
 		m.unseen = unseenMirror{}
 		return nil
 	}
-	return s.stop(errors.Join(errNewerMirror, s.keepNewerMirror(m.place, m.Sequence())))
+	return s.stop(errors.Join(errNewerMirror, s.keepNewerMirror(m.place, mirrored)))
 }

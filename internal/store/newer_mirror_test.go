@@ -213,7 +213,7 @@ func TestANewerMirrorThatAStartCouldNotReadStopsTheStoreOnceItCan(t *testing.T) 
 		r.rebootCleanly()
 		folder := "/" + r.storedMirror() + "-"
 		r.disk.SetFault(func(op disk.Op) error {
-			if strings.Contains(op.Path, folder) {
+			if strings.Contains(op.Path, folder) || strings.Contains(op.Path, "/REACHED-") {
 				return syscall.EACCES
 			}
 			return nil

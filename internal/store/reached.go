@@ -1,0 +1,91 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// A mirror's own sync number does not always show that it is newer than its authority (newer_mirror.go): it has none while it
+// catches up, and the release may be unable to open it. So while the two are in different folders, a small file beside each
+// says how far the authority has come. Like the number in STORE it is never ahead of the truth, so a failure to write it costs only evidence.
+
+const (
+	reachedMagic = "AFLOATR1"
+	// reachedInterval is how far the files may lag while the mirror has a sync number of its own.
+	reachedInterval = time.Second
+)
+
+// reachedNote is what was last written to those files, and when it is next due.
+type reachedNote struct {
+	pair, sequence uint64
+	dueAt          time.Duration
+}
+
+func (p place) reachedPath(storeDir string) string {
+	return filepath.Join(cmp.Or(p.parent, storeDir), fmt.Sprintf("REACHED-%016x", p.instance))
+}
+
+// noteReached brings the files up to date. That beside the mirror is left alone until checkNotNewer has read it.
+func (m *mirror) noteReached(r *record) {
+	s := m.s
+	if !r.mirror.created || r.mirror.parent == r.authority.parent {
+		return
+	}
+	s.mu.Lock()
+	note := reachedNote{r.pair(), s.sequence, s.options.Now() + reachedInterval}
+	s.mu.Unlock()
+	open := m.session != nil && m.place.instance == r.mirror.instance && !r.paused
+	catchingUp := open && (m.attachment == nil || m.Sequence() == 0)
+	if note.pair == m.reached.pair && note.sequence == m.reached.sequence || !catchingUp && s.options.Now() < m.reached.dueAt {
+		return
+	}
+	var err error
+	if open {
+		err = s.writeReached(r.mirror, note)
+	}
+	if s.options.Now() >= m.reached.dueAt { // the authority's disk gets no more syncs than that
+		err = errors.Join(err, s.writeReached(r.authority, note))
+	} else {
+		note.dueAt = m.reached.dueAt
+	}
+	if m.reached = note; err != nil {
+		s.log.Debug("could not note how far the authority has come", "err", err)
+	}
+}
+
+// writeReached overwrites the file in place, which needs no room. One that is torn counts as none.
+func (s *Store) writeReached(beside place, note reachedNote) error {
+	fsys, path := s.options.FS, beside.reachedPath(s.options.Dir)
+	f, err := fsys.Edit(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if f, err = fsys.Create(path); err == nil {
+			_ = fsys.SyncDir(filepath.Dir(path)) // failing that, a power loss may take the file
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(appendNumbers(nil, reachedMagic, note.pair, note.sequence), 0); err == nil {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
+}
+
+// readReached returns a sync number that the authority is known to have made durable, going by the file beside its mirror, or 0.
+// A stale take-up lowers the number, but also ends the pair, which forms again only once the number has been passed: see releaseKept.
+func (s *Store) readReached(r *record) uint64 {
+	if r.mirror.parent == r.authority.parent {
+		return 0
+	}
+	b, _ := disk.ReadFile(s.fs, r.mirror.reachedPath(s.options.Dir))
+	if n, ok := decodeNumbers(b, reachedMagic, 2); ok && n[0] == r.pair() {
+		return n[1]
+	}
+	return 0
+}
