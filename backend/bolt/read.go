@@ -78,6 +78,10 @@ func (b *instance) load() error {
 	var digest uint64
 	err = walk(f, size, b.meta, func(key, value []byte) error {
 		body, err := unseal(key, value)
+		if err != nil && b.options.Mend {
+			value = b.mend(key, value)
+			body, err = unseal(key, value)
+		}
 		if err != nil {
 			return err
 		}

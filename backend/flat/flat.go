@@ -64,6 +64,7 @@ type instance struct {
 	options   backend.Options
 	fileBytes atomic.Int64 // of all files but the blobs
 
+	mended    []mendedByte // by the start
 	reclaimer reclaimer
 	writer    writer
 

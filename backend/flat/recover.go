@@ -135,7 +135,11 @@ func (in *instance) replayLog(at position) (doubt doubtful, err error) {
 			}
 			if len(f.body) == 0 {
 				in.tail = position{s.id, walk.offset}
-				return doubt, in.checkTail(s, walk)
+				err := in.checkTail(s, walk)
+				if errors.Is(err, backend.ErrDamaged) && in.options.Mend && !ok && in.mendFrame(s, walk) {
+					continue
+				}
+				return doubt, err
 			}
 			if err := in.index.replayBatch(f.body, position{s.id, walk.offset}); err != nil {
 				return doubt, damaged("the batch before byte %d of %s: %v", walk.offset, s.path, err)
@@ -194,6 +198,12 @@ func (in *instance) checkSpots() error {
 // resume makes what was replayed durable, and what was not replayed gone. It
 // needs no free space, and can be interrupted and repeated at any point.
 func (in *instance) resume(doubt doubtful) error {
+	if err := in.writeMended(); err != nil {
+		return err
+	}
+	if in.options.Mend { // a checkpoint then spares the next start an entry that was passed over
+		in.failedAt = in.tail
+	}
 	// If the last process ended on a failed sync, the kernel may still show bytes
 	// that it has given up writing. Only writing them again makes a sync mean anything.
 	if s := doubt.segment; doubt.start < doubt.end {

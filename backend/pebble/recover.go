@@ -38,8 +38,14 @@ func (b *instance) prepare() error {
 	var newestLog string
 	var newest wal.NumWAL
 	for _, info := range list {
-		if number, _, isLog := wal.ParseLogFilename(info.Name); isLog && number >= newest {
+		number, _, isLog := wal.ParseLogFilename(info.Name)
+		if isLog && number >= newest {
 			newest, newestLog = number, info.Name
+		}
+		if isLog && o.Mend {
+			if err := b.mendLog(filepath.Join(dir, info.Name), uint32(number)); err != nil {
+				return err
+			}
 		}
 	}
 	if newestLog == "" {

@@ -25,7 +25,7 @@ var tiers = [][]string{
 	{"internal/replica", "internal/store", "internal/transport", "certs"},
 	{"internal/raft", "internal/wire", "backend", "statemachine", "status"},
 	{"disk"},
-	{"internal/background", "internal/batching", "lobby", "rawtcp", "internal/buildinfo", "internal/field"},
+	{"internal/background", "internal/batching", "lobby", "rawtcp", "internal/buildinfo", "internal/field", "internal/onebit"},
 }
 
 // tier returns a package's depth, or -1 if it has none.

@@ -8,41 +8,6 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// STORE has one copy. A second would mend this: see journal/impossible-damage-while-down.md.
-func TestOneBitThatTurnsInSTOREWhileAHostIsDownDoesNotCostItsReplicas(t *testing.T) {
-	r := started(t)
-	r.stopCleanly()
-	r.must(r.disk.FlipBit("/data/STORE", 12))
-	r.open()
-	r.check()
-}
-
-// startAfterRot turns a bit of one recent entry while the host is down. In an older entry, that costs only the entry.
-func startAfterRot(t *testing.T, stop func(*rig)) {
-	for _, name := range []string{"flat", "pebble"} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t, 1, name)
-			r.open()
-			u := r.create(1, 3, 64)
-			r.write(u)
-			r.churnOthers()
-			authority := r.current().authority
-			stop(r)
-			r.rot(authority, u.Entries[1].Data)
-			r.open()
-		})
-	}
-}
-
-func TestOneBitThatTurnsInTheLogAfterAKillDoesNotCostEveryReplica(t *testing.T) {
-	startAfterRot(t, func(r *rig) { r.crash(false) })
-}
-
-// A checkpoint or a flush at the stop would mend this one.
-func TestOneBitThatTurnsInTheLogAfterACleanStopDoesNotCostEveryReplica(t *testing.T) {
-	startAfterRot(t, (*rig).stopCleanly)
-}
-
 // The write is only in Pebble. That matters if the new program, which could bring the mirror up to date, does not run.
 func TestTheOldProgramGoesBackWithAWriteThatADetachedMirrorLacks(t *testing.T) {
 	r := newRig(t, 1, "flat", "pebble")
@@ -70,4 +35,29 @@ func TestANewerBackendThatSTOREDoesNotNameMakesTheReplicasStale(t *testing.T) {
 	r.putVolumeBack(old, "/data")
 	r.open()
 	r.wantStanding(backend.Stale)
+}
+
+// No checksum can make a sector again, and it may have held a vote.
+func TestALostSectorOfTheLogDoesNotCostEveryReplica(t *testing.T) {
+	for _, name := range []string{"flat", "pebble"} {
+		t.Run(name, func(t *testing.T) {
+			r, path, _ := withVotesInItsLog(t, name, 2000)
+			r.must(r.disk.LoseSector(path, 0))
+			r.disk.PowerLoss()
+			r.open()
+		})
+	}
+}
+
+// These have one checksum for many states, which is too little to prove a mending.
+func TestOneBitThatTurnsInAnIndexWhileAHostIsDownDoesNotCostEveryReplica(t *testing.T) {
+	for name, pattern := range map[string]string{"flat": "index", "pebble": "db/MANIFEST-*"} {
+		t.Run(name, func(t *testing.T) {
+			r := started(t, name)
+			r.scrubFully()
+			r.stopCleanly()
+			r.must(r.disk.FlipBit(r.newestFile(r.current().authority.dir("/data")+"/"+pattern), 50))
+			r.open()
+		})
+	}
 }

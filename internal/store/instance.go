@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -94,14 +95,19 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 		fsys := s.drawingOn(i.reserve, i, func() allowance { return s.allowanceOf(i, c) })
 		return uncachedFS{disk.Paced(fsys, s.budget, pacing), &i.isMirror}
 	}
-	var err error
-	i.Backend, err = driver.Open(backend.Options{
+	o := backend.Options{
 		Dir: dir, Instance: p.instance, Create: !p.created, ReadOnly: how == readOnly,
 		FS:     view(logAllowance, func() disk.Pacing { return disk.Pacing(i.pacing.Load()) }),
 		Bulk:   view(bulkAllowance, func() disk.Pacing { return disk.PaceWrites }),
 		Scarce: func() bool { return s.Space().Pressure > 0.75 },
 		Logger: s.log.With("backend", p.backend),
-	})
+	}
+	var err error
+	// A mirror is never mended: its damage must be reported, and it can be copied afresh.
+	if i.Backend, err = driver.Open(o); errors.Is(err, backend.ErrDamaged) && p.created && p.instance == s.current().authority.instance {
+		o.Mend = true
+		i.Backend, err = driver.Open(o)
+	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("open %s in %s: %w", p.backend, dir, err)
 	}

@@ -43,6 +43,7 @@ func TestARefusalTouchesNothingAndStatesTheRemedy(t *testing.T) {
 		{"a damaged record", backend.ErrDamaged, "empty the folder", func(r *rig) Options {
 			r.stopCleanly()
 			r.must(r.disk.FlipBit("/data/STORE", 12))
+			r.must(r.disk.FlipBit("/data/STORE", 13))
 			return r.options
 		}},
 		{"a missing authority beside a whole mirror", backend.ErrDamaged, "no fallback", func(r *rig) Options {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/onebit"
 )
 
 const (
@@ -224,6 +225,19 @@ func decodeRecord(b []byte) (*record, error) {
 		return nil, fmt.Errorf("%w: its fields are malformed", backend.ErrDamaged)
 	}
 	return r, nil
+}
+
+// mendRecord decodes a record in which one bit has turned. Each start writes the record again.
+func mendRecord(b []byte) (*record, bool) {
+	end := len(b) - crc32.Size
+	if end < 0 || end > onebit.SureFieldBytes {
+		return nil, false
+	}
+	if _, ok := onebit.Mend(b[:end], crc32.Checksum(b[:end], castagnoli)^binary.BigEndian.Uint32(b[end:])); !ok {
+		return nil, false
+	}
+	r, err := decodeRecord(seal(b[:end]))
+	return r, err == nil
 }
 
 func readMarks(in *field.Reader) (marks []mark) {

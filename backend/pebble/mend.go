@@ -1,0 +1,112 @@
+package pebble
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math/bits"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/onebit"
+)
+
+// Pebble's log is a series of blocks, and each record is one or more chunks within those. A chunk's header has a checksum (4),
+// the length of its payload (2), its kind (1), and the log's number (4). The checksum covers all from the kind on.
+// The kinds 5 to 8 are a whole record, and a first, middle and last part. So are 9 to 12, whose header has 8 bytes more. A database's first log has the former.
+const (
+	logBlockBytes    = 32 << 10
+	shortHeaderBytes = 11
+	longHeaderBytes  = 19
+	chunkKindAt      = 6
+	firstLongKind    = 9
+	checksumMask     = 0xa282ead8
+	// A batch begins with a number and a count, which Pebble fills in last. Its seal is a kind, a length and a checksum.
+	batchHeaderBytes = 12
+	sealBytes        = 2 + crc32.Size
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// seal ends a batch with a checksum of another kind than the log's own, which can so confirm a mending. Only the log keeps it.
+func seal(changes *pebble.Batch) {
+	_ = changes.LogData(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(changes.Repr()[batchHeaderBytes:])), nil)
+}
+
+func isSealed(record []byte) bool {
+	end := len(record) - sealBytes
+	return end >= batchHeaderBytes && crc32.ChecksumIEEE(record[batchHeaderBytes:end]) == binary.BigEndian.Uint32(record[end+2:])
+}
+
+// mendedByte is what a byte of a log should be.
+type mendedByte struct {
+	offset int64
+	value  byte
+}
+
+// mendLog has Pebble read a log without the single bits that have turned in its chunks. The file stays as
+// it is, since a recovery copies it into tables. The commits are counted afterwards as always, so none can be missing.
+func (b *instance) mendLog(path string, number uint32) error {
+	log, err := disk.ReadFile(b.options.FS, path)
+	if err != nil {
+		return err
+	}
+	var record []byte
+	var mended []mendedByte // in that record
+	for at := 0; at < len(log); {
+		nextBlock := at - at%logBlockBytes + logBlockBytes
+		rest := log[at:min(nextBlock, len(log))]
+		if len(rest) < shortHeaderBytes || len(rest) < longHeaderBytes && !isChunk(rest) { // padding
+			at = nextBlock
+			continue
+		}
+		if !isChunk(rest) {
+			wrong, ok := mendChunk(rest)
+			if !ok {
+				break
+			}
+			mended = append(mended, mendedByte{int64(at + wrong), rest[wrong]})
+		}
+		if binary.LittleEndian.Uint32(rest[chunkKindAt+1:]) != number { // it is left from the file's last use
+			break
+		}
+		record, at = append(record, rest[headerBytes(rest):chunkBytes(rest)]...), at+chunkBytes(rest)
+		if rest[chunkKindAt]%4 > 1 { // the record goes on
+			continue
+		}
+		if len(mended) > 0 {
+			if len(record) >= onebit.SureBytes && !isSealed(record) {
+				break
+			}
+			b.options.Logger.Error("one bit of the log is wrong, and is put right; check the disk", "path", path, "byte", mended[0].offset)
+			b.files.mended[path] = append(b.files.mended[path], mended...)
+		}
+		record, mended = record[:0], nil
+	}
+	return nil
+}
+
+func headerBytes(b []byte) int {
+	if b[chunkKindAt] < firstLongKind {
+		return shortHeaderBytes
+	}
+	return longHeaderBytes
+}
+
+func chunkBytes(b []byte) int { return headerBytes(b) + int(binary.LittleEndian.Uint16(b[4:])) }
+
+// chunkDifference is 0 if the chunk at the front of b passes its checksum, which Pebble stores rotated and masked.
+func chunkDifference(b []byte) uint32 {
+	return bits.RotateLeft32(binary.LittleEndian.Uint32(b)-checksumMask, 15) ^ crc32.Checksum(b[chunkKindAt:chunkBytes(b)], castagnoli)
+}
+
+func isChunk(b []byte) bool { return chunkBytes(b) <= len(b) && chunkDifference(b) == 0 }
+
+// mendChunk turns back one bit of the chunk at the front of b, and returns the offset of its byte.
+func mendChunk(b []byte) (at int, ok bool) {
+	if at, ok = onebit.Try(b[:chunkKindAt+1], func() bool { return isChunk(b) }); ok || chunkBytes(b) > len(b) {
+		return at, ok
+	}
+	at, ok = onebit.Mend(b[chunkKindAt:chunkBytes(b)], chunkDifference(b))
+	return chunkKindAt + at, ok && isChunk(b)
+}

@@ -1,0 +1,152 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+func TestOneBitThatTurnsInSTOREWhileAHostIsDownDoesNotCostItsReplicas(t *testing.T) {
+	r := started(t)
+	r.stopCleanly()
+	r.must(r.disk.FlipBit("/data/STORE", 12))
+	r.open()
+	r.check()
+}
+
+// startAfterRot turns a bit of one recent entry while the host is down.
+func startAfterRot(t *testing.T, stop func(*rig)) {
+	for _, name := range []string{"flat", "pebble"} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1, name)
+			r.open()
+			u := r.create(1, 3, 64)
+			r.write(u)
+			r.churnOthers()
+			authority := r.current().authority
+			stop(r)
+			r.rot(authority, u.Entries[1].Data)
+			r.open()
+			r.check()
+			r.wantStanding(backend.Proven)
+		})
+	}
+}
+
+func TestOneBitThatTurnsInTheLogAfterAKillDoesNotCostEveryReplica(t *testing.T) {
+	startAfterRot(t, func(r *rig) { r.crash(false) })
+}
+
+func TestOneBitThatTurnsInTheLogAfterACleanStopDoesNotCostEveryReplica(t *testing.T) {
+	startAfterRot(t, (*rig).stopCleanly)
+}
+
+func TestAnyBitOfSTOREIsMended(t *testing.T) {
+	r := started(t)
+	r.migrate("twin")
+	sound := r.current().encode()
+	for bit := range 8 * len(sound) {
+		b := bytes.Clone(sound)
+		b[bit/8] ^= 1 << (bit % 8)
+		if mended, ok := mendRecord(b); !ok || !bytes.Equal(mended.encode(), sound) {
+			t.Fatalf("bit %d was not mended", bit)
+		}
+	}
+}
+
+// withVotesInItsLog returns a killed store whose log has votes, cuts and entries of one size, and the path and length of that log.
+func withVotesInItsLog(t *testing.T, name string, entryBytes int) (r *rig, path string, length int) {
+	r = newRig(t, 1, name)
+	r.open()
+	r.stopCleanly() // Pebble's first log is in an older form, which the tests above have
+	r.open()
+	r.write(r.create(1, 2, entryBytes), r.create(2, 1, entryBytes))
+	r.write(r.replace(1, 2, 1, entryBytes))
+	r.write(r.replace(2, 2, 0, 0))
+	path = r.newestFile(filepath.Join(r.current().authority.dir("/data"), map[string]string{"flat": "*.log", "pebble": "db/*.log"}[name]))
+	r.crash(false)
+	return r, path, len(strings.TrimRight(files(t, r.disk, "/data")[path], "\x00"))
+}
+
+// After the first start the power fails, so the second finds only what the first has made durable.
+func TestABitAnywhereInTheLogCostsNoVoteAndNoShortEntry(t *testing.T) {
+	for _, name := range []string{"flat", "pebble"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, path, length := withVotesInItsLog(t, name, 20)
+			killed, mark := r.copyOf(), r.runtime
+			for at := range length {
+				r.use(killed.Clone())
+				r.runtime = mark.Clone()
+				r.options.RuntimeFS = r.runtime
+				r.must(r.disk.FlipBit(path, int64(at)))
+				for range 2 {
+					r.open()
+					r.check()
+					r.crash(true)
+				}
+			}
+		})
+	}
+}
+
+// Flat has no second proof of what a long entry held, so it leaves that one for its replica to replace.
+func TestABitInALongEntryCostsAtMostThatEntry(t *testing.T) {
+	for name, want := range map[string]error{"flat": backend.ErrDamaged, "pebble": nil, "bolt": backend.ErrDamaged} {
+		for size, want := range map[int]error{100: nil, 100 << 10: want} {
+			r := newRig(t, 1, name)
+			r.options.FS, r.options.Dir = nil, t.TempDir()
+			r.open()
+			u := r.create(1, 3, size)
+			r.write(u)
+			r.write(r.replace(1, 4, 0, 0))
+			dir := r.current().authority.dir(r.options.Dir)
+			r.stopCleanly()
+			for path, content := range files(t, disk.OS(), dir) {
+				if some := u.Entries[1].Data[50:70]; strings.Contains(content, string(some)) {
+					r.must(os.WriteFile(path, bytes.ReplaceAll([]byte(content), some, append([]byte{some[0] ^ 4}, some[1:]...)), 0o600))
+				}
+			}
+			for range 2 {
+				r.open()
+				r.wantStanding(backend.Proven)
+				r.must(compareRecords([]backend.Replica{r.replica(1)}, r.Replicas()))
+				for i, want := range []error{nil, want, nil} {
+					got, err := r.Entries(1, uint64(i+1), uint64(i+1), 1)
+					if !errors.Is(err, want) || err == nil && !bytes.Equal(got[0].Data, u.Entries[i].Data) {
+						t.Fatalf("%s, entry %d of %d bytes: got %v or other bytes, want %v", name, i+1, size, err, want)
+					}
+				}
+				r.stopCleanly()
+			}
+		}
+	}
+}
+
+// Together with one more bit, this pattern leaves any CRC-32C as it was. So the damage looks exactly like that one bit.
+func TestWorseDamageThatPassesForOneBitGivesNoWrongEntry(t *testing.T) {
+	pattern := []byte{0xf0, 0x76, 0xec, 0x05, 0x01}
+	for _, name := range []string{"flat", "pebble"} {
+		r, path, _ := withVotesInItsLog(t, name, 2000)
+		sound, err := r.model.Entries(1, 1, 1, 1)
+		r.must(err)
+		content := []byte(files(t, r.disk, "/data")[path])
+		at := bytes.Index(content, sound[0].Data)
+		for i := range pattern {
+			content[at+i] ^= pattern[i]
+		}
+		r.must(disk.ReplaceFile(r.disk, path, content))
+		s, err := Open(r.options)
+		if err == nil {
+			r.Store = s
+			_, err = r.Entries(1, 1, 1, 1)
+		}
+		r.wantErr(err, backend.ErrDamaged)
+	}
+}
