@@ -19,7 +19,7 @@ Writing the states again under one range deletion was tried first. Reads then pa
 
 **The cost.** Once a pass: one index, one flush, or bolt's whole log is written. bolt holds its lock for 4 MiB at a time, and checks each value that it deletes. Writes wait for a flush while Pebble's states are replaced, which is only after damage. Its manifests, up to 8 MiB each, are also held in memory. None of it was measured.
 
-**What is left.** Damage that comes after the last pass. Two damaged pages in one of Pebble's tables of entries' keys, or one in a table of an earlier process before the first pass (`TestTwoDamagedPagesInATableOfEntriesDoNotCostTheInstance`, expected to fail).
+**What is left.** Damage that comes after the last pass. More than three damaged pages in one of Pebble's tables of entries' keys, or one in a table of an earlier process before the first pass (`TestALostTableOfEntriesDoesNotCostTheInstance`, expected to fail).
 A page of bolt's tree that rots while it is not in memory (`TestRotInThePageOfABranchDoesNotCostTheInstance`, likewise): bbolt writes its file itself, and in every commit, so no parity can follow it.
 The mirror is not renewed, so such rot in it is found by the next start or switch, and costs the mirror.
 
@@ -29,5 +29,5 @@ The mirror is not renewed, so such rot in it is found by the next start or switc
 - bolt's renewal used the last 3 MiB of a real disk, and the instance stopped. It now needs 32 MiB free.
 - The scrub held the lock of tidying while Pebble's flush might wait for room, so no dead snapshot could be deleted to make that room. A `Renew` may now overlap with `Reclaim`.
 - A table of states whose file was lost passed for one that had been compacted. And one that Pebble's own background work met first stopped the instance for good.
-- The tables of entries' keys now have a parity in memory (`backend/pebble/parity.go`), as do those of states. Any one page is written again, by the scrub or by the read or compaction that meets it. A compaction still stops the instance, but the next start succeeds.
-  That takes 4 KiB and a thousandth of each table in memory, and each pass reads every table. To excise a damaged table was weighed too, but one in level 0 spans every group, whose sound entries would go with it.
+- The tables of entries' keys now have a parity in memory (`backend/pebble/parity.go`), as do those of states. Any three pages are written again, by the scrub or by the read or compaction that meets it. A compaction still stops the instance, but the next start succeeds.
+  With one exclusive or, `TestTwoDamagedPagesInATableOfEntriesDoNotCostTheInstance` was refused at its next start, so there is one more for each bit of a page's number. That takes up to 48 KiB and a thousandth of each table in memory, and each pass reads every table. To excise a damaged table was weighed too, but one in level 0 spans every group, whose sound entries would go with it.

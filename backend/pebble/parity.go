@@ -5,54 +5,105 @@ import (
 	"errors"
 	"hash/crc32"
 	"io/fs"
+	"math/bits"
+	"slices"
 
 	"github.com/afloat-raft/afloat/disk"
 )
 
 // A table has the keys of many groups' entries. No replica can replace it, and every compaction of it would fail once it is
-// damaged. Memory has no room for a copy, so it has each table's parity, from which any one page can be made again.
+// damaged. Memory has no room for a copy, so it has each table's parity, from which any three pages can be made again.
 
-// parity has the checksum of each page of a table, and the exclusive or of them all.
+// parity has the checksum of each page of a table, and exclusive ors of its pages.
 type parity struct {
 	size int
 	sums []uint32
-	xor  [disk.PageBytes]byte
+	xors
+}
+
+type page = [disk.PageBytes]byte
+
+// xors has the exclusive or of all pages, and for each bit of a page's number that of the pages
+// which have the bit. Of any three pages, one differs from both of the others in some bit.
+type xors struct {
+	all   page
+	byBit []page
+}
+
+// fold takes bytes of a page, from an offset in it, into the exclusive ors or out of them again.
+func (x *xors) fold(number, at int, b []byte) {
+	subtle.XORBytes(x.all[at:], x.all[at:], b)
+	for bit := range bits.Len(uint(number)) {
+		if bit == len(x.byBit) {
+			x.byBit = append(x.byBit, page{})
+		}
+		if number>>bit&1 == 1 {
+			subtle.XORBytes(x.byBit[bit][at:], x.byBit[bit][at:], b)
+		}
+	}
+}
+
+// isolate returns one of the pages that have not been taken out, if it is alone on its side of some bit.
+func (x *xors) isolate(left []int) (number int, content page, ok bool) {
+	if len(left) == 1 {
+		return left[0], x.all, true
+	}
+	for bit, content := range x.byBit {
+		var sides [2][]int
+		for _, n := range left {
+			sides[n>>bit&1] = append(sides[n>>bit&1], n)
+		}
+		if len(sides[1]) == 1 {
+			return sides[1][0], content, true
+		} else if len(sides[0]) == 1 {
+			subtle.XORBytes(content[:], content[:], x.all[:])
+			return sides[0][0], content, true
+		}
+	}
+	return 0, page{}, false
 }
 
 // add takes in the table's next bytes.
 func (p *parity) add(b []byte) {
 	for len(b) > 0 {
-		at := p.size % disk.PageBytes
+		number, at := p.size/disk.PageBytes, p.size%disk.PageBytes
 		if at == 0 {
 			p.sums = append(p.sums, 0)
 		}
-		n, sum := subtle.XORBytes(p.xor[at:], p.xor[at:], b), &p.sums[len(p.sums)-1]
-		*sum = crc32.Update(*sum, crc32.IEEETable, b[:n])
+		n := min(len(b), disk.PageBytes-at)
+		p.fold(number, at, b[:n])
+		p.sums[number] = crc32.Update(p.sums[number], crc32.IEEETable, b[:n])
 		p.size, b = p.size+n, b[n:]
 	}
 }
 
-// lostPage returns what a page should hold, if it is the only one that reads otherwise, or else nil.
-func (p *parity) lostPage(f disk.File) (content []byte, offset int64) {
-	xor, lost, buffer := p.xor, -1, make([]byte, disk.PageBytes)
-	for i, sum := range p.sums {
-		page := buffer[:min(disk.PageBytes, p.size-i*disk.PageBytes)]
-		switch n, _ := f.ReadAt(page, int64(i)*disk.PageBytes); {
-		case n == len(page) && crc32.ChecksumIEEE(page) == sum:
-			subtle.XORBytes(xor[:], xor[:], page)
-		case lost >= 0:
-			return nil, 0
-		default:
-			lost, content = i, xor[:len(page)]
+// lostPages returns what the pages that read otherwise should hold, by their offsets, as far as it can make them again.
+func (p *parity) lostPages(f disk.File) map[int64][]byte {
+	pageLength := func(number int) int { return min(disk.PageBytes, p.size-number*disk.PageBytes) }
+	rest, buffer := xors{p.all, slices.Clone(p.byBit)}, make([]byte, disk.PageBytes)
+	var lost []int
+	for number, sum := range p.sums {
+		b := buffer[:pageLength(number)]
+		if n, _ := f.ReadAt(b, int64(number)*disk.PageBytes); n == len(b) && crc32.ChecksumIEEE(b) == sum {
+			rest.fold(number, 0, b)
+		} else {
+			lost = append(lost, number)
 		}
 	}
-	if lost < 0 || crc32.ChecksumIEEE(content) != p.sums[lost] {
-		return nil, 0
+	made := map[int64][]byte{}
+	for {
+		number, content, ok := rest.isolate(lost)
+		b := content[:pageLength(number)]
+		if !ok || crc32.ChecksumIEEE(b) != p.sums[number] {
+			return made
+		}
+		made[int64(number)*disk.PageBytes] = b
+		rest.fold(number, 0, b)
+		lost = slices.DeleteFunc(lost, func(n int) bool { return n == number })
 	}
-	return content, int64(lost) * disk.PageBytes
 }
 
-// mendTable writes a table's one damaged page again. It only ever writes the bytes that the table was made with, so it
+// mendTable writes a table's damaged pages again. It only ever writes the bytes that the table was made with, so it
 // may overlap with anything, and a crash in it changes no sound byte. Whoever reads the table next finds what it could not mend.
 func (b *instance) mendTable(path string) {
 	known, _ := b.files.parities.Load(path)
@@ -68,7 +119,7 @@ func (b *instance) mendTable(path string) {
 		return
 	}
 	defer f.Close()
-	if content, offset := p.lostPage(f); content != nil {
+	for offset, content := range p.lostPages(f) {
 		// A failure leaves the page no worse, so it does not blow the fuse.
 		if _, err = f.WriteAt(content, offset); err == nil {
 			err = f.Sync()

@@ -2,6 +2,9 @@ package pebble
 
 import (
 	"bytes"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -113,4 +116,38 @@ func TestATableOfStatesIsReplacedIfItsParityCannotMendIt(t *testing.T) {
 		x.renew()
 		x.wantWhole()
 	})
+}
+
+func TestTwoDamagedPagesInATableOfEntriesDoNotCostTheInstance(t *testing.T) {
+	x := newTabled(t)
+	check(t, x.sim.FlipBit(x.entries, 100), x.sim.FlipBit(x.entries, disk.PageBytes))
+	x.renew()
+	x.wantWhole()
+}
+
+func TestParityMakesAnyThreePagesAgain(t *testing.T) {
+	const pages = 11
+	sound, p := make([]byte, pages*disk.PageBytes-100), new(parity)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(sound)
+	for piece := range slices.Chunk(sound, 1000) {
+		p.add(piece)
+	}
+	for lost := range uint(1 << pages) {
+		if bits.OnesCount(lost) > 3 {
+			continue
+		}
+		sim, b := disk.NewSim(1), bytes.Clone(sound)
+		for number := range pages {
+			b[number*disk.PageBytes] ^= byte(lost >> number & 1)
+		}
+		check(t, disk.ReplaceFile(sim, "/table", b))
+		f, err := sim.Open("/table")
+		check(t, err)
+		for offset, content := range p.lostPages(f) {
+			copy(b[offset:], content)
+		}
+		if !bytes.Equal(b, sound) {
+			t.Fatalf("the pages %b were not made again", lost)
+		}
+	}
 }

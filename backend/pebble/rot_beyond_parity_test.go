@@ -2,16 +2,12 @@
 
 package pebble
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/afloat-raft/afloat/disk"
-)
-
-// Memory has no copy of the entries' keys, and parity makes only one page again. The next start is refused, for every group.
-func TestTwoDamagedPagesInATableOfEntriesDoNotCostTheInstance(t *testing.T) {
+// Memory has no copy of the entries' keys, and parity makes only a few pages again. The next start is refused, for every group.
+func TestALostTableOfEntriesDoesNotCostTheInstance(t *testing.T) {
 	x := newTabled(t)
-	check(t, x.sim.FlipBit(x.entries, 100), x.sim.FlipBit(x.entries, disk.PageBytes))
+	check(t, x.sim.Remove(x.entries))
 	x.renew()
 	check(t, x.Close())
 	b, err := openSim(x.sim)
