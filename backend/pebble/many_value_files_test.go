@@ -1,11 +1,9 @@
-//go:build known_failures
-
 package pebble
 
 import "testing"
 
 // Each flush makes a value file. Once a range of keys is spread over more of them than valuesDepth, an ordinary compaction
-// copies the values. Only a sweep is excused for a value that it cannot read, so this one stops the instance.
+// copies the values. One that cannot read a value must only fail, as a sweep does.
 func TestOneRottenValueAmongThousandsOfValueFilesDoesNotStopTheInstance(t *testing.T) {
 	l, sim := simLogs(t, Driver())
 	db := l.Backend.(*instance).db

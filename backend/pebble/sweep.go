@@ -46,6 +46,8 @@ type sweeper struct {
 	// excused is how many failures may yet be those of compactions that copy. copyFailed says that one was.
 	excused    atomic.Int64
 	copyFailed atomic.Bool
+	// manyFiles says that there are more value files than valuesDepth. shunCopies keeps ordinary compactions from failing again and again.
+	manyFiles, shunCopies atomic.Bool
 	// culprit is the entry that a failed copy was traced to, until Reclaim has dealt with it.
 	culprit atomic.Pointer[backend.EntryError]
 }
@@ -98,7 +100,10 @@ func (b *instance) runSweeps(ctx context.Context) {
 }
 
 func (b *instance) sweep(ctx context.Context, scarce bool) error {
-	if err := b.compactEntries(ctx); err != nil || !b.worthCopying(scarce) {
+	// A failure here is final, so this pass copies nothing. The entries that were dropped may include one that a copy had failed on.
+	b.sweeper.shunCopies.Store(true)
+	err := b.compactEntries(ctx)
+	if b.sweeper.shunCopies.Store(false); err != nil || !b.worthCopying(scarce) {
 		return err
 	}
 	// A compaction passes over a table at the bottom unless something falls on it.
@@ -136,6 +141,7 @@ func (b *instance) emptySpareLogs() (err error) {
 // the failure had another cause, it comes again.
 func (b *instance) backgroundFailed(err error) {
 	if b.sweeper.copying.Store(false); b.sweeper.excused.Add(-1) >= 0 {
+		b.sweeper.shunCopies.Store(true)
 		b.sweeper.copyFailed.Store(true)
 	} else {
 		b.mendTables() // or every start would meet the same damage, with no parity

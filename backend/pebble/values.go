@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"slices"
 	"time"
@@ -35,12 +36,17 @@ const (
 
 // valuePolicy is asked by each compaction as it begins. Values are copied only into
 // the bottom level: higher up they are young, and writes wait for them. A compaction
-// that gets the answer meant for another costs only time.
+// that gets the answer meant for another costs only time. An ordinary compaction
+// copies too once there are thousands of value files, unless a copy has failed since the last sweep.
 func (b *instance) valuePolicy() pebble.ValueSeparationPolicy {
-	depth := valuesDepth
-	if b.sweeper.copying.Load() && b.sweeper.toBottom.Load() {
+	s, depth := &b.sweeper, math.MaxInt32
+	if s.copying.Load() && s.toBottom.Load() {
 		depth = 1
-		b.sweeper.excused.Store(maxCompactions) // each that is running may have had this answer
+	} else if s.manyFiles.Load() && !s.shunCopies.Load() {
+		depth = valuesDepth
+	}
+	if depth <= valuesDepth {
+		s.excused.Store(maxCompactions) // each that is running may have had this answer
 	}
 	return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 32, MaxBlobReferenceDepth: depth, TargetGarbageRatio: 1}
 }
