@@ -640,3 +640,4 @@ Without that every such script would meet a refusal, and those that expect no le
 | `TestANewerBackendThatAStartCannotCompareMakesTheReplicasStale` | It was not. Three of its cases are mended ([storage-2](storage-2-a-newer-mirror-is-kept.md)). | The fourth moved, unchanged, to `TestANewerBackendThatSTOREDoesNotNameMakesTheReplicasStale`, which is expected to fail. |
 | `TestANewerMirrorThatAStartCouldNotReadStopsTheStoreOnceItCan` | With the same fault as the case "it is unreadable" above, it needed the start to miss the newer mirror. | The fault now hides the file beside the mirror too, as a volume that is away does. The assertions are the same. |
 | `TestARefusalTouchesNothingAndStatesTheRemedy`, "a damaged record" | It demanded a refusal for the one bit that [storage-20](impossible-damage-while-down.md) mends. | It turns two bits, and demands the same. |
+| the check of the planted bug `pebble-sync-does-not-wait` | `TestASyncBesideApplyCoversEveryBatchThatWasAppliedBeforeIt` caught it in only 2 runs of 20 on one core, since each full memtable syncs the log too. That test stays as it is. | `TestEachSyncWaitsForTheLog` caught it in 20 of 20. |

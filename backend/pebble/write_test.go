@@ -46,6 +46,23 @@ func TestApplyAndReadsDoNotWaitForASyncWhoseFailureIsReported(t *testing.T) {
 	}
 }
 
+// Nothing else syncs the log of so small an instance. Beside a load, each full memtable does, and may hide a Sync that did not.
+func TestEachSyncWaitsForTheLog(t *testing.T) {
+	l, sim := simLogs(t, Driver())
+	var syncs atomic.Int64
+	onSync(sim, ".log", func() error {
+		syncs.Add(1)
+		return nil
+	})
+	for range 10 {
+		before := syncs.Load()
+		l.add(1, 1, 10)
+		if check(t, l.apply(), l.Sync()); syncs.Load() == before {
+			t.Fatal("it returned before the log was synced")
+		}
+	}
+}
+
 func TestASyncBesideApplyCoversEveryBatchThatWasAppliedBeforeIt(t *testing.T) {
 	l, sim := simLogs(t, small)
 	var applied atomic.Uint64
