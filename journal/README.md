@@ -60,7 +60,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [fleet-12](fleet-12-unknown-keys.md) | Unknown keys in the cluster file were ignored. | mended | A spare key is refused. |
 | [init again](impossible-init-again.md) | `init` founded a second cluster while every volume was missing. | in part | A file beside the cluster file, which must be deleted to begin again. |
 | [library-11](library-11-settings-that-cannot-work.md) | `Start` took settings that cannot work. | mended | None. |
-| [check-9](check-9-deletes-on-disks-that-are-kept-full.md) | Deletes hang while another program keeps a quorum's disks full. | open |  |
+| [check-9](check-9-deletes-on-disks-that-are-kept-full.md) | Deletes hung while another program kept a quorum's disks full. | mended, for as long as the reserve lasts | More syncs of the reserve while a disk is full. |
 | [library-14](library-14-a-cycle-in-the-book.md) | One bit in a branch of the ledger's file can end the process. | open |  |
 | [core-7](core-7-pin-without-a-seat.md) | A level rose on the pin of a store that had no seat. | mended | A raise waits for rebooted voters to be proven. |
 | [app-6](app-6-undo-after-reboots.md) | After reboots, undoing stale take-ups left groups without a leader. | mended | See core-5. |

@@ -1,4 +1,4 @@
-# check-9: deletes hang while another program keeps a quorum's disks full (open)
+# check-9: deletes hung while another program kept a quorum's disks full
 
 **How it showed.** In the rig's stage `full-disk`, with three of five disks kept full, `DEL` got no reply in 4 s, in every group, while `GET` worked. It happens at ea7e7c7 too, and more often on busy cores.
 Nothing is lost, and all resumes once there is room. It breaks promise 41.
@@ -7,6 +7,10 @@ Nothing is lost, and all resumes once there is room. It breaks promise 41.
 So a few small writes use up the entries' share: a store of 24 MB had lost 54 MB of its reserve. The follower is then `Exhausted`, and drops appends.
 Its leader sees only that it is full, so it admits the delete, which waits for its timeout.
 
-**Fix.** None has been tried. Two parts seem to be needed: give up only what a write needs, and tell the leader when a follower takes nothing at all, so that it refuses at once.
+**Fix** (`internal/store/reserve.go`). A running store gives up what the write needs, and at least a 2,048th of the reserve: 64 KiB, which is also the step by which flat grows its log. A start still takes whole pieces.
 
-**Test.** `TestDeletesGoOnWhileAnotherProgramKeepsTheFollowersDisksFull`, which is expected to fail.
+**Test.** `TestDeletesGoOnWhileAnotherProgramKeepsTheFollowersDisksFull` timed out at delete 293 of 1,000 without the fix.
+
+**Cost.** On a full disk the reserve is shortened and synced up to 32 times as often. Not measured.
+
+**What is left.** A delete needs room for its entry, and the entries' share is a fifth of the reserve. Once that has really been written, and the other program has taken all that compaction freed, a delete waits for its timeout, since a leader does not hear that a follower is exhausted.
