@@ -36,25 +36,35 @@ func (b *instance) Entries(group backend.GroupID, first, last uint64, maxBytes i
 		if err := b.groups.Holds(group, first, last); err != nil {
 			return err
 		}
-		cursor := b.bucket.Cursor()
-		_, value := cursor.Seek(entryKey(group, first))
-		for index := first; index <= last && (maxBytes > 0 || index == first); index++ {
-			// The checksum covers the key that was wanted, so no other's value passes.
-			body, err := unseal(entryKey(group, index), bytes.Clone(value))
-			if err != nil {
+		read := func() (err error) {
+			entries, err = b.entries(group, first, last, maxBytes)
+			return err
+		}
+		if b.heldBytes == 0 && !b.options.ReadOnly {
+			if err := b.orRebuild(read); err != nil || entries != nil {
 				return err
 			}
-			e, _, err := backend.DecodeEntry(body)
-			if err != nil {
-				return fmt.Errorf("%w: group %d: %v", backend.ErrDamaged, group, err)
-			}
-			entries, maxBytes = append(entries, e), maxBytes-e.Size()
-			_, value = cursor.Next()
 		}
-		return nil
+		return read()
 	})
-	if err != nil {
-		return nil, err
+	return entries, err
+}
+
+func (b *instance) entries(group backend.GroupID, first, last uint64, maxBytes int) (entries []backend.Entry, err error) {
+	cursor := b.bucket.Cursor()
+	_, value := cursor.Seek(entryKey(group, first))
+	for index := first; index <= last && (maxBytes > 0 || index == first); index++ {
+		// The checksum covers the key that was wanted, so no other's value passes.
+		body, err := unseal(entryKey(group, index), bytes.Clone(value))
+		if err != nil {
+			return nil, err
+		}
+		e, _, err := backend.DecodeEntry(body)
+		if err != nil {
+			return nil, fmt.Errorf("%w: group %d: %v", backend.ErrDamaged, group, err)
+		}
+		entries, maxBytes = append(entries, e), maxBytes-e.Size()
+		_, value = cursor.Next()
 	}
 	return entries, nil
 }

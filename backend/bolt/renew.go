@@ -27,26 +27,40 @@ func (b *instance) Renew() (written int, done bool, err error) {
 		return 0, false, fmt.Errorf("bolt needs %d MiB free to renew its tree: %w", renewRoomBytes>>20, syscall.ENOSPC)
 	}
 	err = b.write(func() error {
-		if len(b.unrenewed) == 0 {
-			for _, r := range b.groups.Replicas() {
-				if err := b.put(stateKey(r.Group), backend.AppendState(nil, &r.State)); err != nil {
-					return err
-				}
-				b.unrenewed = append(b.unrenewed, span{r.Group, r.Base.Index + 1, r.Last})
-			}
-		}
-		for len(b.unrenewed) > 0 && b.heldBytes < maxHeldBytes {
-			if err := b.renewNext(); err != nil {
+		if b.heldBytes > 0 {
+			if err := b.commit(); err != nil {
 				return err
 			}
 		}
-		written, done = b.heldBytes, len(b.unrenewed) == 0
-		return b.commit()
+		err := b.orRebuild(func() (err error) {
+			written, err = b.renewSome()
+			return err
+		})
+		done = len(b.unrenewed) == 0
+		return err
 	})
 	if err == nil && done {
 		err = b.folder.Renew()
 	}
 	return written, done, err
+}
+
+func (b *instance) renewSome() (written int, err error) {
+	if len(b.unrenewed) == 0 {
+		for _, r := range b.groups.Replicas() {
+			if err := b.put(stateKey(r.Group), backend.AppendState(nil, &r.State)); err != nil {
+				return 0, err
+			}
+			b.unrenewed = append(b.unrenewed, span{r.Group, r.Base.Index + 1, r.Last})
+		}
+	}
+	for len(b.unrenewed) > 0 && b.heldBytes < maxHeldBytes {
+		if err := b.renewNext(); err != nil {
+			return 0, err
+		}
+	}
+	written = b.heldBytes
+	return written, b.commit()
 }
 
 // renewNext puts one entry again. No key is taken from a page, since one that has rotted may name a sound entry.

@@ -2,17 +2,11 @@
 
 package bolt
 
-import (
-	"os"
-	"testing"
-)
+import "testing"
 
-// The harm is done through the page cache, so the mapped file shows it, as it does for a page that was not in memory when it rotted.
-func TestRotInThePageOfABranchDoesNotCostTheInstance(t *testing.T) {
-	b := create(t)
-	check(t, b.Apply(logOf(1, 0, 40)), b.Apply(logOf(2, 0, 40)), b.Sync())
-	f := must(os.OpenFile(b.path, os.O_WRONLY, 0))
-	check(t, second(f.WriteAt(make([]byte, 512), int64(b.bucket.Root())*pageBytes)), f.Close())
-	renew(t, b)
+// The batch has changed the records in memory by then, and is only half in the transaction. So there is nothing to make the file again from.
+func TestAWriteThatMeetsARottenBranchDoesNotCostTheInstance(t *testing.T) {
+	b := withRottenBranch(t)
+	_ = b.Apply(logOf(1, 40, 1))
 	check(t, second(exportImage(t, b, b.image())))
 }

@@ -49,19 +49,26 @@ type meta struct {
 	bytes  []byte
 }
 
-// walk checks the structure of a commit, and visits the keys of its one bucket in order.
-func walk(file io.ReaderAt, size int64, m meta, visit visitor) error {
-	root, freelist, pages := native.Uint64(m.bytes[16:]), native.Uint64(m.bytes[32:]), native.Uint64(m.bytes[40:])
+// newWalker returns one that has seen all of a commit's pages but those of its tree.
+func newWalker(file io.ReaderAt, size int64, m meta) (*walker, error) {
+	freelist, pages := native.Uint64(m.bytes[32:]), native.Uint64(m.bytes[40:])
 	if pages < 2 || pages > uint64(size/pageBytes) {
-		return malformed(pages, "is past the end of the file")
+		return nil, malformed(pages, "is past the end of the file")
 	}
 	w := &walker{file: file, seen: make([]bool, pages)}
 	_ = w.claim(0, 2)
-	if err := w.freelist(freelist); err != nil {
+	return w, w.freelist(freelist)
+}
+
+// walk checks the structure of a commit, and visits the keys of its one bucket in order.
+func walk(file io.ReaderAt, size int64, m meta, visit visitor) error {
+	root, freelist := native.Uint64(m.bytes[16:]), native.Uint64(m.bytes[32:])
+	w, err := newWalker(file, size, m)
+	if err != nil {
 		return err
 	}
 	var bucket []byte
-	err := w.tree(root, nil, 0, 1, func(key, value []byte) error {
+	err = w.tree(root, nil, 0, 1, func(key, value []byte) error {
 		if bucket = value; !bytes.Equal(key, bucketName) {
 			return malformed(root, "names another bucket")
 		}

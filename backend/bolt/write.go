@@ -133,8 +133,10 @@ func (b *instance) commit() error {
 		return err
 	}
 	b.heldBytes = 0
-	if err := b.folder.Raise(b.head.commits); err != nil {
-		return err
+	if b.folder != nil {
+		if err := b.folder.Raise(b.head.commits); err != nil {
+			return err
+		}
 	}
 	return b.begin()
 }

@@ -1,0 +1,127 @@
+package bolt
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// A page that has rotted makes bbolt panic, and would have the next start refuse every group. But the running instance knows every
+// state and which entries there are, and each entry proves itself. So the file is made again from that, without asking the tree.
+
+// orRebuild runs a step that changes nothing which is stored, in a transaction that holds no batch. It makes the file again if bbolt panics in it.
+func (b *instance) orRebuild(step func() error) (err error) {
+	committed := uint64(b.tx.ID() - 1)
+	defer func() {
+		if cause := recover(); cause != nil {
+			if log := b.options.Logger; log != nil {
+				log.Error("a page of the tree is damaged, so the file is made again; check the disk", "path", b.path, "cause", cause)
+			}
+			if err = b.rebuild(committed); err != nil {
+				b.failure = fmt.Errorf("%w: bbolt panicked (%v), and its file could not be made again: %v", backend.ErrDamaged, cause, err)
+				err = b.failure
+			}
+		}
+	}()
+	return step()
+}
+
+// rebuild leaves the old file as it is until the new one is durable.
+func (b *instance) rebuild(committed uint64) error {
+	fsys, staged := b.options.FS, b.path+".tmp"
+	if err := fsys.Remove(staged); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	next := &instance{path: staged, head: head{sequence: b.head.sequence}}
+	err := next.openEngine()
+	if err == nil {
+		err = b.copyTo(next, committed)
+	}
+	if next.closeEngine(); err != nil {
+		_ = fsys.Remove(staged) // failing that, the next rebuild does
+		return err
+	}
+	b.closeEngine()
+	if err := fsys.Rename(staged, b.path); err != nil {
+		return err
+	}
+	if err := fsys.SyncDir(b.options.Dir); err != nil {
+		return err
+	}
+	b.head, b.heldBytes, b.recount, b.unrenewed = next.head, 0, false, nil
+	return b.openEngine()
+}
+
+// copyTo gives each entry that is not found an empty body, which a start accepts and a read reports as damaged.
+func (b *instance) copyTo(next *instance, committed uint64) error {
+	put := func(key, body []byte) error {
+		if err := next.put(key, body); err != nil || next.heldBytes < maxHeldBytes {
+			return err
+		}
+		return next.commit()
+	}
+	err := b.salvage(committed, func(key, value []byte) error {
+		group, index, isEntry := decodeEntryKey(key)
+		body, err := unseal(key, bytes.Clone(value))
+		if err != nil || !isEntry || b.groups.Holds(group, index, index) != nil {
+			return nil //nolint:nilerr // it is as if it had not been found
+		} else if next.bucket.Get(key) != nil { // one of the two is out of date
+			body = nil
+		}
+		return put(bytes.Clone(key), body)
+	})
+	for _, r := range b.groups.Replicas() {
+		if err == nil {
+			err = put(stateKey(r.Group), backend.AppendState(nil, &r.State))
+		}
+		for index := r.Base.Index + 1; index <= r.Last && err == nil; index++ {
+			if key := entryKey(r.Group, index); next.bucket.Get(key) == nil {
+				err = put(key, nil)
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	next.head.commits = b.head.commits
+	return next.commit()
+}
+
+// salvage visits the keys of every leaf that is not free in a commit, and that can be read. A free one may hold entries that have been replaced.
+func (b *instance) salvage(committed uint64, visit visitor) error {
+	f, err := b.options.FS.Open(b.path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil {
+		return err
+	}
+	m, err := newestMeta(f, size)
+	if err != nil {
+		return err
+	} else if native.Uint64(m.bytes[48:]) != committed {
+		return malformed(0, "or page 1 has lost the last commit")
+	}
+	w, err := newWalker(f, size, m)
+	if err != nil {
+		return err
+	}
+	for page := range uint64(len(w.seen)) {
+		if content, unreadable := w.read(page); unreadable == nil {
+			w.lastKey = nil
+			_ = w.node(page, content, nil, maxDepth, 0, func(key, value []byte) error { // at that depth it refuses a branch
+				err = visit(key, value)
+				return err
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

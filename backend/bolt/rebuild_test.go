@@ -1,0 +1,73 @@
+package bolt
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// The harm is done through the page cache, so the mapped file shows it, as it does for a page that was not in memory when it rotted.
+func withRottenBranch(t *testing.T) *instance {
+	b := create(t)
+	check(t, b.Apply(logOf(1, 0, 40)), b.Apply(logOf(2, 0, 40)), b.Sync())
+	f := must(os.OpenFile(b.path, os.O_WRONLY, 0))
+	check(t, second(f.WriteAt(make([]byte, 512), int64(b.bucket.Root())*pageBytes)), f.Close())
+	return b
+}
+
+func TestRotInThePageOfABranchDoesNotCostTheInstance(t *testing.T) {
+	b := withRottenBranch(t)
+	renew(t, b)
+	check(t, second(exportImage(t, b, b.image())))
+}
+
+func TestAReadThatMeetsARottenBranchGetsItsEntries(t *testing.T) {
+	b := withRottenBranch(t)
+	check(t, second(b.Entries(2, 1, 40, 1<<20)), b.Apply(logOf(1, 40, 1)), b.Sync())
+	check(t, second(exportImage(t, b, b.image())))
+}
+
+// The free pages still hold the entries that were replaced, with sound checksums.
+func TestALostPageCostsAtMostItsEntriesAndRevivesNone(t *testing.T) {
+	replaced := logOf(1, 0, 12)
+	replaced.Updates[0].Cut, replaced.Updates[0].State.Vote = 1, 2
+	for i := range replaced.Updates[0].Entries {
+		replaced.Updates[0].Entries[i].Data[0] = 0xff
+	}
+	harmful := 0
+	for page, pages := int64(2), int64(3); page < pages; page++ {
+		b := create(t)
+		check(t, b.Apply(logOf(1, 0, 12)), b.Sync(), b.Apply(replaced), b.Sync())
+		pages = b.tx.Size() / pageBytes
+		if info := must(b.tx.Page(int(page))); info.Type != "leaf" && info.Type != "branch" {
+			continue
+		}
+		f := must(os.OpenFile(b.path, os.O_WRONLY, 0))
+		check(t, second(f.WriteAt(make([]byte, 512), page*pageBytes)), f.Close())
+		renew(t, b)
+		check(t, b.Apply(logOf(2, 0, 1)), b.Close())
+		b = must(open(backend.Options{Dir: b.options.Dir, Instance: 1, FS: disk.OS()}))
+		if r := must(b.Replica(1)); r.Vote != 2 || r.Last != 12 {
+			t.Fatalf("page %d: the record is %+v", page, r)
+		}
+		lost := 0
+		for _, want := range replaced.Updates[0].Entries {
+			if got, err := b.Entries(1, want.Index, want.Index, 1); errors.Is(err, backend.ErrDamaged) {
+				lost++
+			} else if err != nil || !bytes.Equal(got[0].Data, want.Data) {
+				t.Fatalf("page %d: entry %d is wrong (%v)", page, want.Index, err)
+			}
+		}
+		if harmful += min(lost, 1); lost > 4 {
+			t.Fatalf("page %d cost %d entries", page, lost)
+		}
+		check(t, b.Close())
+	}
+	if harmful == 0 {
+		t.Fatal("no leaf was lost")
+	}
+}
