@@ -32,4 +32,4 @@ The mirror is not renewed, so such rot in it is found by the next start or switc
 - The tables of entries' keys now have a parity in memory (`backend/pebble/parity.go`), as do those of states. Any three pages are written again, by the scrub or by the read or compaction that meets it. A compaction still stops the instance, but the next start succeeds.
   With one exclusive or, `TestTwoDamagedPagesInATableOfEntriesDoNotCostTheInstance` was refused at its next start, so there is one more for each bit of a page's number. That takes up to 48 KiB and a thousandth of each table in memory, and each pass reads every table. To excise a damaged table was weighed too, but one in level 0 spans every group, whose sound entries would go with it.
 - A page of bolt's tree that rotted while it was not in memory stopped the instance, and the next start refused it (`TestRotInThePageOfABranchDoesNotCostTheInstance`). bbolt writes its file itself, so no parity can follow it.
-  The scrub or a read that meets one now makes the file again (`backend/bolt/rebuild.go`), from the states in memory and the leaves that are not free. An entry that is not found reads as damaged, and its replica replaces it. That needs room for a second file, and writes wait meanwhile.
+  The scrub or a read that meets one now makes the file again (`backend/bolt/rebuild.go`), from the states in memory and the leaves that are not free. An entry that is not found reads as damaged, its replica replaces it, and the old file is kept. That needs room for a second file, and writes wait meanwhile.

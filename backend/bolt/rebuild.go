@@ -29,7 +29,7 @@ func (b *instance) orRebuild(step func() error) (err error) {
 	return step()
 }
 
-// rebuild leaves the old file as it is until the new one is durable.
+// rebuild leaves the old file as it is until the new one is durable, and keeps it if an entry was not found.
 func (b *instance) rebuild(committed uint64) error {
 	fsys, staged := b.options.FS, b.path+".tmp"
 	if err := fsys.Remove(staged); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -37,8 +37,14 @@ func (b *instance) rebuild(committed uint64) error {
 	}
 	next := &instance{path: staged, head: head{sequence: b.head.sequence}}
 	err := next.openEngine()
+	lost := false
 	if err == nil {
-		err = b.copyTo(next, committed)
+		lost, err = b.copyTo(next, committed)
+	}
+	if err == nil && lost { // the fault may pass, and these may be the last copies
+		if err = fsys.Link(b.path, fmt.Sprintf("%s.damaged-%d", b.path, b.head.commits)); err == nil {
+			err = fsys.SyncDir(b.options.Dir)
+		}
 	}
 	if next.closeEngine(); err != nil {
 		_ = fsys.Remove(staged) // failing that, the next rebuild does
@@ -56,14 +62,15 @@ func (b *instance) rebuild(committed uint64) error {
 }
 
 // copyTo gives each entry that is not found an empty body, which a start accepts and a read reports as damaged.
-func (b *instance) copyTo(next *instance, committed uint64) error {
+func (b *instance) copyTo(next *instance, committed uint64) (lost bool, err error) {
 	put := func(key, body []byte) error {
+		lost = lost || body == nil
 		if err := next.put(key, body); err != nil || next.heldBytes < maxHeldBytes {
 			return err
 		}
 		return next.commit()
 	}
-	err := b.salvage(committed, func(key, value []byte) error {
+	err = b.salvage(committed, func(key, value []byte) error {
 		group, index, isEntry := decodeEntryKey(key)
 		body, err := unseal(key, bytes.Clone(value))
 		if err != nil || !isEntry || b.groups.Holds(group, index, index) != nil {
@@ -84,10 +91,10 @@ func (b *instance) copyTo(next *instance, committed uint64) error {
 		}
 	}
 	if err != nil {
-		return err
+		return lost, err
 	}
 	next.head.commits = b.head.commits
-	return next.commit()
+	return lost, next.commit()
 }
 
 // salvage visits the keys of every leaf that is not free in a commit, and that can be read. A free one may hold entries that have been replaced.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -61,6 +62,9 @@ func TestALostPageCostsAtMostItsEntriesAndRevivesNone(t *testing.T) {
 			} else if err != nil || !bytes.Equal(got[0].Data, want.Data) {
 				t.Fatalf("page %d: entry %d is wrong (%v)", page, want.Index, err)
 			}
+		}
+		if kept := must(filepath.Glob(b.path + ".damaged-*")); len(kept) != min(lost, 1) {
+			t.Fatalf("page %d cost %d entries, and the files kept are %v", page, lost, kept)
 		}
 		if harmful += min(lost, 1); lost > 4 {
 			t.Fatalf("page %d cost %d entries", page, lost)
