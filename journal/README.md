@@ -48,6 +48,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [library-12](library-12-later-founder.md) | `CreateGroup` on a later founder succeeded wrongly. | mended | None. |
 | [core-5](core-5-stray-store.md) | A stray store stopped a group that had one voter down. | in part | A round trip and a sync before a replica is proven. |
 | [pauses-1](pauses-1-snapshot-over-a-narrow-link.md) | A snapshot never arrived over a narrow or shared link. | mended | Both ends need the fix. |
+| [pauses-2](pauses-2-a-leader-that-cannot-receive-large-packets.md) | A leader that could not receive large packets stayed, if one host wrote. | mended | 16 KiB of padding a timeout, while a path fails. |
 | [service-6](service-6-strangers.md) | Strangers killed a host, or locked everyone out. | in part | Fewer clients under a low limit of open files. Metrics are not compressed. |
 | [service-2](service-2-retired-directory.md) | A retired host was believed about the directory. | in part | Several hosts are asked. |
 | [app-2](app-2-first-write-and-a-silent-host.md) | With one host silent, a client's first write took 10 to 20 s. | in part | A read before a write to a quiet group. |

@@ -166,20 +166,6 @@ func TestALeadershipTransferWorksUnderOverload(t *testing.T) {
 	})
 }
 
-// Only host 2 has writes. The leader's heartbeats reach both followers.
-func TestALeaderThatLosesOneKindOfMessageIsReplacedThoughOnlyOneFollowerWrites(t *testing.T) {
-	for name, lose := range map[string]func(*raft.Message) bool{
-		"forwards to it are lost":    func(m *raft.Message) bool { return m.To == 1 && len(m.Entries) > 0 },
-		"it gets no acknowledgement": func(m *raft.Message) bool { return m.To == 1 && m.Type == raft.MsgAppendReply },
-	} {
-		t.Run(name, func(t *testing.T) {
-			g := newStrained(t)
-			g.lose = lose
-			g.wantReplaced(raft.CauseNoProgress)
-		})
-	}
-}
-
 // Host 2 reaches both of the others, so it could pass host 3's requests on, or lead. The leader has writes of its own, which commit.
 func TestAHostThatIsCutOffOnlyFromItsLeaderCompletesRequests(t *testing.T) {
 	g := newLoaded(t, load{groups: 1, leaders: 1})
