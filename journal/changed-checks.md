@@ -611,6 +611,15 @@ The first now waits out the silence before it asserts, so that only the unsynced
 | `TestACandidateCountsItselfOnlyWithTheStandingThatItHasSynced` | With the clock stopped, it had a candidate win on a vouching before the third voter could answer, which is the bug. | The candidate's clock moves one timeout while its disk is stalled. It must still not pass the pre-vote, and must still win at once on the sync. |
 | `TestAnOriginalThatIsCatchingUpDoesNotElectItselfByAnEarlierMembership` | Its setup elected the vouched copy in the same way. | Only the setup differs: the copy's clock moves one timeout, and it must then lead. |
 
+## A handover for a stranded host
+
+Changed with [pauses-3](pauses-3-a-stranded-host.md) and pauses-8, by their author. No second reader yet.
+
+| test | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `TestAHostThatIsCutOffOnlyFromItsLeaderDisturbsNoOther` | It demanded that host 1 stays leader, so that host 3 could never be served. | It has the same cut and load, and two more writers. It allows one handover and no other election, and no write through hosts 1 and 2 may fail or take over a twentieth of a timeout, also in 30 more timeouts with transfers back. |
+| `TestALeaderWhoseLinkIsSlowDoesNotPauseAWriterOfLargeValuesForGood` | Once mended, it wrote gigabytes to simulated disks, and ran out of memory. | Its writer stops after the first write that is done, which is all that it ever asked for. |
+
 ## A scout ahead of the write
 
 Three tests of the Go client now make sure that the write is the first request ([flakes-14](flakes-14-a-scout-ahead-of-the-write.md)).

@@ -165,16 +165,3 @@ func TestALeadershipTransferWorksUnderOverload(t *testing.T) {
 		}
 	})
 }
-
-// Host 2 reaches both of the others, so it could pass host 3's requests on, or lead. The leader has writes of its own, which commit.
-func TestAHostThatIsCutOffOnlyFromItsLeaderCompletesRequests(t *testing.T) {
-	g := newLoaded(t, load{groups: 1, leaders: 1})
-	g.lose = func(m *raft.Message) bool { return m.From != 2 && m.To != 2 }
-	offer := g.offer(load{groups: 1, bytes: 100, perSecond: 30})
-	g.pass(10*timeout, offer)
-	g.done = 0
-	read := g.read(3)
-	if g.pass(10*timeout, offer); g.done < 270 || *read != nil {
-		t.Errorf("in the second ten timeouts, %d of 300 writes were done, though each host was asked for 100; a read through host 3 ended with: %v", g.done, *read)
-	}
-}

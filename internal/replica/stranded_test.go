@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+)
+
+// Host 2 reaches both of the others, so it could pass host 3's requests on, or lead. The leader has writes of its own, which commit.
+func TestAHostThatIsCutOffOnlyFromItsLeaderCompletesRequests(t *testing.T) {
+	g := newLoaded(t, load{groups: 1, leaders: 1})
+	g.lose = func(m *raft.Message) bool { return m.From != 2 && m.To != 2 }
+	offer := g.offer(load{groups: 1, bytes: 100, perSecond: 30})
+	g.pass(10*timeout, offer)
+	g.done = 0
+	read := g.read(3)
+	if g.pass(10*timeout, offer); g.done < 270 || *read != nil {
+		t.Errorf("in the second ten timeouts, %d of 300 writes were done, though each host was asked for 100; a read through host 3 ended with: %v", g.done, *read)
+	}
+}
+
+// Host 2 reaches both of the others, so it may take over once, by a handover. Nothing may hand leadership back meanwhile.
+func TestAHostThatIsCutOffOnlyFromItsLeaderDisturbsNoOther(t *testing.T) {
+	g := newLoaded(t, load{groups: 1, leaders: 1})
+	g.lose = func(m *raft.Message) bool { return m.From != 2 && m.To != 2 }
+	first, second := &writer{group: 1, through: 1, bytes: 100}, &writer{group: 1, through: 2, bytes: 100}
+	g.pass(10*timeout, g.offer(load{groups: 1, bytes: 100, perSecond: 30}), first.run(g), second.run(g))
+	if g.pass(timeout); g.done < 200 {
+		t.Errorf("%d writes were done, of the 200 that hosts 1 and 2 were asked for", g.done)
+	}
+	g.pass(30*timeout, first.run(g), second.run(g), g.prefer(1))
+	if longest := max(first.longest, second.longest); first.failed+second.failed > 0 || longest > timeout/20 {
+		t.Errorf("%d writes through hosts 1 and 2 failed, and the longest took %v", first.failed+second.failed, longest)
+	}
+	if elections := g.allElections(); elections > 1 || elections != g.elections(raft.CauseHandover) {
+		t.Errorf("there were %d elections, of which %d were handovers", elections, g.elections(raft.CauseHandover))
+	}
+}
+
+// prefer returns a function for pass, which asks for a host to lead group 1 once in each election timeout, as the fleet does.
+func (g *strained) prefer(host backend.HostID) func() {
+	asking := false
+	return g.every(timeout, func() {
+		for _, h := range g.hosts {
+			if r := h.shard.replicas[1]; r != nil && r.node.Leads() && h.shard.host.ID != host && !asking {
+				asking = true
+				h.shard.Run(1, Transfer(host), func() error { return nil }, func(error) { asking = false })
+			}
+		}
+	})
+}
+
+func isLarge(m *raft.Message) bool { return raft.SizeOf(m.Entries)+len(m.Data) >= 1000 }
+
+func TestNoBrokenPathToTheLeaderStopsAHostOrSendsLeadershipRound(t *testing.T) {
+	for name, lose := range map[string]func(*raft.Message) bool{
+		"all":                    func(m *raft.Message) bool { return m.From != 2 && m.To != 2 },
+		"all from the leader":    func(m *raft.Message) bool { return m.From == 1 && m.To == 3 },
+		"large to the leader":    func(m *raft.Message) bool { return m.From == 3 && m.To == 1 && isLarge(m) },
+		"large from the leader":  func(m *raft.Message) bool { return m.From == 1 && m.To == 3 && isLarge(m) },
+		"large in either of two": func(m *raft.Message) bool { return m.From != 2 && m.To != 2 && isLarge(m) },
+	} {
+		for _, preferred := range []backend.HostID{1, 3} {
+			t.Run(fmt.Sprintf("%s, host %d is preferred", name, preferred), func(t *testing.T) {
+				g := newLoaded(t, load{groups: 1, leaders: 1})
+				g.lose = lose
+				w, prefer := &writer{group: 1, through: 3, bytes: 2000}, g.prefer(preferred)
+				g.pass(6*timeout, w.run(g))
+				w.failed, w.done = 0, 0
+				g.pass(40*timeout, g.every(timeout/10, w.run(g)), prefer)
+				read := g.read(3)
+				if g.pass(timeout); w.failed > 0 || w.done < 390 || *read != nil {
+					t.Errorf("through host 3, %d of 400 writes were done and %d failed; a read ended with: %v", w.done, w.failed, *read)
+				}
+				g.wantLeader(2, 2)
+				g.lose = nil
+				g.pass(20*timeout, prefer)
+				g.wantLeader(int(preferred), 3)
+			})
+		}
+	}
+}
+
+func TestALearnerThatIsCutOffOnlyFromItsLeaderCompletesRequests(t *testing.T) {
+	g := newStrainedAmong(t, 4)
+	g.hosts[0].shard.Run(1, ChangeMembers(raft.Change{Add: []backend.HostID{4}}), func() error { return nil }, func(err error) { must(t, err) })
+	g.pass(3 * timeout)
+	g.lose = func(m *raft.Message) bool { return m.From == 1 && m.To == 4 || m.From == 4 && m.To == 1 }
+	g.pass(6 * timeout)
+	w := &writer{group: 1, through: 4, bytes: 100}
+	g.pass(20*timeout, g.every(timeout/10, w.run(g)), g.prefer(1))
+	w.wantServed(t)
+	g.wantLeader(0, 2)
+}
+
+// No other leader would do better for host 3.
+func TestAHostWhoseOwnLinkIsBrokenMovesNoLeader(t *testing.T) {
+	for name, lose := range map[string]func(*raft.Message) bool{
+		"it cannot send":                  func(m *raft.Message) bool { return m.From == 3 },
+		"it cannot receive":               func(m *raft.Message) bool { return m.To == 3 },
+		"it cannot send large packets":    func(m *raft.Message) bool { return m.From == 3 && isLarge(m) },
+		"it cannot receive large packets": func(m *raft.Message) bool { return m.To == 3 && isLarge(m) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newLoaded(t, load{groups: 1, leaders: 1})
+			g.lose = lose
+			bad, sound := &writer{group: 1, through: 3, bytes: 2000}, &writer{group: 1, through: 2, bytes: 2000}
+			g.pass(60*timeout, bad.run(g), g.every(timeout/10, sound.run(g)))
+			sound.wantServed(t)
+			g.wantLeader(1, 1)
+		})
+	}
+}
+
+// The transfers that fail meanwhile must not make it back off.
+func TestALeaderThatTookOverForAStrandedHostStillHandsOverWhenItLags(t *testing.T) {
+	for wait := range 8 {
+		g := newLoaded(t, load{groups: 1, leaders: 1})
+		g.lose = func(m *raft.Message) bool { return m.From != 2 && m.To != 2 }
+		prefer := g.prefer(1)
+		g.pass(30*timeout, prefer)
+		for range wait {
+			g.pass(timeout/2, prefer)
+		}
+		g.wantLeader(2, 2)
+		g.hosts[1].applyTime = forever
+		g.write(1, 100)
+		if g.pass(2*timeout, prefer); g.node(2).Leads() {
+			t.Errorf("after %d half timeouts: it still leads", wait)
+		}
+	}
+}

@@ -1,0 +1,20 @@
+# pauses-3, check-5: a host that was cut off only from its leader completed nothing
+
+**How it showed.** One path of three was cut. Every write and read through the follower at its end failed, for as long as the cut lasted. So did its large writes if that path lost only large packets.
+
+**Cause.** The leader kept its quorum, and the other follower rightly refused the stranded one its vote. Nothing else looked at a member that the leader does not need.
+
+**Fix.** A follower that a member has kept asking for three timeouts tries its own path to it with padding. If that comes back, it tells the leader. The leader hands over to it, if its rehearsal shows it in contact with
+more members than the leader is (`raft/stranded.go`). That number rises each time, so leadership does not go round. A host whose own link is at fault returns no padding, and moves no leader.
+Learners count too. A wait of one timeout was tried earlier, and stalled connections then caused handovers under overload.
+
+A transfer to a named host must not lower the number, or the fleet would return leadership at once. That also mends [pauses-5](pauses-5-return-to-a-bad-leader.md).
+A leader that must go, because it drains, lags or is damaged, takes any successor as before.
+
+**Test.** `TestAHostThatIsCutOffOnlyFromItsLeaderCompletesRequests` and the rig's stage `cut-from-leader` failed without the fix, and pass unchanged. `stranded_test.go` in `internal/replica` adds large packets, a learner, a preferred leader, and a host whose own link is broken.
+`TestAHostThatIsCutOffOnlyFromItsLeaderDisturbsNoOther` forbade the handover, and [was replaced](changed-checks.md#a-handover-for-a-stranded-host).
+
+**Cost.** The stranded host is out for about four timeouts, and the group has one handover. A transfer to a named host waits until every member that the leader hears has answered the rehearsal, where a quorum was enough.
+After a network fault it can fail for up to 20 timeouts, until padding is tried again; or for 30, if the successor's path to a host of an earlier build has failed. Three fields of messages that were zero gained a meaning. All three hosts need the fix.
+
+**Left.** Nothing moves if every follower that reaches the stranded host is less fit than the leader, or full, or draining. That is a second fault, and such a host would hand back. Passing requests on through a third host would be a new feature.
