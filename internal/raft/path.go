@@ -16,6 +16,8 @@ type path struct {
 	// nextTry is when padding may be sent again, and lost is how often in a row it has not come back.
 	nextTry time.Duration
 	lost    uint8
+	// carriedAt is when that host last acknowledged an entry of any group.
+	carriedAt time.Duration
 }
 
 // padding fills the largest packet of any common network.

@@ -165,3 +165,13 @@ func TestALeadershipTransferWorksUnderOverload(t *testing.T) {
 		}
 	})
 }
+
+// Only the path from host 2 to the leader is slow: it carries 50,000 bytes a second. The leader commits each write at once, but too late.
+func TestAVerySlowPathToTheLeaderDoesNotPauseAWriterOfLargeValuesForGood(t *testing.T) {
+	g := newLoaded(t, load{groups: 1, leaders: 1})
+	g.paths[2][1].byteTime = timeout / 50_000
+	w := &writer{group: 1, through: 2, bytes: 300 << 10}
+	if g.pass(60*timeout, g.every(timeout, w.run(g))); w.done == 0 {
+		t.Errorf("no write was done in 60 election timeouts, and host %d leads; %d failed, with: %v", g.node(2).Leader(), w.failed, w.failure)
+	}
+}

@@ -16,6 +16,7 @@ const closeAfter = 2 * time.Second
 type path struct {
 	freeAt    time.Duration // of the data lane
 	arrivesAt time.Duration // its last message, which none overtakes if the latency falls
+	byteTime  time.Duration // if that is more than the group's and the hosts'
 	blocked   bool
 	blockedAt time.Duration
 	detector  transport.Detector
@@ -35,7 +36,7 @@ func (g *strained) transmit(m raft.Message) {
 			p.blocked, p.blockedAt = true, g.now
 		}
 		if lost = p.blocked; !lost {
-			byteTime := max(g.byteTime, g.hosts[m.From-1].linkByteTime, g.hosts[m.To-1].linkByteTime)
+			byteTime := max(p.byteTime, g.byteTime, g.hosts[m.From-1].linkByteTime, g.hosts[m.To-1].linkByteTime)
 			p.freeAt = max(p.freeAt, g.now) + byteTime*time.Duration(raft.SizeOf(m.Entries))
 			p.arrivesAt = max(p.arrivesAt, p.freeAt+g.latency)
 			at = p.arrivesAt - g.latency

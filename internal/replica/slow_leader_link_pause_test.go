@@ -1,15 +1,74 @@
-//go:build known_failures
-
 package replica
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 // Only the leader's links are slow: they carry 50,000 bytes a second. The other two hosts could do each write at once.
 func TestALeaderWhoseLinkIsSlowDoesNotPauseAWriterOfLargeValuesForGood(t *testing.T) {
 	g := newLoaded(t, load{groups: 1, leaders: 1})
 	g.hosts[0].linkByteTime = timeout / 50_000
 	w := &writer{group: 1, through: 2, bytes: 300 << 10}
-	if g.pass(60*timeout, w.run(g)); w.done == 0 {
+	write := w.run(g)
+	untilOneIsDone := func() { // a sound leader would take gigabytes
+		if w.done == 0 {
+			write()
+		}
+	}
+	if g.pass(60*timeout, untilOneIsDone); w.done == 0 {
 		t.Errorf("no write was done in 60 election timeouts, and host %d leads; %d failed, with: %v", g.node(2).Leader(), w.failed, w.failure)
+	}
+}
+
+// A forwarded write crosses the slow link twice, so it can fail at its follower and never at the leader. Small writes of another group share the link.
+func TestALeaderWhoseLinkIsSlowCostsAWriterOfAnySizeAFewWritesAtMost(t *testing.T) {
+	for _, kib := range []int{100, 125, 150, 200, 240, 300, 900} {
+		for through := 1; through <= 2; through++ {
+			t.Run(fmt.Sprintf("%d KiB through host %d", kib, through), func(t *testing.T) {
+				g := newLoaded(t, load{groups: 2, leaders: 1})
+				g.hosts[0].linkByteTime = timeout / 50_000
+				w, small := &writer{group: 1, through: through, bytes: kib << 10}, &writer{group: 2, through: 3, bytes: 100}
+				writes := []func(){g.every(timeout/2, w.run(g)), g.every(timeout/10, small.run(g))}
+				g.pass(30*timeout, writes...)
+				w.failed, w.done = 0, 0
+				hopeless := through == 1 && kib > 240 // no leader could help a host that cannot send the write in time
+				if g.pass(30*timeout, writes...); !hopeless && (w.failed > 0 || w.done == 0) || g.allElections() > 2 {
+					t.Errorf("in the second 30 timeouts %d writes were done and %d failed; there were %d elections", w.done, w.failed, g.allElections())
+				}
+			})
+		}
+	}
+}
+
+func TestAFollowerWhoseLinkIsTooSlowForItsWritesMovesNoLeader(t *testing.T) {
+	for _, kib := range []int{150, 300, 900} {
+		g := newLoaded(t, load{groups: 1, leaders: 1})
+		g.hosts[2].linkByteTime = timeout / 50_000
+		w := &writer{group: 1, through: 3, bytes: kib << 10}
+		g.pass(60*timeout, w.run(g))
+		g.wantLeader(1, 1)
+	}
+}
+
+func TestWritesThatEveryLinkCarriesJustInTimeMoveNoLeader(t *testing.T) {
+	for through, kib := range map[int]int{1: 220, 2: 110} {
+		g := newLoaded(t, load{groups: 1, leaders: 1})
+		g.byteTime = timeout / 50_000
+		w := &writer{group: 1, through: through, bytes: kib << 10}
+		if g.pass(60*timeout, w.run(g)); w.failed > 0 {
+			t.Errorf("through host %d, %d writes failed", through, w.failed)
+		}
+		g.wantLeader(1, 1)
+	}
+}
+
+// The writes are few enough for host 1 to keep up as a follower.
+func TestLeadershipIsNotReturnedAtOnceToAHostWhoseLinkWasTooSlow(t *testing.T) {
+	g := newLoaded(t, load{groups: 1, leaders: 1})
+	g.hosts[0].linkByteTime = timeout / 50_000
+	w := &writer{group: 1, through: 2, bytes: 150 << 10}
+	if g.pass(36*timeout, g.every(10*timeout, w.run(g)), g.prefer(1)); w.failed > 1 || w.done < 2 {
+		t.Errorf("%d writes were done, and %d failed", w.done, w.failed)
 	}
 }

@@ -1,0 +1,15 @@
+# pauses-8: a leader with a very slow link completed no large write
+
+**How it showed.** At 50 kB/s, no write of 300 KiB was ever done, though the other two hosts could have done each at once. Through a follower, 125 KiB was enough, since such a write crosses the link twice.
+
+**Cause.** Bytes kept arriving, so the path did not fail, and nobody was ahead of the leader, so it did not lag.
+
+**Fix.** A leader resigns if a write has lately run out of time, at it or at a follower, and a quorum with quick disks has acknowledged no entry of any group for two timeouts (`tooSlowToLead`).
+Its host is then "stalled" for 30 timeouts, so that the fleet does not return leadership at once. It waits for a write to fail because the others' links may be as slow, and a resignation would then fail a write that was going to be in time.
+
+**Test.** `TestALeaderWhoseLinkIsSlowDoesNotPauseAWriterOfLargeValuesForGood` failed without the fix. The tests beside it try sizes from 100 to 900 KiB, and that a slow follower, or links that are all just quick enough, move no leader.
+
+**Cost.** A `Forward` without an entry tells the leader that a write was given up. Earlier builds ignore it.
+
+**Left.** The pause is longer than the two timeouts of P5: it ends only after a request has timed out, and a forwarded one has crossed the link.
+And if only the path *to* the leader is that slow, the leader sees nothing wrong (`TestAVerySlowPathToTheLeaderDoesNotPauseAWriterOfLargeValuesForGood`). No mend for that was written.
