@@ -620,6 +620,11 @@ Changed with [pauses-3](pauses-3-a-stranded-host.md) and pauses-8, by their auth
 | `TestAHostThatIsCutOffOnlyFromItsLeaderDisturbsNoOther` | It demanded that host 1 stays leader, so that host 3 could never be served. | It has the same cut and load, and two more writers. It allows one handover and no other election, and no write through hosts 1 and 2 may fail or take over a twentieth of a timeout, also in 30 more timeouts with transfers back. |
 | `TestALeaderWhoseLinkIsSlowDoesNotPauseAWriterOfLargeValuesForGood` | Once mended, it wrote gigabytes to simulated disks, and ran out of memory. | Its writer stops after the first write that is done, which is all that it ever asked for. |
 
+## Stale take-ups are drawn more often
+
+`TestEverySeedKeepsThePromises` demands that some seed reaches "replica that was stale counts again after an undo". That was so rare that none of 10,000 did after an unrelated change.
+The simulator now takes a mirror up stale, and undoes that, more often where it may. No check, bound or required situation changed. No second reader yet.
+
 ## A scout ahead of the write
 
 Three tests of the Go client now make sure that the write is the first request ([flakes-14](flakes-14-a-scout-ahead-of-the-write.md)).

@@ -18,8 +18,10 @@ func (w *world) crashIntoOldRelease() {
 				p.command("verify", p.store.Verify)
 			}
 			p.stepsToCrash = 1 + w.random.IntN(30)
+		} else if how := pick(w, killed, rebooted); p.host.mayLose(false) && w.chance(0.7) {
+			p.crash(rebooted) // only that makes the mirror stale
 		} else {
-			p.crash(pick(w, killed, rebooted))
+			p.crash(how)
 		}
 	}
 }
@@ -64,14 +66,19 @@ func (h *host) checkStandingsKept(found, withDoubtful replicas) {
 // goBackOrForward rolls a switched store back offline, or else starts the new release again.
 func (h *host) goBackOrForward() {
 	w := h.world
-	if w.chance(0.3) {
+	// It is seldom that a host may be taken up stale, so that chance is seldom let go.
+	seizes := !h.hasWayBack() && h.mayLose(false) && w.chance(0.8)
+	if !seizes && w.chance(0.3) {
 		h.release = w.newest()
 		return
 	}
 	// The old release cannot read the authority, and on a full disk the new one cannot copy it.
 	// With the operator's flag either may then take up a mirror that is stale, which is a loss.
 	tool := pick(w, w.newest(), w.oldest())
-	o, flagRate := h.toolOptions(tool), 0.7
+	if seizes {
+		tool = w.oldest()
+	}
+	o, flagRate := h.toolOptions(tool), 0.9
 	if h.hasWayBack() {
 		flagRate = 0.1
 	}
@@ -88,7 +95,7 @@ func (h *host) goBackOrForward() {
 		if h.hasWayBack() && tool == w.oldest() {
 			w.reach("old release takes up an attached mirror without the flag")
 		}
-		if o.AllowStale && w.chance(0.5) {
+		if o.AllowStale && w.chance(0.8) {
 			w.inStorm(w.between(ms, w.longestOutage), h.undoTakeUp)
 		}
 	case h.hasWayBack() && !h.dying && !h.hadError && !errors.Is(err, store.ErrFloor):
