@@ -655,3 +655,15 @@ Without that every such script would meet a refusal, and those that expect no le
 | `TestANewerMirrorThatAStartCouldNotReadStopsTheStoreOnceItCan` | With the same fault as the case "it is unreadable" above, it needed the start to miss the newer mirror. | The fault now hides the file beside the mirror too, as a volume that is away does. The assertions are the same. |
 | `TestARefusalTouchesNothingAndStatesTheRemedy`, "a damaged record" | It demanded a refusal for the one bit that [storage-20](impossible-damage-while-down.md) mends. | It turns two bits, and demands the same. |
 | the check of the planted bug `pebble-sync-does-not-wait` | `TestASyncBesideApplyCoversEveryBatchThatWasAppliedBeforeIt` caught it in only 2 runs of 20 on one core, since each full memtable syncs the log too. That test stays as it is. | `TestEachSyncWaitsForTheLog` caught it in 20 of 20. |
+## A switch reads the log again
+
+Changed with [storage-9](storage-9-a-switch-reads-again.md), by its author. Each old test demanded a switch on old verdicts, which is the bug. Each new one keeps its store and its faults,
+and online it writes after every step of the switch, which must be small and leave the mirror attached.
+
+| old test | new test | what it demands |
+|---|---|---|
+| `TestTheWayBackReadsOnlyWhatIsNew` | `TestTheWayBackReadsEverythingOnceAndCopiesNothing` | Exactly the bytes that are stored are read back. As before, nothing is copied. |
+| `TestWhatWasVerifiedSurvivesAPowerLoss` | `TestASwitchAfterAPowerLossReadsAllOfTheMirrorAndLittleOfTheAuthority` | The same count. The verdicts must still survive, which shows in how little of the authority is read. |
+| `TestGoingBackAfterARestartReadsOnlyWhatIsNew` | `TestGoingBackAfterARestartReadsEverythingOnce` | The disk gives the whole store, and no more beyond that than the old test allowed. |
+
+The option `RereadBytes`, by which tests and the simulator made a small store act as a large one, is gone, since all sizes now take one path. `FuzzWalk` calls the same walk in two steps.

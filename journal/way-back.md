@@ -21,7 +21,7 @@ a hole. The mirror is therefore cut back to what was verified; `TAKE_UP_UNVERIFI
 
 ## Keeping verdicts across restarts
 [mirror.md](mirror.md) chose not to, since a stopped store is when files get edited. That cost 26 to 32 s after each restart, and leaves a release that cannot read the authority with
-nothing to go by. Now a file of a few tens of KB holds them. What answers the old worry: a store under 256 MiB is still read again in full, records are always compared
+nothing to go by. Now a file of a few tens of KB holds them. What answers the old worry: [each switch reads the mirror again](storage-9-a-switch-reads-again.md), records are always compared
 afresh, and the scrub reads the rest. The file is rewritten before a cut that it would outlive. Comparing terms would not do: a cut can be undone by the same entries, copied wrongly.
 
 ## Reading from the device

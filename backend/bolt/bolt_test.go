@@ -192,8 +192,12 @@ func FuzzWalk(f *testing.F) {
 			harmed[(uint(offset)+uint(i))%uint(len(harmed))] ^= m
 		}
 		m, err := newestMeta(bytes.NewReader(harmed), int64(len(harmed)))
+		var w *walker
 		if err == nil {
-			err = walk(bytes.NewReader(harmed), int64(len(harmed)), m, func(key, value []byte) error {
+			w, err = newWalker(bytes.NewReader(harmed), int64(len(harmed)), m)
+		}
+		if err == nil {
+			err = w.walk(func(key, value []byte) error {
 				_, _ = decodeHead(value)
 				return second(unseal(key, value))
 			})

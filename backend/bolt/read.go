@@ -7,6 +7,7 @@ import (
 	"io/fs"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 )
 
 func (b *instance) Sequence() uint64 {
@@ -69,8 +70,8 @@ func (b *instance) entries(group backend.GroupID, first, last uint64, maxBytes i
 	return entries, nil
 }
 
-// load checks the whole file, and learns the head and every group's record.
-func (b *instance) load() error {
+// withFile calls do with the file as the next start would find it, and the commit that bbolt would take.
+func (b *instance) withFile(do func(f disk.File, size int64, m meta) error) error {
 	f, err := b.options.FS.Open(b.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %v", backend.ErrDamaged, err)
@@ -79,14 +80,25 @@ func (b *instance) load() error {
 	}
 	defer f.Close()
 	size, err := f.Size()
-	if err == nil {
-		b.meta, err = newestMeta(f, size)
+	if err != nil {
+		return err
 	}
+	m, err := newestMeta(f, size)
+	if err != nil {
+		return err
+	}
+	return do(f, size, m)
+}
+
+// load checks the whole file, and learns the head and every group's record.
+func (b *instance) load(f disk.File, size int64, m meta) error {
+	b.meta = m
+	w, err := newWalker(f, size, m)
 	if err != nil {
 		return err
 	}
 	var digest uint64
-	err = walk(f, size, b.meta, func(key, value []byte) error {
+	err = w.walk(func(key, value []byte) error {
 		body, err := unseal(key, value)
 		if err != nil && b.options.Mend {
 			value = b.mend(key, value)
@@ -104,7 +116,7 @@ func (b *instance) load() error {
 		return nil
 	})
 	if err == nil && (digest != b.head.digest || b.head.commits == 0) {
-		return fmt.Errorf("%w: the values do not add up to their digest", backend.ErrDamaged)
+		return errWrongDigest
 	}
 	return err
 }

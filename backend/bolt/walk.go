@@ -31,10 +31,14 @@ var native = binary.NativeEndian
 
 type walker struct {
 	file io.ReaderAt
+	meta meta
+	// around, unless nil, is given each page of the bucket's tree, and may call check to have that and all below it read.
+	around func(page uint64, firstKey []byte, check func() error) error
 	// seen has a place for each page. Each must be in use or free, exactly once.
-	seen      []bool
-	seenCount int
-	lastKey   []byte
+	seen []bool
+	// seenSum adds up their numbers, counted from 1.
+	seenSum uint64
+	lastKey []byte
 }
 
 type visitor func(key, value []byte) error
@@ -49,26 +53,22 @@ type meta struct {
 	bytes  []byte
 }
 
-// newWalker returns one that has seen all of a commit's pages but those of its tree.
+// newWalker reads a commit's list of free pages. Those, the list itself and the first two are then the pages that are seen.
 func newWalker(file io.ReaderAt, size int64, m meta) (*walker, error) {
-	freelist, pages := native.Uint64(m.bytes[32:]), native.Uint64(m.bytes[40:])
+	pages := native.Uint64(m.bytes[40:])
 	if pages < 2 || pages > uint64(size/pageBytes) {
 		return nil, malformed(pages, "is past the end of the file")
 	}
-	w := &walker{file: file, seen: make([]bool, pages)}
+	w := &walker{file: file, meta: m, seen: make([]bool, pages)}
 	_ = w.claim(0, 2)
-	return w, w.freelist(freelist)
+	return w, w.freelist(native.Uint64(m.bytes[32:]))
 }
 
-// walk checks the structure of a commit, and visits the keys of its one bucket in order.
-func walk(file io.ReaderAt, size int64, m meta, visit visitor) error {
-	root, freelist := native.Uint64(m.bytes[16:]), native.Uint64(m.bytes[32:])
-	w, err := newWalker(file, size, m)
-	if err != nil {
-		return err
-	}
+// walk checks the structure of the commit, and visits the keys of its one bucket in order.
+func (w *walker) walk(visit visitor) error {
+	root, freelist := native.Uint64(w.meta.bytes[16:]), native.Uint64(w.meta.bytes[32:])
 	var bucket []byte
-	err = w.tree(root, nil, 0, 1, func(key, value []byte) error {
+	err := w.tree(root, nil, 0, 1, func(key, value []byte) error {
 		if bucket = value; !bytes.Equal(key, bucketName) {
 			return malformed(root, "names another bucket")
 		}
@@ -83,7 +83,7 @@ func walk(file io.ReaderAt, size int64, m meta, visit visitor) error {
 	default:
 		err = malformed(root, "has no bucket")
 	}
-	if err == nil && w.seenCount != len(w.seen) {
+	if n := uint64(len(w.seen)); err == nil && w.seenSum != n*(n+1)/2 {
 		return malformed(freelist, "leaves out pages that are not in use")
 	}
 	return err
@@ -114,7 +114,7 @@ func (w *walker) claim(first, count uint64) error {
 			return malformed(page, "is out of range or used twice")
 		}
 		w.seen[page] = true
-		w.seenCount++
+		w.seenSum += page + 1
 	}
 	return nil
 }
@@ -161,11 +161,17 @@ func (w *walker) freelist(page uint64) error {
 // tree visits the leaves under a page. Their elements must have the given
 // flags, and the page must begin with firstKey, unless that is nil.
 func (w *walker) tree(page uint64, firstKey []byte, depth int, flags uint32, visit visitor) error {
-	b, err := w.read(page)
-	if err != nil {
-		return err
+	check := func() error {
+		b, err := w.read(page)
+		if err != nil {
+			return err
+		}
+		return w.node(page, b, firstKey, depth, flags, visit)
 	}
-	return w.node(page, b, firstKey, depth, flags, visit)
+	if w.around != nil && flags == 0 {
+		return w.around(page, firstKey, check)
+	}
+	return check()
 }
 
 func (w *walker) node(page uint64, b, firstKey []byte, depth int, flags uint32, visit visitor) error {

@@ -138,6 +138,7 @@ func (b *instance) commit() error {
 			return err
 		}
 	}
+	b.forgetFreedPages()
 	return b.begin()
 }
 

@@ -2,7 +2,6 @@ package pebble
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -86,22 +85,4 @@ func readEntries(it *pebble.Iterator, group backend.GroupID, first, last uint64,
 		}
 	}
 	return nil, fmt.Errorf("%w: entry %d is missing", backend.ErrDamaged, next)
-}
-
-// Reread implements [backend.Rereader]. After a Flush the states are in tables, and each has a checksum.
-func (b *instance) Reread() func(int) (int, bool, error) {
-	return func(int) (int, bool, error) { return 0, true, b.readStates() }
-}
-
-func (b *instance) readStates() error {
-	return b.use(func() error {
-		it, err := b.db.NewIter(&pebble.IterOptions{LowerBound: key(statePrefix), UpperBound: key(statePrefix + 1)})
-		if err != nil {
-			return err
-		}
-		for valid := it.First(); valid && err == nil; valid = it.Next() {
-			_, err = it.ValueAndErr()
-		}
-		return classify(errors.Join(err, it.Close()))
-	})
 }

@@ -51,6 +51,8 @@ func (b *instance) valuePolicy() pebble.ValueSeparationPolicy {
 	return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 32, MaxBlobReferenceDepth: depth, TargetGarbageRatio: 1}
 }
 
+func valueFileName(id uint64) string { return fmt.Sprintf("%06d%s", id, valuesSuffix) }
+
 // checkValueFiles makes sure that every value file in use exists, as Pebble does only for tables.
 // It would panic on reading from one that was missing when it opened.
 func (b *instance) checkValueFiles() error {
@@ -61,7 +63,7 @@ func (b *instance) checkValueFiles() error {
 	levels, err := b.db.SSTables()
 	for _, table := range slices.Concat(levels...) {
 		for _, id := range table.GetBlobReferenceFiles() {
-			if name := fmt.Sprintf("%06d%s", uint64(id), valuesSuffix); !present[name] {
+			if name := valueFileName(uint64(id)); !present[name] {
 				return b.countValueFiles(name)
 			}
 		}

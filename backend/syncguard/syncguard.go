@@ -174,6 +174,15 @@ func (f *Folder) Recovered(commits uint64) error {
 	return f.Renew()
 }
 
+// Reread checks that the next [Claim] can read both files. It may overlap with any other call.
+func (f *Folder) Reread() error {
+	if err := checkInstance(f.options); err != nil {
+		return err
+	}
+	_, err := disk.ReadFile(f.options.FS, filepath.Join(f.options.Dir, syncedName))
+	return missing(err)
+}
+
 // Renew writes INSTANCE afresh, since only a start reads it. It may overlap with any other call.
 func (f *Folder) Renew() error {
 	o := f.options

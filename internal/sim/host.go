@@ -163,8 +163,7 @@ func (h *host) storeOptions(r *release) store.Options {
 		Release: r.Name, Drivers: h.watchedDrivers(r), Supports: func(string) backend.Level { return r.supports() },
 		StepBytes: w.storeStepBytes, TrustDisk: w.trustDisk, Logger: h.logger, Now: func() time.Duration { return w.now }, Rand: w.random.Uint64,
 		ReserveBytes: max(reserveBytes, 16*w.segmentBytes), ScrubInterval: pick(w, 0, 3*time.Second, 20*time.Second),
-		Compacts:    true,
-		RereadBytes: -int64(w.storeStepBytes), // a store that takes many steps acts as a large one
+		Compacts: true,
 	}
 }
 

@@ -26,7 +26,6 @@ func TestAStoreGoesBackAndForthThroughCrashesAndFullDisks(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, seed, "flat", "pebble").shareBlobs(seed%2 == 0)
 			r.options.ReserveBytes, r.options.TrustDisk = 2<<20, true
-			r.options.RereadBytes = -int64(seed / 2 % 2)
 			r.open()
 			for round := range 25 {
 				r.orderSomething()

@@ -119,7 +119,7 @@ func TestASwitchThatWasPausedReadsPebbleFromTheDevice(t *testing.T) {
 // A later leader may bring back entries that were cut, as in figure 8 of the Raft paper.
 func TestEntriesThatTheWriterHasCutAndPutBackAreReadFromTheDeviceAgain(t *testing.T) {
 	r := newRig(t, 1)
-	r.options.RereadBytes, r.options.AllowStale = -1, false
+	r.options.AllowStale = false
 	r.open()
 	first := r.create(1, 100, 64)
 	r.write(first)

@@ -76,7 +76,7 @@ func TestSlowDisksRoughWritesAndAnOperatorLoseNothingAndLeakNothing(t *testing.T
 		t.Run(fmt.Sprint(seed, other, shares, into != ""), func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, seed, "flat", other).shareBlobs(shares)
-			r.options.Now, r.options.Rand, r.options.RereadBytes, r.options.ScrubInterval = nil, nil, -int64(seed%2), time.Second
+			r.options.Now, r.options.Rand, r.options.ScrubInterval = nil, nil, time.Second
 			r.must(r.disk.MkdirAll("/second"))
 			onFiles := other == "bolt"
 			if onFiles {

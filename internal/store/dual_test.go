@@ -82,7 +82,7 @@ func (r *rig) takeUpAlone(step string, seed int) error {
 // dualWriting returns a rig that has moved to its second backend, and tracks what it has saved.
 func dualWriting(t *testing.T, seed uint64, shares bool, backends ...string) *rig {
 	r := newRig(t, seed, backends...).shareBlobs(shares)
-	r.track, r.options.StepBytes, r.options.RereadBytes = true, 1, -1
+	r.track, r.options.StepBytes = true, 1
 	r.open()
 	r.churn(20)
 	r.migrate(r.options.Drivers[1].Name)
@@ -103,7 +103,6 @@ func TestAfterAKillAtAnyStepTheOldReleaseAloneTakesUpAnAttachedMirror(t *testing
 		}
 		leads := map[int64]int{}
 		for i, first := range w.stop() {
-			r.options.RereadBytes = -int64(i % 2)
 			restarted := r.after(first)
 			leads[restarted.mirrorsLead()]++
 			starting := wreckAt(restarted, 1, 0)
@@ -424,15 +423,15 @@ func TestASharedSnapshotIsReadByVerifyButByNoSwitch(t *testing.T) {
 	})
 }
 
-func TestGoingBackAfterARestartReadsOnlyWhatIsNew(t *testing.T) {
+func TestGoingBackAfterARestartReadsEverythingOnce(t *testing.T) {
 	t.Parallel()
 	const logBytes = 2 << 20
 	for name, goBack := range map[string]func(*rig){
-		"online":  func(r *rig) { r.open(); r.migrate("flat") },
+		"online":  func(r *rig) { r.open(); r.migrateInSmallSteps("flat", 2) },
 		"offline": func(r *rig) { r.must(Rollback(r.oldRelease(), "flat")) },
 	} {
 		r := newRig(t, 1)
-		r.options.RereadBytes, r.options.AllowStale = -1, false
+		r.options.AllowStale = false
 		r.open()
 		for g := range backend.GroupID(32) {
 			r.write(r.create(g+1, 32, logBytes/32/32))
@@ -443,7 +442,7 @@ func TestGoingBackAfterARestartReadsOnlyWhatIsNew(t *testing.T) {
 		r.write(r.extend(2, 3, 100))
 		r.crash(false)
 		read := r.countReads("/data/")
-		if goBack(r); read.Load() > logBytes/4 {
+		if goBack(r); read.Load() < 2*logBytes || read.Load() > 2*logBytes+logBytes/4 {
 			t.Errorf("going back %s read %d bytes, from a store of %d", name, read.Load(), 2*logBytes)
 		}
 	}
@@ -463,7 +462,7 @@ func TestATakeUpReadsFromTheDeviceWhatWasNotVerified(t *testing.T) {
 		},
 	} {
 		r := newRig(t, 1)
-		r.options.RereadBytes, r.options.AllowStale = -1, false
+		r.options.AllowStale = false
 		r.open()
 		r.write(r.create(1, 5, 10))
 		lost := lose(r)

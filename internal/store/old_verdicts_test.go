@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package store
 
 import (
@@ -36,7 +34,7 @@ func (r *rig) settleMigration(to string) {
 // withRottenMirror returns a store on pebble. Its flat mirror was verified, and an entry there has rotted since.
 func withRottenMirror(t *testing.T) *rig {
 	r := newRig(t, 1, "flat", "pebble")
-	r.options.RereadBytes, r.options.ScrubInterval, r.options.AllowStale = -1, -1, false // a log of over 256 MiB, between two scrubs
+	r.options.ScrubInterval, r.options.AllowStale = -1, false // between two scrubs
 	r.open()
 	u := r.create(1, 50, 64)
 	r.write(u)
@@ -63,10 +61,76 @@ func TestNoSwitchRestsOnAVerdictFromBeforeItWasAskedFor(t *testing.T) {
 	})
 }
 
+func TestASwitchReadsAllThatWasVerifiedBeforeItWasAskedFor(t *testing.T) {
+	t.Parallel()
+	pieces := map[string]func(*rig) []byte{
+		"an entry before the snapshot": func(r *rig) []byte { return r.entry(1, 10) },
+		"an entry after it":            func(r *rig) []byte { return r.entry(1, 60) },
+		"a snapshot that is not shared": func(r *rig) []byte {
+			chunk, _ := r.model.Chunk(extentOf(r.replica(1)).blob(), 0)
+			return chunk[2000:2100]
+		},
+	}
+	ask := func(r *rig) {
+		r.must(r.Migrate("flat", ""))
+		r.workUntil("an outcome", func() bool { return r.Status().Authority == "flat" || r.Status().Mismatch != "" })
+	}
+	// Each has the device lose the piece, when all of group 1 has just been verified, and then asks for the switch.
+	ways := map[string]func(r *rig, lose func()){
+		"while serving": func(r *rig, lose func()) { lose(); ask(r) },
+		"after a kill":  func(r *rig, lose func()) { r.crash(false); r.open(); lose(); ask(r) },
+		"in the midst of a verification": func(r *rig, lose func()) {
+			r.must(r.Verify())
+			r.workUntilGroup1IsRead()
+			lose()
+			ask(r)
+		},
+		"after a pause": func(r *rig, lose func()) {
+			r.must(r.Migrate("flat", ""))
+			r.workUntilGroup1IsRead()
+			r.must(r.Pause())
+			r.drain()
+			lose()
+			ask(r)
+		},
+		"offline, with the old program": func(r *rig, lose func()) { r.stopCleanly(); lose(); _ = Rollback(r.oldRelease(), "flat") },
+	}
+	for name, piece := range pieces {
+		for way, goBack := range ways {
+			t.Run(name+", "+way, func(t *testing.T) {
+				r := newRig(t, 1)
+				r.options.ScrubInterval, r.options.AllowStale, r.options.StepBytes = -1, false, 4<<10
+				r.open()
+				r.write(r.create(1, 50, 64))
+				r.snapshot(1, 5000)
+				r.write(r.extend(1, 50, 64))
+				r.churnOthers()
+				r.churnOthers()
+				r.migrate("twin")
+				r.idle()
+				_, _, err := r.follower.Backend.(backend.Renewer).Renew() // so that no start of flat reads those entries
+				r.must(err)
+				goBack(r, func() { r.loseSector(r.current().mirror, piece(r)) })
+				r.wantSoundAuthority()
+			})
+		}
+	}
+}
+
+func (r *rig) entry(g backend.GroupID, index uint64) []byte {
+	entries, err := r.model.Entries(g, index, index, 1)
+	r.must(err)
+	return entries[0].Data
+}
+
+func (r *rig) workUntilGroup1IsRead() {
+	r.workUntil("group 2", func() bool { return r.mirror.phase == verifying && !r.mirror.shadows[1].unchecked() })
+}
+
 // The second copies of the entries are never read from the device, where one of their sectors was lost.
 func TestEntriesThatWereCutAndPutBackJustBeforeAKillAreVerifiedAgain(t *testing.T) {
 	r := newRig(t, 1)
-	r.options.RereadBytes, r.options.ScrubInterval = -1, -1
+	r.options.ScrubInterval = -1
 	r.open()
 	first := r.create(1, 50, 64)
 	r.write(first)

@@ -74,8 +74,6 @@ type session struct {
 	// full is set until a pass has verified everything from nothing. requested
 	// says that the operator asked for it, and mustReopen that the mirror is to be reopened first.
 	full, requested, mustReopen bool
-	// recalled says that the full pass builds on earlier verdicts.
-	recalled bool
 	// rereading is set from a switch until the former authority has been read from the
 	// device. cached says that what it wrote may still be in the page cache.
 	rereading, cached bool
@@ -97,7 +95,7 @@ func (m *mirror) startOver(requested bool) {
 			c.blob.checked = 0
 		}
 	}
-	m.full, m.mustReopen, m.recalled = true, true, false
+	m.full, m.mustReopen = true, true
 	m.requested, m.approach.close = requested, false
 	m.enter(copying)
 }
@@ -423,6 +421,9 @@ func (m *mirror) survey() backlog {
 		blobBytes := max(0, size-int64(c.blob.chunks)*backend.ChunkBytes) + max(0, size-int64(c.blob.checked)*backend.ChunkBytes)
 		left.totalBytes += 2 * (after(base) + size)
 		left.leftBytes += after(c.have.last) + after(c.checked) + blobBytes
+		if c.inDoubt() {
+			left.leftBytes += after(c.reread) - after(c.doubted)
+		}
 		left.blobBytes += blobBytes
 		left.lagBytes += after(c.have.last) + max(0, size-int64(c.blob.chunks)*backend.ChunkBytes)
 	}

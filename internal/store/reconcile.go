@@ -27,6 +27,8 @@ type shadow struct {
 	checked, checkedTerm uint64
 	// sums are of those that come after the snapshot. One is lost when a cut or a snapshot falls inside its range.
 	sums digests
+	// doubted is how much was checked before the pending switch was asked for, and reread how much of that has been read since.
+	doubted, reread uint64
 	// synced is how much of the log was on the device when this pass began to verify.
 	synced uint64
 	// digests are of the ranges that the copy read from the authority.
@@ -65,7 +67,7 @@ func (c *shadow) unchecked() bool {
 		return false
 	}
 	first, last := c.toCheck(c.want.last)
-	return first <= last || c.blob.checked < c.wantChunks()
+	return first <= last || c.inDoubt() || c.blob.checked < c.wantChunks()
 }
 
 // toCheck returns the next entries to verify: those whose sum was lost, or else
@@ -86,7 +88,7 @@ func (c *shadow) keepUpTo(index uint64) {
 	if index < c.checked {
 		c.checked, c.checkedTerm = index, 0
 	}
-	c.synced = min(c.synced, index)
+	c.synced, c.doubted = min(c.synced, index), min(c.doubted, index)
 	c.sums = c.sums.within(0, index)
 	c.digests = c.digests.within(0, index)
 }
@@ -380,12 +382,15 @@ func (m *mirror) copyChunk(c *shadow) error {
 // readAuthority is readUnmoved, counted towards the step and the pass.
 func (m *mirror) readAuthority(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
 	entries, err := m.readUnmoved(g, first, last, maxBytes)
-	bytes := entryBytes(entries)
+	m.noteRead(len(entries), entryBytes(entries))
+	return entries, err
+}
+
+func (m *mirror) noteRead(entries, bytes int) {
 	m.spent += bytes
 	m.passBytes += bytes
-	m.entries += int64(len(entries))
+	m.entries += int64(entries)
 	m.entrySum += int64(bytes)
-	return entries, err
 }
 
 // readUnmoved reads entries that the authority held when the mirror last

@@ -94,7 +94,6 @@ func TestTheOldReleaseTakesUpAMirrorAsItIsOnlyIfThatIsProvablyComplete(t *testin
 			t.Run(fmt.Sprint(tc.name, ", large: ", large), func(t *testing.T) {
 				r := switched(t)
 				if large {
-					r.options.RereadBytes = -1
 				}
 				tc.end(r)
 				twin := r.current().authority.dir("/data")
@@ -311,7 +310,6 @@ func TestAStaleTakeUpDescribesExactlyTheEntriesThatItKeeps(t *testing.T) {
 
 func TestAMirrorThatIsKnownToDifferIsNeverTakenUpAsComplete(t *testing.T) {
 	r := switched(t)
-	r.options.RereadBytes = -1 // a large mirror is not read again
 	r.stopCleanly()
 	stored := *r.current()
 	stored.mismatch = "group 1"

@@ -73,18 +73,22 @@ func (s *Store) awaitSwitch() {
 	s.hold = nil
 }
 
-// intend notes whether a switch is pending. A backend that may have answered from its memory is reopened, and all of it read again.
+// intend notes whether a switch is pending. One that has just become so rests on nothing that was read before (reread.go).
+// A backend that may answer from its memory is reopened for that.
 func (m *mirror) intend(pending bool) {
 	if pending == m.approach.pending {
 		return
 	}
-	if m.approach = (approach{pending: pending}); pending {
-		m.cached = true
-		if m.phase == verifying {
-			m.enter(copying) // so that the cache is emptied first
-		}
+	if m.approach = (approach{pending: pending}); !pending {
+		return
 	}
-	if driver, _ := m.s.options.driver(m.place.backend); pending && !driver.ReadsFromFiles && (!m.full || m.recalled) {
+	for _, c := range m.shadows {
+		c.doubt()
+	}
+	if m.cached = true; m.phase == verifying {
+		m.enter(copying) // so that the cache is emptied first
+	}
+	if driver, _ := m.s.options.driver(m.place.backend); !driver.ReadsFromFiles && !m.mustReopen {
 		m.startOver(m.requested)
 	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"io"
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -125,7 +126,37 @@ func TestASupersededSnapshotStaysReadableAcrossASwitchAndADrop(t *testing.T) {
 	}
 }
 
-func TestTheWayBackReadsOnlyWhatIsNew(t *testing.T) {
+// migrateInSmallSteps makes a write after each step of a migration.
+// It fails if a step reads much, or if a mirror that was attached does not stay so.
+func (r *rig) migrateInSmallSteps(to string, g backend.GroupID) {
+	r.t.Helper()
+	r.must(r.Migrate(to, ""))
+	for before, steps := r.Status(), 0; ; steps++ {
+		r.mirrorStep()
+		now := r.Status()
+		switch {
+		case now.Err != nil, steps > 1000, before.MirrorAttached && !now.MirrorAttached, now.VerifiedBytes-before.VerifiedBytes > stepBytes+mergedBytes:
+			r.t.Fatalf("before a step: %+v\nafter it: %+v", before, now)
+		case now.Authority == to:
+			return
+		}
+		r.write(r.extend(g, 1, 10))
+		before = now
+	}
+}
+
+// storedBytes is the size of all entries and snapshots.
+func (r *rig) storedBytes() (bytes int64) {
+	replicas, err := r.model.Replicas()
+	r.must(err)
+	for _, replica := range replicas {
+		entries, _ := r.model.Entries(replica.Group, replica.Base.Index+1, replica.Last, math.MaxInt)
+		bytes += int64(entryBytes(entries)) + replica.Snapshot.Size
+	}
+	return bytes
+}
+
+func TestTheWayBackReadsEverythingOnceAndCopiesNothing(t *testing.T) {
 	t.Parallel()
 	r := started(t)
 	r.write(r.create(1, 500, 100))
@@ -134,12 +165,11 @@ func TestTheWayBackReadsOnlyWhatIsNew(t *testing.T) {
 	r.pass(verifyInterval)
 	r.drain()
 	before := r.Status()
-	u := r.extend(1, 3, 100)
-	r.write(u)
-	r.migrate("flat")
+	r.write(r.extend(1, 3, 100))
+	r.migrateInSmallSteps("flat", 1)
 	after := r.Status()
-	if after.VerifiedBytes-before.VerifiedBytes != int64(entryBytes(u.Entries)) || after.CopiedBytes != before.CopiedBytes {
-		t.Fatalf("before: %+v\nafter: %+v", before, after)
+	if after.VerifiedBytes-before.VerifiedBytes != r.storedBytes() || after.CopiedBytes != before.CopiedBytes {
+		t.Fatalf("%d bytes are stored\nbefore: %+v\nafter: %+v", r.storedBytes(), before, after)
 	}
 }
 

@@ -421,7 +421,6 @@ func TestAKeptBackendThatCannotBeReadIsNotLetGo(t *testing.T) {
 // What the first authority wrote was compared from the page cache, so going back must read it from the device.
 func TestTheWayBackReadsTheFirstAuthorityFromTheDevice(t *testing.T) {
 	r := newRig(t, 1)
-	r.options.RereadBytes = -1
 	r.open()
 	r.write(r.create(1, 5, 10))
 	u := r.extend(1, 50, 64)

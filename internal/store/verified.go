@@ -15,7 +15,7 @@ import (
 )
 
 // The file VERIFIED says what has been read back from the mirror and found equal
-// to the authority. After a restart that need not be read again, and a release
+// to the authority. After a restart that need not be compared again, and a release
 // which cannot read the authority knows how much of the mirror to believe.
 //
 // The file lists only what is synced, and may be missing. The mirror's log may have been cut since it

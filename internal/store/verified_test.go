@@ -44,7 +44,6 @@ func TestVerificationReadsFromTheDevice(t *testing.T) {
 	for name, rests := range map[string]bool{"what has just been written": false, "what has just been written, long after the switch": true} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1)
-			r.options.RereadBytes = -1
 			r.open()
 			r.write(r.create(1, 5, 10))
 			r.migrate("twin")
@@ -85,7 +84,6 @@ func TestTheSwitchReportsTheChecksumOfEverythingStored(t *testing.T) {
 	seen := map[string]bool{}
 	for seed := range uint64(8) {
 		r := newRig(t, seed)
-		r.options.RereadBytes = -1
 		r.open()
 		for _, to := range []string{"twin", "flat", "twin"} {
 			for range 10 { // ranges that were verified are cut and compacted
@@ -118,22 +116,22 @@ func TestTheSwitchReportsTheChecksumOfEverythingStored(t *testing.T) {
 	}
 }
 
-func TestWhatWasVerifiedSurvivesAPowerLoss(t *testing.T) {
+// What was verified before spares the authority a reading, and the mirror none.
+func TestASwitchAfterAPowerLossReadsAllOfTheMirrorAndLittleOfTheAuthority(t *testing.T) {
 	r := newRig(t, 1)
-	r.options.RereadBytes = -1
 	r.open()
 	r.write(r.create(1, 2000, 100))
 	r.snapshot(1, 5000)
 	r.migrate("twin")
 	r.idle()
-	u := r.extend(1, 3, 100)
-	r.write(u)
+	r.write(r.extend(1, 3, 100))
 	r.reboot()
 	r.options.TrustDisk = true
 	r.open()
-	r.migrate("flat")
-	if got := r.Status().VerifiedBytes; got != int64(entryBytes(u.Entries)) {
-		t.Fatalf("%d bytes were read back, of which %d are new", got, entryBytes(u.Entries))
+	read := r.countReads("twin-")
+	r.migrateInSmallSteps("flat", 1)
+	if got := r.Status().VerifiedBytes; got != r.storedBytes() || read.Load() > got/20 {
+		t.Fatalf("%d bytes of %d were read back, and %d of the authority", got, r.storedBytes(), read.Load())
 	}
 	r.check()
 }
@@ -156,7 +154,6 @@ func TestDroppingOldEntriesCostsNoReading(t *testing.T) {
 
 func TestEntriesThatReplaceVerifiedOnesAreNotTrustedAfterARestart(t *testing.T) {
 	r := newRig(t, 1)
-	r.options.RereadBytes = -1
 	flat := r.spyOn("flat")
 	r.open()
 	r.write(r.create(1, 9, 10))
@@ -172,7 +169,6 @@ func TestEntriesThatReplaceVerifiedOnesAreNotTrustedAfterARestart(t *testing.T) 
 
 func TestAMismatchIsNotHiddenByWhatWasVerifiedBeforeIt(t *testing.T) {
 	r := newRig(t, 1)
-	r.options.RereadBytes = -1
 	r.open()
 	r.write(r.create(1, 1, 1))
 	chunk, _ := r.model.Chunk(backend.BlobID{Group: 1, Number: r.snapshot(1, 100).Blob}, 0)
@@ -188,7 +184,6 @@ func TestAMismatchIsNotHiddenByWhatWasVerifiedBeforeIt(t *testing.T) {
 
 func TestARequestedVerificationOutlastsAFailureOfTheMirror(t *testing.T) {
 	r := newRig(t, 1)
-	r.options.RereadBytes = -1
 	flat := r.spyOn("flat")
 	r.open()
 	r.write(r.create(1, 10, 100))
@@ -220,7 +215,6 @@ func TestTheFileVerifiedKeepsItsBytes(t *testing.T) {
 
 func TestAnEntryThatACopyPutsBackIsNotTrustedAfterARestart(t *testing.T) {
 	r := newRig(t, 1)
-	r.options.RereadBytes = -1
 	flat := r.spyOn("flat")
 	r.open()
 	first := r.create(1, 9, 10)
@@ -271,7 +265,6 @@ func TestPebblesNewestEntriesAreReadFromItsFilesBeforeASwitch(t *testing.T) {
 // A start brings a complete mirror up to date before the mirror has taken a step of its own.
 func TestAnEntryThatAStartPutsBackIsNotTrustedAfterAnotherRestart(t *testing.T) {
 	r := newRig(t, 1)
-	r.options.RereadBytes = -1
 	flat := r.spyOn("flat")
 	r.open()
 	first := r.create(1, 9, 10)

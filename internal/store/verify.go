@@ -25,6 +25,8 @@ func (m *mirror) verifySome(c *shadow, goal extent) (done bool, err error) {
 		return true, nil
 	}
 	switch first, last := c.toCheck(c.synced); {
+	case c.inDoubt():
+		err = m.rereadEntries(c)
 	case first <= last:
 		err = m.verifyEntries(c, first, last)
 	case c.want.blob() == goal.blob() && c.blob.checked < min(c.blob.chunks, c.wantChunks()):

@@ -1,0 +1,119 @@
+package bolt
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// A start reads every page, and Entries may answer from the pages that are mapped. So Reread goes over the tree as the
+// device has it, with a start's checks. bbolt never changes a page that is in use, and writes all above a changed one anew.
+// So a page that was found sound, with all below it, need not be read again until it has been freed.
+
+// rereadBytes bounds one step, during which nothing can be applied.
+const rereadBytes = 256 << 10
+
+// soundPage is a page that was found sound, with all below it.
+type soundPage struct {
+	firstKey []byte
+	// digest and seenSum are what those pages add to the head's, and to the walker's.
+	digest, seenSum uint64
+}
+
+var errEnough = errors.New("this step has read enough")
+
+// Reread implements [backend.Rereader]. Only the function that it returned last may be used.
+func (b *instance) Reread() func(int) (int, bool, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.sound = map[uint64]soundPage{}
+	return func(maxBytes int) (read int, done bool, err error) {
+		err = b.use(func() error {
+			if b.sound == nil {
+				return fmt.Errorf("%w: the file has had to be made again", backend.ErrDamaged)
+			} else if err := b.leaveCache(); err != nil {
+				return err
+			}
+			return b.withFile(func(f disk.File, size int64, m meta) (err error) {
+				read, err = b.rereadSome(f, size, m, min(maxBytes, rereadBytes))
+				return err
+			})
+		})
+		if errors.Is(err, errEnough) {
+			return read, false, nil
+		} else if err == nil {
+			err = b.folder.Reread()
+		}
+		return read, err == nil, err
+	}
+}
+
+// leaveCache has the next read of any page come from the device. The kernel evicts no page that is mapped.
+func (b *instance) leaveCache() error {
+	if err := unmapPages(b.db.Info().Data, b.tx.Size()); err != nil {
+		return err
+	}
+	f, err := b.options.FS.Open(b.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Evict(), f.Close())
+}
+
+// rereadSome reads the pages that are not known to be sound. It returns errEnough once their values add up to maxBytes.
+func (b *instance) rereadSome(f disk.File, size int64, m meta, maxBytes int) (read int, err error) {
+	w, err := newWalker(f, size, m)
+	if err != nil {
+		return 0, err
+	}
+	var digest uint64
+	w.around = func(page uint64, firstKey []byte, check func() error) error {
+		if p, known := b.sound[page]; known && bytes.Equal(firstKey, p.firstKey) {
+			digest, w.seenSum = digest+p.digest, w.seenSum+p.seenSum
+			return nil
+		} else if read > 0 && read >= maxBytes {
+			return errEnough
+		}
+		before := soundPage{digest: digest, seenSum: w.seenSum}
+		err := check()
+		if err == nil {
+			b.sound[page] = soundPage{bytes.Clone(firstKey), digest - before.digest, w.seenSum - before.seenSum}
+		}
+		return err
+	}
+	err = w.walk(func(key, value []byte) error {
+		if read += len(key) + len(value); !bytes.Equal(key, headKey) {
+			digest += sealOf(value)
+		} else if !bytes.Equal(value, seal(headKey, b.committed.append(nil))) {
+			return fmt.Errorf("%w: the head is not that of the last commit", backend.ErrDamaged)
+		}
+		_, err := unseal(key, value)
+		return err
+	})
+	if err == nil && digest != b.committed.digest {
+		err = errWrongDigest
+	}
+	return read, err
+}
+
+// forgetFreedPages follows each commit, since the next may use those pages again.
+func (b *instance) forgetFreedPages() {
+	if len(b.sound) == 0 {
+		return
+	}
+	err := b.withFile(func(f disk.File, size int64, m meta) error {
+		w, err := newWalker(f, size, m)
+		for page := 0; err == nil && page < len(w.seen); page++ {
+			if w.seen[page] {
+				delete(b.sound, uint64(page))
+			}
+		}
+		return err
+	})
+	if err != nil {
+		clear(b.sound)
+	}
+}

@@ -1,0 +1,63 @@
+package pebble
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+func rereadAll(next func(int) (int, bool, error)) (err error) {
+	for done := false; !done && err == nil; {
+		_, done, err = next(1)
+	}
+	return err
+}
+
+func TestRereadFindsDamageInWhatOnlyAStartWouldRead(t *testing.T) {
+	lastByte := func(word string) func(*disk.Sim) error {
+		return func(sim *disk.Sim) error { return sim.FlipBit(newest(sim, word).Name, newest(sim, word).Size-1) }
+	}
+	for name, harm := range map[string]func(*disk.Sim) error{
+		"the manifest":          lastByte("MANIFEST"),
+		"the options":           lastByte("OPTIONS"),
+		"a table's footer":      lastByte(".sst"),
+		"a value file's footer": lastByte(valuesSuffix),
+		"INSTANCE":              func(sim *disk.Sim) error { return sim.FlipBit(simDir+"/INSTANCE", 10) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, sim := simLogs(t, small)
+			b := l.Backend.(*instance)
+			l.add(1, 3, 200)
+			check(t, l.commit(), b.Flush(), rereadAll(b.Reread()))
+			l.readAll() // after which Pebble has the files open
+			check(t, harm(sim))
+			if err := rereadAll(b.Reread()); !errors.Is(err, backend.ErrDamaged) {
+				t.Fatalf("got %v", err)
+			}
+		})
+	}
+}
+
+func TestRereadGoesOnBesideWritesAndReadsTheValuesThatACompactionHasCopied(t *testing.T) {
+	l, sim := simLogs(t, small)
+	b, copied := l.Backend.(*instance), ""
+	next := b.Reread()
+	for copied == "" {
+		check(t, l.churn(1), rereadAll(next))
+		for _, path := range must(b.filesInUse()) {
+			if _, ok := b.files.copiedValues.Load(path); ok {
+				copied = path
+			}
+		}
+	}
+	// A sweep may yet replace the file, which then no longer matters.
+	if sim.FlipBit(copied, 100) != nil {
+		return
+	}
+	if err := rereadAll(b.Reread()); !errors.Is(err, backend.ErrDamaged) && slices.Contains(must(b.filesInUse()), copied) {
+		t.Fatalf("got %v", err)
+	}
+}

@@ -1,0 +1,66 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// A verdict says what the device held when it was read, which may be days ago. So a switch has all that was verified
+// before it was asked for read again. That takes only the mirror: the entries after the snapshot are held to the sums that were
+// found equal then, and all else to its own checksums. The verdicts stand meanwhile, so the mirror stays attached, and VERIFIED whole.
+
+// doubt has all that is verified so far read again. A file that both backends name is not, since the switch changes nothing about it.
+func (c *shadow) doubt() {
+	c.reread, c.doubted = 0, c.checked
+	if b := &c.blob; !b.linked {
+		if b.checked == b.chunks {
+			b.copied = b.chunks // so that the SHA-256 in the header stands for the authority
+		}
+		b.checked = 0
+	}
+}
+
+// toReread returns the entries that are still in doubt. If there are none, first > last.
+func (c *shadow) toReread() (first, last uint64) {
+	return max(c.reread, c.want.state.Base.Index) + 1, c.doubted
+}
+
+func (c *shadow) inDoubt() bool {
+	first, last := c.toReread()
+	return first <= last
+}
+
+// rereadNext reads some of the entries that are in doubt, up to about so many bytes unless one sum covers more.
+func (c *shadow) rereadNext(mirror backend.Source, maxBytes int) (count, bytes int, err error) {
+	first, last := c.toReread()
+	if i := slices.IndexFunc(c.sums, func(d digest) bool { return d.last >= first }); i >= 0 {
+		d := c.sums[i]
+		if d.first <= first {
+			if err = compareEntries(mirror, c.group, d); err == nil {
+				c.reread = d.last
+			}
+			return int(d.last - d.first + 1), d.bytes, err
+		}
+		last = min(last, d.first-1)
+	}
+	entries, err := readMirror(mirror, c.group, first, min(last, endOfRange(first)), maxBytes)
+	if err == nil {
+		c.reread = entries[len(entries)-1].Index
+	}
+	return len(entries), entryBytes(entries), err
+}
+
+func (m *mirror) rereadEntries(c *shadow) error {
+	first, _ := c.toReread()
+	count, bytes, err := c.rereadNext(m, m.stride-m.spent)
+	if err != nil {
+		if m.moved(c.group, min(first, c.want.state.Snapshot.Index+1), c.checked) { // a sum may reach beyond what is in doubt
+			return errMoved
+		}
+		return err
+	}
+	m.noteRead(count, bytes)
+	m.tally.verifiedBytes += int64(bytes)
+	return nil
+}
