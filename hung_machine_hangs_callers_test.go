@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package afloat_test
 
 import (
@@ -95,6 +93,7 @@ func TestABackupEndsThoughAStateMachineHangsOutsideApply(t *testing.T) {
 	t.Parallel()
 	for _, call := range []string{"Snapshot", "Open"} {
 		t.Run(call, func(t *testing.T) {
+			t.Parallel()
 			c, s, build := startSnagged(t)
 			if s.call.Store(call); call == "Open" {
 				c.Kill(1)
@@ -107,6 +106,7 @@ func TestABackupEndsThoughAStateMachineHangsOutsideApply(t *testing.T) {
 
 // Config.RequestTimeout "ends a write or read that has had no answer", and SubmitRead calls done "exactly once".
 func TestAReadEndsThoughAQueryHangs(t *testing.T) {
+	t.Parallel()
 	c, s, _ := startSnagged(t)
 	s.call.Store("Query")
 	answered := make(chan struct{})
@@ -123,7 +123,50 @@ func TestAReadEndsThoughAQueryHangs(t *testing.T) {
 
 // Host.Close gives up on "a state machine that is still in a call after Config.RequestTimeout".
 func TestCloseReturnsThoughAStateMachineHangsInItsOwnClose(t *testing.T) {
+	t.Parallel()
 	c, s, _ := startSnagged(t)
 	s.call.Store("Close")
 	mustReturnDespiteSnag(t, "Host.Close", func() { _ = c.Host(1).Close() })
+}
+
+func TestAStateMachineThatHangsInItsCloseKeepsNoOtherOpen(t *testing.T) {
+	t.Parallel()
+	var calls atomic.Int64
+	c := afloattest.Start(t, 1, with(oldBuild, func(c *afloat.Config) {
+		kind := c.Kinds[0]
+		kind.Close = func(afloat.StateMachine, bool) {
+			if calls.Add(1) == 1 {
+				<-t.Context().Done()
+			}
+		}
+		c.Kinds, c.Shards, c.RequestTimeout = []afloat.Kind{kind}, 1, time.Second
+	}))
+	for group := afloat.GroupID(1); group <= 3; group++ {
+		c.Create(group, "tally")
+		write(t, c.Leader(group), 1)
+	}
+	mustReturnDespiteSnag(t, "Host.Close", func() { _ = c.Host(1).Close() })
+	if calls.Load() != 3 {
+		t.Errorf("%d of 3 state machines were told to close", calls.Load())
+	}
+}
+
+// A follower gives up early on an Apply that is stuck, since the leader can answer a retry. A query is not cut short like that.
+func TestASlowQueryOnAFollowerHasAllOfItsRequestTimeout(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, 3, with(oldBuild, func(c *afloat.Config) {
+		c.Kinds = []afloat.Kind{{Name: "tally", New: func(afloat.GroupID) afloat.StateMachine { return new(slowToAnswer) }}}
+		c.ElectionTimeout, c.RequestTimeout = 100*time.Millisecond, time.Minute
+	}))
+	for _, id := range ids(2, 3) { // one of them at least is a follower
+		_, err := c.Host(id).Group(1).Peek(c.Context(), nil)
+		check(t, err)
+	}
+}
+
+type slowToAnswer struct{ tally }
+
+func (m *slowToAnswer) Query(ctx context.Context, q []byte) ([]byte, error) {
+	time.Sleep(500 * time.Millisecond)
+	return m.tally.Query(ctx, q)
 }

@@ -41,11 +41,13 @@ type applier struct {
 type applyJob struct {
 	replica *replica
 	entries []backend.Entry
-	// winners are in the order of their entries. They and reads belong to whoever sets answered:
-	// the job once it has applied, or the shard once it has waited for too long.
-	winners  []*Proposal
-	reads    []Read
-	answered atomic.Bool
+	// winners are in the order of their entries. They belong to whoever sets answered: the job once it has
+	// applied, or the shard once it has waited for too long. Each read belongs to whoever counts it in
+	// readsAnswered, since any one query may hang.
+	winners       []*Proposal
+	reads         []Read
+	answered      atomic.Bool
+	readsAnswered atomic.Int64
 	// outcomes has one element for each of the winners.
 	outcomes  []outcomeAt
 	startedAt time.Duration
@@ -188,7 +190,7 @@ func (j *applyJob) Run() {
 
 func (j *applyJob) runQueries() {
 	m := &j.replica.machine
-	for _, q := range j.reads {
+	for i, q := range j.reads {
 		var data []byte
 		var err error
 		switch {
@@ -199,19 +201,24 @@ func (j *applyJob) runQueries() {
 		default:
 			data, err, j.fault = query(q.Context, m.sm, q.Query)
 		}
+		if !j.readsAnswered.CompareAndSwap(int64(i), int64(i+1)) {
+			return
+		}
 		q.Done(Result{Data: data, Index: m.applied}, err)
 	}
 }
 
 // abandon ends the requests of a job that has not come to answer them. It goes on running.
 func (j *applyJob) abandon(err error) {
-	if j.replica == nil || !j.answered.CompareAndSwap(false, true) {
+	if j.replica == nil {
 		return
 	}
-	for _, p := range j.winners {
-		p.done(Result{}, unknown(err))
+	if j.answered.CompareAndSwap(false, true) {
+		for _, p := range j.winners {
+			p.done(Result{}, unknown(err))
+		}
 	}
-	for _, q := range j.reads {
+	for _, q := range j.reads[j.readsAnswered.Swap(int64(len(j.reads))):] {
 		q.Done(Result{}, err)
 	}
 }
@@ -230,8 +237,11 @@ func (j *applyJob) dropCapture() {
 func (r *replica) giveUpOnMachine() {
 	s, j := r.shard, &r.job
 	replaced := r.leader != 0 && !r.node.Leads() && s.host.Elapsed(raft.Timeout, j.startedAt)
-	if j.replica != nil && (replaced || s.host.Now-j.startedAt >= s.config.RequestTimeout) {
-		j.abandon(ErrUnavailable)
+	late := s.host.Now-j.startedAt >= s.config.RequestTimeout
+	if j.replica != nil && (replaced || late) {
+		if late || !j.answered.Load() { // a query that is only slow has all of its time on a follower too
+			j.abandon(ErrUnavailable)
+		}
 		r.failProposals(ErrUnavailable, func(p *Proposal) bool { return p.entry.Index != 0 })
 	}
 }

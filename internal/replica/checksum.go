@@ -50,7 +50,7 @@ func (r *replica) hashState(write func(io.Writer) error) {
 	t, err := r.taking, errCancelled
 	r.background(func() {
 		if write != nil {
-			err = write(yielding{Writer: t, place: t.place, env: r.shard.env})
+			err = write(r.stream(nil, t, t.place))
 		}
 	}, func() {
 		r.taking = nil

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"io"
+	"sync/atomic"
 
 	"github.com/afloat-raft/afloat/internal/background"
 	"github.com/afloat-raft/afloat/internal/raft"
@@ -44,9 +45,19 @@ type yielding struct {
 	io.Writer
 	place *background.Place
 	env   Env
+	// pieces, unless nil, counts them.
+	pieces *atomic.Int64
+}
+
+// stream returns a snapshot's stream whose pieces count as the progress of this replica's state machine.
+func (r *replica) stream(from io.Reader, to io.Writer, place *background.Place) yielding {
+	return yielding{Reader: from, Writer: to, place: place, env: r.shard.env, pieces: &r.streamed}
 }
 
 func (y yielding) yield() {
+	if y.pieces != nil {
+		y.pieces.Add(1)
+	}
 	y.place.Stir()
 	y.env.Yield()
 }

@@ -90,7 +90,7 @@ func TestACaptureIsWrittenOnceThoughTheHostClosesBeforeItsJobIsFinished(t *testi
 	env.jobs[0].Run()
 	folders[1].failing = "Snapshot" // the write clears it
 	env.shard.Stop()
-	if env.shard.Close(); folders[1].failing != "" || folders[1].open {
+	if env.shard.Close(func(closing func()) { closing() }); folders[1].failing != "" || folders[1].open {
 		t.Fatalf("the machine is left as %+v", folders[1])
 	}
 }

@@ -166,7 +166,7 @@ func (r *replica) finishRecovery() {
 	}
 	var err error
 	r.busy = true
-	r.background(func() { err = m.writeOrigin(writer, &header, yielding{Writer: writer, place: place, env: r.shard.env}) }, func() {
+	r.background(func() { err = m.writeOrigin(writer, &header, r.stream(nil, writer, place)) }, func() {
 		place.Leave()
 		r.shard.afterSync(writer.Release) // by then the state names the blob, or never will
 		switch r.busy = false; {
