@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package afloat_test
 
 import (
@@ -38,4 +36,26 @@ func TestAGroupWhoseFirstStateIsRejectedIsRefusedOrCanBeDissolved(t *testing.T) 
 		}
 	}
 	t.Errorf("the group was founded, cannot serve, and cannot be dissolved: %v", err)
+}
+
+// poisoned fails at every command, on every host.
+type poisoned struct{ tally }
+
+func (*poisoned) Apply([]*afloat.Command) error { return errors.New("poison") }
+
+func TestAGroupWhoseCommandFailsEverywhereCanBeDissolved(t *testing.T) {
+	t.Parallel()
+	c := startGroup(t, 3, 3, with(oldBuild, func(c *afloat.Config) {
+		c.Kinds = []afloat.Kind{{Name: "tally", New: func(afloat.GroupID) afloat.StateMachine { return new(poisoned) }}}
+	}))
+	if _, err := c.Leader(1).Propose(c.Context(), []byte("+")); err == nil {
+		t.Fatal("the command was applied")
+	}
+	c.Eventually("every host has deleted its replica", func() bool {
+		gone := true
+		for _, id := range c.IDs() {
+			gone = errors.Is(c.Host(id).Group(1).Dissolve(within(t, time.Second)), afloat.ErrNoReplica) && gone
+		}
+		return gone
+	})
 }

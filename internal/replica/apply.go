@@ -289,11 +289,16 @@ func (r *replica) machineReturned(fault error, index uint64) {
 		r.queryable = r.machine.sm
 	}
 	if r.machine.dissolved {
-		for _, member := range r.node.Members() {
-			if member.Host != r.shard.host.ID {
-				r.node.Send(member.Host, raft.MsgRemoved).Index = backend.Dissolved
-			}
-		}
-		r.remove(backend.Dissolved)
+		r.dissolve()
 	}
+}
+
+// dissolve follows the commit of the entry that ends the group.
+func (r *replica) dissolve() {
+	for _, member := range r.node.Members() {
+		if member.Host != r.shard.host.ID {
+			r.node.Send(member.Host, raft.MsgRemoved).Index = backend.Dissolved
+		}
+	}
+	r.remove(backend.Dissolved)
 }
