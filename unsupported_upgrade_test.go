@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package afloat_test
 
 import (
@@ -12,6 +10,7 @@ import (
 // Nothing that runs supports the level, so the call can only be a mistake. It must not commit the next rollout,
 // months later and host by host. To refuse it passes, and so does letting a call for the active level take it back.
 func TestAnUpgradeToALevelThatNoHostSupportsDoesNotCloseTheNextWayBack(t *testing.T) {
+	t.Parallel()
 	c := startGroup(t, 3, 3, newBuild)
 	check(t, upgrade(c, levelTwo))
 	err := c.Leader(1).Upgrade(within(t, time.Second), afloat.Level{Protocol: 2, App: 3})

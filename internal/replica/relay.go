@@ -127,7 +127,7 @@ func decodeTask(data []byte) (Task, error) {
 	r := field.NewReader(data)
 	switch r.UpTo(math.MaxInt8) {
 	case changeOfLevel:
-		task = Upgrade(backend.Level{Protocol: uint16(r.UpTo(math.MaxUint16)), App: uint16(r.UpTo(math.MaxUint16))})
+		task = raiseLevel(backend.FirstLevel.Join(backend.Level{Protocol: uint16(r.UpTo(math.MaxUint16)), App: uint16(r.UpTo(math.MaxUint16))}))
 	case changeOfMembers:
 		c := raft.Change{Addresses: map[backend.HostID]string{}}
 		for _, hosts := range [...]*[]backend.HostID{&c.Add, &c.Promote, &c.Demote, &c.Remove} {

@@ -1,0 +1,11 @@
+# A mistaken `Upgrade` closed the way back of the next rollout (library-10)
+
+**How it showed.** `Upgrade` to a level that no host supported only timed out. The next build's canary pinned that level as it started, and its store then refused the old build, though nobody had committed.
+
+**The cause.** The call checked nothing, and a proposal stays pending until another replaces it.
+
+**The fix.** `Upgrade` refuses a level that the calling host's build does not support. The leader does not check, since it may be the one host that is still on the old build, and then blocks the raise as before.
+
+**The test.** `TestAnUpgradeToALevelThatNoHostSupportsDoesNotCloseTheNextWayBack`: without the fix the canary cannot go back.
+
+**The cost.** The call must be made on a host that runs the new build. A proposal that ea7e7c7 has left pending stays so: `GroupStatus` shows it.
