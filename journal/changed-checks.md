@@ -667,3 +667,6 @@ and online it writes after every step of the switch, which must be small and lea
 | `TestGoingBackAfterARestartReadsOnlyWhatIsNew` | `TestGoingBackAfterARestartReadsEverythingOnce` | The disk gives the whole store, and no more beyond that than the old test allowed. |
 
 The option `RereadBytes`, by which tests and the simulator made a small store act as a large one, is gone, since all sizes now take one path. `FuzzWalk` calls the same walk in two steps.
+## From memory to disk
+
+`TestABuildThatMovesItsStateToDiskCanBeTakenBackBeforeTheCommit` no longer passes if the old build refuses the store. It also has a new group, a store of ea7e7c7, and the commit ([app-4](app-4-from-memory-to-disk.md)).

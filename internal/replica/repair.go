@@ -144,7 +144,7 @@ func (r *replica) onRepair(m *raft.Message) {
 	current := r.node.Snapshot()
 	switch {
 	case m.Index > r.node.Commit():
-	case (m.Index > current.Index && r.machine.kind.Sync != nil) || current.Thin:
+	case (m.Index > current.Index && r.thins()) || current.Thin:
 		// A full snapshot is dear, so while there is a leader that can, only the leader takes one.
 		if r.node.Leads() || r.leader == 0 || r.leader == m.From {
 			r.peerNeeds = max(r.peerNeeds, m.Index)

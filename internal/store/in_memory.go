@@ -1,0 +1,82 @@
+package store
+
+import (
+	"bytes"
+	"maps"
+	"math"
+	"path/filepath"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+// A build that keeps a kind's state in memory needs all of it in the store. If the next build keeps it in files of its
+// own, and takes thin snapshots, there is no way back. So each such build leaves word of the highest level that it supports,
+// and the kind's snapshots stay full until the store's floor shuts that build out anyway.
+
+const (
+	inMemoryName  = "IN-MEMORY"
+	inMemoryMagic = "AFLOATK1"
+)
+
+// NoteInMemory records the kinds that this build keeps in memory. Call it once, before any replica starts.
+func (s *Store) NoteInMemory(kinds []string) {
+	path := filepath.Join(s.options.Dir, inMemoryName)
+	found, _ := disk.ReadFile(s.fs, path)
+	levels, ok := decodeInMemory(found)
+	if !ok {
+		levels = s.presumeInMemory()
+	}
+	for _, kind := range kinds {
+		levels[kind] = levels[kind].Join(s.options.Supports(kind))
+	}
+	s.inMemory = levels
+	if b := encodeInMemory(levels); !bytes.Equal(b, found) {
+		// A host with a full disk must start. Unless a file from an earlier start is there, the next one presumes the same.
+		if err := disk.ReplaceFile(s.fs, path, b); err != nil {
+			s.log.Warn("could not record which kinds this build keeps in memory", "err", err)
+		}
+	}
+}
+
+// presumeInMemory stands in for the word of a build that has left none. It names the kinds that have served here, and have no thin snapshot.
+func (s *Store) presumeInMemory() map[string]backend.Level {
+	levels, replicas := map[string]backend.Level{}, s.Replicas()
+	for _, r := range replicas {
+		if r.Removed == 0 && r.Standing != backend.Stale {
+			levels[r.Kind] = s.Floor(r.Kind)
+		}
+	}
+	for _, r := range replicas {
+		if r.Snapshot.Thin {
+			delete(levels, r.Kind)
+		}
+	}
+	return levels
+}
+
+// NeedsWholeState reports whether a build that keeps a kind in memory could still open the store. It never blocks.
+func (s *Store) NeedsWholeState(kind string) bool {
+	level, ever := s.inMemory[kind]
+	return ever && level.Covers(s.Floor(kind))
+}
+
+func encodeInMemory(levels map[string]backend.Level) []byte {
+	b := field.AppendUint([]byte(inMemoryMagic), len(levels))
+	for _, kind := range slices.Sorted(maps.Keys(levels)) {
+		b = field.AppendUint(field.AppendUint(field.AppendBytes(b, kind), levels[kind].Protocol), levels[kind].App)
+	}
+	return seal(b)
+}
+
+func decodeInMemory(b []byte) (levels map[string]backend.Level, ok bool) {
+	body, err := unseal(b, inMemoryMagic)
+	r, levels := field.NewReader(body), map[string]backend.Level{}
+	for range r.Count(3) {
+		kind := string(r.Bytes())
+		levels[kind] = backend.Level{Protocol: uint16(r.UpTo(math.MaxUint16)), App: uint16(r.UpTo(math.MaxUint16))}
+	}
+	return levels, err == nil && r.End() == nil
+}

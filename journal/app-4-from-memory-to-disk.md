@@ -1,0 +1,15 @@
+# A build that moved its state to disk closed the way back (app-4)
+
+**How it showed.** The old build had `Kind.New`, and the new one `Open` and `Sync`. When all of a group's hosts went back before the commit, the old build never served, and advised restoring a backup, which would have lost writes.
+
+**The cause.** The new build took thin snapshots at once, and cut the log. It looked only at itself.
+
+**The fix.** Each build records in the store's file `IN-MEMORY` which kinds it keeps in memory, and up to which level it supports them. While such a build could still open the store, that kind's snapshots stay full,
+also in groups that are founded or added meanwhile. The commit raises the store's floor past it, and the copy goes. ea7e7c7 leaves no such file, so without one a kind that has served and has no thin snapshot is presumed to have been in memory.
+That errs only towards keeping a copy. A setting of the kind was considered, but an application that forgot it would learn so only when it needed to go back.
+
+A host that has only ever run the new build takes thin snapshots. On the old build it is refilled from a peer. If no peer can, its error now names the build with the files, and no backup.
+
+**The test.** `TestABuildThatMovesItsStateToDiskCanBeTakenBackBeforeTheCommit`. Without the fix the old build never serves.
+
+**The cost.** Until the commit the store holds a copy of the state, as under the old build. If the new build raises no level, that lasts until one does, and each start says so. One more small file, written when the kinds change.
