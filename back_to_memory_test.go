@@ -14,47 +14,50 @@ import (
 // every host can be put back on the old build, also all at once, as when the new one will not serve anywhere.
 func TestABuildThatMovesItsStateToDiskCanBeTakenBackBeforeTheCommit(t *testing.T) {
 	t.Parallel()
-	for _, leavesWord := range []bool{true, false} { // ea7e7c7 does not say that it keeps a kind in memory
-		var disks [4]ownDisk
-		inMemory := afloattest.Build{Release: afloat.V1(flat.Driver()), Kinds: []afloat.Kind{{
-			Name: "tally", New: func(afloat.GroupID) afloat.StateMachine { return new(tally) },
-		}}}
-		onDisk := afloattest.Build{Release: afloat.V2(flat.Driver()), Configure: func(c *afloat.Config) {
-			c.Kinds = []afloat.Kind{disks[c.ID].kind()}
-		}}
-		c := startGroup(t, 3, 3, inMemory)
-		write(t, c.Leader(1), 3)
-		for _, id := range c.IDs() {
-			if !leavesWord {
-				check(t, os.Remove(filepath.Join(c.Dir(id), "IN-MEMORY")))
-			}
-			c.Restart(id, onDisk)
-			c.WaitHealthy(1, id)
-		}
-		write(t, c.Leader(1), 2)
-		c.Create(2, "tally") // a group that the old build has never seen
-		write(t, c.Leader(2), 4)
-		restartAll := func(build afloattest.Build) {
-			for _, id := range c.IDs() {
-				for group, count := range map[afloat.GroupID]uint64{1: 5, 2: 4} {
-					wantCount(t, c.Host(id).Group(group), count)
-					check(t, c.Host(id).Group(group).Snapshot(t.Context()))
-				}
-			}
-			for _, id := range c.IDs() {
-				c.Kill(id)
-			}
-			for _, id := range c.IDs() {
-				check(t, c.Start(id, build))
-			}
-		}
-		restartAll(onDisk)
-		restartAll(inMemory)
-		restartAll(onDisk)
+	t.Run("from this build", func(t *testing.T) { moveToDiskAndBack(t, true) })
+	t.Run("from ea7e7c7, which does not say what it keeps in memory", func(t *testing.T) { moveToDiskAndBack(t, false) })
+}
 
-		check(t, upgrade(c, afloat.Level{Protocol: 2}))
-		for _, id := range c.IDs() {
-			c.Eventually("the commit has let the copy go", func() bool { return statusOf(t, c.Host(id).Group(1)).ThinSnapshot })
+func moveToDiskAndBack(t *testing.T, leavesWord bool) {
+	var disks [4]ownDisk
+	inMemory := afloattest.Build{Release: afloat.V1(flat.Driver()), Kinds: []afloat.Kind{{
+		Name: "tally", New: func(afloat.GroupID) afloat.StateMachine { return new(tally) },
+	}}}
+	onDisk := afloattest.Build{Release: afloat.V2(flat.Driver()), Configure: func(c *afloat.Config) {
+		c.Kinds = []afloat.Kind{disks[c.ID].kind()}
+	}}
+	c := startGroup(t, 3, 3, inMemory)
+	write(t, c.Leader(1), 3)
+	for _, id := range c.IDs() {
+		if !leavesWord {
+			check(t, os.Remove(filepath.Join(c.Dir(id), "IN-MEMORY")))
 		}
+		c.Restart(id, onDisk)
+		c.WaitHealthy(1, id)
+	}
+	write(t, c.Leader(1), 2)
+	c.Create(2, "tally") // a group that the old build has never seen
+	write(t, c.Leader(2), 4)
+	restartAll := func(build afloattest.Build) {
+		for _, id := range c.IDs() {
+			for group, count := range map[afloat.GroupID]uint64{1: 5, 2: 4} {
+				wantCount(t, c.Host(id).Group(group), count)
+				check(t, c.Host(id).Group(group).Snapshot(t.Context()))
+			}
+		}
+		for _, id := range c.IDs() {
+			c.Kill(id)
+		}
+		for _, id := range c.IDs() {
+			check(t, c.Start(id, build))
+		}
+	}
+	restartAll(onDisk)
+	restartAll(inMemory)
+	restartAll(onDisk)
+
+	check(t, upgrade(c, afloat.Level{Protocol: 2}))
+	for _, id := range c.IDs() {
+		c.Eventually("the commit has let the copy go", func() bool { return statusOf(t, c.Host(id).Group(1)).ThinSnapshot })
 	}
 }

@@ -93,7 +93,6 @@ func TestABackupEndsThoughAStateMachineHangsOutsideApply(t *testing.T) {
 	t.Parallel()
 	for _, call := range []string{"Snapshot", "Open"} {
 		t.Run(call, func(t *testing.T) {
-			t.Parallel()
 			c, s, build := startSnagged(t)
 			if s.call.Store(call); call == "Open" {
 				c.Kill(1)
@@ -106,7 +105,6 @@ func TestABackupEndsThoughAStateMachineHangsOutsideApply(t *testing.T) {
 
 // Config.RequestTimeout "ends a write or read that has had no answer", and SubmitRead calls done "exactly once".
 func TestAReadEndsThoughAQueryHangs(t *testing.T) {
-	t.Parallel()
 	c, s, _ := startSnagged(t)
 	s.call.Store("Query")
 	answered := make(chan struct{})
@@ -123,7 +121,6 @@ func TestAReadEndsThoughAQueryHangs(t *testing.T) {
 
 // Host.Close gives up on "a state machine that is still in a call after Config.RequestTimeout".
 func TestCloseReturnsThoughAStateMachineHangsInItsOwnClose(t *testing.T) {
-	t.Parallel()
 	c, s, _ := startSnagged(t)
 	s.call.Store("Close")
 	mustReturnDespiteSnag(t, "Host.Close", func() { _ = c.Host(1).Close() })
@@ -153,7 +150,6 @@ func TestAStateMachineThatHangsInItsCloseKeepsNoOtherOpen(t *testing.T) {
 
 // A follower gives up early on an Apply that is stuck, since the leader can answer a retry. A query is not cut short like that.
 func TestASlowQueryOnAFollowerHasAllOfItsRequestTimeout(t *testing.T) {
-	t.Parallel()
 	c := startGroup(t, 3, 3, with(oldBuild, func(c *afloat.Config) {
 		c.Kinds = []afloat.Kind{{Name: "tally", New: func(afloat.GroupID) afloat.StateMachine { return new(slowToAnswer) }}}
 		c.ElectionTimeout, c.RequestTimeout = 100*time.Millisecond, time.Minute

@@ -44,7 +44,6 @@ type poisoned struct{ tally }
 func (*poisoned) Apply([]*afloat.Command) error { return errors.New("poison") }
 
 func TestAGroupWhoseCommandFailsEverywhereCanBeDissolved(t *testing.T) {
-	t.Parallel()
 	c := startGroup(t, 3, 3, with(oldBuild, func(c *afloat.Config) {
 		c.Kinds = []afloat.Kind{{Name: "tally", New: func(afloat.GroupID) afloat.StateMachine { return new(poisoned) }}}
 	}))

@@ -670,3 +670,8 @@ The option `RereadBytes`, by which tests and the simulator made a small store ac
 ## From memory to disk
 
 `TestABuildThatMovesItsStateToDiskCanBeTakenBackBeforeTheCommit` no longer passes if the old build refuses the store. It also has a new group, a store of ea7e7c7, and the commit ([app-4](app-4-from-memory-to-disk.md)).
+
+## Silence is no consent
+
+The first half of `TestPeersMustAnswerOnlyFewerThanThreeFoundersAndNeedNotKnowTheKind` demanded that three founders go on beside a silent peer, which is [core-4](core-4-founded-again.md).
+Under a new name it demands that only with `NeverServed`.
