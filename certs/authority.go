@@ -18,6 +18,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -141,9 +142,9 @@ func (a *Authority) Issue(dir string, req Request) error {
 		if name, _, err := net.SplitHostPort(address); err == nil {
 			address = name
 		}
-		if ip := net.ParseIP(address); ip != nil {
+		if ip := net.ParseIP(address); ip != nil && !slices.ContainsFunc(template.IPAddresses, ip.Equal) {
 			template.IPAddresses = append(template.IPAddresses, ip)
-		} else if address != "" {
+		} else if ip == nil && address != "" && !slices.Contains(template.DNSNames, address) {
 			template.DNSNames = append(template.DNSNames, address)
 		}
 	}

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 )
 
 // Credential is one party's folder, loaded. It looks at the files again at every
@@ -80,6 +82,42 @@ func (c *Credential) Reload() error {
 	}
 	c.current = m
 	return nil
+}
+
+// Expires returns when peers will begin to refuse the certificate that is in use: at its own end, or its authority's.
+// Call Reload first, to see a renewal.
+func (c *Credential) Expires() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	leaf := c.current.pair.Leaf
+	var issuerEnds time.Time // the latest, since an authority may be listed again with a later end
+	for block, rest := pem.Decode(c.current.files[0]); block != nil; block, rest = pem.Decode(rest) {
+		if ca, err := x509.ParseCertificate(block.Bytes); err == nil && bytes.Equal(ca.SubjectKeyId, leaf.AuthorityKeyId) && ca.NotAfter.After(issuerEnds) {
+			issuerEnds = ca.NotAfter
+		}
+	}
+	if !issuerEnds.IsZero() && issuerEnds.Before(leaf.NotAfter) {
+		return issuerEnds
+	}
+	return leaf.NotAfter
+}
+
+// Addresses returns the DNS names and IP addresses that the certificate in dir is for, or nil if it cannot be read.
+func Addresses(dir string) []string {
+	data, _ := os.ReadFile(filepath.Join(dir, certificateFile))
+	block, _ := pem.Decode(data)
+	if block == nil {
+		return nil
+	}
+	cert, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil
+	}
+	addresses := cert.DNSNames
+	for _, ip := range cert.IPAddresses {
+		addresses = append(addresses, ip.String())
+	}
+	return addresses
 }
 
 func (c *Credential) latest() *material {

@@ -74,6 +74,25 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
           action: "Start it, or run `afloat host replace`."
+      - alert: AfloatCertificateEndsSoon
+        expr: afloat_certificate_remaining_seconds < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends within 30 days."
+          action: "Run `afloat certs` again, and give every host and client its new folder."
+      - alert: AfloatCertificateAboutToEnd
+        expr: afloat_certificate_remaining_seconds < 3 * 86400
+        labels: {severity: page}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} ends within 3 days. The host then stops serving."
+          action: "Run `afloat certs` again, and give every host and client its new folder."
+      - alert: AfloatCertificateUnusable
+        expr: afloat_certificate_unusable > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot load its certificate's files, and could not start again."
+          action: "`afloat status` gives the reason. Give the host its whole folder again."
       - alert: AfloatStoreNotAccepted
         expr: afloat_store_accepted * on (job, instance) group_left (id) afloat_host_info == 0
         for: 5m

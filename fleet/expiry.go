@@ -3,10 +3,66 @@ package fleet
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
+	"time"
 
+	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/certs"
 )
+
+// renewalTime is how long before a certificate's end status asks for a new one. All of a fleet's end together, and it then stops.
+const renewalTime = 30 * 24 * time.Hour
+
+const renewalAdvice = "run `afloat certs` again, and give every host and client its new folder"
+
+// Certificate describes the one that a party is using.
+type Certificate struct {
+	// Ends is when its peers will begin to refuse it.
+	Ends time.Time `json:"ends"`
+	// Error says why the files in its folder cannot be used. It then goes on with earlier ones, but could not start again.
+	Error string `json:"error,omitempty"`
+}
+
+func (c Certificate) endsSoon() bool { return !c.Ends.IsZero() && time.Until(c.Ends) < renewalTime }
+
+func (c Certificate) end() string { return c.Ends.UTC().Format(time.DateTime + " MST") }
+
+func (c *Client) certificate() (own Certificate) {
+	if c.credential == nil {
+		return own
+	}
+	if err := c.credential.Reload(); err != nil {
+		own.Error = err.Error()
+	}
+	own.Ends = c.credential.Expires()
+	return own
+}
+
+func (st *Status) certificateNotices() []string {
+	notices := []string{}
+	var ending, unusable []afloat.HostID
+	var first Certificate
+	var why string
+	for i := range st.Hosts {
+		id, c := st.Hosts[i].ID, st.Hosts[i].Certificate
+		if c.endsSoon() {
+			if ending = append(ending, id); len(ending) == 1 || c.Ends.Before(first.Ends) {
+				first = c
+			}
+		}
+		if c.Error != "" {
+			unusable, why = append(unusable, id), c.Error
+		}
+	}
+	if len(ending) > 0 {
+		notices = append(notices, fmt.Sprintf("certificates end soon on %s, the first at %s, and a host then stops serving: %s", listed("host", ending), first.end(), renewalAdvice))
+	}
+	if len(unusable) > 0 {
+		notices = append(notices, fmt.Sprintf("the certificate's files cannot be used on %s, so mend them before a restart: %s", listed("host", unusable), why))
+	}
+	return notices
+}
 
 // expiringConn lies under TLS, and closes itself when the peer's certificate is no longer good.
 type expiringConn struct {

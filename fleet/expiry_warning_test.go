@@ -1,10 +1,11 @@
-//go:build known_failures
-
 package fleet
 
 import (
 	"encoding/json"
+	"os"
+	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,10 +27,24 @@ func TestStatusWarnsOfCertificatesThatAreAboutToExpire(t *testing.T) {
 		var err error
 		status, err = f.Status(f.ctx)
 		f.must(err)
-		text, err := json.Marshal(status)
+		text, err := json.Marshal(status.Notices)
 		if f.must(err); mention.Match(text) {
 			return
 		}
 	}
 	t.Fatalf("every host's certificate ends within the hour. Status does not mention it; healthy is %t, and its advice is %q", status.Healthy, status.Next)
+}
+
+func TestStatusSaysWhoseRenewalCannotBeLoadedAndWhenTheOperatorsCertificateEnds(t *testing.T) {
+	f := newFleet(t, 3, 1, 3)
+	authority := f.secure()
+	f.up("v1")
+	f.awaitHealth()
+	f.awaitStatus("with a year to go, there is no notice", func(st Status) bool { return len(st.Notices) == 0 })
+	f.must(os.WriteFile(filepath.Join(HostCerts(f.file.Certs, 2), "tls.key"), []byte("half a key"), 0o600))
+	f.must(authority.Issue(OperatorCerts(f.file.Certs), certs.Request{Role: certs.Operator, Expires: time.Now().Add(20 * 24 * time.Hour)}))
+	f.awaitStatus("status names both", func(st Status) bool {
+		got := strings.Join(st.Notices, "\n")
+		return strings.Contains(got, "cannot be used on host 2") && strings.Contains(got, "the operator's certificate ends")
+	})
 }

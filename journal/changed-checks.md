@@ -675,3 +675,7 @@ The option `RereadBytes`, by which tests and the simulator made a small store ac
 
 The first half of `TestPeersMustAnswerOnlyFewerThanThreeFoundersAndNeedNotKnowTheKind` demanded that three founders go on beside a silent peer, which is [core-4](core-4-founded-again.md).
 Under a new name it demands that only with `NeverServed`.
+
+## Certificates
+
+`TestStatusWarnsOfCertificatesThatAreAboutToExpire` looks only in the notices, since the name of a new field would have satisfied it. `TestRenewalReachesAHostThatWasAddedLater` no longer passes if the renewal leaves that host out and says so.

@@ -25,9 +25,10 @@ func certsCommand() *cobra.Command {
 Give each machine only its own, and keep the folder named authority to yourself.
 Then name DIR as "certs" in the cluster file, or pass it as --certs.
 
-Running this again renews them under the same authority. Hosts pick up new files
-without a restart. It makes an authority only if neither DIR nor the cluster
-file's folder has certificates, and never replaces those of another authority.`,
+Running this again renews them under the same authority, also those of hosts that
+only DIR has, each for the addresses that it had. Hosts pick up new files without
+a restart. It makes an authority only if neither DIR nor the cluster file's
+folder has certificates, and never replaces those of another authority.`,
 		Example: `  afloat certs --cluster cluster.json --dir certs
   afloat certs --cluster cluster.json --dir certs --host 11 --address 10.0.0.11
   redis-cli -c -p 7001 --tls --cacert certs/client/ca.crt --cert certs/client/tls.crt --key certs/client/tls.key`,
@@ -102,18 +103,27 @@ func hasAuthorityFile(dir string) bool {
 
 // certificateRequests says what goes into which folder: everybody's certificate, or only one host's.
 func certificateRequests(cluster fleet.Cluster, root string, only afloat.HostID, addresses []string) map[string]certs.Request {
-	requests, hosts := map[string]certs.Request{}, cluster.Hosts
+	requests, hosts := map[string]certs.Request{}, slices.Clone(cluster.Hosts)
 	if only == 0 {
 		requests[fleet.OperatorCerts(root)] = certs.Request{Role: certs.Operator}
 		requests[filepath.Join(root, "client")] = certs.Request{Role: certs.Client}
+		folders, _ := os.ReadDir(root) // the cluster file need not list a host that has joined later
+		for _, folder := range folders {
+			var id afloat.HostID
+			_, _ = fmt.Sscanf(folder.Name(), "host-%d", &id)
+			if _, listed := cluster.Host(id); id != 0 && !listed && fleet.HostCerts(root, id) == filepath.Join(root, folder.Name()) {
+				hosts = append(hosts, fleet.Host{ID: id})
+			}
+		}
 	} else {
 		h, _ := cluster.Host(only)
 		h.ID = only
 		hosts = []fleet.Host{h}
 	}
 	for _, h := range hosts {
-		names := slices.DeleteFunc(append([]string{h.Client, h.Admin}, addresses...), func(a string) bool { return a == "" })
-		requests[fleet.HostCerts(root, h.ID)] = certs.Request{Role: certs.Host, Host: h.ID, Addresses: names}
+		folder := fleet.HostCerts(root, h.ID)
+		names := slices.Concat([]string{h.Client, h.Admin}, addresses, certs.Addresses(folder))
+		requests[folder] = certs.Request{Role: certs.Host, Host: h.ID, Addresses: names}
 	}
 	return requests
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 // certifiedCluster is a cluster file with two hosts, whose certificates have been made.
@@ -95,5 +96,21 @@ func TestAnotherAuthorityDoesNotOverwriteWorkingCertificates(t *testing.T) {
 	_, err := c.certs()
 	if why := trusted(c.leaf(filepath.Join(c.dir, "host-1"))); why != nil || err == nil {
 		t.Fatalf("the command ended with error %v. What the other machines say of host 1: %v", err, why)
+	}
+}
+
+// The cluster file need not list a host that joined later.
+func TestRenewalReachesAHostThatWasAddedLater(t *testing.T) {
+	c := newCertifiedCluster(t, "--valid-for", "1h")
+	_, err := c.certs("--host", "11", "--address", "10.0.0.11", "--valid-for", "1h")
+	c.must(err)
+	_, err = c.certs()
+	c.must(err)
+	leaf := c.leaf(filepath.Join(c.dir, "host-11"))
+	if left := time.Until(leaf.NotAfter); left < 2*time.Hour {
+		t.Fatalf("after a renewal, host 11's certificate still ends in %v", left.Round(time.Minute))
+	}
+	if err := leaf.VerifyHostname("10.0.0.11"); err != nil {
+		t.Fatalf("the renewal has dropped the address by which stock clients know host 11: %v", err)
 	}
 }

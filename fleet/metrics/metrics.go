@@ -8,6 +8,7 @@ package metrics
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"strconv"
 	"time"
@@ -73,6 +74,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.groups(r.Led)
 	s.peers(r.Peers)
 	s.identity(&r.HostStatus)
+	s.certificate(r.Certificate)
 	s.storage(r.Storage)
 	s.mirror(r.Storage)
 	s.rollout(r.Claim)
@@ -150,6 +152,15 @@ func (s scrape) identity(h *afloat.HostStatus) {
 		refusals += stranger.Refusals
 	}
 	s.counter("stranger_refusals_total", "Handshakes that were refused, with hosts of another cluster of the same name.", float64(refusals))
+}
+
+func (s scrape) certificate(c fleet.Certificate) {
+	left := math.Inf(1)
+	if !c.Ends.IsZero() {
+		left = time.Until(c.Ends).Seconds()
+	}
+	s.gauge("certificate_remaining_seconds", "The time until the host's certificate, or its authority's, ends. Infinite without TLS.", left)
+	s.gauge("certificate_unusable", "1 if the files of the host's certificate cannot be loaded, so that it goes on with earlier ones.", truth(c.Error != ""))
 }
 
 func (s scrape) storage(st afloat.StorageStatus) {
