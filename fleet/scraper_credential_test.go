@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package fleet
 
 import (
@@ -17,7 +15,7 @@ import (
 	v1 "github.com/afloat-raft/afloat/internal/wire/v1"
 )
 
-// docs/monitoring.md tells operators to give a host's certificate to the agent that scrapes metrics, because the
+// docs/monitoring.md once told operators to give a host's certificate to the agent that scrapes metrics, because the
 // operator's "can change the fleet". With the certificate of a host that is not even a member, that agent writes to a
 // group. The test passes if that advice is withdrawn, or if the write is refused.
 func TestTheCertificateThatIsAdvisedForScrapersCannotWrite(t *testing.T) {

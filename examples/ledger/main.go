@@ -57,7 +57,7 @@ func run(cluster fleet.Cluster, dir string, config afloat.Config) error {
 		return supervisor.NotStarted(err)
 	}
 	console.Mount(agent)
-	metrics.Mount(agent, fleet.HostsToo)
+	metrics.Mount(agent, fleet.Anyone) // any key that a scraper could be given can also write
 
 	listener, err := net.Listen("tcp", agent.Self().Client)
 	if err != nil {
