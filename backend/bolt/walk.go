@@ -64,24 +64,44 @@ func newWalker(file io.ReaderAt, size int64, m meta) (*walker, error) {
 	return w, w.freelist(native.Uint64(m.bytes[32:]))
 }
 
+// CheckFile is for a state machine that keeps its own state in bbolt. It reads all of a file whose pages are of 4 KiB, and
+// whose buckets hold no others. If the pages do not form sound trees, the error matches [backend.ErrDamaged].
+// Call it after bbolt has opened and locked the file, and before any transaction.
+func CheckFile(file io.ReaderAt, size int64) error {
+	m, err := newestMeta(file, size)
+	if err != nil || native.Uint64(m.bytes[48:]) <= 1 { // the two commits of a new file are empty
+		return err
+	}
+	w, err := newWalker(file, size, m)
+	if err != nil {
+		return err
+	}
+	return w.walkBuckets(nil, func(_, _ []byte) error { return nil })
+}
+
 // walk checks the structure of the commit, and visits the keys of its one bucket in order.
-func (w *walker) walk(visit visitor) error {
+func (w *walker) walk(visit visitor) error { return w.walkBuckets(bucketName, visit) }
+
+// walkBuckets is walk for any number of buckets, unless it is given the only one's name.
+func (w *walker) walkBuckets(only []byte, visit visitor) error {
 	root, freelist := native.Uint64(w.meta.bytes[16:]), native.Uint64(w.meta.bytes[32:])
-	var bucket []byte
+	var buckets [][]byte
 	err := w.tree(root, nil, 0, 1, func(key, value []byte) error {
-		if bucket = value; !bytes.Equal(key, bucketName) {
+		if buckets = append(buckets, value); only != nil && !bytes.Equal(key, only) {
 			return malformed(root, "names another bucket")
 		}
 		return nil
 	})
-	switch w.lastKey = nil; {
-	case err != nil:
-	case len(bucket) >= 16 && native.Uint64(bucket) != 0:
-		err = w.tree(native.Uint64(bucket), nil, 0, 0, visit)
-	case len(bucket) >= 16+headerBytes && native.Uint64(bucket[16:]) == 0: // small enough to lie in its parent
-		err = w.node(root, bucket[16:], nil, maxDepth, 0, visit)
-	default:
-		err = malformed(root, "has no bucket")
+	for _, bucket := range buckets {
+		switch w.lastKey = nil; {
+		case err != nil:
+		case len(bucket) >= 16 && native.Uint64(bucket) != 0:
+			err = w.tree(native.Uint64(bucket), nil, 0, 0, visit)
+		case len(bucket) < 16+headerBytes || native.Uint64(bucket[16:]) != 0:
+			err = malformed(root, "has no bucket")
+		case only != nil || len(bucket) > 16+headerBytes || native.Uint16(bucket[24:]) != leafPage || native.Uint16(bucket[26:]) != 0:
+			err = w.node(root, bucket[16:], nil, maxDepth, 0, visit) // small enough to lie in its parent, and not empty
+		}
 	}
 	if n := uint64(len(w.seen)); err == nil && w.seenSum != n*(n+1)/2 {
 		return malformed(freelist, "leaves out pages that are not in use")

@@ -3,12 +3,16 @@ package book
 import (
 	"errors"
 	"fmt"
+	"os"
 	"runtime/debug"
 	"strings"
+	"syscall"
 
 	bolterrors "go.etcd.io/bbolt/errors"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/backend"
+	boltbackend "github.com/afloat-raft/afloat/backend/bolt"
 )
 
 // Afloat sets a book aside, and refills it, if any call says that it is damaged. So that is said only when the file's
@@ -30,6 +34,29 @@ func guard(call func() error) (err error) {
 		return nil
 	case errors.Is(err, bolterrors.ErrInvalid), errors.Is(err, bolterrors.ErrChecksum), errors.Is(err, bolterrors.ErrVersionMismatch),
 		errors.Is(err, bolterrors.ErrIncompatibleValue), strings.HasPrefix(err.Error(), "file size too small"):
+		return damaged(err)
+	}
+	return err
+}
+
+// pageBytes is the size of a new book's pages, and the only one that checkPages knows.
+const pageBytes = 4096
+
+// checkPages reads the whole file before bbolt goes into it. No guard could catch what a branch that is its own child does: the stack overflows.
+func (b *Book) checkPages() error {
+	if b.db.Info().PageSize != pageBytes {
+		return nil
+	}
+	f, err := os.Open(b.path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err == nil {
+		err = boltbackend.CheckFile(f, info.Size())
+	}
+	if errors.Is(err, backend.ErrDamaged) || errors.Is(err, syscall.EIO) {
 		return damaged(err)
 	}
 	return err
