@@ -14,8 +14,12 @@ A rehearsal that has itself added the live hosts' ids, and then reaches them, is
 
 **Attack.** At first the stop was kept only in memory. So without package `fleet`, a replaced majority that had met the survivor, and was restarted out of its reach, acknowledged writes again, which the old rule had ruled out.
 A replica is now stored as unproven when it stops. It counts only in a quorum of every voter, and the survivor is one of those: after a real recovery it never answers for the old history, and after a rehearsal its real store does.
-`TestReplicasThatHaveMetARecoveryAcknowledgeNothingAfterARestart` saw the write acknowledged without that. It does not help if the survivor was only a learner of the old history. A rehearsal that adds the live hosts [stays open](what-a-host-cannot-know.md).
+`TestReplicasThatHaveMetARecoveryAcknowledgeNothingAfterARestart` saw the write acknowledged without that. A rehearsal that adds the live hosts [stays open](what-a-host-cannot-know.md).
 
 A third reader found that a replica was still stored as proven if the first that it met was the new leader, and its host restarted before it had been set aside. It is now unproven then too
-(`TestAReplicaThatCouldNotBeSetAsideIsUnprovenAfterARestart`, which failed first). A survivor that is no voter of the old history, since it was a learner or had been removed, is open:
-`TestVotersThatHaveMetTheRecoveryOfALearnerAcknowledgeNothingAfterARestart` is expected to fail. To store the replicas as stale would end that, but a rehearsal could then be undone only by force. It takes a standing of its own, which is a new format.
+(`TestAReplicaThatCouldNotBeSetAsideIsUnprovenAfterARestart`, which failed first).
+
+**A survivor that is no voter of the old history,** since it was a learner or had been removed, is not missed in a quorum of every voter. A replica that meets a recovery at such a host now also gives up its ticket's proof (`MeetRecovery`).
+It then gives no pre-vote until a Rejoin or a vouching brings another, and its status says so. It keeps its seat, so a rehearsal is undone with no force. `TestVotersThatHaveMetTheRecoveryOfALearnerAcknowledgeNothingAfterARestart` saw the write acknowledged without that.
+The cost is a vouching, if most voters have met such a rehearsal. No format changes: an earlier build takes the replica for unproven, as before.
+Each replica goes by its own log. One that has yet to hear of the survivor's removal is only unproven, and can still help a voter that has heard of it, and has not met the recovery.

@@ -69,6 +69,9 @@ func wasLeft(seat *backend.Seat, boot uint64, claimed backend.Standing, ticket b
 // original has once its leader has sent it the log. But the original lost its acceptance before it synced that. The copy takes
 // the record as its proof, and stays unproven. Should it be old after all, it is no worse than any old disk after a reboot.
 func (n *Node) inheritRecord() {
+	if n.hasMetRecovery() {
+		return
+	}
 	if seat := n.seat(n.host.ID); wasLeft(seat, n.boot, n.standing, n.ticket) && seat.Began == n.ticket.Began && seat.Accepted && n.host.Accepted {
 		n.saveTicket.Proof = seat.Proof
 		n.stateChanged()
