@@ -27,12 +27,18 @@ A stale store that finds a later accepted record of another folder loses its own
 - A store that is copied when its `Rejoin` has reached another voter, but not itself, looks just like an original. So does one whose stray copy has had a `Rejoin`, if it reboots before it has seen that. Each is refilled, and must be accepted.
   If that strikes a majority, status names `group recover`, which loses nothing while every voter answers. A vouching still works too, but status cannot know that it would be true.
 
-**What is left.** An original is not recognised, and is then an old disk as before, in these cases. Writes are lost only if most of a group's hosts go on to change disks at once.
-- The copy was of the whole device, the system is not Linux, or two hashes collide (one move in 500,000).
-- No group could spare the host since the move, as in a group of one or two (`TestAnOriginalIsNotAcceptedThoughNoGroupCouldSpareItsCopy`, expected to fail), or the leader runs an older program.
+**What is left.** An original is not recognised, and is then an old disk as before, in these cases. The tests that are named here are expected to fail. Writes are lost only if most of a group's hosts go on to change disks at once.
+- The copy was of the whole device, the system is not Linux, or two hashes collide (one move in 500,000; `TestAnOriginalIsNotAcceptedThoughItsCopyHasTheSameFolder`). No fix: the original is then, in every byte and name, what the copy would be after a restore, and that must heal by itself.
+- No group could spare the host since the move, as in a group of one or two (`TestAnOriginalIsNotAcceptedThoughNoGroupCouldSpareItsCopy`), or the leader runs an older program.
   Only a `Rejoin` changes a record, and it takes the standing that such a group needs. Another kind of entry would need a new level. The original then counts only with every voter, or after a vouching, and its own `Rejoin` makes the copy stale.
-- The host runs with `TrustDisk`, so that the original says that it has its mark.
-- A third store, which is not accepted, has had the seat in between, and a snapshot has replaced the copy's record (`TestAnOriginalIsNotAcceptedAfterASnapshotHasOnlyAThirdStore`, expected to fail). A record has no room for the last accepted folder, and without that the original looks just like a volume that returns, which must heal by itself.
+  **An attempt was not kept.** The leader appended the `Rejoin` all the same, and went on counting that boot. The test passed. But one kill before the ticket was synced then stopped the group until a vouching, on sound disks (`TestAKillJustAfterAMoveDoesNotStopAGroupThatHasOneVoterDown`, which stays as a guard).
+- The host runs with `TrustDisk`, so that the original says that it has its mark (`TestAnOriginalIsNotAcceptedThoughDisksAreTrusted`). A reply would have to say that it has none, which takes a new dialect. Not tried.
+- It is invited to a group that has no record of the copy, before another group has taken its acceptance. That seat stays accepted (`TestAnOriginalIsNotAcceptedByAGroupThatItJoinsBeforeItKnows`). Not tried.
+- A snapshot of an earlier build has only a third store's record in the place of the copy's.
+
+**Snapshots** used to hide the copy's record, if a third store had had the seat since, or if they brought the original's own `Rejoin`. While a host's record is not accepted, the list of seats now keeps its last accepted one behind it, and a replica that gets a new seat judges that by the ticket that it had.
+`TestAnOriginalIsNotAcceptedAfterASnapshotHasOnlyAThirdStore` and `TestAnOriginalIsNotAcceptedThoughASnapshotBringsItsRejoin` found the original accepted without that. The model refutes `SNAPSHOT_HAS_ONE_RECORD`, and the simulator checks both records in every snapshot.
+It costs one more record in such a snapshot. An earlier build reads the first record of each host and carries the other along, even once it is out of date. At worst a store then needs `host accept` again, or that build refuses a `Recover` for which it counts the former store.
 
 If every original returns at once, nothing on those disks can tell.
 
@@ -45,13 +51,10 @@ If every original returns at once, nothing on those disks can tell.
   A move is no longer recorded on the strength of a voter that is draining (`TestAMoveIsNotRecordedWhileTheGroupDependsOnAHostThatIsAboutToStop`). One that is killed within that round trip still has this effect, until it returns.
 
 On real processes, 244 rounds of restarts, moves and single and double blackouts, with programs of ea7e7c7 mixed in or on overlayfs, needed no operator and lost nothing.
-An original that is invited to a new group before an old one has taken its acceptance still gets an accepted seat there, unless that group has a record of the copy. Its peers in that group have no evidence.
 The model has the first three, and `mutants/` two more bugs. `TestStatusAsksForNoVouchingForAnOriginalBeneathItsVolume` now tests `Member.Left`.
 
 A third reader found that the first of those four mends never ran outside the tests of `internal/raft`. A shard learnt whether its store is accepted in its first round, after it had started the replicas, so none inherited a record.
 It now knows from the start (`TestAStoreThatIsCopiedBetweenARejoinAndItsTicketKeepsItsSeat`, in which the store lost its seat and its acceptance). 18,000 fresh seeds passed; in the last 12,000, a record was inherited 71 times.
-The second mend has left a gap. In a group of which it has nothing, an original that lags keeps its acceptance if a snapshot brings its own `Rejoin` (`TestAnOriginalIsNotAcceptedThoughASnapshotBringsItsRejoin`, expected to fail).
-Any group that it held before the move still takes the acceptance. To withhold the `Rejoin` until it has caught up would keep a slow new disk stale for as long as the load lasts.
 
 Seed 81016811 found one more flaw. A store that inherits its record shows as stale until its first write, so a state machine's files that were ahead of its log were set aside, and refilled for nothing.
 They are now kept (`TestAStoreThatIsCopiedBetweenARejoinAndItsTicketKeepsItsMachinesFiles`, which fails without that).

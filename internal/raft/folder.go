@@ -93,27 +93,15 @@ func (n *Node) isSupplanted() bool {
 	}
 	own := n.seat(n.host.ID)
 	caughtUp := n.leader != 0 && n.log.last >= n.leaderCommit || own != nil && own.Boot == n.boot
-	last := n.log.lastAccepted(n.host.ID)
-	return isElsewhere(&last, n.boot) && isLater(last.Proof, n.saveTicket.Proof) && (n.standing != backend.Stale || caughtUp)
-}
-
-// lastAccepted returns the last accepted record of a member, or a zero one if the snapshot has none, or that is of an earlier membership.
-func (l *log) lastAccepted(host backend.HostID) (last backend.Seat) {
-	seats := slices.Clone(l.snapshot.Seats)
-	for i := 0; ; i++ {
-		if j := slices.IndexFunc(seats, func(s backend.Seat) bool { return s.Host == host }); j < 0 {
-			last = backend.Seat{}
-		} else if seats[j].Accepted {
-			last = seats[j]
-		}
-		if i == len(l.changes) {
-			return last
-		}
-		seats = nextSeats(seats, &l.changes[i])
+	proof := n.saveTicket.Proof
+	if n.saveTicket.Began != n.ticket.Began { // a snapshot has brought a new seat, which this very write stores
+		proof = n.ticket.Proof
 	}
+	last := slices.IndexFunc(n.seats, func(s backend.Seat) bool { return s.Host == n.host.ID && s.Accepted })
+	return last >= 0 && isElsewhere(&n.seats[last], n.boot) && isLater(n.seats[last].Proof, proof) && (n.standing != backend.Stale || caughtUp)
 }
 
-// mayNotKnowItIsSupplanted reports whether a stale peer's next record could hide the present one from it, by coming in the same message or snapshot.
+// mayNotKnowItIsSupplanted reports whether a stale peer's next record could hide the present one from it, by coming in the same snapshot of an earlier build.
 func (n *Node) mayNotKnowItIsSupplanted(p *peer) bool {
 	known := n.log.snapshot.Index
 	if changes := n.log.changes; len(changes) > 0 {

@@ -239,3 +239,75 @@ func TestAMovedStoreIsCalledHealthyAgainOnceItsRejoinNoLongerWaits(t *testing.T)
 		}
 	}
 }
+
+// The snapshot must keep the record of the copy, or the original would look just like a volume that returns.
+func TestAnOriginalIsNotAcceptedAfterASnapshotHasOnlyAThirdStore(t *testing.T) {
+	w, originals := movedToVolumes(t)
+	w.startOn(2, image{Replica: w.empty, folder: volume + 1})
+	w.wantCounting(3, "with an empty folder")
+	header := w.at(1).HeaderAt(w.at(1).commit)
+	w.restore(2, originals[2])
+	w.at(2).Install(header)
+	w.wantCounting(3, "with the original")
+	w.expect(!w.at(2).accepted(2), "the original's seat is not accepted")
+}
+
+// In a group of which it has nothing, an original judges only by a log that has caught up, or has its own Rejoin. The leader
+// gives it that Rejoin as soon as it has the copy's record. A snapshot then brings the Rejoin, and its ticket with it.
+func TestAnOriginalIsNotAcceptedThoughASnapshotBringsItsRejoin(t *testing.T) {
+	w, _ := movedToVolumes(t)
+	lead := w.leader()
+	host, records := lead%3+1, w.at(lead).Last()
+	w.propose(lead, "x")
+	w.pass(time.Second)
+	w.startOn(host, image{Replica: w.empty, accepted: true, folder: beneath})
+	w.hold = func(m *Message) bool { return m.To == host && m.Type == MsgAppend && len(m.Entries) > 0 }
+	for range 30 { // the log arrives as far as the records
+		w.pass(100 * time.Millisecond)
+		held := w.held
+		w.held = nil
+		for _, m := range held {
+			if m.Index < records {
+				m.Entries = m.Entries[:min(uint64(len(m.Entries)), records-m.Index)]
+				w.deliver(m)
+			}
+		}
+	}
+	w.at(host).Install(w.at(lead).HeaderAt(w.at(lead).commit))
+	w.wantCounting(3, "with the original")
+	w.expect(!w.at(host).accepted(host), "the original's seat is not accepted")
+}
+
+func TestAVolumeThatReturnsKeepsItsAcceptanceThoughASnapshotHasAnotherStoresRecord(t *testing.T) {
+	w, _ := movedToVolumes(t)
+	host := w.leader()%3 + 1
+	own := w.at(host).disk.clone()
+	for _, folder := range []uint64{volume + 1, volume + 2} {
+		w.startOn(host, image{Replica: w.empty, folder: folder})
+		w.wantCounting(3, "with an empty folder")
+	}
+	lead := w.at(w.leader())
+	header := lead.HeaderAt(lead.commit)
+	w.expect(len(header.Seats) == 4, "the snapshot has one former record")
+	w.restore(host, own)
+	w.at(host).Install(header)
+	w.wantCounting(3, "with the volume")
+	w.expect(w.at(host).disk.accepted && lead.accepted(host) && len(lead.seats) == 3, "it is accepted with no command, and the former record is gone")
+}
+
+// One voter is down. Another is killed when a Rejoin for a move, if there were one, would be in both logs and not committed.
+func TestAKillJustAfterAMoveDoesNotStopAGroupThatHasOneVoterDown(t *testing.T) {
+	for _, killsLeader := range []bool{false, true} {
+		w, _ := movedToVolumes(t)
+		lead := w.leader()
+		moved := lead%3 + 1
+		w.only(lead, moved)
+		w.pass(2 * time.Second)
+		last, cut := w.at(lead).Last(), w.hold
+		w.hold = func(m *Message) bool { return cut(m) || m.Type == MsgAppendReply && m.Index > last }
+		w.moveTo(moved, volume+1)
+		w.pass(time.Second / 2)
+		w.restart(map[bool]id{true: lead, false: moved}[killsLeader])
+		w.expect(w.serves(lead, moved), "two of three serve")
+	}
+}

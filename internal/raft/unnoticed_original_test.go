@@ -7,19 +7,6 @@ import (
 	"time"
 )
 
-// A snapshot has only the last record of each host. If that is of a third store, which is not accepted, the original
-// cannot tell that it was ever left, and looks just like a volume that returns. It is accepted, though the copy is too.
-func TestAnOriginalIsNotAcceptedAfterASnapshotHasOnlyAThirdStore(t *testing.T) {
-	w, originals := movedToVolumes(t)
-	w.startOn(2, image{Replica: w.empty, folder: volume + 1})
-	w.wantCounting(3, "with an empty folder")
-	header := w.at(1).HeaderAt(w.at(1).commit)
-	w.restore(2, originals[2])
-	w.at(2).Install(header)
-	w.wantCounting(3, "with the original")
-	w.expect(!w.at(2).accepted(2), "the original's seat is not accepted")
-}
-
 // Only a Rejoin can record a move, and that takes the replica's standing until it is committed. So a group
 // that cannot spare the host records nothing, and the original passes for the host's store after a reboot.
 func TestAnOriginalIsNotAcceptedThoughNoGroupCouldSpareItsCopy(t *testing.T) {
@@ -35,28 +22,33 @@ func TestAnOriginalIsNotAcceptedThoughNoGroupCouldSpareItsCopy(t *testing.T) {
 	w.expect(!w.at(2).accepted(2), "the original's seat is not accepted")
 }
 
-// In a group of which it has nothing, an original judges only by a log that has caught up, or has its own Rejoin. The leader
-// gives it that Rejoin as soon as it has the copy's record. If a snapshot then brings the Rejoin, it never judges that record.
-func TestAnOriginalIsNotAcceptedThoughASnapshotBringsItsRejoin(t *testing.T) {
+// A copy of the whole device has the same folder. So has any copy where the system is not Linux, or if two hashes collide.
+// The original is then just what the copy would be after it was put back, and that must heal with no command.
+func TestAnOriginalIsNotAcceptedThoughItsCopyHasTheSameFolder(t *testing.T) {
 	w, _ := movedToVolumes(t)
-	lead := w.leader()
-	host, records := lead%3+1, w.at(lead).Last()
-	w.propose(lead, "x")
-	w.pass(time.Second)
-	w.startOn(host, image{Replica: w.empty, accepted: true, folder: beneath})
-	w.hold = func(m *Message) bool { return m.To == host && m.Type == MsgAppend && len(m.Entries) > 0 }
-	for range 30 { // the log arrives as far as the records
-		w.pass(100 * time.Millisecond)
-		held := w.held
-		w.held = nil
-		for _, m := range held {
-			if m.Index < records {
-				m.Entries = m.Entries[:min(uint64(len(m.Entries)), records-m.Index)]
-				w.deliver(m)
-			}
-		}
-	}
-	w.at(host).Install(w.at(lead).HeaderAt(w.at(lead).commit))
+	original := w.moveTo(2, volume)
+	w.wantCounting(3, "with the copy")
+	w.restore(2, original)
 	w.wantCounting(3, "with the original")
-	w.expect(!w.at(host).accepted(host), "the original's seat is not accepted")
+	w.expect(!w.at(2).accepted(2), "the original's seat is not accepted")
+}
+
+// Under TrustDisk an original without a mark calls itself proven, as one does that has outlived a drill on its copy.
+func TestAnOriginalIsNotAcceptedThoughDisksAreTrusted(t *testing.T) {
+	w, originals := movedToVolumes(t)
+	w.startOn(2, originals[2])
+	w.at(2).host.TrustsDisk = true
+	w.wantCounting(3, "with the original")
+	w.expect(!w.at(2).accepted(2), "the original's seat is not accepted")
+}
+
+// The group has no record of the copy, and seats the original. Another group then takes the store's acceptance.
+func TestAnOriginalIsNotAcceptedByAGroupThatItJoinsBeforeItKnows(t *testing.T) {
+	w := founded(t, 3)
+	w.startOn(4, image{Replica: w.empty, accepted: true, folder: beneath})
+	_, _ = w.change(1, Change{Add: []id{4}})
+	w.wantCounting(4, "with the original")
+	w.at(4).disk.accepted, w.at(4).host.Accepted = false, false
+	w.wantCounting(4, "once the store has lost its acceptance")
+	w.expect(!w.at(4).accepted(4), "the original's seat is not accepted")
 }

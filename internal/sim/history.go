@@ -48,7 +48,7 @@ func (g *group) begin(r *backend.Replica) {
 	e := &entry{Entry: backend.Entry{Index: s.Index, Term: s.Term, Kind: backend.EntryNoop}, previous: g.head(), committedIn: s.Term}
 	e.change, e.members, e.active = e, s.Members, s.Levels.Active
 	for _, record := range s.Seats {
-		e.seats = append(e.seats, seat{record, w.booted(record.Host, record.Boot)})
+		e.seats = append(e.seats, seat{Seat: record, holder: w.booted(record.Host, record.Boot)})
 	}
 	g.incarnation, g.entries[s.Position], g.hadSoleVoter = r.Incarnation, e, len(s.Members) == 1
 	g.committed = append(g.committed, slices.Repeat([]*entry{e}, int(s.Index))...)

@@ -17,6 +17,8 @@ import (
 type seat struct {
 	backend.Seat
 	holder *process
+	// former is the last accepted record, while this one is not accepted. Snapshots keep it.
+	former backend.Seat
 }
 
 // seat returns the zero seat if the host has none.
@@ -59,15 +61,19 @@ func (g *group) reseat(e *entry) {
 		data := field.NewReader(e.Data)
 		next := seat{Seat: backend.Seat{Host: backend.HostID(data.Uint()), Boot: data.Uint(), Began: at, Proof: at}}
 		next.holder = w.booted(next.Host, next.Boot)
-		if last := e.seat(next.Host); data.Bool() {
+		last := e.seat(next.Host)
+		if next.former = last.former; data.Bool() {
 			if next.Began, next.Accepted = last.Began, last.Accepted; !last.isHeldBy(next.holder.lineage) {
 				w.charge("group %d: entry %d lets another store keep the seat of host %d", g.id, e.Index, next.Host)
 			}
+		} else if last.Accepted {
+			next.former = last.Seat
 		}
 		e.put(next)
 		g.rejoins = append(slices.DeleteFunc(g.rejoins, func(e *entry) bool { return !g.mayCommit(e) }), e)
 	case backend.EntryAccept:
 		next := e.seat(subject(&e.Entry))
+		next.former = backend.Seat{}
 		if next.Accepted = true; next.holder == nil || !g.isAccepted(next.holder.lineage) {
 			w.charge("group %d: entry %d accepts a store of host %d that the operator has not", g.id, e.Index, next.Host)
 		}
@@ -99,7 +105,17 @@ func (g *group) checkAcceptedMajority(e *entry) {
 
 // hasSeats reports whether a snapshot's seats are those of the log that ends in the entry.
 func (e *entry) hasSeats(seats []backend.Seat) bool {
-	return len(seats) == len(e.seats) && !slices.ContainsFunc(seats, func(s backend.Seat) bool { return e.seat(s.Host).Seat != s })
+	total := 0
+	for _, s := range e.seats {
+		want := []backend.Seat{s.Seat}
+		if s.former != (backend.Seat{}) {
+			want = append(want, s.former)
+		}
+		if total += len(want); !slices.Equal(want, slices.DeleteFunc(slices.Clone(seats), func(o backend.Seat) bool { return o.Host != s.Host })) {
+			return false
+		}
+	}
+	return total == len(seats)
 }
 
 // heldTicket is one that a replica has had on its disk. It goes on showing it until it learns that the next is synced.

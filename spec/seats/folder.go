@@ -38,7 +38,7 @@ func (m *model) noteSupplanted(s *state, t *store, c *campaign) {
 	}
 	l, r := t.log, m.record(s, t.log, t.host)
 	caughtUp := c.won && s.has(t.last, c.commit) || r.boot == t.boot
-	for !r.accepted && r.seat != noRecord && !r.inSnapshot && !m.onlyLastRecord {
+	for !r.accepted && r.seat != noRecord && !(r.inSnapshot && m.snapshotHasOneRecord) && !m.onlyLastRecord {
 		l.last = s.entries[r.proof].parent
 		r = m.record(s, l, t.host)
 	}

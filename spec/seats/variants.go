@@ -32,12 +32,13 @@ type rule struct {
 	acceptAtOnce  bool // an accepted store's seat is accepted before the store has taken it up
 
 	// Folders.
-	leftKeepsSeat      bool // an original that was left passes for a reboot
-	leftStaysAccepted  bool // it gets a new seat, and that is accepted at once
-	seatsBeforeItKnows bool // it gets that seat before it has seen the record of its copy
-	acceptanceSticks   bool // a leader remembers that a boot was accepted, whatever it says later
-	onlyLastRecord     bool // a third store that is not accepted hides the copy's record, even if no snapshot does
-	anyStoreInherits   bool // an original that has seen its copy's record, and restarts, passes for a copy of that
+	leftKeepsSeat        bool // an original that was left passes for a reboot
+	leftStaysAccepted    bool // it gets a new seat, and that is accepted at once
+	seatsBeforeItKnows   bool // it gets that seat before it has seen the record of its copy
+	acceptanceSticks     bool // a leader remembers that a boot was accepted, whatever it says later
+	onlyLastRecord       bool // a third store that is not accepted hides the copy's record, even if no snapshot does
+	snapshotHasOneRecord bool // a snapshot does, as those of earlier builds did
+	anyStoreInherits     bool // an original that has seen its copy's record, and restarts, passes for a copy of that
 
 	// Reads and snapshots.
 	unjudgedReads        bool // a read's quorum takes each voter at its word
@@ -92,6 +93,7 @@ func (r *rule) variants() map[string]*bool {
 		"SEATS_BEFORE_IT_KNOWS":    &r.seatsBeforeItKnows,
 		"ACCEPTANCE_STICKS":        &r.acceptanceSticks,
 		"ONLY_LAST_RECORD":         &r.onlyLastRecord,
+		"SNAPSHOT_HAS_ONE_RECORD":  &r.snapshotHasOneRecord,
 		"ANY_STORE_INHERITS":       &r.anyStoreInherits,
 		"NO_LIMIT":                 &r.noLimit,
 		"LIMIT_ON_COMMIT":          &r.limitOnCommit,
