@@ -36,8 +36,8 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [service-4](service-4-slow-pipelines.md) | The tail of a slow pipeline overtook its refused head. | in part | An error closes its slot for longer. |
 | [service-5](service-5-one-host-for-a-key.md) | One key's commands were redirected to two hosts. | in part | None. |
 | [library-3](library-3-shared-bytes.md) | A state machine and its callers shared bytes with the log. | mended | Copies: probably a tenth more processor time for a write. |
+| [library-4](library-4-same-terms-again.md) | A group on old disks elected the same terms again. | mended | Terms leap. Two new flags in messages. |
 | [core-4](core-4-founded-again.md) | `Create` founded a live group a second time. | mended | Without `NeverServed`, a founding waits for every known host. |
-| [library-4](library-4-same-terms-again.md) | A group on old disks elected the same terms again. | in part | Terms leap. Two new flags in messages. |
 | [library-13](library-13-committed-and-given-up.md) | A replica answered reads from writes that its group had given up. | mended | Such a replica stops. |
 | [library-6](library-6-ids-that-are-not-utf8.md) | The ledger acknowledged a transfer that it did not book. | mended | Such ids are refused. |
 | [library-5](library-5-hidden-records.md) | One bit in the ledger's file booked retries twice. | mended | Twice the keys for each transfer. |

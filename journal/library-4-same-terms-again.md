@@ -8,10 +8,10 @@ The operator had risked the last writes, and not replicas that differ for good.
 **The fix.** Unless a majority that is proven, and not vouched for, has granted its pre-vote, a candidate skips 2^24 terms, and up to as many again by its boot, which is random (`nextTerm`). Any later term is safe in Raft, and both models already let a candidate skip terms. The siblings:
 
 - Old disks that are all present elect a leader with no vouching, and had the same bug. They leap too.
-- Under `TrustDisk` nothing tells a reboot from a crash, so a voter that has met no leader since it started says so, and does not count towards that majority. To leap always was tried, and cost an election: two candidates stood for different terms, and the later deposed the winner (seed 7204005).
+- Under `TrustDisk` nothing tells a reboot from a crash, so a voter that has not voted since it started says so, and does not count towards that majority. To leap always was tried, and cost an election: two candidates stood for different terms, and the later deposed the winner (seed 7204005).
 - `Recover`, and so a restore from backups, begins a random incarnation, which every stamp names. It had no such bug.
 
-Still not covered: under `TrustDisk`, a leader that was frozen since before the copies, with its clock, goes on with no election. Disks that are put back twice meet the same term about once in 2^24 for each term that was used.
+Disks that are put back twice meet the same term about once in 2^24 for each term that was used.
 
 **The tests.** Without the fix `TestFilesOfAnAbandonedHistoryAreNotBelievedThoughItsTermsAreElectedAgain` reads the wrong state, and `TestAGroupOnOldDisksDoesNotElectTheSameTermsAgain` finds a second leader of a term in each of its three cases. Both pass with it.
 
@@ -23,8 +23,8 @@ Still not covered: under `TrustDisk`, a leader that was frozen since before the 
 - A leader that was frozen until after the vouching ended it with Rejoins, or handed over, and the next term did not leap (`TestALeaderThatWasFrozenUntilAfterAVouchingLetsNoTermBeElectedAgain`). Now a vouched voter that started after the leader's election
   does not count towards a Rejoin, the leader steps down if a Rejoin needs it, and `MsgTakeOver` asks for a leap. That costs one election when a voter returns to a bare majority in which a vouched host has restarted. Not measured.
 
-The frozen leader under `TrustDisk` is open (`TestALeaderThatWasFrozenLetsNoTermBeElectedAgainThoughDisksAreTrusted`). To it, voters that were put back have merely restarted, so it would have to step down in every rolling restart.
-Or every election would have to leap, which was tried. `TrustDisk` is the operator's word that no disk is ever put back.
+Under `TrustDisk` a frozen leader did the same, since to meet it ended a voter's doubt. Now only a vote does, and every handover leaps, which costs nothing as it has one candidate. That leader's own term is safe, for nobody else has led it.
+`TestALeaderThatWasFrozenLetsNoTermBeElectedAgainThoughDisksAreTrusted` and its sibling with a handover find a second leader of a term without that. The first election after a voter's restart now usually leaps under `TrustDisk`.
 
 **Second attack.** No leader steps down twice for one cause, since the quorum that granted its pre-vote never counts as vouched for later. But the rule has a further cost, which is open. A voter whose disk is full or hangs still answers, so the leader does not step down.
 If the voters that keep up are a quorum only with one that was vouched for later, then every Rejoin waits, and that vouching does not end (`TestAVoterWhoseDiskHangsDoesNotHoldBackARejoinAfterAVouching`, expected to fail).

@@ -9,13 +9,6 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// Under TrustDisk, voters that were put back look to a leader that was frozen just like voters that have restarted.
-func TestALeaderThatWasFrozenLetsNoTermBeElectedAgainThoughDisksAreTrusted(t *testing.T) {
-	w := putBackBesideAFrozenLeader(t, func(w *world, host id, d image) { w.startOn(host, d); w.at(host).host.TrustsDisk = true })
-	w.wantCounting(3, "once all have met")
-	w.elect(3) // the world fails if a term has a second leader
-}
-
 // Host 3 answers the leader's question, and dies before the Rejoin of a stray store reaches it.
 func TestAStrayStoreDoesNotStopAGroupThatLosesAVoterWithinItsRejoin(t *testing.T) {
 	w := founded(t, 3)

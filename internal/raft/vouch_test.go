@@ -252,3 +252,20 @@ func TestAGroupIsNotCalledHealthyWhileTheRejoinThatEndsAVouchingWaitsForItsQuoru
 	w.wantCounting(3, "in the end")
 	w.expect(lead.Status().Members[1].Healthy && !w.at(2).ticket.Vouched, "it is once the vouching has ended")
 }
+
+// Under TrustDisk, voters that were put back look to a leader that was frozen just like voters that have restarted.
+func TestALeaderThatWasFrozenLetsNoTermBeElectedAgainThoughDisksAreTrusted(t *testing.T) {
+	w := putBackBesideAFrozenLeader(t, func(w *world, host id, d image) { w.startOn(host, d); w.at(host).host.TrustsDisk = true })
+	w.wantCounting(3, "once all have met")
+	w.elect(3) // the world fails if a term has a second leader
+}
+
+func TestALeaderThatWasFrozenHandsOverToNoTermThatWasElectedThoughDisksAreTrusted(t *testing.T) {
+	w := putBackBesideAFrozenLeader(t, func(w *world, host id, d image) { w.startOn(host, d); w.at(host).host.TrustsDisk = true })
+	w.wantCounting(3, "once all have met")
+	w.expect(w.at(1).HandOver(3), "it hands over")
+	w.wantCounting(3, "after the handover") // the world fails if a term has a second leader
+	term := w.at(3).term
+	w.elect(3)
+	w.expect(w.at(3).term == term+1, "voters that have voted since they started elect the very next term")
+}
