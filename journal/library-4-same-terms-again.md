@@ -26,6 +26,6 @@ Disks that are put back twice meet the same term about once in 2^24 for each ter
 Under `TrustDisk` a frozen leader did the same, since to meet it ended a voter's doubt. Now only a vote does, and every handover leaps, which costs nothing as it has one candidate. That leader's own term is safe, for nobody else has led it.
 `TestALeaderThatWasFrozenLetsNoTermBeElectedAgainThoughDisksAreTrusted` and its sibling with a handover find a second leader of a term without that. The first election after a voter's restart now usually leaps under `TrustDisk`.
 
-**Second attack.** No leader steps down twice for one cause, since the quorum that granted its pre-vote never counts as vouched for later. But the rule has a further cost, which is open. A voter whose disk is full or hangs still answers, so the leader does not step down.
-If the voters that keep up are a quorum only with one that was vouched for later, then every Rejoin waits, and that vouching does not end (`TestAVoterWhoseDiskHangsDoesNotHoldBackARejoinAfterAVouching`, expected to fail).
-The group serves meanwhile. Stopping the faulty host ends the wait, and so does a handover to the vouched one. To step down here too would risk doing so for ever, since the faulty voter can again be first to grant the pre-vote.
+**Second attack.** No leader steps down twice for one cause, since the quorum that granted its pre-vote never counts as vouched for later. But the rule had a further cost. A voter whose disk is full or hangs still answers, so the leader does not step down.
+If the voters that keep up are a quorum only with one that was vouched for later, then every Rejoin waited, and that vouching did not end (`TestAVoterWhoseDiskHangsDoesNotHoldBackARejoinAfterAVouching`).
+Now a leader whose Rejoin has waited for a timeout hands over to such a peer. The term leaps, and that peer counts from then on. It costs one handover. To step down instead could go on for ever, since the faulty voter can again be first to grant the pre-vote.

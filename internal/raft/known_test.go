@@ -5,8 +5,6 @@ package raft
 import (
 	"testing"
 	"time"
-
-	"github.com/afloat-raft/afloat/backend"
 )
 
 // Host 3 answers the leader's question, and dies before the Rejoin of a stray store reaches it.
@@ -40,19 +38,6 @@ func TestAnOriginalThatWasTheOnlyVoterWhenItWasCopiedDoesNotServe(t *testing.T) 
 func TestTwoOldDisksFromWhenTheGroupHadThreeVotersLoseNoWrite(t *testing.T) {
 	w := grownAndPutBack(t)
 	w.expect(!w.serves(1, 2, 3), "the three that lack the write make no quorum")
-}
-
-// Host 4 was vouched for under this leader, and so counts towards no Rejoin. Host 3 answers, so the leader does not step down for it.
-func TestAVoterWhoseDiskHangsDoesNotHoldBackARejoinAfterAVouching(t *testing.T) {
-	w := founded(t, 5)
-	w.only(1, 2, 4)
-	w.pass(2 * time.Second)
-	w.restore(4, w.at(4).disk)
-	w.at(4).Vouch()
-	w.expect(w.serves(1, 2, 4), "the vouching keeps the leader in office")
-	w.at(3).stalled = true
-	w.restore(5, w.at(5).disk)
-	w.expect(w.serves(1, 2, 3, 4, 5) && w.at(5).Standing() == backend.Proven, "host 5 is proven again")
 }
 
 // Host 2 has a newer log, is killed in each of its elections, and is back within a timeout. Each time the others enter its term, and begin to wait afresh.

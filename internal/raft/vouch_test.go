@@ -269,3 +269,16 @@ func TestALeaderThatWasFrozenHandsOverToNoTermThatWasElectedThoughDisksAreTruste
 	w.elect(3)
 	w.expect(w.at(3).term == term+1, "voters that have voted since they started elect the very next term")
 }
+
+// Host 4 was vouched for under this leader, and so counts towards no Rejoin. Host 3 answers, so the leader does not step down for it.
+func TestAVoterWhoseDiskHangsDoesNotHoldBackARejoinAfterAVouching(t *testing.T) {
+	w := founded(t, 5)
+	w.only(1, 2, 4)
+	w.pass(2 * time.Second)
+	w.restore(4, w.at(4).disk)
+	w.at(4).Vouch()
+	w.expect(w.serves(1, 2, 4), "the vouching keeps the leader in office")
+	w.at(3).stalled = true
+	w.restore(5, w.at(5).disk)
+	w.expect(w.serves(1, 2, 3, 4, 5) && w.at(5).Standing() == backend.Proven, "host 5 is proven again")
+}
