@@ -61,30 +61,9 @@ func TestTheOriginalOfAVouchedCopyMakesNoQuorumWithAVoterThatMissedTheMove(t *te
 	w.serves(2, 3)
 }
 
-// putBackWithMemory has a replica go on from an old disk, with its mark and its boot.
-func (w *world) putBackWithMemory(host id, old image) {
-	boot := w.at(host).boot
-	w.startOn(host, old)
-	w.at(host).boot = boot
-}
-
 func TestAVoterThatIsPutBackWithItsMemoryMakesNoQuorum(t *testing.T) {
 	w := founded(t, 3)
 	w.putBackWithMemory(2, w.savedOn(1, 2)[2])
-	w.serves(2, 3)
-}
-
-// This one can be mended: host 3 has heard from that very boot since, when it had the write.
-func TestAVoterThatIsPutBackWithItsMemoryIsNotCountedByAPeerThatHasHeardItSince(t *testing.T) {
-	w := founded(t, 3)
-	old := w.savedOn(1, 2)
-	w.only(2, 3)
-	w.alsoHold(MsgPreVoteReply)
-	w.campaign(2)
-	if len(w.heldOf(MsgPreVoteReply)) == 0 {
-		t.Fatal("could not set up: host 3 has not heard host 2")
-	}
-	w.putBackWithMemory(2, old[2])
 	w.serves(2, 3)
 }
 

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -32,4 +33,27 @@ func TestAFollowerThatIsPutBackWithItsMemoryAndItsConnectionsCatchesUpAtTheNextW
 	next := w.propose(1, "next")
 	w.pass(3 * time.Second)
 	w.expect(w.at(2).log.synced == next, "host 2 has both writes")
+}
+
+// putBackWithMemory has a replica go on from an old disk, with its mark and its boot.
+func (w *world) putBackWithMemory(host id, old image) {
+	boot := w.at(host).boot
+	w.startOn(host, old)
+	w.at(host).boot = boot
+}
+
+// Host 3 has heard from that very boot since, when it had the write.
+func TestAVoterThatIsPutBackWithItsMemoryIsNotCountedByAPeerThatHasHeardItSince(t *testing.T) {
+	w := founded(t, 3)
+	old := w.savedOn(1, 2)
+	w.only(2, 3)
+	w.alsoHold(MsgPreVoteReply)
+	w.campaign(2)
+	if len(w.heldOf(MsgPreVoteReply)) == 0 {
+		t.Fatal("could not set up: host 3 has not heard host 2")
+	}
+	w.putBackWithMemory(2, old[2])
+	w.serves(2, 3)
+	w.expect(strings.Contains(w.at(3).Status().Withholds, "host 2 had entry 3"), "host 3 says why there is no leader")
+	w.wantCounting(3, "once host 1 is back")
 }

@@ -25,6 +25,9 @@ type hearsay struct {
 	// witness is the one with the newest log that still asks.
 	witness      witness
 	listensUntil time.Duration
+	// shown is the newest log of the present term that any candidate has shown, and shownBy its boot. Its time is when that last seemed to have gone back.
+	shown   witness
+	shownBy uint64
 }
 
 type witness struct {
@@ -62,6 +65,20 @@ func (n *Node) lacksWitnessedLog(last backend.Position) bool {
 	return isLater(n.witness.last, last) && !n.host.Elapsed(Timeout, n.witness.at)
 }
 
+// hasGoneBack reports whether a pre-vote, or a grant of one, is for an older log than its sender's boot has shown. Within a term no log is cut
+// that ends in that term. So the message is late, and is not missed, or the sender's machine was put back with its memory.
+func (n *Node) hasGoneBack(m *Message, last backend.Position) bool {
+	s := &n.shown
+	if m.Type == MsgPreVote && last.Term == n.term && isLater(last, s.last) {
+		*s, n.shownBy = witness{host: m.From, last: last}, m.Boot
+	}
+	back := m.From == s.host && m.Boot == n.shownBy && n.term == s.last.Term && m.Term <= n.term+1 && isLater(s.last, last)
+	if back {
+		s.at = n.host.Now
+	}
+	return back
+}
+
 // asksInVain reports whether this replica has asked for a timeout, and has no quorum, though it could lead.
 func (n *Node) asksInVain() bool {
 	return n.role == preCandidate && n.host.Now >= n.answersDue && n.turnsFrom == 0 && n.fitness() != Damaged
@@ -82,6 +99,9 @@ func (n *Node) withheld() string {
 	case n.lacksWitnessedLog(last):
 		return fmt.Sprintf("host %d has a newer log, and may have saved writes that old disks lack; start the other voters of that log, "+
 			"or vouch for those whose disks are not old; to go on without those writes, stop host %[1]d", n.witness.host)
+	case n.shown.at != 0 && !n.host.Elapsed(Timeout, n.shown.at):
+		return fmt.Sprintf("host %d had entry %d and has forgotten it, as after its machine was put back with its memory; "+
+			"reboot that machine, and start the other voters", n.shown.host, n.shown.last.Index)
 	case n.lacksHeardCommit(last):
 		return fmt.Sprintf("entry %d was saved, as a leader has said, and this log ends at %d; start a host that has it, on the disk that it had; "+
 			"to go on without it, restart host %d", n.heard.Index, last.Index, n.host.ID)
