@@ -266,8 +266,8 @@ func TestALeaderThatWasFrozenHandsOverToNoTermThatWasElectedThoughDisksAreTruste
 	w.expect(w.at(1).HandOver(3), "it hands over")
 	w.wantCounting(3, "after the handover") // the world fails if a term has a second leader
 	term := w.at(3).term
-	w.elect(3)
-	w.expect(w.at(3).term == term+1, "voters that have voted since they started elect the very next term")
+	w.elect(2)
+	w.expect(w.at(2).term == term+1, "voters that have voted since they started elect the very next term")
 }
 
 // Host 4 was vouched for under this leader, and so counts towards no Rejoin. Host 3 answers, so the leader does not step down for it.
