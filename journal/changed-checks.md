@@ -679,3 +679,7 @@ Under a new name it demands that only with `NeverServed`.
 ## Certificates
 
 `TestStatusWarnsOfCertificatesThatAreAboutToExpire` looks only in the notices, since the name of a new field would have satisfied it. `TestRenewalReachesAHostThatWasAddedLater` no longer passes if the renewal leaves that host out and says so.
+
+## Elections that leap
+
+The ordeal took the rise of a group's term for its number of elections, so one election that [leaps](library-4-same-terms-again.md) counted as millions (seed 90023831, under `TrustDisk`). After a leap it now counts the terms for which some process has asked for votes. Without one it counts as before, and the bound is still one.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
 )
 
@@ -154,7 +155,23 @@ func (o *ordeal) undergo(length, gap time.Duration) (all []*pauses) {
 }
 
 // elections counts the terms that began under the impairment, whether or not anybody won them.
-func (p *pauses) elections() uint64 { return p.term() - p.firstTerm }
+func (p *pauses) elections() uint64 {
+	g, last := p.group, p.term()
+	if last-p.firstTerm < raft.TermLeap {
+		return last - p.firstTerm
+	}
+	began := map[uint64]bool{} // the terms that a leap has skipped did not
+	for _, h := range g.world.hosts {
+		for _, process := range h.processes {
+			for b := range process.stood {
+				if b == g.ballot(b.term) && p.firstTerm < b.term && b.term <= last {
+					began[b.term] = true
+				}
+			}
+		}
+	}
+	return uint64(len(began))
+}
 
 // term is the highest that a healthy member has stored.
 func (p *pauses) term() (term uint64) {
