@@ -4,10 +4,6 @@ package e2e
 
 import "testing"
 
-func TestGoingBackGetsPastAHostThatIsCutOffFromItsPeers(t *testing.T) {
-	runScript(t, "driver/back-with-a-host-cut-off.sh", "peers")
-}
-
 func TestTheRunbookForAMissingVolumeStopsNoGroup(t *testing.T) {
 	runScript(t, "driver/step-one-stops-a-group.sh")
 }

@@ -44,3 +44,15 @@ func TestHostsThatARecoveryGaveUpAnswerNothingFromTheOldHistory(t *testing.T) {
 func TestRolloutsAreSafeUnderLastingPartitions(t *testing.T) {
 	runScript(t, "driver/lasting-partitions.sh")
 }
+
+func TestGoingBackGetsPastAHostThatIsCutOffFromItsPeers(t *testing.T) {
+	runScript(t, "driver/back-with-a-host-cut-off.sh", "peers")
+}
+
+func TestGoingBackGetsPastAHostThatIsCutOffFromTheOperator(t *testing.T) {
+	runScript(t, "driver/back-with-a-host-cut-off.sh", "operator")
+}
+
+func TestGoingBackGetsPastABrokenLink(t *testing.T) {
+	runScript(t, "driver/back-with-a-host-cut-off.sh", "link")
+}

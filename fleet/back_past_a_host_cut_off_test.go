@@ -51,3 +51,28 @@ func TestGoingBackRestartsNoHostThatALeaderOutOfReachNeeds(t *testing.T) {
 		t.Fatalf("hosts 4 and 6 were serving without host 5, and host 6 was restarted: %v", err)
 	}
 }
+
+// If host 4 were dead, the other cell would go back. It is only out of the driver's reach, and every group has a leader.
+func TestAHostThatTheDriverCannotReachKeepsNoOtherCellFromGoingBack(t *testing.T) {
+	f := startFleet(t, 6, 2, 3, "v1")
+	f.must(f.Forward(f.ctx, Rollout{}))
+	f.leadFrom(4)
+	err := f.hiddenFrom(4).Back(f.ctx, Rollout{})
+	for id := afloat.HostID(1); id <= 3; id++ {
+		if r, _ := f.Report(f.ctx, id); r.Release != "v1" {
+			t.Fatalf("host %d shares no group with host 4, and is still on %s: %v", id, r.Release, err)
+		}
+	}
+}
+
+// Host 5 leads every group, so no report says which voters are fit. The other four are a majority with one to spare.
+func TestThePeersOfALeaderThatTheDriverCannotReachGoBack(t *testing.T) {
+	f := startFleet(t, 5, 2, 5, "v1")
+	verify := f.write()
+	f.must(f.Forward(f.ctx, Rollout{}))
+	f.leadFrom(5)
+	c := f.hiddenFrom(5)
+	c.patience = 5 * time.Second
+	f.mustFail(c.Back(f.ctx, Rollout{}), nil, "every host is back but host 5.")
+	verify()
+}

@@ -31,6 +31,7 @@ func (s *survey) dropOutcasts() {
 		delete(s.down, id)
 	}
 	clear(s.leads)
+	clear(s.stoppedLeads)
 	for _, id := range sortedKeys(s.reports) {
 		s.add(s.reports[id])
 	}

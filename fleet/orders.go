@@ -90,6 +90,8 @@ func (a *Agent) fenced(act action) action {
 			h, err := a.head(ctx)
 			if err == nil {
 				err = h.Claim.admits(o.holder)
+			} else {
+				err = fmt.Errorf("it cannot check the order with the directory, so it may be cut off from its peers: %w", err)
 			}
 			if err != nil {
 				return err

@@ -61,7 +61,7 @@ func (l lapses) among(groups []Placement) []Placement {
 func (j *hostJob) untilSpare(ctx context.Context, check func(*survey) error) error {
 	l := lapses{}
 	return retry(ctx, restlessFactor*j.patience, func() error {
-		s := j.surveyOf(ctx, j.circle)
+		s := j.look(ctx)
 		unfit := check(s)
 		spare := func(groups []Placement) error {
 			if unfit != nil {
@@ -70,6 +70,9 @@ func (j *hostJob) untilSpare(ctx context.Context, check func(*survey) error) err
 			return j.spare(s, groups)
 		}
 		err := spare(j.held)
+		if err == nil {
+			j.spared = s
+		}
 		if err != nil && !isFinal(err) {
 			if lasting := l.overdue(time.Now(), j.patience, j.held, spare); lasting != nil {
 				return final(lasting)

@@ -40,7 +40,7 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 
 func (j *hostJob) returnTo(ctx context.Context, release string) error {
 	err := retry(ctx, j.patience, func() error {
-		s := j.surveyOf(ctx, j.circle)
+		s := j.look(ctx)
 		if j.report = s.reports[j.id]; j.report == nil && j.command == nil {
 			return errors.New("it does not answer, and its supervisor has not brought it back")
 		}
@@ -141,9 +141,12 @@ func (j *hostJob) drain(ctx context.Context) error {
 func (j *hostJob) awaitCaughtUp(ctx context.Context) error {
 	j.enter(PhaseCatchingUp)
 	err := retry(ctx, j.StartTimeout, func() error {
-		s := j.surveyOf(ctx, j.circle)
+		s := j.look(ctx)
 		if r := s.reports[j.id]; r != nil && r.Release != j.goal.Release {
 			return r.strayed(j.goal.Release)
+		}
+		if groups := s.stillToRejoin(j.id, j.held, j.spared); len(groups) < len(j.held) {
+			return s.countedOn(j.id, groups) // what the host has yet to apply may all be in the others
 		}
 		return s.caughtUp(j.id, j.held)
 	})

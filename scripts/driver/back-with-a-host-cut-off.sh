@@ -4,7 +4,7 @@
 #   operator  from the operator, while it serves and leads
 #   link      from one other host
 #   dead      from everything: the control, which passes
-# Right: `rollout back` may fail, but it takes back at least the two cells in which nothing is wrong, as it does if that host is dead.
+# Right: `rollout back` may fail, but it takes back the two cells in which nothing is wrong, and that host's peers, as it does if that host is dead.
 . "$(dirname "$0")/lib.sh"
 up 15 30 5
 "$AFLOAT" rollout forward --to-release v2 --to-backend pebble > /dev/null || unready forward
@@ -19,3 +19,5 @@ sleep 4
 for _ in 1 2; do timeout 200 "$AFLOAT" rollout back --patience 4s > back.out 2>&1; done
 left=$("$AFLOAT" status --json 2> /dev/null | jq -c '[.hosts[] | select((.id < 6 or .id > 10) and .release != "v1") | .id]')
 [ "$left" = "[]" ] || bug "after two runs, hosts $left of the sound cells are still on v2. $(tail -n 1 back.out)"
+left=$("$AFLOAT" status --json 2> /dev/null | jq -c '[.hosts[] | select(.id != 6 and .release != "v1") | .id]')
+[ "$left" = "[]" ] || bug "after two runs, hosts $left are still on v2, though their groups could spare them. $(tail -n 1 back.out)"
