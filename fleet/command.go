@@ -75,8 +75,19 @@ func (j *hostJob) commandRestart(ctx context.Context, release string, boot uint6
 	j.mu.Unlock()
 	seen = func() { j.closeCommands(func(c OpenCommand) bool { return c == open }) }
 
-	if err := j.confirm(ctx); err != nil {
+	// Neither the look nor the directory's word may be old, and each can take long.
+	err = retry(ctx, j.patience, func() error {
+		if err := j.lookAgain(ctx, j.report == nil); err != nil {
+			return final(err)
+		}
+		if err := j.confirm(ctx); err != nil || !j.spared.stale() {
+			return err
+		}
+		return fmt.Errorf("the directory is so slow to confirm the claim that host %d would be restarted on old reports", j.id)
+	})
+	if err != nil {
 		seen()
+		j.undrain(ctx)
 		return nil, err
 	}
 	limited, cancel := context.WithTimeout(ctx, j.StartTimeout)

@@ -20,6 +20,8 @@ type order struct {
 	holder
 	// Boot, unless 0, is the only start of the host that the order is meant for.
 	Boot uint64 `json:"boot,string,omitzero"`
+	// Looked, unless 0, is that start's [Report.Clock] in the look that a restart rests on.
+	Looked time.Duration `json:"looked_ns,omitzero"`
 
 	ClusterID afloat.ClusterID `json:"cluster_id,omitzero"`
 
@@ -164,6 +166,9 @@ func (a *Agent) restart(ctx context.Context, o order) error {
 		return err
 	}
 	if err := a.host.Drain(ctx); err != nil {
+		return err
+	}
+	if err := o.checkFresh(); err != nil {
 		return err
 	}
 	if err := a.options.Restart(o.Release); err != nil {

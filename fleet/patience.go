@@ -57,7 +57,7 @@ func (l lapses) among(groups []Placement) []Placement {
 	return slices.DeleteFunc(slices.Clone(groups), func(p Placement) bool { return l[p.Group].IsZero() })
 }
 
-// untilSpare returns once a single survey passes a check, and finds that every group can do without the host.
+// untilSpare returns once a single survey, which is still fresh, passes a check, and finds that every group can do without the host.
 func (j *hostJob) untilSpare(ctx context.Context, check func(*survey) error) error {
 	l := lapses{}
 	return retry(ctx, restlessFactor*j.patience, func() error {
@@ -67,7 +67,10 @@ func (j *hostJob) untilSpare(ctx context.Context, check func(*survey) error) err
 			if unfit != nil {
 				return unfit
 			}
-			return j.spare(s, groups)
+			if err := j.spare(s, groups); err != nil || !s.stale() {
+				return err
+			}
+			return fmt.Errorf("host %d is not restarted on old reports, and %s took over %s to give theirs", j.id, listed("host", j.circle), freshLook)
 		}
 		err := spare(j.held)
 		if err == nil {

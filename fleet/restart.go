@@ -44,10 +44,10 @@ func (j *hostJob) returnTo(ctx context.Context, release string) error {
 		if j.report = s.reports[j.id]; j.report == nil && j.command == nil {
 			return errors.New("it does not answer, and its supervisor has not brought it back")
 		}
-		if j.report == nil || j.report.Release == release {
+		if j.report != nil && j.report.Release == release {
 			return nil
 		}
-		return j.spare(s, j.held) // it runs, so it may be part of a quorum
+		return j.spare(s, j.held) // it may be part of a quorum, even if it does not answer
 	})
 	if err == nil && (j.report == nil || j.report.Release != release) {
 		err = j.restartOn(ctx, release)
@@ -55,7 +55,7 @@ func (j *hostJob) returnTo(ctx context.Context, release string) error {
 	return err
 }
 
-// restartOn returns once the host answers on a release. j.report is nil if it is down already.
+// restartOn returns once the host answers on a release. j.report is nil if it does not answer now.
 func (j *hostJob) restartOn(ctx context.Context, release string) error {
 	var boot uint64
 	if j.report != nil {
@@ -74,11 +74,11 @@ func (j *hostJob) restartOn(ctx context.Context, release string) error {
 		}
 	}
 	var refusal error
-	tries := 0
+	tries, unmoved := 0, false
 	err := retry(ctx, j.StartTimeout, func() error {
 		tries++
 		r := j.surveyOf(ctx, []afloat.HostID{j.id}).reports[j.id]
-		switch {
+		switch unmoved = false; {
 		case r == nil:
 			return errors.New("it does not answer")
 		case r.Boot != boot:
@@ -89,26 +89,35 @@ func (j *hostJob) restartOn(ctx context.Context, release string) error {
 			if refusal = j.orderRestart(ctx, release, boot, tries > 1); isFinal(refusal) {
 				return refusal
 			}
+			if unmoved = refusal != nil; unmoved {
+				return refusal
+			}
 		}
 		return errors.New("it has not stopped")
 	})
-	if err != nil && ctx.Err() == nil && !isFinal(refusal) {
-		err = fmt.Errorf("host %d %w on %s: %w", j.id, errNotUp, release, err)
+	switch {
+	case err == nil || ctx.Err() != nil || isFinal(refusal):
+		return err
+	case unmoved: // so nothing is known against the release
+		j.undrain(ctx)
+		return fmt.Errorf("host %d has not taken the order to restart: %w", j.id, err)
 	}
-	return err
+	return fmt.Errorf("host %d %w on %s: %w", j.id, errNotUp, release, err)
 }
 
 // orderRestart addresses only the process that was drained, so a lost reply never
 // restarts the next one. Whatever has made the order late may have taken a peer
 // as well, so a late one first looks again whether the host can be spared.
 func (j *hostJob) orderRestart(ctx context.Context, release string, boot uint64, late bool) error {
-	if late {
-		if err := j.untilSpare(ctx, func(*survey) error { return nil }); err != nil {
-			j.undrain(ctx)
-			return final(err)
-		}
+	if err := j.lookAgain(ctx, late); err != nil {
+		j.undrain(ctx)
+		return final(err)
 	}
-	return j.order(ctx, j.id, "restart", order{holder: j.holder, Release: release, Boot: boot})
+	r := j.spared.reports[j.id]
+	if r == nil {
+		return errors.New("it does not answer")
+	}
+	return j.order(ctx, j.id, "restart", order{holder: j.holder, Release: release, Boot: boot, Looked: r.Clock})
 }
 
 // undrain calls a restart off. If it fails, the next driver does it.
