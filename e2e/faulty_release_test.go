@@ -69,6 +69,8 @@ func TestAFleetUnderLoadLeavesAReleaseThatHasBrokenAGroup(t *testing.T) {
 			if plan := r.operate(c.cure, "--dry-run"); strings.Contains(plan, "no leader: group") {
 				t.Errorf("the plan is:\n%s", plan)
 			}
+			r.refuses("not ready", newProgram, r.operatorArgs("rollout commit", "--dry-run")...)
+			r.refuses("nothing was committed", newProgram, r.operatorArgs("rollout commit", "--yes")...)
 			r.operate(c.cure, "--patience=10s")
 
 			r.eventually("the fleet is healthy", func() bool { return r.status().Healthy })

@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -22,8 +24,8 @@ type WayBackState string
 
 // The states of the way back. [Status.Reversible] is true in the first two.
 const (
-	WayBackOpen     WayBackState = "open"     // every host is on its old backend, or writes to an attached mirror on it
-	WayBackNarrowed WayBackState = "narrowed" // some host must first copy or verify, or does not answer
+	WayBackOpen     WayBackState = "open"     // every host is on its old backend, or writes to an attached mirror on it, and can be restarted
+	WayBackNarrowed WayBackState = "narrowed" // some host must first copy or verify, or would be passed over as things stand
 	WayBackBlocked  WayBackState = "blocked"  // some host cannot go back until an operator has mended it
 	WayBackClosed   WayBackState = "closed"   // the fleet is committed, or a level has been raised
 )
@@ -42,8 +44,16 @@ var (
 	mirrorPaused  = hindrance{WayBackNarrowed, "the mirror is paused on %s: going back needs the new release to bring it up to date"}
 	mirrorBehind  = hindrance{WayBackNarrowed, "the mirror is detached, and catching up, on %s: until it has, going back without loss needs the new release's program"}
 	hostSilent    = hindrance{WayBackNarrowed, "no answer from %s: going back may need the new release's program there"}
+	noDirectory   = hindrance{WayBackBlocked, "the directory has no leader on %s: until it has, hosts can go back only by hand"}
+	hostNeeded    = hindrance{WayBackNarrowed, "going back would pass over %s, which some group cannot spare now: see `afloat rollout back --dry-run`"}
+	hostCutOff    = hindrance{WayBackNarrowed, "no leader is heard on %s: a host that cannot reach the directory obeys no order to go back"}
+	hostStandsIn  = hindrance{WayBackNarrowed, "going back would pass over %s, until the stores there are accepted or their volumes mounted"}
+	notEquipped   = hindrance{WayBackNarrowed, "the supervisor lacks the old release on %s: going back needs it, or a restart command"}
 
-	hindrances = []hindrance{mirrorDiffers, mirrorFails, noRoomForCopy, noMirror, mirrorPaused, mirrorBehind, hostSilent}
+	hindrances = []hindrance{
+		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy,
+		noMirror, mirrorPaused, mirrorBehind, hostSilent, hostCutOff, hostNeeded, hostStandsIn, notEquipped,
+	}
 )
 
 // hindranceOf returns the zero hindrance for a store that the old release can take as it is.
@@ -87,6 +97,9 @@ func (s *survey) wayBack() WayBack {
 	if len(hosts) > 0 || s.dir.Rollout != nil { // otherwise nothing suggests that any host has moved
 		hosts[hostSilent] = silent
 	}
+	if s.dir.Rollout != nil {
+		s.foretellBack(hosts)
+	}
 	way := WayBack{State: WayBackOpen}
 	for _, what := range hindrances {
 		if len(hosts[what]) == 0 {
@@ -98,6 +111,53 @@ func (s *survey) wayBack() WayBack {
 		way.Needs = append(way.Needs, fmt.Sprintf(what.text, listed("host", hosts[what])))
 	}
 	return way
+}
+
+// foretellBack adds the hosts that the driver would not get back, whatever their stores are like. It uses the driver's own judgements.
+func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
+	back, ahead := course{action: actionBack, ends: s.dir.Rollout}, *s
+	ahead.presume(back)
+	away, restarted := false, map[afloat.HostID]bool{}
+	for _, id := range sortedKeys(s.reports) {
+		r, start := s.reports[id], back.ends.start(id)
+		note := func(when bool, what hindrance) {
+			if when {
+				hosts[what] = append(hosts[what], id)
+			}
+		}
+		if r.place() == start {
+			continue
+		}
+		away, restarted[id] = true, r.Release != start.Release
+		note(r.Replicas.Total > 0 && r.Replicas.Leaderless == r.Replicas.Total, hostCutOff)
+		note(r.Directory > 0 && back.standIn(s.dir, r) != nil, hostStandsIn)
+		note(restarted[id] && len(r.Installed) > 0 && !slices.Contains(r.Installed, start.Release), notEquipped)
+	}
+	if own := s.dir.Own; away && len(own.Hosts) > 0 && s.leads[DirectoryGroup] == nil && !s.followed(own) {
+		hosts[noDirectory] = own.Hosts
+	}
+	claim, needed := cmp.Or(s.claim(), &Claim{}), map[afloat.HostID]bool{}
+	for _, p := range s.groups() {
+		if s.leaderOf(p.Group) == nil && s.followed(p) {
+			continue // a handover, or a leader that is named among the silent hosts
+		}
+		for _, id := range p.Hosts {
+			// The hosts that a driver has in hand are drained or restarting for a moment, and one that goes back takes them over.
+			inHand := slices.ContainsFunc(claim.Hosts, func(other afloat.HostID) bool { return other != id && p.Has(other) })
+			if restarted[id] && !needed[id] {
+				err := ahead.spare(id, []Placement{p})
+				if s.threat(claim.strays(), []Placement{p}) != nil || errors.Is(err, errLastMajority) || err != nil && !inHand && !ahead.awaitsAiling(id, p) {
+					needed[id] = true
+				}
+			}
+		}
+	}
+	hosts[hostNeeded] = sortedKeys(needed)
+}
+
+// awaitsAiling reports whether a fit host has only to wait for its ailing peers, which go back before it.
+func (s *survey) awaitsAiling(host afloat.HostID, p Placement) bool {
+	return !s.givenUp(host, p.Group) && slices.ContainsFunc(p.Hosts, func(id afloat.HostID) bool { return s.ailing[replicaID{id, p.Group}] })
 }
 
 // keepsOnlyForExport reports whether a host has stale replicas, and keeps a backend that may have more of them, but that no rollback can bring back.

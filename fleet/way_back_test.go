@@ -75,3 +75,39 @@ func TestTheWayBackIsAsHardAsOnItsWorstHost(t *testing.T) {
 		t.Errorf("with one mirror that is detached, one that has failed and one that is paused, the way back is %+v", way)
 	}
 }
+
+func TestStatusCallsTheWayBackOpenOnlyIfTheDriverWouldTakeEveryHostBack(t *testing.T) {
+	adrift := func(s *survey, r Replica, hosts ...afloat.HostID) {
+		for _, id := range hosts {
+			s.reports[id].Adrift = append(s.reports[id].Adrift, r)
+			if lead := s.leads[r.Group]; lead != nil {
+				lead.Unhealthy = append(lead.Unhealthy, id)
+			}
+		}
+	}
+	for needs, trouble := range map[string]func(*survey){
+		"": func(s *survey) { // the driver gets past these
+			adrift(s, Replica{Group: 1, Leader: 1, Standing: standingProven, Stopped: "a bug"}, 2, 3)
+			s.leads[1].Acknowledging = []afloat.HostID{2, 3}
+		},
+		"pass over hosts 1, 2, which":  func(s *survey) { adrift(s, Replica{Group: 1, Leader: 1, Standing: standingUnproven}, 3) },
+		"pass over hosts 1, 3, which":  func(s *survey) { s.reports[2].Replicas.Draining = true },
+		"no leader is heard on host 3": func(s *survey) { s.reports[3].Replicas = afloat.ReplicaCounts{Total: 2, Leaderless: 2} },
+		"pass over host 2, until":      func(s *survey) { s.reports[2].Accepted = false },
+		"lacks the old release":        func(s *survey) { s.reports[2].Installed = []string{"v2"} },
+		"the directory has no leader": func(s *survey) {
+			delete(s.leads, DirectoryGroup)
+			adrift(s, Replica{Group: DirectoryGroup, Standing: standingProven}, 1, 2, 3)
+		},
+	} {
+		s := soundFleet()
+		s.dir.Rollout = &Ends{From: Goal{"v1", "flat"}, To: Goal{"v2", "pebble"}}
+		for _, r := range s.reports {
+			r.Directory, r.Accepted, r.Storage.Mirror, r.Storage.MirrorAttached = 1, true, "flat", true
+		}
+		trouble(s)
+		if way := s.wayBack(); (way.State == WayBackOpen) != (needs == "") || !strings.Contains(strings.Join(way.Needs, "; "), needs) {
+			t.Errorf("the way back is %+v, and should need %q", way, needs)
+		}
+	}
+}
