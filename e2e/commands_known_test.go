@@ -3,25 +3,12 @@
 package e2e
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/local"
 )
-
-// The last line is made from the plan's moves. Host 3 began where the rollout was going, so it has none.
-func TestGoingBackDoesNotSayThatEveryHostIsWhereOnlyMostAre(t *testing.T) {
-	r := newRig(t, local.Options{Hosts: 3, Groups: 1, Release: local.New})
-	r.operate("storage migrate", "--host", 3, "--to", "bolt")
-	r.eventually("host 3 serves from bolt", func() bool { return r.status().Hosts[2].Authority == "bolt" })
-	r.operate("rollout forward", "--to-backend=bolt")
-	said := r.operate("rollout back")
-	if on := r.status().Hosts[2].Authority; on != "pebble" && strings.Contains(said, "Every host is back on v2 on pebble") {
-		t.Fatalf("it says that every host is back on pebble, and host 3 is on %s", on)
-	}
-}
 
 // Each local host is given the cluster file of the founding, so a new one asks only the founders for the directory.
 func TestALocalHostJoinsThoughEveryFounderIsRetired(t *testing.T) {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/afloat-raft/afloat/internal/local"
@@ -22,4 +23,16 @@ func TestThePlainCommitDoesNotUndoASecondRollout(t *testing.T) {
 	r.operate("rollout forward")
 	r.expectFleet("v2", "bolt", "", 2)
 	load.verify()
+}
+
+// Host 3 began where the rollout was going, so the plan has no move for it.
+func TestGoingBackDoesNotSayThatEveryHostIsWhereOnlyMostAre(t *testing.T) {
+	r := newRig(t, local.Options{Hosts: 3, Groups: 1, Release: local.New})
+	r.operate("storage migrate", "--host", 3, "--to", "bolt")
+	r.eventually("host 3 serves from bolt", func() bool { return r.status().Hosts[2].Authority == "bolt" })
+	r.operate("rollout forward", "--to-backend=bolt")
+	said := r.operate("rollout back")
+	if on := r.status().Hosts[2].Authority; on != "pebble" && strings.Contains(said, "Every host is back on v2 on pebble") {
+		t.Fatalf("it says that every host is back on pebble, and host 3 is on %s", on)
+	}
 }

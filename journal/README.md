@@ -66,6 +66,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [driver-1](driver-1-back-past-a-cut.md) | One host that was cut off kept the whole fleet from going back. | mended | Each such host costs a few times the patience. |
 | [fleet-14, driver-2](driver-2-restarts-on-old-reports.md) | A driver restarted a second replica on old reports. | mended | Hosts that take over 2 s to report halt a rollout. A new field in reports and orders. |
 | [fleet-8](fleet-8-commit-on-a-broken-group.md) | `commit` closed the way back while the new release had stopped a group. | mended | A commit needs every voter fit. |
+| [driver-5](driver-5-the-last-line-of-back.md) | `rollout back` named one start for all hosts, though some had another. | mended | None. |
 | [fleet-12](fleet-12-unknown-keys.md) | Unknown keys in the cluster file were ignored. | mended | A spare key is refused. |
 | [init again](impossible-init-again.md) | `init` founded a second cluster while every volume was missing. | in part | A file beside the cluster file, which must be deleted to begin again. |
 | [library-11](library-11-settings-that-cannot-work.md) | `Start` took settings that cannot work. | mended | None. |

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -158,7 +157,7 @@ func (s rolloutStep) conclusion(plan fleet.Plan, only []afloat.HostID) string {
 		return "The hosts are restarted."
 	case len(only) > 0:
 		return "Those hosts are done. Run this without --hosts for the rest."
-	case slices.ContainsFunc(plan.Moves, func(m fleet.Move) bool { return m.To != plan.Goal }) && !s.final:
+	case len(plan.Elsewhere) > 0:
 		return "Every host is back where it started."
 	case plan.Committed:
 		return fmt.Sprintf(s.outcome, plan.Goal)
