@@ -33,6 +33,16 @@ func TestStatusAsksForNoVouchingForAnOriginalBeneathItsVolume(t *testing.T) {
 		show(id, ".volume", ".beneath")
 	}
 	f.awaitHealth()
+	for _, group := range []afloat.GroupID{1, 2, DirectoryGroup} { // host 1 is to have the record of the last move, which health does not say
+		f.must(retry(f.ctx, forever, func() error {
+			moved, err3 := f.agent(3).host.Group(group).Status(f.ctx)
+			st, err := f.agent(1).host.Group(group).Status(f.ctx)
+			if moved.Standing != standingProven || st.Last < moved.Last {
+				return errors.New("not yet")
+			}
+			return errors.Join(err3, err)
+		}))
+	}
 	f.stop(2, 3)
 	f.awaitStatus("no group has a leader", func(st Status) bool { return st.Groups.Leaderless == 2 && mentions(st, "the directory has no leader") })
 	show(3, ".beneath", ".volume")

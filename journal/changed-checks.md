@@ -683,3 +683,8 @@ Under a new name it demands that only with `NeverServed`.
 ## Elections that leap
 
 The ordeal took the rise of a group's term for its number of elections, so one election that [leaps](library-4-same-terms-again.md) counted as millions (seed 90023831, under `TrustDisk`). After a leap it now counts the terms for which some process has asked for votes. Without one it counts as before, and the bound is still one.
+
+## An original that its peer cannot know
+
+`TestStatusAsksForNoVouchingForAnOriginalBeneathItsVolume` once failed on busy cores, with a vouching advised for the directory alone. It stopped hosts 2 and 3 as soon as status was healthy, which does not say that host 1 has the directory's record of the last move.
+Without that record nobody within reach can know the original. That cause was read, and not reproduced. The set-up now waits until host 3 is proven in each group and host 1 has its log. The faults and assertions are the same.
