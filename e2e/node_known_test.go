@@ -3,45 +3,38 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
 	"testing"
 
-	"github.com/afloat-raft/afloat/internal/local"
+	"github.com/afloat-raft/afloat"
 )
 
-// ioredis does not connect again to a host that closed an idle connection, and sends each command for that
-// host to another at random. See journal/service-5-one-host-for-a-key.md.
-func TestIoredisKeepsAKeysOrderAfterAHostRestartedWhileItWasIdle(t *testing.T) {
+// When its one master has closed an idle connection, ioredis keeps that host's commands for 200 ms. It has
+// the new slots after 100 ms, and sends later commands by them. See journal/service-5-one-host-for-a-key.md.
+func TestIoredisKeepsTheOrderOfCommandsThatItSendsWhileItLooksForItsMaster(t *testing.T) {
 	r, send := newNodeRig(t, "ioredis")
-	r.check(r.Stop(r.ctx, 1))
-	r.revive(1)
-	r.checkPipeline(largePipeline{Prefix: "after", Steps: 1000, Keys: 100}, send)
+	for id := afloat.HostID(1); id <= 3; id++ {
+		r.check(r.Stop(r.ctx, id))
+		r.revive(id)
+		r.checkPipeline(largePipeline{Prefix: fmt.Sprint("after ", id), Steps: 300, Keys: 30, Gap: 1}, send)
+	}
 }
 
-// It writes to a connection that has closed meanwhile, and then sends each of those commands to a host at random.
+// ioredis writes to a connection that has closed meanwhile, until a write fails. It then sends again first
+// the commands that it had not written, and only then the others. See journal/impossible-stock-clients.md.
 func TestIoredisKeepsAKeysOrderThoughItStallsWhileAHostRestarts(t *testing.T) {
 	r, send := newNodeRig(t, "ioredis")
 	r.checkPipelineStalledForARestart(largePipeline{Prefix: "after", Steps: 1000, Keys: 100}, send)
 }
 
-// It fails the commands that it has written to the closed connection, and sends the rest on a new one.
+// node-redis fails the commands that it has written to the closed connection, and sends the rest on a new one.
 // The stall only makes certain that it writes before it has seen the close.
 func TestNodeRedisRunsNothingBehindCommandsThatMetAClosingConnection(t *testing.T) {
 	r, send := newNodeRig(t, "node-redis")
 	r.checkPipelineStalledForARestart(largePipeline{Prefix: "after", Steps: 1000, Keys: 100, Bytes: 10_000}, send)
-}
-
-// newNodeRig returns three hosts, and a client that has used them all.
-func newNodeRig(t *testing.T, library string) (*stockRig, func(largePipeline) (pipelineResult, error)) {
-	if _, err := os.Stat(stockScripts + "/node_modules/ioredis"); err != nil {
-		t.Skip("this needs the Node clients; `make test-full` installs them")
-	}
-	r := newStockRig(newShell(t), local.Options{Hosts: 3}, false)
-	send := r.pipelinesOf(library)
-	r.checkPipeline(largePipeline{Prefix: "before", Steps: 1000, Keys: 100}, send)
-	return r, send
 }
 
 func (r *stockRig) checkPipelineStalledForARestart(p largePipeline, send func(largePipeline) (pipelineResult, error)) {

@@ -33,13 +33,13 @@ type largePipeline struct {
 	Bytes  int    `json:"bytes"`
 	// Node's one thread stands still before it sends, for as long as there is a file at Stall.
 	Stall string `json:"stall"`
+	// Node lets this many milliseconds pass between two steps, though it waits for no reply.
+	Gap int `json:"gap"`
 }
 
 type pipelineResult struct {
 	// Replies has an entry for each command: a minus sign and the error, or else the sum, or else nothing.
 	Replies []string `json:"replies"`
-	// Split has the keys whose commands the library itself sent to several hosts at once. They may count in any order.
-	Split map[string]bool `json:"split"`
 }
 
 var largePipelines = []largePipeline{
@@ -168,7 +168,7 @@ func (r *stockRig) checkPipeline(p largePipeline, send func(largePipeline) (pipe
 	}
 	counts, refusals, reasons := map[string]int{}, map[string]string{}, map[string]int{}
 	inDoubt := map[string]int{}
-	// Two open bugs are excused, and only in a rollout. The tests in node_known_test.go show them without that.
+	// One open bug is excused, and only in a rollout. A test in node_known_test.go shows it without that.
 	excused := r.restarted.Load()
 	for i, reply := range replies {
 		key := p.key(i / perStep)
@@ -182,10 +182,6 @@ func (r *stockRig) checkPipeline(p largePipeline, send func(largePipeline) (pipe
 			if reasons[fmt.Sprintf("%.90s", reply)]++; strings.Contains(reply, "UNKNOWN") && i%perStep == 0 {
 				inDoubt[key]++
 			}
-		case excused && result.Split[key]:
-			if i%perStep == 0 {
-				counts[key]++
-			}
 		case refusals[key] != "":
 			r.Errorf("%s: command %d ran behind one of its slot that got %s", p.Prefix, i, refusals[key])
 			return
@@ -196,7 +192,7 @@ func (r *stockRig) checkPipeline(p largePipeline, send func(largePipeline) (pipe
 			}
 		}
 	}
-	r.Logf("%s: %d commands in %v; %d keys split; errors: %v", p.Prefix, len(replies), took, len(result.Split), reasons)
+	r.Logf("%s: %d commands in %v; errors: %v", p.Prefix, len(replies), took, reasons)
 	for step, got := range r.readCounters(p) {
 		if key := p.key(step); got < counts[key] || got > counts[key]+inDoubt[key] {
 			r.Errorf("%s: %d additions to %s were acknowledged, and it reads %d", p.Prefix, counts[key], key, got)

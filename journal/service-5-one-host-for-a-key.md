@@ -7,13 +7,18 @@
 **The fix.** The reply is chosen when it is reported, in the order of the commands, and a closure remembers its host: one for a slot, or one for each group. A command that was not read has the slot of its key,
 or gets `ERR` if that was not read either. A leader no longer redirects node-redis, which comes straight back, nor ioredis for overload, which a follower sends back: their commands went round, and could start anywhere.
 
-One case is open, and was found by the test on real processes. ioredis neither connects again nor reads the slots when an idle connection closes, as in a restart. It then sends each command for that host to
-another at random, so one key's commands go out on two connections at once. A server cannot know their order. If followers redirected them all, they would come back in the order in which two sockets are read;
-if followers refused them, those that happened to reach the leader would run. Nor can a server make an idle ioredis read the slots. `TestIoredisKeepsAKeysOrderAfterAHostRestartedWhileItWasIdle` is expected to fail.
+ioredis splits a key's commands by itself. It neither connects again nor reads the slots when an idle connection closes, as in a restart, and sends each command for that host to another *master* at random.
+So it is shown only one master (`kv/ioredis.go`). Each range begins with an entry without a name, which it skips. It then takes the leader for a replica, and still sends that the range's commands.
+If the master's own connection has closed, it keeps the commands for 200 ms, reads the slots meanwhile, and sends them in order to the new master. That rests on ioredis 6.2.0's source, as the empty ranges of node-redis do on its.
 
 **The test.** `kv/split_redirect_test.go` and `TestAClientThatWouldComeStraightBackIsNotRedirectedByALeader` fail without the fix, and pass with it.
+So does `TestIoredisKeepsAKeysOrderAfterAHostRestartedWhileItWasIdle`, on real processes: the second addition to a key was answered with 3. `TestIoredisIsShownOneMasterWhichIsNotAboutToStop` is its quick guard.
+The test of large pipelines in a rollout no longer excuses keys that ioredis has split.
 
-**The cost.** node-redis, and ioredis under overload, get `ERR` where they got `MOVED`. Speed: not measured.
+**The cost.** node-redis, and ioredis under overload, get `ERR` where they got `MOVED`. ioredis's `nodes('master')` has one entry. It calls its other connections read-only, so a follower
+no longer redirects its reads, and those cost a further hop until a write has been redirected. Speed: not measured.
 
-**Attack.** Random pipelines with random failures never had one slot sent to two hosts. Someone else read ioredis for a way out of the open case: by default it reads the slots only after a `MOVED`, or when all of its
-connections have ended, and no push message does it. Only handing the open sockets to the next process would help, and not under TLS or after a real stop.
+**Attack.** Random pipelines with random failures never had one slot sent to two hosts.
+
+**Open.** In the second half of those 200 ms ioredis has the new slots, so a command that its caller sends then, without waiting for the earlier ones, overtakes them
+(`TestIoredisKeepsTheOrderOfCommandsThatItSendsWhileItLooksForItsMaster`). Two masters would avoid the wait, but split the commands again. A client that stalls has [no fix](impossible-stock-clients.md).

@@ -16,7 +16,7 @@ import (
 // that is the master of no range, and fails the commands that are under way there. A host that
 // has just handed over its groups has such commands. So node-redis is also told of the running
 // hosts that lead nothing, each as the master of an empty range. Other clients might reject
-// such a range, and are not shown it. See journal/stock-clients.md.
+// such a range, and only ioredis is shown one too. See journal/stock-clients.md.
 
 // emptyRanges returns the extra entries of CLUSTER SLOTS for node-redis. It leaves out the
 // hosts that are down, because node-redis waits until it has connected to every master.
@@ -44,8 +44,7 @@ func (s *Server) emptyRanges(t *Topology) (ranges list) {
 	probes.Wait()
 	for i, id := range ids {
 		if running[i] {
-			host, port := splitAddress(t.Hosts[id])
-			ranges = append(ranges, list{Slots, Slots - 1, list{host, port, nodeID(id)}})
+			ranges = append(ranges, emptyRange(t, id))
 		}
 	}
 	return ranges

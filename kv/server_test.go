@@ -242,10 +242,24 @@ func TestOnlyNodeRedisIsToldOfRunningHostsThatLeadNothing(t *testing.T) {
 	}
 	_, port := splitAddress(s.topology.Hosts[2])
 	emptyRange := fmt.Sprintf("*3\r\n:16384\r\n:16383\r\n*3\r\n$9\r\n127.0.0.1\r\n:%d\r\n", port)
-	for library, want := range map[string]int{"ioredis": 0, "node-redis": 1} {
+	for library, want := range map[string]int{"go-redis": 0, "node-redis": 1} {
 		out, _ := io.ReadAll(s.terminal(1).send("CLIENT SETINFO LIB-NAME "+library, "CLUSTER SLOTS", "QUIT").in)
 		if strings.Count(string(out), ":16384") != want || strings.Count(string(out), emptyRange) != want {
 			t.Errorf("%s was told %q", library, out)
+		}
+	}
+}
+
+func TestIoredisIsShownOneMasterWhichIsNotAboutToStop(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.servers[3].leaving.Store(true)
+	entry := func(id afloat.HostID) string { return string(new(conn).encode(nil, slotsEntry(&s.topology, id))) }
+	hosts := "*3\r\n$0\r\n\r\n:0\r\n$0\r\n\r\n" + entry(1) + entry(2) + entry(3)
+	ranges := "*3\r\n*6\r\n:0\r\n:8191\r\n" + hosts + "*6\r\n:8192\r\n:16383\r\n" + hosts + "*3\r\n:16384\r\n:16383\r\n"
+	for asked, master := range map[afloat.HostID]afloat.HostID{1: 1, 2: 2, 3: 1} {
+		out, _ := io.ReadAll(s.terminal(asked).named("ioredis").send("CLUSTER SLOTS", "QUIT").in)
+		if string(out) != ranges+entry(master)+"+OK\r\n" {
+			t.Errorf("host %d said %q", asked, out)
 		}
 	}
 }
