@@ -26,4 +26,8 @@ If the library that shares it is not known by name, it is 11 s, and with full pa
 - If the writer reported a failure before the reader had added the next command of the same packet, the last reply was withheld for a second, for nothing.
   `TestTheRestOfAPipelineDoesNotOvertakeAFailureThatWasAlreadyTold` failed of that in four runs of four, on crowded cores under the race detector.
 
-Open: commands in short packets cannot be told from those of a caller who has read the redirect. `TestACommandInAShortPacketFollowsARedirectThoughItsHostHasBecomeTheLeader` is expected to fail.
+**Short packets.** ioredis writes each command by itself, so every gap looks like a pause, and a host that had just become the leader ran a command behind one that it had redirected.
+For a Node client a new leader now opens a slot only once that has had a rest of half a second. That alone would send a command to and fro, if the other host is stopping, until the client gave up. So its reply waits as long.
+A fixed second from the redirect was tried first. It only moved the fault, since that second can end in the middle of a pipeline too.
+`TestACommandInAShortPacketFollowsARedirectThoughItsHostHasBecomeTheLeader` got `OK` without the rule, and `TestAHostThatHasBecomeTheLeaderSendsASharedConnectionsCommandsAwayOnlyOnce` fails without the wait.
+The cost: if a Node client uses a slot within half a second of its redirect, and the host has become its leader since, all replies on that connection come half a second late.

@@ -100,6 +100,27 @@ func TestACommandThatCrossesARedirectFollowsItUnlessThisHostNowLeads(t *testing.
 	c.send("SET b 1", "SET b 2").expect("+OK", "+OK")
 }
 
+// ioredis writes each command by itself. It sent the second before it had read the redirect of the first.
+func TestACommandInAShortPacketFollowsARedirectThoughItsHostHasBecomeTheLeader(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	c := s.terminal(2).named("ioredis").send("SET b 1")
+	eventually(t, "it was redirected", func() bool { return s.servers[2].stats().Redirected == 1 })
+	_, _ = c.in.Peek(1)
+	s.leader.Store(2)
+	c.send("SET b 2").expect(s.movedTo(1), s.movedTo(1))
+}
+
+// The host that they are sent to may be stopping, and send them straight back. ioredis allows sixteen redirects.
+func TestAHostThatHasBecomeTheLeaderSendsASharedConnectionsCommandsAwayOnlyOnce(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	c := s.terminal(2).named("ioredis").send("SET b 1").expect(s.movedTo(1))
+	s.leader.Store(2)
+	_, _ = c.send("SET b 2").in.ReadString('\n')
+	c.send("SET b 1", "SET b 2").expect("+OK", "+OK")
+}
+
 func TestACommandThatArrivedWithOneThatWasRefusedAtOnceDoesNotOvertakeIt(t *testing.T) {
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)

@@ -91,14 +91,3 @@ func TestAPipelineThatTimedOutIsNotRunAgainByAnotherHost(t *testing.T) {
 	s.leader.Store(2)
 	s.terminal(2).named("go-redis").send("INCR a", "GET b").expect("-")
 }
-
-// ioredis writes each command by itself. It sent the second before it had read the redirect of the first.
-func TestACommandInAShortPacketFollowsARedirectThoughItsHostHasBecomeTheLeader(t *testing.T) {
-	s := newStage(t, ServerOptions{})
-	s.automatic.Store(true)
-	c := s.terminal(2).named("ioredis").send("SET b 1")
-	eventually(t, "it was redirected", func() bool { return s.servers[2].stats().Redirected == 1 })
-	_, _ = c.in.Peek(1)
-	s.leader.Store(2)
-	c.send("SET b 2").expect(s.movedTo(1), s.movedTo(1))
-}
