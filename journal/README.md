@@ -61,6 +61,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [app-3](app-3-starved-writes.md) | In a bulk load, some of a client's writes never returned. | mended | At most 8,192 writes go ahead of the oldest. |
 | [app-5](app-5-a-huge-maxinflight.md) | A huge `MaxInFlight` made `Dial` hang. | mended | None. |
 | [core-6](core-6-restored-memory.md) | A follower that was put back with its memory never caught up. | mended | None. |
+| [service-12](service-12-hoarded-budget.md) | A few clients that stalled had all others refused. | mended | Large pipelines share three quarters of the memory. A large value is copied as it grows. |
 | [service-10](service-10-second-authority.md) | `afloat certs` made a new authority in silence, over working keys. | mended | None. |
 | [fleet-7](fleet-7-back-from-a-broken-group.md) | `rollout back` refused exactly when the new release had broken something. | mended | A run waits half its patience for replicas that are unfit. A new field in reports. |
 | [driver-1](driver-1-back-past-a-cut.md) | One host that was cut off kept the whole fleet from going back. | mended | Each such host costs a few times the patience. |

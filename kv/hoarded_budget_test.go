@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package kv
 
 import (
@@ -22,8 +20,7 @@ func servesSoon(s *stage, command string) (last string, served bool) {
 	return last, false
 }
 
-// The server's budget is charged with the length that a command announces. So a few hundred clients that
-// stall behind the header of a value, having sent some 10 KiB in all, leave nothing for the others.
+// A few hundred clients stall behind the header of a value. They have sent some 10 KiB in all, and announced the whole budget.
 func TestHalfSentCommandsDoNotStarveOtherClients(t *testing.T) {
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)
@@ -56,5 +53,30 @@ func TestClientsThatDoNotReadDoNotStarveOtherClients(t *testing.T) {
 	time.Sleep(500 * time.Millisecond)
 	if reply, served := servesSoon(s, "SET a 1"); !served {
 		t.Errorf("for three seconds a small write got only %q", reply)
+	}
+}
+
+func TestAValueThatWasOnlyAnnouncedTakesLittleOfTheBudget(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.terminal(1).send("*3", "$3", "SET", "$1", "b", fmt.Sprint("$", MaxValueBytes))
+	eventually(t, "the header was read", func() bool { return s.servers[1].stats().BufferedBytes > 0 })
+	if held := s.servers[1].stats().BufferedBytes; held > 2*smallBytes {
+		t.Errorf("it holds %d bytes", held)
+	}
+}
+
+// Each sends all of a value but its end. Their sizes fall, so that they take every byte that they are given.
+func TestClientsThatStallInLargeCommandsLeaveRoomForSmallOnes(t *testing.T) {
+	s := newStage(t, ServerOptions{MaxBufferedBytes: 4 << 20})
+	s.automatic.Store(true)
+	for size := MaxValueBytes; size >= smallBytes; size /= 2 {
+		for range 5 {
+			c := s.terminal(1).send("*3", "$3", "SET", "$1", "b", fmt.Sprint("$", size))
+			_, _ = c.Write(make([]byte, size))
+		}
+	}
+	eventually(t, "they hold most of the budget", func() bool { return s.servers[1].stats().BufferedBytes > 3<<20 })
+	for range 100 {
+		s.terminal(1).send("SET a " + strings.Repeat("x", smallBytes-400)).expect("+OK")
 	}
 }
