@@ -41,6 +41,7 @@ func TestAClientIsNotServedByAnOlderBuildsClusterAtTheSameAddresses(t *testing.T
 }
 
 // The write goes to a host that has just fallen silent. Before the client reaches another, the group has forgotten it.
+// It cannot succeed, since it may have run: see TestAForgottenWriteAtASilentHostSoonEndsAsUnknown.
 func TestAWriteOfAClientThatIsForgottenMeanwhileDoesNotWaitForASilentHost(t *testing.T) {
 	s := newService(t, ServerOptions{})
 	g := s.topology.Groups[s.topology.IndexOf(Slot("k"))]
