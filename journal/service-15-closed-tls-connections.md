@@ -1,16 +1,19 @@
-# service-15: closed TLS connections use up a go-redis pipeline's attempts (open)
+# service-15: closed TLS connections used up a go-redis pipeline's attempts
 
-**How it showed.** On busy cores, the case "rollout, TLS true" of `TestStockClientsSeeNoErrorAndNoDuplicate` fails now and then, at ea7e7c7 too.
-One to four pipelines of a run end with `MOVED`, after attempts that got `MOVED` from one host and `EOF` from the one that it named, by turns. The test excuses only `EOF`.
-No counter was seen to be wrong. But a planned rollout should give a stock client no error.
+**How it showed.** On busy cores, the case "rollout, TLS true" of `TestStockClientsSeeNoErrorAndNoDuplicate` failed now and then, at ea7e7c7 too.
+One to four pipelines of a run ended with `MOVED`, after attempts that got `MOVED` from one host and `EOF` from the one that it named, by turns. No counter was seen to be wrong. But a planned rollout should give a stock client no error.
 
 **The cause.** go-redis does not check a pooled TLS connection before it sends a pipeline, however old that is, and has four attempts. The connections that a restart closed stay in its pool
 until each has cost one. In a rollout the next host then stops, and redirects to the one that restarted. Each redirect costs an attempt too, and after an `EOF` the client goes by its old slots again.
-So two closed connections are enough. The 5 s that a stopping host waits [help only single commands](stock-clients.md).
+So two closed connections were enough. The 5 s that a stopping host waits [help only single commands](stock-clients.md).
 
-**The fix.** None. The server never sees the failed attempts. It would have to hand open TLS sessions to its next process, or make the client drop them by bytes that could be taken for a reply.
-Neither was tried. A higher `MaxRedirects` gives the client more attempts.
+**The fix.** A stopping host still has its replicas. So it remembers the slots for which it has redirected go-redis over TLS, and serves the next pipeline that begins with one of them (`noteReturn`).
+The first redirect has already made the client read the slots. If the guess is wrong, a new pipeline is served in place of being redirected, which is safe. The tail of a redirected pipeline is never served so.
 
-**The test.** `TestAGoRedisPipelineOverTLSSeesNoErrorAfterAPlannedRestart` is expected to fail, and did in 10 runs of 10: the pipeline got `EOF`, and nothing reached the restarted host.
+**The test.** Without the fix, `TestAGoRedisPipelineOverTLSSeesNoErrorAfterAPlannedRestart` got `EOF`, and nothing reached the restarted host. `TestAStoppingHostServesWhatGoRedisBringsBackButNotTheTailOfAPipeline` has the rule.
 
-**The cost.** None, since nothing has changed. The long test keeps its demands, so `make test-full` can fail by this.
+**The cost.** While a host stops, up to every second pipeline for a busy slot takes a further hop, and tells its client nothing. Not measured.
+
+**Open.** The closed connections are still there, and the server never sees the attempts that they cost. A pipeline fails, with no effect, if its client's slots name the restarted host and the pool holds four of them,
+or three behind a redirect (`TestAGoRedisPipelineOverTLSSeesNoErrorThoughItsPoolHoldsFourClosedConnections`). It is also redirected again if it has over 512 bytes and comes back on the same connection within a second,
+or if another pipeline for that slot came first. A higher `MaxRedirects` gives the client more attempts.

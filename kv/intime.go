@@ -34,6 +34,8 @@ type batch struct {
 	gathering       bool          // more of it may be on its way, so none of it is started
 	due             time.Time     // none of it is started after this
 	refusal         []byte        // for what has not been started by then
+	followsShort    bool          // the input before it ended with a short packet, and so with a whole pipeline
+	cameBack        bool          // see noteReturn
 
 	// These tell whether it is sent again: see repeats.
 	digest     uint64
@@ -48,7 +50,7 @@ func (p *pipeline) extendBatch(n int, waited time.Duration) {
 	}
 	if !p.batch.gathering && (!p.input.midCommand || p.client == nodeRedis) {
 		now := time.Now()
-		p.batch = &batch{began: now, due: now.Add(startWithin), refusal: replyLate}
+		p.batch = &batch{began: now, due: now.Add(startWithin), refusal: replyLate, followsShort: !p.input.bulk}
 		if p.told == p.added {
 			waited = 0 // the client had nothing to send
 		}
@@ -67,7 +69,9 @@ func (p *pipeline) joinBatch(r *request) {
 	if p.client != goRedis {
 		return
 	}
-	b.commands++
+	if b.commands++; b.commands == 1 {
+		p.noteReturn(r)
+	}
 	b.digest = maphash.Comparable(digestSeed, [...]uint64{b.digest, maphash.Bytes(digestSeed, r.command)})
 	if b.gathering = true; p.overflowing {
 		// There may be more refusals than it can read in time, and then it sends everything again. So none of it runs.

@@ -91,3 +91,10 @@ func TestAPipelineThatTimedOutIsNotRunAgainByAnotherHost(t *testing.T) {
 	s.leader.Store(2)
 	s.terminal(2).named("go-redis").send("INCR a", "GET b").expect("-")
 }
+
+// Each costs it one of four attempts, which no server sees. See journal/service-15-closed-tls-connections.md.
+func TestAGoRedisPipelineOverTLSSeesNoErrorThoughItsPoolHoldsFourClosedConnections(t *testing.T) {
+	if _, err := pipelineBehindFourClosedConnections(t); err != nil {
+		t.Errorf("the pipeline got %v", err)
+	}
+}

@@ -49,7 +49,7 @@ func (r *request) redirect() []byte {
 		return nil
 	}
 	switch settled := s.sightings.settled(r.group().ID, leader); {
-	case leader == s.self:
+	case leader == s.self, r.batch != nil && r.batch.cameBack:
 	case s.redirectsAll():
 		if to := s.otherHost(r.topology, r.slot, 0); to != 0 {
 			return r.movedTo(r.topology.Hosts[to])
@@ -92,6 +92,18 @@ func (s *Server) otherHost(t *Topology, slot, choice int) afloat.HostID {
 }
 
 func (r *request) movedTo(address string) []byte {
-	r.conn.server.redirected.Add(1)
+	s := r.conn.server
+	if s.redirected.Add(1); r.client == goRedis && s.options.TLS != nil && s.leaving.Load() {
+		s.sentAway.Store(r.slot, nil)
+	}
 	return errorReply(fmt.Sprintf("MOVED %d %s", r.slot, address))
+}
+
+// noteReturn has a stopping host serve a pipeline of go-redis that it has sent away before, as its first slot suggests.
+// It comes back if it has met a closed TLS connection at the other host, and has only four attempts.
+// To serve it is safe even if it is a new pipeline, but not if it may be the tail of the one that was redirected.
+func (p *pipeline) noteReturn(first *request) {
+	if _, first.batch.cameBack = p.server.sentAway.LoadAndDelete(first.slot); first.batch.cameBack && first.batch.followsShort {
+		p.order.open(func(c *closure) bool { return c.redirect })
+	}
 }

@@ -37,6 +37,12 @@ func TestAStandbyRedirectsPipelinesUntilItsReplicasCanAnswerARead(t *testing.T) 
 
 // This shows a limit of go-redis that docs/kv.md describes, and that the tests of rollouts allow for.
 func TestAGoRedisPipelineOverTLSFailsUnsentIfItsPoolHoldsFourClosedConnections(t *testing.T) {
+	if arrived, err := pipelineBehindFourClosedConnections(t); err == nil || arrived {
+		t.Errorf("the pipeline got %v; if go-redis has learned to check its connections, tighten the tests and the document", err)
+	}
+}
+
+func pipelineBehindFourClosedConnections(t *testing.T) (arrived bool, err error) {
 	dir := t.TempDir()
 	authority, err := certs.OpenAuthority(filepath.Join(dir, "authority"), "test")
 	if err != nil {
@@ -75,7 +81,6 @@ func TestAGoRedisPipelineOverTLSFailsUnsentIfItsPoolHoldsFourClosedConnections(t
 	s.automatic.Store(true)
 	s.servers[1].eachConn((*conn).stopReading)
 	eventually(t, "they had closed", func() bool { return s.servers[1].stats().Connections == 0 })
-	if err := pipeline(); err == nil || s.servers[1].stats().Commands != 4 {
-		t.Errorf("the pipeline got %v; if go-redis has learned to check its connections, tighten the tests and the document", err)
-	}
+	err = pipeline()
+	return s.servers[1].stats().Commands != 4, err
 }

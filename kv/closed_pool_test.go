@@ -1,9 +1,10 @@
-//go:build known_failures
-
 package kv
 
 import (
+	"bufio"
 	"context"
+	"crypto/tls"
+	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -52,4 +53,22 @@ func TestAGoRedisPipelineOverTLSSeesNoErrorAfterAPlannedRestart(t *testing.T) {
 	if err := pipeline(); err != nil {
 		t.Errorf("the pipeline got %v, and %d commands reached the restarted host", err, restarted.stats().Commands)
 	}
+}
+
+// Behind a full packet, what comes next may be the rest of the same pipeline, and must follow its head.
+func TestAStoppingHostServesWhatGoRedisBringsBackButNotTheTailOfAPipeline(t *testing.T) {
+	host, guest, _ := credentials(t, "")
+	s := newStage(t, ServerOptions{TLS: host.OpenServerConfig()})
+	s.automatic.Store(true)
+	s.servers[2].leaving.Store(true)
+	connect := func() *terminal {
+		secure := tls.Client(s.terminal(2).Conn, guest.ClientConfig())
+		return (&terminal{t, secure, bufio.NewReader(secure)}).named("go-redis")
+	}
+	away := s.movedTo(1)
+	c := connect().send("SET b 1", "SET b 2").expect(away, away)
+	c.send("SET b 1", "SET b 2").expect("+OK", "+OK")
+	c.send("SET b " + strings.Repeat("x", fullPacketBytes)).expect(away).send("SET b 3").expect(away)
+	connect().send("SET b 4").expect("+OK")
+	s.servers[2].eachConn((*conn).cut) // or its stop would wait for go-redis
 }
