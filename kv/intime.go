@@ -34,13 +34,14 @@ type batch struct {
 	gathering       bool          // more of it may be on its way, so none of it is started
 	due             time.Time     // none of it is started after this
 	refusal         []byte        // for what has not been started by then
-	followsShort    bool          // the input before it ended with a short packet, and so with a whole pipeline
+	head            *batch        // the one before it, if that ended with a full packet, and so may have been part of the same pipeline
 	cameBack        bool          // see noteReturn
 
 	// These tell whether it is sent again: see repeats.
 	digest     uint64
 	wrote      bool
 	replyBytes int
+	slow       bool // it took too long to come for any of it to be started
 }
 
 // extendBatch notes n bytes of input, which took so long to come.
@@ -50,7 +51,11 @@ func (p *pipeline) extendBatch(n int, waited time.Duration) {
 	}
 	if !p.batch.gathering && (!p.input.midCommand || p.client == nodeRedis) {
 		now := time.Now()
-		p.batch = &batch{began: now, due: now.Add(startWithin), refusal: replyLate, followsShort: !p.input.bulk}
+		before := p.batch
+		p.batch, before.head = &batch{began: now, due: now.Add(startWithin), refusal: replyLate}, nil
+		if p.input.bulk {
+			p.batch.head = before
+		}
 		if p.told == p.added {
 			waited = 0 // the client had nothing to send
 		}
@@ -73,6 +78,9 @@ func (p *pipeline) joinBatch(r *request) {
 		p.noteReturn(r)
 	}
 	b.digest = maphash.Comparable(digestSeed, [...]uint64{b.digest, maphash.Bytes(digestSeed, r.command)})
+	if p.server.repeats.expected(b.digest) {
+		b.due, b.refusal = b.began, replyRepeated
+	}
 	if b.gathering = true; p.overflowing {
 		// There may be more refusals than it can read in time, and then it sends everything again. So none of it runs.
 		b.due = b.began
@@ -105,9 +113,7 @@ func (p *pipeline) reviewBatch() time.Duration {
 	if due := b.began.Add(startWithin - in.since.Sub(b.began)); b.commands > 1 && due.Before(b.due) {
 		b.due = due
 	}
-	if b.commands > 1 && p.server.repeats.expected(b.digest) {
-		b.due, b.refusal = b.began, replyRepeated
-	}
+	b.slow = in.since.Sub(b.began) > startWithin/2
 	p.work.Signal()
 	return never
 }

@@ -103,7 +103,7 @@ func (r *request) movedTo(address string) []byte {
 // It comes back if it has met a closed TLS connection at the other host, and has only four attempts.
 // To serve it is safe even if it is a new pipeline, but not if it may be the tail of the one that was redirected.
 func (p *pipeline) noteReturn(first *request) {
-	if _, first.batch.cameBack = p.server.sentAway.LoadAndDelete(first.slot); first.batch.cameBack && first.batch.followsShort {
+	if _, first.batch.cameBack = p.server.sentAway.LoadAndDelete(first.slot); first.batch.cameBack && first.batch.head == nil {
 		p.order.open(func(c *closure) bool { return c.redirect })
 	}
 }

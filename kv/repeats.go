@@ -4,12 +4,14 @@ import (
 	"hash/maphash"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // A link may be too slow for the values that a pipeline reads, which shows only when its writes have run.
+// Or it may be too slow for the rest of a pipeline whose head was taken for all of it, and has run.
 // go-redis then closes the connection, and sends the same pipeline again on another. The server knows it by
-// its digest, and answers UNKNOWN in place of running it. That is safe if it errs, and the pipeline is a new one.
+// the digest of what ran, and answers UNKNOWN in place of running it. That is safe if it errs, and the pipeline is a new one.
 
 const (
 	// goRedisTimeout is how long go-redis waits for a pipeline to be written, and again for its replies.
@@ -29,12 +31,24 @@ var (
 type repeats struct {
 	mu    sync.Mutex
 	until map[uint64]time.Time
+	last  atomic.Int64 // the latest of those times, counted from epoch, which spares most commands the lock
 }
 
-// mayHaveTimedOut reports whether a client that has just closed its connection may send b again, and so repeat a write.
+// expectRepeat notes the writes that may be sent again by a client that has just closed its connection.
+func (p *pipeline) expectRepeat() {
+	b := p.batch
+	if b.mayHaveTimedOut() && b.replyBytes >= slowReplyBytes {
+		p.server.repeats.expect(b.digest)
+	}
+	if b.head != nil && b.head.mayHaveTimedOut() && (b.slow || b.gathering || p.input.midCommand) {
+		p.server.repeats.expect(b.head.digest)
+	}
+}
+
+// mayHaveTimedOut reports whether b wrote, and began about as long ago as go-redis waits.
 func (b *batch) mayHaveTimedOut() bool {
 	age := time.Since(b.began)
-	return b.wrote && b.replyBytes >= slowReplyBytes && age > answerWithin && age < repeatTime
+	return b.wrote && age > answerWithin && age < repeatTime
 }
 
 func (r *repeats) expect(digest uint64) {
@@ -47,11 +61,15 @@ func (r *repeats) expect(digest uint64) {
 	}
 	if len(r.until) < maxRepeats {
 		r.until[digest] = now.Add(repeatTime)
+		r.last.Store(int64(r.until[digest].Sub(epoch)))
 	}
 }
 
 // expected stays true for a while, since several callers may have sent the same pipeline.
 func (r *repeats) expected(digest uint64) bool {
+	if last := r.last.Load(); last == 0 || time.Since(epoch) > time.Duration(last) {
+		return false
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return time.Now().Before(r.until[digest])

@@ -3,7 +3,9 @@ package kv
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,4 +45,21 @@ func TestAPipelineCountsOnceThoughItsRepliesAreTooLargeForTheLink(t *testing.T) 
 	if count, _ := c.Get(t.Context(), keyTwo).Int(); count > 1 {
 		t.Errorf("one increment was asked for, and the counter reads %d; the pipeline ended with: %v", count, err)
 	}
+}
+
+// The first packet happens to end with a command, and is taken for a whole pipeline. The rest does not come
+// in time, and go-redis sends all of it again: in the same packets, or over a link that has recovered.
+func TestTheHeadOfAPipelineThatRanEarlyIsNotRunAgain(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	head := slices.Repeat([]string{"INCR b"}, 1448/len("INCR b\r\n"))
+	c := s.terminal(1).named("go-redis").send(head...).expect(slices.Repeat([]string{":"}, len(head))...)
+	c.sendSlowly([]string{"INCR b\r\nIN"})
+	time.Sleep(goRedisTimeout)
+	_ = c.Close()
+	eventually(t, "the connection has ended", func() bool { return s.servers[1].stats().Connections == 0 })
+	s.terminal(1).named("go-redis").send(head...).expect("-UNKNOWN")
+	s.terminal(1).named("go-redis").send(append(head, "INCR b", "INCR b")...).expect("-UNKNOWN")
+	s.terminal(1).named("go-redis").send("INCR b", "INCR b").expect(fmt.Sprint(":", len(head)+1))
 }
