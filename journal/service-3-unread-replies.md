@@ -27,7 +27,7 @@ Speed: not measured.
 - A stopping host that still led read on, and ran commands, until it was cut off, so that some had run and got no answer. A busy ioredis was enough, since it never pauses.
   In its last 3 s it now refuses what it cannot redirect, and stops reading a Node client (`TestShutdownAnswersAllThatRanThoughItsTimeRunsOut`).
 
-Open, each with a test that is expected to fail:
+Open, each with a test that is expected to fail ([what was tried](impossible-stock-clients.md)):
 - A link that has not carried a pipeline when a stop's time ends (`TestAPipelineThatOutlastsAStopIsAnsweredOrHasNoEffect`). Its head ran before the stop began, the client reads nothing yet, and a stop must end.
 - Node clients that write to a connection before they see that it has closed (`e2e/node_known_test.go`). The server never sees those commands, and any wait before the close can be outlasted.
 

@@ -16,4 +16,4 @@ and while disks are full it hits `GET` and `DEL` of the slots that are being wri
 opened the slots before they were reported, and a command behind a failure for good was then redirected, and so run. It now remembers what had closed every slot (`TestNothingIsRedirectedBehindAFailureHoweverLongItsReplyWaits`, which fails without that).
 
 Open: redis-py sends redirected commands on one by one, and goes on behind one that fails. The second host sees a caller who has read an error and carries on, which it must serve. The first host could refuse all but a slot's
-first command in place of redirecting them, but then every planned stop would give such pipelines errors, against another promise. `TestRedisPyRunsNothingBehindARedirectedCommandThatFails` is expected to fail.
+first command in place of redirecting them, but then every planned stop would give such pipelines errors, against another promise. `TestRedisPyRunsNothingBehindARedirectedCommandThatFails` is expected to fail. [What was tried](impossible-stock-clients.md).
