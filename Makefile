@@ -34,7 +34,7 @@ demo: build ## roll ten hosts forward, back and forward under load, and commit
 # go-redis takes twice as long with inlining. With cgo, which the detector needs,
 # Pebble would compile a zstd in C that the programs do not use.
 UNRACED := ./internal/sim ./internal/raft ./internal/replica ./internal/store ./spec/seats
-STORE_SWEEPS := SlowDisksRough|AnyStep|EveryStep|BackAndForthThrough|CrashAfterCrash|NoOrderOfCommands|AFailingMirrorNever|AnyBackendMirrorsAnyOther
+STORE_SWEEPS := SlowDisksRough|BitAnywhere|AnyStep|EveryStep|BackAndForthThrough|CrashAfterCrash|NoOrderOfCommands|AFailingMirrorNever|AnyBackendMirrorsAnyOther
 HOSTS_AT_WORK := KillsWipes|AnyHostTakes|HandoverFailsNoWrite|ARetryTakes|EveryHostSwitches|AddedRemoved|Session|Quer|Clos|Panic|Events|Init|CopiedToAnother|SentOnlyTo
 test: export GOFLAGS += -vet=off -ldflags=-w
 test: export GORACE += atexit_sleep_ms=0

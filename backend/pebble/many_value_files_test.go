@@ -1,10 +1,17 @@
 package pebble
 
-import "testing"
+import (
+	"errors"
+	"os"
+	"testing"
+)
 
 // Each flush makes a value file. Once a range of keys is spread over more of them than valuesDepth, an ordinary compaction
 // copies the values. One that cannot read a value must only fail, as a sweep does.
 func TestOneRottenValueAmongThousandsOfValueFilesDoesNotStopTheInstance(t *testing.T) {
+	if os.Getenv("AFLOAT_LONG") == "" {
+		t.Skip("this takes 40 s under the race detector; set AFLOAT_LONG=1")
+	}
 	l, sim := simLogs(t, Driver())
 	db := l.Backend.(*instance).db
 	for flushes := range valuesDepth + 500 {
@@ -20,5 +27,20 @@ func TestOneRottenValueAmongThousandsOfValueFilesDoesNotStopTheInstance(t *testi
 		if flushes == 0 {
 			check(t, sim.FlipBit(newest(sim, valuesSuffix).Name, 100))
 		}
+	}
+}
+
+func TestAnOrdinaryCompactionCopiesValuesOnlyIfItMayFail(t *testing.T) {
+	b := &instance{fuse: newFuse(), files: new(files)}
+	copies := func() bool { return b.valuePolicy().MaxBlobReferenceDepth <= valuesDepth }
+	if copies() {
+		t.Fatal("it may copy, though nothing has said that there are many files")
+	}
+	if b.sweeper.manyFiles.Store(true); !copies() {
+		t.Fatal("value files would add up without end")
+	}
+	b.backgroundFailed(errors.New("a value cannot be read"))
+	if check(t, b.fuse.err()); copies() {
+		t.Fatal("it would fail again and again")
 	}
 }
