@@ -123,7 +123,7 @@ func (d *driver) amend(ctx context.Context, cmd command) error {
 
 // found returns once a pending group has a leader, and is at the committed level.
 func (d *driver) found(ctx context.Context, p Placement) error {
-	err := retry(ctx, d.patience, func() error {
+	err := d.insist(ctx, d.patience, func() error {
 		st, err := d.leaderOf(ctx, p.Group, p.Hosts)
 		if err != nil {
 			brief, cancel := context.WithTimeout(ctx, callTimeout)

@@ -49,7 +49,7 @@ func (c *Client) Checksum(ctx context.Context, group afloat.GroupID) (Checksums,
 		return Checksums{}, fmt.Errorf("%w: the fleet has no group %d", ErrRefused, group)
 	}
 	var sums Checksums
-	err = retry(ctx, c.patience, func() (err error) {
+	err = c.insist(ctx, c.patience, func() (err error) {
 		sums, err = c.checksumOnce(ctx, p)
 		return err
 	})

@@ -260,14 +260,15 @@ func (d *driver) emit(e Event) {
 
 // PauseRollout asks the driver to stop, and waits until it has. A host that is
 // restarting is seen through, and copies are paused. Any later run goes on.
+// It stops a repair, or any other change of hosts, too. If the driver is still at work after ten times the patience, it fails, and the request stands.
 func (c *Client) PauseRollout(ctx context.Context) error {
 	if _, err := c.submit(ctx, command{Op: opPause}); err != nil {
 		return err
 	}
-	return retry(ctx, forever, func() error {
+	return c.insist(ctx, restlessFactor*c.patience, func() error {
 		claim, held, err := c.watchClaim(ctx)
 		if held && claim.Paused {
-			return errors.New("the driver is still at work")
+			return fmt.Errorf("%s has been asked to pause, and is still running %q", claim.Driver, claim.Action)
 		}
 		return err
 	})

@@ -18,7 +18,7 @@ const confirmTime = 10 * time.Second
 // confirmMembers returns the groups whose committed members are not the hosts of their placements. The error names
 // those for which no leader could say. It begins with the leaders of a survey, and looks for others while it has to.
 func (d *driver) confirmMembers(ctx context.Context, s *survey, groups []Placement) (misplaced []Placement, err error) {
-	err = retry(ctx, min(d.patience, confirmTime), func() (err error) {
+	err = d.insist(ctx, min(d.patience, confirmTime), func() (err error) {
 		if s == nil {
 			if s, err = d.surveyPatiently(ctx); err != nil {
 				return err

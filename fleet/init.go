@@ -29,7 +29,7 @@ import (
 // [Cluster.Founded], if it can write there, and founds none while that exists. Even so, never call it at every start.
 func (c *Client) Init(ctx context.Context) (founded bool, err error) {
 	drawn := afloat.ClusterID(max(rand.Uint64(), 1))
-	err = retry(ctx, c.patience, func() error {
+	err = c.insist(ctx, c.patience, func() error {
 		_, unnoted := os.Lstat(c.cluster.Founded) // before the survey, since another Init may finish meanwhile
 		s, err := c.surveyPatiently(ctx)
 		if err != nil {
@@ -96,7 +96,10 @@ func (s *survey) founding() (pending, obstacle error) {
 		return pending, fmt.Errorf("not every group is founded; start %s, and run this again", listed("host", down))
 	}
 	_, awaited := s.waiting()
-	return pending, cmp.Or(notAccepted(s.toAcceptForFounding(s.dir.Groups)), notAccepted(s.unaccepted(awaited)))
+	if groups := s.leaderless(); len(groups) > 0 {
+		obstacle = fmt.Errorf("no leader: %s; check that their hosts reach each other's Raft ports, and run this again", listed("group", groups))
+	}
+	return pending, cmp.Or(notAccepted(s.toAcceptForFounding(s.dir.Groups)), notAccepted(s.unaccepted(awaited)), obstacle)
 }
 
 // checkExisting returns nil if the cluster that some host holds is at work. One that is not may be an

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -32,14 +33,18 @@ func operate(cmd *cobra.Command, run func(ctx context.Context, op operator) erro
 	var flags clusterFlags
 	flags.declare(cmd)
 	timeout := cmd.Flags().Duration("timeout", 0, "give up after this long; running the command again goes on from there")
+	if cmd.Flags().Lookup("patience") == nil {
+		cmd.Flags().Duration("patience", 30*time.Second, "give up on a fault that lasts this long, and on work that stands still for ten times as long")
+	}
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		cluster, err := flags.load()
 		if err != nil {
 			return err
 		}
-		patience, _ := cmd.Flags().GetDuration("patience") // 0, the default, for a command without that flag
-		client, err := fleet.NewClient(cluster, fleet.ClientOptions{Patience: patience})
+		patience, _ := cmd.Flags().GetDuration("patience")
+		onWait := func(why error) { cmd.PrintErrln(time.Now().Format("15:04:05"), "waiting:", why) }
+		client, err := fleet.NewClient(cluster, fleet.ClientOptions{Patience: patience, OnWait: onWait})
 		if err != nil {
 			return err
 		}

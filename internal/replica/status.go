@@ -87,6 +87,9 @@ func (s *Shard) AwaitsOwnAcceptance() bool {
 func (r *replica) status() Status {
 	st := r.node.Status()
 	st.OtherHistory = r.strangerHosts()
+	if p := r.pull; p != nil {
+		st.PulledBytes = min(int64(p.next)*r.shard.host.Limits.ChunkBytes, p.header.Size)
+	}
 	if err := r.stopped(); err != nil {
 		st.Stopped = err.Error()
 	}
