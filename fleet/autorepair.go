@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -59,7 +60,9 @@ func (w *repairWatch) look(ctx context.Context, c *Client) error {
 	}
 	plan, err := w.due(s, time.Now())
 	if len(plan.Placements) > 0 {
-		return c.Repair(ctx, plan, w.OnEvent)
+		if err = c.Repair(ctx, plan, w.OnEvent); errors.Is(err, ErrPaused) {
+			w.down, w.short = nil, nil // whoever paused it wants the claim, and has it for as long as a host may be down
+		}
 	}
 	return err
 }

@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package fleet
 
 import (
@@ -15,8 +13,8 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Before the commit, a repair gives the new host its vote, and removes the dead voter only once all 32 groups of the batch have been
-// copied. Meanwhile a group of three has four voters, one dead, and needs the new host, which is the one under strain.
+// Before the commit no group can swap voters in one step. If the new host had its vote while the rest of the batch is copied,
+// a group of three would have four voters, one dead, and need the new host, which is the one under strain.
 func TestARepairDoesNotMakeAGroupDependOnItsNewHostWhileOthersAreCopied(t *testing.T) {
 	f := startFleet(t, 3, 2, 3, "v1")
 	f.join(4, "c", "v1")

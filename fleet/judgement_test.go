@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -138,7 +139,9 @@ type orderBook struct {
 
 func (b *orderBook) RoundTrip(r *http.Request) (*http.Response, error) {
 	var answer any = "ok"
-	if r.Method == http.MethodGet {
+	if r.URL.Path == "/v1/groups/1" {
+		answer = afloat.GroupStatus{Leader: 1}
+	} else if r.Method == http.MethodGet {
 		var report Report
 		err := json.Unmarshal([]byte(r.Header.Get(hostHeader)), &report.ID)
 		if report.Supports = map[string]afloat.Level{"kv": b.supports}; err != nil {
@@ -166,7 +169,11 @@ func TestAMoveTakesOnlyTheStepThatLeavesAHealthyMajority(t *testing.T) {
 		want     string
 	}{
 		{true, 1, "VVV", 3, "add [4] promote [] remove [] to 0"},
-		{true, 1, "VVVL", 3, "add [] promote [4] remove [] to 0"},
+		{true, 1, "VVVl", 3, "waits"},
+		{true, 1, "VVVL", 3, "done"},
+		{true, 1, "VVVL", 0, "add [] promote [4] remove [] to 0"},
+		{false, 1, "VVVL", 3, "add [] promote [4] remove [] to 0"},
+		{false, 1, "VVVl", 3, "refused"},
 		{true, 2, "VVVl", 3, "waits"},
 		{true, 2, "VVVL", 3, "done"},
 		{true, 3, "VVV", 3, "refused"},
@@ -188,7 +195,9 @@ func TestAMoveTakesOnlyTheStepThatLeavesAHealthyMajority(t *testing.T) {
 		}
 		step := d.shrink
 		if c.grows {
-			step = d.grow
+			step = func(ctx context.Context, p Placement, st afloat.GroupStatus) error {
+				return d.grow(ctx, p, st, newHeadway())
+			}
 		}
 		got := "refused"
 		switch err := step(t.Context(), Placement{Group: 1, Hosts: except([]afloat.HostID{1, 2, 3, 4}, c.leaver)}, st); {

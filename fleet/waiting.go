@@ -40,12 +40,16 @@ func (c *Client) insist(ctx context.Context, patience time.Duration, try func() 
 
 // headway knows when some work last got further than ever before. So work that goes round in a circle makes none. It is safe for concurrent use.
 type headway struct {
+	began time.Time
+
 	mu   sync.Mutex
 	best map[string]int64
 	at   time.Time
 }
 
-func newHeadway() *headway { return &headway{best: map[string]int64{}, at: time.Now()} }
+func newHeadway() *headway {
+	return &headway{began: time.Now(), best: map[string]int64{}, at: time.Now()}
+}
 
 // note takes a measure that rises as the work goes on, and reports whether it has. The words of name tell it from the others.
 func (h *headway) note(measure int64, name ...any) bool {

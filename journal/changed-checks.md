@@ -690,3 +690,8 @@ The ordeal took the rise of a group's term for its number of elections, so one e
 
 `TestStatusAsksForNoVouchingForAnOriginalBeneathItsVolume` once failed on busy cores, with a vouching advised for the directory alone. It stopped hosts 2 and 3 as soon as status was healthy, which does not say that host 1 has the directory's record of the last move.
 Without that record nobody within reach can know the original. That cause was read, and not reproduced. The set-up now waits until host 3 is proven in each group and host 1 has its log. The faults and assertions are the same.
+## A vote too early
+
+| test | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `TestAMoveTakesOnlyTheStepThatLeavesAHealthyMajority` | One row demanded that a learner be promoted before the placement is recorded, which is [fleet-9](fleet-9-a-vote-too-early.md). | The same promotion is demanded of the next phase, and of a learner that replaces nobody. Three more rows demand that it is not made earlier, or for one that lags. The stand-in host also answers for its replica. |
