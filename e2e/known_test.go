@@ -12,14 +12,6 @@ func TestTheRunbooksOfflineRollbackWorksUnderTheShippedUnit(t *testing.T) {
 	runScript(t, "driver/rollback-misses-the-mark.sh")
 }
 
-func TestARepairDoesNotFillAHost(t *testing.T) {
-	runScript(t, "repair/repair-fills-a-host.sh")
-}
-
-func TestFullDisksDoNotBlockTheCommandThatRelievesThem(t *testing.T) {
-	runScript(t, "repair/full-disks-block-every-change.sh")
-}
-
 func TestOverloadOfLinksThatDropPacketsCausesNoElectionOrTimeout(t *testing.T) {
 	runScript(t, "links/on-real-links.sh", "overload")
 }

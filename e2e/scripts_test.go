@@ -56,3 +56,11 @@ func TestGoingBackGetsPastAHostThatIsCutOffFromTheOperator(t *testing.T) {
 func TestGoingBackGetsPastABrokenLink(t *testing.T) {
 	runScript(t, "driver/back-with-a-host-cut-off.sh", "link")
 }
+
+func TestARepairDoesNotFillAHost(t *testing.T) {
+	runScript(t, "repair/repair-fills-a-host.sh")
+}
+
+func TestFullDisksDoNotBlockTheCommandThatRelievesThem(t *testing.T) {
+	runScript(t, "repair/full-disks-block-every-change.sh")
+}

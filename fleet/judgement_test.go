@@ -139,7 +139,7 @@ type orderBook struct {
 
 func (b *orderBook) RoundTrip(r *http.Request) (*http.Response, error) {
 	var answer any = "ok"
-	if r.URL.Path == "/v1/groups/1" {
+	if strings.HasPrefix(r.URL.Path, "/v1/groups/") {
 		answer = afloat.GroupStatus{Leader: 1}
 	} else if r.Method == http.MethodGet {
 		var report Report

@@ -84,7 +84,7 @@ func (s *survey) fit(id afloat.HostID) bool {
 }
 
 func (s *survey) planRepair(lost, dead []afloat.HostID) Relocation {
-	heirs, groups := newSuccession(s.dir, lost, s.fit), s.dir.all()
+	heirs, groups := s.succession(lost...), s.dir.all()
 	var leaderless, short []afloat.GroupID
 	held, accept := map[afloat.HostID]bool{}, map[afloat.HostID]bool{}
 	for i, p := range groups {
@@ -108,7 +108,7 @@ func (s *survey) planRepair(lost, dead []afloat.HostID) Relocation {
 	r.Lost = slices.DeleteFunc(slices.Clone(lost), func(id afloat.HostID) bool { return len(s.dir.HeldBy(id)) == 0 && !slices.Contains(dead, id) })
 	r.Dead, r.Accept = except(dead, sortedKeys(held)...), sortedKeys(accept)
 	if len(short) > 0 {
-		r.Blockers = append(r.Blockers, fmt.Sprintf("no running host is left to take a replica of %s; start one with --join, and repair again",
+		r.Blockers = append(r.Blockers, fmt.Sprintf("no running host is left that has room for a replica of %s; start one with --join, and repair again",
 			listed("group", short)))
 	}
 	if len(leaderless) > 0 {

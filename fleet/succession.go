@@ -39,6 +39,8 @@ type succession struct {
 	leaving []afloat.HostID
 	// fit reports whether a host can take more replicas.
 	fit func(afloat.HostID) bool
+	// room, unless it is nil, says which of those have room for a group.
+	room *room
 	// successors are hosts that held nothing, each in the zone of the leaver whose place it takes.
 	successors map[afloat.HostID]afloat.HostID
 	cells      map[afloat.HostID]afloat.HostID
@@ -61,6 +63,13 @@ func newSuccession(dir *Directory, leaving []afloat.HostID, fit func(afloat.Host
 		}
 	}
 	return s
+}
+
+// succession finds hosts for the replicas of some that leave, by what the others have reported.
+func (s *survey) succession(leaving ...afloat.HostID) *succession {
+	heirs := newSuccession(s.dir, leaving, s.fit)
+	heirs.room = new(s.room())
+	return heirs
 }
 
 // replace puts another host in the place of each leaver, or none if the group has enough without. A leaver for which there is none stays.
@@ -98,7 +107,7 @@ func (s *succession) heir(staying Placement, leaver afloat.HostID) (afloat.HostI
 	}
 	i := s.next(staying, func(id afloat.HostID) int {
 		switch {
-		case !s.fit(id):
+		case !s.fit(id), s.room != nil && !s.room.fits(id, staying.Group):
 			return unfit
 		case id == s.successors[leaver]:
 			return 0
@@ -110,7 +119,9 @@ func (s *succession) heir(staying Placement, leaver afloat.HostID) (afloat.HostI
 	if i < 0 {
 		return 0, false
 	}
-	s.load[i]++
+	if s.load[i]++; s.room != nil {
+		s.room.take(s.hosts[i].ID, staying.Group)
+	}
 	s.borrowed[[2]afloat.HostID{cell, s.hosts[i].ID}] = true
 	return s.hosts[i].ID, true
 }

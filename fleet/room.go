@@ -1,0 +1,83 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// A host that is filled fails its own groups too, so a replica goes only where it fits. Sizes are estimates,
+// and do not count a state machine's own files. So a move also takes its learners back if their host fills all the same.
+
+// spareBytes is what a host is to have left beside the room for compaction: the margin at which it calls itself full, and a file of log that it cannot yet delete.
+const spareBytes = 96 << 20
+
+// size is what a new replica is sent.
+type size struct{ snapshot, log int64 }
+
+// sizeOf goes by a group's leader. An earlier build gives no sizes, so there it is that host's average, in the usual proportion.
+func (s *survey) sizeOf(group afloat.GroupID) size {
+	lead := s.leads[group]
+	if lead == nil {
+		return size{}
+	}
+	if r := s.reports[lead.Leader]; lead.SnapshotBytes+lead.LogBytes == 0 && r != nil {
+		average := r.Storage.DiskBytes / int64(max(1, r.Replicas.Total))
+		return size{average * 3 / 4, average / 4}
+	}
+	return size{lead.SnapshotBytes, lead.LogBytes}
+}
+
+// room has what a plan has promised each host so far.
+type room struct {
+	*survey
+	promised map[afloat.HostID]int64
+}
+
+func (s *survey) room() room { return room{s, map[afloat.HostID]int64{}} }
+
+// needs returns what a new replica may come to on a host. A host's groups share the files of its log, so it writes
+// the snapshots of all before it can drop much of that. A mirror has a copy of the log, and shares the snapshots.
+func (r room) needs(host afloat.HostID, group afloat.GroupID) int64 {
+	size := r.sizeOf(group)
+	if r.reports[host].Storage.Mirror != "" {
+		return size.snapshot + 3*size.log
+	}
+	return size.snapshot + 2*size.log
+}
+
+// fits reports whether a host that answers can take one more replica, and still write that one's next snapshot.
+func (r room) fits(host afloat.HostID, group afloat.GroupID) bool {
+	return r.promised[host]+r.needs(host, group)+r.sizeOf(group).snapshot+spareBytes <= r.reports[host].Storage.FreeBytes
+}
+
+func (r room) take(host afloat.HostID, group afloat.GroupID) {
+	r.promised[host] += r.needs(host, group)
+}
+
+// checkRoom refuses a batch whose new members could not even hold what they would be sent. That is less than a repair asks
+// of the hosts that it chooses, since an estimate must not keep an operator from replacing a host with one of the same size.
+func (d *driver) checkRoom(ctx context.Context, s *survey, batch []Placement) error {
+	sent := map[afloat.HostID]int64{}
+	for _, p := range batch {
+		if lead, size := s.leads[p.Group], s.sizeOf(p.Group); lead != nil {
+			for _, id := range except(p.Hosts, slices.Concat(lead.Voters, lead.Learners)...) {
+				sent[id] += size.snapshot + size.log
+			}
+		}
+	}
+	now := d.surveyOf(ctx, sortedKeys(sent)) // earlier batches have taken room, and given some back
+	for _, id := range sortedKeys(now.reports) {
+		if st := now.reports[id].Storage; st.DiskFull || sent[id] > st.FreeBytes {
+			return final(fmt.Errorf("host %d cannot take %d MiB more, since %w (%d MiB are free); make room there, or use another host",
+				id, sent[id]>>20, errNoRoom, st.FreeBytes>>20))
+		}
+	}
+	return nil
+}
+
+// errNoRoom marks a new replica that does not fit.
+var errNoRoom = errors.New("its disk has no room")

@@ -1,0 +1,105 @@
+package fleet
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// Hosts 1 to 3 hold four groups of 100 MiB, and host 3 is lost. Host 4, in its zone, has room for two of them and for compacting one.
+func TestARepairPlacesOnlyWhatFits(t *testing.T) {
+	file := Cluster{Hosts: hostsIn(4, 3), Groups: 4, Replicas: 3}
+	file.Hosts[3].Zone = file.Hosts[2].Zone
+	file.Placement.Groups, file.Placement.Directory = slices.Repeat([][]afloat.HostID{{1, 2, 3}}, 4), []afloat.HostID{1, 2, 4}
+	s := newSurvey(file.draft().next())
+	for _, id := range []afloat.HostID{1, 2, 4} {
+		r := new(Report)
+		r.ID, r.Accepted, r.Storage.FreeBytes = id, true, 300<<20+spareBytes
+		s.add(r)
+	}
+	for _, p := range s.dir.all() {
+		s.leads[p.Group] = &Replica{Group: p.Group, Leader: 1, Voters: p.Hosts, SnapshotBytes: 100 << 20}
+	}
+	plan := s.planRepair([]afloat.HostID{3}, nil)
+	if mustFail(t, plan.Blocked(), nil, "room", "groups 3, 4"); plan.Copies != 2 {
+		t.Fatalf("the plan is: %v", plan)
+	}
+}
+
+// reportStorage has a client see what change makes of the store of host 4.
+func (f *testFleet) reportStorage(c *Client, change func(*afloat.StorageStatus)) {
+	amendReplies(c, "/v1/report", func(_ string, r *Report) {
+		if r.ID == 4 {
+			change(&r.Storage)
+		}
+	})
+}
+
+func (f *testFleet) expectNothingOn(id afloat.HostID) {
+	f.t.Helper()
+	st, err := f.leaderOf(f.ctx, 1, []afloat.HostID{1, 2, 3})
+	if f.must(err); slices.ContainsFunc(st.Members, func(m afloat.MemberStatus) bool { return m.Host == id }) {
+		f.t.Fatalf("group 1 has the members %+v", st.Members)
+	}
+}
+
+func TestAMoveOntoAHostWithoutRoomIsRefused(t *testing.T) {
+	f := startWithSpare(t)
+	c := f.newClient(ClientOptions{})
+	f.reportStorage(c, func(st *afloat.StorageStatus) { st.FreeBytes = 1 })
+	f.mustFail(c.ReplaceHost(f.ctx, 3, Host{ID: 4}, nil), ErrRefused, "host 4", "no room")
+	f.expectNothingOn(4)
+}
+
+func TestAMoveTakesItsLearnersBackFromAHostThatFills(t *testing.T) {
+	f := startWithUnreachableSpare(t, false) // so that the learner is still one when its disk is full
+	c := f.newClient(ClientOptions{Patience: 3 * time.Second})
+	var copying atomic.Bool
+	amendReplies(c, "/v1/groups/1", func(_ string, st *afloat.GroupStatus) { copying.CompareAndSwap(false, len(st.Members) == 4) })
+	f.reportStorage(c, func(st *afloat.StorageStatus) { st.DiskFull = copying.Load() })
+	f.awaitStatus("every group has a leader", func(st Status) bool { return st.Groups.Leaderless == 0 })
+	f.mustFail(c.AddReplica(f.bounded(), 1, 4), nil, "host 4", "no room")
+	f.expectNothingOn(4)
+}
+
+// fillable is a disk that can be made to say that it has no room.
+type fillable struct {
+	disk.FS
+	full *atomic.Bool
+}
+
+func (d fillable) Free(dir string) (int64, error) {
+	if d.full.Load() {
+		return 0, nil
+	}
+	return d.FS.Free(dir)
+}
+
+func TestTheDirectorysCommandsPassAFullDisk(t *testing.T) {
+	f := newFleet(t, 3, 1, 3)
+	var full atomic.Bool
+	for _, h := range f.file.Hosts {
+		config := f.config(h.ID, "v1")
+		config.FS = fillable{disk.OS(), &full}
+		a, err := Start(config, Options{Cluster: f.file})
+		f.must(err)
+		f.agents[h.ID] = a
+	}
+	f.Client = f.newClient(ClientOptions{})
+	_, err := f.Init(f.ctx)
+	f.must(err)
+	f.join(4, "c", "v1")
+	f.awaitStatus("host 4 has enrolled", func(st Status) bool { return st.Healthy && len(st.Hosts) == 4 })
+	f.accept(4)
+	full.Store(true)
+	f.awaitStatus("the directory refuses data", func(Status) bool {
+		_, err := f.agent(1).Host().Group(DirectoryGroup).Propose(f.ctx, []byte("{}"))
+		return errors.Is(err, afloat.ErrDiskFull)
+	})
+	f.must(f.ReplaceHost(f.ctx, 3, Host{ID: 4}, nil))
+}
