@@ -32,7 +32,7 @@ func (c *Client) PlanRepair(ctx context.Context, dead []afloat.HostID) (Relocati
 }
 
 // Repair carries out a plan, but spares the hosts that have returned since it was made. If some groups
-// cannot be repaired it repairs the others, and then returns an error that says why. It retires no host while any group lacks a leader.
+// cannot be repaired it repairs the others, and then returns an error that says why. It retires no host while a group of which anything is left lacks a leader.
 func (c *Client) Repair(ctx context.Context, plan Relocation, onEvent func(Event)) error {
 	return c.drive(ctx, "repair", Goal{}, onEvent, func(ctx context.Context, d *driver) error {
 		s, err := d.surveySettled(ctx)
@@ -41,7 +41,7 @@ func (c *Client) Repair(ctx context.Context, plan Relocation, onEvent func(Event
 		}
 		returned := except(plan.Lost, s.lost()...)
 		now := s.planRepair(except(plan.Lost, returned...), except(plan.Dead, returned...))
-		if err := d.move(ctx, now.over(s.dir)); err != nil {
+		if err := d.move(ctx, now.over(s.dir), now.Dead...); err != nil {
 			return errors.Join(err, now.Blocked())
 		}
 		for _, id := range now.Dead {

@@ -13,4 +13,6 @@ Going by the replicas of a group without a leader was rejected: they may lag, an
 **The cost.** One more call for each group, and one round of heartbeats, in each command that moves replicas (not measured). While any group lacks a leader no host can be retired, and `host add` and `rebalance` do what they can, and then fail. No format changes.
 
 **Attack.** It held. Two hosts of five were lost, and with them the majority of the directory and of three groups. `repair --dead` between the recoveries named the groups that were left, and retired nobody; after the last it retired both.
-A group that is lost with no replica and no backup does keep every host from being retired, and so every key from being revoked.
+
+**What the fix broke.** A group that was lost with no replica and no backup kept every host from being retired, and so every key from being revoked. Such a group is now passed over, and placed anew if the host is among its own.
+That takes proof that nothing is left: its hosts answer from accepted stores, every other host but the one to be retired answers too, and none has a replica. It stays down. Without this, `fleet/lost_group_test.go` cannot retire host 7.
