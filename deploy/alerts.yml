@@ -12,6 +12,14 @@ groups:
         annotations:
           summary: "{{ $value }} replicas know no leader."
           action: "`afloat status` names the groups, and says whether starting a host or vouching for one will do."
+      # Only a running replica reports that it has no leader. Set the 3 to the fewest replicas that a group has.
+      - alert: AfloatManyHostsDown
+        expr: count by (job) (up{job="afloat"} == 0) >= 3 or max by (job) (up{job="afloat"}) == 0 or absent(up{job="afloat"})
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "So many hosts do not answer that a group may have no replica left to report it."
+          action: "`afloat status` says whether any group is without a leader."
       - alert: AfloatReplicaStopped
         expr: afloat_replicas_stopped > 0
         labels: {severity: page}
@@ -113,8 +121,9 @@ groups:
         annotations:
           summary: "{{ $value }} groups have a voter that is down or behind."
           action: "Restart no other host until `afloat status` is healthy."
+      # A repair holds the claim too, and must not mute this. Only a rollout has waves.
       - alert: AfloatGroupsUnderReplicated
-        expr: sum by (job) (afloat_groups_under_replicated) > 0 unless max by (job) (afloat_rollout_active) > 0
+        expr: sum by (job) (afloat_groups_under_replicated) > 0 unless max by (job) (afloat_rollout_active * afloat_rollout_waves) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:

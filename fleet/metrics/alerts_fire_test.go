@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package metrics_test
 
 import (
@@ -33,7 +31,7 @@ func expectAlert(t *testing.T, selector string, series map[string]string) {
 	}
 }
 
-// Only a running replica reports that it has no leader. So the worst outages raise nothing but tickets.
+// Only a running replica reports that it has no leader. So the worst outages need an alert of their own.
 func TestSomebodyIsPagedWhenAllHostsOfAGroupAreDown(t *testing.T) {
 	for name, down := range map[string]int{"the whole fleet": 10, "one cell of two": 5} {
 		t.Run(name, func(t *testing.T) {
@@ -50,7 +48,7 @@ func TestSomebodyIsPagedWhenAllHostsOfAGroupAreDown(t *testing.T) {
 	}
 }
 
-// A repair that gets nowhere holds the claim and beats, as long as `repair --watch` runs. That mutes the alerts about what it is to mend.
+// A repair that gets nowhere holds the claim and beats, as long as `repair --watch` runs. That must not mute the alerts about what it is to mend.
 func TestARepairThatGetsNowhereDoesNotMuteTheAlertsAboutItsGroups(t *testing.T) {
 	const labels = `{job="afloat",instance="host1"}`
 	expectAlert(t, `alertname!=""`, map[string]string{
