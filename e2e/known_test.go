@@ -4,10 +4,6 @@ package e2e
 
 import "testing"
 
-func TestTheRunbookForAMissingVolumeStopsNoGroup(t *testing.T) {
-	runScript(t, "driver/step-one-stops-a-group.sh")
-}
-
 func TestTheRunbooksOfflineRollbackWorksUnderTheShippedUnit(t *testing.T) {
 	runScript(t, "driver/rollback-misses-the-mark.sh")
 }

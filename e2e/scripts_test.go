@@ -64,3 +64,7 @@ func TestARepairDoesNotFillAHost(t *testing.T) {
 func TestFullDisksDoNotBlockTheCommandThatRelievesThem(t *testing.T) {
 	runScript(t, "repair/full-disks-block-every-change.sh")
 }
+
+func TestTheRunbookForAMissingVolumeStopsNoGroup(t *testing.T) {
+	runScript(t, "driver/step-one-stops-a-group.sh")
+}

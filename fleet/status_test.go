@@ -260,3 +260,15 @@ func TestStatusAdvisesVouchingByTheVotersOfTheLatestLog(t *testing.T) {
 		t.Errorf("a vouching is advised for %v", got)
 	}
 }
+
+func TestStatusWarnsOfAHostOnWhichOnlySomeReplicasWait(t *testing.T) {
+	s := newSurvey(Cluster{Hosts: hostsIn(3, 3), Groups: 1, Replicas: 3}.draft().next())
+	for id, waiting := range []int{1, 2, 0} {
+		r := new(Report)
+		r.ID, r.Replicas.Total, r.Replicas.Waiting = afloat.HostID(id+1), 2, waiting
+		s.add(r)
+	}
+	if said := strings.Join(s.problems(GroupSummary{}), "\n"); !strings.Contains(said, "count on the present folder of host 1,") {
+		t.Fatalf("status says: %s", said)
+	}
+}

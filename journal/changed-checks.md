@@ -695,3 +695,9 @@ Without that record nobody within reach can know the original. That cause was re
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | `TestAMoveTakesOnlyTheStepThatLeavesAHealthyMajority` | One row demanded that a learner be promoted before the placement is recorded, which is [fleet-9](fleet-9-a-vote-too-early.md). | The same promotion is demanded of the next phase, and of a learner that replaces nobody. Three more rows demand that it is not made earlier, or for one that lags. The stand-in host also answers for its replica. |
+
+## The runbook for a missing volume
+
+| test | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `scripts/driver/step-one-stops-a-group.sh` | It passed as soon as the runbook's sentence was reworded, whatever status said. | The faults and the last demand are the same. It no longer reads the runbook: it mounts unless status warns of the host and `safe-to-stop` refuses. |

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Step 1 of "Mounting a volume that was missing", to the letter. Host 1 is in two sets of groups, as a borrowed host is. It waits in one, and
 # has been refilled beneath its volume in the other, where host 4 then gets a new disk. Status says that replicas wait on hosts 1 and 4.
-# Right: a host that status names as waiting can be mounted without loss of a quorum; or step 1 no longer says so of any such host.
+# Right: a host that status names as waiting can be mounted without loss of a quorum, unless status warns of it and safe-to-stop refuses.
 . "$(dirname "$0")/lib.sh"
 describe 5 2 3
 jq '.placement = {groups: [[2,1,3],[4,1,5]], directory: [1,2,3]} | .hosts[3].zone = "b" | .hosts[4].zone = "c"' cluster.json > c && mv c cluster.json
@@ -16,8 +16,11 @@ reboot_on_new_disk 4
 await 30 "$(waiting 4)" || unready "host 4 does not wait"
 [ "$(cli 5 -c SET a 1)" = OK ] || unready "group 2 does not serve"
 
-"$AFLOAT" status 2> /dev/null | grep -qE 'replicas wait on hosts? 1\b' || exit 0
-grep -q '^1\. Begin with any host whose replicas wait\. Nothing counts on its folder' "$CHECKOUT/docs/rollout.md" || exit 0
-stop 1; mount_volume 1; start 1
+said=$("$AFLOAT" status 2> /dev/null)
+if grep -qE 'replicas wait on hosts? 1\b' <<< "$said" && ! grep -qE 'may count on the present folder of hosts? 1\b' <<< "$said"; then # step 1
+  stop 1; mount_volume 1; start 1
+elif "$AFLOAT" host safe-to-stop --host 1 > /dev/null 2>&1; then # step 2
+  stop 1; mount_volume 1; start 1
+fi
 "$AFLOAT" host accept --host 4 --yes --timeout 15s > /dev/null 2>&1
-await 20 '.groups.leaderless == 0' || bug "after step 1 on host 1, group 2 has no leader, and gets none: $(cli 5 -c GET a)"
+await 20 '.groups.leaderless == 0' || bug "after the runbook for host 1, group 2 has no leader, and gets none: $(cli 5 -c GET a)"
