@@ -1,18 +1,18 @@
-//go:build known_failures
-
 package fleet
 
 import (
 	"context"
 	"errors"
+	"net"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/afloat-raft/afloat"
 )
 
-// Host 4 is repaired away while it is down, and its two peers are retired before it returns. So nobody tells its old replica that
-// it was removed. AfloatNoLeader pages for that for ever, and says to ask status.
+// Host 4 is repaired away while it is down, and its two peers are retired before it returns. So its old replica knows nobody who
+// could say that it was removed. AfloatNoLeader would page for that for ever, and say to ask status.
 func TestAReplicaThatItsGroupHasLeftIsDeletedOrReported(t *testing.T) {
 	f := newFleet(t, 6, 1, 3)
 	f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{4, 5, 6}}, []afloat.HostID{1, 2, 3}
@@ -34,4 +34,24 @@ func TestAReplicaThatItsGroupHasLeftIsDeletedOrReported(t *testing.T) {
 		return err
 	})
 	f.must(err)
+}
+
+func TestAReplicaThatItsGroupHasLeftIsReportedUntilItHasAskedTheNewMembers(t *testing.T) {
+	f := newFleet(t, 6, 1, 3)
+	f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{4, 5, 6}}, []afloat.HostID{1, 2, 3}
+	f.up("v1").awaitHealth()
+	f.stop(4)
+	f.must(errors.Join(f.repair(), f.RemoveHost(f.ctx, 5, nil), f.RemoveHost(f.ctx, 6, nil)))
+	f.stop(5, 6)
+
+	cutOff := f.config(4, "v1")
+	cutOff.Dial = func(context.Context, string) (net.Conn, error) { return nil, errors.New("no route") }
+	a, err := Start(cutOff, Options{Cluster: f.file})
+	f.must(err)
+	f.agents[4] = a
+	f.awaitStatus("the replica is reported", func(st Status) bool { return strings.Contains(strings.Join(st.Problems, ""), "are still on host 4") })
+
+	f.stop(4)
+	f.must(f.start(4, "v1"))
+	f.awaitStatus("it is gone", func(st Status) bool { return st.Healthy && st.Hosts[3].Replicas.Total == 0 })
 }
