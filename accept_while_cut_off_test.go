@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package afloat_test
 
 import (
@@ -8,7 +6,7 @@ import (
 	"time"
 )
 
-// Accept says that it returns once the host's groups that have a leader know of it. An operator then renews the next disk.
+// Once Accept has returned nil, an operator renews the next disk.
 func TestAcceptOnAHostThatIsCutOffDoesNotSayThatItsGroupKnows(t *testing.T) {
 	c := startGroup(t, 3, 3, oldBuild)
 	c.Kill(3)

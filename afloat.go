@@ -23,6 +23,7 @@
 package afloat
 
 import (
+	"errors"
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
@@ -175,6 +176,9 @@ var (
 // ErrNotAccepted refuses a founding or a change of voters that would leave no majority of
 // them on accepted stores. The error names the hosts. See [Host.Accept].
 var ErrNotAccepted = raft.ErrNotAccepted
+
+// ErrUnconfirmed means that [Host.Accept] has accepted the store, but hears no leader of some group that counts on it. That group learns of it once they meet.
+var ErrUnconfirmed = errors.New("the store is accepted, but a group that has no leader here may not know of that yet")
 
 // ErrStateDamaged is how a state machine says that its own files cannot be used: see [statemachine.ErrDamaged].
 var ErrStateDamaged = statemachine.ErrDamaged

@@ -67,7 +67,9 @@ func Start(t testing.TB, size int, build Build) *Cluster {
 func (c *Cluster) Accept(ids ...afloat.HostID) {
 	c.t.Helper()
 	for _, id := range ids {
-		c.must(c.Host(id).Accept(c.Context()))
+		if err := c.Host(id).Accept(c.Context()); !errors.Is(err, afloat.ErrUnconfirmed) {
+			c.must(err)
+		}
 	}
 }
 

@@ -701,3 +701,9 @@ Without that record nobody within reach can know the original. That cause was re
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | `scripts/driver/step-one-stops-a-group.sh` | It passed as soon as the runbook's sentence was reworded, whatever status said. | The faults and the last demand are the same. It no longer reads the runbook: it mounts unless status warns of the host and `safe-to-stop` refuses. |
+
+## `Accept` without a leader
+
+| test | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| The two stress tests of `whole_api_stress_test.go`, and `afloattest.Cluster.Accept` | They demanded nil of `Accept` while a group may have no leader, which is [fleet-16](fleet-16-accept-while-cut-off.md). | They let only `ErrUnconfirmed` pass, which comes only where nil came before. |

@@ -84,6 +84,11 @@ func (s *Shard) AwaitsOwnAcceptance() bool {
 	return slices.ContainsFunc(s.ordered, func(r *replica) bool { return r.alive() && r.leader != 0 && r.node.SeatUnaccepted() })
 }
 
+// HasUnacceptedSeat is AwaitsOwnAcceptance for the replicas that have no leader too.
+func (s *Shard) HasUnacceptedSeat() bool {
+	return slices.ContainsFunc(s.ordered, func(r *replica) bool { return r.alive() && r.node.SeatUnaccepted() })
+}
+
 func (r *replica) status() Status {
 	st := r.node.Status()
 	st.OtherHistory = r.strangerHosts()
