@@ -146,6 +146,9 @@ func (c *Cluster) command(id afloat.HostID, release string) (*exec.Cmd, error) {
 	args = append(args, "--", "host", "--cluster", c.foundingFile(), "--id", fmt.Sprint(id))
 	if h, _ := c.Host(id); int(id) > c.setup.Founders {
 		args = append(args, "--zone", h.Zone, "--data", h.Data, "--raft", h.Raft, "--client", h.Client, "--admin", h.Admin)
+		for _, earlier := range c.Hosts()[c.setup.Founders : id-1] { // the file lists only the founders, which may all be retired
+			args = append(args, "--join", earlier.Admin)
+		}
 	}
 	cmd := exec.Command(program, slices.Concat(args, c.setup.HostArgs, c.setup.ArgsByHost[id])...)
 	// Hosts that each believe they have the whole machine waste it on idle spinning.

@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package e2e
 
 import (
@@ -10,7 +8,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/local"
 )
 
-// Each local host is given the cluster file of the founding, so a new one asks only the founders for the directory.
+// Each local host is given the cluster file of the founding, so a new one must be told of the later hosts too.
 func TestALocalHostJoinsThoughEveryFounderIsRetired(t *testing.T) {
 	r := newRig(t, local.Options{Hosts: 3, Groups: 1, Release: local.New})
 	for founder := afloat.HostID(1); founder <= 3; founder++ {
