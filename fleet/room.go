@@ -51,7 +51,12 @@ func (r room) needs(host afloat.HostID, group afloat.GroupID) int64 {
 
 // fits reports whether a host that answers can take one more replica, and still write that one's next snapshot.
 func (r room) fits(host afloat.HostID, group afloat.GroupID) bool {
-	return r.promised[host]+r.needs(host, group)+r.sizeOf(group).snapshot+spareBytes <= r.reports[host].Storage.FreeBytes
+	return r.reports[host].holds(r.promised[host] + r.needs(host, group) + r.sizeOf(group).snapshot + spareBytes)
+}
+
+// holds reports whether a host has so many bytes free. One that gives no figure, and is not full, could not measure its disk, and must not block a repair.
+func (r *Report) holds(bytes int64) bool {
+	return !r.Storage.DiskFull && (r.Storage.FreeBytes == 0 || bytes <= r.Storage.FreeBytes)
 }
 
 func (r room) take(host afloat.HostID, group afloat.GroupID) {
@@ -71,9 +76,9 @@ func (d *driver) checkRoom(ctx context.Context, s *survey, batch []Placement) er
 	}
 	now := d.surveyOf(ctx, sortedKeys(sent)) // earlier batches have taken room, and given some back
 	for _, id := range sortedKeys(now.reports) {
-		if st := now.reports[id].Storage; st.DiskFull || sent[id] > st.FreeBytes {
+		if r := now.reports[id]; !r.holds(sent[id]) {
 			return final(fmt.Errorf("host %d cannot take %d MiB more, since %w (%d MiB are free); make room there, or use another host",
-				id, sent[id]>>20, errNoRoom, st.FreeBytes>>20))
+				id, sent[id]>>20, errNoRoom, r.Storage.FreeBytes>>20))
 		}
 	}
 	return nil

@@ -638,6 +638,7 @@ Three tests of the Go client now make sure that the write is the first request (
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | `TestAClusterWhoseDataIsMeantToBeGoneCanBeFoundedAgain` | It demanded that a plain `init` found anew on hosts whose volumes are all missing, which is [the bug](impossible-init-again.md). | It demands the refusal, deletes the note as that advises, and then demands all that it did. |
+| `TestAStrangerClusterIsRefusedAndReportedAndStopsNothing` | Its setup founded the second cluster in the same way. | Only the setup differs: it deletes the note first. |
 ## Files of a group in memory
 
 The simulator no longer fails a run in which a machine in memory is closed as removed while unstamped files lie in its group's place ([core-12](core-12-files-of-a-group-in-memory.md)). Such a machine has no files to delete.
