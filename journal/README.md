@@ -89,6 +89,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [library-8](library-8-hangs-outside-apply.md) | A state machine that hung outside `Apply` hung `Backup`, reads and `Close`. | mended | A query or a snapshot that stalls for long ends with an error. |
 | [library-14](library-14-a-cycle-in-the-book.md) | One bit in a branch of the ledger's file ended the process at every start. | in part | The ledger reads each book as it opens it. |
 | [check-9](check-9-deletes-on-disks-that-are-kept-full.md) | Deletes hung while another program kept a quorum's disks full. | mended, for as long as the reserve lasts | More syncs of the reserve while a disk is full. |
+| [storage-7](storage-7-the-way-back-past-damage.md) | Damage in the new backend closed the way back to sound flat files. | mended | One rare start is refused. |
 | [storage-9, -10, -11, check-3](storage-9-a-switch-reads-again.md) | A switch went through to a copy that had rotted since it was verified. | mended | Going back takes as long as reading the log. |
 | [core-7](core-7-pin-without-a-seat.md) | A level rose on the pin of a store that had no seat. | mended | A raise waits for rebooted voters to be proven. |
 | [app-6](app-6-undo-after-reboots.md) | After reboots, undoing stale take-ups left groups without a leader. | mended | See core-5. |

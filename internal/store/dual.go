@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -278,16 +279,23 @@ func (m *mirror) putOffAttaching() {
 // up to a sync number. Otherwise a release that crashes soon after each start would leave it incomplete.
 // A start must not hang on what the host may have fled from, so this is only for the release's first
 // backend, which the old release has too, and only on a disk that the host cannot do without.
-func (m *mirror) resume(sequence uint64) {
+//
+// It fails only if a way back lacks the last batch, and the authority cannot read that. It was
+// not acknowledged, but would be once the host served, and the way back would then never have it.
+func (m *mirror) resume(sequence uint64) error {
 	s, r := m.s, m.s.current()
 	if r.mirror.backend != s.options.Drivers[0].Name || r.paused || r.mismatch != "" || r.mirror.parent != "" && r.mirror.parent != r.authority.parent {
-		return
+		return nil
 	}
 	err := m.beginSession(r.mirror, sequence)
 	if err == nil && m.complete {
-		err = m.attach(nil)
+		if err = m.attach(nil); m.passesOver(err) {
+			return fmt.Errorf("%w; the mirror has every write that was acknowledged, so go back to it: afloat store rollback --data %s --to %s",
+				err, s.options.Dir, r.mirror.backend)
+		}
 	}
 	if err != nil && !errors.Is(err, errGaveUp) && !s.awaitsRepair(err) {
 		m.fail(err)
 	}
+	return nil
 }

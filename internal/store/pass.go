@@ -74,6 +74,8 @@ type session struct {
 	// full is set until a pass has verified everything from nothing. requested
 	// says that the operator asked for it, and mustReopen that the mirror is to be reopened first.
 	full, requested, mustReopen bool
+	// passedOver says that the full pass has met damage in the authority.
+	passedOver bool
 	// rereading is set from a switch until the former authority has been read from the
 	// device. cached says that what it wrote may still be in the page cache.
 	rereading, cached bool
@@ -95,7 +97,7 @@ func (m *mirror) startOver(requested bool) {
 			c.blob.checked = 0
 		}
 	}
-	m.full, m.mustReopen = true, true
+	m.full, m.mustReopen, m.passedOver = true, true, false
 	m.requested, m.approach.close = requested, false
 	m.enter(copying)
 }
@@ -195,6 +197,9 @@ func (m *mirror) advance(pending bool) (bool, error) {
 		m.verifyAbreast()
 		switch err := m.takeTurns(m.verifySome); {
 		case err == nil && len(m.todo) == 0:
+			if m.awaitsMending() {
+				return false, nil
+			}
 			if done, err := m.rereadSome(); !done {
 				return true, err
 			}

@@ -95,6 +95,9 @@ func (c *shadow) keepUpTo(index uint64) {
 
 // forgetVerified takes back every verdict, except that a file which both backends name is equal to itself.
 func (c *shadow) forgetVerified() {
+	if c.inherited <= c.checked { // they have been compared, whatever has become of them since
+		c.inherited = 0
+	}
 	c.keepUpTo(0)
 	if c.blob = (shadowBlob{id: c.blob.id, chunks: c.blob.chunks, linked: c.blob.linked}); c.blob.linked {
 		c.blob.checked = c.blob.chunks
@@ -254,7 +257,9 @@ func (m *mirror) relate(c *shadow) error {
 		agreed, err := lastAgreed(c.want.state.Base.Index, min(c.have.last, c.want.last), func(index uint64) (bool, error) {
 			m.spent += turnCostBytes
 			ours, err := m.readAuthority(c.group, index, index, 1)
-			if err != nil {
+			if m.passesOver(err) { // each state describes its own backend's log
+				return termAt(c.have.state, index) == termAt(c.want.state, index), nil
+			} else if err != nil {
 				return false, err
 			}
 			return sameTerm(m, c.group, &ours[0])

@@ -54,6 +54,11 @@ func (m *mirror) verifyEntries(c *shadow, first, last uint64) error {
 			last = min(last, c.digests[0].first-1)
 		}
 		entries, err := m.readAuthority(c.group, first, last, (m.stride-m.spent)/2)
+		if c.compared(first) && m.passesOver(err) {
+			if entries, err = readMirror(m, c.group, first, last, (m.stride-m.spent)/2); m.moved(c.group, first, last) {
+				return errMoved
+			}
+		}
 		if err != nil {
 			return err
 		}
@@ -94,6 +99,10 @@ func (m *mirror) verifyChunk(c *shadow) error {
 	if err != nil {
 		// Damage to a file that they share is the authority's, and its replica mends both.
 		_, damage := m.readAuthorityChunk(b.id, b.checked)
+		if b.linked && m.passesOver(damage) {
+			b.checked = b.chunks
+			return nil
+		}
 		return cmp.Or(damage, err)
 	}
 	m.spent += len(chunk) + 8*turnCostBytes
@@ -103,7 +112,7 @@ func (m *mirror) verifyChunk(c *shadow) error {
 		if err == nil {
 			err = compareChunks(b.id, b.checked, ours, chunk)
 		}
-		if err != nil {
+		if err != nil && !m.passesOver(err) { // the SHA-256 judges the mirror's copy
 			return err
 		}
 	}

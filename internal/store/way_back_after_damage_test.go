@@ -1,8 +1,7 @@
-//go:build known_failures
-
 package store
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -77,4 +76,101 @@ func TestDamageInTheAuthorityDoesNotDetachASoundWayBack(t *testing.T) {
 			t.Errorf("the %s program can no longer go back: %.90s", program.Release, err)
 		}
 	}
+}
+
+// rotInAuthority harms some bytes of a running store on twin, where no start of that would read them.
+func (r *rig) rotInAuthority(data []byte) {
+	_, _, err := r.authority.Backend.(backend.Renewer).Renew()
+	r.must(err)
+	r.rot(r.current().authority, data)
+}
+
+func TestAHostGoesBackPastDamageInTheAuthorityWithEverything(t *testing.T) {
+	t.Parallel()
+	pieces := map[string]func(*rig) []byte{
+		"an entry before the snapshot": func(r *rig) []byte { return r.entry(1, 3) },
+		"the last entry":               func(r *rig) []byte { return r.entry(1, r.replica(1).Last) },
+		"a snapshot that is not shared": func(r *rig) []byte {
+			chunk, _ := r.model.Chunk(extentOf(r.replica(1)).blob(), 0)
+			return chunk[:64]
+		},
+	}
+	online := func(r *rig) {
+		r.must(r.Migrate("flat", ""))
+		r.workAWhile()
+	}
+	ways := map[string]func(*rig){
+		"at once": online,
+		"after a verification, which leaves the damage listed": func(r *rig) {
+			r.must(r.Verify())
+			if r.workAWhile(); r.Status().Stage != Verifying {
+				r.t.Fatalf("it did not wait for a repair: %+v", r.Status())
+			}
+			r.pass(2 * repairPatience)
+			if r.workAWhile(); r.Status().Damaged != 1 || r.Status().Stage != Following {
+				r.t.Fatalf("%+v", r.Status())
+			}
+			r.wantAttached(true)
+			online(r)
+		},
+		"after a power loss":          func(r *rig) { r.reboot(); r.open(); online(r) },
+		"offline, after a power loss": func(r *rig) { r.reboot(); r.must(Rollback(r.toolWithClock(), "flat")); r.open() },
+	}
+	for name, piece := range pieces {
+		for way, goBack := range ways {
+			t.Run(name+", "+way, func(t *testing.T) {
+				r := newRig(t, 1)
+				r.options.AllowStale, r.options.TrustDisk, r.options.ScrubInterval = false, true, -1
+				r.open()
+				r.write(r.create(1, 5, 64))
+				r.snapshot(1, 5000)
+				r.migrate("twin")
+				r.write(r.extend(1, 5, 64))
+				r.idle()
+				r.rotInAuthority(piece(r))
+				if goBack(r); r.Status().Authority != "flat" {
+					t.Fatalf("%+v", r.Status())
+				}
+				r.check()
+			})
+		}
+	}
+}
+
+// The mirror has the entries of a deposed leader, and the authority cannot read the last of those that replaced them.
+func TestTermsTellWhereTheLogsDifferIfTheAuthorityCannotBeRead(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.AllowStale, r.options.TrustDisk = false, true
+	r.open()
+	first := r.create(1, 5, 64)
+	first.State.Terms = []backend.Position{{Index: 1, Term: first.State.Term}}
+	r.write(first)
+	r.migrate("twin")
+	r.idle()
+	r.detach()
+	second := r.replace(1, 4, 2, 64)
+	second.State.Terms = append(slices.Clone(first.State.Terms), backend.Position{Index: 4, Term: second.State.Term})
+	r.write(second)
+	r.rotInAuthority(second.Entries[1].Data)
+	r.reboot()
+	r.wantErr(Rollback(r.toolWithClock(), "flat"), ErrStale)
+}
+
+func TestAStartThatCannotGiveTheWayBackItsLastBatchLeavesThatOpen(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.AllowStale = false
+	r.open()
+	r.write(r.create(1, 5, 64))
+	r.migrate("twin")
+	r.idle()
+	unacknowledged := r.extend(1, 1, 64)
+	r.must(applyAndSync(r.authority, backend.Batch{Sequence: r.sequence + 1, Updates: []backend.Update{unacknowledged}}))
+	r.rotInAuthority(unacknowledged.Entries[0].Data)
+	r.crash(false)
+	for range 2 {
+		_, err := Open(r.options)
+		r.wantErr(err, backend.ErrDamaged)
+	}
+	r.goBackAlone()
+	r.check()
 }

@@ -1,0 +1,51 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// A damaged new backend is what the way back is for. So where the authority cannot read something that the way back has,
+// the mirror goes on without that reading. The damage stays listed, for its replica to repair (damage.go).
+
+// passesOver reports whether err is of damage in the authority, and the mirror is a way back.
+func (m *mirror) passesOver(err error) bool {
+	_, damage := errors.AsType[suspected](err)
+	if damage = damage && m.s.current().wayBack; damage {
+		m.passedOver = true
+	}
+	return damage
+}
+
+// compared reports whether the mirror's entries from an index on, as toCheck gives them, were found equal
+// to the authority's before: by a pass, or else as they were written.
+func (c *shadow) compared(first uint64) bool { return first <= c.checked || first > c.inherited }
+
+// termAt returns the term that a state gives to an entry of its log.
+func termAt(state *backend.State, index uint64) uint64 {
+	term := state.Base.Term
+	for _, p := range state.Terms {
+		if p.Index <= index {
+			term = p.Term
+		}
+	}
+	return term
+}
+
+// awaitsMending reports whether a verification should wait before it ends. It has passed over damage, and
+// whoever asked for it is to learn whether that lasts.
+func (m *mirror) awaitsMending() bool {
+	if !m.requested || !m.passedOver {
+		return false
+	}
+	s := m.s
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.liveSuspects() {
+		if s.options.Now()-c.failedAt <= repairPatience {
+			return true
+		}
+	}
+	return false
+}

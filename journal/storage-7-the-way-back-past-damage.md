@@ -1,0 +1,17 @@
+# storage-7: damage in the new backend closed the way back
+
+**How it showed.** One entry in Pebble was unreadable, and the flat mirror was attached and sound. After one start, or a `storage verify`, both programs refused to roll back.
+
+**The cause.** Relating the two logs, and verifying the mirror, both read the authority. When that failed, the mirror was blamed: the start took it out of the mark, and a pass detached it after a minute.
+
+**The fix** (`store/sound_mirror.go`). A way back goes on without what the authority cannot read.
+- The logs are then related by the terms in their states.
+- Entries that were compared before, by a pass or as they were written, are read from the mirror alone. So is a snapshot, which has its SHA-256. A shared one is passed over. So the switch back works too, online and offline.
+- A verification waits up to a minute for the repair, and then ends. Its caller gets the damage as an error.
+- If the mirror lacks the last batch after a kill, and the authority cannot read that, the start is refused. Serving would acknowledge the batch, and close the way back for good.
+
+**What is left.** An entry that the mirror lacks, or that it was found with after a power loss and nobody has verified, cannot be vouched for. If that very entry is damaged in the authority, only `--allow-stale` or a peer helps.
+
+**The tests.** `way_back_after_damage_test.go`, and `TestAVerificationFailsOnDamageThatLastsAndLeavesTheWayBackAttached` (`AFLOAT_LONG=1`). Without the fix the rollback is refused, or the switch never comes. With it the store goes back with everything.
+
+**The cost.** That one start is refused, where the host used to serve with a damaged replica. The checksum of such a switch covers entries that only the mirror could still read. No speed or format.
