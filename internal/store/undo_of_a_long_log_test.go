@@ -1,8 +1,9 @@
-//go:build known_failures
-
 package store
 
 import (
+	"bytes"
+	"errors"
+	"slices"
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -12,6 +13,9 @@ import (
 // A log grows to four fifths of its snapshot's size, so a group with 1.4 GB of state has this much. A stale take-up may cut all of it.
 // The test needs 3 GiB of disk, and as much memory.
 func TestAStaleTakeUpCanBeUndoneThoughTheMirrorLacksOverAGibibyteOfOneLog(t *testing.T) {
+	if !long {
+		t.Skip("set AFLOAT_LONG=1")
+	}
 	const entries, entryBytes = 1100, 1 << 20
 	runtime := disk.NewSim(1)
 	o := Options{
@@ -57,4 +61,94 @@ func TestAStaleTakeUpCanBeUndoneThoughTheMirrorLacksOverAGibibyteOfOneLog(t *tes
 			t.Errorf("group %d is %v with %d entries, and had %d", got.Group, got.Standing, got.Last, last)
 		}
 	}
+}
+
+// limitBatches has a backend refuse a large batch for good, as flat does at 1 GiB.
+func (r *rig) limitBatches(name string) {
+	r.options.BatchBytes = 1000
+	h, tooLarge := r.spyOn(name), false
+	h.apply = func(b *backend.Batch) {
+		bytes := 0
+		for _, u := range b.Updates {
+			bytes += entryBytes(u.Entries)
+		}
+		tooLarge = tooLarge || bytes > 2000
+	}
+	h.before = func(string) error {
+		if tooLarge {
+			return errors.New("a batch was over the limit")
+		}
+		return nil
+	}
+}
+
+func TestAnUndoInPiecesLeavesAWholeStaleReplicaWhereverItCrashes(t *testing.T) {
+	t.Parallel()
+	for name, snapshotAt := range map[string]uint64{"with its snapshot in the first piece": 7, "with it in a later one": 32, "with it at the end": 45} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.limitBatches("flat")
+			r.open()
+			u := r.create(1, 5, 100)
+			u.State.Terms = []backend.Position{{Index: 1, Term: u.State.Term}}
+			r.write(u)
+			r.migrate("twin")
+			r.idle()
+			r.must(r.Pause())
+			for range 8 {
+				u := r.replace(1, r.replica(1).Last+1, 5, 100)
+				u.State.Terms = append(slices.Clone(u.State.Terms), backend.Position{Index: u.Cut, Term: u.State.Term})
+				r.write(u)
+			}
+			state := r.replica(1).State
+			state.Snapshot.Position = backend.Position{Index: snapshotAt, Term: termAt(&state, snapshotAt)}
+			snapshot := r.storeSnapshot(1, &state.Snapshot, 100)
+			r.write(backend.Update{Group: 1, State: &state})
+			snapshot.Release()
+			r.stopCleanly()
+			r.must(Rollback(r.oldRelease(), "flat"))
+
+			// wantPrefix returns the replica, whose log must be a part of the kept one that reaches its snapshot and fits its state.
+			wantPrefix := func(s *rig, step string) backend.Replica {
+				got := s.Replicas()[0]
+				for index := got.Base.Index + 1; index <= got.Last; index++ {
+					e, err := s.authority.Entries(1, index, index, 1)
+					if err != nil || e[0].Term != termAt(&got.State, index) || !bytes.Equal(e[0].Data, r.entry(1, index)) {
+						t.Fatalf("before %s: entry %d is wrong in %+v: %v", step, index, got, err)
+					}
+				}
+				if n := len(got.Terms); got.Last < got.Snapshot.Index || n > 0 && (got.Terms[0].Index != got.Base.Index+1 || got.Terms[n-1].Index > got.Last) ||
+					got.Standing != backend.Stale && (got.Last != 45 || got.Snapshot.Blob != state.Snapshot.Blob) {
+					t.Fatalf("before %s: %+v", step, got)
+				}
+				return got
+			}
+			w := wreckAt(r, 1, 0)
+			r.must(Rollback(r.tool(), "twin"))
+			for _, w := range w.stop() {
+				again := r.on(w)
+				again.open()
+				wantPrefix(again, w.step)
+				again.crash(false)
+				again.must(Rollback(again.tool(), "twin"))
+				if again.open(); wantPrefix(again, w.step).Standing != backend.Proven {
+					t.Fatalf("before %s: a second undo has left it stale", w.step)
+				}
+				again.stopCleanly()
+			}
+		})
+	}
+}
+
+func TestTheWriterMergesNoMoreThanABackendCanTake(t *testing.T) {
+	r := newRig(t, 1)
+	r.limitBatches("flat")
+	r.open()
+	for g := range backend.GroupID(10) {
+		u := r.create(g+1, 5, 100)
+		r.must(r.model.Apply(backend.Batch{Updates: []backend.Update{u}}))
+		r.Submit(Write{Updates: []backend.Update{u}, Done: r.must})
+	}
+	r.Flush()
+	r.check()
 }

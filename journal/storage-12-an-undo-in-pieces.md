@@ -1,0 +1,14 @@
+# storage-12: a stale take-up could not be undone if flat lacked over 1 GiB of one log
+
+**How it showed.** The undo of a group with 1,100 MiB of log failed. That group stayed stale, and so did every later one.
+
+**The cause.** The undo made one batch of all that a group lacked. Flat refuses one of over 1 GiB, and has then failed for good. The writer merged its queue without a bound too.
+
+**The fix.** The undo copies 128 MiB at a time. Until the last piece the replica is stale, with a state that is trimmed to the log so far, so a crash leaves a whole replica that does not count, and the undo can be run again.
+A log must reach its snapshot. So if the first piece would not, the replica comes back without the entries that its snapshot covers. The writer merges no more than 128 MiB.
+
+**The tests.** `undo_of_a_long_log_test.go`: the case itself (`AFLOAT_LONG=1`), a crash at every step of an undo in small pieces, and the writer. Without the fix each fails on a batch that is over the limit.
+
+**The cost.** A log of several pieces is read twice, so that damage in it is met before anything is changed. No format.
+
+**What is left** (read, not seen). One shard's write is never split. It could pass 1 GiB only if that shard's share of `MaxPendingBytes` were several hundred MiB, and one round took all of that.
