@@ -4,10 +4,6 @@ package e2e
 
 import "testing"
 
-func TestTheRunbooksOfflineRollbackWorksUnderTheShippedUnit(t *testing.T) {
-	runScript(t, "driver/rollback-misses-the-mark.sh")
-}
-
 func TestOverloadOfLinksThatDropPacketsCausesNoElectionOrTimeout(t *testing.T) {
 	runScript(t, "links/on-real-links.sh", "overload")
 }

@@ -68,3 +68,7 @@ func TestFullDisksDoNotBlockTheCommandThatRelievesThem(t *testing.T) {
 func TestTheRunbookForAMissingVolumeStopsNoGroup(t *testing.T) {
 	runScript(t, "driver/step-one-stops-a-group.sh")
 }
+
+func TestTheRunbooksOfflineRollbackWorksUnderTheShippedUnit(t *testing.T) {
+	runScript(t, "driver/rollback-misses-the-mark.sh")
+}

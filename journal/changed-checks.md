@@ -708,3 +708,7 @@ Without that record nobody within reach can know the original. That cause was re
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | The two stress tests of `whole_api_stress_test.go`, and `afloattest.Cluster.Accept` | They demanded nil of `Accept` while a group may have no leader, which is [fleet-16](fleet-16-accept-while-cut-off.md). | They let only `ErrUnconfirmed` pass, which comes only where nil came before. |
+## The runbook's offline rollback
+
+Changed with [driver-4](driver-4-the-store-names-its-runtime-folder.md), by its author. `scripts/driver/rollback-misses-the-mark.sh` also passed if the refusal merely named `--runtime-dir`, and tried one host.
+It keeps its setup and its fault. All three hosts must now be taken up, start on v1 as the runbook says, and have the write.

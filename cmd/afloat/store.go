@@ -38,7 +38,7 @@ store, when run as root, act as the user who owns its folder.`,
 func offline(cmd *cobra.Command, run func(afloat.Config) error) *cobra.Command {
 	c := afloat.Config{Release: thisRelease(), Kinds: []afloat.Kind{kv.Kind(serviceLevel), fleet.DirectoryKind()}}
 	cmd.Flags().StringVar(&c.Dir, "data", "", "the store's `folder`")
-	cmd.Flags().StringVar(&c.RuntimeDir, "runtime-dir", "", "the host's runtime `folder`, if it sets one")
+	cmd.Flags().StringVar(&c.RuntimeDir, "runtime-dir", "", "the host's runtime `folder` (default: the one that it last used)")
 	require(cmd, "data")
 	cobra.CheckErr(cmd.MarkFlagDirname("data"))
 	cmd.Args = cobra.NoArgs
@@ -237,7 +237,7 @@ func forgetCommand() *cobra.Command {
 		Long: `The mark shows that the disk has lost nothing since the host last ran. Without it,
 the store's replicas are unproven until their groups confirm them. This deletes
 nothing in the store's folder.`,
-		Example: "  afloat store forget --data /var/lib/afloat/store --runtime-dir /run/afloat",
+		Example: "  afloat store forget --data /var/lib/afloat/store",
 	}
 	return offline(cmd, func(c afloat.Config) error {
 		if err := actAsOwner(c.Dir); err != nil {

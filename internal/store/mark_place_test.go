@@ -239,3 +239,29 @@ func TestADiskThatHasOftenRunWithoutItsMarkExcusesOnlyAnOlderMark(t *testing.T) 
 		}
 	}
 }
+
+func TestARollbackFindsTheMarkWhereTheHostLastKeptIt(t *testing.T) {
+	r := realRig(t)
+	r.options.AllowStale = false
+	r.restarted()
+	r.stopCleanly()
+	r.options.RuntimeDir, r.options.TrustDisk = memoryDir(t), true
+	r.open()
+	r.migrate("twin")
+	r.write(r.extend(1, 5, 10))
+	r.must(r.follower.Sync())
+	r.must(r.release()) // as a kill would
+	r.Store = nil
+
+	tool := r.oldRelease()
+	tool.RuntimeDir = memoryDir(t)
+	if err := Rollback(tool, "flat"); !errors.Is(err, ErrStale) || !strings.Contains(err.Error(), tool.RuntimeDir) || !strings.Contains(err.Error(), "--runtime-dir") {
+		t.Fatalf("the refusal does not say where it looked: %v", err)
+	}
+	tool.RecallRuntimeDir = true
+	r.must(Rollback(tool, "flat"))
+	r.options.TrustDisk = false
+	r.openAs(r.oldRelease())
+	r.wantStanding(backend.Proven)
+	r.check()
+}

@@ -69,6 +69,34 @@ func (s *Store) openRuntime(create bool) error {
 	return nil
 }
 
+// The file RUNTIME names the folder in which the host last kept its mark, so that an offline tool need not be told.
+// It is only a hint: that folder is judged like any other, and a mark there counts only by its own store id and boot.
+const (
+	runtimeName  = "RUNTIME"
+	runtimeMagic = "AFLOATD1"
+)
+
+// recallRuntimeDir returns "" if the file is missing or damaged.
+func (s *Store) recallRuntimeDir() string {
+	b, _ := disk.ReadFile(s.fs, filepath.Join(s.options.Dir, runtimeName))
+	dir, _ := unseal(b, runtimeMagic)
+	return string(dir)
+}
+
+// rememberRuntimeDir follows the first write of a real mark.
+func (s *Store) rememberRuntimeDir() {
+	if s.runtime == nil || s.options.RuntimeFS != nil {
+		return
+	}
+	dir, err := filepath.Abs(s.options.RuntimeDir)
+	if err == nil && dir != s.recallRuntimeDir() {
+		err = disk.ReplaceFile(s.fs, filepath.Join(s.options.Dir, runtimeName), seal([]byte(runtimeMagic+dir)))
+	}
+	if err != nil {
+		s.log.Warn("could not record the runtime folder, so the offline commands will need --runtime-dir", "err", err)
+	}
+}
+
 // givenFolder is a runtime folder on a file system that the caller answers for.
 type givenFolder struct {
 	fs  disk.FS
