@@ -90,24 +90,20 @@ func TestTheOldReleaseTakesUpAMirrorAsItIsOnlyIfThatIsProvablyComplete(t *testin
 			r.must(b.Sync())
 		}},
 	} {
-		for _, large := range []bool{false, true} {
-			t.Run(fmt.Sprint(tc.name, ", large: ", large), func(t *testing.T) {
-				r := switched(t)
-				if large {
-				}
-				tc.end(r)
-				twin := r.current().authority.dir("/data")
-				before := files(t, r.disk, twin)
-				if r.goBackAlone(); tc.complete {
-					r.check()
-				} else {
-					r.wantStanding(backend.Stale)
-				}
-				if !maps.Equal(before, files(t, r.disk, twin)) {
-					t.Error("the files of the new backend were changed")
-				}
-			})
-		}
+		t.Run(tc.name, func(t *testing.T) {
+			r := switched(t)
+			tc.end(r)
+			twin := r.current().authority.dir("/data")
+			before := files(t, r.disk, twin)
+			if r.goBackAlone(); tc.complete {
+				r.check()
+			} else {
+				r.wantStanding(backend.Stale)
+			}
+			if !maps.Equal(before, files(t, r.disk, twin)) {
+				t.Error("the files of the new backend were changed")
+			}
+		})
 	}
 }
 
