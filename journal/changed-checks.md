@@ -578,6 +578,16 @@ What they share has only gained options, such as TLS, which they leave off.
 | The simulator's `checkTicket` lets an unproven copy of an accepted store take its original's record as its proof (storage-1). | That step is new. | It must stay unproven, with its seat, and the record must be of its own lineage in another folder. **Second reader:** agreed, though no seed could reach it until a shard knew at its start whether its store is accepted. The simulator now counts it. |
 | The model's `SEATS_BEFORE_IT_KNOWS` has a snapshot in place of an acceptance, and the line for a third store is a walk with snapshots (storage-1). | Only a snapshot can hide the copy's record now, so neither would fail without one. | Each still fails. New lines show that the rule holds within the first's bounds, and within the second's without snapshots. **Second reader:** agreed; all seven lines came out as listed, each failure for the original's accepted seat. The walk finds it in 3 of its 20,000 schedules, which are fixed. |
 
+### Two false alarms of the rig
+
+Someone who wrote none of the product made these changes. No limit was changed.
+
+| the change | was the old check wrong? | as strict? |
+|---|---|---|
+| `replace-again` holds the new host back until it is a learner in every group, and then resets each order to change members. It goes on only if all groups still count on the old host. | Yes. It let the command run in slices of 0.2 ms until a host's copy of the directory had the placement. The copy lags, and a slice lasts longer on busy cores, so three of four groups had once swapped already. The next fault then took two of their three voters, in a span that allows one. | Stricter: the command is cut off at the same step, but now in all four groups, where one had been enough. What follows is unchanged. |
+| When a machine boots, the clients that wait on a connection from before its power loss stop waiting. | Yes. No answer could come, and each sat out its 4 s. If that held all of a group's clients, the group seemed to pause though nobody asked it. | Yes. Those attempts end unknown, as they did, and the clients ask again sooner. A pause is still measured from one completed write to the next. |
+| A span may name groups whose pauses have no bound. The time at which a stock pipeline is given up also reads its counter. | No. | Only the new stages name any, and only groups that have lost their majority. |
+
 ## The meter and the full follower
 
 Someone who wrote neither the remedies nor their tightenings (b80c9e7 and 11aa979) compared each with its test at ea7e7c7, in one program.

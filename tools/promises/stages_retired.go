@@ -4,7 +4,6 @@ package main
 
 import (
 	"bytes"
-	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"encoding/json"
@@ -21,7 +20,6 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -40,30 +38,27 @@ func (h *host) directory() (d directory) {
 	return d
 }
 
-// cutOffReplace kills `host replace` just after it has recorded the new placement. It lets the command run in short slices, so as not to miss that.
+// cutOffReplace kills `host replace` after it has recorded the new placement, and before any group has changed its voters.
+// The new host is kept from catching up until it is a learner everywhere. From then on no order to change members arrives.
 func (r *run) cutOffReplace(old, with *host) {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	var out output
-	cmd := r.command(ctx, &out, newProgram, fmt.Sprintf("host replace --host %d --with %d", old.id, with.id))
-	must(cmd.Start())
-	placed := func() bool {
+	r.blockRaft(with)
+	op := r.begin("host replace --host %d --with %d", old.id, with.id)
+	r.await("a learner in every group", func(fleetStatus) bool {
+		return !slices.ContainsFunc(r.groupIDs()[1:], func(id int) bool { return r.view(id).role(with) != "learner" })
+	}, pRepair)
+	unblock := blind(fmt.Sprintf("tcp dport 7201 @th,256,128 %#x", "POST /v1/group/change"[:16])) // after a header of 32 bytes
+	r.drop()
+	r.await("placed on the new host", func(fleetStatus) bool {
 		return slices.ContainsFunc(r.all[:3], func(h *host) bool {
 			d := h.directory()
 			return len(d.Groups) > 0 && slices.Contains(d.Groups[0].Hosts, with.id)
 		})
-	}
-	for deadline := now() + healLimit; !placed() && now() < deadline; {
-		cmd.Process.Signal(syscall.SIGCONT)
-		unix.Nanosleep(&unix.Timespec{Nsec: 200e3}, nil)
-		cmd.Process.Signal(syscall.SIGSTOP)
-		time.Sleep(2 * time.Millisecond)
-	}
-	cancel()
-	cmd.Wait()
-	r.count("driver killed")
-	if !placed() || r.countOn(old) == nil {
-		r.doubt("`host replace` was not cut off between the placement and the change of voters: %s", tail(out.String()))
+	}, pRepair)
+	op.interrupt()
+	unblock()
+	if groups := r.countOn(old); len(groups) != r.groups {
+		r.doubt("`host replace` was cut off too late, and only groups %v count on host %d: %s", groups, old.id, tail(op.out.String()))
+		panic(givenUp{})
 	}
 }
 

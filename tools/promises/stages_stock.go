@@ -100,7 +100,8 @@ func (r *run) pipeline(client stockClient, p plan, when string) {
 	told, err := client.send(ctx, r.hosts[int(c.name)%len(r.hosts)], commands)
 	took := round(now() - from)
 	if ctx.Err() != nil {
-		r.expect(pStockPipelines, false, "%s: the pipeline did not end in %v", what, healLimit)
+		n, _ := r.readCounter(c, counter(0))
+		r.expect(pStockPipelines, false, "%s: the pipeline did not end in %v, and its first counter reads %d", what, healLimit, n)
 		return
 	} else if err != nil || len(told) != len(commands) {
 		r.doubt("%s: the client did not run: %v", what, err)
@@ -162,10 +163,9 @@ func (r *run) readCounter(c *client, key string) (int64, bool) {
 	return 0, false
 }
 
-// goClient has new clients of the Go package, which `afloat bench` uses, write to groups that have forgotten earlier ones, while a host is silent.
-func goClient(r *run) {
-	r.found(shape{groups: 4, size: 6, voters: 3, start: pick(r, "v1", "v2")})
-	l := r.connect()
+// age has so many clients write that every group forgets the earlier ones.
+func (l *load) age() {
+	r := l.r
 	each(slices.Repeat(l.groups, 8), func(g *group) {
 		c := l.newClient(g, r.hosts[0], true, streamBallast)
 		defer c.close()
@@ -183,6 +183,13 @@ func goClient(r *run) {
 			}
 		}
 	})
+}
+
+// goClient has new clients of the Go package, which `afloat bench` uses, write to groups that have forgotten earlier ones, while a host is silent.
+func goClient(r *run) {
+	r.found(shape{groups: 4, size: 6, voters: 3, start: pick(r, "v1", "v2")})
+	l := r.connect()
+	l.age()
 	// The rig's own clients never say what index they have seen, so these groups would refuse their ids, and they send none.
 	for _, g := range l.groups {
 		for _, h := range r.hosts {

@@ -1,0 +1,55 @@
+//go:build known_failures
+
+package store
+
+import (
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// A rival disk has another program take what the reserve gives up, before the store can use it, so many times.
+type rival struct {
+	disk.FS
+	r    *rig
+	wins *atomic.Int64
+}
+
+func (f rival) Edit(path string) (disk.File, error) {
+	file, err := f.FS.Edit(path)
+	if err != nil || filepath.Base(path) != reserveName {
+		return file, err
+	}
+	return contested{file, f}, nil
+}
+
+type contested struct {
+	disk.File
+	rival rival
+}
+
+func (f contested) Truncate(size int64) error {
+	err := f.File.Truncate(size)
+	if f.rival.wins.Add(-1) >= 0 {
+		f.rival.r.fill()
+	}
+	return err
+}
+
+// A program that waits for room wins many races in a row. They take a millisecond each, so this is a tenth of a second.
+func TestAStartOutlastsAProgramThatTakesWhatItFreesAHundredTimes(t *testing.T) {
+	eachBackend(t, func(r *rig) {
+		r.open()
+		r.write(r.create(1, 100, 5000))
+		r.drain()
+		r.crash(true)
+		r.fill()
+		greedy, wins := r.options, new(atomic.Int64)
+		wins.Store(100)
+		greedy.FS = rival{r.options.FS, r, wins}
+		r.openAs(greedy)
+		r.check()
+	})
+}

@@ -1,0 +1,53 @@
+// This file takes the place of cmd/afloat/faults_none.go in the rig's own build of the new release. No program that ships has it.
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/afloat-raft/afloat"
+)
+
+type faultHooks struct{}
+
+func (*faultHooks) declare(*pflag.FlagSet) {}
+
+// attach plants the fault, unless this is to be the mended release.
+func (*faultHooks) attach(c *afloat.Config) error {
+	mended := os.Getenv("MENDED_RELEASE")
+	if c.Release.Name = cmp.Or(mended, c.Release.Name); mended == "" {
+		sound, host := c.Kinds[0].New, c.ID
+		c.Kinds[0].New = func(g afloat.GroupID) afloat.StateMachine { return planted{sound(g), host} }
+	}
+	return nil
+}
+
+// A planted machine chokes on a command that ends with "~bait~" and a path, on those hosts for which that path has a file.
+type planted struct {
+	afloat.StateMachine
+	host afloat.HostID
+}
+
+func (p planted) Apply(batch []*afloat.Command) error {
+	for _, cmd := range batch {
+		if _, path, found := bytes.Cut(cmd.Data, []byte("~bait~")); found {
+			exists := func(effect string) bool {
+				_, err := os.Stat(fmt.Sprintf("%s/%s-%d", path, effect, p.host))
+				return err == nil
+			}
+			for exists("hang") {
+				time.Sleep(10 * time.Millisecond)
+			}
+			if exists("stop") {
+				return errors.New("a planted fault")
+			}
+		}
+	}
+	return p.StateMachine.Apply(batch)
+}
