@@ -722,3 +722,8 @@ Without that record nobody within reach can know the original. That cause was re
 
 Changed with [driver-4](driver-4-the-store-names-its-runtime-folder.md), by its author. `scripts/driver/rollback-misses-the-mark.sh` also passed if the refusal merely named `--runtime-dir`, and tried one host.
 It keeps its setup and its fault. All three hosts must now be taken up, start on v1 as the runbook says, and have the write.
+
+## Rejoins that a leader takes back
+
+`TestThreeFollowersThatRestartEmptyUnderOneLeaderLeaveAMajorityItsSeats` counted the uncommitted Rejoins in the log of a leader that had lost its quorum, which now [takes them back](core-5-stray-store.md).
+It counts them in the log of the sound follower, which is sent all that the leader appends, and demands that the leader's is no longer. The number, the faults and the other assertions are the same.

@@ -9,7 +9,9 @@ Without the real store the entry could never be committed.
 **The fix.** Every Rejoin waits until a quorum has answered a round of heartbeats that began after it became due, and each of those has synced what was committed a moment ago (`couldCommitRejoin`). It uses the rounds that reads use.
 To ask only that the quorum has answered within an election timeout mends the first case and not the second.
 
-A voter that dies in the round trip between its answer and the entry can still leave the Rejoin uncommitted. The group then waits for that voter.
+A voter that dies in the round trip between its answer and the entry can still leave the Rejoin uncommitted. So a leader that loses its quorum cuts its log before the first Rejoin of its own that it has not committed (`takeBackRejoins`), and until then sends none to a store that it displaces.
+That is as safe as a crash before the entry was synced, since nobody else counts a leader's copy. Whoever has the entry may still commit it. `TestAStrayStoreDoesNotStopAGroupThatLosesAVoterWithinItsRejoin` served nothing without that.
+The seats model holds with such cuts, and refutes `TAKES_BACK_COMMITTED`. `mutants/` has that bug, and the cut of an earlier leader's entry. The writes behind the Rejoin were not committed either, and end as after any change of leader.
 
 **The tests.** `TestAStrayStoreDoesNotStopAGroupThatHasOneVoterDown`, `TestAStrayStoreDoesNotStopAGroupThatHasJustLostAVoterOrItsDisk`, `TestAStrayCopyDoesNotStopAGroupThatHasOneReplicaDown`,
 `TestOneStartOnTheWrongFolderDoesNotStopAGroupThatHasOneReplicaDown` and `TestUndoingTooManyTakeUpsAfterARebootBringsTheGroupBack`. Without the fix the group serves nothing until their limits, and with it at once.
@@ -20,8 +22,8 @@ The seats model still appends a Rejoin without waiting, which allows more schedu
 **Attack.** A voter whose disk hung while the group was idle still passed for one that could commit, and the stray store stopped the group (the third case of `TestAStrayStoreDoesNotStopAGroupThatHasJustLostAVoterOrItsDisk`).
 Now that round asks each proven follower for a sync, in the heartbeat's `LogTerm`, and its replies have `Reject` until that is done. Earlier builds ignore both, and count as before.
 
-The voter that dies within the round trip stays open (`TestAStrayStoreDoesNotStopAGroupThatLosesAVoterWithinItsRejoin`). However the leader asks, a voter can die after its last answer. Nor can the entry be withdrawn in general:
-a leader that has restarted cannot tell this from a run in which it was committed, and the stray store and the dead voter went on to save writes. A change of members in plain Raft has the same window.
+The voter that dies within the round trip still stops the group if the leader also restarts within a timeout (`TestAStrayStoreDoesNotStopAGroupThatLosesAVoterAndItsLeadersProcessWithinItsRejoin`, expected to fail), or if a voter that is needed has the entry, as it may among five. Only its own leader can take the entry back:
+a follower, or a leader that has restarted, cannot tell this from a run in which it was committed, and the stray store and the dead voter went on to save writes. A change of members in plain Raft has the same window.
 
 Rounds do not leak between terms or boots, since a peer's are forgotten with both. A voter that is full, parked or slow holds up a Rejoin only if it would hold up its commit.
 

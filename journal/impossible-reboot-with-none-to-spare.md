@@ -18,4 +18,4 @@ So a rule that serves in the one case loses a write in the other, and promise 14
 
 **Verdict.** After a crash of the machine or a loss of power it cannot be mended (`TestTwoOfThreeServeAfterOneOfThemHasLostItsPower`).
 **For a reboot in good order it is an open bug** (`TestTwoOfThreeServeAfterOneOfThemHasRebootedInGoodOrder`). The remedy needs new messages, and a way to tell a host that its machine is going down. It has been neither modelled nor built.
-Both tests are expected to fail. So is `TestAStrayStoreDoesNotStopAGroupThatLosesAVoterWithinItsRejoin`, in which a group waits in the same way for [another cause](core-5-stray-store.md).
+Both tests are expected to fail. So is `TestAStrayStoreDoesNotStopAGroupThatLosesAVoterAndItsLeadersProcessWithinItsRejoin`, in which a group waits in the same way for [another cause](core-5-stray-store.md).

@@ -7,18 +7,6 @@ import (
 	"time"
 )
 
-// Host 3 answers the leader's question, and dies before the Rejoin of a stray store reaches it.
-func TestAStrayStoreDoesNotStopAGroupThatLosesAVoterWithinItsRejoin(t *testing.T) {
-	w := founded(t, 3)
-	own := w.at(2).disk.clone()
-	w.wipe(2)
-	w.onlyButForHeartbeats(1, 2)
-	w.beat(1)
-	w.only(1, 2)
-	w.startOn(2, own)
-	w.expect(w.serves(1, 2), "hosts 1 and 2, both on their own disks, serve again")
-}
-
 // Host 1 is the only voter when it moves to a copy. The copy is vouched for, and the group grows to three healthy voters.
 func TestAnOriginalThatWasTheOnlyVoterWhenItWasCopiedDoesNotServe(t *testing.T) {
 	w := founded(t, 3)
@@ -55,4 +43,17 @@ func TestAVoterWithANewerLogThatDiesInEachOfItsElectionsDoesNotDelayAVouchingFor
 		}
 	}
 	w.expect(w.leader() != 0, "the others have elected one of themselves")
+}
+
+// Host 3 answers the leader's question, and dies before the Rejoin of a stray store reaches it. The leader restarts before it has missed its quorum, and cannot know that it never committed that entry.
+func TestAStrayStoreDoesNotStopAGroupThatLosesAVoterAndItsLeadersProcessWithinItsRejoin(t *testing.T) {
+	w := founded(t, 3)
+	own := w.at(2).disk.clone()
+	w.wipe(2)
+	w.onlyButForHeartbeats(1, 2)
+	w.beat(1)
+	w.only(1, 2)
+	w.restart(1)
+	w.startOn(2, own)
+	w.expect(w.serves(1, 2), "hosts 1 and 2, both on their own disks, serve again")
 }

@@ -11,15 +11,16 @@ const (
 	doInstall        // store i installs leader c's snapshot
 	doDeliver        // held reply x arrives
 
-	doRead    // a read arrives at leader c
-	doWrite   // leader c appends a write
-	doRejoin  // leader c appends a Rejoin for host x
-	doConfirm // leader c appends an Accept for host x
-	doAdd     // leader c adds host x as a learner
-	doDismiss // leader c removes the learner x
-	doDemote  // leader c demotes the voter x
-	doReplace // leader c promotes the learners, and removes the voters, in the set x
-	doLeave   // leader c leaves a joint configuration
+	doRead     // a read arrives at leader c
+	doWrite    // leader c appends a write
+	doRejoin   // leader c appends a Rejoin for host x
+	doConfirm  // leader c appends an Accept for host x
+	doAdd      // leader c adds host x as a learner
+	doDismiss  // leader c removes the learner x
+	doDemote   // leader c demotes the voter x
+	doReplace  // leader c promotes the learners, and removes the voters, in the set x
+	doLeave    // leader c leaves a joint configuration
+	doTakeBack // leader c steps down, and cuts its log before its Rejoin x
 
 	doEmpty   // host x starts on a new store
 	doLower   // store i as it is now starts again, stale: restored under its mark, imported, or (x = 1) taken up and still accepted
@@ -82,6 +83,9 @@ func (m *model) leaderMay(s *state, c *campaign, a action) bool {
 	switch {
 	case a.kind == doRead:
 		return !c.reading && s.used.reads < m.most.reads
+	case a.kind == doTakeBack:
+		e := &s.entries[a.x]
+		return s.used.cuts < m.most.cuts && e.kind == rejoin && e.term == c.term && (a.x > c.commit || m.takesBackCommitted && a.x > c.base)
 	case s.nEntries >= m.entries:
 		return false
 	case a.kind == doWrite:
@@ -230,6 +234,10 @@ func (m *model) act(s *state, c *campaign, a action) {
 		s.used.reads++
 		c.reading, c.round, c.mustSee = true, c.round+1, s.lastCommitted()
 		m.count(s, c)
+	case doTakeBack:
+		s.used.cuts++
+		s.stores[c.store].last = s.entries[a.x].parent
+		s.resign(c.store)
 	case doWrite:
 		m.add(s, c, entry{})
 	case doRejoin:

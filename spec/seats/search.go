@@ -62,6 +62,9 @@ func (m *model) actions(s *state, list []action) []action {
 		}
 		offer(action{kind: doWrite, c: c})
 		offer(action{kind: doLeave, c: c})
+		for x := uint8(1); x <= s.nEntries && s.used.cuts < m.most.cuts; x++ {
+			offer(action{kind: doTakeBack, c: c, x: x})
+		}
 		for h := range m.hosts {
 			for k := uint8(doRejoin); k <= doDemote; k++ {
 				offer(action{kind: k, c: c, x: h})

@@ -26,8 +26,8 @@ type bounds struct {
 
 // budget counts the faults, and what operators and clients do.
 type budget struct {
-	empties, lowered, reboots, crashes, copies  uint8
-	accepts, vouches, changes, snapshots, reads uint8
+	empties, lowered, reboots, crashes, copies, cuts uint8
+	accepts, vouches, changes, snapshots, reads      uint8
 }
 
 // model is a rule, the bounds within which it is tried, and what is asked of it beyond safety.

@@ -83,6 +83,8 @@ func (s *state) tell(a action, leaders []string) string {
 		return fmt.Sprintf("a late reply of %s reaches %s", s.name(s.held[a.x].id), leaders[s.held[a.x].campaign])
 	case doRead:
 		return "a read arrives at " + by
+	case doTakeBack:
+		return fmt.Sprintf("%s steps down, and takes back entry %d", by, a.x)
 	case doWrite:
 		return appends + ", a write"
 	case doRejoin:

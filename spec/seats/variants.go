@@ -31,6 +31,8 @@ type rule struct {
 	limitOnCommit bool // the limit looks only at committed entries
 	acceptAtOnce  bool // an accepted store's seat is accepted before the store has taken it up
 
+	takesBackCommitted bool // a leader that steps down cuts a Rejoin that it has committed
+
 	// Folders.
 	leftKeepsSeat        bool // an original that was left passes for a reboot
 	leftStaysAccepted    bool // it gets a new seat, and that is accepted at once
@@ -94,6 +96,7 @@ func (r *rule) variants() map[string]*bool {
 		"ACCEPTANCE_STICKS":        &r.acceptanceSticks,
 		"ONLY_LAST_RECORD":         &r.onlyLastRecord,
 		"SNAPSHOT_HAS_ONE_RECORD":  &r.snapshotHasOneRecord,
+		"TAKES_BACK_COMMITTED":     &r.takesBackCommitted,
 		"ANY_STORE_INHERITS":       &r.anyStoreInherits,
 		"NO_LIMIT":                 &r.noLimit,
 		"LIMIT_ON_COMMIT":          &r.limitOnCommit,

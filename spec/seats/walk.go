@@ -67,6 +67,11 @@ func (w *walk) run() {
 			for range w.oneOf(3, 8, 16, 40) * int(w.hosts) {
 				w.exchange(c, on[w.rng.IntN(len(on))])
 			}
+			for x := uint8(1); x <= w.s.nEntries && w.s.used.cuts < w.most.cuts; x++ {
+				if w.chance(70) {
+					w.do(action{kind: doTakeBack, c: c, x: x})
+				}
+			}
 		}
 	}
 }
