@@ -36,7 +36,7 @@ A stale store that finds a later accepted record of another folder loses its own
 - It is invited to a group that has no record of the copy, before another group has taken its acceptance. That seat stays accepted (`TestAnOriginalIsNotAcceptedByAGroupThatItJoinsBeforeItKnows`). Not tried.
 - A snapshot of an earlier build has only a third store's record in the place of the copy's.
 
-**Snapshots** used to hide the copy's record, if a third store had had the seat since, or if they brought the original's own `Rejoin`. While a host's record is not accepted, the list of seats now keeps its last accepted one behind it, and a replica that gets a new seat judges that by the ticket that it had.
+**Snapshots** used to hide the copy's record, if a third store had had the seat since, or if they brought the original's own `Rejoin`. While a host's record is not accepted, the list of seats now keeps its last accepted one behind it.
 `TestAnOriginalIsNotAcceptedAfterASnapshotHasOnlyAThirdStore` and `TestAnOriginalIsNotAcceptedThoughASnapshotBringsItsRejoin` found the original accepted without that. The model refutes `SNAPSHOT_HAS_ONE_RECORD`, and the simulator checks both records in every snapshot.
 It costs one more record in such a snapshot. An earlier build reads the first record of each host and carries the other along, even once it is out of date. At worst a store then needs `host accept` again, or that build refuses a `Recover` for which it counts the former store.
 

@@ -93,12 +93,8 @@ func (n *Node) isSupplanted() bool {
 	}
 	own := n.seat(n.host.ID)
 	caughtUp := n.leader != 0 && n.log.last >= n.leaderCommit || own != nil && own.Boot == n.boot
-	proof := n.saveTicket.Proof
-	if n.saveTicket.Began != n.ticket.Began { // a snapshot has brought a new seat, which this very write stores
-		proof = n.ticket.Proof
-	}
 	last := slices.IndexFunc(n.seats, func(s backend.Seat) bool { return s.Host == n.host.ID && s.Accepted })
-	return last >= 0 && isElsewhere(&n.seats[last], n.boot) && isLater(n.seats[last].Proof, proof) && (n.standing != backend.Stale || caughtUp)
+	return last >= 0 && isElsewhere(&n.seats[last], n.boot) && isLater(n.seats[last].Proof, n.saveTicket.Proof) && (n.standing != backend.Stale || caughtUp)
 }
 
 // mayNotKnowItIsSupplanted reports whether a stale peer's next record could hide the present one from it, by coming in the same snapshot of an earlier build.

@@ -253,7 +253,7 @@ func TestAnOriginalIsNotAcceptedAfterASnapshotHasOnlyAThirdStore(t *testing.T) {
 }
 
 // In a group of which it has nothing, an original judges only by a log that has caught up, or has its own Rejoin. The leader
-// gives it that Rejoin as soon as it has the copy's record. A snapshot then brings the Rejoin, and its ticket with it.
+// gives it that Rejoin as soon as it has the copy's record. A snapshot then brings the Rejoin.
 func TestAnOriginalIsNotAcceptedThoughASnapshotBringsItsRejoin(t *testing.T) {
 	w, _ := movedToVolumes(t)
 	lead := w.leader()
