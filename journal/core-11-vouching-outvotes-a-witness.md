@@ -30,4 +30,5 @@ dying at its first write, or never told of its votes. There was always a leader,
 
 One case is worse than before. If that voter dies in each of its elections, after it has asked for votes, and is back within a timeout, the others begin to wait afresh in each term
 (`TestAVoterWithANewerLogThatDiesInEachOfItsElectionsDoesNotDelayAVouchingForEver`, expected to fail; it passes without this fix). Stopping that host ends it.
-It is left, since to count a lost election as its turn would overwrite the write of a voter that has crashed just once.
+**An attempt was not kept.** After three lost elections the others no longer waited. That test passed, but they then overwrote a write that only this voter had
+(`TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasTheWriteAndDiesInItsElections`, which stays as a guard). The others cannot tell the two cases apart, so no rule passes both, and the write comes first.

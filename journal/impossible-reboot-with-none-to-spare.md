@@ -18,4 +18,5 @@ So a rule that serves in the one case loses a write in the other, and promise 14
 
 **Verdict.** After a crash of the machine or a loss of power it cannot be mended (`TestTwoOfThreeServeAfterOneOfThemHasLostItsPower`).
 **For a reboot in good order it is an open bug** (`TestTwoOfThreeServeAfterOneOfThemHasRebootedInGoodOrder`). The remedy needs new messages, and a way to tell a host that its machine is going down. It has been neither modelled nor built.
+Without that signal, as in the test, B would have to give its mark away at every stop while C is down. A mere restart of B would then need A, and stop the group if C returned and A died, which today it survives.
 Both tests are expected to fail. So is `TestAStrayStoreDoesNotStopAGroupThatLosesAVoterAndItsLeadersProcessWithinItsRejoin`, in which a group waits in the same way for [another cause](core-5-stray-store.md).

@@ -268,3 +268,27 @@ func TestOldDisksDoNotOutvoteVotersOfWhichTheyHaveNeverHeard(t *testing.T) {
 		}
 	}
 }
+
+// Host 2 alone has the write, and is killed in one election after another. A bound on those would save a wait, and lose the write.
+func TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasTheWriteAndDiesInItsElections(t *testing.T) {
+	w := founded(t, 5)
+	disks := w.savedOn(1, 2, 3)
+	disks[2] = w.at(2).disk
+	for host := id(1); host <= 4; host++ {
+		if w.restore(host, disks[host]); host != 2 {
+			w.at(host).Vouch()
+		}
+	}
+	w.only(1, 2, 3, 4)
+	cut := w.hold
+	w.hold = func(m *Message) bool { return cut(m) || m.To == 2 && m.Type == MsgVoteReply }
+	for range 200 {
+		if w.pass(100 * time.Millisecond); w.at(2).role == candidate {
+			w.restart(2)
+			for _, host := range []id{1, 3, 4} {
+				w.at(host).PeerDown(2)
+			}
+		}
+	}
+	w.expect(w.serves(1, 2, 3, 4), "the group serves, with the write, once host 2 stays up")
+}
