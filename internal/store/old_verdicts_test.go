@@ -173,3 +173,17 @@ func TestASwitchToPebbleReadsItsManifestFromTheDevice(t *testing.T) {
 	r.disk.SetFault(nil)
 	r.wantSoundAuthority()
 }
+
+// A driver gives up on a host whose status stands still, and bolt's tree can take minutes.
+func TestStatusShowsProgressWhileAMirrorReadsWhatItsNextStartWould(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.StepBytes = 1
+	r.open()
+	r.churnOthers()
+	r.must(r.Migrate("twin", ""))
+	r.workUntil("that reading", func() bool { return r.mirror.session != nil && r.mirror.approach.reread != nil })
+	before := r.Status()
+	if r.Work(); r.Status().DoneBytes <= before.DoneBytes {
+		t.Fatalf("before: %+v\nafter: %+v", before, r.Status())
+	}
+}

@@ -409,7 +409,7 @@ type backlog struct {
 }
 
 func (m *mirror) survey() backlog {
-	var left backlog
+	left := backlog{totalBytes: m.approach.rereadBytes} // which counts as done, so that whoever waits sees progress
 	perEntry := max(m.entrySum, 256) / max(m.entries, 1)
 	for _, c := range m.shadows {
 		if c.dirty() {

@@ -37,8 +37,9 @@ type approach struct {
 	close bool
 	tries int
 	tryAt time.Duration
-	// reread is from [backend.Rereader], or nil.
-	reread func(int) (int, bool, error)
+	// reread is from [backend.Rereader], or nil. rereadBytes is how much that has read.
+	reread      func(int) (int, bool, error)
+	rereadBytes int64
 }
 
 // hold keeps the writer from starting a batch. It is under Store.mu.

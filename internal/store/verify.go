@@ -174,6 +174,7 @@ func (m *mirror) rereadSome() (done bool, err error) {
 	m.tidying.Lock()
 	defer m.tidying.Unlock()
 	bytes, done, err := m.approach.reread(m.stride)
+	m.approach.rereadBytes += int64(bytes)
 	if m.spent += bytes; err != nil {
 		return false, unlessPassing(err, mismatch("it could not be opened again: "+err.Error()))
 	}
