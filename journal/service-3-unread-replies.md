@@ -34,3 +34,9 @@ Open, each with a test that is expected to fail ([what was tried](impossible-sto
 **Second attack.** A third person read the mends, and stopped 96 hosts in the midst of random pipelines, under the race detector: every client's name, with and without TLS, small budgets, and busy groups.
 Each counter held exactly what was acknowledged. On cores that were many times overloaded, the last 3 s of a stop were too few for redis-py's last replies and its second of silence,
 and `TestShutdownAnswersAllThatRanThoughItsTimeRunsOut` then failed, since its connection was cut.
+
+**That failure was traced.** With the process frozen for three quarters of the time, in spells of about 1.2 s, the case of redis-py failed in 4 runs of 8, and with spells of 350 ms in none. A second of silence is measured by a clock that stops with the host,
+so it did not fit into the last 3 s. The product was to blame for what followed: the last reply was still withheld when the connection was cut, and redis-py would have sent everything again. Now `Shutdown` first stops reading, and gives the replies
+half a second (`TestShutdownGivesTheReplyThatItWithheldBeforeItCutsAConnection`, which read nothing before). A stop that runs out of time takes that much longer. It still says that it ran out, so the older test still fails under such freezes.
+
+`TestEveryAddCountsOnceWhileHostsStopPlannedAndUnplanned` failed under those freezes too, on cores that a rollout also used. Every add was right. The test gives all of its rounds one context of 30 s, and that ran out while the adds were going on. It was left as it is.

@@ -249,6 +249,29 @@ func TestASlotOpensAgainForAnUnknownClientWhoseCallersKeepUsingIt(t *testing.T) 
 	})
 }
 
+// The last reply is withheld until a second of silence shows that the pipeline has ended. A host that was frozen may not have
+// that second left. If it then cut the connection, redis-py would send all of its pipeline again.
+func TestShutdownGivesTheReplyThatItWithheldBeforeItCutsAConnection(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	c := s.terminal(1).send("SET b " + strings.Repeat("x", fullPacketBytes))
+	write, server := s.next(), s.servers[1]
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() { _ = server.Shutdown(ctx) }()
+	eventually(t, "it waits for the pipeline's end", func() bool {
+		waits := true
+		server.eachConn(func(c *conn) {
+			c.pipeline.mu.Lock()
+			defer c.pipeline.mu.Unlock()
+			waits = c.pipeline.input.stop != nil || c.pipeline.ended
+		})
+		return waits
+	})
+	write.answer("+OK\r\n")
+	cancel()
+	c.expect("+OK").expectEnd()
+}
+
 // This host still leads, as the only member of a group does, and has more to run than it has time for. If the
 // connection were cut, the client would send again what it had no answer to, or all, and some of that has run.
 func TestShutdownAnswersAllThatRanThoughItsTimeRunsOut(t *testing.T) {
