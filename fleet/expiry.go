@@ -9,6 +9,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/certs"
+	"github.com/afloat-raft/afloat/lobby"
 )
 
 // renewalTime is how long before a certificate's end status asks for a new one. All of a fleet's end together, and it then stops.
@@ -70,6 +71,8 @@ type expiringConn struct {
 	closed context.CancelFunc
 }
 
+func (c expiringConn) NetConn() net.Conn { return c.Conn }
+
 func (c expiringConn) Close() error {
 	c.closed()
 	return c.Conn.Close()
@@ -100,7 +103,8 @@ func (l expiringListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tls.Server(expiring(raw, l.config)), nil
+	conn, config := expiring(raw, l.config)
+	return tls.Server(conn, lobby.Paced(config)), nil
 }
 
 // dialExpiring makes a TLS connection that ends with the host's certificate.

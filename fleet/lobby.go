@@ -33,6 +33,8 @@ type guestConn struct {
 	guest *lobby.Guest
 }
 
+func (c guestConn) NetConn() net.Conn { return c.Conn }
+
 func (c guestConn) Close() error {
 	defer c.guest.Leave()
 	return c.Conn.Close()

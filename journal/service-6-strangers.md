@@ -34,4 +34,9 @@ An admin port that is full of operators and hosts now closes a newcomer, which u
   (`TestAFloodFromSeveralAddressesDoesNotPushOutAClientAtAnother`).
 - With `--open-metrics`, four scrapes of strangers had every other refused. Scrapes now share one reading (`TestNoScrapeIsRefusedForThoseOfOthers`; 16 of 20 were refused). The cost: answers are not compressed.
 
-The flood of valid greetings is still open: `TestAnOperatorIsAnsweredInAFloodOfTLSGreetings` is expected to fail.
+**A flood of valid greetings** made a thousand goroutines ready to run at once, so that every step of the host, Raft's included, waited behind them all. Greetings now take turns, 32 for each round of the scheduler (`lobby.Paced`),
+and no stranger is closed while any waits. With 4,000 strangers and the host on one processor, a request on a connection that was already open took 0.5 to 1.4 s before, and 0.1 to 0.3 s after; one run each.
+The two tests of `lobby/turn_test.go` fail without those two rules. The cost: on a host with no idle processor, a port shakes only so many hands in a round, and peers' TLS sessions are not resumed. Not measured.
+
+A *new* connection still waits behind the flood, for some 3 s before and after, so `TestAnOperatorIsAnsweredInAFloodOfTLSGreetings` is still expected to fail. Answering the newest greeting first was tried. That took 1.0 to 2.9 s, since those
+for whom the lobby has no room wait in the kernel, in order. Closing the old ones too, to shorten that queue, closed the operator in 4 tries of 7. Until it has been accepted and answered, a caller from the strangers' own address looks like them.

@@ -34,7 +34,9 @@ var errTooMuch = errors.New("the caller has sent too much without showing a cred
 type Lobby struct {
 	limit, room int // for all connections, and for the strangers among them
 	changed     chan struct{}
-	door        sync.Mutex // held throughout Enter
+	door        sync.Mutex    // held throughout Enter
+	turns       chan struct{} // see awaitTurn
+	greetings   atomic.Int64  // that wait for a turn
 
 	mu                sync.Mutex
 	strangers         []*Guest // oldest first
@@ -50,7 +52,10 @@ func New(connections, share int) *Lobby { return newLobby(connections, descripto
 func newLobby(connections, descriptors int) *Lobby {
 	limit := min(connections, max(descriptors, 1))
 	room := min(limit, maxStrangers, max(descriptors/2, 1))
-	return &Lobby{limit: limit, room: room, crowds: map[source]*crowd{}, patience: maxPatience, changed: make(chan struct{}, 1)}
+	return &Lobby{
+		limit: limit, room: room, crowds: map[source]*crowd{}, patience: maxPatience,
+		changed: make(chan struct{}, 1), turns: make(chan struct{}, maxTurns),
+	}
 }
 
 // Limit returns how many connections the lobby takes.
@@ -70,7 +75,8 @@ func (l *Lobby) Enter(conn net.Conn) *Guest {
 		case l.patience > 0:
 			waited := l.await(l.patience)
 			l.patience -= waited
-		case l.leaving >= maxLeaving:
+		case l.leaving >= maxLeaving, l.greetings.Load() > 0:
+			// To close strangers faster than greetings are answered would leave a true client's to chance.
 			l.await(maxPatience)
 		default:
 			g := leastPromising(l.strangers)
@@ -157,6 +163,10 @@ func (g *Guest) become(next state) {
 	l.count(g.state, -1)
 	l.count(next, 1)
 	g.state = next
+	l.signal()
+}
+
+func (l *Lobby) signal() {
 	select {
 	case l.changed <- struct{}{}:
 	default:
