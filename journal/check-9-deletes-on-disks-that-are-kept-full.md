@@ -7,7 +7,7 @@ Nothing is lost, and all resumes once there is room. It breaks promise 41.
 So a few small writes use up the entries' share: a store of 24 MB had lost 54 MB of its reserve. The follower is then `Exhausted`, and drops appends.
 Its leader sees only that it is full, so it admits the delete, which waits for its timeout.
 
-**Fix** (`internal/store/reserve.go`). A running store gives up what the write needs, and at least a 2,048th of the reserve: 64 KiB, which is also the step by which flat grows its log. A start still takes whole pieces.
+**Fix** (`internal/store/reserve.go`). A running store gives up what the write needs, and at least a 2,048th of the reserve: 64 KiB, which is also the step by which flat grows its log.
 
 **Test.** `TestDeletesGoOnWhileAnotherProgramKeepsTheFollowersDisksFull` timed out at delete 293 of 1,000 without the fix.
 

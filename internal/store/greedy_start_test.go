@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package store
 
 import (
@@ -52,4 +50,24 @@ func TestAStartOutlastsAProgramThatTakesWhatItFreesAHundredTimes(t *testing.T) {
 		r.openAs(greedy)
 		r.check()
 	})
+}
+
+// Eight such writes would take the whole reserve.
+func TestALargeWriteLosesItsRoomToAnotherProgramOnlyOnce(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.ReserveBytes = 2 << 20
+	r.open()
+	r.write(r.create(1, 100, 5000))
+	r.drain()
+	r.stopCleanly()
+	wins := new(atomic.Int64)
+	greedy := r.options
+	greedy.FS = rival{r.options.FS, r, wins}
+	r.openAs(greedy)
+	f, err := r.fs.Create("/data/large")
+	r.must(err)
+	r.fill()
+	wins.Store(100)
+	_, err = f.WriteAt(make([]byte, 256<<10), 0)
+	r.must(err)
 }
