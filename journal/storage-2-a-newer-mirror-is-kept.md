@@ -28,3 +28,8 @@ It costs such a store one small sync a second on each volume, and one on the mir
 **What is left.** The files lag by up to a second. If the mirror's whole volume is away, the store is unproven until it returns, and then stops.
 A `STORE` that is put back to before the migration does not name the other volume, and a start reads the very bytes that an honest disk would have: no fix is possible
 (`TestANewerBackendThatSTOREDoesNotNameMakesTheReplicasStale`, expected to fail). The newer folder is left untouched. It is then an old disk like any other, which is safe for a minority.
+
+**Attack on the files.** Someone else found a false alarm. After a stale take-up, ea7e7c7 makes the former authority the mirror again, under lower sync numbers, and leaves the files alone. At the next upgrade the store then stopped, and was stale and unaccepted
+(`TestAStaleTakeUpByAnEarlierBuildDoesNotMakeTheStoreAnOldCopy`, which acts that build's part, and failed). A file now names the generation of `STORE`, and counts for nothing against a later one with a lower number.
+So it may also count for nothing if the host is restarted once more while the mirror's volume is away; the mirror's own number still does.
+The argument for no fix was not refuted. The test has no mark and no peer, the restored volume has the bytes that it had when it was honest, and no setting names the other one. Only a search of every mount would find it.

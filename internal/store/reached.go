@@ -23,8 +23,8 @@ const (
 
 // reachedNote is what was last written to those files, and when it is next due.
 type reachedNote struct {
-	pair, sequence uint64
-	dueAt          time.Duration
+	pair, sequence, generation uint64
+	dueAt                      time.Duration
 }
 
 func (p place) reachedPath(storeDir string) string {
@@ -38,7 +38,7 @@ func (m *mirror) noteReached(r *record) {
 		return
 	}
 	s.mu.Lock()
-	note := reachedNote{r.pair(), s.sequence, s.options.Now() + reachedInterval}
+	note := reachedNote{r.pair(), s.sequence, r.generation, s.options.Now() + reachedInterval}
 	s.mu.Unlock()
 	open := m.session != nil && m.place.instance == r.mirror.instance && !r.paused
 	catchingUp := open && (m.attachment == nil || m.Sequence() == 0)
@@ -71,20 +71,21 @@ func (s *Store) writeReached(beside place, note reachedNote) error {
 	if err != nil {
 		return err
 	}
-	if _, err = f.WriteAt(appendNumbers(nil, reachedMagic, note.pair, note.sequence), 0); err == nil {
+	if _, err = f.WriteAt(appendNumbers(nil, reachedMagic, note.pair, note.sequence, note.generation), 0); err == nil {
 		err = f.Sync()
 	}
 	return errors.Join(err, f.Close())
 }
 
 // readReached returns a sync number that the authority is known to have made durable, going by the file beside its mirror, or 0.
-// A stale take-up lowers the number, but also ends the pair, which forms again only once the number has been passed: see releaseKept.
+// A stale take-up lowers the number, and an earlier build may then form the same pair again and leave the file as it was.
+// That shows in STORE, which otherwise has at least the file's number if it was written later.
 func (s *Store) readReached(r *record) uint64 {
 	if r.mirror.parent == r.authority.parent {
 		return 0
 	}
 	b, _ := disk.ReadFile(s.fs, r.mirror.reachedPath(s.options.Dir))
-	if n, ok := decodeNumbers(b, reachedMagic, 2); ok && n[0] == r.pair() {
+	if n, ok := decodeNumbers(b, reachedMagic, 3); ok && n[0] == r.pair() && (s.found.generation <= n[2] || s.found.sequence >= n[1]) {
 		return n[1]
 	}
 	return 0

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"math"
 	"strings"
 	"syscall"
@@ -112,4 +113,44 @@ func TestAStoreOnTwoVolumesNeverTakesItselfForAnOldCopy(t *testing.T) {
 			}
 		}
 	}
+}
+
+// An earlier build knows nothing of the files. After a stale take-up it makes the former authority the mirror
+// again, so the pair is what it was, though the sync numbers have gone back.
+func TestAStaleTakeUpByAnEarlierBuildDoesNotMakeTheStoreAnOldCopy(t *testing.T) {
+	r := onTwoVolumes(t)
+	moveToSecond(r)
+	r.detach()
+	r.mirror.attachAt = math.MaxInt64
+	writeMany(r)
+	r.mirror.reached.dueAt = 0
+	r.mirror.noteReached(r.current())
+	former := r.current().authority
+	noted, err := disk.ReadFile(r.disk, former.reachedPath("/data"))
+	r.must(err)
+	r.reboot()
+	r.must(Rollback(r.oldRelease(), "flat"))
+	r.openAs(r.oldRelease())
+	r.catchUp(1)
+	r.stopCleanly()
+
+	// That build's mirror soon has the lower number too.
+	driver, _ := r.options.driver("pebble")
+	b, err := driver.Open(backend.Options{Dir: former.dir("/data"), Instance: former.instance, FS: r.disk})
+	r.must(err)
+	r.must(errors.Join(b.Apply(backend.Batch{}), b.Sync(), b.Close(), r.disk.Remove(former.reachedPath("/data"))))
+	r.open()
+	r.awaitAttached()
+	r.stopCleanly()
+	if r.current().mirror != former {
+		t.Fatalf("the mirror is %+v", r.current().mirror)
+	}
+	r.must(disk.ReplaceFile(r.disk, former.reachedPath("/data"), noted))
+
+	r.open()
+	r.drain()
+	r.must(r.try(Write{Updates: []backend.Update{r.extend(1, 1, 64)}}))
+	r.reboot()
+	r.open()
+	r.wantStanding(backend.Unproven)
 }
