@@ -33,3 +33,7 @@ The mirror is not renewed, so such rot in it is found by the next start or switc
   With one exclusive or, `TestTwoDamagedPagesInATableOfEntriesDoNotCostTheInstance` was refused at its next start, so there is one more for each bit of a page's number. That takes up to 48 KiB and a thousandth of each table in memory, and each pass reads every table. To excise a damaged table was weighed too, but one in level 0 spans every group, whose sound entries would go with it.
 - A page of bolt's tree that rotted while it was not in memory stopped the instance, and the next start refused it (`TestRotInThePageOfABranchDoesNotCostTheInstance`). bbolt writes its file itself, so no parity can follow it.
   The scrub or a read that meets one now makes the file again (`backend/bolt/rebuild.go`), from the states in memory and the leaves that are not free. An entry that is not found reads as damaged, its replica replaces it, and the old file is kept. That needs room for a second file, and writes wait meanwhile.
+
+**Attack on the rebuild.** Someone else found that it believed the list of free pages, which has no checksum. With that damaged too, **an entry that had been replaced came back**, and the new file passed every check
+(`TestADamagedListOfFreePagesRevivesNoEntry`, which failed). The list is now held against bbolt's memory, and the instance stops if they differ. Memory alone was tried: it lacks the pages that a commit had taken when it panicked.
+A crash in a rebuild leaves the old file or the whole new one (read, not run). The parity and [storage-21](storage-21-thousands-of-value-files.md) held, by reading.

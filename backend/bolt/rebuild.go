@@ -118,8 +118,17 @@ func (b *instance) salvage(committed uint64, visit visitor) error {
 	if err != nil {
 		return err
 	}
+	// The list of free pages has no checksum, so it is held against bbolt's memory. That
+	// cannot take its place, since it lacks the pages which a commit that panicked had taken.
+	_ = b.tx.Rollback()
+	if b.tx, err = b.db.Begin(false); err != nil {
+		return err
+	}
 	for page := range uint64(len(w.seen)) {
 		if content, unreadable := w.read(page); unreadable == nil {
+			if info, _ := b.tx.Page(int(page)); info == nil || info.Type == "free" {
+				return malformed(page, "is missing from the list of free pages")
+			}
 			w.lastKey = nil
 			_ = w.node(page, content, nil, maxDepth, 0, func(key, value []byte) error { // at that depth it refuses a branch
 				err = visit(key, value)

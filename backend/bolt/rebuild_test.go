@@ -3,8 +3,10 @@ package bolt
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -73,5 +75,44 @@ func TestALostPageCostsAtMostItsEntriesAndRevivesNone(t *testing.T) {
 	}
 	if harmful == 0 {
 		t.Fatal("no leaf was lost")
+	}
+}
+
+// wantNothingOld fails if a copy of b's file has other records than a sound instance, or reads an entry otherwise without calling it damaged.
+func wantNothingOld(t *testing.T, b, sound *instance) {
+	t.Helper()
+	dir := t.TempDir()
+	check(t, os.CopyFS(dir, os.DirFS(b.options.Dir)))
+	b = must(open(backend.Options{Dir: dir, Instance: 1, FS: disk.OS()}))
+	defer b.Close()
+	if got, want := must(b.Replicas()), must(sound.Replicas()); b.Sequence() != sound.Sequence() || fmt.Sprint(got) != fmt.Sprint(want) {
+		t.Fatalf("the records are %+v, not %+v", got, want)
+	}
+	for _, r := range must(b.Replicas()) {
+		for i := r.Base.Index + 1; i <= r.Last; i++ {
+			got, err := b.Entries(r.Group, i, i, 1)
+			if !errors.Is(err, backend.ErrDamaged) && !reflect.DeepEqual(got, must(sound.Entries(r.Group, i, i, 1))) {
+				t.Fatalf("entry %d is not the one that was stored last (%v)", i, err)
+			}
+		}
+	}
+}
+
+// The list has no checksum. Without it the file has two versions of each entry, and only the older of those on the lost page.
+func TestADamagedListOfFreePagesRevivesNoEntry(t *testing.T) {
+	for page, pages := int64(2), int64(3); page < pages; page++ {
+		b, sound := create(t), create(t)
+		for n := range uint64(2) {
+			check(t, b.Apply(round(n)), b.Sync(), sound.Apply(round(n)))
+		}
+		if pages = b.tx.Size() / pageBytes; must(b.tx.Page(int(page))).Type != "leaf" {
+			continue
+		}
+		f := must(os.OpenFile(b.path, os.O_RDWR, 0))
+		list := int64(native.Uint64(must(newestMeta(f, b.tx.Size())).bytes[32:]))
+		check(t, second(f.WriteAt(make([]byte, 2), list*pageBytes+10)), second(f.WriteAt(make([]byte, 512), page*pageBytes)), f.Close())
+		if _, _, err := b.Renew(); !errors.Is(err, backend.ErrDamaged) {
+			wantNothingOld(t, b, sound)
+		}
 	}
 }
