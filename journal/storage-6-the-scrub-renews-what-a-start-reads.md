@@ -20,7 +20,7 @@ Writing the states again under one range deletion was tried first. Reads then pa
 **The cost.** Once a pass: one index, one flush, or bolt's whole log is written. bolt holds its lock for 4 MiB at a time, and checks each value that it deletes. Writes wait for a flush while Pebble's states are replaced, which is only after damage. Its manifests, up to 8 MiB each, are also held in memory. None of it was measured.
 
 **What is left.** Damage that comes after the last pass. More than three damaged pages in one of Pebble's tables of entries' keys, or one in a table of an earlier process before the first pass (`TestALostTableOfEntriesDoesNotCostTheInstance`, expected to fail).
-A page of bolt's tree that a write meets first (`TestAWriteThatMeetsARottenBranchDoesNotCostTheInstance`, likewise), or whose damage does not make bbolt panic.
+A page of bolt's tree whose damage does not make bbolt panic.
 The mirror is not renewed, so such rot in it is found by the next start or switch, and costs the mirror.
 
 **Attack.** Pebble's replacement of states held when each of its calls to the disk failed, once or for good, beside writes and with a batch unsynced, and then the process or the power went. These did not hold, and are mended, each with a test that failed:
@@ -32,8 +32,10 @@ The mirror is not renewed, so such rot in it is found by the next start or switc
 - The tables of entries' keys now have a parity in memory (`backend/pebble/parity.go`), as do those of states. Any three pages are written again, by the scrub or by the read or compaction that meets it. A compaction still stops the instance, but the next start succeeds.
   With one exclusive or, `TestTwoDamagedPagesInATableOfEntriesDoNotCostTheInstance` was refused at its next start, so there is one more for each bit of a page's number. That takes up to 48 KiB and a thousandth of each table in memory, and each pass reads every table. To excise a damaged table was weighed too, but one in level 0 spans every group, whose sound entries would go with it.
 - A page of bolt's tree that rotted while it was not in memory stopped the instance, and the next start refused it (`TestRotInThePageOfABranchDoesNotCostTheInstance`). bbolt writes its file itself, so no parity can follow it.
-  The scrub or a read that meets one now makes the file again (`backend/bolt/rebuild.go`), from the states in memory and the leaves that are not free. An entry that is not found reads as damaged, its replica replaces it, and the old file is kept. That needs room for a second file, and writes wait meanwhile.
+  Whatever meets one now makes the file again (`backend/bolt/rebuild.go`), from the states and the uncommitted entries in memory, and the leaves that are not free. An entry that is not found reads as damaged, its replica replaces it, and the old file is kept. That needs room for a second file, and writes wait meanwhile.
 
 **Attack on the rebuild.** Someone else found that it believed the list of free pages, which has no checksum. With that damaged too, **an entry that had been replaced came back**, and the new file passed every check
 (`TestADamagedListOfFreePagesRevivesNoEntry`, which failed). The list is now held against bbolt's memory, and the instance stops if they differ. Memory alone was tried: it lacks the pages that a commit had taken when it panicked.
+A write that met the page first still stopped the instance, and under load so did a read. Memory now has a whole batch before the tree is touched, which costs a list of the uncommitted entries
+(`TestAWriteThatMeetsARottenBranchDoesNotCostTheInstance` and `TestAPageThatIsLostAmidstWritesCostsNoBatchAndRevivesNoEntry`, which failed).
 A crash in a rebuild leaves the old file or the whole new one (read, not run). The parity and [storage-21](storage-21-thousands-of-value-files.md) held, by reading.

@@ -6,9 +6,6 @@ import (
 	"github.com/afloat-raft/afloat/internal/onebit"
 )
 
-// mendedValue is a key's body, as it surely was before a bit turned.
-type mendedValue struct{ key, body []byte }
-
 // mend returns a value that fails its checksum with one bit turned back, or nil if that is not all that is wrong.
 // A start needs only the key of an entry. So a long one is not put back, and its replica replaces it.
 func (b *instance) mend(key, value []byte) []byte {
@@ -27,13 +24,14 @@ func (b *instance) mend(key, value []byte) []byte {
 		log.Error("one bit of a value is wrong, and is passed over; check the disk", "path", b.path, "key", key)
 	}
 	if sure && !bytes.Equal(key, headKey) { // each commit writes the head
-		b.mended = append(b.mended, mendedValue{bytes.Clone(key), bytes.Clone(body)})
+		b.mended = append(b.mended, heldValue{bytes.Clone(key), bytes.Clone(body)})
 	}
 	return seal(key, body)
 }
 
 // putMended leaves the values for the next commit.
 func (b *instance) putMended() error {
+	b.held = b.mended
 	for _, m := range b.mended {
 		if err := b.put(m.key, m.body); err != nil {
 			return err

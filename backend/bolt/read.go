@@ -41,7 +41,7 @@ func (b *instance) Entries(group backend.GroupID, first, last uint64, maxBytes i
 			entries, err = b.entries(group, first, last, maxBytes)
 			return err
 		}
-		if b.heldBytes == 0 && !b.options.ReadOnly {
+		if !b.options.ReadOnly {
 			if err := b.orRebuild(read); err != nil || entries != nil {
 				return err
 			}

@@ -12,7 +12,7 @@ import (
 // A page that has rotted makes bbolt panic, and would have the next start refuse every group. But the running instance knows every
 // state and which entries there are, and each entry proves itself. So the file is made again from that, without asking the tree.
 
-// orRebuild runs a step that changes nothing which is stored, in a transaction that holds no batch. It makes the file again if bbolt panics in it.
+// orRebuild runs a step that only brings the tree level with memory. If bbolt panics in it, it makes the file again, with every batch so far.
 func (b *instance) orRebuild(step func() error) (err error) {
 	committed := uint64(b.tx.ID() - 1)
 	defer func() {
@@ -57,7 +57,10 @@ func (b *instance) rebuild(committed uint64) error {
 	if err := fsys.SyncDir(b.options.Dir); err != nil {
 		return err
 	}
-	b.head, b.heldBytes, b.recount, b.unrenewed = next.head, 0, false, nil
+	b.head, b.held, b.heldBytes, b.recount, b.unrenewed = next.head, nil, 0, false, nil
+	if err := b.folder.Raise(b.head.commits); err != nil {
+		return err
+	}
 	return b.openEngine()
 }
 
@@ -70,10 +73,15 @@ func (b *instance) copyTo(next *instance, committed uint64) (lost bool, err erro
 		}
 		return next.commit()
 	}
+	// An entry that was dropped since the last commit is either not stored any more, or among these.
+	held := map[string][]byte{}
+	for _, h := range b.held {
+		held[string(h.key)] = h.body
+	}
 	err = b.salvage(committed, func(key, value []byte) error {
 		group, index, isEntry := decodeEntryKey(key)
 		body, err := unseal(key, bytes.Clone(value))
-		if err != nil || !isEntry || b.groups.Holds(group, index, index) != nil {
+		if err != nil || !isEntry || b.groups.Holds(group, index, index) != nil || held[string(key)] != nil {
 			return nil //nolint:nilerr // it is as if it had not been found
 		} else if next.bucket.Get(key) != nil { // one of the two is out of date
 			body = nil
@@ -86,7 +94,7 @@ func (b *instance) copyTo(next *instance, committed uint64) (lost bool, err erro
 		}
 		for index := r.Base.Index + 1; index <= r.Last && err == nil; index++ {
 			if key := entryKey(r.Group, index); next.bucket.Get(key) == nil {
-				err = put(key, nil)
+				err = put(key, held[string(key)])
 			}
 		}
 	}

@@ -78,6 +78,12 @@ func TestALostPageCostsAtMostItsEntriesAndRevivesNone(t *testing.T) {
 	}
 }
 
+func TestAWriteThatMeetsARottenBranchDoesNotCostTheInstance(t *testing.T) {
+	b := withRottenBranch(t)
+	_ = b.Apply(logOf(1, 40, 1))
+	check(t, second(exportImage(t, b, b.image())))
+}
+
 // wantNothingOld fails if a copy of b's file has other records than a sound instance, or reads an entry otherwise without calling it damaged.
 func wantNothingOld(t *testing.T, b, sound *instance) {
 	t.Helper()
@@ -114,5 +120,34 @@ func TestADamagedListOfFreePagesRevivesNoEntry(t *testing.T) {
 		if _, _, err := b.Renew(); !errors.Is(err, backend.ErrDamaged) {
 			wantNothingOld(t, b, sound)
 		}
+	}
+}
+
+// The page is lost while batches wait for their commit, which have replaced entries that the file still has.
+func TestAPageThatIsLostAmidstWritesCostsNoBatchAndRevivesNoEntry(t *testing.T) {
+	rebuilt := 0
+	for page, pages := int64(2), int64(3); page < pages; page++ {
+		for _, last := range []backend.Batch{round(3), {Sequence: 9, Updates: []backend.Update{{Group: 1, Erase: true}, round(0).Updates[0]}}} {
+			b, sound := create(t), create(t)
+			for _, x := range []*instance{b, sound} {
+				check(t, x.Apply(round(0)), x.Apply(round(1)), x.Sync(), x.Apply(round(2)))
+			}
+			pages = b.tx.Size() / pageBytes
+			if kind := must(b.tx.Page(int(page))).Type; kind != "leaf" && kind != "branch" {
+				continue
+			}
+			f, before := must(os.OpenFile(b.path, os.O_WRONLY, 0)), b.db
+			check(t, second(f.WriteAt(make([]byte, headerBytes), page*pageBytes)), f.Close())
+			check(t, sound.Apply(last), b.Apply(last), second(b.Reclaim()), b.Sync())
+			if renew(t, b); b.db != before {
+				rebuilt++
+			}
+			wantNothingOld(t, b, sound)
+			u := last.Updates[len(last.Updates)-1]
+			check(t, second(b.Entries(1, u.Cut, u.Cut+29, 1<<20)))
+		}
+	}
+	if rebuilt == 0 {
+		t.Fatal("the file was never made again")
 	}
 }

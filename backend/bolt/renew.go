@@ -28,7 +28,7 @@ func (b *instance) Renew() (written int, done bool, err error) {
 	}
 	err = b.write(func() error {
 		if b.heldBytes > 0 {
-			if err := b.commit(); err != nil {
+			if err := b.orRebuild(b.commit); err != nil {
 				return err
 			}
 		}

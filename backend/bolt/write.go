@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/backend/grouptable"
 )
 
 const (
@@ -16,6 +17,9 @@ const (
 	reclaimEntries = 1024
 )
 
+// heldValue is a key's body that has yet to be committed.
+type heldValue struct{ key, body []byte }
+
 // write is use for changes: any error is the instance's last.
 func (b *instance) write(f func() error) error {
 	if b.options.ReadOnly {
@@ -24,7 +28,7 @@ func (b *instance) write(f func() error) error {
 	return b.use(func() error {
 		err := f()
 		if err == nil && b.heldBytes >= maxHeldBytes {
-			err = b.commit()
+			err = b.orRebuild(b.commit)
 		}
 		if err != nil {
 			b.failure = fmt.Errorf("bolt has stopped: %w", err)
@@ -34,21 +38,34 @@ func (b *instance) write(f func() error) error {
 }
 
 func (b *instance) Apply(batch backend.Batch) error {
-	return b.write(func() error {
+	return b.write(func() (err error) {
+		// Memory has the whole batch before the tree is touched, so a rebuild can finish it.
+		effects, next := make([]grouptable.Effect, len(batch.Updates)), len(b.held)
 		for i := range batch.Updates {
-			if err := b.update(&batch.Updates[i]); err != nil {
+			u := &batch.Updates[i]
+			if effects[i], err = b.groups.Apply(u); err != nil {
 				return err
+			}
+			for j := range u.Entries {
+				e := &u.Entries[j]
+				b.held = append(b.held, heldValue{entryKey(u.Group, e.Index), backend.AppendEntry(make([]byte, 0, e.Size()+8), e)})
 			}
 		}
 		b.head.sequence = batch.Sequence
 		b.heldBytes += keyBytes
-		return nil
+		return b.orRebuild(func() (err error) {
+			for i := 0; err == nil && i < len(batch.Updates); i++ {
+				u := &batch.Updates[i]
+				err = b.update(u, effects[i], b.held[next:][:len(u.Entries)])
+				next += len(u.Entries)
+			}
+			return err
+		})
 	})
 }
 
-func (b *instance) update(u *backend.Update) error {
-	effect, err := b.groups.Apply(u)
-	if err == nil && effect.Erased {
+func (b *instance) update(u *backend.Update, effect grouptable.Effect, entries []heldValue) (err error) {
+	if effect.Erased {
 		err = b.delete(stateKey(u.Group))
 	}
 	if err == nil && (effect.Erased || effect.Cut != 0) {
@@ -64,9 +81,8 @@ func (b *instance) update(u *backend.Update) error {
 	if err == nil && u.State != nil {
 		err = b.put(stateKey(u.Group), backend.AppendState(nil, u.State))
 	}
-	for i := 0; err == nil && i < len(u.Entries); i++ {
-		e := &u.Entries[i]
-		err = b.put(entryKey(u.Group, e.Index), backend.AppendEntry(make([]byte, 0, e.Size()+8), e))
+	for i := 0; err == nil && i < len(entries); i++ {
+		err = b.put(entries[i].key, entries[i].body)
 	}
 	return err
 }
@@ -113,7 +129,7 @@ func (b *instance) Sync() error {
 		if b.heldBytes == 0 {
 			return nil
 		}
-		return b.commit()
+		return b.orRebuild(b.commit)
 	})
 }
 
@@ -132,7 +148,7 @@ func (b *instance) commit() error {
 	if err := b.tx.Commit(); err != nil {
 		return err
 	}
-	b.heldBytes = 0
+	b.held, b.heldBytes = nil, 0
 	if b.folder != nil {
 		if err := b.folder.Raise(b.head.commits); err != nil {
 			return err
@@ -148,7 +164,7 @@ func (b *instance) Reclaim() (more bool, err error) {
 	if b.options.ReadOnly {
 		return false, nil
 	}
-	err = b.write(func() error {
+	reclaim := func() error {
 		left := reclaimEntries
 		for group := range b.garbage {
 			if r := b.groups[group]; r != nil {
@@ -161,6 +177,7 @@ func (b *instance) Reclaim() (more bool, err error) {
 			delete(b.garbage, group)
 		}
 		return nil
-	})
+	}
+	err = b.write(func() error { return b.orRebuild(reclaim) })
 	return more && err == nil, err
 }
