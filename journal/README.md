@@ -28,7 +28,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [storage-14](storage-14-discard-deletes-one.md) | `store discard` deleted more than its own advice had saved. | mended | `--which`, if several backends are kept. |
 | [storage-15](storage-15-the-last-sound-copy-is-in-the-mirror.md) | The mirror was deleted while it had the only sound copy of an entry. | mended | A host with damage may stay full. |
 | [core-10](core-10-old-disks-of-a-smaller-group.md) | Two old disks of five lose writes if the group then had three voters. | mended while a new voter is up | The first election after a blackout is 1.3 timeouts later. |
-| [storage-20](impossible-damage-while-down.md) | One bit that turned in `STORE` or in the log while a host was down cost all its replicas. | mended; not for worse damage, or an index | One more checksum of each batch in Pebble. |
+| [storage-20](impossible-damage-while-down.md) | One bit that turned in `STORE` or in the log while a host was down cost all its replicas. | mended; not for worse damage, or a table | One more checksum of each batch in Pebble, and of each checkpoint in flat. |
 | [core-11](core-11-vouching-outvotes-a-witness.md) | A vouching for old disks outvoted a voter that was up and had the write. | in part | Such an election can take several timeouts longer. |
 | [core-13](core-13-witnesses.md) | Old disks outvoted a host that was up and knew better. | mended | The group waits, and a vouching may have to be repeated. |
 | [service-3](service-3-unread-replies.md) | A large pipeline deadlocked, and was sent again. | in part | A pipeline beyond the memory is refused. A stop can take longer. |

@@ -10,15 +10,23 @@ Worse damage to *n* bytes passes for one bit about once in 2^28/*n* times, which
 | the bit is in | what is done | the second proof |
 |---|---|---|
 | `STORE`, a state, or the fields of a flat batch, up to 4 KiB | it is put right | they must decode, and each entry of the batch must pass its own checksum |
-| an entry or a record of under 512 bytes | it is put right | at that length no damage to four bits or fewer passes for one |
+| an entry, or a record of Pebble's log or manifest, of under 512 bytes | it is put right | at that length no damage to four bits or fewer passes for one |
 | a longer entry of flat or bolt | the store opens, the entry reads as damaged, and its replica replaces it | nothing of the entry is believed |
 | a longer batch in Pebble's log | it is put right | each batch now ends with a CRC-32 of another polynomial |
+| a checkpoint in flat's index | it is put right | its header has such a CRC too, in a word that earlier builds ignore there |
 
 Two other remedies were weighed. A second copy of `STORE` would go out of date under an earlier build. To open stale with what lies before the damage gives up every later write, where a refusal leaves a complete mirror to go back to.
 
 **The test.** `internal/store/one_bit_test.go`. The three `TestOneBitThatTurns…` were refused as damaged without the fix. Others turn a bit in every byte of a log with votes in it, and plant damage that looks exactly like one bit: that test fails if either second proof is taken out.
 
-**The cost.** Pebble takes one more checksum of each batch, and logs 6 bytes more, which earlier builds ignore; not measured. A long batch that an earlier build logged is not mended.
+**The cost.** Pebble takes one more checksum of each batch, and logs 6 bytes more, which earlier builds ignore; not measured. A long batch or a checkpoint that an earlier build wrote is not mended.
 
-**What is left.** A start is still refused, with nothing changed, for worse damage than one bit in a record, and for one bit in flat's index, in Pebble's manifest or tables, in `INSTANCE`, or in bolt's keys and pages
-(`TestALostSectorOfTheLogDoesNotCostEveryReplica`, `TestOneBitThatTurnsInAnIndexWhileAHostIsDownDoesNotCostEveryReplica`, expected to fail). Only a second copy of each on the disk would mend those, and none was built.
+**What is left.** A start is still refused, with nothing changed, in these cases. Peers refill the host once its files are moved away.
+- Worse damage than one bit in a record (`TestALostSectorOfTheLogDoesNotCostEveryReplica`, expected to fail). A sector has 4,096 bits and its checksums 64 at most, so what it held is gone. It may have been any group's vote, cut or
+  last entry, so every replica would have to start stale, and none could trust its log beyond that place. That is the refill, without an operator to keep the files. Only writing each batch twice would avoid it, at a cost to every write.
+- One bit in a table of Pebble or a long record of its manifest, in `INSTANCE`, or in bolt's keys and pages (`TestOneBitThatTurnsInATableOfStatesWhileAHostIsDownDoesNotCostEveryReplica`, likewise). The engines write most of those themselves, with no place for a second proof. No mend was built.
+
+**Attack.** Someone else found no wrong data, and added the last row and the manifest (`TestOneBitThatTurnsInAnIndexWhileAHostIsDownDoesNotCostEveryReplica` and `TestABitAnywhereInAnIndexCostsNothing` failed before;
+`TestWorseDamageToFlatsIndexDoesNotPassForOneBit` fails without the second checksum). Terms and memberships are in the state, so a start believes nothing of an entry that it passes over. A torn write is not called damage, and a tool that only reads writes no mending back.
+The first two rows rest on one checksum: damage to three bits or more of 4 KiB of fields that still decodes passes for one bit once in 65,536 times, and in 512 bytes damage to five or more once in half a million.
+A lower standing would not help there, since a stale replica still believes its own log. It was left so, as the other choice is to refuse every such store.

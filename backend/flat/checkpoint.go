@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"math"
 	"slices"
@@ -89,7 +90,8 @@ func (cp *checkpoint) appendFrame(b []byte, instance uint64, offset uint32) []by
 		b = appendSpots(appendHead(b, c, len(c.spots)), c.spots)
 	}
 	offset += uint32(start)
-	saltOf(instance, 0).putHeader(b[start:], offset, offset, 0)
+	// No segment follows a checkpoint, so that word has a checksum of another kind, which can confirm a mending.
+	saltOf(instance, 0).putHeader(b[start:], offset, offset, crc32.ChecksumIEEE(b[start+headerBytes:]))
 	return b
 }
 
@@ -150,6 +152,9 @@ func (x *index) replayCheckpoint(body []byte) (position, error) {
 // loadIndex reads the index file, and returns where in the log it leaves off.
 func (in *instance) loadIndex() (at position, err error) {
 	b, err := disk.ReadFile(in.options.FS, in.path(indexName))
+	if err == nil && in.options.Mend {
+		in.mendIndex(b)
+	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return at, damaged("the index file is missing")

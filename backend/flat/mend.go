@@ -1,16 +1,36 @@
 package flat
 
 import (
+	"bytes"
+	"errors"
+	"hash/crc32"
+
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/onebit"
 )
 
-// mendedByte is what a byte of the log should be.
+// mendedByte is what a byte of the log or the index should be.
 type mendedByte struct {
-	segment *segment
-	offset  uint32
-	value   byte
+	path   string
+	offset uint32
+	value  byte
+}
+
+// turnBack turns the one bit with which the frame at the front is whole, if there is one, and returns the offset of its byte.
+func (fs *frames) turnBack() (at int, ok bool) {
+	b, whole := fs.rest, func() bool {
+		again := *fs
+		f, _ := again.next()
+		return len(f.body) > 0
+	}
+	if !fs.salt.hasHeader(b, fs.offset) {
+		return onebit.Try(b[:headerBytes], whole)
+	} else if end := headerBytes + int(littleEndian.Uint32(b[4:])); end <= len(b) {
+		body := b[headerBytes:end]
+		at, ok = onebit.Mend(body, littleEndian.Uint32(b[16:])^fs.salt.checksum(body, fs.offset))
+	}
+	return headerBytes + at, ok && whole()
 }
 
 // mendFrame turns back, in memory, one bit of the synced frame at which a walk has stopped. It reports whether the frame is then whole.
@@ -22,28 +42,17 @@ func (in *instance) mendFrame(s *segment, walk frames) bool {
 	if len(b) < headerBytes {
 		return false
 	}
-	whole := func() bool {
-		again := walk
-		f, _ := again.next()
-		return len(f.body) > 0
+	at, ok := walk.turnBack()
+	sure := true
+	if ok && at >= headerBytes {
+		ok, sure = confirm(b[headerBytes:][:littleEndian.Uint32(b[4:])], s, walk.offset+headerBytes, at-headerBytes)
 	}
-	var at int
-	ok, sure := false, true
-	if !s.salt.hasHeader(b, walk.offset) {
-		at, ok = onebit.Try(b[:headerBytes], whole)
-	} else if end := headerBytes + int(littleEndian.Uint32(b[4:])); end <= len(b) {
-		body := b[headerBytes:end]
-		if at, ok = onebit.Mend(body, littleEndian.Uint32(b[16:])^s.salt.checksum(body, walk.offset)); ok {
-			ok, sure = confirm(body, s, walk.offset+headerBytes, at)
-		}
-		at += headerBytes
-	}
-	if !ok || !whole() {
+	if !ok {
 		return false
 	}
 	in.options.Logger.Error("one bit of the log is wrong, and is passed over; check the disk", "path", s.path, "byte", int(walk.offset)+at)
 	if sure {
-		in.mended = append(in.mended, mendedByte{s, walk.offset + uint32(at), b[at]})
+		in.mended = append(in.mended, mendedByte{s.path, walk.offset + uint32(at), b[at]})
 	}
 	return true
 }
@@ -74,13 +83,45 @@ func confirm(body []byte, s *segment, offset uint32, mended int) (ok, sure bool)
 	return r.Err() == nil && (hitBytes > 0 || fieldBytes <= onebit.SureFieldBytes), hitBytes < onebit.SureBytes
 }
 
+// mendIndex turns back, in memory, one bit in the preamble of the index file and in each of its checkpoints.
+func (in *instance) mendIndex(b []byte) {
+	if len(b) < preambleBytes {
+		return
+	}
+	note := func(offset int) {
+		in.options.Logger.Error("one bit of the index is wrong, and is put right; check the disk", "path", in.path(indexName), "byte", offset)
+		in.mended = append(in.mended, mendedByte{in.path(indexName), uint32(offset), b[offset]})
+	}
+	preamble := littleEndian.AppendUint64([]byte(indexMagic), in.options.Instance)
+	if at, ok := onebit.Try(b[:preambleBytes], func() bool { return bytes.HasPrefix(b, preamble) }); ok {
+		note(at)
+	}
+	walk := frames{saltOf(in.options.Instance, 0), uint32(preambleBytes), b[preambleBytes:]}
+	for len(walk.rest) >= headerBytes {
+		if f, _ := walk.next(); len(f.body) > 0 {
+			continue
+		}
+		trial := frames{walk.salt, walk.offset, bytes.Clone(walk.rest)}
+		at, ok := trial.turnBack()
+		if f, _ := trial.next(); !ok || len(f.body) == 0 || f.next != crc32.ChecksumIEEE(f.body) {
+			return
+		}
+		_, _ = walk.turnBack()
+		note(int(walk.offset) + at)
+	}
+}
+
 // writeMended puts right on the disk what is surely right in memory.
 func (in *instance) writeMended() error {
 	for _, m := range in.mended {
-		if _, err := m.segment.file.WriteAt([]byte{m.value}, int64(m.offset)); err != nil {
+		f, err := in.options.FS.Edit(m.path)
+		if err != nil {
 			return err
 		}
-		if err := m.segment.file.Sync(); err != nil {
+		if _, err = f.WriteAt([]byte{m.value}, int64(m.offset)); err == nil {
+			err = f.Sync()
+		}
+		if err = errors.Join(err, f.Close()); err != nil {
 			return err
 		}
 	}

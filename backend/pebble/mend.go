@@ -14,11 +14,14 @@ import (
 // Pebble's log is a series of blocks, and each record is one or more chunks within those. A chunk's header has a checksum (4),
 // the length of its payload (2), its kind (1), and the log's number (4). The checksum covers all from the kind on.
 // The kinds 5 to 8 are a whole record, and a first, middle and last part. So are 9 to 12, whose header has 8 bytes more. A database's first log has the former.
+// The manifest has the kinds 1 to 4, whose header ends with the kind.
 const (
 	logBlockBytes    = 32 << 10
+	bareHeaderBytes  = 7
 	shortHeaderBytes = 11
 	longHeaderBytes  = 19
 	chunkKindAt      = 6
+	firstShortKind   = 5
 	firstLongKind    = 9
 	checksumMask     = 0xa282ead8
 	// A batch begins with a number and a count, which Pebble fills in last. Its seal is a kind, a length and a checksum.
@@ -44,19 +47,23 @@ type mendedByte struct {
 	value  byte
 }
 
-// mendLog has Pebble read a log without the single bits that have turned in its chunks. The file stays as
+// mendLog has Pebble read a log, or with the number 0 a manifest, without the single bits that have turned in its chunks. The file stays as
 // it is, since a recovery copies it into tables. The commits are counted afterwards as always, so none can be missing.
 func (b *instance) mendLog(path string, number uint32) error {
 	log, err := disk.ReadFile(b.options.FS, path)
 	if err != nil {
 		return err
 	}
+	least, most := shortHeaderBytes, longHeaderBytes
+	if number == 0 {
+		least, most = bareHeaderBytes, bareHeaderBytes
+	}
 	var record []byte
 	var mended []mendedByte // in that record
 	for at := 0; at < len(log); {
 		nextBlock := at - at%logBlockBytes + logBlockBytes
 		rest := log[at:min(nextBlock, len(log))]
-		if len(rest) < shortHeaderBytes || len(rest) < longHeaderBytes && !isChunk(rest) { // padding
+		if len(rest) < least || len(rest) < most && !isChunk(rest) { // padding
 			at = nextBlock
 			continue
 		}
@@ -67,7 +74,7 @@ func (b *instance) mendLog(path string, number uint32) error {
 			}
 			mended = append(mended, mendedByte{int64(at + wrong), rest[wrong]})
 		}
-		if binary.LittleEndian.Uint32(rest[chunkKindAt+1:]) != number { // it is left from the file's last use
+		if number != 0 && binary.LittleEndian.Uint32(rest[chunkKindAt+1:]) != number { // it is left from the file's last use
 			break
 		}
 		record, at = append(record, rest[headerBytes(rest):chunkBytes(rest)]...), at+chunkBytes(rest)
@@ -78,7 +85,7 @@ func (b *instance) mendLog(path string, number uint32) error {
 			if len(record) >= onebit.SureBytes && !isSealed(record) {
 				break
 			}
-			b.options.Logger.Error("one bit of the log is wrong, and is put right; check the disk", "path", path, "byte", mended[0].offset)
+			b.options.Logger.Error("one bit of the log or the manifest is wrong, and is put right; check the disk", "path", path, "byte", mended[0].offset)
 			b.files.mended[path] = append(b.files.mended[path], mended...)
 		}
 		record, mended = record[:0], nil
@@ -87,7 +94,9 @@ func (b *instance) mendLog(path string, number uint32) error {
 }
 
 func headerBytes(b []byte) int {
-	if b[chunkKindAt] < firstLongKind {
+	if b[chunkKindAt] < firstShortKind {
+		return bareHeaderBytes
+	} else if b[chunkKindAt] < firstLongKind {
 		return shortHeaderBytes
 	}
 	return longHeaderBytes

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/wal"
@@ -42,7 +43,7 @@ func (b *instance) prepare() error {
 		if isLog && number >= newest {
 			newest, newestLog = number, info.Name
 		}
-		if isLog && o.Mend {
+		if o.Mend && (isLog || strings.HasPrefix(info.Name, "MANIFEST-")) {
 			if err := b.mendLog(filepath.Join(dir, info.Name), uint32(number)); err != nil {
 				return err
 			}

@@ -3,6 +3,7 @@
 package store
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -49,15 +50,15 @@ func TestALostSectorOfTheLogDoesNotCostEveryReplica(t *testing.T) {
 	}
 }
 
-// These have one checksum for many states, which is too little to prove a mending.
-func TestOneBitThatTurnsInAnIndexWhileAHostIsDownDoesNotCostEveryReplica(t *testing.T) {
-	for name, pattern := range map[string]string{"flat": "index", "pebble": "db/MANIFEST-*"} {
-		t.Run(name, func(t *testing.T) {
-			r := started(t, name)
-			r.scrubFully()
-			r.stopCleanly()
-			r.must(r.disk.FlipBit(r.newestFile(r.current().authority.dir("/data")+"/"+pattern), 50))
-			r.open()
-		})
+// Pebble gives a block of a table one checksum for many states, and has no place for a second.
+func TestOneBitThatTurnsInATableOfStatesWhileAHostIsDownDoesNotCostEveryReplica(t *testing.T) {
+	r := started(t, "pebble")
+	r.scrubFully()
+	r.stopCleanly()
+	for path := range files(t, r.disk, "/data") {
+		if strings.HasSuffix(path, ".sst") {
+			r.must(r.disk.FlipBit(path, 50))
+		}
 	}
+	r.open()
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"errors"
 	"os"
 	"path/filepath"
@@ -147,6 +148,63 @@ func TestWorseDamageThatPassesForOneBitGivesNoWrongEntry(t *testing.T) {
 			r.Store = s
 			_, err = r.Entries(1, 1, 1, 1)
 		}
+		r.wantErr(err, backend.ErrDamaged)
+	}
+}
+
+func TestOneBitThatTurnsInAnIndexWhileAHostIsDownDoesNotCostEveryReplica(t *testing.T) {
+	for name, pattern := range map[string]string{"flat": "index", "pebble": "db/MANIFEST-*"} {
+		t.Run(name, func(t *testing.T) {
+			r := started(t, name)
+			r.scrubFully()
+			r.stopCleanly()
+			r.must(r.disk.FlipBit(r.newestFile(r.current().authority.dir("/data")+"/"+pattern), 50))
+			r.open()
+		})
+	}
+}
+
+// withAnIndex returns a stopped store whose start needs flat's index or Pebble's manifest, and the path of that.
+func withAnIndex(t *testing.T, name string) (r *rig, path string) {
+	r = newRig(t, 1, name)
+	r.open()
+	r.write(r.create(1, 2, 20), r.create(2, 1, 20))
+	r.write(r.replace(1, 2, 1, 20))
+	r.scrubFully()
+	r.stopCleanly()
+	return r, r.newestFile(filepath.Join(r.current().authority.dir("/data"), map[string]string{"flat": "index", "pebble": "db/MANIFEST-*"}[name]))
+}
+
+func TestABitAnywhereInAnIndexCostsNothing(t *testing.T) {
+	for _, name := range []string{"flat", "pebble"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, path := withAnIndex(t, name)
+			stopped, mark := r.copyOf(), r.runtime
+			for at := range len(files(t, r.disk, "/data")[path]) {
+				r.use(stopped.Clone())
+				r.runtime = mark.Clone()
+				r.options.RuntimeFS = r.runtime
+				r.must(r.disk.FlipBit(path, int64(at)))
+				for range 2 {
+					r.open()
+					r.check()
+					r.crash(true)
+				}
+			}
+		})
+	}
+}
+
+// The pattern is that of the test of entries above. At any place in the index it is refused.
+func TestWorseDamageToFlatsIndexDoesNotPassForOneBit(t *testing.T) {
+	r, path := withAnIndex(t, "flat")
+	sound, pattern := files(t, r.disk, "/data")[path], []byte{0xf0, 0x76, 0xec, 0x05, 0x01}
+	for at := range len(sound) - len(pattern) {
+		content := []byte(sound)
+		subtle.XORBytes(content[at:], content[at:], pattern)
+		r.must(disk.ReplaceFile(r.disk, path, content))
+		_, err := Open(r.options)
 		r.wantErr(err, backend.ErrDamaged)
 	}
 }
