@@ -10,7 +10,7 @@ In twelve more starts, each with under 8 MB of log to flush, two lost 27 and 37 
 **Fix** (`internal/store/reserve.go`). A start gives up only what the write needs, as a running store does since [check-9](check-9-deletes-on-disks-that-are-kept-full.md).
 A write that has lost its room once goes on by a 2,048th of the reserve at a time, however large it is. So the reserve lasts for some 2,000 lost races, or 1,000 if it is at its smallest.
 
-**Test.** `greedy_start_test.go`. Both tests ran out of space without the fix, and the second with only its first half.
+**Test.** `greedy_start_test.go`. Both tests ran out of space without the fix, and the second with only its first half. The stage passed with seed 1, in one run.
 
 **Cost.** A start on a full disk syncs the reserve once for each 64 KiB that it writes, and not for each 2 MiB. Not measured.
 

@@ -13,4 +13,7 @@ Its leader sees only that it is full, so it admits the delete, which waits for i
 
 **Cost.** On a full disk the reserve is shortened and synced up to 32 times as often. Not measured.
 
-**What is left.** A delete needs room for its entry, and the entries' share is a fifth of the reserve. Once that has really been written, and the other program has taken all that compaction freed, a delete waits for its timeout, since a leader does not hear that a follower is exhausted.
+**What is left.** A delete needs room for its entry, and the entries' share is a fifth of the reserve. Once that has really been written, and the other program has taken all that compaction freed, a delete waits for its timeout, since a leader does not hear that a follower is exhausted
+(`TestADeleteIsDoneOrRefusedThoughTheFollowersHaveUsedUpTheirReserves`, expected to fail). To tell it would take a new word on the wire, which was not tried.
+
+**Attack.** Someone else found that a start, and a large write that loses its room again and again, still gave too much away. That is [check-10](check-10-a-start-uses-up-the-reserve.md).

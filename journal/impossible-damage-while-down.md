@@ -21,7 +21,7 @@ Two other remedies were weighed. A second copy of `STORE` would go out of date u
 
 **The cost.** Pebble takes one more checksum of each batch, and logs 6 bytes more, which earlier builds ignore; not measured. A long batch or a checkpoint that an earlier build wrote is not mended.
 
-**What is left.** A start is still refused, with nothing changed, in these cases. Peers refill the host once its files are moved away.
+**What is left.** A start is still refused, with nothing changed, in these cases. Peers refill the host once its files are moved away, as was seen on real processes of both releases for a lost sector.
 - Worse damage than one bit in a record (`TestALostSectorOfTheLogDoesNotCostEveryReplica`, expected to fail). A sector has 4,096 bits and its checksums 64 at most, so what it held is gone. It may have been any group's vote, cut or
   last entry, so every replica would have to start stale, and none could trust its log beyond that place. That is the refill, without an operator to keep the files. Only writing each batch twice would avoid it, at a cost to every write.
 - One bit in a table of Pebble or a long record of its manifest, in `INSTANCE`, or in bolt's keys and pages (`TestOneBitThatTurnsInATableOfStatesWhileAHostIsDownDoesNotCostEveryReplica`, likewise). The engines write most of those themselves, with no place for a second proof. No mend was built.

@@ -20,6 +20,9 @@ Writing the states again under one range deletion was tried first. Reads then pa
 **The cost.** Once a pass: one index, one flush, or bolt's whole log is written. bolt holds its lock for 4 MiB at a time, and checks each value that it deletes. Writes wait for a flush while Pebble's states are replaced, which is only after damage. Its manifests, up to 8 MiB each, are also held in memory. None of it was measured.
 
 **What is left.** Damage that comes after the last pass. More than three damaged pages in one of Pebble's tables of entries' keys, or one in a table of an earlier process before the first pass (`TestALostTableOfEntriesDoesNotCostTheInstance`, expected to fail).
+Such a table is the only record of which value is whose entry, of which entries were dropped, and for a start of where each log ends. Without it an entry that was replaced could come back, or an acknowledged one be forgotten.
+So no mend can save the logs in its range, which in level 0 is every group's. A running instance could keep the votes and call those entries damaged; that was not built.
+On real processes the start named the missing file and changed nothing, and peers refilled the emptied host with every write.
 A page of bolt's tree whose damage does not make bbolt panic.
 The mirror is not renewed, so such rot in it is found by the next start or switch, and costs the mirror.
 
