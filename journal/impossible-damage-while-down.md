@@ -28,5 +28,6 @@ Two other remedies were weighed. A second copy of `STORE` would go out of date u
 
 **Attack.** Someone else found no wrong data, and added the last row and the manifest (`TestOneBitThatTurnsInAnIndexWhileAHostIsDownDoesNotCostEveryReplica` and `TestABitAnywhereInAnIndexCostsNothing` failed before;
 `TestWorseDamageToFlatsIndexDoesNotPassForOneBit` fails without the second checksum). Terms and memberships are in the state, so a start believes nothing of an entry that it passes over. A torn write is not called damage, and a tool that only reads writes no mending back.
+But `store verify` had come to say "no damage" of such a store, which an earlier build refuses. It now reports it (`TestAVerificationReportsABitThatAStartWillPutRight`, which failed).
 The first two rows rest on one checksum: damage to three bits or more of 4 KiB of fields that still decodes passes for one bit once in 65,536 times, and in 512 bytes damage to five or more once in half a million.
 A lower standing would not help there, since a stale replica still believes its own log. It was left so, as the other choice is to refuse every such store.

@@ -30,7 +30,9 @@ func VerifyOffline(o Options) (v Verification, err error) {
 				}
 			}
 		}
-		v, err = s.audit(a)
+		if v, err = s.audit(a); err == nil && s.mended.Load() {
+			return fmt.Errorf("%w, but only by single bits, which the host's next start puts right; check the disk", backend.ErrDamaged)
+		}
 		return err
 	})
 	return v, err

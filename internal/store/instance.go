@@ -106,6 +106,7 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 	// A mirror is never mended: its damage must be reported, and it can be copied afresh.
 	if i.Backend, err = driver.Open(o); errors.Is(err, backend.ErrDamaged) && p.created && p.instance == s.current().authority.instance {
 		o.Mend = true
+		s.mended.Store(true)
 		i.Backend, err = driver.Open(o)
 	}
 	if err != nil {

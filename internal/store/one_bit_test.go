@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/subtle"
 	"errors"
+	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -206,5 +208,28 @@ func TestWorseDamageToFlatsIndexDoesNotPassForOneBit(t *testing.T) {
 		r.must(disk.ReplaceFile(r.disk, path, content))
 		_, err := Open(r.options)
 		r.wantErr(err, backend.ErrDamaged)
+	}
+}
+
+// An earlier build would refuse such a store, and its disk may be failing. A backup of it is sound, though.
+func TestAVerificationReportsABitThatAStartWillPutRight(t *testing.T) {
+	for _, name := range []string{"flat", "pebble"} {
+		for _, inSTORE := range []bool{false, true} {
+			r, path := withAnIndex(t, name)
+			if inSTORE {
+				path = "/data/STORE"
+			}
+			r.must(r.disk.FlipBit(path, 30))
+			before := files(t, r.disk, "/data")
+			_, err := VerifyOffline(r.options)
+			r.wantErr(err, backend.ErrDamaged)
+			if r.must(Export(r.options, io.Discard)); !maps.Equal(before, files(t, r.disk, "/data")) {
+				t.Fatal("a tool that only reads has changed a file")
+			}
+			r.open()
+			r.stopCleanly()
+			_, err = VerifyOffline(r.options)
+			r.must(err)
+		}
 	}
 }
