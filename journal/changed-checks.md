@@ -669,6 +669,7 @@ Without that every such script would meet a refusal, and those that expect no le
 | `TestARefusalTouchesNothingAndStatesTheRemedy`, "a damaged record" | It demanded a refusal for the one bit that [storage-20](impossible-damage-while-down.md) mends. | It turns two bits, and demands the same. |
 | the check of the planted bug `pebble-sync-does-not-wait` | `TestASyncBesideApplyCoversEveryBatchThatWasAppliedBeforeIt` caught it in only 2 runs of 20 on one core, since each full memtable syncs the log too. That test stays as it is. | `TestEachSyncWaitsForTheLog` caught it in 20 of 20. |
 | flat's `testdata/sample.hex` | It was not. Each checkpoint has [a second checksum](impossible-damage-while-down.md) now. | Only that word and its header's checksum differ, and ea7e7c7 opens such a store. No second reader yet. |
+| the store tests' helper `files` | It failed `TestAStartOnADamagedAuthorityDoesNotCloseTheWayBack` once, when Pebble deleted an old file between the listing and the read. | It leaves that file out, as a listing a moment later would. No second reader yet. |
 
 **Second reader** of the first four: agreed. The moved case has the same steps and demand. The second only hides one more file, and the case without that is the mended one. Two bits are the least damage that is still refused,
 and the planted bug fails the new check.

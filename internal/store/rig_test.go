@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -390,7 +391,10 @@ func files(t testing.TB, fsys disk.FS, dir string) map[string]string {
 			} else if err == nil {
 				var b []byte
 				b, err = disk.ReadFile(fsys, path)
-				all[path] = string(b)
+				if all[path] = string(b); errors.Is(err, fs.ErrNotExist) { // a running Pebble deletes files in the background
+					delete(all, path)
+					err = nil
+				}
 			}
 		}
 		if err != nil {
