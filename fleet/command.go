@@ -80,7 +80,7 @@ func (j *hostJob) commandRestart(ctx context.Context, release string, boot uint6
 		if err := j.lookAgain(ctx, j.report == nil); err != nil {
 			return final(err)
 		}
-		if err := j.confirm(ctx); err != nil || !j.spared.stale() {
+		if err := j.confirm(ctx); err != nil || !j.spared.stale(freshLook) {
 			return err
 		}
 		return fmt.Errorf("the directory is so slow to confirm the claim that host %d would be restarted on old reports", j.id)

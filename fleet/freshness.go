@@ -24,9 +24,9 @@ const (
 // processStart is where [Report.Clock] counts from.
 var processStart = time.Now()
 
-// stale reports whether a survey is too old to restart a host on. Only the wall clock counts the time that a machine sleeps.
-func (s *survey) stale() bool {
-	return max(time.Since(s.began), time.Since(s.began.Round(0))) > freshLook
+// stale reports whether a survey is over some age. Only the wall clock counts the time that a machine sleeps.
+func (s *survey) stale(age time.Duration) bool {
+	return max(time.Since(s.began), time.Since(s.began.Round(0))) > age
 }
 
 // checkFresh refuses an order to restart that rests on an old look. The driver then looks again.
@@ -39,7 +39,7 @@ func (o order) checkFresh() error {
 
 // lookAgain returns once the last look is fresh, and has found that the host can be spared. With anyway, it takes another in any case.
 func (j *hostJob) lookAgain(ctx context.Context, anyway bool) error {
-	if !anyway && !j.spared.stale() {
+	if !anyway && !j.spared.stale(freshLook) {
 		return nil
 	}
 	return j.untilSpare(ctx, func(s *survey) error {

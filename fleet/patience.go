@@ -67,7 +67,7 @@ func (j *hostJob) untilSpare(ctx context.Context, check func(*survey) error) err
 			if unfit != nil {
 				return unfit
 			}
-			if err := j.spare(s, groups); err != nil || !s.stale() {
+			if err := j.spare(s, groups); err != nil || !s.stale(freshLook) {
 				return err
 			}
 			return fmt.Errorf("host %d is not restarted on old reports, and %s took over %s to give theirs", j.id, listed("host", j.circle), freshLook)

@@ -95,6 +95,9 @@ func (j *hostJob) restartOn(ctx context.Context, release string) error {
 		}
 		return errors.New("it has not stopped")
 	})
+	if err != nil && j.command == nil && j.course.action == actionBack && !j.spared.stale(freshOrder) {
+		_ = sleep(ctx, freshOrder) // an order may still be on its way, and the host's peers may be next
+	}
 	switch {
 	case err == nil || ctx.Err() != nil || isFinal(refusal):
 		return err
