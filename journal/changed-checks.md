@@ -733,3 +733,9 @@ It keeps its setup and its fault. All three hosts must now be taken up, start on
 
 `TestThreeFollowersThatRestartEmptyUnderOneLeaderLeaveAMajorityItsSeats` counted the uncommitted Rejoins in the log of a leader that had lost its quorum, which now [takes them back](core-5-stray-store.md).
 It counts them in the log of the sound follower, which is sent all that the leader appends, and demands that the leader's is no longer. The number, the faults and the other assertions are the same.
+
+## A disk that is lost just after reboots
+
+`TestEveryPromiseHoldsUnderTorture` once found no healthy fleet: a disk was lost after a blackout, before the groups had elected anyone. Four unproven voters of five then wait for a vouching, as the documents say, and status named the command.
+The torture's operator already gave it when the reboots came second. It now does when they come first too, on the same terms: status must ask, the lost disk must be stale, and that one gets none. No fault, draw or limit changed.
+The order was always possible, and [listening after a reboot](core-13-witnesses.md) has made it likelier.

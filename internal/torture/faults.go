@@ -90,6 +90,7 @@ func (r *round) outage(power bool, ids ...afloat.HostID) {
 
 func (r *round) crash(power bool, ids ...afloat.HostID) {
 	if power {
+		r.rebooted.Store(true)
 		r.dawdle(ids)
 	}
 	r.kill(ids...)
@@ -247,6 +248,10 @@ func (r *round) aftershock() {
 			r.wipe()
 		}
 		r.start(r.victim)
+		if r.rebooted.Load() {
+			r.sleep(2 * electionTimeout) // by then a leader that needed this host has stepped down
+			r.vouchIfAsked()
+		}
 	default:
 		power := n > 3 && !(r.rewound && r.short)
 		if name = "kills"; power {
@@ -262,7 +267,7 @@ func (r *round) aftershock() {
 	r.reach("aftershock: "+name, 1)
 }
 
-// vouchIfAsked follows status after reboots that came while a lost disk may not have healed. Unproven voters
+// vouchIfAsked follows status after reboots and a lost disk, of which the first may not have healed. Unproven voters
 // count only if every voter does, so the groups may then need a vouching. The old disk gets none.
 func (r *round) vouchIfAsked() {
 	r.insist(Heals, "a leader for every group, after reboots beside a lost disk", func(ctx context.Context) error {

@@ -3,6 +3,7 @@ package torture
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -24,6 +25,8 @@ type round struct {
 	old afloat.HostID
 	// rewound is set once a disk was wiped or restored, and short while a group may lack a further voter.
 	rewound, short bool
+	// rebooted is set once a host has lost its power.
+	rebooted atomic.Bool
 }
 
 // followPlan plays rounds until the time is up. Each half of the run has a random
