@@ -39,4 +39,5 @@ and `TestShutdownAnswersAllThatRanThoughItsTimeRunsOut` then failed, since its c
 so it did not fit into the last 3 s. The product was to blame for what followed: the last reply was still withheld when the connection was cut, and redis-py would have sent everything again. Now `Shutdown` first stops reading, and gives the replies
 half a second (`TestShutdownGivesTheReplyThatItWithheldBeforeItCutsAConnection`, which read nothing before). A stop that runs out of time takes that much longer. It still says that it ran out, so the older test still fails under such freezes.
 
-`TestEveryAddCountsOnceWhileHostsStopPlannedAndUnplanned` failed under those freezes too, on cores that a rollout also used. Every add was right. The test gives all of its rounds one context of 30 s, and that ran out while the adds were going on. It was left as it is.
+`TestEveryAddCountsOnceWhileHostsStopPlannedAndUnplanned` failed under those freezes too, on cores that a rollout also used. Every add was right. The test gives all of its rounds one context of 30 s, and that ran out after some 110 and 210 adds of each caller, where the test needs over 200.
+Beside busy loops it took 12 to 20 s and passed, against 2 s on idle cores. So the test is probably to blame, though a long pause within those 30 s has not been ruled out. It was left as it is.
