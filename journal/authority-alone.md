@@ -1,6 +1,6 @@
 # Acknowledging on the authority alone
 
-*Since then the mirror is given each batch before the acknowledgement, though it is still not synced for it: see [dual-writing](dual-writing.md).*
+*Since then the mirror is given each batch before the acknowledgement, and the way back is synced for it: see [dual-writing](dual-writing.md) and [storage-13](storage-13-back-after-a-power-loss.md).*
 
 **Problem.** While a host has two backends, a write could wait for one of them or for both.
 

@@ -739,3 +739,15 @@ It counts them in the log of the sound follower, which is sent all that the lead
 `TestEveryPromiseHoldsUnderTorture` once found no healthy fleet: a disk was lost after a blackout, before the groups had elected anyone. Four unproven voters of five then wait for a vouching, as the documents say, and status named the command.
 The torture's operator already gave it when the reboots came second. It now does when they come first too, on the same terms: status must ask, the lost disk must be stale, and that one gets none. No fault, draw or limit changed.
 The order was always possible, and [listening after a reboot](core-13-witnesses.md) has made it likelier.
+## The way back after a power loss
+
+Changed with [storage-13](storage-13-back-after-a-power-loss.md), by its author.
+
+| check | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `TestTheOldReleaseTakesUpAMirrorAsItIsOnlyIfThatIsProvablyComplete` | Two cases demanded stale replicas after a power loss with the mirror attached, which is the bug. | They demand every write. Three new cases, with a detached mirror or no witness, demand stale replicas. |
+| `TestAMirrorThatLacksASavedWriteIsNeverTakenUpAsComplete` | It forbade any take-up after a reboot. | It forbids one without a witness. Each that is made must still hold what was saved. |
+| `TestAnAttachedMirrorIsSyncedByBytesAndByTimeAndNotForEachBatch`, now `TestAMirrorWithoutAWitness…` | It forbade the second sync. | It has the same counts, for a way back whose authority is in another folder. |
+| `TestVerificationReadsFromTheDevice` | It arranged to lose a sector at the next sync only after the write, which now is synced at once. | It arranges that before the write. |
+| The rig's stage `way-back`, and the simulator when it seeks a stale take-up | They got a stale mirror from a power loss alone. | They also delete `WITNESS`. The stage `old-alone`, and the simulator's other rollbacks, leave it. |
+| The planted bug `dual-mark-omits-the-mirror` | `TestTheOldProgramAloneTakesAKilledFleetBack` no longer catches it, since the witness vouches for those mirrors too. | A test of a store without a witness takes its place, beside the simulator. |

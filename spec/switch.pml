@@ -15,6 +15,7 @@
  * hold less, but then it is stale, and so has no part in any quorum (see standing.pml).
  * Stale or not, no authority ever holds a wrong entry, or lacks the snapshot that it names.
  * And the way back is open: if the process is killed while the mirror is attached, that mirror is taken up as complete.
+ * So it is after a power loss, once the file WITNESS has been written (witness.go).
  */
 
 /* A log is a number with four bits for each entry. */
@@ -34,6 +35,9 @@ bool stale;                     /* the standing in backend 0 */
 byte number[2] = 1, syncedNumber[2] = 1;  /* each backend's sync number. A detached mirror's is 0 */
 byte saved, savedEntry;         /* VERIFIED: how many entries were found equal, and the last of them */
 bool inStep;                    /* STORE, after a clean stop with the mirror attached */
+bool witness;                   /* the file WITNESS: backend 0 has synced all that was acknowledged */
+short note;                     /* the note on the disk: what the last batch for backend 0 should leave, or 0 */
+byte noteNumber;
 
 /* The mark. It outlives the process, and may outlive a power loss too. */
 bool marked, vouched;
@@ -52,6 +56,7 @@ byte ledgerLast, ledgerIntact;  /* the account */
 byte want, intact, checked;     /* the shadow. Its have is the mirror's length */
 byte inherited;                 /* the entries that were found in the mirror, and not compared */
 bool attached;
+bool syncing;                   /* the attached mirror is synced for each batch */
 bool owed, given;               /* the writer's batch has yet to reach the mirror; it has been given to it */
 short owedLog;                  /* what that batch leaves */
 byte owedNumber;
@@ -81,9 +86,10 @@ bool mustBeComplete;            /* the process was killed while the mirror was a
 inline forget() {
 	process = down; writer = idle; mirror = closed; oldRelease = false; authority = 0; target = 0;
 	hold = false; replacing = false; cut = 0; ledgerLast = 0; ledgerIntact = 0; want = 0; intact = 0; checked = 0;
-	inherited = 0; attached = false; owed = false; given = false; owedLog = 0; owedNumber = 0; withheld = false
+	inherited = 0; attached = false; syncing = false; owed = false; given = false; owedLog = 0; owedNumber = 0; withheld = false
 }
 
+inline withdraw() { witness = false; syncing = false; note = 0; noteNumber = 0 }
 inline sync(b) { synced[b] = shown[b]; syncedNames[b] = names[b]; syncedNumber[b] = number[b] }
 inline lose(b) { shown[b] = synced[b]; names[b] = syncedNames[b]; number[b] = syncedNumber[b] }
 
@@ -136,6 +142,20 @@ inline follow() {
 #define recalled(b) (saved > 0 && sameTerm(at(shown[b], saved - 1), savedEntry) -> saved : 0)
 #endif
 
+/* Only the last batch may not have been read back. The note before it is in another file, and that batch was. */
+#ifdef WITNESS_WITHOUT_NOTE
+#define witnessed(b) (b == 0 && witness && number[0] > 0)
+#else
+#define witnessed(b) (b == 0 && witness && number[0] > 0 && (number[0] == noteNumber && shown[0] == note || number[0] == noteNumber - 1))
+#endif
+#ifdef WITNESS_NOT_WITHDRAWN
+#define mayAcknowledge true
+#elif defined(ACKNOWLEDGE_BEFORE_THE_SECOND_SYNC)
+#define mayAcknowledge (given && attached && syncing || !witness)
+#else
+#define mayAcknowledge (given && attached && syncing -> syncedNumber[0] == number[1] && synced[0] == shown[0] : !witness)
+#endif
+
 #ifdef TAKE_UP_WITHOUT_EVIDENCE
 #define complete(b) (number[b] > 0)
 #elif defined(MARK_WITHOUT_VOUCHING)
@@ -143,7 +163,7 @@ inline follow() {
 #elif defined(VOUCHING_WITHOUT_NUMBER)
 #define complete(b) (inStep || marked && vouched)
 #else
-#define complete(b) (inStep || marked && vouched && number[b] >= markNumber)
+#define complete(b) (inStep || marked && vouched && number[b] >= markNumber || witnessed(b))
 #endif
 
 /* lastAgreed trusts the last index at which the terms agree. */
@@ -173,7 +193,7 @@ active proctype store() {
 	do
 	/* Faults. */
 	:: d_step { process != down -> mustBeComplete = (up -> attached : mustBeComplete); forget() }
-	:: atomic { forget(); mustBeComplete = false;
+	:: atomic { mustBeComplete = up && attached && syncing && witness; forget();
 		if :: marked = false; vouched = false; markNumber = 0 :: true fi;
 		if :: lose(0) :: sync(0) fi;
 		if :: lose(1) :: sync(1) fi;
@@ -196,6 +216,7 @@ active proctype store() {
 #endif
 		number[0] = (number[0] > 0 -> number[0] : 1); sync(0); vouched = false; process = takingUp }
 	:: d_step { process == takingUp -> record = 0; syncedRecord = 0; saved = 0; savedEntry = 0; inStep = false; vouched = false; mustBeComplete = false; process = down;
+		withdraw();
 #ifdef WITNESS_TAKE_UP
 		assert(stale || length(shown[0]) < LENGTH)
 #endif
@@ -227,6 +248,7 @@ active proctype store() {
 		:: !oldRelease && complete(other) -> begin(); inherited = 0
 		:: true
 		fi;
+		withdraw();     /* the file names the boot before */
 		inStep = false; marked = true; vouched = false; markNumber = number[authority]; mustBeComplete = false }
 
 	/* Store.Flush. The writer ends a hold that it has tired of, unless the switch is decided. */
@@ -245,7 +267,8 @@ active proctype store() {
 		fi;
 		writes++; target = authority; writer = taken; inFlight = upTo(acked, cut) | writes << 4 * cut;
 		if
-		:: attached -> given = true; owed = true; owedLog = inFlight; owedNumber = number[authority] + 1
+		:: attached -> given = true; owed = true; owedLog = inFlight; owedNumber = number[authority] + 1;
+			if :: syncing -> note = owedLog; noteNumber = owedNumber :: else fi
 		:: else
 		fi }
 	:: d_step { writer == taken -> shown[target] = upTo(shown[target], cut) | writes << 4 * cut; number[target]++; writer = applied }
@@ -261,12 +284,21 @@ active proctype store() {
 	/* The new backend may answer that read from its memory. Then only the verification before a switch finds the fault. */
 	:: d_step { owed && !corrupted && other == 1 -> corrupted = true; M = owedLog | WRONG << 4 * (length(owedLog) - 1); number[other] = owedNumber;
 		owed = false; owedLog = 0; owedNumber = 0 }
+	/* The way back is synced, and then for each batch. The witness says so, until a batch is about to be acknowledged without that. */
+	:: d_step { mirror == following && authority == 1 && attached && !syncing && !owed -> syncing = true; note = shown[0]; noteNumber = number[0];
+#ifndef WITNESS_BEFORE_THE_FIRST_SYNC
+		sync(0)
+#endif
+		}
+	:: d_step { attached && syncing -> witness = true }
+	:: d_step { given && !owed && syncing -> sync(0) }
+	:: d_step { writer == flushed && !(given && attached && syncing) -> withdraw() }
 	/* The writer waits for it, or detaches it. */
 	:: d_step { writer == flushed && owed -> attached = false }
 #ifdef VOUCH_BEFORE_THE_MIRROR_HAS_IT
-	:: d_step { writer == flushed ->
+	:: d_step { writer == flushed && mayAcknowledge ->
 #else
-	:: d_step { writer == flushed && !(owed && attached) ->
+	:: d_step { writer == flushed && !(owed && attached) && mayAcknowledge ->
 #endif
 		acked = inFlight; markNumber = number[authority]; vouched = given && attached; withheld = !given; given = false;
 		ledgerIntact = (cut < ledgerLast -> min(ledgerIntact, cut) : ledgerIntact); ledgerLast = cut + 1;
@@ -281,7 +313,8 @@ active proctype store() {
 		:: attached -> names[other] = 1; number[other] = markNumber
 #endif
 		:: true -> attached = false; vouched = false
-		fi }
+		fi;
+		if :: attached && syncing -> sync(0); note = shown[0]; noteNumber = number[0] :: else -> withdraw() fi }
 
 	/* The mirror: open, relate, follow, copy, verify and sync, in any order. */
 	:: d_step { up && !oldRelease && mirror == closed && settled -> begin() }
@@ -312,7 +345,7 @@ active proctype store() {
 	:: d_step { mirror == following -> attached = false }
 	:: d_step { (mirror == following || mirror == mismatched) && mayWrite ->
 		M = 0; blobs[other] = 1 << names[authority]; names[other] = names[authority]; number[other] = 0; sync(other);
-		saved = 0; savedEntry = 0; vouched = false; stale = false; mirror = closed; want = 0; intact = 0; checked = 0; inherited = 0 }
+		withdraw(); saved = 0; savedEntry = 0; vouched = false; stale = false; mirror = closed; want = 0; intact = 0; checked = 0; inherited = 0 }
 
 	/* whileHeld, to attach the mirror and then perhaps to switch. */
 	:: d_step { mirror == following -> hold = true; mirror = awaitingWriter }
@@ -328,7 +361,7 @@ active proctype store() {
 #define compared (checked >= inherited)
 #endif
 	:: d_step { mirror == copying && mayWrite && hold && have == want && names[0] == names[1] && compared ->
-		number[other] = number[authority]; attached = true; vouched = true }
+		number[other] = number[authority]; attached = true; syncing = false; vouched = true }
 	:: d_step { mirror == copying && have == want -> mirror = verifying;
 #ifndef MIRROR_NOT_SYNCED
 		sync(other)
@@ -350,7 +383,7 @@ active proctype store() {
 		}
 	/* swap and endHold. */
 	:: d_step { mirror == installed -> authority = 1 - authority; hold = false; replacing = false; mirror = following;
-		checked = 0; inherited = 0; saved = 0; savedEntry = 0;
+		checked = 0; inherited = 0; saved = 0; savedEntry = 0; syncing = false;
 		assert(A == acked && whole(authority));
 #ifdef WITNESS
 		assert(!(authority == 0 && writes == WRITES && length(A) == LENGTH))

@@ -19,7 +19,7 @@ func (w *world) crashIntoOldRelease() {
 			}
 			p.stepsToCrash = 1 + w.random.IntN(30)
 		} else if how := pick(w, killed, rebooted); p.host.mayLose(false) && w.chance(0.7) {
-			p.crash(rebooted) // only that makes the mirror stale
+			p.crash(rebooted) // only that can make the mirror stale
 		} else {
 			p.crash(how)
 		}
@@ -77,6 +77,7 @@ func (h *host) goBackOrForward() {
 	tool := pick(w, w.newest(), w.oldest())
 	if seizes {
 		tool = w.oldest()
+		_ = h.disk.Remove("/data/WITNESS") // as if it could not be written; with it the mirror would seldom be stale
 	}
 	o, flagRate := h.toolOptions(tool), 0.9
 	if h.hasWayBack() {

@@ -1,8 +1,13 @@
-//go:build known_failures
-
 package store
 
-import "testing"
+import (
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
 
 // Both backends had every write, and the mirror had long been synced and verified.
 func TestTheOldProgramGoesBackAfterAPowerLoss(t *testing.T) {
@@ -21,5 +26,118 @@ func TestTheOldProgramGoesBackAfterAPowerLoss(t *testing.T) {
 	old := r.oldRelease()
 	old.TrustDisk = true
 	r.openAs(old)
+	r.check()
+}
+
+// withoutPower returns a rig on what a power loss leaves of a wreck, with no mark.
+func (r *rig) withoutPower(w wreck, seed int) *rig {
+	again := r.after(w)
+	again.disk.Reseed(uint64(seed))
+	again.disk.PowerLoss()
+	again.options.RuntimeFS = disk.NewSim(0)
+	return again
+}
+
+func TestAfterAPowerLossAtAnyStepTheOldReleaseAloneTakesUpAnAttachedMirror(t *testing.T) {
+	t.Parallel()
+	bothWays(t, func(t *testing.T, shares bool) {
+		r := dualWriting(t, 3, shares)
+		r.options.AllowStale, r.options.TrustDisk = false, true
+		r.Work()
+		w := wreckAt(r, 1, 0)
+		for i := range 30 {
+			if r.churn(1); i%16 == 15 {
+				r.idle()
+			}
+		}
+		for i, first := range w.stop() {
+			if err := r.withoutPower(first, i).takeUpAlone(first.step, i); err != nil {
+				t.Fatalf("before %s: %v", first.step, err)
+			}
+			if i%8 != 0 {
+				continue
+			}
+			// A second power loss may find the mirror in the midst of being attached. It must then be refused, or right.
+			restarted := r.withoutPower(first, i)
+			starting := wreckAt(restarted, 1, 0)
+			restarted.open()
+			got := export(t, restarted.authority)
+			wrecks := append(starting.stop(), wreck{restarted.disk, restarted.runtime, "a write", got, got})
+			restarted.crash(false)
+			for n, w := range wrecks {
+				step := w.step + ", in the start after a power loss before " + first.step
+				if err := r.withoutPower(w, n).takeUpAlone(step, n); err != nil && (n == len(wrecks)-1 || !errors.Is(err, ErrStale)) {
+					t.Fatalf("before %s: %v", step, err)
+				}
+			}
+		}
+	})
+}
+
+// The batch is on the device, and the power fails before it has been read back.
+func TestAWrongLastBatchIsNotTakenUpAfterAPowerLoss(t *testing.T) {
+	r, mirror := wayBackSpied(t, nil)
+	r.options.AllowStale = false
+	changeEntry(6, flipByte)(mirror)
+	var w wreck
+	mirror.before = func(call string) error {
+		if call == "Entries" && w.disk == nil {
+			r.must(r.follower.Backend.(spy).Backend.Sync())
+			w = r.wreckNow()
+		}
+		return nil
+	}
+	r.write(r.extend(1, 1, 10))
+	r.wantErr(Rollback(r.withoutPower(w, 1).oldRelease(), "flat"), ErrStale)
+}
+
+// A build that knows of no witness leaves the file alone, and acknowledges writes that the mirror lacks.
+func TestAWitnessDoesNotOutlastTheNextStart(t *testing.T) {
+	r, _ := wayBackSpied(t, nil)
+	r.options.AllowStale = false
+	r.write(r.extend(1, 1, 10))
+	witness, err := disk.ReadFile(r.disk, r.witnessPath())
+	r.must(err)
+	r.crash(false)
+	r.open()
+	r.detach()
+	r.write(r.extend(1, 1, 10))
+	r.reboot()
+	r.must(disk.ReplaceFile(r.disk, r.witnessPath(), witness))
+	r.wantErr(Rollback(r.oldRelease(), "flat"), ErrStale)
+}
+
+func TestNoWriteIsAcknowledgedWithoutTheMirrorWhileTheWitnessStands(t *testing.T) {
+	r, _ := wayBackSpied(t, nil)
+	r.detach()
+	r.disk.SetFault(func(op disk.Op) error { return map[disk.OpKind]error{disk.OpRemove: syscall.EIO}[op.Kind] })
+	r.wantErr(r.try(Write{Updates: []backend.Update{r.extend(1, 1, 10)}}), syscall.EIO)
+}
+
+func TestANoteThatCannotBeSyncedCostsOnlyTheWitness(t *testing.T) {
+	r, _ := wayBackSpied(t, nil)
+	r.options.AllowStale = false
+	r.disk.SetFault(func(op disk.Op) error {
+		if op.Kind.Changes() && (op.Path == r.notePathOf(0) || op.Path == r.notePathOf(1)) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	r.churn(5)
+	r.wantAttached(true)
+	r.disk.SetFault(nil)
+	r.wantErr(Rollback(r.withoutPower(r.wreckNow(), 1).oldRelease(), "flat"), ErrStale)
+	r.idle()
+	r.must(Rollback(r.withoutPower(r.wreckNow(), 1).oldRelease(), "flat"))
+}
+
+func TestWithoutAWitnessTheMarkStillVouchesForTheMirrorAfterAKill(t *testing.T) {
+	r := started(t)
+	r.options.AllowStale = false
+	r.must(r.Migrate("twin", "/second"))
+	r.idle()
+	r.churn(10)
+	r.crash(false)
+	r.goBackAlone()
 	r.check()
 }

@@ -110,29 +110,32 @@ func (s *Store) putDelivery(d *delivery, batch backend.Batch, records map[backen
 }
 
 // await returns what the mark should say once the mirror has the batch, or else why it must be detached.
-func (d *delivery) await() (mirrored uint64, err error) {
+func (d *delivery) await(syncTime time.Duration) (mirrored uint64, err error) {
 	if d != nil {
-		if err = d.outcome(); err == nil {
+		if err = d.outcome(syncTime); err == nil {
 			mirrored = d.to.pair
 		}
 	}
 	return mirrored, err
 }
 
-func (d *delivery) outcome() error {
+func (d *delivery) outcome(syncTime time.Duration) error {
 	select {
 	case err := <-d.done:
 		return err
 	default:
 	}
-	a, began := d.to, time.Now()
+	a, began, unfelt := d.to, time.Now(), unfeltWait
+	if a.mirror.store.witness.syncing.Load() == a.mirror { // it has two syncs to make, on the authority's disk
+		unfelt += 3 * syncTime
+	}
 	a.credit = min(a.credit+min(began.Sub(a.waitedUntil), a.patience), a.patience)
-	timer := time.NewTimer(a.credit + unfeltWait)
+	timer := time.NewTimer(a.credit + unfelt)
 	defer timer.Stop()
 	select {
 	case err := <-d.done:
 		a.waitedUntil = time.Now()
-		a.credit -= max(a.waitedUntil.Sub(began)-unfeltWait, 0)
+		a.credit -= max(a.waitedUntil.Sub(began)-unfelt, 0)
 		return err
 	case <-timer.C:
 		return errSlow
@@ -282,7 +285,7 @@ func (m *mirror) putOffAttaching() {
 //
 // It fails only if a way back lacks the last batch, and the authority cannot read that. It was
 // not acknowledged, but would be once the host served, and the way back would then never have it.
-func (m *mirror) resume(sequence uint64) error {
+func (m *mirror) resume(sequence, boot uint64) error {
 	s, r := m.s, m.s.current()
 	if r.mirror.backend != s.options.Drivers[0].Name || r.paused || r.mismatch != "" || r.mirror.parent != "" && r.mirror.parent != r.authority.parent {
 		return nil
@@ -293,6 +296,9 @@ func (m *mirror) resume(sequence uint64) error {
 			return fmt.Errorf("%w; the mirror has every write that was acknowledged, so go back to it: afloat store rollback --data %s --to %s",
 				err, s.options.Dir, r.mirror.backend)
 		}
+	}
+	if err == nil && m.needsWitness() {
+		err = m.bearWitness(boot)
 	}
 	if err != nil && !errors.Is(err, errGaveUp) && !s.awaitsRepair(err) {
 		m.fail(err)

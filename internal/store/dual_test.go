@@ -201,9 +201,10 @@ func TestAMirrorThatLacksASavedWriteIsNeverTakenUpAsComplete(t *testing.T) {
 					if end == "a reboot" {
 						again.options.RuntimeFS = disk.NewSim(0)
 					}
+					_, unwitnessed := disk.ReadFile(again.disk, r.witnessPath())
 					err := again.takeUpAlone(w.step+", by "+end, i)
-					if refused[err != nil]++; err == nil && end == "a reboot" {
-						t.Fatalf("before %s: it was taken up with neither a mark nor a clean stop", w.step)
+					if refused[err != nil]++; err == nil && end == "a reboot" && unwitnessed != nil {
+						t.Fatalf("before %s: it was taken up with no mark, witness or clean stop", w.step)
 					}
 				}
 			}
@@ -359,10 +360,16 @@ func TestABatchThatTheMirrorStoresWronglyIsCaughtBeforeItIsAcknowledged(t *testi
 	})
 }
 
-func TestAnAttachedMirrorIsSyncedByBytesAndByTimeAndNotForEachBatch(t *testing.T) {
+func TestAMirrorWithoutAWitnessIsSyncedByBytesAndByTimeAndNotForEachBatch(t *testing.T) {
 	t.Parallel()
 	syncs := 0
-	r, mirror := wayBackSpied(t, nil)
+	r := newRig(t, 1)
+	mirror := r.spyOn("flat")
+	r.open()
+	r.write(r.create(1, 5, 10))
+	r.must(r.Migrate("twin", "/second"))
+	r.drain()
+	r.wantAttached(true)
 	mirror.before = func(call string) error { syncs += map[string]int{"Sync": 1}[call]; return nil }
 	wantSyncs := func(want int) {
 		t.Helper()

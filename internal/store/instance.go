@@ -30,6 +30,7 @@ type instance struct {
 	writing       sync.Mutex
 	unsyncedBytes int
 	ours, theirs  []byte // for comparing entries
+	note          []byte
 
 	// These are under Store.mu.
 	users   int // calls in flight that keep it from being closed

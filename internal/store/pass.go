@@ -53,8 +53,8 @@ type session struct {
 	complete bool
 
 	// attachment is set from when the writer begins to write to the mirror until it has quite ended.
-	attachment           *attachment
-	attachedAt, attachAt time.Duration
+	attachment                      *attachment
+	attachedAt, attachAt, witnessAt time.Duration
 	// attachTries counts the recent failures to attach it, or to keep it so, and catchUps the passes since the last try.
 	attachTries, catchUps int
 
@@ -138,6 +138,11 @@ func (m *mirror) work(pending bool) (effort, error) {
 		m.s.mu.Lock()
 		m.slow = m.slow && m.attachment != m.s.attached
 		m.s.mu.Unlock()
+	}
+	if m.needsWitness() && m.s.isServing() {
+		if err := m.bearWitness(0); err != nil {
+			return did, err
+		}
 	}
 	m.intend(pending)
 	progress := laboured

@@ -108,8 +108,13 @@ func readPortion(mirror backend.Backend, at span, bytes int) (p portion, err err
 
 // put applies a batch to a mirror, reads it back, and compares it with the portions that it should leave. It needs the lock for writing.
 func (i *instance) put(batch backend.Batch, portions []portion) error {
+	s := i.store
 	if batch.Sequence != 0 && batch.Sequence != i.Sequence() {
-		i.store.noteLastBatch(batch.Sequence, portions)
+		i.note = encodeNote(i.note[:0], batch.Sequence, portions, &i.ours)
+		s.noteLastBatch(batch.Sequence, i.note)
+		if s.witness.syncing.Load() == i && s.syncNote(batch.Sequence, i.note) != nil {
+			s.witness.syncing.Store(nil) // so the writer removes the witness
+		}
 	}
 	i.unsyncedBytes++
 	for n := range batch.Updates {
@@ -132,6 +137,9 @@ func (i *instance) put(batch backend.Batch, portions []portion) error {
 			return compareRecords(ours.record.replicas(), theirs.record.replicas())
 		}
 	}
+	if s.witness.syncing.Load() == i {
+		return i.syncLazily()
+	}
 	return nil
 }
 
@@ -139,14 +147,25 @@ func (i *instance) put(batch backend.Batch, portions []portion) error {
 type lastBatchFiles struct {
 	mu sync.Mutex
 	// files are those of a store id, which a start may change. Each is nil until it is needed.
-	store     uint64
-	files     [2]disk.File
-	note, buf []byte
+	store uint64
+	files [2]disk.File
 }
 
-// noteLastBatch writes a length, and then the sync number, the span of each portion and the checksum of them all.
-// Without a note, only a kill during this very batch closes the way back. So a failure just removes what is there.
-func (s *Store) noteLastBatch(sequence uint64, portions []portion) {
+// encodeNote appends a length, and then the sync number, the span of each portion and the checksum of them all.
+func encodeNote(to []byte, sequence uint64, portions []portion, scratch *[]byte) []byte {
+	b, sum := field.AppendUint(field.AppendUint([]byte(lastBatchMagic), sequence), len(portions)), uint32(0)
+	for i := range portions {
+		at := portions[i].span()
+		b = field.AppendUint(field.AppendUint(field.AppendUint(b, at.group), at.first), at.last)
+		*scratch = portions[i].append((*scratch)[:0])
+		sum = crc32.Update(sum, castagnoli, *scratch)
+	}
+	return field.AppendBytes(to, seal(field.AppendUint(b, sum)))
+}
+
+// noteLastBatch writes a note beside the mark. Without one, only a kill during
+// this very batch closes the way back. So a failure just removes what is there.
+func (s *Store) noteLastBatch(sequence uint64, note []byte) {
 	f := &s.lastBatch
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -155,22 +174,13 @@ func (s *Store) noteLastBatch(sequence uint64, portions []portion) {
 	} else if id := s.current().id; f.store != id {
 		f.store, _ = id, f.close()
 	}
-	b, sum := field.AppendUint(field.AppendUint(append(f.note[:0], lastBatchMagic...), sequence), len(portions)), uint32(0)
-	for i := range portions {
-		at := portions[i].span()
-		b = field.AppendUint(field.AppendUint(field.AppendUint(b, at.group), at.first), at.last)
-		f.buf = portions[i].append(f.buf[:0])
-		sum = crc32.Update(sum, castagnoli, f.buf)
-	}
-	f.note = seal(field.AppendUint(b, sum))
-	f.buf = field.AppendBytes(f.buf[:0], f.note)
 	var err error
 	file := &f.files[sequence%2]
 	if *file == nil {
 		*file, err = s.runtime.open(lastBatchName(s.options.Host, f.store, sequence), true)
 	}
 	if err == nil {
-		_, err = (*file).WriteAt(f.buf, 0)
+		_, err = (*file).WriteAt(note, 0)
 	} else {
 		*file = nil
 	}
@@ -182,24 +192,32 @@ func (s *Store) noteLastBatch(sequence uint64, portions []portion) {
 // comparedUpTo reports whether a mirror has all up to the mark's sync number, and has stored its last batch rightly.
 func (s *Store) comparedUpTo(mirror backend.Backend, marked uint64) bool {
 	sequence := mirror.Sequence()
-	if sequence < marked {
+	if marked == witnessed {
+		return s.matchesSyncedNote(mirror)
+	} else if sequence < marked {
 		return false
 	}
 	b, _ := readRuntimeFile(s.runtime, lastBatchName(s.options.Host, s.current().id, sequence))
-	file := field.NewReader(b)
+	noted, same := matchesNote(mirror, b)
+	return same || !noted && sequence == marked // then that was compared before it was acknowledged
+}
+
+// matchesNote reports whether a note is of the mirror's last batch, and if so whether the mirror has what that should leave.
+func matchesNote(mirror backend.Backend, note []byte) (noted, same bool) {
+	file := field.NewReader(note)
 	body, err := unseal(file.Bytes(), lastBatchMagic)
 	in, sum := field.NewReader(body), uint32(0)
-	if err != nil || in.Uint() != sequence {
-		return sequence == marked // then that was compared before it was acknowledged
+	if err != nil || in.Uint() != mirror.Sequence() {
+		return false, false
 	}
 	for range in.Count(3) {
 		p, err := readPortion(mirror, span{backend.GroupID(in.Uint()), in.Uint(), in.Uint()}, math.MaxInt32)
 		if err != nil {
-			return false
+			return true, false
 		}
 		sum = crc32.Update(sum, castagnoli, p.append(nil))
 	}
-	return in.Uint() == uint64(sum) && in.End() == nil
+	return true, in.Uint() == uint64(sum) && in.End() == nil
 }
 
 // close needs mu, unless the store has stopped.

@@ -62,10 +62,14 @@ func TestTheOldReleaseTakesUpAMirrorAsItIsOnlyIfThatIsProvablyComplete(t *testin
 		{"a kill after a write while detached", false, func(r *rig) { r.idle(); r.detach(); r.write(r.extend(1, 1, 1)); r.crash(false) }},
 		{"a kill after a vote while detached", false, func(r *rig) { r.idle(); r.detach(); r.write(r.replace(1, 11, 0, 0)); r.crash(false) }},
 		{"a clean stop while detached", true, func(r *rig) { r.detach(); r.write(r.extend(1, 1, 1)); r.stopCleanly(); r.reboot() }},
-		{"a power loss when idle", false, func(r *rig) { r.idle(); r.reboot() }},
-		{"a clean stop, a run and a power loss", false, func(r *rig) {
+		{"a power loss when idle", true, func(r *rig) { r.idle(); r.reboot() }},
+		{"a power loss without a witness", false, func(r *rig) { r.idle(); r.reboot(); r.must(r.disk.Remove(r.witnessPath())) }},
+		{"a power loss after a write while detached", false, func(r *rig) { r.idle(); r.detach(); r.write(r.extend(1, 1, 1)); r.reboot() }},
+		{"a clean stop, a run and a power loss", true, func(r *rig) { r.stopCleanly(); r.open(); r.write(r.extend(1, 1, 1)); r.reboot() }},
+		{"a clean stop, a run while detached and a power loss", false, func(r *rig) {
 			r.stopCleanly()
 			r.open()
+			r.detach()
 			r.write(r.extend(1, 1, 1))
 			r.reboot()
 		}},

@@ -1,0 +1,164 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// A power loss takes the mark, and whatever the mirror had not synced. So an attached way back is synced for each batch,
+// and the file WITNESS says so. It is durably removed before any batch is acknowledged without that.
+//
+// The mirror's last batch may reach the device before it has been read back. So the note of
+// what that should leave (readback.go) is synced before the mirror is given it.
+//
+// The writer must be able to remove the file however the mirror fails, and nothing may put one backend back without
+// the other. So all this is only for a mirror and an authority that are both in the store's own folder.
+
+const (
+	witnessName  = "WITNESS"
+	witnessMagic = "AFLOATW1"
+	// witnessRetry is how long a mirror goes without a witness after one could not be written.
+	witnessRetry = 5 * time.Second
+	// witnessed takes the place of the mark's sync number, where it is the witness that vouches for the mirror.
+	witnessed = everything - 1
+)
+
+type witness struct {
+	// syncing is the mirror that is synced for each batch, or nil. It is set under that mirror's lock for writing.
+	syncing atomic.Pointer[instance]
+	// notes are under the same lock. Each is nil until it is needed.
+	notes [2]disk.File
+
+	mu sync.Mutex
+	// stands says that the file may be there, and name this boot.
+	stands bool
+	// lapsed is the last attachment whose mirror has missed a batch.
+	lapsed *attachment
+}
+
+func (s *Store) witnessPath() string { return filepath.Join(s.options.Dir, witnessName) }
+
+func (s *Store) notePathOf(sequence uint64) string {
+	return fmt.Sprintf("%s.%d", s.witnessPath(), sequence%2)
+}
+
+// needsWitness reports whether the attached mirror is a way back for the old release that is not yet synced for each batch.
+func (m *mirror) needsWitness() bool {
+	s, r := m.s, m.s.current()
+	return m.attachment != nil && r.wayBack && r.mirror == m.place && r.mirror.backend == s.options.Drivers[0].Name &&
+		r.mirror.parent == "" && r.authority.parent == "" && s.witness.syncing.Load() != m.instance && s.options.Now() >= m.witnessAt
+}
+
+// bearWitness syncs the mirror, has that done for each batch from now on, and then says so. The file names the boot, so that no start
+// of any build leaves it in force. A start that renews it names its own boot as well, before STORE does.
+func (m *mirror) bearWitness(nextBoot uint64) error {
+	s, w, r := m.s, &m.s.witness, m.s.current()
+	m.writing.Lock()
+	failure := m.syncLazily()
+	err := failure
+	if note := encodeNote(nil, m.Sequence(), nil, new([]byte)); err == nil {
+		err = cmp.Or(s.syncNote(m.Sequence(), note), s.syncNote(m.Sequence()+1, note)) // over any that an earlier run has left
+	}
+	if err == nil {
+		w.syncing.Store(m.instance)
+	}
+	m.writing.Unlock()
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	s.mu.Lock()
+	attached := s.attached == m.attachment && w.lapsed != m.attachment && m.fault == nil
+	s.mu.Unlock()
+	if err == nil && attached && w.syncing.Load() == m.instance {
+		w.stands = true
+		err = disk.ReplaceFile(s.options.FS, s.witnessPath(), appendNumbers(nil, witnessMagic, r.authority.instance, m.place.instance, r.boot, cmp.Or(nextBoot, r.boot)))
+	}
+	if err != nil || !attached {
+		w.syncing.Store(nil)
+	}
+	if err != nil {
+		m.witnessAt = s.options.Now() + witnessRetry
+		s.log.Warn("after a power loss the old release could not take up the mirror; will try again", "err", err)
+	}
+	return failure
+}
+
+// syncNote overwrites a file in place. It needs the mirror's lock for writing.
+func (s *Store) syncNote(sequence uint64, note []byte) (err error) {
+	f, fsys := &s.witness.notes[sequence%2], s.options.FS
+	if *f == nil {
+		var opened disk.File
+		if opened, err = fsys.Edit(s.notePathOf(sequence)); errors.Is(err, fs.ErrNotExist) {
+			opened, err = fsys.Create(s.notePathOf(sequence)) // its name is synced with that of the witness
+		}
+		if err != nil {
+			return err
+		}
+		*f = opened
+	}
+	if _, err = (*f).WriteAt(note, 0); err != nil {
+		return err
+	}
+	return (*f).Sync()
+}
+
+// keepWitnessTrue comes before a batch is acknowledged. It is told whether the mirror has taken that batch, if it was given it.
+func (s *Store) keepWitnessTrue(d *delivery, taken bool) error {
+	w := &s.witness
+	if taken && w.syncing.Load() == d.to.mirror {
+		return nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if d != nil && !taken {
+		w.lapsed = d.to
+	} else if taken && w.syncing.Load() == d.to.mirror { // it has just been synced
+		return nil
+	}
+	if w.syncing.Store(nil); !w.stands {
+		return nil
+	}
+	err := s.fs.Remove(s.witnessPath())
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = s.fs.SyncDir(s.options.Dir)
+	}
+	if err != nil {
+		return fmt.Errorf("remove %s: %w", witnessName, err)
+	}
+	w.stands = false
+	return nil
+}
+
+// witnessStands reports whether the last run has left a witness for the present mirror.
+func (s *Store) witnessStands() bool {
+	r := s.current()
+	b, _ := disk.ReadFile(s.fs, s.witnessPath())
+	n, ok := decodeNumbers(b, witnessMagic, 4)
+	return ok && n[0] == r.authority.instance && n[1] == r.mirror.instance && r.boot != 0 && slices.Contains(n[2:], r.boot)
+}
+
+// matchesSyncedNote reports whether a mirror has one of the last two batches that it was to be given, and has stored that rightly.
+func (s *Store) matchesSyncedNote(mirror backend.Backend) bool {
+	b, _ := disk.ReadFile(s.fs, s.notePathOf(mirror.Sequence()))
+	_, same := matchesNote(mirror, b)
+	return same
+}
+
+// closeNotes is for a store that has stopped.
+func (w *witness) closeNotes() {
+	for _, f := range w.notes {
+		if f != nil {
+			_ = f.Close() // each write was synced
+		}
+	}
+}

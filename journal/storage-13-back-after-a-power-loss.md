@@ -1,0 +1,29 @@
+# storage-13: after a power loss, the old program could not go back
+
+**How it showed.** The old program refused, even on a host that had long been idle. After a blackout, a fleet whose new program cannot read Pebble could go back only by losing writes.
+
+**The cause.** Only the mark in tmpfs said that the mirror was complete, and the mirror was not synced for each batch.
+
+**The model came first** (`spec/switch.pml`). It refutes the obvious fix, a second sync and a flag (`WITNESS_WITHOUT_NOTE`): the last batch can reach the device wrongly, and the power fail before it is read back.
+The old program would then take up a wrong entry, where it used to refuse. It also refuted a first draft, in which a mirror that was attached again took a batch without a note under the old flag.
+
+**The fix** (`store/witness.go`). An attached way back is synced for each batch, and the file `WITNESS` says so. The writer durably removes that before it acknowledges a batch which the mirror has not synced, and stops if it cannot.
+The note of what a batch should leave is synced before the mirror is given it, and a take-up demands that the mirror match the note of its own sync number.
+The file names the boot, so a start of an earlier build, which does not know it, ends it too. A start renews it before it takes a write.
+
+**The tests.** `back_after_power_loss_test.go` cuts the power at every step, and again at every step of the next start. Without the fix the old program refuses. With it the flat files hold what was saved.
+The rig's stage `old-alone` does it on real disks under load. Three planted bugs (`dual-witness*`) are caught. [Six checks were changed](changed-checks.md#the-way-back-after-a-power-loss).
+
+**The cost** lasts from the switch to the commit: three syncs for each batch in place of one, two of them in a row. One host with 8 groups, on three cores of a busy VM and its ext4 disk, two runs of each:
+
+| | before | after |
+|---|---|---|
+| p50, `afloat bench --rate 1000 --sizes 1KiB --mix set=1 --for 8s` | 1.4 and 1.5 ms | 2.2 and 2.4 ms |
+| p99 of the same | 3.6 and 4.8 ms | 7.1 and 7.8 ms |
+| writes a second, `redis-benchmark -c 16 -t set -d 1000` | 8,100 and 8,300 | 4,200 and 4,200 |
+
+The mirror was never detached. A disk with a quota of operations was not measured, and will feel it more. Earlier builds ignore the three new files.
+
+**What is left.** The old program still refuses, and changes nothing:
+- if a backend is outside the store's folder, as after `migrate --into`. The writer would have to remove the file from a disk that may hang with the mirror, against promise 33. `TestTheOldProgramGoesBackAfterAPowerLossFromAnotherFolder` is expected to fail.
+- after a power loss in the moment between attaching the mirror and writing the file, or while the disk has no room for it. Status calls the mirror attached meanwhile.
