@@ -637,6 +637,11 @@ Changed with [pauses-3](pauses-3-a-stranded-host.md) and pauses-8, by their auth
 `TestEverySeedKeepsThePromises` demands that some seed reaches "replica that was stale counts again after an undo". That was so rare that none of 10,000 did after an unrelated change.
 The simulator now takes a mirror up stale, and undoes that, more often where it may. No check, bound or required situation changed. No second reader yet.
 
+## A pipeline waits for a second, not for a hundred refusals
+
+`TestAPipelineWaitsForAnOverloadedGroupAndIsNeverToldToTryAgain` refused exactly 101 attempts, and that count was [a bug](pauses-4-overload-of-links-that-drop-packets.md). It now refuses all,
+and demands the same replies, after a second at the least and 101 attempts at the most. No second reader yet.
+
 ## A scout ahead of the write
 
 Three tests of the Go client now make sure that the write is the first request ([flakes-14](flakes-14-a-scout-ahead-of-the-write.md)).

@@ -7,6 +7,7 @@
 **Fix.** A follower that a member has kept asking for three timeouts tries its own path to it with padding. If that comes back, it tells the leader. The leader hands over to it, if its rehearsal shows it in contact with
 more members than the leader is (`raft/stranded.go`). That number rises each time, so leadership does not go round. A host whose own link is at fault returns no padding, and moves no leader.
 Learners count too. A wait of one timeout was tried earlier, and stalled connections then caused handovers under overload.
+So did the first form of this fix, in one run of the stage `overload`: it counted the timeout after the last complaint as well. If the leader still hears the member, their path must now be failing at that moment, and the leader not overloaded (`TestAConnectionThatStallsUntilItIsReplacedMovesNoLeader`).
 
 A transfer to a named host must not lower the number, or the fleet would return leadership at once. That also mends [pauses-5](pauses-5-return-to-a-bad-leader.md).
 A leader that must go, because it drains, lags or is damaged, takes any successor as before.

@@ -233,10 +233,37 @@ func TestAPipelineWaitsForAnOverloadedGroupAndIsNeverToldToTryAgain(t *testing.T
 		}
 	}
 	c.expect("+OK", "+OK").send("SET b 3", "SET b 4")
-	for range 1 + maxBusyRetries {
-		s.next().fail(afloat.ErrBusy)
-	}
+	began, stop := time.Now(), s.refuseAll(0)
 	s.expectMovedAway(c, 1, 2)
+	if attempts := stop(); time.Since(began) < time.Second || attempts > 101 {
+		t.Errorf("it gave up after %v and %d attempts", time.Since(began), attempts)
+	}
+}
+
+// refuseAll refuses each command as overload after it has queued for a while, until stop is called. That returns how many there were.
+func (s *stage) refuseAll(queued time.Duration) (stop func() int) {
+	count := make(chan int)
+	go func() {
+		for n := 0; ; n++ {
+			select {
+			case a := <-s.asked:
+				time.Sleep(queued)
+				a.fail(afloat.ErrBusy)
+			case count <- n:
+				return
+			}
+		}
+	}()
+	return func() int { return <-count }
+}
+
+func TestAPipelineWaitsOnlyASecondForAGroupThatIsSlowToRefuse(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	c, stop := s.terminal(1).send("SET b 1", "SET b 2"), s.refuseAll(250*time.Millisecond)
+	s.expectMovedAway(c, 1, 2)
+	if attempts := stop(); attempts > 5 {
+		t.Errorf("there were %d attempts", attempts)
+	}
 }
 
 func TestAClientThatHalfClosesGetsEveryAnswer(t *testing.T) {

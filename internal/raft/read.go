@@ -12,6 +12,8 @@ import "github.com/afloat-raft/afloat/backend"
 type reads struct {
 	asked, sent, answered uint64
 	answer                uint64
+	// answeredOverloaded means that the last answer came from a leader whose host was overloaded.
+	answeredOverloaded bool
 
 	readRound uint64
 	questions []question
@@ -75,6 +77,7 @@ func (n *Node) confirmReads() {
 		} else {
 			m := n.Send(q.from, MsgReadReply)
 			m.Token, m.Index, m.Commit = q.token, q.boot, n.commit
+			m.Overdue = n.host.Now < n.host.OverloadedUntil
 		}
 	}
 	n.questions = append(n.questions[:0], n.questions[done:]...)
@@ -83,7 +86,13 @@ func (n *Node) confirmReads() {
 func (n *Node) onReadReply(m *Message) {
 	if m.Index == n.boot && m.Token <= n.asked {
 		n.noteAnswer(m.Token, m.Commit)
+		n.answeredOverloaded = m.Overdue
 	}
+}
+
+// LeaderIsOverloaded reports whether this replica follows a leader that said so with its last answer.
+func (n *Node) LeaderIsOverloaded() bool {
+	return n.answeredOverloaded && n.role != leader && n.leader != 0
 }
 
 func (n *Node) noteAnswer(token, index uint64) {

@@ -50,16 +50,18 @@ func (n *Node) reachesStranded() bool {
 
 // longStranded returns a member that has long been stranded and that this follower reaches, or 0.
 func (n *Node) longStranded() backend.HostID {
-	if s := &n.stranded; s.host == 0 || n.host.Elapsed(Timeout, s.at) || !n.host.Elapsed(strandedTime, s.since) || !n.reachesStranded() {
+	if s := &n.stranded; s.host == 0 || n.host.Elapsed(Timeout, s.at) || s.at-s.since < n.host.Span(strandedTime) || !n.reachesStranded() {
 		return 0
 	}
 	return n.stranded.host
 }
 
-// onStranded follows a follower's word that it reaches a stranded member.
+// onStranded follows a follower's word that it reaches a stranded member. If this leader still hears that member, the path must
+// be failing even now, and not under overload: on a full link a sound connection can stall for seconds, again and again.
 func (n *Node) onStranded(p *peer, host backend.HostID) {
-	if q := n.peer(host); q != nil && !n.inContact(q) {
-		p.helpsUntil = n.host.In(Patience)
+	h, q := n.host, n.peer(host)
+	if q != nil && (!n.answers(q) || h.doubts(host) && !h.Elapsed(Timeout, h.path(host).failedAt) && h.Now >= h.OverloadedUntil) {
+		p.helpsUntil = h.In(Patience)
 	}
 }
 

@@ -60,6 +60,9 @@ func (r *replica) shed() {
 		r.startQueueing()
 		return
 	}
+	if r.overloaded {
+		h.OverloadedUntil = h.In(raft.Memory)
+	}
 	limit := r.backlog + s.pace(raft.QueueTime)
 	if len(r.held) == 1 && r.window.inFlight() == 0 { // a lone writer waits for a window that is still opening
 		limit *= 2
@@ -68,10 +71,26 @@ func (r *replica) shed() {
 		if p.insists() || s.movedAt <= p.startedAt || h.Now-p.startedAt < limit {
 			return false
 		}
-		r.overloaded, r.backlog = true, 0
+		r.overloaded, r.backlog, h.OverloadedUntil = true, 0, h.In(raft.Memory)
 		r.release(p)
 		p.fail(ErrBusy)
 		return true
+	})
+}
+
+// shedBehindLeader runs on each beat, and refuses the reads, and the writes at a barrier, that wait for entries which are queued
+// behind an overload. The leader goes at the pace of its quorum, so any other follower can fall seconds behind.
+func (r *replica) shedBehindLeader() {
+	if !r.node.LeaderIsOverloaded() {
+		return
+	}
+	s := r.shard
+	lags := func(index uint64, since time.Duration) bool {
+		return index > r.node.Commit() && s.host.Now-since >= s.pace(raft.LaggingReadTime)
+	}
+	r.failReads(ErrBusy, func(w *waitingRead) bool { return lags(w.index, w.startedAt) })
+	r.failProposals(ErrBusy, func(p *Proposal) bool {
+		return p.forward == nil && p.entry.Index == 0 && lags(p.barrierIndex, p.startedAt)
 	})
 }
 

@@ -154,18 +154,6 @@ func TestAnImpairedLeaderIsReplacedUnderOverloadToo(t *testing.T) {
 	}
 }
 
-func TestALeadershipTransferWorksUnderOverload(t *testing.T) {
-	underTripleLoad(t, tripleLoads[:3], func(g *strained, l load) {
-		offer := g.offer(l)
-		g.pass(5*timeout, offer)
-		g.hosts[0].shard.Drain()
-		g.pass(20*timeout, offer)
-		if leading := g.hosts[0].shard.Drain(); leading > 0 || g.notRefused() > 0 {
-			g.t.Errorf("the drained host still leads %d groups, and %d writes were neither done nor refused", leading, g.notRefused())
-		}
-	})
-}
-
 // Only the path from host 2 to the leader is slow: it carries 50,000 bytes a second. The leader commits each write at once, but too late.
 func TestAVerySlowPathToTheLeaderDoesNotPauseAWriterOfLargeValuesForGood(t *testing.T) {
 	g := newLoaded(t, load{groups: 1, leaders: 1})

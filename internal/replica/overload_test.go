@@ -63,3 +63,15 @@ func TestASlowWriteEndsAfterItsShardsLastReplicaIsDeleted(t *testing.T) {
 		t.Fatalf("the write ended with %v", g.failed)
 	}
 }
+
+func TestALeadershipTransferWorksUnderOverload(t *testing.T) {
+	underTripleLoad(t, tripleLoads[:3], func(g *strained, l load) {
+		offer := g.offer(l)
+		g.pass(5*timeout, offer)
+		g.hosts[0].shard.Drain()
+		g.pass(20*timeout, offer)
+		if leading := g.hosts[0].shard.Drain(); leading > 0 || g.notRefused() > 0 {
+			g.t.Errorf("the drained host still leads %d groups, and %d writes were neither done nor refused", leading, g.notRefused())
+		}
+	})
+}

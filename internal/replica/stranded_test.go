@@ -132,3 +132,15 @@ func TestALeaderThatTookOverForAStrandedHostStillHandsOverWhenItLags(t *testing.
 		}
 	}
 }
+
+// The transport's verdict is repeated while the stall lasts, and the follower distrusts its leader for a timeout more.
+func TestAConnectionThatStallsUntilItIsReplacedMovesNoLeader(t *testing.T) {
+	g := newLoaded(t, load{groups: 1, leaders: 1})
+	g.pass(2*timeout, g.every(timeout/10, func() {
+		g.hosts[0].shard.PathFailing(3)
+		g.hosts[2].shard.PathFailing(1)
+		g.hosts[1].shard.host.TakePadding(&raft.Message{From: 3}) // as when host 2 leads another group, and has tried its paths
+	}))
+	g.pass(5 * timeout)
+	g.wantLeader(1, 1)
+}
