@@ -56,6 +56,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [pauses-7](pauses-7-a-blocked-lane-and-a-short-timeout.md) | With a short election timeout, a blocked data lane was found late. | mended | With 200 ms or less, a stall of 0.7 timeouts costs an election. |
 | [pauses-4](pauses-4-overload-of-links-that-drop-packets.md) | Overload of links that drop packets caused elections, pauses and timeouts. | in part | Packets of 9,000 bytes at most. A read at a follower can be refused as overload. |
 | [pauses-6](pauses-6-a-drain-under-overload.md) | A drain under overload sent leadership round, and writes timed out. | mended | None. |
+| [pauses-10](pauses-10-cuts-that-change-their-shape.md) | Partial cuts that change their shape can pause a group for over two timeouts. | open | |
 | [service-6](service-6-strangers.md) | Strangers killed a host, or locked everyone out. | in part | Fewer clients under a low limit of open files. Metrics are not compressed. |
 | [service-2](service-2-retired-directory.md) | A retired host was believed about the directory. | in part | Several hosts are asked. |
 | [app-2](app-2-first-write-and-a-silent-host.md) | With one host silent, a client's first write took 10 to 20 s. | in part | A read before a write to a quiet group. A forgotten write ends as unknown after 2 s. |
