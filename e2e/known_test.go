@@ -7,7 +7,3 @@ import "testing"
 func TestOverloadOfLinksThatDropPacketsCausesNoElectionOrTimeout(t *testing.T) {
 	runScript(t, "links/on-real-links.sh", "overload")
 }
-
-func TestAHostThatCannotSendLargePacketsIsNotMadeLeaderAgainAndAgain(t *testing.T) {
-	runScript(t, "links/on-real-links.sh", "large-out")
-}

@@ -72,3 +72,7 @@ func TestTheRunbookForAMissingVolumeStopsNoGroup(t *testing.T) {
 func TestTheRunbooksOfflineRollbackWorksUnderTheShippedUnit(t *testing.T) {
 	runScript(t, "driver/rollback-misses-the-mark.sh")
 }
+
+func TestAHostThatCannotSendLargePacketsIsNotMadeLeaderAgainAndAgain(t *testing.T) {
+	runScript(t, "links/on-real-links.sh", "large-out")
+}

@@ -16,4 +16,7 @@
 **Test.** The rig's stages `overload` and `overload-1500` passed with seeds 1 and 2, on four shared cores. That is few runs, and the slowest command took over 3 s where 4 are allowed.
 The quick guards are in `lagging_follower_test.go` of `internal/replica`, `TestGroupsTakeTurnsAtALaneAndEachKeepsItsOrder`, `TestAConnectionKeepsToPacketsOfAUsualSize` and `TestAPipelineWaitsOnlyASecondForAGroupThatIsSlowToRefuse`. The shorter aim has only the stages.
 
+**Left.** `TestOverloadOfLinksThatDropPacketsCausesNoElectionOrTimeout`, whose queues hold only 32 packets, passed in one of two runs. The other had no election, a longest pause of 1.4 s,
+and 8 commands without an answer beside 13,686 writes. Two connections had been closed as silent in it.
+
 **Cost.** Speed was not measured. Loopback, too, now has packets of 9,000 bytes. A flag in `ReadReply`, which earlier builds ignore. The first fix needs Linux, and does not apply if `Config.Dial` is set.

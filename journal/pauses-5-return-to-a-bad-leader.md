@@ -7,6 +7,6 @@
 **Fix.** A path that has failed is in doubt until padding has come back over it, or for 30 timeouts. A successor tries such paths, and does not count them meanwhile. A transfer to a named host needs it
 [in contact with as many members as the leader](pauses-3-a-stranded-host.md). Padding each group's rehearsal was not taken: with many groups that is megabytes.
 
-**Test.** `TestLeadershipIsNotReturnedAgainAndAgainToAHostThatCannotSendLargePackets` failed without the fix, and passes unchanged.
+**Test.** `TestLeadershipIsNotReturnedAgainAndAgainToAHostThatCannotSendLargePackets` failed without the fix, and passes unchanged. So does `TestAHostThatCannotSendLargePacketsIsNotMadeLeaderAgainAndAgain`, with real processes.
 
 **Cost.** A host that has been mended gets its leaderships back up to 20 timeouts later. Each padding that is lost holds up the bad host's data lane for 2 s.
