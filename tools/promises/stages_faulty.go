@@ -31,12 +31,12 @@ func (r *run) install(release, program, mendedName string) string {
 }
 
 // slowly runs a command while a start takes longer than a pause may, so that any restart that costs a majority shows.
-// An operator would try twice.
-func (r *run) slowly(line string) (err error) {
+// If it fails, and has not achieved enough, an operator would try again.
+func (r *run) slowly(line string, enough func() bool) (err error) {
 	shell("touch %s/slow", r.scratch())
 	defer shell("rm %s/slow", r.scratch())
 	from := now()
-	if err = r.afloat("%s %s", line, patience); err != nil && now()-from < healLimit {
+	if err = r.afloat("%s %s", line, patience); err != nil && now()-from < healLimit && (enough == nil || !enough()) {
 		r.logf("`%s` is run again: %v", line, err)
 		err = r.afloat("%s %s", line, patience)
 	}
@@ -104,9 +104,9 @@ func (r *run) commitRefuses() {
 // goBack demands that `rollout back` takes these hosts back, and that status did not promise more than it then did.
 func (r *run) goBack(hosts ...*host) {
 	where, told := r.spanAt(now()).Text, r.status().WayBack.State
-	err := r.slowly("rollout back")
-	s := r.status()
 	back := func(h hostStatus) bool { return h.Release == "v1" && h.Storage.Authority == "flat" }
+	err := r.slowly("rollout back", func() bool { return r.status().all(hosts, back) })
+	s := r.status()
 	left := slices.DeleteFunc(slices.Clone(hosts), func(h *host) bool { return back(s.of(h)) })
 	r.expect(pBackFromFaults, len(left) == 0, "in %q, hosts %v did not go back: %v", where, left, err)
 	r.expect(pBackFromFaults, err != nil || s.all(r.hosts, back), "in %q, `rollout back` succeeded, though some host is not back", where)
@@ -136,17 +136,27 @@ func faultyRelease(r *run) {
 		groups = append(groups[1:], groups[0])
 	}
 
-	// The other three are a bare majority, so these two must go first.
-	two := shuffled(r, r.hosts...)[:2]
-	r.mark(fmt.Sprintf("all run the new release, and hosts %v stop in group %d", two, groups[0]), pKeepsMajority, pBackFromFaults)
-	r.bait("stop", groups[0], two...)
+	// A replica whose state machine has failed still votes and acknowledges. So one sound replica can serve, and must not go first.
+	four := without(r.hosts, pick(r, r.hosts[:2]...))
+	r.mark(fmt.Sprintf("all run the new release, and hosts %v stop in group %d", four, groups[0]), pKeepsMajority).Except = groups[:1]
+	r.bait("stop", groups[0], four...)
+	if s := r.mark("one sound replica is left", pKeepsMajority, pBackFromFaults); !r.load.resumesWithin(returnLimit, func() {}) {
+		r.note("with four replicas stopped, group %d did not serve", groups[0])
+		s.Except = groups[:1]
+	}
 	r.goBack(r.hosts...)
 
-	// Now each host is in some bare majority. The driver may have to leave them all, and status must then say so.
 	r.startAfresh()
-	r.mark(fmt.Sprintf("hosts %v stop in group %d, and hosts %v in group %d", hosts[:2], groups[0], hosts[2:4], groups[1]), pKeepsMajority)
+	r.mark(fmt.Sprintf("hosts %v stop in group %d, and hosts %v in group %d", hosts[:2], groups[0], hosts[2:4], groups[1]), pKeepsMajority, pBackFromFaults)
 	r.bait("stop", groups[0], hosts[:2]...)
 	r.bait("stop", groups[1], hosts[2:4]...)
+	r.goBack(r.hosts...)
+
+	// Now the groups need even the host whose replica has stopped.
+	r.startAfresh()
+	r.mark(fmt.Sprintf("host %v stops in group %d, and hosts %v are dead", hosts[2], groups[0], hosts[3:]), pKeepsMajority)
+	r.bait("stop", groups[0], hosts[2])
+	r.kill(hosts[3:]...)
 	r.goBack()
 
 	stopAll := func(what string) {
@@ -161,7 +171,7 @@ func faultyRelease(r *run) {
 
 	stopAll("the program is replaced under its name")
 	r.install("v2", plantedProgram, "v2")
-	err := r.slowly("rollout restart")
+	err := r.slowly("rollout restart", nil)
 	r.expect(pForwardPastFaults, err == nil && r.becomes(returnLimit, r.healthy), "a restart did not mend a group that had stopped: %v", err)
 	r.mark("the faulty program is put back", 0)
 	r.install("v2", plantedProgram, "")
@@ -169,7 +179,7 @@ func faultyRelease(r *run) {
 	allKilled.strike(r, nil)
 
 	stopAll("a mended release comes")
-	err = r.slowly("rollout forward --to-release v3")
+	err = r.slowly("rollout forward --to-release v3", nil)
 	mended := r.becomes(returnLimit, func(s fleetStatus) bool {
 		return r.healthy(s) && s.all(r.hosts, func(h hostStatus) bool { return h.Release == "v3" })
 	})
