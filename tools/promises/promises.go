@@ -78,6 +78,7 @@ const (
 	pOthersFit         promise = 84
 	pThreeOfThree      promise = 85
 	pZones             promise = 86
+	pOtherCluster      promise = 88
 	pCopies            promise = 89
 	pSeenOld           promise = 90
 	pWholeBackup       promise = 91
@@ -101,4 +102,5 @@ const (
 	pRepairFits        promise = 109
 	pStalledClients    promise = 110
 	pHeirMayDie        promise = 111
+	pDamagedWayBack    promise = 112
 )

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -238,6 +239,31 @@ func doors(r *run) {
 		_, err := os.Stat(witness)
 		r.expect(pNoCommandLine, status >= 400 && err != nil, "a restart on %q got the status %d, and ran: %v", release, status, err == nil)
 	}
+	peer := pick(r, without(r.hosts, h)...)
+	knockOnce := func(cluster string, id uint64) bool {
+		conn, err := tls.Dial("tcp", h.ip()+":7101", r.credential(fmt.Sprint("host-", peer)))
+		must(err)
+		defer conn.Close()
+		conn.SetDeadline(time.Now().Add(replyTimeout))
+		// A stranger is answered in full, so that it can report whom it met. Then the connection must end.
+		conn.Write(hello(cluster, id, peer, h))
+		if !welcomed(conn) {
+			return false
+		}
+		_, err = conn.Read(make([]byte, 1))
+		return err == nil || os.IsTimeout(err)
+	}
+	knock := func(cluster string, id uint64) (kept bool) {
+		for range 10 { // the true peer dials again, which ends even a connection that was taken
+			kept = kept || knockOnce(cluster, id)
+		}
+		return kept
+	}
+	id, err := strconv.ParseUint(h.directory().ClusterID, 16, 64)
+	if must(err); !knock(r.tag, id) {
+		r.doubt("the rig's handshake is refused even with the cluster's own name and id")
+	}
+	r.expect(pOtherCluster, !knock("another", id) && !knock(r.tag, id^1), "host %d kept a connection from a host of another cluster", h.id)
 	after := r.status().of(h)
 	r.expect(pOperatorsOnly, after.Boot == before.Boot && after.Storage.Authority == before.Storage.Authority, "orders that were refused changed host %d from %+v to %+v", h.id, before, after)
 
@@ -253,7 +279,7 @@ func doors(r *run) {
 		}
 		return err
 	}
-	err := alone("open", "10.6.1.1")
+	err = alone("open", "10.6.1.1")
 	r.expect(pLoopback, err != nil && strings.Contains(strings.ToLower(err.Error()), "insecure"), "a host without certificates that would listen beyond loopback said: %v", err)
 	ended := make(chan error)
 	go func() { ended <- alone("loopback", "127.0.0.1") }()

@@ -6,9 +6,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -177,5 +179,76 @@ func oldAlone(r *run) {
 		each(r.hosts, takeBack)
 		each(r.hosts, r.boot)
 		r.heal(pOldAfterPowerLoss) // if any group had three stale replicas, it would stay down
+	}
+}
+
+// garble turns a bit in each of 32 bytes wherever Pebble's own files have a text, and counts those files.
+func garble(h *host, text string) (files int) {
+	must(filepath.WalkDir(h.store(), func(name string, entry fs.DirEntry, err error) error {
+		var s syscall.Stat_t
+		if err != nil || entry.IsDir() || !strings.Contains(name, "/pebble-") || syscall.Stat(name, &s) != nil || s.Nlink > 1 {
+			return err // a snapshot with two names is the mirror's too
+		}
+		data, err := os.ReadFile(name)
+		if at := bytes.Index(data, []byte(text)); at >= 0 {
+			files++
+			for i := range 32 {
+				flip(name, at+i)
+			}
+		}
+		return err
+	}))
+	return files
+}
+
+// damagedWayBack garbles one entry in Pebble on every host, so that only the flat files have it. With enough written
+// behind it, it has left Pebble's log for a table, and the hosts stop in good order and reboot.
+// The new release is started on that, and the fleet must still go back with every write.
+func damagedWayBack(laterMiB int) func(*run) {
+	return func(r *run) {
+		r.found(shape{groups: 2, start: "v2", flags: []string{"--keep-log", "256MiB"}})
+		l := r.connect()
+		l.groups = l.groups[:1] // so that the entry is the last of the other group, which a start compares
+		l.startClients()
+		l.groups = l.groups[:2]
+		c := l.newClient(l.groups[1], r.hosts[0], true, streamBallast)
+		defer c.close()
+		w := c.soleWrite(8 << 10)
+		value := w.args[2]
+		c.deliver(c.identify(w))
+		r.churn(laterMiB)
+		sleep(2)
+		r.await("dual-writing on every host", func(s fleetStatus) bool {
+			return r.healthy(s) && s.all(r.hosts, func(h hostStatus) bool { return h.Storage.Attached })
+		}, pReversible)
+
+		r.mark("an entry is garbled on every host", 0, pDamagedWayBack, pDamage)
+		if laterMiB > 0 {
+			each(r.hosts, r.stop)
+		}
+		up := r.stopped(laterMiB > 0, r.hosts...)
+		for _, h := range r.hosts {
+			h.mayDie = true
+			if r.count("garbled authority"); garble(h, value[4000:4032]) == 0 && garble(h, value[5000:5032]) == 0 { // the first may span two blocks
+				r.doubt("no file of Pebble on host %d has the value", h.id)
+			}
+		}
+		each(r.hosts, up)
+		sleep(4)
+		r.kill(r.hosts...)
+		for i, h := range shuffled(r, r.hosts...) {
+			program := []string{oldProgram, newProgram}[i%2]
+			err := r.onStore(program, h, "rollback")
+			if r.expect(pDamagedWayBack, err == nil, "%s did not take host %d back: %v", program, h.id, err); err == nil {
+				h.release = "v1"
+			}
+		}
+		each(r.hosts, r.start)
+		if r.Broken == nil {
+			r.heal(pDamagedWayBack)
+			for _, h := range r.hosts { // the garbled files are the mirror now
+				r.insist(pMirrorFails, "storage drop --yes --host %d", h.id)
+			}
+		}
 	}
 }
