@@ -699,6 +699,7 @@ The option `RereadBytes`, by which tests and the simulator made a small store ac
 
 The first half of `TestPeersMustAnswerOnlyFewerThanThreeFoundersAndNeedNotKnowTheKind` demanded that three founders go on beside a silent peer, which is [core-4](core-4-founded-again.md).
 Under a new name it demands that only with `NeverServed`.
+**Second reader**: agreed. The faults and the second half are the same, and `TestCreateDoesNotFoundAgainAGroupWhoseHostsAreAllSilent`, which moved unchanged, demands the opposite without that word.
 
 ## Certificates
 

@@ -5,7 +5,7 @@
 **The cause.** Three founders or more asked only each other.
 
 **The fix.** The proposer asks every other host that it knows, by any means, and waits for each answer. Any that has an entry or a tombstone, proposes the group itself, or is a blank founder of
-another founding, refuses it. Nothing is deleted or proposed until then. A call that runs out of time names the silent hosts. One that only an earlier, unsuccessful call has named, and that has never been heard, is not asked, so that a mistyped founder can be corrected. A first fix took two election timeouts of silence as consent, which was a guess, and is deleted.
+another founding, refuses it. Nothing is deleted or proposed until then. A call that runs out of time names the silent hosts. A founder that has never been heard, and that a later call for the same group leaves out, is not asked, so that a mistyped one can be corrected. A first fix took two election timeouts of silence as consent, which was a guess, and is deleted.
 
 A fleet knows hundreds of hosts, and its directory says which groups exist, so it sets `NewGroup.NeverServed`, and asks only the founders as before. But a directory that was restored from a backup has forgotten later groups.
 So `afloat group add` now refuses a number that any host reports a group of.
@@ -26,3 +26,6 @@ The messages are the old ones. A group's id can no longer be used again while a 
 
 `TestCreateDoesNotFoundAgainAGroupWhoseHostsAreAllSilent` founded the group again while silence counted as consent, and now passes. `TestAFoundingNamesTheSilentPeerThatItWaitsForAndCanBeToldToDoWithout` has the ways round a dead host.
 Where the group's hosts are unknown to the proposer, all that it can see is as for a new group: [a limit](../docs/limits.md).
+
+**A second attack.** The exception for mistyped founders was too wide. It passed over every silent host whose address had come with any other call of `CreateGroup`, even one that had succeeded, and so founded a group again beside its known host
+(`TestAHostThatAnotherFoundingHasNamedMustAnswerToo`, which failed first). `TestAFounderThatWasMistypedAndCorrectedHoldsUpNoLaterFounding` guards the narrower rule.
