@@ -3,6 +3,7 @@ package afloat_test
 import (
 	"errors"
 	"io"
+	"sync"
 	"testing"
 	"time"
 
@@ -54,6 +55,25 @@ func TestAGroupWhoseCommandFailsEverywhereCanBeDissolved(t *testing.T) {
 		gone := true
 		for _, id := range c.IDs() {
 			gone = errors.Is(c.Host(id).Group(1).Dissolve(within(t, time.Second)), afloat.ErrNoReplica) && gone
+		}
+		return gone
+	})
+}
+
+func TestAGroupWhoseCommandHangsEverywhereCanBeDissolved(t *testing.T) {
+	var pause sync.RWMutex
+	c := startGroup(t, 3, 3, with(oldBuild, func(c *afloat.Config) {
+		c.Kinds, c.RequestTimeout = kindOf(1, tally{pause: &pause}), time.Second
+	}))
+	pause.Lock()
+	defer pause.Unlock()
+	if _, err := c.Leader(1).Propose(c.Context(), []byte("+")); err == nil {
+		t.Fatal("the command was applied")
+	}
+	c.Eventually("every host has deleted its replica", func() bool {
+		gone := true
+		for _, id := range c.IDs() {
+			gone = errors.Is(c.Host(id).Group(1).Dissolve(within(t, 5*time.Second)), afloat.ErrNoReplica) && gone
 		}
 		return gone
 	})

@@ -10,3 +10,6 @@ The entry is unconditional, so nothing that the machine might still apply could 
 **The tests.** `TestAGroupWhoseFirstStateIsRejectedIsRefusedOrCanBeDissolved` and `TestAGroupWhoseCommandFailsEverywhereCanBeDissolved` ran out of time without the fix.
 
 **The cost.** None. If the machine fails again while the entry is on its way, the call ends with an unknown outcome, and must be repeated.
+
+**Attack.** A command that hangs everywhere still left the group for good: the end was committed a dozen times, and never applied. The leader now waits for its machine for one `RequestTimeout`
+(`TestAGroupWhoseCommandHangsEverywhereCanBeDissolved`, which failed first). A machine that hangs keeps its files until its call returns.
