@@ -13,3 +13,6 @@ the rest after `RequestTimeout`. A follower still gives up early only on a stuck
 
 **The cost.** A query that runs for longer than `RequestTimeout` now fails, as a concurrent one always did. A machine that needs over 30 election timeouts to open, or between two writes of its snapshot,
 makes a backup partial, and each such group adds that long to it. One more atomic operation for each read; not measured.
+
+**Attack.** `TestEveryCallEndsWhereverTheStateMachineHangs` has the machines of all hosts hang in each of their calls in turn, in memory and on disk, and in `NewGroup.Snapshot`. Writes, reads, backups, checksums, changes, foundings and `Drain`
+all ended by their context, their timeout or `Close`. It held. A wait for a turn at the disk counted against a backup's 30 timeouts before the fix too (read).
