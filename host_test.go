@@ -182,6 +182,27 @@ func TestAFailedSyncStopsTheHostAndAcknowledgesNothing(t *testing.T) {
 	wantErr(t, c.Host(1).Err(), syscall.EIO)
 }
 
+// An application that does a leader's work between two calls of Events.Leader must not go on beside the successor.
+func TestAHostThatItsDiskStopsTellsThatItsReplicasHaveStoppedAndLostTheirLeader(t *testing.T) {
+	sim := disk.NewSim(1)
+	var leader atomic.Uint64
+	var cause atomic.Pointer[error]
+	c := startGroup(t, 1, 1, with(oldBuild, func(c *afloat.Config) {
+		c.FS = sim
+		c.Events.Leader = func(_ afloat.GroupID, id afloat.HostID, _ uint64) { leader.Store(uint64(id)) }
+		c.Events.Stopped = func(_ afloat.GroupID, err error) { cause.Store(&err) }
+	}))
+	g := c.Leader(1)
+	write(t, g, 1)
+	sim.SetFault(func(disk.Op) error { return syscall.EIO })
+	_, _ = g.Propose(t.Context(), nil)
+	<-c.Host(1).Done()
+	if leader.Load() != 0 || g.Leader() != 0 || cause.Load() == nil {
+		t.Fatalf("the last leader that was told is %d, the hint is %d, and the stop was told: %t", leader.Load(), g.Leader(), cause.Load() != nil)
+	}
+	wantErr(t, *cause.Load(), syscall.EIO)
+}
+
 func TestAStateMachineWithItsOwnDiskIsGivenOnlyTheRest(t *testing.T) {
 	var closes atomic.Int64
 	var files filings

@@ -55,3 +55,15 @@ func (r *replica) announceStop() {
 	}
 	r.saidStopped = stopped
 }
+
+// AnnounceFailure tells the owner of a shard that has stopped, since its store has failed, what that means for each replica.
+func (s *Shard) AnnounceFailure(cause error) {
+	for _, r := range s.ordered {
+		if on := s.config.OnLeader; on != nil && r.leader != 0 {
+			on(r.group, 0, r.term)
+		}
+		if on := s.config.OnStopped; on != nil {
+			on(r.group, cause)
+		}
+	}
+}
