@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,10 @@ import (
 
 // captureTries bounds the attempts to read a group's log between two changes to it.
 const captureTries = 20
+
+// heldLogBytes, with the size of its snapshot, is how much of a group's log a backup keeps in memory. That
+// is all of a log that is being compacted. A longer one, as behind a failed state machine, stays in the store to be read again.
+const heldLogBytes = 256 << 20
 
 // A backup is a header with the cluster id, and then the canonical form.
 const backupMagic = "AFLOATB1"
@@ -53,7 +58,7 @@ func ReadBackupHeader(r io.Reader) (clusterID uint64, err error) {
 
 // Backup writes the store's cluster id and canonical form while it serves. Each group is as it
 // was at one moment, though not all at the same one. It keeps one group's log in
-// memory at a time, so that a slow w never holds up compaction.
+// memory at a time, up to heldLogBytes, so that a slow w never holds up compaction.
 //
 // A group that cannot be captured is left out, so that it does not cost the others their
 // backup. The stream is then whole, and the error matches [ErrPartialBackup].
@@ -128,7 +133,12 @@ func (s *Store) backUp(w io.Writer, groups []backend.GroupID, capture func(backe
 // capture is one group at one moment, as a [backend.Source].
 type capture struct {
 	extent
+	// entries begin the log, which has logBytes in all. Any others must be read again.
 	entries  []backend.Entry
+	logBytes int
+	store    *Store
+	account  *account
+	rewrites uint64
 	snapshot *SnapshotReader
 	err      error
 }
@@ -137,7 +147,7 @@ func (s *Store) capture(g backend.GroupID) *capture {
 	for try := 1; ; try++ {
 		c := &capture{}
 		if c.err = c.read(s, g); !errors.Is(c.err, errMoved) {
-			s.budget.Spend(entryBytes(c.entries)) // afterwards, so as to be quicker than compaction
+			s.budget.Spend(c.logBytes) // afterwards, so as to be quicker than compaction
 			return c
 		}
 		c.release()
@@ -150,28 +160,36 @@ func (s *Store) capture(g backend.GroupID) *capture {
 func (c *capture) read(s *Store, g backend.GroupID) (err error) {
 	s.mu.Lock()
 	a := s.ledger.groups[g]
-	var rewrites uint64
 	if a != nil && a.state != nil {
-		c.extent, rewrites = a.extent, a.rewrites
+		c.extent, c.store, c.account, c.rewrites = a.extent, s, a, a.rewrites
 		c.snapshot, err = s.openSnapshot(g, c.state.Snapshot)
 	}
 	s.mu.Unlock()
 	if c.state == nil || err != nil {
 		return err
 	}
+	room := cmp.Or(s.options.heldLogBytes, heldLogBytes) + c.state.Snapshot.Size
 	for next := c.state.Base.Index + 1; next <= c.last && err == nil; {
 		var entries []backend.Entry
 		entries, err = s.Entries(g, next, c.last, stepBytes)
-		c.entries = append(c.entries, entries...)
+		if int64(c.logBytes) < room { // the rest is read too, since a group cannot be left out once the stream has a part of it
+			c.entries = append(c.entries, entries...)
+		}
+		c.logBytes += entryBytes(entries)
 		next += uint64(len(entries))
 	}
+	return c.judge(err)
+}
 
+// judge takes the outcome of reading the log, and returns errMoved if that is no longer the one that was captured.
+func (c *capture) judge(err error) error {
+	s, a := c.store, c.account
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for sequence := s.sequence; s.applying && s.sequence == sequence; { // the reads may have seen that batch
 		s.settled.Wait()
 	}
-	if a.rewrites != rewrites || errors.Is(err, backend.ErrNotFound) && a.state != c.state {
+	if a.rewrites != c.rewrites || errors.Is(err, backend.ErrNotFound) && a.state != c.state {
 		return errMoved
 	}
 	return asDamage(err)
@@ -200,8 +218,16 @@ func (c *capture) Replicas() ([]backend.Replica, error) {
 	return []backend.Replica{c.replica()}, nil
 }
 
-func (c *capture) Entries(_ backend.GroupID, first, _ uint64, _ int) ([]backend.Entry, error) {
-	return c.entries[first-c.entries[0].Index:], nil
+func (c *capture) Entries(g backend.GroupID, first, last uint64, _ int) ([]backend.Entry, error) {
+	if skipped := first - c.entries[0].Index; skipped < uint64(len(c.entries)) {
+		return c.entries[skipped:], nil
+	}
+	entries, err := c.store.Entries(g, first, last, stepBytes)
+	if err = c.judge(err); errors.Is(err, errMoved) {
+		return nil, errors.New("its log is too long to keep in memory, and was replaced while it was written; try again")
+	}
+	c.store.budget.Spend(entryBytes(entries))
+	return entries, err
 }
 
 func (c *capture) Chunk(_ backend.BlobID, n int) ([]byte, error) { return c.snapshot.Chunk(n) }

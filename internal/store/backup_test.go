@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -91,4 +92,44 @@ func TestAGroupWhoseSnapshotCannotBeReadIsLeftOutOfABackup(t *testing.T) {
 	var b bytes.Buffer
 	r.wantErr(r.Backup(&b), ErrPartialBackup)
 	r.must(Import(newRig(t, 2).options, "", &b))
+}
+
+// withLongLog returns a store whose group 1 has 8 MiB of log and no snapshot, as behind a state machine that has failed.
+func withLongLog(t *testing.T, backends ...string) *rig {
+	r := newRig(t, 1, backends...)
+	r.options.heldLogBytes = 1 << 20
+	r.open()
+	r.write(r.create(1, 2, 10), r.create(2, 2, 10))
+	for range 8 {
+		r.write(r.extend(1, 16, 64<<10))
+	}
+	return r
+}
+
+func TestABackupDoesNotKeepAllOfALongLogInMemory(t *testing.T) {
+	for _, name := range []string{"flat", "pebble"} {
+		r := withLongLog(t, name)
+		c := r.capture(1)
+		if c.release(); c.err != nil || entryBytes(c.entries) > 3<<20 {
+			t.Errorf("%s: it holds %d bytes, with error %v", name, entryBytes(c.entries), c.err)
+		}
+		if !bytes.Equal(r.canonical(r.backup()), export(t, r.model)) {
+			t.Errorf("%s: the backup is not of the whole log", name)
+		}
+	}
+}
+
+type interruptedWriter struct{ interrupt func() }
+
+func (w interruptedWriter) Write(p []byte) (int, error) {
+	w.interrupt()
+	return len(p), nil
+}
+
+func TestABackupFailsIfALongLogIsReplacedBeforeItsEndIsWritten(t *testing.T) {
+	r := withLongLog(t)
+	err := r.Backup(interruptedWriter{sync.OnceFunc(func() { r.write(r.replace(1, r.replica(1).Last-1, 5, 10)) })})
+	if err == nil || errors.Is(err, ErrPartialBackup) || !strings.Contains(err.Error(), "try again") {
+		t.Fatalf("the backup gives %v", err)
+	}
 }
