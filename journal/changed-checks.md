@@ -694,6 +694,7 @@ The option `RereadBytes`, by which tests and the simulator made a small store ac
 ## From memory to disk
 
 `TestABuildThatMovesItsStateToDiskCanBeTakenBackBeforeTheCommit` no longer passes if the old build refuses the store. It also has a new group, a store of ea7e7c7, and the commit ([app-4](app-4-from-memory-to-disk.md)).
+**Second reader**: stricter. It has the same builds, writes and kills, and every host must now serve at its first read, where one had 10 s. Its "store of ea7e7c7" is one without the new file, which is all that the presumption looks at.
 
 ## Silence is no consent
 
@@ -704,6 +705,7 @@ Under a new name it demands that only with `NeverServed`.
 ## Certificates
 
 `TestStatusWarnsOfCertificatesThatAreAboutToExpire` looks only in the notices, since the name of a new field would have satisfied it. `TestRenewalReachesAHostThatWasAddedLater` no longer passes if the renewal leaves that host out and says so.
+**Second reader**: both are stricter, with the same certificates and times. Each only lost a way to pass.
 
 ## Elections that leap
 
