@@ -17,3 +17,4 @@ A host that has only ever run the new build takes thin snapshots. On the old bui
 **Attack.** Only a store that the old build has run on knows of it. If all of a group's stores are replaced or imported before the commit, its hosts cannot go back at once, though nothing is lost:
 `TestAGroupWhoseStoresAreAllNewSinceItMovedToDiskCanBeTakenBack` is expected to fail. A mend would have to carry the word in the group's log, and was not tried.
 A kind of ea7e7c7 that was on disk is presumed wrongly if it had no `Sync`, or if the host stopped within five election timeouts of a backup or a refill of all its groups of that kind (read). It then keeps its copy until a level is raised, and each start warns.
+Real hosts went from ea7e7c7 to this build, back and forward again, with the new file in their stores, and served each time.

@@ -9,3 +9,5 @@
 **The test.** `TestAnUpgradeToALevelThatNoHostSupportsDoesNotCloseTheNextWayBack`: without the fix the canary cannot go back.
 
 **The cost.** The call must be made on a host that runs the new build. A proposal that ea7e7c7 has left pending stays so: `GroupStatus` shows it.
+
+**Attack** (by reading). It held. A call on the canary alone is a commit, as documented: the level stays pending, and each host pins it as it starts on a build that supports it. A call that a follower of ea7e7c7 passes on is still not checked.

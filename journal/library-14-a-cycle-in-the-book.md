@@ -13,3 +13,5 @@ A bit in the list of free pages could likewise make each write fail with an erro
 `TestABookWhoseTreeGetsACycleWhileItIsOpenIsCalledDamaged` is expected to fail.
 
 **The cost.** Opening a book reads all of it, so a start of the ledger takes as long as that; not measured. One more exported function.
+
+**Attack.** Of 1,791 single bits turned in the heads of a closed book's pages, each was called damage or let a write and a snapshot succeed. A book that was reopened after each of 300 batches, with ids of up to 9 kB and restores between them, gave no false alarm. It held.

@@ -9,3 +9,5 @@
 **The test.** `TestTheCertificateThatIsAdvisedForScrapersCannotWrite` makes that write for as long as the page gives that advice. By hand, `curl --cacert ca.crt` read the metrics of a real host with `--open-metrics`, and was refused its report.
 
 **The cost.** Whoever reaches the admin port can then read the metrics.
+
+**Attack** (by reading). No other page, unit or example gives a key to a program that only reads. Profiles and the console are for operators themselves.
