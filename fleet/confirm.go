@@ -44,17 +44,19 @@ func (d *driver) confirmMembers(ctx context.Context, s *survey, groups []Placeme
 		if s, groups = nil, silent; len(silent) > 0 {
 			return fmt.Errorf("no leader has confirmed the members of %s, so a change there may be unfinished, and no host was retired; "+
 				"`afloat status` says how to get a leader; then run this again. "+
-				"If no replica and no backup is left, start the group's hosts on empty folders, and accept those", listed("group", ids))
+				"If no replica and no backup is left, start the group's hosts on empty folders, and accept those. "+
+				"Any host that does not answer may have one: start it, or name it in `afloat repair --dead`", listed("group", ids))
 		}
 		return nil
 	})
 	return misplaced, err
 }
 
-// nothingLeftOf reports whether no host but those that are being retired can have a replica of a group. No quorum will ever confirm its
+// nothingLeftOf reports whether no host but those that were declared dead can have a replica of a group. No quorum will ever confirm its
 // members, and it counts on nobody. An empty folder may be one whose volume is missing, so the group's own hosts must be on accepted stores.
-func (d *driver) nothingLeftOf(ctx context.Context, s *survey, p Placement, retiring []afloat.HostID) bool {
-	if !p.Founded || s.leads[p.Group] != nil || len(s.unaccepted(p.Hosts)) > 0 || len(except(sortedKeys(s.down), retiring...)) > 0 {
+// A silent host that the directory does not place there may still be a voter, or have been one, so it is not enough that it is to be removed.
+func (d *driver) nothingLeftOf(ctx context.Context, s *survey, p Placement, dead []afloat.HostID) bool {
+	if !p.Founded || s.leads[p.Group] != nil || len(s.unaccepted(p.Hosts)) > 0 || len(except(sortedKeys(s.down), dead...)) > 0 {
 		return false
 	}
 	for _, id := range p.Hosts {

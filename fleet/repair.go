@@ -41,7 +41,12 @@ func (c *Client) Repair(ctx context.Context, plan Relocation, onEvent func(Event
 		}
 		returned := except(plan.Lost, s.lost()...)
 		now := s.planRepair(except(plan.Lost, returned...), except(plan.Dead, returned...))
-		if err := d.move(ctx, now.over(s.dir), now.Dead...); err != nil {
+		if len(now.Dead) > 0 {
+			err = d.moveToRetire(ctx, now.over(s.dir), now.Dead)
+		} else {
+			err = d.move(ctx, now.over(s.dir))
+		}
+		if err != nil {
 			return errors.Join(err, now.Blocked())
 		}
 		for _, id := range now.Dead {

@@ -759,3 +759,9 @@ Changed with [storage-13](storage-13-back-after-a-power-loss.md), by its author.
 | `TestVerificationReadsFromTheDevice` | It arranged to lose a sector at the next sync only after the write, which now is synced at once. | It arranges that before the write. |
 | The rig's stage `way-back`, and the simulator when it seeks a stale take-up | They got a stale mirror from a power loss alone. | They also delete `WITNESS`. The stage `old-alone`, and the simulator's other rollbacks, leave it. **Second reader, for the rig:** weaker, since those mirrors had every write, so a take-up that counted them, or an undoing that failed, would have lost nothing. The stage now pauses them a second before the fault instead, and leaves the file alone. |
 | The planted bug `dual-mark-omits-the-mirror` | `TestTheOldProgramAloneTakesAKilledFleetBack` no longer catches it, since the witness vouches for those mirrors too. | A test of a store without a witness takes its place, beside the simulator. |
+
+## A silent host beside a group that is lost
+
+| test | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `TestAGroupOfWhichNothingIsLeftKeepsNoHostFromBeingRetired` | It demanded that `host remove` retire a silent host, which [may have the last copy](fleet-1-retired-a-voter.md). | The same faults, refusals and retirements. The silent host is declared dead in place of being removed. |

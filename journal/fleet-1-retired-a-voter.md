@@ -15,4 +15,7 @@ Going by the replicas of a group without a leader was rejected: they may lag, an
 **Attack.** It held. Two hosts of five were lost, and with them the majority of the directory and of three groups. `repair --dead` between the recoveries named the groups that were left, and retired nobody; after the last it retired both.
 
 **What the fix broke.** A group that was lost with no replica and no backup kept every host from being retired, and so every key from being revoked. Such a group is now passed over, and placed anew if the host is among its own.
-That takes proof that nothing is left: its hosts answer from accepted stores, every other host but the one to be retired answers too, and none has a replica. It stays down. Without this, `fleet/lost_group_test.go` cannot retire host 7.
+That takes proof that nothing is left: its hosts answer from accepted stores, every other host that was not declared dead answers too, and none has a replica. It stays down. Without this, `fleet/lost_group_test.go` cannot retire host 7.
+
+**Attack on that.** At first the host that was to be retired did not have to answer. So a repeated `host replace` retired a silent voter that had the last copy, and whose backup is refused from then on
+(`TestASilentHostThatMayHaveTheLastCopyOfAGroupIsNotRetired`, which now recovers the group from it). Only `repair --dead`, by which the operator says that a host is gone for good, now passes over a silent one.
