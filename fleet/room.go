@@ -43,10 +43,23 @@ func (s *survey) room() room { return room{s, map[afloat.HostID]int64{}} }
 // the snapshots of all before it can drop much of that. A mirror has a copy of the log, and shares the snapshots.
 func (r room) needs(host afloat.HostID, group afloat.GroupID) int64 {
 	size := r.sizeOf(group)
+	needed := size.snapshot + 2*size.log - r.copied(host, group)
 	if r.reports[host].Storage.Mirror != "" {
-		return size.snapshot + 3*size.log
+		needed += size.log
 	}
-	return size.snapshot + 2*size.log
+	return max(0, needed)
+}
+
+// copied returns how much of a group an earlier run has put on a host, whose free space is the less for it.
+func (r room) copied(host afloat.HostID, group afloat.GroupID) int64 {
+	if lead := r.leads[group]; lead == nil || !slices.Contains(slices.Concat(lead.Voters, lead.Learners), host) {
+		return 0
+	}
+	if adrift := r.adrift(host, group); adrift != nil {
+		return adrift.PulledBytes
+	}
+	size := r.sizeOf(group)
+	return size.snapshot + size.log
 }
 
 // fits reports whether a host that answers can take one more replica, and still write that one's next snapshot.

@@ -31,6 +31,34 @@ func TestARepairPlacesOnlyWhatFits(t *testing.T) {
 	}
 }
 
+// The first run has copied group 1 to host 4, which had just room for it, and was then paused. That copy is on the disk already.
+func TestARepairThatIsRunAgainAsksNoRoomForWhatItHasCopied(t *testing.T) {
+	file := Cluster{Hosts: hostsIn(4, 3), Groups: 1, Replicas: 3}
+	file.Placement.Groups, file.Placement.Directory = [][]afloat.HostID{{1, 2, 3}}, []afloat.HostID{1, 2, 4}
+	for _, c := range []struct {
+		adrift []Replica
+		free   int64
+		copies int
+	}{
+		{nil, 100 << 20, 1},
+		{[]Replica{{Group: 1, Standing: standingStale, PulledBytes: 60 << 20}}, 140 << 20, 1},
+		{[]Replica{{Group: 1, Standing: standingStale}}, 140 << 20, 0},
+	} {
+		s := newSurvey(file.draft().next())
+		for _, id := range []afloat.HostID{1, 2, 4} {
+			r := new(Report)
+			r.ID, r.Accepted, r.Storage.FreeBytes = id, true, c.free+spareBytes
+			s.add(r)
+		}
+		s.reports[4].Adrift = c.adrift
+		s.leads[DirectoryGroup] = &Replica{Group: DirectoryGroup, Leader: 1, Voters: s.dir.Own.Hosts}
+		s.leads[1] = &Replica{Group: 1, Leader: 1, Voters: s.dir.Groups[0].Hosts, Learners: []afloat.HostID{4}, SnapshotBytes: 100 << 20}
+		if plan := s.planRepair([]afloat.HostID{3}, nil); plan.Copies != c.copies {
+			t.Errorf("with %+v the plan is: %v", c, plan)
+		}
+	}
+}
+
 // reportStorage has a client see what change makes of the store of host 4.
 func (f *testFleet) reportStorage(c *Client, change func(*afloat.StorageStatus)) {
 	amendReplies(c, "/v1/report", func(_ string, r *Report) {
