@@ -1,7 +1,9 @@
 package fleet
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"slices"
@@ -69,5 +71,48 @@ func TestCopiesThatAreMergedHaveTheLaterVersionAndTheFullerRecord(t *testing.T) 
 				t.Errorf("%v gives version %d with %v", c, got.Version, got.Recoveries)
 			}
 		}
+	}
+}
+
+// strippedReplica stands for one that went back to ea7e7c7, took a snapshot of the directory without the field that it does not know, and came forward again.
+func (f *testFleet) strippedReplica(dir *Directory) *registry {
+	f.t.Helper()
+	stripped := *dir
+	stripped.Recoveries = nil
+	snapshot, err := json.Marshal(registry{Directory: &stripped})
+	replica := &registry{publish: func(*Directory) {}}
+	f.must(errors.Join(err, replica.Restore(afloat.Point{}, bytes.NewReader(snapshot))))
+	return replica
+}
+
+// It applies the placements of the next move, as the driver sends them.
+func TestAReplicaOfTheDirectoryThatWasOnAnEarlierBuildGetsTheRecordOfRecoveriesBack(t *testing.T) {
+	f := startRecovered(t, func(*testFleet) {})
+	dir, err := f.Directory(f.ctx)
+	f.must(err)
+	replica, c := f.strippedReplica(dir), f.newClient(ClientOptions{})
+	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+		var cmd command
+		if body, err := r.GetBody(); err == nil && json.NewDecoder(body).Decode(&cmd) == nil && cmd.Op == opPlace {
+			cmd.Incarnation, replica.Claim = dir.Incarnation, Claim{Epoch: cmd.Epoch, Driver: cmd.Driver, Held: true}
+			f.must(replica.apply(cmd))
+		}
+		return send()
+	}}
+	f.must(c.AddReplica(f.ctx, 1, 1))
+	if got := replica.Directory.Recoveries[1]; len(got) == 0 || !slices.Equal(got, dir.Recoveries[1]) {
+		t.Fatalf("the other replicas have the record %v, and this one has %v", dir.Recoveries, got)
+	}
+}
+
+// Hosts merge no copies of two logs, so each of them would forget the record.
+func TestADirectoryThatIsRecoveredFromAReplicaWithoutTheRecordOfRecoveriesKeepsIt(t *testing.T) {
+	f := startRecovered(t, func(*testFleet) {})
+	dir, err := f.Directory(f.ctx)
+	f.must(err)
+	replica := f.strippedReplica(dir)
+	f.must(replica.apply(command{Op: opRecover, Incarnation: dir.Incarnation.Recovered(1), Directory: dir}))
+	if got := replica.Directory; got.Incarnation == dir.Incarnation || len(got.Recoveries[1]) == 0 {
+		t.Fatalf("the hosts have the record %v, and the recovered directory is %+v", dir.Recoveries, got)
 	}
 }

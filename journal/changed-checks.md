@@ -765,3 +765,9 @@ Changed with [storage-13](storage-13-back-after-a-power-loss.md), by its author.
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | `TestAGroupOfWhichNothingIsLeftKeepsNoHostFromBeingRetired` | It demanded that `host remove` retire a silent host, which [may have the last copy](fleet-1-retired-a-voter.md). | The same faults, refusals and retirements. The silent host is declared dead in place of being removed. |
+
+## The record of recoveries in a replica
+
+| test | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `TestAReplicaOfTheDirectoryThatWasOnAnEarlierBuildGetsTheRecordOfRecoveriesBack` | It called the state machine with bare placements, so nothing could have told that of the record. | The same replica applies the commands of a real move, and must then have the very same list. |

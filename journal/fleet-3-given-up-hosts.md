@@ -35,5 +35,9 @@ By reading, a move records a rehearsal only after it has added the live hosts to
 Copies of one log are now merged: the later version, with the fuller list of each group. A long poll says how many recoveries its caller has, and is answered if the same version has more; an earlier build ignores that.
 Without this, in `fleet/record_through_an_earlier_build_test.go`, host 5 serves the old history, and forgets the record at a restart.
 
-One case is open, with a test that is expected to fail. A replica of the directory that has been back on ea7e7c7 lacks the record in its state, so its checksum differs; its host's copy has it. No command that every build takes can carry a whole list,
-and to record its entries one by one would give up the true history in between.
+A replica of the directory that has been back on ea7e7c7 may lack the record in its state, while its host's copy has it. Its checksum differed for good, and a recovery of the directory from it made every host forget the record.
+Each move now hands the replicas the record so far, in a field that commands already have, unless one of the directory's hosts is on ea7e7c7; and a recovery keeps the record of the hosts' copy. A replica that has the record is not changed.
+Both tests, in the same file, failed first. Until the next move the checksum still differs.
+
+**Attack on the merging.** It held beside the real programs of ea7e7c7, on a host of the directory and on the survivor. Given-up hosts, and later the survivor of a rival recovery, were started while only those answered, and served their old histories.
+They stopped within 6 s of the others' return, with no new version. Moves and repairs worked in the mixed fleet, by either program.
