@@ -59,3 +59,45 @@ func TestARepairDoesNotMakeAGroupDependOnItsNewHostWhileOthersAreCopied(t *testi
 		t.Fatalf("hosts 1 and 2 served group 1 before the repair, and are both up. It now has the voters %v, and takes no write: %v", voters, err)
 	}
 }
+
+// Before the commit a swap is two changes. The driver and the new host both die between them. See journal/fleet-9-a-vote-too-early.md.
+func TestAGroupDoesNotNeedItsNewHostThoughARepairIsKilledBetweenTwoChanges(t *testing.T) {
+	f := startWithSpare(t)
+	f.stop(3)
+	c := f.newClient(ClientOptions{})
+	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+		if st, err := f.leaderOf(r.Context(), 1, []afloat.HostID{1, 2}); err == nil && slices.Contains(briefly(&st).Voters, 4) {
+			return nil, final(errors.New("killed"))
+		}
+		return send()
+	}}
+	plan, err := c.PlanRepair(f.ctx, nil)
+	f.must(err)
+	_ = c.Repair(f.ctx, plan, nil)
+	f.stop(4)
+	ctx, cancel := context.WithTimeout(f.ctx, 10*time.Second)
+	defer cancel()
+	f.must(retry(ctx, forever, func() error { _, err := f.agent(1).Host().Group(1).Propose(ctx, []byte("+")); return err }))
+}
+
+// The first change adds the learner. The driver is killed after the second, whichever that is, and the new host stops for a while.
+func TestARepairThatIsKilledInTheMidstOfASwapLeavesItsGroupsServingAndIsFinished(t *testing.T) {
+	f := newFleet(t, 7, 1, 3)
+	f.file.Hosts[6].Zone = f.file.Hosts[5].Zone
+	f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{4, 5, 6}}, []afloat.HostID{1, 2, 3}
+	f.up("v1").awaitHealth()
+	verify := f.write()
+	f.stop(6)
+	f.awaitStatus("host 6 is missed", func(Status) bool { s, err := f.surveyAll(f.ctx); return err == nil && len(s.lost()) == 1 })
+	c := f.newClient(ClientOptions{})
+	attachCord(c).cutAfter(2, func() {})
+	f.mustFail(c.ReplaceHost(f.ctx, 6, Host{ID: 7}, nil), nil, "killed")
+	f.stop(7)
+	ctx, cancel := context.WithTimeout(f.ctx, 10*time.Second)
+	defer cancel()
+	f.must(retry(ctx, forever, func() error { _, err := f.agent(4).Host().Group(1).Read(ctx, nil); return err }))
+
+	f.must(errors.Join(f.start(7, "v1"), f.ReplaceHost(f.ctx, 6, Host{ID: 7}, nil)))
+	f.awaitHealth()
+	verify()
+}

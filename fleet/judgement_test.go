@@ -159,7 +159,7 @@ func (b *orderBook) RoundTrip(r *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(string(body)))}, err
 }
 
-// Hosts 1 to 3 vote, host 1 leads, and host 4 is to take one's place. A capital letter is a member that is healthy.
+// Hosts 1 to 3 vote, host 1 leads, and host 4 is to take one's place. A capital letter is a member that is healthy. Only the admin port of host 3 is silent.
 func TestAMoveTakesOnlyTheStepThatLeavesAHealthyMajority(t *testing.T) {
 	for _, c := range []struct {
 		grows    bool
@@ -174,6 +174,11 @@ func TestAMoveTakesOnlyTheStepThatLeavesAHealthyMajority(t *testing.T) {
 		{true, 1, "VVVL", 0, "add [] promote [4] remove [] to 0"},
 		{false, 1, "VVVL", 3, "add [] promote [4] remove [] to 0"},
 		{false, 1, "VVVl", 3, "refused"},
+		{false, 1, "VVvL", 3, "add [] promote [] remove [3] to 0"},
+		{false, 1, "VVvl", 3, "refused"},
+		{false, 1, "VvVL", 3, "add [] promote [4] remove [] to 0"},
+		{false, 1, "VvVL", 2, "add [] promote [4] remove [] to 0"},
+		{false, 2, "VVvL", 3, "add [] promote [4] remove [3] to 0"},
 		{true, 2, "VVVl", 3, "waits"},
 		{true, 2, "VVVL", 3, "done"},
 		{true, 3, "VVV", 3, "refused"},
@@ -191,13 +196,13 @@ func TestAMoveTakesOnlyTheStepThatLeavesAHealthyMajority(t *testing.T) {
 		st := afloat.GroupStatus{Kind: "kv", Leader: 1, Level: level, Pending: level}
 		for i, letter := range c.members {
 			role := map[bool]afloat.Role{true: roleVoter, false: roleLearner}[letter|' ' == 'v']
-			st.Members = append(st.Members, afloat.MemberStatus{Host: afloat.HostID(i + 1), Role: role, Healthy: letter < 'a'})
+			st.Members = append(st.Members, afloat.MemberStatus{Host: afloat.HostID(i + 1), Role: role, Healthy: letter < 'a', Accepted: true})
 		}
-		step := d.shrink
-		if c.grows {
-			step = func(ctx context.Context, p Placement, st afloat.GroupStatus) error {
+		step := func(ctx context.Context, p Placement, st afloat.GroupStatus) error {
+			if c.grows {
 				return d.grow(ctx, p, st, newHeadway())
 			}
+			return d.shrink(ctx, p, st, []afloat.HostID{3})
 		}
 		got := "refused"
 		switch err := step(t.Context(), Placement{Group: 1, Hosts: except([]afloat.HostID{1, 2, 3, 4}, c.leaver)}, st); {

@@ -771,3 +771,7 @@ Changed with [storage-13](storage-13-back-after-a-power-loss.md), by its author.
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | `TestAReplicaOfTheDirectoryThatWasOnAnEarlierBuildGetsTheRecordOfRecoveriesBack` | It called the state machine with bare placements, so nothing could have told that of the record. | The same replica applies the commands of a real move, and must then have the very same list. |
+
+## A voter that is down goes first
+
+`TestAMoveTakesOnlyTheStepThatLeavesAHealthyMajority` has five more rows ([fleet-9](fleet-9-a-vote-too-early.md)). Its members are now on accepted stores, and host 3 is down for the driver. The earlier rows demand the same.

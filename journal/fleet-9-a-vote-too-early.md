@@ -10,5 +10,10 @@
 
 **The cost.** Until its batch is copied, a group has one voter less than it could have.
 
-**What is left.** If the new host fails between those two orders, or the driver is killed there and the host fails before the next run, the group waits for either of its two silent voters. That has a test that is expected to fail.
-To remove the dead voter first would close this gap and open another: a group of two voters, which stops at any reboot and cannot outvote an old disk. That was not tried.
+**Attack.** If the new host failed between those two orders, or the driver was killed there and the host failed before the next run, the group stopped all the same.
+So a group with a bare majority of an odd number now removes a voter that is down first (`goesFirst`). Its quorum stays as large, and is the same hosts: two of two in place of two of three.
+The voter must have been silent on its admin port since the move began, since a new leader has heard from nobody, and a live voter must not go before its heir votes.
+`TestAGroupDoesNotNeedItsNewHostThoughARepairIsKilledBetweenTwoChanges` and `TestARepairThatIsKilledInTheMidstOfASwapLeavesItsGroupsServingAndIsFinished` got no answer from the group without this.
+
+**What that costs.** If the driver is killed between the two, the group has two voters until the command is run again, and the host that was down cannot help it by returning.
+The new host still votes first if the voter failed during the move, or if the others lack a majority on accepted stores.
