@@ -654,6 +654,9 @@ Three tests of the Go client now make sure that the write is the first request (
 |---|---|---|
 | `TestAClusterWhoseDataIsMeantToBeGoneCanBeFoundedAgain` | It demanded that a plain `init` found anew on hosts whose volumes are all missing, which is [the bug](impossible-init-again.md). | It demands the refusal, deletes the note as that advises, and then demands all that it did. |
 | `TestAStrangerClusterIsRefusedAndReportedAndStopsNothing` | Its setup founded the second cluster in the same way. | Only the setup differs: it deletes the note first. |
+
+**Second reader:** both were wrong, and are as strict. The first gains a demand, and the second keeps all its own. Each passed ten runs of ten on busy cores.
+
 ## Files of a group in memory
 
 The simulator no longer fails a run in which a machine in memory is closed as removed while unstamped files lie in its group's place ([core-12](core-12-files-of-a-group-in-memory.md)). Such a machine has no files to delete.
@@ -721,17 +724,23 @@ Without that record nobody within reach can know the original. That cause was re
 |---|---|---|
 | `TestAMoveTakesOnlyTheStepThatLeavesAHealthyMajority` | One row demanded that a learner be promoted before the placement is recorded, which is [fleet-9](fleet-9-a-vote-too-early.md). | The same promotion is demanded of the next phase, and of a learner that replaces nobody. Three more rows demand that it is not made earlier, or for one that lags. The stand-in host also answers for its replica. |
 
+**Second reader:** the row was wrong, and the test is as strict. Its order is still demanded, of the same members, and every other row stands.
+
 ## The runbook for a missing volume
 
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | `scripts/driver/step-one-stops-a-group.sh` | It passed as soon as the runbook's sentence was reworded, whatever status said. | The faults and the last demand are the same. It no longer reads the runbook: it mounts unless status warns of the host and `safe-to-stop` refuses. |
 
+**Second reader** (by reading): the script was wrong, and is stricter, since both of its early exits are gone. No check reads the runbook's sentence now; it agrees with the script.
+
 ## `Accept` without a leader
 
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | The two stress tests of `whole_api_stress_test.go`, and `afloattest.Cluster.Accept` | They demanded nil of `Accept` while a group may have no leader, which is [fleet-16](fleet-16-accept-while-cut-off.md). | They let only `ErrUnconfirmed` pass, which comes only where nil came before. |
+
+**Second reader** (by reading): they were wrong, and are as strict. `Accept` still waits while a replica hears a leader that lacks the record, and every other error still fails. The two election timeouts that it may now take lie between two faults, and only while a group has no leader there.
 ## The runbook's offline rollback
 
 Changed with [driver-4](driver-4-the-store-names-its-runtime-folder.md), by its author. `scripts/driver/rollback-misses-the-mark.sh` also passed if the refusal merely named `--runtime-dir`, and tried one host.

@@ -9,3 +9,5 @@
 **The tests.** `fleet/metrics/alerts_fire_test.go`, which needs promtool. Without the fix no such alert fires in an hour.
 
 **The cost.** The rule does not know the placement, so three hosts of different cells page too. Where groups have fewer than three replicas, its number must be lowered.
+
+**Attack.** Nothing was found, by reading the rules and the metrics that they name. The tests passed ten runs.

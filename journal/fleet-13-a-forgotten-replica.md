@@ -10,3 +10,6 @@ only a committed membership of the same history deletes a replica, and never the
 **The tests.** `fleet/forgotten_replica_test.go`. Without the fix the replica stays, and status says nothing.
 
 **The cost.** One new method. A host counts its replicas every two seconds (not measured). No format changes, and an earlier build answers the question too.
+
+**Attack.** It held. A host was removed, added again with or without its old replica, given a write, and removed while it was down. The group was then lost, and a placed host restored from a backup of the time in between.
+The host asked that one, kept its replica, and the group was recovered from it with the write. By reading, no answer crosses from another history, and a host without a replica gives none.

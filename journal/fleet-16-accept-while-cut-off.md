@@ -9,3 +9,5 @@
 **The test.** `TestAcceptOnAHostThatIsCutOffDoesNotSayThatItsGroupKnows`. Without the fix the call returns nil.
 
 **The cost.** A caller that accepts a store in order to recover a group waits that long, and must let that error pass.
+
+**Attack.** Its test passed 20 runs on busy cores. By reading, a host whose replicas are all stale or missing still returns nil when it is cut off. No group counts on it then, and the store's acceptance goes into the seat that it is given.

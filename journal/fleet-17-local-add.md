@@ -9,3 +9,5 @@
 **The test.** `TestALocalHostJoinsThoughEveryFounderIsRetired`. Without the fix host 7 has not joined after 15 s.
 
 **The cost.** None.
+
+**Attack.** It held. The first host to be added is told of no later one. It was started on an empty folder after every founder was retired, and its peers refilled it.

@@ -11,3 +11,5 @@ The other commands were read: their waits had limits, but for [the moves](fleet-
 **The tests.** `fleet/waiting_test.go`. Without the fix each command was still waiting when its test's time ran out, and said nothing.
 
 **The cost.** A new field in reports. A step that shows no progress, such as a state machine's own snapshot, or a copy to a host of an earlier build, ends the command after five minutes unless it is given more patience. The host goes on by itself, but for a backup.
+
+**Attack.** It held. Seventeen commands were run with a patience of 2 s while one host was frozen, most of them aimed at that host, and each ended within 10 s.

@@ -21,3 +21,5 @@ While that file is there, it founds nothing on empty hosts, and says to mount th
 
 **What is left** cannot be mended: nothing writable outlives the reboot, as with a fresh container and a read-only cluster file, or a fresh copy of that file.
 `TestInitFoundsNoSecondClusterThoughNothingWritableOutlivesTheVolumes` is expected to fail.
+
+**Attack.** Nothing was found, by reading what an interrupted or a concurrent `init` leaves. The test passed ten runs on busy cores.
