@@ -13,3 +13,10 @@ Its host is then "stalled" for 30 timeouts, so that the fleet does not return le
 
 **Left.** The pause is longer than the two timeouts of P5: it ends only after a request has timed out, and a forwarded one has crossed the link.
 And if only the path *to* the leader is that slow, the leader sees nothing wrong (`TestAVerySlowPathToTheLeaderDoesNotPauseAWriterOfLargeValuesForGood`). No mend for that was written.
+
+**Attack.** Someone else found two resignations that no slow link had caused. Both are mended.
+- Acknowledgements were counted for each shard, though all shards share the links. Four shards that flooded one link with writes of 512 KiB had 2 elections and 15 failed writes, where there had been none and 3.
+  They are now counted for the host (`TestOverloadOfALinkThatManyShardsShareCausesNoElection`, a long test on the real transport; its guard is `TestALeaderWhoseLinksCarryTheEntriesOfOtherShardsDoesNotResign`).
+- A sole voter whose disk hung resigned, and served nothing for three timeouts. A leader now counts itself only if it has synced the entry (`TestASoleVoterWhoseDiskHangsDoesNotResign`).
+
+One cost stays. If *all* links are too slow for a single write, leaders resign in turn for as long as such writes come: 8 to 13 elections in 200 timeouts, where there were none. The small writes beside them fared no worse.

@@ -16,8 +16,10 @@ type path struct {
 	// nextTry is when padding may be sent again, and lost is how often in a row it has not come back.
 	nextTry time.Duration
 	lost    uint8
-	// carriedAt is when that host last acknowledged an entry of any group.
-	carriedAt time.Duration
+	// carriedAt is when that host last acknowledged an entry of any group. It has done so for this shard
+	// carriedHere times since the last [Host.ShareCarried], and by then carried times for all shards.
+	carriedAt            time.Duration
+	carriedHere, carried uint64
 }
 
 // padding fills the largest packet of any common network.
@@ -33,6 +35,15 @@ func (h *Host) path(to backend.HostID) *path {
 		h.paths[to] = p
 	}
 	return p
+}
+
+// ShareCarried runs on each beat, and lets a shard see what the links have carried for the others. add returns the whole host's new count for a peer.
+func (h *Host) ShareCarried(add func(to backend.HostID, n uint64) uint64) {
+	for to, p := range h.paths {
+		if carried := add(to, p.carriedHere); carried != p.carried {
+			p.carriedAt, p.carriedHere, p.carried = h.Now, 0, carried
+		}
+	}
 }
 
 // PathFailing notes that the path to a host carries entries badly or not at all, though it may carry heartbeats.

@@ -3,6 +3,9 @@ package replica
 import (
 	"fmt"
 	"testing"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
 )
 
 // Only the leader's links are slow: they carry 50,000 bytes a second. The other two hosts could do each write at once.
@@ -71,4 +74,33 @@ func TestLeadershipIsNotReturnedAtOnceToAHostWhoseLinkWasTooSlow(t *testing.T) {
 	if g.pass(36*timeout, g.every(10*timeout, w.run(g)), g.prefer(1)); w.failed > 1 || w.done < 2 {
 		t.Errorf("%d writes were done, and %d failed", w.done, w.failed)
 	}
+}
+
+// Nobody else could lead, and no link is at fault.
+func TestASoleVoterWhoseDiskHangsDoesNotResign(t *testing.T) {
+	g := newLoaded(t, load{groups: 1, leaders: 1})
+	for _, host := range []backend.HostID{2, 3} {
+		g.hosts[0].shard.Run(1, ChangeMembers(raft.Change{Remove: []backend.HostID{host}}), func() error { return nil }, func(err error) { must(t, err) })
+		g.pass(2 * timeout)
+	}
+	g.hosts[0].syncTime = forever
+	w := &writer{group: 1, through: 1, bytes: 100}
+	g.pass(6*timeout, w.run(g))
+	g.hosts[0].syncTime = 0
+	if g.pass(timeout/10, w.run(g)); w.done == 0 || g.node(1).Term() != 1 {
+		t.Errorf("once its disk was back, %d writes were done, and the term is %d", w.done, g.node(1).Term())
+	}
+}
+
+// The links are only full: they carry the entries of another shard.
+func TestALeaderWhoseLinksCarryTheEntriesOfOtherShardsDoesNotResign(t *testing.T) {
+	g := newLoaded(t, load{groups: 1, leaders: 1})
+	g.hosts[0].linkByteTime = timeout / 50_000
+	otherShard := g.every(timeout, func() {
+		g.hosts[0].shard.config.Carried.add(2, 1)
+		g.hosts[0].shard.config.Carried.add(3, 1)
+	})
+	w := &writer{group: 1, through: 1, bytes: 300 << 10}
+	g.pass(20*timeout, w.run(g), otherShard)
+	g.wantLeader(1, 1)
 }
