@@ -20,3 +20,8 @@ The quick guards are in `lagging_follower_test.go` of `internal/replica`, `TestG
 and 8 commands without an answer beside 13,686 writes. Two connections had been closed as silent in it.
 
 **Cost.** Speed was not measured. Loopback, too, now has packets of 9,000 bytes. A flag in `ReadReply`, which earlier builds ignore. The first fix needs Linux, and does not apply if `Config.Dial` is set.
+
+**Attack.** Someone else found that the shorter aim refused mere latency. With one follower behind, and commits that slowed from a millisecond to a seventh of a timeout, 88% of a load that had been served in full
+was refused, since the quickest commit is remembered for 30 timeouts. The aim is now shortened only while the host refuses writes anyway (`TestARiseInLatencyIsNotRefusedAsOverloadThoughAFollowerIsLeftBehind`).
+Both stages still passed with seeds 1 and 2. If a real overload comes with such a rise, its refusals can outlast it by those 30 timeouts.
+No wrong "not applied" was found by reading: a write that may have been sent is never refused. A fleet in which two of five hosts are of ea7e7c7 still has elections and timeouts in this overload.

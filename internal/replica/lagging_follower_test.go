@@ -50,3 +50,22 @@ func TestAWriteOfAnInactiveLevelIsRefusedAtAFollowerThatStaysBehind(t *testing.T
 		t.Errorf("it ended with: %v", outcome)
 	}
 }
+
+// Host 3's link carries a tenth of the load. The quorum could do all of it, before and after its commits slow down.
+func TestARiseInLatencyIsNotRefusedAsOverloadThoughAFollowerIsLeftBehind(t *testing.T) {
+	for name, slow := range map[string]func(*strained){
+		"links": func(g *strained) { g.latency = timeout / 10 },
+		"disks": func(g *strained) { g.hosts[0].syncTime, g.hosts[1].syncTime = timeout/5, timeout/5 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newLoaded(t, load{groups: 1, leaders: 1})
+			g.hosts[2].linkByteTime = 10 * time.Microsecond
+			stream := func() { g.write(1, 1000) }
+			g.pass(2*timeout, stream)
+			slow(g)
+			if g.pass(5*timeout, stream); g.done < 6700 || len(g.failed) > 0 {
+				t.Errorf("%d of 7,000 writes were done, and %d failed", g.done, len(g.failed))
+			}
+		})
+	}
+}
