@@ -49,7 +49,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [core-5](core-5-stray-store.md) | A stray store stopped a group that had one voter down. | in part | A round trip and a sync before a replica is proven. |
 | [pauses-1](pauses-1-snapshot-over-a-narrow-link.md) | A snapshot never arrived over a narrow or shared link. | mended | Both ends need the fix. |
 | [pauses-2](pauses-2-a-leader-that-cannot-receive-large-packets.md) | A leader that could not receive large packets stayed, if one host wrote. | mended | 16 KiB of padding a timeout, while a path fails. |
-| [pauses-3](pauses-3-a-stranded-host.md) | A host that was cut off only from its leader completed nothing. | mended | One handover. A transfer waits for every member that the leader hears. |
+| [pauses-3](pauses-3-a-stranded-host.md) | A host that was cut off only from its leader completed nothing. | in part | One handover. A transfer waits for every member that the leader hears. |
 | [pauses-5](pauses-5-return-to-a-bad-leader.md) | Leadership was returned again and again to a host that cannot send large packets. | mended | A mended host leads again up to 20 timeouts later. |
 | [pauses-9](pauses-9-a-rehearsal-taken-for-a-pre-vote.md) | The answer to a rehearsal was taken for a pre-vote. | mended | None. |
 | [pauses-8](pauses-8-a-leader-with-a-very-slow-link.md) | A leader with a very slow link completed no large write. | in part | One election, after a write has failed. |

@@ -625,7 +625,8 @@ The first now waits out the silence before it asserts, so that only the unsynced
 
 ## A handover for a stranded host
 
-Changed with [pauses-3](pauses-3-a-stranded-host.md) and pauses-8, by their author. No second reader yet.
+Changed with [pauses-3](pauses-3-a-stranded-host.md) and pauses-8, by their author.
+**Second reader:** both old tests were wrong, and both are as strict. The first could not hold together with the promise that any replica takes a write; the new one keeps its count of 200, and bounds each write besides. The second always asked for one write only.
 
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
@@ -635,12 +636,18 @@ Changed with [pauses-3](pauses-3-a-stranded-host.md) and pauses-8, by their auth
 ## Stale take-ups are drawn more often
 
 `TestEverySeedKeepsThePromises` demands that some seed reaches "replica that was stale counts again after an undo". That was so rare that none of 10,000 did after an unrelated change.
-The simulator now takes a mirror up stale, and undoes that, more often where it may. No check, bound or required situation changed. No second reader yet.
+The simulator now takes a mirror up stale, and undoes that, more often where it may. No check, bound or required situation changed.
+**Second reader** (by reading): as strict. Only chances moved, and every earlier choice can still be drawn. A plain kill there, and a stale take-up that is not undone, have become rarer where a host may lose data.
 
 ## A pipeline waits for a second, not for a hundred refusals
 
 `TestAPipelineWaitsForAnOverloadedGroupAndIsNeverToldToTryAgain` refused exactly 101 attempts, and that count was [a bug](pauses-4-overload-of-links-that-drop-packets.md). It now refuses all,
-and demands the same replies, after a second at the least and 101 attempts at the most. No second reader yet.
+and demands the same replies, after a second at the least and 101 attempts at the most.
+**Second reader:** the count was the bug, since the documents promise a second. The new test is as strict, and a second one bounds the wait from above.
+
+## A seed that no longer showed its bug
+
+`TestTheSeedWhoseGroupPausesTooLongBesideFlappingCuts` was expected to fail, and passed. [Fixed cuts](pauses-10-cuts-that-change-their-shape.md) with the same bound take its place, and fail. No second reader yet.
 
 ## A scout ahead of the write
 

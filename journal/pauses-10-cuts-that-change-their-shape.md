@@ -7,4 +7,5 @@ At 18.98 s the next cut took both. The first follower needed 0.67 timeouts to fi
 
 **Fix.** None was written. A longer distrust would cover this run, but would let stalls at different followers add up to an election under overload.
 
-**Test.** `TestTheSeedWhoseGroupPausesTooLongBesideFlappingCuts`. Each change to the engine makes it another run, so it passes at some commits.
+**Test.** The seed became another run, and passes. `TestCutsThatChangeTheirShapePauseNoGroupForTwoElectionTimeouts` has four fixed cuts of the leader's paths, and pauses for 2.12 timeouts.
+A search of over 600 such sequences found that one, and no other of over 1.2.

@@ -14,3 +14,6 @@ Large packets that are lost between the leader and one follower alone are [pause
 
 **Cost.** While a path fails, each shard exchanges 16 KiB with the other voters about once a timeout. Padding is a `Forward` with token 0, which earlier builds ignore, so the fix needs the leader and a follower that does not write.
 If padding to a host was lost in the last 20 timeouts, a new fault of this kind can take that long to be found.
+
+**Attack.** Real hosts of ea7e7c7, of both releases, ignored padding and went on serving. Slow disks on one to four of a group's voters caused no election that there had not been before.
+Padding is returned in full for a request of any size, but only on a connection that the transport has admitted, and within that peer's own bounded queue.

@@ -19,3 +19,8 @@ A leader that must go, because it drains, lags or is damaged, takes any successo
 After a network fault it can fail for up to 20 timeouts, until padding is tried again; or for 30, if the successor's path to a host of an earlier build has failed. Three fields of messages that were zero gained a meaning. All three hosts need the fix.
 
 **Left.** Nothing moves if every follower that reaches the stranded host is less fit than the leader, or full, or draining. That is a second fault, and such a host would hand back. Passing requests on through a third host would be a new feature.
+`TestAHostThatIsCutOffFromItsLeaderCompletesRequestsThoughOnlyALessFitVoterReachesIt` shows it.
+
+**Attack.** Someone else timed a named transfer beside a dead, drained, slow or hung third member, beside learners that lack the log, and after passing cuts. None took longer than before.
+It fails for as long as the successor cannot reach a learner that the leader does, as intended. Real fleets with two or three of five hosts of ea7e7c7, both releases among them, had no crash and no wrong answer
+under lost large packets, a cut, loss and a narrow link. Leaders returned within 5 s, or after 31 s if the host that had lost its large packets was new.

@@ -11,10 +11,3 @@ func TestTheSeedThatFailedInTheLastSweep(t *testing.T) {
 		t.Error(err)
 	}
 }
-
-// One host's partial cuts flap, and a group pauses for 2.14 election timeouts, where 2 are allowed.
-func TestTheSeedWhoseGroupPausesTooLongBesideFlappingCuts(t *testing.T) {
-	if err := Run(81055164, options).Err; err != nil {
-		t.Error(err)
-	}
-}
