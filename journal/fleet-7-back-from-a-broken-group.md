@@ -17,4 +17,8 @@ Looking only for replicas that have stopped misses a release that hangs.
 Without the fix the commands end with the refusals above. `TestNoMixOfTroublesLetsARestartTakeTheMajorityOfAGroupThatServes` tries every mix of ten states in groups of three and five.
 
 **Cost.** A run that finds an unfit replica waits up to half its patience before it begins. While replicas ail, a restart can leave a group with a bare majority. Reports have a new field. A leader of an earlier build does not fill it in,
-so its stopped followers are not counted on, and its drain waits as before: such a host may be passed over. Speed was not measured.
+so each look at its ailing followers takes a quarter of a second more, and status says meanwhile that they would be passed over. Its drain waits as before. Speed was not measured.
+
+**Attack.** Real hosts went from ea7e7c7's v1 to a faulty v2 of this build. Status called the way back open, but `back` left four hosts of five on v2: the first that was back led the group, and did not say that the others acknowledge.
+The driver now asks such a leader twice how far they are (`fleet/earlier_leader.go`, `TestGoingBackToAnEarlierBuildGetsPastTheReplicasThatHaveStopped`), and the same run ends on v1, also for a release that hangs.
+In a group without writes, that cannot tell an ailing follower which hears its leader and is no longer heard by it.
