@@ -76,3 +76,19 @@ func TestThePeersOfALeaderThatTheDriverCannotReachGoBack(t *testing.T) {
 	f.mustFail(c.Back(f.ctx, Rollout{}), nil, "every host is back but host 5.")
 	verify()
 }
+
+// Host 5 answers, but its report always comes too late for a restart to rest on the others' any more.
+func TestAHostThatIsSlowToReportKeepsNoPeerFromGoingBack(t *testing.T) {
+	f := startFleet(t, 5, 1, 5, "v1")
+	f.must(f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}}))
+	f.leadFrom(1)
+	c := f.clientBehind(8*time.Second, func(r *http.Request, next http.RoundTripper) (*http.Response, error) {
+		if f.isFor(r, 5) && r.URL.Path == "/v1/report" {
+			if err := sleep(r.Context(), freshLook+freshLook/8); err != nil {
+				return nil, err
+			}
+		}
+		return next.RoundTrip(r)
+	})
+	f.must(c.Back(f.ctx, Rollout{Hosts: []afloat.HostID{4}}))
+}

@@ -95,7 +95,7 @@ func (j *hostJob) restartOn(ctx context.Context, release string) error {
 		}
 		return errors.New("it has not stopped")
 	})
-	if err != nil && j.command == nil && j.course.action == actionBack && !j.spared.stale(freshOrder) {
+	if err != nil && j.command == nil && j.course.action == actionBack && !j.spared.stale(freshLook+freshOrder) { // the host counts from its report
 		_ = sleep(ctx, freshOrder) // an order may still be on its way, and the host's peers may be next
 	}
 	switch {

@@ -27,6 +27,8 @@ type rounds struct {
 type inquiry struct {
 	fetch  func() (*Report, error)
 	done   chan struct{}
+	asked  time.Time
+	took   time.Duration
 	report *Report
 	err    error
 }
@@ -57,7 +59,9 @@ func (r *rounds) begin() {
 	ids := sortedKeys(round)
 	fanOut(len(ids), func(i int) {
 		q := round[ids[i]]
+		q.asked = time.Now()
 		q.report, q.err = q.fetch()
+		q.took = time.Since(q.asked)
 		close(q.done)
 	})
 }

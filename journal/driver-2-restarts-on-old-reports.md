@@ -10,6 +10,11 @@ which covers every delay without comparing clocks. A silent host is restarted on
 
 **Tests.** Those of `restart_on_an_old_look_test.go` and `stalled_before_the_restart_test.go`. Without the fix each of the six restarts the host.
 
-**Cost.** Hosts that always take over 2 s to report halt a rollout. Reports and orders have a new field, which is sent only to hosts that report it, so an earlier build has only the driver's check. Speed was not measured.
+**Cost.** Hosts that always take over 2 s to report halt a rollout, and `back` passes over them. Reports and orders have a new field, which is sent only to hosts that report it, so an earlier build has only the driver's check. Speed was not measured.
 
 **What is left.** A peer can still fail within those seconds, or during the restart. A [command that has itself stalled](impossible-stalled-command.md) may act at any time.
+
+**Attack.** The bound had closed the way back for all the peers of one host that reports slowly. Going back now takes that host for dead (`TestAHostThatIsSlowToReportKeepsNoPeerFromGoingBack`).
+A look's age included its wait for a round, which is 2 s after 2,000 reports, so no look would have been fresh in so large a run (`TestTheWaitForARoundDoesNotCountTowardsTheAgeOfALook`).
+And `back` could go on to a peer while a host would still obey an order that was on its way, since it counted from the look's start and the host from its report
+(`TestGoingBackPassesOverAHostOnlyOnceItWouldRefuseTheOrderThatIsOnItsWay`). Each test failed before its mend. A host of ea7e7c7 has no such bound.
