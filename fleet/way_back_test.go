@@ -111,3 +111,15 @@ func TestStatusCallsTheWayBackOpenOnlyIfTheDriverWouldTakeEveryHostBack(t *testi
 		}
 	}
 }
+
+func TestStatusDoesNotAdviseARolloutOnceTheDirectoryItselfHasStopped(t *testing.T) {
+	s := soundFleet()
+	delete(s.leads, DirectoryGroup)
+	for _, r := range s.reports {
+		r.Directory, r.Adrift = 1, []Replica{{Group: DirectoryGroup, Leader: 1, Standing: standingProven, Stopped: "a bug"}}
+		s.add(r)
+	}
+	if said := strings.Join(s.problems(s.summary()), "\n"); strings.Contains(said, "afloat rollout back") || !strings.Contains(said, "afloat store rollback") {
+		t.Errorf("status says %q", said)
+	}
+}

@@ -12,3 +12,7 @@ Status asks the driver's own rules whether each host could be restarted. It also
 `TestAFleetUnderLoadLeavesAReleaseThatHasBrokenAGroup` has real processes refuse, also for a release that hangs.
 
 **Cost.** A commit waits for a replica that is being refilled, and its dry run can take 10 s. A bug that strikes after the last look, or only on a command that is yet to come, cannot be seen. Speed was not measured.
+
+**Attack.** Real hosts ran a v2 that stops the directory itself, and one that hangs it. The dry run of `commit` refused, and the offline way back returned the fleet to ea7e7c7's v1, with a key that was written before.
+Status called the way back blocked, but advised `rollout back`. It now advises the offline way (`TestStatusDoesNotAdviseARolloutOnceTheDirectoryItselfHasStopped`).
+A host whose replica of the directory hangs gives no report, so status takes it for silent.
