@@ -16,7 +16,7 @@ import (
 // SupervisorEnv to the names of the installed releases, separated by commas, and
 // gives the host a pipe as file descriptor 3. On it the host writes lines:
 // SupervisorUp once it serves, and SupervisorNext followed by a name to have that
-// release started after it has exited with status 0. If that release fails, the
+// release started after it has ended, unless it was killed. If that release fails, the
 // supervisor starts the last one again, and names the failed one in SupervisorFailedEnv.
 // After SupervisorAgain and status 0, it chooses a release as it did when it began.
 // After SupervisorUnfit and a failure, it revives the host on the next release of its list.

@@ -95,7 +95,7 @@ func Run(ctx context.Context, o Options) error {
 			if release, err = o.first(); err != nil {
 				return err
 			}
-		case end.err == nil && end.next != Release{}:
+		case !end.killed && end.next != Release{}: // even after a crash, or nobody could leave a release that crashes as it stops
 			release, fallback = end.next, release
 		case end.err == nil || !o.Revive:
 			return end.err

@@ -47,6 +47,7 @@ func TestWhichReleaseRunsNext(t *testing.T) {
 		fails              bool
 	}{
 		{rule: "a host gets the release it asks for", v1: asksOnce, v2: up, starts: "v1 v2", remembered: "v2"},
+		{rule: "so does one that crashes as it stops", v1: asksOnce + "exit 2", v2: up, starts: "v1 v2", remembered: "v2"},
 		{rule: "a release that exits before it is up yields to the last", v1: asksOnce, v2: "exit 1", starts: "v1 v2 v1", remembered: "v1"},
 		{rule: "a release that crashes soon after it is up yields to the last", v1: asksOnce, v2: up + "exit 2", starts: "v1 v2 v1", remembered: "v1"},
 		{
