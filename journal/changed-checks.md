@@ -791,3 +791,7 @@ Changed with [storage-13](storage-13-back-after-a-power-loss.md), by its author.
 ## A voter that is down goes first
 
 `TestAMoveTakesOnlyTheStepThatLeavesAHealthyMajority` has five more rows ([fleet-9](fleet-9-a-vote-too-early.md)). Its members are now on accepted stores, and host 3 is down for the driver. The earlier rows demand the same.
+## Going back past a host that is cut off
+
+`scripts/driver/back-with-a-host-cut-off.sh` gained a demand with [driver-1](driver-1-back-past-a-cut.md): that host's peers go back too. A second reader found its faults, limits and first demand unchanged, so it is stricter.
+The other tests of fleet-7, -8, -14, driver-1, -2 and -5 only lost their tag, or moved.

@@ -10,3 +10,5 @@ the driver asks the followers twice, and counts on those that have reached what 
 **Tests.** `TestAHostThatTheDriverCannotReachKeepsNoOtherCellFromGoingBack`, `TestThePeersOfALeaderThatTheDriverCannotReachGoBack`, and the three drivers of `scripts/driver/back-with-a-host-cut-off.sh`. Without the fix those hosts stay on v2.
 
 **Cost.** Each such host costs a few times the patience. One that cannot reach the directory stays on the new release, since it cannot tell the driver from one that was superseded.
+
+**Attack.** The three runs of the script passed again, beside other load. Two hosts that are neither silent nor sound held their peers up in the same way: [a slow one](driver-2-restarts-on-old-reports.md), and [one that keeps crashing](driver-10-back-from-a-crash-loop.md).

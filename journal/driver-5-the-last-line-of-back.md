@@ -9,3 +9,5 @@
 **Test.** `TestGoingBackDoesNotSayThatEveryHostIsWhereOnlyMostAre`, which saw the wrong line without the fix.
 
 **Cost.** None.
+
+**Attack.** A second reader of the change found no flaw.

@@ -14,3 +14,6 @@ So it can stop a group only beside another fault, or after the record was given 
 - *Having the command only prepare the release, and the host exit by itself on an order that names the claim.* That is fenced, and is what `afloat supervise` does. It is another way to restart, and no cure for a command that stops the host.
 
 **Verdict.** It cannot be mended for an arbitrary command. Use `afloat supervise` if that matters. `TestTheRestartCommandOfASupersededDriverDoesNotAct` shows it, and is expected to fail.
+
+**Attack.** A third reader looked for another way, and wrote none. A watchdog process that kills the command's process group would outlive a frozen driver, and pass this test. But it cannot reach what `ssh` has begun,
+and a command that is killed between its stop and its start leaves the host down, which is worse than a late restart.
