@@ -23,3 +23,7 @@ A third reader found that a replica was still stored as proven if the first that
 It then gives no pre-vote until a Rejoin or a vouching brings another, and its status says so. It keeps its seat, so a rehearsal is undone with no force. `TestVotersThatHaveMetTheRecoveryOfALearnerAcknowledgeNothingAfterARestart` saw the write acknowledged without that.
 The cost is a vouching, if most voters have met such a rehearsal. No format changes: an earlier build takes the replica for unproven, as before.
 Each replica goes by its own log. One that has yet to hear of the survivor's removal is only unproven, and can still help a voter that has heard of it, and has not met the recovery.
+`TestVotersThatHaveMetARecoveryAndMissedTheSurvivorsRemovalElectNobody` is expected to fail. To give up the proof at every recovery would end that, but every rehearsal would then need a vouching.
+
+**Attack** on that. With no proof at all, a store that had moved since its record, as each moved store of a group of two has, looked like an original that was left. It was stale, lost its acceptance, and ignored the vouching that its status asked for.
+The ticket now keeps the proof's index, and gives up only its term (`TestAMovedStoreThatMeetsARehearsedRecoveryKeepsItsSeatAndItsAcceptance`, which failed first). A real original is still known. By reading, ea7e7c7 takes either ticket for unproven.

@@ -62,7 +62,15 @@ func isElsewhere(seat *backend.Seat, boot uint64) bool {
 // wasLeft reports whether a host has gone on in another folder than that of a replica which has no mark.
 // An honest replica may miss a Rejoin by a crash, but that one names its own folder.
 func wasLeft(seat *backend.Seat, boot uint64, claimed backend.Standing, ticket backend.Ticket) bool {
-	return claimed == backend.Unproven && isElsewhere(seat, boot) && isLater(seat.Proof, ticket.Proof)
+	return claimed == backend.Unproven && isElsewhere(seat, boot) && hasMissed(seat, ticket)
+}
+
+// hasMissed reports whether a record is later than a ticket's proof, of which a recovery may have left only the index.
+func hasMissed(seat *backend.Seat, ticket backend.Ticket) bool {
+	if ticket.Proof.Term == 0 {
+		return seat.Proof.Index > ticket.Proof.Index
+	}
+	return isLater(seat.Proof, ticket.Proof)
 }
 
 // inheritRecord follows a start. A store that is copied between a Rejoin and its ticket has a later record of another folder, as an
@@ -94,7 +102,7 @@ func (n *Node) isSupplanted() bool {
 	own := n.seat(n.host.ID)
 	caughtUp := n.leader != 0 && n.log.last >= n.leaderCommit || own != nil && own.Boot == n.boot
 	last := slices.IndexFunc(n.seats, func(s backend.Seat) bool { return s.Host == n.host.ID && s.Accepted })
-	return last >= 0 && isElsewhere(&n.seats[last], n.boot) && isLater(n.seats[last].Proof, n.saveTicket.Proof) && (n.standing != backend.Stale || caughtUp)
+	return last >= 0 && isElsewhere(&n.seats[last], n.boot) && hasMissed(&n.seats[last], n.saveTicket) && (n.standing != backend.Stale || caughtUp)
 }
 
 // mayNotKnowItIsSupplanted reports whether a stale peer's next record could hide the present one from it, by coming in the same snapshot of an earlier build.

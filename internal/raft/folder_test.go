@@ -311,3 +311,33 @@ func TestAKillJustAfterAMoveDoesNotStopAGroupThatHasOneVoterDown(t *testing.T) {
 		w.expect(w.serves(lead, moved), "two of three serve")
 	}
 }
+
+// A group of two never records a move. Its stores have missed no Rejoin, whatever a recovery has done to their tickets.
+func TestAMovedStoreThatMeetsARehearsedRecoveryKeepsItsSeatAndItsAcceptance(t *testing.T) {
+	w, _ := movedToVolumes(t)
+	_, _ = w.change(w.leader(), Change{Demote: []id{3}})
+	w.pass(time.Second)
+	for host := id(1); host <= 2; host++ {
+		w.moveTo(host, volume+1)
+		w.expect(w.counting(1, 2) == 2, "both serve after a move")
+	}
+	for host := id(1); host <= 2; host++ {
+		w.at(host).MeetRecovery(3)
+		w.settle()
+		w.restart(host)
+	}
+	w.expect(!w.serves(1, 2), "they elect nobody")
+	w.at(1).Vouch()
+	w.at(2).Vouch()
+	w.expect(w.serves(1, 2) && w.at(1).disk.accepted && w.at(2).disk.accepted, "the vouching that status asks for brings them back")
+}
+
+func TestAnOriginalThatMeetsARecoveryIsStillKnownToHaveBeenLeft(t *testing.T) {
+	w, originals := movedToVolumes(t)
+	w.restore(2, originals[2])
+	w.at(2).MeetRecovery(4)
+	w.settle()
+	w.restart(2)
+	w.wantCounting(3, "with the original")
+	w.expect(!w.at(2).accepted(2), "the original's seat is not accepted")
+}
