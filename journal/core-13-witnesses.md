@@ -25,3 +25,7 @@ A pre-vote now uses the flag `Overdue`, which earlier builds ignore and never se
 
 **What is left.** All of it is kept in memory. A voter that restarts forgets the commit, and a witness that is silent for a timeout is outvoted. A heartbeat gives no term for its commit, so an old log that is long enough, but holds other entries, passes.
 A voter that has only heard of a commit does not stop a vouched majority that can do without it.
+
+**Attack.** The wait can also strike where no disk is old. A witness that is no voter and is deaf, or a voter that reaches only one of a vouched majority, keeps its group leaderless until its links are mended or it is stopped, as status says.
+Before, the others elected. Each looks just like one that has a saved write, so that is a cost of the fix (`TestAWitnessThatIsPartlyCutOffIsNamedAndWaitedForUntilItIsMendedOrStopped`). Such a voter is still outvoted if it begins to ask only when the others do.
+By reading, a commit that was heard bars no log after a recovery or a vouched election, since both end in a later term, and ea7e7c7 asks again after a refusal.

@@ -292,3 +292,47 @@ func TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasTheWriteAndDiesInItsElec
 	}
 	w.expect(w.serves(1, 2, 3, 4), "the group serves, with the write, once host 2 stays up")
 }
+
+// No disk is old, and the newer entries were never committed. But each witness looks just like one that has a saved write.
+func TestAWitnessThatIsPartlyCutOffIsNamedAndWaitedForUntilItIsMendedOrStopped(t *testing.T) {
+	const witness = 2
+	for name, arrange := range map[string]func(t *testing.T) (w *world, others []id){
+		"a voter reaches only one of those that were vouched for": func(t *testing.T) (*world, []id) {
+			w, _ := vouchedBesideAWitness(t, 1, witness)
+			cut := w.hold
+			w.hold = func(m *Message) bool {
+				return cut(m) || m.From == witness && m.To != 3 || m.To == witness && m.From != 3
+			}
+			w.at(witness).startPreVote() // it has been asking for a while when the others begin to
+			w.at(witness).answersDue = 0
+			return w, []id{3, 4, 5}
+		},
+		"a leader that had just removed itself is deaf after a blackout": func(t *testing.T) (*world, []id) {
+			w := founded(t, 4)
+			w.elect(witness)
+			w.hold = func(m *Message) bool { return m.Type == MsgAppendReply }
+			_, _ = w.change(witness, Change{Remove: []id{witness}})
+			w.only()
+			w.propose(witness, "newer")
+			for host, m := range w.members {
+				w.restore(host, m.disk)
+			}
+			w.hold = func(m *Message) bool { return m.To == witness }
+			return w, []id{1, 3, 4}
+		},
+	} {
+		for _, stopped := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/stopped=", stopped), func(t *testing.T) {
+				w, up := arrange(t)
+				w.pass(20 * time.Second)
+				w.expect(w.leader() == 0 && strings.Contains(w.at(3).Status().Withholds, "stop host 2"), "host 3 says whom it waits for")
+				if !stopped {
+					up = append(up, witness)
+				}
+				w.only(up...)
+				w.pass(5 * time.Second)
+				w.expect(w.leader() != 0, "there is a leader")
+			})
+		}
+	}
+}
