@@ -22,7 +22,7 @@ The seats model still appends a Rejoin without waiting, which allows more schedu
 **Attack.** A voter whose disk hung while the group was idle still passed for one that could commit, and the stray store stopped the group (the third case of `TestAStrayStoreDoesNotStopAGroupThatHasJustLostAVoterOrItsDisk`).
 Now that round asks each proven follower for a sync, in the heartbeat's `LogTerm`, and its replies have `Reject` until that is done. Earlier builds ignore both, and count as before.
 
-The voter that dies within the round trip still stops the group if the leader also restarts within a timeout (`TestAStrayStoreDoesNotStopAGroupThatLosesAVoterAndItsLeadersProcessWithinItsRejoin`, expected to fail), or if a voter that is needed has the entry, as it may among five. Only its own leader can take the entry back:
+The voter that dies within the round trip still stops the group if the leader also restarts within a timeout (`TestAStrayStoreDoesNotStopAGroupThatLosesAVoterAndItsLeadersProcessWithinItsRejoin`, expected to fail), or if a voter that is needed has the entry, as it may among five (`TestAStrayStoreDoesNotStopAGroupOfFiveThatLosesASecondVoterWithinItsRejoin`, likewise). Only its own leader can take the entry back:
 a follower, or a leader that has restarted, cannot tell this from a run in which it was committed, and the stray store and the dead voter went on to save writes. A change of members in plain Raft has the same window.
 
 Rounds do not leak between terms or boots, since a peer's are forgotten with both. A voter that is full, parked or slow holds up a Rejoin only if it would hold up its commit.
@@ -38,3 +38,8 @@ The wait had also made status wrong. For that round and its sync every member wa
 A member is called healthy again once its Rejoin is committed or no longer due. That was tried with each host moved, each other's disk hung for 0.1 or 20 s, and then freed or restarted (`TestAMovedStoreIsCalledHealthyAgainOnceItsRejoinNoLongerWaits`).
 By reading, the wait lasts only while the others could not commit the entry; the fleet's driver waits as long, and Raft's own changes of members do not read that flag. No real rollout was tried.
 One thing can mislead: while the disk of an idle voter hangs, status names the member whose Rejoin waits, and not that voter.
+
+**Fourth attack**, on the taking back. A voter whose disk hung within the round trip still answered, so the leader kept its quorum and its Rejoin, and the group served nothing (`TestAStrayStoreDoesNotStopAGroupInWhichADiskHangsWithinItsRejoin`, which failed first).
+A leader that has committed nothing for a timeout, and hears a proven voter that it has displaced, now steps down too. That costs one election for each such start.
+The cut itself held with a write and a change of members behind the Rejoin, and a crash after each of the leader's pending syncs (`TestWhatALeaderTakesBackWithARejoinMayBeCommittedOrNotThoughItsDiskLags`).
+By reading, a proposal ends only by what is committed, every backend's contract has a cut without entries, and the leader shows its log to nobody before the cut, so it is not taken for one that has [gone back](impossible-restored-memory.md).

@@ -57,3 +57,35 @@ func TestAStrayStoreDoesNotStopAGroupThatLosesAVoterAndItsLeadersProcessWithinIt
 	w.startOn(2, own)
 	w.expect(w.serves(1, 2), "hosts 1 and 2, both on their own disks, serve again")
 }
+
+// Host 5 is down. Host 4 answers the leader's question, and dies before the Rejoin of a stray store reaches it. Host 3 has that entry, and only a leader takes one back.
+func TestAStrayStoreDoesNotStopAGroupOfFiveThatLosesASecondVoterWithinItsRejoin(t *testing.T) {
+	w := founded(t, 5)
+	own := w.at(2).disk.clone()
+	w.wipe(2)
+	w.onlyButForHeartbeats(1, 2, 3)
+	cut := w.hold
+	w.hold = func(m *Message) bool { return cut(m) || m.From == 5 || m.To == 5 }
+	w.beat(1)
+	w.only(1, 2, 3)
+	w.startOn(2, own)
+	w.expect(w.serves(1, 2, 3), "hosts 1 to 3, all on their own disks, serve again")
+}
+
+// Only host 1 has the removal of host 4, which then recovers the group. Hosts 2 and 3 meet that, and take host 4 for a voter that any quorum of theirs would need.
+func TestVotersThatHaveMetARecoveryAndMissedTheSurvivorsRemovalElectNobody(t *testing.T) {
+	w := founded(t, 4)
+	w.onlyButForHeartbeats(1)
+	_, _ = w.change(1, Change{Remove: []id{4}})
+	if len(w.at(1).members) != 3 || len(w.at(2).members) != 4 {
+		t.Fatal("could not set up: the removal is not in host 1's log alone")
+	}
+	w.only()
+	for host := id(2); host <= 3; host++ {
+		w.at(host).MeetRecovery(4)
+		w.settle()
+		w.restart(host)
+	}
+	w.restart(1)
+	w.expect(!w.serves(1, 2, 3), "the history that was given up acknowledges nothing")
+}
