@@ -17,3 +17,6 @@ Its leader sees only that it is full, so it admits the delete, which waits for i
 (`TestADeleteIsDoneOrRefusedThoughTheFollowersHaveUsedUpTheirReserves`, expected to fail). To tell it would take a new word on the wire, which was not tried.
 
 **Attack.** Someone else found that a start, and a large write that loses its room again and again, still gave too much away. That is [check-10](check-10-a-start-uses-up-the-reserve.md).
+
+Seed 90042797 at 63c5066a then found a host that did not start. The simulator scales a reserve down to as little as 2 KiB, so to give up a whole page took all of it. A start did so and was killed, and another program took the room.
+Only a reserve whose pieces are a page or more is now given up in pages (`TestAReserveOfLessThanAPageIsNotGivenUpAllAtOnce`, which failed with the seed's words). A real one has 4 MiB at the least, and is unchanged.

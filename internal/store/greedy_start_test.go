@@ -71,3 +71,20 @@ func TestALargeWriteLosesItsRoomToAnotherProgramOnlyOnce(t *testing.T) {
 	_, err = f.WriteAt(make([]byte, 256<<10), 0)
 	r.must(err)
 }
+
+// Another program takes what a start first gives up. A reserve is this small only in the simulator.
+func TestAReserveOfLessThanAPageIsNotGivenUpAllAtOnce(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.ReserveBytes = 2 << 10
+	r.open()
+	r.drain()
+	r.crash(false)
+	r.fill()
+	greedy, wins := r.options, new(atomic.Int64)
+	wins.Store(1)
+	greedy.FS = rival{r.options.FS, r, wins}
+	r.openAs(greedy)
+	if wins.Load() > 0 {
+		t.Fatal("could not set up: the start did not need the reserve")
+	}
+}
