@@ -638,6 +638,7 @@ Changed with [pauses-3](pauses-3-a-stranded-host.md) and pauses-8, by their auth
 `TestEverySeedKeepsThePromises` demands that some seed reaches "replica that was stale counts again after an undo". That was so rare that none of 10,000 did after an unrelated change.
 The simulator now takes a mirror up stale, and undoes that, more often where it may. No check, bound or required situation changed.
 **Second reader** (by reading): as strict. Only chances moved, and every earlier choice can still be drawn. A plain kill there, and a stale take-up that is not undone, have become rarer where a host may lose data.
+**Second reader:** agreed; only the odds of faults that were allowed before have risen. But each seed is now another run. No untagged test pins one. The two tagged ones of `internal/sim/known_test.go` pass at present, and so show nothing.
 
 ## A pipeline waits for a second, not for a hundred refusals
 
@@ -668,12 +669,15 @@ Three tests of the Go client now make sure that the write is the first request (
 
 The simulator no longer fails a run in which a machine in memory is closed as removed while unstamped files lie in its group's place ([core-12](core-12-files-of-a-group-in-memory.md)). Such a machine has no files to delete.
 The check is the same for the kind that has, and both kinds still need a removal or a dissolve. A script replaces `TestTheSeedWhoseHostDeletesTheFilesOfADissolvedGroup`, since a seed is another run after each change to the engine.
+**Second reader:** right, and as strict. The files that the clause guards are opened, and so can be deleted, only by the kind on disk.
 
 ## Listening after a reboot
 
 The scripts' helper `campaign`, in `internal/raft/world_test.go`, holds an election without moving any clock. It already let each follower's leader expire, and now ends [an unproven replica's listening](core-13-witnesses.md) too.
 Without that every such script would meet a refusal, and those that expect no leader would pass for the wrong reason. No script's steps or assertions changed.
 `TestALeaderThatStillReplaysAfterABlackoutIsReplacedSoonAfterTheOthersHaveFinished` counted its times from the start, and so demanded an election within half a timeout of a blackout. It now first lets the 1.3 timeouts pass that the listening adds. Its other times and its assertions are the same.
+**Second reader:** the helper is right, and scripts that move the clock still meet the listening. The test was eased to fit the delay. An unproven group cannot both elect in half a timeout and hear a witness, so that much is a recorded cost of the fix.
+But the test lost its first times, and has them back: it also runs the same blackout under `TrustDisk`, where nobody listens, with no shift. That case fails if a leader takes the log that it inherited for a sign that all are slow.
 
 ## Damage and restored volumes
 
@@ -720,11 +724,14 @@ Under a new name it demands that only with `NeverServed`.
 ## Elections that leap
 
 The ordeal took the rise of a group's term for its number of elections, so one election that [leaps](library-4-same-terms-again.md) counted as millions (seed 90023831, under `TrustDisk`). After a leap it now counts the terms for which some process has asked for votes. Without one it counts as before, and the bound is still one.
+**Second reader:** right. Two elections still count as two, whether or not they leap or are won. Only two that stand for one term count as one, as they did.
 
 ## An original that its peer cannot know
 
 `TestStatusAsksForNoVouchingForAnOriginalBeneathItsVolume` once failed on busy cores, with a vouching advised for the directory alone. It stopped hosts 2 and 3 as soon as status was healthy, which does not say that host 1 has the directory's record of the last move.
 Without that record nobody within reach can know the original. That cause was read, and not reproduced. The set-up now waits until host 3 is proven in each group and host 1 has its log. The faults and assertions are the same.
+**Second reader** (by reading): agreed. A host that lacks the record cannot know of the move, so the old set-up demanded the impossible now and then.
+
 ## A vote too early
 
 | test | why the old one was wrong | why the new one is as strict |
@@ -757,12 +764,16 @@ It keeps its setup and its fault. All three hosts must now be taken up, start on
 
 `TestThreeFollowersThatRestartEmptyUnderOneLeaderLeaveAMajorityItsSeats` counted the uncommitted Rejoins in the log of a leader that had lost its quorum, which now [takes them back](core-5-stray-store.md).
 It counts them in the log of the sound follower, which is sent all that the leader appends, and demands that the leader's is no longer. The number, the faults and the other assertions are the same.
+**Second reader:** right. The follower is sent every entry and takes none back, so a third Rejoin would show in its log, and the last demand still fails if the volumes have lost their seats.
 
 ## A disk that is lost just after reboots
 
 `TestEveryPromiseHoldsUnderTorture` once found no healthy fleet: a disk was lost after a blackout, before the groups had elected anyone. Four unproven voters of five then wait for a vouching, as the documents say, and status named the command.
 The torture's operator already gave it when the reboots came second. It now does when they come first too, on the same terms: status must ask, the lost disk must be stale, and that one gets none. No fault, draw or limit changed.
 The order was always possible, and [listening after a reboot](core-13-witnesses.md) has made it likelier.
+**Second reader:** the old demand was wrong: four unproven voters of five must not serve by themselves. No fault follows the new step, so its sleep spares the fleet none, and a group that is leaderless for any other reason still fails within the same limit.
+The cost is real all the same: the window in which a lost disk makes a vouching necessary is 1.3 timeouts longer.
+
 ## The way back after a power loss
 
 Changed with [storage-13](storage-13-back-after-a-power-loss.md), by its author.

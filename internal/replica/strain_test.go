@@ -53,6 +53,8 @@ type slowHost struct {
 	distant
 	group *strained
 	fs    *disk.Sim
+	// trustsDisk takes effect at the next start.
+	trustsDisk bool
 	// These are what a sync, the applying of one entry, and a job in the background take.
 	syncTime, applyTime, backgroundTime time.Duration
 	// jobTime is what a state machine takes for each batch, besides its entries.
@@ -97,7 +99,7 @@ func (h *slowHost) start(id backend.HostID) {
 	if h.shard != nil {
 		h.shard.store.Close()
 	}
-	st, err := store.Open(store.Options{Dir: "/data", Host: id, FS: h.fs, Drivers: []backend.Driver{flat.Driver()}})
+	st, err := store.Open(store.Options{Dir: "/data", Host: id, FS: h.fs, TrustDisk: h.trustsDisk, Drivers: []backend.Driver{flat.Driver()}})
 	if err != nil {
 		h.group.t.Fatal(err)
 	}
