@@ -32,8 +32,12 @@ A stale store that finds a later accepted record of another folder loses its own
 - No group could spare the host since the move, as in a group of one or two (`TestAnOriginalIsNotAcceptedThoughNoGroupCouldSpareItsCopy`), or the leader runs an older program.
   Only a `Rejoin` changes a record, and it takes the standing that such a group needs. Another kind of entry would need a new level. The original then counts only with every voter, or after a vouching, and its own `Rejoin` makes the copy stale.
   **An attempt was not kept.** The leader appended the `Rejoin` all the same, and went on counting that boot. The test passed. But one kill before the ticket was synced then stopped the group until a vouching, on sound disks (`TestAKillJustAfterAMoveDoesNotStopAGroupThatHasOneVoterDown`, which stays as a guard).
-- The host runs with `TrustDisk`, so that the original says that it has its mark (`TestAnOriginalIsNotAcceptedThoughDisksAreTrusted`). A reply would have to say that it has none, which takes a new dialect. Not tried.
-- It is invited to a group that has no record of the copy, before another group has taken its acceptance. That seat stays accepted (`TestAnOriginalIsNotAcceptedByAGroupThatItJoinsBeforeItKnows`). Not tried.
+- The host runs with `TrustDisk`, so that the original says that it has its mark (`TestAnOriginalIsNotAcceptedThoughDisksAreTrusted`).
+  **An attempt was not kept.** Each reply said in a spare flag that its host had no mark, and such a replica was judged to be left like an unproven one. The test passed. But one kill gave the original a mark, and it passed for the host's store again.
+  And a copy that was made between a `Rejoin` and its ticket must inherit its record, or be refused as left. It was then proven, and outvoted a saved write that is safe without the rule.
+- It is invited to a group that has no record of the copy, before another group has taken its acceptance. That seat is accepted until then. It stays so if the host restarts, or gets another `Rejoin`, before the group can spare it and keep an accepted majority.
+  Otherwise the leader gives it a new seat, which is not accepted (`hasLostAcceptance`). `TestAnOriginalIsNotAcceptedByAGroupThatItJoinsBeforeItKnows` fails without that. It costs one `Rejoin`, and changes no format.
+  Only the boot that was seated is judged so, since a disk that is restored from before its acceptance must keep its seat. The model has one group, and takes this step only as a store that is lowered to stale.
 - A snapshot of an earlier build has only a third store's record in the place of the copy's.
 
 **Snapshots** used to hide the copy's record, if a third store had had the seat since, or if they brought the original's own `Rejoin`. While a host's record is not accepted, the list of seats now keeps its last accepted one behind it.

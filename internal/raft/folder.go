@@ -105,6 +105,16 @@ func (n *Node) isSupplanted() bool {
 	return last >= 0 && isElsewhere(&n.seats[last], n.boot) && hasMissed(&n.seats[last], n.saveTicket) && (n.standing != backend.Stale || caughtUp)
 }
 
+// hasLostAcceptance reports whether a boot that was given a new seat, and had that accepted, says that its store is not, and the group can spare it.
+// Another group has then shown it to be an original. It gets another new seat, as if it had been lowered to stale, since no other entry takes an acceptance back.
+func (n *Node) hasLostAcceptance(p *peer) bool {
+	if !p.disowned {
+		return false
+	}
+	seat := n.seat(p.host)
+	return seat != nil && seat.Accepted && seat.Boot == p.boot && seat.Began == seat.Proof && n.servesWithout(p)
+}
+
 // mayNotKnowItIsSupplanted reports whether a stale peer's next record could hide the present one from it, by coming in the same snapshot of an earlier build.
 func (n *Node) mayNotKnowItIsSupplanted(p *peer) bool {
 	known := n.log.snapshot.Index

@@ -341,3 +341,43 @@ func TestAnOriginalThatMeetsARecoveryIsStillKnownToHaveBeenLeft(t *testing.T) {
 	w.wantCounting(3, "with the original")
 	w.expect(!w.at(2).accepted(2), "the original's seat is not accepted")
 }
+
+// The group has no record of the copy, and seats the original. Another group then takes the store's acceptance.
+func TestAnOriginalIsNotAcceptedByAGroupThatItJoinsBeforeItKnows(t *testing.T) {
+	w := founded(t, 3)
+	w.startOn(4, image{Replica: w.empty, accepted: true, folder: beneath})
+	_, _ = w.change(1, Change{Add: []id{4}})
+	w.wantCounting(4, "with the original")
+	w.at(4).disk.accepted, w.at(4).host.Accepted = false, false
+	w.wantCounting(4, "once the store has lost its acceptance")
+	w.expect(!w.at(4).accepted(4), "the original's seat is not accepted")
+}
+
+func TestALeaderWhoseStoreLosesItsAcceptanceTakesANewSeatOnlyOnceTheGroupCanSpareIt(t *testing.T) {
+	w := founded(t, 3)
+	w.only(1, 2)
+	w.pass(2 * time.Second)
+	w.at(1).disk.accepted, w.at(1).host.Accepted = false, false
+	w.expect(w.counting(1, 2) == 2 && w.at(1).accepted(1), "two of three serve")
+	w.wantCounting(3, "with the third back")
+	w.expect(!w.at(1).accepted(1), "the seat is not accepted")
+	w.at(2).disk.accepted, w.at(2).host.Accepted = false, false
+	w.wantCounting(3, "when a second store has lost its acceptance")
+	w.expect(w.at(1).accepted(2), "a majority keeps accepted seats")
+}
+
+func TestASeatStaysAcceptedAfterALateReplyOrARestoreFromBeforeItsAcceptance(t *testing.T) {
+	w := founded(t, 3)
+	w.refill(2)
+	before, seat := w.at(2).disk.clone(), w.at(2).ticket.Began
+	w.hold = func(m *Message) bool { return m.From == 2 && m.Type == MsgHeartbeatReply }
+	w.pass(400 * time.Millisecond)
+	w.accept(2)
+	w.propose(1, "x")
+	w.expect(w.at(1).accepted(2), "the reply to an append has brought the acceptance")
+	w.deliver(w.held[0])
+	w.wantCounting(3, "after the late reply")
+	w.restore(2, before)
+	w.wantCounting(3, "after the restore")
+	w.expect(w.at(1).accepted(2) && w.at(2).ticket.Began == seat, "the store has its seat, and that is accepted")
+}

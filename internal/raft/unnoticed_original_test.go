@@ -41,14 +41,3 @@ func TestAnOriginalIsNotAcceptedThoughDisksAreTrusted(t *testing.T) {
 	w.wantCounting(3, "with the original")
 	w.expect(!w.at(2).accepted(2), "the original's seat is not accepted")
 }
-
-// The group has no record of the copy, and seats the original. Another group then takes the store's acceptance.
-func TestAnOriginalIsNotAcceptedByAGroupThatItJoinsBeforeItKnows(t *testing.T) {
-	w := founded(t, 3)
-	w.startOn(4, image{Replica: w.empty, accepted: true, folder: beneath})
-	_, _ = w.change(1, Change{Add: []id{4}})
-	w.wantCounting(4, "with the original")
-	w.at(4).disk.accepted, w.at(4).host.Accepted = false, false
-	w.wantCounting(4, "once the store has lost its acceptance")
-	w.expect(!w.at(4).accepted(4), "the original's seat is not accepted")
-}
