@@ -18,13 +18,24 @@ func TestABuildThatMovesItsStateToDiskCanBeTakenBackBeforeTheCommit(t *testing.T
 	t.Run("from ea7e7c7, which does not say what it keeps in memory", func(t *testing.T) { moveToDiskAndBack(t, false) })
 }
 
+func kindWithADiskForEachGroup(disks []ownDisk) afloat.Kind {
+	kind := disks[0].kind()
+	kind.Open = func(g afloat.GroupID) (afloat.StateMachine, afloat.Stamp, error) { return disks[g].kind().Open(g) }
+	kind.SetAside = func(g afloat.GroupID) error { return disks[g].kind().SetAside(g) }
+	kind.Sync = func(sm afloat.StateMachine, at afloat.Point) (afloat.Stamp, error) {
+		return sm.(*lazyTally).disk.kind().Sync(sm, at)
+	}
+	kind.Close = func(sm afloat.StateMachine, removed bool) { sm.(*lazyTally).disk.kind().Close(sm, removed) }
+	return kind
+}
+
 func moveToDiskAndBack(t *testing.T, leavesWord bool) {
-	var disks [4]ownDisk
+	var disks [4][3]ownDisk
 	inMemory := afloattest.Build{Release: afloat.V1(flat.Driver()), Kinds: []afloat.Kind{{
 		Name: "tally", New: func(afloat.GroupID) afloat.StateMachine { return new(tally) },
 	}}}
 	onDisk := afloattest.Build{Release: afloat.V2(flat.Driver()), Configure: func(c *afloat.Config) {
-		c.Kinds = []afloat.Kind{disks[c.ID].kind()}
+		c.Kinds = []afloat.Kind{kindWithADiskForEachGroup(disks[c.ID][:])}
 	}}
 	c := startGroup(t, 3, 3, inMemory)
 	write(t, c.Leader(1), 3)
