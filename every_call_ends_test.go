@@ -103,6 +103,21 @@ func callEverything(ctx context.Context, h *afloat.Host, s *snag, group afloat.G
 	}
 }
 
+// mustEnd leaves room for a backup, which waits 30 election timeouts for each group that hangs.
+func mustEnd(t *testing.T, what string, f func()) {
+	t.Helper()
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		f()
+	}()
+	select {
+	case <-ended:
+	case <-time.After(time.Minute):
+		t.Fatalf("%s still hangs after a minute", what)
+	}
+}
+
 func TestEveryCallEndsWhereverTheStateMachineHangs(t *testing.T) {
 	t.Parallel()
 	var cases sync.WaitGroup
@@ -127,7 +142,7 @@ func TestEveryCallEndsWhereverTheStateMachineHangs(t *testing.T) {
 					var calls sync.WaitGroup
 					for _, group := range []afloat.GroupID{1, 101} {
 						callEverything(within(t, time.Second), h, s, group, &calls)
-						mustReturnDespiteSnag(t, "a call with a context or a timeout", calls.Wait)
+						mustEnd(t, "a call with a context or a timeout", calls.Wait)
 					}
 					for _, group := range []afloat.GroupID{1, 101} {
 						callEverything(context.Background(), h, s, group, &calls)
@@ -135,8 +150,8 @@ func TestEveryCallEndsWhereverTheStateMachineHangs(t *testing.T) {
 					calls.Go(func() { _ = h.Drain(context.Background()) })
 					calls.Go(func() { _ = h.Group(201).Dissolve(context.Background()) })
 					time.Sleep(300 * time.Millisecond) // so that most are under way
-					mustReturnDespiteSnag(t, "Close", func() { _ = h.Close() })
-					mustReturnDespiteSnag(t, "a call on the closed host", calls.Wait)
+					mustEnd(t, "Close", func() { _ = h.Close() })
+					mustEnd(t, "a call on the closed host", calls.Wait)
 					select {
 					case <-s.reached:
 					default:
