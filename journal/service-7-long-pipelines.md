@@ -23,3 +23,7 @@ One of over 16 KiB starts 20 ms or more later. A new pipeline that begins with o
 
 **Attack.** In random pipelines under go-redis's name, on small budgets, nothing that was refused had run. A pipeline that is wrongly taken for a repeat is not run, and is told `UNKNOWN`, which is true.
 The two coincidences are real, and need a mark at a pipeline's end, or an id, which the protocol lacks. `TestNothingRunsOfAnUnfinishedPipelineWhoseFirstPacketEndsWithACommand` and `TestAPipelineThatTimedOutIsNotRunAgainByAnotherHost` are expected to fail. [What was tried](impossible-stock-clients.md).
+
+**Second attack.** Nothing is ever answered from memory: a pipeline that is taken for a repeat, another client's too, gets `UNKNOWN`, so no acknowledged write is lost.
+But a pipeline that was taken for two, came in time, and had replies too large for the link, still counted twice. Its head is now expected too
+(`TestAPipelineThatRanInTwoPartsCountsOnceThoughItsRepliesAreTooLargeForTheLink`, in which an `INCR` was answered with 101).

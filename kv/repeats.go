@@ -40,7 +40,12 @@ func (p *pipeline) expectRepeat() {
 	if b.mayHaveTimedOut() && b.replyBytes >= slowReplyBytes {
 		p.server.repeats.expect(b.digest)
 	}
-	if b.head != nil && b.head.mayHaveTimedOut() && (b.slow || b.gathering || p.input.midCommand) {
+	if b.head == nil || !b.head.mayHaveTimedOut() {
+		return
+	}
+	// A lone write and a later read of its value are common, and are not taken for one pipeline.
+	slowReplies := b.head.commands > 1 && b.head.replyBytes+b.replyBytes >= slowReplyBytes
+	if slowReplies || b.slow || b.gathering || p.input.midCommand {
 		p.server.repeats.expect(b.head.digest)
 	}
 }

@@ -63,3 +63,24 @@ func TestTheHeadOfAPipelineThatRanEarlyIsNotRunAgain(t *testing.T) {
 	s.terminal(1).named("go-redis").send(append(head, "INCR b", "INCR b")...).expect("-UNKNOWN")
 	s.terminal(1).named("go-redis").send("INCR b", "INCR b").expect(fmt.Sprint(":", len(head)+1))
 }
+
+// The pipeline came in time, though it was taken for two. It is the values that the link is too slow for.
+func TestAPipelineThatRanInTwoPartsCountsOnceThoughItsRepliesAreTooLargeForTheLink(t *testing.T) {
+	t.Parallel()
+	adds := slices.Repeat([]string{"INCR a"}, 100)
+	for name, parts := range map[string][2][]string{"first": {append([]string{"GET b"}, adds...), {"INCR a"}}, "last": {adds, {"GET b"}}} {
+		t.Run("the read comes "+name, func(t *testing.T) {
+			t.Parallel()
+			s := newStage(t, ServerOptions{})
+			s.automatic.Store(true)
+			s.machine.table.set([]byte(keyOne), bytes.Repeat([]byte("x"), 2*slowReplyBytes))
+			c := s.terminal(1).named("go-redis").send(parts[0]...)
+			eventually(t, "the head has run", func() bool { return s.servers[1].stats().Commands == uint64(len(parts[0])) })
+			c.send(parts[1]...)
+			time.Sleep(goRedisTimeout)
+			_ = c.Close()
+			eventually(t, "the connection has ended", func() bool { return s.servers[1].stats().Connections == 0 })
+			s.terminal(1).named("go-redis").send(slices.Concat(parts[:]...)...).expect("-UNKNOWN")
+		})
+	}
+}
