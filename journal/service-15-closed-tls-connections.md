@@ -17,3 +17,6 @@ The first redirect has already made the client read the slots. If the guess is w
 **Open.** The closed connections are still there, and the server never sees the attempts that they cost. A pipeline fails, with no effect, if its client's slots name the restarted host and the pool holds four of them,
 or three behind a redirect (`TestAGoRedisPipelineOverTLSSeesNoErrorThoughItsPoolHoldsFourClosedConnections`). It is also redirected again if it has over 512 bytes and comes back on the same connection within a second,
 or if another pipeline for that slot came first. A higher `MaxRedirects` gives the client more attempts.
+
+**Attack.** No way was found to have a tail served before its head. But a stop that was out of time refused what came back, with `ERR not run`, where it used to redirect it.
+It redirects again (`TestAStoppingHostThatIsOutOfTimeRedirectsWhatGoRedisBringsBack`).

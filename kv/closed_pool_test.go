@@ -72,3 +72,15 @@ func TestAStoppingHostServesWhatGoRedisBringsBackButNotTheTailOfAPipeline(t *tes
 	connect().send("SET b 4").expect("+OK")
 	s.servers[2].eachConn((*conn).cut) // or its stop would wait for go-redis
 }
+
+func TestAStoppingHostThatIsOutOfTimeRedirectsWhatGoRedisBringsBack(t *testing.T) {
+	host, guest, _ := credentials(t, "")
+	s := newStage(t, ServerOptions{TLS: host.OpenServerConfig()})
+	s.servers[2].leaving.Store(true)
+	s.servers[2].outOfTime.Store(true)
+	for range 2 {
+		secure := tls.Client(s.terminal(2).Conn, guest.ClientConfig())
+		(&terminal{t, secure, bufio.NewReader(secure)}).named("go-redis").send("SET b 1").expect(s.movedTo(1))
+	}
+	s.servers[2].eachConn((*conn).cut) // or its stop would wait for go-redis
+}

@@ -49,7 +49,7 @@ func (r *request) redirect() []byte {
 		return nil
 	}
 	switch settled := s.sightings.settled(r.group().ID, leader); {
-	case leader == s.self, r.batch != nil && r.batch.cameBack:
+	case leader == s.self, r.batch != nil && r.batch.cameBack && !s.outOfTime.Load():
 	case s.redirectsAll():
 		if to := s.otherHost(r.topology, r.slot, 0); to != 0 {
 			return r.movedTo(r.topology.Hosts[to])
