@@ -1,6 +1,6 @@
 # What stock clients do by themselves
 
-Six tests of service-3, -5, -7 and -9 are still expected to fail. For each, this says what the server can see, and what was tried. Nobody else has yet tried to refute it.
+Five tests of service-3, -5, -7 and -9 are still expected to fail. For each, this says what the server can see, and what was tried. Nobody else has yet tried to refute it.
 
 For comparison, the same scripts were run against three masters of Redis 7.0.15 in cluster mode, with the first restarted, and with ioredis 6.2.0, node-redis 6.4.0 and redis-py 4.3.4:
 
@@ -28,9 +28,9 @@ The second host sees a caller who has read an error and goes on. Two mends were 
 
 ## These could be mended, at a price that was not paid
 
-**A pipeline whose end is misjudged, or that outlasts a stop** (`TestNothingRunsOfAnUnfinishedPipelineWhoseFirstPacketEndsWithACommand`, `TestAPipelineThatOutlastsAStopIsAnsweredOrHasNoEffect`).
-Nothing of a pipeline may run until it is whole, and a full packet that ends with a command looks whole. Waiting for half a second of silence behind every full packet was tried, for redis-py too, and passes both tests.
-But a pipeline of 100 `INCR`s then took 501 ms on loopback, and any shorter wait fails on a slower link. For go-redis, the host now [knows a head that ran early](service-7-long-pipelines.md) when it comes again, so that it counts once.
+**A pipeline that outlasts a stop** (`TestAPipelineThatOutlastsAStopIsAnsweredOrHasNoEffect`).
+Nothing of a pipeline may run until it is whole, and a packet that ends with a command looks whole. Waiting for half a second of silence behind every 512 bytes or more was tried, for redis-py too, and passes the test.
+But a pipeline of 100 `INCR`s then took 501 ms on loopback, and any shorter wait fails on a slower link.
 
 **A pipeline that timed out goes to another host** (`TestAPipelineThatTimedOutIsNotRunAgainByAnotherHost`). That needs a link too slow for its replies, and a change of the client's slots within those 5 s.
 One table of expected pipelines for all hosts was tried, inside the test's one process, and passes 6 times of 6. Real hosts share nothing but their groups' logs. The first learns of the timeout some 10 ms before the second gets the pipeline,

@@ -16,6 +16,8 @@ import (
 const (
 	// fullPacketBytes is less than a full packet carries on any link.
 	fullPacketBytes = 512
+	// ethernetBytes is what one carries on most links. A proxy may pass such packets on as they came.
+	ethernetBytes = 1448
 	// stallTime is the longest that a client may be silent in the middle of a pipeline.
 	stallTime = refusalTime
 	// doubt divides a wait that may be the link's. It still counts for a little, so that
@@ -38,7 +40,7 @@ type meter struct {
 
 func (m *meter) Read(p []byte) (int, error) {
 	if m.came && m.pipeline != nil {
-		m.pipeline.inputArrived(1, true) // the record's bytes are counted when it is whole
+		m.pipeline.inputArrived(1, fullPacketBytes) // the record's bytes are counted when it is whole
 		m.pipeline.awaitInput(true)
 	}
 	n, err := m.Conn.Read(p)
@@ -56,10 +58,12 @@ func (m *meter) Read(p []byte) (int, error) {
 type input struct {
 	arrivals uint64
 	// The reader has waited since this time, or else it is zero.
-	since      time.Time
-	sinceRan   time.Duration // the same by the server's clock
-	midCommand bool          // or it waits for the first byte of a command
-	bulk       bool          // what came last was a full packet or more
+	since       time.Time
+	sinceRan    time.Duration // the same by the server's clock
+	midCommand  bool          // or it waits for the first byte of a command
+	bulk        bool          // what came last was a full packet or more
+	brimful     bool          // and its last packet was full too
+	packetBytes int           // what a full packet of this connection carries
 
 	stop  func() // if set, it is called once the client is between pipelines
 	timer *time.Timer
@@ -73,8 +77,8 @@ func (p *pipeline) awaitInput(midCommand bool) {
 	p.startReady()
 }
 
-// inputArrived is called before any of those n bytes is added.
-func (p *pipeline) inputArrived(n int, bulk bool) {
+// inputArrived is called before any of those n bytes is added. run is the meter's.
+func (p *pipeline) inputArrived(n, run int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	in, o := &p.input, &p.order
@@ -86,7 +90,8 @@ func (p *pipeline) inputArrived(n int, bulk bool) {
 		}
 		p.extendBatch(n, waited)
 		in.arrivals++
-		in.bulk = bulk
+		in.bulk = run >= fullPacketBytes
+		in.brimful = run%in.packetBytes == 0 || run%ethernetBytes == 0
 	}
 	in.since = time.Time{}
 }

@@ -93,6 +93,9 @@ func (p *pipeline) endingSilence() time.Duration {
 	switch {
 	case b.commands == 1 || !p.input.bulk:
 		return 0
+	case p.input.brimful:
+		// A link that holds back the rest stops behind a full packet, whereas few whole pipelines just fill their last.
+		return stallTime / 2
 	case b.bytes >= smallBytes:
 		return min(4*b.longestWait+flushPause, stallTime/2)
 	}

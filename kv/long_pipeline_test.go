@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -48,6 +49,17 @@ func TestNothingRunsOfAPipelineThatGoRedisCouldNotSendWhole(t *testing.T) {
 	_ = c.Close()
 	eventually(t, "the connection has ended", func() bool { return s.servers[1].stats().Connections == 0 })
 	s.terminal(1).send("GET b", "GET a").expect("$-1", "$-1")
+}
+
+// Its first packet happens to end with a command. go-redis then times out, and will send all of it again.
+func TestNothingRunsOfAnUnfinishedPipelineWhoseFirstPacketEndsWithACommand(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	c := s.terminal(1).named("go-redis").send(slices.Repeat([]string{"INCR b"}, 1448/len("INCR b\r\n"))...)
+	time.Sleep(100 * time.Millisecond) // the link's time for a packet
+	_ = c.sendSlowly([]string{"INCR b\r\nIN"}).Close()
+	eventually(t, "the connection has ended", func() bool { return s.servers[1].stats().Connections == 0 })
+	s.terminal(1).send("GET b").expect("$-1")
 }
 
 func TestGoRedisIsAnsweredBeforeItTimesOutThoughAGroupIsNot(t *testing.T) {
