@@ -2,6 +2,7 @@ package lobby
 
 import (
 	"crypto/tls"
+	"errors"
 	"net"
 	"runtime"
 )
@@ -9,15 +10,19 @@ import (
 // maxTurns greetings take some 20 ms of a processor.
 const maxTurns = 32
 
+var errNoGuest = errors.New("lobby: the connection does not lead to a guest, so its greeting cannot take a turn")
+
 // Paced returns a copy of a server's settings, under which strangers' TLS greetings take turns. A greeting costs its sender
 // nothing, and the host a key exchange and a signature. If a thousand were ready to run at once, each step of every other
 // goroutine would wait behind them all. The connection must come from [Guest.Meter], or lead to such a one by a method NetConn.
 func Paced(config *tls.Config) *tls.Config {
 	paced := config.Clone()
 	paced.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if g := guestOf(hello.Conn); g != nil {
-			g.lobby.awaitTurn()
+		g := guestOf(hello.Conn)
+		if g == nil {
+			return nil, errNoGuest
 		}
+		g.lobby.awaitTurn()
 		if config.GetConfigForClient == nil {
 			return nil, nil //nolint:nilnil // which tells TLS to keep its settings
 		}

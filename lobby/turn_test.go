@@ -2,7 +2,11 @@ package lobby
 
 import (
 	"crypto/tls"
+	"io/fs"
+	"os"
+	"regexp"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"testing"
 )
@@ -51,5 +55,34 @@ func TestNoStrangerIsClosedWhileGreetingsWaitForTheirTurn(t *testing.T) {
 	<-l.turns
 	if (<-second).Guest == nil || !first.closed.Load() {
 		t.Fatal("it did not give way after its turn")
+	}
+}
+
+// So every test that reaches a port over TLS shows that its greetings take turns, if it is paced at all.
+func TestAGreetingThatCannotTakeATurnIsRefused(t *testing.T) {
+	if _, err := Paced(new(tls.Config)).GetConfigForClient(new(tls.ClientHelloInfo)); err == nil {
+		t.Fatal("it was answered")
+	}
+}
+
+func TestEveryPortOfAHostIsPaced(t *testing.T) {
+	serves := regexp.MustCompile(`tls\.(Server|NewListener|Listen)\(.*`)
+	for _, dir := range []string{"../kv", "../fleet", "../internal/transport"} {
+		var source []byte
+		names, _ := fs.Glob(os.DirFS(dir), "*.go")
+		for _, name := range names {
+			if text, _ := fs.ReadFile(os.DirFS(dir), name); !strings.HasSuffix(name, "_test.go") {
+				source = append(source, text...)
+			}
+		}
+		calls := serves.FindAllString(string(source), -1)
+		if len(calls) == 0 || !strings.Contains(string(source), "lobby.Paced(") {
+			t.Errorf("%s has no paced port", dir)
+		}
+		for _, call := range calls {
+			if !strings.Contains(strings.ToLower(call), "paced") {
+				t.Errorf("%s has %s", dir, call)
+			}
+		}
 	}
 }
