@@ -21,3 +21,4 @@ Each callback came once, and every count lay within what the errors allowed.
 
 `TestAWriteOfAClientThatIsForgottenMeanwhileDoesNotWaitForASilentHost` also demands that the write succeeds, and is still expected to fail. A client that takes a new number at once was tried. It passes that test in 0.6 s, and in the new one, where the write
 arrived and only its answer was lost, it counts twice. The client reads the same bytes in both. A group that remembered more would need a new level, since every replica must forget alike, and would only move the bound.
+A second reader agrees that the client cannot tell, and found no path on which the shorter wait gives a false "not applied". A leader could tell by searching its log from the write's index, while that is kept. That would be a new request, and was not tried.

@@ -525,8 +525,9 @@ Read by someone who wrote none of them.
 | `TestAFullDiskRefusesAWriteForGoodAndSendsAReadElsewhere` demands that a `DEL` pipelined behind `DISKFULL` in its slot is held back (service-9). | Yes. It demanded that it ran, against the promise "none after a failure". | It still demands that a `DEL` sent after the refusal runs on that connection, and frees room; and now that one for another slot runs. Checked by someone else: the old one contradicted the promise, and the new one keeps both checks of `Frees`. Right, and as strict. |
 | `TestATransactionFailsWholeAndRunsNothing` reads its key on a second connection (service-9). | Yes. It demanded that a `GET` ran behind refused commands of its slot, in one pipeline. | The same commands and the same value, and the pipelined `GET` must now be held back. Checked by someone else: right, and as strict. The bodies of the known bugs' tests are unchanged. |
 | `TestStockClientsRunLargePipelinesOnceAndInOrder` was given two exemptions after it had failed: keys that ioredis splits, and commands behind node-redis's "Socket closed unexpectedly". | No. Both are wrong answers, which the server cannot mend. | No, says its second reader. They now apply only during the rollout, and `e2e/node_known_test.go` makes the same check without them, and is expected to fail. A third reader checked that change: it only narrows both, the counters are still read back exactly, and the moved test of ioredis has the same faults. Within a rollout the test is still weaker than the promise. |
-| `TestOnlyNodeRedisIsToldOfRunningHostsThatLeadNothing` takes go-redis for its other client, where it took ioredis (service-5). | It demanded that ioredis sees no empty range, and the fix shows it one. | The same demands of both clients. `TestIoredisIsShownOneMasterWhichIsNotAboutToStop` demands every byte that ioredis gets. |
-| `TestStockClientsRunLargePipelinesOnceAndInOrder` has lost its exemption for ioredis, and `TestIoredisKeepsAKeysOrderAfterAHostRestartedWhileItWasIdle` restarts each host, where it restarted the first (service-5). | No. | Both only demand more. |
+| `TestOnlyNodeRedisIsToldOfRunningHostsThatLeadNothing` takes go-redis for its other client, where it took ioredis (service-5). | It demanded that ioredis sees no empty range, and the fix shows it one. | The same demands of both clients. `TestIoredisIsShownOneMasterWhichIsNotAboutToStop` demands every byte that ioredis gets. A second reader agrees. |
+| `TestStockClientsRunLargePipelinesOnceAndInOrder` has lost its exemption for ioredis, and `TestIoredisKeepsAKeysOrderAfterAHostRestartedWhileItWasIdle` restarts each host, where it restarted the first (service-5). | No. | Both only demand more. A second reader agrees, and saw all three cases fail without the fix. |
+| `TestAGoRedisPipelineOverTLSFailsUnsentIfItsPoolHoldsFourClosedConnections` shares its steps with a test that is expected to fail (service-15). | No. | Yes, says a second reader: the same steps, and it still demands an error, and that no command arrived. |
 | `TestShutdownAnswersWhatWasReadAndStartsNothingElse` waits until the reader has ended, and not only until it has been told to, before it sends one more command. | Yes. A read whose deadline has passed still gets what arrives before its goroutine runs. The server then rightly runs that command, and waits for an answer that the test never gave. On busy cores it hung about once in 150 runs, at ea7e7c7 too. | The same commands and demands, and the reader must now end while both commands are unanswered. It passed 2,634 times in a row on those cores. **Second reader:** right. A command that is read during a stop may run, so the old demand was a race. The new test no longer sends in the instant between the order and the reader's end, where both outcomes are right. Otherwise it is as strict. |
 | In `TestAHostThatWasFrozenDoesNotTakeThatForTheClientsPause` the host freezes itself, as soon as it has answered the three clients (service-4). | Yes. Its first client was silent while the others connected and read. On starved cores that could be a real pause, which rightly opens a slot, and it failed three times in one minute. | The same commands, freeze and replies. With silence measured by the wall clock it fails 3 times of 3. It passed 11 times of 11 on those cores. **Second reader:** right, and as strict. The freeze still falls between two packets, with each reader waiting, and every reply is still demanded. I too saw it fail with the wall clock. |
 

@@ -1,6 +1,6 @@
 # What stock clients do by themselves
 
-Five tests of service-3, -5, -7 and -9 are still expected to fail. For each, this says what the server can see, and what was tried. Nobody else has yet tried to refute it.
+Five tests of service-3, -5, -7 and -9 are still expected to fail. For each, this says what the server can see, and what was tried. Someone else has tried to refute it: see the end.
 
 For comparison, the same scripts were run against three masters of Redis 7.0.15 in cluster mode, with the first restarted, and with ioredis 6.2.0, node-redis 6.4.0 and redis-py 4.3.4:
 
@@ -35,3 +35,11 @@ But a pipeline of 100 `INCR`s then took 501 ms on loopback, and any shorter wait
 **A pipeline that timed out goes to another host** (`TestAPipelineThatTimedOutIsNotRunAgainByAnotherHost`). That needs a link too slow for its replies, and a change of the client's slots within those 5 s.
 One table of expected pipelines for all hosts was tried, inside the test's one process, and passes 6 times of 6. Real hosts share nothing but their groups' logs. The first learns of the timeout some 10 ms before the second gets the pipeline,
 so a message would be a race, and the second would have to ask before it runs any pipeline that both writes and reads. That is a new protocol and a round trip for each such pipeline. [`ONCE`](impossible-resend-without-an-id.md) gives the same for any client.
+
+## The attempt to refute this
+
+- **A go-redis pipeline whose end is misjudged** stood here too, and is [mended](service-7-long-pipelines.md). A link stops only behind a packet that is full to its last byte, so only such a pipeline need wait.
+- **A pipeline that outlasts a stop** has no such narrow form. redis-py's comes in pieces of whole commands over TLS, it gives no name, and its head has run before anyone knows of a stop.
+  So this one is not impossible, but costs every unnamed client half a second for each pipeline. That mend is still left to take.
+- **A pipeline that goes to another host** is not impossible either, but no cheaper way was found.
+- The three that no server can mend stand. That was judged by reading, with no new attempt.

@@ -12,3 +12,5 @@ The budget is still finite. With the default, some fifty more clients that each 
 **The tests** are in `kv/hoarded_budget_test.go`. Without the fix, the other clients got only `TRYAGAIN` in three of them, and in the fourth a header held 1 MiB.
 
 **The cost.** Large pipelines share 192 MiB, where they had 256. A silent client that has written is dropped when less than 80 MiB is free, where it was 64. A value of over 16 KiB is copied as its buffer grows, by a third of 1 MiB at most. Speed: not measured.
+
+**Attack.** Someone else read it for a reader that waits for room which only others could free, for memory that is not given back, and for what a stranger can reserve, and found none.

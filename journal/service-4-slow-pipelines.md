@@ -31,3 +31,4 @@ For a Node client a new leader now opens a slot only once that has had a rest of
 A fixed second from the redirect was tried first. It only moved the fault, since that second can end in the middle of a pipeline too.
 `TestACommandInAShortPacketFollowsARedirectThoughItsHostHasBecomeTheLeader` got `OK` without the rule, and `TestAHostThatHasBecomeTheLeaderSendsASharedConnectionsCommandsAwayOnlyOnce` fails without the wait.
 The cost: if a Node client uses a slot within half a second of its redirect, and the host has become its leader since, all replies on that connection come half a second late.
+A second reader found no way for a pipeline that was sent in one go to change its order by this. But a caller who goes on sending, without waiting, can overtake any redirect that is under way, and these are under way for half a second.

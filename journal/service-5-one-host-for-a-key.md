@@ -19,6 +19,8 @@ The test of large pipelines in a rollout no longer excuses keys that ioredis has
 no longer redirects its reads, and those cost a further hop until a write has been redirected. Speed: not measured.
 
 **Attack.** Random pipelines with random failures never had one slot sent to two hosts.
+On nine hosts, of which the master held few groups, four were killed or restarted in turn, and ioredis kept each key's order, with no error. Reads that a follower serves are confirmed like any other.
+One more cost was found. If a host has restarted while ioredis was idle, and its master then freezes, that host's commands wait for the master too: of 100, none was answered in 6 s, where 71 were with six masters.
 
 **Open.** In the second half of those 200 ms ioredis has the new slots, so a command that its caller sends then, without waiting for the earlier ones, overtakes them
 (`TestIoredisKeepsTheOrderOfCommandsThatItSendsWhileItLooksForItsMaster`). Two masters would avoid the wait, but split the commands again. A client that stalls has [no fix](impossible-stock-clients.md).
