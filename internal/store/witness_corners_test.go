@@ -1,0 +1,37 @@
+package store
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// An earlier build knows of no witness, so after a power loss it can only take the mirror up stale. It leaves the file as it is.
+func TestAMirrorThatAnUnfinishedStaleTakeUpHasCutIsNotComplete(t *testing.T) {
+	r, _ := wayBackSpied(t, nil)
+	r.idle()
+	r.write(r.extend(1, 3, 10))
+	r.crash(false)
+	r.open() // its notes are empty, so they match whatever is cut
+	r.reboot()
+	witness, err := disk.ReadFile(r.disk, r.witnessPath())
+	r.must(err)
+	r.must(r.disk.Remove(r.witnessPath()))
+	w := wreckAt(r, 1, 0)
+	r.must(Rollback(r.oldRelease(), "flat"))
+	for _, w := range w.stop() {
+		again := r.after(w)
+		r.must(disk.ReplaceFile(again.disk, r.witnessPath(), witness))
+		again.history, again.options.TrustDisk = r.history, true
+		r.must(Rollback(again.options, "flat"))
+		if report, err := Inspect(again.options); err != nil || len(report.Kept) > 0 {
+			r.must(err)
+			continue
+		}
+		if again.open(); !bytes.Equal(export(t, again.authority), export(t, r.model)) {
+			t.Errorf("before %s: the log ends at %d, not at %d, and the former authority is not kept", w.step, again.Replicas()[0].Last, r.replica(1).Last)
+		}
+		again.crash(false)
+	}
+}
