@@ -31,3 +31,5 @@ The mirror was never detached. A disk with a quota of operations was not measure
 **Attack.** Someone else found these flaws, and mended them. Each test is in `witness_corners_test.go`, and failed before.
 - **Saved writes were lost.** A stale take-up, as an earlier build must make after a power loss, died before it replaced `STORE`. The next rollback found the witness, took up the cut logs as complete, and did not keep Pebble.
   A witness now vouches for no mirror whose replicas are all stale (`TestAMirrorThatAnUnfinishedStaleTakeUpHasCutIsNotComplete`). So a host that really is all stale needs the new program, or `--allow-stale`.
+- A start that died after it had lowered standings left the authority two batches ahead. After the take-up that passed for a newer disk, and every replica was stale with no undo.
+  A start now attaches the mirror first (`TestAStartThatDiesAfterAPowerLossDoesNotMakeTheFormerAuthorityLookNewer`). One that cannot attach it, and dies just then, still has that false alarm (read, not seen).

@@ -35,3 +35,30 @@ func TestAMirrorThatAnUnfinishedStaleTakeUpHasCutIsNotComplete(t *testing.T) {
 		again.crash(false)
 	}
 }
+
+// The authority is a batch ahead at the power loss, and takes another when the next start lowers the standings.
+func TestAStartThatDiesAfterAPowerLossDoesNotMakeTheFormerAuthorityLookNewer(t *testing.T) {
+	r := dualWriting(t, 3, true)
+	r.Work()
+	w := wreckAt(r, 1, 0)
+	r.churn(4)
+	for i, first := range w.stop() {
+		restarted := r.withoutPower(first, i)
+		if restarted.mirrorsLead() >= 0 {
+			continue
+		}
+		starting := wreckAt(restarted, 1, 0)
+		restarted.open()
+		wrecks := starting.stop()
+		restarted.crash(false)
+		for n, w := range wrecks {
+			again := r.withoutPower(w, n)
+			r.must(Rollback(again.options, "flat"))
+			again.open()
+			if again.KeepsFormerAuthority() {
+				t.Fatalf("before %s, in the start after a power loss before %s: the replicas are stale", w.step, first.step)
+			}
+			again.crash(false)
+		}
+	}
+}
