@@ -33,3 +33,5 @@ The mirror was never detached. A disk with a quota of operations was not measure
   A witness now vouches for no mirror whose replicas are all stale (`TestAMirrorThatAnUnfinishedStaleTakeUpHasCutIsNotComplete`). So a host that really is all stale needs the new program, or `--allow-stale`.
 - A start that died after it had lowered standings left the authority two batches ahead. After the take-up that passed for a newer disk, and every replica was stale with no undo.
   A start now attaches the mirror first (`TestAStartThatDiesAfterAPowerLossDoesNotMakeTheFormerAuthorityLookNewer`). One that cannot attach it, and dies just then, still has that false alarm (read, not seen).
+- With syncs of 125 ms and steady writes the mirror never stayed attached, since the three syncs that begin a witness used up the writer's patience each time. So even a kill closed the old program's way back.
+  The writer now allows for them (`TestBeginningAWitnessDoesNotDetachTheMirrorOnASlowDisk`), so a hung mirror that has no witness yet may hold one write for six more syncs.

@@ -33,8 +33,9 @@ var (
 
 // attachment is one spell of dual-writing.
 type attachment struct {
-	mirror *instance
-	pair   uint64 // see record.pair
+	mirror         *instance
+	pair           uint64 // see record.pair
+	mayHaveWitness bool
 
 	// credit is how long the writer would have waited at waitedUntil. These are the writer's alone.
 	patience, credit time.Duration
@@ -125,10 +126,7 @@ func (d *delivery) outcome(syncTime time.Duration) error {
 		return err
 	default:
 	}
-	a, began, unfelt := d.to, time.Now(), unfeltWait
-	if a.mirror.store.witness.syncing.Load() == a.mirror { // it has two syncs to make, on the authority's disk
-		unfelt += 3 * syncTime
-	}
+	a, began, unfelt := d.to, time.Now(), unfeltWait+d.to.witnessSyncs()*syncTime
 	a.credit = min(a.credit+min(began.Sub(a.waitedUntil), a.patience), a.patience)
 	timer := time.NewTimer(a.credit + unfelt)
 	defer timer.Stop()
@@ -241,7 +239,7 @@ func (m *mirror) pair() uint64 {
 // beginDualWriting needs mu.
 func (m *mirror) beginDualWriting() {
 	s, r := m.s, m.s.current()
-	a := &attachment{mirror: m.instance, pair: m.pair(), patience: firstPatience}
+	a := &attachment{mirror: m.instance, pair: m.pair(), mayHaveWitness: m.mayHaveWitness(), patience: firstPatience}
 	if r.wayBack || !r.pending {
 		a.patience = wayBackPatience
 	}

@@ -52,11 +52,27 @@ func (s *Store) notePathOf(sequence uint64) string {
 	return fmt.Sprintf("%s.%d", s.witnessPath(), sequence%2)
 }
 
-// needsWitness reports whether the attached mirror is a way back for the old release that is not yet synced for each batch.
+// mayHaveWitness reports whether the open mirror is a way back for the old release, and both backends are in the store's folder.
+func (m *mirror) mayHaveWitness() bool {
+	r := m.s.current()
+	return r.wayBack && r.mirror == m.place && r.mirror.backend == m.s.options.Drivers[0].Name && r.mirror.parent == "" && r.authority.parent == ""
+}
+
+// needsWitness reports whether such a mirror is attached, and is not yet synced for each batch.
 func (m *mirror) needsWitness() bool {
-	s, r := m.s, m.s.current()
-	return m.attachment != nil && r.wayBack && r.mirror == m.place && r.mirror.backend == s.options.Drivers[0].Name &&
-		r.mirror.parent == "" && r.authority.parent == "" && s.witness.syncing.Load() != m.instance && s.options.Now() >= m.witnessAt
+	return m.attachment != nil && m.mayHaveWitness() && m.s.witness.syncing.Load() != m.instance && m.s.options.Now() >= m.witnessAt
+}
+
+// witnessSyncs is how many of the authority's syncs the writer allows for those that the witness
+// takes on the same disk: two for a batch, three more for bearWitness, and one to spare.
+func (a *attachment) witnessSyncs() time.Duration {
+	switch {
+	case a.mirror.store.witness.syncing.Load() == a.mirror:
+		return 3
+	case a.mayHaveWitness:
+		return 6
+	}
+	return 0
 }
 
 // bearWitness syncs the mirror, has that done for each batch from now on, and then says so. The file names the boot, so that no start

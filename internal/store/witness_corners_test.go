@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat/disk"
 )
@@ -61,4 +62,27 @@ func TestAStartThatDiesAfterAPowerLossDoesNotMakeTheFormerAuthorityLookNewer(t *
 			again.crash(false)
 		}
 	}
+}
+
+// Each sync takes so long that the three which begin a witness would use up the writer's patience.
+func TestBeginningAWitnessDoesNotDetachTheMirrorOnASlowDisk(t *testing.T) {
+	t.Parallel()
+	r, _ := wayBackSpied(t, nil)
+	r.detach()
+	r.write(r.extend(1, 1, 10))
+	r.disk.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpSync {
+			time.Sleep(wayBackPatience / 2)
+		}
+		return nil
+	})
+	r.run()
+	for n, witnessed := 0, 0; witnessed < 3; n++ {
+		if r.write(r.extend(1, 1, 10)); r.Status().MirrorAttached && r.witnessStands() {
+			witnessed++
+		} else if n == 100 {
+			t.Fatalf("the mirror never stays attached: %+v", r.Status())
+		}
+	}
+	r.disk.SetFault(nil)
 }
