@@ -35,3 +35,4 @@ The mirror was never detached. A disk with a quota of operations was not measure
   A start now attaches the mirror first (`TestAStartThatDiesAfterAPowerLossDoesNotMakeTheFormerAuthorityLookNewer`). One that cannot attach it, and dies just then, still has that false alarm (read, not seen).
 - With syncs of 125 ms and steady writes the mirror never stayed attached, since the three syncs that begin a witness used up the writer's patience each time. So even a kill closed the old program's way back.
   The writer now allows for them (`TestBeginningAWitnessDoesNotDetachTheMirrorOnASlowDisk`), so a hung mirror that has no witness yet may hold one write for six more syncs.
+- A witness that was begun just after a wrong batch overwrote that batch's note, while an earlier witness stood (`TestBeginningAWitnessDoesNotVouchForAWrongBatch`).

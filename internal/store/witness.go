@@ -80,7 +80,12 @@ func (a *attachment) witnessSyncs() time.Duration {
 func (m *mirror) bearWitness(nextBoot uint64) error {
 	s, w, r := m.s, &m.s.witness, m.s.current()
 	m.writing.Lock()
-	failure := m.syncLazily()
+	s.mu.Lock()
+	failure := m.fault // then its last batch may be wrong, and the note of that must stay
+	s.mu.Unlock()
+	if failure == nil {
+		failure = m.syncLazily()
+	}
 	err := failure
 	if note := encodeNote(nil, m.Sequence(), nil, new([]byte)); err == nil {
 		err = cmp.Or(s.syncNote(m.Sequence(), note), s.syncNote(m.Sequence()+1, note)) // over any that an earlier run has left

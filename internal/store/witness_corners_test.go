@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
@@ -85,4 +86,34 @@ func TestBeginningAWitnessDoesNotDetachTheMirrorOnASlowDisk(t *testing.T) {
 		}
 	}
 	r.disk.SetFault(nil)
+}
+
+// The witness of an earlier opening of the mirror still stands, and a new one is begun just as the first batch is stored wrongly.
+func TestBeginningAWitnessDoesNotVouchForAWrongBatch(t *testing.T) {
+	r := newRig(t, 1)
+	mirror, authority := r.spyOn("flat"), r.spyOn("twin")
+	r.open()
+	r.write(r.create(1, 5, 10))
+	r.migrate("twin")
+	r.drain()
+	r.must(r.Verify())
+	r.workUntil("a new attachment", func() bool { return r.mirror.needsWitness() })
+	changeEntry(6, flipByte)(mirror)
+	var w wreck
+	authority.before = func(call string) error {
+		if call == "Sync" {
+			_ = r.mirror.bearWitness(0) // it may report the wrong batch
+			w = r.wreckNow()
+		}
+		return nil
+	}
+	r.write(r.extend(1, 1, 10)) // its sync number is even, so the mirror goes first
+	authority.before = nil
+	again := r.withoutPower(w, 1)
+	if err := Rollback(again.oldRelease(), "flat"); !errors.Is(err, ErrStale) {
+		r.must(err)
+		if again.openAs(again.oldRelease()); again.Replicas()[0].Last != 5 {
+			t.Fatal("the wrong entry was taken up")
+		}
+	}
 }
