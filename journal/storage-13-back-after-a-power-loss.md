@@ -26,7 +26,7 @@ The mirror was never detached. A disk with a quota of operations was not measure
 
 **What is left.** The old program still refuses, and changes nothing:
 - if a backend is outside the store's folder, as after `migrate --into`. The writer would have to remove the file from a disk that may hang with the mirror, against promise 33. `TestTheOldProgramGoesBackAfterAPowerLossFromAnotherFolder` is expected to fail.
-- after a power loss in the moment between attaching the mirror and writing the file, or while the disk has no room for it. Status calls the mirror attached meanwhile.
+- after a power loss in the moment between attaching the mirror and writing the file, or while the disk has no room for it. Status calls the mirror attached meanwhile (`TestTheOldProgramGoesBackAfterAPowerLossWheneverTheMirrorWasAttached`, likewise).
 
 **Attack.** Someone else found these flaws, and mended them. Each test is in `witness_corners_test.go`, and failed before.
 - **Saved writes were lost.** A stale take-up, as an earlier build must make after a power loss, died before it replaced `STORE`. The next rollback found the witness, took up the cut logs as complete, and did not keep Pebble.

@@ -10,7 +10,7 @@
 - A verification waits up to a minute for the repair, and then ends. Its caller gets the damage as an error.
 - If the mirror lacks the last batch after a kill, and the authority cannot read that, the start is refused. Serving would acknowledge the batch, and close the way back for good.
 
-**What is left.** An entry that the mirror lacks, or that it was found with after a power loss and nobody has verified, cannot be vouched for. If that very entry is damaged in the authority, only `--allow-stale` or a peer helps.
+**What is left.** An entry that the mirror lacks, or that it was found with after a power loss and nobody has verified, cannot be vouched for. If that very entry is damaged in the authority, only `--allow-stale` or a peer helps. [Two tests](../docs/known-failures.md#the-way-back-and-the-switch) of that are expected to fail.
 
 **The tests.** `way_back_after_damage_test.go`, and `TestAVerificationFailsOnDamageThatLastsAndLeavesTheWayBackAttached` (`AFLOAT_LONG=1`). Without the fix the rollback is refused, or the switch never comes. With it the store goes back with everything.
 
