@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/backend/pebble"
 	"github.com/afloat-raft/afloat/disk"
 )
 
@@ -105,6 +106,9 @@ func TestABitInALongEntryCostsAtMostThatEntry(t *testing.T) {
 		for size, want := range map[int]error{100: nil, 100 << 10: want} {
 			r := newRig(t, 1, name)
 			r.options.FS, r.options.Dir = nil, t.TempDir()
+			if name == "pebble" { // with the rig's small memtables, a flush may take the entry out of the log
+				r.options.Drivers[0] = pebble.Driver()
+			}
 			r.open()
 			u := r.create(1, 3, size)
 			r.write(u)
