@@ -688,8 +688,9 @@ But the test lost its first times, and has them back: it also runs the same blac
 | `TestANewerMirrorThatAStartCouldNotReadStopsTheStoreOnceItCan` | With the same fault as the case "it is unreadable" above, it needed the start to miss the newer mirror. | The fault now hides the file beside the mirror too, as a volume that is away does. The assertions are the same. |
 | `TestARefusalTouchesNothingAndStatesTheRemedy`, "a damaged record" | It demanded a refusal for the one bit that [storage-20](impossible-damage-while-down.md) mends. | It turns two bits, and demands the same. |
 | the check of the planted bug `pebble-sync-does-not-wait` | `TestASyncBesideApplyCoversEveryBatchThatWasAppliedBeforeIt` caught it in only 2 runs of 20 on one core, since each full memtable syncs the log too. That test stays as it is. | `TestEachSyncWaitsForTheLog` caught it in 20 of 20. |
-| flat's `testdata/sample.hex` | It was not. Each checkpoint has [a second checksum](impossible-damage-while-down.md) now. | Only that word and its header's checksum differ, and ea7e7c7 opens such a store. No second reader yet. |
-| the store tests' helper `files` | It failed `TestAStartOnADamagedAuthorityDoesNotCloseTheWayBack` once, when Pebble deleted an old file between the listing and the read. | It leaves that file out, as a listing a moment later would. No second reader yet. |
+| flat's `testdata/sample.hex` | It was not. Each checkpoint has [a second checksum](impossible-damage-while-down.md) now. | Only that word and its header's checksum differ, and ea7e7c7 opens such a store. **Second reader:** agreed; in each of the two headers only those eight bytes differ. |
+| the store tests' helper `files` | It failed `TestAStartOnADamagedAuthorityDoesNotCloseTheWayBack` once, when Pebble deleted an old file between the listing and the read. | It leaves that file out, as a listing a moment later would. **Second reader:** agreed; a file that a refusal had deleted would still differ from the listing before. |
+| `TestABitInALongEntryCostsAtMostThatEntry` | In 3 runs of 100 the rig's small memtables had Pebble flush the entry into a value file, where a turned bit rightly reads as damage. | With memtables of the default size it is always in the log: none of 200 failed. The demands are the same. No second reader yet. |
 
 **Second reader** of the first four: agreed. The moved case has the same steps and demand. The second only hides one more file, and the case without that is the mended one. Two bits are the least damage that is still refused,
 and the planted bug fails the new check.
@@ -706,6 +707,9 @@ and online it writes after every step of the switch, which must be small and lea
 | `TestGoingBackAfterARestartReadsOnlyWhatIsNew` | `TestGoingBackAfterARestartReadsEverythingOnce` | The disk gives the whole store, and no more beyond that than the old test allowed. |
 
 The option `RereadBytes`, by which tests and the simulator made a small store act as a large one, is gone, since all sizes now take one path. `FuzzWalk` calls the same walk in two steps.
+
+**Second reader.** Agreed. Each old bound forbade the reading that the promise demands, and each new one is exact or has the old slack. No test lost a path with `RereadBytes`, since only one is left.
+
 ## From memory to disk
 
 `TestABuildThatMovesItsStateToDiskCanBeTakenBackBeforeTheCommit` no longer passes if the old build refuses the store. It also has a new group, a store of ea7e7c7, and the commit ([app-4](app-4-from-memory-to-disk.md)).
@@ -762,6 +766,8 @@ Without that record nobody within reach can know the original. That cause was re
 Changed with [driver-4](driver-4-the-store-names-its-runtime-folder.md), by its author. `scripts/driver/rollback-misses-the-mark.sh` also passed if the refusal merely named `--runtime-dir`, and tried one host.
 It keeps its setup and its fault. All three hosts must now be taken up, start on v1 as the runbook says, and have the write.
 
+**Second reader.** Agreed: it is stricter. Since storage-13 the witness would let it pass without `RUNTIME`, so it now deletes that file first.
+
 ## Rejoins that a leader takes back
 
 `TestThreeFollowersThatRestartEmptyUnderOneLeaderLeaveAMajorityItsSeats` counted the uncommitted Rejoins in the log of a leader that had lost its quorum, which now [takes them back](core-5-stray-store.md).
@@ -788,6 +794,12 @@ Changed with [storage-13](storage-13-back-after-a-power-loss.md), by its author.
 | `TestVerificationReadsFromTheDevice` | It arranged to lose a sector at the next sync only after the write, which now is synced at once. | It arranges that before the write. |
 | The rig's stage `way-back`, and the simulator when it seeks a stale take-up | They got a stale mirror from a power loss alone. | They also delete `WITNESS`. The stage `old-alone`, and the simulator's other rollbacks, leave it. **Second reader, for the rig:** weaker, since those mirrors had every write, so a take-up that counted them, or an undoing that failed, would have lost nothing. The stage now pauses them a second before the fault instead, and leaves the file alone. |
 | The planted bug `dual-mark-omits-the-mirror` | `TestTheOldProgramAloneTakesAKilledFleetBack` no longer catches it, since the witness vouches for those mirrors too. | A test of a store without a witness takes its place, beside the simulator. |
+
+**Second reader.** Agreed with all six. Deleting `WITNESS` leaves the store that a full disk or an earlier build would, and keeps the stale take-up under the same faults.
+But four tests that were not changed had become weaker, since a witness now spared them the path that they test. Each removes it, and is otherwise as it was:
+`TestABackendThatIsPutBackToBeforeItsStaleTakeUpIsStale` (one case made no stale take-up) and `TestASnapshotThatIsReplacedWhileTheMirrorOpens…` (it replaced none), which now check that too,
+`TestASwitchAfterAPowerLossReadsAllOfTheMirrorAndLittleOfTheAuthority`, and two added cases of `TestAHostGoesBackPastDamageInTheAuthorityWithEverything`.
+
 
 ## A silent host beside a group that is lost
 

@@ -11,3 +11,5 @@ A refusal says where no mark was found, and names the flag, which a store that h
 The script runs the unit's command line, but not systemd itself.
 
 **The cost.** One small file, which earlier builds ignore. It is written at a first start, and when the folder changes.
+
+**Attack.** Someone else found no flaw, by reading. Each command that opens the folder has become the store's owner first, and a mark that an out-of-date `RUNTIME` leads to counts as none.

@@ -15,3 +15,5 @@
 **The tests.** `way_back_after_damage_test.go`, and `TestAVerificationFailsOnDamageThatLastsAndLeavesTheWayBackAttached` (`AFLOAT_LONG=1`). Without the fix the rollback is refused, or the switch never comes. With it the store goes back with everything.
 
 **The cost.** That one start is refused, where the host used to serve with a damaged replica. The checksum of such a switch covers entries that only the mirror could still read. No speed or format.
+
+**Attack.** Someone else read the fallback to terms and the refused start, and found no flaw. Since storage-13 the tests of a power loss no longer reached the reconciler, so cases without a witness were added, which pass.

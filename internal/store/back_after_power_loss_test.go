@@ -29,6 +29,9 @@ func TestTheOldProgramGoesBackAfterAPowerLoss(t *testing.T) {
 	r.check()
 }
 
+// loseWitness leaves a stopped store as if it had never had room for one.
+func (r *rig) loseWitness() { r.t.Helper(); r.must(r.disk.Remove(r.witnessPath())) }
+
 // withoutPower returns a rig on what a power loss leaves of a wreck, with no mark.
 func (r *rig) withoutPower(w wreck, seed int) *rig {
 	again := r.after(w)

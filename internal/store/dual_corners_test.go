@@ -178,6 +178,7 @@ func TestASnapshotThatIsReplacedWhileTheMirrorOpensStaysUntilTheMirrorStopsNamin
 	r.migrate("twin")
 	r.idle()
 	r.reboot()
+	r.loseWitness() // or the start would open the mirror
 	r.open()
 	meanwhile = func() { r.snapshot(1, bigSnapshot) }
 	for range 10 {
@@ -185,6 +186,9 @@ func TestASnapshotThatIsReplacedWhileTheMirrorOpensStaysUntilTheMirrorStopsNamin
 		if err := backend.Export(new(bytes.Buffer), r.follower); err != nil {
 			t.Fatalf("the mirror is not a whole replica: %v", err)
 		}
+	}
+	if r.replica(1).Snapshot.Size != bigSnapshot {
+		t.Fatal("the snapshot was not replaced")
 	}
 }
 

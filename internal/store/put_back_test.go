@@ -29,9 +29,13 @@ func TestABackendThatIsPutBackToBeforeItsStaleTakeUpIsStale(t *testing.T) {
 			r.crash(false)
 			tool := r.oldRelease()
 			if !detached {
-				tool.RuntimeDir = "/elsewhere" // with the mark, it would find the mirror complete
+				tool.RuntimeDir = "/elsewhere" // with the mark or the witness, it would find the mirror complete
+				r.loseWitness()
 			}
 			r.must(Rollback(tool, "flat"))
+			if report, err := Inspect(tool); err != nil || len(report.Kept) != 1 {
+				t.Fatalf("the take-up was not stale: %v", err)
+			}
 
 			r.must(disk.RemoveAll(r.disk, dir))
 			for path, content := range old {

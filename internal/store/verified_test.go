@@ -126,6 +126,7 @@ func TestASwitchAfterAPowerLossReadsAllOfTheMirrorAndLittleOfTheAuthority(t *tes
 	r.idle()
 	r.write(r.extend(1, 3, 100))
 	r.reboot()
+	r.loseWitness()
 	r.options.TrustDisk = true
 	r.open()
 	read := r.countReads("twin-")

@@ -115,6 +115,13 @@ func TestAHostGoesBackPastDamageInTheAuthorityWithEverything(t *testing.T) {
 		},
 		"after a power loss":          func(r *rig) { r.reboot(); r.open(); online(r) },
 		"offline, after a power loss": func(r *rig) { r.reboot(); r.must(Rollback(r.toolWithClock(), "flat")); r.open() },
+		"without a witness":           func(r *rig) { r.reboot(); r.loseWitness(); r.open(); online(r) },
+		"offline, without a witness": func(r *rig) {
+			r.reboot()
+			r.loseWitness()
+			r.must(Rollback(r.toolWithClock(), "flat"))
+			r.open()
+		},
 	}
 	for name, piece := range pieces {
 		for way, goBack := range ways {

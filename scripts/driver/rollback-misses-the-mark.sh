@@ -9,6 +9,7 @@ up 3 2 3
 power_off 1 2 3
 sleep 0.5
 for h in 1 2 3; do
+  rm -f "$WORK/host-$h/WITNESS" # so that only the mark can vouch for the mirror
   "$BIN/afloat-v1" store rollback --data "$WORK/host-$h" > rollback.out 2>&1 || bug "the mirror is complete. The runbook's command says: $(< rollback.out)"
   echo v1 > "release-$h"
   start "$h"
