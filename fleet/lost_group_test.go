@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -18,8 +19,11 @@ func TestAGroupOfWhichNothingIsLeftKeepsNoHostFromBeingRetired(t *testing.T) {
 		f.must(f.start(id, "v1"))
 	}
 	hasty := f.newClient(ClientOptions{Patience: 2 * time.Second})
-	giveUp := func() error {
-		return hasty.Repair(f.ctx, Relocation{Lost: []afloat.HostID{7}, Dead: []afloat.HostID{7}}, nil)
+	dead := []afloat.HostID{7}
+	giveUp := func() error { // as a repair does, once it has waited ten seconds for an election
+		return hasty.drive(f.ctx, "repair", Goal{}, nil, func(ctx context.Context, d *driver) error {
+			return d.moveToRetire(ctx, d.known.Load().all(), dead)
+		})
 	}
 	f.mustFail(giveUp(), nil, "group 1", "no host was retired") // their volumes may only be missing
 	f.must(f.Accept(f.ctx, []afloat.HostID{4, 5, 6}, nil))
@@ -27,7 +31,7 @@ func TestAGroupOfWhichNothingIsLeftKeepsNoHostFromBeingRetired(t *testing.T) {
 	f.mustFail(giveUp(), nil, "group 1", "no host was retired") // a move may have left a replica on host 8
 	f.must(f.start(8, "v1"))
 
-	f.mustFail(f.repair(7), nil, "nothing can be repaired in group 1")
+	f.mustFail(f.Repair(f.ctx, Relocation{Lost: dead, Dead: dead}, nil), nil, "nothing can be repaired in group 1")
 	f.must(f.RemoveHost(f.ctx, 4, nil))
 	st, err := f.Status(f.ctx)
 	if f.must(err); len(st.Directory.Retired) != 2 || st.Healthy || st.Groups.Leaderless != 1 {

@@ -805,7 +805,7 @@ But four tests that were not changed had become weaker, since a witness now spar
 
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
-| `TestAGroupOfWhichNothingIsLeftKeepsNoHostFromBeingRetired` | It demanded that `host remove` retire a silent host, which [may have the last copy](fleet-1-retired-a-voter.md). | The same faults, refusals and retirements. The silent host is declared dead in place of being removed. |
+| `TestAGroupOfWhichNothingIsLeftKeepsNoHostFromBeingRetired` | It demanded that `host remove` retire a silent host, which [may have the last copy](fleet-1-retired-a-voter.md). | The same faults, refusals and retirements. The silent host is declared dead in place of being removed. The two refusals are asked of the step that a repair takes, since each whole repair first waits ten seconds for an election. |
 
 ## The record of recoveries in a replica
 
