@@ -19,6 +19,8 @@ type Relocation struct {
 	// Lost hosts do not answer, and their replicas go to others. Those in Dead are then retired.
 	Lost []afloat.HostID `json:"lost,omitempty"`
 	Dead []afloat.HostID `json:"dead,omitempty"`
+	// DeadInUse were declared dead too, but would still hold replicas. They are retired only if a place for those is found by the time of the repair.
+	DeadInUse []afloat.HostID `json:"dead_in_use,omitempty"`
 	// Accept are the hosts whose stores must be accepted before the whole plan can be carried out.
 	Accept []afloat.HostID `json:"accept,omitempty"`
 	// Blockers say what else the plan has to leave undone.
@@ -85,7 +87,10 @@ func (r Relocation) String() string {
 	if len(r.Dead) > 0 {
 		fmt.Fprintf(&b, "  retired for good: %s\n", listed("host", r.Dead))
 	}
-	if silent := except(r.Lost, r.Dead...); len(silent) > 0 {
+	if len(r.DeadInUse) > 0 {
+		fmt.Fprintf(&b, "  retired for good if all their replicas find a place: %s\n", listed("host", r.DeadInUse))
+	}
+	if silent := except(r.Lost, slices.Concat(r.Dead, r.DeadInUse)...); len(silent) > 0 {
 		fmt.Fprintf(&b, "  not answering, and free to return as spares: %s\n", listed("host", silent))
 	}
 	if err := r.Blocked(); err != nil {

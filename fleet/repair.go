@@ -33,6 +33,7 @@ func (c *Client) PlanRepair(ctx context.Context, dead []afloat.HostID) (Relocati
 
 // Repair carries out a plan, but spares the hosts that have returned since it was made. If some groups
 // cannot be repaired it repairs the others, and then returns an error that says why. It retires no host while a group of which anything is left lacks a leader.
+// It fails unless every host that was declared dead is retired.
 func (c *Client) Repair(ctx context.Context, plan Relocation, onEvent func(Event)) error {
 	return c.drive(ctx, "repair", Goal{}, onEvent, func(ctx context.Context, d *driver) error {
 		s, err := d.surveySettled(ctx)
@@ -40,7 +41,12 @@ func (c *Client) Repair(ctx context.Context, plan Relocation, onEvent func(Event
 			return err
 		}
 		returned := except(plan.Lost, s.lost()...)
-		now := s.planRepair(except(plan.Lost, returned...), except(plan.Dead, returned...))
+		dead := slices.Concat(plan.Dead, plan.DeadInUse)
+		now := s.planRepair(except(plan.Lost, returned...), except(dead, returned...))
+		if kept := except(dead, slices.Concat(now.Dead, s.dir.Retired)...); len(kept) > 0 {
+			now.Blockers = append(now.Blockers, fmt.Sprintf("declared dead, but not retired: %s; a host that answers again takes `afloat host remove`, "+
+				"and any other must first have a place for its replicas", listed("host", kept)))
+		}
 		if len(now.Dead) > 0 {
 			err = d.moveToRetire(ctx, now.over(s.dir), now.Dead)
 		} else {
@@ -112,6 +118,7 @@ func (s *survey) planRepair(lost, dead []afloat.HostID) Relocation {
 	r := s.dir.relocation(groups)
 	r.Lost = slices.DeleteFunc(slices.Clone(lost), func(id afloat.HostID) bool { return len(s.dir.HeldBy(id)) == 0 && !slices.Contains(dead, id) })
 	r.Dead, r.Accept = except(dead, sortedKeys(held)...), sortedKeys(accept)
+	r.DeadInUse = except(dead, r.Dead...)
 	if len(short) > 0 {
 		r.Blockers = append(r.Blockers, fmt.Sprintf("no running host is left that has room for a replica of %s; start one with --join, and repair again",
 			listed("group", short)))

@@ -54,7 +54,7 @@ With --watch it keeps running, and repairs by itself once a host has been down f
 		if *dryRun {
 			return nil
 		}
-		if len(plan.Lost) > 0 && len(plan.Placements)+len(plan.Dead) > 0 && !*yes {
+		if len(plan.Lost) > 0 && len(plan.Placements)+len(plan.Dead)+len(plan.DeadInUse) > 0 && !*yes {
 			if err := op.confirm(ctx, "Go on without the hosts that do not answer?"); err != nil {
 				return err
 			}
