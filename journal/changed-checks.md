@@ -639,7 +639,7 @@ Changed with [pauses-3](pauses-3-a-stranded-host.md) and pauses-8, by their auth
 `TestEverySeedKeepsThePromises` demands that some seed reaches "replica that was stale counts again after an undo". That was so rare that none of 10,000 did after an unrelated change.
 The simulator now takes a mirror up stale, and undoes that, more often where it may. No check, bound or required situation changed.
 **Second reader** (by reading): as strict. Only chances moved, and every earlier choice can still be drawn. A plain kill there, and a stale take-up that is not undone, have become rarer where a host may lose data.
-**Second reader:** agreed; only the odds of faults that were allowed before have risen. But each seed is now another run. No untagged test pins one. The two tagged ones of `internal/sim/known_test.go` pass at present, and so show nothing.
+**Second reader:** agreed; only the odds of faults that were allowed before have risen. But each seed is now another run. No untagged test pins one. The two tagged seeds then passed, and so showed nothing. Each of their bugs now has a test that rests on no one seed.
 
 ## A pipeline waits for a second, not for a hundred refusals
 

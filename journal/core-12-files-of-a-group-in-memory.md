@@ -10,3 +10,5 @@ The observer took any machine that has data and no stamp for one that is open on
 **The test.** `TestTheEndOfAReplicaInMemoryIsNotTakenForADeletionOfUnstampedFiles` fails with the same words without the fix. The seed passes with it, on an unchanged engine.
 
 **The cost.** None.
+
+**Attack.** Someone else read the clause and its script, and agrees that it was the observer.

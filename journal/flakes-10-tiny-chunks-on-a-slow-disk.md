@@ -7,4 +7,4 @@ Chunks were still flowing when the time ran out. It looked the same after pauses
 
 **Fix.** None yet. To scale the chunks too would leave slow disks with snapshots of one chunk, which tests less. A replacement that is as strict would have to allow more time only while chunks arrive.
 
-**Test.** `TestTheSeedThatFailedInTheLastSweep`, which is expected to fail, and passes at some commits.
+**Test.** `TestTheSeedThatFailedInTheLastSweep`, which is expected to fail, and passes at some commits. `TestSeedsWithTinyChunksAndASlowDiskHealInTime` fixes those draws, and runs seeds until one fails. The first 230 heal if they are given 160 s, so they are slow and not stuck.

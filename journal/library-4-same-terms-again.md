@@ -29,3 +29,5 @@ Under `TrustDisk` a frozen leader did the same, since to meet it ended a voter's
 **Second attack.** No leader steps down twice for one cause, since the quorum that granted its pre-vote never counts as vouched for later. But the rule had a further cost. A voter whose disk is full or hangs still answers, so the leader does not step down.
 If the voters that keep up are a quorum only with one that was vouched for later, then every Rejoin waited, and that vouching did not end (`TestAVoterWhoseDiskHangsDoesNotHoldBackARejoinAfterAVouching`).
 Now a leader whose Rejoin has waited for a timeout hands over to such a peer. The term leaps, and that peer counts from then on. It costs one handover. To step down instead could go on for ever, since the faulty voter can again be first to grant the pre-vote.
+
+**Third attack,** by reading, on the rules for `TrustDisk` and on that handover. Nothing was found: a successor counts each peer that has answered its rehearsal, so the handover does not go round.

@@ -64,3 +64,5 @@ Seed 81016811 found one more flaw. A store that inherits its record shows as sta
 They are now kept (`TestAStoreThatIsCopiedBetweenARejoinAndItsTicketKeepsItsMachinesFiles`, which fails without that).
 Someone else attacked this mend, and it held. `Inherits` is true only between such a start and its first sync, after which the replica is unproven and would open the same files.
 Files that end in another term, or beyond what the group has committed, are still set aside before a read is answered (`TestAStoreThatInheritsItsRecordDoesNotServeFromAbandonedFiles`). Real processes were not tried.
+
+The second record in a snapshot was tried on the engine of ea7e7c7, in a script. It decoded it, restarted on it, led, accepted the store, and refilled that host from it, always by the first record.
