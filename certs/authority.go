@@ -40,6 +40,7 @@ const (
 
 // Authority issues the certificates of one cluster. No host needs its key.
 type Authority struct {
+	dir     string
 	cluster string
 	cert    *x509.Certificate
 	key     crypto.PrivateKey
@@ -67,7 +68,7 @@ func OpenAuthority(dir, cluster string) (*Authority, error) {
 	if owner := pair.Leaf.Subject.Organization; len(owner) != 1 || owner[0] != cluster {
 		return nil, fmt.Errorf("certs: the authority in %s is for %q, not %q: use another folder", dir, owner, cluster)
 	}
-	return &Authority{cluster: cluster, cert: pair.Leaf, key: pair.PrivateKey, trusted: trusted}, nil
+	return &Authority{dir: dir, cluster: cluster, cert: pair.Leaf, key: pair.PrivateKey, trusted: trusted}, nil
 }
 
 func createAuthority(dir, cluster string) error {
@@ -83,6 +84,35 @@ func createAuthority(dir, cluster string) error {
 		return err
 	}
 	return writeFiles(dir, file{authorityKeyFile, key, 0o600}, file{authorityFile, cert, 0o644})
+}
+
+// Outlast extends the authority to ten years beyond a time, unless it lasts until then already, and reports whether it did.
+// Its key and name stay, so parties accept each other whether or not they have been given the new ca.crt. They all need that before the former end.
+func (a *Authority) Outlast(t time.Time) (extended bool, err error) {
+	if !a.cert.NotAfter.Before(t) {
+		return false, nil
+	}
+	if a.cert.CheckSignatureFrom(a.cert) != nil {
+		return false, fmt.Errorf("certs: the authority in %s ends on %s, and so would all that it issues: have its own issuer extend it, or ask for a shorter life",
+			a.dir, a.cert.NotAfter.Format(time.DateOnly))
+	}
+	template := *a.cert
+	template.SerialNumber, template.NotAfter = nil, t.Add(10*year)
+	der, err := x509.CreateCertificate(rand.Reader, &template, a.cert, a.cert.PublicKey, a.key)
+	if err != nil {
+		return false, fmt.Errorf("certs: extending the authority in %s: %w", a.dir, err)
+	}
+	// The former certificate stays listed, since MayIssue knows the parties by it.
+	trusted := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), a.trusted...)
+	cert, err := x509.ParseCertificate(der)
+	if err == nil {
+		err = writeFiles(a.dir, file{authorityFile, trusted, 0o644})
+	}
+	if err != nil {
+		return false, fmt.Errorf("certs: extending the authority in %s: %w", a.dir, err)
+	}
+	a.cert, a.trusted = cert, trusted
+	return true, nil
 }
 
 // Request describes a certificate to be issued.

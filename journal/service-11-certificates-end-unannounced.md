@@ -12,4 +12,4 @@ a page at 3, and a ticket for files that cannot be loaded. `afloat certs` renews
 
 **The cost.** A report under TLS reads three small files; not measured. To drop an address, or stop renewing a retired host, delete its folder first. A host of ea7e7c7 reports no date, and nobody watches a client's certificate, which `afloat certs` gives the same end as the hosts'.
 
-**Attack.** Under `promtool`, each of the three alerts fired for its own case, and none for an infinite time. When it is the authority that ends, after ten years, the warning comes, but its advice does not help: `afloat certs` does not renew an authority (read).
+**Attack.** Under `promtool`, each of the three alerts fired for its own case, and none for an infinite time. When it was the authority that ended, the advice did not help: [driver-20](driver-20-the-authority-ends.md).

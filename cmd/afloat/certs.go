@@ -28,7 +28,9 @@ Then name DIR as "certs" in the cluster file, or pass it as --certs.
 Running this again renews them under the same authority, also those of hosts that
 only DIR has, each for the addresses that it had. Hosts pick up new files without
 a restart. It makes an authority only if neither DIR nor the cluster file's
-folder has certificates, and never replaces those of another authority.`,
+folder has certificates, and never replaces those of another authority.
+An authority that would end before the new certificates is extended, with the same
+key, so the new folders can be handed out in any order.`,
 		Example: `  afloat certs --cluster cluster.json --dir certs
   afloat certs --cluster cluster.json --dir certs --host 11 --address 10.0.0.11
   redis-cli -c -p 7001 --tls --cacert certs/client/ca.crt --cert certs/client/tls.crt --key certs/client/tls.key`,
@@ -60,9 +62,15 @@ folder has certificates, and never replaces those of another authority.`,
 				return err
 			}
 		}
+		expires := time.Now().Add(*life)
+		if extended, err := authority.Outlast(expires); err != nil {
+			return err
+		} else if extended {
+			cmd.PrintErrln("The authority would have ended first, so it was extended, with the same key. Before its former end, every host, client and scraper needs the new ca.crt.")
+		}
 		for _, folder := range folders {
 			request := requests[folder]
-			request.Expires = time.Now().Add(*life)
+			request.Expires = expires
 			if err := authority.Issue(folder, request); err != nil {
 				return err
 			}
