@@ -11,3 +11,6 @@ processor to copy and verify small entries as fast as they come. With a core to 
 **No fix was tried.** The store would have to slow the writes for the sake of the copy, which so far always gives way to them. Until then, lessen the load, or [go back offline](../docs/storage.md#going-back-without-the-new-release).
 
 **Test.** `TestAMigrationEndsThoughClientsKeepTheProcessorsFull`, which is expected to fail.
+
+**A slow test.** `TestAnyBackendMirrorsAnyOtherUnderLoadAndBack` once passed its minute under the race detector. With 24 such stores and three busy loops on three cores, the slowest of some 190 runs took 49 s, and of 48 at b84169b 19 s.
+Each slow one that was traced was a first switch, whose holds gave way to the writes and were retried up to 8 s apart. So the witness of storage-13 has no part in it. The reading that storage-10 adds to a hold may have.

@@ -36,3 +36,7 @@ The mirror was never detached. A disk with a quota of operations was not measure
 - With syncs of 125 ms and steady writes the mirror never stayed attached, since the three syncs that begin a witness used up the writer's patience each time. So even a kill closed the old program's way back.
   The writer now allows for them (`TestBeginningAWitnessDoesNotDetachTheMirrorOnASlowDisk`), so a hung mirror that has no witness yet may hold one write for six more syncs.
 - A witness that was begun just after a wrong batch overwrote that batch's note, while an earlier witness stood (`TestBeginningAWitnessDoesNotVouchForAWrongBatch`).
+
+It held against some 8,700 take-ups after power losses on the simulated disk, beside a running writer, stalls, failing notes, pauses, verifications and switches both ways.
+The model has no lowering of standings, no kept backend and no time, so it could show none of the four.
+Two syncs side by side would be as sound if flat stored the note in its batch's own frame, which changes its format. To sync the note at the same time as the batch would be sound too, but would refuse after some power losses. Neither was tried.
