@@ -10,3 +10,5 @@
 **Test.** `TestLeadershipIsNotReturnedAgainAndAgainToAHostThatCannotSendLargePackets` failed without the fix, and passes unchanged. So does `TestAHostThatCannotSendLargePacketsIsNotMadeLeaderAgainAndAgain`, with real processes.
 
 **Cost.** A host that has been mended gets its leaderships back up to 20 timeouts later. Each padding that is lost holds up the bad host's data lane for 2 s.
+
+**Attack.** Beside real hosts of ea7e7c7, a new host that could not send large packets cost each of its four groups one election in 20 s. It had them back 31 s after it was mended.

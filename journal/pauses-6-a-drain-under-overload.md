@@ -9,3 +9,5 @@
 **Test.** `TestALeadershipTransferWorksUnderOverload` failed in two cases, and passes unchanged.
 
 **Cost.** None was seen.
+
+**Attack.** Someone else read it, saw its test fail without it, and found nothing.

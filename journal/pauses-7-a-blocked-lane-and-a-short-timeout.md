@@ -9,3 +9,6 @@
 **Test.** `TestADataLaneThatIsBlockedEitherWayIsFoundAtBothEndsWithinAnElectionTimeout` failed in 12 cases, and passes unchanged.
 
 **Cost.** Nothing changes with a timeout of 350 ms or more. With 200 ms or less, a busy leader that stalls for 0.7 timeouts is replaced, where that took a whole one. Asking that another lane is heard meanwhile was tried, and found nothing: a host that talks on the data lane is silent on the others.
+
+**Attack.** Someone else looked for needless elections on two overloaded cores. The tests with short timeouts had about 240 runs in all with the fix, and as many without it, and none failed.
+Six groups with a timeout of 100 ms, written to for 50 s beside twelve busy loops, had no election either way.

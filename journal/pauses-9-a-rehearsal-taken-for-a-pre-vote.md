@@ -9,3 +9,5 @@
 **Test.** `TestLeadershipIsNotReturnedAgainAndAgainToAHostThatCannotSendLargePackets` had 13 elections with pauses-5's fix alone, where 5 are allowed.
 
 **Cost.** One field that was zero. The answers of an earlier build are counted as before.
+
+**Attack.** Someone else checked that ea7e7c7 reads nothing from that field of the answer, and found nothing.
