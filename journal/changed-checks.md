@@ -820,3 +820,6 @@ But four tests that were not changed had become weaker, since a witness now spar
 
 `scripts/driver/back-with-a-host-cut-off.sh` gained a demand with [driver-1](driver-1-back-past-a-cut.md): that host's peers go back too. A second reader found its faults, limits and first demand unchanged, so it is stricter.
 The other tests of fleet-7, -8, -14, driver-1, -2 and -5 only lost their tag, or moved.
+
+`TestGoingBackPastASilentHostRestartsNoneOnReportsThatAreSecondsOld` failed 2 runs of 30 under the race detector on starved cores. The order had left while host 4 was still up, and the harness then blamed a restart beside its death, which no driver can prevent.
+The test now ends at the order, and does not deliver it. The faults, the times and the demand that no order leaves once host 4 is down are the same. A driver that stalls for over 300 ms at that point would still fail it. This change has yet to have a second reader.
