@@ -48,10 +48,15 @@ func hasMoved(seat *backend.Seat, boot uint64) bool {
 	return seat != nil && folderOf(boot) != 0 && folderOf(boot) != folderOf(seat.Boot)
 }
 
-// mayRecordMove reports whether a peer has moved, and the group can spare it. A voter that is about to stop is not
-// counted on: should it go before it has acknowledged the Rejoin, the group would wait for it, or for a vouching.
+// mayRecordMove reports whether a peer has moved, and the group can spare it.
 func (n *Node) mayRecordMove(p *peer) bool {
-	return hasMoved(n.seat(p.host), p.boot) && n.quorum(func(q *peer) bool { return q != p && n.inStep(q) && q.fitness != Draining })
+	return hasMoved(n.seat(p.host), p.boot) && n.canSpare(p)
+}
+
+// canSpare is servesWithout, but a voter that is about to stop is not counted on: should it
+// go before it has acknowledged the peer's Rejoin, the group would wait for it, or for a vouching.
+func (n *Node) canSpare(p *peer) bool {
+	return n.quorum(func(q *peer) bool { return q != p && n.inStep(q) && q.fitness != Draining })
 }
 
 // isElsewhere reports whether a record is known to be that of another folder than a boot's.
@@ -112,7 +117,18 @@ func (n *Node) hasLostAcceptance(p *peer) bool {
 		return false
 	}
 	seat := n.seat(p.host)
-	return seat != nil && seat.Accepted && seat.Boot == p.boot && seat.Began == seat.Proof && n.servesWithout(p)
+	return seat != nil && seat.Accepted && seat.Boot == p.boot && seat.Began == seat.Proof && n.canSpare(p)
+}
+
+// isLosingSeat reports whether this leader has given a new seat to the boot that had the last accepted one, and may yet take that back.
+// It counts for nothing meanwhile, and is sent no entries, like a peer that is displaced.
+func (n *Node) isLosingSeat(p *peer) bool {
+	if p.standing != backend.Stale {
+		return false
+	}
+	seat := n.seat(p.host)
+	return seat != nil && !seat.Accepted && seat.Proof.Term == n.term && seat.Proof.Index > n.commit &&
+		slices.ContainsFunc(n.seats, func(s backend.Seat) bool { return s.Host == p.host && s.Boot == p.boot && s.Accepted })
 }
 
 // mayNotKnowItIsSupplanted reports whether a stale peer's next record could hide the present one from it, by coming in the same snapshot of an earlier build.

@@ -381,3 +381,47 @@ func TestASeatStaysAcceptedAfterALateReplyOrARestoreFromBeforeItsAcceptance(t *t
 	w.wantCounting(3, "after the restore")
 	w.expect(w.at(1).accepted(2) && w.at(2).ticket.Began == seat, "the store has its seat, and that is accepted")
 }
+
+// Host 3 answers the leader's question, and dies before the entry reaches it. No vouching could give host 2 its seat back.
+func TestANewSeatForALostAcceptanceDoesNotStopAGroupThatLosesAVoterWithinItsRejoin(t *testing.T) {
+	w := founded(t, 3)
+	w.onlyButForHeartbeats(1, 2)
+	w.at(2).disk.accepted, w.at(2).host.Accepted = false, false
+	w.pass(500 * time.Millisecond)
+	if w.at(1).accepted(2) {
+		t.Fatal("could not set up: the leader has appended no Rejoin")
+	}
+	w.expect(w.counting(1, 2) == 2, "two of three serve")
+	w.wantCounting(3, "with the third back")
+	w.expect(!w.at(1).accepted(2), "the seat is not accepted")
+}
+
+// Host 3 is being stopped, as in a rollout, and goes before it has the leader's next entry.
+func TestANewSeatForALostAcceptanceDoesNotRestOnAVoterThatIsAboutToStop(t *testing.T) {
+	w := founded(t, 3)
+	w.at(3).host.Fitness = Draining
+	w.pass(500 * time.Millisecond)
+	w.onlyButForHeartbeats(1, 2)
+	w.at(1).disk.accepted, w.at(1).host.Accepted = false, false
+	w.pass(500 * time.Millisecond)
+	w.expect(w.counting(1, 2) == 2, "two of three serve")
+}
+
+func TestStoresThatAllLoseTheirAcceptanceAtOnceCostAMinorityOfTheSeatsOnce(t *testing.T) {
+	for _, size := range []int{1, 2, 3, 4, 5} {
+		w := founded(t, id(size))
+		for _, m := range w.members {
+			m.disk.accepted, m.host.Accepted = false, false
+		}
+		w.wantCounting(size, "when no store is accepted")
+		lead := w.at(w.leader())
+		last := lead.Last()
+		w.pass(5 * time.Second)
+		w.expect(lead.Leads() && lead.Last() == last && lead.acceptedMajority(lead.members, 0), "the group is at rest, and a majority keeps accepted seats")
+		for host := range w.members {
+			w.accept(host)
+		}
+		w.wantCounting(size, "once all are accepted again")
+		w.expect(len(lead.unaccepted(lead.members, 0)) == 0, "every seat is accepted")
+	}
+}

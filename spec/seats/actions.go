@@ -14,6 +14,7 @@ const (
 	doRead     // a read arrives at leader c
 	doWrite    // leader c appends a write
 	doRejoin   // leader c appends a Rejoin for host x
+	doReseat   // leader c appends a Rejoin that gives the proven host x a new seat
 	doConfirm  // leader c appends an Accept for host x
 	doAdd      // leader c adds host x as a learner
 	doDismiss  // leader c removes the learner x
@@ -92,6 +93,8 @@ func (m *model) leaderMay(s *state, c *campaign, a action) bool {
 		return true
 	case a.kind == doRejoin:
 		return m.mayRejoin(s, c, a.x)
+	case a.kind == doReseat:
+		return s.used.reseats < m.most.reseats && m.mayReseat(s, c, a.x)
 	case a.kind == doConfirm:
 		p, r := s.peer(c, a.x), m.record(s, c.log, a.x)
 		return p.accepted && !r.accepted && m.keepsSeat(s, &p, r)
@@ -240,10 +243,11 @@ func (m *model) act(s *state, c *campaign, a action) {
 		s.resign(c.store)
 	case doWrite:
 		m.add(s, c, entry{})
-	case doRejoin:
+	case doRejoin, doReseat:
+		s.used.reseats += bit(a.kind == doReseat)
 		p, r := s.peer(c, a.x), m.record(s, c.log, a.x)
 		e := entry{kind: rejoin, host: a.x, boot: p.boot, id: p.id, folder: p.folder, beneath: p.beneath, seat: r.seat, accepted: r.accepted}
-		if !m.keepsSeat(s, &p, r) {
+		if a.kind == doReseat || !m.keepsSeat(s, &p, r) {
 			e.seat, e.accepted = s.nEntries+1, m.acceptAtOnce && p.accepted
 		}
 		m.add(s, c, e)

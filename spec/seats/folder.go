@@ -63,3 +63,11 @@ func (m *model) mayNotKnowItIsSupplanted(s *state, c *campaign, r record, p *pee
 	}
 	return p.accepted && r.accepted && r.folder != p.folder && p.match < known && !m.seatsBeforeItKnows
 }
+
+// mayReseat is hasLostAcceptance. The model has no other group that could take a store's acceptance,
+// so a leader may give any proven member a new seat, whatever that has said, if the group can spare it.
+func (m *model) mayReseat(s *state, c *campaign, host uint8) bool {
+	p, in := s.peer(c, host), s.entries[c.last].config
+	return in.members.has(host) && m.standing(s, c, host, &p) == proven &&
+		(m.rejoinsAtOnce || m.servesWithout(s, c, host)) && m.withinLimit(s, c, in, only(host))
+}

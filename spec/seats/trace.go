@@ -87,7 +87,7 @@ func (s *state) tell(a action, leaders []string) string {
 		return fmt.Sprintf("%s steps down, and takes back entry %d", by, a.x)
 	case doWrite:
 		return appends + ", a write"
-	case doRejoin:
+	case doRejoin, doReseat:
 		return fmt.Sprintf("%s, a Rejoin for %s (boot %d, seat %d)", appends, s.name(e.id), e.boot, e.seat)
 	case doConfirm:
 		return fmt.Sprintf("%s, an Accept for host %c", appends, 'A'+a.x)
