@@ -679,6 +679,13 @@ Without that every such script would meet a refusal, and those that expect no le
 `TestALeaderThatStillReplaysAfterABlackoutIsReplacedSoonAfterTheOthersHaveFinished` counted its times from the start, and so demanded an election within half a timeout of a blackout. It now first lets the 1.3 timeouts pass that the listening adds. Its other times and its assertions are the same.
 **Second reader:** the helper is right, and scripts that move the clock still meet the listening. The test was eased to fit the delay. An unproven group cannot both elect in half a timeout and hear a witness, so that much is a recorded cost of the fix.
 But the test lost its first times, and has them back: it also runs the same blackout under `TrustDisk`, where nobody listens, with no shift. That case fails if a leader takes the log that it inherited for a sign that all are slow.
+**Second reader** of those cases: as strict. They have the first times, and both terms are still exact. A leader that takes its first, empty measure for all being slow fails them, as it fails the shifted ones.
+
+## A ticket that keeps its proof's index
+
+The simulator's `checkTicket` let a replica that [meets a recovery](core-3-rehearsed-recovery.md) store a ticket with no proof. It now expects one with the index of the former proof, and term 0, since that step has changed.
+**Second reader** (by reading): as strict. It still allows exactly one ticket, with the same seat and no vouching, only as unproven, and only in a history that was replaced. The former ticket is now refused.
+`keepsSeat` still compares terms, so it takes such a store for one that was left if it has moved. That is as before, and means that only the script guards this fix.
 
 ## Damage and restored volumes
 

@@ -27,3 +27,4 @@ Each replica goes by its own log. One that has yet to hear of the survivor's rem
 
 **Attack** on that. With no proof at all, a store that had moved since its record, as each moved store of a group of two has, looked like an original that was left. It was stale, lost its acceptance, and ignored the vouching that its status asked for.
 The ticket now keeps the proof's index, and gives up only its term (`TestAMovedStoreThatMeetsARehearsedRecoveryKeepsItsSeatAndItsAcceptance`, which failed first). A real original is still known. By reading, ea7e7c7 takes either ticket for unproven.
+A second attack ran that ticket on the engine of ea7e7c7, in a script, on one, two and all three voters. Each was proven again by a `Rejoin`, and kept its seat's acceptance.

@@ -43,3 +43,4 @@ One thing can mislead: while the disk of an idle voter hangs, status names the m
 A leader that has committed nothing for a timeout, and hears a proven voter that it has displaced, now steps down too. That costs one election for each such start.
 The cut itself held with a write and a change of members behind the Rejoin, and a crash after each of the leader's pending syncs (`TestWhatALeaderTakesBackWithARejoinMayBeCommittedOrNotThoughItsDiskLags`).
 By reading, a proposal ends only by what is committed, every backend's contract has a cut without entries, and the leader shows its log to nobody before the cut, so it is not taken for one that has [gone back](impossible-restored-memory.md).
+Someone else read that stepping down, and found no flaw. It cannot repeat by itself, since the next leader appends no `Rejoin` for a store that has gone. A sibling is [core-20](core-20-a-new-seat-for-a-live-voter.md).
