@@ -10,3 +10,6 @@ If that rest has been replaced by then, the backup fails, and says to try again.
 **The tests.** `TestABackupDoesNotKeepAllOfALongLogInMemory`, on flat and Pebble, held all 8 MiB without the bound. `TestABackupFailsIfALongLogIsReplacedBeforeItsEndIsWritten` shows that two logs are never spliced.
 
 **The cost.** Such a rest is read twice; not measured. A backup can still need as much memory as a group's snapshot is large, which matters for a kind with `Open` and no `Sync`.
+
+**Attack.** A write that replaced the log, and whose sync then failed, was shown by the backend, but never counted. A backup that was under way spliced the two logs, and reported success. It now fails with the store's error
+(`TestABackupFailsIfALongLogIsReplacedByAWriteThatStopsTheStore`, which failed first). Under random cuts, compactions, removals and migrations, on all three backends, each of 180 backups was either of one moment, or failed and could not be imported.

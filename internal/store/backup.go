@@ -189,6 +189,9 @@ func (c *capture) judge(err error) error {
 	for sequence := s.sequence; s.applying && s.sequence == sequence; { // the reads may have seen that batch
 		s.settled.Wait()
 	}
+	if s.err != nil { // the backend may show the batch that failed, which rewrites has not counted
+		return s.err
+	}
 	if a.rewrites != c.rewrites || errors.Is(err, backend.ErrNotFound) && a.state != c.state {
 		return errMoved
 	}

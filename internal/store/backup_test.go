@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -131,5 +132,29 @@ func TestABackupFailsIfALongLogIsReplacedBeforeItsEndIsWritten(t *testing.T) {
 	err := r.Backup(interruptedWriter{sync.OnceFunc(func() { r.write(r.replace(1, r.replica(1).Last-1, 5, 10)) })})
 	if err == nil || errors.Is(err, ErrPartialBackup) || !strings.Contains(err.Error(), "try again") {
 		t.Fatalf("the backup gives %v", err)
+	}
+}
+
+// A backend may show a batch whose sync has failed, though the store has never counted it.
+func TestABackupFailsIfALongLogIsReplacedByAWriteThatStopsTheStore(t *testing.T) {
+	for _, name := range []string{"flat", "pebble"} {
+		r := newRig(t, 1, name)
+		r.options.heldLogBytes = 1 << 20
+		var syncFails atomic.Bool
+		r.spyOn(name).before = func(call string) error {
+			if call == "Sync" && syncFails.Load() {
+				return syscall.EIO
+			}
+			return nil
+		}
+		r.open()
+		r.write(r.create(1, 128, 64<<10))
+		err := r.Backup(interruptedWriter{sync.OnceFunc(func() {
+			syncFails.Store(true)
+			r.wantErr(r.try(Write{Updates: []backend.Update{r.replace(1, 2, 127, 64<<10)}}), syscall.EIO)
+		})})
+		if !errors.Is(err, syscall.EIO) || errors.Is(err, ErrPartialBackup) {
+			t.Errorf("%s: the backup gives %v", name, err)
+		}
 	}
 }
