@@ -16,10 +16,12 @@ import (
 // the new slots after 100 ms, and sends later commands by them. See journal/service-5-one-host-for-a-key.md.
 func TestIoredisKeepsTheOrderOfCommandsThatItSendsWhileItLooksForItsMaster(t *testing.T) {
 	r, send := newNodeRig(t, "ioredis")
-	for id := afloat.HostID(1); id <= 3; id++ {
+	// Chance decides which host is its master, and only that one's restart shows it.
+	for restart := 0; restart < 30 && !t.Failed(); restart++ {
+		id := afloat.HostID(1 + restart%3)
 		r.check(r.Stop(r.ctx, id))
 		r.revive(id)
-		r.checkPipeline(largePipeline{Prefix: fmt.Sprint("after ", id), Steps: 300, Keys: 30, Gap: 1}, send)
+		r.checkPipeline(largePipeline{Prefix: fmt.Sprint("after ", restart), Steps: 300, Keys: 30, Gap: 1}, send)
 	}
 }
 
