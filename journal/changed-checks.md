@@ -722,6 +722,7 @@ The option `RereadBytes`, by which tests and the simulator made a small store ac
 `TestABuildThatMovesItsStateToDiskCanBeTakenBackBeforeTheCommit` no longer passes if the old build refuses the store. It also has a new group, a store of ea7e7c7, and the commit ([app-4](app-4-from-memory-to-disk.md)).
 **Second reader**: stricter. It has the same builds, writes and kills, and every host must now serve at its first read, where one had 10 s. Its "store of ea7e7c7" is one without the new file, which is all that the presumption looks at.
 Its two groups shared one stand-in disk on each host, which the race detector caught now and then. The second reader gave each its own, and changed nothing else.
+A third reader agrees: the builds, writes, kills and demands are the same, and one group's files can no longer be set aside by the other.
 
 ## Silence is no consent
 

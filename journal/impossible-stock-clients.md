@@ -41,5 +41,6 @@ so a message would be a race, and the second would have to ask before it runs an
 - **A go-redis pipeline whose end is misjudged** stood here too, and is [mended](service-7-long-pipelines.md). A link stops only behind a packet that is full to its last byte, so only such a pipeline need wait.
 - **A pipeline that outlasts a stop** has no such narrow form. redis-py's comes in pieces of whole commands over TLS, it gives no name, and its head has run before anyone knows of a stop.
   So this one is not impossible, but costs every unnamed client half a second for each pipeline. That mend is still left to take.
+  Having the stop finish what it has begun was considered, and not written. It does so already until its time is up. A longer time only moves the limit, and a connection that `Shutdown` left open would pass the test, but end with the process.
 - **A pipeline that goes to another host** is not impossible either, but no cheaper way was found.
 - The three that no server can mend stand. That was judged by reading, with no new attempt.

@@ -10,3 +10,5 @@ so files that were then lost would have passed for an empty state.
 **The test.** `TestASyncMustReturnTheStampThatTheMachineWasOpenedOrRestoredWith`. Without the fix the zero stamp passes in both cases.
 
 **The cost.** Such a machine, which broke the contract all along, now stops. Nothing else.
+
+**Attack.** By reading, no machine that keeps the contract fails the new check. No `Sync` is called while its files are ahead of the log, a recovery ends with a `Restore`, and a reopened machine starts afresh. The simulator found none either.

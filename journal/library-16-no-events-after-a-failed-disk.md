@@ -9,3 +9,5 @@
 **The test.** `TestAHostThatItsDiskStopsTellsThatItsReplicasHaveStoppedAndLostTheirLeader`. Without the fix the last leader is the host itself, and no stop is told.
 
 **The cost.** None.
+
+**Attack.** By reading, a shard has ended before its replicas are announced, so no two calls for one group overlap. A callback that calls `Close` waits for itself, as it does in any event, and the godoc now says so.

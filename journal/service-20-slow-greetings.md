@@ -10,3 +10,5 @@ In a traced run, its four errors were four connections that had sent nothing 1.2
 **The test.** `TestAStopWaitsForAClientThatIsSlowToGetIn` got `EOF` without the fix. `TestAStrangerDelaysAStopOnlySoLong` has the bound.
 
 **The cost.** Anyone who can connect can make a planned stop take 8 s. The host has handed over its groups by then, and goes on redirecting. A client that is slower still, or that connects just before the limit, still gets the error.
+
+**Attack.** Three real hosts were rolled forward and back over TLS, under four stock clients, while strangers kept connecting to each. No client saw an error. The 8 s are part of the 13 s that a stop had before, so the supervisor's 60 s and systemd's 75 s still hold.
