@@ -101,3 +101,19 @@ func TestARepairThatIsKilledInTheMidstOfASwapLeavesItsGroupsServingAndIsFinished
 	f.awaitHealth()
 	verify()
 }
+
+// Hosts 4 and 5 of five are dead, and only the first was on an accepted store. Neither of their heirs is on one.
+// If host 4 went first, the second heir would be one of six voters of which only three are accepted.
+func TestADeadVoterDoesNotGoFirstIfTheMoveNeedsItsAcceptedStore(t *testing.T) {
+	f := startFleet(t, 5, 1, 5, "v1")
+	f.awaitHealth()
+	f.renew(5)
+	f.join(6, "f", "v1")
+	f.join(7, "g", "v1")
+	f.awaitStatus("host 5 has its seat, and two have enrolled", func(Status) bool {
+		s, err := f.surveyAll(f.ctx)
+		return err == nil && len(s.reports) == 7 && s.whole(s.groups()) == nil && slices.Contains(s.leads[1].Unaccepted, 5)
+	})
+	f.stop(4, 5)
+	f.must(f.repair(4, 5))
+}

@@ -16,4 +16,9 @@ The voter must have been silent on its admin port since the move began, since a 
 `TestAGroupDoesNotNeedItsNewHostThoughARepairIsKilledBetweenTwoChanges` and `TestARepairThatIsKilledInTheMidstOfASwapLeavesItsGroupsServingAndIsFinished` got no answer from the group without this.
 
 **What that costs.** If the driver is killed between the two, the group has two voters until the command is run again, and the host that was down cannot help it by returning.
-The new host still votes first if the voter failed during the move, or if the others lack a majority on accepted stores.
+The new host still votes first if the move needs the dead voter's accepted store, or if that voter failed during the move (`TestAGroupDoesNotNeedItsNewHostThoughTheOldOneDiedDuringTheMove`, which is expected to fail).
+
+**Attack on that.** No write was lost or counted twice when the driver was killed between the two changes, and then the old host returned, or the new one died, or all three restarted. No host of the two may be stopped by a rollout meanwhile.
+A voter that only the driver could not reach kept its vote until its heir had one.
+But a group of five removed an accepted voter before one that was not, and its repair then halted for an acceptance that the plan had not named. The one that is not accepted now goes first
+(`TestADeadVoterDoesNotGoFirstIfTheMoveNeedsItsAcceptedStore`, which failed first).
