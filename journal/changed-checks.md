@@ -815,15 +815,22 @@ But four tests that were not changed had become weaker, since a witness now spar
 |---|---|---|
 | `TestAGroupOfWhichNothingIsLeftKeepsNoHostFromBeingRetired` | It demanded that `host remove` retire a silent host, which [may have the last copy](fleet-1-retired-a-voter.md). | The same faults, refusals and retirements. The silent host is declared dead in place of being removed. The two refusals are asked of the step that a repair takes, since each whole repair first waits ten seconds for an election. |
 
+**Second reader:** the old one was wrong, and the new one is as strict. It fails at the first refusal if stores need not be accepted, and at the second if silent hosts are passed over. Both hosts must still end up retired.
+
 ## The record of recoveries in a replica
 
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | `TestAReplicaOfTheDirectoryThatWasOnAnEarlierBuildGetsTheRecordOfRecoveriesBack` | It called the state machine with bare placements, so nothing could have told that of the record. | The same replica applies the commands of a real move, and must then have the very same list. |
 
+**Second reader:** no fix could have passed the old one, and the new one is stricter. It fails if the replica ignores the record in the command.
+
 ## A voter that is down goes first
 
 `TestAMoveTakesOnlyTheStepThatLeavesAHealthyMajority` has five more rows ([fleet-9](fleet-9-a-vote-too-early.md)). Its members are now on accepted stores, and host 3 is down for the driver. The earlier rows demand the same.
+
+**Second reader:** stricter. No earlier row has changed its members or its order, and the test fails if the dead voter does not go first.
+
 ## Going back past a host that is cut off
 
 `scripts/driver/back-with-a-host-cut-off.sh` gained a demand with [driver-1](driver-1-back-past-a-cut.md): that host's peers go back too. A second reader found its faults, limits and first demand unchanged, so it is stricter.

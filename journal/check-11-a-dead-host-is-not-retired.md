@@ -12,3 +12,5 @@ That includes one which has returned: it is spared, as before, but the command n
 **Tests.** `TestARepairThatSucceedsHasRetiredTheHostsThatWereDeclaredDead` and `TestARepairSaysThatItHasNotRetiredADeadHostWhichReturned`. Without the fix the repair returns nil in both, and has retired nobody.
 
 **Cost.** One new field in the plan. No format changes.
+
+**Attack.** Someone else read it, and saw both tests fail without it. Nothing was found.

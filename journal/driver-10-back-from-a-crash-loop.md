@@ -15,3 +15,5 @@ The supervisor starts the release that a host has asked for, however the host th
 
 **What is left.** A host must be up for long enough to take its orders, and a supervisor of ea7e7c7 still revives the former release. Such a host is passed over, and goes back [by hand](../docs/storage.md#going-back-without-the-new-release).
 Status keeps no history, so it may call the way back open in a moment in which such a host is up.
+
+**Attack.** Someone else read it, and saw the three tests of `fleet` fail without it. Nothing was found: a peer that is taken for dead is counted in no majority.

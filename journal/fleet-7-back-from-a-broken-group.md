@@ -21,4 +21,5 @@ so each look at its ailing followers takes a quarter of a second more, and statu
 
 **Attack.** Real hosts went from ea7e7c7's v1 to a faulty v2 of this build. Status called the way back open, but `back` left four hosts of five on v2: the first that was back led the group, and did not say that the others acknowledge.
 The driver now asks such a leader twice how far they are (`fleet/earlier_leader.go`, `TestGoingBackToAnEarlierBuildGetsPastTheReplicasThatHaveStopped`), and the same run ends on v1, also for a release that hangs.
-In a group without writes, that cannot tell an ailing follower which hears its leader and is no longer heard by it.
+In a group without writes, that cannot tell an ailing follower which hears its leader and is no longer heard by it. A restart may then cost the group its majority until that host is up again, and loses nothing
+(`TestGoingBackToAnEarlierBuildDoesNotCountOnVotersThatItsLeaderNoLongerHears`, which is expected to fail). That leader reports no time of last contact, and not to count on such followers closes the way back.
