@@ -73,7 +73,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [fleet-14, driver-2](driver-2-restarts-on-old-reports.md) | A driver restarted a second replica on old reports. | mended | Hosts that take over 2 s to report halt a rollout. A new field in reports and orders. |
 | [fleet-8](fleet-8-commit-on-a-broken-group.md) | `commit` closed the way back while the new release had stopped a group. | mended | A commit needs every voter fit. |
 | [driver-5](driver-5-the-last-line-of-back.md) | `rollout back` named one start for all hosts, though some had another. | mended | None. |
-| [driver-6](driver-6-a-copy-without-a-processor.md) | A migration does not end while clients keep the host's processors full. | open |  |
+| [driver-6](driver-6-a-copy-without-a-processor.md) | A migration did not end while clients kept the host's processors full. | partly mended | The switching host's replicas lag for up to 12 s, and then catch up. |
 | [driver-10](driver-10-back-from-a-crash-loop.md) | A release that kept crashing its hosts could not be left. | mended | Their peers go back with less to spare. |
 | [fleet-12](fleet-12-unknown-keys.md) | Unknown keys in the cluster file were ignored. | mended | A spare key is refused. |
 | [fleet-17](fleet-17-local-add.md) | `local add` started a host that never joined, once all founders were retired. | mended | None. |

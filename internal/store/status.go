@@ -76,8 +76,13 @@ func (m *mirror) report() {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.copying.Store(bulk && s.err == nil)
 	last, now, done := &s.progress, s.options.Now(), p.copiedBytes+p.verifiedBytes
+	if p.pair == r.pair() && r.pending && !r.paused && len(s.knownDamage()) == 0 {
+		m.considerSprint(now, p.left.leftBytes, done)
+	} else {
+		s.sprint = sprint{}
+	}
+	s.copying.Store((bulk || s.sprint.credit(now) > 0) && s.err == nil) // credit does not slow what this host leads
 	p.rate, p.ratedBytes, p.ratedAt = last.rate, last.ratedBytes, last.ratedAt
 	if elapsed := now - last.ratedAt; elapsed >= time.Second {
 		p.rate, p.ratedBytes, p.ratedAt = int64(float64(done-last.ratedBytes)/elapsed.Seconds()), done, now
