@@ -40,3 +40,8 @@ The mirror was never detached. A disk with a quota of operations was not measure
 It held against some 8,700 take-ups after power losses on the simulated disk, beside a running writer, stalls, failing notes, pauses, verifications and switches both ways.
 The model has no lowering of standings, no kept backend and no time, so it could show none of the four.
 Two syncs side by side would be as sound if flat stored the note in its batch's own frame, which changes its format. To sync the note at the same time as the batch would be sound too, but would refuse after some power losses. Neither was tried.
+
+**A second attack**, on those four mends, found one flaw. Since a start attaches the mirror first, only a witness synced the lowered standings in it. Without one, after a clean stop and a reboot, `STORE` said that both backends had that batch.
+A power loss just then had the next start give up a sound mirror as a mismatch. The start now syncs it first (`TestAPowerLossInAStartWithoutAWitnessDoesNotMakeTheMirrorLookWrong`, which failed before).
+In some 5,000 starts that were cut short, with a failed write at each step, no rebooted disk came out proven, and no old one better than stale.
+Real hosts were moved between this build and ea7e7c7 under a counting load, with paused mirrors, a second folder, lost marks and the rollbacks of all four programs. No write was lost, and no stale mirror was taken for complete.

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"syscall"
 	"testing"
 	"time"
 
@@ -114,6 +115,35 @@ func TestBeginningAWitnessDoesNotVouchForAWrongBatch(t *testing.T) {
 		r.must(err)
 		if again.openAs(again.oldRelease()); again.Replicas()[0].Last != 5 {
 			t.Fatal("the wrong entry was taken up")
+		}
+	}
+}
+
+// The start after a clean stop and a reboot lowers the standings, and has no witness to sync that batch in the mirror.
+func TestAPowerLossInAStartWithoutAWitnessDoesNotMakeTheMirrorLookWrong(t *testing.T) {
+	r, _ := wayBackSpied(t, nil)
+	r.idle()
+	r.stopCleanly()
+	r = r.withoutPower(r.wreckNow(), 0)
+	var wrecks []wreck
+	r.disk.SetFault(func(op disk.Op) error {
+		if !op.Kind.Changes() {
+			return nil
+		} else if op.Path == r.options.Dir+"/"+witnessName+".0" {
+			return syscall.ENOSPC
+		}
+		wrecks = append(wrecks, wreck{disk: r.disk.Clone(), runtime: r.runtime, step: op.Path})
+		return nil
+	})
+	r.open()
+	r.crash(false)
+	for _, w := range wrecks {
+		for seed := range 8 {
+			again := r.withoutPower(w, seed)
+			if again.open(); again.current().mismatch != "" {
+				t.Fatalf("before a change to %s: the mirror is given up for %q", w.step, again.current().mismatch)
+			}
+			again.crash(false)
 		}
 	}
 }
