@@ -697,7 +697,7 @@ The simulator's `checkTicket` let a replica that [meets a recovery](core-3-rehea
 | the check of the planted bug `pebble-sync-does-not-wait` | `TestASyncBesideApplyCoversEveryBatchThatWasAppliedBeforeIt` caught it in only 2 runs of 20 on one core, since each full memtable syncs the log too. That test stays as it is. | `TestEachSyncWaitsForTheLog` caught it in 20 of 20. |
 | flat's `testdata/sample.hex` | It was not. Each checkpoint has [a second checksum](impossible-damage-while-down.md) now. | Only that word and its header's checksum differ, and ea7e7c7 opens such a store. **Second reader:** agreed; in each of the two headers only those eight bytes differ. |
 | the store tests' helper `files` | It failed `TestAStartOnADamagedAuthorityDoesNotCloseTheWayBack` once, when Pebble deleted an old file between the listing and the read. | It leaves that file out, as a listing a moment later would. **Second reader:** agreed; a file that a refusal had deleted would still differ from the listing before. |
-| `TestABitInALongEntryCostsAtMostThatEntry` | In 3 runs of 100 the rig's small memtables had Pebble flush the entry into a value file, where a turned bit rightly reads as damage. | With memtables of the default size it is always in the log: none of 200 failed. The demands are the same. No second reader yet. |
+| `TestABitInALongEntryCostsAtMostThatEntry` | In 3 runs of 100 the rig's small memtables had Pebble flush the entry into a value file, where a turned bit rightly reads as damage. | With memtables of the default size it is always in the log: none of 200 failed. The demands are the same. **Second reader:** agreed; the bit, the sizes and the demands are as they were, and only the log can put one bit right. |
 
 **Second reader** of the first four: agreed. The moved case has the same steps and demand. The second only hides one more file, and the case without that is the mended one. Two bits are the least damage that is still refused,
 and the planted bug fails the new check.
@@ -807,6 +807,9 @@ Changed with [storage-13](storage-13-back-after-a-power-loss.md), by its author.
 But four tests that were not changed had become weaker, since a witness now spared them the path that they test. Each removes it, and is otherwise as it was:
 `TestABackendThatIsPutBackToBeforeItsStaleTakeUpIsStale` (one case made no stale take-up) and `TestASnapshotThatIsReplacedWhileTheMirrorOpens…` (it replaced none), which now check that too,
 `TestASwitchAfterAPowerLossReadsAllOfTheMirrorAndLittleOfTheAuthority`, and two added cases of `TestAHostGoesBackPastDamageInTheAuthorityWithEverything`.
+A third reader agreed with those, and with the script of driver-4: each only takes the witness away, or adds a case or a demand.
+
+The `await` of the scripts in `scripts/driver` and `scripts/repair` passed at once if no host answered, since jq 1.6 takes an empty input for success. It now goes on waiting. Its conditions and limits are the same. No second reader yet.
 
 
 ## A silent host beside a group that is lost

@@ -49,7 +49,7 @@ admin() { curl -sk -m 5 --cert certs/operator/tls.crt --key certs/operator/tls.k
 # await SECONDS JQ-CONDITION waits until the status meets the condition.
 await() {
   local end=$((SECONDS + $1))
-  until "$AFLOAT" status --json 2> /dev/null | jq -e "$2" > /dev/null; do
+  until "$AFLOAT" status --json 2> /dev/null | jq -en "input | $2" &> /dev/null; do # jq 1.6 would take no input for success
     [ $SECONDS -lt $end ] || return 1
     sleep 0.3
   done

@@ -20,7 +20,7 @@ cli() { timeout 10 redis-cli -p $((PORT + $1)) "${@:2}"; }
 # await SECONDS JQ-CONDITION waits until the status meets the condition.
 await() {
   local end=$((SECONDS + $1))
-  until "$AFLOAT" status --json 2> /dev/null | jq -e "$2" > /dev/null; do
+  until "$AFLOAT" status --json 2> /dev/null | jq -en "input | $2" &> /dev/null; do # jq 1.6 would take no input for success
     [ $SECONDS -lt $end ] || return 1
     sleep 0.2
   done
