@@ -1,6 +1,6 @@
 # driver-6: a migration did not end while clients kept the host's processors full
 
-**Partly mended.** Nobody else has attacked the fix yet.
+**Partly mended.**
 
 **How it showed.** Five hosts and eight go-redis callers shared two or three cores, and sent some 150,000 `INCR`s a second. `rollout forward` was still copying its canary after 230 s, and `rollout back` had not
 switched its first host after 45 s.
@@ -24,3 +24,9 @@ A group that needs the host is slowed: with two voters and a forced sprint, the 
 
 **Left.** Credit cannot slow a group that has no other voter, or thousands of groups that each send one entry at a time. Nor is one sprint enough for a large state on a full host. After the switch, the way back can fall behind under such load
 until it is asked for. Then lessen the load, or [go back offline](../docs/storage.md#going-back-without-the-new-release).
+
+**Attack.** Someone else found that a host sprinted under next to no load, since what is left is an estimate, which grows as the mirror comes to longer entries. Its replicas then lagged for nothing.
+A sprint now also needs writes of a sixteenth of the mirror's work (`TestASwitchThatTheWritesDoNotHoldUpLeavesTheCreditAlone`, which failed before).
+
+**A slow test.** With eight busy loops on its core, a switch to Pebble in `TestAnyBackendMirrorsAnyOtherUnderLoadAndBack` took up to 27 s. Pebble's flush under the hold took up to 540 ms there, so holds gave way,
+and were retried up to 8 s apart. The reading that storage-10 adds took mostly 10 to 40 ms. Nothing was changed, since longer or more frequent holds would stall the writes.

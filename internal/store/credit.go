@@ -25,8 +25,8 @@ const (
 
 // sprint is how a pending switch gets ahead of the writes. It is under Store.mu.
 type sprint struct {
-	// left and done are the mirror's bytes at judgedAt.
-	left, done          int64
+	// left and done are the mirror's bytes at judgedAt. logged is what the writer has saved since.
+	left, done, logged  int64
 	judgedAt, steppedAt time.Duration
 	// began is when the last sprint did, or 0.
 	began time.Duration
@@ -41,8 +41,10 @@ func (m *mirror) considerSprint(now time.Duration, left, done int64) {
 	}
 	// To gain is to keep a quarter of the work's worth. Any less could take for ever.
 	work, gain := done-s.done, s.left-(left-m.approach.rereadBytes)
-	s.left, s.done, s.judgedAt = left-m.approach.rereadBytes, done, now
-	if !judging || work == 0 || gain >= work/4 || s.began != 0 && now < s.began+sprintTime+sprintRest {
+	// What is left is only an estimate, and may grow by itself. Less credit helps only if the writes are a real part of the work.
+	busy := work > 0 && s.logged >= work/16
+	s.left, s.done, s.logged, s.judgedAt = left-m.approach.rereadBytes, done, 0, now
+	if !judging || !busy || gain >= work/4 || s.began != 0 && now < s.began+sprintTime+sprintRest {
 		return
 	}
 	s.began = now

@@ -76,3 +76,21 @@ func TestAMirrorThatHangsIsPausedOrNeverGainsDoesNotKeepTheCreditLow(t *testing.
 		}
 	}
 }
+
+// What is left is an estimate, which grows as the mirror comes to longer entries. A sprint would only make the replicas lag.
+func TestASwitchThatTheWritesDoNotHoldUpLeavesTheCreditAlone(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	r.options.StepBytes = 16 << 10
+	r.open()
+	r.write(r.create(1, 500, 10))
+	r.write(r.extend(1, 1000, outpacedEntry))
+	r.must(r.Migrate("twin", ""))
+	for steps := 0; r.Status().Authority != "twin"; steps++ {
+		r.write(r.extend(1, 1, 10))
+		r.pass(100 * time.Millisecond)
+		if r.Work(); r.Credit() != 0 || steps > 1000 {
+			t.Fatalf("after %d steps the credit is %d: %+v", steps, r.Credit(), r.Status())
+		}
+	}
+}
