@@ -64,8 +64,17 @@ func (s *snag) everywhere(onDisk, concurrent bool) afloat.Kind {
 	return kind
 }
 
+func foundWithASnapshot(ctx context.Context, h *afloat.Host, s *snag, group afloat.GroupID) {
+	_, _ = h.CreateGroup(ctx, afloat.NewGroup{ID: group, Kind: "tally", Founders: ids(1, 2, 3), Snapshot: func(w io.Writer) error {
+		_, err := w.Write(make([]byte, 8))
+		s.pass("the first snapshot")
+		return err
+	}})
+}
+
 // callEverything starts the calls side by side. Those that take a context get ctx.
-func callEverything(ctx context.Context, h *afloat.Host, s *snag, group afloat.GroupID, started *sync.WaitGroup) {
+func callEverything(ctx context.Context, h *afloat.Host, s *snag, group afloat.GroupID, started, backups *sync.WaitGroup) {
+	backups.Go(func() { _ = h.Storage().Backup(io.Discard) })
 	g := h.Group(group)
 	submit := func(start func(func(afloat.Result, error))) {
 		answered := make(chan struct{})
@@ -76,7 +85,6 @@ func callEverything(ctx context.Context, h *afloat.Host, s *snag, group afloat.G
 		func() { submit(func(done func(afloat.Result, error)) { g.Submit(afloat.Request{}, done) }) },
 		func() { submit(func(done func(afloat.Result, error)) { g.SubmitRead(nil, done) }) },
 		func() { _, _ = g.Peek(context.Background(), nil) },
-		func() { _ = h.Storage().Backup(io.Discard) },
 		func() { _, _ = h.Groups(context.Background()) },
 		func() { _ = g.Snapshot(ctx) },
 		func() { _ = h.SnapshotLongLogs(ctx) },
@@ -91,13 +99,7 @@ func callEverything(ctx context.Context, h *afloat.Host, s *snag, group afloat.G
 		func() { _ = g.AddVoter(ctx, 4, "") },
 		func() { _ = g.Transfer(ctx, 2) },
 		func() { _ = h.Accept(ctx) },
-		func() {
-			_, _ = h.CreateGroup(ctx, afloat.NewGroup{ID: group + 100, Kind: "tally", Founders: ids(1, 2, 3), Snapshot: func(w io.Writer) error {
-				_, err := w.Write(make([]byte, 8))
-				s.pass("the first snapshot")
-				return err
-			}})
-		},
+		func() { foundWithASnapshot(ctx, h, s, group+100) },
 	} {
 		started.Go(call)
 	}
@@ -139,19 +141,25 @@ func TestEveryCallEndsWhereverTheStateMachineHangs(t *testing.T) {
 					_ = c.Host(1).Group(1).Snapshot(c.Context())
 					s.call.Store(call)
 					h := c.Host(1)
-					var calls sync.WaitGroup
+					var calls, backups sync.WaitGroup
 					for _, group := range []afloat.GroupID{1, 101} {
-						callEverything(within(t, time.Second), h, s, group, &calls)
-						mustEnd(t, "a call with a context or a timeout", calls.Wait)
+						callEverything(within(t, time.Second), h, s, group, &calls, &backups)
+						mustReturnDespiteSnag(t, "a call with a context or a timeout", calls.Wait)
+						mustEnd(t, "a backup", backups.Wait)
+					}
+					// On a busy machine a second may be too short for a founding, which alone reaches some of the calls.
+					for group := afloat.GroupID(1001); group < 1020 && call != "Close" && len(s.reached) == 0; group++ {
+						mustReturnDespiteSnag(t, "a founding", func() { foundWithASnapshot(within(t, time.Second), h, s, group) })
 					}
 					for _, group := range []afloat.GroupID{1, 101} {
-						callEverything(context.Background(), h, s, group, &calls)
+						callEverything(context.Background(), h, s, group, &calls, &backups)
 					}
 					calls.Go(func() { _ = h.Drain(context.Background()) })
 					calls.Go(func() { _ = h.Group(201).Dissolve(context.Background()) })
 					time.Sleep(300 * time.Millisecond) // so that most are under way
-					mustEnd(t, "Close", func() { _ = h.Close() })
-					mustEnd(t, "a call on the closed host", calls.Wait)
+					mustReturnDespiteSnag(t, "Close", func() { _ = h.Close() })
+					mustReturnDespiteSnag(t, "a call on the closed host", calls.Wait)
+					mustReturnDespiteSnag(t, "a backup of the closed host", backups.Wait)
 					select {
 					case <-s.reached:
 					default:

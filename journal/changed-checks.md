@@ -470,14 +470,6 @@ A second reader, who wrote none of these, found:
 
 | the change | was the old check wrong? | as strict? |
 |---|---|---|
-| `TestFourSoundVotersServeBesideAHungDiskAfterTwoHaveRebooted` is now `TestTwoRebootedVotersOfFiveWaitForTheFifthOrAVouching`, and `TestALeaderThatCanCommitOnlyAfterAnElectionStepsDown` is `TestTwoRebootedVotersBesideAStalledOneCommitOnlyOnceItGoesOnOrTheyAreVouchedFor`. The latter's mutant went with the rule that it broke. | Yes. They demanded a quorum of four with two unproven, which [loses writes](core-1-two-old-disks.md). | The same faults and limits. They demand that nothing is committed until the fifth returns or the two are vouched for, and that it is then, for each remedy. |
-| `TestAfterABlackoutFourOfFiveAreNeededUnlessVouchedFor` is `TestAfterABlackoutEveryVoterIsNeededUnlessVouchedFor`. `TestVolumesThatAreMountedAgainFromLastToFirstNeedNoVouching`, and the same script of the seats model, wait at the step where four served. | Yes, for the same reason. | Four must now wait. The steps that follow are unchanged, and still need no vouching. |
-| The simulator's operator vouches when a dead host or a lost disk leaves neither a proven majority nor every voter. Its storms, and both models, allow a minority of unnoticed old disks. `TWO_OLD_DISKS` is `OLD_MAJORITY`, and `ANY_BOOT_COUNTS` needs a third restore, within which the rule holds too. | Yes. It withheld a vouching that the rule now needs, and the limit of one old disk hid the bug. | More faults, and help only where the documents ask for it. |
-| The mutant `standing-no-pre-vote-clause` is caught by a test of three restores in turn. | No, but two no longer make a quorum. | The test of two stays. |
-| The mutant `standing-rejoin-not-committed` names the test of tickets, and not `TestAWipedVoterDoesNotCommitForTheLeaderThatItVotedOut`. | No, but the deposed leader of that test now appends no Rejoin at all. | That test is unchanged, and the simulator still catches the mutant too. |
-| Two tests of status expect the hosts in the command that it advises. | No. | Stricter. |
-| Scripts of `internal/raft` that need a Rejoin which is never committed let the voters that are cut off answer heartbeats (`onlyButForHeartbeats`). `TestThreeFollowersThatRestartEmptyUnderOneLeaderLeaveAMajorityItsSeats` empties each disk in its turn. | No, but they got that entry from a leader that had no quorum for it, which [was the bug](core-5-stray-store.md). | Their demands are unchanged. |
-| `TestCopiesOfThreeVolumesThatAnswerTheLeaderDoNotEndTheGroup` demands that no Rejoin is appended, where it demanded three. | Yes: no quorum could commit them. | The rest is unchanged, and a new test has the copies get their Rejoins in turn. |
 | `TestAnOldReleaseOnAWipedDiskIsSentNothingOfLevel2` demands that the stale host's backup is called partial (library-1). | Yes. It looked into the host through a backup that lacked acknowledged writes, and demanded that this succeed. | Stricter. The faults, the load and the checks of the log are the same, and the command must also fail and say why. **Second reader:** the old one did demand the bug, and this is stricter. |
 | `TestFourSoundVotersServeBesideAHungDiskAfterTwoHaveRebooted` is now `TestTwoRebootedVotersOfFiveWaitForTheFifthOrAVouching`, and `TestALeaderThatCanCommitOnlyAfterAnElectionStepsDown` is `TestTwoRebootedVotersBesideAStalledOneCommitOnlyOnceItGoesOnOrTheyAreVouchedFor`. The latter's mutant went with the rule that it broke. | Yes. They demanded a quorum of four with two unproven, which [loses writes](core-1-two-old-disks.md). | The same faults and limits. They demand that nothing is committed until the fifth returns or the two are vouched for, and that it is then, for each remedy. A second reader agrees: the old ones demanded the very quorum that loses writes. The new ones keep the faults and the 30 s, and the deleted rule could never apply again. |
 | `TestAfterABlackoutFourOfFiveAreNeededUnlessVouchedFor` is `TestAfterABlackoutEveryVoterIsNeededUnlessVouchedFor`. `TestVolumesThatAreMountedAgainFromLastToFirstNeedNoVouching`, and the same script of the seats model, wait at the step where four served. | Yes, for the same reason. | Four must now wait. The steps that follow are unchanged, and still need no vouching. A second reader agrees: only the steps with four voters changed, in the tests and the model's script alike. |
@@ -487,7 +479,6 @@ A second reader, who wrote none of these, found:
 | Two tests of status expect the hosts in the command that it advises. | No. | Stricter. A second reader agrees: stricter. |
 | Scripts of `internal/raft` that need a Rejoin which is never committed let the voters that are cut off answer heartbeats (`onlyButForHeartbeats`). `TestThreeFollowersThatRestartEmptyUnderOneLeaderLeaveAMajorityItsSeats` empties each disk in its turn. | No, but they got that entry from a leader that had no quorum for it, which [was the bug](core-5-stray-store.md). | Their demands are unchanged. A second reader agrees: each still comes to the uncommitted Rejoin that it is about. Heartbeats carry no entry and no vote, so they help no demand to pass. |
 | `TestCopiesOfThreeVolumesThatAnswerTheLeaderDoNotEndTheGroup` demands that no Rejoin is appended, where it demanded three. | Yes: no quorum could commit them. | The rest is unchanged, and a new test has the copies get their Rejoins in turn. A second reader agrees: the new test covers the Rejoins that the old one had. |
-| `TestAnOldReleaseOnAWipedDiskIsSentNothingOfLevel2` demands that the stale host's backup is called partial (library-1). | Yes. It looked into the host through a backup that lacked acknowledged writes, and demanded that this succeed. | Stricter. The faults, the load and the checks of the log are the same, and the command must also fail and say why. |
 | The stage of `kv`'s tests answers the Go client's read of `afloat-index-N` by itself, and names a cluster. | No. The client now asks for both before its first write, and the tests expect the write to come first. | Yes. The answer has no index, so every test sees the same request ids as before, and none was edited. `kv/hold_test.go` plays that read itself. |
 | The `SetAside` of five test machines (`failure_test.go`, `lineage_test.go`, `thin_test.go`, `stamp_test.go`, `diary_test.go`) and of the simulator does nothing if there are no files (library-2). | They followed the old contract, under which files without a stamp were overwritten and `SetAside` was not called for them. | As strict for any files that hold something or have a stamp. The simulator also fails now if unstamped data is overwritten or deleted. **Second reader:** right, and as strict. The machine of `failure_test.go` no longer shows that an ordinary failure sets nothing aside, but it has no files, and `stamp_test.go` and the simulator show that. |
 ## The backends' folders, and the power cuts
@@ -589,6 +580,9 @@ Someone who wrote none of the product made these changes. No limit was changed.
 | When a machine boots, the clients that wait on a connection from before its power loss stop waiting. | Yes. No answer could come, and each sat out its 4 s. If that held all of a group's clients, the group seemed to pause though nobody asked it. | Yes. Those attempts end unknown, as they did, and the clients ask again sooner. A pause is still measured from one completed write to the next. |
 | A span may name groups whose pauses have no bound. The time at which a stock pipeline is given up also reads its counter. | No. | Only the new stages name any, and only groups that have lost their majority. |
 
+**Second reader:** both old checks were wrong, and all three are as strict. At ea7e7c7 the new `replace-again` still finds the retired host, and 87 lost writes. Only a machine that has lost its power boots, and the waits end before it is plugged in, so no answer is cut off.
+No earlier stage names a group. But `faulty-release` also names one that has a single sound replica, if that does not serve; the table then says so.
+
 ## The meter and the full follower
 
 Someone who wrote neither the remedies nor their tightenings (b80c9e7 and 11aa979) compared each with its test at ea7e7c7, in one program.
@@ -649,7 +643,8 @@ and demands the same replies, after a second at the least and 101 attempts at th
 
 ## A seed that no longer showed its bug
 
-`TestTheSeedWhoseGroupPausesTooLongBesideFlappingCuts` was expected to fail, and passed. [Fixed cuts](pauses-10-cuts-that-change-their-shape.md) with the same bound take its place, and fail. No second reader yet.
+`TestTheSeedWhoseGroupPausesTooLongBesideFlappingCuts` was expected to fail, and passed. [Fixed cuts](pauses-10-cuts-that-change-their-shape.md) with the same bound take its place, and fail.
+**Second reader:** right, since a seed that passes shows nothing. The new test has the same bound, and fails each time, at 2.122 timeouts. It also counts writes through the impaired host, which the ordeal does not, so a mend needs a sweep of the ordeal too.
 
 ## A scout ahead of the write
 
@@ -769,6 +764,7 @@ Without that record nobody within reach can know the original. That cause was re
 | The two stress tests of `whole_api_stress_test.go`, and `afloattest.Cluster.Accept` | They demanded nil of `Accept` while a group may have no leader, which is [fleet-16](fleet-16-accept-while-cut-off.md). | They let only `ErrUnconfirmed` pass, which comes only where nil came before. |
 
 **Second reader** (by reading): they were wrong, and are as strict. `Accept` still waits while a replica hears a leader that lacks the record, and every other error still fails. The two election timeouts that it may now take lie between two faults, and only while a group has no leader there.
+
 ## The runbook's offline rollback
 
 Changed with [driver-4](driver-4-the-store-names-its-runtime-folder.md), by its author. `scripts/driver/rollback-misses-the-mark.sh` also passed if the refusal merely named `--runtime-dir`, and tried one host.
@@ -800,7 +796,7 @@ Changed with [storage-13](storage-13-back-after-a-power-loss.md), by its author.
 | `TestAMirrorThatLacksASavedWriteIsNeverTakenUpAsComplete` | It forbade any take-up after a reboot. | It forbids one without a witness. Each that is made must still hold what was saved. |
 | `TestAnAttachedMirrorIsSyncedByBytesAndByTimeAndNotForEachBatch`, now `TestAMirrorWithoutAWitness…` | It forbade the second sync. | It has the same counts, for a way back whose authority is in another folder. |
 | `TestVerificationReadsFromTheDevice` | It arranged to lose a sector at the next sync only after the write, which now is synced at once. | It arranges that before the write. |
-| The rig's stage `way-back`, and the simulator when it seeks a stale take-up | They got a stale mirror from a power loss alone. | They also delete `WITNESS`. The stage `old-alone`, and the simulator's other rollbacks, leave it. **Second reader, for the rig:** weaker, since those mirrors had every write, so a take-up that counted them, or an undoing that failed, would have lost nothing. The stage now pauses them a second before the fault instead, and leaves the file alone. |
+| The rig's stage `way-back`, and the simulator when it seeks a stale take-up | They got a stale mirror from a power loss alone. | They also delete `WITNESS`. The stage `old-alone`, and the simulator's other rollbacks, leave it. **Second reader, for the rig:** weaker, since those mirrors had every write, so a take-up that counted them, or an undoing that failed, would have lost nothing. The stage now pauses them a second before the fault instead, and leaves the file alone. **Third reader:** as strict, since each such mirror now lacks a second of writes. Neither this form nor that of b84169b catches the planted bug `rollback-not-stale`, so the stage does not guard that rule. |
 | The planted bug `dual-mark-omits-the-mirror` | `TestTheOldProgramAloneTakesAKilledFleetBack` no longer catches it, since the witness vouches for those mirrors too. | A test of a store without a witness takes its place, beside the simulator. |
 
 **Second reader.** Agreed with all six. Deleting `WITNESS` leaves the store that a full disk or an earlier build would, and keeps the stale take-up under the same faults.
@@ -809,8 +805,8 @@ But four tests that were not changed had become weaker, since a witness now spar
 `TestASwitchAfterAPowerLossReadsAllOfTheMirrorAndLittleOfTheAuthority`, and two added cases of `TestAHostGoesBackPastDamageInTheAuthorityWithEverything`.
 A third reader agreed with those, and with the script of driver-4: each only takes the witness away, or adds a case or a demand.
 
-The `await` of the scripts in `scripts/driver` and `scripts/repair` passed at once if no host answered, since jq 1.6 takes an empty input for success. It now goes on waiting. Its conditions and limits are the same. No second reader yet.
-
+The `await` of the scripts in `scripts/driver` and `scripts/repair` passed at once if no host answered, since jq 1.6 takes an empty input for success. It now goes on waiting. Its conditions and limits are the same.
+**Second reader:** stricter. With no input the old one succeeded and the new one fails; a true, false or missing field gives what it gave.
 
 ## A silent host beside a group that is lost
 
@@ -840,4 +836,17 @@ The `await` of the scripts in `scripts/driver` and `scripts/repair` passed at on
 The other tests of fleet-7, -8, -14, driver-1, -2 and -5 only lost their tag, or moved.
 
 `TestGoingBackPastASilentHostRestartsNoneOnReportsThatAreSecondsOld` failed 2 runs of 30 under the race detector on starved cores. The order had left while host 4 was still up, and the harness then blamed a restart beside its death, which no driver can prevent.
-The test now ends at the order, and does not deliver it. The faults, the times and the demand that no order leaves once host 4 is down are the same. A driver that stalls for over 300 ms at that point would still fail it. This change has yet to have a second reader.
+The test now ends at the order, and does not deliver it. The faults, the times and the demand that no order leaves once host 4 is down are the same. A driver that stalls for over 300 ms at that point would still fail it.
+**Second reader:** the old one was wrong, and the new one is as strict. At b84169b it still fails, with an order that leaves 4.7 s after host 4 died.
+
+## Changes that had no row
+
+Found by comparing each test with its form at b84169b, or with its first form, by someone who wrote none of them.
+
+| the change | verdict |
+|---|---|
+| ea95da12 gave every call in `TestEveryCallEndsWhereverTheStateMachineHangs` a minute, where it had 15 s, since a backup waits 3 s for each group that hangs. | Too wide. Every other call has its 15 s back, and so has a backup once the host is closed. Only a backup on a running host keeps the minute, which is a limit that was eased. |
+| That test said "nothing has hung" in 2 runs of 24 on starved cores: its foundings had one second, and only they reach some of the calls. | It now founds more groups until the call has been reached, and passed 35 of 35 there. No demand has changed. The reader made this change, and nobody else has read it. |
+| `TestOneRottenValueAmongThousandsOfValueFilesDoesNotStopTheInstance` and `TestAStaleTakeUpCanBeUndoneThoughTheMirrorLacksOverAGibibyteOfOneLog` need `AFLOAT_LONG=1`. | Their bodies are the same, and each has a quick guard. |
+| `TestABookWhoseTreeHasACycleIsCalledDamaged` shares its set-up with other tests. | It has the same cycle and the same demand. |
+| `make test` runs the two tests of a bit anywhere in a log or an index without the race detector. | They still run, like the store's other sweeps. |
