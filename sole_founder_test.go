@@ -105,7 +105,7 @@ func TestABackupFromWhenItWasTheOnlyVoterDoesNotServeAlone(t *testing.T) {
 	c.Reboot(1)
 	c.Isolate(1)
 	check(t, c.Start(1, oldBuild))
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second) // an unproven replica first listens for a while
 	defer cancel()
 	if got, err := c.Host(1).Group(1).Read(ctx, nil); err == nil {
 		t.Errorf("a linearizable read gave %d after 100 writes", binary.BigEndian.Uint64(got))

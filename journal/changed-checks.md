@@ -850,3 +850,9 @@ Found by comparing each test with its form at b84169b, or with its first form, b
 | `TestOneRottenValueAmongThousandsOfValueFilesDoesNotStopTheInstance` and `TestAStaleTakeUpCanBeUndoneThoughTheMirrorLacksOverAGibibyteOfOneLog` need `AFLOAT_LONG=1`. | Their bodies are the same, and each has a quick guard. |
 | `TestABookWhoseTreeHasACycleIsCalledDamaged` shares its set-up with other tests. | It has the same cycle and the same demand. |
 | `make test` runs the two tests of a bit anywhere in a log or an index without the race detector. | They still run, like the store's other sweeps. |
+
+## Tests that planted bugs got past
+
+Three tests had become weaker through later fixes, and only gain cases or time. Each was seen to catch its planted bug again. They have had no second reader.
+- `TestABackupFromWhenItWasTheOnlyVoterDoesNotServeAlone` watches for 4 s, not 1, since [an unproven replica now listens](core-13-witnesses.md) for longer than that. Other tests that watch only briefly after a reboot may be as blind.
+- `TestACandidateThatWasNotPutBack…` also has a candidate that has voted since it started, and `TestTwoFoundersWaitForASilentPeer…` a founding with `NeverServed`.

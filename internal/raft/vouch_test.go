@@ -189,19 +189,31 @@ func TestAVouchingIsNotUndoneByARejoinThatOnlyAVoterWhichHasJustGoneCouldCommit(
 
 // Host 1 is away while hosts 2 and 3 elect a leader. Those two are then put back, and host 1 is not.
 func TestACandidateThatWasNotPutBackDoesNotElectATermThatItsVotersHaveForgotten(t *testing.T) {
-	w := founded(t, 3)
-	old := map[id]image{2: w.at(2).disk.clone(), 3: w.at(3).disk.clone()}
-	w.only(2, 3)
-	w.elect(2)
-	clear(w.committed)
-	w.heal()
-	for host, d := range old {
-		w.startOn(host, d)
+	for _, hasVoted := range []bool{false, true} {
+		w := founded(t, 3)
+		if hasVoted { // then only its voters can make it doubt the terms
+			w.only(2, 3)
+			w.elect(2)
+			w.heal()
+			w.pass(3 * time.Second)
+			w.only(1, 3)
+			w.elect(1)
+			w.heal()
+			w.pass(3 * time.Second)
+		}
+		old := map[id]image{2: w.at(2).disk.clone(), 3: w.at(3).disk.clone()}
+		w.only(2, 3)
+		w.elect(2)
+		clear(w.committed)
+		w.heal()
+		for host, d := range old {
+			w.startOn(host, d)
+		}
+		for _, m := range w.members {
+			m.host.TrustsDisk = true
+		}
+		w.elect(1) // the world fails if a term has a second leader
 	}
-	for _, m := range w.members {
-		m.host.TrustsDisk = true
-	}
-	w.elect(1) // the world fails if a term has a second leader
 }
 
 // putBackBesideAFrozenLeader returns a world whose first leader has missed all of term 2, and finds its followers on old disks.

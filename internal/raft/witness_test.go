@@ -336,3 +336,16 @@ func TestAWitnessThatIsPartlyCutOffIsNamedAndWaitedForUntilItIsMendedOrStopped(t
 		}
 	}
 }
+
+// Nobody answers a sole voter's pre-vote, so no answer has it count again.
+func TestASoleVoterGoesOnOnceItsWitnessHasStopped(t *testing.T) {
+	w := founded(t, 1)
+	w.restore(1, w.at(1).disk.clone())
+	n := w.at(1)
+	n.Vouch()
+	n.Step(&Message{Type: MsgPreVote, Group: n.group, Incarnation: n.incarnation, From: 2, To: 1, Boot: 7, Term: n.term + 2, Index: 50, LogTerm: n.term + 1})
+	w.pass(500 * time.Millisecond)
+	w.expect(!w.at(1).Leads() && w.at(1).Status().Withholds != "", "it waits, and says why")
+	w.pass(5 * time.Second)
+	w.expect(w.at(1).Leads(), "it leads once the witness asks no more")
+}
