@@ -807,6 +807,7 @@ A third reader agreed with those, and with the script of driver-4: each only tak
 
 The `await` of the scripts in `scripts/driver` and `scripts/repair` passed at once if no host answered, since jq 1.6 takes an empty input for success. It now goes on waiting. Its conditions and limits are the same.
 **Second reader:** stricter. With no input the old one succeeded and the new one fails; a true, false or missing field gives what it gave.
+A third reader agreed, having tried both with jq 1.6. The two waits for health in the set-up of `scripts/links/on-real-links.sh` still have that flaw.
 
 ## A silent host beside a group that is lost
 
@@ -853,6 +854,14 @@ Found by comparing each test with its form at b84169b, or with its first form, b
 
 ## Tests that planted bugs got past
 
-Three tests had become weaker through later fixes, and only gain cases or time. Each was seen to catch its planted bug again. They have had no second reader.
-- `TestABackupFromWhenItWasTheOnlyVoterDoesNotServeAlone` watches for 4 s, not 1, since [an unproven replica now listens](core-13-witnesses.md) for longer than that. Other tests that watch only briefly after a reboot may be as blind.
+Three tests had become weaker through later fixes, and only gain cases or time. Each was seen to catch its planted bug again.
+- `TestABackupFromWhenItWasTheOnlyVoterDoesNotServeAlone` watches for 4 s, not 1, since [an unproven replica now listens](core-13-witnesses.md) for longer than that.
 - `TestACandidateThatWasNotPutBack…` also has a candidate that has voted since it started, and `TestTwoFoundersWaitForASilentPeer…` a founding with `NeverServed`.
+
+**Second reader:** agreed. Each keeps its old case and its demands, and fails with its planted bug. In the first, a read that rightly waits uses up the time of the write after it, as it did before. So only the read is really tested.
+
+**Other tests that watch after a reboot** were read for the same blindness, since the listening lasts 1.5 election timeouts. None was found that is wholly blind. The search went by the helpers that reboot, and may have missed some.
+- `TestOriginalsBeneathTheirVolumesDoNotTakeTheGroupBack` and `TestTwoRebootedVotersOfFiveWaitForTheFifthOrAVouching` watch for 2 s, which leaves only half a second for a wrong election.
+  They would still see a wrong answer from a leader that has stayed, as would `TestTwoRebootedVotersBesideAStalledOne…`, which needs no election.
+- `TestASoleFounderThatWasWipedAndRebootedWaitsForItsPeers` watches for under a second at a time. But a wiped sole founder does not listen: in `TestASecondHistoryIsReportedAndDeletesNothing` one serves within 0.3 s.
+- The others watch for 3 s or more, or use the Raft tests' `campaign`, which ends the listening. The random faults of the simulator and the torture test were not judged.

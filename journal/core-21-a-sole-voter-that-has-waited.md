@@ -7,6 +7,11 @@
 
 **The fix.** A sole voter counts again at each tick.
 
-**The test.** `TestASoleVoterGoesOnOnceItsWitnessHasStopped` failed without the fix. Nobody else has attacked it.
+**The test.** `TestASoleVoterGoesOnOnceItsWitnessHasStopped` failed without the fix.
 
 **The cost.** None.
+
+**Attack.** It held, and its test fails without it. In a scratch test a sole voter ticked for a minute while unproven, stale by its disk or its log, blank, withdrawn, without members, in either kind of joint configuration,
+after a recovery, short of a commit that it had heard of, or beside a witness that kept asking. Some of those states were set by hand. None began an election, and only the joint ones sent anything unasked, once a heartbeat.
+One whose disk hung began one election and no more. By reading, no sibling is left: any other quorum needs another voter, which is asked again each heartbeat, and each answer has the candidate count again.
+2,000 fresh seeds from 95,000,000 passed. No real processes were tried.
