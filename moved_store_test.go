@@ -78,7 +78,7 @@ func TestOriginalsBeneathTheirVolumesDoNotTakeTheGroupBack(t *testing.T) {
 				}
 				write(t, c.Leader(1), 10)
 			}
-			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 			defer cancel()
 			if _, err := c.Host(1).Group(1).Read(ctx, nil); err == nil {
 				t.Fatal("the group serves from beneath its volumes")

@@ -110,6 +110,8 @@ func TestABackupFromWhenItWasTheOnlyVoterDoesNotServeAlone(t *testing.T) {
 	if got, err := c.Host(1).Group(1).Read(ctx, nil); err == nil {
 		t.Errorf("a linearizable read gave %d after 100 writes", binary.BigEndian.Uint64(got))
 	}
+	ctx, cancel = context.WithTimeout(t.Context(), time.Second) // the read has used up its time
+	defer cancel()
 	if _, err := c.Host(1).Group(1).Propose(ctx, nil); err == nil {
 		t.Error("one voter of three acknowledged a write by itself")
 	}

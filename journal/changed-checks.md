@@ -858,10 +858,10 @@ Three tests had become weaker through later fixes, and only gain cases or time. 
 - `TestABackupFromWhenItWasTheOnlyVoterDoesNotServeAlone` watches for 4 s, not 1, since [an unproven replica now listens](core-13-witnesses.md) for longer than that.
 - `TestACandidateThatWasNotPutBack…` also has a candidate that has voted since it started, and `TestTwoFoundersWaitForASilentPeer…` a founding with `NeverServed`.
 
-**Second reader:** agreed. Each keeps its old case and its demands, and fails with its planted bug. In the first, a read that rightly waits uses up the time of the write after it, as it did before. So only the read is really tested.
+**Second reader:** agreed. Each keeps its old case and its demands, and fails with its planted bug. In the first, a read that rightly waits used up the time of the write after it, which now has its own.
 
 **Other tests that watch after a reboot** were read for the same blindness, since the listening lasts 1.5 election timeouts. None was found that is wholly blind. The search went by the helpers that reboot, and may have missed some.
-- `TestOriginalsBeneathTheirVolumesDoNotTakeTheGroupBack` and `TestTwoRebootedVotersOfFiveWaitForTheFifthOrAVouching` watch for 2 s, which leaves only half a second for a wrong election.
-  They would still see a wrong answer from a leader that has stayed, as would `TestTwoRebootedVotersBesideAStalledOne…`, which needs no election.
+- `TestOriginalsBeneathTheirVolumesDoNotTakeTheGroupBack` and `TestTwoRebootedVotersOfFiveWaitForTheFifthOrAVouching` watched for 2 s, which left only half a second for a wrong election. They now watch for 4 s.
+  The second reader wrote those changes, and another has read them.
 - `TestASoleFounderThatWasWipedAndRebootedWaitsForItsPeers` watches for under a second at a time. But a wiped sole founder does not listen: in `TestASecondHistoryIsReportedAndDeletesNothing` one serves within 0.3 s.
 - The others watch for 3 s or more, or use the Raft tests' `campaign`, which ends the listening. The random faults of the simulator and the torture test were not judged.
