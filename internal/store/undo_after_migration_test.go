@@ -93,3 +93,28 @@ func TestAnUndoReplacesABlankReplicaOfAFoundingThatFailed(t *testing.T) {
 		t.Fatalf("the later founding has not come back: %+v", r.Replicas())
 	}
 }
+
+// A blank replica leaves no tombstone. If it came back, it would count in a founding that it has let go, with an older term.
+func TestASecondUndoDoesNotBringBackABlankReplicaThatHasGivenWay(t *testing.T) {
+	r := newRig(t, 1)
+	r.open()
+	behind := r.create(3, 5, 10) // for which the first former authority stays kept
+	behind.State.Standing = backend.Stale
+	r.write(r.create(1, 1, 10), r.create(2, 5, 10), behind)
+	r.migrate("twin")
+	takeUpAndUndo := func() {
+		r.idle()
+		r.detach()
+		r.write(r.extend(2, 1, 10))
+		r.crash(false)
+		r.must(Rollback(r.oldRelease(), "flat"))
+		r.must(Rollback(r.tool(), "twin"))
+		r.open()
+	}
+	takeUpAndUndo()
+	r.write(backend.Update{Group: 1, Erase: true})
+	takeUpAndUndo()
+	if replicas := r.Replicas(); len(replicas) != 2 || replicas[0].Group != 2 || replicas[0].Standing != backend.Proven {
+		t.Fatalf("the store has %+v; want only groups 2 and 3, the first of them proven", replicas)
+	}
+}
