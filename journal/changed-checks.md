@@ -865,3 +865,9 @@ Three tests had become weaker through later fixes, and only gain cases or time. 
   The second reader wrote those changes, and another has read them.
 - `TestASoleFounderThatWasWipedAndRebootedWaitsForItsPeers` watches for under a second at a time. But a wiped sole founder does not listen: in `TestASecondHistoryIsReportedAndDeletesNothing` one serves within 0.3 s.
 - The others watch for 3 s or more, or use the Raft tests' `campaign`, which ends the listening. The random faults of the simulator and the torture test were not judged.
+
+## Checks that had been called weaker, or too coarse
+
+| the change | why | as strict? |
+|---|---|---|
+| The simulator's observer also learns of a commit from a leader's tombstone. | Seeds 120101627, 120106728 and 120127437 at f331ca7 said that a replica was deleted "without cause". In each a sole voter had synced its dissolve, and committed it and removed itself in one round, so no status or message showed the commit. | The replica must be the one that won its last term, its synced log must hold the dissolve, and the commit gets the checks of any other, of its quorum too. No draw has changed. |
