@@ -52,6 +52,35 @@ func TestASlowGroupDoesNotShieldAnotherGroupsLeader(t *testing.T) {
 	g.wantLeader(0, 2)
 }
 
+// A full queue drops whatever comes next, which may be one group's entries alone, while the lane goes on.
+func TestEntriesOfOneGroupThatVanishAreSentAgain(t *testing.T) {
+	for name, vanishes := range map[string]func(*raft.Message) bool{
+		"appends":  func(m *raft.Message) bool { return m.From == 1 },
+		"forwards": func(m *raft.Message) bool { return m.To == 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newStrained(t)
+			g.addGroups(2, 1)
+			g.swallow = func(m *raft.Message) bool { return m.Group == 1 && len(m.Entries) > 0 && vanishes(m) }
+			g.write(2, 1000)
+			for range 30 {
+				g.writeTo(2, 2, 10)
+				g.pass(timeout / 10)
+			}
+			if g.done != 30 {
+				t.Fatalf("%d writes were done; want the other group's 30", g.done)
+			}
+			g.swallow = nil
+			g.hosts[0].shard.Lost(2)
+			g.hosts[0].shard.Lost(3)
+			g.hosts[1].shard.Lost(1)
+			if g.pass(timeout); g.done != 31 {
+				t.Fatalf("a timeout after the loss was reported, the write is not done: %v", g.failed)
+			}
+		})
+	}
+}
+
 func TestASlowWriteEndsAfterItsShardsLastReplicaIsDeleted(t *testing.T) {
 	g := newStrained(t)
 	leader := g.hosts[0]

@@ -28,6 +28,9 @@ func keepalive(from, to backend.HostID) raft.Message { return raft.Message{From:
 
 // transmit queues what takes the data lane behind the entries that are ahead of it.
 func (g *strained) transmit(m raft.Message) {
+	if g.swallow != nil && g.swallow(&m) {
+		return
+	}
 	p, back, at := &g.paths[m.From][m.To], &g.paths[m.To][m.From], g.now
 	data, lost := m.Type == 0 || transport.OnDataLane(&m), g.lose != nil && g.lose(&m)
 	if data {

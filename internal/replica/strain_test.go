@@ -26,6 +26,8 @@ type strained struct {
 	hosts []*slowHost
 	// lose, unless nil, picks messages that never arrive. It is asked of keepalives too: see path_test.go.
 	lose func(*raft.Message) bool
+	// swallow, unless nil, picks messages that vanish though all behind them arrive, as at a full queue. The test reports the loss.
+	swallow func(*raft.Message) bool
 	// slowGroup, unless 0, has state machines that take much of an election timeout for each batch.
 	slowGroup backend.GroupID
 	// slowGroupTime, unless 0, is what they take instead.

@@ -121,6 +121,9 @@ func (h *host) judgeLoss(found replicas, whole bool, best backend.Standing) {
 	// Even without a replica, an accepted copy beside its original can have the other founders give up the original's attempt.
 	if (len(found) > 0 || (h.original != nil && h.lineage.accepted)) && (h.replaced || h.flipped) {
 		w.host(h.id).ranOnOldCopy = true
+		for _, g := range w.groups {
+			w.hadCopiedFounder[g.id] = w.hadCopiedFounder[g.id] || slices.Contains(g.founders, h.id)
+		}
 	}
 	h.onlyFlipped = h.onlyFlipped && whole && !h.replaced
 	h.takenUp, h.imported = false, false

@@ -45,6 +45,8 @@ type world struct {
 	// histories has all of them for each group, oldest first. wanted has the one that the application last asked for.
 	histories [][]*group
 	wanted    []*group
+	// hadCopiedFounder has the groups of which a founder has run on an old copy since they were first asked for.
+	hadCopiedFounder map[backend.GroupID]bool
 	network
 	clients
 	// raised is set once any group has been asked to raise its level.
@@ -55,7 +57,7 @@ type world struct {
 }
 
 func newWorld(seed uint64, o Options) *world {
-	return &world{Options: o, seed: seed, random: rand.New(rand.NewPCG(seed, 0x61666c6f6174)), reached: Counts{}}
+	return &world{Options: o, seed: seed, random: rand.New(rand.NewPCG(seed, 0x61666c6f6174)), reached: Counts{}, hadCopiedFounder: map[backend.GroupID]bool{}}
 }
 
 func (w *world) host(id backend.HostID) *host    { return w.hosts[id-1] }
