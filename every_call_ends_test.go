@@ -137,6 +137,9 @@ func TestEveryCallEndsWhereverTheStateMachineHangs(t *testing.T) {
 					}))
 					t.Cleanup(func() { close(s.ended) })
 					c.Create(1, "tally", 1, 2, 3)
+					if call == "Close" {
+						c.Create(2, "tally", 1, 2, 3) // it stays idle, and on a busy machine only such a one is sure to be closed
+					}
 					_, _ = c.Leader(1).Propose(c.Context(), nil)
 					_ = c.Host(1).Group(1).Snapshot(c.Context())
 					s.call.Store(call)

@@ -874,3 +874,5 @@ Three tests had become weaker through later fixes, and only gain cases or time. 
 | The simulated operator empties a founder's store only if a founder has run on an old copy since that group was asked for. | The excuse had lasted for the whole run, and for every group. | Stricter. It still does not ask whether the copy caused the founding to stick. It was used 4 times in 30,000 seeds before this change, and a founding that sticks for another reason would show in the seeds without a copy. |
 | The simulated operator's second vouching waits for a pause or a stall to end. This stays. | A frozen candidate cannot speak, and a vouching suits only those that are heard. So the old operator spent both while a fault went on. [The runbook](../docs/rollout.md#when-a-group-has-no-quorum) now names those cases. | It is still two vouchings. The second is needed in about one seed of 800. |
 | `TestEntriesOfOneGroupThatVanishAreSentAgain` loses one group's entries alone, which no test had done since lanes were modelled as TCP. | The first form of `TestASlowGroupDoesNotShield…` lost them for ever, unreported, and demanded another leader. It was run again, and fails. But nothing can do that: a connection loses all that follows, and a full queue drops any group's messages of any size, and reports it. | The new test has the loss that a full queue can cause, and demands that the other group goes on, and that the write is done a timeout after the report. |
+| `TestADissolveInAHostsLastRoundStaysDone` waits until `Close` has returned. | It waited for a group of goroutines to which `Close` might not have been added yet. The race detector saw that, and the test could then kill the host in place of closing it. | Stricter. |
+| The `Close` cases of `TestEveryCallEndsWhereverTheStateMachineHangs` also have an idle group. | Under the race detector on two cores, its one state machine was still in a call after a second. It is then left unclosed, as is documented, and the test said "nothing has hung". | The same calls, limits and demands. |
