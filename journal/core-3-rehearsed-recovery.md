@@ -22,8 +22,13 @@ A third reader found that a replica was still stored as proven if the first that
 **A survivor that is no voter of the old history,** since it was a learner or had been removed, is not missed in a quorum of every voter. A replica that meets a recovery at such a host now also gives up its ticket's proof (`MeetRecovery`).
 It then gives no pre-vote until a Rejoin or a vouching brings another, and its status says so. It keeps its seat, so a rehearsal is undone with no force. `TestVotersThatHaveMetTheRecoveryOfALearnerAcknowledgeNothingAfterARestart` saw the write acknowledged without that.
 The cost is a vouching, if most voters have met such a rehearsal. No format changes: an earlier build takes the replica for unproven, as before.
-Each replica goes by its own log. One that has yet to hear of the survivor's removal is only unproven, and can still help a voter that has heard of it, and has not met the recovery.
-`TestVotersThatHaveMetARecoveryAndMissedTheSurvivorsRemovalElectNobody` is expected to fail. To give up the proof at every recovery would end that, but every rehearsal would then need a vouching.
+
+**A survivor whose removal the replica has missed.** Each replica went by its own log. One that took the survivor for a voter was only unproven, and helped to elect a voter that had the removal and had not met the recovery.
+Now every meeting gives up the proof. If the survivor is a voter of the replica's log, the ticket's flag *vouched* says so, and the replica votes again once every voter of that log has answered its own pre-vote from a store that is not stale (`refuteRecovery`).
+A real survivor never does, and after a rehearsal its real store does, so that still needs no command. A change of members that drops a voter clears the flag, in the same write, since the ticket has no room for the survivor's id.
+The replica also refuses the vote itself: a handover has no pre-vote, and got past the earlier rule.
+Without this, the old history acknowledged a write in `TestVotersThatHaveMetARecoveryAndMissedTheSurvivorsRemovalElectNobody` and in three siblings in `internal/raft/met_recovery_test.go`. The simulator fails any grant of a replica that has met a recovery.
+The cost is a vouching after a rehearsal, if a voter of the replica's log has left the group and the others have no proven majority. No format changes: f331ca7 asks for a vouching for such a ticket, and earlier builds take it for unproven.
 
 **Attack** on that. With no proof at all, a store that had moved since its record, as each moved store of a group of two has, looked like an original that was left. It was stale, lost its acceptance, and ignored the vouching that its status asked for.
 The ticket now keeps the proof's index, and gives up only its term (`TestAMovedStoreThatMeetsARehearsedRecoveryKeepsItsSeatAndItsAcceptance`, which failed first). A real original is still known. By reading, ea7e7c7 takes either ticket for unproven.

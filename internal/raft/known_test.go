@@ -72,24 +72,6 @@ func TestAStrayStoreDoesNotStopAGroupOfFiveThatLosesASecondVoterWithinItsRejoin(
 	w.expect(w.serves(1, 2, 3), "hosts 1 to 3, all on their own disks, serve again")
 }
 
-// Only host 1 has the removal of host 4, which then recovers the group. Hosts 2 and 3 meet that, and take host 4 for a voter that any quorum of theirs would need.
-func TestVotersThatHaveMetARecoveryAndMissedTheSurvivorsRemovalElectNobody(t *testing.T) {
-	w := founded(t, 4)
-	w.onlyButForHeartbeats(1)
-	_, _ = w.change(1, Change{Remove: []id{4}})
-	if len(w.at(1).members) != 3 || len(w.at(2).members) != 4 {
-		t.Fatal("could not set up: the removal is not in host 1's log alone")
-	}
-	w.only()
-	for host := id(2); host <= 3; host++ {
-		w.at(host).MeetRecovery(4)
-		w.settle()
-		w.restart(host)
-	}
-	w.restart(1)
-	w.expect(!w.serves(1, 2, 3), "the history that was given up acknowledges nothing")
-}
-
 // The leader's store has lost its acceptance, so it gives itself a new seat. Host 2 has that entry, and host 3 dies before it does.
 func TestALeadersOwnNewSeatDoesNotStopAGroupThatLosesAVoterWithinItsRejoin(t *testing.T) {
 	w := founded(t, 3)

@@ -15,7 +15,7 @@ import (
 //  2. the log of a witness. That is a candidate with a newer log, whose refusal would not stop the election. Only a replica
 //     that is unproven or vouched for heeds one, and an unproven one first listens for a while after it has started.
 //
-// It also withholds every pre-vote after some recoveries: see MeetRecovery.
+// It also withholds every vote once it has met a recovery: see MeetRecovery.
 // To withhold a vote is always safe. The status says what is withheld, and what ends that.
 
 // hearsay is what a replica has heard of other logs than its own.
@@ -28,6 +28,8 @@ type hearsay struct {
 	// shown is the newest log of the present term that any candidate has shown, and shownBy its boot. Its time is when that last seemed to have gone back.
 	shown   witness
 	shownBy uint64
+	// metInThisBoot means that it has met a recovery since it started, and recoveryRefuted that the one which it has met was made on a copy.
+	metInThisBoot, recoveryRefuted bool
 }
 
 type witness struct {
@@ -87,15 +89,19 @@ func (n *Node) asksInVain() bool {
 // withholdsFrom reports whether this replica refuses its pre-vote to a log, even if that is as new as its own.
 func (n *Node) withholdsFrom(last backend.Position) bool {
 	listens := n.standing == backend.Unproven && n.host.Now < n.listensUntil
-	return listens || n.lacksHeardCommit(last) || n.hasMetRecovery() || n.lacksWitnessedLog(last)
+	return listens || n.lacksHeardCommit(last) || n.heedsRecovery() || n.lacksWitnessedLog(last)
 }
 
 // withheld says why this replica would not vote for a log like its own, and what an operator can do; or it is "".
 func (n *Node) withheld() string {
 	switch last := n.log.lastPosition(); {
-	case n.leader != 0 || n.standing == backend.Stale || !n.votes():
-	case n.hasMetRecovery():
+	case n.leader != 0 || n.standing == backend.Stale:
+	case n.heedsRecovery() && n.saveTicket.Vouched:
+		return "the group was recovered by force without this replica; add its host to that group, " +
+			"or if that was a rehearsal or a mistake, start every voter, or vouch for the host"
+	case n.heedsRecovery():
 		return "the group was recovered by force without this replica; add its host to that group, or if that was a rehearsal or a mistake, vouch for the host"
+	case !n.votes():
 	case n.lacksWitnessedLog(last):
 		return fmt.Sprintf("host %d has a newer log, and may have saved writes that old disks lack; start the other voters of that log, "+
 			"or vouch for those whose disks are not old; to go on without those writes, stop host %[1]d", n.witness.host)

@@ -1,0 +1,94 @@
+package raft
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+// meet has some hosts meet a recovery at another, and restarts them.
+func (w *world) meet(survivor id, hosts ...id) {
+	for _, host := range hosts {
+		w.at(host).MeetRecovery(survivor)
+		w.settle()
+		w.restart(host)
+	}
+}
+
+// Only host 1 has the removal of host 4, which then recovers the group. Hosts 2 and 3 meet that, and take host 4 for a voter that any quorum of theirs would need.
+func TestVotersThatHaveMetARecoveryAndMissedTheSurvivorsRemovalElectNobody(t *testing.T) {
+	w := founded(t, 4)
+	w.onlyButForHeartbeats(1)
+	_, _ = w.change(1, Change{Remove: []id{4}})
+	if len(w.at(1).members) != 3 || len(w.at(2).members) != 4 {
+		t.Fatal("could not set up: the removal is not in host 1's log alone")
+	}
+	w.only()
+	for host := id(2); host <= 3; host++ {
+		w.at(host).MeetRecovery(4)
+		w.settle()
+		w.restart(host)
+	}
+	w.restart(1)
+	w.expect(!w.serves(1, 2, 3), "the history that was given up acknowledges nothing")
+}
+
+// Host 1 still leads when the two restart, and sends them the removal. Their own logs then no longer name the survivor.
+func TestVotersThatLearnOfTheSurvivorsRemovalAfterTheyHaveMetItsRecoveryElectNobody(t *testing.T) {
+	w := founded(t, 4)
+	w.onlyButForHeartbeats(1)
+	_, _ = w.change(1, Change{Remove: []id{4}})
+	w.meet(4, 2, 3)
+	w.only(1, 2, 3)
+	w.beat(1)
+	w.expect(len(w.at(2).members) == 3 && len(w.at(3).members) == 3, "both have the removal")
+	w.expect(!w.serves(1, 2, 3), "the history that was given up acknowledges nothing")
+	for host := id(1); host <= 3; host++ {
+		w.restart(host)
+	}
+	w.expect(!w.serves(1, 2, 3), "nor does it after a restart")
+	w.at(2).Vouch()
+	w.expect(w.serves(1, 2, 3), "a vouching undoes a rehearsal")
+}
+
+// Host 1 has not met the recovery, still leads, and hands over to host 2, which has not met it either. That election has no pre-vote.
+func TestVotersThatHaveMetARecoveryElectNoSuccessor(t *testing.T) {
+	w := founded(t, 6)
+	_, _ = w.change(1, Change{Demote: []id{6}})
+	w.pass(time.Second)
+	w.only(1, 2, 3, 4, 5)
+	w.meet(6, 3, 4, 5)
+	w.expect(w.at(1).HandOver(2), "the handover begins")
+	w.expect(!w.serves(1, 2, 3, 4, 5), "the history that was given up acknowledges nothing")
+}
+
+func TestVotersThatHaveMetARehearsalServeOnceTheSurvivorsRealStoreAnswers(t *testing.T) {
+	w := founded(t, 4)
+	w.only()
+	w.meet(4, 1, 2, 3)
+	w.expect(!w.serves(1, 2, 3) && strings.Contains(w.at(2).Status().Withholds, "recovered by force"), "they wait, and say why")
+	w.wantCounting(4, "with no command")
+}
+
+// The survivor's host is emptied, and the old leader invites it. That replica answers, and shows nothing of what the survivor did.
+func TestAnEmptyReplicaOfTheSurvivorDoesNotRefuteItsRecovery(t *testing.T) {
+	w := founded(t, 4)
+	w.onlyButForHeartbeats(1)
+	_, _ = w.change(1, Change{Remove: []id{4}})
+	w.only()
+	w.meet(4, 2, 3)
+	w.restart(1)
+	w.wipe(4)
+	w.only(1, 2, 3, 4)
+	w.pass(5 * time.Second)
+	w.expect(w.leader() == 0, "the history that was given up elects nobody")
+}
+
+func TestTheRecoveryOfALearnerIsNotForgottenForThatOfAVoter(t *testing.T) {
+	w := founded(t, 4)
+	_, _ = w.change(1, Change{Demote: []id{4}})
+	w.only()
+	w.meet(4, 1, 2)
+	w.meet(3, 1, 2)
+	w.expect(!w.serves(1, 2, 3), "the history that was given up acknowledges nothing")
+}
