@@ -13,9 +13,14 @@ The seats model now has the step (`reseats`), for any proven member, whatever it
 
 **The cost.** That voter lags for one commit. No format changes. Speed was not measured.
 
-**Left.** Within the same round trip the group still stops, as in core-5, and each case has a test that is expected to fail.
-- The leader unseats itself, one follower has the entry, and the other dies (`TestALeadersOwnNewSeatDoesNotStopAGroupThatLosesAVoterWithinItsRejoin`). The group waits for that one, or for a recovery.
-- The third voter's disk hangs, and it still answers (`TestANewSeatForALostAcceptanceDoesNotStopAGroupInWhichADiskHangsWithinItsRejoin`). Stopping that host ends it.
-  A leader could step down for this too. But the next would append the same entry, so a disk that always takes over a timeout could cause election after election. That was not tried.
+**Two more cases** within the same round trip, each with a test that saw no write served.
+- The leader unseated itself, one follower had the entry, and the other died (`TestALeadersOwnNewSeatDoesNotStopAGroupThatLosesAVoterWithinItsRejoin`).
+  Such a leader now hands over, and its successor appends the entry (`mustBeReseated`). It keeps its seat while every other voter is less fit, since that one might hand back first.
+- The third voter's disk hung, and it still answered (`TestANewSeatForALostAcceptanceDoesNotStopAGroupInWhichADiskHangsWithinItsRejoin`). The leader now steps down after a timeout without a commit, and takes the entry back, as for a stray store.
+  With that alone, a disk that always takes over a timeout caused elections (`TestANewSeatForALostAcceptanceCausesNoElectionsBesideASlowDisk`). So the entry is appended only if the others have synced and answered within three quarters of a timeout.
+
+Both only put the entry off, or cut it, which the seats model already allows at any time. They cost one handover or one election, and the store keeps its accepted seat while the others are that slow.
+
+**Left.** Among four or more voters, a follower that is needed may have the entry (`TestANewSeatForALostAcceptanceDoesNotStopAGroupOfFourThatLosesAVoterWithinItsRejoin`, expected to fail).
 
 The rule was kept, since without it writes may come to rest on an original that the next mount hides.

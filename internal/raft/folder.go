@@ -120,6 +120,13 @@ func (n *Node) hasLostAcceptance(p *peer) bool {
 	return seat != nil && seat.Accepted && seat.Boot == p.boot && seat.Began == seat.Proof && n.canSpare(p)
 }
 
+// mustBeReseated reports whether this leader's own store is due such a seat. It hands over for that. Its successor can keep the entry
+// from it, and take that back. Its own would reach a follower, and leave the two without a quorum if another voter died just then.
+func (n *Node) mustBeReseated() bool {
+	self := n.peer(n.host.ID)
+	return self != nil && n.hasLostAcceptance(self) && n.acceptedMajority(n.members, self.host)
+}
+
 // isLosingSeat reports whether this leader has given a new seat to the boot that had the last accepted one, and may yet take that back.
 // It counts for nothing meanwhile, and is sent no entries, like a peer that is displaced.
 func (n *Node) isLosingSeat(p *peer) bool {

@@ -407,6 +407,44 @@ func TestANewSeatForALostAcceptanceDoesNotRestOnAVoterThatIsAboutToStop(t *testi
 	w.expect(w.counting(1, 2) == 2, "two of three serve")
 }
 
+// The leader's store has lost its acceptance, and host 3 dies before it gets another entry. Had the leader given itself a new seat, host 2 would keep that entry.
+func TestALeadersOwnNewSeatDoesNotStopAGroupThatLosesAVoterWithinItsRejoin(t *testing.T) {
+	w := founded(t, 3)
+	w.pass(500 * time.Millisecond)
+	w.onlyButForHeartbeats(1, 2)
+	w.at(1).disk.accepted, w.at(1).host.Accepted = false, false
+	w.pass(500 * time.Millisecond)
+	w.expect(w.serves(1, 2), "two of three serve")
+}
+
+// Host 3 syncs the leader's trial, and its disk hangs from then on. It still answers, so the leader keeps its quorum.
+func TestANewSeatForALostAcceptanceDoesNotStopAGroupInWhichADiskHangsWithinItsRejoin(t *testing.T) {
+	w := founded(t, 3)
+	w.onlyButForHeartbeats(1, 2)
+	w.at(2).disk.accepted, w.at(2).host.Accepted = false, false
+	w.pass(500 * time.Millisecond)
+	w.at(3).stalled = true
+	w.expect(w.serves(1, 2, 3), "hosts 1 and 2 serve")
+}
+
+// Each of host 3's syncs takes longer than a leader waits for the commit of a new seat.
+func TestANewSeatForALostAcceptanceCausesNoElectionsBesideASlowDisk(t *testing.T) {
+	w := founded(t, 3)
+	slow := w.at(3)
+	slow.stalled = true
+	w.at(2).disk.accepted, w.at(2).host.Accepted = false, false
+	for range 20 {
+		w.pass(1500 * time.Millisecond)
+		for len(slow.writes) > 0 {
+			slow.syncOne()
+		}
+	}
+	w.expect(w.at(1).Leads() && w.at(1).term == 1, "the leader has stayed")
+	slow.stalled = false
+	w.wantCounting(3, "once the disk is quick again")
+	w.expect(!w.at(1).accepted(2), "the seat is not accepted")
+}
+
 func TestStoresThatAllLoseTheirAcceptanceAtOnceCostAMinorityOfTheSeatsOnce(t *testing.T) {
 	for _, size := range []int{1, 2, 3, 4, 5} {
 		w := founded(t, id(size))

@@ -72,22 +72,11 @@ func TestAStrayStoreDoesNotStopAGroupOfFiveThatLosesASecondVoterWithinItsRejoin(
 	w.expect(w.serves(1, 2, 3), "hosts 1 to 3, all on their own disks, serve again")
 }
 
-// The leader's store has lost its acceptance, so it gives itself a new seat. Host 2 has that entry, and host 3 dies before it does.
-func TestALeadersOwnNewSeatDoesNotStopAGroupThatLosesAVoterWithinItsRejoin(t *testing.T) {
-	w := founded(t, 3)
-	w.pass(500 * time.Millisecond)
-	w.onlyButForHeartbeats(1, 2)
-	w.at(1).disk.accepted, w.at(1).host.Accepted = false, false
-	w.pass(500 * time.Millisecond)
-	w.expect(w.serves(1, 2), "two of three serve")
-}
-
-// Host 3 syncs the leader's trial, and its disk hangs from then on. It still answers, so the leader keeps its quorum and its Rejoin.
-func TestANewSeatForALostAcceptanceDoesNotStopAGroupInWhichADiskHangsWithinItsRejoin(t *testing.T) {
-	w := founded(t, 3)
-	w.onlyButForHeartbeats(1, 2)
+// Host 4 answers the leader's question, and dies before the entry reaches it. Host 3 has that entry, and only a leader takes one back.
+func TestANewSeatForALostAcceptanceDoesNotStopAGroupOfFourThatLosesAVoterWithinItsRejoin(t *testing.T) {
+	w := founded(t, 4)
+	w.onlyButForHeartbeats(1, 2, 3)
 	w.at(2).disk.accepted, w.at(2).host.Accepted = false, false
 	w.pass(500 * time.Millisecond)
-	w.at(3).stalled = true
-	w.expect(w.serves(1, 2, 3), "hosts 1 and 2 serve")
+	w.expect(w.serves(1, 2, 3), "three of four serve")
 }
