@@ -31,6 +31,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [storage-20](impossible-damage-while-down.md) | One bit that turned in `STORE` or in the log while a host was down cost all its replicas. | mended; not for worse damage, or a table | One more checksum of each batch in Pebble, and of each checkpoint in flat. |
 | [core-11](core-11-vouching-outvotes-a-witness.md) | A vouching for old disks outvoted a voter that was up and had the write. | in part | Such an election can take several timeouts longer. |
 | [core-13](core-13-witnesses.md) | Old disks outvoted a host that was up and knew better. | mended | The group waits, and a vouching may have to be repeated. |
+| [core-22](core-22-restored-memory-is-noticed.md) | A machine that was put back with its memory outvoted a saved write, though its peer had heard it since. | mended, but for [a peer that has not](impossible-restored-memory.md) | Two fields in the handshake. Such a host stops, and must be restarted. |
 | [service-3](service-3-unread-replies.md) | A large pipeline deadlocked, and was sent again. | in part | A pipeline beyond the memory is refused. A stop can take longer. |
 | [service-7](service-7-long-pipelines.md) | A long pipeline outlasted go-redis's timeout, and counted twice. | in part | A go-redis pipeline that needs over 3 s gets errors. |
 | [service-4](service-4-slow-pipelines.md) | The tail of a slow pipeline overtook its refused head. | in part | An error closes its slot for longer. |

@@ -10,14 +10,13 @@ A leader that knows better [refills them](core-6-restored-memory.md). If that le
 **What was tried against it,** by someone who had not written it.
 - *Doubting after a jump of the clock, or after all connections broke.* A pause and a partition look the same, and a reverted clock need not jump. Either of those and one death would then stop a group, and safety would rest on a clock.
 - *The hypervisor's generation id,* which some change at a revert. That would help on those machines only, and a host would have to read it before every answer. Not tried.
-- *The peers' memory.* The argument covers only a peer that has not heard the machine since. But hosts that share groups speak every 40 ms, so most peers have. But only a leader and a candidate say how long their logs are.
+- *The peers' memory.* The argument covers only a peer that has not heard the machine since. Hosts that share groups speak every 40 ms, so most peers have. That is now used: see below.
 
 **Verdict.** It cannot be mended if the others in the majority have not heard the machine since its snapshot (`TestAVoterThatIsPutBackWithItsMemoryMakesNoQuorum`).
-That test is expected to fail.
+In that test host 3 is cut off from the moment of the snapshot, so it is expected to fail.
 
 **What is mended.** A voter remembers the newest log of its term that a candidate has shown. It neither votes for that boot with an older log, nor counts its vote for one, and its status says so (`hasGoneBack`).
 Without that `TestAVoterThatIsPutBackWithItsMemoryIsNotCountedByAPeerThatHasHeardItSince` commits another entry in the place of the write. A late message that is refused for this would be refused by its sender now, so it costs nothing.
 A leader that is put back is held to [the commits that it has announced](core-13-witnesses.md).
 
-**What is not.** A follower shows its log to no other follower, so that is a small part of the cases in which a peer has heard the machine. Each host could show its store's sync number in its handshake and its signs of life, and a peer that sees one boot's number fall could take it for stale.
-That is a change of the protocol, and has not been built. It would help only while that peer hears the machine and lacks the write, and the leader dies before it has refilled either.
+Since [core-22](core-22-restored-memory-is-noticed.md), any frame that a peer has read since the snapshot gives the machine away, a sign of life too. That file says what is still missed.

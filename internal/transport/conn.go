@@ -42,6 +42,9 @@ type conn struct {
 	origin  origin
 	dialect uint16
 	decoder wire.Decoder
+	// These belong to the reader: see memory.go.
+	heardBoot  *heardBoot
+	framesRead uint64
 
 	// writing is guarded by the peer's lock. Whoever set it owns the encoder.
 	writing bool
@@ -132,6 +135,7 @@ func (c *conn) readable(msgs []raft.Message) []raft.Message {
 
 func (c *conn) tryWriteFrames(p *peer, frames []byte) bool {
 	c.wroteAt.Store(p.t.ticks.Load())
+	p.framesWritten[c.lane].Add(wire.CountFrames(frames))
 	if _, err := c.stream.Write(frames); err != nil {
 		c.close(err)
 		return false

@@ -22,6 +22,7 @@ type peer struct {
 
 	bytesSent, bytesReceived atomic.Uint64
 	sent, received, dropped  atomic.Uint64
+	framesWritten            [laneCount]atomic.Uint64 // see memory.go
 	// reported is from the last MsgSilence. detector belongs to the goroutine that beats.
 	reported atomic.Int64
 	detector Detector
@@ -42,6 +43,7 @@ type peer struct {
 	boot          uint64 // of the process that last connected
 	restarted     bool   // since the last beat
 	closed        bool
+	heardBoots    []*heardBoot // the one that connected last comes last
 }
 
 func newPeer(t *Transport, host backend.HostID) *peer {
@@ -140,6 +142,7 @@ func (p *peer) attachLocked(c *conn) {
 	p.advertised, p.release, p.dialect = c.hello.Advertise, c.hello.Release, c.dialect
 	p.forgetFailures()
 	p.readers++
+	c.heardBoot = p.heardOf(c.hello.Boot)
 	p.lanes[c.lane].adopt(c)
 	p.t.running.Go(func() {
 		c.close(c.read(p))

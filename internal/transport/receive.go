@@ -73,6 +73,7 @@ func (r *reader) deliver(src []byte) (rest []byte, err error) {
 			return src, err
 		}
 		r.frameSince.Store(notWaiting)
+		r.countRead(src[:used])
 		r.msgs, src = msgs, src[used:]
 		if len(msgs) == 0 {
 			continue

@@ -43,6 +43,14 @@ func FrameSize(src []byte) int64 {
 	return FrameHeaderBytes + int64(binary.LittleEndian.Uint32(src[4:]))
 }
 
+// CountFrames returns how many frames there are in src, which must hold only whole ones.
+func CountFrames(src []byte) (count uint64) {
+	for ; len(src) > 0; count++ {
+		src = src[FrameSize(src):]
+	}
+	return count
+}
+
 // NextFrame checks the frame at the front of src, and returns its body and its
 // whole size. The size is 0 if it has not all arrived.
 func NextFrame(src []byte) (body []byte, size int, err error) {

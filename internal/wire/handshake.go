@@ -51,6 +51,17 @@ type Hello struct {
 	Founding bool
 	// Boot is drawn at random by each process, so that a peer can tell its connections from those of an earlier one.
 	Boot uint64
+	// Frames is how many the sender has written to the reader's host on this lane, over all its connections.
+	Frames uint64
+	// Heard says how far the sender has read the frames of that host's latest processes.
+	Heard []Heard
+}
+
+// Heard says that a process is known to have written some number of frames on a lane.
+type Heard struct {
+	Boot   uint64
+	Lane   uint8
+	Frames uint64
 }
 
 // The flags of a Hello.
@@ -58,6 +69,7 @@ const (
 	flagFounding = 1 << iota
 	flagIdle
 	flagRemoved
+	flagFrames // Frames and Heard follow Boot
 )
 
 // Reads reports whether the sender of h can read what needs that level of that
@@ -94,7 +106,16 @@ func AppendHello(b []byte, h *Hello) []byte {
 	if h.Removed {
 		flags |= flagRemoved
 	}
+	if h.Frames > 0 || len(h.Heard) > 0 {
+		flags |= flagFrames
+	}
 	b = field.AppendUint(field.AppendUint(field.AppendUint(b, h.ClusterID), flags), h.Boot)
+	if flags&flagFrames != 0 {
+		b = field.AppendUint(field.AppendUint(b, h.Frames), len(h.Heard))
+		for _, heard := range h.Heard {
+			b = field.AppendUint(field.AppendUint(field.AppendUint(b, heard.Boot), heard.Lane), heard.Frames)
+		}
+	}
 	SealFrame(b[start:])
 	return b
 }
@@ -145,7 +166,12 @@ func decodeHello(body []byte) (*Hello, error) {
 	h.ClusterID = r.Uint()
 	flags := r.Uint()
 	h.Founding, h.Idle, h.Removed = flags&flagFounding != 0, flags&flagIdle != 0, flags&flagRemoved != 0
-	h.Boot = r.Uint()
+	if h.Boot = r.Uint(); flags&flagFrames != 0 {
+		h.Frames = r.Uint()
+		for range r.Count(3) {
+			h.Heard = append(h.Heard, Heard{Boot: r.Uint(), Lane: uint8(r.UpTo(math.MaxUint8)), Frames: r.Uint()})
+		}
+	}
 	if err := r.Err(); err != nil {
 		return nil, fmt.Errorf("%w: handshake: %w", ErrDamaged, err)
 	}

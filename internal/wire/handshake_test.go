@@ -34,6 +34,16 @@ func TestHandshakeAndKeepaliveBytesAreFrozen(t *testing.T) {
 	}
 }
 
+func TestTheNumbersOfFramesFollowAllThatEarlierBuildsRead(t *testing.T) {
+	h := sampleHello
+	h.Frames, h.Heard = 7, []Heard{{Boot: 6, Lane: 1, Frames: 300}}
+	b := AppendHello(nil, &h)
+	const tail = "09" + "09" + "05" + "07" + "01" + "06" + "01" + "ac02" // cluster id, flags, boot, frames, and one that was heard
+	if got, err := ReadHello(bytes.NewReader(b)); err != nil || !reflect.DeepEqual(*got, h) || !strings.HasSuffix(hex.EncodeToString(b), tail) {
+		t.Fatalf("%x came back as %+v, %v", b, got, err)
+	}
+}
+
 func TestHandshakeSkipsALaterReleasesFieldsAndReadsNoFurther(t *testing.T) {
 	b := append(AppendHello(nil, &sampleHello), "a field from the future"...)
 	SealFrame(b[len(magic):])

@@ -1,0 +1,22 @@
+# A peer had heard a machine since its snapshot, and made no use of that (core-22)
+
+**How it showed.** Hosts 1 and 2 saved a write while host 3 was cut off. Host 1 died, and host 2 was [put back with its memory](impossible-restored-memory.md), to a moment before its last signs of life to host 3. The two elected a leader, and the write was gone.
+
+**The cause.** Only a candidate's log was remembered, and a follower shows its log to no other follower.
+
+**The fix** is `internal/transport/memory.go`. A process counts the frames that it writes to each host on each lane, and its handshake gives that number. The reader counts on from there, and its own handshakes say how far it has come with the host's last four processes.
+A process that has yet to write such a frame was put back. It refuses that connection and every later one, empties its mark, and stops. Its next start is like one after a reboot, which is a case that the models and the simulator have: no rule on who votes or counts has changed.
+
+A sync number in each sign of life was the first idea. Frames need no new message, and the host judges itself, so that no late message can look like one that has gone back.
+It could be made stale and not unproven. But a cluster whose machines are all put back, to moments a little apart, would then need a recovery, and now heals once they are restarted.
+
+**The tests.** `TestAHostThatIsPutBackWithItsMemoryMakesNoQuorumWithAPeerThatHasHeardItSince` starts a host on its old disk, with its old mark and boot. It read 0 for 1 without the fix, in three runs of three.
+`internal/transport/memory_test.go` has both ends of the handshake, a stranger, and two machines under one id whose connections come and go, of which none may be stopped. Three planted bugs, `mark-*`, are caught. No real virtual machine was put back.
+
+**The cost.** Two fields at the end of the handshake, which earlier builds skip, and a counter for each read and write. Not measured. A host's key can stop a peer and leave it unproven, as it could already stop its replicas.
+
+**What is left.**
+- No peer that the machine meets has heard it since, and remembers: it was cut off, has restarted, or runs an earlier build. With over 64 peers, hosts send no signs of life.
+- The process restarts before its first handshake, and so has a new boot.
+- It writes as many frames to its dead connections as it has forgotten, in the two seconds before it closes them. By reading, that hides a snapshot of some seconds; or of minutes, with thousands of groups on dialect 1, where each message is a frame.
+- With `TrustDisk` it is proven again by the restart. And an operator can still vouch for it, against the advice in its last error.
