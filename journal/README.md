@@ -79,6 +79,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [driver-6](driver-6-a-copy-without-a-processor.md) | A migration did not end while clients kept the host's processors full. | partly mended | The switching host's replicas lag for up to 12 s, and then catch up. |
 | [driver-10](driver-10-back-from-a-crash-loop.md) | A release that kept crashing its hosts could not be left. | mended | Their peers go back with less to spare. |
 | [fleet-12](fleet-12-unknown-keys.md) | Unknown keys in the cluster file were ignored. | mended | A spare key is refused. |
+| [fleet-18](fleet-18-a-restore-with-later-hosts.md) | A fleet could not be restored once a later host held its directory. | mended | The operator's cluster file must list every host. |
 | [fleet-17](fleet-17-local-add.md) | `local add` started a host that never joined, once all founders were retired. | mended | None. |
 | [fleet-16](fleet-16-accept-while-cut-off.md) | `Host.Accept` returned nil on a host that was cut off. | mended | A new error, `ErrUnconfirmed`. |
 | [fleet-13](fleet-13-a-forgotten-replica.md) | A replica that its group had left stayed for ever. | mended | A new method, `Group.AskIfRemoved`. |
