@@ -113,3 +113,58 @@ func TestAPauseThatIsNotHeededEndsAndNamesTheDriver(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// hangMirror returns a driver that sees, on host 1, a mirror that gets no further.
+func (f *testFleet) hangMirror(status string) *Client {
+	c := f.newClient(ClientOptions{Patience: time.Second})
+	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+		if r.URL.Path != "/v1/storage" || r.URL.Host != f.file.Hosts[0].Admin {
+			return send()
+		}
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(status))}, nil
+	}}
+	return c
+}
+
+func TestARolloutWhoseMirrorStandsStillEnds(t *testing.T) {
+	t.Parallel()
+	for name, status := range map[string]string{
+		"before the switch": `{"authority": "flat", "mirror": "pebble", "target": "pebble", "stage": "copying"}`,
+		"after the switch":  `{"authority": "pebble", "mirror": "flat", "stage": "following"}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFleet(t, 3, 1, 3, "v2")
+			f.awaitHealth()
+			f.mustFail(f.hangMirror(status).Forward(f.bounded(), Rollout{}), nil, "host 1", "nothing has moved")
+		})
+	}
+}
+
+func TestGoingBackPassesOverAHostWhoseMirrorStandsStill(t *testing.T) {
+	f := startFleet(t, 3, 1, 3, "v2")
+	f.must(f.Forward(f.ctx, Rollout{To: Goal{"v2", "pebble"}}))
+	f.awaitHealth()
+	var passedOver []string
+	driver := f.hangMirror(`{"authority": "pebble", "mirror": "flat", "target": "flat", "stage": "verifying"}`)
+	err := driver.Back(f.bounded(), Rollout{OnEvent: func(e Event) {
+		if e.Phase == PhasePassedOver {
+			passedOver = append(passedOver, e.Detail)
+		}
+	}})
+	if len(passedOver) == 0 || !strings.Contains(passedOver[0], "the mirror of host 1 is still verifying") {
+		t.Fatalf("passed over: %q; the outcome is %v", passedOver, err)
+	}
+	for _, h := range f.awaitHealth().Hosts[1:] {
+		if h.Authority != "flat" {
+			t.Errorf("host %d has not gone back: %v", h.ID, err)
+		}
+	}
+}
+
+func TestACommitWhoseOldBackendIsNotDeletedEnds(t *testing.T) {
+	f := startFleet(t, 3, 1, 3, "v2")
+	f.must(f.Forward(f.ctx, Rollout{}))
+	f.awaitHealth()
+	driver := f.hangMirror(`{"authority": "pebble", "stage": "dropping"}`)
+	f.mustFail(driver.Commit(f.bounded(), Rollout{}), nil, "the commit stands", "host 1", "nothing has moved")
+}
