@@ -3,6 +3,8 @@ package e2e
 import (
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -78,6 +80,25 @@ func TestTheReferenceServiceIsRestoredAsDocumented(t *testing.T) {
 		}
 		if sum != want {
 			t.Errorf("key %d of group %d is %d, want %d", n, group, sum, want)
+		}
+	}
+}
+
+// The store's folder may be a mount point, which cannot be moved, or a link to a volume, without which the store lands on another disk.
+func TestTheDocumentedRestoreLeavesTheStoreOnItsVolume(t *testing.T) {
+	r, backups := newRig(t, local.Options{Hosts: 3, Groups: 1}), t.TempDir()
+	r.operate("storage backup", "--host", 1, "--out", filepath.Join(backups, "host-1.backup"))
+	for heading, count := range map[string]int{"Restoring one host": 2, "Restoring a group, or the whole fleet": 3} {
+		volume, store := t.TempDir(), filepath.Join(t.TempDir(), "store")
+		r.check(os.Symlink(volume, store))
+		r.check(os.WriteFile(filepath.Join(volume, "STORE"), []byte("old"), 0o600))
+		runbook.Steps(t, "../docs/backup.md", heading, count)[0].Run(r.ctx, t, newProgram,
+			"AFLOAT_CLUSTER="+r.File(), "BACKUPS="+backups, "HOST=1", "STORE="+store, "RUNTIME=/dev/shm")
+		if imported, err := os.ReadFile(filepath.Join(volume, "STORE")); err != nil || string(imported) == "old" {
+			t.Errorf("%s: the volume does not have the imported store (%v)", heading, err)
+		}
+		if kept, _ := filepath.Glob(store + ".replaced-*/STORE"); len(kept) != 1 {
+			t.Errorf("%s: the old store is in %q", heading, kept)
 		}
 	}
 }

@@ -81,6 +81,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [fleet-12](fleet-12-unknown-keys.md) | Unknown keys in the cluster file were ignored. | mended | A spare key is refused. |
 | [fleet-18](fleet-18-a-restore-with-later-hosts.md) | A fleet could not be restored once a later host held its directory. | mended | The operator's cluster file must list every host. |
 | [fleet-20](fleet-20-a-recovery-that-is-cut-off.md) | A recovery that was cut off left one voter, and its repeat did not say so. | mended | None. |
+| [app-8](app-8-a-restore-onto-a-mount-point.md) | The documented restore failed on a mount point, and left a linked volume. | mended | None. |
 | [fleet-17](fleet-17-local-add.md) | `local add` started a host that never joined, once all founders were retired. | mended | None. |
 | [fleet-16](fleet-16-accept-while-cut-off.md) | `Host.Accept` returned nil on a host that was cut off. | mended | A new error, `ErrUnconfirmed`. |
 | [fleet-13](fleet-13-a-forgotten-replica.md) | A replica that its group had left stayed for ever. | mended | A new method, `Group.AskIfRemoved`. |
