@@ -11,6 +11,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [storage-1](storage-1-originals-beneath-volumes.md) | An original that was left beneath a volume passed for the host's store. | in part | One `Rejoin` after a move; `host accept` is needed more often. |
 | [storage-2](storage-2-a-newer-mirror-is-kept.md) | A host that saw that its authority was old deleted the newer mirror, and served. | mended, but for a volume that `STORE` does not name | A start after a reboot waits up to 20 s for a hung mirror. A store on two volumes syncs a small file on each once a second. |
 | [library-1](library-1-partial-backups.md) | A backup succeeded though it lacked acknowledged writes. | in part | A backup asks every group. It is partial while the directory has no quorum, and on a host of ea7e7c7. |
+| [app-7](app-7-a-backup-to-a-pipe.md) | A backup to a pipe or a link succeeded, and arrived nowhere. | mended | Such a name is refused. |
 | [fleet-3](fleet-3-given-up-hosts.md) | Hosts that a recovery gave up served the old history. | in part | A new field in the directory. `recover` refuses while that is on ea7e7c7. |
 | [check-1](check-1-retired-hosts-return.md) | Retired hosts served the old history when they returned. | in part | A start takes up to 1 s longer. A new flag in the handshake. |
 | [fleet-1](fleet-1-retired-a-voter.md) | A repeated replacement retired a voter. | mended | No host is retired while any group lacks a leader. |

@@ -126,6 +126,9 @@ func writeWhole(cmd *cobra.Command, path string, write func(io.Writer) error) er
 		}
 		return write(cmd.OutOrStdout())
 	}
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() { // the rename would replace it, and not write to it
+		return fmt.Errorf("%s is not a regular file, and nothing was written; name one, or use `--out -` and redirect the output", path)
+	}
 	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
 	if err != nil {
 		return err
@@ -161,9 +164,6 @@ func writeWhole(cmd *cobra.Command, path string, write func(io.Writer) error) er
 // ofOneCluster reports whether two files are known to be backups of the same cluster.
 func ofOneCluster(a, b string) bool {
 	clusterOf := func(path string) (id uint64) {
-		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() { // to open a pipe would block
-			return 0
-		}
 		if f, err := os.Open(path); err == nil {
 			defer f.Close()
 			id, _ = store.ReadBackupHeader(f)
