@@ -72,7 +72,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [core-6](core-6-restored-memory.md) | A follower that was put back with its memory never caught up. | mended | None. |
 | [service-12](service-12-hoarded-budget.md) | A few clients that stalled had all others refused. | mended | Large pipelines share three quarters of the memory. A large value is copied as it grows. |
 | [service-10](service-10-second-authority.md) | `afloat certs` made a new authority in silence, over working keys. | mended | None. |
-| [fleet-7](fleet-7-back-from-a-broken-group.md) | `rollout back` refused exactly when the new release had broken something. | mended, but for a one-way cut under a leader of an earlier build | A run waits half its patience for replicas that are unfit. A new field in reports. |
+| [fleet-7](fleet-7-back-from-a-broken-group.md) | `rollout back` refused exactly when the new release had broken something. | mended | A run waits half its patience for replicas that are unfit. A new field in reports. |
 | [driver-1](driver-1-back-past-a-cut.md) | One host that was cut off kept the whole fleet from going back. | mended | Each such host costs a few times the patience. |
 | [fleet-14, driver-2](driver-2-restarts-on-old-reports.md) | A driver restarted a second replica on old reports. | mended | Hosts that take over 2 s to report halt a rollout. A new field in reports and orders. |
 | [fleet-8](fleet-8-commit-on-a-broken-group.md) | `commit` closed the way back while the new release had stopped a group. | mended | A commit needs every voter fit. |

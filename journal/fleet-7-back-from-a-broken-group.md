@@ -17,9 +17,10 @@ Looking only for replicas that have stopped misses a release that hangs.
 Without the fix the commands end with the refusals above. `TestNoMixOfTroublesLetsARestartTakeTheMajorityOfAGroupThatServes` tries every mix of ten states in groups of three and five.
 
 **Cost.** A run that finds an unfit replica waits up to half its patience before it begins. While replicas ail, a restart can leave a group with a bare majority. Reports have a new field. A leader of an earlier build does not fill it in,
-so each look at its ailing followers takes a quarter of a second more, and status says meanwhile that they would be passed over. Its drain waits as before. Speed was not measured.
+so each look at its ailing followers takes half a second more, and status says meanwhile that they would be passed over. Its drain waits as before. Speed was not measured.
 
 **Attack.** Real hosts went from ea7e7c7's v1 to a faulty v2 of this build. Status called the way back open, but `back` left four hosts of five on v2: the first that was back led the group, and did not say that the others acknowledge.
 The driver now asks such a leader twice how far they are (`fleet/earlier_leader.go`, `TestGoingBackToAnEarlierBuildGetsPastTheReplicasThatHaveStopped`), and the same run ends on v1, also for a release that hangs.
-In a group without writes, that cannot tell an ailing follower which hears its leader and is no longer heard by it. A restart may then cost the group its majority until that host is up again, and loses nothing
-(`TestGoingBackToAnEarlierBuildDoesNotCountOnVotersThatItsLeaderNoLongerHears`, which is expected to fail). That leader reports no time of last contact, and not to count on such followers closes the way back.
+In a group without writes, that could not tell an ailing follower which hears its leader and is no longer heard by it, so a restart could cost the group its majority. That leader reports no time of last contact,
+but it counts the messages from each host. The driver now counts on a follower only if that count rises between its two looks
+(`TestGoingBackToAnEarlierBuildDoesNotCountOnVotersThatItsLeaderNoLongerHears`, in which four followers were counted on before, and two are now). The count is the host's, so it shows a cut link, and not a release that drops one group's answers alone.
