@@ -91,7 +91,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [fleet-5](fleet-5-a-repair-fills-a-host.md) | A repair filled a host's disk. | mended | A repair needs room to spare. New fields in reports. |
 | [fleet-10](fleet-10-full-disks-block-the-claim.md) | Full disks blocked the command that would relieve them. | mended | None. |
 | [fleet-4](fleet-4-a-move-that-gets-nowhere.md) | A move onto a host that never caught up waited for ever, and could not be paused. | mended | None. |
-| [fleet-9](fleet-9-a-vote-too-early.md) | Before the commit, a repair could cost a group its majority. | mended, unless the old voter dies during the move | A new host votes later. A repair that is killed can leave two voters until it is run again. |
+| [fleet-9](fleet-9-a-vote-too-early.md) | Before the commit, a repair could cost a group its majority. | mended | A new host votes later. A repair that is killed can leave two voters until it is run again. |
 | [fleet-6](fleet-6-waits-without-end.md) | `host accept`, `init` and other commands waited for ever, in silence. | mended | Work that shows no progress for five minutes needs a longer `--patience`. |
 | [fleet-19](fleet-19-a-rollout-beside-a-hung-mirror.md) | A rollout waited for ever for a mirror that stood still. | mended | As for fleet-6. |
 | [init again](impossible-init-again.md) | `init` founded a second cluster while every volume was missing. | in part | A file beside the cluster file, which must be deleted to begin again. |

@@ -12,11 +12,12 @@
 
 **Attack.** If the new host failed between those two orders, or the driver was killed there and the host failed before the next run, the group stopped all the same.
 So a group with a bare majority of an odd number now removes a voter that is down first (`goesFirst`). Its quorum stays as large, and is the same hosts: two of two in place of two of three.
-The voter must have been silent on its admin port since the move began, since a new leader has heard from nobody, and a live voter must not go before its heir votes.
+The voter must be silent on its admin port too, since a new leader has heard from nobody, and a live voter must not go before its heir votes. It is asked once the batch is copied.
+While it was asked only as the move began, one that died during the copy was missed (`TestAGroupDoesNotNeedItsNewHostThoughTheOldOneDiedDuringTheMove`, which failed then).
 `TestAGroupDoesNotNeedItsNewHostThoughARepairIsKilledBetweenTwoChanges` and `TestARepairThatIsKilledInTheMidstOfASwapLeavesItsGroupsServingAndIsFinished` got no answer from the group without this.
 
 **What that costs.** If the driver is killed between the two, the group has two voters until the command is run again, and the host that was down cannot help it by returning.
-The new host still votes first if the move needs the dead voter's accepted store, or if that voter failed during the move (`TestAGroupDoesNotNeedItsNewHostThoughTheOldOneDiedDuringTheMove`, which is expected to fail).
+The new host still votes first if the move needs the dead voter's accepted store, or if that voter lives until the swap begins. A silent machine costs each batch one second.
 
 **Attack on that.** No write was lost or counted twice when the driver was killed between the two changes, and then the old host returned, or the new one died, or all three restarted. No host of the two may be stopped by a rollout meanwhile.
 A voter that only the driver could not reach kept its vote until its heir had one.
