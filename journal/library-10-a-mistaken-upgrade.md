@@ -10,4 +10,7 @@
 
 **The cost.** The call must be made on a host that runs the new build. A proposal that ea7e7c7 has left pending stays so: `GroupStatus` shows it.
 
-**Attack** (by reading). It held. A call on the canary alone is a commit, as documented: the level stays pending, and each host pins it as it starts on a build that supports it. A call that a follower of ea7e7c7 passes on is still not checked.
+**Attack** (by reading). It held. A call on the canary alone is a commit, as documented: the level stays pending, and each host pins it as it starts on a build that supports it.
+
+A follower of ea7e7c7 checks nothing before it passes a call on. So the leader refuses a level that the asking follower has not said that it supports
+(`TestALeaderRefusesALevelThatTheFollowerWhichAsksDoesNotSupport`, in which the level became pending before). If the leader runs ea7e7c7 too, no code of this build takes part.

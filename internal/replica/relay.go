@@ -76,7 +76,7 @@ func (r *replica) onChange(m *raft.Message) {
 		return
 	}
 	progress := raft.Waiting
-	task, err := decodeTask(m.Data)
+	task, err := decodeTask(m.Data, m.From)
 	if err == nil {
 		progress, err = task.step(r, m.Index != 0)
 	}
@@ -122,12 +122,13 @@ func encodeMemberChange(c raft.Change) []byte {
 	return b
 }
 
-func decodeTask(data []byte) (Task, error) {
+func decodeTask(data []byte, from backend.HostID) (Task, error) {
 	var task Task
 	r := field.NewReader(data)
 	switch r.UpTo(math.MaxInt8) {
 	case changeOfLevel:
-		task = raiseLevel(backend.FirstLevel.Join(backend.Level{Protocol: uint16(r.UpTo(math.MaxUint16)), App: uint16(r.UpTo(math.MaxUint16))}))
+		to := backend.FirstLevel.Join(backend.Level{Protocol: uint16(r.UpTo(math.MaxUint16)), App: uint16(r.UpTo(math.MaxUint16))})
+		task = raiseLevel(to, func(leader *replica) backend.Level { return leader.node.PeerSupports(from) }) // earlier builds do not check for themselves
 	case changeOfMembers:
 		c := raft.Change{Addresses: map[backend.HostID]string{}}
 		for _, hosts := range [...]*[]backend.HostID{&c.Add, &c.Promote, &c.Demote, &c.Remove} {

@@ -74,6 +74,16 @@ func TestALevelIsRaisedThroughAFollowerInThePartThatWasAskedFor(t *testing.T) {
 	}
 }
 
+// Earlier builds pass on any level. A proposal would stay pending, and the first host of the next rollout would pin it.
+func TestALeaderRefusesALevelThatTheFollowerWhichAsksDoesNotSupport(t *testing.T) {
+	c, to := newTrio(t), backend.Level{Protocol: 2, App: 2}
+	unchecked := c.begin(2, Task{encoded: encodeLevelChange(to), step: func(r *replica, _ bool) (raft.Progress, error) { return raft.Waiting, r.notLeader() }})
+	c.pass(time.Second)
+	if levels := c.replica(1).node.Levels(); !errors.Is(unchecked.err, ErrInvalid) || levels.Pending != levels.Active {
+		t.Fatalf("it has come to %v, and the levels are %+v", unchecked.err, levels)
+	}
+}
+
 func TestALeadersRefusalOfAChangeReachesTheFollowerAsItIs(t *testing.T) {
 	c := newTrio(t)
 	for want, change := range map[error]raft.Change{ErrLevel: {Remove: hosts(1, 3)}, ErrInvalid: {Promote: hosts(9)}} {
