@@ -17,7 +17,7 @@ func (g *Group) StartChecksum(ctx context.Context) (index uint64, err error) {
 
 // Checksum waits for the SHA-256 of what this replica's state machine wrote as a snapshot, at the index that
 // [Group.StartChecksum] returned. So equal states give equal checksums only if they give equal snapshots.
-// It fails with [ErrBusy] if the replica was busy with another snapshot at that index: start again.
+// It fails with [ErrBusy] if the replica was busy with a snapshot that it could not give up at that index: start again.
 func (g *Group) Checksum(ctx context.Context, index uint64) ([]byte, error) {
 	var result atomic.Pointer[replica.StateChecksum]
 	if err := g.run(ctx, replica.AwaitChecksum(index, &result)); err != nil {

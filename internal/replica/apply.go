@@ -98,7 +98,10 @@ func (r *replica) feedMachine() {
 		return
 	}
 	var atMarker bool
-	if j.entries, atMarker = cutAtMarker(j.entries); len(j.entries) > 0 {
+	if j.entries, atMarker = cutAtMarker(j.entries); atMarker && r.holdsMarker(r.applied+uint64(len(j.entries))) {
+		j.entries, atMarker = j.entries[:len(j.entries)-1], false
+	}
+	if len(j.entries) > 0 {
 		j.winners = r.settle(j.entries, j.winners)
 		if on := r.shard.config.OnCommit; on != nil && len(j.winners) > 0 {
 			on(r.shard.host.Now - j.winners[0].startedAt)

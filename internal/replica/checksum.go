@@ -13,8 +13,12 @@ import (
 
 // Replicas' states can be compared only at one index, which none of them stops at in a busy group. So the leader appends a
 // marker, a no-op entry with these bytes. A replica ends a batch there, captures its state machine as for a snapshot, and hashes
-// that while it goes on applying. It skips the marker if it is capturing already, since waiting would hold up writes.
+// that while it goes on applying. Under load, some replica of the group is writing a snapshot at almost any index. So one that nobody
+// has asked for is given up for a marker. The replica skips the marker if that takes more than a moment, since it holds up writes.
 const checksumMarker = "checksum"
+
+// maxYields is how many snapshots in a row are given up, so that checksums cannot keep a log growing.
+const maxYields = 3
 
 // StateChecksum is the SHA-256 of what a state machine's Snapshot wrote at an index.
 type StateChecksum struct {
@@ -32,9 +36,24 @@ func cutAtMarker(entries []backend.Entry) ([]backend.Entry, bool) {
 	return entries, false
 }
 
+// holdsMarker reports whether the marker at an index must wait for a capture to end, which it cancels.
+func (r *replica) holdsMarker(index uint64) bool {
+	t, h := r.taking, &r.shard.host
+	if t == nil {
+		return false
+	}
+	asked := r.wanted > r.node.Snapshot().Index || r.early || r.wrongForm() || r.repairDue(index)
+	if !t.cancelled.Load() && t.purpose != captureToHash && !asked && r.yields < maxYields && r.shard.space.Pressure == 0 {
+		r.cancelSnapshot()
+		r.yields, r.heldUntil = r.yields+1, h.In(raft.MarkerTime)
+		r.freed = r.freed || t.afterDeletes || t.purpose == captureToShrink // so that it is weighed again
+	}
+	return h.Now < r.heldUntil
+}
+
 // beginChecksum reports whether the job that applies up to a marker should then capture the state.
 func (r *replica) beginChecksum(index uint64) bool {
-	if r.taking != nil || index < r.kept.Index || r.level.App < r.machine.kind.MinLevel {
+	if r.heldUntil = 0; r.taking != nil || index < r.kept.Index || r.level.App < r.machine.kind.MinLevel {
 		return false
 	}
 	place := r.enter(background.Snapshot, true)

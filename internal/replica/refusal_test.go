@@ -95,6 +95,66 @@ func TestAChecksumIsOfItsOwnMarkerAndOfNothingAfterIt(t *testing.T) {
 	}
 }
 
+// snapshotting returns a trio whose host 2 is writing a snapshot that nobody has asked for, and has the next due as soon as that ends.
+func snapshotting(t *testing.T) (*trio, *tardy) {
+	c := newListingTrio(t)
+	c.hosts[1].shard.config.KeepLogBytes = 1
+	slow := c.delayJobs(2)
+	for range 20 {
+		c.writeThrough(1, "a")
+	}
+	c.await(t, "host 2 writes a snapshot", func() bool { return c.replica(2).taking != nil })
+	return c, slow
+}
+
+// checksumBeside starts a checksum, and returns what host 2 says of it. Its background jobs end once they are cancelled.
+func (c *trio) checksumBeside(t *testing.T, slow *tardy) error {
+	t.Helper()
+	var marker atomic.Uint64
+	if err := c.perform(t, 1, StartChecksum(&marker)); err != nil {
+		t.Fatal(err)
+	}
+	sum := c.start(2, AwaitChecksum(marker.Load(), new(atomic.Pointer[StateChecksum])))
+	c.await(t, "host 2 answers", func() bool {
+		if t := c.replica(2).taking; t != nil && (t.cancelled.Load() || t.purpose == captureToHash) {
+			for _, job := range slow.ended {
+				slow.Post(job.Finish)
+			}
+			slow.ended = nil
+		}
+		return sum.ended
+	})
+	return sum.err
+}
+
+func TestASnapshotGivesWayToAChecksumButNotForEver(t *testing.T) {
+	c, slow := snapshotting(t)
+	for i := range maxYields {
+		if err := c.checksumBeside(t, slow); err != nil {
+			t.Fatalf("checksum %d: %v", i+1, err)
+		}
+		c.await(t, "host 2 begins its snapshot again", func() bool { return c.replica(2).taking != nil })
+	}
+	before := c.replica(2).node.Snapshot().Index
+	if err := c.checksumBeside(t, slow); !errors.Is(err, ErrBusy) {
+		t.Fatalf("one checksum more has come to %v", err)
+	}
+	slow.resume()
+	c.await(t, "the snapshot is stored", func() bool { return c.replica(2).node.Snapshot().Index > before })
+}
+
+func TestAChecksumHoldsUpNoWriteForASnapshotThatDoesNotEnd(t *testing.T) {
+	c, _ := snapshotting(t)
+	if err := c.perform(t, 1, StartChecksum(new(atomic.Uint64))); err != nil {
+		t.Fatal(err)
+	}
+	c.writeThrough(1, "later")
+	c.pass(c.hosts[1].shard.host.Span(raft.Patience))
+	if r := c.replica(2); r.applied != c.replica(1).node.Last() {
+		t.Fatalf("host 2 has applied %d of %d", r.applied, c.replica(1).node.Last())
+	}
+}
+
 func (c *trio) request(host int, req Request) *answer {
 	a := &answer{}
 	p, err := NewProposal(1, req, func(result Result, err error) { *a = answer{true, result, err} })
