@@ -32,7 +32,8 @@ The mirror was never detached. A disk with a quota of operations was not measure
 - **Saved writes were lost.** A stale take-up, as an earlier build must make after a power loss, died before it replaced `STORE`. The next rollback found the witness, took up the cut logs as complete, and did not keep Pebble.
   A witness now vouches for no mirror whose replicas are all stale (`TestAMirrorThatAnUnfinishedStaleTakeUpHasCutIsNotComplete`). So a host that really is all stale needs the new program, or `--allow-stale`.
 - A start that died after it had lowered standings left the authority two batches ahead. After the take-up that passed for a newer disk, and every replica was stale with no undo.
-  A start now attaches the mirror first (`TestAStartThatDiesAfterAPowerLossDoesNotMakeTheFormerAuthorityLookNewer`). One that cannot attach it, and dies just then, still has that false alarm (read, not seen).
+  A start now attaches the mirror first (`TestAStartThatDiesAfterAPowerLossDoesNotMakeTheFormerAuthorityLookNewer`). One that cannot attach it still gets two ahead,
+  so the first start after a take-up allows for that while the witness stands (`TestAStartThatCannotAttachTheMirrorAndDiesDoesNotMakeTheFormerAuthorityLookNewer`). To remove the witness first would close the way back from a backend that fails that very write.
 - With syncs of 125 ms and steady writes the mirror never stayed attached, since the three syncs that begin a witness used up the writer's patience each time. So even a kill closed the old program's way back.
   The writer now allows for them (`TestBeginningAWitnessDoesNotDetachTheMirrorOnASlowDisk`), so a hung mirror that has no witness yet may hold one write for six more syncs.
 - A witness that was begun just after a wrong batch overwrote that batch's note, while an earlier witness stood (`TestBeginningAWitnessDoesNotVouchForAWrongBatch`).

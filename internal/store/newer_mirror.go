@@ -37,6 +37,8 @@ func (s *Store) judgeWithMirror(found *mark) (verdict, error) {
 	case err != nil && r.mirror.created:
 		s.log.Warn("could not see whether the mirror is newer than the authority; will look again when it is opened", "err", err)
 		s.mirror.unseen = unseenMirror{r.mirror.instance, sequence}
+	case mirrored == sequence+2 && v != behind && s.takenUpOnAWitness():
+		// A start that could not attach the mirror has lowered standings in the authority alone, and died. It acknowledged nothing.
 	case mirrored > sequence+1, mirrored > sequence && v == behind: // then even its last batch may have been acknowledged
 		err = s.keepNewerMirror(r.mirror, mirrored)
 		s.sequence, s.mirror.expected = s.current().sequence, nil

@@ -162,10 +162,19 @@ func (s *Store) keepWitnessTrue(d *delivery, taken bool) error {
 
 // witnessStands reports whether the last run has left a witness for the present mirror.
 func (s *Store) witnessStands() bool {
-	r := s.current()
+	return s.witnessNames(s.current().authority, s.current().mirror)
+}
+
+// takenUpOnAWitness reports whether the last run's witness vouches for what is now the authority. No start has followed its take-up then.
+func (s *Store) takenUpOnAWitness() bool {
+	return s.witnessNames(s.current().mirror, s.current().authority) && s.matchesSyncedNote(s.authority)
+}
+
+func (s *Store) witnessNames(authority, mirror place) bool {
+	boot := s.current().boot
 	b, _ := disk.ReadFile(s.fs, s.witnessPath())
 	n, ok := decodeNumbers(b, witnessMagic, 4)
-	return ok && n[0] == r.authority.instance && n[1] == r.mirror.instance && r.boot != 0 && slices.Contains(n[2:], r.boot)
+	return ok && n[0] == authority.instance && n[1] == mirror.instance && boot != 0 && slices.Contains(n[2:], boot)
 }
 
 // matchesSyncedNote reports whether a mirror has one of the last two batches that it was to be given, and has stored that rightly.

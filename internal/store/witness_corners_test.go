@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -60,6 +61,35 @@ func TestAStartThatDiesAfterAPowerLossDoesNotMakeTheFormerAuthorityLookNewer(t *
 			again.open()
 			if again.KeepsFormerAuthority() {
 				t.Fatalf("before %s, in the start after a power loss before %s: the replicas are stale", w.step, first.step)
+			}
+			again.crash(false)
+		}
+	}
+}
+
+// The start cannot give the mirror the batch that it lacks, so lowering the standings leaves the authority two ahead.
+func TestAStartThatCannotAttachTheMirrorAndDiesDoesNotMakeTheFormerAuthorityLookNewer(t *testing.T) {
+	r := dualWriting(t, 3, true)
+	r.Work()
+	w := wreckAt(r, 1, 0)
+	r.churn(4)
+	for i, first := range w.stop() {
+		restarted := r.withoutPower(first, i)
+		if restarted.mirrorsLead() >= 0 {
+			continue
+		}
+		restarted.options.Drivers = slices.Clone(r.options.Drivers)
+		restarted.spyOn("flat").before = func(string) error { return syscall.EMFILE }
+		starting := wreckAt(restarted, 1, 0)
+		restarted.open()
+		wrecks := starting.stop()
+		restarted.crash(false)
+		for n, w := range wrecks {
+			again := r.withoutPower(w, n)
+			r.must(Rollback(again.options, "flat"))
+			again.open()
+			if again.drain(); again.Err() != nil || again.KeepsFormerAuthority() {
+				t.Fatalf("before %s, in the start after a power loss before %s: the replicas are stale (%v)", w.step, first.step, again.Err())
 			}
 			again.crash(false)
 		}
