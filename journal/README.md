@@ -78,7 +78,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [fleet-8](fleet-8-commit-on-a-broken-group.md) | `commit` closed the way back while the new release had stopped a group. | mended | A commit needs every voter fit. |
 | [driver-5](driver-5-the-last-line-of-back.md) | `rollout back` named one start for all hosts, though some had another. | mended | None. |
 | [driver-6](driver-6-a-copy-without-a-processor.md) | A migration did not end while clients kept the host's processors full. | partly mended | The switching host's replicas lag for up to 12 s, and then catch up. |
-| [driver-10](driver-10-back-from-a-crash-loop.md) | A release that kept crashing its hosts could not be left. | mended | Their peers go back with less to spare. |
+| [driver-10](driver-10-back-from-a-crash-loop.md) | A release that kept crashing its hosts could not be left. | mended, but not under an earlier supervisor | Their peers go back with less to spare. |
 | [fleet-12](fleet-12-unknown-keys.md) | Unknown keys in the cluster file were ignored. | mended | A spare key is refused. |
 | [fleet-18](fleet-18-a-restore-with-later-hosts.md) | A fleet could not be restored once a later host held its directory. | mended | The operator's cluster file must list every host. |
 | [fleet-20](fleet-20-a-recovery-that-is-cut-off.md) | A recovery that was cut off left one voter, and its repeat did not say so. | mended | None. |
