@@ -27,6 +27,3 @@ until it is asked for. Then lessen the load, or [go back offline](../docs/storag
 
 **Attack.** Someone else found that a host sprinted under next to no load, since what is left is an estimate, which grows as the mirror comes to longer entries. Its replicas then lagged for nothing.
 A sprint now also needs writes of a sixteenth of the mirror's work (`TestASwitchThatTheWritesDoNotHoldUpLeavesTheCreditAlone`, which failed before).
-
-**A slow test.** With eight busy loops on its core, a switch to Pebble in `TestAnyBackendMirrorsAnyOtherUnderLoadAndBack` took up to 27 s. Pebble's flush under the hold took up to 540 ms there, so holds gave way,
-and were retried up to 8 s apart. The reading that storage-10 adds took mostly 10 to 40 ms. Nothing was changed, since longer or more frequent holds would stall the writes.

@@ -182,7 +182,7 @@ func (m *mirror) shouldAttach() bool {
 
 // tryAttach holds the writer while the mirror is given the little that it lacks.
 func (m *mirror) tryAttach() error {
-	err := m.whileHeld(m.attachTries, func(h *hold) error {
+	err := m.whileHeld(doubled(firstPatience, lastPatience, m.attachTries), func(h *hold) error {
 		if !m.shouldAttach() { // a snapshot came just before the hold
 			return nil
 		}

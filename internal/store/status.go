@@ -71,7 +71,7 @@ func (m *mirror) report() {
 			p.stage = Verifying
 		}
 		// Once begun it lasts to the end, so that leadership moves only once.
-		bulk = (r.pending || m.requested) && !r.paused && (s.copying.Load() || p.left.leftBytes > bulkBytes)
+		bulk = (r.pending || m.requested) && !r.paused && (s.copying.Load() || p.left.leftBytes > bulkBytes || m.approach.patience() > lastPatience)
 	}
 
 	s.mu.Lock()

@@ -15,6 +15,9 @@ const (
 	// lastPatience. Both are in addition to a few of this disk's ordinary syncs.
 	firstPatience = 25 * time.Millisecond
 	lastPatience  = 200 * time.Millisecond
+	// But a switch must end, also where its last step always takes longer, as on a starved processor. So its own
+	// holds go on growing, up to utmostPatience. The host first gives up its leaderships, so that few wait for it.
+	utmostPatience = 1600 * time.Millisecond
 	// A switch that gave up is tried again after a wait between these.
 	firstSwitchRetry = 250 * time.Millisecond
 	lastSwitchRetry  = 8 * time.Second
@@ -41,6 +44,9 @@ type approach struct {
 	reread      func(int) (int, bool, error)
 	rereadBytes int64
 }
+
+// patience is how long its next hold may last.
+func (a *approach) patience() time.Duration { return doubled(firstPatience, utmostPatience, a.tries) }
 
 // hold keeps the writer from starting a batch. It is under Store.mu.
 //
@@ -135,7 +141,7 @@ func (m *mirror) nearSwitch() (bool, error) {
 
 // trySwitch holds the writer, proves the mirror equal, and makes it the authority.
 func (m *mirror) trySwitch() error {
-	return m.whileHeld(m.approach.tries, func(h *hold) error {
+	return m.whileHeld(m.approach.patience(), func(h *hold) error {
 		if m.survey().blobBytes > 0 { // a snapshot came just before the hold, and copying it is paced
 			return nil
 		}
@@ -150,13 +156,13 @@ func (m *mirror) trySwitch() error {
 	})
 }
 
-// whileHeld holds the writer, for longer after more tries, and calls do once the shadows know all that it has saved.
-func (m *mirror) whileHeld(tries int, do func(*hold) error) error {
+// whileHeld holds the writer for a while, and calls do once the shadows know all that it has saved.
+func (m *mirror) whileHeld(patience time.Duration, do func(*hold) error) error {
 	s := m.s
 	if err := m.sync(); err != nil { // so that little is left to sync under the hold
 		return err
 	}
-	h := s.beginHold(doubled(firstPatience, lastPatience, tries) + 4*s.budget.Resting())
+	h := s.beginHold(patience + 4*s.budget.Resting())
 	_, err := m.follow()
 	if m.pace(disk.PaceNothing); err == nil {
 		err = do(h)

@@ -50,6 +50,41 @@ func TestAMirrorThatHangsUnderTheHoldLetsWritesGoOn(t *testing.T) {
 	}
 }
 
+// On a starved processor, Pebble's flush takes as long as this mirror's last reading. A write comes during each hold.
+func TestASwitchEndsThoughItsLastStepAlwaysOutlastsAShortHold(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	mirror := r.spyOn("twin")
+	r.open()
+	r.write(r.create(1, 1, 1))
+	var writer sync.WaitGroup
+	var last *hold
+	mirror.before = func(call string) error {
+		r.mu.Lock()
+		h := r.hold
+		r.mu.Unlock()
+		if h != nil && h != last && call == "Entries" {
+			if last = h; h.patience > 2*lastPatience && !r.Copying() {
+				t.Errorf("the writer may be held for %v, and the host keeps its leaderships", h.patience)
+			}
+			writer.Go(func() { r.write(r.extend(1, 1, 10)) })
+			time.Sleep(lastPatience * 3 / 2)
+		}
+		return nil
+	}
+	r.must(r.Migrate("twin", ""))
+	for r.Status().Authority != "twin" {
+		if r.mirror.session != nil && r.mirror.approach.tries > 10 {
+			t.Fatalf("no switch: %+v", r.Status())
+		}
+		r.write(r.extend(1, 1, 10))
+		r.pass(lastSwitchRetry)
+		r.mirrorStep()
+		writer.Wait()
+	}
+	r.check()
+}
+
 func TestASwitchIsNotDecidedAfterTheWriterHasStoppedWaiting(t *testing.T) {
 	t.Parallel()
 	r := started(t)
