@@ -64,6 +64,8 @@ waves. So the zones are tried as a colouring of their own.
 | 10 processes, 64 groups, no load (`afloat local up`, then `time afloat rollout ...`) | 1.5 s | 1.6 s | 0.1 s |
 | 600 hosts in one process, 120 groups, under writes (`AFLOAT_LONG=1 GOMAXPROCS=8 go test ./fleet -v -run SixHundred`) | 28 s | | 2.0 s |
 
+Those are from before dual-writing and the failure detector. [The second now takes longer](driver-21-six-hundred-hosts.md).
+
 **What the tests found.**
 
 - A commit held up by a dead voter blamed "a leader". It judged by a survey taken before its own orders, when no raise had begun

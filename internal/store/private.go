@@ -22,8 +22,8 @@ import (
 type privateFolder struct {
 	*os.File
 	stat unix.Stat_t
-	// held has a locked descriptor for each mark that has been opened.
-	held map[string]int
+	// held has each mark that has been opened, locked.
+	held map[string]*os.File
 }
 
 // openPrivate opens dir, or this user's folder inside it if all users share it, as
@@ -69,7 +69,7 @@ func openFolder(parent int, name, path string) (*privateFolder, error) {
 	case err != nil:
 		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
 	}
-	folder := &privateFolder{File: os.NewFile(uintptr(fd), path), held: map[string]int{}}
+	folder := &privateFolder{File: os.NewFile(uintptr(fd), path), held: map[string]*os.File{}}
 	if err := unix.Fstat(fd, &folder.stat); err != nil {
 		return nil, errors.Join(err, folder.Close())
 	}
@@ -141,34 +141,47 @@ func (p *privateFolder) open(name string, create bool) (disk.File, error) {
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
 	}
-	if err := p.holdMark(name, fd); err != nil {
-		return nil, errors.Join(err, unix.Close(fd))
+	f := os.NewFile(uintptr(fd), path)
+	if strings.HasSuffix(name, markSuffix) {
+		return p.holdMark(name, f)
 	}
-	return disk.FileOf(os.NewFile(uintptr(fd), path)), nil
+	return disk.FileOf(f), nil
 }
 
 // holdMark locks a mark, from its first opening until the folder is closed. A store and its copies share
 // one mark, and it must not vouch for two at once: each would be proven without what the other has promised.
-func (p *privateFolder) holdMark(name string, fd int) error {
-	if _, held := p.held[name]; held || !strings.HasSuffix(name, markSuffix) {
-		return nil
+func (p *privateFolder) holdMark(name string, f *os.File) (disk.File, error) {
+	held := p.held[name]
+	if held != nil && sameFile(held, f) {
+		return heldMark{disk.FileOf(held)}, f.Close()
+	} else if held != nil { // it has been replaced since
+		return disk.FileOf(f), nil
 	}
-	if err := unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
-		return fmt.Errorf("%w: another process has a copy of this store open, and holds its mark; stop that one first", ErrLocked)
-	} else if err != nil {
-		return fmt.Errorf("lock the mark: %w", err)
+	switch err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); {
+	case errors.Is(err, unix.EWOULDBLOCK):
+		return nil, errors.Join(fmt.Errorf("%w: another process has a copy of this store open, and holds its mark; stop that one first", ErrLocked), f.Close())
+	case err != nil:
+		return nil, errors.Join(fmt.Errorf("lock the mark: %w", err), f.Close())
 	}
-	kept, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
-	if err == nil {
-		p.held[name] = kept
-	}
-	return err
+	p.held[name] = f
+	return heldMark{disk.FileOf(f)}, nil
+}
+
+// heldMark is closed with its folder.
+type heldMark struct{ disk.File }
+
+func (heldMark) Close() error { return nil }
+
+func sameFile(a, b *os.File) bool {
+	first, errA := a.Stat()
+	second, errB := b.Stat()
+	return errA == nil && errB == nil && os.SameFile(first, second)
 }
 
 // Close unlocks first: a child process that is just being started shares the descriptors.
 func (p *privateFolder) Close() (err error) {
-	for _, fd := range p.held {
-		err = errors.Join(err, unix.Flock(fd, unix.LOCK_UN), unix.Close(fd))
+	for _, f := range p.held {
+		err = errors.Join(err, unix.Flock(int(f.Fd()), unix.LOCK_UN), f.Close())
 	}
 	clear(p.held)
 	return errors.Join(err, p.File.Close())

@@ -186,6 +186,8 @@ func (s *Store) noteLastBatch(sequence uint64, note []byte) {
 	}
 	if err != nil {
 		_, _ = f.close(), s.runtime.remove(lastBatchName(s.options.Host, f.store, sequence))
+	} else if s.witness.syncing.Load() != nil {
+		_ = f.close() // the witness keeps its own notes open, and beside its syncs an opening costs nothing
 	}
 }
 

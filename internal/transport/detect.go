@@ -11,7 +11,6 @@ func (t *Transport) detect() {
 	pace := Pace{ElectionTimeout: t.opts.ElectionTimeout}
 	timer := time.NewTimer(pace.Beat())
 	defer timer.Stop()
-	var peers []*peer
 	for last := time.Now(); ; {
 		select {
 		case <-t.ctx.Done():
@@ -19,8 +18,7 @@ func (t *Transport) detect() {
 		case <-timer.C:
 		}
 		ownLateness, wanted := int(time.Since(last)/pace.Beat())-1, 0
-		peers = t.allPeers(peers[:0])
-		for _, p := range peers {
+		for _, p := range t.contacts() {
 			signs := p.signs()
 			if signs.OwnLateness = ownLateness; signs.Wanted {
 				wanted++

@@ -42,6 +42,7 @@ type peer struct {
 	wantedAt      int64  // the tick after the last KeepConnected, or 0
 	boot          uint64 // of the process that last connected
 	restarted     bool   // since the last beat
+	contacted     bool   // it is among the transport's contacts
 	closed        bool
 	heardBoots    []*heardBoot // the one that connected last comes last
 }
@@ -102,6 +103,15 @@ func (p *peer) connect() {
 	}
 }
 
+// contact has the peer watched from now on. It needs the lock.
+func (p *peer) contact() {
+	if !p.contacted {
+		p.t.contactedMu.Lock()
+		defer p.t.contactedMu.Unlock()
+		p.contacted, p.t.contacted = true, append(p.t.contacted, p)
+	}
+}
+
 // isWanted reports whether KeepConnected has lately named the peer. It needs the lock.
 func (p *peer) isWanted(now int64) bool {
 	return p.wantedAt != 0 && now-p.wantedAt < p.t.limits.idleTicks
@@ -141,6 +151,7 @@ func (p *peer) attachLocked(c *conn) {
 	}
 	p.advertised, p.release, p.dialect = c.hello.Advertise, c.hello.Release, c.dialect
 	p.forgetFailures()
+	p.contact()
 	p.readers++
 	c.heardBoot = p.heardOf(c.hello.Boot)
 	p.lanes[c.lane].adopt(c)

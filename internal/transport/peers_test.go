@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
@@ -58,5 +59,20 @@ func TestAHelloWithAnImpossibleHostOrLaneIsRefused(t *testing.T) {
 		if answer, err := wire.ReadHello(conn); err != nil || answer.Refusal == "" {
 			t.Errorf("%+v was answered with %+v, %v", c, answer, err)
 		}
+	}
+}
+
+// In a fleet of 600, looking at every known host at every beat took most of an idle host's processor time.
+func TestAHostThatIsOnlyKnownByItsAddressIsNotWatched(t *testing.T) {
+	a, b := pair(t, both(brisk, func(o *Options, _ *limits) { o.ElectionTimeout = 100 * time.Millisecond }), brisk)
+	a.SetPeer(9, "127.0.0.1:1")
+	a.reach(t, b, raft.MsgHeartbeat)
+	a.peer(9).mu.Lock() // whoever looks at it stops here
+	defer a.peer(9).mu.Unlock()
+	a.awaitTicks(t, 5)
+	a.KeepConnected([]backend.HostID{2})
+	for range 3 {
+		sent := a.peer(2).bytesSent.Load()
+		eventually(t, "the rhythm is kept", func() bool { return a.peer(2).bytesSent.Load() > sent })
 	}
 }

@@ -27,7 +27,6 @@ var (
 func (t *Transport) watch() {
 	ticker := time.NewTicker(t.limits.tick)
 	defer ticker.Stop()
-	var peers []*peer
 	for {
 		select {
 		case <-t.ctx.Done():
@@ -35,8 +34,7 @@ func (t *Transport) watch() {
 		case <-ticker.C:
 		}
 		now := t.ticks.Add(1)
-		peers = t.allPeers(peers[:0])
-		for _, p := range peers {
+		for _, p := range t.contacts() {
 			for _, c := range p.inspect(now) {
 				c.tryWriteFrames(p, keepalive)
 				p.lanes[c.lane].endWrite(c)
