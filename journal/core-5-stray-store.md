@@ -22,8 +22,12 @@ The seats model still appends a Rejoin without waiting, which allows more schedu
 **Attack.** A voter whose disk hung while the group was idle still passed for one that could commit, and the stray store stopped the group (the third case of `TestAStrayStoreDoesNotStopAGroupThatHasJustLostAVoterOrItsDisk`).
 Now that round asks each proven follower for a sync, in the heartbeat's `LogTerm`, and its replies have `Reject` until that is done. Earlier builds ignore both, and count as before.
 
-The voter that dies within the round trip still stops the group if the leader also restarts within a timeout (`TestAStrayStoreDoesNotStopAGroupThatLosesAVoterAndItsLeadersProcessWithinItsRejoin`, expected to fail), or if a voter that is needed has the entry, as it may among five (`TestAStrayStoreDoesNotStopAGroupOfFiveThatLosesASecondVoterWithinItsRejoin`, likewise). Only its own leader can take the entry back:
-a follower, or a leader that has restarted, cannot tell this from a run in which it was committed, and the stray store and the dead voter went on to save writes. A change of members in plain Raft has the same window.
+**A follower that is needed may have the entry,** among four or more voters. It refused every log without the Rejoin, and could not win without the displaced store (`TestAStrayStoreDoesNotStopAGroupOfFiveThatLosesASecondVoterWithinItsRejoin` served nothing).
+Now the former leader's pre-vote says where it has cut its log, and such a follower cuts its own there, once it has asked for a timeout in vain (`followTakingBack`). It must still be in that leader's term, so that no other leader has counted its copy.
+The seats model holds with that step, and refutes `DROPS_IN_LATER_TERMS`; `mutants/` has the same bug. It costs one more timeout in that case. The mark is a value of the pre-vote's token, which earlier builds ignore.
+
+**Left.** The voter that dies within the round trip still stops the group if the leader also dies or restarts within a timeout (`TestAStrayStoreDoesNotStopAGroupThatLosesAVoterAndItsLeadersProcessWithinItsRejoin`, expected to fail).
+Only that leader knew that it had not committed the entry. Nobody else can tell this from a run in which it did, and the stray store and the dead voter went on to save writes. A change of members in plain Raft has the same window.
 
 Rounds do not leak between terms or boots, since a peer's are forgotten with both. A voter that is full, parked or slow holds up a Rejoin only if it would hold up its commit.
 

@@ -427,6 +427,15 @@ func TestANewSeatForALostAcceptanceDoesNotStopAGroupInWhichADiskHangsWithinItsRe
 	w.expect(w.serves(1, 2, 3), "hosts 1 and 2 serve")
 }
 
+// Host 4 answers the leader's question, and dies before the entry reaches it. Host 3 has that entry.
+func TestANewSeatForALostAcceptanceDoesNotStopAGroupOfFourThatLosesAVoterWithinItsRejoin(t *testing.T) {
+	w := founded(t, 4)
+	w.onlyButForHeartbeats(1, 2, 3)
+	w.at(2).disk.accepted, w.at(2).host.Accepted = false, false
+	w.pass(500 * time.Millisecond)
+	w.expect(w.serves(1, 2, 3), "three of four serve")
+}
+
 // Each of host 3's syncs takes longer than a leader waits for the commit of a new seat.
 func TestANewSeatForALostAcceptanceCausesNoElectionsBesideASlowDisk(t *testing.T) {
 	w := founded(t, 3)

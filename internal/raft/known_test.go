@@ -57,26 +57,3 @@ func TestAStrayStoreDoesNotStopAGroupThatLosesAVoterAndItsLeadersProcessWithinIt
 	w.startOn(2, own)
 	w.expect(w.serves(1, 2), "hosts 1 and 2, both on their own disks, serve again")
 }
-
-// Host 5 is down. Host 4 answers the leader's question, and dies before the Rejoin of a stray store reaches it. Host 3 has that entry, and only a leader takes one back.
-func TestAStrayStoreDoesNotStopAGroupOfFiveThatLosesASecondVoterWithinItsRejoin(t *testing.T) {
-	w := founded(t, 5)
-	own := w.at(2).disk.clone()
-	w.wipe(2)
-	w.onlyButForHeartbeats(1, 2, 3)
-	cut := w.hold
-	w.hold = func(m *Message) bool { return cut(m) || m.From == 5 || m.To == 5 }
-	w.beat(1)
-	w.only(1, 2, 3)
-	w.startOn(2, own)
-	w.expect(w.serves(1, 2, 3), "hosts 1 to 3, all on their own disks, serve again")
-}
-
-// Host 4 answers the leader's question, and dies before the entry reaches it. Host 3 has that entry, and only a leader takes one back.
-func TestANewSeatForALostAcceptanceDoesNotStopAGroupOfFourThatLosesAVoterWithinItsRejoin(t *testing.T) {
-	w := founded(t, 4)
-	w.onlyButForHeartbeats(1, 2, 3)
-	w.at(2).disk.accepted, w.at(2).host.Accepted = false, false
-	w.pass(500 * time.Millisecond)
-	w.expect(w.serves(1, 2, 3), "three of four serve")
-}

@@ -28,6 +28,8 @@ type hearsay struct {
 	// shown is the newest log of the present term that any candidate has shown, and shownBy its boot. Its time is when that last seemed to have gone back.
 	shown   witness
 	shownBy uint64
+	// takenBackTo is where some leader's log ended once it had taken back a Rejoin. Others may have followed it there.
+	takenBackTo backend.Position
 	// metInThisBoot means that it has met a recovery since it started, and recoveryRefuted that the one which it has met was made on a copy.
 	metInThisBoot, recoveryRefuted bool
 }
@@ -68,13 +70,13 @@ func (n *Node) lacksWitnessedLog(last backend.Position) bool {
 }
 
 // hasGoneBack reports whether a pre-vote, or a grant of one, is for an older log than its sender's boot has shown. Within a term no log is cut
-// that ends in that term. So the message is late, and is not missed, or the sender's machine was put back with its memory.
+// that ends in that term, but to take back a Rejoin. So the message is late, and is not missed, or the sender's machine was put back with its memory.
 func (n *Node) hasGoneBack(m *Message, last backend.Position) bool {
 	s := &n.shown
 	if m.Type == MsgPreVote && last.Term == n.term && isLater(last, s.last) {
 		*s, n.shownBy = witness{host: m.From, last: last}, m.Boot
 	}
-	back := m.From == s.host && m.Boot == n.shownBy && n.term == s.last.Term && m.Term <= n.term+1 && isLater(s.last, last)
+	back := m.From == s.host && m.Boot == n.shownBy && n.term == s.last.Term && m.Term <= n.term+1 && isLater(s.last, last) && last != n.takenBackTo
 	if back {
 		s.at = n.host.Now
 	}

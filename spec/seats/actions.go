@@ -10,6 +10,7 @@ const (
 	doLearn          // the same, and it learns what is committed
 	doInstall        // store i installs leader c's snapshot
 	doDeliver        // held reply x arrives
+	doDrop           // store i cuts what leader c has taken back
 
 	doRead     // a read arrives at leader c
 	doWrite    // leader c appends a write
@@ -74,6 +75,9 @@ func (m *model) enabled(s *state, a action) bool {
 	case a.kind == doVote:
 		return t.standing != stale && !c.won && t.host != c.host && !s.newer(t.last, c.last) &&
 			(c.term > t.term || (c.term == t.term && !t.voted))
+	case a.kind == doDrop:
+		inTerm := t.term == c.term || m.dropsInLaterTerms && t.term > c.term
+		return c.tookBack > t.base && inTerm && s.has(t.last, c.tookBack)
 	case a.kind == doInstall:
 		return c.won && c.term >= t.term && t.host != c.host && !s.has(t.last, c.base)
 	}
@@ -188,6 +192,9 @@ func (m *model) apply(s *state, a action) {
 		m.act(s, c, a)
 	case a.kind == doDeliver:
 		m.hear(s, s.held[a.x])
+	case a.kind == doDrop:
+		t.last = s.entries[c.tookBack].parent
+		s.resign(a.i)
 	case a.kind == doStand:
 		s.enterTerm(a.i, a.x)
 		t.voted = true
@@ -241,6 +248,7 @@ func (m *model) act(s *state, c *campaign, a action) {
 		s.used.cuts++
 		s.stores[c.store].last = s.entries[a.x].parent
 		s.resign(c.store)
+		c.tookBack = a.x
 	case doWrite:
 		m.add(s, c, entry{})
 	case doRejoin, doReseat:

@@ -52,6 +52,7 @@ func (m *model) actions(s *state, list []action) []action {
 		}
 		for c := range s.nCampaigns {
 			m.requests(s, i, c, offer)
+			offer(action{kind: doDrop, i: i, c: c})
 		}
 	}
 	for c := range s.nCampaigns {

@@ -130,6 +130,7 @@ type campaign struct {
 	reading      bool
 	round        uint8 // the number of its last read
 	mustSee      uint8 // what was committed anywhere when that read arrived
+	tookBack     uint8 // unless 0, the Rejoin before which it has cut its log
 	peers        [maxHosts]peer
 }
 

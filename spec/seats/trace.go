@@ -81,6 +81,8 @@ func (s *state) tell(a action, leaders []string) string {
 		return who + " installs the snapshot of " + by
 	case doDeliver:
 		return fmt.Sprintf("a late reply of %s reaches %s", s.name(s.held[a.x].id), leaders[s.held[a.x].campaign])
+	case doDrop:
+		return who + " cuts what " + by + " has taken back"
 	case doRead:
 		return "a read arrives at " + by
 	case doTakeBack:

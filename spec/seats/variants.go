@@ -32,6 +32,7 @@ type rule struct {
 	acceptAtOnce  bool // an accepted store's seat is accepted before the store has taken it up
 
 	takesBackCommitted bool // a leader that steps down cuts a Rejoin that it has committed
+	dropsInLaterTerms  bool // a replica cuts what a leader has taken back, though it has entered a later term
 
 	// Folders.
 	leftKeepsSeat        bool // an original that was left passes for a reboot
@@ -97,6 +98,7 @@ func (r *rule) variants() map[string]*bool {
 		"ONLY_LAST_RECORD":         &r.onlyLastRecord,
 		"SNAPSHOT_HAS_ONE_RECORD":  &r.snapshotHasOneRecord,
 		"TAKES_BACK_COMMITTED":     &r.takesBackCommitted,
+		"DROPS_IN_LATER_TERMS":     &r.dropsInLaterTerms,
 		"ANY_STORE_INHERITS":       &r.anyStoreInherits,
 		"NO_LIMIT":                 &r.noLimit,
 		"LIMIT_ON_COMMIT":          &r.limitOnCommit,

@@ -62,6 +62,7 @@ func (w *walk) run() {
 	for spell := w.oneOf(4, 8, 16, 30); spell > 0 && w.s.broken == holds; spell-- {
 		w.replaceDisks()
 		w.disturb()
+		w.dropTakenBack()
 		on := w.reachable()
 		if c, ok := w.leader(on); ok {
 			for range w.oneOf(3, 8, 16, 40) * int(w.hosts) {
@@ -71,6 +72,17 @@ func (w *walk) run() {
 				if w.chance(70) {
 					w.do(action{kind: doTakeBack, c: c, x: x})
 				}
+			}
+		}
+	}
+}
+
+// dropTakenBack lets some stores hear, however late, what former leaders have taken back.
+func (w *walk) dropTakenBack() {
+	for c := range w.s.nCampaigns {
+		for i := range w.s.nStores {
+			if w.s.campaigns[c].tookBack != 0 && w.chance(40) {
+				w.do(action{kind: doDrop, i: i, c: c})
 			}
 		}
 	}
