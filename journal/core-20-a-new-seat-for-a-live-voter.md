@@ -2,25 +2,18 @@
 
 **How it showed.** Someone attacked `hasLostAcceptance`, of [storage-1](storage-1-originals-beneath-volumes.md). One store of three lost its acceptance, and another voter died within the round trip of the `Rejoin` that followed.
 The two that were left, both sound and proven, elected nobody until the third was back. No vouching helps, since the seat is gone. Nothing was lost.
+Seed 120268006, at 26769dee, had it among five: two others lost their disks just then, and only a recovery could have brought the group back.
 
-**The cause.** The leader took the entry [back](core-5-stray-store.md), but had already sent it to the voter that it unseats. That one then had the longest log, by which it was stale.
-The leader also counted on a voter that had said that it was about to stop, which it does not for a move.
+**The cause.** No entry took an acceptance back, so the leader gave that store a new seat. The voter then counted for nothing until the entry was committed and it had heard so.
 
-**The fix.** Such a voter is sent no entries until its `Rejoin` is committed (`isLosingSeat`), like one that a stray store displaces. And a draining voter is not counted on (`canSpare`).
+**What was tried first.** The voter was sent no entries until the commit, and the leader [took the entry back](core-5-stray-store.md) if it lost its quorum or committed nothing for a timeout. A leader that was due such a seat handed over first.
+That mended every case among three. But it caused elections beside a slow disk, which took one more rule, and it could not reach that seed, in which the leader is one of the two. All of it is deleted.
 
-**The tests.** `TestANewSeatForALostAcceptanceDoesNotStopAGroupThatLosesAVoterWithinItsRejoin` and `TestANewSeatForALostAcceptanceDoesNotRestOnAVoterThatIsAboutToStop` saw no leader without it, and see both serve with it.
-The seats model now has the step (`reseats`), for any proven member, whatever it says. Safety and healing hold.
+**The fix.** An `Accept` entry with a flag takes the acceptance back. The replica keeps its seat, its ticket and its standing, so no quorum changes. The last accepted record is kept behind it, as after a new seat.
+The leader still waits for a fresh answer, and until the group can spare that voter and keeps an accepted majority.
 
-**The cost.** That voter lags for one commit. No format changes. Speed was not measured.
+**The tests.** Five in `internal/raft/folder_test.go` begin with `TestANewSeatForALostAcceptance` or `TestALeadersOwnNewSeat`, and keep those names. Each saw no write served with the rule of its day, and so did
+`TestALostAcceptanceDoesNotStopAGroupOfFiveThatLosesTwoDisksJustThen`. All pass, and so does that seed. The seats model holds with the step (`revokes`), and the simulator works out its seats by itself.
 
-**Two more cases** within the same round trip, each with a test that saw no write served.
-- The leader unseated itself, one follower had the entry, and the other died (`TestALeadersOwnNewSeatDoesNotStopAGroupThatLosesAVoterWithinItsRejoin`).
-  Such a leader now hands over, and its successor appends the entry (`mustBeReseated`). It keeps its seat while every other voter is less fit, since that one might hand back first.
-- The third voter's disk hung, and it still answered (`TestANewSeatForALostAcceptanceDoesNotStopAGroupInWhichADiskHangsWithinItsRejoin`). The leader now steps down after a timeout without a commit, and takes the entry back, as for a stray store.
-  With that alone, a disk that always takes over a timeout caused elections (`TestANewSeatForALostAcceptanceCausesNoElectionsBesideASlowDisk`). So the entry is appended only if the others have synced and answered within three quarters of a timeout.
-
-Both only put the entry off, or cut it, which the seats model already allows at any time. They cost one handover or one election, and the store keeps its accepted seat while the others are that slow.
-
-**Left.** Among four or more voters, a follower that is needed may have the entry (`TestANewSeatForALostAcceptanceDoesNotStopAGroupOfFourThatLosesAVoterWithinItsRejoin`, expected to fail).
-
-The rule was kept, since without it writes may come to rest on an original that the next mount hides.
+**The cost.** The entry's data gain one byte, with no new level. Builds up to f331ca7 skip it, and go on taking the seat for accepted, so replicas of two builds can differ in that flag, and a snapshot of the earlier one brings it back.
+The flag decides only whether a leader gives new seats or changes voters, and ea7e7c7 never took it back anyway. While such a build leads, accepting that store again does not show at the others. That is by reading: no earlier program was run on the entry. Speed was not measured.

@@ -36,9 +36,9 @@ A stale store that finds a later accepted record of another folder loses its own
   **An attempt was not kept.** Each reply said in a spare flag that its host had no mark, and such a replica was judged to be left like an unproven one. The test passed. But one kill gave the original a mark, and it passed for the host's store again.
   And a copy that was made between a `Rejoin` and its ticket must inherit its record, or be refused as left. It was then proven, and outvoted a saved write that is safe without the rule.
 - It is invited to a group that has no record of the copy, before another group has taken its acceptance. That seat is accepted until then. It stays so if the host restarts, or gets another `Rejoin`, before the group can spare it and keep an accepted majority.
-  Otherwise the leader gives it a new seat, which is not accepted (`hasLostAcceptance`). `TestAnOriginalIsNotAcceptedByAGroupThatItJoinsBeforeItKnows` fails without that. It costs one `Rejoin`, and changes no format.
-  Only the boot that was seated is judged so, since a disk that is restored from before its acceptance must keep its seat. The model has one group, and lets a leader take this step for any proven member (`reseats`).
-  An attack found that it could stop a group, which is [core-20](core-20-a-new-seat-for-a-live-voter.md). It lost no write, and did not loop when every store lost its acceptance at once (`TestStoresThatAllLoseTheirAcceptanceAtOnceCostAMinorityOfTheSeatsOnce`).
+  Otherwise the leader takes that seat's acceptance back (`hasLostAcceptance`). `TestAnOriginalIsNotAcceptedByAGroupThatItJoinsBeforeItKnows` fails without that. It costs one entry.
+  Only the boot that was seated is judged so, since a disk that is restored from before its acceptance must keep its seat. The model has one group, and lets a leader take this step for any member (`revokes`).
+  At first it was a new seat, and an attack found that that could stop a group, which is [core-20](core-20-a-new-seat-for-a-live-voter.md). It lost no write, and did not loop when every store lost its acceptance at once (`TestStoresThatAllLoseTheirAcceptanceAtOnceCostAMinorityOfTheSeatsOnce`).
 - A snapshot of an earlier build has only a third store's record in the place of the copy's.
 
 **Snapshots** used to hide the copy's record, if a third store had had the seat since, or if they brought the original's own `Rejoin`. While a host's record is not accepted, the list of seats now keeps its last accepted one behind it.

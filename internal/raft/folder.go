@@ -111,31 +111,14 @@ func (n *Node) isSupplanted() bool {
 }
 
 // hasLostAcceptance reports whether a boot that was given a new seat, and had that accepted, says that its store is not, and the group can spare it.
-// Another group has then shown it to be an original. It gets another new seat, as if it had been lowered to stale, since no other entry takes an acceptance back.
+// Another group has then shown it to be an original. An Accept entry takes the seat's acceptance back, and leaves the replica its seat and its standing,
+// so no quorum is lost, whoever dies meanwhile. An earlier build reads that entry as one more acceptance, which changes nothing.
 func (n *Node) hasLostAcceptance(p *peer) bool {
 	if !p.disowned {
 		return false
 	}
 	seat := n.seat(p.host)
 	return seat != nil && seat.Accepted && seat.Boot == p.boot && seat.Began == seat.Proof && n.canSpare(p)
-}
-
-// mustBeReseated reports whether this leader's own store is due such a seat. It hands over for that. Its successor can keep the entry
-// from it, and take that back. Its own would reach a follower, and leave the two without a quorum if another voter died just then.
-func (n *Node) mustBeReseated() bool {
-	self := n.peer(n.host.ID)
-	return self != nil && n.hasLostAcceptance(self) && n.acceptedMajority(n.members, self.host)
-}
-
-// isLosingSeat reports whether this leader has given a new seat to the boot that had the last accepted one, and may yet take that back.
-// It counts for nothing meanwhile, and is sent no entries, like a peer that is displaced.
-func (n *Node) isLosingSeat(p *peer) bool {
-	if p.standing != backend.Stale {
-		return false
-	}
-	seat := n.seat(p.host)
-	return seat != nil && !seat.Accepted && seat.Proof.Term == n.term && seat.Proof.Index > n.commit &&
-		slices.ContainsFunc(n.seats, func(s backend.Seat) bool { return s.Host == p.host && s.Boot == p.boot && s.Accepted })
 }
 
 // mayNotKnowItIsSupplanted reports whether a stale peer's next record could hide the present one from it, by coming in the same snapshot of an earlier build.

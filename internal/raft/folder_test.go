@@ -382,7 +382,9 @@ func TestASeatStaysAcceptedAfterALateReplyOrARestoreFromBeforeItsAcceptance(t *t
 	w.expect(w.at(1).accepted(2) && w.at(2).ticket.Began == seat, "the store has its seat, and that is accepted")
 }
 
-// Host 3 answers the leader's question, and dies before the entry reaches it. No vouching could give host 2 its seat back.
+// The next tests are named for the new seat that such a store used to be given, which no vouching could undo.
+
+// Host 3 answers the leader's question, and dies before the entry reaches it.
 func TestANewSeatForALostAcceptanceDoesNotStopAGroupThatLosesAVoterWithinItsRejoin(t *testing.T) {
 	w := founded(t, 3)
 	w.onlyButForHeartbeats(1, 2)
@@ -407,7 +409,7 @@ func TestANewSeatForALostAcceptanceDoesNotRestOnAVoterThatIsAboutToStop(t *testi
 	w.expect(w.counting(1, 2) == 2, "two of three serve")
 }
 
-// The leader's store has lost its acceptance, and host 3 dies before it gets another entry. Had the leader given itself a new seat, host 2 would keep that entry.
+// The leader's store has lost its acceptance, and says so in an entry. Host 2 has that, and host 3 dies before it does.
 func TestALeadersOwnNewSeatDoesNotStopAGroupThatLosesAVoterWithinItsRejoin(t *testing.T) {
 	w := founded(t, 3)
 	w.pass(500 * time.Millisecond)
@@ -436,22 +438,32 @@ func TestANewSeatForALostAcceptanceDoesNotStopAGroupOfFourThatLosesAVoterWithinI
 	w.expect(w.serves(1, 2, 3), "three of four serve")
 }
 
-// Each of host 3's syncs takes longer than a leader waits for the commit of a new seat.
-func TestANewSeatForALostAcceptanceCausesNoElectionsBesideASlowDisk(t *testing.T) {
+// Hosts 1 and 2 lose their disks just as the others have heard that host 5 has lost its acceptance, and host 5 has not.
+// Had that cost it its seat, the three that are left could not tell that it has forgotten nothing.
+func TestALostAcceptanceDoesNotStopAGroupOfFiveThatLosesTwoDisksJustThen(t *testing.T) {
+	w := founded(t, 5)
+	w.onlyButForHeartbeats(1, 3, 4)
+	w.at(5).disk.accepted, w.at(5).host.Accepted = false, false
+	w.pass(500 * time.Millisecond)
+	w.expect(!w.at(3).accepted(5) && w.at(5).accepted(5), "host 3 has the entry, and host 5 has not")
+	w.wipe(1)
+	w.wipe(2)
+	w.expect(w.serves(3, 4, 5), "three of five serve")
+}
+
+func TestALateReplyDoesNotGiveASeatItsAcceptanceBackForGood(t *testing.T) {
 	w := founded(t, 3)
-	slow := w.at(3)
-	slow.stalled = true
+	w.hold = func(m *Message) bool { return m.From == 2 && m.Type == MsgHeartbeatReply }
+	w.pass(400 * time.Millisecond)
+	late := w.held[0]
 	w.at(2).disk.accepted, w.at(2).host.Accepted = false, false
-	for range 20 {
-		w.pass(1500 * time.Millisecond)
-		for len(slow.writes) > 0 {
-			slow.syncOne()
-		}
-	}
-	w.expect(w.at(1).Leads() && w.at(1).term == 1, "the leader has stayed")
-	slow.stalled = false
-	w.wantCounting(3, "once the disk is quick again")
-	w.expect(!w.at(1).accepted(2), "the seat is not accepted")
+	w.wantCounting(3, "once the store has lost its acceptance")
+	w.deliver(late)
+	w.wantCounting(3, "after the late reply")
+	w.expect(late.Accepted && !w.at(1).accepted(2), "the seat is not accepted")
+	w.accept(2)
+	w.wantCounting(3, "once an operator has accepted the store")
+	w.expect(w.at(1).accepted(2) && len(w.at(1).seats) == 3, "the seat is accepted, and has no former record")
 }
 
 func TestStoresThatAllLoseTheirAcceptanceAtOnceCostAMinorityOfTheSeatsOnce(t *testing.T) {

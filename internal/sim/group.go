@@ -239,7 +239,11 @@ func (g *group) noteCommit(e *entry) {
 	}
 	switch e.Kind {
 	case backend.EntryAccept:
-		w.reach("seat accepted")
+		if takesAcceptanceBack(&e.Entry) {
+			w.reach("seat loses its acceptance")
+		} else {
+			w.reach("seat accepted")
+		}
 	case backend.EntryMembers:
 		g.checkAsked(e)
 		g.noteMembers(e)

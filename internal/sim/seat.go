@@ -51,6 +51,10 @@ func subject(e *backend.Entry) backend.HostID {
 	return backend.HostID(data.Uint())
 }
 
+func takesAcceptanceBack(e *backend.Entry) bool {
+	return len(e.Data) > len(field.AppendUint(nil, subject(e)))
+}
+
 // reseat works out the seats after an entry, and checks what it changes.
 func (g *group) reseat(e *entry) {
 	w, at := g.world, backend.Position{Index: e.Index, Term: e.Term}
@@ -73,6 +77,11 @@ func (g *group) reseat(e *entry) {
 		g.rejoins = append(slices.DeleteFunc(g.rejoins, func(e *entry) bool { return !g.mayCommit(e) }), e)
 	case backend.EntryAccept:
 		next := e.seat(subject(&e.Entry))
+		if takesAcceptanceBack(&e.Entry) {
+			next.former, next.Accepted = next.Seat, false
+			e.put(next)
+			break
+		}
 		next.former = backend.Seat{}
 		if next.Accepted = true; next.holder == nil || !g.isAccepted(next.holder.lineage) {
 			w.charge("group %d: entry %d accepts a store of host %d that the operator has not", g.id, e.Index, next.Host)

@@ -89,7 +89,7 @@ func describeEntry(e *backend.Entry) string {
 		data := field.NewReader(e.Data)
 		return fmt.Sprintf("%s of host %d, boot %04x, keeps its seat: %v", text, data.Uint(), uint16(data.Uint()), data.Bool())
 	case backend.EntryAccept:
-		return fmt.Sprint(text, " of host ", subject(e))
+		return fmt.Sprintf("%s of host %d, taken back: %v", text, subject(e), takesAcceptanceBack(e))
 	case backend.EntryPropose, backend.EntryActivate:
 		level, _ := backend.DecodeLevel(e.Data)
 		return fmt.Sprint(text, " ", level)

@@ -15,7 +15,8 @@ const (
 	doRead     // a read arrives at leader c
 	doWrite    // leader c appends a write
 	doRejoin   // leader c appends a Rejoin for host x
-	doReseat   // leader c appends a Rejoin that gives the proven host x a new seat
+	doReseat   // leader c appends a Rejoin that gives the proven host x a new seat, as f331ca7 did in place of doRevoke
+	doRevoke   // leader c appends an entry that takes the acceptance from the seat of host x
 	doConfirm  // leader c appends an Accept for host x
 	doAdd      // leader c adds host x as a learner
 	doDismiss  // leader c removes the learner x
@@ -99,6 +100,8 @@ func (m *model) leaderMay(s *state, c *campaign, a action) bool {
 		return m.mayRejoin(s, c, a.x)
 	case a.kind == doReseat:
 		return s.used.reseats < m.most.reseats && m.mayReseat(s, c, a.x)
+	case a.kind == doRevoke:
+		return s.used.revokes < m.most.revokes && m.mayRevoke(s, c, a.x)
 	case a.kind == doConfirm:
 		p, r := s.peer(c, a.x), m.record(s, c.log, a.x)
 		return p.accepted && !r.accepted && m.keepsSeat(s, &p, r)
@@ -259,6 +262,9 @@ func (m *model) act(s *state, c *campaign, a action) {
 			e.seat, e.accepted = s.nEntries+1, m.acceptAtOnce && p.accepted
 		}
 		m.add(s, c, e)
+	case doRevoke:
+		s.used.revokes++
+		m.add(s, c, entry{kind: revoke, host: a.x})
 	case doConfirm:
 		m.add(s, c, entry{kind: accept, host: a.x, beneath: s.peer(c, a.x).beneath})
 	default:

@@ -39,7 +39,7 @@ func (m *model) noteSupplanted(s *state, t *store, c *campaign) {
 	l, r := t.log, m.record(s, t.log, t.host)
 	caughtUp := c.won && s.has(t.last, c.commit) || r.boot == t.boot
 	for !r.accepted && r.seat != noRecord && !(r.inSnapshot && m.snapshotHasOneRecord) && !m.onlyLastRecord {
-		l.last = s.entries[r.proof].parent
+		l.last = s.entries[max(r.proof, r.revokedAt)].parent
 		r = m.record(s, l, t.host)
 	}
 	if r.accepted && r.folder != t.folder && (t.standing == stale && caughtUp || t.standing != stale && s.newer(r.proof, t.proof)) {
@@ -64,7 +64,12 @@ func (m *model) mayNotKnowItIsSupplanted(s *state, c *campaign, r record, p *pee
 	return p.accepted && r.accepted && r.folder != p.folder && p.match < known && !m.seatsBeforeItKnows
 }
 
-// mayReseat is hasLostAcceptance. The model has no other group that could take a store's acceptance,
+// mayRevoke is hasLostAcceptance, for any member with an accepted seat, whatever that has said.
+func (m *model) mayRevoke(s *state, c *campaign, host uint8) bool {
+	return m.record(s, c.log, host).accepted && m.withinLimit(s, c, s.entries[c.last].config, only(host))
+}
+
+// mayReseat is what f331ca7 did about that. The model has no other group that could take a store's acceptance,
 // so a leader may give any proven member a new seat, whatever that has said, if the group can spare it.
 func (m *model) mayReseat(s *state, c *campaign, host uint8) bool {
 	p, in := s.peer(c, host), s.entries[c.last].config

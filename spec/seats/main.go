@@ -47,7 +47,7 @@ func run(words []string) (outcome, error) {
 		"hosts": &m.hosts, "voters": &m.voters, "learners": &m.learners, "entries": &m.entries, "campaigns": &m.campaigns, "late": &m.held,
 		"empties": &m.most.empties, "lowered": &m.most.lowered, "reboots": &m.most.reboots, "crashes": &m.most.crashes,
 		"copies": &m.most.copies, "accepts": &m.most.accepts, "vouches": &m.most.vouches, "changes": &m.most.changes,
-		"snapshots": &m.most.snapshots, "reads": &m.most.reads, "cuts": &m.most.cuts, "reseats": &m.most.reseats, "walks": &walks, "bits": &bits,
+		"snapshots": &m.most.snapshots, "reads": &m.most.reads, "cuts": &m.most.cuts, "reseats": &m.most.reseats, "revokes": &m.most.revokes, "walks": &walks, "bits": &bits,
 	}, func() {
 		m.entries, m.campaigns, m.held = 48, 16, maxHeld
 		m.most = budget{empties: 5, lowered: 3, reboots: 40, crashes: 10, copies: 3, accepts: 8, vouches: 6, changes: 16, snapshots: 12, reads: 40}

@@ -7,6 +7,7 @@ type record struct {
 	ticket
 	boot, id, folder     uint8
 	accepted, inSnapshot bool
+	revokedAt            uint8 // unless 0, the entry that has taken its acceptance
 }
 
 // record returns what a log says of a host: its last Rejoin, committed or not, unless it has been removed since.
@@ -19,9 +20,12 @@ func (m *model) record(s *state, l log, host uint8) (r record) {
 		case !e.members.has(host) && (at == 0 || !m.keepsRecords):
 			return record{ticket: ticket{seat: noRecord}, id: noRecord}
 		case at == 0:
-			return record{boot: 1, id: host, accepted: true}
+			return record{boot: 1, id: host, accepted: r.revokedAt == 0, revokedAt: r.revokedAt}
 		case e.kind == rejoin && e.host == host:
-			return record{ticket{e.seat, at}, e.boot, e.id, e.folder, r.accepted || e.accepted, r.inSnapshot}
+			return record{ticket{e.seat, at}, e.boot, e.id, e.folder, r.accepted || e.accepted && r.revokedAt == 0, r.inSnapshot, r.revokedAt}
+		case r.accepted || r.revokedAt != 0: // the last word stands
+		case e.kind == revoke && e.host == host:
+			r.revokedAt = at
 		case e.kind == accept && e.host == host:
 			r.accepted = true
 		case m.promotionAccepts && e.votes(host) && !s.entries[e.parent].votes(host):

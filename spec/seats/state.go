@@ -28,7 +28,7 @@ type bounds struct {
 type budget struct {
 	empties, lowered, reboots, crashes, copies, cuts uint8
 	accepts, vouches, changes, snapshots, reads      uint8
-	reseats                                          uint8
+	reseats, revokes                                 uint8
 }
 
 // model is a rule, the bounds within which it is tried, and what is asked of it beyond safety.
@@ -96,6 +96,7 @@ const (
 	write = iota
 	rejoin
 	accept
+	revoke
 	change
 )
 

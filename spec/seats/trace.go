@@ -91,6 +91,8 @@ func (s *state) tell(a action, leaders []string) string {
 		return appends + ", a write"
 	case doRejoin, doReseat:
 		return fmt.Sprintf("%s, a Rejoin for %s (boot %d, seat %d)", appends, s.name(e.id), e.boot, e.seat)
+	case doRevoke:
+		return fmt.Sprintf("%s, which takes the acceptance from host %c", appends, 'A'+a.x)
 	case doConfirm:
 		return fmt.Sprintf("%s, an Accept for host %c", appends, 'A'+a.x)
 	case doAdd, doDismiss, doDemote, doReplace, doLeave:

@@ -195,6 +195,7 @@ func (w *walk) exchange(c, i uint8) {
 		w.do(a)
 	case w.chance(50) && (leader(doRejoin, host) || leader(doConfirm, host)):
 	case s.used.reseats < w.most.reseats && w.chance(5) && leader(doReseat, host):
+	case s.used.revokes < w.most.revokes && w.chance(5) && leader(doRevoke, host):
 	case w.chance(20) && leader(doLeave, 0):
 	case w.chance(w.changes) && w.change(c):
 	case w.chance(5) && leader(doRead, 0):
