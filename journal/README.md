@@ -21,7 +21,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [library-2](library-2-unstamped-files.md) | Files without a stamp were destroyed. | mended | `SetAside` must succeed if there are no files. |
 | [storage-4](storage-4-cut-entries-are-set-aside.md) | A stale take-up destroyed sound entries. | mended | A take-up can be refused on a full disk. |
 | [storage-5](storage-5-a-refusal-destroys-nothing.md) | A start that Pebble's backend refused had destroyed the log. | mended | A start replays Pebble's log twice. |
-| [storage-6](storage-6-the-scrub-renews-what-a-start-reads.md) | Rot in what only a start reads outlived the scrub. | in part | The scrub writes, and Pebble keeps a parity in memory. |
+| [storage-6](storage-6-the-scrub-renews-what-a-start-reads.md) | Rot in what only a start reads outlived the scrub. | mended; not for a table without a duplicate | The scrub writes. Pebble writes its tables of keys twice, and keeps a parity in memory. |
 | [storage-3](storage-3-bolt-after-a-failed-sync.md) | After a failed sync, bolt showed a commit that was not on the device. | mended | One page at each start. |
 | [app-1](app-1-another-cluster-at-an-old-address.md) | The Go client was served by another cluster at an old address. | in part | One or two round trips for each connection. |
 | [flakes-5](flakes-5-forgotten-take-up.md) | A stale take-up could be forgotten. | mended | None, unless the former authority is discarded at once. |
@@ -29,7 +29,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [storage-14](storage-14-discard-deletes-one.md) | `store discard` deleted more than its own advice had saved. | mended | `--which`, if several backends are kept. |
 | [storage-15](storage-15-the-last-sound-copy-is-in-the-mirror.md) | The mirror was deleted while it had the only sound copy of an entry. | mended | A host with damage may stay full. |
 | [core-10](core-10-old-disks-of-a-smaller-group.md) | Two old disks of five lose writes if the group then had three voters. | mended while a new voter is up | The first election after a blackout is 1.3 timeouts later. |
-| [storage-20](impossible-damage-while-down.md) | One bit that turned in `STORE` or in the log while a host was down cost all its replicas. | mended; not for worse damage, or a table | One more checksum of each batch in Pebble, and of each checkpoint in flat. |
+| [storage-20](impossible-damage-while-down.md) | One bit that turned in `STORE` or in the log while a host was down cost all its replicas. | mended; not for worse damage to a log | One more checksum of each batch in Pebble, and of each checkpoint in flat. |
 | [core-11](core-11-vouching-outvotes-a-witness.md) | A vouching for old disks outvoted a voter that was up and had the write. | in part | Such an election can take several timeouts longer. |
 | [core-13](core-13-witnesses.md) | Old disks outvoted a host that was up and knew better. | mended | The group waits, and a vouching may have to be repeated. |
 | [core-22](core-22-restored-memory-is-noticed.md) | A machine that was put back with its memory outvoted a saved write, though its peer had heard it since. | mended, but for [a peer that has not](impossible-restored-memory.md) | Two fields in the handshake. Such a host stops, and must be restarted. |

@@ -876,3 +876,7 @@ Three tests had become weaker through later fixes, and only gain cases or time. 
 | `TestEntriesOfOneGroupThatVanishAreSentAgain` loses one group's entries alone, which no test had done since lanes were modelled as TCP. | The first form of `TestASlowGroupDoesNotShield…` lost them for ever, unreported, and demanded another leader. It was run again, and fails. But nothing can do that: a connection loses all that follows, and a full queue drops any group's messages of any size, and reports it. | The new test has the loss that a full queue can cause, and demands that the other group goes on, and that the write is done a timeout after the report. |
 | `TestADissolveInAHostsLastRoundStaysDone` waits until `Close` has returned. | It waited for a group of goroutines to which `Close` might not have been added yet. The race detector saw that, and the test could then kill the host in place of closing it. | Stricter. |
 | The `Close` cases of `TestEveryCallEndsWhereverTheStateMachineHangs` also have an idle group. | Under the race detector on two cores, its one state machine was still in a call after a second. It is then left unclosed, as is documented, and the test said "nothing has hung". | The same calls, limits and demands. |
+## Duplicates of Pebble's tables
+
+- The tests in `backend/pebble/parity_test.go` now run on a disk of 32 MiB, which has no room for duplicates. Otherwise they would pass without the parity. Their damage and their demands are the same.
+- `TestALostTableOfEntriesDoesNotCostTheInstance` keeps a roomy disk, and now also loses the power and compares all that is stored. `TestOneBitThatTurnsInATableOfStates…` now compares it too.

@@ -14,17 +14,19 @@ Worse damage to *n* bytes passes for one bit about once in 2^28/*n* times, which
 | a longer entry of flat or bolt | the store opens, the entry reads as damaged, and its replica replaces it | nothing of the entry is believed |
 | a longer batch in Pebble's log | it is put right | each batch now ends with a CRC-32 of another polynomial |
 | a checkpoint in flat's index | it is put right | its header has such a CRC too, in a word that earlier builds ignore there |
+| `INSTANCE` | it is put right | all of its bytes are known |
+| a table of Pebble, whatever the damage | it is [made again from its duplicate](storage-6-the-scrub-renews-what-a-start-reads.md) | that has a checksum of the whole |
 
 Two other remedies were weighed. A second copy of `STORE` would go out of date under an earlier build. To open stale with what lies before the damage gives up every later write, where a refusal leaves a complete mirror to go back to.
 
-**The test.** `internal/store/one_bit_test.go`. The three `TestOneBitThatTurns…` were refused as damaged without the fix. Others turn a bit in every byte of a log with votes in it, and plant damage that looks exactly like one bit: that test fails if either second proof is taken out.
+**The test.** `internal/store/one_bit_test.go`. Each `TestOneBitThatTurns…` was refused as damaged without the fix. Others turn a bit in every byte of a log with votes in it, and plant damage that looks exactly like one bit: that test fails if either second proof is taken out.
 
 **The cost.** Pebble takes one more checksum of each batch, and logs 6 bytes more, which earlier builds ignore; not measured. A long batch or a checkpoint that an earlier build wrote is not mended.
 
 **What is left.** A start is still refused, with nothing changed, in these cases. Peers refill the host once its files are moved away, as was seen on real processes of both releases for a lost sector.
 - Worse damage than one bit in a record (`TestALostSectorOfTheLogDoesNotCostEveryReplica`, expected to fail). A sector has 4,096 bits and its checksums 64 at most, so what it held is gone. It may have been any group's vote, cut or
   last entry, so every replica would have to start stale, and none could trust its log beyond that place. That is the refill, without an operator to keep the files. Only writing each batch twice would avoid it, at a cost to every write.
-- One bit in a table of Pebble or a long record of its manifest, in `INSTANCE`, or in bolt's keys and pages (`TestOneBitThatTurnsInATableOfStatesWhileAHostIsDownDoesNotCostEveryReplica`, likewise). The engines write most of those themselves, with no place for a second proof. No mend was built.
+- One bit in a long record of Pebble's manifest, or in bolt's keys and pages. The engines write those themselves, with no place for a second proof. No mend was built.
 
 **Attack.** Someone else found no wrong data, and added the last row and the manifest (`TestOneBitThatTurnsInAnIndexWhileAHostIsDownDoesNotCostEveryReplica` and `TestABitAnywhereInAnIndexCostsNothing` failed before;
 `TestWorseDamageToFlatsIndexDoesNotPassForOneBit` fails without the second checksum). Terms and memberships are in the state, so a start believes nothing of an entry that it passes over. A torn write is not called damage, and a tool that only reads writes no mending back.

@@ -19,9 +19,13 @@ Writing the states again under one range deletion was tried first. Reads then pa
 
 **The cost.** Once a pass: one index, one flush, or bolt's whole log is written. bolt holds its lock for 4 MiB at a time, and checks each value that it deletes. Writes wait for a flush while Pebble's states are replaced, which is only after damage. Its manifests, up to 8 MiB each, are also held in memory. None of it was measured.
 
-**What is left.** Damage that comes after the last pass. More than three damaged pages in one of Pebble's tables of entries' keys, or one in a table of an earlier process before the first pass (`TestALostTableOfEntriesDoesNotCostTheInstance`, expected to fail).
-Such a table is the only record of which value is whose entry, of which entries were dropped, and for a start of where each log ends. Without it an entry that was replaced could come back, or an acknowledged one be forgotten.
-So no mend can save the logs in its range, which in level 0 is every group's. A running instance could keep the votes and call those entries damaged; that was not built.
+**A lost table.** A table is the only record of which value is whose entry, of which entries were dropped, and for a start of where each log ends. To drop it and keep the votes would take every sound entry in its range too, which in level 0 is every group's.
+So each table is now written twice (`backend/pebble/duplicate.go`), and the scrub, a read or a start makes it again, byte for byte. Nothing is guessed: a duplicate has a checksum of all its bytes, its table's name and its instance, and none outlasts its table, also under an earlier build.
+`TestALostTableOfEntriesDoesNotCostTheInstance` was refused at its next start before; `duplicate_test.go` has the other cases.
+That doubles the room and the writing for tables, which hold the states, about 16 bytes for each entry, and entries of under 32 bytes. There is no further sync. Each table is in memory while it is written. Not measured.
+
+**What is left.** Damage to a log or a manifest that comes after the last pass. A table without a duplicate, beyond three pages (`TestALostTableThatHasNoDuplicateDoesNotCostTheInstance`, expected to fail): one that was written on a disk short of room, by an earlier build,
+or just before a power loss, until the next pass. A write must not wait or fail for a duplicate, and there can always be one loss more than there are copies.
 On real processes the start named the missing file and changed nothing, and peers refilled the emptied host with every write.
 A page of bolt's tree whose damage does not make bbolt panic.
 The mirror is not renewed, so such rot in it is found by the next start or switch, and costs the mirror.

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"math/bits"
+	"path/filepath"
 	"slices"
 
 	"github.com/afloat-raft/afloat/disk"
@@ -106,6 +107,7 @@ func (p *parity) lostPages(f disk.File) map[int64][]byte {
 // mendTable writes a table's damaged pages again. It only ever writes the bytes that the table was made with, so it
 // may overlap with anything, and a crash in it changes no sound byte. Whoever reads the table next finds what it could not mend.
 func (b *instance) mendTable(path string) {
+	b.restoreTable(path) // a table need have no duplicate, as on a disk that is short of room
 	known, _ := b.files.parities.Load(path)
 	p, ok := known.(*parity)
 	if !ok || b.fuse.err() != nil {
@@ -130,6 +132,12 @@ func (b *instance) mendTable(path string) {
 
 // mendTables is for a failure that names no table.
 func (b *instance) mendTables() {
+	list, _ := b.options.FS.List(b.files.dir) // failing that, the next start or read finds the duplicate
+	for _, info := range list {
+		if table, ok := tableOf(info.Name); ok {
+			b.restoreTable(filepath.Join(b.files.dir, table))
+		}
+	}
 	for path := range b.files.parities.Range {
 		b.mendTable(path.(string)) //nolint:forcetypeassert // only paths are stored
 	}

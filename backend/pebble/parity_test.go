@@ -22,8 +22,12 @@ type tabled struct {
 	want            []byte
 }
 
-func newTabled(t *testing.T) *tabled {
+// newTabled leaves no room for duplicates, which would do the parity's work.
+func newTabled(t *testing.T) *tabled { return newTabledOn(t, duplicateSlackBytes) }
+
+func newTabledOn(t *testing.T, capacity int64) *tabled {
 	l, sim := simLogs(t, Driver(WithMemory(4<<20)))
+	sim.SetCapacity(capacity)
 	for group := range backend.GroupID(200) {
 		l.add(group, 3, 40)
 	}

@@ -36,6 +36,9 @@ func (b *instance) prepare() error {
 	} else if err != nil {
 		return err
 	}
+	if err := b.prepareDuplicates(list); err != nil {
+		return err
+	}
 	var newestLog string
 	var newest wal.NumWAL
 	for _, info := range list {

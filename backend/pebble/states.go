@@ -25,7 +25,7 @@ import (
 // stagedStates is the new table until Pebble has taken it. Pebble ignores a file of this name.
 const stagedStates = "states.sst"
 
-// checkTables reads every table from the device, and mends what its parity can. If one of the states' is still damaged, it replaces those.
+// checkTables reads every table from the device, and mends what its duplicate or its parity can. If one of the states' is still damaged, it replaces those.
 func (b *instance) checkTables() error {
 	paths, err := b.tables()
 	if err != nil {
@@ -63,11 +63,14 @@ func (b *instance) tables(filter ...pebble.SSTablesOption) (paths []string, err 
 	return paths, err
 }
 
-// checkTable also learns the parity of a sound table, which an earlier process may have written.
+// checkTable also learns the parity of a sound table, which an earlier process may have written, and sees to its duplicate.
 func (b *instance) checkTable(path string) error {
-	if f, err := b.options.FS.Open(path); err == nil {
-		_, _ = f.Evict(), f.Close() // failing that, the cache is read
+	for _, name := range [...]string{path, duplicateOf(path)} {
+		if f, err := b.options.FS.Open(name); err == nil {
+			_, _ = f.Evict(), f.Close() // failing that, the cache is read
+		}
 	}
+	duplicated := b.files.readDuplicate(b.options.Bulk, path) != nil // first, or a table that goes meanwhile would get a new one
 	content, err := b.readTable(path)
 	if err != nil {
 		b.mendTable(path)
@@ -77,6 +80,9 @@ func (b *instance) checkTable(path string) error {
 		p := new(parity)
 		p.add(content)
 		b.files.parities.LoadOrStore(path, p)
+	}
+	if err == nil && !duplicated {
+		b.files.duplicate(b.options.Bulk, path, content)
 	}
 	return err
 }

@@ -14,6 +14,7 @@
 package syncguard
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/onebit"
 )
 
 const (
@@ -121,6 +123,12 @@ func checkInstance(o backend.Options) error {
 		return missing(err)
 	}
 	instance, _, ok := DecodeStamp(data)
+	if !ok && o.Mend { // what it should hold is known, so one wrong bit leaves no doubt
+		want := AppendStamp(nil, o.Instance, 0)
+		if _, mended := onebit.Try(data[:min(len(data), StampBytes)], func() bool { return bytes.Equal(data, want) }); mended {
+			return nil
+		}
+	}
 	if !ok {
 		return fmt.Errorf("%w: %s fails its checksum", backend.ErrDamaged, path)
 	}
@@ -165,7 +173,7 @@ func (f *Folder) Recovered(commits uint64) error {
 		return fmt.Errorf("%w: %s holds %d commits, but %d were synced", backend.ErrDamaged, o.Dir, commits, f.synced)
 	}
 	f.synced = commits
-	if err := f.write(); err != nil || !o.Create {
+	if err := f.write(); err != nil || o.ReadOnly || !o.Create && !o.Mend {
 		return err
 	}
 	if err := o.FS.SyncDir(o.Dir); err != nil {

@@ -3,7 +3,6 @@
 package store
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -48,17 +47,4 @@ func TestALostSectorOfTheLogDoesNotCostEveryReplica(t *testing.T) {
 			r.open()
 		})
 	}
-}
-
-// Pebble gives a block of a table one checksum for many states, and has no place for a second.
-func TestOneBitThatTurnsInATableOfStatesWhileAHostIsDownDoesNotCostEveryReplica(t *testing.T) {
-	r := started(t, "pebble")
-	r.scrubFully()
-	r.stopCleanly()
-	for path := range files(t, r.disk, "/data") {
-		if strings.HasSuffix(path, ".sst") {
-			r.must(r.disk.FlipBit(path, 50))
-		}
-	}
-	r.open()
 }

@@ -237,3 +237,31 @@ func TestAVerificationReportsABitThatAStartWillPutRight(t *testing.T) {
 		}
 	}
 }
+
+func TestOneBitThatTurnsInATableOfStatesWhileAHostIsDownDoesNotCostEveryReplica(t *testing.T) {
+	r := started(t, "pebble")
+	r.scrubFully()
+	r.stopCleanly()
+	for path := range files(t, r.disk, "/data") {
+		if strings.HasSuffix(path, ".sst") {
+			r.must(r.disk.FlipBit(path, 50))
+		}
+	}
+	r.open()
+	r.check()
+	r.wantStanding(backend.Proven)
+}
+
+func TestOneBitThatTurnsInPebblesINSTANCEWhileAHostIsDownDoesNotCostEveryReplica(t *testing.T) {
+	r := started(t, "pebble")
+	path := filepath.Join(r.current().authority.dir("/data"), "INSTANCE")
+	sound := files(t, r.disk, "/data")[path]
+	for at := range len(sound) {
+		r.stopCleanly()
+		r.must(r.disk.FlipBit(path, int64(at)))
+		if r.open(); files(t, r.disk, "/data")[path] != sound {
+			t.Fatalf("byte %d is still wrong", at)
+		}
+	}
+	r.check()
+}

@@ -1,0 +1,129 @@
+package pebble
+
+import (
+	"bytes"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"github.com/afloat-raft/afloat/backend/syncguard"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// A table is the only record of many groups' votes, or of which entries their logs have, and no replica can replace it. But it holds
+// little more than keys, and never changes. So each is written twice, and one that is lost or damaged is made again from its duplicate.
+//
+// A duplicate must never pass for that of a later table with the same number. Each opening removes those whose table is gone, before it
+// can use their numbers again. Their names are those of Pebble's temporary files of old, so any other program on Pebble removes them all.
+
+const (
+	duplicatePrefix, duplicateSuffix = "CURRENT.", ".dbtmp"
+	// duplicateSlackBytes must stay free, since a duplicate is worth no room that a write may need.
+	duplicateSlackBytes = 32 << 20
+)
+
+func duplicateOf(table string) string {
+	return filepath.Join(filepath.Dir(table), duplicatePrefix+strings.TrimSuffix(filepath.Base(table), ".sst")+duplicateSuffix)
+}
+
+// tableOf returns the name of the table that a file is the duplicate of, if it is one.
+func tableOf(name string) (table string, ok bool) {
+	number, ok := strings.CutPrefix(name, duplicatePrefix)
+	return strings.TrimSuffix(number, duplicateSuffix) + ".sst", ok
+}
+
+// stampOf ends a duplicate. It ties every byte of that to one table of one instance.
+func (fsys *files) stampOf(table string, content []byte) []byte {
+	sum := crc32.Update(crc32.ChecksumIEEE([]byte(filepath.Base(table))), crc32.IEEETable, content)
+	return syncguard.AppendStamp(nil, fsys.instance, uint64(sum))
+}
+
+// duplicate writes a table's duplicate if it can, and does not sync it. One that is torn counts as none, and the scrub makes it again.
+func (fsys *files) duplicate(through disk.FS, table string, content []byte) {
+	free, err := fsys.fs.Free(fsys.dir)
+	if err != nil || free < int64(len(content))+duplicateSlackBytes || fsys.scarce() || fsys.fuse.err() != nil {
+		return
+	}
+	if f, err := through.Create(duplicateOf(table)); err == nil {
+		_, _ = f.WriteAt(append(content, fsys.stampOf(table, content)...), 0)
+		_ = f.Close()
+	}
+}
+
+// readDuplicate returns what a table was written with, or nil if its duplicate does not prove that.
+func (fsys *files) readDuplicate(through disk.FS, table string) []byte {
+	b, _ := disk.ReadFile(through, duplicateOf(table))
+	if end := len(b) - syncguard.StampBytes; end > 0 && bytes.Equal(b[end:], fsys.stampOf(table, b[:end])) {
+		return b[:end]
+	}
+	return nil
+}
+
+// lostContent returns what a table should hold, if it does not, and its duplicate does.
+func (fsys *files) lostContent(table string) []byte {
+	content := fsys.readDuplicate(fsys.fs, table)
+	if found, _ := disk.ReadFile(fsys.fs, table); bytes.Equal(found, content) {
+		return nil
+	}
+	return content
+}
+
+// rewrite gives a table its own bytes again, in place. So it may overlap with reads, and a crash in it changes no sound byte.
+func (b *instance) rewrite(table string, content []byte) error {
+	b.options.Logger.Error("a table is damaged or lost, and is written again from its duplicate; check the disk", "path", table)
+	f, err := b.options.FS.Edit(table)
+	if errors.Is(err, fs.ErrNotExist) {
+		f, err = b.options.FS.Create(table)
+	}
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if _, err = f.WriteAt(content, 0); err != nil {
+		return err
+	}
+	return errors.Join(f.Truncate(int64(len(content))), f.Sync(), b.options.FS.SyncDir(b.files.dir))
+}
+
+// prepareDuplicates comes before Pebble is opened, and is given the folder's files. An instance that only reads
+// mends a table by reading the duplicate in its place. One that writes has passed such a trial, so it lacks no other table.
+func (b *instance) prepareDuplicates(list []disk.Info) error {
+	o, present := b.options, map[string]bool{}
+	for _, info := range list {
+		present[info.Name] = true
+	}
+	for _, info := range list {
+		name, ok := tableOf(info.Name)
+		if !ok {
+			continue
+		}
+		table, content, err := filepath.Join(b.files.dir, name), []byte(nil), error(nil)
+		if o.Mend {
+			content = b.files.lostContent(table)
+		}
+		switch {
+		case content != nil && o.ReadOnly:
+			b.files.replaced[table] = true
+		case content != nil:
+			err = b.rewrite(table, content)
+		case !present[name] && !o.ReadOnly:
+			err = o.FS.Remove(duplicateOf(table)) // the folder is synced before the manifest names any new table
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restoreTable is for a running instance. Whoever reads the table next finds out if it has failed.
+func (b *instance) restoreTable(table string) {
+	if filepath.Ext(table) != ".sst" || b.options.ReadOnly || b.fuse.err() != nil {
+		return
+	}
+	if content := b.files.lostContent(table); content != nil {
+		_ = b.rewrite(table, content)
+	}
+}

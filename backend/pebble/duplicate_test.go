@@ -1,0 +1,136 @@
+package pebble
+
+import (
+	"bytes"
+	"errors"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+func newDuplicated(t *testing.T) *tabled { return newTabledOn(t, 1<<30) }
+
+var tableHarms = map[string]func(*disk.Sim, string) error{
+	"lost":    (*disk.Sim).Remove,
+	"emptied": func(sim *disk.Sim, path string) error { return disk.ReplaceFile(sim, path, nil) },
+	"overwritten": func(sim *disk.Sim, path string) error {
+		return disk.ReplaceFile(sim, path, bytes.Repeat([]byte{7}, 100<<10))
+	},
+	"one bit": func(sim *disk.Sim, path string) error { return sim.FlipBit(path, 100) },
+}
+
+// mend opens the instance as a store does after a refusal, and checks all that it holds.
+func (x *tabled) mend(readOnly bool) error {
+	b, err := small.Open(backend.Options{Dir: simDir, Instance: 1, FS: x.sim, Mend: true, ReadOnly: readOnly})
+	if err != nil {
+		return err
+	}
+	defer b.Close()
+	var got bytes.Buffer
+	if err = backend.Export(&got, b); err == nil && !bytes.Equal(got.Bytes(), x.want) {
+		x.tb.Fatal("it holds something else")
+	}
+	return err
+}
+
+func TestALostTableOfEntriesDoesNotCostTheInstance(t *testing.T) {
+	x := newDuplicated(t)
+	check(t, x.sim.Remove(x.entries))
+	x.renew()
+	x.wantWhole()
+}
+
+func TestATableThatIsHarmedWhileTheInstanceIsClosedIsMadeAgain(t *testing.T) {
+	for what, harm := range tableHarms {
+		t.Run(what, func(t *testing.T) {
+			x := newDuplicated(t)
+			check(t, x.Close(), harm(x.sim, x.states), harm(x.sim, x.entries))
+			staysDamaged(t, x.sim) // as a mirror must
+			x.sim.SetFault(func(op disk.Op) error {
+				if op.Kind.Changes() {
+					t.Errorf("an instance that only reads has done %+v", op)
+				}
+				return nil
+			})
+			check(t, x.mend(true))
+			x.sim.SetFault(nil)
+			check(t, x.mend(false))
+			x.wantWhole()
+		})
+	}
+}
+
+func TestAStartThatFailsWhileItMakesATableAgainCanBeRepeated(t *testing.T) {
+	x := newDuplicated(t)
+	check(t, x.Close(), x.sim.Remove(x.states), x.sim.FlipBit(x.entries, 100))
+	harmed := x.sim
+	for steps, err := int64(0), error(syscall.EIO); err != nil; steps++ {
+		x.sim = harmed.Clone()
+		left := make(chan struct{}, steps)
+		x.sim.SetFault(func(op disk.Op) error {
+			if !op.Kind.Changes() {
+				return nil
+			}
+			select {
+			case left <- struct{}{}:
+				return nil
+			default:
+				return syscall.EIO
+			}
+		})
+		err = x.mend(false)
+		x.sim.SetFault(nil)
+		x.sim.Kill()
+		check(t, x.mend(false))
+	}
+}
+
+func TestADuplicateThatIsDamagedOrAnotherTablesIsNotBelieved(t *testing.T) {
+	for what, harm := range map[string]func(*tabled) error{
+		"damaged":   func(x *tabled) error { return x.sim.FlipBit(duplicateOf(x.entries), 100) },
+		"another's": func(x *tabled) error { return x.sim.Rename(duplicateOf(x.states), duplicateOf(x.entries)) },
+	} {
+		t.Run(what, func(t *testing.T) {
+			x := newDuplicated(t)
+			check(t, x.Close(), harm(x), x.sim.Remove(x.entries))
+			if err := x.mend(false); !errors.Is(err, backend.ErrDamaged) {
+				t.Fatalf("got %v", err)
+			}
+			if x.Backend.(*instance).files.readDuplicate(x.sim, x.entries) != nil {
+				t.Fatal("it passes for the table's duplicate")
+			}
+		})
+	}
+}
+
+func TestTheScrubMakesADuplicateThatIsDamagedOrMissing(t *testing.T) {
+	x := newDuplicated(t)
+	check(t, x.sim.FlipBit(duplicateOf(x.entries), 100), x.sim.Remove(duplicateOf(x.states)))
+	x.renew()
+	check(t, x.Close(), x.sim.Remove(x.entries), x.sim.Remove(x.states), x.mend(false))
+}
+
+// A later table may get the same number.
+func TestNoDuplicateOutlastsItsTable(t *testing.T) {
+	t.Run("at a start", func(t *testing.T) {
+		x, orphan := newDuplicated(t), duplicateOf(filepath.Join(simDir, "db", "000999.sst"))
+		check(t, disk.ReplaceFile(x.sim, orphan, []byte("left by a crash")))
+		if x.wantWhole(); len(find(x.sim, "000999")) > 0 {
+			t.Fatal("it is still there")
+		}
+	})
+	t.Run("under another program", func(t *testing.T) {
+		l, _, _ := closedFolder(t)
+		dir := filepath.Join(l.options.Dir, "db")
+		count := func() int { return len(must(filepath.Glob(duplicateOf(filepath.Join(dir, "*.sst"))))) }
+		before := count()
+		if check(t, must(pebble.Open(dir, &pebble.Options{})).Close()); before == 0 || count() > 0 {
+			t.Fatalf("%d of %d are left", count(), before)
+		}
+	})
+}
