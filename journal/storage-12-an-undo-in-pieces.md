@@ -11,6 +11,7 @@ A log must reach its snapshot. So if the first piece would not, the replica come
 
 **The cost.** A log of several pieces is read twice, so that damage in it is met before anything is changed. No format.
 
-**What is left** (read, not seen). One shard's write is never split. It could pass 1 GiB only if that shard's share of `MaxPendingBytes` were several hundred MiB, and one round took all of that. The store then stops, and loses nothing (`TestOneWriteMayBeLargerThanABackendsBatch`, with a smaller limit; expected to fail).
+**A sibling.** One shard's write was never split, and with a huge `MaxPendingBytes` it could pass 1 GiB, which stopped the host (`TestOneWriteMayBeLargerThanABackendsBatch`, with a smaller limit, failed so).
+The writer now divides a write of over 128 MiB between its groups. One group's part stays whole, since its state describes its log, so a shard uses no more than 512 MiB of that setting.
 
-**Attack.** Someone else read the pieces, `dropCoveredLog`, and the writer's split beside holds, pins and failures, and found no flaw.
+**Attack.** Someone else read the pieces, `dropCoveredLog`, and the writer's bound on merging beside holds, pins and failures, and found no flaw.

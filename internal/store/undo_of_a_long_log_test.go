@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -150,5 +151,36 @@ func TestTheWriterMergesNoMoreThanABackendCanTake(t *testing.T) {
 		r.Submit(Write{Updates: []backend.Update{u}, Done: r.must})
 	}
 	r.Flush()
+	r.check()
+}
+
+// A shard submits one write for each round, with all of its groups.
+func TestOneWriteMayBeLargerThanABackendsBatch(t *testing.T) {
+	r := newRig(t, 1)
+	r.limitBatches("flat")
+	r.open()
+	r.write(r.create(1, 15, 100), r.create(2, 15, 100))
+	r.check()
+}
+
+func TestAWriteThatIsSplitSavesItsPinFirstAndEachGroupWhole(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.BatchBytes = 1000
+	var batches [][]backend.GroupID
+	level := backend.Level{Protocol: 2, App: 2}
+	r.spyOn("flat").apply = func(b *backend.Batch) {
+		var groups []backend.GroupID
+		for _, u := range b.Updates {
+			if groups = append(groups, u.Group); r.Floor("kv") != level {
+				t.Error("an update came before the pin")
+			}
+		}
+		batches = append(batches, groups)
+	}
+	r.open()
+	r.must(r.try(Write{Pins: []Pin{{"kv", level}}, Updates: []backend.Update{r.create(1, 6, 100), r.create(2, 6, 100), r.create(1, 6, 100)}}))
+	if got := fmt.Sprint(batches); got != "[[] [1 1] [2]]" {
+		t.Fatalf("the batches have the groups %s", got)
+	}
 	r.check()
 }
