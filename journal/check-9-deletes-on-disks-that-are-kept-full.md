@@ -13,8 +13,11 @@ Its leader sees only that it is full, so it admits the delete, which waits for i
 
 **Cost.** On a full disk the reserve is shortened and synced up to 32 times as often. Not measured.
 
-**What is left.** A delete needs room for its entry, and the entries' share is a fifth of the reserve. Once that has really been written, and the other program has taken all that compaction freed, a delete waits for its timeout, since a leader does not hear that a follower is exhausted
-(`TestADeleteIsDoneOrRefusedThoughTheFollowersHaveUsedUpTheirReserves`, expected to fail). To tell it would take a new word on the wire, which was not tried.
+**Once the reserve is used up.** A delete needs room for its entry, and the entries' share is a fifth of the reserve. Once that had really been written, a delete still waited for its timeout, since a leader did not hear that a follower was exhausted
+(`TestADeleteIsDoneOrRefusedThoughTheFollowersHaveUsedUpTheirReserves`). Such a follower now gives a credit of 1, which with the fitness `Full` says so, and which earlier builds take for a slow disk. It still takes 64 KiB, which was admitted before its leaders could know.
+A leader that so lacks a quorum holds deletes for up to five election timeouts, in case a compaction makes room, and then refuses them. A first version failed 3 runs of 12: it counted on a full follower that was far behind, and whose catching up used up its room.
+
+**What is left.** What is on its way beyond those 64 KiB is dropped, and times out (`TestALargeDeleteIsDoneOrRefusedThoughItUsesUpTheFollowersReserves`, expected to fail). To take it would use the room that is kept for votes and compaction.
 
 **Attack.** Someone else found that a start, and a large write that loses its room again and again, still gave too much away. That is [check-10](check-10-a-start-uses-up-the-reserve.md).
 

@@ -19,6 +19,8 @@ type Limits struct {
 	WindowBytes, OvertakeBytes int
 	// GatherBytes is about as much as it pays to gather for one message.
 	GatherBytes int
+	// GraceBytes is how much a shard still takes from its leaders once its disk has no room for any entry.
+	GraceBytes int
 	// Questions bounds the ReadIndex requests that a leader holds. Askers repeat theirs.
 	Questions int
 
@@ -54,6 +56,7 @@ func DefaultLimits() Limits {
 		InFlightBytes: 4 << 20,
 		LoadBytes:     256 << 10,
 		GatherBytes:   64 << 10,
+		GraceBytes:    64 << 10,
 		Questions:     4096,
 
 		WindowBytes:   16 << 10,

@@ -21,12 +21,31 @@ func (n *Node) OutOfRoom() bool {
 	return anyFull && !n.quorum(func(p *peer) bool { return p.fitness != Full && n.answers(p) })
 }
 
+// NoCredit is the credit of a host that can take next to nothing. With the fitness Full, it says that the host has no room even for deletes.
+const NoCredit = 1
+
+func (p *peer) exhausted() bool { return p.fitness == Full && p.credit == NoCredit }
+
+// OutOfReserve reports whether this leader lacks a quorum because of such hosts. An entry that it appended now would wait, with
+// its outcome unknown. Another full voter can take their place only once it has caught up, which may use up its room too.
+func (n *Node) OutOfReserve() bool {
+	takes := func(p *peer) bool {
+		return n.answers(p) && !p.exhausted() && (p.fitness != Full || p.host == n.host.ID || p.match >= n.Commit())
+	}
+	for i := range n.peers {
+		if p := &n.peers[i]; p.exhausted() && n.answers(p) {
+			return !n.quorum(takes)
+		}
+	}
+	return false
+}
+
 // withholds reports whether a peer is sent no entries, because its disk is full. Once it
 // has fallen behind, even other full voters are preferred: they have less to take.
 func (n *Node) withholds(p *peer) bool {
 	keepsUp := func(q *peer) bool { return n.answers(q) && q.mode == streaming && q.match >= n.settled }
 	return p.fitness == Full && n.quorum(func(q *peer) bool {
-		return q != p && keepsUp(q) && (q.fitness != Full || !keepsUp(p))
+		return q != p && keepsUp(q) && !q.exhausted() && (q.fitness != Full || !keepsUp(p))
 	})
 }
 

@@ -36,14 +36,28 @@ func (s *Shard) watchRoom() {
 func (r *replica) refusesForRoom(p *Proposal) bool {
 	s := r.shard
 	// A compaction may be about to make room, so a delete waits a while.
-	noRoomAtAll := s.space.Exhausted && s.host.Now-p.startedAt >= s.config.RequestTimeout/2
+	noRoomAtAll := s.space.Exhausted && s.host.Now-p.startedAt >= s.config.RequestTimeout/2 ||
+		r.node.OutOfReserve() && s.host.Now-p.startedAt >= min(s.config.RequestTimeout/2, s.host.Span(raft.Memory))
 	return (!frees(p.entry.Data) || noRoomAtAll) && r.node.OutOfRoom()
 }
 
 // lacksRoomFor reports whether a follower must drop an append. It still takes the
-// protocol's own entries, without which a new leader could answer no read.
+// protocol's own entries, without which a new leader could answer no read. And it takes the first GraceBytes, since its
+// leaders admitted those before they could hear that it has no room.
 func (s *Shard) lacksRoomFor(m *raft.Message) bool {
-	return s.space.Exhausted && len(m.Entries) > 0 && !slices.ContainsFunc(m.Entries, func(e backend.Entry) bool { return !isCommand(&e) })
+	if !s.space.Exhausted {
+		s.graceUsed = 0
+		return false
+	}
+	if len(m.Entries) == 0 || slices.ContainsFunc(m.Entries, func(e backend.Entry) bool { return !isCommand(&e) }) {
+		return false
+	}
+	used := s.graceUsed + raft.SizeOf(m.Entries)
+	if used > s.host.Limits.GraceBytes {
+		return true
+	}
+	s.graceUsed = used
+	return false
 }
 
 // hasRoomToPull reports whether a snapshot fits. A full host takes only one that frees space, or mends damage.
