@@ -37,22 +37,23 @@ type hindrance struct {
 }
 
 var (
-	mirrorDiffers = hindrance{WayBackBlocked, "the mirror differs on %s: check the disk, run `afloat storage abort`, and going back needs a copy"}
-	mirrorFails   = hindrance{WayBackBlocked, "the mirror has failed on %s: going back needs a disk that takes it"}
-	noRoomForCopy = hindrance{WayBackBlocked, "going back needs a copy on %s, for which the disk has no room"}
-	noMirror      = hindrance{WayBackNarrowed, "going back needs a copy, room for it, and the new release, on %s"}
-	mirrorPaused  = hindrance{WayBackNarrowed, "the mirror is paused on %s: going back needs the new release to bring it up to date"}
-	mirrorBehind  = hindrance{WayBackNarrowed, "the mirror is detached, and catching up, on %s: until it has, going back without loss needs the new release's program"}
-	hostSilent    = hindrance{WayBackNarrowed, "no answer from %s: going back may need the new release's program there"}
-	noDirectory   = hindrance{WayBackBlocked, "the directory has no leader on %s: until it has, hosts can go back only by hand"}
-	hostNeeded    = hindrance{WayBackNarrowed, "going back would pass over %s, which some group cannot spare now: see `afloat rollout back --dry-run`"}
-	hostCutOff    = hindrance{WayBackNarrowed, "no leader is heard on %s: a host that cannot reach the directory obeys no order to go back"}
-	hostStandsIn  = hindrance{WayBackNarrowed, "going back would pass over %s, until the stores there are accepted or their volumes mounted"}
-	notEquipped   = hindrance{WayBackNarrowed, "the supervisor lacks the old release on %s: going back needs it, or a restart command"}
+	mirrorDiffers  = hindrance{WayBackBlocked, "the mirror differs on %s: check the disk, run `afloat storage abort`, and going back needs a copy"}
+	mirrorFails    = hindrance{WayBackBlocked, "the mirror has failed on %s: going back needs a disk that takes it"}
+	noRoomForCopy  = hindrance{WayBackBlocked, "going back needs a copy on %s, for which the disk has no room"}
+	noMirror       = hindrance{WayBackNarrowed, "going back needs a copy, room for it, and the new release, on %s"}
+	mirrorPaused   = hindrance{WayBackNarrowed, "the mirror is paused on %s: going back needs the new release to bring it up to date"}
+	mirrorBehind   = hindrance{WayBackNarrowed, "the mirror is detached, and catching up, on %s: until it has, going back without loss needs the new release's program"}
+	mirrorUnsynced = hindrance{WayBackNarrowed, "the mirror is not synced for each write on %s: after a power loss, going back without loss would need the new release's program"}
+	hostSilent     = hindrance{WayBackNarrowed, "no answer from %s: going back may need the new release's program there"}
+	noDirectory    = hindrance{WayBackBlocked, "the directory has no leader on %s: until it has, hosts can go back only by hand"}
+	hostNeeded     = hindrance{WayBackNarrowed, "going back would pass over %s, which some group cannot spare now: see `afloat rollout back --dry-run`"}
+	hostCutOff     = hindrance{WayBackNarrowed, "no leader is heard on %s: a host that cannot reach the directory obeys no order to go back"}
+	hostStandsIn   = hindrance{WayBackNarrowed, "going back would pass over %s, until the stores there are accepted or their volumes mounted"}
+	notEquipped    = hindrance{WayBackNarrowed, "the supervisor lacks the old release on %s: going back needs it, or a restart command"}
 
 	hindrances = []hindrance{
 		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy,
-		noMirror, mirrorPaused, mirrorBehind, hostSilent, hostCutOff, hostNeeded, hostStandsIn, notEquipped,
+		noMirror, mirrorPaused, mirrorBehind, mirrorUnsynced, hostSilent, hostCutOff, hostNeeded, hostStandsIn, notEquipped,
 	}
 )
 
@@ -71,6 +72,8 @@ func hindranceOf(st *afloat.StorageStatus, old string) hindrance {
 		return mirrorFails
 	case st.Stage == afloat.StoragePaused:
 		return mirrorPaused
+	case st.MirrorUnsynced:
+		return mirrorUnsynced
 	case st.MirrorAttached:
 		return hindrance{}
 	}

@@ -21,6 +21,7 @@ func TestStatusCallsTheWayBackOpenOnlyWhenItIs(t *testing.T) {
 		{&storage{Authority: "flat", Mirror: "pebble", Stage: afloat.StorageFailed}, WayBackOpen, ""},
 		{&storage{Authority: "pebble", Mirror: "flat", Stage: afloat.StorageFollowing, MirrorAttached: true}, WayBackOpen, ""},
 		{&storage{Authority: "pebble", Mirror: "flat", Stage: afloat.StorageVerifying, MirrorAttached: true}, WayBackOpen, ""},
+		{&storage{Authority: "pebble", Mirror: "flat", Stage: afloat.StorageFollowing, MirrorAttached: true, MirrorUnsynced: true}, WayBackNarrowed, "not synced for each write on host 2"},
 		{on(afloat.StorageFollowing), WayBackNarrowed, "detached, and catching up, on host 2"},
 		{on(afloat.StorageCopying), WayBackNarrowed, "detached, and catching up, on host 2"},
 		{on(afloat.StorageVerifying), WayBackNarrowed, "detached, and catching up, on host 2"},

@@ -114,10 +114,10 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [storage-12](storage-12-an-undo-in-pieces.md) | A stale take-up could not be undone if flat lacked over 1 GiB of one log. | mended | A long log is read twice. |
 | [driver-4](driver-4-the-store-names-its-runtime-folder.md) | Under the shipped unit, the runbook's offline rollback refused a complete mirror. | mended | One more small file in the store. |
 | [driver-20](driver-20-the-authority-ends.md) | Renewal did not help when it was the authority that ended. | mended | The authority's key lives longer. |
+| [storage-13](storage-13-back-after-a-power-loss.md) | After a power loss, the old program could not go back. | mended; status says when there is no witness | Until the commit, a write takes three syncs: half the throughput of a few clients. |
 | [driver-21](driver-21-six-hundred-hosts.md) | Each host watched every host of its fleet, and kept connections that it had no use for. | mended | Each poll of the directory dials anew. |
 | [driver-22](driver-22-a-checksum-among-snapshots.md) | `group checksum` missed again and again while replicas took snapshots. | mended | A checksum can waste one snapshot on each replica. |
 | [driver-23](driver-23-a-switch-that-starves.md) | A switch whose last step outlasted its hold never ended. | mended | Where short holds fail, one may last for 1.6 s. |
-| [storage-13](storage-13-back-after-a-power-loss.md) | After a power loss, the old program could not go back. | in part | Until the commit, a write takes three syncs: half the throughput of a few clients. |
 | [core-7](core-7-pin-without-a-seat.md) | A level rose on the pin of a store that had no seat. | mended | A raise waits for rebooted voters to be proven. |
 | [app-6](app-6-undo-after-reboots.md) | After reboots, undoing stale take-ups left groups without a leader. | mended | See core-5. |
 | [library-7](library-7-last-survivor.md) | The last survivor of a group with state on disk could not be backed up. | mended | None. |

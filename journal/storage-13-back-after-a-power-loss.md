@@ -24,9 +24,12 @@ The rig's stage `old-alone` does it on real disks under load. Three planted bugs
 
 The mirror was never detached. A disk with a quota of operations was not measured, and will feel it more. Earlier builds ignore the three new files.
 
-**What is left.** The old program still refuses, and changes nothing:
-- if a backend is outside the store's folder, as after `migrate --into`. The writer would have to remove the file from a disk that may hang with the mirror, against promise 33. `TestTheOldProgramGoesBackAfterAPowerLossFromAnotherFolder` is expected to fail.
-- after a power loss in the moment between attaching the mirror and writing the file, or while the disk has no room for it. Status calls the mirror attached meanwhile (`TestTheOldProgramGoesBackAfterAPowerLossWheneverTheMirrorWasAttached`, likewise).
+**On two volumes** there was at first no witness, since the writer could not remove one from a disk that hangs with the mirror (`TestTheOldProgramGoesBackAfterAPowerLossFromAnotherFolder` was refused). It now lies beside the authority, with its notes.
+So the writer needs no other disk, and a mirror whose volume is put back matches no note (`witness_elsewhere_test.go`). Put back by one batch it still does, and is then an old disk like any other. Such a host now pays the three syncs too.
+If the mirror's disk is too slow for that, it does without a witness for an hour, so that it stays attached.
+
+**What is left.** Without a witness the old program refuses after a power loss, and changes nothing. That is so for a moment after the mirror is attached, and while the file cannot be written. Some such moment must lie between a detached mirror and a witnessed one.
+Status used to call the way back open meanwhile. It now has `mirror_unsynced`, and calls it narrowed (`TestTheOldProgramGoesBackAfterAPowerLossWheneverStatusSaysThatItCan`).
 
 **Attack.** Someone else found these flaws, and mended them. Each test is in `witness_corners_test.go`, and failed before.
 - **Saved writes were lost.** A stale take-up, as an earlier build must make after a power loss, died before it replaced `STORE`. The next rollback found the witness, took up the cut logs as complete, and did not keep Pebble.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
@@ -141,6 +142,57 @@ func TestWithoutAWitnessTheMarkStillVouchesForTheMirrorAfterAKill(t *testing.T) 
 	r.idle()
 	r.churn(10)
 	r.crash(false)
+	r.loseWitness()
 	r.goBackAlone()
 	r.check()
+}
+
+func TestTheOldProgramGoesBackAfterAPowerLossFromAnotherFolder(t *testing.T) {
+	r := started(t)
+	r.options.AllowStale = false
+	r.must(r.Migrate("twin", "/second"))
+	r.idle()
+	r.write(r.create(1, 5, 10))
+	r.idle()
+	r.wantAttached(true)
+	r.reboot()
+	r.goBackAlone()
+	r.check()
+}
+
+// The operator goes by status. It is asked after each step, from when the mirror is attached until its witness stands.
+func TestTheOldProgramGoesBackAfterAPowerLossWheneverStatusSaysThatItCan(t *testing.T) {
+	for name, attach := range map[string]func(*rig){
+		"in the moment before the witness is written": (*rig).awaitAttached,
+		"with no room for the witness": func(r *rig) {
+			r.disk.SetFault(func(op disk.Op) error {
+				if op.Kind == disk.OpWrite && op.Path == r.notePathOf(0) {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			r.idle()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, _ := wayBackSpied(t, nil)
+			r.options.AllowStale = false
+			r.detach()
+			r.write(r.extend(1, 1, 10))
+			attach(r)
+			r.wantAttached(true)
+			if !r.Status().MirrorUnsynced {
+				t.Fatal("status does not say that the witness is missing")
+			}
+			for r.disk.SetFault(nil); r.Status().MirrorUnsynced; r.Work() {
+				r.wantErr(Rollback(r.withoutPower(r.wreckNow(), 1).oldRelease(), "flat"), ErrStale)
+				if r.pass(time.Second); r.now.Load() > int64(time.Hour) {
+					t.Fatal("the witness never came")
+				}
+			}
+			r.reboot()
+			r.goBackAlone()
+			r.check()
+		})
+	}
 }

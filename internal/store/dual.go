@@ -268,6 +268,10 @@ func (m *mirror) noteDetached(why error) {
 	}
 	if errors.Is(why, errSlow) {
 		m.putOffAttaching()
+		// The writer allows only for syncs as slow as its own. A mirror without a witness is worth more than one that is detached again and again.
+		if r := m.s.current(); r.mirror.parent != r.authority.parent && m.s.witness.written.Swap(false) {
+			m.witnessAt = m.s.options.Now() + slowWitnessRetry
+		}
 	}
 }
 

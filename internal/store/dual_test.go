@@ -368,6 +368,7 @@ func TestAMirrorWithoutAWitnessIsSyncedByBytesAndByTimeAndNotForEachBatch(t *tes
 	r.open()
 	r.write(r.create(1, 5, 10))
 	r.must(r.Migrate("twin", "/second"))
+	r.refuseNotes()
 	r.drain()
 	r.wantAttached(true)
 	mirror.before = func(call string) error { syncs += map[string]int{"Sync": 1}[call]; return nil }

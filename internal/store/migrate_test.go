@@ -280,7 +280,7 @@ func TestTheMirrorMayBeOnAnotherMount(t *testing.T) {
 	t.Parallel()
 	r := started(t)
 	r.disk.SetFault(func(op disk.Op) error {
-		if op.Kind == disk.OpRename && strings.Count(op.Path, "/") <= 2 && op.Path != "/data/STORE" && op.Path != "/data/VERIFIED" {
+		if op.Kind == disk.OpRename && strings.Count(op.Path, "/") <= 2 && op.Path != "/data/STORE" && op.Path != "/data/VERIFIED" && !strings.HasPrefix(op.Path, "/mnt/WITNESS-") {
 			t.Errorf("a backend's folder was renamed to %s", op.Path)
 		}
 		return nil

@@ -127,6 +127,7 @@ func (s *Store) Status() Status {
 		SpacePressure: s.Space().Pressure, DiskFull: s.Space().Full, Evicted: r.evicted, Kept: s.keptStatus(r),
 		DamageFound: s.damage.found, ScrubbedBytes: s.scrubbed.bytes, ScrubPasses: s.scrubbed.passes,
 	}
+	status.MirrorUnsynced = status.MirrorAttached && s.lacksWitness()
 	if damage := s.knownDamage(); len(damage) > 0 {
 		status.Damaged, status.Damage = len(damage), damage[0].Err.Error()
 	}

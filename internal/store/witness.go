@@ -21,14 +21,16 @@ import (
 // The mirror's last batch may reach the device before it has been read back. So the note of
 // what that should leave (readback.go) is synced before the mirror is given it.
 //
-// The writer must be able to remove the file however the mirror fails, and nothing may put one backend back without
-// the other. So all this is only for a mirror and an authority that are both in the store's own folder.
+// The writer must be able to remove the file however the mirror fails, so it lies beside the authority. So do
+// the notes, and a mirror whose volume has been put back by more than a batch therefore matches neither.
 
 const (
 	witnessName  = "WITNESS"
 	witnessMagic = "AFLOATW1"
 	// witnessRetry is how long a mirror goes without a witness after one could not be written.
 	witnessRetry = 5 * time.Second
+	// slowWitnessRetry is how long it does after its own disk has proved too slow for a sync of each batch.
+	slowWitnessRetry = time.Hour
 	// witnessed takes the place of the mark's sync number, where it is the witness that vouches for the mirror.
 	witnessed = everything - 1
 )
@@ -36,31 +38,47 @@ const (
 type witness struct {
 	// syncing is the mirror that is synced for each batch, or nil. It is set under that mirror's lock for writing.
 	syncing atomic.Pointer[instance]
-	// notes are under the same lock. Each is nil until it is needed.
-	notes [2]disk.File
+	// notes are under the same lock, by their paths.
+	notes map[string]disk.File
+	// written says that the file is durable, for as long as syncing stays as it is.
+	written atomic.Bool
 
 	mu sync.Mutex
-	// stands says that the file may be there, and name this boot.
-	stands bool
+	// stands has the paths at which a file may be that names this boot. One beside a former authority counts again after a switch back to that.
+	stands map[string]bool
 	// lapsed is the last attachment whose mirror has missed a batch.
 	lapsed *attachment
 }
 
-func (s *Store) witnessPath() string { return filepath.Join(s.options.Dir, witnessName) }
+func (s *Store) witnessPath() string { return s.current().authority.witnessPath(s.options.Dir) }
+
+// witnessPath names the witness of an authority. Another folder than the store's may hold those of several stores.
+func (p place) witnessPath(storeDir string) string {
+	if p.parent == "" {
+		return filepath.Join(storeDir, witnessName)
+	}
+	return filepath.Join(p.parent, fmt.Sprintf("%s-%016x", witnessName, p.instance))
+}
 
 func (s *Store) notePathOf(sequence uint64) string {
 	return fmt.Sprintf("%s.%d", s.witnessPath(), sequence%2)
 }
 
-// mayHaveWitness reports whether the open mirror is a way back for the old release, and both backends are in the store's folder.
+// mayHaveWitness reports whether the open mirror is a way back for the old release.
 func (m *mirror) mayHaveWitness() bool {
 	r := m.s.current()
-	return r.wayBack && r.mirror == m.place && r.mirror.backend == m.s.options.Drivers[0].Name && r.mirror.parent == "" && r.authority.parent == ""
+	return r.wayBack && r.mirror == m.place && r.mirror.backend == m.s.options.Drivers[0].Name
 }
 
 // needsWitness reports whether such a mirror is attached, and is not yet synced for each batch.
 func (m *mirror) needsWitness() bool {
 	return m.attachment != nil && m.mayHaveWitness() && m.s.witness.syncing.Load() != m.instance && m.s.options.Now() >= m.witnessAt
+}
+
+// lacksWitness reports whether such a mirror is attached, and a power loss would close the old release's way to it. It needs mu.
+func (s *Store) lacksWitness() bool {
+	a := s.attached
+	return a != nil && a.mayHaveWitness && (s.witness.syncing.Load() != a.mirror || !s.witness.written.Load())
 }
 
 // witnessSyncs is how many of the authority's syncs the writer allows for those that the witness
@@ -79,6 +97,7 @@ func (a *attachment) witnessSyncs() time.Duration {
 // of any build leaves it in force. A start that renews it names its own boot as well, before STORE does.
 func (m *mirror) bearWitness(nextBoot uint64) error {
 	s, w, r := m.s, &m.s.witness, m.s.current()
+	w.written.Store(false)
 	m.writing.Lock()
 	s.mu.Lock()
 	failure := m.fault // then its last batch may be wrong, and the note of that must stay
@@ -101,8 +120,9 @@ func (m *mirror) bearWitness(nextBoot uint64) error {
 	attached := s.attached == m.attachment && w.lapsed != m.attachment && m.fault == nil
 	s.mu.Unlock()
 	if err == nil && attached && w.syncing.Load() == m.instance {
-		w.stands = true
+		w.stands[s.witnessPath()] = true
 		err = disk.ReplaceFile(s.options.FS, s.witnessPath(), appendNumbers(nil, witnessMagic, r.authority.instance, m.place.instance, r.boot, cmp.Or(nextBoot, r.boot)))
+		w.written.Store(err == nil)
 	}
 	if err != nil || !attached {
 		w.syncing.Store(nil)
@@ -116,21 +136,21 @@ func (m *mirror) bearWitness(nextBoot uint64) error {
 
 // syncNote overwrites a file in place. It needs the mirror's lock for writing.
 func (s *Store) syncNote(sequence uint64, note []byte) (err error) {
-	f, fsys := &s.witness.notes[sequence%2], s.options.FS
-	if *f == nil {
-		var opened disk.File
-		if opened, err = fsys.Edit(s.notePathOf(sequence)); errors.Is(err, fs.ErrNotExist) {
-			opened, err = fsys.Create(s.notePathOf(sequence)) // its name is synced with that of the witness
+	path := s.notePathOf(sequence)
+	f := s.witness.notes[path]
+	if f == nil {
+		if f, err = s.options.FS.Edit(path); errors.Is(err, fs.ErrNotExist) {
+			f, err = s.options.FS.Create(path) // its name is synced with that of the witness
 		}
 		if err != nil {
 			return err
 		}
-		*f = opened
+		s.witness.notes[path] = f
 	}
-	if _, err = (*f).WriteAt(note, 0); err != nil {
+	if _, err = f.WriteAt(note, 0); err != nil {
 		return err
 	}
-	return (*f).Sync()
+	return f.Sync()
 }
 
 // keepWitnessTrue comes before a batch is acknowledged. It is told whether the mirror has taken that batch, if it was given it.
@@ -146,17 +166,17 @@ func (s *Store) keepWitnessTrue(d *delivery, taken bool) error {
 	} else if taken && w.syncing.Load() == d.to.mirror { // it has just been synced
 		return nil
 	}
-	if w.syncing.Store(nil); !w.stands {
+	if w.syncing.Store(nil); len(w.stands) == 0 || !w.stands[s.witnessPath()] {
 		return nil
 	}
 	err := s.fs.Remove(s.witnessPath())
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		err = s.fs.SyncDir(s.options.Dir)
+		err = s.fs.SyncDir(filepath.Dir(s.witnessPath()))
 	}
 	if err != nil {
 		return fmt.Errorf("remove %s: %w", witnessName, err)
 	}
-	w.stands = false
+	delete(w.stands, s.witnessPath())
 	return nil
 }
 
@@ -184,11 +204,22 @@ func (s *Store) matchesSyncedNote(mirror backend.Backend) bool {
 	return same
 }
 
+// removeWitnessOf deletes the files beside a backend that has been dropped. Those in the store's folder are used again.
+func (s *Store) removeWitnessOf(dropped place) error {
+	if dropped.parent == "" {
+		return nil
+	}
+	for _, suffix := range [...]string{"", ".tmp", ".0", ".1"} {
+		if err := s.fs.Remove(dropped.witnessPath(s.options.Dir) + suffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
 // closeNotes is for a store that has stopped.
 func (w *witness) closeNotes() {
 	for _, f := range w.notes {
-		if f != nil {
-			_ = f.Close() // each write was synced
-		}
+		_ = f.Close() // each write was synced
 	}
 }

@@ -1,0 +1,115 @@
+package store
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// refuseNotes leaves the store without a witness.
+func (r *rig) refuseNotes() {
+	r.disk.SetFault(func(op disk.Op) error {
+		if op.Kind.Changes() && strings.Contains(op.Path, witnessName+"-") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+}
+
+// switchedToSecond has its authority in /second, and its way back with STORE.
+func switchedToSecond(t *testing.T) (*rig, *hooks) {
+	r := newRig(t, 1)
+	mirror := r.spyOn("flat")
+	r.options.AllowStale, r.options.TrustDisk, r.track = false, true, true
+	r.open()
+	r.write(r.create(1, 5, 10))
+	r.must(r.Migrate("twin", "/second"))
+	r.idle()
+	return r, mirror
+}
+
+func TestAfterAPowerLossAtAnyStepOnTwoVolumesTheOldReleaseTakesUpAllOrRefuses(t *testing.T) {
+	t.Parallel()
+	r, _ := switchedToSecond(t)
+	for _, mayRefuse := range []bool{false, true} {
+		w := wreckAt(r, 1, 0)
+		if r.churn(5); mayRefuse { // there and back, with a witness left beside the former authority, and a detachment
+			r.migrate("flat")
+			r.write(r.create(7, 1, 10))
+			r.migrate("twin")
+			r.detach()
+			r.churn(2)
+			r.idle()
+		}
+		for i, wrecked := range w.stop() {
+			again := r.withoutPower(wrecked, i)
+			if report, err := Inspect(again.tool()); err == nil && report.Authority == "flat" {
+				continue
+			}
+			if err := again.takeUpAlone(wrecked.step, i); err != nil && !mayRefuse {
+				t.Fatalf("before %s: %v", wrecked.step, err)
+			}
+		}
+	}
+}
+
+func TestAWitnessOnAnotherVolumeIsWithdrawnThoughTheMirrorsVolumeHasFailed(t *testing.T) {
+	r, _ := switchedToSecond(t)
+	r.disk.SetFault(func(op disk.Op) error {
+		if strings.HasPrefix(op.Path, "/data") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	r.write(r.extend(1, 1, 10))
+	r.reboot()
+	r.wantErr(Rollback(r.oldRelease(), "flat"), ErrStale)
+}
+
+func TestAWitnessDoesNotVouchForAMirrorWhoseVolumeWasPutBack(t *testing.T) {
+	r, _ := switchedToSecond(t)
+	r.write(r.extend(1, 1, 10))
+	old := r.copyOf()
+	r.write(r.extend(1, 1, 10))
+	r.write(r.extend(1, 1, 10))
+	r.reboot()
+	r.putVolumeBack(old, "/data")
+	r.wantErr(Rollback(r.oldRelease(), "flat"), ErrStale)
+}
+
+func TestAMirrorOnADiskWithSlowSyncsDoesWithoutAWitnessAndStaysAttached(t *testing.T) {
+	t.Parallel()
+	r, mirror := switchedToSecond(t)
+	var slow atomic.Bool
+	mirror.before = func(call string) error {
+		if call == "Sync" && slow.Load() {
+			time.Sleep(wayBackPatience / 5)
+		}
+		return nil
+	}
+	r.run()
+	slow.Store(true)
+	r.workUntil("a detachment", func() bool {
+		r.write(r.extend(1, 1, 10))
+		return r.Status().MirrorDetaches > 0
+	})
+	r.awaitAttached()
+	r.pass(time.Minute)
+	r.Work()
+	if r.Work(); !r.Status().MirrorUnsynced {
+		t.Fatalf("it is synced for each batch again: %+v", r.Status())
+	}
+}
+
+func TestTheWitnessBesideADroppedBackendIsDeleted(t *testing.T) {
+	r, _ := switchedToSecond(t)
+	r.migrate("flat")
+	r.must(r.DropMirror())
+	if r.idle(); len(files(t, r.disk, "/second")) > 0 {
+		t.Fatalf("%q are left", files(t, r.disk, "/second"))
+	}
+}
