@@ -10,7 +10,12 @@
 - A verification waits up to a minute for the repair, and then ends. Its caller gets the damage as an error.
 - If the mirror lacks the last batch after a kill, and the authority cannot read that, the start is refused. Serving would acknowledge the batch, and close the way back for good.
 
-**What is left.** An entry that the mirror lacks, or that it was found with after a power loss and nobody has verified, cannot be vouched for. If that very entry is damaged in the authority, only `--allow-stale` or a peer helps. [Two tests](../docs/known-failures.md#the-way-back-and-the-switch) of that are expected to fail.
+**A mirror that was detached, and then lost its power,** was not believed until a pass had compared it again (`TestAHostGoesBackPastADamagedEntryThatItsMirrorHasNotVerified` was refused). But each of its batches was read back before the next,
+and the witness leaves a note of the last. If the mirror matches that, it stands in for a damaged entry. `TestAnEntryThatWasNeverReadBackDoesNotStandInForADamagedOne` fails without the note.
+
+**What is left.** An entry that the mirror lacks, or that it was found with in the midst of catching up, cannot be vouched for. If that very entry is damaged in the authority, only `--allow-stale` or a peer helps ([the test](../docs/known-failures.md#the-way-back-and-the-switch)).
+To make only that replica stale was built and run: the rollback cut its log before the damage, and went on. That test passed, but the sound, acknowledged entry behind the damage was then in neither backend, with no undo, and three other tests failed.
+To keep the authority for an undo does not help, since ea7e7c7 makes every replica stale after any such take-up. So it was not kept.
 
 **The tests.** `way_back_after_damage_test.go`, and `TestAVerificationFailsOnDamageThatLastsAndLeavesTheWayBackAttached` (`AFLOAT_LONG=1`). Without the fix the rollback is refused, or the switch never comes. With it the store goes back with everything.
 

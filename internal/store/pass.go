@@ -51,6 +51,8 @@ type session struct {
 	retired []backend.BlobID
 	// complete means that when it was opened, it was known to hold all that had been acknowledged.
 	complete bool
+	// readBack means that all which it then held is known to have been compared as it was written.
+	readBack bool
 
 	// attachment is set from when the writer begins to write to the mirror until it has quite ended.
 	attachment                      *attachment

@@ -22,6 +22,12 @@ func (m *mirror) passesOver(err error) bool {
 // to the authority's before: by a pass, or else as they were written.
 func (c *shadow) compared(first uint64) bool { return first <= c.checked || first > c.inherited }
 
+// wasReadBack reports whether that is so of all that a mirror was found with, though it may lack later writes. Only an attached mirror has
+// a sync number. All that it had was compared before it was attached, and so was each batch before it was given the next. The note shows it of the last.
+func (s *Store) wasReadBack(mirror backend.Backend) bool {
+	return s.current().wayBack && mirror.Sequence() != 0 && s.matchesSyncedNote(mirror)
+}
+
 // termAt returns the term that a state gives to an entry of its log.
 func termAt(state *backend.State, index uint64) uint64 {
 	term := state.Base.Term

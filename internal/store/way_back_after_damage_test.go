@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -180,4 +182,44 @@ func TestAStartThatCannotGiveTheWayBackItsLastBatchLeavesThatOpen(t *testing.T) 
 	}
 	r.goBackAlone()
 	r.check()
+}
+
+// The flat files have that entry, and it is sound. No pass has read it, and the witness is gone, but its last note is not.
+func TestAHostGoesBackPastADamagedEntryThatItsMirrorHasNotVerified(t *testing.T) {
+	r, _ := wayBackSpied(t, nil)
+	r.options.AllowStale = false
+	u := r.extend(1, 3, 64)
+	r.write(u)
+	r.detach()
+	r.write(r.create(2, 1, 10))
+	r.rotInAuthority(u.Entries[1].Data)
+	r.reboot()
+	r.must(Rollback(r.toolWithClock(), "flat"))
+	r.openAs(r.trusting())
+	r.check()
+}
+
+func (r *rig) trusting() Options {
+	o := r.oldRelease()
+	o.TrustDisk = true
+	return o
+}
+
+// The mirror has stored that very entry wrongly, and the power fails before it is read back.
+func TestAnEntryThatWasNeverReadBackDoesNotStandInForADamagedOne(t *testing.T) {
+	r, mirror := wayBackSpied(t, nil)
+	r.options.AllowStale = false
+	changeEntry(6, flipByte)(mirror)
+	mirror.before = func(call string) error {
+		if call != "Entries" {
+			return nil
+		}
+		return cmp.Or(r.follower.Backend.(spy).Backend.Sync(), error(syscall.ENOMEM))
+	}
+	u := r.extend(1, 1, 64)
+	r.write(u)
+	r.rotInAuthority(u.Entries[0].Data)
+	r.reboot()
+	mirror.before, mirror.apply = nil, nil
+	r.wantErr(Rollback(r.toolWithClock(), "flat"), ErrStale)
 }

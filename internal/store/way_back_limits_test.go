@@ -4,19 +4,6 @@ package store
 
 import "testing"
 
-// The flat files have that entry, and it is sound. But no pass has read it, and without a witness nothing says that it was compared as it was written.
-func TestAHostGoesBackPastADamagedEntryThatItsMirrorHasNotVerified(t *testing.T) {
-	r, _ := wayBackSpied(t, nil)
-	r.options.AllowStale = false
-	u := r.extend(1, 3, 64)
-	r.write(u)
-	r.detach()
-	r.write(r.create(2, 1, 10))
-	r.rotInAuthority(u.Entries[1].Data)
-	r.reboot()
-	r.must(Rollback(r.toolWithClock(), "flat"))
-}
-
 // Nothing on this host has a sound copy of that entry. Yet only one group has lost anything, and all must go back stale.
 func TestADamagedEntryThatTheMirrorLacksDoesNotCloseTheWayBackOfOtherGroups(t *testing.T) {
 	r, _ := wayBackSpied(t, nil)
