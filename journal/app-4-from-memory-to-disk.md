@@ -8,13 +8,13 @@
 also in groups that are founded or added meanwhile. The commit raises the store's floor past it, and the copy goes. ea7e7c7 leaves no such file, so without one a kind that has served and has no thin snapshot is presumed to have been in memory.
 That errs only towards keeping a copy. A setting of the kind was considered, but an application that forgot it would learn so only when it needed to go back.
 
-A host that has only ever run the new build takes thin snapshots. On the old build it is refilled from a peer. If no peer can, its error now names the build with the files, and no backup.
+A leader passes that word on with each offer of a snapshot, so a store that is new since then has it too. A host that has not heard it takes thin snapshots. On the old build it is refilled from a peer. If no peer can, its error now names the build with the files, and no backup.
 
 **The test.** `TestABuildThatMovesItsStateToDiskCanBeTakenBackBeforeTheCommit`. Without the fix the old build never serves.
 
 **The cost.** Until the commit the store holds a copy of the state, as under the old build. If the new build raises no level, that lasts until one does, and each start says so. One more small file, written when the kinds change.
 
-**Attack.** Only a store that the old build has run on knows of it. If all of a group's stores are replaced or imported before the commit, its hosts cannot go back at once, though nothing is lost:
-`TestAGroupWhoseStoresAreAllNewSinceItMovedToDiskCanBeTakenBack` is expected to fail. A mend would have to carry the word in the group's log, and was not tried.
-A kind of ea7e7c7 that was on disk is presumed wrongly if it had no `Sync`, or if the host stopped within five election timeouts of a backup or a refill of all its groups of that kind (read). It then keeps its copy until a level is raised, and each start warns.
+**Attack.** At first only a store that the old build had run on knew of it, so a group whose stores had all been replaced could not go back (`TestAGroupWhoseStoresAreAllNewSinceItMovedToDiskCanBeTakenBack`, which failed).
+A store still does not know if it was imported (`TestAnImportedStoreKnowsOfTheBuildThatKeptItsKindInMemory`, expected to fail), or filled by a build from before this word. That matters only if none of the group's stores knows.
+A kind of ea7e7c7 that was on disk is presumed wrongly if it had no `Sync`, or if the host stopped within five election timeouts of a backup or a refill of all its groups of that kind (read). It then keeps its copy until a level is raised, as do the stores that it fills, and each start warns.
 Real hosts went from ea7e7c7 to this build, back and forward again, with the new file in their stores, and served each time.

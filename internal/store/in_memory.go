@@ -14,7 +14,7 @@ import (
 
 // A build that keeps a kind's state in memory needs all of it in the store. If the next build keeps it in files of its
 // own, and takes thin snapshots, there is no way back. So each such build leaves word of the highest level that it supports,
-// and the kind's snapshots stay full until the store's floor shuts that build out anyway.
+// and the kind's snapshots stay full until the store's floor shuts that build out anyway. A leader passes the word on to the stores that it fills.
 
 const (
 	inMemoryName  = "IN-MEMORY"
@@ -23,8 +23,7 @@ const (
 
 // NoteInMemory records the kinds that this build keeps in memory. Call it once, before any replica starts.
 func (s *Store) NoteInMemory(kinds []string) {
-	path := filepath.Join(s.options.Dir, inMemoryName)
-	found, _ := disk.ReadFile(s.fs, path)
+	found, _ := disk.ReadFile(s.fs, s.inMemoryPath())
 	levels, ok := decodeInMemory(found)
 	if !ok {
 		levels = s.presumeInMemory()
@@ -32,13 +31,38 @@ func (s *Store) NoteInMemory(kinds []string) {
 	for _, kind := range kinds {
 		levels[kind] = levels[kind].Join(s.options.Supports(kind))
 	}
-	s.inMemory = levels
-	if b := encodeInMemory(levels); !bytes.Equal(b, found) {
-		// A host with a full disk must start. Unless a file from an earlier start is there, the next one presumes the same.
-		if err := disk.ReplaceFile(s.fs, path, b); err != nil {
-			s.log.Warn("could not record which kinds this build keeps in memory", "err", err)
-		}
+	if s.inMemory.Store(&levels); !bytes.Equal(encodeInMemory(levels), found) {
+		s.saveInMemory()
 	}
+}
+
+func (s *Store) inMemoryPath() string { return filepath.Join(s.options.Dir, inMemoryName) }
+
+// saveInMemory only warns, since a host with a full disk must start and go on. Unless a file from an earlier start is there, the next one presumes the same.
+func (s *Store) saveInMemory() {
+	if err := disk.ReplaceFile(s.fs, s.inMemoryPath(), encodeInMemory(*s.inMemory.Load())); err != nil {
+		s.log.Warn("could not record which kinds a build keeps in memory", "err", err)
+	}
+}
+
+// LearnInMemory takes a peer's word of such a build, which may never have run on this store. The next write saves it. It never waits for I/O.
+func (s *Store) LearnInMemory(kind string, level backend.Level) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if levels := *s.inMemory.Load(); !levels[kind].Covers(level) {
+		levels = maps.Clone(levels)
+		levels[kind] = levels[kind].Join(level)
+		s.inMemory.Store(&levels)
+		s.learnedInMemory.Store(true)
+	}
+}
+
+// InMemoryUpTo is that word, or the zero level once the store's floor has shut the build out. It never blocks.
+func (s *Store) InMemoryUpTo(kind string) backend.Level {
+	if !s.NeedsWholeState(kind) {
+		return backend.Level{}
+	}
+	return (*s.inMemory.Load())[kind]
 }
 
 // presumeInMemory stands in for the word of a build that has left none. It names the kinds that have served here, and have no thin snapshot.
@@ -59,7 +83,7 @@ func (s *Store) presumeInMemory() map[string]backend.Level {
 
 // NeedsWholeState reports whether a build that keeps a kind in memory could still open the store. It never blocks.
 func (s *Store) NeedsWholeState(kind string) bool {
-	level, ever := s.inMemory[kind]
+	level, ever := (*s.inMemory.Load())[kind]
 	return ever && level.Covers(s.Floor(kind))
 }
 
