@@ -66,6 +66,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [app-2](app-2-first-write-and-a-silent-host.md) | With one host silent, a client's first write took 10 to 20 s. | in part | A read before a write to a quiet group. A forgotten write ends as unknown after 2 s. |
 | [storage-8](storage-8-no-descriptors.md) | A second without file descriptors stopped a host, and deleted the way back. | mended | The store waits for a descriptor. |
 | [storage-21](storage-21-thousands-of-value-files.md) | Past 4,096 value files, one rotten value stopped Pebble. | mended | |
+| [storage-22](storage-22-files-that-cannot-be-deleted.md) | Files that could not be deleted filled the disk. | mended | A mirror whose old copies stay waits for the operator. |
 | [storage-30](storage-30-a-second-undo.md) | A second undo brought back a blank replica that had given way. | mended |  |
 | [app-3](app-3-starved-writes.md) | In a bulk load, some of a client's writes never returned. | mended | At most 8,192 writes go ahead of the oldest. |
 | [app-5](app-5-a-huge-maxinflight.md) | A huge `MaxInFlight` made `Dial` hang. | mended | None. |

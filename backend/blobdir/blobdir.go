@@ -262,6 +262,9 @@ func (d *Dir) DeleteBlob(blob backend.BlobID) error {
 	case d.readOnly:
 		return errReadOnly
 	case had.chunks == 0:
+		if _, left := d.garbage.Load(blob); left { // an earlier call has failed halfway
+			return d.finishDeleting(blob)
+		}
 		return nil
 	}
 	d.record(blob, file{}) // first, so that a reader does not take the file's absence for damage
@@ -274,6 +277,10 @@ func (d *Dir) DeleteBlob(blob backend.BlobID) error {
 		return err
 	}
 	d.garbage.Store(blob, nil)
+	return d.finishDeleting(blob)
+}
+
+func (d *Dir) finishDeleting(blob backend.BlobID) error {
 	// The old name must not come back on a file that has shrunk.
 	if err := d.bulk.SyncDir(d.dir); err != nil {
 		return err

@@ -23,7 +23,9 @@ type reclaimer struct {
 	// must be replaced, because this process has not seen all of it synced.
 	indexWeight int
 	// retired are the segments that no start will need. Reads of them may still be under way.
-	retired   []*segment
+	retired []*segment
+	// undeleted are retired too, but their deletion has failed. They come last, so that they hold up no other work.
+	undeleted []*segment
 	movesTurn bool
 }
 
@@ -83,6 +85,8 @@ func (in *instance) plan() func() error {
 			r.movesTurn = true
 			return in.saveCheckpoint()
 		}
+	case len(r.undeleted) > 0:
+		return func() error { return in.remove(r.undeleted[0]) }
 	}
 	return nil
 }
@@ -140,7 +144,10 @@ func (in *instance) forget(s *segment) {
 
 func (in *instance) remove(s *segment) error {
 	s.file.Close() // first, or the blocks would be freed by the closing, which is not paced
+	r, same := &in.reclaimer, func(other *segment) bool { return other == s }
+	r.undeleted = slices.DeleteFunc(r.undeleted, same)
 	if err := disk.RemoveInSteps(in.options.Bulk, s.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		r.retired, r.undeleted = slices.DeleteFunc(r.retired, same), append(r.undeleted, s)
 		return err
 	}
 	in.forget(s)

@@ -25,6 +25,8 @@ type instance struct {
 	isMirror atomic.Bool
 	// tidying is held to reclaim space or delete blobs.
 	tidying sync.Mutex
+	// undeleted are the dead blobs whose deletion has failed. They are under that lock.
+	undeleted []backend.BlobID
 
 	// writing is held to call a mirror's Apply or Sync, and guards what follows.
 	writing       sync.Mutex

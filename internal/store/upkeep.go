@@ -1,6 +1,11 @@
 package store
 
-import "slices"
+import (
+	"errors"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+)
 
 // upkeep is one step of giving back the authority's space. It has a goroutine
 // to itself, so that a mirror that hangs cannot make the disk fill.
@@ -42,13 +47,28 @@ func (s *Store) tidy(i *instance) (bool, error) {
 	dead := slices.Clone(i.garbage[:min(1, len(i.garbage))])
 	s.mu.Unlock()
 	for _, id := range dead {
-		if err := i.DeleteBlob(id); err != nil {
-			return false, err
-		}
+		err := i.deleteOrPutOff(id)
 		s.mu.Lock()
 		i.garbage = i.garbage[1:]
 		s.mu.Unlock()
+		if err != nil {
+			return false, err
+		}
 	}
 	more, err := i.Reclaim()
-	return more || len(dead) > 0, err
+	if more = more || len(dead) > 0; !more && len(i.undeleted) > 0 {
+		id := i.undeleted[0]
+		i.undeleted = i.undeleted[1:]
+		more, err = true, errors.Join(err, i.deleteOrPutOff(id))
+	}
+	return more, err
+}
+
+// deleteOrPutOff leaves a blob that cannot be deleted until there is nothing else to do, so that it holds up no other.
+func (i *instance) deleteOrPutOff(id backend.BlobID) error {
+	err := i.DeleteBlob(id)
+	if err != nil {
+		i.undeleted = append(i.undeleted, id)
+	}
+	return err
 }
