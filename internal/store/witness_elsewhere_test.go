@@ -99,8 +99,8 @@ func TestAMirrorOnADiskWithSlowSyncsDoesWithoutAWitnessAndStaysAttached(t *testi
 	})
 	r.awaitAttached()
 	r.pass(time.Minute)
-	r.Work()
-	if r.Work(); !r.Status().MirrorUnsynced {
+	r.mirrorStep()
+	if r.mirrorStep(); !r.Status().MirrorUnsynced {
 		t.Fatalf("it is synced for each batch again: %+v", r.Status())
 	}
 }
