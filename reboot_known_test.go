@@ -4,7 +4,7 @@ package afloat_test
 
 import "testing"
 
-// Host 2 stops in good order, and could leave its mark with host 1: see journal/impossible-reboot-with-none-to-spare.md.
+// Host 2 stops in good order, but cannot know that a reboot follows: see journal/impossible-reboot-with-none-to-spare.md.
 func TestTwoOfThreeServeAfterOneOfThemHasRebootedInGoodOrder(t *testing.T) {
 	c := startGroup(t, 3, 3, oldBuild)
 	c.WaitHealthy(1, c.IDs()...)

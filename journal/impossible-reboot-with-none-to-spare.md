@@ -13,10 +13,20 @@ So a rule that serves in the one case loses a write in the other, and promise 14
 - *Telling A of each promise before B makes it.* Then B and C could not go on when A dies.
 - *A short absence.* No time is too short for an election and a write, and the rule would rest on a clock.
 - *A note on B's disk that it stopped in good order.* The old disk may have that note too.
-- *Moving the mark.* **This works, for a reboot in good order.** Once B has synced its last batch, it deletes its mark, and only then hands it to A, which keeps it in memory and gives it back once.
+- *Moving the mark.* This is safe, for a reboot in good order, but see below. Once B has synced its last batch, it deletes its mark, and only then hands it to A, which keeps it in memory and gives it back once.
   The mark is never in two places, and no restore of B's disk brings it back. B cannot be proven without it, unless by a Rejoin or a vouching, which change its ticket. So a disk that reaches that mark is as good as after a restart of the process.
 
 **Verdict.** After a crash of the machine or a loss of power it cannot be mended (`TestTwoOfThreeServeAfterOneOfThemHasLostItsPower`).
-**For a reboot in good order it is an open bug** (`TestTwoOfThreeServeAfterOneOfThemHasRebootedInGoodOrder`). The remedy needs new messages, and a way to tell a host that its machine is going down. It has been neither modelled nor built.
-Without that signal, as in the test, B would have to give its mark away at every stop while C is down. A mere restart of B would then need A, and stop the group if C returned and A died, which today it survives.
-Both tests are expected to fail. So is `TestAStrayStoreDoesNotStopAGroupThatLosesAVoterAndItsLeadersProcessWithinItsRejoin`, in which a group waits in the same way for [another cause](core-5-stray-store.md).
+
+**Nor can it for a reboot in good order, unless the host is told of the reboot** (`TestTwoOfThreeServeAfterOneOfThemHasRebootedInGoodOrder`). C is down, and B stops. It cannot know which of two runs follows.
+1. B reboots. Promise 9 wants A and B to serve.
+2. A is cut off, C returns, and B is merely restarted. Promise 9 wants B and C to serve, as they do today, and they save a write. Then C dies, B is put back to its disk as of that stop, and reboots. Promise 14 forbids A and B to serve.
+
+Whatever B does at its stop, on its disk or with A, it does in both. In the second A hears nothing more, and B's disk and memory are put back, so both runs end with the same bytes at A and B.
+A rule that serves in the first must therefore lose the write in the second, or else keep B and C from serving there. Moving the mark does the last: it trades one breach of promise 9 for another, for all of B's groups, and needs new messages too.
+Only a signal that the machine is going down tells the runs apart at the stop. That would be a new feature, and has not been built.
+
+`TestADiskThatWasCopiedAfterAStopInGoodOrderIsNotProvenWhenItIsPutBack` is the second run, and demands both halves. The obvious fix was written: a disk whose `STORE` has its last sync number, as after a stop in good order, is proven.
+With it the first run served in 0.3 s, and the second read 0 for 1. It is kept as the planted bug `mark-not-needed-after-a-stop-in-good-order`. Moving the mark was not written.
+
+The first two tests are expected to fail. So is `TestAStrayStoreDoesNotStopAGroupThatLosesAVoterAndItsLeadersProcessWithinItsRejoin`, in which a group waits in the same way for [another cause](core-5-stray-store.md).
