@@ -18,7 +18,7 @@ The wait has no bound, so it must not be silent. `status.Group.Withholds` and `a
 **The tests.** The three scripts failed before, and pass unchanged: `TestTwoOldDisksFromWhenTheGroupHadThreeVotersDoNotOutvoteNewVotersThatAreUp`, `TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasTheWriteAndCannotWin` and `TestAVoterThatHasHeardOfACommitElectsNobodyWithoutIt`.
 Three more beside them try the ways on, and voters of which the old disks have never heard. The simulator has the first story (`TestOldDisksOfASmallerGroupDoNotOutvoteTheVotersThatItHasGained`).
 On five hosts in one process, with the new voters out of reach for 0.3 s, the first story kept its writes in five runs of five, and without the rule had not healed after 25 s. That test rests on a sleep, and was not kept.
-Four planted bugs, `standing-witness-*` and `standing-heard-commit-ignored`, take out a clause each. The models have no pre-votes or clocks, and already let any vote be withheld, so they cover the safety of this but do not show its gain.
+Four planted bugs, `standing-witness-*` and `standing-heard-commit-ignored`, take out a clause each. The other models already let any vote be withheld, so they cover the safety of this. `spec/witness.pml` shows its gain, and refutes each clause's absence, with the timers as assumptions.
 
 **The cost.** After a blackout the first election comes 1.5 timeouts after the last start, and came after 0.2. The replicas are unproven for that much longer, so a disk that is lost meanwhile makes a vouching necessary. A true vouching that is given before a voter with a newer log has been heard may have to be repeated.
 A pre-vote now uses the flag `Overdue`, which earlier builds ignore and never set, so one of those is still outvoted after its turn. No format changes. The delay was not measured on real hosts.

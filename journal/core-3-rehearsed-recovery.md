@@ -27,7 +27,7 @@ The cost is a vouching, if most voters have met such a rehearsal. No format chan
 Now every meeting gives up the proof. If the survivor is a voter of the replica's log, the ticket's flag *vouched* says so, and the replica votes again once every voter of that log has answered its own pre-vote from a store that is not stale (`refuteRecovery`).
 A real survivor never does, and after a rehearsal its real store does, so that still needs no command. A change of members that drops a voter clears the flag, in the same write, since the ticket has no room for the survivor's id.
 The replica also refuses the vote itself: a handover has no pre-vote, and got past the earlier rule.
-Without this, the old history acknowledged a write in `TestVotersThatHaveMetARecoveryAndMissedTheSurvivorsRemovalElectNobody` and in three siblings in `internal/raft/met_recovery_test.go`. The simulator fails any grant of a replica that has met a recovery.
+Without this, the old history acknowledged a write in `TestVotersThatHaveMetARecoveryAndMissedTheSurvivorsRemovalElectNobody` and in three siblings in `internal/raft/met_recovery_test.go`. The simulator fails any grant of a replica that has met a recovery, and `spec/witness.pml` has the rule, and refutes the earlier one.
 The cost is a vouching after a rehearsal, if a voter of the replica's log has left the group and the others have no proven majority. No format changes: f331ca7 asks for a vouching for such a ticket, and earlier builds take it for unproven.
 
 **Attack** on that. With no proof at all, a store that had moved since its record, as each moved store of a group of two has, looked like an original that was left. It was stale, lost its acceptance, and ignored the vouching that its status asked for.
