@@ -34,6 +34,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [core-13](core-13-witnesses.md) | Old disks outvoted a host that was up and knew better. | mended | The group waits, and a vouching may have to be repeated. |
 | [core-22](core-22-restored-memory-is-noticed.md) | A machine that was put back with its memory outvoted a saved write, though its peer had heard it since. | mended, but for [a peer that has not](impossible-restored-memory.md) | Two fields in the handshake. Such a host stops, and must be restarted. |
 | [service-3](service-3-unread-replies.md) | A large pipeline deadlocked, and was sent again. | in part | A pipeline beyond the memory is refused. A stop can take longer. |
+| [service-21](service-21-a-pipeline-that-outlasts-a-stop.md) | redis-py counted twice if its pipeline was still arriving when a stop ended. | mended, but for one beyond the memory | A pipeline of a client without a name starts 50 ms late from 512 bytes, and 500 ms from 6,000. |
 | [service-7](service-7-long-pipelines.md) | A long pipeline outlasted go-redis's timeout, and counted twice. | in part | A go-redis pipeline that needs over 3 s gets errors. |
 | [service-4](service-4-slow-pipelines.md) | The tail of a slow pipeline overtook its refused head. | in part | An error closes its slot for longer. |
 | [service-5](service-5-one-host-for-a-key.md) | One key's commands were redirected to two hosts. | in part | ioredis is shown one master, and followers serve its reads. |

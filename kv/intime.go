@@ -26,11 +26,12 @@ var (
 	replyUnanswered = errorReply("UNKNOWN the command may or may not be applied: its group did not answer before the client would time out")
 )
 
-// batch is what a client with a timeout has sent in one go. For go-redis that is a pipeline.
+// batch is what a client has sent in one go. For go-redis and redis-py that is a pipeline.
 type batch struct {
 	began           time.Time
 	bytes, commands int
 	longestWait     time.Duration // for any of its parts
+	paused          time.Duration // see notePause
 	gathering       bool          // more of it may be on its way, so none of it is started
 	due             time.Time     // none of it is started after this
 	refusal         []byte        // for what has not been started by then
@@ -46,19 +47,24 @@ type batch struct {
 
 // extendBatch notes n bytes of input, which took so long to come.
 func (p *pipeline) extendBatch(n int, waited time.Duration) {
-	if p.client != goRedis && p.client != nodeRedis {
+	if p.client != goRedis && p.client != nodeRedis && !p.mayBeRedisPy() {
 		return
 	}
 	if !p.batch.gathering && (!p.input.midCommand || p.client == nodeRedis) {
 		now := time.Now()
 		before := p.batch
 		p.batch, before.head = &batch{began: now, due: now.Add(startWithin), refusal: replyLate}, nil
+		if p.mayBeRedisPy() {
+			p.batch.due = now.Add(never)
+		}
 		if p.input.bulk {
 			p.batch.head = before
 		}
 		if p.told == p.added {
 			waited = 0 // the client had nothing to send
 		}
+	} else {
+		p.notePause(waited)
 	}
 	p.batch.bytes += n
 	p.batch.longestWait = max(p.batch.longestWait, waited)
@@ -67,6 +73,11 @@ func (p *pipeline) extendBatch(n int, waited time.Duration) {
 // joinBatch gives a read or a write its deadline, if it has one.
 func (p *pipeline) joinBatch(r *request) {
 	b := p.batch
+	if p.mayBeRedisPy() {
+		b.commands++
+		p.gatherWrite(r)
+		return
+	}
 	if b.began.IsZero() {
 		return
 	}
@@ -96,6 +107,8 @@ func (p *pipeline) endingSilence() time.Duration {
 	case p.input.brimful:
 		// A link that holds back the rest stops behind a full packet, whereas few whole pipelines just fill their last.
 		return stallTime / 2
+	case p.client != goRedis:
+		return p.silenceOfRedisPy()
 	case b.bytes >= smallBytes:
 		return min(4*b.longestWait+flushPause, stallTime/2)
 	}
@@ -113,7 +126,7 @@ func (p *pipeline) reviewBatch() time.Duration {
 	}
 	b.gathering = false
 	// The refusals may take as long to go back as the commands took to come.
-	if due := b.began.Add(startWithin - in.since.Sub(b.began)); b.commands > 1 && due.Before(b.due) {
+	if due := b.began.Add(startWithin - in.since.Sub(b.began)); p.client == goRedis && b.commands > 1 && due.Before(b.due) {
 		b.due = due
 	}
 	b.slow = in.since.Sub(b.began) > startWithin/2

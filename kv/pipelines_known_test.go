@@ -17,7 +17,6 @@ import (
 // redis-py sends redirected commands on one by one, and goes on behind one that fails. The host that gets
 // them cannot tell that from a caller who has seen the error. See journal/service-9-behind-every-error.md.
 func TestRedisPyRunsNothingBehindARedirectedCommandThatFails(t *testing.T) {
-	const python = "/usr/bin/python3" // the one that sees Debian's python3-redis
 	const script = `
 import logging, sys
 from redis.cluster import RedisCluster
@@ -27,13 +26,11 @@ client.set("b", "word")
 print(flush=True)
 input()
 print(client.pipeline().incr("b").set("b", "behind").execute(raise_on_error=False))`
-	if err := exec.Command(python, "-c", "import redis").Run(); err != nil {
-		t.Skip("this needs redis-py; `make test-full` installs it")
-	}
+	needRedisPy(t)
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)
 	host, port, _ := net.SplitHostPort(s.topology.Hosts[1])
-	cmd := exec.CommandContext(t.Context(), python, "-c", script, host, port)
+	cmd := exec.CommandContext(t.Context(), debianPython, "-c", script, host, port)
 	cmd.Stderr = t.Output()
 	in, _ := cmd.StdinPipe()
 	out, _ := cmd.StdoutPipe()
@@ -49,23 +46,32 @@ print(client.pipeline().incr("b").set("b", "behind").execute(raise_on_error=Fals
 	s.terminal(2).send("GET b").expect("$", "word")
 }
 
-// redis-py sends all of a pipeline again when its connection breaks. See journal/service-3-unread-replies.md.
-func TestAPipelineThatOutlastsAStopIsAnsweredOrHasNoEffect(t *testing.T) {
+// The pipeline has come whole, and has run. redis-py sends all of it again if its connection breaks
+// before it has read the last reply, and a stop must end. See journal/impossible-stock-clients.md.
+func TestAPipelineWhoseRepliesOutlastAStopIsAnsweredOrHasNoEffect(t *testing.T) {
+	const reads = 20
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)
-	piece := strings.Repeat("INCR b\r\n", 100)
-	c := s.terminal(1).named("redis-py").sendSlowly(slices.Repeat([]string{piece}, 10))
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second) // afloat host allows 13 s
+	s.machine.table.set([]byte(keyOne), bytes.Repeat([]byte("x"), MaxValueBytes))
+	server, addr := s.serveWithFixedBuffers(ServerOptions{})
+	c := dialTerminal(t, addr).send(append([]string{"INCR a"}, slices.Repeat([]string{"GET b"}, reads)...)...).expect(":1")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second) // its link has not carried the values by then
 	defer cancel()
-	go func() { _ = s.servers[1].Shutdown(ctx) }()
-	for range 100 {
-		if _, err := io.WriteString(c, piece); err != nil {
-			t.Logf("the client has read no reply, and its connection broke: %v", err)
-			s.terminal(2).send("READONLY", "GET b").expect("+OK", "$-1")
-			return
-		}
-		time.Sleep(50 * time.Millisecond)
+	_ = server.Shutdown(ctx)
+	if replies, _ := io.ReadAll(c.in); len(replies) < reads*MaxValueBytes {
+		s.terminal(2).send("READONLY", "GET a").expect("+OK", "$-1")
 	}
+}
+
+// What a connection cannot hold must start before its end has come.
+func TestAPipelineBeyondTheMemoryThatOutlastsAStopHasNoEffect(t *testing.T) {
+	s := newStage(t, ServerOptions{MaxBufferedBytes: 1 << 20})
+	s.automatic.Store(true)
+	s.terminal(1).sendSlowly([]string{strings.Repeat("INCR b\r\n", 2000) + "IN"})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_ = s.servers[1].Shutdown(ctx)
+	s.terminal(2).send("READONLY", "GET b").expect("+OK", "$-1")
 }
 
 // See journal/service-7-long-pipelines.md.
