@@ -3,27 +3,11 @@
 package e2e
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
 	"testing"
-
-	"github.com/afloat-raft/afloat"
 )
-
-// When its one master has closed an idle connection, ioredis keeps that host's commands for 200 ms. It has
-// the new slots after 100 ms, and sends later commands by them. See journal/service-5-one-host-for-a-key.md.
-func TestIoredisKeepsTheOrderOfCommandsThatItSendsWhileItLooksForItsMaster(t *testing.T) {
-	r, send := newNodeRig(t, "ioredis")
-	// Chance decides which host is its master, and only that one's restart shows it.
-	for restart := 0; restart < 30 && !t.Failed(); restart++ {
-		id := afloat.HostID(1 + restart%3)
-		r.check(r.Stop(r.ctx, id))
-		r.revive(id)
-		r.checkPipeline(largePipeline{Prefix: fmt.Sprint("after ", restart), Steps: 300, Keys: 30, Gap: 1}, send)
-	}
-}
 
 // ioredis writes to a connection that has closed meanwhile, until a write fails. It then sends again first
 // the commands that it had not written, and only then the others. See journal/impossible-stock-clients.md.

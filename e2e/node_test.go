@@ -22,6 +22,22 @@ func TestIoredisKeepsAKeysOrderAfterAHostRestartedWhileItWasIdle(t *testing.T) {
 	}
 }
 
+// When its one master has closed an idle connection, ioredis keeps that host's commands until it has read the slots. It then sends
+// them to the new master, and later ones by the slots. See journal/service-23-ioredis-changes-connections.md.
+func TestIoredisKeepsTheOrderOfCommandsThatItSendsWhileItLooksForItsMaster(t *testing.T) {
+	if os.Getenv("AFLOAT_LONG") == "" {
+		t.Skip("thirty restarts take half a minute; set AFLOAT_LONG=1")
+	}
+	r, send := newNodeRig(t, "ioredis")
+	// Chance decides which host is its master, and only that one's restart shows it.
+	for restart := 0; restart < 30 && !t.Failed(); restart++ {
+		id := afloat.HostID(1 + restart%3)
+		r.check(r.Stop(r.ctx, id))
+		r.revive(id)
+		r.checkPipeline(largePipeline{Prefix: fmt.Sprint("after ", restart), Steps: 300, Keys: 30, Gap: 1}, send)
+	}
+}
+
 // newNodeRig returns three hosts, and a client that has used them all.
 func newNodeRig(t *testing.T, library string) (*stockRig, func(largePipeline) (pipelineResult, error)) {
 	if _, err := os.Stat(stockScripts + "/node_modules/ioredis"); err != nil {

@@ -38,6 +38,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [service-7](service-7-long-pipelines.md) | A long pipeline outlasted go-redis's timeout, and counted twice. | in part | A go-redis pipeline that needs over 3 s gets errors. |
 | [service-4](service-4-slow-pipelines.md) | The tail of a slow pipeline overtook its refused head. | in part | An error closes its slot for longer. |
 | [service-5](service-5-one-host-for-a-key.md) | One key's commands were redirected to two hosts. | in part | ioredis is shown one master, and followers serve its reads. |
+| [service-23](service-23-ioredis-changes-connections.md) | ioredis's later commands overtook those that had waited for a master. | mended for the groups that the master holds | One host takes all of ioredis's commands for its groups, and most take a further hop. |
 | [library-3](library-3-shared-bytes.md) | A state machine and its callers shared bytes with the log. | mended | Copies: probably a tenth more processor time for a write. |
 | [library-4](library-4-same-terms-again.md) | A group on old disks elected the same terms again. | mended | Terms leap. Two new flags in messages. |
 | [core-4](core-4-founded-again.md) | `Create` founded a live group a second time. | mended | Without `NeverServed`, a founding waits for every known host. |

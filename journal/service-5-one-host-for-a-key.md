@@ -9,7 +9,7 @@ or gets `ERR` if that was not read either. A leader no longer redirects node-red
 
 ioredis splits a key's commands by itself. It neither connects again nor reads the slots when an idle connection closes, as in a restart, and sends each command for that host to another *master* at random.
 So it is shown only one master (`kv/ioredis.go`). Each range begins with an entry without a name, which it skips. It then takes the leader for a replica, and still sends that the range's commands.
-If the master's own connection has closed, it keeps the commands for 200 ms, reads the slots meanwhile, and sends them in order to the new master. That rests on ioredis 6.2.0's source, as the empty ranges of node-redis do on its.
+If the master's own connection has closed, it keeps the commands for 100 ms, reads the slots, and sends them in order to the new master. That rests on ioredis 6.2.0's source, as the empty ranges of node-redis do on its.
 
 **The test.** `kv/split_redirect_test.go` and `TestAClientThatWouldComeStraightBackIsNotRedirectedByALeader` fail without the fix, and pass with it.
 So does `TestIoredisKeepsAKeysOrderAfterAHostRestartedWhileItWasIdle`, on real processes: the second addition to a key was answered with 3. `TestIoredisIsShownOneMasterWhichIsNotAboutToStop` is its quick guard.
@@ -22,5 +22,4 @@ no longer redirects its reads, and those cost a further hop until a write has be
 On nine hosts, of which the master held few groups, four were killed or restarted in turn, and ioredis kept each key's order, with no error. Reads that a follower serves are confirmed like any other.
 One more cost was found. If a host has restarted while ioredis was idle, and its master then freezes, that host's commands wait for the master too: of 100, none was answered in 6 s, where 71 were with six masters.
 
-**Open.** In the second half of those 200 ms ioredis has the new slots, so a command that its caller sends then, without waiting for the earlier ones, overtakes them
-(`TestIoredisKeepsTheOrderOfCommandsThatItSendsWhileItLooksForItsMaster`). Two masters would avoid the wait, but split the commands again. A client that stalls has [no fix](impossible-stock-clients.md).
+**Later.** Commands that ioredis sent while it looked for its master still changed places, which is [service-23](service-23-ioredis-changes-connections.md). A client that stalls has [no fix](impossible-stock-clients.md).

@@ -5,8 +5,12 @@ package kv
 import (
 	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"net"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -90,5 +94,58 @@ func TestAPipelineThatTimedOutIsNotRunAgainByAnotherHost(t *testing.T) {
 func TestAGoRedisPipelineOverTLSSeesNoErrorThoughItsPoolHoldsFourClosedConnections(t *testing.T) {
 	if _, err := pipelineBehindFourClosedConnections(t); err != nil {
 		t.Errorf("the pipeline got %v", err)
+	}
+}
+
+// distant accepts connections whose replies take 20 ms.
+type distant struct{ net.Listener }
+
+type distantConn struct{ net.Conn }
+
+func (l distant) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return distantConn{socket}, nil
+}
+
+func (c distantConn) Write(p []byte) (int, error) {
+	time.Sleep(20 * time.Millisecond)
+	return c.Conn.Write(p)
+}
+
+// At the first redirect ioredis sends new commands to the other host, while earlier ones are still on
+// their way to this one, and come back later. See journal/impossible-stock-clients.md.
+func TestIoredisKeepsAKeysOrderThoughItGoesOnSendingWhileItIsRedirected(t *testing.T) {
+	const scripts, steps = "../e2e/testdata/clients/", 500
+	if _, err := os.Stat(scripts + "node_modules/ioredis"); err != nil {
+		t.Skip("this needs the Node clients; `make test-full` installs them")
+	}
+	s := newStage(t, ServerOptions{RedirectTime: stallTime / 2})
+	s.automatic.Store(true)
+	l := listen(t, "127.0.0.1:0")
+	s.topology.Hosts[1] = l.Addr().String()
+	server := newServer(1, s.servers[1].replica, s.servers[1].options)
+	serve(t, server, distant{l})
+	host, port, _ := net.SplitHostPort(s.topology.Hosts[2])
+	cmd, out := exec.CommandContext(t.Context(), "node", scripts+"pipelines.js", "ioredis", host, port), new(strings.Builder)
+	cmd.Stdin, cmd.Stdout = strings.NewReader(fmt.Sprintf(`{"steps": %d, "keys": 1, "gap": 1, "stall": ""}`, steps)), out
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "it was sending", func() bool { return server.stats().Commands > steps/5 })
+	s.leader.Store(2)
+	_ = server.Shutdown(t.Context())
+	var result struct{ Replies []string }
+	err := cmd.Wait()
+	_, replies, _ := strings.Cut(out.String(), "\n")
+	if err := errors.Join(err, json.Unmarshal([]byte(replies), &result)); err != nil {
+		t.Fatal(err)
+	}
+	for i, reply := range result.Replies {
+		if reply != fmt.Sprint(i+1) {
+			t.Fatalf("addition %d was answered with %s", i+1, reply)
+		}
 	}
 }

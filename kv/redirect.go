@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -51,12 +52,12 @@ func (r *request) redirect() []byte {
 	switch settled := s.sightings.settled(r.group().ID, leader); {
 	case leader == s.self, r.batch != nil && r.batch.cameBack && !s.outOfTime.Load():
 	case s.redirectsAll():
-		if to := s.otherHost(r.topology, r.slot, 0); to != 0 {
+		if to := cmp.Or(r.nextMaster(), s.otherHost(r.topology, r.slot, 0)); to != 0 {
 			return r.movedTo(r.topology.Hosts[to])
 		}
 	case r.client == goRedis:
 		// It reads the slots every minute by itself, and a redirect would cost it one of only four attempts.
-	case settled && r.alone && !r.anywhere && r.topology.Hosts[leader] != "":
+	case settled && r.alone && !r.anywhere && r.topology.Hosts[leader] != "" && (r.client != ioRedis || !s.leadsAny(r.topology)):
 		return r.movedTo(r.topology.Hosts[leader])
 	}
 	return nil

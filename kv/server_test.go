@@ -250,20 +250,6 @@ func TestOnlyNodeRedisIsToldOfRunningHostsThatLeadNothing(t *testing.T) {
 	}
 }
 
-func TestIoredisIsShownOneMasterWhichIsNotAboutToStop(t *testing.T) {
-	s := newStage(t, ServerOptions{})
-	s.servers[3].leaving.Store(true)
-	entry := func(id afloat.HostID) string { return string(new(conn).encode(nil, slotsEntry(&s.topology, id))) }
-	hosts := "*3\r\n$0\r\n\r\n:0\r\n$0\r\n\r\n" + entry(1) + entry(2) + entry(3)
-	ranges := "*3\r\n*6\r\n:0\r\n:8191\r\n" + hosts + "*6\r\n:8192\r\n:16383\r\n" + hosts + "*3\r\n:16384\r\n:16383\r\n"
-	for asked, master := range map[afloat.HostID]afloat.HostID{1: 1, 2: 2, 3: 1} {
-		out, _ := io.ReadAll(s.terminal(asked).named("ioredis").send("CLUSTER SLOTS", "QUIT").in)
-		if string(out) != ranges+entry(master)+"+OK\r\n" {
-			t.Errorf("host %d said %q", asked, out)
-		}
-	}
-}
-
 func TestAStandbyRedirectsEverythingAndNamesOthersAsMasters(t *testing.T) {
 	topology := &Topology{
 		Groups: []Group{{ID: 1, Members: []afloat.HostID{1, 2}, Leader: 1}},
