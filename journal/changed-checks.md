@@ -888,3 +888,8 @@ Three tests had become weaker through later fixes, and only gain cases or time. 
 | `TestTheOldProgramGoesBackAfterAPowerLossWheneverTheMirrorWasAttached`, which was expected to fail | It went by `MirrorAttached`, which says only that both backends are written, and it wanted a witness though every write of its note fails. The bug was that status called the way back open. | is `…WheneverStatusSaysThatItCan`, with the same two faults. Status must say that the witness is missing, the old program must refuse for as long as it does, and must go back with everything as soon as it does not. |
 | `TestAMirrorWithoutAWitnessIsSyncedByBytesAndByTimeAndNotForEachBatch`, `TestWithoutAWitnessTheMarkStillVouchesForTheMirrorAfterAKill` | They used a second folder to be without a witness. | keep that folder, and refuse or remove the witness. Their demands are the same. |
 | `TestTheMirrorMayBeOnAnotherMount` | It took any rename at the top of a volume for that of a backend's folder, but for two files. | knows the witness as a third. |
+## Stock clients, once more
+
+| the change | why |
+|---|---|
+| The stage of `kv`'s tests has a random cluster id, where it had 1. | [Warnings](service-22-a-pipeline-that-goes-to-another-host.md) are kept for a whole process, by cluster, and tests run side by side. No test looks at the number. |

@@ -138,7 +138,7 @@ func (p *pipeline) stopBetweenPipelines(stop func()) {
 func (p *pipeline) review() {
 	in, o := &p.input, &p.order
 	next := p.reviewBatch()
-	next = min(next, p.reviewDeadlines())
+	next = min(next, p.reviewDeadlines(), p.reviewReplies())
 	if !in.since.IsZero() && (o.lingers || in.stop != nil) {
 		silence := p.silence()
 		if silence >= stallTime && o.lingers && !in.midCommand {

@@ -4,6 +4,8 @@ import (
 	"hash/maphash"
 	"math"
 	"time"
+
+	"github.com/afloat-raft/afloat"
 )
 
 // By default, go-redis allows 5 s for sending a pipeline and 5 s for all of its replies. If either runs out, it
@@ -42,6 +44,8 @@ type batch struct {
 	digest     uint64
 	wrote      bool
 	replyBytes int
+	parts      map[afloat.GroupID]part
+	judged     bool // see reviewReplies
 	slow       bool // it took too long to come for any of it to be started
 }
 
@@ -89,7 +93,7 @@ func (p *pipeline) joinBatch(r *request) {
 		p.noteReturn(r)
 	}
 	b.digest = maphash.Comparable(digestSeed, [...]uint64{b.digest, maphash.Bytes(digestSeed, r.command)})
-	if p.server.repeats.expected(b.digest) {
+	if b.joinPart(r) || p.server.repeats.expected(b.digest) {
 		b.due, b.refusal = b.began, replyRepeated
 	}
 	if b.gathering = true; p.overflowing {

@@ -127,6 +127,7 @@ func (m *machine) apply(cmd afloat.Command) []byte {
 		}
 		return m.setAll(args[:2])
 	case op == opDel:
+		heedWarning(args[0])
 		return m.deleteAll(args)
 	case op == opIncrBy && n == 2:
 		return m.incrBy(args[0], args[1])

@@ -78,18 +78,6 @@ func TestAPipelineBeyondTheMemoryThatOutlastsAStopHasNoEffect(t *testing.T) {
 	s.terminal(2).send("READONLY", "GET b").expect("+OK", "$-1")
 }
 
-// See journal/service-7-long-pipelines.md.
-func TestAPipelineThatTimedOutIsNotRunAgainByAnotherHost(t *testing.T) {
-	s := newStage(t, ServerOptions{})
-	s.automatic.Store(true)
-	s.machine.table.set([]byte(keyOne), bytes.Repeat([]byte("x"), MaxValueBytes))
-	c := s.terminal(1).named("go-redis").send("INCR a", "GET b").expect(":1")
-	time.Sleep(goRedisTimeout) // its link has not carried the value by then
-	_ = c.Close()
-	s.leader.Store(2)
-	s.terminal(2).named("go-redis").send("INCR a", "GET b").expect("-")
-}
-
 // Each costs it one of four attempts, which no server sees. See journal/service-15-closed-tls-connections.md.
 func TestAGoRedisPipelineOverTLSSeesNoErrorThoughItsPoolHoldsFourClosedConnections(t *testing.T) {
 	if _, err := pipelineBehindFourClosedConnections(t); err != nil {

@@ -12,6 +12,7 @@ import (
 // Or it may be too slow for the rest of a pipeline whose head was taken for all of it, and has run.
 // go-redis then closes the connection, and sends the same pipeline again on another. The server knows it by
 // the digest of what ran, and answers UNKNOWN in place of running it. That is safe if it errs, and the pipeline is a new one.
+// Other hosts know it by a warning: see warn.
 
 const (
 	// goRedisTimeout is how long go-redis waits for a pipeline to be written, and again for its replies.

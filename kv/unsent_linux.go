@@ -1,0 +1,16 @@
+package kv
+
+import (
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// unacknowledged reports whether the kernel still holds bytes that were written to a socket.
+func unacknowledged(socket *net.TCPConn) bool {
+	bytes := 0
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
+	}
+	return bytes > 0
+}
