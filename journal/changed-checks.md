@@ -893,3 +893,5 @@ Three tests had become weaker through later fixes, and only gain cases or time. 
 | the change | why |
 |---|---|
 | The stage of `kv`'s tests has a random cluster id, where it had 1. | [Warnings](service-22-a-pipeline-that-goes-to-another-host.md) are kept for a whole process, by cluster, and tests run side by side. No test looks at the number. |
+| The client of `TestAReadThatWasPutOffDoesNotStopTheReader` gives a name. | The test needs a write to have started in the midst of its pipeline, and those of a client without a name now [wait for its end](service-21-a-pipeline-that-outlasts-a-stop.md). With the name, the server acts as it did. The test still fails if a read that was put off always waits for the client. |
+| `TestIoredisIsShownOneMasterWhichIsNotAboutToStop` wants host 1 as the master from host 2 too, and has moved to `kv/ioredis_test.go`. | It demanded that each host name itself, which was a cause of [service-23](service-23-ioredis-changes-connections.md). It still compares every byte, and now also has a leader that is stopping. |
