@@ -3,6 +3,7 @@ package kv
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -73,14 +74,15 @@ func (s *Server) leads(slot int) bool {
 }
 
 // otherHost returns the leader of a slot's group, if that is known to be another host.
-// Otherwise choice, which is any number from 0 up, picks one of the other members.
+// Otherwise choice, which is any number from 0 up, picks one of the other members, and if it can, one that has just led a group.
 // It returns 0 if there is none.
 func (s *Server) otherHost(t *Topology, slot, choice int) afloat.HostID {
 	if !t.usable() {
 		return 0
 	}
 	g := t.Groups[t.IndexOf(slot)]
-	for _, leader := range [...]afloat.HostID{s.replica(g.ID).Leader(), s.survey.recent()[g.ID]} {
+	leaders := s.survey.recent()
+	for _, leader := range [...]afloat.HostID{s.replica(g.ID).Leader(), leaders[g.ID]} {
 		if leader != s.self && t.Hosts[leader] != "" {
 			return leader
 		}
@@ -88,6 +90,10 @@ func (s *Server) otherHost(t *Topology, slot, choice int) afloat.HostID {
 	others := slices.DeleteFunc(t.leaderFirst(g), func(id afloat.HostID) bool { return id == s.self })
 	if len(others) == 0 {
 		return 0
+	}
+	known := slices.Collect(maps.Values(leaders))
+	if running := slices.DeleteFunc(slices.Clone(others), func(id afloat.HostID) bool { return !slices.Contains(known, id) }); len(running) > 0 {
+		others = running
 	}
 	return others[choice%len(others)]
 }
