@@ -102,6 +102,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [library-11](library-11-settings-that-cannot-work.md) | `Start` took settings that cannot work. | mended | None. |
 | [service-13](service-13-a-key-for-scrapers.md) | The certificate that was advised for scrapers could write to any group. | mended | Metrics are open to callers without a certificate. |
 | [service-11](service-11-certificates-end-unannounced.md) | Certificates ended with no warning, and renewal skipped later hosts. | mended | Each report reads three small files. |
+| [service-30](service-30-certificates-for-no-time.md) | `afloat certs --valid-for 0` issued certificates that had ended. | mended | None. |
 | [app-4](app-4-from-memory-to-disk.md) | A build that moved its state to disk closed the way back. | mended; not if every store was imported | A copy of the state until the commit. A new small file in the store. |
 | [library-10](library-10-a-mistaken-upgrade.md) | A mistaken `Upgrade` closed the way back of the next rollout. | mended | `Upgrade` must be called on the new build. |
 | [library-9](library-9-dissolve-without-a-machine.md) | A group whose state machines had all failed could not be dissolved. | mended | None. |

@@ -43,6 +43,9 @@ key, so the new folders can be handed out in any order.`,
 	addresses := f.StringSlice("address", nil, "further DNS `names` or IP addresses by which clients reach the hosts")
 	life := f.Duration("valid-for", 365*24*time.Hour, "how long the certificates last")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *life <= 0 {
+			return errors.New("--valid-for must be above 0, since every certificate ends; nothing was written")
+		}
 		cluster, err := loadCluster(*file)
 		if err != nil {
 			return err

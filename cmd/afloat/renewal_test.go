@@ -114,3 +114,14 @@ func TestRenewalReachesAHostThatWasAddedLater(t *testing.T) {
 		t.Fatalf("the renewal has dropped the address by which stock clients know host 11: %v", err)
 	}
 }
+
+// To many programs 0 means no limit. Here it would replace working certificates with ones that have ended.
+func TestARenewalForNoTimeAtAllIsRefused(t *testing.T) {
+	c := newCertifiedCluster(t)
+	for _, life := range []string{"0", "-1h"} {
+		_, err := c.certs("--valid-for", life)
+		if why := c.trust()(c.leaf(filepath.Join(c.dir, "host-1"))); err == nil || why != nil {
+			t.Errorf("--valid-for %s ends with %v, and the others say of host 1: %v", life, err, why)
+		}
+	}
+}
