@@ -1,7 +1,9 @@
 package fleet
 
 import (
+	"context"
 	"errors"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -91,4 +93,50 @@ func TestAHostThatIsSlowToReportKeepsNoPeerFromGoingBack(t *testing.T) {
 		return next.RoundTrip(r)
 	})
 	f.must(c.Back(f.ctx, Rollout{Hosts: []afloat.HostID{4}}))
+}
+
+// A move that was cut off has left hosts 7 and 8 with votes that the directory does not place. Host 7 leads, out of the driver's reach.
+func TestAVoterThatTheDirectoryDoesNotPlaceIsNotSparedWhileItsLeaderIsOutOfReach(t *testing.T) {
+	f := startFleet(t, 6, 2, 3, "v1")
+	f.must(f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}}))
+	f.join(7, "a", "v2")
+	f.join(8, "b", "v2")
+	f.awaitStatus("both have enrolled", func(st Status) bool { return st.Healthy && len(st.Hosts) == 8 })
+	f.accept(7, 8)
+	atLeader := func(what string, o order) {
+		f.must(retry(f.ctx, forever, func() error {
+			st, err := f.leaderOf(f.ctx, 2, []afloat.HostID{4, 7, 8})
+			if err != nil {
+				return err
+			}
+			return f.order(f.ctx, st.Leader, what, o)
+		}))
+	}
+	for _, id := range []afloat.HostID{7, 8} {
+		atLeader("group/change", order{Group: 2, Add: []afloat.HostID{id}, Promote: []afloat.HostID{id}})
+	}
+	for _, id := range []afloat.HostID{5, 6} { // they answer the driver, and reach no peer
+		f.stop(id)
+		config := f.config(id, "v2")
+		config.Listen = net.JoinHostPort(f.ip, "0")
+		config.Dial = func(context.Context, string) (net.Conn, error) { return nil, errors.New("no route") }
+		a, err := Start(config, Options{Cluster: f.file})
+		f.must(err)
+		f.mu.Lock()
+		f.agents[id] = a
+		f.mu.Unlock()
+	}
+	f.must(f.Drain(f.ctx, 4)) // so that leadership does not return there
+	atLeader("group/transfer", order{Group: 2, To: 7})
+
+	c := f.newClient(ClientOptions{Patience: 2 * time.Second})
+	c.http.Transport = withoutRoute{f.agent(7).Self().Admin, c.http.Transport}
+	if c.SafeToStop(f.ctx, 8) == nil {
+		t.Error("host 8 is called safe to stop")
+	}
+	before := f.restartCount()
+	err := c.Back(f.ctx, Rollout{Hosts: []afloat.HostID{8}, StartTimeout: 5 * time.Second})
+	if f.restartCount() > before {
+		t.Fatalf("hosts 4, 7 and 8 were serving without 5 and 6, and host 8 was restarted: %v", err)
+	}
 }

@@ -20,7 +20,7 @@ type replicaViews map[replicaID]*afloat.GroupStatus
 // inferLeads fills in the views of the leaders that are taken for dead, and that their followers still hear.
 func (c *Client) inferLeads(ctx context.Context, s *survey, groups []Placement) {
 	groups = slices.DeleteFunc(slices.Clone(groups), func(p Placement) bool {
-		return !slices.ContainsFunc(s.dead, p.Has) || s.leaderOf(p.Group) != nil || s.hasNoLeader(p)
+		return len(s.dead) == 0 || s.leaderOf(p.Group) != nil || s.hasNoLeader(p) // after a move that was cut off, the leader need not be placed in the group
 	})
 	if len(groups) == 0 {
 		return
