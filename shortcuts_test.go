@@ -50,6 +50,19 @@ func TestAConfirmationOfLeadershipIsReusedOnlyWhileItIsRecentAndTheHostLeads(t *
 	}
 }
 
+// The monotonic clock stands still while a machine sleeps. Its host wakes up as the leader, and has heard nothing since.
+func TestAConfirmationOfLeadershipAgesWhileTheMachineSleeps(t *testing.T) {
+	c := startGroup(t, 1, 1, oldBuild)
+	g := c.Leader(1)
+	_, err := g.ConfirmLeadership(t.Context(), 0)
+	check(t, err)
+	g.Sleep(t, 2*time.Hour)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err = g.ConfirmLeadership(ended, time.Hour)
+	wantErr(t, err, context.Canceled)
+}
+
 // late is a context that holds up whoever first asks for its Done channel, which a call does once it has sent its request.
 type late struct {
 	context.Context //nolint:containedctx // it is one
