@@ -90,17 +90,13 @@ type decoder struct {
 	kind string // the last Kind read, kept so that a repeat costs no allocation
 }
 
-// Decode checks all the whole frames first, so that one copy and one slab of
-// entries, both of the right size, serve all of their messages.
+// Decode checks all the whole frames first, so that one slab of entries, of the right size, serves all of their messages.
 func (d *decoder) Decode(dst []raft.Message, src []byte) ([]raft.Message, int, error) {
-	used, entries, hasPayload, err := survey(src)
+	used, entries, err := survey(src)
 	if err != nil {
 		return dst, 0, err
 	}
 	frames := src[:used]
-	if hasPayload {
-		frames = bytes.Clone(frames)
-	}
 	slab := make([]backend.Entry, entries)
 	for len(frames) > 0 {
 		size := wire.FrameSize(frames)
@@ -114,21 +110,20 @@ func (d *decoder) Decode(dst []raft.Message, src []byte) ([]raft.Message, int, e
 }
 
 // survey checks the whole frames at the front of src, and adds up what they hold.
-func survey(src []byte) (used, entries int, hasPayload bool, err error) {
+func survey(src []byte) (used, entries int, err error) {
 	for {
 		body, size, err := wire.NextFrame(src[used:])
 		if size == 0 {
-			return used, entries, hasPayload, err
+			return used, entries, err
 		}
 		used += size
 		if len(body) == 0 {
 			continue
 		}
 		if !wellFormed(body) {
-			return 0, 0, false, errMalformed
+			return 0, 0, errMalformed
 		}
 		entries += int(le.Uint32(body[72:]))
-		hasPayload = hasPayload || len(body) > headBytes
 	}
 }
 
@@ -163,7 +158,7 @@ func (d *decoder) readMessage(m *raft.Message, body []byte, slab []backend.Entry
 	m.Ticket.Began, m.Ticket.Proof = readPosition(h[96:]), readPosition(h[112:])
 
 	count := int(le.Uint32(h[72:]))
-	heads, payload := body[headBytes:], body[headBytes+count*entryHeadBytes:]
+	heads, payload := body[headBytes:], bytes.Clone(body[headBytes+count*entryHeadBytes:])
 	take := func(length []byte) (b []byte) {
 		if n := le.Uint32(length); n > 0 {
 			b, payload = payload[:n:n], payload[n:]

@@ -57,7 +57,7 @@ func (d *decoder) Decode(dst []raft.Message, src []byte) (msgs []raft.Message, u
 	return msgs, used, nil
 }
 
-// open splits a frame's body, and makes the one copy and one slab that its messages share.
+// open splits a frame's body, and makes the one slab of entries that its messages share.
 func (d *decoder) open(body []byte) bool {
 	if body[len(body)-1] == endBare {
 		d.records = field.NewReader(body[:len(body)-1])
@@ -73,7 +73,7 @@ func (d *decoder) open(body []byte) bool {
 		return false
 	}
 	d.records = field.NewReader(body[:records])
-	d.payload = field.NewReader(bytes.Clone(body[records:]))
+	d.payload = field.NewReader(body[records:])
 	d.entries = make([]backend.Entry, entries)
 	return true
 }
@@ -135,7 +135,7 @@ func (d *decoder) readMessage(m *raft.Message) {
 		m.Kind = d.kind
 	}
 	if mask&hasData != 0 {
-		m.Data = d.payload.Take(int(r.UpTo(wire.MaxMessageBytes)))
+		m.Data = bytes.Clone(d.payload.Take(int(r.UpTo(wire.MaxMessageBytes))))
 	} else if mask&hasPackedData != 0 {
 		m.Data = d.readPacked()
 	}
@@ -149,7 +149,7 @@ func (d *decoder) readEntries(m *raft.Message) {
 		return
 	}
 	m.Entries, d.entries = d.entries[:count:count], d.entries[count:]
-	at := firstEntry(m)
+	at, start := firstEntry(m), d.payload
 	for i := range m.Entries {
 		head := r.UpTo(wire.MaxMessageBytes<<1 | 1)
 		if head&1 != 0 {
@@ -162,6 +162,10 @@ func (d *decoder) readEntries(m *raft.Message) {
 		e.Index, e.Term, e.Kind, e.Level = at.Index, at.Term, d.entryKind, d.level
 		e.Data = d.payload.Take(int(head >> 1))
 		at.Index++
+	}
+	own := field.NewReader(bytes.Clone(start.Take(start.Len() - d.payload.Len())))
+	for i := range m.Entries {
+		m.Entries[i].Data = own.Take(len(m.Entries[i].Data))
 	}
 }
 

@@ -26,7 +26,7 @@ type beatKey struct {
 }
 
 // frame is a frame in the making. Its records are followed by all of their payloads,
-// so that the decoder can keep those with one copy.
+// so that the decoder can keep each message's with one copy.
 type frame struct {
 	records  []byte
 	repeats  int // unchanged heartbeats that have no record yet

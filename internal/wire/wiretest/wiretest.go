@@ -9,9 +9,11 @@ import (
 	"math"
 	"os"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
+	"weak"
 
 	"pgregory.net/rapid"
 
@@ -32,6 +34,7 @@ func Run(t *testing.T, d wire.Dialect) {
 			{Type: raft.MsgForward, Entries: []backend.Entry{{Data: big}}}, {Type: raft.MsgChunk, Data: big},
 		})
 	})
+	t.Run("AnEntryThatIsKeptHoldsNoOtherMessageInMemory", func(t *testing.T) { checkSeparateMemory(t, d) })
 	t.Run("NoFlippedBitIsDelivered", func(t *testing.T) {
 		stream := d.NewEncoder().Encode(nil, Samples())
 		for bit := range 8 * len(stream) {
@@ -47,6 +50,24 @@ func Run(t *testing.T, d wire.Dialect) {
 			t.Fatalf("got %v", err)
 		}
 	})
+}
+
+// checkSeparateMemory keeps a small entry, as a log does while its state machine hangs. The log counts only that entry's bytes.
+func checkSeparateMemory(t *testing.T, d wire.Dialect) {
+	got, err := wire.DecodeAll(d.NewDecoder(), nil, d.NewEncoder().Encode(nil, []raft.Message{
+		{Type: raft.MsgAppend, Group: 1, Entries: []backend.Entry{{Data: make([]byte, 100)}}},
+		{Type: raft.MsgForwardReply, Group: 2, Data: make([]byte, 1<<10)},
+		{Type: raft.MsgAppend, Group: 3, Entries: []backend.Entry{{Data: make([]byte, 1<<20)}}},
+	}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	kept, result, large := got[0].Entries[0], weak.Make(&got[1].Data[0]), weak.Make(&got[2].Entries[0].Data[0])
+	clear(got)
+	if runtime.GC(); result.Value() != nil || large.Value() != nil {
+		t.Error("the other groups' bytes are still in memory")
+	}
+	runtime.KeepAlive(kept)
 }
 
 // Pass sends msgs through a connection, checks what comes out, and returns the bytes used.
