@@ -19,6 +19,8 @@ type log struct {
 
 	tail      []backend.Entry // ends at last, and includes all that are not synced
 	tailBytes int
+	// droppedBytes is of the entries before the tail that its array still holds in memory.
+	droppedBytes int
 
 	saved  uint64 // entries up to here were handed to the store
 	synced uint64 // and up to here, the disk holds the same as this log
@@ -83,7 +85,7 @@ func (l *log) append(entries ...backend.Entry) (reshaped bool) {
 	}
 	if need := len(l.tail) + len(entries); need > cap(l.tail) {
 		// The tail slides along its array, so append's gentle growth would copy each entry many times.
-		l.tail = append(make([]backend.Entry, 0, 2*need), l.tail...)
+		l.tail, l.droppedBytes = append(make([]backend.Entry, 0, 2*need), l.tail...), 0
 	}
 	l.tail = append(l.tail, entries...)
 	l.last += uint64(len(entries))
@@ -150,9 +152,13 @@ func (l *log) dropTail(upTo uint64) {
 		return
 	}
 	n := upTo + 1 - first
-	l.account(-SizeOf(l.tail[:n]))
+	size := SizeOf(l.tail[:n])
+	l.account(-size)
+	l.droppedBytes += size
 	if l.tail = l.tail[n:]; len(l.tail) == 0 {
 		l.tail = nil
+	} else if l.droppedBytes > l.tailBytes+l.host.Limits.AppendBytes {
+		l.tail = slices.Clip(l.tail) // so the next append leaves the array behind
 	}
 }
 

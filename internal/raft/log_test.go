@@ -6,8 +6,10 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
+	"weak"
 
 	"github.com/afloat-raft/afloat/backend"
 )
@@ -142,4 +144,23 @@ func wantShape(t *testing.T, l *log, plain plainLog) {
 	if beyond := (backend.Position{Index: l.last + 1, Term: l.lastPosition().Term}); l.has(beyond) {
 		t.Fatalf("it has %v", beyond)
 	}
+}
+
+// Under a steady load the tail is never empty. A burst of small entries leaves it an array with room for as many large ones.
+func TestALogLetsGoOfTheEntriesThatItHasEvictedThoughItsTailIsNeverEmpty(t *testing.T) {
+	l := restoreLog(&Host{Limits: DefaultLimits(), CacheBytes: 64 << 20}, backend.Replica{})
+	l.append(make([]backend.Entry, 1000)...)
+	var large []weak.Pointer[byte]
+	for range 100 {
+		data := make([]byte, 256<<10)
+		large = append(large, weak.Make(&data[0]))
+		l.append(backend.Entry{Index: l.last + 1, Data: data})
+		l.synced = l.last
+		l.evict(l.last, l.last-1, l.last)
+	}
+	runtime.GC()
+	if held := len(slices.DeleteFunc(large, func(p weak.Pointer[byte]) bool { return p.Value() == nil })); held > 8 {
+		t.Errorf("the log counts %d entry, and holds %d in memory", len(l.tail), held)
+	}
+	runtime.KeepAlive(&l)
 }
