@@ -38,6 +38,7 @@ type session struct {
 	forgotten uint64 // as sessions.forgotten, for this client
 	last      uint64 // the index of its newest request
 	records   []record
+	room      int // about how many the array of records has, those that were dropped included
 }
 
 type record struct {
@@ -76,6 +77,7 @@ func (t *sessions) begin(id RequestID, command []byte, index uint64) (_ *session
 		return nil, nil, ErrTooOld
 	}
 	s.records = slices.Insert(s.records, at, record{seq: id.Seq, index: index, sum: sum, lost: true})
+	s.room = max(s.room, cap(s.records))
 	s.last, s.done = index, max(s.done, id.Done)
 	t.records++
 	t.order.MoveToBack(element)
@@ -170,6 +172,9 @@ func (t *sessions) drop(s *session, n int) {
 	} else {
 		clear(s.records[:n])
 		s.records = s.records[n:]
+	}
+	if s.room > 4*len(s.records)+32 { // a burst has ended, and the session may stay for long
+		s.records, s.room = slices.Clone(s.records), 0
 	}
 }
 

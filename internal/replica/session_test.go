@@ -5,7 +5,9 @@ import (
 	"encoding/hex"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"testing"
+	"weak"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
@@ -66,6 +68,26 @@ func TestAClientThatNeverSaysDoneIsBounded(t *testing.T) {
 	d.expect(RequestID{Client: 1, Seq: 1}, ErrTooOld)
 	if d.table.records != defaults.SessionRecords {
 		t.Fatalf("%d records are kept", d.table.records)
+	}
+}
+
+// The table bounds its records. Each of thousands of clients may once have had thousands, as in a bulk load.
+func TestAClientsBurstTakesNoMemoryOnceItIsDone(t *testing.T) {
+	const burst = 4000
+	for name, stride := range map[string]uint64{"at once": burst, "little by little": 100} {
+		d, seq := newDesk(t), uint64(0)
+		for ; seq < burst; seq++ {
+			d.expect(RequestID{Client: 1, Seq: seq + 1}, nil)
+		}
+		array := weak.Make(&sessionOf(d.table.byClient[1]).records[0])
+		for done := stride; done <= burst; done += stride {
+			seq++
+			d.expect(RequestID{Client: 1, Seq: seq, Done: done}, nil)
+		}
+		if runtime.GC(); array.Value() != nil {
+			t.Errorf("%s: %d records are left, and hold the memory of %d", name, d.table.records, burst)
+		}
+		d.expect(RequestID{Client: 1, Seq: seq}, nil) // a retry, which must not run
 	}
 }
 
