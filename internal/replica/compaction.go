@@ -28,6 +28,8 @@ const (
 	// maxChanges bounds the entries that change members, seats or levels between two snapshots. Each restart
 	// of a member may add one, and they are kept in memory and in the replica's state record.
 	maxChanges = 256
+	// maxTerms bounds the terms in the log. The state record has them all too, and each election writes that several times.
+	maxTerms = 1024
 )
 
 // compaction is what a replica knows of its log's size.
@@ -129,6 +131,7 @@ func (r *replica) ageLog() {
 		r.marks = r.marks[1:]
 		r.expendable = max(r.expendable, r.marks[0].index)
 	}
+	r.expendable = max(r.expendable, r.node.BeforeTerms(maxTerms))
 }
 
 func (r *replica) mayTrim() bool { return min(r.expendable, r.node.Snapshot().Index) >= r.node.First() }
@@ -146,7 +149,8 @@ func (r *replica) snapshotDue() bool {
 		least /= thinPerKeep
 	}
 	interval := max(float64(least), size*logPerSnapshot*share) * (1 - snapshotSpread*own)
-	return fresh > 0 && (float64(fresh) >= interval || r.node.Changes() > maxChanges)
+	old := r.node.BeforeTerms(maxTerms)
+	return fresh > 0 && (float64(fresh) >= interval || r.node.Changes() > maxChanges || r.node.Snapshot().Index < old && old <= r.applied)
 }
 
 // nextCapture says what the state should be captured for now. A snapshot that may not
