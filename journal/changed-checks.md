@@ -895,3 +895,10 @@ Three tests had become weaker through later fixes, and only gain cases or time. 
 | The stage of `kv`'s tests has a random cluster id, where it had 1. | [Warnings](service-22-a-pipeline-that-goes-to-another-host.md) are kept for a whole process, by cluster, and tests run side by side. No test looks at the number. |
 | The client of `TestAReadThatWasPutOffDoesNotStopTheReader` gives a name. | The test needs a write to have started in the midst of its pipeline, and those of a client without a name now [wait for its end](service-21-a-pipeline-that-outlasts-a-stop.md). With the name, the server acts as it did. The test still fails if a read that was put off always waits for the client. |
 | `TestIoredisIsShownOneMasterWhichIsNotAboutToStop` wants host 1 as the master from host 2 too, and has moved to `kv/ioredis_test.go`. | It demanded that each host name itself, which was a cause of [service-23](service-23-ioredis-changes-connections.md). It still compares every byte, and now also has a leader that is stopping. |
+
+## A result that has no room, and a learner that is not invited yet
+
+| test | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `TestAFollowerAnswersFromItsOwnStateMachineOnlyWithThatCommandsResult` | It forbade a follower to give the right result to a write that it had just applied, if the table had no room for it (core-35). | That write must now get its result. The old demand is made of its retry, when the result is really gone. |
+| `TestVotersThatHaveMetTheRecoveryOfALearnerAcknowledgeNothingAfterARestart` | Its set-up read from the learner as soon as that was added. The leader invites it only afterwards, so on busy cores the read once got `ErrNoReplica`. | It waits for the learner first. The faults and demands are the same. |

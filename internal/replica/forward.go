@@ -195,13 +195,22 @@ func (r *replica) firstSight(m *raft.Message) bool {
 
 // answerFromOwnMachine answers the forwarded writes that the leader is slow to answer, if this replica
 // has applied them. So whenever the group commits, writes end, whatever ails the leader's state machine.
+// It does so at once if the last job has spilled results, since the leader's queue may have no room for so many either.
 func (r *replica) answerFromOwnMachine() {
-	if r.busy || r.broken != nil || len(r.forwarded) == 0 || !r.shard.host.Elapsed(raft.Beat, r.forwarded[0].startedAt) || r.lookedUpAt == r.applied {
+	if r.busy {
+		return
+	}
+	table := r.machine.sessions
+	defer func() { table.spilled = nil }()
+	if r.broken != nil || len(r.forwarded) == 0 || r.lookedUpAt == r.applied {
+		return
+	}
+	if table.spilled == nil && !r.shard.host.Elapsed(raft.Beat, r.forwarded[0].startedAt) {
 		return
 	}
 	r.lookedUpAt = r.applied
 	r.forwarded = slices.DeleteFunc(r.forwarded, func(p *Proposal) bool {
-		result, found := r.machine.sessions.resultOf(&p.entry)
+		result, found := table.resultOf(&p.entry)
 		if found {
 			r.endAttempt(p, true)
 			r.release(p)

@@ -1,0 +1,12 @@
+# Small writes with large results timed out at a follower (core-35)
+
+**How it showed.** A healthy group was sent 100 small writes through a follower, each with a result of 1 MiB. All took effect. After 5 s, 26 ended as unknown, and their results were gone. So did a single write with a result of 33 MiB.
+
+**The cause.** Admission counts a write's command, and cannot know its result. The leader's replies overflowed its queue to the follower, which was not told. The follower's own state machine had made the same results,
+but the session table keeps only 8 MiB of them, and had dropped them before the follower looked.
+
+**The fix.** What the table drops is kept until the job has returned, and the follower then answers its writes from that at once.
+
+**The tests.** `TestSmallWritesWithLargeResultsAreAnsweredOrRefusedThroughAFollower` failed in three runs of three without the fix. `TestAFollowerAnswersFromItsOwnStateMachineOnlyWithThatCommandsResult` was [changed](changed-checks.md) to demand it too.
+
+**The cost.** One job's results stay in memory until it has returned, as they do on a leader; not measured. What the table decides, and its bytes, are the same.
