@@ -7,7 +7,7 @@ Seed 120268006, at 26769dee, had it among five: two others lost their disks just
 **The cause.** No entry took an acceptance back, so the leader gave that store a new seat. The voter then counted for nothing until the entry was committed and it had heard so.
 
 **What was tried first.** The voter was sent no entries until the commit, and the leader [took the entry back](core-5-stray-store.md) if it lost its quorum or committed nothing for a timeout. A leader that was due such a seat handed over first.
-That mended every case among three. But it caused elections beside a slow disk, which took one more rule, and it could not reach that seed, in which the leader is one of the two. All of it is deleted.
+That mended every case among three that was known then. But it caused elections beside a slow disk, which took one more rule, and it could not reach that seed, in which the leader is one of the two. All of it is deleted.
 
 **The fix.** An `Accept` entry with a flag takes the acceptance back. The replica keeps its seat, its ticket and its standing, so no quorum changes. The last accepted record is kept behind it, as after a new seat.
 The leader still waits for a fresh answer, and until the group can spare that voter and keeps an accepted majority.
@@ -17,3 +17,6 @@ The leader still waits for a fresh answer, and until the group can spare that vo
 
 **The cost.** The entry's data gain one byte, with no new level. Builds up to f331ca7 skip it, and go on taking the seat for accepted, so replicas of two builds can differ in that flag, and a snapshot of the earlier one brings it back.
 The flag decides only whether a leader gives new seats or changes voters, and ea7e7c7 never took it back anyway. While such a build leads, accepting that store again does not show at the others. That is by reading: no earlier program was run on the entry. Speed was not measured.
+
+**Attack.** Among three and five voters, a leader or a follower lost its acceptance, and another host was cut off after each of the next 150 messages. With what was tried first, a group of three still stopped if its leader went
+within three messages of sending the entry (`TestALostAcceptanceDoesNotStopAGroupOfThreeThatLosesItsLeaderJustThen`, which failed then). With the fix the rest served in all 1,200 runs, and all counted again once that host was back.

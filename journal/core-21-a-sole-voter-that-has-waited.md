@@ -15,3 +15,5 @@
 after a recovery, short of a commit that it had heard of, or beside a witness that kept asking. Some of those states were set by hand. None began an election, and only the joint ones sent anything unasked, once a heartbeat.
 One whose disk hung began one election and no more. By reading, no sibling is left: any other quorum needs another voter, which is asked again each heartbeat, and each answer has the candidate count again.
 2,000 fresh seeds from 95,000,000 passed. No real processes were tried.
+
+Someone else read it again. The count at each tick is the one that an answer would cause, by the same quorum, so it elects nobody whom an answer would not.

@@ -13,3 +13,5 @@ If that rest has been replaced by then, the backup fails, and says to try again.
 
 **Attack.** A write that replaced the log, and whose sync then failed, was shown by the backend, but never counted. A backup that was under way spliced the two logs, and reported success. It now fails with the store's error
 (`TestABackupFailsIfALongLogIsReplacedByAWriteThatStopsTheStore`, which failed first). Under random cuts, compactions, removals and migrations, on all three backends, each of 180 backups was either of one moment, or failed and could not be imported.
+
+**Second attack**, on that mend, by reading only. It held. The writer notes its error before it says that no batch is under way, and counts a batch's cuts under the same lock as its number. So a backup that has seen a batch sees one or the other.

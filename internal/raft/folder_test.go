@@ -484,3 +484,17 @@ func TestStoresThatAllLoseTheirAcceptanceAtOnceCostAMinorityOfTheSeatsOnce(t *te
 		w.expect(len(lead.unaccepted(lead.members, 0)) == 0, "every seat is accepted")
 	}
 }
+
+// Host 3 has the entry, and neither it nor host 2 can tell whether the leader has committed that.
+func TestALostAcceptanceDoesNotStopAGroupOfThreeThatLosesItsLeaderJustThen(t *testing.T) {
+	w := founded(t, 3)
+	w.alsoHold(MsgAppendReply)
+	w.at(2).disk.accepted, w.at(2).host.Accepted = false, false
+	w.pass(500 * time.Millisecond)
+	if w.at(3).accepted(2) {
+		t.Fatal("could not set up: host 3 lacks the entry")
+	}
+	w.only(2, 3)
+	w.pass(8 * time.Second)
+	w.expect(w.serves(2, 3), "two of three serve")
+}
