@@ -2,6 +2,7 @@ package afloat_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
@@ -20,7 +21,9 @@ func (*verbose) Apply(batch []*afloat.Command) error {
 // The leader's queue to the follower has room for 32 of the results, and the session table for 8.
 func TestSmallWritesWithLargeResultsAreAnsweredOrRefusedThroughAFollower(t *testing.T) {
 	kind := afloat.Kind{Name: "tally", New: func(afloat.GroupID) afloat.StateMachine { return &verbose{} }}
-	c := startGroup(t, 3, 3, afloattest.Build{Kinds: []afloat.Kind{kind}})
+	c := startGroup(t, 3, 3, afloattest.Build{Kinds: []afloat.Kind{kind}, Configure: func(c *afloat.Config) {
+		c.ElectionTimeout, c.RequestTimeout = 4*time.Second, 40*time.Second // the race detector takes seconds over so many bytes
+	}})
 	check(t, transfer(c, 1))
 	errs := make(chan error, 200)
 	for range cap(errs) {

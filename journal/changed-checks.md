@@ -901,4 +901,5 @@ Three tests had become weaker through later fixes, and only gain cases or time. 
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
 | `TestAFollowerAnswersFromItsOwnStateMachineOnlyWithThatCommandsResult` | It forbade a follower to give the right result to a write that it had just applied, if the table had no room for it (core-35). | That write must now get its result. The old demand is made of its retry, when the result is really gone. |
+| `TestARetryWhoseResultWasLostSaysThatItWasApplied` | For the same reason: its follower now has the right result before it retries. | The follower is kept behind, so the result is still lost. The demand is the same. |
 | `TestVotersThatHaveMetTheRecoveryOfALearnerAcknowledgeNothingAfterARestart` | Its set-up read from the learner as soon as that was added. The leader invites it only afterwards, so on busy cores the read once got `ErrNoReplica`. | It waits for the learner first. The faults and demands are the same. |

@@ -7,6 +7,6 @@ but the session table keeps only 8 MiB of them, and had dropped them before the 
 
 **The fix.** What the table drops is kept until the job has returned, and the follower then answers its writes from that at once.
 
-**The tests.** `TestSmallWritesWithLargeResultsAreAnsweredOrRefusedThroughAFollower` failed in three runs of three without the fix. `TestAFollowerAnswersFromItsOwnStateMachineOnlyWithThatCommandsResult` was [changed](changed-checks.md) to demand it too.
+**The tests.** `TestSmallWritesWithLargeResultsAreAnsweredOrRefusedThroughAFollower` failed in three runs of three without the fix. Two tests that counted on the loss were [changed](changed-checks.md), and one of them now demands the result.
 
 **The cost.** One job's results stay in memory until it has returned, as they do on a leader; not measured. What the table decides, and its bytes, are the same.

@@ -245,9 +245,10 @@ func TestARetryWhoseResultWasLostSaysThatItWasApplied(t *testing.T) {
 	for _, h := range c.hosts {
 		h.shard.host.Limits.ResultBytes = 1
 	}
-	c.holdOnly(raft.MsgForwardReply)
+	lags := func(m *raft.Message) bool { return m.Type == raft.MsgAppend && m.To == 2 } // or host 2 would make the result itself
+	c.hold = func(m *raft.Message) bool { return m.Type == raft.MsgForwardReply || lags(m) }
 	a := c.writeThrough(2, "pay")
-	c.hold = nil
+	c.hold = lags
 	c.resend()
 	if machine.want(t, "pay"); !errors.Is(a.err, ErrResultLost) {
 		t.Fatalf("it has come to %+v", *a)
