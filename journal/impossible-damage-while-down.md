@@ -25,7 +25,10 @@ Two other remedies were weighed. A second copy of `STORE` would go out of date u
 
 **What is left.** A start is still refused, with nothing changed, in these cases. Peers refill the host once its files are moved away, as was seen on real processes of both releases for a lost sector.
 - Worse damage than one bit in a record (`TestALostSectorOfTheLogDoesNotCostEveryReplica`, expected to fail). A sector has 4,096 bits and its checksums 64 at most, so what it held is gone. It may have been any group's vote, cut or
-  last entry, so every replica would have to start stale, and none could trust its log beyond that place. That is the refill, without an operator to keep the files. Only writing each batch twice would avoid it, at a cost to every write.
+  last entry, so every replica would have to start stale, and none could trust its log beyond that place. That is the refill, without an operator to keep the files.
+  **Writing each log twice was built and run:** a layer beneath both backends wrote and synced a second file, and a start that was refused tried again with that. The test passed on flat and Pebble, and so did 600 seeds. It was not kept.
+  One host on three busy cores went from 4,800 and 4,600 writes a second to 2,200 and 1,600 (`redis-benchmark -c 16 -t set -d 1000`, Pebble), with the two syncs in a row. Every log took twice its room, which neither the reserve nor the backends' sizes counted, and `TestAFailedSyncIsNeitherAcknowledgedNorRetried` failed.
+  And a log, unlike a table, goes on growing under an earlier build, which leaves the second file as it was. That then passes for a sound log that lacks acknowledged writes (read, not run).
 - One bit in a long record of Pebble's manifest, or in bolt's keys and pages. The engines write those themselves, with no place for a second proof. No mend was built.
 
 **Attack.** Someone else found no wrong data, and added the last row and the manifest (`TestOneBitThatTurnsInAnIndexWhileAHostIsDownDoesNotCostEveryReplica` and `TestABitAnywhereInAnIndexCostsNothing` failed before;
