@@ -31,7 +31,7 @@ func VerifyOffline(o Options) (v Verification, err error) {
 			}
 		}
 		if v, err = s.audit(a); err == nil && s.mended.Load() {
-			return fmt.Errorf("%w, but only by single bits, which the host's next start puts right; check the disk", backend.ErrDamaged)
+			return fmt.Errorf("%w, but only by single bits or in tables that have duplicates, which the host's next start puts right; check the disk", backend.ErrDamaged)
 		}
 		return err
 	})
