@@ -224,6 +224,7 @@ One file for each decision: the problem, the options with their figures, what fa
 - [torture](torture.md): how a real process loses its unsynced writes.
 - [lab-program](lab-program.md): fault hooks live in a program of their own, so that no shipped host can turn its syncs off.
 - [seats-model](seats-model.md): what the model of seats and founding refuted before the design was built.
+- [hunt-above-the-engine](hunt-above-the-engine.md): power cuts under the ledger, disasters in a rollout, two operators, and two builds.
 - [outside-checks](outside-checks.md): models, a mixed group with etcd's Raft, and a hostile reading.
 - [changed-checks](changed-checks.md): every fault test that was changed, and whether that was right.
 - [baseline](baseline.md): the old release is pinned to a commit.
