@@ -131,6 +131,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [driver-21](driver-21-six-hundred-hosts.md) | Each host watched every host of its fleet, and kept connections that it had no use for. | mended | Each poll of the directory dials anew. |
 | [driver-22](driver-22-a-checksum-among-snapshots.md) | `group checksum` missed again and again while replicas took snapshots. | mended | A checksum can waste one snapshot on each replica. |
 | [driver-23](driver-23-a-switch-that-starves.md) | A switch whose last step outlasted its hold never ended. | mended | Where short holds fail, one may last for 1.6 s. |
+| [driver-24](driver-24-a-way-back-left-behind.md) | A way back that was detached on a full host fell behind for good. | mended, unless the state is large | More snapshots while it is far behind. |
 | [core-7](core-7-pin-without-a-seat.md) | A level rose on the pin of a store that had no seat. | mended | A raise waits for rebooted voters to be proven. |
 | [app-6](app-6-undo-after-reboots.md) | After reboots, undoing stale take-ups left groups without a leader. | mended | See core-5. |
 | [library-7](library-7-last-survivor.md) | The last survivor of a group with state on disk could not be backed up. | mended | None. |

@@ -1,6 +1,6 @@
 # driver-22: `group checksum` missed again and again while replicas took snapshots
 
-**How it showed.** Under heavy writes the command used up its patience, and ended with "it missed the checksum" for some replica.
+**How it showed.** Under heavy writes the command could end with "it missed the checksum" for some replica, however often it tried.
 
 **The cause.** A replica that was writing a snapshot skipped the marker. Replicas spread their snapshots on purpose, so under such load one of them is nearly always writing one.
 

@@ -22,6 +22,8 @@ const (
 	LogWorthCopying = 16
 	// compactionPatience is how long the mirror waits while no replica answers or writes a snapshot.
 	compactionPatience = 30 * time.Second
+	// shortcutRest lies between two requests on behalf of a way back that has fallen behind.
+	shortcutRest = 5 * time.Second
 )
 
 // compaction is the mirror's open request. It is under Store.mu.
@@ -45,6 +47,27 @@ func (m *mirror) askForCompaction() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.compaction = compaction{wanted, s.options.Now() + compactionPatience}
+}
+
+// considerShortcut follows each step of a way back that is detached. Where the processors are full it copies more slowly than the log
+// grows, and would never be complete again. So once it is far behind, the logs that outweigh their snapshots are dropped, and it
+// tries to attach right after that, while it lacks least. It needs mu.
+func (m *mirror) considerShortcut(now time.Duration, left backlog) {
+	s := m.s
+	if !s.options.Compacts || left.lagBytes <= closeBytes || now < m.shortcutAt || len(s.compaction.wanted) > 0 {
+		return
+	}
+	wanted := map[backend.GroupID]bool{}
+	for g, c := range m.shadows {
+		if state := c.want.state; state != nil && c.want.last > c.have.last &&
+			m.bytesPerEntry()*int64(c.want.last-max(c.have.last, state.Base.Index)) > state.Snapshot.Size {
+			wanted[g] = true
+		}
+	}
+	if m.shortcutAt = now + shortcutRest; len(wanted) > 0 {
+		s.compaction = compaction{wanted, now + compactionPatience}
+		m.catchUps, m.attachAt, m.attachTries = nearRounds, 0, max(m.attachTries, patientTries)
+	}
 }
 
 // WantsCompacted returns the groups whose logs are about to be copied to a mirror, in

@@ -25,9 +25,9 @@ const (
 
 // sprint is how a pending switch gets ahead of the writes. It is under Store.mu.
 type sprint struct {
-	// left and done are the mirror's bytes at judgedAt. logged is what the writer has saved since.
-	left, done, logged  int64
-	judgedAt, steppedAt time.Duration
+	// left, done and reread are the mirror's bytes at judgedAt. logged is what the writer has saved since.
+	left, done, reread, logged int64
+	judgedAt, steppedAt        time.Duration
 	// began is when the last sprint did, or 0.
 	began time.Duration
 }
@@ -40,10 +40,12 @@ func (m *mirror) considerSprint(now time.Duration, left, done int64) {
 		return
 	}
 	// To gain is to keep a quarter of the work's worth. Any less could take for ever.
-	work, gain := done-s.done, s.left-(left-m.approach.rereadBytes)
+	// What a backend reads again for its next start is not in left. It counts, but for the part that these very writes have caused.
+	reread := m.approach.rereadBytes
+	work, gain := done-s.done, s.left-left+max(reread-s.reread-2*s.logged, 0)
 	// What is left is only an estimate, and may grow by itself. Less credit helps only if the writes are a real part of the work.
 	busy := work > 0 && s.logged >= work/16
-	s.left, s.done, s.logged, s.judgedAt = left-m.approach.rereadBytes, done, 0, now
+	s.left, s.done, s.reread, s.logged, s.judgedAt = left, done, reread, 0, now
 	if !judging || !busy || gain >= work/4 || s.began != 0 && now < s.began+sprintTime+sprintRest {
 		return
 	}

@@ -1,8 +1,11 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/afloat-raft/afloat/backend"
 )
 
 const outpacedEntry = 2000
@@ -93,4 +96,65 @@ func TestASwitchThatTheWritesDoNotHoldUpLeavesTheCreditAlone(t *testing.T) {
 			t.Fatalf("after %d steps the credit is %d: %+v", steps, r.Credit(), r.Status())
 		}
 	}
+}
+
+// Pebble's new tables are read again as they are written. That is no headway, unless it is far more than was logged.
+func TestReadingAgainWhatWasJustLoggedIsNoGain(t *testing.T) {
+	t.Parallel()
+	const logged = 10 << 20
+	for reread, sprints := range map[int64]bool{logged: true, 10 * logged: false} {
+		r := newOutpaced(t)
+		r.workUntil("the mirror is open", func() bool { return r.mirror.session != nil })
+		for n := range int64(3) {
+			r.pass(strainInterval)
+			r.sprint.logged += logged
+			r.mirror.approach.rereadBytes += reread
+			r.mirror.considerSprint(r.options.Now(), 3<<20, (n+1)*2*logged)
+		}
+		if got := r.sprint.began != 0; got != sprints {
+			t.Errorf("as much is left as before, and %d bytes are read again for %d that are logged: it sprints: %v", reread, logged, got)
+		}
+	}
+}
+
+// wayBackLeftBehind returns a store whose way back lacks a long log of group 1, and a short one of group 2.
+func wayBackLeftBehind(t *testing.T) *rig {
+	r := newRig(t, 1).shareBlobs(true)
+	r.open()
+	r.write(r.create(1, 5, 64<<10), r.create(2, 5, 64<<10))
+	r.snapshot(2, 1<<20)
+	r.migrate("twin")
+	r.drain()
+	r.Store.options.Compacts = true
+	r.detach()
+	r.write(r.extend(1, 2*closeBytes>>16, 64<<10), r.extend(2, 1, 64<<10))
+	if r.mirrorStep(); !slices.Equal(r.WantsCompacted(), []backend.GroupID{1}) {
+		t.Fatalf("it asks for the logs of %v to be dropped: %+v", r.WantsCompacted(), r.Status())
+	}
+	return r
+}
+
+func TestAWayBackThatIsFarBehindHasLongLogsDroppedAndNotCopied(t *testing.T) {
+	t.Parallel()
+	r := wayBackLeftBehind(t)
+	before := r.Status().CopiedBytes
+	r.snapshot(1, 500)
+	state := r.replica(1).State
+	state.Base = state.Snapshot.Position
+	r.write(backend.Update{Group: 1, State: &state})
+	r.Compacted(1)
+	r.workUntil("the way back is attached", func() bool { return r.Status().MirrorAttached })
+	if copied := r.Status().CopiedBytes - before; copied > 1<<20 {
+		t.Fatalf("%d bytes were copied", copied)
+	}
+	r.check()
+}
+
+// No replica answers any more then.
+func TestAStopCompletesAWayBackThatWaitsForLogsToBeDropped(t *testing.T) {
+	t.Parallel()
+	r := wayBackLeftBehind(t)
+	r.stopCleanly()
+	r.options.AllowStale = false
+	r.must(Rollback(r.oldRelease(), "flat"))
 }

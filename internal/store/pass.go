@@ -55,8 +55,8 @@ type session struct {
 	readBack bool
 
 	// attachment is set from when the writer begins to write to the mirror until it has quite ended.
-	attachment                      *attachment
-	attachedAt, attachAt, witnessAt time.Duration
+	attachment                                  *attachment
+	attachedAt, attachAt, witnessAt, shortcutAt time.Duration
 	// attachTries counts the recent failures to attach it, or to keep it so, and catchUps the passes since the last try.
 	attachTries, catchUps int
 
@@ -415,9 +415,11 @@ type backlog struct {
 	lagBytes                         int64 // of those left, the ones to be copied
 }
 
+func (m *mirror) bytesPerEntry() int64 { return max(m.entrySum, 256) / max(m.entries, 1) }
+
 func (m *mirror) survey() backlog {
 	left := backlog{totalBytes: m.approach.rereadBytes} // which counts as done, so that whoever waits sees progress
-	perEntry := max(m.entrySum, 256) / max(m.entries, 1)
+	perEntry := m.bytesPerEntry()
 	for _, c := range m.shadows {
 		if c.dirty() {
 			left.dirty++

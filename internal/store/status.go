@@ -77,10 +77,11 @@ func (m *mirror) report() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last, now, done := &s.progress, s.options.Now(), p.copiedBytes+p.verifiedBytes
-	if p.pair == r.pair() && r.pending && !r.paused && len(s.knownDamage()) == 0 {
+	free := p.pair == r.pair() && !r.paused && len(s.knownDamage()) == 0
+	if free && r.pending {
 		m.considerSprint(now, p.left.leftBytes, done)
-	} else {
-		s.sprint = sprint{}
+	} else if s.sprint = (sprint{}); free && r.wayBack && m.attachment == nil && m.entries > 0 {
+		m.considerShortcut(now, p.left)
 	}
 	s.copying.Store((bulk || s.sprint.credit(now) > 0) && s.err == nil) // credit does not slow what this host leads
 	p.rate, p.ratedBytes, p.ratedAt = last.rate, last.ratedBytes, last.ratedAt

@@ -15,6 +15,7 @@ const (
 	// lastPatience. Both are in addition to a few of this disk's ordinary syncs.
 	firstPatience = 25 * time.Millisecond
 	lastPatience  = 200 * time.Millisecond
+	patientTries  = 3 // after which a hold may last that long
 	// But a switch must end, also where its last step always takes longer, as on a starved processor. So its own
 	// holds go on growing, up to utmostPatience. The host first gives up its leaderships, so that few wait for it.
 	utmostPatience = 1600 * time.Millisecond
