@@ -15,5 +15,8 @@ and while disks are full it hits `GET` and `DEL` of the slots that are being wri
 **Attack.** Someone else sent random pipelines with random failures, under every client's name, with and without TLS, on small budgets and under the race detector. One flaw showed. If replies waited for the link, the client's silence
 opened the slots before they were reported, and a command behind a failure for good was then redirected, and so run. It now remembers what had closed every slot (`TestNothingIsRedirectedBehindAFailureHoweverLongItsReplyWaits`, which fails without that).
 
-Open: redis-py sends redirected commands on one by one, and goes on behind one that fails. The second host sees a caller who has read an error and carries on, which it must serve. The first host could refuse all but a slot's
-first command in place of redirecting them, but then every planned stop would give such pipelines errors, against another promise. `TestRedisPyRunsNothingBehindARedirectedCommandThatFails` is expected to fail. [What was tried](impossible-stock-clients.md).
+**Redirects of redis-py.** It sends redirected commands on one by one, and goes on behind one that fails. The second host sees a caller who has read an error and carries on, which it must serve.
+A stopping host now has [the whole pipeline](service-21-a-pipeline-that-outlasts-a-stop.md) before it starts a write, so it serves each command that has a write for its slot behind it, and redirects only the last.
+Without that, the `SET` ran in `TestRedisPyRunsNothingBehindARedirectedCommandThatFails`. The cost: a long pipeline for one slot can keep a stop busy for its first 10 s.
+
+Open: a host that has just restarted, has no replica, or is out of time, must still redirect them all. [What was tried](impossible-stock-clients.md).

@@ -18,36 +18,10 @@ import (
 	"time"
 )
 
-// redis-py sends redirected commands on one by one, and goes on behind one that fails. The host that gets
-// them cannot tell that from a caller who has seen the error. See journal/service-9-behind-every-error.md.
-func TestRedisPyRunsNothingBehindARedirectedCommandThatFails(t *testing.T) {
-	const script = `
-import logging, sys
-from redis.cluster import RedisCluster
-logging.disable(logging.CRITICAL)
-client = RedisCluster(host=sys.argv[1], port=int(sys.argv[2]))
-client.set("b", "word")
-print(flush=True)
-input()
-print(client.pipeline().incr("b").set("b", "behind").execute(raise_on_error=False))`
-	needRedisPy(t)
-	s := newStage(t, ServerOptions{})
-	s.automatic.Store(true)
-	host, port, _ := net.SplitHostPort(s.topology.Hosts[1])
-	cmd := exec.CommandContext(t.Context(), debianPython, "-c", script, host, port)
-	cmd.Stderr = t.Output()
-	in, _ := cmd.StdinPipe()
-	out, _ := cmd.StdoutPipe()
-	if err := cmd.Start(); err != nil {
-		t.Skip(err)
-	}
-	_, _ = out.Read(make([]byte, 1))
-	s.leader.Store(2)
-	s.servers[1].leaving.Store(true)
-	_, _ = io.WriteString(in, "\n")
-	replies, _ := io.ReadAll(out)
-	t.Logf("the pipeline got %s, %v", bytes.TrimSpace(replies), cmd.Wait())
-	s.terminal(2).send("GET b").expect("$", "word")
+// A host that has just restarted must redirect. The one that gets the commands cannot tell them from those
+// of a caller who has seen the error. See journal/impossible-stock-clients.md.
+func TestRedisPyRunsNothingBehindACommandThatFailsThoughAHostThatIsCatchingUpRedirectsThem(t *testing.T) {
+	checkRedisPyBehindAFailure(t, func(s *Server) { s.catchingUp.Store(true) })
 }
 
 // The pipeline has come whole, and has run. redis-py sends all of it again if its connection breaks

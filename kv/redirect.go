@@ -52,6 +52,7 @@ func (r *request) redirect() []byte {
 	}
 	switch settled := s.sightings.settled(r.group().ID, leader); {
 	case leader == s.self, r.batch != nil && r.batch.cameBack && !s.outOfTime.Load():
+	case r.beforeWrite && s.holds(r.group()) && !s.catchingUp.Load() && !s.outOfTime.Load():
 	case s.redirectsAll():
 		if to := cmp.Or(r.nextMaster(), s.otherHost(r.topology, r.slot, 0)); to != 0 {
 			return r.movedTo(r.topology.Hosts[to])
@@ -112,5 +113,20 @@ func (r *request) movedTo(address string) []byte {
 func (p *pipeline) noteReturn(first *request) {
 	if _, first.batch.cameBack = p.server.sentAway.LoadAndDelete(first.slot); first.batch.cameBack && first.batch.head == nil {
 		p.order.open(func(c *closure) bool { return c.redirect })
+	}
+}
+
+// noteWriteBehind has a stopping host serve r, if redis-py has sent a write for the same slot behind it. That client sends redirected
+// commands on one by one, and goes on behind one that fails. The slot's last write is redirected, and tells it where to go.
+func (p *pipeline) noteWriteBehind(r *request) {
+	if r.beforeWrite || !p.mayBeRedisPy() || !p.server.leaving.Load() {
+		return
+	}
+	write := r.nextInSlot
+	for write != nil && write.read {
+		write = write.nextInSlot
+	}
+	for ; write != nil && r != write; r = r.nextInSlot {
+		r.beforeWrite = true
 	}
 }

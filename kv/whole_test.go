@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -132,4 +133,47 @@ func TestOnlyTheWritesOfWhatMayBeRedisPyWaitForTheEndOfTheirPipeline(t *testing.
 	c := s.terminal(1).sendSlowly([]string{"GET b\r\nINCR b\r\nIN"}).expect("$1", "1")
 	_ = c.Conn.(*net.TCPConn).CloseWrite()
 	c.expect("-ERR not run").expectEnd()
+}
+
+// redis-py sends redirected commands on one by one, and goes on behind one that fails. See journal/service-9-behind-every-error.md.
+func TestRedisPyRunsNothingBehindARedirectedCommandThatFails(t *testing.T) {
+	checkRedisPyBehindAFailure(t, func(s *Server) { s.leaving.Store(true) })
+}
+
+func TestAStoppingHostRedirectsOnlyTheLastWriteOfASlotInAPipelineOfRedisPy(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	s.servers[2].leaving.Store(true)
+	s.terminal(2).send("INCR b", "GET b", "INCR b", "GET b").expect(":1", "$1", "1", s.movedTo(1), s.movedTo(1))
+}
+
+// checkRedisPyBehindAFailure sends a pipeline to a host that has handed over its groups, and has been changed so.
+func checkRedisPyBehindAFailure(t *testing.T, change func(*Server)) {
+	const script = `
+import logging, sys
+from redis.cluster import RedisCluster
+logging.disable(logging.CRITICAL)
+client = RedisCluster(host=sys.argv[1], port=int(sys.argv[2]))
+client.set("b", "word")
+print(flush=True)
+input()
+print(client.pipeline().incr("b").set("b", "behind").execute(raise_on_error=False))`
+	needRedisPy(t)
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	host, port, _ := net.SplitHostPort(s.topology.Hosts[1])
+	cmd := exec.CommandContext(t.Context(), debianPython, "-c", script, host, port)
+	cmd.Stderr = t.Output()
+	in, _ := cmd.StdinPipe()
+	out, _ := cmd.StdoutPipe()
+	if err := cmd.Start(); err != nil {
+		t.Skip(err)
+	}
+	_, _ = out.Read(make([]byte, 1))
+	s.leader.Store(2)
+	change(s.servers[1])
+	_, _ = io.WriteString(in, "\n")
+	replies, _ := io.ReadAll(out)
+	t.Logf("the pipeline got %s, %v", bytes.TrimSpace(replies), cmd.Wait())
+	s.terminal(2).send("GET b").expect("$", "word")
 }
