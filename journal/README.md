@@ -34,7 +34,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [core-13](core-13-witnesses.md) | Old disks outvoted a host that was up and knew better. | mended | The group waits, and a vouching may have to be repeated. |
 | [core-22](core-22-restored-memory-is-noticed.md) | A machine that was put back with its memory outvoted a saved write, though its peer had heard it since. | mended, but for [a peer that has not](impossible-restored-memory.md) | Two fields in the handshake. Such a host stops, and must be restarted. |
 | [service-3](service-3-unread-replies.md) | A large pipeline deadlocked, and was sent again. | in part | A pipeline beyond the memory is refused. A stop can take longer. |
-| [service-21](service-21-a-pipeline-that-outlasts-a-stop.md) | redis-py counted twice if its pipeline was still arriving when a stop ended. | mended, but for one beyond the memory | A pipeline of a client without a name starts 50 ms late from 512 bytes, and 500 ms from 6,000. |
+| [service-21](service-21-a-pipeline-that-outlasts-a-stop.md) | redis-py counted twice if its pipeline was still arriving when a stop ended. | mended, but for its replies | A pipeline of a client without a name starts 50 ms late from 512 bytes, and 500 ms from 6,000. One over 64 MiB is refused whole. |
 | [service-7](service-7-long-pipelines.md) | A long pipeline outlasted go-redis's timeout, and counted twice. | in part | A go-redis pipeline that needs over 3 s gets errors. |
 | [service-22](service-22-a-pipeline-that-goes-to-another-host.md) | A go-redis pipeline that had timed out was run again by another host. | mended, unless the first host is cut off from its groups too | A checksum of each go-redis command. The same commands from that address get `UNKNOWN` for 20 s. |
 | [service-4](service-4-slow-pipelines.md) | The tail of a slow pipeline overtook its refused head. | in part | An error closes its slot for longer. |
@@ -213,6 +213,7 @@ One file for each decision: the problem, the options with their figures, what fa
 **The reference service**
 - [client-recovery](client-recovery.md): a write is sent again on news of a leader, never on a timer.
 - [kv-routing](kv-routing.md): tagged commands, answered out of order by any replica.
+- [node-clients-under-faults](node-clients-under-faults.md): what ioredis and node-redis make of kills, freezes and cuts.
 - [stock-clients](stock-clients.md): followers serve pipelines, and the client port stays open across a restart.
 - [kv-table](kv-table.md): a copy-on-write tree of packed pages.
 - [collector](collector.md): the garbage that a host may keep follows its live heap.

@@ -9,12 +9,13 @@ The end is judged by a silence behind a whole command. redis-py writes at least 
 Any other pipeline of 512 bytes or more waits 50 ms, and four times its longest gap, in case a proxy has cut it up.
 
 A client without a name may also be one that never waits for a reply, and must not be held for ever. A slow link makes the server wait in the middle of commands, and such a client makes it wait between them. So a pipeline starts once
-the waits of the second kind exceed those of the first by 2 s. It starts too when it fills its connection's memory, since bulk loads of any size have always been served.
+the waits of the second kind exceed those of the first by 2 s. One that is larger than its connection's memory cannot be held, and is refused whole.
 
 **The test.** `kv/whole_test.go`. Without the fix, `TestAPipelineThatOutlastsAStopIsAnsweredOrHasNoEffect` found a count where there should be none, and in `TestRedisPyCountsOnceThoughItsLinkOutlastsAStop` the real client's 500 additions came to 742.
+`TestAPipelineBeyondTheMemoryThatOutlastsAStopHasNoEffect` failed while such a pipeline was started in place of being refused.
 
 **The cost.** For redis-py, `redis-cli --pipe`, `redis-benchmark` and others without a name, a pipeline that writes starts 50 ms late from 512 bytes, and 500 ms late from 6,000. One that streams gets its replies up to 2 s late.
-Such a client also holds more memory, up to its connection's share. Lone commands, pipelines that only read, and clients that give another name do not wait.
+A bulk load of over 64 MiB, or some 200,000 small commands, in one go is refused, where it was served. Lone commands, pipelines that only read, and clients that give another name do not wait.
 
-**Open.** The replies may outlast the stop, and a pipeline beyond the memory is not held: see [what was tried](impossible-stock-clients.md). The end can still be misjudged, if the client or a lost packet holds up the next piece for over half a second,
+**Open.** The replies may outlast the stop: see [what was tried](impossible-stock-clients.md). The end can still be misjudged, if the client or a lost packet holds up the next piece for over half a second,
 or if the first piece is a single command.

@@ -40,6 +40,8 @@ The two tests of `lobby/turn_test.go` fail without those two rules. The cost: on
 
 A *new* connection still waits behind the flood, for some 3 s before and after, so `TestAnOperatorIsAnsweredInAFloodOfTLSGreetings` is still expected to fail. Answering the newest greeting first was tried. That took 1.0 to 2.9 s, since those
 for whom the lobby has no room wait in the kernel, in order. Closing the old ones too, to shorten that queue, closed the operator in 4 tries of 7. Until it has been accepted and answered, a caller from the strangers' own address looks like them.
+A secret mark in true callers' greetings was tried in its best form: the host knew every stranger by the name in its greeting, and refused it with no key exchange or turn. The operator still got no answer within its second, in 20 tries of 20.
+The strangers of that test share the host's one processor, so what a greeting costs the host is not what decides it.
 
 **Attack on the turns.** A stranger cannot hold a turn, or the door: a greeting counts only while it waits for the scheduler, and a connection has one. In two rollouts under four stock clients, on overloaded cores, the longest turn took 57 ms.
 The errors that redis-py saw there were [another bug](service-20-slow-greetings.md). A greeting that leads to no guest is now refused, and `TestEveryPortOfAHostIsPaced` sees that no port goes without.

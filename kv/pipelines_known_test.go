@@ -41,17 +41,6 @@ func TestAPipelineWhoseRepliesOutlastAStopIsAnsweredOrHasNoEffect(t *testing.T) 
 	}
 }
 
-// What a connection cannot hold must start before its end has come.
-func TestAPipelineBeyondTheMemoryThatOutlastsAStopHasNoEffect(t *testing.T) {
-	s := newStage(t, ServerOptions{MaxBufferedBytes: 1 << 20})
-	s.automatic.Store(true)
-	s.terminal(1).sendSlowly([]string{strings.Repeat("INCR b\r\n", 2000) + "IN"})
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	_ = s.servers[1].Shutdown(ctx)
-	s.terminal(2).send("READONLY", "GET b").expect("+OK", "$-1")
-}
-
 // Each costs it one of four attempts, which no server sees. See journal/service-15-closed-tls-connections.md.
 func TestAGoRedisPipelineOverTLSSeesNoErrorThoughItsPoolHoldsFourClosedConnections(t *testing.T) {
 	if _, err := pipelineBehindFourClosedConnections(t); err != nil {

@@ -30,7 +30,9 @@ func (p *pipeline) notePause(waited time.Duration) {
 // gatherWrite has r, and all that follows it in its batch, wait for the batch's end. The reads before it may run twice.
 func (p *pipeline) gatherWrite(r *request) {
 	if b := p.batch; b.gathering || !r.read {
-		r.batch, b.gathering = b, true
+		if r.batch, b.gathering = b, true; p.overflowing {
+			b.due = b.began // it cannot be held to its end, so none of it runs
+		}
 		r.conn.stock.Store(true) // so that a stop reads on
 	}
 }

@@ -33,6 +33,16 @@ func TestAPipelineThatOutlastsAStopIsAnsweredOrHasNoEffect(t *testing.T) {
 	}
 }
 
+func TestAPipelineBeyondTheMemoryThatOutlastsAStopHasNoEffect(t *testing.T) {
+	s := newStage(t, ServerOptions{MaxBufferedBytes: 1 << 20})
+	s.automatic.Store(true)
+	s.terminal(1).sendSlowly([]string{strings.Repeat("INCR b\r\n", 2000) + "IN"})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_ = s.servers[1].Shutdown(ctx)
+	s.terminal(2).send("READONLY", "GET b").expect("+OK", "$-1")
+}
+
 // debianPython sees Debian's python3-redis.
 const debianPython = "/usr/bin/python3"
 
