@@ -15,5 +15,3 @@ If that rest has been replaced by then, the backup fails, and says to try again.
 (`TestABackupFailsIfALongLogIsReplacedByAWriteThatStopsTheStore`, which failed first). Under random cuts, compactions, removals and migrations, on all three backends, each of 180 backups was either of one moment, or failed and could not be imported.
 
 **Second attack**, on that mend, by reading only. It held. The writer notes its error before it says that no batch is under way, and counts a batch's cuts under the same lock as its number. So a backup that has seen a batch sees one or the other.
-
-**Attack on that.** It held, by reading. The writer stops the store before it says that the batch has settled, so a backup that waits for the batch sees the error, and that error is never taken for a group that is merely left out.
