@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// The load is far below every limit but the processor's, of which there is none here.
+func TestAJumpInLoadBelowTheCapacityIsNotRefused(t *testing.T) {
+	for _, roundTrip := range []time.Duration{timeout / 20, timeout / 10, timeout / 5, timeout * 2 / 5} {
+		for through := 1; through <= 2; through++ {
+			t.Run(fmt.Sprint(roundTrip, " through host ", through), func(t *testing.T) {
+				g := newLoaded(t, load{groups: 1, leaders: 1})
+				g.latency = roundTrip / 2
+				g.pass(10*timeout, func() { g.write(through, 3000) })
+				if g.pass(6 * timeout); len(g.failed) > 0 {
+					t.Errorf("%d writes were done, %d refused and %d neither", g.done, len(g.failed)-g.notRefused(), g.notRefused())
+				}
+			})
+		}
+	}
+}
+
+// Everything is sound and has no limit of throughput, but each of eight groups has a writer who waits for one write of 200 KiB.
+func TestWritersWhoWaitForEachAnswerAreNotRefusedForLatencyAlone(t *testing.T) {
+	for _, roundTrip := range []time.Duration{timeout / 10, timeout / 5, timeout * 2 / 5} {
+		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) {
+			g := newLoaded(t, load{groups: 8, leaders: 1})
+			g.latency = roundTrip / 2
+			var writers []*writer
+			var runs []func()
+			for group := range backend.GroupID(8) {
+				w := &writer{group: group + 1, through: 2, bytes: 200 << 10}
+				writers, runs = append(writers, w), append(runs, w.run(g))
+			}
+			g.pass(10*timeout, runs...)
+			writers[7].wantServed(t)
+		})
+	}
+}
+
+// A window that allows for the trip must still find the limit, whether the overload comes at once or after a load that fits.
+func TestOverloadAtALongRoundTripFinishesWhatItAdmits(t *testing.T) {
+	for _, roundTrip := range []time.Duration{timeout / 10, timeout / 5, timeout * 2 / 5} {
+		for _, calm := range []time.Duration{0, 4 * timeout} {
+			t.Run(fmt.Sprint(roundTrip, " after ", calm), func(t *testing.T) {
+				underTripleLoad(t, tripleLoads[:3], func(g *strained, l load) {
+					g.latency = roundTrip / 2
+					g.pass(calm, g.offer(load{l.groups, l.leaders, l.bytes, l.perSecond / 4}))
+					g.pass(10*timeout, g.offer(l))
+					g.pass(6 * timeout)
+					g.wantOrderly(0)
+				})
+			})
+		}
+	}
+}
