@@ -17,13 +17,16 @@ type path struct {
 	nextTry time.Duration
 	lost    uint8
 	// carriedAt is when that host last acknowledged an entry of any group. It has done so for this shard
-	// carriedHere times since the last [Host.ShareCarried], and by then carried times for all shards.
+	// carriedHere times since the last [Host.WatchPaths], and by then carried times for all shards.
 	carriedAt            time.Duration
 	carriedHere, carried uint64
+	timing               timing
 }
 
-// padding fills the largest packet of any common network.
-var padding = []backend.Entry{{Kind: backend.EntryNoop, Level: backend.FirstLevel, Data: make([]byte, 16<<10)}}
+// paddingBytes fill the largest packet of any common network.
+const paddingBytes = 16 << 10
+
+var padding = []backend.Entry{{Kind: backend.EntryNoop, Level: backend.FirstLevel, Data: make([]byte, paddingBytes)}}
 
 func (h *Host) path(to backend.HostID) *path {
 	p := h.paths[to]
@@ -37,9 +40,15 @@ func (h *Host) path(to backend.HostID) *path {
 	return p
 }
 
-// ShareCarried runs on each beat, and lets a shard see what the links have carried for the others. add returns the whole host's new count for a peer.
-func (h *Host) ShareCarried(add func(to backend.HostID, n uint64) uint64) {
+// WatchPaths runs on each beat. It lets a shard see what the links have carried for the others:
+// add returns the whole host's new count of acknowledgements by a peer, or with this host's id, of its traffic.
+func (h *Host) WatchPaths(add func(to backend.HostID, n uint64) uint64) {
+	total := add(h.ID, h.trafficHere)
+	h.traffic += int(total-h.trafficSeen) - h.traffic/int(Timeout/Beat)
+	h.trafficHere, h.trafficSeen = 0, total
+	h.watchBlamed()
 	for to, p := range h.paths {
+		h.endTiming(&p.timing)
 		if carried := add(to, p.carriedHere); carried != p.carried {
 			p.carriedAt, p.carriedHere, p.carried = h.Now, 0, carried
 		}
@@ -79,8 +88,10 @@ func (h *Host) TakePadding(m *Message) {
 	if m.Overdue {
 		back := h.Outbox.Add(m.From)
 		back.Type, back.From, back.Group, back.Incarnation, back.Entries = MsgForward, h.ID, m.Group, m.Incarnation, padding
+		back.Index = m.Index
 		return
 	}
 	p := h.path(m.From)
 	p.provenAt, p.nextTry, p.lost = h.Now, min(p.nextTry, h.In(Timeout)), 0
+	h.takeTimed(&p.timing, m.Index)
 }

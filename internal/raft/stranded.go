@@ -18,6 +18,7 @@ const (
 	anyQuorum contactRule = iota
 	asMany
 	more
+	quicker // more, over paths that are quick: see speed.go
 )
 
 // stranded is a member that has been asking this follower for a vote, or for news, from one time to another.

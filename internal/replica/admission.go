@@ -63,6 +63,7 @@ func (r *replica) shed() {
 	}
 	if r.overloaded {
 		h.OverloadedUntil = h.In(raft.Memory)
+		r.node.Strained(r.onTheirWay())
 	}
 	limit := r.backlog + s.pace(raft.QueueTime)
 	if trip := r.likelyTrip(); r.window.last.took() < trip*3/2 { // the windows are still opening, which takes more than one trip
@@ -76,6 +77,7 @@ func (r *replica) shed() {
 			return false
 		}
 		r.overloaded, r.backlog, h.OverloadedUntil = true, 0, h.In(raft.Memory)
+		r.node.Strained(r.onTheirWay())
 		r.release(p)
 		p.fail(ErrBusy)
 		return true

@@ -99,8 +99,25 @@ func TestALeaderWhoseLinksCarryTheEntriesOfOtherShardsDoesNotResign(t *testing.T
 	otherShard := g.every(timeout, func() {
 		g.hosts[0].shard.config.Carried.add(2, 1)
 		g.hosts[0].shard.config.Carried.add(3, 1)
+		g.hosts[0].shard.config.Carried.add(1, 8<<20) // the bytes of those entries
 	})
 	w := &writer{group: 1, through: 1, bytes: 300 << 10}
 	g.pass(20*timeout, w.run(g), otherShard)
 	g.wantLeader(1, 1)
+}
+
+// No link carries the large write in time. The first leaders cannot know that another would fare no better, but it shows.
+func TestLeadershipDoesNotGoRoundWhenEveryLinkIsTooSlowForAWrite(t *testing.T) {
+	for _, kib := range []int{150, 300, 900} {
+		for through := 1; through <= 3; through++ {
+			t.Run(fmt.Sprintf("%d KiB through host %d", kib, through), func(t *testing.T) {
+				g := newLoaded(t, load{groups: 1, leaders: 1})
+				g.byteTime = timeout / 50_000
+				w := &writer{group: 1, through: through, bytes: kib << 10}
+				if g.pass(200*timeout, g.every(20*timeout, w.run(g)), g.prefer(1)); g.allElections() > 2 {
+					t.Errorf("there were %d elections in 200 election timeouts", g.allElections())
+				}
+			})
+		}
+	}
 }
