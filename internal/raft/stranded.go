@@ -59,19 +59,20 @@ func (n *Node) longStranded() backend.HostID {
 
 // onStranded follows a follower's word that it reaches a stranded member. If this leader still hears that member, the path must
 // be failing even now, and not under overload: on a full link a sound connection can stall for seconds, again and again.
-func (n *Node) onStranded(p *peer, host backend.HostID) {
+func (n *Node) onStranded(p *peer, host backend.HostID, stays bool) {
 	h, q := n.host, n.peer(host)
 	if q != nil && (!n.answers(q) || h.doubts(host) && !h.Elapsed(Timeout, h.path(host).failedAt) && h.Now >= h.OverloadedUntil) {
-		p.helpsUntil = h.In(Patience)
+		p.helpsUntil, p.stays = h.In(Patience), stays
 	}
 }
 
-// handOverForStranded tries the followers that could help in turn. One that is less fit would only hand back, or serve the others worse.
+// handOverForStranded tries the followers that could help in turn. One that is less fit will do, unless it would only hand back.
 func (n *Node) handOverForStranded() {
 	var best *peer
 	for i := range n.peers {
 		p := &n.peers[i]
-		if n.host.Now < p.helpsUntil && n.maySucceed(p) && p.fitness <= min(n.fitness(), Stalled) && (best == nil || p.failedHandover < best.failedHandover) {
+		fit := p.fitness <= Stalled && (p.stays || p.fitness <= n.fitness())
+		if n.host.Now < p.helpsUntil && n.maySucceed(p) && fit && (best == nil || p.failedHandover < best.failedHandover) {
 			best = p
 		}
 	}

@@ -42,5 +42,7 @@ func (s *Shard) judgeFitness() {
 	default:
 		h.Fitness = raft.Fit
 	}
-	h.Leaving = s.draining || s.space.Full || copying || hangs
+	if h.Leaving = s.draining || s.space.Full || copying || hangs; h.Leaving {
+		h.LeavingUntil = h.In(raft.LongestBackOff)
+	}
 }
