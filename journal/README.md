@@ -57,14 +57,19 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [core-21](core-21-a-sole-voter-that-has-waited.md) | A sole voter that had waited for a witness never went on. | mended | None. |
 | [pauses-1](pauses-1-snapshot-over-a-narrow-link.md) | A snapshot never arrived over a narrow or shared link. | mended | Both ends need the fix. |
 | [pauses-2](pauses-2-a-leader-that-cannot-receive-large-packets.md) | A leader that could not receive large packets stayed, if one host wrote. | mended | 16 KiB of padding a timeout, while a path fails. |
-| [pauses-3](pauses-3-a-stranded-host.md) | A host that was cut off only from its leader completed nothing. | in part | One handover. A transfer waits for every member that the leader hears. |
+| [pauses-3](pauses-3-a-stranded-host.md) | A host that was cut off only from its leader completed nothing. | in part | One handover, perhaps to a host with a slow disk. A transfer waits for every member that the leader hears. |
 | [pauses-5](pauses-5-return-to-a-bad-leader.md) | Leadership was returned again and again to a host that cannot send large packets. | mended | A mended host leads again up to 20 timeouts later. |
 | [pauses-9](pauses-9-a-rehearsal-taken-for-a-pre-vote.md) | The answer to a rehearsal was taken for a pre-vote. | mended | None. |
-| [pauses-8](pauses-8-a-leader-with-a-very-slow-link.md) | A leader with a very slow link completed no large write. | in part | One election, after a write has failed. |
+| [pauses-8](pauses-8-a-leader-with-a-very-slow-link.md) | A leader with a very slow link completed no large write. | mended | One election, after a write has failed. |
 | [pauses-7](pauses-7-a-blocked-lane-and-a-short-timeout.md) | With a short election timeout, a blocked data lane was found late. | mended | With 200 ms or less, a stall of 0.7 timeouts costs an election. |
 | [pauses-4](pauses-4-overload-of-links-that-drop-packets.md) | Overload of links that drop packets caused elections, pauses and timeouts. | in part | Packets of 9,000 bytes at most. A read at a follower can be refused as overload. |
 | [pauses-6](pauses-6-a-drain-under-overload.md) | A drain under overload sent leadership round, and writes timed out. | mended | None. |
-| [pauses-10](pauses-10-cuts-that-change-their-shape.md) | Partial cuts that change their shape can pause a group for over two timeouts. | open | |
+| [pauses-10](pauses-10-cuts-that-change-their-shape.md) | Partial cuts that change their shape could pause a group for over two timeouts. | mended | None. |
+| [check-8](check-8-latency-is-not-overload.md) | At a long round trip, latency alone was refused as overload. | mended | One read round in a timeout, for a group whose writes fill a window. |
+| [check-6](check-6-a-leader-on-a-slow-link.md) | A leader on a slow link set its group's pace. | in part | Padding while writes are refused. The host is unfit for up to 600 timeouts. |
+| [pauses-11](pauses-11-repeated-writes-in-a-drain.md) | A drain under overload leaves a few writes in doubt. | in part | None. |
+| [pauses-12](pauses-12-a-group-starves.md) | Under overload by large writes, one group can complete nothing. | open | |
+| [pauses-13](pauses-13-writes-that-take-a-timeout.md) | Where one write takes about a timeout, overload causes elections and unknown outcomes. | open | |
 | [service-6](service-6-strangers.md) | Strangers killed a host, or locked everyone out. | in part | Fewer clients under a low limit of open files. Metrics are not compressed. |
 | [service-2](service-2-retired-directory.md) | A retired host was believed about the directory. | in part | Several hosts are asked. |
 | [app-2](app-2-first-write-and-a-silent-host.md) | With one host silent, a client's first write took 10 to 20 s. | in part | A read before a write to a quiet group. A forgotten write ends as unknown after 2 s. |

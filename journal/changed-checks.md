@@ -903,3 +903,10 @@ Three tests had become weaker through later fixes, and only gain cases or time. 
 | `TestAFollowerAnswersFromItsOwnStateMachineOnlyWithThatCommandsResult` | It forbade a follower to give the right result to a write that it had just applied, if the table had no room for it (core-35). | That write must now get its result. The old demand is made of its retry, when the result is really gone. |
 | `TestARetryWhoseResultWasLostSaysThatItWasApplied` | For the same reason: its follower now has the right result before it retries. | The follower is kept behind, so the result is still lost. The demand is the same. |
 | `TestVotersThatHaveMetTheRecoveryOfALearnerAcknowledgeNothingAfterARestart` | Its set-up read from the learner as soon as that was added. The leader invites it only afterwards, so on busy cores the read once got `ErrNoReplica`. | It waits for the learner first. The faults and demands are the same. |
+
+## Slow leaders, and the passing cases of overload
+
+| test | why it changed | it now |
+|---|---|---|
+| `TestALeaderWhoseLinksCarryTheEntriesOfOtherShardsDoesNotResign` | It stands in for another shard by that one's counts. Shards now count their bytes too. Without those, its leader has a slow link and idle followers, and rightly hands over (check-6). | also reports 8 MiB a timeout for the other shard. The fault and the demand are the same, and the rule that it guards does not look at bytes. |
+| The seven tests of overload whose passing cases had left `make test` | Three pass whole, and are untagged. | The other four, and `TestSilencesAddUp…`, share their bodies with an untagged test that leaves out only the failing cases. The tagged ones still run every case. |

@@ -18,8 +18,11 @@ A leader that must go, because it drains, lags or is damaged, takes any successo
 **Cost.** The stranded host is out for about four timeouts, and the group has one handover. A transfer to a named host waits until every member that the leader hears has answered the rehearsal, where a quorum was enough.
 After a network fault it can fail for up to 20 timeouts, until padding is tried again; or for 30, if the successor's path to a host of an earlier build has failed. Three fields of messages that were zero gained a meaning. All three hosts need the fix.
 
-**Left.** Nothing moves if every follower that reaches the stranded host is less fit than the leader, or full, or draining. That is a second fault, and such a host would hand back. Passing requests on through a third host would be a new feature.
-`TestAHostThatIsCutOffFromItsLeaderCompletesRequestsThoughOnlyALessFitVoterReachesIt` shows it.
+**A less fit voter.** At first nothing moved if every follower that reached the stranded host was less fit than the leader. One with a slow disk now takes over, if it says that it has had no reason to give leaderships away for 30 timeouts.
+`TestAHostThatIsCutOffFromItsLeaderCompletesRequestsThoughOnlyALessFitVoterReachesIt` had no write done without that.
+
+**Left.** Nothing moves if each such follower is full, draining or copying, or its syncs take over half a timeout. That is a second fault. Letting one with such syncs lead was tried: it handed back, 14 to 16 elections in 60 timeouts, and other hosts' writes failed too.
+Passing requests on through a third host would be a new feature. `TestAHostThatIsCutOffFromItsLeaderCompletesRequestsThoughOnlyAVoterThatCannotLeadReachesIt` shows it.
 
 **Attack.** Someone else timed a named transfer beside a dead, drained, slow or hung third member, beside learners that lack the log, and after passing cuts. None took longer than before.
 It fails for as long as the successor cannot reach a learner that the leader does, as intended. Real fleets with two or three of five hosts of ea7e7c7, both releases among them, had no crash and no wrong answer

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
@@ -118,6 +119,67 @@ func TestLeadershipDoesNotGoRoundWhenEveryLinkIsTooSlowForAWrite(t *testing.T) {
 					t.Errorf("there were %d elections in 200 election timeouts", g.allElections())
 				}
 			})
+		}
+	}
+}
+
+// The other two hosts could do all that is offered.
+func TestALeaderWithASlowLinkOrProcessorDoesNotSetItsGroupsPace(t *testing.T) {
+	for name, slow := range map[string]func(*slowHost){
+		"link":      func(h *slowHost) { h.linkByteTime = 20 * time.Microsecond },
+		"processor": func(h *slowHost) { h.sendByteTime = 3 * time.Microsecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newLoaded(t, load{groups: 1, leaders: 1})
+			slow(g.hosts[0])
+			stream := func() { g.write(2, 1000) }
+			g.pass(10*timeout, stream)
+			g.done, g.failed, g.longestPause = 0, nil, 0
+			if g.pass(10*timeout, stream); g.done < 9000 {
+				t.Errorf("%d of 10,000 writes were done and %d neither done nor refused; the longest pause was %v, and host %d leads",
+					g.done, g.notRefused(), max(g.longestPause, g.now-g.lastDoneAt), g.node(2).Leader())
+			}
+		})
+	}
+}
+
+// Only the path from host 2 to the leader is slow: it carries 50,000 bytes a second. The leader commits each write at once, but too late.
+func TestAVerySlowPathToTheLeaderDoesNotPauseAWriterOfLargeValuesForGood(t *testing.T) {
+	g := newLoaded(t, load{groups: 1, leaders: 1})
+	g.paths[2][1].byteTime = timeout / 50_000
+	w := &writer{group: 1, through: 2, bytes: 300 << 10}
+	if g.pass(60*timeout, g.every(timeout, w.run(g))); w.done == 0 {
+		t.Errorf("no write was done in 60 election timeouts, and host %d leads; %d failed, with: %v", g.node(2).Leader(), w.failed, w.failure)
+	}
+}
+
+// The fleet asks for host 1 to lead once in each timeout. As a follower it keeps up with the later, lighter load.
+func TestAHostWhoseLinksWereSlowLeadsAgainOnlyOnceTheyAreQuick(t *testing.T) {
+	g := newLoaded(t, load{groups: 1, leaders: 1})
+	g.hosts[0].linkByteTime = 5 * time.Microsecond
+	prefer := g.prefer(1)
+	g.pass(10*timeout, g.every(4*time.Millisecond, func() { g.write(2, 1000) }), prefer)
+	g.pass(100*timeout, g.every(timeout/10, func() { g.write(2, 1000) }), prefer)
+	g.wantLeader(0, 2)
+	g.hosts[0].linkByteTime = 0
+	g.pass(35*timeout, prefer)
+	g.wantLeader(1, 3)
+}
+
+// The followers' path to each other is idle, and no quicker than the leader's.
+func TestOverloadOfLinksThatAreAllSlowMovesNoLeader(t *testing.T) {
+	for _, perSecond := range []int{50_000, 300_000, 1_100_000, 2_000_000} {
+		for _, bytes := range []int{4 << 10, perSecond / 4} {
+			for through := 1; through <= 2; through++ {
+				t.Run(fmt.Sprintf("%d bytes a second, in writes of %d through host %d", perSecond, bytes, through), func(t *testing.T) {
+					t.Parallel()
+					g := newLoaded(t, load{groups: 1, leaders: 1})
+					g.byteTime = time.Second / time.Duration(perSecond)
+					gap := max(time.Millisecond, (g.byteTime * time.Duration(bytes) / 2).Truncate(time.Millisecond))
+					g.pass(25*timeout, g.every(gap, func() { g.write(through, bytes) }))
+					g.wantLeader(1, 1)
+				})
+			}
 		}
 	}
 }

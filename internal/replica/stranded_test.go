@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
@@ -143,4 +144,54 @@ func TestAConnectionThatStallsUntilItIsReplacedMovesNoLeader(t *testing.T) {
 	}))
 	g.pass(5 * timeout)
 	g.wantLeader(1, 1)
+}
+
+// Host 2 reaches both of the others, but its disk is slow, so it is less fit than the leader.
+func TestAHostThatIsCutOffFromItsLeaderCompletesRequestsThoughOnlyALessFitVoterReachesIt(t *testing.T) {
+	g := newLoaded(t, load{groups: 1, leaders: 1})
+	g.hosts[1].syncTime = timeout * 2 / 5
+	g.lose = func(m *raft.Message) bool { return m.From != 2 && m.To != 2 }
+	w, other := &writer{group: 1, through: 3, bytes: 100}, &writer{group: 1, through: 1, bytes: 100}
+	if g.pass(60*timeout, w.run(g), other.run(g)); w.done == 0 {
+		t.Errorf("in 60 election timeouts no write through host 3 was done, and %d through host 1; %d failed, with: %v", other.done, w.failed, w.failure)
+	}
+}
+
+// Only host 1's paths are ever cut, so hosts 2 and 3 could serve throughout.
+func TestCutsThatChangeTheirShapePauseNoGroupForTwoElectionTimeouts(t *testing.T) {
+	g := newLoaded(t, load{groups: 1, leaders: 1})
+	writes := g.every(timeout/10, func() {
+		for through := 1; through <= 3; through++ {
+			g.write(through, 100)
+		}
+	})
+	g.pass(timeout/2, writes)
+	g.longestPause = 0
+	for _, cut := range []struct {
+		lasts time.Duration
+		lose  func(*raft.Message) bool
+	}{
+		{timeout * 12 / 10, func(m *raft.Message) bool { return m.From != 3 && m.To != 3 }},
+		{timeout * 16 / 10, func(m *raft.Message) bool { return m.From == 1 && m.To == 2 }},
+		{timeout * 6 / 10, func(m *raft.Message) bool { return m.From == 1 || m.To == 1 }},
+		{3 * timeout, func(m *raft.Message) bool { return m.From == 2 && m.To == 1 }},
+	} {
+		g.lose = cut.lose
+		g.pass(cut.lasts, writes)
+	}
+	if pause := max(g.longestPause, g.now-g.lastDoneAt); pause > 2*timeout {
+		t.Errorf("no write was done for %v", pause)
+	}
+}
+
+// Host 2 would hand back each time that its disk hangs.
+func TestAVoterWhoseDiskKeepsHangingDoesNotTakeOverForAStrandedHost(t *testing.T) {
+	for _, sync := range []time.Duration{timeout * 3 / 5, timeout} {
+		g := newLoaded(t, load{groups: 1, leaders: 1})
+		g.hosts[1].syncTime = sync
+		g.lose = func(m *raft.Message) bool { return m.From != 2 && m.To != 2 }
+		w := &writer{group: 1, through: 1, bytes: 100}
+		g.pass(30*timeout, w.run(g))
+		g.wantLeader(1, 1)
+	}
 }

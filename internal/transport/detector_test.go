@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -176,7 +177,7 @@ func TestShortSilencesOfTheDataLaneAloneDoNotAddUp(t *testing.T) {
 	}
 }
 
-func addUpSilences(t *testing.T, silence func(e *ends, silent bool)) {
+func addUpSilences(t *testing.T, silence func(e *ends, silent bool), only ...string) {
 	for name, c := range map[string]struct {
 		silent, open time.Duration
 		fails        bool
@@ -187,6 +188,9 @@ func addUpSilences(t *testing.T, silence func(e *ends, silent bool)) {
 		"short":           {tenth * 3 / 2, tenth / 5, false},
 		"rare":            {6 * tenth, 20 * tenth, false},
 	} {
+		if len(only) > 0 && !slices.Contains(only, name) {
+			continue
+		}
 		e := newEnds()
 		e.sends[0] = true
 		for n := 0; n < 10 || n < 100 && !c.fails; n++ {
@@ -199,6 +203,11 @@ func addUpSilences(t *testing.T, silence func(e *ends, silent bool)) {
 			t.Errorf("%s: there were %d verdicts", name, e.failing[1])
 		}
 	}
+}
+
+// These are the cases of TestSilencesAddUpUnlessTheyAreShortOrRare that are not expected to fail.
+func TestShortOrRareSilencesOfTheDataLaneDoNotAddUp(t *testing.T) {
+	addUpSilences(t, func(e *ends, silent bool) { e.starved[1] = silent }, "short", "rare")
 }
 
 // End 0 has stopped listening, so it misses nothing itself, and it gets no report.

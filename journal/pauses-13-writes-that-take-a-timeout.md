@@ -1,0 +1,12 @@
+# pauses-13: overload where one write takes about a timeout (open)
+
+**How it showed.** Six of the 32 cases of `TestOverloadOfFiveHostsCausesNoElectionAndFinishesWhatItAdmits` have elections or unknown outcomes. One case each of `TestOverloadOfSeveralShardsFinishesWhatItAdmits` and `TestAnImpairedLeaderIsReplacedUnderOverloadToo` fails.
+
+**Cause.** Each leader and each shard may always send one write, and they cannot see each other's. A host that sends a large write to four followers is also silent for longer than a timeout, if the processor is the limit.
+
+| tried, and undone | what happened |
+|---|---|
+| A round sends one large append, and the rest wait for the next, so heartbeats get between them. | No overloaded processor caused an election any more. But two of the three cases still had 5 and 11 unknown outcomes, and two cases of other tests broke: a follower fell behind and refused reads, and spread leaders had unknown outcomes. |
+| With that, no large write is sent while the host's own disk has over 512 KiB waiting, which shows the writes of other leaders too. | One of the three cases of disks passed, and so did the impaired leader's. Another case of that test broke, and five replicas had 35 unknown outcomes in place of 29. |
+
+Neither was run against the case of several shards, for which nothing was written.
