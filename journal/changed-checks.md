@@ -870,7 +870,7 @@ Three tests had become weaker through later fixes, and only gain cases or time. 
 
 | the change | why | as strict? |
 |---|---|---|
-| The simulator's observer also learns of a commit from a leader's tombstone. | Seeds 120101627, 120106728 and 120127437 at f331ca7 said that a replica was deleted "without cause". In each a sole voter had synced its dissolve, and committed it and removed itself in one round, so no status or message showed the commit. | The replica must be the one that won its last term, its synced log must hold the dissolve, and the commit gets the checks of any other, of its quorum too. No draw has changed. |
+| The simulator's observer also learns of a commit from a sole voter's removal. | Seeds 120101627, 120106728 and 120127437 at f331ca7 said that a replica was deleted "without cause", and 121151275 at 4d969217 that an entry was applied uncommitted. In each a sole voter had synced its dissolve, and committed it and removed itself in one round, so no status or message showed the commit. | The replica must have led in that term, its synced log must hold the dissolve, it must be a quorum by itself, and the commit gets the checks of any other. No draw has changed. |
 | The simulated operator empties a founder's store only if a founder has run on an old copy since that group was asked for. | The excuse had lasted for the whole run, and for every group. | Stricter. It still does not ask whether the copy caused the founding to stick. It was used 4 times in 30,000 seeds before this change, and a founding that sticks for another reason would show in the seeds without a copy. |
 | The simulated operator's second vouching waits for a pause or a stall to end. This stays. | A frozen candidate cannot speak, and a vouching suits only those that are heard. So the old operator spent both while a fault went on. [The runbook](../docs/rollout.md#when-a-group-has-no-quorum) now names those cases. | It is still two vouchings. The second is needed in about one seed of 800. |
 | `TestEntriesOfOneGroupThatVanishAreSentAgain` loses one group's entries alone, which no test had done since lanes were modelled as TCP. | The first form of `TestASlowGroupDoesNotShield…` lost them for ever, unreported, and demanded another leader. It was run again, and fails. But nothing can do that: a connection loses all that follows, and a full queue drops any group's messages of any size, and reports it. | The new test has the loss that a full queue can cause, and demands that the other group goes on, and that the write is done a timeout after the report. |

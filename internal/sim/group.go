@@ -169,6 +169,7 @@ func (p *process) watchCommits() {
 		l := &p.leads[i]
 		st, err := p.shard.Status(l.group.id)
 		if err != nil || st.Incarnation != l.group.incarnation {
+			p.noteLastCommit(l)
 			continue // it has been removed or recovered since
 		}
 		if st.Commit > l.group.commit() {
@@ -180,6 +181,23 @@ func (p *process) watchCommits() {
 		}
 	}
 	p.leads = p.leads[:kept]
+}
+
+// noteLastCommit is for a sole voter that has committed a dissolve and removed its replica within one round,
+// so that no status or message shows that commit. It gets the same checks as any other.
+func (p *process) noteLastCommit(l *lead) {
+	g, last := l.group, p.stored[l.group.id]
+	if g.dissolved || !p.shard.WasRemoved(g.id) || last.Incarnation != g.incarnation || last.Term != l.term {
+		return
+	}
+	dissolves := false
+	for index := max(g.commit(), last.Base.Index) + 1; index <= last.Last; index++ {
+		e := g.entries[positionIn(&last, index)]
+		if dissolves = dissolves || e.Kind == backend.EntryDissolve; dissolves && e.Term == l.term && majority(e.members, []backend.HostID{p.id}) {
+			g.advance(backend.Position{Index: index, Term: l.term}, nil)
+			return
+		}
+	}
 }
 
 // advance checks the decision of a term's leader to commit up to an index.

@@ -286,9 +286,6 @@ func (g *group) checkSnapshot(holder backend.HostID, s *backend.Snapshot) {
 
 // checkErase allows a replica to delete itself only if it was removed. Damage is no reason.
 func (h *host) checkErase(g *group, before, tombstone *backend.Replica) {
-	if tombstone.Removed == backend.Dissolved && !g.dissolved {
-		h.noteCommitOfDissolve(g, before)
-	}
 	switch index := tombstone.Removed; {
 	case index == 0 && before.Last <= 1 && (before.Standing == backend.Stale || !g.isFounded() || h.world.countHosts(func(h *host) bool { return h.away }) > 0):
 		// It holds no entry. If it counts, its founding has failed, or looks so while the stores that have an entry are away.
@@ -300,22 +297,6 @@ func (h *host) checkErase(g *group, before, tombstone *backend.Replica) {
 		h.world.fail("host %d deleted its replica of group %d, as of index %d, without cause", h.id, g.id, index)
 	default:
 		h.note("tombstone written", "group %d at %d", g.id, index)
-	}
-}
-
-// noteCommitOfDissolve is for a leader that has committed a dissolve and removed its replica within one round, with nobody to tell,
-// so that no status or message has shown that commit. It gets the same checks as any other.
-func (h *host) noteCommitOfDissolve(g *group, last *backend.Replica) {
-	if h.running == nil || g.leaders[last.Term] != h.running {
-		return
-	}
-	dissolves := false
-	for index := max(g.commit(), last.Base.Index) + 1; index <= last.Last; index++ {
-		at := positionIn(last, index)
-		if dissolves = dissolves || g.entries[at].Kind == backend.EntryDissolve; dissolves && at.Term == last.Term {
-			g.advance(at, nil)
-			return
-		}
 	}
 }
 
