@@ -6,7 +6,7 @@
 
 **The fix** (`store/sound_mirror.go`). A way back goes on without what the authority cannot read.
 - The logs are then related by the terms in their states.
-- Entries that were compared before, by a pass or as they were written, are read from the mirror alone. So is a snapshot, which has its SHA-256. A shared one is passed over. So the switch back works too, online and offline.
+- Entries that were compared before, by a pass or ([within limits](storage-31-a-switch-to-a-garbled-entry.md)) as they were written, are read from the mirror alone. So is a snapshot, which has its SHA-256. A shared one is passed over. So the switch back works too, online and offline.
 - A verification waits up to a minute for the repair, and then ends. Its caller gets the damage as an error.
 - If the mirror lacks the last batch after a kill, and the authority cannot read that, the start is refused. Serving would acknowledge the batch, and close the way back for good.
 
@@ -22,3 +22,4 @@ To keep the authority for an undo does not help, since ea7e7c7 makes every repli
 **The cost.** That one start is refused, where the host used to serve with a damaged replica. The checksum of such a switch covers entries that only the mirror could still read. No speed or format.
 
 **Attack.** Someone else read the fallback to terms and the refused start, and found no flaw. Since storage-13 the tests of a power loss no longer reached the reconciler, so cases without a witness were added, which pass.
+The simulator then found that a read-back was believed too readily: [storage-31](storage-31-a-switch-to-a-garbled-entry.md). The rule for a mirror that has lost its power was read again, and is under the same limits.

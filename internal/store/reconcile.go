@@ -25,6 +25,8 @@ type shadow struct {
 	inherited uint64
 	// checked is the index up to which entries were read from the device and found equal. checkedTerm is that entry's, or 0.
 	checked, checkedTerm uint64
+	// onceChecked is how far that had come before the verdicts were last taken back.
+	onceChecked uint64
 	// sums are of those that come after the snapshot. One is lost when a cut or a snapshot falls inside its range.
 	sums digests
 	// doubted is how much was checked before the pending switch was asked for, and reread how much of that has been read since.
@@ -98,6 +100,7 @@ func (c *shadow) forgetVerified() {
 	if c.inherited <= c.checked { // they have been compared, whatever has become of them since
 		c.inherited = 0
 	}
+	c.onceChecked = max(c.onceChecked, c.checked)
 	c.keepUpTo(0)
 	if c.blob = (shadowBlob{id: c.blob.id, chunks: c.blob.chunks, linked: c.blob.linked}); c.blob.linked {
 		c.blob.checked = c.blob.chunks
@@ -210,7 +213,7 @@ func (m *mirror) mend(c *shadow, entries []backend.Entry) {
 func (m *mirror) noteMended(c *shadow, kept uint64) {
 	m.overstated = m.overstated || kept < c.checked
 	c.keepUpTo(kept)
-	c.intact, c.erased, c.inherited = everything, false, min(c.inherited, kept)
+	c.intact, c.erased, c.inherited, c.onceChecked = everything, false, min(c.inherited, kept), min(c.onceChecked, kept)
 	if c.want.state == nil {
 		delete(m.shadows, c.group)
 		return

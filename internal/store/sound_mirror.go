@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
 )
@@ -18,11 +19,18 @@ func (m *mirror) passesOver(err error) bool {
 	return damage
 }
 
-// compared reports whether the mirror's entries from an index on, as toCheck gives them, were found equal
-// to the authority's before: by a pass, or else as they were written.
-func (c *shadow) compared(first uint64) bool { return first <= c.checked || first > c.inherited }
+// standsInUpTo returns how far the mirror's entries from an index on may be believed without the authority's. A pass has read some from
+// the device. The rest were at best read back as they were written, and a backend may answer that from its memory. So those
+// are a last resort, for damage that has lasted, and only in the release's first backend, to which a host flees from the others.
+func (m *mirror) standsInUpTo(c *shadow, first uint64) uint64 {
+	lasting := func(d Damage) bool { return d.Group == c.group && d.Blob == 0 }
+	if (first > c.inherited || m.readBack) && m.place.backend == m.s.options.Drivers[0].Name && slices.ContainsFunc(m.s.Damage(), lasting) {
+		return everything
+	}
+	return max(c.checked, c.onceChecked)
+}
 
-// wasReadBack reports whether that is so of all that a mirror was found with, though it may lack later writes. Only an attached mirror has
+// wasReadBack reports whether all that a mirror was found with has been compared, though it may lack later writes. Only an attached mirror has
 // a sync number. All that it had was compared before it was attached, and so was each batch before it was given the next. The note shows it of the last.
 func (s *Store) wasReadBack(mirror backend.Backend) bool {
 	return s.current().wayBack && mirror.Sequence() != 0 && s.matchesSyncedNote(mirror)

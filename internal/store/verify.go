@@ -54,7 +54,8 @@ func (m *mirror) verifyEntries(c *shadow, first, last uint64) error {
 			last = min(last, c.digests[0].first-1)
 		}
 		entries, err := m.readAuthority(c.group, first, last, (m.stride-m.spent)/2)
-		if (c.compared(first) || m.readBack) && m.passesOver(err) {
+		if upTo := m.standsInUpTo(c, first); first <= upTo && m.passesOver(err) {
+			last = min(last, upTo)
 			if entries, err = readMirror(m, c.group, first, last, (m.stride-m.spent)/2); m.moved(c.group, first, last) {
 				return errMoved
 			}

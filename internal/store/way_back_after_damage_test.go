@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
 )
 
 // withUnreadableEntryInPebble returns a running store whose flat mirror is attached and sound. In Pebble, the last entry of an idle group has rotted.
@@ -222,4 +223,81 @@ func TestAnEntryThatWasNeverReadBackDoesNotStandInForADamagedOne(t *testing.T) {
 	r.reboot()
 	mirror.before, mirror.apply = nil, nil
 	r.wantErr(Rollback(r.toolWithClock(), "flat"), ErrStale)
+}
+
+// withGarbledWayBack returns a store whose way back has stored entry 6 wrongly, under a good checksum. It read that back from its memory, as it was given.
+func withGarbledWayBack(t *testing.T, name string) (*rig, backend.Entry) {
+	r := newRig(t, 1)
+	r.options.AllowStale, r.options.ScrubInterval = false, -1
+	mirror := r.spyOn(name)
+	r.open()
+	r.write(r.create(1, 5, 64))
+	if r.migrate("twin"); name == "twin" {
+		r.migrate("flat")
+	}
+	r.idle()
+	u := r.extend(1, 1, 64)
+	changeEntry(6, flipByte)(mirror)
+	mirror.read = func(_ backend.GroupID, entries []backend.Entry) { copy(entries, u.Entries) }
+	r.write(u)
+	mirror.read, mirror.apply = nil, nil
+	r.wantAttached(true)
+	return r, u.Entries[0]
+}
+
+func TestOneFailedReadOfTheAuthorityDoesNotSpareTheWayBackItsComparison(t *testing.T) {
+	for _, name := range []string{"flat", "twin"} {
+		t.Run(name, func(t *testing.T) {
+			r, _ := withGarbledWayBack(t, name)
+			failing := r.current().authority.dir("/data")
+			r.disk.SetFault(func(op disk.Op) error {
+				if op.Kind != disk.OpRead || failing == "" || !strings.HasPrefix(op.Path, failing) {
+					return nil
+				}
+				failing = ""
+				return syscall.EIO
+			})
+			r.must(r.Migrate(name, ""))
+			if r.workAWhile(); failing != "" || r.Status().Authority == name {
+				t.Fatalf("%+v", r.Status())
+			}
+			r.wantErr(r.Status().Err, ErrMismatch)
+			r.check()
+		})
+	}
+}
+
+// After a switch there and back, the way back is the new backend.
+func TestANewBackendDoesNotStandInForADamagedEntryThatNoPassHasCompared(t *testing.T) {
+	r, entry := withGarbledWayBack(t, "twin")
+	r.rotInAuthority(entry.Data)
+	r.must(r.Migrate("twin", ""))
+	if r.workAWhile(); r.Status().Authority == "twin" {
+		t.Fatalf("it has switched to the wrong entry: %+v", r.Status())
+	}
+}
+
+func TestANewBackendStandsInForADamagedEntryThatAPassHasCompared(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.AllowStale, r.options.ScrubInterval = false, -1
+	r.open()
+	r.write(r.create(1, 5, 64))
+	r.snapshot(1, 100) // so that no sum of those entries is kept
+	r.migrate("twin")
+	r.migrate("flat")
+	r.rotInAuthority(r.entry(1, 3))
+	r.must(r.Migrate("twin", ""))
+	if r.workAWhile(); r.Status().Authority != "twin" {
+		t.Fatalf("%+v", r.Status())
+	}
+	r.check()
+}
+
+func TestAnOfflineSwitchToANewBackendComparesWhatNoPassHas(t *testing.T) {
+	r, _ := withGarbledWayBack(t, "twin")
+	r.write(r.extend(1, 1, 64)) // the last batch is held to its note anyway
+	r.crash(false)
+	r.wantErr(Rollback(r.toolWithClock(), "twin"), ErrMismatch)
+	r.open()
+	r.check()
 }

@@ -1,0 +1,17 @@
+# storage-31: one failed read let a host switch to an entry that its mirror had garbled
+
+**How it showed.** The simulator's seed 121123071 at 4d969217: "two different logs". A host had switched there and back, so the new backend was its way back. That stored an entry wrongly, under a good checksum,
+and read it back from its memory as it was given. In the next switch the authority's read of that entry got one `EIO`, and the host switched to the wrong entry.
+
+**The cause.** [storage-7](storage-7-the-way-back-past-damage.md) let any way back stand in for what the authority could not read, at the first failure, and took a read-back for as good as a pass.
+
+**The fix** (`store/sound_mirror.go`). A way back stands in at once only for entries that a pass has compared from the device. For those that were only read back, the damage must have been confirmed by a second read,
+and the mirror must be on the release's first backend. Otherwise the pass waits for the repair, as any other migration does.
+
+**A sibling.** An offline rollback from the first backend to a newer one took a complete mirror up without reading the authority at all. It now compares what no pass has, wherever the authority can be read.
+
+**The tests.** The last four of `way_back_after_damage_test.go`. Three switched to the wrong entry without the fix; the other shows that a newer backend still stands in for what a pass has compared. The seed passes.
+
+**The cost.** After an `EIO`, a switch back may wait a second. A way back on a newer backend no longer gets past damage in the last few seconds' entries without a peer's repair. No format.
+
+**What is left.** Where the authority is not read, as by the old program or past lasting damage, the first backend is believed on its read-back and its own checksums.
