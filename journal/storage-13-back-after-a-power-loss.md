@@ -25,7 +25,7 @@ The rig's stage `old-alone` does it on real disks under load. Three planted bugs
 The mirror was never detached. A disk with a quota of operations was not measured, and will feel it more. Earlier builds ignore the three new files.
 
 **On two volumes** there was at first no witness, since the writer could not remove one from a disk that hangs with the mirror (`TestTheOldProgramGoesBackAfterAPowerLossFromAnotherFolder` was refused). It now lies beside the authority, with its notes.
-So the writer needs no other disk, and a mirror whose volume is put back matches no note (`witness_elsewhere_test.go`). Put back by one batch it still does, and is then an old disk like any other. Such a host now pays the three syncs too.
+So the writer needs no other disk, and a mirror whose volume is put back matches no note (`witness_elsewhere_test.go`). Put back by one batch, or to before a switch back, it still does, and only `REACHED` beside the authority shows that, which may lag by a second. Failing that it is an old disk like any other. Such a host now pays the three syncs too.
 If the mirror's disk is too slow for that, it does without a witness for an hour, so that it stays attached.
 
 **What is left.** Without a witness the old program refuses after a power loss, and changes nothing. That is so for a moment after the mirror is attached, and while the file cannot be written. Some such moment must lie between a detached mirror and a witnessed one.
@@ -49,3 +49,10 @@ Two syncs side by side would be as sound if flat stored the note in its batch's 
 A power loss just then had the next start give up a sound mirror as a mismatch. The start now syncs it first (`TestAPowerLossInAStartWithoutAWitnessDoesNotMakeTheMirrorLookWrong`, which failed before).
 In some 5,000 starts that were cut short, with a failed write at each step, no rebooted disk came out proven, and no old one better than stale.
 Real hosts were moved between this build and ea7e7c7 under a counting load, with paused mirrors, a second folder, lost marks and the rollbacks of all four programs. No write was lost, and no stale mirror was taken for complete.
+
+**A third attack**, on two volumes, found two flaws. Both tests are in `witness_elsewhere_test.go`, and failed before.
+- A mirror whose volume was put back by one batch, or to before a switch back, was taken up as complete, and the other volume's last writes were not always kept. It is now held to `REACHED` as well.
+- The first start after a take-up looked for the witness beside the wrong backend. So on two volumes, a start that had died before made every replica stale.
+
+In 2,500 random histories of writes, switches, detachments and starts on up to three volumes, each volume was then put back alone to each of several times, with and without a reboot. No replica that lacked a write came out proven.
+The power cuts of `tools/powercut` passed on ext4 and xfs.

@@ -80,11 +80,13 @@ func (s *Store) writeReached(beside place, note reachedNote) error {
 // readReached returns a sync number that the authority is known to have made durable, going by the file beside its mirror, or 0.
 // A stale take-up lowers the number, and an earlier build may then form the same pair again and leave the file as it was.
 // That shows in STORE, which otherwise has at least the file's number if it was written later.
-func (s *Store) readReached(r *record) uint64 {
+func (s *Store) readReached(r *record) uint64 { return s.reachedBeside(r.mirror, r) }
+
+func (s *Store) reachedBeside(p place, r *record) uint64 {
 	if r.mirror.parent == r.authority.parent {
 		return 0
 	}
-	b, _ := disk.ReadFile(s.fs, r.mirror.reachedPath(s.options.Dir))
+	b, _ := disk.ReadFile(s.fs, p.reachedPath(s.options.Dir))
 	if n, ok := decodeNumbers(b, reachedMagic, 3); ok && n[0] == r.pair() && (s.found.generation <= n[2] || s.found.sequence >= n[1]) {
 		return n[1]
 	}

@@ -22,7 +22,8 @@ import (
 // what that should leave (readback.go) is synced before the mirror is given it.
 //
 // The writer must be able to remove the file however the mirror fails, so it lies beside the authority. So do
-// the notes, and a mirror whose volume has been put back by more than a batch therefore matches neither.
+// the notes, and a mirror whose volume has been put back by more than a batch therefore matches neither, unless the
+// roles have changed since. What the notes cannot show, the authority's other file does within a second (reached.go).
 
 const (
 	witnessName  = "WITNESS"
@@ -60,8 +61,10 @@ func (p place) witnessPath(storeDir string) string {
 	return filepath.Join(p.parent, fmt.Sprintf("%s-%016x", witnessName, p.instance))
 }
 
-func (s *Store) notePathOf(sequence uint64) string {
-	return fmt.Sprintf("%s.%d", s.witnessPath(), sequence%2)
+func (s *Store) notePathOf(sequence uint64) string { return noteBeside(s.witnessPath(), sequence) }
+
+func noteBeside(witnessPath string, sequence uint64) string {
+	return fmt.Sprintf("%s.%d", witnessPath, sequence%2)
 }
 
 // mayHaveWitness reports whether the open mirror is a way back for the old release.
@@ -187,19 +190,24 @@ func (s *Store) witnessStands() bool {
 
 // takenUpOnAWitness reports whether the last run's witness vouches for what is now the authority. No start has followed its take-up then.
 func (s *Store) takenUpOnAWitness() bool {
-	return s.witnessNames(s.current().mirror, s.current().authority) && s.matchesSyncedNote(s.authority)
+	r := s.current()
+	return s.witnessNames(r.mirror, r.authority) && s.matchesNoteBeside(r.mirror, s.authority)
 }
 
 func (s *Store) witnessNames(authority, mirror place) bool {
 	boot := s.current().boot
-	b, _ := disk.ReadFile(s.fs, s.witnessPath())
+	b, _ := disk.ReadFile(s.fs, authority.witnessPath(s.options.Dir))
 	n, ok := decodeNumbers(b, witnessMagic, 4)
 	return ok && n[0] == authority.instance && n[1] == mirror.instance && boot != 0 && slices.Contains(n[2:], boot)
 }
 
 // matchesSyncedNote reports whether a mirror has one of the last two batches that it was to be given, and has stored that rightly.
 func (s *Store) matchesSyncedNote(mirror backend.Backend) bool {
-	b, _ := disk.ReadFile(s.fs, s.notePathOf(mirror.Sequence()))
+	return s.matchesNoteBeside(s.current().authority, mirror)
+}
+
+func (s *Store) matchesNoteBeside(authority place, mirror backend.Backend) bool {
+	b, _ := disk.ReadFile(s.fs, noteBeside(authority.witnessPath(s.options.Dir), mirror.Sequence()))
 	_, same := matchesNote(mirror, b)
 	return same
 }

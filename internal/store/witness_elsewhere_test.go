@@ -113,3 +113,63 @@ func TestTheWitnessBesideADroppedBackendIsDeleted(t *testing.T) {
 		t.Fatalf("%q are left", files(t, r.disk, "/second"))
 	}
 }
+
+// The mirror matches a note, since the batch of the other might never have been acknowledged. But the authority's volume says that it was.
+func TestAWitnessDoesNotVouchForAMirrorThatLacksWhatItsAuthorityIsKnownToHaveReached(t *testing.T) {
+	for name, since := range map[string]func(*rig){
+		"one batch": func(r *rig) { r.write(r.extend(1, 1, 10)) },
+		"a switch back, which leaves the witness and its notes": func(r *rig) {
+			r.migrate("flat")
+			for range 20 {
+				r.write(r.extend(1, 1, 10))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, _ := switchedToSecond(t)
+			r.write(r.extend(1, 1, 10))
+			old := r.copyOf()
+			since(r)
+			r.idle()
+			r.reboot()
+			r.putVolumeBack(old, "/data")
+			r.wantErr(Rollback(r.oldRelease(), "flat"), ErrStale)
+		})
+	}
+}
+
+// A start never attaches a mirror on a volume of its own, so it lowers the standings in the authority alone.
+func TestAStartThatDiesDoesNotMakeTheFormerAuthorityOnAnotherVolumeLookNewer(t *testing.T) {
+	r := newRig(t, 1)
+	r.open()
+	r.write(r.create(1, 5, 10))
+	r.migrate("twin")
+	r.must(r.DropMirror())
+	r.must(r.Migrate("flat", "/second"))
+	r.idle()
+	r.migrate("twin")
+	r.idle()
+	w := wreckAt(r, 1, 0)
+	for range 4 {
+		r.write(r.extend(1, 1, 10))
+	}
+	for i, first := range w.stop() {
+		restarted := r.withoutPower(first, i)
+		if restarted.mirrorsLead() >= 0 {
+			continue
+		}
+		starting := wreckAt(restarted, 1, 0)
+		restarted.open()
+		wrecks := starting.stop()
+		restarted.crash(false)
+		for n, w := range wrecks {
+			again := r.withoutPower(w, n)
+			r.must(Rollback(again.options, "flat"))
+			again.open()
+			if again.drain(); again.Err() != nil || again.KeepsFormerAuthority() {
+				t.Fatalf("before %s, in the start after a power loss before %s: the replicas are stale (%v)", w.step, first.step, again.Err())
+			}
+			again.crash(false)
+		}
+	}
+}
