@@ -46,3 +46,7 @@ The mirror is not renewed, so such rot in it is found by the next start or switc
 A write that met the page first still stopped the instance, and under load so did a read. Memory now has a whole batch before the tree is touched, which costs a list of the uncommitted entries
 (`TestAWriteThatMeetsARottenBranchDoesNotCostTheInstance` and `TestAPageThatIsLostAmidstWritesCostsNoBatchAndRevivesNoEntry`, which failed).
 A crash in a rebuild leaves the old file or the whole new one (read, not run). The parity and [storage-21](storage-21-thousands-of-value-files.md) held, by reading.
+
+**An attack on the duplicates** found one flaw. The table that replaces the states is staged under the same name each time, so the duplicate of an earlier one could be written over it. The next start was then refused for lost commits
+(`TestAnEarlierTableOfStatesDoesNotTakeThePlaceOfTheOneThatIsStaged`, which failed). That table now has no duplicate until Pebble has given it a number. No way was found to use a number again beside its old duplicate.
+A scrub that races a compaction can leave a duplicate without its table until the next start. Duplicates count as the backend's bytes, and none is made on a disk that is short of room, but none is given back then.

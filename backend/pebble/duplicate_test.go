@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -133,4 +134,31 @@ func TestNoDuplicateOutlastsItsTable(t *testing.T) {
 			t.Fatalf("%d of %d are left", count(), before)
 		}
 	})
+}
+
+// That table has the same name each time, and the first one's removal is cut short. A compaction fails just as the second is synced.
+func TestAnEarlierTableOfStatesDoesNotTakeThePlaceOfTheOneThatIsStaged(t *testing.T) {
+	x := newDuplicated(t)
+	b, staged := x.Backend.(*instance), filepath.Join(simDir, "db", stagedStates)
+	x.sim.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpRemove && op.Path == duplicateOf(staged) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	check(t, b.write(b.replaceStates))
+	voted := must(b.Replica(1)).State
+	voted.Term, voted.Vote = voted.Term+1, 2
+	var want bytes.Buffer
+	check(t, b.Apply(backend.Batch{Sequence: b.Sequence() + 1, Updates: []backend.Update{{Group: 1, State: &voted}}}), b.Sync(), backend.Export(&want, b))
+	x.want = want.Bytes()
+	var mended atomic.Bool
+	x.sim.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpSync && op.Path == staged && !mended.Swap(true) {
+			b.mendTables()
+		}
+		return nil
+	})
+	check(t, b.write(b.replaceStates))
+	x.wantWhole()
 }
