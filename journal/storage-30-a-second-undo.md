@@ -10,3 +10,6 @@ but a blank one of a failed founding leaves none. So after two stale take-ups it
 **The test.** `TestASecondUndoDoesNotBringBackABlankReplicaThatHasGivenWay` failed without the fix. The seed passes.
 
 **The cost.** None.
+
+**Attack.** Someone else found that it came back without a second take-up too, if the same undo was run again later (`TestARepeatedUndoDoesNotBringBackABlankReplicaThatHasGivenWay`, which failed).
+A backend that has been undone before no longer brings back a blank replica whose group the authority lacks.

@@ -118,3 +118,25 @@ func TestASecondUndoDoesNotBringBackABlankReplicaThatHasGivenWay(t *testing.T) {
 		t.Fatalf("the store has %+v; want only groups 2 and 3, the first of them proven", replicas)
 	}
 }
+
+func TestARepeatedUndoDoesNotBringBackABlankReplicaThatHasGivenWay(t *testing.T) {
+	r := newRig(t, 1)
+	r.open()
+	behind := r.create(3, 5, 10) // for which the former authority stays kept
+	behind.State.Standing = backend.Stale
+	r.write(r.create(1, 1, 10), r.create(2, 5, 10), behind)
+	r.migrate("twin")
+	r.idle()
+	r.detach()
+	r.write(r.extend(2, 1, 10))
+	r.crash(false)
+	r.must(Rollback(r.oldRelease(), "flat"))
+	r.must(Rollback(r.tool(), "twin"))
+	r.open()
+	r.write(backend.Update{Group: 1, Erase: true})
+	r.stopCleanly()
+	r.must(Rollback(r.tool(), "twin"))
+	if r.open(); r.Replicas()[0].Group != 2 {
+		t.Fatalf("the store has %+v; want only groups 2 and 3", r.Replicas())
+	}
+}
