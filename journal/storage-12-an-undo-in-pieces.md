@@ -15,3 +15,4 @@ A log must reach its snapshot. So if the first piece would not, the replica come
 The writer now divides a write of over 128 MiB between its groups. One group's part stays whole, since its state describes its log, so a shard uses no more than 512 MiB of that setting.
 
 **Attack.** Someone else read the pieces, `dropCoveredLog`, and the writer's bound on merging beside holds, pins and failures, and found no flaw.
+A later attack found that small writes were divided too, if they were queued beside a huge one, though a `Write` is said to be atomic (`TestASmallWriteStaysWholeBesideOneThatIsSplit`, which failed). Each piece is a batch like any other to the mirror and the mark.

@@ -184,3 +184,22 @@ func TestAWriteThatIsSplitSavesItsPinFirstAndEachGroupWhole(t *testing.T) {
 	}
 	r.check()
 }
+
+func TestASmallWriteStaysWholeBesideOneThatIsSplit(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.BatchBytes = 1000
+	var batches [][]backend.GroupID
+	r.spyOn("flat").apply = func(b *backend.Batch) {
+		var groups []backend.GroupID
+		for _, u := range b.Updates {
+			groups = append(groups, u.Group)
+		}
+		batches = append(batches, groups)
+	}
+	r.open()
+	r.Submit(Write{Updates: []backend.Update{r.create(1, 6, 100), r.create(2, 6, 100)}})
+	r.Submit(Write{Updates: []backend.Update{r.create(3, 2, 100), r.create(4, 2, 100)}})
+	if r.Flush(); fmt.Sprint(batches) != "[[1] [2] [3 4]]" {
+		t.Fatalf("the batches have the groups %v", batches)
+	}
+}
