@@ -910,3 +910,8 @@ Three tests had become weaker through later fixes, and only gain cases or time. 
 |---|---|---|
 | `TestALeaderWhoseLinksCarryTheEntriesOfOtherShardsDoesNotResign` | It stands in for another shard by that one's counts. Shards now count their bytes too. Without those, its leader has a slow link and idle followers, and rightly hands over (check-6). | also reports 8 MiB a timeout for the other shard. The fault and the demand are the same, and the rule that it guards does not look at bytes. |
 | The seven tests of overload whose passing cases had left `make test` | Three pass whole, and are untagged. | The other four, and `TestSilencesAddUp…`, share their bodies with an untagged test that leaves out only the failing cases. The tagged ones still run every case. |
+## An undo beside an older former authority
+
+| the change | why the old one was wrong | as strict? |
+|---|---|---|
+| The simulator takes one more outcome of an undo for done: the refusal to trust an *older* former authority that status lists as stale. | Seed 121065930 at 84a5a79b. A restored disk was taken up stale, and later taken up again before its replica had caught up. The undo did the last take-up, and then said that the replica cannot come back from the first one's backend. That is true, and the operator must hear it. The simulator knows only the last take-up, and demanded silence. | The error now names the backend's folder, which must be that of an older one that is stale. All that is demanded after an undo that succeeded is demanded of this one. No draw has changed. |

@@ -3,10 +3,13 @@ package sim
 import (
 	"errors"
 	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/store"
+	"github.com/afloat-raft/afloat/status"
 )
 
 // crashIntoOldRelease starts the old release on a store that has switched, after a crash.
@@ -140,12 +143,22 @@ func (h *host) undoTakeUp() {
 	switch err := store.Rollback(h.toolOptions(w.newest()), newBackend); {
 	case h.dying:
 		h.crashInCall()
-	case err == nil:
+	case err == nil || h.isOfAnOlderStaleKept(err):
 		h.note("take-up is undone", "")
 		h.undoneAtOnce = !ran
 	case !h.hadError:
 		w.fail("host %d cannot undo its take-up: %v", h.id, err)
 	}
+}
+
+// isOfAnOlderStaleKept reports whether an undo has done the last take-up, and has then rightly refused to trust what an earlier one had kept.
+func (h *host) isOfAnOlderStaleKept(err error) bool {
+	if !strings.Contains(err.Error(), "may have made promises since") {
+		return false
+	}
+	report, _ := store.Inspect(h.toolOptions(h.world.newest())) // failing that, it lists nothing
+	older := report.Kept[:max(len(report.Kept)-1, 0)]
+	return slices.ContainsFunc(older, func(k status.Kept) bool { return k.Stale && strings.Contains(err.Error(), k.Dir) })
 }
 
 // isUndone reports whether each replica that counts is either the one that ran last, or else, if that
