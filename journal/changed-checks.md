@@ -881,6 +881,8 @@ Three tests had become weaker through later fixes, and only gain cases or time. 
 - The tests in `backend/pebble/parity_test.go` now run on a disk of 32 MiB, which has no room for duplicates. Otherwise they would pass without the parity. Their damage and their demands are the same.
 - `TestALostTableOfEntriesDoesNotCostTheInstance` keeps a roomy disk, and now also loses the power and compares all that is stored. `TestOneBitThatTurnsInATableOfStates…` now compares it too.
 
+**Second reader:** agreed. On the small disk no duplicate is written, so the parity does the work as before, and the other two demand more.
+
 ## A witness on two volumes
 
 | check | why it changed | it now |
@@ -888,6 +890,10 @@ Three tests had become weaker through later fixes, and only gain cases or time. 
 | `TestTheOldProgramGoesBackAfterAPowerLossWheneverTheMirrorWasAttached`, which was expected to fail | It went by `MirrorAttached`, which says only that both backends are written, and it wanted a witness though every write of its note fails. The bug was that status called the way back open. | is `…WheneverStatusSaysThatItCan`, with the same two faults. Status must say that the witness is missing, the old program must refuse for as long as it does, and must go back with everything as soon as it does not. |
 | `TestAMirrorWithoutAWitnessIsSyncedByBytesAndByTimeAndNotForEachBatch`, `TestWithoutAWitnessTheMarkStillVouchesForTheMirrorAfterAKill` | They used a second folder to be without a witness. | keep that folder, and refuse or remove the witness. Their demands are the same. |
 | `TestTheMirrorMayBeOnAnotherMount` | It took any rename at the top of a volume for that of a backend's folder, but for two files. | knows the witness as a third. |
+
+**Second reader:** the last two rows are as strict. The first demands less: the old program still refuses after a power loss in those two cases, and status now says so beforehand.
+No store could pass the old test's second case, and the new test does demand the way back at every step at which status promises it. So it is a sound test of a limit that remains, and storage-13 is rightly listed as mended in part.
+
 ## Stock clients, once more
 
 | the change | why |

@@ -23,3 +23,4 @@ A leader that so lacks a quorum holds deletes for up to five election timeouts, 
 
 Seed 90042797 at 63c5066a then found a host that did not start. The simulator scales a reserve down to as little as 2 KiB, so to give up a whole page took all of it. A start did so and was killed, and another program took the room.
 Only a reserve whose pieces are a page or more is now given up in pages (`TestAReserveOfLessThanAPageIsNotGivenUpAllAtOnce`, which failed with the seed's words). A real one has 4 MiB at the least, and is unchanged.
+A later reader tried `OutOfReserve` and `withholds` on paper, with five voters and with earlier builds. No two voters can be withheld on each other's account, and each heartbeat renews the credit. A full host of an earlier build whose disk is far behind also gives a credit of 1, so a delete may be refused where it would have waited.

@@ -10,3 +10,5 @@
 
 **The cost.** After four holds have given up, a group that needs this host may wait for up to 1.6 s, once in 4 to 8 s, until the switch ends or is paused. There must be a bound, since a mirror may hang.
 A last step that always takes longer than that still never ends while writes come.
+
+**Attack.** Someone else read it against the promise that a pause lasts for one election at most. The host is a follower by then, so a group waits only if it has no quorum without this host. That is the cost above. It was not measured.

@@ -15,3 +15,5 @@ No map, list or number of goroutines grew with the writes. The disk did, in two 
 
 **The 90 GiB were not seen again.** One thing could explain them, if that test kept something for each step: while a migration waits for the authority's repair, `Store.Work` reports work until the clock has moved on a minute.
 So a test that drains the work without moving its clock never ends. The store's own memory did not grow in 100,000 such steps, and a running store takes ten of them a second.
+
+**Attack.** Someone else read whether a snapshot that is put off could be needed again before it is deleted. A dead one is never named again while the store is open, and the list does not outlast that. No flaw was found.
