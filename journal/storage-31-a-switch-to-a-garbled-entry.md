@@ -12,6 +12,6 @@ and the mirror must be on the release's first backend. Otherwise the pass waits 
 
 **The tests.** The last four of `way_back_after_damage_test.go`. Three switched to the wrong entry without the fix; the other shows that a newer backend still stands in for what a pass has compared. The seed passes.
 
-**The cost.** After an `EIO`, a switch back may wait a second. A way back on a newer backend no longer gets past damage in the last few seconds' entries without a peer's repair. No format.
+**The cost.** After an `EIO`, a switch back may wait a second. A way back on a newer backend needs a peer's repair to get past damage in entries that no pass has compared, which are mostly those of the last few seconds. Without one it is detached after a minute. No format.
 
 **What is left.** Where the authority is not read, as by the old program or past lasting damage, the first backend is believed on its read-back and its own checksums.

@@ -50,3 +50,4 @@ A crash in a rebuild leaves the old file or the whole new one (read, not run). T
 **An attack on the duplicates** found one flaw. The table that replaces the states is staged under the same name each time, so the duplicate of an earlier one could be written over it. The next start was then refused for lost commits
 (`TestAnEarlierTableOfStatesDoesNotTakeThePlaceOfTheOneThatIsStaged`, which failed). That table now has no duplicate until Pebble has given it a number. No way was found to use a number again beside its old duplicate.
 A scrub that races a compaction can leave a duplicate without its table until the next start. Duplicates count as the backend's bytes, and none is made on a disk that is short of room, but none is given back then.
+The real programs of ea7e7c7 and f331ca7 removed every duplicate when they opened the folder for writing. The scrub then made them again, and the store survived the loss of all its tables.
