@@ -847,7 +847,7 @@ Found by comparing each test with its form at b84169b, or with its first form, b
 | the change | verdict |
 |---|---|
 | ea95da12 gave every call in `TestEveryCallEndsWhereverTheStateMachineHangs` a minute, where it had 15 s, since a backup waits 3 s for each group that hangs. | Too wide. Every other call has its 15 s back, and so has a backup once the host is closed. Only a backup on a running host keeps the minute, which is a limit that was eased. |
-| That test said "nothing has hung" in 2 runs of 24 on starved cores: its foundings had one second, and only they reach some of the calls. | It now founds more groups until the call has been reached, and passed 35 of 35 there. No demand has changed. The reader made this change, and nobody else has read it. |
+| That test said "nothing has hung" in 2 runs of 24 on starved cores: its foundings had one second, and only they reach some of the calls. | It now founds more groups until the call has been reached, and passed 35 of 35 there. No demand has changed. The reader made this change. **Another reader:** as strict. The added foundings have the same 15 s, the calls without a deadline and `Close` follow them, and a case in which nothing hangs still fails. |
 | `TestOneRottenValueAmongThousandsOfValueFilesDoesNotStopTheInstance` and `TestAStaleTakeUpCanBeUndoneThoughTheMirrorLacksOverAGibibyteOfOneLog` need `AFLOAT_LONG=1`. | Their bodies are the same, and each has a quick guard. |
 | `TestABookWhoseTreeHasACycleIsCalledDamaged` shares its set-up with other tests. | It has the same cycle and the same demand. |
 | `make test` runs the two tests of a bit anywhere in a log or an index without the race detector. | They still run, like the store's other sweeps. |
@@ -870,12 +870,14 @@ Three tests had become weaker through later fixes, and only gain cases or time. 
 
 | the change | why | as strict? |
 |---|---|---|
-| The simulator's observer also learns of a commit from a sole voter's removal. | Seeds 120101627, 120106728 and 120127437 at f331ca7 said that a replica was deleted "without cause", and 121151275 at 4d969217 that an entry was applied uncommitted. In each a sole voter had synced its dissolve, and committed it and removed itself in one round, so no status or message showed the commit. | The replica must have led in that term, its synced log must hold the dissolve, it must be a quorum by itself, and the commit gets the checks of any other. No draw has changed. |
-| The simulated operator empties a founder's store only if a founder has run on an old copy since that group was asked for. | The excuse had lasted for the whole run, and for every group. | Stricter. It still does not ask whether the copy caused the founding to stick. It was used 4 times in 30,000 seeds before this change, and a founding that sticks for another reason would show in the seeds without a copy. |
-| The simulated operator's second vouching waits for a pause or a stall to end. This stays. | A frozen candidate cannot speak, and a vouching suits only those that are heard. So the old operator spent both while a fault went on. [The runbook](../docs/rollout.md#when-a-group-has-no-quorum) now names those cases. | It is still two vouchings. The second is needed in about one seed of 800. |
-| `TestEntriesOfOneGroupThatVanishAreSentAgain` loses one group's entries alone, which no test had done since lanes were modelled as TCP. | The first form of `TestASlowGroupDoesNotShield…` lost them for ever, unreported, and demanded another leader. It was run again, and fails. But nothing can do that: a connection loses all that follows, and a full queue drops any group's messages of any size, and reports it. | The new test has the loss that a full queue can cause, and demands that the other group goes on, and that the write is done a timeout after the report. |
-| `TestADissolveInAHostsLastRoundStaysDone` waits until `Close` has returned. | It waited for a group of goroutines to which `Close` might not have been added yet. The race detector saw that, and the test could then kill the host in place of closing it. | Stricter. |
-| The `Close` cases of `TestEveryCallEndsWhereverTheStateMachineHangs` also have an idle group. | Under the race detector on two cores, its one state machine was still in a call after a second. It is then left unclosed, as is documented, and the test said "nothing has hung". | The same calls, limits and demands. |
+| The simulator's observer also learns of a commit from a sole voter's removal. | Seeds 120101627, 120106728 and 120127437 at f331ca7 said that a replica was deleted "without cause", and 121151275 at 4d969217 that an entry was applied uncommitted. In each a sole voter had synced its dissolve, and committed it and removed itself in one round, so no status or message showed the commit. | The replica must have led in that term, its synced log must hold the dissolve, it must be a quorum by itself, and the commit gets the checks of any other. No draw has changed. **Second reader:** as strict. A leader that was made to remove its replica before its dissolve is committed is still caught, by seed 16. |
+| The simulated operator empties a founder's store only if a founder has run on an old copy since that group was asked for. | The excuse had lasted for the whole run, and for every group. | Stricter. It still does not ask whether the copy caused the founding to stick. It was used 4 times in 30,000 seeds before this change, and a founding that sticks for another reason would show in the seeds without a copy. **Second reader:** stricter, since the new condition implies the old one. |
+| The simulated operator's second vouching waits for a pause or a stall to end. This stays. | A frozen candidate cannot speak, and a vouching suits only those that are heard. So the old operator spent both while a fault went on. [The runbook](../docs/rollout.md#when-a-group-has-no-quorum) now names those cases. | It is still two vouchings. The second is needed in about one seed of 800. **Second reader:** it matches the runbook, and demands less than the first form, which no operator could have met. The count is two for each calm spell: a start, a pause or a stall allows the second once more. |
+| `TestEntriesOfOneGroupThatVanishAreSentAgain` loses one group's entries alone, which no test had done since lanes were modelled as TCP. | The first form of `TestASlowGroupDoesNotShield…` lost them for ever, unreported, and demanded another leader. It was run again, and fails. But nothing can do that: a connection loses all that follows, and a full queue drops any group's messages of any size, and reports it. | The new test has the loss that a full queue can cause, and demands that the other group goes on, and that the write is done a timeout after the report. **Second reader:** agreed. `lane.enqueue` drops by the queue's size alone, and reports it. The case of forwards fails if `Shard.Lost` does nothing. |
+| `TestADissolveInAHostsLastRoundStaysDone` waits until `Close` has returned. | It waited for a group of goroutines to which `Close` might not have been added yet. The race detector saw that, and the test could then kill the host in place of closing it. | Stricter. **Second reader:** stricter. It now also fails if `Close` never begins. |
+| The `Close` cases of `TestEveryCallEndsWhereverTheStateMachineHangs` also have an idle group. | Under the race detector on two cores, its one state machine was still in a call after a second. It is then left unclosed, as is documented, and the test said "nothing has hung". | The same calls, limits and demands. **Second reader:** as strict. The busy group is still there, and a hang must still be reached. `TestAStateMachineThatHangsInItsCloseKeepsNoOtherOpen` demands that the others are closed. |
+| `TestAFailoverDoesNotWaitForConnecting` waits until the followers have connected. | It [took keepalives for heartbeats](flakes-15-keepalives-for-heartbeats.md), and so banned dials before an election timeout had passed. | The faults and the demand on the write are the same. It now also bounds the time to connect, by the four timeouts that its comment meant. |
+
 ## Duplicates of Pebble's tables
 
 - The tests in `backend/pebble/parity_test.go` now run on a disk of 32 MiB, which has no room for duplicates. Otherwise they would pass without the parity. Their damage and their demands are the same.
