@@ -143,6 +143,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [library-7](library-7-last-survivor.md) | The last survivor of a group with state on disk could not be backed up. | mended | None. |
 | [service-15](service-15-closed-tls-connections.md) | Closed TLS connections used up go-redis's attempts. | in part | A stopping host serves some pipelines that it would have redirected. |
 | [service-24](service-24-redirects-to-a-dead-host.md) | A host of another cell redirected stock clients to a dead host. | mended | Such a redirect waits up to 300 ms. |
+| [service-31](service-31-bulk-loads.md) | Since service-21, a bulk load was refused and a stream was held to its end. | mended for inline commands | None. |
 | [service-20](service-20-slow-greetings.md) | A stop closed connections that were still getting in, and redis-py got an error. | mended | A stranger can make a stop take 8 s. |
 | [flakes-1](flakes-1-files-deleted-before-the-replica.md) | A state machine's files were deleted though its replica's deletion was not stored. | mended | None. |
 

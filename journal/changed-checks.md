@@ -900,9 +900,11 @@ No store could pass the old test's second case, and the new test does demand the
 
 | the change | why |
 |---|---|
-| The stage of `kv`'s tests has a random cluster id, where it had 1. | [Warnings](service-22-a-pipeline-that-goes-to-another-host.md) are kept for a whole process, by cluster, and tests run side by side. No test looks at the number. |
-| The client of `TestAReadThatWasPutOffDoesNotStopTheReader` gives a name. | The test needs a write to have started in the midst of its pipeline, and those of a client without a name now [wait for its end](service-21-a-pipeline-that-outlasts-a-stop.md). With the name, the server acts as it did. The test still fails if a read that was put off always waits for the client. |
-| `TestIoredisIsShownOneMasterWhichIsNotAboutToStop` wants host 1 as the master from host 2 too, and has moved to `kv/ioredis_test.go`. | It demanded that each host name itself, which was a cause of [service-23](service-23-ioredis-changes-connections.md). It still compares every byte, and now also has a leader that is stopping. |
+| The stage of `kv`'s tests has a random cluster id, where it had 1. | [Warnings](service-22-a-pipeline-that-goes-to-another-host.md) are kept for a whole process, by cluster, and tests run side by side. No test looks at the number. **Second reader:** right. The tests with two clusters set the second's id themselves, and the first is odd, so they still differ. |
+| The client of `TestAReadThatWasPutOffDoesNotStopTheReader` gives a name. | The test needs a write to have started in the midst of its pipeline, and those of a client without a name now [wait for its end](service-21-a-pipeline-that-outlasts-a-stop.md). With the name, the server acts as it did. The test still fails if a read that was put off always waits for the client. **Second reader:** the old test was not wrong. Since [service-31](service-31-bulk-loads.md) it passes as it was, and is restored. |
+| `TestIoredisIsShownOneMasterWhichIsNotAboutToStop` wants host 1 as the master from host 2 too, and has moved to `kv/ioredis_test.go`. | It demanded that each host name itself, which was a cause of [service-23](service-23-ioredis-changes-connections.md). It still compares every byte, and now also has a leader that is stopping. **Second reader:** right, and as strict. The rule that a host names itself survives for a master that is down, and has its own test. |
+| `TestIoredisKeepsTheOrderOfCommandsThatItSendsWhileItLooksForItsMaster` lost its tag, and needs `AFLOAT_LONG`. | It takes half a minute. **Second reader:** its body is the same, line for line, and `kv/ioredis_test.go` guards the fix in `make test`. |
+| Five tests of `kv/whole_test.go` whose client has no name send arrays, where they sent inline commands. | They stand for redis-py 4, which sends only arrays, and [inline commands are no longer held](service-31-bulk-loads.md). The commands, their number, the times and the demands are the same. |
 
 ## A result that has no room, and a learner that is not invited yet
 

@@ -14,8 +14,9 @@ the waits of the second kind exceed those of the first by 2 s. One that is large
 **The test.** `kv/whole_test.go`. Without the fix, `TestAPipelineThatOutlastsAStopIsAnsweredOrHasNoEffect` found a count where there should be none, and in `TestRedisPyCountsOnceThoughItsLinkOutlastsAStop` the real client's 500 additions came to 742.
 `TestAPipelineBeyondTheMemoryThatOutlastsAStopHasNoEffect` failed while such a pipeline was started in place of being refused.
 
-**The cost.** For redis-py, `redis-cli --pipe`, `redis-benchmark` and others without a name, a pipeline that writes starts 50 ms late from 512 bytes, and 500 ms late from 6,000. One that streams gets its replies up to 2 s late.
-A bulk load of over 64 MiB, or some 200,000 small commands, in one go is refused, where it was served. Lone commands, pipelines that only read, and clients that give another name do not wait.
+**The cost.** For redis-py, `redis-cli --pipe`, `redis-benchmark` and others without a name, a pipeline that writes starts 50 ms late from 512 bytes, and 500 ms late from 6,000. One that streams gets its replies 2 s late, or [only at its end](service-31-bulk-loads.md) if it pauses within commands.
+On one host and three busy cores, `redis-benchmark -t set -c 10` fell from 30,000 writes a second to 2,900 with `-P 16`, and from 140,000 to 3,900 with `-P 200`; with `-P 4` and without `-P` it did not fall. A large `SET` with a `GET` behind it waits the 500 ms too.
+A bulk load of over 64 MiB, or some 200,000 small commands, in one go is refused, where it was served. Lone commands, pipelines that only read, inline commands, and clients that give another name do not wait.
 
 **Open.** The replies may outlast the stop: see [what was tried](impossible-stock-clients.md). The end can still be misjudged, if the client or a lost packet holds up the next piece for over half a second,
 or if the first piece is a single command.

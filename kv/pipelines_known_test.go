@@ -41,6 +41,20 @@ func TestAPipelineWhoseRepliesOutlastAStopIsAnsweredOrHasNoEffect(t *testing.T) 
 	}
 }
 
+// A producer that writes through a buffer looks like redis-py behind a slow link. See journal/service-31-bulk-loads.md.
+func TestAStreamOfArraysIsAnsweredThoughItPausesOnlyWithinCommands(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	c, commands := s.terminal(1), strings.Repeat(asArrays("INCR b"), 100)
+	go func() {
+		for _, err := io.WriteString(c, commands[:1]); err == nil; _, err = io.WriteString(c, commands[1:]+commands[:1]) {
+			time.Sleep(20 * time.Millisecond)
+		}
+	}()
+	_ = c.SetReadDeadline(time.Now().Add(3 * streamTime))
+	c.expect(":1")
+}
+
 // Each costs it one of four attempts, which no server sees. See journal/service-15-closed-tls-connections.md.
 func TestAGoRedisPipelineOverTLSSeesNoErrorThoughItsPoolHoldsFourClosedConnections(t *testing.T) {
 	if _, err := pipelineBehindFourClosedConnections(t); err != nil {

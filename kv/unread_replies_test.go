@@ -157,12 +157,11 @@ func awaitPipeline(t *testing.T, server *Server, what string, holds func(*pipeli
 
 // The read is put off while large writes fill the connection. They are then answered, so that the connection is no longer full of
 // bytes, but only of commands that wait behind the read; and the client reads nothing until it has sent them all.
-// It gives a name, so that its writes start as they come.
 func TestAReadThatWasPutOffDoesNotStopTheReader(t *testing.T) {
 	const budget, writes, adds = 32 << 20, 7, 20_000
 	s := newStage(t, ServerOptions{})
 	server, addr := s.serveWithFixedBuffers(ServerOptions{MaxBufferedBytes: budget})
-	c, large := dialTerminal(t, addr).named("Jedis"), strings.Repeat("x", MaxValueBytes)
+	c, large := dialTerminal(t, addr), strings.Repeat("x", MaxValueBytes)
 	_ = c.Conn.(*net.TCPConn).SetReadBuffer(128 << 10)
 	c.send("GET a")
 	s.next().answer("$1048576\r\n" + large + "\r\n")

@@ -12,7 +12,22 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/tidwall/redcon"
 )
+
+// asArrays encodes commands as every library does.
+func asArrays(commands ...string) string {
+	var out []byte
+	for _, command := range commands {
+		words := strings.Fields(command)
+		out = redcon.AppendArray(out, len(words))
+		for _, word := range words {
+			out = redcon.AppendBulkString(out, word)
+		}
+	}
+	return string(out)
+}
 
 // redis-py sends all of a pipeline again when its connection breaks. See journal/service-21-a-pipeline-that-outlasts-a-stop.md.
 func TestAPipelineThatOutlastsAStopIsAnsweredOrHasNoEffect(t *testing.T) {
@@ -36,7 +51,7 @@ func TestAPipelineThatOutlastsAStopIsAnsweredOrHasNoEffect(t *testing.T) {
 func TestAPipelineBeyondTheMemoryThatOutlastsAStopHasNoEffect(t *testing.T) {
 	s := newStage(t, ServerOptions{MaxBufferedBytes: 1 << 20})
 	s.automatic.Store(true)
-	s.terminal(1).sendSlowly([]string{strings.Repeat("INCR b\r\n", 2000) + "IN"})
+	s.terminal(1).sendSlowly([]string{strings.Repeat(asArrays("INCR b"), 2000) + "*2"})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	_ = s.servers[1].Shutdown(ctx)
@@ -121,7 +136,7 @@ func TestAClientWithoutANameIsAnsweredThoughItsCommandsNeverEnd(t *testing.T) {
 	defer stop()
 	go func() {
 		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-			_, _ = io.WriteString(c, strings.Repeat("INCR b\r\n", 100))
+			_, _ = io.WriteString(c, strings.Repeat(asArrays("INCR b"), 100))
 		}
 	}()
 	c.expect(":1")
@@ -131,7 +146,7 @@ func TestAPipelineRunsThoughItsSenderClosesItsSideAtOnce(t *testing.T) {
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)
 	const adds = 2000
-	c := s.terminal(1).send(slices.Repeat([]string{"INCR b"}, adds)...)
+	c := s.terminal(1).sendSlowly([]string{strings.Repeat(asArrays("INCR b"), adds)})
 	_ = c.Conn.(*net.TCPConn).CloseWrite()
 	c.expect(slices.Repeat([]string{":"}, adds)...).expectEnd()
 }
@@ -139,10 +154,20 @@ func TestAPipelineRunsThoughItsSenderClosesItsSideAtOnce(t *testing.T) {
 func TestOnlyTheWritesOfWhatMayBeRedisPyWaitForTheEndOfTheirPipeline(t *testing.T) {
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)
-	s.terminal(1).named("Lettuce").sendSlowly([]string{"INCR b\r\nIN"}).expect(":1")
-	c := s.terminal(1).sendSlowly([]string{"GET b\r\nINCR b\r\nIN"}).expect("$1", "1")
+	s.terminal(1).named("Lettuce").sendSlowly([]string{asArrays("INCR b") + "*2"}).expect(":1")
+	c := s.terminal(1).sendSlowly([]string{asArrays("GET b", "INCR b") + "*2"}).expect("$1", "1")
 	_ = c.Conn.(*net.TCPConn).CloseWrite()
 	c.expect("-ERR not run").expectEnd()
+}
+
+// That is what `redis-cli --pipe` sends of a text file. See journal/service-31-bulk-loads.md.
+func TestInlineCommandsRunAsTheyComeThoughThereAreMoreThanAConnectionCanHold(t *testing.T) {
+	const adds = 5000
+	s := newStage(t, ServerOptions{MaxBufferedBytes: 4 << 20})
+	s.automatic.Store(true)
+	c := s.terminal(1)
+	go func() { _, _ = io.WriteString(c, strings.Repeat("INCR b\r\n", adds)+"IN") }()
+	c.expect(slices.Repeat([]string{":"}, adds)...)
 }
 
 // redis-py sends redirected commands on one by one, and goes on behind one that fails. See journal/service-9-behind-every-error.md.
@@ -154,7 +179,7 @@ func TestAStoppingHostRedirectsOnlyTheLastWriteOfASlotInAPipelineOfRedisPy(t *te
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)
 	s.servers[2].leaving.Store(true)
-	s.terminal(2).send("INCR b", "GET b", "INCR b", "GET b").expect(":1", "$1", "1", s.movedTo(1), s.movedTo(1))
+	s.terminal(2).sendSlowly([]string{asArrays("INCR b", "GET b", "INCR b", "GET b")}).expect(":1", "$1", "1", s.movedTo(1), s.movedTo(1))
 }
 
 // checkRedisPyBehindAFailure sends a pipeline to a host that has handed over its groups, and has been changed so.
