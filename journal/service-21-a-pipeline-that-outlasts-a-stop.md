@@ -20,3 +20,7 @@ A bulk load of over 64 MiB, or some 200,000 small commands, in one go is refused
 
 **Open.** The replies may outlast the stop: see [what was tried](impossible-stock-clients.md). The end can still be misjudged, if the client or a lost packet holds up the next piece for over half a second,
 or if the first piece is a single command.
+
+**Attack.** Someone else ran `redis-cli --pipe`, `redis-benchmark`, lone values of up to 1 MB and streams against this and f331ca7. A lone write never waited. Bulk loads and streams had broken: see [service-31](service-31-bulk-loads.md).
+And redis-py's first piece is four packets and a short one. If the four ended with a command, as they do for commands of 32 bytes, the short one was taken for the pipeline's end, and the head ran.
+A short packet behind a full one now waits too (`TestAShortPacketBehindAFullOneDoesNotEndAPipelineOfRedisPy`, which fails without that).

@@ -90,7 +90,8 @@ func (p *pipeline) inputArrived(n, run int) {
 		}
 		p.extendBatch(n, waited)
 		in.arrivals++
-		in.bulk = run >= fullPacketBytes
+		// Each piece that redis-py writes may end with a short packet, though more is to follow.
+		in.bulk = run >= fullPacketBytes || in.brimful && p.batch.gathering && p.mayBeRedisPy()
 		in.brimful = run%in.packetBytes == 0 || run%ethernetBytes == 0
 	}
 	in.since = time.Time{}

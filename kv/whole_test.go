@@ -58,6 +58,16 @@ func TestAPipelineBeyondTheMemoryThatOutlastsAStopHasNoEffect(t *testing.T) {
 	s.terminal(2).send("READONLY", "GET b").expect("+OK", "$-1")
 }
 
+// redis-py's first piece is just over four packets. Here those end with a command, and the rest of the piece comes by itself.
+func TestAShortPacketBehindAFullOneDoesNotEndAPipelineOfRedisPy(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	add := asArrays("INCR {b}32.bytes")
+	c := s.terminal(1).sendSlowly([]string{strings.Repeat(add, 4*ethernetBytes/len(add)), strings.Repeat(add, 7), "*2"})
+	_ = c.Conn.(*net.TCPConn).CloseWrite()
+	c.expect("-ERR not run")
+}
+
 // debianPython sees Debian's python3-redis.
 const debianPython = "/usr/bin/python3"
 
