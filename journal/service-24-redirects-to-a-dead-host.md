@@ -10,3 +10,6 @@ A connection that pipelines then keeps that address for as long as its slot is c
 **The test.** `TestAHostOfAnotherCellRedirectsOnlyToAHostThatRuns` failed in all four cases without the fix. On the real processes above, none of 524 redirects named the dead host.
 
 **The cost.** Such a redirect waits for the answer, 300 ms at most. All redirects of the next 100 ms or more share it. The Go client causes none.
+
+**Attack.** Someone else read the new goroutine against a slot's order and the end of a connection. The request counts as started and holds its memory, so nothing overtakes it, and it is not used again.
+But an answer of nil from `ServerOptions.Leaders` was not shared, so a pipeline's redirects waited 300 ms each, in turn. It is now (`TestRedirectsShareASurveyThatFindsNothing` took 6 s, and failed). `afloat host` says nil only at once.

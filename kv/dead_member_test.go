@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,5 +36,31 @@ func TestAHostOfAnotherCellRedirectsOnlyToAHostThatRuns(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestRedirectsShareASurveyThatFindsNothing(t *testing.T) {
+	const reads = 20
+	topology := &Topology{Groups: []Group{{ID: 1, Members: []afloat.HostID{2}}}, Hosts: map[afloat.HostID]string{2: "other:2"}}
+	var surveys atomic.Int64
+	server := NewStandby(1, ServerOptions{
+		Topology: func() *Topology { return topology }, RedirectTime: time.Nanosecond,
+		Leaders: func(ctx context.Context) map[afloat.GroupID]afloat.HostID {
+			surveys.Add(1)
+			<-ctx.Done()
+			return nil
+		},
+	})
+	l := listen(t, "127.0.0.1:0")
+	serve(t, server, l)
+	c := dialTerminal(t, l.Addr().String())
+	for i := range reads {
+		c.send(fmt.Sprint("GET ", i))
+	}
+	for range reads {
+		c.expect("-MOVED")
+	}
+	if surveys.Load() == reads {
+		t.Errorf("each of %d redirects waited for a survey of its own", reads)
 	}
 }

@@ -44,6 +44,9 @@ func (s *survey) take(ask func(context.Context) map[afloat.GroupID]afloat.HostID
 	ctx, cancel := context.WithTimeout(context.Background(), surveyTimeout)
 	defer cancel()
 	start, leaders := time.Now(), ask(ctx)
+	if leaders == nil {
+		leaders = map[afloat.GroupID]afloat.HostID{} // or each who waits would ask again in its turn
+	}
 	s.latest.Store(&surveyResult{leaders, time.Now().Add(surveyLife + 2*time.Since(start))})
 	return leaders
 }
