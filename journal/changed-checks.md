@@ -905,6 +905,7 @@ No store could pass the old test's second case, and the new test does demand the
 | `TestIoredisIsShownOneMasterWhichIsNotAboutToStop` wants host 1 as the master from host 2 too, and has moved to `kv/ioredis_test.go`. | It demanded that each host name itself, which was a cause of [service-23](service-23-ioredis-changes-connections.md). It still compares every byte, and now also has a leader that is stopping. **Second reader:** right, and as strict. The rule that a host names itself survives for a master that is down, and has its own test. |
 | `TestIoredisKeepsTheOrderOfCommandsThatItSendsWhileItLooksForItsMaster` lost its tag, and needs `AFLOAT_LONG`. | It takes half a minute. **Second reader:** its body is the same, line for line, and `kv/ioredis_test.go` guards the fix in `make test`. |
 | Five tests of `kv/whole_test.go` whose client has no name send arrays, where they sent inline commands. | They stand for redis-py 4, which sends only arrays, and [inline commands are no longer held](service-31-bulk-loads.md). The commands, their number, the times and the demands are the same. |
+| `TestAPipelineWhoseRepliesOutlastAStopIsAnsweredOrHasNoEffect`, which was expected to fail, counts replies where it counted their bytes. | It took only 20 MiB of values for an answer, though an error for each read also keeps the client from sending again. The load and the times are the same, and a case with small values is new. It skips where the kernel [cannot give the room](service-32-replies-that-outlast-a-stop.md), and that case is still expected to fail under another name. |
 
 ## A result that has no room, and a learner that is not invited yet
 

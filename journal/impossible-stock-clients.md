@@ -38,7 +38,8 @@ The second host sees a caller who has read an error and goes on. Two mends were 
 
 redis-py sends all of a pipeline again if its connection breaks before the last reply. Having the stop finish what it has begun is in the code, until its 13 s are up. A longer time only moves the limit.
 
-**The replies outlast the stop** (`TestAPipelineWhoseRepliesOutlastAStopIsAnsweredOrHasNoEffect`). The writes have run before the size of the replies or the stop is known, and a link that carries nothing more can tell the client nothing.
+**The replies outlast the stop** (`TestAPipelineWhoseRepliesOutlastAStopIsAnsweredThoughTheKernelHasNoRoom`). The writes have run before the size of the replies or the stop is known. Dropping the values and leaving the rest to the kernel
+[was tried, and is in the code](service-32-replies-that-outlast-a-stop.md). If the kernel has no room either, nothing can tell the client.
 A [warning](service-22-a-pipeline-that-goes-to-another-host.md) does not carry over: redis-py sends the commands again one by one, and goes on behind each refusal, so every other caller's equal command would have to be refused too, for as long as a resend can take. That was not written.
 
 ## An error, but no wrong answer

@@ -18,7 +18,7 @@ the waits of the second kind exceed those of the first by 2 s. One that is large
 On one host and three busy cores, `redis-benchmark -t set -c 10` fell from 30,000 writes a second to 2,900 with `-P 16`, and from 140,000 to 3,900 with `-P 200`; with `-P 4` and without `-P` it did not fall. A large `SET` with a `GET` behind it waits the 500 ms too.
 A bulk load of over 64 MiB, or some 200,000 small commands, in one go is refused, where it was served. Lone commands, pipelines that only read, inline commands, and clients that give another name do not wait.
 
-**Open.** The replies may outlast the stop: see [what was tried](impossible-stock-clients.md). The end can still be misjudged, if the client or a lost packet holds up the next piece for over half a second,
+**Open.** The replies may outlast the stop: see [service-32](service-32-replies-that-outlast-a-stop.md). The end can still be misjudged, if the client or a lost packet holds up the next piece for over half a second,
 or if the first piece is a single command.
 
 **Attack.** Someone else ran `redis-cli --pipe`, `redis-benchmark`, lone values of up to 1 MB and streams against this and f331ca7. A lone write never waited. Bulk loads and streams had broken: see [service-31](service-31-bulk-loads.md).

@@ -28,7 +28,7 @@ Speed: not measured.
   In its last 3 s it now refuses what it cannot redirect, and stops reading a Node client (`TestShutdownAnswersAllThatRanThoughItsTimeRunsOut`).
 
 Open, each with a test that is expected to fail ([what was tried](impossible-stock-clients.md)):
-- A link that has not carried a pipeline's replies when a stop's time ends. One that has not carried the pipeline itself is [mended](service-21-a-pipeline-that-outlasts-a-stop.md), unless that is too large to be held.
+- A link that has not carried a pipeline's replies when a stop's time ends, if [the kernel cannot take them](service-32-replies-that-outlast-a-stop.md). One that has not carried the pipeline itself is [mended](service-21-a-pipeline-that-outlasts-a-stop.md), unless that is too large to be held.
 - Node clients that write to a connection before they see that it has closed (`e2e/node_known_test.go`). The server never sees those commands, and any wait before the close can be outlasted.
 
 **Second attack.** A third person read the mends, and stopped 96 hosts in the midst of random pipelines, under the race detector: every client's name, with and without TLS, small budgets, and busy groups.

@@ -3,8 +3,6 @@
 package kv
 
 import (
-	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,7 +10,6 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -24,21 +21,20 @@ func TestRedisPyRunsNothingBehindACommandThatFailsThoughAHostThatIsCatchingUpRed
 	checkRedisPyBehindAFailure(t, func(s *Server) { s.catchingUp.Store(true) })
 }
 
-// The pipeline has come whole, and has run. redis-py sends all of it again if its connection breaks
-// before it has read the last reply, and a stop must end. See journal/impossible-stock-clients.md.
-func TestAPipelineWhoseRepliesOutlastAStopIsAnsweredOrHasNoEffect(t *testing.T) {
-	const reads = 20
-	s := newStage(t, ServerOptions{})
-	s.automatic.Store(true)
-	s.machine.table.set([]byte(keyOne), bytes.Repeat([]byte("x"), MaxValueBytes))
-	server, addr := s.serveWithFixedBuffers(ServerOptions{})
-	c := dialTerminal(t, addr).send(append([]string{"INCR a"}, slices.Repeat([]string{"GET b"}, reads)...)...).expect(":1")
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second) // its link has not carried the values by then
-	defer cancel()
-	_ = server.Shutdown(ctx)
-	if replies, _ := io.ReadAll(c.in); len(replies) < reads*MaxValueBytes {
-		s.terminal(2).send("READONLY", "GET a").expect("+OK", "$-1")
+// unyielding accepts connections whose send buffer cannot be enlarged.
+type unyielding struct{ net.Listener }
+
+func (l unyielding) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
 	}
+	return struct{ net.Conn }{socket}, nil
+}
+
+// Neither the link nor the kernel takes the rest of the value that is being sent. See journal/service-32-replies-that-outlast-a-stop.md.
+func TestAPipelineWhoseRepliesOutlastAStopIsAnsweredThoughTheKernelHasNoRoom(t *testing.T) {
+	checkRepliesThatOutlastAStop(t, MaxValueBytes, func(l net.Listener) net.Listener { return unyielding{l} })
 }
 
 // A producer that writes through a buffer looks like redis-py behind a slow link. See journal/service-31-bulk-loads.md.

@@ -1,0 +1,93 @@
+package kv
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+)
+
+// The pipeline has come whole, and has run. redis-py sends all of it again if its connection breaks
+// before it has read the last reply, and a stop must end. See journal/service-32-replies-that-outlast-a-stop.md.
+func TestAPipelineWhoseRepliesOutlastAStopIsAnsweredOrHasNoEffect(t *testing.T) {
+	for _, valueBytes := range []int{MaxValueBytes, 16 << 10} {
+		t.Run(fmt.Sprint(valueBytes), func(t *testing.T) {
+			needSendBuffers(t, valueBytes)
+			checkRepliesThatOutlastAStop(t, valueBytes, func(l net.Listener) net.Listener { return l })
+		})
+	}
+}
+
+// needSendBuffers skips a test unless a full socket of fixedBuffers can be given room for such a value.
+func needSendBuffers(t *testing.T, valueBytes int) {
+	text, _ := os.ReadFile("/proc/sys/net/core/wmem_max")
+	if limit, _ := strconv.Atoi(strings.TrimSpace(string(text))); limit < 512<<10+valueBytes {
+		t.Skip("net.core.wmem_max is too low")
+	}
+}
+
+// checkRepliesThatOutlastAStop has a client read nothing of 20 MiB until its host has stopped.
+func checkRepliesThatOutlastAStop(t *testing.T, valueBytes int, wrap func(net.Listener) net.Listener) {
+	reads := 20 * MaxValueBytes / valueBytes
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	s.machine.table.set([]byte(keyOne), bytes.Repeat([]byte("x"), valueBytes))
+	server, l := newServer(1, s.servers[1].replica, s.servers[1].options), listen(t, "127.0.0.1:0")
+	serve(t, server, wrap(fixedBuffers{l}))
+	c := dialTerminal(t, l.Addr().String()).send(append([]string{"INCR a"}, slices.Repeat([]string{"GET b"}, reads)...)...).expect(":1")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second) // its link has not carried the values by then
+	defer cancel()
+	_ = server.Shutdown(ctx)
+	replies, _ := io.ReadAll(c.in)
+	if answers := bytes.Count(replies, []byte("x\r\n")) + bytes.Count(replies, []byte("\n-")); answers < reads {
+		s.terminal(2).send("READONLY", "GET a").expect("+OK", "$-1")
+	}
+}
+
+// The client is held up between sending and reading, as it is while it reads another host's part over a slow link.
+func TestRedisPyCountsOnceThoughItsRepliesOutlastAStop(t *testing.T) {
+	t.Parallel()
+	needRedisPy(t)
+	needSendBuffers(t, 16<<10)
+	const script = `
+import logging, sys
+from redis.cluster import NodeCommands, RedisCluster
+logging.disable(logging.CRITICAL)
+read = NodeCommands.read
+NodeCommands.read = lambda self: (input(), read(self))
+pipeline = RedisCluster(host=sys.argv[1], port=int(sys.argv[2])).pipeline().incr("a")
+for _ in range(1000):
+    pipeline.get("b")
+print(pipeline.incr("{b}count").execute(raise_on_error=False)[-1], end="")`
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	s.machine.table.set([]byte(keyOne), bytes.Repeat([]byte("x"), 16<<10))
+	l := listen(t, "127.0.0.1:0")
+	s.topology.Hosts[1] = l.Addr().String()
+	server := newServer(1, s.servers[1].replica, s.servers[1].options)
+	serve(t, server, fixedBuffers{l})
+	host, port, _ := net.SplitHostPort(s.topology.Hosts[1])
+	cmd, sum := exec.CommandContext(t.Context(), debianPython, "-c", script, host, port), new(strings.Builder)
+	cmd.Stdout, cmd.Stderr = sum, t.Output()
+	in, _ := cmd.StdinPipe()
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "the pipeline had run", func() bool { return server.stats().Commands >= 1002 })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_ = server.Shutdown(ctx)
+	serve(t, newServer(1, server.replica, server.options), listen(t, s.topology.Hosts[1]))
+	_, _ = io.WriteString(in, "\n")
+	if err := cmd.Wait(); err != nil || sum.String() != "1" {
+		t.Errorf("the first addition to a key was answered with %q, %v", sum, err)
+	}
+}
