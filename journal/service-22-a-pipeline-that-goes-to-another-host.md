@@ -18,3 +18,6 @@ may heed the warning again. Such commands are not run, so it is safe if a warnin
 
 **What remains** needs a second fault, and is [a resend without an id](impossible-resend-without-an-id.md): the warning does not commit and reach the second host within 750 ms, or the clocks differ by five minutes.
 Nor is a warning sent if a proxy has taken the replies, or, on other systems than Linux, if the kernel has.
+
+**Attack.** Someone else read it, and ran the long tests of the stock clients, in which nothing was refused for a warning. The table holds 10,000 digests at most. No real key is lost, unless an application names one with the prefix, that digest and that second.
+A client that may write can forge a warning, or fill the table so that real ones are missed for 20 s. That was left, since it can also delete every key.
