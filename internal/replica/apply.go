@@ -103,6 +103,7 @@ func (r *replica) feedMachine() {
 	}
 	if len(j.entries) > 0 {
 		j.winners = r.settle(j.entries, j.winners)
+		r.awaitResults()
 		if on := r.shard.config.OnCommit; on != nil && len(j.winners) > 0 {
 			on(r.shard.host.Now - j.winners[0].startedAt)
 		}

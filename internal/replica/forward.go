@@ -193,6 +193,14 @@ func (r *replica) firstSight(m *raft.Message) bool {
 	return true
 }
 
+// awaitResults tells the session table which results to keep for answerFromOwnMachine, however many the next job makes.
+func (r *replica) awaitResults() {
+	table := r.machine.sessions
+	for _, p := range r.forwarded {
+		table.awaited = append(table.awaited, p.entry.Data)
+	}
+}
+
 // answerFromOwnMachine answers the forwarded writes that the leader is slow to answer, if this replica
 // has applied them. So whenever the group commits, writes end, whatever ails the leader's state machine.
 // It does so at once if the last job has spilled results, since the leader's queue may have no room for so many either.
@@ -201,7 +209,7 @@ func (r *replica) answerFromOwnMachine() {
 		return
 	}
 	table := r.machine.sessions
-	defer func() { table.spilled = nil }()
+	defer func() { table.awaited, table.spilled = emptied(table.awaited), nil }()
 	if r.broken != nil || len(r.forwarded) == 0 || r.lookedUpAt == r.applied {
 		return
 	}

@@ -30,8 +30,10 @@ type sessions struct {
 	forgotten   uint64
 	records     int
 	resultBytes int
-	// spilled has the results that were dropped in the last job, by client and seq. It is no part of the table: see answerFromOwnMachine.
-	spilled map[[2]uint64]record
+	// These are no part of the table, and last for one job: see answerFromOwnMachine. awaited has the entries' data of the writes that the replica
+	// has forwarded. Once any result is dropped, spilled has a key for each of them, its client and seq, and the records of those that were dropped.
+	awaited [][]byte
+	spilled map[[2]uint64]*record
 }
 
 type session struct {
@@ -102,7 +104,7 @@ func (t *sessions) end(s *session, seq uint64, result []byte) {
 // resultOf returns the result of the request in an entry, if that has run and its result is kept.
 func (t *sessions) resultOf(e *backend.Entry) (result []byte, found bool) {
 	id, command, err := decodeRequest(e)
-	if r, ok := t.spilled[[2]uint64{id.Client, id.Seq}]; err == nil && ok && r.sum == xxhash.Sum64(command) {
+	if r := t.spilled[[2]uint64{id.Client, id.Seq}]; err == nil && r != nil && r.sum == xxhash.Sum64(command) {
 		return r.result, true
 	}
 	if element := t.byClient[id.Client]; err == nil && element != nil {
@@ -186,13 +188,20 @@ func (t *sessions) drop(s *session, n int) {
 // dropResults frees the oldest results, until they take half of what they may.
 func (t *sessions) dropResults() {
 	if t.spilled == nil {
-		t.spilled = map[[2]uint64]record{}
+		t.spilled = map[[2]uint64]*record{}
+		for _, data := range t.awaited {
+			id, _, _ := decodeRequest(&backend.Entry{Data: data})
+			t.spilled[[2]uint64{id.Client, id.Seq}] = nil
+		}
 	}
 	for e := t.order.Front(); e != nil; e = e.Next() {
 		records := sessionOf(e).records
 		for i := 0; i < len(records) && t.resultBytes > t.limits.ResultBytes/2; i++ {
 			if r := &records[i]; len(r.result) > 0 {
-				t.spilled[[2]uint64{sessionOf(e).client, r.seq}] = *r
+				key := [2]uint64{sessionOf(e).client, r.seq}
+				if _, awaited := t.spilled[key]; awaited {
+					t.spilled[key] = new(*r)
+				}
 				t.resultBytes -= len(r.result)
 				r.result, r.lost = nil, true
 			}
