@@ -23,6 +23,9 @@ func (r *replica) compactForMirror() (done bool) {
 	current := *r.node.Snapshot()
 	r.shard.touch(r)
 	switch {
+	case r.broken != nil, r.job.replica != nil && r.shard.host.Now-r.job.startedAt >= r.shard.config.RequestTimeout:
+		r.compactedForMirror = false
+		return true // no snapshot will come while its state machine fails or hangs
 	case r.taking != nil || r.wanted > current.Index:
 		return false
 	case r.compactedForMirror: // once, or a busy group would never be done
@@ -34,7 +37,7 @@ func (r *replica) compactForMirror() (done bool) {
 	}
 	r.compactedForMirror = false
 	if r.node.First() <= current.Index {
-		r.node.Compact(current, current.Index, false)
+		r.node.Compact(current, current.Index, true) // a follower's snapshot costs more than the entries that it lacks cost the mirror
 	}
 	return true
 }

@@ -22,7 +22,7 @@ const (
 	LogWorthCopying = 16
 	// compactionPatience is how long the mirror waits while no replica answers or writes a snapshot.
 	compactionPatience = 30 * time.Second
-	// shortcutRest lies between two requests on behalf of a way back that has fallen behind.
+	// shortcutRest lies between the end of one request and the next on behalf of a way back that has fallen behind.
 	shortcutRest = 5 * time.Second
 )
 
@@ -30,6 +30,8 @@ const (
 type compaction struct {
 	wanted   map[backend.GroupID]bool
 	giveUpAt time.Duration
+	// latest, unless 0, is when it is given up though other replicas answer, or write snapshots.
+	latest time.Duration
 }
 
 // askForCompaction asks for the groups that the mirror must copy from their beginning.
@@ -46,7 +48,7 @@ func (m *mirror) askForCompaction() {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.compaction = compaction{wanted, s.options.Now() + compactionPatience}
+	s.compaction = compaction{wanted: wanted, giveUpAt: s.options.Now() + compactionPatience}
 }
 
 // considerShortcut follows each step of a way back that is detached. Where the processors are full it copies more slowly than the log
@@ -59,13 +61,13 @@ func (m *mirror) considerShortcut(now time.Duration, left backlog) {
 	}
 	wanted := map[backend.GroupID]bool{}
 	for g, c := range m.shadows {
-		if state := c.want.state; state != nil && c.want.last > c.have.last &&
+		if state := c.want.state; state != nil && c.want.last > c.have.last && state.Snapshot.Index >= c.askFrom &&
 			m.bytesPerEntry()*int64(c.want.last-max(c.have.last, state.Base.Index)) > state.Snapshot.Size {
 			wanted[g] = true
 		}
 	}
 	if m.shortcutAt = now + shortcutRest; len(wanted) > 0 {
-		s.compaction = compaction{wanted, now + compactionPatience}
+		s.compaction = compaction{wanted: wanted, giveUpAt: now + compactionPatience, latest: now + compactionPatience}
 		m.catchUps, m.attachAt, m.attachTries = nearRounds, 0, max(m.attachTries, patientTries)
 	}
 }
@@ -102,11 +104,19 @@ func (m *mirror) someAwaitCompaction() bool {
 		s.compaction.giveUpAt = now + compactionPatience
 	}
 	waiting := len(s.compaction.wanted) > 0
+	if waiting {
+		m.shortcutAt = now + shortcutRest
+	}
 	maps.DeleteFunc(s.compaction.wanted, func(g backend.GroupID, _ bool) bool { // a replica that is gone will never answer
 		a := s.ledger.groups[g]
 		return a == nil || a.state == nil || a.state.Removed != 0
 	})
-	if now >= s.compaction.giveUpAt {
+	if now >= s.compaction.giveUpAt || s.compaction.latest != 0 && now >= s.compaction.latest {
+		for g := range s.compaction.wanted {
+			if c := m.shadows[g]; c != nil && c.want.state != nil {
+				c.askFrom = c.want.state.Snapshot.Index + 1
+			}
+		}
 		s.compaction.wanted = nil
 	}
 	return waiting

@@ -52,7 +52,7 @@ func (m *mirror) considerSprint(now time.Duration, left, done int64) {
 	s.began = now
 	// What a sprint keeps away comes afterwards, so one sprint must be enough. A long log is therefore dropped, not copied.
 	if m.s.options.Compacts && left > closeBytes {
-		m.s.compaction = compaction{map[backend.GroupID]bool{}, now + compactionPatience}
+		m.s.compaction = compaction{wanted: map[backend.GroupID]bool{}, giveUpAt: now + compactionPatience}
 		for g := range m.shadows {
 			m.s.compaction.wanted[g] = true
 		}

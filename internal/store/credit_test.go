@@ -158,3 +158,25 @@ func TestAStopCompletesAWayBackThatWaitsForLogsToBeDropped(t *testing.T) {
 	r.options.AllowStale = false
 	r.must(Rollback(r.oldRelease(), "flat"))
 }
+
+// A replica whose state machine hangs takes no snapshot, and goes on storing its log. Other replicas may be taking theirs all the while.
+func TestAWayBackCopiesALogThatIsNotDropped(t *testing.T) {
+	t.Parallel()
+	for name, othersAnswer := range map[string]bool{"alone": false, "beside others": true} {
+		t.Run(name, func(t *testing.T) {
+			r := wayBackLeftBehind(t)
+			for waited := time.Duration(0); !r.Status().MirrorAttached; waited += time.Second {
+				if waited > 4*compactionPatience {
+					t.Fatalf("after %v it still asks for %v: %+v", waited, r.WantsCompacted(), r.Status())
+				}
+				if r.pass(time.Second); othersAnswer {
+					r.Compacted(2)
+				}
+				for range 10 {
+					r.Work()
+				}
+			}
+			r.check()
+		})
+	}
+}

@@ -33,6 +33,8 @@ type shadow struct {
 	doubted, reread uint64
 	// synced is how much of the log was on the device when this pass began to verify.
 	synced uint64
+	// askFrom keeps a replica that was asked in vain to drop its log from being asked again for a way back, until it has a snapshot at that index or later.
+	askFrom uint64
 	// digests are of the ranges that the copy read from the authority.
 	digests digests
 	blob    shadowBlob
