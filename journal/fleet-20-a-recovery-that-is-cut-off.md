@@ -10,3 +10,5 @@ that there were, and let the clients start, though one disk might hold all their
 **The test.** `TestARecoveryThatWasCutOffWhileItCopiedSaysHowToFinishIt`. Without the fix the refusal names no remedy.
 
 **The cost.** None.
+
+**Attack.** A repeat that comes earlier, while the survivor still rebuilds, was worse: see [fleet-22](fleet-22-a-recovery-that-is-repeated-early.md).

@@ -24,7 +24,6 @@ All ran on real processes, with groups of three and small stores, under clients 
 
 A backup from before a group was moved cannot be recovered from while hosts that the group has left, and that were not restored, answer. Nor can one that is imported under a host id that was never in the group.
 Both are refused, and [the page](../docs/backup.md) says to take new backups after a move.
-A recovery that is repeated in the moment between the survivor's rebuilding and its election is told that a majority is up. The next run finishes it.
 
 ## What earlier reviews had only read, or left
 

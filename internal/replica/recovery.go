@@ -14,6 +14,7 @@ import (
 // by itself. The new incarnation then begins with a snapshot of this replica's state, and no
 // log. So every later member gets that very state, wherever it came from.
 
+// Package fleet knows a recovery that is under way by these words.
 var errRecovering = errors.New("the group is being recovered from this replica")
 
 // recovery is a replica's part in that. It is kept from the first probe until the new incarnation begins.
@@ -75,7 +76,7 @@ func (r *replica) probe() (needed bool, err error) {
 		return false, fmt.Errorf("a majority of the group's voters answers, so it needs no recovery; "+
 			"if they elect nobody after a reboot, vouch for their hosts; if some run on old disks that the group has replaced, stop those instead: %w", ErrInvalid)
 	case rc.leaderAt-rc.startedAt >= h.Span(raft.LostLeaderTime):
-		return false, fmt.Errorf("host %d leads the group, so it needs no recovery: %w", rc.leader, ErrInvalid)
+		return false, fmt.Errorf("host %d leads the group, or is already recovering it, so it needs no recovery: %w", rc.leader, ErrInvalid)
 	case !h.Elapsed(raft.Timeout, rc.leaderAt):
 		return false, nil
 	case rc.better != 0:

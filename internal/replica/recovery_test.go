@@ -71,6 +71,36 @@ func TestNoGroupIsRecoveredFromAReplicaWhileANewerOneAnswers(t *testing.T) {
 	c.finish(t, c.start(2, Recover(5))).want(t, nil)
 }
 
+// A recovery goes on though its caller has given up, and its snapshot may take minutes. The caller may try again meanwhile, on a host with the same log.
+func TestNoGroupIsRecoveredFromASecondReplicaWhileTheFirstIsAtIt(t *testing.T) {
+	for _, when := range []string{"while it writes its snapshot", "and ends during the probes", "after it has ended"} {
+		t.Run(when, func(t *testing.T) {
+			c := newTrio(t)
+			c.cutOff(1)
+			c.restartStale(t, 3)
+			first := c.start(2, Recover(5))
+			c.pass(500 * time.Millisecond)
+			slow := c.delayJobs(2)
+			c.await(t, "host 2 writes the snapshot", func() bool { return c.replica(2).node.Withdrawn() && len(slow.ended) > 0 })
+			if when == "after it has ended" {
+				slow.resume()
+				c.finish(t, first)
+			}
+			second := c.start(3, Recover(6))
+			if c.pass(500 * time.Millisecond); when == "and ends during the probes" {
+				slow.resume()
+			}
+			if c.finish(t, second).err == nil {
+				t.Fatal("the group was recovered twice, and has two histories")
+			}
+			if when == "while it writes its snapshot" {
+				slow.resume()
+			}
+			c.finish(t, first).want(t, nil)
+		})
+	}
+}
+
 func TestNoGroupIsRecoveredFromAReplicaThatHoldsNothing(t *testing.T) {
 	blankTrio(t).wantRefused(t, 2, "holds nothing")
 
