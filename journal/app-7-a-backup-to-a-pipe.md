@@ -9,3 +9,5 @@
 **The test.** `TestABackupDoesNotTakeThePlaceOfAPipeOrALink`. Without the fix both succeed, and the pipe and the link are gone.
 
 **The cost.** A job that wrote over a link must name a file.
+
+**Attack** (by reading). Nothing was found.

@@ -9,3 +9,5 @@
 **The test.** `TestTheDocumentedRestoreLeavesTheStoreOnItsVolume` runs the page's commands on a link. Without the fix the volume keeps the old store.
 
 **The cost.** The old files are copied to another disk, which needs room for them.
+
+**Attack** (by reading). Nothing was found. A move that is cut off leaves files behind, and the step can be run again.

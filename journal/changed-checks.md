@@ -911,9 +911,12 @@ No store could pass the old test's second case, and the new test does demand the
 
 | test | why the old one was wrong | why the new one is as strict |
 |---|---|---|
-| `TestAFollowerAnswersFromItsOwnStateMachineOnlyWithThatCommandsResult` | It forbade a follower to give the right result to a write that it had just applied, if the table had no room for it (core-35). | That write must now get its result. The old demand is made of its retry, when the result is really gone. |
-| `TestARetryWhoseResultWasLostSaysThatItWasApplied` | For the same reason: its follower now has the right result before it retries. | The follower is kept behind, so the result is still lost. The demand is the same. |
-| `TestVotersThatHaveMetTheRecoveryOfALearnerAcknowledgeNothingAfterARestart` | Its set-up read from the learner as soon as that was added. The leader invites it only afterwards, so on busy cores the read once got `ErrNoReplica`. | It waits for the learner first. The faults and demands are the same. |
+| `TestAFollowerAnswersFromItsOwnStateMachineOnlyWithThatCommandsResult` | It forbade a follower to give the right result to a write that it had just applied, if the table had no room for it (core-35). | That write must now get its result. The old demand is made of its retry, when the result is really gone. **Second reader:** agreed. It gains a demand, and an empty or foreign result still fails it. |
+| `TestARetryWhoseResultWasLostSaysThatItWasApplied` | For the same reason: its follower now has the right result before it retries. | The follower is kept behind, so the result is still lost. The demand is the same. **Second reader:** agreed. The leader still has to say that the result is lost, and that the write ran once. |
+| `TestVotersThatHaveMetTheRecoveryOfALearnerAcknowledgeNothingAfterARestart` | Its set-up read from the learner as soon as that was added. The leader invites it only afterwards, so on busy cores the read once got `ErrNoReplica`. | It waits for the learner first. The faults and demands are the same. **Second reader:** agreed. The wait comes before any fault. |
+
+In package `fleet`, the tests of fleet-7 and fleet-9 that were expected to fail have lost their tag and moved, and `TestStatusCallsTheWayBackOpenOnlyWhenItIs` has gained a case.
+**Second reader:** the bodies of the two are the same to the byte, and nothing else there was changed or removed.
 
 ## Slow leaders, and the passing cases of overload
 

@@ -10,3 +10,5 @@ A burst made it long, and under a steady load the tail is seldom empty.
 **The test.** `TestALogLetsGoOfTheEntriesThatItHasEvictedThoughItsTailIsNeverEmpty` found all 100 large entries in memory without the fix. With it, the heap in the case above stayed under 28 MiB.
 
 **The cost.** The heads of the live entries are copied somewhat more often; not measured.
+
+**Attack** (by reading). It held: no element is overwritten, and a clipped tail only moves at the next append.

@@ -9,3 +9,5 @@
 **The test.** `TestTasksThatEndTogetherDoNotStallTheirShard` took 37 s for one round without the fix, and takes milliseconds with it. In the case above the longest stall was 0.12 s.
 
 **The cost.** None.
+
+**Attack** (by reading). It held: no step or callback ends other tasks in the midst of the pass, so none can end twice.

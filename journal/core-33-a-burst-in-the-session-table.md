@@ -9,3 +9,5 @@
 **The test.** `TestAClientsBurstTakesNoMemoryOnceItIsDone` failed in both of its cases without the fix.
 
 **The cost.** A copy of the records that are left; not measured. What the table decides, and its bytes, are the same.
+
+**Attack** (by reading). It held: nothing keeps a pointer into the records across a move.

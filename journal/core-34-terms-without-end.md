@@ -9,3 +9,5 @@
 **The test.** `TestTheStateRecordOfAGroupThatOnlyElectsLeadersStaysSmall` found all 3,072 terms without the fix. With it, each 2,000 elections in the case above write about 24 MiB.
 
 **The cost.** A snapshot every 1,024 elections at most, and a follower that has missed so many needs one.
+
+**Attack** (by reading). It held: nothing is dropped beyond the snapshot, a leader still keeps what live followers lack, and one snapshot ends the need for 1,024 terms.

@@ -10,3 +10,5 @@ It gives up none while its disk is filling, and three in a row at most, so that 
 **The tests.** `TestASnapshotGivesWayToAChecksumButNotForEver` missed its first checksum without the fix. `TestAChecksumHoldsUpNoWriteForASnapshotThatDoesNotEnd` guards the bound.
 
 **The cost.** A checksum can waste the work of one snapshot on each replica, and delay its writes for that moment. Not measured.
+
+**Attack** (by reading). It held: the hold ends by the clock, and a snapshot that a follower, a repair or a mirror waits for is not given up.

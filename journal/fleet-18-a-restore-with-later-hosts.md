@@ -11,3 +11,5 @@ A recovery goes by the survivor's voters, and not by where the cluster file woul
 **The tests.** `fleet/restore_with_later_hosts_test.go`. Without the fix host 4 cannot be accepted even if the file lists it, and the advice is `init`.
 
 **The cost.** The operator must keep a cluster file that lists every host. A host that an old snapshot of the directory still counts on must be named with `--dead`, though it was retired.
+
+**Attack** (by reading). It held: a client's first survey already asked those hosts, retired ones are left out, and the survivor's own probes still guard a host that was wrongly named dead.

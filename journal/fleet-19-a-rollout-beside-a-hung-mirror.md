@@ -9,3 +9,6 @@
 **The tests.** `TestARolloutWhoseMirrorStandsStillEnds`, `TestGoingBackPassesOverAHostWhoseMirrorStandsStill` and `TestACommitWhoseOldBackendIsNotDeletedEnds`. Without the fix each command still waits after thirty times its patience.
 
 **The cost.** A step that shows no progress for five minutes, such as one very large snapshot, halts the driver unless it has a longer `--patience`. The host goes on by itself.
+
+**Attack.** The mirror's files were made to hang in writes, syncs and removals on a running host, with no status faked. `forward` and `commit` halted and named the host, and `back` took the other two back.
+By reading, a healthy deletion can halt `commit` too, if the disk fills faster than it frees for five minutes. The commit stands then.

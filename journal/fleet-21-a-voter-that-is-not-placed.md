@@ -9,3 +9,5 @@
 **The test.** `TestAVoterThatTheDirectoryDoesNotPlaceIsNotSparedWhileItsLeaderIsOutOfReach`. Without the fix the host is called safe to stop, and is restarted.
 
 **The cost.** One more request while a group shows no leader.
+
+**Attack** (by reading). Nothing was found.

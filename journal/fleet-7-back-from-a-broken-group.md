@@ -24,3 +24,5 @@ The driver now asks such a leader twice how far they are (`fleet/earlier_leader.
 In a group without writes, that could not tell an ailing follower which hears its leader and is no longer heard by it, so a restart could cost the group its majority. That leader reports no time of last contact,
 but it counts the messages from each host. The driver now counts on a follower only if that count rises between its two looks
 (`TestGoingBackToAnEarlierBuildDoesNotCountOnVotersThatItsLeaderNoLongerHears`, in which four followers were counted on before, and two are now). The count is the host's, so it shows a cut link, and not a release that drops one group's answers alone.
+
+**Attack on the count** (by reading). Nothing was found. A count that is missing, or that a restart has lowered, counts on nobody.

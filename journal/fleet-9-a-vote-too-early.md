@@ -26,3 +26,5 @@ But a group of five removed an accepted voter before one that was not, and its r
 
 **Attack on that order.** It held. `goesFirst` and a model of `shrink` went through 38,777 moves of two to six voters, with every choice of leavers, dead hosts and accepted stores that a plan allows. None lost its accepted majority on the way.
 If both a leaver and a voter that stays are dead, a live leaver may be named before the dead one. The leader appends no change that would leave it without a healthy majority, so that can only halt the command (read).
+
+**Attack on asking again** (by reading). A voter that is silent only for that moment goes first only if the leader does not hear it either, and the quorum is then the same hosts. Nothing was found.

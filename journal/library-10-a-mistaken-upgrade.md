@@ -14,3 +14,6 @@
 
 A follower of ea7e7c7 checks nothing before it passes a call on. So the leader refuses a level that the asking follower has not said that it supports
 (`TestALeaderRefusesALevelThatTheFollowerWhichAsksDoesNotSupport`, in which the level became pending before). If the leader runs ea7e7c7 too, no code of this build takes part.
+
+**Attack on that.** A leader that has not yet heard what the follower supports refuses nothing: it ignores a boot that has not replied to it, and the follower asks again
+(`TestALeaderDoesNotRefuseALevelForWhatItHasNotYetHeardOfTheFollower`).

@@ -10,5 +10,7 @@
 
 **The cost.** One more reading of the clock; not measured.
 
-**Left.** If a hypervisor stops both clocks, the guest cannot know that time has passed. A `within` of 0 rests on no clock, and the guide says when to use it. The term is a sound fencing token in any case.
+**Left.** If a hypervisor stops both clocks, the guest cannot know that time has passed (`TestAConfirmationOfLeadershipAgesWhileAllOfTheMachinesClocksStand`, which is expected to fail). A `within` of 0 rests on no clock, and the guide says when to use it. The term is a sound fencing token in any case.
 To ask a quorum at every call would mend that too, but would take the meaning from `within`.
+
+**Attack.** Someone else read the fix, which held, and wrote the test of what is left.

@@ -266,3 +266,27 @@ func TestNoTaskIsDecidedByWhatADeposedLeaderBelieves(t *testing.T) {
 		})
 	}
 }
+
+// A leader learns what a follower supports from its replies, and the request may come first.
+func TestALeaderDoesNotRefuseALevelForWhatItHasNotYetHeardOfTheFollower(t *testing.T) {
+	for name, before := range map[string]uint16{"it was on an older release": 1, "it has not answered this leader yet": 2} {
+		t.Run(name, func(t *testing.T) {
+			c, to := newTrio(t), backend.Level{Protocol: 2, App: 1}
+			c.hosts[1].shard.config.Protocol = before
+			c.crash(t, 2)
+			c.pass(time.Second)
+			c.hold = func(m *raft.Message) bool { return m.From == 2 && m.Type != raft.MsgChange }
+			if c.hosts[1].shard.config.Protocol = 2; before == 1 {
+				c.crash(t, 2)
+			} else if err := c.perform(t, 1, Transfer(3)); err != nil {
+				t.Fatal(err)
+			}
+			raise := c.start(2, Upgrade(to))
+			c.pass(800 * time.Millisecond)
+			c.hold = nil
+			if err := c.finish(t, raise).err; err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
