@@ -23,7 +23,7 @@ The seats model still appends a Rejoin without waiting, which allows more schedu
 Now that round asks each proven follower for a sync, in the heartbeat's `LogTerm`, and its replies have `Reject` until that is done. Earlier builds ignore both, and count as before.
 
 **A follower that is needed may have the entry,** among four or more voters. It refused every log without the Rejoin, and could not win without the displaced store (`TestAStrayStoreDoesNotStopAGroupOfFiveThatLosesASecondVoterWithinItsRejoin` served nothing).
-Now the former leader's pre-vote says where it has cut its log, and such a follower cuts its own there, once it has asked for a timeout in vain (`followTakingBack`). It must still be in that leader's term, so that no other leader has counted its copy.
+Now the former leader's pre-vote says where it has cut its log, and such a follower cuts its own there, once it has asked for a timeout in vain, if what it cuts displaces a voter that has answered (`followTakingBack`). It must still be in that leader's term, so that no other leader has counted its copy.
 The seats model holds with that step, and refutes `DROPS_IN_LATER_TERMS`; `mutants/` has the same bug. It costs one more timeout in that case. The mark is a value of the pre-vote's token, which earlier builds ignore.
 
 **Left.** The voter that dies within the round trip still stops the group if the leader also dies or restarts within a timeout (`TestAStrayStoreDoesNotStopAGroupThatLosesAVoterAndItsLeadersProcessWithinItsRejoin`, expected to fail).
@@ -48,3 +48,11 @@ A leader that has committed nothing for a timeout, and hears a proven voter that
 The cut itself held with a write and a change of members behind the Rejoin, and a crash after each of the leader's pending syncs (`TestWhatALeaderTakesBackWithARejoinMayBeCommittedOrNotThoughItsDiskLags`).
 By reading, a proposal ends only by what is committed, every backend's contract has a cut without entries, and the leader shows its log to nobody before the cut, so it is not taken for one that has [gone back](impossible-restored-memory.md).
 Someone else read that stepping down, and found no flaw. It cannot repeat by itself, since the next leader appends no `Rejoin` for a store that has gone. A sibling is [core-20](core-20-a-new-seat-for-a-live-voter.md).
+
+**Fifth attack**, on the follower's cut. It lost nothing: 5,000 random scripts of three to seven voters, with late and repeated pre-votes and entries, restarts, hung disks and stray stores, made over 5,000 such cuts. The simulator made 128 in 12,000 seeds.
+But it could undo a vouching, which takes the record that a candidate quotes. Once that candidate had cut the record, no log had it, and the group waited for one more vouching (seeds 121113875 at 4d969217, and 77122844 at eeee1058).
+- A follower now keeps a Rejoin that displaces nobody who answers (`TestOneVouchingIsEnoughWheneverItFollowsTheTakingBackOfARejoin`), which also spares most of those cuts.
+- A replica forgets a quoted record once its sender shows the cut (`TestARepeatedVouchingDoesNotTakeARecordThatHasBeenCut`).
+- A follower that keeps a part of what was taken back does not take one that has cut it all for restored memory (`TestAVoterThatHasCutWhatWasTakenBackIsCountedByOneThatKeepsAPartOfIt`).
+
+Each failed first. A second vouching that falls within a sync and a round trip of a cut still needs a third. And a voter of f331ca7 that has a part of those entries still takes such a follower for restored memory, until either restarts.

@@ -294,3 +294,47 @@ func TestAVoterWhoseDiskHangsDoesNotHoldBackARejoinAfterAVouching(t *testing.T) 
 	w.restore(5, w.at(5).disk)
 	w.expect(w.serves(1, 2, 3, 4, 5) && w.at(5).Standing() == backend.Proven, "host 5 is proven again")
 }
+
+// tookBackItsRejoin returns a world in which host 3 is dead. Host 2 has rebooted, and has led. Host 1 alone has its Rejoin, which it is about to take back.
+func tookBackItsRejoin(t *testing.T) (w *world, hasCut func() bool) {
+	w = founded(t, 3)
+	w.restart(1)
+	w.restore(2, w.at(2).disk)
+	w.hold = func(m *Message) bool { return m.To == 3 && w.at(2).seat(2).Proof != firstPosition }
+	w.elect(2)
+	w.beat(2)
+	rejoin := w.at(1).seat(2).Proof
+	w.expect(rejoin.Index > w.at(2).commit, "host 1 has the Rejoin, which is not committed")
+	w.only(1, 2)
+	return w, func() bool { return w.at(1).Last() < rejoin.Index }
+}
+
+// The vouching takes the record that host 1 quotes, so that one must not cut it.
+func TestOneVouchingIsEnoughWheneverItFollowsTheTakingBackOfARejoin(t *testing.T) {
+	for wait := 1500 * time.Millisecond; wait < 4*time.Second; wait += 100 * time.Millisecond {
+		w, _ := tookBackItsRejoin(t)
+		w.pass(wait)
+		w.at(2).Vouch()
+		w.expect(w.serves(1, 2), fmt.Sprint("the vouching revives the group after ", wait))
+	}
+}
+
+// The first vouching comes before host 1 has quoted the record, which then displaces host 2, and is cut.
+func TestARepeatedVouchingDoesNotTakeARecordThatHasBeenCut(t *testing.T) {
+	for name, hides := range map[string]Type{"a pre-vote shows the cut": MsgPreVoteReply, "a grant shows the cut": MsgPreVote} {
+		t.Run(name, func(t *testing.T) {
+			w, hasCut := tookBackItsRejoin(t)
+			w.only()
+			w.pass(1200 * time.Millisecond)
+			w.at(2).Vouch()
+			w.hold = func(m *Message) bool { return m.To == 3 || m.From == 3 || m.From == 1 && m.Type == hides && hasCut() }
+			for i := 0; i < 1000 && !hasCut(); i++ {
+				w.pass(5 * time.Millisecond)
+			}
+			w.pass(400 * time.Millisecond)
+			w.expect(hasCut() && w.leader() == 0, "host 1 has cut the Rejoin, and nobody leads yet")
+			w.at(2).Vouch()
+			w.expect(w.serves(1, 2), "the vouching revives the group")
+		})
+	}
+}

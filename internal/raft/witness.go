@@ -76,7 +76,8 @@ func (n *Node) hasGoneBack(m *Message, last backend.Position) bool {
 	if m.Type == MsgPreVote && last.Term == n.term && isLater(last, s.last) {
 		*s, n.shownBy = witness{host: m.From, last: last}, m.Boot
 	}
-	back := m.From == s.host && m.Boot == n.shownBy && n.term == s.last.Term && m.Term <= n.term+1 && isLater(s.last, last) && last != n.takenBackTo
+	mayHaveCut := n.takenBackTo.Term == n.term && !isLater(n.takenBackTo, last)
+	back := m.From == s.host && m.Boot == n.shownBy && n.term == s.last.Term && m.Term <= n.term+1 && isLater(s.last, last) && !mayHaveCut
 	if back {
 		s.at = n.host.Now
 	}
