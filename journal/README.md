@@ -127,6 +127,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [core-33](core-33-a-burst-in-the-session-table.md) | A client's burst stayed in the memory of every replica. | mended | None. |
 | [core-34](core-34-terms-without-end.md) | Each election of a group without writes cost more than the last. | mended | A snapshot every 1,024 elections. |
 | [core-35](core-35-large-results-through-a-follower.md) | Small writes with large results timed out at a follower, and their results were gone. | mended | None. |
+| [core-36](core-36-standing-back-for-each-other.md) | Two voters that distrusted their leader stood back for each other for a whole timeout. | mended | None. |
 | [check-9](check-9-deletes-on-disks-that-are-kept-full.md) | Deletes hung while another program kept a quorum's disks full. | mended; once the reserve is used up they are refused, but for large ones in flight | More syncs of the reserve while a disk is full. |
 | [check-10](check-10-a-start-uses-up-the-reserve.md) | A start lost its whole reserve to a program that kept the disk full, and the host stayed down. | mended, unless that wins a thousand races | More syncs in a start on a full disk. |
 | [check-11](check-11-a-dead-host-is-not-retired.md) | `repair --dead` succeeded without retiring the host. | mended | A new field in the plan. |
