@@ -33,3 +33,7 @@ The cost is a vouching after a rehearsal, if a voter of the replica's log has le
 **Attack** on that. With no proof at all, a store that had moved since its record, as each moved store of a group of two has, looked like an original that was left. It was stale, lost its acceptance, and ignored the vouching that its status asked for.
 The ticket now keeps the proof's index, and gives up only its term (`TestAMovedStoreThatMeetsARehearsedRecoveryKeepsItsSeatAndItsAcceptance`, which failed first). A real original is still known. By reading, ea7e7c7 takes either ticket for unproven.
 A second attack ran that ticket on the engine of ea7e7c7, in a script, on one, two and all three voters. Each was proven again by a `Rejoin`, and kept its seat's acceptance.
+
+**Attack** on `refuteRecovery`. It went by what each voter says of itself, so a store of the survivor's host that had long been replaced refuted a real recovery, and the old history elected a leader (`TestAReplacedStoreOfTheSurvivorDoesNotRefuteItsRecovery`, which failed first).
+It now goes by the seats in the log. An old copy of the survivor's own store still refutes it, since that is just what the real store is after a rehearsal.
+By reading, no other use of the flag *vouched* counts an unproven replica for more, in this build or in ea7e7c7. A replica that cannot campaign, as one that has missed its own promotion, never refutes a rehearsal, and needs a Rejoin or a vouching.

@@ -92,3 +92,21 @@ func TestTheRecoveryOfALearnerIsNotForgottenForThatOfAVoter(t *testing.T) {
 	w.meet(3, 1, 2)
 	w.expect(!w.serves(1, 2, 3), "the history that was given up acknowledges nothing")
 }
+
+// The survivor's host starts on a store that was replaced long before. That one calls itself unproven, and every log knows better.
+func TestAReplacedStoreOfTheSurvivorDoesNotRefuteItsRecovery(t *testing.T) {
+	w := founded(t, 4)
+	replaced := w.at(4).disk.clone()
+	w.wipe(4)
+	w.accept(4)
+	w.wantCounting(4, "once the new store has its seat")
+	w.onlyButForHeartbeats(1)
+	_, _ = w.change(1, Change{Remove: []id{4}})
+	w.only()
+	w.meet(4, 2, 3)
+	w.restart(1)
+	w.restore(4, replaced)
+	w.only(1, 2, 3, 4)
+	w.pass(5 * time.Second)
+	w.expect(w.leader() == 0, "the history that was given up elects nobody")
+}
