@@ -929,3 +929,13 @@ In package `fleet`, the tests of fleet-7 and fleet-9 that were expected to fail 
 | the change | why the old one was wrong | as strict? |
 |---|---|---|
 | The simulator takes one more outcome of an undo for done: the refusal to trust an *older* former authority that status lists as stale. | Seed 121065930 at 84a5a79b. A restored disk was taken up stale, and later taken up again before its replica had caught up. The undo did the last take-up, and then said that the replica cannot come back from the first one's backend. That is true, and the operator must hear it. The simulator knows only the last take-up, and demanded silence. | The error now names the backend's folder, which must be that of an older one that is stale. All that is demanded after an undo that succeeded is demanded of this one. No draw has changed. |
+
+## Recoveries that were met, and acceptances that are taken back
+
+| check | why it changed | second reader |
+|---|---|---|
+| The simulator's `checkTicket` lets the ticket of a replica that meets a recovery have the flag *vouched* (core-3). | The flag now says that the survivor is a voter. | Right, since `checkMessage` now fails every grant of such a replica, which is all that the flag could allow. **Tightened:** a ticket that has lost the flag must not get it back. |
+| The simulator's `reseat` lets an `Accept` entry take an acceptance back (core-20). | That step is new. | As strict. A majority must still have accepted seats after it, and snapshots must keep the former record. |
+| `TestANewSeatForALostAcceptanceCausesNoElectionsBesideASlowDisk` was deleted with the rule that it guarded. | | It was not wrong, and passes. **Restored**, as `TestALostAcceptanceCausesNoElectionsBesideASlowDisk`. |
+| `TestVotersThatHaveMetARecoveryElectNoSuccessor` starts its handover with `startHandover`. | The planted bug was not caught. | Stricter: that bug is caught now. |
+| Five tests of core-3, core-5 and core-20 lost the tag `known_failures`. | They pass. | Their faults and demands are the same. |

@@ -16,7 +16,10 @@ The leader still waits for a fresh answer, and until the group can spare that vo
 `TestALostAcceptanceDoesNotStopAGroupOfFiveThatLosesTwoDisksJustThen`. All pass, and so does that seed. The seats model holds with the step (`revokes`), and the simulator works out its seats by itself.
 
 **The cost.** The entry's data gain one byte, with no new level. Builds up to f331ca7 skip it, and go on taking the seat for accepted, so replicas of two builds can differ in that flag, and a snapshot of the earlier one brings it back.
-The flag decides only whether a leader gives new seats or changes voters, and ea7e7c7 never took it back anyway. While such a build leads, accepting that store again does not show at the others. That is by reading: no earlier program was run on the entry. Speed was not measured.
+The flag decides only whether a leader gives new seats or changes voters, and ea7e7c7 never took it back anyway. While such a build leads, accepting that store again does not show at the others. Speed was not measured.
 
 **Attack.** Among three and five voters, a leader or a follower lost its acceptance, and another host was cut off after each of the next 150 messages. With what was tried first, a group of three still stopped if its leader went
 within three messages of sending the entry (`TestALostAcceptanceDoesNotStopAGroupOfThreeThatLosesItsLeaderJustThen`, which failed then). With the fix the rest served in all 1,200 runs, and all counted again once that host was back.
+
+A second attack ran real hosts of ea7e7c7 and f331ca7 beside a leader that was altered to append the entry on demand. They followed it, led, caught up, were refilled, and ran on that leader's store. No write was lost, and the checksums agreed.
+In random scripts with some 1,800 such entries, and replicas that skip the flag, every group came to rest with all seats accepted once all stores were.

@@ -20,3 +20,6 @@ It could be made stale and not unproven. But a cluster whose machines are all pu
 - The process restarts before its first handshake, and so has a new boot.
 - It writes as many frames to its dead connections as it has forgotten, in the two seconds before it closes them. By reading, that hides a snapshot of some seconds; or of minutes, with thousands of groups on dialect 1, where each message is a frame.
 - With `TrustDisk` it is proven again by the restart. And an operator can still vouch for it, against the advice in its last error.
+
+**Attack.** By reading, no reader's number can pass its writer's. A frame is counted before it is written, on one path for messages and keepalives. A handshake takes its number before that connection carries any frame. A peer's counters are never dropped, and a second machine has another boot.
+A retired key is refused before the check. Real hosts of ea7e7c7 and f331ca7 took the longer handshake, through pauses that closed their connections and through restarts, and nobody was stopped. It held.

@@ -11,3 +11,5 @@ A leader keeps forwarded entries for a slow follower in the same way.
 **The test.** `TestKeepsTheContract/AnEntryThatIsKeptHoldsNoOtherMessageInMemory` failed for both dialects without the fix. With it, the heap in the case above stayed under 27 MiB.
 
 **The cost.** One allocation for each message with bytes, in place of one for each frame. `BenchmarkDialect` shows no difference beyond the noise of a busy machine. No format changes.
+
+**Attack.** Both decoders and the handshake were fuzzed for half a minute each. It held.

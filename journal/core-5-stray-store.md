@@ -49,7 +49,7 @@ The cut itself held with a write and a change of members behind the Rejoin, and 
 By reading, a proposal ends only by what is committed, every backend's contract has a cut without entries, and the leader shows its log to nobody before the cut, so it is not taken for one that has [gone back](impossible-restored-memory.md).
 Someone else read that stepping down, and found no flaw. It cannot repeat by itself, since the next leader appends no `Rejoin` for a store that has gone. A sibling is [core-20](core-20-a-new-seat-for-a-live-voter.md).
 
-**Fifth attack**, on the follower's cut. It lost nothing: 5,000 random scripts of three to seven voters, with late and repeated pre-votes and entries, restarts, hung disks and stray stores, made over 5,000 such cuts. The simulator made 128 in 12,000 seeds.
+**Fifth attack**, on the follower's cut. It lost nothing: 5,000 random scripts of three to seven voters, with late and repeated pre-votes and entries, restarts, hung disks and stray stores, made over 3,000 such cuts. The simulator makes about 25 in 10,000 seeds.
 But it could undo a vouching, which takes the record that a candidate quotes. Once that candidate had cut the record, no log had it, and the group waited for one more vouching (seeds 121113875 at 4d969217, and 77122844 at eeee1058).
 - A follower now keeps a Rejoin that displaces nobody who answers (`TestOneVouchingIsEnoughWheneverItFollowsTheTakingBackOfARejoin`), which also spares most of those cuts.
 - A replica forgets a quoted record once its sender shows the cut (`TestARepeatedVouchingDoesNotTakeARecordThatHasBeenCut`).

@@ -19,3 +19,5 @@ A second run, while other tests loaded the machine, was stopped after 480 s of i
 
 **What is left.** The test had 19,260 files open at its peak, which is 32 a host, so it has little to spare. A run that takes much longer needs one more a host, for flat's next segment.
 Some 900 are the second connections of lanes that both ends dialled at once, which [stay by design](transport-connections.md).
+
+**Attack**, on the transport's part, by reading. Every dial and every connection makes its peer a contact, also a dial with no address, so no loss goes unreported and no connection unwatched. It held.

@@ -30,3 +30,5 @@ Only a signal that the machine is going down tells the runs apart at the stop. T
 With it the first run served in 0.3 s, and the second read 0 for 1. It is kept as the planted bug `mark-not-needed-after-a-stop-in-good-order`. Moving the mark was not written.
 
 The first two tests are expected to fail. So is `TestAStrayStoreDoesNotStopAGroupThatLosesAVoterAndItsLeadersProcessWithinItsRejoin`, in which a group waits in the same way for [another cause](core-5-stray-store.md).
+
+**A third reader** tried to refute the argument on a reboot in good order, and could not. Anything that B leaves with A must be revoked before B serves with C, and A cannot hear that in the second run. A counter that no restore puts back, as in a TPM, would tell the runs apart, but is neither disk nor memory.

@@ -451,6 +451,24 @@ func TestALostAcceptanceDoesNotStopAGroupOfFiveThatLosesTwoDisksJustThen(t *test
 	w.expect(w.serves(3, 4, 5), "three of five serve")
 }
 
+// Each of host 3's syncs takes longer than an election timeout.
+func TestALostAcceptanceCausesNoElectionsBesideASlowDisk(t *testing.T) {
+	w := founded(t, 3)
+	slow := w.at(3)
+	slow.stalled = true
+	w.at(2).disk.accepted, w.at(2).host.Accepted = false, false
+	for range 20 {
+		w.pass(1500 * time.Millisecond)
+		for len(slow.writes) > 0 {
+			slow.syncOne()
+		}
+	}
+	w.expect(w.at(1).Leads() && w.at(1).term == 1, "the leader has stayed")
+	slow.stalled = false
+	w.wantCounting(3, "once the disk is quick again")
+	w.expect(!w.at(1).accepted(2), "the seat is not accepted")
+}
+
 func TestALateReplyDoesNotGiveASeatItsAcceptanceBackForGood(t *testing.T) {
 	w := founded(t, 3)
 	w.hold = func(m *Message) bool { return m.From == 2 && m.Type == MsgHeartbeatReply }
