@@ -16,4 +16,10 @@ Two trips more in the queue, whatever the last write took, left outcomes unknown
 **Test.** Four cases of `TestAJumpInLoadBelowTheCapacityIsNotRefused` and `TestWritersWhoWaitForEachAnswerAreNotRefusedForLatencyAlone` failed without the fix, as did the rig's stage `long-trips`. All pass unchanged.
 `TestOverloadAtALongRoundTripFinishesWhatItAdmits` passed before, and guards the other side.
 
-**Cost.** At most one read round in a timeout for such a group, which is ticked until the answer comes. Speed was not measured. One field of `ReadReply` that was zero; an earlier build's busy time is not taken off.
+**Cost.** One read round in a timeout for such a group, and a second when the trip seems to have risen. It is ticked until the answer comes, and asks again on each beat.
+With 300 groups that were all overloaded, at a round trip of 96 ms, that doubled the heartbeats. Speed was not measured. One field of `ReadReply` that was zero; an earlier build's busy time is not taken off.
+
+**Attack.** Someone else stalled the network for 0.2 to 0.65 timeouts just as an overload began. That passed for distance, and the windows opened. A leader whose processor was the limit then sent so much at once that it fell silent:
+17 of 360 cases had elections, and none had before this fix. A longer trip is now believed only once a second question has waited too, for a twentieth of a timeout more than the trip was.
+None of the 360 has an election then (`TestAStallAsAnOverloadBeginsIsNotTakenForALongTrip`, of whose 18 cases 8 failed). There is little room here either: with a tenth, two cases at 400 ms fail.
+A second stall just behind the first would still pass for distance. The question cannot disturb a read: it only takes a number, and a read is still served only by an answer to its own number or a later one.

@@ -18,6 +18,8 @@ type trip struct {
 	askedAt  time.Duration
 	// waited is how long it had been open at seenAt, without the time in which this shard was too busy to look.
 	waited, seenAt time.Duration
+	// claimed, unless 0, is what the question before it took, which is not believed yet.
+	claimed time.Duration
 	// mayRise means that the host was not overloaded then. On a full link even a question queues.
 	mayRise bool
 	// shared is the window that its last write went through.
@@ -42,15 +44,27 @@ func (r *replica) noteTrip() {
 		return
 	}
 	t.waited, t.seenAt = t.waited+min(h.Now-t.seenAt, h.Span(2*raft.Tick)), h.Now
-	if answered, _ := r.node.ReadAnswer(); answered >= t.question {
-		took := t.waited - r.node.AnswerDelay()
-		if !t.mayRise {
-			took = min(took, t.took)
-		}
-		if t.took, t.question = r.shard.boundTrip(took), 0; t.took > 0 && t.shared != nil { // the answer may be just behind the writes
-			r.window.widen(h, t.took)
-			t.shared.widen(h, t.took)
-		}
+	if t.claimed > 0 && t.waited >= t.took+h.Span(raft.LongTrip/2) {
+		r.believeTrip(t.claimed)
+	}
+	if answered, _ := r.node.ReadAnswer(); answered < t.question {
+		return
+	}
+	took := r.shard.boundTrip(t.waited - r.node.AnswerDelay())
+	if t.question = 0; t.mayRise && took >= t.took+h.Span(raft.LongTrip) { // a stall would not delay the next question too
+		t.claimed, t.question, t.waited, t.mayRise = took, r.node.AskRead(), 0, false
+	} else if t.mayRise {
+		r.believeTrip(took)
+	} else {
+		r.believeTrip(min(took, t.took))
+	}
+}
+
+func (r *replica) believeTrip(took time.Duration) {
+	t, h := &r.trip, &r.shard.host
+	if t.took, t.claimed = took, 0; took > 0 && t.shared != nil { // the answer may be just behind the writes
+		r.window.widen(h, took)
+		t.shared.widen(h, took)
 	}
 }
 
@@ -74,5 +88,5 @@ func (r *replica) likelyTrip() time.Duration {
 	if t := &r.trip; t.question != 0 && t.mayRise {
 		return max(t.took, r.shard.boundTrip(t.waited))
 	}
-	return r.tripTime()
+	return max(r.tripTime(), r.trip.claimed)
 }

@@ -58,3 +58,27 @@ func TestOverloadAtALongRoundTripFinishesWhatItAdmits(t *testing.T) {
 		}
 	}
 }
+
+// Taken for distance, the stall would open the windows, and the leader would send so much at once that it fell silent for a timeout.
+func TestAStallAsAnOverloadBeginsIsNotTakenForALongTrip(t *testing.T) {
+	for _, l := range tripleLoads[:3] {
+		for _, stall := range []time.Duration{timeout * 2 / 5, timeout / 2, timeout * 13 / 20} {
+			for _, after := range []time.Duration{0, timeout / 50} {
+				t.Run(fmt.Sprintf("%+v, %v after %v", l, stall, after), func(t *testing.T) {
+					t.Parallel()
+					g := newLoaded(t, l)
+					for _, h := range g.hosts {
+						bottlenecks["processor"](h, l)
+					}
+					g.pass(2*timeout, g.offer(load{l.groups, l.leaders, l.bytes, l.perSecond / 4}))
+					offer := g.offer(l)
+					g.pass(after, offer)
+					g.stalledUntil = g.now + stall
+					g.pass(4*timeout, offer)
+					g.pass(5 * timeout)
+					g.wantOrderly(0)
+				})
+			}
+		}
+	}
+}
