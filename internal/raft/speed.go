@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -154,17 +155,31 @@ func (n *Node) rehearsedQuickPaths() (count uint64) {
 }
 
 // isOutdone reports whether a successor's count of quick paths is more than this leader's of those that are not slow. If so, its host becomes unfit.
+// The slow ones are timed once more after the successor's: all paths may have been slow, and have recovered between the two.
 func (n *Node) isOutdone(quickPaths uint64) bool {
-	own := uint64(0)
+	h, since, own, retimed := n.host, &n.handover.outdoneAt, uint64(0), true
 	for i := range n.peers {
-		if p := &n.peers[i]; n.inContact(p) && !n.host.isSlow(p.host) {
+		if p := &n.peers[i]; n.inContact(p) && !h.isSlow(p.host) {
 			own++
 		}
 	}
-	if quickPaths > own {
-		n.blameLinks(n.host.isSlow)
+	if quickPaths <= own {
+		return false
 	}
-	return quickPaths > own
+	*since = cmp.Or(*since, h.Now)
+	for i := range n.peers {
+		if p := &n.peers[i]; n.inContact(p) && h.isSlow(p.host) {
+			if h.path(p.host).timing.began < *since {
+				h.timePath(n.paddingFor(p.host), leastQuickBytes/4, 0)
+			}
+			t := &h.path(p.host).timing
+			retimed = retimed && t.began >= *since && !t.open
+		}
+	}
+	if retimed {
+		n.blameLinks(h.isSlow)
+	}
+	return retimed
 }
 
 // blameLinks makes this host unfit to lead until some of its paths have proved quick. As a follower it may look healthy, and be asked to lead again at once.

@@ -183,3 +183,21 @@ func TestOverloadOfLinksThatAreAllSlowMovesNoLeader(t *testing.T) {
 		}
 	}
 }
+
+// The leaders' paths were slow when they were timed, and their successors' are quick when those are.
+func TestLinksThatAreAllSlowForAWhileMoveNoLeaderAsTheyRecover(t *testing.T) {
+	for _, l := range []load{{1, 1, 1000, 500}, {9, 3, 1000, 500}} {
+		for _, lasts := range []time.Duration{5 * timeout, 7 * timeout, 10 * timeout} {
+			t.Run(fmt.Sprintf("%+v, for %v", l, lasts), func(t *testing.T) {
+				t.Parallel()
+				g := newLoaded(t, l)
+				offer := g.offer(l)
+				g.byteTime = 20 * time.Microsecond
+				g.pass(lasts, offer)
+				g.byteTime = 0
+				g.pass(10*timeout, offer)
+				g.wantOrderly(0)
+			})
+		}
+	}
+}
