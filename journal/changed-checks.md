@@ -922,8 +922,10 @@ In package `fleet`, the tests of fleet-7 and fleet-9 that were expected to fail 
 
 | test | why it changed | it now |
 |---|---|---|
-| `TestALeaderWhoseLinksCarryTheEntriesOfOtherShardsDoesNotResign` | It stands in for another shard by that one's counts. Shards now count their bytes too. Without those, its leader has a slow link and idle followers, and rightly hands over (check-6). | also reports 8 MiB a timeout for the other shard. The fault and the demand are the same, and the rule that it guards does not look at bytes. |
-| The seven tests of overload whose passing cases had left `make test` | Three pass whole, and are untagged. | The other four, and `TestSilencesAddUp…`, share their bodies with an untagged test that leaves out only the failing cases. The tagged ones still run every case. |
+| `TestALeaderWhoseLinksCarryTheEntriesOfOtherShardsDoesNotResign` | It stands in for another shard by that one's counts. Shards now count their bytes too. Without those, its leader has a slow link and idle followers, and rightly hands over (check-6). | also reports 8 MiB a timeout for the other shard. The fault and the demand are the same, and the rule that it guards does not look at bytes. **Second reader:** agreed. It still fails if acknowledgements are counted for each shard. |
+| The seven tests of overload whose passing cases had left `make test` | Three pass whole, and are untagged. | The other four, and `TestSilencesAddUp…`, share their bodies with an untagged test that leaves out only the failing cases. The tagged ones still run every case. **Second reader:** agreed. The moved bodies have the same loads, faults and limits. The test of a less fit voter is untagged unchanged, and its harder case is a new tagged test. |
+| `TestALeaderWithASlowLinkOrProcessorDoesNotSetItsGroupsPace` | Its case of a processor passed only by a rule that moved leaders under plain overload, and that is undone (check-6). | is expected to fail again, unchanged. Its case of a link runs untagged, from the same body. |
+| The rig's stage `calm` | It paused its first driver at the words "wave 2", which the plan prints before the driver has claimed anything. A driver that was paused so early was never superseded, and rightly went on when it woke (seed 7). | waits for "wave 2 of", which is printed as that wave begins. The demand is the same. |
 ## An undo beside an older former authority
 
 | the change | why the old one was wrong | as strict? |

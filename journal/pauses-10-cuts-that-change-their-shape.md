@@ -14,3 +14,6 @@ A longer distrust was not tried: it would let stalls at different followers add 
 That is a search and no proof: two cuts in a row still each cost their own verdict, as in the seed.
 
 **Cost.** One flag that was zero. Those sequences had 2% more elections.
+
+**Attack.** Someone else paused the leader, a follower, both followers, the leader and then a follower, and all three, for 0.7 to 3 timeouts, with idle groups. There were exactly as many elections as without the fix.
+A new leader counts from its election, so its first heartbeats carry no flag, and a learner that distrusts does not campaign. Those two were only read.

@@ -27,3 +27,4 @@ Passing requests on through a third host would be a new feature. `TestAHostThatI
 **Attack.** Someone else timed a named transfer beside a dead, drained, slow or hung third member, beside learners that lack the log, and after passing cuts. None took longer than before.
 It fails for as long as the successor cannot reach a learner that the leader does, as intended. Real fleets with two or three of five hosts of ea7e7c7, both releases among them, had no crash and no wrong answer
 under lost large packets, a cut, loss and a narrow link. Leaders returned within 5 s, or after 31 s if the host that had lost its large packets was new.
+The rule for a less fit voter was only read. A host that is [blamed for its links](check-6-a-leader-on-a-slow-link.md) does not take over from a fit leader, and that can last for 600 timeouts.

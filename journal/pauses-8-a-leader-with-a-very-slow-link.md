@@ -5,7 +5,7 @@
 **Cause.** Bytes kept arriving, so the path did not fail, and nobody was ahead of the leader, so it did not lag.
 
 **Fix.** A leader resigns if a write has lately run out of time, at it or at a follower, and a quorum with quick disks has acknowledged no entry of any group for two timeouts (`tooSlowToLead`).
-Its host is then "stalled" for 30 timeouts or more, so that the fleet does not return leadership at once. It waits for a write to fail because the others' links may be as slow, and a resignation would then fail a write that was going to be in time.
+Its host is then "stalled" for 30 to 600 timeouts, so that the fleet does not return leadership at once. It waits for a write to fail because the others' links may be as slow, and a resignation would then fail a write that was going to be in time.
 
 **Test.** `TestALeaderWhoseLinkIsSlowDoesNotPauseAWriterOfLargeValuesForGood` failed without the fix. The tests beside it try sizes from 100 to 900 KiB, and that a slow follower, or links that are all just quick enough, move no leader.
 

@@ -23,6 +23,8 @@ type timing struct {
 	began            time.Duration
 	goal, sent, back int
 	open             bool
+	// late is what [Host.Late] was when it began.
+	late time.Duration
 	// slowRuns counts the timings in a row, up to this one, that have missed their goals.
 	slowRuns int
 	// header is that of its messages.
@@ -69,7 +71,7 @@ func (h *Host) timePath(header Message, goal int, gap Ticks) {
 		if h.Elapsed(2*strandedTime, t.began) {
 			t.slowRuns = 0
 		}
-		*t = timing{number: t.number + 1, began: h.Now, goal: goal, open: true, slowRuns: t.slowRuns, header: header}
+		*t = timing{number: t.number + 1, began: h.Now, late: h.Late, goal: goal, open: true, slowRuns: t.slowRuns, header: header}
 		h.sendTimed(t)
 	}
 }
@@ -95,12 +97,15 @@ func (h *Host) takeTimed(t *timing, number uint64) {
 	}
 }
 
-// endTiming runs on each beat.
+// endTiming runs on each beat. A timing for which this host was too busy shows no slow path: an overload would keep its successor as busy.
 func (h *Host) endTiming(t *timing) {
-	if t.open && h.Elapsed(timingTime, t.began) {
-		if t.open, t.slowRuns = false, t.slowRuns+1; t.back >= t.goal {
-			t.slowRuns = 0
-		}
+	if !t.open || !h.Elapsed(timingTime, t.began) {
+		return
+	}
+	if t.open = false; t.back >= t.goal {
+		t.slowRuns = 0
+	} else if h.Late-t.late < h.Span(timingTime/2) {
+		t.slowRuns++
 	}
 }
 

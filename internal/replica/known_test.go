@@ -13,6 +13,10 @@ import (
 
 // Some cases of these tests fail, and docs/known-failures.md says why.
 
+func TestALeaderWithASlowLinkOrProcessorDoesNotSetItsGroupsPace(t *testing.T) {
+	withASlowLeader(t, nil)
+}
+
 func TestAMildlySlowLeaderDoesNotSetALoneWritersPace(t *testing.T) { withAMildlySlowLeader(t, nil) }
 
 func TestOverloadOfFiveHostsCausesNoElectionAndFinishesWhatItAdmits(t *testing.T) {

@@ -12,6 +12,10 @@ import (
 
 // These tests leave out the cases that are expected to fail. Those in known_test.go run every case.
 
+func TestALeaderWithASlowLinkDoesNotSetItsGroupsPace(t *testing.T) {
+	withASlowLeader(t, []string{"processor"})
+}
+
 func TestALeaderWithAMildlySlowDiskDoesNotSetALoneWritersPace(t *testing.T) {
 	withAMildlySlowLeader(t, []string{"a batch"})
 }
@@ -37,6 +41,27 @@ func skipCases(t testing.TB, parts []string) {
 		if strings.Contains(t.Name(), strings.ReplaceAll(part, " ", "_")) {
 			t.Skip("it is expected to fail: see docs/known-failures.md")
 		}
+	}
+}
+
+// The other two hosts could do all that is offered.
+func withASlowLeader(t *testing.T, skips []string) {
+	for name, slow := range map[string]func(*slowHost){
+		"link":      func(h *slowHost) { h.linkByteTime = 20 * time.Microsecond },
+		"processor": func(h *slowHost) { h.sendByteTime = 3 * time.Microsecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			skipCases(t, skips)
+			g := newLoaded(t, load{groups: 1, leaders: 1})
+			slow(g.hosts[0])
+			stream := func() { g.write(2, 1000) }
+			g.pass(10*timeout, stream)
+			g.done, g.failed, g.longestPause = 0, nil, 0
+			if g.pass(10*timeout, stream); g.done < 9000 {
+				t.Errorf("%d of 10,000 writes were done and %d neither done nor refused; the longest pause was %v, and host %d leads",
+					g.done, g.notRefused(), max(g.longestPause, g.now-g.lastDoneAt), g.node(2).Leader())
+			}
+		})
 	}
 }
 

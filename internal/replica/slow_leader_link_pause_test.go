@@ -123,26 +123,6 @@ func TestLeadershipDoesNotGoRoundWhenEveryLinkIsTooSlowForAWrite(t *testing.T) {
 	}
 }
 
-// The other two hosts could do all that is offered.
-func TestALeaderWithASlowLinkOrProcessorDoesNotSetItsGroupsPace(t *testing.T) {
-	for name, slow := range map[string]func(*slowHost){
-		"link":      func(h *slowHost) { h.linkByteTime = 20 * time.Microsecond },
-		"processor": func(h *slowHost) { h.sendByteTime = 3 * time.Microsecond },
-	} {
-		t.Run(name, func(t *testing.T) {
-			g := newLoaded(t, load{groups: 1, leaders: 1})
-			slow(g.hosts[0])
-			stream := func() { g.write(2, 1000) }
-			g.pass(10*timeout, stream)
-			g.done, g.failed, g.longestPause = 0, nil, 0
-			if g.pass(10*timeout, stream); g.done < 9000 {
-				t.Errorf("%d of 10,000 writes were done and %d neither done nor refused; the longest pause was %v, and host %d leads",
-					g.done, g.notRefused(), max(g.longestPause, g.now-g.lastDoneAt), g.node(2).Leader())
-			}
-		})
-	}
-}
-
 // Only the path from host 2 to the leader is slow: it carries 50,000 bytes a second. The leader commits each write at once, but too late.
 func TestAVerySlowPathToTheLeaderDoesNotPauseAWriterOfLargeValuesForGood(t *testing.T) {
 	g := newLoaded(t, load{groups: 1, leaders: 1})
@@ -197,6 +177,25 @@ func TestLinksThatAreAllSlowForAWhileMoveNoLeaderAsTheyRecover(t *testing.T) {
 				g.byteTime = 0
 				g.pass(10*timeout, offer)
 				g.wantOrderly(0)
+			})
+		}
+	}
+}
+
+// Every host takes as long to send an entry. The leader is too busy to time its paths, and so would any other be.
+func TestOverloadOfEqualProcessorsBySmallWritesMovesNoLeader(t *testing.T) {
+	for _, entryTime := range []time.Duration{1500 * time.Microsecond, 3 * time.Millisecond, 6 * time.Millisecond} {
+		for _, groups := range []int{1, 9} {
+			t.Run(fmt.Sprintf("%v an entry, %d groups", entryTime, groups), func(t *testing.T) {
+				t.Parallel()
+				l := load{groups, 1, 100, 1000}
+				g := newLoaded(t, l)
+				for _, h := range g.hosts {
+					h.sendEntryTime = entryTime
+				}
+				if g.pass(40*timeout, g.offer(l)); g.allElections() > 0 {
+					t.Errorf("there were %d elections, of which %d were handovers", g.allElections(), g.elections(raft.CauseHandover))
+				}
 			})
 		}
 	}

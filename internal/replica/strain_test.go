@@ -70,6 +70,8 @@ type slowHost struct {
 	// has no round, and messages wait in its inbox.
 	sendByteTime, freeAt, roundAt time.Duration
 	inbox                         []raft.Message
+	// sendEntryTime is what it takes to send an entry, besides its bytes.
+	sendEntryTime time.Duration
 	// linkByteTime is what a byte takes on this host's links, if that is more than on the rest.
 	linkByteTime time.Duration
 }
@@ -193,7 +195,7 @@ func (g *strained) pass(d time.Duration, every ...func()) {
 		for _, h := range g.hosts {
 			h.step()
 			for _, m := range h.sent {
-				h.freeAt = max(h.freeAt, g.now) + h.sendByteTime*time.Duration(raft.SizeOf(m.Entries))
+				h.freeAt = max(h.freeAt, g.now) + h.sendByteTime*time.Duration(raft.SizeOf(m.Entries)) + h.sendEntryTime*time.Duration(len(m.Entries))
 				g.transmit(m)
 			}
 			h.sent = nil
