@@ -20,3 +20,5 @@ or if another pipeline for that slot came first. A higher `MaxRedirects` gives t
 
 **Attack.** No way was found to have a tail served before its head. But a stop that was out of time refused what came back, with `ERR not run`, where it used to redirect it.
 It redirects again (`TestAStoppingHostThatIsOutOfTimeRedirectsWhatGoRedisBringsBack`).
+
+**Seen again.** At c7a9e96, on three busy cores, "rollout, TLS true" failed in its only run, by the open case above. One pipeline among 890,000 answers got `MOVED` and then three `EOF`s, and ended with `MOVED`. The test excuses only `EOF`, and was not changed.

@@ -16,4 +16,4 @@ that group's commands are redirected again after each reading of the slots.
 
 **Open.** A client that goes on sending while it is redirected, which a planned stop of its master needs: see [what was tried](impossible-stock-clients.md). The groups of other cells still have two ways, since the master must redirect them.
 
-**Attack.** Someone else read the redirects for loops between a stopping host and a master that is catching up, found none, and ran the long tests with ten hosts and 64 groups. A master whose replica has stopped was not run.
+**Attack.** Someone else read the redirects for loops between a stopping host and a master that is catching up, found none, and ran the long tests with ten hosts and 64 groups, in which ioredis saw no error. A master whose replica has stopped was not run.
