@@ -941,3 +941,12 @@ In package `fleet`, the tests of fleet-7 and fleet-9 that were expected to fail 
 | `TestANewSeatForALostAcceptanceCausesNoElectionsBesideASlowDisk` was deleted with the rule that it guarded. | | It was not wrong, and passes. **Restored**, as `TestALostAcceptanceCausesNoElectionsBesideASlowDisk`. |
 | `TestVotersThatHaveMetARecoveryElectNoSuccessor` starts its handover with `startHandover`. | The planted bug was not caught. | Stricter: that bug is caught now. |
 | Five tests of core-3, core-5 and core-20 lost the tag `known_failures`. | They pass. | Their faults and demands are the same. |
+| `TestALeaderWhoseLinksCarryTheEntriesOfOtherShardsDoesNotResign` | It stands in for another shard by that one's counts. Shards now count their bytes too. Without those, its leader has a slow link and idle followers, and rightly hands over (check-6). | also reports 8 MiB a timeout for the other shard. The fault and the demand are the same, and the rule that it guards does not look at bytes. |
+| The seven tests of overload whose passing cases had left `make test` | Three pass whole, and are untagged. | The other four, and `TestSilencesAddUp…`, share their bodies with an untagged test that leaves out only the failing cases. The tagged ones still run every case. |
+## The full disks of `tight-repair`
+
+Someone who wrote none of the product made this change. No limit was changed.
+
+| the change | was the old check wrong? | as strict? |
+|---|---|---|
+| While the rig waits for three hosts to report a full disk at once, it keeps taking what they free beyond 12 MiB. | Yes. It took the room once. With seed 131 each host then dropped log, as it should, and logged within 0.6 s that it had 78 MB or more. So the wait never ended, and the read-back asked replicas that the rig had left full and behind. | Yes. The same condition is awaited for the same time, with no more room than before, and what follows is unchanged. |

@@ -71,9 +71,8 @@ func (c *client) runBookkeeper() {
 	}
 }
 
-// ledger rolls the ledger forward, back and forward, and commits, with faults that part its books from its log.
-func ledger(r *run) {
-	r.found(shape{groups: 4, start: "v1", ledger: true, programs: []string{r.bin + "/ledger-v1", r.bin + "/ledger-v2"}})
+func (r *run) foundLedger(diskMiB int) *load {
+	r.found(shape{groups: 4, start: "v1", diskMiB: diskMiB, ledger: true, programs: []string{r.bin + "/ledger-v1", r.bin + "/ledger-v2"}})
 	l := r.newLoad()
 	for id := 1; id <= r.groups; id++ {
 		g := &group{id: id, keys: map[string]bool{}, seen: map[string]string{}}
@@ -83,6 +82,12 @@ func ledger(r *run) {
 		}
 	}
 	sleep(1)
+	return l
+}
+
+// ledger rolls the ledger forward, back and forward, and commits, with faults that part its books from its log.
+func ledger(r *run) {
+	r.foundLedger(0)
 	down := func(name, script string) fault {
 		return fault{name: name, bound: pOneElection, about: []promise{pOldDisk}, prepare: (*run).copyDisk, strike: func(r *run, h *host) {
 			up := r.stopped(pick(r, true, false), h)

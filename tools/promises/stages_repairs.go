@@ -78,7 +78,9 @@ func (r *run) leaveFree(h *host, mib int) {
 	r.count("tight disk")
 	var s unix.Statfs_t
 	must(unix.Statfs(h.disk.dir(), &s))
-	shell("fallocate -l %d %s/filler", int64(s.Bavail)*s.Bsize-int64(mib)<<20, h.disk.dir())
+	if more := int64(s.Bavail)*s.Bsize - int64(mib)<<20; more > 0 {
+		shell("cd %s; touch filler; fallocate -o $(stat -c %%s filler) -l %d filler", h.disk.dir(), more)
+	}
 }
 
 // tightRepair has a dead host's replicas fit on no other host, and then the disks of the directory's cell full.
@@ -109,8 +111,11 @@ func tightRepair(r *run) {
 	old, taker := pick(r, cell...), r.all[7]
 	r.join(taker, old.zone, release)
 	r.mark("the disks of the directory's cell are full", 0, pRepairFits)
-	each(cell, func(h *host) { r.leaveFree(h, 12) })
-	r.await("full", func(s fleetStatus) bool { return s.all(cell, func(h hostStatus) bool { return h.Storage.Full }) }, pFullDisk)
+	// A host that is short of room drops log, so what it frees is taken too, until all three are full at once.
+	r.await("full", func(s fleetStatus) bool {
+		each(cell, func(h *host) { r.leaveFree(h, 12) })
+		return s.all(cell, func(h hostStatus) bool { return h.Storage.Full })
+	}, pFullDisk)
 	old.mayDie = true
 	line := fmt.Sprintf("host replace --host %d --with %d", old.id, taker.id)
 	err = r.afloat("%s", line)
