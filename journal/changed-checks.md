@@ -944,9 +944,11 @@ In package `fleet`, the tests of fleet-7 and fleet-9 that were expected to fail 
 | `TestALeaderWhoseLinksCarryTheEntriesOfOtherShardsDoesNotResign` | It stands in for another shard by that one's counts. Shards now count their bytes too. Without those, its leader has a slow link and idle followers, and rightly hands over (check-6). | also reports 8 MiB a timeout for the other shard. The fault and the demand are the same, and the rule that it guards does not look at bytes. |
 | The seven tests of overload whose passing cases had left `make test` | Three pass whole, and are untagged. | The other four, and `TestSilencesAddUp…`, share their bodies with an untagged test that leaves out only the failing cases. The tagged ones still run every case. |
 ## The full disks of `tight-repair`
+## The set-ups of `tight-repair` and `stalled-clients`
 
-Someone who wrote none of the product made this change. No limit was changed.
+Someone who wrote none of the product made these changes. No limit was changed.
 
 | the change | was the old check wrong? | as strict? |
 |---|---|---|
 | While the rig waits for three hosts to report a full disk at once, it keeps taking what they free beyond 12 MiB. | Yes. It took the room once. With seed 131 each host then dropped log, as it should, and logged within 0.6 s that it had 78 MB or more. So the wait never ended, and the read-back asked replicas that the rig had left full and behind. | Yes. The same condition is awaited for the same time, with no more room than before, and what follows is unchanged. |
+| In `stalled-clients`, a client that got no byte out in its 50 ms sends its first line. The clients that were kept are counted at once, and not in turn. | Yes. The rig itself stalled for up to 98 ms there, and a client that has sent nothing is idle, and may stay. That this was what happened with seed 133 is likely, but was not recorded. And once one read had waited out the deadline, all later ones counted as kept. | Yes. Every client is now in the middle of a command, and must be dropped by the same deadline. |

@@ -38,7 +38,11 @@ func stalledClients(r *run) {
 			conn, err := net.Dial("tcp", h.ip()+":7001")
 			must(err)
 			conn.SetDeadline(time.Now().Add(50 * time.Millisecond))
-			io.WriteString(conn, text) // the host need not take it all
+			if n, _ := io.WriteString(conn, text); n == 0 { // the host need not take it all, but the rig's own time may have run out first
+				r.note("a client had sent nothing in 50 ms, and sends its first line now")
+				conn.SetDeadline(time.Now().Add(replyTimeout))
+				io.WriteString(conn, text[:strings.Index(text, "\n")+1])
+			}
 			conns = append(conns, conn)
 		}
 		return conns
@@ -78,13 +82,15 @@ func stalledClients(r *run) {
 	r.note("with %d unfinished values of 1 MiB, the host has grown by %d MiB", senders, grown>>10)
 	r.expect(pBoundedMemory, grown <= mostKiB, "with %d unfinished values of 1 MiB, the host has grown by %d MiB", senders, grown>>10)
 	deadline := time.Now().Add(30*time.Second + replyTimeout)
-	kept := slices.DeleteFunc(conns, func(conn net.Conn) bool {
+	kept := 0
+	each(conns, func(conn net.Conn) {
 		defer conn.Close()
 		conn.SetDeadline(deadline)
-		_, err := io.Copy(io.Discard, conn)
-		return !os.IsTimeout(err)
+		if _, err := io.Copy(io.Discard, conn); os.IsTimeout(err) {
+			r.locked(func() { kept++ })
+		}
 	})
-	r.expect(pBoundedMemory, len(kept) == 0, "%d clients that had stalled in a command were not dropped after 30 s", len(kept))
+	r.expect(pBoundedMemory, kept == 0, "%d clients that had stalled in a command were not dropped after 30 s", kept)
 }
 
 // plannedClients has go-redis count through transfers and planned rollouts, and then the Go client, in `afloat bench`, through faults.

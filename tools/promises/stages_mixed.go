@@ -48,7 +48,14 @@ func recoveryInRollout(r *run) {
 	r.expect(pCarefulRecovery, err != nil && len(its.Members) == founders, "group 1 was recovered from host %v, though host %v answered with a newer log", behind, best)
 
 	driver.interrupt() // as docs/rollout.md asks
-	for _, id := range r.groupIDs() {
+	needy := r.groupIDs()
+	// That command begins with the directory, and rightly goes ahead there if the two survivors have the same log of it.
+	if behind.get(fmt.Sprint("groups/", directoryGroup), &its) == nil && len(its.Members) == 1 {
+		r.note("the refused command had recovered the directory")
+		r.insist(pRecovery, "group add-replica --group %d --host %d", directoryGroup, best.id)
+		needy = needy[1:]
+	}
+	for _, id := range needy {
 		r.insist(pRecovery, "group recover --yes --group %d --dead %s", id, ids(lost))
 		r.count("needed recovery")
 	}
