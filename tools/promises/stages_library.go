@@ -231,7 +231,12 @@ func brokenRecoveries(r *run) {
 		}
 		if strings.HasPrefix(end, "hears") {
 			r.drop()
-			r.await("stopped by the leader", func(s fleetStatus) bool { return s.of(h).Replicas.Stopped > 0 }, pCutOffRecovery)
+			// The replica counts as stopped all through the recovery, so only the reason shows that it has heard the leader.
+			heard := r.becomes(returnLimit, func(fleetStatus) bool {
+				var its struct{ Stopped string }
+				return h.get("groups/1", &its) == nil && strings.Contains(its.Stopped, "has changed nothing")
+			})
+			r.expect(pCutOffRecovery, heard, "%v after the cut had ended, host %v was still recovering the group", returnLimit, h)
 		}
 		if strings.HasSuffix(end, "ends") {
 			shell("rm %s/hold", h.disk.dir())
