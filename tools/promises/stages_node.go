@@ -83,9 +83,12 @@ func nodeClients(r *run) {
 						if w.Op != opGet && !w.Sole {
 							c.identify(w)
 						}
-						call := now()
-						got, err := do(key, w.args)
-						c.record(w, c.home, call, got, err)
+						// A write with an id is sent until it is answered, since each that stays unknown doubles the search.
+						for again := true; again; {
+							call := now()
+							got, err := do(key, w.args)
+							again = c.record(w, c.home, call, got, err).Error != "" && w.ID != "" && c.rest(think)
+						}
 					}
 				})
 			}
