@@ -39,7 +39,7 @@ func stalledClients(r *run) {
 			must(err)
 			conn.SetDeadline(time.Now().Add(50 * time.Millisecond))
 			if n, _ := io.WriteString(conn, text); n == 0 { // the host need not take it all, but the rig's own time may have run out first
-				r.note("a client had sent nothing in 50 ms, and sends its first line now")
+				r.count("stalled client that began late")
 				conn.SetDeadline(time.Now().Add(replyTimeout))
 				io.WriteString(conn, text[:strings.Index(text, "\n")+1])
 			}
