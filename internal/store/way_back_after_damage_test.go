@@ -301,3 +301,24 @@ func TestAnOfflineSwitchToANewBackendComparesWhatNoPassHas(t *testing.T) {
 	r.open()
 	r.check()
 }
+
+func TestOneFailedReadOfTheAuthorityDoesNotSpareAnOfflineSwitchItsComparison(t *testing.T) {
+	for failing, reads := 1, 1; failing <= reads; failing++ {
+		r, _ := withGarbledWayBack(t, "twin")
+		r.write(r.extend(1, 1, 64))
+		authority := r.current().authority.dir("/data")
+		r.crash(false)
+		reads = 0
+		r.disk.SetFault(func(op disk.Op) error {
+			if op.Kind == disk.OpRead && strings.HasPrefix(op.Path, authority) {
+				if reads++; reads == failing {
+					return syscall.EIO
+				}
+			}
+			return nil
+		})
+		if Rollback(r.toolWithClock(), "twin") == nil {
+			t.Errorf("read %d of the authority has failed once, and it has switched to the wrong entry", failing)
+		}
+	}
+}
