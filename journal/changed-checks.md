@@ -876,7 +876,7 @@ Three tests had become weaker through later fixes, and only gain cases or time. 
 | `TestEntriesOfOneGroupThatVanishAreSentAgain` loses one group's entries alone, which no test had done since lanes were modelled as TCP. | The first form of `TestASlowGroupDoesNotShield…` lost them for ever, unreported, and demanded another leader. It was run again, and fails. But nothing can do that: a connection loses all that follows, and a full queue drops any group's messages of any size, and reports it. | The new test has the loss that a full queue can cause, and demands that the other group goes on, and that the write is done a timeout after the report. **Second reader:** agreed. `lane.enqueue` drops by the queue's size alone, and reports it. The case of forwards fails if `Shard.Lost` does nothing. |
 | `TestADissolveInAHostsLastRoundStaysDone` waits until `Close` has returned. | It waited for a group of goroutines to which `Close` might not have been added yet. The race detector saw that, and the test could then kill the host in place of closing it. | Stricter. **Second reader:** stricter. It now also fails if `Close` never begins. |
 | The `Close` cases of `TestEveryCallEndsWhereverTheStateMachineHangs` also have an idle group. | Under the race detector on two cores, its one state machine was still in a call after a second. It is then left unclosed, as is documented, and the test said "nothing has hung". | The same calls, limits and demands. **Second reader:** as strict. The busy group is still there, and a hang must still be reached. `TestAStateMachineThatHangsInItsCloseKeepsNoOtherOpen` demands that the others are closed. |
-| `TestAFailoverDoesNotWaitForConnecting` waits until the followers have connected. | It [took keepalives for heartbeats](flakes-15-keepalives-for-heartbeats.md), and so banned dials before an election timeout had passed. | The faults and the demand on the write are the same. It now also bounds the time to connect, by the four timeouts that its comment meant. |
+| `TestAFailoverDoesNotWaitForConnecting` waits until the followers have connected. | It [took keepalives for heartbeats](flakes-15-keepalives-for-heartbeats.md), and so banned dials before an election timeout had passed. | The faults and the demand on the write are the same. It now also bounds the time to connect, by the four timeouts that its comment meant. **Second reader:** as strict. The connections are still closed first, the hosts must remake them unasked, and dials are still banned before the leader is lost. |
 
 ## Duplicates of Pebble's tables
 
@@ -904,8 +904,8 @@ No store could pass the old test's second case, and the new test does demand the
 | The client of `TestAReadThatWasPutOffDoesNotStopTheReader` gives a name. | The test needs a write to have started in the midst of its pipeline, and those of a client without a name now [wait for its end](service-21-a-pipeline-that-outlasts-a-stop.md). With the name, the server acts as it did. The test still fails if a read that was put off always waits for the client. **Second reader:** the old test was not wrong. Since [service-31](service-31-bulk-loads.md) it passes as it was, and is restored. |
 | `TestIoredisIsShownOneMasterWhichIsNotAboutToStop` wants host 1 as the master from host 2 too, and has moved to `kv/ioredis_test.go`. | It demanded that each host name itself, which was a cause of [service-23](service-23-ioredis-changes-connections.md). It still compares every byte, and now also has a leader that is stopping. **Second reader:** right, and as strict. The rule that a host names itself survives for a master that is down, and has its own test. |
 | `TestIoredisKeepsTheOrderOfCommandsThatItSendsWhileItLooksForItsMaster` lost its tag, and needs `AFLOAT_LONG`. | It takes half a minute. **Second reader:** its body is the same, line for line, and `kv/ioredis_test.go` guards the fix in `make test`. |
-| Five tests of `kv/whole_test.go` whose client has no name send arrays, where they sent inline commands. | They stand for redis-py 4, which sends only arrays, and [inline commands are no longer held](service-31-bulk-loads.md). The commands, their number, the times and the demands are the same. |
-| `TestAPipelineWhoseRepliesOutlastAStopIsAnsweredOrHasNoEffect`, which was expected to fail, counts replies where it counted their bytes. | It took only 20 MiB of values for an answer, though an error for each read also keeps the client from sending again. The load and the times are the same, and a case with small values is new. It skips where the kernel [cannot give the room](service-32-replies-that-outlast-a-stop.md), and that case is still expected to fail under another name. |
+| Five tests of `kv/whole_test.go` whose client has no name send arrays, where they sent inline commands. | They stand for redis-py 4, which sends only arrays, and [inline commands are no longer held](service-31-bulk-loads.md). The commands, their number, the times and the demands are the same. **Second reader:** right, since with inline commands they would no longer reach the hold. With the hold taken out, three of them fail. The other two demand that a held pipeline does run. |
+| `TestAPipelineWhoseRepliesOutlastAStopIsAnsweredOrHasNoEffect`, which was expected to fail, counts replies where it counted their bytes. | It took only 20 MiB of values for an answer, though an error for each read also keeps the client from sending again. The load and the times are the same, and a case with small values is new. It skips where the kernel [cannot give the room](service-32-replies-that-outlast-a-stop.md), and that case is still expected to fail under another name. **Second reader:** it demands less of the reads, whose values may now be lost, and as much of the write, which is what the test is named for. Both cases fail without `hurry`. **Tightened:** there must be exactly one reply to each read, and the last must be whole. |
 
 ## A result that has no room, and a learner that is not invited yet
 
@@ -924,13 +924,14 @@ In package `fleet`, the tests of fleet-7 and fleet-9 that were expected to fail 
 |---|---|---|
 | `TestALeaderWhoseLinksCarryTheEntriesOfOtherShardsDoesNotResign` | It stands in for another shard by that one's counts. Shards now count their bytes too. Without those, its leader has a slow link and idle followers, and rightly hands over (check-6). | also reports 8 MiB a timeout for the other shard. The fault and the demand are the same, and the rule that it guards does not look at bytes. **Second reader:** agreed. It still fails if acknowledgements are counted for each shard. |
 | The seven tests of overload whose passing cases had left `make test` | Three pass whole, and are untagged. | The other four, and `TestSilencesAddUp…`, share their bodies with an untagged test that leaves out only the failing cases. The tagged ones still run every case. **Second reader:** agreed. The moved bodies have the same loads, faults and limits. The test of a less fit voter is untagged unchanged, and its harder case is a new tagged test. |
-| `TestALeaderWithASlowLinkOrProcessorDoesNotSetItsGroupsPace` | Its case of a processor passed only by a rule that moved leaders under plain overload, and that is undone (check-6). | is expected to fail again, unchanged. Its case of a link runs untagged, from the same body. |
-| The rig's stage `calm` | It paused its first driver at the words "wave 2", which the plan prints before the driver has claimed anything. A driver that was paused so early was never superseded, and rightly went on when it woke (seed 7). | waits for "wave 2 of", which is printed as that wave begins. The demand is the same. |
+| `TestALeaderWithASlowLinkOrProcessorDoesNotSetItsGroupsPace` | Its case of a processor passed only by a rule that moved leaders under plain overload, and that is undone (check-6). | is expected to fail again, unchanged. Its case of a link runs untagged, from the same body. **Second reader:** the body is the same but for the line that skips. The case of a processor is an open bug again, and is listed as one. |
+| The rig's stage `calm` | It paused its first driver at the words "wave 2", which the plan prints before the driver has claimed anything. A driver that was paused so early was never superseded, and rightly went on when it woke (seed 7). | waits for "wave 2 of", which is printed as that wave begins. The demand is the same. **Second reader:** right. A driver that has claimed nothing is like one that is started later. It is now paused in the second wave, as was meant, and no longer in the first. |
+
 ## An undo beside an older former authority
 
 | the change | why the old one was wrong | as strict? |
 |---|---|---|
-| The simulator takes one more outcome of an undo for done: the refusal to trust an *older* former authority that status lists as stale. | Seed 121065930 at 84a5a79b. A restored disk was taken up stale, and later taken up again before its replica had caught up. The undo did the last take-up, and then said that the replica cannot come back from the first one's backend. That is true, and the operator must hear it. The simulator knows only the last take-up, and demanded silence. | The error now names the backend's folder, which must be that of an older one that is stale. All that is demanded after an undo that succeeded is demanded of this one. No draw has changed. |
+| The simulator takes one more outcome of an undo for done: the refusal to trust an *older* former authority that status lists as stale. | Seed 121065930 at 84a5a79b. A restored disk was taken up stale, and later taken up again before its replica had caught up. The undo did the last take-up, and then said that the replica cannot come back from the first one's backend. That is true, and the operator must hear it. The simulator knows only the last take-up, and demanded silence. | The error now names the backend's folder, which must be that of an older one that is stale. All that is demanded after an undo that succeeded is demanded of this one. No draw has changed. **Second reader:** as strict. An undo goes from the newest to the oldest, and stops at the first that fails, so an error that names an older one shows that the last take-up was undone without any. |
 
 ## Recoveries that were met, and acceptances that are taken back
 

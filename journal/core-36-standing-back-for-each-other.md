@@ -10,3 +10,5 @@ Standing back is meant to last a quarter of a timeout. But it never shortened th
 **The test.** `TestVotersThatDistrustTheirLeaderAndStandBackForEachOtherDoNotWaitForIt` had no leader after 0.4 timeouts without the fix. With it that test passes, and so does the seed.
 
 **The cost.** None is known. Not measured.
+
+**Attack.** Someone else read it, and ran fresh seeds. Only the time of the next pre-vote changes. No flaw was found.

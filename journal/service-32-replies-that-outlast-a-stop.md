@@ -13,3 +13,5 @@ So all replies get into the kernel, which goes on sending when the process has e
 
 **Open.** The value that is being sent cannot be cut short. Its rest and the short replies must fit into the socket, or be carried within the half second (`TestAPipelineWhoseRepliesOutlastAStopIsAnsweredThoughTheKernelHasNoRoom`).
 Linux grants no more than `net.core.wmem_max`. That was 4 MiB where this was tested. With the 208 KiB of many systems, values of 1 MiB were not saved, nor were those of 16 KiB behind a full buffer of 256 KiB, and the tests skip there.
+
+**Attack.** Someone else read it, and saw the test fail without `hurry`. Only an untagged `GET` is touched, whose reply is never empty, and the writer alone holds it by then. No flaw was found.

@@ -47,7 +47,8 @@ func checkRepliesThatOutlastAStop(t *testing.T, valueBytes int, wrap func(net.Li
 	defer cancel()
 	_ = server.Shutdown(ctx)
 	replies, _ := io.ReadAll(c.in)
-	if answers := bytes.Count(replies, []byte("x\r\n")) + bytes.Count(replies, []byte("\n-")); answers < reads {
+	answers := bytes.Count(replies, []byte("x\r\n")) + bytes.Count(replies, []byte("\n-"))
+	if answers != reads || !bytes.HasSuffix(replies, []byte("\r\n")) {
 		s.terminal(2).send("READONLY", "GET a").expect("+OK", "$-1")
 	}
 }
