@@ -481,6 +481,7 @@ A second reader, who wrote none of these, found:
 | `TestCopiesOfThreeVolumesThatAnswerTheLeaderDoNotEndTheGroup` demands that no Rejoin is appended, where it demanded three. | Yes: no quorum could commit them. | The rest is unchanged, and a new test has the copies get their Rejoins in turn. A second reader agrees: the new test covers the Rejoins that the old one had. |
 | The stage of `kv`'s tests answers the Go client's read of `afloat-index-N` by itself, and names a cluster. | No. The client now asks for both before its first write, and the tests expect the write to come first. | Yes. The answer has no index, so every test sees the same request ids as before, and none was edited. `kv/hold_test.go` plays that read itself. |
 | The `SetAside` of five test machines (`failure_test.go`, `lineage_test.go`, `thin_test.go`, `stamp_test.go`, `diary_test.go`) and of the simulator does nothing if there are no files (library-2). | They followed the old contract, under which files without a stamp were overwritten and `SetAside` was not called for them. | As strict for any files that hold something or have a stamp. The simulator also fails now if unstamped data is overwritten or deleted. **Second reader:** right, and as strict. The machine of `failure_test.go` no longer shows that an ordinary failure sets nothing aside, but it has no files, and `stamp_test.go` and the simulator show that. |
+
 ## The backends' folders, and the power cuts
 
 | the change | was the old check wrong? | as strict? |
@@ -942,14 +943,12 @@ In package `fleet`, the tests of fleet-7 and fleet-9 that were expected to fail 
 | `TestANewSeatForALostAcceptanceCausesNoElectionsBesideASlowDisk` was deleted with the rule that it guarded. | | It was not wrong, and passes. **Restored**, as `TestALostAcceptanceCausesNoElectionsBesideASlowDisk`. |
 | `TestVotersThatHaveMetARecoveryElectNoSuccessor` starts its handover with `startHandover`. | The planted bug was not caught. | Stricter: that bug is caught now. |
 | Five tests of core-3, core-5 and core-20 lost the tag `known_failures`. | They pass. | Their faults and demands are the same. |
-| `TestALeaderWhoseLinksCarryTheEntriesOfOtherShardsDoesNotResign` | It stands in for another shard by that one's counts. Shards now count their bytes too. Without those, its leader has a slow link and idle followers, and rightly hands over (check-6). | also reports 8 MiB a timeout for the other shard. The fault and the demand are the same, and the rule that it guards does not look at bytes. |
-| The seven tests of overload whose passing cases had left `make test` | Three pass whole, and are untagged. | The other four, and `TestSilencesAddUp…`, share their bodies with an untagged test that leaves out only the failing cases. The tagged ones still run every case. |
-## The full disks of `tight-repair`
+
 ## The set-ups of `tight-repair` and `stalled-clients`
 
 Someone who wrote none of the product made these changes. No limit was changed.
 
 | the change | was the old check wrong? | as strict? |
 |---|---|---|
-| While the rig waits for three hosts to report a full disk at once, it keeps taking what they free beyond 12 MiB. | Yes. It took the room once. With seed 131 each host then dropped log, as it should, and logged within 0.6 s that it had 78 MB or more. So the wait never ended, and the read-back asked replicas that the rig had left full and behind. | Yes. The same condition is awaited for the same time, with no more room than before, and what follows is unchanged. |
-| In `stalled-clients`, a client that got no byte out in its 50 ms sends its first line. The clients that were kept are counted at once, and not in turn. | Yes. The rig itself stalled for up to 98 ms there, and a client that has sent nothing is idle, and may stay. The run with seed 133 did not record that, but in the next busy one it befell 28 clients. And once one read had waited out the deadline, all later ones counted as kept. | Yes. Every client is now in the middle of a command, and must be dropped by the same deadline. |
+| While the rig waits for three hosts to report a full disk at once, it keeps taking what they free beyond 12 MiB. | Yes. It took the room once. With seed 131 each host then dropped log, as it should, and logged within 0.6 s that it had 78 MB or more. So the wait never ended, and the read-back asked replicas that the rig had left full and behind. | Yes. The same condition is awaited for the same time, with no more room than before, and what follows is unchanged. **Second reader:** agreed. The disks are only fuller, and each still keeps its 12 MiB. |
+| In `stalled-clients`, a client that got no byte out in its 50 ms sends its first line. The clients that were kept are counted at once, and not in turn. | Yes. The rig itself stalled for up to 98 ms there, and a client that has sent nothing is idle, and may stay. The run with seed 133 did not record that, but in the next busy one it befell 28 clients. And once one read had waited out the deadline, all later ones counted as kept. | Yes. Every client is now in the middle of a command, and must be dropped by the same deadline. **Second reader:** agreed. For the clients that are counted, that line is the header of an array. The bounds on memory and time are the same. |

@@ -56,3 +56,4 @@ Real hosts were moved between this build and ea7e7c7 under a counting load, with
 
 In 2,500 random histories of writes, switches, detachments and starts on up to three volumes, each volume was then put back alone to each of several times, with and without a reboot. No replica that lacked a write came out proven.
 The power cuts of `tools/powercut` passed on ext4 and xfs.
+Another reader asked whether `REACHED` can now close a sound way back. Its number is taken only after the witness has been made true for that batch. With the file kept current, the old release went back after a power loss at every step, also after a restart, a switch there and back, and an undone take-up.
