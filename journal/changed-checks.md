@@ -952,3 +952,9 @@ Someone who wrote none of the product made these changes. No limit was changed.
 |---|---|---|
 | While the rig waits for three hosts to report a full disk at once, it keeps taking what they free beyond 12 MiB. | Yes. It took the room once. With seed 131 each host then dropped log, as it should, and logged within 0.6 s that it had 78 MB or more. So the wait never ended, and the read-back asked replicas that the rig had left full and behind. | Yes. The same condition is awaited for the same time, with no more room than before, and what follows is unchanged. **Second reader:** agreed. The disks are only fuller, and each still keeps its 12 MiB. |
 | In `stalled-clients`, a client that got no byte out in its 50 ms sends its first line. The clients that were kept are counted at once, and not in turn. | Yes. The rig itself stalled for up to 98 ms there, and a client that has sent nothing is idle, and may stay. The run with seed 133 did not record that, but in the next busy one it befell 28 clients. And once one read had waited out the deadline, all later ones counted as kept. | Yes. Every client is now in the middle of a command, and must be dropped by the same deadline. **Second reader:** agreed. For the clients that are counted, that line is the header of an array. The bounds on memory and time are the same. |
+
+## A flush behind the filling
+
+| the change | why | as strict? |
+|---|---|---|
+| `TestAStoreStartsAgainAndAgainOnADiskThatIsKeptFull` restarts its store once before it fills the disk. | [flakes-20](flakes-20-a-flush-behind-the-filling.md) | The same data, filling, six crashes and demands. |

@@ -151,6 +151,9 @@ func TestAStoreStartsAgainAndAgainOnADiskThatIsKeptFull(t *testing.T) {
 	eachBackend(t, func(r *rig) {
 		r.open()
 		r.write(r.create(1, 100, 5000))
+		// Pebble flushes that in the background. If the disk filled first, the flush would have to wait for room, which takes a running store.
+		r.stopCleanly()
+		r.open()
 		for r.Work(); !r.Space().Exhausted; r.Work() {
 			r.fill()
 			r.write(r.extend(1, 1, 1000))
