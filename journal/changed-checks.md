@@ -878,6 +878,8 @@ Three tests had become weaker through later fixes, and only gain cases or time. 
 | `TestADissolveInAHostsLastRoundStaysDone` waits until `Close` has returned. | It waited for a group of goroutines to which `Close` might not have been added yet. The race detector saw that, and the test could then kill the host in place of closing it. | Stricter. **Second reader:** stricter. It now also fails if `Close` never begins. |
 | The `Close` cases of `TestEveryCallEndsWhereverTheStateMachineHangs` also have an idle group. | Under the race detector on two cores, its one state machine was still in a call after a second. It is then left unclosed, as is documented, and the test said "nothing has hung". | The same calls, limits and demands. **Second reader:** as strict. The busy group is still there, and a hang must still be reached. `TestAStateMachineThatHangsInItsCloseKeepsNoOtherOpen` demands that the others are closed. |
 | `TestAFailoverDoesNotWaitForConnecting` waits until the followers have connected. | It [took keepalives for heartbeats](flakes-15-keepalives-for-heartbeats.md), and so banned dials before an election timeout had passed. | The faults and the demand on the write are the same. It now also bounds the time to connect, by the four timeouts that its comment meant. **Second reader:** as strict. The connections are still closed first, the hosts must remake them unasked, and dials are still banned before the leader is lost. |
+| `TestAFailoverDoesNotWaitForConnecting` waits until the followers have connected. | It [took keepalives for heartbeats](flakes-15-keepalives-for-heartbeats.md), and so banned dials before an election timeout had passed. | The faults and the demand on the write are the same. It now also bounds the time to connect, by the four timeouts that its comment meant. |
+| `TestALeaderRepairsWhatAFollowerNeedsFromIt` makes host 1 the leader again before it damages it. | On starved cores it had [damaged a former leader](flakes-16-damage-on-a-former-leader.md), whose store nobody reads. | The damage and the demands are the same. |
 
 ## Duplicates of Pebble's tables
 
