@@ -55,6 +55,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [library-18](library-18-a-confirmation-and-a-sleep.md) | A confirmation of leadership did not age while the machine slept. | mended, unless all of its clocks stop | None. |
 | [core-5](core-5-stray-store.md) | A stray store stopped a group that had one voter down. | in part | A round trip and a sync before a replica is proven. |
 | [core-20](core-20-a-new-seat-for-a-live-voter.md) | The new seat of a store that had lost its acceptance stopped a group that lost a voter just then. | mended | The entry `accept` gains a flag, which earlier builds skip. |
+| [core-45](core-45-a-move-amid-a-rejoin.md) | Stores that are moved while a `Rejoin` is due can stop their group. | open | |
 | [core-21](core-21-a-sole-voter-that-has-waited.md) | A sole voter that had waited for a witness never went on. | mended | None. |
 | [pauses-1](pauses-1-snapshot-over-a-narrow-link.md) | A snapshot never arrived over a narrow or shared link. | mended | Both ends need the fix. |
 | [pauses-2](pauses-2-a-leader-that-cannot-receive-large-packets.md) | A leader that could not receive large packets stayed, if one host wrote. | mended | 16 KiB of padding a timeout, while a path fails. |

@@ -332,7 +332,7 @@ By someone who wrote none of these changes, from 6ea1191 to a02dc67. I ran the f
 | The simulator's slowdowns (748069b). | It only adds. | Yes. Without its option it draws no other numbers. |
 | The model of founding has terms, and asks in more rounds to heal. | Yes: it let a lost leader's entry pass any term, so no fence could hold. | Yes. It keeps that while the leader's disk exists, and every `fails` line of `checks.txt` still fails. The engine had no test of the round that does not count, and now has one. |
 | The model drops `probes` and `VOUCHES_TWICE`, and a script replaces the walks for `LEARNERS_NEVER_CAMPAIGN`. | Deliberate. | Stricter. The walks no longer show that they would find that one variant. |
-| The model's move to a copy got its assumption in three steps, each after a lost entry. | The action is new. | These are limits, and documented: the original and the voters that it would need have seen nothing of the move. The simulator never vouches for a copy, so only the model and two scripted tests cover that. |
+| The model's move to a copy got its assumption in three steps, each after a lost entry. | The action is new. | These are limits, and documented: the original and the voters that it would need have seen nothing of the move. The simulator did not then vouch for a copy, so only the model and two scripted tests covered that. |
 
 My own test of status for two voters at first vouched as soon as one group needed it, and 2 runs in about 50 then needed a second vouching. The limits allow that, so it now waits until all three groups need it.
 
@@ -960,3 +960,12 @@ Someone who wrote none of the product made these changes. No limit was changed.
 | the change | why | as strict? |
 |---|---|---|
 | `TestAStoreStartsAgainAndAgainOnADiskThatIsKeptFull` restarts its store once before it fills the disk. | [flakes-20](flakes-20-a-flush-behind-the-filling.md) | The same data, filling, six crashes and demands. |
+| While the rig waits for three hosts to report a full disk at once, it keeps taking what they free beyond 12 MiB. | Yes. It took the room once. With seed 131 each host then dropped log, as it should, and logged within 0.6 s that it had 78 MB or more. So the wait never ended, and the read-back asked replicas that the rig had left full and behind. | Yes. The same condition is awaited for the same time, with no more room than before, and what follows is unchanged. |
+| In `stalled-clients`, a client that got no byte out in its 50 ms sends its first line. The clients that were kept are counted at once, and not in turn. | Yes. The rig itself stalled for up to 98 ms there, and a client that has sent nothing is idle, and may stay. The run with seed 133 did not record that, but in the next busy one it befell 28 clients. And once one read had waited out the deadline, all later ones counted as kept. | Yes. Every client is now in the middle of a command, and must be dropped by the same deadline. |
+
+## The simulator's time to heal
+
+| check | why the old one was wrong | why the new one is as strict |
+|---|---|---|
+| `await` goes on past its limit while snapshots get further ([flakes-10](flakes-10-tiny-chunks-on-a-slow-disk.md)). | A seed may draw more chunks than its disk can read in 40 s, whatever the engine does. | Only a new chunk earns time, and no more than it costs. A stuck pull and one that begins again fail as many runs as before. Whatever else is late is excused too while chunks flow. No draw changes. **Not yet checked by a second reader.** |
+| `TestSeedsWithTinyChunksAndASlowDiskHealInTime` and `TestTheSeedThatFailedInTheLastSweep` are untagged. | | The draws and seeds are the same, with seed 0 added. The first takes over two minutes of a core, so without `AFLOAT_LONG` it runs seven of them. |

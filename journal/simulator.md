@@ -235,6 +235,18 @@ We had taken a few thousand passing seeds for enough. They would have shown none
 
 In seven seeds the observer or the simulated operator was wrong: see [the changed checks](changed-checks.md).
 
+## Two things that the sweep leaves out
+
+Each is now a search of its own under a seed's storm, so the sweep's seeds draw what they did.
+
+**It never vouches for a copy,** since its copies run beside their originals, or are old. `move_test.go` moves any number of hosts to copies, in another folder or the same, with the mark or without, and vouches for them at once or later.
+The observer excuses nothing for a move. 10,000 seeds passed, with 93,000 moves and 18,000 vouchings for copies that were unproven. So did 9,000 that move at any moment, and demand all but healing.
+So the procedure lost no write and gave no wrong answer. Moves that come while a `Rejoin` is due can stop a group, which is [core-45](core-45-a-move-amid-a-rejoin.md). The search that demands healing leaves those out.
+
+**A chunk took no longer than any packet.** That was still so, and the sweep could not have found [pauses-1](pauses-1-snapshot-over-a-narrow-link.md). In `TestSeedsWithNarrowLinksHeal` a chunk takes up to four election timeouts or 2 s, behind those before it.
+The two halves of pauses-1 fail 26 and 8 runs in 100. Without them 5,000 seeds pass. Earlier drafts, in 13,000 more, found one bug, which had just been mended: a follower that took a `Rejoin` back undid a vouching (core-5).
+Three things are left out there, since each now and then filled the link with unwanted chunks for longer than the calm: answers that overtake their chunks, which TCP does not allow; late repeats, each of which begins a founding again; and chunks of 8 s, of foundings that were given up.
+
 ## Fleets
 
 `AFLOAT_LONG=1 AFLOAT_HUGE=1 go test ./internal/sim -run 'CostDoes|Thousand' -v -timeout 0`, on abfc8be: five replicas a group, forward, back, forward

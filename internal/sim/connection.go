@@ -42,6 +42,8 @@ type segment struct {
 	silence time.Duration
 	hello   *wire.Hello
 	fin     bool
+	// partial stands for some bytes of a chunk that is still on its way.
+	partial bool
 }
 
 // closeReason is what an end can tell of why its connection is gone.
@@ -98,12 +100,21 @@ func (w *world) retransmit() {
 // launch puts a segment on the wire.
 func (s *socket) launch(seg segment) {
 	w, to := s.owner.world, s.far.owner.host
+	// On a narrow link each chunk arrives by itself, and a storm does no worse than TCP.
+	// Each answer that overtook its chunk would add a copy, and those would outlast the storm.
+	narrow := w.chunkTime > 0 && s.number == bulkLane
+	if narrow && len(seg.messages) > 1 {
+		for one := range slices.Chunk(seg.messages, 1) {
+			s.launch(segment{messages: one})
+		}
+		return
+	}
 	p := packet{s.owner, to, seg.messages, w.now}
-	at, disturbed := w.now+w.transit(s.owner.host, to), false
-	if len(p.messages) > 0 {
+	at, disturbed := s.cross(&seg, w.now+w.transit(s.owner.host, to)), false
+	if len(p.messages) > 0 && !narrow {
 		p, disturbed = w.disturb(p)
 	}
-	if at < s.arrivalAt && w.stormy && len(p.messages) > 0 {
+	if at < s.arrivalAt && w.stormy && len(p.messages) > 0 && !narrow {
 		disturbed = true // it overtakes another
 	} else {
 		s.arrivalAt = max(s.arrivalAt, at)

@@ -121,6 +121,7 @@ func (g *group) holdsPrefix(r *backend.Replica, term, index uint64) bool {
 
 // checkArrival makes sure that no release is given what it cannot read.
 func (p *process) checkArrival(m *raft.Message) {
+	p.world.noteChunkArrival(m)
 	if m.Type == raft.MsgAppendReply && !m.Reject {
 		p.noteAppendReply(m)
 	}

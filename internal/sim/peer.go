@@ -121,7 +121,7 @@ func (pe *peer) send(messages []raft.Message) {
 }
 
 func (s *socket) hear(seg *segment) {
-	if s.silentSince, s.signs.Heard = s.owner.ticks, true; len(seg.messages) == 0 && !seg.report {
+	if s.silentSince, s.signs.Heard = s.owner.ticks, true; len(seg.messages) == 0 && !seg.report && !seg.partial {
 		return
 	}
 	s.activeAt, s.signs.HeardData = s.owner.ticks, s.signs.HeardData || s.number == dataLane

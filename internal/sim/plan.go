@@ -49,6 +49,8 @@ type plan struct {
 	keepLogBytes, segmentBytes           int64
 	maxPendingBytes, snapshotPaddedBytes int
 	trustDisk, createAtEveryStart        bool
+	// chunkTime is how long a full chunk takes up its link. The sweep draws none.
+	chunkTime time.Duration
 	// sharesBlobs makes the two backends link their snapshots, and not copy them.
 	sharesBlobs bool
 	// limits are the same on every host. storeStepBytes is store.Options.StepBytes.

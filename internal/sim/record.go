@@ -268,6 +268,7 @@ func (h *host) checkNewSnapshot(g *group, before, after *backend.Replica) {
 	s := &after.Snapshot
 	g.checkSnapshot(h.id, s)
 	h.checkLevel(g, s.Levels.Active)
+	h.world.overtime.noteInstall(puller{h.id, g.id})
 	if s.Index == g.committed[1].Index {
 		h.world.reach("first snapshot stored")
 	} else if s.Index > before.Last {

@@ -50,6 +50,20 @@ func impairmentNamed(name string) impairment {
 	return impairments[slices.IndexFunc(impairments, func(i impairment) bool { return i.name == name })]
 }
 
+// searchReaching is searchSeeds for a script, and fails if no seed reaches the situation that it is for.
+func searchReaching(t *testing.T, last uint64, situation string, script func(*world)) {
+	var reached atomic.Int64
+	searchSeeds(t, last, func(seed uint64) error {
+		w := newWorld(seed, options)
+		r := w.judge(func() { script(w) })
+		reached.Add(int64(r.Reached[situation]))
+		return r.Err
+	})
+	if !t.Failed() && reached.Load() == 0 {
+		t.Errorf("no seed reached %q", situation)
+	}
+}
+
 // searchSeeds runs the seeds from 0 to last on all cores, or without AFLOAT_LONG a hundredth of them. It stops at the first that fails.
 func searchSeeds(t *testing.T, last uint64, run func(seed uint64) error) {
 	if !long() {

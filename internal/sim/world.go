@@ -35,6 +35,8 @@ type world struct {
 	target *host
 	// delicate is the last host that was at a delicate moment.
 	delicate *host
+	// overtime is that of the last wait.
+	overtime overtime
 	// folders counts those that stores have been put in.
 	folders uint64
 
@@ -78,11 +80,12 @@ func (w *world) pass(d time.Duration) {
 	w.now = end
 }
 
-// await lets time pass until nothing is amiss, and fails if that takes longer than patience.
+// await lets time pass until nothing is amiss, and fails if that takes longer than patience, and the overtime for chunks.
 func (w *world) await(patience time.Duration, amiss func() error) {
 	deadline := w.now + patience
+	w.overtime = overtime{arrived: map[puller]uint64{}, installed: map[puller]bool{}, movedAt: w.now}
 	for err := amiss(); err != nil; err = amiss() {
-		if w.now >= deadline {
+		if w.isLate(deadline) {
 			w.traceReplicas()
 			w.fail("no progress in %v: %v", patience, err)
 		}
