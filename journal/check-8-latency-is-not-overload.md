@@ -23,3 +23,6 @@ With 300 groups that were all overloaded, at a round trip of 96 ms, that doubled
 17 of 360 cases had elections, and none had before this fix. A longer trip is now believed only once a second question has waited too, for a twentieth of a timeout more than the trip was.
 None of the 360 has an election then (`TestAStallAsAnOverloadBeginsIsNotTakenForALongTrip`, of whose 18 cases 8 failed). There is little room here either: with a tenth, two cases at 400 ms fail.
 A second stall just behind the first would still pass for distance. The question cannot disturb a read: it only takes a number, and a read is still served only by an answer to its own number or a later one.
+
+**In doubt.** The rig's stage `overload` failed in 2 of 8 runs with this fix, where 2 and 8 commands had no reply in 4 s, and in none of 6 runs before it. On a starved machine a third more requests took over 2 s with the timing of trips than without, in 12 runs each.
+That is too little to tell, and is not traced. A question may queue on a full link before its host counts as overloaded.
