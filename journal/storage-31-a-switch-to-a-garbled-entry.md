@@ -5,7 +5,7 @@ and read it back from its memory as it was given. In the next switch the authori
 
 **The cause.** [storage-7](storage-7-the-way-back-past-damage.md) let any way back stand in for what the authority could not read, at the first failure, and took a read-back for as good as a pass.
 
-**The fix** (`store/sound_mirror.go`). A way back stands in at once only for entries that a pass has compared from the device. For those that were only read back, the damage must have been confirmed by a second read,
+**The fix** (`store/sound_mirror.go`). A way back stands in at once only for entries that a pass has compared from the device. For those that were only read back, some damage in an entry must have been confirmed by a second read,
 and the mirror must be on the release's first backend. Otherwise the pass waits for the repair, as any other migration does.
 
 **A sibling.** An offline rollback from the first backend to a newer one took a complete mirror up without reading the authority at all. It now compares what no pass has, wherever the authority can be read.
@@ -19,3 +19,4 @@ and the mirror must be on the release's first backend. Otherwise the pass waits 
 **Attack.** Someone else failed each read of the authority in turn, once, during the offline switch. One `EIO` at its opening, or at the entry, still skipped the comparison, and the tool switched to the wrong entry.
 Both are now tried again (`TestOneFailedReadOfTheAuthorityDoesNotSpareAnOfflineSwitchItsComparison`, which failed before). If the authority fails twice, a complete mirror on a newer backend is still taken up offline on its read-back.
 Past lasting damage the first backend also stands in for the readable entries of the same range. That was left, since flat keeps no entries in its own memory, so its read-back has come from its files.
+And the second's wait came once for each group, one after another, if the disk answered no read (`TestAWayBackWaitsOnlyOnceForAFailingDiskHoweverManyGroupsItHas`, which failed before). Lasting damage in any group's entries now does for all.

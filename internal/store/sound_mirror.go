@@ -22,8 +22,9 @@ func (m *mirror) passesOver(err error) bool {
 // standsInUpTo returns how far the mirror's entries from an index on may be believed without the authority's. A pass has read some from
 // the device. The rest were at best read back as they were written, and a backend may answer that from its memory. So those
 // are a last resort, for damage that has lasted, and only in the release's first backend, to which a host flees from the others.
+// Any group's damage will do, or a failing disk would hold the host up for lastingTime in each group.
 func (m *mirror) standsInUpTo(c *shadow, first uint64) uint64 {
-	lasting := func(d Damage) bool { return d.Group == c.group && d.Blob == 0 }
+	lasting := func(d Damage) bool { return d.Blob == 0 }
 	if (first > c.inherited || m.readBack) && m.place.backend == m.s.options.Drivers[0].Name && slices.ContainsFunc(m.s.Damage(), lasting) {
 		return everything
 	}

@@ -322,3 +322,37 @@ func TestOneFailedReadOfTheAuthorityDoesNotSpareAnOfflineSwitchItsComparison(t *
 		}
 	}
 }
+
+// Each group has an entry that no pass has compared, and the authority's disk answers no read.
+func TestAWayBackWaitsOnlyOnceForAFailingDiskHoweverManyGroupsItHas(t *testing.T) {
+	const groups = 30
+	r := newRig(t, 1)
+	r.options.AllowStale, r.options.ScrubInterval = false, -1
+	r.open()
+	for g := range backend.GroupID(groups) {
+		r.write(r.create(g+1, 5, 64))
+	}
+	r.migrate("twin")
+	r.idle()
+	for g := range backend.GroupID(groups) {
+		r.write(r.extend(g+1, 1, 64))
+	}
+	failing := r.current().authority.dir("/data")
+	r.disk.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpRead && strings.HasPrefix(op.Path, failing) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	r.must(r.Migrate("flat", ""))
+	for waits := 0; r.Status().Authority != "flat"; waits++ {
+		if waits == 5 {
+			t.Fatalf("it has not switched after %v: %+v", 5*lastingTime, r.Status())
+		}
+		r.pass(lastingTime)
+		for range 100 {
+			r.Work()
+		}
+	}
+	r.check()
+}
