@@ -878,8 +878,7 @@ Three tests had become weaker through later fixes, and only gain cases or time. 
 | `TestADissolveInAHostsLastRoundStaysDone` waits until `Close` has returned. | It waited for a group of goroutines to which `Close` might not have been added yet. The race detector saw that, and the test could then kill the host in place of closing it. | Stricter. **Second reader:** stricter. It now also fails if `Close` never begins. |
 | The `Close` cases of `TestEveryCallEndsWhereverTheStateMachineHangs` also have an idle group. | Under the race detector on two cores, its one state machine was still in a call after a second. It is then left unclosed, as is documented, and the test said "nothing has hung". | The same calls, limits and demands. **Second reader:** as strict. The busy group is still there, and a hang must still be reached. `TestAStateMachineThatHangsInItsCloseKeepsNoOtherOpen` demands that the others are closed. |
 | `TestAFailoverDoesNotWaitForConnecting` waits until the followers have connected. | It [took keepalives for heartbeats](flakes-15-keepalives-for-heartbeats.md), and so banned dials before an election timeout had passed. | The faults and the demand on the write are the same. It now also bounds the time to connect, by the four timeouts that its comment meant. **Second reader:** as strict. The connections are still closed first, the hosts must remake them unasked, and dials are still banned before the leader is lost. |
-| `TestAFailoverDoesNotWaitForConnecting` waits until the followers have connected. | It [took keepalives for heartbeats](flakes-15-keepalives-for-heartbeats.md), and so banned dials before an election timeout had passed. | The faults and the demand on the write are the same. It now also bounds the time to connect, by the four timeouts that its comment meant. |
-| `TestALeaderRepairsWhatAFollowerNeedsFromIt` makes host 1 the leader again before it damages it. | On starved cores it had [damaged a former leader](flakes-16-damage-on-a-former-leader.md), whose store nobody reads. | The damage and the demands are the same. |
+| `TestALeaderRepairsWhatAFollowerNeedsFromIt` makes host 1 the leader again before it damages it. | On starved cores it had [damaged a former leader](flakes-16-damage-on-a-former-leader.md), whose store nobody reads. | The damage and the demands are the same. **Second reader:** agreed. The transfer comes before the damage, and does nothing if host 1 still leads. |
 
 ## Duplicates of Pebble's tables
 
@@ -969,3 +968,4 @@ Someone who wrote none of the product made these changes. No limit was changed.
 |---|---|---|
 | `await` goes on past its limit while snapshots get further ([flakes-10](flakes-10-tiny-chunks-on-a-slow-disk.md)). | A seed may draw more chunks than its disk can read in 40 s, whatever the engine does. | Only a new chunk earns time, and no more than it costs. A stuck pull and one that begins again fail as many runs as before. Whatever else is late is excused too while chunks flow. No draw changes. **Not yet checked by a second reader.** |
 | `TestSeedsWithTinyChunksAndASlowDiskHealInTime` and `TestTheSeedThatFailedInTheLastSweep` are untagged. | | The draws and seeds are the same, with seed 0 added. The first takes over two minutes of a core, so without `AFLOAT_LONG` it runs seven of them. |
+| `TestAStoreStartsAgainAndAgainOnADiskThatIsKeptFull` restarts its store once before it fills the disk. | [flakes-20](flakes-20-a-flush-behind-the-filling.md) | The same data, filling, six crashes and demands. **Second reader:** agreed. It only rules out an order in which a store that is driven step by step cannot wait for room, as a running one does (`awaitRoom`). The reserve is still used up before the crashes. |
