@@ -58,7 +58,7 @@ shared machine of 32 cores.
 | 3af58d4 | A planned restart counts its handovers. | Too weak: it passed with none. | Stricter. The commit also lets the test of a hung disk retry its first transfer if the leader moves. That is set-up, before the fault. |
 | 0f427e7 | A status that fails is not healthy. | Yes. With jq 1.6, `false \| jq -e .healthy` succeeds, and with `pipefail` it fails. | Stricter. The independent check's run 3 passed with it. |
 | 049c6b4, db6db29 | `make test` runs the simulator and `e2e` last, without the race detector, and skips the browser. | No: this is for time. | The tests, seeds, faults and limits are the same, but **the run is weaker**. No target now puts those two under the detector (the hosts of `e2e` never were), `e2e` has less competition for the cores, and CI does not run the browser. Both passed for me under `-race`. |
-| f0dfaae | `fleet` gets the cores to itself. | **Not shown.** Two tests ran out of their minute beside `e2e`, at a load average of 60 to 140. Starvation is likely, but [the record](make-test.md) has no trace that rules out a stall. | The limits are the same, but the conditions were eased after a failure. I ran both packages together, once, under `-race` on two cores at a load average of about 30 to 60. Both passed, so the failure is neither reproduced nor explained. |
+| f0dfaae | `fleet` gets the cores to itself. | **Not shown.** Two tests ran out of their minute beside `e2e`, at a load average of 60 to 140. Starvation is likely, but [the record](make-test.md) has no trace that rules out a stall. | The limits are the same, but the conditions were eased after a failure. I ran both packages together, once, under `-race` on two cores at a load average of about 30 to 60. Both passed, so the failure is neither reproduced nor explained. **Later** it was [reproduced, and looks like starvation](make-test.md#the-long-tests-piece-by-piece). |
 
 ## A bug that the sweep found
 

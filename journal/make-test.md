@@ -65,3 +65,28 @@ workload would shorten that, and we do not trade one for time.
 
 With the race detector the store's tests came to take 14 minutes of CPU, and the library's 8; without, under one each. With 32 at a time in one process, the library's also stood still for seconds, and some failed.
 So `make test` runs both whole without the detector, and a part of each with it. `make test-full` races them all, six at a time. A race in the other parts is now found later than it was.
+
+## The long tests, piece by piece
+
+What `make test-full` runs was run in pieces, three to eight at a time on five cores of the same VM, at a load average of 110 to 310. So the times are several times too long, and some pieces did not end in the time that there was.
+
+| piece | commit | took | outcome |
+|---|---|---|---|
+| root package, long and stress | c7a9e962 | 7 min | passed |
+| `kv`, long and stress | c7a9e962 | 12 min | passed |
+| `fleet`, long, without the 600 hosts | c7a9e962 | 15 min | three tests **ran out of their minute**: see below |
+| `fleet/console` with Chromium; `fleet/metrics` | 20faad1d; c7a9e962 | 1 min | passed |
+| `e2e`, long, as root, with every script and torture | c7a9e962, f6b65718 | 50 and 26 min | every test passed in one of two overlapping runs, and none failed or was skipped |
+| `backend/bolt`, long | c7a9e962 | 9 min | passed |
+| `afloattest`, `backend`, `backendtest`, `blobdir`, `certs`, `cmd`, `disk`, `examples`, and `internal` up to `onebit` | c7a9e962, 20faad1d | 7 min | passed |
+| root package under the race detector | 20faad1d | 15 min | five tests **failed**: see below |
+| long `backend/flat`, `backend/pebble`, `internal/raft`, `internal/replica`, `internal/sim` and `interop` | c7a9e962, 20faad1d | 12 to 40 min each | **not finished** |
+| the other packages, long; the race runs of `sim`, `raft`, `replica`, `store` and `e2e` | | | **not run** |
+
+**`fleet` beside `e2e`** failed as it did long ago: the same two tests, after 303 and 373 writes, and `TestARetiredHostIsRefusedEvenWhileItsPeerStarts`. A scratch copy timed the driver's events in the first two, and the three ran three more times beside `e2e`.
+They passed in 23 to 38 s, with never more than 2 s between two of some 200 events. Their threads ran for about 30 s, and waited 130 to 260 s for a core. So it is starvation as far as was seen, though the failed run itself was not traced.
+
+**The root package under the race detector** had passed two runs of three at 26769dee. The third failure was [flakes-15](flakes-15-keepalives-for-heartbeats.md), and one of the five above was [flakes-16](flakes-16-damage-on-a-former-leader.md).
+The other four are under [Seen, and not traced](../docs/known-failures.md#seen-and-not-traced).
+
+**Choice.** Nothing joins `.ci/run`. The root package under the detector has not had ten clean runs in a row, and takes 10 GB. The scripts that need root have had one or two each, and the longest took 12 minutes. Both stay in `make test-full`.
