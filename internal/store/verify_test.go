@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"io/fs"
 	"slices"
 	"strings"
 	"syscall"
@@ -213,8 +214,10 @@ func (r *rig) rot(p place, data []byte) {
 	found := false
 	for path, content := range files(r.t, r.disk, p.dir("/data")) {
 		if at := strings.Index(content, string(data)); at >= 0 {
-			r.must(r.disk.FlipBit(path, int64(at)))
-			found = true
+			if err := r.disk.FlipBit(path, int64(at)); !errors.Is(err, fs.ErrNotExist) { // a running Pebble deletes files in the background
+				r.must(err)
+				found = true
+			}
 		}
 	}
 	if !found {
