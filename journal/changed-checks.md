@@ -959,13 +959,11 @@ Someone who wrote none of the product made these changes. No limit was changed.
 | the change | why | as strict? |
 |---|---|---|
 | `TestAStoreStartsAgainAndAgainOnADiskThatIsKeptFull` restarts its store once before it fills the disk. | [flakes-20](flakes-20-a-flush-behind-the-filling.md) | The same data, filling, six crashes and demands. |
-| While the rig waits for three hosts to report a full disk at once, it keeps taking what they free beyond 12 MiB. | Yes. It took the room once. With seed 131 each host then dropped log, as it should, and logged within 0.6 s that it had 78 MB or more. So the wait never ended, and the read-back asked replicas that the rig had left full and behind. | Yes. The same condition is awaited for the same time, with no more room than before, and what follows is unchanged. |
-| In `stalled-clients`, a client that got no byte out in its 50 ms sends its first line. The clients that were kept are counted at once, and not in turn. | Yes. The rig itself stalled for up to 98 ms there, and a client that has sent nothing is idle, and may stay. The run with seed 133 did not record that, but in the next busy one it befell 28 clients. And once one read had waited out the deadline, all later ones counted as kept. | Yes. Every client is now in the middle of a command, and must be dropped by the same deadline. |
 
 ## The simulator's time to heal
 
 | check | why the old one was wrong | why the new one is as strict |
 |---|---|---|
-| `await` goes on past its limit while snapshots get further ([flakes-10](flakes-10-tiny-chunks-on-a-slow-disk.md)). | A seed may draw more chunks than its disk can read in 40 s, whatever the engine does. | Only a new chunk earns time, and no more than it costs. A stuck pull and one that begins again fail as many runs as before. Whatever else is late is excused too while chunks flow. No draw changes. **Not yet checked by a second reader.** |
-| `TestSeedsWithTinyChunksAndASlowDiskHealInTime` and `TestTheSeedThatFailedInTheLastSweep` are untagged. | | The draws and seeds are the same, with seed 0 added. The first takes over two minutes of a core, so without `AFLOAT_LONG` it runs seven of them. |
+| `await` goes on past its limit while snapshots get further ([flakes-10](flakes-10-tiny-chunks-on-a-slow-disk.md)). | A seed may draw more chunks than its disk can read in 40 s, whatever the engine does. | Only a new chunk earns time, and no more than it costs. A stuck pull and one that begins again fail as many runs as before. Whatever else is late is excused too while chunks flow. No draw changes. **Second reader:** the old limit was wrong for those draws. The new one is not as strict in every run: while new chunks flow, it allows more time for all that is awaited. But that time has a bound, nothing that is stuck passes, and the ordeals' bounds on a pause do not go through `await`. Accepted. |
+| `TestSeedsWithTinyChunksAndASlowDiskHealInTime` and `TestTheSeedThatFailedInTheLastSweep` are untagged. | | The draws and seeds are the same, with seed 0 added. The first takes over two minutes of a core, so without `AFLOAT_LONG` it runs seven of them. **Second reader:** the same draws. Seven seeds may need no overtime, so in `make test` it is `TestOnlyChunksThatGetFurtherEarnOvertime` that guards the rule. |
 | `TestAStoreStartsAgainAndAgainOnADiskThatIsKeptFull` restarts its store once before it fills the disk. | [flakes-20](flakes-20-a-flush-behind-the-filling.md) | The same data, filling, six crashes and demands. **Second reader:** agreed. It only rules out an order in which a store that is driven step by step cannot wait for room, as a running one does (`awaitRoom`). The reserve is still used up before the crashes. |
