@@ -16,3 +16,10 @@ func TestGroupsHealAfterMovesAmidRejoins(t *testing.T) {
 		}
 	}
 }
+
+// This is the one seed in 40,000 that showed it. A change to the engine may make it another run.
+func TestTwoSilentHostsOfFiveCostOneElection(t *testing.T) {
+	if err := Run(122018172, options).Err; err != nil {
+		t.Error(err)
+	}
+}
