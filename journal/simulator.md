@@ -247,6 +247,12 @@ So the procedure lost no write and gave no wrong answer. Moves that come while a
 The two halves of pauses-1 fail 26 and 8 runs in 100. Without them 5,000 seeds pass. Earlier drafts, in 13,000 more, found one bug, which had just been mended: a follower that took a `Rejoin` back undid a vouching (core-5).
 Three things are left out there, since each now and then filled the link with unwanted chunks for longer than the calm: answers that overtake their chunks, which TCP does not allow; late repeats, each of which begins a founding again; and chunks of 8 s, of foundings that were given up.
 
+## The wide checks of the models
+
+Two founding checks of `spec/long.txt` were said never to have finished. Three did not finish in the time that there was, and two of those had only minutes: [the models' page](../spec/README.md#seats-founding) has them.
+At fa0f4c77 the list gave the expected verdict in five other searches of foundings, in the five with vouchings, and in the one line that must fail. Every line of random schedules did too, at a tenth of its number.
+Not run again were the Promela lines and the nine searches of seats without a vouching. Nor were the two searches of foundings with two disks, but for five minutes of one.
+
 ## Fleets
 
 `AFLOAT_LONG=1 AFLOAT_HUGE=1 go test ./internal/sim -run 'CostDoes|Thousand' -v -timeout 0`, on abfc8be: five replicas a group, forward, back, forward
