@@ -80,7 +80,8 @@ What `make test-full` runs was run in pieces, three to eight at a time on five c
 | `backend/bolt`, long | c7a9e962 | 9 min | passed |
 | `afloattest`, `backend`, `backendtest`, `blobdir`, `certs`, `cmd`, `disk`, `examples`, and `internal` up to `onebit` | c7a9e962, 20faad1d | 7 min | passed |
 | root package under the race detector | 20faad1d | 15 min | five tests **failed**: see below |
-| long `backend/flat`, `backend/pebble`, `internal/raft`, `internal/replica`, `internal/sim` and `interop` | c7a9e962, 20faad1d | 12 to 40 min each | **not finished** |
+| `internal/raft` and `internal/replica`, long | 20faad1d | 21 and 15 min | passed |
+| long `backend/flat`, `backend/pebble`, `internal/sim` and `interop` | c7a9e962, 20faad1d | 12 to 40 min each | **not finished**; `flat` was stopped by a limit of 40 min, with a sixth of a core |
 | the other packages, long; the race runs of `sim`, `raft`, `replica`, `store` and `e2e` | | | **not run** |
 
 **`fleet` beside `e2e`** failed as it did long ago: the same two tests, after 303 and 373 writes, and `TestARetiredHostIsRefusedEvenWhileItsPeerStarts`. A scratch copy timed the driver's events in the first two, and the three ran three more times beside `e2e`.
