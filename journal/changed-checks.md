@@ -958,7 +958,7 @@ Someone who wrote none of the product made these changes. No limit was changed.
 
 | the change | why | as strict? |
 |---|---|---|
-| `TestAStoreStartsAgainAndAgainOnADiskThatIsKeptFull` restarts its store once before it fills the disk. | [flakes-20](flakes-20-a-flush-behind-the-filling.md) | The same data, filling, six crashes and demands. |
+| `TestAStoreStartsAgainAndAgainOnADiskThatIsKeptFull` restarts its store once before it fills the disk. | [flakes-20](flakes-20-a-flush-behind-the-filling.md) | The same data, filling, six crashes and demands. **Second reader:** agreed. It only rules out an order in which a store that is driven step by step cannot wait for room, as a running one does (`awaitRoom`). The reserve is still used up before the crashes. |
 
 ## The simulator's time to heal, and searches that do not finish
 
@@ -966,7 +966,10 @@ Someone who wrote none of the product made these changes. No limit was changed.
 |---|---|---|
 | `await` goes on past its limit while snapshots get further ([flakes-10](flakes-10-tiny-chunks-on-a-slow-disk.md)). | A seed may draw more chunks than its disk can read in 40 s, whatever the engine does. | Only a new chunk earns time, and no more than it costs. A stuck pull and one that begins again fail as many runs as before. Whatever else is late is excused too while chunks flow. No draw changes. **Second reader:** the old limit was wrong for those draws. The new one is not as strict in every run: while new chunks flow, it allows more time for all that is awaited. But that time has a bound, nothing that is stuck passes, and the ordeals' bounds on a pause do not go through `await`. Accepted. |
 | `TestSeedsWithTinyChunksAndASlowDiskHealInTime` and `TestTheSeedThatFailedInTheLastSweep` are untagged. | | The draws and seeds are the same, with seed 0 added. The first takes over two minutes of a core, so without `AFLOAT_LONG` it runs seven of them. **Second reader:** the same draws. Seven seeds may need no overtime, so in `make test` it is `TestOnlyChunksThatGetFurtherEarnOvertime` that guards the rule. |
-| `TestAStoreStartsAgainAndAgainOnADiskThatIsKeptFull` restarts its store once before it fills the disk. | [flakes-20](flakes-20-a-flush-behind-the-filling.md) | The same data, filling, six crashes and demands. **Second reader:** agreed. It only rules out an order in which a store that is driven step by step cannot wait for room, as a running one does (`awaitRoom`). The reserve is still used up before the crashes. |
-| `await` goes on past its limit while snapshots get further ([flakes-10](flakes-10-tiny-chunks-on-a-slow-disk.md)). | A seed may draw more chunks than its disk can read in 40 s, whatever the engine does. | Only a new chunk earns time, and no more than it costs. A stuck pull and one that begins again fail as many runs as before. Whatever else is late is excused too while chunks flow. No draw changes. **Not yet checked by a second reader.** |
-| `TestSeedsWithTinyChunksAndASlowDiskHealInTime` and `TestTheSeedThatFailedInTheLastSweep` are untagged. | | The draws and seeds are the same, with seed 0 added. The first takes over two minutes of a core, so without `AFLOAT_LONG` it runs seven of them. |
-| Three searches of foundings in `spec/long.txt` are now comments, and their bounds are run as random schedules. | None is known to have finished, so the list claimed what nobody had seen. | It is weaker than a search that finishes, and `spec/README.md` says so. **Not yet checked by a second reader.** |
+| Three searches of foundings in `spec/long.txt` are now comments, and their bounds are run as random schedules. | None is known to have finished, so the list claimed what nobody had seen. | It is weaker than a search that finishes, and `spec/README.md` says so. **Second reader:** weaker as a check, and truer as a claim. The samples have the same bounds, and no search that had finished was taken out. |
+
+## A delete that meets an election
+
+| the change | why | second reader |
+|---|---|---|
+| `TestADeleteIsDoneOrRefusedThoughTheFollowersHaveUsedUpTheirReserves` goes on after an unknown outcome, if that names a full disk and the term has changed. | On a busy machine the delete was passed to one leader, and refused by the next. | That outcome is right, since the first leader may have stored it. A timeout still fails, and so does an unknown outcome within one term. It is a little weaker: it does not ask what caused the election. |
