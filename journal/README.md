@@ -67,7 +67,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [pauses-4](pauses-4-overload-of-links-that-drop-packets.md) | Overload of links that drop packets caused elections, pauses and timeouts. | in part | Packets of 9,000 bytes at most. A read at a follower can be refused as overload. |
 | [pauses-6](pauses-6-a-drain-under-overload.md) | A drain under overload sent leadership round, and writes timed out. | mended | None. |
 | [pauses-10](pauses-10-cuts-that-change-their-shape.md) | Partial cuts that change their shape could pause a group for over two timeouts. | mended | None. |
-| [check-8](check-8-latency-is-not-overload.md) | At a long round trip, latency alone was refused as overload. | mended | One read round in a timeout, for a group whose writes fill a window. |
+| [check-8](check-8-latency-is-not-overload.md) | At a long round trip, latency alone is refused as overload. | open; a fix harmed overload, and was undone |  |
 | [check-6](check-6-a-leader-on-a-slow-link.md) | A leader on a slow link set its group's pace. | in part | Padding while writes are refused. The host is unfit for up to 600 timeouts. |
 | [pauses-11](pauses-11-repeated-writes-in-a-drain.md) | A drain under overload leaves a few writes in doubt. | in part | None. |
 | [pauses-12](pauses-12-a-group-starves.md) | Under overload by large writes, one group can complete nothing. | open | |

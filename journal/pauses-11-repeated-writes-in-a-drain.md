@@ -1,6 +1,6 @@
 # pauses-11: a drain under overload leaves a few writes in doubt
 
-**How it showed.** `TestALeadershipTransferWorksUnderOverload` drains at one moment. Drained at 14 others, 21 of 168 runs had writes that timed out, 76 in all. The mend of check-8 shifted the test's own run to such a one.
+**How it showed.** `TestALeadershipTransferWorksUnderOverload` drains at one moment. Drained at 14 others, 21 of 168 runs had writes that timed out, 76 in all. An attempt at check-8 shifted the test's own run to such a one.
 
 **Cause.** A write that is sent again cannot be refused. [pauses-6](pauses-6-a-drain-under-overload.md) put it first at its follower's window, but at the new leader's it queued last. And among such writes the latest went first.
 

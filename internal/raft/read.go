@@ -1,10 +1,6 @@
 package raft
 
-import (
-	"time"
-
-	"github.com/afloat-raft/afloat/backend"
-)
+import "github.com/afloat-raft/afloat/backend"
 
 // reads finds the index that a linearizable read must wait for.
 //
@@ -18,8 +14,6 @@ type reads struct {
 	answer                uint64
 	// answeredOverloaded means that the last answer came from a leader whose host was overloaded.
 	answeredOverloaded bool
-	// answerDelay is how much of its time that answer may have waited for a leader that was busy.
-	answerDelay time.Duration
 
 	readRound uint64
 	questions []question
@@ -28,7 +22,6 @@ type reads struct {
 type question struct {
 	from               backend.HostID
 	boot, token, round uint64
-	lateBefore         time.Duration
 }
 
 // AskRead returns the number of the question that covers a read arriving now.
@@ -39,12 +32,6 @@ func (n *Node) AskRead() uint64 {
 
 // ReadAnswer returns the last question answered, and the index that reads up to it must wait for.
 func (n *Node) ReadAnswer() (question, index uint64) { return n.answered, n.answer }
-
-// AnswerDelay returns how long the last answer may have waited for another host that was busy.
-func (n *Node) AnswerDelay() time.Duration { return n.answerDelay }
-
-// KnowsLeaderEstablished reports whether this replica has committed an entry of the current term.
-func (n *Node) KnowsLeaderEstablished() bool { return n.log.term(n.commit) == n.term }
 
 func (n *Node) askLeader() {
 	if n.sent >= n.asked || n.leader == 0 {
@@ -60,7 +47,7 @@ func (n *Node) askLeader() {
 
 func (n *Node) queueQuestion(from backend.HostID, boot, token uint64) {
 	if len(n.questions) < n.host.Limits.Questions {
-		n.questions = append(n.questions, question{from: from, boot: boot, token: token, round: n.readRound + 1, lateBefore: n.host.LateBefore})
+		n.questions = append(n.questions, question{from: from, boot: boot, token: token, round: n.readRound + 1})
 	}
 }
 
@@ -87,11 +74,10 @@ func (n *Node) confirmReads() {
 	for ; done < len(n.questions) && n.questions[done].round <= confirmed; done++ {
 		if q := n.questions[done]; q.from == n.host.ID {
 			n.noteAnswer(q.token, n.commit)
-			n.answerDelay = 0
 		} else {
 			m := n.Send(q.from, MsgReadReply)
 			m.Token, m.Index, m.Commit = q.token, q.boot, n.commit
-			m.Overdue, m.LogTerm = n.host.Now < n.host.OverloadedUntil, uint64(n.host.Late-q.lateBefore)
+			m.Overdue = n.host.Now < n.host.OverloadedUntil
 		}
 	}
 	n.questions = append(n.questions[:0], n.questions[done:]...)
@@ -100,7 +86,7 @@ func (n *Node) confirmReads() {
 func (n *Node) onReadReply(m *Message) {
 	if m.Index == n.boot && m.Token <= n.asked {
 		n.noteAnswer(m.Token, m.Commit)
-		n.answeredOverloaded, n.answerDelay = m.Overdue, time.Duration(min(m.LogTerm, uint64(time.Hour)))
+		n.answeredOverloaded = m.Overdue
 	}
 }
 

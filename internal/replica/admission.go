@@ -15,7 +15,6 @@ import (
 type admission struct {
 	window window
 	logged logged
-	trip   trip
 	// queues means that the first held write waits for a window. waitsFor is that window, if it is a shared one.
 	queues   bool
 	waitsFor *sharedWindow
@@ -66,9 +65,6 @@ func (r *replica) shed() {
 		r.node.Strained(r.onTheirWay())
 	}
 	limit := r.backlog + s.pace(raft.QueueTime)
-	if trip := r.likelyTrip(); r.window.last.took() < trip*3/2 { // the windows are still opening, which takes more than one trip
-		limit += trip * 3 / 2
-	}
 	if len(r.held) == 1 && r.window.inFlight() == 0 { // a lone writer waits for a window that is still opening
 		limit *= 2
 	}

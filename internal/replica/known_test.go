@@ -85,3 +85,11 @@ func TestNoGroupStarvesUnderOverloadByLargeWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestAJumpInLoadBelowTheCapacityIsNotRefused(t *testing.T) {
+	jumpInLoad(t, timeout/20, timeout/10, timeout/5, timeout*2/5)
+}
+
+func TestWritersWhoWaitForEachAnswerAreNotRefusedForLatencyAlone(t *testing.T) {
+	writeAndWait(t, timeout/10, timeout/5, timeout*2/5)
+}
