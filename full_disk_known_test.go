@@ -24,3 +24,17 @@ func TestALargeDeleteIsDoneOrRefusedThoughItUsesUpTheFollowersReserves(t *testin
 		}
 	}
 }
+
+// Its twin in full_disk_test.go excuses a delete that meets an election. Why there is one in about a hundred runs on busy cores is not traced.
+func TestNoDeleteIsLeftInDoubtAsTheFollowersUseUpTheirReserves(t *testing.T) {
+	h := startHeaps(t)
+	for i := range 512 {
+		h.fill(2, 3)
+		_, err := h.Host(1).Group(1).Do(within(t, 4*time.Second), afloat.Request{Command: make([]byte, heapsWriteBytes), Frees: true})
+		if errors.Is(err, afloat.ErrDiskFull) {
+			return
+		} else if err != nil {
+			t.Fatalf("delete %d: %v", i, err)
+		}
+	}
+}

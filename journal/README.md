@@ -152,7 +152,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [service-20](service-20-slow-greetings.md) | A stop closed connections that were still getting in, and redis-py got an error. | mended | A stranger can make a stop take 8 s. |
 | [flakes-1](flakes-1-files-deleted-before-the-replica.md) | A state machine's files were deleted though its replica's deletion was not stored. | mended | None. |
 
-What a fresh review tried, and found sound: [the engine](hunt-in-the-engine.md).
+What a fresh review tried, and found sound: [the engine](hunt-in-the-engine.md). Why [a silent leader](a-silent-leader-in-a-young-cluster.md) can cost more than the README said.
 
 Tests that failed now and then: [flakes-2](flakes-2-loss-needs-both-lanes.md), [flakes-3](flakes-3-operator-vouched-too-early.md), [flakes-4](flakes-4-recovery-test-raced-an-election.md), [flakes-6](flakes-6-linters-lock.md), [flakes-7](flakes-7-meter-slower-than-it-said.md), [flakes-8](flakes-8-captured-by-another-test.md), [flakes-9](flakes-9-full-follower-test.md), [flakes-10](flakes-10-tiny-chunks-on-a-slow-disk.md), [flakes-11](flakes-11-black-hole-missed-a-connection.md), [flakes-12](flakes-12-late-report-of-a-failed-copy.md), [flakes-13](flakes-13-powercut-shares-its-mounts.md), [flakes-14](flakes-14-a-scout-ahead-of-the-write.md), [flakes-15](flakes-15-keepalives-for-heartbeats.md), [flakes-20](flakes-20-a-flush-behind-the-filling.md), [flakes-16](flakes-16-damage-on-a-former-leader.md), [flakes-40](flakes-40-a-file-that-pebble-had-deleted.md), [core-12](core-12-files-of-a-group-in-memory.md).
 

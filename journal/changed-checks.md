@@ -972,4 +972,4 @@ Someone who wrote none of the product made these changes. No limit was changed.
 
 | the change | why | second reader |
 |---|---|---|
-| `TestADeleteIsDoneOrRefusedThoughTheFollowersHaveUsedUpTheirReserves` goes on after an unknown outcome, if that names a full disk and the term has changed. | On a busy machine the delete was passed to one leader, and refused by the next. | That outcome is right, since the first leader may have stored it. A timeout still fails, and so does an unknown outcome within one term. It is a little weaker: it does not ask what caused the election. |
+| `TestADeleteIsDoneOrRefusedThoughTheFollowersHaveUsedUpTheirReserves` goes on after an unknown outcome, if that names a full disk and the term has changed. | On a busy machine the delete was passed to one leader, and refused by the next. | That outcome is right, since the first leader may have stored it. A timeout still fails, and so does an unknown outcome within one term. It is a little weaker: it does not ask what caused the election. So the test as it was stays too, as an expected failure: `TestNoDeleteIsLeftInDoubtAsTheFollowersUseUpTheirReserves`. |
