@@ -17,6 +17,6 @@ and the mirror must be on the release's first backend. Otherwise the pass waits 
 **What is left.** Where the authority is not read, as by the old program or past lasting damage, the first backend is believed on its read-back and its own checksums.
 
 **Attack.** Someone else failed each read of the authority in turn, once, during the offline switch. One `EIO` at its opening, or at the entry, still skipped the comparison, and the tool switched to the wrong entry.
-Both are now tried again (`TestOneFailedReadOfTheAuthorityDoesNotSpareAnOfflineSwitchItsComparison`, which failed before). If the authority fails twice, a complete mirror on a newer backend is still taken up offline on its read-back.
+Both are now tried again (`TestOneFailedReadOfTheAuthorityDoesNotSpareAnOfflineSwitchItsComparison`, which failed before). If the authority fails twice, a complete mirror on a newer backend is still taken up offline on its read-back. That has an expected failure.
 Past lasting damage the first backend also stands in for the readable entries of the same range. That was left, since flat keeps no entries in its own memory, so its read-back has come from its files.
 And the second's wait came once for each group, one after another, if the disk answered no read (`TestAWayBackWaitsOnlyOnceForAFailingDiskHoweverManyGroupsItHas`, which failed before). Lasting damage in any group's entries now does for all.
