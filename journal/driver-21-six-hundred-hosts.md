@@ -13,7 +13,7 @@ and the two notes beside it are not kept open while the witness's are.
 
 **The tests.** `TestAHostThatIsOnlyKnownByItsAddressIsNotWatched` and `TestNoConnectionIsKeptAfterACopyOfTheDirectoryWasAskedFor` fail without the fix. Only the long test counts the files.
 On six cores of a busy VM, whose disk it shared, it passed in 304 s: 40 s to found, 247 s forward and 9 s to commit. The cores are not full then, and most of the time goes to syncs.
-A second run, while other tests loaded the machine, was stopped after 480 s of its 660, with 456 hosts on Pebble and no halt. So it needs a disk that is not too busy.
+A second run, while other tests loaded the machine, was stopped after 480 s of its 660, with 456 hosts on Pebble and no halt. So it needs a disk that is not too busy. A third, with the engine of 171ec37 on six cores, passed in 383 s.
 
 **The cost.** Each long poll of the directory dials anew, as at rest it nearly always did. Between the switch and the commit, each batch opens one file in tmpfs. Neither was measured.
 

@@ -23,3 +23,16 @@ func TestTwoSilentHostsOfFiveCostOneElection(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Each is the one seed in 25,000 that showed it. A change to the engine may make it another run.
+func TestAStalledDiskBesideAReturningFollowerCostsOneElection(t *testing.T) {
+	if err := Run(123000093, options).Err; err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALeaderThatIsDissolvedTakesItsTicketOnlyAfterACommit(t *testing.T) {
+	if err := Run(123014049, options).Err; err != nil {
+		t.Error(err)
+	}
+}
