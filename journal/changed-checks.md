@@ -973,3 +973,9 @@ Someone who wrote none of the product made these changes. No limit was changed.
 | the change | why | second reader |
 |---|---|---|
 | `TestADeleteIsDoneOrRefusedThoughTheFollowersHaveUsedUpTheirReserves` goes on after an unknown outcome, if that names a full disk and the term has changed. | On a busy machine the delete was passed to one leader, and refused by the next. | That outcome is right, since the first leader may have stored it. A timeout still fails, and so does an unknown outcome within one term. It is a little weaker: it does not ask what caused the election. So the test as it was stays too, as an expected failure: `TestNoDeleteIsLeftInDoubtAsTheFollowersUseUpTheirReserves`. |
+
+## A commit in a leader's last round
+
+| the change | why the old check was wrong | why the new one is as strict |
+|---|---|---|
+| The simulator's observer also learns of a commit from the ticket of a leader that has removed its replica. | [core-51](core-51-a-ticket-in-the-last-round.md): every voter had synced and acknowledged the Rejoin, and the leader had committed it. | The group must be dissolved already, the entry must be that leader's own Rejoin of its own term, and a majority must have had it on the stores in their seats in the round of the removal. The commit then gets the checks of any other. No draw has changed. With `standing-rejoin-not-committed` planted, the same 307 of seeds 1 to 600 fail before and after, with the same words. |

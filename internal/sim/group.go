@@ -66,6 +66,8 @@ type entry struct {
 	run      *tentativeRun // nil unless a recovery has applied it
 	// committedIn is the term in which it was committed, or 0.
 	committedIn uint64
+	// mayBeLastCommit marks a leader's own Rejoin that had its quorum in the round in which that leader's replica was removed.
+	mayBeLastCommit bool
 }
 
 func (g *group) commit() uint64 { return uint64(len(g.committed) - 1) }
@@ -170,6 +172,7 @@ func (p *process) watchCommits() {
 		st, err := p.shard.Status(l.group.id)
 		if err != nil || st.Incarnation != l.group.incarnation {
 			p.noteLastCommit(l)
+			p.noteLastRejoin(l)
 			continue // it has been removed or recovered since
 		}
 		if st.Commit > l.group.commit() {
@@ -196,6 +199,21 @@ func (p *process) noteLastCommit(l *lead) {
 		if dissolves = dissolves || e.Kind == backend.EntryDissolve; dissolves && e.Term == l.term && majority(e.members, []backend.HostID{p.id}) {
 			g.advance(backend.Position{Index: index, Term: l.term}, nil)
 			return
+		}
+	}
+}
+
+// noteLastRejoin is for a leader that may have committed its own Rejoin in the round in which it was told of its group's end.
+// Only its ticket can show that commit, and that is synced later. So the quorum is counted now, and checkTicket does the rest.
+func (p *process) noteLastRejoin(l *lead) {
+	g := l.group
+	if !g.dissolved || !p.shard.WasRemoved(g.id) {
+		return
+	}
+	for _, e := range g.rejoins {
+		if e.Term == l.term && subject(&e.Entry) == p.id {
+			_, seated := g.holders(e)
+			e.mayBeLastCommit = majority(e.members, seated)
 		}
 	}
 }
@@ -229,15 +247,7 @@ func (g *group) advance(to backend.Position, latest backend.Membership) {
 // The leader may have appended the latest membership after it counted.
 func (g *group) checkQuorum(e *entry, latest backend.Membership) {
 	w := g.world
-	var counted, seated []backend.HostID
-	for _, l := range e.syncedBy {
-		if g.countedAt[l] >= e.seenAt || l == g.leaders[e.Term].lineage {
-			if counted = append(counted, l.host); e.seat(l.host).isHeldBy(l) {
-				seated = append(seated, l.host)
-			}
-		}
-	}
-	switch {
+	switch counted, seated := g.holders(e); {
 	case !majority(e.members, counted) && !majority(latest, counted):
 		w.fail("group %d: entry %d was committed when only hosts %v had synced it and were not stale", g.id, e.Index, counted)
 	case !majority(e.members, seated) && !majority(latest, seated):
@@ -245,6 +255,18 @@ func (g *group) checkQuorum(e *entry, latest backend.Membership) {
 	case !slices.ContainsFunc(e.syncedBy, g.isAccepted):
 		w.charge("group %d: entry %d was committed when no accepted store had it", g.id, e.Index)
 	}
+}
+
+// holders returns the hosts that have synced an entry and were not stale, and those of them that did so on the stores in their seats.
+func (g *group) holders(e *entry) (counted, seated []backend.HostID) {
+	for _, l := range e.syncedBy {
+		if g.countedAt[l] >= e.seenAt || l == g.leaders[e.Term].lineage {
+			if counted = append(counted, l.host); e.seat(l.host).isHeldBy(l) {
+				seated = append(seated, l.host)
+			}
+		}
+	}
+	return counted, seated
 }
 
 func (g *group) noteCommit(e *entry) {

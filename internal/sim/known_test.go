@@ -24,15 +24,9 @@ func TestTwoSilentHostsOfFiveCostOneElection(t *testing.T) {
 	}
 }
 
-// Each is the one seed in 25,000 that showed it. A change to the engine may make it another run.
+// This is the one seed in 25,000 that showed it. A change to the engine may make it another run.
 func TestAStalledDiskBesideAReturningFollowerCostsOneElection(t *testing.T) {
 	if err := Run(123000093, options).Err; err != nil {
-		t.Error(err)
-	}
-}
-
-func TestALeaderThatIsDissolvedTakesItsTicketOnlyAfterACommit(t *testing.T) {
-	if err := Run(123014049, options).Err; err != nil {
 		t.Error(err)
 	}
 }

@@ -144,6 +144,9 @@ func (h *host) checkTicket(g *group, before, after *backend.Replica) {
 		p.givenUp = append(p.givenUp, heldTicket{g.id, before.Incarnation, before.Ticket})
 	}
 	record := g.entries[ticket.Proof]
+	if record != nil && record.mayBeLastCommit && record.Index > g.commit() && g.leaders[record.Term] == p {
+		g.advance(ticket.Proof, nil)
+	}
 	isOwn := record != nil && record.seat(h.id).Proof == ticket.Proof ||
 		record == nil && slices.Contains(g.quoted, backend.Seat{Host: h.id, Began: ticket.Began, Proof: ticket.Proof})
 	switch {

@@ -251,3 +251,10 @@ func TestOldDisksOfASmallerGroupDoNotOutvoteTheVotersThatItHasGained(t *testing.
 		w.finish()
 	})
 }
+
+// In this seed a leader commits its own Rejoin in the round in which it removes its replica. A change to the engine may make it another run.
+func TestALeaderThatIsDissolvedTakesItsTicketOnlyAfterACommit(t *testing.T) {
+	if err := Run(123014049, options).Err; err != nil {
+		t.Error(err)
+	}
+}
