@@ -72,8 +72,8 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [pauses-11](pauses-11-repeated-writes-in-a-drain.md) | A drain under overload leaves a few writes in doubt. | in part | None. |
 | [pauses-12](pauses-12-a-group-starves.md) | Under overload by large writes, one group can complete nothing. | open | |
 | [pauses-13](pauses-13-writes-that-take-a-timeout.md) | Where one write takes about a timeout, overload causes elections and unknown outcomes. | open | |
-| [pauses-15](pauses-15-two-elections.md) | Two silent hosts of five once cost two elections. | open | |
-| [pauses-16](pauses-16-a-stalled-disk.md) | A stalled disk once paused a group for 2.03 timeouts. | open |  |
+| [pauses-15](pauses-15-two-elections.md) | Four voters that miss their leader together can split the vote. | open | |
+| [pauses-16](pauses-16-a-stalled-disk.md) | Beside a stalled disk, writes wait for the snapshot of a follower that returns. | open |  |
 | [core-51](core-51-a-ticket-in-the-last-round.md) | A leader took its ticket without a commit that the simulator saw. | mended; it was the observer | None. |
 | [service-6](service-6-strangers.md) | Strangers killed a host, or locked everyone out. | in part | Fewer clients under a low limit of open files. Metrics are not compressed. |
 | [service-2](service-2-retired-directory.md) | A retired host was believed about the directory. | in part | Several hosts are asked. |
