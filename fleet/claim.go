@@ -134,20 +134,26 @@ const lateBeats = 200 * time.Millisecond
 // watchClaim reports whether a live driver holds the claim. One beat proves nothing:
 // the last of a driver that was killed a moment ago may still be on its way. So it
 // takes another, and not one that came together with the first.
+// A look that is slow counts for little of the lease: whatever held it up may have held up the beats too.
 func (c *Client) watchClaim(ctx context.Context) (claim Claim, held bool, err error) {
 	last, err := c.head(ctx)
 	now, stirred := last, false
-	for since := time.Now(); err == nil && now.Claim.Held && time.Since(since) < c.lease; {
+	var silence time.Duration
+	for since := time.Now(); err == nil && now.Claim.Held; {
 		switch moved := now.Claim.Beat != last.Claim.Beat; {
 		case now.Claim.Epoch != last.Claim.Epoch, moved && stirred && time.Since(since) >= min(c.lease/12, lateBeats):
 			return now.Claim, true, nil
 		case moved && !stirred:
-			stirred, since = true, time.Now()
+			stirred, since, silence = true, time.Now(), 0
+		case silence >= c.lease:
+			return now.Claim, false, nil
 		}
 		last = now
+		began := time.Now()
 		if err = sleep(ctx, min(c.lease/4, 50*time.Millisecond)); err == nil {
 			now, err = c.head(ctx)
 		}
+		silence += min(time.Since(began), c.lease/4)
 	}
 	return now.Claim, false, err
 }

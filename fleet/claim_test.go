@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -35,4 +37,26 @@ func TestTheLateBeatOfAKilledDriverDoesNotKeepItsClaim(t *testing.T) {
 	}}
 	_, err = successor.takeClaim(f.ctx, Claim{Driver: "successor", Held: true, Action: actionForward})
 	f.must(err)
+}
+
+// While the directory does not answer, it records no beats either. That says nothing of the driver.
+func TestALiveDriverIsNotTakenForDeadByAClientWhoseOwnRequestStalled(t *testing.T) {
+	f := startFleet(t, 1, 1, 1, "v1")
+	c, looks := f.newClient(ClientOptions{}), 0
+	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+		resp, err := send()
+		if r.URL.Path == "/v1/directory/head" {
+			if looks++; looks == 2 {
+				time.Sleep(c.lease)
+			}
+		}
+		return resp, err
+	}}
+	f.must(f.drive(f.ctx, "alive", Goal{}, nil, func(context.Context, *driver) error {
+		_, held, err := c.watchClaim(f.ctx)
+		if err == nil && !held {
+			err = errors.New("a driver that beats is taken for dead")
+		}
+		return err
+	}))
 }
