@@ -30,12 +30,18 @@ demo: build ## roll ten hosts forward, back and forward under load, and commit
 # their compiled packages with the programs, which are compiled first so that no
 # test spends its time limit on that.
 #
+# The detector slows down much more than in proportion when one process runs many fleets. So each test of fleet has
+# a process of its own, and about four cores. Two take nearly a minute of processor time with it, which is also
+# their limit. They run without it here, and with it in test-full.
+#
 # The flags only save time. `make check` vets, and no test needs a debugger.
 # go-redis takes twice as long with inlining. With cgo, which the detector needs,
 # Pebble would compile a zstd in C that the programs do not use.
 UNRACED := ./internal/sim ./internal/raft ./internal/replica ./internal/store ./spec/seats
 STORE_SWEEPS := SlowDisksRough|BitAnywhere|AnyStep|EveryStep|BackAndForthThrough|CrashAfterCrash|NoOrderOfCommands|AFailingMirrorNever|AnyBackendMirrorsAnyOther
 HOSTS_AT_WORK := KillsWipes|AnyHostTakes|HandoverFailsNoWrite|ARetryTakes|EveryHostSwitches|AddedRemoved|Session|Quer|Clos|Panic|Events|Init|CopiedToAnother|SentOnlyTo
+BUSY_FLEETS := RefusedEvenWhileItsPeerStarts|ForwardBackForwardCommitLoses
+FLEETS_AT_ONCE ?= $(shell cores=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((cores < 8 ? 2 : cores / 4)))
 test: export GOFLAGS += -vet=off -ldflags=-w
 test: export GORACE += atexit_sleep_ms=0
 test: TEST := $(GO) test -count=1 -timeout 20m -gcflags=github.com/redis/go-redis/...=-l
@@ -45,7 +51,10 @@ test: ## every test that needs no system package
 	$(RACE) $$($(GO) list ./... | grep -v -e /fleet$$ -e /e2e$$ -e '^$(MODULE)$$' $(UNRACED:.%=-e %$$))
 	$(RACE) -skip '$(STORE_SWEEPS)' ./internal/store
 	$(RACE) -parallel 4 -run '$(HOSTS_AT_WORK)' .
-	$(RACE) ./fleet
+	$(RACE) -c -o bin/fleet.test ./fleet
+	cd fleet && tests=$$(../bin/fleet.test -test.list '^(Test|Fuzz|Example)') && echo "$$tests" | grep -E -v '$(BUSY_FLEETS)' | \
+		GOMAXPROCS=4 xargs -P $(FLEETS_AT_ONCE) -n 1 sh -c 'out=$$(../bin/fleet.test -test.timeout 10m -test.run "^$$0$$" 2>&1) || { echo "$$out"; exit 1; }'
+	CGO_ENABLED=0 $(TEST) -run '$(BUSY_FLEETS)' ./fleet
 	CGO_ENABLED=0 $(TEST) .
 	CGO_ENABLED=0 $(TEST) $(UNRACED)
 	CGO_ENABLED=0 $(TEST) ./e2e
@@ -55,6 +64,7 @@ test-full: ## also the long tests, and those that need stock Redis clients, spin
 	.ci/install redis-cli:redis-tools spin:spin chromium:chromium mkfs.xfs:xfsprogs node:nodejs npm:npm ip:iproute2 nft:nftables jq:jq curl:curl /usr/lib/python3/dist-packages/redis:python3-redis
 	npm ci --prefix e2e/testdata/clients --no-audit --no-fund
 	$(GO) test -race -count=1 -timeout 60m -p 1 -parallel 6 . $(UNRACED) ./e2e
+	$(GO) test -race -count=1 -parallel 1 -run '$(BUSY_FLEETS)' ./fleet
 	AFLOAT_LONG=1 AFLOAT_STRESS=60s $(GO) test -count=1 -timeout 90m ./...
 	AFLOAT_LONG=1 $(GO) test -C interop -count=1 ./...
 	AFLOAT_LONG=1 $(GO) test -C tools/powercut -count=1 -timeout 40m -v .

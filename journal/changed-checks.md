@@ -978,4 +978,10 @@ Someone who wrote none of the product made these changes. No limit was changed.
 
 | the change | why the old check was wrong | why the new one is as strict |
 |---|---|---|
-| The simulator's observer also learns of a commit from the ticket of a leader that has removed its replica. | [core-51](core-51-a-ticket-in-the-last-round.md): every voter had synced and acknowledged the Rejoin, and the leader had committed it. | The group must be dissolved already, the entry must be that leader's own Rejoin of its own term, and a majority must have had it on the stores in their seats in the round of the removal. The commit then gets the checks of any other. No draw has changed. With `standing-rejoin-not-committed` planted, the same 307 of seeds 1 to 600 fail before and after, with the same words. |
+| The simulator's observer also learns of a commit from the ticket of a leader that has removed its replica. | [core-51](core-51-a-ticket-in-the-last-round.md): every voter had synced and acknowledged the Rejoin, and the leader had committed it. | The group must be dissolved already, the entry must be that leader's own Rejoin of its own term, and a majority must have had it on the stores in their seats in the round of the removal. The commit then gets the checks of any other. No draw has changed. With `standing-rejoin-not-committed` planted, the same 307 of seeds 1 to 600 fail before and after, with the same words. **Second reader:** agreed. The quorum is counted in that round and not later, and `advance` still checks the commit, so a ticket for a Rejoin without a quorum fails as before. |
+
+## How `make test` runs `fleet`
+
+| the change | why | second reader |
+|---|---|---|
+| Each test has a process of its own, and two run without the race detector ([flakes-41](flakes-41-too-many-fleets-for-the-detector.md)). | Their limits are meant to catch a hang, and caught the detector's own work. Tests, limits, loads and seeds are the same. Races in those two are looked for in `make test-full` only, which is weaker. | |
