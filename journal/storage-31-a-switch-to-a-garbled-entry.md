@@ -8,15 +8,22 @@ and read it back from its memory as it was given. In the next switch the authori
 **The fix** (`store/sound_mirror.go`). A way back stands in at once only for entries that a pass has compared from the device. For those that were only read back, some damage in an entry must have been confirmed by a second read,
 and the mirror must be on the release's first backend. Otherwise the pass waits for the repair, as any other migration does.
 
-**A sibling.** An offline rollback from the first backend to a newer one took a complete mirror up without reading the authority at all. It now compares what no pass has, wherever the authority can be read.
+**Offline** (`store/rollback.go`). A rollback to a newer backend took a complete mirror up without reading the authority at all. A first mend compared entries wherever the authority could be read, and so believed the rest.
+That comparison is gone. A mirror whose backend the release lists after the authority's is taken up alone only if `VERIFIED` covers all of its records and entries. Otherwise it goes the way of an incomplete one:
+it is verified against the authority, and if that cannot be read the command refuses. `--allow-stale` then sets the unverified entries aside, and keeps the authority.
 
-**The tests.** The last four of `way_back_after_damage_test.go`. Three switched to the wrong entry without the fix; the other shows that a newer backend still stands in for what a pass has compared. The seed passes.
+**The tests.** Those of `way_back_after_damage_test.go` from `withGarbledWayBack` on. Without the fixes they switched to the wrong entry, term or vote, but for those which show what stays open: a newer backend stands in for what a pass has compared, and an older one needs no authority. The seed passes.
 
-**The cost.** After an `EIO`, a switch back may wait a second. A way back on a newer backend needs a peer's repair to get past damage in entries that no pass has compared, which are mostly those of the last few seconds. Without one it is detached after a minute. No format.
+**The cost.** After an `EIO`, a switch back may wait a second. A way back on a newer backend needs a peer's repair to get past damage in entries that no pass has compared, which are mostly those of the last few seconds. Without one it is detached after a minute.
+An offline switch to it mostly needs an authority that can be opened for writing, also after a clean stop, so a full disk can refuse it. No format.
 
-**What is left.** Where the authority is not read, as by the old program or past lasting damage, the first backend is believed on its read-back and its own checksums.
+**What is left.** Where the authority is not read, as by the old program or past lasting damage, the first backend is believed on its read-back and its own checksums. So, offline, is any that is older than the authority's, such as Pebble under bolt.
+It was believed with no comparison at all while it was the authority, and to doubt it would close the way back from a backend that has failed.
 
 **Attack.** Someone else failed each read of the authority in turn, once, during the offline switch. One `EIO` at its opening, or at the entry, still skipped the comparison, and the tool switched to the wrong entry.
-Both are now tried again (`TestOneFailedReadOfTheAuthorityDoesNotSpareAnOfflineSwitchItsComparison`, which failed before). If the authority fails twice, a complete mirror on a newer backend is still taken up offline on its read-back. That has an expected failure.
+That was the first mend (`TestOneFailedReadOfTheAuthorityDoesNotSpareAnOfflineSwitchItsComparison`, which failed before), and two failures still got past it (`TestAnOfflineSwitchToANewBackendTakesUpNoGarbledEntryThoughTheAuthorityCannotBeRead`).
 Past lasting damage the first backend also stands in for the readable entries of the same range. That was left, since flat keeps no entries in its own memory, so its read-back has come from its files.
 And the second's wait came once for each group, one after another, if the disk answered no read (`TestAWayBackWaitsOnlyOnceForAFailingDiskHoweverManyGroupsItHas`, which failed before). Lasting damage in any group's entries now does for all.
+
+**A second attack** found that the first offline mend took up a wrong vote, an entry with a wrong term, and anything at all if the authority was not on the first backend, though it could be read
+(`TestAnOfflineSwitchToANewBackendTakesUpNothingThatItHasStoredWrongly`, which failed in five cases of six). The present rule mends those too.

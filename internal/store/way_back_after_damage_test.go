@@ -323,6 +323,108 @@ func TestOneFailedReadOfTheAuthorityDoesNotSpareAnOfflineSwitchItsComparison(t *
 	}
 }
 
+func TestAnOfflineSwitchToANewBackendTakesUpNoGarbledEntryThoughTheAuthorityCannotBeRead(t *testing.T) {
+	r, _ := withGarbledWayBack(t, "twin")
+	r.write(r.extend(1, 1, 64))
+	authority := r.current().authority.dir("/data")
+	r.crash(false)
+	r.disk.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpRead && strings.HasPrefix(op.Path, authority) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	if Rollback(r.toolWithClock(), "twin") == nil {
+		t.Error("it has switched to the wrong entry")
+	}
+}
+
+// The refusal leaves both backends as they were. With the flag, the entry is set aside and the flat files are kept.
+func TestWhatANewBackendIsRefusedForIsNeitherLostNorTakenUpWithTheFlag(t *testing.T) {
+	for name, harm := range map[string]func(*rig, backend.Entry){
+		"an entry has rotted": func(r *rig, e backend.Entry) { r.rotInAuthority(e.Data); r.crash(false) },
+		"the folder is gone": func(r *rig, _ backend.Entry) {
+			r.stopCleanly()
+			r.must(disk.RemoveAll(r.disk, r.current().authority.dir("/data")))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, entry := withGarbledWayBack(t, "twin")
+			r.write(r.extend(1, 1, 64))
+			harm(r, entry)
+			r.wantErr(Rollback(r.toolWithClock(), "twin"), ErrStale)
+			if report, _ := Inspect(r.tool()); report.Authority == "twin" {
+				t.Fatal("the refusal has switched")
+			}
+			r.options.AllowStale = true
+			r.must(Rollback(r.toolWithClock(), "twin"))
+			r.open()
+			if r.wantStanding(backend.Stale); r.Replicas()[0].Last >= entry.Index || !r.KeepsFormerAuthority() {
+				t.Fatalf("it has %+v: %+v", r.Replicas(), r.Status())
+			}
+		})
+	}
+}
+
+// Each of these is read back from memory as it was given, and is not of the last batch. The authority can be read.
+func TestAnOfflineSwitchToANewBackendTakesUpNothingThatItHasStoredWrongly(t *testing.T) {
+	for name, garble := range map[string]func(*backend.Update){
+		"an entry": func(u *backend.Update) { flipByte(&u.Entries[0]) },
+		"a term":   func(u *backend.Update) { u.Entries[0].Term-- },
+		"a vote":   func(u *backend.Update) { u.State.Vote++ },
+	} {
+		for _, roles := range [][2]string{{"flat", "twin"}, {"twin", "third"}} {
+			t.Run(name+", from "+roles[0], func(t *testing.T) {
+				r := newRig(t, 1, "flat", "twin", "third")
+				r.options.AllowStale, r.options.ScrubInterval = false, -1
+				r.open()
+				r.write(r.create(1, 5, 64))
+				r.migrate(roles[0])
+				r.mirrorOnly(roles[1])
+				r.idle()
+				u := r.replace(1, 6, 1, 64)
+				r.write(u)
+				state := *u.State
+				wrong := backend.Update{Group: 1, Cut: 6, State: &state, Entries: slices.Clone(u.Entries)}
+				garble(&wrong)
+				r.must(r.follower.Apply(backend.Batch{Sequence: r.sequence, Updates: []backend.Update{wrong}}))
+				r.write(r.create(2, 1, 10))
+				r.wantAttached(true)
+				r.crash(false)
+				if err := Rollback(r.toolWithClock(), roles[1]); err != nil {
+					r.wantErr(err, ErrMismatch)
+				}
+				r.open()
+				r.check()
+			})
+		}
+	}
+}
+
+func TestAHostLeavesAnAuthorityThatIsGoneForAnOlderBackendOrOneThatAPassHasCompared(t *testing.T) {
+	for name, c := range map[string]struct {
+		from, to string
+		compared bool
+	}{"older": {"third", "twin", false}, "compared": {"flat", "twin", true}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1, "flat", "twin", "third")
+			r.options.AllowStale = false
+			r.open()
+			r.write(r.create(1, 5, 64))
+			r.migrate(c.to)
+			r.migrate(c.from)
+			if r.write(r.extend(1, 1, 64)); c.compared {
+				r.idle()
+			}
+			r.crash(false)
+			r.must(disk.RemoveAll(r.disk, r.current().authority.dir("/data")))
+			r.must(Rollback(r.toolWithClock(), c.to))
+			r.open()
+			r.check()
+		})
+	}
+}
+
 // Each group has an entry that no pass has compared, and the authority's disk answers no read.
 func TestAWayBackWaitsOnlyOnceForAFailingDiskHoweverManyGroupsItHas(t *testing.T) {
 	const groups = 30
