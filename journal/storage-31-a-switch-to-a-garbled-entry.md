@@ -27,3 +27,5 @@ And the second's wait came once for each group, one after another, if the disk a
 
 **A second attack** found that the first offline mend took up a wrong vote, an entry with a wrong term, and anything at all if the authority was not on the first backend, though it could be read
 (`TestAnOfflineSwitchToANewBackendTakesUpNothingThatItHasStoredWrongly`, which failed in five cases of six). The present rule mends those too.
+And since any group's damage did for all, one `EIO` in another group let the first backend stand in for an entry that the authority could read (`TestAnotherGroupsDamageDoesNotLetOneFailedReadSpareTheWayBackItsComparison`, which failed before).
+That read is now made a second time, at once. So a disk that answers nothing is asked twice for each range.

@@ -54,7 +54,11 @@ func (m *mirror) verifyEntries(c *shadow, first, last uint64) error {
 			last = min(last, c.digests[0].first-1)
 		}
 		entries, err := m.readAuthority(c.group, first, last, (m.stride-m.spent)/2)
-		if upTo := m.standsInUpTo(c, first); first <= upTo && m.passesOver(err) {
+		upTo := m.standsInUpTo(c, first)
+		if upTo == everything && errors.Is(err, syscall.EIO) { // the damage that has lasted may be another group's
+			entries, err = m.readAuthority(c.group, first, last, (m.stride-m.spent)/2)
+		}
+		if first <= upTo && m.passesOver(err) {
 			last = min(last, upTo)
 			if entries, err = readMirror(m, c.group, first, last, (m.stride-m.spent)/2); m.moved(c.group, first, last) {
 				return errMoved

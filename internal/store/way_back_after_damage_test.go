@@ -458,3 +458,36 @@ func TestAWayBackWaitsOnlyOnceForAFailingDiskHoweverManyGroupsItHas(t *testing.T
 	}
 	r.check()
 }
+
+// The damage of one group has lasted, and the read of another's entry fails only once.
+func TestAnotherGroupsDamageDoesNotLetOneFailedReadSpareTheWayBackItsComparison(t *testing.T) {
+	r := newRig(t, 1)
+	r.options.AllowStale, r.options.ScrubInterval = false, -1
+	mirror, authority := r.spyOn("flat"), r.spyOn("twin")
+	r.open()
+	r.write(r.create(1, 5, 64), r.create(2, 3, 64))
+	r.migrate("twin")
+	r.idle()
+	r.rot(r.current().authority, r.entry(2, 2))
+	if _, err := r.authority.Entries(2, 2, 2, 1); err == nil {
+		t.Fatal("the entry can be read")
+	}
+	r.workUntil("the damage", func() bool { return len(r.Damage()) > 0 })
+	u := r.extend(1, 1, 64)
+	changeEntry(6, flipByte)(mirror)
+	mirror.read = func(_ backend.GroupID, entries []backend.Entry) { copy(entries, u.Entries) }
+	r.write(u)
+	mirror.read, mirror.apply = nil, nil
+	authority.before = func(call string) error {
+		if call != "Entries" {
+			return nil
+		}
+		authority.before = nil
+		return syscall.EIO
+	}
+	r.must(r.Migrate("flat", ""))
+	if r.workAWhile(); authority.before != nil || r.Status().Authority == "flat" {
+		t.Fatalf("%+v", r.Status())
+	}
+	r.wantErr(r.Status().Err, ErrMismatch)
+}
