@@ -177,3 +177,19 @@ func TestAPowerLossInAStartWithoutAWitnessDoesNotMakeTheMirrorLookWrong(t *testi
 		}
 	}
 }
+
+// No write comes between the switch back and the next migration, which is to a new instance.
+func TestASecondMigrationOfAnIdleStoreGetsAWitnessOfItsOwn(t *testing.T) {
+	r, _ := wayBackSpied(t, nil)
+	r.options.AllowStale, r.options.TrustDisk = false, true
+	r.migrate("flat")
+	r.must(r.DropMirror())
+	r.migrate("twin")
+	r.idle()
+	if r.write(r.extend(1, 1, 10)); r.Status().MirrorUnsynced {
+		t.Fatal("status says that there is no witness")
+	}
+	r.reboot()
+	r.goBackAlone()
+	r.check()
+}

@@ -1,0 +1,11 @@
+# storage-32: the second migration of an idle store had no witness
+
+**How it showed.** A store switched back to flat files, dropped its mirror, and migrated again, with no write or restart in between. Status said that the way back was synced, but after a power loss the old program refused. Nothing was lost.
+
+**The cause.** Only a write cleared the note in memory of which mirror is witnessed. It still named the flat files, so no `WITNESS` was written for the new authority.
+
+**The fix** (`store/mirror.go`). Closing a mirror clears that note too.
+
+**The test.** `TestASecondMigrationOfAnIdleStoreGetsAWitnessOfItsOwn` was refused without the fix, and goes back with every write now.
+
+**The cost.** None.
