@@ -225,9 +225,10 @@ func (s *Store) removeWitnessOf(dropped place) error {
 	return nil
 }
 
-// closeNotes is for a store that has stopped.
+// closeNotes is for when the mirror is being closed, so that no batch is on its way to it.
 func (w *witness) closeNotes() {
 	for _, f := range w.notes {
 		_ = f.Close() // each write was synced
 	}
+	clear(w.notes)
 }

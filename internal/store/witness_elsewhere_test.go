@@ -173,3 +173,49 @@ func TestAStartThatDiesDoesNotMakeTheFormerAuthorityOnAnotherVolumeLookNewer(t *
 		}
 	}
 }
+
+// openFiles counts the files in a folder that were opened for writing, and are not closed.
+type openFiles struct {
+	disk.FS
+	dir   string
+	count *int
+}
+
+type countedFile struct {
+	disk.File
+	count *int
+}
+
+func (f countedFile) Close() error { *f.count--; return f.File.Close() }
+
+func (o openFiles) counting(open func(string) (disk.File, error), path string) (disk.File, error) {
+	f, err := open(path)
+	if err != nil || !strings.HasPrefix(path, o.dir) {
+		return f, err
+	}
+	*o.count++
+	return countedFile{f, o.count}, nil
+}
+
+func (o openFiles) Create(path string) (disk.File, error) { return o.counting(o.FS.Create, path) }
+func (o openFiles) Edit(path string) (disk.File, error)   { return o.counting(o.FS.Edit, path) }
+
+// An open file would keep the volume from being unmounted.
+func TestNoFileStaysOpenOnAVolumeWhoseBackendWasDropped(t *testing.T) {
+	r, open := newRig(t, 1), 0
+	r.options.AllowStale, r.options.TrustDisk = false, true
+	r.options.FS = openFiles{r.disk, "/second", &open}
+	r.open()
+	r.write(r.create(1, 5, 10))
+	for range 2 {
+		r.must(r.Migrate("twin", "/second"))
+		r.idle()
+		r.churn(3)
+		r.must(Rollback(r.withoutPower(r.wreckNow(), 1).oldRelease(), "flat"))
+		r.migrate("flat")
+		r.must(r.DropMirror())
+		if r.idle(); open != 0 {
+			t.Fatalf("%d files are open", open)
+		}
+	}
+}
