@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -122,5 +123,28 @@ func TestStatusDoesNotAdviseARolloutOnceTheDirectoryItselfHasStopped(t *testing.
 	}
 	if said := strings.Join(s.problems(s.summary()), "\n"); strings.Contains(said, "afloat rollout back") || !strings.Contains(said, "afloat store rollback") {
 		t.Errorf("status says %q", said)
+	}
+}
+
+// A store keeps a witness only for a way back to its host's first backend. Without one, a power loss closes the old program's way back.
+func TestTheBackendForNewStoresDoesNotCostAnOldStoreItsWitness(t *testing.T) {
+	f := newFleet(t, 1, 1, 1)
+	f.file.Backend = "pebble"
+	dir, config := f.file.draftOrNil(), f.config(1, "v2")
+	dir.Rollout = f.file.FirstRollout
+	first := func() string {
+		a := &Agent{options: Options{Cluster: f.file, Self: f.file.Hosts[0]}, config: config, log: config.Logger}
+		f.must(a.locate(dir))
+		return a.config.Release.Backends[0].Name
+	}
+	if got := first(); got != "pebble" {
+		t.Errorf("a new store is made on %s", got)
+	}
+	config.Cluster, config.Listen = f.file.Name, f.file.Hosts[0].Raft
+	host, err := afloat.Start(config)
+	f.must(err)
+	f.must(errors.Join(host.Storage().SaveNote(cacheNote, nil), host.Close()))
+	if got := first(); got != "flat" {
+		t.Errorf("a store that the rollout found on flat would keep its way back to %s", got)
 	}
 }

@@ -143,6 +143,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [storage-13](storage-13-back-after-a-power-loss.md) | After a power loss, the old program could not go back. | mended; status says when there is no witness | Until the commit, a write takes three syncs: half the throughput of a few clients. |
 | [storage-32](storage-32-a-second-migration-had-no-witness.md) | The second migration of an idle store had no witness. | mended |  |
 | [storage-33](storage-33-notes-that-stayed-open.md) | Two files stayed open on the volume of a backend that was dropped. | mended |  |
+| [storage-34](storage-34-the-backend-for-new-stores.md) | The cluster file's backend for new stores cost old stores their witness. | mended in a rollout that restarts the hosts |  |
 | [driver-21](driver-21-six-hundred-hosts.md) | Each host watched every host of its fleet, and kept connections that it had no use for. | mended | Each poll of the directory dials anew. |
 | [driver-22](driver-22-a-checksum-among-snapshots.md) | `group checksum` missed again and again while replicas took snapshots. | mended | A checksum can waste one snapshot on each replica. |
 | [driver-23](driver-23-a-switch-that-starves.md) | A switch whose last step outlasted its hold never ended. | mended | Where short holds fail, one may last for 1.6 s. |
