@@ -82,6 +82,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [storage-21](storage-21-thousands-of-value-files.md) | Past 4,096 value files, one rotten value stopped Pebble. | mended | |
 | [storage-22](storage-22-files-that-cannot-be-deleted.md) | Files that could not be deleted filled the disk. | mended | A mirror whose old copies stay waits for the operator. |
 | [storage-31](storage-31-a-switch-to-a-garbled-entry.md) | One failed read let a host switch to an entry that its mirror had garbled. | mended | Past damage, and offline, a newer backend stands in only for what a pass has compared. |
+| [storage-35](storage-35-duplicates-kept-their-room.md) | The duplicates of Pebble's tables kept their room on a disk that ran short. | mended | Tables have only their parity meanwhile. |
 | [storage-30](storage-30-a-second-undo.md) | A second undo brought back a blank replica that had given way. | mended |  |
 | [app-3](app-3-starved-writes.md) | In a bulk load, some of a client's writes never returned. | mended | At most 8,192 writes go ahead of the oldest. |
 | [app-5](app-5-a-huge-maxinflight.md) | A huge `MaxInFlight` made `Dial` hang. | mended | None. |

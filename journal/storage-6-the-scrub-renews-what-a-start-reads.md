@@ -24,7 +24,7 @@ So each table is now written twice (`backend/pebble/duplicate.go`), and the scru
 `TestALostTableOfEntriesDoesNotCostTheInstance` was refused at its next start before; `duplicate_test.go` has the other cases.
 That doubles the room and the writing for tables, which hold the states, about 16 bytes for each entry, and entries of under 32 bytes. There is no further sync. Each table is in memory while it is written. Not measured.
 
-**What is left.** Damage to a log or a manifest that comes after the last pass. A table without a duplicate, beyond three pages (`TestALostTableThatHasNoDuplicateDoesNotCostTheInstance`, expected to fail): one that was written on a disk short of room, by an earlier build,
+**What is left.** Damage to a log or a manifest that comes after the last pass. A table without a duplicate, beyond three pages (`TestALostTableThatHasNoDuplicateDoesNotCostTheInstance`, expected to fail): one on a disk that is short of room, or that was written by an earlier build
 or just before a power loss, until the next pass. A write must not wait or fail for a duplicate, and there can always be one loss more than there are copies.
 On real processes the start named the missing file and changed nothing, and peers refilled the emptied host with every write.
 A page of bolt's tree whose damage does not make bbolt panic.
@@ -49,5 +49,5 @@ A crash in a rebuild leaves the old file or the whole new one (read, not run). T
 
 **An attack on the duplicates** found one flaw. The table that replaces the states is staged under the same name each time, so the duplicate of an earlier one could be written over it. The next start was then refused for lost commits
 (`TestAnEarlierTableOfStatesDoesNotTakeThePlaceOfTheOneThatIsStaged`, which failed). That table now has no duplicate until Pebble has given it a number. No way was found to use a number again beside its old duplicate.
-A scrub that races a compaction can leave a duplicate without its table until the next start. Duplicates count as the backend's bytes, and none is made on a disk that is short of room, but none is given back then.
+Two smaller flaws, of room alone, are [storage-35](storage-35-duplicates-kept-their-room.md).
 The real programs of ea7e7c7 and f331ca7 removed every duplicate when they opened the folder for writing. The scrub then made them again, and the store survived the loss of all its tables.

@@ -2,6 +2,7 @@ package pebble
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"hash/crc32"
 	"io/fs"
@@ -49,6 +50,22 @@ func (fsys *files) duplicate(through disk.FS, table string, content []byte) {
 	if f, err := through.Create(duplicateOf(table)); err == nil {
 		_, _ = f.WriteAt(append(content, fsys.stampOf(table, content)...), 0)
 		_ = f.Close()
+		fsys.unduplicated.Store(false)
+	}
+}
+
+// dropDuplicates gives their room back to a disk that has run short. One goes only once its table has been read from the device, and is sound.
+func (b *instance) dropDuplicates(ctx context.Context) {
+	if b.files.unduplicated.Swap(true) {
+		return
+	}
+	paths, _ := b.tables() // there are none once the fuse has blown
+	for _, path := range paths {
+		if f, err := b.options.FS.Open(duplicateOf(path)); err == nil {
+			if _ = f.Close(); ctx.Err() == nil && b.checkTable(path) == nil {
+				_ = b.options.FS.Remove(duplicateOf(path)) // failing that, it goes with its table
+			}
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -125,6 +126,23 @@ func TestNoDuplicateOutlastsItsTable(t *testing.T) {
 			t.Fatal("it is still there")
 		}
 	})
+	t.Run("when the scrub makes it during a compaction", func(t *testing.T) {
+		x := newDuplicated(t)
+		b := x.Backend.(*instance)
+		b.scheduler.start()
+		check(t, x.sim.Remove(duplicateOf(x.entries)))
+		var met atomic.Bool
+		x.sim.SetFault(func(op disk.Op) error {
+			if op.Kind == disk.OpCreate && op.Path == duplicateOf(x.entries) && !met.Swap(true) {
+				check(t, b.db.DeleteRange(entryKey(0, 100), endOfEntries(0), pebble.NoSync), b.compactEntries(t.Context()))
+				x.await("the table's removal", func() bool { return len(find(x.sim, filepath.Base(x.entries))) == 0 })
+			}
+			return nil
+		})
+		if x.renew(); !met.Load() || len(find(x.sim, filepath.Base(duplicateOf(x.entries)))) > 0 {
+			t.Fatal("it is still there, or was never made")
+		}
+	})
 	t.Run("under another program", func(t *testing.T) {
 		l, _, _ := closedFolder(t)
 		dir := filepath.Join(l.options.Dir, "db")
@@ -160,5 +178,32 @@ func TestAnEarlierTableOfStatesDoesNotTakeThePlaceOfTheOneThatIsStaged(t *testin
 		return nil
 	})
 	check(t, b.write(b.replaceStates))
+	x.wantWhole()
+}
+
+func (x *tabled) await(what string, done func() bool) {
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			x.tb.Fatalf("%s never came", what)
+		}
+	}
+}
+
+// One table is damaged meanwhile, so its duplicate is the only sound copy.
+func TestADiskThatRunsShortGetsTheRoomOfTheDuplicatesBack(t *testing.T) {
+	x := newDuplicated(t)
+	check(t, x.Close())
+	var scarce atomic.Bool
+	x.Backend = must(small.Open(backend.Options{Dir: simDir, Instance: 1, FS: x.sim, Scarce: scarce.Load}))
+	check(t, x.sim.FlipBit(x.entries, 100))
+	scarce.Store(true)
+	x.await("their removal", func() bool {
+		_, _ = x.Reclaim()
+		return len(find(x.sim, duplicateSuffix)) == 0
+	})
+	scarce.Store(false)
+	if x.renew(); len(find(x.sim, duplicateSuffix)) == 0 {
+		t.Fatal("they are not made again")
+	}
 	x.wantWhole()
 }

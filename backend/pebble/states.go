@@ -31,6 +31,7 @@ func (b *instance) checkTables() error {
 	if err != nil {
 		return err
 	}
+	defer b.forgetCompacted(paths)
 	damaged := map[string]error{}
 	for _, path := range paths {
 		switch err := b.checkTable(path); {
@@ -49,6 +50,18 @@ func (b *instance) checkTables() error {
 		}
 	}
 	return err
+}
+
+// forgetCompacted removes the duplicates that a check has made of tables which a compaction has replaced meanwhile.
+// A table that is still in use has yet to be removed, and its duplicate will go with it.
+func (b *instance) forgetCompacted(checked []string) {
+	live, err := b.tables()
+	slices.Sort(live)
+	for _, path := range checked {
+		if _, inUse := slices.BinarySearch(live, path); err == nil && !inUse {
+			_ = b.options.FS.Remove(duplicateOf(path)) // failing that, the next opening does
+		}
+	}
 }
 
 // tables returns the paths of those that are in use.

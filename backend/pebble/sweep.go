@@ -96,6 +96,9 @@ func (b *instance) runSweeps(ctx context.Context) {
 			})
 			last = time.Now()
 		}
+		if scarce {
+			b.dropDuplicates(ctx)
+		}
 	}
 }
 

@@ -1,0 +1,13 @@
+# storage-35: the duplicates of Pebble's tables kept their room
+
+**How it showed.** A disk that ran short made no new [duplicates](storage-6-the-scrub-renews-what-a-start-reads.md), but kept those of tables that no compaction replaced, while it might drop the mirror or refuse writes.
+And a scrub that made a duplicate just as its table was compacted left it there until the next start.
+
+**The cause.** Only the removal of a table removed its duplicate.
+
+**The fix** (`backend/pebble`). On a disk that is short, the sweeper reads each table that has a duplicate from the device, mends it if need be, and then removes the duplicate. The scrub makes them again once there is room.
+After its check of the tables, the scrub removes the duplicates of those that are no longer in use.
+
+**The tests.** Without the fixes `TestADiskThatRunsShortGetsTheRoomOfTheDuplicatesBack` waited in vain, and a new case of `TestNoDuplicateOutlastsItsTable` found the file. Both pass.
+
+**The cost.** While a disk is short, its older tables too have only their parity. They are read once more for that, within the budget. Not measured. No format.
