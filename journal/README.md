@@ -141,7 +141,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [storage-12](storage-12-an-undo-in-pieces.md) | A stale take-up could not be undone if flat lacked over 1 GiB of one log. | mended | A long log is read twice. |
 | [driver-4](driver-4-the-store-names-its-runtime-folder.md) | Under the shipped unit, the runbook's offline rollback refused a complete mirror. | mended | One more small file in the store. |
 | [driver-20](driver-20-the-authority-ends.md) | Renewal did not help when it was the authority that ended. | mended | The authority's key lives longer. |
-| [storage-13](storage-13-back-after-a-power-loss.md) | After a power loss, the old program could not go back. | mended; status says when there is no witness | Until the commit, a write takes three syncs: half the throughput of a few clients. |
+| [storage-13](storage-13-back-after-a-power-loss.md) | After a power loss, the old program could not go back. | in part; status says when there is no witness | Until the commit, a write takes three syncs: half the throughput of a few clients. |
 | [storage-32](storage-32-a-second-migration-had-no-witness.md) | The second migration of an idle store had no witness. | mended |  |
 | [storage-33](storage-33-notes-that-stayed-open.md) | Two files stayed open on the volume of a backend that was dropped. | mended |  |
 | [storage-34](storage-34-the-backend-for-new-stores.md) | The cluster file's backend for new stores cost old stores their witness. | mended in a rollout that restarts the hosts |  |

@@ -897,6 +897,7 @@ Three tests had become weaker through later fixes, and only gain cases or time. 
 
 **Second reader:** the last two rows are as strict. The first demands less: the old program still refuses after a power loss in those two cases, and status now says so beforehand.
 No store could pass the old test's second case, and the new test does demand the way back at every step at which status promises it. So it is a sound test of a limit that remains, and storage-13 is rightly listed as mended in part.
+The old test has since been put back beside it, with the same faults and demands, as an expected failure.
 
 ## Stock clients, once more
 

@@ -30,6 +30,7 @@ If the mirror's disk is too slow for that, it does without a witness for an hour
 
 **What is left.** Without a witness the old program refuses after a power loss, and changes nothing. That is so for a moment after the mirror is attached, and while the file cannot be written. Some such moment must lie between a detached mirror and a witnessed one.
 Status used to call the way back open meanwhile. It now has `mirror_unsynced`, and calls it narrowed (`TestTheOldProgramGoesBackAfterAPowerLossWheneverStatusSaysThatItCan`).
+The limit itself is `TestTheOldProgramGoesBackAfterAPowerLossWheneverTheMirrorWasAttached`, which is expected to fail.
 
 **Attack.** Someone else found these flaws, and mended them. Each test is in `witness_corners_test.go`, and failed before.
 - **Saved writes were lost.** A stale take-up, as an earlier build must make after a power loss, died before it replaced `STORE`. The next rollback found the witness, took up the cut logs as complete, and did not keep Pebble.
