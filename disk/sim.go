@@ -194,7 +194,7 @@ func (s *Sim) restart(folder *node, seen map[*node]bool, settled map[*inode]bool
 			n.links++
 		default:
 			settled[n.inode] = true
-			*n.inode = inode{content{data: n.afterPowerLoss(s.random)}, 1, n.bad}
+			*n.inode = inode{n.afterPowerLoss(s.random), 1, n.bad}
 			s.used += n.size()
 		}
 	}
@@ -250,6 +250,7 @@ func (s *Sim) FlipBit(path string, offset int64) error {
 	if err != nil {
 		return &fs.PathError{Op: "flip a bit of", Path: path, Err: err}
 	}
+	n.fillTo(offset + 1)
 	n.data[offset] ^= 1
 	return nil
 }

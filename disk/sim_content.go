@@ -11,7 +11,10 @@ const sectorBytes = 512
 // content is a simulated file's bytes. It keeps one copy of them, as readers
 // see it, and how to undo what has not been synced.
 type content struct {
-	data     []byte
+	data []byte
+	// zeros is how many follow data. They take no memory, since a store's reserve has up to 128 MiB of
+	// them, and while Go copies so much in one call, a collection makes the whole process wait.
+	zeros    int64
 	unsynced []change // oldest first
 	// abandoned are sectors that are clean in the cache, but differ on the device, as after a failed sync.
 	abandoned []change
@@ -32,10 +35,29 @@ func (c change) undo(image []byte, start, end int64) {
 	copy(image[start:end], c.old[min(start-c.start, int64(len(c.old))):])
 }
 
-func (c *content) size() int64 { return int64(len(c.data)) }
+func (c *content) size() int64 { return int64(len(c.data)) + c.zeros }
+
+// fillTo moves the zeros that lie before an offset into data. The file grows if it is shorter.
+func (c *content) fillTo(offset int64) {
+	if more := offset - int64(len(c.data)); more > 0 {
+		c.data, c.zeros = resized(c.data, offset), max(0, c.zeros-more)
+	}
+}
+
+// held returns what data has of the bytes between two offsets.
+func (c *content) held(start, end int64) []byte {
+	return c.data[min(start, int64(len(c.data))):min(end, int64(len(c.data)))]
+}
+
+// read fills p from an offset, as far as the file goes.
+func (c *content) read(p []byte, offset int64) int {
+	p = p[:max(0, min(int64(len(p)), c.size()-offset))]
+	clear(p[copy(p, c.held(offset, offset+int64(len(p)))):])
+	return len(p)
+}
 
 func (c *content) clone() content {
-	return content{slices.Clone(c.data), slices.Clone(c.unsynced), slices.Clone(c.abandoned)}
+	return content{slices.Clone(c.data), c.zeros, slices.Clone(c.unsynced), slices.Clone(c.abandoned)}
 }
 
 func resized(b []byte, size int64) []byte {
@@ -53,13 +75,14 @@ func (c *content) write(p []byte, offset int64) {
 	}
 	end := offset + int64(len(p))
 	c.remember(offset, end, false)
-	c.data = resized(c.data, max(end, c.size()))
+	c.fillTo(end)
 	copy(c.data[offset:], p)
 }
 
 func (c *content) truncate(size int64) {
 	c.remember(min(size, c.size()), c.size(), true)
-	c.data = resized(c.data, size)
+	c.data = c.held(0, size)
+	c.zeros = size - int64(len(c.data))
 }
 
 // remember notes how to undo a change that is about to be made.
@@ -72,7 +95,7 @@ func (c *content) remember(start, end int64, atomic bool) {
 		}
 		return dirtyAgain
 	})
-	old := bytes.Clone(c.data[min(start, c.size()):min(end, c.size())])
+	old := bytes.Clone(c.held(start, end))
 	c.unsynced = append(c.unsynced, change{start, end, old, c.size(), atomic})
 }
 
@@ -84,6 +107,7 @@ func (c *content) sync() {
 // evict makes reads show what the device has in the place of abandoned sectors.
 func (c *content) evict() {
 	for _, sector := range c.abandoned {
+		c.fillTo(c.size())
 		sector.undo(c.data, sector.start, c.size())
 	}
 	c.abandoned = nil
@@ -91,9 +115,9 @@ func (c *content) evict() {
 
 // afterPowerLoss returns the file with each sector, and its size, as they were
 // at some moment since the last sync.
-func (c *content) afterPowerLoss(random *rand.Rand) []byte {
+func (c *content) afterPowerLoss(random *rand.Rand) content {
 	if len(c.unsynced)+len(c.abandoned) == 0 {
-		return c.data
+		return content{data: c.data, zeros: c.zeros}
 	}
 	luck := drawLuck(random)
 	extent := c.size()
@@ -124,7 +148,7 @@ func (c *content) afterPowerLoss(random *rand.Rand) []byte {
 			size = ch.oldSize
 		}
 	}
-	return image[:size]
+	return content{data: image[:size]}
 }
 
 // failSync gives up the sectors that a power loss would take now.
@@ -132,7 +156,8 @@ func (c *content) failSync(random *rand.Rand) {
 	if len(c.unsynced) == 0 {
 		return
 	}
-	image := c.afterPowerLoss(random)
+	c.fillTo(c.size())
+	image := c.afterPowerLoss(random).data
 	if random.IntN(2) == 0 {
 		*c = content{data: image}
 		return

@@ -56,7 +56,7 @@ func (f *simFile) ReadAt(p []byte, offset int64) (n int, err error) {
 		if slices.ContainsFunc(f.node.bad, func(at int64) bool { return at < end && offset < at+sectorBytes }) {
 			return syscall.EIO
 		}
-		n = copy(p, f.node.data[min(offset, f.node.size()):])
+		n = f.node.read(p, offset)
 		return nil
 	}, nil)
 	if err == nil && n < len(p) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -156,5 +157,25 @@ func TestAFullDiskTakesWhatFitsUntilSpaceIsFreed(t *testing.T) {
 	succeed(t, sim.Remove("/old"), errOf(f.WriteAt(sectors("b"), 0)))
 	if free, _ := sim.Free("/"); free != 488 {
 		t.Errorf("%d bytes are free", free)
+	}
+}
+
+// Each store on such a disk has a reserve. To copy that as it grew stalled every test in the process.
+func TestRoomThatIsOnlyAllocatedTakesNoMemory(t *testing.T) {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	sim := disk.NewSim(1)
+	succeed(t, disk.ReplaceFile(sim, "/f", sectors("aa")))
+	f, _ := sim.Edit("/f")
+	succeed(t, f.Allocate(64<<20), f.Sync(), f.Truncate(32<<20), errOf(f.WriteAt(sectors("b"), 3*512)), f.Sync())
+	sim.PowerLoss()
+	sim = sim.Clone()
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 8<<20 || sim.Used() != 32<<20 {
+		t.Errorf("%d bytes of disk took %d of memory", sim.Used(), after.TotalAlloc-before.TotalAlloc)
+	}
+	f, _ = sim.Edit("/f")
+	succeed(t, f.Truncate(6*512))
+	if got := letters(t, sim, "/f"); got != "aa_b__" {
+		t.Errorf("the file has %s", got)
 	}
 }
