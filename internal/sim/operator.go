@@ -354,7 +354,7 @@ func (p *process) mendMirror() {
 		p.command("abort", p.store.Abort)
 	case st.Mismatch == "":
 		p.command("resume", p.store.Resume)
-	case p.garbled:
+	case p.garbled, p.keptForDamage:
 		p.command("abort", p.store.Abort)
 	case unreadable(&st):
 		p.command("resume", p.store.Resume)

@@ -33,6 +33,8 @@ type record struct {
 	// mirroring is set during a step of the mirror's work.
 	mirroring bool
 	instances map[string]backend.Backend // the last opened of each backend
+	// keptForDamage means that the mirror waits for the operator, with cause: see noteKeptMirror.
+	keptForDamage bool
 }
 
 type replicas map[backend.GroupID]backend.Replica
@@ -411,12 +413,23 @@ func (h *host) readBack(st *store.Store, r *backend.Replica) {
 // read error. A checksum that cannot be computed counts as a mismatch.
 func unreadable(st *store.Status) bool { return strings.HasSuffix(st.Mismatch, syscall.EIO.Error()) }
 
+// noteKeptMirror allows for a mirror that has failed, and is not replaced since it may have what the authority cannot read.
+// On a sound disk that takes three injected errors in one life: one for the mirror, and two that pass for damage.
+func (p *process) noteKeptMirror(st *store.Status) {
+	given := 0
+	for _, n := range p.errorsGiven {
+		given += n
+	}
+	p.keptForDamage = strings.Contains(st.Mismatch, "while the authority had damage") && (p.keptForDamage || given >= 3 && len(p.store.Damage()) > 0)
+}
+
 // watchMigration runs after each step of the mirror's work.
 func (p *process) watchMigration() {
 	st := p.store.Status()
+	p.noteKeptMirror(&st)
 	if st.Mismatch != "" && p.garbled {
 		p.world.reach("verification finds that the mirror stored the wrong thing")
-	} else if st.Mismatch != "" && !p.flipped && !unreadable(&st) {
+	} else if st.Mismatch != "" && !p.flipped && !unreadable(&st) && !p.keptForDamage {
 		p.world.fail("the mirror of host %d differs on a sound disk: %s", p.id, st.Mismatch)
 	}
 	if st.Stage == store.Switching || st.Switches > p.switches {

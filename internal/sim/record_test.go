@@ -27,3 +27,10 @@ func TestAHostIsHeldToWhatItsStoreSavesWhileClosing(t *testing.T) {
 		w.await(healingTime, w.amiss)
 	})
 }
+
+// In this seed a mirror fails to open, and two more errors pass for damage before it is replaced. A change to the engine may make it another run.
+func TestAMirrorThatIsKeptBesideDamageWaitsForItsOperator(t *testing.T) {
+	if err := Run(130046337, options).Err; err != nil {
+		t.Error(err)
+	}
+}
