@@ -7,14 +7,23 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/status"
 )
 
-// Host 2's machine is put back to the moment of its start: it has the disk, the mark and the boot that it had then. Host 3
-// has heard it since, though in no election. It lacks the write that hosts 1 and 2 have saved, and host 1 is dead.
 func TestAHostThatIsPutBackWithItsMemoryMakesNoQuorumWithAPeerThatHasHeardItSince(t *testing.T) {
+	putBackWithItsMemory(t, oldBuild, false)
+}
+
+func TestAHostThatIsPutBackWithItsMemoryIsNotProvenByARestartThoughDisksAreTrusted(t *testing.T) {
+	putBackWithItsMemory(t, with(oldBuild, func(config *afloat.Config) { config.TrustDisk = true }), false)
+}
+
+// Host 2's machine is put back to the moment of its start: it has the disk, the mark and, unless its process restarts, the boot that it had then. Host 3
+// has heard it since, though in no election. It lacks the write that hosts 1 and 2 have saved, and host 1 is dead.
+func putBackWithItsMemory(t *testing.T, build afloattest.Build, restarts bool) {
 	var runtimeDir string
-	c := startGroup(t, 3, 3, with(oldBuild, func(config *afloat.Config) {
+	c := startGroup(t, 3, 3, with(build, func(config *afloat.Config) {
 		if config.ID == 2 {
 			runtimeDir = config.RuntimeDir
 		}
@@ -22,7 +31,7 @@ func TestAHostThatIsPutBackWithItsMemoryMakesNoQuorumWithAPeerThatHasHeardItSinc
 	c.WaitHealthy(1, c.IDs()...)
 	check(t, transfer(c, 1))
 	c.Stop(2)
-	sameProcess := with(oldBuild, func(config *afloat.Config) { afloat.SetProcessBoot(config, 77) })
+	sameProcess := with(build, func(config *afloat.Config) { afloat.SetProcessBoot(config, 77) })
 	disk, marks := filepath.Join(t.TempDir(), "disk"), filepath.Join(t.TempDir(), "marks")
 	check(t, os.CopyFS(disk, os.DirFS(c.Dir(2))))
 	check(t, os.CopyFS(marks, os.DirFS(runtimeDir)))
@@ -57,6 +66,9 @@ func TestAHostThatIsPutBackWithItsMemoryMakesNoQuorumWithAPeerThatHasHeardItSinc
 		check(t, os.WriteFile(filepath.Join(runtimeDir, f.Name()), content, 0o600))
 	}
 	c.Heal()
+	if restarts {
+		sameProcess = build
+	}
 	check(t, c.Start(2, sameProcess))
 	c.Eventually("host 2 stops, or the two elect a leader", func() bool {
 		return c.Host(2).Err() != nil || statusOf(t, c.Host(3).Group(1)).Leader > 1
@@ -68,11 +80,11 @@ func TestAHostThatIsPutBackWithItsMemoryMakesNoQuorumWithAPeerThatHasHeardItSinc
 	}
 
 	c.Kill(2)
-	check(t, c.Start(2, oldBuild))
+	check(t, c.Start(2, build))
 	if standing := statusOf(t, c.Host(2).Group(1)).Standing; standing != status.Unproven {
 		t.Fatalf("after a restart, host 2 is %s", standing)
 	}
-	check(t, c.Start(1, oldBuild))
+	check(t, c.Start(1, build))
 	c.WaitHealthy(1, c.IDs()...)
 	for _, id := range c.IDs() {
 		wantCount(t, c.Host(id).Group(1), 1)
