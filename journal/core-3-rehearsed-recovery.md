@@ -24,7 +24,7 @@ It then gives no pre-vote until a Rejoin or a vouching brings another, and its s
 The cost is a vouching, if most voters have met such a rehearsal. No format changes: an earlier build takes the replica for unproven, as before.
 
 **A survivor whose removal the replica has missed.** Each replica went by its own log. One that took the survivor for a voter was only unproven, and helped to elect a voter that had the removal and had not met the recovery.
-Now every meeting gives up the proof. If the survivor is a voter of the replica's log, the ticket's flag *vouched* says so, and the replica votes again once every voter of that log has answered its own pre-vote from a store that is not stale (`refuteRecovery`).
+Now every meeting gives up the proof. If the survivor is a voter of the replica's log, the ticket's flag *vouched* says so, and the replica votes again once every voter of that log has answered its own pre-vote from its real store (`refuteRecovery`).
 A real survivor never does, and after a rehearsal its real store does, so that still needs no command. A change of members that drops a voter clears the flag, in the same write, since the ticket has no room for the survivor's id.
 The replica also refuses the vote itself: a handover has no pre-vote, and got past the earlier rule.
 Without this, the old history acknowledged a write in `TestVotersThatHaveMetARecoveryAndMissedTheSurvivorsRemovalElectNobody` and in three siblings in `internal/raft/met_recovery_test.go`. The simulator fails any grant of a replica that has met a recovery, and `spec/witness.pml` has the rule, and refutes the earlier one.
@@ -35,5 +35,5 @@ The ticket now keeps the proof's index, and gives up only its term (`TestAMovedS
 A second attack ran that ticket on the engine of ea7e7c7, in a script, on one, two and all three voters. Each was proven again by a `Rejoin`, and kept its seat's acceptance.
 
 **Attack** on `refuteRecovery`. It went by what each voter says of itself, so a store of the survivor's host that had long been replaced refuted a real recovery, and the old history elected a leader (`TestAReplacedStoreOfTheSurvivorDoesNotRefuteItsRecovery`, which failed first).
-It now goes by the seats in the log. An old copy of the survivor's own store still refutes it, since that is just what the real store is after a rehearsal.
+It now goes by the seats in the log. An old copy of the survivor's own store still refuted it, which is [core-60](core-60-an-old-copy-refutes-a-recovery.md).
 By reading, no other use of the flag *vouched* counts an unproven replica for more, in this build or in ea7e7c7. A replica that cannot campaign, as one that has missed its own promotion, never refutes a rehearsal, and needs a Rejoin or a vouching.

@@ -55,5 +55,5 @@ But it could undo a vouching, which takes the record that a candidate quotes. On
 - A replica forgets a quoted record once its sender shows the cut (`TestARepeatedVouchingDoesNotTakeARecordThatHasBeenCut`).
 - A follower that keeps a part of what was taken back does not take one that has cut it all for restored memory (`TestAVoterThatHasCutWhatWasTakenBackIsCountedByOneThatKeepsAPartOfIt`).
 
-Each failed first. A second vouching that falls within a sync and a round trip of a cut still needs a third. And a voter of f331ca7 that has a part of those entries still takes such a follower for restored memory, until either restarts.
+Each failed first. A second vouching that falls within a sync and a round trip of a cut still needs a third (`TestASecondVouchingIsEnoughThoughItComesJustAfterACut`, expected to fail), since no message has shown the cut by then. And a voter of f331ca7 that has a part of those entries still takes such a follower for restored memory, until either restarts.
 With that build's rule put back, the last of those tests has no leader. The rule only refuses pre-votes, so nothing is lost.

@@ -100,13 +100,24 @@ inline append() {
 	H.last++
 }
 
-/* refuteRecovery: every voter answers. The real store of a rehearsal's survivor does. */
+/* refuteRecovery: every voter answers from its real store. A rehearsal's survivor does. With OLD_COPY, a real one answers from an unproven store. */
 #ifdef REHEARSAL
+#define isReal false
+#else
+#define isReal (survivor != NOBODY)
+#endif
+#ifdef OLD_COPY
 #define answers(v) true
 #else
-#define answers(v) (v != survivor)
+#define answers(v) (v != survivor || !isReal)
 #endif
-#define allAnswer (answers(survivor) || !has(voters(H.last), survivor))
+#ifdef ANY_STORE_REFUTES
+#define isNoSurvivor(v) answers(v)
+#else
+#define isNoSurvivor(v) (answers(v) && (host[v].standing != UNPROVEN || host[v].met == AT_A_VOTER))
+#endif
+#define refutes(v) (!has(voters(H.last), v) || isNoSurvivor(v))
+#define allAnswer (refutes(0) && refutes(1) && refutes(2) && refutes(3) && refutes(4))
 
 /* withholdsFrom */
 #ifdef HEARD_COMMIT_IGNORED
@@ -144,7 +155,7 @@ inline elect() {
 	:: enough(sure & unvouched, unvouched) || (enough(sure, counted) && !awaitsTurn) ->
 		assert(survivor != NOBODY || H.last >= committed || K.last < committed || !has(voters(K.last), knower));
 		assert(vouchings > 0 || H.last >= K.heard || !has(voters(1) & voters(3), knower));
-		assert(answers(survivor) || enough(sure & ~met, counted & ~met));
+		assert(!isReal || enough(sure & ~met, counted & ~met));
 #ifdef WITNESS
 		assert(restores < RESTORES || vouchings < VOUCHINGS || (survivor != NOBODY && size(met) < HOSTS - 1))
 #endif
@@ -158,6 +169,9 @@ active proctype group() {
 		commit();
 #ifdef RECOVERY
 		choose(survivor, 0, HOSTS - 1);
+#ifdef OLD_COPY
+		host[survivor].standing = UNPROVEN;
+#endif
 #else
 		choose(knower, 0, HOSTS - 1);
 		if

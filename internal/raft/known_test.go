@@ -57,3 +57,48 @@ func TestAStrayStoreDoesNotStopAGroupThatLosesAVoterAndItsLeadersProcessWithinIt
 	w.startOn(2, own)
 	w.expect(w.serves(1, 2), "hosts 1 and 2, both on their own disks, serve again")
 }
+
+// The group was recovered from a copy of host 4's store, and that is meant to last. The original still has its mark, as after a rehearsal.
+func TestTheOriginalOfASurvivorsStoreDoesNotRefuteItsRecovery(t *testing.T) {
+	w, original := missedTheSurvivorsRemoval(t)
+	w.startOn(4, original)
+	w.heal()
+	w.pass(5 * time.Second)
+	w.expect(w.leader() == 0, "the history that was given up elects nobody")
+}
+
+// Host 3 has missed its promotion, so it asks for no pre-vote, and never learns that every voter answers.
+func TestAVoterThatHasMissedItsPromotionServesAfterARehearsalWithNoCommand(t *testing.T) {
+	w := founded(t, 4)
+	_, _ = w.change(1, Change{Demote: []id{3}})
+	_, _ = w.change(1, Change{Remove: []id{4}}) // so that host 3 is no voter before its last change either
+	w.pass(time.Second)
+	w.onlyButForHeartbeats(1, 2)
+	_, _ = w.change(1, Change{Promote: []id{3}})
+	if !isVoter(w.at(2).members, 3) || isVoter(w.at(3).members, 3) {
+		t.Skip("could not set up: the promotion is not in the logs of hosts 1 and 2 alone")
+	}
+	w.only()
+	w.meet(1, 2, 3)
+	w.restart(1)
+	w.expect(w.serves(1, 2, 3), "the group serves once the survivor's real store answers")
+}
+
+// Host 2's first vouching comes before host 1 has quoted the record. Its second comes just after host 1 has cut that, and before any message shows the cut.
+func TestASecondVouchingIsEnoughThoughItComesJustAfterACut(t *testing.T) {
+	w, hasCut := tookBackItsRejoin(t)
+	w.only()
+	w.pass(1200 * time.Millisecond)
+	w.at(2).Vouch()
+	w.hold = func(m *Message) bool {
+		return m.To == 3 || m.From == 3 || m.From == 1 && w.at(1).takenBackTo == w.at(1).log.lastPosition()
+	}
+	for i := 0; i < 1000 && !hasCut(); i++ {
+		w.pass(5 * time.Millisecond)
+	}
+	if !hasCut() || w.leader() != 0 {
+		t.Skip("could not set up: host 1 has not cut the Rejoin, or somebody leads")
+	}
+	w.at(2).Vouch()
+	w.expect(w.serves(1, 2), "the vouching revives the group")
+}

@@ -110,3 +110,31 @@ func TestAReplacedStoreOfTheSurvivorDoesNotRefuteItsRecovery(t *testing.T) {
 	w.pass(5 * time.Second)
 	w.expect(w.leader() == 0, "the history that was given up elects nobody")
 }
+
+// missedTheSurvivorsRemoval returns a world in which only host 1 has the removal of host 4, and hosts 2 and 3 have met a recovery there. The image is of host 4's store before that.
+func missedTheSurvivorsRemoval(t *testing.T) (*world, image) {
+	w := founded(t, 4)
+	before := w.at(4).disk.clone()
+	w.onlyButForHeartbeats(1)
+	_, _ = w.change(1, Change{Remove: []id{4}})
+	w.only()
+	w.meet(4, 2, 3)
+	w.restart(1)
+	return w, before
+}
+
+func TestAnOldCopyOfTheSurvivorsStoreDoesNotRefuteItsRecovery(t *testing.T) {
+	for name, meetsIt := range map[string]bool{"it knows nothing": false, "it has met the recovered group at a new host": true} {
+		t.Run(name, func(t *testing.T) {
+			w, before := missedTheSurvivorsRemoval(t)
+			if w.restore(4, before); meetsIt {
+				w.meet(9, 4)
+			}
+			w.heal()
+			w.pass(5 * time.Second)
+			w.expect(w.leader() == 0, "the history that was given up elects nobody")
+			w.at(2).Vouch()
+			w.expect(w.serves(1, 2, 3), "a vouching undoes a rehearsal")
+		})
+	}
+}
