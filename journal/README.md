@@ -95,6 +95,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [driver-1](driver-1-back-past-a-cut.md) | One host that was cut off kept the whole fleet from going back. | mended | Each such host costs a few times the patience. |
 | [fleet-21](fleet-21-a-voter-that-is-not-placed.md) | A voter that the directory does not place was restarted with no check. | mended | None. |
 | [fleet-22](fleet-22-a-recovery-that-is-repeated-early.md) | A recovery that was repeated while its survivor rebuilt the group gave it two histories. | mended | A recovery that hangs must be ended before another. |
+| [fleet-23](fleet-23-a-refusal-after-a-recovery.md) | A refused recovery had recovered the directory, and did not say so. | mended | None. |
 | [fleet-14, driver-2](driver-2-restarts-on-old-reports.md) | A driver restarted a second replica on old reports. | mended | Hosts that take over 2 s to report halt a rollout. A new field in reports and orders. |
 | [fleet-8](fleet-8-commit-on-a-broken-group.md) | `commit` closed the way back while the new release had stopped a group. | mended | A commit needs every voter fit. |
 | [driver-5](driver-5-the-last-line-of-back.md) | `rollout back` named one start for all hosts, though some had another. | mended | None. |

@@ -99,8 +99,10 @@ After a restore of every host there is none, so begin with --group 1000000.`,
 				return err
 			}
 		}
-		for _, plan := range plans {
-			if err := op.Recover(ctx, plan); err != nil {
+		for i, plan := range plans {
+			if err := op.Recover(ctx, plan); err != nil && i > 0 {
+				return fmt.Errorf("the directory has been recovered, as its plan said, so the hosts that it gave up must stay off. As for group %d: %w", *group, err)
+			} else if err != nil {
 				return err
 			}
 		}
