@@ -129,6 +129,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [library-15](library-15-a-sync-that-promises-nothing.md) | A `Sync` could return less than its machine was opened or restored with. | mended | Such a machine stops. |
 | [library-16](library-16-no-events-after-a-failed-disk.md) | A failed disk stopped a host, and its events said nothing. | mended | None. |
 | [library-17](library-17-a-backup-of-a-long-log.md) | A backup held a log of any length in memory. | mended | The end of a very long log is read twice. |
+| [library-19](library-19-a-warning-for-every-new-replica.md) | A new ledger warned that its books were being set aside. | mended | No warning for real files without a stamp. |
 | [core-30](core-30-entries-hold-their-frames.md) | A stuck state machine's small entries held other groups' large ones in memory. | mended | An allocation for each message. |
 | [core-31](core-31-evicted-entries.md) | After a burst of small writes, a log kept thousands of large ones in memory. | mended | None. |
 | [core-32](core-32-tasks-that-end-together.md) | Many writes of a session stalled their shard for seconds after a failover. | mended | None. |

@@ -24,7 +24,10 @@ import (
 //
 // Files that fail a check are set aside, and the replica goes on as if it had lost them.
 
-var errForeignFiles = errors.New("its files are not of this replica's history")
+var (
+	errForeignFiles = errors.New("its files are not of this replica's history")
+	errUnstamped    = errors.New("its files have no stamp")
+)
 
 // history names one incarnation of one group of one cluster.
 type history struct {
@@ -134,6 +137,10 @@ func (m *machine) setFilesAside(why error) error {
 	if err := m.close(false); err != nil || m.kind.Open == nil {
 		return err
 	}
-	m.log.Warn("the state machine's files are being set aside, and will be refilled", "group", m.group, "why", why)
+	if errors.Is(why, errUnstamped) { // so it is with every new replica
+		m.log.Info("the state machine has no stamp yet, so its files, if it has any, are being set aside", "group", m.group)
+	} else {
+		m.log.Warn("the state machine's files are being set aside, and will be refilled", "group", m.group, "why", why)
+	}
 	return guard("SetAside", func() error { return m.kind.SetAside(m.group) })
 }
