@@ -110,7 +110,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [fleet-13](fleet-13-a-forgotten-replica.md) | A replica that its group had left stayed for ever. | mended | A new method, `Group.AskIfRemoved`. |
 | [driver-3](driver-3-step-one-stops-a-group.md) | Step 1 of the runbook for a missing volume could stop a group. | mended | None. |
 | [fleet-11](fleet-11-nobody-is-paged.md) | Nobody was paged when all of a group's hosts were down. | mended | Any three hosts that stay down page. |
-| [fleet-5](fleet-5-a-repair-fills-a-host.md) | A repair filled a host's disk. | mended | A repair needs room to spare. New fields in reports. |
+| [fleet-5](fleet-5-a-repair-fills-a-host.md) | A repair filled a host's disk. | mended; memory is not counted | A repair needs room to spare. New fields in reports. |
 | [fleet-10](fleet-10-full-disks-block-the-claim.md) | Full disks blocked the command that would relieve them. | mended | None. |
 | [fleet-4](fleet-4-a-move-that-gets-nowhere.md) | A move onto a host that never caught up waited for ever, and could not be paused. | mended | None. |
 | [fleet-9](fleet-9-a-vote-too-early.md) | Before the commit, a repair could cost a group its majority. | mended | A new host votes later. A repair that is killed can leave two voters until it is run again. |
@@ -137,6 +137,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [core-34](core-34-terms-without-end.md) | Each election of a group without writes cost more than the last. | mended | A snapshot every 1,024 elections. |
 | [core-35](core-35-large-results-through-a-follower.md) | Small writes with large results timed out at a follower, and their results were gone. | mended | None. |
 | [core-36](core-36-standing-back-for-each-other.md) | Two voters that distrusted their leader stood back for each other for a whole timeout. | mended | None. |
+| [core-61](core-61-dissolved-groups-stay-in-memory.md) | Each dissolved group leaves about a kilobyte in memory. | open |  |
 | [check-9](check-9-deletes-on-disks-that-are-kept-full.md) | Deletes hung while another program kept a quorum's disks full. | mended; once the reserve is used up they are refused, but for large ones in flight | More syncs of the reserve while a disk is full. |
 | [check-10](check-10-a-start-uses-up-the-reserve.md) | A start lost its whole reserve to a program that kept the disk full, and the host stayed down. | mended, unless that wins a thousand races | More syncs in a start on a full disk. |
 | [check-11](check-11-a-dead-host-is-not-retired.md) | `repair --dead` succeeded without retiring the host. | mended | A new field in the plan. |

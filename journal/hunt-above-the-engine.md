@@ -27,5 +27,5 @@ Both are refused, and [the page](../docs/backup.md) says to take new backups aft
 
 ## What earlier reviews had only read, or left
 
-Each has a mend or a file here, but for these. A voter that is not placed, which driver-1 had left, is fleet-21. A repair does not count a host's memory, as [fleet-5](fleet-5-a-repair-fills-a-host.md) says; that was not tried.
+Each has a mend or a file here, but for these. A voter that is not placed, which driver-1 had left, is fleet-21. A repair does not count a host's memory, as [fleet-5](fleet-5-a-repair-fills-a-host.md) shows.
 A switch back that took 9.9 s on a short disk breaks no promise.
