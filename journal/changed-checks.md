@@ -479,7 +479,7 @@ A second reader, who wrote none of these, found:
 | Two tests of status expect the hosts in the command that it advises. | No. | Stricter. A second reader agrees: stricter. |
 | Scripts of `internal/raft` that need a Rejoin which is never committed let the voters that are cut off answer heartbeats (`onlyButForHeartbeats`). `TestThreeFollowersThatRestartEmptyUnderOneLeaderLeaveAMajorityItsSeats` empties each disk in its turn. | No, but they got that entry from a leader that had no quorum for it, which [was the bug](core-5-stray-store.md). | Their demands are unchanged. A second reader agrees: each still comes to the uncommitted Rejoin that it is about. Heartbeats carry no entry and no vote, so they help no demand to pass. |
 | `TestCopiesOfThreeVolumesThatAnswerTheLeaderDoNotEndTheGroup` demands that no Rejoin is appended, where it demanded three. | Yes: no quorum could commit them. | The rest is unchanged, and a new test has the copies get their Rejoins in turn. A second reader agrees: the new test covers the Rejoins that the old one had. |
-| The stage of `kv`'s tests answers the Go client's read of `afloat-index-N` by itself, and names a cluster. | No. The client now asks for both before its first write, and the tests expect the write to come first. | Yes. The answer has no index, so every test sees the same request ids as before, and none was edited. `kv/hold_test.go` plays that read itself. |
+| The stage of `kv`'s tests answers the Go client's read of `afloat-index-N` by itself, and names a cluster. | No. The client now asks for both before its first write, and the tests expect the write to come first. | Yes. The answer has no index, so every test sees the same request ids as before, and none was edited. `kv/hold_test.go` plays that read itself. A second reader [agrees](#strangers-and-the-go-clients-stage). |
 | The `SetAside` of five test machines (`failure_test.go`, `lineage_test.go`, `thin_test.go`, `stamp_test.go`, `diary_test.go`) and of the simulator does nothing if there are no files (library-2). | They followed the old contract, under which files without a stamp were overwritten and `SetAside` was not called for them. | As strict for any files that hold something or have a stamp. The simulator also fails now if unstamped data is overwritten or deleted. **Second reader:** right, and as strict. The machine of `failure_test.go` no longer shows that an ordinary failure sets nothing aside, but it has no files, and `stamp_test.go` and the simulator show that. |
 
 ## The backends' folders, and the power cuts
@@ -532,7 +532,7 @@ Read by someone who wrote none of them.
 | `TestPeersAreAskedOnlyByFewerThanThreeFounders…` is now `TestPeersMustAnswerOnlyFewerThanThreeFounders…` (core-4). | Its name was. | Only the name has changed. **Second reader:** only the name. |
 | The model's lines for `KEEPS_BOOT`, and for `KEEPS_ANSWERS` with disks that are not accepted, also have `IGNORES_TICKETS` (core-9). | The new refusal covers for those two variants within these bounds, so they held. | With it switched off they are the searches that they were. The old clauses are still needed for a caller that sets `NeverServed`. **Second reader:** these two are as strict. But the lines that hold now leaned on the new refusal, which a fleet switches off. **Tightened:** the six of `checks.txt` also hold with `NEVER_SERVED`, two there and four in `long.txt`. |
 | The mutant `founding-asks-only-founders` is caught by `TestTwoFoundersWaitForASilentPeerHoweverLongItTakes` (core-4). | Its former test gives up after a second, and a silent peer is now waited for longer than that in any case. | The former test is unchanged. The new one waits ten election timeouts. **Second reader:** right. The planted bug is the same, and is caught. |
-| `TestNoBlankReplicaIsDeletedWhileAnotherCanTakeALostLeadersEntry` also runs with the proposer as the entry's receiver, and demands that no deletion is ordered while the receiver could take the entry. | It had become too weak. Since core-9 the proposer's replica goes last, which saved the group in its one schedule, so three planted bugs survived it. | Stricter: the old case and its demands are unchanged. The new case catches `founding-fence-stays` and `founding-vote-not-shown`, and the new demand `founding-any-second-round`, which by reading does harm only among more than three founders. Only additions; not checked by someone else. |
+| `TestNoBlankReplicaIsDeletedWhileAnotherCanTakeALostLeadersEntry` also runs with the proposer as the entry's receiver, and demands that no deletion is ordered while the receiver could take the entry. | It had become too weak. Since core-9 the proposer's replica goes last, which saved the group in its one schedule, so three planted bugs survived it. | Stricter: the old case and its demands are unchanged. The new case catches `founding-fence-stays` and `founding-vote-not-shown`, and the new demand `founding-any-second-round`, which by reading does harm only among more than three founders. Only additions. A second reader [agrees](#a-scout-ahead-of-the-write). |
 
 ## Pebble, the ledger and the power cuts
 
@@ -908,7 +908,7 @@ The old test has since been put back beside it, with the same faults and demands
 | `TestIoredisIsShownOneMasterWhichIsNotAboutToStop` wants host 1 as the master from host 2 too, and has moved to `kv/ioredis_test.go`. | It demanded that each host name itself, which was a cause of [service-23](service-23-ioredis-changes-connections.md). It still compares every byte, and now also has a leader that is stopping. **Second reader:** right, and as strict. The rule that a host names itself survives for a master that is down, and has its own test. |
 | `TestIoredisKeepsTheOrderOfCommandsThatItSendsWhileItLooksForItsMaster` lost its tag, and needs `AFLOAT_LONG`. | It takes half a minute. **Second reader:** its body is the same, line for line, and `kv/ioredis_test.go` guards the fix in `make test`. |
 | Five tests of `kv/whole_test.go` whose client has no name send arrays, where they sent inline commands. | They stand for redis-py 4, which sends only arrays, and [inline commands are no longer held](service-31-bulk-loads.md). The commands, their number, the times and the demands are the same. **Second reader:** right, since with inline commands they would no longer reach the hold. With the hold taken out, three of them fail. The other two demand that a held pipeline does run. |
-| `TestAPipelineWhoseRepliesOutlastAStopIsAnsweredOrHasNoEffect`, which was expected to fail, counts replies where it counted their bytes. | It took only 20 MiB of values for an answer, though an error for each read also keeps the client from sending again. The load and the times are the same, and a case with small values is new. It skips where the kernel [cannot give the room](service-32-replies-that-outlast-a-stop.md), and that case is still expected to fail under another name. **Second reader:** it demands less of the reads, whose values may now be lost, and as much of the write, which is what the test is named for. Both cases fail without `hurry`. **Tightened:** there must be exactly one reply to each read, and the last must be whole. |
+| `TestAPipelineWhoseRepliesOutlastAStopIsAnsweredOrHasNoEffect`, which was expected to fail, counts replies where it counted their bytes. | It took only 20 MiB of values for an answer, though an error for each read also keeps the client from sending again. The load and the times are the same, and a case with small values is new. It skips where the kernel [cannot give the room](service-32-replies-that-outlast-a-stop.md), and that case is still expected to fail under another name. **Second reader:** it demands less of the reads, whose values may now be lost, and as much of the write, which is what the test is named for. Both cases fail without `hurry`. **Tightened:** there must be exactly one reply to each read, and the last must be whole. **Another reader,** of that: stricter. Every run that failed before still fails, with the same load and times. |
 
 ## A result that has no room, and a learner that is not invited yet
 
@@ -993,3 +993,17 @@ Someone who wrote none of the product made these changes. No limit was changed.
 | the change | why the old check was wrong | why the new one is as strict |
 |---|---|---|
 | On a disk without flipped bits, the simulator allows the verdict that a failed mirror was kept because the authority had damage. Its operator then aborts. | [core-52](core-52-a-mirror-kept-beside-damage.md): three injected errors bring that about, and the store is meant to do it. | No difference in content is excused, but only that sentence. The process must have had three errors, and its store must list damage, which is itself held to two errors on one file or entry. The migration must still end in the calm. |
+## A file that Pebble has deleted, and an attempt that was undone
+
+| the change | why | second reader |
+|---|---|---|
+| The store tests' helper `rot` passes over a file that has gone since it was listed ([flakes-40](flakes-40-a-file-that-pebble-had-deleted.md)). | A running Pebble deletes its old log in the background, so the set-up failed now and then. | The old one was wrong, and this is as strict. Any other error still fails, and so does a call that damages nothing. A file that is gone cannot be read either, and the test that failed still demands `ErrDamaged` of its next read. |
+| The two tests of [check-8](check-8-latency-is-not-overload.md) are expected to fail again, and their cases up to a tenth of a timeout run in `make test`. | Its fix was undone. | Their bodies and round trips are those of f331ca7. The tests that guarded the attempt are unchanged, and pass. |
+
+## Restored memory under `TrustDisk`, and a recovery that is cut off
+
+| the change | why | as strict? |
+|---|---|---|
+| The body of `TestAHostThatIsPutBackWithItsMemoryMakesNoQuorumWithAPeerThatHasHeardItSince` is now a helper. | Two new tests share it ([core-22](core-22-restored-memory-is-noticed.md)). | It has the same build, steps and demands. Not yet read by someone else. |
+| `TestARecoveryThatWasCutOffWhileItCopiedSaysHowToFinishIt` demands words of the error that it already demanded. | [fleet-23](fleet-23-a-refusal-after-a-recovery.md) | Stricter. Not yet read by someone else. |
+| The planted bugs `mark-kept-by-restored-memory` and `history-recovery-refuted-by-a-majority` follow their lines. `spec/witness.pml` has the rule of [core-60](core-60-an-old-copy-refutes-a-recovery.md). | The code changed. | The same bugs are caught by the same tests, and each of the model's checks has its former verdict. Not yet read by someone else. |

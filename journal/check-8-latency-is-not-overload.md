@@ -19,3 +19,6 @@ Both tests and the stage passed. But other delays passed for distance, and each 
 
 A refusal says that nothing was applied, and a longer election timeout avoids it. A timeout leaves the outcome unknown.
 The tests that guarded the attempt stay: `TestOverloadAtALongRoundTripFinishesWhatItAdmits` and `TestAStallAsAnOverloadBeginsIsNotTakenForALongTrip`.
+
+**Attack** on the undoing. The files that the attempt touched differ from what they were before it only by later fixes, of which check-6 keeps `Host.Late` for its own timings. No delivered build had the field in `MsgReadReply`, and no document or planted bug names what is gone.
+The two tests have the loads and demands that they had at f331ca7. A jump through a follower is refused at a round trip of 200 ms already, which the page of known failures now says.
