@@ -34,6 +34,9 @@ demo: build ## roll ten hosts forward, back and forward under load, and commit
 # a process of its own, and about four cores. Two take nearly a minute of processor time with it, which is also
 # their limit. They run without it here, and with it in test-full.
 #
+# No more than AT_ONCE packages, or tests of one package, run at a time. Most tests are several hosts, and
+# those of one package share a disk and a collector, so with a test for every core of a large machine they miss their limits.
+#
 # The flags only save time. `make check` vets, and no test needs a debugger.
 # go-redis takes twice as long with inlining. With cgo, which the detector needs,
 # Pebble would compile a zstd in C that the programs do not use.
@@ -41,23 +44,25 @@ UNRACED := ./internal/sim ./internal/raft ./internal/replica ./internal/store ./
 STORE_SWEEPS := SlowDisksRough|BitAnywhere|AnyStep|EveryStep|BackAndForthThrough|CrashAfterCrash|NoOrderOfCommands|AFailingMirrorNever|AnyBackendMirrorsAnyOther
 HOSTS_AT_WORK := KillsWipes|AnyHostTakes|HandoverFailsNoWrite|ARetryTakes|EveryHostSwitches|AddedRemoved|Session|Quer|Clos|Panic|Events|Init|CopiedToAnother|SentOnlyTo
 BUSY_FLEETS := RefusedEvenWhileItsPeerStarts|ForwardBackForwardCommitLoses
-FLEETS_AT_ONCE ?= $(shell cores=$$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN); echo $$((cores < 8 ? 2 : cores / 4)))
+CORES = $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+AT_ONCE ?= $(shell echo $$(($(CORES) < 8 ? $(CORES) : 8)))
+FLEETS_AT_ONCE ?= $(shell echo $$(($(CORES) < 8 ? 2 : $(CORES) / 4)))
 test: export GOFLAGS += -vet=off -ldflags=-w
 test: export GORACE += atexit_sleep_ms=0
 test: TEST := $(GO) test -count=1 -timeout 20m -gcflags=github.com/redis/go-redis/...=-l
 test: RACE := $(GO) test -count=1 -timeout 20m -race -tags pebblegozstd -gcflags=all=-dwarf=false '-gcflags=github.com/redis/go-redis/...=-l -dwarf=false'
 test: ## every test that needs no system package
 	CGO_ENABLED=0 $(GO) build ./cmd/... ./examples/ledger
-	$(RACE) $$($(GO) list ./... | grep -v -e /fleet$$ -e /e2e$$ -e '^$(MODULE)$$' $(UNRACED:.%=-e %$$))
-	$(RACE) -skip '$(STORE_SWEEPS)' ./internal/store
+	$(RACE) -p $(AT_ONCE) -parallel $(AT_ONCE) $$($(GO) list ./... | grep -v -e /fleet$$ -e /e2e$$ -e '^$(MODULE)$$' $(UNRACED:.%=-e %$$))
+	$(RACE) -parallel $(AT_ONCE) -skip '$(STORE_SWEEPS)' ./internal/store
 	$(RACE) -parallel 4 -run '$(HOSTS_AT_WORK)' .
 	$(RACE) -c -o bin/fleet.test ./fleet
 	cd fleet && tests=$$(../bin/fleet.test -test.list '^(Test|Fuzz|Example)') && echo "$$tests" | grep -E -v '$(BUSY_FLEETS)' | \
 		GOMAXPROCS=4 xargs -P $(FLEETS_AT_ONCE) -n 1 sh -c 'out=$$(../bin/fleet.test -test.timeout 10m -test.run "^$$0$$" 2>&1) || { echo "$$out"; exit 1; }'
 	CGO_ENABLED=0 $(TEST) -run '$(BUSY_FLEETS)' ./fleet
-	CGO_ENABLED=0 $(TEST) .
+	CGO_ENABLED=0 $(TEST) -parallel $(AT_ONCE) .
 	CGO_ENABLED=0 $(TEST) $(UNRACED)
-	CGO_ENABLED=0 $(TEST) ./e2e
+	CGO_ENABLED=0 $(TEST) -parallel $(AT_ONCE) ./e2e
 	CGO_ENABLED=0 $(GO) test -C interop -count=1 ./...
 
 test-full: ## also the long tests, and those that need stock Redis clients, spin, Chromium or root

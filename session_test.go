@@ -135,7 +135,14 @@ func TestARequestThatClaimsToFollowAFutureIndexDoesNotRun(t *testing.T) {
 
 func TestASessionRidesOutElectionsAndCountsEachWriteOnce(t *testing.T) {
 	c := startGroup(t, 5, 5, with(oldBuild, func(c *afloat.Config) { c.RequestTimeout = 200 * time.Millisecond }))
-	check(t, transfer(c, 1))
+	// That timeout is for the session to ride out. The calls before and after it have no such help, so they ask again.
+	answered := func(err error) bool {
+		if !errors.Is(err, afloat.ErrUnavailable) {
+			check(t, err)
+		}
+		return err == nil
+	}
+	c.Eventually("host 1 leads", func() bool { return answered(transfer(c, 1)) })
 	session := c.Host(1).Group(1).NewSession()
 	const callers, each = 16, 50
 	var all sync.WaitGroup
@@ -158,7 +165,13 @@ func TestASessionRidesOutElectionsAndCountsEachWriteOnce(t *testing.T) {
 	c.Eventually("another host leads", func() bool { return c.Host(3).Group(1).Leader() > 2 })
 	c.Heal()
 	all.Wait()
-	wantCount(t, c.Leader(1), callers*each)
+	c.Eventually("a read is answered", func() bool {
+		got, err := c.Leader(1).Read(t.Context(), nil)
+		if err == nil && binary.BigEndian.Uint64(got) != callers*each {
+			t.Fatalf("the count is %d, want %d", binary.BigEndian.Uint64(got), callers*each)
+		}
+		return answered(err)
+	})
 }
 
 func TestAPreparedRequestKeepsItsAnswerUntilItIsReleased(t *testing.T) {

@@ -94,14 +94,14 @@ func TestADemoThatIsKilledLeavesNoHostRunning(t *testing.T) {
 	s.succeeds(newProgram, "local", "down", "--dir", folders[0])
 }
 
+// It is not parallel: its ten hosts, which go through three rollouts, need more of the processors than those of any other test.
 func TestTheDemoPassesAndLeavesNothingBehindEvenIfInterrupted(t *testing.T) {
-	t.Parallel()
 	for _, c := range []struct{ name, interruptAt, ending string }{
 		{"to the end", "", "PASS"},
 		{"interrupted", "kill -9", "interrupted"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			s, dir := newShell(t), t.TempDir()
+			s, dir := newLoneShell(t), t.TempDir()
 			cmd := s.command(newProgram, "demo", "--beat", 0, "--rate", 300)
 			cmd.Env = append(os.Environ(), "TMPDIR="+dir)
 			out, err := cmd.StdoutPipe()

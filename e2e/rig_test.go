@@ -64,6 +64,11 @@ type shell struct {
 
 func newShell(t *testing.T) shell {
 	t.Parallel()
+	return newLoneShell(t)
+}
+
+// newLoneShell is for a test that has the cores to itself.
+func newLoneShell(t *testing.T) shell {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	return shell{t, ctx}

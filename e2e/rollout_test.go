@@ -20,9 +20,9 @@ func TestForwardBackForwardAndCommitFailNoWrite(t *testing.T) {
 
 // Today's old release shares today's code, and the baseline is really old.
 func TestTheBaselineReleaseRollsToTodays(t *testing.T) {
-	s := newShell(t)
-	s.up(local.Options{
-		Releases: []supervise.Release{{Name: local.Old, Path: s.buildBaseline()}, releases[1]},
+	baseline := shell{t, t.Context()}.buildBaseline() // like the other programs, before the tests run together and their time begins
+	newShell(t).up(local.Options{
+		Releases: []supervise.Release{{Name: local.Old, Path: baseline}, releases[1]},
 		HostArgs: []string{"--keep-log", "4KiB"},
 	}).rollAllTheWay()
 }

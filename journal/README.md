@@ -166,7 +166,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 
 What a fresh review tried, and found sound: [the engine](hunt-in-the-engine.md). Why [a silent leader](a-silent-leader-in-a-young-cluster.md) can cost more than the README said.
 
-Tests that failed now and then: [flakes-2](flakes-2-loss-needs-both-lanes.md), [flakes-3](flakes-3-operator-vouched-too-early.md), [flakes-4](flakes-4-recovery-test-raced-an-election.md), [flakes-6](flakes-6-linters-lock.md), [flakes-7](flakes-7-meter-slower-than-it-said.md), [flakes-8](flakes-8-captured-by-another-test.md), [flakes-9](flakes-9-full-follower-test.md), [flakes-10](flakes-10-tiny-chunks-on-a-slow-disk.md), [flakes-11](flakes-11-black-hole-missed-a-connection.md), [flakes-12](flakes-12-late-report-of-a-failed-copy.md), [flakes-13](flakes-13-powercut-shares-its-mounts.md), [flakes-14](flakes-14-a-scout-ahead-of-the-write.md), [flakes-15](flakes-15-keepalives-for-heartbeats.md), [flakes-20](flakes-20-a-flush-behind-the-filling.md), [flakes-16](flakes-16-damage-on-a-former-leader.md), [flakes-40](flakes-40-a-file-that-pebble-had-deleted.md), [flakes-41](flakes-41-too-many-fleets-for-the-detector.md), [flakes-50](flakes-50-a-reserve-copied-in-memory.md), [core-12](core-12-files-of-a-group-in-memory.md).
+Tests that failed now and then: [flakes-2](flakes-2-loss-needs-both-lanes.md), [flakes-3](flakes-3-operator-vouched-too-early.md), [flakes-4](flakes-4-recovery-test-raced-an-election.md), [flakes-6](flakes-6-linters-lock.md), [flakes-7](flakes-7-meter-slower-than-it-said.md), [flakes-8](flakes-8-captured-by-another-test.md), [flakes-9](flakes-9-full-follower-test.md), [flakes-10](flakes-10-tiny-chunks-on-a-slow-disk.md), [flakes-11](flakes-11-black-hole-missed-a-connection.md), [flakes-12](flakes-12-late-report-of-a-failed-copy.md), [flakes-13](flakes-13-powercut-shares-its-mounts.md), [flakes-14](flakes-14-a-scout-ahead-of-the-write.md), [flakes-15](flakes-15-keepalives-for-heartbeats.md), [flakes-20](flakes-20-a-flush-behind-the-filling.md), [flakes-16](flakes-16-damage-on-a-former-leader.md), [flakes-40](flakes-40-a-file-that-pebble-had-deleted.md), [flakes-41](flakes-41-too-many-fleets-for-the-detector.md), [flakes-50](flakes-50-a-reserve-copied-in-memory.md), [flakes-51](flakes-51-tests-that-starved-each-other.md), [core-12](core-12-files-of-a-group-in-memory.md).
 
 What was held to have no fix, and how much of that stood: [an operator's wrong word](impossible-an-operators-wrong-word.md), [damage while down](impossible-damage-while-down.md), [detached mirror](impossible-detached-mirror.md), [init again](impossible-init-again.md), [most disks lost](impossible-most-disks-lost.md), [reboot with none to spare](impossible-reboot-with-none-to-spare.md), [recovery beside a majority](impossible-recovery-beside-a-majority.md), [resend without an id](impossible-resend-without-an-id.md), [restored memory](impossible-restored-memory.md), [stalled command](impossible-stalled-command.md), [stock clients](impossible-stock-clients.md), [what a host cannot know](what-a-host-cannot-know.md).
 

@@ -985,7 +985,7 @@ Someone who wrote none of the product made these changes. No limit was changed.
 
 | the change | why | second reader |
 |---|---|---|
-| Each test has a process of its own, and two run without the race detector ([flakes-41](flakes-41-too-many-fleets-for-the-detector.md)). | Their limits are meant to catch a hang, and caught the detector's own work. Tests, limits, loads and seeds are the same. Races in those two are looked for in `make test-full` only, which is weaker. | |
+| Each test has a process of its own, and two run without the race detector ([flakes-41](flakes-41-too-many-fleets-for-the-detector.md)). | Their limits are meant to catch a hang, and caught the detector's own work. Tests, limits, loads and seeds are the same. Races in those two are looked for in `make test-full` only, which is weaker. | Agreed, with that one weakness. `-test.list` gives every test, fuzz target and example, one failure fails `xargs`, and the two that are left out run in the next line. The hosts of these tests have one shard whatever `GOMAXPROCS` is. |
 | The simulator's observer also learns of a commit from the ticket of a leader that has removed its replica. | [core-51](core-51-a-ticket-in-the-last-round.md): every voter had synced and acknowledged the Rejoin, and the leader had committed it. | The group must be dissolved already, the entry must be that leader's own Rejoin of its own term, and a majority must have had it on the stores in their seats in the round of the removal. The commit then gets the checks of any other. No draw has changed. With `standing-rejoin-not-committed` planted, the same 307 of seeds 1 to 600 fail before and after, with the same words. |
 
 ## A mirror that is kept beside damage
@@ -1007,3 +1007,14 @@ Someone who wrote none of the product made these changes. No limit was changed.
 | The body of `TestAHostThatIsPutBackWithItsMemoryMakesNoQuorumWithAPeerThatHasHeardItSince` is now a helper. | Two new tests share it ([core-22](core-22-restored-memory-is-noticed.md)). | It has the same build, steps and demands. Not yet read by someone else. |
 | `TestARecoveryThatWasCutOffWhileItCopiedSaysHowToFinishIt` demands words of the error that it already demanded. | [fleet-23](fleet-23-a-refusal-after-a-recovery.md) | Stricter. Not yet read by someone else. |
 | The planted bugs `mark-kept-by-restored-memory` and `history-recovery-refuted-by-a-majority` follow their lines. `spec/witness.pml` has the rule of [core-60](core-60-an-old-copy-refutes-a-recovery.md). | The code changed. | The same bugs are caught by the same tests, and each of the model's checks has its former verdict. Not yet read by someone else. |
+
+## Tests that starved each other
+
+No limit, load or seed has changed. See [flakes-51](flakes-51-tests-that-starved-each-other.md).
+
+| the change | why | is it as strict? |
+|---|---|---|
+| `make test` runs at most eight tests at a time of the root package, of `e2e` and of each package under the race detector, and at most eight of those packages. | On 32 cores it ran 32 of each, so a test of five hosts had a core or less. | The same tests run, and nothing changes on eight cores or fewer. They meet less accidental load, which no test asks for. |
+| `TestTheBaselineReleaseRollsToTodays` compiles the baseline before its three minutes begin. | They were spent on the compiler, beside other tests. The other programs are compiled beforehand too. | The rollout is the same, but has all of the three minutes, like that of every other test. |
+| `TestTheDemoPassesAndLeavesNothingBehindEvenIfInterrupted` is not parallel. | Beside others its ten hosts had a part of one core, and it ran out of time. | Yes. |
+| `TestASessionRidesOutElectionsAndCountsEachWriteOnce` repeats its first transfer and its last read if they end in `ErrUnavailable`. | The hosts' request timeout of 200 ms is there to make the session retry. It also held for those two plain calls, and each has failed on it. | Any other error fails, and so does a wrong count, at once. The session's writes are checked as before. It no longer demands that those two calls take under 200 ms. |
