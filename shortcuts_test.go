@@ -19,24 +19,17 @@ func wantNotLeader(t *testing.T, err error) {
 	}
 }
 
-func TestAConfirmationOfLeadershipIsReusedOnlyWhileItIsRecentAndTheHostLeads(t *testing.T) {
+func TestAConfirmationOfLeadershipIsNeverReused(t *testing.T) {
 	c := startGroup(t, 3, 3, oldBuild)
 	check(t, transfer(c, 1))
 	g := c.Host(1).Group(1)
-	ended, cancel := context.WithCancel(t.Context()) // with it, only a remembered confirmation can succeed
-	cancel()
-	_, err := g.ConfirmLeadership(ended, time.Hour)
-	wantErr(t, err, context.Canceled)
-
 	term, err := g.ConfirmLeadership(t.Context(), 0)
-	confirmedBy := time.Now()
 	if check(t, err); term != statusOf(t, g).Term {
 		t.Fatalf("it confirmed term %d in term %d", term, statusOf(t, g).Term)
 	}
-	if again, err := g.ConfirmLeadership(ended, time.Hour); again != term {
-		t.Fatalf("a recent confirmation of term %d gave %d, %v", term, again, err)
-	}
-	_, err = g.ConfirmLeadership(ended, time.Since(confirmedBy)) // which also shows that reusing it did not renew it
+	ended, cancel := context.WithCancel(t.Context()) // with it, only a remembered confirmation can succeed
+	cancel()
+	_, err = g.ConfirmLeadership(ended, time.Hour)
 	wantErr(t, err, context.Canceled)
 
 	check(t, transfer(c, 2))
@@ -50,45 +43,25 @@ func TestAConfirmationOfLeadershipIsReusedOnlyWhileItIsRecentAndTheHostLeads(t *
 	}
 }
 
-// The monotonic clock stands still while a machine sleeps. Its host wakes up as the leader, and has heard nothing since.
-func TestAConfirmationOfLeadershipAgesWhileTheMachineSleeps(t *testing.T) {
-	c := startGroup(t, 1, 1, oldBuild)
-	g := c.Leader(1)
+// A hypervisor stops all of a guest's clocks, so that by them no time passes. Here host 1's timeout is so long that it notices
+// nothing while it is away, and so is the age that it accepts. See journal/library-18-a-confirmation-and-a-sleep.md.
+func TestAConfirmationOfLeadershipAgesWhileAllOfTheMachinesClocksStand(t *testing.T) {
+	c, unaware := startGroup(t, 3, 3, oldBuild), oldBuild
+	unaware.Configure = func(c *afloat.Config) { c.ElectionTimeout = 20 * time.Second }
+	c.Restart(1, unaware)
+	c.WaitHealthy(1, 1, 2, 3)
+	check(t, transfer(c, 1))
+	g := c.Host(1).Group(1)
 	_, err := g.ConfirmLeadership(t.Context(), 0)
 	check(t, err)
-	g.Sleep(t, 2*time.Hour)
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	_, err = g.ConfirmLeadership(ended, time.Hour)
-	wantErr(t, err, context.Canceled)
-}
 
-// late is a context that holds up whoever first asks for its Done channel, which a call does once it has sent its request.
-type late struct {
-	context.Context //nolint:containedctx // it is one
-	once            sync.Once
-	meanwhile       func()
-}
-
-func (l *late) Done() <-chan struct{} {
-	l.once.Do(l.meanwhile)
-	return l.Context.Done()
-}
-
-// A caller may be paused between the quorum's answer and its own return, for long enough to be replaced.
-func TestAConfirmationOfLeadershipIsAsOldAsItsQuestion(t *testing.T) {
-	c := startGroup(t, 1, 1, oldBuild)
-	g := c.Leader(1)
-	var askedBy time.Time
-	_, err := g.ConfirmLeadership(&late{Context: t.Context(), meanwhile: func() {
-		askedBy = time.Now()
-		write(t, g, 20)
-	}}, 0)
-	check(t, err)
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	_, err = g.ConfirmLeadership(ended, time.Since(askedBy))
-	wantErr(t, err, context.Canceled)
+	c.Isolate(1)
+	c.Eventually("a successor is elected", func() bool { return c.Host(2).Group(1).Leader() > 1 })
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if term, err := g.ConfirmLeadership(ctx, time.Hour); err == nil {
+		t.Fatalf("it confirms term %d, though a successor was elected", term)
+	}
 }
 
 func TestAGroupsLeaderAndLevelFollowItsReplicaAsThatComesAndGoes(t *testing.T) {

@@ -53,7 +53,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [fleet-15](fleet-15-a-verification-that-did-not-run.md) | `storage verify` passed without verifying. | mended | None. |
 | [core-9](core-9-second-founding.md) | A second history was founded in silence after most founders had lost their disks. | mended | One sync for each founding. A repeat may need `NeverServed`. |
 | [library-12](library-12-later-founder.md) | `CreateGroup` on a later founder succeeded wrongly. | mended | None. |
-| [library-18](library-18-a-confirmation-and-a-sleep.md) | A confirmation of leadership did not age while the machine slept. | mended, unless all of its clocks stop | None. |
+| [library-18](library-18-a-confirmation-and-a-sleep.md) | A confirmation of leadership did not age while the machine slept. | mended | Every call asks a quorum. |
 | [core-5](core-5-stray-store.md) | A stray store stopped a group that had one voter down. | in part | A round trip and a sync before a replica is proven. |
 | [core-20](core-20-a-new-seat-for-a-live-voter.md) | The new seat of a store that had lost its acceptance stopped a group that lost a voter just then. | mended | The entry `accept` gains a flag, which earlier builds skip. |
 | [core-45](core-45-a-move-amid-a-rejoin.md) | Stores that are moved while a `Rejoin` is due can stop their group. | open | |

@@ -1018,3 +1018,12 @@ No limit, load or seed has changed. See [flakes-51](flakes-51-tests-that-starved
 | `TestTheBaselineReleaseRollsToTodays` compiles the baseline before its three minutes begin. | They were spent on the compiler, beside other tests. The other programs are compiled beforehand too. | The rollout is the same, but has all of the three minutes, like that of every other test. |
 | `TestTheDemoPassesAndLeavesNothingBehindEvenIfInterrupted` is not parallel. | Beside others its ten hosts had a part of one core, and it ran out of time. | Yes. |
 | `TestASessionRidesOutElectionsAndCountsEachWriteOnce` repeats its first transfer and its last read if they end in `ErrUnavailable`. | The hosts' request timeout of 200 ms is there to make the session retry. It also held for those two plain calls, and each has failed on it. | Any other error fails, and so does a wrong count, at once. The session's writes are checked as before. It no longer demands that those two calls take under 200 ms. |
+## Confirmations of leadership
+
+[library-18](library-18-a-confirmation-and-a-sleep.md) removed the memory of confirmations.
+
+| the change | why | as strict? |
+|---|---|---|
+| `TestAConfirmationOfLeadershipIsReusedOnlyWhileItIsRecentAndTheHostLeads` is now `…IsNeverReused`. `TestALeaderThatIsCutOffCannotConfirmItsLeadership` allows an hour, and no longer expects a success just after the cut. | Both demanded an answer from memory, which is the bug. | Every refusal that they demanded is still demanded, and now whatever `within` is. |
+| `…AgesWhileTheMachineSleeps` and `…IsAsOldAsItsQuestion` are gone, with the mutants `cache-confirmation-*`. | They checked the age of a record that no longer exists. | Each demanded that a second call is not answered from memory in one case. `…IsNeverReused` demands it in all. |
+| `…AgesWhileAllOfTheMachinesClocksStand` is untagged. It allows an hour, where it made the record younger, and gives the call 200 ms. | There is no record to change. | To the old code the two were the same, and it fails there. An answer from memory took no time. |

@@ -4,13 +4,11 @@
 
 **The cause.** The age was taken by Go's monotonic clock, which on Linux stands still during a sleep. A process that is only stopped was not affected.
 
-**The fix.** The age is the greater of those by the two clocks. A wall clock that jumps forward then costs one question to a quorum, and one that jumps back changes nothing.
+**The fix.** Nothing is remembered, and every call asks a quorum. The answer is then never older than the call, which satisfies any `within`.
 
-**The test.** `TestAConfirmationOfLeadershipAgesWhileTheMachineSleeps` moves the two readings of a confirmation apart, as a sleep does. It succeeded from memory without the fix. No real machine was suspended.
+**The test.** `TestAConfirmationOfLeadershipAgesWhileAllOfTheMachinesClocksStand` confirmed a term that had a successor without the fix. No real machine was suspended.
+The tests of the memory, and its two mutants, went with it: see [changed checks](changed-checks.md#confirmations-of-leadership).
 
-**The cost.** One more reading of the clock; not measured.
+**The cost.** A call takes a round trip to a quorum, as a read does, where most took none; not measured. A leader that is cut off confirms nothing from that moment, where it went on for `within`. That argument no longer changes anything.
 
-**Left.** If a hypervisor stops both clocks, the guest cannot know that time has passed (`TestAConfirmationOfLeadershipAgesWhileAllOfTheMachinesClocksStand`, which is expected to fail). A `within` of 0 rests on no clock, and the guide says when to use it. The term is a sound fencing token in any case.
-To ask a quorum at every call would mend that too, but would take the meaning from `within`.
-
-**Attack.** Someone else read the fix, which held, and wrote the test of what is left.
+**Attack.** The first fix took the age by the wall clock too. Someone else showed that a hypervisor which stops both clocks defeats that, and the next reader that only speed spoke for keeping the memory.
