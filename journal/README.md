@@ -48,7 +48,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [library-13](library-13-committed-and-given-up.md) | A replica answered reads from writes that its group had given up. | mended | Such a replica stops. |
 | [library-6](library-6-ids-that-are-not-utf8.md) | The ledger acknowledged a transfer that it did not book. | mended | Such ids are refused. |
 | [library-5](library-5-hidden-records.md) | One bit in the ledger's file booked retries twice. | mended | Twice the keys for each transfer. |
-| [service-9](service-9-behind-every-error.md) | Commands ran behind some errors. | in part | Reads too are refused behind an error. A stopping host serves most of redis-py's pipelines. |
+| [service-9](service-9-behind-every-error.md) | Commands ran behind some errors. | in part | Reads too are refused behind an error. A host that stops or catches up serves most of redis-py's pipelines. |
 | [service-8](service-8-inline-commands.md) | Inline commands were misread. | mended | An inline command with a quote is refused. |
 | [fleet-15](fleet-15-a-verification-that-did-not-run.md) | `storage verify` passed without verifying. | mended | None. |
 | [core-9](core-9-second-founding.md) | A second history was founded in silence after most founders had lost their disks. | mended | One sync for each founding. A repeat may need `NeverServed`. |

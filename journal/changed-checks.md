@@ -1027,3 +1027,10 @@ No limit, load or seed has changed. See [flakes-51](flakes-51-tests-that-starved
 | `TestAConfirmationOfLeadershipIsReusedOnlyWhileItIsRecentAndTheHostLeads` is now `…IsNeverReused`. `TestALeaderThatIsCutOffCannotConfirmItsLeadership` allows an hour, and no longer expects a success just after the cut. | Both demanded an answer from memory, which is the bug. | Every refusal that they demanded is still demanded, and now whatever `within` is. |
 | `…AgesWhileTheMachineSleeps` and `…IsAsOldAsItsQuestion` are gone, with the mutants `cache-confirmation-*`. | They checked the age of a record that no longer exists. | Each demanded that a second call is not answered from memory in one case. `…IsNeverReused` demands it in all. |
 | `…AgesWhileAllOfTheMachinesClocksStand` is untagged. It allows an hour, where it made the record younger, and gives the call 200 ms. | There is no record to change. | To the old code the two were the same, and it fails there. An answer from memory took no time. |
+
+## What a stopping host redirects for redis-py
+
+| the change | why | as strict? |
+|---|---|---|
+| `TestAStoppingHostRedirectsOnlyTheLastWriteOfASlotInAPipelineOfRedisPy` is now `…RedirectsNoWriteOfRedisPyThatHasACommandBehindIt`. | It demanded that a write is redirected with a read behind it, which then runs though the write fails ([service-9](service-9-behind-every-error.md)). | It demands every reply exactly, as before, and that a write which ends its slot's commands is still redirected. |
+| `…ThoughAHostThatIsCatchingUpRedirectsThem` lost the tag `known_failures`, and `…ThoughAHostWithoutAReplicaRedirectsThem` has it. | The first passes. | It is unchanged. The second is the case that is left. |

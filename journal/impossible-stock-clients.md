@@ -28,7 +28,7 @@ The only other way to move the client is to close its connection. That was tried
 Refusing such a pipeline was tried. The test then passes, but a new client on a healthy fleet had 800 of its first 1,000 commands refused, and one that had lost nothing in a restart had 200 refused.
 That breaks the promise of no errors in a planned rollout for every such client, to mend a case in which the caller is told of each command that failed.
 
-**redis-py goes on behind a redirected command that fails** (`TestRedisPyRunsNothingBehindACommandThatFailsThoughAHostThatIsCatchingUpRedirectsThem`). It sends such commands on one by one, so they keep their order and run once.
+**redis-py goes on behind a redirected command that fails** (`TestRedisPyRunsNothingBehindACommandThatFailsThoughAHostWithoutAReplicaRedirectsThem`). It sends such commands on one by one, so they keep their order and run once.
 The second host sees a caller who has read an error and goes on. Two mends were tried.
 - Every error closes its slot, even one that came alone. Then every caller is refused for a second after any error, and three other tests fail, one of them for a retry under a request id.
 - The first host serves the pipeline, and does not redirect it. A stopping host now does. One that is catching up made reads wait, which `TestAStandbyRedirectsPipelinesUntilItsReplicasCanAnswerARead` forbids, and one without a replica cannot.

@@ -16,7 +16,14 @@ and while disks are full it hits `GET` and `DEL` of the slots that are being wri
 opened the slots before they were reported, and a command behind a failure for good was then redirected, and so run. It now remembers what had closed every slot (`TestNothingIsRedirectedBehindAFailureHoweverLongItsReplyWaits`, which fails without that).
 
 **Redirects of redis-py.** It sends redirected commands on one by one, and goes on behind one that fails. The second host sees a caller who has read an error and carries on, which it must serve.
-A stopping host now has [the whole pipeline](service-21-a-pipeline-that-outlasts-a-stop.md) before it starts a write, so it serves each command that has a write for its slot behind it, and redirects only the last.
-Without that, the `SET` ran in `TestRedisPyRunsNothingBehindARedirectedCommandThatFails`. The cost: a long pipeline for one slot can keep a stop busy for its first 10 s.
+A host now has [the whole pipeline](service-21-a-pipeline-that-outlasts-a-stop.md) before it starts a write. So one that is stopping or catching up serves a slot's commands, and redirects only the last, or the reads that end them.
+Without that, the `SET` ran in `TestRedisPyRunsNothingBehindARedirectedCommandThatFails`.
 
-Open: a host that has just restarted, has no replica, or is out of time, must still redirect them all. [What was tried](impossible-stock-clients.md).
+**Second attack.** Someone else found three holes in that rule, and saw each test fail without its mend.
+- A host that was catching up redirected everything (`TestRedisPyRunsNothingBehindACommandThatFailsThoughAHostThatIsCatchingUpRedirectsThem`).
+- A read before the pipeline's first write was redirected as it came, and its slot's writes had to follow (`TestAStoppingHostServesTheReadThatBeginsAPipelineOfRedisPyIfWritesFollow`).
+- A slot's last write was redirected with the reads behind it, which then ran though it failed. A real rollout showed that (`TestAStoppingHostRedirectsNoWriteOfRedisPyThatHasACommandBehindIt`).
+
+The cost: a long pipeline for one slot can keep a stop busy for its first 10 s. At a host that is catching up, a read with a write behind it waits for its replica. While a host stops or catches up, a pipeline that only reads starts as late as one that writes.
+
+Open: a host that has not opened its store yet, has no replica, or is out of time, must still redirect them all. So must one that has just redirected that slot on that connection. [What was tried](impossible-stock-clients.md).

@@ -15,10 +15,10 @@ import (
 	"time"
 )
 
-// A host that has just restarted must redirect. The one that gets the commands cannot tell them from those
+// A host that has not opened its store yet must redirect. The one that gets the commands cannot tell them from those
 // of a caller who has seen the error. See journal/impossible-stock-clients.md.
-func TestRedisPyRunsNothingBehindACommandThatFailsThoughAHostThatIsCatchingUpRedirectsThem(t *testing.T) {
-	checkRedisPyBehindAFailure(t, func(s *Server) { s.catchingUp.Store(true) })
+func TestRedisPyRunsNothingBehindACommandThatFailsThoughAHostWithoutAReplicaRedirectsThem(t *testing.T) {
+	checkRedisPyBehindAFailure(t, func(s *Server) { s.replica = NewStandby(s.self, s.options).replica })
 }
 
 // unyielding accepts connections whose send buffer cannot be enlarged.

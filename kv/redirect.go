@@ -52,7 +52,7 @@ func (r *request) redirect() []byte {
 	}
 	switch settled := s.sightings.settled(r.group().ID, leader); {
 	case leader == s.self, r.batch != nil && r.batch.cameBack && !s.outOfTime.Load():
-	case r.beforeWrite && s.holds(r.group()) && !s.catchingUp.Load() && !s.outOfTime.Load():
+	case r.stays && s.holds(r.group()) && !s.outOfTime.Load():
 	case s.redirectsAll():
 		if to := cmp.Or(r.nextMaster(), s.otherHost(r.topology, r.slot, 0)); to != 0 {
 			return r.movedTo(r.topology.Hosts[to])
@@ -116,17 +116,8 @@ func (p *pipeline) noteReturn(first *request) {
 	}
 }
 
-// noteWriteBehind has a stopping host serve r, if redis-py has sent a write for the same slot behind it. That client sends redirected
-// commands on one by one, and goes on behind one that fails. The slot's last write is redirected, and tells it where to go.
-func (p *pipeline) noteWriteBehind(r *request) {
-	if r.beforeWrite || !p.mayBeRedisPy() || !p.server.leaving.Load() {
-		return
-	}
-	write := r.nextInSlot
-	for write != nil && write.read {
-		write = write.nextInSlot
-	}
-	for ; write != nil && r != write; r = r.nextInSlot {
-		r.beforeWrite = true
-	}
+// mustStay reports whether a host that is stopping or catching up serves r all the same. redis-py sends redirected commands on
+// one by one, and goes on behind one that fails. So only a slot's last command, or the reads that end it, tell that client where to go.
+func (p *pipeline) mustStay(r *request) bool {
+	return p.mayBeRedisPy() && r.nextInSlot != nil && p.lastInSlot[r.slot].lastWrite >= r.number
 }

@@ -28,8 +28,9 @@ func (p *pipeline) notePause(waited time.Duration) {
 }
 
 // gatherWrite has r, and all that follows it in its batch, wait for the batch's end. The reads before it may run twice.
+// They wait only where they would be redirected, since the writes behind them would have to follow: see mustStay.
 func (p *pipeline) gatherWrite(r *request) {
-	if b := p.batch; b.gathering || !r.read {
+	if b := p.batch; b.gathering || !r.read || p.server.redirectsAll() {
 		if r.batch, b.gathering = b, true; p.overflowing {
 			b.due = b.began // it cannot be held to its end, so none of it runs
 		}

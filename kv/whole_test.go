@@ -185,11 +185,25 @@ func TestRedisPyRunsNothingBehindARedirectedCommandThatFails(t *testing.T) {
 	checkRedisPyBehindAFailure(t, func(s *Server) { s.leaving.Store(true) })
 }
 
-func TestAStoppingHostRedirectsOnlyTheLastWriteOfASlotInAPipelineOfRedisPy(t *testing.T) {
+func TestRedisPyRunsNothingBehindACommandThatFailsThoughAHostThatIsCatchingUpRedirectsThem(t *testing.T) {
+	checkRedisPyBehindAFailure(t, func(s *Server) { s.catchingUp.Store(true) })
+}
+
+// If the read were redirected as it came, the writes would all have to follow it.
+func TestAStoppingHostServesTheReadThatBeginsAPipelineOfRedisPyIfWritesFollow(t *testing.T) {
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)
 	s.servers[2].leaving.Store(true)
-	s.terminal(2).sendSlowly([]string{asArrays("INCR b", "GET b", "INCR b", "GET b")}).expect(":1", "$1", "1", s.movedTo(1), s.movedTo(1))
+	s.terminal(2).sendSlowly([]string{asArrays("GET b", "INCR b", "INCR b")}).expect("$-1", ":1", s.movedTo(1))
+}
+
+func TestAStoppingHostRedirectsNoWriteOfRedisPyThatHasACommandBehindIt(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	s.servers[2].leaving.Store(true)
+	away := s.movedTo(1)
+	s.terminal(2).sendSlowly([]string{asArrays("INCR b", "GET b", "INCR b", "GET b", "GET b")}).expect(":1", "$1", "1", ":2", away, away)
+	s.terminal(2).sendSlowly([]string{asArrays("INCR b", "INCR b")}).expect(":3", away)
 }
 
 // checkRedisPyBehindAFailure sends a pipeline to a host that has handed over its groups, and has been changed so.
