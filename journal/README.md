@@ -37,7 +37,8 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [service-3](service-3-unread-replies.md) | A large pipeline deadlocked, and was sent again. | in part | A pipeline beyond the memory is refused. A stop can take longer. |
 | [service-21](service-21-a-pipeline-that-outlasts-a-stop.md) | redis-py counted twice if its pipeline was still arriving when a stop ended. | mended, but for its replies | A pipeline of a client without a name starts 50 ms late from 512 bytes, and 500 ms from 6,000. One over 64 MiB is refused whole. |
 | [service-7](service-7-long-pipelines.md) | A long pipeline outlasted go-redis's timeout, and counted twice. | in part | A go-redis pipeline that needs over 3 s gets errors. |
-| [service-32](service-32-replies-that-outlast-a-stop.md) | A pipeline counted twice if its replies outlasted a stop. | mended, if the kernel has room for one value | The values that still wait are answered with `RESULTLOST`. |
+| [service-32](service-32-replies-that-outlast-a-stop.md) | A pipeline counted twice if its replies outlasted a stop. | mended, if the kernel or 3.5 s of the link take one value | The values that still wait are answered with `RESULTLOST`. |
+| [service-33](service-33-a-write-under-way-at-the-end-of-a-stop.md) | One write that was under way at the end of a stop cost a pipeline all its replies. | mended | It gets `UNKNOWN`. |
 | [service-22](service-22-a-pipeline-that-goes-to-another-host.md) | A go-redis pipeline that had timed out was run again by another host. | mended, unless the first host is cut off from its groups too | A checksum of each go-redis command. The same commands from that address get `UNKNOWN` for 20 s. |
 | [service-4](service-4-slow-pipelines.md) | The tail of a slow pipeline overtook its refused head. | in part | An error closes its slot for longer. |
 | [service-5](service-5-one-host-for-a-key.md) | One key's commands were redirected to two hosts. | in part | ioredis is shown one master, and followers serve its reads. |

@@ -26,6 +26,41 @@ func TestAPipelineWhoseRepliesOutlastAStopIsAnsweredOrHasNoEffect(t *testing.T) 
 	}
 }
 
+// One group does not answer in time. If the connection were cut, the client would send the other's write again too.
+func TestAStopThatRunsOutOfTimeAnswersAWriteThatIsStillUnderWay(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	c := s.terminal(1).sendSlowly([]string{asArrays("INCR b", "INCR b", "INCR a")})
+	stuck := s.next()
+	s.next().answer(":1\r\n")
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_ = s.servers[1].Shutdown(ctx)
+	c.expect("-UNKNOWN", "-ERR an earlier command", ":1").expectEnd()
+	stuck.answer(":1\r\n")
+}
+
+// Where the kernel has no room for the value that is being sent, only the link can take it, and that needs time.
+func TestValuesThatHoldUpAStopGiveWayFromItsLastCallOn(t *testing.T) {
+	const reads = 20
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	s.machine.table.set([]byte(keyOne), bytes.Repeat([]byte("x"), MaxValueBytes))
+	server, l := newServer(1, s.servers[1].replica, s.servers[1].options), listen(t, "127.0.0.1:0")
+	serve(t, server, fixedBuffers{l})
+	c := dialTerminal(t, l.Addr().String()).send(append([]string{"INCR a"}, slices.Repeat([]string{"GET b"}, reads)...)...).expect(":1")
+	eventually(t, "the reads had run", func() bool { return server.stats().BufferedBytes > reads/2*MaxValueBytes })
+	server.outOfTime.Store(true)
+	eventually(t, "the values gave way", func() (hurried bool) {
+		server.eachConn(func(c *conn) { hurried = c.hurried.Load() })
+		return hurried
+	})
+	_ = c.Conn.(*net.TCPConn).CloseWrite()
+	replies, _ := io.ReadAll(c.in)
+	if values, errs := bytes.Count(replies, []byte("x\r\n")), bytes.Count(replies, []byte("\n-")); values > 2 || values+errs != reads {
+		t.Errorf("%d reads got %d values and %d errors", reads, values, errs)
+	}
+}
+
 // needSendBuffers skips a test unless a full socket of fixedBuffers can be given room for such a value.
 func needSendBuffers(t *testing.T, valueBytes int) {
 	text, _ := os.ReadFile("/proc/sys/net/core/wmem_max")
