@@ -986,13 +986,13 @@ Someone who wrote none of the product made these changes. No limit was changed.
 | the change | why | second reader |
 |---|---|---|
 | Each test has a process of its own, and two run without the race detector ([flakes-41](flakes-41-too-many-fleets-for-the-detector.md)). | Their limits are meant to catch a hang, and caught the detector's own work. Tests, limits, loads and seeds are the same. Races in those two are looked for in `make test-full` only, which is weaker. | Agreed, with that one weakness. `-test.list` gives every test, fuzz target and example, one failure fails `xargs`, and the two that are left out run in the next line. The hosts of these tests have one shard whatever `GOMAXPROCS` is. |
-| The simulator's observer also learns of a commit from the ticket of a leader that has removed its replica. | [core-51](core-51-a-ticket-in-the-last-round.md): every voter had synced and acknowledged the Rejoin, and the leader had committed it. | The group must be dissolved already, the entry must be that leader's own Rejoin of its own term, and a majority must have had it on the stores in their seats in the round of the removal. The commit then gets the checks of any other. No draw has changed. With `standing-rejoin-not-committed` planted, the same 307 of seeds 1 to 600 fail before and after, with the same words. |
 
 ## A mirror that is kept beside damage
 
 | the change | why the old check was wrong | why the new one is as strict |
 |---|---|---|
 | On a disk without flipped bits, the simulator allows the verdict that a failed mirror was kept because the authority had damage. Its operator then aborts. | [core-52](core-52-a-mirror-kept-beside-damage.md): three injected errors bring that about, and the store is meant to do it. | No difference in content is excused, but only that sentence. The process must have had three errors, and its store must list damage, which is itself held to two errors on one file or entry. The migration must still end in the calm. |
+
 ## A file that Pebble has deleted, and an attempt that was undone
 
 | the change | why | second reader |
@@ -1018,6 +1018,7 @@ No limit, load or seed has changed. See [flakes-51](flakes-51-tests-that-starved
 | `TestTheBaselineReleaseRollsToTodays` compiles the baseline before its three minutes begin. | They were spent on the compiler, beside other tests. The other programs are compiled beforehand too. | The rollout is the same, but has all of the three minutes, like that of every other test. |
 | `TestTheDemoPassesAndLeavesNothingBehindEvenIfInterrupted` is not parallel. | Beside others its ten hosts had a part of one core, and it ran out of time. | Yes. |
 | `TestASessionRidesOutElectionsAndCountsEachWriteOnce` repeats its first transfer and its last read if they end in `ErrUnavailable`. | The hosts' request timeout of 200 ms is there to make the session retry. It also held for those two plain calls, and each has failed on it. | Any other error fails, and so does a wrong count, at once. The session's writes are checked as before. It no longer demands that those two calls take under 200 ms. |
+
 ## Confirmations of leadership
 
 [library-18](library-18-a-confirmation-and-a-sleep.md) removed the memory of confirmations.
