@@ -1035,3 +1035,9 @@ No limit, load or seed has changed. See [flakes-51](flakes-51-tests-that-starved
 |---|---|---|
 | `TestAStoppingHostRedirectsOnlyTheLastWriteOfASlotInAPipelineOfRedisPy` is now `…RedirectsNoWriteOfRedisPyThatHasACommandBehindIt`. | It demanded that a write is redirected with a read behind it, which then runs though the write fails ([service-9](service-9-behind-every-error.md)). | It demands every reply exactly, as before, and that a write which ends its slot's commands is still redirected. |
 | `…ThoughAHostThatIsCatchingUpRedirectsThem` lost the tag `known_failures`, and `…ThoughAHostWithoutAReplicaRedirectsThem` has it. | The first passes. | It is unchanged. The second is the case that is left. |
+
+## A way back that stands in for the authority
+
+| the change | why | second reader |
+|---|---|---|
+| The planted bug `switch-believes-a-read-back` is checked by the new `TestAMomentOfFailedReadsDoesNotSpareTheWayBackItsComparison`. | A failed read is now made again at once ([storage-31](storage-31-a-switch-to-a-garbled-entry.md)), so one failure no longer shows that bug. The patch and the old test are unchanged. | none yet |

@@ -267,6 +267,25 @@ func TestOneFailedReadOfTheAuthorityDoesNotSpareTheWayBackItsComparison(t *testi
 	}
 }
 
+// Every read of the authority fails, but for less than lastingTime.
+func TestAMomentOfFailedReadsDoesNotSpareTheWayBackItsComparison(t *testing.T) {
+	r, _ := withGarbledWayBack(t, "flat")
+	failing := r.current().authority.dir("/data")
+	r.disk.SetFault(func(op disk.Op) error {
+		if op.Kind == disk.OpRead && strings.HasPrefix(op.Path, failing) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	r.must(r.Migrate("flat", ""))
+	r.workAWhile()
+	r.disk.SetFault(nil)
+	if r.workAWhile(); r.Status().Authority == "flat" {
+		t.Fatalf("it has switched to the wrong entry: %+v", r.Status())
+	}
+	r.wantErr(r.Status().Err, ErrMismatch)
+}
+
 // After a switch there and back, the way back is the new backend.
 func TestANewBackendDoesNotStandInForADamagedEntryThatNoPassHasCompared(t *testing.T) {
 	r, entry := withGarbledWayBack(t, "twin")
