@@ -11,3 +11,7 @@ After its check of the tables, the scrub removes the duplicates of those that ar
 **The tests.** Without the fixes `TestADiskThatRunsShortGetsTheRoomOfTheDuplicatesBack` waited in vain, and a new case of `TestNoDuplicateOutlastsItsTable` found the file. Both pass.
 
 **The cost.** While a disk is short, its older tables too have only their parity. They are read once more for that, within the budget. Not measured. No format.
+
+**Attack.** Someone else found that the only sound copy could go. If the sync of a table's mending failed, the table read as sound from the page cache, its duplicate was removed, and the next start after a power loss was refused
+(`TestADuplicateStaysOnAShortDiskIfItsTableCouldNotBeSynced`, which failed before). A duplicate now goes only if its table and the folder have been synced, and the device then gives the same bytes for both. That costs two syncs and a second reading for each table.
+A duplicate that a passing error has spared stays until its table goes, or until the disk runs short anew.

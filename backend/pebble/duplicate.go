@@ -62,11 +62,20 @@ func (b *instance) dropDuplicates(ctx context.Context) {
 	paths, _ := b.tables() // there are none once the fuse has blown
 	for _, path := range paths {
 		if f, err := b.options.FS.Open(duplicateOf(path)); err == nil {
-			if _ = f.Close(); ctx.Err() == nil && b.checkTable(path) == nil {
+			if _ = f.Close(); ctx.Err() == nil && b.checkTable(path) == nil && b.isDurable(path) {
 				_ = b.options.FS.Remove(duplicateOf(path)) // failing that, it goes with its table
 			}
 		}
 	}
+}
+
+// isDurable reports whether the device has a table as its duplicate does. A check may have mended it in the page cache alone, if a sync failed.
+func (b *instance) isDurable(table string) bool {
+	f, err := b.options.FS.Edit(table)
+	if err != nil {
+		return false
+	}
+	return errors.Join(f.Sync(), f.Evict(), f.Close(), b.options.FS.SyncDir(b.files.dir)) == nil && b.files.lostContent(table) == nil
 }
 
 // readDuplicate returns what a table was written with, or nil if its duplicate does not prove that.

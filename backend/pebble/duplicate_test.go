@@ -207,3 +207,27 @@ func TestADiskThatRunsShortGetsTheRoomOfTheDuplicatesBack(t *testing.T) {
 	}
 	x.wantWhole()
 }
+
+// The table is mended in the page cache alone, where it then reads as sound.
+func TestADuplicateStaysOnAShortDiskIfItsTableCouldNotBeSynced(t *testing.T) {
+	for seed := range uint64(8) {
+		x := newDuplicated(t)
+		duplicate := must(x.sim.Edit(duplicateOf(x.entries)))
+		check(t, duplicate.Sync(), duplicate.Close(), x.sim.SyncDir(filepath.Dir(x.entries)), x.sim.FlipBit(x.entries, 100))
+		x.sim.Reseed(seed)
+		var failed atomic.Bool
+		x.sim.SetFault(func(op disk.Op) error {
+			if op.Kind == disk.OpSync && op.Path == x.entries && !failed.Swap(true) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		x.Backend.(*instance).dropDuplicates(t.Context())
+		x.sim.SetFault(nil)
+		if check(t, x.Close()); !failed.Load() {
+			t.Fatal("no sync has failed")
+		}
+		x.sim.PowerLoss()
+		check(t, x.mend(true))
+	}
+}
