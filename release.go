@@ -24,6 +24,7 @@ type Release struct {
 	Dialects []Dialect
 	// Backends can be opened and migrated to. A new store is made on the first. The default is flat alone.
 	// List the oldest first: [RollbackStore] trusts a mirror less if its backend comes after the authority's.
+	// Flat files count as the oldest wherever they stand.
 	Backends []backend.Driver
 }
 

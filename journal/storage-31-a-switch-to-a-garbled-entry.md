@@ -29,3 +29,9 @@ And the second's wait came once for each group, one after another, if the disk a
 (`TestAnOfflineSwitchToANewBackendTakesUpNothingThatItHasStoredWrongly`, which failed in five cases of six). The present rule mends those too.
 And since any group's damage did for all, one `EIO` in another group let the first backend stand in for an entry that the authority could read (`TestAnotherGroupsDamageDoesNotLetOneFailedReadSpareTheWayBackItsComparison`, which failed before).
 That read is now made a second time, at once. So a disk that answers nothing is asked twice for each range.
+
+**A third attack** went back offline between flat files, Pebble and bolt, after a kill, a clean stop and a power loss, with an authority that was sound, gone, old or unreadable (bolt only with the first two of each). No write was lost by a replica that counted.
+But an application that lists Pebble first, to have new stores made on it, got the rule backwards: its way back to flat files was refused or stale, and a garbled entry of Pebble was taken up.
+Flat files now count as the oldest wherever they are listed (`TestFlatFilesAreTheOldestBackendWhereverAReleaseListsThem`, both of whose cases failed before). A running host still goes by its first backend.
+One cost stays. The tool does not know what a fleet has committed, so a rollout from Pebble to flat files, or from bolt to either, has a newer backend as its way back. Offline that needs an authority that can be read, or `--allow-stale`, though the host has kept a witness.
+If the authority fails with another error than damage or a full disk, such as `EACCES`, the flag does not help either until that is put right, or its folder is moved away.

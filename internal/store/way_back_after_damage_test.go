@@ -510,3 +510,28 @@ func TestAnotherGroupsDamageDoesNotLetOneFailedReadSpareTheWayBackItsComparison(
 	}
 	r.wantErr(r.Status().Err, ErrMismatch)
 }
+
+// An application lists Pebble first to have its new stores made on that. Its old ones still began on flat files.
+func TestFlatFilesAreTheOldestBackendWhereverAReleaseListsThem(t *testing.T) {
+	flatLast := func(r *rig) Options {
+		o := r.toolWithClock()
+		o.Drivers = drivers("twin", "flat")
+		return o
+	}
+	t.Run("the way back to them needs no authority", func(t *testing.T) {
+		r, _ := wayBackSpied(t, nil)
+		r.options.AllowStale = false
+		r.write(r.extend(1, 1, 64))
+		r.crash(false)
+		r.must(disk.RemoveAll(r.disk, r.current().authority.dir("/data")))
+		r.must(Rollback(flatLast(r), "flat"))
+		r.open()
+		r.check()
+	})
+	t.Run("a switch from them is compared", func(t *testing.T) {
+		r, _ := withGarbledWayBack(t, "twin")
+		r.write(r.extend(1, 1, 64))
+		r.crash(false)
+		r.wantErr(Rollback(flatLast(r), "twin"), ErrMismatch)
+	})
+}
