@@ -11,3 +11,5 @@ Go cannot interrupt such a copy, so a collection waits for it too, and that can 
 **The test.** `TestRoomThatIsOnlyAllocatedTakesNoMemory` took 134 MB without the fix. Of 48 runs of the traced copy on busy cores, two had elections before, and none after.
 
 **The cost.** None.
+
+**Attack.** Someone else compared the two disks in 15,000 more stories of 80 steps, with failed writes and syncs, a full disk, power losses, clones, and flipped, lost and broken sectors. They agreed.

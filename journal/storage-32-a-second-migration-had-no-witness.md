@@ -9,3 +9,5 @@
 **The test.** `TestASecondMigrationOfAnIdleStoreGetsAWitnessOfItsOwn` was refused without the fix, and goes back with every write now.
 
 **The cost.** None.
+
+**Attack.** Someone else ran 400 random stories of switches, drops, other volumes, writes, detachments and kills, and cut the power after each step. The old release went back 5,131 times, always with every write, and never refused while status promised a witness.

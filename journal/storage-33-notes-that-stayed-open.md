@@ -9,3 +9,5 @@
 **The test.** `TestNoFileStaysOpenOnAVolumeWhoseBackendWasDropped` found two open files without the fix, and none with it.
 
 **The cost.** None.
+
+**Attack.** Someone else read every use of the notes, and ran 190 switches, with drops and verifications between them, beside a writer under the race detector. It held.
