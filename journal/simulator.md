@@ -235,6 +235,19 @@ We had taken a few thousand passing seeds for enough. They would have shown none
 
 In seven seeds the observer or the simulated operator was wrong: see [the changed checks](changed-checks.md).
 
+## The sweeps of the mended engine
+
+The aim was 300,000 fresh seeds on one engine. That was not reached: the machine was overloaded, and the engine was mended twice meanwhile, so each commit is counted by itself.
+Each ran as `afloat-lab sim --first N --seeds 5000 --keep-going`.
+
+| engine | seeds | how many | failed |
+|---|---|---|---|
+| 7de9612, with the observer of [core-51](core-51-a-ticket-in-the-last-round.md) | 130,000,000 to 130,089,999 | 90,000 | 130046337, by the observer's fault: [core-52](core-52-a-mirror-kept-beside-damage.md) |
+| a82bdf9, with the observer of core-52 | 130,090,000 to 130,159,999 | 70,000 | none |
+| 13da382 | 130,160,000 to 130,189,999 | 30,000 | none |
+
+None of these 190,000 lost a write, gave a wrong answer or paused for too long. Two seeds of earlier sweeps still fail, each for a traced cause: [pauses-15](pauses-15-two-elections.md) and [pauses-16](pauses-16-a-stalled-disk.md).
+
 ## Two things that the sweep leaves out
 
 Each is now a search of its own under a seed's storm, so the sweep's seeds draw what they did.
