@@ -30,3 +30,6 @@ It could be made stale and not unproven. But a cluster whose machines are all pu
 
 **Attack.** By reading, no reader's number can pass its writer's. A frame is counted before it is written, on one path for messages and keepalives. A handshake takes its number before that connection carries any frame. A peer's counters are never dropped, and a second machine has another boot.
 A retired key is refused before the check. Real hosts of ea7e7c7 and f331ca7 took the longer handshake, through pauses that closed their connections and through restarts, and nobody was stopped. It held.
+
+**Second attack,** on the void mark, by someone else. It held under `TrustDisk` through crashes at every step of the next start, through a second restart, and through each offline tool. The last two are now among the fates of `internal/store/open_test.go`.
+By reading, ea7e7c7 takes it for no mark. `afloat store forget` deletes it, as a reboot does, so do not run that on such a host if its disk is trusted.

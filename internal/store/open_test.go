@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"maps"
 	"strings"
 	"testing"
@@ -99,6 +100,13 @@ func restoredAfter(since func(*rig)) func(*rig) {
 	}
 }
 
+// disown has a store whose disk is trusted learn that it was put back with its memory, and kills it.
+func (r *rig) disown() {
+	r.Disown(errors.New("it was put back"))
+	r.crash(false)
+	r.options.TrustDisk = true
+}
+
 // fates are what can happen to a running store, and the standing that its next start must give.
 var fates = []struct {
 	name   string
@@ -114,6 +122,8 @@ var fates = []struct {
 	{"a reboot with TrustDisk", backend.Proven, func(r *rig) { r.reboot(); r.options.TrustDisk = true }},
 	{"a damaged mark", backend.Unproven, func(r *rig) { r.crash(false); r.must(r.runtime.FlipBit("/run/"+markName(1, r.current().id), 9)) }},
 	{"a forgotten mark", backend.Unproven, func(r *rig) { r.stopCleanly(); r.must(ForgetMark(r.options)) }},
+	{"a void mark with TrustDisk", backend.Unproven, (*rig).disown},
+	{"a void mark with TrustDisk, and then a kill", backend.Unproven, func(r *rig) { r.disown(); r.open(); r.crash(false) }},
 	{"a copy that missed a write", backend.Stale, restoredAfter((*rig).writeSomething)},
 	{"a copy that missed a pin", backend.Stale, restoredAfter((*rig).pinProtocol)},
 	{"a copy that missed a switch", backend.Stale, restoredAfter(func(r *rig) { r.migrate("twin") })},
