@@ -86,10 +86,23 @@ inline ask(inVain) {
 #define listen (H.listens && (H.asked || !isAsked(h)))
 #endif
 
+#ifdef UNPROVEN_MEETING_COUNTS
+#define wasProven true
+#else
+#define wasProven (H.standing != UNPROVEN)
+#endif
+
+/* An old copy of the survivor's store meets the recovered group at a host that has joined it, and may take that for a voter. */
+#ifdef OLD_COPY
+#define mayMeet true
+#else
+#define mayMeet (h != survivor)
+#endif
+
 /* MeetRecovery. A second meeting changes nothing here, since there is one survivor. */
 inline meet() {
-	H.standing = UNPROVEN; H.refuted = false;
-	H.met = (has(voters(H.last), survivor) -> AT_A_VOTER : ELSEWHERE)
+	H.met = (has(voters(H.last), survivor) && wasProven -> AT_A_VOTER : ELSEWHERE);
+	H.standing = UNPROVEN; H.refuted = false
 }
 
 /* The old leader's next entry arrives late, and with it trackSurvivor. */
@@ -193,7 +206,7 @@ active proctype group() {
 		:: d_step { isAsked(h) && H.standing != PROVEN -> ask(true); skip }
 		/* An operator takes longer than a replica listens. */
 		:: d_step { vouchings < VOUCHINGS && H.standing == UNPROVEN && !H.listens -> vouchings++; H.standing = VOUCHED; H.askedInVain = false }
-		:: d_step { survivor != NOBODY && h != survivor && H.met == 0 -> meet() }
+		:: d_step { survivor != NOBODY && mayMeet && H.met == 0 -> meet() }
 		:: d_step { survivor != NOBODY && h != survivor && H.last < 3 -> append() }
 		:: d_step { H.met == AT_A_VOTER && allAnswer -> H.refuted = true }
 		:: d_step { answers(h) && has(voters(H.last), h) -> elect(); skip }

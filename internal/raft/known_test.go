@@ -102,3 +102,20 @@ func TestASecondVouchingIsEnoughThoughItComesJustAfterACut(t *testing.T) {
 	w.at(2).Vouch()
 	w.expect(w.serves(1, 2), "the vouching revives the group")
 }
+
+// The copy was made while host 4 had met an earlier rehearsal, and is then like its real store after a reboot.
+func TestACopyFromAnEarlierRehearsalDoesNotRefuteTheSurvivorsRecovery(t *testing.T) {
+	w := founded(t, 4)
+	w.meet(2, 4)
+	before := w.at(4).disk.clone()
+	w.wantCounting(4, "once the rehearsal is over")
+	w.onlyButForHeartbeats(1)
+	_, _ = w.change(1, Change{Remove: []id{4}})
+	w.only()
+	w.meet(4, 2, 3)
+	w.restart(1)
+	w.restore(4, before)
+	w.heal()
+	w.pass(5 * time.Second)
+	w.expect(w.leader() == 0, "the history that was given up elects nobody")
+}

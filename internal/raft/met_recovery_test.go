@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -136,5 +137,69 @@ func TestAnOldCopyOfTheSurvivorsStoreDoesNotRefuteItsRecovery(t *testing.T) {
 			w.at(2).Vouch()
 			w.expect(w.serves(1, 2, 3), "a vouching undoes a rehearsal")
 		})
+	}
+}
+
+// The old copy still takes host 5 for a voter, and the recovered group has added that host. Nobody else waits for its answer.
+func TestAnOldCopyThatMeetsTheRecoveryAtAFormerVoterDoesNotRefuteIt(t *testing.T) {
+	w := founded(t, 5)
+	before := w.at(4).disk.clone()
+	_, _ = w.change(1, Change{Remove: []id{5}})
+	w.pass(time.Second)
+	w.onlyButForHeartbeats(1)
+	_, _ = w.change(1, Change{Remove: []id{4}})
+	w.only()
+	w.meet(4, 2, 3)
+	w.restart(1)
+	w.restore(4, before)
+	w.meet(5, 4)
+	w.only(1, 2, 3, 4)
+	w.pass(5 * time.Second)
+	w.expect(w.leader() == 0, "the history that was given up elects nobody")
+}
+
+// The recovered group is on hosts 4 and 5. Each in turn starts on an old copy, and meets it at the other.
+func TestTwoOldCopiesThatMeetTheRecoveryAtEachOthersHostsDoNotRefuteIt(t *testing.T) {
+	w := founded(t, 5)
+	before := map[id]image{4: w.at(4).disk.clone(), 5: w.at(5).disk.clone()}
+	w.onlyButForHeartbeats(1)
+	_, _ = w.change(1, Change{Remove: []id{4}})
+	w.only()
+	w.meet(4, 2, 3)
+	w.restart(1)
+	w.restore(4, before[4])
+	w.meet(5, 4)
+	w.restore(5, before[5])
+	w.meet(4, 5)
+	w.heal()
+	w.pass(5 * time.Second)
+	w.expect(w.leader() == 0, "the history that was given up elects nobody")
+}
+
+// The rehearsal is made on a copy of host 3's store, so that host can only reboot.
+func TestAfterARehearsalAGroupServesOrItsStatusAsksForTheVouchingThatRevivesIt(t *testing.T) {
+	fates := []string{"", "reboot", "meet", "meet reboot", "reboot meet"}
+	for i := range len(fates) * len(fates) * 2 {
+		run := []string{fates[i%5], fates[i/5%5], fates[i/25]}
+		w := founded(t, 3)
+		w.only()
+		for j, fate := range run {
+			host := id(j + 1)
+			w.restart(host)
+			for step := range strings.FieldsSeq(fate) {
+				if step == "meet" {
+					w.meet(3, host)
+				} else {
+					w.restore(host, w.at(host).disk.clone())
+				}
+			}
+		}
+		for vouchings := 0; !w.serves(1, 2, 3); vouchings++ {
+			asks := slices.IndexFunc([]id{1, 2, 3}, func(host id) bool { return strings.Contains(w.at(host).Status().Withholds, "vouch for the host") })
+			if asks < 0 || vouchings == 3 {
+				t.Fatalf("after %q the group has no leader, and no advice that helps", run)
+			}
+			w.at(id(asks + 1)).Vouch()
+		}
 	}
 }
