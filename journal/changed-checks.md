@@ -993,6 +993,9 @@ Someone who wrote none of the product made these changes. No limit was changed.
 |---|---|---|
 | On a disk without flipped bits, the simulator allows the verdict that a failed mirror was kept because the authority had damage. Its operator then aborts. | [core-52](core-52-a-mirror-kept-beside-damage.md): three injected errors bring that about, and the store is meant to do it. | No difference in content is excused, but only that sentence. The process must have had three errors, and its store must list damage, which is itself held to two errors on one file or entry. The migration must still end in the calm. |
 
+Second reader: agreed. The old check was wrong, since `mirror.replace` is meant to give that verdict, and gives it nowhere else. The test fails with the old observer.
+The new one does not check that one of the three errors hit the mirror, so in such a life it would miss a mirror that failed for no reason. Any other life still shows that.
+
 ## A file that Pebble has deleted, and an attempt that was undone
 
 | the change | why | second reader |
@@ -1004,9 +1007,10 @@ Someone who wrote none of the product made these changes. No limit was changed.
 
 | the change | why | as strict? |
 |---|---|---|
-| The body of `TestAHostThatIsPutBackWithItsMemoryMakesNoQuorumWithAPeerThatHasHeardItSince` is now a helper. | Two new tests share it ([core-22](core-22-restored-memory-is-noticed.md)). | It has the same build, steps and demands. Not yet read by someone else. |
-| `TestARecoveryThatWasCutOffWhileItCopiedSaysHowToFinishIt` demands words of the error that it already demanded. | [fleet-23](fleet-23-a-refusal-after-a-recovery.md) | Stricter. Not yet read by someone else. |
-| The planted bugs `mark-kept-by-restored-memory` and `history-recovery-refuted-by-a-majority` follow their lines. `spec/witness.pml` has the rule of [core-60](core-60-an-old-copy-refutes-a-recovery.md). | The code changed. | The same bugs are caught by the same tests, and each of the model's checks has its former verdict. Not yet read by someone else. |
+| The body of `TestAHostThatIsPutBackWithItsMemoryMakesNoQuorumWithAPeerThatHasHeardItSince` is now a helper. | Two new tests share it ([core-22](core-22-restored-memory-is-noticed.md)). | It has the same build, steps and demands. Second reader: agreed. |
+| `TestARecoveryThatWasCutOffWhileItCopiedSaysHowToFinishIt` demands words of the error that it already demanded. | [fleet-23](fleet-23-a-refusal-after-a-recovery.md) | Stricter. Second reader: agreed. |
+| The planted bugs `mark-kept-by-restored-memory` and `history-recovery-refuted-by-a-majority` follow their lines. `spec/witness.pml` has the rule of [core-60](core-60-an-old-copy-refutes-a-recovery.md). | The code changed. | The same bugs are caught by the same tests, and each of the model's checks has its former verdict. Second reader: agreed; the checks of recoveries were run again. |
+| The planted bug `history-recovery-of-a-learner-forgotten` follows its line. In `spec/witness.pml` an old copy can meet the recovery too. | The attack on [core-60](core-60-an-old-copy-refutes-a-recovery.md) changed that rule. | The model has more runs, and each check of recoveries has its former verdict. Not yet read by someone else. |
 
 ## Tests that starved each other
 
@@ -1029,6 +1033,8 @@ No limit, load or seed has changed. See [flakes-51](flakes-51-tests-that-starved
 | `…AgesWhileTheMachineSleeps` and `…IsAsOldAsItsQuestion` are gone, with the mutants `cache-confirmation-*`. | They checked the age of a record that no longer exists. | Each demanded that a second call is not answered from memory in one case. `…IsNeverReused` demands it in all. |
 | `…AgesWhileAllOfTheMachinesClocksStand` is untagged. It allows an hour, where it made the record younger, and gives the call 200 ms. | There is no record to change. | To the old code the two were the same, and it fails there. An answer from memory took no time. |
 
+Second reader: agreed, for all three rows. The three tests that are left fail with the memory put back, and none passes or fails by timing.
+
 ## What a stopping host redirects for redis-py
 
 | the change | why | as strict? |
@@ -1046,3 +1052,4 @@ No limit, load or seed has changed. See [flakes-51](flakes-51-tests-that-starved
 | the change | why | second reader |
 |---|---|---|
 | `TestAnOfflineSwitchToANewBackendTakesUpNoGarbledEntryThoughTheAuthorityCannotBeRead` lost its tag, and `TestNoDuplicateOutlastsItsTable` has one more case. | [storage-31](storage-31-a-switch-to-a-garbled-entry.md) and [storage-35](storage-35-duplicates-kept-their-room.md) | The first is the same line for line, and the old cases of the second are unchanged. |
+Second reader: agreed, for both rows. The old replies were the bug itself. Both untagged tests fail without the fix, and passed 20 times under the race detector.

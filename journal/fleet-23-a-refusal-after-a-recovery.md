@@ -10,3 +10,5 @@ and ended with "refused: group 1 has a leader, host 3, so it needs no recovery".
 **The tests.** `TestARecoveryThatIsRefusedHalfWaySaysThatTheDirectoryWasRecovered`, on real processes, and `TestARecoveryThatWasCutOffWhileItCopiedSaysHowToFinishIt`. Without the fix they get the bare errors.
 
 **The cost.** None. If the survivor's answer is lost, the command cannot know that it has rebuilt the group. It then says why it has no answer, and [a repeat finds out](fleet-22-a-recovery-that-is-repeated-early.md).
+
+**Attack.** Someone else read it, and ran the two tests four and six times. No flaw was found.

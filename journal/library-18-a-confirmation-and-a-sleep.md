@@ -12,3 +12,4 @@ The tests of the memory, and its two mutants, went with it: see [changed checks]
 **The cost.** A call takes a round trip to a quorum, as a read does, where most took none; not measured. A leader that is cut off confirms nothing from that moment, where it went on for `within`. That argument no longer changes anything.
 
 **Attack.** The first fix took the age by the wall clock too. Someone else showed that a hypervisor which stops both clocks defeats that, and the next reader that only speed spoke for keeping the memory.
+A third found nothing in the present fix, but the promises and the changelog still described the memory.

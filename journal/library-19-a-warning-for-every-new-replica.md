@@ -9,3 +9,5 @@
 **The test.** `TestANewReplicaDoesNotWarnThatItsFilesAreSetAside` got two warnings without the fix.
 
 **The cost.** Real files without a stamp are set aside with no warning either. Only the application's `SetAside` can see the difference.
+
+**Attack.** Someone else read it, and saw the test fail without it. The error goes only to the log, so nothing else has changed.

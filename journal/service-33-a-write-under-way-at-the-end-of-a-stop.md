@@ -10,3 +10,6 @@ go-redis and redis-py then send the whole pipeline again, with the writes that o
 **The test.** `TestAStopThatRunsOutOfTimeAnswersAWriteThatIsStillUnderWay` read no reply at all without the fix.
 
 **The cost.** A command that would have been answered in the stop's last half second gets `UNKNOWN`.
+
+**Attack.** Someone else ran 150 stops of under 20 ms under the race detector, with pipelines of three kinds of client, and groups that answered late or were busy. Each of the 18,000 commands got one reply, and 362 of those were `UNKNOWN`.
+No write ran twice, against its reply, or behind a failure in its slot, and all memory was given back. It held.

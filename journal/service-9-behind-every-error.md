@@ -27,3 +27,6 @@ Without that, the `SET` ran in `TestRedisPyRunsNothingBehindARedirectedCommandTh
 The cost: a long pipeline for one slot can keep a stop busy for its first 10 s. At a host that is catching up, a read with a write behind it waits for its replica. While a host stops or catches up, a pipeline that only reads starts as late as one that writes.
 
 Open: a host that has not opened its store yet, has no replica, or is out of time, must still redirect them all. So must one that has just redirected that slot on that connection. [What was tried](impossible-stock-clients.md).
+
+**Third attack.** The runs of [service-33](service-33-a-write-under-way-at-the-end-of-a-stop.md) had hosts that stopped or caught up, and nothing ran behind a failure.
+By reading, a command that stays at a host which is catching up waits for `RequestTimeout` at most. The rest of its slot then follows it, to another host or into an error.
