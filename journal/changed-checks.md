@@ -1046,7 +1046,8 @@ Second reader: agreed, for all three rows. The three tests that are left fail wi
 
 | the change | why | second reader |
 |---|---|---|
-| The planted bug `switch-believes-a-read-back` is checked by the new `TestAMomentOfFailedReadsDoesNotSpareTheWayBackItsComparison`. | A failed read is now made again at once ([storage-31](storage-31-a-switch-to-a-garbled-entry.md)), so one failure no longer shows that bug. The patch and the old test are unchanged. | none yet |
+| The planted bug `switch-believes-a-read-back` is checked by the new `TestAMomentOfFailedReadsDoesNotSpareTheWayBackItsComparison`. | A failed read is now made again at once ([storage-31](storage-31-a-switch-to-a-garbled-entry.md)), so one failure no longer shows that bug. The patch and the old test are unchanged. | Agreed. With the bug planted the new test switches to the wrong entry and fails, and the old test still runs. |
+
 ## An offline switch to a newer backend
 
 | the change | why | second reader |
