@@ -14,7 +14,7 @@ In eight processes the same tests caused about a seventh of the interrupts. The 
 | `…GoingBackToAnEarlierBuild…`, which waits for 19 s by design | 12 s | 65 s |
 | any other test of one fleet | under 20 s | over 60 s |
 
-A profile of the first and the third shows no loop that spins.
+A profile of the first and the third shows no loop that spins. The third did not hang in 120 runs on busy cores, five at a time, and took 39 s at most. Thirty at a time on three cores all ran out.
 
 **The fix.** In `make test` each test of `fleet` has a process of its own, with four cores if there are that many. The first two run without the detector, and `make test-full` runs them with it, one at a time.
 No test, limit, load or seed has changed.
