@@ -18,6 +18,8 @@ it is verified against the authority, and if that cannot be read the command ref
 An offline switch to it mostly needs an authority that can be opened for writing, also after a clean stop, so a full disk can refuse it. No format.
 
 **What is left.** Where the authority is not read, as by the old program or past lasting damage, the first backend is believed on its read-back and its own checksums. So, offline, is any that is older than the authority's, such as Pebble under bolt.
+`TestAnOlderBackendIsNotTakenUpWithAnEntryThatItHasStoredWrongly` shows that. *Tried:* to refuse an older backend too. That test then passed, and `TestAHostLeavesAnAuthorityThatIsGone…` failed: a lost new backend closed the way back to a sound old one.
+The two cases look the same without a sum of each write that is kept apart from both backends, and that would be a new file on the path of every write.
 It was believed with no comparison at all while it was the authority, and to doubt it would close the way back from a backend that has failed.
 
 **Attack.** Someone else failed each read of the authority in turn, once, during the offline switch. One `EIO` at its opening, or at the entry, still skipped the comparison, and the tool switched to the wrong entry.
