@@ -25,7 +25,7 @@ func TestALargeDeleteIsDoneOrRefusedThoughItUsesUpTheFollowersReserves(t *testin
 	}
 }
 
-// Its twin in full_disk_test.go excuses a delete that meets an election. Why there is one in about a hundred runs on busy cores is not traced.
+// Its twin in full_disk_test.go excuses a delete that meets an election. A leader that stalls for half a timeout hands over, which busy cores can still cause.
 func TestNoDeleteIsLeftInDoubtAsTheFollowersUseUpTheirReserves(t *testing.T) {
 	h := startHeaps(t)
 	for i := range 512 {

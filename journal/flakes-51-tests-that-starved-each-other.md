@@ -17,4 +17,6 @@ The session's test had a fault of its own: two calls that it does not mean to te
 
 **The fix.** `make test` runs eight at a time at most. The demo has the cores to itself, the baseline is compiled before its test's time begins, and the session's test repeats those two calls. [No limit has changed](changed-checks.md#tests-that-starved-each-other).
 
+**What is left.** Alone on five cores the demo took 140 s beside two runs of the root package, and 181 s, which is over its limit, while the machine's neighbours took 57% of their time. When they took 34%, it was into its third rollout after 48 s.
+
 **The test.** None. **The cost.** `make test` takes longer on a machine with many cores.
