@@ -1054,3 +1054,9 @@ Second reader: agreed, for all three rows. The three tests that are left fail wi
 |---|---|---|
 | `TestAnOfflineSwitchToANewBackendTakesUpNoGarbledEntryThoughTheAuthorityCannotBeRead` lost its tag, and `TestNoDuplicateOutlastsItsTable` has one more case. | [storage-31](storage-31-a-switch-to-a-garbled-entry.md) and [storage-35](storage-35-duplicates-kept-their-room.md) | The first is the same line for line, and the old cases of the second are unchanged. |
 Second reader: agreed, for both rows. The old replies were the bug itself. Both untagged tests fail without the fix, and passed 20 times under the race detector.
+
+## The second fix of service-15
+
+| the change | why | as strict? |
+|---|---|---|
+| `TestAStoppingHostEmptiesThePoolOfABusyGoRedis` and `…ShedsGoRedisOnlyBehindAShortPipelineAndThenRunsNothing` are gone. | Their fix [was undone](service-15-closed-tls-connections.md), since it counted writes twice. | They tested only that fix. The expected failure of a pool with four closed connections is still there. |

@@ -51,7 +51,7 @@ Such a client is slow by the very nature of the case, and nothing bounds how slo
 ## An error, but no wrong answer
 
 **go-redis's pool holds four closed TLS connections** (`TestAGoRedisPipelineOverTLSSeesNoErrorThoughItsPoolHoldsFourClosedConnections`). The pipeline spends its four attempts on those, and dials nobody, so no server runs while it fails.
-A stopping host [has it drop those that it uses](service-15-closed-tls-connections.md). An idle one it reaches only by bytes that the next pipeline reads, which has then spent its attempt. And go-redis counts a reset like an orderly close.
+Having it drop those that it uses [was tried, and counted writes twice](service-15-closed-tls-connections.md). An idle one a server reaches only by bytes that the next pipeline reads, which has then spent its attempt. And go-redis counts a reset like an orderly close.
 
 ## Who has tried to refute this
 

@@ -14,7 +14,7 @@ The first redirect has already made the client read the slots. If the guess is w
 
 **The cost.** While a host stops, up to every second pipeline for a busy slot takes a further hop, and tells its client nothing. Not measured.
 
-**Open.** Connections that the client does not use during the stop are still there afterwards, and the server never sees the attempts that they cost. A pipeline fails, with no effect, if its client's slots name the restarted host and the pool holds four of them,
+**Open.** The closed connections are still there, and the server never sees the attempts that they cost. A pipeline fails, with no effect, if its client's slots name the restarted host and the pool holds four of them,
 or three behind a redirect (`TestAGoRedisPipelineOverTLSSeesNoErrorThoughItsPoolHoldsFourClosedConnections`). It is also redirected again if it has over 512 bytes and comes back on the same connection within a second,
 or if another pipeline for that slot came first. A higher `MaxRedirects` gives the client more attempts.
 
@@ -23,8 +23,11 @@ It redirects again (`TestAStoppingHostThatIsOutOfTimeRedirectsWhatGoRedisBringsB
 
 **Seen again.** At c7a9e96, on three busy cores, "rollout, TLS true" failed in its only run, by the open case above. One pipeline among 890,000 answers got `MOVED` and then three `EOF`s, and ended with `MOVED`. The test excuses only `EOF`, and was not changed.
 
-**The second fix** (`kv/shed.go`). go-redis drops a connection on which a byte follows the last reply. A stopping host adds one behind a command or a pipeline of under 512 bytes, and runs nothing more from that connection.
-For its first half second it redirects those only on new connections, since a redirect would move the client before its pool is empty. Without that, `TestAStoppingHostEmptiesThePoolOfABusyGoRedis` fails.
-Ten real hosts rolled forward and back under 48 callers, on three busy cores, one run each. Without it, 141 pipelines met a closed connection, and three failed, one as above. With it, 10 met one, and none failed.
-The cost: a TLS handshake for each such command until the client has read the slots, and a line in go-redis's log for each, "Conn has unread data". Its first redirect comes up to half a second later.
-It does not help a client that is idle, that sends only longer pipelines, or that another host has redirected first.
+**A second fix was undone.** go-redis drops a connection on which a byte follows the last reply. A stopping host added one behind a command or a pipeline of under 512 bytes, and ran nothing more from that connection.
+In one rollout of ten real hosts, 10 pipelines then met a closed connection, where 141 had, and none failed, where three had.
+But someone else sent real go-redis's pipelines through stops in TLS records of 100 and 256 bytes, 3 ms apart, as a proxy may. A head was taken for a whole pipeline, its connection ended, and the client sent all again, so it counted twice.
+`TestAGoRedisPipelineInShortTLSRecordsCountsOnceAtAStoppingHost` fails with that fix. An error without effect is the lesser harm. With go-redis's own records, also in packets of 536 bytes, nothing went wrong.
+
+**Open, and caused by the first fix.** With such short records, a stopping host redirects a head, takes the tail for its return, and serves that first
+(`TestAGoRedisPipelineInShortTLSRecordsKeepsItsOrderThoughItIsRedirected`, expected to fail). The two can be the same bytes on the same connection.
+To serve only what returns on another connection should mend it, but would give back errors to clients that use no such proxy.

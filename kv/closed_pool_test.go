@@ -2,10 +2,12 @@ package kv
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
-	"io"
+	"net"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -57,82 +59,6 @@ func TestAGoRedisPipelineOverTLSSeesNoErrorAfterAPlannedRestart(t *testing.T) {
 	}
 }
 
-// The client goes on sending to a host that is stopping, and comes back to it after its restart.
-func TestAStoppingHostEmptiesThePoolOfABusyGoRedis(t *testing.T) {
-	host, guest, _ := credentials(t, "")
-	s := newStage(t, ServerOptions{TLS: host.OpenServerConfig()})
-	server := s.servers[1]
-	c := redis.NewClusterClient(&redis.ClusterOptions{
-		TLSConfig: guest.ClientConfig(), ReadTimeout: giveUpTime,
-		ClusterSlots: func(context.Context) ([]redis.ClusterSlot, error) {
-			return []redis.ClusterSlot{{Start: 0, End: Slots - 1, Nodes: []redis.ClusterNode{{Addr: s.topology.Hosts[1]}}}}, nil
-		},
-	})
-	defer c.Close()
-	ended := make(chan error, 4)
-	send := func() {
-		pipe := c.Pipeline()
-		pipe.Incr(t.Context(), keyOne)
-		_, err := pipe.Exec(t.Context())
-		ended <- err
-	}
-	answer := func(a asked) {
-		t.Helper()
-		a.answer(":1\r\n")
-		if err := receive(t, ended); err != nil || a.host != 1 {
-			t.Fatalf("a pipeline went to host %d, and got %v", a.host, err)
-		}
-	}
-	var held []asked
-	for range cap(ended) {
-		go send()
-		held = append(held, s.next())
-	}
-	for _, a := range held {
-		answer(a)
-	}
-	s.leader.Store(2)
-	server.leaving.Store(true)
-	server.leftAt.Store(int64(time.Since(epoch) + time.Hour)) // so that shedTime cannot run out
-	for range cap(ended) {
-		go send()
-		answer(s.next())
-	}
-	server.eachConn((*conn).stopReading)
-	eventually(t, "they had closed", func() bool { return server.stats().Connections == 0 })
-	server.leftAt.Store(0)
-	server.lastShed.Store(0)
-	s.leader.Store(1)
-	s.automatic.Store(true)
-	if send(); <-ended != nil {
-		t.Error("a pipeline failed on closed connections")
-	}
-	server.eachConn((*conn).cut) // or its stop would wait for go-redis
-}
-
-// A new connection is redirected. A pipeline that fills a packet may have a tail, so its connection stays.
-func TestAStoppingHostShedsGoRedisOnlyBehindAShortPipelineAndThenRunsNothing(t *testing.T) {
-	host, guest, _ := credentials(t, "")
-	s := newStage(t, ServerOptions{TLS: host.OpenServerConfig()})
-	s.automatic.Store(true)
-	server := s.servers[2]
-	server.leaving.Store(true)
-	server.leftAt.Store(1)
-	connect := func() *terminal {
-		secure := tls.Client(s.terminal(2).Conn, guest.ClientConfig())
-		return (&terminal{t, secure, bufio.NewReader(secure)}).named("go-redis").send("PING").expect("+PONG")
-	}
-	away := s.movedTo(1)
-	connect().send("SET a " + strings.Repeat("x", fullPacketBytes)).expect("-MOVED").send("SET c 2").expect("-MOVED").send("PING").expect("+PONG")
-	c := connect().send("SET b 1", "SET b 2").expect(away, away)
-	_, _ = io.WriteString(c, "SET b 3\r\n")
-	if rest, _ := io.ReadAll(c.in); string(rest) != "-" {
-		t.Errorf("behind its last reply came %q", rest)
-	}
-	server.lastShed.Store(0)
-	server.eachConn((*conn).cut) // or its stop would wait for go-redis
-}
-
 // Behind a full packet, what comes next may be the rest of the same pipeline, and must follow its head.
 func TestAStoppingHostServesWhatGoRedisBringsBackButNotTheTailOfAPipeline(t *testing.T) {
 	host, guest, _ := credentials(t, "")
@@ -161,4 +87,58 @@ func TestAStoppingHostThatIsOutOfTimeRedirectsWhatGoRedisBringsBack(t *testing.T
 		(&terminal{t, secure, bufio.NewReader(secure)}).named("go-redis").send("SET b 1").expect(s.movedTo(1))
 	}
 	s.servers[2].eachConn((*conn).cut) // or its stop would wait for go-redis
+}
+
+// halving passes on a write with two additions in two TLS records, with a pause between them, as a proxy may.
+type halving struct{ net.Conn }
+
+func (c halving) Write(p []byte) (int, error) {
+	if bytes.Count(p, []byte("incr")) != 2 {
+		return c.Conn.Write(p)
+	}
+	_, _ = c.Conn.Write(p[:len(p)/2]) // the second write would fail too
+	time.Sleep(100 * time.Millisecond)
+	n, err := c.Conn.Write(p[len(p)/2:])
+	return len(p)/2 + n, err
+}
+
+// addTwiceInHalves sends such a pipeline to host 1 while that stops, and a given host leads.
+func addTwiceInHalves(t *testing.T, leader afloat.HostID) {
+	host, guest, _ := credentials(t, "")
+	s := newStage(t, ServerOptions{TLS: host.OpenServerConfig(), RedirectTime: time.Hour})
+	s.automatic.Store(true)
+	c := redis.NewClusterClient(&redis.ClusterOptions{
+		ReadTimeout: giveUpTime,
+		Dialer: func(ctx context.Context, network, address string) (net.Conn, error) {
+			secure, err := (&tls.Dialer{Config: guest.ClientConfig()}).DialContext(ctx, network, address)
+			return halving{secure}, err
+		},
+		ClusterSlots: func(context.Context) ([]redis.ClusterSlot, error) {
+			return []redis.ClusterSlot{{Start: 0, End: Slots - 1, Nodes: []redis.ClusterNode{{Addr: s.topology.Hosts[1]}}}}, nil
+		},
+	})
+	if err := c.Set(t.Context(), keyOne, 0, 0).Err(); err != nil {
+		t.Fatal(err)
+	}
+	s.leader.Store(uint64(leader))
+	ctx, cancel := context.WithCancel(t.Context())
+	var stop sync.WaitGroup
+	stop.Go(func() { _ = s.servers[1].Shutdown(ctx) })
+	eventually(t, "the stop had begun", s.servers[1].leaving.Load)
+	pipe := c.Pipeline()
+	first, second := pipe.Incr(t.Context(), keyOne), pipe.Incr(t.Context(), keyOne)
+	_, err := pipe.Exec(t.Context())
+	_ = c.Close()
+	for _, server := range s.servers {
+		eventually(t, "the client had gone", func() bool { return server.stats().Connections == 0 })
+	}
+	cancel()
+	if stop.Wait(); err != nil || first.Val() != 1 || second.Val() != 2 {
+		t.Errorf("the additions gave %d and %d, %v", first.Val(), second.Val(), err)
+	}
+}
+
+// A host that ended the connection behind the first half would have the client send both again.
+func TestAGoRedisPipelineInShortTLSRecordsCountsOnceAtAStoppingHost(t *testing.T) {
+	addTwiceInHalves(t, 1)
 }

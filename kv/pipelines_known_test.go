@@ -110,3 +110,8 @@ func TestIoredisKeepsAKeysOrderThoughItGoesOnSendingWhileItIsRedirected(t *testi
 		}
 	}
 }
+
+// The first half is redirected, and the second is taken for that one coming back. See journal/service-15-closed-tls-connections.md.
+func TestAGoRedisPipelineInShortTLSRecordsKeepsItsOrderThoughItIsRedirected(t *testing.T) {
+	addTwiceInHalves(t, 2)
+}
