@@ -1021,6 +1021,7 @@ No limit, load or seed has changed. See [flakes-51](flakes-51-tests-that-starved
 | `make test` runs at most eight tests at a time of the root package, of `e2e` and of each package under the race detector, and at most eight of those packages. | On 32 cores it ran 32 of each, so a test of five hosts had a core or less. | The same tests run, and nothing changes on eight cores or fewer. They meet less accidental load, which no test asks for. **Second reader:** agreed. Each line selects the same tests, with the same limits. |
 | `TestTheBaselineReleaseRollsToTodays` compiles the baseline before its three minutes begin. | They were spent on the compiler, beside other tests. The other programs are compiled beforehand too. | The rollout is the same, but has all of the three minutes, like that of every other test. **Second reader:** agreed. The rollout gains the compiler's time, which no promise is about, and a compiler that hangs still meets the package's timeout. |
 | `TestTheDemoPassesAndLeavesNothingBehindEvenIfInterrupted` is not parallel. | Beside others its ten hosts had a part of one core, and it ran out of time. | Yes. **Second reader:** the limit, rate and demands are the same. It no longer shows that the demo ends in time on starved cores, where it had failed, and nothing else does. |
+| `TestADeleteIsDoneOrRefusedThoughTheFollowersHaveUsedUpTheirReserves` is not parallel. | Its election timeout is 300 ms, and other tests share its collector. | Yes. Nobody else has read this one. |
 | `TestASessionRidesOutElectionsAndCountsEachWriteOnce` repeats its first transfer and its last read if they end in `ErrUnavailable`. | The hosts' request timeout of 200 ms is there to make the session retry. It also held for those two plain calls, and each has failed on it. | Any other error fails, and so does a wrong count, at once. The session's writes are checked as before. It no longer demands that those two calls take under 200 ms. **Second reader:** agreed. Faults, load and the 200 ms are the same, both calls are safe to repeat, and the first read that is answered must have the exact count. |
 
 ## Confirmations of leadership
