@@ -159,7 +159,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [core-7](core-7-pin-without-a-seat.md) | A level rose on the pin of a store that had no seat. | mended | A raise waits for rebooted voters to be proven. |
 | [app-6](app-6-undo-after-reboots.md) | After reboots, undoing stale take-ups left groups without a leader. | mended | See core-5. |
 | [library-7](library-7-last-survivor.md) | The last survivor of a group with state on disk could not be backed up. | mended | None. |
-| [service-15](service-15-closed-tls-connections.md) | Closed TLS connections used up go-redis's attempts. | in part | A stopping host serves some pipelines that it would have redirected. |
+| [service-15](service-15-closed-tls-connections.md) | Closed TLS connections use up go-redis's attempts. | open; two fixes gave wrong answers, and are undone wholly or mostly | |
 | [service-24](service-24-redirects-to-a-dead-host.md) | A host of another cell redirected stock clients to a dead host. | mended | Such a redirect waits up to 300 ms. |
 | [service-31](service-31-bulk-loads.md) | Since service-21, a bulk load was refused and a stream was held to its end. | mended for inline commands | None. |
 | [service-20](service-20-slow-greetings.md) | A stop closed connections that were still getting in, and redis-py got an error. | mended | A stranger can make a stop take 8 s. |

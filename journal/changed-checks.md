@@ -1061,3 +1061,10 @@ Second reader: agreed, for both rows. The old replies were the bug itself. Both 
 | the change | why | as strict? |
 |---|---|---|
 | `TestAStoppingHostEmptiesThePoolOfABusyGoRedis` and `…ShedsGoRedisOnlyBehindAShortPipelineAndThenRunsNothing` are gone. | Their fix [was undone](service-15-closed-tls-connections.md), since it counted writes twice. | They tested only that fix. The expected failure of a pool with four closed connections is still there. |
+
+## What a stopping host serves when go-redis returns
+
+| the change | why | second reader |
+|---|---|---|
+| `TestAStoppingHostServesWhatGoRedisBringsBackButNotTheTailOfAPipeline` demands a redirect for a short pipeline on the same connection, and service on another. | It demanded service there, and those can be the very bytes of a tail ([service-15](service-15-closed-tls-connections.md)). Its other demands are the same. | |
+| `TestAGoRedisPipelineOverTLSSeesNoErrorAfterAPlannedRestart` is unchanged, and expected to fail. | It passed only by the rule that gave a wrong order. Its bug is open again. | |

@@ -15,8 +15,8 @@ The first redirect has already made the client read the slots. If the guess is w
 **The cost.** While a host stops, up to every second pipeline for a busy slot takes a further hop, and tells its client nothing. Not measured.
 
 **Open.** The closed connections are still there, and the server never sees the attempts that they cost. A pipeline fails, with no effect, if its client's slots name the restarted host and the pool holds four of them,
-or three behind a redirect (`TestAGoRedisPipelineOverTLSSeesNoErrorThoughItsPoolHoldsFourClosedConnections`). It is also redirected again if it has over 512 bytes and comes back on the same connection within a second,
-or if another pipeline for that slot came first. A higher `MaxRedirects` gives the client more attempts.
+or three behind a redirect (`TestAGoRedisPipelineOverTLSSeesNoErrorThoughItsPoolHoldsFourClosedConnections`). It is also redirected again
+if another pipeline for that slot came first. A higher `MaxRedirects` gives the client more attempts.
 
 **Attack.** No way was found to have a tail served before its head. But a stop that was out of time refused what came back, with `ERR not run`, where it used to redirect it.
 It redirects again (`TestAStoppingHostThatIsOutOfTimeRedirectsWhatGoRedisBringsBack`).
@@ -28,6 +28,6 @@ In one rollout of ten real hosts, 10 pipelines then met a closed connection, whe
 But someone else sent real go-redis's pipelines through stops in TLS records of 100 and 256 bytes, 3 ms apart, as a proxy may. A head was taken for a whole pipeline, its connection ended, and the client sent all again, so it counted twice.
 `TestAGoRedisPipelineInShortTLSRecordsCountsOnceAtAStoppingHost` fails with that fix. An error without effect is the lesser harm. With go-redis's own records, also in packets of 536 bytes, nothing went wrong.
 
-**Open, and caused by the first fix.** With such short records, a stopping host redirects a head, takes the tail for its return, and serves that first
-(`TestAGoRedisPipelineInShortTLSRecordsKeepsItsOrderThoughItIsRedirected`, expected to fail). The two can be the same bytes on the same connection.
-To serve only what returns on another connection should mend it, but would give back errors to clients that use no such proxy.
+**The first fix caused a wrong order, so most of it is undone too.** With such short records, a stopping host redirected a head, took the tail for its return, and served that first. The two can be the same bytes on the same connection.
+A return is now served only on a connection that has had no redirect in this stop. `TestAGoRedisPipelineInShortTLSRecordsKeepsItsOrderThoughItIsRedirected` failed without that, and passes.
+The cost: go-redis mostly comes back on the same connection, so the errors of ea7e7c7 are back, also without a proxy, and `TestAGoRedisPipelineOverTLSSeesNoErrorAfterAPlannedRestart` is expected to fail again. They have no effect, which is the lesser harm.

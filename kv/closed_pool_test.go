@@ -16,50 +16,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Host 1 has had a planned restart, and now host 2, which the client takes for the leader, is stopping. Each redirect costs
-// one of four attempts, and so does each closed connection to host 1. See journal/service-15-closed-tls-connections.md.
-func TestAGoRedisPipelineOverTLSSeesNoErrorAfterAPlannedRestart(t *testing.T) {
-	host, guest, _ := credentials(t, "")
-	s := newStage(t, ServerOptions{TLS: host.OpenServerConfig()})
-	s.servers[2].leaving.Store(true)
-	c := redis.NewClusterClient(&redis.ClusterOptions{
-		TLSConfig: guest.ClientConfig(),
-		ClusterSlots: func(context.Context) ([]redis.ClusterSlot, error) { // as it learned them before the stop
-			return []redis.ClusterSlot{{Start: 0, End: Slots - 1, Nodes: []redis.ClusterNode{{Addr: s.topology.Hosts[2]}}}}, nil
-		},
-	})
-	defer c.Close()
-	pipeline := func() error {
-		pipe := c.Pipeline()
-		pipe.Incr(t.Context(), keyOne)
-		_, err := pipe.Exec(t.Context())
-		return err
-	}
-	// Two callers at once leave two connections to host 1 in the pool.
-	ended := make(chan error, 2)
-	var held []asked
-	for range cap(ended) {
-		go func() { ended <- pipeline() }()
-		held = append(held, s.next())
-	}
-	for _, a := range held {
-		a.answer(":1\r\n")
-		if err := receive(t, ended); err != nil {
-			t.Fatal(err)
-		}
-	}
-	s.automatic.Store(true)
-	if err := s.servers[1].Shutdown(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	restarted := newServer(1, func(afloat.GroupID) replica { return stageReplica{s, 1} }, s.servers[1].options)
-	serve(t, restarted, listen(t, s.topology.Hosts[1]))
-	if err := pipeline(); err != nil {
-		t.Errorf("the pipeline got %v, and %d commands reached the restarted host", err, restarted.stats().Commands)
-	}
-}
-
-// Behind a full packet, what comes next may be the rest of the same pipeline, and must follow its head.
+// On a connection that has had a redirect, what comes next may be the rest of the same pipeline, and must follow its head.
 func TestAStoppingHostServesWhatGoRedisBringsBackButNotTheTailOfAPipeline(t *testing.T) {
 	host, guest, _ := credentials(t, "")
 	s := newStage(t, ServerOptions{TLS: host.OpenServerConfig()})
@@ -71,7 +28,8 @@ func TestAStoppingHostServesWhatGoRedisBringsBackButNotTheTailOfAPipeline(t *tes
 	}
 	away := s.movedTo(1)
 	c := connect().send("SET b 1", "SET b 2").expect(away, away)
-	c.send("SET b 1", "SET b 2").expect("+OK", "+OK")
+	c.send("SET b 1", "SET b 2").expect(away, away)
+	connect().send("SET b 1", "SET b 2").expect("+OK", "+OK")
 	c.send("SET b " + strings.Repeat("x", fullPacketBytes)).expect(away).send("SET b 3").expect(away)
 	connect().send("SET b 4").expect("+OK")
 	s.servers[2].eachConn((*conn).cut) // or its stop would wait for go-redis
@@ -141,4 +99,9 @@ func addTwiceInHalves(t *testing.T, leader afloat.HostID) {
 // A host that ended the connection behind the first half would have the client send both again.
 func TestAGoRedisPipelineInShortTLSRecordsCountsOnceAtAStoppingHost(t *testing.T) {
 	addTwiceInHalves(t, 1)
+}
+
+// The first half is redirected, and the second must not be taken for that one coming back. See journal/service-15-closed-tls-connections.md.
+func TestAGoRedisPipelineInShortTLSRecordsKeepsItsOrderThoughItIsRedirected(t *testing.T) {
+	addTwiceInHalves(t, 2)
 }

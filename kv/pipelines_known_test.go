@@ -3,6 +3,7 @@
 package kv
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +14,10 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/afloat-raft/afloat"
 )
 
 // A host that has not opened its store yet must redirect. The one that gets the commands cannot tell them from those
@@ -111,7 +116,45 @@ func TestIoredisKeepsAKeysOrderThoughItGoesOnSendingWhileItIsRedirected(t *testi
 	}
 }
 
-// The first half is redirected, and the second is taken for that one coming back. See journal/service-15-closed-tls-connections.md.
-func TestAGoRedisPipelineInShortTLSRecordsKeepsItsOrderThoughItIsRedirected(t *testing.T) {
-	addTwiceInHalves(t, 2)
+// Host 1 has had a planned restart, and now host 2, which the client takes for the leader, is stopping. Each redirect costs
+// one of four attempts, and so does each closed connection to host 1. See journal/service-15-closed-tls-connections.md.
+func TestAGoRedisPipelineOverTLSSeesNoErrorAfterAPlannedRestart(t *testing.T) {
+	host, guest, _ := credentials(t, "")
+	s := newStage(t, ServerOptions{TLS: host.OpenServerConfig()})
+	s.servers[2].leaving.Store(true)
+	c := redis.NewClusterClient(&redis.ClusterOptions{
+		TLSConfig: guest.ClientConfig(),
+		ClusterSlots: func(context.Context) ([]redis.ClusterSlot, error) { // as it learned them before the stop
+			return []redis.ClusterSlot{{Start: 0, End: Slots - 1, Nodes: []redis.ClusterNode{{Addr: s.topology.Hosts[2]}}}}, nil
+		},
+	})
+	defer c.Close()
+	pipeline := func() error {
+		pipe := c.Pipeline()
+		pipe.Incr(t.Context(), keyOne)
+		_, err := pipe.Exec(t.Context())
+		return err
+	}
+	// Two callers at once leave two connections to host 1 in the pool.
+	ended := make(chan error, 2)
+	var held []asked
+	for range cap(ended) {
+		go func() { ended <- pipeline() }()
+		held = append(held, s.next())
+	}
+	for _, a := range held {
+		a.answer(":1\r\n")
+		if err := receive(t, ended); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.automatic.Store(true)
+	if err := s.servers[1].Shutdown(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	restarted := newServer(1, func(afloat.GroupID) replica { return stageReplica{s, 1} }, s.servers[1].options)
+	serve(t, restarted, listen(t, s.topology.Hosts[1]))
+	if err := pipeline(); err != nil {
+		t.Errorf("the pipeline got %v, and %d commands reached the restarted host", err, restarted.stats().Commands)
+	}
 }

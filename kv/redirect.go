@@ -102,6 +102,7 @@ func (s *Server) otherHost(t *Topology, slot, choice int) afloat.HostID {
 func (r *request) movedTo(address string) []byte {
 	s := r.conn.server
 	if s.redirected.Add(1); r.client == goRedis && s.options.TLS != nil && s.leaving.Load() {
+		r.conn.sentAway.Store(true)
 		s.sentAway.Store(r.slot, nil)
 	}
 	return errorReply(fmt.Sprintf("MOVED %d %s", r.slot, address))
@@ -109,10 +110,10 @@ func (r *request) movedTo(address string) []byte {
 
 // noteReturn has a stopping host serve a pipeline of go-redis that it has sent away before, as its first slot suggests.
 // It comes back if it has met a closed TLS connection at the other host, and has only four attempts.
-// To serve it is safe even if it is a new pipeline, but not if it may be the tail of the one that was redirected.
+// To serve it is safe even if it is a new pipeline. But on a connection that has had a redirect, it may be the tail of that pipeline.
 func (p *pipeline) noteReturn(first *request) {
-	if _, first.batch.cameBack = p.server.sentAway.LoadAndDelete(first.slot); first.batch.cameBack && first.batch.head == nil {
-		p.order.open(func(c *closure) bool { return c.redirect })
+	if !first.conn.sentAway.Load() {
+		_, first.batch.cameBack = p.server.sentAway.LoadAndDelete(first.slot)
 	}
 }
 
