@@ -17,7 +17,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [fleet-1](fleet-1-retired-a-voter.md) | A repeated replacement retired a voter. | mended | No host is retired while any group lacks a leader. |
 | [service-1](service-1-retired-at-start.md) | A retired host got in while a peer started. | mended | None. |
 | [core-3](core-3-rehearsed-recovery.md) | A rehearsed recovery deleted the live group. | mended, unless the rehearsal adds the live hosts | Replicas that met a rehearsal are unproven, and need a vouching if it was of a learner, or of a voter that has left. |
-| [core-60](core-60-an-old-copy-refutes-a-recovery.md) | An old copy of a survivor's store made a real recovery pass for a rehearsal. | mended, but for an original that has its mark | A vouching, if a voter reboots around a rehearsal. |
+| [core-60](core-60-an-old-copy-refutes-a-recovery.md) | An old copy of a survivor's store made a real recovery pass for a rehearsal. | mended, but for an original that has its mark, or a copy that had met a rehearsal | A vouching, if a voter reboots around a rehearsal. |
 | [core-2](core-2-one-mark-for-two-copies.md) | One mark proved a store and its copy at once. | mended | A copy cannot be opened while its original runs. |
 | [library-2](library-2-unstamped-files.md) | Files without a stamp were destroyed. | mended | `SetAside` must succeed if there are no files. |
 | [storage-4](storage-4-cut-entries-are-set-aside.md) | A stale take-up destroyed sound entries. | mended | A take-up can be refused on a full disk. |
@@ -84,7 +84,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [storage-8](storage-8-no-descriptors.md) | A second without file descriptors stopped a host, and deleted the way back. | mended | The store waits for a descriptor. |
 | [storage-21](storage-21-thousands-of-value-files.md) | Past 4,096 value files, one rotten value stopped Pebble. | mended | |
 | [storage-22](storage-22-files-that-cannot-be-deleted.md) | Files that could not be deleted filled the disk. | mended | A mirror whose old copies stay waits for the operator. |
-| [storage-31](storage-31-a-switch-to-a-garbled-entry.md) | One failed read let a host switch to an entry that its mirror had garbled. | mended | Past damage, and offline, a newer backend stands in only for what a pass has compared. |
+| [storage-31](storage-31-a-switch-to-a-garbled-entry.md) | One failed read let a host switch to an entry that its mirror had garbled. | in part | Past damage, and offline, a newer backend stands in only for what a pass has compared. |
 | [storage-35](storage-35-duplicates-kept-their-room.md) | The duplicates of Pebble's tables kept their room on a disk that ran short. | mended | Tables have only their parity meanwhile. |
 | [storage-30](storage-30-a-second-undo.md) | A second undo brought back a blank replica that had given way. | mended |  |
 | [app-3](app-3-starved-writes.md) | In a bulk load, some of a client's writes never returned. | mended | At most 8,192 writes go ahead of the oldest. |

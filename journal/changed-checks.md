@@ -1010,7 +1010,7 @@ The new one does not check that one of the three errors hit the mirror, so in su
 | The body of `TestAHostThatIsPutBackWithItsMemoryMakesNoQuorumWithAPeerThatHasHeardItSince` is now a helper. | Two new tests share it ([core-22](core-22-restored-memory-is-noticed.md)). | It has the same build, steps and demands. Second reader: agreed. |
 | `TestARecoveryThatWasCutOffWhileItCopiedSaysHowToFinishIt` demands words of the error that it already demanded. | [fleet-23](fleet-23-a-refusal-after-a-recovery.md) | Stricter. Second reader: agreed. |
 | The planted bugs `mark-kept-by-restored-memory` and `history-recovery-refuted-by-a-majority` follow their lines. `spec/witness.pml` has the rule of [core-60](core-60-an-old-copy-refutes-a-recovery.md). | The code changed. | The same bugs are caught by the same tests, and each of the model's checks has its former verdict. Second reader: agreed; the checks of recoveries were run again. |
-| The planted bug `history-recovery-of-a-learner-forgotten` follows its line. In `spec/witness.pml` an old copy can meet the recovery too. | The attack on [core-60](core-60-an-old-copy-refutes-a-recovery.md) changed that rule. | The model has more runs, and each check of recoveries has its former verdict. Not yet read by someone else. |
+| The planted bug `history-recovery-of-a-learner-forgotten` follows its line. In `spec/witness.pml` an old copy can meet the recovery too. | The attack on [core-60](core-60-an-old-copy-refutes-a-recovery.md) changed that rule. | The model has more runs, and each check of recoveries has its former verdict. **Second reader:** agreed. The planted line is the same, and is caught. The eight checks of recoveries have their verdicts, and the last shows that a rehearsal can still be refuted. |
 
 ## Tests that starved each other
 
@@ -1021,7 +1021,7 @@ No limit, load or seed has changed. See [flakes-51](flakes-51-tests-that-starved
 | `make test` runs at most eight tests at a time of the root package, of `e2e` and of each package under the race detector, and at most eight of those packages. | On 32 cores it ran 32 of each, so a test of five hosts had a core or less. | The same tests run, and nothing changes on eight cores or fewer. They meet less accidental load, which no test asks for. **Second reader:** agreed. Each line selects the same tests, with the same limits. |
 | `TestTheBaselineReleaseRollsToTodays` compiles the baseline before its three minutes begin. | They were spent on the compiler, beside other tests. The other programs are compiled beforehand too. | The rollout is the same, but has all of the three minutes, like that of every other test. **Second reader:** agreed. The rollout gains the compiler's time, which no promise is about, and a compiler that hangs still meets the package's timeout. |
 | `TestTheDemoPassesAndLeavesNothingBehindEvenIfInterrupted` is not parallel. | Beside others its ten hosts had a part of one core, and it ran out of time. | Yes. **Second reader:** the limit, rate and demands are the same. It no longer shows that the demo ends in time on starved cores, where it had failed, and nothing else does. |
-| `TestADeleteIsDoneOrRefusedThoughTheFollowersHaveUsedUpTheirReserves` is not parallel. | Its election timeout is 300 ms, and other tests share its collector. | Yes. Nobody else has read this one. |
+| `TestADeleteIsDoneOrRefusedThoughTheFollowersHaveUsedUpTheirReserves` is not parallel. | Its election timeout is 300 ms, and other tests share its collector. | Yes. **Second reader:** the body, limits and load are the same. It meets less accidental load; its stricter twin, an expected failure, is still parallel. |
 | `TestASessionRidesOutElectionsAndCountsEachWriteOnce` repeats its first transfer and its last read if they end in `ErrUnavailable`. | The hosts' request timeout of 200 ms is there to make the session retry. It also held for those two plain calls, and each has failed on it. | Any other error fails, and so does a wrong count, at once. The session's writes are checked as before. It no longer demands that those two calls take under 200 ms. **Second reader:** agreed. Faults, load and the 200 ms are the same, both calls are safe to repeat, and the first read that is answered must have the exact count. |
 
 ## Confirmations of leadership
@@ -1042,6 +1042,9 @@ Second reader: agreed, for all three rows. The three tests that are left fail wi
 |---|---|---|
 | `TestAStoppingHostRedirectsOnlyTheLastWriteOfASlotInAPipelineOfRedisPy` is now `…RedirectsNoWriteOfRedisPyThatHasACommandBehindIt`. | It demanded that a write is redirected with a read behind it, which then runs though the write fails ([service-9](service-9-behind-every-error.md)). | It demands every reply exactly, as before, and that a write which ends its slot's commands is still redirected. |
 | `…ThoughAHostThatIsCatchingUpRedirectsThem` lost the tag `known_failures`, and `…ThoughAHostWithoutAReplicaRedirectsThem` has it. | The first passes. | It is unchanged. The second is the case that is left. |
+| The planted bug `kv-unfinished-pipeline-runs` follows its line. | That line gained a clause. | **Second reader:** the same bug, and the same test catches it. |
+
+Second reader: agreed, for the first two rows. The old replies were the bug itself. Both untagged tests fail without the fix, and passed 20 times under the race detector.
 
 ## A way back that stands in for the authority
 
@@ -1053,18 +1056,17 @@ Second reader: agreed, for all three rows. The three tests that are left fail wi
 
 | the change | why | second reader |
 |---|---|---|
-| `TestAnOfflineSwitchToANewBackendTakesUpNoGarbledEntryThoughTheAuthorityCannotBeRead` lost its tag, and `TestNoDuplicateOutlastsItsTable` has one more case. | [storage-31](storage-31-a-switch-to-a-garbled-entry.md) and [storage-35](storage-35-duplicates-kept-their-room.md) | The first is the same line for line, and the old cases of the second are unchanged. |
-Second reader: agreed, for both rows. The old replies were the bug itself. Both untagged tests fail without the fix, and passed 20 times under the race detector.
+| `TestAnOfflineSwitchToANewBackendTakesUpNoGarbledEntryThoughTheAuthorityCannotBeRead` lost its tag, and `TestNoDuplicateOutlastsItsTable` has one more case. | [storage-31](storage-31-a-switch-to-a-garbled-entry.md) and [storage-35](storage-35-duplicates-kept-their-room.md) | The first is the same line for line, and the old cases of the second are unchanged. A second reader has compared both, and agrees. |
 
 ## The second fix of service-15
 
 | the change | why | as strict? |
 |---|---|---|
-| `TestAStoppingHostEmptiesThePoolOfABusyGoRedis` and `…ShedsGoRedisOnlyBehindAShortPipelineAndThenRunsNothing` are gone. | Their fix [was undone](service-15-closed-tls-connections.md), since it counted writes twice. | They tested only that fix. The expected failure of a pool with four closed connections is still there. |
+| `TestAStoppingHostEmptiesThePoolOfABusyGoRedis` and `…ShedsGoRedisOnlyBehindAShortPipelineAndThenRunsNothing` are gone. | Their fix [was undone](service-15-closed-tls-connections.md), since it counted writes twice. | They tested only that fix. The expected failure of a pool with four closed connections is still there. **Second reader:** agreed. Both came with that fix, and none of its code is left. |
 
 ## What a stopping host serves when go-redis returns
 
 | the change | why | second reader |
 |---|---|---|
-| `TestAStoppingHostServesWhatGoRedisBringsBackButNotTheTailOfAPipeline` demands a redirect for a short pipeline on the same connection, and service on another. | It demanded service there, and those can be the very bytes of a tail ([service-15](service-15-closed-tls-connections.md)). Its other demands are the same. | |
-| `TestAGoRedisPipelineOverTLSSeesNoErrorAfterAPlannedRestart` is unchanged, and expected to fail. | It passed only by the rule that gave a wrong order. Its bug is open again. | |
+| `TestAStoppingHostServesWhatGoRedisBringsBackButNotTheTailOfAPipeline` demands a redirect for a short pipeline on the same connection, and service on another. | It demanded service there, and those can be the very bytes of a tail ([service-15](service-15-closed-tls-connections.md)). Its other demands are the same. | Agreed. The old demand was the wrong order itself. The new test fails with the old rule, and still demands that a return is served. |
+| `TestAGoRedisPipelineOverTLSSeesNoErrorAfterAPlannedRestart` is unchanged, and expected to fail. | It passed only by the rule that gave a wrong order. Its bug is open again. | The body is the same. But this is no stricter check: `make test` demands less, because a promise is broken again. The known issues say so. |

@@ -21,3 +21,4 @@
 (`TestAnOldCopyThatMeetsTheRecoveryAtAFormerVoterDoesNotRefuteIt`), and with two that met it at each other's hosts (`TestTwoOldCopiesThatMeetTheRecoveryAtEachOthersHostsDoNotRefuteIt`).
 Both pass now that the store must have been proven until then. The model refutes the former rule (`UNPROVEN_MEETING_COUNTS`).
 In 50 orders of reboots and meetings among three voters, the group served, or a status asked for the vouchings that revived it. The mend added five to the runs that need one.
+A second attack read that mend for a second meeting, a restart, a stale store and an old copy whose ticket was vouched for, and found nothing new. Its two tests fail without it, and the planted bugs are caught.

@@ -7,8 +7,8 @@ One to four pipelines of a run ended with `MOVED`, after attempts that got `MOVE
 until each has cost one. In a rollout the next host then stops, and redirects to the one that restarted. Each redirect costs an attempt too, and after an `EOF` the client goes by its old slots again.
 So two closed connections were enough. The 5 s that a stopping host waits [help only single commands](stock-clients.md).
 
-**The fix.** A stopping host still has its replicas. So it remembers the slots for which it has redirected go-redis over TLS, and serves the next pipeline that begins with one of them (`noteReturn`).
-The first redirect has already made the client read the slots. If the guess is wrong, a new pipeline is served in place of being redirected, which is safe. The tail of a redirected pipeline is never served so.
+**The first fix,** of which little is left (see below). A stopping host still has its replicas. So it remembers the slots for which it has redirected go-redis over TLS, and serves the next pipeline that begins with one of them (`noteReturn`).
+The first redirect has already made the client read the slots. If the guess is wrong, a new pipeline is served in place of being redirected, which is safe.
 
 **The test.** Without the fix, `TestAGoRedisPipelineOverTLSSeesNoErrorAfterAPlannedRestart` got `EOF`, and nothing reached the restarted host. `TestAStoppingHostServesWhatGoRedisBringsBackButNotTheTailOfAPipeline` has the rule.
 
@@ -18,7 +18,7 @@ The first redirect has already made the client read the slots. If the guess is w
 or three behind a redirect (`TestAGoRedisPipelineOverTLSSeesNoErrorThoughItsPoolHoldsFourClosedConnections`). It is also redirected again
 if another pipeline for that slot came first. A higher `MaxRedirects` gives the client more attempts.
 
-**Attack.** No way was found to have a tail served before its head. But a stop that was out of time refused what came back, with `ERR not run`, where it used to redirect it.
+**Attack.** A stop that was out of time refused what came back, with `ERR not run`, where it used to redirect it.
 It redirects again (`TestAStoppingHostThatIsOutOfTimeRedirectsWhatGoRedisBringsBack`).
 
 **Seen again.** At c7a9e96, on three busy cores, "rollout, TLS true" failed in its only run, by the open case above. One pipeline among 890,000 answers got `MOVED` and then three `EOF`s, and ended with `MOVED`. The test excuses only `EOF`, and was not changed.
@@ -31,3 +31,9 @@ But someone else sent real go-redis's pipelines through stops in TLS records of 
 **The first fix caused a wrong order, so most of it is undone too.** With such short records, a stopping host redirected a head, took the tail for its return, and served that first. The two can be the same bytes on the same connection.
 A return is now served only on a connection that has had no redirect in this stop. `TestAGoRedisPipelineInShortTLSRecordsKeepsItsOrderThoughItIsRedirected` failed without that, and passes.
 The cost: go-redis mostly comes back on the same connection, so the errors of ea7e7c7 are back, also without a proxy, and `TestAGoRedisPipelineOverTLSSeesNoErrorAfterAPlannedRestart` is expected to fail again. They have no effect, which is the lesser harm.
+
+**Attack.** Nothing is left of the second fix. Someone else cut real go-redis's pipelines in two, with one slot and with three, with the stop beginning between the halves, and with another connection redirected for the same slot. While a host only stops, the order held.
+But the tail ran first if the host became the leader between the halves. So it did if a host that was catching up redirected a head of one command, on a connection that had never pipelined, and then had caught up, or began to stop and redirected another connection.
+Only that last case comes from `noteReturn`. `TestTheTailOfAGoRedisPipelineFollowsItsRedirectedHeadWhateverBecomesOfTheHost` has all three, and is expected to fail.
+*Tried:* to keep go-redis's redirected slot closed though it has never pipelined, and to have that rest for half a second before a new leader opens it, as for Node clients. The test then passed.
+That was not kept, for lack of time to run it through rollouts: it redirects more, also without a proxy, and go-redis has only four attempts.

@@ -15,3 +15,6 @@ After its check of the tables, the scrub removes the duplicates of those that ar
 **Attack.** Someone else found that the only sound copy could go. If the sync of a table's mending failed, the table read as sound from the page cache, its duplicate was removed, and the next start after a power loss was refused
 (`TestADuplicateStaysOnAShortDiskIfItsTableCouldNotBeSynced`, which failed before). A duplicate now goes only if its table and the folder have been synced, and the device then gives the same bytes for both. That costs two syncs and a second reading for each table.
 A duplicate that a passing error has spared stays until its table goes, or until the disk runs short anew.
+
+**A second attack** found that a duplicate which cannot be read for that comparison passes for one that agrees. So rot, a failed sync and a failed read together still cost the table
+(`TestADuplicateStaysOnAShortDiskIfItCouldNotBeComparedWithItsMendedTable`, expected to fail). It passes if `isDurable` also checks the table's own checksums, after the eviction.
