@@ -16,5 +16,5 @@ After its check of the tables, the scrub removes the duplicates of those that ar
 (`TestADuplicateStaysOnAShortDiskIfItsTableCouldNotBeSynced`, which failed before). A duplicate now goes only if its table and the folder have been synced, and the device then gives the same bytes for both. That costs two syncs and a second reading for each table.
 A duplicate that a passing error has spared stays until its table goes, or until the disk runs short anew.
 
-**A second attack** found that a duplicate which cannot be read for that comparison passes for one that agrees. So rot, a failed sync and a failed read together still cost the table
-(`TestADuplicateStaysOnAShortDiskIfItCouldNotBeComparedWithItsMendedTable`, expected to fail). It passes if `isDurable` also checks the table's own checksums, after the eviction.
+**A second attack** found that a duplicate which cannot be read for that comparison passed for one that agrees. So rot, a failed sync and a failed read together still cost the table
+(`TestADuplicateStaysOnAShortDiskIfItCouldNotBeComparedWithItsMendedTable`). It passes now that `isDurable` also checks the table's own checksums, after the eviction.

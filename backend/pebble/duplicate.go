@@ -75,7 +75,11 @@ func (b *instance) isDurable(table string) bool {
 	if err != nil {
 		return false
 	}
-	return errors.Join(f.Sync(), f.Evict(), f.Close(), b.options.FS.SyncDir(b.files.dir)) == nil && b.files.lostContent(table) == nil
+	if errors.Join(f.Sync(), f.Evict(), f.Close(), b.options.FS.SyncDir(b.files.dir)) != nil {
+		return false
+	}
+	_, err = b.readTable(table) // a duplicate that cannot be read shows no loss
+	return err == nil && b.files.lostContent(table) == nil
 }
 
 // readDuplicate returns what a table was written with, or nil if its duplicate does not prove that.
