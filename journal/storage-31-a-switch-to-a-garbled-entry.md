@@ -38,5 +38,5 @@ Flat files now count as the oldest wherever they are listed (`TestFlatFilesAreTh
 One cost stays. The tool does not know what a fleet has committed, so a rollout from Pebble to flat files, or from bolt to either, has a newer backend as its way back. Offline that needs an authority that can be read, or `--allow-stale`, though the host has kept a witness.
 If the authority fails with another error than damage or a full disk, such as `EACCES`, the flag does not help either until that is put right, or its folder is moved away.
 
-**A fourth attack** found nothing in that offline rule. But a running host that lists the newer backend first lets that stand in past lasting damage in flat files, and switches to a garbled entry
-(`TestANewBackendThatIsListedFirstDoesNotStandInForADamagedEntryThatNoPassHasCompared`, expected to fail). It passes if `standsInUpTo` too takes flat files for the oldest.
+**A fourth attack** found nothing in that offline rule. But a running host that lists the newer backend first let that stand in past lasting damage in flat files, and switched to a garbled entry
+(`TestANewBackendThatIsListedFirstDoesNotStandInForADamagedEntryThatNoPassHasCompared`). It passes now that `standsInUpTo` too takes flat files for the oldest.

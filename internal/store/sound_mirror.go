@@ -25,7 +25,7 @@ func (m *mirror) passesOver(err error) bool {
 // Any group's damage will do, or a failing disk would hold the host up for lastingTime in each group.
 func (m *mirror) standsInUpTo(c *shadow, first uint64) uint64 {
 	lasting := func(d Damage) bool { return d.Blob == 0 }
-	if (first > c.inherited || m.readBack) && m.place.backend == m.s.options.Drivers[0].Name && slices.ContainsFunc(m.s.Damage(), lasting) {
+	if (first > c.inherited || m.readBack) && m.place.backend == m.s.oldest() && slices.ContainsFunc(m.s.Damage(), lasting) {
 		return everything
 	}
 	return max(c.checked, c.onceChecked)
@@ -63,4 +63,12 @@ func (m *mirror) awaitsMending() bool {
 		}
 	}
 	return false
+}
+
+// oldest returns the backend to which a host flees from the others: see oldestBackend.
+func (s *Store) oldest() string {
+	if _, linked := s.options.driver(oldestBackend); linked {
+		return oldestBackend
+	}
+	return s.options.Drivers[0].Name
 }

@@ -18,14 +18,3 @@ func TestAnOlderBackendIsNotTakenUpWithAnEntryThatItHasStoredWrongly(t *testing.
 		t.Error("it has switched to the wrong entry")
 	}
 }
-
-// An application lists the newer backend first to have its new stores made on that. Only the offline tool knows flat files for the oldest.
-func TestANewBackendThatIsListedFirstDoesNotStandInForADamagedEntryThatNoPassHasCompared(t *testing.T) {
-	r, entry := withGarbledWayBack(t, "twin")
-	r.Store.options.Drivers = drivers("twin", "flat")
-	r.rotInAuthority(entry.Data)
-	r.must(r.Migrate("twin", ""))
-	if r.workAWhile(); r.Status().Authority == "twin" {
-		t.Fatalf("it has switched to the wrong entry: %+v", r.Status())
-	}
-}

@@ -535,3 +535,14 @@ func TestFlatFilesAreTheOldestBackendWhereverAReleaseListsThem(t *testing.T) {
 		r.wantErr(Rollback(flatLast(r), "twin"), ErrMismatch)
 	})
 }
+
+// An application lists the newer backend first to have its new stores made on that. Only the offline tool knows flat files for the oldest.
+func TestANewBackendThatIsListedFirstDoesNotStandInForADamagedEntryThatNoPassHasCompared(t *testing.T) {
+	r, entry := withGarbledWayBack(t, "twin")
+	r.Store.options.Drivers = drivers("twin", "flat")
+	r.rotInAuthority(entry.Data)
+	r.must(r.Migrate("twin", ""))
+	if r.workAWhile(); r.Status().Authority == "twin" {
+		t.Fatalf("it has switched to the wrong entry: %+v", r.Status())
+	}
+}
