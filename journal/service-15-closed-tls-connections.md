@@ -34,6 +34,7 @@ The cost: go-redis mostly comes back on the same connection, so the errors of ea
 
 **Attack.** Nothing is left of the second fix. Someone else cut real go-redis's pipelines in two, with one slot and with three, with the stop beginning between the halves, and with another connection redirected for the same slot. While a host only stops, the order held.
 But the tail ran first if the host became the leader between the halves. So it did if a host that was catching up redirected a head of one command, on a connection that had never pipelined, and then had caught up, or began to stop and redirected another connection.
-Only that last case comes from `noteReturn`. `TestTheTailOfAGoRedisPipelineFollowsItsRedirectedHeadWhateverBecomesOfTheHost` has all three, and is expected to fail.
-*Tried:* to keep go-redis's redirected slot closed though it has never pipelined, and to have that rest for half a second before a new leader opens it, as for Node clients. The test then passed.
-That was not kept, for lack of time to run it through rollouts: it redirects more, also without a proxy, and go-redis has only four attempts.
+Only that last case comes from `noteReturn`. `TestTheTailOfAGoRedisPipelineFollowsItsRedirectedHeadWhateverBecomesOfTheHost` has all three, and failed.
+Now a slot for which go-redis was redirected stays closed though that connection has never pipelined, and must rest for half a second before a new leader opens it, as for Node clients.
+The cost: go-redis is redirected for up to a second longer, and can wait half a second after a change of leader. With that, the four stock clients had no error in one run each of transfers, of a rollout, and of a rollout over TLS, where the test excuses `EOF`.
+A piece that comes half a second or more behind the last is still a stall of the client's, which is not promised.
