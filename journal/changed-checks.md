@@ -1070,3 +1070,9 @@ Second reader: agreed, for the first two rows. The old replies were the bug itse
 |---|---|---|
 | `TestAStoppingHostServesWhatGoRedisBringsBackButNotTheTailOfAPipeline` demands a redirect for a short pipeline on the same connection, and service on another. | It demanded service there, and those can be the very bytes of a tail ([service-15](service-15-closed-tls-connections.md)). Its other demands are the same. | Agreed. The old demand was the wrong order itself. The new test fails with the old rule, and still demands that a return is served. |
 | `TestAGoRedisPipelineOverTLSSeesNoErrorAfterAPlannedRestart` is unchanged, and expected to fail. | It passed only by the rule that gave a wrong order. Its bug is open again. | The body is the same. But this is no stricter check: `make test` demands less, because a promise is broken again. The known issues say so. |
+
+## An undo past two take-ups
+
+| the change | why the old check was wrong | why the new one is as strict |
+|---|---|---|
+| After an undo, the simulator lets a replica have the standing that it had before an earlier take-up. | [core-53](core-53-an-undo-past-two-take-ups.md): that authority is still kept for it, and an undo is meant to restore from it. | The replica must be stale, and have the same state and last index as it had then, so it has promised nothing since. No draw has changed. |

@@ -34,3 +34,10 @@ func TestAMirrorThatIsKeptBesideDamageWaitsForItsOperator(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// In this seed a replica stays stale from one take-up until a second is undone. A change to the engine may make it another run.
+func TestAnUndoGivesAReplicaItsStandingFromBeforeAnEarlierTakeUp(t *testing.T) {
+	if err := Run(131017846, options).Err; err != nil {
+		t.Error(err)
+	}
+}

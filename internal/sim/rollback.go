@@ -87,8 +87,9 @@ func (h *host) goBackOrForward() {
 		flagRate = 0.1
 	}
 	if o.AllowStale = (tool == w.oldest() || h.full) && w.chance(flagRate) && h.mayLose(false); o.AllowStale {
+		restorable := h.restorable()
 		if h.former, h.undone = nil, false; !h.replaced && !h.flipped {
-			h.takenUp, h.former = true, &holdings{maps.Clone(h.stored), h.withDoubtful(), nil}
+			h.takenUp, h.former = true, &holdings{restorable, h.withDoubtful(), nil}
 		}
 		h.lost, h.replaced = true, true
 	}
@@ -115,6 +116,21 @@ func (h *host) goBackOrForward() {
 	default:
 		h.release = w.newest()
 	}
+}
+
+// restorable returns what an undo may bring back after one more take-up. An earlier authority is kept as long as a replica
+// has not caught up. So one that is stale, and otherwise just as that authority had it, may get its standing there.
+func (h *host) restorable() replicas {
+	rs := maps.Clone(h.stored)
+	if h.former == nil {
+		return rs
+	}
+	for id, r := range rs {
+		if earlier, ok := h.former.stored[id]; ok && r.Standing == backend.Stale && (replicas{id: r}).recovers(replicas{id: earlier}) {
+			rs[id] = earlier
+		}
+	}
+	return rs
 }
 
 // toolOptions are for an offline tool, which has a clock of its own.
