@@ -1073,6 +1073,6 @@ Second reader: agreed, for the first two rows. The old replies were the bug itse
 
 ## An undo past two take-ups
 
-| the change | why the old check was wrong | why the new one is as strict |
-|---|---|---|
-| After an undo, the simulator lets a replica have the standing that it had before an earlier take-up. | [core-53](core-53-an-undo-past-two-take-ups.md): that authority is still kept for it, and an undo is meant to restore from it. | The replica must be stale, and have the same state and last index as it had then, so it has promised nothing since. No draw has changed. |
+| the change | why the old check was wrong | why the new one is as strict | second reader |
+|---|---|---|---|
+| After an undo, the simulator lets a replica have the standing that it had before an earlier take-up. | [core-53](core-53-an-undo-past-two-take-ups.md): that authority is still kept for it, and an undo is meant to restore from it. | The replica must be stale, and have the same state and last index as it had then, so it has promised nothing since. No draw has changed. | Agreed that it was the observer: the replica came back unproven, with the same term, vote, ticket and log, and `restore` replaces only one that is stale and has not caught up. The seed fails without the change. The new check only accepts more, so it fails no sound run anew, and what it newly accepts has all that the replica last held. By reading, it is a little less strict in one case: the observer never learns that an earlier authority was released or lowered. If an old disk brings back that very state after later promises, and a second take-up is undone, it would not object to an engine that gave the old standing back. After a single take-up it had that gap already. And it can still fail a sound run, if the earlier authority has a longer log than the stale replica. |

@@ -40,3 +40,5 @@ If the authority fails with another error than damage or a full disk, such as `E
 
 **A fourth attack** found nothing in that offline rule. But a running host that lists the newer backend first let that stand in past lasting damage in flat files, and switched to a garbled entry
 (`TestANewBackendThatIsListedFirstDoesNotStandInForADamagedEntryThatNoPassHasCompared`). It passes now that `standsInUpTo` too takes flat files for the oldest.
+
+**A fifth attack,** by reading alone, found no way to a wrong entry through that change. The witness (`mayHaveWitness`) and the attaching at a start (`resume`) still go by the first backend, as docs/storage.md says, so flat files that are listed later get neither. And a release that lists Pebble first and also links flat files no longer lets Pebble stand in, past damage in bolt, for entries that no pass has compared.

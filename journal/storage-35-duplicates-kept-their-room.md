@@ -18,3 +18,5 @@ A duplicate that a passing error has spared stays until its table goes, or until
 
 **A second attack** found that a duplicate which cannot be read for that comparison passed for one that agrees. So rot, a failed sync and a failed read together still cost the table
 (`TestADuplicateStaysOnAShortDiskIfItCouldNotBeComparedWithItsMendedTable`). It passes now that `isDurable` also checks the table's own checksums, after the eviction.
+
+**A third attack** repeated those three faults with the rot at 110 places of a table, among them each of its last 70 bytes, which hold the footer. The table was sound after the power loss each time.
