@@ -39,4 +39,5 @@ Now a slot for which go-redis was redirected stays closed though that connection
 The cost: go-redis is redirected for up to a second longer, and can wait half a second after a change of leader. With that, the four stock clients had no error in one run each of transfers, of a rollout, and of a rollout over TLS, where the test excuses `EOF`.
 A piece that comes half a second or more behind the last is still a stall of the client's, which is not promised.
 
-**Another attack** sent real go-redis's commands and pipelines, from one caller and from eight, while the redirecting host caught up or became the leader, and the old leader stayed or stopped. In 24 cases none failed or counted twice, and the longest call took 0.58 s. But a wrong order was left, as it was before that fix: on a connection that has never pipelined, a lone command for another slot opens every slot (`placeInOrder`). So `INCR b`, `INCR a`, `INCR b` in three TLS records, 100 ms apart, gave 2 and then 1 for `b` if the host caught up behind the first, in five runs of five.
+**Another attack** sent real go-redis's commands and pipelines, from one caller and from eight, while the redirecting host caught up or became the leader, and the old leader stayed or stopped. In 24 cases none failed or counted twice, and the longest call took 0.58 s. But a wrong order was left, as it was before that fix: on a connection that has never pipelined, a lone command for another slot opened every slot (`placeInOrder`). So `INCR b`, `INCR a`, `INCR b` in three TLS records, 100 ms apart, gave 2 and then 1 for `b` if the host caught up behind the first, in five runs of five.
+Such a command now opens no slot for which go-redis was redirected (`TestTheTailOfAGoRedisPipelineFollowsItsRedirectedHeadPastACommandForAnotherSlot`). Nobody has attacked that last mend.

@@ -142,3 +142,46 @@ func TestTheTailOfAGoRedisPipelineFollowsItsRedirectedHeadWhateverBecomesOfTheHo
 		})
 	}
 }
+
+// thirds passes on a write with three additions in three TLS records, as a proxy may.
+type thirds struct {
+	net.Conn
+	meanwhile func()
+}
+
+func (c thirds) Write(p []byte) (int, error) {
+	if bytes.Count(p, []byte("incr")) != 3 {
+		return c.Conn.Write(p)
+	}
+	n := len(p) / 3
+	for i := range 2 {
+		_, _ = c.Conn.Write(p[i*n : (i+1)*n]) // the last write would fail too
+		time.Sleep(100 * time.Millisecond)
+		c.meanwhile()
+	}
+	last, err := c.Conn.Write(p[2*n:])
+	return 2*n + last, err
+}
+
+func TestTheTailOfAGoRedisPipelineFollowsItsRedirectedHeadPastACommandForAnotherSlot(t *testing.T) {
+	host, guest, _ := credentials(t, "")
+	s := newStage(t, ServerOptions{TLS: host.OpenServerConfig()})
+	s.automatic.Store(true)
+	s.servers[2].catchingUp.Store(true)
+	c := redis.NewClusterClient(&redis.ClusterOptions{
+		ReadTimeout: giveUpTime,
+		Dialer: func(ctx context.Context, network, address string) (net.Conn, error) {
+			secure, err := (&tls.Dialer{Config: guest.ClientConfig()}).DialContext(ctx, network, address)
+			return thirds{secure, func() { s.servers[2].catchingUp.Store(false) }}, err
+		},
+		ClusterSlots: func(context.Context) ([]redis.ClusterSlot, error) {
+			return []redis.ClusterSlot{{Start: 0, End: Slots - 1, Nodes: []redis.ClusterNode{{Addr: s.topology.Hosts[2]}}}}, nil
+		},
+	})
+	defer c.Close()
+	pipe := c.Pipeline()
+	first, _, last := pipe.Incr(t.Context(), keyOne), pipe.Incr(t.Context(), keyTwo), pipe.Incr(t.Context(), keyOne)
+	if _, err := pipe.Exec(t.Context()); err != nil || first.Val() != 1 || last.Val() != 2 {
+		t.Errorf("the additions gave %d and %d, %v", first.Val(), last.Val(), err)
+	}
+}
