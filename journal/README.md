@@ -79,6 +79,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [core-51](core-51-a-ticket-in-the-last-round.md) | A leader took its ticket without a commit that the simulator saw. | mended; it was the observer | None. |
 | [core-52](core-52-a-mirror-kept-beside-damage.md) | The simulator took a mirror that was kept on purpose for one that differs. | mended; it was the observer | None. |
 | [core-53](core-53-an-undo-past-two-take-ups.md) | The simulator forgot what an earlier take-up had kept. | mended; it was the observer | None. |
+| [core-54](core-54-rot-in-a-founding.md) | A new group never serves if its founder's first entries rot before they are sent. | open |  |
 | [service-6](service-6-strangers.md) | Strangers killed a host, or locked everyone out. | in part | Fewer clients under a low limit of open files. Metrics are not compressed. |
 | [service-2](service-2-retired-directory.md) | A retired host was believed about the directory. | in part | Several hosts are asked. |
 | [app-2](app-2-first-write-and-a-silent-host.md) | With one host silent, a client's first write took 10 to 20 s. | in part | A read before a write to a quiet group. A forgotten write ends as unknown after 2 s. |

@@ -237,16 +237,18 @@ In seven seeds the observer or the simulated operator was wrong: see [the change
 
 ## The sweeps of the mended engine
 
-The aim was 300,000 fresh seeds on one engine. That was not reached: the machine was overloaded, and the engine was mended twice meanwhile, so each commit is counted by itself.
+The aim was 300,000 fresh seeds on one engine. 375,000 ran, but only 100,000 of them on the last: the machine was overloaded, and the engine was mended meanwhile, so each commit is counted by itself.
 Each ran as `afloat-lab sim --first N --seeds 5000 --keep-going`.
 
 | engine | seeds | how many | failed |
 |---|---|---|---|
 | 7de9612, with the observer of [core-51](core-51-a-ticket-in-the-last-round.md) | 130,000,000 to 130,089,999 | 90,000 | 130046337, by the observer's fault: [core-52](core-52-a-mirror-kept-beside-damage.md) |
 | a82bdf9, with the observer of core-52 | 130,090,000 to 130,159,999 | 70,000 | none |
-| 13da382 | 130,160,000 to 130,189,999 | 30,000 | none |
+| 13da382 | 130,160,000 to 130,194,999 | 35,000 | none |
+| fea3771 | 130,195,000 to 130,274,999 | 80,000 | none |
+| 19a9b94, from 131,060,000 with the observer of core-53 | 131,000,000 to 131,099,999 | 100,000 | 131017846, by the observer's fault: [core-53](core-53-an-undo-past-two-take-ups.md). 131098366 did not heal: [core-54](core-54-rot-in-a-founding.md), which is open |
 
-None of these 190,000 lost a write, gave a wrong answer or paused for too long. Two seeds of earlier sweeps still fail, each for a traced cause: [pauses-15](pauses-15-two-elections.md) and [pauses-16](pauses-16-a-stalled-disk.md).
+None of these lost a write, gave a wrong answer or paused for too long. Two seeds of earlier sweeps still fail, each for a traced cause: [pauses-15](pauses-15-two-elections.md) and [pauses-16](pauses-16-a-stalled-disk.md).
 
 ## Two things that the sweep leaves out
 

@@ -30,3 +30,10 @@ func TestAStalledDiskBesideAReturningFollowerCostsOneElection(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The founder's first entries rot before another founder has any. A change to the engine may make it another run.
+func TestAGroupServesThoughItsFoundersFirstEntriesRotBeforeTheyAreSent(t *testing.T) {
+	if err := Run(131098366, options).Err; err != nil {
+		t.Error(err)
+	}
+}
