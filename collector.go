@@ -22,6 +22,9 @@ const (
 // TuneCollector sets how often Go collects garbage, following the heap's size, until ctx ends. It suits
 // a process whose heap is mostly state machines. The setting is the whole process's, so a host
 // never changes it unasked: run this in a goroutine of its own. Setting GOGC turns it off.
+//
+// With it, a host with 2.4 GB of values peaked at 3,416 MiB, where Go's default lets the heap double. On a small heap it
+// gained nothing. So turn it on if the state machines fill much of the machine's memory. See journal/collector.md.
 func TuneCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return

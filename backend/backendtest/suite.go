@@ -30,9 +30,15 @@ type Suite struct {
 	// is then run in temporary folders, and the rules that need the simulated
 	// disk are reported as skipped. It is still killed, filled and damaged for
 	// real, but nothing here shows that it survives power loss or a failed sync.
+	//
+	// It lets the suite run at all for such an engine, so there is no gain to measure. It is off because it checks less.
+	// No journal entry is about it; journal/damage.md says what the suite does to the files.
 	RealFiles bool
 	// Thorough crashes at every I/O step, not a sample, and tries many more
 	// seeds. The environment variable AFLOAT_LONG=1 also turns it on.
+	//
+	// It found a loss in Pebble that the sample had missed. It is off because it takes 9 minutes for bolt, and more for the
+	// others (journal/make-test.md). Turn it on before you ship a backend. See journal/pebble-failures.md.
 	Thorough bool
 }
 

@@ -53,6 +53,8 @@ release's name ever crosses the network.`,
 	f.StringVar(&o.Start, "start", "", "begin with this `release`, not the remembered one")
 	f.StringVar(&o.PIDFile, "pidfile", "", "`file` for the host's process id")
 	f.BoolVar(&o.Revive, "revive", true, "start the host again when it dies")
+	// Leaves no host behind when its parent dies; there is no gain to measure. Off because a host must outlive the command that
+	// started it. For tests and the demo. See journal/local-processes.md.
 	f.BoolVar(&tied, "tied", false, "stop when standard input closes, so as not to outlive a parent")
 	f.DurationVar(&o.UpTimeout, "up-timeout", 2*time.Minute, "how long a new release is on trial, to come up and not crash")
 	f.DurationVar(&o.StopTimeout, "stop-timeout", time.Minute, "how long a host has to drain before it is killed")
