@@ -36,7 +36,7 @@ That read is now made a second time, at once. So a disk that answers nothing is 
 But an application that lists Pebble first, to have new stores made on it, got the rule backwards: its way back to flat files was refused or stale, and a garbled entry of Pebble was taken up.
 Flat files now count as the oldest wherever they are listed (`TestFlatFilesAreTheOldestBackendWhereverAReleaseListsThem`, both of whose cases failed before). A running host still goes by its first backend.
 One cost stays. The tool does not know what a fleet has committed, so a rollout from Pebble to flat files, or from bolt to either, has a newer backend as its way back. Offline that needs an authority that can be read, or `--allow-stale`, though the host has kept a witness.
-If the authority fails with another error than damage or a full disk, such as `EACCES`, the flag does not help either until that is put right, or its folder is moved away.
+If the authority fails with another error than damage or a full disk, such as `EACCES`, the flag does not help either until that is put right, or its folder is moved away. `TestAHostGoesBackOfflineToANewerBackendThoughItsAuthorityCannotBeRead` shows both, and is expected to fail.
 
 **A fourth attack** found nothing in that offline rule. But a running host that lists the newer backend first let that stand in past lasting damage in flat files, and switched to a garbled entry
 (`TestANewBackendThatIsListedFirstDoesNotStandInForADamagedEntryThatNoPassHasCompared`). It passes now that `standsInUpTo` too takes flat files for the oldest.
