@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -138,4 +139,27 @@ func TestStatusIsNotHealthyWhileItSeesTwoHistoriesOfAGroup(t *testing.T) {
 			t.Errorf("%s: host %d is taken for the leader, and the problems are %q", name, s.leads[1].Leader, st.Problems)
 		}
 	}
+}
+
+// The first recovery is cut off before the directory hears of it, and the second gives its survivor up. That leads its group alone, so it meets nobody.
+func TestTheSurvivorOfAnUnrecordedRecoveryStopsOnceAnotherIsRecorded(t *testing.T) {
+	f := newFleet(t, 8, 1, 5)
+	f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{4, 5, 6, 7, 8}}, []afloat.HostID{1, 2, 3}
+	f.up("v1").awaitHealth()
+	f.stop(6, 7, 8)
+	plan := f.planRecovery(1, 6, 7, 8)
+	first, second := plan.Survivor, plan.Others[0]
+	f.recoverAndBeKilled(plan)
+	f.stop(first, second)
+	f.must(f.start(second, "v1"))
+	f.accept(second)
+	f.must(f.Recover(f.ctx, f.planRecovery(1, first, 6, 7, 8)))
+
+	f.must(f.start(first, "v1"))
+	f.expectStopped(first)
+	if st, err := f.Status(f.ctx); err != nil || !strings.Contains(st.Next, fmt.Sprintf("two histories of group 1: look at host %d.", first)) {
+		t.Fatalf("status says %q (%v)", st.Problems, err)
+	}
+	f.must(f.AddReplica(f.ctx, 1, first))
+	f.write()()
 }

@@ -128,6 +128,7 @@ func (r *replica) filesOutrunLog() bool { return r.kept.Index > r.node.Commit() 
 // withdraw leaves the old incarnation. Any entry of the log may have been acknowledged, so all are now applied, unless the files hold more.
 func (r *replica) withdraw() {
 	r.shard.config.Logger.Warn("recovering the group by force; writes that this replica lacks are lost", "group", r.group)
+	r.recoveredAfter = r.shard.recoveries.last(r.group)
 	r.recovery.firstTentative = r.node.Commit() + 1
 	r.machine.firstTentative = r.recovery.firstTentative
 	r.node.Withdraw(!r.filesOutrunLog())
@@ -180,6 +181,7 @@ func (r *replica) finishRecovery() {
 			// The machine is now behind the snapshot, so it is restored from that, which also gives it the new stamp.
 			r.node.Recover(header, r.recovery.random)
 			r.recovery, m.incarnation, m.firstTentative = nil, r.node.Incarnation(), 0
+			r.heedRecoveries() // another may have been recorded meanwhile
 		}
 	})
 }

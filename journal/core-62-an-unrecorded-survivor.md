@@ -1,0 +1,16 @@
+# core-62: the survivor of a recovery that was cut off served on after a second one gave it up
+
+**Found by** an independent tester of the operator's tools, on real processes.
+
+**How it showed.** `group recover` was cut off after host 6 had rebuilt the group, and host 6 died. A second recovery, from host 7, named it as dead. Host 6 returned and fetched the directory. It then answered with an old value, and acknowledged a write that the group never saw. Status blamed host 7.
+
+**The cause.** A host stopped only what the [record of recoveries](fleet-3-given-up-hosts.md) lists, or what a listed one descends from. The first recovery was never recorded. Its survivor was a quorum by itself, so it met no replica of the second either.
+
+**The fix.** `givenUp` in `internal/replica/history.go`. A sole voter also stops if its group has a record, and it neither is the last on that nor descends from it. The leader of the last has it set aside when its host is added again.
+A recovery from an old backup makes just such a rival, and must run until it is recorded. So a process spares what it has itself recovered while it knew the same last record.
+
+**The test.** `TestTheSurvivorOfAnUnrecordedRecoveryStopsOnceAnotherIsRecorded` found it leading without the fix. The simulator and the models have no record of recoveries, and no rule on who votes has changed.
+
+**The cost.** If a recovery from a backup that is older than the last recovery is cut off, and its survivor then restarts, that stops. It must be recovered from as the runbook says of any replica that was given up. No format.
+
+**What is left.** Like any host that was given up, it serves until it hears of that. If the group is the directory's, and the survivor had already published its own, it takes no other, and so never hears: keep it off, as the command says.
