@@ -185,3 +185,24 @@ func TestTheTailOfAGoRedisPipelineFollowsItsRedirectedHeadPastACommandForAnother
 		t.Errorf("the additions gave %d and %d, %v", first.Val(), last.Val(), err)
 	}
 }
+
+// An earlier pipeline has closed the slot, and the time for that runs out between the head and the tail of a later one.
+func TestTheTailOfAGoRedisPipelineFollowsItsHeadThoughAnEarlierRedirectRunsOut(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	s.servers[2].catchingUp.Store(true)
+	c := s.terminal(2).named("go-redis").send("INCR b").expect(s.movedTo(1))
+	s.servers[2].catchingUp.Store(false)
+	for served := false; !served; {
+		began := time.Now()
+		c.send("INCR b")
+		time.Sleep(50 * time.Millisecond)
+		c.send("INCR b")
+		stalled := time.Since(began) > restTime/2 // then nothing is promised
+		head, _ := c.in.ReadString('\n')
+		tail, err := c.in.ReadString('\n')
+		if served = strings.HasPrefix(tail, ":"); err != nil || served && !strings.HasPrefix(head, ":") && !stalled {
+			t.Fatalf("the head got %q, and the tail %q, %v", head, tail, err)
+		}
+	}
+}

@@ -59,6 +59,8 @@ func (r *request) redirect() []byte {
 		}
 	case r.client == goRedis:
 		// It reads the slots every minute by itself, and a redirect would cost it one of only four attempts.
+	case r.client == nodeRedis:
+		// It reads the slots after each redirect, and meanwhile its later commands go ahead of those that were redirected.
 	case settled && r.alone && !r.anywhere && r.topology.Hosts[leader] != "" && (r.client != ioRedis || !s.leadsAny(r.topology)):
 		return r.movedTo(r.topology.Hosts[leader])
 	}

@@ -396,3 +396,10 @@ func FuzzTopology(f *testing.F) {
 		}
 	})
 }
+
+// After each MOVED node-redis reads the slots, while its later commands go straight to the leader, ahead of those that were redirected.
+func TestASoundFollowerDoesNotRedirectNodeRedis(t *testing.T) {
+	s := newStage(t, ServerOptions{})
+	s.automatic.Store(true)
+	s.terminal(2).named("node-redis").send("INCR b").expect(":1")
+}

@@ -8,7 +8,7 @@ import "time"
 // never wait for a reply, and their pipelines never end. See journal/service-21-a-pipeline-that-outlasts-a-stop.md.
 
 const (
-	// pieceBytes is the least that redis-py writes at once, if more is to follow a whole command.
+	// pieceBytes is the least that redis-py writes at once, if more is to follow a whole command, unless the next is as large.
 	pieceBytes = 6000
 	// piecePause is allowed behind less than that, since a proxy may have cut it up anywhere.
 	piecePause = 50 * time.Millisecond
@@ -18,6 +18,13 @@ const (
 
 // mayBeRedisPy reports whether the connection's writes wait for the end of their pipeline.
 func (p *pipeline) mayBeRedisPy() bool { return p.client == unknownClient && !p.otherLibrary }
+
+// mayBePiece reports whether redis-py may have sent the latest command and the one before it in one pipeline, though each
+// came alone. Where it divides a pipeline between two commands, it has written more than pieceBytes on one side or the other.
+func (p *pipeline) mayBePiece() bool {
+	b := p.batch
+	return p.mayBeRedisPy() && (b.bytes >= pieceBytes || b.head != nil && b.head.bytes >= pieceBytes)
+}
 
 // notePause counts a wait in the midst of a batch as the client's, or as its link's.
 func (p *pipeline) notePause(waited time.Duration) {
