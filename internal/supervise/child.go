@@ -12,7 +12,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/handoff"
 )
@@ -39,6 +38,7 @@ func (o *Options) run(ctx context.Context, r Release, onTrial bool, failed strin
 		return ending{err: fmt.Errorf("start release %s: %w", r.Name, err)}
 	}
 	defer pipe.Close()
+	stopNoting := o.insist("cannot write the pidfile", func() error { return o.notePID(cmd.Process.Pid) })
 	o.Logger.Info("started the host", "release", r.Name, "pid", cmd.Process.Pid)
 
 	// A host takes the port as it starts. If it does not, clients should be refused rather than kept waiting.
@@ -54,6 +54,7 @@ func (o *Options) run(ctx context.Context, r Release, onTrial bool, failed strin
 	if late {
 		_ = cmd.Process.Kill() // fails only if it has exited
 	}
+	stopNoting()
 	_ = cmd.Wait() // ProcessState tells the same, without ctx's error mixed in
 
 	status, _ := cmd.ProcessState.Sys().(syscall.WaitStatus)
@@ -64,7 +65,7 @@ func (o *Options) run(ctx context.Context, r Release, onTrial bool, failed strin
 		end.killed = status.Signaled() && status.Signal() == syscall.SIGKILL
 		end.err = fmt.Errorf("release %s ended with %v", r.Name, cmd.ProcessState)
 	case o.PIDFile != "" && end.next == Release{}:
-		end.err = os.Remove(o.PIDFile)
+		end.err = o.removePID()
 	}
 	return end
 }
@@ -84,16 +85,13 @@ func (o *Options) start(ctx context.Context, r Release, failed string) (*exec.Cm
 	if err := cmd.Start(); err != nil {
 		return nil, nil, errors.Join(err, ours.Close())
 	}
-	if o.PIDFile != "" {
-		if err := disk.ReplaceFile(disk.OS(), o.PIDFile, fmt.Appendln(nil, cmd.Process.Pid)); err != nil {
-			return nil, nil, errors.Join(err, cmd.Process.Kill(), cmd.Wait(), ours.Close())
-		}
-	}
 	return cmd, ours, nil
 }
 
 // listen records what the host says, until it exits or the pipe's deadline passes.
 func (o *Options) listen(pipe *os.File, r Release, end *ending, discard *time.Timer) error {
+	stopRemembering := func() {}
+	defer func() { stopRemembering() }()
 	lines := bufio.NewScanner(pipe)
 	for lines.Scan() {
 		if name, ok := strings.CutPrefix(lines.Text(), fleet.SupervisorNext); ok {
@@ -109,9 +107,8 @@ func (o *Options) listen(pipe *os.File, r Release, end *ending, discard *time.Ti
 			end.cameUp = true
 			discard.Stop()
 			_ = pipe.SetReadDeadline(time.Time{})
-			if err := o.remember(r); err != nil {
-				o.Logger.Error("cannot remember the release", "err", err)
-			}
+			stopRemembering()
+			stopRemembering = o.insist("cannot remember the release", func() error { return o.remember(r) })
 			o.Logger.Info(CameUp, "release", r.Name)
 		}
 	}

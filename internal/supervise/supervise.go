@@ -20,7 +20,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/afloat-raft/afloat/disk"
 	"github.com/afloat-raft/afloat/internal/handoff"
 )
 
@@ -176,5 +175,5 @@ func (o *Options) remember(r Release) error {
 	if last, err := Remembered(o.StateFile); err == nil && last == r.Name {
 		return nil
 	}
-	return disk.ReplaceFile(disk.OS(), o.StateFile, []byte(r.Name+"\n"))
+	return writeLine(o.StateFile, r.Name)
 }
