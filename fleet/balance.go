@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -47,6 +48,24 @@ func (a *Agent) returnLeaders() {
 			delete(steady, p.Group)
 			returned++
 		}
+	}
+}
+
+// yieldWithoutDirectory drains a host that has come to lead a group before it has any directory, until it gets one.
+// Its leaders refill a new disk though no host that it can ask is up, and clients that are sent to it would not be served.
+func (a *Agent) yieldWithoutDirectory() {
+	timeout := cmp.Or(a.config.ElectionTimeout, time.Second)
+	drained := false
+	for a.edition.Load().dir.Version == 0 && sleep(a.ctx, timeout) == nil {
+		groups, _ := a.host.Groups(a.ctx) // these calls fail only if the host is stopping, or nobody can take over yet
+		if a.edition.Load().dir.Version == 0 && slices.ContainsFunc(groups, func(g afloat.GroupStatus) bool { return g.Group != DirectoryGroup && g.Leader == a.self.ID }) {
+			ctx, cancel := context.WithTimeout(a.ctx, timeout)
+			_, drained = a.host.Drain(ctx), true
+			cancel()
+		}
+	}
+	if drained {
+		_ = a.host.Undrain(a.ctx)
 	}
 }
 

@@ -43,6 +43,12 @@ func (r revision) replaces(old revision) bool {
 	return r.version > old.version
 }
 
+// replaces is revision.replaces for a whole copy, whose record also leads from incarnations that are too far back to tell by themselves. It may be called on a nil directory.
+func (d *Directory) replaces(old revision) bool {
+	return d.revision().replaces(old) ||
+		d.gaveUp(DirectoryGroup, old.incarnation) && d.ClusterID == old.cluster && d.Incarnation != old.incarnation && !old.replaces(d.revision())
+}
+
 // query asks a host for a copy that replaces r: see [Agent.serveDirectory].
 func (r revision) query() string {
 	return fmt.Sprintf("?after=%d&incarnation=%d", r.version, r.incarnation)

@@ -160,3 +160,22 @@ func TestARecoveryPutsBackOnlyACopyOfTheDirectorysOwnLog(t *testing.T) {
 		}
 	}
 }
+
+// An incarnation shows only the recovery that made it, so only the record leads from the first to the third.
+func TestAHostThatHasMissedTwoRecoveriesOfTheDirectoryTakesItAgain(t *testing.T) {
+	f := newFleet(t, 5, 1, 3)
+	f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1, 2, 3}}, []afloat.HostID{1, 2, 3}
+	ours := f.up("v1").awaitHealth().ClusterID
+	f.stop(2, 3)
+	f.must(f.Recover(f.ctx, f.planRecovery(DirectoryGroup, 2, 3)))
+	f.expectRoutedBy(ours, 1, 5)
+	f.stop(5)
+	for range 2 {
+		f.must(f.AddReplica(f.ctx, DirectoryGroup, 4))
+		f.stop(4)
+		f.must(f.Recover(f.ctx, f.planRecovery(DirectoryGroup, 4)))
+		f.must(f.start(4, "v1"))
+	}
+	f.must(f.start(5, "v1"))
+	f.expectRoutedBy(ours, 1, 4, 5)
+}

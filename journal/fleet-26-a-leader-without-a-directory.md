@@ -1,0 +1,13 @@
+# fleet-26: a host without a directory led groups, and served none of their clients
+
+**Found by** an independent tester of the operator's tools, on real processes.
+
+**How it showed.** A host got a new disk when the only host that its `--join` named was gone. Its leaders refilled it, and handed it leaderships. Followers sent stock clients there, and it refused them all. Status gave wrong advice.
+
+**The cause.** It had nobody to ask for the directory, and nothing kept such a host from leading.
+
+**The fix.** A host that finds itself leading a group without any directory drains, until it has one (`yieldWithoutDirectory`). Its reason for waiting now names the join addresses.
+
+**The test.** `TestAHostThatHasNoDirectoryLeadsNoGroup` failed without the fix.
+
+**The cost.** Such a host still leads for up to an election timeout, once. Its own client port serves nothing until it is given an address that answers. When the directory comes it also ends a drain that an operator began meanwhile.
