@@ -18,6 +18,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [service-1](service-1-retired-at-start.md) | A retired host got in while a peer started. | mended | None. |
 | [core-3](core-3-rehearsed-recovery.md) | A rehearsed recovery deleted the live group. | mended, unless the rehearsal adds the live hosts | Replicas that met a rehearsal are unproven, and need a vouching if it was of a learner, or of a voter that has left. |
 | [core-60](core-60-an-old-copy-refutes-a-recovery.md) | An old copy of a survivor's store made a real recovery pass for a rehearsal. | mended, but for an original that has its mark, or a copy that had met a rehearsal | A vouching, if a voter reboots around a rehearsal. |
+| [core-62](core-62-an-unrecorded-survivor.md) | The survivor of a recovery that was cut off served on after a second one gave it up. | mended, but for the directory's own group | A recovery from an old backup that is cut off must be redone if its survivor restarts. |
 | [core-2](core-2-one-mark-for-two-copies.md) | One mark proved a store and its copy at once. | mended | A copy cannot be opened while its original runs. |
 | [library-2](library-2-unstamped-files.md) | Files without a stamp were destroyed. | mended | `SetAside` must succeed if there are no files. |
 | [storage-4](storage-4-cut-entries-are-set-aside.md) | A stale take-up destroyed sound entries. | mended | A take-up can be refused on a full disk. |
@@ -40,6 +41,10 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [service-32](service-32-replies-that-outlast-a-stop.md) | A pipeline counted twice if its replies outlasted a stop. | mended, if the kernel or 3.5 s of the link take one value | The values that still wait are answered with `RESULTLOST`. |
 | [service-33](service-33-a-write-under-way-at-the-end-of-a-stop.md) | One write that was under way at the end of a stop cost a pipeline all its replies. | mended | It gets `UNKNOWN`. |
 | [service-22](service-22-a-pipeline-that-goes-to-another-host.md) | A go-redis pipeline that had timed out was run again by another host. | mended, unless the first host is cut off from its groups too | A checksum of each go-redis command. The same commands from that address get `UNKNOWN` for 20 s. |
+| [service-34](service-34-clusterdown-to-redis-py.md) | One host's `CLUSTERDOWN` made redis-py count three times. | mended | A waiting host says `TRYAGAIN`. |
+| [service-35](service-35-redis-pys-pieces.md) | A redis-py pipeline with a command of about 6,000 bytes ran out of order. | mended | A second, after a `TRYAGAIN` to a large value. |
+| [service-36](service-36-node-redis-after-a-transfer.md) | node-redis ran commands out of order after a transfer. | mended | One more hop after a transfer. |
+| [service-37](service-37-a-slot-that-opens-within-a-pipeline.md) | A slot opened within a go-redis pipeline that a link had cut up. | mended | Half a second, once, for a closed slot. |
 | [service-4](service-4-slow-pipelines.md) | The tail of a slow pipeline overtook its refused head. | in part | An error closes its slot for longer. |
 | [service-5](service-5-one-host-for-a-key.md) | One key's commands were redirected to two hosts. | in part | ioredis is shown one master, and followers serve its reads. |
 | [service-23](service-23-ioredis-changes-connections.md) | ioredis's later commands overtook those that had waited for a master. | mended for the groups that the master holds | One host takes all of ioredis's commands for its groups, and most take a further hop. |
@@ -79,6 +84,8 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [core-51](core-51-a-ticket-in-the-last-round.md) | A leader took its ticket without a commit that the simulator saw. | mended; it was the observer | None. |
 | [core-52](core-52-a-mirror-kept-beside-damage.md) | The simulator took a mirror that was kept on purpose for one that differs. | mended; it was the observer | None. |
 | [core-53](core-53-an-undo-past-two-take-ups.md) | The simulator forgot what an earlier take-up had kept. | mended; it was the observer | None. |
+| [core-64](core-64-the-observer-and-earlier-take-ups.md) | The simulator misjudged two more undos past an earlier take-up. | mended; the fault was the observer's | None. |
+| [check-12](check-12-a-value-across-two-records.md) | The rig missed a write that lay across two records of a backup. | mended; the fault was the rig's | None. |
 | [core-54](core-54-rot-in-a-founding.md) | A new group never serves if its founder's first entries rot before they are sent. | open |  |
 | [service-6](service-6-strangers.md) | Strangers killed a host, or locked everyone out. | in part | Fewer clients under a low limit of open files. Metrics are not compressed. |
 | [service-2](service-2-retired-directory.md) | A retired host was believed about the directory. | in part | Several hosts are asked. |
@@ -114,6 +121,10 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [driver-3](driver-3-step-one-stops-a-group.md) | Step 1 of the runbook for a missing volume could stop a group. | mended | None. |
 | [fleet-11](fleet-11-nobody-is-paged.md) | Nobody was paged when all of a group's hosts were down. | mended | Any three hosts that stay down page. |
 | [fleet-5](fleet-5-a-repair-fills-a-host.md) | A repair filled a host's disk. | mended; memory is not counted | A repair needs room to spare. New fields in reports. |
+| [fleet-24](fleet-24-recovery-of-a-joint-membership.md) | A group that lost its majority in a joint change could not be recovered. | mended | Two fields in a report. |
+| [fleet-25](fleet-25-two-recoveries-of-the-directory.md) | A host that missed two recoveries of the directory never took it again. | mended | None. |
+| [fleet-26](fleet-26-a-leader-without-a-directory.md) | A host without a directory led groups, and refused their clients. | mended | None. |
+| [driver-30](driver-30-a-pidfile-on-a-full-disk.md) | A host could not start if its pidfile's disk was full. | mended | None. |
 | [fleet-10](fleet-10-full-disks-block-the-claim.md) | Full disks blocked the command that would relieve them. | mended | None. |
 | [fleet-4](fleet-4-a-move-that-gets-nowhere.md) | A move onto a host that never caught up waited for ever, and could not be paused. | mended | None. |
 | [fleet-9](fleet-9-a-vote-too-early.md) | Before the commit, a repair could cost a group its majority. | mended | A new host votes later. A repair that is killed can leave two voters until it is run again. |
@@ -158,6 +169,8 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [driver-23](driver-23-a-switch-that-starves.md) | A switch whose last step outlasted its hold never ended. | mended | Where short holds fail, one may last for 1.6 s. |
 | [driver-24](driver-24-a-way-back-left-behind.md) | A way back that was detached on a full host fell behind for good. | mended, unless the state is large | More snapshots while it is far behind. |
 | [driver-29](driver-29-a-stall-taken-for-silence.md) | A client whose own request stalled took a live driver for dead. | mended | None, unless the directory is slow. |
+| [driver-31](driver-31-the-way-back-was-forgotten.md) | After `rollout back` on a full disk, a restart brought the new release back. | mended | None. |
+| [driver-32](driver-32-back-after-an-upgrade-by-hand.md) | The driver could not take back a fleet that was upgraded by hand. | mended | None. |
 | [core-7](core-7-pin-without-a-seat.md) | A level rose on the pin of a store that had no seat. | mended | A raise waits for rebooted voters to be proven. |
 | [app-6](app-6-undo-after-reboots.md) | After reboots, undoing stale take-ups left groups without a leader. | mended | See core-5. |
 | [library-7](library-7-last-survivor.md) | The last survivor of a group with state on disk could not be backed up. | mended | None. |
@@ -165,6 +178,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [service-24](service-24-redirects-to-a-dead-host.md) | A host of another cell redirected stock clients to a dead host. | mended | Such a redirect waits up to 300 ms. |
 | [service-31](service-31-bulk-loads.md) | Since service-21, a bulk load was refused and a stream was held to its end. | mended for inline commands | None. |
 | [service-20](service-20-slow-greetings.md) | A stop closed connections that were still getting in, and redis-py got an error. | mended | A stranger can make a stop take 8 s. |
+| [core-63](core-63-an-acceptance-lost-in-a-refill.md) | A new disk loses its acceptance if its host restarts before it has caught up. | open; no fix tried |  |
 | [flakes-1](flakes-1-files-deleted-before-the-replica.md) | A state machine's files were deleted though its replica's deletion was not stored. | mended | None. |
 
 What a fresh review tried, and found sound: [the engine](hunt-in-the-engine.md). Why [a silent leader](a-silent-leader-in-a-young-cluster.md) can cost more than the README said.

@@ -1076,3 +1076,12 @@ Second reader: agreed, for the first two rows. The old replies were the bug itse
 | the change | why the old check was wrong | why the new one is as strict | second reader |
 |---|---|---|---|
 | After an undo, the simulator lets a replica have the standing that it had before an earlier take-up. | [core-53](core-53-an-undo-past-two-take-ups.md): that authority is still kept for it, and an undo is meant to restore from it. | The replica must be stale, and have the same state and last index as it had then, so it has promised nothing since. No draw has changed. | Agreed that it was the observer: the replica came back unproven, with the same term, vote, ticket and log, and `restore` replaces only one that is stale and has not caught up. The seed fails without the change. The new check only accepts more, so it fails no sound run anew, and what it newly accepts has all that the replica last held. By reading, it is a little less strict in one case: the observer never learns that an earlier authority was released or lowered. If an old disk brings back that very state after later promises, and a second take-up is undone, it would not object to an engine that gave the old standing back. After a single take-up it had that gap already. And it can still fail a sound run, if the earlier authority has a longer log than the stale replica. |
+
+## After the testers
+
+| the change | why the old check was wrong | why the new one is as strict | second reader |
+|---|---|---|---|
+| `e2e/init_test.go` expects `TRYAGAIN` from a waiting host, and not `CLUSTERDOWN`. | [service-34](service-34-clusterdown-to-redis-py.md): that word counted writes three times. | It demands a refusal with the same reason. | PENDING |
+| After an undo, the simulator lets any replica that is still stale become what an earlier take-up has kept. | [core-64](core-64-the-observer-and-earlier-take-ups.md): a stale replica's log and term may differ, though it has promised nothing. | It allows just what it allows after a single take-up. | PENDING |
+| It excuses an undo's refusal of the newest kept backend, if the last rollback kept nothing. | core-64: that backend is then an earlier take-up's. | The backend must still be marked stale, and be named in the refusal. | PENDING |
+| The rig searches the bodies of a backup's records, and not the raw file. | [check-12](check-12-a-value-across-two-records.md) | It demands the same writes, and sees only less of the file's framing. | PENDING |

@@ -27,6 +27,8 @@ type loss struct {
 	// former, unless nil, is what the store held before that. undone means that the operator has just gone back to it.
 	former               *holdings
 	undone, undoneAtOnce bool
+	// keptAnew says that the last rollback with the flag has used it. One that found its mirror complete has kept nothing.
+	keptAnew bool
 	// imported means that the store has been made from a backup, and has not run since.
 	imported bool
 	// copied means that a byte copy of the disk has run on another machine.

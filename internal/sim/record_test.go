@@ -41,3 +41,13 @@ func TestAnUndoGivesAReplicaItsStandingFromBeforeAnEarlierTakeUp(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// In the first seed the stale replica has another log and term than the first take-up has kept. In the
+// second, the last rollback keeps nothing, and the undo rightly refuses what an earlier one has kept.
+func TestAnUndoIsJudgedByAllThatEarlierTakeUpsHaveKept(t *testing.T) {
+	for _, seed := range []uint64{132096173, 132010527} {
+		if err := Run(seed, options).Err; err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -91,7 +91,7 @@ func (h *host) goBackOrForward() {
 		if h.former, h.undone = nil, false; !h.replaced && !h.flipped {
 			h.takenUp, h.former = true, &holdings{restorable, h.withDoubtful(), nil}
 		}
-		h.lost, h.replaced = true, true
+		h.lost, h.replaced, h.keptAnew = true, true, false
 	}
 	h.synced = 0 // a mirror is complete if it has all that was acknowledged, so it may lack a batch in doubt
 	switch err := store.Rollback(o, oldBackend); {
@@ -119,14 +119,14 @@ func (h *host) goBackOrForward() {
 }
 
 // restorable returns what an undo may bring back after one more take-up. An earlier authority is kept as long as a replica
-// has not caught up. So one that is stale, and otherwise just as that authority had it, may get its standing there.
+// has not caught up. So one that is still stale may become what that authority has, as it may after a single take-up.
 func (h *host) restorable() replicas {
 	rs := maps.Clone(h.stored)
 	if h.former == nil {
 		return rs
 	}
 	for id, r := range rs {
-		if earlier, ok := h.former.stored[id]; ok && r.Standing == backend.Stale && (replicas{id: r}).recovers(replicas{id: earlier}) {
+		if earlier, ok := h.former.stored[id]; ok && r.Standing == backend.Stale && earlier.Standing != backend.Stale {
 			rs[id] = earlier
 		}
 	}
@@ -173,7 +173,10 @@ func (h *host) isOfAnOlderStaleKept(err error) bool {
 		return false
 	}
 	report, _ := store.Inspect(h.toolOptions(h.world.newest())) // failing that, it lists nothing
-	older := report.Kept[:max(len(report.Kept)-1, 0)]
+	older := report.Kept
+	if h.keptAnew {
+		older = older[:max(len(older)-1, 0)]
+	}
 	return slices.ContainsFunc(older, func(k status.Kept) bool { return k.Stale && strings.Contains(err.Error(), k.Dir) })
 }
 

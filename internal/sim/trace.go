@@ -172,6 +172,7 @@ func (l logHandler) Handle(_ context.Context, record slog.Record) error {
 		return true
 	})
 	h.tracef("logs: %s %v", record.Message, attrs)
+	h.keptAnew = h.keptAnew || strings.HasPrefix(record.Message, "the mirror may lack saved writes")
 	if record.Message == "the replica has stopped" && h.running.excusesStop(attrs, cause) {
 		return nil
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"syscall"
@@ -26,7 +27,7 @@ func (r *run) nightly(h *host, when string) (succeeded bool) {
 	}
 	// The canonical form has each key and value as they are, in a log entry or in a snapshot, and the value is near its key.
 	var near []byte
-	for _, piece := range bytes.Split(after, []byte(keyMark+"sole"))[1:] {
+	for _, piece := range bytes.Split(unframed(after), []byte(keyMark+"sole"))[1:] {
 		near = append(near, piece[:min(len(piece), 100)]...)
 	}
 	size := len(after)
@@ -49,6 +50,20 @@ func (r *run) nightly(h *host, when string) (succeeded bool) {
 		}
 	})
 	return true
+}
+
+// unframed joins the bodies of a backup's records. A snapshot is cut into a record for each MiB, also in the middle of a key or a value.
+func unframed(backup []byte) (bodies []byte) {
+	const head, sum = 5, 4 // a tag and a length, and a CRC
+	_, rest, _ := bytes.Cut(backup, []byte("AFLOATC1"))
+	for len(rest) >= head {
+		end := head + int(binary.BigEndian.Uint32(rest[1:]))
+		if len(rest) < end+sum {
+			break
+		}
+		bodies, rest = append(bodies, rest[head:end]...), rest[end+sum:]
+	}
+	return bodies
 }
 
 // backups takes backups of hosts that are behind in every way, and at last restores the fleet from a single one.
