@@ -45,6 +45,9 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [service-35](service-35-redis-pys-pieces.md) | A redis-py pipeline with a command of about 6,000 bytes ran out of order. | mended | A second, after a `TRYAGAIN` to a large value. |
 | [service-36](service-36-node-redis-after-a-transfer.md) | node-redis ran commands out of order after a transfer. | mended | One more hop after a transfer. |
 | [service-37](service-37-a-slot-that-opens-within-a-pipeline.md) | A slot opened within a go-redis pipeline that a link had cut up. | mended | Half a second, once, for a closed slot. |
+| [service-38](service-38-once-goes-to-another-host.md) | go-redis sends `ONCE` to another host than its key's other commands. | open; only the caller can mend it |  |
+| [library-20](library-20-files-below-minlevel.md) | Files of a level whose code was deleted were used all the same. | mended | None, if the guide is followed. |
+| [library-21](library-21-a-failed-restore.md) | A machine whose `Restore` had failed on a disk error was used again. | mended | One more `Close` and `Open`. |
 | [service-4](service-4-slow-pipelines.md) | The tail of a slow pipeline overtook its refused head. | in part | An error closes its slot for longer. |
 | [service-5](service-5-one-host-for-a-key.md) | One key's commands were redirected to two hosts. | in part | ioredis is shown one master, and followers serve its reads. |
 | [service-23](service-23-ioredis-changes-connections.md) | ioredis's later commands overtook those that had waited for a master. | mended for the groups that the master holds | One host takes all of ioredis's commands for its groups, and most take a further hop. |
@@ -179,6 +182,8 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [service-31](service-31-bulk-loads.md) | Since service-21, a bulk load was refused and a stream was held to its end. | mended for inline commands | None. |
 | [service-20](service-20-slow-greetings.md) | A stop closed connections that were still getting in, and redis-py got an error. | mended | A stranger can make a stop take 8 s. |
 | [core-63](core-63-an-acceptance-lost-in-a-refill.md) | A new disk loses its acceptance if its host restarts before it has caught up. | open; no fix tried |  |
+| [library-22](library-22-files-of-a-dissolved-group.md) | A kill just after `Dissolve` leaves the machine's files for good. | open; no fix tried |  |
+| [service-39](service-39-redirects-to-ipv6.md) | redis-cli could not follow a redirect to an IPv6 address. | mended | An untagged `MOVED` has no brackets. |
 | [flakes-1](flakes-1-files-deleted-before-the-replica.md) | A state machine's files were deleted though its replica's deletion was not stored. | mended | None. |
 
 What a fresh review tried, and found sound: [the engine](hunt-in-the-engine.md). Why [a silent leader](a-silent-leader-in-a-young-cluster.md) can cost more than the README said.

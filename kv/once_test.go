@@ -66,3 +66,19 @@ func TestAGroupServesAnyNumberOfClientsAndThoseThatItHasForgotten(t *testing.T) 
 		t.Errorf("a late retry got %q", late)
 	}
 }
+
+// setOnceAndGet pipelines those two for many keys. keyAt, unless 0, tells go-redis where the key of the first is.
+func setOnceAndGet(t *testing.T, keyAt int8) {
+	s := newService(t, ServerOptions{})
+	c, ctx := s.goRedis(), s.context()
+	for seq := 1; seq <= 50; seq++ {
+		key, pipe := fmt.Sprint("k", seq), c.Pipeline()
+		pipe.Do(ctx, "ONCE", 7, seq, seq, 0, "SET", key, "v").SetFirstKeyPos(keyAt)
+		get := pipe.Get(ctx, key)
+		if _, err := pipe.Exec(ctx); get.Val() != "v" {
+			t.Fatalf("the GET of %s behind its SET gave %q, %v", key, get.Val(), err)
+		}
+	}
+}
+
+func TestGoRedisKeepsOnceInOrderIfItIsToldWhereTheKeyIs(t *testing.T) { setOnceAndGet(t, 6) }

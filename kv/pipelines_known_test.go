@@ -158,3 +158,6 @@ func TestAGoRedisPipelineOverTLSSeesNoErrorAfterAPlannedRestart(t *testing.T) {
 		t.Errorf("the pipeline got %v, and %d commands reached the restarted host", err, restarted.stats().Commands)
 	}
 }
+
+// It takes the client's id for the key, and so sends the two commands to two hosts at once. See journal/service-38-once-goes-to-another-host.md.
+func TestGoRedisKeepsOnceInOrderWithTheOtherCommandsOfItsKey(t *testing.T) { setOnceAndGet(t, 0) }

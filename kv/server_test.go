@@ -403,3 +403,13 @@ func TestASoundFollowerDoesNotRedirectNodeRedis(t *testing.T) {
 	s.automatic.Store(true)
 	s.terminal(2).named("node-redis").send("INCR b").expect(":1")
 }
+
+// redis-cli divides the address at its last colon, and would look up the brackets too. The Go client dials it as it is.
+func TestARedirectToAnIPv6AddressHasBracketsOnlyIfItIsTagged(t *testing.T) {
+	for tagged, want := range map[bool]string{false: "-MOVED 1 ::1:7002\r\n", true: "-MOVED 1 [::1]:7002\r\n"} {
+		r := request{tagged: tagged, keyed: true, reply: errorReply("MOVED 1 [::1]:7002")}
+		if got := string(r.appendReply(nil)); !strings.HasSuffix(got, want) {
+			t.Errorf("the reply is %q, want %q", got, want)
+		}
+	}
+}
