@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -32,4 +33,14 @@ func (r *stockRig) checkPipelineStalledForARestart(p largePipeline, send func(la
 	sending.Go(func() { r.checkPipeline(p, send) })
 	r.check(r.Stop(r.ctx, 1))
 	r.revive(1)
+}
+
+// The client itself writes DEL and MSET behind commands that were issued after them. See journal/service-40-node-redis-sends-del-late.md.
+func TestNodeRedisKeepsADeleteAheadOfTheNextCommandForItsKey(t *testing.T) {
+	r, _ := newNodeRig(t, "node-redis")
+	host, port, _ := net.SplitHostPort(r.ClientAddrs()[0])
+	out, err := r.command("node", stockScripts+"/delete.js", host, port).Output()
+	if r.check(err); string(out) != "set last\n" {
+		t.Errorf("the key holds %q", out)
+	}
 }

@@ -46,6 +46,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [service-36](service-36-node-redis-after-a-transfer.md) | node-redis ran commands out of order after a transfer. | mended | One more hop after a transfer. |
 | [service-37](service-37-a-slot-that-opens-within-a-pipeline.md) | A slot opened within a go-redis pipeline that a link had cut up. | mended | Half a second, once, for a closed slot. |
 | [service-38](service-38-once-goes-to-another-host.md) | go-redis sends `ONCE` to another host than its key's other commands. | open; only the caller can mend it |  |
+| [service-40](service-40-node-redis-sends-del-late.md) | node-redis sends `DEL` and `MSET` behind later commands. | open; only the caller can mend it |  |
 | [library-20](library-20-files-below-minlevel.md) | Files of a level whose code was deleted were used all the same. | mended | None, if the guide is followed. |
 | [library-21](library-21-a-failed-restore.md) | A machine whose `Restore` had failed on a disk error was used again. | mended | One more `Close` and `Open`. |
 | [service-4](service-4-slow-pipelines.md) | The tail of a slow pipeline overtook its refused head. | in part | An error closes its slot for longer. |
@@ -127,6 +128,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [fleet-24](fleet-24-recovery-of-a-joint-membership.md) | A group that lost its majority in a joint change could not be recovered. | mended | Two fields in a report. |
 | [fleet-25](fleet-25-two-recoveries-of-the-directory.md) | A host that missed two recoveries of the directory never took it again. | mended | None. |
 | [fleet-26](fleet-26-a-leader-without-a-directory.md) | A host without a directory led groups, and refused their clients. | mended | None. |
+| [core-65](core-65-a-proposer-that-reboots.md) | After a reboot of the first founder alone, a repeated `Create` was refused. | in part | A refusal can come later. |
 | [driver-30](driver-30-a-pidfile-on-a-full-disk.md) | A host could not start if its pidfile's disk was full. | mended | None. |
 | [fleet-10](fleet-10-full-disks-block-the-claim.md) | Full disks blocked the command that would relieve them. | mended | None. |
 | [fleet-4](fleet-4-a-move-that-gets-nowhere.md) | A move onto a host that never caught up waited for ever, and could not be paused. | mended | None. |

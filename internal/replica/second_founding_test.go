@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -97,4 +98,25 @@ func TestCrashesAloneNeverMakeAFoundingNeedTheCallersWord(t *testing.T) {
 		c.hold, c.held = nil, nil
 		c.finish(t, c.create(1, 2, 3)).want(t, nil)
 	}
+}
+
+// rebootProposer has host 1 reboot in a founding while some messages are held, and calls again.
+func rebootProposer(t *testing.T, held raft.Type) *call {
+	c := emptyTrio(t)
+	c.hold = func(m *raft.Message) bool { return m.Type == held }
+	founding := Founding{Group: 1, Kind: blankKind.Name, Founders: []backend.HostID{1, 2, 3}, Random: 5, Snapshot: func(io.Writer) error { return nil }}
+	propose(c.hosts[0].shard, founding)
+	c.pass(200 * time.Millisecond)
+	c.crash(t, 1)
+	c.replica(1).node.Doubt()
+	founding.Random = 99
+	again := propose(c.hosts[0].shard, founding)
+	c.pass(200 * time.Millisecond)
+	c.hold, c.held = nil, nil
+	return c.finish(t, again)
+}
+
+// The others have no ticket only because they are still fetching the first snapshot.
+func TestAFoundingIsRepeatedAfterItsProposerRebootsWhileTheOthersPull(t *testing.T) {
+	rebootProposer(t, raft.MsgChunk).want(t, nil)
 }
