@@ -49,6 +49,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [service-40](service-40-node-redis-sends-del-late.md) | node-redis sends `DEL` and `MSET` behind later commands. | open; only the caller can mend it |  |
 | [library-20](library-20-files-below-minlevel.md) | Files of a level whose code was deleted were used all the same. | mended | None, if the guide is followed. |
 | [library-21](library-21-a-failed-restore.md) | A machine whose `Restore` had failed on a disk error was used again. | mended | One more `Close` and `Open`. |
+| [app-9](app-9-a-book-that-was-just-added.md) | The ledger said that a new book did not exist, and booked a transfer from nobody. | mended | A 404 asks the directory. |
 | [service-4](service-4-slow-pipelines.md) | The tail of a slow pipeline overtook its refused head. | in part | An error closes its slot for longer. |
 | [service-5](service-5-one-host-for-a-key.md) | One key's commands were redirected to two hosts. | in part | ioredis is shown one master, and followers serve its reads. |
 | [service-23](service-23-ioredis-changes-connections.md) | ioredis's later commands overtook those that had waited for a master. | mended for the groups that the master holds | One host takes all of ioredis's commands for its groups, and most take a further hop. |

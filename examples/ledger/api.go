@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/afloat-raft/afloat"
@@ -33,6 +35,14 @@ func inBook(agent *fleet.Agent, serve func(http.ResponseWriter, *http.Request, *
 		}
 		dir := agent.Directory()
 		n, err := strconv.Atoi(r.PathValue("book"))
+		if err == nil && n > len(dir.Groups) { // this host's copy may lag
+			ctx, cancel := context.WithTimeout(r.Context(), 2*time.Second)
+			defer cancel()
+			if dir, err = agent.Client().Directory(ctx); err != nil {
+				http.Error(w, "cannot tell whether there is such a book: "+err.Error(), http.StatusServiceUnavailable)
+				return
+			}
+		}
 		if err != nil || n < 1 || n > len(dir.Groups) {
 			http.Error(w, "books are numbered from 1 to "+strconv.Itoa(len(dir.Groups)), http.StatusNotFound)
 			return
@@ -70,6 +80,9 @@ func command(w http.ResponseWriter, r *http.Request, g *afloat.Group) {
 	// JSON turns whatever is not Unicode into U+FFFD, so two ids, or two accounts, would become one.
 	if err == nil && (!utf8.ValidString(c.ID) || strings.ContainsRune(c.Entry.Debit+c.Entry.Credit, utf8.RuneError)) {
 		err = errors.New("ids and names must be valid UTF-8")
+	}
+	if err == nil && (c.Entry.Debit == "") != (c.Entry.Credit == "") {
+		err = errors.New("an entry needs both a debit and a credit")
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
