@@ -55,18 +55,27 @@ func (a *Agent) returnLeaders() {
 // Its leaders refill a new disk though no host that it can ask is up, and clients that are sent to it would not be served.
 func (a *Agent) yieldWithoutDirectory() {
 	timeout := cmp.Or(a.config.ElectionTimeout, time.Second)
-	drained := false
 	for a.edition.Load().dir.Version == 0 && sleep(a.ctx, timeout) == nil {
 		groups, _ := a.host.Groups(a.ctx) // these calls fail only if the host is stopping, or nobody can take over yet
-		if a.edition.Load().dir.Version == 0 && slices.ContainsFunc(groups, func(g afloat.GroupStatus) bool { return g.Group != DirectoryGroup && g.Leader == a.self.ID }) {
+		st, _ := a.host.Status(a.ctx)
+		leads := slices.ContainsFunc(groups, func(g afloat.GroupStatus) bool { return g.Group != DirectoryGroup && g.Leader == a.self.ID })
+		if leads && !st.Replicas.Draining && a.edition.Load().dir.Version == 0 {
 			ctx, cancel := context.WithTimeout(a.ctx, timeout)
-			_, drained = a.host.Drain(ctx), true
+			a.yielding.Store(true)
+			_ = a.host.Drain(ctx)
 			cancel()
 		}
 	}
-	if drained {
+	if a.yielding.Load() {
 		_ = a.host.Undrain(a.ctx)
+		a.yielding.Store(false)
 	}
+}
+
+// drain is on an operator's order, so it is reported, and outlasts the coming of a directory.
+func (a *Agent) drain(ctx context.Context) error {
+	a.yielding.Store(false)
+	return a.host.Drain(ctx)
 }
 
 // fitToLead counts no entries: a leader hears what a follower has applied only a few times a

@@ -3,6 +3,7 @@ package fleet
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 )
@@ -34,6 +35,7 @@ func TestAHostThatHasNoDirectoryLeadsNoGroup(t *testing.T) {
 		}))
 	}
 	await(true)
+	f.must(retry(f.ctx, 20*time.Second, func() error { return f.SafeToStop(f.ctx, 4) })) // host 6 is not about to stop
 	f.must(f.start(2, "v1"))
 	await(false)
 }

@@ -60,7 +60,7 @@ func (a *Agent) mountOrders() {
 		mount("storage/"+path, a.alone(a.fenced(act)))
 	}
 	for path, act := range map[string]action{
-		"drain":   func(ctx context.Context, _ order) error { return a.host.Drain(ctx) },
+		"drain":   func(ctx context.Context, _ order) error { return a.drain(ctx) },
 		"undrain": func(ctx context.Context, _ order) error { return a.host.Undrain(ctx) },
 		"vouch":   func(ctx context.Context, _ order) error { return a.host.Vouch(ctx) },
 		"restart": a.restart,
@@ -165,7 +165,7 @@ func (a *Agent) restart(ctx context.Context, o order) error {
 	if err := a.stillOpen(ctx, o); err != nil {
 		return err
 	}
-	if err := a.host.Drain(ctx); err != nil {
+	if err := a.drain(ctx); err != nil {
 		return err
 	}
 	if err := o.checkFresh(); err != nil {

@@ -10,4 +10,6 @@
 
 **The test.** `TestAHostThatHasNoDirectoryLeadsNoGroup` failed without the fix.
 
-**The cost.** Such a host still leads for up to an election timeout, once. Its own client port serves nothing until it is given an address that answers. When the directory comes it also ends a drain that an operator began meanwhile.
+**The cost.** Such a host still leads for up to an election timeout, once. Its own client port serves nothing until it is given an address that answers.
+
+**Attack.** The same tester found that the drain was taken for a sign that the host was about to stop, so `rollout back` left its whole cell behind. Only a drain that was ordered is reported now, and the test demands that a peer is safe to stop.
