@@ -18,7 +18,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [service-1](service-1-retired-at-start.md) | A retired host got in while a peer started. | mended | None. |
 | [core-3](core-3-rehearsed-recovery.md) | A rehearsed recovery deleted the live group. | mended, unless the rehearsal adds the live hosts | Replicas that met a rehearsal are unproven, and need a vouching if it was of a learner, or of a voter that has left. |
 | [core-60](core-60-an-old-copy-refutes-a-recovery.md) | An old copy of a survivor's store made a real recovery pass for a rehearsal. | mended, but for an original that has its mark, or a copy that had met a rehearsal | A vouching, if a voter reboots around a rehearsal. |
-| [core-62](core-62-an-unrecorded-survivor.md) | The survivor of a recovery that was cut off served on after a second one gave it up. | mended, but for the directory's own group | A recovery from an old backup that is cut off must be redone if its survivor restarts. |
+| [core-62](core-62-an-unrecorded-survivor.md) | The survivor of a recovery that was cut off served on after a second one gave it up. | mended, unless the second is cut off too, or the group is the directory's | A recovery from an old backup that is cut off must be redone if its survivor restarts. |
 | [core-2](core-2-one-mark-for-two-copies.md) | One mark proved a store and its copy at once. | mended | A copy cannot be opened while its original runs. |
 | [library-2](library-2-unstamped-files.md) | Files without a stamp were destroyed. | mended | `SetAside` must succeed if there are no files. |
 | [storage-4](storage-4-cut-entries-are-set-aside.md) | A stale take-up destroyed sound entries. | mended | A take-up can be refused on a full disk. |
@@ -49,6 +49,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [service-40](service-40-node-redis-sends-del-late.md) | node-redis sends `DEL` and `MSET` behind later commands. | open; only the caller can mend it |  |
 | [library-20](library-20-files-below-minlevel.md) | Files of a level whose code was deleted were used all the same. | mended | None, if the guide is followed. |
 | [library-21](library-21-a-failed-restore.md) | A machine whose `Restore` had failed on a disk error was used again. | mended | One more `Close` and `Open`. |
+| [library-23](library-23-a-query-beside-a-conversion.md) | A query saw half of a conversion of the files. | mended | A raise waits for running queries. |
 | [app-9](app-9-a-book-that-was-just-added.md) | The ledger said that a new book did not exist, and booked a transfer from nobody. | mended | A 404 asks the directory. |
 | [service-4](service-4-slow-pipelines.md) | The tail of a slow pipeline overtook its refused head. | in part | An error closes its slot for longer. |
 | [service-5](service-5-one-host-for-a-key.md) | One key's commands were redirected to two hosts. | in part | ioredis is shown one master, and followers serve its reads. |
@@ -128,6 +129,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [fleet-5](fleet-5-a-repair-fills-a-host.md) | A repair filled a host's disk. | mended; memory is not counted | A repair needs room to spare. New fields in reports. |
 | [fleet-24](fleet-24-recovery-of-a-joint-membership.md) | A group that lost its majority in a joint change could not be recovered. | mended | Two fields in a report. |
 | [fleet-25](fleet-25-two-recoveries-of-the-directory.md) | A host that missed two recoveries of the directory never took it again. | mended | None. |
+| [fleet-27](fleet-27-a-sole-voters-recovery.md) | The recovery of a group of one voter could not be finished. | mended | None. |
 | [fleet-26](fleet-26-a-leader-without-a-directory.md) | A host without a directory led groups, and refused their clients. | mended | None. |
 | [core-65](core-65-a-proposer-that-reboots.md) | After a reboot of the first founder alone, a repeated `Create` was refused. | in part | A refusal can come later. |
 | [driver-30](driver-30-a-pidfile-on-a-full-disk.md) | A host could not start if its pidfile's disk was full. | mended | None. |
@@ -177,6 +179,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [driver-29](driver-29-a-stall-taken-for-silence.md) | A client whose own request stalled took a live driver for dead. | mended | None, unless the directory is slow. |
 | [driver-31](driver-31-the-way-back-was-forgotten.md) | After `rollout back` on a full disk, a restart brought the new release back. | mended | None. |
 | [driver-32](driver-32-back-after-an-upgrade-by-hand.md) | The driver could not take back a fleet that was upgraded by hand. | mended | None. |
+| [driver-33](driver-33-a-program-that-is-gone.md) | Status calls the way back open though the old program is gone. | open; no fix tried |  |
 | [core-7](core-7-pin-without-a-seat.md) | A level rose on the pin of a store that had no seat. | mended | A raise waits for rebooted voters to be proven. |
 | [app-6](app-6-undo-after-reboots.md) | After reboots, undoing stale take-ups left groups without a leader. | mended | See core-5. |
 | [library-7](library-7-last-survivor.md) | The last survivor of a group with state on disk could not be backed up. | mended | None. |

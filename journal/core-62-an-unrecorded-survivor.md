@@ -6,11 +6,17 @@
 
 **The cause.** A host stopped only what the [record of recoveries](fleet-3-given-up-hosts.md) lists, or what a listed one descends from. The first recovery was never recorded. Its survivor was a quorum by itself, so it met no replica of the second either.
 
-**The fix.** `givenUp` in `internal/replica/history.go`. A sole voter also stops if its group has a record, and it neither is the last on that nor descends from it. The leader of the last has it set aside when its host is added again.
+**The fix.** `givenUp` in `internal/replica/history.go`. A sole voter also stops if its group has a record, and it cannot be the last on that or descend from it. The leader of the last has it set aside when its host is added again.
 A recovery from an old backup makes just such a rival, and must run until it is recorded. So a process spares what it has itself recovered while it knew the same last record.
 
 **The test.** `TestTheSurvivorOfAnUnrecordedRecoveryStopsOnceAnotherIsRecorded` found it leading without the fix. The simulator and the models have no record of recoveries, and no rule on who votes has changed.
 
 **The cost.** If a recovery from a backup that is older than the last recovery is cut off, and its survivor then restarts, that stops. It must be recovered from as the runbook says of any replica that was given up. No format.
 
-**What is left.** Like any host that was given up, it serves until it hears of that. If the group is the directory's, and the survivor had already published its own, it takes no other, and so never hears: keep it off, as the command says.
+**Attack.** Another tester found three flaws on real processes. The tests are in `fleet/unrecorded_recovery_test.go`, and each failed before its mend.
+- A repair gave an unrecorded rival more voters, and left it unrecorded, so that a later recovery did not stop it. A move now records any recovery that the record has neither listed nor given up.
+- A group of one voter had no way to finish a recovery that was cut off, so the fix stopped it at its next restart: see [fleet-27](fleet-27-a-sole-voters-recovery.md). Status now asks for the rest.
+- After the directory was restored from a backup, the fix stopped a sole voter that was two recoveries ahead of the record. It now spares one whose count of recoveries is higher.
+
+**What is left.** If the second recovery is cut off too, neither is on record, and both survivors serve (`TestTheSurvivorOfAnUnrecordedRecoveryStopsThoughTheNextIsCutOffToo`, expected to fail). To mend that, the directory would have to record whom a recovery gives up before it begins, and take that back if it is refused. That was not tried.
+By reading, a restored directory still stops a sole voter whose forgotten recovery is a rival of its last. Like any host that was given up, it serves until it hears of that. If the group is the directory's, and the survivor had already published its own, it takes no other, and so never hears: keep it off, as the command says.

@@ -35,6 +35,15 @@ func TestAHostThatKnowsNoGroupsDoesNotSayClusterDownToRedisPy(t *testing.T) {
 	dialTerminal(t, l.Addr().String()).array("TAG 1 GET b").expect("*4", ":1", ":0", ":0", "-CLUSTERDOWN ")
 }
 
+// It tries the same host again at TRYAGAIN, and reads the slots only when its connection breaks.
+func TestAHostThatKnowsNoGroupsDoesNotKeepRedisPyForEver(t *testing.T) {
+	server := newServer(1, nil, ServerOptions{Topology: func() *Topology { return nil }})
+	l := listen(t, "127.0.0.1:0")
+	serve(t, server, l)
+	dialTerminal(t, l.Addr().String()).array("INCR b").expect("-TRYAGAIN ").array("INCR b").expectEnd()
+	dialTerminal(t, l.Addr().String()).named("go-redis").array("INCR b").expect("-TRYAGAIN ").array("INCR b").expect("-TRYAGAIN ")
+}
+
 // redis-py writes a command of over 6,000 bytes by itself, and reads nothing until it has written all. If it pauses between
 // its writes, the replies leave before the next command comes. The test reads each, only to be sure of that.
 func TestACommandDoesNotOvertakeItsRetryThoughRedisPyWritesItsPipelineInPieces(t *testing.T) {

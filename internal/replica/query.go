@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -39,6 +40,7 @@ func query(ctx context.Context, sm StateMachine, q []byte) (result []byte, err, 
 type queryJob struct {
 	replica  *replica
 	sm       StateMachine
+	layout   *sync.RWMutex
 	read     Read
 	answered bool
 	cancel   context.CancelFunc
@@ -56,7 +58,7 @@ func (r *replica) startQueries() {
 		return
 	}
 	for _, q := range r.readyReads(r.applied, r.shard.host.Limits.Queries-len(r.queries)-len(r.overlapped), nil) {
-		j := &queryJob{replica: r, sm: r.queryable, read: q, index: r.applied, startedAt: r.shard.host.Now}
+		j := &queryJob{replica: r, sm: r.queryable, layout: r.machine.layout, read: q, index: r.applied, startedAt: r.shard.host.Now}
 		j.read.Context, j.cancel = context.WithCancel(q.Context)
 		r.queries = append(r.queries, j)
 		r.jobStarted()
@@ -66,6 +68,8 @@ func (r *replica) startQueries() {
 
 func (j *queryJob) Run() {
 	defer j.replica.working.Add(-1)
+	j.layout.RLock()
+	defer j.layout.RUnlock()
 	j.data, j.err, j.fault = query(j.read.Context, j.sm, j.read.Query)
 }
 
