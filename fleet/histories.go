@@ -71,7 +71,7 @@ func (s *survey) splits() (problems []string) {
 	}
 	for _, group := range sortedKeys(s.leads) {
 		if lead := s.leads[group]; len(lead.Voters) == 1 && !groups[group] && len(s.dir.Recoveries[group]) > 0 && s.dir.lacksRecovery(group, lead.Incarnation) {
-			problems = append(problems, fmt.Sprintf("the last recovery of %s is not on record; run `afloat group recover` on it again, before host %d restarts", groupName(group), lead.Leader))
+			problems = append(problems, fmt.Sprintf("the last recovery of %s is not on record; run `afloat group recover` on it again, which loses nothing", groupName(group)))
 		}
 	}
 	if len(s.retired) > 0 {

@@ -11,3 +11,5 @@
 **The test.** `TestAHostStartsThoughItsPidfileCannotBeWritten` and `TestAPidfileThatCannotBeReplacedDoesNotNameTheLastProcess` failed without the fix.
 
 **The cost.** None.
+
+**Attack.** Another tester started real hosts with a full disk, with no free inode, and with a read-only folder. It held.

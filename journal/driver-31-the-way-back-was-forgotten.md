@@ -13,3 +13,5 @@
 **The cost.** None.
 
 **What is left.** If the file cannot be written at all before the supervisor ends, only its log says so.
+
+**Attack.** Another tester rolled real hosts forward and back with a full disk, with no free inode, and with a read-only folder. It held.

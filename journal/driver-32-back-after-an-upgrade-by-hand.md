@@ -11,3 +11,5 @@
 **The test.** `TestAFleetThatWasUpgradedByHandIsRolledToTheOldRelease` failed without the fix.
 
 **The cost.** None.
+
+**Attack.** Another tester rolled fleets that were upgraded by hand, half upgraded or founded on Pebble, with kills of the driver and a host. It held. Without `--to-backend flat` the rollout still halts on its first host, as it does after a commit, and loses nothing.

@@ -11,3 +11,5 @@
 **The test.** Both tests in `fleet/joint_recovery_test.go` failed without the fix.
 
 **The cost.** Two more fields in a report, which earlier builds ignore. Status still advises wrongly if all of the group's hosts that answer run one of those.
+
+**Attack.** Another tester left 25 and 1 of 30 groups joint on real processes, and all were recovered. Where the majority had only rebooted, a recovery was refused, and a vouching restored service. It held.

@@ -11,3 +11,5 @@
 **The test.** `TestAHostThatHasMissedTwoRecoveriesOfTheDirectoryTakesItAgain` failed without the fix.
 
 **The cost.** None.
+
+**Attack.** Another tester restored a real fleet four times, and kept a host down or frozen across three recoveries. It held.

@@ -14,4 +14,4 @@
 
 **Attack.** Another tester found that redis-py then never read the slots again, so its single commands failed for as long as that host waited. Such a host now closes the connection of a client that may be redis-py, at its second lone command.
 Nothing has run there, and redis-py sends only that command again. `TestAHostThatKnowsNoGroupsDoesNotKeepRedisPyForEver` failed without that. The cost: another client without a name cannot tell that this command was not applied.
-Pipelines of redis-py, and node-redis, get errors from a waiting host until they read the slots for another reason, as they did before.
+node-redis, and pipelines of redis-py with several commands for that host, get errors from it until they read the slots for another reason, as they did before.
