@@ -45,7 +45,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [service-35](service-35-redis-pys-pieces.md) | A redis-py pipeline with a command of about 6,000 bytes ran out of order. | mended | A second, after a `TRYAGAIN` to a large value. |
 | [service-36](service-36-node-redis-after-a-transfer.md) | node-redis ran commands out of order after a transfer. | mended | One more hop after a transfer. |
 | [service-37](service-37-a-slot-that-opens-within-a-pipeline.md) | A slot opened within a go-redis pipeline that a link had cut up. | mended | Half a second, once, for a closed slot. |
-| [service-38](service-38-once-goes-to-another-host.md) | go-redis sends `ONCE` to another host than its key's other commands. | open; only the caller can mend it |  |
+| [service-38](service-38-once-goes-to-another-host.md) | go-redis sends `ONCE` to another host than its key's other commands. | open; the caller can mend it |  |
 | [service-40](service-40-node-redis-sends-del-late.md) | node-redis sends `DEL` and `MSET` behind later commands. | open; only the caller can mend it |  |
 | [library-20](library-20-files-below-minlevel.md) | Files of a level whose code was deleted were used all the same. | mended | None, if the guide is followed. |
 | [library-21](library-21-a-failed-restore.md) | A machine whose `Restore` had failed on a disk error was used again. | mended | One more `Close` and `Open`. |

@@ -1081,7 +1081,7 @@ Second reader: agreed, for the first two rows. The old replies were the bug itse
 
 | the change | why the old check was wrong | why the new one is as strict | second reader |
 |---|---|---|---|
-| `e2e/init_test.go` expects `TRYAGAIN` from a waiting host, and not `CLUSTERDOWN`. | [service-34](service-34-clusterdown-to-redis-py.md): that word counted writes three times. | It demands a refusal with the same reason. | PENDING |
-| After an undo, the simulator lets any replica that is still stale become what an earlier take-up has kept. | [core-64](core-64-the-observer-and-earlier-take-ups.md): a stale replica's log and term may differ, though it has promised nothing. | It allows just what it allows after a single take-up. | PENDING |
-| It excuses an undo's refusal of the newest kept backend, if the last rollback kept nothing. | core-64: that backend is then an earlier take-up's. | The backend must still be marked stale, and be named in the refusal. | PENDING |
-| The rig searches the bodies of a backup's records, and not the raw file. | [check-12](check-12-a-value-across-two-records.md) | It demands the same writes, and sees only less of the file's framing. | PENDING |
+| `e2e/init_test.go` expects `TRYAGAIN` from a waiting host, and not `CLUSTERDOWN`. | [service-34](service-34-clusterdown-to-redis-py.md): that word counted writes three times. | It demands a refusal with the same reason. | Agreed. |
+| After an undo, the simulator lets any replica that is still stale become what an earlier take-up has kept. | [core-64](core-64-the-observer-and-earlier-take-ups.md): a stale replica's log and term may differ, though it has promised nothing. | It allows just what it allows after a single take-up. | Agreed. In 700 seeds with many take-ups, both catch an engine that forgets promises between two of them. Neither catches one without `restore`'s `mayReplace`. |
+| It excuses an undo's refusal of the newest kept backend, if no rollback has kept one since the disk was put back. | core-64: that backend is then an earlier take-up's. | The backend must still be marked stale, and be named in the refusal. | The first version missed one of 255 seeds in which a planted bug marks kept backends stale. This is the reader's correction, which catches all. |
+| The rig searches the bodies of a backup's records, and not the raw file. | [check-12](check-12-a-value-across-two-records.md) | It demands the same writes, and sees only less of the file's framing. | Agreed, by reading. |

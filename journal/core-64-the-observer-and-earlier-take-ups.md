@@ -7,7 +7,7 @@
 **The cause.** The observer, as in [core-53](core-53-an-undo-past-two-take-ups.md). In the first, a replica was stale from one take-up until a second was undone, and so had promised nothing. It came back as the first had kept it, with a longer log and an earlier term than the stale one.
 In the second, the last rollback found its mirror complete and kept nothing. The undo rightly refused what a restored disk had kept, which the observer excused only if something newer was kept too.
 
-**The fix.** The observer remembers what an earlier take-up kept of any replica that is still stale, and whether the last rollback kept anything. See [the changed checks](changed-checks.md#after-the-testers).
+**The fix.** The observer remembers what an earlier take-up kept of any replica that is still stale, and whether a rollback has kept anything since the disk was put back. See [the changed checks](changed-checks.md#after-the-testers).
 
 **The test.** `TestAnUndoIsJudgedByAllThatEarlierTakeUpsHaveKept` has both seeds.
 

@@ -11,3 +11,5 @@
 **The test.** `TestFilesOfALevelWhoseCodeIsDeletedStopTheirReplica` got an answer in both cases without the fix.
 
 **The cost.** Files that had nothing to convert also stop their replica, if no snapshot was taken after the raise. The guide's second step takes one.
+
+**Attack.** Another tester ran the first case again, and then followed the guide in 20 groups, with kills, a wiped host and a machine that has nothing to convert. No replica stopped wrongly.

@@ -11,3 +11,5 @@
 **The test.** `TestAMachineWhoseRestoreFailedOnADiskErrorIsNotUsedAgain` failed without the fix.
 
 **The cost.** One more `Close` and `Open` after such an error.
+
+**Attack.** Another tester ran the first case again, and the machine was closed. One with its own files was not tried.

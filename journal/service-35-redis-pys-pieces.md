@@ -13,3 +13,5 @@
 **The cost.** A client without a name that waits for each reply, and sends large values, can wait a second for a redirect after a `TRYAGAIN`. Not measured otherwise.
 
 **What is left.** Behind a failure that redis-py does not retry, such as `DISKFULL`, the next piece still runs, as it does behind any mistake that comes alone. Otherwise a waiting client could not delete at once.
+
+**Attack.** Another tester sent some 3,270 random sequences of real redis-py with such values through transfers and restarts, with and without TLS. None was wrong, and the longest took 1.2 s. Overload was not tried.

@@ -13,3 +13,5 @@
 **The cost.** After a transfer its commands take one more hop, until a stop or a restart makes it read the slots. Not measured.
 
 **What is left.** A host that stops or catches up must still redirect it, with [the same effect](impossible-stock-clients.md).
+
+**Attack.** Another tester had 0 of 157 bursts out of order in transfers, and 5 of 546 in planned restarts (`TestNodeRedisKeepsAKeysOrderThoughItGoesOnSendingWhileItIsRedirected`, expected to fail).

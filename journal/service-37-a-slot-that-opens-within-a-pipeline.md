@@ -11,3 +11,5 @@
 **The test.** `TestTheTailOfAGoRedisPipelineFollowsItsHeadThoughAnEarlierRedirectRunsOut` failed in five runs of five without the fix.
 
 **The cost.** A go-redis connection that goes on using a closed slot has one reply delayed by half a second.
+
+**Attack.** Another tester cut 84,000 real pipelines through transfers and restarts, and none was wrong, against 13 of 31,000 before. The longest took 0.9 s.

@@ -11,3 +11,5 @@
 **The test.** `TestARedirectToAnIPv6AddressHasBracketsOnlyIfItIsTagged` failed without the fix.
 
 **The cost.** That change of protocol.
+
+**Attack.** Another tester ran redis-cli and all four libraries through restarts over IPv6, with and without TLS. It held. go-redis with fixed `ClusterSlots` could not dial such an address, so that was not tried.

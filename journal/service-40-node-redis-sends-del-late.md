@@ -11,3 +11,5 @@
 **The test.** `TestNodeRedisKeepsADeleteAheadOfTheNextCommandForItsKey` is expected to fail.
 
 **The cost.** None.
+
+**Attack.** Another tester read the client, and found no way round it.

@@ -84,6 +84,14 @@ func (c distantConn) Write(p []byte) (int, error) {
 // At the first redirect ioredis sends new commands to the other host, while earlier ones are still on
 // their way to this one, and come back later. See journal/impossible-stock-clients.md.
 func TestIoredisKeepsAKeysOrderThoughItGoesOnSendingWhileItIsRedirected(t *testing.T) {
+	checkOrderWhileRedirected(t, "ioredis")
+}
+
+func TestNodeRedisKeepsAKeysOrderThoughItGoesOnSendingWhileItIsRedirected(t *testing.T) {
+	checkOrderWhileRedirected(t, "node-redis")
+}
+
+func checkOrderWhileRedirected(t *testing.T, library string) {
 	const scripts, steps = "../e2e/testdata/clients/", 500
 	if _, err := os.Stat(scripts + "node_modules/ioredis"); err != nil {
 		t.Skip("this needs the Node clients; `make test-full` installs them")
@@ -95,7 +103,7 @@ func TestIoredisKeepsAKeysOrderThoughItGoesOnSendingWhileItIsRedirected(t *testi
 	server := newServer(1, s.servers[1].replica, s.servers[1].options)
 	serve(t, server, distant{l})
 	host, port, _ := net.SplitHostPort(s.topology.Hosts[2])
-	cmd, out := exec.CommandContext(t.Context(), "node", scripts+"pipelines.js", "ioredis", host, port), new(strings.Builder)
+	cmd, out := exec.CommandContext(t.Context(), "node", scripts+"pipelines.js", library, host, port), new(strings.Builder)
 	cmd.Stdin, cmd.Stdout = strings.NewReader(fmt.Sprintf(`{"steps": %d, "keys": 1, "gap": 1, "stall": ""}`, steps)), out
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)

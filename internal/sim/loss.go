@@ -27,7 +27,7 @@ type loss struct {
 	// former, unless nil, is what the store held before that. undone means that the operator has just gone back to it.
 	former               *holdings
 	undone, undoneAtOnce bool
-	// keptAnew says that the last rollback with the flag has used it. One that found its mirror complete has kept nothing.
+	// keptAnew says that a rollback has kept a backend since the disk was last put back or wiped. One that finds its mirror complete keeps nothing.
 	keptAnew bool
 	// imported means that the store has been made from a backup, and has not run since.
 	imported bool

@@ -91,7 +91,7 @@ func (h *host) goBackOrForward() {
 		if h.former, h.undone = nil, false; !h.replaced && !h.flipped {
 			h.takenUp, h.former = true, &holdings{restorable, h.withDoubtful(), nil}
 		}
-		h.lost, h.replaced, h.keptAnew = true, true, false
+		h.lost, h.replaced = true, true
 	}
 	h.synced = 0 // a mirror is complete if it has all that was acknowledged, so it may lack a batch in doubt
 	switch err := store.Rollback(o, oldBackend); {
