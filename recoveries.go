@@ -17,7 +17,7 @@ func (rs Recoveries) GaveUp(group GroupID, old Incarnation) bool {
 // SetRecoveries tells the host of recoveries that its replicas may never meet. Those that were given up stop, and stay in the
 // store. It holds until the host restarts, so keep the record, and give it as [Config.Recoveries] too. It must not be changed afterwards.
 //
-// A sole voter whose own recovery is not on record stops too, if that is a rival of the last on record, unless this process has made it since it was told of that.
+// A sole voter whose own recovery is not on record stops too, unless that was made from the last on record, or this process has made it since it was told of that.
 func (h *Host) SetRecoveries(ctx context.Context, rs Recoveries) error {
 	return h.eachShard(ctx, func(s *replica.Shard) { s.SetRecoveries(replica.Recoveries(rs)) })
 }

@@ -3,6 +3,7 @@
 package fleet
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/afloat-raft/afloat"
@@ -23,4 +24,33 @@ func TestTheSurvivorOfAnUnrecordedRecoveryStopsThoughTheNextIsCutOffToo(t *testi
 	f.recoverAndBeKilled(f.planRecovery(1, first, 6, 7, 8))
 	f.must(f.start(first, "v1"))
 	f.expectStopped(first)
+}
+
+// The directory was restored from a backup, and so has forgotten the last two recoveries.
+func TestASoleVoterThatIsAheadOfTheRecordServesOn(t *testing.T) {
+	f := startRecovered(t, func(*testFleet) {})
+	dir, err := f.Directory(f.ctx)
+	f.must(err)
+	for range 2 {
+		f.must(errors.Join(f.start(5, "v1"), f.AddReplica(f.ctx, 1, 5)))
+		f.stop(5)
+		f.must(f.Recover(f.ctx, f.planRecovery(1, 5)))
+	}
+	f.must(f.agent(4).Host().SetRecoveries(f.ctx, dir.Recoveries))
+	if st, err := f.agent(4).Host().Group(1).Status(f.ctx); err != nil || st.Stopped != "" {
+		t.Fatalf("it has stopped: %s (%v)", st.Stopped, err)
+	}
+}
+
+// The survivor has gained a voter without the directory, which stands for a directory that was restored from before that recovery.
+func TestAHistoryThatTheRecordLacksStopsThoughItHasSeveralVoters(t *testing.T) {
+	f := startWithoutMajority(t)
+	f.recoverAndBeKilled(f.planRecovery(1, 5, 6))
+	f.must(f.start(6, "v1"))
+	f.must(retry(f.ctx, forever, func() error { return f.agent(4).Host().Group(1).AddVoter(f.ctx, 6, f.agent(6).Host().Addr()) }))
+	f.stop(4, 6)
+	f.reimport(5)
+	f.must(f.Recover(f.ctx, f.planRecovery(1, 4, 6)))
+	f.must(errors.Join(f.start(4, "v1"), f.start(6, "v1")))
+	f.expectStopped(4)
 }

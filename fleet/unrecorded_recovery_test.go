@@ -22,12 +22,28 @@ func cutOffRival(t *testing.T) *testFleet {
 	return f
 }
 
+// Its host is not placed, so it may just as well be a history that the recorded recovery has left behind. Only the operator can say.
+func TestAMoveDoesNotTakeUpAnUnrecordedRivalOnAHostThatIsNotPlaced(t *testing.T) {
+	f := cutOffRival(t)
+	f.mustFail(f.move(1, 5, 1, 2), ErrRefused, "host 5", "not on record")
+	if dir, err := f.Directory(f.ctx); err != nil || len(dir.Recoveries[1]) != 1 {
+		t.Fatalf("the directory is %+v (%v)", dir, err)
+	}
+}
+
+func (f *testFleet) move(group afloat.GroupID, to ...afloat.HostID) error {
+	return f.drive(f.ctx, "move", Goal{}, nil, func(ctx context.Context, d *driver) error {
+		return d.moveBatch(ctx, []Placement{{Group: group, Hosts: to}})
+	})
+}
+
 // Once it has several voters, only the record can stop it when a later recovery gives it up.
 func TestARivalRecoveryThatWasCutOffIsRecordedBeforeItsGroupMoves(t *testing.T) {
 	f := cutOffRival(t)
-	f.must(f.drive(f.ctx, "move", Goal{}, nil, func(ctx context.Context, d *driver) error {
-		return d.moveBatch(ctx, []Placement{{Group: 1, Hosts: []afloat.HostID{5, 1, 2}}})
+	f.must(f.drive(f.ctx, "place", Goal{}, nil, func(ctx context.Context, d *driver) error { // as if it had been restored in place
+		return d.amend(ctx, command{Op: opPlace, Placements: []Placement{{Group: 1, Hosts: []afloat.HostID{5}}}})
 	}))
+	f.must(f.move(1, 5, 1, 2))
 	st, err := f.agent(5).Host().Group(1).Status(f.ctx)
 	dir, dirErr := f.Directory(f.ctx)
 	if f.must(errors.Join(err, dirErr)); len(dir.Recoveries[1]) != 2 || dir.Recoveries[1][1] != st.Incarnation {
@@ -57,18 +73,19 @@ func TestTheRecoveryOfAGroupOfOneVoterIsFinishedAfterItWasCutOff(t *testing.T) {
 	}
 }
 
-// The directory was restored from a backup, and so has forgotten the last two recoveries.
-func TestASoleVoterThatIsAheadOfTheRecordServesOn(t *testing.T) {
-	f := startRecovered(t, func(*testFleet) {})
-	dir, err := f.Directory(f.ctx)
-	f.must(err)
-	for range 2 {
-		f.must(errors.Join(f.start(5, "v1"), f.AddReplica(f.ctx, 1, 5)))
-		f.stop(5)
-		f.must(f.Recover(f.ctx, f.planRecovery(1, 5)))
+// Its incarnation counts more recoveries than the one on record, which has given it up all the same.
+func TestTheSurvivorOfTwoUnrecordedRecoveriesStopsOnceAnotherIsRecorded(t *testing.T) {
+	f := startWithoutMajority(t)
+	rebuild := func() {
+		f.recoverAndBeKilled(f.planRecovery(1, 5, 6))
+		f.awaitStatus("host 4 leads", func(Status) bool { return f.agent(4).Host().Group(1).Leader() == 4 })
+		f.stop(4)
 	}
-	f.must(f.agent(4).Host().SetRecoveries(f.ctx, dir.Recoveries))
-	if st, err := f.agent(4).Host().Group(1).Status(f.ctx); err != nil || st.Stopped != "" {
-		t.Fatalf("it has stopped: %s (%v)", st.Stopped, err)
-	}
+	rebuild()
+	f.reimport(4)
+	rebuild()
+	f.reimport(5)
+	f.must(f.Recover(f.ctx, f.planRecovery(1, 4, 6)))
+	f.must(f.start(4, "v1"))
+	f.expectStopped(4)
 }

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"io"
 	"strings"
 	"testing"
 
@@ -18,7 +17,7 @@ func (c *terminal) array(command string) *terminal {
 	for _, arg := range args {
 		out = redcon.AppendBulkString(out, arg)
 	}
-	if _, err := io.WriteString(c, string(out)); err != nil {
+	if _, err := c.Write(out); err != nil {
 		c.t.Fatal(err)
 	}
 	return c
