@@ -41,7 +41,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [service-32](service-32-replies-that-outlast-a-stop.md) | A pipeline counted twice if its replies outlasted a stop. | mended, if the kernel or 3.5 s of the link take one value | The values that still wait are answered with `RESULTLOST`. |
 | [service-33](service-33-a-write-under-way-at-the-end-of-a-stop.md) | One write that was under way at the end of a stop cost a pipeline all its replies. | mended | It gets `UNKNOWN`. |
 | [service-22](service-22-a-pipeline-that-goes-to-another-host.md) | A go-redis pipeline that had timed out was run again by another host. | mended, unless the first host is cut off from its groups too | A checksum of each go-redis command. The same commands from that address get `UNKNOWN` for 20 s. |
-| [service-34](service-34-clusterdown-to-redis-py.md) | One host's `CLUSTERDOWN` made redis-py count three times. | mended | A waiting host says `TRYAGAIN`. |
+| [service-34](service-34-clusterdown-to-redis-py.md) | One host's `CLUSTERDOWN` made redis-py count three times. | mended | A waiting host says `TRYAGAIN`, and redis-py can keep asking it. |
 | [service-35](service-35-redis-pys-pieces.md) | A redis-py pipeline with a command of about 6,000 bytes ran out of order. | mended | A second, after a `TRYAGAIN` to a large value. |
 | [service-36](service-36-node-redis-after-a-transfer.md) | node-redis ran commands out of order after a transfer. | mended | One more hop after a transfer. |
 | [service-37](service-37-a-slot-that-opens-within-a-pipeline.md) | A slot opened within a go-redis pipeline that a link had cut up. | mended | Half a second, once, for a closed slot. |

@@ -12,6 +12,6 @@
 
 **The cost.** A change of protocol: stock clients see `TRYAGAIN` from a host that is waiting.
 
-**Attack.** Another tester found that redis-py then never read the slots again, so its single commands failed for as long as that host waited. Such a host now closes the connection of a client that may be redis-py, at its second lone command.
-Nothing has run there, and redis-py sends only that command again. `TestAHostThatKnowsNoGroupsDoesNotKeepRedisPyForEver` failed without that. The cost: another client without a name cannot tell that this command was not applied.
-node-redis, and pipelines of redis-py with several commands for that host, get errors from it until they read the slots for another reason, as they did before.
+**Attack.** Another tester found a second cost. redis-py no longer reads the slots again, so one that was idle through the restart fails each command for that host's slots, for as long as the host waits. node-redis did so before.
+*Tried:* to close its connection at the second refusal. That freed it, but a third tester then had its asyncio client count twice, so it is undone (`TestAHostThatKnowsNoGroupsDoesNotBreakRedisPysConnection`).
+A redirect would be safe, but the server is told of no other host. An error without effect is the lesser harm: `TestAHostThatKnowsNoGroupsDoesNotKeepRedisPyForEver` is expected to fail.

@@ -169,3 +169,17 @@ func TestAGoRedisPipelineOverTLSSeesNoErrorAfterAPlannedRestart(t *testing.T) {
 
 // It takes the client's id for the key, and so sends the two commands to two hosts at once. See journal/service-38-once-goes-to-another-host.md.
 func TestGoRedisKeepsOnceInOrderWithTheOtherCommandsOfItsKey(t *testing.T) { setOnceAndGet(t, 0) }
+
+// After TRYAGAIN, redis-py comes back to this host for as long as it waits. See journal/service-34-clusterdown-to-redis-py.md.
+func TestAHostThatKnowsNoGroupsDoesNotKeepRedisPyForEver(t *testing.T) {
+	server := newServer(1, nil, ServerOptions{Topology: func() *Topology { return nil }})
+	l := listen(t, "127.0.0.1:0")
+	serve(t, server, l)
+	c := dialTerminal(t, l.Addr().String())
+	for range 16 { // its attempts
+		if reply, _ := c.array("INCR b").in.ReadString('\n'); !strings.HasPrefix(reply, "-TRYAGAIN ") {
+			return
+		}
+	}
+	t.Error("nothing has made it look elsewhere")
+}

@@ -34,13 +34,12 @@ func TestAHostThatKnowsNoGroupsDoesNotSayClusterDownToRedisPy(t *testing.T) {
 	dialTerminal(t, l.Addr().String()).array("TAG 1 GET b").expect("*4", ":1", ":0", ":0", "-CLUSTERDOWN ")
 }
 
-// It tries the same host again at TRYAGAIN, and reads the slots only when its connection breaks.
-func TestAHostThatKnowsNoGroupsDoesNotKeepRedisPyForEver(t *testing.T) {
+// Its asyncio client would send again, to every host, each command of the pipeline whose reply was 0 or nil.
+func TestAHostThatKnowsNoGroupsDoesNotBreakRedisPysConnection(t *testing.T) {
 	server := newServer(1, nil, ServerOptions{Topology: func() *Topology { return nil }})
 	l := listen(t, "127.0.0.1:0")
 	serve(t, server, l)
-	dialTerminal(t, l.Addr().String()).array("INCR b").expect("-TRYAGAIN ").array("INCR b").expectEnd()
-	dialTerminal(t, l.Addr().String()).named("go-redis").array("INCR b").expect("-TRYAGAIN ").array("INCR b").expect("-TRYAGAIN ")
+	dialTerminal(t, l.Addr().String()).array("INCR b").expect("-TRYAGAIN ").array("INCR b").expect("-TRYAGAIN ")
 }
 
 // redis-py writes a command of over 6,000 bytes by itself, and reads nothing until it has written all. If it pauses between
