@@ -89,3 +89,12 @@ func TestTheSurvivorOfTwoUnrecordedRecoveriesStopsOnceAnotherIsRecorded(t *testi
 	f.must(f.start(4, "v1"))
 	f.expectStopped(4)
 }
+
+// So it is after a restore of the directory, from before the group was recovered and moved.
+func TestAMoveTakesUpAnUnrecordedHistoryIfNoPlacedHostHasTheRecordedOne(t *testing.T) {
+	f := cutOffRival(t)
+	f.discard(4)
+	f.must(f.start(4, "v1"))
+	f.awaitStatus("host 4 is back", func(st Status) bool { return st.Hosts[3].Up })
+	f.must(f.move(1, 5, 1, 2))
+}

@@ -11,3 +11,5 @@
 **The test.** Both tests in `examples/ledger/unknown_book_test.go` failed without the fix.
 
 **The cost.** A request for a book that does not exist costs a read of the directory.
+
+**Attack.** Another tester asked real hosts that lagged, and that were cut off. It held.

@@ -22,6 +22,8 @@ A recovery from an old backup makes just such a rival, and must run until it is 
 - With the higher count spared, the survivor of two unrecorded recoveries served on (`TestTheSurvivorOfTwoUnrecordedRecoveriesStopsOnceAnotherIsRecorded`). A stop that loses nothing is the lesser harm.
 - A restored directory had forgotten a history, and a later recovery gave that up. Adding one of its hosts then recorded it as the last, and the true history was set aside. A move now refuses a rival whose leader is not placed (`TestAMoveDoesNotTakeUpAnUnrecordedRivalOnAHostThatIsNotPlaced`).
 
+**Third attack.** That refusal also met a sound group which a restored directory had forgotten to be recovered and moved, and advised erasing it. It now comes only if a placed host is silent, or holds another history that was not given up (`TestAMoveTakesUpAnUnrecordedHistoryIfNoPlacedHostHasTheRecordedOne`, which failed first).
+
 **What is left.** If the second recovery is cut off too, neither is on record, and both survivors serve (`TestTheSurvivorOfAnUnrecordedRecoveryStopsThoughTheNextIsCutOffToo`, expected to fail). To mend that, the directory would have to record whom a recovery gives up before it begins, and take that back if it is refused. That was not tried.
 A history that a restored directory has forgotten is not stopped if it has several voters (`TestAHistoryThatTheRecordLacksStopsThoughItHasSeveralVoters`). To stop those would stop every sound group that was recovered since the directory's backup.
 That is what happens to a sole voter, unless it is just one recovery ahead (`TestASoleVoterThatIsAheadOfTheRecordServesOn`). It loses nothing, and is recovered from as the runbook says. Both tests are expected to fail.

@@ -13,3 +13,5 @@
 **The cost.** Such a host still leads for up to an election timeout, once. Its own client port serves nothing until it is given an address that answers.
 
 **Attack.** The same tester found that the drain was taken for a sign that the host was about to stop, so `rollout back` left its whole cell behind. Only a drain that was ordered is reported now, and the test demands that a peer is safe to stop.
+
+**Second attack,** on that mend, by another tester: four wiped disks under load, with drains by order, the directory arriving, and `rollout back`. It held. By reading, a signal to stop such a host does not show as a drain.

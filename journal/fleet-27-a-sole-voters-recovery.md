@@ -11,3 +11,5 @@
 **The test.** `TestTheRecoveryOfAGroupOfOneVoterIsFinishedAfterItWasCutOff` failed in both cases without the fix.
 
 **The cost.** None.
+
+**Attack.** Another tester ran the first case and the runbooks again on real processes. It held.

@@ -11,3 +11,5 @@
 **The test.** `TestNoQueryRunsBesideTheSyncThatChangesTheLayout` failed without the fix.
 
 **The cost.** When a level rises, a replica's writes wait for its slowest query. Each concurrent query takes a read lock; not measured.
+
+**Attack.** Another tester ran the first case again: none of 1,109 reads was wrong. Queries that sleep, or call their own group, delayed an upgrade by 5 s at most, and one that never returns delayed `Close` as long.
