@@ -90,7 +90,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [core-51](core-51-a-ticket-in-the-last-round.md) | A leader took its ticket without a commit that the simulator saw. | mended; it was the observer | None. |
 | [core-52](core-52-a-mirror-kept-beside-damage.md) | The simulator took a mirror that was kept on purpose for one that differs. | mended; it was the observer | None. |
 | [core-53](core-53-an-undo-past-two-take-ups.md) | The simulator forgot what an earlier take-up had kept. | mended; it was the observer | None. |
-| [core-64](core-64-the-observer-and-earlier-take-ups.md) | The simulator misjudged two more undos past an earlier take-up. | mended; the fault was the observer's | None. |
+| [core-64](core-64-the-observer-and-earlier-take-ups.md) | The simulator misjudged two more undos past an earlier take-up. | mended, and two more are not; the fault is the observer's | None. |
 | [check-12](check-12-a-value-across-two-records.md) | The rig missed a write that lay across two records of a backup. | mended; the fault was the rig's | None. |
 | [core-54](core-54-rot-in-a-founding.md) | A new group never serves if its founder's first entries rot before they are sent. | open |  |
 | [service-6](service-6-strangers.md) | Strangers killed a host, or locked everyone out. | in part | Fewer clients under a low limit of open files. Metrics are not compressed. |

@@ -17,3 +17,5 @@ That is a search and no proof: two cuts in a row still each cost their own verdi
 
 **Attack.** Someone else paused the leader, a follower, both followers, the leader and then a follower, and all three, for 0.7 to 3 timeouts, with idle groups. There were exactly as many elections as without the fix.
 A new leader counts from its election, so its first heartbeats carry no flag, and a learner that distrusts does not campaign. Those two were only read.
+
+**Seen again.** Seed 133101652 paused a group of five for 2.9 timeouts, with cuts that changed every 0.8 (`TestCutsThatKeepChangingPauseNoGroupOfFiveForTwoElectionTimeouts`, expected to fail). No further fix was tried.

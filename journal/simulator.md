@@ -237,7 +237,7 @@ In seven seeds the observer or the simulated operator was wrong: see [the change
 
 ## The sweeps of the mended engine
 
-The aim was 300,000 fresh seeds on one engine. 375,000 ran, but only 100,000 of them on the last: the machine was overloaded, and the engine was mended meanwhile, so each commit is counted by itself.
+The aim was 300,000 fresh seeds on one engine. The engine was mended between the sweeps, so each commit is counted by itself.
 Each ran as `afloat-lab sim --first N --seeds 5000 --keep-going`.
 
 | engine | seeds | how many | failed |
@@ -248,8 +248,9 @@ Each ran as `afloat-lab sim --first N --seeds 5000 --keep-going`.
 | fea3771 | 130,195,000 to 130,274,999 | 80,000 | none |
 | 19a9b94, from 131,060,000 with the observer of core-53 | 131,000,000 to 131,099,999 | 100,000 | 131017846, by the observer's fault: [core-53](core-53-an-undo-past-two-take-ups.md). 131098366 did not heal: [core-54](core-54-rot-in-a-founding.md), which is open |
 | bb280b8 | 132,000,000 to 132,154,999 | 155,000 | 132010527 and 132096173, by the observer's fault: [core-64](core-64-the-observer-and-earlier-take-ups.md). 132026808 did not heal: core-54 |
+| eafd392, whose engine is the last | 133,000,000 to 133,149,999 | 150,000 | 133045776 and 133054051, by the observer's fault: core-64. 133101652 paused for too long: [pauses-10](pauses-10-cuts-that-change-their-shape.md) |
 
-None of these lost a write, gave a wrong answer or paused for too long. Two seeds of earlier sweeps still fail, each for a traced cause: [pauses-15](pauses-15-two-elections.md) and [pauses-16](pauses-16-a-stalled-disk.md).
+None of these lost a write or gave a wrong answer. Two seeds of earlier sweeps still fail, each for a traced cause: [pauses-15](pauses-15-two-elections.md) and [pauses-16](pauses-16-a-stalled-disk.md).
 
 ## Two things that the sweep leaves out
 

@@ -37,3 +37,19 @@ func TestAGroupServesThoughItsFoundersFirstEntriesRotBeforeTheyAreSent(t *testin
 		t.Error(err)
 	}
 }
+
+// The leader's links are cut afresh every 0.8 timeouts, and each cut costs its own verdict. A change to the engine may make it another run.
+func TestCutsThatKeepChangingPauseNoGroupOfFiveForTwoElectionTimeouts(t *testing.T) {
+	if err := Run(133101652, options).Err; err != nil {
+		t.Error(err)
+	}
+}
+
+// The faults are the observer's: see journal/core-64-the-observer-and-earlier-take-ups.md. A change to the engine may make them other runs.
+func TestTheObserverRaisesNoFalseAlarm(t *testing.T) {
+	for _, seed := range []uint64{133045776, 133054051} {
+		if err := Run(seed, options).Err; err != nil {
+			t.Error(err)
+		}
+	}
+}
