@@ -98,3 +98,12 @@ func TestAMoveTakesUpAnUnrecordedHistoryIfNoPlacedHostHasTheRecordedOne(t *testi
 	f.awaitStatus("host 4 is back", func(st Status) bool { return st.Hosts[3].Up })
 	f.must(f.move(1, 5, 1, 2))
 }
+
+// The recorded recovery may have been cut off before it took the other history's hosts out of the placement.
+func TestAMoveDoesNotTakeUpAnUnrecordedRivalThoughItsHostIsPlaced(t *testing.T) {
+	f := cutOffRival(t)
+	f.must(f.drive(f.ctx, "place", Goal{}, nil, func(ctx context.Context, d *driver) error {
+		return d.amend(ctx, command{Op: opPlace, Placements: []Placement{{Group: 1, Hosts: []afloat.HostID{4, 5}}}})
+	}))
+	f.mustFail(f.move(1, 5, 1, 2), ErrRefused, "host 4 may hold")
+}

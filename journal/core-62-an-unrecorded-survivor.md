@@ -11,7 +11,7 @@ A recovery from an old backup makes just such a rival, and must run until it is 
 
 **The test.** `TestTheSurvivorOfAnUnrecordedRecoveryStopsOnceAnotherIsRecorded` found it leading without the fix. The simulator and the models have no record of recoveries, and no rule on who votes has changed.
 
-**The cost.** If a recovery from a backup that is older than the last recovery is cut off, and its survivor then restarts, that stops. It must be recovered from as the runbook says of any replica that was given up. No format.
+**The cost.** If a recovery from a backup that is older than the last recovery is cut off, and its survivor then restarts, that stops. It must be recovered from as the runbook says of any replica that was given up. A group whose history is an unrecorded rival cannot be moved while one of its placed hosts is silent. No format.
 
 **Attack.** Another tester found three flaws on real processes. The tests are in `fleet/unrecorded_recovery_test.go`, and each failed before its mend.
 - A repair gave an unrecorded rival more voters, and left it unrecorded, so that a later recovery did not stop it. A move now records any recovery that the record has neither listed nor given up.
@@ -23,6 +23,7 @@ A recovery from an old backup makes just such a rival, and must run until it is 
 - A restored directory had forgotten a history, and a later recovery gave that up. Adding one of its hosts then recorded it as the last, and the true history was set aside. A move now refuses a rival whose leader is not placed (`TestAMoveDoesNotTakeUpAnUnrecordedRivalOnAHostThatIsNotPlaced`).
 
 **Third attack.** That refusal also met a sound group which a restored directory had forgotten to be recovered and moved, and advised erasing it. It now comes only if a placed host is silent, or holds another history that was not given up (`TestAMoveTakesUpAnUnrecordedHistoryIfNoPlacedHostHasTheRecordedOne`, which failed first).
+The same tester then lost a write through a rival whose leader was placed, since the recorded recovery had been cut off before its first move. The leader's place no longer counts (`TestAMoveDoesNotTakeUpAnUnrecordedRivalThoughItsHostIsPlaced`, which failed first).
 
 **What is left.** If the second recovery is cut off too, neither is on record, and both survivors serve (`TestTheSurvivorOfAnUnrecordedRecoveryStopsThoughTheNextIsCutOffToo`, expected to fail). To mend that, the directory would have to record whom a recovery gives up before it begins, and take that back if it is refused. That was not tried.
 A history that a restored directory has forgotten is not stopped if it has several voters (`TestAHistoryThatTheRecordLacksStopsThoughItHasSeveralVoters`). To stop those would stop every sound group that was recovered since the directory's backup.
