@@ -107,3 +107,17 @@ func TestAMoveDoesNotTakeUpAnUnrecordedRivalThoughItsHostIsPlaced(t *testing.T) 
 	}))
 	f.mustFail(f.move(1, 5, 1, 2), ErrRefused, "host 4 may hold")
 }
+
+// Its next move would otherwise take any other history that shows up for the first recovery, and record that as the last.
+func TestADriverKnowsOfTheRecoveryThatItHasRecorded(t *testing.T) {
+	f := startWithoutMajority(t)
+	plan := f.planRecovery(1, 5, 6)
+	f.recoverAndBeKilled(plan)
+	f.must(f.drive(f.ctx, "record", Goal{}, nil, func(ctx context.Context, d *driver) error {
+		err := d.recordRecovery(ctx, plan)
+		if err == nil && len(d.known.Load().Recoveries[1]) != 1 {
+			t.Error("its copy of the directory lacks the record")
+		}
+		return err
+	}))
+}

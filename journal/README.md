@@ -19,6 +19,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [core-3](core-3-rehearsed-recovery.md) | A rehearsed recovery deleted the live group. | mended, unless the rehearsal adds the live hosts | Replicas that met a rehearsal are unproven, and need a vouching if it was of a learner, or of a voter that has left. |
 | [core-60](core-60-an-old-copy-refutes-a-recovery.md) | An old copy of a survivor's store made a real recovery pass for a rehearsal. | mended, but for an original that has its mark, or a copy that had met a rehearsal | A vouching, if a voter reboots around a rehearsal. |
 | [core-62](core-62-an-unrecorded-survivor.md) | The survivor of a recovery that was cut off served on after a second one gave it up. | in part | A sole voter whose recovery is not on record can stop, and must be recovered again. |
+| [fleet-28](fleet-28-a-recovery-gave-itself-up.md) | A recovery gave up its own result for a history that was not on record. | mended | None. |
 | [core-2](core-2-one-mark-for-two-copies.md) | One mark proved a store and its copy at once. | mended | A copy cannot be opened while its original runs. |
 | [library-2](library-2-unstamped-files.md) | Files without a stamp were destroyed. | mended | `SetAside` must succeed if there are no files. |
 | [storage-4](storage-4-cut-entries-are-set-aside.md) | A stale take-up destroyed sound entries. | mended | A take-up can be refused on a full disk. |
