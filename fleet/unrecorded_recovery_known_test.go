@@ -54,3 +54,10 @@ func TestAHistoryThatTheRecordLacksStopsThoughItHasSeveralVoters(t *testing.T) {
 	f.must(errors.Join(f.start(4, "v1"), f.start(6, "v1")))
 	f.expectStopped(4)
 }
+
+// Host 4 is dead for good, and host 5 has the only history. But it looks the same if host 4 is only down, and has the one that counts.
+func TestAGroupWhoseHistoryIsNotOnRecordMovesOffADeadHost(t *testing.T) {
+	f := cutOffRival(t)
+	f.discard(4)
+	f.must(f.move(1, 5, 1, 2))
+}

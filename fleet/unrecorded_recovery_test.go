@@ -96,6 +96,8 @@ func TestAMoveTakesUpAnUnrecordedHistoryIfNoPlacedHostHasTheRecordedOne(t *testi
 	f.discard(4)
 	f.must(f.start(4, "v1"))
 	f.awaitStatus("host 4 is back", func(st Status) bool { return st.Hosts[3].Up })
+	f.mustFail(f.move(1, 5, 1, 2), ErrRefused, "host 4 may hold") // it may only lack its volume
+	f.must(f.agent(4).Host().Accept(f.ctx))
 	f.must(f.move(1, 5, 1, 2))
 }
 

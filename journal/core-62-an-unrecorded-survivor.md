@@ -24,6 +24,7 @@ A recovery from an old backup makes just such a rival, and must run until it is 
 
 **Third attack.** That refusal also met a sound group which a restored directory had forgotten to be recovered and moved, and advised erasing it. It now comes only if a placed host is silent, or holds another history that was not given up (`TestAMoveTakesUpAnUnrecordedHistoryIfNoPlacedHostHasTheRecordedOne`, which failed first).
 The same tester then lost a write through a rival whose leader was placed, since the recorded recovery had been cut off before its first move. The leader's place no longer counts (`TestAMoveDoesNotTakeUpAnUnrecordedRivalThoughItsHostIsPlaced`, which failed first).
+And through a placed host that had rebooted without its volume, so one whose store is not accepted counts as silent. The price is that a dead host must be started on an empty folder, and accepted, before such a group moves (`TestAGroupWhoseHistoryIsNotOnRecordMovesOffADeadHost`, expected to fail).
 
 **What is left.** If the second recovery is cut off too, neither is on record, and both survivors serve (`TestTheSurvivorOfAnUnrecordedRecoveryStopsThoughTheNextIsCutOffToo`, expected to fail). To mend that, the directory would have to record whom a recovery gives up before it begins, and take that back if it is refused. That was not tried.
 A history that a restored directory has forgotten is not stopped if it has several voters (`TestAHistoryThatTheRecordLacksStopsThoughItHasSeveralVoters`). To stop those would stop every sound group that was recovered since the directory's backup.
