@@ -88,6 +88,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [pauses-13](pauses-13-writes-that-take-a-timeout.md) | Where one write takes about a timeout, overload causes elections and unknown outcomes. | open | |
 | [pauses-15](pauses-15-two-elections.md) | Four voters that miss their leader together can split the vote. | open | |
 | [pauses-16](pauses-16-a-stalled-disk.md) | Beside a stalled disk, writes wait for the snapshot of a follower that returns. | open |  |
+| [pauses-17](pauses-17-a-connection-to-a-vanished-machine.md) | A connection to a second machine that had vanished delayed an election. | open; no fix tried |  |
 | [core-51](core-51-a-ticket-in-the-last-round.md) | A leader took its ticket without a commit that the simulator saw. | mended; it was the observer | None. |
 | [core-52](core-52-a-mirror-kept-beside-damage.md) | The simulator took a mirror that was kept on purpose for one that differs. | mended; it was the observer | None. |
 | [core-53](core-53-an-undo-past-two-take-ups.md) | The simulator forgot what an earlier take-up had kept. | mended; it was the observer | None. |

@@ -26,6 +26,8 @@ A recovery from an old backup makes just such a rival, and must run until it is 
 The same tester then lost a write through a rival whose leader was placed, since the recorded recovery had been cut off before its first move. The leader's place no longer counts (`TestAMoveDoesNotTakeUpAnUnrecordedRivalThoughItsHostIsPlaced`, which failed first).
 And through a placed host that had rebooted without its volume, so one whose store is not accepted counts as silent. The price is that a dead host must be started on an empty folder, and accepted, before such a group moves (`TestAGroupWhoseHistoryIsNotOnRecordMovesOffADeadHost`, expected to fail).
 
+That tester ran each case again on the mends, and followed the refusal's advice, which worked. Nobody new has attacked the last two.
+
 **What is left.** If the second recovery is cut off too, neither is on record, and both survivors serve (`TestTheSurvivorOfAnUnrecordedRecoveryStopsThoughTheNextIsCutOffToo`, expected to fail). To mend that, the directory would have to record whom a recovery gives up before it begins, and take that back if it is refused. That was not tried.
 A history that a restored directory has forgotten is not stopped if it has several voters (`TestAHistoryThatTheRecordLacksStopsThoughItHasSeveralVoters`). To stop those would stop every sound group that was recovered since the directory's backup.
 That is what happens to a sole voter, unless it is just one recovery ahead (`TestASoleVoterThatIsAheadOfTheRecordServesOn`). It loses nothing, and is recovered from as the runbook says. Both tests are expected to fail.

@@ -15,3 +15,5 @@
 **What is left.** Founders that were never invited answer just as empty disks do, and a first snapshot can take longer than that wait (`TestAFoundingIsRepeatedAfterItsProposerRebootsBeforeItHasInvitedAnyone`, expected to fail). A founder could say that it has run without a break since it offered its seat, but that changes a rule of safety and a message, and was not tried. Call again with `NeverServed`. The hidden loss that core-9 mends is the worse bug, so that fix stays.
 
 **Attack.** Another tester rebooted a real proposer in 24 foundings, and none was refused, against 3 of 27 before. By reading, nothing is deleted during the wait.
+
+The rig's own case is of that open kind: `foundings` with seed 401 is still broken.

@@ -13,3 +13,5 @@
 **The cost.** One more read of the directory.
 
 **What is left.** The woken hosts go on serving their history, as core-62 says of any that the record lacks.
+
+**Attack.** The same tester ran the case again five times, and the write stayed.

@@ -248,7 +248,7 @@ Each ran as `afloat-lab sim --first N --seeds 5000 --keep-going`.
 | fea3771 | 130,195,000 to 130,274,999 | 80,000 | none |
 | 19a9b94, from 131,060,000 with the observer of core-53 | 131,000,000 to 131,099,999 | 100,000 | 131017846, by the observer's fault: [core-53](core-53-an-undo-past-two-take-ups.md). 131098366 did not heal: [core-54](core-54-rot-in-a-founding.md), which is open |
 | bb280b8 | 132,000,000 to 132,154,999 | 155,000 | 132010527 and 132096173, by the observer's fault: [core-64](core-64-the-observer-and-earlier-take-ups.md). 132026808 did not heal: core-54 |
-| eafd392, whose engine is the last | 133,000,000 to 133,149,999 | 150,000 | 133045776 and 133054051, by the observer's fault: core-64. 133101652 paused for too long: [pauses-10](pauses-10-cuts-that-change-their-shape.md) |
+| eafd392, whose engine is the last | 133,000,000 to 133,234,999 | 235,000 | 133045776 and 133054051, by the observer's fault: core-64. 133101652 and 133226501 paused for too long under flapping cuts, as in [pauses-10](pauses-10-cuts-that-change-their-shape.md), and 133226170 in [pauses-17](pauses-17-a-connection-to-a-vanished-machine.md) |
 
 None of these lost a write or gave a wrong answer. Two seeds of earlier sweeps still fail, each for a traced cause: [pauses-15](pauses-15-two-elections.md) and [pauses-16](pauses-16-a-stalled-disk.md).
 

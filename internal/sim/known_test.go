@@ -53,3 +53,10 @@ func TestTheObserverRaisesNoFalseAlarm(t *testing.T) {
 		}
 	}
 }
+
+// See journal/pauses-17-a-connection-to-a-vanished-machine.md. A change to the engine may make it another run.
+func TestAConnectionToAVanishedSecondMachineDoesNotDelayAnElection(t *testing.T) {
+	if err := Run(133226170, options).Err; err != nil {
+		t.Error(err)
+	}
+}
