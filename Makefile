@@ -3,7 +3,7 @@
 
 GO ?= go
 # The linters have a module of their own, so that they never enter ours.
-TOOL := $(GO) tool -modfile=tools/go.mod
+TOOL := $(GO) tool -modfile=internal/tools/go.mod
 MODULE := github.com/afloat-raft/afloat
 # Both releases with fault hooks are built here, and embedded in afloat-lab.
 LAB_HOSTS := cmd/afloat-lab/hosts
@@ -40,7 +40,7 @@ demo: build ## roll ten hosts forward, back and forward under load, and commit
 # The flags only save time. `make check` vets, and no test needs a debugger.
 # go-redis takes twice as long with inlining. With cgo, which the detector needs,
 # Pebble would compile a zstd in C that the programs do not use.
-UNRACED := ./internal/sim ./internal/raft ./internal/replica ./internal/store ./spec/seats
+UNRACED := ./internal/lab/sim ./internal/raft ./internal/replica ./internal/store ./test/spec/seats
 STORE_SWEEPS := SlowDisksRough|BitAnywhere|AnyStep|EveryStep|BackAndForthThrough|CrashAfterCrash|NoOrderOfCommands|AFailingMirrorNever|AnyBackendMirrorsAnyOther
 HOSTS_AT_WORK := KillsWipes|AnyHostTakes|HandoverFailsNoWrite|ARetryTakes|EveryHostSwitches|AddedRemoved|Session|Quer|Clos|Panic|Events|Init|CopiedToAnother|SentOnlyTo
 BUSY_FLEETS := RefusedEvenWhileItsPeerStarts|ForwardBackForwardCommitLoses
@@ -53,32 +53,32 @@ test: TEST := $(GO) test -count=1 -timeout 20m -gcflags=github.com/redis/go-redi
 test: RACE := $(GO) test -count=1 -timeout 20m -race -tags pebblegozstd -gcflags=all=-dwarf=false '-gcflags=github.com/redis/go-redis/...=-l -dwarf=false'
 test: ## every test that needs no system package
 	CGO_ENABLED=0 $(GO) build ./cmd/... ./examples/ledger
-	$(RACE) -p $(AT_ONCE) -parallel $(AT_ONCE) $$($(GO) list ./... | grep -v -e /fleet$$ -e /e2e$$ -e '^$(MODULE)$$' $(UNRACED:.%=-e %$$))
+	$(RACE) -p $(AT_ONCE) -parallel $(AT_ONCE) $$($(GO) list ./... | grep -v -e /fleet$$ -e /e2e$$ -e /scenario$$ $(UNRACED:.%=-e %$$))
 	$(RACE) -parallel $(AT_ONCE) -skip '$(STORE_SWEEPS)' ./internal/store
-	$(RACE) -parallel 4 -run '$(HOSTS_AT_WORK)' .
+	$(RACE) -parallel 4 -run '$(HOSTS_AT_WORK)' ./test/scenario
 	$(RACE) -c -o bin/fleet.test ./fleet
 	cd fleet && tests=$$(../bin/fleet.test -test.list '^(Test|Fuzz|Example)') && echo "$$tests" | grep -E -v '$(BUSY_FLEETS)' | \
 		GOMAXPROCS=4 xargs -P $(FLEETS_AT_ONCE) -n 1 sh -c 'out=$$(../bin/fleet.test -test.timeout 10m -test.run "^$$0$$" 2>&1) || { echo "$$out"; exit 1; }'
 	CGO_ENABLED=0 $(TEST) -run '$(BUSY_FLEETS)' ./fleet
-	CGO_ENABLED=0 $(TEST) -parallel $(AT_ONCE) .
+	CGO_ENABLED=0 $(TEST) -parallel $(AT_ONCE) ./test/scenario
 	CGO_ENABLED=0 $(TEST) $(UNRACED)
-	CGO_ENABLED=0 $(TEST) -parallel $(AT_ONCE) ./e2e
-	CGO_ENABLED=0 $(GO) test -C interop -count=1 ./...
+	CGO_ENABLED=0 $(TEST) -parallel $(AT_ONCE) ./test/e2e
+	CGO_ENABLED=0 $(GO) test -C test/interop -count=1 ./...
 
 test-full: ## also the long tests, and those that need stock Redis clients, spin, Chromium or root
 	.ci/install redis-cli:redis-tools spin:spin chromium:chromium mkfs.xfs:xfsprogs node:nodejs npm:npm ip:iproute2 nft:nftables jq:jq curl:curl /usr/lib/python3/dist-packages/redis:python3-redis
-	npm ci --prefix e2e/testdata/clients --no-audit --no-fund
-	$(GO) test -race -count=1 -timeout 60m -p 1 -parallel 6 . $(UNRACED) ./e2e
+	npm ci --prefix test/e2e/testdata/clients --no-audit --no-fund
+	$(GO) test -race -count=1 -timeout 60m -p 1 -parallel 6 . ./test/scenario $(UNRACED) ./test/e2e
 	$(GO) test -race -count=1 -parallel 1 -run '$(BUSY_FLEETS)' ./fleet
 	AFLOAT_LONG=1 AFLOAT_STRESS=60s $(GO) test -count=1 -timeout 90m ./...
-	AFLOAT_LONG=1 $(GO) test -C interop -count=1 ./...
-	AFLOAT_LONG=1 $(GO) test -C tools/powercut -count=1 -timeout 40m -v .
-	spec/check.sh
+	AFLOAT_LONG=1 $(GO) test -C test/interop -count=1 ./...
+	AFLOAT_LONG=1 $(GO) test -C test/powercut -count=1 -timeout 40m -v .
+	test/spec/check.sh
 
 check: format lint api vuln ## format, lint, import rules, links, API diff, known vulnerabilities
 	$(GO) test -count=1 ./internal/layers
-	$(GO) test -C tools -count=1 .
-	$(GO) test -C tools/promises -count=1 .
+	$(GO) test -C internal/tools -count=1 .
+	$(GO) test -C test/promises -count=1 .
 
 format:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; }
@@ -88,14 +88,14 @@ lint:
 	$(GO) vet -tags known_failures ./...
 	$(GO) vet -tags afloat_v1 ./cmd/afloat
 	$(GO) vet -tags afloat_lab ./cmd/afloat
-	$(GO) vet -C tools/powercut -tags known_failures .
-	$(GO) vet -C tools ./...
-	$(GO) vet -C tools/promises .
+	$(GO) vet -C test/powercut -tags known_failures .
+	$(GO) vet -C internal/tools ./...
+	$(GO) vet -C test/promises .
 	for os in darwin windows; do GOOS=$$os $(GO) build . ./afloattest ./backend/... ./certs ./disk ./fleet/... ./kv || exit 1; done
 	$(TOOL) golangci-lint run --build-tags known_failures
 
 api: ## compare the public API with the last release's
-	GO=$(GO) tools/api.sh
+	GO=$(GO) internal/tools/api.sh
 
 vuln:
 	@report=$$($(TOOL) govulncheck ./... 2>&1); status=$$?; \
@@ -116,16 +116,16 @@ fuzz: ## fuzz every decoder, each for FUZZTIME
 	done
 
 mutants: ## plant known bugs one at a time, and see each one caught
-	$(MAKE) -C mutants
+	$(MAKE) -C test/mutants
 
 known-failures: ## the tests of open bugs, which docs/known-failures.md lists; each is expected to fail. ONLY picks some by name
-	$(GO) run -C tools ./knownfailures -run '$(ONLY)'
+	$(GO) run -C internal/tools ./knownfailures -run '$(ONLY)'
 
 SEED ?= 1
 OUT ?= bin/promises
 promises: build ## as root: hold what clients see under faults against the promises; takes SEED, STAGES and OUT
 	.ci/install ip:iproute2 tc:iproute2 nft:nftables unshare:util-linux setpriv:util-linux mkfs.ext4:e2fsprogs /usr/lib/python3/dist-packages/redis:python3-redis
-	SEED=$(SEED) tools/promises/run.sh . $(OUT) $(STAGES)
+	SEED=$(SEED) test/promises/run.sh . $(OUT) $(STAGES)
 
 clean:
 	rm -rf bin $(LAB_HOSTS) bench/out

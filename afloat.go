@@ -80,12 +80,12 @@ type Request struct {
 	//
 	// It saves disk and network; how much was not measured. It is off because a group refuses it until its rollout is
 	// committed, and small commands gain nothing. Set it after that for large ones, as package kv does from 512 bytes.
-	// No journal entry is about it; journal/dialect-v2.md has what the same compressor costs on snapshots.
+	// No journal entry is about it; journal/design/dialect-v2.md has what the same compressor costs on snapshots.
 	Compress bool
 	// Frees says that the command deletes data and adds none. A full disk takes it, and soon gets the room back.
 	//
 	// So a full group can be relieved; that is no matter of speed, and was not measured. It is off because the command uses the disk's
-	// reserve, and only the caller knows what it does. Set it for deletes alone. See journal/space.md.
+	// reserve, and only the caller knows what it does. Set it for deletes alone. See journal/design/space.md.
 	Frees bool
 }
 

@@ -24,7 +24,7 @@ const (
 // never changes it unasked: run this in a goroutine of its own. Setting GOGC turns it off.
 //
 // With it, a host with 2.4 GB of values peaked at 3,416 MiB, where Go's default lets the heap double. On a small heap it
-// gained nothing. So turn it on if the state machines fill much of the machine's memory. See journal/collector.md.
+// gained nothing. So turn it on if the state machines fill much of the machine's memory. See journal/design/collector.md.
 func TuneCollector(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return

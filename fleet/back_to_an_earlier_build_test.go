@@ -70,7 +70,7 @@ func TestALeaderOfAnEarlierBuildIsAcknowledgedOnlyByProvenVotersThatKeepUp(t *te
 }
 
 // Host 1 is back, and leads group 1, which takes no writes. Hosts 4 and 5 are stopped, and their last reports are played again:
-// they stand for hosts that hear the leader, and are not heard by it. See journal/fleet-7-back-from-a-broken-group.md.
+// they stand for hosts that hear the leader, and are not heard by it. See journal/bugs/fleet/fleet-7-back-from-a-broken-group.md.
 func TestGoingBackToAnEarlierBuildDoesNotCountOnVotersThatItsLeaderNoLongerHears(t *testing.T) {
 	f, _ := startChoked(t, 1, 2, 3, 4, 5)
 	c := f.seesV1AsAnEarlierBuild()

@@ -11,7 +11,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// TestComparePlacements prints the figures of journal/cells.md, for 600 hosts in five zones and 4,000 groups of five.
+// TestComparePlacements prints the figures of journal/design/cells.md, for 600 hosts in five zones and 4,000 groups of five.
 func TestComparePlacements(t *testing.T) {
 	if os.Getenv("AFLOAT_LONG") == "" {
 		t.Skip("it only measures; set AFLOAT_LONG=1, and use -v")

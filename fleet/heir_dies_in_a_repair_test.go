@@ -61,7 +61,7 @@ func TestARepairDoesNotMakeAGroupDependOnItsNewHostWhileOthersAreCopied(t *testi
 	}
 }
 
-// Before the commit a swap is two changes. The driver and the new host both die between them. See journal/fleet-9-a-vote-too-early.md.
+// Before the commit a swap is two changes. The driver and the new host both die between them. See journal/bugs/fleet/fleet-9-a-vote-too-early.md.
 func TestAGroupDoesNotNeedItsNewHostThoughARepairIsKilledBetweenTwoChanges(t *testing.T) {
 	f := startWithSpare(t)
 	f.stop(3)
@@ -120,7 +120,7 @@ func TestADeadVoterDoesNotGoFirstIfTheMoveNeedsItsAcceptedStore(t *testing.T) {
 }
 
 // Host 3 answers when its replacement begins, and dies before host 4 has its copy. The driver and host 4
-// both die as soon as that votes. See journal/fleet-9-a-vote-too-early.md.
+// both die as soon as that votes. See journal/bugs/fleet/fleet-9-a-vote-too-early.md.
 func TestAGroupDoesNotNeedItsNewHostThoughTheOldOneDiedDuringTheMove(t *testing.T) {
 	f := startWithSpare(t)
 	leader := func() (Replica, error) {

@@ -4,7 +4,7 @@ package fleet
 
 import "testing"
 
-// The operator's cluster file is read-only, or a copy that has never seen the cluster. See journal/impossible-init-again.md.
+// The operator's cluster file is read-only, or a copy that has never seen the cluster. See journal/limits/impossible-init-again.md.
 func TestInitFoundsNoSecondClusterThoughNothingWritableOutlivesTheVolumes(t *testing.T) {
 	f := startFleet(t, 3, 1, 3, "v1")
 	f.stop(1, 2, 3)

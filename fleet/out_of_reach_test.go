@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// To hosts 1 to 3 this is the loss of two hosts of five, which they must serve through. See journal/what-a-host-cannot-know.md.
+// To hosts 1 to 3 this is the loss of two hosts of five, which they must serve through. See journal/design/what-a-host-cannot-know.md.
 func TestARetiredMajorityThatReachesNobodyElseAcknowledgesNothing(t *testing.T) {
 	f := startWithoutThree(t, true)
 	f.stop(4, 5)

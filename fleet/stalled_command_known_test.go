@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// The command's last step stands for systemctl, which asks nobody: see journal/impossible-stalled-command.md.
+// The command's last step stands for systemctl, which asks nobody: see journal/limits/impossible-stalled-command.md.
 func TestTheRestartCommandOfASupersededDriverDoesNotAct(t *testing.T) {
 	f := startFleet(t, 3, 2, 3, "v1")
 	c := f.newClient(ClientOptions{})

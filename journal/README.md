@@ -7,289 +7,289 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 
 | bug | what happened | state | cost |
 |---|---|---|---|
-| [core-1](core-1-two-old-disks.md) | Two old disks of five lost saved writes. | mended | After a blackout a group needs every voter, or a vouching. |
-| [storage-1](storage-1-originals-beneath-volumes.md) | An original that was left beneath a volume passed for the host's store. | in part | One `Rejoin` after a move; `host accept` is needed more often. |
-| [storage-2](storage-2-a-newer-mirror-is-kept.md) | A host that saw that its authority was old deleted the newer mirror, and served. | mended, but for a volume that `STORE` does not name | A start after a reboot waits up to 20 s for a hung mirror. A store on two volumes syncs a small file on each once a second. |
-| [library-1](library-1-partial-backups.md) | A backup succeeded though it lacked acknowledged writes. | in part | A backup asks every group. It is partial while the directory has no quorum, and on a host of ea7e7c7. |
-| [app-7](app-7-a-backup-to-a-pipe.md) | A backup to a pipe or a link succeeded, and arrived nowhere. | mended | Such a name is refused. |
-| [fleet-3](fleet-3-given-up-hosts.md) | Hosts that a recovery gave up served the old history. | in part | A new field in the directory. `recover` refuses while that is on ea7e7c7. |
-| [check-1](check-1-retired-hosts-return.md) | Retired hosts served the old history when they returned. | in part | A start takes up to 1 s longer. A new flag in the handshake. |
-| [fleet-1](fleet-1-retired-a-voter.md) | A repeated replacement retired a voter. | mended | No host is retired while any group lacks a leader. |
-| [service-1](service-1-retired-at-start.md) | A retired host got in while a peer started. | mended | None. |
-| [core-3](core-3-rehearsed-recovery.md) | A rehearsed recovery deleted the live group. | mended, unless the rehearsal adds the live hosts | Replicas that met a rehearsal are unproven, and need a vouching if it was of a learner, or of a voter that has left. |
-| [core-60](core-60-an-old-copy-refutes-a-recovery.md) | An old copy of a survivor's store made a real recovery pass for a rehearsal. | mended, but for an original that has its mark, or a copy that had met a rehearsal | A vouching, if a voter reboots around a rehearsal. |
-| [core-62](core-62-an-unrecorded-survivor.md) | The survivor of a recovery that was cut off served on after a second one gave it up. | in part | A sole voter whose recovery is not on record can stop, and must be recovered again. |
-| [fleet-28](fleet-28-a-recovery-gave-itself-up.md) | A recovery gave up its own result for a history that was not on record. | mended | None. |
-| [core-2](core-2-one-mark-for-two-copies.md) | One mark proved a store and its copy at once. | mended | A copy cannot be opened while its original runs. |
-| [library-2](library-2-unstamped-files.md) | Files without a stamp were destroyed. | mended | `SetAside` must succeed if there are no files. |
-| [storage-4](storage-4-cut-entries-are-set-aside.md) | A stale take-up destroyed sound entries. | mended | A take-up can be refused on a full disk. |
-| [storage-5](storage-5-a-refusal-destroys-nothing.md) | A start that Pebble's backend refused had destroyed the log. | mended | A start replays Pebble's log twice. |
-| [storage-6](storage-6-the-scrub-renews-what-a-start-reads.md) | Rot in what only a start reads outlived the scrub. | mended; not for a table without a duplicate | The scrub writes. Pebble writes its tables of keys twice, and keeps a parity in memory. |
-| [storage-3](storage-3-bolt-after-a-failed-sync.md) | After a failed sync, bolt showed a commit that was not on the device. | mended | One page at each start. |
-| [app-1](app-1-another-cluster-at-an-old-address.md) | The Go client was served by another cluster at an old address. | in part | One or two round trips for each connection. |
-| [flakes-5](flakes-5-forgotten-take-up.md) | A stale take-up could be forgotten. | mended | None, unless the former authority is discarded at once. |
-| [core-8](core-8-sole-voter.md) | An original elected itself by a membership that it was only passing through. | in part | A vouched voter cannot become the only one. |
-| [storage-14](storage-14-discard-deletes-one.md) | `store discard` deleted more than its own advice had saved. | mended | `--which`, if several backends are kept. |
-| [storage-15](storage-15-the-last-sound-copy-is-in-the-mirror.md) | The mirror was deleted while it had the only sound copy of an entry. | mended | A host with damage may stay full. |
-| [core-10](core-10-old-disks-of-a-smaller-group.md) | Two old disks of five lose writes if the group then had three voters. | mended while a new voter is up | The first election after a blackout is 1.3 timeouts later. |
-| [storage-20](impossible-damage-while-down.md) | One bit that turned in `STORE` or in the log while a host was down cost all its replicas. | mended; not for worse damage to a log | One more checksum of each batch in Pebble, and of each checkpoint in flat. |
-| [core-11](core-11-vouching-outvotes-a-witness.md) | A vouching for old disks outvoted a voter that was up and had the write. | in part | Such an election can take several timeouts longer. |
-| [core-13](core-13-witnesses.md) | Old disks outvoted a host that was up and knew better. | mended | The group waits, and a vouching may have to be repeated. |
-| [core-22](core-22-restored-memory-is-noticed.md) | A machine that was put back with its memory outvoted a saved write, though its peer had heard it since. | mended, but for [a peer that has not](impossible-restored-memory.md) | Two fields in the handshake. Such a host stops, and must be restarted. |
-| [service-3](service-3-unread-replies.md) | A large pipeline deadlocked, and was sent again. | in part | A pipeline beyond the memory is refused. A stop can take longer. |
-| [service-21](service-21-a-pipeline-that-outlasts-a-stop.md) | redis-py counted twice if its pipeline was still arriving when a stop ended. | mended, but for its replies | A pipeline of a client without a name starts 50 ms late from 512 bytes, and 500 ms from 6,000. One over 64 MiB is refused whole. |
-| [service-7](service-7-long-pipelines.md) | A long pipeline outlasted go-redis's timeout, and counted twice. | in part | A go-redis pipeline that needs over 3 s gets errors. |
-| [service-32](service-32-replies-that-outlast-a-stop.md) | A pipeline counted twice if its replies outlasted a stop. | mended, if the kernel or 3.5 s of the link take one value | The values that still wait are answered with `RESULTLOST`. |
-| [service-33](service-33-a-write-under-way-at-the-end-of-a-stop.md) | One write that was under way at the end of a stop cost a pipeline all its replies. | mended | It gets `UNKNOWN`. |
-| [service-22](service-22-a-pipeline-that-goes-to-another-host.md) | A go-redis pipeline that had timed out was run again by another host. | mended, unless the first host is cut off from its groups too | A checksum of each go-redis command. The same commands from that address get `UNKNOWN` for 20 s. |
-| [service-34](service-34-clusterdown-to-redis-py.md) | One host's `CLUSTERDOWN` made redis-py count three times. | mended | A waiting host says `TRYAGAIN`, and redis-py can keep asking it. |
-| [service-35](service-35-redis-pys-pieces.md) | A redis-py pipeline with a command of about 6,000 bytes ran out of order. | mended | A second, after a `TRYAGAIN` to a large value. |
-| [service-36](service-36-node-redis-after-a-transfer.md) | node-redis ran commands out of order after a transfer. | mended | One more hop after a transfer. |
-| [service-37](service-37-a-slot-that-opens-within-a-pipeline.md) | A slot opened within a go-redis pipeline that a link had cut up. | mended | Half a second, once, for a closed slot. |
-| [service-38](service-38-once-goes-to-another-host.md) | go-redis sends `ONCE` to another host than its key's other commands. | open; the caller can mend it |  |
-| [service-40](service-40-node-redis-sends-del-late.md) | node-redis sends `DEL` and `MSET` behind later commands. | open; only the caller can mend it |  |
-| [library-20](library-20-files-below-minlevel.md) | Files of a level whose code was deleted were used all the same. | mended | None, if the guide is followed. |
-| [library-21](library-21-a-failed-restore.md) | A machine whose `Restore` had failed on a disk error was used again. | mended | One more `Close` and `Open`. |
-| [library-23](library-23-a-query-beside-a-conversion.md) | A query saw half of a conversion of the files. | mended | A raise waits for running queries. |
-| [app-9](app-9-a-book-that-was-just-added.md) | The ledger said that a new book did not exist, and booked a transfer from nobody. | mended | A 404 asks the directory. |
-| [service-4](service-4-slow-pipelines.md) | The tail of a slow pipeline overtook its refused head. | in part | An error closes its slot for longer. |
-| [service-5](service-5-one-host-for-a-key.md) | One key's commands were redirected to two hosts. | in part | ioredis is shown one master, and followers serve its reads. |
-| [service-23](service-23-ioredis-changes-connections.md) | ioredis's later commands overtook those that had waited for a master. | mended for the groups that the master holds | One host takes all of ioredis's commands for its groups, and most take a further hop. |
-| [library-3](library-3-shared-bytes.md) | A state machine and its callers shared bytes with the log. | mended | Copies: probably a tenth more processor time for a write. |
-| [library-4](library-4-same-terms-again.md) | A group on old disks elected the same terms again. | mended | Terms leap. Two new flags in messages. |
-| [core-4](core-4-founded-again.md) | `Create` founded a live group a second time. | mended | Without `NeverServed`, a founding waits for every known host. |
-| [library-13](library-13-committed-and-given-up.md) | A replica answered reads from writes that its group had given up. | mended | Such a replica stops. |
-| [library-6](library-6-ids-that-are-not-utf8.md) | The ledger acknowledged a transfer that it did not book. | mended | Such ids are refused. |
-| [library-5](library-5-hidden-records.md) | One bit in the ledger's file booked retries twice. | mended | Twice the keys for each transfer. |
-| [service-9](service-9-behind-every-error.md) | Commands ran behind some errors. | in part | Reads too are refused behind an error. A host that stops or catches up serves most of redis-py's pipelines. |
-| [service-8](service-8-inline-commands.md) | Inline commands were misread. | mended | An inline command with a quote is refused. |
-| [fleet-15](fleet-15-a-verification-that-did-not-run.md) | `storage verify` passed without verifying. | mended | None. |
-| [core-9](core-9-second-founding.md) | A second history was founded in silence after most founders had lost their disks. | mended | One sync for each founding. A repeat may need `NeverServed`. |
-| [library-12](library-12-later-founder.md) | `CreateGroup` on a later founder succeeded wrongly. | mended | None. |
-| [library-18](library-18-a-confirmation-and-a-sleep.md) | A confirmation of leadership did not age while the machine slept. | mended | Every call asks a quorum. |
-| [core-5](core-5-stray-store.md) | A stray store stopped a group that had one voter down. | in part | A round trip and a sync before a replica is proven. |
-| [core-20](core-20-a-new-seat-for-a-live-voter.md) | The new seat of a store that had lost its acceptance stopped a group that lost a voter just then. | mended | The entry `accept` gains a flag, which earlier builds skip. |
-| [core-45](core-45-a-move-amid-a-rejoin.md) | Stores that are moved while a `Rejoin` is due can stop their group. | open | |
-| [core-21](core-21-a-sole-voter-that-has-waited.md) | A sole voter that had waited for a witness never went on. | mended | None. |
-| [pauses-1](pauses-1-snapshot-over-a-narrow-link.md) | A snapshot never arrived over a narrow or shared link. | mended | Both ends need the fix. |
-| [pauses-2](pauses-2-a-leader-that-cannot-receive-large-packets.md) | A leader that could not receive large packets stayed, if one host wrote. | mended | 16 KiB of padding a timeout, while a path fails. |
-| [pauses-3](pauses-3-a-stranded-host.md) | A host that was cut off only from its leader completed nothing. | in part | One handover, perhaps to a host with a slow disk. A transfer waits for every member that the leader hears. |
-| [pauses-5](pauses-5-return-to-a-bad-leader.md) | Leadership was returned again and again to a host that cannot send large packets. | mended | A mended host leads again up to 20 timeouts later. |
-| [pauses-9](pauses-9-a-rehearsal-taken-for-a-pre-vote.md) | The answer to a rehearsal was taken for a pre-vote. | mended | None. |
-| [pauses-8](pauses-8-a-leader-with-a-very-slow-link.md) | A leader with a very slow link completed no large write. | mended | One election, after a write has failed. |
-| [pauses-7](pauses-7-a-blocked-lane-and-a-short-timeout.md) | With a short election timeout, a blocked data lane was found late. | mended | With 200 ms or less, a stall of 0.7 timeouts costs an election. |
-| [pauses-4](pauses-4-overload-of-links-that-drop-packets.md) | Overload of links that drop packets caused elections, pauses and timeouts. | in part | Packets of 9,000 bytes at most. A read at a follower can be refused as overload. |
-| [pauses-6](pauses-6-a-drain-under-overload.md) | A drain under overload sent leadership round, and writes timed out. | mended | None. |
-| [pauses-10](pauses-10-cuts-that-change-their-shape.md) | Partial cuts that change their shape could pause a group for over two timeouts. | mended | None. |
-| [check-8](check-8-latency-is-not-overload.md) | At a long round trip, latency alone is refused as overload. | open; a fix harmed overload, and was undone |  |
-| [check-6](check-6-a-leader-on-a-slow-link.md) | A leader on a slow link set its group's pace. | in part | Padding while writes are refused. The host is unfit for up to 600 timeouts. |
-| [pauses-11](pauses-11-repeated-writes-in-a-drain.md) | A drain under overload leaves a few writes in doubt. | in part | None. |
-| [pauses-12](pauses-12-a-group-starves.md) | Under overload by large writes, one group can complete nothing. | open | |
-| [pauses-13](pauses-13-writes-that-take-a-timeout.md) | Where one write takes about a timeout, overload causes elections and unknown outcomes. | open | |
-| [pauses-15](pauses-15-two-elections.md) | Four voters that miss their leader together can split the vote. | open | |
-| [pauses-16](pauses-16-a-stalled-disk.md) | Beside a stalled disk, writes wait for the snapshot of a follower that returns. | open |  |
-| [pauses-17](pauses-17-a-connection-to-a-vanished-machine.md) | A connection to a second machine that had vanished delayed an election. | open; no fix tried |  |
-| [core-51](core-51-a-ticket-in-the-last-round.md) | A leader took its ticket without a commit that the simulator saw. | mended; it was the observer | None. |
-| [core-52](core-52-a-mirror-kept-beside-damage.md) | The simulator took a mirror that was kept on purpose for one that differs. | mended; it was the observer | None. |
-| [core-53](core-53-an-undo-past-two-take-ups.md) | The simulator forgot what an earlier take-up had kept. | mended; it was the observer | None. |
-| [core-64](core-64-the-observer-and-earlier-take-ups.md) | The simulator misjudged two more undos past an earlier take-up. | mended, and two more are not; the fault is the observer's | None. |
-| [check-12](check-12-a-value-across-two-records.md) | The rig missed a write that lay across two records of a backup. | mended; the fault was the rig's | None. |
-| [core-54](core-54-rot-in-a-founding.md) | A new group never serves if its founder's first entries rot before they are sent. | open |  |
-| [service-6](service-6-strangers.md) | Strangers killed a host, or locked everyone out. | in part | Fewer clients under a low limit of open files. Metrics are not compressed. |
-| [service-2](service-2-retired-directory.md) | A retired host was believed about the directory. | in part | Several hosts are asked. |
-| [app-2](app-2-first-write-and-a-silent-host.md) | With one host silent, a client's first write took 10 to 20 s. | in part | A read before a write to a quiet group. A forgotten write ends as unknown after 2 s. |
-| [storage-8](storage-8-no-descriptors.md) | A second without file descriptors stopped a host, and deleted the way back. | mended | The store waits for a descriptor. |
-| [storage-21](storage-21-thousands-of-value-files.md) | Past 4,096 value files, one rotten value stopped Pebble. | mended | |
-| [storage-22](storage-22-files-that-cannot-be-deleted.md) | Files that could not be deleted filled the disk. | mended | A mirror whose old copies stay waits for the operator. |
-| [storage-31](storage-31-a-switch-to-a-garbled-entry.md) | One failed read let a host switch to an entry that its mirror had garbled. | in part | Past damage, and offline, a newer backend stands in only for what a pass has compared. |
-| [storage-35](storage-35-duplicates-kept-their-room.md) | The duplicates of Pebble's tables kept their room on a disk that ran short. | mended | Tables have only their parity meanwhile. |
-| [storage-30](storage-30-a-second-undo.md) | A second undo brought back a blank replica that had given way. | mended |  |
-| [app-3](app-3-starved-writes.md) | In a bulk load, some of a client's writes never returned. | mended | At most 8,192 writes go ahead of the oldest. |
-| [app-5](app-5-a-huge-maxinflight.md) | A huge `MaxInFlight` made `Dial` hang. | mended | None. |
-| [core-6](core-6-restored-memory.md) | A follower that was put back with its memory never caught up. | mended | None. |
-| [service-12](service-12-hoarded-budget.md) | A few clients that stalled had all others refused. | mended | Large pipelines share three quarters of the memory. A large value is copied as it grows. |
-| [service-10](service-10-second-authority.md) | `afloat certs` made a new authority in silence, over working keys. | mended | None. |
-| [fleet-7](fleet-7-back-from-a-broken-group.md) | `rollout back` refused exactly when the new release had broken something. | mended | A run waits half its patience for replicas that are unfit. A new field in reports. |
-| [driver-1](driver-1-back-past-a-cut.md) | One host that was cut off kept the whole fleet from going back. | mended | Each such host costs a few times the patience. |
-| [fleet-21](fleet-21-a-voter-that-is-not-placed.md) | A voter that the directory does not place was restarted with no check. | mended | None. |
-| [fleet-22](fleet-22-a-recovery-that-is-repeated-early.md) | A recovery that was repeated while its survivor rebuilt the group gave it two histories. | mended | A recovery that hangs must be ended before another. |
-| [fleet-23](fleet-23-a-refusal-after-a-recovery.md) | A refused recovery had recovered the directory, and did not say so. | mended | None. |
-| [fleet-14, driver-2](driver-2-restarts-on-old-reports.md) | A driver restarted a second replica on old reports. | mended | Hosts that take over 2 s to report halt a rollout. A new field in reports and orders. |
-| [fleet-8](fleet-8-commit-on-a-broken-group.md) | `commit` closed the way back while the new release had stopped a group. | mended | A commit needs every voter fit. |
-| [driver-5](driver-5-the-last-line-of-back.md) | `rollout back` named one start for all hosts, though some had another. | mended | None. |
-| [driver-6](driver-6-a-copy-without-a-processor.md) | A migration did not end while clients kept the host's processors full. | partly mended | The switching host's replicas lag for up to 12 s, and then catch up. |
-| [driver-10](driver-10-back-from-a-crash-loop.md) | A release that kept crashing its hosts could not be left. | mended, but not under an earlier supervisor | Their peers go back with less to spare. |
-| [fleet-12](fleet-12-unknown-keys.md) | Unknown keys in the cluster file were ignored. | mended | A spare key is refused. |
-| [fleet-18](fleet-18-a-restore-with-later-hosts.md) | A fleet could not be restored once a later host held its directory. | mended | The operator's cluster file must list every host. |
-| [fleet-20](fleet-20-a-recovery-that-is-cut-off.md) | A recovery that was cut off left one voter, and its repeat did not say so. | mended | None. |
-| [app-8](app-8-a-restore-onto-a-mount-point.md) | The documented restore failed on a mount point, and left a linked volume. | mended | None. |
-| [fleet-17](fleet-17-local-add.md) | `local add` started a host that never joined, once all founders were retired. | mended | None. |
-| [fleet-16](fleet-16-accept-while-cut-off.md) | `Host.Accept` returned nil on a host that was cut off. | mended | A new error, `ErrUnconfirmed`. |
-| [fleet-13](fleet-13-a-forgotten-replica.md) | A replica that its group had left stayed for ever. | mended | A new method, `Group.AskIfRemoved`. |
-| [driver-3](driver-3-step-one-stops-a-group.md) | Step 1 of the runbook for a missing volume could stop a group. | mended | None. |
-| [fleet-11](fleet-11-nobody-is-paged.md) | Nobody was paged when all of a group's hosts were down. | mended | Any three hosts that stay down page. |
-| [fleet-5](fleet-5-a-repair-fills-a-host.md) | A repair filled a host's disk. | mended; memory is not counted | A repair needs room to spare. New fields in reports. |
-| [fleet-24](fleet-24-recovery-of-a-joint-membership.md) | A group that lost its majority in a joint change could not be recovered. | mended | Two fields in a report. |
-| [fleet-25](fleet-25-two-recoveries-of-the-directory.md) | A host that missed two recoveries of the directory never took it again. | mended | None. |
-| [fleet-27](fleet-27-a-sole-voters-recovery.md) | The recovery of a group of one voter could not be finished. | mended | None. |
-| [fleet-26](fleet-26-a-leader-without-a-directory.md) | A host without a directory led groups, and refused their clients. | mended | None. |
-| [core-65](core-65-a-proposer-that-reboots.md) | After a reboot of the first founder alone, a repeated `Create` was refused. | in part | A refusal can come later. |
-| [driver-30](driver-30-a-pidfile-on-a-full-disk.md) | A host could not start if its pidfile's disk was full. | mended | None. |
-| [fleet-10](fleet-10-full-disks-block-the-claim.md) | Full disks blocked the command that would relieve them. | mended | None. |
-| [fleet-4](fleet-4-a-move-that-gets-nowhere.md) | A move onto a host that never caught up waited for ever, and could not be paused. | mended | None. |
-| [fleet-9](fleet-9-a-vote-too-early.md) | Before the commit, a repair could cost a group its majority. | mended | A new host votes later. A repair that is killed can leave two voters until it is run again. |
-| [fleet-6](fleet-6-waits-without-end.md) | `host accept`, `init` and other commands waited for ever, in silence. | mended | Work that shows no progress for five minutes needs a longer `--patience`. |
-| [fleet-19](fleet-19-a-rollout-beside-a-hung-mirror.md) | A rollout waited for ever for a mirror that stood still. | mended | As for fleet-6. |
-| [init again](impossible-init-again.md) | `init` founded a second cluster while every volume was missing. | in part | A file beside the cluster file, which must be deleted to begin again. |
-| [library-11](library-11-settings-that-cannot-work.md) | `Start` took settings that cannot work. | mended | None. |
-| [service-13](service-13-a-key-for-scrapers.md) | The certificate that was advised for scrapers could write to any group. | mended | Metrics are open to callers without a certificate. |
-| [service-11](service-11-certificates-end-unannounced.md) | Certificates ended with no warning, and renewal skipped later hosts. | mended | Each report reads three small files. |
-| [service-30](service-30-certificates-for-no-time.md) | `afloat certs --valid-for 0` issued certificates that had ended. | mended | None. |
-| [app-4](app-4-from-memory-to-disk.md) | A build that moved its state to disk closed the way back. | mended; not if every store was imported | A copy of the state until the commit. A new small file in the store. |
-| [library-10](library-10-a-mistaken-upgrade.md) | A mistaken `Upgrade` closed the way back of the next rollout. | mended | `Upgrade` must be called on the new build. |
-| [library-9](library-9-dissolve-without-a-machine.md) | A group whose state machines had all failed could not be dissolved. | mended | None. |
-| [library-8](library-8-hangs-outside-apply.md) | A state machine that hung outside `Apply` hung `Backup`, reads and `Close`. | mended | A query or a snapshot that stalls for long ends with an error. |
-| [library-14](library-14-a-cycle-in-the-book.md) | One bit in a branch of the ledger's file ended the process at every start. | in part | The ledger reads each book as it opens it. |
-| [library-15](library-15-a-sync-that-promises-nothing.md) | A `Sync` could return less than its machine was opened or restored with. | mended | Such a machine stops. |
-| [library-16](library-16-no-events-after-a-failed-disk.md) | A failed disk stopped a host, and its events said nothing. | mended | None. |
-| [library-17](library-17-a-backup-of-a-long-log.md) | A backup held a log of any length in memory. | mended | The end of a very long log is read twice. |
-| [library-19](library-19-a-warning-for-every-new-replica.md) | A new ledger warned that its books were being set aside. | mended | No warning for real files without a stamp. |
-| [core-30](core-30-entries-hold-their-frames.md) | A stuck state machine's small entries held other groups' large ones in memory. | mended | An allocation for each message. |
-| [core-31](core-31-evicted-entries.md) | After a burst of small writes, a log kept thousands of large ones in memory. | mended | None. |
-| [core-32](core-32-tasks-that-end-together.md) | Many writes of a session stalled their shard for seconds after a failover. | mended | None. |
-| [core-33](core-33-a-burst-in-the-session-table.md) | A client's burst stayed in the memory of every replica. | mended | None. |
-| [core-34](core-34-terms-without-end.md) | Each election of a group without writes cost more than the last. | mended | A snapshot every 1,024 elections. |
-| [core-35](core-35-large-results-through-a-follower.md) | Small writes with large results timed out at a follower, and their results were gone. | mended | None. |
-| [core-36](core-36-standing-back-for-each-other.md) | Two voters that distrusted their leader stood back for each other for a whole timeout. | mended | None. |
-| [core-61](core-61-dissolved-groups-stay-in-memory.md) | Each dissolved group leaves about a kilobyte in memory. | open |  |
-| [check-9](check-9-deletes-on-disks-that-are-kept-full.md) | Deletes hung while another program kept a quorum's disks full. | mended; once the reserve is used up they are refused, but for large ones in flight | More syncs of the reserve while a disk is full. |
-| [check-10](check-10-a-start-uses-up-the-reserve.md) | A start lost its whole reserve to a program that kept the disk full, and the host stayed down. | mended, unless that wins a thousand races | More syncs in a start on a full disk. |
-| [check-11](check-11-a-dead-host-is-not-retired.md) | `repair --dead` succeeded without retiring the host. | mended | A new field in the plan. |
-| [storage-7](storage-7-the-way-back-past-damage.md) | Damage in the new backend closed the way back to sound flat files. | mended | One rare start is refused. |
-| [storage-9, -10, -11, check-3](storage-9-a-switch-reads-again.md) | A switch went through to a copy that had rotted since it was verified. | mended | Going back takes as long as reading the log. |
-| [storage-12](storage-12-an-undo-in-pieces.md) | A stale take-up could not be undone if flat lacked over 1 GiB of one log. | mended | A long log is read twice. |
-| [driver-4](driver-4-the-store-names-its-runtime-folder.md) | Under the shipped unit, the runbook's offline rollback refused a complete mirror. | mended | One more small file in the store. |
-| [driver-20](driver-20-the-authority-ends.md) | Renewal did not help when it was the authority that ended. | mended | The authority's key lives longer. |
-| [storage-13](storage-13-back-after-a-power-loss.md) | After a power loss, the old program could not go back. | in part; status says when there is no witness | Until the commit, a write takes three syncs: half the throughput of a few clients. |
-| [storage-32](storage-32-a-second-migration-had-no-witness.md) | The second migration of an idle store had no witness. | mended |  |
-| [storage-33](storage-33-notes-that-stayed-open.md) | Two files stayed open on the volume of a backend that was dropped. | mended |  |
-| [storage-34](storage-34-the-backend-for-new-stores.md) | The cluster file's backend for new stores cost old stores their witness. | mended in a rollout that restarts the hosts |  |
-| [driver-21](driver-21-six-hundred-hosts.md) | Each host watched every host of its fleet, and kept connections that it had no use for. | mended | Each poll of the directory dials anew. |
-| [driver-22](driver-22-a-checksum-among-snapshots.md) | `group checksum` missed again and again while replicas took snapshots. | mended | A checksum can waste one snapshot on each replica. |
-| [driver-23](driver-23-a-switch-that-starves.md) | A switch whose last step outlasted its hold never ended. | mended | Where short holds fail, one may last for 1.6 s. |
-| [driver-24](driver-24-a-way-back-left-behind.md) | A way back that was detached on a full host fell behind for good. | mended, unless the state is large | More snapshots while it is far behind. |
-| [driver-29](driver-29-a-stall-taken-for-silence.md) | A client whose own request stalled took a live driver for dead. | mended | None, unless the directory is slow. |
-| [driver-31](driver-31-the-way-back-was-forgotten.md) | After `rollout back` on a full disk, a restart brought the new release back. | mended | None. |
-| [driver-32](driver-32-back-after-an-upgrade-by-hand.md) | The driver could not take back a fleet that was upgraded by hand. | mended | None. |
-| [driver-33](driver-33-a-program-that-is-gone.md) | Status calls the way back open though the old program is gone. | open; no fix tried |  |
-| [core-7](core-7-pin-without-a-seat.md) | A level rose on the pin of a store that had no seat. | mended | A raise waits for rebooted voters to be proven. |
-| [app-6](app-6-undo-after-reboots.md) | After reboots, undoing stale take-ups left groups without a leader. | mended | See core-5. |
-| [library-7](library-7-last-survivor.md) | The last survivor of a group with state on disk could not be backed up. | mended | None. |
-| [service-15](service-15-closed-tls-connections.md) | Closed TLS connections use up go-redis's attempts. | open; two fixes gave wrong answers, and are undone wholly or mostly | |
-| [service-24](service-24-redirects-to-a-dead-host.md) | A host of another cell redirected stock clients to a dead host. | mended | Such a redirect waits up to 300 ms. |
-| [service-31](service-31-bulk-loads.md) | Since service-21, a bulk load was refused and a stream was held to its end. | mended for inline commands | None. |
-| [service-20](service-20-slow-greetings.md) | A stop closed connections that were still getting in, and redis-py got an error. | mended | A stranger can make a stop take 8 s. |
-| [core-63](core-63-an-acceptance-lost-in-a-refill.md) | A new disk loses its acceptance if its host restarts before it has caught up. | open; no fix tried |  |
-| [library-22](library-22-files-of-a-dissolved-group.md) | A kill just after `Dissolve` leaves the machine's files for good. | open; no fix tried |  |
-| [service-39](service-39-redirects-to-ipv6.md) | redis-cli could not follow a redirect to an IPv6 address. | mended | An untagged `MOVED` has no brackets. |
-| [flakes-1](flakes-1-files-deleted-before-the-replica.md) | A state machine's files were deleted though its replica's deletion was not stored. | mended | None. |
+| [core-1](bugs/core/core-1-two-old-disks.md) | Two old disks of five lost saved writes. | mended | After a blackout a group needs every voter, or a vouching. |
+| [storage-1](bugs/storage/storage-1-originals-beneath-volumes.md) | An original that was left beneath a volume passed for the host's store. | in part | One `Rejoin` after a move; `host accept` is needed more often. |
+| [storage-2](bugs/storage/storage-2-a-newer-mirror-is-kept.md) | A host that saw that its authority was old deleted the newer mirror, and served. | mended, but for a volume that `STORE` does not name | A start after a reboot waits up to 20 s for a hung mirror. A store on two volumes syncs a small file on each once a second. |
+| [library-1](bugs/library/library-1-partial-backups.md) | A backup succeeded though it lacked acknowledged writes. | in part | A backup asks every group. It is partial while the directory has no quorum, and on a host of ea7e7c7. |
+| [app-7](bugs/app/app-7-a-backup-to-a-pipe.md) | A backup to a pipe or a link succeeded, and arrived nowhere. | mended | Such a name is refused. |
+| [fleet-3](bugs/fleet/fleet-3-given-up-hosts.md) | Hosts that a recovery gave up served the old history. | in part | A new field in the directory. `recover` refuses while that is on ea7e7c7. |
+| [check-1](bugs/check/check-1-retired-hosts-return.md) | Retired hosts served the old history when they returned. | in part | A start takes up to 1 s longer. A new flag in the handshake. |
+| [fleet-1](bugs/fleet/fleet-1-retired-a-voter.md) | A repeated replacement retired a voter. | mended | No host is retired while any group lacks a leader. |
+| [service-1](bugs/service/service-1-retired-at-start.md) | A retired host got in while a peer started. | mended | None. |
+| [core-3](bugs/core/core-3-rehearsed-recovery.md) | A rehearsed recovery deleted the live group. | mended, unless the rehearsal adds the live hosts | Replicas that met a rehearsal are unproven, and need a vouching if it was of a learner, or of a voter that has left. |
+| [core-60](bugs/core/core-60-an-old-copy-refutes-a-recovery.md) | An old copy of a survivor's store made a real recovery pass for a rehearsal. | mended, but for an original that has its mark, or a copy that had met a rehearsal | A vouching, if a voter reboots around a rehearsal. |
+| [core-62](bugs/core/core-62-an-unrecorded-survivor.md) | The survivor of a recovery that was cut off served on after a second one gave it up. | in part | A sole voter whose recovery is not on record can stop, and must be recovered again. |
+| [fleet-28](bugs/fleet/fleet-28-a-recovery-gave-itself-up.md) | A recovery gave up its own result for a history that was not on record. | mended | None. |
+| [core-2](bugs/core/core-2-one-mark-for-two-copies.md) | One mark proved a store and its copy at once. | mended | A copy cannot be opened while its original runs. |
+| [library-2](bugs/library/library-2-unstamped-files.md) | Files without a stamp were destroyed. | mended | `SetAside` must succeed if there are no files. |
+| [storage-4](bugs/storage/storage-4-cut-entries-are-set-aside.md) | A stale take-up destroyed sound entries. | mended | A take-up can be refused on a full disk. |
+| [storage-5](bugs/storage/storage-5-a-refusal-destroys-nothing.md) | A start that Pebble's backend refused had destroyed the log. | mended | A start replays Pebble's log twice. |
+| [storage-6](bugs/storage/storage-6-the-scrub-renews-what-a-start-reads.md) | Rot in what only a start reads outlived the scrub. | mended; not for a table without a duplicate | The scrub writes. Pebble writes its tables of keys twice, and keeps a parity in memory. |
+| [storage-3](bugs/storage/storage-3-bolt-after-a-failed-sync.md) | After a failed sync, bolt showed a commit that was not on the device. | mended | One page at each start. |
+| [app-1](bugs/app/app-1-another-cluster-at-an-old-address.md) | The Go client was served by another cluster at an old address. | in part | One or two round trips for each connection. |
+| [flakes-5](bugs/flakes/flakes-5-forgotten-take-up.md) | A stale take-up could be forgotten. | mended | None, unless the former authority is discarded at once. |
+| [core-8](bugs/core/core-8-sole-voter.md) | An original elected itself by a membership that it was only passing through. | in part | A vouched voter cannot become the only one. |
+| [storage-14](bugs/storage/storage-14-discard-deletes-one.md) | `store discard` deleted more than its own advice had saved. | mended | `--which`, if several backends are kept. |
+| [storage-15](bugs/storage/storage-15-the-last-sound-copy-is-in-the-mirror.md) | The mirror was deleted while it had the only sound copy of an entry. | mended | A host with damage may stay full. |
+| [core-10](bugs/core/core-10-old-disks-of-a-smaller-group.md) | Two old disks of five lose writes if the group then had three voters. | mended while a new voter is up | The first election after a blackout is 1.3 timeouts later. |
+| [storage-20](limits/impossible-damage-while-down.md) | One bit that turned in `STORE` or in the log while a host was down cost all its replicas. | mended; not for worse damage to a log | One more checksum of each batch in Pebble, and of each checkpoint in flat. |
+| [core-11](bugs/core/core-11-vouching-outvotes-a-witness.md) | A vouching for old disks outvoted a voter that was up and had the write. | in part | Such an election can take several timeouts longer. |
+| [core-13](bugs/core/core-13-witnesses.md) | Old disks outvoted a host that was up and knew better. | mended | The group waits, and a vouching may have to be repeated. |
+| [core-22](bugs/core/core-22-restored-memory-is-noticed.md) | A machine that was put back with its memory outvoted a saved write, though its peer had heard it since. | mended, but for [a peer that has not](limits/impossible-restored-memory.md) | Two fields in the handshake. Such a host stops, and must be restarted. |
+| [service-3](bugs/service/service-3-unread-replies.md) | A large pipeline deadlocked, and was sent again. | in part | A pipeline beyond the memory is refused. A stop can take longer. |
+| [service-21](bugs/service/service-21-a-pipeline-that-outlasts-a-stop.md) | redis-py counted twice if its pipeline was still arriving when a stop ended. | mended, but for its replies | A pipeline of a client without a name starts 50 ms late from 512 bytes, and 500 ms from 6,000. One over 64 MiB is refused whole. |
+| [service-7](bugs/service/service-7-long-pipelines.md) | A long pipeline outlasted go-redis's timeout, and counted twice. | in part | A go-redis pipeline that needs over 3 s gets errors. |
+| [service-32](bugs/service/service-32-replies-that-outlast-a-stop.md) | A pipeline counted twice if its replies outlasted a stop. | mended, if the kernel or 3.5 s of the link take one value | The values that still wait are answered with `RESULTLOST`. |
+| [service-33](bugs/service/service-33-a-write-under-way-at-the-end-of-a-stop.md) | One write that was under way at the end of a stop cost a pipeline all its replies. | mended | It gets `UNKNOWN`. |
+| [service-22](bugs/service/service-22-a-pipeline-that-goes-to-another-host.md) | A go-redis pipeline that had timed out was run again by another host. | mended, unless the first host is cut off from its groups too | A checksum of each go-redis command. The same commands from that address get `UNKNOWN` for 20 s. |
+| [service-34](bugs/service/service-34-clusterdown-to-redis-py.md) | One host's `CLUSTERDOWN` made redis-py count three times. | mended | A waiting host says `TRYAGAIN`, and redis-py can keep asking it. |
+| [service-35](bugs/service/service-35-redis-pys-pieces.md) | A redis-py pipeline with a command of about 6,000 bytes ran out of order. | mended | A second, after a `TRYAGAIN` to a large value. |
+| [service-36](bugs/service/service-36-node-redis-after-a-transfer.md) | node-redis ran commands out of order after a transfer. | mended | One more hop after a transfer. |
+| [service-37](bugs/service/service-37-a-slot-that-opens-within-a-pipeline.md) | A slot opened within a go-redis pipeline that a link had cut up. | mended | Half a second, once, for a closed slot. |
+| [service-38](bugs/service/service-38-once-goes-to-another-host.md) | go-redis sends `ONCE` to another host than its key's other commands. | open; the caller can mend it |  |
+| [service-40](bugs/service/service-40-node-redis-sends-del-late.md) | node-redis sends `DEL` and `MSET` behind later commands. | open; only the caller can mend it |  |
+| [library-20](bugs/library/library-20-files-below-minlevel.md) | Files of a level whose code was deleted were used all the same. | mended | None, if the guide is followed. |
+| [library-21](bugs/library/library-21-a-failed-restore.md) | A machine whose `Restore` had failed on a disk error was used again. | mended | One more `Close` and `Open`. |
+| [library-23](bugs/library/library-23-a-query-beside-a-conversion.md) | A query saw half of a conversion of the files. | mended | A raise waits for running queries. |
+| [app-9](bugs/app/app-9-a-book-that-was-just-added.md) | The ledger said that a new book did not exist, and booked a transfer from nobody. | mended | A 404 asks the directory. |
+| [service-4](bugs/service/service-4-slow-pipelines.md) | The tail of a slow pipeline overtook its refused head. | in part | An error closes its slot for longer. |
+| [service-5](bugs/service/service-5-one-host-for-a-key.md) | One key's commands were redirected to two hosts. | in part | ioredis is shown one master, and followers serve its reads. |
+| [service-23](bugs/service/service-23-ioredis-changes-connections.md) | ioredis's later commands overtook those that had waited for a master. | mended for the groups that the master holds | One host takes all of ioredis's commands for its groups, and most take a further hop. |
+| [library-3](bugs/library/library-3-shared-bytes.md) | A state machine and its callers shared bytes with the log. | mended | Copies: probably a tenth more processor time for a write. |
+| [library-4](bugs/library/library-4-same-terms-again.md) | A group on old disks elected the same terms again. | mended | Terms leap. Two new flags in messages. |
+| [core-4](bugs/core/core-4-founded-again.md) | `Create` founded a live group a second time. | mended | Without `NeverServed`, a founding waits for every known host. |
+| [library-13](bugs/library/library-13-committed-and-given-up.md) | A replica answered reads from writes that its group had given up. | mended | Such a replica stops. |
+| [library-6](bugs/library/library-6-ids-that-are-not-utf8.md) | The ledger acknowledged a transfer that it did not book. | mended | Such ids are refused. |
+| [library-5](bugs/library/library-5-hidden-records.md) | One bit in the ledger's file booked retries twice. | mended | Twice the keys for each transfer. |
+| [service-9](bugs/service/service-9-behind-every-error.md) | Commands ran behind some errors. | in part | Reads too are refused behind an error. A host that stops or catches up serves most of redis-py's pipelines. |
+| [service-8](bugs/service/service-8-inline-commands.md) | Inline commands were misread. | mended | An inline command with a quote is refused. |
+| [fleet-15](bugs/fleet/fleet-15-a-verification-that-did-not-run.md) | `storage verify` passed without verifying. | mended | None. |
+| [core-9](bugs/core/core-9-second-founding.md) | A second history was founded in silence after most founders had lost their disks. | mended | One sync for each founding. A repeat may need `NeverServed`. |
+| [library-12](bugs/library/library-12-later-founder.md) | `CreateGroup` on a later founder succeeded wrongly. | mended | None. |
+| [library-18](bugs/library/library-18-a-confirmation-and-a-sleep.md) | A confirmation of leadership did not age while the machine slept. | mended | Every call asks a quorum. |
+| [core-5](bugs/core/core-5-stray-store.md) | A stray store stopped a group that had one voter down. | in part | A round trip and a sync before a replica is proven. |
+| [core-20](bugs/core/core-20-a-new-seat-for-a-live-voter.md) | The new seat of a store that had lost its acceptance stopped a group that lost a voter just then. | mended | The entry `accept` gains a flag, which earlier builds skip. |
+| [core-45](bugs/core/core-45-a-move-amid-a-rejoin.md) | Stores that are moved while a `Rejoin` is due can stop their group. | open | |
+| [core-21](bugs/core/core-21-a-sole-voter-that-has-waited.md) | A sole voter that had waited for a witness never went on. | mended | None. |
+| [pauses-1](bugs/pauses/pauses-1-snapshot-over-a-narrow-link.md) | A snapshot never arrived over a narrow or shared link. | mended | Both ends need the fix. |
+| [pauses-2](bugs/pauses/pauses-2-a-leader-that-cannot-receive-large-packets.md) | A leader that could not receive large packets stayed, if one host wrote. | mended | 16 KiB of padding a timeout, while a path fails. |
+| [pauses-3](bugs/pauses/pauses-3-a-stranded-host.md) | A host that was cut off only from its leader completed nothing. | in part | One handover, perhaps to a host with a slow disk. A transfer waits for every member that the leader hears. |
+| [pauses-5](bugs/pauses/pauses-5-return-to-a-bad-leader.md) | Leadership was returned again and again to a host that cannot send large packets. | mended | A mended host leads again up to 20 timeouts later. |
+| [pauses-9](bugs/pauses/pauses-9-a-rehearsal-taken-for-a-pre-vote.md) | The answer to a rehearsal was taken for a pre-vote. | mended | None. |
+| [pauses-8](bugs/pauses/pauses-8-a-leader-with-a-very-slow-link.md) | A leader with a very slow link completed no large write. | mended | One election, after a write has failed. |
+| [pauses-7](bugs/pauses/pauses-7-a-blocked-lane-and-a-short-timeout.md) | With a short election timeout, a blocked data lane was found late. | mended | With 200 ms or less, a stall of 0.7 timeouts costs an election. |
+| [pauses-4](bugs/pauses/pauses-4-overload-of-links-that-drop-packets.md) | Overload of links that drop packets caused elections, pauses and timeouts. | in part | Packets of 9,000 bytes at most. A read at a follower can be refused as overload. |
+| [pauses-6](bugs/pauses/pauses-6-a-drain-under-overload.md) | A drain under overload sent leadership round, and writes timed out. | mended | None. |
+| [pauses-10](bugs/pauses/pauses-10-cuts-that-change-their-shape.md) | Partial cuts that change their shape could pause a group for over two timeouts. | mended | None. |
+| [check-8](bugs/check/check-8-latency-is-not-overload.md) | At a long round trip, latency alone is refused as overload. | open; a fix harmed overload, and was undone |  |
+| [check-6](bugs/check/check-6-a-leader-on-a-slow-link.md) | A leader on a slow link set its group's pace. | in part | Padding while writes are refused. The host is unfit for up to 600 timeouts. |
+| [pauses-11](bugs/pauses/pauses-11-repeated-writes-in-a-drain.md) | A drain under overload leaves a few writes in doubt. | in part | None. |
+| [pauses-12](bugs/pauses/pauses-12-a-group-starves.md) | Under overload by large writes, one group can complete nothing. | open | |
+| [pauses-13](bugs/pauses/pauses-13-writes-that-take-a-timeout.md) | Where one write takes about a timeout, overload causes elections and unknown outcomes. | open | |
+| [pauses-15](bugs/pauses/pauses-15-two-elections.md) | Four voters that miss their leader together can split the vote. | open | |
+| [pauses-16](bugs/pauses/pauses-16-a-stalled-disk.md) | Beside a stalled disk, writes wait for the snapshot of a follower that returns. | open |  |
+| [pauses-17](bugs/pauses/pauses-17-a-connection-to-a-vanished-machine.md) | A connection to a second machine that had vanished delayed an election. | open; no fix tried |  |
+| [core-51](bugs/core/core-51-a-ticket-in-the-last-round.md) | A leader took its ticket without a commit that the simulator saw. | mended; it was the observer | None. |
+| [core-52](bugs/core/core-52-a-mirror-kept-beside-damage.md) | The simulator took a mirror that was kept on purpose for one that differs. | mended; it was the observer | None. |
+| [core-53](bugs/core/core-53-an-undo-past-two-take-ups.md) | The simulator forgot what an earlier take-up had kept. | mended; it was the observer | None. |
+| [core-64](bugs/core/core-64-the-observer-and-earlier-take-ups.md) | The simulator misjudged two more undos past an earlier take-up. | mended, and two more are not; the fault is the observer's | None. |
+| [check-12](bugs/check/check-12-a-value-across-two-records.md) | The rig missed a write that lay across two records of a backup. | mended; the fault was the rig's | None. |
+| [core-54](bugs/core/core-54-rot-in-a-founding.md) | A new group never serves if its founder's first entries rot before they are sent. | open |  |
+| [service-6](bugs/service/service-6-strangers.md) | Strangers killed a host, or locked everyone out. | in part | Fewer clients under a low limit of open files. Metrics are not compressed. |
+| [service-2](bugs/service/service-2-retired-directory.md) | A retired host was believed about the directory. | in part | Several hosts are asked. |
+| [app-2](bugs/app/app-2-first-write-and-a-silent-host.md) | With one host silent, a client's first write took 10 to 20 s. | in part | A read before a write to a quiet group. A forgotten write ends as unknown after 2 s. |
+| [storage-8](bugs/storage/storage-8-no-descriptors.md) | A second without file descriptors stopped a host, and deleted the way back. | mended | The store waits for a descriptor. |
+| [storage-21](bugs/storage/storage-21-thousands-of-value-files.md) | Past 4,096 value files, one rotten value stopped Pebble. | mended | |
+| [storage-22](bugs/storage/storage-22-files-that-cannot-be-deleted.md) | Files that could not be deleted filled the disk. | mended | A mirror whose old copies stay waits for the operator. |
+| [storage-31](bugs/storage/storage-31-a-switch-to-a-garbled-entry.md) | One failed read let a host switch to an entry that its mirror had garbled. | in part | Past damage, and offline, a newer backend stands in only for what a pass has compared. |
+| [storage-35](bugs/storage/storage-35-duplicates-kept-their-room.md) | The duplicates of Pebble's tables kept their room on a disk that ran short. | mended | Tables have only their parity meanwhile. |
+| [storage-30](bugs/storage/storage-30-a-second-undo.md) | A second undo brought back a blank replica that had given way. | mended |  |
+| [app-3](bugs/app/app-3-starved-writes.md) | In a bulk load, some of a client's writes never returned. | mended | At most 8,192 writes go ahead of the oldest. |
+| [app-5](bugs/app/app-5-a-huge-maxinflight.md) | A huge `MaxInFlight` made `Dial` hang. | mended | None. |
+| [core-6](bugs/core/core-6-restored-memory.md) | A follower that was put back with its memory never caught up. | mended | None. |
+| [service-12](bugs/service/service-12-hoarded-budget.md) | A few clients that stalled had all others refused. | mended | Large pipelines share three quarters of the memory. A large value is copied as it grows. |
+| [service-10](bugs/service/service-10-second-authority.md) | `afloat certs` made a new authority in silence, over working keys. | mended | None. |
+| [fleet-7](bugs/fleet/fleet-7-back-from-a-broken-group.md) | `rollout back` refused exactly when the new release had broken something. | mended | A run waits half its patience for replicas that are unfit. A new field in reports. |
+| [driver-1](bugs/driver/driver-1-back-past-a-cut.md) | One host that was cut off kept the whole fleet from going back. | mended | Each such host costs a few times the patience. |
+| [fleet-21](bugs/fleet/fleet-21-a-voter-that-is-not-placed.md) | A voter that the directory does not place was restarted with no check. | mended | None. |
+| [fleet-22](bugs/fleet/fleet-22-a-recovery-that-is-repeated-early.md) | A recovery that was repeated while its survivor rebuilt the group gave it two histories. | mended | A recovery that hangs must be ended before another. |
+| [fleet-23](bugs/fleet/fleet-23-a-refusal-after-a-recovery.md) | A refused recovery had recovered the directory, and did not say so. | mended | None. |
+| [fleet-14, driver-2](bugs/driver/driver-2-restarts-on-old-reports.md) | A driver restarted a second replica on old reports. | mended | Hosts that take over 2 s to report halt a rollout. A new field in reports and orders. |
+| [fleet-8](bugs/fleet/fleet-8-commit-on-a-broken-group.md) | `commit` closed the way back while the new release had stopped a group. | mended | A commit needs every voter fit. |
+| [driver-5](bugs/driver/driver-5-the-last-line-of-back.md) | `rollout back` named one start for all hosts, though some had another. | mended | None. |
+| [driver-6](bugs/driver/driver-6-a-copy-without-a-processor.md) | A migration did not end while clients kept the host's processors full. | partly mended | The switching host's replicas lag for up to 12 s, and then catch up. |
+| [driver-10](bugs/driver/driver-10-back-from-a-crash-loop.md) | A release that kept crashing its hosts could not be left. | mended, but not under an earlier supervisor | Their peers go back with less to spare. |
+| [fleet-12](bugs/fleet/fleet-12-unknown-keys.md) | Unknown keys in the cluster file were ignored. | mended | A spare key is refused. |
+| [fleet-18](bugs/fleet/fleet-18-a-restore-with-later-hosts.md) | A fleet could not be restored once a later host held its directory. | mended | The operator's cluster file must list every host. |
+| [fleet-20](bugs/fleet/fleet-20-a-recovery-that-is-cut-off.md) | A recovery that was cut off left one voter, and its repeat did not say so. | mended | None. |
+| [app-8](bugs/app/app-8-a-restore-onto-a-mount-point.md) | The documented restore failed on a mount point, and left a linked volume. | mended | None. |
+| [fleet-17](bugs/fleet/fleet-17-local-add.md) | `local add` started a host that never joined, once all founders were retired. | mended | None. |
+| [fleet-16](bugs/fleet/fleet-16-accept-while-cut-off.md) | `Host.Accept` returned nil on a host that was cut off. | mended | A new error, `ErrUnconfirmed`. |
+| [fleet-13](bugs/fleet/fleet-13-a-forgotten-replica.md) | A replica that its group had left stayed for ever. | mended | A new method, `Group.AskIfRemoved`. |
+| [driver-3](bugs/driver/driver-3-step-one-stops-a-group.md) | Step 1 of the runbook for a missing volume could stop a group. | mended | None. |
+| [fleet-11](bugs/fleet/fleet-11-nobody-is-paged.md) | Nobody was paged when all of a group's hosts were down. | mended | Any three hosts that stay down page. |
+| [fleet-5](bugs/fleet/fleet-5-a-repair-fills-a-host.md) | A repair filled a host's disk. | mended; memory is not counted | A repair needs room to spare. New fields in reports. |
+| [fleet-24](bugs/fleet/fleet-24-recovery-of-a-joint-membership.md) | A group that lost its majority in a joint change could not be recovered. | mended | Two fields in a report. |
+| [fleet-25](bugs/fleet/fleet-25-two-recoveries-of-the-directory.md) | A host that missed two recoveries of the directory never took it again. | mended | None. |
+| [fleet-27](bugs/fleet/fleet-27-a-sole-voters-recovery.md) | The recovery of a group of one voter could not be finished. | mended | None. |
+| [fleet-26](bugs/fleet/fleet-26-a-leader-without-a-directory.md) | A host without a directory led groups, and refused their clients. | mended | None. |
+| [core-65](bugs/core/core-65-a-proposer-that-reboots.md) | After a reboot of the first founder alone, a repeated `Create` was refused. | in part | A refusal can come later. |
+| [driver-30](bugs/driver/driver-30-a-pidfile-on-a-full-disk.md) | A host could not start if its pidfile's disk was full. | mended | None. |
+| [fleet-10](bugs/fleet/fleet-10-full-disks-block-the-claim.md) | Full disks blocked the command that would relieve them. | mended | None. |
+| [fleet-4](bugs/fleet/fleet-4-a-move-that-gets-nowhere.md) | A move onto a host that never caught up waited for ever, and could not be paused. | mended | None. |
+| [fleet-9](bugs/fleet/fleet-9-a-vote-too-early.md) | Before the commit, a repair could cost a group its majority. | mended | A new host votes later. A repair that is killed can leave two voters until it is run again. |
+| [fleet-6](bugs/fleet/fleet-6-waits-without-end.md) | `host accept`, `init` and other commands waited for ever, in silence. | mended | Work that shows no progress for five minutes needs a longer `--patience`. |
+| [fleet-19](bugs/fleet/fleet-19-a-rollout-beside-a-hung-mirror.md) | A rollout waited for ever for a mirror that stood still. | mended | As for fleet-6. |
+| [init again](limits/impossible-init-again.md) | `init` founded a second cluster while every volume was missing. | in part | A file beside the cluster file, which must be deleted to begin again. |
+| [library-11](bugs/library/library-11-settings-that-cannot-work.md) | `Start` took settings that cannot work. | mended | None. |
+| [service-13](bugs/service/service-13-a-key-for-scrapers.md) | The certificate that was advised for scrapers could write to any group. | mended | Metrics are open to callers without a certificate. |
+| [service-11](bugs/service/service-11-certificates-end-unannounced.md) | Certificates ended with no warning, and renewal skipped later hosts. | mended | Each report reads three small files. |
+| [service-30](bugs/service/service-30-certificates-for-no-time.md) | `afloat certs --valid-for 0` issued certificates that had ended. | mended | None. |
+| [app-4](bugs/app/app-4-from-memory-to-disk.md) | A build that moved its state to disk closed the way back. | mended; not if every store was imported | A copy of the state until the commit. A new small file in the store. |
+| [library-10](bugs/library/library-10-a-mistaken-upgrade.md) | A mistaken `Upgrade` closed the way back of the next rollout. | mended | `Upgrade` must be called on the new build. |
+| [library-9](bugs/library/library-9-dissolve-without-a-machine.md) | A group whose state machines had all failed could not be dissolved. | mended | None. |
+| [library-8](bugs/library/library-8-hangs-outside-apply.md) | A state machine that hung outside `Apply` hung `Backup`, reads and `Close`. | mended | A query or a snapshot that stalls for long ends with an error. |
+| [library-14](bugs/library/library-14-a-cycle-in-the-book.md) | One bit in a branch of the ledger's file ended the process at every start. | in part | The ledger reads each book as it opens it. |
+| [library-15](bugs/library/library-15-a-sync-that-promises-nothing.md) | A `Sync` could return less than its machine was opened or restored with. | mended | Such a machine stops. |
+| [library-16](bugs/library/library-16-no-events-after-a-failed-disk.md) | A failed disk stopped a host, and its events said nothing. | mended | None. |
+| [library-17](bugs/library/library-17-a-backup-of-a-long-log.md) | A backup held a log of any length in memory. | mended | The end of a very long log is read twice. |
+| [library-19](bugs/library/library-19-a-warning-for-every-new-replica.md) | A new ledger warned that its books were being set aside. | mended | No warning for real files without a stamp. |
+| [core-30](bugs/core/core-30-entries-hold-their-frames.md) | A stuck state machine's small entries held other groups' large ones in memory. | mended | An allocation for each message. |
+| [core-31](bugs/core/core-31-evicted-entries.md) | After a burst of small writes, a log kept thousands of large ones in memory. | mended | None. |
+| [core-32](bugs/core/core-32-tasks-that-end-together.md) | Many writes of a session stalled their shard for seconds after a failover. | mended | None. |
+| [core-33](bugs/core/core-33-a-burst-in-the-session-table.md) | A client's burst stayed in the memory of every replica. | mended | None. |
+| [core-34](bugs/core/core-34-terms-without-end.md) | Each election of a group without writes cost more than the last. | mended | A snapshot every 1,024 elections. |
+| [core-35](bugs/core/core-35-large-results-through-a-follower.md) | Small writes with large results timed out at a follower, and their results were gone. | mended | None. |
+| [core-36](bugs/core/core-36-standing-back-for-each-other.md) | Two voters that distrusted their leader stood back for each other for a whole timeout. | mended | None. |
+| [core-61](bugs/core/core-61-dissolved-groups-stay-in-memory.md) | Each dissolved group leaves about a kilobyte in memory. | open |  |
+| [check-9](bugs/check/check-9-deletes-on-disks-that-are-kept-full.md) | Deletes hung while another program kept a quorum's disks full. | mended; once the reserve is used up they are refused, but for large ones in flight | More syncs of the reserve while a disk is full. |
+| [check-10](bugs/check/check-10-a-start-uses-up-the-reserve.md) | A start lost its whole reserve to a program that kept the disk full, and the host stayed down. | mended, unless that wins a thousand races | More syncs in a start on a full disk. |
+| [check-11](bugs/check/check-11-a-dead-host-is-not-retired.md) | `repair --dead` succeeded without retiring the host. | mended | A new field in the plan. |
+| [storage-7](bugs/storage/storage-7-the-way-back-past-damage.md) | Damage in the new backend closed the way back to sound flat files. | mended | One rare start is refused. |
+| [storage-9, -10, -11, check-3](bugs/storage/storage-9-a-switch-reads-again.md) | A switch went through to a copy that had rotted since it was verified. | mended | Going back takes as long as reading the log. |
+| [storage-12](bugs/storage/storage-12-an-undo-in-pieces.md) | A stale take-up could not be undone if flat lacked over 1 GiB of one log. | mended | A long log is read twice. |
+| [driver-4](bugs/driver/driver-4-the-store-names-its-runtime-folder.md) | Under the shipped unit, the runbook's offline rollback refused a complete mirror. | mended | One more small file in the store. |
+| [driver-20](bugs/driver/driver-20-the-authority-ends.md) | Renewal did not help when it was the authority that ended. | mended | The authority's key lives longer. |
+| [storage-13](bugs/storage/storage-13-back-after-a-power-loss.md) | After a power loss, the old program could not go back. | in part; status says when there is no witness | Until the commit, a write takes three syncs: half the throughput of a few clients. |
+| [storage-32](bugs/storage/storage-32-a-second-migration-had-no-witness.md) | The second migration of an idle store had no witness. | mended |  |
+| [storage-33](bugs/storage/storage-33-notes-that-stayed-open.md) | Two files stayed open on the volume of a backend that was dropped. | mended |  |
+| [storage-34](bugs/storage/storage-34-the-backend-for-new-stores.md) | The cluster file's backend for new stores cost old stores their witness. | mended in a rollout that restarts the hosts |  |
+| [driver-21](bugs/driver/driver-21-six-hundred-hosts.md) | Each host watched every host of its fleet, and kept connections that it had no use for. | mended | Each poll of the directory dials anew. |
+| [driver-22](bugs/driver/driver-22-a-checksum-among-snapshots.md) | `group checksum` missed again and again while replicas took snapshots. | mended | A checksum can waste one snapshot on each replica. |
+| [driver-23](bugs/driver/driver-23-a-switch-that-starves.md) | A switch whose last step outlasted its hold never ended. | mended | Where short holds fail, one may last for 1.6 s. |
+| [driver-24](bugs/driver/driver-24-a-way-back-left-behind.md) | A way back that was detached on a full host fell behind for good. | mended, unless the state is large | More snapshots while it is far behind. |
+| [driver-29](bugs/driver/driver-29-a-stall-taken-for-silence.md) | A client whose own request stalled took a live driver for dead. | mended | None, unless the directory is slow. |
+| [driver-31](bugs/driver/driver-31-the-way-back-was-forgotten.md) | After `rollout back` on a full disk, a restart brought the new release back. | mended | None. |
+| [driver-32](bugs/driver/driver-32-back-after-an-upgrade-by-hand.md) | The driver could not take back a fleet that was upgraded by hand. | mended | None. |
+| [driver-33](bugs/driver/driver-33-a-program-that-is-gone.md) | Status calls the way back open though the old program is gone. | open; no fix tried |  |
+| [core-7](bugs/core/core-7-pin-without-a-seat.md) | A level rose on the pin of a store that had no seat. | mended | A raise waits for rebooted voters to be proven. |
+| [app-6](bugs/app/app-6-undo-after-reboots.md) | After reboots, undoing stale take-ups left groups without a leader. | mended | See core-5. |
+| [library-7](bugs/library/library-7-last-survivor.md) | The last survivor of a group with state on disk could not be backed up. | mended | None. |
+| [service-15](bugs/service/service-15-closed-tls-connections.md) | Closed TLS connections use up go-redis's attempts. | open; two fixes gave wrong answers, and are undone wholly or mostly | |
+| [service-24](bugs/service/service-24-redirects-to-a-dead-host.md) | A host of another cell redirected stock clients to a dead host. | mended | Such a redirect waits up to 300 ms. |
+| [service-31](bugs/service/service-31-bulk-loads.md) | Since service-21, a bulk load was refused and a stream was held to its end. | mended for inline commands | None. |
+| [service-20](bugs/service/service-20-slow-greetings.md) | A stop closed connections that were still getting in, and redis-py got an error. | mended | A stranger can make a stop take 8 s. |
+| [core-63](bugs/core/core-63-an-acceptance-lost-in-a-refill.md) | A new disk loses its acceptance if its host restarts before it has caught up. | open; no fix tried |  |
+| [library-22](bugs/library/library-22-files-of-a-dissolved-group.md) | A kill just after `Dissolve` leaves the machine's files for good. | open; no fix tried |  |
+| [service-39](bugs/service/service-39-redirects-to-ipv6.md) | redis-cli could not follow a redirect to an IPv6 address. | mended | An untagged `MOVED` has no brackets. |
+| [flakes-1](bugs/flakes/flakes-1-files-deleted-before-the-replica.md) | A state machine's files were deleted though its replica's deletion was not stored. | mended | None. |
 
-What a fresh review tried, and found sound: [the engine](hunt-in-the-engine.md). Why [a silent leader](a-silent-leader-in-a-young-cluster.md) can cost more than the README said.
+What a fresh review tried, and found sound: [the engine](testing/hunt-in-the-engine.md). Why [a silent leader](design/a-silent-leader-in-a-young-cluster.md) can cost more than the README said.
 
-Tests that failed now and then: [flakes-2](flakes-2-loss-needs-both-lanes.md), [flakes-3](flakes-3-operator-vouched-too-early.md), [flakes-4](flakes-4-recovery-test-raced-an-election.md), [flakes-6](flakes-6-linters-lock.md), [flakes-7](flakes-7-meter-slower-than-it-said.md), [flakes-8](flakes-8-captured-by-another-test.md), [flakes-9](flakes-9-full-follower-test.md), [flakes-10](flakes-10-tiny-chunks-on-a-slow-disk.md), [flakes-11](flakes-11-black-hole-missed-a-connection.md), [flakes-12](flakes-12-late-report-of-a-failed-copy.md), [flakes-13](flakes-13-powercut-shares-its-mounts.md), [flakes-14](flakes-14-a-scout-ahead-of-the-write.md), [flakes-15](flakes-15-keepalives-for-heartbeats.md), [flakes-20](flakes-20-a-flush-behind-the-filling.md), [flakes-16](flakes-16-damage-on-a-former-leader.md), [flakes-40](flakes-40-a-file-that-pebble-had-deleted.md), [flakes-41](flakes-41-too-many-fleets-for-the-detector.md), [flakes-50](flakes-50-a-reserve-copied-in-memory.md), [flakes-51](flakes-51-tests-that-starved-each-other.md), [core-12](core-12-files-of-a-group-in-memory.md).
+Tests that failed now and then: [flakes-2](bugs/flakes/flakes-2-loss-needs-both-lanes.md), [flakes-3](bugs/flakes/flakes-3-operator-vouched-too-early.md), [flakes-4](bugs/flakes/flakes-4-recovery-test-raced-an-election.md), [flakes-6](bugs/flakes/flakes-6-linters-lock.md), [flakes-7](bugs/flakes/flakes-7-meter-slower-than-it-said.md), [flakes-8](bugs/flakes/flakes-8-captured-by-another-test.md), [flakes-9](bugs/flakes/flakes-9-full-follower-test.md), [flakes-10](bugs/flakes/flakes-10-tiny-chunks-on-a-slow-disk.md), [flakes-11](bugs/flakes/flakes-11-black-hole-missed-a-connection.md), [flakes-12](bugs/flakes/flakes-12-late-report-of-a-failed-copy.md), [flakes-13](bugs/flakes/flakes-13-powercut-shares-its-mounts.md), [flakes-14](bugs/flakes/flakes-14-a-scout-ahead-of-the-write.md), [flakes-15](bugs/flakes/flakes-15-keepalives-for-heartbeats.md), [flakes-20](bugs/flakes/flakes-20-a-flush-behind-the-filling.md), [flakes-16](bugs/flakes/flakes-16-damage-on-a-former-leader.md), [flakes-40](bugs/flakes/flakes-40-a-file-that-pebble-had-deleted.md), [flakes-41](bugs/flakes/flakes-41-too-many-fleets-for-the-detector.md), [flakes-50](bugs/flakes/flakes-50-a-reserve-copied-in-memory.md), [flakes-51](bugs/flakes/flakes-51-tests-that-starved-each-other.md), [core-12](bugs/core/core-12-files-of-a-group-in-memory.md).
 
-What was held to have no fix, and how much of that stood: [an operator's wrong word](impossible-an-operators-wrong-word.md), [damage while down](impossible-damage-while-down.md), [detached mirror](impossible-detached-mirror.md), [init again](impossible-init-again.md), [most disks lost](impossible-most-disks-lost.md), [reboot with none to spare](impossible-reboot-with-none-to-spare.md), [recovery beside a majority](impossible-recovery-beside-a-majority.md), [resend without an id](impossible-resend-without-an-id.md), [restored memory](impossible-restored-memory.md), [stalled command](impossible-stalled-command.md), [stock clients](impossible-stock-clients.md), [what a host cannot know](what-a-host-cannot-know.md).
+What was held to have no fix, and how much of that stood: [an operator's wrong word](limits/impossible-an-operators-wrong-word.md), [damage while down](limits/impossible-damage-while-down.md), [detached mirror](limits/impossible-detached-mirror.md), [init again](limits/impossible-init-again.md), [most disks lost](limits/impossible-most-disks-lost.md), [reboot with none to spare](limits/impossible-reboot-with-none-to-spare.md), [recovery beside a majority](limits/impossible-recovery-beside-a-majority.md), [resend without an id](limits/impossible-resend-without-an-id.md), [restored memory](limits/impossible-restored-memory.md), [stalled command](limits/impossible-stalled-command.md), [stock clients](limits/impossible-stock-clients.md), [what a host cannot know](design/what-a-host-cannot-know.md).
 
 ## Decisions
 
 One file for each decision: the problem, the options with their figures, what failed, and the wrong guesses.
 
 **Consensus**
-- [own-core](own-core.md): a step function of our own, not a wrapper around etcd's.
-- [old-and-empty-disks](old-and-empty-disks.md): standings, so that a wiped or restored voter heals under its own name.
-- [seats](seats.md): the group's log says which store is each voter's, in place of four detectors that guessed.
-- [founding](founding.md): one proposer, and every incarnation begins with a snapshot, a recovered one too.
-- [stamps](stamps.md): a state machine's own files name their history.
-- [identity](identity.md): a cluster id and an incarnation for each group, so that two histories never mix.
-- [mark](mark.md): a record in tmpfs tells an old disk from a crashed one.
-- [missing volumes](missing-volumes.md): marks by store id, a claim on each group, and where a mark can be believed.
-- [exactly-once](exactly-once.md): sessions with no registration and no clock, in bounded memory.
-- [state-machines](state-machines.md): batches, failures that stop one replica, and changes through any member.
-- [state-on-disk](state-on-disk.md): thin snapshots, and a full one only while somebody needs it.
-- [peak-and-idle](peak-and-idle.md): cheaper heartbeats, overload, and a harness that halved the peers.
-- [batching](batching.md): writes gather by group, and only on a crowded disk; why overload collapsed.
-- [scarcity](scarcity.md): a host that stalls releases its requests in batches, in step with its peers.
-- [progress-rule](progress-rule.md): followers replace a leader that gets nothing done; what became simpler, and what did not.
-- [judging-the-path](judging-the-path.md): the transport finds a failing path, and a leader finds that it lags. It replaces that rule.
-- [prepared-handover](prepared-handover.md): a successor rehearses its election, and voters keep their connections open.
-- [admission](admission.md): a window at the leader and at each follower refuses overload.
-- [rules-that-are-needed](rules-that-are-needed.md): each rule for pauses and overload was switched off, and is deleted or has a test that needs it.
-- [windows](windows.md): windows that groups share, sized by rate. It replaces that one.
-- [background](background.md): one scheduler with priorities, and how one core restores and still answers.
+- [own-core](design/own-core.md): a step function of our own, not a wrapper around etcd's.
+- [old-and-empty-disks](design/old-and-empty-disks.md): standings, so that a wiped or restored voter heals under its own name.
+- [seats](design/seats.md): the group's log says which store is each voter's, in place of four detectors that guessed.
+- [founding](design/founding.md): one proposer, and every incarnation begins with a snapshot, a recovered one too.
+- [stamps](design/stamps.md): a state machine's own files name their history.
+- [identity](design/identity.md): a cluster id and an incarnation for each group, so that two histories never mix.
+- [mark](design/mark.md): a record in tmpfs tells an old disk from a crashed one.
+- [missing volumes](design/missing-volumes.md): marks by store id, a claim on each group, and where a mark can be believed.
+- [exactly-once](design/exactly-once.md): sessions with no registration and no clock, in bounded memory.
+- [state-machines](design/state-machines.md): batches, failures that stop one replica, and changes through any member.
+- [state-on-disk](design/state-on-disk.md): thin snapshots, and a full one only while somebody needs it.
+- [peak-and-idle](design/peak-and-idle.md): cheaper heartbeats, overload, and a harness that halved the peers.
+- [batching](design/batching.md): writes gather by group, and only on a crowded disk; why overload collapsed.
+- [scarcity](design/scarcity.md): a host that stalls releases its requests in batches, in step with its peers.
+- [progress-rule](design/progress-rule.md): followers replace a leader that gets nothing done; what became simpler, and what did not.
+- [judging-the-path](design/judging-the-path.md): the transport finds a failing path, and a leader finds that it lags. It replaces that rule.
+- [prepared-handover](design/prepared-handover.md): a successor rehearses its election, and voters keep their connections open.
+- [admission](design/admission.md): a window at the leader and at each follower refuses overload.
+- [rules-that-are-needed](testing/rules-that-are-needed.md): each rule for pauses and overload was switched off, and is deleted or has a test that needs it.
+- [windows](design/windows.md): windows that groups share, sized by rate. It replaces that one.
+- [background](design/background.md): one scheduler with priorities, and how one core restores and still answers.
 
 **Storage**
-- [past-the-cache](past-the-cache.md): large batches are written directly.
-- [mirror](mirror.md): one reconciler for the first copy, following and the way back.
-- [authority-alone](authority-alone.md): why only the authority is synced.
-- [dual-writing](dual-writing.md): each batch goes to both backends before it is acknowledged, and the mark says so.
-- [way-back](way-back.md): a mirror that is always whole, and that the old release can take up alone.
-- [stale-take-up](stale-take-up.md): why the former authority is kept, when it is let go, and how a stale take-up is undone.
-- [cheap-migration](cheap-migration.md): shared snapshots, and a mirror that starts at one.
-- [snapshots-ahead](snapshots-ahead.md): a rollout takes each host's snapshots before its restart, and a wave ahead.
-- [short-logs](short-logs.md): a migration copies next to no log, and the budget believes a limit only when it has met it twice.
-- [io-budget](io-budget.md): bulk work is paced by the latency of the log's own syncs.
-- [flat-format](flat-format.md): a log, with checkpoints of its index.
-- [pebble-keys](pebble-keys.md): entries are Pebble's own keys and values; what that costs, and the two layouts before it.
-- [pebble-snapshots](pebble-snapshots.md): snapshots are files, not keys.
-- [space](space.md): a reserve file outlives a full disk, and snapshots trade room against writes.
-- [lasting-shortage](lasting-shortage.md): when a short disk costs the mirror, when that returns, and why one large group, and uneven ones, did not fit.
-- [pebble-failures](pebble-failures.md): a fuse, so that Pebble never sees a failed write.
-- [pebble-peak](pebble-peak.md): tuning for peak throughput, since given up for a plainer backend.
+- [past-the-cache](design/past-the-cache.md): large batches are written directly.
+- [mirror](design/mirror.md): one reconciler for the first copy, following and the way back.
+- [authority-alone](design/authority-alone.md): why only the authority is synced.
+- [dual-writing](design/dual-writing.md): each batch goes to both backends before it is acknowledged, and the mark says so.
+- [way-back](design/way-back.md): a mirror that is always whole, and that the old release can take up alone.
+- [stale-take-up](design/stale-take-up.md): why the former authority is kept, when it is let go, and how a stale take-up is undone.
+- [cheap-migration](design/cheap-migration.md): shared snapshots, and a mirror that starts at one.
+- [snapshots-ahead](design/snapshots-ahead.md): a rollout takes each host's snapshots before its restart, and a wave ahead.
+- [short-logs](design/short-logs.md): a migration copies next to no log, and the budget believes a limit only when it has met it twice.
+- [io-budget](design/io-budget.md): bulk work is paced by the latency of the log's own syncs.
+- [flat-format](design/flat-format.md): a log, with checkpoints of its index.
+- [pebble-keys](design/pebble-keys.md): entries are Pebble's own keys and values; what that costs, and the two layouts before it.
+- [pebble-snapshots](design/pebble-snapshots.md): snapshots are files, not keys.
+- [space](design/space.md): a reserve file outlives a full disk, and snapshots trade room against writes.
+- [lasting-shortage](design/lasting-shortage.md): when a short disk costs the mirror, when that returns, and why one large group, and uneven ones, did not fit.
+- [pebble-failures](design/pebble-failures.md): a fuse, so that Pebble never sees a failed write.
+- [pebble-peak](design/pebble-peak.md): tuning for peak throughput, since given up for a plainer backend.
 
 **The wire**
-- [transport-connections](transport-connections.md): a connection for each lane, and what counts as a peer being gone.
-- [transport-writes](transport-writes.md): the sender writes to the socket itself when that cannot block.
-- [failure-detection](failure-detection.md): each peer is given as much silence as it has lately needed.
-- [dialect-v2](dialect-v2.md): differences, and a table of heartbeats.
+- [transport-connections](design/transport-connections.md): a connection for each lane, and what counts as a peer being gone.
+- [transport-writes](design/transport-writes.md): the sender writes to the socket itself when that cannot block.
+- [failure-detection](design/failure-detection.md): each peer is given as much silence as it has lately needed.
+- [dialect-v2](design/dialect-v2.md): differences, and a table of heartbeats.
 
 **The fleet**
-- [directory](directory.md): one ordinary group, which each host follows with one open request.
-- [cells](cells.md): groups are placed in small sets of hosts, and what that costs.
-- [repair](repair.md): repair, rebalancing, added groups, checksums, and going back without a dead host.
-- [rollout](rollout.md): a driver with no state, whose claim the host checks with every order.
-- [rollout-ends](rollout-ends.md): the directory records where a rollout began and where it goes.
-- [init](init.md): only an operator founds a fleet, and a directory names the log that it came from.
-- [accepting-stores](accepting-stores.md): one command says that a new disk is the real one, and every other names it.
-- [watching](watching.md): metrics and the console are views of one report.
-- [local-processes](local-processes.md): a supervisor for each host, and no daemon.
-- [damage](damage.md): a damaged snapshot or entry is replaced by a snapshot, and nothing is deleted first.
+- [directory](design/directory.md): one ordinary group, which each host follows with one open request.
+- [cells](design/cells.md): groups are placed in small sets of hosts, and what that costs.
+- [repair](design/repair.md): repair, rebalancing, added groups, checksums, and going back without a dead host.
+- [rollout](design/rollout.md): a driver with no state, whose claim the host checks with every order.
+- [rollout-ends](design/rollout-ends.md): the directory records where a rollout began and where it goes.
+- [init](design/init.md): only an operator founds a fleet, and a directory names the log that it came from.
+- [accepting-stores](design/accepting-stores.md): one command says that a new disk is the real one, and every other names it.
+- [watching](design/watching.md): metrics and the console are views of one report.
+- [local-processes](testing/local-processes.md): a supervisor for each host, and no daemon.
+- [damage](design/damage.md): a damaged snapshot or entry is replaced by a snapshot, and nothing is deleted first.
 
 **The reference service**
-- [client-recovery](client-recovery.md): a write is sent again on news of a leader, never on a timer.
-- [kv-routing](kv-routing.md): tagged commands, answered out of order by any replica.
-- [node-clients-under-faults](node-clients-under-faults.md): what ioredis and node-redis make of kills, freezes and cuts.
-- [stock-clients](stock-clients.md): followers serve pipelines, and the client port stays open across a restart.
-- [kv-table](kv-table.md): a copy-on-write tree of packed pages.
-- [collector](collector.md): the garbage that a host may keep follows its live heap.
+- [client-recovery](design/client-recovery.md): a write is sent again on news of a leader, never on a timer.
+- [kv-routing](design/kv-routing.md): tagged commands, answered out of order by any replica.
+- [node-clients-under-faults](testing/node-clients-under-faults.md): what ioredis and node-redis make of kills, freezes and cuts.
+- [stock-clients](design/stock-clients.md): followers serve pipelines, and the client port stays open across a restart.
+- [kv-table](design/kv-table.md): a copy-on-write tree of packed pages.
+- [collector](design/collector.md): the garbage that a host may keep follows its live heap.
 
 **Testing and measuring**
-- [simulator](simulator.md): an observer outside the code, and the bugs that it found.
-- [mutation](mutation.md): the share of random bugs that the checks catch, and the gaps that this closed.
-- [wrong-values](wrong-values.md): why bugs that people plant got past the checks, and the tests for late answers, full tables and caches.
-- [blind-bugs](blind-bugs.md): thirty more bugs that were planted blind, of which the checks caught 28.
-- [torture](torture.md): how a real process loses its unsynced writes.
-- [lab-program](lab-program.md): fault hooks live in a program of their own, so that no shipped host can turn its syncs off.
-- [seats-model](seats-model.md): what the model of seats and founding refuted before the design was built.
-- [hunt-above-the-engine](hunt-above-the-engine.md): power cuts under the ledger, disasters in a rollout, two operators, and two builds.
-- [outside-checks](outside-checks.md): models, a mixed group with etcd's Raft, and a hostile reading.
-- [changed-checks](changed-checks.md): every fault test that was changed, and whether that was right.
-- [baseline](baseline.md): the old release is pinned to a commit.
-- [load](load.md): a generator that does not flatter.
-- [scale-runs](scale-runs.md): what a fleet of real machines showed.
-- [election-storm](election-storm.md): what it takes to provoke one, and which guards prevent it.
-- [scale-one-core](scale-one-core.md): a host on one core gains nothing from a second P.
-- [shown-on-real-processes](shown-on-real-processes.md): three faults that only the real programs showed.
-- [make-test](make-test.md): which tests may share the cores.
-- [main-job](main-job.md): measuring what clients feel while a fleet is rolled and broken.
-- [joining-a-cluster](joining-a-cluster.md): which cluster an empty host joins, and under which id `init` may go on.
-- [aged-benchmark](aged-benchmark.md): ageing a host in two minutes, one harness for two releases, and peaks after the disk's burst.
+- [simulator](testing/simulator.md): an observer outside the code, and the bugs that it found.
+- [mutation](testing/mutation.md): the share of random bugs that the checks catch, and the gaps that this closed.
+- [wrong-values](design/wrong-values.md): why bugs that people plant got past the checks, and the tests for late answers, full tables and caches.
+- [blind-bugs](testing/blind-bugs.md): thirty more bugs that were planted blind, of which the checks caught 28.
+- [torture](testing/torture.md): how a real process loses its unsynced writes.
+- [lab-program](testing/lab-program.md): fault hooks live in a program of their own, so that no shipped host can turn its syncs off.
+- [seats-model](testing/seats-model.md): what the model of seats and founding refuted before the design was built.
+- [hunt-above-the-engine](testing/hunt-above-the-engine.md): power cuts under the ledger, disasters in a rollout, two operators, and two builds.
+- [outside-checks](testing/outside-checks.md): models, a mixed group with etcd's Raft, and a hostile reading.
+- [changed-checks](testing/changed-checks.md): every fault test that was changed, and whether that was right.
+- [baseline](testing/baseline.md): the old release is pinned to a commit.
+- [load](testing/load.md): a generator that does not flatter.
+- [scale-runs](testing/scale-runs.md): what a fleet of real machines showed.
+- [election-storm](design/election-storm.md): what it takes to provoke one, and which guards prevent it.
+- [scale-one-core](testing/scale-one-core.md): a host on one core gains nothing from a second P.
+- [shown-on-real-processes](testing/shown-on-real-processes.md): three faults that only the real programs showed.
+- [make-test](testing/make-test.md): which tests may share the cores.
+- [main-job](testing/main-job.md): measuring what clients feel while a fleet is rolled and broken.
+- [joining-a-cluster](design/joining-a-cluster.md): which cluster an empty host joins, and under which id `init` may go on.
+- [aged-benchmark](testing/aged-benchmark.md): ageing a host in two minutes, one harness for two releases, and peaks after the disk's burst.

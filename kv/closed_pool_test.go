@@ -101,13 +101,13 @@ func TestAGoRedisPipelineInShortTLSRecordsCountsOnceAtAStoppingHost(t *testing.T
 	addTwiceInHalves(t, 1)
 }
 
-// The first half is redirected, and the second must not be taken for that one coming back. See journal/service-15-closed-tls-connections.md.
+// The first half is redirected, and the second must not be taken for that one coming back. See journal/bugs/service/service-15-closed-tls-connections.md.
 func TestAGoRedisPipelineInShortTLSRecordsKeepsItsOrderThoughItIsRedirected(t *testing.T) {
 	addTwiceInHalves(t, 2)
 }
 
 // A proxy passes on a pipeline in two short records, and the head has been redirected when the tail comes. go-redis
-// sends the head on only once it has both replies, so the tail must follow it. See journal/service-15-closed-tls-connections.md.
+// sends the head on only once it has both replies, so the tail must follow it. See journal/bugs/service/service-15-closed-tls-connections.md.
 func TestTheTailOfAGoRedisPipelineFollowsItsRedirectedHeadWhateverBecomesOfTheHost(t *testing.T) {
 	host, guest, _ := credentials(t, "")
 	connect := func(s *stage) *terminal {

@@ -11,7 +11,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Host 2 is dead, and this host has no replica of its group. See journal/service-24-redirects-to-a-dead-host.md.
+// Host 2 is dead, and this host has no replica of its group. See journal/bugs/service/service-24-redirects-to-a-dead-host.md.
 func TestAHostOfAnotherCellRedirectsOnlyToAHostThatRuns(t *testing.T) {
 	topology := &Topology{
 		Groups: []Group{{ID: 1, Members: []afloat.HostID{2, 3, 4}, Leader: 2}},

@@ -3,7 +3,7 @@ package kv
 import (
 	"time"
 
-	"github.com/afloat-raft/afloat/rawtcp"
+	"github.com/afloat-raft/afloat/internal/rawtcp"
 )
 
 // The protocol does not mark where a pipeline ends. Yet a closed slot must stay closed until then,

@@ -12,7 +12,7 @@ import (
 // while later ones go by the slots. So ioredis is shown only one master, which also gets every slot that it has a replica for.
 //
 // It takes the first entry of a range for a master, but skips an entry without a name. And it sends a slot's commands
-// to the first host that it has not skipped, master or not. See journal/service-5-one-host-for-a-key.md.
+// to the first host that it has not skipped, master or not. See journal/bugs/service/service-5-one-host-for-a-key.md.
 
 // slotsWithOneMaster is CLUSTER SLOTS for ioredis, and changes the view that it is given. The master has an empty range.
 func (s *Server) slotsWithOneMaster(t *Topology) list {

@@ -16,7 +16,7 @@ import (
 )
 
 // The pipeline has come whole, and has run. redis-py sends all of it again if its connection breaks
-// before it has read the last reply, and a stop must end. See journal/service-32-replies-that-outlast-a-stop.md.
+// before it has read the last reply, and a stop must end. See journal/bugs/service/service-32-replies-that-outlast-a-stop.md.
 func TestAPipelineWhoseRepliesOutlastAStopIsAnsweredOrHasNoEffect(t *testing.T) {
 	for _, valueBytes := range []int{MaxValueBytes, 16 << 10} {
 		t.Run(fmt.Sprint(valueBytes), func(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 // that is the master of no range, and fails the commands that are under way there. A host that
 // has just handed over its groups has such commands. So node-redis is also told of the running
 // hosts that lead nothing, each as the master of an empty range. Other clients might reject
-// such a range, and only ioredis is shown one too. See journal/stock-clients.md.
+// such a range, and only ioredis is shown one too. See journal/design/stock-clients.md.
 
 // emptyRanges returns the extra entries of CLUSTER SLOTS for node-redis. It leaves out the
 // hosts that are down, because node-redis waits until it has connected to every master.

@@ -21,7 +21,7 @@ import (
 )
 
 // A host that has not opened its store yet must redirect. The one that gets the commands cannot tell them from those
-// of a caller who has seen the error. See journal/impossible-stock-clients.md.
+// of a caller who has seen the error. See journal/limits/impossible-stock-clients.md.
 func TestRedisPyRunsNothingBehindACommandThatFailsThoughAHostWithoutAReplicaRedirectsThem(t *testing.T) {
 	checkRedisPyBehindAFailure(t, func(s *Server) { s.replica = NewStandby(s.self, s.options).replica })
 }
@@ -37,12 +37,12 @@ func (l unyielding) Accept() (net.Conn, error) {
 	return struct{ net.Conn }{socket}, nil
 }
 
-// Neither the link nor the kernel takes the rest of the value that is being sent. See journal/service-32-replies-that-outlast-a-stop.md.
+// Neither the link nor the kernel takes the rest of the value that is being sent. See journal/bugs/service/service-32-replies-that-outlast-a-stop.md.
 func TestAPipelineWhoseRepliesOutlastAStopIsAnsweredThoughTheKernelHasNoRoom(t *testing.T) {
 	checkRepliesThatOutlastAStop(t, MaxValueBytes, func(l net.Listener) net.Listener { return unyielding{l} })
 }
 
-// A producer that writes through a buffer looks like redis-py behind a slow link. See journal/service-31-bulk-loads.md.
+// A producer that writes through a buffer looks like redis-py behind a slow link. See journal/bugs/service/service-31-bulk-loads.md.
 func TestAStreamOfArraysIsAnsweredThoughItPausesOnlyWithinCommands(t *testing.T) {
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)
@@ -56,7 +56,7 @@ func TestAStreamOfArraysIsAnsweredThoughItPausesOnlyWithinCommands(t *testing.T)
 	c.expect(":1")
 }
 
-// Each costs it one of four attempts, which no server sees. See journal/service-15-closed-tls-connections.md.
+// Each costs it one of four attempts, which no server sees. See journal/bugs/service/service-15-closed-tls-connections.md.
 func TestAGoRedisPipelineOverTLSSeesNoErrorThoughItsPoolHoldsFourClosedConnections(t *testing.T) {
 	if _, err := pipelineBehindFourClosedConnections(t); err != nil {
 		t.Errorf("the pipeline got %v", err)
@@ -82,7 +82,7 @@ func (c distantConn) Write(p []byte) (int, error) {
 }
 
 // At the first redirect ioredis sends new commands to the other host, while earlier ones are still on
-// their way to this one, and come back later. See journal/impossible-stock-clients.md.
+// their way to this one, and come back later. See journal/limits/impossible-stock-clients.md.
 func TestIoredisKeepsAKeysOrderThoughItGoesOnSendingWhileItIsRedirected(t *testing.T) {
 	checkOrderWhileRedirected(t, "ioredis")
 }
@@ -92,7 +92,7 @@ func TestNodeRedisKeepsAKeysOrderThoughItGoesOnSendingWhileItIsRedirected(t *tes
 }
 
 func checkOrderWhileRedirected(t *testing.T, library string) {
-	const scripts, steps = "../e2e/testdata/clients/", 500
+	const scripts, steps = "../test/e2e/testdata/clients/", 500
 	if _, err := os.Stat(scripts + "node_modules/ioredis"); err != nil {
 		t.Skip("this needs the Node clients; `make test-full` installs them")
 	}
@@ -125,7 +125,7 @@ func checkOrderWhileRedirected(t *testing.T, library string) {
 }
 
 // Host 1 has had a planned restart, and now host 2, which the client takes for the leader, is stopping. Each redirect costs
-// one of four attempts, and so does each closed connection to host 1. See journal/service-15-closed-tls-connections.md.
+// one of four attempts, and so does each closed connection to host 1. See journal/bugs/service/service-15-closed-tls-connections.md.
 func TestAGoRedisPipelineOverTLSSeesNoErrorAfterAPlannedRestart(t *testing.T) {
 	host, guest, _ := credentials(t, "")
 	s := newStage(t, ServerOptions{TLS: host.OpenServerConfig()})
@@ -167,10 +167,10 @@ func TestAGoRedisPipelineOverTLSSeesNoErrorAfterAPlannedRestart(t *testing.T) {
 	}
 }
 
-// It takes the client's id for the key, and so sends the two commands to two hosts at once. See journal/service-38-once-goes-to-another-host.md.
+// It takes the client's id for the key, and so sends the two commands to two hosts at once. See journal/bugs/service/service-38-once-goes-to-another-host.md.
 func TestGoRedisKeepsOnceInOrderWithTheOtherCommandsOfItsKey(t *testing.T) { setOnceAndGet(t, 0) }
 
-// After TRYAGAIN, redis-py comes back to this host for as long as it waits. See journal/service-34-clusterdown-to-redis-py.md.
+// After TRYAGAIN, redis-py comes back to this host for as long as it waits. See journal/bugs/service/service-34-clusterdown-to-redis-py.md.
 func TestAHostThatKnowsNoGroupsDoesNotKeepRedisPyForEver(t *testing.T) {
 	server := newServer(1, nil, ServerOptions{Topology: func() *Topology { return nil }})
 	l := listen(t, "127.0.0.1:0")

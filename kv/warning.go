@@ -13,7 +13,7 @@ import (
 // go-redis sends a pipeline that has timed out to whichever hosts it then takes for the leaders, each group's part to one of them.
 // They must know of it by then. So a host whose replies have not arrived shortly before that timeout warns each group that the
 // pipeline wrote to. The warning is a DEL of a key that does not exist, which changes nothing in any build. Each host
-// that applies it expects that part again. See journal/service-22-a-pipeline-that-goes-to-another-host.md.
+// that applies it expects that part again. See journal/bugs/service/service-22-a-pipeline-that-goes-to-another-host.md.
 
 const (
 	// warnAfter leaves a warning most of a second to commit.

@@ -17,7 +17,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// See journal/service-22-a-pipeline-that-goes-to-another-host.md.
+// See journal/bugs/service/service-22-a-pipeline-that-goes-to-another-host.md.
 func TestAPipelineThatTimedOutIsNotRunAgainByAnotherHost(t *testing.T) {
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)

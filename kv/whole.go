@@ -5,7 +5,7 @@ import "time"
 // redis-py reads nothing until it has sent a whole pipeline, and if its connection breaks before that, it sends all of it
 // again. A stop must end, and cannot wait for a slow link. So no write of a pipeline starts until all of it has come, as
 // for go-redis. redis-py 4 gives no name, so this holds for every client that gives none, unless it sends inline commands. Some of those
-// never wait for a reply, and their pipelines never end. See journal/service-21-a-pipeline-that-outlasts-a-stop.md.
+// never wait for a reply, and their pipelines never end. See journal/bugs/service/service-21-a-pipeline-that-outlasts-a-stop.md.
 
 const (
 	// pieceBytes is the least that redis-py writes at once, if more is to follow a whole command, unless the next is as large.

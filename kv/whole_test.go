@@ -29,7 +29,7 @@ func asArrays(commands ...string) string {
 	return string(out)
 }
 
-// redis-py sends all of a pipeline again when its connection breaks. See journal/service-21-a-pipeline-that-outlasts-a-stop.md.
+// redis-py sends all of a pipeline again when its connection breaks. See journal/bugs/service/service-21-a-pipeline-that-outlasts-a-stop.md.
 func TestAPipelineThatOutlastsAStopIsAnsweredOrHasNoEffect(t *testing.T) {
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)
@@ -170,7 +170,7 @@ func TestOnlyTheWritesOfWhatMayBeRedisPyWaitForTheEndOfTheirPipeline(t *testing.
 	c.expect("-ERR not run").expectEnd()
 }
 
-// That is what `redis-cli --pipe` sends of a text file. See journal/service-31-bulk-loads.md.
+// That is what `redis-cli --pipe` sends of a text file. See journal/bugs/service/service-31-bulk-loads.md.
 func TestInlineCommandsRunAsTheyComeThoughThereAreMoreThanAConnectionCanHold(t *testing.T) {
 	const adds = 5000
 	s := newStage(t, ServerOptions{MaxBufferedBytes: 4 << 20})
@@ -180,7 +180,7 @@ func TestInlineCommandsRunAsTheyComeThoughThereAreMoreThanAConnectionCanHold(t *
 	c.expect(slices.Repeat([]string{":"}, adds)...)
 }
 
-// redis-py sends redirected commands on one by one, and goes on behind one that fails. See journal/service-9-behind-every-error.md.
+// redis-py sends redirected commands on one by one, and goes on behind one that fails. See journal/bugs/service/service-9-behind-every-error.md.
 func TestRedisPyRunsNothingBehindARedirectedCommandThatFails(t *testing.T) {
 	checkRedisPyBehindAFailure(t, func(s *Server) { s.leaving.Store(true) })
 }

@@ -32,13 +32,13 @@ type Suite struct {
 	// real, but nothing here shows that it survives power loss or a failed sync.
 	//
 	// It lets the suite run at all for such an engine, so there is no gain to measure. It is off because it checks less.
-	// No journal entry is about it; journal/damage.md says what the suite does to the files.
+	// No journal entry is about it; journal/design/damage.md says what the suite does to the files.
 	RealFiles bool
 	// Thorough crashes at every I/O step, not a sample, and tries many more
 	// seeds. The environment variable AFLOAT_LONG=1 also turns it on.
 	//
 	// It found a loss in Pebble that the sample had missed. It is off because it takes 9 minutes for bolt, and more for the
-	// others (journal/make-test.md). Turn it on before you ship a backend. See journal/pebble-failures.md.
+	// others (journal/testing/make-test.md). Turn it on before you ship a backend. See journal/design/pebble-failures.md.
 	Thorough bool
 }
 

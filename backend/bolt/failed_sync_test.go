@@ -39,7 +39,7 @@ func (f *forgetfulFile) Sync() error {
 	return f.File.Sync()
 }
 
-// tools/powercut shows the same on real file systems.
+// test/powercut shows the same on real file systems.
 func TestACommitThatAStartShowsAfterAFailedSyncIsOnTheDevice(t *testing.T) {
 	b := create(t)
 	check(t, b.Apply(round(0)), b.Sync())

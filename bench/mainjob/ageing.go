@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/internal/load"
+	"github.com/afloat-raft/afloat/internal/cli/load"
 )
 
 const (

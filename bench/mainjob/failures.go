@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/internal/load"
+	"github.com/afloat-raft/afloat/internal/cli/load"
 )
 
 // victims lead some groups each, as every host of the wide shape does.

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/afloat-raft/afloat/internal/load"
+	"github.com/afloat-raft/afloat/internal/cli/load"
 )
 
 // figures are named like "rollout.forward.p99" and "large.migrate_s".

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/internal/load"
+	"github.com/afloat-raft/afloat/internal/cli/load"
 )
 
 // subject is the host that is worked on, or measured, where that is only one.

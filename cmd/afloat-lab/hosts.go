@@ -6,8 +6,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/afloat-raft/afloat/internal/local"
-	"github.com/afloat-raft/afloat/internal/supervise"
+	"github.com/afloat-raft/afloat/internal/cli/local"
+	"github.com/afloat-raft/afloat/internal/cli/supervise"
 )
 
 // installHosts puts both releases, with fault hooks, into dir. Under `go run` or a

@@ -8,8 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/afloat-raft/afloat/internal/local"
-	"github.com/afloat-raft/afloat/internal/supervise"
+	"github.com/afloat-raft/afloat/internal/cli/local"
+	"github.com/afloat-raft/afloat/internal/cli/supervise"
 )
 
 // hosts holds both releases, built with fault hooks by `make build`. They travel

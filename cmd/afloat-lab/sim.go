@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/internal/sim"
+	"github.com/afloat-raft/afloat/internal/lab/sim"
 )
 
 // simTraceLines is how much of a failed seed's trace a sweep shows.

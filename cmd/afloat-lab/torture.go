@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/afloat-raft/afloat/internal/torture"
+	"github.com/afloat-raft/afloat/internal/lab/torture"
 )
 
 func tortureCommand() *cobra.Command {

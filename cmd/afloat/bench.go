@@ -18,7 +18,7 @@ import (
 
 	"github.com/afloat-raft/afloat/certs"
 	"github.com/afloat-raft/afloat/fleet"
-	"github.com/afloat-raft/afloat/internal/load"
+	"github.com/afloat-raft/afloat/internal/cli/load"
 	"github.com/afloat-raft/afloat/kv"
 )
 

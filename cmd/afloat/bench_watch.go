@@ -6,7 +6,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
-	"github.com/afloat-raft/afloat/internal/load"
+	"github.com/afloat-raft/afloat/internal/cli/load"
 )
 
 // fleetWatch tells a load generator what is being done to the fleet.

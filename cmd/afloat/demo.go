@@ -17,8 +17,8 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
-	"github.com/afloat-raft/afloat/internal/load"
-	"github.com/afloat-raft/afloat/internal/local"
+	"github.com/afloat-raft/afloat/internal/cli/load"
+	"github.com/afloat-raft/afloat/internal/cli/local"
 	"github.com/afloat-raft/afloat/kv"
 )
 

@@ -18,8 +18,8 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
-	"github.com/afloat-raft/afloat/internal/load"
-	"github.com/afloat-raft/afloat/internal/local"
+	"github.com/afloat-raft/afloat/internal/cli/load"
+	"github.com/afloat-raft/afloat/internal/cli/local"
 )
 
 // phaseKilled is the demo's own doing, and no driver's.

@@ -7,13 +7,13 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/buildinfo"
-	"github.com/afloat-raft/afloat/internal/torture/faulty"
+	"github.com/afloat-raft/afloat/internal/lab/torture/faulty"
 )
 
 // faultHooks let a test break this host's disk and network. They replace real syncs
 // with simulated ones, so they exist only in builds with the tag afloat_lab.
 // The tag is off because such a build does not keep what it has confirmed through a real power loss. It gains tests their faults,
-// and nothing to measure. Only afloat-lab needs it. See journal/lab-program.md.
+// and nothing to measure. Only afloat-lab needs it. See journal/testing/lab-program.md.
 type faultHooks struct{ dir string }
 
 func (h *faultHooks) declare(f *pflag.FlagSet) {

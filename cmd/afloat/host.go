@@ -90,10 +90,10 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.StringVar(&s.cluster.Certs, "certs", "", "`folder` made by afloat certs; turns on TLS on every port")
 	f.StringVar(&s.passwordFile, "password-file", "", "`file` with the password for AUTH; without one, clients need a certificate")
 	// Saves certificates, and 1.4 µs of CPU a write. Off because whoever reaches a port can then change any group.
-	// For a network that nobody else can reach. See journal/lab-program.md.
+	// For a network that nobody else can reach. See journal/testing/lab-program.md.
 	f.BoolVar(&s.cluster.Insecure, "insecure", false, "allow listening beyond loopback without certificates")
 	// Saves giving a scraper a key, all of which can write; there is no gain to measure. Off because whoever reaches the admin port
-	// can then read the metrics. For a scraper that is not trusted with the data. See journal/service-13-a-key-for-scrapers.md.
+	// can then read the metrics. For a scraper that is not trusted with the data. See journal/bugs/service/service-13-a-key-for-scrapers.md.
 	f.BoolVar(&s.openMetrics, "open-metrics", false, "serve /metrics to callers that have no certificate")
 
 	f.IntVar(&s.dialect, "dialect", 0, "speak no wire dialect above this `version`")
@@ -102,7 +102,7 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.Var((*byteSize)(&s.config.Budget.MinBytesPerSecond), "pacing-floor", "bytes a second that they get even so, which bounds a migration's time (default: 8MiB)")
 	f.DurationVar(&s.config.ScrubInterval, "scrub-interval", 24*time.Hour, "how often all that is stored is read back, to find damage early; negative for never")
 	// Saves the wait for every voter or a vouching after reboots, which was not measured. Off because an old disk can then lose
-	// writes. For disks that can never be restored, copied or mounted wrongly. See journal/old-and-empty-disks.md.
+	// writes. For disks that can never be restored, copied or mounted wrongly. See journal/design/old-and-empty-disks.md.
 	f.BoolVar(&s.config.TrustDisk, "trust-disk", false, "believe the disk after a reboot, as plain Raft does; an old disk can then lose writes")
 	f.DurationVar(&s.config.ElectionTimeout, "election-timeout", time.Second, "how long a silent leader is waited for")
 	f.DurationVar(&s.drainTimeout, "drain-timeout", 15*time.Second, "how long a stop waits for followers to take over")

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/afloat-raft/afloat/fleet"
-	"github.com/afloat-raft/afloat/internal/local"
-	"github.com/afloat-raft/afloat/internal/supervise"
+	"github.com/afloat-raft/afloat/internal/cli/local"
+	"github.com/afloat-raft/afloat/internal/cli/supervise"
 )
 
 func localCommand() *cobra.Command {

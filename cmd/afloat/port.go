@@ -11,7 +11,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/fleet"
-	"github.com/afloat-raft/afloat/internal/handoff"
+	"github.com/afloat-raft/afloat/internal/cli/handoff"
 	"github.com/afloat-raft/afloat/kv"
 )
 

@@ -35,7 +35,7 @@ With --watch it keeps running, and repairs by itself once a host has been down f
 	yes := f.Bool("yes", false, "do not ask before giving a host up")
 	var auto fleet.AutoRepair
 	// Replaces a dead host's replicas with nobody on call; the time saved was not measured. Off because it moves data unasked, and must keep
-	// the operator's key in a running process. For a fleet whose dead hosts would otherwise wait for long. See journal/repair.md.
+	// the operator's key in a running process. For a fleet whose dead hosts would otherwise wait for long. See journal/design/repair.md.
 	watch := f.Bool("watch", false, "keep running, and repair without asking")
 	f.DurationVar(&auto.After, "after", 10*time.Minute, "with --watch, how long a host must have been down")
 	f.IntVar(&auto.MaxHosts, "max-hosts", 2, "with --watch, do nothing while more `hosts` than this are down")

@@ -96,14 +96,14 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 	dryRun := f.Bool("dry-run", false, "print the plan, and change nothing")
 	yes := f.Bool("yes", false, "do not ask; only commit does")
 	if s.inPlace {
-		// fleet.Rollout.Afresh says what it gains, why it is off and when to use it. See journal/repair.md.
+		// fleet.Rollout.Afresh says what it gains, why it is off and when to use it. See journal/design/repair.md.
 		f.BoolVar(&r.Afresh, "afresh", false, "also restart the hosts that an unfinished restart has done")
 	} else {
 		s.declareEnds(f, &r)
 	}
 	f.IntVar(&r.Limit, "limit", 16, "work on at most this many `hosts` at once")
 	f.Duration("patience", 30*time.Second, "halt once a host has been down, or a group unwell, for this long")
-	// fleet.Rollout.ForgetCommands says what it gains, why it is off and when to use it. See journal/rollout.md.
+	// fleet.Rollout.ForgetCommands says what it gains, why it is off and when to use it. See journal/design/rollout.md.
 	f.BoolVar(&r.ForgetCommands, "forget-commands", false, "declare that no restart command of an earlier driver can still act")
 	if !s.final {
 		f.Var((*hostList)(&r.Hosts), "hosts", "work on these `hosts` only, one at a time and in this order")

@@ -17,7 +17,7 @@ import (
 	"github.com/afloat-raft/afloat/fleet/console"
 	"github.com/afloat-raft/afloat/fleet/metrics"
 	"github.com/afloat-raft/afloat/internal/buildinfo"
-	"github.com/afloat-raft/afloat/internal/local"
+	"github.com/afloat-raft/afloat/internal/cli/local"
 	"github.com/afloat-raft/afloat/kv"
 )
 

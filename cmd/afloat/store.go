@@ -166,7 +166,7 @@ Once a commit has deleted the mirror it is refused.`,
 	}
 	to := cmd.Flags().String("to", "flat", "the `backend` to go back to")
 	// Lets a host go back on a mirror that is behind; there is no gain to measure. Off because its replicas must then catch up before they
-	// vote: on every host at once that left no voter. For a minority of each group, if the new program cannot run. See journal/stale-take-up.md.
+	// vote: on every host at once that left no voter. For a minority of each group, if the new program cannot run. See journal/design/stale-take-up.md.
 	allowStale := cmd.Flags().Bool("allow-stale", false, "go back even if the replicas may then lack acknowledged writes")
 	return offline(cmd, func(c afloat.Config) error {
 		if err := actAsOwner(c.Dir); err != nil {
@@ -216,7 +216,7 @@ if that fails, copy its folder. If the store keeps several, both commands need -
 		Example: "  afloat store discard --data /var/lib/afloat/store --lose-writes",
 	}
 	// Frees the room of the kept backend, which was not measured. Off because that may hold the last copy of a write.
-	// For when the fleet is healthy and no group was recovered, or after an export. See journal/stale-take-up.md.
+	// For when the fleet is healthy and no group was recovered, or after an export. See journal/design/stale-take-up.md.
 	sure := cmd.Flags().Bool("lose-writes", false, "accept the loss of any write that only the former authority holds")
 	which := whichFlag(cmd)
 	return offline(cmd, func(c afloat.Config) error {

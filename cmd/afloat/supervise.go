@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/afloat-raft/afloat/internal/supervise"
+	"github.com/afloat-raft/afloat/internal/cli/supervise"
 )
 
 func superviseCommand() *cobra.Command {
@@ -54,7 +54,7 @@ release's name ever crosses the network.`,
 	f.StringVar(&o.PIDFile, "pidfile", "", "`file` for the host's process id")
 	f.BoolVar(&o.Revive, "revive", true, "start the host again when it dies")
 	// Leaves no host behind when its parent dies; there is no gain to measure. Off because a host must outlive the command that
-	// started it. For tests and the demo. See journal/local-processes.md.
+	// started it. For tests and the demo. See journal/testing/local-processes.md.
 	f.BoolVar(&tied, "tied", false, "stop when standard input closes, so as not to outlive a parent")
 	f.DurationVar(&o.UpTimeout, "up-timeout", 2*time.Minute, "how long a new release is on trial, to come up and not crash")
 	f.DurationVar(&o.StopTimeout, "stop-timeout", time.Minute, "how long a host has to drain before it is killed")

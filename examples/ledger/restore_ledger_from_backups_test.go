@@ -10,7 +10,7 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/examples/ledger/book"
 	"github.com/afloat-raft/afloat/fleet"
-	"github.com/afloat-raft/afloat/internal/runbook"
+	"github.com/afloat-raft/afloat/internal/lab/runbook"
 )
 
 // The books stay on the hosts, with transfers that the backups lack. A host that believed

@@ -20,7 +20,7 @@ import (
 	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/examples/ledger/book"
 	"github.com/afloat-raft/afloat/fleet"
-	"github.com/afloat-raft/afloat/internal/local"
+	"github.com/afloat-raft/afloat/internal/cli/local"
 )
 
 type (

@@ -8,7 +8,7 @@ import (
 )
 
 // This file decides when a replica takes a snapshot, and how much log it keeps.
-// journal/space.md has the measurements behind its numbers.
+// journal/design/space.md has the measurements behind its numbers.
 
 const (
 	// A replica takes a snapshot once its new log is logPerSnapshot times the size of the last.

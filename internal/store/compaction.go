@@ -18,7 +18,7 @@ import (
 const (
 	// LogWorthCopying is how many times a snapshot must outweigh the log after it, for that
 	// log to be copied rather than replaced. A copied byte is read, written twice by Pebble, read back from
-	// both backends and stored in both, and the way back waits for that. journal/short-logs.md has the figures.
+	// both backends and stored in both, and the way back waits for that. journal/design/short-logs.md has the figures.
 	LogWorthCopying = 16
 	// compactionPatience is how long the mirror waits while no replica answers or writes a snapshot.
 	compactionPatience = 30 * time.Second

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/afloat-raft/afloat/rawtcp"
+	"github.com/afloat-raft/afloat/internal/rawtcp"
 )
 
 // socket is a connection whose Write, once the handshake is over, never blocks: what

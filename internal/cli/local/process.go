@@ -1,0 +1,295 @@
+package local
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/cli/supervise"
+)
+
+// StopAtOnce makes a host stop without handing its leadership over, which is
+// what to do when all the others stop too.
+const StopAtOnce = syscall.SIGUSR2
+
+const pollInterval = 10 * time.Millisecond
+
+// lastWordsBytes is how much of the end of a log is searched for why its host stopped.
+const lastWordsBytes = 1 << 20
+
+// Start starts a host, and returns when it serves. With release "" the host keeps
+// its last one. If it runs another release it is stopped first; if it runs that
+// one, nothing changes. If it refuses to start, the error is its own reason, and a
+// host that was running is put back on its last release.
+func (c *Cluster) Start(ctx context.Context, id afloat.HostID, release string) error {
+	if _, err := c.Host(id); err != nil {
+		return err
+	}
+	if release != "" {
+		if _, err := c.setup.program(release); err != nil {
+			return err
+		}
+	}
+	wasServing := false
+	// A host that was killed a moment ago still counts as running, but never answers.
+	for c.Running(id) {
+		if c.serves(ctx, id) {
+			if release == "" || release == c.Release(id) {
+				return nil
+			}
+			if err := c.Stop(ctx, id); err != nil {
+				return err
+			}
+			wasServing = true
+		} else if err := pause(ctx); err != nil {
+			return fmt.Errorf("host %d is running but does not serve; see %s: %w", id, c.LogFile(id), err)
+		}
+	}
+	logged, err := c.launch(ctx, id, release)
+	if err != nil {
+		return err
+	}
+	if err = c.awaitServing(ctx, id, logged); err == nil || !wasServing || c.Running(id) {
+		return err
+	}
+	if back := c.Start(ctx, id, ""); back != nil {
+		return errors.Join(err, back)
+	}
+	return fmt.Errorf("%w\nHost %d serves again, on release %s", err, id, c.Release(id))
+}
+
+// AwaitCaughtUp waits until each of a host's replicas is proven and knows a
+// leader. That takes a quorum of the other hosts. If the host ends, the error is its own reason.
+func (c *Cluster) AwaitCaughtUp(ctx context.Context, id afloat.HostID) error {
+	for {
+		report, err := c.Fleet().Report(ctx, id)
+		if err == nil && report.Directory > 0 && len(report.Adrift) == 0 {
+			if dir, err := c.Fleet().Directory(ctx); err == nil && report.Replicas.Total >= len(dir.HeldBy(id)) {
+				return nil
+			}
+		}
+		if !c.Running(id) {
+			log := c.logSince(id, -lastWordsBytes)
+			return fmt.Errorf("host %d has stopped: %s", id, reason(log[max(0, strings.LastIndex(log, supervise.CameUp)):]))
+		}
+		if stopped := pause(ctx); stopped != nil {
+			return errors.Join(fmt.Errorf("host %d has not caught up: %w", id, stopped), err)
+		}
+	}
+}
+
+// Release returns the release that a host last came up with.
+func (c *Cluster) Release(id afloat.HostID) string {
+	name, _ := supervise.Remembered(c.file(id, ".release"))
+	return cmp.Or(name, c.setup.Release)
+}
+
+// launch starts a host's supervisor, and returns how long its log was until then.
+//
+// The log is locked before it becomes the supervisor's output. The host inherits
+// it, so the lock lasts exactly as long as either of them lives. That is how we
+// know that a process id in a file is still ours.
+func (c *Cluster) launch(ctx context.Context, id afloat.HostID, release string) (logged int64, err error) {
+	log, err := os.OpenFile(c.LogFile(id), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+	if err != nil {
+		return 0, err
+	}
+	defer log.Close()
+	for syscall.Flock(int(log.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
+		if err := pause(ctx); err != nil {
+			return 0, fmt.Errorf("host %d is being started by somebody else: %w", id, err)
+		}
+	}
+	if logged, err = log.Seek(0, io.SeekEnd); err != nil {
+		return 0, err
+	}
+	cmd, err := c.command(id, cmp.Or(release, c.Release(id)))
+	if err != nil {
+		return 0, err
+	}
+	cmd.Stdout, cmd.Stderr = log, log
+	if c.tied { // cmd keeps our end open until the supervisor exits, or we do
+		if _, err := cmd.StdinPipe(); err != nil {
+			return 0, err
+		}
+	}
+	if err := cmd.Start(); err != nil {
+		return 0, fmt.Errorf("start host %d: %w", id, err)
+	}
+	go cmd.Wait() //nolint:errcheck // only to reap it, should we outlive it
+	return logged, os.WriteFile(c.file(id, ".supervisor"), fmt.Appendln(nil, cmd.Process.Pid), 0o644)
+}
+
+func (c *Cluster) command(id afloat.HostID, release string) (*exec.Cmd, error) {
+	program, err := c.setup.program(release)
+	if err != nil {
+		return nil, err
+	}
+	args := []string{
+		"supervise", "--revive=false", fmt.Sprint("--tied=", c.tied), "--start", release,
+		"--state", c.file(id, ".release"), "--pidfile", c.file(id, ".pid"),
+	}
+	for _, r := range c.setup.Releases {
+		args = append(args, "--release", r.Name+"="+r.Path)
+	}
+	args = append(args, "--", "host", "--cluster", c.foundingFile(), "--id", fmt.Sprint(id))
+	if h, _ := c.Host(id); int(id) > c.setup.Founders {
+		args = append(args, "--zone", h.Zone, "--data", h.Data, "--raft", h.Raft, "--client", h.Client, "--admin", h.Admin)
+		for _, earlier := range c.Hosts()[c.setup.Founders : id-1] { // the file lists only the founders, which may all be retired
+			args = append(args, "--join", earlier.Admin)
+		}
+	}
+	cmd := exec.Command(program, slices.Concat(args, c.setup.HostArgs, c.setup.ArgsByHost[id])...)
+	// Hosts that each believe they have the whole machine waste it on idle spinning.
+	share := fmt.Sprint("GOMAXPROCS=", max(2, runtime.NumCPU()/len(c.Hosts())))
+	cmd.Env = slices.Concat([]string{share}, os.Environ(), c.setup.Env)
+	cmd.Dir = c.Dir
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	return cmd, nil
+}
+
+func (c *Cluster) awaitServing(ctx context.Context, id afloat.HostID, logged int64) error {
+	for {
+		log := c.logSince(id, logged)
+		// The log tells our host from a stranger that has its ports.
+		if strings.Contains(log, supervise.CameUp) && c.serves(ctx, id) {
+			return nil
+		}
+		if !c.Running(id) {
+			return fmt.Errorf("host %d did not start: %s", id, reason(c.logSince(id, logged)))
+		}
+		if err := pause(ctx); err != nil {
+			return fmt.Errorf("host %d does not serve yet; see %s: %w", id, c.LogFile(id), err)
+		}
+	}
+}
+
+func (c *Cluster) serves(ctx context.Context, id afloat.HostID) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	_, err := c.Fleet().Report(ctx, id)
+	return err == nil
+}
+
+// logSince counts a negative offset from the end.
+func (c *Cluster) logSince(id afloat.HostID, offset int64) string {
+	f, err := os.Open(c.LogFile(id))
+	if err != nil {
+		return ""
+	}
+	defer f.Close()
+	if offset < 0 {
+		offset, _ = f.Seek(offset, io.SeekEnd) // 0 if the log is shorter
+	}
+	b, _ := io.ReadAll(io.NewSectionReader(f, offset, 16<<20))
+	return string(b)
+}
+
+// reason picks a host's last words out of its log. The supervisor's follow them.
+func reason(log string) string {
+	for _, marker := range []string{"\npanic: ", "\nError: "} {
+		if _, words, ok := strings.Cut("\n"+log, marker); ok {
+			words, _, _ = strings.Cut(words, "\nError: ")
+			words, _, _ = strings.Cut(words, "\ntime=")
+			return strings.TrimSpace(words)
+		}
+	}
+	return "it exited without a word"
+}
+
+// Running tells whether the host, or its supervisor, is alive.
+func (c *Cluster) Running(id afloat.HostID) bool {
+	log, err := os.Open(c.LogFile(id))
+	if err != nil {
+		return false
+	}
+	defer log.Close()
+	if err := syscall.Flock(int(log.Fd()), syscall.LOCK_SH|syscall.LOCK_NB); err != nil {
+		return true
+	}
+	_ = syscall.Flock(int(log.Fd()), syscall.LOCK_UN) // at once, though a fork may hold the descriptor
+	return false
+}
+
+// PID returns the process id of a running host.
+func (c *Cluster) PID(id afloat.HostID) (int, error) { return c.readPID(id, ".pid") }
+
+func (c *Cluster) readPID(id afloat.HostID, suffix string) (int, error) {
+	b, err := os.ReadFile(c.file(id, suffix))
+	pid, _ := strconv.Atoi(strings.TrimSpace(string(b)))
+	if err != nil || pid <= 1 || !c.Running(id) {
+		return 0, fmt.Errorf("host %d is not running", id)
+	}
+	return pid, nil
+}
+
+// Signal sends a signal to a host, and not to its supervisor.
+func (c *Cluster) Signal(id afloat.HostID, sig syscall.Signal) error {
+	pid, err := c.PID(id)
+	if err != nil {
+		return err
+	}
+	return syscall.Kill(pid, sig)
+}
+
+// Stop drains a host, and returns once it has exited. One that is down stays so.
+func (c *Cluster) Stop(ctx context.Context, id afloat.HostID) error {
+	return c.end(ctx, id, syscall.SIGTERM, syscall.SIGCONT)
+}
+
+// Kill is kill -9, and returns once the host is gone. It stays down until it is started.
+func (c *Cluster) Kill(ctx context.Context, id afloat.HostID) error {
+	// The host first, so that its supervisor reaps it. It may be between two
+	// releases, and then the supervisor must be stopped too.
+	_ = c.Signal(id, syscall.SIGKILL)
+	return c.end(ctx, id, StopAtOnce, syscall.SIGTERM)
+}
+
+// end signals a host and its supervisor, which form a process group, until both are gone.
+func (c *Cluster) end(ctx context.Context, id afloat.HostID, signals ...syscall.Signal) error {
+	if _, err := c.Host(id); err != nil {
+		return err
+	}
+	for signalled := 0; c.Running(id); {
+		if group, err := c.readPID(id, ".supervisor"); err == nil && group != signalled {
+			signalled = group
+			for _, sig := range signals {
+				if err := syscall.Kill(-group, sig); err != nil && !errors.Is(err, syscall.ESRCH) {
+					return fmt.Errorf("signal host %d: %w", id, err)
+				}
+			}
+		}
+		if err := pause(ctx); err != nil {
+			return fmt.Errorf("host %d has not stopped yet; see %s: %w", id, c.LogFile(id), err)
+		}
+	}
+	return removeFiles(c.file(id, ".supervisor"))
+}
+
+func pause(ctx context.Context) error {
+	select {
+	case <-time.After(pollInterval):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func removeFiles(paths ...string) error {
+	var errs []error
+	for _, path := range paths {
+		errs = append(errs, os.RemoveAll(path))
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,120 @@
+package supervise
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/internal/cli/handoff"
+)
+
+// CameUp is logged each time that a host has come up, and its release is remembered.
+const CameUp = "the host came up"
+
+// ending says how one run of a host ended.
+type ending struct {
+	cameUp bool
+	next   Release // what it asked for, if anything
+	again  bool    // it asked for a fresh start
+	unfit  bool    // it said that only another release can open the store
+	killed bool    // by somebody else's SIGKILL
+	err    error   // nil if it exited with status 0
+}
+
+// run starts a release and waits for it to exit. One that is on trial is killed
+// if it does not come up in time; any other has nothing better to yield to.
+// failed names the release that this one is started in place of, if any.
+func (o *Options) run(ctx context.Context, r Release, onTrial bool, failed string) ending {
+	cmd, pipe, err := o.start(ctx, r, failed)
+	if err != nil {
+		return ending{err: fmt.Errorf("start release %s: %w", r.Name, err)}
+	}
+	defer pipe.Close()
+	stopNoting := o.insist("cannot write the pidfile", func() error { return o.notePID(cmd.Process.Pid) })
+	o.Logger.Info("started the host", "release", r.Name, "pid", cmd.Process.Pid)
+
+	// A host takes the port as it starts. If it does not, clients should be refused rather than kept waiting.
+	// Once it is up, whatever is in the mailbox is what it has left for its own successor.
+	discard := time.AfterFunc(handoffTime, o.mailbox.Discard)
+	defer discard.Stop()
+
+	if onTrial {
+		_ = pipe.SetReadDeadline(time.Now().Add(o.UpTimeout)) // a pipe always takes a deadline
+	}
+	var end ending
+	late := errors.Is(o.listen(pipe, r, &end, discard), os.ErrDeadlineExceeded)
+	if late {
+		_ = cmd.Process.Kill() // fails only if it has exited
+	}
+	stopNoting()
+	_ = cmd.Wait() // ProcessState tells the same, without ctx's error mixed in
+
+	status, _ := cmd.ProcessState.Sys().(syscall.WaitStatus)
+	switch {
+	case late:
+		end.err = fmt.Errorf("release %s did not serve within %v", r.Name, o.UpTimeout)
+	case !cmd.ProcessState.Success():
+		end.killed = status.Signaled() && status.Signal() == syscall.SIGKILL
+		end.err = fmt.Errorf("release %s ended with %v", r.Name, cmd.ProcessState)
+	case o.PIDFile != "" && end.next == Release{}:
+		end.err = o.removePID()
+	}
+	return end
+}
+
+// start returns the running host and the pipe on which it speaks.
+func (o *Options) start(ctx context.Context, r Release, failed string) (*exec.Cmd, *os.File, error) {
+	ours, theirs, err := os.Pipe()
+	if err != nil {
+		return nil, nil, err
+	}
+	defer theirs.Close()
+	cmd := exec.CommandContext(ctx, r.Path, o.Args...)
+	cmd.Env = append(os.Environ(), fleet.SupervisorEnv+"="+o.names(), fleet.SupervisorFailedEnv+"="+failed, handoff.Env+"=1")
+	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, append([]*os.File{theirs}, o.mailbox.Files()...)
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	cmd.WaitDelay = o.StopTimeout
+	if err := cmd.Start(); err != nil {
+		return nil, nil, errors.Join(err, ours.Close())
+	}
+	return cmd, ours, nil
+}
+
+// listen records what the host says, until it exits or the pipe's deadline passes.
+func (o *Options) listen(pipe *os.File, r Release, end *ending, discard *time.Timer) error {
+	stopRemembering := func() {}
+	defer func() { stopRemembering() }()
+	lines := bufio.NewScanner(pipe)
+	for lines.Scan() {
+		if name, ok := strings.CutPrefix(lines.Text(), fleet.SupervisorNext); ok {
+			if end.next, ok = o.installed(name); !ok {
+				o.Logger.Error("the host asked for a release that is not installed", "release", name)
+				end.next = r
+			}
+		} else if lines.Text() == fleet.SupervisorAgain {
+			end.again = true
+		} else if lines.Text() == fleet.SupervisorUnfit {
+			end.unfit = true
+		} else if lines.Text() == fleet.SupervisorUp {
+			end.cameUp = true
+			discard.Stop()
+			_ = pipe.SetReadDeadline(time.Time{})
+			stopRemembering()
+			stopRemembering = o.insist("cannot remember the release", func() error { return o.remember(r) })
+			o.Logger.Info(CameUp, "release", r.Name)
+		}
+	}
+	if errors.Is(lines.Err(), bufio.ErrTooLong) {
+		_, err := io.Copy(io.Discard, pipe)
+		return err
+	}
+	return lines.Err()
+}

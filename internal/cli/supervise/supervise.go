@@ -1,0 +1,179 @@
+// Package supervise runs one host, and changes its release when the host asks.
+//
+// It owns the choice of release: it starts only programs that it was given, and
+// remembers the last one that came up. It assumes that the host speaks the
+// protocol of [fleet.Supervised], and that a release which cannot use a store
+// refuses it without harm. It guarantees that at most one host runs at a time,
+// and that a new release which does not come up, or soon crashes, is followed by
+// the one before it. A host is revived on a release that can open its store, if one is installed.
+package supervise
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/afloat-raft/afloat/internal/cli/handoff"
+)
+
+// Release is a program that was installed beforehand.
+type Release struct{ Name, Path string }
+
+// Options describe what to run. Releases and StateFile are required.
+type Options struct {
+	// Releases may be started. The first is used if none is remembered.
+	Releases []Release
+	// Args are given to whichever release runs.
+	Args []string
+	// Start names a release to begin with, in place of the remembered one.
+	Start string
+	// StateFile remembers the release.
+	StateFile string
+	// PIDFile, if set, holds the host's process id.
+	PIDFile string
+	// Revive starts a host again after it has crashed or been killed.
+	Revive bool
+	// UpTimeout is how long a new release is on trial: by then it must have come up,
+	// and not have crashed. The default is 2 minutes.
+	UpTimeout time.Duration
+	// StopTimeout is how long a host has to drain before it is killed. The default is 1 minute.
+	StopTimeout time.Duration
+	Logger      *slog.Logger
+
+	mailbox *handoff.Mailbox // set by Run
+}
+
+// handoffTime is how long the client port of a host that restarts is kept open for the next to take.
+const handoffTime = 5 * time.Second
+
+// A host that keeps crashing is revived after pauses that grow between these two.
+const minRevivePause, maxRevivePause = 100 * time.Millisecond, 10 * time.Second
+
+// Run supervises the host until it stops for good, or until ctx ends and it has drained.
+func Run(ctx context.Context, o Options) error {
+	o.UpTimeout = cmp.Or(o.UpTimeout, 2*time.Minute)
+	o.StopTimeout = cmp.Or(o.StopTimeout, time.Minute)
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	release, err := o.first()
+	if err != nil {
+		return err
+	}
+	if o.mailbox, err = handoff.New(); err != nil {
+		return err
+	}
+	defer o.mailbox.Close()
+	var fallback Release // set while release is on trial
+	var failed string    // set while release stands in for one that failed its trial
+	pause := minRevivePause
+	for {
+		began := time.Now()
+		end := o.run(ctx, release, fallback != Release{}, failed)
+		failed = ""
+		if end.cameUp && (end.err == nil || end.killed || time.Since(began) > o.UpTimeout) {
+			fallback = Release{}
+		}
+		switch {
+		case ctx.Err() != nil, end.killed && !o.Revive:
+			return end.err
+		case fallback != Release{}:
+			o.Logger.Error("the release did not come up and stay up, so the last one returns",
+				"release", release.Name, "last", fallback.Name, "err", end.err)
+			if !end.killed { // which says nothing about the release
+				failed = release.Name
+			}
+			release, fallback = fallback, Release{}
+		case end.err == nil && end.again:
+			o.Start = ""
+			if release, err = o.first(); err != nil {
+				return err
+			}
+		case !end.killed && end.next != Release{}: // even after a crash, or nobody could leave a release that crashes as it stops
+			release, fallback = end.next, release
+		case end.err == nil || !o.Revive:
+			return end.err
+		default:
+			if time.Since(began) > maxRevivePause {
+				pause = minRevivePause
+			}
+			o.Logger.Error("the host died, and will be started again", "after", pause, "err", end.err)
+			select {
+			case <-time.After(pause):
+			case <-ctx.Done():
+				return end.err
+			}
+			pause = min(2*pause, maxRevivePause)
+			o.Start = ""
+			release = o.revival(release, end)
+		}
+	}
+}
+
+// revival chooses the release that follows one that has died. Only the release's own word that it cannot
+// open the store leads to one that nobody chose: a port that is taken must not upgrade a host.
+func (o *Options) revival(died Release, end ending) Release {
+	if end.unfit {
+		return o.Releases[(slices.Index(o.Releases, died)+1)%len(o.Releases)]
+	}
+	if last, err := o.first(); err == nil && !end.cameUp {
+		return last
+	}
+	return died
+}
+
+// first chooses the release to begin with.
+func (o *Options) first() (Release, error) {
+	if len(o.Releases) == 0 {
+		return Release{}, errors.New("no release is installed: name at least one")
+	}
+	remembered, err := Remembered(o.StateFile)
+	if err != nil {
+		return Release{}, err
+	}
+	name := cmp.Or(o.Start, remembered, o.Releases[0].Name)
+	release, ok := o.installed(name)
+	if !ok {
+		return Release{}, fmt.Errorf("release %q is not installed, only %s: install it, or choose another", name, o.names())
+	}
+	return release, nil
+}
+
+func (o *Options) installed(name string) (Release, bool) {
+	i := slices.IndexFunc(o.Releases, func(r Release) bool { return r.Name == name })
+	if i < 0 {
+		return Release{}, false
+	}
+	return o.Releases[i], true
+}
+
+func (o *Options) names() string {
+	var names []string
+	for _, r := range o.Releases {
+		names = append(names, r.Name)
+	}
+	return strings.Join(names, ",")
+}
+
+// Remembered returns the release that last came up under a state file, or "".
+func Remembered(stateFile string) (string, error) {
+	b, err := os.ReadFile(stateFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", fmt.Errorf("read the last release: %w", err)
+	}
+	return strings.TrimSpace(string(b)), nil
+}
+
+// remember is called only for a release that has come up, so one that refused
+// the store is never tried again by itself.
+func (o *Options) remember(r Release) error {
+	if last, err := Remembered(o.StateFile); err == nil && last == r.Name {
+		return nil
+	}
+	return writeLine(o.StateFile, r.Name)
+}

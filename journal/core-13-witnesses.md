@@ -1,31 +1,0 @@
-# Old disks outvoted a host that was up and knew better (core-13)
-
-**How it showed,** in three scripts that each committed another entry in the place of a saved write.
-- Two old disks of five, from when the group had three voters, elected a leader before the two new voters had missed theirs ([core-10](core-10-old-disks-of-a-smaller-group.md)).
-- A voter had the write, but its log did not count the vouching for an old disk. It was outvoted after its turn ([core-11](core-11-vouching-outvotes-a-witness.md)).
-- Both disks with the write were put back. The third voter had heard of its commit, and voted all the same ([most disks lost](impossible-most-disks-lost.md)).
-
-**The cause.** A voter compared a candidate's log only with its own, and made no use of what it had heard of others.
-
-**The fix** is `internal/raft/witness.go`. A replica withholds its pre-vote, from itself too, from a log that lacks what it has heard of.
-- That is the highest commit that a leader has named. While no disk is old, such a log could not win anyway.
-- If the replica is unproven or vouched for, it is also a newer log that has asked for its vote within a timeout, and whose refusal would not stop the election. Either that host is no voter by the replica's own log,
-  or the replica is vouched for, and the host says that it hears the replica and has asked in vain for a timeout.
-- An unproven replica gives no pre-vote for 1.5 timeouts after it starts, so that such a host can reach it.
-
-The wait has no bound, so it must not be silent. `status.Group.Withholds` and `afloat status` name the host or the entry, and the two ways on: bring back or vouch for the disks that are not old, or give the writes up, by stopping the witness or restarting the voter that has heard.
-
-**The tests.** The three scripts failed before, and pass unchanged: `TestTwoOldDisksFromWhenTheGroupHadThreeVotersDoNotOutvoteNewVotersThatAreUp`, `TestAVouchingForOldDisksDoesNotOutvoteAVoterThatHasTheWriteAndCannotWin` and `TestAVoterThatHasHeardOfACommitElectsNobodyWithoutIt`.
-Three more beside them try the ways on, and voters of which the old disks have never heard. The simulator has the first story (`TestOldDisksOfASmallerGroupDoNotOutvoteTheVotersThatItHasGained`).
-On five hosts in one process, with the new voters out of reach for 0.3 s, the first story kept its writes in five runs of five, and without the rule had not healed after 25 s. That test rests on a sleep, and was not kept.
-Four planted bugs, `standing-witness-*` and `standing-heard-commit-ignored`, take out a clause each. The other models already let any vote be withheld, so they cover the safety of this. `spec/witness.pml` shows its gain, and refutes each clause's absence, with the timers as assumptions.
-
-**The cost.** After a blackout the first election comes 1.5 timeouts after the last start, and came after 0.2. The replicas are unproven for that much longer, so a disk that is lost meanwhile makes a vouching necessary. A true vouching that is given before a voter with a newer log has been heard may have to be repeated.
-A pre-vote now uses the flag `Overdue`, which earlier builds ignore and never set, so one of those is still outvoted after its turn. No format changes. The delay was not measured on real hosts.
-
-**What is left.** All of it is kept in memory. A voter that restarts forgets the commit, and a witness that is silent for a timeout is outvoted. A heartbeat gives no term for its commit, so an old log that is long enough, but holds other entries, passes.
-A voter that has only heard of a commit does not stop a vouched majority that can do without it.
-
-**Attack.** The wait can also strike where no disk is old. A witness that is no voter and is deaf, or a voter that reaches only one of a vouched majority, keeps its group leaderless until its links are mended or it is stopped, as status says.
-Before, the others elected. Each looks just like one that has a saved write, so that is a cost of the fix (`TestAWitnessThatIsPartlyCutOffIsNamedAndWaitedForUntilItIsMendedOrStopped`). Such a voter is still outvoted if it begins to ask only when the others do.
-By reading, a commit that was heard bars no log after a recovery or a vouched election, since both end in a later term, and ea7e7c7 asks again after a refusal.

@@ -1,30 +1,0 @@
-# pauses-3, check-5: a host that was cut off only from its leader completed nothing
-
-**How it showed.** One path of three was cut. Every write and read through the follower at its end failed, for as long as the cut lasted. So did its large writes if that path lost only large packets.
-
-**Cause.** The leader kept its quorum, and the other follower rightly refused the stranded one its vote. Nothing else looked at a member that the leader does not need.
-
-**Fix.** A follower that a member has kept asking for three timeouts tries its own path to it with padding. If that comes back, it tells the leader. The leader hands over to it, if its rehearsal shows it in contact with
-more members than the leader is (`raft/stranded.go`). That number rises each time, so leadership does not go round. A host whose own link is at fault returns no padding, and moves no leader.
-Learners count too. A wait of one timeout was tried earlier, and stalled connections then caused handovers under overload.
-So did the first form of this fix, in one run of the stage `overload`: it counted the timeout after the last complaint as well. If the leader still hears the member, their path must now be failing at that moment, and the leader not overloaded (`TestAConnectionThatStallsUntilItIsReplacedMovesNoLeader`).
-
-A transfer to a named host must not lower the number, or the fleet would return leadership at once. That also mends [pauses-5](pauses-5-return-to-a-bad-leader.md).
-A leader that must go, because it drains, lags or is damaged, takes any successor as before.
-
-**Test.** `TestAHostThatIsCutOffOnlyFromItsLeaderCompletesRequests` and the rig's stage `cut-from-leader` failed without the fix, and pass unchanged. `stranded_test.go` in `internal/replica` adds large packets, a learner, a preferred leader, and a host whose own link is broken.
-`TestAHostThatIsCutOffOnlyFromItsLeaderDisturbsNoOther` forbade the handover, and [was replaced](changed-checks.md#a-handover-for-a-stranded-host).
-
-**Cost.** The stranded host is out for about four timeouts, and the group has one handover. A transfer to a named host waits until every member that the leader hears has answered the rehearsal, where a quorum was enough.
-After a network fault it can fail for up to 20 timeouts, until padding is tried again; or for 30, if the successor's path to a host of an earlier build has failed. Three fields of messages that were zero gained a meaning. All three hosts need the fix.
-
-**A less fit voter.** At first nothing moved if every follower that reached the stranded host was less fit than the leader. One with a slow disk now takes over, if it says that it has had no reason to give leaderships away for 30 timeouts.
-`TestAHostThatIsCutOffFromItsLeaderCompletesRequestsThoughOnlyALessFitVoterReachesIt` had no write done without that.
-
-**Left.** Nothing moves if each such follower is full, draining or copying, or its syncs take over half a timeout. That is a second fault. Letting one with such syncs lead was tried: it handed back, 14 to 16 elections in 60 timeouts, and other hosts' writes failed too.
-Passing requests on through a third host would be a new feature. `TestAHostThatIsCutOffFromItsLeaderCompletesRequestsThoughOnlyAVoterThatCannotLeadReachesIt` shows it.
-
-**Attack.** Someone else timed a named transfer beside a dead, drained, slow or hung third member, beside learners that lack the log, and after passing cuts. None took longer than before.
-It fails for as long as the successor cannot reach a learner that the leader does, as intended. Real fleets with two or three of five hosts of ea7e7c7, both releases among them, had no crash and no wrong answer
-under lost large packets, a cut, loss and a narrow link. Leaders returned within 5 s, or after 31 s if the host that had lost its large packets was new.
-The rule for a less fit voter was only read. A host that is [blamed for its links](check-6-a-leader-on-a-slow-link.md) does not take over from a fit leader, and that can last for 600 timeouts.

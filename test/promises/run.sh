@@ -1,0 +1,69 @@
+#!/bin/bash
+# Checks a build against PROMISES.md and ADDED.md. See README.md.
+#
+#   [SEED=n] run.sh CHECKOUT OUTDIR [stage...]
+#
+# Exit status: 0 if nothing is broken, 1 if a promise is, 2 if the rig could not judge.
+set -u
+[ $# -ge 2 ] || { echo "usage: [SEED=n] $0 CHECKOUT OUTDIR [stage...]" >&2; exit 2; }
+[ "$(id -u)" = 0 ] || { echo "$0: needs root, for namespaces and loop devices" >&2; exit 2; }
+here=$(dirname "$(realpath "$0")") bin=$(realpath -m "$1/bin") out=$(realpath -m "$2")
+shift 2
+for tool in "$bin/afloat" "$bin/afloat-v1" go ip tc nft unshare nsenter setpriv prlimit mkfs.ext4 chattr fallocate fsfreeze /usr/bin/python3; do
+	command -v "$tool" >/dev/null || { echo "$0: $tool is missing" >&2; exit 2; }
+done
+mkdir -p "$out" && (cd "$here" && GOWORK=off go build -buildvcs=false -o "$out/rig" .) || exit 2
+stages=$("$out/rig" list "$@") || exit 2
+
+# Beside the programs that ship there are the ledger's two, the probe, and the new release with a fault that is laid over its source.
+mkdir -p "$out/bin" && cp "$bin/afloat" "$bin/afloat-v1" "$out/bin" || exit 2
+printf '{"Replace": {"cmd/afloat/faults_none.go": "%s", "examples/probe/main.go": "%s"}}' "$here/testdata/planted.go" "$here/testdata/probe/main.go" >"$out/bin/overlay.json"
+build() { CGO_ENABLED=0 go build -C "$bin/.." -buildvcs=false -o "$out/bin/$1" "${@:2}"; }
+build afloat-planted -overlay "$out/bin/overlay.json" ./cmd/afloat && build probe -overlay "$out/bin/overlay.json" ./examples/probe &&
+	build ledger-v1 -tags ledger_v1 ./examples/ledger && build ledger-v2 ./examples/ledger || exit 2
+
+# Three stages need more, which takes a while to make.
+chosen() { grep -qx "$1" <<<"$stages"; }
+if chosen clocks; then
+	runtime=$(cd "$bin/.." && go env GOROOT)/src/runtime
+	sed 's/return nanotime1()/return rigNanotime()/' "$runtime/time_nofake.go" >"$out/bin/time_nofake.go" &&
+		sed 's/return time_now()/return rigNow()/' "$runtime/time.go" >"$out/bin/time.go" &&
+		printf '{"Replace": {"%s": "%s", "%s": "%s", "%s": "%s", "%s": "%s"}}' "$runtime/time_nofake.go" "$out/bin/time_nofake.go" "$runtime/time.go" "$out/bin/time.go" \
+			"$runtime/rig_clock.go" "$here/testdata/clock.go" cmd/afloat/clocked.go "$here/testdata/clocked.go" >"$out/bin/clocks.json" &&
+		build afloat-clocked -trimpath -overlay "$out/bin/clocks.json" ./cmd/afloat || exit 2
+fi
+if chosen earlier-build; then
+	earlier=$out/bin/earlier
+	mkdir -p "$earlier/source" && git -C "$here/../.." archive "${EARLIER:-ea7e7c7}" | tar -xC "$earlier/source" &&
+		CGO_ENABLED=0 go build -C "$earlier/source" -buildvcs=false -trimpath -o "$earlier/afloat" ./cmd/afloat &&
+		CGO_ENABLED=0 go build -C "$earlier/source" -buildvcs=false -trimpath -tags afloat_v1 -o "$earlier/afloat-v1" ./cmd/afloat || exit 2
+	rm -rf "$earlier/source"
+fi
+if chosen node-clients; then
+	cp "$here"/../e2e/testdata/clients/package*.json "$out/bin" && npm ci --prefix "$out/bin" --prefer-offline --no-audit --no-fund >/dev/null || exit 2
+fi
+
+# A stage's processes, mounts, loop devices and networks end with its namespaces. Only its cgroups need removing.
+tag=check-$(od -An -N3 -tx1 /dev/urandom | tr -d ' ') child=
+clean_up() {
+	[ -z "$child" ] || { kill -KILL "$child" && wait "$child"; } 2>/dev/null
+	for group in /sys/fs/cgroup/{,cpu/,blkio/}"$tag"-*; do
+		for _ in {1..100}; do [ -d "$group" ] && ! rmdir "$group" 2>/dev/null && sleep 0.1 || break; done
+	done
+}
+trap clean_up EXIT
+trap 'exit 2' INT TERM HUP
+
+for stage in $stages; do
+	rm -rf "${out:?}/$stage" && mkdir "$out/$stage" || exit 2
+	# The shell is the namespace's first process, and reaps orphans.
+	setpriv --pdeathsig KILL unshare --net --mount --pid --fork --mount-proc --kill-child \
+		bash -c '"$@"; exit $?' - "$out/rig" stage "$stage" "$out/bin" "$out/$stage" "$tag" "${SEED:-1}" &
+	child=$!
+	wait "$child"
+	child=
+	clean_up
+done
+# shellcheck disable=SC2086
+"$out/rig" table "$here" "$out" $stages | tee "$out/result.txt"
+exit "${PIPESTATUS[0]}"

@@ -1,0 +1,152 @@
+package scenario
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/afloattest"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// trailingDisk is one whose syncs wait while a test holds its lock.
+type trailingDisk struct {
+	disk.FS
+	hold *sync.RWMutex
+}
+
+type trailingFile struct {
+	disk.File
+	hold *sync.RWMutex
+}
+
+func (d trailingDisk) Create(path string) (disk.File, error) { return d.wrap(d.FS.Create(path)) }
+func (d trailingDisk) Edit(path string) (disk.File, error)   { return d.wrap(d.FS.Edit(path)) }
+
+func (d trailingDisk) wrap(f disk.File, err error) (disk.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return trailingFile{f, d.hold}, nil
+}
+
+func (f trailingFile) Sync() error {
+	f.hold.RLock()
+	defer f.hold.RUnlock()
+	return f.File.Sync()
+}
+
+// A backup that reports no error must hold every write that was acknowledged before it began. It may fail instead.
+func TestABackupThatSucceedsHoldsEveryWriteThatWasAcknowledgedBeforeIt(t *testing.T) {
+	t.Parallel()
+	// Each has ten more writes acknowledged, and returns the host to back up.
+	for name, prepare := range map[string]func(*testing.T, *afloattest.Cluster, *sync.RWMutex) afloat.HostID{
+		"on a leader whose disk is a moment behind": func(t *testing.T, c *afloattest.Cluster, hold *sync.RWMutex) afloat.HostID {
+			hold.Lock()
+			defer time.AfterFunc(500*time.Millisecond, hold.Unlock)
+			write(t, c.Host(1).Group(1), 10)
+			return 1
+		},
+		"on a follower that is cut off": func(t *testing.T, c *afloattest.Cluster, _ *sync.RWMutex) afloat.HostID {
+			c.Isolate(3)
+			write(t, c.Host(1).Group(1), 10)
+			return 3
+		},
+		"on a host whose volume is missing": func(t *testing.T, c *afloattest.Cluster, _ *sync.RWMutex) afloat.HostID {
+			write(t, c.Host(1).Group(1), 10)
+			c.Kill(3)
+			c.Wipe(3)
+			c.Isolate(3)
+			check(t, c.Start(3, oldBuild))
+			return 3
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var hold sync.RWMutex
+			c := startGroup(t, 3, 3, with(oldBuild, func(c *afloat.Config) {
+				if c.ElectionTimeout, c.RequestTimeout = 4*time.Second, 5*time.Second; c.ID == 1 {
+					c.FS = trailingDisk{disk.OS(), &hold}
+				}
+			}))
+			write(t, c.Host(1).Group(1), 5)
+			id := prepare(t, c, &hold)
+			var backup bytes.Buffer
+			if err := c.Host(id).Storage().Backup(&backup); err != nil {
+				t.Log("the backup says:", err)
+				return
+			}
+
+			for _, id := range c.IDs() {
+				c.Kill(id)
+				c.Wipe(id)
+			}
+			check(t, afloat.ImportStore(afloat.Config{ID: id, Dir: c.Dir(id), RuntimeDir: afloattest.RuntimeDir(t), Release: oldBuild.Release}, "", &backup))
+			check(t, c.Start(id, oldBuild))
+			c.Accept(id)
+			if err := c.Host(id).Group(1).Recover(c.Context()); err != nil {
+				t.Fatalf("the backup succeeded, and the group cannot be restored from it: %v", err)
+			}
+			got, err := c.Host(id).Group(1).Read(c.Context(), nil)
+			if check(t, err); binary.BigEndian.Uint64(got) != 15 {
+				t.Errorf("the backup succeeded, and holds %d of the 15 writes that were acknowledged before it", binary.BigEndian.Uint64(got))
+			}
+		})
+	}
+}
+
+func TestABackupSaysSoIfTheHostMayLackAWholeGroup(t *testing.T) {
+	c := startGroup(t, 3, 3, oldBuild)
+	c.Kill(3)
+	c.Wipe(3)
+	c.Isolate(3)
+	check(t, c.Start(3, oldBuild))
+	storage := c.Host(3).Storage()
+	if err := storage.Backup(beforeWriting(func() { t.Error("a host of no cluster writes a backup") })); err == nil {
+		t.Error("the backup of a host of no cluster succeeds")
+	}
+	check(t, c.Host(3).Join(c.Host(1).ClusterID()))
+	wantErr(t, storage.BackupWith(io.Discard, []afloat.GroupID{1}), afloat.ErrPartialBackup)
+	check(t, c.Host(3).Accept(c.Context()))
+	wantErr(t, storage.Backup(io.Discard), afloat.ErrPartialBackup)
+
+	c.Heal()
+	c.WaitHealthy(1, 3)
+	check(t, storage.Backup(io.Discard))
+	err := storage.BackupWith(io.Discard, []afloat.GroupID{1, 2})
+	if wantErr(t, err, afloat.ErrPartialBackup); strings.Contains(err.Error(), "group 1") || !strings.Contains(err.Error(), "group 2") {
+		t.Errorf("the error does not name group 2 alone: %v", err)
+	}
+}
+
+// beforeWriting calls a function for each write, and discards the bytes.
+type beforeWriting func()
+
+func (f beforeWriting) Write(p []byte) (int, error) {
+	f()
+	return len(p), nil
+}
+
+func TestABackupNamesAGroupThatLeavesTheHostBeforeItsTurn(t *testing.T) {
+	c := startGroup(t, 3, 3, oldBuild)
+	c.Create(2, "tally")
+	_, err := c.Leader(1).Propose(c.Context(), make([]byte, 4<<20)) // too much to be buffered until group 2 has been read
+	check(t, err)
+	err = c.Host(3).Storage().Backup(beforeWriting(sync.OnceFunc(func() {
+		check(t, c.Host(1).Group(2).Change(c.Context(), afloat.Change{Remove: ids(3)}))
+		c.Eventually("host 3 has deleted its replica", func() bool {
+			_, err := c.Host(3).Group(2).Status(c.Context())
+			return errors.Is(err, afloat.ErrNoReplica)
+		})
+		write(t, c.Leader(1), 1)
+		check(t, c.Host(3).Storage().BackupWith(io.Discard, nil)) // by which that deletion is stored
+	})))
+	if wantErr(t, err, afloat.ErrPartialBackup); !strings.Contains(err.Error(), "group 2") {
+		t.Errorf("the error does not name group 2: %v", err)
+	}
+}
