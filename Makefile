@@ -11,7 +11,7 @@ LAB_HOSTS := cmd/afloat-lab/hosts
 BUILD ?= $(shell git describe --always --dirty --abbrev=7 --exclude='*' 2>/dev/null)
 STAMP = -X $(MODULE)/internal/buildinfo.stamp=$(BUILD)
 
-.PHONY: build demo test test-full check format lint api vuln bench fuzz mutants known-failures promises clean
+.PHONY: build demo test test-ci test-full check format lint api vuln bench fuzz mutants known-failures promises clean
 
 build: ## bin/afloat, the new release; bin/afloat-v1, the old one; and bin/afloat-lab, the simulator and the torture
 	CGO_ENABLED=0 $(GO) build -ldflags='$(STAMP)' -o bin/afloat ./cmd/afloat
@@ -65,6 +65,8 @@ test: ## every test that needs no system package
 	CGO_ENABLED=0 $(TEST) -parallel $(AT_ONCE) ./test/e2e
 	CGO_ENABLED=0 $(GO) test -C test/interop -count=1 ./...
 
+test-ci: test ## what continuous integration runs
+
 test-full: ## also the long tests, and those that need stock Redis clients, spin, Chromium or root
 	.ci/install redis-cli:redis-tools spin:spin chromium:chromium mkfs.xfs:xfsprogs node:nodejs npm:npm ip:iproute2 nft:nftables jq:jq curl:curl /usr/lib/python3/dist-packages/redis:python3-redis
 	npm ci --prefix test/e2e/testdata/clients --no-audit --no-fund
@@ -76,7 +78,7 @@ test-full: ## also the long tests, and those that need stock Redis clients, spin
 	test/spec/check.sh
 
 check: format lint api vuln ## format, lint, import rules, links, API diff, known vulnerabilities
-	$(GO) test -count=1 ./internal/layers
+	$(GO) test -count=1 ./internal/layers ./test/mutants
 	$(GO) test -C internal/tools -count=1 .
 	$(GO) test -C test/promises -count=1 .
 
