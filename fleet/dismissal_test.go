@@ -125,7 +125,7 @@ func TestAHostStartsThoughAllThatItAsksAreSilent(t *testing.T) {
 func (f *testFleet) rehearseInPlaceOf3() {
 	f.t.Helper()
 	var backup bytes.Buffer
-	f.must(f.agent(3).Host().Storage().Backup(&backup))
+	f.must(f.agent(3).Host().Storage().BackupWith(&backup, []afloat.GroupID{DirectoryGroup}))
 	f.stop(1, 2, 3)
 	f.discard(3)
 	c := f.config(3, "v1")

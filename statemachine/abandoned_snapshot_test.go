@@ -15,8 +15,10 @@ import (
 func TestAReplicaThatHasCommittedWhatItsGroupGaveUpAnswersNoRead(t *testing.T) {
 	t.Parallel()
 	for name, commit := range map[string]func(*testing.T, *afloattest.Cluster){
-		"by a backup while it was cut off": func(_ *testing.T, c *afloattest.Cluster) { _ = c.Host(3).Storage().Backup(io.Discard) },
-		"by an earlier snapshot":           nil,
+		"by a backup while it was cut off": func(_ *testing.T, c *afloattest.Cluster) {
+			_ = c.Host(3).Storage().BackupWith(io.Discard, []afloat.GroupID{1})
+		},
+		"by an earlier snapshot": nil,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

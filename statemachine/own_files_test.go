@@ -36,7 +36,7 @@ func TestFilesFromAfterABackupAreNotBelievedOnceItIsRestored(t *testing.T) {
 	t.Parallel()
 	c, files := start(t, 3)
 	var backup bytes.Buffer
-	check(t, c.Host(1).Storage().Backup(&backup))
+	check(t, c.Host(1).Storage().BackupWith(&backup, []afloat.GroupID{1}))
 	write(t, c, 1, "x", 50) // the writes that the restore is to undo
 	mustAgree(t, c, "map[a:5 x:50]", 1, 2, 3)
 
@@ -324,7 +324,7 @@ func TestDamagedFilesAreSetAsideAndRefilled(t *testing.T) {
 		"Apply":    func(*afloattest.Cluster) {},
 		"Query":    func(c *afloattest.Cluster) { _, _ = c.Host(3).Group(1).Read(c.Context(), nil) },
 		"Sync":     func(c *afloattest.Cluster) { _ = c.Host(3).Group(1).Snapshot(c.Context()) },
-		"Snapshot": func(c *afloattest.Cluster) { _ = c.Host(3).Storage().Backup(io.Discard) },
+		"Snapshot": func(c *afloattest.Cluster) { _ = c.Host(3).Storage().BackupWith(io.Discard, []afloat.GroupID{1}) },
 	} {
 		for how, panics := range map[string]bool{"fails": false, "panics": true} {
 			t.Run(call+" "+how, func(t *testing.T) {
@@ -388,7 +388,7 @@ func TestOneStoppedMachineDoesNotStopAHostsBackup(t *testing.T) {
 	c.WaitHealthy(2, 3)
 
 	var backup bytes.Buffer
-	if err := c.Host(3).Storage().Backup(&backup); !errors.Is(err, afloat.ErrPartialBackup) || !strings.Contains(err.Error(), "group 1") {
+	if err := c.Host(3).Storage().BackupWith(&backup, []afloat.GroupID{1}); !errors.Is(err, afloat.ErrPartialBackup) || !strings.Contains(err.Error(), "group 1") {
 		t.Errorf("Backup does not name the group that it lacks: %v", err)
 	}
 	restored := afloat.Config{ID: 3, Dir: t.TempDir(), RuntimeDir: afloattest.RuntimeDir(t)}

@@ -84,6 +84,20 @@ func TestTheReferenceServiceIsRestoredAsDocumented(t *testing.T) {
 	}
 }
 
+// The page says to delete older backups after a success, so the loop must not hide the failure of a host that is not the last.
+func TestTheDocumentedBackupFailsIfAnyHostsDoes(t *testing.T) {
+	r, backups := newRig(t, local.Options{Hosts: 3, Groups: 1}), t.TempDir()
+	r.check(r.Kill(r.ctx, 1))
+	out, err := runbook.Steps(t, "../../docs/backup.md", "Taking backups", 1)[0].Try(r.ctx, newProgram,
+		"AFLOAT_CLUSTER="+r.File(), "BACKUPS="+backups, "HOSTS=1 2 3")
+	if err == nil || !strings.Contains(string(out), "no whole backup: 1\n") {
+		t.Errorf("the loop does not fail for host 1 alone: %v\n%s", err, out)
+	}
+	if files, _ := filepath.Glob(filepath.Join(backups, "host-[23].backup")); len(files) != 2 {
+		t.Errorf("the hosts after the one that failed have the backups %q", files)
+	}
+}
+
 // The store's folder may be a mount point, which cannot be moved, or a link to a volume, without which the store lands on another disk.
 func TestTheDocumentedRestoreLeavesTheStoreOnItsVolume(t *testing.T) {
 	r, backups := newRig(t, local.Options{Hosts: 3, Groups: 1}), t.TempDir()

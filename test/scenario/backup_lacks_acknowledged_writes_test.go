@@ -77,7 +77,7 @@ func TestABackupThatSucceedsHoldsEveryWriteThatWasAcknowledgedBeforeIt(t *testin
 			write(t, c.Host(1).Group(1), 5)
 			id := prepare(t, c, &hold)
 			var backup bytes.Buffer
-			if err := c.Host(id).Storage().Backup(&backup); err != nil {
+			if err := c.Host(id).Storage().BackupWith(&backup, []afloat.GroupID{1}); err != nil {
 				t.Log("the backup says:", err)
 				return
 			}
@@ -107,20 +107,36 @@ func TestABackupSaysSoIfTheHostMayLackAWholeGroup(t *testing.T) {
 	c.Isolate(3)
 	check(t, c.Start(3, oldBuild))
 	storage := c.Host(3).Storage()
-	if err := storage.Backup(beforeWriting(func() { t.Error("a host of no cluster writes a backup") })); err == nil {
+	if err := storage.BackupWith(beforeWriting(func() { t.Error("a host of no cluster writes a backup") }), nil); err == nil {
 		t.Error("the backup of a host of no cluster succeeds")
 	}
 	check(t, c.Host(3).Join(c.Host(1).ClusterID()))
 	wantErr(t, storage.BackupWith(io.Discard, []afloat.GroupID{1}), afloat.ErrPartialBackup)
 	check(t, c.Host(3).Accept(c.Context()))
-	wantErr(t, storage.Backup(io.Discard), afloat.ErrPartialBackup)
+	wantErr(t, storage.BackupWith(io.Discard, []afloat.GroupID{1}), afloat.ErrPartialBackup)
 
 	c.Heal()
 	c.WaitHealthy(1, 3)
-	check(t, storage.Backup(io.Discard))
+	check(t, storage.BackupWith(io.Discard, []afloat.GroupID{1}))
 	err := storage.BackupWith(io.Discard, []afloat.GroupID{1, 2})
 	if wantErr(t, err, afloat.ErrPartialBackup); strings.Contains(err.Error(), "group 1") || !strings.Contains(err.Error(), "group 2") {
 		t.Errorf("the error does not name group 2 alone: %v", err)
+	}
+}
+
+// Host 3 cannot tell the loss of group 2 from never having been in it. So there must be no way to take a backup without naming the groups.
+func TestABackupIsPartialIfAnAcceptedStoreLacksOneOfItsGroups(t *testing.T) {
+	c := startGroup(t, 5, 3, oldBuild)
+	c.Create(2, "tally", 4, 5, 3)
+	write(t, c.Leader(2), 3)
+	c.Isolate(4, 5)
+	restartEmpty(t, c, 3)
+	c.WaitHealthy(1, 1, 2, 3)
+	c.Accept(3)
+	storage := c.Host(3).Storage()
+	wantErr(t, storage.BackupWith(io.Discard, []afloat.GroupID{1, 2}), afloat.ErrPartialBackup)
+	if guessing, ok := any(storage).(interface{ Backup(io.Writer) error }); ok && guessing.Backup(io.Discard) == nil {
+		t.Error("a backup has succeeded without group 2")
 	}
 }
 
@@ -137,7 +153,7 @@ func TestABackupNamesAGroupThatLeavesTheHostBeforeItsTurn(t *testing.T) {
 	c.Create(2, "tally")
 	_, err := c.Leader(1).Propose(c.Context(), make([]byte, 4<<20)) // too much to be buffered until group 2 has been read
 	check(t, err)
-	err = c.Host(3).Storage().Backup(beforeWriting(sync.OnceFunc(func() {
+	err = c.Host(3).Storage().BackupWith(beforeWriting(sync.OnceFunc(func() {
 		check(t, c.Host(1).Group(2).Change(c.Context(), afloat.Change{Remove: ids(3)}))
 		c.Eventually("host 3 has deleted its replica", func() bool {
 			_, err := c.Host(3).Group(2).Status(c.Context())
@@ -145,7 +161,7 @@ func TestABackupNamesAGroupThatLeavesTheHostBeforeItsTurn(t *testing.T) {
 		})
 		write(t, c.Leader(1), 1)
 		check(t, c.Host(3).Storage().BackupWith(io.Discard, nil)) // by which that deletion is stored
-	})))
+	})), nil) // a group that the caller has not named counts too, if the host held it at the start
 	if wantErr(t, err, afloat.ErrPartialBackup); !strings.Contains(err.Error(), "group 2") {
 		t.Errorf("the error does not name group 2: %v", err)
 	}

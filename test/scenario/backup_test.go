@@ -19,7 +19,7 @@ func TestABackupLeavesOutAGroupWhoseSnapshotCannotBeRead(t *testing.T) {
 	c.Create(2, "tally")
 	write(t, c.Leader(2), 3)
 	damageSnapshots(t, c.Dir(1))
-	err := c.Host(1).Storage().Backup(io.Discard)
+	err := c.Host(1).Storage().BackupWith(io.Discard, []afloat.GroupID{1})
 	if wantErr(t, err, afloat.ErrPartialBackup); !strings.Contains(err.Error(), "group 1") || strings.Contains(err.Error(), "group 2") {
 		t.Fatalf("the error does not name group 1 alone: %v", err)
 	}
@@ -46,7 +46,7 @@ func TestABackupLeavesOutAGroupWhoseStateMachineIsStuck(t *testing.T) {
 	_, err := g.Propose(t.Context(), nil)
 	wantErr(t, err, afloat.ErrUnknown)
 	outcome := make(chan error, 1)
-	go func() { outcome <- c.Host(1).Storage().Backup(io.Discard) }()
+	go func() { outcome <- c.Host(1).Storage().BackupWith(io.Discard, []afloat.GroupID{1}) }()
 	select {
 	case err := <-outcome:
 		wantErr(t, err, afloat.ErrPartialBackup)
@@ -67,7 +67,7 @@ func TestRecoverRefusesAnOlderBackupBesideANewerOne(t *testing.T) {
 			st := statusOf(t, c.Leader(1))
 			return st.Members[id].Match == st.Last
 		})
-		check(t, c.Host(id+1).Storage().Backup(&backups[id+1]))
+		check(t, c.Host(id+1).Storage().BackupWith(&backups[id+1], []afloat.GroupID{1}))
 	}
 	for _, id := range c.IDs() {
 		c.Kill(id)

@@ -133,7 +133,7 @@ func waitRepaired(t *testing.T, c *afloattest.Cluster, id afloat.HostID) {
 		st := storage.Status()
 		return st.DamageFound > 0 && st.Damaged == 0
 	})
-	check(t, storage.Backup(io.Discard))
+	check(t, storage.BackupWith(io.Discard, []afloat.GroupID{1}))
 }
 
 // crashed returns a copy of a disk as a power loss would leave it now.
@@ -170,7 +170,7 @@ func TestDamageThatABackupFindsIsRepaired(t *testing.T) {
 	c, _, d := startOnDisks(t, 3, oldBuild, -1)
 	snapshotEverywhere(t, c)
 	d.breakSnapshot(t, c, 2)
-	wantErr(t, c.Host(2).Storage().Backup(io.Discard), syscall.EIO)
+	wantErr(t, c.Host(2).Storage().BackupWith(io.Discard, []afloat.GroupID{1}), syscall.EIO)
 	waitRepaired(t, c, 2)
 }
 
@@ -435,7 +435,7 @@ func TestSnapshotsThatRotOnEveryHostUnderLoadCostNoAnswer(t *testing.T) {
 			c.Eventually("each host finds its damage", func() bool {
 				// A peer whose snapshot is too old to mend the restarted host takes a new one, perhaps before it has read the broken one.
 				replaced := id != restarted && broken[id] < needed && statusOf(t, c.Host(id).Group(1)).Snapshot >= needed
-				return hasFound() || replaced && storage.Backup(io.Discard) == nil
+				return hasFound() || replaced && storage.BackupWith(io.Discard, []afloat.GroupID{1}) == nil
 			})
 			if hasFound() {
 				waitRepaired(t, c, id)
@@ -453,7 +453,7 @@ func TestDamageToASnapshotThatBothBackendsShareDoesNotCostTheWayBack(t *testing.
 	d.breakSnapshot(t, c, 1)
 	waitRepaired(t, c, 1)
 	migrate(t, c, 1, "flat")
-	check(t, c.Host(1).Storage().Backup(io.Discard))
+	check(t, c.Host(1).Storage().BackupWith(io.Discard, []afloat.GroupID{1}))
 	wantCount(t, c.Leader(1), 3)
 }
 
@@ -473,6 +473,6 @@ func TestAHostRepairsASharedSnapshotFromItsPeersAndThenGoesBackOffline(t *testin
 	c.Stop(3)
 	check(t, afloat.RollbackStore(afloat.Config{Dir: c.Dir(3), RuntimeDir: afloattest.RuntimeDir(t), Release: pebbleBuild.Release}, "flat"))
 	check(t, c.Start(3, oldBuild))
-	check(t, c.Host(3).Storage().Backup(io.Discard))
+	check(t, c.Host(3).Storage().BackupWith(io.Discard, []afloat.GroupID{1}))
 	wantCount(t, c.Host(3).Group(1), 3)
 }

@@ -74,7 +74,7 @@ func foundWithASnapshot(ctx context.Context, h *afloat.Host, s *snag, group aflo
 
 // callEverything starts the calls side by side. Those that take a context get ctx.
 func callEverything(ctx context.Context, h *afloat.Host, s *snag, group afloat.GroupID, started, backups *sync.WaitGroup) {
-	backups.Go(func() { _ = h.Storage().Backup(io.Discard) })
+	backups.Go(func() { _ = h.Storage().BackupWith(io.Discard, []afloat.GroupID{1}) })
 	g := h.Group(group)
 	submit := func(start func(func(afloat.Result, error))) {
 		answered := make(chan struct{})

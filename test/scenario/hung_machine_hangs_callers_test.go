@@ -98,7 +98,7 @@ func TestABackupEndsThoughAStateMachineHangsOutsideApply(t *testing.T) {
 				c.Kill(1)
 				check(t, c.Start(1, build))
 			}
-			mustReturnDespiteSnag(t, "Backup", func() { _ = c.Host(1).Storage().Backup(io.Discard) })
+			mustReturnDespiteSnag(t, "Backup", func() { _ = c.Host(1).Storage().BackupWith(io.Discard, []afloat.GroupID{1}) })
 		})
 	}
 }

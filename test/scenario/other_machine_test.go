@@ -47,7 +47,7 @@ func TestAnOriginalIsNotProvenOnceItsHostHasRunOnAnotherMachine(t *testing.T) {
 		t.Run(how, func(t *testing.T) {
 			c := startGroup(t, 5, 5, oldBuild)
 			var backup bytes.Buffer
-			check(t, c.Host(5).Storage().Backup(&backup))
+			check(t, c.Host(5).Storage().BackupWith(&backup, []afloat.GroupID{1}))
 			c.Stop(5)
 			dir, runtime := filepath.Join(t.TempDir(), "store"), afloattest.RuntimeDir(t)
 			switch how {

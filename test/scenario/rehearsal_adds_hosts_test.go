@@ -23,7 +23,7 @@ func TestARehearsalThatAddsTheLiveHostsLeavesTheirReplicasInPlace(t *testing.T) 
 	write(t, c.Leader(1), 2)
 	c.WaitHealthy(1, c.IDs()...)
 	var backup bytes.Buffer
-	check(t, c.Host(3).Storage().Backup(&backup))
+	check(t, c.Host(3).Storage().BackupWith(&backup, []afloat.GroupID{1}))
 	write(t, c.Leader(1), 10)
 
 	c.Stop(3)

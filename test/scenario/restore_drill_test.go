@@ -29,7 +29,7 @@ func TestARecoveryOfABackupElsewhereDoesNotDeleteAGroupThatServes(t *testing.T) 
 	write(t, c.Leader(1), 2)
 	c.WaitHealthy(1, c.IDs()...)
 	var backup bytes.Buffer
-	check(t, c.Host(5).Storage().Backup(&backup))
+	check(t, c.Host(5).Storage().BackupWith(&backup, []afloat.GroupID{1}))
 	write(t, c.Leader(1), 100)
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -18,7 +18,7 @@ func TestAStaleTakeUpIsUndoneForAStateMachineOnDisk(t *testing.T) {
 			c := startOwnDisks(t)
 			for _, id := range c.IDs() {
 				storage := c.Host(id).Storage()
-				check(t, storage.Backup(io.Discard)) // so the mirror's snapshot is a full one, as a new group's is too
+				check(t, storage.BackupWith(io.Discard, []afloat.GroupID{1})) // so the mirror's snapshot is a full one, as a new group's is too
 				migrate(t, c.Cluster, id, "pebble")
 				check(t, storage.Pause())
 			}

@@ -98,7 +98,7 @@ func TestAHostRestoredFromABackupCatchesUpOnAnotherBackend(t *testing.T) {
 	w := startWriters(t, c, c.IDs()...)
 	w.advance(c)
 	var backup bytes.Buffer
-	check(t, c.Host(3).Storage().Backup(&backup))
+	check(t, c.Host(3).Storage().BackupWith(&backup, []afloat.GroupID{1}))
 	w.advance(c)
 	c.Kill(3)
 	report, err := afloat.InspectStore(afloat.Config{Dir: c.Dir(3), Release: pebbleBuild.Release})

@@ -220,7 +220,7 @@ func TestABackupHoldsStateThatIsOnItsOwnDisk(t *testing.T) {
 	}
 	check(t, c.Start(3, c.build))
 	var backup bytes.Buffer
-	check(t, c.Host(3).Storage().Backup(&backup))
+	check(t, c.Host(3).Storage().BackupWith(&backup, []afloat.GroupID{1}))
 
 	for _, id := range c.IDs() { // everything else is lost
 		c.Kill(id)

@@ -724,7 +724,7 @@ func (w *chainWorld) backUp() {
 	var backup bytes.Buffer
 	late := time.AfterFunc(90*time.Second, func() { w.fail("a backup hangs") })
 	defer late.Stop()
-	if err := w.anyHost().Storage().Backup(&backup); err == nil || errors.Is(err, afloat.ErrPartialBackup) {
+	if err := w.anyHost().Storage().BackupWith(&backup, nil); err == nil || errors.Is(err, afloat.ErrPartialBackup) {
 		dir, _ := os.MkdirTemp("", "import")
 		defer os.RemoveAll(dir)
 		if err := afloat.ImportStore(afloat.Config{ID: 1, Dir: dir, RuntimeDir: dir}, "", &backup); err != nil {
@@ -889,12 +889,13 @@ func TestGroupsThatAreRestoredAgainAndAgainKeepWhatTheirBackupsHold(t *testing.T
 		}
 		time.Sleep(time.Duration(choose.Int64N(int64(time.Second))))
 		kept, backups, whole := map[*chainHistory]uint64{}, map[afloat.HostID]*bytes.Buffer{}, true
+		var groups []afloat.GroupID
 		for _, h := range w.groups {
-			kept[h] = h.seen.Load()
+			kept[h], groups = h.seen.Load(), append(groups, h.id)
 		}
 		for _, id := range c.IDs() {
 			backups[id] = new(bytes.Buffer)
-			whole = c.Host(id).Storage().Backup(backups[id]) == nil && whole
+			whole = c.Host(id).Storage().BackupWith(backups[id], groups) == nil && whole
 		}
 		time.Sleep(time.Duration(choose.Int64N(int64(time.Second))))
 		for _, id := range c.IDs() {

@@ -38,9 +38,18 @@ func Steps(t testing.TB, file, heading string, count int) (steps []Step) {
 // It fails the test if a command fails, or a variable is not set.
 func (s Step) Run(ctx context.Context, t testing.TB, program string, variables ...string) {
 	t.Helper()
-	cmd := exec.CommandContext(ctx, "sh", "-euxc", string(s))
-	cmd.Env = append(append(os.Environ(), "PATH="+filepath.Dir(program)+":"+os.Getenv("PATH")), variables...)
-	if out, err := cmd.CombinedOutput(); err != nil {
+	if out, err := s.shell(ctx, "-euxc", program, variables); err != nil {
 		t.Fatalf("a documented step failed: %v\n%s", err, out)
 	}
+}
+
+// Try runs a step as a reader's shell would, which goes on after a command has failed. It returns the step's output and exit status.
+func (s Step) Try(ctx context.Context, program string, variables ...string) ([]byte, error) {
+	return s.shell(ctx, "-c", program, variables)
+}
+
+func (s Step) shell(ctx context.Context, flags, program string, variables []string) ([]byte, error) {
+	cmd := exec.CommandContext(ctx, "sh", flags, string(s))
+	cmd.Env = append(append(os.Environ(), "PATH="+filepath.Dir(program)+":"+os.Getenv("PATH")), variables...)
+	return cmd.CombinedOutput()
 }

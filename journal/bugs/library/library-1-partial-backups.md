@@ -28,3 +28,7 @@ A whole backup still replaces a file of its own cluster that has more, as after 
 Plain `Storage.Backup` on an accepted store that lacks one group has a test that is expected to fail, `TestAPlainBackupIsPartialIfAnAcceptedStoreLacksOneOfItsGroups`. That host has the same disk, and gets the same messages,
 as one that was never in the group, so the call could be right only by never succeeding.
 Otherwise it held: 538 backups that had succeeded under writes, kills, partitions, moves, snapshots and migrations, most of a kind with thin snapshots, were each restored and counted, and none lacked a write.
+
+**Closed by deletion.** Plain `Storage.Backup` is gone, with its guesses about acceptance and emptiness. `BackupWith` keeps its name, so the programs that were safe still compile, and the others fail to compile.
+Renaming it to `Backup` would have broken both kinds. A variadic `Backup(w, groups...)` would have let the unsafe call compile, and then either succeed wrongly or fail every night in production.
+The documented loop hid the failure of any host but the last. Its test had run it under `sh -e`, which a reader's shell is not (`TestTheDocumentedBackupFailsIfAnyHostsDoes`).
