@@ -93,7 +93,7 @@ func (s *survey) checkUnused(last afloat.GroupID) error {
 		if report == nil {
 			continue
 		}
-		held := slices.Clone(report.Unrouted) // which an earlier build does not give
+		held := slices.Clone(report.Unrouted)
 		for _, r := range slices.Concat(report.Led, report.Adrift) {
 			held = append(held, r.Group)
 		}

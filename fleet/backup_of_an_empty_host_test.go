@@ -60,7 +60,7 @@ func TestABackupIsPartialWhileTheDirectoryCannotConfirmTheHostsGroups(t *testing
 	f.mustFail(f.Backup(f.ctx, 4, io.Discard), afloat.ErrPartialBackup, "the directory has not confirmed")
 }
 
-// An earlier build asks nobody what a backup should hold, and a proxy may drop the trailer that calls one partial.
+// A proxy may drop the trailer that calls one partial.
 func TestABackupIsPartialUnlessItsHostSaysThatItIsWhole(t *testing.T) {
 	earlier := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Trailer", partialTrailer)

@@ -59,7 +59,7 @@ func (a *Agent) serveLeaders(*http.Request) (any, error) {
 
 func (c *Client) pollLeaders(ctx context.Context) map[afloat.GroupID]afloat.HostID {
 	leaders := map[afloat.GroupID]afloat.HostID{}
-	if s, err := c.surveyAll(ctx); err == nil {
+	if s, err := c.surveyToShow(ctx); err == nil {
 		for group, lead := range s.leads {
 			leaders[group] = lead.Leader
 		}

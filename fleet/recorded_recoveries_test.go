@@ -46,26 +46,6 @@ func TestARecoveryIsRecordedByOpsThatEveryBuildApplies(t *testing.T) {
 	}
 }
 
-func TestARecoveryIsRefusedWhileAHostOfTheDirectoryWouldNotRecordIt(t *testing.T) {
-	f := startWithoutMajority(t)
-	plan := f.planRecovery(1, 5, 6)
-	c := f.newClient(ClientOptions{})
-	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
-		resp, err := send()
-		if err != nil || r.URL.Path != "/v1/report" || r.URL.Host != f.file.Hosts[1].Admin {
-			return resp, err
-		}
-		data, err := io.ReadAll(resp.Body)
-		err = errors.Join(err, resp.Body.Close())
-		resp.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(data, []byte("records_recoveries"), []byte("unknown"))))
-		return resp, err
-	}}
-	f.mustFail(c.Recover(f.ctx, plan), ErrRefused, "host 2", "earlier build")
-	if st, err := f.agent(4).Host().Group(1).Status(f.ctx); err != nil || len(st.Members) != 3 {
-		t.Fatalf("host 4 has the replica %+v (%v)", st, err)
-	}
-}
-
 // recoverAndBeKilled has the survivor rebuild its group, and tells the directory nothing.
 func (f *testFleet) recoverAndBeKilled(plan Recovery) {
 	f.t.Helper()

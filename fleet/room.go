@@ -18,15 +18,11 @@ const spareBytes = 96 << 20
 // size is what a new replica is sent.
 type size struct{ snapshot, log int64 }
 
-// sizeOf goes by a group's leader. An earlier build gives no sizes, so there it is that host's average, in the usual proportion.
+// sizeOf goes by a group's leader.
 func (s *survey) sizeOf(group afloat.GroupID) size {
 	lead := s.leads[group]
 	if lead == nil {
 		return size{}
-	}
-	if r := s.reports[lead.Leader]; lead.SnapshotBytes+lead.LogBytes == 0 && r != nil {
-		average := r.Storage.DiskBytes / int64(max(1, r.Replicas.Total))
-		return size{average * 3 / 4, average / 4}
 	}
 	return size{lead.SnapshotBytes, lead.LogBytes}
 }

@@ -18,30 +18,6 @@ func TestForwardBackForwardAndCommitFailNoWrite(t *testing.T) {
 	newRig(t, local.Options{Hosts: 10, Groups: 32, HostArgs: []string{"--keep-log", "4KiB"}}).rollAllTheWay()
 }
 
-// Today's old release shares today's code, and the baseline is really old.
-func TestTheBaselineReleaseRollsToTodays(t *testing.T) {
-	baseline := shell{t, t.Context()}.buildBaseline() // like the other programs, before the tests run together and their time begins
-	newShell(t).up(local.Options{
-		Releases: []supervise.Release{{Name: local.Old, Path: baseline}, releases[1]},
-		HostArgs: []string{"--keep-log", "4KiB"},
-	}).rollAllTheWay()
-}
-
-// buildBaseline returns the old release of the last commit whose subject is "release: baseline".
-func (s shell) buildBaseline() string {
-	found, _ := s.command("git", "log", "-1", "--format=%H", "--grep=^release: baseline").Output()
-	commit := strings.TrimSpace(string(found))
-	if commit == "" {
-		s.Skip("this copy of the source has no history with a baseline")
-	}
-	source := s.TempDir()
-	program, archive := filepath.Join(source, "afloat-v1"), filepath.Join(source, "source.tar")
-	s.succeeds("git", "-C", "../..", "archive", "--output", archive, commit)
-	s.succeeds("tar", "-C", source, "-xf", archive)
-	s.succeeds("env", "CGO_ENABLED=0", "go", "build", "-C", source, "-tags", "afloat_v1", "-o", program, "./cmd/afloat")
-	return program
-}
-
 func (r rig) rollAllTheWay() {
 	load := r.startTraffic()
 	expectMSet := func(works bool) {

@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package e2e
 
 import (
@@ -33,7 +31,7 @@ func TestAnEarlierSupervisorStartsTheReleaseThatAHostAskedForBeforeItCrashed(t *
 		s.check(os.WriteFile(filepath.Join(dir, name), fmt.Appendf(nil, "#!/bin/sh\ncd %q\necho %s >>starts\n%s\n", dir, name, body), 0o700))
 		args = append(args, "--release", name+"="+filepath.Join(dir, name))
 	}
-	s.succeeds(s.buildBaseline(), args...)
+	s.succeeds(s.buildBaseline()[0].Path, args...)
 	starts, err := os.ReadFile(filepath.Join(dir, "starts"))
 	if s.check(err); !strings.Contains(string(starts), "v1") {
 		t.Fatalf("the host asked for v1 three times, and its starts were %q", strings.Fields(string(starts)))

@@ -1,0 +1,8 @@
+# Checks that changed with the operator's commands
+
+| check | change | reason | replacement |
+|---|---|---|---|
+| `TestGoingBackToAnEarlierBuildGetsPastTheReplicasThatHaveStopped`, `TestALeaderOfAnEarlierBuildIsAcknowledgedOnlyByProvenVotersThatKeepUp`, `TestGoingBackToAnEarlierBuildDoesNotCountOnVotersThatItsLeaderNoLongerHears` | removed | They tested `earlier_leader.go`, which served only leaders that run ea7e7c7. | Such a host is refused. `back_from_a_faulty_release_test.go` tests the same rollback with today's reports. |
+| `TestARecoveryIsRefusedWhileAHostOfTheDirectoryWouldNotRecordIt` | replaced | The refusal now holds for any host, and has other words. | `TestAHostFromBeforeTheOldestSupportedBuildIsRefusedByName`, with the same fixture and assertions, and more |
+| `TestTheBaselineReleaseRollsToTodays` | builds f88932a2, not 91f3774d, and both releases | 91f3774d is no longer supported. | itself |
+| `TestAnEarlierSupervisorStartsTheReleaseThatAHostAskedForBeforeItCrashed` (driver-10) | an ordinary test | The earlier supervisor is now that of f88932a2. | itself |

@@ -1,0 +1,80 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/afloat-raft/afloat/internal/cli/local"
+	"github.com/afloat-raft/afloat/internal/cli/supervise"
+)
+
+// baseline is the oldest commit whose hosts may serve beside today's.
+const baseline = "f88932a2"
+
+// buildBaseline returns both releases of that commit. The programs are built once, by the first test that asks.
+func (s shell) buildBaseline() []supervise.Release {
+	s.Helper()
+	dir := filepath.Join(filepath.Dir(newProgram), baseline)
+	built := []supervise.Release{{Name: local.Old, Path: filepath.Join(dir, "afloat-v1")}, {Name: local.New, Path: filepath.Join(dir, "afloat")}}
+	buildingBaseline.Lock()
+	defer buildingBaseline.Unlock()
+	if _, err := os.Stat(built[1].Path); err == nil {
+		return built
+	}
+	if s.command("git", "cat-file", "-e", baseline+"^{commit}").Run() != nil {
+		s.Skip("this copy of the source has no history with a baseline")
+	}
+	source := s.TempDir()
+	archive := filepath.Join(source, "source.tar")
+	s.succeeds("git", "-C", "../..", "archive", "--output", archive, baseline)
+	s.succeeds("tar", "-C", source, "-xf", archive)
+	for i, tags := range []string{"afloat_v1", ""} {
+		s.succeeds("env", "CGO_ENABLED=0", "go", "build", "-C", source, "-buildvcs=false", "-trimpath", "-tags", tags,
+			"-ldflags", "-X github.com/afloat-raft/afloat/internal/buildinfo.stamp="+baseline[:7], "-o", built[i].Path, "./cmd/afloat")
+	}
+	return built
+}
+
+var buildingBaseline sync.Mutex
+
+// Today's old release shares today's code, and the baseline is really old. Its supervisors stay, as they do in any rollout.
+func TestTheBaselineReleaseRollsToTodays(t *testing.T) {
+	earlier := shell{t, t.Context()}.buildBaseline() // like the other programs, before the tests run together and their time begins
+	args := []string{"--keep-log", "4KiB"}
+	t.Run("from its v1 to today's v2", func(t *testing.T) {
+		newShell(t).up(local.Options{Releases: []supervise.Release{earlier[0], releases[1]}, HostArgs: args}).rollAllTheWay()
+	})
+	t.Run("from its v2 to today's v2", func(t *testing.T) {
+		s := newShell(t)
+		installed := filepath.Join(s.TempDir(), "afloat")
+		s.check(os.Symlink(earlier[1].Path, installed))
+		r := s.up(local.Options{Releases: []supervise.Release{earlier[0], {Name: local.New, Path: installed}}, HostArgs: args})
+		load := r.startTraffic()
+		r.succeeds(earlier[1].Path, r.operatorArgs("rollout forward")...)
+		for _, program := range []string{newProgram, earlier[1].Path, newProgram} {
+			r.check(errors.Join(os.Remove(installed), os.Symlink(program, installed)))
+			r.operate("rollout restart")
+			r.expectFleet("v2", "pebble", "flat", 1)
+			r.expectProgram(program)
+			load.flows()
+		}
+		r.operate("rollout commit", "--yes")
+		r.expectFleet("v2", "pebble", "", 2)
+		load.verify()
+	})
+}
+
+// expectProgram demands that every host runs the release and the build of a program.
+func (r rig) expectProgram(program string) {
+	r.Helper()
+	want := strings.TrimSpace(r.succeeds(program, "--version"))
+	for _, h := range r.status().Hosts {
+		if got := "afloat version " + h.Release + ", build " + h.Build; got != want {
+			r.Fatalf("host %d runs %q; want %q", h.ID, got, want)
+		}
+	}
+}
