@@ -27,10 +27,10 @@ func (c *Client) reportOf(ctx context.Context, h Host, timeout time.Duration, qu
 	return r, nil
 }
 
-// tooOld returns the refusal of the first host whose build is too old, or nil.
+// tooOld returns the refusal of the first host whose build is too old, or nil. A retired host does not count.
 func (s *survey) tooOld() error {
 	for _, id := range sortedKeys(s.down) {
-		if errors.Is(s.down[id], errTooOld) {
+		if errors.Is(s.down[id], errTooOld) && (s.dir == nil || !s.dir.isRetired(id)) {
 			return s.down[id]
 		}
 	}
