@@ -2,7 +2,8 @@
 // rehearse its own upgrade: old and new builds side by side, restarts, lost
 // disks and partitions.
 //
-// The hosts are real, with loopback sockets and temporary folders. Methods that
+// The hosts are real, with temporary folders. [Start] connects them by loopback
+// sockets, and [StartInMemory] by a network that allows a fake clock. Methods that
 // wait do so for a condition, and fail the test if it does not come about.
 package afloattest
 
@@ -49,7 +50,23 @@ type Cluster struct {
 // Start starts hosts 1 to size on a build, founds their cluster, and closes them when the test ends.
 func Start(t testing.TB, size int, build Build) *Cluster {
 	t.Helper()
+	return start(t, size, build, false)
+}
+
+// StartInMemory is like [Start], but the hosts talk through memory, with a round trip of a millisecond.
+// Call it inside [testing/synctest.Test]. Elections and timeouts then take no real time, and a busy machine causes none.
+//
+// The fake clock stands still while any goroutine waits for a socket or a mutex. So a
+// state machine that a test holds up must wait for a channel, and not for a mutex.
+func StartInMemory(t testing.TB, size int, build Build) *Cluster {
+	t.Helper()
+	return start(t, size, build, true)
+}
+
+func start(t testing.TB, size int, build Build, inMemory bool) *Cluster {
+	t.Helper()
 	c := &Cluster{t: t, dir: t.TempDir(), runtime: RuntimeDir(t), size: size, hosts: map[afloat.HostID]*afloat.Host{}}
+	c.network.inMemory = inMemory
 	t.Cleanup(func() {
 		for _, id := range c.IDs() {
 			c.Kill(id)

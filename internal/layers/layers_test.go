@@ -25,7 +25,7 @@ var tiers = [][]string{
 	{"internal/replica", "internal/store", "internal/transport", "certs"},
 	{"internal/raft", "internal/wire", "backend", "statemachine", "status"},
 	{"disk"},
-	{"internal/background", "internal/batching", "lobby", "internal/rawtcp", "internal/buildinfo", "internal/field", "internal/onebit"},
+	{"internal/background", "internal/batching", "lobby", "internal/rawtcp", "internal/buildinfo", "internal/field", "internal/onebit", "internal/memnet", "internal/testenv"},
 }
 
 // tier returns a package's depth, or -1 if it has none.
@@ -130,7 +130,7 @@ func TestTheShippedProgramsLinkNoLaboratory(t *testing.T) {
 	for _, tags := range []string{"", "afloat_v1"} {
 		forbid(t, list(t, "-deps", "-tags", tags, module+"/cmd/afloat"),
 			module+"/internal/lab", module+"/internal/wire/wiretest",
-			module+"/afloattest", module+"/backend/backendtest")
+			module+"/afloattest", module+"/internal/testenv", module+"/backend/backendtest")
 	}
 }
 

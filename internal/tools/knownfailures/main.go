@@ -129,7 +129,7 @@ func run(program, dir, name, tempDir string) (verdict, string) {
 	ctx, cancel := context.WithTimeout(context.Background(), limit+time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, program, "-test.v", "-test.run", "^"+name+"$", "-test.timeout", limit.String())
-	cmd.Dir, cmd.Env, cmd.WaitDelay = dir, append(os.Environ(), "AFLOAT_LONG=1", "TMPDIR="+tempDir), time.Second
+	cmd.Dir, cmd.Env, cmd.WaitDelay = dir, append(os.Environ(), "AFLOAT_LONG=1", "AFLOAT_REAL_CLOCK=1", "TMPDIR="+tempDir), time.Second
 	out, err := cmd.CombinedOutput()
 	var why string
 	for _, match := range reason.FindAllSubmatch(out, -1) {
