@@ -58,6 +58,7 @@ func Start(t testing.TB, size int, build Build) *Cluster {
 //
 // The fake clock stands still while any goroutine waits for a socket or a mutex. So a
 // state machine that a test holds up must wait for a channel, and not for a mutex.
+// For the same reason [afloat.Config.Budget] is off: backends wait for it while they hold mutexes.
 func StartInMemory(t testing.TB, size int, build Build) *Cluster {
 	t.Helper()
 	return start(t, size, build, true)
@@ -134,6 +135,7 @@ func (c *Cluster) Start(id afloat.HostID, build Build) error {
 		Peers: map[afloat.HostID]string{}, Listener: listener, Dial: c.network.dialer(id),
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelError})),
 	}
+	config.Budget.Off = c.network.inMemory
 	for _, peer := range c.IDs() {
 		config.Peers[peer] = name(peer)
 	}
