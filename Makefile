@@ -55,18 +55,20 @@ test: ## every test that needs no system package
 	CGO_ENABLED=0 $(GO) build ./cmd/... ./examples/ledger
 	$(RACE) -p $(AT_ONCE) -parallel $(AT_ONCE) $$($(GO) list ./... | grep -v -e /fleet$$ -e /e2e$$ -e /scenario$$ $(UNRACED:.%=-e %$$))
 	$(RACE) -parallel $(AT_ONCE) -skip '$(STORE_SWEEPS)' ./internal/store
-	$(RACE) -parallel 4 -run '$(HOSTS_AT_WORK)' ./test/scenario
+	AFLOAT_REAL_CLOCK=1 $(RACE) -parallel 4 -run '$(HOSTS_AT_WORK)' ./test/scenario
 	$(RACE) -c -o bin/fleet.test ./fleet
 	cd fleet && tests=$$(../bin/fleet.test -test.list '^(Test|Fuzz|Example)') && echo "$$tests" | grep -E -v '$(BUSY_FLEETS)' | \
 		GOMAXPROCS=4 xargs -P $(FLEETS_AT_ONCE) -n 1 sh -c 'out=$$(../bin/fleet.test -test.timeout 10m -test.run "^$$0$$" 2>&1) || { echo "$$out"; exit 1; }'
 	CGO_ENABLED=0 $(TEST) -run '$(BUSY_FLEETS)' ./fleet
-	CGO_ENABLED=0 $(TEST) -parallel $(AT_ONCE) ./test/scenario
+	CGO_ENABLED=0 $(TEST) ./test/scenario
+	AFLOAT_REAL_CLOCK=1 CGO_ENABLED=0 $(TEST) -parallel $(AT_ONCE) ./test/scenario
 	CGO_ENABLED=0 $(TEST) $(UNRACED)
 	CGO_ENABLED=0 $(TEST) -parallel $(AT_ONCE) ./test/e2e
 	CGO_ENABLED=0 $(GO) test -C test/interop -count=1 ./...
 
 test-ci: test ## what continuous integration runs
 
+test-full: export AFLOAT_REAL_CLOCK = 1
 test-full: ## also the long tests, and those that need stock Redis clients, spin, Chromium or root
 	.ci/install redis-cli:redis-tools spin:spin chromium:chromium mkfs.xfs:xfsprogs node:nodejs npm:npm ip:iproute2 nft:nftables jq:jq curl:curl /usr/lib/python3/dist-packages/redis:python3-redis
 	npm ci --prefix test/e2e/testdata/clients --no-audit --no-fund

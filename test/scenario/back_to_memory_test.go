@@ -9,14 +9,21 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/backend/flat"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // The old build keeps its state in memory, and the new one on its own disk. Nothing is committed, so
 // every host can be put back on the old build, also all at once, as when the new one will not serve anywhere.
 func TestABuildThatMovesItsStateToDiskCanBeTakenBackBeforeTheCommit(t *testing.T) {
 	t.Parallel()
-	t.Run("from this build", func(t *testing.T) { moveToDiskAndBack(t, true) })
-	t.Run("from ea7e7c7, which does not say what it keeps in memory", func(t *testing.T) { moveToDiskAndBack(t, false) })
+	t.Run("from this build", func(t *testing.T) {
+		t.Parallel()
+		testenv.Run(t, func(t *testing.T) { moveToDiskAndBack(t, true) })
+	})
+	t.Run("from ea7e7c7, which does not say what it keeps in memory", func(t *testing.T) {
+		t.Parallel()
+		testenv.Run(t, func(t *testing.T) { moveToDiskAndBack(t, false) })
+	})
 }
 
 func kindWithADiskForEachGroup(disks []ownDisk) afloat.Kind {
@@ -76,38 +83,41 @@ func moveToDiskAndBack(t *testing.T, leavesWord bool) {
 
 // The old build has run on none of the stores: every disk is replaced, one at a time, before the commit.
 func TestAGroupWhoseStoresAreAllNewSinceItMovedToDiskCanBeTakenBack(t *testing.T) {
-	var disks [4]ownDisk
-	inMemory := afloattest.Build{Release: afloat.V1(flat.Driver()), Kinds: kindOf(1, tally{})}
-	onDisk := afloattest.Build{Release: afloat.V2(flat.Driver()), Configure: func(c *afloat.Config) {
-		c.Kinds = []afloat.Kind{disks[c.ID].kind()}
-	}}
-	c := startGroup(t, 3, 3, inMemory)
-	write(t, c.Leader(1), 3)
-	for _, id := range c.IDs() {
-		c.Stop(id)
-		c.Wipe(id)
-		check(t, c.Start(id, onDisk))
-		c.WaitHealthy(1, id)
-		c.Accept(id)
-	}
-	time.Sleep(5 * time.Second) // a snapshot that a peer has needed stays full for a while
-	write(t, c.Leader(1), 2)
-	for _, id := range c.IDs() {
-		wantCount(t, c.Host(id).Group(1), 5)
-		check(t, c.Host(id).Group(1).Snapshot(t.Context()))
-	}
-	for _, id := range c.IDs() {
-		c.Kill(id)
-	}
-	for _, id := range c.IDs() {
-		check(t, c.Start(id, inMemory))
-	}
-	for ctx := within(t, 10*time.Second); ; time.Sleep(50 * time.Millisecond) {
-		if _, err := c.Host(1).Group(1).Read(ctx, nil); err == nil {
-			break
-		} else if ctx.Err() != nil {
-			t.Fatalf("the old build does not serve: %s", statusOf(t, c.Host(1).Group(1)).Stopped)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		var disks [4]ownDisk
+		inMemory := afloattest.Build{Release: afloat.V1(flat.Driver()), Kinds: kindOf(1, tally{})}
+		onDisk := afloattest.Build{Release: afloat.V2(flat.Driver()), Configure: func(c *afloat.Config) {
+			c.Kinds = []afloat.Kind{disks[c.ID].kind()}
+		}}
+		c := startGroup(t, 3, 3, inMemory)
+		write(t, c.Leader(1), 3)
+		for _, id := range c.IDs() {
+			c.Stop(id)
+			c.Wipe(id)
+			check(t, c.Start(id, onDisk))
+			c.WaitHealthy(1, id)
+			c.Accept(id)
 		}
-	}
-	wantCount(t, c.Host(1).Group(1), 5)
+		time.Sleep(5 * time.Second) // a snapshot that a peer has needed stays full for a while
+		write(t, c.Leader(1), 2)
+		for _, id := range c.IDs() {
+			wantCount(t, c.Host(id).Group(1), 5)
+			check(t, c.Host(id).Group(1).Snapshot(t.Context()))
+		}
+		for _, id := range c.IDs() {
+			c.Kill(id)
+		}
+		for _, id := range c.IDs() {
+			check(t, c.Start(id, inMemory))
+		}
+		for ctx := within(t, 10*time.Second); ; time.Sleep(50 * time.Millisecond) {
+			if _, err := c.Host(1).Group(1).Read(ctx, nil); err == nil {
+				break
+			} else if ctx.Err() != nil {
+				t.Fatalf("the old build does not serve: %s", statusOf(t, c.Host(1).Group(1)).Stopped)
+			}
+		}
+		wantCount(t, c.Host(1).Group(1), 5)
+	})
 }

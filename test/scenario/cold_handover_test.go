@@ -10,6 +10,7 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // dials controls the connections among the followers of host 1.
@@ -103,7 +104,7 @@ var onSimulatedDisks = with(oldBuild, func(c *afloat.Config) { c.FS = disk.NewSi
 func startWithDials(t testing.TB, b afloattest.Build) (*afloattest.Cluster, *dials) {
 	d := &dials{}
 	d.allow(-1)
-	c := afloattest.Start(t, 5, with(b, d.configure))
+	c := startCluster(t, 5, with(b, d.configure))
 	c.Create(1, "tally")
 	if err := transfer(c, 1); err != nil {
 		t.Fatal(err)
@@ -116,52 +117,56 @@ func startWithDials(t testing.TB, b afloattest.Build) (*afloattest.Cluster, *dia
 // and then again to commit. Here connecting never ends, at first for both connections and then for one.
 func TestAHandoverDoesNotWaitForConnecting(t *testing.T) {
 	t.Parallel()
-	c, d := startWithDials(t, onSimulatedDisks)
-	g := c.Host(1).Group(1)
-	term := statusOf(t, g).Term
-	for connections := range 2 {
-		d.allow(0)
-		d.closeAll()
-		c.Eventually("the followers dial each other", func() (dialling bool) {
-			d.locked(func() { dialling = d.waiting > 0 })
-			return dialling
-		})
-		d.allow(connections)
-		transferred := make(chan error, 1)
-		go func() { transferred <- g.Transfer(c.Context(), 2) }()
-		for len(transferred) == 0 {
-			write(t, g, 1)
+	testenv.Run(t, func(t *testing.T) {
+		c, d := startWithDials(t, onSimulatedDisks)
+		g := c.Host(1).Group(1)
+		term := statusOf(t, g).Term
+		for connections := range 2 {
+			d.allow(0)
+			d.closeAll()
+			c.Eventually("the followers dial each other", func() (dialling bool) {
+				d.locked(func() { dialling = d.waiting > 0 })
+				return dialling
+			})
+			d.allow(connections)
+			transferred := make(chan error, 1)
+			go func() { transferred <- g.Transfer(c.Context(), 2) }()
+			for len(transferred) == 0 {
+				write(t, g, 1)
+			}
+			if err := <-transferred; err == nil || statusOf(t, g).Term != term {
+				t.Fatalf("with %d of 2 connections to each voter, the successor campaigned; Transfer returned %v", connections, err)
+			}
 		}
-		if err := <-transferred; err == nil || statusOf(t, g).Term != term {
-			t.Fatalf("with %d of 2 connections to each voter, the successor campaigned; Transfer returned %v", connections, err)
-		}
-	}
-	d.allow(-1)
-	check(t, transfer(c, 2))
-	write(t, g, 1)
+		d.allow(-1)
+		check(t, transfer(c, 2))
+		write(t, g, 1)
+	})
 }
 
 func TestAFailoverDoesNotWaitForConnecting(t *testing.T) {
 	t.Parallel()
-	c, d := startWithDials(t, onSimulatedDisks)
-	d.allow(-1)
-	d.closeAll() // as if nothing had ever made the followers talk to each other
-	// A host looks after its connections once in each election timeout. Meanwhile the leader sends it three heartbeats and ten keepalives.
-	const fourTimeouts = 4 * 13
-	for heard := 0; !d.allHaveTwo(); heard++ {
-		if heard == fourTimeouts {
-			t.Fatal("after four election timeouts, the followers have not all connected to each other")
+	testenv.Run(t, func(t *testing.T) {
+		c, d := startWithDials(t, onSimulatedDisks)
+		d.allow(-1)
+		d.closeAll() // as if nothing had ever made the followers talk to each other
+		// A host looks after its connections once in each election timeout. Meanwhile the leader sends it three heartbeats and ten keepalives.
+		const fourTimeouts = 4 * 13
+		for heard := 0; !d.allHaveTwo(); heard++ {
+			if heard == fourTimeouts {
+				t.Fatal("after four election timeouts, the followers have not all connected to each other")
+			}
+			before := messagesReceived(t, c.Host(2))
+			c.Eventually("host 2 hears the leader", func() bool { return messagesReceived(t, c.Host(2)) > before })
 		}
-		before := messagesReceived(t, c.Host(2))
-		c.Eventually("host 2 hears the leader", func() bool { return messagesReceived(t, c.Host(2)) > before })
-	}
-	c.Eventually("no dial is under way", func() (done bool) {
-		d.locked(func() { done = d.waiting == 0 })
-		return done
+		c.Eventually("no dial is under way", func() (done bool) {
+			d.locked(func() { done = d.waiting == 0 })
+			return done
+		})
+		d.allow(0)
+		c.Isolate(1)
+		wantWriteWithin(t, c, 2, 15*time.Second, nil)
 	})
-	d.allow(0)
-	c.Isolate(1)
-	wantWriteWithin(t, c, 2, 15*time.Second, nil)
 }
 
 func messagesReceived(t *testing.T, h *afloat.Host) uint64 {

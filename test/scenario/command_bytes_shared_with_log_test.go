@@ -3,13 +3,13 @@ package scenario
 import (
 	"context"
 	"io"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // transcript keeps a copy of every command. It is deterministic, and keeps none of the bytes that it is given.
@@ -49,12 +49,12 @@ func (m *transcript) Restore(_ afloat.Point, r io.Reader) (err error) {
 // lateSyncs is a disk whose syncs wait while a test holds its lock.
 type lateSyncs struct {
 	disk.FS
-	hold *sync.RWMutex
+	hold *testenv.RWMutex
 }
 
 type lateSyncFile struct {
 	disk.File
-	hold *sync.RWMutex
+	hold *testenv.RWMutex
 }
 
 func (d lateSyncs) Create(path string) (disk.File, error) { return d.wrap(d.FS.Create(path)) }
@@ -80,35 +80,37 @@ func TestWhatBecomesOfACommandsBytesInApplyDoesNotChangeTheLog(t *testing.T) {
 	for name, decodes := range map[string]bool{"Apply decodes in place": true, "the proposer reuses an echoed result": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var hold sync.RWMutex
-			build := afloattest.Build{
-				Kinds: []afloat.Kind{{Name: "transcript", New: func(afloat.GroupID) afloat.StateMachine { return &transcript{decodes: decodes} }}},
-				Configure: func(c *afloat.Config) {
-					if c.ElectionTimeout = 4 * time.Second; c.ID == 1 {
-						c.FS = lateSyncs{disk.OS(), &hold}
+			testenv.Run(t, func(t *testing.T) {
+				var hold testenv.RWMutex
+				build := afloattest.Build{
+					Kinds: []afloat.Kind{{Name: "transcript", New: func(afloat.GroupID) afloat.StateMachine { return &transcript{decodes: decodes} }}},
+					Configure: func(c *afloat.Config) {
+						if c.ElectionTimeout = 4 * time.Second; c.ID == 1 {
+							c.FS = lateSyncs{disk.OS(), &hold}
+						}
+					},
+				}
+				c := startCluster(t, 3, build)
+				c.Create(1, "transcript")
+				hold.Lock() // host 1's disk is a moment behind the others
+				for _, word := range []string{"one", "two", "six"} {
+					result, err := c.Host(1).Group(1).Propose(c.Context(), []byte(word))
+					if err != nil {
+						t.Error(err)
 					}
-				},
-			}
-			c := afloattest.Start(t, 3, build)
-			c.Create(1, "transcript")
-			hold.Lock() // host 1's disk is a moment behind the others
-			for _, word := range []string{"one", "two", "six"} {
-				result, err := c.Host(1).Group(1).Propose(c.Context(), []byte(word))
-				if err != nil {
-					t.Error(err)
+					if !decodes {
+						copy(result, "???")
+					}
 				}
-				if !decodes {
-					copy(result, "???")
+				hold.Unlock()
+				want, err := c.Host(2).Group(1).Read(c.Context(), nil)
+				check(t, err)
+				c.Restart(1, build)
+				got, err := c.Host(1).Group(1).Read(c.Context(), nil)
+				if check(t, err); string(got) != string(want) {
+					t.Errorf("after a restart host 1 answers %q, and host 2 answers %q", got, want)
 				}
-			}
-			hold.Unlock()
-			want, err := c.Host(2).Group(1).Read(c.Context(), nil)
-			check(t, err)
-			c.Restart(1, build)
-			got, err := c.Host(1).Group(1).Read(c.Context(), nil)
-			if check(t, err); string(got) != string(want) {
-				t.Errorf("after a restart host 1 answers %q, and host 2 answers %q", got, want)
-			}
+			})
 		})
 	}
 }
@@ -134,47 +136,49 @@ func TestAStateMachineAndItsCallersShareNoBytes(t *testing.T) {
 	for name, concurrent := range map[string]bool{"queries in turn": false, "concurrent queries": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := afloattest.Start(t, 3, afloattest.Build{Kinds: []afloat.Kind{{
-				Name: "register", ConcurrentQueries: concurrent, New: func(afloat.GroupID) afloat.StateMachine { return new(register) },
-			}}})
-			c.Create(1, "register")
-			for _, id := range c.IDs() { // a leader, and followers that forward
-				g := c.Host(id).Group(1)
-				want := func(what string, got []byte, text string) {
-					t.Helper()
-					if string(got) != text {
-						t.Errorf("on host %d, %s is %q, and not %q", id, what, got, text)
+			testenv.Run(t, func(t *testing.T) {
+				c := startCluster(t, 3, afloattest.Build{Kinds: []afloat.Kind{{
+					Name: "register", ConcurrentQueries: concurrent, New: func(afloat.GroupID) afloat.StateMachine { return new(register) },
+				}}})
+				c.Create(1, "register")
+				for _, id := range c.IDs() { // a leader, and followers that forward
+					g := c.Host(id).Group(1)
+					want := func(what string, got []byte, text string) {
+						t.Helper()
+						if string(got) != text {
+							t.Errorf("on host %d, %s is %q, and not %q", id, what, got, text)
+						}
 					}
-				}
-				read := func() []byte {
-					t.Helper()
-					state, err := g.Read(c.Context(), nil)
+					read := func() []byte {
+						t.Helper()
+						state, err := g.Read(c.Context(), nil)
+						check(t, err)
+						return state
+					}
+					session := g.NewSession()
+					first, err := session.Prepare(c.Context(), afloat.Request{Command: []byte("one")})
 					check(t, err)
-					return state
-				}
-				session := g.NewSession()
-				first, err := session.Prepare(c.Context(), afloat.Request{Command: []byte("one")})
-				check(t, err)
-				one, err := session.Do(c.Context(), first)
-				check(t, err)
-				early := read()
-				two, err := g.Propose(c.Context(), []byte("two"))
-				check(t, err)
-				clear(two)
-				clear(read())
-				want("the state, after its callers have reused their answers", read(), "two")
-				want("an earlier write's answer", one.Data, "one")
-				want("an earlier read's answer", early, "one")
-				clear(one.Data)
-				retried, err := session.Do(c.Context(), first)
-				check(t, err)
-				want("the answer to a retry", retried.Data, "one")
+					one, err := session.Do(c.Context(), first)
+					check(t, err)
+					early := read()
+					two, err := g.Propose(c.Context(), []byte("two"))
+					check(t, err)
+					clear(two)
+					clear(read())
+					want("the state, after its callers have reused their answers", read(), "two")
+					want("an earlier write's answer", one.Data, "one")
+					want("an earlier read's answer", early, "one")
+					clear(one.Data)
+					retried, err := session.Do(c.Context(), first)
+					check(t, err)
+					want("the answer to a retry", retried.Data, "one")
 
-				query, answered := []byte("query"), make(chan error, 1)
-				g.SubmitRead(query, func(_ afloat.Result, err error) { answered <- err })
-				check(t, <-answered)
-				want("the caller's query", query, "query")
-			}
+					query, answered := []byte("query"), make(chan error, 1)
+					g.SubmitRead(query, func(_ afloat.Result, err error) { answered <- err })
+					check(t, <-answered)
+					want("the caller's query", query, "query")
+				}
+			})
 		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // endingGroup is a host with one group, whose state machine has the only copy of a count of 3.
@@ -62,41 +63,47 @@ func (c *endingGroup) wantGoneAfterARestart(t *testing.T) {
 
 // Close begins in the round in which Dissolve is answered, as it may if it is the caller's next step.
 func TestADissolveInAHostsLastRoundStaysDone(t *testing.T) {
-	closed := make(chan struct{})
-	c := startEndingGroup(t, func(c *endingGroup) {
-		go func() {
-			defer close(closed)
-			_ = c.Host(1).Close()
-		}()
-		time.Sleep(300 * time.Millisecond) // a call that asked whether Close has begun would earn the loop another round
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		closed := make(chan struct{})
+		c := startEndingGroup(t, func(c *endingGroup) {
+			go func() {
+				defer close(closed)
+				_ = c.Host(1).Close()
+			}()
+			time.Sleep(300 * time.Millisecond) // a call that asked whether Close has begun would earn the loop another round
+		})
+		t.Log("Dissolve:", c.Leader(1).Dissolve(c.Context()))
+		select {
+		case <-closed:
+		case <-c.Context().Done():
+			t.Fatal("the host has not closed")
+		}
+		c.Kill(1)
+		c.wantGoneAfterARestart(t)
 	})
-	t.Log("Dissolve:", c.Leader(1).Dissolve(c.Context()))
-	select {
-	case <-closed:
-	case <-c.Context().Done():
-		t.Fatal("the host has not closed")
-	}
-	c.Kill(1)
-	c.wantGoneAfterARestart(t)
 }
 
 // The write that deletes the replica fails, so the host stops. The store still needs the state machine's files.
 func TestADissolveWhoseDeletionCannotBeStoredIsFinishedAfterARestart(t *testing.T) {
-	c := startEndingGroup(t, func(c *endingGroup) {
-		c.sim.SetFault(func(op disk.Op) error {
-			if op.Kind == disk.OpWrite {
-				return syscall.EIO
-			}
-			return nil
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startEndingGroup(t, func(c *endingGroup) {
+			c.sim.SetFault(func(op disk.Op) error {
+				if op.Kind == disk.OpWrite {
+					return syscall.EIO
+				}
+				return nil
+			})
 		})
+		t.Log("Dissolve:", c.Leader(1).Dissolve(c.Context()))
+		select {
+		case <-c.Host(1).Done():
+		case <-c.Context().Done():
+			t.Fatal("the host has not stopped")
+		}
+		c.Kill(1)
+		c.sim.SetFault(nil)
+		c.wantGoneAfterARestart(t)
 	})
-	t.Log("Dissolve:", c.Leader(1).Dissolve(c.Context()))
-	select {
-	case <-c.Host(1).Done():
-	case <-c.Context().Done():
-		t.Fatal("the host has not stopped")
-	}
-	c.Kill(1)
-	c.sim.SetFault(nil)
-	c.wantGoneAfterARestart(t)
 }

@@ -13,7 +13,7 @@ import (
 
 func TestDissolvedGroupsLeaveNothingInMemory(t *testing.T) {
 	const groups, allowedBytes = 500, 64
-	c := afloattest.Start(t, 1, afloattest.Build{Release: afloat.V1(flat.Driver()), Kinds: kindOf(1, tally{})})
+	c := startCluster(t, 1, afloattest.Build{Release: afloat.V1(flat.Driver()), Kinds: kindOf(1, tally{})})
 	var id afloat.GroupID
 	churn := func() (heap int64) {
 		for range groups {

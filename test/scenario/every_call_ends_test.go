@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/afloattest"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // snaggedEverywhere can hang in each of its calls.
@@ -131,43 +131,45 @@ func TestEveryCallEndsWhereverTheStateMachineHangs(t *testing.T) {
 			}
 			cases.Go(func() {
 				t.Run(call+", "+name, func(t *testing.T) {
-					s := &snag{reached: make(chan struct{}, 1), ended: make(chan struct{})}
-					c := afloattest.Start(t, 4, with(newBuild, func(c *afloat.Config) {
-						c.Kinds, c.ElectionTimeout, c.RequestTimeout = []afloat.Kind{s.everywhere(onDisk, !onDisk)}, 100*time.Millisecond, time.Second
-					}))
-					t.Cleanup(func() { close(s.ended) })
-					c.Create(1, "tally", 1, 2, 3)
-					if call == "Close" {
-						c.Create(2, "tally", 1, 2, 3) // it stays idle, and on a busy machine only such a one is sure to be closed
-					}
-					_, _ = c.Leader(1).Propose(c.Context(), nil)
-					_ = c.Host(1).Group(1).Snapshot(c.Context())
-					s.call.Store(call)
-					h := c.Host(1)
-					var calls, backups sync.WaitGroup
-					for _, group := range []afloat.GroupID{1, 101} {
-						callEverything(within(t, time.Second), h, s, group, &calls, &backups)
-						mustReturnDespiteSnag(t, "a call with a context or a timeout", calls.Wait)
-						mustEnd(t, "a backup", backups.Wait)
-					}
-					// On a busy machine a second may be too short for a founding, which alone reaches some of the calls.
-					for group := afloat.GroupID(1001); group < 1020 && call != "Close" && len(s.reached) == 0; group++ {
-						mustReturnDespiteSnag(t, "a founding", func() { foundWithASnapshot(within(t, time.Second), h, s, group) })
-					}
-					for _, group := range []afloat.GroupID{1, 101} {
-						callEverything(context.Background(), h, s, group, &calls, &backups)
-					}
-					calls.Go(func() { _ = h.Drain(context.Background()) })
-					calls.Go(func() { _ = h.Group(201).Dissolve(context.Background()) })
-					time.Sleep(300 * time.Millisecond) // so that most are under way
-					mustReturnDespiteSnag(t, "Close", func() { _ = h.Close() })
-					mustReturnDespiteSnag(t, "a call on the closed host", calls.Wait)
-					mustReturnDespiteSnag(t, "a backup of the closed host", backups.Wait)
-					select {
-					case <-s.reached:
-					default:
-						t.Error("nothing has hung")
-					}
+					testenv.Run(t, func(t *testing.T) {
+						s := &snag{reached: make(chan struct{}, 1), ended: make(chan struct{})}
+						c := startCluster(t, 4, with(newBuild, func(c *afloat.Config) {
+							c.Kinds, c.ElectionTimeout, c.RequestTimeout = []afloat.Kind{s.everywhere(onDisk, !onDisk)}, 100*time.Millisecond, time.Second
+						}))
+						t.Cleanup(func() { close(s.ended) })
+						c.Create(1, "tally", 1, 2, 3)
+						if call == "Close" {
+							c.Create(2, "tally", 1, 2, 3) // it stays idle, and on a busy machine only such a one is sure to be closed
+						}
+						_, _ = c.Leader(1).Propose(c.Context(), nil)
+						_ = c.Host(1).Group(1).Snapshot(c.Context())
+						s.call.Store(call)
+						h := c.Host(1)
+						var calls, backups sync.WaitGroup
+						for _, group := range []afloat.GroupID{1, 101} {
+							callEverything(within(t, time.Second), h, s, group, &calls, &backups)
+							mustReturnDespiteSnag(t, "a call with a context or a timeout", calls.Wait)
+							mustEnd(t, "a backup", backups.Wait)
+						}
+						// On a busy machine a second may be too short for a founding, which alone reaches some of the calls.
+						for group := afloat.GroupID(1001); group < 1020 && call != "Close" && len(s.reached) == 0; group++ {
+							mustReturnDespiteSnag(t, "a founding", func() { foundWithASnapshot(within(t, time.Second), h, s, group) })
+						}
+						for _, group := range []afloat.GroupID{1, 101} {
+							callEverything(context.Background(), h, s, group, &calls, &backups)
+						}
+						calls.Go(func() { _ = h.Drain(context.Background()) })
+						calls.Go(func() { _ = h.Group(201).Dissolve(context.Background()) })
+						time.Sleep(300 * time.Millisecond) // so that most are under way
+						mustReturnDespiteSnag(t, "Close", func() { _ = h.Close() })
+						mustReturnDespiteSnag(t, "a call on the closed host", calls.Wait)
+						mustReturnDespiteSnag(t, "a backup of the closed host", backups.Wait)
+						select {
+						case <-s.reached:
+						default:
+							t.Error("nothing has hung")
+						}
+					})
 				})
 			})
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 var errInjected = errors.New("injected I/O error")
@@ -123,16 +124,25 @@ func wantToServe(t *testing.T, c *afloattest.Cluster, count uint64) {
 }
 
 func TestOneFailedSnapshotIsTriedAgain(t *testing.T) {
-	c, f := startFaulty(t, false)
-	f.set("Snapshot", 1)
-	check(t, c.Host(3).Group(1).Snapshot(c.Context()))
-	if wantCount(t, c.Host(3).Group(1), 3); len(f.told()) > 0 {
-		t.Fatalf("the replica stopped: %v", f.told())
-	}
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c, f := startFaulty(t, false)
+		f.set("Snapshot", 1)
+		check(t, c.Host(3).Group(1).Snapshot(c.Context()))
+		if wantCount(t, c.Host(3).Group(1), 3); len(f.told()) > 0 {
+			t.Fatalf("the replica stopped: %v", f.told())
+		}
+	})
 }
 
-func TestOneFailedRestoreIsTriedAgain(t *testing.T)        { failAtStart(t, "Restore") }
-func TestOneFailedOpenIsTriedAgainOrReported(t *testing.T) { failAtStart(t, "Open") }
+func TestOneFailedRestoreIsTriedAgain(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) { failAtStart(t, "Restore") })
+}
+func TestOneFailedOpenIsTriedAgainOrReported(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) { failAtStart(t, "Open") })
+}
 
 func failAtStart(t *testing.T, call string) {
 	t.Helper()
@@ -147,80 +157,95 @@ func failAtStart(t *testing.T, call string) {
 }
 
 func TestAFailedQueryDoesNotEndTheProcess(t *testing.T) {
-	c, f := startFaulty(t, true)
-	f.set("Query", 1)
-	_, err := c.Host(3).Group(1).Read(t.Context(), nil)
-	wantErr(t, err, errInjected, afloat.ErrStopped)
-	wantToServe(t, c, 3)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c, f := startFaulty(t, true)
+		f.set("Query", 1)
+		_, err := c.Host(3).Group(1).Read(t.Context(), nil)
+		wantErr(t, err, errInjected, afloat.ErrStopped)
+		wantToServe(t, c, 3)
+	})
 }
 
 func TestAQuerysErrorGoesToItsReaderAlone(t *testing.T) {
-	c, f := startFaulty(t, false)
-	f.set("Query", 1)
-	_, err := c.Host(3).Group(1).Read(t.Context(), nil)
-	wantErr(t, err, errInjected)
-	wantCount(t, c.Host(3).Group(1), 3)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c, f := startFaulty(t, false)
+		f.set("Query", 1)
+		_, err := c.Host(3).Group(1).Read(t.Context(), nil)
+		wantErr(t, err, errInjected)
+		wantCount(t, c.Host(3).Group(1), 3)
+	})
 }
 
 func TestAPanickingStateMachineStopsOnlyItsReplica(t *testing.T) {
-	c, f := startFaulty(t, true)
-	b, sound := f.build(), kindOf(1, tally{})[0]
-	sound.Name = "sound"
-	b.Kinds = append(b.Kinds, sound)
-	c.Restart(3, with(b, func(config *afloat.Config) {
-		b.Configure(config)
-		config.Shards = 1 // so that both groups share a goroutine and its workers
-	}))
-	c.Create(2, "sound", 3)
-	g, neighbour := c.Host(3).Group(1), c.Host(3).Group(2)
-	write(t, neighbour, 1)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c, f := startFaulty(t, true)
+		b, sound := f.build(), kindOf(1, tally{})[0]
+		sound.Name = "sound"
+		b.Kinds = append(b.Kinds, sound)
+		c.Restart(3, with(b, func(config *afloat.Config) {
+			b.Configure(config)
+			config.Shards = 1 // so that both groups share a goroutine and its workers
+		}))
+		c.Create(2, "sound", 3)
+		g, neighbour := c.Host(3).Group(1), c.Host(3).Group(2)
+		write(t, neighbour, 1)
 
-	f.set("Query", 1)
-	_, err := g.Read(t.Context(), nil)
-	wantErr(t, err, errInjected, afloat.ErrStopped)
-	f.set("Apply", 1<<30) // from here on it stays stopped
-	_, err = c.Host(1).Group(1).NewSession().Propose(c.Context(), nil)
-	check(t, err)
-	c.Eventually("it stops in Apply", func() bool { return strings.Contains(statusOf(t, g).Stopped, "panicked in Apply") })
+		f.set("Query", 1)
+		_, err := g.Read(t.Context(), nil)
+		wantErr(t, err, errInjected, afloat.ErrStopped)
+		f.set("Apply", 1<<30) // from here on it stays stopped
+		_, err = c.Host(1).Group(1).NewSession().Propose(c.Context(), nil)
+		check(t, err)
+		c.Eventually("it stops in Apply", func() bool { return strings.Contains(statusOf(t, g).Stopped, "panicked in Apply") })
 
-	write(t, neighbour, 1)
-	wantCount(t, neighbour, 2)
-	wantCount(t, c.Host(1).Group(1), 4)
+		write(t, neighbour, 1)
+		wantCount(t, neighbour, 2)
+		wantCount(t, c.Host(1).Group(1), 4)
+	})
 }
 
 func TestAPanicWhileASnapshotIsWrittenStopsOnlyItsReplica(t *testing.T) {
-	c, f := startFaulty(t, true)
-	f.set("Snapshot", 1)
-	wantErr(t, c.Host(3).Group(1).Snapshot(c.Context()), afloat.ErrUnknown)
-	wantToServe(t, c, 3)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c, f := startFaulty(t, true)
+		f.set("Snapshot", 1)
+		wantErr(t, c.Host(3).Group(1).Snapshot(c.Context()), afloat.ErrUnknown)
+		wantToServe(t, c, 3)
+	})
 }
 
 func TestAReplicaWhoseApplyFailsStopsServingStillVotesAndIsReopened(t *testing.T) {
 	for name, panics := range map[string]bool{"error": false, "panic": true} {
 		t.Run(name, func(t *testing.T) {
-			c, f := startFaulty(t, panics)
-			g := c.Host(3).Group(1)
-			f.set("Apply", 1<<30)
-			payment := afloat.Request{ID: afloat.RequestID{Client: 7, Seq: 1}}
-			_, err := g.Do(t.Context(), payment)
-			wantErr(t, err, afloat.ErrUnknown)
-			c.Eventually("its status says why", func() bool { return strings.Contains(statusOf(t, g).Stopped, errInjected.Error()) })
-			_, err = g.Peek(t.Context(), nil)
-			wantErr(t, err, afloat.ErrStopped, errInjected)
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				c, f := startFaulty(t, panics)
+				g := c.Host(3).Group(1)
+				f.set("Apply", 1<<30)
+				payment := afloat.Request{ID: afloat.RequestID{Client: 7, Seq: 1}}
+				_, err := g.Do(t.Context(), payment)
+				wantErr(t, err, afloat.ErrUnknown)
+				c.Eventually("its status says why", func() bool { return strings.Contains(statusOf(t, g).Stopped, errInjected.Error()) })
+				_, err = g.Peek(t.Context(), nil)
+				wantErr(t, err, afloat.ErrStopped, errInjected)
 
-			c.Eventually("it gives up leading", func() bool { return g.Leader() != 0 && g.Leader() != 3 })
-			leader := g.Leader()
-			c.Stop(3 - leader) // the other sound host, so that the quorum needs host 3
-			write(t, c.Host(leader).Group(1), 1)
+				c.Eventually("it gives up leading", func() bool { return g.Leader() != 0 && g.Leader() != 3 })
+				leader := g.Leader()
+				c.Stop(3 - leader) // the other sound host, so that the quorum needs host 3
+				write(t, c.Host(leader).Group(1), 1)
 
-			f.set("Apply", 0)
-			wantToServe(t, c, 5)
-			_, err = g.Do(t.Context(), payment)
-			check(t, err)
-			wantCount(t, g, 5)
-			if open := f.opened.Load() - f.closed.Load(); open != 1 || len(f.told()) != 2 {
-				t.Fatalf("%d state machines are open, and the events were %v", open, f.told())
-			}
+				f.set("Apply", 0)
+				wantToServe(t, c, 5)
+				_, err = g.Do(t.Context(), payment)
+				check(t, err)
+				wantCount(t, g, 5)
+				if open := f.opened.Load() - f.closed.Load(); open != 1 || len(f.told()) != 2 {
+					t.Fatalf("%d state machines are open, and the events were %v", open, f.told())
+				}
+			})
 		})
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // heap is a state machine that grows by each command, and is emptied by an empty one.
@@ -61,7 +62,6 @@ type heaps struct {
 }
 
 func startHeaps(t *testing.T) *heaps {
-	t.Parallel()
 	return startLoneHeaps(t)
 }
 
@@ -76,7 +76,7 @@ func startLoneHeaps(t *testing.T) *heaps {
 			c.ElectionTimeout, c.RequestTimeout = heapsTimeout, time.Minute
 		},
 	}
-	h.Cluster = afloattest.Start(t, 3, h.build)
+	h.Cluster = startCluster(t, 3, h.build)
 	h.Create(1, "heap")
 	for h.total < 3<<20 {
 		check(t, h.add())
@@ -175,140 +175,163 @@ func (h *heaps) awaitWrite() {
 }
 
 func TestAFullLeaderHandsOverAndAFullFollowerStopsNothing(t *testing.T) {
-	h := startHeaps(t)
-	h.fill(1)
-	h.Eventually("another host leads", func() bool { return h.Leader(1).Leader() > 1 })
-	h.Eventually("the leader knows why", func() bool { return statusOf(t, h.Leader(1)).Members[0].Fitness == "full" })
-	h.WaitHealthy(1, 2, 3) // a leader that has yet to hear from its other follower needs the full one
-	// After a stall or an election the group may need the full follower. That excuses only what it was sent until the other had caught up.
-	before := statusOf(t, h.Leader(1))
-	for enough := uint64(8 << 20); h.total < enough; {
-		began := time.Now()
-		err := h.add()
-		stalled := time.Since(began) >= heapsTimeout/2
-		if !stalled || !errors.Is(err, afloat.ErrDiskFull) { // with the other follower silent, there is no quorum with room
-			check(t, err)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		h := startHeaps(t)
+		h.fill(1)
+		h.Eventually("another host leads", func() bool { return h.Leader(1).Leader() > 1 })
+		h.Eventually("the leader knows why", func() bool { return statusOf(t, h.Leader(1)).Members[0].Fitness == "full" })
+		h.WaitHealthy(1, 2, 3) // a leader that has yet to hear from its other follower needs the full one
+		// After a stall or an election the group may need the full follower. That excuses only what it was sent until the other had caught up.
+		before := statusOf(t, h.Leader(1))
+		for enough := uint64(8 << 20); h.total < enough; {
+			began := time.Now()
+			err := h.add()
+			stalled := time.Since(began) >= heapsTimeout/2
+			if !stalled || !errors.Is(err, afloat.ErrDiskFull) { // with the other follower silent, there is no quorum with room
+				check(t, err)
+			}
+			if stalled || h.total >= enough && statusOf(t, h.Host(2).Group(1)).Term != before.Term {
+				h.WaitHealthy(1, 2, 3)
+				before, enough = statusOf(t, h.Leader(1)), max(enough, h.total+1<<20)
+			}
 		}
-		if stalled || h.total >= enough && statusOf(t, h.Host(2).Group(1)).Term != before.Term {
-			h.WaitHealthy(1, 2, 3)
-			before, enough = statusOf(t, h.Leader(1)), max(enough, h.total+1<<20)
+		check(t, h.Host(1).Err())
+		// A full host takes a snapshot that frees space, which one of at most its kept log's length further on can do.
+		st := statusOf(t, h.Host(1).Group(1))
+		tookSmallerSnapshot := st.First > st.Last && st.Last <= before.Last+heapsKeepLogBytes/heapsWriteBytes
+		if st.Last > before.Last && !tookSmallerSnapshot {
+			t.Errorf("the full follower was sent what its group did not need it for: %+v", st)
 		}
-	}
-	check(t, h.Host(1).Err())
-	// A full host takes a snapshot that frees space, which one of at most its kept log's length further on can do.
-	st := statusOf(t, h.Host(1).Group(1))
-	tookSmallerSnapshot := st.First > st.Last && st.Last <= before.Last+heapsKeepLogBytes/heapsWriteBytes
-	if st.Last > before.Last && !tookSmallerSnapshot {
-		t.Errorf("the full follower was sent what its group did not need it for: %+v", st)
-	}
-	_, err := h.Host(1).Group(1).Read(t.Context(), nil)
-	wantErr(t, err, afloat.ErrDiskFull)
+		_, err := h.Host(1).Group(1).Read(t.Context(), nil)
+		wantErr(t, err, afloat.ErrDiskFull)
 
-	h.disks[1].SetCapacity(1 << 40)
-	h.Eventually("host 1 has room", func() bool { return !h.Host(1).Storage().Status().DiskFull })
-	h.WaitHealthy(1, 1)
-	wantCount(t, h.Host(1).Group(1), h.total)
+		h.disks[1].SetCapacity(1 << 40)
+		h.Eventually("host 1 has room", func() bool { return !h.Host(1).Storage().Status().DiskFull })
+		h.WaitHealthy(1, 1)
+		wantCount(t, h.Host(1).Group(1), h.total)
+	})
 }
 
 func TestFullDisksRefuseNewDataButGoOnReadingElectingAndDeleting(t *testing.T) {
-	h := startHeaps(t)
-	h.fill(1, 2, 3)
-	h.awaitRefusal()
-	for _, id := range h.IDs() {
-		h.Kill(id)
-		h.disks[id].SetCapacity(h.disks[id].Used())
-		check(t, h.Start(id, h.build))
-		// Not "healthy": a full follower that has missed an entry is sent no more while the others keep up.
-		h.Eventually("the host follows a leader again", func() bool {
-			st := statusOf(t, h.Host(id).Group(1))
-			return st.Standing == "proven" && st.Leader == statusOf(t, h.Leader(1)).Leader && st.Applied >= st.Snapshot
-		})
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		h := startHeaps(t)
+		h.fill(1, 2, 3)
+		h.awaitRefusal()
+		for _, id := range h.IDs() {
+			h.Kill(id)
+			h.disks[id].SetCapacity(h.disks[id].Used())
+			check(t, h.Start(id, h.build))
+			// Not "healthy": a full follower that has missed an entry is sent no more while the others keep up.
+			h.Eventually("the host follows a leader again", func() bool {
+				st := statusOf(t, h.Host(id).Group(1))
+				return st.Standing == "proven" && st.Leader == statusOf(t, h.Leader(1)).Leader && st.Applied >= st.Snapshot
+			})
+			h.wantTotal()
+		}
+		h.awaitRefusal()
+		h.empty()
+		h.awaitWrite() // on the room that the delete has made
+		h.WaitHealthy(1, h.IDs()...)
 		h.wantTotal()
-	}
-	h.awaitRefusal()
-	h.empty()
-	h.awaitWrite() // on the room that the delete has made
-	h.WaitHealthy(1, h.IDs()...)
-	h.wantTotal()
+	})
 }
 
 func TestALeaderWithRoomRefusesWhatItsFullFollowersCouldNotTake(t *testing.T) {
-	h := startHeaps(t)
-	h.fill(2, 3)
-	h.awaitRefusal()
-	h.wantTotal()
-	h.disks[3].SetCapacity(1 << 40)
-	h.awaitWrite()
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		h := startHeaps(t)
+		h.fill(2, 3)
+		h.awaitRefusal()
+		h.wantTotal()
+		h.disks[3].SetCapacity(1 << 40)
+		h.awaitWrite()
+	})
 }
 
 func TestAFullFollowerThatMissedADeleteGetsItsRoomBackToo(t *testing.T) {
-	h := startHeaps(t)
-	h.fill(3)
-	for h.total < 5<<20 {
-		check(t, h.add())
-	}
-	h.empty()
-	h.Eventually("host 3 has room", func() bool { return !h.Host(3).Storage().Status().DiskFull })
-	h.WaitHealthy(1, 3)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		h := startHeaps(t)
+		h.fill(3)
+		for h.total < 5<<20 {
+			check(t, h.add())
+		}
+		h.empty()
+		h.Eventually("host 3 has room", func() bool { return !h.Host(3).Storage().Status().DiskFull })
+		h.WaitHealthy(1, 3)
+	})
 }
 
 func TestDeletedDataGivesItsRoomBackWithoutAnotherWrite(t *testing.T) {
-	h := startHeaps(t)
-	for h.total < 8<<20 {
-		check(t, h.add())
-	}
-	for _, id := range h.IDs() { // the size is measured only once a second, so a small one may be from before the writes
-		h.Eventually("the store has grown", func() bool { return h.Host(id).Storage().Status().DiskBytes >= 8<<20 })
-	}
-	h.empty()
-	for _, id := range h.IDs() {
-		h.Eventually("the store has shrunk", func() bool { return h.Host(id).Storage().Status().DiskBytes < 1<<20 })
-	}
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		h := startHeaps(t)
+		for h.total < 8<<20 {
+			check(t, h.add())
+		}
+		for _, id := range h.IDs() { // the size is measured only once a second, so a small one may be from before the writes
+			h.Eventually("the store has grown", func() bool { return h.Host(id).Storage().Status().DiskBytes >= 8<<20 })
+		}
+		h.empty()
+		for _, id := range h.IDs() {
+			h.Eventually("the store has shrunk", func() bool { return h.Host(id).Storage().Status().DiskBytes < 1<<20 })
+		}
+	})
 }
 
 // The peers' snapshot is the larger, as the state has grown since. But it replaces the log too.
 func TestAFullHostRepairsItsSnapshotWithALargerOne(t *testing.T) {
-	h := startHeaps(t)
-	check(t, h.Host(3).Group(1).Snapshot(t.Context()))
-	for range 16 {
-		check(t, h.add())
-	}
-	for _, id := range []afloat.HostID{1, 2} {
-		_, err := h.Host(id).Group(1).Read(t.Context(), nil)
-		check(t, errors.Join(err, h.Host(id).Group(1).Snapshot(t.Context())))
-	}
-	h.Kill(3)
-	disks(h.disks).breakSnapshot(t, h.Cluster, 3)
-	h.disks[3].SetCapacity(h.disks[3].Used() + 2<<20)
-	check(t, h.Start(3, h.build))
-	waitRepaired(t, h.Cluster, 3)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		h := startHeaps(t)
+		check(t, h.Host(3).Group(1).Snapshot(t.Context()))
+		for range 16 {
+			check(t, h.add())
+		}
+		for _, id := range []afloat.HostID{1, 2} {
+			_, err := h.Host(id).Group(1).Read(t.Context(), nil)
+			check(t, errors.Join(err, h.Host(id).Group(1).Snapshot(t.Context())))
+		}
+		h.Kill(3)
+		disks(h.disks).breakSnapshot(t, h.Cluster, 3)
+		h.disks[3].SetCapacity(h.disks[3].Used() + 2<<20)
+		check(t, h.Start(3, h.build))
+		waitRepaired(t, h.Cluster, 3)
+	})
 }
 
 // Another program takes every byte that becomes free on both followers' disks. The deletes come to 1 MiB, and the reserve has 8 MiB.
 func TestDeletesGoOnWhileAnotherProgramKeepsTheFollowersDisksFull(t *testing.T) {
-	h := startHeaps(t)
-	h.fill(2, 3)
-	for i := range 1000 {
-		if _, err := h.Host(1).Group(1).Do(within(t, 4*time.Second), afloat.Request{Command: make([]byte, 1<<10), Frees: true}); err != nil {
-			t.Fatalf("delete %d: %v", i, err)
-		}
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		h := startHeaps(t)
 		h.fill(2, 3)
-	}
+		for i := range 1000 {
+			if _, err := h.Host(1).Group(1).Do(within(t, 4*time.Second), afloat.Request{Command: make([]byte, 1<<10), Frees: true}); err != nil {
+				t.Fatalf("delete %d: %v", i, err)
+			}
+			h.fill(2, 3)
+		}
+	})
 }
 
 // Another program takes every byte that becomes free on both followers' disks, and the deletes come to twice the reserve.
 func TestADeleteIsDoneOrRefusedThoughTheFollowersHaveUsedUpTheirReserves(t *testing.T) {
-	h := startLoneHeaps(t)
-	for i := range 512 {
-		h.fill(2, 3)
-		term := statusOf(t, h.Host(1).Group(1)).Term
-		_, err := h.Host(1).Group(1).Do(within(t, 4*time.Second), afloat.Request{Command: make([]byte, heapsWriteBytes), Frees: true})
-		if errors.Is(err, afloat.ErrDiskFull) {
-			return
-		} else if errors.Is(err, afloat.ErrUnknown) && strings.HasPrefix(err.Error(), "the disk is full") && statusOf(t, h.Host(1).Group(1)).Term != term {
-			continue // it was passed to one leader and refused by the next, as after an election on a busy machine
-		} else if err != nil {
-			t.Fatalf("delete %d: %v", i, err)
+	testenv.Run(t, func(t *testing.T) {
+		h := startLoneHeaps(t)
+		for i := range 512 {
+			h.fill(2, 3)
+			term := statusOf(t, h.Host(1).Group(1)).Term
+			_, err := h.Host(1).Group(1).Do(within(t, 4*time.Second), afloat.Request{Command: make([]byte, heapsWriteBytes), Frees: true})
+			if errors.Is(err, afloat.ErrDiskFull) {
+				return
+			} else if errors.Is(err, afloat.ErrUnknown) && strings.HasPrefix(err.Error(), "the disk is full") && statusOf(t, h.Host(1).Group(1)).Term != term {
+				continue // it was passed to one leader and refused by the next, as after an election on a busy machine
+			} else if err != nil {
+				t.Fatalf("delete %d: %v", i, err)
+			}
 		}
-	}
+	})
 }

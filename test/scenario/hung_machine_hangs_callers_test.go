@@ -9,6 +9,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // snag makes one kind of call hang until the test ends, as on a dead disk or behind a lock.
@@ -93,71 +94,85 @@ func TestABackupEndsThoughAStateMachineHangsOutsideApply(t *testing.T) {
 	t.Parallel()
 	for _, call := range []string{"Snapshot", "Open"} {
 		t.Run(call, func(t *testing.T) {
-			c, s, build := startSnagged(t)
-			if s.call.Store(call); call == "Open" {
-				c.Kill(1)
-				check(t, c.Start(1, build))
-			}
-			mustReturnDespiteSnag(t, "Backup", func() { _ = c.Host(1).Storage().BackupWith(io.Discard, []afloat.GroupID{1}) })
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				c, s, build := startSnagged(t)
+				if s.call.Store(call); call == "Open" {
+					c.Kill(1)
+					check(t, c.Start(1, build))
+				}
+				mustReturnDespiteSnag(t, "Backup", func() { _ = c.Host(1).Storage().BackupWith(io.Discard, []afloat.GroupID{1}) })
+			})
 		})
 	}
 }
 
 // Config.RequestTimeout "ends a write or read that has had no answer", and SubmitRead calls done "exactly once".
 func TestAReadEndsThoughAQueryHangs(t *testing.T) {
-	c, s, _ := startSnagged(t)
-	s.call.Store("Query")
-	answered := make(chan struct{})
-	c.Host(1).Group(1).SubmitRead([]byte("hang"), func(afloat.Result, error) { close(answered) })
-	<-s.reached
-	mustReturnDespiteSnag(t, "a read on a running host", func() { <-answered })
-	c.Kill(1)
-	select {
-	case <-answered:
-	case <-time.After(time.Second):
-		t.Error("and Close has not ended it either")
-	}
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c, s, _ := startSnagged(t)
+		s.call.Store("Query")
+		answered := make(chan struct{})
+		c.Host(1).Group(1).SubmitRead([]byte("hang"), func(afloat.Result, error) { close(answered) })
+		<-s.reached
+		mustReturnDespiteSnag(t, "a read on a running host", func() { <-answered })
+		c.Kill(1)
+		select {
+		case <-answered:
+		case <-time.After(time.Second):
+			t.Error("and Close has not ended it either")
+		}
+	})
 }
 
 // Host.Close gives up on "a state machine that is still in a call after Config.RequestTimeout".
 func TestCloseReturnsThoughAStateMachineHangsInItsOwnClose(t *testing.T) {
-	c, s, _ := startSnagged(t)
-	s.call.Store("Close")
-	mustReturnDespiteSnag(t, "Host.Close", func() { _ = c.Host(1).Close() })
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c, s, _ := startSnagged(t)
+		s.call.Store("Close")
+		mustReturnDespiteSnag(t, "Host.Close", func() { _ = c.Host(1).Close() })
+	})
 }
 
 func TestAStateMachineThatHangsInItsCloseKeepsNoOtherOpen(t *testing.T) {
 	t.Parallel()
-	var calls atomic.Int64
-	c := afloattest.Start(t, 1, with(oldBuild, func(c *afloat.Config) {
-		kind := c.Kinds[0]
-		kind.Close = func(afloat.StateMachine, bool) {
-			if calls.Add(1) == 1 {
-				<-t.Context().Done()
+	testenv.Run(t, func(t *testing.T) {
+		var calls atomic.Int64
+		c := startCluster(t, 1, with(oldBuild, func(c *afloat.Config) {
+			kind := c.Kinds[0]
+			kind.Close = func(afloat.StateMachine, bool) {
+				if calls.Add(1) == 1 {
+					<-t.Context().Done()
+				}
 			}
+			c.Kinds, c.Shards, c.RequestTimeout = []afloat.Kind{kind}, 1, time.Second
+		}))
+		for group := afloat.GroupID(1); group <= 3; group++ {
+			c.Create(group, "tally")
+			write(t, c.Leader(group), 1)
 		}
-		c.Kinds, c.Shards, c.RequestTimeout = []afloat.Kind{kind}, 1, time.Second
-	}))
-	for group := afloat.GroupID(1); group <= 3; group++ {
-		c.Create(group, "tally")
-		write(t, c.Leader(group), 1)
-	}
-	mustReturnDespiteSnag(t, "Host.Close", func() { _ = c.Host(1).Close() })
-	if calls.Load() != 3 {
-		t.Errorf("%d of 3 state machines were told to close", calls.Load())
-	}
+		mustReturnDespiteSnag(t, "Host.Close", func() { _ = c.Host(1).Close() })
+		if calls.Load() != 3 {
+			t.Errorf("%d of 3 state machines were told to close", calls.Load())
+		}
+	})
 }
 
 // A follower gives up early on an Apply that is stuck, since the leader can answer a retry. A query is not cut short like that.
 func TestASlowQueryOnAFollowerHasAllOfItsRequestTimeout(t *testing.T) {
-	c := startGroup(t, 3, 3, with(oldBuild, func(c *afloat.Config) {
-		c.Kinds = []afloat.Kind{{Name: "tally", New: func(afloat.GroupID) afloat.StateMachine { return new(slowToAnswer) }}}
-		c.ElectionTimeout, c.RequestTimeout = 100*time.Millisecond, time.Minute
-	}))
-	for _, id := range ids(2, 3) { // one of them at least is a follower
-		_, err := c.Host(id).Group(1).Peek(c.Context(), nil)
-		check(t, err)
-	}
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 3, 3, with(oldBuild, func(c *afloat.Config) {
+			c.Kinds = []afloat.Kind{{Name: "tally", New: func(afloat.GroupID) afloat.StateMachine { return new(slowToAnswer) }}}
+			c.ElectionTimeout, c.RequestTimeout = 100*time.Millisecond, time.Minute
+		}))
+		for _, id := range ids(2, 3) { // one of them at least is a follower
+			_, err := c.Host(id).Group(1).Peek(c.Context(), nil)
+			check(t, err)
+		}
+	})
 }
 
 type slowToAnswer struct{ tally }

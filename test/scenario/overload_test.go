@@ -16,6 +16,7 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // Each limit lets about 900 commands through in a second.
@@ -119,9 +120,11 @@ func TestOverloadOfASlowStateMachineIsRefusedNotQueued(t *testing.T) {
 		for through, offset := range map[string]afloat.HostID{"leader": 0, "follower": 1} {
 			cases.Go(func() {
 				t.Run(limit+", through the "+through, func(t *testing.T) {
-					c := afloattest.Start(t, 3, limitedBy(limit))
-					c.Create(1, "tally")
-					overload(t, c, c.Host((c.Leader(1).Leader()-1+offset)%3+1).Group(1))
+					testenv.Run(t, func(t *testing.T) {
+						c := startCluster(t, 3, limitedBy(limit))
+						c.Create(1, "tally")
+						overload(t, c, c.Host((c.Leader(1).Leader()-1+offset)%3+1).Group(1))
+					})
 				})
 			})
 		}
@@ -193,33 +196,35 @@ func TestOverloadOfALinkThatManyShardsShareCausesNoElection(t *testing.T) {
 		t.Skip("the overload lasts for 20 s; set AFLOAT_LONG=1")
 	}
 	t.Parallel()
-	const groups = 4
-	limited := limitedBy("network")
-	c := afloattest.Start(t, 3, with(limited, func(c *afloat.Config) { limited.Configure(c); c.Shards = groups }))
-	terms := map[*afloat.Group]uint64{}
-	for id := afloat.GroupID(1); id <= groups; id++ {
-		c.Create(id, "tally")
-		check(t, c.Lead(id, func(ctx context.Context, g *afloat.Group) error { return g.Transfer(ctx, 1) }))
-		terms[c.Host(1).Group(id)] = statusOf(t, c.Host(1).Group(id)).Term
-	}
-	command := make([]byte, 900<<10)
-	rand.Read(command) // so that it is not compressed
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	var writers sync.WaitGroup
-	for g := range terms {
-		for range 2 {
-			writers.Go(func() {
-				for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-					_, _ = g.Propose(ctx, command)
-				}
-			})
+	testenv.Run(t, func(t *testing.T) {
+		const groups = 4
+		limited := limitedBy("network")
+		c := startCluster(t, 3, with(limited, func(c *afloat.Config) { limited.Configure(c); c.Shards = groups }))
+		terms := map[*afloat.Group]uint64{}
+		for id := afloat.GroupID(1); id <= groups; id++ {
+			c.Create(id, "tally")
+			check(t, c.Lead(id, func(ctx context.Context, g *afloat.Group) error { return g.Transfer(ctx, 1) }))
+			terms[c.Host(1).Group(id)] = statusOf(t, c.Host(1).Group(id)).Term
 		}
-	}
-	writers.Wait()
-	for g, term := range terms {
-		if now := statusOf(t, g).Term; now != term {
-			t.Errorf("a group has gone from term %d to %d", term, now)
+		command := make([]byte, 900<<10)
+		rand.Read(command) // so that it is not compressed
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		var writers sync.WaitGroup
+		for g := range terms {
+			for range 2 {
+				writers.Go(func() {
+					for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+						_, _ = g.Propose(ctx, command)
+					}
+				})
+			}
 		}
-	}
+		writers.Wait()
+		for g, term := range terms {
+			if now := statusOf(t, g).Term; now != term {
+				t.Errorf("a group has gone from term %d to %d", term, now)
+			}
+		}
+	})
 }

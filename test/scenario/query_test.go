@@ -9,6 +9,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // shared is a tally that allows concurrent queries. One that is not empty waits for its context to end.
@@ -66,47 +67,59 @@ func startShared(t *testing.T) (*afloattest.Cluster, *[4]atomic.Int64) {
 }
 
 func TestASlowQueryDoesNotHoldUpWrites(t *testing.T) {
-	c, waiting := startShared(t)
-	g := c.Host(1).Group(1)
-	ctx, cancel := context.WithCancel(t.Context())
-	go g.Peek(ctx, []byte("wait"))
-	c.Eventually("the query runs", func() bool { return waiting[1].Load() == 1 })
-	write(t, g, 3)
-	wantCount(t, g, 3)
-	cancel()
-	c.Eventually("it ends with its reader's context", func() bool { return waiting[1].Load() == 0 })
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c, waiting := startShared(t)
+		g := c.Host(1).Group(1)
+		ctx, cancel := context.WithCancel(t.Context())
+		go g.Peek(ctx, []byte("wait"))
+		c.Eventually("the query runs", func() bool { return waiting[1].Load() == 1 })
+		write(t, g, 3)
+		wantCount(t, g, 3)
+		cancel()
+		c.Eventually("it ends with its reader's context", func() bool { return waiting[1].Load() == 0 })
+	})
 }
 
 func TestReadsOfOneGroupOverlap(t *testing.T) {
-	c, waiting := startShared(t)
-	for range 64 {
-		c.Host(1).Group(1).SubmitRead([]byte("wait"), func(afloat.Result, error) {})
-	}
-	c.Eventually("all run at once", func() bool { return waiting[1].Load() == 64 })
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c, waiting := startShared(t)
+		for range 64 {
+			c.Host(1).Group(1).SubmitRead([]byte("wait"), func(afloat.Result, error) {})
+		}
+		c.Eventually("all run at once", func() bool { return waiting[1].Load() == 64 })
+	})
 }
 
 func TestQueriesEndBeforeARestore(t *testing.T) {
-	c, waiting := startShared(t)
-	ended := make(chan error, 1)
-	c.Host(3).Group(1).SubmitRead([]byte("wait"), func(_ afloat.Result, err error) { ended <- err })
-	c.Eventually("the query runs", func() bool { return waiting[3].Load() == 1 })
-	c.Isolate(3)
-	write(t, c.Host(1).Group(1), 3)
-	for _, id := range ids(1, 2) {
-		wantCount(t, c.Host(id).Group(1), 3)
-		check(t, c.Host(id).Group(1).Snapshot(t.Context()))
-	}
-	c.Heal()
-	wantCount(t, c.Host(3).Group(1), 3)
-	wantErr(t, <-ended, afloat.ErrUnavailable)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c, waiting := startShared(t)
+		ended := make(chan error, 1)
+		c.Host(3).Group(1).SubmitRead([]byte("wait"), func(_ afloat.Result, err error) { ended <- err })
+		c.Eventually("the query runs", func() bool { return waiting[3].Load() == 1 })
+		c.Isolate(3)
+		write(t, c.Host(1).Group(1), 3)
+		for _, id := range ids(1, 2) {
+			wantCount(t, c.Host(id).Group(1), 3)
+			check(t, c.Host(id).Group(1).Snapshot(t.Context()))
+		}
+		c.Heal()
+		wantCount(t, c.Host(3).Group(1), 3)
+		wantErr(t, <-ended, afloat.ErrUnavailable)
+	})
 }
 
 func TestConcurrentQueriesMissNoAcknowledgedWrite(t *testing.T) {
-	c, _ := startShared(t)
-	w := startWriters(t, c, 1, 2, 3)
-	for _, id := range c.IDs() {
-		w.advance(c)
-		check(t, transfer(c, id))
-	}
-	wantCount(t, c.Leader(1), w.stop())
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c, _ := startShared(t)
+		w := startWriters(t, c, 1, 2, 3)
+		for _, id := range c.IDs() {
+			w.advance(c)
+			check(t, transfer(c, id))
+		}
+		wantCount(t, c.Leader(1), w.stop())
+	})
 }

@@ -8,15 +8,20 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
+	"github.com/afloat-raft/afloat/internal/testenv"
 	"github.com/afloat-raft/afloat/status"
 )
 
 func TestAHostThatIsPutBackWithItsMemoryMakesNoQuorumWithAPeerThatHasHeardItSince(t *testing.T) {
-	putBackWithItsMemory(t, oldBuild, false)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) { putBackWithItsMemory(t, oldBuild, false) })
 }
 
 func TestAHostThatIsPutBackWithItsMemoryIsNotProvenByARestartThoughDisksAreTrusted(t *testing.T) {
-	putBackWithItsMemory(t, with(oldBuild, func(config *afloat.Config) { config.TrustDisk = true }), false)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		putBackWithItsMemory(t, with(oldBuild, func(config *afloat.Config) { config.TrustDisk = true }), false)
+	})
 }
 
 // Host 2's machine is put back to the moment of its start: it has the disk, the mark and, unless its process restarts, the boot that it had then. Host 3

@@ -11,6 +11,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // grow brings a group that host 1 founded alone to three voters, and gives it 100 writes.
@@ -58,107 +59,122 @@ func countAt(t *testing.T, g *afloat.Group) uint64 {
 }
 
 func TestAWipedSoleFounderDoesNotStartASecondHistory(t *testing.T) {
-	c := startGroup(t, 3, 1, oldBuild)
-	grow(t, c)
-	extra := restartWiped(t, c)
-	c.Heal()
-	c.WaitHealthy(1, 1, 2, 3)
-	for _, id := range c.IDs() {
-		if n := countAt(t, c.Host(id).Group(1)); n != 100+extra {
-			t.Errorf("host %d reads %d, after %d acknowledged writes; its members are %v",
-				id, n, 100+extra, statusOf(t, c.Host(id).Group(1)).Members)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 3, 1, oldBuild)
+		grow(t, c)
+		extra := restartWiped(t, c)
+		c.Heal()
+		c.WaitHealthy(1, 1, 2, 3)
+		for _, id := range c.IDs() {
+			if n := countAt(t, c.Host(id).Group(1)); n != 100+extra {
+				t.Errorf("host %d reads %d, after %d acknowledged writes; its members are %v",
+					id, n, 100+extra, statusOf(t, c.Host(id).Group(1)).Members)
+			}
 		}
-	}
+	})
 }
 
 func TestAWipedSoleFounderDoesNotDeleteTheOtherReplicas(t *testing.T) {
-	c := startGroup(t, 3, 1, oldBuild)
-	grow(t, c)
-	restartWiped(t, c)
-	c.Heal()
-	c.WaitHealthy(1, 1, 2, 3)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 3, 1, oldBuild)
+		grow(t, c)
+		restartWiped(t, c)
+		c.Heal()
+		c.WaitHealthy(1, 1, 2, 3)
 
-	leader := c.Leader(1).Leader() // later, the leader's process is restarted
-	c.Kill(leader)
-	time.Sleep(time.Second)
-	check(t, c.Start(leader, oldBuild))
-	time.Sleep(2 * time.Second)
-	for _, id := range c.IDs() {
-		if _, err := c.Host(id).Group(1).Status(t.Context()); err != nil {
-			t.Errorf("host %d: %v", id, err)
+		leader := c.Leader(1).Leader() // later, the leader's process is restarted
+		c.Kill(leader)
+		time.Sleep(time.Second)
+		check(t, c.Start(leader, oldBuild))
+		time.Sleep(2 * time.Second)
+		for _, id := range c.IDs() {
+			if _, err := c.Host(id).Group(1).Status(t.Context()); err != nil {
+				t.Errorf("host %d: %v", id, err)
+			}
 		}
-	}
-	t.Logf("the count is %d", countAt(t, c.Host(1).Group(1)))
+		t.Logf("the count is %d", countAt(t, c.Host(1).Group(1)))
+	})
 }
 
 func TestABackupFromWhenItWasTheOnlyVoterDoesNotServeAlone(t *testing.T) {
-	c := startGroup(t, 3, 1, oldBuild)
-	backup := filepath.Join(t.TempDir(), "backup")
-	c.Kill(1)
-	check(t, os.CopyFS(backup, os.DirFS(c.Dir(1))))
-	check(t, c.Start(1, oldBuild))
-	grow(t, c)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 3, 1, oldBuild)
+		backup := filepath.Join(t.TempDir(), "backup")
+		c.Kill(1)
+		check(t, os.CopyFS(backup, os.DirFS(c.Dir(1))))
+		check(t, c.Start(1, oldBuild))
+		grow(t, c)
 
-	c.Kill(1)
-	c.Wipe(1)
-	check(t, os.CopyFS(c.Dir(1), os.DirFS(backup)))
-	c.Reboot(1)
-	c.Isolate(1)
-	check(t, c.Start(1, oldBuild))
-	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second) // an unproven replica first listens for a while
-	defer cancel()
-	if got, err := c.Host(1).Group(1).Read(ctx, nil); err == nil {
-		t.Errorf("a linearizable read gave %d after 100 writes", binary.BigEndian.Uint64(got))
-	}
-	ctx, cancel = context.WithTimeout(t.Context(), time.Second) // the read has used up its time
-	defer cancel()
-	if _, err := c.Host(1).Group(1).Propose(ctx, nil); err == nil {
-		t.Error("one voter of three acknowledged a write by itself")
-	}
+		c.Kill(1)
+		c.Wipe(1)
+		check(t, os.CopyFS(c.Dir(1), os.DirFS(backup)))
+		c.Reboot(1)
+		c.Isolate(1)
+		check(t, c.Start(1, oldBuild))
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second) // an unproven replica first listens for a while
+		defer cancel()
+		if got, err := c.Host(1).Group(1).Read(ctx, nil); err == nil {
+			t.Errorf("a linearizable read gave %d after 100 writes", binary.BigEndian.Uint64(got))
+		}
+		ctx, cancel = context.WithTimeout(t.Context(), time.Second) // the read has used up its time
+		defer cancel()
+		if _, err := c.Host(1).Group(1).Propose(ctx, nil); err == nil {
+			t.Error("one voter of three acknowledged a write by itself")
+		}
+	})
 }
 
 // With no partition it is a race with the leader's next dial. After a reboot, not even the mark helps.
 func TestAWipedSoleFounderThatIsNotCutOffDoesNotStartASecondHistory(t *testing.T) {
 	for _, rebooted := range []bool{false, true} {
 		t.Run(fmt.Sprint("rebooted=", rebooted), func(t *testing.T) {
-			c := startGroup(t, 3, 1, oldBuild)
-			grow(t, c)
-			c.Kill(1)
-			c.Wipe(1)
-			if rebooted {
-				c.Reboot(1)
-			}
-			write(t, c.Host(2).Group(1), 1)
-			time.Sleep(2*time.Second + time.Duration(time.Now().UnixNano()%300)*time.Millisecond)
-			check(t, c.Start(1, oldBuild))
-			n := 101 + foundAgain(t, c, 3*time.Second)
-			c.WaitHealthy(1, 1, 2, 3)
-			for _, id := range c.IDs() {
-				if got := countAt(t, c.Host(id).Group(1)); got != n {
-					t.Fatalf("host %d reads %d of %d", id, got, n)
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				c := startGroup(t, 3, 1, oldBuild)
+				grow(t, c)
+				c.Kill(1)
+				c.Wipe(1)
+				if rebooted {
+					c.Reboot(1)
 				}
-			}
+				write(t, c.Host(2).Group(1), 1)
+				time.Sleep(2*time.Second + time.Duration(time.Now().UnixNano()%300)*time.Millisecond)
+				check(t, c.Start(1, oldBuild))
+				n := 101 + foundAgain(t, c, 3*time.Second)
+				c.WaitHealthy(1, 1, 2, 3)
+				for _, id := range c.IDs() {
+					if got := countAt(t, c.Host(id).Group(1)); got != n {
+						t.Fatalf("host %d reads %d of %d", id, got, n)
+					}
+				}
+			})
 		})
 	}
 }
 
 func TestASoleFounderThatWasWipedAndRebootedWaitsForItsPeers(t *testing.T) {
-	c := startGroup(t, 3, 1, oldBuild)
-	grow(t, c)
-	cluster := c.Host(1).ClusterID()
-	c.Kill(1)
-	c.Wipe(1)
-	c.Reboot(1)
-	c.Isolate(1)
-	check(t, c.Start(1, oldBuild))
-	if n := foundAgain(t, c, 300*time.Millisecond); n != 0 {
-		t.Fatalf("it acknowledged %d writes without knowing its cluster", n)
-	}
-	check(t, c.Host(1).Join(cluster))
-	if n := foundAgain(t, c, 300*time.Millisecond); n != 0 {
-		t.Fatalf("it acknowledged %d writes without asking its peers", n)
-	}
-	c.Heal()
-	c.WaitHealthy(1, 1, 2, 3)
-	wantCount(t, c.Host(1).Group(1), 100)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 3, 1, oldBuild)
+		grow(t, c)
+		cluster := c.Host(1).ClusterID()
+		c.Kill(1)
+		c.Wipe(1)
+		c.Reboot(1)
+		c.Isolate(1)
+		check(t, c.Start(1, oldBuild))
+		if n := foundAgain(t, c, 300*time.Millisecond); n != 0 {
+			t.Fatalf("it acknowledged %d writes without knowing its cluster", n)
+		}
+		check(t, c.Host(1).Join(cluster))
+		if n := foundAgain(t, c, 300*time.Millisecond); n != 0 {
+			t.Fatalf("it acknowledged %d writes without asking its peers", n)
+		}
+		c.Heal()
+		c.WaitHealthy(1, 1, 2, 3)
+		wantCount(t, c.Host(1).Group(1), 100)
+	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
+	"github.com/afloat-raft/afloat/internal/testenv"
 	"github.com/afloat-raft/afloat/status"
 )
 
@@ -27,31 +28,34 @@ func waitForStranger(t *testing.T, c *afloattest.Cluster, id, stranger afloat.Ho
 // A test cluster has the default name, and for a moment its hosts are given the addresses of a real one.
 // The handshakes are refused, so nothing has crossed, and every member of the real group is healthy.
 func TestAnotherClustersHandshakesDoNotStopAHealthyGroupForGood(t *testing.T) {
-	var dial func(context.Context, string) (net.Conn, error)
-	c := startGroup(t, 5, 5, with(oldBuild, func(c *afloat.Config) { dial = c.Dial }))
-	write(t, c.Leader(1), 3)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		var dial func(context.Context, string) (net.Conn, error)
+		c := startGroup(t, 5, 5, with(oldBuild, func(c *afloat.Config) { dial = c.Dial }))
+		write(t, c.Leader(1), 3)
 
-	other := afloattest.Start(t, 5, oldBuild)
-	other.Create(7, "tally")
-	for _, id := range other.IDs() {
-		other.Kill(id)
-	}
-	for _, id := range other.IDs() {
-		check(t, other.Start(id, with(oldBuild, func(c *afloat.Config) { c.Dial = dial })))
-	}
-	time.Sleep(200 * time.Millisecond)
-	waitForStranger(t, c, 1, 2)
-	for _, id := range other.IDs() {
-		other.Kill(id)
-	}
-
-	time.Sleep(10 * time.Second) // twice as long as a stranger is kept in mind
-	for _, id := range c.IDs() {
-		if stopped := statusOf(t, c.Host(id).Group(1)).Stopped; stopped != "" {
-			t.Errorf("host %d has stopped: %s", id, stopped)
+		other := startCluster(t, 5, oldBuild)
+		other.Create(7, "tally")
+		for _, id := range other.IDs() {
+			other.Kill(id)
 		}
-	}
-	waitForStranger(t, c, 1, 2)
-	write(t, c.Leader(1), 1)
-	wantCount(t, c.Host(1).Group(1), 4)
+		for _, id := range other.IDs() {
+			check(t, other.Start(id, with(oldBuild, func(c *afloat.Config) { c.Dial = dial })))
+		}
+		time.Sleep(200 * time.Millisecond)
+		waitForStranger(t, c, 1, 2)
+		for _, id := range other.IDs() {
+			other.Kill(id)
+		}
+
+		time.Sleep(10 * time.Second) // twice as long as a stranger is kept in mind
+		for _, id := range c.IDs() {
+			if stopped := statusOf(t, c.Host(id).Group(1)).Stopped; stopped != "" {
+				t.Errorf("host %d has stopped: %s", id, stopped)
+			}
+		}
+		waitForStranger(t, c, 1, 2)
+		write(t, c.Leader(1), 1)
+		wantCount(t, c.Host(1).Group(1), 4)
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/backend/flat"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // tally counts the commands that it applies. Its snapshots are padded, so that they take several chunks.
@@ -21,7 +22,7 @@ type tally struct {
 	count   uint64
 	padding int64
 	// pause, unless nil, is held by a test to stop Apply.
-	pause *sync.RWMutex
+	pause *testenv.RWMutex
 }
 
 func (s *tally) Apply(batch []*afloat.Command) error {
@@ -73,11 +74,19 @@ func with(b afloattest.Build, configure func(*afloat.Config)) afloattest.Build {
 	return b
 }
 
+// startCluster starts a cluster on the network that suits testenv.Run.
+func startCluster(t testing.TB, hosts int, b afloattest.Build) *afloattest.Cluster {
+	t.Helper()
+	if _, timed := t.(*testing.B); timed || testenv.RealClock {
+		return afloattest.Start(t, hosts, b)
+	}
+	return afloattest.StartInMemory(t, hosts, b)
+}
+
 // startGroup starts a cluster with group 1 on its first hosts.
 func startGroup(t *testing.T, hosts, founders int, b afloattest.Build) *afloattest.Cluster {
 	t.Helper()
-	t.Parallel()
-	c := afloattest.Start(t, hosts, b)
+	c := startCluster(t, hosts, b)
 	c.Create(1, "tally", c.IDs()[:founders]...)
 	return c
 }

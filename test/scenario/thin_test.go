@@ -20,6 +20,7 @@ import (
 	"github.com/afloat-raft/afloat/afloattest"
 	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/backend/pebble"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // ownDisk is what one host's state machine has made durable.
@@ -153,18 +154,21 @@ func TestStateOnItsOwnDiskIsSentOnlyToAReplicaThatLacksIt(t *testing.T) {
 		"nothing": {}, "its state": {state: true}, "both": {true, true},
 	} {
 		t.Run("it loses "+name, func(t *testing.T) {
-			c := startOwnDisks(t)
-			if c.Stop(3); lost.store {
-				c.Wipe(3)
-			}
-			if lost.state {
-				c.disks[3].save(0, afloat.Stamp{})
-			}
-			check(t, c.Start(3, c.build))
-			c.wantWhole(t, 3)
-			if restored := c.disks[3].restores.Load() > 0; restored != lost.state {
-				t.Fatalf("restored: %v", restored)
-			}
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				c := startOwnDisks(t)
+				if c.Stop(3); lost.store {
+					c.Wipe(3)
+				}
+				if lost.state {
+					c.disks[3].save(0, afloat.Stamp{})
+				}
+				check(t, c.Start(3, c.build))
+				c.wantWhole(t, 3)
+				if restored := c.disks[3].restores.Load() > 0; restored != lost.state {
+					t.Fatalf("restored: %v", restored)
+				}
+			})
 		})
 	}
 }
@@ -173,93 +177,108 @@ func TestStateOnItsOwnDiskIsSentOnlyToAReplicaThatLacksIt(t *testing.T) {
 func TestStateOnItsOwnDiskOutlivesItsStore(t *testing.T) {
 	for name, movedOn := range map[string]bool{"the group has not moved on": false, "it has, and has cut its log": true} {
 		t.Run(name, func(t *testing.T) {
-			c := startOwnDisks(t)
-			held := statusOf(t, c.Host(3).Group(1)).Snapshot
-			c.Stop(3)
-			if c.Wipe(3); movedOn {
-				write(t, c.Leader(1), 1)
-				c.count++
-				for _, id := range ids(1, 2) {
-					wantCount(t, c.Host(id).Group(1), c.count)
-					check(t, c.Host(id).Group(1).Snapshot(t.Context()))
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				c := startOwnDisks(t)
+				held := statusOf(t, c.Host(3).Group(1)).Snapshot
+				c.Stop(3)
+				if c.Wipe(3); movedOn {
+					write(t, c.Leader(1), 1)
+					c.count++
+					for _, id := range ids(1, 2) {
+						wantCount(t, c.Host(id).Group(1), c.count)
+						check(t, c.Host(id).Group(1).Snapshot(t.Context()))
+					}
 				}
-			}
-			check(t, c.Start(3, c.build))
-			c.wantWhole(t, 3)
-			c.Kill(3)
-			d := &c.disks[3]
-			if at := d.restoredAt.Load(); len(d.aside) > 0 || ((movedOn || at != 0) && at <= held) {
-				t.Fatalf("the files ended at %d; they were restored at %d, and %v were set aside", held, at, d.aside)
-			}
+				check(t, c.Start(3, c.build))
+				c.wantWhole(t, 3)
+				c.Kill(3)
+				d := &c.disks[3]
+				if at := d.restoredAt.Load(); len(d.aside) > 0 || ((movedOn || at != 0) && at <= held) {
+					t.Fatalf("the files ended at %d; they were restored at %d, and %v were set aside", held, at, d.aside)
+				}
+			})
 		})
 	}
 }
 
 func TestAReplicaWhoseStateNobodyHasAnswersNothing(t *testing.T) {
-	c := startOwnDisks(t)
-	for _, id := range c.IDs() {
-		c.Kill(id)
-		c.disks[id].save(0, afloat.Stamp{})
-	}
-	for _, id := range c.IDs() {
-		check(t, c.Start(id, c.build))
-		_, err := c.Host(id).Group(1).Peek(t.Context(), nil)
-		if err == nil {
-			t.Fatal("an empty state machine answered")
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startOwnDisks(t)
+		for _, id := range c.IDs() {
+			c.Kill(id)
+			c.disks[id].save(0, afloat.Stamp{})
 		}
-		c.Eventually("it says why", func() bool { return strings.Contains(statusOf(t, c.Host(id).Group(1)).Stopped, "has lost state") })
-	}
+		for _, id := range c.IDs() {
+			check(t, c.Start(id, c.build))
+			_, err := c.Host(id).Group(1).Peek(t.Context(), nil)
+			if err == nil {
+				t.Fatal("an empty state machine answered")
+			}
+			c.Eventually("it says why", func() bool { return strings.Contains(statusOf(t, c.Host(id).Group(1)).Stopped, "has lost state") })
+		}
+	})
 }
 
 func TestABackupHoldsStateThatIsOnItsOwnDisk(t *testing.T) {
-	c := startOwnDisks(t)
-	config := afloat.Config{ID: 3, Dir: c.Dir(3), RuntimeDir: afloattest.RuntimeDir(t), Kinds: []afloat.Kind{c.disks[3].kind()}}
-	c.Stop(3)
-	if err := afloat.ExportStore(config, io.Discard); err == nil || !strings.Contains(err.Error(), "only the running host") {
-		t.Fatalf("the export of a stopped store gave %v", err)
-	}
-	check(t, c.Start(3, c.build))
-	var backup bytes.Buffer
-	check(t, c.Host(3).Storage().BackupWith(&backup, []afloat.GroupID{1}))
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startOwnDisks(t)
+		config := afloat.Config{ID: 3, Dir: c.Dir(3), RuntimeDir: afloattest.RuntimeDir(t), Kinds: []afloat.Kind{c.disks[3].kind()}}
+		c.Stop(3)
+		if err := afloat.ExportStore(config, io.Discard); err == nil || !strings.Contains(err.Error(), "only the running host") {
+			t.Fatalf("the export of a stopped store gave %v", err)
+		}
+		check(t, c.Start(3, c.build))
+		var backup bytes.Buffer
+		check(t, c.Host(3).Storage().BackupWith(&backup, []afloat.GroupID{1}))
 
-	for _, id := range c.IDs() { // everything else is lost
-		c.Kill(id)
-		c.Wipe(id)
-		c.disks[id].save(0, afloat.Stamp{})
-	}
-	check(t, afloat.ImportStore(config, "", &backup))
-	check(t, c.Start(3, c.build))
-	c.Accept(3)
-	check(t, c.Host(3).Group(1).Recover(c.Context()))
-	wantCount(t, c.Host(3).Group(1), 3)
+		for _, id := range c.IDs() { // everything else is lost
+			c.Kill(id)
+			c.Wipe(id)
+			c.disks[id].save(0, afloat.Stamp{})
+		}
+		check(t, afloat.ImportStore(config, "", &backup))
+		check(t, c.Start(3, c.build))
+		c.Accept(3)
+		check(t, c.Host(3).Group(1).Recover(c.Context()))
+		wantCount(t, c.Host(3).Group(1), 3)
+	})
 }
 
 func TestStateOnItsOwnDiskGoesThroughAMigrationARollbackAndARaise(t *testing.T) {
-	c := startOwnDisks(t)
-	for _, to := range []string{"pebble", "flat"} {
-		check(t, c.Host(3).Storage().Migrate(to, ""))
-		check(t, c.Host(3).Storage().Wait(c.Context(), nil))
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startOwnDisks(t)
+		for _, to := range []string{"pebble", "flat"} {
+			check(t, c.Host(3).Storage().Migrate(to, ""))
+			check(t, c.Host(3).Storage().Wait(c.Context(), nil))
+			c.Restart(3, c.build)
+			c.wantWhole(t, 3)
+		}
+		check(t, upgrade(c.Cluster, levelTwo))
 		c.Restart(3, c.build)
-		c.wantWhole(t, 3)
-	}
-	check(t, upgrade(c.Cluster, levelTwo))
-	c.Restart(3, c.build)
-	if c.wantWhole(t, 3); c.disks[3].snapshots.Load()+c.disks[3].restores.Load() > 0 {
-		t.Fatal("the state was copied")
-	}
+		if c.wantWhole(t, 3); c.disks[3].snapshots.Load()+c.disks[3].restores.Load() > 0 {
+			t.Fatal("the state was copied")
+		}
+	})
 }
 
 func TestAReplicaThatIsSetAsideKeepsTheStateFromItsOwnDisk(t *testing.T) {
-	c := startOwnDisks(t)
-	c.Kill(1)
-	c.Kill(2)
-	check(t, c.Host(3).Group(1).Recover(c.Context()))
-	check(t, change(c.Cluster, afloat.Change{Add: ids(1)}))
-	check(t, c.Start(1, c.build))
-	check(t, change(c.Cluster, afloat.Change{Promote: ids(1)}))
-	if c.Kill(1); !slices.Equal(c.disks[1].aside, []uint64{3}) {
-		t.Fatalf("the counts that were set aside are %v", c.disks[1].aside)
-	}
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startOwnDisks(t)
+		c.Kill(1)
+		c.Kill(2)
+		check(t, c.Host(3).Group(1).Recover(c.Context()))
+		check(t, change(c.Cluster, afloat.Change{Add: ids(1)}))
+		check(t, c.Start(1, c.build))
+		check(t, change(c.Cluster, afloat.Change{Promote: ids(1)}))
+		if c.Kill(1); !slices.Equal(c.disks[1].aside, []uint64{3}) {
+			t.Fatalf("the counts that were set aside are %v", c.disks[1].aside)
+		}
+	})
 }
 
 func bytesRead(t *testing.T) (n int64) {
@@ -271,14 +290,15 @@ func bytesRead(t *testing.T) (n int64) {
 	return n
 }
 
-// It is not parallel, since it counts what the whole process reads.
+// It is not parallel, since it counts what the whole process reads. It needs the real clock: the state
+// machine is synced as time passes, and on the fake clock all these writes take less than a second.
 func TestAStateMachineWithItsOwnDiskRestartsWithoutReadingACopyOfItself(t *testing.T) {
 	d, each := &ownDisk{padding: 1 << 30}, 300
 	if os.Getenv("AFLOAT_LONG") != "" {
 		each = 1700
 	}
 	b := afloattest.Build{Kinds: []afloat.Kind{d.kind()}}
-	c := afloattest.Start(t, 1, b)
+	c := startCluster(t, 1, b)
 	c.Create(1, "tally")
 	g := c.Leader(1)
 	write(t, g, 1)
@@ -352,92 +372,104 @@ func (d *ownDisk) edition(t *testing.T, level uint16) afloat.Kind {
 }
 
 func TestTwoUpgradesInARow(t *testing.T) {
-	var disks [4]ownDisk
-	version := func(level uint16) afloattest.Build {
-		return afloattest.Build{Configure: func(c *afloat.Config) { c.Kinds = []afloat.Kind{disks[c.ID].edition(t, level)} }}
-	}
-	c := startGroup(t, 3, 3, version(1))
-	do := func(level uint16) error {
-		_, err := c.Leader(1).Do(c.Context(), afloat.Request{Command: []byte{byte(level)}, Level: level})
-		return err
-	}
-	for _, level := range []uint16{2, 3} {
-		for _, running := range []uint16{level, level - 1, level} {
-			for _, id := range c.IDs() {
-				check(t, do(1))
-				check(t, c.Leader(1).Snapshot(c.Context()))
-				c.Stop(id)
-				c.Wipe(id)
-				disks[id].save(0, afloat.Stamp{}) // so that it restores what another version wrote
-				check(t, c.Start(id, version(running)))
-				c.WaitHealthy(1, id)
-				c.Accept(id)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		var disks [4]ownDisk
+		version := func(level uint16) afloattest.Build {
+			return afloattest.Build{Configure: func(c *afloat.Config) { c.Kinds = []afloat.Kind{disks[c.ID].edition(t, level)} }}
+		}
+		c := startGroup(t, 3, 3, version(1))
+		do := func(level uint16) error {
+			_, err := c.Leader(1).Do(c.Context(), afloat.Request{Command: []byte{byte(level)}, Level: level})
+			return err
+		}
+		for _, level := range []uint16{2, 3} {
+			for _, running := range []uint16{level, level - 1, level} {
+				for _, id := range c.IDs() {
+					check(t, do(1))
+					check(t, c.Leader(1).Snapshot(c.Context()))
+					c.Stop(id)
+					c.Wipe(id)
+					disks[id].save(0, afloat.Stamp{}) // so that it restores what another version wrote
+					check(t, c.Start(id, version(running)))
+					c.WaitHealthy(1, id)
+					c.Accept(id)
+				}
+			}
+			wantErr(t, do(level), afloat.ErrLevel)
+			check(t, upgrade(c, afloat.Level{Protocol: 1, App: level}))
+			check(t, do(level))
+		}
+		for _, id := range c.IDs() {
+			if wantCount(t, c.Host(id).Group(1), 10_118); disks[id].restores.Load() < 6 {
+				t.Errorf("host %d was wiped six times, and restored %d times", id, disks[id].restores.Load())
 			}
 		}
-		wantErr(t, do(level), afloat.ErrLevel)
-		check(t, upgrade(c, afloat.Level{Protocol: 1, App: level}))
-		check(t, do(level))
-	}
-	for _, id := range c.IDs() {
-		if wantCount(t, c.Host(id).Group(1), 10_118); disks[id].restores.Load() < 6 {
-			t.Errorf("host %d was wiped six times, and restored %d times", id, disks[id].restores.Load())
-		}
-	}
+	})
 }
 
 // The leader can commit nothing until the follower has a snapshot, and can take none until it has applied as far as its own disk.
 func TestALeaderWhoseStateIsAheadOfItsCommitIndexRefillsTheFollowerThatItNeeds(t *testing.T) {
-	c := startOwnDisks(t)
-	check(t, transfer(c.Cluster, 1))
-	c.Stop(3)
-	g := c.Host(1).Group(1)
-	write(t, g, 1)
-	check(t, g.Snapshot(t.Context()))
-	write(t, g, 1)
-	c.Kill(1)
-	c.Kill(2)
-	c.disks[1].save(5, c.disks[1].latest)
-	check(t, c.Start(1, c.build))
-	check(t, c.Start(3, c.build))
-	wantCount(t, c.Host(3).Group(1), 5)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startOwnDisks(t)
+		check(t, transfer(c.Cluster, 1))
+		c.Stop(3)
+		g := c.Host(1).Group(1)
+		write(t, g, 1)
+		check(t, g.Snapshot(t.Context()))
+		write(t, g, 1)
+		c.Kill(1)
+		c.Kill(2)
+		c.disks[1].save(5, c.disks[1].latest)
+		check(t, c.Start(1, c.build))
+		check(t, c.Start(3, c.build))
+		wantCount(t, c.Host(3).Group(1), 5)
+	})
 }
 
 // The transfer takes many times as long as the kept log lasts.
 func TestOneFullSnapshotRefillsAReplicaWhileWritesGoOn(t *testing.T) {
-	var disks [4]ownDisk
-	for i := range disks {
-		disks[i].padding = 24 << 20
-	}
-	b := afloattest.Build{Configure: func(c *afloat.Config) {
-		c.Kinds, c.KeepLogBytes = []afloat.Kind{disks[c.ID].kind()}, 1
-	}}
-	c := startGroup(t, 3, 3, b)
-	c.Stop(3)
-	c.Wipe(3)
-	w := startWriters(t, c, 1, 2)
-	c.Eventually("the log is cut", func() bool { return statusOf(t, c.Leader(1)).First > 100 })
-	check(t, c.Start(3, b))
-	c.WaitHealthy(1, 3)
-	for _, id := range c.IDs() {
-		c.Eventually("no store keeps a copy", func() bool { return statusOf(t, c.Host(id).Group(1)).ThinSnapshot })
-	}
-	if wantCount(t, c.Host(3).Group(1), w.stop()); disks[3].restores.Load() != 1 {
-		t.Fatalf("it was restored %d times", disks[3].restores.Load())
-	}
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		var disks [4]ownDisk
+		for i := range disks {
+			disks[i].padding = 24 << 20
+		}
+		b := afloattest.Build{Configure: func(c *afloat.Config) {
+			c.Kinds, c.KeepLogBytes = []afloat.Kind{disks[c.ID].kind()}, 1
+		}}
+		c := startGroup(t, 3, 3, b)
+		c.Stop(3)
+		c.Wipe(3)
+		w := startWriters(t, c, 1, 2)
+		c.Eventually("the log is cut", func() bool { return statusOf(t, c.Leader(1)).First > 100 })
+		check(t, c.Start(3, b))
+		c.WaitHealthy(1, 3)
+		for _, id := range c.IDs() {
+			c.Eventually("no store keeps a copy", func() bool { return statusOf(t, c.Host(id).Group(1)).ThinSnapshot })
+		}
+		if wantCount(t, c.Host(3).Group(1), w.stop()); disks[3].restores.Load() != 1 {
+			t.Fatalf("it was restored %d times", disks[3].restores.Load())
+		}
+	})
 }
 
 // Every new replica has its files set aside, in case there are any. That is no reason to alarm an operator.
 func TestANewReplicaDoesNotWarnThatItsFilesAreSetAside(t *testing.T) {
-	var disks [4]ownDisk
-	c := startGroup(t, 3, 3, afloattest.Build{Release: afloat.V1(flat.Driver()), Configure: func(config *afloat.Config) {
-		config.Kinds = []afloat.Kind{disks[config.ID].kind()}
-		config.Logger = slog.New(slog.NewTextHandler(writerFunc(func(line string) {
-			if strings.Contains(line, "set aside") {
-				t.Error(line)
-			}
-		}), &slog.HandlerOptions{Level: slog.LevelWarn}))
-	}})
-	for _, id := range c.IDs() {
-		wantCount(t, c.Host(id).Group(1), 0)
-	}
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		var disks [4]ownDisk
+		c := startGroup(t, 3, 3, afloattest.Build{Release: afloat.V1(flat.Driver()), Configure: func(config *afloat.Config) {
+			config.Kinds = []afloat.Kind{disks[config.ID].kind()}
+			config.Logger = slog.New(slog.NewTextHandler(writerFunc(func(line string) {
+				if strings.Contains(line, "set aside") {
+					t.Error(line)
+				}
+			}), &slog.HandlerOptions{Level: slog.LevelWarn}))
+		}})
+		for _, id := range c.IDs() {
+			wantCount(t, c.Host(id).Group(1), 0)
+		}
+	})
 }
