@@ -32,7 +32,7 @@ func (d dismissal) Error() string {
 	if d.by == 0 {
 		return retiredError(d.self).Error()
 	}
-	return fmt.Sprintf("%v (host %d says so; if that was a rehearsal of a restore, stop it, and delete notes/%s in this host's folder instead)",
+	return fmt.Sprintf("%v (host %d says so; if that was a rehearsal that was given this cluster's id, stop it, and delete notes/%s in this host's folder instead)",
 		retiredError(d.self), d.by, dismissalNote)
 }
 

@@ -122,7 +122,7 @@ func TestAHostStartsThoughAllThatItAsksAreSilent(t *testing.T) {
 
 // rehearseInPlaceOf3 stops a fleet of three, and follows the runbook on a backup of host 3, at that host's address.
 // Host 3's own disk is gone.
-func (f *testFleet) rehearseInPlaceOf3() {
+func (f *testFleet) rehearseInPlaceOf3(cluster afloat.ClusterID) {
 	f.t.Helper()
 	var backup bytes.Buffer
 	f.must(f.agent(3).Host().Storage().BackupWith(&backup, []afloat.GroupID{DirectoryGroup}))
@@ -130,7 +130,7 @@ func (f *testFleet) rehearseInPlaceOf3() {
 	f.discard(3)
 	c := f.config(3, "v1")
 	c.Cluster, c.Kinds = f.file.Name, append(c.Kinds, DirectoryKind())
-	f.must(errors.Join(afloat.ImportStore(c, "", &backup), f.start(3, "v1")))
+	f.must(errors.Join(afloat.ImportStoreInto(cluster, c, "", &backup), f.start(3, "v1")))
 	f.Client = f.newClient(ClientOptions{})
 	f.accept(3)
 	dead := []afloat.HostID{1, 2}
@@ -145,8 +145,7 @@ func (f *testFleet) rehearseInPlaceOf3() {
 // The host that said so never takes its word back, and the fleet that could retire it is stopped. So the refusal must say how to go on.
 func TestHostsThatARehearsalHasRetiredSayHowTheyAreStartedAgain(t *testing.T) {
 	f := startFleet(t, 3, 1, 3, "v1")
-	f.awaitHealth()
-	f.rehearseInPlaceOf3()
+	f.rehearseInPlaceOf3(f.awaitHealth().ClusterID)
 	for _, id := range []afloat.HostID{1, 2} {
 		f.mustFail(f.start(id, "v1"), ErrRetired, "host 3 says so")
 	}

@@ -111,7 +111,7 @@ func TestAGroupIsRecoveredAgainFromABackupOfTheHistoryThatWasGivenUp(t *testing.
 	var backup bytes.Buffer
 	f.must(afloat.ExportStore(c, &backup))
 	f.discard(5)
-	f.must(errors.Join(afloat.ImportStore(c, "", &backup), f.start(5, "v1")))
+	f.must(errors.Join(importIntoItsCluster(c, &backup), f.start(5, "v1")))
 	f.accept(5)
 	f.must(f.Recover(f.ctx, f.planRecovery(1, 4, 6)))
 	f.write()()

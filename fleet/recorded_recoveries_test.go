@@ -182,7 +182,7 @@ func (f *testFleet) reimport(id afloat.HostID) {
 	var backup bytes.Buffer
 	f.must(afloat.ExportStore(c, &backup))
 	f.discard(id)
-	f.must(errors.Join(afloat.ImportStore(c, "", &backup), f.start(id, "v1")))
+	f.must(errors.Join(importIntoItsCluster(c, &backup), f.start(id, "v1")))
 	f.accept(id)
 }
 

@@ -33,7 +33,7 @@ func restoreAfterAReplacement(t *testing.T, snapshot bool) (f *testFleet, count 
 		f.discard(id)
 		c := f.config(id, "v1")
 		c.Cluster, c.Kinds = f.file.Name, append(c.Kinds, DirectoryKind())
-		f.must(afloat.ImportStore(c, "", &backups[i]))
+		f.must(importIntoItsCluster(c, &backups[i]))
 		f.must(f.start(id, "v1"))
 	}
 	if snapshot {

@@ -40,10 +40,11 @@ func TestFilesFromAfterABackupAreNotBelievedOnceItIsRestored(t *testing.T) {
 	write(t, c, 1, "x", 50) // the writes that the restore is to undo
 	mustAgree(t, c, "map[a:5 x:50]", 1, 2, 3)
 
+	cluster := c.Host(1).ClusterID()
 	for _, id := range c.IDs() {
 		loseStore(c, id)
 	}
-	check(t, afloat.ImportStore(afloat.Config{ID: 1, Dir: c.Dir(1), RuntimeDir: afloattest.RuntimeDir(t)}, "", &backup))
+	check(t, afloat.ImportStoreInto(cluster, afloat.Config{ID: 1, Dir: c.Dir(1), RuntimeDir: afloattest.RuntimeDir(t)}, "", &backup))
 	recoverFromHost1(t, c, files)
 	check(t, c.Host(1).Group(1).Transfer(c.Context(), 2))
 	write(t, c, 2, "b", 100)

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,10 +14,9 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/disk"
-	"github.com/afloat-raft/afloat/internal/store"
 )
 
-// This file has the three commands that write or read the canonical form:
+// This file has the commands that write or read the canonical form:
 // `storage backup` for a running host, `store export` and `store import` for a stopped one.
 
 func backupCommand() *cobra.Command {
@@ -75,41 +76,93 @@ func keepEarlier(cmd *cobra.Command, path string) error {
 
 func importCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "import --data DIR --host N --in FILE",
+		Use:   "import --data DIR --host N --in FILE [--cluster-id ID]",
 		Short: "Make a store in an empty folder from an export or a backup",
-		Long: `A backup is old, so its replicas catch up with their groups before they vote or
+		Long: `The store belongs to a new cluster of its own, which the live cluster refuses, unless
+--cluster-id names one. To put a host back into the live cluster, give the id that
+` + "`afloat status --json`" + ` shows. To restore or rehearse with a whole fleet, give every
+host the same new id, from ` + "`afloat store new-cluster`" + `.
+
+A backup is old, so its replicas catch up with their groups before they vote or
 answer. If no group is left to catch up with, see ` + "`afloat group recover`." + `
 Once the host runs, accept its new store with ` + "`afloat host accept`.",
-		Example: "  afloat store import --data /var/lib/afloat/store --cluster cluster.json --host 3 --in host-3.backup --to pebble",
+		Example: "  afloat store import --data /var/lib/afloat/store --cluster cluster.json --cluster-id 9f3c51e07ab2d846 --host 3 --in host-3.backup --to pebble",
 	}
+	named := cmd.Flags().String("cluster-id", "", "the `id` of the cluster that the store belongs to (default a new one)")
 	id := hostFlag(cmd)
 	file := cmd.Flags().String("cluster", "", "the cluster `file`, for its name (default $"+clusterEnv+")")
-	in := cmd.Flags().StringP("in", "i", "-", "the `file` to read, or - for standard input")
+	in := inFlag(cmd)
 	to := cmd.Flags().String("to", "flat", "the new store's `backend`")
 	return offline(cmd, func(c afloat.Config) error {
 		cluster, err := loadCluster(*file)
 		if err != nil {
 			return err
 		}
-		r := cmd.InOrStdin()
-		if *in != "-" {
-			f, err := os.Open(*in)
-			if err != nil {
-				return err
-			}
-			defer f.Close()
-			r = f
+		var into afloat.ClusterID
+		if cmd.Flags().Changed("cluster-id") && (into.UnmarshalText([]byte(*named)) != nil || into == 0) {
+			return fmt.Errorf("--cluster-id %q is not a cluster's id, which has 16 hexadecimal digits; `afloat status --json` shows the live one, and `afloat store new-cluster` draws a new one", *named)
+		}
+		r, err := openInput(cmd, *in)
+		if err != nil {
+			return err
+		}
+		defer r.Close()
+		var header bytes.Buffer
+		source, err := afloat.BackupCluster(io.TeeReader(r, &header))
+		if err != nil {
+			return fmt.Errorf("import: %w", err)
 		}
 		if err := actAsOwner(c.Dir); err != nil {
 			return err
 		}
-		c.ID, c.Cluster = *id, cluster.Name
-		if err := afloat.ImportStore(c, *to, r); err != nil {
+		c.ID, c.Cluster, into = *id, cluster.Name, cmp.Or(into, source.Fork())
+		if err := afloat.ImportStoreInto(into, c, *to, io.MultiReader(&header, r)); err != nil {
 			return err
 		}
-		cmd.Printf("%s holds host %d's store, on %s.\n", c.Dir, c.ID, *to)
+		cmd.Printf("%s holds host %d's store, on %s, in cluster %s.\n", c.Dir, c.ID, *to, into)
+		if *named == "" {
+			cmd.Printf("That is a new cluster, and the live one refuses its hosts. Give --cluster-id %s to the other imports of this restore.\n"+
+				"To put this host back into the live cluster instead, empty the folder, and import with --cluster-id %s.\n", into, source)
+		}
 		return nil
 	})
+}
+
+func newClusterCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "new-cluster --in FILE",
+		Short: "Print the id of a new cluster, for the imports of one restore or rehearsal",
+		Long: `FILE is any one of the backups. The id is drawn at random, and is good only for backups
+of the same cluster as FILE. Give it to ` + "`afloat store import --cluster-id`" + ` on every host.
+Draw another for the next restore or rehearsal, so that neither can disturb the other.`,
+		Example: "  afloat store new-cluster --in host-3.backup",
+		Args:    cobra.NoArgs,
+	}
+	in := inFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		r, err := openInput(cmd, *in)
+		if err != nil {
+			return err
+		}
+		defer r.Close()
+		source, err := afloat.BackupCluster(r)
+		if err == nil {
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), source.Fork())
+		}
+		return err
+	}
+	return cmd
+}
+
+func inFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().StringP("in", "i", "-", "the `file` to read, or - for standard input")
+}
+
+func openInput(cmd *cobra.Command, path string) (io.ReadCloser, error) {
+	if path == "-" {
+		return io.NopCloser(cmd.InOrStdin()), nil
+	}
+	return os.Open(path)
 }
 
 func outFlag(cmd *cobra.Command) *string {
@@ -163,10 +216,10 @@ func writeWhole(cmd *cobra.Command, path string, write func(io.Writer) error) er
 
 // ofOneCluster reports whether two files are known to be backups of the same cluster.
 func ofOneCluster(a, b string) bool {
-	clusterOf := func(path string) (id uint64) {
+	clusterOf := func(path string) (id afloat.ClusterID) {
 		if f, err := os.Open(path); err == nil {
 			defer f.Close()
-			id, _ = store.ReadBackupHeader(f)
+			id, _ = afloat.BackupCluster(f)
 		}
 		return id
 	}

@@ -31,7 +31,7 @@ STORE record alone says which backend is the authority. Those that change a
 store, when run as root, act as the user who owns its folder.`,
 		Example: `  afloat store inspect --data /var/lib/afloat/store
   afloat store rollback --data /var/lib/afloat/store`,
-	}, inspectCommand(), verifyCommand(), rollbackCommand(), exportCommand(), importCommand(), discardCommand(), forgetCommand())
+	}, inspectCommand(), verifyCommand(), rollbackCommand(), exportCommand(), importCommand(), newClusterCommand(), discardCommand(), forgetCommand())
 }
 
 // offline gives cmd the flags that name a stopped store, and makes run its body.

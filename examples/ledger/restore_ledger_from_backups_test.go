@@ -18,9 +18,15 @@ import (
 func TestRestoreLedgerFromBackups(t *testing.T) {
 	const page = "../../docs/backup.md"
 	c, backups := startCluster(t, 3), t.TempDir()
+	client, err := fleet.NewClient(c.Cluster, fleet.ClientOptions{})
+	check(t, err)
+	defer client.Close()
+	status, err := client.Status(c.ctx)
+	check(t, err)
+	cluster := status.ClusterID.String()
 	run := func(step runbook.Step, host afloat.HostID) {
 		t.Helper()
-		step.Run(c.ctx, t, c.dir+"/afloat", "AFLOAT_CLUSTER="+c.dir+"/cluster.json", "BACKUPS="+backups, "HOSTS=1 2 3", "LOST=1000000 1 2 3 4",
+		step.Run(c.ctx, t, c.dir+"/afloat", "AFLOAT_CLUSTER="+c.dir+"/cluster.json", "BACKUPS="+backups, "HOSTS=1 2 3", "LOST=1000000 1 2 3 4", "CLUSTER_ID="+cluster,
 			fmt.Sprint("HOST=", host), "STORE="+c.data(host)+"/store", "RUNTIME="+c.runtime)
 	}
 
@@ -39,7 +45,10 @@ func TestRestoreLedgerFromBackups(t *testing.T) {
 	c.awaitHealthy()
 	c.expectEverywhere(`{"bank":{"debits":55,"credits":0},"before":{"debits":0,"credits":5},"mistake":{"debits":0,"credits":50}}`)
 
-	t.Log("The fleet is restored, which undoes the mistake.")
+	t.Log("The fleet is restored as a new cluster, which undoes the mistake.")
+	drawn, err := runbook.Steps(t, page, "Choosing the cluster", 1)[0].Try(c.ctx, c.dir+"/afloat", "BACKUPS="+backups, "HOST=1")
+	check(t, err)
+	cluster = strings.TrimSpace(string(drawn))
 	steps = runbook.Steps(t, page, "Restoring a group, or the whole fleet", 3)
 	newer := map[afloat.HostID]string{} // where each host's present book is to be kept
 	for _, h := range c.Hosts {

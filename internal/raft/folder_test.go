@@ -322,7 +322,7 @@ func TestAMovedStoreThatMeetsARehearsedRecoveryKeepsItsSeatAndItsAcceptance(t *t
 		w.expect(w.counting(1, 2) == 2, "both serve after a move")
 	}
 	for host := id(1); host <= 2; host++ {
-		w.at(host).MeetRecovery(3)
+		w.at(host).MeetRecovery()
 		w.settle()
 		w.restart(host)
 	}
@@ -335,7 +335,7 @@ func TestAMovedStoreThatMeetsARehearsedRecoveryKeepsItsSeatAndItsAcceptance(t *t
 func TestAnOriginalThatMeetsARecoveryIsStillKnownToHaveBeenLeft(t *testing.T) {
 	w, originals := movedToVolumes(t)
 	w.restore(2, originals[2])
-	w.at(2).MeetRecovery(4)
+	w.at(2).MeetRecovery()
 	w.settle()
 	w.restart(2)
 	w.wantCounting(3, "with the original")

@@ -58,32 +58,6 @@ func TestAStrayStoreDoesNotStopAGroupThatLosesAVoterAndItsLeadersProcessWithinIt
 	w.expect(w.serves(1, 2), "hosts 1 and 2, both on their own disks, serve again")
 }
 
-// The group was recovered from a copy of host 4's store, and that is meant to last. The original still has its mark, as after a rehearsal.
-func TestTheOriginalOfASurvivorsStoreDoesNotRefuteItsRecovery(t *testing.T) {
-	w, original := missedTheSurvivorsRemoval(t)
-	w.startOn(4, original)
-	w.heal()
-	w.pass(5 * time.Second)
-	w.expect(w.leader() == 0, "the history that was given up elects nobody")
-}
-
-// Host 3 has missed its promotion, so it asks for no pre-vote, and never learns that every voter answers.
-func TestAVoterThatHasMissedItsPromotionServesAfterARehearsalWithNoCommand(t *testing.T) {
-	w := founded(t, 4)
-	_, _ = w.change(1, Change{Demote: []id{3}})
-	_, _ = w.change(1, Change{Remove: []id{4}}) // so that host 3 is no voter before its last change either
-	w.pass(time.Second)
-	w.onlyButForHeartbeats(1, 2)
-	_, _ = w.change(1, Change{Promote: []id{3}})
-	if !isVoter(w.at(2).members, 3) || isVoter(w.at(3).members, 3) {
-		t.Skip("could not set up: the promotion is not in the logs of hosts 1 and 2 alone")
-	}
-	w.only()
-	w.meet(1, 2, 3)
-	w.restart(1)
-	w.expect(w.serves(1, 2, 3), "the group serves once the survivor's real store answers")
-}
-
 // Host 2's first vouching comes before host 1 has quoted the record. Its second comes just after host 1 has cut that, and before any message shows the cut.
 func TestASecondVouchingIsEnoughThoughItComesJustAfterACut(t *testing.T) {
 	w, hasCut := tookBackItsRejoin(t)
@@ -101,21 +75,4 @@ func TestASecondVouchingIsEnoughThoughItComesJustAfterACut(t *testing.T) {
 	}
 	w.at(2).Vouch()
 	w.expect(w.serves(1, 2), "the vouching revives the group")
-}
-
-// The copy was made while host 4 had met an earlier rehearsal, and is then like its real store after a reboot.
-func TestACopyFromAnEarlierRehearsalDoesNotRefuteTheSurvivorsRecovery(t *testing.T) {
-	w := founded(t, 4)
-	w.meet(2, 4)
-	before := w.at(4).disk.clone()
-	w.wantCounting(4, "once the rehearsal is over")
-	w.onlyButForHeartbeats(1)
-	_, _ = w.change(1, Change{Remove: []id{4}})
-	w.only()
-	w.meet(4, 2, 3)
-	w.restart(1)
-	w.restore(4, before)
-	w.heal()
-	w.pass(5 * time.Second)
-	w.expect(w.leader() == 0, "the history that was given up elects nobody")
 }

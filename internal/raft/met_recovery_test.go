@@ -7,10 +7,10 @@ import (
 	"time"
 )
 
-// meet has some hosts meet a recovery at another, and restarts them.
-func (w *world) meet(survivor id, hosts ...id) {
+// meet has some hosts meet a recovery at another, and restarts them. Which host shows the recovery makes no difference to them.
+func (w *world) meet(_ id, hosts ...id) {
 	for _, host := range hosts {
-		w.at(host).MeetRecovery(survivor)
+		w.at(host).MeetRecovery()
 		w.settle()
 		w.restart(host)
 	}
@@ -26,7 +26,7 @@ func TestVotersThatHaveMetARecoveryAndMissedTheSurvivorsRemovalElectNobody(t *te
 	}
 	w.only()
 	for host := id(2); host <= 3; host++ {
-		w.at(host).MeetRecovery(4)
+		w.at(host).MeetRecovery()
 		w.settle()
 		w.restart(host)
 	}
@@ -49,7 +49,7 @@ func TestVotersThatLearnOfTheSurvivorsRemovalAfterTheyHaveMetItsRecoveryElectNob
 	}
 	w.expect(!w.serves(1, 2, 3), "nor does it after a restart")
 	w.at(2).Vouch()
-	w.expect(w.serves(1, 2, 3), "a vouching undoes a rehearsal")
+	w.expect(w.serves(1, 2, 3), "a vouching undoes a mistaken recovery")
 }
 
 // Host 1 has not met the recovery, still leads, and hands over to host 2, which has not met it either. That election has no pre-vote.
@@ -63,12 +63,15 @@ func TestVotersThatHaveMetARecoveryElectNoSuccessor(t *testing.T) {
 	w.expect(!w.serves(1, 2, 3, 4, 5), "the history that was given up acknowledges nothing")
 }
 
-func TestVotersThatHaveMetARehearsalServeOnceTheSurvivorsRealStoreAnswers(t *testing.T) {
+func TestVotersThatHaveMetARecoveryWaitForAVouchingThoughEveryVoterAnswers(t *testing.T) {
 	w := founded(t, 4)
 	w.only()
 	w.meet(4, 1, 2, 3)
 	w.expect(!w.serves(1, 2, 3) && strings.Contains(w.at(2).Status().Withholds, "recovered by force"), "they wait, and say why")
-	w.wantCounting(4, "with no command")
+	w.expect(!w.serves(1, 2, 3, 4), "they wait though a proven store of the survivor's host answers")
+	w.at(1).Vouch()
+	w.at(2).Vouch()
+	w.wantCounting(4, "once a majority is proven or vouched for")
 }
 
 // The survivor's host is emptied, and the old leader invites it. That replica answers, and shows nothing of what the survivor did.
@@ -135,7 +138,7 @@ func TestAnOldCopyOfTheSurvivorsStoreDoesNotRefuteItsRecovery(t *testing.T) {
 			w.pass(5 * time.Second)
 			w.expect(w.leader() == 0, "the history that was given up elects nobody")
 			w.at(2).Vouch()
-			w.expect(w.serves(1, 2, 3), "a vouching undoes a rehearsal")
+			w.expect(w.serves(1, 2, 3), "a vouching undoes a mistaken recovery")
 		})
 	}
 }
@@ -176,8 +179,8 @@ func TestTwoOldCopiesThatMeetTheRecoveryAtEachOthersHostsDoNotRefuteIt(t *testin
 	w.expect(w.leader() == 0, "the history that was given up elects nobody")
 }
 
-// The rehearsal is made on a copy of host 3's store, so that host can only reboot.
-func TestAfterARehearsalAGroupServesOrItsStatusAsksForTheVouchingThatRevivesIt(t *testing.T) {
+// The recovery is made on a copy of host 3's store, so that host can only reboot.
+func TestAfterAMistakenRecoveryAGroupServesOrItsStatusAsksForTheVouchingThatRevivesIt(t *testing.T) {
 	fates := []string{"", "reboot", "meet", "meet reboot", "reboot meet"}
 	for i := range len(fates) * len(fates) * 2 {
 		run := []string{fates[i%5], fates[i/5%5], fates[i/25]}
@@ -202,4 +205,30 @@ func TestAfterARehearsalAGroupServesOrItsStatusAsksForTheVouchingThatRevivesIt(t
 			w.at(id(asks + 1)).Vouch()
 		}
 	}
+}
+
+// The group was recovered from a copy of host 4's store, and that is meant to last. The original still has its mark.
+func TestTheOriginalOfASurvivorsStoreDoesNotRefuteItsRecovery(t *testing.T) {
+	w, original := missedTheSurvivorsRemoval(t)
+	w.startOn(4, original)
+	w.heal()
+	w.pass(5 * time.Second)
+	w.expect(w.leader() == 0, "the history that was given up elects nobody")
+}
+
+// The copy was made while host 4 had met an earlier rehearsal, and is then like its real store after a reboot.
+func TestACopyFromAnEarlierRehearsalDoesNotRefuteTheSurvivorsRecovery(t *testing.T) {
+	w := founded(t, 4)
+	w.meet(2, 4)
+	before := w.at(4).disk.clone()
+	w.wantCounting(4, "once the rehearsal is over")
+	w.onlyButForHeartbeats(1)
+	_, _ = w.change(1, Change{Remove: []id{4}})
+	w.only()
+	w.meet(4, 2, 3)
+	w.restart(1)
+	w.restore(4, before)
+	w.heal()
+	w.pass(5 * time.Second)
+	w.expect(w.leader() == 0, "the history that was given up elects nobody")
 }

@@ -30,8 +30,8 @@ type hearsay struct {
 	shownBy uint64
 	// takenBackTo is where some leader's log ended once it had taken back a Rejoin. Others may have followed it there.
 	takenBackTo backend.Position
-	// metInThisBoot means that it has met a recovery since it started, and recoveryRefuted that the one which it has met was made on a copy.
-	metInThisBoot, recoveryRefuted bool
+	// metInThisBoot means that the replica has met a recovery since it started.
+	metInThisBoot bool
 }
 
 type witness struct {
@@ -92,18 +92,15 @@ func (n *Node) asksInVain() bool {
 // withholdsFrom reports whether this replica refuses its pre-vote to a log, even if that is as new as its own.
 func (n *Node) withholdsFrom(last backend.Position) bool {
 	listens := n.standing == backend.Unproven && n.host.Now < n.listensUntil
-	return listens || n.lacksHeardCommit(last) || n.heedsRecovery() || n.lacksWitnessedLog(last)
+	return listens || n.lacksHeardCommit(last) || n.hasMetRecovery() || n.lacksWitnessedLog(last)
 }
 
 // withheld says why this replica would not vote for a log like its own, and what an operator can do; or it is "".
 func (n *Node) withheld() string {
 	switch last := n.log.lastPosition(); {
 	case n.leader != 0 || n.standing == backend.Stale:
-	case n.heedsRecovery() && n.saveTicket.Vouched:
-		return "the group was recovered by force without this replica; add its host to that group, " +
-			"or if that was a rehearsal or a mistake, start every voter, or vouch for the host"
-	case n.heedsRecovery():
-		return "the group was recovered by force without this replica; add its host to that group, or if that was a rehearsal or a mistake, vouch for the host"
+	case n.hasMetRecovery():
+		return "the group was recovered by force without this replica; add its host to that group, or if that was a mistake, vouch for the host"
 	case !n.votes():
 	case n.lacksWitnessedLog(last):
 		return fmt.Sprintf("host %d has a newer log, and may have saved writes that old disks lack; start the other voters of that log, "+

@@ -19,6 +19,9 @@ func Import(o Options, to string, r io.Reader) error {
 		return fmt.Errorf("import: %w %q", ErrUnknownBackend, to)
 	}
 	clusterID, err := ReadBackupHeader(r)
+	if err == nil && o.ImportAs != nil {
+		clusterID, err = o.ImportAs(clusterID)
+	}
 	if err != nil {
 		return fmt.Errorf("import: %w", err)
 	}

@@ -69,7 +69,7 @@ func (r rig) importBackups(hosts ...afloat.HostID) {
 	r.kill(hosts...)
 	for _, id := range hosts {
 		r.check(os.RemoveAll(r.data(id)))
-		r.operate("store import", "--data", r.data(id), "--host", id, "--in", r.backupFile(id))
+		r.operate("store import", "--data", r.data(id), "--host", id, "--in", r.backupFile(id), "--cluster-id", r.clusterOf(r.backupFile(id)))
 	}
 	for _, id := range hosts {
 		r.check(r.Start(r.ctx, id, ""))

@@ -40,7 +40,7 @@ func TestTheReferenceServiceIsRestoredAsDocumented(t *testing.T) {
 	words := func(list any) string { return strings.Trim(fmt.Sprint(list), "[]") }
 	run := func(step runbook.Step, host afloat.HostID) {
 		t.Helper()
-		step.Run(r.ctx, t, newProgram, "AFLOAT_CLUSTER="+r.File(), "BACKUPS="+backups, "HOSTS="+words(hosts), "LOST="+words(lost),
+		step.Run(r.ctx, t, newProgram, "AFLOAT_CLUSTER="+r.File(), "BACKUPS="+backups, "HOSTS="+words(hosts), "LOST="+words(lost), "CLUSTER_ID="+st.ClusterID.String(),
 			fmt.Sprint("HOST=", host), "STORE="+r.data(host), "RUNTIME=/dev/shm")
 	}
 	add := func(amount int64) (sums [keys]int64) {
@@ -107,7 +107,7 @@ func TestTheDocumentedRestoreLeavesTheStoreOnItsVolume(t *testing.T) {
 		r.check(os.Symlink(volume, store))
 		r.check(os.WriteFile(filepath.Join(volume, "STORE"), []byte("old"), 0o600))
 		runbook.Steps(t, "../../docs/backup.md", heading, count)[0].Run(r.ctx, t, newProgram,
-			"AFLOAT_CLUSTER="+r.File(), "BACKUPS="+backups, "HOST=1", "STORE="+store, "RUNTIME=/dev/shm")
+			"AFLOAT_CLUSTER="+r.File(), "BACKUPS="+backups, "HOST=1", "CLUSTER_ID="+r.clusterOf(filepath.Join(backups, "host-1.backup")), "STORE="+store, "RUNTIME=/dev/shm")
 		if imported, err := os.ReadFile(filepath.Join(volume, "STORE")); err != nil || string(imported) == "old" {
 			t.Errorf("%s: the volume does not have the imported store (%v)", heading, err)
 		}
@@ -115,4 +115,15 @@ func TestTheDocumentedRestoreLeavesTheStoreOnItsVolume(t *testing.T) {
 			t.Errorf("%s: the old store is in %q", heading, kept)
 		}
 	}
+}
+
+// clusterOf returns the id of the cluster that a backup is of.
+func (r rig) clusterOf(backup string) string {
+	r.Helper()
+	f, err := os.Open(backup)
+	r.check(err)
+	defer f.Close()
+	id, err := afloat.BackupCluster(f)
+	r.check(err)
+	return id.String()
 }

@@ -143,7 +143,7 @@ func TestABackupRestoresOntoAnotherBackend(t *testing.T) {
 	load.flows()
 	r.check(r.Kill(r.ctx, 3))
 
-	restore := r.operatorArgs("store import", "--data", r.data(3), "--host", 3, "--in", backup, "--to", "pebble")
+	restore := r.operatorArgs("store import", "--data", r.data(3), "--host", 3, "--in", backup, "--to", "pebble", "--cluster-id", r.clusterOf(backup))
 	r.refuses("empty", newProgram, restore...)
 	r.check(os.RemoveAll(r.data(3)))
 	r.succeeds(newProgram, restore...)

@@ -82,12 +82,45 @@ func TestRecoverRefusesAnOlderBackupBesideANewerOne(t *testing.T) {
 			c.Wipe(id)
 		}
 		for _, id := range ids(1, 2) {
-			check(t, afloat.ImportStore(afloat.Config{ID: id, Dir: c.Dir(id), RuntimeDir: afloattest.RuntimeDir(t), Release: oldBuild.Release, Kinds: oldBuild.Kinds}, "", &backups[id]))
+			check(t, importIntoItsCluster(afloat.Config{ID: id, Dir: c.Dir(id), RuntimeDir: afloattest.RuntimeDir(t), Release: oldBuild.Release, Kinds: oldBuild.Kinds}, "", &backups[id]))
 			check(t, c.Start(id, oldBuild))
 			c.Accept(id)
 		}
 		wantErr(t, c.Host(1).Group(1).Recover(c.Context()), afloat.ErrInvalid)
 		check(t, c.Host(2).Group(1).Recover(c.Context()))
 		wantCount(t, c.Host(2).Group(1), 20)
+	})
+}
+
+// importIntoItsCluster imports a backup into the cluster that it is of.
+func importIntoItsCluster(c afloat.Config, to string, backup *bytes.Buffer) error {
+	cluster, err := afloat.BackupCluster(bytes.NewReader(backup.Bytes()))
+	if err != nil {
+		return err
+	}
+	return afloat.ImportStoreInto(cluster, c, to, backup)
+}
+
+func TestAnImportIsRefusedForAClusterThatIsNeitherTheBackupsNorAForkOfIt(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := startGroup(t, 1, 1, oldBuild)
+		var backup bytes.Buffer
+		check(t, c.Host(1).Storage().BackupWith(&backup, []afloat.GroupID{1}))
+		const unrelated = afloat.ClusterID(0x9f3c51e07ab2d846)
+		live := c.Host(1).ClusterID()
+		fork := live.Fork()
+		for cluster, allowed := range map[afloat.ClusterID]bool{live: true, fork: true, 0: false, fork ^ 1: false, unrelated: false, unrelated.Fork(): false} {
+			config := afloat.Config{ID: 1, Dir: t.TempDir(), RuntimeDir: afloattest.RuntimeDir(t)}
+			err := afloat.ImportStoreInto(cluster, config, "", bytes.NewReader(backup.Bytes()))
+			if !allowed {
+				wantErr(t, err, afloat.ErrInvalid)
+				continue
+			}
+			check(t, err)
+			if report, err := afloat.InspectStore(config); err != nil || afloat.ClusterID(report.ClusterID) != cluster {
+				t.Errorf("a store that was imported into %s belongs to %x (%v)", cluster, report.ClusterID, err)
+			}
+		}
 	})
 }

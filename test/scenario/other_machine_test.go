@@ -57,7 +57,7 @@ func TestAnOriginalIsNotProvenOnceItsHostHasRunOnAnotherMachine(t *testing.T) {
 					check(t, os.CopyFS(dir, os.DirFS(c.Dir(5))))
 				case "imported":
 					config := afloat.Config{ID: 5, Dir: dir, RuntimeDir: runtime, Release: oldBuild.Release, Kinds: oldBuild.Kinds}
-					check(t, afloat.ImportStore(config, "", &backup))
+					check(t, importIntoItsCluster(config, "", &backup))
 				}
 				check(t, c.Start(5, with(oldBuild, func(c *afloat.Config) { c.Dir, c.RuntimeDir = dir, runtime })))
 				c.WaitHealthy(1, c.IDs()...)

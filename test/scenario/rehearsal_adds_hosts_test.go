@@ -1,5 +1,3 @@
-//go:build known_failures
-
 package scenario
 
 import (
@@ -12,7 +10,7 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Hosts 1 and 2 see what they would see after a real recovery. See journal/design/what-a-host-cannot-know.md.
+// The rehearsal has the id and the address of host 3, and does all that a real recovery would.
 func TestARehearsalThatAddsTheLiveHostsLeavesTheirReplicasInPlace(t *testing.T) {
 	var drill afloat.Config
 	c := startGroup(t, 3, 3, with(oldBuild, func(c *afloat.Config) {

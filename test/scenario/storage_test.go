@@ -117,7 +117,7 @@ func TestAHostRestoredFromABackupCatchesUpOnAnotherBackend(t *testing.T) {
 		c.Wipe(3)
 
 		tool := afloat.Config{ID: report.Host, Cluster: report.Cluster, Dir: c.Dir(3), Release: pebbleBuild.Release}
-		check(t, afloat.ImportStore(tool, "pebble", &backup))
+		check(t, importIntoItsCluster(tool, "pebble", &backup))
 		check(t, c.Start(3, pebbleBuild))
 		c.WaitHealthy(1, c.IDs()...)
 		wantCount(t, c.Host(3).Group(1), w.stop())

@@ -917,7 +917,7 @@ func TestGroupsThatAreRestoredAgainAndAgainKeepWhatTheirBackupsHold(t *testing.T
 				c.Reboot(id)
 			}
 			if restores {
-				check(t, afloat.ImportStore(afloat.Config{ID: id, Dir: c.Dir(id), RuntimeDir: t.TempDir()}, "", backups[id]))
+				check(t, importIntoItsCluster(afloat.Config{ID: id, Dir: c.Dir(id), RuntimeDir: t.TempDir()}, "", backups[id]))
 			}
 			w.eachDisk(id, func(d *chainDisk) { d.written = []chainFile{d.written, d.durable}[choose.IntN(2)] })
 			check(t, c.Start(id, w.build(choose.IntN(2) == 0)))

@@ -10,7 +10,7 @@
  *
  * Checked, of a host that is up, is in touch with all, and has its own disk:
  * if it has a committed entry, the next leader has that; so too if it is a voter that has only heard of the commit, and nobody is vouched for.
- * And after a real recovery, no election rests on a replica that has met it.
+ * And after a recovery, no election rests on a replica that has met it.
  */
 
 #define HOSTS    (BEFORE > AFTER -> BEFORE : AFTER)
@@ -18,10 +18,6 @@
 #define VOUCHED  1
 #define PROVEN   2
 #define NOBODY   5
-
-/* Where a replica has met a recovery. */
-#define AT_A_VOTER 1
-#define ELSEWHERE  2
 
 #define only(i)       (1 << (i))
 #define has(set, i)   (((set) >> (i)) & 1)
@@ -34,8 +30,8 @@ typedef Host {
 	byte standing = PROVEN;
 	byte witness;   /* the log of one */
 	bool listens, asked, askedInVain;
-	byte met;
-	bool refuted
+	bool met,       /* it has met the recovery */
+	     metAtAVoter
 };
 
 Host host[5];
@@ -86,51 +82,17 @@ inline ask(inVain) {
 #define listen (H.listens && (H.asked || !isAsked(h)))
 #endif
 
-#ifdef UNPROVEN_MEETING_COUNTS
-#define wasProven true
-#else
-#define wasProven (H.standing != UNPROVEN)
-#endif
-
-/* An old copy of the survivor's store meets the recovered group at a host that has joined it, and may take that for a voter. */
-#ifdef OLD_COPY
-#define mayMeet true
-#else
-#define mayMeet (h != survivor)
-#endif
-
-/* MeetRecovery. A second meeting changes nothing here, since there is one survivor. */
-inline meet() {
-	H.met = (has(voters(H.last), survivor) && wasProven -> AT_A_VOTER : ELSEWHERE);
-	H.standing = UNPROVEN; H.refuted = false
-}
-
-/* The old leader's next entry arrives late, and with it trackSurvivor. */
-inline append() {
-#ifndef SURVIVOR_NOT_TRACKED
-	H.met = (H.met != 0 && (voters(H.last) & ~voters(H.last + 1)) != 0 -> ELSEWHERE : H.met);
-#endif
-	H.last++
-}
-
-/* refuteRecovery: every voter answers from its real store. A rehearsal's survivor does. With OLD_COPY, a real one answers from an unproven store. */
-#ifdef REHEARSAL
-#define isReal false
-#else
-#define isReal (survivor != NOBODY)
-#endif
-#ifdef OLD_COPY
+/* Another store of the survivor's host may answer for the old history: an old copy, or the original of a copy that was recovered. */
+#if defined(OLD_COPY) || defined(ORIGINAL)
 #define answers(v) true
 #else
-#define answers(v) (v != survivor || !isReal)
+#define answers(v) (v != survivor)
 #endif
-#ifdef ANY_STORE_REFUTES
-#define isNoSurvivor(v) answers(v)
-#else
-#define isNoSurvivor(v) (answers(v) && (host[v].standing != UNPROVEN || host[v].met == AT_A_VOTER))
-#endif
-#define refutes(v) (!has(voters(H.last), v) || isNoSurvivor(v))
-#define allAnswer (refutes(0) && refutes(1) && refutes(2) && refutes(3) && refutes(4))
+
+/* MeetRecovery. Only the broken variants look at where it was met. */
+inline meet() {
+	H.met = true; H.metAtAVoter = has(voters(H.last), survivor); H.standing = UNPROVEN
+}
 
 /* withholdsFrom */
 #ifdef HEARD_COMMIT_IGNORED
@@ -138,10 +100,12 @@ inline append() {
 #else
 #define lacksHeard(v) (H.last < host[v].heard)
 #endif
-#ifdef SURVIVOR_BY_OWN_LOG
-#define heedsRecovery(v) (host[v].met == ELSEWHERE)
+#if defined(SURVIVOR_BY_OWN_LOG)
+#define heedsRecovery(v) (host[v].met && !host[v].metAtAVoter)
+#elif defined(PROVEN_STORE_REFUTES)
+#define heedsRecovery(v) (host[v].met && !(host[v].metAtAVoter && answers(survivor) && host[survivor].standing == PROVEN))
 #else
-#define heedsRecovery(v) (host[v].met != 0 && !host[v].refuted)
+#define heedsRecovery(v) host[v].met
 #endif
 #define grants(v) (answers(v) && H.last >= host[v].last && H.last >= host[v].witness && !host[v].listens && !lacksHeard(v) && !heedsRecovery(v))
 
@@ -162,15 +126,15 @@ inline elect() {
 		counted = counted | grants(i) << i;
 		sure = sure | (grants(i) && host[i].standing != UNPROVEN) << i;
 		unvouched = unvouched | (grants(i) && host[i].standing != VOUCHED) << i;
-		met = met | (host[i].met != 0) << i
+		met = met | host[i].met << i
 	}
 	if
 	:: enough(sure & unvouched, unvouched) || (enough(sure, counted) && !awaitsTurn) ->
 		assert(survivor != NOBODY || H.last >= committed || K.last < committed || !has(voters(K.last), knower));
 		assert(vouchings > 0 || H.last >= K.heard || !has(voters(1) & voters(3), knower));
-		assert(!isReal || enough(sure & ~met, counted & ~met));
+		assert(survivor == NOBODY || enough(sure & ~met, counted & ~met));
 #ifdef WITNESS
-		assert(restores < RESTORES || vouchings < VOUCHINGS || (survivor != NOBODY && size(met) < HOSTS - 1))
+		assert(restores < RESTORES || vouchings < VOUCHINGS)
 #endif
 	:: else
 	fi
@@ -206,9 +170,8 @@ active proctype group() {
 		:: d_step { isAsked(h) && H.standing != PROVEN -> ask(true); skip }
 		/* An operator takes longer than a replica listens. */
 		:: d_step { vouchings < VOUCHINGS && H.standing == UNPROVEN && !H.listens -> vouchings++; H.standing = VOUCHED; H.askedInVain = false }
-		:: d_step { survivor != NOBODY && mayMeet && H.met == 0 -> meet() }
-		:: d_step { survivor != NOBODY && h != survivor && H.last < 3 -> append() }
-		:: d_step { H.met == AT_A_VOTER && allAnswer -> H.refuted = true }
+		:: d_step { survivor != NOBODY && answers(h) && !H.met -> meet() }
+		:: d_step { survivor != NOBODY && h != survivor && H.last < 3 -> H.last++ }   /* the old leader's next entry arrives late */
 		:: d_step { answers(h) && has(voters(H.last), h) -> elect(); skip }
 		:: skip
 		fi;

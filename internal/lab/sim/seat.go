@@ -155,7 +155,7 @@ func (h *host) checkTicket(g *group, before, after *backend.Replica) {
 		record != nil && record.seat(h.id).isHeldBy(p.lineage) && record.seat(h.id).holder.folder != p.folder && p.lineage.accepted:
 		w.reach("copy inherits the record that it was made with") // and counts for no more than before
 	case after.Standing == backend.Unproven && before.Standing != backend.Stale && ticket.Began == before.Ticket.Began && ticket.Proof == backend.Position{Index: before.Ticket.Proof.Index} &&
-		w.group(g.id).incarnation.Replaces(after.Incarnation) && (!ticket.Vouched || before.Ticket.Vouched || before.Ticket.Proof.Term != 0):
+		w.group(g.id).incarnation.Replaces(after.Incarnation) && !ticket.Vouched:
 		w.reach("replica that meets a recovery gives up its proof")
 	case record == nil || record.committedIn == 0 || record.seat(h.id).holder != p || record.seat(h.id).Began != ticket.Began:
 		w.fail("host %d is proven in group %d, with no Rejoin committed since it started", h.id, g.id)

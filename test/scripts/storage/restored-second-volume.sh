@@ -33,7 +33,8 @@ each stop TERM
 for i in 1 2 3; do
   "$NEW" store export --kept --data "$WORK/h$i/store" --out "$WORK/backup$i" > /dev/null || fail "host $i has not kept its mirror"
   mv "$WORK/h$i/store" "$WORK/h$i/old"
-  "$NEW" store import --data "$WORK/h$i/store" --runtime-dir "$RUN" --host $i --in "$WORK/backup$i" > /dev/null || fail "no import"
+  restored=${restored:-$("$NEW" store new-cluster --in "$WORK/backup$i")}
+  "$NEW" store import --cluster-id "$restored" --data "$WORK/h$i/store" --runtime-dir "$RUN" --host $i --in "$WORK/backup$i" > /dev/null || fail "no import"
 done
 each start "$NEW"
 for _ in $(seq 50); do "$NEW" host accept --host 1,2,3 --yes > /dev/null 2>&1 && break; sleep .2; done

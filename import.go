@@ -1,0 +1,79 @@
+package afloat
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+
+	"github.com/afloat-raft/afloat/internal/store"
+)
+
+// ImportStore makes a store for host c.ID in the empty folder c.Dir, from a backup, on the named backend or with "" the
+// release's first. The store belongs to a new cluster of its own, so its host exchanges no message with the cluster that
+// the backup is of. To put a host back into that cluster, or to restore several hosts into one, use [ImportStoreInto].
+//
+// The store is not accepted, and its replicas are stale: none votes or answers until it has caught up, or [Group.Recover] is called.
+func ImportStore(c Config, to string, r io.Reader) error {
+	return c.importStore(to, r, func(source ClusterID) (ClusterID, error) { return source.Fork(), nil })
+}
+
+// ImportStoreInto is [ImportStore] for a store that belongs to the given cluster. That is either the live cluster that
+// the backup is of ([Host.ClusterID]), or a [ClusterID.Fork] of it. Any other is refused with [ErrInvalid].
+//
+// Never name the live cluster in a rehearsal: its replicas stop when they meet a recovery of their group.
+func ImportStoreInto(cluster ClusterID, c Config, to string, r io.Reader) error {
+	return c.importStore(to, r, func(source ClusterID) (ClusterID, error) {
+		if cluster == 0 || cluster != source && !cluster.isForkOf(source) {
+			return 0, fmt.Errorf("the backup is of cluster %s, and %s is neither that nor a new cluster made from it; nothing was changed: %w", source, cluster, ErrInvalid)
+		}
+		return cluster, nil
+	})
+}
+
+func (c *Config) importStore(to string, r io.Reader, choose func(source ClusterID) (ClusterID, error)) error {
+	if c.ID == 0 {
+		return errors.New("afloat: a backup does not say which host it is for; set Config.ID")
+	}
+	if err := c.checkOwner(); err != nil {
+		return err
+	}
+	c.Cluster = cmp.Or(c.Cluster, defaultCluster)
+	o := c.storeOptions()
+	o.ImportAs = func(source uint64) (uint64, error) {
+		cluster, err := choose(ClusterID(source))
+		return uint64(cluster), err
+	}
+	return store.Import(o, to, r)
+}
+
+// BackupCluster reads the beginning of a backup, and returns the cluster that it is of.
+func BackupCluster(r io.Reader) (ClusterID, error) {
+	id, err := store.ReadBackupHeader(r)
+	return ClusterID(id), err
+}
+
+// forkCheckBits is how many of the low bits of a fork's id are a hash of the other bits and of the source's id. So an import refuses
+// a mistyped id, an invented one that two restores might share, and the backup of an unrelated cluster.
+const forkCheckBits = 20
+
+// Fork draws the id of a new cluster into which the backups of cluster id can be imported, with [ImportStoreInto].
+// Draw one for each restore of a whole cluster, and for each rehearsal, and give it to the import of every host.
+func (id ClusterID) Fork() ClusterID {
+	for {
+		if fork := id.fork(rand.Uint64()); fork != 0 && fork != id {
+			return fork
+		}
+	}
+}
+
+func (id ClusterID) fork(random uint64) ClusterID {
+	drawn := random >> forkCheckBits << forkCheckBits
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(id)), drawn))
+	return ClusterID(drawn | binary.BigEndian.Uint64(sum[:])>>(64-forkCheckBits))
+}
+
+func (id ClusterID) isForkOf(source ClusterID) bool { return id == source.fork(uint64(id)) }
