@@ -61,8 +61,10 @@ func (f *simFlags) sweep(cmd *cobra.Command) error {
 	debug.SetGCPercent(1600) // a run keeps little, and makes much garbage
 	began, options, reached := time.Now(), sim.Options{Release: afloat.V2()}, sim.Counts{}
 	var passed, failed int
+	var hashes uint64 // A sum does not depend on the order in which the workers finish.
 	err := sim.Sweep(cmd.Context(), f.first, f.seeds, max(1, f.workers), options, func(r sim.Result) error {
 		reached.Add(r.Reached)
+		hashes += r.Hash
 		switch {
 		case r.Err == nil:
 			passed++
@@ -84,7 +86,7 @@ func (f *simFlags) sweep(cmd *cobra.Command) error {
 	for _, situation := range slices.Sorted(maps.Keys(reached)) {
 		cmd.Printf("%12d  %s\n", reached[situation], situation)
 	}
-	cmd.Printf("%d seeds passed in %v.\n", passed, time.Since(began).Round(time.Second))
+	cmd.Printf("%d seeds passed in %v. The sum of their hashes is %016x.\n", passed, time.Since(began).Round(time.Second), hashes)
 	if failed > 0 {
 		return fmt.Errorf("%d seeds failed; see one with: afloat-lab sim --seed SEED", failed)
 	}
