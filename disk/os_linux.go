@@ -67,3 +67,9 @@ func setRecordLock(f *os.File, locked bool) error {
 	}
 	return unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &whole)
 }
+
+// blockBytes returns the unit in which statfs counts blocks. On Linux, Bsize is only the best size
+// for a transfer, and is 256 times the unit on virtiofs. The kernel never leaves Frsize at 0.
+func blockBytes(stat *unix.Statfs_t) int64 {
+	return int64(stat.Frsize) //nolint:unconvert // the types differ between processors
+}

@@ -60,10 +60,14 @@ func (osFS) Free(dir string) (int64, error) {
 	if err := unix.Statfs(dir, &stat); err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: dir, Err: err}
 	}
+	return freeBytes(&stat), nil
+}
+
+func freeBytes(stat *unix.Statfs_t) int64 {
 	if stat.Files > 0 && stat.Ffree == 0 { // some file systems do not count inodes
-		return 0, nil
+		return 0
 	}
-	return int64(stat.Bavail) * int64(stat.Bsize), nil //nolint:unconvert // the types differ between systems
+	return int64(stat.Bavail) * blockBytes(stat) //nolint:unconvert // the types differ between systems
 }
 
 func (f *osFile) Links() (int, error) {

@@ -167,6 +167,15 @@ func (p *privateFolder) holdMark(name string, f *os.File) (disk.File, error) {
 	return heldMark{disk.FileOf(f)}, nil
 }
 
+func (p *privateFolder) lost(mark string) bool {
+	held, err := p.held[mark].Stat()
+	if err != nil {
+		return false
+	}
+	named, err := os.Lstat(filepath.Join(p.Name(), mark))
+	return errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(held, named)
+}
+
 // heldMark is closed with its folder.
 type heldMark struct{ disk.File }
 

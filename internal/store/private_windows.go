@@ -14,3 +14,4 @@ func openPrivate(string, string, bool) (*privateFolder, error) { return nil, err
 
 func (*privateFolder) open(string, bool) (disk.File, error) { return nil, errors.ErrUnsupported }
 func (*privateFolder) remove(string) error                  { return errors.ErrUnsupported }
+func (*privateFolder) lost(string) bool                     { return false }

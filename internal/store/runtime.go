@@ -16,6 +16,8 @@ type runtimeFolder interface {
 	// open opens a file for reading and writing, and never empties it.
 	open(name string, create bool) (disk.File, error)
 	remove(name string) error
+	// lost reports whether the path of a mark that was opened here no longer leads to that file.
+	lost(mark string) bool
 	io.Closer
 }
 
@@ -69,6 +71,54 @@ func (s *Store) openRuntime(create bool) error {
 	return nil
 }
 
+// renewRuntime makes the mark again, and its folder, if either was deleted or moved while the store is open.
+// systemd-logind deletes a user's files in /dev/shm when that user logs out.
+//
+// The new mark is as true as the old one: it is written from memory, under the lock that each acknowledgement waits for.
+func (s *Store) renewRuntime() {
+	s.lastBatch.mu.Lock()
+	defer s.lastBatch.mu.Unlock()
+	s.mark.mu.Lock()
+	defer s.mark.mu.Unlock()
+	if s.mark.file == nil || s.mark.voided || !s.runtime.lost(s.mark.name) {
+		return
+	}
+	err := s.replaceRuntime()
+	if err == nil {
+		s.log.Warn("the mark was deleted, and has been made again; keep other programs from cleaning the runtime folder, "+
+			"such as systemd-logind with RemoveIPC", "folder", s.options.RuntimeDir)
+	} else if !s.mark.missing {
+		s.log.Warn("the mark was deleted, and cannot be made again yet; until it is, a restart counts as a reboot", "err", err)
+	}
+	s.mark.missing = err != nil
+}
+
+// replaceRuntime opens the runtime folder anew, and moves the mark there. The caller holds the locks of all files in that folder.
+func (s *Store) replaceRuntime() error {
+	folder, err := openPrivate(s.options.RuntimeDir, s.options.Dir, true)
+	if err != nil {
+		return fmt.Errorf("%s: %w", s.options.RuntimeDir, err)
+	}
+	content := s.mark.at.append(nil)
+	file, err := folder.open(s.mark.name, true)
+	if err != nil { // a copy of the store may hold it
+		return errors.Join(err, folder.Close())
+	}
+	if _, err = file.WriteAt(content, 0); err == nil {
+		err = file.Truncate(int64(len(content)))
+	}
+	if err == nil {
+		// The former file may only have been moved. If it came back, it would vouch for an older disk.
+		err = s.mark.file.Truncate(0)
+	}
+	if err != nil {
+		return errors.Join(err, folder.remove(s.mark.name), folder.Close())
+	}
+	_ = errors.Join(s.lastBatch.close(), s.mark.file.Close(), s.runtime.Close()) // nothing reads them again
+	s.runtime, s.mark.file = folder, file
+	return nil
+}
+
 // The file RUNTIME names the folder in which the host last kept its mark, so that an offline tool need not be told.
 // It is only a hint: that folder is judged like any other, and a mark there counts only by its own store id and boot.
 const (
@@ -115,5 +165,7 @@ func (g givenFolder) open(name string, create bool) (disk.File, error) {
 }
 
 func (g givenFolder) remove(name string) error { return g.fs.Remove(filepath.Join(g.dir, name)) }
+
+func (givenFolder) lost(string) bool { return false }
 
 func (givenFolder) Close() error { return nil }

@@ -13,6 +13,7 @@ func (s *Store) upkeep() bool {
 	if err := s.checkFolder(); err != nil { // an idle store would not find out otherwise
 		_ = s.stop(err)
 	}
+	s.renewRuntime()
 	now := s.options.Now()
 	s.mu.Lock()
 	authority, tidyAt := s.borrowForBackground(), s.space.tidyAt

@@ -1,0 +1,14 @@
+package disk
+
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestFreeSpaceIsCountedInFragmentsAndNotInTheSizeOfATransfer(t *testing.T) {
+	virtiofs := unix.Statfs_t{Bsize: 1 << 20, Frsize: 4096, Bavail: 1000}
+	if got := freeBytes(&virtiofs); got != 4096*1000 {
+		t.Fatalf("1,000 blocks of 4,096 bytes count as %d bytes", got)
+	}
+}
