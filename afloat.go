@@ -24,7 +24,9 @@ package afloat
 
 import (
 	"errors"
+
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/machine"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/internal/replica"
 	"github.com/afloat-raft/afloat/statemachine"
@@ -191,4 +193,4 @@ var ErrUnconfirmed = errors.New("the store is accepted, but a group that has no 
 var ErrStateDamaged = statemachine.ErrDamaged
 
 // MaxCommandBytes is the largest command that a group accepts.
-const MaxCommandBytes = replica.MaxCommandBytes
+const MaxCommandBytes = machine.MaxCommandBytes

@@ -23,6 +23,7 @@ var tiers = [][]string{
 	{"kv", "fleet", "afloattest"},
 	{"."},
 	{"internal/replica", "internal/store", "internal/transport", "certs"},
+	{"internal/machine"},
 	{"internal/raft", "internal/wire", "backend", "statemachine", "status"},
 	{"disk"},
 	{"internal/background", "internal/batching", "lobby", "internal/rawtcp", "internal/buildinfo", "internal/field", "internal/onebit", "internal/memnet", "internal/testenv"},

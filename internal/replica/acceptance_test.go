@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/machine"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
@@ -116,16 +117,15 @@ func TestAStoreThatIsCopiedBetweenARejoinAndItsTicketKeepsItsMachinesFiles(t *te
 
 // The files that it keeps are still checked against the group's log, as those of any unproven replica are.
 func TestAStoreThatInheritsItsRecordDoesNotServeFromAbandonedFiles(t *testing.T) {
-	for name, abandon := range map[string]func(*stamp){
-		"they end in another term":  func(s *stamp) { s.Term++ },
-		"they are beyond the group": func(s *stamp) { s.Index += 5 },
+	for name, abandon := range map[string]func(*machine.Stamp){
+		"they end in another term":  func(s *machine.Stamp) { s.Term++ },
+		"they are beyond the group": func(s *machine.Stamp) { s.Index += 5 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, folders := inheritingBeside(t, func(c *trio, f *folder) {
-				s, err := c.replica(1).machine.readStamp(f.stamp)
-				must(t, err)
+				s := c.stampOf(t, 1, f)
 				abandon(&s)
-				f.files = files{"abandoned", s.encode()}
+				f.files = files{"abandoned", s.Encode()}
 			})
 			c.deaf = 0
 			c.wantState(t, folders, "abc")

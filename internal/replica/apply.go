@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"io"
 	"math"
 	"sync/atomic"
@@ -9,13 +8,14 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/background"
+	"github.com/afloat-raft/afloat/internal/machine"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
 // applier feeds the state machine. One job at a time has the machine, so it needs
 // no lock, and a slow one holds up no tick and no other group.
 type applier struct {
-	machine machine
+	machine *machine.Machine
 	busy    bool          // a job has the machine, or is loading entries for it
 	applyBy time.Duration // unless 0, how long committed entries are being put off
 	job     applyJob
@@ -24,14 +24,14 @@ type applier struct {
 	// These are the machine's, as of its last job.
 	applied uint64
 	level   backend.Level
-	kept    stamp
-	// keptQuestion, unless 0, is the read question whose answer must reach kept: see stamp.go.
+	kept    machine.Stamp
+	// keptQuestion, unless 0, is the read question whose answer must reach kept: see checkKeptCommitted.
 	keptQuestion uint64
 	// recentBytes is about how much it has applied in the last two beats.
 	recentBytes int
 
-	// queryable is the state machine while queries may run beside its jobs, and otherwise nil.
-	queryable  StateMachine
+	// queryable is zero unless queries may run beside the state machine's jobs.
+	queryable  machine.Querier
 	queries    []*queryJob // those that run so
 	overlapped []*queryJob // those that have returned, and wait for the job that ran beside them
 	reopening
@@ -49,7 +49,7 @@ type applyJob struct {
 	answered      atomic.Bool
 	readsAnswered atomic.Int64
 	// outcomes has one element for each of the winners.
-	outcomes  []outcomeAt
+	outcomes  []machine.Outcome
 	startedAt time.Duration
 	// capture and checksum say that the state is then captured, for a snapshot or to be hashed. At most one is set.
 	capture, checksum bool
@@ -62,30 +62,17 @@ type applyJob struct {
 	fault    error
 }
 
-// outcomeAt is what came of applying the entry at an index.
-type outcomeAt struct {
-	Result
-	refusal error
-}
-
-// set does nothing for an entry that nobody here waits for, whose outcome is nil.
-func (o *outcomeAt) set(data []byte, refusal error) {
-	if o != nil {
-		o.Data, o.refusal = data, refusal
-	}
-}
-
 // feedMachine gives the state machine its next job, if it is free and there is one.
 func (r *replica) feedMachine() {
 	r.startQueries()
 	if r.busy || r.awaitsReopening() || r.node.BlankOnDisk() {
 		return // a founding may yet be thrown away, so it must leave no stamp
 	}
-	kind := r.machine.kind
+	kind := r.machine.Kind()
 	if first := r.node.Snapshot(); r.applied < first.Index && first.Blob == 0 && kind.Open == nil && r.broken == nil {
-		r.machineReturned(r.machine.restore(first, nil), first.Index) // there is nothing to read, so it waits for no turn at the disk
+		r.machineReturned(r.machine.Restore(first, nil), first.Index) // there is nothing to read, so it waits for no turn at the disk
 	}
-	if r.applied < r.node.Snapshot().Index || (r.machine.sm == nil && (kind.Open != nil || kind.ConcurrentQueries || r.broken != nil)) {
+	if r.applied < r.node.Snapshot().Index || (!r.machine.IsOpen() && (kind.Open != nil || kind.ConcurrentQueries || r.broken != nil)) {
 		r.restore()
 		return
 	}
@@ -117,7 +104,7 @@ func (r *replica) feedMachine() {
 	j.thin = j.capture && r.taking.header.Thin
 	if len(j.entries) > 0 || len(j.reads) > 0 || j.capture {
 		for _, p := range j.winners {
-			j.outcomes = append(j.outcomes, outcomeAt{Result: Result{Index: p.entry.Index}})
+			j.outcomes = append(j.outcomes, machine.Outcome{Result: Result{Index: p.entry.Index}})
 		}
 		j.replica, j.startedAt = r, r.shard.host.Now
 		r.busy = true
@@ -171,44 +158,46 @@ func (j *applyJob) Run() {
 	if j.replays {
 		j.replica.shard.env.Yield()
 	}
-	m := &j.replica.machine
-	if j.fault = m.open(); j.fault == nil {
-		j.fault = m.applyAll(j.entries, j.outcomes)
+	m := j.replica.machine
+	if j.fault = m.Open(); j.fault == nil {
+		j.fault = m.Apply(j.entries, j.outcomes)
 	}
 	if j.answered.CompareAndSwap(false, true) {
 		for i, p := range j.winners {
 			if j.fault == nil {
-				p.answer(j.outcomes[i].Result, j.outcomes[i].refusal)
+				p.answer(j.outcomes[i].Result, refusals[j.outcomes[i].Refusal])
 			} else {
 				p.done(Result{}, unknown(j.fault))
 			}
 		}
 		j.runQueries()
 	}
-	if j.capture && j.fault == nil && !m.dissolved {
-		j.captured, j.fault = m.capture(j.thin)
-	} else if j.checksum && j.fault == nil && !m.dissolved {
-		j.captured, j.fault = m.captureState()
+	if j.capture && j.fault == nil && !m.IsDissolved() {
+		j.captured, j.fault = m.Capture(j.thin)
+	} else if j.checksum && j.fault == nil && !m.IsDissolved() {
+		j.captured, j.fault = m.CaptureState()
 	}
 }
 
 func (j *applyJob) runQueries() {
-	m := &j.replica.machine
+	m := j.replica.machine
 	for i, q := range j.reads {
 		var data []byte
 		var err error
 		switch {
 		case j.fault != nil:
-			err = fmt.Errorf("%w: %w", ErrStopped, j.fault)
-		case m.dissolved:
+			err = stoppedBy(j.fault)
+		case m.IsDissolved():
 			err = ErrNoReplica
 		default:
-			data, err, j.fault = query(q.Context, m.sm, q.Query)
+			if data, err, j.fault = m.Query(q.Context, q.Query); j.fault != nil {
+				err = stoppedBy(j.fault)
+			}
 		}
 		if !j.readsAnswered.CompareAndSwap(int64(i), int64(i+1)) {
 			return
 		}
-		q.Done(Result{Data: data, Index: m.applied}, err)
+		q.Done(Result{Data: data, Index: m.Applied()}, err)
 	}
 }
 
@@ -283,17 +272,36 @@ func (r *replica) machineReturned(fault error, index uint64) {
 	if !r.alive() || r.mustClose {
 		return
 	}
-	r.applied = r.machine.applied
+	r.applied = r.machine.Applied()
 	r.settleRestored()
 	r.noteOpened()
 	r.node.Applied(r.applied)
-	r.setLevel(r.level.Join(r.machine.levels.Active)) // a reopened machine passes through earlier levels
+	r.setLevel(r.level.Join(r.machine.Level())) // a reopened machine passes through earlier levels
 	r.checkReopened()
-	if r.machine.kind.ConcurrentQueries {
-		r.queryable = r.machine.sm
+	if r.machine.Kind().ConcurrentQueries {
+		r.queryable = r.machine.Querier()
 	}
-	if r.machine.dissolved {
+	if r.machine.IsDissolved() {
 		r.dissolve()
+	}
+}
+
+// noteOpened follows a job that may have opened the state machine.
+func (r *replica) noteOpened() {
+	if r.kept != r.machine.Kept() {
+		r.kept, r.keptQuestion = r.machine.Kept(), 0
+		if r.kept.Index > r.node.Commit() {
+			r.keptQuestion = r.node.AskRead()
+		}
+	}
+}
+
+// checkKeptCommitted has files set aside that go beyond what the group had committed after they were opened.
+func (r *replica) checkKeptCommitted() {
+	if answered, committed := r.node.ReadAnswer(); r.keptQuestion != 0 && r.keptQuestion <= answered {
+		if r.keptQuestion = 0; committed < r.kept.Index {
+			r.machineFailed(machine.Foreign("they end with entry %d, and the group has committed only %d", r.kept.Index, committed), committed)
+		}
 	}
 }
 

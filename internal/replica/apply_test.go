@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
@@ -16,7 +17,9 @@ func TestAJobThatCannotApplyAWriteAnswersNeitherItNorALaterRead(t *testing.T) {
 		"the group has ended": {
 			func(r *replica) { r.shard.Run(1, Dissolve(), func() error { return nil }, func(error) {}) }, ErrNoReplica, ErrNoReplica,
 		},
-		"an entry is missing": {func(r *replica) { r.machine.applied-- }, ErrUnknown, ErrStopped},
+		"an entry is missing": {func(r *replica) {
+			_ = r.machine.Restore(&backend.Snapshot{Position: backend.Position{Index: r.applied - 1}, Levels: r.node.Levels()}, nil)
+		}, ErrUnknown, ErrStopped},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, machine := newRecordingTrio(t)

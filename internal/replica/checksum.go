@@ -8,6 +8,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/background"
+	"github.com/afloat-raft/afloat/internal/machine"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
@@ -53,7 +54,7 @@ func (r *replica) holdsMarker(index uint64) bool {
 
 // beginChecksum reports whether the job that applies up to a marker should then capture the state.
 func (r *replica) beginChecksum(index uint64) bool {
-	if r.heldUntil = 0; r.taking != nil || index < r.kept.Index || r.level.App < r.machine.kind.MinLevel {
+	if r.heldUntil = 0; r.taking != nil || index < r.kept.Index || r.level.App < r.machine.Kind().MinLevel {
 		return false
 	}
 	place := r.enter(background.Snapshot, true)
@@ -76,7 +77,7 @@ func (r *replica) hashState(write func(io.Writer) error) {
 		t.place.Leave()
 		if err == nil {
 			r.checksum = StateChecksum{Index: t.header.Index, Sum: [sha256.Size]byte(t.hash.Sum(nil))}
-		} else if failsMachine(err) {
+		} else if machine.NeedsReopening(err) {
 			r.machineFailed(err, r.applied)
 		}
 	})

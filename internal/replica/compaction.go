@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/machine"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
@@ -114,7 +115,7 @@ func (r *replica) countLog(entries []backend.Entry) {
 	for i := range entries {
 		e := &entries[i]
 		r.logBytes += int64(e.Size())
-		if !r.freed && isCommand(e) && frees(e.Data) {
+		if !r.freed && machine.IsCommand(e) && machine.Frees(e.Data) {
 			r.freed = true
 			r.weighAt = max(r.weighAt, r.shard.host.Now+r.quietTime()) // more may follow
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/machine"
 )
 
 // The errors are documented where package afloat exports them.
@@ -31,6 +32,16 @@ var (
 		[]error{ErrRefused, ErrUnknown},
 	}
 )
+
+var errAfterAhead = fmt.Errorf("the After of the request id is an index that the group has not reached: %w", ErrInvalid)
+
+// refusals has the error for each reason why a committed entry can have no result.
+var refusals = [...]error{
+	machine.NotRefused: nil, machine.Dissolved: ErrNoReplica, machine.Malformed: ErrInvalid, machine.AfterAhead: errAfterAhead,
+	machine.TooOld: ErrTooOld, machine.IDReused: ErrIDReused, machine.ResultLost: ErrResultLost,
+}
+
+func stoppedBy(cause error) error { return fmt.Errorf("%w: %w", ErrStopped, cause) }
 
 // outcome is an error that matches others without repeating their words.
 type outcome struct {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/machine"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
@@ -59,7 +60,7 @@ func (p *Proposal) fromFollower() bool { return p.forward != nil && p.forward.te
 // forwardToLeader sends a proposal to the leader, unless it must wait for the window or for a request id.
 func (r *replica) forwardToLeader(p *Proposal) (sent bool) {
 	// The group remembers only so many requests of one client, and of all clients together.
-	if limits := &r.shard.host.Limits; !hasID(p.entry.Data) && len(r.open) >= max(1, min(limits.SessionRecords, limits.Records/8)) {
+	if limits := &r.shard.host.Limits; !machine.HasID(p.entry.Data) && len(r.open) >= max(1, min(limits.SessionRecords, limits.Records/8)) {
 		r.queues = true
 		return false
 	}
@@ -71,7 +72,7 @@ func (r *replica) forwardToLeader(p *Proposal) (sent bool) {
 	if p.forward == nil {
 		p.forward = &forwarding{number: r.lastAttempt}
 	}
-	if !hasID(p.entry.Data) {
+	if !machine.HasID(p.entry.Data) {
 		r.giveID(p)
 	}
 	at, _ := r.findForwarded(p.forward.number)
@@ -103,15 +104,13 @@ func (r *replica) giveID(p *Proposal) {
 	r.open = append(r.open, true)
 	p.forward.seq = r.finishedSeq + uint64(len(r.open))
 	id := RequestID{Client: r.boot, Seq: p.forward.seq, Done: r.finishedSeq + 1, After: r.node.HeardCommit()}
-	command := p.entry.Data[1:]
-	p.entry.Data = append(appendID(make([]byte, 0, maxIDBytes+len(command)), id, frees(p.entry.Data)), command...)
+	p.entry.Data = machine.WithID(p.entry.Data, id)
 }
 
 // takeBackID undoes giveID, for a proposal that is sure never to run under that id.
 func (r *replica) takeBackID(p *Proposal) {
 	r.finishID(p)
-	_, command, _ := decodeRequest(&backend.Entry{Data: p.entry.Data}) // still compressed, if it was
-	p.entry.Data, p.forward = append(appendID(nil, RequestID{}, frees(p.entry.Data)), command...), nil
+	p.entry.Data, p.forward = machine.WithID(p.entry.Data, RequestID{}), nil
 }
 
 // finishID notes that a proposal will not be sent again.
@@ -152,7 +151,7 @@ func (r *replica) onForward(m *raft.Message) {
 		return
 	}
 	e := m.Entries[0]
-	if !isCommand(&e) || len(e.Data) > MaxCommandBytes+maxIDBytes {
+	if !machine.IsCommand(&e) || len(e.Data) > machine.MaxEntryBytes {
 		return
 	}
 	from, id, taken := m.From, proposalOf{m.Boot, m.Index}, r.taken
@@ -195,9 +194,8 @@ func (r *replica) firstSight(m *raft.Message) bool {
 
 // awaitResults tells the session table which results to keep for answerFromOwnMachine, however many the next job makes.
 func (r *replica) awaitResults() {
-	table := r.machine.sessions
 	for _, p := range r.forwarded {
-		table.awaited = append(table.awaited, p.entry.Data)
+		r.machine.Await(p.entry.Data)
 	}
 }
 
@@ -208,17 +206,16 @@ func (r *replica) answerFromOwnMachine() {
 	if r.busy {
 		return
 	}
-	table := r.machine.sessions
-	defer func() { table.awaited, table.spilled = emptied(table.awaited), nil }()
+	defer r.machine.EndAwait()
 	if r.broken != nil || len(r.forwarded) == 0 || r.lookedUpAt == r.applied {
 		return
 	}
-	if table.spilled == nil && !r.shard.host.Elapsed(raft.Beat, r.forwarded[0].startedAt) {
+	if !r.machine.HasDroppedResults() && !r.shard.host.Elapsed(raft.Beat, r.forwarded[0].startedAt) {
 		return
 	}
 	r.lookedUpAt = r.applied
 	r.forwarded = slices.DeleteFunc(r.forwarded, func(p *Proposal) bool {
-		result, found := table.resultOf(&p.entry)
+		result, found := r.machine.ResultOf(&p.entry)
 		if found {
 			r.endAttempt(p, true)
 			r.release(p)

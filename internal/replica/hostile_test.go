@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"io"
@@ -26,13 +25,6 @@ func (blank) Snapshot(Point) func(io.Writer) error          { return func(io.Wri
 func (blank) Restore(Point, io.Reader) error                { return nil }
 
 var blankKind = Kind{Name: "blank", New: func(backend.GroupID) StateMachine { return blank{} }}
-
-func blankMachine(limits *raft.Limits) machine {
-	return machine{
-		kind: &blankKind, sessions: &sessions{limits: limits},
-		levels: backend.Levels{Active: backend.FirstLevel, Pending: backend.FirstLevel},
-	}
-}
 
 // inline is a shard's world on one goroutine, where nobody listens.
 type inline struct{ posted []func() }
@@ -114,16 +106,4 @@ func nonsense(random *rand.Rand, data []byte) raft.Message {
 		})
 	}
 	return m
-}
-
-func FuzzSnapshotStream(f *testing.F) {
-	f.Add([]byte("\x0d\x00\x01\x05\x01\x00\x01\x01\x02\x01\x07\x01\x01xrest"))
-	f.Add([]byte("\xff\xff\xff\xff\xff\xff\xff\x7f"))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		m := machine{kind: &blankKind, sessions: &sessions{limits: &defaults}, sm: blank{}}
-		header := backend.Snapshot{Position: backend.Position{Index: 9}, Blob: 1, Size: int64(len(data))}
-		if err := m.restore(&header, bytes.NewReader(data)); (err == nil) != (m.applied == header.Index) {
-			t.Fatalf("it has applied %d after %v", m.applied, err)
-		}
-	})
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -44,7 +45,12 @@ func newListingTrio(t *testing.T) *trio {
 func (c *trio) wantListed(t *testing.T, host int, commands ...string) {
 	t.Helper()
 	c.await(t, "the host catches up", func() bool { return c.replica(host).applied == c.replica(1).node.Last() })
-	c.replica(host).machine.sm.(*lister).want(t, commands...)
+	write, err := c.replica(host).machine.CaptureState()
+	must(t, err)
+	var state bytes.Buffer
+	var listed lister
+	must(t, errors.Join(write(&state), listed.Restore(Point{}, &state)))
+	listed.want(t, commands...)
 }
 
 // leaveBehind commits commands without host 3, and drops them from the leader's log.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/machine"
 )
 
 // The write was appended as entry 10 of term 2.
@@ -30,7 +31,7 @@ func TestAWriteIsStartedAgainOnlyIfThatCannotApplyItTwice(t *testing.T) {
 			r, a := newTrio(t).replica(1), &answer{}
 			p := a.proposal("pay")
 			if tc.id {
-				p.entry.Data = appendID(nil, RequestID{Client: 1, Seq: 1}, false)
+				p.entry.Data = machine.WithID([]byte{0}, RequestID{Client: 1, Seq: 1})
 			}
 			p.entry.Index, p.entry.Term = 10, 2
 			p.ambiguous = tc.sent

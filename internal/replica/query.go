@@ -2,10 +2,10 @@ package replica
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"sync"
 	"time"
+
+	"github.com/afloat-raft/afloat/internal/machine"
 )
 
 // Most queries run in the job that applies entries, after it has. For a kind with
@@ -16,31 +16,10 @@ import (
 // But an Apply that fails may leave anything behind, and the query may see that before the
 // error is returned. So its answer waits for the job that was running when it ended.
 
-// query runs one read on a state machine, and reports a panic, or damaged files, as a fault.
-func query(ctx context.Context, sm StateMachine, q []byte) (result []byte, err, fault error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err, nil // nobody waits for it any more
-	}
-	fault = guard("Query", func() error {
-		if result, err = sm.Query(ctx, q); spoilsFiles(err) {
-			return err
-		}
-		return nil
-	})
-	switch {
-	case fault != nil:
-		return nil, fmt.Errorf("%w: %w", ErrStopped, fault), fault
-	case err != nil:
-		return nil, fmt.Errorf("the query failed: %w", err), nil
-	}
-	return slices.Clone(result), nil, nil // it may be a part of the state, and the reader may change what it gets
-}
-
 // queryJob runs one query beside whatever else the state machine does.
 type queryJob struct {
 	replica  *replica
-	sm       StateMachine
-	layout   *sync.RWMutex
+	querier  machine.Querier
 	read     Read
 	answered bool
 	cancel   context.CancelFunc
@@ -54,11 +33,11 @@ type queryJob struct {
 
 // startQueries starts a job for each read that is ready, up to the limit.
 func (r *replica) startQueries() {
-	if r.queryable == nil || len(r.reads) == 0 {
+	if r.queryable.IsZero() || len(r.reads) == 0 {
 		return
 	}
 	for _, q := range r.readyReads(r.applied, r.shard.host.Limits.Queries-len(r.queries)-len(r.overlapped), nil) {
-		j := &queryJob{replica: r, sm: r.queryable, layout: r.machine.layout, read: q, index: r.applied, startedAt: r.shard.host.Now}
+		j := &queryJob{replica: r, querier: r.queryable, read: q, index: r.applied, startedAt: r.shard.host.Now}
 		j.read.Context, j.cancel = context.WithCancel(q.Context)
 		r.queries = append(r.queries, j)
 		r.jobStarted()
@@ -68,9 +47,9 @@ func (r *replica) startQueries() {
 
 func (j *queryJob) Run() {
 	defer j.replica.working.Add(-1)
-	j.layout.RLock()
-	defer j.layout.RUnlock()
-	j.data, j.err, j.fault = query(j.read.Context, j.sm, j.read.Query)
+	if j.data, j.err, j.fault = j.querier.Query(j.read.Context, j.read.Query); j.fault != nil {
+		j.err = stoppedBy(j.fault)
+	}
 }
 
 func (j *queryJob) answer(result Result, err error) {
@@ -110,7 +89,7 @@ func (r *replica) answerOverlapped() {
 
 // stopQueries abandons those that run, and starts no more until a job returns the machine. It reports whether all have ended.
 func (r *replica) stopQueries(err error) (ended bool) {
-	r.queryable = nil
+	r.queryable = machine.Querier{}
 	for _, j := range slices.Concat(r.queries, r.overlapped) {
 		j.abandon(err)
 	}

@@ -38,7 +38,7 @@ func TestWritesEndTruthfullyAndLeaveNothingBehindAfterRandomStrain(t *testing.T)
 			for _, h := range g.hosts {
 				h.shard.config.RequestTimeout = 35 * timeout
 				for _, r := range h.shard.ordered {
-					r.machine.sm = &witnessed{names: tables[r.group-1]}
+					install(t, r, &witnessed{names: tables[r.group-1]})
 				}
 			}
 			answers := map[string]*answer{}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/background"
+	"github.com/afloat-raft/afloat/internal/machine"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
@@ -113,7 +114,7 @@ func (r *replica) mayWithdraw() bool {
 	if r.node.WasApplied(r.kept.Position); r.busy || r.applied < r.node.Commit() {
 		return false
 	}
-	if r.machine.kind.Open == nil || r.filesOutrunLog() || r.node.Commit() == r.node.Last() {
+	if r.machine.Kind().Open == nil || r.filesOutrunLog() || r.node.Commit() == r.node.Last() {
 		return true
 	}
 	r.keepFull()
@@ -130,7 +131,7 @@ func (r *replica) withdraw() {
 	r.shard.config.Logger.Warn("recovering the group by force; writes that this replica lacks are lost", "group", r.group)
 	r.recoveredAfter = r.shard.recoveries.last(r.group)
 	r.recovery.firstTentative = r.node.Commit() + 1
-	r.machine.firstTentative = r.recovery.firstTentative
+	r.machine.BeginRecovery(r.recovery.firstTentative)
 	r.node.Withdraw(!r.filesOutrunLog())
 	r.keptQuestion = 0
 	r.failProposals(r.refusal(), func(*Proposal) bool { return true })
@@ -160,27 +161,25 @@ func (r *replica) finishRecovery() {
 	if writer == nil {
 		return
 	}
-	m := &r.machine
-	header := r.node.RecoveryHeader(m.kept.Index, backend.Level{App: m.kept.level})
-	if m.kept.Index > m.applied {
-		m.sessions.forgetUpTo(m.kept.Index) // the table does not know which requests the files hold
-		m.applied, m.appliedTerm, m.levels = m.kept.Index, m.kept.Term, header.Levels
-	}
+	m := r.machine
+	header := r.node.RecoveryHeader(m.Kept().Index, backend.Level{App: m.Kept().Level})
+	m.SkipToFiles(header.Levels)
 	var err error
 	r.busy = true
-	r.background(func() { err = m.writeOrigin(writer, &header, r.stream(nil, writer, place)) }, func() {
+	r.background(func() { err = writeOrigin(m, writer, &header, r.stream(nil, writer, place)) }, func() {
 		place.Leave()
 		r.shard.afterSync(writer.Release) // by then the state names the blob, or never will
 		switch r.busy = false; {
 		case !r.alive():
-		case failsMachine(err):
+		case machine.NeedsReopening(err):
 			r.machineFailed(err, r.applied)
 		case err != nil:
 			r.createLater(fmt.Errorf("write the recovered group's snapshot: %w", err))
 		default:
 			// The machine is now behind the snapshot, so it is restored from that, which also gives it the new stamp.
 			r.node.Recover(header, r.recovery.random)
-			r.recovery, m.incarnation, m.firstTentative = nil, r.node.Incarnation(), 0
+			r.recovery = nil
+			m.EndRecovery(r.node.Incarnation())
 			r.heedRecoveries() // another may have been recorded meanwhile
 		}
 	})

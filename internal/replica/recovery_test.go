@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/machine"
 	"github.com/afloat-raft/afloat/internal/raft"
 	"github.com/afloat-raft/afloat/statemachine"
 )
@@ -362,13 +363,13 @@ func TestOnlyTheStampsOfEntriesNotKnownToBeCommittedAreTentative(t *testing.T) {
 	folders[1].failing, folders[1].failure = "Apply", io.ErrShortWrite // so that another machine is given the entry
 	recovery := c.start(1, Recover(5))
 	c.await(t, "it has a new incarnation", func() bool {
-		if s, err := r.machine.readStamp(folders[1].stamp); err == nil {
-			tentative[folders[1].state] = s.tentative
+		if s, ok := machine.DecodeStamp(folders[1].stamp); ok && s.Incarnation == r.node.Incarnation() {
+			tentative[folders[1].state] = s.Tentative
 		}
 		return len(r.node.Members()) == 1
 	})
 	c.wantState(t, map[int]*folder{1: folders[1]}, "abc")
-	if s, _ := r.machine.readStamp(folders[1].stamp); tentative["ab"] || !tentative["abc"] || s.tentative || s.Index == 0 {
+	if s := c.stampOf(t, 1, folders[1]); tentative["ab"] || !tentative["abc"] || s.Tentative || s.Index == 0 {
 		t.Fatalf("the stamps were tentative: %v, and the last is %+v; the call has ended with %+v", tentative, s, recovery)
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/machine"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
@@ -176,7 +179,7 @@ func TestARequestThatCannotBeRunIsRefusedBeforeItIsAppended(t *testing.T) {
 		{Request{ID: RequestID{Seq: 1}}, ErrInvalid},
 		{Request{ID: RequestID{Client: 1}}, ErrInvalid},
 		{Request{ID: RequestID{Client: 1, Seq: 1, Done: 2}}, ErrInvalid},
-		{Request{Command: make([]byte, MaxCommandBytes+1)}, ErrInvalid},
+		{Request{Command: make([]byte, machine.MaxCommandBytes+1)}, ErrInvalid},
 		{Request{Level: 2}, ErrLevel},
 		{Request{Compress: true}, ErrLevel},
 	} {
@@ -220,7 +223,10 @@ func TestAFollowersWritesEachRunOnceAndLeaveNothingBehindHoweverTheyEnd(t *testi
 			c.begin(2, ChangeMembers(promoteThird))
 		}
 		if i == 3 { // its session is crowded out meanwhile, so it needs another id
-			leader.machine.sessions = &sessions{limits: &defaults, forgotten: leader.applied + 1}
+			table := append(field.AppendUint(nil, leader.applied+1), 0) // It has forgotten up to there, and has no session.
+			blob := field.AppendBytes(nil, table)
+			at := backend.Position{Index: leader.applied, Term: 1}
+			must(t, leader.machine.Restore(&backend.Snapshot{Position: at, Blob: 1, Size: int64(len(blob)), Levels: leader.node.Levels()}, bytes.NewReader(blob)))
 			c.hosts[0].shard.Run(1, StartChecksum(new(atomic.Uint64)), func() error { return nil }, func(error) {})
 			c.settle()
 			c.deliver(c.held...)
@@ -229,9 +235,10 @@ func TestAFollowersWritesEachRunOnceAndLeaveNothingBehindHoweverTheyEnd(t *testi
 		if c.resend(); string(a.result.Data) != want[i] {
 			t.Fatalf("write %d has come to %+v", i, *a)
 		}
-		if len(follower.open) != 0 || follower.window.sent != follower.window.finished || follower.pendingBytes != 0 || leader.machine.sessions.records != 1 {
+		records, _ := leader.machine.Remembered()
+		if len(follower.open) != 0 || follower.window.sent != follower.window.finished || follower.pendingBytes != 0 || records != 1 {
 			t.Fatalf("after write %d the ids %v are open, %d and %d bytes are held, and the group has %d records",
-				i, follower.open, follower.window.sent-follower.window.finished, follower.pendingBytes, leader.machine.sessions.records)
+				i, follower.open, follower.window.sent-follower.window.finished, follower.pendingBytes, records)
 		}
 		if shared := &follower.shard.routes[1].small; shared.inFlight() != 0 {
 			t.Fatalf("after write %d, %d bytes still count against the shared window", i, shared.inFlight())

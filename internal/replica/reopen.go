@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"errors"
-	"fmt"
-	"runtime/debug"
 	"time"
 
+	"github.com/afloat-raft/afloat/internal/machine"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
@@ -29,54 +27,10 @@ type reopening struct {
 	backOff  raft.Ticks
 }
 
-// machineError is the failure of a call into the application, as against a fault in the log.
-type machineError struct {
-	call  string
-	cause error
-	stack []byte // nil unless the call panicked
-}
-
-func (e *machineError) Error() string {
-	if e.stack != nil {
-		return fmt.Sprintf("the state machine panicked in %s: %v", e.call, e.cause)
-	}
-	return fmt.Sprintf("the state machine failed in %s: %v", e.call, e.cause)
-}
-
-func (e *machineError) Unwrap() error { return e.cause }
-
-// guard makes a call into the application, and turns its error or its panic into a machineError.
-func guard(call string, f func() error) (err error) {
-	defer func() {
-		if value := recover(); value != nil {
-			cause, isError := value.(error)
-			if !isError {
-				cause = fmt.Errorf("%v", value)
-			}
-			err = &machineError{call: call, cause: cause, stack: debug.Stack()}
-		}
-	}()
-	if err := f(); err != nil {
-		return &machineError{call: call, cause: err}
-	}
-	return nil
-}
-
-// stackOf returns the stack of the panic that an error came from, or nil.
-func stackOf(err error) []byte {
-	if failure, ok := errors.AsType[*machineError](err); ok {
-		return failure.stack
-	}
-	return nil
-}
-
-// failsMachine reports whether an error in writing a snapshot is more than a reason to take another.
-func failsMachine(err error) bool { return stackOf(err) != nil || spoilsFiles(err) }
-
 // machineFailed stops the replica's service after an error in a job that was to apply up to an index.
 // If the error is not the application's, another machine would fare no better, so it stops for good.
 func (r *replica) machineFailed(err error, index uint64) {
-	if _, ok := errors.AsType[*machineError](err); !ok {
+	if !machine.IsFault(err) {
 		r.fail(err)
 		return
 	}
@@ -93,7 +47,7 @@ func (r *replica) machineFailed(err error, index uint64) {
 	r.mustClose = true
 
 	attrs := []any{"group", r.group, "err", err, "reopens_in", h.Span(r.backOff)}
-	if stack := stackOf(err); stack != nil {
+	if stack := machine.StackOf(err); stack != nil {
 		attrs = append(attrs, "stack", string(stack))
 	}
 	r.shard.config.Logger.Error("the replica has stopped", attrs...)
@@ -108,10 +62,10 @@ func (r *replica) awaitsReopening() bool {
 		r.busy, r.loaded = true, nil
 		err, broken := error(nil), r.broken
 		r.background(func() {
-			if spoilsFiles(broken) {
-				err = r.machine.setFilesAside(broken)
+			if machine.SpoilsFiles(broken) {
+				err = r.machine.SetFilesAside(broken)
 			} else {
-				err = r.machine.close(false)
+				err = r.machine.Close(false)
 			}
 		}, func() {
 			r.logClose(err)
@@ -126,9 +80,9 @@ func (r *replica) awaitsReopening() bool {
 func (r *replica) resetMachine() {
 	r.machine = r.shard.newMachine(r.kind, r.group, r.node.Incarnation())
 	if r.node.Withdrawn() {
-		r.machine.firstTentative = r.recovery.firstTentative
+		r.machine.BeginRecovery(r.recovery.firstTentative)
 	}
-	r.applied, r.kept, r.keptQuestion = 0, stamp{}, 0
+	r.applied, r.kept, r.keptQuestion = 0, machine.Stamp{}, 0
 	r.node.Applied(0)
 }
 
@@ -142,6 +96,6 @@ func (r *replica) checkReopened() {
 
 func (r *replica) logClose(err error) {
 	if err != nil {
-		r.shard.config.Logger.Error("the state machine could not be closed", "group", r.group, "err", err, "stack", string(stackOf(err)))
+		r.shard.config.Logger.Error("the state machine could not be closed", "group", r.group, "err", err, "stack", string(machine.StackOf(err)))
 	}
 }

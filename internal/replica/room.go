@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/machine"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
@@ -38,7 +39,7 @@ func (r *replica) refusesForRoom(p *Proposal) bool {
 	// A compaction may be about to make room, so a delete waits a while.
 	noRoomAtAll := s.space.Exhausted && s.host.Now-p.startedAt >= s.config.RequestTimeout/2 ||
 		r.node.OutOfReserve() && s.host.Now-p.startedAt >= min(s.config.RequestTimeout/2, s.host.Span(raft.Memory))
-	return (!frees(p.entry.Data) || noRoomAtAll) && r.node.OutOfRoom()
+	return (!machine.Frees(p.entry.Data) || noRoomAtAll) && r.node.OutOfRoom()
 }
 
 // lacksRoomFor reports whether a follower must drop an append. It still takes the
@@ -49,7 +50,7 @@ func (s *Shard) lacksRoomFor(m *raft.Message) bool {
 		s.graceUsed = 0
 		return false
 	}
-	if len(m.Entries) == 0 || slices.ContainsFunc(m.Entries, func(e backend.Entry) bool { return !isCommand(&e) }) {
+	if len(m.Entries) == 0 || slices.ContainsFunc(m.Entries, func(e backend.Entry) bool { return !machine.IsCommand(&e) }) {
 		return false
 	}
 	used := s.graceUsed + raft.SizeOf(m.Entries)

@@ -56,7 +56,7 @@ func leftBehindASnapshot(t *testing.T, groups int, bytes int64) *strained {
 	g.lose = func(m *raft.Message) bool { return m.From == 3 || m.To == 3 }
 	for _, h := range g.hosts[:2] {
 		for _, r := range h.shard.ordered {
-			r.machine.sm = bulky{bytes: bytes}
+			install(t, r, bulky{bytes: bytes})
 			g.writeTo(r.group, 1, 100)
 		}
 	}
@@ -117,7 +117,7 @@ func TestARepairCrossesANarrowLinkInTheTimeThatItsBytesTake(t *testing.T) {
 	g.write(1, 100)
 	g.pass(timeout)
 	for _, h := range g.hosts {
-		h.shard.replicas[1].machine.sm = bulky{bytes: bytes}
+		install(t, h.shard.replicas[1], bulky{bytes: bytes})
 		h.shard.Run(1, TakeSnapshot(), func() error { return nil }, func(err error) { must(t, err) })
 	}
 	g.pass(timeout)

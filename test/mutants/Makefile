@@ -4,7 +4,7 @@ JOBS ?= 8
 ONLY ?= .
 
 # `make random` draws COUNT mutations from each of the PARTS, which are folders, and tries each with at most SEEDS of the simulator's.
-PARTS ?= internal/raft,internal/replica,internal/store,internal/transport,.,fleet,kv
+PARTS ?= internal/raft,internal/replica,internal/machine,internal/store,internal/transport,.,fleet,kv
 COUNT ?= 300
 SEED ?= 1
 SEEDS ?= 2000

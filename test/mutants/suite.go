@@ -75,6 +75,7 @@ func prepareSuites(ctx context.Context, b *build, sample sample, jobs int) ([]*s
 	}
 	suites := []*suite{
 		{folder: "internal/raft"},
+		{folder: "internal/machine"},
 		{folder: "internal/replica"},
 		{folder: "internal/wire/v2"},
 		{folder: "internal/transport", realTime: true},

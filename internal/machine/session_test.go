@@ -1,9 +1,8 @@
-package replica
+package machine
 
 import (
 	"bytes"
 	"encoding/hex"
-	"errors"
 	"math/rand/v2"
 	"runtime"
 	"testing"
@@ -27,7 +26,7 @@ func newDesk(t *testing.T) *desk {
 	return &desk{t: t, table: &sessions{limits: &defaults}, ran: map[[2]uint64]bool{}}
 }
 
-func (d *desk) send(id RequestID, result []byte) ([]byte, error) {
+func (d *desk) send(id RequestID, result []byte) ([]byte, Refusal) {
 	d.index++
 	s, earlier, err := d.table.begin(id, nil, d.index)
 	if s == nil {
@@ -38,12 +37,12 @@ func (d *desk) send(id RequestID, result []byte) ([]byte, error) {
 	}
 	d.ran[[2]uint64{id.Client, id.Seq}] = true
 	d.table.end(s, id.Seq, result)
-	return result, nil
+	return result, NotRefused
 }
 
-func (d *desk) expect(id RequestID, want error) {
+func (d *desk) expect(id RequestID, want Refusal) {
 	d.t.Helper()
-	if _, err := d.send(id, nil); !errors.Is(err, want) {
+	if _, err := d.send(id, nil); err != want {
 		d.t.Fatalf("%+v gave %v, want %v", id, err, want)
 	}
 }
@@ -51,21 +50,21 @@ func (d *desk) expect(id RequestID, want error) {
 func TestAForgottenClientsRetryIsRefusedEvenAfterItReturns(t *testing.T) {
 	d := newDesk(t)
 	old := RequestID{Client: 1, Seq: 1}
-	d.expect(old, nil)
+	d.expect(old, NotRefused)
 	for client := range uint64(defaults.Sessions) {
-		d.expect(RequestID{Client: client + 2, Seq: 1, After: d.index}, nil)
+		d.expect(RequestID{Client: client + 2, Seq: 1, After: d.index}, NotRefused)
 	}
-	d.expect(old, ErrTooOld)
-	d.expect(RequestID{Client: 1, Seq: 2, After: d.index}, nil)
-	d.expect(old, ErrTooOld)
+	d.expect(old, TooOld)
+	d.expect(RequestID{Client: 1, Seq: 2, After: d.index}, NotRefused)
+	d.expect(old, TooOld)
 }
 
 func TestAClientThatNeverSaysDoneIsBounded(t *testing.T) {
 	d := newDesk(t)
 	for seq := range uint64(2 * defaults.SessionRecords) {
-		d.expect(RequestID{Client: 1, Seq: seq + 1, After: d.index}, nil)
+		d.expect(RequestID{Client: 1, Seq: seq + 1, After: d.index}, NotRefused)
 	}
-	d.expect(RequestID{Client: 1, Seq: 1}, ErrTooOld)
+	d.expect(RequestID{Client: 1, Seq: 1}, TooOld)
 	if d.table.records != defaults.SessionRecords {
 		t.Fatalf("%d records are kept", d.table.records)
 	}
@@ -77,17 +76,17 @@ func TestAClientsBurstTakesNoMemoryOnceItIsDone(t *testing.T) {
 	for name, stride := range map[string]uint64{"at once": burst, "little by little": 100} {
 		d, seq := newDesk(t), uint64(0)
 		for ; seq < burst; seq++ {
-			d.expect(RequestID{Client: 1, Seq: seq + 1}, nil)
+			d.expect(RequestID{Client: 1, Seq: seq + 1}, NotRefused)
 		}
 		array := weak.Make(&sessionOf(d.table.byClient[1]).records[0])
 		for done := stride; done <= burst; done += stride {
 			seq++
-			d.expect(RequestID{Client: 1, Seq: seq, Done: done}, nil)
+			d.expect(RequestID{Client: 1, Seq: seq, Done: done}, NotRefused)
 		}
 		if runtime.GC(); array.Value() != nil {
 			t.Errorf("%s: %d records are left, and hold the memory of %d", name, d.table.records, burst)
 		}
-		d.expect(RequestID{Client: 1, Seq: seq}, nil) // a retry, which must not run
+		d.expect(RequestID{Client: 1, Seq: seq}, NotRefused) // a retry, which must not run
 	}
 }
 
@@ -96,8 +95,8 @@ func TestLargeResultsAreDroppedButTheirRequestsStillDoNotRunAgain(t *testing.T) 
 	for seq := range uint64(20) {
 		_, _ = d.send(RequestID{Client: 1, Seq: seq + 1}, make([]byte, 1<<20))
 	}
-	d.expect(RequestID{Client: 1, Seq: 1}, ErrResultLost)
-	d.expect(RequestID{Client: 1, Seq: 20}, nil)
+	d.expect(RequestID{Client: 1, Seq: 1}, ResultLost)
+	d.expect(RequestID{Client: 1, Seq: 20}, NotRefused)
 	if d.table.resultBytes > defaults.ResultBytes {
 		t.Fatalf("%d bytes of results are kept", d.table.resultBytes)
 	}
@@ -118,12 +117,12 @@ func TestNoRequestRunsTwiceAndASnapshotDecidesAlike(t *testing.T) {
 			id.Seq, id.Done = seqs[id.Client], seqs[id.Client]-min(seqs[id.Client], rng.Uint64N(40))
 			sent = append(sent, id)
 		}
-		a, errA := plain.send(id, []byte{byte(i)})
-		b, errB := restored.send(id, []byte{byte(i)})
-		if !bytes.Equal(a, b) || !errors.Is(errA, errB) {
-			t.Fatalf("%+v gave %v, %v, but %v, %v after a snapshot", id, a, errA, b, errB)
+		a, refusalA := plain.send(id, []byte{byte(i)})
+		b, refusalB := restored.send(id, []byte{byte(i)})
+		if !bytes.Equal(a, b) || refusalA != refusalB {
+			t.Fatalf("%+v gave %v, %v, but %v, %v after a snapshot", id, a, refusalA, b, refusalB)
 		}
-		if errA != nil {
+		if refusalA != NotRefused {
 			refused++
 		}
 		if i%20_000 == 0 {
@@ -140,8 +139,8 @@ func TestNoRequestRunsTwiceAndASnapshotDecidesAlike(t *testing.T) {
 
 func TestRequestAndSessionBytesAreFrozen(t *testing.T) {
 	id := RequestID{Client: 0x0102030405060708, Seq: 300, Done: 298, After: 9}
-	plain, _ := encodeRequest(&Request{Command: []byte("hi")})
-	named, _ := encodeRequest(&Request{Command: []byte("hi"), ID: id})
+	plain, _ := EncodeRequest(&Request{Command: []byte("hi")})
+	named, _ := EncodeRequest(&Request{Command: []byte("hi"), ID: id})
 	d := newDesk(t)
 	_, _ = d.send(RequestID{Client: 5, Seq: 2, Done: 1}, []byte("ok"))
 	for want, got := range map[string][]byte{
@@ -155,17 +154,17 @@ func TestRequestAndSessionBytesAreFrozen(t *testing.T) {
 	}
 	// The compressor may improve; what it once wrote must stay readable.
 	packed := []byte{0, 64, 0, 'a', 0xfa, 1, 0}
-	_, command, err := decodeRequest(&backend.Entry{Kind: backend.EntryCompressed, Data: packed})
+	_, command, err := DecodeRequest(&backend.Entry{Kind: backend.EntryCompressed, Data: packed})
 	if err != nil || !bytes.Equal(command, bytes.Repeat([]byte("a"), 64)) {
 		t.Errorf("a compressed entry gave %q, %v", command, err)
 	}
 }
 
 func FuzzRequest(f *testing.F) {
-	e, _ := encodeRequest(&Request{Command: make([]byte, 99), ID: RequestID{Client: 1, Seq: 1}, Compress: true})
+	e, _ := EncodeRequest(&Request{Command: make([]byte, 99), ID: RequestID{Client: 1, Seq: 1}, Compress: true})
 	f.Add(e.Data)
 	f.Fuzz(func(_ *testing.T, data []byte) {
-		_, _, _ = decodeRequest(&backend.Entry{Kind: backend.EntryCompressed, Data: data})
+		_, _, _ = DecodeRequest(&backend.Entry{Kind: backend.EntryCompressed, Data: data})
 	})
 }
 
@@ -202,13 +201,13 @@ func TestASmallTableKeepsItsBoundsAndIsWholeInItsSnapshot(t *testing.T) {
 		if restored.table, err = decodeSessions(plain.table.appendTo(nil), &limits); err != nil {
 			t.Fatal(err)
 		}
-		a, errA := plain.send(id, results[id])
-		b, errB := restored.send(id, results[id])
-		if errA == nil && !bytes.Equal(a, results[id]) {
+		a, refusalA := plain.send(id, results[id])
+		b, refusalB := restored.send(id, results[id])
+		if refusalA == NotRefused && !bytes.Equal(a, results[id]) {
 			t.Fatalf("%+v gave %v, want %v", id, a, results[id])
 		}
-		if !bytes.Equal(a, b) || !errors.Is(errA, errB) || !bytes.Equal(plain.table.appendTo(nil), restored.table.appendTo(nil)) {
-			t.Fatalf("%+v gave %v, %v, but %v, %v after a snapshot, or left another table", id, a, errA, b, errB)
+		if !bytes.Equal(a, b) || refusalA != refusalB || !bytes.Equal(plain.table.appendTo(nil), restored.table.appendTo(nil)) {
+			t.Fatalf("%+v gave %v, %v, but %v, %v after a snapshot, or left another table", id, a, refusalA, b, refusalB)
 		}
 		if table := plain.table; len(table.byClient) > limits.Sessions || table.records > limits.Records || table.resultBytes > limits.ResultBytes {
 			t.Fatalf("it has %d sessions, %d records and %d bytes", len(table.byClient), table.records, table.resultBytes)
@@ -219,6 +218,6 @@ func TestASmallTableKeepsItsBoundsAndIsWholeInItsSnapshot(t *testing.T) {
 // Its own index is the first that it cannot have been sent after.
 func TestARequestRunsOnlyLaterThanItsAfter(t *testing.T) {
 	d := newDesk(t)
-	d.expect(RequestID{Client: 1, Seq: 1, After: d.index + 1}, ErrInvalid)
-	d.expect(RequestID{Client: 1, Seq: 2, After: d.index}, nil)
+	d.expect(RequestID{Client: 1, Seq: 1, After: d.index + 1}, AfterAhead)
+	d.expect(RequestID{Client: 1, Seq: 2, After: d.index}, NotRefused)
 }

@@ -1,4 +1,4 @@
-package replica
+package machine
 
 import (
 	"fmt"
@@ -7,15 +7,43 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/statemachine"
 )
+
+// Refusal says why an entry's command has no result. Every replica refuses the same entries.
+type Refusal uint8
+
+// Only after ResultLost has the request certainly run, and only after TooOld may it have.
+const (
+	NotRefused Refusal = iota
+	Dissolved          // The group had ended before the entry.
+	Malformed          // The entry's data is not a request.
+	AfterAhead         // The After of the request id is not before the entry's index.
+	TooOld             // The session table no longer knows whether the request has run.
+	IDReused           // The request id was used before, for another command.
+	ResultLost         // The request has run earlier, and its result was dropped.
+)
+
+// Outcome is what came of applying the entry at an index.
+type Outcome struct {
+	statemachine.Result
+	Refusal Refusal
+}
+
+// set does nothing for an entry that nobody on this host waits for, whose outcome is nil.
+func (o *Outcome) set(data []byte, refusal Refusal) {
+	if o != nil {
+		o.Data, o.Refusal = data, refusal
+	}
+}
 
 // commandBatch gathers the commands for one call of a state machine's Apply.
 //
 // Whether a request runs never depends on any result, so the session table decides that
-// as each command is gathered. It is given the results after the call.
+// as each command is gathered. The table is given the results after the call.
 type commandBatch struct {
-	commands []Command
-	pointers []*Command
+	commands []statemachine.Command
+	pointers []*statemachine.Command
 	// owners has one element for each command.
 	owners []owner
 	bytes  int
@@ -25,7 +53,7 @@ type commandBatch struct {
 type owner struct {
 	session *session
 	seq     uint64
-	outcome *outcomeAt
+	outcome *Outcome
 }
 
 // batches are shared, since a host has thousands of replicas and few of them apply at once.
@@ -35,22 +63,28 @@ func (b *commandBatch) reset() {
 	*b = commandBatch{commands: emptied(b.commands), pointers: emptied(b.pointers), owners: emptied(b.owners)}
 }
 
-// applyAll applies entries, and fills in the outcomes, which name some of them by index, in order.
-// After an error, neither the outcomes nor the machine may be used.
-func (m *machine) applyAll(entries []backend.Entry, outcomes []outcomeAt) error {
+func emptied[T any](s []T) []T {
+	clear(s)
+	return s[:0]
+}
+
+// Apply applies the committed entries that follow [Machine.Applied]. The outcomes name some of those entries by
+// index, in order, and Apply fills them in. The machine must be open. After an error, neither the outcomes nor the
+// machine may be used.
+func (m *Machine) Apply(entries []backend.Entry, outcomes []Outcome) error {
 	b := batches.Get().(*commandBatch) //nolint:forcetypeassert // the pool holds nothing else
 	defer batches.Put(b)
 	defer b.reset()
 	prefetch(entries)
 	for i := range entries {
-		var outcome *outcomeAt
+		var outcome *Outcome
 		if len(outcomes) > 0 && outcomes[0].Index == entries[i].Index {
 			outcome, outcomes = &outcomes[0], outcomes[1:]
 		}
 		if err := m.gather(b, &entries[i], outcome); err != nil {
 			return err
 		}
-		if b.bytes >= m.sessions.limits.ApplyBytes { // compressed entries can hold far more than their size
+		if b.bytes >= m.sessions.limits.ApplyBytes { // Compressed entries can hold far more than their size.
 			if err := m.flush(b); err != nil {
 				return err
 			}
@@ -73,16 +107,16 @@ func prefetch(entries []backend.Entry) (unused byte) {
 }
 
 // gather takes the next entry, and adds its command to the batch if that is to run.
-func (m *machine) gather(b *commandBatch, e *backend.Entry, outcome *outcomeAt) error {
+func (m *Machine) gather(b *commandBatch, e *backend.Entry, outcome *Outcome) error {
 	at := backend.Position{Index: e.Index, Term: e.Term}
 	if err := m.kept.checkAgainst(at); err != nil {
 		return err
 	}
-	if outcome != nil && e.Index <= m.kept.Index { // to go on would skip the write, and acknowledge it
-		return foreign("they end with entry %d, and the group has only now made entry %d", m.kept.Index, e.Index)
+	if outcome != nil && e.Index <= m.kept.Index { // To go on would skip the write, and yet acknowledge it.
+		return Foreign("they end with entry %d, and the group has only now made entry %d", m.kept.Index, e.Index)
 	}
 	if m.dissolved {
-		outcome.set(nil, ErrNoReplica)
+		outcome.set(nil, Dissolved)
 		return nil
 	}
 	level := m.levels.Active.App
@@ -95,42 +129,44 @@ func (m *machine) gather(b *commandBatch, e *backend.Entry, outcome *outcomeAt) 
 	if m.levels.Active.App > level && e.Index > m.kept.Index && m.kind.Sync != nil {
 		return m.announceLevel(b)
 	}
-	if !isCommand(e) {
+	if !IsCommand(e) {
 		return nil
 	}
-	id, data, err := decodeRequest(e)
+	id, data, err := DecodeRequest(e)
 	if err != nil {
-		outcome.set(nil, ErrInvalid) // every replica skips it alike
+		outcome.set(nil, Malformed)
 		return nil
 	}
 	var s *session
 	if id.Client != 0 {
 		var earlier []byte
-		if s, earlier, err = m.sessions.begin(id, data, e.Index); err == ErrResultLost && outcome != nil { //nolint:errorlint // it is not wrapped
+		var refusal Refusal
+		if s, earlier, refusal = m.sessions.begin(id, data, e.Index); refusal == ResultLost && outcome != nil {
 			// The first attempt may be in this very batch, and have no result yet.
 			if err := m.flush(b); err != nil {
 				return err
 			}
-			s, earlier, err = m.sessions.begin(id, data, e.Index)
+			s, earlier, refusal = m.sessions.begin(id, data, e.Index)
 		}
 		if s == nil {
-			outcome.set(slices.Clone(earlier), err)
+			outcome.set(slices.Clone(earlier), refusal)
 			return nil
 		}
 	}
-	if e.Index > m.kept.Index { // or else it is replayed only for the sessions' sake
+	if e.Index > m.kept.Index { // An entry that the files already hold is replayed only for the session table.
 		if err := m.checkLevel(m.levels.Active.App, e.Index); err != nil {
 			return err
 		}
-		b.commands = append(b.commands, Command{Index: e.Index, Level: level, Stamp: m.pointAt(at, level).Stamp, Data: data})
+		b.commands = append(b.commands, statemachine.Command{Index: e.Index, Level: level, Stamp: m.pointAt(at, level).Stamp, Data: data})
 		b.owners = append(b.owners, owner{session: s, seq: id.Seq, outcome: outcome})
 		b.bytes += len(data)
 	}
 	return nil
 }
 
-// announceLevel tells a machine on disk that the level has risen. No command may follow, and its files must not stay as they are for that.
-func (m *machine) announceLevel(b *commandBatch) error {
+// announceLevel tells a machine on disk that the level has risen. It does not wait for the next
+// command, since none may ever come, and the files must be converted all the same.
+func (m *Machine) announceLevel(b *commandBatch) error {
 	err := m.flush(b)
 	if err == nil {
 		m.layout.Lock()
@@ -141,7 +177,7 @@ func (m *machine) announceLevel(b *commandBatch) error {
 }
 
 // flush applies the batch, hands out its results, and empties it.
-func (m *machine) flush(b *commandBatch) error {
+func (m *Machine) flush(b *commandBatch) error {
 	if len(b.commands) == 0 {
 		return nil
 	}
@@ -164,7 +200,7 @@ func (m *machine) flush(b *commandBatch) error {
 			m.sessions.end(o.session, o.seq, slices.Clone(b.commands[i].Result))
 		}
 		if o.outcome != nil {
-			o.outcome.set(slices.Clone(b.commands[i].Result), nil)
+			o.outcome.set(slices.Clone(b.commands[i].Result), NotRefused)
 		}
 	}
 	b.reset()

@@ -1,7 +1,8 @@
-package replica
+package machine
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/klauspost/compress/s2"
@@ -13,13 +14,16 @@ import (
 // MaxCommandBytes is the largest command that a group accepts.
 const MaxCommandBytes = 8 << 20
 
+// MaxEntryBytes is the most data that the entry of a request has.
+const MaxEntryBytes = MaxCommandBytes + maxIDBytes
+
 // levelCompressed is the protocol level that brings compressed entries.
 const levelCompressed = 2
 
 // Request is a write.
 type Request struct {
 	Command []byte
-	// ID, unless zero, makes it safe to retry.
+	// ID, unless zero, makes the write safe to retry.
 	ID RequestID
 	// Level is the application level that the command needs. 0 means 1.
 	Level uint16
@@ -55,21 +59,30 @@ func appendID(b []byte, id RequestID, frees bool) []byte {
 	return field.AppendUint(field.AppendUint(field.AppendUint(b, id.Seq), id.Seq-id.Done), id.After)
 }
 
-func hasID(data []byte) bool { return len(data) > 0 && data[0]&flagID != 0 }
-func frees(data []byte) bool { return len(data) > 0 && data[0]&flagFrees != 0 }
+// HasID reports whether a command entry's data has a request id.
+func HasID(data []byte) bool { return len(data) > 0 && data[0]&flagID != 0 }
 
-func isCommand(e *backend.Entry) bool {
+// Frees reports whether a command entry's data is that of a request with Frees set.
+func Frees(data []byte) bool { return len(data) > 0 && data[0]&flagFrees != 0 }
+
+// WithID returns a copy of a command entry's data with another request id, or with none if id is zero.
+func WithID(data []byte, id RequestID) []byte {
+	_, command, _ := DecodeRequest(&backend.Entry{Data: data}) // A compressed command stays compressed.
+	return append(appendID(make([]byte, 0, maxIDBytes+len(command)), id, Frees(data)), command...)
+}
+
+// IsCommand reports whether an entry holds a request.
+func IsCommand(e *backend.Entry) bool {
 	return e.Kind == backend.EntryCommand || e.Kind == backend.EntryCompressed
 }
 
-// encodeRequest returns the entry for a request, without a position.
-func encodeRequest(req *Request) (backend.Entry, error) {
+// EncodeRequest returns the entry for a request, without a position. An error means that the request is invalid.
+func EncodeRequest(req *Request) (backend.Entry, error) {
 	if len(req.Command) > MaxCommandBytes {
-		return backend.Entry{}, fmt.Errorf("the command has %d bytes, and the limit is %d: %w",
-			len(req.Command), MaxCommandBytes, ErrInvalid)
+		return backend.Entry{}, fmt.Errorf("the command has %d bytes, and the limit is %d", len(req.Command), MaxCommandBytes)
 	}
 	if id := req.ID; id != (RequestID{}) && (id.Client == 0 || id.Seq == 0 || id.Done > id.Seq) {
-		return backend.Entry{}, fmt.Errorf("a request id needs a Client, a Seq, and a Done of at most Seq: %w", ErrInvalid)
+		return backend.Entry{}, errors.New("a request id needs a Client, a Seq, and a Done of at most Seq")
 	}
 	e := backend.Entry{Kind: backend.EntryCommand, Level: backend.Level{Protocol: 1, App: max(1, req.Level)}}
 	command := req.Command
@@ -85,8 +98,8 @@ func encodeRequest(req *Request) (backend.Entry, error) {
 	return e, nil
 }
 
-// decodeRequest returns the request id and the command in an entry.
-func decodeRequest(e *backend.Entry) (id RequestID, command []byte, err error) {
+// DecodeRequest returns the request id and the command in an entry.
+func DecodeRequest(e *backend.Entry) (id RequestID, command []byte, err error) {
 	r := field.NewReader(e.Data)
 	if r.UpTo(allFlags)&flagID != 0 {
 		if client := r.Take(8); client != nil {

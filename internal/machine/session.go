@@ -1,9 +1,8 @@
-package replica
+package machine
 
 import (
 	"cmp"
 	"container/list"
-	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -13,58 +12,62 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-var errAfterAhead = fmt.Errorf("the After of the request id is an index that the group has not reached: %w", ErrInvalid)
-
-// sessions remembers which requests have run, so that none runs twice.
+// sessions is the session table. It remembers which requests have run, so that none runs twice.
 //
-// Memory is bounded, so it forgets; but it knows the highest index of any request
-// that it has forgotten. A request says After which index it was first sent. If it
-// ran at all, it ran later than that; so if nothing later is forgotten and it is not
-// on record, it is new. Otherwise it is refused. No clock is involved, and a client
-// need not register.
+// The table is bounded, so it forgets requests, but it knows the highest index of any request that it has
+// forgotten. Each request says After which index it was first sent, so if it ran at all, it ran at a later index.
+// A request is therefore new if it is not on record and nothing later than its After is forgotten. Otherwise it is
+// refused. No clock is involved, and a client need not register.
 type sessions struct {
 	limits   *raft.Limits
 	byClient map[uint64]*list.Element
 	order    list.List // of *session, least recently used first
 	// forgotten is the highest index of any request in a session that was evicted.
-	forgotten   uint64
+	forgotten uint64
+	// records and resultBytes are the totals over all sessions.
 	records     int
 	resultBytes int
-	// These are no part of the table, and last for one job: see answerFromOwnMachine. awaited has the entries' data of the writes that the replica
-	// has forwarded. Once any result is dropped, spilled has a key for each of them, its client and seq, and the records of those that were dropped.
+
+	// The last two fields are not replicated, and last for one call of Apply: see [Machine.Await].
+	// awaited has the entry data of the writes whose results the replica still needs.
 	awaited [][]byte
+	// spilled is nil until the table drops a result. It then has a key, the client and seq, for each awaited
+	// write. The value is the write's record if its result was dropped, and otherwise nil.
 	spilled map[[2]uint64]*record
 }
 
+// session is what the table remembers of one client.
 type session struct {
 	client    uint64
-	done      uint64 // the client will not send a lower Seq again
-	forgotten uint64 // as sessions.forgotten, for this client
-	last      uint64 // the index of its newest request
-	records   []record
-	room      int // about how many the array of records has, those that were dropped included
+	done      uint64   // the client will not send a lower Seq again
+	forgotten uint64   // the highest index of any request of this client that may have been forgotten
+	last      uint64   // the index of the client's newest request
+	records   []record // in the order of seq
+	room      int      // about how many records the array behind records holds, including those that were dropped
 }
 
+// record is what the table remembers of one request that has run.
 type record struct {
 	seq, index uint64
 	// sum is a hash of the command, which tells a retry from another use of the same id.
 	sum    uint64
 	result []byte
-	lost   bool
+	// lost means that the result was dropped, or is not known yet.
+	lost bool
 }
 
-// begin records the request at an index, and returns its session, if it is to run. Its result counts
-// as lost until end is called. If it has run, or may have, begin returns its answer instead, and no session.
-// The caller must not change that result.
-func (t *sessions) begin(id RequestID, command []byte, index uint64) (_ *session, earlier []byte, _ error) {
+// begin decides whether the request at an index is to run. If so, it records the request and returns its session,
+// and the result counts as lost until end is called. Otherwise it returns no session, and either the result of the
+// request's earlier run, which the caller must not change, or a refusal.
+func (t *sessions) begin(id RequestID, command []byte, index uint64) (_ *session, earlier []byte, _ Refusal) {
 	if id.After >= index {
-		return nil, nil, errAfterAhead // it would run at or before After, and so could be forgotten unnoticed
+		return nil, nil, AfterAhead // A request that ran at or before its After could be forgotten unnoticed.
 	}
 	sum := xxhash.Sum64(command)
 	element := t.byClient[id.Client]
 	if element == nil {
 		if id.After < t.forgotten {
-			return nil, nil, ErrTooOld
+			return nil, nil, TooOld
 		}
 		element = t.add(&session{client: id.Client, forgotten: t.forgotten})
 	}
@@ -72,13 +75,13 @@ func (t *sessions) begin(id RequestID, command []byte, index uint64) (_ *session
 	at, found := s.find(id.Seq)
 	switch {
 	case found && s.records[at].sum != sum:
-		return nil, nil, ErrIDReused
+		return nil, nil, IDReused
 	case found && s.records[at].lost:
-		return nil, nil, ErrResultLost
+		return nil, nil, ResultLost
 	case found:
-		return nil, s.records[at].result, nil
+		return nil, s.records[at].result, NotRefused
 	case id.Seq < s.done || id.After < s.forgotten:
-		return nil, nil, ErrTooOld
+		return nil, nil, TooOld
 	}
 	s.records = slices.Insert(s.records, at, record{seq: id.Seq, index: index, sum: sum, lost: true})
 	s.room = max(s.room, cap(s.records))
@@ -86,10 +89,10 @@ func (t *sessions) begin(id RequestID, command []byte, index uint64) (_ *session
 	t.records++
 	t.order.MoveToBack(element)
 	t.trim(s)
-	return s, nil, nil
+	return s, nil, NotRefused
 }
 
-// end keeps the result of a request that has begun, unless that has been forgotten since.
+// end keeps the result of a request that has begun, unless the request has been forgotten since.
 func (t *sessions) end(s *session, seq uint64, result []byte) {
 	at, found := s.find(seq)
 	if !found || !s.records[at].lost {
@@ -103,7 +106,7 @@ func (t *sessions) end(s *session, seq uint64, result []byte) {
 
 // resultOf returns the result of the request in an entry, if that has run and its result is kept.
 func (t *sessions) resultOf(e *backend.Entry) (result []byte, found bool) {
-	id, command, err := decodeRequest(e)
+	id, command, err := DecodeRequest(e)
 	if r := t.spilled[[2]uint64{id.Client, id.Seq}]; err == nil && r != nil && r.sum == xxhash.Sum64(command) {
 		return r.result, true
 	}
@@ -159,7 +162,7 @@ func (t *sessions) trim(s *session) {
 	}
 }
 
-// forgetUpTo says that requests which are not on record may have run, up to an index.
+// forgetUpTo makes the table assume that requests which it has no record of may have run, up to an index.
 func (t *sessions) forgetUpTo(index uint64) {
 	t.forgotten = max(t.forgotten, index)
 	for e := t.order.Front(); e != nil; e = e.Next() {
@@ -180,17 +183,17 @@ func (t *sessions) drop(s *session, n int) {
 		clear(s.records[:n])
 		s.records = s.records[n:]
 	}
-	if s.room > 4*len(s.records)+32 { // a burst has ended, and the session may stay for long
+	if s.room > 4*len(s.records)+32 { // A burst has ended, and the session may stay for long.
 		s.records, s.room = slices.Clone(s.records), 0
 	}
 }
 
-// dropResults frees the oldest results, until they take half of what they may.
+// dropResults frees the oldest results, until the rest take half of Limits.ResultBytes.
 func (t *sessions) dropResults() {
 	if t.spilled == nil {
 		t.spilled = map[[2]uint64]*record{}
 		for _, data := range t.awaited {
-			id, _, _ := decodeRequest(&backend.Entry{Data: data})
+			id, _, _ := DecodeRequest(&backend.Entry{Data: data})
 			t.spilled[[2]uint64{id.Client, id.Seq}] = nil
 		}
 	}
@@ -209,7 +212,7 @@ func (t *sessions) dropResults() {
 	}
 }
 
-// appendTo appends the table's bytes, which open every snapshot.
+// appendTo appends the table's encoding, with which every snapshot begins.
 func (t *sessions) appendTo(b []byte) []byte {
 	b = field.AppendUint(field.AppendUint(b, t.forgotten), len(t.byClient))
 	for e := t.order.Front(); e != nil; e = e.Next() {
@@ -250,3 +253,30 @@ func decodeSessions(b []byte, limits *raft.Limits) (*sessions, error) {
 	}
 	return t, r.End()
 }
+
+// Await asks the machine to keep the result of the write with this entry data until [Machine.EndAwait], even if
+// the next call of Apply makes more results than the session table may hold.
+func (m *Machine) Await(entryData []byte) { m.sessions.awaited = append(m.sessions.awaited, entryData) }
+
+// EndAwait undoes every call of Await.
+func (m *Machine) EndAwait() {
+	m.sessions.awaited, m.sessions.spilled = emptied(m.sessions.awaited), nil
+}
+
+// HasDroppedResults reports whether the session table has dropped any result since EndAwait.
+func (m *Machine) HasDroppedResults() bool { return m.sessions.spilled != nil }
+
+// ResultOf returns the result of the request in an entry, if that request has run and its result is kept.
+// The caller must not change the result.
+func (m *Machine) ResultOf(e *backend.Entry) (result []byte, found bool) {
+	return m.sessions.resultOf(e)
+}
+
+// Remembered returns how many requests the machine has a record of, and how many records it keeps
+// beside the session table because of Await.
+func (m *Machine) Remembered() (inTable, beside int) {
+	return m.sessions.records, len(m.sessions.spilled)
+}
+
+// ForgetRequestsUpTo makes the machine refuse as TooOld any request that it has no record of, and that may have run at or before an index.
+func (m *Machine) ForgetRequestsUpTo(index uint64) { m.sessions.forgetUpTo(index) }

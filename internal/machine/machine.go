@@ -1,0 +1,161 @@
+// Package machine applies a group's committed entries to the application's state machine.
+//
+// It owns all that must stay in step with the state machine: the session table that makes a retried request take
+// effect once, the active level, the stamp on the state machine's own files, and the contents of a snapshot. It makes
+// every call into the application, and turns a panic into an error.
+//
+// It assumes that it is given only committed entries, in order, by one goroutine at a time. It guarantees that
+// replicas which apply the same entries run the same commands and refuse the same ones, and that the application
+// never gets bytes that the log or a client still uses. It has no clock and no goroutine.
+package machine
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/statemachine"
+)
+
+// Machine is one replica's state machine, with all that must stay in step with it.
+// It belongs to whichever job of its replica is running, and to the shard only between jobs.
+type Machine struct {
+	kind    *statemachine.Kind
+	history History
+	log     *slog.Logger
+	// sm is nil while the machine is closed.
+	sm       statemachine.StateMachine
+	sessions *sessions
+	// layout is held shared by each concurrent query, and exclusively by the Sync that may convert the files.
+	layout sync.RWMutex
+	// levels are the group's as of the last applied entry.
+	levels backend.Levels
+	// applied and appliedTerm name the last entry that the machine has passed.
+	applied, appliedTerm uint64
+	// kept is how far the state machine's own files had come when it was opened. Entries up to there are not applied again.
+	kept Stamp
+	// lastCommand is the index of the last command or snapshot that the state machine was given since it was opened, or 0.
+	lastCommand uint64
+	// firstTentative, unless 0, is the first entry that only a forced recovery counts as committed.
+	firstTentative uint64
+	// dissolved means that the machine has passed the entry that ends its group.
+	dissolved bool
+	// isOrigin means that the group's first snapshot was made from the state machine's present files.
+	isOrigin bool
+}
+
+// New returns a closed machine that has applied nothing. If kind is nil, the machine may only be closed.
+func New(kind *statemachine.Kind, history History, limits *raft.Limits, log *slog.Logger) *Machine {
+	return &Machine{
+		kind: kind, history: history, log: log, sessions: &sessions{limits: limits},
+		levels: backend.Levels{Active: backend.FirstLevel, Pending: backend.FirstLevel},
+	}
+}
+
+// Kind returns the kind that New was given. Any goroutine may call it at any time.
+func (m *Machine) Kind() *statemachine.Kind { return m.kind }
+
+// IsOpen reports whether the state machine is open.
+func (m *Machine) IsOpen() bool { return m.sm != nil }
+
+// Applied returns the index of the last entry that the machine has passed.
+func (m *Machine) Applied() uint64 { return m.applied }
+
+// Level returns the level that is active at the last applied entry.
+func (m *Machine) Level() backend.Level { return m.levels.Active }
+
+// Kept returns the stamp that the state machine's own files had when it was opened.
+func (m *Machine) Kept() Stamp { return m.kept }
+
+// IsDissolved reports whether the machine has passed the entry that ends its group.
+func (m *Machine) IsDissolved() bool { return m.dissolved }
+
+// Open opens the state machine, unless it is open.
+func (m *Machine) Open() error {
+	switch {
+	case m.sm != nil:
+		return nil
+	case m.kind.New != nil:
+		return guard("New", func() error {
+			m.sm = m.kind.New(m.history.Group)
+			return nil
+		})
+	}
+	var encoded statemachine.Stamp
+	err := guard("Open", func() error {
+		sm, stored, err := m.kind.Open(m.history.Group)
+		if err == nil {
+			m.sm, encoded = sm, stored
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	kept, err := m.readStamp(encoded)
+	if kept.Tentative {
+		err = Foreign("a forced recovery that did not end has applied entries to them that may never be committed")
+	}
+	if err != nil {
+		return errors.Join(err, m.Close(false))
+	}
+	m.kept = kept
+	return nil
+}
+
+// OpenUpTo is Open for a replica that can do without the state machine's files. It sets the files aside if
+// they are damaged, are of another history, or go beyond an index.
+func (m *Machine) OpenUpTo(index uint64) error {
+	if m.sm != nil {
+		return nil
+	}
+	err := m.Open()
+	if err == nil && m.kept.Index > index {
+		err = Foreign("they end with entry %d, and the store, which is new or was restored, with entry %d", m.kept.Index, index)
+	}
+	if SpoilsFiles(err) {
+		if err = m.SetFilesAside(err); err == nil {
+			err = m.Open()
+		}
+	}
+	return err
+}
+
+// isUnstamped reports whether the state machine keeps files of its own, to which no group has ever applied anything.
+func (m *Machine) isUnstamped() bool {
+	return m.kind.Open != nil && m.kept == Stamp{} && m.applied == 0
+}
+
+// point describes the last entry that the machine has passed.
+func (m *Machine) point() statemachine.Point {
+	return m.pointAt(backend.Position{Index: m.applied, Term: m.appliedTerm}, m.levels.Active.App)
+}
+
+// Close closes the state machine. If the replica was removed, the state machine deletes its files.
+// Close returns an error only if the application panics.
+func (m *Machine) Close(removed bool) error {
+	if removed && m.kind != nil && m.kind.Open != nil {
+		// Only an open state machine can delete its files, and only files of this history may be deleted.
+		removed = m.Open() == nil && !m.isUnstamped()
+	}
+	sm := m.sm
+	if m.sm = nil; sm == nil || m.kind.Close == nil {
+		return nil
+	}
+	return guard("Close", func() error {
+		m.kind.Close(sm, removed)
+		return nil
+	})
+}
+
+// checkLevel returns an error for a command or a snapshot of a level that this build no longer has the code for.
+func (m *Machine) checkLevel(level uint16, index uint64) error {
+	if level >= m.kind.MinLevel {
+		return nil
+	}
+	return fmt.Errorf("the group was at application level %d at entry %d, and this build supports none below %d: "+
+		"run the earlier build, raise the level, and take a snapshot on every replica", level, index, m.kind.MinLevel)
+}

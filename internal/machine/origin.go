@@ -1,0 +1,62 @@
+package machine
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/statemachine"
+)
+
+// Every incarnation of a group begins with a full snapshot, its origin. A bootstrap makes the origin from the
+// application's first state, and a forced recovery makes it from the survivor's state.
+
+// WriteOrigin opens the machine, and writes a full snapshot of it.
+func (m *Machine) WriteOrigin(w io.Writer) error {
+	if err := m.Open(); err != nil {
+		return err
+	}
+	write, err := m.Capture(false)
+	if err != nil {
+		return err
+	}
+	return write(w)
+}
+
+// PrepareBootstrap makes a new machine ready for WriteOrigin, after which it may only be closed. The origin will
+// hold what first writes. If first is nil, the origin will hold the state in the state machine's own files.
+func (m *Machine) PrepareBootstrap(levels backend.Levels, first func(io.Writer) error) {
+	if m.levels = levels; first != nil {
+		m.kind, m.sm = &statemachine.Kind{}, firstState(first)
+	}
+}
+
+// AdoptFiles tells a new machine that the group's origin was made from its state machine's own files.
+// Those have no stamp yet, and Restore would otherwise set them aside.
+func (m *Machine) AdoptFiles() { m.isOrigin = true }
+
+// firstState is a state machine that can only write a snapshot.
+type firstState func(io.Writer) error
+
+func (f firstState) Snapshot(statemachine.Point) func(io.Writer) error { return f }
+func (firstState) Apply([]*statemachine.Command) error                 { return errors.ErrUnsupported }
+func (firstState) Restore(statemachine.Point, io.Reader) error         { return errors.ErrUnsupported }
+func (firstState) Query(context.Context, []byte) ([]byte, error)       { return nil, errors.ErrUnsupported }
+
+// BeginRecovery makes the stamps of entries from an index on tentative, since only a forced recovery counts those entries as committed.
+func (m *Machine) BeginRecovery(firstTentative uint64) { m.firstTentative = firstTentative }
+
+// SkipToFiles makes the machine stand at the last entry of the state machine's files, at the given levels, if the
+// files hold more than the machine has applied. A forced recovery needs that when the log lacks the files' last entries.
+func (m *Machine) SkipToFiles(levels backend.Levels) {
+	if m.kept.Index > m.applied {
+		m.ForgetRequestsUpTo(m.kept.Index) // The session table does not know which requests the files hold.
+		m.applied, m.appliedTerm, m.levels = m.kept.Index, m.kept.Term, levels
+	}
+}
+
+// EndRecovery makes later stamps name the recovered incarnation, and no longer tentative.
+func (m *Machine) EndRecovery(incarnation backend.Incarnation) {
+	m.history.Incarnation, m.firstTentative = incarnation, 0
+}

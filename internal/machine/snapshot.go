@@ -1,0 +1,138 @@
+package machine
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+// A snapshot begins with the session table, after its length. In a full snapshot the application's bytes follow.
+// In a thin snapshot only a position follows: the entry that the state machine has made durable in its own files.
+
+// ErrLacksState means that the state machine's files end before the entry that a thin snapshot names.
+var ErrLacksState = fmt.Errorf("the state machine has lost state that it had made durable: %w", backend.ErrDamaged)
+
+// Capture captures the machine as it is now. It returns the function that writes the snapshot, which may run while
+// the machine goes on applying. The caller must call that function once, so that the application can release its capture.
+func (m *Machine) Capture(thin bool) (write func(io.Writer) error, fault error) {
+	head := field.AppendBytes(nil, m.sessions.appendTo(nil))
+	if thin {
+		durable, fault := m.sync()
+		if fault != nil {
+			return nil, fault
+		}
+		return func(w io.Writer) error {
+			_, err := w.Write(field.AppendUint(field.AppendUint(head, durable.Index), durable.Term))
+			return err
+		}, nil
+	}
+	writeRest, fault := m.CaptureState()
+	if fault != nil {
+		return nil, fault
+	}
+	return func(w io.Writer) error {
+		_, err := w.Write(head)
+		// This is called even after an error, so that the state machine can release its capture.
+		restErr := writeRest(w)
+		if err == nil || NeedsReopening(restErr) {
+			return restErr
+		}
+		return err
+	}, nil
+}
+
+// CaptureState is Capture for the application's bytes alone.
+func (m *Machine) CaptureState() (write func(io.Writer) error, fault error) {
+	var unguarded func(io.Writer) error
+	fault = guard("Snapshot", func() error {
+		unguarded = m.sm.Snapshot(m.point())
+		return nil
+	})
+	if fault != nil {
+		return nil, fault
+	}
+	return func(w io.Writer) error { return guard("Snapshot", func() error { return unguarded(w) }) }, nil
+}
+
+// sync makes the state machine durable. It returns the earliest entry that the files can end with when they are next opened.
+func (m *Machine) sync() (durable backend.Position, fault error) {
+	fault = guard("Sync", func() error {
+		encoded, err := m.kind.Sync(m.sm, m.point())
+		if err != nil {
+			return err
+		}
+		s, err := m.readStamp(encoded)
+		holds := max(m.lastCommand, m.kept.Index)
+		if durable = s.Position; err != nil || s.Index < holds || s.Index > m.applied {
+			return fmt.Errorf("it did not return the last stamp that it was given or opened with, but one for entry %d, when it has entry %d and its log is applied up to %d",
+				s.Index, holds, m.applied)
+		}
+		return nil
+	})
+	return durable, fault
+}
+
+// Restore brings the machine up to a snapshot, whose bytes it reads from a reader. It reads nothing if the snapshot has no blob.
+func (m *Machine) Restore(header *backend.Snapshot, from io.Reader) error {
+	err := m.kept.checkAgainst(header.Position)
+	// Files without a stamp may be the application's only copy of something, unless the group began with them.
+	if err == nil && m.isUnstamped() && !header.Thin && (header.Blob == 0 || !m.isOrigin) {
+		if err = m.SetFilesAside(errUnstamped); err == nil {
+			err = m.Open()
+		}
+	}
+	if err == nil && header.Blob != 0 {
+		err = m.readSnapshot(header, from)
+	}
+	if err == nil && (header.Thin || header.Index <= m.kept.Index) {
+		// The files stand in for the snapshot. Their stamp may be of an earlier level than the snapshot, if they had nothing to convert.
+		err = m.checkLevel(max(header.Levels.Active.App, m.kept.Level), max(header.Index, m.kept.Index))
+	}
+	if err == nil {
+		m.applied, m.appliedTerm, m.levels = header.Index, header.Term, header.Levels
+	}
+	return err
+}
+
+func (m *Machine) readSnapshot(header *backend.Snapshot, from io.Reader) error {
+	r := bufio.NewReader(from)
+	size, err := binary.ReadUvarint(r)
+	if err != nil || size > uint64(header.Size) {
+		return fmt.Errorf("the snapshot's session table: %w", field.ErrMalformed)
+	}
+	table := make([]byte, size)
+	if _, err := io.ReadFull(r, table); err != nil {
+		return err
+	}
+	if m.sessions, err = decodeSessions(table, m.sessions.limits); err != nil {
+		return fmt.Errorf("the snapshot's session table: %w", err)
+	}
+	if header.Thin {
+		return m.checkPromise(r)
+	}
+	if header.Index <= m.kept.Index {
+		return nil
+	}
+	if err := m.checkLevel(header.Levels.Active.App, header.Index); err != nil {
+		return err
+	}
+	m.lastCommand = header.Index
+	return guard("Restore", func() error { return m.sm.Restore(m.pointAt(header.Position, header.Levels.Active.App), r) })
+}
+
+// checkPromise reads the rest of a thin snapshot, and checks that the state machine's files still hold the entry that it names.
+func (m *Machine) checkPromise(r io.ByteReader) error {
+	index, err := binary.ReadUvarint(r)
+	term, termErr := binary.ReadUvarint(r)
+	switch {
+	case err != nil || termErr != nil:
+		return fmt.Errorf("the thin snapshot's entry: %w", field.ErrMalformed)
+	case m.kept.Index < index:
+		return fmt.Errorf("it has applied %d, and not %d: %w", m.kept.Index, index, ErrLacksState)
+	}
+	return m.kept.checkAgainst(backend.Position{Index: index, Term: term})
+}
