@@ -95,11 +95,13 @@ func TestAnInitThatWasCutOffAcceptsEveryStoreWhenItIsRunAgain(t *testing.T) {
 		}
 		return send()
 	}}
-	_, err := c.Init(f.ctx)
+	plan, err := c.PlanInit(f.ctx)
+	f.must(err)
+	_, err = c.Init(f.ctx, plan.Token)
 	f.mustFail(err, nil, "cut off")
 	f.stop(1, 2, 3, 4)
 	f.startAll()
-	if founded, err := f.Init(f.ctx); !founded || err != nil {
+	if founded, err := f.Init(f.ctx, plan.Token); !founded || err != nil {
 		t.Fatalf("Init returned %v, %v", founded, err)
 	}
 	f.expectUnaccepted()

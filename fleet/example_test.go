@@ -31,7 +31,8 @@ func Example() {
 
 	operator := must(fleet.NewClient(cluster, fleet.ClientOptions{}))
 	defer operator.Close()
-	must(operator.Init(ctx)) // once in the cluster's life, and never as a part of starting
+	plan := must(operator.PlanInit(ctx)) // its Hosts say where the empty stores are, for somebody to check
+	must(operator.Init(ctx, plan.Token)) // once in the cluster's life, and never as a part of starting
 	status := must(operator.Status(ctx))
 	fmt.Println(status.Groups.Total, "groups;", status.Progress[0].Goal)
 	fmt.Println("next:", status.Next)

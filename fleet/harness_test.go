@@ -111,7 +111,7 @@ func (f *testFleet) up(release string) *testFleet {
 		f.must(f.start(h.ID, release))
 	}
 	f.Client = f.newClient(ClientOptions{})
-	_, err := f.Init(f.ctx)
+	_, err := f.found(f.ctx, f.Client)
 	f.must(err)
 	return f
 }

@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/disk"
 )
 
 // Init draws an id for the cluster, and proposes it to every host. Each host then takes that id and accepts its store. Last, the
@@ -25,46 +23,33 @@ import (
 // leader. Nothing else founds one. If the cluster exists it reports false, changes nothing, and accepts no store.
 //
 // Every host of the cluster file must answer. Init refuses if one of them holds anything but what an interrupted Init left
-// behind. After a reboot, hosts whose volumes are all missing are just like new ones. So it notes the cluster in the file
-// [Cluster.Founded], if it can write there, and founds none while that exists. Even so, never call it at every start.
-func (c *Client) Init(ctx context.Context) (founded bool, err error) {
+// behind. Hosts whose volumes are all missing are just like new ones, so it also refuses unless it is given the token that
+// [Client.PlanInit] has made for these very stores. On a cluster that exists it needs none.
+func (c *Client) Init(ctx context.Context, token ...string) (founded bool, err error) {
 	drawn := afloat.ClusterID(max(rand.Uint64(), 1))
 	err = c.insist(ctx, c.patience, func() error {
-		_, unnoted := os.Lstat(c.cluster.Founded) // before the survey, since another Init may finish meanwhile
 		s, err := c.surveyPatiently(ctx)
 		if err != nil {
 			return err
 		}
 		if s.dir.Version > 0 {
 			founded = founded || !s.dir.founded()
-			c.noteFounded(s.dir.ClusterID)
 			return c.checkExisting(ctx, s)
 		}
 		begun, err := s.checkEmpty()
 		if err != nil {
 			return err
 		}
-		if unnoted == nil {
-			return fmt.Errorf("%w: the hosts are empty, but %s says that the cluster exists; nothing was founded. "+
-				"Mount their volumes, or if that cluster is meant to be gone, delete that file", ErrRefused, c.cluster.Founded)
+		if err := s.checkInitToken(token); err != nil {
+			return err
 		}
 		founded = true
-		if err = c.orderInit(ctx, s, cmp.Or(begun, drawn)); err == nil {
-			c.noteFounded(cmp.Or(begun, drawn))
-		}
-		return err
+		return c.orderInit(ctx, s, cmp.Or(begun, drawn))
 	})
 	if err != nil || !founded {
 		return false, err
 	}
 	return true, c.awaitFleet(ctx, (*survey).founding)
-}
-
-// noteFounded leaves a trace of the cluster that outlives its volumes. A cluster file in a folder that is read-only must still work.
-func (c *Client) noteFounded(id afloat.ClusterID) {
-	if c.cluster.Founded != "" {
-		_ = disk.ReplaceFile(disk.OS(), c.cluster.Founded, fmt.Appendf(nil, "Cluster %s exists, so `afloat init` founds no other from this cluster file.\n", id))
-	}
 }
 
 // orderInit founds the directory on hosts that a survey has found empty. A host that has restarted since then refuses its order.
@@ -216,9 +201,12 @@ func (a *Agent) joinNew(ctx context.Context, o order) error {
 }
 
 // initialize founds the directory. It checks the hosts of its own cluster file, since the operator's may list only some of them.
-func (a *Agent) initialize(ctx context.Context, _ order) error {
+func (a *Agent) initialize(ctx context.Context, o order) error {
 	if a.newest().Version > 0 {
 		return nil
+	}
+	if err := a.checkBoot(ctx, o); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout) // so that Init looks again, and names a host that has stopped
 	defer cancel()

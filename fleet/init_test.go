@@ -59,7 +59,7 @@ func TestOnlyInitFoundsAClusterAndOnlyOnce(t *testing.T) {
 	f.expectWaiting("afloat init")
 
 	for _, want := range []bool{true, false} {
-		if founded, err := f.newClient(ClientOptions{}).Init(f.ctx); err != nil || founded != want {
+		if founded, err := f.found(f.ctx, f.newClient(ClientOptions{})); err != nil || founded != want {
 			t.Fatalf("Init returned %v, %v; want %v", founded, err, want)
 		}
 		for _, h := range f.file.Hosts {
@@ -161,10 +161,12 @@ func TestInitDoesNotFoundAgainUnderAnIDThatItsHostsLearnedFromAPeer(t *testing.T
 func TestInitsAtOnceFoundOneCluster(t *testing.T) {
 	f := newFleet(t, 4, 8, 3)
 	f.startAll()
+	plan, err := f.PlanInit(f.ctx)
+	f.must(err)
 	var operators sync.WaitGroup
 	for range 6 {
 		operators.Go(func() {
-			if _, err := f.newClient(ClientOptions{}).Init(f.ctx); err != nil {
+			if _, err := f.newClient(ClientOptions{}).Init(f.ctx, plan.Token); err != nil {
 				t.Error(err)
 			}
 		})
@@ -184,7 +186,7 @@ func TestAFoundingOutlastsAHostThatDiesOrIsWipedAtAnyPoint(t *testing.T) {
 			f.startAll()
 			ctx, cutOff := context.WithCancel(f.ctx)
 			ended := make(chan struct{})
-			go func() { defer close(ended); _, _ = f.newClient(ClientOptions{}).Init(ctx) }()
+			go func() { defer close(ended); _, _ = f.found(ctx, f.newClient(ClientOptions{})) }()
 			f.awaitFoundingStep(step, ended)
 			f.stop(victim)
 			cutOff()
@@ -196,7 +198,7 @@ func TestAFoundingOutlastsAHostThatDiesOrIsWipedAtAnyPoint(t *testing.T) {
 				f.discard(victim)
 			}
 			f.must(f.start(victim, "v1"))
-			_, err := f.newClient(ClientOptions{Patience: 10 * time.Second}).Init(f.ctx)
+			_, err := f.found(f.ctx, f.newClient(ClientOptions{Patience: 10 * time.Second}))
 			if fault != died && errors.Is(err, afloat.ErrNotAccepted) { // the cluster exists, so it is for the operator to accept a new disk
 				f.mustAskFor(err, fmt.Sprint(victim))
 				_, err = f.Directory(f.ctx)

@@ -146,7 +146,7 @@ func TestAReplicaThatWasGivenUpAndCannotBeExportedIsRecoveredFromAsTheRunbookSay
 		start(h.ID)
 	}
 	f.Client = f.newClient(ClientOptions{})
-	_, err := f.Init(f.ctx)
+	_, err := f.found(f.ctx, f.Client)
 	f.must(err)
 	f.awaitHealth()
 	written, err := f.add(1, afloat.RequestID{Client: 1, Seq: 1, Done: 1})

@@ -94,7 +94,7 @@ func TestAnEarlierClustersStoreAmongTheHostsMisleadsNobody(t *testing.T) {
 		t.Fatalf("cluster %s has the problems %q", st.ClusterID, st.Problems)
 	}
 	f.mustFail(f.Drain(f.ctx, 2), errOtherCluster)
-	_, err = f.Init(f.ctx)
+	_, err = f.found(f.ctx, f.Client)
 	f.mustFail(err, ErrRefused, "host 2", "another cluster")
 
 	f.must(stray.Close())

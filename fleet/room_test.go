@@ -119,7 +119,7 @@ func TestTheDirectorysCommandsPassAFullDisk(t *testing.T) {
 		f.agents[h.ID] = a
 	}
 	f.Client = f.newClient(ClientOptions{})
-	_, err := f.Init(f.ctx)
+	_, err := f.found(f.ctx, f.Client)
 	f.must(err)
 	f.join(4, "c", "v1")
 	f.awaitStatus("host 4 has enrolled", func(st Status) bool { return st.Healthy && len(st.Hosts) == 4 })

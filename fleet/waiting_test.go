@@ -46,7 +46,7 @@ func TestAnInitThatCannotFoundSomeGroupEnds(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(f.ctx, 25*time.Second)
 	defer cancel()
-	_, err := f.newClient(ClientOptions{Patience: 2 * time.Second}).Init(ctx)
+	_, err := f.found(ctx, f.newClient(ClientOptions{Patience: 2 * time.Second}))
 	if ctx.Err() != nil {
 		t.Fatalf("with a patience of 2s it still waits after 25s: %v", err)
 	}

@@ -53,12 +53,16 @@ returns once the hosts' groups have recorded the acceptance.`,
 }
 
 func storeLine(r *fleet.Report) string {
-	line := fmt.Sprintf("host %d: %s", r.ID, r.Store.Folder)
-	if r.Store.Mount != "" {
-		line += " is on " + r.Store.Mount
-	}
+	line := fmt.Sprintf("host %d: %s", r.ID, placeText(r.Store))
 	if r.Accepted {
 		line += "; it is accepted already"
 	}
 	return line
+}
+
+func placeText(p fleet.StorePlace) string {
+	if p.Mount == "" {
+		return p.Folder
+	}
+	return p.Folder + " is on " + p.Mount
 }

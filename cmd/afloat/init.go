@@ -2,37 +2,85 @@ package main
 
 import (
 	"context"
-	"os"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/afloat-raft/afloat/fleet"
 )
 
 func initCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "init",
+		Use:   "init [--token TOKEN]",
 		Short: "Found a new cluster on hosts that were started empty",
 		Long: `Start every host of the cluster file first. A host with an empty folder founds
 nothing by itself, since a volume that is not mounted looks just the same.
 
-This accepts every host's store, so check first that their volumes are mounted. It
-refuses if a host holds another cluster's store. If it is cut off, run it again. On
-a cluster that exists, it changes nothing and accepts nothing.
+This accepts every host's store. At a terminal it shows their folders, and asks.
+A script must pass the token that --dry-run prints. The token is valid for those
+very stores, so a saved command founds no second cluster when volumes are missing.
+Never fetch the token in a start script: that removes the guard.
 
-Hosts whose volumes are all missing look like new ones. So this leaves a note
-beside the cluster file, as FILE.founded, and founds nothing while that is there.
-A copy of the cluster file has no such guard, so do not put this in a start script.`,
-		Example: "  afloat init --cluster cluster.json",
+It refuses if a host holds another cluster's store. If it is cut off, run it again,
+with the same token. On a cluster that exists, it changes and accepts nothing.`,
+		Example: `  afloat init --cluster cluster.json
+  afloat init --cluster cluster.json --dry-run
+  afloat init --cluster cluster.json --token 5f0c2a9e41d7b3860c1e`,
 	}
 	cmd.Flags().Duration("patience", 30*time.Second, "how long to wait for every host to answer")
+	token := cmd.Flags().String("token", "", "the `token` that --dry-run printed for these stores")
+	dryRun := cmd.Flags().Bool("dry-run", false, "show the folders and their token, and change nothing")
+	cmd.MarkFlagsMutuallyExclusive("token", "dry-run")
 	return operate(cmd, func(ctx context.Context, op operator) error {
-		founded, err := op.Init(ctx)
-		if _, unnoted := os.Lstat(op.cluster.Founded); err == nil && unnoted != nil {
-			cmd.PrintErrf("Warning: %s could not be written, so nothing keeps this command from founding a second cluster when every volume is missing.\n", op.cluster.Founded)
+		const exists = "The cluster exists already, and nothing was changed."
+		if *dryRun || !cmd.Flags().Changed("token") && isTerminal(cmd.InOrStdin()) {
+			plan, err := op.PlanInit(ctx)
+			if err != nil || plan.Exists && *dryRun {
+				return op.conclude(err, exists)
+			}
+			if !plan.Exists {
+				op.printEmptyStores(plan.Hosts)
+				if *dryRun {
+					return op.conclude(nil, "token: %s", plan.Token)
+				}
+				if op.confirm(ctx, "Is this cluster new, and is each of those the right volume?") != nil {
+					return errors.New("not confirmed, so nothing was founded")
+				}
+			}
+			*token = plan.Token
 		}
+		founded, err := op.Init(ctx, *token)
 		if !founded {
-			return op.conclude(err, "The cluster exists already, and nothing was changed.")
+			return op.conclude(err, exists)
 		}
 		return op.conclude(err, "The cluster is founded, and every group has a leader.")
 	})
+}
+
+// printEmptyStores gives one line to the hosts whose folders and mounts are alike, so that an odd one stands out among hundreds.
+func (op operator) printEmptyStores(reports []fleet.Report) {
+	const named = 8
+	var places []fleet.StorePlace
+	hosts := map[fleet.StorePlace]hostList{}
+	for i := range reports {
+		place := reports[i].Store
+		if hosts[place] == nil {
+			places = append(places, place)
+		}
+		hosts[place] = append(hosts[place], reports[i].ID)
+	}
+	fmt.Fprintln(op.out, "A new, empty cluster would be founded in these folders. If this cluster has run before, mount its volumes instead.")
+	for _, place := range places {
+		all := hosts[place]
+		first := all[:min(len(all), named)]
+		who := "hosts " + first.String()
+		if len(all) == 1 {
+			who = "host " + first.String()
+		} else if len(all) > named {
+			who += fmt.Sprintf(" and %d more", len(all)-named)
+		}
+		fmt.Fprintf(op.out, "  %s: %s\n", who, placeText(place))
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -75,7 +76,10 @@ func startCluster(t *testing.T, hosts int) *cluster {
 	for _, h := range c.Hosts {
 		c.start(h.ID)
 	}
-	c.afloat("init")
+	plan, err := exec.Command(c.dir+"/afloat", "init", "--dry-run", "--cluster", c.dir+"/cluster.json").Output()
+	check(t, err)
+	_, token, _ := strings.Cut(string(plan), "\ntoken: ")
+	c.afloat("init", "--token", strings.TrimSpace(token))
 	c.awaitHealthy()
 	return c
 }

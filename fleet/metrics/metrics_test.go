@@ -64,7 +64,10 @@ func startFleetWithRegistry(t *testing.T, groups int) (*fleet.Agent, *prometheus
 		t.Cleanup(func() { agent.Close() })
 		agents = append(agents, agent)
 	}
-	_, err := agents[0].Client().Init(t.Context())
+	plan, err := agents[0].Client().PlanInit(t.Context())
+	if err == nil {
+		_, err = agents[0].Client().Init(t.Context(), plan.Token)
+	}
 	check(t, err)
 	return agents[0], metrics.Mount(agents[0], fleet.HostsToo)
 }

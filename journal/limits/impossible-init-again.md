@@ -1,5 +1,7 @@
 # `init` founds a second cluster if every volume is missing after a reboot
 
+**Since fixed,** by [a token of the empty stores](../design/init-token.md). The note that is described here is gone.
+
 **What happens.** Every host boots without its volume, and waits. If somebody then runs `afloat init`, as a start script would, it founds an empty cluster in the folders beneath the mounts.
 
 **The risk.** Clients read nothing where they had data, and their new writes are hidden when the volumes return. The first cluster's volumes are not touched. That breaks promise 45, "only once", and with it promise 3. Never put `init` in a start script.

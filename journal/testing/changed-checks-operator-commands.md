@@ -6,3 +6,5 @@
 | `TestARecoveryIsRefusedWhileAHostOfTheDirectoryWouldNotRecordIt` | replaced | The refusal now holds for any host, and has other words. | `TestAHostFromBeforeTheOldestSupportedBuildIsRefusedByName`, with the same fixture and assertions, and more |
 | `TestTheBaselineReleaseRollsToTodays` | builds f88932a2, not 91f3774d, and both releases | 91f3774d is no longer supported. | itself |
 | `TestAnEarlierSupervisorStartsTheReleaseThatAHostAskedForBeforeItCrashed` (driver-10) | an ordinary test | The earlier supervisor is now that of f88932a2. | itself |
+| Every test and script that founds a fleet | takes both steps | `init` needs a token. | the same assertions |
+| `TestAClusterWhoseDataIsMeantToBeGoneCanBeFoundedAgain` | expects "no token was given", not "delete that file" | `FILE.founded` is gone. | itself |

@@ -34,7 +34,7 @@ func TestRenewingAlsoHelpsWhenItIsTheAuthorityThatEnds(t *testing.T) {
 	runtime := afloattest.RuntimeDir(t)
 	start := func(id int) process { return s.spawn("--cluster", file, "--id", id, "--runtime-dir", runtime) }
 	hosts := []process{start(1), start(2), start(3)}
-	s.succeeds(newProgram, "init", "--cluster", file)
+	s.found("--cluster", file)
 	var status string
 	healthy := func() bool {
 		out, _ := s.command(newProgram, "status", "--cluster", file).Output()

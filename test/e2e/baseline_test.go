@@ -78,3 +78,10 @@ func (r rig) expectProgram(program string) {
 		}
 	}
 }
+
+func TestTodaysInitFoundsHostsOfTheBaseline(t *testing.T) {
+	earlier := shell{t, t.Context()}.buildBaseline()
+	r := newShell(t).up(local.Options{Releases: earlier, Hosts: 3, Groups: 2}) // which takes both steps
+	r.expectProgram(earlier[0].Path)
+	r.expectFleet("v1", "flat", "", 1)
+}

@@ -47,7 +47,7 @@ func TestUnderTLSEachViewOfTheFleetAdmitsOnlyWhomItShould(t *testing.T) {
 	for i, program := range []string{oldProgram, newProgram, newProgram} {
 		s.runHost(program, "--cluster", file, "--certs", folder, "--id", i+1, fmt.Sprint("--open-metrics=", i == 2))
 	}
-	s.succeeds(newProgram, "init", "--cluster", file, "--certs", dir+"/laptop")
+	s.found("--cluster", file, "--certs", dir+"/laptop")
 	first, third := "https://"+cluster.Hosts[0].Admin, "https://"+cluster.Hosts[2].Admin
 	s.eventually("a host's console shows the whole fleet", func() bool {
 		_, body := fetch(clients["operator"], first+"/console/data/fleet", "")

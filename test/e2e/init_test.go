@@ -13,6 +13,19 @@ import (
 	"github.com/afloat-raft/afloat/kv"
 )
 
+// initToken returns the token that `afloat init --dry-run` prints, or "" if it prints none.
+func (s shell) initToken(flags ...any) string {
+	s.Helper()
+	_, token, _ := strings.Cut(s.succeeds(newProgram, append([]any{"init", "--dry-run"}, flags...)...), "\ntoken: ")
+	return strings.TrimSpace(token)
+}
+
+// found takes both steps of a founding, and returns what the second prints.
+func (s shell) found(flags ...any) string {
+	s.Helper()
+	return s.succeeds(newProgram, append([]any{"init", "--token", s.initToken(flags...)}, flags...)...)
+}
+
 func TestEmptyHostsWaitForInitAndHostsWithoutVolumesForThose(t *testing.T) {
 	s := newShell(t)
 	dir, cluster := s.handMade(3)
@@ -60,7 +73,7 @@ func TestEmptyHostsWaitForInitAndHostsWithoutVolumesForThose(t *testing.T) {
 	restartAll(func(string) error { return nil })
 	expectWaiting("afloat init", "afloat init")
 	for _, outcome := range []string{"is founded", "exists already"} {
-		if said := s.succeeds(newProgram, "init", "--cluster", file); !strings.Contains(said, outcome) {
+		if said := s.found("--cluster", file); !strings.Contains(said, outcome) {
 			t.Fatalf("init says %q, want %q", said, outcome)
 		}
 	}
@@ -73,7 +86,7 @@ func TestEmptyHostsWaitForInitAndHostsWithoutVolumesForThose(t *testing.T) {
 	add(1, 101)
 }
 
-// The hosts have no trace of the cluster. But this operator has founded it from this very file: see journal/limits/impossible-init-again.md.
+// The hosts have no trace of the cluster, and a start script repeats the command that founded it.
 func TestInitDoesNotFoundASecondClusterAfterEveryHostHasRebootedWithoutItsVolume(t *testing.T) {
 	s := newShell(t)
 	dir, cluster := s.handMade(3)
@@ -89,7 +102,8 @@ func TestInitDoesNotFoundASecondClusterAfterEveryHostHasRebootedWithoutItsVolume
 		return hosts
 	}
 	hosts := boot()
-	s.succeeds(newProgram, "init", "--cluster", file)
+	token := s.initToken("--cluster", file)
+	s.succeeds(newProgram, "init", "--cluster", file, "--token", token)
 	for i, h := range cluster.Hosts {
 		hosts[i].kill()
 		s.check(errors.Join(os.Rename(h.Data, h.Data+"-volume"), os.Mkdir(h.Data, 0o700)))
@@ -98,4 +112,5 @@ func TestInitDoesNotFoundASecondClusterAfterEveryHostHasRebootedWithoutItsVolume
 	if said, _ := s.command(newProgram, "init", "--cluster", file).CombinedOutput(); strings.Contains(string(said), "is founded") {
 		t.Fatalf("the second init says: %s", said)
 	}
+	s.refuses("not that of these stores", newProgram, "init", "--cluster", file, "--token", token)
 }

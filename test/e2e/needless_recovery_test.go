@@ -62,7 +62,7 @@ func TestARecoveryThatIsRefusedHalfWaySaysThatTheDirectoryWasRecovered(t *testin
 	b.cluster, b.file = cluster, filepath.Join(dir, "cluster.json")
 	b.check(cluster.Save(b.file))
 	b.startAll(b.runtime)
-	b.succeeds(newProgram, "init", "--cluster", b.file)
+	b.found("--cluster", b.file)
 	b.eventually("the cluster is healthy", func() bool { return strings.Contains(b.status(), "yes: all 4 hosts are up") })
 	for _, id := range []int{1, 2, 4} {
 		b.hosts[id-1].kill()

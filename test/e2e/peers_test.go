@@ -157,7 +157,8 @@ func TestEachPairOfHostsSpeaksItsBestDialectAndAnotherClusterIsRefused(t *testin
 	for i, addr := range listen {
 		r.spawn("--cluster", dir+"/cluster.json", "--id", i+1, "--listen-raft", addr, "--runtime-dir", afloattest.RuntimeDir(t))
 	}
-	r.refuses("cut short", newProgram, "init", "--cluster", dir+"/cluster.json", "--timeout", "5s")
+	token := r.initToken("--cluster", dir+"/cluster.json")
+	r.refuses("cut short", newProgram, "init", "--token", token, "--cluster", dir+"/cluster.json", "--timeout", "5s")
 	r.awaitLine([]string{r.LogFile(2)}, "refused a connection", `is of cluster \"by-hand\"`, r.Spec().Name)
 	load.verify()
 }
@@ -181,7 +182,7 @@ func TestHostsWithBadCertificatesAreRefusedAndGoodOnesNeedNoRestart(t *testing.T
 	}
 	healthy := func() bool { return strings.Contains(status(), "yes: all 3 hosts are up") }
 	peers, third := []string{start(1).log, start(2).log}, start(3)
-	s.succeeds(newProgram, "init", "--cluster", file)
+	s.found("--cluster", file)
 	s.eventually("the fleet is healthy", healthy)
 
 	// Host 3 comes back with a bad certificate, and is given a good one while it runs.

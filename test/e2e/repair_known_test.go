@@ -33,7 +33,7 @@ func TestARepairDoesNotUseUpAHostsMemory(t *testing.T) {
 	small := b.command("prlimit", fmt.Sprint("--data=", mebibytes<<20), newProgram, "host", "--cluster", b.file, "--id", 4, "--runtime-dir", b.runtime)
 	small.Stderr = &log
 	b.check(small.Start())
-	b.succeeds(newProgram, "init", "--cluster", b.file)
+	b.found("--cluster", b.file)
 	client, err := kv.Dial(b.ctx, kv.ClientOptions{Addrs: []string{cluster.Hosts[0].Client}})
 	b.check(err)
 	defer client.Close()

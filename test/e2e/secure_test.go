@@ -54,7 +54,7 @@ func TestAHostListensBeyondLoopbackOnlyIfGuardedOrToldTo(t *testing.T) {
 			"host", "--cluster", dir+"/cluster.json", "--id", 1, "--runtime-dir", afloattest.RuntimeDir(t), port, "0.0.0.0:0")
 	}
 	s.runHost(newProgram, "--cluster", dir+"/cluster.json", "--id", 1, "--listen-client", "0.0.0.0:0", "--insecure")
-	s.succeeds(newProgram, "init", "--cluster", dir+"/cluster.json")
+	s.found("--cluster", dir+"/cluster.json")
 	s.eventually("the host serves", func() bool {
 		out, _ := s.command(newProgram, "status", "--cluster", dir+"/cluster.json", "--json").Output()
 		return strings.Contains(string(out), `"healthy": true`)
@@ -72,7 +72,7 @@ func TestAClusterWithCertificatesKeepsStrangersOut(t *testing.T) {
 	s.runHost(oldProgram, "--config", dir+"/host.json")
 	s.runHost(newProgram, "--config", dir+"/host.json", "--id", 2)
 	s.runHost(newProgram, "--config", dir+"/host.json", "--id", 3, "--dialect", 1)
-	s.succeeds(newProgram, "init", "--cluster", file, "--certs", folder)
+	s.found("--cluster", file, "--certs", folder)
 	s.eventually("the hosts serve an operator", func() bool {
 		out, _ := s.command(newProgram, "status", "--cluster", file, "--certs", folder, "--json").Output()
 		return strings.Contains(string(out), `"healthy": true`)

@@ -250,7 +250,7 @@ func TestOfflineCommandsRunAsRootKeepTheFilesOwner(t *testing.T) {
 		}
 	}
 	stop := start(newProgram)
-	s.succeeds(newProgram, "init", "--cluster", file)
+	s.found("--cluster", file)
 	s.succeeds(newProgram, "storage", "migrate", "--cluster", file, "--host", 1, "--to", "pebble")
 	stop()
 

@@ -14,8 +14,7 @@ func TestAStrangerClusterIsRefusedAndReportedAndStopsNothing(t *testing.T) {
 	b := foundByHand(t)
 	volumes := b.unmountAll()
 	b.startAll(b.runtime)
-	b.check(os.Remove(b.file + ".founded"))
-	b.succeeds(newProgram, "init", "--cluster", b.file)
+	b.found("--cluster", b.file)
 	b.awaitHealthy()
 	b.add(1, 1)
 

@@ -35,7 +35,7 @@ func foundByHand(t *testing.T) *byHand {
 	b.cluster, b.file = cluster, filepath.Join(dir, "cluster.json")
 	b.check(cluster.Save(b.file))
 	b.startAll(b.runtime)
-	b.succeeds(newProgram, "init", "--cluster", b.file)
+	b.found("--cluster", b.file)
 	b.awaitHealthy()
 	b.add(100, 100)
 	return b
@@ -157,9 +157,8 @@ func TestAClusterWhoseDataIsMeantToBeGoneCanBeFoundedAgain(t *testing.T) {
 	b := foundByHand(t)
 	b.unmountAll()
 	b.startAll(b.runtime)
-	b.refuses("delete that file", newProgram, "init", "--cluster", b.file)
-	b.check(os.Remove(b.file + ".founded"))
-	b.succeeds(newProgram, "init", "--cluster", b.file)
+	b.refuses("no token was given", newProgram, "init", "--cluster", b.file)
+	b.found("--cluster", b.file)
 	b.awaitHealthy()
 	b.add(1, 1)
 }

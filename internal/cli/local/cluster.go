@@ -138,7 +138,11 @@ func (c *Cluster) bringUp(ctx context.Context, hosts []fleet.Host) error {
 func (c *Cluster) initOnce(ctx context.Context) error {
 	done := filepath.Join(c.Dir, "founded")
 	if _, err := os.Stat(done); err != nil {
-		if _, err := c.Fleet().Init(ctx); err != nil {
+		plan, err := c.Fleet().PlanInit(ctx)
+		if err == nil {
+			_, err = c.Fleet().Init(ctx, plan.Token)
+		}
+		if err != nil {
 			return fmt.Errorf("found the cluster; see the logs in %s: %w", c.Dir, err)
 		}
 		return os.WriteFile(done, nil, 0o644)

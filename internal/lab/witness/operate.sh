@@ -149,7 +149,10 @@ begin)
 	mark one "$1"
 	(flock 9 && begin "$1") 9>operating >/dev/null 2>&1 </dev/null &
 	;;
-init) must afloat init ;;
+init)
+	found() { afloat init --token "$("$bin/afloat" init --dry-run | sed -n 's/^token: //p')"; }
+	must found
+	;;
 outage)
 	afloat status --timeout 2s && mark failed "status exited with 0 in an outage"
 	afloat init --patience 1s --timeout 3s # if it founds anything, the clients see their writes vanish

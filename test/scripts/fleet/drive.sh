@@ -31,7 +31,7 @@ one_wave() {
 
 take() {
 	case $1 in
-	init) "$afloat" init --patience 10m ;;
+	init) "$afloat" init --patience 10m --token "$("$afloat" init --dry-run --patience 10m | sed -n 's/^token: //p')" ;;
 	healthy) healthy ;;
 	rest:*) sleep "${1#rest:}" ;;
 	forward | back) "$afloat" rollout "$1" "${flags[@]}" ;;

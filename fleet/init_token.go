@@ -1,0 +1,71 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+)
+
+// After a reboot, hosts whose volumes are all missing look just like new ones. But each store draws a random id when it is made, and
+// the folder beneath a volume holds another store than the volume does. A token is a hash of the ids of the stores that an operator has
+// looked at. So a command that was saved, as in a start script, founds nothing on any other stores. See journal/design/init-token.md.
+
+// InitPlan describes what [Client.Init] would found a cluster on.
+type InitPlan struct {
+	// Exists means that the cluster has been founded. The other fields are then empty.
+	Exists bool
+	// Token lets Init found a cluster on these very stores. It stays valid while hosts restart on them, and while an Init is unfinished.
+	// A host of f88932a2 does not name its store, so its restart ends the token.
+	Token string
+	// Hosts are the reports of the cluster's hosts, in the order of their ids. Store says where each folder is.
+	Hosts []Report
+}
+
+// PlanInit looks at the hosts as [Client.Init] does, with the same refusals, and changes nothing.
+// Somebody should check that each folder is on its host's real volume before the token is used.
+func (c *Client) PlanInit(ctx context.Context) (plan InitPlan, err error) {
+	err = c.insist(ctx, c.patience, func() error {
+		s, err := c.surveyPatiently(ctx)
+		if err != nil {
+			return err
+		}
+		if s.dir.Version > 0 {
+			plan.Exists = true
+			return c.checkExisting(ctx, s)
+		}
+		if _, err := s.checkEmpty(); err != nil {
+			return err
+		}
+		plan.Token = s.initToken()
+		for _, id := range s.dir.hostIDs() {
+			plan.Hosts = append(plan.Hosts, *s.reports[id])
+		}
+		return nil
+	})
+	return plan, err
+}
+
+// initToken names the stores of the draft's hosts, which must all have answered.
+func (s *survey) initToken() string {
+	hash := sha256.New()
+	for _, id := range s.dir.hostIDs() {
+		r := s.reports[id]
+		fmt.Fprintln(hash, id, cmp.Or(r.StoreID, r.Boot)) // one start of a host has one store
+	}
+	return fmt.Sprintf("%.10x", hash.Sum(nil))
+}
+
+// checkInitToken refuses to found a cluster unless the token of the surveyed stores is given.
+func (s *survey) checkInitToken(given []string) error {
+	const remedy = "If the cluster has run before, mount the hosts' volumes. " +
+		"If it is new, check the folders that `afloat init --dry-run` shows, and pass the token that it prints to `afloat init --token`"
+	switch {
+	case slices.Contains(given, s.initToken()):
+		return nil
+	case cmp.Or(given...) == "":
+		return fmt.Errorf("%w: the hosts are empty, and no token was given; nothing was founded. %s", ErrRefused, remedy)
+	}
+	return fmt.Errorf("%w: the hosts are empty, but the token is not that of these stores; nothing was founded. %s", ErrRefused, remedy)
+}
