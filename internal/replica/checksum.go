@@ -43,11 +43,11 @@ func (r *replica) holdsMarker(index uint64) bool {
 	if t == nil {
 		return false
 	}
-	asked := r.wanted > r.node.Snapshot().Index || r.early || r.wrongForm() || r.repairDue(index)
+	asked := r.pendingNeed().index != 0 || r.wrongForm() || r.repairDue(index)
 	if !t.cancelled.Load() && t.purpose != captureToHash && !asked && r.yields < maxYields && r.shard.space.Pressure == 0 {
 		r.cancelSnapshot()
 		r.yields, r.heldUntil = r.yields+1, h.In(raft.MarkerTime)
-		r.freed = r.freed || t.afterDeletes || t.purpose == captureToShrink // so that it is weighed again
+		r.freed = r.freed || t.afterDeletes // so that it is weighed again
 	}
 	return h.Now < r.heldUntil
 }

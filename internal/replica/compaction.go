@@ -35,13 +35,6 @@ const (
 
 // compaction is what a replica knows of its log's size.
 type compaction struct {
-	// wanted is an index that the application has asked to have in a snapshot, with no log left before it.
-	wanted uint64
-	// compactedForMirror means that a snapshot was asked for on behalf of a new mirror, which is still waiting.
-	compactedForMirror bool
-	// early means that the next snapshot is to be taken now, since a restart and a migration are coming.
-	early bool
-
 	// Sizes are counted in bytes of entries applied since the replica started.
 	logBytes, bytesAtSnapshot int64
 	appliedAt                 time.Duration
@@ -55,8 +48,6 @@ type compaction struct {
 	freed   bool          // a request that frees space was applied since the last weighing
 	reweigh bool          // that one came among writes, so another follows once they end
 	weighAt time.Duration // there is none before then
-	// worthwhile is the outcome of the last weighing, until a snapshot has acted on it.
-	worthwhile capture
 }
 
 type mark struct {
@@ -71,7 +62,6 @@ const (
 	captureNothing capture = iota
 	captureToWeigh
 	captureToStore
-	captureToShrink // store it, and keep no log: that holds what was deleted
 	captureToHash
 )
 
@@ -154,15 +144,12 @@ func (r *replica) snapshotDue() bool {
 	return fresh > 0 && (float64(fresh) >= interval || r.node.Changes() > maxChanges || r.node.Snapshot().Index < old && old <= r.applied)
 }
 
-// nextCapture says what the state should be captured for now. A snapshot that may not
+// nextCapture says what the state should be captured for now, if nobody has asked for a snapshot. A snapshot that may not
 // fit is weighed first, since writing it would take the last of the room in vain.
 func (r *replica) nextCapture() capture {
-	if r.worthwhile != captureNothing {
-		return r.worthwhile
-	}
 	due := r.snapshotDue()
 	switch {
-	case (due || r.early) && r.snapshotFits():
+	case due && r.snapshotFits():
 		return captureToStore
 	case r.shard.host.Now >= r.weighAt && (due || r.freed || r.reweigh && r.quiet()):
 		return captureToWeigh
@@ -184,8 +171,8 @@ func (r *replica) weighed(size int64, afterDeletes bool) {
 	case size > s.space.SnapshotBytes:
 		r.reweigh = afterDeletes // there may be room later
 	case afterDeletes && shrunk && stored-size >= s.host.Limits.MinKeepBytes/4:
-		r.worthwhile = captureToShrink
+		r.requestSnapshot(need{index: r.applied, weighed: true, dropLog: true}) // The log holds what was deleted.
 	case r.snapshotDue():
-		r.worthwhile = captureToStore
+		r.requestSnapshot(need{index: r.applied, weighed: true})
 	}
 }

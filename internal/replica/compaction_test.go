@@ -39,7 +39,7 @@ func TestALeaderThatDropsItsLogForAMirrorKeepsWhatALiveFollowerLacks(t *testing.
 			c.hold = func(m *raft.Message) bool { return m.Type == raft.MsgAppend && m.To == 3 }
 			c.writeThrough(1, "a")
 			if least > 1 {
-				r.early = true
+				r.requestSnapshot(need{index: r.applied})
 				c.await(t, "it has taken a routine snapshot", func() bool { return r.node.Snapshot().Index == r.applied })
 			}
 			c.await(t, "the log is as short as it will get", r.compactForMirror)

@@ -24,18 +24,19 @@ func (r *replica) compactForMirror() (done bool) {
 	r.shard.touch(r)
 	switch {
 	case r.broken != nil, r.job.replica != nil && r.shard.host.Now-r.job.startedAt >= r.shard.config.RequestTimeout:
-		r.compactedForMirror = false
+		r.askedForMirror = false
 		return true // no snapshot will come while its state machine fails or hangs
-	case r.taking != nil || r.wanted > current.Index:
+	case r.taking != nil || r.pendingNeed().urgent:
 		return false
-	case r.compactedForMirror: // once, or a busy group would never be done
+	case r.askedForMirror: // once, or a busy group would never be done
 	case r.logExceeds(store.LogWorthCopying):
-		r.wanted, r.compactedForMirror = r.applied, true
+		r.requestSnapshot(need{index: r.applied, dropLog: true, urgent: true})
+		r.askedForMirror = true
 		return false
 	case max(r.node.Commit(), current.Index)-min(r.applied, r.node.Commit()) > replayingEntries:
 		return false
 	}
-	r.compactedForMirror = false
+	r.askedForMirror = false
 	if r.node.First() <= current.Index {
 		r.node.Compact(current, current.Index, true) // a follower's snapshot costs more than the entries that it lacks cost the mirror
 	}
@@ -47,12 +48,17 @@ func (r *replica) logExceeds(parts int64) bool {
 	return r.logBytes-r.bytesAtSnapshot > max(r.node.Snapshot().Size/parts, r.shard.host.Limits.MinKeepBytes)
 }
 
+// mayCompactEarly reports whether a new mirror would ask for a snapshot, and there is room for that.
+func (r *replica) mayCompactEarly() bool {
+	return r.alive() && r.logExceeds(earlyParts) && r.snapshotFits()
+}
+
 // SnapshotLongLogs begins the snapshots that a new mirror would ask for, as far as there is room for them.
 // They are like any other, so followers can still count on the log that is kept for them.
 func (s *Shard) SnapshotLongLogs() {
 	for _, r := range s.ordered {
-		if r.alive() && r.logExceeds(earlyParts) && r.snapshotFits() {
-			r.early = true
+		if r.mayCompactEarly() {
+			r.requestSnapshot(need{index: r.applied})
 			s.touch(r)
 		}
 	}
@@ -61,7 +67,7 @@ func (s *Shard) SnapshotLongLogs() {
 // EarlySnapshots returns how many of the snapshots that SnapshotLongLogs began are still to come.
 func (s *Shard) EarlySnapshots() (count int) {
 	for _, r := range s.ordered {
-		if r.early = r.early && r.alive() && r.logExceeds(earlyParts) && r.snapshotFits(); r.early {
+		if r.pendingNeed().index != 0 && r.mayCompactEarly() {
 			count++
 		}
 	}

@@ -117,7 +117,7 @@ func (r *replica) mayWithdraw() bool {
 	if r.machine.Kind().Open == nil || r.filesOutrunLog() || r.node.Commit() == r.node.Last() {
 		return true
 	}
-	r.keepFull()
+	r.requestSnapshot(need{full: true})
 	current := r.node.Snapshot()
 	return !current.Thin && r.shard.store.HasSaved(r.group, current.Blob)
 }

@@ -148,7 +148,7 @@ func (r *replica) onRepair(m *raft.Message) {
 		// A full snapshot is dear, so while there is a leader that can, only the leader takes one.
 		if r.node.Leads() || r.leader == 0 || r.leader == m.From {
 			r.peerNeeds = max(r.peerNeeds, m.Index)
-			r.keepFull()
+			r.requestSnapshot(need{full: true})
 		}
 	case m.Index > current.Index:
 		r.peerNeeds = max(r.peerNeeds, m.Index)
