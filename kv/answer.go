@@ -60,26 +60,32 @@ func (a *answer) readReply(in *bufio.Reader) error {
 	if err != nil {
 		return err
 	}
-	valid := len(line) > 1
+	if a.readLine(line) {
+		return nil
+	}
+	length, err := parseHeader(line, '$', maxReplyBytes)
+	if err != nil {
+		return err
+	}
+	a.reply = Reply{OK: true, Value: make([]byte, length)}
+	return readBody(in, a.reply.Value)
+}
+
+// readLine reports whether a line is a whole reply.
+func (a *answer) readLine(line []byte) (whole bool) {
 	switch {
-	case !valid, string(line) == "$-1":
+	case len(line) < 2:
+		return false
 	case line[0] == '+':
 		a.reply.OK = true
 	case line[0] == '-':
 		a.failure = string(line[1:])
 	case line[0] == ':':
-		a.reply.N, valid = parseInt(line[1:])
+		a.reply.N, whole = parseInt(line[1:])
 		a.reply.OK = a.reply.N != 0
+		return whole
 	default:
-		length, err := parseHeader(line, '$', maxReplyBytes)
-		if err != nil {
-			return err
-		}
-		a.reply = Reply{OK: true, Value: make([]byte, length)}
-		return readBody(in, a.reply.Value)
+		return string(line) == "$-1"
 	}
-	if !valid {
-		return fmt.Errorf("%w: a reply cannot be read", errProtocol)
-	}
-	return nil
+	return true
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net"
@@ -14,8 +15,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/tidwall/redcon"
 
 	"github.com/afloat-raft/afloat"
 )
@@ -37,6 +36,8 @@ type ClientOptions struct {
 	// TLS and Password must match the servers'.
 	TLS      *tls.Config
 	Password string
+	// Cluster, if set, is the only cluster whose hosts the client uses. Otherwise that is the first that it reaches.
+	Cluster afloat.ClusterID
 
 	// Patience is how long a group may serve nothing before its other members are asked who leads. The default is 250 ms.
 	// A host that answers nothing at all is given a quarter of it.
@@ -57,13 +58,15 @@ type ClientOptions struct {
 //
 // It stays with the cluster that it first reached. A host of another, at whatever address, counts as down.
 type Client struct {
-	options  ClientOptions
-	id       uint64
-	cluster  atomic.Uint64 // the afloat.ClusterID that it first heard, or 0
-	topology atomic.Pointer[Topology]
-	routes   []*route // one for each of the topology's groups
-	inFlight atomic.Int64
-	stale    chan struct{} // asks for the topology to be fetched again
+	options   ClientOptions
+	id        uint64
+	cluster   atomic.Uint64 // the afloat.ClusterID that it was given or first heard, or 0
+	topology  atomic.Pointer[Topology]
+	routes    []*route // one for each of the topology's groups
+	inFlight  atomic.Int64
+	indexLife time.Duration // what each route begins with
+	local     *link         // to the host in this process, if the client is that host's door's
+	stale     chan struct{} // asks for the topology to be fetched again
 
 	life    context.Context
 	end     context.CancelFunc
@@ -74,6 +77,24 @@ type Client struct {
 
 // Dial returns a client, once one of the hosts has told it the topology.
 func Dial(ctx context.Context, o ClientOptions) (*Client, error) {
+	c, err := newClient(context.WithoutCancel(ctx), o, nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.connect(ctx); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// localAddr stands for the host in this process, whose address is not known before it has a topology.
+const localAddr = "(this host)"
+
+// newClient returns a client that cannot be used until connect has succeeded. local may be nil.
+func newClient(life context.Context, o ClientOptions, local *Server) (*Client, error) {
+	if local != nil {
+		o.Addrs = append(slices.Clip(o.Addrs), localAddr)
+	}
 	if len(o.Addrs) == 0 {
 		return nil, errors.New("kv: ClientOptions.Addrs must name a host")
 	}
@@ -85,18 +106,27 @@ func Dial(ctx context.Context, o ClientOptions) (*Client, error) {
 	if o.Dial == nil {
 		o.Dial = dialTCP
 	}
-	c := &Client{options: o, id: rand.Uint64()>>1 + 1, stale: make(chan struct{}, 1), links: map[string]*link{}}
-	c.life, c.end = context.WithCancel(context.WithoutCancel(ctx))
-	t, err := c.fetchTopology(ctx, o.Addrs)
+	c := &Client{options: o, id: rand.Uint64()>>1 + 1, indexLife: freshFor, stale: make(chan struct{}, 1), links: map[string]*link{}}
+	c.life, c.end = context.WithCancel(life)
+	c.cluster.Store(uint64(o.Cluster))
+	if local != nil {
+		c.local = &link{client: c, addr: localAddr, local: local}
+	}
+	return c, nil
+}
+
+// connect fetches the first topology.
+func (c *Client) connect(ctx context.Context) error {
+	t, err := c.fetchTopology(ctx, c.options.Addrs)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("kv: no host told the topology: %w", err), c.Close())
+		return fmt.Errorf("kv: no host told the topology: %w", err)
 	}
 	for range t.Groups {
 		c.routes = append(c.routes, newRoute(c))
 	}
 	c.adopt(t)
 	c.spawn(c.followTopology)
-	return c, nil
+	return nil
 }
 
 func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
@@ -129,11 +159,11 @@ func (c *Client) Do(ctx context.Context, op Op) (reply Reply, err error) {
 // The end of ctx is noticed within a quarter of ClientOptions.Patience.
 func (c *Client) Submit(ctx context.Context, op Op, done func(Reply, error)) { c.start(ctx, op, done) }
 
-func (c *Client) start(ctx context.Context, op Op, done func(Reply, error)) *call {
+func (c *Client) start(ctx lifetime, op Op, done func(Reply, error)) *call {
 	err := op.invalid
 	switch inFlight := c.inFlight.Add(1); {
 	case err != nil:
-	case op.count == 0:
+	case op.entry == nil:
 		err = fmt.Errorf("kv: the Op is empty: %w", afloat.ErrInvalid)
 	case ctx.Err() != nil:
 		err = fmt.Errorf("kv: %w: %w", ctx.Err(), afloat.ErrNotApplied)
@@ -174,6 +204,9 @@ func (c *Client) spawn(f func()) bool {
 }
 
 func (c *Client) linkTo(addr string) *link {
+	if c.local != nil && (addr == localAddr || addr == c.local.local.address()) {
+		return c.local
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.links[addr] == nil {
@@ -196,17 +229,19 @@ func (c *Client) followTopology() {
 		case <-c.life.Done():
 			return
 		}
-		addrs := slices.Clone(c.options.Addrs)
-		for _, addr := range c.Topology().Hosts {
-			addrs = append(addrs, addr)
-		}
-		if t, err := c.fetchTopology(c.life, addrs); err == nil && len(t.Groups) == len(c.routes) {
-			c.adopt(t)
-		}
+		c.refresh(c.life)
 		select {
 		case <-time.After(refreshGap):
 		case <-c.life.Done():
 		}
+	}
+}
+
+// refresh fetches the topology again. If it cannot, the last one stays.
+func (c *Client) refresh(ctx context.Context) {
+	addrs := slices.AppendSeq(slices.Clone(c.options.Addrs), maps.Values(c.Topology().Hosts))
+	if t, err := c.fetchTopology(ctx, addrs); err == nil && len(t.Groups) == len(c.routes) {
+		c.adopt(t)
 	}
 }
 
@@ -223,7 +258,7 @@ func (c *Client) adopt(t *Topology) {
 
 // fetchTopology asks one host after another, without giving up on the slow ones.
 func (c *Client) fetchTopology(ctx context.Context, addrs []string) (*Topology, error) {
-	ask := Op{count: 2, args: redcon.AppendBulkString(redcon.AppendBulkString(nil, "CLUSTER"), "TOPOLOGY")}
+	ask := Op{words: []string{"CLUSTER", "TOPOLOGY"}}
 	answers := make(chan answer, 16)
 	deliver := func(a answer) {
 		select {

@@ -10,36 +10,6 @@ import (
 	"time"
 )
 
-// Every address has passed to another cluster of the same shape, whose build is older than CLUSTER ID.
-// Such a host says nothing that one of the client's own would not say after going back to that build.
-func TestAClientIsNotServedByAnOlderBuildsClusterAtTheSameAddresses(t *testing.T) {
-	ours, theirs := newStage(t, ServerOptions{}), newStage(t, ServerOptions{})
-	foreign := map[string]string{}
-	for id, addr := range ours.topology.Hosts {
-		foreign[addr] = theirs.topology.Hosts[id]
-	}
-	theirs.topology = ours.topology
-	theirs.cluster.Store(2)
-	theirs.automatic.Store(true)
-	var passed atomic.Bool
-	c := ours.dial(ClientOptions{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
-		if !passed.Load() {
-			return dialTCP(ctx, addr)
-		}
-		socket, err := dialTCP(ctx, foreign[addr])
-		return olderBuild{socket}, err
-	}})
-	passed.Store(true)
-	for _, server := range ours.servers {
-		server.eachConn((*conn).cut)
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	if c.Set(ctx, keyOne, []byte("saved")) == nil {
-		t.Fatal("the other cluster's acknowledgement was taken")
-	}
-}
-
 // The write goes to a host that has just fallen silent. Before the client reaches another, the group has forgotten it.
 // It cannot succeed, since it may have run: see TestAForgottenWriteAtASilentHostSoonEndsAsUnknown.
 func TestAWriteOfAClientThatIsForgottenMeanwhileDoesNotWaitForASilentHost(t *testing.T) {

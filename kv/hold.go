@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -15,6 +16,9 @@ const (
 	// freshFor is how long the group's index is taken for a recent one. For an older one to
 	// be of no use, 4,096 other clients must have written to the group since.
 	freshFor = time.Second
+	// untilRefused takes its place at a door, which would otherwise pay a read for most writes to a fleet of many groups.
+	// An old index cannot make a write run twice. It can only bring TOOOLD, after which the group's index is trusted for less long.
+	untilRefused = time.Duration(math.MaxInt64)
 	// indexPrefix begins the key that is read for the sake of the index that comes with the answer.
 	indexPrefix = "afloat-index-"
 )
@@ -28,7 +32,7 @@ func (r *route) release() {
 			c.expire(c.overdue())
 		case r.first != nil && r.seq+1-r.first.seq >= writeWindow:
 			return
-		case time.Since(r.indexAt) <= freshFor:
+		case time.Since(r.indexAt) < r.indexLife:
 			c.start()
 		case r.indexRead == nil:
 			r.readIndex(c.op.slot)
@@ -50,7 +54,7 @@ func (r *route) release() {
 
 // readIndex starts a call like any other, which so finds its way round hosts that are down or silent.
 func (r *route) readIndex(slot int) {
-	if r.indexOp.count == 0 {
+	if r.indexOp.entry == nil {
 		r.indexOp = readNear(r.client.Topology(), slot, indexPrefix)
 	}
 	r.indexRead = &call{route: r, ctx: r.client.life, op: r.indexOp}
@@ -69,6 +73,11 @@ func (r *route) sawIndex(index uint64) {
 	if index != 0 {
 		r.index, r.indexAt = index, time.Now()
 	}
+}
+
+// distrustIndex notes that the group has forgotten this client, within the time for which its index was trusted.
+func (r *route) distrustIndex(age time.Duration) {
+	r.indexLife = max(freshFor, min(r.indexLife, age/2))
 }
 
 // expireHeld ends the held writes whose time is up.

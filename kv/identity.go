@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"strings"
 
 	"github.com/tidwall/redcon"
 
@@ -34,41 +33,28 @@ func (s *Server) replyClusterID() []byte {
 	return s.replyNoTopology()
 }
 
-// recognize returns nil if a new connection leads to the client's cluster. The first one decides which that is.
+// recognize returns nil if a new connection leads to the client's cluster. Unless the client knows which that is, the first one decides.
 func (c *Client) recognize(stream net.Conn, in *bufio.Reader) error {
 	var theirs afloat.ClusterID
 	switch a := exchange(stream, in, "CLUSTER", "ID"); {
-	case strings.HasPrefix(a.failure, "ERR unknown subcommand"): // its build is older than that command
 	case a.err() != nil:
 		return a.err()
 	case theirs.UnmarshalText(a.reply.Value) != nil || theirs == 0:
 		return fmt.Errorf("%w: the cluster's id cannot be read", errProtocol)
 	}
-	if theirs == 0 || c.cluster.Load() == 0 {
-		// There are no two ids to compare, so the topologies must do.
-		a := exchange(stream, in, "CLUSTER", "TOPOLOGY")
-		t, err := a.topology()
-		if err != nil {
-			return err
-		}
-		if c.topology.CompareAndSwap(nil, t); !t.continues(c.Topology()) {
-			return fmt.Errorf("%w, to judge by its hosts and groups", errOtherCluster)
-		}
-		c.cluster.CompareAndSwap(0, uint64(theirs))
-	}
-	if ours := afloat.ClusterID(c.cluster.Load()); theirs != 0 && theirs != ours {
+	c.cluster.CompareAndSwap(0, uint64(theirs))
+	if ours := c.clusterID(); theirs != ours {
 		return fmt.Errorf("%w: to %s, and not to %s", errOtherCluster, theirs, ours)
 	}
 	return nil
 }
 
-// continues reports whether t has the groups of an earlier topology, and most of its hosts at the same addresses.
-func (t *Topology) continues(earlier *Topology) bool {
-	kept := 0
-	for id, addr := range earlier.Hosts {
-		if t.Hosts[id] == addr {
-			kept++
+// clusterID returns the client's cluster, or 0 if it has reached none. A host's own door is always of that host's cluster.
+func (c *Client) clusterID() afloat.ClusterID {
+	if c.local != nil {
+		if id := c.local.local.cluster(); id != 0 {
+			return id
 		}
 	}
-	return len(t.Groups) == len(earlier.Groups) && (2*kept > len(earlier.Hosts) || len(earlier.Hosts) == 0)
+	return afloat.ClusterID(c.cluster.Load())
 }

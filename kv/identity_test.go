@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -59,30 +58,18 @@ func dialAllBut(foreign string) func(context.Context, string) (net.Conn, error) 
 	}
 }
 
-// olderBuild is a connection to a host that does not know CLUSTER ID.
-type olderBuild struct{ net.Conn }
-
-func (c olderBuild) Write(p []byte) (int, error) {
-	return c.Conn.Write(bytes.Replace(p, []byte("\r\nID\r\n"), []byte("\r\nXX\r\n"), 1))
-}
-
 // The connection to host 1 breaks, and the next one to its address reaches a host of the same cluster or of another.
-func TestAClientKnowsItsOwnHostsFromOthersOfAnyBuild(t *testing.T) {
+func TestAClientKnowsItsOwnHostsFromOthers(t *testing.T) {
 	for name, c := range map[string]struct {
-		firstIsOlder, nextIsOlder bool
-		foreign                   bool
-		cluster                   uint64 // of the foreign host
-		sameTopology              bool
-		password                  string
+		foreign      bool
+		cluster      uint64 // of the foreign host
+		sameTopology bool
+		password     string
 	}{
-		"its own, now of an older build":     {nextIsOlder: true},
-		"its own, now of a newer build":      {firstIsOlder: true},
-		"its own, of an older build":         {firstIsOlder: true, nextIsOlder: true},
+		"its own":                            {},
 		"another's, with the same addresses": {foreign: true, cluster: 2, sameTopology: true},
 		"one with no cluster yet":            {foreign: true, sameTopology: true},
 		"another's, with another password":   {foreign: true, cluster: 2, password: "other"},
-		"another's, of an older build":       {foreign: true, cluster: 2, nextIsOlder: true},
-		"another's, of a newer build":        {foreign: true, cluster: 2, firstIsOlder: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			ours, theirs := newStage(t, ServerOptions{}), newStage(t, ServerOptions{Password: c.password})
@@ -94,17 +81,10 @@ func TestAClientKnowsItsOwnHostsFromOthersOfAnyBuild(t *testing.T) {
 			theirs.automatic.Store(true)
 			var broken atomic.Bool
 			client := ours.dial(ClientOptions{Dial: func(ctx context.Context, to string) (net.Conn, error) {
-				older := c.firstIsOlder
-				if to == addr && broken.Load() {
-					if older = c.nextIsOlder; c.foreign {
-						to = foreignAddr
-					}
+				if to == addr && broken.Load() && c.foreign {
+					to = foreignAddr
 				}
-				socket, err := dialTCP(ctx, to)
-				if err == nil && older {
-					socket = olderBuild{socket}
-				}
-				return socket, err
+				return dialTCP(ctx, to)
 			}})
 			broken.Store(true)
 			ours.servers[1].eachConn((*conn).cut)

@@ -18,13 +18,16 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kv/internal/command"
 )
 
 const (
 	// KindName is the kind to create the service's groups with.
 	KindName = "kv"
 	// LevelMSet is the application level that brings MSET.
-	LevelMSet = 2
+	LevelMSet = command.LevelMSet
+	// LevelBatch is the application level at which a door puts several commands of one slot in one log entry.
+	LevelBatch = command.LevelBatch
 
 	// MaxKeyBytes is the length of the longest key.
 	MaxKeyBytes = 16 << 10
@@ -36,7 +39,7 @@ const (
 func Kind(level uint16) afloat.Kind {
 	return afloat.Kind{
 		Name:  KindName,
-		Level: min(level, LevelMSet),
+		Level: min(level, LevelBatch),
 		New:   func(afloat.GroupID) afloat.StateMachine { return &machine{table: newTable()} },
 	}
 }
@@ -136,8 +139,39 @@ func (m *machine) apply(cmd afloat.Command) []byte {
 		return replyFeature
 	case op == opMSet && n%2 == 0:
 		return m.setAll(args)
+	case op == command.Batch && cmd.Level < LevelBatch:
+		return replyFeature
+	case op == command.Batch:
+		return m.applyBatch(cmd.Level, args[1:])
 	}
 	return replyMalformed
+}
+
+// maxBatchResultBytes bounds the values in a batch's result, which its group keeps for a retry.
+// Replicas must agree on it, so it can change only with a level.
+const maxBatchResultBytes = 32 << 10
+
+// applyBatch runs entries in order. It stops behind the first error, and ahead of a read whose value does not fit.
+func (m *machine) applyBatch(level uint16, entries [][]byte) []byte {
+	replies := []byte{command.Batch}
+	for _, entry := range entries {
+		var reply []byte
+		switch op, args := command.Split(entry, make([][]byte, 0, 4)); {
+		case op == command.Get && len(args) == 1:
+			if value, _ := m.table.get(args[0]); len(replies)+len(value) > maxBatchResultBytes {
+				return command.BatchResult(replies)
+			}
+			reply = m.get(args[0])
+		case op == command.Batch:
+			reply = replyMalformed
+		default:
+			reply = m.apply(afloat.Command{Level: level, Data: entry})
+		}
+		if replies = command.AppendArgument(replies, reply); reply[0] == '-' {
+			break
+		}
+	}
+	return command.BatchResult(replies)
 }
 
 func (m *machine) setAll(pairs [][]byte) []byte {

@@ -10,6 +10,8 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kv/internal/command"
+	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
 // Op is an operation for [Client.Do] or [Client.Submit]. It holds its own copy
@@ -19,10 +21,19 @@ type Op struct {
 	write bool
 	// alwaysOK says that the reply is known, once the write is known to be applied.
 	alwaysOK bool
-	count    int
-	args     []byte // as bulk strings
-	invalid  error
+	// entry is a read or a write, in the form of the log. Any other command has words instead.
+	entry   []byte
+	words   []string
+	invalid error
+
+	// own is the request id that a door's client has given. The Client then neither numbers the write nor holds it.
+	own afloat.RequestID
+	// heard, if set, is given each answer as it comes.
+	heard *answer
 }
+
+// numbered reports whether the Client gives the operation a request id.
+func (op *Op) numbered() bool { return op.write && op.own.Seq == 0 }
 
 // Reply is the answer to an Op.
 type Reply struct {
@@ -35,34 +46,24 @@ type Reply struct {
 }
 
 // Get reads a key, linearizably.
-func Get(key string) Op {
-	op := newOp("GET", key)
-	op.write = false
-	return op
-}
+func Get(key string) Op { return newOp(command.Get, key) }
 
 // Set sets a key.
-func Set(key string, value []byte) Op {
-	op := newOp("SET", key, value)
-	op.alwaysOK = true
-	return op
-}
+func Set(key string, value []byte) Op { return newOp(command.Set, key, value) }
 
 // SetNX sets a key if it does not exist.
-func SetNX(key string, value []byte) Op { return newOp("SET", key, value, []byte("NX")) }
+func SetNX(key string, value []byte) Op { return newOp(command.SetNX, key, value) }
 
 // CompareAndSwap sets a key if it exists and holds old.
-func CompareAndSwap(key string, old, value []byte) Op {
-	return newOp("SET", key, value, []byte("IFEQ"), old)
-}
+func CompareAndSwap(key string, old, value []byte) Op { return newOp(command.SetIfEq, key, value, old) }
 
 // Del deletes a key.
-func Del(key string) Op { return newOp("DEL", key) }
+func Del(key string) Op { return newOp(command.Del, key) }
 
 // IncrBy adds to a key that holds a decimal number, or nothing.
 func IncrBy(key string, amount int64) Op {
 	var digits [20]byte
-	return newOp("INCRBY", key, strconv.AppendInt(digits[:0], amount, 10))
+	return newOp(command.IncrBy, key, strconv.AppendInt(digits[:0], amount, 10))
 }
 
 // MSet sets keys of one slot, all or none. Until level 2 is active it fails with afloat.ErrLevel.
@@ -75,30 +76,38 @@ func MSet(values map[string][]byte) Op {
 	for _, key := range keys[1:] {
 		rest = append(rest, []byte(key), values[key])
 	}
-	op := newOp("MSET", keys[0], rest...)
-	op.alwaysOK = true
-	return op
+	return newOp(command.MSet, keys[0], rest...)
 }
 
-func newOp(name, key string, rest ...[]byte) Op {
-	const framing = len("$1048576\r\n\r\n")
-	size := len(name) + len(key) + 2*framing
+func newOp(code byte, key string, rest ...[]byte) Op {
+	size, longest := len(key), len(key)
 	for _, arg := range rest {
-		size += len(arg) + framing
+		size, longest = size+len(arg), max(longest, len(arg))
 	}
-	if size > maxCommandBytes {
-		return Op{invalid: fmt.Errorf("kv: a command may have %d bytes: %w", maxCommandBytes, afloat.ErrInvalid)}
+	if size > resp.MaxCommandBytes || longest > MaxValueBytes {
+		return Op{invalid: fmt.Errorf("kv: too large: a value may have %d bytes, and a command %d: %w", MaxValueBytes, resp.MaxCommandBytes, afloat.ErrInvalid)}
 	}
-	args := redcon.AppendBulkString(redcon.AppendBulkString(make([]byte, 0, size), name), key)
+	const lengthBytes = 3
+	entry := command.AppendArgument(append(make([]byte, 0, 1+size+lengthBytes*(1+len(rest))), code), key)
 	for _, arg := range rest {
-		args = redcon.AppendBulk(args, arg)
+		entry = command.AppendArgument(entry, arg)
 	}
-	return Op{slot: Slot(key), write: true, count: 2 + len(rest), args: args}
+	return opOf(Slot(key), entry)
+}
+
+// opOf returns the operation for an entry that is well formed.
+func opOf(slot int, entry []byte) Op {
+	return Op{slot: slot, entry: entry, write: entry[0] != command.Get, alwaysOK: entry[0] == command.Set || entry[0] == command.MSet}
 }
 
 // appendTagged appends the command, with its request id if it has one.
 func (op *Op) appendTagged(out []byte, tag uint64, id afloat.RequestID) []byte {
-	count := op.count + 2
+	if op.entry == nil {
+		out = appendNumber(redcon.AppendBulkString(redcon.AppendArray(out, 2+len(op.words)), "TAG"), tag)
+		return resp.AppendStrings(out, op.words...)
+	}
+	name, args := command.Words(op.entry, make([][]byte, 0, 4))
+	count := 3 + len(args)
 	if id.Seq != 0 {
 		count += 5
 	}
@@ -109,7 +118,11 @@ func (op *Op) appendTagged(out []byte, tag uint64, id afloat.RequestID) []byte {
 			out = appendNumber(out, n)
 		}
 	}
-	return append(out, op.args...)
+	out = redcon.AppendBulkString(out, name)
+	for _, arg := range args {
+		out = redcon.AppendBulk(out, arg)
+	}
+	return out
 }
 
 func appendNumber(out []byte, n uint64) []byte {

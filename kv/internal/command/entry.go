@@ -1,0 +1,125 @@
+// Package command knows the service's reads and writes in their two forms: as a client
+// sends them, and as an entry, which is the form that a group's log holds.
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"strconv"
+
+	"github.com/tidwall/redcon"
+
+	"github.com/afloat-raft/afloat/kv/internal/resp"
+)
+
+// An entry is one of these bytes and then its arguments, each with its length. The numbers are on disk, and never change.
+const (
+	Set     = 1 // key, value
+	SetNX   = 2 // key, value
+	SetIfEq = 3 // key, value, old
+	Del     = 4 // keys
+	IncrBy  = 5 // key, amount in decimal
+	MSet    = 6 // keys and values in turn
+	Batch   = 7 // a key that names the slot, and then entries
+	Get     = 8 // key; it reaches a log only within a batch
+)
+
+// LevelMSet and LevelBatch are the application levels that bring those entries.
+const LevelMSet, LevelBatch = 2, 3
+
+// MaxKeyBytes is the length of the longest key.
+const MaxKeyBytes = 16 << 10
+
+// The state machine gives these two errors, so they are the one result of a request id.
+var (
+	ReplyNotInteger = resp.Error("ERR value is not an integer or out of range")
+	ReplyOverflow   = resp.Error("ERR increment or decrement would overflow")
+)
+
+// Entry returns the entry for an operation and its arguments.
+func Entry(op byte, args ...[]byte) []byte {
+	size := 1
+	for _, arg := range args {
+		size += (bits.Len(uint(len(arg))|1)+6)/7 + len(arg)
+	}
+	entry := append(make([]byte, 0, size), op)
+	for _, arg := range args {
+		entry = AppendArgument(entry, arg)
+	}
+	return entry
+}
+
+// AppendArgument appends a string and, before it, its length.
+func AppendArgument[S ~string | ~[]byte](entry []byte, arg S) []byte {
+	return append(binary.AppendUvarint(entry, uint64(len(arg))), arg...)
+}
+
+// Split appends an entry's arguments to args. A malformed entry has none, and its op is 0.
+func Split(entry []byte, args [][]byte) (op byte, _ [][]byte) {
+	if len(entry) == 0 {
+		return 0, nil
+	}
+	for rest := entry[1:]; len(rest) > 0; {
+		size, n := binary.Uvarint(rest)
+		if n <= 0 || size > uint64(min(len(rest)-n, resp.MaxArgumentBytes)) {
+			return 0, nil
+		}
+		args, rest = append(args, rest[n:][:size]), rest[n:][size:]
+	}
+	return entry[0], args
+}
+
+// Key returns the first argument of an entry that is well formed.
+func Key(entry []byte) []byte {
+	size, n := binary.Uvarint(entry[1:])
+	return entry[1+n:][:size]
+}
+
+// Level returns the application level that an entry needs, or 0 if any will do.
+func Level(entry []byte) uint16 {
+	switch entry[0] {
+	case MSet:
+		return LevelMSet
+	case Batch:
+		return LevelBatch
+	}
+	return 0
+}
+
+var names = [...]string{Set: "SET", SetNX: "SET", SetIfEq: "SET", Del: "DEL", IncrBy: "INCRBY", MSet: "MSET", Batch: "BATCH", Get: "GET"}
+
+// Words appends the arguments of the command that a client sends for an entry, and returns its name.
+func Words(entry []byte, args [][]byte) (name string, _ [][]byte) {
+	op, args := Split(entry, args)
+	switch op {
+	case SetNX:
+		args = append(args, wordNX)
+	case SetIfEq:
+		args = append(args[:2], wordIfEq, args[2])
+	}
+	return names[op], args
+}
+
+var wordNX, wordIfEq = []byte("NX"), []byte("IFEQ")
+
+// BatchReplies splits the result of a batch into the replies of the commands that ran. That
+// result is a bulk string in the form of an entry, whose arguments are the replies.
+func BatchReplies(result []byte) [][]byte {
+	_, body, _ := bytes.Cut(result, []byte("\r\n"))
+	_, replies := Split(bytes.TrimSuffix(body, []byte("\r\n")), nil)
+	return replies
+}
+
+// BatchResult is the inverse of BatchReplies, for replies that have been appended to an empty [Batch] entry.
+func BatchResult(replies []byte) []byte { return redcon.AppendBulk(nil, replies) }
+
+// ParseInt accepts only the form that INCRBY itself writes, as Redis does.
+func ParseInt(b []byte) (int64, bool) {
+	var canonical [20]byte
+	if len(b) > len(canonical) {
+		return 0, false
+	}
+	n, err := strconv.ParseInt(string(b), 10, 64)
+	return n, err == nil && bytes.Equal(b, strconv.AppendInt(canonical[:0], n, 10))
+}

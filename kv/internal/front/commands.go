@@ -1,0 +1,270 @@
+package front
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/subtle"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidwall/redcon"
+
+	"github.com/afloat-raft/afloat/kv/internal/command"
+	"github.com/afloat-raft/afloat/kv/internal/resp"
+)
+
+// redisVersion is the version whose replies are imitated. Clients choose their commands by it.
+const redisVersion = "7.0.0"
+
+var (
+	replyNoAuth        = resp.Error("NOAUTH Authentication required.")
+	replyWrongPassword = resp.Error("WRONGPASS invalid username-password pair")
+	replyInMulti       = resp.Error("ERR transactions are not supported, so this command was not run")
+	replyExecAbort     = resp.Error("EXECABORT transactions are not supported, so none of its commands was run")
+	replyQuoted        = resp.Error("ERR an inline command cannot have quotes or control characters; send it as an array of bulk strings")
+
+	refusals = [...][]byte{resp.TooLarge: command.ReplyTooLarge, resp.NoMemory: ReplyBusy, resp.Quoted: replyQuoted}
+)
+
+// local is a command that names no key.
+type local struct {
+	arity int
+	// open commands need no AUTH.
+	open bool
+	// run returns the reply, or nil if the backend must be asked.
+	run func(c *conn, args [][]byte) []byte
+}
+
+var locals map[string]*local
+
+func init() { // This is no initializer, because COMMAND refers back to the table.
+	ignore := func(*conn, [][]byte) []byte { return resp.OK }
+	locals = map[string]*local{
+		"multi":   {arity: 1, run: runMulti},
+		"exec":    {arity: 1, run: endMulti(replyExecAbort)},
+		"discard": {arity: 1, run: endMulti(resp.OK)},
+
+		"auth":      {arity: -2, open: true, run: runAuth},
+		"hello":     {arity: -1, open: true, run: runHello},
+		"quit":      {arity: 1, open: true, run: runQuit},
+		"ping":      {arity: -1, run: runPing},
+		"echo":      {arity: 2, run: runPing},
+		"select":    {arity: 2, run: runSelect},
+		"client":    {arity: -2, run: runClient},
+		"readonly":  {arity: 1, run: ignore},
+		"readwrite": {arity: 1, run: ignore},
+		"command":   {arity: -1, run: runCommand},
+		"info":      {arity: -1, run: runInfo},
+		"cluster":   {arity: -2, run: runCluster},
+	}
+}
+
+// take puts a command in the queue. If it was refused as it arrived, args are only its first few.
+func (c *conn) take(args [][]byte, refusal resp.Refusal) {
+	r := &request{resp3: c.RESP3, library: c.Library, arrived: c.arrived, followed: c.commands.In.Buffered() > 0}
+	if len(args) >= 2 && resp.Is(args[0], "TAG") {
+		if r.tag, r.tagged = resp.ParseUint(args[1]); !r.tagged {
+			r.reply = resp.Error("ERR a tag must be an unsigned integer")
+			c.queue.add(r)
+			return
+		}
+		args = args[2:]
+	}
+	if r.reply = refusals[refusal]; r.reply == nil {
+		r.reply = c.run(r, args)
+	}
+	switch {
+	case r.Entry != nil:
+		r.keyed = true
+	case r.reply == nil:
+		c.queue.ask(r, string(bytes.ToUpper(args[1])))
+		return
+	case r.reply[0] != '-' || !c.Authenticated:
+	case len(args) == 0 || refusal == resp.Quoted:
+		r.Slot, r.keyed = command.AnySlot, refusal != 0
+	case command.Lookup(locals, args[0]) == nil:
+		r.Slot, r.keyed = command.SlotOfRefused(args)
+		r.keyed = r.keyed || refusal != 0
+	}
+	c.queue.add(r)
+}
+
+// run returns the reply to a command. If that must come from the backend it returns nil, having filled in r for a read or a write.
+func (c *conn) run(r *request, args [][]byte) []byte {
+	if len(args) == 0 {
+		return command.ReplySyntax
+	}
+	spec := command.Lookup(command.Specs, args[0])
+	if spec != nil && c.Authenticated && !c.InMulti {
+		return spec.Parse(&r.Command, args)
+	}
+	cmd := command.Lookup(locals, args[0])
+	open := cmd != nil && cmd.open
+	switch {
+	case !c.Authenticated && !open:
+		return replyNoAuth
+	case cmd == nil && spec == nil:
+		return resp.Error(fmt.Sprintf("ERR unknown command '%.40s'", args[0]))
+	case cmd == nil, c.InMulti && !open && !resp.Is(args[0], "EXEC") && !resp.Is(args[0], "DISCARD"):
+		return replyInMulti
+	}
+	if refusal := command.CheckArity(cmd.arity, args); refusal != nil {
+		return refusal
+	}
+	return cmd.run(c, args)
+}
+
+// runMulti begins a transaction that can only fail. Clients send a transaction in one go, so
+// if MULTI itself were refused, its commands would run one by one while the caller got an error.
+func runMulti(c *conn, _ [][]byte) []byte {
+	c.InMulti = true
+	return resp.OK
+}
+
+func endMulti(reply []byte) func(*conn, [][]byte) []byte {
+	return func(c *conn, args [][]byte) []byte {
+		if !c.InMulti {
+			return resp.Error(fmt.Sprintf("ERR %s without MULTI", bytes.ToUpper(args[0])))
+		}
+		c.InMulti = false
+		return reply
+	}
+}
+
+func runAuth(c *conn, args [][]byte) []byte {
+	switch len(args) {
+	case 2:
+		return c.authenticate([]byte("default"), args[1])
+	case 3:
+		return c.authenticate(args[1], args[2])
+	}
+	return command.ReplySyntax
+}
+
+// authenticate compares digests, so that its time shows nothing of the password, not even its length.
+func (c *conn) authenticate(user, password []byte) []byte {
+	if secret := c.front.Password; secret != "" {
+		want, got := sha256.Sum256([]byte(secret)), sha256.Sum256(password)
+		if subtle.ConstantTimeCompare(want[:], got[:]) != 1 || string(user) != "default" {
+			return replyWrongPassword
+		}
+	}
+	c.Authenticated = true
+	c.guest.Admit()
+	return resp.OK
+}
+
+// runHello is HELLO [version [AUTH user password] [SETNAME name]].
+func runHello(c *conn, args [][]byte) []byte {
+	if len(args) > 1 && !resp.Is(args[1], "2") && !resp.Is(args[1], "3") {
+		return resp.Error("NOPROTO unsupported protocol version")
+	}
+	for options := args[min(2, len(args)):]; len(options) > 0; {
+		switch {
+		case len(options) >= 3 && resp.Is(options[0], "AUTH"):
+			if reply := c.authenticate(options[1], options[2]); reply[0] == '-' {
+				return reply
+			}
+			options = options[3:]
+		case len(options) >= 2 && resp.Is(options[0], "SETNAME"):
+			options = options[2:]
+		default:
+			return command.ReplySyntax
+		}
+	}
+	if !c.Authenticated {
+		return replyNoAuth
+	}
+	if len(args) > 1 {
+		c.RESP3 = resp.Is(args[1], "3")
+	}
+	version := int64(2)
+	if c.RESP3 {
+		version = 3
+	}
+	out := resp.AppendStrings(resp.AppendMap(nil, 7, c.RESP3), "server", "afloat", "version", redisVersion, "proto")
+	out = resp.AppendStrings(redcon.AppendInt(out, version), "id")
+	out = resp.AppendStrings(redcon.AppendInt(out, 0), "mode", "cluster", "role", "master", "modules")
+	return redcon.AppendArray(out, 0)
+}
+
+func runQuit(c *conn, _ [][]byte) []byte {
+	c.quitting = true
+	return resp.OK
+}
+
+func runPing(_ *conn, args [][]byte) []byte {
+	if len(args) > 1 {
+		return redcon.AppendBulk(nil, args[1])
+	}
+	return redcon.AppendString(nil, "PONG")
+}
+
+func runSelect(_ *conn, args [][]byte) []byte {
+	if !resp.Is(args[1], "0") {
+		return resp.Error("ERR SELECT is not allowed in cluster mode")
+	}
+	return resp.OK
+}
+
+// runClient lets a client say who it is. Only the name of its library is kept.
+func runClient(c *conn, args [][]byte) []byte {
+	if !resp.Is(args[1], "SETNAME") && !resp.Is(args[1], "SETINFO") {
+		return UnknownSubcommand(string(args[1]))
+	}
+	if len(args) == 4 && resp.Is(args[2], "LIB-NAME") {
+		c.Library = libraryNamed(args[3])
+	}
+	return resp.OK
+}
+
+// UnknownSubcommand returns that error reply.
+func UnknownSubcommand(name string) []byte {
+	return resp.Error(fmt.Sprintf("ERR unknown subcommand '%.40s'", name))
+}
+
+func runCluster(_ *conn, args [][]byte) []byte {
+	if resp.Is(args[1], "KEYSLOT") && len(args) == 3 {
+		return redcon.AppendInt(nil, int64(command.Slot(args[2])))
+	}
+	return nil
+}
+
+// runCommand tells cluster clients which arguments are keys, and which commands only read.
+func runCommand(_ *conn, args [][]byte) []byte {
+	all := maps.Clone(command.Specs)
+	for name, cmd := range locals {
+		all[name] = &command.Spec{Arity: cmd.arity}
+	}
+	if len(args) > 1 {
+		if resp.Is(args[1], "COUNT") {
+			return redcon.AppendInt(nil, int64(len(all)))
+		}
+		return UnknownSubcommand(string(args[1]))
+	}
+	out := redcon.AppendArray(nil, len(all))
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		s := all[name]
+		out = redcon.AppendInt(resp.AppendStrings(redcon.AppendArray(out, 10), name), int64(s.Arity))
+		switch {
+		case s.Write:
+			out = resp.AppendStrings(redcon.AppendArray(out, 1), "write")
+		case s.FirstKey > 0:
+			out = resp.AppendStrings(redcon.AppendArray(out, 1), "readonly")
+		default:
+			out = redcon.AppendArray(out, 0)
+		}
+		out = fmt.Appendf(out, ":%d\r\n:%d\r\n:%d\r\n*0\r\n*0\r\n*0\r\n*0\r\n", s.FirstKey, s.LastKey, s.KeyStep)
+	}
+	return out
+}
+
+func runInfo(c *conn, _ [][]byte) []byte {
+	stats := c.front.Stats()
+	return redcon.AppendBulkString(nil, fmt.Sprintf(
+		"# Server\r\nredis_version:%s\r\nredis_mode:cluster\r\n%s\r\n\r\n"+
+			"# Clients\r\nconnected_clients:%d\r\n\r\n# Stats\r\ntotal_commands_processed:%d\r\n\r\n"+
+			"# Cluster\r\ncluster_enabled:1\r\n",
+		redisVersion, c.front.About, stats.Connections, stats.Reads+stats.Writes))
+}

@@ -1,0 +1,241 @@
+package front
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/afloat-raft/afloat/certs"
+	"github.com/afloat-raft/afloat/internal/rawtcp"
+	"github.com/afloat-raft/afloat/kv/internal/resp"
+	"github.com/afloat-raft/afloat/lobby"
+)
+
+const (
+	// lingerTime is how long a closing connection waits for the client to close too.
+	lingerTime = 100 * time.Millisecond
+	// maxStrikes bounds a stranger's guesses, and the replies that it can pile up.
+	maxStrikes = 16
+	// fullPacketBytes is less than a full packet carries on any link. A client that sends less at once has no more to send.
+	fullPacketBytes = 512
+)
+
+// errInterrupted says that the reader was woken between two commands, so that it looks at the front's departure.
+var errInterrupted = errors.New("interrupted")
+
+// session is all that a connection has between two commands, when it is owed no reply. It passes from one door to the
+// next as JSON, and that door may be of another build: keep the names.
+type session struct {
+	Authenticated bool
+	Strikes       int // commands that left it without the password
+	RESP3         bool
+	InMulti       bool // between MULTI and its EXEC or DISCARD
+	Library       library
+	Unread        []byte // taken from the socket, and not yet given to the reader
+}
+
+// conn is one client's connection. One goroutine reads and starts commands, and
+// another writes replies, so that neither a group nor the client can hold up the other.
+type conn struct {
+	front  *Front
+	guest  *lobby.Guest
+	socket net.Conn
+	stream net.Conn // the socket, or TLS over it
+	queue  queue
+
+	sending atomic.Bool // it has sent a full packet since the writer's watchdog last looked
+	expired atomic.Bool // its certificate is no longer accepted
+	reading atomic.Bool // it is past its TLS handshake, and not yet closing
+
+	// These belong to the reading goroutine.
+	session
+	commands      resp.Reader
+	reservedBytes int // for the command being read
+	quitting      bool
+	midCommand    bool
+	stayUntil     time.Time // no handover is tried before this
+	arrived       time.Time // when input last came
+	deadline      time.Time // the socket's, for reading; or zero
+}
+
+// replay is a socket, and before it the bytes that another front has read from it.
+type replay struct {
+	*rawtcp.Conn
+	unread *[]byte
+}
+
+func (r replay) Read(p []byte) (int, error) {
+	if len(*r.unread) == 0 {
+		return r.Conn.Read(p)
+	}
+	n := copy(p, *r.unread)
+	*r.unread = (*r.unread)[n:]
+	return n, nil
+}
+
+func newConn(f *Front, guest *lobby.Guest, socket net.Conn, s session) *conn {
+	c := &conn{front: f, guest: guest, socket: socket, session: s, arrived: time.Now()}
+	c.Authenticated = c.Authenticated || f.Password == ""
+	c.stream = replay{rawtcp.Wrap(socket), &c.Unread}
+	if f.TLS != nil {
+		c.stream = tls.Server(guest.Meter(c.stream), f.pacedTLS)
+	} else if c.Authenticated {
+		guest.Admit()
+	}
+	c.queue.init(c)
+	c.commands = resp.Reader{In: bufio.NewReaderSize(c, resp.SmallBytes), Reserve: c.reserve}
+	return c
+}
+
+func (c *conn) serve() {
+	defer c.guest.Leave()
+	defer c.socket.Close()
+	f := c.front
+	c.setDeadline(c.arrived.Add(f.StallTimeout)) // It holds until the client has authenticated.
+	if secure, ok := c.stream.(*tls.Conn); ok {
+		_ = c.socket.SetWriteDeadline(c.deadline)
+		if err := secure.HandshakeContext(f.greetings); err != nil {
+			f.Logger.Debug("a client's TLS handshake failed", "client", c.socket.RemoteAddr(), "err", err)
+			return
+		}
+		if c.Authenticated { // There is no password, so the handshake was all that it had to pass.
+			c.guest.Admit()
+		}
+		defer certs.Watch(f.TLS, secure.ConnectionState(), func(error) {
+			c.expired.Store(true)
+			c.interrupt()
+		})()
+	}
+	var writer sync.WaitGroup
+	writer.Go(c.writeReplies)
+	c.reading.Store(true)
+	err := c.readCommands()
+	c.reading.Store(false)
+	if errors.Is(err, resp.ErrProtocol) {
+		c.queue.add(&request{reply: resp.Error("ERR " + err.Error())})
+	}
+	// A script may close its side behind its last command, and wait for the replies.
+	ended := errors.Is(err, io.EOF) && !c.midCommand
+	c.queue.end(c.Library, ended, err != nil && !ended && !errors.Is(err, resp.ErrProtocol) && !errors.Is(err, errMoved))
+	writer.Wait()
+	if !errors.Is(err, errMoved) {
+		c.linger()
+	}
+}
+
+// readCommands returns nil if the connection is to be closed for a reason of our own.
+func (c *conn) readCommands() error {
+	for !c.quitting && c.Strikes < maxStrikes && !c.expired.Load() && c.queue.waitForRoom() {
+		if c.midCommand = false; c.Authenticated {
+			c.setDeadline(time.Time{})
+		}
+		if d := c.front.departure.Load(); d != nil {
+			if gone, err := d.leave(c); gone {
+				return err
+			}
+		}
+		if _, err := c.commands.In.Peek(1); errors.Is(err, errInterrupted) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		c.midCommand = true
+		err := c.commands.Read()
+		c.front.Limits.heldBytes.Add(int64(-c.reservedBytes))
+		if c.reservedBytes = 0; err != nil {
+			return err
+		}
+		if len(c.commands.Args) > 0 || c.commands.Refusal != 0 {
+			c.take(c.commands.Args, c.commands.Refusal)
+		}
+		if !c.Authenticated {
+			c.Strikes++
+		}
+		c.commands.Forget()
+	}
+	return nil
+}
+
+// Read starts what has been read before it waits for more, so that commands that came together can share a batch.
+func (c *conn) Read(p []byte) (int, error) {
+	c.queue.awaitInput(c.midCommand)
+	if c.midCommand && c.deadline.IsZero() { // The clock starts only if a command arrives in pieces, which most do not.
+		c.setDeadline(time.Now().Add(c.front.StallTimeout))
+	}
+	n, err := c.readThroughInterrupts(p)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		c.front.counts.stalled.Add(1)
+	}
+	if n > 0 {
+		c.arrived = time.Now()
+	}
+	if n >= fullPacketBytes && c.Authenticated {
+		c.sending.Store(true)
+		c.setDeadline(time.Time{}) // A large command on a slow link is no stall.
+	}
+	c.queue.inputArrived(n, c.Library)
+	return n, err
+}
+
+// readThroughInterrupts returns errInterrupted only between two commands. A command that has begun is read to its end.
+func (c *conn) readThroughInterrupts(p []byte) (int, error) {
+	for {
+		n, err := c.stream.Read(p)
+		if !errors.Is(err, os.ErrDeadlineExceeded) || !c.deadline.IsZero() && !time.Now().Before(c.deadline) {
+			return n, err
+		}
+		_ = c.socket.SetReadDeadline(c.deadline)
+		if n > 0 {
+			return n, nil
+		}
+		if !c.midCommand || c.expired.Load() {
+			return 0, errInterrupted
+		}
+	}
+}
+
+// interrupt wakes the reader. The reader may miss that if it sets a deadline just then, so the caller must repeat it.
+func (c *conn) interrupt() {
+	if c.reading.Load() {
+		_ = c.socket.SetReadDeadline(time.Now())
+	}
+}
+
+func (c *conn) setDeadline(deadline time.Time) {
+	if !deadline.Equal(c.deadline) {
+		c.deadline = deadline
+		if _ = c.socket.SetReadDeadline(deadline); c.expired.Load() {
+			c.interrupt()
+		}
+	}
+}
+
+// reserve gives a stranger nothing, so that strangers cannot use up the budget.
+func (c *conn) reserve(bytes int) bool {
+	if !c.Authenticated || !c.queue.reserve(c.reservedBytes, bytes) {
+		return false
+	}
+	c.reservedBytes += bytes
+	c.front.Limits.heldBytes.Add(int64(bytes))
+	return true
+}
+
+// linger takes in what the client still sends. Closing a socket with unread
+// input resets it, which can destroy replies that are on their way.
+func (c *conn) linger() {
+	if half, ok := c.stream.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
+		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTime))
+		_, _ = io.Copy(io.Discard, c.socket)
+	}
+}
+
+func (c *conn) cut() {
+	_ = c.socket.Close()
+	c.queue.abandon()
+}

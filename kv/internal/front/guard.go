@@ -1,0 +1,186 @@
+package front
+
+import (
+	"hash/maphash"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/afloat-raft/afloat/kv/internal/command"
+	"github.com/afloat-raft/afloat/kv/internal/resp"
+)
+
+// A link may be too slow for a pipeline or for its replies, which shows only when some of its writes have run. After 5 s
+// go-redis closes the connection, and sends the same pipeline on another. The front knows it by its first write, and
+// answers UNKNOWN from there on in place of running it. That is safe if the front errs, and the pipeline is a new one.
+
+const (
+	// goRedisTimeout is how long go-redis waits for a pipeline to be written, and again for its replies.
+	goRedisTimeout = 5 * time.Second
+	// slowTime is how long a pipeline must have taken, for a broken connection to be put down to that timeout.
+	slowTime = 2 * time.Second
+	// slowReplyBytes is the least that a link is believed to need so long for.
+	slowReplyBytes = 4 << 10
+	// repeatTime is how long a pipeline is expected again, and maxRepeats how many are.
+	repeatTime, maxRepeats = 4 * goRedisTimeout, 10_000
+	// maxPieces bounds what a connection remembers of one pipeline.
+	maxPieces = 256
+)
+
+var (
+	// replyRepeated is short, since a slow link may have to carry one for each command.
+	replyRepeated = resp.Error("UNKNOWN it may have run before a timeout")
+	digestSeed    = maphash.MakeSeed()
+)
+
+// piece is input that began when the connection was owed no reply. It is a pipeline, or
+// a later part of one whose head was answered before the link had carried the rest.
+type piece struct {
+	began      time.Time
+	waited     time.Duration // in the middle of commands
+	digest     uint64        // of its first write, or 0
+	bytes      int
+	replyBytes int
+}
+
+// guard follows one connection of go-redis.
+type guard struct {
+	pieces  []piece   // of what may be one pipeline, the latest last
+	waiting time.Time // since when the reader has waited in the middle of a command; or zero
+}
+
+func (g *guard) latest() *piece { return &g.pieces[len(g.pieces)-1] }
+
+func (g *guard) awaitInput(midCommand bool) {
+	if g.waiting = (time.Time{}); midCommand && len(g.pieces) > 0 {
+		g.waiting = time.Now()
+	}
+}
+
+func (g *guard) replied(bytes int) {
+	if len(g.pieces) > 0 {
+		g.latest().replyBytes += bytes
+	}
+}
+
+// notePiece takes note of n bytes of input.
+func (q *queue) notePiece(n int) {
+	g, now := &q.guard, time.Now()
+	if len(g.pieces) == 0 || q.resting && q.untaken == 0 && !q.stuck {
+		if len(g.pieces) > 0 && g.latest().bytes < fullPacketBytes {
+			g.pieces = g.pieces[:0]
+		}
+		if len(g.pieces) == maxPieces {
+			g.pieces = slices.Delete(g.pieces, 0, maxPieces/2)
+		}
+		g.pieces = append(g.pieces, piece{began: now})
+	}
+	p := g.latest()
+	if p.bytes += n; !g.waiting.IsZero() {
+		p.waited += now.Sub(g.waiting)
+	}
+}
+
+// guardAgainstRepeat returns the reply to a command that may have run before, or nil. It also dates the command by its pipeline.
+func (q *queue) guardAgainstRepeat(r *request) []byte {
+	g := &q.guard
+	if len(g.pieces) == 0 { // The command came together with the library's name.
+		g.pieces = append(g.pieces, piece{began: r.arrived})
+	}
+	p, repeats := g.latest(), &q.conn.front.repeats
+	r.arrived = p.began
+	// No link is too slow for one small write. A write with a request id may come again.
+	if r.Reads() || r.ID.Seq != 0 || r.alone && p.bytes < fullPacketBytes || p.digest != 0 && repeats.none() {
+		return nil
+	}
+	machine, _, _ := net.SplitHostPort(q.conn.socket.RemoteAddr().String())
+	digest := maphash.String(digestSeed, machine) ^ maphash.Bytes(digestSeed, r.Entry) | 1
+	if p.digest == 0 {
+		p.digest = digest
+	}
+	if !repeats.expected(digest) {
+		return nil
+	}
+	r.Slot = command.AnySlot
+	return replyRepeated
+}
+
+// reviewStuck is called while the client does not take its replies. If it is about to time out, its next attempt may come before its close does.
+func (q *queue) reviewStuck() {
+	if g := &q.guard; len(g.pieces) > 0 {
+		if age := time.Since(g.latest().began); answerWithin < age && age < repeatTime {
+			q.expectRepeat()
+		}
+	}
+}
+
+// reviewEnd is called when the client has closed the connection, or that has broken.
+func (q *queue) reviewEnd(broken bool) {
+	g := &q.guard
+	if len(g.pieces) == 0 {
+		return
+	}
+	var waited time.Duration
+	for _, p := range g.pieces {
+		if time.Since(p.began) < repeatTime {
+			waited += p.waited
+		}
+	}
+	if !g.waiting.IsZero() {
+		waited += time.Since(g.waiting)
+	}
+	age := time.Since(g.latest().began)
+	// A proxy may have taken the replies, and then closes the connection as if all were well.
+	timedOut := g.latest().replyBytes >= slowReplyBytes && answerWithin < age && age < goRedisTimeout+slowTime
+	if timedOut || waited > slowTime || (broken || q.owed > 0) && slowTime < age && age < repeatTime {
+		q.expectRepeat()
+	}
+}
+
+func (q *queue) expectRepeat() {
+	for _, p := range q.guard.pieces {
+		if p.digest != 0 && time.Since(p.began) < repeatTime {
+			q.conn.front.repeats.expect(p.digest)
+		}
+	}
+}
+
+// repeats holds the digests of the writes that are expected again, and until when.
+type repeats struct {
+	mu    sync.Mutex
+	until map[uint64]time.Time
+	last  atomic.Pointer[time.Time] // the latest of those times, which spares most commands the lock
+}
+
+func (r *repeats) none() bool {
+	last := r.last.Load()
+	return last == nil || time.Now().After(*last)
+}
+
+func (r *repeats) expect(digest uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	if r.none() {
+		r.until = map[uint64]time.Time{}
+	} else if len(r.until) >= maxRepeats {
+		maps.DeleteFunc(r.until, func(_ uint64, until time.Time) bool { return until.Before(now) })
+	}
+	if until := now.Add(repeatTime); len(r.until) < maxRepeats {
+		r.until[digest] = until
+		r.last.Store(&until)
+	}
+}
+
+// expected stays true for a while, since several callers may have sent the same pipeline.
+func (r *repeats) expected(digest uint64) bool {
+	if r.none() {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Now().Before(r.until[digest])
+}

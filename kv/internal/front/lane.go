@@ -1,0 +1,266 @@
+package front
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kv/internal/command"
+	"github.com/afloat-raft/afloat/kv/internal/resp"
+)
+
+const (
+	// maxFlights bounds one connection's untagged flights.
+	maxFlights = 1024
+	// maxBatchCommands and maxBatchBytes bound one batch.
+	maxBatchCommands, maxBatchBytes = 1024, 256 << 10
+	// minBatchedReads is how many reads it takes before one trip through the log is cheaper than a trip for each.
+	minBatchedReads = 8
+)
+
+var (
+	replyLate     = resp.Error("ERR not run: its turn did not come before the client would time out")
+	replyStopping = resp.Error("ERR not run: the server is stopping")
+	// A batch stops at its first error, so its lost result leaves it open which of its commands ran.
+	replyBatchLost = resp.Error("UNKNOWN the command may or may not be applied: the result of its batch was not kept")
+)
+
+// lane holds one connection's unanswered commands for one slot. Requests that are in flight together may
+// take effect in any order, so a lane has one flight at most. What queues up meanwhile goes in the next.
+type lane struct {
+	slot     int
+	requests []*request
+	first    [1]*request // the space for requests, for the many lanes that never have two
+
+	flying, listed bool
+	// single keeps the next command out of a batch. A full disk refuses a batch, but may take a DEL.
+	single bool
+	// putOff says that there was no room for the reply to the first command, a read. It is read again when that reply is the next to be written.
+	putOff bool
+}
+
+// lanes are a connection's. A lane exists while it has a request.
+type lanes struct {
+	bySlot   map[int]*lane
+	ready    []*lane // listed, oldest first; one may have been started out of turn since
+	flying   int
+	starting bool // a goroutine is in startReady
+}
+
+func (ls *lanes) join(r *request) {
+	l := ls.bySlot[r.Slot]
+	if l == nil {
+		if ls.bySlot == nil {
+			ls.bySlot = map[int]*lane{}
+		}
+		l = &lane{slot: r.Slot}
+		l.requests, ls.bySlot[r.Slot] = l.first[:0], l
+		ls.list(l)
+	}
+	l.requests, r.lane = append(l.requests, r), l
+}
+
+func (ls *lanes) list(l *lane) {
+	if !l.listed {
+		l.listed, ls.ready = true, append(ls.ready, l)
+	}
+}
+
+// nextLane returns a lane that may start a flight now, or nil. The command whose reply is the next to be written
+// always may. So a client never waits longer than one flight takes for its next reply, and there is always a way to free memory.
+func (q *queue) nextLane() *lane {
+	if q.first != nil && q.first.lane != nil && !q.first.lane.flying {
+		return q.first.lane
+	}
+	ls := &q.lanes
+	for len(ls.ready) > 0 && ls.flying < maxFlights && q.replyBytes < q.limits.connectionBytes()/2 {
+		if l := ls.ready[0]; !l.flying && !l.putOff && len(l.requests) > 0 {
+			return l
+		}
+		ls.ready[0].listed, ls.ready[0] = false, nil
+		ls.ready = ls.ready[1:]
+	}
+	return nil
+}
+
+// startReady starts the lanes whose turn has come, and unlocks the mutex.
+func (q *queue) startReady() {
+	defer q.mu.Unlock()
+	if q.lanes.starting {
+		return
+	}
+	q.lanes.starting = true
+	for l := q.nextLane(); l != nil; l = q.nextLane() {
+		if f := q.plan(l); f != nil {
+			q.mu.Unlock()
+			q.conn.front.Backend.Start(f)
+			q.mu.Lock()
+		}
+	}
+	q.lanes.starting = false
+}
+
+// startLater is startReady for a goroutine that must not be kept. It leaves the mutex locked.
+func (q *queue) startLater() {
+	if !q.lanes.starting && q.nextLane() != nil {
+		q.lanes.starting = true
+		go func() {
+			q.mu.Lock()
+			q.lanes.starting = false
+			q.startReady()
+		}()
+	}
+}
+
+// Flight is one request to a group. It carries one command, or several of one connection and one slot.
+type Flight struct {
+	command.Command
+	// Tagged says that the client has tagged the command, and so knows how to retry it.
+	Tagged   bool
+	Deadline time.Time
+
+	queue   *queue
+	lane    *lane // nil if it is tagged
+	head    *request
+	carries int  // how many of the lane's first commands
+	batch   bool // or else they are all the same read
+}
+
+func (q *queue) newFlight(l *lane, head *request, now time.Time) *Flight {
+	return &Flight{Command: head.Command, Tagged: head.tagged, Deadline: head.deadline(now), queue: q, lane: l, head: head, carries: 1}
+}
+
+// plan returns a lane's next flight, or refuses its commands and returns nil.
+func (q *queue) plan(l *lane) *Flight {
+	now := time.Now()
+	f := q.newFlight(l, l.requests[0], now)
+	switch {
+	case q.abandoned || q.conn.front.outOfTime.Load():
+		q.conclude(l, replyStopping)
+		return nil
+	case f.Deadline.Sub(now) < leastFlight:
+		q.conclude(l, replyLate)
+		return nil
+	}
+	// Reads of one key can share an answer, since all of them came before the flight begins.
+	for f.Reads() && f.carries < len(l.requests) && bytes.Equal(l.requests[f.carries].Entry, f.Entry) {
+		f.carries++
+	}
+	if n := l.batchable(); n > f.carries && f.carries < minBatchedReads && q.conn.front.Backend.CanBatch(l.slot) {
+		f.carry(l.requests[:n])
+		counts := &q.conn.front.counts
+		counts.batches.Add(1)
+		counts.batchedCommands.Add(uint64(n))
+	}
+	l.flying, l.single, l.putOff, q.wrote = true, false, false, q.wrote || !f.Reads()
+	q.lanes.flying++
+	return f
+}
+
+// batchable returns how many of a lane's first commands should share a log entry, or 0.
+func (l *lane) batchable() (n int) {
+	size, writes := 0, false
+	for _, r := range l.requests[:min(len(l.requests), maxBatchCommands)] {
+		if size += len(r.Entry); l.single || size > maxBatchBytes || r.ID.Seq != 0 || r.Entry[0] == command.Batch {
+			break
+		}
+		n, writes = n+1, writes || !r.Reads()
+	}
+	if !writes && n < minBatchedReads {
+		return 0
+	}
+	return n
+}
+
+func (f *Flight) carry(requests []*request) {
+	args := append(make([][]byte, 0, 1+len(requests)), command.Key(f.Entry))
+	for _, r := range requests {
+		args = append(args, r.Entry)
+	}
+	f.Entry, f.carries, f.batch = command.Entry(command.Batch, args...), len(requests), true
+}
+
+// Land takes the flight's reply, with the index and the leader that a tagged command's reply names. It does not block.
+// Any error but UNKNOWN and RESULTLOST must mean that the flight has not taken effect, and never will.
+func (f *Flight) Land(reply []byte, index uint64, leader afloat.HostID) {
+	q, l := f.queue, f.lane
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	// The size of a read's reply is known only now. Dropping it undoes nothing.
+	large := f.Reads() && len(reply) > requestBytes
+	noRoom := large && !q.limits.hasRoom(q.heldBytes, len(reply))
+	tooMuch := large && q.replyBytes > q.limits.connectionBytes()/2
+	if l == nil {
+		if noRoom || tooMuch {
+			reply = ReplyBusy
+		}
+		f.head.index, f.head.leader = index, leader
+		q.settle(f.head, reply)
+		return
+	}
+	l.flying = false
+	q.lanes.flying--
+	switch {
+	case f.batch:
+		q.landBatch(f, reply)
+	case (noRoom || tooMuch) && f.head != q.first:
+		l.putOff = true
+	case noRoom && !q.limits.hasRoom(0, len(reply)):
+		q.conclude(l, ReplyBusy)
+	default:
+		for range f.carries - 1 {
+			q.settleSharing(l.pop(), reply, 0)
+		}
+		q.conclude(l, reply)
+	}
+	if len(l.requests) > 0 {
+		q.lanes.list(l)
+	}
+	q.startLater()
+}
+
+func (q *queue) landBatch(f *Flight, result []byte) {
+	l := f.lane
+	switch word := resp.ErrorWord(result); word {
+	case "":
+		replies := command.BatchReplies(result)
+		for _, reply := range replies[:min(len(replies), f.carries)] {
+			q.conclude(l, reply)
+		}
+		l.single = len(replies) == 0
+	case "UNKNOWN", "RESULTLOST":
+		if word == "RESULTLOST" {
+			result = replyBatchLost
+		}
+		for range f.carries - 1 {
+			q.settle(l.pop(), result)
+		}
+		q.conclude(l, result)
+	case "DISKFULL", "FEATURE":
+		l.single = true
+	default:
+		q.conclude(l, result)
+	}
+}
+
+func (l *lane) pop() *request {
+	r := l.requests[0]
+	l.requests[0], l.requests = nil, l.requests[1:]
+	return r
+}
+
+// conclude answers a lane's first command. If the reply is an error, it refuses all behind it.
+func (q *queue) conclude(l *lane, reply []byte) {
+	if len(l.requests) == 0 {
+		return
+	}
+	q.settle(l.pop(), reply)
+	for reply[0] == '-' && len(l.requests) > 0 {
+		r := l.pop()
+		r.keyed = false
+		q.settleSharing(r, behind(reply), 0)
+	}
+	if len(l.requests) == 0 {
+		delete(q.lanes.bySlot, l.slot)
+	}
+}

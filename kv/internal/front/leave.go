@@ -1,0 +1,151 @@
+package front
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+)
+
+const (
+	// wakeEvery is how often the readers are woken to look at a departure.
+	wakeEvery = 20 * time.Millisecond
+	// drainTime is how long a reader stops for its replies to be written, so that its connection can be handed over.
+	// It then reads on for as long, since the client may read nothing until it has written more.
+	drainTime = 400 * time.Millisecond
+	// A stop reads on until a stock client has been silent for quietTime, so that it splits no pipeline; but for readOnTime at most.
+	quietTime, readOnTime = 100 * time.Millisecond, time.Second
+	// cutTime is how long the replies that are ready get, once the time for a stop has run out.
+	cutTime = 500 * time.Millisecond
+)
+
+// errMoved says that another front serves the connection now.
+var errMoved = errors.New("handed over")
+
+// departure is a handover, or if give is nil, a stop.
+type departure struct {
+	began time.Time
+	give  func(socket net.Conn, state []byte) error
+}
+
+// leave is called between two commands. It reports whether the reader must end, and with which error.
+func (d *departure) leave(c *conn) (gone bool, _ error) {
+	if d.give == nil {
+		// A new connection is given the time to send a command too, since clients do not retry a failed greeting.
+		quiet := c.commands.In.Buffered() == 0 && time.Since(c.arrived) > quietTime
+		return c.queue.lastTagged || quiet || time.Since(d.began) > readOnTime, nil
+	}
+	if c.front.TLS != nil || time.Now().Before(c.stayUntil) {
+		return false, nil
+	}
+	// The next front would give the rest of go-redis's pipeline a later deadline, so that client is not kept waiting.
+	patience := drainTime
+	if c.Library == goRedis {
+		patience = wakeEvery
+	}
+	if c.queue.awaitIdle(patience) {
+		s := c.session
+		buffered, _ := c.commands.In.Peek(c.commands.In.Buffered())
+		s.Unread = slices.Concat(buffered, s.Unread)
+		state, _ := json.Marshal(s) // Its fields cannot fail.
+		if d.give(c.socket, state) == nil {
+			return true, errMoved
+		}
+	}
+	c.stayUntil = time.Now().Add(patience)
+	return false, nil
+}
+
+// Adopt serves a connection that another front has handed over. If it fails, it closes the connection.
+func (f *Front) Adopt(socket net.Conn, state []byte) error {
+	var s session
+	err := json.Unmarshal(state, &s)
+	if err == nil && f.TLS != nil {
+		err = errors.New("it is not encrypted, and this door requires TLS")
+	}
+	if err != nil {
+		_ = socket.Close()
+		return fmt.Errorf("kv: adopt a connection: %w", err)
+	}
+	return f.open(socket, s)
+}
+
+// HandOver closes the listeners, and passes each unencrypted connection to give. It returns when none is left, or ctx ends.
+func (f *Front) HandOver(ctx context.Context, give func(socket net.Conn, state []byte) error) error {
+	d := &departure{began: time.Now(), give: give}
+	f.depart(d)
+	err := f.awaitEmpty(ctx, f.TLS == nil)
+	f.departure.CompareAndSwap(d, &departure{give: func(net.Conn, []byte) error { return errStopped }})
+	return err
+}
+
+// Shutdown closes the listeners, answers every command that was read, and closes the connections. Before
+// ctx's deadline it refuses what it has not started. If ctx ends first, it cuts the connections half a second later at most.
+func (f *Front) Shutdown(ctx context.Context) error {
+	f.depart(&departure{began: time.Now()})
+	defer f.endGreetings()
+	defer time.AfterFunc(readOnTime, f.endGreetings).Stop()
+	if deadline, ok := ctx.Deadline(); ok {
+		left := time.Until(deadline)
+		defer time.AfterFunc(left-min(answerWithin, left/2), func() { f.outOfTime.Store(true) }).Stop()
+	}
+	if f.awaitEmpty(ctx, true) == nil {
+		return nil
+	}
+	f.outOfTime.Store(true)
+	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), cutTime)
+	defer cancel()
+	if f.awaitEmpty(last, true) == nil {
+		return nil
+	}
+	f.eachConn((*conn).cut)
+	return fmt.Errorf("kv: clients were cut off, perhaps without an answer: %w", ctx.Err())
+}
+
+func (f *Front) depart(d *departure) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.stopping {
+		f.departure.Store(d)
+	}
+	f.stopping = f.stopping || d.give == nil
+	for _, l := range f.listeners {
+		_ = l.Close()
+	}
+}
+
+// awaitEmpty returns when no connection is left. If wake is set, it keeps waking the readers.
+func (f *Front) awaitEmpty(ctx context.Context, wake bool) error {
+	var ticks <-chan time.Time
+	if wake {
+		ticks = time.Tick(wakeEvery)
+	}
+	for {
+		if wake {
+			f.eachConn((*conn).interrupt)
+		}
+		f.mu.Lock()
+		left, emptied := len(f.conns), f.emptied
+		f.mu.Unlock()
+		if left == 0 {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-emptied:
+		case <-ticks:
+		}
+	}
+}
+
+func (f *Front) eachConn(do func(*conn)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for c := range f.conns {
+		do(c)
+	}
+}

@@ -1,0 +1,45 @@
+package front
+
+import (
+	"sync/atomic"
+
+	"github.com/afloat-raft/afloat/kv/internal/resp"
+	"github.com/afloat-raft/afloat/lobby"
+)
+
+// descriptorShare gives clients half of the process's file descriptors at most. The store and the other ports need the rest.
+const descriptorShare = 2
+
+// Limits bound the connections and the memory of clients. The fronts of one process share them.
+type Limits struct {
+	connections, bytes int
+	lobby              *lobby.Lobby
+	heldBytes          atomic.Int64
+}
+
+// NewLimits returns limits for so many connections, which together hold so many bytes of commands and replies.
+func NewLimits(connections, bytes int) *Limits {
+	return &Limits{connections: connections, bytes: bytes, lobby: lobby.New(connections, descriptorShare)}
+}
+
+// hasRoom reports whether a connection that holds some bytes may take more. The more that it would hold, the more it must
+// leave free. So a few clients that stall leave room for the largest command, and many still leave room for small ones.
+// It may let several callers past the limit at once, by one command each.
+func (l *Limits) hasRoom(held, bytes int) bool {
+	limit := l.bytes
+	switch {
+	case held+bytes > resp.MaxCommandBytes+resp.SmallBytes:
+		limit -= limit / 4
+	case held+bytes > resp.SmallBytes:
+		limit -= limit / 16
+	}
+	return l.heldBytes.Load()+int64(bytes) <= int64(limit)
+}
+
+// isShort reports whether large pipelines are refused, or soon will be.
+func (l *Limits) isShort() bool {
+	return !l.hasRoom(resp.MaxCommandBytes+resp.SmallBytes, l.bytes/16)
+}
+
+// connectionBytes is the most that one connection may hold.
+func (l *Limits) connectionBytes() int { return l.bytes / 4 }

@@ -1,0 +1,298 @@
+package front
+
+import (
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kv/internal/command"
+	"github.com/afloat-raft/afloat/kv/internal/resp"
+)
+
+// requestBytes is charged for each command, beyond its bytes and its reply's.
+const requestBytes = 256
+
+var (
+	// ReplyBusy refuses a command for want of memory, or because its group is overloaded.
+	ReplyBusy   = resp.Error("TRYAGAIN the host is overloaded, and did not run this attempt")
+	replyUnread = resp.Error("ERR not run: the pipeline is too large for the memory that its unread replies leave")
+)
+
+// request is one command, from when it is read until its reply is written.
+type request struct {
+	command.Command // Entry is nil unless the request waits for its group.
+
+	tagged, resp3 bool
+	tag           uint64
+	library       library
+	arrived       time.Time // for go-redis, when its pipeline began to arrive
+	followed      bool      // more input had come when it was read
+
+	// keyed says that it reads or writes, or would if it had not been refused. Its failure closes its slot.
+	keyed bool
+	// alone says that it is a pipeline by itself, so far: its client waits for the reply before it sends more.
+	alone bool
+
+	reply     []byte
+	index     uint64
+	leader    afloat.HostID
+	repeats   int // how many more commands get its reply
+	heldBytes int
+	lane      *lane
+	next      *request
+}
+
+// queue holds a connection's requests, and charges their memory to the front's limits.
+//
+// Untagged commands are answered in order. Each waits in the lane of its slot, and lanes run at once.
+// Tagged commands wait for nothing.
+//
+// Some clients read nothing until they have sent their whole pipeline. So the reader never
+// waits for a writer that such a client holds up. It refuses what it has no room for.
+type queue struct {
+	conn   *conn
+	limits *Limits
+
+	mu         sync.Mutex
+	room, work sync.Cond // for the reader, and for the writer
+
+	first, last  *request // untagged, and not yet taken by the writer
+	answeredTags []*request
+	owed         int // requests whose replies have not been written
+	untaken      int // of those, the ones that the writer has not taken
+	heldBytes    int // by all of those
+	replyBytes   int // by the ones that have their replies
+
+	lanes    lanes
+	closures closures
+	guard    guard
+
+	resting    bool // the reader waits for the first byte of a command
+	lastTagged bool
+	asking     bool // the backend has a CLUSTER command
+	stuck      bool // the client is not taking its replies
+	wrote      bool // an untagged write was started
+	ended      bool // no more will be added
+	abandoned  bool // no reply can reach the client, so nothing more is started
+}
+
+func (q *queue) init(c *conn) {
+	q.conn, q.limits = c, c.front.Limits
+	q.room.L, q.work.L = &q.mu, &q.mu
+}
+
+// full reports whether the connection holds all that it may. That is little when memory is short, since even refusals take some.
+func (q *queue) full() bool {
+	return q.heldBytes > q.limits.connectionBytes() || q.heldBytes > resp.SmallBytes && !q.limits.hasRoom(q.heldBytes, 0)
+}
+
+// overflows reports whether only the client could make room, while it may be waiting to be read. One that tags its commands never is.
+func (q *queue) overflows() bool { return q.stuck && !q.lastTagged && q.full() }
+
+// waitForRoom is the backpressure on a client that sends faster than it is served. It reports whether the client is still there.
+func (q *queue) waitForRoom() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for !q.abandoned && q.full() && !q.overflows() {
+		q.startLater()
+		q.room.Wait()
+	}
+	return !q.abandoned
+}
+
+// reserve reports whether the command being read may take more bytes. It waits for the connection's earlier commands to make room.
+func (q *queue) reserve(reserved, bytes int) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.awaitBytes(reserved, bytes)
+}
+
+func (q *queue) awaitBytes(reserved, bytes int) bool {
+	for !q.limits.hasRoom(q.heldBytes+reserved, bytes) {
+		if q.owed == 0 || q.stuck || q.lastTagged || q.abandoned {
+			return false
+		}
+		q.startLater()
+		q.room.Wait()
+	}
+	return true
+}
+
+// awaitInput is called when the reader has added all that it has read.
+func (q *queue) awaitInput(midCommand bool) {
+	q.mu.Lock()
+	q.resting = !midCommand
+	q.guard.awaitInput(midCommand)
+	q.startReady()
+}
+
+// inputArrived is called before any of those n bytes is added.
+func (q *queue) inputArrived(n int, l library) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if n > 0 && l == goRedis {
+		q.notePiece(n)
+	}
+	q.resting = false
+}
+
+// add takes a request, with its reply if that is known already.
+func (q *queue) add(r *request) {
+	q.mu.Lock()
+	if q.lastTagged = r.tagged; r.reply == nil && !q.hasRoomFor(r) {
+		r.reply = ReplyBusy
+	}
+	if r.tagged {
+		f := q.addTagged(r)
+		if q.mu.Unlock(); f != nil {
+			q.conn.front.Backend.Start(f)
+		}
+		return
+	}
+	defer q.mu.Unlock()
+	if q.overflows() {
+		// All such commands get one and the same refusal, so that one request can stand for any number of them.
+		if q.last != nil && q.last.reply != nil && &q.last.reply[0] == &replyUnread[0] {
+			q.last.repeats++
+			return
+		}
+		r.keyed, r.Slot, r.reply = true, command.AnySlot, replyUnread
+	}
+	r.alone = q.untaken == 0 && !r.followed && !r.library.shared()
+	if r.reply == nil && r.library == goRedis {
+		r.reply = q.guardAgainstRepeat(r)
+	}
+	if refusal := q.closures.refusal(r.Slot); r.reply == nil && refusal != nil {
+		r.keyed, r.reply = false, refusal
+	}
+	if q.enter(r); r.reply != nil {
+		q.settle(r, r.reply)
+	} else {
+		q.lanes.join(r)
+	}
+}
+
+func (q *queue) hasRoomFor(r *request) bool {
+	// If the reader waited for room for a tagged command, one stuck group would stop all the others.
+	return q.awaitBytes(0, requestBytes+len(r.Entry)) && (!r.tagged || q.heldBytes < q.limits.connectionBytes()/2)
+}
+
+// addTagged returns the flight that the caller must start, if there is one.
+func (q *queue) addTagged(r *request) *Flight {
+	if q.enter(r); r.reply != nil {
+		q.settle(r, r.reply)
+		return nil
+	}
+	return q.newFlight(nil, r, r.arrived)
+}
+
+// enter gives a request its place among the replies.
+func (q *queue) enter(r *request) {
+	switch counts := &q.conn.front.counts; {
+	case r.Entry == nil:
+	case r.Reads():
+		counts.reads.Add(1)
+	default:
+		counts.writes.Add(1)
+	}
+	q.owed++
+	q.untaken++
+	q.charge(r, requestBytes+len(r.Entry))
+	switch {
+	case r.tagged:
+	case q.first == nil:
+		q.first, q.last = r, r
+	default:
+		q.last.next, q.last = r, r
+	}
+}
+
+// ask has the backend answer a CLUSTER command, while the reader goes on. A connection has one under way at most.
+func (q *queue) ask(r *request, subcommand string) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for q.asking {
+		q.startLater()
+		q.room.Wait()
+	}
+	if q.lastTagged = r.tagged; q.overflows() {
+		q.mu.Unlock()
+		r.reply = replyUnread
+		q.add(r)
+		q.mu.Lock()
+		return
+	}
+	q.asking = true
+	q.enter(r)
+	go func() {
+		socket := q.conn.socket
+		reply := q.conn.front.Backend.Cluster(subcommand, Asker{socket.LocalAddr(), socket.RemoteAddr(), r.resp3})
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.asking = false
+		q.settle(r, reply)
+	}()
+}
+
+// settle gives a request its reply.
+func (q *queue) settle(r *request, reply []byte) { q.settleSharing(r, reply, len(reply)) }
+
+// settleSharing charges only size for the reply, whose memory other requests may share.
+func (q *queue) settleSharing(r *request, reply []byte, size int) {
+	q.charge(r, size-len(r.Entry))
+	q.replyBytes += r.heldBytes
+	r.reply, r.Entry, r.lane = reply, nil, nil
+	if r.tagged {
+		q.answeredTags = append(q.answeredTags, r)
+	} else if r.keyed && reply[0] == '-' {
+		q.closures.close(r)
+	}
+	if r.tagged || r == q.first {
+		q.work.Signal()
+	}
+	q.room.Signal()
+}
+
+func (q *queue) charge(r *request, size int) {
+	r.heldBytes += size
+	q.heldBytes += size
+	q.limits.heldBytes.Add(int64(size))
+}
+
+// end says that no more will be added. closed says that the client has closed its side between two commands, and broken that the connection failed.
+func (q *queue) end(l library, closed, broken bool) {
+	q.mu.Lock()
+	if l == goRedis && (closed || broken) {
+		q.reviewEnd(broken)
+		broken = true // It never closes only its own side, so nobody waits for the replies.
+	}
+	q.ended, q.abandoned = true, q.abandoned || broken
+	q.work.Signal()
+	q.startReady()
+}
+
+func (q *queue) abandon() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.abandoned = true
+	q.room.Signal()
+	q.startLater()
+}
+
+// awaitIdle reports whether the connection came to be owed no reply, and to have no closed slot, within the time given.
+func (q *queue) awaitIdle(patience time.Duration) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	late := patience <= 0
+	defer time.AfterFunc(patience, func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		late = true
+		q.room.Signal()
+	}).Stop()
+	for q.owed > 0 && !late {
+		q.startLater()
+		q.room.Wait()
+	}
+	return q.owed == 0 && len(q.closures.bySlot) == 0
+}

@@ -1,0 +1,175 @@
+package front
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidwall/redcon"
+
+	"github.com/afloat-raft/afloat/kv/internal/resp"
+)
+
+const (
+	// flushBytes is the most that is gathered for one write.
+	flushBytes = 64 << 10
+	// stuckTime is how long a write waits for the client, before the client counts as not reading.
+	stuckTime = 500 * time.Millisecond
+)
+
+// writer is the state of the goroutine that writes a connection's replies.
+type writer struct {
+	conn     *conn
+	out      []byte
+	writing  atomic.Bool
+	watchdog *time.Timer // calls watch
+}
+
+func (c *conn) writeReplies() {
+	w := &writer{conn: c}
+	w.watchdog = time.AfterFunc(time.Hour, w.watch)
+	defer w.watchdog.Stop()
+	var taken []*request
+	for {
+		if taken = c.queue.take(taken[:0]); len(taken) == 0 {
+			return
+		}
+		for _, r := range taken {
+			if r.reply[0] == '-' {
+				c.front.counts.addErrors(resp.ErrorWord(r.reply), 1+r.repeats)
+			}
+			for range 1 + r.repeats {
+				if w.out = r.appendReply(w.out); len(w.out) >= flushBytes {
+					w.flush()
+				}
+			}
+		}
+		w.flush()
+		c.queue.release(taken)
+		if clear(taken); cap(w.out) > 2*flushBytes {
+			w.out = nil
+		}
+	}
+}
+
+// take waits for replies, and appends them to taken. It appends none only when the connection has ended.
+func (q *queue) take(taken []*request) []*request {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for len(q.answeredTags) == 0 && (q.first == nil || q.first.reply == nil) {
+		if q.ended && q.owed == 0 {
+			return taken
+		}
+		q.work.Wait()
+	}
+	if cap(taken) > 4*maxFlights {
+		taken = nil
+	}
+	taken, q.answeredTags = q.answeredTags, taken
+	q.untaken -= len(taken)
+	for size := 0; q.first != nil && q.first.reply != nil && size < flushBytes; {
+		r := q.first
+		q.first, r.next = r.next, nil
+		q.untaken--
+		r.alone = r.alone && q.untaken == 0
+		if r.keyed && r.reply[0] == '-' {
+			q.told(r)
+			r.reply = withoutInvitation(r.reply)
+		}
+		taken, size = append(taken, r), size+len(r.reply)
+		q.guard.replied(len(r.reply))
+	}
+	if q.first == nil {
+		q.last = nil
+	}
+	q.startLater()
+	return taken
+}
+
+// withoutInvitation rewords a failure at which go-redis or redis-py would send the whole pipeline again, with the commands that were applied.
+func withoutInvitation(failure []byte) []byte {
+	if word := resp.ErrorWord(failure); word == "TRYAGAIN" || word == "CLUSTERDOWN" {
+		return slices.Concat([]byte("-ERR not run:"), failure[1+len(word):])
+	}
+	return failure
+}
+
+// release frees the requests whose replies were written.
+func (q *queue) release(written []*request) {
+	freed := 0
+	for _, r := range written {
+		freed += r.heldBytes
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.owed -= len(written)
+	q.heldBytes -= freed
+	q.replyBytes -= freed
+	q.limits.heldBytes.Add(int64(-freed))
+	q.stuck = false
+	q.room.Signal()
+	q.startLater()
+}
+
+func (r *request) appendReply(out []byte) []byte {
+	if r.tagged {
+		out = redcon.AppendArray(out, 4)
+		for _, n := range [...]uint64{r.tag, r.index, uint64(r.leader)} {
+			out = redcon.AppendUint(out, n)
+		}
+	}
+	switch isNil := bytes.Equal(r.reply, resp.Nil); {
+	case r.Counted && isNil:
+		return redcon.AppendInt(out, 0)
+	case r.Counted && bytes.Equal(r.reply, resp.OK):
+		return redcon.AppendInt(out, 1)
+	case r.resp3 && isNil:
+		return append(out, "_\r\n"...)
+	}
+	return append(out, r.reply...)
+}
+
+func (w *writer) flush() {
+	if len(w.out) == 0 {
+		return
+	}
+	c, timeout := w.conn, w.conn.front.StallTimeout
+	_ = c.socket.SetWriteDeadline(time.Now().Add(timeout))
+	w.writing.Store(true)
+	w.watchdog.Reset(min(stuckTime, timeout/4))
+	_, err := c.stream.Write(w.out)
+	w.writing.Store(false)
+	w.watchdog.Stop()
+	if w.out = w.out[:0]; err == nil {
+		return
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		c.front.counts.stalled.Add(1)
+		c.front.Logger.Warn("dropped a client that does not read its replies", "client", c.socket.RemoteAddr())
+	}
+	c.cut()
+}
+
+// watch is called again and again while a write waits for the client.
+//
+// A client that is dropped sends its pipeline again, with the writes that were applied. One that does not read may
+// still be sending. So it is dropped only if it has fallen silent, and either has never written or holds memory that is running short.
+func (w *writer) watch() {
+	if !w.writing.Load() {
+		return
+	}
+	c, q := w.conn, &w.conn.queue
+	q.mu.Lock()
+	q.stuck = q.replyBytes > 0
+	wrote := q.wrote
+	q.reviewStuck()
+	q.room.Signal()
+	q.mu.Unlock()
+	if c.sending.Swap(false) || wrote && !q.limits.isShort() {
+		_ = c.socket.SetWriteDeadline(time.Now().Add(c.front.StallTimeout))
+	}
+	w.watchdog.Reset(min(stuckTime, c.front.StallTimeout/4))
+}

@@ -1,0 +1,50 @@
+package kv
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// quorumPatience outlasts an election, and is within the timeouts of stock clients.
+	quorumPatience = 3 * time.Second
+	// quorumReads is how many groups are asked at once.
+	quorumReads = 256
+	// A finding is used for quorumLife, and for quorumLifePerGroup more for each group. That bounds the reads that health checks cause.
+	quorumLife, quorumLifePerGroup = 200 * time.Millisecond, 2 * time.Millisecond
+)
+
+// quorumCheck finds out whether groups have a quorum, by a linearizable read from each. All who ask at about the same time share one check.
+type quorumCheck struct {
+	mu          sync.Mutex
+	failedSlots int
+	expires     time.Time
+}
+
+// run returns how many slots were found to have no quorum. It asks no more groups once one has failed, so there may be others.
+// read reports whether the group at a position in t.Groups served a read before ctx ended.
+func (q *quorumCheck) run(t *Topology, read func(ctx context.Context, group int) bool) (failedSlots int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if time.Now().Before(q.expires) {
+		return q.failedSlots
+	}
+	var next, failed atomic.Int64
+	var readers sync.WaitGroup
+	for range min(quorumReads, len(t.Groups)) {
+		readers.Go(func() {
+			for i := int(next.Add(1) - 1); i < len(t.Groups) && failed.Load() == 0; i = int(next.Add(1) - 1) {
+				ctx, cancel := context.WithTimeout(context.Background(), quorumPatience)
+				if first, last := t.slotRange(i); !read(ctx, i) {
+					failed.Add(int64(last - first + 1))
+				}
+				cancel()
+			}
+		})
+	}
+	readers.Wait()
+	q.failedSlots, q.expires = int(failed.Load()), time.Now().Add(quorumLife+time.Duration(len(t.Groups))*quorumLifePerGroup)
+	return q.failedSlots
+}

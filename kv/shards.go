@@ -1,0 +1,79 @@
+package kv
+
+import (
+	"fmt"
+
+	"github.com/tidwall/redcon"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kv/internal/front"
+	"github.com/afloat-raft/afloat/kv/internal/resp"
+)
+
+// describe answers CLUSTER SLOTS, SHARDS, NODES and MYID. It shows each group as a Redis shard, whose master is the group's leader.
+func (t *Topology) describe(subcommand string, self afloat.HostID, resp3 bool) []byte {
+	switch subcommand {
+	case "SLOTS":
+		return t.replySlots()
+	case "SHARDS":
+		return t.replyShards(resp3)
+	case "NODES":
+		return redcon.AppendBulkString(nil, clusterNodes(t, self))
+	case "MYID":
+		return redcon.AppendBulkString(nil, nodeID(self))
+	}
+	return front.UnknownSubcommand(subcommand)
+}
+
+func (t *Topology) replySlots() []byte {
+	var out []byte
+	ranges := 0
+	for i, g := range t.Groups {
+		ids := t.leaderFirst(g)
+		if len(ids) == 0 {
+			continue
+		}
+		ranges++
+		out = t.appendRange(redcon.AppendArray(out, 2+len(ids)), i)
+		for _, id := range ids {
+			host, port := splitAddress(t.Hosts[id])
+			out = redcon.AppendInt(resp.AppendStrings(redcon.AppendArray(out, 3), host), int64(port))
+			out = resp.AppendStrings(out, nodeID(id))
+		}
+	}
+	return append(redcon.AppendArray(nil, ranges), out...)
+}
+
+func (t *Topology) appendRange(out []byte, group int) []byte {
+	first, last := t.slotRange(group)
+	return redcon.AppendInt(redcon.AppendInt(out, int64(first)), int64(last))
+}
+
+func (t *Topology) replyShards(resp3 bool) []byte {
+	out := redcon.AppendArray(nil, len(t.Groups))
+	for i, g := range t.Groups {
+		ids, role := t.leaderFirst(g), "master"
+		out = t.appendRange(redcon.AppendArray(resp.AppendStrings(resp.AppendMap(out, 2, resp3), "slots"), 2), i)
+		out = redcon.AppendArray(resp.AppendStrings(out, "nodes"), len(ids))
+		for _, id := range ids {
+			host, port := splitAddress(t.Hosts[id])
+			out = redcon.AppendInt(resp.AppendStrings(resp.AppendMap(out, 7, resp3), "id", nodeID(id), "port"), int64(port))
+			out = redcon.AppendInt(resp.AppendStrings(out, "ip", host, "endpoint", host, "role", role, "replication-offset"), 0)
+			out, role = resp.AppendStrings(out, "health", "online"), "replica"
+		}
+	}
+	return out
+}
+
+// replyInfo answers CLUSTER INFO, given the slots that were found to have no quorum.
+func replyInfo(failedSlots, nodes, masters int) []byte {
+	state := "ok"
+	if failedSlots > 0 {
+		state = "fail"
+	}
+	return redcon.AppendBulkString(nil, fmt.Sprintf(
+		"cluster_state:%s\r\ncluster_slots_assigned:%d\r\ncluster_slots_ok:%d\r\ncluster_slots_pfail:0\r\ncluster_slots_fail:%d\r\n"+
+			"cluster_known_nodes:%d\r\ncluster_size:%d\r\n", state, Slots, Slots-failedSlots, failedSlots, nodes, masters))
+}
+
+var replyInfoUnfounded = redcon.AppendBulkString(nil, "cluster_state:fail\r\ncluster_slots_assigned:0\r\n")
