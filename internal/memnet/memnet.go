@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"syscall"
 )
 
@@ -20,27 +19,32 @@ const backlog = 4096
 var (
 	mu        sync.Mutex
 	listeners = map[string]*listener{} // by address
-	addresses atomic.Uint32            // how many newAddr has returned
+	lastPort  uint16
+	loopback  = netip.MustParseAddr("127.0.0.1")
 )
 
-// newAddr returns a loopback address that it has not returned before.
-func newAddr() netip.AddrPort {
-	n := addresses.Add(1)
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(n >> 23), byte(n >> 15), 1}), uint16(n)|1<<15)
+// newAddr returns a port of an IP address on which nothing listens. The caller must hold mu.
+func newAddr(ip netip.Addr) netip.AddrPort {
+	for {
+		lastPort = (lastPort + 1) | 1<<15
+		if addr := netip.AddrPortFrom(ip, lastPort); listeners[addr.String()] == nil {
+			return addr
+		}
+	}
 }
 
-// Listen listens on an IP address and port. With port 0 it chooses an address that is not in use.
+// Listen listens on an IP address and port. With port 0 it chooses a port that is not in use.
 func Listen(address string) (net.Listener, error) {
 	addr, err := netip.ParseAddrPort(address)
 	if err != nil {
 		return nil, &net.OpError{Op: "listen", Net: "tcp", Err: err}
 	}
-	if addr.Port() == 0 {
-		addr = newAddr()
-	}
-	l := &listener{addr: net.TCPAddrFromAddrPort(addr), arrived: make(chan net.Conn, backlog), closed: make(chan struct{})}
 	mu.Lock()
 	defer mu.Unlock()
+	if addr.Port() == 0 {
+		addr = newAddr(addr.Addr())
+	}
+	l := &listener{addr: net.TCPAddrFromAddrPort(addr), arrived: make(chan net.Conn, backlog), closed: make(chan struct{})}
 	if listeners[l.addr.String()] != nil {
 		return nil, &net.OpError{Op: "listen", Net: "tcp", Addr: l.addr, Err: syscall.EADDRINUSE}
 	}
@@ -59,7 +63,7 @@ func Dial(ctx context.Context, address string) (net.Conn, error) {
 	if l == nil || len(l.arrived) == backlog {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: syscall.ECONNREFUSED}
 	}
-	there, back, from := newStream(), newStream(), net.TCPAddrFromAddrPort(newAddr())
+	there, back, from := newStream(), newStream(), net.TCPAddrFromAddrPort(newAddr(loopback))
 	l.arrived <- &conn{in: there, out: back, local: l.addr, remote: from}
 	return &conn{in: back, out: there, local: from, remote: l.addr}, nil
 }

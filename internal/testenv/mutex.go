@@ -41,3 +41,19 @@ func (m *RWMutex) RLock() { m.await(func() bool { return !m.writer }, func() { m
 
 // RUnlock undoes RLock.
 func (m *RWMutex) RUnlock() { m.await(always, func() { m.readers-- }) }
+
+// Once is a sync.Once whose function may wait for time to pass.
+type Once struct {
+	mu   RWMutex
+	done bool
+}
+
+// Do calls f unless Do was called before. It returns when the first call has.
+func (o *Once) Do(f func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.done {
+		o.done = true
+		f()
+	}
+}
