@@ -58,8 +58,9 @@ test: ## every test that needs no system package
 	AFLOAT_REAL_CLOCK=1 $(RACE) -parallel 4 -run '$(HOSTS_AT_WORK)' ./test/scenario
 	$(RACE) -c -o bin/fleet.test ./fleet
 	cd fleet && tests=$$(../bin/fleet.test -test.list '^(Test|Fuzz|Example)') && echo "$$tests" | grep -E -v '$(BUSY_FLEETS)' | \
-		GOMAXPROCS=4 xargs -P $(FLEETS_AT_ONCE) -n 1 sh -c 'out=$$(../bin/fleet.test -test.timeout 10m -test.run "^$$0$$" 2>&1) || { echo "$$out"; exit 1; }'
-	CGO_ENABLED=0 $(TEST) -run '$(BUSY_FLEETS)' ./fleet
+		AFLOAT_REAL_CLOCK=1 GOMAXPROCS=4 xargs -P $(FLEETS_AT_ONCE) -n 1 sh -c 'out=$$(../bin/fleet.test -test.timeout 10m -test.run "^$$0$$" 2>&1) || { echo "$$out"; exit 1; }'
+	CGO_ENABLED=0 $(TEST) ./fleet
+	AFLOAT_REAL_CLOCK=1 CGO_ENABLED=0 $(TEST) -run '$(BUSY_FLEETS)' ./fleet
 	CGO_ENABLED=0 $(TEST) ./test/scenario
 	AFLOAT_REAL_CLOCK=1 CGO_ENABLED=0 $(TEST) -parallel $(AT_ONCE) ./test/scenario
 	CGO_ENABLED=0 $(TEST) $(UNRACED)

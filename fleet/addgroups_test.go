@@ -6,98 +6,114 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 func TestAddedGroupsServeInCellsAtTheCommittedLevel(t *testing.T) {
-	f := newFleet(t, 6, 2, 3)
-	f.file.Backend = "pebble"
-	f.up("v2")
-	f.must(f.Commit(f.ctx, Rollout{}))
-	verify := f.write()
-	f.must(f.AddGroups(f.ctx, 6, nil))
-	f.must(f.AddGroups(f.ctx, 6, nil))
-	dir, st := f.expectPlaced(), f.awaitHealth()
-	s := shapeOf(dir.Groups)
-	if _, peers := spread(s.peers); len(dir.Groups) != 6 || len(dir.InitialGroups()) != 2 || peers != 2 || len(s.leads) != 6 || st.Groups.MinAppLevel != 2 {
-		t.Fatalf("the groups are %+v, and %+v", dir.Groups, st.Groups)
-	}
-	for group := afloat.GroupID(3); group <= 6; group++ {
-		if n, err := f.add(group, afloat.RequestID{Client: 1, Seq: 1}); err != nil || n != 1 {
-			t.Fatalf("group %d answers its first write with %d, %v", group, n, err)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 6, 2, 3)
+		f.file.Backend = "pebble"
+		f.up("v2")
+		f.must(f.Commit(f.ctx, Rollout{}))
+		verify := f.write()
+		f.must(f.AddGroups(f.ctx, 6, nil))
+		f.must(f.AddGroups(f.ctx, 6, nil))
+		dir, st := f.expectPlaced(), f.awaitHealth()
+		s := shapeOf(dir.Groups)
+		if _, peers := spread(s.peers); len(dir.Groups) != 6 || len(dir.InitialGroups()) != 2 || peers != 2 || len(s.leads) != 6 || st.Groups.MinAppLevel != 2 {
+			t.Fatalf("the groups are %+v, and %+v", dir.Groups, st.Groups)
 		}
-	}
+		for group := afloat.GroupID(3); group <= 6; group++ {
+			if n, err := f.add(group, afloat.RequestID{Client: 1, Seq: 1}); err != nil || n != 1 {
+				t.Fatalf("group %d answers its first write with %d, %v", group, n, err)
+			}
+		}
 
-	f.stop(6)
-	f.must(f.AddGroups(f.ctx, 8, nil))
-	if held := f.known.Load().HeldBy(1); len(held) != 6 {
-		t.Fatalf("only one cell is whole, and its host 1 holds %v", held)
-	}
-	verify()
+		f.stop(6)
+		f.must(f.AddGroups(f.ctx, 8, nil))
+		if held := f.known.Load().HeldBy(1); len(held) != 6 {
+			t.Fatalf("only one cell is whole, and its host 1 holds %v", held)
+		}
+		verify()
+	})
 }
 
 func TestAGroupWhoseFounderDiesIsAddedOnceThatIsBack(t *testing.T) {
-	f := startFleet(t, 3, 1, 3, "v1")
-	verify := f.write()
-	err := f.newClient(ClientOptions{Patience: 4 * time.Second}).AddGroups(f.ctx, 2, func(e Event) {
-		if e.Phase == PhaseFounding {
-			f.stop(3)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		verify := f.write()
+		err := f.newClient(ClientOptions{Patience: 4 * time.Second}).AddGroups(f.ctx, 2, func(e Event) {
+			if e.Phase == PhaseFounding {
+				f.stop(3)
+			}
+		})
+		f.mustFail(err, nil, "group 2 is not founded")
+		f.stop(2)
+		f.must(f.start(2, "v1"))
+		if dir := f.agent(2).Directory(); dir == nil || len(dir.Groups) != 1 {
+			t.Fatalf("meanwhile a host that restarts routes by %+v", dir)
 		}
-	})
-	f.mustFail(err, nil, "group 2 is not founded")
-	f.stop(2)
-	f.must(f.start(2, "v1"))
-	if dir := f.agent(2).Directory(); dir == nil || len(dir.Groups) != 1 {
-		t.Fatalf("meanwhile a host that restarts routes by %+v", dir)
-	}
 
-	f.must(f.start(3, "v1"))
-	f.must(f.AddGroups(f.ctx, 2, nil))
-	f.expectPlaced()
-	if n, err := f.add(2, afloat.RequestID{Client: 1, Seq: 1}); err != nil || n != 1 {
-		t.Fatalf("the first write: %d, %v", n, err)
-	}
-	verify()
+		f.must(f.start(3, "v1"))
+		f.must(f.AddGroups(f.ctx, 2, nil))
+		f.expectPlaced()
+		if n, err := f.add(2, afloat.RequestID{Client: 1, Seq: 1}); err != nil || n != 1 {
+			t.Fatalf("the first write: %d, %v", n, err)
+		}
+		verify()
+	})
 }
 
 // A directory that was restored from a backup has forgotten the groups that were added since.
 func TestNoGroupIsAddedUnderTheNumberOfOneThatTheDirectoryHasForgotten(t *testing.T) {
-	f := startFleet(t, 6, 1, 3, "v1")
-	_, err := f.agent(4).Host().Create(f.ctx, 2, f.agent(4).Directory().Kind, 4, 5, 6)
-	f.must(err)
-	f.mustFail(f.AddGroups(f.ctx, 2, nil), ErrRefused, "a second history")
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 6, 1, 3, "v1")
+		_, err := f.agent(4).Host().Create(f.ctx, 2, f.agent(4).Directory().Kind, 4, 5, 6)
+		f.must(err)
+		f.mustFail(f.AddGroups(f.ctx, 2, nil), ErrRefused, "a second history")
+	})
 }
 
 // A directory that was restored may have a group as pending that has since served, and moved to other hosts.
 func TestNoPendingGroupIsFoundedWhileOtherHostsHoldIt(t *testing.T) {
-	f := startFleet(t, 6, 1, 3, "v1")
-	ctx, cancel := context.WithCancel(f.ctx)
-	defer cancel()
-	f.mustFail(f.AddGroups(ctx, 2, func(e Event) {
-		if e.Phase == PhaseFounding {
-			cancel()
-		}
-	}), context.Canceled, "")
-	dir := f.known.Load()
-	others := except(dir.hostIDs(), dir.Pending[0].Hosts...)
-	_, err := f.agent(others[0]).Host().CreateGroup(f.ctx, afloat.NewGroup{ID: 2, Kind: dir.Kind, Founders: others, NeverServed: true})
-	f.must(err)
-	f.mustFail(f.AddGroups(f.ctx, 2, nil), ErrRefused, "a second history")
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 6, 1, 3, "v1")
+		ctx, cancel := context.WithCancel(f.ctx)
+		defer cancel()
+		f.mustFail(f.AddGroups(ctx, 2, func(e Event) {
+			if e.Phase == PhaseFounding {
+				cancel()
+			}
+		}), context.Canceled, "")
+		dir := f.known.Load()
+		others := except(dir.hostIDs(), dir.Pending[0].Hosts...)
+		_, err := f.agent(others[0]).Host().CreateGroup(f.ctx, afloat.NewGroup{ID: 2, Kind: dir.Kind, Founders: others, NeverServed: true})
+		f.must(err)
+		f.mustFail(f.AddGroups(f.ctx, 2, nil), ErrRefused, "a second history")
+	})
 }
 
 // The leader may be on a host that the restored directory has forgotten too.
 func TestAFollowerAloneKeepsItsGroupsNumberFromBeingUsedAgain(t *testing.T) {
-	f := startFleet(t, 3, 1, 3, "v1")
-	_, err := f.agent(1).Host().Create(f.ctx, 2, f.agent(1).Directory().Kind, 1, 2, 3)
-	f.must(err)
-	f.must(retry(f.ctx, forever, func() error {
-		if report, err := f.Report(f.ctx, 3); err != nil || len(report.Adrift) > 0 {
-			return errAgain
-		}
-		return nil
-	}))
-	report, err := f.Report(f.ctx, 3)
-	f.must(err)
-	s := newSurvey(f.agent(3).Directory())
-	s.reports[3] = &report
-	f.mustFail(s.checkUnused(2), ErrRefused, "host 3 holds a group 2")
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		_, err := f.agent(1).Host().Create(f.ctx, 2, f.agent(1).Directory().Kind, 1, 2, 3)
+		f.must(err)
+		f.must(retry(f.ctx, forever, func() error {
+			if report, err := f.Report(f.ctx, 3); err != nil || len(report.Adrift) > 0 {
+				return errAgain
+			}
+			return nil
+		}))
+		report, err := f.Report(f.ctx, 3)
+		f.must(err)
+		s := newSurvey(f.agent(3).Directory())
+		s.reports[3] = &report
+		f.mustFail(s.checkUnused(2), ErrRefused, "host 3 holds a group 2")
+	})
 }

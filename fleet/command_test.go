@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // stallInCommand starts a rollout whose driver freezes while its command for host 1 has done nothing yet.
@@ -36,6 +38,8 @@ func (f *testFleet) succeed(patience time.Duration, r Rollout) error {
 }
 
 func TestNoPeerIsRestartedWhileASupersededDriversCommandMayStillAct(t *testing.T) {
+	t.Parallel()
+	testenv.NeedsRealClock(t) // it waits for a shell
 	f := startFleet(t, 3, 2, 3, "v1")
 	thaw := f.stallInCommand()
 	f.mustFail(f.succeed(2*time.Second, Rollout{}), nil, "restart command", "host 1")
@@ -59,6 +63,8 @@ func TestNoPeerIsRestartedWhileASupersededDriversCommandMayStillAct(t *testing.T
 }
 
 func TestTheOperatorCanSayThatACommandIsDead(t *testing.T) {
+	t.Parallel()
+	testenv.NeedsRealClock(t) // it waits for a shell
 	f := startFleet(t, 3, 2, 3, "v1")
 	f.mustFail(f.stallInCommand()(), context.Canceled) // what the command has started may outlive it
 	f.mustFail(f.succeed(2*time.Second, Rollout{}), nil, "host 1", "--forget-commands")

@@ -8,11 +8,14 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/certs"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 func TestAnAdminConnectionEndsWithTheCertificateOfEitherEnd(t *testing.T) {
+	testenv.NeedsRealClock(t) // its server has a real socket
 	for name, brief := range map[string]certs.Role{"the caller's": certs.Operator, "the host's": certs.Host} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			f := newFleet(t, 1, 1, 1)
 			authority, expiry := f.secure(), time.Now().Add(3*time.Second).Truncate(time.Second)
 			credential := func(role certs.Role) *certs.Credential {

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,6 +26,7 @@ import (
 	"github.com/afloat-raft/afloat/backend/flat"
 	"github.com/afloat-raft/afloat/backend/pebble"
 	"github.com/afloat-raft/afloat/certs"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // counter adds one for every command.
@@ -49,7 +52,20 @@ func (c *counter) Snapshot(afloat.Point) func(io.Writer) error {
 	return func(w io.Writer) error { return binary.Write(w, binary.BigEndian, n) }
 }
 
-// testFleet runs hosts in this process, on real sockets and disks, and is their supervisor.
+// Every testFleet is on the network of testenv. What listens on 127.0.0.1, such as an httptest.Server, has a real socket.
+func init() {
+	if testenv.RealClock {
+		return
+	}
+	testNetwork = &network{listen: testenv.Listen, dial: func(ctx context.Context, address string) (net.Conn, error) {
+		if strings.HasPrefix(address, "127.0.0.1:") {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+		return testenv.Dial(ctx, address)
+	}}
+}
+
+// testFleet runs hosts in this process, on real disks, and is their supervisor. It belongs inside testenv.Run.
 type testFleet struct {
 	*Client
 	t       *testing.T
@@ -67,23 +83,22 @@ type testFleet struct {
 	restarting map[afloat.HostID]bool
 	restarts   int
 	supervised sync.WaitGroup
-	broken     atomic.Bool  // release v2 does not start
-	deaf       atomic.Bool  // release v2 starts, but shares no dialect with v1
-	slow       sync.RWMutex // while it is held, pebble reads nothing back
-	rotten     atomic.Bool  // pebble reads back other bytes than it was given
+	broken     atomic.Bool     // release v2 does not start
+	deaf       atomic.Bool     // release v2 starts, but shares no dialect with v1
+	slow       testenv.RWMutex // while it is held, pebble reads nothing back
+	rotten     atomic.Bool     // pebble reads back other bytes than it was given
 }
 
 // newFleet describes hosts in as many zones as there are replicas. It starts none.
 func newFleet(t *testing.T, hosts, groups, replicas int) *testFleet {
 	t.Helper()
-	t.Parallel()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute+time.Duration(hosts)*time.Second)
 	f := &testFleet{
 		t: t, ctx: ctx, root: t.TempDir(), runtime: afloattest.RuntimeDir(t), ip: "127.0.0.1", file: Cluster{Name: "test", Groups: groups, Replicas: replicas},
 		agents: map[afloat.HostID]*Agent{}, options: map[afloat.HostID]Options{}, restarting: map[afloat.HostID]bool{},
 	}
 	f.file.FirstRollout = &Ends{From: Goal{"v1", "flat"}, To: Goal{"v2", "pebble"}}
-	if runtime.GOOS == "linux" { // an address of its own, so that nobody takes a port during a restart
+	if runtime.GOOS == "linux" || !testenv.RealClock { // an address of its own, so that nobody takes a port during a restart
 		f.ip = fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
 	}
 	for i := range hosts {
@@ -122,7 +137,7 @@ func (f *testFleet) describe(id afloat.HostID, zone string) Host {
 	addr := func() string {
 		for {
 			addr := fmt.Sprintf("%s:%d", f.ip, 21000+lastPort.Add(1)%9000)
-			if l, err := net.Listen("tcp", addr); err == nil && l.Close() == nil {
+			if l, err := testenv.Listen(addr); err == nil && l.Close() == nil {
 				return addr
 			}
 		}
@@ -150,6 +165,26 @@ func (f *testFleet) newClient(o ClientOptions) *Client {
 	return c
 }
 
+func listenTLS(address string, config *tls.Config) (net.Listener, error) {
+	l, err := testenv.Listen(address)
+	if err != nil {
+		return nil, err
+	}
+	return tls.NewListener(l, config), nil
+}
+
+func (f *testFleet) dialTLS(address string, config *tls.Config) (*tls.Conn, error) {
+	raw, err := testenv.Dial(f.ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(raw, config)
+	if err := conn.HandshakeContext(f.ctx); err != nil {
+		return nil, errors.Join(err, raw.Close())
+	}
+	return conn, nil
+}
+
 func (f *testFleet) config(id afloat.HostID, release string) afloat.Config {
 	kind := afloat.Kind{Name: "counter", Level: 1, New: func(afloat.GroupID) afloat.StateMachine { return new(counter) }}
 	if id == f.skewed {
@@ -162,6 +197,7 @@ func (f *testFleet) config(id afloat.HostID, release string) afloat.Config {
 		ID: id, Dir: filepath.Join(f.root, fmt.Sprint("host-", id)), RuntimeDir: filepath.Join(f.runtime, fmt.Sprint("run-", id)),
 		Release: afloat.V1(flat.Driver(flat.SegmentBytes(256 << 10))), Shards: 1, Logger: slog.New(slog.DiscardHandler),
 	}
+	c.Budget.Off = !testenv.RealClock // backends wait for the budget while they hold mutexes, which stops a fake clock
 	if os.Getenv("AFLOAT_LOG") != "" {
 		c.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
@@ -412,7 +448,7 @@ func (f *testFleet) write() (verify func()) {
 type cord struct {
 	http.RoundTripper
 	cut    atomic.Bool
-	frozen sync.RWMutex
+	frozen testenv.RWMutex
 	after  func(*http.Request)
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // importIntoItsCluster imports a backup into the cluster that it is of.
@@ -45,52 +46,58 @@ func (f *testFleet) backUp(hosts ...afloat.HostID) map[afloat.HostID][]byte {
 func TestAFleetThatIsRestoredAsANewClusterGoesByTheNewIDEverywhere(t *testing.T) {
 	for name, snapshot := range map[string]bool{"the id is in the log": false, "the id is in a snapshot": true} {
 		t.Run(name, func(t *testing.T) {
-			f := startFleet(t, 4, 1, 3, "v1")
-			f.write()()
-			before, err := f.count(1)
-			f.must(err)
-			dir, err := f.Directory(f.ctx)
-			f.must(err)
-			for _, id := range dir.Own.Hosts {
-				if snapshot {
-					f.must(f.agent(id).Host().Group(DirectoryGroup).Snapshot(f.ctx))
-				}
-			}
-			backups := f.backUp(1, 2, 3, 4)
-			for range 2 {
-				fork := dir.ClusterID.Fork()
-				f.stop(1, 2, 3, 4)
-				f.restoreInto(fork, backups, 1, 2, 3, 4)
-				f.accept(1, 2, 3, 4)
-				for _, group := range []afloat.GroupID{DirectoryGroup, 1} {
-					f.must(f.Recover(f.ctx, f.planRecovery(group)))
-				}
-				if st := f.awaitHealth(); st.ClusterID != fork {
-					t.Fatalf("the fleet was restored as %s, and shows %s", fork, st.ClusterID)
-				}
-				f.expectRoutedBy(fork, 1, 1, 2, 3, 4)
-				f.expectCount(before)
-				_, err = f.onGroup(1, func(g *afloat.Group) ([]byte, error) { return g.Propose(f.ctx, []byte("+")) })
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				f := startFleet(t, 4, 1, 3, "v1")
+				f.write()()
+				before, err := f.count(1)
 				f.must(err)
-			}
+				dir, err := f.Directory(f.ctx)
+				f.must(err)
+				for _, id := range dir.Own.Hosts {
+					if snapshot {
+						f.must(f.agent(id).Host().Group(DirectoryGroup).Snapshot(f.ctx))
+					}
+				}
+				backups := f.backUp(1, 2, 3, 4)
+				for range 2 {
+					fork := dir.ClusterID.Fork()
+					f.stop(1, 2, 3, 4)
+					f.restoreInto(fork, backups, 1, 2, 3, 4)
+					f.accept(1, 2, 3, 4)
+					for _, group := range []afloat.GroupID{DirectoryGroup, 1} {
+						f.must(f.Recover(f.ctx, f.planRecovery(group)))
+					}
+					if st := f.awaitHealth(); st.ClusterID != fork {
+						t.Fatalf("the fleet was restored as %s, and shows %s", fork, st.ClusterID)
+					}
+					f.expectRoutedBy(fork, 1, 1, 2, 3, 4)
+					f.expectCount(before)
+					_, err = f.onGroup(1, func(g *afloat.Group) ([]byte, error) { return g.Propose(f.ctx, []byte("+")) })
+					f.must(err)
+				}
+			})
 		})
 	}
 }
 
 // The rehearsal runs at the address of host 3. It has recovered both groups, and has retired hosts 1 and 2.
 func TestLiveHostsServeBesideARehearsalThatHasRetiredThem(t *testing.T) {
-	f := startFleet(t, 3, 1, 3, "v1")
-	live := f.awaitHealth().ClusterID
-	f.rehearseInPlaceOf3(live.Fork())
-	rehearsal := f.Client
-	f.must(errors.Join(f.start(1, "v1"), f.start(2, "v1")))
-	for _, id := range []afloat.HostID{1, 2} {
-		_, err := f.agent(id).Host().Group(1).Propose(f.ctx, []byte("+"))
-		f.must(err)
-	}
-	f.expectRoutedBy(live, 1, 1, 2)
-	refusal := rehearsal.call(f.ctx, f.file.Hosts[0], time.Second, "/v1/drain", order{}, nil)
-	if st, err := f.agent(1).Host().Status(f.ctx); refusal == nil || err != nil || st.Replicas.Draining {
-		t.Fatalf("the rehearsal's order to drain a live host gave %v, and left it draining: %v (%v)", refusal, st.Replicas.Draining, err)
-	}
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		live := f.awaitHealth().ClusterID
+		f.rehearseInPlaceOf3(live.Fork())
+		rehearsal := f.Client
+		f.must(errors.Join(f.start(1, "v1"), f.start(2, "v1")))
+		for _, id := range []afloat.HostID{1, 2} {
+			_, err := f.agent(id).Host().Group(1).Propose(f.ctx, []byte("+"))
+			f.must(err)
+		}
+		f.expectRoutedBy(live, 1, 1, 2)
+		refusal := rehearsal.call(f.ctx, f.file.Hosts[0], time.Second, "/v1/drain", order{}, nil)
+		if st, err := f.agent(1).Host().Status(f.ctx); refusal == nil || err != nil || st.Replicas.Draining {
+			t.Fatalf("the rehearsal's order to drain a live host gave %v, and left it draining: %v (%v)", refusal, st.Replicas.Draining, err)
+		}
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/testenv"
 	"github.com/afloat-raft/afloat/status"
 )
 
@@ -24,34 +25,37 @@ func jointMembers() (members []afloat.MemberStatus) {
 
 // The hosts are real, and are made to report that membership, since it lasts only a round trip.
 func TestAGroupThatLosesHalfOfAJointMembershipMayBeRecovered(t *testing.T) {
-	f := newFleet(t, 9, 1, 5)
-	f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1, 2, 4, 5, 7}}, []afloat.HostID{1, 2, 3}
-	f.up("v1").awaitHealth()
-	f.stop(7, 8, 9)
-	c := f.newClient(ClientOptions{})
-	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
-		resp, err := send()
-		if err != nil || r.URL.Path != "/v1/report" && r.URL.Path != "/v1/groups" {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 9, 1, 5)
+		f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1, 2, 4, 5, 7}}, []afloat.HostID{1, 2, 3}
+		f.up("v1").awaitHealth()
+		f.stop(7, 8, 9)
+		c := f.newClient(ClientOptions{})
+		c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+			resp, err := send()
+			if err != nil || r.URL.Path != "/v1/report" && r.URL.Path != "/v1/groups" {
+				return resp, err
+			}
+			var report Report
+			var groups []afloat.GroupStatus
+			answer := map[string]any{"/v1/report": &report, "/v1/groups": &groups}[r.URL.Path]
+			if err := errors.Join(json.NewDecoder(resp.Body).Decode(answer), resp.Body.Close()); err != nil {
+				return nil, err
+			}
+			report.Led = slices.DeleteFunc(report.Led, func(r Replica) bool { return r.Group == 1 })
+			if i := slices.IndexFunc(groups, func(g afloat.GroupStatus) bool { return g.Group == 1 }); i >= 0 {
+				groups[i].Leader, groups[i].Seat, groups[i].Members = 0, afloat.GroupStatus{}.Seat, jointMembers()
+			}
+			data, err := json.Marshal(answer)
+			resp.Body = io.NopCloser(bytes.NewReader(data))
 			return resp, err
+		}}
+		plan, err := c.PlanRecovery(f.ctx, 1, []afloat.HostID{7, 8, 9})
+		if f.must(err); len(plan.Others) != 3 {
+			t.Fatalf("the plan is %+v", plan)
 		}
-		var report Report
-		var groups []afloat.GroupStatus
-		answer := map[string]any{"/v1/report": &report, "/v1/groups": &groups}[r.URL.Path]
-		if err := errors.Join(json.NewDecoder(resp.Body).Decode(answer), resp.Body.Close()); err != nil {
-			return nil, err
-		}
-		report.Led = slices.DeleteFunc(report.Led, func(r Replica) bool { return r.Group == 1 })
-		if i := slices.IndexFunc(groups, func(g afloat.GroupStatus) bool { return g.Group == 1 }); i >= 0 {
-			groups[i].Leader, groups[i].Seat, groups[i].Members = 0, afloat.GroupStatus{}.Seat, jointMembers()
-		}
-		data, err := json.Marshal(answer)
-		resp.Body = io.NopCloser(bytes.NewReader(data))
-		return resp, err
-	}}
-	plan, err := c.PlanRecovery(f.ctx, 1, []afloat.HostID{7, 8, 9})
-	if f.must(err); len(plan.Others) != 3 {
-		t.Fatalf("the plan is %+v", plan)
-	}
+	})
 }
 
 func TestStatusCountsBothHalvesOfAJointMembership(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // meddler stands between a client and the hosts. send passes the request on.
@@ -33,73 +34,85 @@ func (f *testFleet) reboot(id afloat.HostID, release string) {
 func TestAHostThatCrashesAtAnyStepIsTakenThroughAgain(t *testing.T) {
 	for _, path := range []string{"/v1/drain", "/v1/restart", "/v1/storage/migrate"} {
 		t.Run(path, func(t *testing.T) {
-			f := startFleet(t, 3, 2, 3, "v1")
-			verify := f.write()
-			c := f.newClient(ClientOptions{})
-			var crash sync.Once
-			c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
-				if r.URL.Path == path {
-					crash.Do(func() { f.reboot(1, "v1") })
-				}
-				return send()
-			}}
-			f.must(c.Forward(f.ctx, Rollout{}))
-			f.expectAll("v2", "pebble", "flat")
-			verify()
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				f := startFleet(t, 3, 2, 3, "v1")
+				verify := f.write()
+				c := f.newClient(ClientOptions{})
+				var crash testenv.Once
+				c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+					if r.URL.Path == path {
+						crash.Do(func() { f.reboot(1, "v1") })
+					}
+					return send()
+				}}
+				f.must(c.Forward(f.ctx, Rollout{}))
+				f.expectAll("v2", "pebble", "flat")
+				verify()
+			})
 		})
 	}
 }
 
 func TestAHostThatCrashesAtEveryOrderHaltsTheRollout(t *testing.T) {
-	f := startFleet(t, 3, 2, 3, "v1")
-	c := f.newClient(ClientOptions{})
-	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
-		if r.URL.Path == "/v1/restart" {
-			f.reboot(1, "v1")
-		}
-		return send()
-	}}
-	f.mustFail(c.Forward(f.ctx, Rollout{}), nil, "host 1", "came back on v1")
-	f.expectAll("v1", "flat", "")
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 2, 3, "v1")
+		c := f.newClient(ClientOptions{})
+		c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+			if r.URL.Path == "/v1/restart" {
+				f.reboot(1, "v1")
+			}
+			return send()
+		}}
+		f.mustFail(c.Forward(f.ctx, Rollout{}), nil, "host 1", "came back on v1")
+		f.expectAll("v1", "flat", "")
+	})
 }
 
 // Every answer takes longer than a host may take before status counts it as down.
 func TestADriverWaitsForHostsThatAnswerSlowly(t *testing.T) {
-	f := newFleet(t, 3, 1, 3)
-	f.file.Backend = "pebble"
-	f.up("v2")
-	c := f.newClient(ClientOptions{})
-	_, err := c.Directory(f.ctx)
-	f.must(err)
-	c.timeout = 20 * time.Millisecond
-	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
-		if err := sleep(r.Context(), 2*c.timeout); err != nil {
-			return nil, err
-		}
-		return send()
-	}}
-	f.must(c.Forward(f.ctx, Rollout{From: Goal{"v2", "pebble"}, To: Goal{"v2", "flat"}}))
-	f.must(c.Forward(f.ctx, Rollout{To: Goal{Backend: "pebble"}}))
-	f.must(c.Commit(f.ctx, Rollout{}))
-	f.expectCommitted()
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 1, 3)
+		f.file.Backend = "pebble"
+		f.up("v2")
+		c := f.newClient(ClientOptions{})
+		_, err := c.Directory(f.ctx)
+		f.must(err)
+		c.timeout = 20 * time.Millisecond
+		c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+			if err := sleep(r.Context(), 2*c.timeout); err != nil {
+				return nil, err
+			}
+			return send()
+		}}
+		f.must(c.Forward(f.ctx, Rollout{From: Goal{"v2", "pebble"}, To: Goal{"v2", "flat"}}))
+		f.must(c.Forward(f.ctx, Rollout{To: Goal{Backend: "pebble"}}))
+		f.must(c.Commit(f.ctx, Rollout{}))
+		f.expectCommitted()
+	})
 }
 
 // Each look at the fleet misses one leader, as when leadership is on the move somewhere at all times.
 func TestARolloutBeginsThoughNoOneLookFindsEveryLeader(t *testing.T) {
-	f := startFleet(t, 3, 6, 3, "v2")
-	f.awaitStatus("every host leads", func(st Status) bool { return st.Healthy && st.Groups.Displaced == 0 })
-	c := f.newClient(ClientOptions{})
-	var begun atomic.Bool
-	var looks [3]atomic.Int32
-	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
-		i := slices.IndexFunc(f.file.Hosts, func(h Host) bool { return h.Admin == r.URL.Host })
-		if r.URL.Path == "/v1/report" && !begun.Load() && int(looks[i].Add(1))%len(looks) == i {
-			return nil, errors.New("lost")
-		}
-		return send()
-	}}
-	f.must(c.Forward(f.ctx, Rollout{OnEvent: func(Event) { begun.Store(true) }}))
-	f.expectAll("v2", "pebble", "flat")
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 6, 3, "v2")
+		f.awaitStatus("every host leads", func(st Status) bool { return st.Healthy && st.Groups.Displaced == 0 })
+		c := f.newClient(ClientOptions{})
+		var begun atomic.Bool
+		var looks [3]atomic.Int32
+		c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+			i := slices.IndexFunc(f.file.Hosts, func(h Host) bool { return h.Admin == r.URL.Host })
+			if r.URL.Path == "/v1/report" && !begun.Load() && int(looks[i].Add(1))%len(looks) == i {
+				return nil, errors.New("lost")
+			}
+			return send()
+		}}
+		f.must(c.Forward(f.ctx, Rollout{OnEvent: func(Event) { begun.Store(true) }}))
+		f.expectAll("v2", "pebble", "flat")
+	})
 }
 
 func TestOnlyATroubleThatLastsInOneGroupIsOverdue(t *testing.T) {
@@ -122,26 +135,29 @@ func TestOnlyATroubleThatLastsInOneGroupIsOverdue(t *testing.T) {
 }
 
 func TestACopyThatEndsDoesNotExcuseALostSpare(t *testing.T) {
-	f := startFleet(t, 3, 2, 3, "v2")
-	f.awaitHealth()
-	c := f.newClient(ClientOptions{Patience: 2 * time.Second})
-	var stopped atomic.Bool
-	goOn := sync.OnceFunc(f.slow.Unlock)
-	defer goOn()
-	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
-		if r.URL.Path == "/v1/report" && stopped.Load() {
-			goOn()
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 2, 3, "v2")
+		f.awaitHealth()
+		c := f.newClient(ClientOptions{Patience: 2 * time.Second})
+		var stopped atomic.Bool
+		goOn := sync.OnceFunc(f.slow.Unlock)
+		defer goOn()
+		c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+			if r.URL.Path == "/v1/report" && stopped.Load() {
+				goOn()
+			}
+			return send()
+		}}
+		f.slow.Lock()
+		f.mustFail(c.Forward(f.ctx, Rollout{OnEvent: func(e Event) {
+			if e.Phase == PhaseCopying || e.Phase == PhaseVerifying {
+				f.stop(3)
+				stopped.Store(true)
+			}
+		}}), nil, "lost its spare replica", "host 3")
+		if st := f.agent(2).Host().Storage().Status(); st.Authority != "flat" || st.Mirror != "" {
+			t.Errorf("the rollout went on to host 2: %+v", st)
 		}
-		return send()
-	}}
-	f.slow.Lock()
-	f.mustFail(c.Forward(f.ctx, Rollout{OnEvent: func(e Event) {
-		if e.Phase == PhaseCopying || e.Phase == PhaseVerifying {
-			f.stop(3)
-			stopped.Store(true)
-		}
-	}}), nil, "lost its spare replica", "host 3")
-	if st := f.agent(2).Host().Storage().Status(); st.Authority != "flat" || st.Mirror != "" {
-		t.Errorf("the rollout went on to host 2: %+v", st)
-	}
+	})
 }

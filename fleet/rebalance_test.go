@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // balanced returns a directory after a rebalance over all its hosts, and the plan that leads there.
@@ -77,47 +79,53 @@ func TestARebalanceOfAnyFleetKeepsZonesAndLeavesNothingToDo(t *testing.T) {
 }
 
 func TestARebalanceThatIsKilledGoesOnToTheSameAim(t *testing.T) {
-	f := newFleet(t, 6, 6, 3)
-	f.file.Placement = scattered
-	f.up("v1")
-	verify := f.write()
-	r := Rebalance{Policy: Policy{CellSize: 3}}
-	for kills := 0; ; kills++ {
-		c := f.newClient(ClientOptions{Lease: 60 * time.Millisecond})
-		line := attachCord(c)
-		ctx, kill := context.WithCancel(f.ctx)
-		line.cutAfter(2, kill)
-		err := c.Rebalance(ctx, r)
-		kill()
-		if line.cut.Load() {
-			r = Rebalance{}
-		} else if !errors.Is(err, ErrClaimed) {
-			if f.must(err); kills < 2 {
-				t.Fatalf("it was killed only %d times", kills)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 6, 6, 3)
+		f.file.Placement = scattered
+		f.up("v1")
+		verify := f.write()
+		r := Rebalance{Policy: Policy{CellSize: 3}}
+		for kills := 0; ; kills++ {
+			c := f.newClient(ClientOptions{Lease: 60 * time.Millisecond})
+			line := attachCord(c)
+			ctx, kill := context.WithCancel(f.ctx)
+			line.cutAfter(2, kill)
+			err := c.Rebalance(ctx, r)
+			kill()
+			if line.cut.Load() {
+				r = Rebalance{}
+			} else if !errors.Is(err, ErrClaimed) {
+				if f.must(err); kills < 2 {
+					t.Fatalf("it was killed only %d times", kills)
+				}
+				break
 			}
-			break
 		}
-	}
-	if s := shapeOf(f.expectPlaced().all()); fmt.Sprint(s.peers) != "map[1:2 2:2 3:2 4:2 5:2 6:2]" {
-		t.Errorf("the hosts' peers are %v", s.peers)
-	}
-	verify()
+		if s := shapeOf(f.expectPlaced().all()); fmt.Sprint(s.peers) != "map[1:2 2:2 3:2 4:2 5:2 6:2]" {
+			t.Errorf("the hosts' peers are %v", s.peers)
+		}
+		verify()
+	})
 }
 
 func TestARebalanceChangesTheNumberOfReplicas(t *testing.T) {
-	f := startFleet(t, 5, 2, 5, "v1")
-	verify := f.write()
-	f.mustFail(f.Rebalance(f.ctx, Rebalance{Replicas: 2}), ErrRefused, "fewer than three")
-	f.mustFail(f.Rebalance(f.ctx, Rebalance{Replicas: 7}), ErrRefused, "as many hosts")
-	for _, replicas := range []int{3, 5} {
-		f.must(f.Rebalance(f.ctx, Rebalance{Replicas: replicas}))
-		for _, p := range f.expectPlaced().all() {
-			if len(p.Hosts) != replicas || p.Replicas != replicas {
-				t.Fatalf("%+v, want %d replicas", p, replicas)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 5, 2, 5, "v1")
+		verify := f.write()
+		f.mustFail(f.Rebalance(f.ctx, Rebalance{Replicas: 2}), ErrRefused, "fewer than three")
+		f.mustFail(f.Rebalance(f.ctx, Rebalance{Replicas: 7}), ErrRefused, "as many hosts")
+		for _, replicas := range []int{3, 5} {
+			f.must(f.Rebalance(f.ctx, Rebalance{Replicas: replicas}))
+			for _, p := range f.expectPlaced().all() {
+				if len(p.Hosts) != replicas || p.Replicas != replicas {
+					t.Fatalf("%+v, want %d replicas", p, replicas)
+				}
 			}
 		}
-	}
-	f.stop(5)
-	f.mustFail(f.Rebalance(f.ctx, Rebalance{}), ErrRefused, "afloat repair")
-	verify()
+		f.stop(5)
+		f.mustFail(f.Rebalance(f.ctx, Rebalance{}), ErrRefused, "afloat repair")
+		verify()
+	})
 }

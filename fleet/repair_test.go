@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 func (f *testFleet) repair(dead ...afloat.HostID) error {
@@ -21,61 +22,73 @@ func (f *testFleet) repair(dead ...afloat.HostID) error {
 }
 
 func TestAGroupWithOneVoterIsNotHealthy(t *testing.T) {
-	f := startFleet(t, 3, 0, 3, "v1")
-	f.awaitHealth()
-	f.stop(1, 2)
-	f.must(f.Recover(f.ctx, f.planRecovery(DirectoryGroup, 1, 2)))
-	f.must(errors.Join(f.RemoveHost(f.ctx, 1, nil), f.RemoveHost(f.ctx, 2, nil)))
-	st := f.awaitStatus("the hosts are retired", func(st Status) bool { return len(st.Hosts) == 1 })
-	if st.Healthy || !strings.Contains(st.Next, "afloat repair") {
-		t.Fatalf("the directory has one voter of three; status has the problems %q, and says: %s", st.Problems, st.Next)
-	}
-	if err := f.repair(); err == nil || !strings.Contains(err.Error(), "start one with --join") {
-		t.Fatalf("a repair with no host to use: %v", err)
-	}
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 0, 3, "v1")
+		f.awaitHealth()
+		f.stop(1, 2)
+		f.must(f.Recover(f.ctx, f.planRecovery(DirectoryGroup, 1, 2)))
+		f.must(errors.Join(f.RemoveHost(f.ctx, 1, nil), f.RemoveHost(f.ctx, 2, nil)))
+		st := f.awaitStatus("the hosts are retired", func(st Status) bool { return len(st.Hosts) == 1 })
+		if st.Healthy || !strings.Contains(st.Next, "afloat repair") {
+			t.Fatalf("the directory has one voter of three; status has the problems %q, and says: %s", st.Problems, st.Next)
+		}
+		if err := f.repair(); err == nil || !strings.Contains(err.Error(), "start one with --join") {
+			t.Fatalf("a repair with no host to use: %v", err)
+		}
+	})
 }
 
 func TestAHostThatWasRepairedAwayReturnsAsASpare(t *testing.T) {
-	f := startFleet(t, 6, 4, 3, "v1")
-	verify := f.write()
-	f.mustFail(f.repair(1), ErrRefused, "not dead")
-	f.stop(1)
-	f.awaitStatus("two groups are short", func(st Status) bool { return st.Groups.UnderReplicated == 2 })
-	f.must(f.repair())
-	if st := f.awaitStatus("none is", func(st Status) bool { return st.Groups.UnderReplicated == 0 }); len(st.Directory.HeldBy(4)) != 5 {
-		t.Fatalf("host 4 is the only other in its zone, and holds %v", st.Directory.HeldBy(4))
-	}
-	f.must(f.start(1, "v1"))
-	f.awaitStatus("host 1 holds nothing", func(st Status) bool { return st.Hosts[0].Up && st.Hosts[0].Replicas.Total == 0 })
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 6, 4, 3, "v1")
+		verify := f.write()
+		f.mustFail(f.repair(1), ErrRefused, "not dead")
+		f.stop(1)
+		f.awaitStatus("two groups are short", func(st Status) bool { return st.Groups.UnderReplicated == 2 })
+		f.must(f.repair())
+		if st := f.awaitStatus("none is", func(st Status) bool { return st.Groups.UnderReplicated == 0 }); len(st.Directory.HeldBy(4)) != 5 {
+			t.Fatalf("host 4 is the only other in its zone, and holds %v", st.Directory.HeldBy(4))
+		}
+		f.must(f.start(1, "v1"))
+		f.awaitStatus("host 1 holds nothing", func(st Status) bool { return st.Hosts[0].Up && st.Hosts[0].Replicas.Total == 0 })
 
-	f.stop(4)
-	f.must(f.repair(4))
-	f.must(f.repair(4))
-	if dir := f.expectPlaced(); len(dir.HeldBy(1)) != 5 || !dir.isRetired(4) {
-		t.Fatalf("after the second repair: %+v", dir)
-	}
-	verify()
+		f.stop(4)
+		f.must(f.repair(4))
+		f.must(f.repair(4))
+		if dir := f.expectPlaced(); len(dir.HeldBy(1)) != 5 || !dir.isRetired(4) {
+			t.Fatalf("after the second repair: %+v", dir)
+		}
+		verify()
+	})
 }
 
 func TestARepairLeavesAHostThatItsLeadersHear(t *testing.T) {
-	f := startFleet(t, 4, 1, 3, "v1")
-	st := f.awaitStatus("leaders are where they belong", func(st Status) bool { return st.Healthy && st.Groups.Displaced == 0 })
-	follower := except(st.Directory.Groups[0].Hosts, st.Directory.Groups[0].Hosts[0], st.DirectoryLeader)[0]
-	c := f.newClient(ClientOptions{})
-	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
-		if r.URL.Host == f.file.Hosts[follower-1].Admin {
-			return nil, errors.New("no route to host")
-		}
-		return send()
-	}}
-	_, err := c.PlanRepair(f.ctx, []afloat.HostID{follower})
-	f.mustFail(err, ErrRefused, "still hear")
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 4, 1, 3, "v1")
+		st := f.awaitStatus("leaders are where they belong", func(st Status) bool { return st.Healthy && st.Groups.Displaced == 0 })
+		follower := except(st.Directory.Groups[0].Hosts, st.Directory.Groups[0].Hosts[0], st.DirectoryLeader)[0]
+		c := f.newClient(ClientOptions{})
+		c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+			if r.URL.Host == f.file.Hosts[follower-1].Admin {
+				return nil, errors.New("no route to host")
+			}
+			return send()
+		}}
+		_, err := c.PlanRepair(f.ctx, []afloat.HostID{follower})
+		f.mustFail(err, ErrRefused, "still hear")
+	})
 }
 
 func TestAReplacementFromAnotherZoneIsRefused(t *testing.T) {
-	f := startFleet(t, 3, 1, 3, "v1")
-	f.join(4, "b", "v1")
-	f.mustFail(f.ReplaceHost(f.ctx, 1, Host{ID: 4}, nil), ErrRefused, `Use a host in zone "a"`)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		f.join(4, "b", "v1")
+		f.mustFail(f.ReplaceHost(f.ctx, 1, Host{ID: 4}, nil), ErrRefused, `Use a host in zone "a"`)
+	})
 }
 
 // succeed returns a directory's groups once some hosts have left.
@@ -137,31 +150,37 @@ func TestANewHostJoinsOneCell(t *testing.T) {
 // The plan gives the only spare to the host that is merely restarting, and so drops the dead one from those that it will retire.
 // By the time that it is carried out the first is back, and the spare takes the dead host's replicas after all.
 func TestARepairThatSucceedsHasRetiredTheHostsThatWereDeclaredDead(t *testing.T) {
-	f := startFleet(t, 5, 4, 5, "v1")
-	f.join(6, "e", "v1")
-	f.stop(4, 5)
-	var plan Relocation
-	f.awaitStatus("the plan gives both up", func(Status) bool {
-		plan, _ = f.PlanRepair(f.ctx, []afloat.HostID{5}) // it is refused while leaders still hear that host
-		return len(plan.Lost) == 2 && len(plan.Placements) == 5
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 5, 4, 5, "v1")
+		f.join(6, "e", "v1")
+		f.stop(4, 5)
+		var plan Relocation
+		f.awaitStatus("the plan gives both up", func(Status) bool {
+			plan, _ = f.PlanRepair(f.ctx, []afloat.HostID{5}) // it is refused while leaders still hear that host
+			return len(plan.Lost) == 2 && len(plan.Placements) == 5
+		})
+		f.must(f.start(4, "v1"))
+		f.awaitStatus("host 4 is back", func(st Status) bool { return st.Hosts[3].Up })
+		outcome := f.Repair(f.ctx, plan, nil)
+		dir, err := f.Directory(f.ctx)
+		if f.must(err); outcome == nil && !dir.isRetired(5) {
+			t.Fatalf("the repair succeeded, and host 5 is not retired; it holds %v", dir.HeldBy(5))
+		}
 	})
-	f.must(f.start(4, "v1"))
-	f.awaitStatus("host 4 is back", func(st Status) bool { return st.Hosts[3].Up })
-	outcome := f.Repair(f.ctx, plan, nil)
-	dir, err := f.Directory(f.ctx)
-	if f.must(err); outcome == nil && !dir.isRetired(5) {
-		t.Fatalf("the repair succeeded, and host 5 is not retired; it holds %v", dir.HeldBy(5))
-	}
 }
 
 // Whoever names a host as dead counts on its key being refused from then on.
 func TestARepairSaysThatItHasNotRetiredADeadHostWhichReturned(t *testing.T) {
-	f := startWithSpare(t)
-	f.stop(4)
-	plan, err := f.PlanRepair(f.ctx, []afloat.HostID{4})
-	f.must(errors.Join(err, f.start(4, "v1")))
-	f.mustFail(f.Repair(f.ctx, plan, nil), nil, "not retired", "host 4")
-	if dir, err := f.Directory(f.ctx); err != nil || dir.isRetired(4) {
-		t.Fatalf("the directory is %+v (%v)", dir, err)
-	}
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startWithSpare(t)
+		f.stop(4)
+		plan, err := f.PlanRepair(f.ctx, []afloat.HostID{4})
+		f.must(errors.Join(err, f.start(4, "v1")))
+		f.mustFail(f.Repair(f.ctx, plan, nil), nil, "not retired", "host 4")
+		if dir, err := f.Directory(f.ctx); err != nil || dir.isRetired(4) {
+			t.Fatalf("the directory is %+v (%v)", dir, err)
+		}
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // restoreAfterAReplacement has host 4 take the place of host 3, and then starts all hosts from backups. No host knows where host 4 is:
@@ -46,40 +47,46 @@ func restoreAfterAReplacement(t *testing.T, snapshot bool) (f *testFleet, count 
 func TestAFleetIsRestoredThoughAHostOfItsDirectoryJoinedLater(t *testing.T) {
 	for name, snapshot := range map[string]bool{"no host has a copy of the directory": false, "the copy is from before it joined": true} {
 		t.Run(name, func(t *testing.T) {
-			f, before := restoreAfterAReplacement(t, snapshot)
-			f.file.Hosts = append(slices.Clone(f.file.Hosts[:2]), f.options[4].Self) // only the operator's file
-			f.Client = f.newClient(ClientOptions{})
-			f.accept(1, 2, 4)
-			var dead []afloat.HostID
-			if snapshot {
-				dead = []afloat.HostID{3} // that copy still counts on it
-			}
-			f.must(f.Recover(f.ctx, f.planRecovery(DirectoryGroup, dead...)))
-			f.must(f.Recover(f.ctx, f.planRecovery(1)))
-			f.expectPlaced()
-			if own := f.awaitHealth().Directory.Own; len(own.Hosts) != 3 || !own.Has(4) {
-				t.Errorf("the directory is on %v", own.Hosts)
-			}
-			if after, err := f.count(1); err != nil || after != before {
-				t.Fatalf("the counter was %d, and is %d (%v)", before, after, err)
-			}
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				f, before := restoreAfterAReplacement(t, snapshot)
+				f.file.Hosts = append(slices.Clone(f.file.Hosts[:2]), f.options[4].Self) // only the operator's file
+				f.Client = f.newClient(ClientOptions{})
+				f.accept(1, 2, 4)
+				var dead []afloat.HostID
+				if snapshot {
+					dead = []afloat.HostID{3} // that copy still counts on it
+				}
+				f.must(f.Recover(f.ctx, f.planRecovery(DirectoryGroup, dead...)))
+				f.must(f.Recover(f.ctx, f.planRecovery(1)))
+				f.expectPlaced()
+				if own := f.awaitHealth().Directory.Own; len(own.Hosts) != 3 || !own.Has(4) {
+					t.Errorf("the directory is on %v", own.Hosts)
+				}
+				if after, err := f.count(1); err != nil || after != before {
+					t.Fatalf("the counter was %d, and is %d (%v)", before, after, err)
+				}
+			})
 		})
 	}
 }
 
 func TestARestoreSaysThatTheClusterFileLacksAHostAndCanDoWithoutIt(t *testing.T) {
-	f, before := restoreAfterAReplacement(t, false)
-	f.Client = f.newClient(ClientOptions{})
-	const advice = "add host 4 to the cluster file"
-	f.mustFail(f.newClient(ClientOptions{Patience: time.Millisecond}).Accept(f.ctx, []afloat.HostID{4}, nil), nil, advice)
-	f.accept(1, 2)
-	_, err := f.PlanRecovery(f.ctx, DirectoryGroup, nil)
-	f.mustFail(err, ErrRefused, advice)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f, before := restoreAfterAReplacement(t, false)
+		f.Client = f.newClient(ClientOptions{})
+		const advice = "add host 4 to the cluster file"
+		f.mustFail(f.newClient(ClientOptions{Patience: time.Millisecond}).Accept(f.ctx, []afloat.HostID{4}, nil), nil, advice)
+		f.accept(1, 2)
+		_, err := f.PlanRecovery(f.ctx, DirectoryGroup, nil)
+		f.mustFail(err, ErrRefused, advice)
 
-	f.stop(4)
-	f.must(f.Recover(f.ctx, f.planRecovery(DirectoryGroup, 4)))
-	f.must(f.Recover(f.ctx, f.planRecovery(1, 4)))
-	if after, err := f.count(1); err != nil || after != before {
-		t.Fatalf("the counter was %d, and is %d (%v)", before, after, err)
-	}
+		f.stop(4)
+		f.must(f.Recover(f.ctx, f.planRecovery(DirectoryGroup, 4)))
+		f.must(f.Recover(f.ctx, f.planRecovery(1, 4)))
+		if after, err := f.count(1); err != nil || after != before {
+			t.Fatalf("the counter was %d, and is %d (%v)", before, after, err)
+		}
+	})
 }

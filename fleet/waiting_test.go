@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // After the commit, host 3 comes back from an image of the old release. Status asks for `host accept`, and
@@ -71,7 +72,7 @@ func TestABackupOfAHostThatFreezesEnds(t *testing.T) {
 	for _, sent := range []string{"", "the beginning"} {
 		t.Run(sent, func(t *testing.T) {
 			f := newFleet(t, 1, 1, 1)
-			l, err := net.Listen("tcp", f.file.Hosts[0].Admin)
+			l, err := testenv.Listen(f.file.Hosts[0].Admin)
 			f.must(err)
 			frozen := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				if sent != "" {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 func TestStatusCallsTheWayBackOpenOnlyWhenItIs(t *testing.T) {
@@ -51,21 +52,24 @@ func TestStatusCallsTheWayBackOpenOnlyWhenItIs(t *testing.T) {
 }
 
 func TestAHostHasGoneForwardOnlyOnceItsWayBackIsAttached(t *testing.T) {
-	f := startFleet(t, 3, 2, 3, "v1")
-	verify := f.write()
-	f.must(f.Forward(f.ctx, Rollout{}))
-	f.must(f.PauseStorage(f.ctx, 2))
-	f.awaitStatus("host 2's mirror is detached", func(st Status) bool { return !st.Hosts[1].Storage.MirrorAttached })
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 2, 3, "v1")
+		verify := f.write()
+		f.must(f.Forward(f.ctx, Rollout{}))
+		f.must(f.PauseStorage(f.ctx, 2))
+		f.awaitStatus("host 2's mirror is detached", func(st Status) bool { return !st.Hosts[1].Storage.MirrorAttached })
 
-	plan, err := f.PlanForward(f.ctx, Rollout{})
-	if f.must(err); slices.Contains(plan.Done, 2) {
-		t.Fatalf("host 2 counts as done:\n%s", plan)
-	}
-	f.must(f.Forward(f.ctx, Rollout{}))
-	if st := f.agent(2).host.Storage().Status(); !st.MirrorAttached || f.restartCount() != 3 {
-		t.Fatalf("after %d restarts, host 2 is left with %+v", f.restartCount(), st)
-	}
-	verify()
+		plan, err := f.PlanForward(f.ctx, Rollout{})
+		if f.must(err); slices.Contains(plan.Done, 2) {
+			t.Fatalf("host 2 counts as done:\n%s", plan)
+		}
+		f.must(f.Forward(f.ctx, Rollout{}))
+		if st := f.agent(2).host.Storage().Status(); !st.MirrorAttached || f.restartCount() != 3 {
+			t.Fatalf("after %d restarts, host 2 is left with %+v", f.restartCount(), st)
+		}
+		verify()
+	})
 }
 
 func TestTheWayBackIsAsHardAsOnItsWorstHost(t *testing.T) {
@@ -128,23 +132,26 @@ func TestStatusDoesNotAdviseARolloutOnceTheDirectoryItselfHasStopped(t *testing.
 
 // A store keeps a witness only for a way back to its host's first backend. Without one, a power loss closes the old program's way back.
 func TestTheBackendForNewStoresDoesNotCostAnOldStoreItsWitness(t *testing.T) {
-	f := newFleet(t, 1, 1, 1)
-	f.file.Backend = "pebble"
-	dir, config := f.file.draftOrNil(), f.config(1, "v2")
-	dir.Rollout = f.file.FirstRollout
-	first := func() string {
-		a := &Agent{options: Options{Cluster: f.file, Self: f.file.Hosts[0]}, config: config, log: config.Logger}
-		f.must(a.locate(dir))
-		return a.config.Release.Backends[0].Name
-	}
-	if got := first(); got != "pebble" {
-		t.Errorf("a new store is made on %s", got)
-	}
-	config.Cluster, config.Listen = f.file.Name, f.file.Hosts[0].Raft
-	host, err := afloat.Start(config)
-	f.must(err)
-	f.must(errors.Join(host.Storage().SaveNote(cacheNote, nil), host.Close()))
-	if got := first(); got != "flat" {
-		t.Errorf("a store that the rollout found on flat would keep its way back to %s", got)
-	}
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 1, 1, 1)
+		f.file.Backend = "pebble"
+		dir, config := f.file.draftOrNil(), f.config(1, "v2")
+		dir.Rollout = f.file.FirstRollout
+		first := func() string {
+			a := &Agent{options: Options{Cluster: f.file, Self: f.file.Hosts[0]}, config: config, log: config.Logger}
+			f.must(a.locate(dir))
+			return a.config.Release.Backends[0].Name
+		}
+		if got := first(); got != "pebble" {
+			t.Errorf("a new store is made on %s", got)
+		}
+		config.Cluster, config.Listen = f.file.Name, f.file.Hosts[0].Raft
+		host, err := afloat.Start(config)
+		f.must(err)
+		f.must(errors.Join(host.Storage().SaveNote(cacheNote, nil), host.Close()))
+		if got := first(); got != "flat" {
+			t.Errorf("a store that the rollout found on flat would keep its way back to %s", got)
+		}
+	})
 }
