@@ -26,7 +26,7 @@ var tiers = [][]string{
 	{"internal/machine"},
 	{"internal/raft", "internal/wire", "backend", "statemachine", "status"},
 	{"disk"},
-	{"internal/background", "internal/batching", "lobby", "internal/rawtcp", "internal/buildinfo", "internal/field", "internal/onebit", "internal/memnet", "internal/testenv"},
+	{"internal/background", "internal/batching", "lobby", "internal/rawtcp", "internal/buildinfo", "internal/field", "internal/onebit", "internal/vmclock", "internal/memnet", "internal/testenv"},
 }
 
 // tier returns a package's depth, or -1 if it has none.

@@ -80,7 +80,11 @@ func (s *Store) renewRuntime() {
 	defer s.lastBatch.mu.Unlock()
 	s.mark.mu.Lock()
 	defer s.mark.mu.Unlock()
-	if s.mark.file == nil || s.mark.voided || !s.runtime.lost(s.mark.name) {
+	if s.mark.file == nil || s.mark.voided || s.mark.closed {
+		return
+	}
+	defer s.renewCompanions()
+	if !s.runtime.lost(s.mark.name) {
 		return
 	}
 	err := s.replaceRuntime()
@@ -115,6 +119,9 @@ func (s *Store) replaceRuntime() error {
 		return errors.Join(err, folder.remove(s.mark.name), folder.Close())
 	}
 	_ = errors.Join(s.lastBatch.close(), s.mark.file.Close(), s.runtime.Close()) // nothing reads them again
+	for _, c := range s.mark.companions() {
+		c.abandon()
+	}
 	s.runtime, s.mark.file = folder, file
 	return nil
 }

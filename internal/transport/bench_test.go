@@ -10,6 +10,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/wire"
 	"github.com/afloat-raft/afloat/internal/wire/wiretest"
 )
 
@@ -132,5 +133,25 @@ func BenchmarkHeal(b *testing.B) {
 	for b.Loop() {
 		network.deadUpTo.Store(network.dials.Load())
 		from.reach(b, to, raft.MsgVote)
+	}
+}
+
+// BenchmarkSaveTallies is one beat of a host with 120 peers, without the file's own cost.
+func BenchmarkSaveTallies(b *testing.B) {
+	for name, heard := range map[string]uint64{"silent": 0, "talking": 100} {
+		b.Run(name, func(b *testing.B) {
+			book := openTallyBook(nil, 1)
+			var last *tally
+			for host := range backend.HostID(120) {
+				last = book.meet(&wire.Hello{From: host, Lineage: 1<<63 + uint64(host)})
+				last.read.Store(1 << 32)
+				last.echoed.Store(1 << 32)
+			}
+			for b.Loop() {
+				last.read.Add(heard)
+				must(b, book.save())
+			}
+			b.ReportMetric(float64(len(book.content)), "file-bytes")
+		})
 	}
 }

@@ -42,13 +42,12 @@ type conn struct {
 	origin  origin
 	dialect uint16
 	decoder wire.Decoder
-	// These belong to the reader: see memory.go.
-	heardBoot  *heardBoot
-	framesRead uint64
+	tally   *tally // nil if the peer has no lineage: see memory.go
 
-	// writing is guarded by the peer's lock. Whoever set it owns the encoder.
-	writing bool
-	encoder wire.Encoder
+	// writing is guarded by the peer's lock. Whoever set it owns the encoder and lastEcho.
+	writing  bool
+	encoder  wire.Encoder
+	lastEcho uint64
 
 	// For the watchdog: the ticks at which we last wrote, the reader began to wait
 	// (or notWaiting), it began to wait for this frame, and a message last passed.
@@ -106,7 +105,7 @@ func (c *conn) tryWrite(p *peer, msgs []raft.Message) {
 	msgs = c.readable(msgs)
 	if len(msgs) > 0 && !c.isClosed() {
 		buf := writeBuffers.Get().(*[]byte)
-		*buf = c.encoder.Encode(*buf, msgs)
+		*buf = c.encoder.Encode(c.appendEcho(*buf), msgs)
 		c.activeAt.Store(p.t.ticks.Load())
 		if c.tryWriteFrames(p, *buf) {
 			p.sent.Add(uint64(len(msgs)))
@@ -133,9 +132,18 @@ func (c *conn) readable(msgs []raft.Message) []raft.Message {
 	return msgs[:kept]
 }
 
+// tryWriteKeepalive writes a frame without messages: an echo if one is due, and else an empty frame. It does not block.
+func (c *conn) tryWriteKeepalive(p *peer) {
+	buf := writeBuffers.Get().(*[]byte)
+	if *buf = c.appendEcho(*buf); len(*buf) == 0 {
+		*buf = append(*buf, keepalive...)
+	}
+	c.tryWriteFrames(p, *buf)
+	recycleBuffer(buf)
+}
+
 func (c *conn) tryWriteFrames(p *peer, frames []byte) bool {
 	c.wroteAt.Store(p.t.ticks.Load())
-	p.framesWritten[c.lane].Add(wire.CountFrames(frames))
 	if _, err := c.stream.Write(frames); err != nil {
 		c.close(err)
 		return false

@@ -6,7 +6,7 @@ import (
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
-// detect runs each peer's Detector.
+// detect runs each peer's Detector. It saves the tallies first, so that the keepalives of each beat echo fresh counts.
 func (t *Transport) detect() {
 	pace := Pace{ElectionTimeout: t.opts.ElectionTimeout}
 	timer := time.NewTimer(pace.Beat())
@@ -18,6 +18,7 @@ func (t *Transport) detect() {
 		case <-timer.C:
 		}
 		ownLateness, wanted := int(time.Since(last)/pace.Beat())-1, 0
+		t.saveTallies()
 		for _, p := range t.contacts() {
 			signs := p.signs()
 			if signs.OwnLateness = ownLateness; signs.Wanted {
@@ -84,7 +85,7 @@ func (l *lane) speak() {
 	}
 	l.mu.Unlock()
 	if idle {
-		c.tryWriteFrames(l.peer, keepalive)
+		c.tryWriteKeepalive(l.peer)
 		l.spoke.Store(false)
 		l.endWrite(c)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/wire"
 )
 
 // silenceToSuspect has a peer keep its rhythm for a while, but for one pause, and returns
@@ -71,7 +72,7 @@ func TestAPeerWhoseLinkDiesInSilenceIsSuspected(t *testing.T) {
 	}
 	sent := b.link().BytesSent
 	await("a has learned b's rhythm", func() bool {
-		return b.link().BytesSent-sent > uint64(len(keepalive)*learningBeats)*3/4
+		return b.link().BytesSent-sent > uint64(len(wire.AppendEcho(nil, 0))*learningBeats)*3/4 // each keepalive is at most an echo
 	})
 	hints := len(a.hints())
 	network.deadUpTo.Store(network.dials.Load())

@@ -22,7 +22,6 @@ type peer struct {
 
 	bytesSent, bytesReceived atomic.Uint64
 	sent, received, dropped  atomic.Uint64
-	framesWritten            [laneCount]atomic.Uint64 // see memory.go
 	// reported is from the last MsgSilence. detector belongs to the goroutine that beats.
 	reported atomic.Int64
 	detector Detector
@@ -44,7 +43,6 @@ type peer struct {
 	restarted     bool   // since the last beat
 	contacted     bool   // it is among the transport's contacts
 	closed        bool
-	heardBoots    []*heardBoot // the one that connected last comes last
 }
 
 func newPeer(t *Transport, host backend.HostID) *peer {
@@ -153,7 +151,6 @@ func (p *peer) attachLocked(c *conn) {
 	p.forgetFailures()
 	p.contact()
 	p.readers++
-	c.heardBoot = p.heardOf(c.hello.Boot)
 	p.lanes[c.lane].adopt(c)
 	p.t.running.Go(func() {
 		c.close(c.read(p))

@@ -36,7 +36,7 @@ func (t *Transport) watch() {
 		now := t.ticks.Add(1)
 		for _, p := range t.contacts() {
 			for _, c := range p.inspect(now) {
-				c.tryWriteFrames(p, keepalive)
+				c.tryWriteKeepalive(p)
 				p.lanes[c.lane].endWrite(c)
 			}
 		}

@@ -36,7 +36,7 @@ type Encoder interface {
 type Decoder interface {
 	// Decode appends the messages of one or more whole frames at the front of src,
 	// and returns how many bytes those took: 0 if the first has not all arrived.
-	// Empty frames hold no messages. The messages never point into src, and their
+	// Keepalives and echoes hold no messages. The messages never point into src, and their
 	// Entries and Data are the caller's to keep. No two messages share a buffer of
 	// bytes, or one group's small entries would hold another's large ones in memory.
 	Decode(dst []raft.Message, src []byte) (msgs []raft.Message, used int, err error)

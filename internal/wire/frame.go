@@ -43,16 +43,40 @@ func FrameSize(src []byte) int64 {
 	return FrameHeaderBytes + int64(binary.LittleEndian.Uint32(src[4:]))
 }
 
-// CountFrames returns how many frames there are in src, which must hold only whole ones.
-func CountFrames(src []byte) (count uint64) {
-	for ; len(src) > 0; count++ {
-		src = src[FrameSize(src):]
+// An echo is a frame between transports. Its body is a count of bytes and then echoTag, with which no dialect's body of that length ends.
+const (
+	echoBytes = 9
+	echoTag   = 0xEC
+)
+
+// AppendEcho appends a frame that says how much its sender has read. Only a peer whose [Hello] has a Lineage can be sent one.
+func AppendEcho(dst []byte, read uint64) []byte {
+	start := len(dst)
+	dst = append(binary.LittleEndian.AppendUint64(BeginFrame(dst), read), echoTag)
+	SealFrame(dst[start:])
+	return dst
+}
+
+func isEcho(body []byte) bool { return len(body) == echoBytes && body[echoBytes-1] == echoTag }
+
+// HoldsMessages reports whether a frame's body is a dialect's to decode. A keepalive's or an echo's is not.
+func HoldsMessages(body []byte) bool { return len(body) > 0 && !isEcho(body) }
+
+// LastEcho returns the count in the last echo in src, or 0. All of src must be frames that [NextFrame] has passed.
+func LastEcho(src []byte) (read uint64) {
+	for len(src) > 0 {
+		size := FrameSize(src)
+		if body := src[FrameHeaderBytes:size]; isEcho(body) {
+			read = binary.LittleEndian.Uint64(body)
+		}
+		src = src[size:]
 	}
-	return count
+	return read
 }
 
 // NextFrame checks the frame at the front of src, and returns its body and its
-// whole size. The size is 0 if it has not all arrived.
+// whole size. The size is 0 if it has not all arrived. The body of an echo is
+// returned as empty, so a decoder skips an echo as it does a keepalive.
 func NextFrame(src []byte) (body []byte, size int, err error) {
 	if len(src) < FrameHeaderBytes {
 		return nil, 0, nil
@@ -67,5 +91,8 @@ func NextFrame(src []byte) (body []byte, size int, err error) {
 	if binary.LittleEndian.Uint32(src) != crc32.Checksum(src[4:size], castagnoli) {
 		return nil, 0, fmt.Errorf("%w: its checksum does not match", ErrDamaged)
 	}
-	return src[FrameHeaderBytes:size:size], size, nil
+	if body = src[FrameHeaderBytes:size:size]; isEcho(body) {
+		return nil, size, nil
+	}
+	return body, size, nil
 }

@@ -51,17 +51,16 @@ type Hello struct {
 	Founding bool
 	// Boot is drawn at random by each process, so that a peer can tell its connections from those of an earlier one.
 	Boot uint64
-	// Frames is how many the sender has written to the reader's host on this lane, over all its connections.
-	Frames uint64
-	// Heard says how far the sender has read the frames of that host's latest processes.
-	Heard []Heard
+	// Lineage, unless 0, names the sender's memory. A restart keeps it, and a reboot draws another at random.
+	// A sender that has one can read echoes.
+	Lineage uint64
+	// Echoes has the highest echo that the sender has had from each of the reader's latest lineages.
+	Echoes []Echo
 }
 
-// Heard says that a process is known to have written some number of frames on a lane.
-type Heard struct {
-	Boot   uint64
-	Lane   uint8
-	Frames uint64
+// Echo says that a host has claimed, under one of its lineages, to have read some number of bytes.
+type Echo struct {
+	Lineage, Read uint64
 }
 
 // The flags of a Hello.
@@ -69,7 +68,8 @@ const (
 	flagFounding = 1 << iota
 	flagIdle
 	flagRemoved
-	flagFrames // Frames and Heard follow Boot
+	_           // f88932a2 sets this flag, and adds fields that are skipped here
+	flagLineage // Lineage and Echoes follow Boot
 )
 
 // Reads reports whether the sender of h can read what needs that level of that
@@ -106,14 +106,14 @@ func AppendHello(b []byte, h *Hello) []byte {
 	if h.Removed {
 		flags |= flagRemoved
 	}
-	if h.Frames > 0 || len(h.Heard) > 0 {
-		flags |= flagFrames
+	if h.Lineage != 0 {
+		flags |= flagLineage
 	}
 	b = field.AppendUint(field.AppendUint(field.AppendUint(b, h.ClusterID), flags), h.Boot)
-	if flags&flagFrames != 0 {
-		b = field.AppendUint(field.AppendUint(b, h.Frames), len(h.Heard))
-		for _, heard := range h.Heard {
-			b = field.AppendUint(field.AppendUint(field.AppendUint(b, heard.Boot), heard.Lane), heard.Frames)
+	if h.Lineage != 0 {
+		b = field.AppendUint(field.AppendUint(b, h.Lineage), len(h.Echoes))
+		for _, echo := range h.Echoes {
+			b = field.AppendUint(field.AppendUint(b, echo.Lineage), echo.Read)
 		}
 	}
 	SealFrame(b[start:])
@@ -166,10 +166,12 @@ func decodeHello(body []byte) (*Hello, error) {
 	h.ClusterID = r.Uint()
 	flags := r.Uint()
 	h.Founding, h.Idle, h.Removed = flags&flagFounding != 0, flags&flagIdle != 0, flags&flagRemoved != 0
-	if h.Boot = r.Uint(); flags&flagFrames != 0 {
-		h.Frames = r.Uint()
-		for range r.Count(3) {
-			h.Heard = append(h.Heard, Heard{Boot: r.Uint(), Lane: uint8(r.UpTo(math.MaxUint8)), Frames: r.Uint()})
+	if h.Boot = r.Uint(); flags&flagLineage != 0 {
+		h.Lineage = r.Uint()
+	}
+	if h.Lineage != 0 {
+		for range r.Count(2) {
+			h.Echoes = append(h.Echoes, Echo{Lineage: r.Uint(), Read: r.Uint()})
 		}
 	}
 	if err := r.Err(); err != nil {

@@ -34,13 +34,32 @@ func TestHandshakeAndKeepaliveBytesAreFrozen(t *testing.T) {
 	}
 }
 
-func TestTheNumbersOfFramesFollowAllThatEarlierBuildsRead(t *testing.T) {
+func TestTheLineageAndItsEchoesFollowAllThatEarlierBuildsRead(t *testing.T) {
 	h := sampleHello
-	h.Frames, h.Heard = 7, []Heard{{Boot: 6, Lane: 1, Frames: 300}}
+	h.Lineage, h.Echoes = 7, []Echo{{Lineage: 6, Read: 300}}
 	b := AppendHello(nil, &h)
-	const tail = "09" + "09" + "05" + "07" + "01" + "06" + "01" + "ac02" // cluster id, flags, boot, frames, and one that was heard
+	const tail = "09" + "11" + "05" + "07" + "01" + "06" + "ac02" // cluster id, flags, boot, lineage, and one echo
 	if got, err := ReadHello(bytes.NewReader(b)); err != nil || !reflect.DeepEqual(*got, h) || !strings.HasSuffix(hex.EncodeToString(b), tail) {
 		t.Fatalf("%x came back as %+v, %v", b, got, err)
+	}
+}
+
+func TestTheNumbersOfFramesThatAnEarlierBuildSendsAreNotTakenForALineage(t *testing.T) {
+	b := AppendHello(nil, &sampleHello)
+	b[len(b)-2] |= 8
+	b = append(b, 7, 1, 6, 1, 0xac, 2) // frames, and one process that was heard
+	SealFrame(b[len(magic):])
+	if got, err := ReadHello(bytes.NewReader(b)); err != nil || !reflect.DeepEqual(*got, sampleHello) {
+		t.Fatalf("%x came back as %+v, %v", b, got, err)
+	}
+}
+
+func TestAnEchoIsFrozenAndIsFoundAmongOtherFrames(t *testing.T) {
+	if got := hex.EncodeToString(AppendEcho(nil, 300)[4:]); got != "09000000"+"2c01000000000000"+"ec" {
+		t.Errorf("echo: got %s", got)
+	}
+	if got := LastEcho(AppendKeepalive(AppendEcho(AppendKeepalive(AppendEcho(nil, 5)), 300))); got != 300 {
+		t.Errorf("the last echo is %d", got)
 	}
 }
 

@@ -9,7 +9,7 @@ A leader that knows better [refills them](../bugs/core/core-6-restored-memory.md
 
 **What was tried against it,** by someone who had not written it.
 - *Doubting after a jump of the clock, or after all connections broke.* A pause and a partition look the same, and a reverted clock need not jump. Either of those and one death would then stop a group, and safety would rest on a clock.
-- *The hypervisor's generation id,* which some change at a revert. That would help on those machines only, and a host would have to read it before every answer. Not tried.
+- *The hypervisor's generation id,* which some change at a revert. That would help on those machines only, and a host would have to read it before every answer. It [now does](../design/restored-memory.md), where Linux offers one.
 - *The peers' memory.* The argument covers only a peer that has not heard the machine since. Hosts that share groups speak every 40 ms, so most peers have. That is now used: see below.
 
 **Verdict.** It cannot be mended if the others in the majority have not heard the machine since its snapshot (`TestAVoterThatIsPutBackWithItsMemoryMakesNoQuorum`).
@@ -19,4 +19,4 @@ In that test host 3 is cut off from the moment of the snapshot, so it is expecte
 Without that `TestAVoterThatIsPutBackWithItsMemoryIsNotCountedByAPeerThatHasHeardItSince` commits another entry in the place of the write. A late message that is refused for this would be refused by its sender now, so it costs nothing.
 A leader that is put back is held to [the commits that it has announced](../bugs/core/core-13-witnesses.md).
 
-Since [core-22](../bugs/core/core-22-restored-memory-is-noticed.md), any frame that a peer has read since the snapshot gives the machine away, a sign of life too. That file says what is still missed.
+A peer that has gone on talking with the machine since its snapshot [gives it away](../design/restored-memory.md). That file says what is still missed.

@@ -24,6 +24,16 @@ func TestAHostThatIsPutBackWithItsMemoryIsNotProvenByARestartThoughDisksAreTrust
 	})
 }
 
+func TestAHostThatIsPutBackWithItsMemoryMakesNoQuorumThoughItsProcessRestartsFirst(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) { putBackWithItsMemory(t, oldBuild, true) })
+}
+
+func TestAHostOfTheNewReleaseThatIsPutBackWithItsMemoryMakesNoQuorum(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) { putBackWithItsMemory(t, newBuild, true) })
+}
+
 // Host 2's machine is put back to the moment of its start: it has the disk, the mark and, unless its process restarts, the boot that it had then. Host 3
 // has heard it since, though in no election. It lacks the write that hosts 1 and 2 have saved, and host 1 is dead.
 func putBackWithItsMemory(t *testing.T, build afloattest.Build, restarts bool) {

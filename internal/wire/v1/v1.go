@@ -100,7 +100,7 @@ func (d *decoder) Decode(dst []raft.Message, src []byte) ([]raft.Message, int, e
 	slab := make([]backend.Entry, entries)
 	for len(frames) > 0 {
 		size := wire.FrameSize(frames)
-		if body := frames[wire.FrameHeaderBytes:size]; len(body) > 0 {
+		if body := frames[wire.FrameHeaderBytes:size]; wire.HoldsMessages(body) {
 			dst = append(dst, raft.Message{})
 			slab = d.readMessage(&dst[len(dst)-1], body, slab)
 		}

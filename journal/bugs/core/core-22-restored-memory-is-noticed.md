@@ -1,5 +1,7 @@
 # A peer had heard a machine since its snapshot, and made no use of that (core-22)
 
+*The counter of written frames that is told of below has been replaced by [echoes](../../design/restored-memory.md), and both tests under "What is left" now pass.*
+
 **How it showed.** Hosts 1 and 2 saved a write while host 3 was cut off. Host 1 died, and host 2 was [put back with its memory](../../limits/impossible-restored-memory.md), to a moment before its last signs of life to host 3. The two elected a leader, and the write was gone.
 
 **The cause.** Only a candidate's log was remembered, and a follower shows its log to no other follower.
