@@ -76,7 +76,7 @@ On a busy shared machine, by `BenchmarkSaveTallies`, `BenchmarkRoundTrip`, and t
 - A peer that has rebooted, or has met four later lineages.
 - A host of f88932a2 and one of this build do not check each other, though two of f88932a2 did. Keeping both counts would have been code for one rollout.
 
-# Two smaller faults of the same folders
+## Three smaller faults of the same folders
 
 **A shared volume.** NFS keeps the lock of a folder on one client. Through two FUSE mounts that do the same, f88932a2 let a second process serve a live flat store, and its sole replica ended stale.
 `STORE` cannot carry the lock, since it is replaced by renaming, so there is a new file, `LOCK`. With it the second process is refused, and all 40 writes stay. Real NFS was not run.
@@ -84,3 +84,5 @@ In an empty folder `LOCK` comes just before `STORE`, or two first starts could o
 
 **A deleted mark.** With the runtime folder emptied under three hosts, one dead and one restarted, f88932a2 took no write. Now each makes its mark again, and the write succeeds.
 The check compares the path with the open file, at 4 µs five times a second. A count of links would miss a folder that was moved, and the moved mark would stay behind to vouch for an old disk; so the former file is emptied too.
+
+**Free space.** On a FUSE mount that reports the sizes of virtiofs, f88932a2 counted 1,048,576,000 bytes free, where `df` and this build count 4,096,000.
