@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 func (f *testFleet) accept(hosts ...afloat.HostID) {
@@ -41,70 +42,82 @@ func (f *testFleet) mustAskFor(err error, hosts string) {
 }
 
 func TestAcceptReturnsOnceEveryGroupHasRecordedIt(t *testing.T) {
-	f := startFleet(t, 3, 8, 3, "v1")
-	f.expectUnaccepted()
-	f.renew(3)
-	for range 2 {
-		f.accept(3)
-		for _, p := range f.known.Load().all() {
-			var st afloat.GroupStatus
-			f.must(retry(f.ctx, forever, func() (err error) { st, err = f.leaderOf(f.ctx, p.Group, p.Hosts); return err }))
-			own, err := f.agent(3).Host().Group(p.Group).Status(f.ctx)
-			if f.must(err); len(briefly(&st).Unaccepted) > 0 || seatsOf(&st)[3] != own.Seat {
-				t.Fatalf("%s has %+v, and host 3 shows seat %v", groupName(p.Group), st.Members, own.Seat)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 8, 3, "v1")
+		f.expectUnaccepted()
+		f.renew(3)
+		for range 2 {
+			f.accept(3)
+			for _, p := range f.known.Load().all() {
+				var st afloat.GroupStatus
+				f.must(retry(f.ctx, forever, func() (err error) { st, err = f.leaderOf(f.ctx, p.Group, p.Hosts); return err }))
+				own, err := f.agent(3).Host().Group(p.Group).Status(f.ctx)
+				if f.must(err); len(briefly(&st).Unaccepted) > 0 || seatsOf(&st)[3] != own.Seat {
+					t.Fatalf("%s has %+v, and host 3 shows seat %v", groupName(p.Group), st.Members, own.Seat)
+				}
 			}
 		}
-	}
-	f.expectUnaccepted()
+		f.expectUnaccepted()
+	})
 }
 
 func TestAStoreThatTheOperatorWasNotShownIsNotAccepted(t *testing.T) {
-	f := startFleet(t, 3, 1, 3, "v1")
-	f.renew(3)
-	errNo := errors.New("no")
-	f.mustFail(f.Accept(f.ctx, []afloat.HostID{3}, func([]Report) error { return errNo }), errNo)
-	f.expectUnaccepted(3)
-	err := f.Accept(f.ctx, []afloat.HostID{3}, func(reports []Report) error {
-		if got := reports[0].Store.Folder; got != f.file.Hosts[2].Data {
-			t.Errorf("the operator is shown %q", got)
-		}
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
 		f.renew(3)
-		return nil
+		errNo := errors.New("no")
+		f.mustFail(f.Accept(f.ctx, []afloat.HostID{3}, func([]Report) error { return errNo }), errNo)
+		f.expectUnaccepted(3)
+		err := f.Accept(f.ctx, []afloat.HostID{3}, func(reports []Report) error {
+			if got := reports[0].Store.Folder; got != f.file.Hosts[2].Data {
+				t.Errorf("the operator is shown %q", got)
+			}
+			f.renew(3)
+			return nil
+		})
+		f.mustFail(err, nil, "restarted")
+		f.expectUnaccepted(3)
 	})
-	f.mustFail(err, nil, "restarted")
-	f.expectUnaccepted(3)
 }
 
 func TestInitAcceptsNoStoreOfAClusterThatExists(t *testing.T) {
-	f := startFleet(t, 3, 1, 3, "v1")
-	f.renew(3)
-	if founded, err := f.Init(f.ctx); founded || err != nil {
-		t.Fatalf("Init returned %v, %v", founded, err)
-	}
-	f.expectUnaccepted(3)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		f.renew(3)
+		if founded, err := f.Init(f.ctx); founded || err != nil {
+			t.Fatalf("Init returned %v, %v", founded, err)
+		}
+		f.expectUnaccepted(3)
+	})
 }
 
 // Every host restarts in between, so that only their stores can show what the first Init did.
 func TestAnInitThatWasCutOffAcceptsEveryStoreWhenItIsRunAgain(t *testing.T) {
-	f := newFleet(t, 4, 2, 3)
-	f.startAll()
-	c := f.newClient(ClientOptions{Patience: time.Millisecond})
-	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
-		if r.URL.Path == "/v1/init/join" && r.URL.Host != f.file.Hosts[0].Admin {
-			return nil, errors.New("cut off")
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 4, 2, 3)
+		f.startAll()
+		c := f.newClient(ClientOptions{Patience: time.Millisecond})
+		c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
+			if r.URL.Path == "/v1/init/join" && r.URL.Host != f.file.Hosts[0].Admin {
+				return nil, errors.New("cut off")
+			}
+			return send()
+		}}
+		plan, err := c.PlanInit(f.ctx)
+		f.must(err)
+		_, err = c.Init(f.ctx, plan.Token)
+		f.mustFail(err, nil, "cut off")
+		f.stop(1, 2, 3, 4)
+		f.startAll()
+		if founded, err := f.Init(f.ctx, plan.Token); !founded || err != nil {
+			t.Fatalf("Init returned %v, %v", founded, err)
 		}
-		return send()
-	}}
-	plan, err := c.PlanInit(f.ctx)
-	f.must(err)
-	_, err = c.Init(f.ctx, plan.Token)
-	f.mustFail(err, nil, "cut off")
-	f.stop(1, 2, 3, 4)
-	f.startAll()
-	if founded, err := f.Init(f.ctx, plan.Token); !founded || err != nil {
-		t.Fatalf("Init returned %v, %v", founded, err)
-	}
-	f.expectUnaccepted()
+		f.expectUnaccepted()
+	})
 }
 
 // Host 3 is on a new store, so each group of three has room for no second one.
@@ -125,39 +138,45 @@ func TestACommandThatNeedsAcceptanceSaysSoFirstAndGoesOnAfterwards(t *testing.T)
 		"repair": func(f *testFleet) error { f.stop(1); return f.repair(1) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startFleet(t, 3, 2, 3, "v1")
-			verify := f.write()
-			f.renew(3)
-			f.join(4, "a", "v1")
-			before := f.awaitStatus("host 4 has enrolled", func(st Status) bool { return st.Healthy && len(st.Hosts) == 4 }).Directory
-			f.mustAskFor(command(f), "3,4")
-			after, err := f.Directory(f.ctx)
-			f.must(err)
-			if r, err := f.Report(f.ctx, 4); err != nil || r.Accepted || r.Replicas.Total > 0 || after.Version != before.Version {
-				t.Fatalf("the refused command left host 4 with %+v (%v), and the directory at %+v", r.HostStatus, err, after)
-			}
-			f.accept(3, 4)
-			f.must(command(f))
-			if dir := f.expectPlaced(); len(dir.HeldBy(4)) == 0 {
-				t.Fatalf("host 4 holds nothing: %+v", dir.all())
-			}
-			verify()
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				f := startFleet(t, 3, 2, 3, "v1")
+				verify := f.write()
+				f.renew(3)
+				f.join(4, "a", "v1")
+				before := f.awaitStatus("host 4 has enrolled", func(st Status) bool { return st.Healthy && len(st.Hosts) == 4 }).Directory
+				f.mustAskFor(command(f), "3,4")
+				after, err := f.Directory(f.ctx)
+				f.must(err)
+				if r, err := f.Report(f.ctx, 4); err != nil || r.Accepted || r.Replicas.Total > 0 || after.Version != before.Version {
+					t.Fatalf("the refused command left host 4 with %+v (%v), and the directory at %+v", r.HostStatus, err, after)
+				}
+				f.accept(3, 4)
+				f.must(command(f))
+				if dir := f.expectPlaced(); len(dir.HeldBy(4)) == 0 {
+					t.Fatalf("host 4 holds nothing: %+v", dir.all())
+				}
+				verify()
+			})
 		})
 	}
 }
 
 func TestGroupsAreAddedOnNewHostsOnlyOnceThoseAreAccepted(t *testing.T) {
-	f := startFleet(t, 3, 1, 3, "v1")
-	f.joinCell()
-	f.mustAskFor(f.AddGroups(f.ctx, 2, nil), "4,5,6")
-	if dir := f.expectPlaced(); len(dir.Groups) != 1 {
-		t.Fatalf("the groups are %+v", dir.Groups)
-	}
-	f.accept(4, 5, 6)
-	f.must(f.AddGroups(f.ctx, 2, nil))
-	if dir := f.expectPlaced(); len(dir.HeldBy(4)) != 1 {
-		t.Fatalf("the groups are %+v", dir.Groups)
-	}
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		f.joinCell()
+		f.mustAskFor(f.AddGroups(f.ctx, 2, nil), "4,5,6")
+		if dir := f.expectPlaced(); len(dir.Groups) != 1 {
+			t.Fatalf("the groups are %+v", dir.Groups)
+		}
+		f.accept(4, 5, 6)
+		f.must(f.AddGroups(f.ctx, 2, nil))
+		if dir := f.expectPlaced(); len(dir.HeldBy(4)) != 1 {
+			t.Fatalf("the groups are %+v", dir.Groups)
+		}
+	})
 }
 
 // joinCell starts hosts 4, 5 and 6 beside a fleet of three.
@@ -171,39 +190,45 @@ func (f *testFleet) joinCell() {
 
 // Two of each cell's three hosts are accepted. In the order of their placements, the additions and the removals would each lose that majority.
 func TestAGroupMovesBetweenCellsThatEachHaveABareMajorityOfAcceptedStores(t *testing.T) {
-	f := startFleet(t, 3, 1, 3, "v1")
-	verify := f.write()
-	f.renew(f.awaitHealth().Directory.Groups[0].Hosts[2])
-	f.joinCell()
-	f.accept(5, 6)
-	f.must(f.drive(f.ctx, "move", Goal{}, nil, func(ctx context.Context, d *driver) error {
-		return d.move(ctx, []Placement{{Group: 1, Hosts: []afloat.HostID{4, 5, 6}}})
-	}))
-	f.expectPlaced()
-	verify()
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		verify := f.write()
+		f.renew(f.awaitHealth().Directory.Groups[0].Hosts[2])
+		f.joinCell()
+		f.accept(5, 6)
+		f.must(f.drive(f.ctx, "move", Goal{}, nil, func(ctx context.Context, d *driver) error {
+			return d.move(ctx, []Placement{{Group: 1, Hosts: []afloat.HostID{4, 5, 6}}})
+		}))
+		f.expectPlaced()
+		verify()
+	})
 }
 
 func TestAnAutomaticRepairAcceptsNothingAndGoesOnOnceTheOperatorHas(t *testing.T) {
-	f := startFleet(t, 3, 1, 3, "v1")
-	f.renew(3)
-	f.join(4, "a", "v1")
-	f.awaitStatus("host 4 has enrolled", func(st Status) bool { return st.Healthy && len(st.Hosts) == 4 })
-	f.stop(1)
-	asked := make(chan struct{}, 1)
-	f.supervised.Go(func() {
-		_ = f.newClient(ClientOptions{}).KeepRepaired(f.ctx, AutoRepair{After: 100 * time.Millisecond, OnEvent: func(e Event) {
-			if e.Phase == PhaseWaiting && strings.Contains(e.Detail, "`afloat host accept --host 3,4`") {
-				nudge(asked)
-			}
-		}})
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 1, 3, "v1")
+		f.renew(3)
+		f.join(4, "a", "v1")
+		f.awaitStatus("host 4 has enrolled", func(st Status) bool { return st.Healthy && len(st.Hosts) == 4 })
+		f.stop(1)
+		asked := make(chan struct{}, 1)
+		f.supervised.Go(func() {
+			_ = f.newClient(ClientOptions{}).KeepRepaired(f.ctx, AutoRepair{After: 100 * time.Millisecond, OnEvent: func(e Event) {
+				if e.Phase == PhaseWaiting && strings.Contains(e.Detail, "`afloat host accept --host 3,4`") {
+					nudge(asked)
+				}
+			}})
+		})
+		select {
+		case <-asked:
+		case <-f.ctx.Done():
+			t.Fatal("it never gave the command")
+		}
+		f.accept(3, 4)
+		f.awaitStatus("host 4 has taken over", func(st Status) bool { return len(st.Directory.HeldBy(4)) == 2 && st.Groups.UnderReplicated == 0 })
 	})
-	select {
-	case <-asked:
-	case <-f.ctx.Done():
-		t.Fatal("it never gave the command")
-	}
-	f.accept(3, 4)
-	f.awaitStatus("host 4 has taken over", func(st Status) bool { return len(st.Directory.HeldBy(4)) == 2 && st.Groups.UnderReplicated == 0 })
 }
 
 func TestTheMountOfAFolderIsTheLastThatCoversIt(t *testing.T) {

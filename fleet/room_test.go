@@ -9,6 +9,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // Hosts 1 to 3 hold four groups of 100 MiB, and host 3 is lost. Host 4, in its zone, has room for two of them and for compacting one.
@@ -77,22 +78,28 @@ func (f *testFleet) expectNothingOn(id afloat.HostID) {
 }
 
 func TestAMoveOntoAHostWithoutRoomIsRefused(t *testing.T) {
-	f := startWithSpare(t)
-	c := f.newClient(ClientOptions{})
-	f.reportStorage(c, func(st *afloat.StorageStatus) { st.FreeBytes = 1 })
-	f.mustFail(c.ReplaceHost(f.ctx, 3, Host{ID: 4}, nil), ErrRefused, "host 4", "no room")
-	f.expectNothingOn(4)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startWithSpare(t)
+		c := f.newClient(ClientOptions{})
+		f.reportStorage(c, func(st *afloat.StorageStatus) { st.FreeBytes = 1 })
+		f.mustFail(c.ReplaceHost(f.ctx, 3, Host{ID: 4}, nil), ErrRefused, "host 4", "no room")
+		f.expectNothingOn(4)
+	})
 }
 
 func TestAMoveTakesItsLearnersBackFromAHostThatFills(t *testing.T) {
-	f := startWithUnreachableSpare(t, false) // so that the learner is still one when its disk is full
-	c := f.newClient(ClientOptions{Patience: 3 * time.Second})
-	var copying atomic.Bool
-	amendReplies(c, "/v1/groups/1", func(_ string, st *afloat.GroupStatus) { copying.CompareAndSwap(false, len(st.Members) == 4) })
-	f.reportStorage(c, func(st *afloat.StorageStatus) { st.DiskFull = copying.Load() })
-	f.awaitStatus("every group has a leader", func(st Status) bool { return st.Groups.Leaderless == 0 })
-	f.mustFail(c.AddReplica(f.bounded(), 1, 4), nil, "host 4", "no room")
-	f.expectNothingOn(4)
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startWithUnreachableSpare(t, false) // so that the learner is still one when its disk is full
+		c := f.newClient(ClientOptions{Patience: 3 * time.Second})
+		var copying atomic.Bool
+		amendReplies(c, "/v1/groups/1", func(_ string, st *afloat.GroupStatus) { copying.CompareAndSwap(false, len(st.Members) == 4) })
+		f.reportStorage(c, func(st *afloat.StorageStatus) { st.DiskFull = copying.Load() })
+		f.awaitStatus("every group has a leader", func(st Status) bool { return st.Groups.Leaderless == 0 })
+		f.mustFail(c.AddReplica(f.bounded(), 1, 4), nil, "host 4", "no room")
+		f.expectNothingOn(4)
+	})
 }
 
 // fillable is a disk that can be made to say that it has no room.
@@ -109,25 +116,28 @@ func (d fillable) Free(dir string) (int64, error) {
 }
 
 func TestTheDirectorysCommandsPassAFullDisk(t *testing.T) {
-	f := newFleet(t, 3, 1, 3)
-	var full atomic.Bool
-	for _, h := range f.file.Hosts {
-		config := f.config(h.ID, "v1")
-		config.FS = fillable{disk.OS(), &full}
-		a, err := Start(config, Options{Cluster: f.file})
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 1, 3)
+		var full atomic.Bool
+		for _, h := range f.file.Hosts {
+			config := f.config(h.ID, "v1")
+			config.FS = fillable{disk.OS(), &full}
+			a, err := Start(config, Options{Cluster: f.file})
+			f.must(err)
+			f.agents[h.ID] = a
+		}
+		f.Client = f.newClient(ClientOptions{})
+		_, err := f.found(f.ctx, f.Client)
 		f.must(err)
-		f.agents[h.ID] = a
-	}
-	f.Client = f.newClient(ClientOptions{})
-	_, err := f.found(f.ctx, f.Client)
-	f.must(err)
-	f.join(4, "c", "v1")
-	f.awaitStatus("host 4 has enrolled", func(st Status) bool { return st.Healthy && len(st.Hosts) == 4 })
-	f.accept(4)
-	full.Store(true)
-	f.awaitStatus("the directory refuses data", func(Status) bool {
-		_, err := f.agent(1).Host().Group(DirectoryGroup).Propose(f.ctx, []byte("{}"))
-		return errors.Is(err, afloat.ErrDiskFull)
+		f.join(4, "c", "v1")
+		f.awaitStatus("host 4 has enrolled", func(st Status) bool { return st.Healthy && len(st.Hosts) == 4 })
+		f.accept(4)
+		full.Store(true)
+		f.awaitStatus("the directory refuses data", func(Status) bool {
+			_, err := f.agent(1).Host().Group(DirectoryGroup).Propose(f.ctx, []byte("{}"))
+			return errors.Is(err, afloat.ErrDiskFull)
+		})
+		f.must(f.ReplaceHost(f.ctx, 3, Host{ID: 4}, nil))
 	})
-	f.must(f.ReplaceHost(f.ctx, 3, Host{ID: 4}, nil))
 }
