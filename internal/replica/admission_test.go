@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // The leader's window comes down to what its own state machine gets through. So its followers
@@ -61,7 +62,7 @@ func TestALoneWriterIsNotToldOfOverload(t *testing.T) {
 // The load is half of what the state machines can do, and the leader is lost in silence. What gathers until the
 // election fits in memory, and takes the new leader a fraction of the request timeout.
 func TestAFailoversBacklogIsNotRefused(t *testing.T) {
-	for _, perMillisecond := range []int{1, 30} {
+	for _, perMillisecond := range testenv.SampleOf([]int{1, 30}) {
 		for _, bytes := range []int{10, 500} {
 			t.Run(fmt.Sprintf("%d writes of %d bytes a millisecond", 2*perMillisecond, bytes), func(t *testing.T) {
 				g := newLoaded(t, load{groups: 1, leaders: 1})

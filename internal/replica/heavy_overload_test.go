@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // These are the loads that TestAnOverloadedNetworkStaysUsefulWithLargeWritesOrManyGroups leaves out or excuses,
@@ -45,7 +46,7 @@ func TestAnOverloadedNetworkStaysUsefulAtEveryLoad(t *testing.T) {
 // Every host and every link is sound, and each link carries 1 MB a second. More is offered than
 // that. No other leader could do better, so there must be no election.
 func TestOverloadAloneCausesNoElection(t *testing.T) {
-	for _, l := range []load{{1, 1, 900 << 10, 5}, {100, 1, 4 << 10, 2000}, {300, 3, 1 << 10, 10_000}, {300, 1, 4 << 10, 3000}} {
+	for _, l := range testenv.SampleOf([]load{{1, 1, 900 << 10, 5}, {100, 1, 4 << 10, 2000}, {300, 3, 1 << 10, 10_000}, {300, 1, 4 << 10, 3000}}) {
 		t.Run(fmt.Sprintf("%+v", l), func(t *testing.T) {
 			t.Parallel()
 			const seconds = 15
@@ -75,7 +76,7 @@ var bottlenecks = map[string]func(*slowHost, load){
 // underTripleLoad runs a test at each bottleneck, with each of some loads of about 3 MB a second.
 func underTripleLoad(t *testing.T, loads []load, test func(*strained, load)) {
 	for name, narrow := range bottlenecks {
-		for _, l := range loads {
+		for _, l := range testenv.SampleOf(loads) {
 			t.Run(fmt.Sprintf("%s, %+v", name, l), func(t *testing.T) {
 				t.Parallel()
 				g := newLoaded(t, l)

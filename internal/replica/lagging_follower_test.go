@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // Host 3's link carries a tenth of the load. A commit takes up to a fifth of a timeout, though nothing queues for it.
 func TestAFollowerThatIsLeftBehindDoesNotSetThePaceOfADistantQuorum(t *testing.T) {
-	for _, roundTrip := range []time.Duration{timeout / 100, timeout / 10, timeout / 5} {
+	for _, roundTrip := range testenv.SampleOf([]time.Duration{timeout / 100, timeout / 10, timeout / 5}) {
 		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) {
 			g := newLoaded(t, load{groups: 1, leaders: 1})
 			g.latency, g.hosts[2].linkByteTime = roundTrip/2, 10*time.Microsecond

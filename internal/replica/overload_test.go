@@ -7,13 +7,14 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // Each link carries 1 MB a second. The writes go through all hosts, and are spread evenly over the groups.
 func TestAnOverloadedNetworkStaysUsefulWithLargeWritesOrManyGroups(t *testing.T) {
-	for _, l := range []load{
+	for _, l := range testenv.SampleOf([]load{
 		{1, 1, 64 << 10, 100}, {1, 1, 900 << 10, 1}, {10, 3, 64 << 10, 200}, {100, 3, 4 << 10, 3000}, {300, 3, 1 << 10, 4000}, {100, 1, 4 << 10, 2000},
-	} {
+	}) {
 		t.Run(fmt.Sprintf("%+v", l), func(t *testing.T) {
 			t.Parallel()
 			const seconds = 15

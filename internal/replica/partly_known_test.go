@@ -8,6 +8,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // These tests leave out the cases that are expected to fail. Those in known_test.go run every case.
@@ -92,7 +93,7 @@ func withAMildlySlowLeader(t *testing.T, skips []string) {
 func overloadFiveHosts(t *testing.T, skips []string) {
 	for name, narrow := range bottlenecks {
 		for _, replicas := range []int{3, 5} {
-			for _, l := range []load{{10, 5, 4 << 10, 2500}, {10, 5, 256 << 10, 50}, {2, 2, 12 << 10, 500}, {10, 5, 900 << 10, 12}} {
+			for _, l := range testenv.SampleOf([]load{{10, 5, 4 << 10, 2500}, {10, 5, 256 << 10, 50}, {2, 2, 12 << 10, 500}, {10, 5, 900 << 10, 12}}) {
 				t.Run(fmt.Sprintf("%s, %d replicas, %+v", name, replicas, l), func(t *testing.T) {
 					skipCases(t, skips)
 					t.Parallel()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // witnessed is a state machine that notes the name of each command in a table which all replicas of its group share.
@@ -30,7 +31,7 @@ func (w *witnessed) Apply(batch []*Command) error {
 
 // Faults and overload come and go for ten timeouts. Requests have all the time they need, so none may run out of it.
 func TestWritesEndTruthfullyAndLeaveNothingBehindAfterRandomStrain(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range testenv.Sample(uint64(300)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random, g := rand.New(rand.NewPCG(seed, 0)), newLoaded(t, load{groups: 3, leaders: 3})

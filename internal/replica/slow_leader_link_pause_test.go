@@ -7,6 +7,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // Only the leader's links are slow: they carry 50,000 bytes a second. The other two hosts could do each write at once.
@@ -27,7 +28,7 @@ func TestALeaderWhoseLinkIsSlowDoesNotPauseAWriterOfLargeValuesForGood(t *testin
 
 // A forwarded write crosses the slow link twice, so it can fail at its follower and never at the leader. Small writes of another group share the link.
 func TestALeaderWhoseLinkIsSlowCostsAWriterOfAnySizeAFewWritesAtMost(t *testing.T) {
-	for _, kib := range []int{100, 125, 150, 200, 240, 300, 900} {
+	for _, kib := range testenv.SampleOf([]int{100, 125, 150, 200, 240, 300, 900}) {
 		for through := 1; through <= 2; through++ {
 			t.Run(fmt.Sprintf("%d KiB through host %d", kib, through), func(t *testing.T) {
 				g := newLoaded(t, load{groups: 2, leaders: 1})
@@ -109,7 +110,7 @@ func TestALeaderWhoseLinksCarryTheEntriesOfOtherShardsDoesNotResign(t *testing.T
 
 // No link carries the large write in time. The first leaders cannot know that another would fare no better, but it shows.
 func TestLeadershipDoesNotGoRoundWhenEveryLinkIsTooSlowForAWrite(t *testing.T) {
-	for _, kib := range []int{150, 300, 900} {
+	for _, kib := range testenv.SampleOf([]int{150, 300, 900}) {
 		for through := 1; through <= 3; through++ {
 			t.Run(fmt.Sprintf("%d KiB through host %d", kib, through), func(t *testing.T) {
 				g := newLoaded(t, load{groups: 1, leaders: 1})
@@ -148,7 +149,7 @@ func TestAHostWhoseLinksWereSlowLeadsAgainOnlyOnceTheyAreQuick(t *testing.T) {
 
 // The followers' path to each other is idle, and no quicker than the leader's.
 func TestOverloadOfLinksThatAreAllSlowMovesNoLeader(t *testing.T) {
-	for _, perSecond := range []int{50_000, 300_000, 1_100_000, 2_000_000} {
+	for _, perSecond := range testenv.SampleOf([]int{50_000, 300_000, 1_100_000, 2_000_000}) {
 		for _, bytes := range []int{4 << 10, perSecond / 4} {
 			for through := 1; through <= 2; through++ {
 				t.Run(fmt.Sprintf("%d bytes a second, in writes of %d through host %d", perSecond, bytes, through), func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 func TestLatencyOfATenthOfATimeoutIsNotTakenForOverload(t *testing.T) {
@@ -49,7 +50,7 @@ func writeAndWait(t *testing.T, roundTrips ...time.Duration) {
 
 // A window must find the limit, whether the overload comes at once or after a load that fits.
 func TestOverloadAtALongRoundTripFinishesWhatItAdmits(t *testing.T) {
-	for _, roundTrip := range []time.Duration{timeout / 10, timeout / 5, timeout * 2 / 5} {
+	for _, roundTrip := range testenv.SampleOf([]time.Duration{timeout / 10, timeout / 5, timeout * 2 / 5}) {
 		for _, calm := range []time.Duration{0, 4 * timeout} {
 			t.Run(fmt.Sprint(roundTrip, " after ", calm), func(t *testing.T) {
 				underTripleLoad(t, tripleLoads[:3], func(g *strained, l load) {

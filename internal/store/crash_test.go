@@ -10,6 +10,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // wreck is a machine as it was just before one I/O step.
@@ -167,7 +168,7 @@ func aCrashAtAnyStepLeavesOneCompleteBackend(t *testing.T, shares bool) {
 			v := &revival{t: t, backends: []string{p.from, p.to}, shares: shares}
 			steps := 0
 			for seed := range p.seeds {
-				for _, w := range lifeOfAStore(t, seed, p.oneIn, p.from, p.to, shares) {
+				for _, w := range testenv.SampleOf(lifeOfAStore(t, seed, p.oneIn, p.from, p.to, shares)) {
 					steps++
 					for _, power := range []bool{false, true} {
 						for i, second := range v.revive(w, power, p.recoveryOneIn) {
@@ -177,8 +178,8 @@ func aCrashAtAnyStepLeavesOneCompleteBackend(t *testing.T, shares bool) {
 				}
 			}
 			t.Logf("%d steps, %d restarts, %d replica restarts", steps, v.restarts, v.replicas)
-			if steps == 0 || v.replicas < p.replicas {
-				t.Fatalf("only %d replicas were restarted, want %d", v.replicas, p.replicas)
+			if steps == 0 || v.replicas < testenv.Sample(p.replicas) {
+				t.Fatalf("only %d replicas were restarted, want %d", v.replicas, testenv.Sample(p.replicas))
 			}
 		})
 	}

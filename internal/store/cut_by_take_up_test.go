@@ -19,10 +19,11 @@ func TestAStaleTakeUpDoesNotDestroyEntriesThatOnlyTheMirrorCanStillRead(t *testi
 	for path := range files(t, r.disk, r.current().authority.dir("/data")) {
 		if strings.Contains(path, "/MANIFEST-") {
 			r.must(r.disk.FlipBit(path, 20))
+			r.must(r.disk.FlipBit(path, 21)) // since a start repairs a single bit
 		}
 	}
 	if _, err := Open(r.options); err == nil || !strings.Contains(err.Error(), "--allow-stale") {
-		t.Skipf("the start does not advise a stale take-up: %v", err)
+		t.Fatalf("the start does not advise a stale take-up: %v", err)
 	}
 	r.must(Rollback(r.toolWithClock(), "flat"))
 	r.openAs(r.oldRelease())

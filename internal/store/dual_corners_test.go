@@ -11,6 +11,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // goBackOnACopy has the old release go back alone and without the flag, as if the process had just been killed.
@@ -276,7 +277,11 @@ func TestAProcessThatIsOutOfFilesForAMomentFindsNoMismatch(t *testing.T) {
 }
 
 func TestAFailedChangeToAPebbleMirrorIsNoMismatchAndTheSwitchStillComes(t *testing.T) {
+	var steps []int64
 	for n := int64(1); n < 700; n += 1 + n/40 {
+		steps = append(steps, n)
+	}
+	for _, n := range testenv.SampleOf(steps) {
 		t.Run(fmt.Sprint(n), func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, uint64(n), "flat", "pebble").shareBlobs(n%2 == 0)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // roughWrites submits several writes at once, which may change one group several times, and waits for them.
@@ -70,6 +71,7 @@ func (r *rig) roughWrites(begun *[]*SnapshotWriter) {
 }
 
 func TestSlowDisksRoughWritesAndAnOperatorLoseNothingAndLeakNothing(t *testing.T) {
+	testenv.NeedsRealClock(t) // each seed is 20 s of races with slow disks
 	from, _ := strconv.Atoi(os.Getenv("AFLOAT_SEED"))
 	for seed := uint64(from); seed < uint64(from)+12; seed++ {
 		other, shares, into := []string{"pebble", "twin", "bolt"}[seed%3], seed/3%2 == 0, []string{"", "/second"}[seed/6%2]

@@ -104,7 +104,9 @@ func TestAfterAKillAtAnyStepTheOldReleaseAloneTakesUpAnAttachedMirror(t *testing
 		leads := map[int64]int{}
 		for i, first := range w.stop() {
 			restarted := r.after(first)
-			leads[restarted.mirrorsLead()]++
+			if leads[restarted.mirrorsLead()]++; testing.Short() && i%10 != 0 {
+				continue
+			}
 			starting := wreckAt(restarted, 1, 0)
 			restarted.open()
 			restarted.wantAttached(true)

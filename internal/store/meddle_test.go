@@ -2,17 +2,16 @@ package store
 
 import (
 	"math/rand/v2"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
-// meddle gives random commands, at random moments, until stopped. Any may be refused,
+// meddle gives some random commands, at random moments, and then closes the channel. Any may be refused,
 // but on a sound disk nothing may ever fail or differ.
-func meddle(r *rig, seed uint64) (stop func()) {
+func meddle(r *rig, seed uint64, count int) <-chan struct{} {
 	s, rng := r.Store, rand.New(rand.NewPCG(seed, 3))
 	other := func() error {
 		if s.Status().Authority == "flat" {
@@ -22,10 +21,10 @@ func meddle(r *rig, seed uint64) (stop func()) {
 	}
 	cancel := func() error { return s.Migrate(s.Status().Authority, "") }
 	commands := []func() error{other, other, other, other, other, cancel, s.Pause, s.Resume, s.Abort, s.DropMirror, s.Verify}
-	var stopped atomic.Bool
-	var operator sync.WaitGroup
-	operator.Go(func() {
-		for !stopped.Load() {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for range count {
 			_ = commands[rng.IntN(len(commands))]()
 			time.Sleep(time.Duration(rng.Int64N(int64(time.Millisecond << rng.IntN(8)))))
 			if status := s.Status(); status.Err != nil {
@@ -33,8 +32,8 @@ func meddle(r *rig, seed uint64) (stop func()) {
 				return
 			}
 		}
-	})
-	return func() { stopped.Store(true); operator.Wait() }
+	}()
+	return done
 }
 
 // The writer, the mirror, Pebble's own goroutines, a reader and an operator all race for real.
@@ -53,11 +52,19 @@ func noOrderOfCommandsLosesAWriteOrRaisesAFalseAlarm(t *testing.T, shares bool) 
 	r.open()
 	for life := range lives {
 		r.Run()
-		stopReading, stopMeddling := readAllTheTime(r), meddle(r, life)
-		for r.Status().Switches < 2 && !t.Failed() {
-			r.churn(1)
+		stopReading, meddled := readAllTheTime(r), meddle(r, life, testenv.Sample(200))
+		for meddling := true; meddling; r.churn(1) {
+			select {
+			case <-meddled:
+				meddling = false
+			default:
+			}
 		}
-		stopMeddling()
+		// The commands may have cut every switch short. Whatever state they have left, two more must go through.
+		for range 2 {
+			_ = r.Resume() // it may not be paused
+			r.migrateUnderLoad(map[string]string{"flat": "pebble", "pebble": "flat"}[r.Status().Authority])
+		}
 		stopReading()
 		if life%3 == 0 {
 			r.stopCleanly()

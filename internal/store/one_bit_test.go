@@ -14,6 +14,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/backend/pebble"
 	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 func TestOneBitThatTurnsInSTOREWhileAHostIsDownDoesNotCostItsReplicas(t *testing.T) {
@@ -85,7 +86,7 @@ func TestABitAnywhereInTheLogCostsNoVoteAndNoShortEntry(t *testing.T) {
 			t.Parallel()
 			r, path, length := withVotesInItsLog(t, name, 20)
 			killed, mark := r.copyOf(), r.runtime
-			for at := range length {
+			for at := range testenv.Sample(length) {
 				r.use(killed.Clone())
 				r.runtime = mark.Clone()
 				r.options.RuntimeFS = r.runtime

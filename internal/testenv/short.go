@@ -18,3 +18,15 @@ func Sample[N int | uint64](n N) N {
 	}
 	return n
 }
+
+// SampleOf returns the cases of a sweep to run: all, or with -short every tenth, from the first.
+func SampleOf[Case any](cases []Case) []Case {
+	if !testing.Short() {
+		return cases
+	}
+	var sample []Case
+	for i := 0; i < len(cases); i += 10 {
+		sample = append(sample, cases[i])
+	}
+	return sample
+}

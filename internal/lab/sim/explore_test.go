@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // outcome is how one seed fared under one impairment.
@@ -59,7 +61,7 @@ func exploreSeeds(t *testing.T, seeds uint64, i impairment, judged bool) (all []
 	if seed, err := strconv.ParseUint(os.Getenv("AFLOAT_SEED"), 10, 64); err == nil {
 		first, seeds = seed, 1
 	}
-	for n := range seeds {
+	for n := range testenv.Sample(seeds) {
 		out := explore(t, first+n, i, judged)
 		if all = append(all, out); out.err != nil {
 			t.Errorf("%v\nTo see it, run this test with AFLOAT_SEED=%d and -v; AFLOAT_MESSAGES=1 shows more.", out.err, out.seed)

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // These are the ordeal of the random sweep, with its bound, aimed at one impairment. Some pauses need one seed in thousands.
@@ -64,10 +66,11 @@ func searchReaching(t *testing.T, last uint64, situation string, script func(*wo
 	}
 }
 
-// searchSeeds runs the seeds from 0 to last on all cores, or without AFLOAT_LONG a hundredth of them. It stops at the first that fails.
+// searchSeeds runs the seeds from 0 to last on all cores, or without AFLOAT_LONG a hundredth of them, of which -short takes a tenth.
+// It stops at the first that fails.
 func searchSeeds(t *testing.T, last uint64, run func(seed uint64) error) {
 	if !long() {
-		last /= 100
+		last = testenv.Sample(last / 100)
 	}
 	var taken atomic.Uint64
 	workers, ctx := errgroup.WithContext(t.Context())

@@ -16,6 +16,7 @@ import (
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/internal/raft"
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 var options = Options{Release: afloat.V2()}
@@ -97,6 +98,9 @@ func TestEverySeedKeepsThePromises(t *testing.T) {
 	}
 	for _, i := range impairments {
 		missing = append(missing, "impaired: "+i.name)
+	}
+	if testing.Short() { // a tenth of the seeds cannot reach everything
+		seeds, missing = testenv.Sample(seeds), nil
 	}
 	ran, errEnough := 0, errors.New("enough")
 	var failure error
