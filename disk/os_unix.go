@@ -67,7 +67,7 @@ func freeBytes(stat *unix.Statfs_t) int64 {
 	if stat.Files > 0 && stat.Ffree == 0 { // some file systems do not count inodes
 		return 0
 	}
-	return int64(stat.Bavail) * blockBytes(stat) //nolint:unconvert // the types differ between systems
+	return int64(stat.Bavail) * blockBytes(stat)
 }
 
 func (f *osFile) Links() (int, error) {

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"syscall"
@@ -14,6 +15,13 @@ import (
 // read-only. But NFS and FUSE keep that lock on one machine, and pass on only the locks of regular files. So the store locks LOCK too.
 const lockName = "LOCK"
 
+// fileLock is the lock on LOCK.
+type fileLock struct {
+	held io.Closer // nil if the file is not locked
+	// provisional means that this store has made the file, and that its opening may still fail.
+	provisional bool
+}
+
 // lockFile locks LOCK if that file exists, and changes nothing. It comes before STORE is read.
 // An offline tool may go on without the lock where it cannot write, as on a read-only mount.
 func (s *Store) lockFile(offline bool) error {
@@ -24,13 +32,13 @@ func (s *Store) lockFile(offline bool) error {
 	if errors.Is(err, fs.ErrNotExist) || offline && (errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission)) {
 		return nil
 	}
-	s.fileLock = lock
+	s.fileLock.held = lock
 	return explainLocked(err)
 }
 
-// makeLockFile makes and locks LOCK if lockFile found none. It comes after the refusals, which change nothing, and before the first write.
+// makeLockFile makes and locks LOCK if lockFile found none. It comes before the first write.
 func (s *Store) makeLockFile() error {
-	if s.pinned == nil || s.fileLock != nil {
+	if s.pinned == nil || s.fileLock.held != nil {
 		return nil
 	}
 	path := filepath.Join(s.options.Dir, lockName)
@@ -39,22 +47,32 @@ func (s *Store) makeLockFile() error {
 		err = f.Close()
 	}
 	if err == nil {
-		s.fileLock, err = s.fs.Lock(path)
+		s.fileLock.held, err = s.fs.Lock(path)
 	}
 	if err != nil {
 		return explainLocked(err)
 	}
 	// STORE was read without this lock, so another machine may have had the store open since.
 	b, err := disk.ReadFile(s.fs, filepath.Join(s.options.Dir, recordName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if r, err := decodeRecord(b); err == nil && (r.id != s.current().id || r.generation != s.current().generation) {
 		return explainLocked(ErrLocked)
 	}
+	s.fileLock.provisional = true
 	return nil
+}
+
+// unlockFile follows the last write. An opening that has failed, as on a damaged backend, takes away the file that it made.
+func (s *Store) unlockFile() error {
+	if s.fileLock.held == nil {
+		return nil
+	}
+	if s.fileLock.provisional {
+		_ = s.fs.Remove(filepath.Join(s.options.Dir, lockName)) // an empty LOCK that stays does no harm
+	}
+	return s.fileLock.held.Close()
 }
 
 func explainLocked(err error) error {
