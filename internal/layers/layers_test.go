@@ -24,9 +24,11 @@ var tiers = [][]string{
 	{"."},
 	{"internal/replica", "internal/store", "internal/transport", "certs"},
 	{"internal/machine"},
-	{"internal/raft", "internal/wire", "backend", "statemachine", "status"},
+	{"internal/raft", "internal/wire"},
+	{"internal/leadership"},
+	{"backend", "statemachine", "status"},
 	{"disk"},
-	{"internal/background", "internal/batching", "lobby", "internal/rawtcp", "internal/buildinfo", "internal/field", "internal/onebit", "internal/vmclock", "internal/memnet", "internal/testenv"},
+	{"internal/background", "internal/batching", "lobby", "internal/rawtcp", "internal/buildinfo", "internal/field", "internal/onebit", "internal/vmclock", "internal/memnet", "internal/testenv", "internal/ticks"},
 }
 
 // tier returns a package's depth, or -1 if it has none.

@@ -50,14 +50,15 @@ func TestALeaderWithAStalledDiskHandsOverOnlyToAFitterHost(t *testing.T) {
 	}
 	w.pass(time.Second)
 	for _, m := range w.members {
-		m.host.Leaving = true
+		m.host.Policy.SetLeaving(true)
 	}
 	w.pass(3 * time.Second)
 	w.expect(w.at(1).Leads() && w.at(1).term == 1, "leadership does not circulate while all are slow")
 
 	w.at(1).stalled = true
 	w.propose(1, "x")
-	w.at(3).host.Fitness, w.at(3).host.Leaving = Fit, false
+	w.at(3).host.Fitness = Fit
+	w.at(3).host.Policy.SetLeaving(false)
 	w.pass(300 * time.Millisecond)
 	w.expect(w.leader() == 3, "the healthy follower takes over")
 }

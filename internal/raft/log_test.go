@@ -55,7 +55,7 @@ func (p plainLog) grow(rng *rand.Rand, term uint64) plainLog {
 func TestALogAndItsDiskAgreeWithAPlainListOfEntries(t *testing.T) {
 	for seed := range uint64(200) {
 		rng, term := rand.New(rand.NewPCG(seed, 0)), uint64(1)
-		n := New(&Host{ID: 1, Limits: DefaultLimits()}, backend.Replica{}, Options{Boot: 1})
+		n := New((&Host{ID: 1, Limits: DefaultLimits()}).Init(0), backend.Replica{}, Options{Boot: 1})
 		l, disk := &n.log, map[uint64]backend.Entry{}
 		var plain plainLog
 		var stored backend.State

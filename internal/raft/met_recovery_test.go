@@ -59,7 +59,7 @@ func TestVotersThatHaveMetARecoveryElectNoSuccessor(t *testing.T) {
 	w.pass(time.Second)
 	w.only(1, 2, 3, 4, 5)
 	w.meet(6, 3, 4, 5)
-	w.expect(w.at(1).startHandover(w.at(1).peer(2)), "the handover begins")
+	w.expect(w.at(1).HandOver(2), "the handover begins")
 	w.expect(!w.serves(1, 2, 3, 4, 5), "the history that was given up acknowledges nothing")
 }
 

@@ -118,8 +118,8 @@ func (w *world) restart(host id) {
 	if m.disk.folder != 0 {
 		boot = NewBoot(m.disk.folder, boot)
 	}
-	m.Node = New(&Host{ID: host, ElectionTimeout: time.Second, CacheBytes: 1 << 30, Limits: DefaultLimits(), Accepted: m.disk.accepted}, m.disk.Replica,
-		Options{Boot: boot, Supports: m.supports, Pinned: backend.FirstLevel})
+	h := &Host{ID: host, CacheBytes: 1 << 30, Limits: DefaultLimits(), Accepted: m.disk.accepted}
+	m.Node = New(h.Init(time.Second), m.disk.Replica, Options{Boot: boot, Supports: m.supports, Pinned: backend.FirstLevel})
 }
 
 // startOn starts a replica on a disk that believes all it holds, as one whose mark is intact does.

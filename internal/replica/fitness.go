@@ -3,12 +3,13 @@ package replica
 import (
 	"time"
 
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/background"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
 // fitness is what makes this host a poor place for a leader. It decides who should lead
-// next. Whether the present leader is good enough is for raft's rule of progress.
+// next. Whether the present leader is good enough is for package leadership.
 type fitness struct {
 	slowUntil, replayingUntil time.Duration
 	draining                  bool
@@ -42,7 +43,9 @@ func (s *Shard) judgeFitness() {
 	default:
 		h.Fitness = raft.Fit
 	}
-	if h.Leaving = s.draining || s.space.Full || copying || hangs; h.Leaving {
-		h.LeavingUntil = h.In(raft.LongestBackOff)
-	}
+	h.Policy.SetLeaving(s.draining || s.space.Full || copying || hangs)
+}
+
+func (s *Shard) logVerdict(group backend.GroupID, v raft.Verdict) {
+	s.config.Logger.Debug("this leader gives way", "group", group, "action", v.Action, "reason", v.Reason, "to", v.To)
 }

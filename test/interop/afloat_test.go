@@ -38,7 +38,8 @@ func (r *afloat) start(boot uint64) {
 		r.store(&r.writes[i].Update)
 	}
 	r.writes = nil
-	r.host = &raft.Host{ID: r.id, ElectionTimeout: electionTimeout, CacheBytes: r.random.IntN(2) << 20, Limits: raft.DefaultLimits()}
+	r.host = &raft.Host{ID: r.id, CacheBytes: r.random.IntN(2) << 20, Limits: raft.DefaultLimits()}
+	r.host.Init(electionTimeout)
 	r.node = raft.New(r.host, r.stored, raft.Options{Boot: boot, Supports: backend.FirstLevel, Pinned: backend.FirstLevel})
 }
 

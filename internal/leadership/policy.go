@@ -1,0 +1,147 @@
+// Package leadership decides who should lead. Package raft decides who may, and carries the decisions out.
+//
+// Raft replaces a leader that is silent. But a leader can send heartbeats and get little done, and a group's own
+// timers cannot tell that from overload. So each cause is judged where it can be seen:
+//
+//   - A slow disk or state machine shows as a follower that is well ahead of its leader (lag.go).
+//   - A path that loses entries shows in the transport, and followers then distrust their leader (path.go, distrust.go).
+//   - Slow links show when they are timed with probes (speed.go).
+//   - A member that is cut off from the leader alone shows in its requests for votes (partition.go).
+//
+// A shard has one [Policy], which owns what is known of its host and of the paths to other hosts. Each replica keeps
+// a [Group], and a leader keeps a [Record] for each member; only this package reads those. A leader shows the policy
+// a [View] of its group on each tick, and gets one [Verdict]. A replica that is not ticked costs the policy nothing.
+//
+// Safety rests on nothing here: a wrong verdict costs an election at worst. The package has no I/O, goroutine
+// or randomness, and it allocates only when it first meets a host or blames a path.
+package leadership
+
+import (
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/ticks"
+)
+
+// Policy judges the leaders of one shard's groups. All calls come from that shard's goroutine.
+type Policy struct {
+	self   backend.HostID
+	clock  *ticks.Clock
+	prober Prober
+
+	// leaving means that this host wants to be rid of its leaderships. leftUntil is a while after it last did.
+	leaving   bool
+	leftUntil time.Duration
+	// late is the total by which the shard's rounds have begun late.
+	late time.Duration
+
+	paths   map[backend.HostID]*path
+	traffic traffic
+	blame   blame
+}
+
+// New returns the policy of a shard on host self.
+func New(self backend.HostID, clock *ticks.Clock, prober Prober) *Policy {
+	return &Policy{self: self, clock: clock, prober: prober, paths: map[backend.HostID]*path{}}
+}
+
+// SetLeaving says whether this host's leaders should pass their leaderships to followers on fitter hosts.
+func (p *Policy) SetLeaving(leaving bool) {
+	if p.leaving = leaving; leaving {
+		p.leftUntil = p.clock.In(ticks.LongestBackOff)
+	}
+}
+
+// Beat runs once on each beat of the shard, before any group is judged.
+//
+// The shards of a host share its links, so they pool two counts. share adds n to a count and returns the host's total.
+// Under a peer's id it counts that peer's acknowledgements of entries, and under this host's own id the bytes of traffic.
+func (p *Policy) Beat(share func(host backend.HostID, n uint64) uint64) {
+	p.traffic.update(share(p.self, p.traffic.here))
+	p.watchBlamed()
+	for to, path := range p.paths {
+		p.endTiming(&path.timing)
+		if total := share(to, path.carriedHere); total != path.carried {
+			path.carriedAt, path.carriedHere, path.carried = p.clock.Now, 0, total
+		}
+	}
+}
+
+// Group is the policy's memory of one replica's current term. The zero value is that of a new term.
+type Group struct {
+	// These matter while the replica follows.
+	distrust    distrust
+	partitioned partitioned
+	// strain is kept in any role. A leader adds what its followers report.
+	strain strain
+	leading
+}
+
+// leading is the part of a Group that matters while the replica leads.
+type leading struct {
+	pace pace
+	// failingUntil is a while after a write was last given up: see tooSlowToLead.
+	failingUntil time.Duration
+	// backOffUntil is when the policy may propose a transfer again, after one has failed.
+	backOffUntil time.Duration
+	// nextForPartition is when it may propose another transfer for a partially partitioned member.
+	nextForPartition time.Duration
+	// outdoneAt, unless 0, is when the present successor first showed more quick paths than this leader has.
+	outdoneAt time.Duration
+}
+
+// Elected says that a replica has become leader, with a log that ends at index last.
+func (p *Policy) Elected(g *Group, last uint64) {
+	g.leading = leading{pace: pace{target: reach{last, last}, targetAt: p.inheritedAt()}}
+}
+
+// Judge returns the verdict on a leader: Stay, Transfer or Resign. Call it on each of the leader's ticks.
+// The rules that measure something run only on beats.
+func (p *Policy) Judge(v *View) Verdict {
+	if v.Beat && p.tooSlowToLead(v) {
+		p.blameLinks(v, func(backend.HostID) bool { return true })
+		return Verdict{Action: Resign, Reason: WritesFail, To: v.Heir()} // a transfer would wait for the entry that is stuck
+	}
+	verdict := p.considerTransfer(v)
+	if !v.Beat {
+		return verdict
+	}
+	p.watchProgress(v)
+	if goal, slow := p.watchSpeed(v); slow && verdict.Action == Stay && p.mayBeginTransfer(v) {
+		v.Group.outdoneAt = 0
+		return v.transferTo(v.successor(Stalled), SlowPaths, Terms{Contacts: MoreQuick, QuickBytes: goal})
+	}
+	return verdict
+}
+
+// considerTransfer applies the rules that can begin a transfer on any tick, the most pressing first.
+func (p *Policy) considerTransfer(v *View) Verdict {
+	lags := p.lags(v)
+	if v.Terms.Contacts != AnyQuorum && (!v.Votes || lags || p.leaving || v.Fitness == Damaged) {
+		return Verdict{Action: Transfer, Reason: Urgent, To: v.Successor, Terms: Terms{QuickBytes: v.Terms.QuickBytes}}
+	}
+	if !p.mayBeginTransfer(v) {
+		return Verdict{}
+	}
+	if v.Removed {
+		return v.transferTo(v.successor(Draining+1), Removed, Terms{})
+	}
+	if lags {
+		if next := v.successor(Draining); next != nil {
+			return v.transferTo(next, Lags, Terms{})
+		}
+	}
+	if p.leaving || v.Fitness == Damaged {
+		return v.transferTo(v.successor(v.Fitness), Unfit, Terms{})
+	}
+	if v.RejoinOverdue {
+		if next := v.laterVouching(); next != nil {
+			return v.transferTo(next, RejoinWaits, Terms{})
+		}
+	}
+	return p.transferForPartition(v)
+}
+
+func (p *Policy) mayBeginTransfer(v *View) bool {
+	return v.Successor == 0 && p.clock.Now >= v.Group.backOffUntil
+}

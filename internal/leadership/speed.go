@@ -1,0 +1,207 @@
+package leadership
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/ticks"
+)
+
+// To a leader whose own links are slow, its group looks overloaded. Only a measurement can tell the two apart. So while writes are refused
+// or given up, the leader times its paths with probes. If some are slow again and again, it has a successor time its own paths as it rehearses,
+// and gives way if more of those are quick. A quick path carries several times the traffic of the leader's host, which no link can
+// that is only as full as the leader's. The leader's host is then unfit to lead until its slow paths have proved quick (blame.go).
+
+// The bounds of what a quick path carries there and back in a timingTime. The least is more than the burst that a rate limit usually lets pass.
+// The most keeps probes off links that carry much already. There a leader's processor may be the limit, and probes say little about that.
+const leastQuickBytes, mostQuickBytes = 256 << 10, 4 << 20
+
+// strain is the most bytes that have lately been on their way as one of a group's writes was refused or given up, and when that was.
+type strain struct {
+	bytes int
+	at    time.Duration
+}
+
+// current returns the bytes, or 0 if the strain is over.
+func (s *strain) current(clock *ticks.Clock) int {
+	if s.bytes == 0 || clock.Elapsed(ticks.Memory, s.at) {
+		return 0
+	}
+	return s.bytes
+}
+
+// Strained says that a replica has refused or given up a write, with so many bytes on their way.
+func (p *Policy) Strained(g *Group, bytes int) {
+	if bytes >= g.strain.bytes || p.clock.Elapsed(ticks.Timeout, g.strain.at) {
+		g.strain = strain{max(bytes, 1), p.clock.Now}
+	}
+}
+
+// NoteFollowerStrain adds the strain in a follower's report, if there is any, to its leader's.
+func (p *Policy) NoteFollowerStrain(g *Group, r Report) {
+	if r.BytesInFlight != 0 {
+		p.Strained(g, int(min(r.BytesInFlight, 2*mostQuickBytes)))
+	}
+}
+
+// WriteGivenUp tells a leader's policy that a write which was on its way has run out of time, at the leader or at a follower.
+func (p *Policy) WriteGivenUp(g *Group) { g.failingUntil = p.clock.In(ticks.Memory) }
+
+// tooSlowToLead reports whether writes fail because the leader's links are slow. A quorum answers and has quick disks, but has long acknowledged
+// no entry of any group; under overload some entries would get through. The other voters' links may be as slow, but they can do no worse.
+func (p *Policy) tooSlowToLead(v *View) bool {
+	clock := p.clock
+	return clock.Now < v.Group.failingUntil && clock.Elapsed(slowLinkTime, v.CommittedAt) && v.Voters.IsQuorum(v.those(func(m *Member) bool {
+		if m.Self {
+			return m.Synced > v.Commit // Otherwise the writes are waiting for the leader's own disk.
+		}
+		return m.Role != backend.Learner && m.InStep && m.Fitness < Stalled && (m.Synced > v.Commit || clock.Elapsed(slowLinkTime, p.path(m.Host).carriedAt))
+	}))
+}
+
+// traffic estimates how much the whole host sends and receives.
+type traffic struct {
+	// perTimeout is about how many bytes the host has sent and received in the last election timeout.
+	perTimeout int
+	// here is this shard's part since the last beat, and seen was the total of all shards at that beat.
+	here, seen uint64
+}
+
+// update takes the total of all shards, on each beat.
+func (t *traffic) update(total uint64) {
+	t.perTimeout += int(total-t.seen) - t.perTimeout/int(ticks.Timeout/ticks.Beat)
+	t.here, t.seen = 0, total
+}
+
+// NoteTraffic counts the entries and data of a message that was sent or received, and that is not a probe.
+func (p *Policy) NoteTraffic(bytes int) { p.traffic.here += uint64(bytes) }
+
+// watchSpeed times a strained leader's paths, on each beat. It reports whether any is slow, and what a successor's must then carry to be quick.
+// Three round trips of probes show whether writes queue for a path, and add little to an overload.
+// A successor needs five in the same time, so no narrow difference moves the leadership.
+func (p *Policy) watchSpeed(v *View) (goal int, slow bool) {
+	strain := v.Group.strain.current(p.clock)
+	goal = max(leastQuickBytes, 2*p.traffic.perTimeout, strain)
+	if strain == 0 || goal > mostQuickBytes || v.those(func(m *Member) bool { return !m.Self && m.Role != backend.Learner }) == 0 {
+		return 0, false
+	}
+	for i := range v.Members {
+		if m := &v.Members[i]; !m.Self && m.Answers {
+			gap := partitionTime
+			if p.path(m.Host).timing.slowRuns >= 2 {
+				gap = retimingGap // No successor has done better, and the path has no room to spare.
+			}
+			p.timePath(v.Origin, m.Host, leastQuickBytes/4, gap)
+			slow = slow || p.isSlow(m.Host)
+		}
+	}
+	return goal, slow
+}
+
+// rehearsedQuickPaths times a successor's paths against a goal, and returns [Survey.QuickPaths].
+func (p *Policy) rehearsedQuickPaths(v *View, goal int) uint64 {
+	for i := range v.Members {
+		if m := &v.Members[i]; !m.Self && m.AnsweredRehearsal {
+			p.timePath(v.Origin, m.Host, goal, partitionTime)
+		}
+	}
+	quick := v.those(func(m *Member) bool {
+		t := &p.path(m.Host).timing
+		return m.Self || t.back >= goal && !p.clock.Elapsed(partitionTime, t.began)
+	})
+	if !v.Voters.IsMajority(quick) {
+		return 0
+	}
+	return quick.count()
+}
+
+// isOutdone reports whether a successor has more quick paths than the leader has paths that are not slow. If so, it blames the slow ones.
+// Those are first timed once more, after the successor's: all paths may have been slow, and have recovered between the two timings.
+func (p *Policy) isOutdone(v *View, quickPaths uint64) bool {
+	if quickPaths <= v.those(func(m *Member) bool { return p.inContact(m) && !p.isSlow(m.Host) }).count() {
+		return false
+	}
+	since, retimed := cmp.Or(v.Group.outdoneAt, p.clock.Now), true
+	v.Group.outdoneAt = since
+	for i := range v.Members {
+		if m := &v.Members[i]; p.inContact(m) && p.isSlow(m.Host) {
+			t := &p.path(m.Host).timing
+			if t.began < since {
+				p.timePath(v.Origin, m.Host, leastQuickBytes/4, 0)
+			}
+			retimed = retimed && t.began >= since && !t.open
+		}
+	}
+	if retimed {
+		p.blameLinks(v, p.isSlow)
+	}
+	return retimed
+}
+
+// timing is the last measurement of a path. It begins with one probe, and sends two for each that comes back, so a slow path is given little.
+type timing struct {
+	// probe is what it sends. Its field Timing numbers the timings of this path, from 1.
+	probe Probe
+	began time.Duration
+	// The path is quick if back, the bytes that have come back in time, reach goal. sent is how many have been sent.
+	goal, sent, back int
+	// open means that endTiming has yet to judge it.
+	open bool
+	// late is what Policy.late was when it began.
+	late time.Duration
+	// slowRuns counts the timings in a row, up to this one, that have missed their goals.
+	slowRuns int
+}
+
+// NoteLateRound says by how much one of the shard's rounds has begun late.
+func (p *Policy) NoteLateRound(by time.Duration) { p.late += by }
+
+// timePath begins a timing, unless the path is in doubt, or a timing for any group has begun within gap.
+func (p *Policy) timePath(origin Origin, to backend.HostID, goal int, gap ticks.Ticks) {
+	t := &p.path(to).timing
+	if t.open || t.probe.Timing != 0 && !p.clock.Elapsed(gap, t.began) || p.doubts(to) {
+		return
+	}
+	if p.clock.Elapsed(2*partitionTime, t.began) {
+		t.slowRuns = 0
+	}
+	probe := Probe{To: to, Origin: origin, Timing: t.probe.Timing + 1}
+	*t = timing{probe: probe, began: p.clock.Now, late: p.late, goal: goal, open: true, slowRuns: t.slowRuns}
+	p.sendTimed(t)
+}
+
+func (p *Policy) sendTimed(t *timing) {
+	if t.sent < t.goal && t.sent-t.back < 2*leastQuickBytes {
+		t.sent += ProbeBytes
+		p.prober.SendProbe(t.probe)
+	}
+}
+
+// takeTimed counts a probe that has come back, if it belongs to the open timing and is in time.
+func (p *Policy) takeTimed(t *timing, number uint64) {
+	if t.open && number == t.probe.Timing && !p.clock.Elapsed(timingTime, t.began) {
+		t.back += ProbeBytes
+		p.sendTimed(t)
+		p.sendTimed(t)
+	}
+}
+
+// endTiming judges a timing whose time is up. A timing during which this shard was too
+// busy shows no slow path, since an overload would keep a successor as busy.
+func (p *Policy) endTiming(t *timing) {
+	if !t.open || !p.clock.Elapsed(timingTime, t.began) {
+		return
+	}
+	if t.open = false; t.back >= t.goal {
+		t.slowRuns = 0
+	} else if p.late-t.late < p.clock.Span(timingTime/2) {
+		t.slowRuns++
+	}
+}
+
+// isSlow reports whether a path has lately been found slow twice in a row. Once may have been a stall.
+func (p *Policy) isSlow(to backend.HostID) bool {
+	t := &p.path(to).timing
+	return t.slowRuns >= 2 && !p.clock.Elapsed(2*partitionTime, t.began)
+}

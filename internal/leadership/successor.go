@@ -1,0 +1,123 @@
+package leadership
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/ticks"
+)
+
+// Record is the policy's memory of one member, which a leader keeps until that member restarts. The zero value knows nothing.
+type Record struct {
+	// failed orders the members that have failed to take over, or that led last, by when. It is 0 for the rest.
+	failed uint64
+	// helpsUntil is a while after the member last said that it reaches a partially partitioned one.
+	helpsUntil time.Duration
+	// stays means that the member said then that it would not pass the leadership back.
+	stays bool
+}
+
+// LedLast puts the previous leader behind the other successors, since whatever cost it its place may strike again.
+func (r *Record) LedLast() { r.failed = 1 }
+
+// successor returns the best voter that is fitter than limit, or nil. One that has
+// failed to take over comes after those that have not been tried.
+func (v *View) successor(limit Fitness) (best *Member) {
+	behind := func(m *Member) uint64 { return min(1, v.Commit-min(v.Commit, m.Synced)) }
+	for i := range v.Members {
+		m := &v.Members[(v.FirstInRank+i)%len(v.Members)]
+		if !m.MaySucceed || m.Fitness >= limit {
+			continue
+		}
+		if best == nil || cmp.Or(
+			cmp.Compare(m.Record.failed, best.Record.failed),
+			cmp.Compare(m.Fitness, best.Fitness),
+			cmp.Compare(behind(m), behind(best)),
+		) < 0 {
+			best = m
+		}
+	}
+	return best
+}
+
+// Heir returns the voter that a leader should name as it resigns or stops, or 0.
+func (v *View) Heir() backend.HostID {
+	if m := cmp.Or(v.successor(Stalled), v.successor(Draining+1)); m != nil {
+		return m.Host
+	}
+	return 0
+}
+
+// laterVouching returns a voter that was vouched for after this leader's election and could take over, or nil. A Rejoin entry may wait
+// for ever for a voter that answers but syncs nothing. The vouched voter counts towards that entry only once it leads, in a term that leaps.
+func (v *View) laterVouching() *Member {
+	for i := range v.Members {
+		if m := &v.Members[i]; m.VouchedLater && m.MaySucceed && m.Fitness <= v.Fitness {
+			return m
+		}
+	}
+	return nil
+}
+
+// transferTo returns a Transfer, or Stay if next is nil or the leader has yet to commit an entry of its own term.
+func (v *View) transferTo(next *Member, reason Reason, terms Terms) Verdict {
+	if next == nil || v.Commit < v.TermStart {
+		return Verdict{}
+	}
+	return Verdict{Action: Transfer, Reason: reason, To: next.Host, Terms: terms}
+}
+
+// JudgeRequest returns the verdict on a request to transfer the leadership to a voter, or with 0 to the best. No transfer may be under way.
+//
+// A named voter must be as fit as this host, and in contact with as many members. Otherwise a fleet would keep
+// returning the leadership to its preferred host, and the other rules would keep taking it away.
+func (p *Policy) JudgeRequest(v *View, to backend.HostID) Verdict {
+	if to == 0 {
+		return v.transferTo(v.successor(Draining), Requested, Terms{})
+	}
+	for i := range v.Members {
+		if m := &v.Members[i]; m.Host == to && m.MaySucceed && m.Fitness <= v.HostFitness {
+			return v.transferTo(m, Requested, Terms{Contacts: AsMany})
+		}
+	}
+	return Verdict{}
+}
+
+// TransferFailed says that a leader has given up its transfer number attempt. The successor's record is nil if it is no longer a member.
+// The next transfer then waits, twice as long each time. One with a ContactRule causes no
+// wait, since it can fail again and again, and must not hold up a transfer that is needed.
+func (p *Policy) TransferFailed(g *Group, successor *Record, terms Terms, attempt uint64) {
+	if successor != nil {
+		successor.failed = 1 + attempt
+	}
+	if g.backOffUntil = p.clock.Now; terms.Contacts == AnyQuorum {
+		g.backOffUntil = p.clock.In(ticks.Beat << min(attempt-1, 5))
+	}
+}
+
+// Survey is what a successor has found out about its paths as it rehearsed. A count is 0 if the leader did not ask for it.
+type Survey struct {
+	// Contacts is how many members have answered over paths that are not in doubt, the successor included.
+	Contacts uint64
+	// QuickPaths is how many members it reaches quickly, itself included, or 0 unless they are a majority.
+	QuickPaths uint64
+}
+
+// Survey answers a leader's Terms, from the view of its successor. It sends probes, so a later call may find more.
+func (p *Policy) Survey(v *View, countContacts bool, quickBytes int) (s Survey) {
+	if countContacts {
+		s.Contacts = p.rehearsedContacts(v)
+	}
+	if quickBytes > 0 {
+		s.QuickPaths = p.rehearsedQuickPaths(v, min(quickBytes, mostQuickBytes))
+	}
+	return s
+}
+
+// Approves reports whether a successor's survey meets the terms of the transfer that is under way.
+// A successor that has not counted its contacts is not held to a number.
+func (p *Policy) Approves(v *View, s Survey) bool {
+	enough := s.Contacts == 0 || s.Contacts >= p.contactsNeeded(v)
+	return enough && (v.Terms.Contacts != MoreQuick || p.isOutdone(v, s.QuickPaths))
+}

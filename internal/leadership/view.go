@@ -1,0 +1,107 @@
+package leadership
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// View is what the policy sees of a group, from its leader or from a successor that rehearses its election.
+// The policy keeps no part of a View, so the caller may fill the same one for every group.
+type View struct {
+	// Group is the policy's own memory of this replica. The policy changes nothing else through a View.
+	Group  *Group
+	Origin Origin
+	// Members includes the replica itself, unless it has been removed.
+	Members []Member
+	Voters  Voters
+	// FirstInRank is the position in Members from which ties between successors are broken, in order and
+	// going round. It differs between groups, so that one host's leaderships scatter.
+	FirstInRank int
+
+	// Beat means that this tick is a beat. JustSettled means that Settled has moved on with it, as it does every half timeout.
+	Beat, JustSettled bool
+
+	// HostFitness is the fitness of this host, and Fitness that of this replica, which is never better.
+	HostFitness, Fitness Fitness
+	// Votes means that this replica is a voter in the latest membership. Removed means that it is not, and that the membership is committed.
+	Votes, Removed bool
+	// RejoinOverdue means that a Rejoin entry has waited a timeout for a quorum that could commit it.
+	RejoinOverdue bool
+
+	// TermStart is the index of the term's first entry, and Last that of the log's last.
+	TermStart, Last uint64
+	// Synced and Applied say how far this replica's disk and state machine have come.
+	Synced, Applied uint64
+	// Commit is the commit index, and Settled what it was between a half and a whole timeout ago.
+	Commit, Settled uint64
+	// CommittedAt is when the leader last committed an entry, or had none waiting.
+	CommittedAt time.Duration
+
+	// Successor, unless 0, is the target of the transfer that is under way, and Terms are those of that transfer.
+	Successor backend.HostID
+	Terms     Terms
+}
+
+// Member is what a replica knows of one member of its group.
+type Member struct {
+	Record  *Record
+	Host    backend.HostID
+	Self    bool
+	Role    backend.Role
+	Fitness Fitness
+	// Answers means that the member was heard within a timeout, last at HeardAt, and is not thought to be down.
+	Answers bool
+	HeardAt time.Duration
+	// InStep means that the member answers, and has synced up to Settled.
+	InStep bool
+	// MaySucceed means that the member is another voter, and could take over now: it counts in quorums, and has applied up to Settled.
+	MaySucceed bool
+	// VouchedLater means that an operator has vouched for the member, and that it started after this leader's election.
+	VouchedLater bool
+	// AnsweredRehearsal means that the member has answered this successor's rehearsal. It says nothing in a leader's view.
+	AnsweredRehearsal bool
+	// Synced and Applied say how far the member's disk and state machine are known to have come.
+	Synced, Applied uint64
+}
+
+// Set is a set of members. Bit i stands for View.Members[i].
+type Set uint64
+
+func (s Set) count() uint64 { return uint64(bits.OnesCount64(uint64(s))) }
+
+// Voters applies the protocol's rules for quorums, which the policy need not know.
+type Voters interface {
+	// IsQuorum reports whether some members could commit an entry.
+	IsQuorum(Set) bool
+	// IsMajority reports whether some members are a majority of the voters, whatever their standing.
+	IsMajority(Set) bool
+}
+
+// those returns the members that pass a test.
+func (v *View) those(passes func(*Member) bool) (set Set) {
+	for i := range v.Members {
+		if passes(&v.Members[i]) {
+			set |= 1 << i
+		}
+	}
+	return set
+}
+
+// Fitness is how well placed a host is to lead. Lower is better. The numbers are on the wire.
+type Fitness uint8
+
+// The degrees of fitness.
+const (
+	Fit      Fitness = iota
+	Copying          // The host is moving much data, to migrate or to catch up.
+	Stalled          // The host's disk or links, or this replica's state machine, are very slow, or lately were.
+	Full             // The host's disk has no room for more data.
+	Draining         // The host is about to stop.
+	Damaged          // This replica, and not its whole host, cannot apply entries until it is repaired.
+)
+
+func (f Fitness) String() string {
+	return [...]string{"fit", "copying", "stalled", "full", "draining", "damaged"}[min(f, Damaged)]
+}

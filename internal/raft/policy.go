@@ -1,0 +1,204 @@
+package raft
+
+import (
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/leadership"
+)
+
+// This file joins a node to package leadership, which decides who should lead. The node shows
+// the policy a view of its group, and carries out the verdict. No rule of safety depends on either.
+
+// Verdict is a decision of the policy.
+type Verdict = leadership.Verdict
+
+// Fitness is how well placed a host is to lead. Lower is better.
+type Fitness = leadership.Fitness
+
+// The degrees of fitness, which package leadership explains.
+const (
+	Fit      = leadership.Fit
+	Copying  = leadership.Copying
+	Stalled  = leadership.Stalled
+	Full     = leadership.Full
+	Draining = leadership.Draining
+	Damaged  = leadership.Damaged
+)
+
+// fitness returns how well placed this replica is to lead.
+func (n *Node) fitness() Fitness {
+	switch {
+	case n.damaged:
+		return Damaged
+	case n.applied < n.log.snapshot.Index || n.host.Policy.Blamed():
+		return max(n.host.Fitness, Stalled)
+	}
+	return n.host.Fitness
+}
+
+// SetDamaged says whether the replica cannot apply entries, because something is unreadable or its state machine has failed.
+// A damaged replica still votes and acknowledges, but it is not healthy, and it leads only if no other can.
+func (n *Node) SetDamaged(damaged bool) { n.damaged = damaged }
+
+// view describes the group to the policy. All of a host's nodes fill the same View, so it is valid only until the next call.
+// Every leader does this on every beat, so it sets each field in place, and copies no struct.
+func (n *Node) view() *leadership.View {
+	v := &n.host.view
+	v.Group, v.Origin, v.Voters = &n.policy, n.origin(), (*voterSets)(n)
+	v.Beat, v.JustSettled = false, false
+	v.HostFitness, v.Fitness = n.host.Fitness, n.fitness()
+	v.Votes = n.votes()
+	v.Removed = !v.Votes && n.MembersCommitted()
+	v.RejoinOverdue = n.rejoinsDue != 0 && n.host.Now >= n.rejoinsDue
+	v.TermStart, v.Last, v.Synced, v.Applied = n.termStart, n.log.last, n.log.synced, n.applied
+	v.Commit, v.Settled, v.CommittedAt = n.commit, n.settled, n.movedAt
+	v.Successor, v.Terms = n.handover.to, n.handover.terms
+	v.FirstInRank = n.firstInRank()
+	v.Members = slices.Grow(v.Members[:0], len(n.peers))[:len(n.peers)]
+	for i := range n.peers {
+		p, m := &n.peers[i], &v.Members[i]
+		m.Record, m.Host, m.Self, m.Role, m.Fitness = &p.record, p.host, n.isSelf(p), p.role, p.fitness
+		m.HeardAt, m.Synced, m.Applied = p.heardAt, p.match, p.applied
+		m.Answers, m.InStep, m.MaySucceed = n.answers(p), n.inStep(p), n.maySucceed(p)
+		m.VouchedLater, m.AnsweredRehearsal = p.vouchedLater(), p.answer != silent
+	}
+	return v
+}
+
+func (n *Node) origin() leadership.Origin {
+	return leadership.Origin{Group: n.group, Incarnation: n.incarnation, Term: n.term, Boot: n.boot}
+}
+
+// voterSets judges sets of a node's peers for the policy.
+type voterSets Node
+
+func (v *voterSets) IsQuorum(set leadership.Set) bool {
+	return (*Node)(v).quorum(func(p *peer) bool { return v.has(set, p.host) })
+}
+
+func (v *voterSets) IsMajority(set leadership.Set) bool {
+	return majority(v.members, func(host backend.HostID) bool { return v.has(set, host) })
+}
+
+func (v *voterSets) has(set leadership.Set, host backend.HostID) bool {
+	for i := range v.peers {
+		if v.peers[i].host == host {
+			return set&(1<<i) != 0
+		}
+	}
+	return false
+}
+
+// obey carries out the policy's verdict on this leader.
+func (n *Node) obey(verdict leadership.Verdict) {
+	switch {
+	case verdict.Action == leadership.Stay:
+		return
+	case verdict.Action == leadership.Resign:
+		n.resignFor(verdict.To)
+	case n.HandingOver():
+		n.handover.terms = verdict.Terms
+	default:
+		n.startHandover(n.peer(verdict.To), verdict.Terms)
+	}
+	if n.host.OnVerdict != nil {
+		n.host.OnVerdict(n.group, verdict)
+	}
+}
+
+// distrustsLeader reports whether this follower would rather have another leader. It goes on following meanwhile.
+func (n *Node) distrustsLeader() bool {
+	return n.host.Policy.JudgeLeader(&n.policy).Action == leadership.Distrust
+}
+
+// watchLeader tells the policy what a message from the leader shows of how well that leader hears this follower.
+func (n *Node) watchLeader(m *Message) {
+	policy := n.host.Policy
+	switch {
+	case m.Commit > n.leaderCommit || n.acked <= n.leaderCommit:
+		policy.LeaderKeepsUp(&n.policy)
+	case m.Type == MsgAppend && len(m.Entries) == 0 && m.Index <= n.acked:
+		policy.LeaderAsksAgain(&n.policy)
+	}
+	if m.Type == MsgHeartbeat {
+		policy.NoteHeartbeat(&n.policy, m.Overdue)
+	}
+}
+
+// noteReport passes a follower's report to this leader's policy.
+func (n *Node) noteReport(from *peer, report leadership.Report) {
+	h := n.host
+	h.Policy.NoteFollowerStrain(&n.policy, report)
+	if report.PartitionedHost == 0 {
+		return
+	}
+	if cutOff := n.peer(report.PartitionedHost); cutOff != nil {
+		h.Policy.NoteHelper(&from.record, report, n.answers(cutOff), h.Now < h.OverloadedUntil)
+	}
+}
+
+// noteStranded follows a message that a member sends only if it misses or distrusts its leader.
+// If this replica follows a leader, the sender may be partially partitioned.
+func (n *Node) noteStranded(host backend.HostID) {
+	if _, member := n.members.Find(host); member && n.role == follower && n.leader != 0 && host != n.leader {
+		n.host.Policy.NotePartitioned(&n.policy, n.origin(), host)
+	}
+}
+
+// PathFailing says that the path to a host carries entries badly or not at all. The caller has told the host's Policy first.
+func (n *Node) PathFailing(host backend.HostID) {
+	if n.role != leader && n.leader == host {
+		n.host.Policy.LeaderPathFailing(&n.policy)
+		n.changed = true
+	} else if n.role == leader && n.peer(host) != nil {
+		n.host.Policy.MemberPathFailing(n.view(), host)
+	}
+}
+
+// Strained says that a write was refused or given up, with so many bytes on their way. A follower tells its leader with each reply to a heartbeat.
+func (n *Node) Strained(bytes int) { n.host.Policy.Strained(&n.policy, bytes) }
+
+// WriteGivenUp says that a write which was on its way has run out of time, here or at a follower.
+// A follower tells its leader on the data lane, so that the notice arrives after the write.
+func (n *Node) WriteGivenUp() {
+	if n.role == leader {
+		n.host.Policy.WriteGivenUp(&n.policy)
+	} else if n.leader != 0 {
+		n.Send(n.leader, MsgForward)
+	}
+}
+
+// padding is what a path probe carries.
+var padding = []backend.Entry{{Kind: backend.EntryNoop, Level: backend.FirstLevel, Data: make([]byte, leadership.ProbeBytes)}}
+
+// IsPadding reports whether a message is a path probe, and so is for [Host.TakePadding].
+func (m *Message) IsPadding() bool { return m.Type == MsgForward && m.Token == 0 && len(m.Entries) > 0 }
+
+// SendProbe sends a path probe for the policy.
+func (h *Host) SendProbe(probe leadership.Probe) {
+	m := h.Outbox.Add(probe.To)
+	m.Type, m.From, m.Group, m.Incarnation = MsgForward, h.ID, probe.Origin.Group, probe.Origin.Incarnation
+	m.Entries, m.Overdue, m.Index = padding, true, probe.Timing
+	if probe.Timing == 0 { // A timing can outlive the term and the replica that began it.
+		m.Term, m.Boot = probe.Origin.Term, probe.Origin.Boot
+	}
+}
+
+// TakePadding returns another host's path probe, or tells the policy that one of its own has come back.
+func (h *Host) TakePadding(m *Message) {
+	if !m.Overdue {
+		h.Policy.ProbeReturned(m.From, m.Index)
+		return
+	}
+	back := h.Outbox.Add(m.From)
+	back.Type, back.From, back.Group, back.Incarnation, back.Entries = MsgForward, h.ID, m.Group, m.Incarnation, padding
+	back.Index = m.Index
+}
+
+// NoteTraffic counts a message that was sent or received.
+func (h *Host) NoteTraffic(m *Message) {
+	if !m.IsPadding() {
+		h.Policy.NoteTraffic(SizeOf(m.Entries) + len(m.Data))
+	}
+}
