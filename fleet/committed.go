@@ -112,6 +112,23 @@ func (s *survey) commonLevels() map[string]afloat.Level {
 	return levels
 }
 
+// outgrewCommit reports whether every host is at the last commit's goal, and all support a higher level than that commit raised.
+// That is so once the program behind a release's name has been replaced.
+func (s *survey) outgrewCommit() bool {
+	last := s.dir.Commit
+	for _, h := range s.dir.Hosts {
+		if r := s.reports[h.ID]; r == nil || !r.at(last.Goal) || !last.admits(r.Supports) {
+			return false
+		}
+	}
+	for kind, level := range s.commonLevels() {
+		if !last.level(kind).Covers(level) {
+			return true
+		}
+	}
+	return false
+}
+
 // pinned returns the hosts whose floor is above what the fleet has committed to. They cannot go back.
 func (s *survey) pinned() []afloat.HostID {
 	var hosts []afloat.HostID

@@ -220,11 +220,13 @@ type status struct {
 		} `json:"storage"`
 	} `json:"hosts"`
 	Groups struct {
-		Total      int `json:"total"`
-		Leaderless int `json:"leaderless"`
-		Short      int `json:"under_replicated"`
-		MinLevel   int `json:"min_protocol_level"`
-		MaxLevel   int `json:"max_protocol_level"`
+		Total       int `json:"total"`
+		Leaderless  int `json:"leaderless"`
+		Short       int `json:"under_replicated"`
+		MinLevel    int `json:"min_protocol_level"`
+		MaxLevel    int `json:"max_protocol_level"`
+		MinAppLevel int `json:"min_app_level"`
+		MaxAppLevel int `json:"max_app_level"`
 	} `json:"groups"`
 }
 
