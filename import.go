@@ -50,7 +50,7 @@ func (c *Config) importStore(to string, r io.Reader, choose func(source ClusterI
 	return store.Import(o, to, r)
 }
 
-// BackupCluster reads the beginning of a backup, and returns the cluster that it is of.
+// BackupCluster reads the beginning of a backup, and returns the cluster that it is of. That is 0 for an export of a6566c3, which had no ids.
 func BackupCluster(r io.Reader) (ClusterID, error) {
 	id, err := store.ReadBackupHeader(r)
 	return ClusterID(id), err

@@ -131,7 +131,13 @@ func checkChunkSize(s *Snapshot, n int, chunk []byte) error {
 // changed, cut short or followed by other bytes is ErrDamaged. After any error
 // dst may hold a part of the stream, and must be thrown away.
 func Import(r io.Reader, dst Backend) error {
-	im := importer{in: recordReader{r: bufio.NewReaderSize(r, 64<<10)}, dst: dst}
+	return ImportWith(r, dst, func(state []byte, _ uint64) (State, error) { return DecodeState(state) })
+}
+
+// ImportWith is [Import] for a stream whose states are in an earlier encoding. It calls decodeState with each
+// group's state and the index of its last entry, before dst is given anything of that group.
+func ImportWith(r io.Reader, dst Backend, decodeState func(state []byte, last uint64) (State, error)) error {
+	im := importer{in: recordReader{r: bufio.NewReaderSize(r, 64<<10)}, dst: dst, decodeState: decodeState}
 	if err := im.run(); err != nil {
 		return fmt.Errorf("import: %w", err)
 	}
@@ -139,8 +145,9 @@ func Import(r io.Reader, dst Backend) error {
 }
 
 type importer struct {
-	in  recordReader
-	dst Backend
+	in          recordReader
+	dst         Backend
+	decodeState func([]byte, uint64) (State, error)
 
 	updates    []Update // not yet applied
 	heldBytes  int
@@ -172,8 +179,9 @@ func (im *importer) run() error {
 			return im.finish()
 		}
 		fields := field.NewReader(body)
-		r := &Replica{Last: fields.Uint(), State: readState(&fields)}
-		if tag != tagReplica || fields.End() != nil || r.Last < r.Base.Index || r.Last == math.MaxUint64 {
+		r := &Replica{Last: fields.Uint()}
+		r.State, err = im.decodeState(fields.Rest(), r.Last)
+		if tag != tagReplica || err != nil || r.Last < r.Base.Index || r.Last == math.MaxUint64 {
 			return fmt.Errorf("%w: expected a replica, found a malformed or misplaced record", ErrDamaged)
 		}
 		if previous != nil && r.Group <= previous.Group {

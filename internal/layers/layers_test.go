@@ -26,7 +26,7 @@ var tiers = [][]string{
 	{"internal/machine"},
 	{"internal/raft", "internal/wire"},
 	{"internal/leadership"},
-	{"backend", "statemachine", "status"},
+	{"internal/legacy", "backend", "statemachine", "status"},
 	{"disk"},
 	{"internal/background", "internal/batching", "lobby", "internal/rawtcp", "internal/buildinfo", "internal/field", "internal/onebit", "internal/vmclock", "internal/memnet", "internal/testenv", "internal/ticks"},
 }

@@ -50,6 +50,7 @@ type session struct {
 type record struct {
 	seq, index uint64
 	// sum is a hash of the command, which tells a retry from another use of the same id.
+	// It is 0, which matches any command, in a record that was imported from a6566c3.
 	sum    uint64
 	result []byte
 	// lost means that the result was dropped, or is not known yet.
@@ -74,7 +75,7 @@ func (t *sessions) begin(id RequestID, command []byte, index uint64) (_ *session
 	s := sessionOf(element)
 	at, found := s.find(id.Seq)
 	switch {
-	case found && s.records[at].sum != sum:
+	case found && s.records[at].sum != sum && s.records[at].sum != 0:
 		return nil, nil, IDReused
 	case found && s.records[at].lost:
 		return nil, nil, ResultLost

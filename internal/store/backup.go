@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -20,6 +21,9 @@ const heldLogBytes = 256 << 20
 
 // A backup is a header with the cluster id, and then the canonical form.
 const backupMagic = "AFLOATB1"
+
+// headlessMagic is that of the canonical form. It begins an export of a6566c3, which has no header.
+const headlessMagic = "AFLOATC1"
 
 // beginBackup returns a writer that sends the header ahead of its first bytes, so
 // that a backup which fails at once has written nothing.
@@ -43,11 +47,15 @@ func (b *backupWriter) Write(p []byte) (int, error) {
 }
 
 // ReadBackupHeader returns a backup's cluster id, and leaves r at the canonical form.
+// An export of a6566c3 has no header and no cluster id, so for one it returns 0, and has read into the canonical form.
 func ReadBackupHeader(r io.Reader) (clusterID uint64, err error) {
 	header := appendNumbers(nil, backupMagic, 0)
 	n, err := io.ReadFull(r, header)
 	if err != nil && err != io.EOF && err != io.ErrUnexpectedEOF {
 		return 0, err
+	}
+	if bytes.HasPrefix(header[:n], []byte(headlessMagic)) {
+		return 0, nil
 	}
 	numbers, ok := decodeNumbers(header[:n], backupMagic, 1)
 	if !ok {

@@ -15,6 +15,7 @@ var (
 	ErrWrongStore     = errors.New("the store belongs to another host")
 	ErrUnknownBackend = errors.New("this release lacks the backend")
 	ErrFloor          = errors.New("the store needs a newer release")
+	ErrEarlierFormat  = errors.New("the store is in an earlier format")
 	ErrLocked         = disk.ErrLocked
 )
 

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 
 	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/legacy"
 )
 
 // Import makes a store in an empty folder from a backup, on the named
@@ -18,7 +20,12 @@ func Import(o Options, to string, r io.Reader) error {
 	if _, ok := o.driver(to); !ok {
 		return fmt.Errorf("import: %w %q", ErrUnknownBackend, to)
 	}
-	clusterID, err := ReadBackupHeader(r)
+	var header bytes.Buffer
+	clusterID, err := ReadBackupHeader(io.TeeReader(r, &header))
+	headed := !bytes.HasPrefix(header.Bytes(), []byte(headlessMagic))
+	if !headed {
+		r = io.MultiReader(&header, r)
+	}
 	if err == nil && o.ImportAs != nil {
 		clusterID, err = o.ImportAs(clusterID)
 	}
@@ -38,7 +45,7 @@ func Import(o Options, to string, r io.Reader) error {
 		return err
 	}
 	dst := &importer{Backend: s.authority, levels: map[string]backend.Level{}}
-	if err = backend.Import(r, dst); err == nil {
+	if err = legacy.Import(r, headed, dst); err == nil {
 		err = s.amend(func(r *record) error {
 			for kind, level := range dst.levels {
 				if !backend.FirstLevel.Covers(level) {

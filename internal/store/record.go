@@ -13,6 +13,7 @@ import (
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/field"
+	"github.com/afloat-raft/afloat/internal/legacy"
 	"github.com/afloat-raft/afloat/internal/onebit"
 )
 
@@ -222,6 +223,9 @@ func decodeRecord(b []byte) (*record, error) {
 		r.appFloors[kind] = uint16(in.UpTo(math.MaxUint16))
 	}
 	if in.End() != nil || !r.authority.exists() {
+		if format, ok := legacy.OfRecord(body); ok {
+			return nil, fmt.Errorf("%w, that of build %s", ErrEarlierFormat, format)
+		}
 		return nil, fmt.Errorf("%w: its fields are malformed", backend.ErrDamaged)
 	}
 	return r, nil
