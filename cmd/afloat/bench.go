@@ -161,23 +161,17 @@ func (s *benchSettings) parseSizes() error {
 
 // dialService connects to the reference service, with the operator's certificate if the cluster has any.
 func dialService(ctx context.Context, cluster fleet.Cluster, passwordFile string) (*kv.Client, error) {
-	var o kv.ClientOptions
-	for _, h := range cluster.Hosts {
-		o.Addrs = append(o.Addrs, h.Client)
+	password, err := readPassword(passwordFile)
+	if err != nil {
+		return nil, err
 	}
+	o := kv.ClientOptions{Addrs: clientAddrs(cluster), Password: password}
 	if cluster.Certs != "" {
 		credential, err := certs.Load(fleet.OperatorCerts(cluster.Certs))
 		if err != nil {
 			return nil, err
 		}
 		o.TLS = credential.ClientConfig()
-	}
-	if passwordFile != "" {
-		password, err := os.ReadFile(passwordFile)
-		if err != nil {
-			return nil, err
-		}
-		o.Password = strings.TrimSpace(string(password))
 	}
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()

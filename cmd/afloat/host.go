@@ -125,7 +125,7 @@ func setFlagsFrom(file string, flags *pflag.FlagSet) error {
 		return fmt.Errorf("%s is not a JSON object of flags: %w", file, err)
 	}
 	for name, raw := range values {
-		if flags.Changed(name) {
+		if flags.Changed(name) || flags.Lookup(name) == nil && flags.ParseErrorsAllowlist.UnknownFlags {
 			continue
 		}
 		text, list := string(raw), []string(nil) // a number or a boolean is its own text
@@ -139,8 +139,8 @@ func setFlagsFrom(file string, flags *pflag.FlagSet) error {
 	return nil
 }
 
-// resolve merges the cluster file into the flags.
-func (s *hostSettings) resolve() error {
+// resolveAddresses merges the cluster file into the flags.
+func (s *hostSettings) resolveAddresses() error {
 	if s.config.ID == 0 || (s.clusterFile == "" && len(s.join) == 0) {
 		return errors.New("a host needs --id, and --cluster or --join; see `afloat host --help`")
 	}
@@ -162,6 +162,15 @@ func (s *hostSettings) resolve() error {
 		if need[1] == "" {
 			return fmt.Errorf("host %d needs --%s, or a cluster file that gives its %[2]q", s.config.ID, need[0])
 		}
+	}
+	s.listenClient = cmp.Or(s.listenClient, s.self.Client)
+	return nil
+}
+
+// resolve completes the host's configuration.
+func (s *hostSettings) resolve() error {
+	if err := s.resolveAddresses(); err != nil {
+		return err
 	}
 	s.config.Dir, s.config.Advertise, s.config.Listen = s.self.Data, s.self.Raft, cmp.Or(s.config.Listen, s.self.Raft)
 	s.config.Insecure, s.config.Budget.Off = s.cluster.Insecure, !s.pacing

@@ -20,7 +20,9 @@ func localCommand() *cobra.Command {
 		Short: "Run a cluster of real processes on this machine",
 		Long: `Runs one process a host, with real sockets and disks, all in one folder. Host N
 keeps its store in host-N and its log in host-N.log. A host that is killed stays
-down until it is started. Operator commands take the folder's cluster.json.`,
+down until it is started. The door on its client port serves on meanwhile, so
+that Redis clients stay connected, and ends with "local down".
+Operator commands take the folder's cluster.json.`,
 		Example: `  afloat local up --dir /tmp/fleet --hosts 10 --groups 64 --release v1
   afloat status --cluster /tmp/fleet/cluster.json
   afloat local down --dir /tmp/fleet`,
@@ -92,8 +94,13 @@ func localStopCommand() *cobra.Command {
 		Example: "  afloat local stop --dir /tmp/fleet --host 3",
 	}
 	id := hostFlag(cmd)
+	door := cmd.Flags().Bool("door", false, "also end the door, which frees the client port and drops its clients")
 	return onLocalCluster(cmd, func(ctx context.Context, c *local.Cluster) (string, error) {
-		return fmt.Sprintf("Host %d is stopped.", *id), c.Stop(ctx, *id)
+		err := c.Stop(ctx, *id)
+		if err == nil && *door {
+			err = c.StopDoor(ctx, *id)
+		}
+		return fmt.Sprintf("Host %d is stopped.", *id), err
 	})
 }
 
@@ -146,7 +153,7 @@ func localAddCommand() *cobra.Command {
 func localDownCommand() *cobra.Command {
 	return onLocalCluster(&cobra.Command{
 		Use:     "down --dir D",
-		Short:   "Stop every host; the folder keeps the data",
+		Short:   "Stop every host and door; the folder keeps the data",
 		Example: "  afloat local down --dir /tmp/fleet",
 	}, func(ctx context.Context, c *local.Cluster) (string, error) {
 		return "The cluster is down. Its data stays in " + c.Dir + " until you delete that.", c.Down(ctx)

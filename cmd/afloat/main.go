@@ -52,7 +52,7 @@ binary, wire dialect and storage backend while it serves, or back again.`,
 		}
 	}
 	section("Try it", demoCommand(), localCommand())
-	section("Run a host", hostCommand(), superviseCommand(), certsCommand(), storeCommand())
+	section("Run a host", hostCommand(), superviseCommand(), doorCommand(), certsCommand(), storeCommand())
 	section("Operate a fleet", initCommand(), statusCommand(), consoleCommand(), rolloutCommand(), repairCommand(), rebalanceCommand(),
 		storageCommand(), groupCommand())
 	section("Measure", benchCommand())

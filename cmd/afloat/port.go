@@ -1,63 +1,76 @@
 package main
 
 import (
-	"cmp"
-	"context"
+	"crypto/tls"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
+	"time"
 
-	"github.com/afloat-raft/afloat"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/afloat-raft/afloat/certs"
 	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/internal/cli/clientport"
 	"github.com/afloat-raft/afloat/internal/cli/handoff"
 	"github.com/afloat-raft/afloat/kv"
+	kvmetrics "github.com/afloat-raft/afloat/kv/metrics"
 )
 
-// clientPort is where a host serves the Redis protocol. It stays open across a planned
-// restart, and redirects clients while the store recovers. After any other start it opens
-// only once the host runs, so that clients find it closed and go elsewhere.
+// clientPort is where a host serves the Redis protocol.
 type clientPort struct {
-	addr     string
-	server   *kv.Server
+	clientport.Port
 	topology atomic.Pointer[kv.Topology]
 	agent    atomic.Pointer[fleet.Agent] // nil until the host runs
-
-	listener net.Listener // nil until the port is open
-	serving  bool
-	failed   chan error // why it stopped serving
 }
 
-// newClientPort takes over the port of the process before this one, if that left it open.
+// newClientPort opens nothing, unless the process before this one left the port open.
 func newClientPort(s *hostSettings) (*clientPort, error) {
-	p := &clientPort{addr: cmp.Or(s.listenClient, s.self.Client), failed: make(chan error, 1)}
-	options, err := s.clientOptions(p.topology.Load)
+	door, credential, err := s.doorOptions()
 	if err != nil {
 		return nil, err
 	}
-	options.Leaders, options.Waiting = p.leaders, p.waiting
-	p.server = kv.NewStandby(s.config.ID, options)
+	p := &clientPort{Port: clientport.Port{Addr: s.listenClient, Name: s.doorName(), Door: door}}
+	o := kv.ServerOptions{Topology: p.topology.Load, Waiting: p.waiting, Password: door.Password, Insecure: door.Insecure, Logger: door.Logger}
+	if o.TLS = door.TLS; credential != nil && door.Password == "" {
+		o.TLS = p.admitDoors(credential)
+	}
+	p.Door.Local = kv.NewStandby(s.config.ID, o)
 	left, ok := handoff.Inherited().Take()
 	if !ok {
 		return p, nil
 	}
-	if left.Addr != p.addr {
+	if left.Addr != p.Addr {
 		return p, left.Listener.Close()
 	}
-	p.listener = left.Listener
 	if last := new(kv.Topology); json.Unmarshal(left.Note, last) == nil && len(last.Groups) > 0 {
 		p.topology.Store(last)
-		return p, p.serve()
 	}
-	return p, nil
+	return p, p.ServeEarly(left.Listener)
 }
 
-func (p *clientPort) leaders(ctx context.Context) map[afloat.GroupID]afloat.HostID {
-	if agent := p.agent.Load(); agent != nil {
-		return agent.Client().Leaders(ctx)
+// admitDoors admits the hosts' certificates as well, which their doors show, unless the host is retired.
+func (p *clientPort) admitDoors(credential *certs.Credential) *tls.Config {
+	config := credential.ServerConfig(certs.Client, certs.Operator, certs.Host)
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := verify(state); err != nil {
+			return err
+		}
+		caller, err := certs.Identify(state)
+		if err != nil || caller.Role != certs.Host {
+			return err
+		}
+		if agent := p.agent.Load(); agent != nil && agent.Directory() != nil && slices.Contains(agent.Directory().Retired, caller.Host) {
+			return fmt.Errorf("host %d: %w", caller.Host, fleet.ErrRetired)
+		}
+		return nil
 	}
-	return nil
+	return config
 }
 
 func (p *clientPort) waiting() error {
@@ -67,32 +80,90 @@ func (p *clientPort) waiting() error {
 	return nil
 }
 
-// attach serves a running host's replicas, and opens the port unless it is open.
-func (p *clientPort) attach(agent *fleet.Agent) (err error) {
+func (p *clientPort) attach(agent *fleet.Agent) error {
 	p.agent.Store(agent)
-	p.server.Attach(agent.Host())
-	if p.listener == nil {
-		if p.listener, err = net.Listen("tcp", p.addr); err != nil {
-			return fmt.Errorf("listen for clients: %w", err)
-		}
-	}
-	if p.serving {
+	return p.Attach(agent.Host())
+}
+
+// keepOpen leaves the port to the next process, if the host holds it and its supervisor keeps it.
+func (p *clientPort) keepOpen() error {
+	if p.Listener() == nil {
 		return nil
 	}
-	return p.serve()
+	note, _ := json.Marshal(p.topology.Load()) // numbers and strings cannot fail
+	return handoff.Inherited().Leave(handoff.Port{Addr: p.Addr, Listener: p.Listener(), Note: note})
 }
 
-func (p *clientPort) serve() error {
-	if err := p.server.Check(p.listener); err != nil {
-		return errors.Join(fmt.Errorf("listen for clients: %w", err), p.listener.Close())
+// Describe sends nothing, which tells a registry to take whatever Collect sends.
+func (p *clientPort) Describe(chan<- *prometheus.Desc) {}
+
+var doorUp = prometheus.NewDesc("afloat_door_up", "1 if the door on the host's client port answers.", nil, nil)
+
+// Collect shows the door's metrics among the host's, since a host's door has no port for them.
+func (p *clientPort) Collect(out chan<- prometheus.Metric) {
+	up := 0.0
+	if stats, err := p.DoorStats(); err == nil {
+		up = 1
+		kvmetrics.NewDoorCollector(func() kv.Stats { return stats }).Collect(out)
 	}
-	p.serving = true
-	go func() { p.failed <- p.server.Serve(p.listener) }()
-	return nil
+	out <- prometheus.MustNewConstMetric(doorUp, prometheus.GaugeValue, up)
 }
 
-// keepOpen leaves the port to the next process, with the leaders as they are now.
-func (p *clientPort) keepOpen() error {
-	note, _ := json.Marshal(p.server.Topology()) // numbers and strings cannot fail
-	return handoff.Inherited().Leave(handoff.Port{Addr: p.addr, Listener: p.listener, Note: note})
+func (s *hostSettings) doorName() string {
+	return clientport.Name(s.cluster.Name, s.config.ID, s.listenClient)
+}
+
+// doorOptions describes the door on the host's client port, and returns the host's credential if it has one.
+// With certificates, a client needs the password if there is one, and otherwise a certificate of its own.
+func (s *hostSettings) doorOptions() (o kv.DoorOptions, credential *certs.Credential, err error) {
+	o = kv.DoorOptions{Self: s.self.Client, AtHosts: true, Insecure: s.cluster.Insecure, Logger: s.config.Logger}
+	if o.Password, err = readPassword(s.passwordFile); err != nil || s.cluster.Certs == "" {
+		o.Hosts.Password = o.Password
+		return o, nil, err
+	}
+	if credential, err = certs.Load(fleet.HostCerts(s.cluster.Certs, s.config.ID)); err != nil {
+		return o, nil, err
+	}
+	o.Hosts.TLS, o.Hosts.Password, o.TLS = credential.ClientConfig(), o.Password, credential.OpenServerConfig()
+	if o.Password == "" {
+		o.TLS = credential.ServerConfig(certs.Client, certs.Operator)
+		preferClientCertificate(o.Hosts.TLS, s.cluster.Certs)
+	}
+	return o, credential, nil
+}
+
+// preferClientCertificate has a door show the client's certificate, if the folder has one that is still valid.
+// Without a password, a host of f88932a2 admits no host's certificate on its client port.
+func preferClientCertificate(config *tls.Config, dir string) {
+	own := config.GetClientCertificate
+	config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		if client, err := certs.Load(clientCerts(dir)); err == nil && time.Now().Before(client.Expires()) {
+			return client.ClientConfig().GetClientCertificate(request)
+		}
+		return own(request)
+	}
+}
+
+func clientCerts(dir string) string { return filepath.Join(dir, "client") }
+
+func clientAddrs(cluster fleet.Cluster) (addrs []string) {
+	for _, h := range cluster.Hosts {
+		if h.Client != "" {
+			addrs = append(addrs, h.Client)
+		}
+	}
+	return addrs
+}
+
+// readPassword returns "" if no file is named.
+func readPassword(file string) (string, error) {
+	if file == "" {
+		return "", nil
+	}
+	text, err := os.ReadFile(file)
+	password := strings.TrimSpace(string(text))
+	if err == nil && password == "" {
+		err = fmt.Errorf("%s is empty; put the password in it, or name no password file", file)
+	}
+	return password, err
 }

@@ -3,26 +3,21 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/certs"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/fleet/console"
 	"github.com/afloat-raft/afloat/fleet/metrics"
 	"github.com/afloat-raft/afloat/internal/buildinfo"
+	"github.com/afloat-raft/afloat/internal/cli/clientport"
 	"github.com/afloat-raft/afloat/internal/cli/local"
 	"github.com/afloat-raft/afloat/kv"
 )
-
-// answerTimeout is a little more than it takes to redirect stock clients, and then to give any request its answer.
-const answerTimeout = 13 * time.Second
 
 // serveAcrossMounts starts the host afresh whenever another folder takes the place
 // of its store's, as when a volume that was missing is mounted.
@@ -90,7 +85,7 @@ func serve(ctx context.Context, s hostSettings) error {
 	if err != nil {
 		return supervisor.NotStarted(err)
 	}
-	s.mountViews(agent)
+	s.mountViews(agent, port)
 	if err := port.attach(agent); err != nil {
 		return errors.Join(err, agent.Close())
 	}
@@ -104,28 +99,27 @@ func serve(ctx context.Context, s hostSettings) error {
 	case <-ctx.Done():
 		drain(patience, agent.Host(), s.drainTimeout, log)
 	case <-agent.Done():
-	case err = <-port.failed:
 	}
 	if restarting.Load() {
 		if err := port.keepOpen(); err != nil {
 			log.Warn("the client port will be closed during the restart", "err", err)
 		}
 	}
-	answering, cancel := context.WithTimeout(patience, answerTimeout)
+	answering, cancel := context.WithTimeout(patience, clientport.StopTime)
 	defer cancel()
-	if err := port.server.Shutdown(answering); err != nil && patience.Err() == nil {
+	if err := port.Shutdown(answering); err != nil && patience.Err() == nil {
 		log.Warn("not every client got its answer", "err", err)
 	}
-	return errors.Join(err, agent.Err(), agent.Close())
+	return errors.Join(agent.Err(), agent.Close())
 }
 
 // mountViews adds to the admin port all that only looks on.
-func (s *hostSettings) mountViews(agent *fleet.Agent) {
+func (s *hostSettings) mountViews(agent *fleet.Agent, port *clientPort) {
 	scrapers := fleet.HostsToo
 	if s.openMetrics {
 		scrapers = fleet.Anyone
 	}
-	metrics.Mount(agent, scrapers)
+	metrics.Mount(agent, scrapers).MustRegister(port)
 	console.Mount(agent)
 }
 
@@ -137,32 +131,6 @@ func drain(ctx context.Context, host *afloat.Host, timeout time.Duration, log *s
 	if err := host.Drain(limited); err != nil && ctx.Err() == nil {
 		log.Warn("stopping without a full handover", "err", err)
 	}
-}
-
-// clientOptions says whom the Redis protocol admits. With certificates, a client
-// needs the password if there is one, and otherwise a certificate of its own.
-func (s *hostSettings) clientOptions(topology func() *kv.Topology) (kv.ServerOptions, error) {
-	o := kv.ServerOptions{Topology: topology, Insecure: s.cluster.Insecure, Logger: s.config.Logger}
-	if s.passwordFile != "" {
-		password, err := os.ReadFile(s.passwordFile)
-		if err != nil {
-			return o, err
-		}
-		if o.Password = strings.TrimSpace(string(password)); o.Password == "" {
-			return o, fmt.Errorf("%s is empty; put the password in it, or leave out --password-file", s.passwordFile)
-		}
-	}
-	if s.cluster.Certs == "" {
-		return o, nil
-	}
-	credential, err := certs.Load(fleet.HostCerts(s.cluster.Certs, s.config.ID))
-	if err != nil {
-		return o, err
-	}
-	if o.TLS = credential.ServerConfig(certs.Client, certs.Operator); o.Password != "" {
-		o.TLS = credential.OpenServerConfig()
-	}
-	return o, nil
 }
 
 // topologyOf gives group n the n-th range of slots. Groups that were added later get none, since keys cannot move between groups.

@@ -27,7 +27,11 @@ func superviseCommand() *cobra.Command {
 host drains and exits, and the supervisor starts that one. If it does not come
 up, or soon crashes, the last one returns. A release that cannot open the store
 yields to the next that is listed, so list the oldest first. Nothing but a
-release's name ever crosses the network.`,
+release's name ever crosses the network.
+
+If ARGS begin with "host", a door holds the host's client port, so that clients
+stay connected while the host restarts. The door runs the supervisor's program.
+On SIGHUP it hands over to a fresh process of that file.`,
 		Example: `  afloat supervise --release v1=/opt/afloat/afloat-v1 --release v2=/opt/afloat/afloat \
       --state /var/lib/afloat/release -- host --config /etc/afloat/host.json`,
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -36,13 +40,13 @@ release's name ever crosses the network.`,
 			}
 			defer outlastSignals()()
 			o.Args, o.Logger = args, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-			ctx, stop := context.WithCancel(cmd.Context())
+			ctx, stop := tiedContext(cmd, tied)
 			defer stop()
-			if tied {
-				go func() {
-					_, _ = io.Copy(io.Discard, cmd.InOrStdin())
-					stop()
-				}()
+			if len(args) > 0 && args[0] == "host" {
+				door := &supervisedDoor{hostArgs: args[1:], stateFile: o.StateFile, tied: tied, log: o.Logger}
+				defer door.close()
+				defer door.upgradeOnHangup()()
+				o.Prepare = door.prepare
 			}
 			return supervise.Run(ctx, o)
 		},
@@ -60,6 +64,18 @@ release's name ever crosses the network.`,
 	f.DurationVar(&o.StopTimeout, "stop-timeout", time.Minute, "how long a host has to drain before it is killed")
 	require(cmd, "release", "state")
 	return cmd
+}
+
+// tiedContext returns the command's context. If tied, that also ends when standard input closes.
+func tiedContext(cmd *cobra.Command, tied bool) (context.Context, context.CancelFunc) {
+	ctx, stop := context.WithCancel(cmd.Context())
+	if tied {
+		go func() {
+			_, _ = io.Copy(io.Discard, cmd.InOrStdin())
+			stop()
+		}()
+	}
+	return ctx, stop
 }
 
 func parseReleases(pairs []string) ([]supervise.Release, error) {

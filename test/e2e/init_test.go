@@ -48,7 +48,7 @@ func TestEmptyHostsWaitForInitAndHostsWithoutVolumesForThose(t *testing.T) {
 		s.awaitLine([]string{hosts[0].log}, "msg=waiting", why)
 		stock := redis.NewClient(&redis.Options{Addr: cluster.Hosts[0].Client, MaxRetries: -1})
 		defer stock.Close()
-		if sum, err := stock.IncrBy(s.ctx, "balance", 1).Result(); err == nil || !strings.HasPrefix(err.Error(), "TRYAGAIN") || !strings.Contains(err.Error(), why) {
+		if sum, err := stock.IncrBy(s.ctx, "balance", 1).Result(); err == nil || !strings.HasPrefix(err.Error(), "ERR not run") || !strings.Contains(err.Error(), why) {
 			t.Fatalf("a client is told %d, %v", sum, err)
 		}
 		if code, body := fetch(http.DefaultClient, "http://"+cluster.Hosts[0].Admin+"/healthz", ""); code != http.StatusOK || !strings.Contains(body, why) {

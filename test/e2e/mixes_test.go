@@ -75,7 +75,7 @@ func (r rig) replica(id afloat.HostID) (st afloat.GroupStatus) {
 
 // readOn reads from one host's own replica, whether or not that leads.
 func (r rig) readOn(id afloat.HostID, key string) string {
-	client := redis.NewClient(&redis.Options{Addr: r.Hosts()[id-1].Client, PoolSize: 1, ReadTimeout: patience})
+	client := hostClient(&redis.Options{Addr: r.Hosts()[id-1].Client, PoolSize: 1, ReadTimeout: patience})
 	defer client.Close()
 	r.check(client.ReadOnly(r.ctx).Err())
 	value, err := client.Get(r.ctx, key).Result()

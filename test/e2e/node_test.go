@@ -3,6 +3,8 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/afloat-raft/afloat"
@@ -47,4 +49,29 @@ func newNodeRig(t *testing.T, library string) (*stockRig, func(largePipeline) (p
 	send := r.pipelinesOf(library)
 	r.checkPipeline(largePipeline{Prefix: "before", Steps: 1000, Keys: 100}, send)
 	return r, send
+}
+
+// ioredis writes to a connection that has closed meanwhile, until a write fails. It then sends again first
+// the commands that it had not written, and only then the others. See journal/limits/impossible-stock-clients.md.
+func TestIoredisKeepsAKeysOrderThoughItStallsWhileAHostRestarts(t *testing.T) {
+	r, send := newNodeRig(t, "ioredis")
+	r.checkPipelineStalledForARestart(largePipeline{Prefix: "after", Steps: 1000, Keys: 100}, send)
+}
+
+// node-redis fails the commands that it has written to the closed connection, and sends the rest on a new one.
+// The stall only makes certain that it writes before it has seen the close.
+func TestNodeRedisRunsNothingBehindCommandsThatMetAClosingConnection(t *testing.T) {
+	r, send := newNodeRig(t, "node-redis")
+	r.checkPipelineStalledForARestart(largePipeline{Prefix: "after", Steps: 1000, Keys: 100, Bytes: 10_000}, send)
+}
+
+func (r *stockRig) checkPipelineStalledForARestart(p largePipeline, send func(largePipeline) (pipelineResult, error)) {
+	p.Stall = filepath.Join(r.TempDir(), "stall")
+	r.check(os.WriteFile(p.Stall, nil, 0o600))
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	defer os.Remove(p.Stall)
+	sending.Go(func() { r.checkPipeline(p, send) })
+	r.check(r.Stop(r.ctx, 1))
+	r.revive(1)
 }

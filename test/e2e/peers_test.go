@@ -124,7 +124,7 @@ func TestAHostJoinsByHandAndItsSnapshotResumesOverABreakingLink(t *testing.T) {
 	if n := breaks.Load(); n < values<<20/linkBytes {
 		t.Errorf("the link broke only %d times, so the snapshot came another way", n)
 	}
-	reader := redis.NewClient(&redis.Options{Addr: h.Client, PoolSize: 1, ReadTimeout: patience})
+	reader := hostClient(&redis.Options{Addr: h.Client, PoolSize: 1, ReadTimeout: patience})
 	defer reader.Close()
 	r.check(reader.ReadOnly(r.ctx).Err())
 	for i := range values {

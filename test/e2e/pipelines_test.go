@@ -18,7 +18,6 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/afloat-raft/afloat/certs"
 	"github.com/afloat-raft/afloat/internal/cli/local"
 )
 
@@ -83,22 +82,12 @@ func TestStockClientsRunLargePipelinesOnceAndInOrder(t *testing.T) {
 	}
 }
 
-func (r *stockRig) newGoRedis() *redis.ClusterClient {
-	o := &redis.ClusterOptions{Addrs: r.ClientAddrs()}
-	if r.certs != "" {
-		credential, err := certs.Load(filepath.Join(r.certs, "client"))
-		r.check(err)
-		o.TLSConfig, o.Password = credential.ClientConfig(), stockPassword
-	}
-	return redis.NewClusterClient(o)
-}
-
 func (p largePipeline) key(step int) string { return fmt.Sprintf("{%s:%d}", p.Prefix, step%p.Keys) }
 
 // pipelinesOf returns a function that sends a pipeline through a library.
 func (r *stockRig) pipelinesOf(library string) func(largePipeline) (pipelineResult, error) {
 	if library == "go-redis" {
-		client := r.newGoRedis()
+		client := r.newGoRedis("cluster")
 		r.Cleanup(func() { client.Close() })
 		r.Log(library, redis.Version())
 		return func(p largePipeline) (pipelineResult, error) {
@@ -136,7 +125,7 @@ func (r *stockRig) pipelinesOf(library string) func(largePipeline) (pipelineResu
 	}
 }
 
-func (r *stockRig) sendGoRedis(client *redis.ClusterClient, p largePipeline) (replies []string) {
+func (r *stockRig) sendGoRedis(client redis.UniversalClient, p largePipeline) (replies []string) {
 	pipeline, document := client.Pipeline(), strings.Repeat("x", p.Bytes)
 	for step := range p.Steps {
 		if pipeline.Incr(r.ctx, p.key(step)); p.Bytes > 0 {
@@ -168,15 +157,11 @@ func (r *stockRig) checkPipeline(p largePipeline, send func(largePipeline) (pipe
 	}
 	counts, refusals, reasons := map[string]int{}, map[string]string{}, map[string]int{}
 	inDoubt := map[string]int{}
-	// One open bug is excused, and only in a rollout. A test in node_known_test.go shows it without that.
-	excused := r.restarted.Load()
 	for i, reply := range replies {
 		key := p.key(i / perStep)
 		switch {
 		case strings.HasPrefix(reply, "-"):
-			// node-redis fails what it writes just as a connection closes, and goes on with the rest. The
-			// server never saw those commands (see docs/kv.md), and the counters show that none of them ran.
-			if refusals[key] == "" && (!excused || !strings.Contains(reply, "Socket closed unexpectedly")) {
+			if refusals[key] == "" {
 				refusals[key] = reply
 			}
 			if reasons[fmt.Sprintf("%.90s", reply)]++; strings.Contains(reply, "UNKNOWN") && i%perStep == 0 {
@@ -203,7 +188,7 @@ func (r *stockRig) checkPipeline(p largePipeline, send func(largePipeline) (pipe
 
 // readCounters tries again until all have been read, since it checks the pipeline, and not the reads.
 func (r *stockRig) readCounters(p largePipeline) (counters []int) {
-	client := r.newGoRedis()
+	client := r.newGoRedis("cluster")
 	defer client.Close()
 	for len(counters) < p.Keys && r.ctx.Err() == nil {
 		pipeline := client.Pipeline()

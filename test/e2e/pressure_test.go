@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"crypto/rand"
 	"fmt"
-	"net"
 	"os"
 	"strconv"
 	"strings"
@@ -76,7 +75,7 @@ func TestHostsThatReplayALongLogServeNoStaleRead(t *testing.T) {
 
 // askCount reads over a new connection, with none of a client library's pauses after a failure.
 func (r rig) askCount(addr, mode string) (count string, answered bool) {
-	conn, err := net.Dial("tcp", addr)
+	conn, err := dialHost(r.ctx, "tcp", addr)
 	if err != nil {
 		return "", false
 	}
@@ -108,7 +107,7 @@ func TestOverloadGetsTryAgainAndTakesBoundedMemory(t *testing.T) {
 		}
 	}
 	signal(syscall.SIGSTOP)
-	client := redis.NewClient(&redis.Options{Addr: r.Hosts()[0].Client, PoolSize: senders, MaxRetries: -1, ReadTimeout: patience})
+	client := hostClient(&redis.Options{Addr: r.Hosts()[0].Client, PoolSize: senders, MaxRetries: -1, ReadTimeout: patience})
 	defer client.Close()
 	value := make([]byte, 1<<20)
 	rand.Read(value)

@@ -157,11 +157,13 @@ func (s shell) adopt(c *local.Cluster) rig {
 			s.Error(err)
 		}
 		for _, h := range c.Hosts() {
-			log, _ := os.ReadFile(c.LogFile(h.ID))
-			if at := bytes.Index(log, []byte("\npanic: ")); at >= 0 {
-				s.Errorf("host %d panicked:%s", h.ID, log[at:min(len(log), at+4000)])
-			} else if s.Failed() {
-				s.Logf("the log of host %d ends:\n%s", h.ID, log[max(0, len(log)-2000):])
+			for _, file := range []string{c.LogFile(h.ID), c.DoorLogFile(h.ID)} {
+				log, _ := os.ReadFile(file)
+				if at := bytes.Index(log, []byte("\npanic: ")); at >= 0 {
+					s.Errorf("%s has a panic:%s", filepath.Base(file), log[at:min(len(log), at+4000)])
+				} else if s.Failed() {
+					s.Logf("%s ends:\n%s", filepath.Base(file), log[max(0, len(log)-2000):])
+				}
 			}
 		}
 	})

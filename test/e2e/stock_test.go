@@ -3,10 +3,10 @@ package e2e
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"net"
@@ -15,8 +15,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -26,20 +28,23 @@ import (
 	"github.com/afloat-raft/afloat/certs"
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/cli/local"
+	"github.com/afloat-raft/afloat/kv"
 )
 
-// These tests put stock Redis clients, with their default options, through planned changes.
-// Each client has many callers, and each caller has counters of its own, so it knows the one right
+// These tests put stock Redis clients, plain and cluster, with their default options, through changes and faults.
+// Each client has several callers, and each caller has counters of its own, so it knows the one right
 // answer to every command. Callers send single INCRs, and pipelines that add to a counter twice and
 // then read it. So an error, a duplicate, a lost write and a change of order all show.
 
 const (
-	stockCallers  = 128
-	stockPassword = "sesame"
-	// stockScripts holds the callers that are not in Go. `make test-full` installs their clients.
+	stockCallers, manyStockCallers = 4, 64
+	stockPassword                  = "sesame"
+	// stockScripts holds the callers that are not in Go. `make test-ci` installs their clients.
 	stockScripts = "testdata/clients"
 	// debianPython is the one that sees Debian's python3-redis.
 	debianPython = "/usr/bin/python3"
+	// stockTimeout is the longest that any of the clients waits for a reply before it sends again.
+	stockTimeout = 5 * time.Second
 )
 
 // stockReport is what a client's callers saw. A script prints "ready" once it is connected, and
@@ -52,15 +57,49 @@ type stockReport struct {
 // stockRig is a cluster with stock clients at work on it.
 type stockRig struct {
 	rig
-	certs   string // the folder, or "" without TLS
+	certs string // the folder, or "" without TLS
+	// addr is the address that clients are given. It begins as host 1's.
+	addr string
+	// clients are stopped by these functions. After each round, a client's first caller adds to the key "progress of NAME".
 	clients map[string]func() stockReport
-	// restarted is set once hosts may have restarted.
-	restarted atomic.Bool
+}
+
+func TestStockClientsSeeNothingOfHostsThatRollDieOrFreezeNorOfNewDoors(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		t.Run(fmt.Sprint("TLS ", secure), func(t *testing.T) {
+			r := newStockRig(newLoneShell(t), local.Options{Hosts: 4, Replicas: 3, Groups: 8}, secure) // so each door's host lacks some keys
+			r.startAllClients(stockCallers)
+			r.rollForwardAndBack()
+			for _, h := range r.Hosts() {
+				r.check(r.Kill(r.ctx, h.ID))
+				r.clientsFlow()
+				r.upgradeDoor(h.ID)
+				r.revive(h.ID)
+			}
+
+			r.check(r.Signal(1, syscall.SIGSTOP))
+			time.Sleep(stockTimeout + time.Second) // the length of the fault
+			r.clientsFlow()
+			r.check(r.Signal(1, syscall.SIGCONT))
+
+			r.operate("rollout forward", "--yes")
+			r.operate("rollout commit", "--yes") // from here on, a slot's queued commands share a log entry
+			for _, h := range r.Hosts() {
+				r.upgradeDoor(h.ID)
+			}
+			r.check(r.Kill(r.ctx, 2))
+			r.clientsFlow()
+			r.revive(2)
+			r.check(r.Stop(r.ctx, 1))
+			r.expectNoProblem()
+		})
+	}
 }
 
 func TestGoRedisSeesNoErrorAndNoDuplicateInTransfersAndARollout(t *testing.T) {
 	r := newStockRig(newShell(t), local.Options{}, false)
-	r.startGoRedis(16)
+	r.startGoRedis("cluster", 16)
+	r.startGoRedis("plain", 16)
 	r.startDialing()
 	r.transferLeaders(2)
 	r.rollForwardAndBack()
@@ -69,7 +108,7 @@ func TestGoRedisSeesNoErrorAndNoDuplicateInTransfersAndARollout(t *testing.T) {
 
 func TestStockClientsSeeNoErrorAndNoDuplicate(t *testing.T) {
 	if os.Getenv("AFLOAT_LONG") == "" {
-		t.Skip("this needs Node and Python clients; run `make test-full`")
+		t.Skip("this is a heavy load; run `make test-full`")
 	}
 	for name, change := range map[string]func(*stockRig){
 		"transfers": func(r *stockRig) { r.transferLeaders(10) },
@@ -85,10 +124,7 @@ func TestStockClientsSeeNoErrorAndNoDuplicate(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), 5*patience)
 				t.Cleanup(cancel)
 				r := newStockRig(shell{t, ctx}, local.Options{Hosts: 10, Groups: 64}, secure)
-				r.startGoRedis(stockCallers)
-				r.startScript("ioredis", "node", stockScripts+"/callers.js", "ioredis")
-				r.startScript("node-redis", "node", stockScripts+"/callers.js", "node-redis")
-				r.startScript("redis-py", debianPython, stockScripts+"/callers.py")
+				r.startAllClients(manyStockCallers)
 				change(r)
 				r.expectNoProblem()
 			})
@@ -96,15 +132,32 @@ func TestStockClientsSeeNoErrorAndNoDuplicate(t *testing.T) {
 	}
 }
 
-// With little data a host leads again within moments of its restart, when go-redis still trusts the connections that were closed.
+// With little data a host leads again within moments of its restart.
 func TestGoRedisSeesNoErrorInAQuickRolloutOverTLS(t *testing.T) {
-	if os.Getenv("AFLOAT_LONG") == "" {
-		t.Skip("each restart waits 5 s for go-redis; set AFLOAT_LONG=1")
-	}
 	r := newStockRig(newShell(t), local.Options{}, true)
-	r.startGoRedis(stockCallers)
+	r.startGoRedis("cluster", 2*manyStockCallers)
 	r.rollForwardAndBack()
 	r.expectNoProblem()
+}
+
+// The door must answer before a client's own timeout has it send again. Errors are right here, but a duplicate is not.
+func TestNoStockClientCountsTwiceWhileThereIsNoQuorum(t *testing.T) {
+	r := newStockRig(newLoneShell(t), local.Options{Hosts: 3, Groups: 4}, false)
+	r.startAllClients(stockCallers)
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGCONT} {
+		r.check(errors.Join(r.Signal(2, signal), r.Signal(3, signal)))
+		if signal == syscall.SIGSTOP {
+			time.Sleep(stockTimeout + time.Second) // the length of the fault
+		}
+	}
+	r.clientsFlow()
+	for name, stop := range r.clients {
+		for problem, times := range stop().Problems {
+			if !strings.Contains(problem, "UNKNOWN") && !strings.Contains(problem, "not run") {
+				r.Errorf("%s, %d times: %s", name, times, problem)
+			}
+		}
+	}
 }
 
 func newStockRig(s shell, o local.Options, secure bool) *stockRig {
@@ -120,6 +173,7 @@ func newStockRig(s shell, o local.Options, secure bool) *stockRig {
 		}
 	}
 	r.rig = s.up(o)
+	r.addr = r.ClientAddrs()[0]
 	return r
 }
 
@@ -145,13 +199,47 @@ func (r *stockRig) transferLeaders(rounds int) {
 }
 
 func (r *stockRig) rollForwardAndBack() {
-	r.restarted.Store(true)
 	for _, way := range []string{"forward", "back"} {
 		r.operate("rollout "+way, "--soak", "200ms", "--yes")
 	}
 }
 
+// clientsFlow waits until every client has completed a round that it began after this call.
+func (r *stockRig) clientsFlow() {
+	r.Helper()
+	o := kv.ClientOptions{Addrs: r.ClientAddrs()}
+	o.TLS, o.Password = r.credentials()
+	client, err := kv.Dial(r.ctx, o)
+	r.check(err)
+	defer client.Close()
+	progress := func(name string) int {
+		value, _, err := client.Get(r.ctx, "progress of "+name)
+		r.check(err)
+		rounds, _ := strconv.Atoi(string(value))
+		return rounds
+	}
+	before := map[string]int{}
+	for name := range r.clients {
+		before[name] = progress(name)
+	}
+	for name := range r.clients {
+		if name != onlyConnects {
+			r.eventually(name+" makes progress", func() bool { return progress(name) >= before[name]+2 })
+		}
+	}
+}
+
+func (r *stockRig) credentials() (*tls.Config, string) {
+	if r.certs == "" {
+		return nil, ""
+	}
+	credential, err := certs.Load(filepath.Join(r.certs, "client"))
+	r.check(err)
+	return credential.ClientConfig(), stockPassword
+}
+
 func (r *stockRig) expectNoProblem() {
+	r.clientsFlow()
 	for _, name := range slices.Sorted(maps.Keys(r.clients)) {
 		report := r.clients[name]()
 		if r.Logf("%s got %d answers", name, report.Answers); report.Answers == 0 {
@@ -163,12 +251,23 @@ func (r *stockRig) expectNoProblem() {
 	}
 }
 
-func (r *stockRig) startScript(name, program string, args ...any) {
-	if _, err := exec.LookPath(program); err != nil {
-		r.Fatalf("%v; `make test-full` installs it", err)
+func (r *stockRig) startAllClients(callers int) {
+	for _, mode := range []string{"plain", "cluster"} {
+		r.startGoRedis(mode, callers)
+		r.startScript("node", "callers.js", "ioredis", mode, callers)
+		r.startScript("node", "callers.js", "node-redis", mode, callers)
+		r.startScript(debianPython, "callers.py", "redis-py", mode, callers)
+		r.startScript(debianPython, "callers.py", "redis-py-8", mode, callers)
 	}
-	host, port, _ := net.SplitHostPort(r.ClientAddrs()[0])
-	args = append(args, host, port, stockCallers)
+	r.clientsFlow()
+}
+
+func (r *stockRig) startScript(program, script, library, mode string, callers int) {
+	if _, err := exec.LookPath(program); err != nil {
+		r.Fatalf("%v; `make test-ci` installs it", err)
+	}
+	host, port, _ := net.SplitHostPort(r.addr)
+	name, args := library+" "+mode, []any{filepath.Join(stockScripts, script), library, mode, host, port, callers}
 	if r.certs != "" {
 		args = append(args, filepath.Join(r.certs, "client", "ca.crt"), stockPassword)
 	}
@@ -182,7 +281,7 @@ func (r *stockRig) startScript(name, program string, args ...any) {
 	r.Cleanup(func() { _ = cmd.Wait() }) // the test's context has ended it by then
 	out := bufio.NewReader(stdout)
 	if line, _ := out.ReadString('\n'); line != "ready\n" {
-		r.Fatalf("%s did not start; `make test-full` installs it", name)
+		r.Fatalf("%s did not start; `make test-ci` installs it", name)
 	}
 	r.clients[name] = func() (report stockReport) {
 		r.check(stdin.Close())
@@ -190,6 +289,8 @@ func (r *stockRig) startScript(name, program string, args ...any) {
 		return report
 	}
 }
+
+const onlyConnects = "a client that only connects"
 
 // startDialing stands in for redis-py, whose pipelines fail if a connection is refused.
 func (r *stockRig) startDialing() {
@@ -209,21 +310,23 @@ func (r *stockRig) startDialing() {
 		}
 		reported <- report
 	}()
-	r.clients["a client that only connects"] = func() stockReport {
+	r.clients[onlyConnects] = func() stockReport {
 		stop()
 		return <-reported
 	}
 }
 
-func (r *stockRig) startGoRedis(callers int) {
-	o := &redis.ClusterOptions{Addrs: r.ClientAddrs()[:1]}
-	if r.certs != "" {
-		credential, err := certs.Load(filepath.Join(r.certs, "client"))
-		r.check(err)
-		o.TLSConfig, o.Password = credential.ClientConfig(), stockPassword
+// newGoRedis returns a client in the mode "plain" or "cluster".
+func (r *stockRig) newGoRedis(mode string) redis.UniversalClient {
+	secure, password := r.credentials()
+	if mode == "plain" {
+		return redis.NewClient(&redis.Options{Addr: r.addr, TLSConfig: secure, Password: password})
 	}
-	client := redis.NewClusterClient(o)
-	client.OnNewNode(func(node *redis.Client) { node.AddHook(attemptLog{node.Options().Addr}) })
+	return redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{r.addr}, TLSConfig: secure, Password: password})
+}
+
+func (r *stockRig) startGoRedis(mode string, callers int) {
+	name, client := "go-redis "+mode, r.newGoRedis(mode)
 	reports := make([]stockReport, callers)
 	var stopping atomic.Bool
 	var running sync.WaitGroup
@@ -236,9 +339,9 @@ func (r *stockRig) startGoRedis(callers int) {
 		client.Close()
 	})
 	for caller := range callers {
-		running.Go(func() { reports[caller] = r.callGoRedis(client, fmt.Sprint("go-redis:", caller), &stopping) })
+		running.Go(func() { reports[caller] = r.callGoRedis(client, name, caller, &stopping) })
 	}
-	r.clients["go-redis"] = func() stockReport {
+	r.clients[name] = func() stockReport {
 		stop()
 		sum := stockReport{Problems: map[string]int{}}
 		for _, report := range reports {
@@ -252,12 +355,12 @@ func (r *stockRig) startGoRedis(callers int) {
 }
 
 // callGoRedis is one caller.
-func (r *stockRig) callGoRedis(client *redis.ClusterClient, prefix string, stopping *atomic.Bool) stockReport {
+func (r *stockRig) callGoRedis(client redis.UniversalClient, name string, caller int, stopping *atomic.Bool) stockReport {
+	prefix := fmt.Sprint(name, ":", caller)
 	report, counts := stockReport{Problems: map[string]int{}}, map[string]int{}
 	for round := 0; !stopping.Load(); round++ {
 		var commands []*redis.Cmd
 		var want []int
-		attempts := make(chan string, 64)
 		add := func(do func(context.Context, ...any) *redis.Cmd, command, key string) {
 			if command == "INCR" {
 				counts[key]++
@@ -274,76 +377,26 @@ func (r *stockRig) callGoRedis(client *redis.ClusterClient, prefix string, stopp
 				add(pipeline.Do, "INCR", k)
 			}
 			add(pipeline.Do, "GET", first)
-			_, _ = pipeline.Exec(context.WithValue(r.ctx, attemptLog{}, attempts)) // each command has its own error
+			_, _ = pipeline.Exec(r.ctx) // each command has its own error
 		}
-		unsent := false
 		for i, command := range commands {
 			got, err := command.Int()
-			if r.certs != "" && r.restarted.Load() && len(commands) > 1 && errors.Is(err, io.EOF) {
-				// No server can spare a pipeline this (see docs/kv.md), but it must have had no effect.
-				if unsent {
-					continue
-				}
-				if err = r.expectUnsent(client, commands, counts); err == nil {
-					unsent = true
-					continue
-				}
-			}
 			if err == nil && got != want[i] {
 				err = fmt.Errorf("an answer was off by %d", got-want[i])
 			}
 			if err != nil {
 				report.Problems[fmt.Sprintf("%v, in a batch of %d", err, len(commands))]++
-				for len(attempts) > 0 {
-					r.Logf("its pipeline had tried %s", <-attempts)
-				}
 				prefix += "+" // its counters are in doubt
 				break
 			}
 			report.Answers++
 		}
+		if caller == 0 {
+			if err := client.Incr(r.ctx, "progress of "+name).Err(); err != nil {
+				report.Problems[err.Error()]++
+			}
+		}
 		time.Sleep(20 * time.Millisecond)
 	}
 	return report
-}
-
-// expectUnsent checks a pipeline of which some commands met closed connections. The others must have
-// succeeded, and each counter must show those alone. It corrects counts to match.
-func (r *stockRig) expectUnsent(client *redis.ClusterClient, commands []*redis.Cmd, counts map[string]int) error {
-	r.Log("a go-redis pipeline ran out of attempts on closed TLS connections")
-	for _, command := range commands {
-		switch err := command.Err(); {
-		case err != nil && !errors.Is(err, io.EOF):
-			return err
-		case err != nil && command.Name() == "incr":
-			counts[fmt.Sprint(command.Args()[1])]--
-		}
-	}
-	for _, command := range commands {
-		key := fmt.Sprint(command.Args()[1])
-		if got, err := client.Get(r.ctx, key).Int(); got != counts[key] || err != nil && !errors.Is(err, redis.Nil) {
-			return fmt.Errorf("after a pipeline got EOF, a counter was off by %d (%w)", got-counts[key], err)
-		}
-	}
-	return nil
-}
-
-// attemptLog is a go-redis hook that changes nothing. It reports each failed attempt of a
-// pipeline to a channel in the context, since the caller is shown only the last.
-type attemptLog struct{ addr string }
-
-func (attemptLog) DialHook(next redis.DialHook) redis.DialHook          { return next }
-func (attemptLog) ProcessHook(next redis.ProcessHook) redis.ProcessHook { return next }
-
-func (l attemptLog) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
-	return func(ctx context.Context, commands []redis.Cmder) error {
-		err := next(ctx, commands)
-		if attempts, ok := ctx.Value(attemptLog{}).(chan string); ok && commands[0].Err() != nil {
-			select {
-			case attempts <- fmt.Sprint(l.addr, ": ", commands[0].Err()):
-			default:
-			}
-		}
-		return err
-	}
 }

@@ -9,10 +9,13 @@
 //	host-N          the store, and nothing else
 //	host-N.pid      the host's process id
 //	host-N.log      what the host and its supervisor print
+//	door-N.pid      the process id of the door on the host's client port
+//	door-N.log      what that door prints
 //
 // All state is in that folder, so any process may open a cluster that another
 // started, and the hosts outlive both. A host that is killed stays down until it
-// is started. No signal is ever sent to a process that is not the cluster's.
+// is started. Its door serves on through the other hosts, until the cluster is taken down.
+// No signal is ever sent to a process that is not the cluster's.
 package local
 
 import (
@@ -57,7 +60,7 @@ type Options struct {
 	ArgsByHost map[afloat.HostID][]string
 	// Prepare, if set, may change a new cluster's file before it is written, such as to give it certificates.
 	Prepare func(*fleet.Cluster)
-	// Tied makes the hosts that this handle starts stop when this process ends, however it does.
+	// Tied makes the hosts and doors that this handle starts stop when this process ends, however it does.
 	Tied bool
 }
 
@@ -121,6 +124,7 @@ func (c *Cluster) bringUp(ctx context.Context, hosts []fleet.Host) error {
 	if err := c.Fleet().AwaitLeaders(ctx); err != nil {
 		return fmt.Errorf("not every group found a leader; see the logs in %s: %w", c.Dir, err)
 	}
+	c.awaitDoors(ctx, hosts)
 	if c.setup.Release != New {
 		return nil
 	}
@@ -308,7 +312,7 @@ func (c *Cluster) enlist(zone string) (afloat.HostID, error) {
 	return id, spec.Save(c.File())
 }
 
-// Down stops every host, and removes the marks. The stores stay, and to a later
+// Down stops every host and door, and removes the marks. The stores stay, and to a later
 // Up it is as if the machine had rebooted.
 func (c *Cluster) Down(ctx context.Context) error {
 	if err := c.takeDown(ctx, c.Hosts()); err != nil {
@@ -336,7 +340,7 @@ func (c *Cluster) takeDown(ctx context.Context, hosts []fleet.Host) error {
 					return err
 				}
 			}
-			return removeFiles(h.Pidfile)
+			return errors.Join(c.StopDoor(ctx, h.ID), removeFiles(h.Pidfile))
 		})
 	}
 	return stops.Wait()

@@ -12,10 +12,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/cli/clientport"
 	"github.com/afloat-raft/afloat/internal/cli/supervise"
 )
 
@@ -119,10 +121,13 @@ func (c *Cluster) launch(ctx context.Context, id afloat.HostID, release string) 
 		return 0, err
 	}
 	cmd.Stdout, cmd.Stderr = log, log
-	if c.tied { // cmd keeps our end open until the supervisor exits, or we do
-		if _, err := cmd.StdinPipe(); err != nil {
+	if c.tied {
+		if cmd.Stdin, err = tie(); err != nil {
 			return 0, err
 		}
+	}
+	if err := c.freePortFor(ctx, id, cmd.Path); err != nil {
+		return 0, err
 	}
 	if err := cmd.Start(); err != nil {
 		return 0, fmt.Errorf("start host %d: %w", id, err)
@@ -130,6 +135,19 @@ func (c *Cluster) launch(ctx context.Context, id afloat.HostID, release string) 
 	go cmd.Wait() //nolint:errcheck // only to reap it, should we outlive it
 	return logged, os.WriteFile(c.file(id, ".supervisor"), fmt.Appendln(nil, cmd.Process.Pid), 0o644)
 }
+
+// tie returns a pipe that ends when this process does, since nothing closes the descriptor of its other end.
+var tie = sync.OnceValues(func() (*os.File, error) {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	var ends [2]int
+	if err := syscall.Pipe(ends[:]); err != nil {
+		return nil, err
+	}
+	syscall.CloseOnExec(ends[0])
+	syscall.CloseOnExec(ends[1])
+	return os.NewFile(uintptr(ends[0]), "tie"), nil
+})
 
 func (c *Cluster) command(id afloat.HostID, release string) (*exec.Cmd, error) {
 	program, err := c.setup.program(release)
@@ -153,7 +171,7 @@ func (c *Cluster) command(id afloat.HostID, release string) (*exec.Cmd, error) {
 	cmd := exec.Command(program, slices.Concat(args, c.setup.HostArgs, c.setup.ArgsByHost[id])...)
 	// Hosts that each believe they have the whole machine waste it on idle spinning.
 	share := fmt.Sprint("GOMAXPROCS=", max(2, runtime.NumCPU()/len(c.Hosts())))
-	cmd.Env = slices.Concat([]string{share}, os.Environ(), c.setup.Env)
+	cmd.Env = slices.Concat([]string{share}, os.Environ(), c.setup.Env, []string{KeepDoorEnv + "=" + c.doorFile(id, "")})
 	cmd.Dir = c.Dir
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	return cmd, nil
@@ -167,7 +185,12 @@ func (c *Cluster) awaitServing(ctx context.Context, id afloat.HostID, logged int
 			return nil
 		}
 		if !c.Running(id) {
-			return fmt.Errorf("host %d did not start: %s", id, reason(c.logSince(id, logged)))
+			why := reason(c.logSince(id, logged))
+			if strings.Contains(why, clientport.ErrNoDoor.Error()) {
+				log := readSince(c.DoorLogFile(id), -lastWordsBytes)
+				why = reason(log[max(0, strings.LastIndex(log, "\nError: ")):])
+			}
+			return fmt.Errorf("host %d did not start: %s", id, why)
 		}
 		if err := pause(ctx); err != nil {
 			return fmt.Errorf("host %d does not serve yet; see %s: %w", id, c.LogFile(id), err)
@@ -182,9 +205,13 @@ func (c *Cluster) serves(ctx context.Context, id afloat.HostID) bool {
 	return err == nil
 }
 
-// logSince counts a negative offset from the end.
 func (c *Cluster) logSince(id afloat.HostID, offset int64) string {
-	f, err := os.Open(c.LogFile(id))
+	return readSince(c.LogFile(id), offset)
+}
+
+// readSince counts a negative offset from the end.
+func readSince(path string, offset int64) string {
+	f, err := os.Open(path)
 	if err != nil {
 		return ""
 	}
@@ -209,13 +236,16 @@ func reason(log string) string {
 }
 
 // Running tells whether the host, or its supervisor, is alive.
-func (c *Cluster) Running(id afloat.HostID) bool {
-	log, err := os.Open(c.LogFile(id))
+func (c *Cluster) Running(id afloat.HostID) bool { return isLocked(c.LogFile(id), syscall.LOCK_SH) }
+
+// isLocked reports whether a log cannot be locked in some way, because a process still has it as its output.
+func isLocked(path string, how int) bool {
+	log, err := os.Open(path)
 	if err != nil {
 		return false
 	}
 	defer log.Close()
-	if err := syscall.Flock(int(log.Fd()), syscall.LOCK_SH|syscall.LOCK_NB); err != nil {
+	if err := syscall.Flock(int(log.Fd()), how|syscall.LOCK_NB); err != nil {
 		return true
 	}
 	_ = syscall.Flock(int(log.Fd()), syscall.LOCK_UN) // at once, though a fork may hold the descriptor
@@ -226,12 +256,18 @@ func (c *Cluster) Running(id afloat.HostID) bool {
 func (c *Cluster) PID(id afloat.HostID) (int, error) { return c.readPID(id, ".pid") }
 
 func (c *Cluster) readPID(id afloat.HostID, suffix string) (int, error) {
-	b, err := os.ReadFile(c.file(id, suffix))
-	pid, _ := strconv.Atoi(strings.TrimSpace(string(b)))
-	if err != nil || pid <= 1 || !c.Running(id) {
+	pid := pidIn(c.file(id, suffix))
+	if pid <= 1 || !c.Running(id) {
 		return 0, fmt.Errorf("host %d is not running", id)
 	}
 	return pid, nil
+}
+
+// pidIn returns 0 if the file holds no number.
+func pidIn(path string) int {
+	b, _ := os.ReadFile(path)
+	pid, _ := strconv.Atoi(strings.TrimSpace(string(b)))
+	return pid
 }
 
 // Signal sends a signal to a host, and not to its supervisor.
@@ -243,7 +279,7 @@ func (c *Cluster) Signal(id afloat.HostID, sig syscall.Signal) error {
 	return syscall.Kill(pid, sig)
 }
 
-// Stop drains a host, and returns once it has exited. One that is down stays so.
+// Stop drains a host, and returns once it has exited. One that is down stays so. Its door serves on.
 func (c *Cluster) Stop(ctx context.Context, id afloat.HostID) error {
 	return c.end(ctx, id, syscall.SIGTERM, syscall.SIGCONT)
 }

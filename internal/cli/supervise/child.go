@@ -8,12 +8,12 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/afloat-raft/afloat/fleet"
-	"github.com/afloat-raft/afloat/internal/cli/handoff"
 )
 
 // CameUp is logged each time that a host has come up, and its release is remembered.
@@ -41,16 +41,11 @@ func (o *Options) run(ctx context.Context, r Release, onTrial bool, failed strin
 	stopNoting := o.insist("cannot write the pidfile", func() error { return o.notePID(cmd.Process.Pid) })
 	o.Logger.Info("started the host", "release", r.Name, "pid", cmd.Process.Pid)
 
-	// A host takes the port as it starts. If it does not, clients should be refused rather than kept waiting.
-	// Once it is up, whatever is in the mailbox is what it has left for its own successor.
-	discard := time.AfterFunc(handoffTime, o.mailbox.Discard)
-	defer discard.Stop()
-
 	if onTrial {
 		_ = pipe.SetReadDeadline(time.Now().Add(o.UpTimeout)) // a pipe always takes a deadline
 	}
 	var end ending
-	late := errors.Is(o.listen(pipe, r, &end, discard), os.ErrDeadlineExceeded)
+	late := errors.Is(o.listen(pipe, r, &end), os.ErrDeadlineExceeded)
 	if late {
 		_ = cmd.Process.Kill() // fails only if it has exited
 	}
@@ -72,14 +67,21 @@ func (o *Options) run(ctx context.Context, r Release, onTrial bool, failed strin
 
 // start returns the running host and the pipe on which it speaks.
 func (o *Options) start(ctx context.Context, r Release, failed string) (*exec.Cmd, *os.File, error) {
+	var more Additions
+	if o.Prepare != nil {
+		var err error
+		if more, err = o.Prepare(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
 	ours, theirs, err := os.Pipe()
 	if err != nil {
 		return nil, nil, err
 	}
 	defer theirs.Close()
-	cmd := exec.CommandContext(ctx, r.Path, o.Args...)
-	cmd.Env = append(os.Environ(), fleet.SupervisorEnv+"="+o.names(), fleet.SupervisorFailedEnv+"="+failed, handoff.Env+"=1")
-	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, append([]*os.File{theirs}, o.mailbox.Files()...)
+	cmd := exec.CommandContext(ctx, r.Path, slices.Concat(o.Args, more.Args)...)
+	cmd.Env = slices.Concat(os.Environ(), more.Env, []string{fleet.SupervisorEnv + "=" + o.names(), fleet.SupervisorFailedEnv + "=" + failed})
+	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, []*os.File{theirs}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = o.StopTimeout
 	if err := cmd.Start(); err != nil {
@@ -89,7 +91,7 @@ func (o *Options) start(ctx context.Context, r Release, failed string) (*exec.Cm
 }
 
 // listen records what the host says, until it exits or the pipe's deadline passes.
-func (o *Options) listen(pipe *os.File, r Release, end *ending, discard *time.Timer) error {
+func (o *Options) listen(pipe *os.File, r Release, end *ending) error {
 	stopRemembering := func() {}
 	defer func() { stopRemembering() }()
 	lines := bufio.NewScanner(pipe)
@@ -105,7 +107,6 @@ func (o *Options) listen(pipe *os.File, r Release, end *ending, discard *time.Ti
 			end.unfit = true
 		} else if lines.Text() == fleet.SupervisorUp {
 			end.cameUp = true
-			discard.Stop()
 			_ = pipe.SetReadDeadline(time.Time{})
 			stopRemembering()
 			stopRemembering = o.insist("cannot remember the release", func() error { return o.remember(r) })

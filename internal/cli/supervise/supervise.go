@@ -19,8 +19,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/afloat-raft/afloat/internal/cli/handoff"
 )
 
 // Release is a program that was installed beforehand.
@@ -32,6 +30,8 @@ type Options struct {
 	Releases []Release
 	// Args are given to whichever release runs.
 	Args []string
+	// Prepare, if set, is called before each start of the host. Its error counts as the host's failure to start.
+	Prepare func(context.Context) (Additions, error)
 	// Start names a release to begin with, in place of the remembered one.
 	Start string
 	// StateFile remembers the release.
@@ -46,12 +46,10 @@ type Options struct {
 	// StopTimeout is how long a host has to drain before it is killed. The default is 1 minute.
 	StopTimeout time.Duration
 	Logger      *slog.Logger
-
-	mailbox *handoff.Mailbox // set by Run
 }
 
-// handoffTime is how long the client port of a host that restarts is kept open for the next to take.
-const handoffTime = 5 * time.Second
+// Additions go behind a host's arguments, and into its environment.
+type Additions struct{ Args, Env []string }
 
 // A host that keeps crashing is revived after pauses that grow between these two.
 const minRevivePause, maxRevivePause = 100 * time.Millisecond, 10 * time.Second
@@ -65,10 +63,6 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	if o.mailbox, err = handoff.New(); err != nil {
-		return err
-	}
-	defer o.mailbox.Close()
 	var fallback Release // set while release is on trial
 	var failed string    // set while release stands in for one that failed its trial
 	pause := minRevivePause

@@ -89,7 +89,7 @@ func (c *clients) start(step func(id int, random *rand.Rand), done func()) {
 
 func (c *clients) going() bool { return !c.stopping.Load() && c.ctx.Err() == nil }
 
-// visit adds two clients that talk only to one host. One of them only reads.
+// visit adds two clients that talk only to one host, of which one only reads, and a third that talks to the host's door.
 func (c *clients) visit(host afloat.HostID) {
 	writer, reader := c.plain(host), c.plain(host)
 	c.start(func(id int, random *rand.Rand) {
@@ -103,6 +103,12 @@ func (c *clients) visit(host afloat.HostID) {
 			return c.withoutRequestID(reader, false, keys, q)
 		})
 	}, reader.close)
+	stock := &plainClient{addr: c.host(host).Client, atDoor: true}
+	c.start(func(id int, random *rand.Rand) {
+		c.operate(id, random, pick(random, c.ledgers), func(keys [2]string, q request) response {
+			return c.withoutRequestID(stock, false, keys, q)
+		})
+	}, stock.close)
 }
 
 type sender func(keys [2]string, q request) response
@@ -174,7 +180,9 @@ func (c *clients) withoutRequestID(to *plainClient, forward bool, keys [2]string
 	case err != nil:
 		c.broke(Heals, "%s answered %s with %v", to.addr, q.verb, err)
 	case how == answered && q.verb == get:
-		c.reach("clients: reads answered by a chosen replica", 1)
+		if !to.atDoor {
+			c.reach("clients: reads answered by a chosen replica", 1)
+		}
 		return response{value: reply.String()}
 	case how == answered:
 		return response{changed: reply.Type == redcon.String || reply.Type == redcon.Integer && reply.Int() == 1}

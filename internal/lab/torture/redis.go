@@ -3,11 +3,14 @@ package torture
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"time"
 
 	"github.com/tidwall/redcon"
+
+	"github.com/afloat-raft/afloat/kv"
 )
 
 // errNotSent means that a command cannot have reached the host.
@@ -17,7 +20,9 @@ var errNotSent = errors.New("not connected")
 // do: they send a command again by themselves, and follow redirections.
 type plainClient struct {
 	addr string
-	conn net.Conn
+	// atDoor sends the commands to the host's door, and not to the host.
+	atDoor bool
+	conn   net.Conn
 }
 
 // do returns the reply, which may be an error reply. It reads from any replica.
@@ -27,7 +32,9 @@ func (c *plainClient) do(limit time.Duration, words ...string) (redcon.RESP, err
 		if err != nil {
 			return redcon.RESP{}, errNotSent
 		}
-		c.conn = conn
+		if c.conn = conn; !c.atDoor {
+			_, _ = io.WriteString(conn, kv.DirectMark) // if it fails, so does the next command
+		}
 		if _, err := c.do(limit, "READONLY"); err != nil {
 			return redcon.RESP{}, errNotSent
 		}
@@ -83,6 +90,8 @@ func outcomeOf(reply redcon.RESP, err error) (outcome, error) {
 		return unknown, nil
 	case reply.Type != redcon.Error:
 		return answered, nil
+	case strings.HasPrefix(reply.String(), "ERR not run"):
+		return refused, nil
 	}
 	switch word, _, _ := strings.Cut(reply.String(), " "); word {
 	case "MOVED", "TRYAGAIN", "CLUSTERDOWN":

@@ -69,6 +69,9 @@ func (l *line) do(args ...string) (reply, error) {
 	return l.receive()
 }
 
+// directMark leads a connection past the door, to the host itself: see docs/door.md.
+const directMark = "*0\r\n"
+
 // send writes commands all at once. The timeout is for their replies too.
 func (l *line) send(timeout time.Duration, commands ...[]string) error {
 	if l.conn == nil {
@@ -76,6 +79,7 @@ func (l *line) send(timeout time.Duration, commands ...[]string) error {
 		if err != nil {
 			return errors.Join(errNotSent, err)
 		}
+		_, _ = io.WriteString(conn, directMark) // if it fails, so does the first command
 		l.conn, l.in = conn, bufio.NewReader(conn)
 		if l.readOnly {
 			if _, err := l.do("READONLY"); err != nil {

@@ -1,6 +1,6 @@
 // Runs a Node client with its default options, for test/e2e/stock_test.go, which describes the workload and the report.
-// usage: node callers.js ioredis|node-redis HOST PORT CALLERS [CA_FILE PASSWORD]
-const [kind, host, port, callers, caFile, password] = process.argv.slice(2);
+// usage: node callers.js ioredis|node-redis plain|cluster HOST PORT CALLERS [CA_FILE PASSWORD]
+const [kind, mode, host, port, callers, caFile, password] = process.argv.slice(2);
 const tls = caFile && { ca: require('fs').readFileSync(caFile) };
 const report = { answers: 0, problems: {} };
 let stopping = false;
@@ -10,22 +10,25 @@ function problem(what) {
 }
 
 async function connect() {
-  const client = kind === 'ioredis'
-    ? new (require('ioredis').Cluster)([{ host, port: +port }], { redisOptions: { tls, password } })
-    : require('redis').createCluster({
-      rootNodes: [{ socket: { host, port: +port } }],
-      defaults: { password, socket: tls ? { tls: true, ...tls } : {} },
-    });
+  const Redis = require('ioredis'), { createClient, createCluster } = require('redis');
+  const node = { host, port: +port }, socket = tls ? { tls: true, ...tls } : {};
+  const client = {
+    'ioredis plain': () => new Redis({ ...node, tls, password }),
+    'ioredis cluster': () => new Redis.Cluster([node], { redisOptions: { tls, password } }),
+    'node-redis plain': () => createClient({ password, socket: { ...node, ...socket } }),
+    'node-redis cluster': () => createCluster({ rootNodes: [{ socket: node }], defaults: { password, socket } }),
+  }[`${kind} ${mode}`]();
   client.on('error', error => problem(`error event: ${error}`));
   if (kind !== 'ioredis') await client.connect();
   return client;
 }
 
-// These clients put all their callers' commands on one connection to each host, without waiting for replies.
+// These clients put all their callers' commands on one connection, without waiting for replies.
 async function call(client, caller) {
   const counts = new Map();
+  let prefix = `${caller}`;
   for (let round = 0; !stopping; round++) {
-    const key = `${kind}:${caller}:${Math.floor(Math.random() * 1000)}`;
+    const key = `${kind} ${mode}:${prefix}:${Math.floor(Math.random() * 1000)}`;
     const before = counts.get(key) || 0;
     const commands = round % 2 ? [client.incr(key)] : [client.incr(key), client.incr(key), client.get(key)];
     const want = round % 2 ? [before + 1] : [before + 1, before + 2, before + 2];
@@ -37,7 +40,9 @@ async function call(client, caller) {
     } else if (`${got}` !== `${want}`) {
       problem(`a counter rose by ${got.map(n => n - before)}, not by ${want.map(n => n - before)}`);
     }
-    counts.set(key, failed || `${got}` !== `${want}` ? Number(await client.get(key).catch(() => 0)) : want.at(-1));
+    counts.set(key, want.at(-1));
+    if (`${got}` !== `${want}`) prefix += '+'; // its counters are in doubt
+    if (caller === 0) await client.incr(`progress of ${kind} ${mode}`).catch(error => problem(`${error}`));
     report.answers += results.length;
     await new Promise(resolve => setTimeout(resolve, 10));
   }

@@ -3,6 +3,7 @@ package handoff
 import (
 	"bytes"
 	"net"
+	"syscall"
 	"testing"
 )
 
@@ -15,8 +16,9 @@ func must[T any](value T, err error) T {
 
 // leave opens a port, leaves it in a new mailbox, and closes its own listener.
 func leave(t *testing.T, note []byte) (*Mailbox, string) {
-	m, l := must(New()), must(net.Listen("tcp", "127.0.0.1:0"))
-	t.Cleanup(func() { _ = m.Close() })
+	fds := must(syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_DGRAM, 0))
+	m, l := adopt(fds[0], fds[1]), must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { _, _ = m.in.Close(), m.out.Close() })
 	defer l.Close()
 	if err := m.Leave(Port{Addr: "as configured", Listener: l, Note: note}); err != nil {
 		t.Fatal(err)
@@ -42,10 +44,4 @@ func TestAClientThatConnectsBetweenTwoHostsIsServedByTheSecond(t *testing.T) {
 	if _, again := m.Take(); again {
 		t.Error("the port was there twice")
 	}
-}
-
-func TestADiscardedPortIsFree(t *testing.T) {
-	m, addr := leave(t, nil)
-	m.Discard()
-	_ = must(net.Listen("tcp", addr)).Close()
 }

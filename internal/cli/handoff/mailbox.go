@@ -1,15 +1,7 @@
-// Package handoff keeps a host's client port open while its supervisor replaces the
-// process, because some clients fail a command when a connection is refused.
-//
-// The supervisor makes a pair of Unix sockets, and gives both to every host that it starts.
-// A host that is about to restart sends its listening socket into one, where the kernel keeps
-// it open, and the next host receives it from the other. A host that crashes or stops for good
-// sends nothing, so its port closes at once and its clients go elsewhere.
 package handoff
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"net"
@@ -18,18 +10,15 @@ import (
 	"syscall"
 )
 
-const (
-	// Env is set in a host's environment if it was given [Mailbox.Files] as descriptors 4 and 5.
-	Env     = "AFLOAT_HANDOFF"
-	firstFD = 4
-)
+// A supervisor of f88932a2 runs no door, and keeps the client port open across a planned restart instead. It gives every host both ends
+// of a pair of Unix sockets. A host that is about to restart sends its listener into one, and the next host receives it from the other.
+// A host that did not take the listener could not open its port.
+
+// mailboxEnv is set if the pair is descriptors 4 and 5.
+const mailboxEnv, firstFD = "AFLOAT_HANDOFF", 4
 
 // Mailbox is the pair of sockets. A nil Mailbox is always empty, and drops what it is given.
-type Mailbox struct {
-	in, out *os.File
-	// closing keeps Close from a receive that is using the descriptor.
-	closing sync.Mutex
-}
+type Mailbox struct{ in, out *os.File }
 
 // Port is what one host leaves for the next.
 type Port struct {
@@ -40,20 +29,9 @@ type Port struct {
 	Note []byte
 }
 
-// New makes a supervisor's mailbox.
-func New() (*Mailbox, error) {
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
-	fds, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_DGRAM, 0)
-	if err != nil {
-		return nil, fmt.Errorf("make the sockets that keep the client port open: %w", err)
-	}
-	return adopt(fds[0], fds[1]), nil
-}
-
 // Inherited returns the mailbox that this process was given by its supervisor, or nil.
 var Inherited = sync.OnceValue(func() *Mailbox {
-	if os.Getenv(Env) == "" {
+	if os.Getenv(mailboxEnv) == "" {
 		return nil
 	}
 	return adopt(firstFD, firstFD+1)
@@ -63,16 +41,6 @@ func adopt(in, out int) *Mailbox {
 	syscall.CloseOnExec(in)
 	syscall.CloseOnExec(out)
 	return &Mailbox{in: os.NewFile(uintptr(in), "handoff"), out: os.NewFile(uintptr(out), "handoff")}
-}
-
-// Files are to be given to a host.
-func (m *Mailbox) Files() []*os.File { return []*os.File{m.in, m.out} }
-
-// Close also closes a port that nobody took, once no host has the mailbox either.
-func (m *Mailbox) Close() error {
-	m.closing.Lock()
-	defer m.closing.Unlock()
-	return errors.Join(m.in.Close(), m.out.Close())
 }
 
 // Leave keeps a port open for the next host. The caller still closes its own listener.
@@ -128,16 +96,7 @@ func (m *Mailbox) Take() (Port, bool) {
 	return p, true
 }
 
-// Discard closes the port that was left, if there is one.
-func (m *Mailbox) Discard() {
-	if p, ok := m.Take(); ok {
-		_ = p.Listener.Close()
-	}
-}
-
 func (m *Mailbox) receive() (text string, files []*os.File) {
-	m.closing.Lock()
-	defer m.closing.Unlock()
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
 	data, control := make([]byte, 1024), make([]byte, syscall.CmsgSpace(2*4))
@@ -145,13 +104,5 @@ func (m *Mailbox) receive() (text string, files []*os.File) {
 	if err != nil {
 		return "", nil
 	}
-	messages, _ := syscall.ParseSocketControlMessage(control[:controlBytes])
-	for _, message := range messages {
-		fds, _ := syscall.ParseUnixRights(&message)
-		for _, fd := range fds {
-			syscall.CloseOnExec(fd)
-			files = append(files, os.NewFile(uintptr(fd), "handoff"))
-		}
-	}
-	return string(data[:n]), files
+	return string(data[:n]), filesIn(control[:controlBytes])
 }

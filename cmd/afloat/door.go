@@ -1,0 +1,147 @@
+package main
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/spf13/cobra"
+
+	"github.com/afloat-raft/afloat/certs"
+	"github.com/afloat-raft/afloat/internal/cli/clientport"
+	"github.com/afloat-raft/afloat/kv"
+	kvmetrics "github.com/afloat-raft/afloat/kv/metrics"
+)
+
+// doorSettings are the flags of `afloat door`.
+type doorSettings struct {
+	clientport.DoorOptions
+	cluster                        clusterFlags
+	passwordFile, hostPasswordFile string
+	certFile, keyFile, clientCA    string
+	logLevel                       slog.Level
+}
+
+func doorCommand() *cobra.Command {
+	var s doorSettings
+	cmd := &cobra.Command{
+		Use:   "door --cluster F --listen ADDR",
+		Short: "Serve every key to Redis clients, beside an application",
+		Long: `Serves plain and cluster Redis clients at one address. It passes their commands
+to the hosts, and retries them there, so that clients stay connected while hosts
+restart or fail. It keeps nothing on disk. If the cluster has certificates, it
+shows the hosts the one in the folder "client".
+
+On SIGHUP it starts its program afresh, which reads the flags' files again, and
+hands that its port and its unencrypted connections. TLS connections stay with
+the old process until they close. If the new process does not start, the old one
+goes on. On SIGTERM it answers the commands that it has read, and exits.
+
+It listens beyond loopback only with TLS and a password or client certificates,
+or with --insecure.`,
+		Example: `  afloat door --cluster cluster.json --listen 127.0.0.1:6379 --pidfile door.pid
+  afloat door --cluster cluster.json --listen :6379 --password-file password --tls-cert door.crt --tls-key door.key`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			defer takeDoorSignals(&s.DoorOptions)()
+			s.Door.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: s.logLevel}))
+			if err := cmp.Or(s.resolveHosts(), s.resolveClients()); err != nil {
+				return err
+			}
+			s.MetricsOf = doorMetrics
+			return clientport.RunDoor(cmd.Context(), s.DoorOptions)
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	s.cluster.declare(cmd)
+	f.StringVar(&s.Listen, "listen", "127.0.0.1:6379", "`address` that clients dial")
+	f.StringVar(&s.passwordFile, "password-file", "", "`file` with the password that clients must give")
+	f.StringVar(&s.hostPasswordFile, "host-password-file", "", "`file` with the hosts' password (default: that of --password-file)")
+	f.StringVar(&s.certFile, "tls-cert", "", "PEM `file` with the door's certificate; turns on TLS for clients")
+	f.StringVar(&s.keyFile, "tls-key", "", "PEM `file` with that certificate's key")
+	f.StringVar(&s.clientCA, "tls-client-ca", "", "PEM `file` of authorities; clients must show a certificate from one of them")
+	// Saves certificates; its gain in speed was not measured. Off because whoever reaches the port can then read and write
+	// every key. For a network that nobody else can reach. See journal/testing/lab-program.md.
+	f.BoolVar(&s.Door.Insecure, "insecure", false, "allow listening beyond loopback without TLS and a credential")
+	f.StringVar(&s.Metrics, "metrics", "", "`address` on which to serve /metrics, to anyone who reaches it")
+	f.StringVar(&s.PIDFile, "pidfile", "", "`file` for the process id, which changes at each SIGHUP")
+	f.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	cmd.AddCommand(supervisedDoorCommand())
+	return cmd
+}
+
+// takeDoorSignals has SIGHUP upgrade the door, to whatever file is then at the path by which this program was started.
+func takeDoorSignals(o *clientport.DoorOptions) (undo func()) {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	o.Program, o.Upgrade = os.Args[0], hangups
+	return outlastSignals()
+}
+
+func (s *doorSettings) resolveHosts() error {
+	cluster, err := s.cluster.load()
+	if err != nil {
+		return err
+	}
+	hosts := &s.Door.Hosts
+	if hosts.Addrs = clientAddrs(cluster); len(hosts.Addrs) == 0 {
+		return errors.New(`the cluster file gives no host a "client" address`)
+	}
+	s.Door.Insecure = s.Door.Insecure || cluster.Insecure
+	if hosts.Password, err = readPassword(cmp.Or(s.hostPasswordFile, s.passwordFile)); err != nil || cluster.Certs == "" {
+		return err
+	}
+	credential, err := certs.Load(clientCerts(cluster.Certs))
+	if err != nil {
+		return fmt.Errorf("the door needs the client's certificate, which `afloat certs` makes: %w", err)
+	}
+	hosts.TLS = credential.ClientConfig()
+	return nil
+}
+
+func (s *doorSettings) resolveClients() (err error) {
+	switch s.Door.Password, err = readPassword(s.passwordFile); {
+	case err != nil:
+		return err
+	case s.Listen == "":
+		return errors.New("--listen needs an address, such as 127.0.0.1:6379")
+	case s.certFile == "" && s.clientCA != "":
+		return errors.New("--tls-client-ca needs --tls-cert and --tls-key")
+	case s.certFile == "":
+		return nil
+	}
+	pair, err := tls.LoadX509KeyPair(s.certFile, s.keyFile)
+	if err != nil {
+		return fmt.Errorf("load %s and %s: %w", s.certFile, s.keyFile, err)
+	}
+	s.Door.TLS = &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair}}
+	if s.clientCA == "" {
+		return nil
+	}
+	authorities, err := os.ReadFile(s.clientCA)
+	s.Door.TLS.ClientAuth, s.Door.TLS.ClientCAs = tls.RequireAndVerifyClientCert, x509.NewCertPool()
+	if err == nil && !s.Door.TLS.ClientCAs.AppendCertsFromPEM(authorities) {
+		err = fmt.Errorf("%s holds no certificate in PEM form", s.clientCA)
+	}
+	return err
+}
+
+func doorMetrics(door *kv.Door) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(kvmetrics.NewDoorCollector(door.Stats), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
+	return mux
+}

@@ -1,0 +1,152 @@
+package clientport
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+
+	"github.com/afloat-raft/afloat/internal/cli/handoff"
+)
+
+// socket is a connection, or its file.
+type socket interface {
+	syscall.Conn
+	io.Closer
+}
+
+// callers are the processes that have a line to a door.
+type callers struct {
+	name string // under which they call
+
+	mu     sync.Mutex
+	lines  []caller // oldest first
+	closed bool
+}
+
+type caller struct {
+	line *handoff.Line
+	as   handoff.Kind
+}
+
+// add reports false after hangUp.
+func (c *callers) add(line *handoff.Line, as handoff.Kind) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.closed {
+		c.lines = append(c.lines, caller{line, as})
+	}
+	return !c.closed
+}
+
+func (c *callers) remove(line *handoff.Line) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lines = slices.DeleteFunc(c.lines, func(have caller) bool { return have.line == line })
+}
+
+// hangUp ends every line, now and from now on.
+func (c *callers) hangUp() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, have := range c.lines {
+		_ = have.line.Close()
+	}
+	c.lines, c.closed = nil, true
+}
+
+// recipient returns the line to the newest host, or else to the newest supervisor, or else nil.
+func (c *callers) recipient() *handoff.Line {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, as := range [...]handoff.Kind{callHost, callSupervisor} {
+		for _, have := range slices.Backward(c.lines) {
+			if have.as == as {
+				return have.line
+			}
+		}
+	}
+	return nil
+}
+
+// deserted reports whether the door still takes calls, and has neither a host nor a supervisor.
+func (c *callers) deserted() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.closed && !slices.ContainsFunc(c.lines, func(have caller) bool { return have.as != callPredecessor })
+}
+
+// giveDirect hands a marked connection on, and closes this process's descriptor. If nobody takes the connection,
+// that closes it, and its caller goes to another host.
+func (c *callers) giveDirect(conn socket) {
+	defer conn.Close()
+	if line := c.recipient(); line != nil {
+		_ = line.Send(giveDirect, nil, conn, sendTime)
+	}
+}
+
+// answer serves a caller in the background.
+func (p *process) answer(conn *net.UnixConn) {
+	line, err := handoff.Admit(conn)
+	if err != nil {
+		return
+	}
+	go func() {
+		defer line.Close()
+		first, err := line.Receive()
+		if err != nil {
+			return
+		}
+		switch first.Kind {
+		case callStats:
+			stats, _ := json.Marshal(p.door.Stats()) // numbers cannot fail
+			_ = line.Send(callStats, stats, nil, sendTime)
+			return
+		case callSupervisor:
+			_ = line.Send(sayPID, []byte(strconv.Itoa(os.Getpid())), nil, sendTime)
+		case callHost:
+			if p.Outdated != nil && p.Outdated() {
+				p.log.Info("the host's settings have changed, so the door starts afresh")
+				p.askUpgrade(upgrade{outdated: true})
+			}
+		case callPredecessor:
+		default:
+			return
+		}
+		if p.callers.add(line, first.Kind) {
+			listen(context.Background(), line, p.heed)
+			if p.callers.remove(line); first.Kind != callPredecessor {
+				p.stopIfUnattended()
+			}
+		}
+	}()
+}
+
+func (p *process) heed(m handoff.Message) {
+	switch m.Kind {
+	case askStop:
+		p.stop()
+	case askUpgrade:
+		p.askUpgrade(upgrade{})
+	case sayCluster:
+		p.heedCluster(m.Body)
+	}
+}
+
+func (p *process) askUpgrade(u upgrade) {
+	select {
+	case p.upgrades <- u:
+	default: // one is asked for already, and the host repeats itself to the successor
+	}
+}
+
+func (p *process) stopIfUnattended() {
+	if p.Attended && p.callers.deserted() {
+		p.stop()
+	}
+}

@@ -1,0 +1,225 @@
+package clientport
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/buildinfo"
+	"github.com/afloat-raft/afloat/internal/cli/handoff"
+	"github.com/afloat-raft/afloat/kv"
+)
+
+// DoorOptions describe a door's process. Listen, Program and Door.Logger are required.
+type DoorOptions struct {
+	Door kv.DoorOptions
+	// Listen is the address for clients.
+	Listen string
+	// Name, from [Name], puts the door on a host's client port. A door without one serves marked connections itself.
+	Name string
+	// Attended has the door stop once its host and its supervisor are both gone.
+	Attended bool
+	// ClusterIDFile, if set, remembers which cluster a host's door serves.
+	ClusterIDFile string
+	// Outdated, if set, is asked whenever a host calls. If it says that the settings have changed, the door upgrades itself.
+	Outdated func() bool
+
+	// Program is started with this process's arguments at each value from Upgrade, to take over.
+	Program string
+	Upgrade <-chan os.Signal
+	// PIDFile, if set, holds the id of the process that accepts clients.
+	PIDFile string
+
+	// Metrics, if set, is an address on which MetricsOf's handler is served.
+	Metrics   string
+	MetricsOf func(*kv.Door) http.Handler
+}
+
+// These are the purposes of a door's listeners.
+const forClients, forCalls, forMetrics = "clients", "calls", "metrics"
+
+// process is one process of a door.
+type process struct {
+	DoorOptions
+	log       *slog.Logger
+	door      *kv.Door
+	split     *splitter
+	listeners map[string]net.Listener
+	accepting sync.WaitGroup
+	callers   callers
+	reached   atomic.Bool // the door has learned the topology from a host
+
+	stop     context.CancelFunc
+	upgrades chan upgrade
+
+	// leaving is held for reading while a connection from the predecessor is taken in, so that none is taken in too late.
+	leaving   sync.RWMutex
+	left      bool
+	successor *handoff.Line // nil unless there is one
+}
+
+// RunDoor serves until ctx ends, or until a successor has taken over and the last connection has moved or closed.
+func RunDoor(ctx context.Context, o DoorOptions) (err error) {
+	p := &process{DoorOptions: o, log: o.Door.Logger, listeners: map[string]net.Listener{}, upgrades: make(chan upgrade, 1)}
+	ctx, p.stop = context.WithCancel(ctx)
+	defer p.stop()
+	defer p.callers.hangUp() // last, so that a supervisor knows that the door has stopped
+	defer p.closeListeners()
+
+	predecessor, bequest, err := p.inherit()
+	if err == nil && predecessor == nil {
+		err = p.openListeners()
+	}
+	if err != nil {
+		return err
+	}
+	p.aim(bequest.Cluster)
+	if p.door, err = kv.NewDoor(p.Door); err != nil {
+		return err
+	}
+	defer p.shutDown()
+	if err := p.door.Check(p.listeners[forClients]); err != nil {
+		return fmt.Errorf("listen for clients: %w", err)
+	}
+	if predecessor != nil {
+		err = p.takeOver(ctx, predecessor, bequest)
+	} else if err = p.notePID(); err == nil {
+		err = p.openForCalls()
+	}
+	if err != nil {
+		return err
+	}
+	p.serve()
+	inherited := make(chan struct{})
+	go func() {
+		defer close(inherited)
+		if predecessor != nil {
+			listen(ctx, predecessor, p.takeIn)
+		}
+	}()
+
+	refused := make(chan error, 1)
+	go func() {
+		if err := p.awaitHosts(ctx); err != nil {
+			refused <- err
+			p.stop()
+		}
+	}()
+
+	successor := p.awaitSuccessor(ctx)
+	p.leave(successor)
+	if successor == nil {
+		select {
+		case err = <-refused:
+		default:
+			p.log.Info("the door is stopping")
+		}
+		return errors.Join(err, p.removePID())
+	}
+	p.handOver(ctx, inherited)
+	return nil
+}
+
+func (p *process) openListeners() error {
+	for purpose, addr := range map[string]string{forClients: p.Listen, forMetrics: p.Metrics} {
+		if addr != "" {
+			l, err := net.Listen("tcp", addr)
+			if err != nil {
+				return fmt.Errorf("listen for %s: %w", purpose, err)
+			}
+			p.listeners[purpose] = l
+		}
+	}
+	return nil
+}
+
+// openForCalls is the last step that can fail, so a door that can be called has started.
+func (p *process) openForCalls() error {
+	p.callers.name = p.Name
+	if p.Name == "" { // only its predecessors call it
+		p.callers.name = "afloat-door-" + rand.Text()
+	}
+	l, err := handoff.Listen(p.callers.name)
+	if err != nil {
+		return errors.Join(fmt.Errorf("listen for the host and the supervisor: %w", err), p.removePID())
+	}
+	p.listeners[forCalls] = l
+	return nil
+}
+
+func (p *process) serve() {
+	toDoor := func(conn *net.TCPConn) { p.door.ServeConn(conn) }
+	toHost := func(conn *net.TCPConn) { p.callers.giveDirect(conn) }
+	if p.Name == "" {
+		toHost = toDoor
+	}
+	p.split = newSplitter(toHost, toDoor, func(conn *net.TCPConn) {
+		defer conn.Close()
+		_ = p.passOn(giveUnsorted, nil, conn)
+	})
+	p.accepting.Go(func() { accept(p.listeners[forClients], p.log, p.split.add) })
+	p.accepting.Go(func() { accept(p.listeners[forCalls], p.log, p.answer) })
+	if l := p.listeners[forMetrics]; l != nil {
+		server := http.Server{Handler: p.MetricsOf(p.door), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
+		server.SetKeepAlivesEnabled(false) // so that each scrape reaches the newest process
+		p.accepting.Go(func() { _ = server.Serve(l) })
+	}
+	time.AfterFunc(startTime, p.stopIfUnattended)
+	p.log.Info("the door serves", "address", p.listeners[forClients].Addr(), "build", buildinfo.Name(), "pid", os.Getpid())
+}
+
+// leave stops accepting. Connections that the door has not begun to serve go to the successor, or are closed if that is nil.
+func (p *process) leave(successor *handoff.Line) {
+	p.leaving.Lock()
+	p.left, p.successor = true, successor
+	p.leaving.Unlock()
+	p.closeListeners()
+	p.accepting.Wait()
+	p.split.stop()
+}
+
+func (p *process) closeListeners() {
+	for _, l := range p.listeners {
+		_ = l.Close()
+	}
+}
+
+func (p *process) shutDown() {
+	ctx, cancel := context.WithTimeout(context.Background(), StopTime)
+	defer cancel()
+	if err := p.door.Shutdown(ctx); err != nil {
+		p.log.Warn("not every client got its answer", "err", err)
+	}
+}
+
+// notePID fails only for a door beside an application. A host's must serve on a full disk too.
+func (p *process) notePID() error {
+	if p.PIDFile == "" {
+		return nil
+	}
+	err := disk.ReplaceFile(disk.OS(), p.PIDFile, fmt.Appendln(nil, os.Getpid()))
+	if err == nil {
+		return nil
+	}
+	if err = errors.Join(fmt.Errorf("write the pidfile: %w", err), p.removePID()); p.Name == "" {
+		return err
+	}
+	p.log.Error("the door serves without a pidfile", "err", err)
+	return nil
+}
+
+func (p *process) removePID() error {
+	if err := os.Remove(p.PIDFile); p.PIDFile != "" && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,92 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/internal/cli/clientport"
+)
+
+// KeepDoorEnv tells a supervisor to leave its door running when it ends, for the next supervisor to find. The value is a path,
+// to which ".pid" and ".log" are added for the door's files. It is no flag, since a supervisor of f88932a2 would refuse that.
+const KeepDoorEnv = "AFLOAT_KEEP_DOOR"
+
+// OpenDoorLog opens the output of a door that is kept. It holds a lock, which the door's
+// successors inherit. So the lock lasts as long as any of those processes, and no longer.
+func OpenDoorLog(path string) (*os.File, error) {
+	log, err := os.OpenFile(path+".log", os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(log.Fd()), syscall.LOCK_SH); err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	return log, nil
+}
+
+// DoorLogFile returns the path of the log of a host's door.
+func (c *Cluster) DoorLogFile(id afloat.HostID) string { return c.doorFile(id, ".log") }
+
+func (c *Cluster) doorFile(id afloat.HostID, suffix string) string {
+	return filepath.Join(c.Dir, fmt.Sprint("door-", id, suffix))
+}
+
+// doorRuns tells whether any process of a host's door is alive, one that has handed over included.
+func (c *Cluster) doorRuns(id afloat.HostID) bool {
+	return isLocked(c.DoorLogFile(id), syscall.LOCK_EX)
+}
+
+// DoorPID returns the id of the process that accepts on a host's client port.
+func (c *Cluster) DoorPID(id afloat.HostID) (int, error) {
+	pid := pidIn(c.doorFile(id, ".pid"))
+	if pid <= 1 || !c.doorRuns(id) {
+		return 0, fmt.Errorf("the door of host %d is not running", id)
+	}
+	return pid, nil
+}
+
+// awaitDoors waits until the doors of some hosts know their cluster, and so can serve without those hosts.
+// It waits only briefly, since a door on a full disk cannot show that.
+func (c *Cluster) awaitDoors(ctx context.Context, hosts []fleet.Host) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	for _, h := range hosts {
+		for c.Running(h.ID) && c.doorRuns(h.ID) {
+			if _, err := os.Stat(clientport.ClusterIDFile(c.file(h.ID, ".release"))); err == nil || pause(ctx) != nil {
+				break
+			}
+		}
+	}
+}
+
+// StopDoor kills the door of a host that is down, and returns once all of the door's processes are gone.
+func (c *Cluster) StopDoor(ctx context.Context, id afloat.HostID) error {
+	for killed := 0; c.doorRuns(id); {
+		if pid, err := c.DoorPID(id); err == nil && pid != killed {
+			killed = pid
+			if err := syscall.Kill(pid, syscall.SIGKILL); err != nil && !errors.Is(err, syscall.ESRCH) {
+				return fmt.Errorf("kill the door of host %d: %w", id, err)
+			}
+		}
+		if err := pause(ctx); err != nil {
+			return fmt.Errorf("the door of host %d has not stopped yet; see %s: %w", id, c.DoorLogFile(id), err)
+		}
+	}
+	return removeFiles(c.doorFile(id, ".pid"))
+}
+
+// freePortFor stops a host's door if the next supervisor is a build without doors, whose host needs the port for itself.
+func (c *Cluster) freePortFor(ctx context.Context, id afloat.HostID, supervisor string) error {
+	if !c.doorRuns(id) || exec.CommandContext(ctx, supervisor, "door", "--help").Run() == nil {
+		return nil
+	}
+	return c.StopDoor(ctx, id)
+}
