@@ -1,5 +1,5 @@
 # `make demo` shows what Afloat is for, and `make test` that it works.
-# Both need only Go and make; the race detector also needs a C compiler.
+# Both need only Go and make.
 
 GO ?= go
 # The linters have a module of their own, so that they never enter ours.
@@ -12,6 +12,7 @@ BUILD ?= $(shell git describe --always --dirty --abbrev=7 --exclude='*' 2>/dev/n
 STAMP = -X $(MODULE)/internal/buildinfo.stamp=$(BUILD)
 
 .PHONY: build demo test test-ci test-full check format lint api vuln bench fuzz mutants known-failures promises clean
+.PHONY: ci-sweeps ci-store ci-others ci-scenarios ci-fleet-0 ci-fleet-1 ci-fleet-2 ci-busy-fleets ci-e2e ci-clients
 
 build: ## bin/afloat, the new release; bin/afloat-v1, the old one; and bin/afloat-lab, the simulator and the torture
 	CGO_ENABLED=0 $(GO) build -ldflags='$(STAMP)' -o bin/afloat ./cmd/afloat
@@ -23,57 +24,83 @@ build: ## bin/afloat, the new release; bin/afloat-v1, the old one; and bin/afloa
 demo: build ## roll ten hosts forward, back and forward under load, and commit
 	bin/afloat demo
 
-# The tests of fleet and e2e have time limits, so each gets the cores to itself.
-# The race detector has little to see in the simulator and the core, which are one
-# goroutine a test, or in e2e, whose hosts are other processes. The store's sweeps, and the
-# library's tests that move much data, take twenty times as long with it, so it sees them in test-full. Without cgo those share
-# their compiled packages with the programs, which are compiled first so that no
-# test spends its time limit on that.
+# There are three tiers of tests: test, test-ci and test-full. docs/CONTRIBUTING.md says what each runs.
 #
-# The detector slows down much more than in proportion when one process runs many fleets. So each test of fleet has
-# a process of its own, and about four cores. Two take nearly a minute of processor time with it, which is also
-# their limit. They run without it here, and with it in test-full.
-#
-# No more than AT_ONCE packages, or tests of one package, run at a time. Most tests are several hosts, and
-# those of one package share a disk and a collector, so with a test for every core of a large machine they miss their limits.
-#
-# The flags only save time. `make check` vets, and no test needs a debugger.
-# go-redis takes twice as long with inlining. With cgo, which the detector needs,
-# Pebble would compile a zstd in C that the programs do not use.
-UNRACED := ./internal/lab/sim ./internal/raft ./internal/replica ./internal/store ./test/spec/seats
+# Tests on the real clock have time limits, so they never share cores with those that only compute. No more than
+# AT_ONCE packages of them, or tests of one package, run at a time: those of one package share a disk and a collector.
+CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+AT_ONCE ?= $(shell echo $$(($(CORES) < 8 ? $(CORES) : 8)))
+SWEEPS := ./internal/lab/sim ./internal/raft ./internal/replica ./internal/store ./test/spec/seats
+ON_THE_FAKE_CLOCK := ./fleet ./test/scenario
+OTHERS = $(filter-out $(addprefix $(MODULE)/,$(patsubst ./%,%,$(SWEEPS) $(ON_THE_FAKE_CLOCK) ./test/e2e)),$(shell $(GO) list ./...))
+
+# These flags only save time. `make check` vets, and no test needs a debugger. go-redis takes twice as long to compile
+# with inlining. With cgo, which the race detector needs, Pebble would compile a zstd in C that the programs do not use.
+# Without cgo, tests share their compiled packages with the programs.
+QUICKLY := GOFLAGS="$$GOFLAGS -vet=off -ldflags=-w" GORACE="$$GORACE atexit_sleep_ms=0"
+TEST := $(QUICKLY) CGO_ENABLED=0 $(GO) test -count=1 -timeout 20m -gcflags=github.com/redis/go-redis/...=-l
+RACE := $(QUICKLY) $(GO) test -count=1 -timeout 20m -race -tags pebblegozstd -gcflags=all=-dwarf=false '-gcflags=github.com/redis/go-redis/...=-l -dwarf=false'
+
+# The programs are compiled first, so that no test spends its time limit on that.
+test: ## every package, with a tenth of each sweep and three tests of real processes
+	CGO_ENABLED=0 $(GO) build ./cmd/... ./examples/ledger
+	$(TEST) -short $(ON_THE_FAKE_CLOCK) $(SWEEPS)
+	@echo go test -short [the other packages]; $(TEST) -short -p $(AT_ONCE) -parallel $(AT_ONCE) $(OTHERS)
+	$(TEST) -short ./test/e2e
+	CGO_ENABLED=0 $(GO) test -C test/interop -count=1 -short ./...
+
+# The tests of open bugs fill and stall disks, so no test on the real clock runs beside them. The longest targets come first.
+test-ci: test ## on Linux: also whole sweeps, the real clock, the race detector, all short tests of real processes, check and known-failures
+	$(RACE) -c -o bin/fleet.test ./fleet
+	.ci/lanes known-failures check ci-sweeps
+	.ci/lanes ci-e2e ci-fleet-0 ci-fleet-1 ci-fleet-2 ci-clients ci-others ci-scenarios ci-store ci-busy-fleets
+
+# The race detector has little to see in the simulator and the core, which are one goroutine a test, or in e2e, whose hosts are
+# other processes. The store's sweeps and the scenarios that move much data take twenty times as long with it, so it sees them in test-full.
 STORE_SWEEPS := SlowDisksRough|BitAnywhere|AnyStep|EveryStep|BackAndForthThrough|CrashAfterCrash|NoOrderOfCommands|AFailingMirrorNever|AnyBackendMirrorsAnyOther
 HOSTS_AT_WORK := KillsWipes|AnyHostTakes|HandoverFailsNoWrite|ARetryTakes|EveryHostSwitches|AddedRemoved|Session|Quer|Clos|Panic|Events|Init|CopiedToAnother|SentOnlyTo
 BUSY_FLEETS := RefusedEvenWhileItsPeerStarts|ForwardBackForwardCommitLoses
-CORES = $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-AT_ONCE ?= $(shell echo $$(($(CORES) < 8 ? $(CORES) : 8)))
-FLEETS_AT_ONCE ?= $(shell echo $$(($(CORES) < 8 ? 2 : $(CORES) / 4)))
-test: export GOFLAGS += -vet=off -ldflags=-w
-test: export GORACE += atexit_sleep_ms=0
-test: TEST := $(GO) test -count=1 -timeout 20m -gcflags=github.com/redis/go-redis/...=-l
-test: RACE := $(GO) test -count=1 -timeout 20m -race -tags pebblegozstd -gcflags=all=-dwarf=false '-gcflags=github.com/redis/go-redis/...=-l -dwarf=false'
-test: ## every test that needs no system package
-	CGO_ENABLED=0 $(GO) build ./cmd/... ./examples/ledger
-	$(RACE) -p $(AT_ONCE) -parallel $(AT_ONCE) $$($(GO) list ./... | grep -v -e /fleet$$ -e /e2e$$ -e /scenario$$ $(UNRACED:.%=-e %$$))
+STOCK_CLIENTS := StockClient|GoRedis|Ioredis|NodeRedis
+ci-%: export AFLOAT_REAL_CLOCK = 1
+
+ci-sweeps:
+	$(TEST) $(SWEEPS)
+	cd bench && $(TEST) ./...
+
+ci-store:
 	$(RACE) -parallel $(AT_ONCE) -skip '$(STORE_SWEEPS)' ./internal/store
-	AFLOAT_REAL_CLOCK=1 $(RACE) -parallel 4 -run '$(HOSTS_AT_WORK)' ./test/scenario
-	$(RACE) -c -o bin/fleet.test ./fleet
-	cd fleet && tests=$$(../bin/fleet.test -test.list '^(Test|Fuzz|Example)') && echo "$$tests" | grep -E -v '$(BUSY_FLEETS)' | \
-		AFLOAT_REAL_CLOCK=1 GOMAXPROCS=4 xargs -P $(FLEETS_AT_ONCE) -n 1 sh -c 'out=$$(../bin/fleet.test -test.timeout 10m -test.run "^$$0$$" 2>&1) || { echo "$$out"; exit 1; }'
-	CGO_ENABLED=0 $(TEST) ./fleet
-	AFLOAT_REAL_CLOCK=1 CGO_ENABLED=0 $(TEST) -run '$(BUSY_FLEETS)' ./fleet
-	CGO_ENABLED=0 $(TEST) ./test/scenario
-	AFLOAT_REAL_CLOCK=1 CGO_ENABLED=0 $(TEST) -parallel $(AT_ONCE) ./test/scenario
-	CGO_ENABLED=0 $(TEST) $(UNRACED)
-	CGO_ENABLED=0 $(TEST) -parallel $(AT_ONCE) ./test/e2e
+
+ci-others:
+	@echo go test -race [the other packages]; $(RACE) -p $(AT_ONCE) -parallel $(AT_ONCE) $(OTHERS)
 	CGO_ENABLED=0 $(GO) test -C test/interop -count=1 ./...
 
-test-ci: test ## what continuous integration runs
+ci-scenarios:
+	$(RACE) -parallel 4 -run '$(HOSTS_AT_WORK)' ./test/scenario
+	$(TEST) -parallel $(AT_ONCE) ./test/scenario
+
+# The detector slows down much more than in proportion when one process runs many fleets, so each test has a process of its own.
+# Each of these targets takes every third test.
+FLEETS_AT_ONCE ?= $(shell echo $$(($(CORES) < 4 ? 2 : $(CORES) / 2)))
+ci-fleet-0 ci-fleet-1 ci-fleet-2: ci-fleet-%:
+	cd fleet && tests=$$(../bin/fleet.test -test.list '^(Test|Fuzz|Example)') && echo "$$tests" | grep -E -v '$(BUSY_FLEETS)' | awk 'NR % 3 == $*' | \
+		$(QUICKLY) GOMAXPROCS=4 xargs -P $(FLEETS_AT_ONCE) -n 1 sh -c 'out=$$(../bin/fleet.test -test.timeout 10m -test.run "^$$0$$" 2>&1) || { echo "$$out"; exit 1; }'
+
+# With the detector these take nearly a minute of processor time, which is also their limit. It sees them in test-full.
+ci-busy-fleets:
+	$(TEST) -run '$(BUSY_FLEETS)' ./fleet
+
+ci-e2e:
+	$(TEST) -timeout 40m -parallel $(AT_ONCE) -skip '$(STOCK_CLIENTS)' ./test/e2e
+
+# These run with their long cases, each of which is a heavy load.
+ci-clients:
+	AFLOAT_LONG=1 $(TEST) -timeout 40m -parallel $$(($(AT_ONCE) < 4 ? 1 : $(AT_ONCE) / 2)) -run '$(STOCK_CLIENTS)' ./test/e2e
 
 test-full: export AFLOAT_REAL_CLOCK = 1
 test-full: ## also the long tests, and those that need stock Redis clients, spin, Chromium or root
 	.ci/install redis-cli:redis-tools spin:spin chromium:chromium mkfs.xfs:xfsprogs node:nodejs npm:npm ip:iproute2 nft:nftables jq:jq curl:curl /usr/lib/python3/dist-packages/redis:python3-redis
 	npm ci --prefix test/e2e/testdata/clients --no-audit --no-fund
-	$(GO) test -race -count=1 -timeout 60m -p 1 -parallel 6 . ./test/scenario $(UNRACED) ./test/e2e
+	$(GO) test -race -count=1 -timeout 60m -p 1 -parallel 6 . ./test/scenario $(SWEEPS) ./test/e2e
 	$(GO) test -race -count=1 -parallel 1 -run '$(BUSY_FLEETS)' ./fleet
 	AFLOAT_LONG=1 AFLOAT_STRESS=60s $(GO) test -count=1 -timeout 90m ./...
 	AFLOAT_LONG=1 $(GO) test -C test/interop -count=1 ./...
@@ -88,16 +115,9 @@ check: format lint api vuln ## format, lint, import rules, links, API diff, know
 format:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; }
 
-lint:
-	$(GO) vet ./...
-	$(GO) vet -tags known_failures ./...
-	$(GO) vet -tags afloat_v1 ./cmd/afloat
-	$(GO) vet -tags afloat_lab ./cmd/afloat
-	$(GO) vet -C test/powercut -tags known_failures .
-	$(GO) vet -C internal/tools ./...
-	$(GO) vet -C test/promises .
-	for os in darwin windows; do GOOS=$$os $(GO) build . ./afloattest ./backend/... ./certs ./disk ./fleet/... ./kv || exit 1; done
-	$(TOOL) golangci-lint run --build-tags known_failures
+# afloat-lab embeds the hosts that build makes.
+lint: build
+	GO=$(GO) internal/tools/lint.sh
 
 api: ## compare the public API with the last release's
 	GO=$(GO) internal/tools/api.sh
@@ -123,8 +143,9 @@ fuzz: ## fuzz every decoder, each for FUZZTIME
 mutants: ## plant known bugs one at a time, and see each one caught
 	$(MAKE) -C test/mutants
 
-known-failures: ## the tests of open bugs, which docs/known-failures.md lists; each is expected to fail. ONLY picks some by name
-	$(GO) run -C internal/tools ./knownfailures -run '$(ONLY)'
+LIMIT ?= 8m
+known-failures: ## the tests of open bugs, which docs/known-failures.md lists; each is expected to fail. ONLY picks some by name, and all end after LIMIT
+	$(GO) run -C internal/tools ./knownfailures -run '$(ONLY)' -limit $(LIMIT)
 
 SEED ?= 1
 OUT ?= bin/promises

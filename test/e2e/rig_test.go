@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -30,7 +31,14 @@ var (
 	oldProgram, newProgram, labProgram string
 )
 
+// shortTests are all that -short runs: a rollout, crashes and a stock client.
+const shortTests = "^(TestForwardBackForwardAndCommitFailNoWrite|TestKillingEachHostAndThenAllLosesNoWrite|TestGoRedisWorksUnmodified)$"
+
 func TestMain(m *testing.M) {
+	flag.Parse()
+	if run := flag.Lookup("test.run").Value; testing.Short() && run.String() == "" {
+		_ = run.Set(shortTests) // any string is valid
+	}
 	dir, err := os.MkdirTemp("", "afloat-e2e-")
 	if err == nil {
 		defer os.RemoveAll(dir)

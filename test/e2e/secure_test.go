@@ -46,17 +46,37 @@ func (s shell) runHost(program string, args ...any) {
 	})
 }
 
+// inOwnNetwork returns a script that runs a program in a network namespace which lasts as long as the test, and has only loopback.
+func (s shell) inOwnNetwork(program string) string {
+	holder := s.command("unshare", "--map-root-user", "--net", "sh", "-c", "ip link set lo up && echo ready && exec sleep infinity")
+	out, err := holder.StdoutPipe()
+	s.check(err)
+	if err = holder.Start(); err == nil {
+		s.Cleanup(func() { holder.Wait() })
+		_, err = out.Read(make([]byte, 1))
+	}
+	if err != nil {
+		s.Skipf("this needs unshare, ip and namespaces: %v", err)
+	}
+	script := filepath.Join(s.TempDir(), "afloat")
+	text := fmt.Sprintf("#!/bin/sh\nexec nsenter --target %d --user --net --preserve-credentials '%s' \"$@\"\n", holder.Process.Pid, program)
+	// A shell writes it. A file that this process had open for writing might still be open in a child, and could not be run.
+	s.succeeds("sh", "-c", `printf %s "$1" >"$0" && chmod +x "$0"`, script, text)
+	return script
+}
+
 func TestAHostListensBeyondLoopbackOnlyIfGuardedOrToldTo(t *testing.T) {
 	s := newShell(t)
+	program := s.inOwnNetwork(newProgram)
 	dir, _ := s.handMade(1)
 	for _, port := range []string{"--listen-raft", "--listen-client", "--listen-admin"} {
-		s.refuses("reachable from other machines", newProgram,
+		s.refuses("reachable from other machines", program,
 			"host", "--cluster", dir+"/cluster.json", "--id", 1, "--runtime-dir", afloattest.RuntimeDir(t), port, "0.0.0.0:0")
 	}
-	s.runHost(newProgram, "--cluster", dir+"/cluster.json", "--id", 1, "--listen-client", "0.0.0.0:0", "--insecure")
+	s.runHost(program, "--cluster", dir+"/cluster.json", "--id", 1, "--listen-client", "0.0.0.0:0", "--insecure")
 	s.found("--cluster", dir+"/cluster.json")
 	s.eventually("the host serves", func() bool {
-		out, _ := s.command(newProgram, "status", "--cluster", dir+"/cluster.json", "--json").Output()
+		out, _ := s.command(program, "status", "--cluster", dir+"/cluster.json", "--json").Output()
 		return strings.Contains(string(out), `"healthy": true`)
 	})
 }

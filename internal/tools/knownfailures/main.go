@@ -1,7 +1,7 @@
 // Command knownfailures runs the tests of open bugs, which are those in files with the build tag known_failures.
 // Each has a process of its own, since it may crash or hang, and is expected to fail.
 //
-// It says of each whether it failed as expected, passed unexpectedly, or could not run on this machine.
+// It says of each whether it failed as expected, passed unexpectedly, could not run on this machine, or was cut off by the limit on the whole run.
 // None of those is an error, so that no open bug can fail a change by chance. A test that does not compile is.
 package main
 
@@ -16,18 +16,20 @@ import (
 	"log"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"regexp"
 	"runtime"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 )
 
 const (
 	tag = "known_failures"
-	// limit ends a test that hangs.
-	limit = 6 * time.Minute
+	// testLimit ends a test that hangs.
+	testLimit = 6 * time.Minute
 )
 
 type verdict string
@@ -36,6 +38,7 @@ const (
 	failed  verdict = "failed as expected"
 	passed  verdict = "PASSED UNEXPECTEDLY"
 	skipped verdict = "COULD NOT RUN"
+	late    verdict = "OUT OF TIME"
 )
 
 type test struct{ dir, name string }
@@ -50,11 +53,12 @@ func main() {
 	log.SetFlags(0)
 	root := flag.String("root", "../..", "the repository")
 	only := flag.String("run", "", "run only the tests whose names match")
-	jobs := flag.Int("jobs", max(1, runtime.NumCPU()/4), "how many tests run at once")
+	jobs := flag.Int("jobs", max(1, runtime.NumCPU()/2), "how many tests run at once")
+	limit := flag.Duration("limit", time.Hour, "how long all tests together may take, once they are compiled")
 	flag.Parse()
 	tests, err := find(*root, regexp.MustCompile(*only))
 	if err == nil {
-		err = runAll(*root, tests, *jobs)
+		err = runAll(*root, tests, *jobs, *limit)
 	}
 	if err != nil {
 		log.Fatal(err)
@@ -80,7 +84,7 @@ func find(root string, only *regexp.Regexp) (tests []test, err error) {
 	return tests, err
 }
 
-func runAll(root string, tests []test, jobs int) error {
+func runAll(root string, tests []test, jobs int, limit time.Duration) error {
 	work, err := os.MkdirTemp("", "known")
 	if err != nil {
 		return err
@@ -98,6 +102,10 @@ func runAll(root string, tests []test, jobs int) error {
 		}
 	}
 
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
 	var (
 		running sync.WaitGroup
 		mu      sync.Mutex
@@ -108,7 +116,7 @@ func runAll(root string, tests []test, jobs int) error {
 		places <- struct{}{}
 		running.Go(func() {
 			began := time.Now()
-			v, why := run(programs[t.dir], filepath.Join(root, t.dir), t.name, work)
+			v, why := run(ctx, programs[t.dir], filepath.Join(root, t.dir), t.name, work)
 			mu.Lock()
 			defer mu.Unlock()
 			counts[v]++
@@ -120,17 +128,24 @@ func runAll(root string, tests []test, jobs int) error {
 		})
 	}
 	running.Wait()
-	fmt.Printf("Known failures: as expected %d; unexpected passes %d; could not run %d.\n", counts[failed], counts[passed], counts[skipped])
+	fmt.Printf("Known failures: as expected %d; unexpected passes %d; could not run %d; out of time %d.\n",
+		counts[failed], counts[passed], counts[skipped], counts[late])
 	return nil
 }
 
 // run returns a test's verdict, and its last word on why.
-func run(program, dir, name, tempDir string) (verdict, string) {
-	ctx, cancel := context.WithTimeout(context.Background(), limit+time.Minute)
+func run(all context.Context, program, dir, name, tempDir string) (verdict, string) {
+	ctx, cancel := context.WithTimeout(all, testLimit+time.Minute)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, program, "-test.v", "-test.run", "^"+name+"$", "-test.timeout", limit.String())
+	cmd := exec.CommandContext(ctx, program, "-test.v", "-test.run", "^"+name+"$", "-test.timeout", testLimit.String())
 	cmd.Dir, cmd.Env, cmd.WaitDelay = dir, append(os.Environ(), "AFLOAT_LONG=1", "AFLOAT_REAL_CLOCK=1", "TMPDIR="+tempDir), time.Second
+	// The test's hosts are in its process group, and end with it.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	out, err := cmd.CombinedOutput()
+	if err != nil && all.Err() != nil {
+		return late, ""
+	}
 	var why string
 	for _, match := range reason.FindAllSubmatch(out, -1) {
 		if !bytes.Contains(match[1], []byte(": the log of ")) { // with which e2e follows a failure
