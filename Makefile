@@ -90,7 +90,7 @@ ci-busy-fleets:
 	$(TEST) -run '$(BUSY_FLEETS)' ./fleet
 
 ci-e2e:
-	$(TEST) -timeout 40m -parallel $(AT_ONCE) -skip '$(STOCK_CLIENTS)' ./test/e2e
+	$(TEST) -parallel $(AT_ONCE) -skip '$(STOCK_CLIENTS)' ./test/e2e
 
 # These run with their long cases, each of which is a heavy load.
 ci-clients:

@@ -74,7 +74,8 @@ func TestAHostListensBeyondLoopbackOnlyIfGuardedOrToldTo(t *testing.T) {
 			"host", "--cluster", dir+"/cluster.json", "--id", 1, "--runtime-dir", afloattest.RuntimeDir(t), port, "0.0.0.0:0")
 	}
 	s.runHost(program, "--cluster", dir+"/cluster.json", "--id", 1, "--listen-client", "0.0.0.0:0", "--insecure")
-	s.found("--cluster", dir+"/cluster.json")
+	_, token, _ := strings.Cut(s.succeeds(program, "init", "--cluster", dir+"/cluster.json", "--dry-run"), "\ntoken: ")
+	s.succeeds(program, "init", "--cluster", dir+"/cluster.json", "--token", strings.TrimSpace(token))
 	s.eventually("the host serves", func() bool {
 		out, _ := s.command(program, "status", "--cluster", dir+"/cluster.json", "--json").Output()
 		return strings.Contains(string(out), `"healthy": true`)
