@@ -58,7 +58,8 @@ func (s *survey) placeNew(total int) ([]Placement, error) {
 	if err := s.checkUnused(afloat.GroupID(max(known, total))); err != nil || total <= known {
 		return nil, err
 	}
-	hosts := slices.DeleteFunc(slices.Clone(dir.Hosts), func(h Host) bool { return !s.fit(h.ID) })
+	takes := s.takers()
+	hosts := slices.DeleteFunc(slices.Clone(dir.Hosts), func(h Host) bool { return !takes(h.ID) })
 	if !dir.founded() || dir.Replicas == 0 || len(hosts) < dir.Replicas {
 		return nil, fmt.Errorf("%w: a new group needs a founded fleet, and %d hosts that are up and have room", ErrRefused, dir.Replicas)
 	}

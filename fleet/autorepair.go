@@ -92,8 +92,5 @@ func (w *repairWatch) due(s *survey, now time.Time) (Relocation, error) {
 		return Relocation{}, nil
 	}
 	plan := s.planRepair(overdue, nil)
-	if len(plan.Placements) == 0 { // a repair that was cut off may have recorded its placements, and not yet removed the lost voters
-		plan.Placements = slices.DeleteFunc(s.dir.all(), func(p Placement) bool { return !s.misplaced(p) })
-	}
 	return plan, plan.Blocked()
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -35,7 +34,7 @@ type Claim struct {
 	Wave  int             `json:"wave,omitempty"`
 	Waves int             `json:"waves,omitempty"`
 	Hosts []afloat.HostID `json:"hosts,omitempty"`
-	// Working has the hosts that are being worked on.
+	// Working has the hosts that are being worked on, and those with learners that a move has added and not yet placed.
 	Working map[afloat.HostID]Phase `json:"working,omitempty"`
 	// Commands are the restart commands, of this driver or earlier ones, that may still stop a host.
 	Commands []OpenCommand `json:"commands,omitempty"`
@@ -75,6 +74,12 @@ type driver struct {
 	eventMu sync.Mutex // puts calls of onEvent in a row
 	mu      sync.Mutex
 	claim   Claim
+	joining replicaSet // the learners that the claim records; see learners.go
+
+	// These say what the operator has asked for, and are set before a move begins.
+	chosen  afloat.HostID   // the host that was named to get votes, even where it holds the application's learners
+	leaving []afloat.HostID // the hosts that were named to leave, with any learners that they hold
+	planned *Relocation     // unless nil, no unfinished change is finished that this plan does not cover
 }
 
 // drive runs work under the claim. Its context ends if the claim is lost.
@@ -87,9 +92,10 @@ func (c *Client) drive(ctx context.Context, action string, goal Goal, onEvent fu
 	}
 	ctx, halt := context.WithCancelCause(ctx)
 	d := &driver{
-		Client: c, holder: claim.holder(), claim: claim,
+		Client: c, holder: claim.holder(), claim: claim, joining: claim.joining(),
 		onEvent: onEvent, halt: halt, stir: make(chan struct{}, 1),
 	}
+	d.claim.Working = nil
 	var beating sync.WaitGroup
 	beating.Go(func() { d.keepBeating(ctx) })
 
@@ -123,7 +129,7 @@ func (c *Client) takeClaim(ctx context.Context, next Claim) (Claim, error) {
 
 // swapClaim succeeds only if last is still the claim, and has not had another beat.
 func (c *Client) swapClaim(ctx context.Context, last, next Claim) (Claim, error) {
-	next.Beat, next.Seen = last.Beat, time.Now().UTC()
+	next.Beat, next.Seen, next.Working = last.Beat, time.Now().UTC(), withJoining(nil, last.joining())
 	h, err := c.submit(ctx, command{Op: opTake, holder: holder{Epoch: last.Epoch}, Claim: next})
 	return h.Claim, err
 }
@@ -188,7 +194,7 @@ func (d *driver) beat(ctx context.Context, change func(*Claim)) error {
 	d.claim.Beat++
 	d.claim.Seen = time.Now().UTC()
 	claim := d.claim
-	claim.Working = maps.Clone(claim.Working)
+	claim.Working = withJoining(claim.Working, d.joining)
 	claim.Commands = slices.Clone(claim.Commands)
 	d.mu.Unlock()
 

@@ -2,8 +2,8 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -18,26 +18,28 @@ const confirmTime = 10 * time.Second
 // confirmMembers returns the groups whose committed members are not the hosts of their placements. The error names
 // those for which no leader could say. It begins with the leaders of a survey, and looks for others while it has to.
 func (d *driver) confirmMembers(ctx context.Context, s *survey, groups []Placement) (misplaced []Placement, err error) {
+	var unplanned []afloat.GroupID
 	err = d.insist(ctx, min(d.patience, confirmTime), func() (err error) {
 		if s == nil {
 			if s, err = d.surveyPatiently(ctx); err != nil {
 				return err
 			}
 		}
-		shown := make([]*Replica, len(groups))
-		fanOut(len(groups), func(i int) {
-			if lead := s.leads[groups[i].Group]; lead != nil {
-				if st, err := d.confirmedStatus(ctx, lead.Group, lead.Leader); err == nil {
-					shown[i] = new(briefly(&st))
-				}
-			}
-		})
+		var asked []afloat.GroupID
+		for _, p := range groups {
+			asked = append(asked, p.Group)
+		}
+		shown := d.confirmedLeads(ctx, s, asked)
 		var silent []Placement
 		var ids []afloat.GroupID
-		for i, p := range groups {
-			if shown[i] == nil {
+		for _, p := range groups {
+			if lead := shown[p.Group]; lead == nil {
 				silent, ids = append(silent, p), append(ids, p.Group)
-			} else if !shown[i].isAt(p) {
+			} else if !s.isAt(lead, p, d.leaving) {
+				if !d.planned.finishes(p, s.surplus(lead, p, d.leaving)) {
+					unplanned = append(unplanned, p.Group)
+					continue
+				}
 				misplaced = append(misplaced, p)
 			}
 		}
@@ -49,7 +51,27 @@ func (d *driver) confirmMembers(ctx context.Context, s *survey, groups []Placeme
 		}
 		return nil
 	})
+	if len(unplanned) > 0 {
+		err = errors.Join(err, errors.New(unplannedChange(unplanned)))
+	}
 	return misplaced, err
+}
+
+// confirmedLeads returns the views of some groups' leaders, where a quorum has shown that they are current.
+func (c *Client) confirmedLeads(ctx context.Context, s *survey, groups []afloat.GroupID) map[afloat.GroupID]*Replica {
+	shown := make([]*Replica, len(groups))
+	fanOut(len(groups), func(i int) {
+		if lead := s.leads[groups[i]]; lead != nil {
+			if st, err := c.confirmedStatus(ctx, lead.Group, lead.Leader); err == nil {
+				shown[i] = new(briefly(&st))
+			}
+		}
+	})
+	leads := map[afloat.GroupID]*Replica{}
+	for i, group := range groups {
+		leads[group] = shown[i]
+	}
+	return leads
 }
 
 // nothingLeftOf reports whether no host but those that were declared dead can have a replica of a group. No quorum will ever confirm its
@@ -68,7 +90,7 @@ func (d *driver) nothingLeftOf(ctx context.Context, s *survey, p Placement, dead
 	return err == nil && len(held) == 0
 }
 
-// isAt reports whether a replica's members are the hosts of a placement, and all vote.
-func (r *Replica) isAt(p Placement) bool {
-	return len(r.Learners) == 0 && len(r.Voters) == len(p.Hosts) && !slices.ContainsFunc(r.Voters, func(id afloat.HostID) bool { return !p.Has(id) })
+// isAt reports whether the hosts of a placement all vote in a leader's view, and a move would remove no other member.
+func (s *survey) isAt(lead *Replica, p Placement, leaving []afloat.HostID) bool {
+	return len(except(p.Hosts, lead.Voters...)) == 0 && len(s.surplus(lead, p, leaving)) == 0
 }

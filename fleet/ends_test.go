@@ -108,13 +108,13 @@ func TestAHostThatWasDownWhenTheRolloutOpenedGoesBackToItsOwnStart(t *testing.T)
 	testenv.Run(t, func(t *testing.T) {
 		f := startUnscripted(t, "v1")
 		f.stop(3)
-		r := toRelease("v2")
-		r.OnEvent = func(e Event) {
-			if e.Phase == PhaseWave && e.Wave == 1 {
-				f.reboot(3, "v1.1")
+		var returned testenv.Once // by then the rollout has taken stock, and waits for the host
+		c := f.newClient(ClientOptions{OnWait: func(why error) {
+			if strings.Contains(why.Error(), "host 3 is down") {
+				returned.Do(func() { f.reboot(3, "v1.1") })
 			}
-		}
-		f.must(f.Forward(f.ctx, r))
+		}})
+		f.must(c.Forward(f.ctx, toRelease("v2")))
 		f.must(f.Back(f.ctx, Rollout{}))
 		f.expectReleases("v1", "v1", "v1.1")
 	})

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+
+	"github.com/afloat-raft/afloat"
 )
 
 // maxReplicas leaves a group room for as many learners again, which it needs to move to another cell.
@@ -29,13 +31,13 @@ func (c *Client) PlanRebalance(ctx context.Context, r Rebalance) (Relocation, er
 	if err != nil {
 		return Relocation{}, err
 	}
-	plan := s.dir.relocation(target.all())
+	plan := s.relocation(target.all(), nil)
 	plan.Accept = s.toAcceptForMoves(plan.Placements...)
 	return plan, nil
 }
 
 // Rebalance gives the fleet the shape that a new one on the same hosts would have: cells, in which replicas and leaders are even.
-// It keeps the cells, and the replicas, that it can. Groups serve throughout. If it is cut off, run it again.
+// It keeps the cells, and the replicas, that it can, and leaves the application's learners as they are. Groups serve throughout. If it is cut off, run it again.
 func (c *Client) Rebalance(ctx context.Context, r Rebalance) error {
 	if plan, err := c.PlanRebalance(ctx, r); err != nil || plan.Blocked() != nil { // a refusal should not replace the claim
 		return cmp.Or(err, plan.Blocked())
@@ -68,8 +70,9 @@ func (s *survey) rebalanced(r Rebalance) (*Directory, error) {
 		return nil, fmt.Errorf("%w: no leader: %s; mend that first", ErrRefused, listed("group", groups))
 	}
 	var hosts []Host
+	takes := s.takers()
 	for _, h := range s.dir.Hosts {
-		if s.fit(h.ID) {
+		if takes(h.ID) {
 			hosts = append(hosts, h)
 		} else if len(s.dir.HeldBy(h.ID)) > 0 {
 			return nil, fmt.Errorf("%w: host %d is down, full, or on a release that the commit left behind; mend it, "+
@@ -90,6 +93,17 @@ func (s *survey) rebalanced(r Rebalance) (*Directory, error) {
 		return nil, final(err)
 	}
 	target.rebalance(hosts)
+	learners := s.applicationLearners()
+	for _, present := range s.dir.all() {
+		p := target.slot(present.Group)
+		if slices.ContainsFunc(p.Hosts, func(id afloat.HostID) bool { return learners[replicaID{id, p.Group}] }) {
+			others := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return learners[replicaID{h.ID, p.Group}] })
+			if present.Replicas = p.Replicas; len(others) < p.wanted() {
+				return nil, fmt.Errorf("%w: %s has too few hosts besides those of the application's learners", ErrRefused, groupName(p.Group))
+			}
+			*p = newLayout(others, nil).settle(present, others) // which keeps the hosts that it has
+		}
+	}
 	return target, nil
 }
 

@@ -14,6 +14,8 @@ type Relocation struct {
 	// Placements are the groups that change, as they will be. Copies counts their new replicas.
 	Placements []Placement `json:"placements"`
 	Copies     int         `json:"copies"`
+	// Removals are the replicas that are deleted though the directory does not place them, such as those that an unfinished move has left, by host.
+	Removals map[afloat.HostID][]afloat.GroupID `json:"removals,omitempty"`
 	// Loads has each host whose number of replicas changes.
 	Loads []LoadChange `json:"loads"`
 	// Lost hosts do not answer, and their replicas go to others. Those in Dead are then retired.
@@ -53,6 +55,46 @@ func (d *Directory) relocation(wanted []Placement) Relocation {
 	return r
 }
 
+// relocation is [Directory.relocation], with the changes that earlier commands left unfinished, and the learners of some hosts that are leaving.
+func (s *survey) relocation(wanted []Placement, leaving []afloat.HostID) Relocation {
+	r, removals := s.dir.relocation(wanted), replicaSet{}
+	for i, placed := range s.dir.all() {
+		lead := s.leads[placed.Group]
+		if lead == nil || s.isAt(lead, placed, leaving) {
+			continue
+		}
+		if wanted[i].equal(placed) {
+			r.Placements = append(r.Placements, placed)
+		}
+		for _, host := range except(s.surplus(lead, placed, leaving), wanted[i].Hosts...) {
+			removals[replicaID{host, placed.Group}] = true
+		}
+	}
+	r.Removals = removals.byHost()
+	return r
+}
+
+// covers reports whether a plan changes a group, or retires one of its hosts. A nil plan covers every group.
+func (r *Relocation) covers(p Placement) bool {
+	return r == nil || slices.ContainsFunc(slices.Concat(r.Dead, r.DeadInUse), p.Has) ||
+		slices.ContainsFunc(r.Placements, func(planned Placement) bool { return planned.Group == p.Group })
+}
+
+// finishes reports whether a plan allows a group's unfinished change to be finished, by the removal of some members.
+func (r *Relocation) finishes(p Placement, surplus []afloat.HostID) bool {
+	return r.covers(p) || len(surplus) > 0 && len(except(surplus, slices.Concat(r.Dead, r.DeadInUse)...)) == 0
+}
+
+// gives reports whether a plan lets a host take new replicas. One that has yet to find a place for a dead host's replicas lets any.
+func (r *Relocation) gives(host afloat.HostID) bool {
+	return r == nil || len(r.DeadInUse) > 0 || len(r.Loads) == 0 && len(r.Dead) > 0 ||
+		slices.ContainsFunc(r.Loads, func(l LoadChange) bool { return l.Host == host && l.After > l.Before })
+}
+
+func unplannedChange(groups []afloat.GroupID) string {
+	return fmt.Sprintf("left alone, since the plan did not foresee their change: %s; run this again, for a new plan", listed("group", groups))
+}
+
 // over returns all of a directory's groups, with the plan's placements in place of theirs.
 func (r Relocation) over(dir *Directory) []Placement {
 	next := dir.next()
@@ -83,6 +125,9 @@ func (r Relocation) String() string {
 	}
 	if len(loads) > mostListed {
 		fmt.Fprintf(&b, "  and %d more hosts\n", len(loads)-mostListed)
+	}
+	for _, host := range sortedKeys(r.Removals) {
+		fmt.Fprintf(&b, "  host %d: loses its replicas of %s, which the directory does not place there\n", host, listed("group", r.Removals[host]))
 	}
 	if len(r.Dead) > 0 {
 		fmt.Fprintf(&b, "  retired for good: %s\n", listed("host", r.Dead))

@@ -31,7 +31,8 @@ func (c *Client) PlanRepair(ctx context.Context, dead []afloat.HostID) (Relocati
 	return s.planRepair(s.lost(), dead), nil
 }
 
-// Repair carries out a plan, but spares the hosts that have returned since it was made. If some groups
+// Repair carries out a plan, but spares the hosts that have returned since it was made. It changes no other group, gives replicas to
+// no other host, and leaves the application's learners alone, except on a host that it retires. If some groups
 // cannot be repaired it repairs the others, and then returns an error that says why. It retires no host while a group of which anything is left lacks a leader.
 // It fails unless every host that was declared dead is retired.
 func (c *Client) Repair(ctx context.Context, plan Relocation, onEvent func(Event)) error {
@@ -42,25 +43,19 @@ func (c *Client) Repair(ctx context.Context, plan Relocation, onEvent func(Event
 		}
 		returned := except(plan.Lost, s.lost()...)
 		dead := slices.Concat(plan.Dead, plan.DeadInUse)
-		now := s.planRepair(except(plan.Lost, returned...), except(dead, returned...))
+		now := s.planRepairWithin(&plan, except(plan.Lost, returned...), except(dead, returned...))
+		d.planned, d.leaving = &plan, now.Dead
 		if kept := except(dead, slices.Concat(now.Dead, s.dir.Retired)...); len(kept) > 0 {
 			now.Blockers = append(now.Blockers, fmt.Sprintf("declared dead, but not retired: %s; a host that answers again takes `afloat host remove`, "+
 				"and any other must first have a place for its replicas", listed("host", kept)))
 		}
-		if len(now.Dead) > 0 {
-			err = d.moveToRetire(ctx, now.over(s.dir), now.Dead)
-		} else {
-			err = d.move(ctx, now.over(s.dir))
+		if len(now.Dead) == 0 {
+			return errors.Join(d.move(ctx, now.over(s.dir)), now.Blocked())
 		}
-		if err != nil {
-			return errors.Join(err, now.Blocked())
+		if err = d.moveToRetire(ctx, now.over(s.dir), now.Dead); err == nil {
+			err = d.retire(ctx, now.Dead...)
 		}
-		for _, id := range now.Dead {
-			if err := d.retire(ctx, id); err != nil {
-				return err
-			}
-		}
-		return now.Blocked()
+		return errors.Join(err, now.Blocked())
 	})
 }
 
@@ -95,11 +90,22 @@ func (s *survey) fit(id afloat.HostID) bool {
 }
 
 func (s *survey) planRepair(lost, dead []afloat.HostID) Relocation {
-	heirs, groups := s.succession(lost...), s.dir.all()
-	var leaderless, short []afloat.GroupID
+	return s.planRepairWithin(nil, lost, dead)
+}
+
+// planRepairWithin plans nothing that goes beyond an earlier plan, unless that is nil.
+func (s *survey) planRepairWithin(shown *Relocation, lost, dead []afloat.HostID) Relocation {
+	takes := s.takers()
+	heirs, groups := s.successionAmong(func(id afloat.HostID) bool { return takes(id) && shown.gives(id) }, lost), s.dir.all()
+	var afresh Relocation // it tells why a group that the earlier plan does not cover lacks replicas
+	if shown != nil {
+		afresh = s.planRepair(lost, dead)
+	}
+	var leaderless, short, unplanned []afloat.GroupID
 	held, accept := map[afloat.HostID]bool{}, map[afloat.HostID]bool{}
 	for i, p := range groups {
-		if s.leads[p.Group] != nil {
+		covered := shown.covers(p)
+		if s.leads[p.Group] != nil && covered {
 			groups[i] = heirs.topUp(heirs.replace(p))
 		}
 		unaccepted := s.toAcceptForMoves(groups[i])
@@ -109,16 +115,30 @@ func (s *survey) planRepair(lost, dead []afloat.HostID) Relocation {
 			mark(accept, unaccepted)
 		case s.leads[p.Group] == nil:
 			leaderless = append(leaderless, p.Group)
+		case lacking && !covered && afresh.covers(p):
+			unplanned = append(unplanned, p.Group)
+		case lacking && !covered && len(afresh.Accept) > 0:
+			mark(accept, afresh.Accept)
 		case lacking:
 			short = append(short, p.Group)
 		}
 		mark(held, groups[i].Hosts)
 	}
 	s.dir.evenLeadersOfChanged(groups)
-	r := s.dir.relocation(groups)
+	var blockers []string
+	for _, id := range dead {
+		if unlisted := s.unlistedOn(id, s.leads); len(unlisted) > 0 {
+			held[id], blockers = true, append(blockers, unlistedError(id, unlisted).Error())
+		}
+	}
+	r := s.relocation(groups, except(dead, sortedKeys(held)...))
+	r.Blockers = blockers
 	r.Lost = slices.DeleteFunc(slices.Clone(lost), func(id afloat.HostID) bool { return len(s.dir.HeldBy(id)) == 0 && !slices.Contains(dead, id) })
 	r.Dead, r.Accept = except(dead, sortedKeys(held)...), sortedKeys(accept)
 	r.DeadInUse = except(dead, r.Dead...)
+	if len(unplanned) > 0 {
+		r.Blockers = append(r.Blockers, unplannedChange(unplanned))
+	}
 	if len(short) > 0 {
 		r.Blockers = append(r.Blockers, fmt.Sprintf("no running host is left that has room for a replica of %s; start one with --join, and repair again",
 			listed("group", short)))

@@ -52,6 +52,7 @@ func TestARepairThatIsRunAgainAsksNoRoomForWhatItHasCopied(t *testing.T) {
 			s.add(r)
 		}
 		s.reports[4].Adrift = c.adrift
+		s.reports[1].Claim = &Claim{Working: withJoining(nil, replicaSet{{4, 1}: true})}
 		s.leads[DirectoryGroup] = &Replica{Group: DirectoryGroup, Leader: 1, Voters: s.dir.Own.Hosts}
 		s.leads[1] = &Replica{Group: 1, Leader: 1, Voters: s.dir.Groups[0].Hosts, Learners: []afloat.HostID{4}, SnapshotBytes: 100 << 20}
 		if plan := s.planRepair([]afloat.HostID{3}, nil); plan.Copies != c.copies {

@@ -41,6 +41,8 @@ type succession struct {
 	fit func(afloat.HostID) bool
 	// room, unless it is nil, says which of those have room for a group.
 	room *room
+	// learners are the application's. None of them is chosen to become a voter.
+	learners replicaSet
 	// successors are hosts that held nothing, each in the zone of the leaver whose place it takes.
 	successors map[afloat.HostID]afloat.HostID
 	cells      map[afloat.HostID]afloat.HostID
@@ -67,8 +69,12 @@ func newSuccession(dir *Directory, leaving []afloat.HostID, fit func(afloat.Host
 
 // succession finds hosts for the replicas of some that leave, by what the others have reported.
 func (s *survey) succession(leaving ...afloat.HostID) *succession {
-	heirs := newSuccession(s.dir, leaving, s.fit)
-	heirs.room = new(s.room())
+	return s.successionAmong(s.takers(), leaving)
+}
+
+func (s *survey) successionAmong(takers func(afloat.HostID) bool, leaving []afloat.HostID) *succession {
+	heirs := newSuccession(s.dir, leaving, takers)
+	heirs.room, heirs.learners = new(s.room()), s.applicationLearners()
 	return heirs
 }
 
@@ -107,7 +113,7 @@ func (s *succession) heir(staying Placement, leaver afloat.HostID) (afloat.HostI
 	}
 	i := s.next(staying, func(id afloat.HostID) int {
 		switch {
-		case !s.fit(id), s.room != nil && !s.room.fits(id, staying.Group):
+		case !s.fit(id), s.learners[replicaID{id, staying.Group}], s.room != nil && !s.room.fits(id, staying.Group):
 			return unfit
 		case id == s.successors[leaver]:
 			return 0

@@ -8,3 +8,6 @@
 | `TestAnEarlierSupervisorStartsTheReleaseThatAHostAskedForBeforeItCrashed` (driver-10) | an ordinary test | The earlier supervisor is now that of f88932a2. | itself |
 | Every test and script that founds a fleet | takes both steps | `init` needs a token. | the same assertions |
 | `TestAClusterWhoseDataIsMeantToBeGoneCanBeFoundedAgain` | expects "no token was given", not "delete that file" | `FILE.founded` is gone. | itself |
+| `TestARepairThatIsRunAgainAsksNoRoomForWhatItHasCopied` | its made-up claim records the learner | A learner without that record is the application's. | the same assertions |
+| `TestAHostThatWasDownWhenTheRolloutOpenedGoesBackToItsOwnStart` | the host returns while the run waits for it, not in the first wave | No wave begins while a host is down. It is still unseen when the ends are made. | the same assertions |
+| `TestARolloutNeverTakesASecondReplica` | unchanged, but now refused before the first wave | A blocked plan does not run. | `TestARolloutThatHasBegunTakesNoSecondReplicaEither` has the check before each restart. |

@@ -1,0 +1,155 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// A plan's blockers are what its run would halt for. The run looks for them in the same way before it records or touches anything,
+// so a plan that stays blocked never begins. Other troubles are only warnings: a rollout may be what mends them.
+
+// mostBlockers is how many a plan spells out.
+const mostBlockers = 5
+
+// obstacle is one reason for which a rollout would halt. It is about a replica, a host, a group, or with none of them, the whole fleet.
+type obstacle struct {
+	about replicaID
+	error
+}
+
+// obstacles returns what stands in the way of a plan, the most general first.
+func (s *survey) obstacles(c course, p Plan, r Rollout) (found []obstacle) {
+	note := func(about replicaID, err error) {
+		if err != nil {
+			found = append(found, obstacle{about, err})
+		}
+	}
+	hosts := slices.Concat(p.Waves...)
+	s = s.foreseeing(c)
+	note(replicaID{}, s.equipped(p, r))
+	if s.leads[DirectoryGroup] == nil && !s.followed(s.dir.Own) {
+		note(replicaID{group: DirectoryGroup}, fmt.Errorf("the directory has no leader (%s); start its hosts, with their volumes", listed("host", s.dir.Own.Hosts)))
+	}
+	if c.action != actionBack {
+		note(replicaID{}, s.mismatch())
+		for _, id := range hosts {
+			if s.reports[id] == nil {
+				note(replicaID{host: id}, fmt.Errorf("host %d is down; start it, or replace it", id))
+			}
+		}
+		for _, group := range s.inTheWay() {
+			note(replicaID{group: group}, fmt.Errorf("no leader: %s; mend that first", groupName(group)))
+		}
+	}
+	var commands []OpenCommand
+	if !r.ForgetCommands {
+		commands = s.claim().strays()
+	}
+	restarted, groups := map[afloat.HostID]bool{}, s.groups()
+	for _, m := range p.restarts() {
+		mark(restarted, m.Hosts)
+	}
+	for _, id := range hosts {
+		if s.reports[id] == nil {
+			continue
+		}
+		note(replicaID{host: id}, c.standIn(s.dir, s.reports[id]))
+		for i, group := range groups {
+			switch about, one := (replicaID{id, group.Group}), groups[i:i+1]; {
+			case !group.Has(id):
+			case !restarted[id] && c.action != actionBack: // a copy goes on only while its groups are whole
+				note(about, s.whole(one))
+			case !restarted[id]:
+			case !s.givenUp(id, group.Group) && slices.ContainsFunc(group.Hosts, func(peer afloat.HostID) bool { return restarted[peer] && s.ailing[replicaID{peer, group.Group}] }):
+				// The ailing replicas are restarted first, and the group is judged once they are mended.
+			default:
+				note(about, cmp.Or(s.threat(commands, one), s.spare(id, one)))
+			}
+		}
+	}
+	return found
+}
+
+// foreseeing returns the survey as a run would come to see it. The run undoes the drains of the last driver, and takes every replica for ailing that stays unfit.
+func (s *survey) foreseeing(c course) *survey {
+	ahead := *s
+	ahead.reports = map[afloat.HostID]*Report{}
+	claim := s.claim()
+	for id, r := range s.reports {
+		if ahead.reports[id] = r; claim != nil && slices.Contains(claim.Hosts, id) {
+			undrained := *r
+			undrained.Replicas.Draining, ahead.reports[id] = false, &undrained
+		}
+	}
+	ahead.presume(c)
+	ahead.ailing = ahead.unfitReplicas(c, ahead.groups())
+	return &ahead
+}
+
+// lasting keeps the obstacles that every look has shown. Among thousands of groups some leader is always on the move, so no single look need be clear.
+type lasting struct {
+	obstacles []obstacle
+	looked    bool
+}
+
+// observe takes a look, and returns the first few obstacles that are left, or nil.
+func (l *lasting) observe(found []obstacle) error {
+	earlier := map[replicaID]bool{}
+	for _, o := range l.obstacles {
+		earlier[o.about] = true
+	}
+	l.obstacles, l.looked = slices.DeleteFunc(found, func(o obstacle) bool { return l.looked && !earlier[o.about] }), true
+	var errs []error
+	for _, o := range l.first() {
+		errs = append(errs, o.error)
+	}
+	return errors.Join(errs...)
+}
+
+// first returns the obstacles that are spelled out. They concern different hosts, and say different things.
+func (l *lasting) first() (first []obstacle) {
+	for _, o := range l.obstacles {
+		repeats := func(e obstacle) bool {
+			return o.about.host != 0 && e.about.host == o.about.host || e.Error() == o.Error()
+		}
+		if len(first) < mostBlockers && !slices.ContainsFunc(first, repeats) {
+			first = append(first, o)
+		}
+	}
+	return first
+}
+
+// report puts the obstacles into a plan. Going back, a host's own obstacle holds up no other host.
+func (l *lasting) report(p *Plan) {
+	for _, o := range l.first() {
+		if p.Action == actionBack && o.about.host != 0 {
+			p.PassedOver = append(p.PassedOver, o.Error())
+		} else {
+			p.Blockers = append(p.Blockers, o.Error())
+		}
+	}
+}
+
+// awaitUnblocked waits for the patience until the plan has no blocker. Going back has none but those that the run has checked by then.
+func (r *roller) awaitUnblocked(ctx context.Context) error {
+	if r.course.action == actionBack {
+		return nil
+	}
+	var blockers lasting
+	err := r.insist(ctx, r.patience, func() error {
+		s, err := r.surveyPatiently(ctx)
+		if err != nil {
+			return err
+		}
+		return errors.Join(r.paused(), blockers.observe(s.obstacles(r.course, s.plan(r.course, nil), r.Rollout)))
+	})
+	if err == nil || errors.Is(err, ErrPaused) {
+		return err
+	}
+	return final(fmt.Errorf("the plan is blocked, so no host was touched: %w", err))
+}

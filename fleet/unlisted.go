@@ -1,0 +1,117 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// An application may found groups of its own on a fleet's hosts, and a restored directory may have forgotten some. The fleet moves
+// such an unlisted group only when the operator names it. But it retires no host until the group has shown that the host is no member.
+
+// unlistedGroups returns the groups that hosts hold and the directory lacks, each with the hosts that report it.
+func (s *survey) unlistedGroups() map[afloat.GroupID][]afloat.HostID {
+	holders := map[afloat.GroupID][]afloat.HostID{}
+	known := afloat.GroupID(len(s.dir.Groups) + len(s.dir.Pending))
+	for _, host := range sortedKeys(s.reports) {
+		r := s.reports[host]
+		groups := slices.Clone(r.Unrouted) // which goes by the host's own copy of the directory
+		for _, replica := range slices.Concat(r.Led, r.Adrift) {
+			groups = append(groups, replica.Group)
+		}
+		for _, group := range groups {
+			if group > known && group != DirectoryGroup && !slices.Contains(holders[group], host) {
+				holders[group] = append(holders[group], host)
+			}
+		}
+	}
+	return holders
+}
+
+func (r *Replica) members() []afloat.HostID { return slices.Concat(r.Voters, r.Learners) }
+
+// mayCountOn reports whether an unlisted group without a leader may have a host among its members. It cannot if that
+// host does not hold the group, and every member that any of the replicas names is among those that have answered.
+func (s *survey) mayCountOn(host afloat.HostID, group afloat.GroupID, holders []afloat.HostID) bool {
+	return slices.ContainsFunc(holders, func(holder afloat.HostID) bool {
+		view := s.adrift(holder, group)
+		return holder == host || view == nil || len(except(view.members(), holders...)) > 0
+	})
+}
+
+// unlistedOn returns the unlisted groups that have a host among their members, or may have. leads are their leaders' views.
+func (s *survey) unlistedOn(host afloat.HostID, leads map[afloat.GroupID]*Replica) (groups []afloat.GroupID) {
+	holders := s.unlistedGroups()
+	for _, group := range sortedKeys(holders) {
+		if lead := leads[group]; lead != nil && slices.Contains(lead.members(), host) || lead == nil && s.mayCountOn(host, group, holders[group]) {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+func unlistedError(host afloat.HostID, groups []afloat.GroupID) error {
+	return fmt.Errorf("host %d is not retired, since it may be a member of %s, which the directory does not list. "+
+		"See that each has a leader, move it with `afloat group add-replica` and `afloat group remove-replica`, and run this again", host, listed("group", groups))
+}
+
+// confirmUnlisted returns nil once the unlisted groups have shown that none of some hosts is their member. A leader's word counts only with a quorum's.
+func (d *driver) confirmUnlisted(ctx context.Context, hosts []afloat.HostID) error {
+	return d.insist(ctx, min(d.patience, confirmTime), func() error {
+		s, err := d.surveyPatiently(ctx)
+		if err != nil {
+			return err
+		}
+		confirmed := d.confirmedLeads(ctx, s, sortedKeys(s.unlistedGroups()))
+		for _, host := range hosts {
+			groups := s.unlistedOn(host, confirmed)
+			if slices.ContainsFunc(groups, func(group afloat.GroupID) bool { return confirmed[group] != nil }) {
+				return final(unlistedError(host, groups))
+			} else if len(groups) > 0 {
+				return unlistedError(host, groups)
+			}
+		}
+		return nil
+	})
+}
+
+// unlistedPlacement returns the voters of a group that the directory lacks.
+func (d *driver) unlistedPlacement(ctx context.Context, group afloat.GroupID) (p Placement, err error) {
+	err = d.insist(ctx, d.patience, func() error {
+		s, err := d.surveyPatiently(ctx)
+		switch {
+		case err != nil:
+			return err
+		case s.unlistedGroups()[group] == nil:
+			return fmt.Errorf("%w: the fleet has no group %d", ErrRefused, group)
+		case s.leads[group] == nil:
+			return fmt.Errorf("group %d has no leader", group)
+		}
+		p = Placement{Group: group, Hosts: s.leads[group].Voters}
+		return nil
+	})
+	return p, err
+}
+
+// moveUnlisted takes such a group from some hosts to others, as [driver.moveBatch] does, and records nothing in the directory.
+func (d *driver) moveUnlisted(ctx context.Context, from, to Placement) error {
+	way := newHeadway()
+	for _, step := range []func(context.Context, Placement, afloat.GroupStatus) error{
+		d.prepareLearners,
+		func(ctx context.Context, p Placement, st afloat.GroupStatus) error {
+			if err := d.paused(); err != nil {
+				return err
+			}
+			return d.grow(ctx, p, st, way)
+		},
+		func(ctx context.Context, p Placement, st afloat.GroupStatus) error { return d.shrink(ctx, p, st, nil) },
+	} {
+		if err := d.converge(ctx, to, slices.Concat(from.Hosts, to.Hosts), step); err != nil {
+			return err
+		}
+	}
+	d.forgetLearners([]Placement{to})
+	return nil
+}

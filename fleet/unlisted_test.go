@@ -1,0 +1,77 @@
+package fleet
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/testenv"
+)
+
+const unlistedGroup afloat.GroupID = 5000
+
+// startWithUnlisted returns a fleet on hosts 1 to 3, with the spare 4, in which the application has founded a group of its own.
+func startWithUnlisted(t *testing.T) *testFleet {
+	t.Helper()
+	f := startFleet(t, 3, 1, 3, "v1")
+	f.enrol(4, "c")
+	_, err := f.agent(1).Host().Create(f.ctx, unlistedGroup, "counter", 1, 2, 3)
+	f.must(err)
+	_, err = f.add(unlistedGroup, afloat.RequestID{Client: 1, Seq: 1, Done: 1})
+	f.must(err)
+	return f
+}
+
+func (f *testFleet) expectRetired(hosts string) {
+	f.t.Helper()
+	if dir, err := f.Directory(f.ctx); err != nil || commaList(dir.Retired) != hosts {
+		f.t.Fatalf("the directory is %+v (%v); want the retired hosts %q", dir, err, hosts)
+	}
+}
+
+func TestNoHostIsRetiredWhileAGroupCountsOnIt(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startWithUnlisted(t)
+		f.mustFail(f.ReplaceHost(f.ctx, 3, Host{ID: 4}, nil), ErrRefused, "group 5000", "does not list")
+		f.mustFail(f.RemoveHost(f.ctx, 3, nil), ErrRefused, "group 5000", "does not list")
+		f.expectMembers(1, "1,2,3", "")
+
+		f.stop(3)
+		plan, err := f.repairAsPlanned(3)
+		if f.mustFail(err, nil, "group 5000"); len(plan.Dead) > 0 || !strings.Contains(plan.String(), "blocked: host 3 is not retired") {
+			t.Errorf("the plan is\n%s", plan)
+		}
+		f.expectMembers(1, "1,2,4", "")
+		f.expectRetired("")
+
+		f.must(f.AddReplica(f.ctx, unlistedGroup, 4))
+		f.must(f.RemoveReplica(f.ctx, unlistedGroup, 3))
+		f.expectMembers(unlistedGroup, "1,2,4", "")
+		_, err = f.repairAsPlanned(3)
+		f.must(err)
+		f.expectRetired("3")
+		if n, err := f.count(unlistedGroup); err != nil || n != 1 {
+			t.Fatalf("the counter is %d (%v)", n, err)
+		}
+	})
+}
+
+// The unlisted group is on hosts 4 to 6, of which only host 4 is up. It has no leader, and hosts 5 and 6 hold nothing else.
+func TestNoHostIsRetiredThatAnUnlistedGroupWithoutALeaderMayNeed(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 6, 1, 3)
+		f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1, 2, 3}}, []afloat.HostID{1, 2, 3}
+		f.up("v1")
+		_, err := f.agent(4).Host().Create(f.ctx, unlistedGroup, "counter", 4, 5, 6)
+		f.must(err)
+		f.stop(5, 6)
+		hasty := f.newClient(ClientOptions{Patience: 3 * time.Second})
+		f.mustFail(hasty.RemoveHost(f.ctx, 5, nil), nil, "group 5000")
+		dead := []afloat.HostID{5, 6}
+		f.mustFail(hasty.Repair(f.ctx, Relocation{Lost: dead, Dead: dead}, nil), nil, "group 5000")
+		f.expectRetired("")
+	})
+}
