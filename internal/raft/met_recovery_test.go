@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/afloat-raft/afloat/internal/leadership"
 )
 
 // meet has some hosts meet a recovery at another, and restarts them. Which host shows the recovery makes no difference to them.
@@ -59,7 +61,8 @@ func TestVotersThatHaveMetARecoveryElectNoSuccessor(t *testing.T) {
 	w.pass(time.Second)
 	w.only(1, 2, 3, 4, 5)
 	w.meet(6, 3, 4, 5)
-	w.expect(w.at(1).HandOver(2), "the handover begins")
+	w.at(1).obey(Verdict{Action: leadership.Transfer, To: 2}) // A requested transfer would wait for host 6 to answer the rehearsal.
+	w.expect(w.at(1).HandingOver(), "the handover begins")
 	w.expect(!w.serves(1, 2, 3, 4, 5), "the history that was given up acknowledges nothing")
 }
 
