@@ -42,9 +42,11 @@ func (p *process) aim(inherited afloat.ClusterID) {
 func (p *process) cluster() afloat.ClusterID { return cmp.Or(p.door.Cluster(), p.Door.Hosts.Cluster) }
 
 // dial reaches the door's own host without the network, on which its address may lead elsewhere.
+// It may be called before p.door is set.
 func (p *process) dial(ctx context.Context, addr string) (net.Conn, error) {
+	knowsCluster := p.Door.Hosts.Cluster != 0 || p.reached.Load()
 	switch {
-	case addr != p.Door.Self, p.callers.recipient() == nil && p.cluster() != 0:
+	case addr != p.Door.Self, p.callers.recipient() == nil && knowsCluster:
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
 	case p.callers.recipient() == nil:
 		return nil, errHostDown
