@@ -17,6 +17,7 @@ import (
 //
 // A host that is told of its retirement stops, and keeps a note of who said so. But that may be a retired host, of which this one
 // has not heard. So it first asks around again, and at each later start, and takes no word from a host that the others call retired.
+// It holds its answers while it asks: see accusers.go.
 
 const (
 	// dismissalNote is the name under which the store keeps the id of the host that said that this one is retired.
@@ -120,49 +121,30 @@ func (a *Agent) askFirst(known *Directory) (*Directory, error) {
 	return heard, err
 }
 
-// reconsider is askAround for a host that runs. It stops the host if that is retired.
+// reconsider is askAround for a host that runs. It stops the host if that is retired, and the replicas that were given up.
 func (a *Agent) reconsider(earlier ...answer) (*Directory, error) {
-	heard, err := a.askAround(cmp.Or(a.offered.Load(), a.book), earlier...)
+	known := cmp.Or(a.offered.Load(), a.book)
+	accusations := slices.DeleteFunc(slices.Clone(earlier), func(heard answer) bool { return !heard.accuses(a.self.ID, known) })
+	for _, heard := range accusations {
+		a.accusers.hold(heard.by, a.host)
+	}
+	newest, err := a.askAround(known, earlier...)
 	if d, ok := errors.AsType[dismissal](err); ok {
+		a.host.HoldAnswers() // until it has stopped
 		a.checkNoted(a.host.Storage().SaveNote(dismissalNote, d.note()))
 		a.stop(err)
+	} else if len(accusations) > 0 && newest != nil && newest.ClusterID == a.host.ClusterID() {
+		_ = a.host.SetRecoveries(a.ctx, newest.Recoveries) // it fails only if the host is stopping
 	}
-	return heard, err
+	for _, heard := range accusations {
+		a.accusers.release(heard.by, !heard.dismisses(a.self.ID) && newest.hasRecordOf(heard.dir))
+	}
+	return newest, err
 }
 
 // checkNoted only warns, since nothing must keep a retired host from stopping. An empty folder has nothing to serve, and needs no note.
 func (a *Agent) checkNoted(err error) {
 	if err != nil && a.client.clusterID() != 0 && a.ctx.Err() == nil {
 		a.log.Warn("what was heard of this host's retirement could not be saved, so its next start must hear it again", "err", err)
-	}
-}
-
-// tapBans has the host tell heedBans of each peer that refuses it. One that finds no room will do so again.
-func (a *Agent) tapBans(events afloat.Events) afloat.Events {
-	theirs := events.Banned
-	events.Banned = func(by afloat.HostID) {
-		select {
-		case a.bans <- by:
-		default:
-		}
-		if theirs != nil {
-			theirs(by)
-		}
-	}
-	return events
-}
-
-// heedBans takes a peer's refusal for its word that this host is retired. That needs no admin port, and does not wait for a long poll.
-func (a *Agent) heedBans() {
-	for {
-		select {
-		case <-a.ctx.Done():
-			return
-		case by := <-a.bans:
-			if dir, err := a.reconsider(answer{by: by, err: ErrRetired}); err == nil {
-				a.offerOurs(dir)
-			}
-			_ = sleep(a.ctx, refreshPause)
-		}
 	}
 }

@@ -128,7 +128,7 @@ func TestAGroupIsRecoveredAgainFromABackupOfTheHistoryThatWasGivenUp(t *testing.
 		f.must(f.Recover(f.ctx, f.planRecovery(1, 4, 6)))
 		f.write()()
 
-		f.stop(5) // the two recoveries are rivals, so only the directory can tell which one counts
+		f.stop(5) // so that only the directory can tell host 4
 		f.must(f.start(4, "v1"))
 		f.expectStopped(4)
 	})
@@ -139,11 +139,11 @@ func TestStatusIsNotHealthyWhileItSeesTwoHistoriesOfAGroup(t *testing.T) {
 	dir := Cluster{Hosts: hostsIn(4, 3), Groups: 1, Replicas: 3}.draft().next()
 	for name, other := range map[string]Report{
 		"a leader":           {Led: []Replica{{Group: 1, Incarnation: old, Leader: 4, Term: 9}}},
-		"a rival's leader":   {Led: []Replica{{Group: 1, Incarnation: old.Recovered(2), Leader: 4}}},
+		"a rival's leader":   {Led: []Replica{{Group: 1, Incarnation: old.Recovered(1), Leader: 4, Term: 9}}},
 		"a stopped replica":  {Adrift: []Replica{{Group: 1, Incarnation: old, Last: backend.Position{Index: 5}, Stopped: "given up"}}},
 		"a report of a peer": {OtherHistory: map[afloat.GroupID][]afloat.HostID{1: {4}}},
 	} {
-		s, ours := newSurvey(dir), Report{Led: []Replica{{Group: 1, Incarnation: old.Recovered(1), Leader: 1, Term: 2}}}
+		s, ours := newSurvey(dir), Report{Led: []Replica{{Group: 1, Incarnation: old.Recovered(2), Leader: 1, Term: 2}}}
 		ours.ID, other.ID = 1, 4
 		s.add(&ours)
 		s.add(&other)

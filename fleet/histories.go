@@ -69,13 +69,19 @@ func (s *survey) splits() (problems []string) {
 			"or retire them; otherwise stop the hosts that hold the wrong history, move their folders away, and start them again",
 			listed("group", sortedKeys(groups)), listed("host", sortedKeys(hosts))))
 	}
-	for _, group := range sortedKeys(s.leads) {
-		if lead := s.leads[group]; len(lead.Voters) == 1 && !groups[group] && len(s.dir.Recoveries[group]) > 0 && s.dir.lacksRecovery(group, lead.Incarnation) {
-			problems = append(problems, fmt.Sprintf("the last recovery of %s is not on record; run `afloat group recover` on it again, which loses nothing", groupName(group)))
+	for _, p := range s.dir.all() {
+		if s.isUnrecorded(p.Group) && !groups[p.Group] {
+			problems = append(problems, fmt.Sprintf("the last recovery of %s is not on record; run `afloat group recover` on it again, which loses nothing", groupName(p.Group)))
 		}
 	}
 	if len(s.retired) > 0 {
 		problems = append(problems, fmt.Sprintf("retired, but still leading groups: %s; stop them, since the fleet never sees what they acknowledge", listed("host", s.retired)))
 	}
 	return problems
+}
+
+// isUnrecorded reports whether a group is led by the survivor of a recovery that was cut off.
+func (s *survey) isUnrecorded(group afloat.GroupID) bool {
+	lead := s.leaderOf(group)
+	return lead != nil && len(lead.Voters) == 1 && s.dir.lacksRecovery(group, lead.Incarnation)
 }

@@ -30,6 +30,8 @@ type order struct {
 	Dir     string         `json:"dir,omitzero"`
 	Group   afloat.GroupID `json:"group,omitzero"`
 	To      afloat.HostID  `json:"to,omitzero"`
+	// Incarnation is the one that a recovery is to make. The commands of f88932a2 leave that to the survivor.
+	Incarnation afloat.Incarnation `json:"incarnation,string,omitzero"`
 
 	Add     []afloat.HostID `json:"add,omitzero"`
 	Promote []afloat.HostID `json:"promote,omitzero"`
@@ -76,13 +78,28 @@ func (a *Agent) mountOrders() {
 		"upgrade":        a.upgrade,
 		"snapshot":       func(ctx context.Context, _ order) error { return a.host.SnapshotLongLogs(ctx) },
 		"group/transfer": func(ctx context.Context, o order) error { return a.host.Group(o.Group).Transfer(ctx, o.To) },
-		"group/recover":  func(ctx context.Context, o order) error { return a.host.Group(o.Group).Recover(ctx) },
-		"group/change": func(ctx context.Context, o order) error {
-			return a.host.Group(o.Group).Change(ctx, afloat.Change{Add: o.Add, Promote: o.Promote, Remove: o.Remove})
-		},
+		"group/recover":  a.recoverGroup,
+		"group/change":   a.changeGroup,
 	} {
 		mount(path, a.fenced(act))
 	}
+}
+
+func (a *Agent) recoverGroup(ctx context.Context, o order) error {
+	if o.Incarnation == 0 {
+		return a.host.Group(o.Group).Recover(ctx)
+	}
+	return a.host.Group(o.Group).RecoverAs(ctx, o.Incarnation)
+}
+
+func (a *Agent) changeGroup(ctx context.Context, o order) error {
+	g := a.host.Group(o.Group)
+	if st, err := g.Status(ctx); err == nil {
+		if err := a.newest().checkRecorded(&st); err != nil {
+			return err
+		}
+	}
+	return g.Change(ctx, afloat.Change{Add: o.Add, Promote: o.Promote, Remove: o.Remove})
 }
 
 // fenced refuses the order of a driver that no longer holds the claim.

@@ -68,7 +68,7 @@ func TestCopiesThatAreMergedHaveTheLaterVersionAndTheFullerRecord(t *testing.T) 
 		{list{1, 2}, list{1}, list{1, 2}},
 		{list{1, 2}, list{2}, list{1, 2}},
 		{list{1}, list{1, 2}, list{1, 2}},
-		{list{1, 2}, list{3}, list{3}},       // which is the one that counts
+		{list{1, 2}, list{3}, list{1, 2, 3}}, // a restored directory has recorded another
 		{list{1, 2}, list{2, 1}, list{2, 1}}, // 1 was drawn again
 	} {
 		earlier := &Directory{Version: 1, Recoveries: afloat.Recoveries{1: c.earlier}}

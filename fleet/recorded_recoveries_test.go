@@ -54,6 +54,7 @@ func TestARecoveryIsRecordedByOpsThatEveryBuildApplies(t *testing.T) {
 func (f *testFleet) recoverAndBeKilled(plan Recovery) {
 	f.t.Helper()
 	c := f.newClient(ClientOptions{})
+	c.clock = f.clock
 	var rebuilt atomic.Bool
 	c.http.Transport = meddler{c.http.Transport, func(r *http.Request, send func() (*http.Response, error)) (*http.Response, error) {
 		if rebuilt.Load() {
@@ -66,12 +67,17 @@ func (f *testFleet) recoverAndBeKilled(plan Recovery) {
 	f.mustFail(c.Recover(f.ctx, plan), nil, "killed")
 }
 
-// The group serves again once its survivor has rebuilt it, so the operator may well go on with a repair.
+// The operator may well go on with a repair, which must not take the place of the rest of the recovery.
 func TestARecoveryThatWasCutOffIsRecordedBeforeItsGroupMoves(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		f := startWithoutMajority(t)
 		f.recoverAndBeKilled(f.planRecovery(1, 5, 6))
+		f.mustFail(f.repair(), nil, "without a leader")
+		if st, err := f.Status(f.ctx); err != nil || !strings.Contains(st.Next, "run `afloat group recover` on it again") {
+			t.Fatalf("status says %q (%v)", st.Problems, err)
+		}
+		f.finishRecovery(1, 5, 6)
 		f.must(f.repair())
 		f.must(f.RemoveHost(f.ctx, 4, nil))
 		f.stop(4)
@@ -82,7 +88,7 @@ func TestARecoveryThatWasCutOffIsRecordedBeforeItsGroupMoves(t *testing.T) {
 	})
 }
 
-// Two recoveries of one backup draw the same incarnation once in 65,536 times.
+// The recoveries that f88932a2 makes are in no order of their own, and two may even be equal.
 func TestTheRecoveryThatWasRecordedLastIsNeverGivenUp(t *testing.T) {
 	const founding = afloat.Incarnation(7)
 	first := founding.Recovered(1)
@@ -94,7 +100,6 @@ func TestTheRecoveryThatWasRecordedLastIsNeverGivenUp(t *testing.T) {
 	}
 }
 
-// The incarnation of host 5 cannot tell that it is two recoveries behind, but the directory can.
 func TestAHostThatHasMissedTwoRecoveriesIsAddedAgainAsStatusAdvises(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
@@ -199,7 +204,7 @@ func (f *testFleet) reimport(id afloat.HostID) {
 	f.accept(id)
 }
 
-// The two recoveries are rivals, so their incarnations do not tell which came later. Only host 5 has the write that followed the second.
+// Neither recovery descends from the other. Only host 5 has the write that followed the second.
 func TestARecoveryKeepsTheLatestHistoryThoughAHostWasRestoredFromAnEarlierOne(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {

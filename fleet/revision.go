@@ -9,7 +9,7 @@ import (
 
 // A version orders the directories of one log, and says nothing about those of two. So every
 // directory also names its cluster and the incarnation of the directory's group, and a copy
-// replaces another only if it is later in the same log, or comes from a recovery of that log.
+// replaces another only if it is later in the same log, or comes from a later recovery.
 
 // revision says which log a directory came from, and where in that log. The zero value is before all others.
 type revision struct {
@@ -43,20 +43,9 @@ func (r revision) replaces(old revision) bool {
 	return r.version > old.version
 }
 
-// replaces is revision.replaces for a whole copy, whose record also leads from incarnations that are too far back to tell by themselves. It may be called on a nil directory.
-func (d *Directory) replaces(old revision) bool {
-	return d.revision().replaces(old) ||
-		d.gaveUp(DirectoryGroup, old.incarnation) && d.ClusterID == old.cluster && d.Incarnation != old.incarnation && !old.replaces(d.revision())
-}
-
 // query asks a host for a copy that replaces r: see [Agent.serveDirectory].
 func (r revision) query() string {
 	return fmt.Sprintf("?after=%d&incarnation=%d", r.version, r.incarnation)
-}
-
-// mayGoOnFrom reports whether hosts that hold this copy could take a directory that was recovered from a replica of some incarnation.
-func (d *Directory) mayGoOnFrom(incarnation afloat.Incarnation) bool {
-	return d.Version == 0 || incarnation == d.Incarnation || incarnation.Replaces(d.Incarnation)
 }
 
 // errOtherCluster marks a host whose cluster has our name and another id. Like a host that is down, it halts nothing at once.

@@ -146,7 +146,7 @@ func TestTheDirectoryThatARecoveryReplacedIsNeverAdoptedAgain(t *testing.T) {
 	})
 }
 
-func TestARecoveryPutsBackOnlyACopyOfTheDirectorysOwnLog(t *testing.T) {
+func TestARecoveryPutsBackOnlyACopyOfAHistoryThatItReplaces(t *testing.T) {
 	const founding = afloat.Incarnation(7)
 	first := Cluster{Hosts: hostsIn(3, 3), Groups: 4}.draft().next()
 	first.ClusterID, first.Incarnation = 1, founding
@@ -154,10 +154,11 @@ func TestARecoveryPutsBackOnlyACopyOfTheDirectorysOwnLog(t *testing.T) {
 		change func(*Directory)
 		want   uint64
 	}{
-		"its own":          {func(*Directory) {}, 101},
-		"another cluster":  {func(d *Directory) { d.ClusterID++ }, 2},
-		"another founding": {func(d *Directory) { d.Incarnation++ }, 2},
-		"another recovery": {func(d *Directory) { d.Incarnation = founding.Recovered(1) }, 2},
+		"its own":             {func(*Directory) {}, 101},
+		"another cluster":     {func(d *Directory) { d.ClusterID++ }, 2},
+		"another founding":    {func(d *Directory) { d.Incarnation++ }, 2},
+		"an earlier recovery": {func(d *Directory) { d.Incarnation = founding.Recovered(1) }, 101},
+		"a later recovery":    {func(d *Directory) { d.Incarnation = founding.Recovered(3) }, 2},
 	} {
 		r, copied := &registry{Directory: first, publish: func(*Directory) {}}, *first
 		copied.Version = 100
@@ -171,7 +172,6 @@ func TestARecoveryPutsBackOnlyACopyOfTheDirectorysOwnLog(t *testing.T) {
 	}
 }
 
-// An incarnation shows only the recovery that made it, so only the record leads from the first to the third.
 func TestAHostThatHasMissedTwoRecoveriesOfTheDirectoryTakesItAgain(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {

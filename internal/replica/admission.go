@@ -29,6 +29,7 @@ type admission struct {
 
 // admit holds a proposal, or refuses it at once.
 func (r *replica) admit(p *Proposal) {
+	p.group, p.gate = r.group, r.shard.config.Gate
 	if r.refuses() && !(p.insists() && r.hasRoom()) {
 		r.setFull(true)
 		p.fail(ErrBusy)

@@ -197,7 +197,7 @@ func (j *applyJob) runQueries() {
 		if !j.readsAnswered.CompareAndSwap(int64(i), int64(i+1)) {
 			return
 		}
-		q.Done(Result{Data: data, Index: m.Applied()}, err)
+		j.replica.shard.answerRead(&j.reads[i], Result{Data: data, Index: m.Applied()}, err)
 	}
 }
 

@@ -35,7 +35,7 @@ func (s *Shard) receiveForAbsent(m *raft.Message) *replica {
 			answer.Index = backend.Dissolved
 		}
 	case m.Type == raft.MsgInvite:
-		outdated := grave.incarnation.Replaces(m.Incarnation) || (m.Incarnation == grave.incarnation && m.Index <= grave.index)
+		outdated := s.recoveries.Replaces(m.Group, grave.incarnation, m.Incarnation) || (m.Incarnation == grave.incarnation && m.Index <= grave.index)
 		if (!removed || !outdated) && !s.leaving[m.Group] && findKind(s.config.Kinds, m.Kind) != nil {
 			delete(s.tombstones, m.Group)
 			return s.start(raft.NewState(m.Group, m.Incarnation, m.Kind, m.Index), true)

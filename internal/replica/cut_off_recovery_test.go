@@ -15,7 +15,7 @@ func (c *trio) crashInRecovery(t *testing.T, host int, f *folder) {
 	t.Helper()
 	old := c.replica(host).node.Incarnation()
 	f.failing, f.failure = "Snapshot", io.ErrShortWrite
-	c.start(host, Recover(5))
+	c.start(host, Recover(5, time.Time{}))
 	c.await(t, "the snapshot has begun", func() bool { return f.failing == "" })
 	if c.crash(t, backend.HostID(host)); c.replica(host).node.Incarnation() != old {
 		t.Fatal("the recovery has ended")
@@ -79,7 +79,7 @@ func TestASecondRecoveryPrefersItsLogToFilesThatTheFirstOneLeft(t *testing.T) {
 		must(t, write.err)
 		c.cutOff(1)
 		t.Logf("host 1: %+v", c.replica(1).status())
-		c.finish(t, c.start(1, Recover(6))).want(t, nil)
+		c.finish(t, c.start(1, Recover(6, time.Time{}))).want(t, nil)
 		c.wantState(t, map[int]*folder{1: folders[1]}, "abc")
 	})
 }
@@ -91,11 +91,11 @@ func TestNoGroupIsRecoveredPastANewerReplicaWhoseOwnRecoveryWasAborted(t *testin
 	must(t, c.writeThrough(1, "pay").err)
 	c.cutOff(2, 3)
 	r := c.replica(2)
-	c.start(2, Recover(5))
+	c.start(2, Recover(5, time.Time{}))
 	c.await(t, "it has withdrawn", r.node.Withdrawn)
 	c.deliver(c.held[slices.IndexFunc(c.held, func(m raft.Message) bool { return m.To == 2 && m.Type.FromLeader() })])
 	if c.cutOff(1); r.stopped() == nil || r.node.Last() <= c.replica(3).node.Last() {
 		t.Fatalf("host 2 is %+v", r.status())
 	}
-	c.finish(t, c.start(3, Recover(6))).want(t, ErrInvalid)
+	c.finish(t, c.start(3, Recover(6, time.Time{}))).want(t, ErrInvalid)
 }

@@ -194,3 +194,23 @@ func TestAReplicaThatCouldNotBeSetAsideIsUnprovenAfterARestart(t *testing.T) {
 		t.Fatalf("it is %v", standing)
 	}
 }
+
+// f88932a2 has made two recoveries of one history, and the one that was recorded last has the lower epoch.
+func TestTheLastRecoveryOnRecordIsNotReplacedByAnEarlierOneWithAHigherEpoch(t *testing.T) {
+	for _, holdsLast := range []bool{true, false} {
+		c := newTrio(t)
+		c.cutOff(3)
+		r := c.replica(3)
+		earlier, last := r.node.Incarnation().Recovered(0x1000_9999), r.node.Incarnation().Recovered(0x1000_1111)
+		ours, theirs := earlier, last
+		if holdsLast {
+			ours, theirs = last, earlier
+		}
+		r.node.Recover(r.node.RecoveryHeader(0, backend.FirstLevel), ours.Epoch())
+		r.shard.SetRecoveries(Recoveries{1: {earlier, last}})
+		c.deliver(raft.Message{Type: raft.MsgHeartbeat, Group: 1, From: 1, To: 3, Term: 9, Incarnation: theirs})
+		if c.pass(100 * time.Millisecond); r.alive() != holdsLast || r.gone == holdsLast {
+			t.Errorf("the replica of %v has stopped for %v, and gone is %v", ours, r.failure, r.gone)
+		}
+	}
+}

@@ -55,7 +55,7 @@ func (j *queryJob) Run() {
 func (j *queryJob) answer(result Result, err error) {
 	if !j.answered {
 		j.answered = true
-		j.read.Done(result, err)
+		j.replica.shard.answerRead(&j.read, result, err)
 	}
 }
 

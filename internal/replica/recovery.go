@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -20,8 +21,10 @@ var errRecovering = errors.New("the group is being recovered from this replica")
 
 // recovery is a replica's part in that. It is kept from the first probe until the new incarnation begins.
 type recovery struct {
-	// random numbers the probes, and goes into the new incarnation.
+	// random numbers the probes.
 	random uint64
+	// next is the new incarnation.
+	next backend.Incarnation
 	// voters are the hosts that have answered, and may vote.
 	voters map[backend.HostID]bool
 	// answers has the last that each replica has given.
@@ -35,12 +38,30 @@ type recovery struct {
 	firstTentative uint64
 }
 
-// Recover makes this replica the only member of a new incarnation, for which it takes a random number. It refuses
+// Recover makes this replica the only member of a new incarnation, which replaces every one that it knows of. It refuses
 // if a majority of the voters answers and may vote, if a newer replica answers, or unless a whole election timeout
 // passes in which nobody knows of a leader.
-func Recover(random uint64) Task {
+func Recover(random uint64, clock time.Time) Task {
+	return recoverTask(random, func(r *replica) backend.Incarnation {
+		latest, members := r.node.Incarnation(), r.node.Members()
+		for _, made := range r.shard.recoveries[r.group] {
+			if made.Replaces(latest) {
+				latest = made
+			}
+		}
+		rank := slices.IndexFunc(members, func(m backend.Member) bool { return m.Host == r.shard.host.ID })
+		return latest.Recovered(latest.NextEpoch(clock, rank, len(members)))
+	})
+}
+
+// RecoverAs is Recover for an owner that has chosen the new incarnation.
+func RecoverAs(random uint64, next backend.Incarnation) Task {
+	return recoverTask(random, func(*replica) backend.Incarnation { return next })
+}
+
+func recoverTask(random uint64, choose func(*replica) backend.Incarnation) Task {
 	var own *recovery
-	return Task{step: func(r *replica, started bool) (raft.Progress, error) {
+	return Task{needsNoRecord: true, step: func(r *replica, started bool) (raft.Progress, error) {
 		now := r.shard.host.Now
 		switch {
 		case started && r.node.Leads() && r.node.Established():
@@ -50,7 +71,11 @@ func Recover(random uint64) Task {
 		case r.node.Empty() || r.node.Blank():
 			return raft.Waiting, fmt.Errorf("this replica holds nothing to recover the group from: %w", ErrInvalid)
 		case own == nil:
-			own = &recovery{random: random, voters: map[backend.HostID]bool{}, answers: map[backend.HostID]raft.Message{}, startedAt: now, leaderAt: now}
+			next := choose(r)
+			if ours := r.node.Incarnation(); !next.Replaces(ours) || r.shard.recoveries.GaveUp(r.group, next) {
+				return raft.Waiting, fmt.Errorf("incarnation %s does not replace %s, or the last on record: %w", next, ours, ErrInvalid)
+			}
+			own = &recovery{random: random, next: next, voters: map[backend.HostID]bool{}, answers: map[backend.HostID]raft.Message{}, startedAt: now, leaderAt: now}
 			r.recovery = own
 		case r.recovery != own:
 			return raft.Waiting, fmt.Errorf("a later call is recovering the group: %w", ErrInvalid)
@@ -73,6 +98,7 @@ func (r *replica) probe() (needed bool, err error) {
 	rc.voters[h.ID] = r.node.Standing() != backend.Stale
 	r.noteLeaderForRecovery(r.node.Leader())
 	switch {
+	case r.unrecorded(): // it is its own majority, and serves nobody
 	case r.node.IsMajority(func(host backend.HostID) bool { return rc.voters[host] }), r.node.CouldElectOlder(rc.answers):
 		return false, fmt.Errorf("a majority of the group's voters answers, so it needs no recovery; "+
 			"if they elect nobody after a reboot, vouch for their hosts; if some run on old disks that the group has replaced, stop those instead: %w", ErrInvalid)
@@ -82,7 +108,8 @@ func (r *replica) probe() (needed bool, err error) {
 		return false, nil
 	case rc.better != 0:
 		return false, fmt.Errorf("host %d has a newer log, or has seen one; recover the group where that is, or stop that host first: %w", rc.better, ErrInvalid)
-	case !h.Accepted: // it may be the disk beneath a volume that holds more
+	}
+	if !h.Accepted { // it may be the disk beneath a volume that holds more
 		return false, raft.NotAccepted([]backend.HostID{h.ID})
 	}
 	return true, nil
@@ -129,7 +156,6 @@ func (r *replica) filesOutrunLog() bool { return r.kept.Index > r.node.Commit() 
 // withdraw leaves the old incarnation. Any entry of the log may have been acknowledged, so all are now applied, unless the files hold more.
 func (r *replica) withdraw() {
 	r.shard.config.Logger.Warn("recovering the group by force; writes that this replica lacks are lost", "group", r.group)
-	r.recoveredAfter = r.shard.recoveries.last(r.group)
 	r.recovery.firstTentative = r.node.Commit() + 1
 	r.machine.BeginRecovery(r.recovery.firstTentative)
 	r.node.Withdraw(!r.filesOutrunLog())
@@ -177,7 +203,7 @@ func (r *replica) finishRecovery() {
 			r.createLater(fmt.Errorf("write the recovered group's snapshot: %w", err))
 		default:
 			// The machine is now behind the snapshot, so it is restored from that, which also gives it the new stamp.
-			r.node.Recover(header, r.recovery.random)
+			r.node.Recover(header, r.recovery.next.Epoch())
 			r.recovery = nil
 			m.EndRecovery(r.node.Incarnation())
 			r.heedRecoveries() // another may have been recorded meanwhile

@@ -18,7 +18,7 @@ import (
 func (c *trio) wantRefused(t *testing.T, host int, reason string) {
 	t.Helper()
 	r := c.replica(host)
-	before, recovery := r.node.Incarnation(), c.finish(t, c.start(host, Recover(5)))
+	before, recovery := r.node.Incarnation(), c.finish(t, c.start(host, Recover(5, time.Time{})))
 	if recovery.want(t, ErrInvalid); !strings.Contains(recovery.err.Error(), reason) || r.stopped() != nil || r.node.Incarnation() != before {
 		t.Fatalf("the recovery gives %v, and the replica is %+v", recovery.err, r.status())
 	}
@@ -69,7 +69,7 @@ func TestNoGroupIsRecoveredFromAReplicaWhileANewerOneAnswers(t *testing.T) {
 	c.cutOff(1)
 	c.restartStale(t, 3)
 	c.wantRefused(t, 3, "host 2 has a newer log")
-	c.finish(t, c.start(2, Recover(5))).want(t, nil)
+	c.finish(t, c.start(2, Recover(5, time.Time{}))).want(t, nil)
 }
 
 // A recovery goes on though its caller has given up, and its snapshot may take minutes. The caller may try again meanwhile, on a host with the same log.
@@ -79,7 +79,7 @@ func TestNoGroupIsRecoveredFromASecondReplicaWhileTheFirstIsAtIt(t *testing.T) {
 			c := newTrio(t)
 			c.cutOff(1)
 			c.restartStale(t, 3)
-			first := c.start(2, Recover(5))
+			first := c.start(2, Recover(5, time.Time{}))
 			c.pass(500 * time.Millisecond)
 			slow := c.delayJobs(2)
 			c.await(t, "host 2 writes the snapshot", func() bool { return c.replica(2).node.Withdrawn() && len(slow.ended) > 0 })
@@ -87,7 +87,7 @@ func TestNoGroupIsRecoveredFromASecondReplicaWhileTheFirstIsAtIt(t *testing.T) {
 				slow.resume()
 				c.finish(t, first)
 			}
-			second := c.start(3, Recover(6))
+			second := c.start(3, Recover(6, time.Time{}))
 			if c.pass(500 * time.Millisecond); when == "and ends during the probes" {
 				slow.resume()
 			}
@@ -113,11 +113,11 @@ func TestNoGroupIsRecoveredFromAReplicaThatHoldsNothing(t *testing.T) {
 func TestARecoveryWaitsAWholeTimeoutAfterTheLastLeaderAndHearsOnlyItsOwnProbes(t *testing.T) {
 	c := newTrio(t)
 	c.holdOnly(raft.MsgProbeReply)
-	earlier := c.start(3, Recover(4))
+	earlier := c.start(3, Recover(4, time.Time{}))
 	c.settle()
 	late := c.held
 	c.cutOff(3)
-	r, recovery := c.replica(3), c.start(3, Recover(5))
+	r, recovery := c.replica(3), c.start(3, Recover(5, time.Time{}))
 	c.settle()
 	c.deliver(late...)
 	earlier.want(t, ErrInvalid)
@@ -126,7 +126,7 @@ func TestARecoveryWaitsAWholeTimeoutAfterTheLastLeaderAndHearsOnlyItsOwnProbes(t
 	if c.pass(950 * time.Millisecond); r.node.Withdrawn() || r.node.Incarnation() != old {
 		t.Fatal("it has not waited")
 	}
-	if c.finish(t, recovery).want(t, nil); r.node.Incarnation() != old.Recovered(5) || !r.node.Established() {
+	if c.finish(t, recovery).want(t, nil); !r.node.Incarnation().Replaces(old) || !r.node.Established() {
 		t.Fatalf("it is now %+v", r.status())
 	}
 }
@@ -156,7 +156,7 @@ func TestARecoveredGroupBeginsWithAllThatItsSurvivorsLogHeld(t *testing.T) {
 		c.writeThrough(1, "lost")
 		c.wantState(t, map[int]*folder{3: folders[3]}, "abclost")
 		replaced := folders[3].files
-		c.finish(t, c.start(2, Recover(5))).want(t, nil)
+		c.finish(t, c.start(2, Recover(5, time.Time{}))).want(t, nil)
 		c.writeThrough(2, "d")
 		c.regrow(t)
 		c.crash(t, 2)
@@ -170,7 +170,7 @@ func TestARecoveredGroupBeginsWithAllThatItsSurvivorsLogHeld(t *testing.T) {
 func TestARecoveringReplicaTakesNoRequestAndEndsThoseThatWait(t *testing.T) {
 	c, _ := lastSurvivor(t, false)
 	write, read := c.writeThrough(2, "pay"), c.readThrough(2)
-	c.start(2, Recover(5))
+	c.start(2, Recover(5, time.Time{}))
 	c.await(t, "it has withdrawn", c.replica(2).node.Withdrawn)
 	refused := &answer{}
 	c.hosts[1].shard.Propose(refused.proposal("late"))
@@ -183,7 +183,7 @@ func TestACrashAtAnyStepOfARecoveryLeavesTheOldReplicaOrTheNew(t *testing.T) {
 	thinAndFull(t, "crash", func(t *testing.T, thin bool) {
 		for rounds, ended := 0, false; !ended; rounds++ {
 			c, folders := lastSurvivor(t, thin)
-			old, recovery := c.replica(2).node.Incarnation(), c.start(2, Recover(5))
+			old, recovery := c.replica(2).node.Incarnation(), c.start(2, Recover(5, time.Time{}))
 			c.await(t, "it has withdrawn", c.replica(2).node.Withdrawn)
 			for range rounds {
 				c.step(time.Millisecond)
@@ -194,7 +194,7 @@ func TestACrashAtAnyStepOfARecoveryLeavesTheOldReplicaOrTheNew(t *testing.T) {
 				if ended || len(n.Members()) != 3 || n.Last() != 5 {
 					t.Fatalf("after %d rounds it is %+v", rounds, n.Status())
 				}
-				c.finish(t, c.start(2, Recover(6))).want(t, nil)
+				c.finish(t, c.start(2, Recover(6, time.Time{}))).want(t, nil)
 			}
 			c.wantState(t, map[int]*folder{2: folders[2]}, "abc")
 		}
@@ -234,7 +234,7 @@ func TestFilesThatAreAheadOfTheLogAreRecoveredWithItAndNoRetryRunsTwice(t *testi
 
 			c.restartOn(t, 2, store)
 			c.cutOff(2)
-			c.finish(t, c.start(2, Recover(5))).want(t, nil)
+			c.finish(t, c.start(2, Recover(5, time.Time{}))).want(t, nil)
 			c.regrow(t)
 			for command, id := range map[string]RequestID{"d": known, "e": unknown} {
 				if retry := write(3, command, id); !errors.Is(retry.err, ErrTooOld) {
@@ -257,7 +257,7 @@ func TestARecoveryWaitsForTheStateMachineToApplyTheWholeLog(t *testing.T) {
 	}
 	env := &paused{distant: c.hosts[0]}
 	env.shard.env, env.shard.host.Limits.ApplyBytes = env, 1
-	recovery := c.start(1, Recover(5))
+	recovery := c.start(1, Recover(5, time.Time{}))
 	for steps := 0; !recovery.ended && steps < 20; steps++ {
 		c.pass(time.Second)
 		env.inline.Apply(env.jobs)
@@ -275,7 +275,7 @@ func TestNoGroupIsRecoveredFromASnapshotThatFailed(t *testing.T) {
 		folders[2].failing, folders[2].failure = "Snapshot", failure
 		r := c.replica(2)
 		old := r.node.Incarnation()
-		c.start(2, Recover(5))
+		c.start(2, Recover(5, time.Time{}))
 		c.await(t, "the snapshot has failed", func() bool { return folders[2].failing == "" })
 		if c.settle(); r.node.Incarnation() != old {
 			t.Fatalf("after %v, the group is recovered", failure)
@@ -294,7 +294,7 @@ func TestARecoveredGroupHasTheLevelThatItsFilesHaveReached(t *testing.T) {
 	reached := c.replica(2).applied
 	c.restartOn(t, 2, store)
 	c.cutOff(2)
-	c.finish(t, c.start(2, Recover(5))).want(t, nil)
+	c.finish(t, c.start(2, Recover(5, time.Time{}))).want(t, nil)
 	if at := folders[2].captured; at.Index != reached || at.Level != 2 || c.replica(2).node.Levels().Active.App != 2 {
 		t.Fatalf("its state was captured at %+v, and it is %+v", at, c.replica(2).status())
 	}
@@ -312,7 +312,7 @@ func TestARecoveryWritesOneSnapshotAndNothingComesOfThatIfTheReplicaHasStopped(t
 	c, _ := lastSurvivor(t, false)
 	env, r := &slowDisk{distant: c.hosts[1]}, c.replica(2)
 	env.shard.env = env
-	old, recovery := r.node.Incarnation(), c.start(2, Recover(5))
+	old, recovery := r.node.Incarnation(), c.start(2, Recover(5, time.Time{}))
 	if c.pass(5 * time.Second); len(env.jobs) != 1 {
 		t.Fatalf("%d jobs have the state machine", len(env.jobs))
 	}
@@ -330,7 +330,7 @@ func overtaken(t *testing.T, c *trio, appendLast func()) (recovery *call, env *s
 	c.settle()
 	env = &slowDisk{distant: c.hosts[0]}
 	env.shard.env = env
-	recovery = c.start(1, Recover(5))
+	recovery = c.start(1, Recover(5, time.Time{}))
 	c.await(t, "it has applied its whole log", func() bool { return len(env.jobs) > 0 })
 	return recovery, env
 }
@@ -361,7 +361,7 @@ func TestOnlyTheStampsOfEntriesNotKnownToBeCommittedAreTentative(t *testing.T) {
 	c.writeThrough(1, "c")
 	r, tentative := c.replica(1), map[string]bool{}
 	folders[1].failing, folders[1].failure = "Apply", io.ErrShortWrite // so that another machine is given the entry
-	recovery := c.start(1, Recover(5))
+	recovery := c.start(1, Recover(5, time.Time{}))
 	c.await(t, "it has a new incarnation", func() bool {
 		if s, ok := machine.DecodeStamp(folders[1].stamp); ok && s.Incarnation == r.node.Incarnation() {
 			tentative[folders[1].state] = s.Tentative
@@ -390,7 +390,7 @@ func TestNoGroupIsRecoveredFromALogThatEndsBeforeARemovalOfAHostThatAnswers(t *t
 	c.cutOff(1)
 	c.wantRefused(t, 3, "host 2 has a newer log")
 	c.hosts[1].shard.tombstones[1] = tombstone{c.replica(3).node.Incarnation(), c.replica(3).node.Last()}
-	c.finish(t, c.start(3, Recover(5))).want(t, nil)
+	c.finish(t, c.start(3, Recover(5, time.Time{}))).want(t, nil)
 }
 
 func TestATombstoneOfAnotherHistoryDoesNotRefuseARecovery(t *testing.T) {
@@ -398,5 +398,5 @@ func TestATombstoneOfAnotherHistoryDoesNotRefuseARecovery(t *testing.T) {
 	c.cutOff(1)
 	c.replica(2).remove(99)
 	c.hosts[1].shard.tombstones[1] = tombstone{c.replica(3).node.Incarnation() + 1, 99}
-	c.finish(t, c.start(3, Recover(5))).want(t, nil)
+	c.finish(t, c.start(3, Recover(5, time.Time{}))).want(t, nil)
 }

@@ -1,5 +1,7 @@
 # What a host cannot know of a recovery or a retirement
 
+The rehearsal below is no longer such a case: [an import is another cluster](an-import-is-another-cluster.md).
+
 Three cases are left after [core-3](../bugs/core/core-3-rehearsed-recovery.md), [check-1](../bugs/check/check-1-retired-hosts-return.md) and [service-2](../bugs/service/service-2-retired-directory.md). Each has a test that is expected to fail.
 In each, a host sees just what it would see in a run where the opposite is right. Someone other than their author tried to refute that.
 

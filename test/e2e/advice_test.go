@@ -13,9 +13,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/cli/local"
-	"github.com/afloat-raft/afloat/internal/lab/runbook"
 )
 
 // These tests do what status, a refusal or a document tells an operator to do.
@@ -166,7 +164,6 @@ func TestAFleetIsRestoredFromBackupsOfDifferentAges(t *testing.T) {
 }
 
 func TestTheDirectorysCellIsRestoredTwiceFromTheSameBackups(t *testing.T) {
-	const heading = "Restoring the directory a second time"
 	r := newRig(t, local.Options{Hosts: 6, Zones: 3, Replicas: 3, Groups: 2})
 	groups, hosts := r.groupsOf(1)
 	for _, id := range hosts {
@@ -176,15 +173,6 @@ func TestTheDirectorysCellIsRestoredTwiceFromTheSameBackups(t *testing.T) {
 	r.acceptAndRecover(hosts, groups)
 
 	r.importBackups(hosts...)
-	r.refuses(heading, newProgram, r.operatorArgs("group recover", "--group", fleet.DirectoryGroup, "--yes")...)
-	forget := runbook.Steps(t, "../../docs/backup.md", heading, 1)[0]
-	r.kill(1, 2, 3, 4, 5, 6)
-	for _, h := range r.Hosts() {
-		forget.Run(r.ctx, t, newProgram, "STORE="+h.Data)
-	}
-	for _, h := range r.Hosts() {
-		r.check(r.Start(r.ctx, h.ID, ""))
-	}
 	r.acceptAndRecover(hosts, groups)
 	r.expectWrite(1)
 }

@@ -39,12 +39,13 @@ func TestAStoreThatWasCopiedToAnotherMachineAndRanThereIsNotProvenOnTheFirst(t *
 	})
 }
 
-func TestASecondRecoveryOfOneSideDoesNotReplaceTheOther(t *testing.T) {
+func TestASideThatLaterRecoveriesReplaceIsSetAsideWithItsWrites(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		c := recoverWithoutHost1(t, oldBuild, func(*afloat.Group) {})
 		write(t, c.Host(3).Group(1), 50)
 		c.Isolate(1)
+		time.Sleep(3 * time.Second) // the clock orders the recoveries of three members that are so far apart
 		for range 2 {
 			c.Kill(1)
 			c.Reboot(1)
@@ -60,10 +61,22 @@ func TestASecondRecoveryOfOneSideDoesNotReplaceTheOther(t *testing.T) {
 		}
 		check(t, c.Start(2, oldBuild))
 		c.Heal()
-		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
-		defer cancel()
-		if err := c.Host(1).Group(1).Change(ctx, afloat.Change{Add: ids(3), Promote: ids(3)}); err == nil {
-			wantCount(t, c.Host(3).Group(1), 52)
+		check(t, c.Host(1).Group(1).AddVoter(c.Context(), 3, c.Host(3).Addr()))
+		wantCount(t, c.Host(3).Group(1), 12)
+
+		files, err := filepath.Glob(filepath.Join(c.Dir(3), "set-aside", "*"))
+		if err != nil || len(files) != 1 {
+			t.Fatalf("the files that were set aside are %v (%v)", files, err)
 		}
+		aside, err := os.Open(files[0])
+		check(t, err)
+		defer aside.Close()
+		c.Kill(3)
+		c.Wipe(3)
+		check(t, afloat.ImportStore(afloat.Config{ID: 3, Dir: c.Dir(3), RuntimeDir: t.TempDir(), Release: oldBuild.Release}, "", aside))
+		check(t, c.Start(3, oldBuild))
+		c.Accept(3)
+		check(t, c.Host(3).Group(1).Recover(c.Context()))
+		wantCount(t, c.Host(3).Group(1), 52)
 	})
 }

@@ -251,24 +251,27 @@ func TestWhatARecoveryReplacesIsSetAside(t *testing.T) {
 	})
 }
 
-func TestTwoRecoveriesOfOneGroupDeleteNeither(t *testing.T) {
+func TestTheEarlierOfTwoRecoveriesStopsWhenTheyMeetAndIsNotDeleted(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
 		c := recoverWithoutHost1(t, oldBuild, func(*afloat.Group) {})
 		c.Isolate(1)
 		check(t, c.Start(1, oldBuild))
+		time.Sleep(3 * time.Second) // the clock orders the recoveries of three members that are so far apart
 		check(t, c.Host(1).Group(1).Recover(c.Context()))
 		c.Heal()
-		check(t, c.Host(3).Group(1).Change(c.Context(), afloat.Change{Add: ids(1)}))
-		waitForStranger(t, c, 1, 3)
-		waitForStranger(t, c, 3, 1)
-		for id, want := range map[afloat.HostID]uint64{1: 12, 3: 2} {
-			c.Kill(id)
-			c.Isolate(id)
-			check(t, c.Start(id, oldBuild))
-			wantCount(t, c.Host(id).Group(1), want)
-			c.Kill(id)
+		_ = c.Host(3).Group(1).Change(c.Context(), afloat.Change{Add: ids(1)}) // it may meet the other before it has answered
+		wantStopped(t, c, 3)
+		c.Kill(3)
+		c.Isolate(3)
+		check(t, c.Start(3, oldBuild))
+		wantCount(t, c.Host(1).Group(1), 12)
+		_, err := c.Host(3).Group(1).Read(within(t, 3*time.Second), nil)
+		if err == nil {
+			t.Fatal("the earlier history has answered after a restart")
 		}
+		check(t, c.Host(3).Vouch(c.Context()))
+		wantCount(t, c.Host(3).Group(1), 2)
 	})
 }
 

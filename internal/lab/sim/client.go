@@ -251,6 +251,7 @@ func (w *world) attemptEnded(a *attempt, result replica.Result, err error) {
 
 func (w *world) acknowledge(a *attempt, result replica.Result, hasOutput bool) {
 	op := a.operation
+	op.group.checkRecorded()
 	switch {
 	case op.appliedAt == 0 || result.Index < op.appliedAt || result.Index > op.group.commit():
 		w.fail("write %d was acknowledged at %d, and applied at %d", op.value, result.Index, op.appliedAt)
@@ -295,6 +296,7 @@ func (w *world) read(g *group, h *host) *operation {
 		if r := p.stored[g.id]; r.Kind != "" && r.Standing == backend.Stale {
 			w.fail("host %d answered a read of group %d, and is stale", p.id, g.id)
 		}
+		g.checkRecorded()
 		op.answeredAt, op.output = w.stamp(), binary.LittleEndian.Uint64(result.Data)
 		w.reach(situation)
 	})

@@ -24,6 +24,8 @@ type origin struct {
 	// parent is nil unless the history comes from a recovery.
 	parent        *group
 	recoveredFrom *lineage
+	// recorded means that the operator has put the recovery on record.
+	recorded bool
 	// forgotSessions means that its first state was ahead of the session table.
 	forgotSessions bool
 }
@@ -72,6 +74,7 @@ func (h *host) checkIncarnation(r *backend.Replica, lastIndex uint64) {
 	if r.Group == 0 || r.Removed != 0 {
 		return
 	}
+	isNew := h.lastHeld[r.Group] != r.Incarnation
 	h.lastHeld[r.Group] = r.Incarnation
 	switch g := h.world.history(r.Group, r.Incarnation); {
 	case g.incarnation == r.Incarnation:
@@ -80,6 +83,9 @@ func (h *host) checkIncarnation(r *backend.Replica, lastIndex uint64) {
 		h.note("group recovered", "%s", describeReplica(r))
 	default:
 		h.beginAttempt(r)
+	}
+	if p := h.running; isNew && p != nil && p.shard != nil {
+		p.awaitRecord(h.world.history(r.Group, r.Incarnation))
 	}
 	if g := h.world.history(r.Group, r.Incarnation); g.attemptAt != nil && r.Standing != backend.Stale {
 		g.ticketed = append(g.ticketed, h.lineage)

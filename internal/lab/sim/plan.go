@@ -213,7 +213,7 @@ func (w *world) someHosts(n int) (hosts []backend.HostID) {
 func (p *process) config() replica.Config {
 	w := p.world
 	return replica.Config{
-		Host: p.id, Boot: p.boot, Protocol: p.release.Level, Kinds: p.kinds(),
+		Host: p.id, Boot: p.boot, Protocol: p.release.Level, Kinds: p.kinds(), AwaitsRecord: w.keepsRecord(),
 		ElectionTimeout: w.electionTimeout, RequestTimeout: w.requestTimeout,
 		MaxPendingBytes: w.maxPendingBytes, KeepLogBytes: w.keepLogBytes, SharedLogBytes: 2000, Limits: w.limits,
 		Logger: p.logger, OnLeader: p.onLeader, OnPeers: p.keepConnected,

@@ -104,6 +104,9 @@ func (h *host) run(st *store.Store) {
 	p.shard = replica.NewShard(p.config(), p, st)
 	for _, stored := range st.Replicas() {
 		p.shard.Restart(stored)
+		if stored.Incarnation.Epoch() != 0 {
+			p.awaitRecord(w.history(stored.Group, stored.Incarnation))
+		}
 	}
 	for _, g := range first.proposes {
 		if !g.isFounded() || (w.createAtEveryStart && g.mayCreateAgain(h)) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/disk"
@@ -79,6 +80,7 @@ func (g *group) recoverByForce() {
 	w.pass(2 * w.requestTimeout) // so that no request for the old history is still to be sent to anyone
 
 	w.heal()
+	recovered.recorded = true // before any member is added, though the survivor may not have heard
 	var refill raft.Change
 	for _, h := range members {
 		if h != survivor {
@@ -90,6 +92,35 @@ func (g *group) recoverByForce() {
 	recovered.change(refill)
 	for _, id := range refill.Add {
 		recovered.change(raft.Change{Promote: []backend.HostID{id}})
+	}
+}
+
+// recoverTask has a clock that is anywhere in a century, so that it often goes back.
+func (w *world) recoverTask() replica.Task {
+	random := w.random.Uint64()
+	return replica.Recover(random, time.Unix(int64(random>>32), 0))
+}
+
+// keepsRecord reports whether the operator keeps a record of recoveries, which survivors wait for.
+func (w *world) keepsRecord() bool { return w.seed%2 == 0 }
+
+// awaitRecord has a process that holds a recovered history hear, after a while, that this is on record.
+func (p *process) awaitRecord(g *group) {
+	if w := p.world; w.keepsRecord() && g.parent != nil {
+		p.after(w.between(ms, w.electionTimeout), func() {
+			if st, err := p.shard.Status(g.id); err == nil && st.Stopped != "" && st.Leader == p.id && !g.recorded {
+				w.reach("survivor waits for the record")
+			}
+			g.recorded = true
+			p.enqueue(func() { p.shard.SetRecoveries(replica.Recoveries{g.id: {g.incarnation}}) })
+		})
+	}
+}
+
+// checkRecorded follows an answer to a client.
+func (g *group) checkRecorded() {
+	if g.world.keepsRecord() && g.parent != nil && !g.recorded {
+		g.world.fail("group %d has answered before its recovery was on record", g.id)
 	}
 }
 
@@ -107,7 +138,7 @@ func (g *group) recoverNeedlessly() {
 		}
 	}
 	asked := pick(w, members...)
-	if err := asked.attemptTask(g, "recovery", replica.Recover(w.random.Uint64())); !errors.Is(err, replica.ErrInvalid) {
+	if err := asked.attemptTask(g, "recovery", w.recoverTask()); !errors.Is(err, replica.ErrInvalid) {
 		w.fail("host %d did not refuse to recover group %d, all of whose members are up: %v", asked.id, g.id, err)
 	}
 	w.reach("recovery is refused while the group can serve")
@@ -129,7 +160,7 @@ func (g *group) recoverFrom(survivor *host) *group {
 		if w.chance(0.3) {
 			survivor.crashOnceWithdrawn(g)
 		}
-		err := survivor.attemptTask(g, "recovery", replica.Recover(w.random.Uint64()))
+		err := survivor.attemptTask(g, "recovery", w.recoverTask())
 		if errors.Is(err, errDied) {
 			w.await(healingTime, survivor.amiss) // only its next start shows what it had stored
 		} else if errors.Is(err, raft.ErrNotAccepted) {

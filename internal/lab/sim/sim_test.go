@@ -64,7 +64,7 @@ var required = []string{
 	"batch of several commands", "state machine fails in Apply", "state machine fails in Query",
 	"state machine fails in Open", "state machine fails in Restore", "state machine fails in a snapshot", "failed state machine stops its replica",
 	"sole founder of a grown group loses its disk", "backup from the time as the only voter is restored",
-	"recovery is refused while the group can serve", "group recovered", "recovery leaves committed entries behind",
+	"recovery is refused while the group can serve", "group recovered", "survivor waits for the record", "recovery leaves committed entries behind",
 	"recovery keeps entries that were not committed", "recovery from files that are ahead of the log", "recovery is given up after a crash",
 	"replaced replica is set aside", "founding is refused while every volume is missing", "two histories meet", "two clusters meet",
 

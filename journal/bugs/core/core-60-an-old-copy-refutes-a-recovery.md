@@ -1,5 +1,7 @@
 # core-60: an old copy of a survivor's store made a real recovery pass for a rehearsal
 
+Closed: [an import is another cluster](../../design/an-import-is-another-cluster.md), and the rule below is deleted.
+
 **How it showed.** Hosts 2 and 3 had met a recovery at host 4, and had missed its removal, which host 1 had. Host 4 then started on an old copy of its store. They elected host 1, and the history that was given up acknowledged writes.
 
 **The cause.** Replicas that [have met a recovery](core-3-rehearsed-recovery.md) vote again once every voter has answered, since a real survivor never does. Any store with the right seat counted.

@@ -1,5 +1,7 @@
 # core-62: the survivor of a recovery that was cut off served on after a second one gave it up
 
+Closed: [histories are totally ordered](../../design/ordered-histories.md), and the rules below are deleted.
+
 **Found by** an independent tester of the operator's tools, on real processes.
 
 **How it showed.** `group recover` was cut off after host 6 had rebuilt the group, and host 6 died. A second recovery, from host 7, named it as dead. Host 6 returned and fetched the directory. It then answered with an old value, and acknowledged a write that the group never saw. Status blamed host 7.

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// Gate holds back the answers to a host's writes and reads, while that host checks whether it may still give any.
+// The replicas go on meanwhile, so it causes no election. The zero value is open, and so is nil. It is safe for concurrent use.
+type Gate struct {
+	holds atomic.Int32 // changed under mu
+	mu    sync.Mutex
+	held  []heldAnswer
+	ended error
+}
+
+type heldAnswer struct {
+	group  backend.GroupID
+	write  bool
+	result Result
+	err    error
+	done   func(Result, error)
+}
+
+// withdraw ends the request without its answer. A write may have taken effect.
+func (a *heldAnswer) withdraw(why error) {
+	if a.write {
+		why = unknown(why)
+	}
+	a.done(Result{}, why)
+}
+
+// Hold shuts the gate until every hold has been released. A release may be repeated.
+func (g *Gate) Hold() (release func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.holds.Add(1)
+	return sync.OnceFunc(func() {
+		var freed []heldAnswer
+		g.mu.Lock()
+		if g.holds.Add(-1) == 0 {
+			freed, g.held = g.held, nil
+		}
+		g.mu.Unlock()
+		for _, a := range freed {
+			a.done(a.result, a.err)
+		}
+	})
+}
+
+// End withdraws the answers that are held, and those that come while the gate stays shut.
+func (g *Gate) End(why error) {
+	g.mu.Lock()
+	held := g.held
+	g.held, g.ended = nil, why
+	g.mu.Unlock()
+	for _, a := range held {
+		a.withdraw(why)
+	}
+}
+
+// drop withdraws the answers that are held for one group.
+func (g *Gate) drop(group backend.GroupID, why error) {
+	if g == nil {
+		return
+	}
+	var dropped []heldAnswer
+	g.mu.Lock()
+	g.held = slices.DeleteFunc(g.held, func(a heldAnswer) bool {
+		if a.group == group {
+			dropped = append(dropped, a)
+		}
+		return a.group == group
+	})
+	g.mu.Unlock()
+	for _, a := range dropped {
+		a.withdraw(why)
+	}
+}
+
+// pass gives an answer now, or once the gate opens.
+func (g *Gate) pass(a heldAnswer) {
+	if g == nil || g.holds.Load() == 0 {
+		a.done(a.result, a.err)
+		return
+	}
+	g.mu.Lock()
+	open, ended := g.holds.Load() == 0, g.ended
+	if !open && ended == nil {
+		a.result.Data = slices.Clone(a.result.Data)
+		g.held = append(g.held, a)
+	}
+	g.mu.Unlock()
+	if open {
+		a.done(a.result, a.err)
+	} else if ended != nil {
+		a.withdraw(ended)
+	}
+}
+
+// answerRead gives what a query has returned.
+func (s *Shard) answerRead(q *Read, result Result, err error) {
+	s.config.Gate.pass(heldAnswer{group: q.Group, result: result, err: err, done: q.Done})
+}

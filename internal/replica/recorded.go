@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// The hosts that a recovery has given up may never meet its survivor. So the shard's owner can keep a record of recoveries, and tell
+// every host. A replica of a history before the last on record stops. With Config.AwaitsRecord, a survivor serves only once its own
+// history is the last. A recovery that is cut off has then acknowledged nothing, and the record has every history that has.
+
+// Recoveries lists, for each group that was recovered by force, the incarnations that this has given it, oldest first.
+// The last one counts. It is also the highest, unless f88932a2 made it, whose epochs are partly random.
+type Recoveries map[backend.GroupID][]backend.Incarnation
+
+// GaveUp reports whether one of a group's recoveries has left an incarnation behind.
+func (rs Recoveries) GaveUp(group backend.GroupID, old backend.Incarnation) bool {
+	return old != rs.Last(group) && slices.ContainsFunc(rs[group], func(i backend.Incarnation) bool { return i == old || i.Replaces(old) })
+}
+
+// Last returns the incarnation of a group's last recovery, or 0.
+func (rs Recoveries) Last(group backend.GroupID) backend.Incarnation {
+	if made := rs[group]; len(made) > 0 {
+		return made[len(made)-1]
+	}
+	return 0
+}
+
+// Replaces is [backend.Incarnation.Replaces], but no history that was given up replaces one that was not.
+func (rs Recoveries) Replaces(group backend.GroupID, a, b backend.Incarnation) bool {
+	if gaveUpB := rs.GaveUp(group, b); gaveUpB != rs.GaveUp(group, a) {
+		return gaveUpB && uint32(a) == uint32(b)
+	}
+	return a.Replaces(b)
+}
+
+// Merge returns the recoveries of both records, and whether other had any that rs lacks. It changes neither.
+func (rs Recoveries) Merge(other Recoveries) (merged Recoveries, grew bool) {
+	merged = rs
+	for group, theirs := range other {
+		both := slices.DeleteFunc(slices.Clone(theirs), func(i backend.Incarnation) bool { return slices.Contains(rs[group], i) })
+		if len(both) == 0 {
+			continue
+		}
+		if both = append(both, rs[group]...); len(both) == len(theirs) { // theirs has all of ours, and knows the order
+			both = theirs
+		} else {
+			slices.Sort(both)
+		}
+		if !grew {
+			merged, grew = Recoveries{}, true
+			maps.Copy(merged, rs)
+		}
+		merged[group] = both
+	}
+	return merged, grew
+}
+
+// Package fleet knows these two by their first words.
+var (
+	errGivenUp = errors.New("a forced recovery has given this replica up; add this host to the group again, retire it, or start it on an empty folder; " +
+		"but if the group has no other replica, recover it from this one")
+	errUnrecorded = errors.New("its recovery is not on record, as far as this host has heard; if that recovery was cut off, run it again")
+)
+
+// SetRecoveries adds to the shard's record. It stops the replicas that were given up, and has this host follow none of their leaders.
+// A stale replica counts for nothing and has no leader then, so it need not stop. It may be a backup, which the group can be recovered from once more.
+func (s *Shard) SetRecoveries(rs Recoveries) {
+	s.recoveries, _ = s.recoveries.Merge(rs)
+	for _, r := range s.ordered {
+		r.heedRecoveries()
+	}
+}
+
+func (r *replica) heedRecoveries() {
+	if r.shard.recoveries.GaveUp(r.group, r.node.Incarnation()) && (r.node.Standing() != backend.Stale || r.node.Leader() != 0) {
+		r.fail(errGivenUp)
+		r.shard.config.Gate.drop(r.group, r.refusal())
+	}
+}
+
+// unrecorded reports whether this replica is the survivor of a recovery, and must wait for that to be recorded.
+// A history with several voters has been recorded, since the owner adds none before that. This host may only not have heard yet.
+func (r *replica) unrecorded() bool {
+	ours := r.node.Incarnation()
+	return r.shard.config.AwaitsRecord && ours.Epoch() != 0 && ours != r.shard.recoveries.Last(r.group) &&
+		r.node.Standing() != backend.Stale && !r.node.HasOtherVoters()
+}
