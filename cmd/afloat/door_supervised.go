@@ -57,6 +57,7 @@ func supervisedDoorCommand() *cobra.Command {
 				return err
 			}
 			o.Door.Hosts.Addrs = append(clientAddrs(s.cluster), s.self.Client)
+			o.ShowsHostCertificate = s.showsHostCertificate(o.Door)
 			password := o.Door.Password
 			o.Listen, o.Name, o.Attended = s.listenClient, s.doorName(), os.Getenv(local.KeepDoorEnv) == ""
 			o.Outdated = func() bool {

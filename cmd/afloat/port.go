@@ -35,6 +35,7 @@ func newClientPort(s *hostSettings) (*clientPort, error) {
 		return nil, err
 	}
 	p := &clientPort{Port: clientport.Port{Addr: s.listenClient, Name: s.doorName(), Door: door}}
+	p.ShowsHostCertificate, p.Seeds = s.showsHostCertificate(door), clientAddrs(s.cluster)
 	o := kv.ServerOptions{Topology: p.topology.Load, Waiting: p.waiting, Password: door.Password, Insecure: door.Insecure, Logger: door.Logger}
 	if o.TLS = door.TLS; credential != nil && door.Password == "" {
 		o.TLS = p.admitDoors(credential)
@@ -137,11 +138,27 @@ func (s *hostSettings) doorOptions() (o kv.DoorOptions, credential *certs.Creden
 func preferClientCertificate(config *tls.Config, dir string) {
 	own := config.GetClientCertificate
 	config.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		if client, err := certs.Load(clientCerts(dir)); err == nil && time.Now().Before(client.Expires()) {
+		if client := validClientCredential(dir); client != nil {
 			return client.ClientConfig().GetClientCertificate(request)
 		}
 		return own(request)
 	}
+}
+
+// validClientCredential returns nil if the folder has none.
+func validClientCredential(dir string) *certs.Credential {
+	if client, err := certs.Load(clientCerts(dir)); err == nil && time.Now().Before(client.Expires()) {
+		return client
+	}
+	return nil
+}
+
+// showsHostCertificate returns nil unless hosts admit a door by its certificate.
+func (s *hostSettings) showsHostCertificate(door kv.DoorOptions) func() bool {
+	if door.TLS == nil || door.Password != "" {
+		return nil
+	}
+	return func() bool { return validClientCredential(s.cluster.Certs) == nil }
 }
 
 func clientCerts(dir string) string { return filepath.Join(dir, "client") }

@@ -361,12 +361,7 @@ func TestADoorBesideAnApplication(t *testing.T) {
 // Without a password the hosts' own certificates admit their doors to each other, and nothing else changes for a caller that has one.
 func TestWithoutAPasswordADoorShowsItsHostsCertificate(t *testing.T) {
 	s, folder := newShell(t), t.TempDir()
-	r := s.up(local.Options{Hosts: 4, Replicas: 3, Groups: 1, Prepare: func(c *fleet.Cluster) {
-		c.Certs = folder
-		s.check(c.Save(folder + "/cluster.json"))
-		s.succeeds(newProgram, "certs", "--cluster", folder+"/cluster.json")
-		s.check(os.Rename(folder+"/client", folder+"/elsewhere"))
-	}})
+	r := s.up(local.Options{Hosts: 4, Replicas: 3, Groups: 1, Prepare: s.withOnlyHostsCertificates(folder)})
 	config := func(party string, protocols ...string) *tls.Config {
 		credential, err := certs.Load(filepath.Join(folder, party))
 		s.check(err)
@@ -393,9 +388,8 @@ func TestTheBaselineRollsToTodaysBehindTodaysDoors(t *testing.T) {
 	earlier := shell{t, t.Context()}.buildBaseline()
 	for _, secure := range []bool{false, true} {
 		t.Run(fmt.Sprint("TLS ", secure), func(t *testing.T) {
-			s, program := newLoneShell(t), filepath.Join(t.TempDir(), "afloat-v1")
-			script := fmt.Sprintf("#!/bin/sh\n[ $1 = host ] && exec %q \"$@\"\nexec %q \"$@\"\n", earlier[0].Path, oldProgram)
-			s.check(os.WriteFile(program, []byte(script), 0o700))
+			s := newLoneShell(t)
+			program := s.underTodaysSupervisor(earlier[0].Path)
 			r := newStockRig(s, local.Options{Hosts: 4, Replicas: 3, Groups: 8, Releases: []supervise.Release{{Name: local.Old, Path: program}, releases[1]}}, secure)
 			r.expectProgram(earlier[0].Path)
 			r.startGoRedis("plain", stockCallers)
@@ -412,5 +406,63 @@ func TestTheBaselineRollsToTodaysBehindTodaysDoors(t *testing.T) {
 			r.expectProgram(earlier[0].Path)
 			r.expectNoProblem()
 		})
+	}
+}
+
+// underTodaysSupervisor returns a program that is another one only when it is run as a host.
+func (s shell) underTodaysSupervisor(host string) string {
+	program := filepath.Join(s.TempDir(), "afloat-v1")
+	s.check(os.WriteFile(program, fmt.Appendf(nil, "#!/bin/sh\n[ $1 = host ] && exec %q \"$@\"\nexec %q \"$@\"\n", host, oldProgram), 0o700))
+	return program
+}
+
+// The baseline admits no host's certificate on its client port, and these hosts have no other.
+func TestClientsBypassADoorThatTheBaselineRefusesUntilAllHostsAreUpgraded(t *testing.T) {
+	earlier := shell{t, t.Context()}.buildBaseline()
+	for _, supervisor := range []string{"the baseline's", "today's"} {
+		t.Run("under "+supervisor+" supervisor", func(t *testing.T) {
+			s, program, folder := newShell(t), earlier[0].Path, t.TempDir()
+			if supervisor == "today's" {
+				program = s.underTodaysSupervisor(program)
+			}
+			r := s.up(local.Options{
+				Hosts: 6, Replicas: 3, Zones: 3, Groups: 8, Prepare: s.withOnlyHostsCertificates(folder),
+				Releases: []supervise.Release{{Name: local.Old, Path: program}, releases[1]},
+			})
+			credential, err := certs.Load(folder + "/elsewhere")
+			r.check(err)
+			sum := int64(0)
+			expectEveryKeyServed := func(client redis.UniversalClient) {
+				t.Helper()
+				defer client.Close()
+				sum++
+				for key := range 64 {
+					if got, err := client.Incr(r.ctx, fmt.Sprint("key-", key)).Result(); err != nil || got != sum {
+						t.Fatalf("key %d is %d, %v; want %d", key, got, err, sum)
+					}
+				}
+			}
+			canary := r.ClientAddrs()[0]
+			r.operate("rollout forward", "--hosts", 1, "--soak", "200ms", "--yes")
+			expectEveryKeyServed(redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{canary}, TLSConfig: credential.ClientConfig()}))
+
+			r.operate("rollout forward", "--soak", "200ms", "--yes")
+			r.eventually("the canary's door is in use", func() bool {
+				client := redis.NewClient(&redis.Options{Addr: canary, TLSConfig: credential.ClientConfig()})
+				defer client.Close()
+				return strings.Contains(client.Info(r.ctx).Val(), "afloat_door:1")
+			})
+			expectEveryKeyServed(redis.NewClient(&redis.Options{Addr: canary, TLSConfig: credential.ClientConfig()}))
+		})
+	}
+}
+
+// withOnlyHostsCertificates makes certificates in a folder, and moves the client's to "elsewhere", where no door finds it.
+func (s shell) withOnlyHostsCertificates(folder string) func(*fleet.Cluster) {
+	return func(c *fleet.Cluster) {
+		c.Certs = folder
+		s.check(c.Save(folder + "/cluster.json"))
+		s.succeeds(newProgram, "certs", "--cluster", folder+"/cluster.json")
+		s.check(os.Rename(folder+"/client", folder+"/elsewhere"))
 	}
 }

@@ -29,6 +29,9 @@ type Port struct {
 	Addr, Name string
 	// Door describes the door inside the host, which runs unless another process has the port.
 	Door kv.DoorOptions
+	// ShowsHostCertificate is as in [DoorOptions]. Seeds are the addresses of some hosts, on which that certificate is tried.
+	ShowsHostCertificate func() bool
+	Seeds                []string
 
 	host    atomic.Pointer[afloat.Host] // nil until Attach
 	stop    context.CancelFunc
@@ -95,7 +98,10 @@ func (p *Port) serve(l net.Listener) error {
 	p.listener = l
 	p.door.Store(door)
 	toDoor := func(conn *net.TCPConn) { door.ServeConn(conn) }
-	p.split = newSplitter(func(conn *net.TCPConn) { p.serveDirect(conn) }, toDoor, toDoor)
+	toHost := func(conn *net.TCPConn) { p.serveDirect(conn) }
+	ctx, stop := context.WithCancel(context.Background())
+	p.stop = stop
+	p.split = newSplitter(toHost, watchRefusals(ctx, p.Door, p.Seeds, p.ShowsHostCertificate).choose(toHost, toDoor), toDoor)
 	p.running.Go(func() { accept(l, p.Door.Logger, p.split.add) })
 	return nil
 }

@@ -54,7 +54,7 @@ func (c *Cluster) DoorPID(id afloat.HostID) (int, error) {
 }
 
 // awaitDoors waits until the doors of some hosts know their cluster, and so can serve without those hosts.
-// It waits only briefly, since a door on a full disk cannot show that.
+// It waits only briefly, since a door on a full disk cannot show that, and hosts of f88932a2 may refuse a door.
 func (c *Cluster) awaitDoors(ctx context.Context, hosts []fleet.Host) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
