@@ -31,6 +31,8 @@ const (
 
 	streamBallast, streamLarge, streamPiped, streamOffered, streamReader = "ballast", "large", "pipelined", "offered", "reader"
 
+	streamDoor = "door"
+
 	notSent, noReply, garbled = "not-sent", "no-reply", "garbled"
 )
 
@@ -47,6 +49,7 @@ type attempt struct {
 	Sole   bool          `json:"sole,omitempty"`   // no other request writes this key
 	Final  bool          `json:"final,omitempty"`  // part of the read-back
 	Stream string        `json:"s,omitempty"`      // empty for the ordinary clients
+	Door   bool          `json:"door,omitempty"`   // it went to the door on that host's port
 	Call   time.Duration `json:"t0"`
 	Return time.Duration `json:"t1"`
 	Reply  string        `json:"r,omitempty"`    // empty for nil
@@ -62,6 +65,8 @@ type group struct {
 	keys map[string]bool   // every key that a write was sent for
 	seen map[string]string // a recent value of each object, for CAS to expect
 	last string            // the sole key that was last acknowledged
+
+	leaders sync.Map // from a host to the leader that it named in its last tagged reply
 }
 
 type load struct {
@@ -86,7 +91,7 @@ func (r *run) newLoad() *load {
 // connect finds the groups. It sends no load yet.
 func (r *run) connect() *load {
 	l := r.newLoad()
-	first := &line{addr: r.hosts[0].ip() + ":7001"}
+	first := r.lineTo(r.hosts[0])
 	defer first.close()
 	slots, err := first.do("CLUSTER", "SLOTS")
 	if must(err); len(slots.items) != r.groups {
@@ -127,10 +132,18 @@ func (l *load) weighDown(g *group, bytes int) {
 	}
 }
 
+// startClients adds to the writers a reader for each host and group, and in each group two clients of doors, one of which pipelines.
 func (l *load) startClients() {
 	for _, g := range l.groups {
 		for _, h := range l.r.all {
 			l.spawn(l.newClient(g, h, false, streamReader), (*client).runReader)
+		}
+		if !l.r.probe && !l.r.ledger {
+			for stream, do := range map[string]func(*client){streamDoor: (*client).runOrdinary, streamPiped: (*client).runPiped} {
+				c := l.newClient(g, l.r.hosts[g.id%len(l.r.hosts)], true, stream)
+				c.door = true
+				l.spawn(c, do)
+			}
 		}
 	}
 	l.startWriters()
@@ -169,14 +182,16 @@ type request struct {
 	args []string
 }
 
-// A client has one request in flight, to one group. One that roams acts like a stock client, and follows MOVED.
+// A client has one request in flight, to one group. One that roams goes to the leader that its home last named, and follows MOVED.
 // One that does not stays with its home, so it keeps asking a replica that is cut off, removed, or has just come back.
+// Both reach the hosts themselves. A third kind uses doors, and takes another after a failure.
 type client struct {
 	*load
 	ctx    context.Context
 	group  *group
 	home   *host
 	roams  bool
+	door   bool
 	stream string
 	random *rand.Rand
 	lines  map[*host]*line
@@ -274,7 +289,7 @@ func (c *client) soleWrite(bytes int) *request {
 func (c *client) request(op, key, value string) *request {
 	g := c.group
 	object, _, _ := strings.Cut(key, "/")
-	r := &request{attempt: attempt{Group: g.id, Object: object, Op: op, Value: digest(value), Stream: c.stream}}
+	r := &request{attempt: attempt{Group: g.id, Object: object, Op: op, Value: digest(value), Stream: c.stream, Door: c.door}}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch op {
@@ -349,12 +364,18 @@ func (l *load) movedTo(a *attempt) *host {
 }
 
 // send makes an attempt, and one more if it is redirected.
-func (c *client) send(r *request, host *host) *attempt {
-	a := c.try(r, host)
+func (c *client) send(r *request, h *host) *attempt {
+	if leader, ok := c.group.leaders.Load(h); ok && c.roams && !c.door {
+		h = leader.(*host)
+	}
+	a := c.try(r, h)
 	if to := c.movedTo(a); to != nil && c.roams {
 		if a = c.try(r, to); c.stream != "" {
 			c.home = to // or most of a flood would be sent twice
 		}
+	}
+	if c.door && a.Error != "" {
+		c.home = c.r.all[c.random.IntN(len(c.r.all))]
 	}
 	if a.Error == "" && r.ID != "" {
 		r.Replay = true
@@ -371,9 +392,14 @@ func (c *client) send(r *request, host *host) *attempt {
 	return a
 }
 
+// lineTo leads to the host itself.
+func (r *run) lineTo(h *host) *line { return &line{addr: h.ip() + ":7001", unmarked: r.probe} }
+
 func (c *client) line(h *host) *line {
 	if c.lines[h] == nil {
-		c.lines[h] = &line{addr: h.ip() + ":7001", readOnly: !c.roams}
+		l := c.r.lineTo(h)
+		l.readOnly, l.unmarked = !c.roams, l.unmarked || c.door
+		c.lines[h] = l
 	}
 	return c.lines[h]
 }
@@ -389,7 +415,18 @@ func (c *client) try(r *request, h *host) *attempt {
 		return c.record(r, h, call, got, err)
 	}
 	got, err := c.line(h).do(args...)
+	if !c.roams && r.Op != opGet {
+		c.group.noteLeader(h, got, c.r.all)
+	}
 	return c.record(r, h, call, got, err)
+}
+
+func (g *group) noteLeader(h *host, tagged reply, all []*host) {
+	if len(tagged.items) == 4 && number(tagged.items[2].text) > 0 {
+		g.leaders.Store(h, all[number(tagged.items[2].text)-1])
+	} else {
+		g.leaders.Delete(h)
+	}
 }
 
 func (l *load) record(r *request, h *host, call time.Duration, got reply, err error) *attempt {
@@ -424,7 +461,7 @@ func (c *client) runReader() {
 	for c.rest(200 * time.Millisecond) {
 		r := c.readLast()
 		reads.Go(func() {
-			l := &line{addr: c.home.ip() + ":7001"}
+			l := c.r.lineTo(c.home)
 			select {
 			case l = <-idle:
 			default:
@@ -493,7 +530,7 @@ func (c *client) runPiped() {
 type offer struct {
 	group            *group
 	through          *host
-	roams            bool
+	roams, door      bool
 	perSecond, bytes int
 }
 
@@ -510,6 +547,9 @@ func (l *load) offer(lasting float64, o offer) {
 			case c = <-idle:
 			default:
 				c = l.newClient(o.group, o.through, o.roams, streamOffered)
+			}
+			if o.door {
+				c.door, c.home = true, o.through
 			}
 			c.send(c.soleWrite(o.bytes), c.home)
 			idle <- c

@@ -116,4 +116,18 @@ const (
 	pStalledClients    promise = 110
 	pHeirMayDie        promise = 111
 	pDamagedWayBack    promise = 112
+	pNeverRedirects    promise = 113
+	pBehindDoors       promise = 114
+	pNoLongWait        promise = 115
+	pDoorUpgrade       promise = 116
+	pBatches           promise = 117
+	pNoQuorumTold      promise = 118
+	pRecordedRecovery  promise = 119
+	pAnotherCluster    promise = 120
+	pSalvage           promise = 121
+	pRestoredMemory    promise = 122
+	pToken             promise = 123
+	pNamedBuilds       promise = 124
+	pEarlierFleet      promise = 125
+	pOneProcess        promise = 126
 )

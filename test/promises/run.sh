@@ -1,7 +1,7 @@
 #!/bin/bash
 # Checks a build against PROMISES.md and ADDED.md. See README.md.
 #
-#   [SEED=n] run.sh CHECKOUT OUTDIR [stage...]
+#   [SEED=n] [AT_ONCE=stages] [CORES=each] [MEMORY=GiB] run.sh CHECKOUT OUTDIR [stage...]
 #
 # Exit status: 0 if nothing is broken, 1 if a promise is, 2 if the rig could not judge.
 set -u
@@ -9,7 +9,7 @@ set -u
 [ "$(id -u)" = 0 ] || { echo "$0: needs root, for namespaces and loop devices" >&2; exit 2; }
 here=$(dirname "$(realpath "$0")") bin=$(realpath -m "$1/bin") out=$(realpath -m "$2")
 shift 2
-for tool in "$bin/afloat" "$bin/afloat-v1" go ip tc nft unshare nsenter setpriv prlimit mkfs.ext4 chattr fallocate fsfreeze /usr/bin/python3; do
+for tool in "$bin/afloat" "$bin/afloat-v1" go ip tc nft unshare nsenter setpriv taskset prlimit mkfs.ext4 chattr fallocate fsfreeze /usr/bin/python3; do
 	command -v "$tool" >/dev/null || { echo "$0: $tool is missing" >&2; exit 2; }
 done
 mkdir -p "$out" && (cd "$here" && GOWORK=off go build -buildvcs=false -o "$out/rig" .) || exit 2
@@ -22,7 +22,7 @@ build() { CGO_ENABLED=0 go build -C "$bin/.." -buildvcs=false -o "$out/bin/$1" "
 build afloat-planted -overlay "$out/bin/overlay.json" ./cmd/afloat && build probe -overlay "$out/bin/overlay.json" ./examples/probe &&
 	build ledger-v1 -tags ledger_v1 ./examples/ledger && build ledger-v2 ./examples/ledger || exit 2
 
-# Three stages need more, which takes a while to make.
+# Some stages need more, which takes a while to make.
 chosen() { grep -qx "$1" <<<"$stages"; }
 if chosen clocks; then
 	runtime=$(cd "$bin/.." && go env GOROOT)/src/runtime
@@ -32,14 +32,14 @@ if chosen clocks; then
 			"$runtime/rig_clock.go" "$here/testdata/clock.go" cmd/afloat/clocked.go "$here/testdata/clocked.go" >"$out/bin/clocks.json" &&
 		build afloat-clocked -trimpath -overlay "$out/bin/clocks.json" ./cmd/afloat || exit 2
 fi
-if chosen earlier-build; then
+if chosen 'earlier-.*' || chosen behind-doors-level-2; then
 	earlier=$out/bin/earlier
 	mkdir -p "$earlier/source" && git -C "$here/../.." archive "${EARLIER:-f88932a2}" | tar -xC "$earlier/source" &&
 		CGO_ENABLED=0 go build -C "$earlier/source" -buildvcs=false -trimpath -o "$earlier/afloat" ./cmd/afloat &&
 		CGO_ENABLED=0 go build -C "$earlier/source" -buildvcs=false -trimpath -tags afloat_v1 -o "$earlier/afloat-v1" ./cmd/afloat || exit 2
 	rm -rf "$earlier/source"
 fi
-if chosen node-clients; then
+if chosen node-clients || chosen 'behind-doors.*'; then
 	cp "$here"/../e2e/testdata/clients/package*.json "$out/bin" && npm ci --prefix "$out/bin" --prefer-offline --no-audit --no-fund >/dev/null || exit 2
 fi
 
@@ -54,16 +54,12 @@ clean_up() {
 trap clean_up EXIT
 trap 'exit 2' INT TERM HUP
 
-for stage in $stages; do
-	rm -rf "${out:?}/$stage" && mkdir "$out/$stage" || exit 2
-	# The shell is the namespace's first process, and reaps orphans.
-	setpriv --pdeathsig KILL unshare --net --mount --pid --fork --mount-proc --kill-child \
-		bash -c '"$@"; exit $?' - "$out/rig" stage "$stage" "$out/bin" "$out/$stage" "$tag" "${SEED:-1}" &
-	child=$!
-	wait "$child"
-	child=
-	clean_up
-done
+half=$(awk '/^MemAvailable:/ { print int($2 / 2^21) }' /proc/meminfo)
+# shellcheck disable=SC2086
+setpriv --pdeathsig KILL "$out/rig" run "$out" "$tag" "${SEED:-1}" "${AT_ONCE:-8}" "${CORES:-4}" "${MEMORY:-$half}" $stages &
+child=$!
+wait "$child" || exit 2
+child=
 # shellcheck disable=SC2086
 "$out/rig" table "$here" "$out" $stages | tee "$out/result.txt"
 exit "${PIPESTATUS[0]}"

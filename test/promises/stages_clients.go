@@ -21,12 +21,14 @@ import (
 )
 
 // stalledClients has clients stall at one host, in the middle of a command or of its replies, while others of that host go on.
-func stalledClients(r *run) {
+// All of them are the door's clients, or all are the host's own.
+func stalledClients(door bool) func(*run) { return func(r *run) { r.stallClients(door) } }
+
+func (r *run) stallClients(door bool) {
 	r.found(shape{groups: 2, size: 3, voters: 3, start: pick(r, "v1", "v2")})
 	l := r.ordinaryLoad(1)
 	h := r.leader(1)
-	pid := r.process(h)
-	before := residentKiB(pid)
+	before := r.resident(h)
 	c := l.newClient(l.groups[0], h, true, streamBallast)
 	defer c.close()
 	large, small := c.group.tag+"stalled-large", c.group.tag+"stalled-small"
@@ -37,6 +39,9 @@ func stalledClients(r *run) {
 		for range n {
 			conn, err := net.Dial("tcp", h.ip()+":7001")
 			must(err)
+			if !door {
+				io.WriteString(conn, directMark)
+			}
 			conn.SetDeadline(time.Now().Add(50 * time.Millisecond))
 			if n, _ := io.WriteString(conn, text); n == 0 { // the host need not take it all, but the rig's own time may have run out first
 				r.count("stalled client that began late")
@@ -52,7 +57,9 @@ func stalledClients(r *run) {
 		conns := stallers()
 		sleep(1)
 		during := interval{now(), now() + 4*time.Second}
-		each([]int{100, 100 << 10}, func(bytes int) { l.offer(4, offer{group: c.group, through: h, perSecond: 20, bytes: bytes}) })
+		each([]int{100, 100 << 10}, func(bytes int) {
+			l.offer(4, offer{group: c.group, through: h, door: door, roams: door, perSecond: 20, bytes: bytes})
+		})
 		each(conns, func(conn net.Conn) { conn.Close() })
 		r.judges = append(r.judges, func(history []*attempt) {
 			counts, total := outcomes(history, during, offered)
@@ -78,7 +85,7 @@ func stalledClients(r *run) {
 	r.mark("many clients stall near the end of a value", pImpaired)
 	conns := stall(senders, header(1<<20)+strings.Repeat("x", 1000<<10))
 	sleep(1)
-	grown := residentKiB(pid) - before
+	grown := r.resident(h) - before
 	r.note("with %d unfinished values of 1 MiB, the host has grown by %d MiB", senders, grown>>10)
 	r.expect(pBoundedMemory, grown <= mostKiB, "with %d unfinished values of 1 MiB, the host has grown by %d MiB", senders, grown>>10)
 	deadline := time.Now().Add(30*time.Second + replyTimeout)

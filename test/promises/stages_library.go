@@ -37,7 +37,7 @@ func (r *run) foundProbe(s shape) *load {
 
 // ask sends one command on a connection of its own. An error is returned as its text, behind a minus.
 func ask(h *host, format string, args ...any) string {
-	l := &line{addr: h.ip() + ":7001"}
+	l := &line{addr: h.ip() + ":7001", unmarked: true}
 	defer l.close()
 	var got reply
 	err := l.send(pipedTimeout, strings.Fields(fmt.Sprintf(format, args...)))

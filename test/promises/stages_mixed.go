@@ -94,8 +94,7 @@ func recoveryInRollout(r *run) {
 // earlierBuild has hosts that were built from the commit that run.sh names, beside those of today.
 // Its old release goes to today's new one and back. Then its new release is replaced by today's, put back, and replaced again.
 func earlierBuild(r *run) {
-	const earlier = "earlier/"
-	r.found(shape{groups: 8, start: "v1", programs: []string{r.install("v1", earlier+oldProgram, ""), r.install("v2", newProgram, "")}})
+	r.found(shape{groups: 8, start: "v1", lacksDoors: true, programs: []string{r.install("v1", earlier+oldProgram, ""), r.install("v2", newProgram, "")}})
 	r.ordinaryLoad(16)
 	builds := func() (list []string) {
 		for _, h := range r.hosts {

@@ -41,20 +41,21 @@ func givenUpHosts(r *run) {
 		h.mayDie = true
 		shell("cd %s; mkdir copy; cp -a disk/store runtime copy", h.disk.root)
 	})
-	// Whom a host asks first is chance, so the first return is played several times. The last lasts.
+	// Whom a host asks first is chance, so the first return is played several times. The last lasts. See recovery for the tallies.
 	for _, lasting := range []float64{1.5, 1.5, 1.5, 1.5, 1.5, 1.5, 6} {
 		each(lost, r.start)
 		r.count("return of hosts that were given up")
 		sleep(lasting)
 		r.kill(lost...)
 		each(lost, func(h *host) {
-			shell("cd %s; rm -rf disk/store runtime; cp -a copy/store disk; cp -a copy/runtime .", h.disk.root)
+			shell("cd %s; rm -rf disk/store runtime; cp -a copy/store disk; cp -a copy/runtime .; rm -f runtime/*.tallies", h.disk.root)
 		})
 	}
 	r.insist(pRecovery, "repair --yes --dead %s", ids(lost))
 }
 
-// drill rehearses docs/backup.md on a spare machine that cannot reach the fleet. Later it can, for five seconds, while the real host of its id is down.
+// drill rehearses docs/backup.md on a spare machine that cannot reach the fleet. Later it can,
+// while the real host of its id is up, and then while that is down. The live fleet must not even pause.
 func drill(r *run) {
 	r.found(shape{groups: 4, spares: 1, start: pick(r, "v2", "committed")})
 	r.ordinaryLoad(1)
@@ -65,7 +66,7 @@ func drill(r *run) {
 	r.in(machine.ns(), "ip addr add %s/32 dev lo", real.ip())
 	twin := &host{id: real.id, disk: machine.disk}
 	shell("cp %s/backup %s", real.disk.root, machine.disk.root)
-	r.importBackup(twin)
+	r.importWith(twin, "")
 	r.launch(machine, slices.Concat([]string{"--net=" + r.netns(machine.ns()), r.bin + "/" + newProgram}, r.hostArgs(twin)))
 	rehearse := func(format string, args ...any) {
 		ctx, cancel := context.WithTimeout(context.Background(), healLimit)
@@ -85,16 +86,19 @@ func drill(r *run) {
 		rehearse("group recover --yes --group %d --dead %s", id, ids(without(r.hosts, real)))
 	}
 
-	// Replicas may stop until they are restarted.
-	r.mark("the spare machine reaches the fleet", 0, pDrill)
+	r.mark("the spare machine reaches the fleet", pAnotherCluster, pDrill, pAnotherCluster)
 	r.count("drill that reaches the fleet")
-	for _, h := range r.hosts {
-		h.mayDie = true
-	}
-	r.kill(real)
 	r.drop()
+	sleep(3)
+	r.kill(real)
 	sleep(5)
-	r.kill(r.all...)
-	each(r.hosts, r.start)
-	r.heal(pDrill)
+	s := r.status()
+	untouched := s.all(without(r.hosts, real), func(h hostStatus) bool { return h.Replicas.Stopped+h.Replicas.Stale == 0 && h.Replicas.Total > 0 })
+	r.expect(pAnotherCluster, untouched && s.ClusterID == r.clusterID, "beside a drill, the live hosts are %+v", s.Hosts)
+	r.kill(machine)
+	r.start(real)
+	r.heal(pDrill, pAnotherCluster)
+	for _, h := range r.hosts {
+		r.expect(pDrill, len(setAside(h)) == 0, "after a drill, host %d has set aside %v", h.id, setAside(h))
+	}
 }

@@ -10,19 +10,48 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// process returns the host itself, and not its supervisor.
-func (r *run) process(h *host) int { return slices.Max(r.processes(h)) }
+// running returns those of a machine's processes that were started with a command: host, door or supervise.
+func (r *run) running(h *host, command string) []int {
+	return slices.DeleteFunc(r.processes(h), func(pid int) bool {
+		line, _ := os.ReadFile(fmt.Sprint("/proc/", pid, "/cmdline")) // one that has ended has none
+		words := strings.Split(string(line), "\x00")
+		return len(words) < 2 || words[1] != command
+	})
+}
 
-var resident = regexp.MustCompile(`VmRSS:\s*(\d+) kB`)
+// process returns the host itself, and not its supervisor or its door.
+func (r *run) process(h *host) (pid int) {
+	if persist(func() error {
+		if pids := r.running(h, "host"); len(pids) > 0 {
+			pid = slices.Max(pids)
+			return nil
+		}
+		return os.ErrNotExist
+	}) != nil {
+		r.giveUp([]promise{pHeals}, "host %d has no process", h.id)
+	}
+	return pid
+}
+
+// resident is the memory of all of a machine's processes.
+func (r *run) resident(h *host) (kib int64) {
+	for _, pid := range r.processes(h) {
+		kib += residentKiB(pid)
+	}
+	return kib
+}
+
+var residentLine = regexp.MustCompile(`VmRSS:\s*(\d+) kB`)
 
 func residentKiB(pid int) int64 {
 	status, _ := os.ReadFile(fmt.Sprint("/proc/", pid, "/status"))
-	if m := resident.FindSubmatch(status); m != nil {
+	if m := residentLine.FindSubmatch(status); m != nil {
 		return number(string(m[1]))
 	}
 	return 0 // it has died, which its log shows
@@ -71,10 +100,9 @@ func strangers(r *run) {
 	huge := &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519}, GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		return &tls.Certificate{Certificate: [][]byte{make([]byte, 255<<10)}, PrivateKey: operatorTLS.Certificates[0].PrivateKey}, nil
 	}}
-	pid := r.process(h)
-	before := residentKiB(pid)
+	before := r.resident(h)
 	leave := crowd(h, ":7001", handshakes, func(conn net.Conn) { tls.Client(&stalling{conn, 250 << 10}, huge).Handshake() })
-	grown := residentKiB(pid) - before
+	grown := r.resident(h) - before
 	leave()
 	r.note("%d unfinished handshakes took %d MiB", handshakes, grown>>10)
 	r.expect(pStrangers, grown <= handshakes*mostKiB, "%d unfinished handshakes took %d KiB each", handshakes, grown/handshakes)
@@ -86,6 +114,11 @@ func strangers(r *run) {
 		leave := crowd(h, port, 4500, func(net.Conn) {})
 		c := l.newClient(l.groups[0], h, false, "")
 		read := c.send(c.readLast(), h)
+		c.close()
+		c = l.newClient(l.groups[0], h, true, streamDoor)
+		if c.door = true; read.Error == "" {
+			read = c.send(c.readLast(), h)
+		}
 		c.close()
 		err := h.get("report", new(any))
 		r.expectInTime(pStrangers, interval{s.From, now()}, read.Error == "" && err == nil, "with strangers at port %s, a new client's read ended thus: %v; and an operator's: %v", port, read, err)

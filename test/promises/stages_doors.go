@@ -1,0 +1,217 @@
+package main
+
+// In these stages stock clients stay behind doors, and must notice nothing but a delay.
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const sideDoor, sidePort, sideMetrics = "127.0.0.1", 6379, "127.0.0.1:6380"
+
+// These hit the host's process, and leave its door alone.
+var (
+	hostKilled = fault{name: "kill behind a door", bound: pOneElection, strike: func(r *run, h *host) {
+		h.mayDie = true
+		syscall.Kill(r.process(h), syscall.SIGKILL)
+		sleep(1)
+	}}
+	hostFrozen = fault{name: "freeze behind a door", bound: pImpaired, strike: func(r *run, h *host) {
+		pid := r.process(h)
+		syscall.Kill(pid, syscall.SIGSTOP)
+		time.Sleep(r.between(5.5, 7)) // beyond any of these clients' timeouts
+		syscall.Kill(pid, syscall.SIGCONT)
+	}}
+)
+
+// openDoors starts a door beside the rig, and stock clients at that and at the hosts' doors. Those at the hosts' can be sent away.
+func (r *run) openDoors() (leaveHosts func()) {
+	line := fmt.Sprintf("door --listen %s:%d --metrics %s --pidfile %s/door.pid", sideDoor, sidePort, sideMetrics, r.scratch())
+	if r.tls {
+		line += fmt.Sprintf(" --tls-cert %[1]s/tls.crt --tls-key %[1]s/tls.key", r.certs()+"/host-1")
+	}
+	log, err := os.Create(r.out + "/door.log")
+	must(err)
+	door := r.command(r.load.ctx, nil, newProgram, line)
+	door.Stdout, door.Stderr, door.Cancel = log, log, nil
+	must(door.Start())
+	go door.Wait()
+	if !r.becomes(returnLimit, func(fleetStatus) bool { return r.sideDoorProcess() != 0 && r.batches() >= 0 }) {
+		r.giveUp([]promise{pBehindDoors}, "`afloat door` did not start")
+	}
+	var doors []string
+	for _, h := range r.hosts {
+		doors = append(doors, h.ip())
+	}
+	c := r.newCrowd()
+	c.enter(sidePort, sideDoor)
+	leaveHosts = c.enter(7001, doors...)
+	sleep(3)
+	return leaveHosts
+}
+
+func (r *run) sideDoorProcess() int {
+	text, _ := os.ReadFile(r.scratch() + "/door.pid") // it may not be written yet
+	return int(number(strings.TrimSpace(string(text))))
+}
+
+var batchesLine = regexp.MustCompile(`(?m)^\w+_batches_total\S* (\d+)`)
+
+// batches is how many the door beside the rig says that it has sent, or -1.
+func (r *run) batches() int64 {
+	resp, err := (&http.Client{Timeout: replyTimeout}).Get("http://" + sideMetrics + "/metrics")
+	if err != nil {
+		return -1
+	}
+	defer resp.Body.Close()
+	text, _ := io.ReadAll(resp.Body) // without the line there is no count
+	if found := batchesLine.FindSubmatch(text); found != nil {
+		return number(string(found[1]))
+	}
+	return -1
+}
+
+// upgradeDoors has every door hand over to a new process, while a host is frozen, so that commands are in flight.
+func (r *run) upgradeDoors(phase string) {
+	r.inject(phase, fault{name: "upgrade of all doors", bound: pImpaired, strike: func(r *run, frozen *host) {
+		pid := r.process(frozen)
+		syscall.Kill(pid, syscall.SIGSTOP)
+		thaw := time.AfterFunc(3*time.Second, func() { syscall.Kill(pid, syscall.SIGCONT) })
+		side, before := r.sideDoorProcess(), map[*host][]int{}
+		for _, h := range r.hosts {
+			before[h] = r.running(h, "door")
+			syscall.Kill(r.running(h, "supervise")[0], syscall.SIGHUP)
+		}
+		if side == 0 {
+			r.giveUp([]promise{pDoorUpgrade}, "the door beside the rig has no process id")
+		}
+		syscall.Kill(side, syscall.SIGHUP)
+		from := now()
+		// An old door stays for its TLS connections.
+		done := r.becomes(2*returnLimit, func(fleetStatus) bool {
+			return r.sideDoorProcess() != side && !slices.ContainsFunc(r.hosts, func(h *host) bool {
+				doors := r.running(h, "door")
+				return len(without(doors, before[h]...)) == 0 || !r.tls && len(doors) > 1
+			})
+		})
+		r.expectInTime(pDoorUpgrade, interval{from, now()}, done, "%v after SIGHUP, some door had not handed over", 2*returnLimit)
+		thaw.Reset(0)
+		sleep(1)
+	}}, r.anyLeader(), pDoorUpgrade)
+}
+
+func (r *run) anyLeader() *host { return r.leader(1 + r.random.IntN(r.groups)) }
+
+func (r *run) strikeBehindDoors(phase string) {
+	for _, f := range shuffled(r, hostKilled, hostKilled, hostFrozen) {
+		sleep(1)
+		r.inject(phase, f, r.anyLeader())
+	}
+	r.upgradeDoors(phase)
+}
+
+// strikeMachines takes hosts' doors with them, so only the door beside the rig may have clients.
+func (r *run) strikeMachines(phase string) {
+	for _, f := range shuffled(r, killed, paused, unpowered, cut, mute, deaf) {
+		sleep(1)
+		r.inject(phase, f, r.anyLeader())
+	}
+}
+
+func (r *run) roll(line string) {
+	r.mark("rollout "+line, pOneElection, pStockClients)
+	r.insist(pRunAgain, "rollout %s", line)
+}
+
+// commitToBatches has pipelines under way while the groups go to level 3.
+func (r *run) commitToBatches() {
+	n := r.batches()
+	r.expect(pBatches, n == 0, "before level 3 was committed, a door had sent %d batches", n)
+	r.featuresFrom = min(r.featuresFrom, now())
+	r.roll("commit --yes")
+	r.expectBatches()
+}
+
+func (r *run) expectBatches() {
+	r.expect(pBatches, r.becomes(returnLimit, func(fleetStatus) bool { return r.batches() > 0 }), "at level 3, a door sent no batch in %v", returnLimit)
+}
+
+// behindDoors goes from level 1 to level 3, by way of a rollback.
+func behindDoors(r *run) {
+	r.found(shape{groups: 4, start: "v1"})
+	r.ordinaryLoad(1)
+	leaveHosts := r.openDoors()
+	r.strikeBehindDoors("level 1")
+	for _, direction := range []string{"forward", "back", "forward"} {
+		r.roll(direction)
+	}
+	r.commitToBatches()
+	r.strikeBehindDoors("level 3")
+	leaveHosts()
+	r.strikeMachines("level 3")
+	r.withoutQuorum()
+}
+
+// behindDoorsAtLevel2 has a fleet that the earlier build has committed, and which then comes to today's build and to level 3.
+func behindDoorsAtLevel2(r *run) {
+	r.found(shape{groups: 4, start: "committed", programs: []string{r.install("v1", earlier+oldProgram, ""), r.install("v2", earlier+newProgram, "")}})
+	r.ordinaryLoad(1)
+	leaveHosts := r.openDoors()
+	r.inject("the earlier build", hostKilled, r.anyLeader())
+	r.install("v2", newProgram, "")
+	r.roll("restart")
+	r.strikeBehindDoors("level 2")
+	leaveHosts()
+	r.strikeMachines("level 2")
+	r.commitToBatches()
+	r.inject("level 3", killed, r.anyLeader())
+}
+
+func behindDoorsWithTLS(r *run) {
+	r.found(shape{groups: 4, size: 3, voters: 3, tls: true, start: "v1"})
+	r.ordinaryLoad(1)
+	leaveHosts := r.openDoors()
+	r.roll("forward")
+	r.commitToBatches()
+	r.strikeBehindDoors("level 3")
+	r.roll("restart")
+	leaveHosts()
+	r.strikeMachines("level 3")
+}
+
+// withoutQuorum sends the clients away, and asks a door while three of five hosts are frozen. It must answer before a client would send again.
+func (r *run) withoutQuorum() {
+	r.mark("three hosts are frozen", 0)
+	r.load.stop()
+	hosts := shuffled(r, r.hosts...)
+	r.signal(syscall.SIGSTOP, hosts[:3]...)
+	sleep(2)
+	each([]*host{hosts[3], hosts[4]}, func(h *host) {
+		c := r.load.newClient(r.load.groups[0], h, true, streamDoor)
+		defer c.close()
+		c.door = true
+		l, from := c.line(h), now()
+		for _, w := range []*request{c.soleWrite(10), c.readLast()} {
+			var got reply
+			call, err := now(), l.send(resendTimeout, w.args)
+			if err == nil {
+				got, err = l.receive()
+			}
+			a := c.record(w, h, call, got, err)
+			r.expectInTime(pNoLongWait, interval{call, now()}, err == nil, "without a quorum, a door left a client waiting: %v", a)
+		}
+		info := ask(h, "CLUSTER INFO")
+		r.expectInTime(pNoQuorumTold, interval{from, now()}, strings.Contains(info, "cluster_state:fail"), "without a quorum, CLUSTER INFO said %q", info)
+	})
+	r.signal(syscall.SIGCONT, hosts[:3]...)
+	r.heal()
+	told := r.becomes(returnLimit, func(fleetStatus) bool { return strings.Contains(ask(hosts[3], "CLUSTER INFO"), "cluster_state:ok") })
+	r.expect(pNoQuorumTold, told, "%v after the quorum had returned, CLUSTER INFO did not say so", returnLimit)
+}
