@@ -28,17 +28,25 @@ func flip(name string, at int) {
 
 // flipInLog turns one bit where a backend's log has a key, and reports whether it has.
 func flipInLog(h *host, backend, key string) bool {
+	name, at := findInLog(h, backend, key)
+	if name != "" {
+		flip(name, at+len(key)/2)
+	}
+	return name != ""
+}
+
+// findInLog returns the newest file of a backend's log that has a text, or nothing.
+func findInLog(h *host, backend, key string) (file string, at int) {
 	for _, pattern := range []string{"/*.log", "/*/*.log"} {
 		names, _ := filepath.Glob(h.store() + "/" + backend + "-*" + pattern)
 		for _, name := range slices.Backward(names) {
 			data, err := os.ReadFile(name)
 			if at := bytes.Index(data, []byte(key)); err == nil && at >= 0 {
-				flip(name, at+len(key)/2)
-				return true
+				return name, at
 			}
 		}
 	}
-	return false
+	return "", 0
 }
 
 // stop ends a host in good order.

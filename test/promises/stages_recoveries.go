@@ -102,3 +102,95 @@ func drill(r *run) {
 		r.expect(pDrill, len(setAside(h)) == 0, "after a drill, host %d has set aside %v", h.id, setAside(h))
 	}
 }
+
+// cutOffRecovery ends `group recover` at each of its steps. The survivor then dies, and the two that were given up return as a majority.
+// Whichever side serves, clients must see one history. The directory is on other hosts, and never lacks a quorum.
+func cutOffRecovery(r *run) {
+	r.found(shape{groups: 1, size: 6, voters: 3, start: pick(r, "v1", "v2", "committed"),
+		placement: map[string]any{"directory": []int{1, 2, 3}, "groups": [][]int{{4, 5, 6}}}})
+	l := r.ordinaryLoad(1)
+	const early, again, replaced, recorded = "before the rebuild", "before the record, and is run again", "before the record, and its survivor is lost", "once the survivor serves"
+	for _, when := range shuffled(r, early, again, replaced, recorded) {
+		hosts := shuffled(r, r.hosts[3:]...)
+		lost, survivor := hosts[:2], hosts[2]
+		for _, h := range hosts {
+			h.mayDie = true
+		}
+		// One is lost first, so every saved write is on the survivor.
+		r.mark(fmt.Sprint("host ", lost[0], " is lost"), pOneElection)
+		r.kill(lost[0])
+		sleep(2)
+		r.mark(fmt.Sprintf("host %v is lost, and a recovery on host %v is cut off %s", lost[1], survivor, when), 0, pRecordedRecovery)
+		r.count("recovery that is cut off")
+		r.kill(lost[1])
+		sleep(3)
+		incarnation := func() uint64 {
+			var v groupView
+			survivor.get("groups/1", &v) // without an answer it has none
+			return v.Incarnation
+		}
+		before, from := incarnation(), now()
+		line := fmt.Sprintf("group recover --yes --group 1 --dead %s", ids(lost))
+		ordered := r.watchFor("POST /v1/group/recover")
+		op := r.begin("%s", line)
+		ordered()
+		switch when {
+		case early: // the survivor first asks its peers, for an election timeout
+			r.kill(survivor)
+			op.interrupt()
+			r.start(survivor)
+		case recorded:
+			for !l.servedSince(l.groups[0], from) && now() < from+healLimit {
+				sleep(0.002)
+			}
+			op.interrupt()
+		default:
+			mend := blind("ip daddr " + addresses(r.hosts[:3]) + " tcp dport 7201")
+			if !r.becomes(returnLimit, func(fleetStatus) bool { return !slices.Contains([]uint64{0, before}, incarnation()) }) {
+				r.doubt("the survivor was not rebuilt: %s", tail(op.out.String()))
+			}
+			op.interrupt()
+			mend()
+			r.kill(survivor) // a restart must not take it for recorded
+			r.start(survivor)
+		}
+		sleep(3)
+		served := l.servedSince(l.groups[0], from)
+		r.expect(pRecordedRecovery, served == (when == recorded), "a recovery was cut off %s, and the survivor served: %v", when, served)
+		if when == again {
+			r.insist(pRecordedRecovery, "%s", line)
+			sleep(1)
+		}
+
+		r.mark(fmt.Sprintf("host %v dies, and hosts %v return", survivor, lost), 0, pRecordedRecovery, pGivenUp)
+		r.kill(survivor)
+		each(lost, r.start)
+		sleep(5)
+		if when == replaced {
+			r.wipeDisk(survivor)
+		}
+		if when == early || when == replaced {
+			r.start(survivor)
+			r.heal(pRecordedRecovery)
+			continue
+		}
+		r.kill(lost...)
+		r.start(survivor)
+		r.afloat("%s", line) // it may have nothing left to do
+		r.readmit(pRecordedRecovery, lost, r.start, 1)
+	}
+}
+
+// watchFor returns a function that waits until the operator has sent a request with this beginning.
+func (r *run) watchFor(request string) (wait func()) {
+	shell("nft add table ip watch; nft add chain ip watch out '{ type filter hook output priority 0; }'; nft add rule ip watch out tcp dport 7201 @th,256,128 %#x @th,384,32 %#x counter",
+		request[:16], request[16:20]) // after a header of 32 bytes
+	return func() {
+		defer shell("nft delete table ip watch")
+		for deadline := now() + healLimit; exec.Command("sh", "-c", "nft list table ip watch | grep -q 'packets 0'").Run() == nil; sleep(0.02) {
+			if now() > deadline {
+				r.giveUp([]promise{pRecovery}, "the operator's command did not send %s in %v", request, healLimit)
+			}
+		}
+	}
+}
