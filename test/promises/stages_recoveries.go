@@ -176,8 +176,10 @@ func cutOffRecovery(r *run) {
 		}
 		r.kill(lost...)
 		r.start(survivor)
+		r.expect(pRecordedRecovery, l.resumesWithin(returnLimit, func() {}), "the survivor of a recorded recovery did not serve in %v after a restart", returnLimit)
 		r.afloat("%s", line) // it may have nothing left to do
-		r.readmit(pRecordedRecovery, lost, r.start, 1)
+		each(lost, r.start)
+		r.readmit(pRecordedRecovery, lost, func(*host) {}, 1)
 	}
 }
 

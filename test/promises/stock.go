@@ -31,6 +31,9 @@ var (
 // resendTimeout is when the most impatient of these clients, at its newest, sends a command again.
 const resendTimeout = 5 * time.Second
 
+// A pipeline of up to this many commands must be done at any level.
+const shortPipeline = 40
+
 // A route is a stock client, and the door that it is given.
 type route struct {
 	Library string
@@ -184,7 +187,7 @@ func (c *crowd) call(ctx context.Context, w route, send func(*exchange) []string
 	step := 0
 	for ctx.Err() == nil {
 		e := &exchange{route: w, Caller: caller, Call: now()}
-		for range []int{1, 1, 1, 1, 2, 3, 5, 8, 13, 40, 1 + random.IntN(400)}[random.IntN(11)] {
+		for range []int{1, 1, 1, 1, 2, 3, 5, 8, 13, shortPipeline, 1 + random.IntN(400)}[random.IntN(11)] {
 			e.Commands = append(e.Commands, [][]string{{"INCR", key("a")}, {"GET", key("a")}, {"SET", key("b"), fmt.Sprint(step/4 + 1)}, {"GET", key("b")}}[step%4])
 			step++
 		}
@@ -233,11 +236,19 @@ func (c *crowd) watch(w route, h *host, key func(string) string) {
 	c.r.expect(pBehindDoors, read[0] <= read[1], "behind %v, host %v read %s as %d, and then %s as %d", w, h, key("b"), read[0], key("a"), read[1])
 }
 
+// tooLong reports whether a door has refused the rest of a long pipeline, as docs/kv.md says that it must. Below level 3 a slot's commands
+// commit one by one, and go-redis and node-redis give up on all of them after 5 s.
+func (c *crowd) tooLong(e *exchange) bool {
+	failure := slices.IndexFunc(e.Replies, failed)
+	return len(e.Commands) > shortPipeline && e.Call < c.r.batchesFrom && e.Return-e.Call >= 3*time.Second && (e.Library == "go-redis" || e.Library == "node-redis") &&
+		strings.Contains(e.Replies[failure], "ERR not run: its turn did not come")
+}
+
 // judge replays each caller's commands. An error ends a caller, so it is held against its door once.
 func (c *crowd) judge() {
 	r, values, told := c.r, map[string]string{}, map[string]bool{}
 	first := func(kind string, e *exchange) bool {
-		kind += r.spanAt(e.Return).Text
+		kind += e.Library + r.spanAt(e.Return).Text
 		defer func() { told[kind] = true }()
 		return !told[kind]
 	}
@@ -252,6 +263,9 @@ func (c *crowd) judge() {
 			}
 			next, want := apply(values[args[1]], a)
 			switch got := e.Replies[i]; {
+			case failed(got) && c.tooLong(e):
+				r.Counts["commands refused in long pipelines below level 3"]++
+				continue
 			case failed(got):
 				if r.Counts["errors of stock clients"]++; i == failure && first("error", e) {
 					r.expectInTime(pBehindDoors, during, false, "%s failed at %v: %.200s", where, args, got)
@@ -266,14 +280,14 @@ func (c *crowd) judge() {
 			r.Counts["answers"]++
 			r.Counts["answers to stock clients"]++
 		}
-		// A longer pipeline may rightly take longer, since a client's timeout is for each reply.
-		if took := e.Return - e.Call; len(e.Commands) == 1 {
+		// The timeout of redis-py is for each reply, and a Node client's command may wait behind another caller's pipeline.
+		if took := e.Return - e.Call; e.Library == "go-redis" || e.Library == "redis-py" && len(e.Commands) == 1 {
 			if longest = max(longest, took); took < resendTimeout || first("wait", e) {
 				r.expectInTime(pNoLongWait, during, took < resendTimeout, "%s waited %v", where, round(took))
 			}
 		}
 	}
-	if r.note("answers: %s; the longest wait for one command: %v", show(answers), round(longest)); len(answers) < 4 {
+	if r.note("answers: %s; the longest wait that counts against a timeout: %v", show(answers), round(longest)); len(answers) < 4 {
 		r.doubt("some library had no answer")
 	}
 	keep(r, "stock.jsonl.gz", c.record)
