@@ -237,10 +237,10 @@ func (c *crowd) watch(w route, h *host, key func(string) string) {
 }
 
 // tooLong reports whether a door has refused the rest of a long pipeline, as docs/kv.md says that it must. Below level 3 a slot's commands
-// commit one by one, and go-redis and node-redis give up on all of them after 5 s.
+// commit one by one, and go-redis gives up on all of them after 5 s.
 func (c *crowd) tooLong(e *exchange) bool {
 	failure := slices.IndexFunc(e.Replies, failed)
-	return len(e.Commands) > shortPipeline && e.Call < c.r.batchesFrom && e.Return-e.Call >= 3*time.Second && (e.Library == "go-redis" || e.Library == "node-redis") &&
+	return len(e.Commands) > shortPipeline && e.Call < c.r.batchesFrom && e.Return-e.Call >= 3*time.Second && e.Library == "go-redis" &&
 		strings.Contains(e.Replies[failure], "ERR not run: its turn did not come")
 }
 
