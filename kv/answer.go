@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kv/internal/command"
+	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
 // maxReplyBytes fits the topology of the largest cluster.
@@ -37,16 +39,16 @@ func (a *answer) err() error {
 
 // readAnswer reads the reply to a tagged command: the tag, an index, the leader, and the reply itself.
 func readAnswer(in *bufio.Reader) (tag uint64, a answer, err error) {
-	line, err := readLine(in)
+	line, err := resp.ReadLine(in)
 	switch {
 	case err != nil:
 		return 0, a, err
 	case string(line) != "*4":
-		return 0, a, fmt.Errorf("%w: the server said %.80q", errProtocol, line)
+		return 0, a, fmt.Errorf("%w: the server said %.80q", resp.ErrProtocol, line)
 	}
 	var head [3]uint64
 	for i := range head {
-		if head[i], err = readHeader(in, ':', math.MaxUint64); err != nil {
+		if head[i], err = resp.ReadHeader(in, ':', math.MaxUint64); err != nil {
 			return 0, a, err
 		}
 	}
@@ -56,19 +58,19 @@ func readAnswer(in *bufio.Reader) (tag uint64, a answer, err error) {
 }
 
 func (a *answer) readReply(in *bufio.Reader) error {
-	line, err := readLine(in)
+	line, err := resp.ReadLine(in)
 	if err != nil {
 		return err
 	}
 	if a.readLine(line) {
 		return nil
 	}
-	length, err := parseHeader(line, '$', maxReplyBytes)
+	length, err := resp.ParseHeader(line, '$', maxReplyBytes)
 	if err != nil {
 		return err
 	}
 	a.reply = Reply{OK: true, Value: make([]byte, length)}
-	return readBody(in, a.reply.Value)
+	return resp.ReadBody(in, a.reply.Value)
 }
 
 // readLine reports whether a line is a whole reply.
@@ -81,7 +83,7 @@ func (a *answer) readLine(line []byte) (whole bool) {
 	case line[0] == '-':
 		a.failure = string(line[1:])
 	case line[0] == ':':
-		a.reply.N, whole = parseInt(line[1:])
+		a.reply.N, whole = command.ParseInt(line[1:])
 		a.reply.OK = a.reply.N != 0
 		return whole
 	default:

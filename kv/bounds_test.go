@@ -8,12 +8,15 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kv/internal/command"
+	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
 func TestAnOpThatIsRefusedAtOnceIsNotAppliedAndKeepsNoPlace(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	c := s.dial(ClientOptions{MaxInFlight: 1})
-	for _, op := range []Op{{}, MSet(nil), Set(keyOne, make([]byte, maxCommandBytes))} {
+	for _, op := range []Op{{}, MSet(nil), Set(keyOne, make([]byte, resp.MaxCommandBytes))} {
 		s.fails(background(t.Context(), c, op), afloat.ErrInvalid)
 	}
 	for range 3 {
@@ -27,6 +30,7 @@ func TestAnOpThatIsRefusedAtOnceIsNotAppliedAndKeepsNoPlace(t *testing.T) {
 
 // A host that has gone silent is owed every request that was moved away from it.
 func TestALinkWhoseBacklogIsFullTakesNoMoreAndForgetsNothing(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		op          Op
 		maxInFlight int
@@ -44,8 +48,9 @@ func TestALinkWhoseBacklogIsFullTakesNoMoreAndForgetsNothing(t *testing.T) {
 }
 
 func TestOnlyTheStateMachinesOwnRefusalSettlesAWriteThatWasInDoubt(t *testing.T) {
+	t.Parallel()
 	for reply, want := range map[string]error{
-		string(replyNotInteger): afloat.ErrInvalid, string(replyOverflow): afloat.ErrInvalid,
+		string(command.ReplyNotInteger): afloat.ErrInvalid, string(command.ReplyOverflow): afloat.ErrInvalid,
 		string(replyDiskFull): afloat.ErrUnknown, "-ERR anything else\r\n": afloat.ErrUnknown, "-NOAUTH\r\n": afloat.ErrUnknown,
 	} {
 		s := newStage(t, ServerOptions{})
@@ -57,6 +62,7 @@ func TestOnlyTheStateMachinesOwnRefusalSettlesAWriteThatWasInDoubt(t *testing.T)
 }
 
 func TestOnlyAWriteWhoseReplyGoesWithoutSayingSucceedsWithoutItsResult(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	c := s.dial(ClientOptions{})
 	for i, op := range []Op{Set(keyOne, nil), MSet(map[string][]byte{keyOne: nil}), SetNX(keyOne, nil), CompareAndSwap(keyOne, nil, nil), Del(keyOne), IncrBy(keyOne, 1)} {
@@ -69,6 +75,7 @@ func TestOnlyAWriteWhoseReplyGoesWithoutSayingSucceedsWithoutItsResult(t *testin
 }
 
 func TestAFullDiskRefusesAWriteForGoodAndSendsAReadElsewhere(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	call := background(t.Context(), s.dial(ClientOptions{}), Set(keyOne, nil))
 	s.next().fail(afloat.ErrDiskFull)
@@ -97,6 +104,7 @@ func TestAFullDiskRefusesAWriteForGoodAndSendsAReadElsewhere(t *testing.T) {
 
 // Its reply goes to the client as the state machine gave it, so a pooled request must bring nothing along from its last use.
 func TestARequestIsNotColouredByTheOneBeforeIt(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	c := s.terminal(1)
 	for range 20 {
@@ -111,67 +119,42 @@ func TestARequestIsNotColouredByTheOneBeforeIt(t *testing.T) {
 			{"SETNX b 1", "$-1", ":0", afloat.RequestID{}, 0},
 			{"GET b", "$-1", "$-1", afloat.RequestID{}, 0},
 		} {
-			c.send(step.command)
+			c.send("TAG 1 " + step.command)
 			a := s.next()
 			if a.answer(step.result + "\r\n"); a.ID != step.id || max(a.Level, 1) != max(step.level, 1) {
 				t.Fatalf("%s was submitted as %+v", step.command, a.Request)
 			}
-			c.expect(step.reply)
+			c.expect("*4", ":1", ":7", ":1", step.reply)
 		}
 	}
 }
 
-func TestClosuresBeyondTheTableHoldEverySlotUntilTheLastOnesTimeIsUp(t *testing.T) {
-	o := order{pipelines: true}
-	var failed []*request
-	for slot := range maxClosedSlots + 2 {
-		failed = append(failed, &request{slot: slot})
-		o.close(failed[slot], errorReply("UNKNOWN"))
-	}
-	wait := func() {
-		o.lastReported = time.Now().Add(-2 * refusalTime)
-		o.waitedSince(o.lastReported)
-	}
-	first, last := failed[maxClosedSlots], failed[maxClosedSlots+1]
-	if len(o.closed) != maxClosedSlots || first.closure.choice != last.closure.choice {
-		t.Fatalf("%d slots are listed, and the rest go to hosts %d and %d", len(o.closed), first.closure.choice, last.closure.choice)
-	}
-	for _, r := range failed[:maxClosedSlots+1] {
-		o.report(r)
-	}
-	if wait(); len(o.closed) != 0 || o.all == nil {
-		t.Fatalf("while a failure has yet to be reported, %d slots are listed, and all are closed by %v", len(o.closed), o.all)
-	}
-	o.report(last)
-	if wait(); o.all != nil {
-		t.Fatal("the slots stay closed")
-	}
-}
-
 func TestCommandsTellAnEmptyValueFromNoneAndTakeEffectWholeOrNotAtAll(t *testing.T) {
+	t.Parallel()
 	m := Kind(2).New(1).(*machine)
 	for _, step := range []struct {
 		op           byte
 		args, result string
 	}{
-		{opSetIfEq, "a,1,", "$-1"}, {opSet, "a,", "+OK"}, {opSetNX, "a,1", "$-1"}, {opIncrBy, "a,1", "-ERR value"},
-		{opSetIfEq, "a,007,", "+OK"}, {opIncrBy, "a,1", "-ERR value"}, {opDel, "a,a,b", ":1"},
-		{opIncrBy, "n,+1", "-ERR value"}, {opIncrBy, "n," + strings.Repeat("1", 30), "-ERR value"},
-		{opIncrBy, "n,9223372036854775806", ":9223372036854775806"}, {opIncrBy, "n,1", ":9223372036854775807"}, {opIncrBy, "n,1", "-ERR incr"},
-		{opIncrBy, "m,-9223372036854775807", ":-9223372036854775807"}, {opIncrBy, "m,-1", ":-9223372036854775808"}, {opIncrBy, "m,-1", "-ERR incr"},
-		{opMSet, "x,1,y", "-ERR the command"}, {opSet, "x,1,y,2", "-ERR the command"}, {99, "x,1", "-ERR the command"}, {opDel, "x,y", ":0"},
+		{command.SetIfEq, "a,1,", "$-1"}, {command.Set, "a,", "+OK"}, {command.SetNX, "a,1", "$-1"}, {command.IncrBy, "a,1", "-ERR value"},
+		{command.SetIfEq, "a,007,", "+OK"}, {command.IncrBy, "a,1", "-ERR value"}, {command.Del, "a,a,b", ":1"},
+		{command.IncrBy, "n,+1", "-ERR value"}, {command.IncrBy, "n," + strings.Repeat("1", 30), "-ERR value"},
+		{command.IncrBy, "n,9223372036854775806", ":9223372036854775806"}, {command.IncrBy, "n,1", ":9223372036854775807"}, {command.IncrBy, "n,1", "-ERR incr"},
+		{command.IncrBy, "m,-9223372036854775807", ":-9223372036854775807"}, {command.IncrBy, "m,-1", ":-9223372036854775808"}, {command.IncrBy, "m,-1", "-ERR incr"},
+		{command.MSet, "x,1,y", "-ERR the command"}, {command.Set, "x,1,y,2", "-ERR the command"}, {99, "x,1", "-ERR the command"}, {command.Del, "x,y", ":0"},
 	} {
-		command := []byte{step.op}
+		entry := []byte{step.op}
 		for arg := range strings.SplitSeq(step.args, ",") {
-			command = appendString(command, []byte(arg))
+			entry = appendString(entry, []byte(arg))
 		}
-		if got := m.apply(afloat.Command{Data: command, Level: 2}); !strings.HasPrefix(string(got), step.result) {
+		if got := m.apply(afloat.Command{Data: entry, Level: 2}); !strings.HasPrefix(string(got), step.result) {
 			t.Errorf("op %d of %q gave %q, want %q", step.op, step.args, got, step.result)
 		}
 	}
 }
 
 func TestASnapshotOfAnotherFormatIsRefused(t *testing.T) {
+	t.Parallel()
 	for _, data := range []string{"afloat kv 2\n\x00", snapshotMagic + "\x02\x01a\x01b\x00"} {
 		if err := Kind(2).New(1).Restore(afloat.Point{}, strings.NewReader(data)); !errors.Is(err, errBadSnapshot) {
 			t.Errorf("%q gave %v", data, err)
@@ -190,6 +173,7 @@ func (f *full) Write(p []byte) (int, error) {
 }
 
 func TestASnapshotThatIsCutShortAnywhereFailsAndLeavesTheStateWhole(t *testing.T) {
+	t.Parallel()
 	m := Kind(2).New(1).(*machine)
 	for i := range 100 {
 		m.table.set(fmt.Append(nil, i), make([]byte, 1000))
@@ -203,6 +187,7 @@ func TestASnapshotThatIsCutShortAnywhereFailsAndLeavesTheStateWhole(t *testing.T
 }
 
 func TestEveryRequestOnABrokenConnectionIsSentAgainAndTheHostIsTrustedOnceItAnswers(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	c := s.dial(ClientOptions{})
 	var calls []<-chan outcome
@@ -211,7 +196,7 @@ func TestEveryRequestOnABrokenConnectionIsSentAgainAndTheHostIsTrustedOnceItAnsw
 		calls = append(calls, background(t.Context(), c, Del(keyOne)))
 		lost = append(lost, s.next())
 	}
-	s.servers[1].eachConn((*conn).cut)
+	cut(s.servers[1])
 	for range calls {
 		s.next().answer(":1\r\n")
 	}
@@ -224,14 +209,16 @@ func TestEveryRequestOnABrokenConnectionIsSentAgainAndTheHostIsTrustedOnceItAnsw
 
 // The client may by then have sent them again on another connection, which they must not overtake.
 func TestCommandsThatWaitInThePipelineOfAClientThatWasDroppedAreNeverStarted(t *testing.T) {
-	s := newStage(t, ServerOptions{})
-	s.terminal(1).send("SET b 1", "SET b 2", "SET a 3")
-	first, third := s.next(), s.next()
-	s.servers[1].eachConn((*conn).cut)
-	first.answer("+OK\r\n")
-	third.answer("+OK\r\n")
-	eventually(t, "the connection has ended", func() bool { return len(s.asked) > 0 || s.servers[1].stats().Connections == 0 })
-	if len(s.asked) > 0 {
-		t.Fatalf("%q was started", s.next().Command)
-	}
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		s.terminal(1).send("SET b 1", "SET b 2", "SET a 3")
+		first, third := s.next(), s.next()
+		cut(s.servers[1])
+		time.Sleep(100 * time.Millisecond) // The reader finds the connection broken meanwhile.
+		first.answer("+OK\r\n")
+		third.answer("+OK\r\n")
+		eventually(t, "the connection has ended", func() bool { return len(s.asked) > 0 || s.servers[1].Stats().Connections == 0 })
+		if len(s.asked) > 0 {
+			t.Fatalf("%q was started", s.next().Command)
+		}
+	})
 }

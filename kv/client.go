@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
 // refreshGap is the least time between two fetches of the topology.
@@ -64,6 +65,7 @@ type Client struct {
 	topology  atomic.Pointer[Topology]
 	routes    []*route // one for each of the topology's groups
 	inFlight  atomic.Int64
+	epoch     time.Time     // lets a monotonic time be kept in an atomic integer
 	indexLife time.Duration // what each route begins with
 	local     *link         // to the host in this process, if the client is that host's door's
 	stale     chan struct{} // asks for the topology to be fetched again
@@ -106,7 +108,7 @@ func newClient(life context.Context, o ClientOptions, local *Server) (*Client, e
 	if o.Dial == nil {
 		o.Dial = dialTCP
 	}
-	c := &Client{options: o, id: rand.Uint64()>>1 + 1, indexLife: freshFor, stale: make(chan struct{}, 1), links: map[string]*link{}}
+	c := &Client{options: o, id: rand.Uint64()>>1 + 1, epoch: time.Now(), indexLife: freshFor, stale: make(chan struct{}, 1), links: map[string]*link{}}
 	c.life, c.end = context.WithCancel(life)
 	c.cluster.Store(uint64(o.Cluster))
 	if local != nil {
@@ -295,7 +297,7 @@ func (a *answer) topology() (*Topology, error) {
 	}
 	t := new(Topology)
 	if err := json.Unmarshal(a.reply.Value, t); err != nil || !t.usable() {
-		return nil, fmt.Errorf("%w: the topology cannot be read", errProtocol)
+		return nil, fmt.Errorf("%w: the topology cannot be read", resp.ErrProtocol)
 	}
 	return t, nil
 }

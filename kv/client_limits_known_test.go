@@ -13,6 +13,7 @@ import (
 // The write goes to a host that has just fallen silent. Before the client reaches another, the group has forgotten it.
 // It cannot succeed, since it may have run: see TestAForgottenWriteAtASilentHostSoonEndsAsUnknown.
 func TestAWriteOfAClientThatIsForgottenMeanwhileDoesNotWaitForASilentHost(t *testing.T) {
+	t.Parallel()
 	s := newService(t, ServerOptions{})
 	g := s.topology.Groups[s.topology.IndexOf(Slot("k"))]
 	victim := s.hosts[g.Members[0]].Group(g.ID).Leader()

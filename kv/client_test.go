@@ -65,6 +65,7 @@ func (s *stage) fails(call <-chan outcome, want error) {
 }
 
 func TestEveryRetryCarriesTheSameRequestID(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	call := background(t.Context(), s.dial(ClientOptions{}), IncrBy(keyOne, 1))
 	a := s.next()
@@ -82,6 +83,7 @@ func TestEveryRetryCarriesTheSameRequestID(t *testing.T) {
 }
 
 func TestAWriteIsNotAppliedOnlyIfNoAttemptCanHaveBeen(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		attempts []error
 		want     error
@@ -104,6 +106,7 @@ func TestAWriteIsNotAppliedOnlyIfNoAttemptCanHaveBeen(t *testing.T) {
 }
 
 func TestGivingUpOnAnUnansweredWriteIsUnknown(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	c := s.dial(ClientOptions{})
 	ctx, cancel := context.WithCancel(t.Context())
@@ -123,6 +126,7 @@ func TestGivingUpOnAnUnansweredWriteIsUnknown(t *testing.T) {
 }
 
 func TestAWriteThatNeverLeftTheClientIsNotApplied(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	var refusals atomic.Int64
 	c := s.dial(ClientOptions{Dial: func(_ context.Context, addr string) (net.Conn, error) {
@@ -131,7 +135,7 @@ func TestAWriteThatNeverLeftTheClientIsNotApplied(t *testing.T) {
 		}
 		return net.Dial("tcp", addr)
 	}})
-	s.servers[1].eachConn((*conn).cut)
+	cut(s.servers[1])
 	eventually(t, "the client noticed", c.linkTo(s.topology.Hosts[1]).suspect.Load)
 	failed := make(chan outcome, 1)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -142,6 +146,7 @@ func TestAWriteThatNeverLeftTheClientIsNotApplied(t *testing.T) {
 }
 
 func TestAFirstAttemptThatIsTooOldGetsANewNumber(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	call := background(t.Context(), s.dial(ClientOptions{}), Del(keyOne))
 	s.next().fail(afloat.ErrTooOld)
@@ -153,6 +158,7 @@ func TestAFirstAttemptThatIsTooOldGetsANewNumber(t *testing.T) {
 }
 
 func TestAClientCarriesOnWhenARecoveryHasTakenTheLogBack(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	c := s.dial(ClientOptions{})
 	call := background(t.Context(), c, Del(keyOne))
@@ -168,6 +174,7 @@ func TestAClientCarriesOnWhenARecoveryHasTakenTheLogBack(t *testing.T) {
 }
 
 func TestDoneNeverPassesARequestThatMayBeSentAgain(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	c := s.dial(ClientOptions{})
 	another := func(want afloat.RequestID) {
@@ -190,10 +197,11 @@ func TestDoneNeverPassesARequestThatMayBeSentAgain(t *testing.T) {
 }
 
 func TestAClosedConnectionSendsTheRequestToAnotherMemberWithoutWaiting(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	call := background(t.Context(), s.dial(ClientOptions{}), Del(keyOne))
 	first := s.next()
-	s.servers[first.host].eachConn((*conn).cut)
+	cut(s.servers[first.host])
 	second := s.next()
 	if second.host == first.host || second.ID != first.ID {
 		t.Errorf("host %d got %+v", second.host, second.ID)
@@ -204,6 +212,7 @@ func TestAClosedConnectionSendsTheRequestToAnotherMemberWithoutWaiting(t *testin
 }
 
 func TestASilentHostIsPassedOverAndItsLateAnswerStillCounts(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	call, first := s.incrementImpatiently()
 	second := s.nextWrite()
@@ -221,17 +230,19 @@ func TestASilentHostIsPassedOverAndItsLateAnswerStillCounts(t *testing.T) {
 // refuseTheRest answers the further attempts that an impatient client makes on a slow machine.
 func (s *stage) refuseTheRest() {
 	for _, server := range s.servers {
-		go func() { _ = server.Shutdown(context.Background()) }()
+		var stopped atomic.Bool
+		go func() { stopped.Store(server.Shutdown(context.Background()) == nil) }()
 		eventually(s.t, "every attempt was answered", func() bool {
 			for len(s.asked) > 0 {
 				s.next().fail(afloat.ErrBusy)
 			}
-			return server.isStopping() && server.stats().Connections == 0
+			return stopped.Load()
 		})
 	}
 }
 
 func TestAWriteKeepsItsNumberWhileAnAttemptIsUnanswered(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	call, first := s.incrementImpatiently()
 	for range 5 {
@@ -246,6 +257,7 @@ func TestAWriteKeepsItsNumberWhileAnAttemptIsUnanswered(t *testing.T) {
 }
 
 func TestTheClientFollowsTheLeaderAndConnectsOnlyAsNeeded(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	c := s.dial(ClientOptions{})
 	s.leader.Store(3)
@@ -257,12 +269,13 @@ func TestTheClientFollowsTheLeaderAndConnectsOnlyAsNeeded(t *testing.T) {
 		}
 		s.succeeds(call)
 	}
-	if n := s.servers[2].stats().Connections; n != 0 {
+	if n := s.servers[2].Stats().Connections; n != 0 {
 		t.Errorf("host 2 has %d connections", n)
 	}
 }
 
 func TestAStuckGroupHoldsUpNoOtherAndRequestsAreBounded(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	c := s.dial(ClientOptions{MaxInFlight: 2})
 	stuckCall := background(t.Context(), c, Set(keyOne, nil))

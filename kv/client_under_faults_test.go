@@ -71,6 +71,7 @@ func faultyRelay(ctx context.Context, addr string, calm *atomic.Bool, life conte
 
 // It runs for the time in AFLOAT_STRESS, such as 60s.
 func TestTheClientKeepsItsWordThroughAFaultyNetwork(t *testing.T) {
+	t.Parallel()
 	span, err := time.ParseDuration(os.Getenv("AFLOAT_STRESS"))
 	if err != nil {
 		t.Skip("set AFLOAT_STRESS to a duration")
@@ -188,7 +189,7 @@ func TestTheClientKeepsItsWordThroughAFaultyNetwork(t *testing.T) {
 		if rand.IntN(2) == 0 {
 			_ = s.hosts[id].Drain(s.context())
 		} else {
-			s.servers[id].eachConn((*conn).cut)
+			cut(s.servers[id])
 			s.must(s.hosts[id].Close())
 		}
 		s.must(errors.Join(s.servers[id].Shutdown(s.context()), s.hosts[id].Close()))

@@ -57,7 +57,7 @@ type Door struct {
 	connecting  sync.WaitGroup
 
 	warmUp sync.Once
-	quorum quorumCheck
+	quorum *quorumCheck
 	doors  doorCheck
 }
 
@@ -88,20 +88,18 @@ func NewDoor(o DoorOptions) (*Door, error) {
 		return nil, err
 	}
 	client.indexLife = untilRefused
-	d := &Door{options: o, client: client, connected: make(chan struct{}), hurry: make(chan struct{}, 1)}
+	d := &Door{options: o, client: client, quorum: newQuorumCheck(), connected: make(chan struct{}), hurry: make(chan struct{}, 1)}
+	limits := newLimits(o.MaxConnections, o.MaxBufferedBytes)
+	if o.Local != nil {
+		limits = o.Local.front.Limits
+	}
 	d.front = front.New(front.Options{
-		Backend: doorBackend{d}, Limits: newLimits(o.MaxConnections, o.MaxBufferedBytes), About: "afloat_door:1",
+		Backend: doorBackend{d}, Limits: limits, About: "afloat_door:1",
 		TLS: o.TLS, Password: o.Password, Insecure: o.Insecure,
 		StallTimeout: cmp.Or(o.StallTimeout, defaultStallTimeout), Logger: cmp.Or(o.Logger, slog.Default()),
 	})
 	d.connecting.Go(d.connect)
 	return d, nil
-}
-
-const defaultStallTimeout = 30 * time.Second
-
-func newLimits(connections, bytes int) *front.Limits {
-	return front.NewLimits(cmp.Or(connections, 10_000), cmp.Or(bytes, 256<<20))
 }
 
 // connect tries until it succeeds, with pauses unless somebody is waiting. A fleet may stand unfounded for long.

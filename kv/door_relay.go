@@ -68,15 +68,11 @@ func (r *relay) ended(reply Reply, err error) {
 	case !reply.OK:
 		text = resp.Nil
 	case op == command.Get, op == command.Batch:
-		text = appendValue(reply.Value)
+		text = resp.Bulk(reply.Value)
 	default:
 		text = resp.OK
 	}
 	r.flight.Land(text, r.heard.index, r.heard.leader)
-}
-
-func appendValue(value []byte) []byte {
-	return redcon.AppendBulk(make([]byte, 0, len(value)+len("$1048576\r\n\r\n")), value)
 }
 
 // explain passes on a host's refusal only if no attempt can have taken effect.
@@ -106,7 +102,7 @@ func (d doorBackend) CanBatch(slot int) bool {
 	if r.batches.Load() {
 		return true
 	}
-	now, last := int64(time.Since(epoch)+probeBatchesEvery), r.probedAt.Load()
+	now, last := int64(time.Since(d.client.epoch)+probeBatchesEvery), r.probedAt.Load()
 	if (last == 0 || now-last >= int64(probeBatchesEvery)) && r.probedAt.CompareAndSwap(last, now) {
 		d.client.spawn(func() {
 			ctx, cancel := context.WithTimeout(d.client.life, probeBatchesEvery)

@@ -47,7 +47,7 @@ func TestTheClientEndsAConnectionWhenTheHostsCertificateExpires(t *testing.T) {
 	t.Parallel()
 	host, client, expiry := credentials(t, certs.Host)
 	s := newStage(t, ServerOptions{TLS: host.ServerConfig(certs.Client)})
-	c := &Client{options: ClientOptions{TLS: client.ClientConfig(), Dial: dialTCP, MaxInFlight: 1}, life: t.Context()}
+	c := &Client{epoch: time.Now(), options: ClientOptions{TLS: client.ClientConfig(), Dial: dialTCP, MaxInFlight: 1}, life: t.Context()}
 	l := &link{client: c, addr: s.topology.Hosts[1]}
 	ended := make(chan error, 1)
 	go func() { ended <- l.converse(new(session)) }()

@@ -24,17 +24,7 @@ func TestAHostThatWasFrozenDoesNotTakeThatForTheClientsPause(t *testing.T) {
 		s.automatic.Store(true)
 		fmt.Println(s.topology.Hosts[1])
 		// It freezes itself. If it waited for the other process to do that, the clients might really have paused.
-		eventually(t, "it had answered each client, and waited for more", func() bool {
-			waiting := 0
-			s.servers[1].eachConn(func(c *conn) {
-				c.pipeline.mu.Lock()
-				defer c.pipeline.mu.Unlock()
-				if p := &c.pipeline; p.told == 3+pings && !p.input.since.IsZero() {
-					waiting++
-				}
-			})
-			return waiting == len(libraries)
-		})
+		eventually(t, "it had answered each client", func() bool { return s.servers[1].Stats().Errors["ERR"] == uint64(2*len(libraries)) })
 		_ = syscall.Kill(os.Getpid(), syscall.SIGSTOP)
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		return
@@ -69,7 +59,7 @@ func TestAHostThatWasFrozenDoesNotTakeThatForTheClientsPause(t *testing.T) {
 	for _, c := range clients {
 		c.send("SET b 3")
 	}
-	time.Sleep(2 * stallTime) // the passing of this time is what is tested
+	time.Sleep(2 * time.Second) // the passing of this time is what is tested
 	_ = host.Process.Signal(syscall.SIGCONT)
 	for _, c := range clients {
 		c.expect("-ERR syntax", "-ERR an earlier").expect(slices.Repeat([]string{"+PONG"}, pings)...).expect("-ERR an earlier")

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
 // servesSoon reports the last reply that a client gets which sends a small command again and again, for a few seconds.
@@ -22,12 +24,13 @@ func servesSoon(s *stage, command string) (last string, served bool) {
 
 // A few hundred clients stall behind the header of a value. They have sent some 10 KiB in all, and announced the whole budget.
 func TestHalfSentCommandsDoNotStarveOtherClients(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)
 	budget := s.servers[1].options.MaxBufferedBytes
 	for range budget / MaxValueBytes {
 		// With its overhead, each of these counts for exactly 1 MiB.
-		s.terminal(1).send("*3", "$3", "SET", "$1", "b", fmt.Sprint("$", MaxValueBytes-argumentBytes))
+		s.terminal(1).send("*3", "$3", "SET", "$1", "b", fmt.Sprint("$", MaxValueBytes-32))
 	}
 	time.Sleep(500 * time.Millisecond) // for the server to read them
 	if reply, served := servesSoon(s, "SET a 1"); !served {
@@ -38,6 +41,7 @@ func TestHalfSentCommandsDoNotStarveOtherClients(t *testing.T) {
 // Five clients ask for large values, and do not read them. Each may hold a quarter of the budget. One
 // that reads a single reply every 30 s is never dropped.
 func TestClientsThatDoNotReadDoNotStarveOtherClients(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)
 	s.machine.table.set([]byte("b"), bytes.Repeat([]byte("x"), MaxValueBytes))
@@ -57,26 +61,28 @@ func TestClientsThatDoNotReadDoNotStarveOtherClients(t *testing.T) {
 }
 
 func TestAValueThatWasOnlyAnnouncedTakesLittleOfTheBudget(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	s.terminal(1).send("*3", "$3", "SET", "$1", "b", fmt.Sprint("$", MaxValueBytes))
-	eventually(t, "the header was read", func() bool { return s.servers[1].stats().BufferedBytes > 0 })
-	if held := s.servers[1].stats().BufferedBytes; held > 2*smallBytes {
+	eventually(t, "the header was read", func() bool { return s.servers[1].Stats().BufferedBytes > 0 })
+	if held := s.servers[1].Stats().BufferedBytes; held > 2*resp.SmallBytes {
 		t.Errorf("it holds %d bytes", held)
 	}
 }
 
 // Each sends all of a value but its end. Their sizes fall, so that they take every byte that they are given.
 func TestClientsThatStallInLargeCommandsLeaveRoomForSmallOnes(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{MaxBufferedBytes: 4 << 20})
 	s.automatic.Store(true)
-	for size := MaxValueBytes; size >= smallBytes; size /= 2 {
+	for size := MaxValueBytes; size >= resp.SmallBytes; size /= 2 {
 		for range 5 {
 			c := s.terminal(1).send("*3", "$3", "SET", "$1", "b", fmt.Sprint("$", size))
 			_, _ = c.Write(make([]byte, size))
 		}
 	}
-	eventually(t, "they hold most of the budget", func() bool { return s.servers[1].stats().BufferedBytes > 3<<20 })
+	eventually(t, "they hold most of the budget", func() bool { return s.servers[1].Stats().BufferedBytes > 3<<20 })
 	for range 100 {
-		s.terminal(1).send("SET a " + strings.Repeat("x", smallBytes-400)).expect("+OK")
+		s.terminal(1).send("SET a " + strings.Repeat("x", resp.SmallBytes-400)).expect("+OK")
 	}
 }

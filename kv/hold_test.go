@@ -7,16 +7,18 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
 func TestAWriteWaitsForARecentIndexFromWhicheverMemberHasOne(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	s.showsIndexReads.Store(true)
 	c := s.dial(ClientOptions{})
 	for _, index := range []uint64{500, 900} { // as a new client, and as one that was idle
 		call := background(t.Context(), c, Del(keyOne))
 		s.nextScout().done(afloat.Result{}, afloat.ErrUnavailable)
-		s.nextScout().done(afloat.Result{Data: replyNil, Index: index}, nil)
+		s.nextScout().done(afloat.Result{Data: resp.Nil, Index: index}, nil)
 		write := s.next()
 		if write.answer(":1\r\n"); write.ID.After != index {
 			t.Errorf("sent %+v after the index %d", write.ID, index)
@@ -30,6 +32,7 @@ func TestAWriteWaitsForARecentIndexFromWhicheverMemberHasOne(t *testing.T) {
 }
 
 func TestAWriteThatEndsWhileItIsHeldIsNotApplied(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	s.showsIndexReads.Store(true)
 	c := s.dial(ClientOptions{})
@@ -51,6 +54,7 @@ func TestAWriteThatEndsWhileItIsHeldIsNotApplied(t *testing.T) {
 }
 
 func TestWritesBeyondTheWindowWaitInOrderForTheOldest(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	c := s.dial(ClientOptions{})
 	const all = writeWindow + 100

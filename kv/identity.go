@@ -6,9 +6,8 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/tidwall/redcon"
-
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
 // An address can pass to a host of another cluster, which may even take the same password. So a
@@ -17,22 +16,6 @@ import (
 
 var errOtherCluster = errors.New("the host belongs to another cluster than the one that this client first reached")
 
-// hostsCluster is 0 while the server has no host, or that has no cluster.
-func (s *Server) hostsCluster() afloat.ClusterID {
-	if host := s.host.Load(); host != nil {
-		return host.ClusterID()
-	}
-	return 0
-}
-
-// replyClusterID refuses while there is none, since the host may yet join any cluster.
-func (s *Server) replyClusterID() []byte {
-	if id := s.cluster(); id != 0 {
-		return redcon.AppendBulkString(nil, id.String())
-	}
-	return s.replyNoTopology()
-}
-
 // recognize returns nil if a new connection leads to the client's cluster. Unless the client knows which that is, the first one decides.
 func (c *Client) recognize(stream net.Conn, in *bufio.Reader) error {
 	var theirs afloat.ClusterID
@@ -40,7 +23,7 @@ func (c *Client) recognize(stream net.Conn, in *bufio.Reader) error {
 	case a.err() != nil:
 		return a.err()
 	case theirs.UnmarshalText(a.reply.Value) != nil || theirs == 0:
-		return fmt.Errorf("%w: the cluster's id cannot be read", errProtocol)
+		return fmt.Errorf("%w: the cluster's id cannot be read", resp.ErrProtocol)
 	}
 	c.cluster.CompareAndSwap(0, uint64(theirs))
 	if ours := c.clusterID(); theirs != ours {

@@ -15,6 +15,7 @@ import (
 // One host is gone, and a host of another cluster now has its address. The client may fail or go elsewhere,
 // but what it acknowledges must be in its own cluster, and what it reads must come from there.
 func TestAClientIsNotServedByAnotherClusterAtAnOldAddress(t *testing.T) {
+	t.Parallel()
 	ours, theirs := newService(t, ServerOptions{}), newService(t, ServerOptions{})
 	c := ours.dial(ClientOptions{})
 	const keys = 40
@@ -29,7 +30,7 @@ func TestAClientIsNotServedByAnotherClusterAtAnOldAddress(t *testing.T) {
 	lost, missed := 0, 0
 	for i := range keys {
 		if i%4 == 0 { // connections break now and then, and the client tries another member
-			ours.servers[afloat.HostID(2+i/4%3)].eachConn((*conn).cut)
+			cut(ours.servers[afloat.HostID(2+i/4%3)])
 			time.Sleep(2 * probeGap)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
@@ -60,6 +61,7 @@ func dialAllBut(foreign string) func(context.Context, string) (net.Conn, error) 
 
 // The connection to host 1 breaks, and the next one to its address reaches a host of the same cluster or of another.
 func TestAClientKnowsItsOwnHostsFromOthers(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		foreign      bool
 		cluster      uint64 // of the foreign host
@@ -87,7 +89,7 @@ func TestAClientKnowsItsOwnHostsFromOthers(t *testing.T) {
 				return dialTCP(ctx, to)
 			}})
 			broken.Store(true)
-			ours.servers[1].eachConn((*conn).cut)
+			cut(ours.servers[1])
 			link := client.linkTo(addr)
 			eventually(t, "the client noticed", func() bool {
 				link.mu.Lock()

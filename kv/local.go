@@ -16,7 +16,7 @@ func (l *link) sendLocally(op *Op, id afloat.RequestID, w waiter) {
 	var returned atomic.Bool
 	defer returned.Store(true)
 	deliver := func(reply []byte, index uint64, leader afloat.HostID) {
-		l.heard.Store(int64(time.Since(epoch)))
+		l.heard.Store(int64(time.Since(l.client.epoch)))
 		l.suspect.Store(false)
 		a := answerOf(reply)
 		if a.index, a.leader = index, leader; returned.Load() {

@@ -1,9 +1,9 @@
 // Package kv is Afloat's reference service: a linearizable key-value store that
-// speaks the Redis protocol in cluster mode. It uses only Afloat's public API.
+// speaks the Redis protocol. It uses only Afloat's public API.
 //
-// [Kind] is the state machine, [Server] serves one host's replicas to any Redis
-// client, and [Client] is a Go client that follows leaders and retries a write
-// without ever running it twice. docs/kv.md describes the protocol.
+// [Kind] is the state machine, and [Server] serves one host's replicas. [Client] is a Go client that follows
+// leaders and retries a write without ever running it twice. [Door] does that on behalf of stock Redis
+// clients, and serves them every key. docs/kv.md describes the protocol.
 //
 // It assumes that every server is given the same groups in the same order: see [Topology].
 package kv
@@ -11,14 +11,13 @@ package kv
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"math"
-	"strconv"
 
 	"github.com/tidwall/redcon"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/kv/internal/command"
+	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
 const (
@@ -30,9 +29,9 @@ const (
 	LevelBatch = command.LevelBatch
 
 	// MaxKeyBytes is the length of the longest key.
-	MaxKeyBytes = 16 << 10
+	MaxKeyBytes = command.MaxKeyBytes
 	// MaxValueBytes is the length of the longest value.
-	MaxValueBytes = 1 << 20
+	MaxValueBytes = resp.MaxArgumentBytes
 )
 
 // Kind returns the state machine, for a release that supports application levels up to level.
@@ -44,51 +43,12 @@ func Kind(level uint16) afloat.Kind {
 	}
 }
 
-// A command in the log is one of these bytes and then its arguments, each with
-// its length. The numbers are on disk, and never change.
-const (
-	opSet     = 1 // key, value
-	opSetNX   = 2 // key, value
-	opSetIfEq = 3 // key, value, old
-	opDel     = 4 // keys
-	opIncrBy  = 5 // key, amount in decimal
-	opMSet    = 6 // keys and values in turn
-)
-
 // Results are Redis replies, so that the server passes them on as they are.
 var (
-	replyOK         = []byte("+OK\r\n")
-	replyNil        = []byte("$-1\r\n")
-	replyNotInteger = errorReply("ERR value is not an integer or out of range")
-	replyOverflow   = errorReply("ERR increment or decrement would overflow")
-	replyMalformed  = errorReply("ERR the command in the log is malformed; it changed nothing")
-	replyFeature    = errorReply("FEATURE this needs level 2, which is not active; commit the rollout first")
+	replyMalformed = resp.Error("ERR the command in the log is malformed; it changed nothing")
+	replyFeature   = resp.Error("FEATURE this needs level 2, which is not active; commit the rollout first")
+	replyNoBatches = resp.Error("FEATURE this needs level 3, which is not active; commit the rollout first")
 )
-
-func errorReply(message string) []byte { return redcon.AppendError(nil, message) }
-
-func appendCommand(b []byte, op byte, args ...[]byte) []byte {
-	b = append(b, op)
-	for _, arg := range args {
-		b = appendString(b, arg)
-	}
-	return b
-}
-
-// parseCommand appends to args. A malformed command has none.
-func parseCommand(data []byte, args [][]byte) (op byte, _ [][]byte) {
-	if len(data) == 0 {
-		return 0, nil
-	}
-	for rest := data[1:]; len(rest) > 0; {
-		size, n := binary.Uvarint(rest)
-		if n <= 0 || size > uint64(min(len(rest)-n, MaxValueBytes)) {
-			return 0, nil
-		}
-		args, rest = append(args, rest[n:][:size]), rest[n:][size:]
-	}
-	return data[0], args
-}
 
 // machine is one replica's keys. A query is a key.
 type machine struct{ table *table }
@@ -98,9 +58,9 @@ func (m *machine) Query(_ context.Context, key []byte) ([]byte, error) { return 
 func (m *machine) get(key []byte) []byte {
 	value, found := m.table.get(key)
 	if !found {
-		return replyNil
+		return resp.Nil
 	}
-	return redcon.AppendBulk(make([]byte, 0, len(value)+len("$1048576\r\n\r\n")), value)
+	return resp.Bulk(value)
 }
 
 func (m *machine) Apply(batch []*afloat.Command) error {
@@ -113,34 +73,33 @@ func (m *machine) Apply(batch []*afloat.Command) error {
 // apply decodes the whole command before it changes anything, so a command
 // takes effect entirely or not at all.
 func (m *machine) apply(cmd afloat.Command) []byte {
-	op, args := parseCommand(cmd.Data, make([][]byte, 0, 4))
+	op, args := command.Split(cmd.Data, make([][]byte, 0, 4))
 	switch n := len(args); {
 	case n == 0:
 		return replyMalformed
-	case op == opSet && n == 2:
+	case op == command.Set && n == 2:
 		return m.setAll(args)
-	case op == opSetNX && n == 2:
+	case op == command.SetNX && n == 2:
 		if _, found := m.table.get(args[0]); found {
-			return replyNil
+			return resp.Nil
 		}
 		return m.setAll(args)
-	case op == opSetIfEq && n == 3:
+	case op == command.SetIfEq && n == 3:
 		if old, found := m.table.get(args[0]); !found || !bytes.Equal(old, args[2]) {
-			return replyNil
+			return resp.Nil
 		}
 		return m.setAll(args[:2])
-	case op == opDel:
-		heedWarning(args[0])
+	case op == command.Del:
 		return m.deleteAll(args)
-	case op == opIncrBy && n == 2:
+	case op == command.IncrBy && n == 2:
 		return m.incrBy(args[0], args[1])
-	case op == opMSet && cmd.Level < LevelMSet:
+	case op == command.MSet && cmd.Level < LevelMSet:
 		// The group's level decides, not this release's, so that all replicas agree.
 		return replyFeature
-	case op == opMSet && n%2 == 0:
+	case op == command.MSet && n%2 == 0:
 		return m.setAll(args)
 	case op == command.Batch && cmd.Level < LevelBatch:
-		return replyFeature
+		return replyNoBatches
 	case op == command.Batch:
 		return m.applyBatch(cmd.Level, args[1:])
 	}
@@ -178,7 +137,7 @@ func (m *machine) setAll(pairs [][]byte) []byte {
 	for ; len(pairs) > 0; pairs = pairs[2:] {
 		m.table.set(pairs[0], pairs[1])
 	}
-	return replyOK
+	return resp.OK
 }
 
 func (m *machine) deleteAll(keys [][]byte) []byte {
@@ -193,27 +152,17 @@ func (m *machine) deleteAll(keys [][]byte) []byte {
 
 func (m *machine) incrBy(key, amount []byte) []byte {
 	var sum int64
-	add, ok := parseInt(amount)
+	add, ok := command.ParseInt(amount)
 	if old, found := m.table.get(key); ok && found {
-		sum, ok = parseInt(old)
+		sum, ok = command.ParseInt(old)
 	}
 	switch {
 	case !ok:
-		return replyNotInteger
+		return command.ReplyNotInteger
 	case add > 0 && sum > math.MaxInt64-add, add < 0 && sum < math.MinInt64-add:
-		return replyOverflow
+		return command.ReplyOverflow
 	}
 	reply := redcon.AppendInt(make([]byte, 0, 24), sum+add)
 	m.table.set(key, reply[1:len(reply)-2])
 	return reply
-}
-
-// parseInt accepts only the form that INCRBY itself writes, as Redis does.
-func parseInt(b []byte) (int64, bool) {
-	var canonical [20]byte
-	if len(b) > len(canonical) {
-		return 0, false
-	}
-	n, err := strconv.ParseInt(string(b), 10, 64)
-	return n, err == nil && bytes.Equal(b, strconv.AppendInt(canonical[:0], n, 10))
 }

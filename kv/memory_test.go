@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kv/internal/command"
 )
 
 // With the headroom that afloat host gives the collector, a quarter of the heap,
@@ -46,7 +47,7 @@ func churn(t *testing.T, keys, valueBytes int) (peakBytes uint64) {
 		if i >= keys {
 			n = rand.IntN(keys)
 		}
-		machines[n%len(machines)].apply(afloat.Command{Data: appendCommand(nil, opSet, accountKey(nil, n), value)})
+		machines[n%len(machines)].apply(afloat.Command{Data: command.Entry(command.Set, accountKey(nil, n), value)})
 		if i%step == 0 {
 			if err := write(io.Discard); err != nil {
 				t.Fatal(err)

@@ -10,13 +10,16 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
+// goRedis returns a client of a door inside host 1.
 func (s *service) goRedis() *redis.ClusterClient {
-	c := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{s.topology.Hosts[1]}, ReadTimeout: giveUpTime})
+	_, door := openDoor(s.t, loopback, DoorOptions{Local: s.servers[1]})
+	c := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{door}, ReadTimeout: giveUpTime})
 	s.t.Cleanup(func() { _ = c.Close() })
 	return c
 }
 
 func TestAnIDThatIsReusedForAnotherCommandIsAnError(t *testing.T) {
+	t.Parallel()
 	s := newService(t, ServerOptions{})
 	c, ctx := s.goRedis(), s.context()
 	s.must(c.Do(ctx, "ONCE", 7, 1, 0, 0, "INCRBY", "k", 100).Err())
@@ -29,10 +32,12 @@ func TestAnIDThatIsReusedForAnotherCommandIsAnError(t *testing.T) {
 }
 
 func TestAGroupServesAnyNumberOfClientsAndThoseThatItHasForgotten(t *testing.T) {
+	t.Parallel()
 	const workers, each = 50, 85 // more clients in all than a group remembers
 	s := newService(t, ServerOptions{})
 	idle, stock, ctx := s.dial(ClientOptions{}), s.goRedis(), s.context()
 	s.must(stock.Do(ctx, "ONCE", 7, 1, 0, 0, "INCRBY", "k", 1).Err())
+	s.must(stock.Incr(ctx, "{k}door").Err())
 	_, err := idle.IncrBy(ctx, "k", 1)
 	s.must(err)
 
@@ -60,6 +65,9 @@ func TestAGroupServesAnyNumberOfClientsAndThoseThatItHasForgotten(t *testing.T) 
 	if sum, err := idle.IncrBy(ctx, "k", 1); sum != workers*each+3 || err != nil {
 		t.Errorf("the client that was idle got %d, %v", sum, err)
 	}
+	if sum, err := stock.Incr(ctx, "{k}door").Result(); sum != 2 || err != nil {
+		t.Errorf("the door that was idle got %d, %v", sum, err)
+	}
 	// This write did run, so its late retry must neither run nor be called "not applied".
 	late := fmt.Sprint(stock.Do(ctx, "ONCE", 7, 1, 0, 0, "INCRBY", "k", 1).Err())
 	if !strings.HasPrefix(late, "TOOOLD") || strings.Contains(late, "not applied") {
@@ -67,18 +75,17 @@ func TestAGroupServesAnyNumberOfClientsAndThoseThatItHasForgotten(t *testing.T) 
 	}
 }
 
-// setOnceAndGet pipelines those two for many keys. keyAt, unless 0, tells go-redis where the key of the first is.
-func setOnceAndGet(t *testing.T, keyAt int8) {
+// go-redis takes the client's id for the key. That does no harm, since a door serves all keys on one connection.
+func TestGoRedisKeepsOnceInOrderWithTheOtherCommandsOfItsKey(t *testing.T) {
+	t.Parallel()
 	s := newService(t, ServerOptions{})
 	c, ctx := s.goRedis(), s.context()
 	for seq := 1; seq <= 50; seq++ {
 		key, pipe := fmt.Sprint("k", seq), c.Pipeline()
-		pipe.Do(ctx, "ONCE", 7, seq, seq, 0, "SET", key, "v").SetFirstKeyPos(keyAt)
+		pipe.Do(ctx, "ONCE", 7, seq, seq, 0, "SET", key, "v")
 		get := pipe.Get(ctx, key)
 		if _, err := pipe.Exec(ctx); get.Val() != "v" {
 			t.Fatalf("the GET of %s behind its SET gave %q, %v", key, get.Val(), err)
 		}
 	}
 }
-
-func TestGoRedisKeepsOnceInOrderIfItIsToldWhereTheKeyIs(t *testing.T) { setOnceAndGet(t, 6) }

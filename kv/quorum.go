@@ -18,16 +18,18 @@ const (
 
 // quorumCheck finds out whether groups have a quorum, by a linearizable read from each. All who ask at about the same time share one check.
 type quorumCheck struct {
-	mu          sync.Mutex
+	turn        chan struct{} // holds a token while a check runs, and guards the rest
 	failedSlots int
 	expires     time.Time
 }
 
+func newQuorumCheck() *quorumCheck { return &quorumCheck{turn: make(chan struct{}, 1)} }
+
 // run returns how many slots were found to have no quorum. It asks no more groups once one has failed, so there may be others.
 // read reports whether the group at a position in t.Groups served a read before ctx ended.
 func (q *quorumCheck) run(t *Topology, read func(ctx context.Context, group int) bool) (failedSlots int) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
+	q.turn <- struct{}{}
+	defer func() { <-q.turn }()
 	if time.Now().Before(q.expires) {
 		return q.failedSlots
 	}

@@ -3,7 +3,6 @@ package kv
 import (
 	"context"
 	"net"
-	"strconv"
 	"testing"
 	"time"
 
@@ -58,6 +57,7 @@ func (s *stage) nextWrite() asked {
 }
 
 func TestAWriteIsSentAgainOnlyOnceThereIsANewLeaderAndThenToIt(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	call, first := s.incrementImpatiently()
 	one, other := s.nextScout(), s.nextScout()
@@ -75,10 +75,12 @@ func TestAWriteIsSentAgainOnlyOnceThereIsANewLeaderAndThenToIt(t *testing.T) {
 }
 
 func TestACallStaysWithALeaderThatIsOnlySlow(t *testing.T) {
+	t.Parallel()
 	const patience, long = time.Second, time.Minute
-	now := epoch.Add(time.Hour)
-	leader, follower := new(link), new(link)
-	r := &route{client: &Client{options: ClientOptions{Patience: patience}}, leader: leader, servedBy: follower, served: now}
+	epoch := time.Now()
+	now, client := epoch.Add(time.Hour), &Client{options: ClientOptions{Patience: patience}, epoch: epoch}
+	leader, follower := &link{client: client}, &link{client: client}
+	r := &route{client: client, leader: leader, servedBy: follower, served: now}
 	c := &call{route: r, latest: leader, sent: now.Add(-long)}
 	if leader.heard.Store(int64(now.Sub(epoch))); c.stranded(now) {
 		t.Error("it left a leader that is heard")
@@ -91,14 +93,12 @@ func TestACallStaysWithALeaderThatIsOnlySlow(t *testing.T) {
 	}
 }
 
-func TestEverySlotHasAScoutKey(t *testing.T) {
-	var seen [Slots]bool
-	for n, left := 0, Slots; left > 0; n++ {
-		if slot := Slot(scoutPrefix + strconv.Itoa(n)); !seen[slot] {
-			seen[slot], left = true, left-1
-		}
-		if n > 1<<20 {
-			t.Fatalf("%d slots have none", left)
+func TestEveryGroupHasAScoutKey(t *testing.T) {
+	t.Parallel()
+	topology := &Topology{Groups: make([]Group, Slots)}
+	for slot := range Slots {
+		if got := readNear(topology, slot, scoutPrefix).slot; got != slot {
+			t.Fatalf("the scout for slot %d goes to slot %d", slot, got)
 		}
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -42,7 +41,6 @@ func newService(t *testing.T, options ServerOptions) *service {
 		peers: map[afloat.HostID]string{}, hosts: map[afloat.HostID]*afloat.Host{}, servers: map[afloat.HostID]*Server{},
 	}
 	s.options.Topology = func() *Topology { return &s.topology }
-	s.options.RedirectTime = time.Nanosecond
 	ports := map[afloat.HostID][2]net.Listener{}
 	for id := afloat.HostID(1); id <= 4; id++ {
 		ports[id] = [2]net.Listener{listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")}
@@ -72,7 +70,7 @@ func (s *service) must(err error) {
 func (s *service) start(id afloat.HostID, peerPort, clientPort net.Listener) {
 	host, err := afloat.Start(afloat.Config{
 		ID: id, Dir: filepath.Join(s.dir, fmt.Sprint(id)), RuntimeDir: s.runtime, Peers: s.peers,
-		Listener: peerPort, Release: afloat.V1(flat.Driver()), Kinds: []afloat.Kind{Kind(2)}, KeepLogBytes: 32 << 10,
+		Listener: peerPort, Release: afloat.V1(flat.Driver()), Kinds: []afloat.Kind{Kind(LevelBatch)}, KeepLogBytes: 32 << 10,
 		Logger: slog.New(slog.DiscardHandler),
 	})
 	s.must(err)
@@ -106,12 +104,13 @@ func (s *service) raise() {
 	for _, g := range s.topology.Groups {
 		eventually(s.t, "the level was raised", func() bool {
 			leader := s.hosts[s.hosts[g.Members[0]].Group(g.ID).Leader()]
-			return leader != nil && leader.Group(g.ID).Upgrade(s.context(), afloat.Level{Protocol: 1, App: 2}) == nil
+			return leader != nil && leader.Group(g.ID).Upgrade(s.context(), afloat.Level{Protocol: 1, App: LevelBatch}) == nil
 		})
 	}
 }
 
 func TestValuesOfEverySizeComeBackAsTheyWent(t *testing.T) {
+	t.Parallel()
 	s := newService(t, ServerOptions{})
 	c, ctx := s.dial(ClientOptions{}), s.context()
 	for _, size := range []int{0, 1, inlineBytes + 1, MaxValueBytes} {
@@ -132,6 +131,7 @@ func TestValuesOfEverySizeComeBackAsTheyWent(t *testing.T) {
 }
 
 func TestMSetIsRefusedWholeUntilLevel2(t *testing.T) {
+	t.Parallel()
 	s := newService(t, ServerOptions{})
 	c, ctx := s.dial(ClientOptions{}), s.context()
 	values := map[string][]byte{"{t}from": []byte("1"), "{t}to": []byte("2")}
@@ -149,6 +149,7 @@ func TestMSetIsRefusedWholeUntilLevel2(t *testing.T) {
 }
 
 func TestEveryAddCountsOnceWhileHostsStopPlannedAndUnplanned(t *testing.T) {
+	t.Parallel()
 	s := newService(t, ServerOptions{})
 	c, ctx := s.dial(ClientOptions{}), s.context()
 	var adds atomic.Int64
@@ -176,7 +177,7 @@ func TestEveryAddCountsOnceWhileHostsStopPlannedAndUnplanned(t *testing.T) {
 		if goOn(); round < 4 {
 			s.must(s.hosts[id].Drain(ctx))
 		} else {
-			s.servers[id].eachConn((*conn).cut)
+			cut(s.servers[id])
 			s.must(s.hosts[id].Close())
 		}
 		s.must(errors.Join(s.servers[id].Shutdown(ctx), s.hosts[id].Close()))
@@ -187,6 +188,7 @@ func TestEveryAddCountsOnceWhileHostsStopPlannedAndUnplanned(t *testing.T) {
 }
 
 func TestGoRedisWorksUnmodified(t *testing.T) {
+	t.Parallel()
 	s := newService(t, ServerOptions{Password: "sesame"})
 	s.raise()
 	seq := 0
@@ -230,6 +232,7 @@ func TestGoRedisWorksUnmodified(t *testing.T) {
 }
 
 func TestRedisCLIWorksUnmodified(t *testing.T) {
+	t.Parallel()
 	if _, err := exec.LookPath("redis-cli"); err != nil {
 		t.Skip("redis-cli is not installed")
 	}
@@ -249,6 +252,7 @@ func TestRedisCLIWorksUnmodified(t *testing.T) {
 }
 
 func TestAClientNeedsBothTLSAndThePassword(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	authority, err := certs.OpenAuthority(filepath.Join(dir, "authority"), "test")
 	if err == nil {

@@ -1,7 +1,13 @@
 package kv
 
 import (
+	"encoding/json"
 	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/tidwall/redcon"
 
@@ -23,6 +29,12 @@ func (t *Topology) describe(subcommand string, self afloat.HostID, resp3 bool) [
 		return redcon.AppendBulkString(nil, nodeID(self))
 	}
 	return front.UnknownSubcommand(subcommand)
+}
+
+// reply answers CLUSTER TOPOLOGY.
+func (t *Topology) reply() []byte {
+	text, _ := json.Marshal(t) // Numbers and strings cannot fail.
+	return resp.Bulk(text)
 }
 
 func (t *Topology) replySlots() []byte {
@@ -77,3 +89,34 @@ func replyInfo(failedSlots, nodes, masters int) []byte {
 }
 
 var replyInfoUnfounded = redcon.AppendBulkString(nil, "cluster_state:fail\r\ncluster_slots_assigned:0\r\n")
+
+// nodeID has the 40 hexadecimal digits that clients expect.
+func nodeID(id afloat.HostID) string { return fmt.Sprintf("%040x", uint64(id)) }
+
+func splitAddress(addr string) (host string, port int) {
+	host, portText, _ := net.SplitHostPort(addr)
+	port, _ = strconv.Atoi(portText)
+	return host, port
+}
+
+// clusterNodes lists every host as a master, since this format has no way to
+// say that a host leads some slots and follows others.
+func clusterNodes(t *Topology, self afloat.HostID) string {
+	led := map[afloat.HostID][]byte{}
+	for i, g := range t.Groups {
+		if ids := t.leaderFirst(g); len(ids) > 0 {
+			first, last := t.slotRange(i)
+			led[ids[0]] = fmt.Appendf(led[ids[0]], " %d-%d", first, last)
+		}
+	}
+	var text strings.Builder
+	for _, id := range slices.Sorted(maps.Keys(t.Hosts)) {
+		flags := "master"
+		if id == self {
+			flags = "myself,master"
+		}
+		host, port := splitAddress(t.Hosts[id])
+		fmt.Fprintf(&text, "%s %s:%d@%[3]d %s - 0 0 %d connected%s\n", nodeID(id), host, port, flags, id, led[id])
+	}
+	return text.String()
+}

@@ -15,6 +15,7 @@ import (
 // A client keeps 30,000 writes to one healthy group under way, which is under half of its default bound. Each must
 // end in its turn, or be refused as busy. None may wait while ten times that number come later and finish.
 func TestNoWriteStarvesBehindItsOwnClientsLaterOnes(t *testing.T) {
+	t.Parallel()
 	const window, total = 30_000, 600_000
 	s := newService(t, ServerOptions{})
 	c, op := s.dial(ClientOptions{}), IncrBy("k", 1)
@@ -50,6 +51,7 @@ func TestNoWriteStarvesBehindItsOwnClientsLaterOnes(t *testing.T) {
 }
 
 func TestAClientWithNoBoundOnItsRequestsWorksOrIsRefused(t *testing.T) {
+	t.Parallel()
 	s := newService(t, ServerOptions{})
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
@@ -64,6 +66,7 @@ func TestAClientWithNoBoundOnItsRequestsWorksOrIsRefused(t *testing.T) {
 }
 
 func TestNegativeClientOptionsAreRefused(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	for _, o := range []ClientOptions{{MaxInFlight: -1}, {Patience: -1}} {
 		o.Addrs = []string{s.topology.Hosts[1]}

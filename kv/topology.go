@@ -4,10 +4,11 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/kv/internal/command"
 )
 
 // Slots is the number of hash slots, and so the most groups that a service can have.
-const Slots = 16384
+const Slots = command.Slots
 
 // Topology says where keys live. The slots are spread evenly over Groups, in
 // order, so that list must keep its length and order for the life of the data.
@@ -50,38 +51,4 @@ func (t *Topology) leaderFirst(g Group) []afloat.HostID {
 
 // Slot returns a key's slot, as Redis Cluster does: keys with the same
 // non-empty {tag} share one.
-func Slot[K ~string | ~[]byte](key K) int {
-	key = hashTag(key)
-	var crc uint16
-	for i := range len(key) {
-		crc = crc<<8 ^ crcTable[byte(crc>>8)^key[i]]
-	}
-	return int(crc % Slots)
-}
-
-func hashTag[K ~string | ~[]byte](key K) K {
-	open := -1
-	for i := range len(key) {
-		switch {
-		case open < 0 && key[i] == '{':
-			open = i
-		case open >= 0 && key[i] == '}' && i == open+1:
-			return key
-		case open >= 0 && key[i] == '}':
-			return key[open+1 : i]
-		}
-	}
-	return key
-}
-
-// crcTable is for CRC-16/XMODEM.
-var crcTable = func() (table [256]uint16) {
-	for i := range table {
-		crc := uint16(i) << 8
-		for range 8 {
-			crc = crc<<1 ^ (crc>>15)*0x1021
-		}
-		table[i] = crc
-	}
-	return table
-}()
+func Slot[K ~string | ~[]byte](key K) int { return command.Slot(key) }

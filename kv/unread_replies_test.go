@@ -40,11 +40,12 @@ func (l fixedBuffers) Accept() (net.Conn, error) {
 // go-redis and redis-py write a whole pipeline before they read. This one has 12 MiB each way, a fifth of what
 // a connection may hold, and nothing fails. If the server stops reading it, the client times out and sends all of it again.
 func TestAPipelineThatIsWrittenWholeBeforeItIsReadRunsOnce(t *testing.T) {
+	t.Parallel()
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)
 	l := listen(t, "127.0.0.1:0")
 	topology := &Topology{Groups: []Group{{ID: 1, Members: []afloat.HostID{1}}}, Hosts: map[afloat.HostID]string{1: l.Addr().String()}}
-	options := ServerOptions{Topology: func() *Topology { return topology }, RedirectTime: time.Nanosecond}
+	options := ServerOptions{Topology: func() *Topology { return topology }}
 	serve(t, newServer(1, func(afloat.GroupID) replica { return answersLater{stageReplica{s, 1}} }, options), fixedBuffers{l})
 	// The defaults are 5 s and three retries. These keep a slow machine from failing the test, and the test short.
 	c := redis.NewClusterClient(&redis.ClusterOptions{
@@ -82,13 +83,14 @@ func TestAPipelineThatIsWrittenWholeBeforeItIsReadRunsOnce(t *testing.T) {
 // serveWithFixedBuffers starts a further server for the stage, whose sockets hold little.
 func (s *stage) serveWithFixedBuffers(options ServerOptions) (*Server, string) {
 	l := listen(s.t, "127.0.0.1:0")
-	options.Topology, options.RedirectTime = func() *Topology { return &s.topology }, time.Nanosecond
+	options.Topology = func() *Topology { return &s.topology }
 	server := newServer(1, func(afloat.GroupID) replica { return answersLater{stageReplica{s, 1}} }, options)
 	serve(s.t, server, fixedBuffers{l})
 	return server, l.Addr().String()
 }
 
 func TestAPipelineBeyondTheMemoryIsReadToItsEndAndItsTailRefused(t *testing.T) {
+	t.Parallel()
 	const budget, steps = 1 << 20, 3000
 	for _, library := range []string{"redis-py", "go-redis"} {
 		s := newStage(t, ServerOptions{})
@@ -96,7 +98,7 @@ func TestAPipelineBeyondTheMemoryIsReadToItsEndAndItsTailRefused(t *testing.T) {
 		server, addr := s.serveWithFixedBuffers(ServerOptions{MaxBufferedBytes: budget})
 		c := dialTerminal(t, addr).named(library)
 		c.send(slices.Repeat([]string{"INCR b", "ECHO " + strings.Repeat("x", 8000)}, steps)...)
-		if held := server.stats().BufferedBytes; held > budget/2 {
+		if held := server.Stats().BufferedBytes; held > budget/2 {
 			t.Errorf("%s holds %d bytes", library, held)
 		}
 		acknowledged := 0
@@ -116,22 +118,28 @@ func TestAPipelineBeyondTheMemoryIsReadToItsEndAndItsTailRefused(t *testing.T) {
 }
 
 func TestReadsWhoseRepliesExceedTheMemoryKeepToTheClientsPace(t *testing.T) {
+	t.Parallel()
 	const budget, reads = 8 << 20, 200
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)
-	s.machine.table.set([]byte(keyOne), bytes.Repeat([]byte("x"), 100_000))
+	var gets []string
+	for i := range reads {
+		s.machine.table.set(fmt.Append(nil, i), bytes.Repeat([]byte("x"), 100_000))
+		gets = append(gets, fmt.Sprint("GET ", i))
+	}
 	server, addr := s.serveWithFixedBuffers(ServerOptions{MaxBufferedBytes: budget})
-	c := dialTerminal(t, addr).send(slices.Repeat([]string{"GET b"}, reads)...)
-	eventually(t, "the connection was full", func() bool { return server.stats().BufferedBytes > budget/4 })
+	c := dialTerminal(t, addr).send(gets...)
+	eventually(t, "its replies took all that they may", func() bool { return server.Stats().BufferedBytes > budget/8 })
 	for range reads {
-		if c.expect("$100000", "xxx"); server.stats().BufferedBytes > budget/2 {
-			t.Fatalf("it holds %d bytes", server.stats().BufferedBytes)
+		if c.expect("$100000", "xxx"); server.Stats().BufferedBytes > budget/2 {
+			t.Fatalf("it holds %d bytes", server.Stats().BufferedBytes)
 		}
 	}
 }
 
 // redis-py reads one host's replies to their end before it turns to the next host's.
 func TestAClientThatHasWrittenIsNotDroppedForBeingBusyElsewhere(t *testing.T) {
+	t.Parallel()
 	const stall, reads = 500 * time.Millisecond, 20
 	s := newStage(t, ServerOptions{})
 	s.automatic.Store(true)
@@ -142,43 +150,22 @@ func TestAClientThatHasWrittenIsNotDroppedForBeingBusyElsewhere(t *testing.T) {
 	c.expect(":1").expect(slices.Repeat([]string{"$1048576", "xxx"}, reads)...)
 }
 
-// awaitPipeline waits until something holds of a connection's pipeline.
-func awaitPipeline(t *testing.T, server *Server, what string, holds func(*pipeline) bool) {
-	t.Helper()
-	eventually(t, what, func() (held bool) {
-		server.eachConn(func(c *conn) {
-			c.pipeline.mu.Lock()
-			defer c.pipeline.mu.Unlock()
-			held = held || holds(&c.pipeline)
-		})
-		return held
-	})
-}
-
-// The read is put off while large writes fill the connection. They are then answered, so that the connection is no longer full of
-// bytes, but only of commands that wait behind the read; and the client reads nothing until it has sent them all.
-func TestAReadThatWasPutOffDoesNotStopTheReader(t *testing.T) {
-	const budget, writes, adds = 32 << 20, 7, 20_000
+// Reads are put off while the client takes no replies. It reads nothing until it has sent all the commands behind them.
+func TestReadsThatWerePutOffDoNotStopTheReaderOrLoseTheirPlace(t *testing.T) {
+	t.Parallel()
+	const budget, reads, adds = 32 << 20, 20, 5000
 	s := newStage(t, ServerOptions{})
-	server, addr := s.serveWithFixedBuffers(ServerOptions{MaxBufferedBytes: budget})
-	c, large := dialTerminal(t, addr), strings.Repeat("x", MaxValueBytes)
-	_ = c.Conn.(*net.TCPConn).SetReadBuffer(128 << 10)
-	c.send("GET a")
-	s.next().answer("$1048576\r\n" + large + "\r\n")
-	c.send("SET c 1")
-	ahead := s.next()
-	c.send("GET b")
-	read := s.next()
-	c.send(slices.Repeat([]string{"*3\r\n$3\r\nSET\r\n$1\r\nd\r\n$1048576\r\n" + large}, writes)...)
-	awaitPipeline(t, server, "the connection was full", func(p *pipeline) bool { return p.heldBytes > budget/4 })
-	read.answer("$1000\r\n" + large[:1000] + "\r\n")
 	s.automatic.Store(true)
-	s.next().answer("+OK\r\n")
-	eventually(t, "the writes were done", func() bool { return server.stats().BufferedBytes < budget/16 })
-	ahead.answer("+OK\r\n")
-
-	c.send(slices.Repeat([]string{"INCRBY e 1" + strings.Repeat(" ", 1000)}, adds)...)
-	c.expect("$1048576", "xxx", "+OK", "$-1").expect(slices.Repeat([]string{"+OK"}, writes)...)
+	_, addr := s.serveWithFixedBuffers(ServerOptions{MaxBufferedBytes: budget})
+	c := dialTerminal(t, addr)
+	for i := range reads {
+		s.mu.Lock()
+		s.machine.table.set(fmt.Append(nil, i), bytes.Repeat([]byte("x"), MaxValueBytes))
+		s.mu.Unlock()
+		c.send(fmt.Sprint("GET ", i), fmt.Sprint("DEL ", i))
+	}
+	c.send(slices.Repeat([]string{"INCRBY e 1" + strings.Repeat(" ", 4000)}, adds)...)
+	c.expect(slices.Repeat([]string{"$1048576", "xxx", ":1"}, reads)...)
 	for sum := range adds {
 		c.expect(fmt.Sprint(":", sum+1, "\r"))
 	}
@@ -186,40 +173,21 @@ func TestAReadThatWasPutOffDoesNotStopTheReader(t *testing.T) {
 
 // redis-py writes to every host before it reads from any, so the connection is still full when its pipeline ends.
 func TestAPipelineBeyondTheMemoryDoesNotCostTheNextOne(t *testing.T) {
-	t.Parallel()
-	const echoes = 1000
-	s := newStage(t, ServerOptions{})
-	s.automatic.Store(true)
-	server, addr := s.serveWithFixedBuffers(ServerOptions{MaxBufferedBytes: 1 << 20})
-	c := dialTerminal(t, addr).send(slices.Repeat([]string{"ECHO " + strings.Repeat("x", 8000)}, echoes)...)
-	awaitPipeline(t, server, "all was read", func(p *pipeline) bool {
-		return p.overflow != nil && int(p.added)+p.overflow.repeats == echoes && !p.input.since.IsZero()
-	})
-	for range echoes {
-		if line, _ := c.in.ReadString('\n'); strings.HasPrefix(line, "$") {
-			c.expect("xxx")
+	onFakeClock(t, ServerOptions{MaxBufferedBytes: 1 << 20}, func(t *testing.T, s *stage) {
+		const echoes = 4000
+		s.automatic.Store(true)
+		c, refused := s.terminal(1).send(slices.Repeat([]string{"ECHO " + strings.Repeat("x", 8000)}, echoes)...), 0
+		time.Sleep(time.Second)
+		for range echoes {
+			if line, _ := c.in.ReadString('\n'); strings.HasPrefix(line, "$") {
+				c.expect("xxx")
+			} else {
+				refused++
+			}
 		}
-	}
-	time.Sleep(2 * refusalTime) // the passing of this time is what is tested
-	c.send("INCR a", "INCR a").expect(":1", ":2")
-}
-
-// Other clients may make room in the server at any moment, and that wakes no reader.
-func TestNoReplyIsWithheldWhileTheReaderWaitsForRoom(t *testing.T) {
-	const budget = 1 << 20
-	c := &conn{server: newServer(1, nil, ServerOptions{MaxBufferedBytes: budget})}
-	p := &c.pipeline
-	p.init(c.server)
-	p.order.lingers = true
-	p.add(c.newRequest(), make([]byte, 2*smallBytes), false)
-	c.server.bufferedBytes.Add(budget)
-	p.mu.Lock()
-	go p.waitForRoom()
-	defer p.abandon()
-	p.work.Wait() // the reader wakes the writer, and then waits
-	c.server.bufferedBytes.Add(-budget)
-	n := p.sendable()
-	if p.mu.Unlock(); n != 1 {
-		t.Error("the reader and the writer wait for each other")
-	}
+		time.Sleep(2 * time.Second)
+		if c.send("INCR a", "INCR a").expect(":1", ":2"); refused == 0 {
+			t.Error("the pipeline was within the memory")
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"strconv"
 
 	"github.com/tidwall/redcon"
@@ -38,12 +39,14 @@ var (
 )
 
 // Entry returns the entry for an operation and its arguments.
-func Entry(op byte, args ...[]byte) []byte {
+func Entry(op byte, args ...[]byte) []byte { return appendEntry(nil, op, args) }
+
+func appendEntry(space []byte, op byte, args [][]byte) []byte {
 	size := 1
 	for _, arg := range args {
 		size += (bits.Len(uint(len(arg))|1)+6)/7 + len(arg)
 	}
-	entry := append(make([]byte, 0, size), op)
+	entry := append(slices.Grow(space, size), op)
 	for _, arg := range args {
 		entry = AppendArgument(entry, arg)
 	}

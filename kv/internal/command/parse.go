@@ -16,6 +16,8 @@ type Command struct {
 	ID afloat.RequestID
 	// Counted says that OK and nil are to be answered as 1 and 0.
 	Counted bool
+	// Space, if there is any, is used for Entry.
+	Space []byte
 }
 
 // Reads reports whether the command changes nothing.
@@ -135,7 +137,7 @@ func SlotOfRefused(args [][]byte) (slot int, keyed bool) {
 }
 
 func (c *Command) set(op byte, args ...[]byte) []byte {
-	c.Entry = Entry(op, args...)
+	c.Entry = appendEntry(c.Space[:0], op, args)
 	return nil
 }
 

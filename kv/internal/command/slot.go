@@ -6,7 +6,7 @@ const Slots = 16384
 // Slot returns a key's slot, as Redis Cluster does: keys with the same
 // non-empty {tag} share one.
 func Slot[K ~string | ~[]byte](key K) int {
-	key = hashTag(key)
+	key = HashTag(key)
 	var crc uint16
 	for i := range len(key) {
 		crc = crc<<8 ^ crcTable[byte(crc>>8)^key[i]]
@@ -14,7 +14,8 @@ func Slot[K ~string | ~[]byte](key K) int {
 	return int(crc % Slots)
 }
 
-func hashTag[K ~string | ~[]byte](key K) K {
+// HashTag returns the part of a key that decides its slot.
+func HashTag[K ~string | ~[]byte](key K) K {
 	open := -1
 	for i := range len(key) {
 		switch {

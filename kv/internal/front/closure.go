@@ -16,6 +16,8 @@ import (
 const (
 	// closedFor is that second, less the error of measuring it in ticks.
 	closedFor, tick = time.Second - 2*tick, 25 * time.Millisecond
+	// linkDoubt divides a short wait behind a full packet, which may be the link's and not the client's.
+	linkDoubt = 4
 	// maxClosedSlots is how many slots a connection closes one by one, before it closes all.
 	maxClosedSlots = 1024
 )
@@ -35,6 +37,7 @@ type closures struct {
 	bySlot   map[int]*closure
 	ticker   *time.Timer // set while it runs
 	lastTick time.Time
+	silence  time.Duration // the present pause, as far as it has come since a failure was last told
 }
 
 // behind returns the reply to the commands behind a failure.
@@ -81,7 +84,7 @@ func (cs *closures) close(r *request) {
 func (q *queue) told(r *request) {
 	cs := &q.closures
 	c := cs.bySlot[r.Slot]
-	c.untold, c.paused = c.untold-1, 0
+	c.untold, c.paused, cs.silence = c.untold-1, 0, 0
 	switch {
 	case r.alone && c.failures == 1: // Its caller sees the error before it sends more.
 		delete(cs.bySlot, r.Slot)
@@ -97,11 +100,15 @@ func (q *queue) countPause() {
 	defer q.mu.Unlock()
 	cs := &q.closures
 	passed := min(time.Since(cs.lastTick), 8*tick)
+	if !q.resting {
+		passed = 0
+	}
+	if cs.silence += passed; q.bulk {
+		passed /= linkDoubt
+	}
 	maps.DeleteFunc(cs.bySlot, func(_ int, c *closure) bool {
-		if q.resting {
-			c.paused += passed
-		}
-		return c.untold == 0 && c.paused >= closedFor
+		c.paused += passed
+		return c.untold == 0 && max(c.paused, cs.silence) >= closedFor
 	})
 	if cs.lastTick = time.Now(); len(cs.bySlot) == 0 || q.ended {
 		cs.ticker = nil

@@ -62,15 +62,17 @@ func init() { // This is no initializer, because COMMAND refers back to the tabl
 
 // take puts a command in the queue. If it was refused as it arrived, args are only its first few.
 func (c *conn) take(args [][]byte, refusal resp.Refusal) {
-	r := &request{resp3: c.RESP3, library: c.Library, arrived: c.arrived, followed: c.commands.In.Buffered() > 0}
-	if len(args) >= 2 && resp.Is(args[0], "TAG") {
-		if r.tag, r.tagged = resp.ParseUint(args[1]); !r.tagged {
-			r.reply = resp.Error("ERR a tag must be an unsigned integer")
-			c.queue.add(r)
-			return
-		}
-		args = args[2:]
+	var r *request
+	if len(args) < 2 || !resp.Is(args[0], "TAG") {
+		r = new(request)
+	} else if tag, ok := resp.ParseUint(args[1]); ok {
+		r, args = newTaggedRequest(), args[2:]
+		r.tagged, r.tag = true, tag
+	} else {
+		c.queue.add(&request{reply: resp.Error("ERR a tag must be an unsigned integer")})
+		return
 	}
+	r.resp3, r.library, r.arrived, r.followed = c.RESP3, c.Library, c.arrived, c.commands.In.Buffered() > 0
 	if r.reply = refusals[refusal]; r.reply == nil {
 		r.reply = c.run(r, args)
 	}

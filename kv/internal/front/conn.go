@@ -53,6 +53,8 @@ type conn struct {
 	expired atomic.Bool // its certificate is no longer accepted
 	reading atomic.Bool // it is past its TLS handshake, and not yet closing
 
+	readerEnded chan struct{}
+
 	// These belong to the reading goroutine.
 	session
 	commands      resp.Reader
@@ -67,22 +69,27 @@ type conn struct {
 // replay is a socket, and before it the bytes that another front has read from it.
 type replay struct {
 	*rawtcp.Conn
-	unread *[]byte
+	conn *conn
 }
 
 func (r replay) Read(p []byte) (int, error) {
-	if len(*r.unread) == 0 {
-		return r.Conn.Read(p)
+	c := r.conn
+	if len(c.Unread) > 0 {
+		n := copy(p, c.Unread)
+		c.Unread = c.Unread[n:]
+		return n, nil
 	}
-	n := copy(p, *r.unread)
-	*r.unread = (*r.unread)[n:]
-	return n, nil
+	n, err := r.Conn.Read(p)
+	if n > 0 && c.front.TLS != nil {
+		c.queue.stir()
+	}
+	return n, err
 }
 
 func newConn(f *Front, guest *lobby.Guest, socket net.Conn, s session) *conn {
-	c := &conn{front: f, guest: guest, socket: socket, session: s, arrived: time.Now()}
+	c := &conn{front: f, guest: guest, socket: socket, session: s, readerEnded: make(chan struct{}), arrived: time.Now()}
 	c.Authenticated = c.Authenticated || f.Password == ""
-	c.stream = replay{rawtcp.Wrap(socket), &c.Unread}
+	c.stream = replay{rawtcp.Wrap(socket), c}
 	if f.TLS != nil {
 		c.stream = tls.Server(guest.Meter(c.stream), f.pacedTLS)
 	} else if c.Authenticated {
@@ -117,6 +124,7 @@ func (c *conn) serve() {
 	c.reading.Store(true)
 	err := c.readCommands()
 	c.reading.Store(false)
+	close(c.readerEnded)
 	if errors.Is(err, resp.ErrProtocol) {
 		c.queue.add(&request{reply: resp.Error("ERR " + err.Error())})
 	}

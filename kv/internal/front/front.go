@@ -2,7 +2,7 @@
 //
 // It reads commands, answers those that need no group, and gives the rest to a [Backend]. It guarantees that:
 //   - one connection's untagged commands for one slot take effect in order, and none runs behind one that failed;
-//   - an untagged read or write never gets TRYAGAIN or CLUSTERDOWN, at which stock clients send a whole pipeline again;
+//   - no part of a pipeline gets TRYAGAIN or CLUSTERDOWN, at which stock clients send all of it again;
 //   - all connections together hold a bounded amount of memory.
 //
 // It assumes that the backend ends every flight by its deadline.
@@ -45,6 +45,8 @@ type Options struct {
 	Limits  *Limits
 	// About is a line for INFO, without its end.
 	About string
+	// InvitesRetries lets a command that came alone get TRYAGAIN. It is for a backend that retries nothing.
+	InvitesRetries bool
 
 	TLS          *tls.Config
 	Password     string

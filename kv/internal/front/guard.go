@@ -20,6 +20,8 @@ import (
 const (
 	// goRedisTimeout is how long go-redis waits for a pipeline to be written, and again for its replies.
 	goRedisTimeout = 5 * time.Second
+	// reviewAfter is when the replies to a pipeline should have arrived.
+	reviewAfter = goRedisTimeout - 500*time.Millisecond
 	// slowTime is how long a pipeline must have taken, for a broken connection to be put down to that timeout.
 	slowTime = 2 * time.Second
 	// slowReplyBytes is the least that a link is believed to need so long for.
@@ -36,8 +38,8 @@ var (
 	digestSeed    = maphash.MakeSeed()
 )
 
-// piece is input that began when the connection was owed no reply. It is a pipeline, or
-// a later part of one whose head was answered before the link had carried the rest.
+// piece is input that began behind a short packet, or when the connection was owed no reply. It is a
+// pipeline, or a later part of one whose head was answered before the link had carried the rest.
 type piece struct {
 	began      time.Time
 	waited     time.Duration // in the middle of commands
@@ -48,8 +50,9 @@ type piece struct {
 
 // guard follows one connection of go-redis.
 type guard struct {
-	pieces  []piece   // of what may be one pipeline, the latest last
-	waiting time.Time // since when the reader has waited in the middle of a command; or zero
+	pieces  []piece     // of what may be one pipeline, the latest last
+	review  *time.Timer // calls reviewReplies
+	waiting time.Time   // since when the reader has waited in the middle of a command; or zero
 }
 
 func (g *guard) latest() *piece { return &g.pieces[len(g.pieces)-1] }
@@ -60,16 +63,38 @@ func (g *guard) awaitInput(midCommand bool) {
 	}
 }
 
-func (g *guard) replied(bytes int) {
-	if len(g.pieces) > 0 {
-		g.latest().replyBytes += bytes
+// noteReply counts a reply that the writer has taken. Once they are enough to be late, it sees to a review shortly before the client's timeout.
+func (q *queue) noteReply(bytes int) {
+	g := &q.guard
+	if len(g.pieces) == 0 {
+		return
+	}
+	p := g.latest()
+	if p.replyBytes += bytes; p.replyBytes < slowReplyBytes || p.replyBytes-bytes >= slowReplyBytes {
+		return
+	}
+	if left := reviewAfter - time.Since(p.began); g.review == nil {
+		g.review = time.AfterFunc(left, q.reviewReplies)
+	} else {
+		g.review.Reset(left)
+	}
+}
+
+// reviewReplies expects a pipeline again if its replies have not reached the client's machine. The next attempt may come before this connection's close does.
+func (q *queue) reviewReplies() {
+	tcp, ok := q.conn.socket.(*net.TCPConn)
+	inKernel := ok && unacknowledged(tcp)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if (inKernel || q.stuck) && time.Since(q.guard.latest().began) >= reviewAfter {
+		q.expectRepeat()
 	}
 }
 
 // notePiece takes note of n bytes of input.
 func (q *queue) notePiece(n int) {
 	g, now := &q.guard, time.Now()
-	if len(g.pieces) == 0 || q.resting && q.untaken == 0 && !q.stuck {
+	if len(g.pieces) == 0 || q.resting && (!q.bulk || q.untaken == 0 && !q.stuck) {
 		if len(g.pieces) > 0 && g.latest().bytes < fullPacketBytes {
 			g.pieces = g.pieces[:0]
 		}
@@ -108,25 +133,16 @@ func (q *queue) guardAgainstRepeat(r *request) []byte {
 	return replyRepeated
 }
 
-// reviewStuck is called while the client does not take its replies. If it is about to time out, its next attempt may come before its close does.
-func (q *queue) reviewStuck() {
-	if g := &q.guard; len(g.pieces) > 0 {
-		if age := time.Since(g.latest().began); answerWithin < age && age < repeatTime {
-			q.expectRepeat()
-		}
-	}
-}
-
 // reviewEnd is called when the client has closed the connection, or that has broken.
 func (q *queue) reviewEnd(broken bool) {
 	g := &q.guard
 	if len(g.pieces) == 0 {
 		return
 	}
-	var waited time.Duration
+	waited, replyBytes := time.Duration(0), 0
 	for _, p := range g.pieces {
 		if time.Since(p.began) < repeatTime {
-			waited += p.waited
+			waited, replyBytes = waited+p.waited, replyBytes+p.replyBytes
 		}
 	}
 	if !g.waiting.IsZero() {
@@ -134,7 +150,7 @@ func (q *queue) reviewEnd(broken bool) {
 	}
 	age := time.Since(g.latest().began)
 	// A proxy may have taken the replies, and then closes the connection as if all were well.
-	timedOut := g.latest().replyBytes >= slowReplyBytes && answerWithin < age && age < goRedisTimeout+slowTime
+	timedOut := replyBytes >= slowReplyBytes && answerWithin < age && age < goRedisTimeout+slowTime
 	if timedOut || waited > slowTime || (broken || q.owed > 0) && slowTime < age && age < repeatTime {
 		q.expectRepeat()
 	}

@@ -126,14 +126,14 @@ type Flight struct {
 	batch   bool // or else they are all the same read
 }
 
-func (q *queue) newFlight(l *lane, head *request, now time.Time) *Flight {
-	return &Flight{Command: head.Command, Tagged: head.tagged, Deadline: head.deadline(now), queue: q, lane: l, head: head, carries: 1}
+func (q *queue) flightOf(l *lane, head *request, now time.Time) Flight {
+	return Flight{Command: head.Command, Tagged: head.tagged, Deadline: head.deadline(now), queue: q, lane: l, head: head, carries: 1}
 }
 
 // plan returns a lane's next flight, or refuses its commands and returns nil.
 func (q *queue) plan(l *lane) *Flight {
 	now := time.Now()
-	f := q.newFlight(l, l.requests[0], now)
+	f := new(q.flightOf(l, l.requests[0], now))
 	switch {
 	case q.abandoned || q.conn.front.outOfTime.Load():
 		q.conclude(l, replyStopping)
@@ -181,7 +181,7 @@ func (f *Flight) carry(requests []*request) {
 }
 
 // Land takes the flight's reply, with the index and the leader that a tagged command's reply names. It does not block.
-// Any error but UNKNOWN and RESULTLOST must mean that the flight has not taken effect, and never will.
+// The flight must not be used afterwards, if it is tagged. Any error but UNKNOWN and RESULTLOST must mean that the flight has not taken effect, and never will.
 func (f *Flight) Land(reply []byte, index uint64, leader afloat.HostID) {
 	q, l := f.queue, f.lane
 	q.mu.Lock()

@@ -16,8 +16,9 @@ const (
 	// drainTime is how long a reader stops for its replies to be written, so that its connection can be handed over.
 	// It then reads on for as long, since the client may read nothing until it has written more.
 	drainTime = 400 * time.Millisecond
-	// A stop reads on until a stock client has been silent for quietTime, so that it splits no pipeline; but for readOnTime at most.
-	quietTime, readOnTime = 100 * time.Millisecond, time.Second
+	// A client whose connection closes within a pipeline sends all of it again. So a stop reads on until the client has been silent for quietTime.
+	// After readOnTime it does so only behind a full packet, and after lastReadTime not at all.
+	quietTime, readOnTime, lastReadTime = 100 * time.Millisecond, time.Second, 8 * time.Second
 	// cutTime is how long the replies that are ready get, once the time for a stop has run out.
 	cutTime = 500 * time.Millisecond
 )
@@ -36,7 +37,8 @@ func (d *departure) leave(c *conn) (gone bool, _ error) {
 	if d.give == nil {
 		// A new connection is given the time to send a command too, since clients do not retry a failed greeting.
 		quiet := c.commands.In.Buffered() == 0 && time.Since(c.arrived) > quietTime
-		return c.queue.lastTagged || quiet || time.Since(d.began) > readOnTime, nil
+		midPipeline := (c.queue.bulk || c.commands.In.Buffered() > 0) && time.Since(d.began) < lastReadTime && !c.front.outOfTime.Load()
+		return c.queue.lastTagged || quiet || time.Since(d.began) > readOnTime && !midPipeline, nil
 	}
 	if c.front.TLS != nil || time.Now().Before(c.stayUntil) {
 		return false, nil
@@ -57,6 +59,16 @@ func (d *departure) leave(c *conn) (gone bool, _ error) {
 	}
 	c.stayUntil = time.Now().Add(patience)
 	return false, nil
+}
+
+// withholdInStop keeps the replies back while a stop reads on. A client that waits for them falls silent just where its pipeline ends.
+func (c *conn) withholdInStop() {
+	if d := c.front.departure.Load(); d != nil && d.give == nil {
+		select {
+		case <-c.readerEnded:
+		case <-time.After(readOnTime - time.Since(d.began)):
+		}
+	}
 }
 
 // Adopt serves a connection that another front has handed over. If it fails, it closes the connection.

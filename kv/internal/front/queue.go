@@ -9,8 +9,12 @@ import (
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
-// requestBytes is charged for each command, beyond its bytes and its reply's.
-const requestBytes = 256
+const (
+	// requestBytes is charged for each command, beyond its bytes and its reply's.
+	requestBytes = 256
+	// maxKeptBytes is the largest entry whose space is used again.
+	maxKeptBytes = 2048
+)
 
 var (
 	// ReplyBusy refuses a command for want of memory, or because its group is overloaded.
@@ -30,6 +34,8 @@ type request struct {
 
 	// keyed says that it reads or writes, or would if it had not been refused. Its failure closes its slot.
 	keyed bool
+	// aboutCluster says that the backend answers it, and no group.
+	aboutCluster bool
 	// alone says that it is a pipeline by itself, so far: its client waits for the reply before it sends more.
 	alone bool
 
@@ -40,6 +46,20 @@ type request struct {
 	heldBytes int
 	lane      *lane
 	next      *request
+	flight    *Flight // the space for its flight, if it is tagged
+}
+
+// taggedRequests spares the collector the requests of the Go client and of doors, which are nearly all that a host gets.
+// An untagged request is not used again, since its group may still have its flight when that has timed out.
+var taggedRequests = sync.Pool{New: func() any { return &request{flight: new(Flight)} }}
+
+func newTaggedRequest() *request { return taggedRequests.Get().(*request) } //nolint:forcetypeassert // nothing else is put there
+
+// recycle is called when a tagged request's reply has been written.
+func (r *request) recycle() {
+	*r.flight = Flight{}
+	*r = request{Command: command.Command{Space: r.Space}, flight: r.flight}
+	taggedRequests.Put(r)
 }
 
 // queue holds a connection's requests, and charges their memory to the front's limits.
@@ -56,18 +76,19 @@ type queue struct {
 	mu         sync.Mutex
 	room, work sync.Cond // for the reader, and for the writer
 
-	first, last  *request // untagged, and not yet taken by the writer
-	answeredTags []*request
-	owed         int // requests whose replies have not been written
-	untaken      int // of those, the ones that the writer has not taken
-	heldBytes    int // by all of those
-	replyBytes   int // by the ones that have their replies
+	first, last  *request   // untagged, and not yet taken by the writer
+	answeredTags []*request // not yet taken by the writer
+	owed         int        // requests whose replies have not been written
+	untaken      int        // of those, the ones that the writer has not taken
+	heldBytes    int        // by all of those
+	replyBytes   int        // by the ones that have their replies
 
 	lanes    lanes
 	closures closures
 	guard    guard
 
 	resting    bool // the reader waits for the first byte of a command
+	bulk       bool // the last input was a full packet or more
 	lastTagged bool
 	asking     bool // the backend has a CLUSTER command
 	stuck      bool // the client is not taking its replies
@@ -133,6 +154,15 @@ func (q *queue) inputArrived(n int, l library) {
 	if n > 0 && l == goRedis {
 		q.notePiece(n)
 	}
+	if q.resting = false; n > 0 {
+		q.bulk, q.closures.silence = n >= fullPacketBytes, 0
+	}
+}
+
+// stir is called when a part of a TLS record has come. The wait for the rest is the link's, and no pause of the client's.
+func (q *queue) stir() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
 	q.resting = false
 }
 
@@ -183,7 +213,8 @@ func (q *queue) addTagged(r *request) *Flight {
 		q.settle(r, r.reply)
 		return nil
 	}
-	return q.newFlight(nil, r, r.arrived)
+	*r.flight = q.flightOf(nil, r, r.arrived)
+	return r.flight
 }
 
 // enter gives a request its place among the replies.
@@ -222,7 +253,7 @@ func (q *queue) ask(r *request, subcommand string) {
 		q.mu.Lock()
 		return
 	}
-	q.asking = true
+	q.asking, r.aboutCluster = true, true
 	q.enter(r)
 	go func() {
 		socket := q.conn.socket
@@ -241,6 +272,9 @@ func (q *queue) settle(r *request, reply []byte) { q.settleSharing(r, reply, len
 func (q *queue) settleSharing(r *request, reply []byte, size int) {
 	q.charge(r, size-len(r.Entry))
 	q.replyBytes += r.heldBytes
+	if r.tagged && cap(r.Entry) <= maxKeptBytes {
+		r.Space = r.Entry
+	}
 	r.reply, r.Entry, r.lane = reply, nil, nil
 	if r.tagged {
 		q.answeredTags = append(q.answeredTags, r)

@@ -37,6 +37,7 @@ func (c *conn) writeReplies() {
 		if taken = c.queue.take(taken[:0]); len(taken) == 0 {
 			return
 		}
+		c.withholdInStop()
 		for _, r := range taken {
 			if r.reply[0] == '-' {
 				c.front.counts.addErrors(resp.ErrorWord(r.reply), 1+r.repeats)
@@ -68,40 +69,55 @@ func (q *queue) take(taken []*request) []*request {
 	if cap(taken) > 4*maxFlights {
 		taken = nil
 	}
-	taken, q.answeredTags = q.answeredTags, taken
-	q.untaken -= len(taken)
+	q.untaken -= len(q.answeredTags)
 	for size := 0; q.first != nil && q.first.reply != nil && size < flushBytes; {
 		r := q.first
 		q.first, r.next = r.next, nil
 		q.untaken--
 		r.alone = r.alone && q.untaken == 0
-		if r.keyed && r.reply[0] == '-' {
-			q.told(r)
-			r.reply = withoutInvitation(r.reply)
+		if r.reply[0] == '-' && !r.aboutCluster {
+			if r.keyed {
+				q.told(r)
+			}
+			r.reply = q.forStockClient(r)
 		}
 		taken, size = append(taken, r), size+len(r.reply)
-		q.guard.replied(len(r.reply))
+		q.noteReply(len(r.reply))
 	}
 	if q.first == nil {
 		q.last = nil
 	}
+	taken = append(taken, q.answeredTags...)
+	if clear(q.answeredTags); cap(q.answeredTags) > 4*maxFlights {
+		q.answeredTags = nil
+	}
+	q.answeredTags = q.answeredTags[:0]
 	q.startLater()
 	return taken
 }
 
-// withoutInvitation rewords a failure at which go-redis or redis-py would send the whole pipeline again, with the commands that were applied.
-func withoutInvitation(failure []byte) []byte {
-	if word := resp.ErrorWord(failure); word == "TRYAGAIN" || word == "CLUSTERDOWN" {
-		return slices.Concat([]byte("-ERR not run:"), failure[1+len(word):])
+// forStockClient rewords the failure of an untagged command.
+func (q *queue) forStockClient(r *request) []byte {
+	word := resp.ErrorWord(r.reply)
+	switch rest := r.reply[1+len(word):]; {
+	case word == "MOVED": // Redis gives an IPv6 address without brackets.
+		return slices.DeleteFunc(slices.Clone(r.reply), func(b byte) bool { return b == '[' || b == ']' })
+	case word != "TRYAGAIN" && word != "CLUSTERDOWN":
+		return r.reply
+	case r.alone && q.conn.front.InvitesRetries: // At CLUSTERDOWN, redis-py would repeat what its pipeline has for other hosts.
+		return slices.Concat([]byte("-TRYAGAIN"), rest)
+	default: // At either word, go-redis would send the whole pipeline again, with the commands that were applied.
+		return slices.Concat([]byte("-ERR not run:"), rest)
 	}
-	return failure
 }
 
 // release frees the requests whose replies were written.
 func (q *queue) release(written []*request) {
 	freed := 0
 	for _, r := range written {
-		freed += r.heldBytes
+		if freed += r.heldBytes; r.tagged {
+			r.recycle()
+		}
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -165,7 +181,6 @@ func (w *writer) watch() {
 	q.mu.Lock()
 	q.stuck = q.replyBytes > 0
 	wrote := q.wrote
-	q.reviewStuck()
 	q.room.Signal()
 	q.mu.Unlock()
 	if c.sending.Swap(false) || wrote && !q.limits.isShort() {

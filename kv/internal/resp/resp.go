@@ -21,6 +21,11 @@ var OK, Nil = []byte("+OK\r\n"), []byte("$-1\r\n")
 // Error returns an error reply. The first word of message says what kind it is.
 func Error(message string) []byte { return redcon.AppendError(nil, message) }
 
+// Bulk returns the reply that is a value.
+func Bulk(value []byte) []byte {
+	return redcon.AppendBulk(make([]byte, 0, len(value)+len("$1048576\r\n\r\n")), value)
+}
+
 // ErrorWord returns the first word of an error reply, and "" for any other reply.
 func ErrorWord(reply []byte) string {
 	if reply[0] != '-' {

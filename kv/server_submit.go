@@ -1,19 +1,59 @@
 package kv
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
-
-	"github.com/tidwall/redcon"
+	"sync/atomic"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/kv/internal/command"
 	"github.com/afloat-raft/afloat/kv/internal/front"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
+
+// compressBytes is the smallest command that is worth trying to compress.
+const compressBytes = 512
+
+var (
+	replyNoMember   = resp.Error("TRYAGAIN no other host is known to hold this slot")
+	replyDiskFull   = resp.Error("DISKFULL the disks that hold this key are full, so the write was not applied; GET and DEL still work")
+	replyResultLost = resp.Error("RESULTLOST this request was applied earlier, but its result was not kept")
+	errTooSlow      = errors.New("its group did not answer before the client would time out")
+)
+
+// serverBackend runs a server's commands on its host's own replicas, and retries nothing.
+type serverBackend struct{ *Server }
+
+func (s serverBackend) Start(f *front.Flight) {
+	if f.Tagged { // The library's own timeout comes before such a flight's deadline.
+		s.submit(&f.Command, f.Land)
+		return
+	}
+	var landed atomic.Bool
+	land := func(reply []byte, index uint64, leader afloat.HostID) {
+		if !landed.Swap(true) {
+			f.Land(reply, index, leader)
+		}
+	}
+	late := time.AfterFunc(time.Until(f.Deadline), func() {
+		if f.Reads() {
+			land(resp.Error("CLUSTERDOWN "+errTooSlow.Error()), 0, 0)
+		} else {
+			land(replyUnknown(errTooSlow), 0, 0)
+		}
+	})
+	s.submit(&f.Command, func(reply []byte, index uint64, leader afloat.HostID) {
+		late.Stop()
+		land(reply, index, leader)
+	})
+}
+
+func (s serverBackend) CanBatch(slot int) bool {
+	t := s.options.Topology()
+	return t.usable() && s.replica(t.Groups[t.IndexOf(slot)].ID).Level().App >= LevelBatch
+}
 
 // submit gives a command to this host's replica of its group, and calls done once, perhaps before it returns.
 // Any replica can serve any command, since the library forwards writes and confirms reads.
@@ -23,15 +63,14 @@ func (s *Server) submit(cmd *command.Command, done func(reply []byte, index uint
 		done(s.replyNoTopology(), 0, 0)
 		return
 	}
-	slot, read := cmd.Slot, cmd.Reads()
-	replica := s.replica(t.Groups[t.IndexOf(slot)].ID)
+	replica := s.replica(t.Groups[t.IndexOf(cmd.Slot)].ID)
 	answered := func(result afloat.Result, err error) {
 		if err != nil {
-			result.Data = s.explain(err, read, slot, result.Index)
+			result.Data = s.explain(err, cmd, result.Index)
 		}
 		done(result.Data, result.Index, replica.Leader())
 	}
-	if read {
+	if cmd.Reads() {
 		replica.SubmitRead(command.Key(cmd.Entry), answered)
 		return
 	}
@@ -43,12 +82,14 @@ func (s *Server) submit(cmd *command.Command, done func(reply []byte, index uint
 
 // explain turns an error into a reply. Only an error that is known to mean "not
 // applied" may become a word that invites the client to send the write again.
-func (s *Server) explain(err error, read bool, slot int, index uint64) []byte {
-	switch {
+func (s *Server) explain(err error, cmd *command.Command, index uint64) []byte {
+	switch read := cmd.Reads(); {
 	case errors.Is(err, afloat.ErrResultLost):
 		return replyResultLost
 	case !read && !errors.Is(err, afloat.ErrRefused):
 		return replyUnknown(err)
+	case errors.Is(err, afloat.ErrLevel) && cmd.Entry[0] == command.Batch:
+		return replyNoBatches
 	case errors.Is(err, afloat.ErrLevel):
 		return replyFeature
 	case errors.Is(err, afloat.ErrTooOld):
@@ -56,7 +97,7 @@ func (s *Server) explain(err error, read bool, slot int, index uint64) []byte {
 	case errors.Is(err, afloat.ErrInvalid), errors.Is(err, afloat.ErrIDReused):
 		return resp.Error("ERR " + err.Error())
 	case errors.Is(err, afloat.ErrNoReplica), errors.Is(err, afloat.ErrStopped), errors.Is(err, afloat.ErrDiskFull) && read:
-		return s.replyMoved(slot)
+		return s.replyMoved(cmd.Slot)
 	case errors.Is(err, afloat.ErrDiskFull):
 		return replyDiskFull
 	case errors.Is(err, afloat.ErrBusy):
@@ -78,34 +119,14 @@ func (s *Server) replyMoved(slot int) []byte {
 	if !t.usable() {
 		return s.replyNoTopology()
 	}
-	g := t.Groups[t.IndexOf(slot)]
+	g := &t.Groups[t.IndexOf(slot)]
 	to := s.replica(g.ID).Leader()
 	if to == s.self || t.Hosts[to] == "" {
-		others := slices.DeleteFunc(t.leaderFirst(g), func(id afloat.HostID) bool { return id == s.self })
+		others := s.otherMembers(t, g)
 		if len(others) == 0 {
 			return replyNoMember
 		}
 		to = others[rand.IntN(len(others))]
 	}
 	return resp.Error(fmt.Sprintf("MOVED %d %s", slot, t.Hosts[to]))
-}
-
-// address returns this host's client address, or "" while it is not known.
-func (s *Server) address() string {
-	if t := s.options.Topology(); t != nil {
-		return t.Hosts[s.self]
-	}
-	return ""
-}
-
-func (s *Server) replyTopology() []byte {
-	if t := s.view(false); t != nil {
-		return t.reply()
-	}
-	return s.replyNoTopology()
-}
-
-func (t *Topology) reply() []byte {
-	text, _ := json.Marshal(t) // Numbers and strings cannot fail.
-	return redcon.AppendBulk(nil, text)
 }

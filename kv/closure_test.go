@@ -1,0 +1,142 @@
+package kv
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/certs"
+)
+
+const behindFailure = "-ERR an earlier"
+
+// failPipeline has the first of two writes of keyOne fail, and lets all later commands run.
+func (s *stage) failPipeline(c *terminal) *terminal {
+	c.send("SET b 1", "SET b 2")
+	first := s.next()
+	s.automatic.Store(true)
+	first.fail(afloat.ErrDiskFull)
+	return c
+}
+
+func TestASlotIsClosedBehindAFailureUntilTheClientHasPausedForASecond(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		c := s.failPipeline(s.terminal(1)).expect("-DISKFULL", behindFailure)
+		time.Sleep(500 * time.Millisecond)
+		c.send("SET b 3", "SET a 1").expect(behindFailure, "+OK")
+		s.terminal(1).send("GET b").expect("$-1")
+		time.Sleep(time.Second)
+		c.send("SET b 4").expect("+OK")
+	})
+}
+
+func TestASlotStaysClosedHoweverLongItsFailureWaitsToBeTold(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		c := s.terminal(1).send("SET c 1 EX 1", "SET a 1").expect("-ERR syntax") // The pauses are being counted.
+		slow := s.next()
+		s.failPipeline(c)
+		time.Sleep(2 * time.Second)
+		c.send("SET b 3")
+		time.Sleep(100 * time.Millisecond)
+		slow.answer("+OK\r\n")
+		c.expect("+OK", "-DISKFULL", behindFailure, behindFailure)
+	})
+}
+
+func TestASlotStaysClosedToTheEndOfASlowPipelineHoweverItIsCutUp(t *testing.T) {
+	t.Parallel()
+	const pieces = 400
+	for name, c := range map[string]struct {
+		first, piece, last string
+		replies            int
+	}{
+		"full packets of whole commands": {"", strings.Repeat("PING\r\n", 200), "PING", 200},
+		"short packets within commands":  {"PI", "NG\r\nPI", "NG", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+				client := s.failPipeline(s.terminal(1))
+				client.sendSlowly([]string{c.first}).sendSlowly(slices.Repeat([]string{c.piece}, pieces)).send(c.last, "SET b 3")
+				client.expect("-DISKFULL", behindFailure).expect(slices.Repeat([]string{"+PONG"}, pieces*c.replies+1)...).expect(behindFailure)
+				s.terminal(1).send("GET b").expect("$-1")
+			})
+		})
+	}
+}
+
+// TLS yields nothing until a record is whole. These take longer than a pause would, though a packet comes every 150 ms.
+func TestTheWaitForTheRestOfATLSRecordIsNoPause(t *testing.T) {
+	t.Parallel()
+	const pings = 2500
+	host, guest, _ := credentials(t, "")
+	s, client := newStage(t, ServerOptions{TLS: host.ServerConfig(certs.Client)}), guest.ClientConfig()
+	link := &narrowLink{Conn: s.terminal(1).Conn}
+	client.DynamicRecordSizingDisabled = true
+	secure := tls.Client(link, client)
+	c := s.failPipeline(&terminal{t, secure, bufio.NewReader(secure)})
+	link.pause = 150 * time.Millisecond
+	c.send(append(slices.Repeat([]string{"PING"}, pings), "SET b 3")...)
+	c.expect("-DISKFULL", behindFailure).expect(slices.Repeat([]string{"+PONG"}, pings)...).expect(behindFailure)
+}
+
+// narrowLink pauses behind each packet.
+type narrowLink struct {
+	net.Conn
+	pause time.Duration
+}
+
+func (c *narrowLink) Write(p []byte) (sent int, err error) {
+	for sent < len(p) && err == nil {
+		var n int
+		n, err = c.Conn.Write(p[sent:min(sent+1448, len(p))])
+		sent += n
+		time.Sleep(c.pause)
+	}
+	return sent, err
+}
+
+// Many libraries send all their callers' commands on one connection, which is never silent.
+func TestASlotOpensAgainForAClientThatKeepsSending(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 2000} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+				c := s.failPipeline(s.terminal(1)).expect("-DISKFULL", behindFailure)
+				for began, line := time.Now(), ""; line != "+OK\r\n"; time.Sleep(20 * time.Millisecond) {
+					if line, _ = c.send("SET b "+strings.Repeat("x", size), "PING").in.ReadString('\n'); time.Since(began) > 6*time.Second {
+						t.Fatalf("it still gets %q", line)
+					}
+					c.expect("+PONG")
+				}
+			})
+		})
+	}
+}
+
+func TestAfterFailuresInMoreSlotsThanAreTrackedEverySlotIsClosedUntilTheLastIsTold(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+		mistakes := map[int]string{}
+		for i := 0; len(mistakes) < 1030; i++ {
+			if key := fmt.Sprint(i); Slot(key) != Slot(keyOne) && Slot(key) != Slot(keyTwo) {
+				mistakes[Slot(key)] = "INCRBY " + key + " x"
+			}
+		}
+		c := s.terminal(1).send(slices.Concat([]string{"SET b 1 EX 1", "SET a 1"}, slices.Collect(maps.Values(mistakes)))...)
+		slow := s.next()
+		s.automatic.Store(true)
+		time.Sleep(2 * time.Second)
+		c.send("INCR b")
+		time.Sleep(100 * time.Millisecond)
+		slow.answer("+OK\r\n")
+		c.expect("-ERR syntax", "+OK").expect(slices.Repeat([]string{"-ERR value"}, len(mistakes))...).expect(behindFailure)
+		time.Sleep(2 * time.Second)
+		c.send("INCR b").expect(":1")
+	})
+}
