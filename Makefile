@@ -92,9 +92,10 @@ ci-busy-fleets:
 ci-e2e:
 	$(TEST) -parallel $(AT_ONCE) -skip '$(STOCK_CLIENTS)' ./test/e2e
 
-# These run with their long cases, each of which is a heavy load.
+# These run with their long cases. One of them loads ten hosts with all clients, so it needs eight cores.
+HEAVY_CLIENTS = $(shell [ $(CORES) -ge 8 ] || echo -skip StockClientsSeeNoErrorAndNoDuplicate)
 ci-clients:
-	AFLOAT_LONG=1 $(TEST) -timeout 40m -parallel $$(($(AT_ONCE) < 4 ? 1 : $(AT_ONCE) / 2)) -run '$(STOCK_CLIENTS)' ./test/e2e
+	AFLOAT_LONG=1 $(TEST) -timeout 40m -parallel $$(($(AT_ONCE) < 4 ? 1 : $(AT_ONCE) / 2)) -run '$(STOCK_CLIENTS)' $(HEAVY_CLIENTS) ./test/e2e
 
 test-full: export AFLOAT_REAL_CLOCK = 1
 test-full: ## also the long tests, and those that need stock Redis clients, spin, Chromium or root

@@ -11,7 +11,7 @@ No test was removed. `make test-ci` runs every test below whole, and on the real
 | `TestAGroupDoesNotNeedItsNewHostThoughTheOldOneDiedDuringTheMove` | `sync.OnceValue` became `testenv.Once`. | It does the same. |
 | `TestListeningBeyondLoopbackNeedsCertsOrInsecure` | Its listener on 0.0.0.0 is in memory. | The guard looks only at the listener's address. The e2e test below covers `Options.Listen`. |
 | `TestAHostListensBeyondLoopbackOnlyIfGuardedOrToldTo` | Its programs run in a network namespace that has only loopback. **It skips** where none can be made. | The commands and assertions are the same. Before, it opened an unguarded client port on every interface of the machine. |
-| The tests of stock clients in `test/e2e` | CI installs the clients first, and sets `AFLOAT_LONG` for these tests. | Before, most skipped in CI. |
+| The tests of stock clients in `test/e2e` | CI installs the clients first, and sets `AFLOAT_LONG` for these tests. | Before, most skipped in CI. The heaviest is still left out on fewer than eight cores. |
 | `make known-failures` | All tests together end after eight minutes, and twice as many run at once. | Only a compile error ever failed it, and that comes before the limit. `LIMIT=1h` runs them all. |
 
 ## Only with `-short`, which `make test` passes
