@@ -223,7 +223,9 @@ func TestALevelDoesNotRiseOnThePinOfACopyUntilThatIsProven(t *testing.T) {
 	w.hold = func(m *Message) bool { return m.From == 2 && m.Type == MsgHeartbeatReply && m.Token != 0 } // so the copy gets no Rejoin
 	w.at(1).ProposeLevel(levelTwo)
 	w.beat(1)
-	w.deliver(*w.at(2).reply(1, MsgHeartbeatReply))
+	reply := w.at(2).reply(1)
+	HeartbeatReply{}.Pack(reply)
+	w.deliver(*reply)
 	w.expect(w.at(1).peer(2).pinned == levelTwo && w.at(1).peer(3).pinned == levelTwo, "both have pinned it")
 	w.expect(w.at(1).Levels().Active == backend.FirstLevel, "the level waits, since the original may still be the voter")
 	w.heal()

@@ -122,7 +122,7 @@ func (n *Node) watchLeader(m *Message) {
 		policy.LeaderAsksAgain(&n.policy)
 	}
 	if m.Type == MsgHeartbeat {
-		policy.NoteHeartbeat(&n.policy, m.Overdue)
+		policy.NoteHeartbeat(&n.policy, m.Heartbeat().Unheard)
 	}
 }
 
@@ -165,21 +165,14 @@ func (n *Node) WriteGivenUp() {
 	if n.role == leader {
 		n.host.Policy.WriteGivenUp(&n.policy)
 	} else if n.leader != 0 {
-		n.Send(n.leader, MsgForward)
+		WriteGivenUp{}.Pack(n.Envelope(n.leader))
 	}
 }
 
-// padding is what a path probe carries.
-var padding = []backend.Entry{{Kind: backend.EntryNoop, Level: backend.FirstLevel, Data: make([]byte, leadership.ProbeBytes)}}
-
-// IsPadding reports whether a message is a path probe, and so is for [Host.TakePadding].
-func (m *Message) IsPadding() bool { return m.Type == MsgForward && m.Token == 0 && len(m.Entries) > 0 }
-
 // SendProbe sends a path probe for the policy.
 func (h *Host) SendProbe(probe leadership.Probe) {
-	m := h.Outbox.Add(probe.To)
-	m.Type, m.From, m.Group, m.Incarnation = MsgForward, h.ID, probe.Origin.Group, probe.Origin.Incarnation
-	m.Entries, m.Overdue, m.Index = padding, true, probe.Timing
+	m := h.Envelope(probe.To, probe.Origin.Group, probe.Origin.Incarnation)
+	PathProbe{Timing: probe.Timing, Outbound: true}.Pack(m)
 	if probe.Timing == 0 { // A timing can outlive the term and the replica that began it.
 		m.Term, m.Boot = probe.Origin.Term, probe.Origin.Boot
 	}
@@ -187,13 +180,11 @@ func (h *Host) SendProbe(probe leadership.Probe) {
 
 // TakePadding returns another host's path probe, or tells the policy that one of its own has come back.
 func (h *Host) TakePadding(m *Message) {
-	if !m.Overdue {
-		h.Policy.ProbeReturned(m.From, m.Index)
-		return
+	if probe := m.PathProbe(); probe.Outbound {
+		PathProbe{Timing: probe.Timing}.Pack(h.Envelope(m.From, m.Group, m.Incarnation))
+	} else {
+		h.Policy.ProbeReturned(m.From, probe.Timing)
 	}
-	back := h.Outbox.Add(m.From)
-	back.Type, back.From, back.Group, back.Incarnation, back.Entries = MsgForward, h.ID, m.Group, m.Incarnation, padding
-	back.Index = m.Index
 }
 
 // NoteTraffic counts a message that was sent or received.

@@ -41,7 +41,7 @@ func (n *Node) askLeader() {
 	if n.role == leader {
 		n.queueQuestion(n.host.ID, n.boot, n.asked)
 	} else {
-		n.Send(n.leader, MsgRead).Token = n.asked
+		Read{Question: n.asked}.Pack(n.Envelope(n.leader))
 	}
 }
 
@@ -75,18 +75,16 @@ func (n *Node) confirmReads() {
 		if q := n.questions[done]; q.from == n.host.ID {
 			n.noteAnswer(q.token, n.commit)
 		} else {
-			m := n.Send(q.from, MsgReadReply)
-			m.Token, m.Index, m.Commit = q.token, q.boot, n.commit
-			m.Overdue = n.host.Now < n.host.OverloadedUntil
+			ReadReply{Question: q.token, AskerBoot: q.boot, Commit: n.commit, Overloaded: n.host.Now < n.host.OverloadedUntil}.Pack(n.Envelope(q.from))
 		}
 	}
 	n.questions = append(n.questions[:0], n.questions[done:]...)
 }
 
-func (n *Node) onReadReply(m *Message) {
-	if m.Index == n.boot && m.Token <= n.asked {
-		n.noteAnswer(m.Token, m.Commit)
-		n.answeredOverloaded = m.Overdue
+func (n *Node) onReadReply(reply ReadReply) {
+	if reply.AskerBoot == n.boot && reply.Question <= n.asked {
+		n.noteAnswer(reply.Question, reply.Commit)
+		n.answeredOverloaded = reply.Overloaded
 	}
 }
 

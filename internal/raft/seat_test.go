@@ -575,7 +575,8 @@ func TestAReplyThatWasOvertakenTakesBackNoVouching(t *testing.T) {
 	w := founded(t, 3)
 	w.onlyButForHeartbeats(1, 2)
 	w.restore(2, w.at(2).disk)
-	early := *w.at(2).reply(1, MsgHeartbeatReply)
+	early := *w.at(2).reply(1)
+	HeartbeatReply{}.Pack(&early)
 	w.beat(1)
 	w.only(1, 2)
 	w.alsoHold(MsgHeartbeat) // so it never hears that its Rejoin is committed

@@ -56,12 +56,12 @@ func (n *Node) lacksHeardCommit(last backend.Position) bool {
 // noteWitness follows a pre-vote. A quorum with an unproven replica needs every voter, so its witnesses are those that
 // only a newer log has as voters. A vouching can also outvote a voter. That gets a turn (see awaitsWitnesses), and
 // becomes a witness if it hears this replica and still has no quorum, as when its log does not count the vouching.
-func (n *Node) noteWitness(m *Message) {
-	member, _ := n.members.Find(m.From)
+func (n *Node) noteWitness(from backend.HostID, ask *VoteRequest) {
+	member, _ := n.members.Find(from)
 	vouched := n.standing == backend.Proven && n.ticket.Vouched
-	heeded := member.Role == backend.Learner && (vouched || n.standing == backend.Unproven) || vouched && m.Overdue
-	if last := logOf(m); heeded && n.compareLog(m) > 0 && !n.lacksWitnessedLog(last) {
-		n.witness = witness{m.From, last, n.host.Now}
+	heeded := member.Role == backend.Learner && (vouched || n.standing == backend.Unproven) || vouched && ask.AsksInVain
+	if heeded && n.compareLog(ask.Last) > 0 && !n.lacksWitnessedLog(ask.Last) {
+		n.witness = witness{from, ask.Last, n.host.Now}
 	}
 }
 
@@ -114,6 +114,3 @@ func (n *Node) withheld() string {
 	}
 	return ""
 }
-
-// logOf returns where a candidate's log ends.
-func logOf(m *Message) backend.Position { return backend.Position{Index: m.Index, Term: m.LogTerm} }

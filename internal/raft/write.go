@@ -88,7 +88,7 @@ func (n *Node) Synced(r Receipt) {
 	if r.standing != n.standing || r.ticket != n.ticket || r.pin != n.pinned {
 		n.standing, n.ticket, n.pinned = r.standing, r.ticket, r.pin
 		if n.role == follower && n.leader != 0 {
-			n.reply(n.leader, MsgHeartbeatReply).Index = n.applied // the leader may be waiting for this
+			HeartbeatReply{Applied: n.applied}.Pack(n.reply(n.leader)) // the leader may be waiting for this
 		} else if n.role == preCandidate {
 			n.countPreVotes() // its own may be all that was missing
 		}

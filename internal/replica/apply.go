@@ -309,7 +309,7 @@ func (r *replica) checkKeptCommitted() {
 func (r *replica) dissolve() {
 	for _, member := range r.node.Members() {
 		if member.Host != r.shard.host.ID {
-			r.node.Send(member.Host, raft.MsgRemoved).Index = backend.Dissolved
+			raft.Dissolution().Pack(r.node.Envelope(member.Host))
 		}
 	}
 	r.remove(backend.Dissolved)

@@ -31,28 +31,20 @@ func (s *Shard) receiveForAbsent(m *raft.Message) *replica {
 	switch {
 	case grave.index == backend.Dissolved:
 		if m.Type != raft.MsgRemoved && m.Type != raft.MsgOtherHistory {
-			answer := s.send(m.From, raft.MsgRemoved, m.Group, grave.incarnation)
-			answer.Index = backend.Dissolved
+			raft.Dissolution().Pack(s.host.Envelope(m.From, m.Group, grave.incarnation))
 		}
 	case m.Type == raft.MsgInvite:
-		outdated := s.recoveries.Replaces(m.Group, grave.incarnation, m.Incarnation) || (m.Incarnation == grave.incarnation && m.Index <= grave.index)
-		if (!removed || !outdated) && !s.leaving[m.Group] && findKind(s.config.Kinds, m.Kind) != nil {
+		invite := m.Invite()
+		outdated := s.recoveries.Replaces(m.Group, grave.incarnation, m.Incarnation) || (m.Incarnation == grave.incarnation && invite.Since <= grave.index)
+		if (!removed || !outdated) && !s.leaving[m.Group] && findKind(s.config.Kinds, invite.Kind) != nil {
 			delete(s.tombstones, m.Group)
-			return s.start(raft.NewState(m.Group, m.Incarnation, m.Kind, m.Index), true)
+			return s.start(raft.NewState(m.Group, m.Incarnation, invite.Kind, invite.Since), true)
 		}
 	case m.Type == raft.MsgProbe && removed && m.Incarnation == grave.incarnation:
-		answer := s.send(m.From, raft.MsgProbeReply, m.Group, m.Incarnation)
-		answer.Token, answer.Reject, answer.Index = m.Token, true, grave.index
+		answer := raft.RecoveryProbeReply{Number: m.RecoveryProbe().Number, Left: true, Last: backend.Position{Index: grave.index}}
+		answer.Pack(s.host.Envelope(m.From, m.Group, m.Incarnation))
 	case m.Type.FromLeader():
-		s.send(m.From, raft.MsgMissing, m.Group, m.Incarnation)
+		s.host.Envelope(m.From, m.Group, m.Incarnation).Type = raft.MsgMissing
 	}
 	return nil
-}
-
-// send queues a message that comes from this host, and from none of its replicas.
-func (s *Shard) send(to backend.HostID, t raft.Type, group backend.GroupID, incarnation backend.Incarnation) *raft.Message {
-	m := s.host.Outbox.Add(to)
-	m.Type, m.From = t, s.host.ID
-	m.Group, m.Incarnation = group, incarnation
-	return m
 }

@@ -79,9 +79,8 @@ func (r *replica) forwardToLeader(p *Proposal) (sent bool) {
 	r.forwarded = slices.Insert(r.forwarded, at, p)
 	p.forward.flight = flight
 
-	m := r.node.Send(r.leader, raft.MsgForward)
-	m.Token, m.Index, m.Entries = r.lastAttempt, p.forward.number, []backend.Entry{p.entry}
-	m.Overdue = p.insists() || r.backlog > 0
+	m := r.node.Envelope(r.leader)
+	raft.Forward{Entries: []backend.Entry{p.entry}, Proposal: p.forward.number, Attempt: r.lastAttempt, Overdue: p.insists() || r.backlog > 0}.Pack(m)
 	m.Require(r.kind, p.entry.Level)
 	return true
 }
@@ -147,37 +146,36 @@ func (s *Shard) Lost(host backend.HostID) {
 // onForward takes each attempt at most once, and only in the term that it was
 // sent to. So a refusal is final even if the network repeats the message.
 func (r *replica) onForward(m *raft.Message) {
-	if !r.node.Leads() || m.Term != r.node.Term() || len(m.Entries) != 1 || !r.firstSight(m) {
+	write := m.Forward()
+	if !r.node.Leads() || m.Term != r.node.Term() || len(write.Entries) != 1 || !r.firstSight(m, write.Attempt) {
 		return
 	}
-	e := m.Entries[0]
+	e := write.Entries[0]
 	if !machine.IsCommand(&e) || len(e.Data) > machine.MaxEntryBytes {
 		return
 	}
-	from, id, taken := m.From, proposalOf{m.Boot, m.Index}, r.taken
+	from, id, taken := m.From, proposalOf{m.Boot, write.Proposal}, r.taken
 	if taken[id] {
 		return // an earlier attempt has arrived after all, and its answer will do
 	}
 	taken[id] = true
 	r.admit(&Proposal{
 		group: r.group, entry: backend.Entry{Kind: e.Kind, Level: e.Level, Data: e.Data},
-		forward: &forwarding{term: m.Term}, overdue: m.Overdue,
+		forward: &forwarding{term: m.Term}, overdue: write.Overdue,
 		done: func(result Result, err error) {
 			outcome := slices.IndexFunc(outcomes, func(o error) bool { return errors.Is(err, o) })
 			r.shard.env.Post(func() {
 				if delete(taken, id); outcome < 0 {
 					return // the follower sends it to the next leader, or gives up at about the same time
 				}
-				reply := r.node.Send(from, raft.MsgForwardReply)
-				// The message borrows Raft's fields: see MsgForwardReply.
-				reply.Token, reply.LogTerm = id.number, id.boot
-				reply.Commit, reply.Index, reply.Data = uint64(outcome), result.Index, result.Data
+				reply := raft.ForwardReply{Proposal: id.number, AskerBoot: id.boot, Outcome: uint64(outcome), Index: result.Index, Result: result.Data}
+				reply.Pack(r.node.Envelope(from))
 			})
 		},
 	})
 }
 
-func (r *replica) firstSight(m *raft.Message) bool {
+func (r *replica) firstSight(m *raft.Message, attempt uint64) bool {
 	if r.sendersTerm != m.Term {
 		r.senders, r.sendersTerm, r.taken = nil, m.Term, map[proposalOf]bool{}
 	}
@@ -185,10 +183,10 @@ func (r *replica) firstSight(m *raft.Message) bool {
 	if i < 0 {
 		i, r.senders = len(r.senders), append(r.senders, sender{boot: m.Boot})
 	}
-	if m.Token <= r.senders[i].attempt {
+	if attempt <= r.senders[i].attempt {
 		return false
 	}
-	r.senders[i].attempt = m.Token
+	r.senders[i].attempt = attempt
 	return true
 }
 
@@ -226,11 +224,12 @@ func (r *replica) answerFromOwnMachine() {
 }
 
 func (r *replica) onForwardReply(m *raft.Message) {
-	i, found := r.findForwarded(m.Token)
-	if !found || m.LogTerm != r.boot || m.Commit >= uint64(len(outcomes)) {
+	reply := m.ForwardReply()
+	i, found := r.findForwarded(reply.Proposal)
+	if !found || reply.AskerBoot != r.boot || reply.Outcome >= uint64(len(outcomes)) {
 		return
 	}
-	p, outcome := r.forwarded[i], outcomes[m.Commit]
+	p, outcome := r.forwarded[i], outcomes[reply.Outcome]
 	if errors.Is(outcome, ErrRefused) && m.From != r.forwardedTo.leader {
 		return // it has been sent to the next leader since
 	}
@@ -243,5 +242,5 @@ func (r *replica) onForwardReply(m *raft.Message) {
 		return
 	}
 	r.release(p)
-	p.answer(Result{Data: slices.Clone(m.Data), Index: m.Index}, outcome)
+	p.answer(Result{Data: slices.Clone(reply.Result), Index: reply.Index}, outcome)
 }

@@ -122,15 +122,15 @@ func (r *replica) noteLeaderForRecovery(leader backend.HostID) {
 }
 
 func (r *replica) onProbeReply(m *raft.Message) {
-	if rc := r.recovery; rc != nil && m.Token == rc.random {
+	if rc, reply := r.recovery, m.RecoveryProbeReply(); rc != nil && reply.Number == rc.random {
 		mayVote, better := r.node.WeighProbeReply(m)
 		if rc.voters[m.From] = rc.voters[m.From] || mayVote; better {
 			rc.better = m.From
 		}
-		if !m.Reject {
+		if !reply.Left {
 			rc.answers[m.From] = *m
 		}
-		r.noteLeaderForRecovery(backend.HostID(m.Commit))
+		r.noteLeaderForRecovery(reply.Leader)
 	}
 }
 

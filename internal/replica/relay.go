@@ -62,44 +62,41 @@ func (r *replica) stepAtLeader(t *runningTask) (raft.Progress, error) {
 	t.attempt, t.term = r.lastAttempt, r.term
 	t.sendAt = h.In(raft.Patience)
 
-	m := r.node.Send(r.leader, raft.MsgChange)
-	m.Token, m.Data, m.Commit = t.attempt, t.encoded, r.node.HeardCommit()
-	if t.started {
-		m.Index = 1
-	}
+	raft.ChangeRequest{Attempt: t.attempt, Change: t.encoded, Begun: t.started, Commit: r.node.HeardCommit()}.Pack(r.node.Envelope(r.leader))
 	return raft.Waiting, nil
 }
 
 func (r *replica) onChange(m *raft.Message) {
+	request := m.ChangeRequest()
 	sender, _ := r.node.Members().Find(m.From)
-	if !r.node.Leads() || m.Term != r.node.Term() || m.Commit < sender.Since || r.node.IsOtherBoot(m.From, m.Boot) || !r.firstSight(m) {
+	if !r.node.Leads() || m.Term != r.node.Term() || request.Commit < sender.Since || r.node.IsOtherBoot(m.From, m.Boot) || !r.firstSight(m, request.Attempt) {
 		return
 	}
 	progress := raft.Waiting
-	task, err := decodeTask(m.Data, m.From)
+	task, err := decodeTask(request.Change, m.From)
 	if err == nil {
-		progress, err = task.step(r, m.Index != 0)
+		progress, err = task.step(r, request.Begun)
 	}
-	reply := r.node.Send(m.From, raft.MsgChangeReply)
-	reply.Token, reply.LogTerm = m.Token, m.Boot
-	reply.Index = uint64(progress)
+	reply := raft.ChangeReply{Attempt: request.Attempt, AskerBoot: m.Boot, Progress: progress}
 	if err != nil {
-		reply.Commit = uint64(slices.IndexFunc(changeRefusals, func(refusal error) bool { return errors.Is(err, refusal) }))
-		reply.Data = []byte(err.Error())
+		reply.Refusal = uint64(slices.IndexFunc(changeRefusals, func(refusal error) bool { return errors.Is(err, refusal) }))
+		reply.Reason = []byte(err.Error())
 	}
+	reply.Pack(r.node.Envelope(m.From))
 }
 
 func (r *replica) onChangeReply(m *raft.Message) {
-	i := slices.IndexFunc(r.tasks, func(t runningTask) bool { return t.attempt != 0 && t.attempt == m.Token })
-	if i < 0 || m.LogTerm != r.boot || m.Index > uint64(raft.Done) || m.Commit >= uint64(len(changeRefusals)) {
+	reply := m.ChangeReply()
+	i := slices.IndexFunc(r.tasks, func(t runningTask) bool { return t.attempt != 0 && t.attempt == reply.Attempt })
+	if i < 0 || reply.AskerBoot != r.boot || reply.Progress > raft.Done || reply.Refusal >= uint64(len(changeRefusals)) {
 		return
 	}
 	t := &r.tasks[i]
-	t.attempt, t.progress = 0, raft.Progress(m.Index)
+	t.attempt, t.progress = 0, reply.Progress
 	t.started = t.started || t.progress == raft.Appended
 	t.sendAt = r.shard.host.In(raft.PollTime)
-	if m.Commit != 0 {
-		t.refusal = &outcome{string(m.Data), []error{changeRefusals[m.Commit]}}
+	if reply.Refusal != 0 {
+		t.refusal = &outcome{string(reply.Reason), []error{changeRefusals[reply.Refusal]}}
 	}
 }
 

@@ -134,27 +134,27 @@ func (r *replica) askForSnapshot() {
 	}
 	for _, member := range r.node.Members() {
 		if member.Host != r.shard.host.ID && (p == nil || member.Host == p.from) {
-			r.node.Send(member.Host, raft.MsgRepair).Index = r.damage.Index
+			raft.Repair{Index: r.damage.Index}.Pack(r.node.Envelope(member.Host))
 		}
 	}
 }
 
 // onRepair offers a damaged peer the current snapshot, or else has one taken for the next time that it asks.
 func (r *replica) onRepair(m *raft.Message) {
-	current := r.node.Snapshot()
+	current, needed := r.node.Snapshot(), m.Repair().Index
 	switch {
-	case m.Index > r.node.Commit():
-	case (m.Index > current.Index && r.thins()) || current.Thin:
+	case needed > r.node.Commit():
+	case (needed > current.Index && r.thins()) || current.Thin:
 		// A full snapshot is dear, so while there is a leader that can, only the leader takes one.
 		if r.node.Leads() || r.leader == 0 || r.leader == m.From {
-			r.peerNeeds = max(r.peerNeeds, m.Index)
+			r.peerNeeds = max(r.peerNeeds, needed)
 			r.requestSnapshot(need{full: true})
 		}
-	case m.Index > current.Index:
-		r.peerNeeds = max(r.peerNeeds, m.Index)
+	case needed > current.Index:
+		r.peerNeeds = max(r.peerNeeds, needed)
 	case !r.snapshotDamaged() && r.serve(current.Blob) != nil:
-		reply := r.node.Send(m.From, raft.MsgRepairReply)
-		reply.Data = backend.AppendSnapshot(nil, current)
+		reply := r.node.Envelope(m.From)
+		raft.RepairReply{Header: backend.AppendSnapshot(nil, current)}.Pack(reply)
 		reply.Require(r.kind, current.Levels.Active)
 	}
 }
@@ -164,7 +164,7 @@ func (r *replica) onRepairReply(m *raft.Message) {
 		p.offeredAt = r.shard.host.Now
 		return
 	}
-	offer, err := backend.DecodeSnapshot(m.Data)
+	offer, err := backend.DecodeSnapshot(m.RepairReply().Header)
 	if err == nil && r.peerOffer == nil && r.mendedBy(&offer) {
 		r.peerOffer, r.offeredBy = &offer, m.From
 	}

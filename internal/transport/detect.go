@@ -63,10 +63,10 @@ func (p *peer) obey(v Verdict) {
 		p.lanes[controlLane].speak()
 	}
 	if v.SpeakData {
-		p.send([]raft.Message{{Type: raft.MsgSilence}})
+		p.sendSilence(0)
 	}
 	if v.Report != 0 {
-		p.send([]raft.Message{{Type: raft.MsgSilence, Index: uint64(v.Report)}})
+		p.sendSilence(v.Report)
 	}
 	if v.Suspect {
 		p.t.opts.Down(p.host)
@@ -102,4 +102,10 @@ func (p *peer) takeLoss() bool {
 	}
 	control.lost, data.lost = false, false
 	return true
+}
+
+func (p *peer) sendSilence(length time.Duration) {
+	var m [1]raft.Message
+	raft.Silence{Length: length}.Pack(&m[0])
+	p.send(m[:])
 }

@@ -99,7 +99,7 @@ func (r *reader) deliver(src []byte) (rest []byte, err error) {
 func (r *reader) takeReports(msgs []raft.Message) []raft.Message {
 	for i := len(msgs) - 1; i >= 0; i-- {
 		if msgs[i].Type == raft.MsgSilence {
-			r.from.reported.Store(max(r.from.reported.Load(), int64(min(msgs[i].Index, math.MaxInt64))))
+			r.from.reported.Store(max(r.from.reported.Load(), int64(msgs[i].Silence().Length)))
 			msgs = slices.Delete(msgs, i, i+1)
 		}
 	}

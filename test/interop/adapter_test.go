@@ -93,7 +93,7 @@ func (a *adapter) rehearse(m *raft.Message) (reply raft.Message, ok bool) {
 	switch {
 	case m.Type == raft.MsgPrepare:
 		reply.Type, reply.Token = raft.MsgPrepared, m.Token
-	case m.Type == raft.MsgPreVote && m.Token == raft.Rehearsal:
+	case m.Type == raft.MsgPreVote && m.VoteRequest().Purpose == raft.Rehearsal:
 		reply.Type, reply.Token = raft.MsgPreVoteReply, m.Boot
 	default:
 		return reply, false

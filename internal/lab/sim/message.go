@@ -44,7 +44,7 @@ func (p *process) checkMessage(m *raft.Message) {
 		complaint = "is stale"
 	case m.Standing > stored.Standing || (m.Standing != backend.Stale && m.Ticket != stored.Ticket && !slices.Contains(p.givenUp, heldTicket{m.Group, m.Incarnation, m.Ticket})):
 		complaint = "has not synced that standing"
-	case grant && m.Commit != raft.Rehearsal && stored.Standing == backend.Unproven && stored.Ticket.Proof.Term == 0:
+	case grant && m.PreVoteReply().Purpose != raft.Rehearsal && stored.Standing == backend.Unproven && stored.Ticket.Proof.Term == 0:
 		complaint = "has met a recovery" // and every one here is real
 	case m.Pinned != (backend.Level{}) && !p.floors[g.kind].Covers(m.Pinned):
 		complaint = "has not synced that floor"

@@ -1,0 +1,638 @@
+package raft
+
+import (
+	"math"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/internal/leadership"
+)
+
+// The dialects carry one set of fields for all types of message, and are frozen. So most types keep their values in fields that are named
+// for MsgAppend. This file is the only one that knows which value lies where. Each type has a body with true names, whose Pack fills
+// an addressed message, and a method of Message that unpacks it. To unpack never fails: the receiver checks the values.
+
+// AppendReply answers a MsgAppend or a SnapshotOffer.
+type AppendReply struct {
+	// Index is how far the follower's log is synced and equals the leader's. If Rejected, it is the index that did not match.
+	Index uint64
+	// Applied is how far the follower's state machine has come.
+	Applied uint64
+	// Rejected means that the follower lacks the entry before those that it was sent. The logs may then agree up to Hint.
+	Rejected bool
+	Hint     backend.Position
+}
+
+// Pack makes m a MsgAppendReply.
+func (b AppendReply) Pack(m *Message) {
+	m.Type, m.Index, m.Token, m.Reject = MsgAppendReply, b.Index, b.Applied, b.Rejected
+	m.Commit, m.LogTerm = b.Hint.Index, b.Hint.Term
+}
+
+// AppendReply unpacks a MsgAppendReply.
+func (m *Message) AppendReply() AppendReply {
+	return AppendReply{Index: m.Index, Applied: m.Token, Rejected: m.Reject, Hint: backend.Position{Index: m.Commit, Term: m.LogTerm}}
+}
+
+// Heartbeat asserts a leadership, and asks for a HeartbeatReply.
+type Heartbeat struct {
+	Commit uint64
+	// ReadRound is the leader's current round. SyncRound, unless 0, is the last round in which the follower is to try its disk.
+	ReadRound, SyncRound uint64
+	// Unheard means that the leader has not heard this follower for an election timeout.
+	Unheard bool
+}
+
+// Pack makes m a MsgHeartbeat.
+func (b Heartbeat) Pack(m *Message) {
+	m.Type, m.Commit, m.Token, m.LogTerm, m.Overdue = MsgHeartbeat, b.Commit, b.ReadRound, b.SyncRound, b.Unheard
+}
+
+// Heartbeat unpacks a MsgHeartbeat.
+func (m *Message) Heartbeat() Heartbeat {
+	return Heartbeat{Commit: m.Commit, ReadRound: m.Token, SyncRound: m.LogTerm, Unheard: m.Overdue}
+}
+
+// HeartbeatReply answers a Heartbeat or an Invite. A follower also sends one unasked, to show a new standing or term.
+type HeartbeatReply struct {
+	// ReadRound is the round that the reply confirms, or 0. Applied is how far the follower's state machine has come.
+	ReadRound, Applied uint64
+	// Syncing means that the trial of the follower's disk has not ended.
+	Syncing bool
+	leadership.Report
+}
+
+// Pack makes m a MsgHeartbeatReply.
+func (b HeartbeatReply) Pack(m *Message) {
+	m.Type, m.Token, m.Index, m.Reject = MsgHeartbeatReply, b.ReadRound, b.Applied, b.Syncing
+	m.Commit, m.Overdue, m.LogTerm = uint64(b.PartitionedHost), b.WouldStay, b.BytesInFlight
+}
+
+// HeartbeatReply unpacks a MsgHeartbeatReply.
+func (m *Message) HeartbeatReply() HeartbeatReply {
+	report := leadership.Report{PartitionedHost: backend.HostID(m.Commit), WouldStay: m.Overdue, BytesInFlight: m.LogTerm}
+	return HeartbeatReply{ReadRound: m.Token, Applied: m.Index, Syncing: m.Reject, Report: report}
+}
+
+// Purpose marks a pre-vote that is not an ordinary one, whose purpose is 0. The numbers are on the wire.
+type Purpose uint64
+
+// The purposes.
+const (
+	// Rehearsal marks a pre-vote that the leader has asked its successor for, and that starts no election.
+	Rehearsal Purpose = 1
+	// TookBack marks a pre-vote whose log ends where the leader of that term has cut its own, having committed nothing beyond: see takeBackRejoins.
+	TookBack Purpose = 2
+)
+
+// VoteRequest asks for a vote or a pre-vote. A pre-vote carries the term that the candidate would stand for.
+type VoteRequest struct {
+	PreVote bool
+	Purpose Purpose
+	// Last is where the candidate's log ends, and Commit is the highest index that it has heard is committed.
+	Last   backend.Position
+	Commit uint64
+	// Accepted means that an operator has accepted the candidate's store.
+	Accepted bool
+	// Record, unless zero, is the receiver's seat in the candidate's log. It is quoted only to a receiver that has answered.
+	Record backend.Ticket
+	// AsksInVain means that the candidate hears the receiver, and has had no quorum for an election timeout.
+	AsksInVain bool
+}
+
+// Pack makes m a MsgVote or a MsgPreVote.
+func (b VoteRequest) Pack(m *Message) {
+	if m.Type = MsgVote; b.PreVote {
+		m.Type = MsgPreVote
+	}
+	m.Token, m.Index, m.LogTerm, m.Commit = uint64(b.Purpose), b.Last.Index, b.Last.Term, b.Commit
+	m.Accepted, m.Ticket, m.Overdue = b.Accepted, b.Record, b.AsksInVain
+}
+
+// VoteRequest unpacks a MsgVote or a MsgPreVote.
+func (m *Message) VoteRequest() VoteRequest {
+	return VoteRequest{
+		PreVote: m.Type == MsgPreVote, Purpose: Purpose(m.Token), Last: backend.Position{Index: m.Index, Term: m.LogTerm}, Commit: m.Commit,
+		Accepted: m.Accepted, Record: m.Ticket, AsksInVain: m.Overdue,
+	}
+}
+
+// PreVoteReply answers a pre-vote. A grant carries the candidate's term, and a refusal the voter's own.
+type PreVoteReply struct {
+	Refused bool
+	// CandidateBoot and Purpose repeat those of the request.
+	CandidateBoot uint64
+	Purpose       Purpose
+	// Forgetful means that the voter may have forgotten terms: see mayHaveForgottenTerms.
+	Forgetful bool
+}
+
+// Pack makes m a MsgPreVoteReply.
+func (b PreVoteReply) Pack(m *Message) {
+	m.Type, m.Reject, m.Token, m.Commit, m.Index = MsgPreVoteReply, b.Refused, b.CandidateBoot, uint64(b.Purpose), flag(b.Forgetful)
+}
+
+// PreVoteReply unpacks a MsgPreVoteReply.
+func (m *Message) PreVoteReply() PreVoteReply {
+	return PreVoteReply{Refused: m.Reject, CandidateBoot: m.Token, Purpose: Purpose(m.Commit), Forgetful: m.Index == 1}
+}
+
+// VoteReply answers a request for a vote. A grant is sent only once the vote is durable.
+type VoteReply struct {
+	Refused       bool
+	CandidateBoot uint64
+}
+
+// Pack makes m a MsgVoteReply.
+func (b VoteReply) Pack(m *Message) {
+	m.Type, m.Reject, m.Token = MsgVoteReply, b.Refused, b.CandidateBoot
+}
+
+// VoteReply unpacks a MsgVoteReply.
+func (m *Message) VoteReply() VoteReply {
+	return VoteReply{Refused: m.Reject, CandidateBoot: m.Token}
+}
+
+// Prepare asks a successor to get ready for a leadership transfer, and to rehearse its election.
+type Prepare struct {
+	// Attempt numbers the transfers of this term. Goal is the index that the successor must have synced and applied.
+	Attempt, Goal uint64
+	Commit        uint64
+	// SentAt is by the leader's clock.
+	SentAt time.Duration
+	// CountContacts and QuickBytes ask for the two counts of a [leadership.Survey].
+	CountContacts bool
+	QuickBytes    int
+}
+
+// Pack makes m a MsgPrepare.
+func (b Prepare) Pack(m *Message) {
+	m.Type, m.Token, m.Index, m.Commit, m.LogTerm = MsgPrepare, b.Attempt, b.Goal, b.Commit, uint64(b.SentAt)
+	m.Overdue, m.Credit = b.CountContacts, uint32(b.QuickBytes)
+}
+
+// Prepare unpacks a MsgPrepare.
+func (m *Message) Prepare() Prepare {
+	return Prepare{Attempt: m.Token, Goal: m.Index, Commit: m.Commit, SentAt: time.Duration(m.LogTerm), CountContacts: m.Overdue, QuickBytes: int(m.Credit)}
+}
+
+// Prepared says that a successor could take over without delay.
+type Prepared struct {
+	// Attempt and AskedAt repeat the Attempt and SentAt of the last Prepare.
+	Attempt uint64
+	AskedAt time.Duration
+	leadership.Survey
+}
+
+// Pack makes m a MsgPrepared.
+func (b Prepared) Pack(m *Message) {
+	m.Type, m.Token, m.LogTerm, m.Index, m.Commit = MsgPrepared, b.Attempt, uint64(b.AskedAt), b.Contacts, b.QuickPaths
+}
+
+// Prepared unpacks a MsgPrepared.
+func (m *Message) Prepared() Prepared {
+	return Prepared{Attempt: m.Token, AskedAt: time.Duration(m.LogTerm), Survey: leadership.Survey{Contacts: m.Index, QuickPaths: m.Commit}}
+}
+
+// TakeOver tells a successor to campaign at once, without a pre-vote.
+type TakeOver struct {
+	Commit uint64
+	// Leap means that the new term must leap: see nextTerm.
+	Leap bool
+}
+
+// Pack makes m a MsgTakeOver.
+func (b TakeOver) Pack(m *Message) {
+	m.Type, m.Commit, m.Index = MsgTakeOver, b.Commit, flag(b.Leap)
+}
+
+// TakeOver unpacks a MsgTakeOver.
+func (m *Message) TakeOver() TakeOver {
+	return TakeOver{Commit: m.Commit, Leap: m.Index == 1}
+}
+
+// Read asks the leader for a read index.
+type Read struct {
+	// Question numbers the asker's questions within its boot.
+	Question uint64
+}
+
+// Pack makes m a MsgRead.
+func (b Read) Pack(m *Message) {
+	m.Type, m.Token = MsgRead, b.Question
+}
+
+// Read unpacks a MsgRead.
+func (m *Message) Read() Read {
+	return Read{Question: m.Token}
+}
+
+// ReadReply gives Commit as the read index for one question of one boot.
+type ReadReply struct {
+	Question  uint64
+	AskerBoot uint64
+	Commit    uint64
+	// Overloaded means that the leader's host has lately refused writes.
+	Overloaded bool
+}
+
+// Pack makes m a MsgReadReply.
+func (b ReadReply) Pack(m *Message) {
+	m.Type, m.Token, m.Index, m.Commit, m.Overdue = MsgReadReply, b.Question, b.AskerBoot, b.Commit, b.Overloaded
+}
+
+// ReadReply unpacks a MsgReadReply.
+func (m *Message) ReadReply() ReadReply {
+	return ReadReply{Question: m.Token, AskerBoot: m.Index, Commit: m.Commit, Overloaded: m.Overdue}
+}
+
+// Invite tells a host to make a stale replica of a kind. The host has been a member since the entry at index Since.
+type Invite struct {
+	Kind  string
+	Since uint64
+}
+
+// Pack makes m a MsgInvite.
+func (b Invite) Pack(m *Message) {
+	m.Type, m.Kind, m.Index = MsgInvite, b.Kind, b.Since
+}
+
+// Invite unpacks a MsgInvite.
+func (m *Message) Invite() Invite {
+	return Invite{Kind: m.Kind, Since: m.Index}
+}
+
+// Removed tells a host that it was no member at a committed position. The index [backend.Dissolved] says that the group has ended.
+type Removed struct {
+	At backend.Position
+}
+
+// Pack makes m a MsgRemoved.
+func (b Removed) Pack(m *Message) {
+	m.Type, m.Index, m.LogTerm = MsgRemoved, b.At.Index, b.At.Term
+}
+
+// Removed unpacks a MsgRemoved.
+func (m *Message) Removed() Removed {
+	return Removed{At: backend.Position{Index: m.Index, Term: m.LogTerm}}
+}
+
+// Dissolution returns the Removed which says that the group has ended.
+func Dissolution() Removed { return Removed{At: backend.Position{Index: backend.Dissolved}} }
+
+// IsDissolution reports whether a message says that the group has ended.
+func (m *Message) IsDissolution() bool { return m.Type == MsgRemoved && m.Index == backend.Dissolved }
+
+// SnapshotOffer invites a follower to pull the leader's snapshot.
+type SnapshotOffer struct {
+	// Header is an encoded [backend.Snapshot].
+	Header []byte
+	// Background means that no write is waiting for this follower.
+	Background bool
+	// InMemoryUpTo is what the leader's [Host.InMemoryUpTo] says of the group's kind.
+	InMemoryUpTo backend.Level
+}
+
+// Pack makes m a MsgSnapshot.
+func (b SnapshotOffer) Pack(m *Message) {
+	m.Type, m.Data, m.Token = MsgSnapshot, b.Header, flag(b.Background)
+	m.Index = uint64(b.InMemoryUpTo.Protocol) | uint64(b.InMemoryUpTo.App)<<16
+}
+
+// SnapshotOffer unpacks a MsgSnapshot.
+func (m *Message) SnapshotOffer() SnapshotOffer {
+	return SnapshotOffer{Header: m.Data, Background: m.Token == 1, InMemoryUpTo: backend.Level{Protocol: uint16(m.Index), App: uint16(m.Index >> 16)}}
+}
+
+// RecoveryProbe asks a member whether the group could go on without a forced recovery.
+type RecoveryProbe struct {
+	Number uint64
+}
+
+// Pack makes m a MsgProbe.
+func (b RecoveryProbe) Pack(m *Message) {
+	m.Type, m.Token = MsgProbe, b.Number
+}
+
+// RecoveryProbe unpacks a MsgProbe.
+func (m *Message) RecoveryProbe() RecoveryProbe {
+	return RecoveryProbe{Number: m.Token}
+}
+
+// RecoveryProbeReply answers the RecoveryProbe with the same Number.
+type RecoveryProbeReply struct {
+	Number uint64
+	// Last is where the sender's log ends. If Left, the sender has no replica, and had left the group by Last.Index.
+	Last backend.Position
+	Left bool
+	// Leader is the leader that the sender knows of, or the sender if it is recovering the group itself, or 0.
+	Leader backend.HostID
+}
+
+// Pack makes m a MsgProbeReply.
+func (b RecoveryProbeReply) Pack(m *Message) {
+	m.Type, m.Token, m.Index, m.LogTerm, m.Reject, m.Commit = MsgProbeReply, b.Number, b.Last.Index, b.Last.Term, b.Left, uint64(b.Leader)
+}
+
+// RecoveryProbeReply unpacks a MsgProbeReply.
+func (m *Message) RecoveryProbeReply() RecoveryProbeReply {
+	return RecoveryProbeReply{Number: m.Token, Last: backend.Position{Index: m.Index, Term: m.LogTerm}, Left: m.Reject, Leader: backend.HostID(m.Commit)}
+}
+
+// OtherHistory says that the sender's replica is of another incarnation than the receiver's.
+type OtherHistory struct {
+	Commit uint64
+}
+
+// Pack makes m a MsgOtherHistory.
+func (b OtherHistory) Pack(m *Message) {
+	m.Type, m.Commit = MsgOtherHistory, b.Commit
+}
+
+// OtherHistory unpacks a MsgOtherHistory.
+func (m *Message) OtherHistory() OtherHistory {
+	return OtherHistory{Commit: m.Commit}
+}
+
+// Found asks a host whether a group that is being bootstrapped is new to it.
+type Found struct {
+	Kind  string
+	Level backend.Level
+	// Fence is the lowest term that a blank replica of the group must enter before it answers.
+	Fence uint64
+	// DeleteBoot, unless 0, is the boot of a blank replica that the receiver is to delete.
+	DeleteBoot uint64
+}
+
+// Pack makes m a MsgFound.
+func (b Found) Pack(m *Message) {
+	m.Type, m.Kind, m.Supports, m.LogTerm, m.Token = MsgFound, b.Kind, b.Level, b.Fence, b.DeleteBoot
+}
+
+// Found unpacks a MsgFound.
+func (m *Message) Found() Found {
+	return Found{Kind: m.Kind, Level: m.Supports, Fence: m.LogTerm, DeleteBoot: m.Token}
+}
+
+// BlankReplica describes a replica that is left over from an earlier attempt to bootstrap its group: see [Node.Blank].
+type BlankReplica struct {
+	// Boot is 0 if there is no such replica. The other fields then mean nothing.
+	Boot          uint64
+	Incarnation   backend.Incarnation
+	Standing      backend.Standing
+	FirstOpenTerm uint64
+	// Members is an encoded [backend.Membership].
+	Members []byte
+}
+
+// These stand on the wire for the standing of a blank replica that is not proven.
+const saysStale, saysUnproven = 1, 2
+
+// FoundReply answers a Found.
+type FoundReply struct {
+	// Exists means that the group is not new to the sender.
+	Exists bool
+	// NextBoot is the boot that the sender's next replica of the group will have, and Accepted says whether its store is accepted.
+	NextBoot uint64
+	Accepted bool
+	// Supports is the highest level of the kind that the sender can run, or zero if it cannot run the one that was asked for.
+	Supports backend.Level
+	Blank    BlankReplica
+}
+
+// Pack makes m a MsgFoundReply.
+func (b FoundReply) Pack(m *Message) {
+	m.Type, m.Reject, m.Boot, m.Accepted, m.Supports = MsgFoundReply, b.Exists, b.NextBoot, b.Accepted, b.Supports
+	m.Token, m.Index, m.LogTerm, m.Data = b.Blank.Boot, uint64(b.Blank.Incarnation), b.Blank.FirstOpenTerm, b.Blank.Members
+	switch {
+	case b.Blank.Boot == 0:
+	case b.Blank.Standing == backend.Stale:
+		m.Commit = saysStale
+	case b.Blank.Standing == backend.Unproven:
+		m.Commit = saysUnproven
+	}
+}
+
+// FoundReply unpacks a MsgFoundReply.
+func (m *Message) FoundReply() FoundReply {
+	blank := BlankReplica{Boot: m.Token, Incarnation: backend.Incarnation(m.Index), FirstOpenTerm: m.LogTerm, Members: m.Data}
+	switch {
+	case blank.Boot == 0 || m.Commit == saysStale:
+		blank.Standing = backend.Stale
+	case m.Commit == saysUnproven:
+		blank.Standing = backend.Unproven
+	default:
+		blank.Standing = backend.Proven
+	}
+	return FoundReply{Exists: m.Reject, NextBoot: m.Boot, Accepted: m.Accepted, Supports: m.Supports, Blank: blank}
+}
+
+// Forward passes a write from a follower to its leader.
+type Forward struct {
+	// Entries holds the one entry to propose, with index and term 0.
+	Entries []backend.Entry
+	// Proposal numbers the write, and Attempt this sending of it, within the follower's boot. Attempt is never 0.
+	Proposal uint64
+	Attempt  uint64
+	// Overdue means that the write has been sent before, or is part of a backlog, and must not be put off.
+	Overdue bool
+}
+
+// Pack makes m a MsgForward.
+func (b Forward) Pack(m *Message) {
+	m.Type, m.Entries, m.Index, m.Token, m.Overdue = MsgForward, b.Entries, b.Proposal, b.Attempt, b.Overdue
+}
+
+// Forward unpacks a MsgForward.
+func (m *Message) Forward() Forward {
+	return Forward{Entries: m.Entries, Proposal: m.Index, Attempt: m.Token, Overdue: m.Overdue}
+}
+
+// ForwardReply ends one proposal of one boot.
+type ForwardReply struct {
+	Proposal  uint64
+	AskerBoot uint64
+	// Outcome is a position in package replica's list of outcomes. A write that succeeded was applied at Index, and gave Result.
+	Outcome uint64
+	Index   uint64
+	Result  []byte
+}
+
+// Pack makes m a MsgForwardReply.
+func (b ForwardReply) Pack(m *Message) {
+	m.Type, m.Token, m.LogTerm, m.Commit, m.Index, m.Data = MsgForwardReply, b.Proposal, b.AskerBoot, b.Outcome, b.Index, b.Result
+}
+
+// ForwardReply unpacks a MsgForwardReply.
+func (m *Message) ForwardReply() ForwardReply {
+	return ForwardReply{Proposal: m.Token, AskerBoot: m.LogTerm, Outcome: m.Commit, Index: m.Index, Result: m.Data}
+}
+
+// WriteGivenUp tells a leader that a forwarded write has run out of time. It is a MsgForward without an entry.
+type WriteGivenUp struct{}
+
+// Pack makes m a MsgForward.
+func (WriteGivenUp) Pack(m *Message) { m.Type = MsgForward }
+
+// IsWriteGivenUp reports whether a message is a WriteGivenUp.
+func (m *Message) IsWriteGivenUp() bool { return m.Type == MsgForward && len(m.Entries) == 0 }
+
+var padding = []backend.Entry{{Kind: backend.EntryNoop, Level: backend.FirstLevel, Data: make([]byte, leadership.ProbeBytes)}}
+
+// PathProbe tries or times the path between two hosts. It is a MsgForward of padding, with attempt 0.
+type PathProbe struct {
+	// Timing is that of the [leadership.Probe].
+	Timing uint64
+	// Outbound means that the receiver is to return the probe.
+	Outbound bool
+}
+
+// Pack makes m a MsgForward.
+func (b PathProbe) Pack(m *Message) {
+	m.Type, m.Entries, m.Index, m.Overdue = MsgForward, padding, b.Timing, b.Outbound
+}
+
+// PathProbe unpacks a MsgForward.
+func (m *Message) PathProbe() PathProbe {
+	return PathProbe{Timing: m.Index, Outbound: m.Overdue}
+}
+
+// IsPadding reports whether a message is a PathProbe, and so is for [Host.TakePadding].
+func (m *Message) IsPadding() bool { return m.Type == MsgForward && m.Token == 0 && len(m.Entries) > 0 }
+
+// ChangeRequest asks the leader to take one step of a change of members or level.
+type ChangeRequest struct {
+	// Attempt is from the same sequence as that of a Forward.
+	Attempt uint64
+	// Change is encoded by package replica. Begun means that an earlier attempt may have taken a step.
+	Change []byte
+	Begun  bool
+	// Commit is the highest index that the sender has heard is committed.
+	Commit uint64
+}
+
+// Pack makes m a MsgChange.
+func (b ChangeRequest) Pack(m *Message) {
+	m.Type, m.Token, m.Data, m.Index, m.Commit = MsgChange, b.Attempt, b.Change, flag(b.Begun), b.Commit
+}
+
+// ChangeRequest unpacks a MsgChange.
+func (m *Message) ChangeRequest() ChangeRequest {
+	return ChangeRequest{Attempt: m.Token, Change: m.Data, Begun: m.Index != 0, Commit: m.Commit}
+}
+
+// ChangeReply answers one attempt of one boot.
+type ChangeReply struct {
+	Attempt   uint64
+	AskerBoot uint64
+	Progress  Progress
+	// Refusal, unless 0, is a position in package replica's list of refusals. Reason is then the text of the error.
+	Refusal uint64
+	Reason  []byte
+}
+
+// Pack makes m a MsgChangeReply.
+func (b ChangeReply) Pack(m *Message) {
+	m.Type, m.Token, m.LogTerm, m.Index, m.Commit, m.Data = MsgChangeReply, b.Attempt, b.AskerBoot, uint64(b.Progress), b.Refusal, b.Reason
+}
+
+// ChangeReply unpacks a MsgChangeReply.
+func (m *Message) ChangeReply() ChangeReply {
+	return ChangeReply{Attempt: m.Token, AskerBoot: m.LogTerm, Progress: Progress(min(m.Index, math.MaxUint8)), Refusal: m.Commit, Reason: m.Data}
+}
+
+// Pull asks for one chunk of a snapshot.
+type Pull struct {
+	Blob  uint64
+	Chunk uint64
+	// Request numbers the requests of this pull.
+	Request uint64
+	// Urgent means that a quorum is waiting for the snapshot.
+	Urgent bool
+	// Inquiry means that the sender only asks whether its earlier request with this number is still waiting.
+	Inquiry bool
+}
+
+// Pack makes m a MsgPull.
+func (b Pull) Pack(m *Message) {
+	m.Type, m.Token, m.Index, m.Commit, m.Overdue, m.Reject = MsgPull, b.Blob, b.Chunk, b.Request, b.Urgent, b.Inquiry
+}
+
+// Pull unpacks a MsgPull.
+func (m *Message) Pull() Pull {
+	return Pull{Blob: m.Token, Chunk: m.Index, Request: m.Commit, Urgent: m.Overdue, Inquiry: m.Reject}
+}
+
+// Chunk answers a Pull.
+type Chunk struct {
+	Blob  uint64
+	Chunk uint64
+	Data  []byte
+	// Gone means that the sender no longer has the blob, or cannot read it.
+	Gone bool
+	// NotWaiting, in a reply with neither Data nor Gone, is the number of a request that the sender does not hold.
+	NotWaiting uint64
+}
+
+// Pack makes m a MsgChunk.
+func (b Chunk) Pack(m *Message) {
+	m.Type, m.Token, m.Index, m.Data, m.Reject, m.Commit = MsgChunk, b.Blob, b.Chunk, b.Data, b.Gone, b.NotWaiting
+}
+
+// Chunk unpacks a MsgChunk.
+func (m *Message) Chunk() Chunk {
+	return Chunk{Blob: m.Token, Chunk: m.Index, Data: m.Data, Gone: m.Reject, NotWaiting: m.Commit}
+}
+
+// Repair says that the sender's store is damaged, and asks for a snapshot at Index or later.
+type Repair struct {
+	Index uint64
+}
+
+// Pack makes m a MsgRepair.
+func (b Repair) Pack(m *Message) {
+	m.Type, m.Index = MsgRepair, b.Index
+}
+
+// Repair unpacks a MsgRepair.
+func (m *Message) Repair() Repair {
+	return Repair{Index: m.Index}
+}
+
+// RepairReply offers a snapshot, as a SnapshotOffer does, but may come from any replica.
+type RepairReply struct {
+	Header []byte
+}
+
+// Pack makes m a MsgRepairReply.
+func (b RepairReply) Pack(m *Message) {
+	m.Type, m.Data = MsgRepairReply, b.Header
+}
+
+// RepairReply unpacks a MsgRepairReply.
+func (m *Message) RepairReply() RepairReply {
+	return RepairReply{Header: m.Data}
+}
+
+// Silence goes from one host's transport to another's, and belongs to no group. It says that the sender uses their data lane.
+type Silence struct {
+	// Length is how long that lane has lately been silent. With 0, the message is a keepalive on the lane itself.
+	Length time.Duration
+}
+
+// Pack makes m a MsgSilence.
+func (b Silence) Pack(m *Message) {
+	m.Type, m.Index = MsgSilence, uint64(b.Length)
+}
+
+// Silence unpacks a MsgSilence.
+func (m *Message) Silence() Silence {
+	return Silence{Length: time.Duration(min(m.Index, math.MaxInt64))}
+}
+
+func flag(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
+}
