@@ -211,9 +211,9 @@ func TestNoPreVoteIsGrantedForATermThatHasBegun(t *testing.T) {
 // With a restored disk it may have forgotten that it voted for that leader.
 func TestAFollowerGrantsNoVoteInItsLeadersTerm(t *testing.T) {
 	w := alone(t)
-	w.at(2).vote = 0
+	w.at(2).ballot.vote = 0
 	w.deliver(Message{Type: MsgVote, From: 3, To: 2, Term: 1, Boot: w.at(3).boot, Index: 2, LogTerm: 1})
-	w.expect(w.at(2).vote == 0, "it refuses")
+	w.expect(w.at(2).ballot.vote == 0, "it refuses")
 }
 
 // Otherwise a false alarm, long ago in the same term, lets the next election split.
@@ -225,7 +225,7 @@ func TestAVoterStandsBackAgainOnceItHasHeardItsLeaderAgain(t *testing.T) {
 		voter.PeerDown(1)
 		last := voter.log.lastPosition()
 		voter.Step(&Message{Type: MsgPreVote, From: candidate, To: 3, Term: 2, Index: last.Index, LogTerm: last.Term})
-		w.expect(voter.backed == candidate, "it stands back")
+		w.expect(voter.deference.backed == candidate, "it stands back")
 		w.pass(time.Second)
 		w.expect(voter.leader == 1 && voter.term == 1, "it was a false alarm")
 	}

@@ -106,7 +106,7 @@ func TestHeartbeatRepliesFromAnEarlierTermConfirmNoRead(t *testing.T) {
 	question := w.at(1).AskRead()
 	w.settle()
 	for i := range late {
-		late[i].Token = w.at(1).readRound
+		late[i].Token = w.at(1).rounds.current
 	}
 	w.deliver(late...)
 	w.expect(len(late) == 2 && !w.at(1).hasAnswered(question), "the read waits")
@@ -125,7 +125,7 @@ func TestAnAnswerServesNoReadThatArrivedAfterItsQuestion(t *testing.T) {
 	w.deliver(answers[0])
 	w.expect(w.at(2).hasAnswered(first) && !w.at(2).hasAnswered(second), "the first answer serves the first read alone")
 	w.deliver(answers[1], answers[0])
-	w.expect(w.at(2).hasAnswered(second) && w.at(2).answer == index, "its repetition does not take the second answer back")
+	w.expect(w.at(2).hasAnswered(second) && w.at(2).asker.index == index, "its repetition does not take the second answer back")
 }
 
 func TestAReadThatFindsTheLeadersTableFullWaitsForARoundOfItsOwn(t *testing.T) {
@@ -139,7 +139,7 @@ func TestAReadThatFindsTheLeadersTableFullWaitsForARoundOfItsOwn(t *testing.T) {
 		replies := w.heldOf(MsgHeartbeatReply)
 		second := w.at(asker).AskRead()
 		w.settle()
-		w.expect(len(w.at(1).questions) == 1, "the table is bounded")
+		w.expect(len(w.at(1).rounds.waiting) == 1, "the table is bounded")
 		w.deliver(replies...)
 		w.expect(w.at(2).hasAnswered(first) && !w.at(asker).hasAnswered(second), "replies from before the second read confirm only the first")
 		w.heal()

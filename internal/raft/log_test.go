@@ -114,7 +114,7 @@ func TestALogAndItsDiskAgreeWithAPlainListOfEntries(t *testing.T) {
 			if _, loadUpTo := n.Committed(n.First(), 1); n.First() != l.base.Index+1 || loadUpTo > max(l.synced, l.base.Index) {
 				t.Fatalf("seed %d: entries %d to %d are to be read from a disk that has synced %d", seed, n.First(), loadUpTo, l.synced)
 			}
-			if len(writes) == 0 && l.saved == l.last && n.savedVersion == n.version {
+			if len(writes) == 0 && l.saved == l.last && n.versions.saved == n.versions.latest {
 				restored := restoreLog(l.host, backend.Replica{State: stored, Last: l.last})
 				wantShape(t, &restored, plain)
 			}

@@ -124,7 +124,7 @@ func TestAnEarlierWritesSyncDoesNotReleaseAVote(t *testing.T) {
 	w.campaign(2)
 	w.at(3).syncOne() // the entry
 	w.settle()
-	w.expect(w.at(3).vote == 2 && w.at(2).role == candidate, "the vote still waits for its own")
+	w.expect(w.at(3).ballot.vote == 2 && w.at(2).role == candidate, "the vote still waits for its own")
 }
 
 func TestALateSyncDoesNotVouchForTheEntriesThatReplacedIts(t *testing.T) {

@@ -52,7 +52,7 @@ func (n *Node) view() *leadership.View {
 	v.Removed = !v.Votes && n.MembersCommitted()
 	v.RejoinOverdue = n.rejoinsDue != 0 && n.host.Now >= n.rejoinsDue
 	v.TermStart, v.Last, v.Synced, v.Applied = n.termStart, n.log.last, n.log.synced, n.applied
-	v.Commit, v.Settled, v.CommittedAt = n.commit, n.settled, n.movedAt
+	v.Commit, v.Settled, v.CommittedAt = n.commit, n.commits.settled, n.commits.movedAt
 	v.Successor, v.Terms = n.handover.to, n.handover.terms
 	v.FirstInRank = n.firstInRank()
 	v.Members = slices.Grow(v.Members[:0], len(n.peers))[:len(n.peers)]
@@ -100,7 +100,7 @@ func (n *Node) obey(verdict leadership.Verdict) {
 	case n.HandingOver():
 		n.handover.terms = verdict.Terms
 	default:
-		n.startHandover(n.peer(verdict.To), verdict.Terms)
+		n.handover.begin(n.host, n.peer(verdict.To), n.commit, verdict.Terms)
 	}
 	if n.host.OnVerdict != nil {
 		n.host.OnVerdict(n.group, verdict)
@@ -116,9 +116,9 @@ func (n *Node) distrustsLeader() bool {
 func (n *Node) watchLeader(m *Message) {
 	policy := n.host.Policy
 	switch {
-	case m.Commit > n.leaderCommit || n.acked <= n.leaderCommit:
+	case m.Commit > n.leaderCommit || n.acks.last <= n.leaderCommit:
 		policy.LeaderKeepsUp(&n.policy)
-	case m.Type == MsgAppend && len(m.Entries) == 0 && m.Index <= n.acked:
+	case m.Type == MsgAppend && len(m.Entries) == 0 && m.Index <= n.acks.last:
 		policy.LeaderAsksAgain(&n.policy)
 	}
 	if m.Type == MsgHeartbeat {

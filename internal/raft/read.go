@@ -2,99 +2,137 @@ package raft
 
 import "github.com/afloat-raft/afloat/backend"
 
-// reads finds the index that a linearizable read must wait for.
+// This file finds the index that a linearizable read must wait for: the ReadIndex of the Raft thesis (section 6.4). There are no leases.
 //
-// A replica numbers its questions, and the answer to one serves all before it.
+// A replica numbers its questions, and the answer to one serves all earlier questions.
 // The leader answers with its commit index, once it has committed in its own
 // term and a quorum has replied to a heartbeat sent after the question arrived.
-// Rounds are numbered by the leader within its term, and questions by the asker
-// within its boot, so no delayed or repeated message can answer a later one.
-type reads struct {
-	asked, sent, answered uint64
-	answer                uint64
-	// answeredOverloaded means that the last answer came from a leader whose host was overloaded.
-	answeredOverloaded bool
+// The leader numbers those rounds of heartbeats, and the asker numbers its
+// questions within its boot, so no delayed or repeated message can answer a later question.
 
-	readRound uint64
-	questions []question
+// asker is a replica's side of its own reads. Always answered <= sent <= asked.
+type asker struct {
+	// These are the numbers of the last question that was asked, sent to the present leader, and answered.
+	asked, sent, answered uint64
+	// index is the answer to that last question.
+	index uint64
+	// overloaded means that the last reply came from a leader whose host was overloaded.
+	overloaded bool
 }
 
+func (a *asker) ask() uint64 {
+	a.asked++
+	return a.asked
+}
+
+// waits reports whether some question has no answer yet.
+func (a *asker) waits() bool { return a.answered < a.asked }
+
+// askAgain has the open questions sent once more.
+func (a *asker) askAgain() { a.sent = a.answered }
+
+// takeUnsent returns the latest question, unless it has been sent already.
+func (a *asker) takeUnsent() (question uint64, ok bool) {
+	ok, a.sent = a.sent < a.asked, a.asked
+	return a.asked, ok
+}
+
+// noteAnswer ignores an answer that a later one has overtaken.
+func (a *asker) noteAnswer(question, index uint64) {
+	if question > a.answered {
+		a.answered, a.index, a.sent = question, index, max(a.sent, question)
+	}
+}
+
+// readRounds is a leader's side of all reads.
+type readRounds struct {
+	// current is the round that heartbeats now carry. It never falls within a boot.
+	current uint64
+	// waiting has the unanswered questions in their order of arrival, and so of their rounds.
+	waiting []question
+}
+
+// question is one boot's question number token. A quorum must confirm round, which had not begun when the question arrived.
 type question struct {
 	from               backend.HostID
 	boot, token, round uint64
 }
 
-// AskRead returns the number of the question that covers a read arriving now.
-func (n *Node) AskRead() uint64 {
-	n.asked++
-	return n.asked
+// queue drops a question if limit are waiting already. Its asker will repeat it.
+func (r *readRounds) queue(from backend.HostID, boot, token uint64, limit int) {
+	if len(r.waiting) < limit {
+		r.waiting = append(r.waiting, question{from: from, boot: boot, token: token, round: r.current + 1})
+	}
 }
 
-// ReadAnswer returns the last question answered, and the index that reads up to it must wait for.
-func (n *Node) ReadAnswer() (question, index uint64) { return n.answered, n.answer }
+func (r *readRounds) begin()    { r.current++ }
+func (r *readRounds) stepDown() { r.waiting = nil }
+
+// dropAnswered forgets so many of the oldest questions.
+func (r *readRounds) dropAnswered(count int) { r.waiting = append(r.waiting[:0], r.waiting[count:]...) }
+
+// AskRead returns the number of the question that covers a read which arrives now.
+func (n *Node) AskRead() uint64 { return n.asker.ask() }
+
+// ReadAnswer returns the last question that was answered, and the index that reads up to that question must wait for.
+func (n *Node) ReadAnswer() (question, index uint64) { return n.asker.answered, n.asker.index }
 
 func (n *Node) askLeader() {
-	if n.sent >= n.asked || n.leader == 0 {
+	if n.leader == 0 {
 		return
 	}
-	n.sent = n.asked
-	if n.role == leader {
-		n.queueQuestion(n.host.ID, n.boot, n.asked)
-	} else {
-		Read{Question: n.asked}.Pack(n.Envelope(n.leader))
+	switch question, unsent := n.asker.takeUnsent(); {
+	case !unsent:
+	case n.role == leader:
+		n.queueQuestion(n.host.ID, n.boot, question)
+	default:
+		Read{Question: question}.Pack(n.Envelope(n.leader))
 	}
 }
 
 func (n *Node) queueQuestion(from backend.HostID, boot, token uint64) {
-	if len(n.questions) < n.host.Limits.Questions {
-		n.questions = append(n.questions, question{from: from, boot: boot, token: token, round: n.readRound + 1})
-	}
+	n.rounds.queue(from, boot, token, n.host.Limits.Questions)
 }
 
-// startRound sends heartbeats whose replies can be told from all earlier ones.
+// startRound sends heartbeats whose replies can be told from all earlier replies.
 func (n *Node) startRound() {
-	n.readRound++
+	n.rounds.begin()
 	n.observeSelf()
 	n.broadcastHeartbeat()
 }
 
-// confirmReads starts a round for new questions, and answers those whose round a quorum has confirmed.
+// confirmReads starts a round for new questions, and answers the questions whose round a quorum has confirmed.
 func (n *Node) confirmReads() {
-	if len(n.questions) == 0 {
+	waiting := n.rounds.waiting
+	if len(waiting) == 0 {
 		return
 	}
-	if n.questions[len(n.questions)-1].round > n.readRound {
+	if waiting[len(waiting)-1].round > n.rounds.current {
 		n.startRound()
 	}
 	if !n.Established() {
 		return
 	}
-	confirmed := n.quorumValue(n.questions[0].round-1, func(p *peer) uint64 { return p.readRound })
+	confirmed := n.quorumValue(waiting[0].round-1, func(p *peer) uint64 { return p.readRound })
 	done := 0
-	for ; done < len(n.questions) && n.questions[done].round <= confirmed; done++ {
-		if q := n.questions[done]; q.from == n.host.ID {
-			n.noteAnswer(q.token, n.commit)
+	for ; done < len(waiting) && waiting[done].round <= confirmed; done++ {
+		if q := waiting[done]; q.from == n.host.ID {
+			n.asker.noteAnswer(q.token, n.commit)
 		} else {
 			ReadReply{Question: q.token, AskerBoot: q.boot, Commit: n.commit, Overloaded: n.host.Now < n.host.OverloadedUntil}.Pack(n.Envelope(q.from))
 		}
 	}
-	n.questions = append(n.questions[:0], n.questions[done:]...)
+	n.rounds.dropAnswered(done)
 }
 
 func (n *Node) onReadReply(reply ReadReply) {
-	if reply.AskerBoot == n.boot && reply.Question <= n.asked {
-		n.noteAnswer(reply.Question, reply.Commit)
-		n.answeredOverloaded = reply.Overloaded
+	if reply.AskerBoot == n.boot && reply.Question <= n.asker.asked {
+		n.asker.noteAnswer(reply.Question, reply.Commit)
+		n.asker.overloaded = reply.Overloaded
 	}
 }
 
-// LeaderIsOverloaded reports whether this replica follows a leader that said so with its last answer.
+// LeaderIsOverloaded reports whether this replica follows a leader whose last answer to a read said that its host is overloaded.
 func (n *Node) LeaderIsOverloaded() bool {
-	return n.answeredOverloaded && n.role != leader && n.leader != 0
-}
-
-func (n *Node) noteAnswer(token, index uint64) {
-	if token > n.answered {
-		n.answered, n.answer, n.sent = token, index, max(n.sent, token)
-	}
+	return n.asker.overloaded && n.role != leader && n.leader != 0
 }

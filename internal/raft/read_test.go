@@ -19,7 +19,7 @@ func TestANewLeaderAnswersNoReadUntilItHasCommittedInItsTerm(t *testing.T) {
 	w.expect(!w.at(2).hasAnswered(question), "the read waits")
 	w.only(2, 3)
 	w.beat(2)
-	w.expect(w.at(2).hasAnswered(question) && w.at(2).answer > index, "and then covers the write")
+	w.expect(w.at(2).hasAnswered(question) && w.at(2).asker.index > index, "and then covers the write")
 }
 
 func TestReplayedHeartbeatRepliesConfirmNoLaterRead(t *testing.T) {

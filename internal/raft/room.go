@@ -43,7 +43,7 @@ func (n *Node) OutOfReserve() bool {
 // withholds reports whether a peer is sent no entries, because its disk is full. Once it
 // has fallen behind, even other full voters are preferred: they have less to take.
 func (n *Node) withholds(p *peer) bool {
-	keepsUp := func(q *peer) bool { return n.answers(q) && q.mode == streaming && q.match >= n.settled }
+	keepsUp := func(q *peer) bool { return n.answers(q) && q.mode == streaming && q.match >= n.commits.settled }
 	return p.fitness == Full && n.quorum(func(q *peer) bool {
 		return q != p && keepsUp(q) && !q.exhausted() && (q.fitness != Full || !keepsUp(p))
 	})

@@ -18,40 +18,65 @@ import (
 // It also withholds every vote once it has met a recovery: see MeetRecovery.
 // To withhold a vote is always safe. The status says what is withheld, and what ends that.
 
-// hearsay is what a replica has heard of other logs than its own.
+// hearsay is what a replica has heard of other logs than its own. None of it is stored.
 type hearsay struct {
-	// heard is the highest index that a leader has said is committed, and that leader's term.
-	heard backend.Position
-	// witness is the one with the newest log that still asks.
-	witness      witness
+	// commit is the highest index that a leader has said is committed, with that leader's term.
+	commit backend.Position
+	// witness is the newer-log voter with the newest log. It counts for a timeout after it last asked for a vote.
+	witness witness
+	// listensUntil is when a replica that has started unproven has listened long enough for newer-log voters.
 	listensUntil time.Duration
-	// shown is the newest log of the present term that any candidate has shown, and shownBy its boot. Its time is when that last seemed to have gone back.
+	// shown is the newest log that a candidate has shown in the present term, and shownBy is that candidate's boot.
+	// Its time is when that log last seemed to have gone back, or 0.
 	shown   witness
 	shownBy uint64
-	// takenBackTo is where some leader's log ended once it had taken back a Rejoin. Others may have followed it there.
-	takenBackTo backend.Position
-	// metInThisBoot means that the replica has met a recovery since it started.
-	metInThisBoot bool
 }
 
+// witness is a host, and where its log was seen to end.
 type witness struct {
 	host backend.HostID
 	last backend.Position
 	at   time.Duration
 }
 
-// noteCommit follows a message from the leader.
-func (n *Node) noteCommit(m *Message) {
-	if m.Commit > n.heard.Index || n.log.lastPosition().Term > n.heard.Term {
-		n.heard = backend.Position{Index: m.Commit, Term: m.Term}
+// noteCommit takes a leader's commit index and term. A lower index replaces a higher one only once this replica's own log ends in a later term.
+func (s *hearsay) noteCommit(commit backend.Position, ownLastTerm uint64) {
+	if commit.Index > s.commit.Index || ownLastTerm > s.commit.Term {
+		s.commit = commit
 	}
 }
 
-// lacksHeardCommit reports whether a log is too short for an entry that was committed. One
-// that ends in a later term is not held to that, since its leader has already gone on without it.
-func (n *Node) lacksHeardCommit(last backend.Position) bool {
-	return last.Index < n.heard.Index && last.Term <= n.heard.Term
+// lacksCommit reports whether a log that ends at last is too short for an entry that was committed. A log
+// that ends in a later term is not held to that entry, since its leader has already gone on without it.
+func (s *hearsay) lacksCommit(last backend.Position) bool {
+	return last.Index < s.commit.Index && last.Term <= s.commit.Term
 }
+
+// noteWitness takes a newer-log voter, unless another with a yet newer log still counts.
+func (s *hearsay) noteWitness(h *Host, host backend.HostID, last backend.Position) {
+	if !s.lacksWitnessedLog(h, last) {
+		s.witness = witness{host, last, h.Now}
+	}
+}
+
+// lacksWitnessedLog reports whether a log that ends at last is older than that of a newer-log voter.
+func (s *hearsay) lacksWitnessedLog(h *Host, last backend.Position) bool {
+	return isLater(s.witness.last, last) && !h.Elapsed(Timeout, s.witness.at)
+}
+
+// noteShown takes the log that a candidate's boot has shown, if it is the newest so far.
+func (s *hearsay) noteShown(host backend.HostID, boot uint64, last backend.Position) {
+	if isLater(last, s.shown.last) {
+		s.shown, s.shownBy = witness{host: host, last: last}, boot
+	}
+}
+
+// hasShownMore reports whether a boot has shown a newer log than one that ends at last, and that newer log ends in term.
+func (s *hearsay) hasShownMore(host backend.HostID, boot, term uint64, last backend.Position) bool {
+	return host == s.shown.host && boot == s.shownBy && term == s.shown.last.Term && isLater(s.shown.last, last)
+}
+
+func (s *hearsay) noteGoneBack(h *Host) { s.shown.at = h.Now }
 
 // noteWitness follows a pre-vote. A quorum with an unproven replica needs every voter, so its witnesses are those that
 // only a newer log has as voters. A vouching can also outvote a voter. That gets a turn (see awaitsWitnesses), and
@@ -60,39 +85,34 @@ func (n *Node) noteWitness(from backend.HostID, ask *VoteRequest) {
 	member, _ := n.members.Find(from)
 	vouched := n.standing == backend.Proven && n.ticket.Vouched
 	heeded := member.Role == backend.Learner && (vouched || n.standing == backend.Unproven) || vouched && ask.AsksInVain
-	if heeded && n.compareLog(ask.Last) > 0 && !n.lacksWitnessedLog(ask.Last) {
-		n.witness = witness{from, ask.Last, n.host.Now}
+	if heeded && n.compareLog(ask.Last) > 0 {
+		n.hearsay.noteWitness(n.host, from, ask.Last)
 	}
-}
-
-func (n *Node) lacksWitnessedLog(last backend.Position) bool {
-	return isLater(n.witness.last, last) && !n.host.Elapsed(Timeout, n.witness.at)
 }
 
 // hasGoneBack reports whether a pre-vote, or a grant of one, is for an older log than its sender's boot has shown. Within a term no log is cut
 // that ends in that term, but to take back a Rejoin. So the message is late, and is not missed, or the sender's machine was put back with its memory.
 func (n *Node) hasGoneBack(m *Message, last backend.Position) bool {
-	s := &n.shown
-	if m.Type == MsgPreVote && last.Term == n.term && isLater(last, s.last) {
-		*s, n.shownBy = witness{host: m.From, last: last}, m.Boot
+	if m.Type == MsgPreVote && last.Term == n.term {
+		n.hearsay.noteShown(m.From, m.Boot, last)
 	}
 	mayHaveCut := n.takenBackTo.Term == n.term && !isLater(n.takenBackTo, last)
-	back := m.From == s.host && m.Boot == n.shownBy && n.term == s.last.Term && m.Term <= n.term+1 && isLater(s.last, last) && !mayHaveCut
+	back := n.hearsay.hasShownMore(m.From, m.Boot, n.term, last) && m.Term <= n.term+1 && !mayHaveCut
 	if back {
-		s.at = n.host.Now
+		n.hearsay.noteGoneBack(n.host)
 	}
 	return back
 }
 
 // asksInVain reports whether this replica has asked for a timeout, and has no quorum, though it could lead.
 func (n *Node) asksInVain() bool {
-	return n.role == preCandidate && n.host.Now >= n.answersDue && n.turnsFrom == 0 && n.fitness() != Damaged
+	return n.role == preCandidate && n.turns.inVain(n.host) && n.fitness() != Damaged
 }
 
 // withholdsFrom reports whether this replica refuses its pre-vote to a log, even if that is as new as its own.
 func (n *Node) withholdsFrom(last backend.Position) bool {
-	listens := n.standing == backend.Unproven && n.host.Now < n.listensUntil
-	return listens || n.lacksHeardCommit(last) || n.hasMetRecovery() || n.lacksWitnessedLog(last)
+	listens := n.standing == backend.Unproven && n.host.Now < n.hearsay.listensUntil
+	return listens || n.hearsay.lacksCommit(last) || n.hasMetRecovery() || n.hearsay.lacksWitnessedLog(n.host, last)
 }
 
 // withheld says why this replica would not vote for a log like its own, and what an operator can do; or it is "".
@@ -102,15 +122,15 @@ func (n *Node) withheld() string {
 	case n.hasMetRecovery():
 		return "the group was recovered by force without this replica; add its host to that group, or if that was a mistake, vouch for the host"
 	case !n.votes():
-	case n.lacksWitnessedLog(last):
+	case n.hearsay.lacksWitnessedLog(n.host, last):
 		return fmt.Sprintf("host %d has a newer log, and may have saved writes that old disks lack; start the other voters of that log, "+
-			"or vouch for those whose disks are not old; to go on without those writes, stop host %[1]d", n.witness.host)
-	case n.shown.at != 0 && !n.host.Elapsed(Timeout, n.shown.at):
+			"or vouch for those whose disks are not old; to go on without those writes, stop host %[1]d", n.hearsay.witness.host)
+	case n.hearsay.shown.at != 0 && !n.host.Elapsed(Timeout, n.hearsay.shown.at):
 		return fmt.Sprintf("host %d had entry %d and has forgotten it, as after its machine was put back with its memory; "+
-			"reboot that machine, and start the other voters", n.shown.host, n.shown.last.Index)
-	case n.lacksHeardCommit(last):
+			"reboot that machine, and start the other voters", n.hearsay.shown.host, n.hearsay.shown.last.Index)
+	case n.hearsay.lacksCommit(last):
 		return fmt.Sprintf("entry %d was saved, as a leader has said, and this log ends at %d; start a host that has it, on the disk that it had; "+
-			"to go on without it, restart host %d", n.heard.Index, last.Index, n.host.ID)
+			"to go on without it, restart host %d", n.hearsay.commit.Index, last.Index, n.host.ID)
 	}
 	return ""
 }

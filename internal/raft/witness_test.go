@@ -304,7 +304,7 @@ func TestAWitnessThatIsPartlyCutOffIsNamedAndWaitedForUntilItIsMendedOrStopped(t
 				return cut(m) || m.From == witness && m.To != 3 || m.To == witness && m.From != 3
 			}
 			w.at(witness).startPreVote() // it has been asking for a while when the others begin to
-			w.at(witness).answersDue = 0
+			w.at(witness).turns.answersDue = 0
 			return w, []id{3, 4, 5}
 		},
 		"a leader that had just removed itself is deaf after a blackout": func(t *testing.T) (*world, []id) {

@@ -261,7 +261,7 @@ func (w *world) campaign(host id) {
 		if !m.Leads() || m == w.at(host) {
 			m.becomeFollower(0)
 		}
-		m.listensUntil = 0
+		m.hearsay.listensUntil = 0
 	}
 	w.at(host).startPreVote()
 	w.settle()

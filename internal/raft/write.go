@@ -8,15 +8,45 @@ import (
 
 // durability tracks which of the node's state has reached the disk.
 type durability struct {
-	// Each change to the state record gets the next version.
-	version, savedVersion, syncedVersion uint32
-	promisedVersion                      uint32 // that of the latest term and vote
-
-	// These become standing, ticket and pinned once they are synced.
-	saveStanding      backend.Standing
-	saveTicket        backend.Ticket
-	savePin, askedPin backend.Level
+	versions versions
+	floor    floor
+	// The next write stores these, and they become the node's standing and ticket once that write is synced.
+	saveStanding backend.Standing
+	saveTicket   backend.Ticket
 }
+
+// versions numbers the changes to a replica's state record, which holds all that is durable but the entries.
+// Always synced <= saved <= latest, and promised <= latest.
+type versions struct {
+	// latest is the version in memory, saved is the last that was handed to the store, and synced is the last that is durable.
+	latest, saved, synced uint32
+	// promised is the version that last changed the incarnation, the term or the vote.
+	promised uint32
+}
+
+// change returns the new version.
+func (v *versions) change() uint32 {
+	v.latest++
+	return v.latest
+}
+
+func (v *versions) promise()                     { v.promised = v.change() }
+func (v *versions) unsaved() bool                { return v.saved != v.latest }
+func (v *versions) noteSaved()                   { v.saved = v.latest }
+func (v *versions) noteSynced(version uint32)    { v.synced = version }
+func (v *versions) isSynced(version uint32) bool { return version <= v.synced }
+
+// floor is the level that this replica has its store pin, so that no release which lacks that level opens the store.
+// Each field covers the next, and none ever falls.
+type floor struct {
+	// wanted is what the replica needs, saved is what it has asked the store for, and pinned is what is durable.
+	wanted, saved, pinned backend.Level
+}
+
+func (f *floor) raise(level backend.Level)      { f.wanted = f.wanted.Join(level) }
+func (f *floor) unsaved() bool                  { return f.saved != f.wanted }
+func (f *floor) noteSaved()                     { f.saved = f.wanted }
+func (f *floor) noteSynced(level backend.Level) { f.pinned = level }
 
 // Write is what a node wants stored.
 type Write struct {
@@ -38,39 +68,38 @@ type Receipt struct {
 	ticket        backend.Ticket
 }
 
-func (n *Node) stateChanged() { n.version++ }
+func (n *Node) stateChanged() { n.versions.change() }
 
 // promise records a change of incarnation, term or vote, which replies must wait for.
-func (n *Node) promise() {
-	n.stateChanged()
-	n.promisedVersion = n.version
-}
+func (n *Node) promise() { n.versions.promise() }
 
 // PromiseSynced reports whether the incarnation, the term and the vote are durable.
-func (n *Node) PromiseSynced() bool { return n.syncedVersion >= n.promisedVersion }
+func (n *Node) PromiseSynced() bool { return n.versions.isSynced(n.versions.promised) }
 
 // TakeWrite fills in what has changed since the last call, and reports whether anything has.
 func (n *Node) TakeWrite(w *Write) bool {
 	l := &n.log
-	if l.saved == l.last && n.savedVersion == n.version && n.askedPin == n.savePin {
+	if l.saved == l.last && !n.versions.unsaved() && !n.floor.unsaved() {
 		return false
 	}
 	*w = Write{
 		Update:  backend.Update{Group: n.group, Cut: l.cut, Entries: l.inMemory(l.saved+1, l.last, math.MaxInt)},
-		Receipt: Receipt{last: l.last, cuts: l.cuts, version: n.version, pin: n.savePin, standing: n.saveStanding, ticket: n.saveTicket},
+		Receipt: Receipt{last: l.last, cuts: l.cuts, version: n.versions.latest, pin: n.floor.wanted, standing: n.saveStanding, ticket: n.saveTicket},
 	}
-	if n.askedPin != n.savePin {
-		w.Pin = n.savePin
+	if n.floor.unsaved() {
+		w.Pin = n.floor.wanted
 	}
 	w.Supplanted = n.host.Accepted && n.isSupplanted()
-	if n.savedVersion != n.version {
+	if n.versions.unsaved() {
 		w.Update.State = &backend.State{
 			Group: n.group, Incarnation: n.incarnation, Kind: n.kind, Since: n.since,
-			Standing: n.saveStanding, Ticket: n.saveTicket, Term: n.term, Vote: n.vote,
+			Standing: n.saveStanding, Ticket: n.saveTicket, Term: n.term, Vote: n.ballot.vote,
 			Base: l.base, Snapshot: l.snapshot, Terms: l.terms, Changes: l.changes,
 		}
 	}
-	l.saved, l.cut, n.savedVersion, n.askedPin = l.last, 0, n.version, n.savePin
+	l.saved, l.cut = l.last, 0
+	n.versions.noteSaved()
+	n.floor.noteSaved()
 	return true
 }
 
@@ -81,19 +110,20 @@ func (n *Node) Synced(r Receipt) {
 	if r.cuts == n.log.cuts {
 		n.log.synced = r.last
 	}
-	n.syncedVersion = r.version
+	n.versions.noteSynced(r.version)
 	if n.failure != nil {
 		return
 	}
-	if r.standing != n.standing || r.ticket != n.ticket || r.pin != n.pinned {
-		n.standing, n.ticket, n.pinned = r.standing, r.ticket, r.pin
+	if r.standing != n.standing || r.ticket != n.ticket || r.pin != n.floor.pinned {
+		n.standing, n.ticket = r.standing, r.ticket
+		n.floor.noteSynced(r.pin)
 		if n.role == follower && n.leader != 0 {
 			HeartbeatReply{Applied: n.applied}.Pack(n.reply(n.leader)) // the leader may be waiting for this
 		} else if n.role == preCandidate {
 			n.countPreVotes() // its own may be all that was missing
 		}
 	}
-	if n.owedVote.boot != 0 && n.PromiseSynced() {
+	if n.ballot.owed() && n.PromiseSynced() {
 		n.castVote()
 	}
 }
