@@ -7,25 +7,29 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// log knows the shape of the whole log, and holds its newest entries. Its slices
-// are shared with writes and messages in flight, so an element is never overwritten.
+// log knows the terms and the membership of the whole log, and holds its newest entries in memory. Writes and messages in flight share
+// its slices, so no element is ever overwritten.
 type log struct {
-	host     *Host
-	base     backend.Position // the entry before the first
+	host *Host
+	// base is the entry before the first, and last is the index of the last. Always base.Index <= snapshot.Index <= last.
+	base     backend.Position
 	last     uint64
 	snapshot backend.Snapshot
-	terms    []backend.Position // the first entry of each term after base
-	changes  []backend.Entry    // the entries after the snapshot that change members, seats or levels
+	// terms has the position of the first entry of each term after base.
+	terms []backend.Position
+	// changes has copies of the entries after the snapshot that change members, seats or levels.
+	changes []backend.Entry
 
-	tail      []backend.Entry // ends at last, and includes all that are not synced
+	// tail has the entries that are in memory. It ends at last, and includes every entry that is not synced.
+	tail      []backend.Entry
 	tailBytes int
-	// droppedBytes is of the entries before the tail that its array still holds in memory.
+	// droppedBytes is the size of the entries before the tail that the tail's array still keeps in memory.
 	droppedBytes int
 
-	saved  uint64 // entries up to here were handed to the store
-	synced uint64 // and up to here, the disk holds the same as this log
-	cut    uint64 // where the store must cut before it takes more, or 0
-	cuts   uint32 // how often entries were replaced
+	saved  uint64 // The entries up to this index were handed to the store.
+	synced uint64 // Up to this index, the disk holds the same entries as this log.
+	cut    uint64 // Unless this is 0, the store must drop its entries from this index on before it takes more.
+	cuts   uint32 // This counts the truncations, so that a receipt from before one can be recognised.
 }
 
 func restoreLog(host *Host, r backend.Replica) log {
@@ -35,7 +39,7 @@ func restoreLog(host *Host, r backend.Replica) log {
 	}
 }
 
-// term returns the term of an entry from base to last.
+// term returns the term of the entry at an index from base to last.
 func (l *log) term(index uint64) uint64 {
 	for i := len(l.terms) - 1; i >= 0; i-- {
 		if l.terms[i].Index <= index {
@@ -53,8 +57,8 @@ func (l *log) has(p backend.Position) bool {
 	return l.base.Index <= p.Index && p.Index <= l.last && l.term(p.Index) == p.Term
 }
 
-// mayAgreeUpTo returns the highest index at which this log may equal one that
-// has an entry at p, by skipping every later term. The result may be below base.
+// mayAgreeUpTo returns the highest index up to which this log may equal another that has an entry at p. It skips every term that is
+// later than p's. The result may be below base.
 func (l *log) mayAgreeUpTo(p backend.Position) uint64 {
 	index := min(p.Index, l.last)
 	for i := len(l.terms) - 1; i >= 0 && l.terms[i].Term > p.Term; i-- {
@@ -66,7 +70,7 @@ func (l *log) mayAgreeUpTo(p backend.Position) uint64 {
 	return index
 }
 
-// append adds entries after last. It reports whether the log's shape changed.
+// append adds entries after last. It reports whether terms or changes have grown.
 func (l *log) append(entries ...backend.Entry) (reshaped bool) {
 	size := 0
 	for i := range entries {
@@ -78,13 +82,13 @@ func (l *log) append(entries ...backend.Entry) (reshaped bool) {
 		}
 		if reconfigures(e) || e.Kind == backend.EntryRejoin || e.Kind == backend.EntryAccept {
 			change := *e
-			change.Data = bytes.Clone(e.Data) // or it would pin a whole frame
+			change.Data = bytes.Clone(e.Data) // Without the copy, the entry would keep a whole network frame in memory.
 			l.changes = append(l.changes, change)
 			reshaped = true
 		}
 	}
 	if need := len(l.tail) + len(entries); need > cap(l.tail) {
-		// The tail slides along its array, so append's gentle growth would copy each entry many times.
+		// The tail slides along its array, so the built-in append's gentle growth would copy each entry many times.
 		l.tail, l.droppedBytes = append(make([]backend.Entry, 0, 2*need), l.tail...), 0
 	}
 	l.tail = append(l.tail, entries...)
@@ -125,7 +129,7 @@ func (l *log) compact(s backend.Snapshot, upTo uint64) {
 	l.dropTail(upTo)
 }
 
-// replace empties the log, and continues it from a snapshot beyond commit.
+// replace empties the log, and continues it from a snapshot that is beyond the commit index.
 func (l *log) replace(s backend.Snapshot, commit uint64) {
 	l.truncate(commit + 1)
 	l.dropTail(l.last)
@@ -133,8 +137,8 @@ func (l *log) replace(s backend.Snapshot, commit uint64) {
 	l.last, l.saved = s.Index, s.Index
 }
 
-// evict frees the synced entries that nobody is about to need. If memory is short
-// it frees the rest too, to be read back, but for those after proposed.
+// evict frees the synced entries that have been sent to every peer and applied. If memory is short, it also frees the other synced
+// entries up to proposed, which must then be read back from the store.
 func (l *log) evict(sent, applied, proposed uint64) {
 	if len(l.tail) == 0 {
 		return
@@ -146,6 +150,7 @@ func (l *log) evict(sent, applied, proposed uint64) {
 	l.dropTail(upTo)
 }
 
+// dropTail frees the entries in memory up to an index.
 func (l *log) dropTail(upTo uint64) {
 	first := l.firstInMemory()
 	if upTo < first {
@@ -158,7 +163,7 @@ func (l *log) dropTail(upTo uint64) {
 	if l.tail = l.tail[n:]; len(l.tail) == 0 {
 		l.tail = nil
 	} else if l.droppedBytes > l.tailBytes+l.host.Limits.AppendBytes {
-		l.tail = slices.Clip(l.tail) // so the next append leaves the array behind
+		l.tail = slices.Clip(l.tail) // The next append will then leave the old array behind.
 	}
 }
 
@@ -169,8 +174,8 @@ func (l *log) account(size int) {
 
 func (l *log) firstInMemory() uint64 { return l.last + 1 - uint64(len(l.tail)) }
 
-// inMemory returns the entries from first to last, cut short once they reach
-// maxBytes. It returns none if first must be read from the store.
+// inMemory returns the entries from first to last, but stops once they reach maxBytes. It returns none if entry first must be read
+// from the store.
 func (l *log) inMemory(first, last uint64, maxBytes int) []backend.Entry {
 	start := l.firstInMemory()
 	if first < start || first > last {
@@ -190,7 +195,7 @@ func (l *log) inMemory(first, last uint64, maxBytes int) []backend.Entry {
 // membersAt returns the membership as of an index at or after the snapshot.
 func (l *log) membersAt(index uint64) backend.Membership {
 	if e := l.membersEntry(index); e != nil {
-		members, _ := backend.DecodeMembership(e.Data) // checked before it was appended
+		members, _ := backend.DecodeMembership(e.Data) // The entry was checked before it was appended.
 		return members
 	}
 	return l.snapshot.Members
@@ -259,7 +264,7 @@ func SizeOf(entries []backend.Entry) (size int) {
 	return size
 }
 
-// countBefore returns how many of the items, which are in order, lie before index.
+// countBefore returns how many of the items lie before index. The items must be in order of their indexes.
 func countBefore[T any](items []T, index uint64, indexOf func(T) uint64) int {
 	n := len(items)
 	for n > 0 && indexOf(items[n-1]) >= index {

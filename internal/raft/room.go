@@ -1,33 +1,34 @@
 package raft
 
-// A host whose disk is nearly full says so, with the fitness Full. What room it has left
-// it needs for compaction, so a leader sends it no entries while the group can commit
-// without it. A group that cannot takes only writes that free space, and those reach
-// the full replicas that it needs. Safety rests on none of this: any message may be lost.
+// A host whose disk is nearly full says so, with the fitness Full. It needs its remaining room for compaction, so a leader sends it no
+// entries while the group can commit without it. A group that cannot takes only writes that free space, and sends those to the full
+// replicas that it needs. Safety rests on none of this, since any message may be lost anyway.
 
-// OutOfRoom reports whether this leader lacks a quorum of voters with room, and at least one is full.
+// OutOfRoom reports whether this leader lacks a quorum of voters with disk space, and at least one member that answers is full.
 func (n *Node) OutOfRoom() bool {
 	if self := n.peer(n.host.ID); self != nil {
-		self.fitness = n.host.Fitness // which may have changed since the last Flush
+		self.fitness = n.host.Fitness // The host's fitness may have changed since the last Flush.
 	}
 	anyFull := false
 	for i := range n.peers {
 		p := &n.peers[i]
 		if p.boot == 0 && n.answers(p) {
-			return false // the term is young, and this peer has yet to say how it stands
+			return false // The term is young, and this peer has yet to say whether it has room.
 		}
 		anyFull = anyFull || p.fitness == Full && n.answers(p)
 	}
 	return anyFull && !n.quorum(func(p *peer) bool { return p.fitness != Full && n.answers(p) })
 }
 
-// NoCredit is the credit of a host that can take next to nothing. With the fitness Full, it says that the host has no room even for deletes.
+// NoCredit is the credit of a host that can take next to nothing. Together with the fitness Full, it says that the host has no room
+// even for deletes.
 const NoCredit = 1
 
 func (p *peer) exhausted() bool { return p.fitness == Full && p.credit == NoCredit }
 
-// OutOfReserve reports whether this leader lacks a quorum because of such hosts. An entry that it appended now would wait, with
-// its outcome unknown. Another full voter can take their place only once it has caught up, which may use up its room too.
+// OutOfReserve reports whether the leader cannot commit because too many voters have no disk space, even for deletes. An entry that it
+// appended now would wait, with its outcome unknown. A full voter that is behind does not count, since catching up may use up its room
+// too.
 func (n *Node) OutOfReserve() bool {
 	takes := func(p *peer) bool {
 		return n.answers(p) && !p.exhausted() && (p.fitness != Full || p.host == n.host.ID || p.match >= n.Commit())
@@ -40,8 +41,8 @@ func (n *Node) OutOfReserve() bool {
 	return false
 }
 
-// withholds reports whether a peer is sent no entries, because its disk is full. Once it
-// has fallen behind, even other full voters are preferred: they have less to take.
+// withholds reports whether a peer is sent no entries, because its disk is full and the group can commit without it. Once the peer has
+// fallen behind, even other full voters are preferred, since they have less to take.
 func (n *Node) withholds(p *peer) bool {
 	keepsUp := func(q *peer) bool { return n.answers(q) && q.mode == streaming && q.match >= n.commits.settled }
 	return p.fitness == Full && n.quorum(func(q *peer) bool {
@@ -49,8 +50,8 @@ func (n *Node) withholds(p *peer) bool {
 	})
 }
 
-// Trim drops the log up to an index, as far as the snapshot covers it. A leader keeps
-// what live followers still need. Its next snapshot bounds that: see Compact.
+// Trim drops the log up to an index, as far as the snapshot covers it. A leader keeps the entries that answering followers still need,
+// until its next snapshot: see Compact.
 func (n *Node) Trim(upTo uint64) {
 	upTo = min(upTo, n.log.snapshot.Index)
 	for i := range n.peers {

@@ -7,16 +7,19 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// Raft compares a candidate's log only with the voter's own. That is enough while a majority of the candidate's voters has
-// forgotten nothing. Where more disks are old than that allows, somebody who is up may still know better. So a replica also
-// withholds its pre-vote, from itself too, from a log that lacks what it has heard of:
+// Raft compares a candidate's log only with the voter's own. That is enough while a majority of the candidate's voters has forgotten
+// nothing. If more disks are old than that allows, some host that is up may still know better. So a replica also withholds its
+// pre-vote, even from itself, from a log that lacks what the replica has heard of:
 //
-//  1. an entry that a leader has said is committed;
-//  2. the log of a witness. That is a candidate with a newer log, whose refusal would not stop the election. Only a replica
-//     that is unproven or vouched for heeds one, and an unproven one first listens for a while after it has started.
+//  1. The log lacks an entry that a leader has said is committed.
+//  2. The log is older than that of a newer-log voter, which the code calls a witness. That is a candidate with a newer log, whose own
+//     refusal would not stop the election. Only a replica that is unproven or vouched for heeds such a voter, and an unproven replica
+//     listens for one for a while after it has started.
 //
-// It also withholds every vote once it has met a recovery: see MeetRecovery.
-// To withhold a vote is always safe. The status says what is withheld, and what ends that.
+// A replica that has met a forced recovery withholds every vote: see MeetRecovery.
+//
+// To withhold a vote is always safe, so these rules can cost only time. The replica's status says what it withholds, and what ends
+// that.
 
 // hearsay is what a replica has heard of other logs than its own. None of it is stored.
 type hearsay struct {
@@ -78,9 +81,12 @@ func (s *hearsay) hasShownMore(host backend.HostID, boot, term uint64, last back
 
 func (s *hearsay) noteGoneBack(h *Host) { s.shown.at = h.Now }
 
-// noteWitness follows a pre-vote. A quorum with an unproven replica needs every voter, so its witnesses are those that
-// only a newer log has as voters. A vouching can also outvote a voter. That gets a turn (see awaitsWitnesses), and
-// becomes a witness if it hears this replica and still has no quorum, as when its log does not count the vouching.
+// noteWitness decides whether the sender of a pre-vote is a newer-log voter that this replica must heed.
+//
+// A quorum with an unproven replica needs every voter of its log, so any of those can stop the election by itself. The newer-log
+// voters that matter are those which this log does not have as voters. A quorum that rests on a vouching can also outvote a voter of
+// its own log. That voter first gets a turn (see awaitsWitnesses). It is heeded if it hears this replica and still has no quorum, as
+// when its log does not count the vouching.
 func (n *Node) noteWitness(from backend.HostID, ask *VoteRequest) {
 	member, _ := n.members.Find(from)
 	vouched := n.standing == backend.Proven && n.ticket.Vouched
@@ -90,8 +96,9 @@ func (n *Node) noteWitness(from backend.HostID, ask *VoteRequest) {
 	}
 }
 
-// hasGoneBack reports whether a pre-vote, or a grant of one, is for an older log than its sender's boot has shown. Within a term no log is cut
-// that ends in that term, but to take back a Rejoin. So the message is late, and is not missed, or the sender's machine was put back with its memory.
+// hasGoneBack reports whether a pre-vote, or a grant of one, is for an older log than its sender's boot has already shown. Within a
+// term, a log that ends in that term is cut only to take back a Rejoin. So either the message is late, and may be refused at no cost,
+// or the sender's machine was put back together with its memory.
 func (n *Node) hasGoneBack(m *Message, last backend.Position) bool {
 	if m.Type == MsgPreVote && last.Term == n.term {
 		n.hearsay.noteShown(m.From, m.Boot, last)
@@ -104,18 +111,20 @@ func (n *Node) hasGoneBack(m *Message, last backend.Position) bool {
 	return back
 }
 
-// asksInVain reports whether this replica has asked for a timeout, and has no quorum, though it could lead.
+// asksInVain reports whether this replica has asked for pre-votes for an election timeout, and has no quorum, although it is able to
+// lead.
 func (n *Node) asksInVain() bool {
 	return n.role == preCandidate && n.turns.inVain(n.host) && n.fitness() != Damaged
 }
 
-// withholdsFrom reports whether this replica refuses its pre-vote to a log, even if that is as new as its own.
+// withholdsFrom reports whether this replica refuses its pre-vote to a log that ends at last, even if that log is as new as its own.
 func (n *Node) withholdsFrom(last backend.Position) bool {
 	listens := n.standing == backend.Unproven && n.host.Now < n.hearsay.listensUntil
 	return listens || n.hearsay.lacksCommit(last) || n.hasMetRecovery() || n.hearsay.lacksWitnessedLog(n.host, last)
 }
 
-// withheld says why this replica would not vote for a log like its own, and what an operator can do; or it is "".
+// withheld says why this replica would not vote for a log like its own, and what an operator can do about that. It returns "" if the
+// replica would.
 func (n *Node) withheld() string {
 	switch last := n.log.lastPosition(); {
 	case n.leader != 0 || n.standing == backend.Stale:

@@ -48,18 +48,18 @@ func (f *floor) unsaved() bool                  { return f.saved != f.wanted }
 func (f *floor) noteSaved()                     { f.saved = f.wanted }
 func (f *floor) noteSynced(level backend.Level) { f.pinned = level }
 
-// Write is what a node wants stored.
+// Write is what a node wants its owner to store.
 type Write struct {
 	// Pin, unless zero, is a floor that must be durable before Update is.
 	Pin    backend.Level
 	Update backend.Update
-	// Supplanted says that the store must lose its acceptance before Update is durable: see folder.go.
+	// Supplanted means that the store must lose its acceptance before Update is durable: see folder.go.
 	Supplanted bool
-	// Receipt goes to Synced once both are durable. Receipts must come back in order.
+	// Receipt must be passed to Synced once Pin and Update are durable. Receipts must come back in order.
 	Receipt Receipt
 }
 
-// Receipt names a write.
+// Receipt describes a write, so that the node knows what has become durable when the write is synced.
 type Receipt struct {
 	last          uint64
 	cuts, version uint32
@@ -70,13 +70,13 @@ type Receipt struct {
 
 func (n *Node) stateChanged() { n.versions.change() }
 
-// promise records a change of incarnation, term or vote, which replies must wait for.
+// promise notes a change of incarnation, term or vote. No vote or acknowledgement is sent until that change is synced.
 func (n *Node) promise() { n.versions.promise() }
 
 // PromiseSynced reports whether the incarnation, the term and the vote are durable.
 func (n *Node) PromiseSynced() bool { return n.versions.isSynced(n.versions.promised) }
 
-// TakeWrite fills in what has changed since the last call, and reports whether anything has.
+// TakeWrite fills w with what has changed since the last call, and reports whether anything has.
 func (n *Node) TakeWrite(w *Write) bool {
 	l := &n.log
 	if l.saved == l.last && !n.versions.unsaved() && !n.floor.unsaved() {
@@ -105,8 +105,8 @@ func (n *Node) TakeWrite(w *Write) bool {
 
 // Synced tells the node that a write is durable.
 func (n *Node) Synced(r Receipt) {
-	// If entries were replaced since, the write says nothing of their
-	// replacements, even where index and term are the same again.
+	// If entries have been replaced since the write was taken, it says nothing of their replacements, even where the index and the
+	// term are the same again.
 	if r.cuts == n.log.cuts {
 		n.log.synced = r.last
 	}
@@ -118,9 +118,9 @@ func (n *Node) Synced(r Receipt) {
 		n.standing, n.ticket = r.standing, r.ticket
 		n.floor.noteSynced(r.pin)
 		if n.role == follower && n.leader != 0 {
-			HeartbeatReply{Applied: n.applied}.Pack(n.reply(n.leader)) // the leader may be waiting for this
+			HeartbeatReply{Applied: n.applied}.Pack(n.reply(n.leader)) // The leader may be waiting for the new standing or floor.
 		} else if n.role == preCandidate {
-			n.countPreVotes() // its own may be all that was missing
+			n.countPreVotes() // The node's own pre-vote may be all that was missing.
 		}
 	}
 	if n.ballot.owed() && n.PromiseSynced() {
@@ -128,8 +128,8 @@ func (n *Node) Synced(r Receipt) {
 	}
 }
 
-// Committed returns committed entries from first on, up to about maxBytes. If
-// they are not in memory it returns none, and the last index to read from the store.
+// Committed returns the committed entries from index first on, up to about maxBytes. If those are not in memory, it returns no
+// entries, and the last index that the caller should read from the store instead.
 func (n *Node) Committed(first uint64, maxBytes int) (entries []backend.Entry, loadUpTo uint64) {
 	if start := n.log.firstInMemory(); first < start {
 		return nil, min(n.commit, start-1)
