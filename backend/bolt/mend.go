@@ -6,36 +6,20 @@ import (
 	"github.com/afloat-raft/afloat/internal/onebit"
 )
 
-// mend returns a value that fails its checksum with one bit turned back, or nil if that is not all that is wrong.
-// A start needs only the key of an entry. So a long one is not put back, and its replica replaces it.
-func (b *instance) mend(key, value []byte) []byte {
+// passOver returns an entry's value that fails its checksum with one bit turned back, or nil if that is not all that is wrong. A start needs
+// only the key of an entry, and this shows that the key is right. No second checksum confirms the value, so it is not put back: the entry
+// goes on reading as damaged, and its replica replaces it.
+func (b *instance) passOver(key, value []byte) []byte {
 	n := len(value) - 4
-	if n < 0 {
+	if _, _, isEntry := decodeEntryKey(key); !isEntry || n < 0 {
 		return nil
 	}
 	body := bytes.Clone(value[:n])
-	at, ok := onebit.Mend(body, checksum(key, body)^uint32(sealOf(value)))
-	_, _, isEntry := decodeEntryKey(key)
-	sure := at == n || n < onebit.SureBytes || !isEntry && n <= onebit.SureFieldBytes
-	if !ok || !sure && !isEntry {
+	if _, ok := onebit.Mend(body, checksum(key, body)^uint32(sealOf(value))); !ok {
 		return nil
 	}
 	if log := b.options.Logger; log != nil {
-		log.Error("one bit of a value is wrong, and is passed over; check the disk", "path", b.path, "key", key)
-	}
-	if sure && !bytes.Equal(key, headKey) { // each commit writes the head
-		b.mended = append(b.mended, heldValue{bytes.Clone(key), bytes.Clone(body)})
+		log.Error("one bit of an entry is wrong, and the entry is passed over; check the disk", "path", b.path, "key", key)
 	}
 	return seal(key, body)
-}
-
-// putMended leaves the values for the next commit.
-func (b *instance) putMended() error {
-	b.held = b.mended
-	for _, m := range b.mended {
-		if err := b.put(m.key, m.body); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -101,7 +101,7 @@ func (b *instance) load(f disk.File, size int64, m meta) error {
 	err = w.walk(func(key, value []byte) error {
 		body, err := unseal(key, value)
 		if err != nil && b.options.Mend {
-			value = b.mend(key, value)
+			value = b.passOver(key, value)
 			body, err = unseal(key, value)
 		}
 		if err != nil {

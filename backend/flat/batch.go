@@ -86,6 +86,7 @@ type encoder struct {
 	frame   []byte // in buffer; starts with room for the header
 	changes []change
 	spots   []spot
+	sealed  bool // the frame ends with a seal
 }
 
 // encode prepares the frame of a batch for a place in the log.
@@ -134,9 +135,15 @@ func likelyBytes(batch backend.Batch) int {
 }
 
 // replayBatch applies the body of a frame that ends at the given position.
-func (x *index) replayBatch(body []byte, end position) error {
+func (x *index) replayBatch(body []byte, end position) (err error) {
+	x.sequence, err = readBatch(body, end, func(c *change) error { return x.replay(c, nil) })
+	return err
+}
+
+// readBatch calls each with the changes in the body of a frame that ends at the given position. The spots are valid only during the call.
+func readBatch(body []byte, end position, each func(*change) error) (sequence uint64, _ error) {
 	r := field.NewReader(body)
-	x.sequence = r.Uint()
+	sequence = r.Uint()
 	var spots []spot
 	for r.Len() > 0 {
 		c, entries := readHead(&r, minRecordBytes)
@@ -149,17 +156,19 @@ func (x *index) replayBatch(body []byte, end position) error {
 				c.first = e.Index
 			}
 			if err != nil || e.Index != c.first+uint64(i) {
-				return field.ErrMalformed
+				return 0, field.ErrMalformed
 			}
 			r = field.NewReader(rest)
 			spots = append(spots, spot{end.segment, end.offset - uint32(before), uint32(before - len(rest))})
 		}
-		c.spots = spots
-		if err := x.replay(&c, r.Err()); err != nil {
-			return err
+		if c.spots = spots; r.Err() != nil {
+			break
+		}
+		if err := each(&c); err != nil {
+			return 0, err
 		}
 	}
-	return r.Err()
+	return sequence, r.Err()
 }
 
 // replay applies a change from the disk, unless reading it failed or it does not fit.

@@ -54,7 +54,7 @@ func Driver(options ...Option) backend.Driver {
 	for _, option := range options {
 		option(&t)
 	}
-	return backend.Driver{Name: "flat", SharesBlobs: true, ReadsFromFiles: true, Open: t.open}
+	return backend.Driver{Name: "flat", SharesBlobs: true, ReadsFromFiles: true, Open: t.open, Salvage: t.salvage}
 }
 
 // instance is an open folder. Its locks are taken in the order reclaimer, writer, mu.
@@ -78,10 +78,14 @@ type instance struct {
 	closed   bool
 }
 
-func (t tuning) open(o backend.Options) (backend.Backend, error) {
+func (t tuning) newInstance(o backend.Options) *instance {
 	o.Bulk = cmp.Or(o.Bulk, o.FS)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	in := &instance{tuning: t, options: o, index: newIndex(), segments: map[uint32]*segment{}}
+	return &instance{tuning: t, options: o, index: newIndex(), segments: map[uint32]*segment{}}
+}
+
+func (t tuning) open(o backend.Options) (backend.Backend, error) {
+	in := t.newInstance(o)
 	if err := in.start(); err != nil {
 		in.Close()
 		return nil, fmt.Errorf("flat: open %s: %w", o.Dir, err)

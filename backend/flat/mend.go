@@ -5,8 +5,6 @@ import (
 	"errors"
 	"hash/crc32"
 
-	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/onebit"
 )
 
@@ -17,70 +15,40 @@ type mendedByte struct {
 	value  byte
 }
 
-// turnBack turns the one bit with which the frame at the front is whole, if there is one, and returns the offset of its byte.
-func (fs *frames) turnBack() (at int, ok bool) {
-	b, whole := fs.rest, func() bool {
+// turnBack turns the one bit with which the frame at the front is whole and passes a second checksum, and returns
+// the offset of its byte. If there is no such bit it changes nothing.
+func (fs *frames) turnBack(confirmed func(frame) bool) (at int, ok bool) {
+	b, sound := fs.rest, func() bool {
 		again := *fs
 		f, _ := again.next()
-		return len(f.body) > 0
+		return len(f.body) > 0 && confirmed(f)
 	}
-	if !fs.salt.hasHeader(b, fs.offset) {
-		return onebit.Try(b[:headerBytes], whole)
-	} else if end := headerBytes + int(littleEndian.Uint32(b[4:])); end <= len(b) {
-		body := b[headerBytes:end]
-		at, ok = onebit.Mend(body, littleEndian.Uint32(b[16:])^fs.salt.checksum(body, fs.offset))
-	}
-	return headerBytes + at, ok && whole()
-}
-
-// mendFrame turns back, in memory, one bit of the synced frame at which a walk has stopped. It reports whether the frame is then whole.
-//
-// Every entry must then pass its own checksum too, so worse damage can pass for one bit only within one entry, or within the
-// fields between them. A start needs only the place of an entry. So a long one is not written back, and its replica replaces it.
-func (in *instance) mendFrame(s *segment, walk frames) bool {
-	b := walk.rest
 	if len(b) < headerBytes {
-		return false
+		return 0, false
+	} else if !fs.salt.hasHeader(b, fs.offset) {
+		return onebit.Try(b[:headerBytes], sound)
 	}
-	at, ok := walk.turnBack()
-	sure := true
-	if ok && at >= headerBytes {
-		ok, sure = confirm(b[headerBytes:][:littleEndian.Uint32(b[4:])], s, walk.offset+headerBytes, at-headerBytes)
+	end := headerBytes + int(littleEndian.Uint32(b[4:]))
+	if end > len(b) {
+		return 0, false
 	}
-	if !ok {
-		return false
+	body := b[headerBytes:end]
+	difference := littleEndian.Uint32(b[16:]) ^ fs.salt.checksum(body, fs.offset)
+	if at, ok = onebit.Mend(body, difference); ok && !sound() {
+		_, _ = onebit.Mend(body, difference) // the same bit again
+		return 0, false
 	}
-	in.options.Logger.Error("one bit of the log is wrong, and is passed over; check the disk", "path", s.path, "byte", int(walk.offset)+at)
-	if sure {
-		in.mended = append(in.mended, mendedByte{s.path, walk.offset + uint32(at), b[at]})
-	}
-	return true
+	return headerBytes + at, ok
 }
 
-// confirm reports whether a body can be replayed after one of its bytes was mended, and whether that byte is surely right.
-func confirm(body []byte, s *segment, offset uint32, mended int) (ok, sure bool) {
-	r, fieldBytes, hitBytes := field.NewReader(body), len(body), 0
-	r.Uint()
-	for r.Len() > 0 && r.Err() == nil {
-		_, entries := readHead(&r, minRecordBytes)
-		for range entries {
-			start := len(body) - r.Len()
-			r.Take(checksumBytes)
-			e, rest, err := backend.DecodeEntry(r.Rest())
-			record := body[start : len(body)-len(rest)]
-			if err == nil {
-				_, err = decodeRecord(record, s, offset+uint32(start), e.Index)
-			}
-			if err != nil {
-				return false, false
-			}
-			if fieldBytes -= len(record); start <= mended && mended < start+len(record) {
-				hitBytes = len(record)
-			}
-			r = field.NewReader(rest)
-		}
+// mendFrame turns back, in memory, one bit of the synced frame at which a walk has stopped, if the frame's seal then confirms it.
+func (in *instance) mendFrame(s *segment, walk frames) bool {
+	at, ok := walk.turnBack(frame.isSealed)
+	if ok {
+		in.options.Logger.Error("one bit of the log is wrong, and is put right; check the disk", "path", s.path, "byte", int(walk.offset)+at)
+		in.mended = append(in.mended, mendedByte{s.path, walk.offset + uint32(at), walk.rest[at]})
 	}
-	return r.Err() == nil && (hitBytes > 0 || fieldBytes <= onebit.SureFieldBytes), hitBytes < onebit.SureBytes
+	return ok
 }
 
 // mendIndex turns back, in memory, one bit in the preamble of the index file and in each of its checkpoints.
@@ -101,17 +69,15 @@ func (in *instance) mendIndex(b []byte) {
 		if f, _ := walk.next(); len(f.body) > 0 {
 			continue
 		}
-		trial := frames{walk.salt, walk.offset, bytes.Clone(walk.rest)}
-		at, ok := trial.turnBack()
-		if f, _ := trial.next(); !ok || len(f.body) == 0 || f.next != crc32.ChecksumIEEE(f.body) {
+		at, ok := walk.turnBack(func(f frame) bool { return f.next == crc32.ChecksumIEEE(f.body) })
+		if !ok {
 			return
 		}
-		_, _ = walk.turnBack()
 		note(int(walk.offset) + at)
 	}
 }
 
-// writeMended puts right on the disk what is surely right in memory.
+// writeMended puts right on the disk what has been mended in memory.
 func (in *instance) writeMended() error {
 	for _, m := range in.mended {
 		f, err := in.options.FS.Edit(m.path)

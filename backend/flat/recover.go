@@ -201,9 +201,6 @@ func (in *instance) resume(doubt doubtful) error {
 	if err := in.writeMended(); err != nil {
 		return err
 	}
-	if in.options.Mend { // a checkpoint then spares the next start an entry that was passed over
-		in.failedAt = in.tail
-	}
 	// If the last process ended on a failed sync, the kernel may still show bytes
 	// that it has given up writing. Only writing them again makes a sync mean anything.
 	if s := doubt.segment; doubt.start < doubt.end {

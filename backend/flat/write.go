@@ -71,9 +71,11 @@ func (in *instance) apply(batch backend.Batch) error {
 	if err := w.encode(batch, w.active, w.offset); err != nil {
 		return err
 	}
-	if err := in.check(w.changes); err != nil {
+	last, err := in.check(w.changes)
+	if err != nil {
 		return err
 	}
+	w.appendSeal(last)
 	end := w.offset + uint32(len(w.frame))
 	next, err := in.successor(end)
 	if err != nil {
@@ -99,8 +101,8 @@ func (in *instance) apply(batch backend.Batch) error {
 	return nil
 }
 
-// check refuses a batch that breaks the contract, since no start could replay it.
-func (in *instance) check(changes []change) error {
+// check refuses a batch that breaks the contract, since no start could replay it. It returns the bounds that the last change leaves.
+func (in *instance) check(changes []change) (last bounds, err error) {
 	pending := in.writer.pending
 	clear(pending)
 	in.mu.Lock()
@@ -111,15 +113,14 @@ func (in *instance) check(changes []change) error {
 		if !seen {
 			b = in.index.groups[c.group].bounds()
 		}
-		b, err := b.after(c)
-		if err != nil {
-			return err
+		if last, err = b.after(c); err != nil {
+			return last, err
 		}
 		if i+1 < len(changes) {
-			pending[c.group] = b
+			pending[c.group] = last
 		}
 	}
-	return nil
+	return last, nil
 }
 
 // successor returns the segment that follows a frame ending at end, or nil if
@@ -160,6 +161,9 @@ func (in *instance) writeFrame(next *segment) error {
 	var nextID uint32
 	if next != nil {
 		nextID = next.id
+	}
+	if w.sealed {
+		frame{w.synced, nextID, w.frame[headerBytes:]}.seal()
 	}
 	w.active.salt.putHeader(w.frame, w.offset, w.synced, nextID)
 

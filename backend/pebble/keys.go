@@ -44,6 +44,14 @@ func decodeEntry(key, value []byte, group backend.GroupID) (backend.Entry, error
 	return e, nil
 }
 
+// decodeState returns nil unless a value is the state that belongs under a key.
+func decodeState(key, value []byte) *backend.State {
+	if state, err := backend.DecodeState(value); err == nil && string(key) == string(stateKey(state.Group)) {
+		return &state
+	}
+	return nil
+}
+
 func malformed(key []byte) error {
 	return fmt.Errorf("%w: the record under the key %x is malformed", backend.ErrDamaged, key)
 }

@@ -1,6 +1,7 @@
 package pebble
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 	"math/bits"
@@ -38,7 +39,17 @@ func seal(changes *pebble.Batch) {
 
 func isSealed(record []byte) bool {
 	end := len(record) - sealBytes
-	return end >= batchHeaderBytes && crc32.ChecksumIEEE(record[batchHeaderBytes:end]) == binary.BigEndian.Uint32(record[end+2:])
+	return end >= batchHeaderBytes && bytes.HasPrefix(record[end:], []byte{byte(pebble.InternalKeyKindLogData), crc32.Size}) &&
+		crc32.ChecksumIEEE(record[batchHeaderBytes:end]) == binary.BigEndian.Uint32(record[end+2:])
+}
+
+// isConfirmed reports whether a record of the log passes a second check: a commit its seal, and a witness the comparison of its two stamps.
+// Neither covers Pebble's number for the batch. A commit with a wrong number is skipped or hides later ones, which the count of commits shows.
+func isConfirmed(record []byte) bool {
+	const numberBytes = 8
+	stamps, noKeys := bytes.CutPrefix(record[min(numberBytes, len(record)):], []byte{0, 0, 0, 0, byte(pebble.InternalKeyKindLogData), byte(witnessBytes)})
+	_, _, isWitness := decodeWitness(stamps)
+	return isSealed(record) || noKeys && isWitness && len(stamps) == witnessBytes
 }
 
 // mendedByte is what a byte of a log should be.
@@ -48,8 +59,8 @@ type mendedByte struct {
 }
 
 // mendLog has Pebble read a log, or with the number 0 a manifest, without the single bits that have turned in its chunks. The file stays as
-// it is, since a recovery copies it into tables. The commits are counted afterwards as always, so none can be missing.
-func (b *instance) mendLog(path string, number uint32) error {
+// it is, since a recovery copies it into tables. The commits are counted afterwards as always, so none can be missing. It stops at a mended record that is not confirmed.
+func (b *instance) mendLog(path string, number uint32, confirmed func(record []byte) bool) error {
 	log, err := disk.ReadFile(b.options.FS, path)
 	if err != nil {
 		return err
@@ -82,7 +93,7 @@ func (b *instance) mendLog(path string, number uint32) error {
 			continue
 		}
 		if len(mended) > 0 {
-			if len(record) >= onebit.SureBytes && !isSealed(record) {
+			if !confirmed(record) {
 				break
 			}
 			b.options.Logger.Error("one bit of the log or the manifest is wrong, and is put right; check the disk", "path", path, "byte", mended[0].offset)

@@ -8,7 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
-	"strings"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/wal"
@@ -46,8 +46,8 @@ func (b *instance) prepare() error {
 		if isLog && number >= newest {
 			newest, newestLog = number, info.Name
 		}
-		if o.Mend && (isLog || strings.HasPrefix(info.Name, "MANIFEST-")) {
-			if err := b.mendLog(filepath.Join(dir, info.Name), uint32(number)); err != nil {
+		if o.Mend && isLog {
+			if err := b.mendLog(filepath.Join(dir, info.Name), uint32(number), isConfirmed); err != nil {
 				return err
 			}
 		}
@@ -64,39 +64,54 @@ func (b *instance) prepare() error {
 	return b.folder.Raise(commits)
 }
 
-// witness goes into the log with each sync, and says what the sync before it made
-// durable. It has the stamp twice, as Pebble may put a header of its own into one.
+const witnessBytes = 2 * syncguard.StampBytes
+
+// witness goes into the log with each sync, and says what the sync before it made durable. It has the stamp
+// twice. That tells it from the single stamp that ends a duplicate, whose count is a checksum.
 func (b *instance) witness() []byte {
-	once := syncguard.AppendStamp(make([]byte, 0, 2*syncguard.StampBytes), b.options.Instance, b.folder.Synced())
+	once := syncguard.AppendStamp(make([]byte, 0, witnessBytes), b.options.Instance, b.folder.Synced())
 	return append(once, once...)
 }
 
-// lastWitness returns the most commits that any stamp in a log says were synced.
-// It searches the raw bytes, so that no damage can hide what comes after it. A
-// stamp is written only once it is true, so one left in a recycled log is true too.
+// decodeWitness reads the witness at the front of b.
+func decodeWitness(b []byte) (instance, commits uint64, ok bool) {
+	instance, commits, ok = syncguard.DecodeStamp(b)
+	return instance, commits, ok && bytes.HasPrefix(b[syncguard.StampBytes:], b[:syncguard.StampBytes])
+}
+
+// lastWitness returns the most commits that any witness in a log says were synced. It searches the raw bytes, so that no damage
+// can hide what comes after it. After a power loss those may include old blocks of other files, such as a duplicate's last.
+// A witness is written only once it is true, so one that is left from an earlier log is true too.
 func lastWitness(fsys disk.FS, path string, instance uint64) (commits uint64, err error) {
 	f, err := fsys.Open(path)
 	if err != nil {
 		return 0, err
 	}
 	defer f.Close()
-	window := make([]byte, 256<<10)
-	for offset := int64(0); ; offset += int64(len(window) - syncguard.StampBytes) {
-		n, err := f.ReadAt(window, offset)
+	var window []byte
+	blocks := make([]byte, 8*logBlockBytes)
+	for offset := int64(0); ; offset += int64(len(blocks)) {
+		n, err := f.ReadAt(blocks, offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return 0, err
 		}
-		for rest := window[:n]; ; rest = rest[1:] {
+		window = append(window[:0], window[max(0, len(window)-witnessBytes):]...)
+		for block := range slices.Chunk(blocks[:n], logBlockBytes) {
+			if len(block) > chunkKindAt { // Each block begins with a chunk's header, which may be in the middle of a witness.
+				window = append(window, block[min(headerBytes(block), len(block)):]...)
+			}
+		}
+		for rest := window; ; rest = rest[1:] {
 			at := bytes.Index(rest, []byte(syncguard.StampMagic))
 			if at < 0 {
 				break
 			}
 			rest = rest[at:]
-			if owner, count, ok := syncguard.DecodeStamp(rest); ok && owner == instance {
+			if owner, count, ok := decodeWitness(rest); ok && owner == instance {
 				commits = max(commits, count)
 			}
 		}
-		if n < len(window) {
+		if n < len(blocks) {
 			return commits, nil
 		}
 	}
@@ -153,11 +168,11 @@ func (b *instance) loadStates(it *pebble.Iterator) error {
 		if err != nil {
 			return classify(err)
 		}
-		state, err := backend.DecodeState(value)
-		if err != nil || !bytes.Equal(it.Key(), stateKey(state.Group)) {
+		state := decodeState(it.Key(), value)
+		if state == nil {
 			return malformed(it.Key())
 		}
-		b.groups[state.Group] = &backend.Replica{State: state, Last: state.Base.Index}
+		b.groups[state.Group] = &backend.Replica{State: *state, Last: state.Base.Index}
 	}
 	return nil
 }

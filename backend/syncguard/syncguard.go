@@ -132,6 +132,19 @@ func checkInstance(o backend.Options) error {
 	if !ok {
 		return fmt.Errorf("%w: %s fails its checksum", backend.ErrDamaged, path)
 	}
+	return refuseOther(o, instance)
+}
+
+// RefuseOther fails if the folder is known to be another instance's. It is for a salvage, which goes on if INSTANCE is lost.
+func RefuseOther(o backend.Options) error {
+	data, _ := disk.ReadFile(o.FS, filepath.Join(o.Dir, instanceName))
+	if instance, _, ok := DecodeStamp(data); ok {
+		return refuseOther(o, instance)
+	}
+	return nil
+}
+
+func refuseOther(o backend.Options, instance uint64) error {
 	if instance != o.Instance {
 		return fmt.Errorf("%w: %s holds instance %x, not %x", backend.ErrDamaged, o.Dir, instance, o.Instance)
 	}

@@ -1,20 +1,13 @@
 // Package onebit finds the one bit by which some bytes fail their CRC-32C.
 //
 // In up to 256 MiB, each wrong bit changes the checksum in a way of its own, which no two wrong bits do together. Worse
-// damage to n bytes passes for one bit about once in 2^28/n times. So a caller trusts the
-// result by itself only for a few bytes, and otherwise needs a second proof.
+// damage to n bytes passes for one bit about once in 2^28/n times. So a caller believes
+// the result only if a second checksum, of another kind, confirms it.
 package onebit
 
 import (
 	"hash/crc32"
 	"math/bits"
-)
-
-const (
-	// SureBytes is the length below which no damage to four bits or fewer passes for one. A lost sector does not fit in it either.
-	SureBytes = 512
-	// SureFieldBytes is the limit for fields that must also decode, which a lost sector does not.
-	SureFieldBytes = 4096
 )
 
 // Mend is given the exclusive or of the checksum that b has and the one that it should have. If one bit explains

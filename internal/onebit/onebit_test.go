@@ -10,7 +10,7 @@ import (
 func sum(b []byte) uint32 { return crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli)) }
 
 func TestOneWrongBitIsMendedAndAFewAreNeverTakenForOne(t *testing.T) {
-	sound, random := make([]byte, SureBytes), rand.New(rand.NewPCG(1, 1))
+	sound, random := make([]byte, 512), rand.New(rand.NewPCG(1, 1))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(sound)
 	for bit := range 8 * len(sound) {
 		b := bytes.Clone(sound)

@@ -36,15 +36,3 @@ func TestANewerBackendThatSTOREDoesNotNameMakesTheReplicasStale(t *testing.T) {
 	r.open()
 	r.wantStanding(backend.Stale)
 }
-
-// No checksum can make a sector again, and it may have held a vote.
-func TestALostSectorOfTheLogDoesNotCostEveryReplica(t *testing.T) {
-	for _, name := range []string{"flat", "pebble"} {
-		t.Run(name, func(t *testing.T) {
-			r, path, _ := withVotesInItsLog(t, name, 2000)
-			r.must(r.disk.LoseSector(path, 0))
-			r.disk.PowerLoss()
-			r.open()
-		})
-	}
-}

@@ -96,15 +96,20 @@ func (s *Store) lookAt(r *record, authority uint64) (uint64, error) {
 func (s *Store) keepNewerMirror(p place, sequence uint64) error {
 	s.log.Error(errNewerMirror.Error()+"; it is kept, and the replicas are stale", "mirror", p.dir(s.options.Dir))
 	return s.amend(func(r *record) error {
-		if r.mirror.instance == p.instance {
-			r.dropMirror()
-		}
-		r.dropping = slices.DeleteFunc(r.dropping, func(other place) bool { return other.instance == p.instance })
-		p.created = true
-		r.kept = append(r.kept, kept{place: p, limit: backend.Stale, sequence: sequence})
+		r.keepAsStale(p, sequence)
 		r.sequence = sequence + unreachable
 		return nil
 	})
+}
+
+// keepAsStale keeps an instance that is the mirror, or was. Its replicas can never count again.
+func (r *record) keepAsStale(p place, sequence uint64) {
+	if r.mirror.instance == p.instance {
+		r.dropMirror()
+	}
+	r.dropping = slices.DeleteFunc(r.dropping, func(other place) bool { return other.instance == p.instance })
+	p.created = true
+	r.kept = append(r.kept, kept{place: p, limit: backend.Stale, sequence: sequence})
 }
 
 // checkNotNewer stops the store if the mirror that has just been opened is newer than the authority, or than that was at a start which could not see it.

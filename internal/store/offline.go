@@ -78,18 +78,45 @@ func WriteNote(o Options, name string, data []byte) error {
 	return errors.Join(s.SaveNote(name, data), s.release())
 }
 
-// Export writes a backup of a stopped store's authority.
+// Export writes a backup of a stopped store's authority. Of a damaged one it writes all that
+// can be read. The stream is then whole, and the error matches [ErrPartialBackup] and [backend.ErrDamaged].
 func Export(o Options, w io.Writer) error {
-	return view(o, func(s *Store) error { return s.export(w) })
-}
-
-func (s *Store) export(w io.Writer) error {
-	replicas, err := s.authority.Replicas()
+	s, err := begin(o, false, (*Store).admitOffline)
 	if err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(replicas, func(r backend.Replica) bool { return r.Snapshot.Thin }); i >= 0 {
-		return fmt.Errorf("group %d: %w", replicas[i].Group, ErrThin)
+	return errors.Join(s.export(s.current().authority, w), s.release())
+}
+
+func (s *Store) export(p place, w io.Writer) error {
+	var from interface {
+		backend.Source
+		io.Closer
 	}
-	return backend.Export(s.beginBackup(w), s.authority)
+	from, _, refusal := s.openInstance(p, readOnly)
+	if refusal != nil {
+		var err error
+		if !unreadable(refusal) {
+			return refusal
+		} else if from, err = s.openRemains(p); err != nil {
+			return fmt.Errorf("%w. It cannot be salvaged: %v", refusal, err)
+		}
+	}
+	defer from.Close()
+	readable, err := readableParts(from)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(readable.replicas, func(r backend.Replica) bool { return r.Snapshot.Thin }); i >= 0 {
+		return fmt.Errorf("group %d: %w", readable.replicas[i].Group, ErrThin)
+	}
+	switch err := backend.Export(s.beginBackup(w), readable); {
+	case err != nil:
+		return err
+	case refusal != nil:
+		return fmt.Errorf("%w: any group may lack its last writes, or be missing. Known losses: %s. The cause: %w", ErrPartialBackup, readable.describeLosses(), refusal)
+	case len(readable.losses) > 0:
+		return fmt.Errorf("%w: %w: %s", ErrPartialBackup, backend.ErrDamaged, readable.describeLosses())
+	}
+	return nil
 }

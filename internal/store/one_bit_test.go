@@ -2,12 +2,16 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -56,10 +60,11 @@ func TestAnyBitOfSTOREIsMended(t *testing.T) {
 	r := started(t)
 	r.migrate("twin")
 	sound := r.current().encode()
+	sum := sha256.Sum256(sound)
 	for bit := range 8 * len(sound) {
 		b := bytes.Clone(sound)
 		b[bit/8] ^= 1 << (bit % 8)
-		if mended, ok := mendRecord(b); !ok || !bytes.Equal(mended.encode(), sound) {
+		if mended, ok := mendRecord(b, sum[:]); !ok || !bytes.Equal(mended.encode(), sound) {
 			t.Fatalf("bit %d was not mended", bit)
 		}
 	}
@@ -101,10 +106,10 @@ func TestABitAnywhereInTheLogCostsNoVoteAndNoShortEntry(t *testing.T) {
 	}
 }
 
-// Flat has no second proof of what a long entry held, so it leaves that one for its replica to replace.
-func TestABitInALongEntryCostsAtMostThatEntry(t *testing.T) {
-	for name, want := range map[string]error{"flat": backend.ErrDamaged, "pebble": nil, "bolt": backend.ErrDamaged} {
-		for size, want := range map[int]error{100: nil, 100 << 10: want} {
+// Bolt has no second checksum of what an entry held, so it leaves that one for its replica to replace.
+func TestABitInAnEntryCostsAtMostThatEntry(t *testing.T) {
+	for name, want := range map[string]error{"flat": nil, "pebble": nil, "bolt": backend.ErrDamaged} {
+		for _, size := range []int{100, 100 << 10} {
 			r := newRig(t, 1, name)
 			r.options.FS, r.options.Dir = nil, t.TempDir()
 			if name == "pebble" { // with the rig's small memtables, a flush may take the entry out of the log
@@ -138,24 +143,64 @@ func TestABitInALongEntryCostsAtMostThatEntry(t *testing.T) {
 }
 
 // Together with one more bit, this pattern leaves any CRC-32C as it was. So the damage looks exactly like that one bit.
-func TestWorseDamageThatPassesForOneBitGivesNoWrongEntry(t *testing.T) {
-	pattern := []byte{0xf0, 0x76, 0xec, 0x05, 0x01}
-	for _, name := range []string{"flat", "pebble"} {
-		r, path, _ := withVotesInItsLog(t, name, 2000)
-		sound, err := r.model.Entries(1, 1, 1, 1)
-		r.must(err)
-		content := []byte(files(t, r.disk, "/data")[path])
-		at := bytes.Index(content, sound[0].Data)
-		for i := range pattern {
-			content[at+i] ^= pattern[i]
+var likeOneBit = []byte{0xf0, 0x76, 0xec, 0x05, 0x01}
+
+// wantNoMending puts likeOneBit at each place of a file in turn. The store must then be refused, be salvaged, or be just as it was.
+func (c *chronicle) wantNoMending(path string) {
+	c.t.Helper()
+	sound, runtime, noticed := c.copyOf(), c.runtime, 0
+	content := []byte(strings.TrimRight(files(c.t, sound, "/data")[path], "\x00"))
+	for at := range len(content) - len(likeOneBit) {
+		c.use(sound.Clone())
+		c.runtime = runtime.Clone()
+		c.options.RuntimeFS = c.runtime
+		f, err := c.disk.Edit(path)
+		c.must(err)
+		wrong := make([]byte, len(likeOneBit))
+		subtle.XORBytes(wrong, content[at:], likeOneBit)
+		_, err = f.WriteAt(wrong, int64(at))
+		c.must(errors.Join(err, f.Sync(), f.Close()))
+		before := c.current().id
+		s, err := Open(c.options)
+		if err != nil {
+			c.wantErr(err, backend.ErrDamaged)
+			noticed++
+			continue
 		}
-		r.must(disk.ReplaceFile(r.disk, path, content))
-		s, err := Open(r.options)
-		if err == nil {
-			r.Store = s
-			_, err = r.Entries(1, 1, 1, 1)
+		if s.current().id != before { // It has been salvaged, or the mark has shown that a tail which seemed torn is lost.
+			noticed++
+			c.judge(fmt.Sprint("byte ", at), s.authority)
+			if slices.ContainsFunc(s.Replicas(), func(r backend.Replica) bool { return r.Standing != backend.Stale }) {
+				c.t.Fatalf("byte %d: a salvaged replica counts", at)
+			}
+		} else if path == "/data/STORE" || !bytes.Equal(export(c.t, s.authority), export(c.t, c.model)) {
+			c.t.Fatalf("byte %d of %s: the damage has passed for one bit", at, path)
 		}
-		r.wantErr(err, backend.ErrDamaged)
+		c.must(s.Close())
+	}
+	if noticed < len(content)/2 {
+		c.t.Fatalf("only %d of %d places in %s mattered", noticed, len(content), path)
+	}
+}
+
+func TestWorseDamageDoesNotPassForOneBit(t *testing.T) {
+	for _, place := range [][2]string{{"flat", "*.log"}, {"flat", "index"}, {"flat", ""}, {"pebble", "db/*.log"}, {"pebble", "db/MANIFEST-*"}} {
+		t.Run(place[0]+" "+cmp.Or(place[1], "STORE"), func(t *testing.T) {
+			t.Parallel()
+			c := newChronicle(t, 1, drivers(place[0])[0])
+			for _, g := range []backend.GroupID{1, 2} {
+				c.step(g)
+			}
+			if place[1] == "index" || strings.Contains(place[1], "MANIFEST") {
+				c.scrubFully()
+			}
+			c.stopCleanly()
+			path := "/data/STORE"
+			if place[1] != "" {
+				path = c.newestFile(filepath.Join(c.current().authority.dir("/data"), place[1]))
+			}
+			c.wantNoMending(path)
+		})
 	}
 }
 
@@ -182,37 +227,37 @@ func withAnIndex(t *testing.T, name string) (r *rig, path string) {
 	return r, r.newestFile(filepath.Join(r.current().authority.dir("/data"), map[string]string{"flat": "index", "pebble": "db/MANIFEST-*"}[name]))
 }
 
-func TestABitAnywhereInAnIndexCostsNothing(t *testing.T) {
-	for _, name := range []string{"flat", "pebble"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r, path := withAnIndex(t, name)
-			stopped, mark := r.copyOf(), r.runtime
-			for at := range len(files(t, r.disk, "/data")[path]) {
-				r.use(stopped.Clone())
-				r.runtime = mark.Clone()
-				r.options.RuntimeFS = r.runtime
-				r.must(r.disk.FlipBit(path, int64(at)))
-				for range 2 {
-					r.open()
-					r.check()
-					r.crash(true)
-				}
-			}
-		})
+func TestABitAnywhereInFlatsIndexCostsNothing(t *testing.T) {
+	r, path := withAnIndex(t, "flat")
+	stopped, mark := r.copyOf(), r.runtime
+	for at := range len(files(t, r.disk, "/data")[path]) {
+		r.use(stopped.Clone())
+		r.runtime = mark.Clone()
+		r.options.RuntimeFS = r.runtime
+		r.must(r.disk.FlipBit(path, int64(at)))
+		for range 2 {
+			r.open()
+			r.check()
+			r.crash(true)
+		}
 	}
 }
 
-// The pattern is that of the test of entries above. At any place in the index it is refused.
-func TestWorseDamageToFlatsIndexDoesNotPassForOneBit(t *testing.T) {
-	r, path := withAnIndex(t, "flat")
-	sound, pattern := files(t, r.disk, "/data")[path], []byte{0xf0, 0x76, 0xec, 0x05, 0x01}
-	for at := range len(sound) - len(pattern) {
-		content := []byte(sound)
-		subtle.XORBytes(content[at:], content[at:], pattern)
-		r.must(disk.ReplaceFile(r.disk, path, content))
-		_, err := Open(r.options)
-		r.wantErr(err, backend.ErrDamaged)
+// The manifest has no second checksum, so the bit costs the replicas their standing.
+func TestABitAnywhereInPebblesManifestCostsNoEntry(t *testing.T) {
+	t.Parallel()
+	c := newChronicle(t, 1, drivers("pebble")[0])
+	for _, g := range []backend.GroupID{1, 2, 1} {
+		c.step(g)
+	}
+	c.scrubFully()
+	c.stopCleanly()
+	path := c.newestFile(filepath.Join(c.current().authority.dir("/data"), "db/MANIFEST-*"))
+	stopped, runtime := c.copyOf(), c.runtime
+	for at := range int64(len(files(t, stopped, "/data")[path])) {
+		if whole, _ := c.startAfter(stopped, runtime, "a bit", func(d *disk.Sim) error { return d.FlipBit(path, at) }); len(whole) != 2 {
+			t.Fatalf("byte %d: only %v are whole", at, whole)
+		}
 	}
 }
 
@@ -223,8 +268,10 @@ func TestAVerificationReportsABitThatAStartWillPutRight(t *testing.T) {
 			r, path := withAnIndex(t, name)
 			if inSTORE {
 				path = "/data/STORE"
+			} else if name == "pebble" { // A bit of its manifest is not put right.
+				path = filepath.Join(r.current().authority.dir("/data"), "INSTANCE")
 			}
-			r.must(r.disk.FlipBit(path, 30))
+			r.must(r.disk.FlipBit(path, 26))
 			before := files(t, r.disk, "/data")
 			_, err := VerifyOffline(r.options)
 			r.wantErr(err, backend.ErrDamaged)

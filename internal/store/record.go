@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,9 +20,10 @@ import (
 )
 
 const (
-	recordName  = "STORE"
-	stagedName  = "STORE.tmp"
-	recordMagic = "AFLOATS1"
+	recordName    = "STORE"
+	recordSumName = "STORE.sum"
+	stagedName    = "STORE.tmp"
+	recordMagic   = "AFLOATS1"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -231,17 +234,28 @@ func decodeRecord(b []byte) (*record, error) {
 	return r, nil
 }
 
-// mendRecord decodes a record in which one bit has turned. Each start writes the record again.
-func mendRecord(b []byte) (*record, bool) {
+// mendRecord decodes a record in which one bit has turned, if it then has the SHA-256 that was noted beside it. Each start writes the record again.
+func mendRecord(b, noted []byte) (*record, bool) {
 	end := len(b) - crc32.Size
-	if end < 0 || end > onebit.SureFieldBytes {
+	if end < 0 {
 		return nil, false
 	}
-	if _, ok := onebit.Mend(b[:end], crc32.Checksum(b[:end], castagnoli)^binary.BigEndian.Uint32(b[end:])); !ok {
+	_, ok := onebit.Mend(b[:end], crc32.Checksum(b[:end], castagnoli)^binary.BigEndian.Uint32(b[end:]))
+	b = seal(b[:end])
+	if sum := sha256.Sum256(b); !ok || !bytes.Equal(sum[:], noted) {
 		return nil, false
 	}
-	r, err := decodeRecord(seal(b[:end]))
+	r, err := decodeRecord(b)
 	return r, err == nil
+}
+
+// noteRecordSum writes the second checksum that mendRecord needs. Without it nothing is mended, so it is not synced, and may fail.
+func (s *Store) noteRecordSum(r *record) {
+	if f, err := s.options.FS.Create(filepath.Join(s.options.Dir, recordSumName)); err == nil {
+		sum := sha256.Sum256(r.encode())
+		_, _ = f.WriteAt(sum[:], 0)
+		_ = f.Close()
+	}
 }
 
 func readMarks(in *field.Reader) (marks []mark) {
@@ -329,5 +343,6 @@ func (s *Store) install(next *record) error {
 	}
 	s.record.Store(next)
 	signal(s.mirrorWake)
+	s.noteRecordSum(next)
 	return nil
 }

@@ -175,7 +175,7 @@ const (
 func (w *world) assembleReleases() {
 	driver := flat.Driver(flat.SegmentBytes(w.segmentBytes))
 	old, newest := newRelease(afloat.V1(driver)), newRelease(w.Release)
-	newest.Name, newest.Backends = "new", []backend.Driver{driver, {Name: newBackend, Open: driver.Open, SharesBlobs: w.sharesBlobs}}
+	newest.Name, newest.Backends = "new", []backend.Driver{driver, {Name: newBackend, Open: driver.Open, Salvage: driver.Salvage, SharesBlobs: w.sharesBlobs}}
 	held := *newest
 	old.Name, held.Name, held.Dialects = "old", "new, in the old dialect", old.Dialects
 	w.releases = []*release{old, &held, newest}

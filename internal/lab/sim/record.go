@@ -66,7 +66,11 @@ type watched struct {
 func (h *host) watchedDrivers(r *release) (drivers []backend.Driver) {
 	h.instances = map[string]backend.Backend{}
 	for _, d := range r.Backends {
-		open := d.Open
+		open, salvage := d.Open, d.Salvage
+		d.Salvage = func(o backend.Options) (backend.Remains, error) {
+			h.world.reach("damaged store is read for a salvage")
+			return salvage(o)
+		}
 		d.Open = func(o backend.Options) (backend.Backend, error) {
 			b, err := open(o)
 			if err != nil {

@@ -43,7 +43,7 @@ var required = []string{
 	"group founded in the storm", "group dissolved",
 
 	"stays down", "kill", "power loss", "blackout", "crash at an I/O step", "crash during recovery", "batch in doubt at a start",
-	"store stops on an I/O error", "full disk", "stalled disk", "damaged store refuses to open",
+	"store stops on an I/O error", "full disk", "stalled disk", "damaged store refuses to open", "damaged store is read for a salvage",
 	"damage found", "bad sector found", "snapshot offered to a damaged replica",
 	"disk wiped", "old disk is noticed", "old disk is not noticed", "stale replica becomes proven", "unproven replica becomes proven",
 

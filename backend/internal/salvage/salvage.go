@@ -1,0 +1,170 @@
+// Package salvage puts replicas together from the pieces of a damaged instance that can still be read.
+//
+// A backend tells an [Index] of every change that it can read, in order, and of each gap between those. A lost change may have
+// been any group's, so nothing is inferred from what is absent. An entry is believed only if the group's newest readable state
+// gives its index the same term. By Log Matching the entry is then the one that the state's log had there, or had next: a replica
+// stores a new state together with the first entry of each term. So a run of believed entries is a log that the replica once had.
+//
+// Log Matching holds only within one incarnation. The Index therefore drops entries that a forced recovery may have come between.
+package salvage
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/backend/blobdir"
+)
+
+// Index collects the readable changes. A Place is whatever the backend needs to read one entry. The zero Index is empty.
+type Index[Place any] struct {
+	groups map[backend.GroupID]*group[Place]
+	// gaps counts the gaps so far. Two changes that were made at the same count have nothing lost between them.
+	gaps int
+}
+
+type group[Place any] struct {
+	state     *backend.State // nil until one is read
+	stateGaps int
+	runs      []run[Place] // by index, and they do not overlap
+}
+
+// run is some consecutive entries that were stored with no gap between them.
+type run[Place any] struct {
+	first  uint64
+	places []Place
+	gaps   int
+}
+
+func (r *run[Place]) end() uint64 { return r.first + uint64(len(r.places)) }
+
+func (x *Index[Place]) group(id backend.GroupID) *group[Place] {
+	if x.groups == nil {
+		x.groups = map[backend.GroupID]*group[Place]{}
+	}
+	if x.groups[id] == nil {
+		x.groups[id] = &group[Place]{}
+	}
+	return x.groups[id]
+}
+
+// Gap says that changes may be missing here.
+func (x *Index[Place]) Gap() { x.gaps++ }
+
+// Erase drops a group's state and entries.
+func (x *Index[Place]) Erase(id backend.GroupID) { delete(x.groups, id) }
+
+// Cut drops a group's entries from an index on.
+func (x *Index[Place]) Cut(id backend.GroupID, index uint64) {
+	g := x.group(id)
+	for n := len(g.runs); n > 0 && g.runs[n-1].end() > index; n = len(g.runs) {
+		if last := &g.runs[n-1]; last.first < index {
+			last.places = last.places[:index-last.first]
+		} else {
+			g.runs = g.runs[:n-1]
+		}
+	}
+}
+
+// Add stores an entry. Any entry from its index on must have been cut, perhaps in a gap.
+func (x *Index[Place]) Add(id backend.GroupID, index uint64, at Place) {
+	x.Cut(id, index)
+	g := x.group(id)
+	if n := len(g.runs); n > 0 && g.runs[n-1].end() == index && g.runs[n-1].gaps == x.gaps {
+		g.runs[n-1].places = append(g.runs[n-1].places, at)
+	} else {
+		g.runs = append(g.runs, run[Place]{index, []Place{at}, x.gaps})
+	}
+}
+
+// SetState replaces a group's state.
+func (x *Index[Place]) SetState(state *backend.State) {
+	g := x.group(state.Group)
+	otherHistory := g.state != nil && g.state.Incarnation != state.Incarnation
+	mayBeOtherHistory := g.state == nil && IsRecovered(state)
+	g.runs = slices.DeleteFunc(g.runs, func(r run[Place]) bool {
+		return otherHistory || mayBeOtherHistory && r.gaps < x.gaps || r.end() <= state.Base.Index+1
+	})
+	g.state, g.stateGaps = state, x.gaps
+}
+
+// IsRecovered reports whether a forced recovery made a state's incarnation, so that the store may once have held entries of another.
+func IsRecovered(state *backend.State) bool { return state.Incarnation>>32 != 0 }
+
+// Reader reads a group's consecutive entries from their places. It returns at least the first or else an error, and stops once it has about maxBytes.
+type Reader[Place any] func(id backend.GroupID, first uint64, places []Place, maxBytes int) ([]backend.Entry, error)
+
+// Remains ends the collecting. Closing the result calls release.
+func (x *Index[Place]) Remains(blobs *blobdir.Dir, read Reader[Place], release func() error) (backend.Remains, error) {
+	stored, err := blobs.Blobs()
+	if err != nil {
+		return nil, err
+	}
+	for _, blob := range stored {
+		// A recovered history arrives as a snapshot. If a gap has taken that snapshot's state, the entries after the gap are not this state's.
+		if g := x.groups[blob.Group]; g != nil && g.state != nil && blob.Number > g.state.Snapshot.Blob {
+			g.runs = slices.DeleteFunc(g.runs, func(r run[Place]) bool { return r.gaps > g.stateGaps })
+		}
+	}
+	maps.DeleteFunc(x.groups, func(_ backend.GroupID, g *group[Place]) bool { return g.state == nil })
+	return &remains[Place]{blobs, x.groups, read, release}, nil
+}
+
+type remains[Place any] struct {
+	*blobdir.Dir
+	groups  map[backend.GroupID]*group[Place]
+	read    Reader[Place]
+	release func() error
+}
+
+func (r *remains[Place]) Close() error { return r.release() }
+
+func (r *remains[Place]) Replicas() (replicas []backend.Replica, _ error) {
+	for _, g := range r.groups {
+		replica := backend.Replica{State: *g.state, Last: max(g.state.Base.Index, g.state.Snapshot.Index)}
+		if n := len(g.runs); n > 0 && g.state.Removed == 0 {
+			replica.Last = max(replica.Last, g.runs[n-1].end()-1)
+		}
+		replicas = append(replicas, replica)
+	}
+	slices.SortFunc(replicas, func(a, b backend.Replica) int { return cmp.Compare(a.Group, b.Group) })
+	return replicas, nil
+}
+
+func (r *remains[Place]) Entries(id backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
+	g := r.groups[id]
+	if g == nil {
+		return nil, backend.ErrNotFound
+	}
+	i := slices.IndexFunc(g.runs, func(r run[Place]) bool { return r.first <= first && first < r.end() })
+	if i < 0 {
+		return nil, fmt.Errorf("%w: entry %d of group %d is lost", backend.ErrDamaged, first, id)
+	}
+	at := g.runs[i]
+	entries, err := r.read(id, first, at.places[first-at.first:min(last+1, at.end())-at.first], maxBytes)
+	for i := range entries {
+		if !describes(g.state, &entries[i]) {
+			return nil, fmt.Errorf("%w: entry %d of group %d is not of the log that the group's last readable state describes", backend.ErrDamaged, entries[i].Index, id)
+		}
+	}
+	return entries, err
+}
+
+// describes reports whether a state gives an entry's index its term, and lists the entry if it is one of those that a state repeats.
+func describes(state *backend.State, e *backend.Entry) bool {
+	term := state.Base.Term
+	for _, p := range state.Terms {
+		if p.Index <= e.Index {
+			term = p.Term
+		}
+	}
+	switch e.Kind {
+	case backend.EntryMembers, backend.EntryPropose, backend.EntryActivate, backend.EntryRejoin, backend.EntryAccept:
+		listed := slices.ContainsFunc(state.Changes, func(change backend.Entry) bool { return change.Index == e.Index })
+		return e.Term == term && (listed || e.Index <= state.Snapshot.Index)
+	default:
+		return e.Term == term
+	}
+}

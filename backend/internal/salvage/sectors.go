@@ -1,0 +1,85 @@
+package salvage
+
+import (
+	"errors"
+	"io"
+	"sync"
+	"syscall"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+const (
+	sectorBytes = 512
+	// maxBadSectors is how many may be unreadable. Beyond that the disk as a whole has failed, or is away for a while, and a salvage would only guess.
+	maxBadSectors = 1024
+)
+
+// Options returns the options with which a salvage reads an instance. Nothing is written, and a sector that gives EIO reads as zeros, which fail their checksum.
+func Options(o backend.Options) backend.Options {
+	o.ReadOnly, o.Mend, o.Create = true, true, false
+	o.FS = &forgivingFS{FS: o.FS, bad: map[sector]bool{}}
+	o.Bulk = o.FS
+	return o
+}
+
+type sector struct {
+	path   string
+	number int64
+}
+
+type forgivingFS struct {
+	disk.FS
+	mu  sync.Mutex
+	bad map[sector]bool
+}
+
+func (fsys *forgivingFS) Open(path string) (disk.File, error) {
+	f, err := fsys.FS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return forgivingFile{f, fsys, path}, nil
+}
+
+// forgive reports whether a sector that cannot be read is still one of few.
+func (fsys *forgivingFS) forgive(bad sector) bool {
+	fsys.mu.Lock()
+	defer fsys.mu.Unlock()
+	if len(fsys.bad) < maxBadSectors {
+		fsys.bad[bad] = true
+	}
+	return fsys.bad[bad]
+}
+
+type forgivingFile struct {
+	disk.File
+	fs   *forgivingFS
+	path string
+}
+
+// ReadAt halves a read that fails until it has found the sectors at fault.
+func (f forgivingFile) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(b, offset)
+	if !errors.Is(err, syscall.EIO) {
+		return n, err
+	}
+	first, last := offset/sectorBytes, (offset+int64(len(b))-1)/sectorBytes
+	if first < last {
+		half := (first+last+1)/2*sectorBytes - offset
+		if n, err = f.ReadAt(b[:half], offset); err != nil {
+			return n, err
+		}
+		n, err = f.ReadAt(b[half:], offset+half)
+		return int(half) + n, err
+	}
+	size, sizeErr := f.Size()
+	if sizeErr != nil || !f.fs.forgive(sector{f.path, first}) {
+		return 0, err
+	}
+	if clear(b); offset+int64(len(b)) > size {
+		return int(max(0, size-offset)), io.EOF
+	}
+	return len(b), nil
+}

@@ -1,0 +1,273 @@
+package pebble
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/wal"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/backend/blobdir"
+	"github.com/afloat-raft/afloat/backend/internal/salvage"
+	"github.com/afloat-raft/afloat/backend/syncguard"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// A salvage has three sources. Pebble reads the tables that its manifest names, and is shown an empty table in the place of each that is
+// lost. The log is read here, since Pebble stops at the first damage. If commits are missing, the states are also taken straight from
+// every sound table, since the manifest may have lost those.
+
+// salvager collects entries by their values, if they are from the log. The place of an entry in a table is nil.
+type salvager struct {
+	*instance
+	view  *tablesOnly
+	found salvage.Index[[]byte]
+	// loose has the newest record under each state's key in any sound table, and looseCommits the highest count of commits in those.
+	loose        map[backend.GroupID]looseState
+	looseCommits uint64
+}
+
+type looseState struct {
+	sequence pebble.SeqNum
+	state    *backend.State // nil if the group was erased
+}
+
+func (s settings) salvage(o backend.Options) (backend.Remains, error) {
+	o = salvage.Options(o)
+	view, err := newTablesOnly(o.FS)
+	if err != nil {
+		return nil, err
+	}
+	v := &salvager{instance: newInstance(o, s, readings{}), view: view, loose: map[backend.GroupID]looseState{}}
+	v.files.fs = view
+	remains, err := v.collect(s)
+	if err != nil {
+		_ = v.close()
+		return nil, fmt.Errorf("salvage pebble in %s: %w", o.Dir, err)
+	}
+	return remains, nil
+}
+
+func (v *salvager) close() error {
+	v.fuse.blow(errClosed)
+	v.closeEngine()
+	return nil
+}
+
+func (v *salvager) collect(s settings) (backend.Remains, error) {
+	o := v.options
+	blobs, err := blobdir.Open(o) // A folder without even that is a volume that is not mounted.
+	if err == nil {
+		err = syncguard.RefuseOther(o)
+	}
+	var list []disk.Info
+	if err == nil {
+		list, err = o.FS.List(v.files.dir)
+	}
+	if err == nil {
+		err = v.prepareDuplicates(list)
+	}
+	var commits []commit
+	for i := 0; i < len(list) && err == nil; i++ {
+		path := filepath.Join(v.files.dir, list[i].Name)
+		if number, _, isLog := wal.ParseLogFilename(list[i].Name); isLog {
+			commits, err = v.appendCommits(commits, path, uint32(number))
+		} else if strings.HasPrefix(list[i].Name, "MANIFEST-") {
+			// This bit has no second checksum, and need have none: it only says where to look for entries, each of which is then checked.
+			err = v.mendLog(path, 0, func([]byte) bool { return true })
+		} else if table, isDuplicate := tableOf(list[i].Name); isDuplicate {
+			err = v.collectLoose(v.files.readDuplicate(o.FS, filepath.Join(v.files.dir, table)))
+		} else if filepath.Ext(path) == ".sst" {
+			err = v.inspectTable(path)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	whole, err := v.collectTables(s)
+	if err != nil {
+		return nil, err
+	}
+	v.collectCommits(commits, whole)
+	return v.found.Remains(blobs, v.read, v.close)
+}
+
+func (v *salvager) inspectTable(path string) error {
+	content, err := v.readTable(path)
+	if errors.Is(err, backend.ErrDamaged) {
+		v.view.lost[path] = !v.files.replaced[path]
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return v.collectLoose(content)
+}
+
+// collectLoose reads the states and the commit keys in a sound table, or in none.
+func (v *salvager) collectLoose(content []byte) error {
+	if content == nil {
+		return nil
+	}
+	table, err := sstable.NewMemReader(content, sstable.ReaderOptions{})
+	if err != nil {
+		return err
+	}
+	defer table.Close()
+	it, err := table.NewIter(sstable.NoTransforms, nil, key(entryPrefix), sstable.DebugHandlesBlobContext)
+	if err != nil {
+		return err
+	}
+	for kv := it.First(); kv != nil; kv = it.Next() {
+		k := kv.K.UserKey
+		if len(k) != len(commitKey(0)) {
+			continue
+		}
+		number := binary.BigEndian.Uint64(k[1:])
+		if k[0] == commitPrefix {
+			v.looseCommits = max(v.looseCommits, number)
+		} else if group, found := backend.GroupID(number), (looseState{sequence: kv.SeqNum()}); found.sequence >= v.loose[group].sequence {
+			if value, _, err := kv.Value(nil); err == nil {
+				found.state = decodeState(k, value)
+			}
+			v.loose[group] = found
+		}
+	}
+	return it.Close()
+}
+
+// openTables opens Pebble on its tables alone. It must be told of a missing table before it opens, so it is opened twice.
+func (v *salvager) openTables(s settings) error {
+	for again := true; again; {
+		err := v.use(func() (err error) {
+			o := v.engineOptions(s)
+			o.DisableConsistencyCheck, o.DisableTableStats, o.Experimental.CompactionScheduler = true, true, nil
+			v.db, err = pebble.Open(v.files.dir, o)
+			return classify(err)
+		})
+		if err != nil {
+			return err
+		}
+		again = false
+		for _, level := range v.db.DebugCurrentVersion().Levels { // SSTables fails if one is missing
+			for table := range level.All() {
+				path := filepath.Join(v.files.dir, table.TableBacking.DiskFileNum.String()+".sst")
+				if _, err := v.files.Stat(path); err != nil && !v.view.lost[path] {
+					v.view.lost[path], again = true, true
+				}
+				v.view.needed = v.view.needed || v.view.lost[path]
+			}
+		}
+		if again {
+			err, v.db = v.db.Close(), nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// collectTables reports whether the tables hold every commit up to v.commits.
+func (v *salvager) collectTables(s settings) (whole bool, err error) {
+	if err := v.openTables(s); errors.Is(err, backend.ErrDamaged) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	err = v.use(func() error {
+		it, err := v.db.NewIter(nil)
+		if err != nil {
+			return err
+		}
+		whole = v.loadCommits(it) == nil && !v.view.needed
+		if err := cmp.Or(it.Error(), v.loadStates(it)); err != nil {
+			return errors.Join(err, it.Close())
+		}
+		for _, r := range v.groups {
+			v.found.SetState(&r.State)
+		}
+		if !whole {
+			v.found.Gap()
+		}
+		for group, r := range v.groups {
+			if !whole && salvage.IsRecovered(&r.State) { // A lost table may have erased the entries of the history before.
+				continue
+			}
+			it.SetBounds(entryKey(group, r.Base.Index+1), endOfEntries(group))
+			for valid := it.First(); valid; valid = it.Next() {
+				v.found.Add(group, binary.BigEndian.Uint64(it.Key()[1+8:]), nil)
+			}
+		}
+		return it.Close()
+	})
+	return whole, err
+}
+
+// collectCommits goes on from the tables with the commits of the logs.
+func (v *salvager) collectCommits(commits []commit, whole bool) {
+	slices.SortFunc(commits, func(a, b commit) int { return cmp.Compare(a.number, b.number) })
+	reached, looseAhead := v.commits, v.looseCommits > v.commits
+	if !whole {
+		v.found.Gap()
+	}
+	for _, c := range append(commits, commit{number: math.MaxUint64}) {
+		if c.number <= reached {
+			continue
+		}
+		if c.number > reached+1 {
+			whole = whole && reached >= v.looseCommits
+			v.found.Gap()
+		}
+		if looseAhead && c.number > v.looseCommits {
+			if looseAhead = false; !whole {
+				v.collectLooseStates()
+			}
+		}
+		c.replay(&v.found)
+		reached = c.number
+	}
+}
+
+func (v *salvager) collectLooseStates() {
+	v.found.Gap()
+	for group, found := range v.loose {
+		if found.state == nil {
+			v.found.Erase(group)
+		} else {
+			v.found.SetState(found.state)
+		}
+	}
+	v.found.Gap()
+}
+
+// read is a [salvage.Reader].
+func (v *salvager) read(group backend.GroupID, first uint64, values [][]byte, maxBytes int) (entries []backend.Entry, err error) {
+	if values[0] != nil {
+		e, err := decodeEntry(entryKey(group, first), values[0], group)
+		if err != nil {
+			return nil, err
+		}
+		return []backend.Entry{e}, nil
+	}
+	last := first
+	for n := 1; n < min(len(values), maxBytes) && values[n] == nil; n++ {
+		last++
+	}
+	err = v.use(func() error {
+		it, err := v.db.NewIter(&pebble.IterOptions{LowerBound: entryKey(group, first), UpperBound: entryKey(group, last+1)})
+		if err != nil {
+			return err
+		}
+		entries, err = readEntries(it, group, first, last, maxBytes)
+		return cmp.Or(classify(it.Close()), err)
+	})
+	return entries, err
+}

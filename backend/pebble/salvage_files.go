@@ -1,0 +1,152 @@
+package pebble
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/backend/internal/salvage"
+	"github.com/afloat-raft/afloat/disk"
+)
+
+// tablesOnly is the folder as a salvage shows it to Pebble: without logs and options, and with an empty table for each that is lost.
+type tablesOnly struct {
+	disk.FS
+	lost map[string]bool // by path
+	// needed says that the manifest names a table that is lost.
+	needed bool
+	memory disk.FS // holds emptyTable
+}
+
+const emptyTable = "/empty"
+
+func newTablesOnly(fsys disk.FS) (*tablesOnly, error) {
+	var table objstorage.MemObj
+	if err := sstable.NewWriter(&table, sstable.WriterOptions{TableFormat: pebble.FormatValueSeparation.MaxTableFormat()}).Close(); err != nil {
+		return nil, err
+	}
+	view := &tablesOnly{FS: fsys, lost: map[string]bool{}, memory: disk.NewSim(0)}
+	return view, disk.ReplaceFile(view.memory, emptyTable, table.Data())
+}
+
+func (view *tablesOnly) Open(path string) (disk.File, error) {
+	if view.lost[path] {
+		return view.memory.Open(emptyTable)
+	}
+	return view.FS.Open(path)
+}
+
+func (view *tablesOnly) List(dir string) ([]disk.Info, error) {
+	list, err := view.FS.List(dir)
+	for path := range view.lost {
+		list = append(list, disk.Info{Name: filepath.Base(path)}) // files.List drops a name that it has twice
+	}
+	return slices.DeleteFunc(list, func(f disk.Info) bool { return filepath.Ext(f.Name) == ".log" || strings.HasPrefix(f.Name, "OPTIONS-") }), err
+}
+
+// commit is a whole batch that was found in a log.
+type commit struct {
+	number uint64
+	batch  []byte
+}
+
+// appendCommits appends the commits of one log, wherever in it they lie.
+//
+// After damage it must search for the next chunk, and an entry's data may hold bytes that pass for one. So the records that it finds
+// there count only once an unbroken run of chunks has led from them to a sync's stamp, which names the instance. Every sync writes one.
+func (v *salvager) appendCommits(commits []commit, path string, number uint32) ([]commit, error) {
+	log, err := disk.ReadFile(v.options.FS, path)
+	if err == nil {
+		err = v.mendLog(path, number, isConfirmed)
+	}
+	for _, m := range v.files.mended[path] {
+		log[m.offset] = m.value
+	}
+	var record []byte // nil unless its first chunk was read
+	believed, searched := len(commits), false
+	for at := 0; at < len(log); {
+		nextBlock := at - at%logBlockBytes + logBlockBytes
+		rest := log[at:min(nextBlock, len(log))]
+		if len(rest) < shortHeaderBytes || binary.LittleEndian.Uint32(rest[chunkKindAt+1:]) != number || rest[chunkKindAt] < firstShortKind || !isChunk(rest) {
+			if at++; len(rest) < longHeaderBytes { // padding
+				at = nextBlock
+			} else {
+				commits, record, searched = commits[:believed], nil, true
+			}
+			continue
+		}
+		part := rest[chunkKindAt] % 4
+		if begins := part == 1 || part == 2; begins {
+			record = []byte{}
+		}
+		if at += chunkBytes(rest); record != nil {
+			record = append(record, rest[headerBytes(rest):chunkBytes(rest)]...)
+		}
+		if goesOn := part > 1; goesOn || record == nil {
+			continue
+		}
+		if n := commitNumber(record); n != 0 {
+			commits = append(commits, commit{n, record})
+		} else if instance, _, ok := decodeWitness(record[max(0, len(record)-witnessBytes):]); ok && instance == v.options.Instance {
+			searched = false
+		}
+		if record = nil; !searched {
+			believed = len(commits)
+		}
+	}
+	return commits[:believed], err
+}
+
+// commitNumber returns 0 unless a record is a commit that decodes to its end.
+func commitNumber(record []byte) (number uint64) {
+	defer func() {
+		if recover() != nil { // Pebble's reader panics on a record that ends too early.
+			number = 0
+		}
+	}()
+	for r := batchrepr.Read(record); ; {
+		kind, k, _, ok, err := r.Next()
+		switch {
+		case err != nil:
+			return 0
+		case !ok:
+			return number
+		case kind == pebble.InternalKeyKindSet && len(k) == len(commitKey(0)) && k[0] == commitPrefix:
+			number = binary.BigEndian.Uint64(k[1:])
+		}
+	}
+}
+
+// replay reads back what stage has written.
+func (c commit) replay(found *salvage.Index[[]byte]) {
+	for r := batchrepr.Read(c.batch); ; {
+		kind, k, value, ok, _ := r.Next() // commitNumber has met any error
+		if !ok {
+			return
+		} else if kind == pebble.InternalKeyKindLogData || len(k) < len(stateKey(0)) {
+			continue
+		}
+		group, isEntry := backend.GroupID(binary.BigEndian.Uint64(k[1:])), k[0] == entryPrefix && len(k) == len(entryKey(0, 0))
+		switch set := kind == pebble.InternalKeyKindSet; {
+		case k[0] == statePrefix && !set:
+			found.Erase(group)
+		case k[0] == statePrefix:
+			if state := decodeState(k, value); state != nil {
+				found.SetState(state)
+			}
+		case isEntry && set:
+			found.Add(group, binary.BigEndian.Uint64(k[1+8:]), value)
+		case isEntry && bytes.Equal(value, entryKey(group, math.MaxUint64)): // any other range is what a new base has dropped
+			found.Cut(group, binary.BigEndian.Uint64(k[1+8:]))
+		}
+	}
+}

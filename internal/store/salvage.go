@@ -1,0 +1,171 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/afloat-raft/afloat/backend"
+)
+
+// A start whose authority is too damaged to open salvages it. It copies what can be read into a new instance of the same backend,
+// makes that the authority in one write of STORE, and moves the damaged folder to set-aside/, where only an operator deletes it.
+//
+// Each replica of the copy is one that the store once had, or has only the beginning of that one's log. But what is lost may have been
+// any group's vote or acknowledged entry, or a whole group. So the store goes on exactly as an old copy of its disk does:
+// every replica is stale, and the store takes a new id and loses its acceptance.
+
+// salvage replaces an authority that was refused for the given cause. If it does not, it returns that cause, and the authority is as it was.
+func (s *Store) salvage(cause error) error {
+	r := s.current()
+	driver, _ := s.options.driver(r.authority.backend)
+	if driver.Salvage == nil || !r.authority.created || s.hasWayBack() {
+		return cause
+	}
+	// An EIO may pass, or may have come from a write. Such an authority has lost nothing.
+	passes := func() bool { return errors.Is(cause, syscall.EIO) && s.opens(r.authority) }
+	if s.realTime && errors.Is(cause, syscall.EIO) {
+		time.Sleep(lastingTime)
+	}
+	if passes() {
+		return cause
+	}
+	remains, err := s.openRemains(r.authority)
+	if err != nil {
+		return fmt.Errorf("%w. It cannot be salvaged: %v", cause, err)
+	}
+	defer remains.Close()
+	parts, err := readableParts(remains)
+	if err != nil {
+		return fmt.Errorf("%w. It cannot be salvaged: %v", cause, err)
+	} else if errors.Is(cause, syscall.EIO) && len(parts.replicas) == 0 || passes() {
+		return cause
+	}
+	fresh := place{backend: r.authority.backend, instance: s.newID(), parent: r.authority.parent}
+	if err := s.copyRemains(remains, parts.replicas, fresh); err != nil {
+		_ = s.deleteDropped(fresh) // Failing that, the next start does.
+		return fmt.Errorf("%w. What can be read of it could not be copied, which needs room for its log: %v", cause, err)
+	}
+	err = s.amend(func(r *record) error {
+		r.dropping = slices.DeleteFunc(r.dropping, func(p place) bool { return p == fresh })
+		r.authority, r.checksum, r.inStep = fresh, "", false
+		r.authority.created = true
+		if r.mirror.created { // It may have what the authority has lost.
+			r.keepAsStale(r.mirror, 0)
+		}
+		r.sequence += unreachable // So every start finds the disk behind, until one has dealt with that.
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	s.log.Error("the store was damaged, and what could be read of it is salvaged. Its replicas are stale until they have caught up with their peers; check the disk, and accept the store",
+		"replicas", len(parts.replicas), "known_losses", parts.describeLosses(), "damaged_files", s.setDamagedAside(r.authority), "cause", cause)
+	return nil
+}
+
+// hasWayBack reports whether the mirror is one that a rollback can take up. If that is complete, a rollback loses no write and no standing, unlike a salvage.
+func (s *Store) hasWayBack() bool {
+	r := s.current()
+	return r.wayBack && r.mirror.created && r.mismatch == "" && s.opens(r.mirror)
+}
+
+func (s *Store) opens(p place) bool {
+	i, _, err := s.openInstance(p, readOnly)
+	if err == nil {
+		_ = i.Close() // Nothing was written.
+	}
+	return err == nil
+}
+
+func (s *Store) openRemains(p place) (backend.Remains, error) {
+	driver, _ := s.options.driver(p.backend)
+	if driver.Salvage == nil {
+		return nil, fmt.Errorf("the backend %s has no way to", p.backend)
+	}
+	return driver.Salvage(backend.Options{Dir: p.dir(s.options.Dir), Instance: p.instance, FS: s.fs, Logger: s.log.With("backend", p.backend)})
+}
+
+// copyRemains fills a new instance with stale replicas. STORE lists that as one to delete meanwhile, so a crash leaves nothing behind for good.
+func (s *Store) copyRemains(remains backend.Remains, replicas []backend.Replica, fresh place) error {
+	for _, wreck := range s.current().dropping {
+		_ = s.deleteDropped(wreck) // This only makes room.
+	}
+	err := s.amend(func(r *record) error {
+		r.dropping = append(r.dropping, fresh)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	to, _, err := s.openInstance(fresh, asAuthority)
+	if err != nil {
+		return err
+	}
+	for i := 0; i < len(replicas) && err == nil; i++ {
+		err = s.copyRemnant(remains, replicas[i], to)
+	}
+	if err == nil {
+		err = to.Sync()
+	}
+	return errors.Join(err, to.Close())
+}
+
+func (s *Store) copyRemnant(remains backend.Remains, r backend.Replica, to *instance) (err error) {
+	if id := extentOf(r).blob(); id.Number != 0 {
+		file, unshared := remains.BlobFile(id)
+		if unshared != nil || to.sharer == nil || to.sharer.LinkBlob(file) != nil {
+			err = copyBlob(remains, to, id, r.Snapshot.Chunks())
+		}
+	}
+	r.Standing = backend.Stale
+	u := backend.Update{Group: r.Group, State: &r.State}
+	for done := r.Base.Index; err == nil && (u.State != nil || done < r.Last); u.State = nil {
+		if u.Entries = nil; done < r.Last {
+			u.Entries, err = readPiece(remains, r.Group, done+1, r.Last, s.batchBytes())
+		}
+		if done += uint64(len(u.Entries)); err == nil {
+			err = to.Apply(backend.Batch{Updates: []backend.Update{u}})
+		}
+	}
+	return err
+}
+
+// readPiece reads entries until it has about maxBytes. Remains may return far fewer at a time.
+func readPiece(from backend.Source, g backend.GroupID, first, last uint64, maxBytes int) (piece []backend.Entry, _ error) {
+	for maxBytes > 0 && first <= last {
+		entries, err := from.Entries(g, first, last, maxBytes)
+		if err != nil {
+			return nil, err
+		}
+		piece, first, maxBytes = append(piece, entries...), first+uint64(len(entries)), maxBytes-entryBytes(entries)
+	}
+	return piece, nil
+}
+
+func copyBlob(from backend.Source, to backend.Backend, id backend.BlobID, chunks int) error {
+	for n := range chunks {
+		chunk, err := from.Chunk(id, n)
+		if err == nil {
+			err = to.AppendChunk(id, n, chunk)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// setDamagedAside moves a former authority's folder to set-aside/ on its own disk, and returns where it is. STORE no longer names it, so it is safe either way.
+func (s *Store) setDamagedAside(p place) string {
+	dir := p.dir(s.options.Dir)
+	aside := filepath.Join(filepath.Dir(dir), asideFolder, filepath.Base(dir)+remainsSuffix)
+	if s.fs.MkdirAll(filepath.Dir(aside)) != nil || s.fs.Rename(dir, aside) != nil {
+		return dir
+	}
+	_, _ = s.fs.SyncDir(filepath.Dir(aside)), s.fs.SyncDir(filepath.Dir(dir))
+	return aside
+}
