@@ -14,11 +14,14 @@ import (
 // closing anything, so a read that began before it can end after it.
 type instance struct {
 	backend.Backend
+	id    uint64
 	store *Store // is told of reads that fail
 	// sharer is the same backend, or nil if it does not share its blobs.
 	sharer  backend.Sharer
 	dir     string
 	reserve *reserve // that of its disk
+	// readsBackFromFiles says that it has no memory to answer a read-back from. Where no sum covers its entries (given.go), that read-back is their proof.
+	readsBackFromFiles bool
 	// pacing applies to the I/O that would be the log's if this were the authority.
 	pacing atomic.Int32
 	// isMirror makes what it syncs leave the page cache.
@@ -33,6 +36,7 @@ type instance struct {
 	unsyncedBytes int
 	ours, theirs  []byte // for comparing entries
 	note          []byte
+	given         *given // nil until a mirror needs it
 
 	// These are under Store.mu.
 	users   int // calls in flight that keep it from being closed
@@ -84,7 +88,7 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 			return nil, nil, err
 		}
 	}
-	i := &instance{store: s, dir: dir, reserve: s.reserve, blobs: map[backend.BlobID]bool{}, arrivals: map[backend.BlobID]arrival{}}
+	i := &instance{id: p.instance, store: s, dir: dir, reserve: s.reserve, blobs: map[backend.BlobID]bool{}, arrivals: map[backend.BlobID]arrival{}}
 	if p.parent != "" {
 		i.reserve = &reserve{fs: s.options.FS, path: p.reservePath()}
 		i.reserve.measure()
@@ -115,6 +119,8 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 	if err != nil {
 		return nil, nil, fmt.Errorf("open %s in %s: %w", p.backend, dir, err)
 	}
+	_, holdsEntries := i.Backend.(backend.Flusher)
+	i.readsBackFromFiles = driver.ReadsFromFiles && !holdsEntries
 	if driver.SharesBlobs {
 		i.sharer, _ = i.Backend.(backend.Sharer) // a wrapper may hide it
 	}

@@ -109,8 +109,11 @@ func readPortion(mirror backend.Backend, at span, bytes int) (p portion, err err
 // put applies a batch to a mirror, reads it back, and compares it with the portions that it should leave. It needs the lock for writing.
 func (i *instance) put(batch backend.Batch, portions []portion) error {
 	s := i.store
-	if batch.Sequence != 0 && batch.Sequence != i.Sequence() {
-		i.note = encodeNote(i.note[:0], batch.Sequence, portions, &i.ours)
+	if err := i.beginGiven(); err != nil {
+		return err
+	}
+	if i.given.add(portions, batch.Sequence == 0); batch.Sequence != 0 && batch.Sequence != i.Sequence() {
+		i.note = i.given.append(encodeNote(i.note[:0], batch.Sequence, portions, &i.ours), i.id, batch.Sequence)
 		s.noteLastBatch(batch.Sequence, i.note)
 		if s.witness.syncing.Load() == i && s.syncNote(batch.Sequence, i.note) != nil {
 			s.witness.syncing.Store(nil) // so the writer removes the witness

@@ -20,15 +20,31 @@ func (m *mirror) passesOver(err error) bool {
 }
 
 // standsInUpTo returns how far the mirror's entries from an index on may be believed without the authority's. A pass has read some from
-// the device. The rest were at best read back as they were written, and a backend may answer that from its memory. So those
-// are a last resort, for damage that has lasted, and only in the release's first backend, to which a host flees from the others.
+// the device. The rest are a last resort, for damage that has lasted, and need a sum (given.go) or a read-back that came from the mirror's files.
 // Any group's damage will do, or a failing disk would hold the host up for lastingTime in each group.
 func (m *mirror) standsInUpTo(c *shadow, first uint64) uint64 {
-	lasting := func(d Damage) bool { return d.Blob == 0 }
-	if (first > c.inherited || m.readBack) && m.place.backend == m.s.oldest() && slices.ContainsFunc(m.s.Damage(), lasting) {
-		return everything
+	if slices.ContainsFunc(m.s.Damage(), func(d Damage) bool { return d.Blob == 0 }) {
+		m.writing.Lock()
+		defer m.writing.Unlock()
+		if first >= m.given.firstSummed(c.group) || m.readsBackFromFiles && (first > c.inherited || m.readBack) {
+			return everything
+		}
 	}
 	return max(c.checked, c.onceChecked)
+}
+
+// readStandIn reads entries that the mirror stands in for, and holds them to their sums.
+func (m *mirror) readStandIn(g backend.GroupID, first, last uint64, maxBytes int) ([]backend.Entry, error) {
+	entries, err := readMirror(m, g, first, last, maxBytes)
+	if err == nil {
+		m.writing.Lock()
+		err = m.given.check(g, entries)
+		m.writing.Unlock()
+	}
+	if m.moved(g, first, last) {
+		return nil, errMoved
+	}
+	return entries, err
 }
 
 // wasReadBack reports whether all that a mirror was found with has been compared, though it may lack later writes. Only an attached mirror has
@@ -63,12 +79,4 @@ func (m *mirror) awaitsMending() bool {
 		}
 	}
 	return false
-}
-
-// oldest returns the backend to which a host flees from the others: see oldestBackend.
-func (s *Store) oldest() string {
-	if _, linked := s.options.driver(oldestBackend); linked {
-		return oldestBackend
-	}
-	return s.options.Drivers[0].Name
 }

@@ -305,6 +305,9 @@ func (m *mirror) swap(held time.Duration) {
 	m.rereading, m.cached = true, true
 	m.tally.switches++
 	m.tally.hold = held
+	m.writing.Lock()
+	m.given = nil // As the authority it is written without sums.
+	m.writing.Unlock()
 
 	s.mu.Lock()
 	s.authority, s.follower = s.follower, s.authority

@@ -147,5 +147,8 @@ func (m *mirror) saveVerified() error {
 		m.s.log.Warn("could not save what is verified; after a restart it will be read again", "err", err)
 		return m.s.forgetVerified()
 	}
+	m.writing.Lock()
+	defer m.writing.Unlock()
+	m.given.dropVerified(&v)
 	return nil
 }

@@ -59,10 +59,7 @@ func (m *mirror) verifyEntries(c *shadow, first, last uint64) error {
 			entries, err = m.readAuthority(c.group, first, last, (m.stride-m.spent)/2)
 		}
 		if first <= upTo && m.passesOver(err) {
-			last = min(last, upTo)
-			if entries, err = readMirror(m, c.group, first, last, (m.stride-m.spent)/2); m.moved(c.group, first, last) {
-				return errMoved
-			}
+			entries, err = m.readStandIn(c.group, first, min(last, upTo), (m.stride-m.spent)/2)
 		}
 		if err != nil {
 			return err

@@ -106,10 +106,11 @@ func (m *mirror) bearWitness(nextBoot uint64) error {
 	failure := m.fault // then its last batch may be wrong, and the note of that must stay
 	s.mu.Unlock()
 	if failure == nil {
-		failure = m.syncLazily()
+		failure = cmp.Or(m.syncLazily(), m.beginGiven())
 	}
 	err := failure
-	if note := encodeNote(nil, m.Sequence(), nil, new([]byte)); err == nil {
+	if err == nil {
+		note := m.given.append(encodeNote(nil, m.Sequence(), nil, new([]byte)), m.id, m.Sequence())
 		err = cmp.Or(s.syncNote(m.Sequence(), note), s.syncNote(m.Sequence()+1, note)) // over any that an earlier run has left
 	}
 	if err == nil {

@@ -1,0 +1,237 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/afloat-raft/afloat/backend"
+	"github.com/afloat-raft/afloat/disk"
+	"github.com/afloat-raft/afloat/internal/field"
+)
+
+// A mirror may answer a read-back from its memory, and store something else. A pass finds that within seconds, by comparing the device
+// with the authority. But a rollback may come first, and the authority may be why. So the store keeps sums of what the mirror was
+// given: one of all its records, and one of the entries that VERIFIED does not cover yet. They follow each batch's note (readback.go),
+// in the same write, where earlier builds do not look. Whoever opens the mirror holds it to them.
+
+const (
+	givenMagic = "AFLOATU1"
+	// maxTails keeps the sums within the page that the note is written to anyway. The entries of further groups have none.
+	maxTails = 200
+)
+
+// given is what a mirror should hold. It is under the instance's lock for writing. A sum is of hashes, and wraps around.
+type given struct {
+	records   map[backend.GroupID]givenRecord
+	recordSum uint64
+	tails     map[backend.GroupID]*tail
+	buffer    []byte
+}
+
+type givenRecord struct{ stateHash, last uint64 }
+
+// hash is 0 for a group that is not stored.
+func (r givenRecord) hash() uint64 { return r.stateHash * (2*r.last + 1) }
+
+// tail is the end of one group's log. It is never empty.
+type tail struct {
+	first   uint64
+	entries []givenEntry
+	sum     uint64
+}
+
+type givenEntry struct{ term, hash uint64 }
+
+func (t *tail) last() uint64 { return t.first + uint64(len(t.entries)) - 1 }
+
+// newGiven begins with the records that a mirror has, and no tails.
+func newGiven(mirror backend.Backend) (*given, error) {
+	replicas, err := mirror.Replicas()
+	g := &given{records: make(map[backend.GroupID]givenRecord, len(replicas)), tails: map[backend.GroupID]*tail{}}
+	for _, r := range replicas {
+		g.setRecord(r.Group, givenRecord{g.hashState(&r.State), r.Last})
+	}
+	return g, err
+}
+
+// beginGiven makes a mirror's sums, unless it has them. It needs the lock for writing.
+func (i *instance) beginGiven() error {
+	if i.given != nil {
+		return nil
+	}
+	g, err := newGiven(i.Backend)
+	if err == nil {
+		i.given = g
+	}
+	return err
+}
+
+func (g *given) hashState(state *backend.State) uint64 {
+	g.buffer = backend.AppendState(g.buffer[:0], state)
+	return xxhash.Sum64(g.buffer)
+}
+
+func (g *given) hashEntry(group backend.GroupID, e *backend.Entry) uint64 {
+	g.buffer = backend.AppendEntry(field.AppendUint(g.buffer[:0], group), e)
+	return xxhash.Sum64(g.buffer)
+}
+
+func (g *given) setRecord(group backend.GroupID, r givenRecord) {
+	g.recordSum += r.hash() - g.records[group].hash()
+	if g.records[group] = r; r.stateHash == 0 {
+		delete(g.records, group)
+	}
+}
+
+// keep leaves a group's tail only the entries after one index, up to another.
+func (g *given) keep(group backend.GroupID, after, upTo uint64) {
+	t := g.tails[group]
+	if t == nil {
+		return
+	}
+	for ; len(t.entries) > 0 && t.last() > upTo; t.entries = t.entries[:len(t.entries)-1] {
+		t.sum -= t.entries[len(t.entries)-1].hash
+	}
+	for ; len(t.entries) > 0 && t.first <= after; t.first, t.entries = t.first+1, t.entries[1:] {
+		t.sum -= t.entries[0].hash
+	}
+	if len(t.entries) == 0 {
+		delete(g.tails, group)
+	}
+}
+
+// extend adds entries to a group's tail, in the place of any from their first index on.
+func (g *given) extend(group backend.GroupID, entries []backend.Entry) {
+	first := entries[0].Index
+	g.keep(group, 0, first-1)
+	t := g.tails[group]
+	if t == nil && len(g.tails) >= maxTails {
+		return
+	} else if t == nil || t.last()+1 != first {
+		t = &tail{first: first}
+		g.tails[group] = t
+	}
+	for i := range entries {
+		hash := g.hashEntry(group, &entries[i])
+		t.entries, t.sum = append(t.entries, givenEntry{entries[i].Term, hash}), t.sum+hash
+	}
+}
+
+// add takes in what a batch leaves. The batches by which a mirror catches up may be huge, so their entries get no sums.
+func (g *given) add(portions []portion, catchingUp bool) {
+	for _, p := range slices.Backward(portions) { // A group's record then comes after its entries.
+		switch n := len(p.entries); {
+		case n > 0:
+			g.setRecord(p.group, givenRecord{g.records[p.group].stateHash, p.entries[n-1].Index})
+			if catchingUp {
+				delete(g.tails, p.group)
+			} else {
+				g.extend(p.group, p.entries)
+			}
+		case p.record.state == nil:
+			g.setRecord(p.group, givenRecord{})
+			delete(g.tails, p.group)
+		default:
+			g.setRecord(p.group, givenRecord{g.hashState(p.record.state), p.record.last})
+			g.keep(p.group, p.record.state.Base.Index, p.record.last)
+		}
+	}
+}
+
+// dropVerified drops the entries that VERIFIED now covers. The writer may have replaced a verified entry since, which its term then shows.
+func (g *given) dropVerified(v *verified) {
+	if g == nil {
+		return
+	}
+	for group, t := range g.tails {
+		if saved := v.groups[group]; t.first <= saved.checked && saved.checked <= t.last() && t.entries[saved.checked-t.first].term == saved.term {
+			g.keep(group, saved.checked, everything)
+		}
+	}
+}
+
+// firstSummed returns the index from which a group's entries have a sum. g may be nil.
+func (g *given) firstSummed(group backend.GroupID) uint64 {
+	if g == nil || g.tails[group] == nil {
+		return everything
+	}
+	return g.tails[group].first
+}
+
+// check holds entries that were read from the mirror to their hashes, where they have any.
+func (g *given) check(group backend.GroupID, entries []backend.Entry) error {
+	for i := range entries {
+		e := &entries[i]
+		if first := g.firstSummed(group); e.Index >= first && e.Index <= g.tails[group].last() {
+			if want := g.tails[group].entries[e.Index-first]; want.term != e.Term {
+				return errMoved
+			} else if want.hash != g.hashEntry(group, e) {
+				return mismatchIn(group, "entry %d, which is not what it was given", e.Index)
+			}
+		}
+	}
+	return nil
+}
+
+// append appends the sums to a note. They name the mirror and the sync number, since an earlier build overwrites only the note.
+func (g *given) append(note []byte, instance, sequence uint64) []byte {
+	b := append(g.buffer[:0], givenMagic...)
+	for _, n := range [...]uint64{instance, sequence, g.recordSum, uint64(len(g.tails))} {
+		b = field.AppendUint(b, n)
+	}
+	var entrySum uint64
+	for _, group := range slices.Sorted(maps.Keys(g.tails)) {
+		t := g.tails[group]
+		b, entrySum = field.AppendUint(field.AppendUint(b, group), len(t.entries)), entrySum+t.sum
+	}
+	g.buffer = seal(field.AppendUint(b, entrySum))
+	return field.AppendBytes(note, g.buffer)
+}
+
+// recallGiven holds a mirror that has just been opened to the sums that were noted with its last batch, and returns what it was
+// given. It returns nil if there are no such sums, and an error that matches [ErrMismatch] if the mirror differs from them.
+func (s *Store) recallGiven(mirror *instance) (*given, error) {
+	sequence := mirror.Sequence()
+	beside, _ := readRuntimeFile(s.runtime, lastBatchName(s.options.Host, s.current().id, sequence))
+	synced, _ := disk.ReadFile(s.fs, s.notePathOf(sequence))
+	for _, note := range [...][]byte{beside, synced} {
+		file := field.NewReader(note)
+		file.Bytes()
+		body, err := unseal(file.Bytes(), givenMagic)
+		if in := field.NewReader(body); err == nil && in.Uint() == mirror.id && in.Uint() == sequence && sequence != 0 {
+			return readGiven(mirror.Backend, &in)
+		}
+	}
+	return nil, nil //nolint:nilnil // there are none
+}
+
+func readGiven(mirror backend.Backend, in *field.Reader) (*given, error) {
+	g, err := newGiven(mirror)
+	if err != nil {
+		return nil, err
+	} else if in.Uint() != g.recordSum {
+		return nil, mismatch("its records are not those that it was given")
+	}
+	var entrySum uint64
+	for range in.Count(2) {
+		group := backend.GroupID(in.Uint())
+		last := g.records[group].last
+		for next := last + 1 - in.UpTo(last); next <= last; {
+			entries, err := readMirror(mirror, group, next, last, stepBytes)
+			if err != nil {
+				return nil, err
+			}
+			g.extend(group, entries)
+			next += uint64(len(entries))
+		}
+		if t := g.tails[group]; t != nil {
+			entrySum += t.sum
+		}
+	}
+	if in.Uint() != entrySum || in.End() != nil {
+		return nil, mismatch("its newest entries are not those that it was given")
+	}
+	return g, nil
+}
