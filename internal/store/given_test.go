@@ -138,3 +138,22 @@ func TestEntriesBeyondTheSumsNeedAnotherProof(t *testing.T) {
 		}
 	}
 }
+
+func TestAStaleRollbackGoesPastAnAuthorityThatItMayNotRead(t *testing.T) {
+	r := started(t)
+	r.migrate("twin")
+	r.detach()
+	r.churn(1)
+	r.crash(false)
+	authority := r.current().authority.dir("/data")
+	r.disk.SetFault(func(op disk.Op) error {
+		if strings.HasPrefix(op.Path, authority) {
+			return syscall.EACCES
+		}
+		return nil
+	})
+	r.must(Rollback(r.toolWithClock(), "flat"))
+	if r.open(); !r.KeepsFormerAuthority() {
+		t.Error("the former authority is not kept")
+	}
+}

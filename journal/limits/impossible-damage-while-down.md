@@ -1,5 +1,7 @@
 # storage-20: one bit that turned in STORE or in the log while a host was down cost all its replicas
 
+Since superseded in part: [salvage](../design/salvage.md) handles the lost sector, and a bit is mended only with a second checksum.
+
 **How it showed.** One bit turns in `STORE`, or in the part of a log that a start replays. The host refused the whole store, and an operator had to move the files away. Where it had the last copy, all its data was out of reach.
 
 **The cause.** The damaged record may be a vote or an acknowledged entry, and a start had no other copy. That was held to have no fix. But a CRC-32C does not only show that one bit is wrong: it says which (`internal/onebit`).

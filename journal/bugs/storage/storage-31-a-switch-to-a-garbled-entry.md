@@ -1,5 +1,7 @@
 # storage-31: one failed read let a host switch to an entry that its mirror had garbled
 
+The rules on older and newer backends below were replaced by [sums of what the mirror was given](../../design/sums-of-what-the-mirror-was-given.md).
+
 **How it showed.** The simulator's seed 121123071 at 4d969217: "two different logs". A host had switched there and back, so the new backend was its way back. That stored an entry wrongly, under a good checksum,
 and read it back from its memory as it was given. In the next switch the authority's read of that entry got one `EIO`, and the host switched to the wrong entry.
 
