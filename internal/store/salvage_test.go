@@ -426,3 +426,43 @@ func TestALostTableThatHasNoDuplicateDoesNotCostTheInstance(t *testing.T) {
 		t.Errorf("of %d replicas, %v are whole; want all three, and all whole but the first", len(c.Replicas()), whole)
 	}
 }
+
+// A recovery's snapshot replaces a log that has gone on in the same term, and the batch that says so is lost. The new history's next entry, or its next state, is not.
+func TestASalvageJoinsNoTwoHistories(t *testing.T) {
+	for _, driver := range []backend.Driver{flat.Driver(), pebble.Driver()} {
+		for _, next := range []string{"entry", "state"} {
+			t.Run(driver.Name+"/"+next, func(t *testing.T) {
+				c := newChronicle(t, 1, driver)
+				write := func(u backend.Update) {
+					c.write(u)
+					for _, name := range logsOf(t, c.model, c.replica(u.Group)) {
+						c.had[name] = true
+					}
+				}
+				c.step(1)
+				c.step(2)
+				write(c.extend(1, 3, 600))
+				old := c.replica(1)
+				recovered := endedAt(old, old.Last-1).State
+				recovered.Incarnation += 1 << 32
+				recovered.Base = backend.Position{Index: old.Last - 1, Term: old.Term}
+				recovered.Snapshot.Position, recovered.Terms = recovered.Base, []backend.Position{{Index: old.Last, Term: old.Term}}
+				defer c.storeSnapshot(1, &recovered.Snapshot, 100).Release()
+				lost := backend.Update{Group: 1, Erase: true, State: &recovered, Entries: c.entries(old.Last-1, old.Term, 1, 2000)}
+				if write(lost); next == "entry" {
+					write(c.extend(1, 1, 10))
+				} else {
+					write(backend.Update{Group: 1, State: &recovered})
+				}
+				c.step(2)
+				path := c.newestFile(filepath.Join(c.current().authority.dir("/data"), map[string]string{"flat": "*.log", "pebble": "db/*.log"}[driver.Name]))
+				c.crash(false)
+				at := strings.Index(files(t, c.disk, "/data")[path], string(lost.Entries[0].Data[1000:1020]))
+				whole, salvaged := c.startAfter(c.disk, c.runtime, "the recovery", func(d *disk.Sim) error { return d.LoseSector(path, int64(at)) })
+				if !salvaged || !whole[2] {
+					t.Errorf("salvaged is %v, and whole are %v", salvaged, whole)
+				}
+			})
+		}
+	}
+}
