@@ -278,7 +278,9 @@ func TestACrashInASalvageLosesNothingMore(t *testing.T) {
 				var left atomic.Int64
 				left.Store(steps)
 				c.use(found.Clone())
-				c.runtime = runtime.Clone()
+				if c.runtime = runtime.Clone(); steps%4 < 2 { // After a reboot no mark shows that the disk is behind.
+					c.runtime = disk.NewSim(0)
+				}
 				c.options.RuntimeFS = c.runtime
 				c.disk.SetFault(func(op disk.Op) error {
 					if op.Kind.Changes() && left.Add(-1) < 0 || left.Load() < 0 {
