@@ -140,7 +140,7 @@ func TestAHostCannotPutACommandInTheOperatorsShell(t *testing.T) {
 	for zone, safe := range map[string]bool{"eu-west-1a": true, "a; reboot": false, "$(reboot)": false, "-oProxyCommand=x": false, "a\nb": false} {
 		c.known.Store(&Directory{Hosts: []Host{{ID: 1, Zone: zone, Admin: "[::1]:7201"}}})
 		j := hostJob{id: afloat.HostID(1), roller: &roller{driver: &driver{Client: c}, command: command, Rollout: Rollout{}.withDefaults()}}
-		if err := j.runCommand(t.Context(), "v2"); (err == nil) != safe {
+		if err := j.runCommand(t.Context(), Goal{Release: "v2"}); (err == nil) != safe {
 			t.Errorf("zone %q: %v", zone, err)
 		}
 	}

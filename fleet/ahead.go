@@ -48,7 +48,7 @@ func (l *lookahead) migrates(id afloat.HostID) (next []afloat.HostID) {
 
 // prepareNextWave is called as a host's migration begins. It does not wait.
 func (j *hostJob) prepareNextWave(ctx context.Context) {
-	if j.course.action != actionForward || j.report.Release != j.goal.Release {
+	if j.course.action != actionForward || !j.report.runs(j.goal) {
 		return
 	}
 	next := j.ahead.migrates(j.id)

@@ -101,7 +101,7 @@ func (s *survey) ailingFirst(waves [][]afloat.HostID) [][]afloat.HostID {
 
 // mends reports whether a course may get past an ailing replica that it finds on a host.
 func (c course) mends(dir *Directory, r *Report) bool {
-	return c.action == actionBack || c.action == actionRestart || r.Release != c.goalOf(dir, r.ID, r).Release
+	return c.action == actionBack || c.action == actionRestart || !r.runs(c.goalOf(dir, r.ID, r))
 }
 
 // unfitReplicas returns those of some groups that are unfit, and that a course may get past.

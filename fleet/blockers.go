@@ -146,6 +146,7 @@ func (r *roller) awaitUnblocked(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		s.recallNames(r.StartedAs)
 		return errors.Join(r.paused(), blockers.observe(s.obstacles(r.course, s.plan(r.course, nil), r.Rollout)))
 	})
 	if err == nil || errors.Is(err, ErrPaused) {

@@ -33,7 +33,7 @@ type OpenCommand struct {
 // spent reports whether the command has had its effect. A crash does not pass for that: it changes no release.
 func (c OpenCommand) spent(s *survey) bool {
 	r := s.reports[c.Host]
-	return r != nil && r.Boot != c.Boot && r.Release == c.Release
+	return r != nil && r.Boot != c.Boot && r.name() == c.Release
 }
 
 func (c OpenCommand) warning() string {
@@ -68,9 +68,9 @@ func (d *driver) closeCommands(over func(OpenCommand) bool) []OpenCommand {
 }
 
 // commandRestart runs the operator's command. Once the host is seen to have restarted, call seen.
-func (j *hostJob) commandRestart(ctx context.Context, release string, boot uint64) (seen func(), err error) {
+func (j *hostJob) commandRestart(ctx context.Context, goal Goal, boot uint64) (seen func(), err error) {
 	j.mu.Lock()
-	open := OpenCommand{Driver: j.claim.Driver, Host: j.id, Release: release, Boot: boot}
+	open := OpenCommand{Driver: j.claim.Driver, Host: j.id, Release: goal.name(), Boot: boot}
 	j.claim.Commands = append(j.claim.Commands, open)
 	j.mu.Unlock()
 	seen = func() { j.closeCommands(func(c OpenCommand) bool { return c == open }) }
@@ -92,12 +92,12 @@ func (j *hostJob) commandRestart(ctx context.Context, release string, boot uint6
 	}
 	limited, cancel := context.WithTimeout(ctx, j.StartTimeout)
 	defer cancel()
-	if err := j.runCommand(limited, release); err != nil {
+	if err := j.runCommand(limited, goal); err != nil {
 		if limited.Err() == nil { // else only its shell was killed, and what that began may go on
 			seen()
 			j.undrain(ctx)
 		}
-		return nil, fmt.Errorf("host %d %w on %s: %w", j.id, errNotUp, release, err)
+		return nil, fmt.Errorf("host %d %w on %s: %w", j.id, errNotUp, goal.describeProgram(), err)
 	}
 	return seen, nil
 }
@@ -105,7 +105,7 @@ func (j *hostJob) commandRestart(ctx context.Context, release string, boot uint6
 // restartFields are what a restart command can use.
 type restartFields struct {
 	Host
-	Release string
+	Release, Build string
 }
 
 func parseRestartCommand(text string) (*template.Template, error) {
@@ -126,9 +126,16 @@ func parseRestartCommand(text string) (*template.Template, error) {
 // and must not thereby run commands on the operator's machine.
 var plainWord = regexp.MustCompile(`^([A-Za-z0-9\[][A-Za-z0-9_.:/@%+=\[\]-]*)?$`)
 
-func (j *hostJob) runCommand(ctx context.Context, release string) error {
+func (j *hostJob) runCommand(ctx context.Context, goal Goal) error {
+	release, build := goal.Program()
+	if _, bare, exact := strings.Cut(build, "/"); exact {
+		build = bare
+	}
+	if !strings.Contains(j.RestartCommand, "Build") { // an application may name its builds in any way
+		build = ""
+	}
 	h, _ := j.known.Load().Host(j.id)
-	for _, word := range append(h.addresses(), h.Zone, release) {
+	for _, word := range append(h.addresses(), h.Zone, release, build) {
 		if !plainWord.MatchString(word) {
 			return fmt.Errorf("%q is not safe to put in a command", word)
 		}
@@ -137,7 +144,7 @@ func (j *hostJob) runCommand(ctx context.Context, release string) error {
 		h.Data, h.Pidfile = listed.Data, listed.Pidfile
 	}
 	var line strings.Builder
-	if err := j.command.Execute(&line, restartFields{h, release}); err != nil {
+	if err := j.command.Execute(&line, restartFields{h, release, build}); err != nil {
 		return err
 	}
 	cmd := exec.CommandContext(ctx, "sh", "-c", line.String()) //nolint:gosec // the operator's own command

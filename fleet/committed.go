@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/afloat-raft/afloat"
@@ -63,9 +64,9 @@ func (d *Directory) leftBehind(r *Report) bool {
 // A release that no rollout has met passes here. If it is too old, each store refuses it.
 func (d *Directory) allows(g Goal) error {
 	switch {
-	case !d.Commit.admits(d.Releases[g.Release].Supports):
-		return fmt.Errorf("%w to %s, at levels that %s cannot read, so there is no way back to it; nothing was changed",
-			ErrCommitted, d.Commit.Goal, g.Release)
+	case !d.Commit.admits(d.abilitiesOf(g).Supports):
+		return fmt.Errorf("%w to %s, at levels that %s cannot read, so there is no way back to it; nothing was changed. "+
+			"If a newer build is installed under that name now, name it with --to-build", ErrCommitted, d.Commit.Goal, g.describeProgram())
 	case d.leftBackend(g.Backend):
 		return fmt.Errorf("%w to %s, so there is no way back to %s but a new rollout, with --to-backend; nothing was changed",
 			ErrCommitted, d.Commit.Goal, g.Backend)
@@ -73,12 +74,11 @@ func (d *Directory) allows(g Goal) error {
 	return nil
 }
 
-// abilities returns those of each release that some host runs.
+// abilities returns those of each program that some host runs.
 func (s *survey) abilities() map[string]Abilities {
 	releases := map[string]Abilities{}
 	for _, id := range sortedKeys(s.reports) {
-		r := s.reports[id]
-		releases[r.Release] = Abilities{Supports: r.Supports, Backends: r.Backends}
+		maps.Copy(releases, s.reports[id].abilities())
 	}
 	return releases
 }
@@ -117,7 +117,7 @@ func (s *survey) commonLevels() map[string]afloat.Level {
 func (s *survey) outgrewCommit() bool {
 	last := s.dir.Commit
 	for _, h := range s.dir.Hosts {
-		if r := s.reports[h.ID]; r == nil || !r.at(last.Goal) || !last.admits(r.Supports) {
+		if r := s.reports[h.ID]; r == nil || !r.at(last.Goal.anyBuild()) || !last.admits(r.Supports) {
 			return false
 		}
 	}

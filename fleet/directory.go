@@ -44,7 +44,7 @@ type Directory struct {
 	Restart *RollingRestart `json:"restart,omitempty"`
 	// Commit is nil until the operator first commits.
 	Commit *Commit `json:"commit,omitempty"`
-	// Releases has those that hosts ran when a rollout or a commit was recorded, by name.
+	// Releases has the programs that hosts have run in a rollout or at a commit: each by its name, and again by its name and build, as in [Goal.Release].
 	Releases map[string]Abilities `json:"releases,omitempty"`
 }
 

@@ -9,21 +9,29 @@ import (
 	"github.com/afloat-raft/afloat"
 )
 
-// Goal is a release and a backend: where a rollout takes a host, or where the host came from.
+// Goal is a program and a backend: where a rollout takes a host, or where the host came from.
 type Goal struct {
+	// Release is the name by which a supervisor or a restart command starts the program. The build that it must be may follow: see [Goal.Program].
 	Release string `json:"release"`
 	Backend string `json:"backend"`
 }
 
-func (g Goal) String() string { return g.Release + " on " + g.Backend }
+func (g Goal) String() string { return g.describeProgram() + " on " + g.Backend }
 
-// matches reports whether g agrees with a goal of which either part may be left empty.
+// matches reports whether g agrees with a goal of which any part may be left empty.
 func (g Goal) matches(part Goal) bool { return part.or(g) == g }
 
-// or fills in the parts of g that are empty.
+// or fills in the parts of g that are empty. A build comes only with its name.
 func (g Goal) or(other Goal) Goal {
-	return Goal{Release: cmp.Or(g.Release, other.Release), Backend: cmp.Or(g.Backend, other.Backend)}
+	filled, build := Goal{Release: cmp.Or(g.name(), other.name()), Backend: cmp.Or(g.Backend, other.Backend)}, g.build()
+	if filled.Release == other.name() {
+		build = cmp.Or(build, other.build())
+	}
+	return filled.withBuild(build)
 }
+
+// mostHosts is the key in [Ends.Except] that stands for every host without an entry. No host has that id.
+const mostHosts afloat.HostID = 0
 
 // Ends records both ends of the open rollout. It is written to the directory before the first
 // host is touched, and stays there until a commit closes the rollout or another replaces it.
@@ -31,7 +39,8 @@ func (g Goal) or(other Goal) Goal {
 type Ends struct {
 	// From is where most hosts started. A host that joins during the rollout goes back there too.
 	From Goal `json:"from"`
-	// Except has the hosts that started somewhere else.
+	// Except has the starts with their builds: under 0 that of most hosts, and under its own id that of each other host.
+	// From names no build, so that the commands of f88932a2 can take the rollout back too.
 	Except map[afloat.HostID]Goal `json:"except,omitempty"`
 	// Unseen are the hosts that have not answered since the rollout was opened.
 	// The start of each is recorded before it is touched.
@@ -56,7 +65,7 @@ func (e *Ends) complete() bool {
 }
 
 // start returns where going back takes a host.
-func (e *Ends) start(id afloat.HostID) Goal { return cmp.Or(e.Except[id], e.From) }
+func (e *Ends) start(id afloat.HostID) Goal { return cmp.Or(e.Except[id], e.Except[mostHosts], e.From) }
 
 // starts returns every place where some host started.
 func (e *Ends) starts() []Goal {
@@ -81,18 +90,20 @@ func (e *Ends) at(stage Stage) *Ends {
 }
 
 // seeing returns a copy of e that records the start of a host that was unseen.
-func (e *Ends) seeing(id afloat.HostID, start Goal) *Ends {
+func (e *Ends) seeing(r *Report) *Ends {
 	next := *e
-	next.Unseen = except(e.Unseen, id)
-	if canary := start.Release == e.To.Release && start.Release != e.From.Release; start != e.From && !canary {
-		next.Except = map[afloat.HostID]Goal{id: start}
+	next.Unseen = except(e.Unseen, r.ID)
+	if canary := r.runs(e.To) && e.To.changesProgram(e.From); r.exactPlace() != e.start(r.ID) && !canary {
+		next.Except = map[afloat.HostID]Goal{r.ID: r.exactPlace()}
 		maps.Copy(next.Except, e.Except)
 	}
 	return &next
 }
 
-// place returns what a host runs, and the backend that it serves from.
-func (r *Report) place() Goal { return Goal{Release: r.Release, Backend: r.Storage.Authority} }
+// changesProgram reports whether g asks for another program than an earlier goal.
+func (g Goal) changesProgram(earlier Goal) bool {
+	return g.name() != earlier.name() || g.build() != "" && g.build() != earlier.build()
+}
 
 // openEnds returns the open rollout, or nil. In a fleet that has never had one, the
 // cluster file's first rollout counts as open and not yet begun, unless a host runs a release that it does not name.
@@ -101,7 +112,7 @@ func (s *survey) openEnds(first *Ends) *Ends {
 		return s.dir.Rollout
 	}
 	for _, r := range s.reports {
-		if r.Release != first.From.Release && r.Release != first.To.Release {
+		if !r.runs(first.From) && !r.runs(first.To) {
 			return nil
 		}
 	}
@@ -136,20 +147,20 @@ func (s *survey) forwardGoal(asked Goal, open *Ends) (Goal, error) {
 	case open != nil:
 		base = open.To
 	case s.dir.Commit != nil:
-		base = s.dir.Commit.Goal
+		base = s.dir.Commit.Goal.anyBuild() // a restart may have brought another since
 	case asked == Goal{}:
 		return asked, fmt.Errorf("%w: no rollout is open; begin one with --to-release or --to-backend", ErrRefused)
 	}
-	if asked.Release != "" && asked.Release != base.Release {
+	if asked.name() != "" && asked.name() != base.name() {
 		base = Goal{}
 	}
 	goal := asked.or(base).or(s.common())
 	switch {
-	case goal.Release == "":
+	case goal.name() == "":
 		return goal, fmt.Errorf("%w: the hosts run different releases; choose one with --to-release", ErrRefused)
 	case goal.Backend == "":
 		return goal, fmt.Errorf("%w: the hosts serve from different backends; choose one with --to-backend", ErrRefused)
-	case asked.Release == "":
+	case asked.name() == "":
 		return goal, s.upgradesOnly(goal, open)
 	}
 	return goal, nil
@@ -167,16 +178,16 @@ func (s *survey) onlyMigrates(asked Goal, open *Ends) bool {
 // upgradesOnly guards a release that the operator did not name. Names have no order, so a host
 // is taken only from a release that is known to be earlier: one that this rollout began on, or that a commit left behind.
 func (s *survey) upgradesOnly(goal Goal, open *Ends) error {
-	earlier := []string{goal.Release}
+	earlier := []string{goal.name()}
 	if open != nil {
 		for _, start := range open.starts() {
-			earlier = append(earlier, start.Release)
+			earlier = append(earlier, start.name())
 		}
 	}
 	for _, id := range sortedKeys(s.reports) {
-		if r := s.reports[id]; !slices.Contains(earlier, r.Release) && s.dir.Commit.admits(r.Supports) {
+		if r := s.reports[id]; !slices.Contains(earlier, r.name()) && s.dir.Commit.admits(r.Supports) {
 			return fmt.Errorf("%w: host %d runs %s, which may be newer than %s; nothing was changed. Say which the fleet is to run, with --to-release",
-				ErrRefused, id, r.Release, goal.Release)
+				ErrRefused, id, r.name(), goal.name())
 		}
 	}
 	return nil
@@ -194,9 +205,10 @@ func (s *survey) forwardEnds(goal Goal, open *Ends) *Ends {
 	}
 	arrived := open.Stage == WentForward || (open.Stage == GoingForward && len(s.dir.Hosts) == s.countAt(open.To))
 	switch {
+	case goal.anyBuild() == open.To.anyBuild() && s.allRun(goal): // at most it names the build that they run
 	case arrived && goal != open.To:
 		return s.newEnds(goal, open.To)
-	case open.Stage == WentBack && (goal != open.To || s.common().Release != goal.Release):
+	case open.Stage == WentBack && (goal != open.To || !s.allRun(goal)):
 		return s.newEnds(goal, open.From)
 	}
 	next := open.at(GoingForward)
@@ -206,12 +218,12 @@ func (s *survey) forwardEnds(goal Goal, open *Ends) *Ends {
 
 // newEnds records where the hosts are now. last is where the fleet was last taken, if anywhere.
 func (s *survey) newEnds(goal, last Goal) *Ends {
-	starts := map[afloat.HostID]Goal{}
+	starts, mixed := map[afloat.HostID]Goal{}, !s.allRun(goal)
 	for id, r := range s.reports {
 		// A host that was put on the new release by hand is this rollout's canary, and goes back with the rest.
-		canary := r.Release == goal.Release && goal.Release != last.Release && s.common().Release == ""
+		canary := r.runs(goal) && goal.changesProgram(last) && mixed
 		if !canary && !s.dir.leftBehind(r) {
-			starts[id] = r.place()
+			starts[id] = r.exactPlace()
 		}
 	}
 	e := &Ends{From: last, To: goal, Stage: GoingForward, Except: map[afloat.HostID]Goal{}, Unseen: sortedKeys(s.down)}
@@ -225,6 +237,9 @@ func (s *survey) newEnds(goal, last Goal) *Ends {
 		if start != e.From {
 			e.Except[id] = start
 		}
+	}
+	if e.From.build() != "" {
+		e.Except[mostHosts], e.From = e.From, e.From.anyBuild()
 	}
 	return e
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -82,6 +83,9 @@ type testFleet struct {
 	options    map[afloat.HostID]Options // of hosts that do not start from the file
 	restarting map[afloat.HostID]bool
 	restarts   int
+	programs   map[string]installed // unless nil, what the supervisors list; otherwise each name is its release's
+	tellsNames bool                 // the supervisors tell their hosts under which name they run
+	startedAs  map[afloat.HostID]string
 	supervised sync.WaitGroup
 	broken     atomic.Bool     // release v2 does not start
 	deaf       atomic.Bool     // release v2 starts, but shares no dialect with v1
@@ -96,6 +100,7 @@ func newFleet(t *testing.T, hosts, groups, replicas int) *testFleet {
 	f := &testFleet{
 		t: t, ctx: ctx, root: t.TempDir(), runtime: afloattest.RuntimeDir(t), ip: "127.0.0.1", file: Cluster{Name: "test", Groups: groups, Replicas: replicas},
 		agents: map[afloat.HostID]*Agent{}, options: map[afloat.HostID]Options{}, restarting: map[afloat.HostID]bool{},
+		startedAs: map[afloat.HostID]string{},
 	}
 	f.file.FirstRollout = &Ends{From: Goal{"v1", "flat"}, To: Goal{"v2", "pebble"}}
 	if runtime.GOOS == "linux" || !testenv.RealClock { // an address of its own, so that nobody takes a port during a restart
@@ -248,20 +253,29 @@ func (f *testFleet) startInstead(id afloat.HostID, release, failed string) error
 	}
 	f.mu.Lock()
 	o, ok := f.options[id]
+	names, program := sortedKeys(f.programs), cmp.Or(f.programs[release], installed{release: release})
 	f.mu.Unlock()
 	if !ok {
 		o = Options{Cluster: f.file}
 	}
 	o.Releases, o.Failed = []string{"v1", "v1.1", "v2", "v2.1", "v3"}, failed
+	if len(names) > 0 {
+		o.Releases = names
+	}
+	if f.tellsNames {
+		o.Running = release
+	}
 	o.Restart = func(next string) error {
 		f.supervised.Go(func() { f.restart(id, release, next) })
 		return nil
 	}
-	a, err := Start(f.config(id, release), o)
+	config := f.config(id, program.release)
+	config.Release.Build = program.build
+	a, err := Start(config, o)
 	if err == nil {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		f.agents[id] = a
+		f.agents[id], f.startedAs[id] = a, release
 	}
 	return err
 }

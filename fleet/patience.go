@@ -88,18 +88,6 @@ func (j *hostJob) untilSpare(ctx context.Context, check func(*survey) error) err
 // errRelapsed marks a host that is on its former release, though nothing says that the new one has failed.
 var errRelapsed = errors.New("came back")
 
-// strayed judges a host that was to be on another release. Only its supervisor
-// can tell a release that failed from a machine that did.
-func (r *Report) strayed(release string) error {
-	switch release {
-	case r.Release:
-		return nil
-	case r.Failed:
-		return final(errors.New("it came back on " + r.Release))
-	}
-	return final(fmt.Errorf("it %w on %s, after a crash or because %s failed", errRelapsed, r.Release, release))
-}
-
 // setBack reports whether the host has restarted by itself, which may be all that made a step fail.
 // Backends that differ are never put down to that: the new process may not know of them.
 func (j *hostJob) setBack(ctx context.Context, err error) bool {

@@ -14,8 +14,8 @@ var errNotUp = errors.New("did not come up")
 // changeRelease restarts the host on the goal's release. If that does not come
 // up or catch up, the host returns to the one that it ran, and the rollout halts.
 func (j *hostJob) changeRelease(ctx context.Context) error {
-	former := j.report.Release
-	if former == j.goal.Release && !j.course.restart.awaits(j.report) {
+	former := j.report.place()
+	if j.report.runs(j.goal) && !j.course.restart.awaits(j.report) {
 		return nil
 	}
 	if err := j.untilSpare(ctx, j.objection); err != nil {
@@ -24,39 +24,40 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 	if err := j.snapshotFirst(ctx); err != nil {
 		return err
 	}
-	err := j.restartOn(ctx, j.goal.Release)
+	err := j.restartOn(ctx, j.goal)
 	if err == nil {
 		err = j.awaitCaughtUp(ctx)
 	}
-	if !errors.Is(err, errNotUp) || errors.Is(err, errRelapsed) || former == j.goal.Release {
+	otherOldBuild := j.course.action == actionBack && errors.Is(err, errOtherBuild) // which is nearer to the start than the program that it has left
+	if !errors.Is(err, errNotUp) || errors.Is(err, errRelapsed) || otherOldBuild || former.name() == j.goal.name() {
 		return err
 	}
 	j.failing.Store(true) // no other host starts while this one returns
 	if undo := j.returnTo(ctx, former); undo != nil {
-		return fmt.Errorf("%w; nor could it be returned to %s: %w", err, former, undo)
+		return fmt.Errorf("%w; nor could it be returned to %s: %w", err, former.name(), undo)
 	}
-	return fmt.Errorf("%w; it is back on %s, and its log should say why", err, former)
+	return fmt.Errorf("%w; it is back on %s, and its log should say why", err, former.name())
 }
 
-func (j *hostJob) returnTo(ctx context.Context, release string) error {
+func (j *hostJob) returnTo(ctx context.Context, former Goal) error {
 	err := retry(ctx, j.patience, func() error {
 		s := j.look(ctx)
 		if j.report = s.reports[j.id]; j.report == nil && j.command == nil {
 			return errors.New("it does not answer, and its supervisor has not brought it back")
 		}
-		if j.report != nil && j.report.Release == release {
+		if j.report != nil && j.report.runs(former) {
 			return nil
 		}
 		return j.spare(s, j.held) // it may be part of a quorum, even if it does not answer
 	})
-	if err == nil && (j.report == nil || j.report.Release != release) {
-		err = j.restartOn(ctx, release)
+	if err == nil && (j.report == nil || !j.report.runs(former)) {
+		err = j.restartOn(ctx, former)
 	}
 	return err
 }
 
-// restartOn returns once the host answers on a release. j.report is nil if it does not answer now.
-func (j *hostJob) restartOn(ctx context.Context, release string) error {
+// restartOn returns once the host answers on the goal's program. j.report is nil if it does not answer now.
+func (j *hostJob) restartOn(ctx context.Context, goal Goal) error {
 	var boot uint64
 	if j.report != nil {
 		if err := j.drain(ctx); err != nil {
@@ -65,11 +66,12 @@ func (j *hostJob) restartOn(ctx context.Context, release string) error {
 		}
 		boot = j.report.Boot
 	}
-	j.emit(Event{Host: j.id, Phase: PhaseRestarting, Detail: release})
+	before := j.report
+	j.emit(Event{Host: j.id, Phase: PhaseRestarting, Detail: goal.name()})
 	seen := func() {}
 	if j.command != nil {
 		var err error
-		if seen, err = j.commandRestart(ctx, release, boot); err != nil {
+		if seen, err = j.commandRestart(ctx, goal, boot); err != nil {
 			return err
 		}
 	}
@@ -84,9 +86,9 @@ func (j *hostJob) restartOn(ctx context.Context, release string) error {
 		case r.Boot != boot:
 			seen()
 			j.report = r
-			return r.strayed(release)
+			return j.recognise(ctx, before, goal)
 		case j.command == nil && r.Restarting == "":
-			if refusal = j.orderRestart(ctx, release, boot, tries > 1); isFinal(refusal) {
+			if refusal = j.orderRestart(ctx, goal.name(), boot, tries > 1); isFinal(refusal) {
 				return refusal
 			}
 			if unmoved = refusal != nil; unmoved {
@@ -99,13 +101,13 @@ func (j *hostJob) restartOn(ctx context.Context, release string) error {
 		_ = sleep(ctx, freshOrder) // an order may still be on its way, and the host's peers may be next
 	}
 	switch {
-	case err == nil || ctx.Err() != nil || isFinal(refusal):
+	case err == nil || ctx.Err() != nil || isFinal(refusal) || errors.Is(err, ErrSuperseded):
 		return err
 	case unmoved: // so nothing is known against the release
 		j.undrain(ctx)
 		return fmt.Errorf("host %d has not taken the order to restart: %w", j.id, err)
 	}
-	return fmt.Errorf("host %d %w on %s: %w", j.id, errNotUp, release, err)
+	return fmt.Errorf("host %d %w on %s: %w", j.id, errNotUp, goal.describeProgram(), err)
 }
 
 // orderRestart addresses only the process that was drained, so a lost reply never
@@ -154,8 +156,8 @@ func (j *hostJob) awaitCaughtUp(ctx context.Context) error {
 	j.enter(PhaseCatchingUp)
 	err := retry(ctx, j.StartTimeout, func() error {
 		s := j.look(ctx)
-		if r := s.reports[j.id]; r != nil && r.Release != j.goal.Release {
-			return r.strayed(j.goal.Release)
+		if r := s.reports[j.id]; r != nil && r.Boot != j.report.Boot && !r.runs(j.goal) {
+			return r.strayed(j.goal)
 		}
 		if groups := s.stillToRejoin(j.id, j.held, j.spared); len(groups) < len(j.held) {
 			return s.countedOn(j.id, groups) // what the host has yet to apply may all be in the others
@@ -163,7 +165,7 @@ func (j *hostJob) awaitCaughtUp(ctx context.Context) error {
 		return s.caughtUp(j.id, j.held)
 	})
 	if err != nil && ctx.Err() == nil {
-		err = fmt.Errorf("host %d %w on %s: %w", j.id, errNotUp, j.goal.Release, err)
+		err = fmt.Errorf("host %d %w on %s: %w", j.id, errNotUp, j.goal.describeProgram(), err)
 	}
 	return err
 }

@@ -20,14 +20,16 @@ import (
 // supervisor starts the last one again, and names the failed one in SupervisorFailedEnv.
 // After SupervisorAgain and status 0, it chooses a release as it did when it began.
 // After SupervisorUnfit and a failure, it revives the host on the next release of its list.
+// SupervisorRunningEnv has the name under which the host was started.
 const (
-	SupervisorFailedEnv = "AFLOAT_FAILED_RELEASE"
-	SupervisorEnv       = "AFLOAT_RELEASES"
-	SupervisorUp        = "up"
-	SupervisorNext      = "next "
-	SupervisorAgain     = "again"
-	SupervisorUnfit     = "unfit"
-	supervisorFD        = 3
+	SupervisorRunningEnv = "AFLOAT_RUNNING_RELEASE"
+	SupervisorFailedEnv  = "AFLOAT_FAILED_RELEASE"
+	SupervisorEnv        = "AFLOAT_RELEASES"
+	SupervisorUp         = "up"
+	SupervisorNext       = "next "
+	SupervisorAgain      = "again"
+	SupervisorUnfit      = "unfit"
+	supervisorFD         = 3
 )
 
 // Supervisor is a host's line to the `afloat supervise` that started it. A nil
@@ -63,6 +65,14 @@ func (s *Supervisor) Failed() string {
 		return ""
 	}
 	return os.Getenv(SupervisorFailedEnv)
+}
+
+// running returns the name under which this process was started, or "" if the supervisor has not said.
+func (s *Supervisor) running() string {
+	if s == nil {
+		return ""
+	}
+	return os.Getenv(SupervisorRunningEnv)
 }
 
 // Up reports that the host serves. A release that does not say so in time is

@@ -128,13 +128,13 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 				hosts[what] = append(hosts[what], id)
 			}
 		}
-		if r.place() == start {
+		if r.runs(start) && r.Storage.Authority == start.Backend {
 			continue
 		}
-		away, restarted[id] = true, r.Release != start.Release
+		away, restarted[id] = true, !r.runs(start)
 		note(r.Replicas.Total > 0 && r.Replicas.Leaderless == r.Replicas.Total, hostCutOff)
 		note(r.Directory > 0 && back.standIn(s.dir, r) != nil, hostStandsIn)
-		note(restarted[id] && len(r.Installed) > 0 && !slices.Contains(r.Installed, start.Release), notEquipped)
+		note(restarted[id] && len(r.Installed) > 0 && !slices.Contains(r.Installed, start.name()), notEquipped)
 	}
 	if own := s.dir.Own; away && len(own.Hosts) > 0 && s.leads[DirectoryGroup] == nil && !s.followed(own) {
 		hosts[noDirectory] = own.Hosts

@@ -44,7 +44,7 @@ forward need no flags. Nor does a first rollout that the cluster file describes.
 			outcome: "Every host is back on %s.",
 		}.command(&cobra.Command{
 			Use:     "back",
-			Short:   "Switch each store back, then restart its host on the old release",
+			Short:   "Switch each store back, then restart its host on the program that it ran",
 			Example: "  afloat rollout back --cluster cluster.json",
 		}),
 		rolloutStep{plan: (*fleet.Client).PlanCommit, run: (*fleet.Client).Commit,
@@ -101,6 +101,9 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 	} else {
 		s.declareEnds(f, &r)
 	}
+	if s.begins || s.inPlace {
+		f.StringVar(&r.StartedAs, "started-as", "", "the supervisors' `name` for the program that runs now, where hosts or supervisors of f88932a2 do not say (default: its release)")
+	}
 	f.IntVar(&r.Limit, "limit", 16, "work on at most this many `hosts` at once")
 	f.Duration("patience", 30*time.Second, "halt once a host has been down, or a group unwell, for this long")
 	// fleet.Rollout.ForgetCommands says what it gains, why it is off and when to use it. See journal/design/rollout.md.
@@ -110,7 +113,7 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 		f.DurationVar(&r.Soak, "soak", 0, "watch the fleet's health for this long between waves")
 		f.DurationVar(&r.StartTimeout, "start-timeout", 2*time.Minute, "how long a restarted host has to come up")
 		f.StringVar(&r.RestartCommand, "restart-command", "",
-			"restart hosts with this shell `template` on this machine, not through afloat supervise; it may use {{.ID}}, {{.Zone}}, {{.Admin}} and {{.Release}}")
+			"restart hosts with this shell `template` on this machine, not through afloat supervise; it may use {{.ID}}, {{.Zone}}, {{.Admin}}, {{.Release}} and {{.Build}}")
 	}
 	return operate(cmd, func(ctx context.Context, op operator) error {
 		plan, err := s.plan(op.Client, ctx, r)
@@ -134,7 +137,8 @@ func (s rolloutStep) command(cmd *cobra.Command) *cobra.Command {
 		}
 		if s.final && !*yes {
 			r.Approve = func([]fleet.Move) error {
-				return op.confirm(ctx, "Those hosts cannot read the committed levels. Restart them on "+plan.Goal.Release+"?")
+				name, _ := plan.Goal.Program()
+				return op.confirm(ctx, "Those hosts cannot read the committed levels. Restart them on "+name+"?")
 			}
 		}
 		return op.conclude(s.run(op.Client, ctx, r), "%s", s.conclusion(plan, r.Hosts))
@@ -145,7 +149,8 @@ func (s rolloutStep) declareEnds(f *pflag.FlagSet, r *fleet.Rollout) {
 	f.StringVar(&r.From.Release, "from-release", "", "refuse unless the rollout starts from this `release`")
 	f.StringVar(&r.From.Backend, "from-backend", "", "refuse unless the rollout starts from this `backend`")
 	if s.begins {
-		f.StringVar(&r.To.Release, "to-release", "", "the new `release` (default: the open rollout's, or the present one)")
+		f.StringVar(&r.To.Release, "to-release", "", "the `name` of the new program, as the supervisors list it (default: the open rollout's, or the present one)")
+		f.StringVar(&r.ToBuild, "to-build", "", "the `build` that the new program must be, as its --version says; needed if it has the old one's name")
 		f.StringVar(&r.To.Backend, "to-backend", "", "the new `backend` (default: the open rollout's, or the present one)")
 	} else {
 		f.StringVar(&r.To.Release, "to-release", "", "refuse unless the open rollout goes to this `release`")

@@ -108,6 +108,9 @@ func printHosts(out io.Writer, hosts []fleet.HostStatus, all bool) error {
 		case !h.Up:
 			fmt.Fprintf(w, "%d\t%s\t-\t-\t-\t-\t-\t-\t-\t%s\n", h.ID, h.Zone, note)
 		case all || note != "":
+			if h.Program != h.Release {
+				h.Release += " as " + h.Program
+			}
 			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\n", h.ID, h.Zone, h.Release, h.Build, h.Authority, cmp.Or(h.Mirror, "-"),
 				h.Replicas.Total, h.Replicas.Leading, bytesText(h.Storage.DiskBytes), note)
 		default:

@@ -92,8 +92,8 @@ func (c course) tile(h *fleet.HostStatus) tile {
 	if !c.driven || phase == fleet.PhaseDone {
 		phase = ""
 	}
-	if at := (fleet.Goal{Release: h.Release, Backend: h.Authority}); h.Up {
-		t.Runs, t.Arrived = at.String(), at == c.goal && phase == ""
+	if at := (fleet.Goal{Release: cmp.Or(h.Program, h.Release), Backend: h.Authority}); h.Up {
+		t.Runs, t.Arrived = at.String(), h.Runs(c.goal) && h.Authority == c.goal.Backend && phase == ""
 	}
 	switch st, replicas := &h.Storage, &h.Replicas; {
 	case !h.Up && phase != fleet.PhaseRestarting:
@@ -125,7 +125,7 @@ func (c course) tile(h *fleet.HostStatus) tile {
 // resting places a host that nothing is being done to. Going forward it gets
 // the new release first, and going back it gets the old backend first.
 func (c course) resting(h *fleet.HostStatus) stage {
-	release, backend := h.Release == c.goal.Release, h.Authority == c.goal.Backend
+	release, backend := h.Runs(c.goal), h.Authority == c.goal.Backend
 	switch {
 	case c.toOld && release && backend, !c.toOld && !release:
 		return old

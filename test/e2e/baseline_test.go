@@ -66,6 +66,63 @@ func TestTheBaselineReleaseRollsToTodays(t *testing.T) {
 		r.expectFleet("v2", "pebble", "", 2)
 		load.verify()
 	})
+	for i, backend := range []string{"flat", "pebble"} {
+		t.Run("from its "+earlier[i].Name+" to today's build of that release", func(t *testing.T) {
+			t.Parallel()
+			newLoneShell(t).rollBetweenBuilds(earlier[i], releases[i].Path, backend)
+		})
+	}
+	t.Run("its commands take back a rollout that today's began", func(t *testing.T) {
+		r := newShell(t).up(local.Options{Releases: []supervise.Release{earlier[0], releases[1]}, Hosts: 3, Groups: 4})
+		r.operate("rollout forward")
+		r.succeeds(earlier[0].Path, r.operatorArgs("rollout back")...)
+		r.expectFleet("v1", "flat", "pebble", 1)
+		r.expectProgram(earlier[0].Path)
+	})
+}
+
+// rollBetweenBuilds has supervisors of the earlier build, which list the later one as "next", and tell no host which it is.
+func (s shell) rollBetweenBuilds(earlier supervise.Release, later, backend string) {
+	r := s.up(local.Options{Releases: []supervise.Release{earlier, {Name: "next", Path: later}}})
+	load := r.startTraffic()
+	for _, step := range []struct {
+		command, name, program string
+	}{
+		{"rollout forward --to-release next --hosts 2", "", ""},
+		{"rollout back", earlier.Name, earlier.Path},
+		{"rollout forward", "next", later},
+		{"rollout back", earlier.Name, earlier.Path},
+		{"rollout forward", "next", later},
+		{"rollout commit --yes", "next", later},
+		{"rollout restart", "next", later},
+	} {
+		r.operate(step.command)
+		if load.flows(); step.name == "" {
+			continue
+		}
+		r.expectProgram(step.program)
+		for _, h := range r.status().Hosts {
+			if r.eventually("the supervisor remembers "+step.name, func() bool { return r.Release(h.ID) == step.name }); h.Authority != backend {
+				r.Fatalf("after %s, a host is %+v", step.command, h)
+			}
+		}
+	}
+	r.refuses("no way back", newProgram, r.operatorArgs("rollout back")...)
+	load.verify()
+}
+
+// The copy reports the same release and the same build, so only its supervisor's word tells it from the original.
+func TestGoingBackLeavesNoHostOnACopyOfItsProgram(t *testing.T) {
+	copied := filepath.Join(t.TempDir(), "afloat-fixed")
+	s := newShell(t)
+	s.succeeds("cp", newProgram, copied)
+	r := s.up(local.Options{Releases: []supervise.Release{releases[1], {Name: "v2.1", Path: copied}}, Hosts: 3, Groups: 2})
+	for _, step := range [][2]string{{"rollout forward --to-release v2.1", "v2.1"}, {"rollout back", "v2"}} {
+		r.operate(step[0])
+		for _, h := range r.Hosts() {
+			r.eventually("the supervisor remembers "+step[1], func() bool { return r.Release(h.ID) == step[1] })
+		}
+	}
 }
 
 // expectProgram demands that every host runs the release and the build of a program.

@@ -84,6 +84,7 @@ func (o *Options) start(ctx context.Context, r Release, failed string) (*exec.Cm
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, []*os.File{theirs}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = o.StopTimeout
+	cmd.Env = append(cmd.Env, fleet.SupervisorRunningEnv+"="+r.Name)
 	if err := cmd.Start(); err != nil {
 		return nil, nil, errors.Join(err, ours.Close())
 	}
