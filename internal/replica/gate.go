@@ -8,7 +8,7 @@ import (
 	"github.com/afloat-raft/afloat/backend"
 )
 
-// Gate holds back the answers to a host's writes and reads, while that host checks whether it may still give any.
+// Gate holds back the answers to a host's writes, reads and tasks, while that host checks whether it may still give any.
 // The replicas go on meanwhile, so it causes no election. The zero value is open, and so is nil. It is safe for concurrent use.
 type Gate struct {
 	holds atomic.Int32 // changed under mu

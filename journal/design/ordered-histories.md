@@ -60,3 +60,6 @@ the survivor went back to f88932a2; this build's command recovered on an old sur
 A counter rose by one at each of 13 steps, and the directory's three checksums agreed after each regrowth.
 
 An old survivor adds one to the top four bits, which puts its group's epochs up to eight years ahead of the clock, or further. Reservations still order them, but the clock no longer does.
+
+Three retired hosts of five were started while the others were down or frozen, and served one client each. A fourth was then started, and told them.
+The last write that they acknowledged came 4.0 s before their client ports closed, against 2.1 s with f88932a2 (one run each, v2).
