@@ -82,6 +82,18 @@ func (r *replica) heedRecoveries() {
 	}
 }
 
+// checkRecord precedes every step of a recovered replica. A survivor counts as stale until its new ticket is synced, so it has
+// taken requests by then, and the record has not stopped it. It leads only after that, and nothing may be waiting in it when it does.
+func (r *replica) checkRecord() {
+	if r.node.Incarnation().Epoch() == 0 || !r.alive() {
+		return
+	}
+	if r.heedRecoveries(); r.alive() && r.unrecorded() {
+		r.failProposals(r.refusal(), func(*Proposal) bool { return true })
+		r.failReads(r.refusal(), func(*waitingRead) bool { return true })
+	}
+}
+
 // unrecorded reports whether this replica is the survivor of a recovery, and must wait for that to be recorded.
 // A history with several voters has been recorded, since the owner adds none before that. This host may only not have heard yet.
 func (r *replica) unrecorded() bool {

@@ -206,7 +206,6 @@ func (r *replica) finishRecovery() {
 			r.node.Recover(header, r.recovery.next.Epoch())
 			r.recovery = nil
 			m.EndRecovery(r.node.Incarnation())
-			r.heedRecoveries() // another may have been recorded meanwhile
 		}
 	})
 }

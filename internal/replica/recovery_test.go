@@ -400,3 +400,24 @@ func TestATombstoneOfAnotherHistoryDoesNotRefuseARecovery(t *testing.T) {
 	c.hosts[1].shard.tombstones[1] = tombstone{c.replica(3).node.Incarnation() + 1, 99}
 	c.finish(t, c.start(3, Recover(5, time.Time{}))).want(t, nil)
 }
+
+// Until its new ticket is synced a survivor counts as stale, and takes requests, which wait for a leader.
+func TestRequestsThatArriveAsASurvivorIsRebuiltAreNotAnsweredBeforeTheRecord(t *testing.T) {
+	for _, givenUp := range []bool{false, true} {
+		c := newTrio(t)
+		c.cutOff(3)
+		r := c.replica(3)
+		r.shard.config.AwaitsRecord = !givenUp
+		r.node.Recover(r.node.RecoveryHeader(0, backend.FirstLevel), 5)
+		if givenUp { // another recovery was recorded meanwhile
+			r.shard.SetRecoveries(Recoveries{1: {r.node.Incarnation().Recovered(9)}})
+		}
+		write, read := c.writeThrough(3, "x"), c.readThrough(3)
+		c.pass(3 * time.Second)
+		for _, a := range []*answer{write, read} {
+			if !errors.Is(a.err, ErrStopped) {
+				t.Errorf("given up: %v; a request has ended as %+v", givenUp, a)
+			}
+		}
+	}
+}

@@ -37,7 +37,12 @@ A reservation fences nobody, so a survivor that refuses leaves nothing to undo.
 
 The gate is in `stopped()`, so status shows it with no new field. It applies to a sole voter only. A history with several voters was recorded before it grew, and a follower that has not heard yet must not refuse.
 `Change` is let through, since an empty change is how any build's command confirms the incarnation. The driver and the host's order both refuse a real one.
-It is off for library users (`Config.AwaitsRecord`), whose `Recover` has no record to wait for.
+
+**That first lost writes.** I had the gate only where requests are admitted, and exempted stale replicas, which may be backups. But a survivor is stale from its rebuild until its new ticket is synced.
+It admitted requests in those milliseconds, and answered them once it led. The check of promises found that under load, in three recoveries of three; my tests sent nothing just then, and the simulator, which learns of a history when it is synced, cannot.
+Now `checkRecord` ends whatever waits, before every step (`TestRequestsThatArriveAsASurvivorIsRebuiltAreNotAnsweredBeforeTheRecord`). The same window had hidden from a survivor that another recovery was recorded meanwhile.
+
+The gate is off for library users (`Config.AwaitsRecord`), whose `Recover` has no record to wait for.
 
 **The directory's own group** has no log to write to. The command hands the reservation, and later the record, to every host that answers, and to the survivor last. So it is gated like any other group.
 f88932a2 ignores `opRecover` unless the incarnation descends in its own format. The survivor therefore takes a snapshot after that op, and later members never replay it.
