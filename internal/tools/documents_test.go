@@ -103,7 +103,8 @@ func TestTheFilesAndTestsThatADocumentNamesExist(t *testing.T) {
 }
 
 func TestThePageOfKnownFailuresNamesEveryTestThatIsExpectedToFailAndNoOther(t *testing.T) {
-	named := found(testName, files(t, ".md")["docs/known-failures.md"])
+	documents := files(t, ".md")
+	named := found(testName, documents["docs/known-failures.md"]+documents["docs/fault-model.md"])
 	var tagged []string
 	for _, text := range files(t, "_test.go") {
 		if first, _, _ := strings.Cut(text, "\n"); strings.HasPrefix(first, "//go:build") && strings.Contains(first, "known_failures") {
