@@ -31,8 +31,11 @@ func (d doorBackend) Cluster(subcommand string, from front.Asker) []byte {
 	case subcommand == "INFO" && err != nil:
 		return replyInfoUnfounded
 	case subcommand == "INFO":
-		t, _ := d.shard(from)
-		return replyInfo(d.checkQuorum(), len(t.Hosts), 1)
+		nodes := 1
+		if d.options.AtHosts {
+			nodes = min(len(d.client.Topology().Hosts), shownDoors)
+		}
+		return replyInfo(d.checkQuorum(), nodes, 1)
 	case err != nil:
 		return resp.Error("CLUSTERDOWN " + err.Error())
 	case subcommand == "ID" && d.Door.Cluster() == 0:

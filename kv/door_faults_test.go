@@ -46,23 +46,31 @@ func (m model) draw(random *rand.Rand, owner int) (string, []string) {
 	return fmt.Sprint("SET ", key, " ", n), []string{"+OK"}
 }
 
+var serviceBuild = afloattest.Build{Release: afloat.V1(flat.Driver()), Kinds: []afloat.Kind{Kind(LevelBatch)}}
+
+// serviceInMemory starts three real hosts, each with all of three groups, for a test on the fake clock.
+func serviceInMemory(t *testing.T) (*afloattest.Cluster, *Topology, map[afloat.HostID]*Server) {
+	cluster, ids := afloattest.StartInMemory(t, 3, serviceBuild), []afloat.HostID{1, 2, 3}
+	topology, servers := &Topology{Hosts: map[afloat.HostID]string{}}, map[afloat.HostID]*Server{}
+	ports := map[afloat.HostID]net.Listener{}
+	for _, id := range ids {
+		ports[id] = inMemory.mustListen(t, "127.0.0.1:0")
+		topology.Hosts[id], topology.Groups = ports[id].Addr().String(), append(topology.Groups, Group{ID: afloat.GroupID(id), Members: ids})
+		cluster.Create(afloat.GroupID(id), KindName, ids...)
+	}
+	for _, id := range ids {
+		servers[id] = NewServer(cluster.Host(id), ServerOptions{Topology: func() *Topology { return topology }})
+		serve(t, servers[id], ports[id])
+	}
+	return cluster, topology, servers
+}
+
 // Hosts are killed and cut off in turn, and the door is replaced, while the groups go from level 2 to 3.
 func TestEveryReplyThroughADoorIsRightWhileHostsDieAndFreeze(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
-		build := afloattest.Build{Release: afloat.V1(flat.Driver()), Kinds: []afloat.Kind{Kind(LevelBatch)}}
-		cluster, ids := afloattest.StartInMemory(t, 3, build), []afloat.HostID{1, 2, 3}
-		topology, servers := &Topology{Hosts: map[afloat.HostID]string{}}, map[afloat.HostID]*Server{}
-		ports := map[afloat.HostID]net.Listener{}
-		for _, id := range ids {
-			ports[id] = inMemory.mustListen(t, "127.0.0.1:0")
-			topology.Hosts[id], topology.Groups = ports[id].Addr().String(), append(topology.Groups, Group{ID: afloat.GroupID(id), Members: ids})
-			cluster.Create(afloat.GroupID(id), KindName, ids...)
-		}
-		for _, id := range ids {
-			servers[id] = NewServer(cluster.Host(id), ServerOptions{Topology: func() *Topology { return topology }})
-			serve(t, servers[id], ports[id])
-		}
+		cluster, topology, servers := serviceInMemory(t)
+		ids := cluster.IDs()
 		d := newDoors(t, inMemory, DoorOptions{Hosts: ClientOptions{Addrs: slices.Collect(maps.Values(topology.Hosts))}})
 
 		var stop atomic.Bool
@@ -92,7 +100,7 @@ func TestEveryReplyThroughADoorIsRightWhileHostsDieAndFreeze(t *testing.T) {
 				cut(servers[id])
 				cluster.Kill(id)
 				time.Sleep(3 * time.Second)
-				if err := cluster.Start(id, build); err != nil {
+				if err := cluster.Start(id, serviceBuild); err != nil {
 					t.Fatal(err)
 				}
 				servers[id].Attach(cluster.Host(id))
@@ -116,6 +124,37 @@ func TestEveryReplyThroughADoorIsRightWhileHostsDieAndFreeze(t *testing.T) {
 		}
 		if t.Logf("%d replies, %d batches", replies.Load(), batches); batches == 0 {
 			t.Error("no commands shared an entry")
+		}
+	})
+}
+
+// A group remembers 4,096 clients, and each door is one.
+func TestEachOf600DoorsWritesToAQuietGroupInOneRoundTrip(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		_, topology, servers := serviceInMemory(t)
+		var clients []*terminal
+		for range testenv.Sample(600) {
+			_, addr := openDoor(t, inMemory, DoorOptions{Hosts: ClientOptions{Addrs: []string{topology.Hosts[1]}}})
+			clients = append(clients, inMemory.terminal(t, addr).send("GET a").expect("$-1"))
+		}
+		requests := func() (n uint64) {
+			time.Sleep(2 * freshFor)
+			for _, server := range servers {
+				n += server.Stats().Reads + server.Stats().Writes
+			}
+			return n
+		}
+		before, sum := requests(), 0
+		for range 2 {
+			for _, c := range clients {
+				sum++
+				_ = c.SetDeadline(time.Now().Add(giveUpTime))
+				c.send("INCR b").expect(fmt.Sprint(":", sum, "\r"))
+			}
+			if n := requests() - before; n != uint64(sum) {
+				t.Fatalf("%d writes took %d requests", sum, n)
+			}
 		}
 	})
 }

@@ -63,10 +63,11 @@ func (s *Server) submit(cmd *command.Command, done func(reply []byte, index uint
 		done(s.replyNoTopology(), 0, 0)
 		return
 	}
-	replica := s.replica(t.Groups[t.IndexOf(cmd.Slot)].ID)
+	op, slot := cmd.Entry[0], cmd.Slot // The command's memory may be in other use by the time of the answer.
+	replica := s.replica(t.Groups[t.IndexOf(slot)].ID)
 	answered := func(result afloat.Result, err error) {
 		if err != nil {
-			result.Data = s.explain(err, cmd, result.Index)
+			result.Data = s.explain(err, op, slot, result.Index)
 		}
 		done(result.Data, result.Index, replica.Leader())
 	}
@@ -75,20 +76,20 @@ func (s *Server) submit(cmd *command.Command, done func(reply []byte, index uint
 		return
 	}
 	replica.Submit(afloat.Request{
-		Command: cmd.Entry, ID: cmd.ID, Level: command.Level(cmd.Entry), Frees: cmd.Entry[0] == command.Del,
+		Command: cmd.Entry, ID: cmd.ID, Level: command.Level(cmd.Entry), Frees: op == command.Del,
 		Compress: len(cmd.Entry) >= compressBytes && replica.Level().Protocol >= 2,
 	}, answered)
 }
 
 // explain turns an error into a reply. Only an error that is known to mean "not
 // applied" may become a word that invites the client to send the write again.
-func (s *Server) explain(err error, cmd *command.Command, index uint64) []byte {
-	switch read := cmd.Reads(); {
+func (s *Server) explain(err error, op byte, slot int, index uint64) []byte {
+	switch read := op == command.Get; {
 	case errors.Is(err, afloat.ErrResultLost):
 		return replyResultLost
 	case !read && !errors.Is(err, afloat.ErrRefused):
 		return replyUnknown(err)
-	case errors.Is(err, afloat.ErrLevel) && cmd.Entry[0] == command.Batch:
+	case errors.Is(err, afloat.ErrLevel) && op == command.Batch:
 		return replyNoBatches
 	case errors.Is(err, afloat.ErrLevel):
 		return replyFeature
@@ -97,7 +98,7 @@ func (s *Server) explain(err error, cmd *command.Command, index uint64) []byte {
 	case errors.Is(err, afloat.ErrInvalid), errors.Is(err, afloat.ErrIDReused):
 		return resp.Error("ERR " + err.Error())
 	case errors.Is(err, afloat.ErrNoReplica), errors.Is(err, afloat.ErrStopped), errors.Is(err, afloat.ErrDiskFull) && read:
-		return s.replyMoved(cmd.Slot)
+		return s.replyMoved(slot)
 	case errors.Is(err, afloat.ErrDiskFull):
 		return replyDiskFull
 	case errors.Is(err, afloat.ErrBusy):

@@ -2,6 +2,7 @@ package front
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -10,8 +11,10 @@ import (
 )
 
 const (
-	// maxFlights bounds one connection's untagged flights.
-	maxFlights = 1024
+	// These bound one connection's untagged flights. More would only overload the hosts, and be sent again and again.
+	maxFlights, maxFlyingBytes = 1024, 2 << 20
+	// firstReadBytes is what a connection's reads are expected to bring, until one has been answered.
+	firstReadBytes = 16 << 10
 	// maxBatchCommands and maxBatchBytes bound one batch.
 	maxBatchCommands, maxBatchBytes = 1024, 256 << 10
 	// minBatchedReads is how many reads it takes before one trip through the log is cheaper than a trip for each.
@@ -41,10 +44,11 @@ type lane struct {
 
 // lanes are a connection's. A lane exists while it has a request.
 type lanes struct {
-	bySlot   map[int]*lane
-	ready    []*lane // listed, oldest first; one may have been started out of turn since
-	flying   int
-	starting bool // a goroutine is in startReady
+	bySlot              map[int]*lane
+	ready               []*lane // listed, oldest first; one may have been started out of turn since
+	flying, flyingBytes int
+	readBytes           int  // what the last read brought, and so the next is expected to
+	starting            bool // a goroutine is in startReady
 }
 
 func (ls *lanes) join(r *request) {
@@ -73,7 +77,7 @@ func (q *queue) nextLane() *lane {
 		return q.first.lane
 	}
 	ls := &q.lanes
-	for len(ls.ready) > 0 && ls.flying < maxFlights && q.replyBytes < q.limits.connectionBytes()/2 {
+	for len(ls.ready) > 0 && ls.flying < maxFlights && ls.flyingBytes < maxFlyingBytes && q.replyBytes < q.limits.connectionBytes()/2 {
 		if l := ls.ready[0]; !l.flying && !l.putOff && len(l.requests) > 0 {
 			return l
 		}
@@ -122,6 +126,7 @@ type Flight struct {
 	queue   *queue
 	lane    *lane // nil if it is tagged
 	head    *request
+	bytes   int  // its share of its connection's flyingBytes
 	carries int  // how many of the lane's first commands
 	batch   bool // or else they are all the same read
 }
@@ -153,7 +158,11 @@ func (q *queue) plan(l *lane) *Flight {
 		counts.batchedCommands.Add(uint64(n))
 	}
 	l.flying, l.single, l.putOff, q.wrote = true, false, false, q.wrote || !f.Reads()
+	if f.bytes = len(f.Entry); f.Reads() {
+		f.bytes += cmp.Or(q.lanes.readBytes, firstReadBytes)
+	}
 	q.lanes.flying++
+	q.lanes.flyingBytes += f.bytes
 	return f
 }
 
@@ -200,6 +209,9 @@ func (f *Flight) Land(reply []byte, index uint64, leader afloat.HostID) {
 	}
 	l.flying = false
 	q.lanes.flying--
+	if q.lanes.flyingBytes -= f.bytes; f.Reads() {
+		q.lanes.readBytes = len(reply)
+	}
 	switch {
 	case f.batch:
 		q.landBatch(f, reply)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,6 +31,7 @@ var errMoved = errors.New("handed over")
 type departure struct {
 	began time.Time
 	give  func(socket net.Conn, state []byte) error
+	over  atomic.Bool // the handover has ended, and the connections that are left stay
 }
 
 // leave is called between two commands. It reports whether the reader must end, and with which error.
@@ -40,7 +42,7 @@ func (d *departure) leave(c *conn) (gone bool, _ error) {
 		midPipeline := (c.queue.bulk || c.commands.In.Buffered() > 0) && time.Since(d.began) < lastReadTime && !c.front.outOfTime.Load()
 		return c.queue.lastTagged || quiet || time.Since(d.began) > readOnTime && !midPipeline, nil
 	}
-	if c.front.TLS != nil || time.Now().Before(c.stayUntil) {
+	if c.front.TLS != nil || d.over.Load() || time.Now().Before(c.stayUntil) {
 		return false, nil
 	}
 	// The next front would give the rest of go-redis's pipeline a later deadline, so that client is not kept waiting.
@@ -89,9 +91,8 @@ func (f *Front) Adopt(socket net.Conn, state []byte) error {
 func (f *Front) HandOver(ctx context.Context, give func(socket net.Conn, state []byte) error) error {
 	d := &departure{began: time.Now(), give: give}
 	f.depart(d)
-	err := f.awaitEmpty(ctx, f.TLS == nil)
-	f.departure.CompareAndSwap(d, &departure{give: func(net.Conn, []byte) error { return errStopped }})
-	return err
+	defer d.over.Store(true)
+	return f.awaitEmpty(ctx, f.TLS == nil)
 }
 
 // Shutdown closes the listeners, answers every command that was read, and closes the connections. Before
