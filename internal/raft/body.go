@@ -117,6 +117,9 @@ func (m *Message) VoteRequest() VoteRequest {
 	}
 }
 
+// IsRehearsal reports whether a message is a pre-vote with the purpose Rehearsal.
+func (m *Message) IsRehearsal() bool { return m.Type == MsgPreVote && Purpose(m.Token) == Rehearsal }
+
 // PreVoteReply answers a pre-vote. A grant carries the candidate's term, and a refusal the voter's own.
 type PreVoteReply struct {
 	Refused bool
