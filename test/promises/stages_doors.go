@@ -158,7 +158,7 @@ func behindDoors(r *run) {
 
 // behindDoorsAtLevel2 has a fleet that the earlier build has committed, and which then comes to today's build and to level 3.
 func behindDoorsAtLevel2(r *run) {
-	r.found(shape{groups: 4, start: "committed", programs: []string{r.install("v1", earlier+oldProgram, ""), r.install("v2", earlier+newProgram, "")}})
+	r.found(shape{groups: 4, start: "committed", founder: earlier + newProgram, programs: []string{r.install("v1", earlier+oldProgram, ""), r.install("v2", earlier+newProgram, "")}})
 	r.ordinaryLoad(1)
 	leaveHosts := r.openDoors()
 	r.inject("the earlier build", hostKilled, r.anyLeader())

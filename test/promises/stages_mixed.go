@@ -96,20 +96,13 @@ func recoveryInRollout(r *run) {
 func earlierBuild(r *run) {
 	r.found(shape{groups: 8, start: "v1", lacksDoors: true, programs: []string{r.install("v1", earlier+oldProgram, ""), r.install("v2", newProgram, "")}})
 	r.ordinaryLoad(16)
-	builds := func() (list []string) {
-		for _, h := range r.hosts {
-			program, _ := os.Readlink(fmt.Sprint("/proc/", r.process(h), "/exe")) // it is healthy, so it runs
-			list = append(list, strings.TrimPrefix(program, r.bin+"/"))
-		}
-		return list
-	}
 	roll := func(line, program string, faults ...fault) {
 		phase := line + " to " + program
 		r.mark(phase, pOneElection, pMixedServes)
 		// Half of the fleet goes first, so that the faults meet both builds.
 		r.insist(pRunAgain, "rollout %s --hosts %s", line, ids(shuffled(r, r.hosts...)[:2]))
 		for i, f := range shuffled(r, faults...) {
-			r.logf("the hosts run %v", builds())
+			r.logf("the hosts run %v", r.builds())
 			r.inject(phase, f, pick(r, r.hosts...), pMixedServes)
 			if i == 0 && line != "restart" {
 				victim := pick(r, r.hosts...)
@@ -123,7 +116,7 @@ func earlierBuild(r *run) {
 		op.finish(pRunAgain)
 		r.insist(pRunAgain, "rollout %s", line) // for a host that has slipped
 		r.heal()
-		if running := builds(); !slices.Equal(slices.Compact(slices.Clone(running)), []string{program}) {
+		if running := r.builds(); !slices.Equal(slices.Compact(slices.Clone(running)), []string{program}) {
 			r.broke([]promise{pRunAgain}, "after `rollout %s` the hosts run %v, and not %s", line, running, program)
 		}
 	}
@@ -147,6 +140,63 @@ func earlierBuild(r *run) {
 	r.insist(pRunAgain, "rollout commit --yes")
 	r.inject("committed", wiped, pick(r, r.hosts...), pMixedServes)
 	r.inject("committed", blackout, r.hosts[0], pMixedServes)
+}
+
+// builds returns the file that each host runs.
+func (r *run) builds() (list []string) {
+	for _, h := range r.hosts {
+		program, _ := os.Readlink(fmt.Sprint("/proc/", r.process(h), "/exe")) // it is healthy, so it runs
+		list = append(list, strings.TrimPrefix(program, r.bin+"/"))
+	}
+	return list
+}
+
+// earlierFleet has a fleet that the earlier build has founded, on one of its releases. It rolls to today's build of that
+// same release, which the supervisors list as v3, and back, forward again, and commits. Faults meet it with both builds running.
+func earlierFleet(program string) func(*run) {
+	return func(r *run) {
+		name, start := "v1", "v1"
+		if program == newProgram {
+			name, start = "v2", pick(r, "v2", "committed")
+		}
+		r.found(shape{groups: 4, start: start, lacksDoors: true, founder: earlier + newProgram, programs: []string{
+			r.install("v1", earlier+oldProgram, ""), r.install("v2", earlier+newProgram, ""), r.install("v3", program, ""), r.install("v4", newProgram, "")}})
+		r.ordinaryLoad(8)
+		allRun := func(program string) bool { return slices.Equal(slices.Compact(r.builds()), []string{program}) }
+		roll := func(line, to string) {
+			phase := line + " to " + to
+			r.mark(phase, pOneElection, pEarlierFleet, pMixedServes)
+			r.insist(pEarlierFleet, "rollout %s --hosts %s", line, ids(shuffled(r, r.hosts...)[:2]))
+			r.inject(phase, pick(r, blackout, allKilled, cut, paused), pick(r, r.hosts...), pEarlierFleet)
+			op := r.begin("rollout %s", line)
+			op.reach("restarting")
+			r.inject(phase, pick(r, killed, paused, unpowered), pick(r, r.hosts...), pEarlierFleet)
+			op.finish(pEarlierFleet)
+			r.insist(pEarlierFleet, "rollout %s", line) // for a host that has slipped
+			r.heal()
+			r.expect(pNamedBuilds, allRun(to), "after `rollout %s` the hosts run %v, and not %s", line, r.builds(), to)
+		}
+		roll("forward --to-release v3", program)
+
+		r.mark("back, after the old file has been replaced", pOneElection, pNamedBuilds)
+		r.install(name, program, "")
+		err := r.afloat("rollout back")
+		r.heal()
+		r.expect(pNamedBuilds, err != nil || allRun(earlier+program), "`rollout back` succeeded, and the hosts run %v", r.builds())
+		r.install(name, earlier+program, "")
+
+		roll("back", earlier+program)
+		roll("forward --to-release v3", program)
+		r.mark("commit", pOneElection, pEarlierFleet)
+		if program == oldProgram {
+			r.insist(pEarlierFleet, "rollout commit --yes")
+			r.insist(pEarlierFleet, "rollout forward --to-release v4 --to-backend pebble")
+		}
+		r.featuresFrom = min(r.featuresFrom, now())
+		r.insist(pEarlierFleet, "rollout commit --yes")
+		r.await("at level 2", func(s fleetStatus) bool { return s.Groups.MinLevel >= 2 }, pFeaturesWork)
+		r.inject("committed", blackout, r.hosts[0], pEarlierFleet)
+	}
 }
 
 // ledgerFull fills one of the ledger's disks, which its books share with the store, and then three. Hosts restart and lose power meanwhile.
