@@ -220,7 +220,7 @@ func goClient(r *run) {
 }
 
 // stockPipelines has go-redis and redis-py, with their default options, send long, large and wide pipelines beside the ordinary
-// load: to a fleet at rest, to one whose commits take as long as on separate machines, and through a planned rollout.
+// load: to a fleet at rest, to one whose commits take as long as on separate machines, through a planned rollout, and in the batches of level 3.
 func stockPipelines(r *run) {
 	r.found(shape{groups: 4, start: "v1"})
 	r.ordinaryLoad(1)
@@ -248,5 +248,9 @@ func stockPipelines(r *run) {
 	setRoundTrip := r.delay()
 	setRoundTrip(6 * time.Millisecond)
 	all("with a round trip of 6 ms", plan{1000, 1, 0})
+
+	r.featuresFrom = now()
+	r.insist(pRunAgain, "rollout commit --yes")
+	all("at level 3, with that round trip", plan{12000, 1, 0}, plan{1000, 1, 32000}, plan{3000, 1, 32000}, plan{20000, 2000, 0})
 	setRoundTrip(0)
 }
