@@ -151,6 +151,29 @@ func TestAReleaseThatHasStoppedReplicasIsRolledNoFurther(t *testing.T) {
 	})
 }
 
+// The plan was clear, since the bug strikes only once the run has begun.
+func TestAReleaseThatStopsReplicasDuringItsRolloutIsRolledNoFurther(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 5, 2, 5)
+		f.amend = func(kind *afloat.Kind) {
+			if f.restartCount() > 0 {
+				kind.New = func(afloat.GroupID) afloat.StateMachine { return new(chokingCounter) }
+			}
+		}
+		f.up("v1").awaitHealth()
+		err := f.newClient(ClientOptions{Patience: 3 * time.Second}).Forward(f.ctx, Rollout{OnEvent: func(e Event) {
+			if e.Phase == PhaseWave && e.Wave == 3 {
+				_, _ = f.agent(5).Host().Group(1).Propose(f.ctx, []byte("rare"))
+				f.awaitStatus("the bug has struck", func(st Status) bool { return st.Hosts[0].Replicas.Stopped+st.Hosts[1].Replicas.Stopped == 2 })
+			}
+		}})
+		if f.mustFail(err, nil, "host 3 cannot be spared", "has stopped its replica"); f.restartCount() != 2 {
+			t.Errorf("%d hosts were restarted on it, want 2", f.restartCount())
+		}
+	})
+}
+
 // Host 1 alone serves group 1, on the votes of the four replicas that have stopped.
 func TestGoingBackRestartsTheLastFitVoterOnlyOnceAnotherIsFit(t *testing.T) {
 	t.Parallel()

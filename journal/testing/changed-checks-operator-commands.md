@@ -12,3 +12,4 @@
 | `TestAHostThatWasDownWhenTheRolloutOpenedGoesBackToItsOwnStart` | the host returns while the run waits for it, not in the first wave | No wave begins while a host is down. It is still unseen when the ends are made. | the same assertions |
 | `TestARolloutNeverTakesASecondReplica` | unchanged, but now refused before the first wave | A blocked plan does not run. | `TestARolloutThatHasBegunTakesNoSecondReplicaEither` has the check before each restart. |
 | The test of words in a restart command, in `access_test.go` | passes a `Goal` | `runCommand` takes one. | the same assertions |
+| The planted bug `driver-spreads-a-faulty-release` | names another test | It survived `TestAReleaseThatHasStoppedReplicasIsRolledNoFurther`, which stays, and is now refused before the first wave. | `TestAReleaseThatStopsReplicasDuringItsRolloutIsRolledNoFurther` |
