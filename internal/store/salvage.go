@@ -33,6 +33,7 @@ func (s *Store) salvage(cause error) error {
 	if passes() {
 		return cause
 	}
+	s.log.Warn("the store is damaged, and is read for a salvage; that takes as long as reading it, and copying its log")
 	remains, err := s.openRemains(r.authority)
 	if err != nil {
 		return fmt.Errorf("%w. It cannot be salvaged: %v", cause, err)

@@ -322,7 +322,7 @@ func (c *Cluster) Down(ctx context.Context) error {
 	for _, h := range c.Hosts() {
 		// A folder whose store is gone or unreadable has no mark that could vouch for it.
 		err := afloat.ForgetMark(afloat.Config{Cluster: c.Spec().Name, ID: h.ID, Dir: h.Data})
-		if !errors.Is(err, afloat.ErrNotStore) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, afloat.ErrStoreDamaged) {
+		if !errors.Is(err, afloat.ErrNotStore) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, afloat.ErrStoreDamaged) && !errors.Is(err, afloat.ErrStoreTooOld) {
 			errs = append(errs, err)
 		}
 	}
