@@ -122,6 +122,11 @@ func (b *instance) load() error {
 	if err := b.checkValueFiles(); err != nil {
 		return err
 	}
+	if b.options.ReadOnly { // An opening for writing follows such a one.
+		if err := b.refuseLostKeys(); err != nil {
+			return err
+		}
+	}
 	it, err := b.db.NewIter(nil)
 	if err != nil {
 		return err
@@ -133,6 +138,18 @@ func (b *instance) load() error {
 	}
 	if closeErr := it.Close(); closeErr != nil {
 		return classify(closeErr)
+	}
+	return err
+}
+
+// refuseLostKeys fails if a table is damaged, and no duplicate can make it again. Every compaction of that table
+// would stop the instance, so the refusal has the store salvage it instead. Tables hold little more than keys.
+func (b *instance) refuseLostKeys() error {
+	paths, err := b.tables()
+	for _, path := range paths {
+		if _, err := b.readTable(path); err != nil && b.files.readDuplicate(b.options.FS, path) == nil {
+			return fmt.Errorf("%s has no sound duplicate: %w", filepath.Base(path), err)
+		}
 	}
 	return err
 }

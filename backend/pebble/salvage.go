@@ -2,6 +2,7 @@ package pebble
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ type salvager struct {
 	*instance
 	view  *tablesOnly
 	found salvage.Index[[]byte]
+	// damaged has the paths of the tables that fail a checksum, and have no duplicate.
+	damaged map[string]bool
 	// loose has the newest record under each state's key in any sound table, and looseCommits the highest count of commits in those.
 	loose        map[backend.GroupID]looseState
 	looseCommits uint64
@@ -46,7 +49,7 @@ func (s settings) salvage(o backend.Options) (backend.Remains, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &salvager{instance: newInstance(o, s, readings{}), view: view, loose: map[backend.GroupID]looseState{}}
+	v := &salvager{instance: newInstance(o, s, readings{}), view: view, damaged: map[string]bool{}, loose: map[backend.GroupID]looseState{}}
 	v.files.fs = view
 	remains, err := v.collect(s)
 	if err != nil {
@@ -103,12 +106,29 @@ func (v *salvager) collect(s settings) (backend.Remains, error) {
 func (v *salvager) inspectTable(path string) error {
 	content, err := v.readTable(path)
 	if errors.Is(err, backend.ErrDamaged) {
-		v.view.lost[path] = !v.files.replaced[path]
+		if v.damaged[path] = !v.files.replaced[path]; v.damaged[path] && !losesOnlyBlocksOfKeys(content) {
+			v.view.lost[path] = true
+		}
 		return nil
 	} else if err != nil {
 		return err
 	}
 	return v.collectLoose(content)
+}
+
+// losesOnlyBlocksOfKeys reports whether Pebble can still use a damaged table. A read then fails only if it needs a damaged block.
+func losesOnlyBlocksOfKeys(content []byte) bool {
+	table, err := sstable.NewMemReader(content, sstable.ReaderOptions{})
+	if err != nil {
+		return false
+	}
+	defer table.Close()
+	deletions, err := table.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	if deletions != nil {
+		deletions.Close()
+	}
+	_, indexErr := table.Layout()
+	return err == nil && indexErr == nil
 }
 
 // collectLoose reads the states and the commit keys in a sound table, or in none.
@@ -159,7 +179,8 @@ func (v *salvager) openTables(s settings) error {
 		for _, level := range v.db.DebugCurrentVersion().Levels { // SSTables fails if one is missing
 			for table := range level.All() {
 				path := filepath.Join(v.files.dir, table.TableBacking.DiskFileNum.String()+".sst")
-				if _, err := v.files.Stat(path); err != nil && !v.view.lost[path] {
+				spoilsStates := v.damaged[path] && table.Smallest().UserKey[0] < entryPrefix // All states are read at once.
+				if _, err := v.files.Stat(path); (err != nil || spoilsStates) && !v.view.lost[path] {
 					v.view.lost[path], again = true, true
 				}
 				v.view.needed = v.view.needed || v.view.lost[path]
@@ -201,14 +222,21 @@ func (v *salvager) collectTables(s settings) (whole bool, err error) {
 			if !whole && salvage.IsRecovered(&r.State) { // A lost table may have erased the entries of the history before.
 				continue
 			}
-			it.SetBounds(entryKey(group, r.Base.Index+1), endOfEntries(group))
-			for valid := it.First(); valid; valid = it.Next() {
-				v.found.Add(group, binary.BigEndian.Uint64(it.Key()[1+8:]), nil)
-			}
+			v.collectKeys(group, max(r.Base.Index, r.Snapshot.Index)+1)
 		}
 		return it.Close()
 	})
 	return whole, err
+}
+
+// collectKeys adds a group's entries in the tables, from an index on. It stops at a damaged block, and the log then has a hole.
+func (v *salvager) collectKeys(group backend.GroupID, first uint64) {
+	if it, err := v.db.NewIter(&pebble.IterOptions{LowerBound: entryKey(group, first), UpperBound: endOfEntries(group)}); err == nil {
+		for valid := it.First(); valid; valid = it.Next() {
+			v.found.Add(group, binary.BigEndian.Uint64(it.Key()[1+8:]), nil)
+		}
+		_ = it.Close()
+	}
 }
 
 // collectCommits goes on from the tables with the commits of the logs.

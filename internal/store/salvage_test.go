@@ -468,3 +468,26 @@ func TestASalvageJoinsNoTwoHistories(t *testing.T) {
 		}
 	}
 }
+
+// The table has rotted in one block of keys that no start would read. Every compaction of it would stop the host, at each start.
+func TestADamagedTableThatHasNoDuplicateCostsOnlyTheGroupsInItsBlock(t *testing.T) {
+	const groups = 8
+	c := newChronicle(t, 1, pebble.Driver())
+	for g := range backend.GroupID(groups) {
+		c.step(g + 1)
+		c.write(c.extend(g+1, 3000, 40))
+	}
+	c.must(c.authority.Backend.(backend.Flusher).Flush())
+	table := c.newestFile(filepath.Join(c.current().authority.dir("/data"), "db/*.sst"))
+	c.stopCleanly()
+	c.must(c.disk.Remove(filepath.Join(filepath.Dir(table), "CURRENT."+strings.TrimSuffix(filepath.Base(table), ".sst")+".dbtmp")))
+	c.must(garbleSector(c.disk, table, 1024))
+	c.open()
+	c.wantStanding(backend.Stale)
+	for g := range backend.GroupID(groups) {
+		got, err := c.authority.Replica(g + 1)
+		if c.must(err); (got.Last == c.replica(g+1).Last) != (g > 0) {
+			t.Errorf("group %d has %d of %d entries; only the first should have lost any", g+1, got.Last, c.replica(g+1).Last)
+		}
+	}
+}
