@@ -196,3 +196,28 @@ func TestAStreamOfArraysIsAnsweredThoughItPausesOnlyWithinCommands(t *testing.T)
 		_ = c.expect(":1").Close()
 	})
 }
+
+// redis-py 8 gives each write to its socket 5 s. Any other client that sends more than a connection may hold is only slowed down.
+func TestAPipelineBeyondTheMemoryIsReadBeforeRedisPyTimesOut(t *testing.T) {
+	const adds = 3000
+	for library, whole := range map[string]bool{"redis-py": false, "any": true} {
+		t.Run(library, func(t *testing.T) {
+			onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+				s.slowDown()
+				_, addr := openDoor(t, s.network, DoorOptions{Hosts: ClientOptions{Addrs: []string{s.topology.Hosts[1]}}, MaxBufferedBytes: 256 << 10})
+				c, began, sum := s.network.terminal(t, addr).named(library), time.Now(), 0
+				if c.send(slices.Repeat([]string{"INCR b" + strings.Repeat(" ", 3000)}, adds)...); !whole && time.Since(began) > 4*time.Second {
+					t.Errorf("it took %v to send", time.Since(began))
+				}
+				for range adds {
+					if line, _ := c.in.ReadString('\n'); line == fmt.Sprint(":", sum+1, "\r\n") {
+						sum++
+					} else if whole || !strings.HasPrefix(line, "-ERR ") {
+						t.Fatalf("after %d sums it read %q", sum, line)
+					}
+				}
+				s.terminal(1).send("INCRBY b 0").expect(fmt.Sprint(":", sum, "\r"))
+			})
+		})
+	}
+}

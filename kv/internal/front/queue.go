@@ -19,7 +19,7 @@ const (
 var (
 	// ReplyBusy refuses a command for want of memory, or because its group is overloaded.
 	ReplyBusy   = resp.Error("TRYAGAIN the host is overloaded, and did not run this attempt")
-	replyUnread = resp.Error("ERR not run: the pipeline is too large for the memory that its unread replies leave")
+	replyUnread = resp.Error("ERR not run: the pipeline is too large for the memory that a connection may hold")
 )
 
 // request is one command, from when it is read until its reply is written.
@@ -86,6 +86,7 @@ type queue struct {
 	lanes    lanes
 	closures closures
 	guard    guard
+	backlog  backlog
 
 	resting    bool // the reader waits for the first byte of a command
 	bulk       bool // the last input was a full packet or more
@@ -107,14 +108,17 @@ func (q *queue) full() bool {
 	return q.heldBytes > q.limits.connectionBytes() || q.heldBytes > resp.SmallBytes && !q.limits.hasRoom(q.heldBytes, 0)
 }
 
-// overflows reports whether only the client could make room, while it may be waiting to be read. One that tags its commands never is.
-func (q *queue) overflows() bool { return q.stuck && !q.lastTagged && q.full() }
+// overflows reports whether only the client could make room, while it may be waiting to be read, or whether room would come too late. One that tags its commands never is.
+func (q *queue) overflows() bool {
+	return (q.stuck || q.backlog.tooSlow()) && !q.lastTagged && q.full()
+}
 
 // waitForRoom is the backpressure on a client that sends faster than it is served. It reports whether the client is still there.
 func (q *queue) waitForRoom() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for !q.abandoned && q.full() && !q.overflows() {
+		q.backlog.waits(q.conn.Library)
 		q.startLater()
 		q.room.Wait()
 	}
@@ -130,9 +134,10 @@ func (q *queue) reserve(reserved, bytes int) bool {
 
 func (q *queue) awaitBytes(reserved, bytes int) bool {
 	for !q.limits.hasRoom(q.heldBytes+reserved, bytes) {
-		if q.owed == 0 || q.stuck || q.lastTagged || q.abandoned {
+		if q.owed == 0 || q.stuck || q.backlog.tooSlow() || q.lastTagged || q.abandoned {
 			return false
 		}
+		q.backlog.waits(q.conn.Library)
 		q.startLater()
 		q.room.Wait()
 	}
@@ -155,6 +160,7 @@ func (q *queue) inputArrived(n int, l library) {
 		q.notePiece(n)
 	}
 	if q.resting = false; n > 0 {
+		q.backlog.read(n)
 		q.bulk, q.closures.silence = n >= fullPacketBytes, 0
 	}
 }

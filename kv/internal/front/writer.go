@@ -121,7 +121,9 @@ func (q *queue) release(written []*request) {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.owed -= len(written)
+	if q.owed -= len(written); q.owed == 0 {
+		q.backlog = backlog{}
+	}
 	q.heldBytes -= freed
 	q.replyBytes -= freed
 	q.limits.heldBytes.Add(int64(-freed))
