@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/afloat-raft/afloat"
@@ -68,7 +69,7 @@ func serviceInMemory(t *testing.T) (*afloattest.Cluster, *Topology, map[afloat.H
 // Hosts are killed and cut off in turn, and the door is replaced, while the groups go from level 2 to 3.
 func TestEveryReplyThroughADoorIsRightWhileHostsDieAndFreeze(t *testing.T) {
 	t.Parallel()
-	testenv.Run(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		cluster, topology, servers := serviceInMemory(t)
 		ids := cluster.IDs()
 		d := newDoors(t, inMemory, DoorOptions{Hosts: ClientOptions{Addrs: slices.Collect(maps.Values(topology.Hosts))}})
@@ -131,7 +132,7 @@ func TestEveryReplyThroughADoorIsRightWhileHostsDieAndFreeze(t *testing.T) {
 // A group remembers 4,096 clients, and each door is one.
 func TestEachOf600DoorsWritesToAQuietGroupInOneRoundTrip(t *testing.T) {
 	t.Parallel()
-	testenv.Run(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		_, topology, servers := serviceInMemory(t)
 		var clients []*terminal
 		for range testenv.Sample(600) {

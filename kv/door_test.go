@@ -282,7 +282,7 @@ func TestAllDoorsNameOneMasterThatAcceptsConnections(t *testing.T) {
 		_, addr := openDoor(t, loopback, o)
 		c := redis.NewClient(&redis.Options{Addr: addr})
 		defer c.Close()
-		slots, err := c.ClusterSlots(t.Context()).Result()
+		slots, err := c.ClusterSlots(t.Context()).Result() //nolint:staticcheck // cluster clients still send it
 		if err != nil || len(slots) != 1 || slots[0].Start != 0 || slots[0].End != Slots-1 {
 			t.Fatalf("the slots are %+v, %v", slots, err)
 		}

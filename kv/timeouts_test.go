@@ -1,8 +1,10 @@
 package kv
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"slices"
@@ -217,6 +219,33 @@ func TestAPipelineBeyondTheMemoryIsReadBeforeRedisPyTimesOut(t *testing.T) {
 					}
 				}
 				s.terminal(1).send("INCRBY b 0").expect(fmt.Sprint(":", sum, "\r"))
+			})
+		})
+	}
+}
+
+// A pool keeps its connections for long, and each pipeline has its own time.
+func TestEachPipelineOfGoRedisHasItsOwnDeadlineWithAndWithoutTLS(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		t.Run(fmt.Sprint("TLS ", secure), func(t *testing.T) {
+			onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+				s.automatic.Store(true)
+				host, guest, _ := credentials(t, "")
+				o := DoorOptions{Hosts: ClientOptions{Addrs: []string{s.topology.Hosts[1]}}}
+				if secure {
+					o.TLS = host.OpenServerConfig()
+				}
+				_, addr := openDoor(t, s.network, o)
+				c := s.network.terminal(t, addr)
+				if secure {
+					stream := tls.Client(c.Conn, guest.ClientConfig())
+					c = &terminal{t, stream, bufio.NewReader(stream)}
+				}
+				c.named("go-redis")
+				for _, size := range []int{1, 1, 1, 3000, 3000, 3000, 1} {
+					c.send(slices.Repeat([]string{"INCR b"}, size)...).expect(slices.Repeat([]string{":"}, size)...)
+					time.Sleep(2 * time.Second)
+				}
 			})
 		})
 	}

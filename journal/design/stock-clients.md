@@ -1,5 +1,7 @@
 # Stock clients through transfers and rollouts
 
+**This no longer holds.** [The door](door.md) replaced it, and its code is at f88932a2.
+
 **Problem.** With no fault at all, ioredis counted `INCR`s twice, node-redis saw errors, and redis-py's pipelines failed. Our tests had used only go-redis and `redis-cli`.
 The sources that were read are ioredis 6.2.0, node-redis 6.4.0, redis-py 4.3.4 and go-redis 9.24.0.
 

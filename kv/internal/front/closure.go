@@ -100,7 +100,7 @@ func (q *queue) countPause() {
 	defer q.mu.Unlock()
 	cs := &q.closures
 	passed := min(time.Since(cs.lastTick), 8*tick)
-	if !q.resting {
+	if !q.resting || q.midRecord {
 		passed = 0
 	}
 	if cs.silence += passed; q.bulk {

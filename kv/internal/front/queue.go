@@ -89,6 +89,7 @@ type queue struct {
 	backlog  backlog
 
 	resting    bool // the reader waits for the first byte of a command
+	midRecord  bool // and a part of the TLS record that brings it has come
 	bulk       bool // the last input was a full packet or more
 	lastTagged bool
 	asking     bool // the backend has a CLUSTER command
@@ -147,7 +148,7 @@ func (q *queue) awaitBytes(reserved, bytes int) bool {
 // awaitInput is called when the reader has added all that it has read.
 func (q *queue) awaitInput(midCommand bool) {
 	q.mu.Lock()
-	q.resting = !midCommand
+	q.resting, q.midRecord = !midCommand, false
 	q.guard.awaitInput(midCommand)
 	q.startReady()
 }
@@ -169,7 +170,7 @@ func (q *queue) inputArrived(n int, l library) {
 func (q *queue) stir() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.resting = false
+	q.midRecord = true
 }
 
 // add takes a request, with its reply if that is known already.
