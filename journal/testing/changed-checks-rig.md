@@ -36,3 +36,8 @@ These failed with seed 501, at a load average of 160 to 235 on 32 cores, and wer
   so a door can only refuse the rest or run it twice. docs/kv.md says so, and issue 49's "no error" does not hold for them. The workload is the same. That one error is now counted, and allowed only for go-redis, over 40 commands, after 3 s, before the commit of level 3 has ended.
 - **They held every lone command to 5 s.** A Node client's callers share a connection, so such a command waited behind another caller's long pipeline, whose replies were arriving. Node clients send nothing again at a timeout. The limit now holds for go-redis's whole pipelines, which is more than before, and for redis-py's lone commands.
 - **Supervisors ignored SIGHUP,** since the rig had been started under `nohup`. The rig now resets that.
+
+This one failed with seed 504.
+
+- **`lost-sectors` took every group but one for untouched.** On flat, the batch with the lost sector had writes of three groups, and the export named just those. docs/storage.md counts them all as touched.
+  The clients now rest while that one entry is written. The check is the same: every write of every other group must be in the export.
