@@ -157,3 +157,51 @@ func TestAStaleRollbackGoesPastAnAuthorityThatItMayNotRead(t *testing.T) {
 		t.Error("the former authority is not kept")
 	}
 }
+
+// withAWrongBatchBeyondTheSums returns what is left at the moment when flat has synced a wrong entry, and has yet to read it back.
+// Other groups have taken all the room for sums, so only the batch's own note can show the fault. The rig's drivers are then plain flat.
+func withAWrongBatchBeyondTheSums(t *testing.T) (r *rig, w wreck, entry backend.Entry) {
+	r, mirror := wayBackSpied(t, nil)
+	r.options.AllowStale = false
+	for g := range backend.GroupID(maxTails) {
+		r.write(r.create(g+2, 1, 10))
+	}
+	if r.sequence%2 == 1 { // The authority goes first for odd numbers.
+		r.write(r.extend(2, 1, 1))
+	}
+	changeEntry(6, flipByte)(mirror)
+	mirror.before = func(call string) error {
+		if call != "Entries" {
+			return nil
+		}
+		r.must(r.follower.Backend.(spy).Backend.Sync())
+		if w.disk == nil {
+			w = r.wreckNow()
+		}
+		return syscall.ENOMEM
+	}
+	u := r.extend(1, 1, 64)
+	r.write(u)
+	r.options.Drivers = drivers("flat", "twin")
+	return r, w, u.Entries[0]
+}
+
+func TestANoteAloneShowsAWrongLastBatch(t *testing.T) {
+	t.Run("after a kill", func(t *testing.T) {
+		r, w, _ := withAWrongBatchBeyondTheSums(t)
+		r.wantErr(Rollback(r.after(w).oldRelease(), "flat"), ErrStale)
+		again := r.after(w)
+		again.open()
+		again.wantAttached(false)
+	})
+	t.Run("after a power loss", func(t *testing.T) {
+		r, w, _ := withAWrongBatchBeyondTheSums(t)
+		r.wantErr(Rollback(r.withoutPower(w, 1).oldRelease(), "flat"), ErrStale)
+	})
+	t.Run("where it would stand in for damage", func(t *testing.T) {
+		r, _, entry := withAWrongBatchBeyondTheSums(t)
+		r.rotInAuthority(entry.Data)
+		r.reboot()
+		r.wantErr(Rollback(r.toolWithClock(), "flat"), ErrStale)
+	})
+}

@@ -10,3 +10,5 @@
 | `TestAVerificationReportsABitThatAStartWillPutRight` | For Pebble the bit is in `INSTANCE`, and not in the manifest. It is in byte 26, since that file has 28. | No assertion changed. |
 | `TestAnyBitOfSTOREIsMended` | It passes the record's SHA-256. | No assertion changed. |
 | `TestTheBytesOnDiskAreFrozen` of flat | The sample has seals. | The fixtures of ea7e7c7 and f88932a2 keep logs without them. |
+| the planted bugs `dual-last-batch-unchecked`, `dual-unread-batch-stands-in` and `dual-witness-without-a-note` | They name `TestANoteAloneShowsAWrongLastBatch`. Their former tests stay, unchanged. | The mirror's sums now catch the same fault, so those tests passed with the bugs. The new one has the fault in a group that has no sum. |
+| the planted bug `switch-believes-a-read-back` | It also ignores the sums. | For the same reason. |
