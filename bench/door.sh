@@ -4,8 +4,9 @@
 #
 # Usage: door.sh CHECKOUT [HOSTS [FIRST_PORT]]
 #
-# With one host, the default, no client is redirected, so a build without doors is measured at its best. With more, the client is
-# a cluster client. Stores are made under $TMPDIR, with real syncs. Each run prints one line, and checks the counter that it added to.
+# With one host, the default, no client is redirected, so a build without doors is measured at its best. With more, it is a cluster
+# client if it is shown several masters. Stores are made under $TMPDIR, with real syncs. The script prints one line for each kind of
+# host, with the Go client's median latency last. It exits with 1 if the counter is not 12,000.
 set -euo pipefail
 afloat=$(realpath "$1")/bin/afloat hosts=${2:-1} base=${3:-28500}
 limit=${LIMIT:-60} # seconds for one measurement
@@ -13,15 +14,17 @@ work=$(mktemp -d) runtime=$(mktemp -d /dev/shm/afloat-door.XXXXXX) bare=()
 port=$((base + 1)) cluster=$work/fleet/cluster.json
 
 finish() {
-	[ ${#bare[@]} = 0 ] || kill -9 "${bare[@]}" 2>/dev/null || true
+	[ ${#bare[@]} = 0 ] || kill -USR2 "${bare[@]}" 2>/dev/null || true # they stop without handing over
 	wait 2>/dev/null || true
 	"$afloat" local down --dir "$work/fleet" >/dev/null || true
 	rm -rf "$work" "$runtime"
 }
 trap finish EXIT
 
-# rate prints redis-benchmark's commands a second.
-rate() { timeout "$limit" redis-benchmark -p $port --csv "$@" 2>/dev/null | awk -F'"' 'END { printf "%.0f", $4 }'; }
+# rate prints redis-benchmark's commands a second, or "none" if it gave up or ran out of time.
+rate() {
+	{ timeout "$limit" redis-benchmark -p $port --csv "$@" 2>/dev/null || true; } | awk -F'"' 'END { if ($4 + 0 > 0) printf "%.0f", $4; else printf "none" }'
+}
 
 # leader prints the port that a cluster client would use for a key, for redis-benchmark follows no redirect.
 leader() {
@@ -37,7 +40,7 @@ measure() {
 	rate "${set[@]}" -c 50 -n 20000 >/dev/null # connections, and the first write to each group
 	printf '%s: ' "$1"
 	printf 'set_c50_P1=%s ' "$(rate "${set[@]}" -c 50 -P 1 -n 150000)"
-	printf 'set_c1_P1=%s ' "$(rate "${set[@]}" -c $((${#mode[@]} ? hosts : 1)) -P 1 -n 3000)"
+	[ "$hosts" != 1 ] || printf 'set_c1_P1=%s ' "$(rate "${set[@]}" -c 1 -P 1 -n 3000)" # a cluster client needs one for each host
 	printf 'set_c50_P16=%s ' "$(rate "${set[@]}" -c 50 -P 16 -n 200000)"
 	printf 'set_c50_P200=%s ' "$(rate "${set[@]}" -c 50 -P 200 -n 200000)"
 	at=$(leader "$key")
