@@ -38,3 +38,28 @@ Splitting the store's sweeps into parallel subtests was written and dropped. The
 
 `.ci/lanes` pins each part of `make test-ci` to at least eight cores of its own. A machine of 32 cores then works like four of eight, and one of two runs the parts in turn.
 The lanes share the disk. So the tests of open bugs, some of which fill it, run earlier, beside the sweeps and the linters.
+
+## Figures
+
+All are from 11 cores of a shared 32-core VM at a load average of 25 to 300. So only processor time means much, and **the aims for elapsed time were not measured**.
+
+| run | processor s | elapsed | outcome |
+|---|---|---|---|
+| `make test`, three times, with some compiling | 946, 922, 979 | 5 to 9 min | The first passed. The others stopped at a real fault of the commit each, before `test/e2e`: a planted bug that no longer applied, and a test in `lobby`. |
+| `fleet` and `test/scenario` on the fake clock, seven and six times more | about 200 and 130 | from 44 and 51 s | all passed |
+| the same on the real clock, once each | | 349 and 176 s | passed |
+| `make ci-scenarios` | 316 | 5 min | One test failed, as told below. |
+| `make ci-clients` | 3,196 | 15 min | passed |
+| `make known-failures` | 489 | 3 min | all 58 ended within the limit |
+
+The aim of 700 processor seconds is missed. Over two fifths of the time is the kernel's. In a profile of the scenarios, 36 s of 123 went to creating each new store's spare files on ext4.
+
+**The gate.** The commands that `make -n` prints were expanded into pairs of a test's name and whether it has the race detector. On one tree the old `make test` gave 2,753 pairs, and the parts of `make test-ci` 2,757, among them all of the old ones.
+
+**Planted bugs.** 58 name a test in those two packages, and 56 were caught on the fake clock. One named a test that had been renamed, so a check now looks for that; it is caught under the new name.
+The other survived on both clocks, since a new check before a rollout hid it. It has a new test.
+
+**Addresses.** Two runs of `make test` in a network namespace that counted TCP and UDP packets over IPv4 to anywhere beyond loopback counted none. Neither got as far as `test/e2e`.
+
+**A failure by chance, on the real clock.** `TestOverloadOfSeveralShardsFinishesWhatItAdmitsUnlessEachWriteTakesATimeout` once had a write of 900 KiB with an unknown outcome, at a load average of about 130.
+Its slowest write takes 4.40 s on the fake clock, and 4.47 s on the real one both before and after this work, against a timeout of 5 s. So a stall of half a second would fail it. Nothing was changed.
