@@ -50,6 +50,7 @@ All are from 11 cores of a shared 32-core VM at a load average of 25 to 300. So 
 | the same on the real clock, once each | | 349 and 176 s | passed |
 | `make ci-scenarios` | 316 | 5 min | One test failed, as told below. |
 | `make ci-clients` | 3,196 | 15 min | passed |
+| `make ci-fleet-0` | 264 | 4 min | passed |
 | `make known-failures` | 489 | 3 min | all 58 ended within the limit |
 
 The aim of 700 processor seconds is missed. Over two fifths of the time is the kernel's. In a profile of the scenarios, 36 s of 123 went to creating each new store's spare files on ext4.
