@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -126,5 +127,77 @@ func TestABatchMayNotReachIntoAnotherSlot(t *testing.T) {
 		"\x07\x01b": "-ERR syntax", "\x09\x01b": "-ERR syntax", "\x01\x05b": "-ERR syntax",
 	} {
 		s.terminal(1).send("*3", "$5", "BATCH", "$1", "b", fmt.Sprint("$", len(entry)), entry).expect(want)
+	}
+}
+
+// A group keeps only so many results, and a batch whose result is gone ends in doubt if its host fails.
+func TestADoorBoundsTheResultsThatAGroupMustKeepForIt(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		const slots, pairs = 150, 60
+		s.topology.Groups = s.topology.Groups[:1]
+		_, c := s.batching()
+		for i := range slots {
+			s.machine.table.set(fmt.Appendf(nil, "{%d}v", i), bytes.Repeat([]byte("x"), 400))
+			c.send(slices.Repeat([]string{fmt.Sprintf("INCR {%d}n", i), fmt.Sprintf("GET {%d}v", i)}, pairs)...)
+		}
+		time.Sleep(10 * time.Millisecond)
+		var held []asked
+		for len(s.asked) > 0 {
+			held = append(held, s.next())
+		}
+		s.automatic.Store(true)
+		kept := 0
+		for _, a := range held {
+			s.mu.Lock()
+			result := s.machine.apply(afloat.Command{Data: a.Command, Level: LevelBatch})
+			s.mu.Unlock()
+			kept += len(result)
+			a.answer(string(result))
+		}
+		if kept > 1<<20 || kept < 1<<19 {
+			t.Errorf("the %d requests that were under way at once had %d bytes of results", len(held), kept)
+		}
+		for i := range slots * pairs {
+			c.expect(fmt.Sprint(":", i%pairs+1, "\r"), "$400", "xxx")
+		}
+	})
+}
+
+// Such a host holds no replica of a group at level 3, but a topology that is out of date can lead to it.
+func TestABatchThatMeetsAHostOfAnOlderBuildGoesElsewhere(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		_, c := s.batching()
+		c.send("INCR b", "INCR b")
+		first := s.next()
+		first.answer("-ERR the form is ONCE client seq done after, then a write; client and seq count from 1\r\n")
+		second := s.next()
+		if s.run(second); second.host == first.host {
+			t.Errorf("it went to host %d again", first.host)
+		}
+		c.expect(":1", ":2")
+	})
+}
+
+// What a batch does not run is logged again with the next.
+func TestReadsOfLargeValuesDoNotFillTheLog(t *testing.T) {
+	set := "SET {b}w " + strings.Repeat("x", 400)
+	for name, round := range map[string][]string{"reads": {"GET {b}1", "GET {b}2"}, "mixed": {set, "GET {b}1"}, "uneven": {set, "GET {b}none", set, "GET {b}1"}} {
+		t.Run(name, func(t *testing.T) {
+			onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+				door, c := s.batching()
+				s.automatic.Store(true)
+				for _, key := range []string{"{b}1", "{b}2"} {
+					s.machine.table.set([]byte(key), bytes.Repeat([]byte("x"), 40<<10))
+				}
+				pipeline := slices.Repeat(round, 1000/len(round))
+				c.send(pipeline...)
+				for _, sent := range pipeline {
+					c.expect(map[string][]string{set: {"+OK"}, "GET {b}none": {"$-1"}, "GET {b}1": {"$40960", "x"}, "GET {b}2": {"$40960", "x"}}[sent]...)
+				}
+				if stats := door.Stats(); stats.BatchedCommands > 3*uint64(len(pipeline)) || name == "reads" && stats.Batches > 5 {
+					t.Errorf("%d commands were logged, in %d batches", stats.BatchedCommands, stats.Batches)
+				}
+			})
+		})
 	}
 }

@@ -109,6 +109,7 @@ func TestASlotOpensAgainForAClientThatKeepsSending(t *testing.T) {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
 				c := s.failPipeline(s.terminal(1)).expect("-DISKFULL", behindFailure)
+				c.named("ioredis") // No reply is withheld from it.
 				for began, line := time.Now(), ""; line != "+OK\r\n"; time.Sleep(20 * time.Millisecond) {
 					if line, _ = c.send("SET b "+strings.Repeat("x", size), "PING").in.ReadString('\n'); time.Since(began) > 6*time.Second {
 						t.Fatalf("it still gets %q", line)
@@ -139,4 +140,18 @@ func TestAfterFailuresInMoreSlotsThanAreTrackedEverySlotIsClosedUntilTheLastIsTo
 		time.Sleep(2 * time.Second)
 		c.send("INCR b").expect(":1")
 	})
+}
+
+// The client sends each pipeline as soon as it has the last one's replies.
+func TestOnlyOneMorePipelineFailsBehindAFailure(t *testing.T) {
+	for _, library := range []string{"go-redis", "redis-py"} {
+		t.Run(library, func(t *testing.T) {
+			onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
+				c := s.failPipeline(s.terminal(1).named(library)).expect("-DISKFULL", behindFailure)
+				pipeline := append(slices.Repeat([]string{"INCR b"}, 200), "SET a 1")
+				c.send(pipeline...).expect(slices.Repeat([]string{behindFailure}, 200)...).expect("+OK")
+				c.send(pipeline...).expect(":1\r")
+			})
+		})
+	}
 }

@@ -110,7 +110,7 @@ func TestTheStateOfAConnectionKeepsItsGoldenBytes(t *testing.T) {
 
 func TestAHandoverWaitsForRepliesForTheRestOfACommandAndForAClosedSlot(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
-		d := s.doors(DoorOptions{})
+		d := s.doors(DoorOptions{Hosts: ClientOptions{Patience: time.Hour}}) // The stage would run a second attempt too.
 		waiting := d.terminal().send("INCR a")
 		slow := s.next()
 		failed := s.failPipeline(d.terminal()).expect("-DISKFULL", behindFailure)

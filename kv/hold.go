@@ -13,6 +13,9 @@ import (
 const (
 	// writeWindow is how far a write's number may be ahead of the oldest call's. It is half of what a group remembers of one client.
 	writeWindow = 8192
+	// A batch skips a number for every so many bytes that its result can have. So the window also bounds the results that a group
+	// must keep for this client to 1 MiB. A group keeps 8 MiB for all, and a retry whose result is gone cannot be answered.
+	resultBytesPerNumber = 128
 	// freshFor is how long the group's index is taken for a recent one. For an older one to
 	// be of no use, 4,096 other clients must have written to the group since.
 	freshFor = time.Second

@@ -106,10 +106,6 @@ func (m *machine) apply(cmd afloat.Command) []byte {
 	return replyMalformed
 }
 
-// maxBatchResultBytes bounds the values in a batch's result, which its group keeps for a retry.
-// Replicas must agree on it, so it can change only with a level.
-const maxBatchResultBytes = 32 << 10
-
 // applyBatch runs entries in order. It stops behind the first error, and ahead of a read whose value does not fit.
 func (m *machine) applyBatch(level uint16, entries [][]byte) []byte {
 	replies := []byte{command.Batch}
@@ -117,7 +113,7 @@ func (m *machine) applyBatch(level uint16, entries [][]byte) []byte {
 		var reply []byte
 		switch op, args := command.Split(entry, make([][]byte, 0, 4)); {
 		case op == command.Get && len(args) == 1:
-			if value, _ := m.table.get(args[0]); len(replies)+len(value) > maxBatchResultBytes {
+			if value, _ := m.table.get(args[0]); len(replies)+len(value) > command.BatchValueBytes(len(entries)) {
 				return command.BatchResult(replies)
 			}
 			reply = m.get(args[0])

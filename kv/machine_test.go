@@ -114,7 +114,7 @@ func TestABatchStopsAheadOfAValueThatDoesNotFitItsResult(t *testing.T) {
 	t.Parallel()
 	m, key := Kind(LevelBatch).New(1).(*machine), []byte("a")
 	get := command.Entry(command.Get, key)
-	batch := command.Entry(command.Batch, key, command.Entry(command.Set, key, make([]byte, 20<<10)), get, get, command.Entry(command.Del, key))
+	batch := command.Entry(command.Batch, key, command.Entry(command.Set, key, make([]byte, 600)), get, get, command.Entry(command.Del, key))
 	if replies := command.BatchReplies(m.apply(afloat.Command{Data: batch, Level: 3})); len(replies) != 2 || bytes.Equal(m.get(key), resp.Nil) {
 		t.Errorf("%d commands ran", len(replies))
 	}

@@ -26,6 +26,8 @@ type Op struct {
 	words   []string
 	invalid error
 
+	// skips is how many request numbers are left out before its own: see resultBytesPerNumber.
+	skips uint64
 	// own is the request id that a door's client has given. The Client then neither numbers the write nor holds it.
 	own afloat.RequestID
 	// heard, if set, is given each answer as it comes.
@@ -97,7 +99,11 @@ func newOp(code byte, key string, rest ...[]byte) Op {
 
 // opOf returns the operation for an entry that is well formed.
 func opOf(slot int, entry []byte) Op {
-	return Op{slot: slot, entry: entry, write: entry[0] != command.Get, alwaysOK: entry[0] == command.Set || entry[0] == command.MSet}
+	op := Op{slot: slot, entry: entry, write: entry[0] != command.Get, alwaysOK: entry[0] == command.Set || entry[0] == command.MSet}
+	if entry[0] == command.Batch {
+		op.skips = uint64(command.MaxBatchResultBytes(entry) / resultBytesPerNumber)
+	}
+	return op
 }
 
 // appendTagged appends the command, with its request id if it has one.

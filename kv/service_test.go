@@ -148,8 +148,8 @@ func TestMSetIsRefusedWholeUntilLevel2(t *testing.T) {
 	}
 }
 
+// All its rounds share one time limit, so it does not share the cores with other tests.
 func TestEveryAddCountsOnceWhileHostsStopPlannedAndUnplanned(t *testing.T) {
-	t.Parallel()
 	s := newService(t, ServerOptions{})
 	c, ctx := s.dial(ClientOptions{}), s.context()
 	var adds atomic.Int64

@@ -242,10 +242,30 @@ func TestEachPipelineOfGoRedisHasItsOwnDeadlineWithAndWithoutTLS(t *testing.T) {
 					c = &terminal{t, stream, bufio.NewReader(stream)}
 				}
 				c.named("go-redis")
-				for _, size := range []int{1, 1, 1, 3000, 3000, 3000, 1} {
+				for _, size := range []int{1, 1, 1, 2900, 2900, 2900, 1} {
 					c.send(slices.Repeat([]string{"INCR b"}, size)...).expect(slices.Repeat([]string{":"}, size)...)
 					time.Sleep(2 * time.Second)
 				}
+			})
+		})
+	}
+}
+
+// The client's machine has taken the replies, so only its close shows that it timed out. The door may notice that late.
+func TestARepeatThatOvertakesItsCloseIsNotRunButAnotherCallersPipelineIs(t *testing.T) {
+	for want, closes := range map[string]bool{"-UNKNOWN": true, ":2": false} {
+		t.Run(want, func(t *testing.T) {
+			onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+				s.automatic.Store(true)
+				s.machine.table.set([]byte(keyOne), bytes.Repeat([]byte("x"), 8<<10))
+				_, addr := s.door()
+				first := s.network.terminal(t, addr).named("go-redis").send("INCR a", "GET b")
+				time.Sleep(5 * time.Second)
+				second := s.network.terminal(t, addr).named("go-redis").send("INCR a", "GET b")
+				if time.Sleep(100 * time.Millisecond); closes {
+					_ = first.Close()
+				}
+				second.expect(want)
 			})
 		})
 	}

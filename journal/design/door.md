@@ -54,6 +54,13 @@ The price is one coincidence. If the group has forgotten the door, and the write
 A door learns of level 3 from an empty batch. Simply trying a real one looked cheaper, but is wrong: if one attempt is lost with its host and the next is refused for the level, its commands end in doubt although a quorum was there.
 A batch whose result was lost is `UNKNOWN` for every command, since nobody knows where it stopped.
 
+At first any batch could return 32 KiB of values. An attack with 2,400 batches of an `INCR` and a `GET` of 20 KB overran the 8 MiB of results that a group keeps, and after one host's death thousands of writes ended
+in doubt. Now a batch returns 256 bytes of values for each command, and takes request numbers in proportion to its largest result. The client's window of numbers so bounds a door's results in a group to 1 MiB.
+More than four to eight doors that each fill that window in one group can still overrun it.
+
+The same attack found that a batch which stops at a large value had its whole tail logged again, and again: 1,000 `GET`s of 40 KB in one slot took 14 s and 993 entries, where f88932a2 took 0.4 s and none.
+A batch now ends ahead of a read that is not expected to fit, and one that stops early limits the next to twice what it ran.
+
 A fleet that f88932a2 had committed could not be raised at all. `rollout commit` only finished the last commit, and the directory took a second one to the same goal for a repetition. Changing that rule would have
 made old and new builds apply one entry differently. So the driver opens a rollout from the goal to itself, and commits that.
 
@@ -63,7 +70,8 @@ The old guard knew a repeated pipeline by a digest of all of it, which it had be
 which is less exact. To make up for it, it is armed only on evidence: replies still in the kernel after 4.5 s, or a connection that ends late with replies owed. A lone small write is never refused.
 Counting one refusal for each recorded write was considered, and dropped: another caller's equal write could use it up, and the repeat would then run.
 
-The first version dropped the look at the kernel's queue, and relied on seeing the close. The end-to-end test showed that the repeat can come first.
+The first version dropped the look at the kernel's queue, and relied on seeing the close. The end-to-end test showed that the repeat can come first. With that look back, it still came first once, on a loaded machine
+whose kernel had taken the replies. So large replies that seem to have arrived now make a suspicion, and a matching write waits up to 250 ms for the first connection to end.
 
 ## A stop
 

@@ -47,7 +47,7 @@ In their place: `TestEveryReplyThroughADoorIsRightWhileHostsDieAndFreeze`, `Test
 | `TestAfterFailuresInMoreSlots...`, `TestClosuresBeyondTheTable...`, `TestAFailureForGoodIsNotForgotten...` | `TestAfterFailuresInMoreSlotsThanAreTrackedEverySlotIsClosedUntilTheLastIsTold`. Its planted bug is now `full-closures-close-nothing-more`, since the old one only crashes the new code. |
 | `TestGoRedisIsAnsweredBeforeItTimesOut...`, `TestAThousandPipelinedIncrements...` | `TestAClientIsAnsweredBeforeItTimesOut...` and `TestALongPipelineIsCutShortOnly...`, for three libraries |
 | `TestTheHeadOfAPipelineThatRanEarly...`, `TestAPipelineThatRanInTwoParts...` | Same names. **Weaker in one way:** the guard knows a pipeline by its first write, so a different pipeline with that write is refused too, and reads ahead of the write run again. |
-| `TestAReadThatWasPutOff...`, `TestNoReplyIsWithheld...` | `TestReadsThatWerePutOffDoNotStopTheReaderOrLoseTheirPlace`. No reply is withheld for a slot's sake any more. |
+| `TestAReadThatWasPutOff...`, `TestNoReplyIsWithheld...` | `TestReadsThatWerePutOffDoNotStopTheReaderOrLoseTheirPlace`. A reply is now withheld for 2 s at most, so the reader and the writer cannot wait for each other. |
 | `TestReadsWhoseRepliesExceedTheMemory...` | Reads different keys, since reads of one key now share a reply, and waits for an eighth of the budget, where replies now stop. The upper bound is the same. |
 | `TestAHostThatKnowsNoGroups...` (two), `TestAClientThatWaitsForEachReplyMayDelete...`, `TestTheEndOfInputBehindALoneCommand...` | `...SaysClusterDownOnlyToATaggedCommand`, `TestAFullDiskRefusesAWriteForGood...`, `TestAClientThatHalfCloses...` |
 | `TestAPipelineWaits...` (two), `TestGoRedisRunsEachCommandOfAPipelineOnce...` | A door retries an overloaded group until the deadline: `TestADoorRetriesUnderOneRequestID...`. A host's own server refuses at once. |

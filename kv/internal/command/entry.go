@@ -106,6 +106,22 @@ func Words(entry []byte, args [][]byte) (name string, _ [][]byte) {
 
 var wordNX, wordIfEq = []byte("NX"), []byte("IFEQ")
 
+// BatchValueBytes bounds the replies up to the last value in the result of a batch of n entries. Its group keeps
+// that result for a retry, in little memory. Replicas must agree on the bound, so it can change only with a level.
+func BatchValueBytes(n int) int { return min(256*n, 32<<10) }
+
+// MaxBatchResultBytes returns about the most that the result of a batch can have.
+func MaxBatchResultBytes(batch []byte) int {
+	const longestNumber = len("\x17:-9223372036854775808\r\n")
+	_, args := Split(batch, nil)
+	entries := args[1:]
+	size := longestNumber * len(entries)
+	if slices.ContainsFunc(entries, func(entry []byte) bool { return entry[0] == Get }) {
+		size += BatchValueBytes(len(entries))
+	}
+	return size
+}
+
 // BatchReplies splits the result of a batch into the replies of the commands that ran. That
 // result is a bulk string in the form of an entry, whose arguments are the replies.
 func BatchReplies(result []byte) [][]byte {

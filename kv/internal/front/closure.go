@@ -37,7 +37,9 @@ type closures struct {
 	bySlot   map[int]*closure
 	ticker   *time.Timer // set while it runs
 	lastTick time.Time
-	silence  time.Duration // the present pause, as far as it has come since a failure was last told
+	// holdUntil is the latest time until which the connection's last reply is kept back: see withholds.
+	holdUntil time.Time
+	silence   time.Duration // the present pause, as far as it has come since a failure was last told
 }
 
 // behind returns the reply to the commands behind a failure.
@@ -50,16 +52,26 @@ func behind(failure []byte) []byte {
 }
 
 // refusal returns the reply to a command for a closed slot, or nil.
-func (cs *closures) refusal(slot int) []byte {
+func (cs *closures) refusal(r *request) []byte {
 	if len(cs.bySlot) == 0 {
 		return nil
 	}
-	for _, slot := range [...]int{command.AnySlot, slot} {
+	for _, slot := range [...]int{command.AnySlot, r.Slot} {
 		if c := cs.bySlot[slot]; c != nil {
+			if c.untold == 0 && !r.library.shared() {
+				cs.holdUntil = r.arrived.Add(2 * closedFor)
+			}
 			return c.reply
 		}
 	}
 	return nil
+}
+
+// withholds reports whether r's reply must wait. A command that is refused after the failure was told may be of the client's next
+// pipeline. Such a client is silent while it lacks its last reply, which opens the slot. So only one more of its pipelines fails.
+func (q *queue) withholds(r *request) bool {
+	cs := &q.closures
+	return cs.ticker != nil && r == q.last && !q.ended && time.Now().Before(cs.holdUntil)
 }
 
 // close notes that r has failed.
@@ -110,6 +122,7 @@ func (q *queue) countPause() {
 		c.paused += passed
 		return c.untold == 0 && max(c.paused, cs.silence) >= closedFor
 	})
+	q.work.Signal() // A reply may have been withheld.
 	if cs.lastTick = time.Now(); len(cs.bySlot) == 0 || q.ended {
 		cs.ticker = nil
 		return

@@ -124,13 +124,13 @@ func (c *conn) serve() {
 	c.reading.Store(true)
 	err := c.readCommands()
 	c.reading.Store(false)
-	close(c.readerEnded)
 	if errors.Is(err, resp.ErrProtocol) {
 		c.queue.add(&request{reply: resp.Error("ERR " + err.Error())})
 	}
 	// A script may close its side behind its last command, and wait for the replies.
 	ended := errors.Is(err, io.EOF) && !c.midCommand
 	c.queue.end(c.Library, ended, err != nil && !ended && !errors.Is(err, resp.ErrProtocol) && !errors.Is(err, errMoved))
+	close(c.readerEnded)
 	writer.Wait()
 	if !errors.Is(err, errMoved) {
 		c.linger()

@@ -2,11 +2,8 @@ package front
 
 import (
 	"hash/maphash"
-	"maps"
 	"net"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/afloat-raft/afloat/kv/internal/command"
@@ -24,10 +21,12 @@ const (
 	reviewAfter = goRedisTimeout - 500*time.Millisecond
 	// slowTime is how long a pipeline must have taken, for a broken connection to be put down to that timeout.
 	slowTime = 2 * time.Second
+	// closeTime is how long a close may be noticed after the attempt that the client sent behind it.
+	closeTime = 250 * time.Millisecond
 	// slowReplyBytes is the least that a link is believed to need so long for.
 	slowReplyBytes = 4 << 10
-	// repeatTime is how long a pipeline is expected again, and maxRepeats how many are.
-	repeatTime, maxRepeats = 4 * goRedisTimeout, 10_000
+	// repeatTime is how long a pipeline is expected again.
+	repeatTime = 4 * goRedisTimeout
 	// maxPieces bounds what a connection remembers of one pipeline.
 	maxPieces = 256
 )
@@ -86,8 +85,12 @@ func (q *queue) reviewReplies() {
 	inKernel := ok && unacknowledged(tcp)
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if (inKernel || q.stuck) && time.Since(q.guard.latest().began) >= reviewAfter {
-		q.expectRepeat()
+	switch {
+	case time.Since(q.guard.latest().began) < reviewAfter || q.ended:
+	case inKernel || q.stuck:
+		q.expectRepeat(nil)
+	default: // They may be waiting in a proxy, or in that machine's kernel. Only a close would show it.
+		q.expectRepeat(q.conn.readerEnded)
 	}
 }
 
@@ -126,7 +129,17 @@ func (q *queue) guardAgainstRepeat(r *request) []byte {
 	if p.digest == 0 {
 		p.digest = digest
 	}
-	if !repeats.expected(digest) {
+	e, found := repeats.lookup(digest)
+	switch {
+	case !found || e.ifEnded == nil:
+	case e.ifEnded == q.conn.readerEnded: // A client that timed out would not use this connection again.
+		found = false
+	default:
+		q.mu.Unlock()
+		found = repeats.confirm(digest, e)
+		q.mu.Lock()
+	}
+	if !found {
 		return nil
 	}
 	r.Slot = command.AnySlot
@@ -152,51 +165,14 @@ func (q *queue) reviewEnd(broken bool) {
 	// A proxy may have taken the replies, and then closes the connection as if all were well.
 	timedOut := replyBytes >= slowReplyBytes && answerWithin < age && age < goRedisTimeout+slowTime
 	if timedOut || waited > slowTime || (broken || q.owed > 0) && slowTime < age && age < repeatTime {
-		q.expectRepeat()
+		q.expectRepeat(nil)
 	}
 }
 
-func (q *queue) expectRepeat() {
+func (q *queue) expectRepeat(ifEnded <-chan struct{}) {
 	for _, p := range q.guard.pieces {
 		if p.digest != 0 && time.Since(p.began) < repeatTime {
-			q.conn.front.repeats.expect(p.digest)
+			q.conn.front.repeats.expect(p.digest, ifEnded)
 		}
 	}
-}
-
-// repeats holds the digests of the writes that are expected again, and until when.
-type repeats struct {
-	mu    sync.Mutex
-	until map[uint64]time.Time
-	last  atomic.Pointer[time.Time] // the latest of those times, which spares most commands the lock
-}
-
-func (r *repeats) none() bool {
-	last := r.last.Load()
-	return last == nil || time.Now().After(*last)
-}
-
-func (r *repeats) expect(digest uint64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	now := time.Now()
-	if r.none() {
-		r.until = map[uint64]time.Time{}
-	} else if len(r.until) >= maxRepeats {
-		maps.DeleteFunc(r.until, func(_ uint64, until time.Time) bool { return until.Before(now) })
-	}
-	if until := now.Add(repeatTime); len(r.until) < maxRepeats {
-		r.until[digest] = until
-		r.last.Store(&until)
-	}
-}
-
-// expected stays true for a while, since several callers may have sent the same pipeline.
-func (r *repeats) expected(digest uint64) bool {
-	if r.none() {
-		return false
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return time.Now().Before(r.until[digest])
 }

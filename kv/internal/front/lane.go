@@ -38,6 +38,8 @@ type lane struct {
 	flying, listed bool
 	// single keeps the next command out of a batch. A full disk refuses a batch, but may take a DEL.
 	single bool
+	// limit, unless 0, bounds the next batch once one has stopped early, since what a batch does not run is logged again.
+	limit int
 	// putOff says that there was no room for the reply to the first command, a read. It is read again when that reply is the next to be written.
 	putOff bool
 }
@@ -151,7 +153,7 @@ func (q *queue) plan(l *lane) *Flight {
 	for f.Reads() && f.carries < len(l.requests) && bytes.Equal(l.requests[f.carries].Entry, f.Entry) {
 		f.carries++
 	}
-	if n := l.batchable(); n > f.carries && f.carries < minBatchedReads && q.conn.front.Backend.CanBatch(l.slot) {
+	if n := l.batchable(q.lanes.readBytes); n > f.carries && f.carries < minBatchedReads && q.conn.front.Backend.CanBatch(l.slot) {
 		f.carry(l.requests[:n])
 		counts := &q.conn.front.counts
 		counts.batches.Add(1)
@@ -166,11 +168,14 @@ func (q *queue) plan(l *lane) *Flight {
 	return f
 }
 
-// batchable returns how many of a lane's first commands should share a log entry, or 0.
-func (l *lane) batchable() (n int) {
-	size, writes := 0, false
-	for _, r := range l.requests[:min(len(l.requests), maxBatchCommands)] {
-		if size += len(r.Entry); l.single || size > maxBatchBytes || r.ID.Seq != 0 || r.Entry[0] == command.Batch {
+// batchable returns how many of a lane's first commands should share a log entry, or 0. It ends ahead of a read that is not expected to fit.
+func (l *lane) batchable(readBytes int) (n int) {
+	size, values, writes := 0, 0, false
+	for _, r := range l.requests[:min(len(l.requests), cmp.Or(l.limit, maxBatchCommands))] {
+		if size += len(r.Entry); r.Reads() {
+			values += readBytes
+		}
+		if l.single || size > maxBatchBytes || values > command.BatchValueBytes(n+1) || r.ID.Seq != 0 || r.Entry[0] == command.Batch {
 			break
 		}
 		n, writes = n+1, writes || !r.Reads()
@@ -239,7 +244,10 @@ func (q *queue) landBatch(f *Flight, result []byte) {
 		for _, reply := range replies[:min(len(replies), f.carries)] {
 			q.conclude(l, reply)
 		}
-		l.single = len(replies) == 0
+		// The read that stopped it goes alone, which shows how large the connection's values are.
+		if l.single = len(replies) < f.carries; l.single || f.carries == l.limit {
+			l.limit = min(max(2*len(replies), 2), maxBatchCommands)
+		}
 	case "UNKNOWN", "RESULTLOST":
 		if word == "RESULTLOST" {
 			result = replyBatchLost

@@ -199,8 +199,9 @@ func (q *queue) add(r *request) {
 	if r.reply == nil && r.library == goRedis {
 		r.reply = q.guardAgainstRepeat(r)
 	}
-	if refusal := q.closures.refusal(r.Slot); r.reply == nil && refusal != nil {
-		r.keyed, r.reply = false, refusal
+	if r.reply == nil {
+		r.reply = q.closures.refusal(r)
+		r.keyed = r.reply == nil
 	}
 	if q.enter(r); r.reply != nil {
 		q.settle(r, r.reply)

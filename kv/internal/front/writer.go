@@ -60,7 +60,7 @@ func (c *conn) writeReplies() {
 func (q *queue) take(taken []*request) []*request {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for len(q.answeredTags) == 0 && (q.first == nil || q.first.reply == nil) {
+	for len(q.answeredTags) == 0 && !q.firstIsDue() {
 		if q.ended && q.owed == 0 {
 			return taken
 		}
@@ -70,7 +70,7 @@ func (q *queue) take(taken []*request) []*request {
 		taken = nil
 	}
 	q.untaken -= len(q.answeredTags)
-	for size := 0; q.first != nil && q.first.reply != nil && size < flushBytes; {
+	for size := 0; q.firstIsDue() && size < flushBytes; {
 		r := q.first
 		q.first, r.next = r.next, nil
 		q.untaken--
@@ -94,6 +94,10 @@ func (q *queue) take(taken []*request) []*request {
 	q.answeredTags = q.answeredTags[:0]
 	q.startLater()
 	return taken
+}
+
+func (q *queue) firstIsDue() bool {
+	return q.first != nil && q.first.reply != nil && !q.withholds(q.first)
 }
 
 // forStockClient rewords the failure of an untagged command.
