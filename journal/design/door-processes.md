@@ -54,8 +54,11 @@ And a door that outlives a fleet that is emptied and initialized again would ref
 - `dial` read the door's pointer, which `kv.NewDoor` had not yet returned. About one successor in twenty panicked, in a test that changes the password. The old door served on as designed, so the test only hung, and its log of the door was not printed. The rig now searches doors' logs for panics too.
 - A successor had to reach the hosts before it took over. After a change of password that can be impossible, while the old door is useless too. A successor that replaces an outdated door no longer has to.
 - A supervisor that handles SIGHUP gives its children the default action, so a host would lose what `nohup` gave it. Under `nohup` the supervisor therefore leaves the signal alone.
+- The test of real clients hung once under TLS, after the workarounds were deleted. The processes were not at fault, as far as we can tell: 11d5a226 fixed a deadline of go-redis that never ended under TLS, and the test has passed since.
 
 With SIGHUP every 60 ms, six clients made 14,481 short connections through 197 handovers, and each got its four replies. With the race detector it was 4,398 through 86, and no report.
+
+The speed, beside f88932a2, is in [docs/results/door.md](../../docs/results/door.md).
 
 ## What remains is what Redis has too
 

@@ -3,7 +3,7 @@
 | check | change | why, and what holds the rule now |
 |---|---|---|
 | `TestAPortIsClosedIfNoHostTakesItButNotIfARunningHostLeftIt`, `TestADiscardedPortIsFree` | Removed. | The supervisor keeps no port for its host any more. `TestMarkedConnectionsGoPastTheDoorAndAreClosedWhileTheHostIsDown` holds that nobody waits for a host that is down. |
-| `TestAHostIsWarnedOfAPipelineThatHasTimedOutAtAnother` | Now `TestADoorDoesNotRunAgainAPipelineWhoseRepliesCameTooLate`. **It is weaker:** the pipeline comes again to the same door, and after the first connection has closed. | No door redirects, and go-redis closes a connection before it sends again. A pipeline that is sent again to another door, or before the close has arrived, can count twice. |
+| `TestAHostIsWarnedOfAPipelineThatHasTimedOutAtAnother` | Now `TestADoorDoesNotRunAgainAPipelineWhoseRepliesCameTooLate`. **It is weaker:** the pipeline comes again to the same door. | No door redirects. A pipeline that is sent again to another door can count twice. |
 | `TestEmptyHostsWaitForInitAndHostsWithoutVolumesForThose` | It expects `ERR not run` with the reason, where it expected `TRYAGAIN`. | A door never says `TRYAGAIN`. Both mean that the write was not applied. |
 | `readOn`, `askCount`, the readers in `peers_test.go` and `pressure_test.go`; the clients of the torture and of `internal/lab/witness`; `stalls.py` | They mark their connections. | They ask one particular replica, and a door would ask the leader. The torture also gains a client at each door. |
 | The stock clients' callers | Stricter. | go-redis's `EOF` over TLS, node-redis's closed socket and redis-py's split pipelines are no longer excused. Plain clients were added. |

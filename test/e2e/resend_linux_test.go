@@ -16,7 +16,7 @@ import (
 func TestADoorDoesNotRunAgainAPipelineWhoseRepliesCameTooLate(t *testing.T) {
 	r := newRig(t, local.Options{Hosts: 3, Groups: 1})
 	r.check(r.dial().Set(r.ctx, "document", make([]byte, kv.MaxValueBytes)))
-	send := func(addr string) (string, net.Conn) {
+	send := func(addr string) string {
 		conn, err := net.Dial("tcp", addr)
 		r.check(err)
 		t.Cleanup(func() { _ = conn.Close() })
@@ -27,16 +27,13 @@ func TestADoorDoesNotRunAgainAPipelineWhoseRepliesCameTooLate(t *testing.T) {
 			line, err = in.ReadString('\n')
 			r.check(err)
 		}
-		return line, conn
+		return line
 	}
-	line, first := send(r.ClientAddrs()[0])
-	if line != ":1\r\n" {
+	if line := send(r.ClientAddrs()[0]); line != ":1\r\n" {
 		t.Fatalf("the addition got %q", line)
 	}
-	time.Sleep(5 * time.Second) // go-redis waits so long for the value, and then closes the connection
-	r.check(first.Close())
-	r.eventually("the door has seen the close", func() bool { return r.doorMetric(1, "connections") == 0 })
-	if line, _ := send(r.ClientAddrs()[0]); !strings.HasPrefix(line, "-UNKNOWN") {
+	time.Sleep(5 * time.Second) // go-redis waits so long for the value
+	if line := send(r.ClientAddrs()[0]); !strings.HasPrefix(line, "-UNKNOWN") {
 		t.Errorf("the addition that was sent again got %q", line)
 	}
 }
