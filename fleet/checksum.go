@@ -46,6 +46,9 @@ func (c *Client) Checksum(ctx context.Context, group afloat.GroupID) (Checksums,
 	}
 	p, ok := s.dir.placement(group)
 	if !ok {
+		p = Placement{Group: group, Hosts: s.unlistedGroups()[group]}
+	}
+	if len(p.Hosts) == 0 {
 		return Checksums{}, fmt.Errorf("%w: the fleet has no group %d", ErrRefused, group)
 	}
 	var sums Checksums

@@ -9,7 +9,7 @@ import (
 )
 
 // An application may found groups of its own on a fleet's hosts, and a restored directory may have forgotten some. The fleet moves
-// such an unlisted group only when the operator names it. But it retires no host until the group has shown that the host is no member.
+// or recovers such an unlisted group only when the operator names it. But it retires no host until the group has shown that the host is no member.
 
 // unlistedGroups returns the groups that hosts hold and the directory lacks, each with the hosts that report it.
 func (s *survey) unlistedGroups() map[afloat.GroupID][]afloat.HostID {

@@ -75,3 +75,63 @@ func TestNoHostIsRetiredThatAnUnlistedGroupWithoutALeaderMayNeed(t *testing.T) {
 		f.expectRetired("")
 	})
 }
+
+// startWithUnlistedLost returns a fleet whose unlisted group has counted to 1 on hosts 2 to 6, of which only hosts 2 and 3 are still up.
+func startWithUnlistedLost(t *testing.T) *testFleet {
+	t.Helper()
+	f := newFleet(t, 6, 1, 3)
+	f.file.Placement.Groups, f.file.Placement.Directory = [][]afloat.HostID{{1, 2, 3}}, []afloat.HostID{1, 2, 3}
+	f.up("v1")
+	_, err := f.agent(2).Host().Create(f.ctx, unlistedGroup, "counter", 2, 3, 4, 5, 6)
+	f.must(err)
+	_, err = f.add(unlistedGroup, afloat.RequestID{Client: 1, Seq: 1, Done: 1})
+	f.must(err)
+	_, err = f.agent(2).Host().Group(unlistedGroup).Read(f.ctx, nil) // so host 2 has the write
+	f.must(err)
+	f.stop(4, 5, 6)
+	return f
+}
+
+func (f *testFleet) expectUnlistedCountsOn() {
+	f.t.Helper()
+	if n, err := f.add(unlistedGroup, afloat.RequestID{Client: 1, Seq: 2, Done: 2}); err != nil || n != 2 {
+		f.t.Fatalf("the counter is %d (%v)", n, err)
+	}
+}
+
+func TestAnUnlistedGroupIsRecoveredLikeAnyOther(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startWithUnlistedLost(t)
+		plan := f.planRecovery(unlistedGroup, 4, 5, 6)
+		_, err := f.PlanRecovery(f.ctx, unlistedGroup, []afloat.HostID{4, 5})
+		f.mustFail(err, ErrRefused, "no answer from host 6")
+		_, err = f.PlanRecovery(f.ctx, unlistedGroup+1, nil)
+		f.mustFail(err, ErrRefused, "no group 5001")
+
+		f.must(f.Recover(f.ctx, plan))
+		f.expectUnlistedCountsOn()
+		if sums, err := f.Checksum(f.ctx, unlistedGroup); err != nil || !sums.Equal || len(sums.Replicas) != 2 {
+			t.Fatalf("the voters' checksums are %+v (%v)", sums, err)
+		}
+		f.must(f.start(4, "v1"))
+		if st, err := f.agent(4).Host().Group(unlistedGroup).Status(f.ctx); err != nil || !strings.Contains(st.Stopped, givenUp) {
+			t.Fatalf("host 4 has %+v (%v)", st, err)
+		}
+	})
+}
+
+// The survivor waits for a record that only the fleet can write.
+func TestTheApplicationsOwnRecoveryOfAnUnlistedGroupCanBeFinished(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startWithUnlistedLost(t)
+		survivor := f.planRecovery(unlistedGroup, 4, 5, 6).Survivor
+		f.must(f.agent(survivor).Host().Group(unlistedGroup).Recover(f.ctx))
+		plan, err := f.PlanRecovery(f.ctx, unlistedGroup, nil)
+		f.must(err)
+		f.must(f.Recover(f.ctx, plan))
+		f.expectUnlistedCountsOn()
+		f.must(f.AddReplica(f.ctx, unlistedGroup, 1))
+	})
+}
