@@ -48,7 +48,11 @@ func (as *accusers) release(by afloat.HostID, wasRight bool) {
 }
 
 // accuses reports whether an answer says that a host is retired, or has news of a recovery of a group that known places on it. known may be nil.
+// The cluster file's outline does not say where groups are, so a host that has nothing else takes any group for its own.
 func (a answer) accuses(self afloat.HostID, known *Directory) bool {
+	if known != nil && known.Version == 0 && a.dir.recorded() > 0 {
+		return true
+	}
 	return a.dismisses(self) || a.dir != nil && known != nil && slices.ContainsFunc(known.HeldBy(self), func(p Placement) bool {
 		return slices.ContainsFunc(a.dir.Recoveries[p.Group], func(i afloat.Incarnation) bool { return known.lacksRecovery(p.Group, i) })
 	})

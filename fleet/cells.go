@@ -61,23 +61,28 @@ func (c Cluster) validatePlacement() error {
 	if len(given.Directory) > 0 && given.Directory[0] != slices.MinFunc(c.Hosts, byID).ID {
 		return errors.New("the directory's first host founds the cluster, and must be the one with the lowest id")
 	}
-	if len(given.Groups)+len(given.Directory) == 0 {
-		return nil
+	switch {
+	case len(given.Groups) > 0:
+		return c.draft().validate()
+	case len(given.Directory) > 0:
+		return c.outline().validate()
 	}
-	return c.draft().validate()
+	return nil
 }
 
-// place fills in where a new fleet's groups and directory are.
-func (d *Directory) place(given InitialPlacement, groups, replicas int) {
-	d.Policy, d.Replicas = given.Policy, replicas
-	cells := formCells(d.Hosts, given.CellSize, replicas)
-	d.Own = placeDirectory(cells, min(max(replicas, 3), len(d.Hosts)))
+// placeOwn fills in where a new fleet's directory is.
+func (d *Directory) placeOwn(given InitialPlacement) {
+	d.Own = placeDirectory(formCells(d.Hosts, given.CellSize, d.Replicas), min(max(d.Replicas, 3), len(d.Hosts)))
 	if len(given.Directory) > 0 {
 		d.Own.Hosts = given.Directory
 	}
 	d.Own.Replicas = len(d.Own.Hosts)
+}
+
+// place fills in where a new fleet's groups are.
+func (d *Directory) place(given InitialPlacement, groups int) {
 	if len(given.Groups) == 0 {
-		d.Groups = placeGroups(cells, groups, replicas)
+		d.Groups = placeGroups(formCells(d.Hosts, given.CellSize, d.Replicas), groups, d.Replicas)
 		d.Policy.chooseLeaders(d.Hosts, d.Groups)
 		return
 	}
@@ -170,9 +175,13 @@ func placeGroups(cells [][]Host, groups, replicas int) []Placement {
 func placeGroup(cells []*layout, group afloat.GroupID, replicas int) Placement {
 	var best Placement
 	var home *layout
+	load := 0 // of the busiest host of best
 	for _, cell := range cells {
-		if p := cell.complete(Placement{Group: group, Replicas: replicas}, anyHost); home == nil || cell.busiest(p) < home.busiest(best) {
-			best, home = p, cell
+		if home != nil && len(cell.load) > 0 && slices.Min(cell.load) >= load {
+			continue // none of the cell's hosts is emptier than that, so the cell cannot win
+		}
+		if p := cell.complete(Placement{Group: group, Replicas: replicas}, anyHost); home == nil || cell.busiest(p) < load {
+			best, home, load = p, cell, cell.busiest(p)
 		}
 	}
 	home.count(best, +1)

@@ -210,7 +210,7 @@ func (a *Agent) initialize(ctx context.Context, o order) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout) // so that Init looks again, and names a host that has stopped
 	defer cancel()
-	draft := a.options.Cluster.draftOrNil()
+	draft := a.options.Cluster.draft()
 	if draft == nil {
 		var err error
 		if draft, err = a.client.newestOf(ctx, a.sources(nil, true)); err != nil {

@@ -19,7 +19,7 @@ func TestTheBackendForNewStoresDoesNotCostAnOldStoreItsWitnessOutsideARollout(t 
 	f.must(err)
 	f.must(errors.Join(host.Storage().SaveNote(cacheNote, nil), host.Close()))
 	a := &Agent{options: Options{Cluster: f.file, Self: f.file.Hosts[0]}, config: config, log: config.Logger}
-	f.must(a.locate(f.file.draftOrNil()))
+	f.must(a.locate(f.file.outline()))
 	if first := a.config.Release.Backends[0].Name; first != "flat" {
 		t.Errorf("a store on flat would keep its way back to %s", first)
 	}

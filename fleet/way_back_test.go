@@ -136,7 +136,7 @@ func TestTheBackendForNewStoresDoesNotCostAnOldStoreItsWitness(t *testing.T) {
 	testenv.Run(t, func(t *testing.T) {
 		f := newFleet(t, 1, 1, 1)
 		f.file.Backend = "pebble"
-		dir, config := f.file.draftOrNil(), f.config(1, "v2")
+		dir, config := f.file.outline(), f.config(1, "v2")
 		dir.Rollout = f.file.FirstRollout
 		first := func() string {
 			a := &Agent{options: Options{Cluster: f.file, Self: f.file.Hosts[0]}, config: config, log: config.Logger}

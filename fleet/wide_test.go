@@ -1,0 +1,89 @@
+package fleet
+
+import (
+	"reflect"
+	"runtime"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/testenv"
+)
+
+// allocations counts the objects that the process allocates during f. A test that calls it must not be parallel.
+func allocations(f func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f()
+	runtime.ReadMemStats(&after)
+	return after.Mallocs - before.Mallocs
+}
+
+// Placing a group allocates at least its list of hosts.
+func TestAHostStartsWithoutPlacingGroups(t *testing.T) {
+	testenv.Run(t, func(t *testing.T) {
+		f := newFleet(t, 3, 50_000, 3)
+		f.file.Placement.Directory = []afloat.HostID{1, 2, 3} // which has to be validated
+		if n := allocations(func() { f.must(f.start(1, "v1")) }); n >= uint64(f.file.Groups) {
+			t.Errorf("a start made %d allocations in a fleet of %d groups", n, f.file.Groups)
+		}
+		draft, err := f.newClient(ClientOptions{}).fetchDirectory(f.ctx, f.file.Hosts[0], nil)
+		if f.must(err); len(draft.Groups) != f.file.Groups {
+			t.Errorf("a caller is sent a draft of %d groups", len(draft.Groups))
+		}
+	})
+}
+
+func TestAHostWithOnlyTheOutlineTakesAnyRecoveryForItsOwn(t *testing.T) {
+	c := Cluster{Hosts: hostsIn(3, 3), Groups: 2}
+	heard := answer{dir: c.draft().next()}
+	if heard.accuses(1, c.outline()) {
+		t.Error("a directory without recoveries accuses the host")
+	}
+	if heard.dir.noteRecovery(2, 1<<60); !heard.accuses(1, c.outline()) {
+		t.Error("the recovery of one of the host's groups does not accuse it")
+	}
+}
+
+// placeTryingEveryCell defines the layout that placeGroups must give.
+func placeTryingEveryCell(cells [][]Host, groups, replicas int) []Placement {
+	var layouts []*layout
+	for _, cell := range cells {
+		layouts = append(layouts, newLayout(cell, nil))
+	}
+	placements := make([]Placement, groups)
+	for i := range placements {
+		var home *layout
+		for _, cell := range layouts {
+			if p := cell.complete(Placement{Group: afloat.GroupID(i + 1), Replicas: replicas}, anyHost); home == nil || cell.busiest(p) < home.busiest(placements[i]) {
+				placements[i], home = p, cell
+			}
+		}
+		home.count(placements[i], +1)
+	}
+	return placements
+}
+
+func TestSkippingCellsSavesWorkAndChangesNoLayout(t *testing.T) {
+	for _, c := range []struct{ hosts, zones, cellSize int }{{50, 5, 0}, {103, 5, 0}, {200, 3, 0}, {251, 1, 0}, {300, 7, 10}, {600, 5, 0}} {
+		cells, groups := formCells(hostsIn(c.hosts, c.zones), c.cellSize, 5), c.hosts*20/3
+		var got, want []Placement
+		skipping := allocations(func() { got = placeGroups(cells, groups, 5) })
+		trying := allocations(func() { want = placeTryingEveryCell(cells, groups, 5) })
+		if !reflect.DeepEqual(got, want) {
+			t.Errorf("%+v: the layouts differ", c)
+		}
+		if c.hosts == 600 && skipping > trying/20 {
+			t.Errorf("%+v: %d allocations, and %d if every cell is tried", c, skipping, trying)
+		}
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		hosts := drawHosts(t)
+		replicas := rapid.IntRange(1, min(5, len(hosts))).Draw(t, "replicas")
+		cells := formCells(hosts, replicas+rapid.IntRange(0, 6).Draw(t, "further hosts"), replicas)
+		if got, want := placeGroups(cells, 60, replicas), placeTryingEveryCell(cells, 60, replicas); !reflect.DeepEqual(got, want) {
+			t.Fatalf("the layout is %v, want %v", got, want)
+		}
+	})
+}
