@@ -145,7 +145,11 @@ type crowd struct {
 
 func (r *run) newCrowd() *crowd {
 	c := &crowd{r: r, node: r.startLibrary("node", "-e", stockNode), python: r.startLibrary("/usr/bin/python3", "-c", stockPython)}
-	r.judges = append(r.judges, func([]*attempt) { c.judge() })
+	r.judges = append(r.judges, func([]*attempt) {
+		c.judge()
+		c.control()
+		keep(r, "stock.jsonl.gz", c.record)
+	})
 	return c
 }
 
@@ -290,5 +294,29 @@ func (c *crowd) judge() {
 	if r.note("answers: %s; the longest wait that counts against a timeout: %v", show(answers), round(longest)); len(answers) < 4 {
 		r.doubt("some library had no answer")
 	}
-	keep(r, "stock.jsonl.gz", c.record)
+}
+
+// control forges the first pipeline of five commands in two ways, and has the judge find each.
+func (c *crowd) control() {
+	at := slices.IndexFunc(c.record, func(e *exchange) bool { return len(e.Commands) == 5 && !slices.ContainsFunc(e.Replies, failed) })
+	if at < 0 {
+		c.r.doubt("no pipeline of five commands was done")
+		return
+	}
+	incr := slices.IndexFunc(c.record[at].Commands, func(args []string) bool { return args[0] == "INCR" })
+	for name, forge := range map[string]func(replies []string){
+		"an INCR that counted twice": func(replies []string) { replies[incr] = fmt.Sprint(number(replies[incr]) + 1) },
+		"an error":                   func(replies []string) { replies[4] = "-ERR not run" },
+	} {
+		forged := *c.record[at]
+		forged.Replies = slices.Clone(forged.Replies)
+		forge(forged.Replies)
+		own := slices.DeleteFunc(slices.Clone(c.record[:at]), func(e *exchange) bool { return e.Caller != forged.Caller })
+		trial := &crowd{r: &run{result: result{Exercised: map[promise]bool{}, Counts: map[string]int{}}}, record: append(own, &forged)}
+		if trial.judge(); slices.ContainsFunc(trial.r.Broken, func(f finding) bool { return slices.Contains(f.Promises, pBehindDoors) }) {
+			c.r.Counts["forgeries caught"]++
+		} else {
+			c.r.doubt("the judge of stock clients missed %s", name)
+		}
+	}
 }
