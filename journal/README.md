@@ -10,50 +10,50 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [core-1](bugs/core/core-1-two-old-disks.md) | Two old disks of five lost saved writes. | mended | After a blackout a group needs every voter, or a vouching. |
 | [storage-1](bugs/storage/storage-1-originals-beneath-volumes.md) | An original that was left beneath a volume passed for the host's store. | in part | One `Rejoin` after a move; `host accept` is needed more often. |
 | [storage-2](bugs/storage/storage-2-a-newer-mirror-is-kept.md) | A host that saw that its authority was old deleted the newer mirror, and served. | mended, but for a volume that `STORE` does not name | A start after a reboot waits up to 20 s for a hung mirror. A store on two volumes syncs a small file on each once a second. |
-| [library-1](bugs/library/library-1-partial-backups.md) | A backup succeeded though it lacked acknowledged writes. | in part | A backup asks every group. It is partial while the directory has no quorum, and on a host of ea7e7c7. |
+| [library-1](bugs/library/library-1-partial-backups.md) | A backup succeeded though it lacked acknowledged writes. | mended: there is one backup, which names its groups | A backup asks every group. It is partial while the directory has no quorum, and on a host of ea7e7c7. |
 | [app-7](bugs/app/app-7-a-backup-to-a-pipe.md) | A backup to a pipe or a link succeeded, and arrived nowhere. | mended | Such a name is refused. |
 | [fleet-3](bugs/fleet/fleet-3-given-up-hosts.md) | Hosts that a recovery gave up served the old history. | in part | A new field in the directory. `recover` refuses while that is on ea7e7c7. |
 | [check-1](bugs/check/check-1-retired-hosts-return.md) | Retired hosts served the old history when they returned. | in part | A start takes up to 1 s longer. A new flag in the handshake. |
 | [fleet-1](bugs/fleet/fleet-1-retired-a-voter.md) | A repeated replacement retired a voter. | mended | No host is retired while any group lacks a leader. |
 | [service-1](bugs/service/service-1-retired-at-start.md) | A retired host got in while a peer started. | mended | None. |
-| [core-3](bugs/core/core-3-rehearsed-recovery.md) | A rehearsed recovery deleted the live group. | mended, unless the rehearsal adds the live hosts | Replicas that met a rehearsal are unproven, and need a vouching if it was of a learner, or of a voter that has left. |
-| [core-60](bugs/core/core-60-an-old-copy-refutes-a-recovery.md) | An old copy of a survivor's store made a real recovery pass for a rehearsal. | mended, but for an original that has its mark, or a copy that had met a rehearsal | A vouching, if a voter reboots around a rehearsal. |
-| [core-62](bugs/core/core-62-an-unrecorded-survivor.md) | The survivor of a recovery that was cut off served on after a second one gave it up. | in part | A sole voter whose recovery is not on record can stop, and must be recovered again. |
+| [core-3](bugs/core/core-3-rehearsed-recovery.md) | A rehearsed recovery deleted the live group. | mended: [an import is another cluster](design/an-import-is-another-cluster.md) | Replicas that met a rehearsal are unproven, and need a vouching if it was of a learner, or of a voter that has left. |
+| [core-60](bugs/core/core-60-an-old-copy-refutes-a-recovery.md) | An old copy of a survivor's store made a real recovery pass for a rehearsal. | mended: [an import is another cluster](design/an-import-is-another-cluster.md) | A vouching, if a voter reboots around a rehearsal. |
+| [core-62](bugs/core/core-62-an-unrecorded-survivor.md) | The survivor of a recovery that was cut off served on after a second one gave it up. | mended: [ordered histories](design/ordered-histories.md) | A sole voter whose recovery is not on record can stop, and must be recovered again. |
 | [fleet-28](bugs/fleet/fleet-28-a-recovery-gave-itself-up.md) | A recovery gave up its own result for a history that was not on record. | mended | None. |
 | [core-2](bugs/core/core-2-one-mark-for-two-copies.md) | One mark proved a store and its copy at once. | mended | A copy cannot be opened while its original runs. |
 | [library-2](bugs/library/library-2-unstamped-files.md) | Files without a stamp were destroyed. | mended | `SetAside` must succeed if there are no files. |
 | [storage-4](bugs/storage/storage-4-cut-entries-are-set-aside.md) | A stale take-up destroyed sound entries. | mended | A take-up can be refused on a full disk. |
 | [storage-5](bugs/storage/storage-5-a-refusal-destroys-nothing.md) | A start that Pebble's backend refused had destroyed the log. | mended | A start replays Pebble's log twice. |
-| [storage-6](bugs/storage/storage-6-the-scrub-renews-what-a-start-reads.md) | Rot in what only a start reads outlived the scrub. | mended; not for a table without a duplicate | The scrub writes. Pebble writes its tables of keys twice, and keeps a parity in memory. |
+| [storage-6](bugs/storage/storage-6-the-scrub-renews-what-a-start-reads.md) | Rot in what only a start reads outlived the scrub. | mended, and the rest is [salvaged](design/salvage.md) | The scrub writes. Pebble writes its tables of keys twice, and keeps a parity in memory. |
 | [storage-3](bugs/storage/storage-3-bolt-after-a-failed-sync.md) | After a failed sync, bolt showed a commit that was not on the device. | mended | One page at each start. |
-| [app-1](bugs/app/app-1-another-cluster-at-an-old-address.md) | The Go client was served by another cluster at an old address. | in part | One or two round trips for each connection. |
+| [app-1](bugs/app/app-1-another-cluster-at-an-old-address.md) | The Go client was served by another cluster at an old address. | mended: ea7e7c7 is no longer a peer | One or two round trips for each connection. |
 | [flakes-5](bugs/flakes/flakes-5-forgotten-take-up.md) | A stale take-up could be forgotten. | mended | None, unless the former authority is discarded at once. |
 | [core-8](bugs/core/core-8-sole-voter.md) | An original elected itself by a membership that it was only passing through. | in part | A vouched voter cannot become the only one. |
 | [storage-14](bugs/storage/storage-14-discard-deletes-one.md) | `store discard` deleted more than its own advice had saved. | mended | `--which`, if several backends are kept. |
 | [storage-15](bugs/storage/storage-15-the-last-sound-copy-is-in-the-mirror.md) | The mirror was deleted while it had the only sound copy of an entry. | mended | A host with damage may stay full. |
 | [core-10](bugs/core/core-10-old-disks-of-a-smaller-group.md) | Two old disks of five lose writes if the group then had three voters. | mended while a new voter is up | The first election after a blackout is 1.3 timeouts later. |
-| [storage-20](limits/impossible-damage-while-down.md) | One bit that turned in `STORE` or in the log while a host was down cost all its replicas. | mended; not for worse damage to a log | One more checksum of each batch in Pebble, and of each checkpoint in flat. |
+| [storage-20](limits/impossible-damage-while-down.md) | One bit that turned in `STORE` or in the log while a host was down cost all its replicas. | mended, and worse damage is [salvaged](design/salvage.md) | One more checksum of each batch in Pebble, and of each checkpoint in flat. |
 | [core-11](bugs/core/core-11-vouching-outvotes-a-witness.md) | A vouching for old disks outvoted a voter that was up and had the write. | in part | Such an election can take several timeouts longer. |
 | [core-13](bugs/core/core-13-witnesses.md) | Old disks outvoted a host that was up and knew better. | mended | The group waits, and a vouching may have to be repeated. |
-| [core-22](bugs/core/core-22-restored-memory-is-noticed.md) | A machine that was put back with its memory outvoted a saved write, though its peer had heard it since. | mended, but for [a peer that has not](limits/impossible-restored-memory.md) | Two fields in the handshake. Such a host stops, and must be restarted. |
-| [service-3](bugs/service/service-3-unread-replies.md) | A large pipeline deadlocked, and was sent again. | in part | A pipeline beyond the memory is refused. A stop can take longer. |
+| [core-22](bugs/core/core-22-restored-memory-is-noticed.md) | A machine that was put back with its memory outvoted a saved write, though its peer had heard it since. | mended by [echoes](design/restored-memory.md), but for [a peer that has not heard it](limits/impossible-restored-memory.md) | Two fields in the handshake. Such a host stops, and must be restarted. |
+| [service-3](bugs/service/service-3-unread-replies.md) | A large pipeline deadlocked, and was sent again. | replaced by [the door](design/door.md) | A pipeline beyond the memory is refused. A stop can take longer. |
 | [service-21](bugs/service/service-21-a-pipeline-that-outlasts-a-stop.md) | redis-py counted twice if its pipeline was still arriving when a stop ended. | mended, but for its replies | A pipeline of a client without a name starts 50 ms late from 512 bytes, and 500 ms from 6,000. One over 64 MiB is refused whole. |
 | [service-7](bugs/service/service-7-long-pipelines.md) | A long pipeline outlasted go-redis's timeout, and counted twice. | in part | A go-redis pipeline that needs over 3 s gets errors. |
-| [service-32](bugs/service/service-32-replies-that-outlast-a-stop.md) | A pipeline counted twice if its replies outlasted a stop. | mended, if the kernel or 3.5 s of the link take one value | The values that still wait are answered with `RESULTLOST`. |
+| [service-32](bugs/service/service-32-replies-that-outlast-a-stop.md) | A pipeline counted twice if its replies outlasted a stop. | replaced by [the door](design/door.md) | The values that still wait are answered with `RESULTLOST`. |
 | [service-33](bugs/service/service-33-a-write-under-way-at-the-end-of-a-stop.md) | One write that was under way at the end of a stop cost a pipeline all its replies. | mended | It gets `UNKNOWN`. |
 | [service-22](bugs/service/service-22-a-pipeline-that-goes-to-another-host.md) | A go-redis pipeline that had timed out was run again by another host. | mended, unless the first host is cut off from its groups too | A checksum of each go-redis command. The same commands from that address get `UNKNOWN` for 20 s. |
-| [service-34](bugs/service/service-34-clusterdown-to-redis-py.md) | One host's `CLUSTERDOWN` made redis-py count three times. | mended | A waiting host says `TRYAGAIN`, and redis-py can keep asking it. |
+| [service-34](bugs/service/service-34-clusterdown-to-redis-py.md) | One host's `CLUSTERDOWN` made redis-py count three times. | replaced by [the door](design/door.md) | A waiting host says `TRYAGAIN`, and redis-py can keep asking it. |
 | [service-35](bugs/service/service-35-redis-pys-pieces.md) | A redis-py pipeline with a command of about 6,000 bytes ran out of order. | mended | A second, after a `TRYAGAIN` to a large value. |
 | [service-36](bugs/service/service-36-node-redis-after-a-transfer.md) | node-redis ran commands out of order after a transfer. | mended | One more hop after a transfer. |
 | [service-37](bugs/service/service-37-a-slot-that-opens-within-a-pipeline.md) | A slot opened within a go-redis pipeline that a link had cut up. | mended | Half a second, once, for a closed slot. |
-| [service-38](bugs/service/service-38-once-goes-to-another-host.md) | go-redis sends `ONCE` to another host than its key's other commands. | open; the caller can mend it |  |
+| [service-38](bugs/service/service-38-once-goes-to-another-host.md) | go-redis sends `ONCE` to another host than its key's other commands. | replaced by [the door](design/door.md) |  |
 | [service-40](bugs/service/service-40-node-redis-sends-del-late.md) | node-redis sends `DEL` and `MSET` behind later commands. | open; only the caller can mend it |  |
 | [library-20](bugs/library/library-20-files-below-minlevel.md) | Files of a level whose code was deleted were used all the same. | mended | None, if the guide is followed. |
 | [library-21](bugs/library/library-21-a-failed-restore.md) | A machine whose `Restore` had failed on a disk error was used again. | mended | One more `Close` and `Open`. |
 | [library-23](bugs/library/library-23-a-query-beside-a-conversion.md) | A query saw half of a conversion of the files. | mended | A raise waits for running queries. |
 | [app-9](bugs/app/app-9-a-book-that-was-just-added.md) | The ledger said that a new book did not exist, and booked a transfer from nobody. | mended | A 404 asks the directory. |
 | [service-4](bugs/service/service-4-slow-pipelines.md) | The tail of a slow pipeline overtook its refused head. | in part | An error closes its slot for longer. |
-| [service-5](bugs/service/service-5-one-host-for-a-key.md) | One key's commands were redirected to two hosts. | in part | ioredis is shown one master, and followers serve its reads. |
+| [service-5](bugs/service/service-5-one-host-for-a-key.md) | One key's commands were redirected to two hosts. | replaced by [the door](design/door.md) | ioredis is shown one master, and followers serve its reads. |
 | [service-23](bugs/service/service-23-ioredis-changes-connections.md) | ioredis's later commands overtook those that had waited for a master. | mended for the groups that the master holds | One host takes all of ioredis's commands for its groups, and most take a further hop. |
 | [library-3](bugs/library/library-3-shared-bytes.md) | A state machine and its callers shared bytes with the log. | mended | Copies: probably a tenth more processor time for a write. |
 | [library-4](bugs/library/library-4-same-terms-again.md) | A group on old disks elected the same terms again. | mended | Terms leap. Two new flags in messages. |
@@ -61,7 +61,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [library-13](bugs/library/library-13-committed-and-given-up.md) | A replica answered reads from writes that its group had given up. | mended | Such a replica stops. |
 | [library-6](bugs/library/library-6-ids-that-are-not-utf8.md) | The ledger acknowledged a transfer that it did not book. | mended | Such ids are refused. |
 | [library-5](bugs/library/library-5-hidden-records.md) | One bit in the ledger's file booked retries twice. | mended | Twice the keys for each transfer. |
-| [service-9](bugs/service/service-9-behind-every-error.md) | Commands ran behind some errors. | in part | Reads too are refused behind an error. A host that stops or catches up serves most of redis-py's pipelines. |
+| [service-9](bugs/service/service-9-behind-every-error.md) | Commands ran behind some errors. | replaced by [the door](design/door.md) | Reads too are refused behind an error. A host that stops or catches up serves most of redis-py's pipelines. |
 | [service-8](bugs/service/service-8-inline-commands.md) | Inline commands were misread. | mended | An inline command with a quote is refused. |
 | [fleet-15](bugs/fleet/fleet-15-a-verification-that-did-not-run.md) | `storage verify` passed without verifying. | mended | None. |
 | [core-9](bugs/core/core-9-second-founding.md) | A second history was founded in silence after most founders had lost their disks. | mended | One sync for each founding. A repeat may need `NeverServed`. |
@@ -101,7 +101,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [storage-8](bugs/storage/storage-8-no-descriptors.md) | A second without file descriptors stopped a host, and deleted the way back. | mended | The store waits for a descriptor. |
 | [storage-21](bugs/storage/storage-21-thousands-of-value-files.md) | Past 4,096 value files, one rotten value stopped Pebble. | mended | |
 | [storage-22](bugs/storage/storage-22-files-that-cannot-be-deleted.md) | Files that could not be deleted filled the disk. | mended | A mirror whose old copies stay waits for the operator. |
-| [storage-31](bugs/storage/storage-31-a-switch-to-a-garbled-entry.md) | One failed read let a host switch to an entry that its mirror had garbled. | in part | Past damage, and offline, a newer backend stands in only for what a pass has compared. |
+| [storage-31](bugs/storage/storage-31-a-switch-to-a-garbled-entry.md) | One failed read let a host switch to an entry that its mirror had garbled. | mended by [sums](design/sums-of-what-the-mirror-was-given.md) | Past damage, and offline, a newer backend stands in only for what a pass has compared. |
 | [storage-35](bugs/storage/storage-35-duplicates-kept-their-room.md) | The duplicates of Pebble's tables kept their room on a disk that ran short. | mended | Tables have only their parity meanwhile. |
 | [storage-30](bugs/storage/storage-30-a-second-undo.md) | A second undo brought back a blank replica that had given way. | mended |  |
 | [app-3](bugs/app/app-3-starved-writes.md) | In a bulk load, some of a client's writes never returned. | mended | At most 8,192 writes go ahead of the oldest. |
@@ -118,7 +118,7 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [fleet-8](bugs/fleet/fleet-8-commit-on-a-broken-group.md) | `commit` closed the way back while the new release had stopped a group. | mended | A commit needs every voter fit. |
 | [driver-5](bugs/driver/driver-5-the-last-line-of-back.md) | `rollout back` named one start for all hosts, though some had another. | mended | None. |
 | [driver-6](bugs/driver/driver-6-a-copy-without-a-processor.md) | A migration did not end while clients kept the host's processors full. | partly mended | The switching host's replicas lag for up to 12 s, and then catch up. |
-| [driver-10](bugs/driver/driver-10-back-from-a-crash-loop.md) | A release that kept crashing its hosts could not be left. | mended, but not under an earlier supervisor | Their peers go back with less to spare. |
+| [driver-10](bugs/driver/driver-10-back-from-a-crash-loop.md) | A release that kept crashing its hosts could not be left. | mended | Their peers go back with less to spare. |
 | [fleet-12](bugs/fleet/fleet-12-unknown-keys.md) | Unknown keys in the cluster file were ignored. | mended | A spare key is refused. |
 | [fleet-18](bugs/fleet/fleet-18-a-restore-with-later-hosts.md) | A fleet could not be restored once a later host held its directory. | mended | The operator's cluster file must list every host. |
 | [fleet-20](bugs/fleet/fleet-20-a-recovery-that-is-cut-off.md) | A recovery that was cut off left one voter, and its repeat did not say so. | mended | None. |
@@ -185,9 +185,9 @@ and what is left of those that are mended in part. The cost of all the fixes in 
 | [core-7](bugs/core/core-7-pin-without-a-seat.md) | A level rose on the pin of a store that had no seat. | mended | A raise waits for rebooted voters to be proven. |
 | [app-6](bugs/app/app-6-undo-after-reboots.md) | After reboots, undoing stale take-ups left groups without a leader. | mended | See core-5. |
 | [library-7](bugs/library/library-7-last-survivor.md) | The last survivor of a group with state on disk could not be backed up. | mended | None. |
-| [service-15](bugs/service/service-15-closed-tls-connections.md) | Closed TLS connections use up go-redis's attempts. | open; two fixes gave wrong answers, and are undone wholly or mostly | |
+| [service-15](bugs/service/service-15-closed-tls-connections.md) | Closed TLS connections use up go-redis's attempts. | replaced by [the door](design/door.md) | |
 | [service-24](bugs/service/service-24-redirects-to-a-dead-host.md) | A host of another cell redirected stock clients to a dead host. | mended | Such a redirect waits up to 300 ms. |
-| [service-31](bugs/service/service-31-bulk-loads.md) | Since service-21, a bulk load was refused and a stream was held to its end. | mended for inline commands | None. |
+| [service-31](bugs/service/service-31-bulk-loads.md) | Since service-21, a bulk load was refused and a stream was held to its end. | replaced by [the door](design/door.md) | None. |
 | [service-20](bugs/service/service-20-slow-greetings.md) | A stop closed connections that were still getting in, and redis-py got an error. | mended | A stranger can make a stop take 8 s. |
 | [core-63](bugs/core/core-63-an-acceptance-lost-in-a-refill.md) | A new disk loses its acceptance if its host restarts before it has caught up. | open; no fix tried |  |
 | [library-22](bugs/library/library-22-files-of-a-dissolved-group.md) | A kill just after `Dissolve` leaves the machine's files for good. | open; no fix tried |  |
@@ -203,6 +203,15 @@ What was held to have no fix, and how much of that stood: [an operator's wrong w
 ## Decisions
 
 One file for each decision: the problem, the options with their figures, what failed, and the wrong guesses.
+
+**Since f88932a2**
+- [ordered-histories](design/ordered-histories.md) and [an-import-is-another-cluster](design/an-import-is-another-cluster.md): what replaced the rules on rival recoveries and rehearsals.
+- [salvage](design/salvage.md), [sums-of-what-the-mirror-was-given](design/sums-of-what-the-mirror-was-given.md) and [earlier-formats](design/earlier-formats.md): damaged and old stores.
+- [restored-memory](design/restored-memory.md): echoes, and the hypervisor's counter.
+- [init-token](design/init-token.md), [whose-learner](design/whose-learner.md) and [ends-are-programs](design/ends-are-programs.md): what an operator's command may found, touch and call done.
+- [door](design/door.md) and [door-processes](design/door-processes.md): stock clients never change connections.
+- [leadership-package](design/leadership-package.md), [the-cores-state-and-messages](design/the-cores-state-and-messages.md) and [machine-package](design/machine-package.md): the engine's parts.
+- [test-tiers](design/test-tiers.md): three tiers of tests, and a fake clock.
 
 **Consensus**
 - [own-core](design/own-core.md): a step function of our own, not a wrapper around etcd's.
