@@ -73,6 +73,8 @@ const (
 	asAuthority access = iota
 	asMirror
 	readOnly
+	// retrying is readOnly, and repeats each read that gives EIO.
+	retrying
 )
 
 // openInstance opens a place, or makes it afresh if it was never completely
@@ -100,10 +102,13 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 	i.isMirror.Store(how == asMirror)
 	view := func(c allowance, pacing func() disk.Pacing) disk.FS {
 		fsys := s.drawingOn(i.reserve, i, func() allowance { return s.allowanceOf(i, c) })
+		if how == retrying {
+			fsys = retryingFS{fsys, s}
+		}
 		return uncachedFS{disk.Paced(fsys, s.budget, pacing), &i.isMirror}
 	}
 	o := backend.Options{
-		Dir: dir, Instance: p.instance, Create: !p.created, ReadOnly: how == readOnly,
+		Dir: dir, Instance: p.instance, Create: !p.created, ReadOnly: how == readOnly || how == retrying,
 		FS:     view(logAllowance, func() disk.Pacing { return disk.Pacing(i.pacing.Load()) }),
 		Bulk:   view(bulkAllowance, func() disk.Pacing { return disk.PaceWrites }),
 		Scarce: func() bool { return s.Space().Pressure > 0.75 },

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/afloat-raft/afloat/backend"
 )
@@ -22,15 +21,7 @@ import (
 func (s *Store) salvage(cause error) error {
 	r := s.current()
 	driver, _ := s.options.driver(r.authority.backend)
-	if driver.Salvage == nil || !r.authority.created || s.hasWayBack() {
-		return cause
-	}
-	// An EIO may pass, or may have come from a write. Such an authority has lost nothing.
-	passes := func() bool { return errors.Is(cause, syscall.EIO) && s.opens(r.authority) }
-	if s.realTime && errors.Is(cause, syscall.EIO) {
-		time.Sleep(lastingTime)
-	}
-	if passes() {
+	if driver.Salvage == nil || !r.authority.created || s.hasWayBack() || !s.staysDamaged(cause) {
 		return cause
 	}
 	s.log.Warn("the store is damaged, and is read for a salvage; that takes as long as reading it, and copying its log")
@@ -42,7 +33,7 @@ func (s *Store) salvage(cause error) error {
 	parts, err := readableParts(remains)
 	if err != nil {
 		return fmt.Errorf("%w. It cannot be salvaged: %v", cause, err)
-	} else if errors.Is(cause, syscall.EIO) && len(parts.replicas) == 0 || passes() {
+	} else if errors.Is(cause, syscall.EIO) && len(parts.replicas) == 0 || !s.staysDamaged(cause) {
 		return cause
 	}
 	fresh := place{backend: r.authority.backend, instance: s.newID(), parent: r.authority.parent}
@@ -71,15 +62,26 @@ func (s *Store) salvage(cause error) error {
 // hasWayBack reports whether the mirror is one that a rollback can take up. If that is complete, a rollback loses no write and no standing, unlike a salvage.
 func (s *Store) hasWayBack() bool {
 	r := s.current()
-	return r.wayBack && r.mirror.created && r.mismatch == "" && s.opens(r.mirror)
+	return r.wayBack && r.mirror.created && r.mismatch == "" && s.tryOpening(r.mirror, readOnly) == nil
 }
 
-func (s *Store) opens(p place) bool {
-	i, _, err := s.openInstance(p, readOnly)
-	if err == nil {
-		_ = i.Close() // Nothing was written.
+// staysDamaged reports whether the authority, opened once more, is refused for its content or for a read that fails at every try.
+// If it is not, the cause may have been a write, a read that failed by chance, or a volume that has since been mounted. Those have lost nothing.
+func (s *Store) staysDamaged(cause error) bool {
+	how := asAuthority // Some damage shows only in an opening for writing.
+	if errors.Is(cause, syscall.EIO) {
+		how = retrying
 	}
-	return err == nil
+	err := s.tryOpening(s.current().authority, how)
+	return errors.Is(err, backend.ErrDamaged) || errors.Is(err, errLasting)
+}
+
+func (s *Store) tryOpening(p place, how access) error {
+	i, _, err := s.openInstance(p, how)
+	if err == nil {
+		_ = i.Close() // It was given nothing to store.
+	}
+	return err
 }
 
 func (s *Store) openRemains(p place) (backend.Remains, error) {

@@ -34,7 +34,7 @@ and the ordinary start finds the disk behind: all stale, a new id, no acceptance
 - **A copy, not a repair in place.** The damaged files stay as they were, a crash repeats the salvage, and an earlier build opens the result. The copy is listed in `STORE` as one to delete until it is complete. It costs room for the log.
 - **Set aside, not a kept instance.** A kept instance that cannot be opened would fail every later rollback to its backend, in f88932a2 too.
 - **A store with a way back is still refused.** A rollback to a complete mirror loses no write and no standing, and a start should not change backends by itself.
-- **EIO.** A passing error must not cost the standings, so the authority is opened again a second later, and once more after it has been read. Over 1,024 bad sectors, or EIO with nothing readable, are a disk that is away.
+- **EIO.** A passing error must not cost the standings, so the authority is opened again, and once more after it has been read. Each time [one read must fail for a second](../bugs/storage/storage-36-a-sound-store-was-salvaged.md). Over 1,024 bad sectors, or EIO with nothing readable, are a disk that is away.
 - **Pebble** cannot open without a table, and `SSTables` fails on one that is missing. `DebugCurrentVersion` lists them; it is meant for debugging, so a new Pebble needs `TestALostTableThatHasNoDuplicateDoesNotCostTheInstance`.
   A table that was damaged, and not lost, was overlooked at first: the start did not read that block, so it opened, and any compaction of the table would have stopped it. Each start now reads the tables, which hold only keys.
   Pebble's reader of batches panics on a record that ends early, which the sweep of near-misses found.
