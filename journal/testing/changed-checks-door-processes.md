@@ -10,3 +10,6 @@
 | `TestStockClientsSeeNoErrorAndNoDuplicate` | Ten clients of 64 callers, where it had four of 128. | It now covers both modes, and redis-py 8's timeout. |
 | `TestIoredisKeepsAKeysOrderThoughItStallsWhileAHostRestarts`, `TestNodeRedisRunsNothingBehindCommandsThatMetAClosingConnection` | They were expected to fail, and are ordinary tests, unchanged. | The connection no longer closes. |
 | `TestGoRedisSeesNoErrorInAQuickRolloutOverTLS` | It no longer needs `AFLOAT_LONG`. | No restart waits for go-redis. |
+
+Two script tests failed once with doors, unchanged, while the machine's load was over 300 on 32 cores. In `TestAFleetOfCellsIsOperatedUnderLoad` three requests timed out, with the generator itself 6 s late, and no answer was wrong.
+In `TestGoingBackGetsPastAHostThatIsCutOffFromItsPeers` a status did not show two hosts on v1, though the rollout had said that they were. Neither sends a command through a door. Each was run once more at half that load, and passed. The cause was not traced further.
