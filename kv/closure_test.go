@@ -54,15 +54,16 @@ func TestASlotStaysClosedToTheEndOfASlowPipelineHoweverItIsCutUp(t *testing.T) {
 	t.Parallel()
 	const pieces = 400
 	for name, c := range map[string]struct {
-		first, piece, last string
-		replies            int
+		library, first, piece, last string
+		replies                     int
 	}{
-		"full packets of whole commands": {"", strings.Repeat("PING\r\n", 200), "PING", 200},
-		"short packets within commands":  {"PI", "NG\r\nPI", "NG", 1},
+		"full packets of whole commands":               {"redis-py", "", strings.Repeat("PING\r\n", 200), "PING", 200},
+		"full packets of whole commands, from ioredis": {"ioredis", "", strings.Repeat("PING\r\n", 200), "PING", 200},
+		"short packets within commands":                {"redis-py", "PI", "NG\r\nPI", "NG", 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onFakeClock(t, ServerOptions{}, func(_ *testing.T, s *stage) {
-				client := s.failPipeline(s.terminal(1))
+				client := s.failPipeline(s.terminal(1).named(c.library))
 				client.sendSlowly([]string{c.first}).sendSlowly(slices.Repeat([]string{c.piece}, pieces)).send(c.last, "SET b 3")
 				client.expect("-DISKFULL", behindFailure).expect(slices.Repeat([]string{"+PONG"}, pieces*c.replies+1)...).expect(behindFailure)
 				s.terminal(1).send("GET b").expect("$-1")

@@ -148,11 +148,11 @@ func TestAClientThatSharesItsConnectionPipelinesFromTheStart(t *testing.T) {
 }
 
 func TestALargeCommandOnASlowLinkIsNoStall(t *testing.T) {
-	t.Parallel()
-	s := newStage(t, ServerOptions{StallTimeout: time.Second})
-	s.automatic.Store(true)
-	c := s.terminal(1).send("*3", "$3", "SET", "$1", "b", "$300000")
-	c.sendSlowly(slices.Repeat([]string{strings.Repeat("x", 1000)}, 300)).send("").expect("+OK")
+	atServerAndDoor(t, ServerOptions{StallTimeout: time.Second}, func(_ *testing.T, s entrance) {
+		s.automatic.Store(true)
+		c := s.connect().send("*3", "$3", "SET", "$1", "b", "$300000")
+		c.sendSlowly(slices.Repeat([]string{strings.Repeat("x", 1000)}, 300)).send("").expect("+OK")
+	})
 }
 
 // Clients keep the order of redirected commands only if all go to the same host.

@@ -156,25 +156,25 @@ func TestRepliesToReadsStayWithinTheBudget(t *testing.T) {
 }
 
 func TestAStalledClientIsDroppedButAnIdleOneIsNot(t *testing.T) {
-	t.Parallel()
-	s := newStage(t, ServerOptions{StallTimeout: 200 * time.Millisecond})
-	s.automatic.Store(true)
-	s.machine.apply(afloat.Command{Data: command.Entry(command.Set, []byte("b"), make([]byte, MaxValueBytes))})
-	idle := s.terminal(1).send("PING").expect("+PONG")
-	s.terminal(1).send(slices.Repeat([]string{"GET b"}, 50)...).expect("$1048576")
-	s.terminal(1).send("*2", "$3", "GET").expectEnd()
-	eventually(t, "the client that does not read was dropped", func() bool { return s.servers[1].Stats().Connections == 1 })
-	idle.send("PING").expect("+PONG")
+	atServerAndDoor(t, ServerOptions{StallTimeout: 200 * time.Millisecond}, func(t *testing.T, s entrance) {
+		s.automatic.Store(true)
+		s.machine.apply(afloat.Command{Data: command.Entry(command.Set, []byte("b"), make([]byte, MaxValueBytes))})
+		idle := s.connect().send("PING").expect("+PONG")
+		s.connect().send(slices.Repeat([]string{"GET b"}, 50)...).expect("$1048576")
+		s.connect().send("*2", "$3", "GET").expectEnd()
+		eventually(t, "the client that does not read was dropped", func() bool { return s.stats().Connections == 1 })
+		idle.send("PING").expect("+PONG")
+	})
 }
 
 func TestConnectionsAreLimited(t *testing.T) {
-	t.Parallel()
-	s := newStage(t, ServerOptions{MaxConnections: 1})
-	first := s.terminal(1).send("PING").expect("+PONG")
-	s.terminal(1).expect("-ERR max number of clients").expectEnd()
-	first.send("QUIT").expect("+OK").expectEnd()
-	eventually(t, "the place was free", func() bool { return s.servers[1].Stats().Connections == 0 })
-	s.terminal(1).send("PING").expect("+PONG")
+	atServerAndDoor(t, ServerOptions{MaxConnections: 1}, func(t *testing.T, s entrance) {
+		first := s.connect().send("PING").expect("+PONG")
+		s.connect().expect("-ERR max number of clients").expectEnd()
+		first.send("QUIT").expect("+OK").expectEnd()
+		eventually(t, "the place was free", func() bool { return s.stats().Connections == 0 })
+		s.connect().send("PING").expect("+PONG")
+	})
 }
 
 func TestAStandbyRedirectsEverythingAndNamesOthersAsMasters(t *testing.T) {
@@ -192,15 +192,18 @@ func TestAStandbyRedirectsEverythingAndNamesOthersAsMasters(t *testing.T) {
 }
 
 func TestNothingIsServedWithoutThePassword(t *testing.T) {
-	t.Parallel()
-	s := newStage(t, ServerOptions{Password: "sesame"})
-	c := s.terminal(1)
-	c.send("GET b", "CLUSTER SLOTS", "HELLO 3", "AUTH nope", "AUTH root sesame", "HELLO 3 AUTH default nope", "TAG 1 DEL b")
-	c.expect("-NOAUTH", "-NOAUTH", "-NOAUTH", "-WRONGPASS", "-WRONGPASS", "-WRONGPASS", "*4", ":1", ":0", ":0", "-NOAUTH")
-	c.send("AUTH sesame", "PING").expect("+OK", "+PONG")
-	guesser := s.terminal(1).send(slices.Repeat([]string{"AUTH guess"}, 100)...)
-	guesser.expect(slices.Repeat([]string{"-WRONGPASS"}, 16)...).expectEnd()
-	newStage(t, ServerOptions{Password: "sesame", StallTimeout: time.Millisecond}).terminal(1).expectEnd()
+	atServerAndDoor(t, ServerOptions{Password: "sesame"}, func(_ *testing.T, s entrance) {
+		c := s.connect()
+		c.send("GET b", "CLUSTER SLOTS", "HELLO 3", "AUTH nope", "AUTH root sesame", "HELLO 3 AUTH default nope", "TAG 1 DEL b")
+		c.expect("-NOAUTH", "-NOAUTH", "-NOAUTH", "-WRONGPASS", "-WRONGPASS", "-WRONGPASS", "*4", ":1", ":0", ":0", "-NOAUTH")
+		c.send("AUTH sesame", "PING").expect("+OK", "+PONG")
+		guesser := s.connect().send(slices.Repeat([]string{"AUTH guess"}, 100)...)
+		guesser.expect(slices.Repeat([]string{"-WRONGPASS"}, 16)...).expectEnd()
+	})
+}
+
+func TestAClientThatGivesNoPasswordIsDropped(t *testing.T) {
+	atServerAndDoor(t, ServerOptions{Password: "sesame", StallTimeout: time.Millisecond}, func(_ *testing.T, s entrance) { s.connect().expectEnd() })
 }
 
 type publicListener struct{ net.Listener }
@@ -217,6 +220,10 @@ func TestServingBeyondLoopbackNeedsTLSAndACredentialOrLeave(t *testing.T) {
 		o.Topology = func() *Topology { return nil }
 		if err := newServer(1, nil, o).Check(publicListener{}); (err != nil) != (i < 3) {
 			t.Errorf("case %d: %v", i, err)
+		}
+		door, _ := openDoor(t, loopback, DoorOptions{Local: newServer(1, nil, o), TLS: o.TLS, Password: o.Password, Insecure: o.Insecure})
+		if err := door.Check(publicListener{}); (err != nil) != (i < 3) {
+			t.Errorf("case %d, at a door: %v", i, err)
 		}
 	}
 }

@@ -29,23 +29,24 @@ func TestSilentStrangersCannotLockClientsOut(t *testing.T) {
 		t.Fatal(err)
 	}
 	const room = 600
-	s := newStage(t, ServerOptions{TLS: credential.OpenServerConfig(), Password: "sesame", MaxConnections: room})
-	s.automatic.Store(true)
-	for range room { // the port accepts in order, so all of these come before the client
-		stranger, err := net.Dial("tcp", s.topology.Hosts[1])
-		if err != nil {
-			t.Fatal(err)
+	atServerAndDoor(t, ServerOptions{TLS: credential.OpenServerConfig(), Password: "sesame", MaxConnections: room}, func(t *testing.T, s entrance) {
+		s.automatic.Store(true)
+		for range room { // the port accepts in order, so all of these come before the client
+			stranger, err := net.Dial("tcp", s.addr)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer stranger.Close()
 		}
-		defer stranger.Close()
-	}
 
-	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
-	defer cancel()
-	c, err := Dial(ctx, ClientOptions{Addrs: []string{s.topology.Hosts[1]}, TLS: credential.ClientConfig(), Password: "sesame"})
-	if err != nil {
-		t.Fatalf("a client with the password cannot connect: %v", err)
-	}
-	_ = c.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		c, err := Dial(ctx, ClientOptions{Addrs: []string{s.addr}, TLS: credential.ClientConfig(), Password: "sesame"})
+		if err != nil {
+			t.Fatalf("a client with the password cannot connect: %v", err)
+		}
+		_ = c.Close()
+	})
 }
 
 // Each client has one try. All have connected before any shakes hands, and strangers were there first.
@@ -74,9 +75,10 @@ func TestAThousandClientsThatConnectAtOnceAllGetIn(t *testing.T) {
 
 func TestALargeCommandMayFollowThePasswordAtOnce(t *testing.T) {
 	host, client, _ := credentials(t, certs.Operator)
-	s := newStage(t, ServerOptions{TLS: host.OpenServerConfig(), Password: "sesame"})
-	s.automatic.Store(true)
-	secure := tls.Client(s.terminal(1).Conn, client.ClientConfig())
-	c := &terminal{t, secure, bufio.NewReader(secure)}
-	c.send("AUTH sesame", "*3", "$3", "SET", "$1", "k", "$500000", strings.Repeat("v", 500_000)).expect("+OK", "+OK")
+	atServerAndDoor(t, ServerOptions{TLS: host.OpenServerConfig(), Password: "sesame"}, func(t *testing.T, s entrance) {
+		s.automatic.Store(true)
+		secure := tls.Client(s.connect().Conn, client.ClientConfig())
+		c := &terminal{t, secure, bufio.NewReader(secure)}
+		c.send("AUTH sesame", "*3", "$3", "SET", "$1", "k", "$500000", strings.Repeat("v", 500_000)).expect("+OK", "+OK")
+	})
 }

@@ -6,9 +6,11 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -105,6 +107,12 @@ func TestAPipelineWhoseRepliesHaveArrivedMayBeSentAgain(t *testing.T) {
 		door, addr := s.door()
 		timeOut(t, door, s.network.terminal(t, addr).named("go-redis").send("INCR a", "INCR a").expect(":1", ":2"))
 		s.network.terminal(t, addr).named("go-redis").send("INCR a", "INCR a").expect(":3", ":4")
+
+		// Large replies might have been late, but a client that had timed out would not use this connection again.
+		s.machine.table.set([]byte(keyOne), bytes.Repeat([]byte("x"), MaxValueBytes))
+		c := s.network.terminal(t, addr).named("go-redis").send("INCR a", "GET b").expect(":5", "$", "xxx")
+		time.Sleep(5 * time.Second)
+		c.send("INCR a", "GET b").expect(":6", "$", "xxx")
 	})
 }
 
@@ -193,9 +201,16 @@ func TestAStreamOfArraysIsAnsweredThoughItPausesOnlyWithinCommands(t *testing.T)
 		s.automatic.Store(true)
 		_, addr := s.door()
 		c, commands := s.network.terminal(t, addr), strings.Repeat("*2\r\n$4\r\nINCR\r\n$1\r\nb\r\n", 100)
-		c.sendSlowly([]string{commands[:1], commands[1:] + commands[:1]})
+		var producer sync.WaitGroup
+		defer producer.Wait()
+		producer.Go(func() {
+			for _, err := io.WriteString(c, commands[:1]); err == nil; _, err = io.WriteString(c, commands[1:]+commands[:1]) {
+				time.Sleep(20 * time.Millisecond)
+			}
+		})
 		_ = c.SetReadDeadline(time.Now().Add(time.Second))
-		_ = c.expect(":1").Close()
+		defer c.Close()
+		c.expect(":1")
 	})
 }
 

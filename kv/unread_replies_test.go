@@ -93,82 +93,81 @@ func TestAPipelineBeyondTheMemoryIsReadToItsEndAndItsTailRefused(t *testing.T) {
 	t.Parallel()
 	const budget, steps = 1 << 20, 3000
 	for _, library := range []string{"redis-py", "go-redis"} {
-		s := newStage(t, ServerOptions{})
-		s.automatic.Store(true)
-		server, addr := s.serveWithFixedBuffers(ServerOptions{MaxBufferedBytes: budget})
-		c := dialTerminal(t, addr).named(library)
-		c.send(slices.Repeat([]string{"INCR b", "ECHO " + strings.Repeat("x", 8000)}, steps)...)
-		if held := server.Stats().BufferedBytes; held > budget/2 {
-			t.Errorf("%s holds %d bytes", library, held)
-		}
-		acknowledged := 0
-		for step := range steps {
-			if line, _ := c.in.ReadString('\n'); line == fmt.Sprint(":", step+1, "\r\n") && acknowledged == step {
-				acknowledged++
-			} else if !strings.HasPrefix(line, "-ERR ") {
-				t.Fatalf("%s: after %d sums, addition %d got %q", library, acknowledged, step, line)
-			}
-			if line, _ := c.in.ReadString('\n'); strings.HasPrefix(line, "$") {
-				c.expect("xxx")
-			}
-		}
-		s.terminal(1).send("INCR b").expect(fmt.Sprint(":", acknowledged+1, "\r"))
-		_ = c.Close()
+		t.Run(library, func(t *testing.T) {
+			withFixedBuffers(t, ServerOptions{MaxBufferedBytes: budget}, func(t *testing.T, s entrance) {
+				s.automatic.Store(true)
+				c := s.connect().named(library)
+				c.send(slices.Repeat([]string{"INCR b", "ECHO " + strings.Repeat("x", 8000)}, steps)...)
+				if held := s.stats().BufferedBytes; held > budget/2 {
+					t.Errorf("%s holds %d bytes", library, held)
+				}
+				acknowledged := 0
+				for step := range steps {
+					if line, _ := c.in.ReadString('\n'); line == fmt.Sprint(":", step+1, "\r\n") && acknowledged == step {
+						acknowledged++
+					} else if !strings.HasPrefix(line, "-ERR ") {
+						t.Fatalf("%s: after %d sums, addition %d got %q", library, acknowledged, step, line)
+					}
+					if line, _ := c.in.ReadString('\n'); strings.HasPrefix(line, "$") {
+						c.expect("xxx")
+					}
+				}
+				s.terminal(1).send("INCR b").expect(fmt.Sprint(":", acknowledged+1, "\r"))
+				_ = c.Close()
+			})
+		})
 	}
 }
 
 func TestReadsWhoseRepliesExceedTheMemoryKeepToTheClientsPace(t *testing.T) {
-	t.Parallel()
 	const budget, reads = 8 << 20, 200
-	s := newStage(t, ServerOptions{})
-	s.automatic.Store(true)
-	var gets []string
-	for i := range reads {
-		s.machine.table.set(fmt.Append(nil, i), bytes.Repeat([]byte("x"), 100_000))
-		gets = append(gets, fmt.Sprint("GET ", i))
-	}
-	server, addr := s.serveWithFixedBuffers(ServerOptions{MaxBufferedBytes: budget})
-	c := dialTerminal(t, addr).send(gets...)
-	eventually(t, "its replies took all that they may", func() bool { return server.Stats().BufferedBytes > budget/8 })
-	for range reads {
-		if c.expect("$100000", "xxx"); server.Stats().BufferedBytes > budget/2 {
-			t.Fatalf("it holds %d bytes", server.Stats().BufferedBytes)
+	withFixedBuffers(t, ServerOptions{MaxBufferedBytes: budget}, func(t *testing.T, s entrance) {
+		s.automatic.Store(true)
+		var gets []string
+		for i := range reads {
+			s.machine.table.set(fmt.Append(nil, i), bytes.Repeat([]byte("x"), 100_000))
+			gets = append(gets, fmt.Sprint("GET ", i))
 		}
-	}
+		c := s.connect().send(gets...)
+		eventually(t, "its replies took all that they may", func() bool { return s.stats().BufferedBytes > budget/8 })
+		for range reads {
+			if c.expect("$100000", "xxx"); s.stats().BufferedBytes > budget/2 {
+				t.Fatalf("it holds %d bytes", s.stats().BufferedBytes)
+			}
+		}
+	})
 }
 
 // redis-py reads one host's replies to their end before it turns to the next host's.
 func TestAClientThatHasWrittenIsNotDroppedForBeingBusyElsewhere(t *testing.T) {
-	t.Parallel()
 	const stall, reads = 500 * time.Millisecond, 20
-	s := newStage(t, ServerOptions{})
-	s.automatic.Store(true)
-	s.machine.table.set([]byte(keyOne), bytes.Repeat([]byte("x"), MaxValueBytes))
-	_, addr := s.serveWithFixedBuffers(ServerOptions{StallTimeout: stall})
-	c := dialTerminal(t, addr).send(append([]string{"INCR a"}, slices.Repeat([]string{"GET b"}, reads)...)...)
-	time.Sleep(3 * stall) // the passing of this time is what is tested
-	c.expect(":1").expect(slices.Repeat([]string{"$1048576", "xxx"}, reads)...)
+	withFixedBuffers(t, ServerOptions{StallTimeout: stall}, func(_ *testing.T, s entrance) {
+		s.automatic.Store(true)
+		s.machine.table.set([]byte(keyOne), bytes.Repeat([]byte("x"), MaxValueBytes))
+		c := s.connect().send(append([]string{"INCR a"}, slices.Repeat([]string{"GET b"}, reads)...)...)
+		time.Sleep(3 * stall) // the passing of this time is what is tested
+		c.expect(":1").expect(slices.Repeat([]string{"$1048576", "xxx"}, reads)...)
+	})
 }
 
 // Reads are put off while the client takes no replies. It reads nothing until it has sent all the commands behind them.
 func TestReadsThatWerePutOffDoNotStopTheReaderOrLoseTheirPlace(t *testing.T) {
-	t.Parallel()
 	const budget, reads, adds = 32 << 20, 20, 5000
-	s := newStage(t, ServerOptions{})
-	s.automatic.Store(true)
-	_, addr := s.serveWithFixedBuffers(ServerOptions{MaxBufferedBytes: budget})
-	c := dialTerminal(t, addr)
-	for i := range reads {
-		s.mu.Lock()
-		s.machine.table.set(fmt.Append(nil, i), bytes.Repeat([]byte("x"), MaxValueBytes))
-		s.mu.Unlock()
-		c.send(fmt.Sprint("GET ", i), fmt.Sprint("DEL ", i))
-	}
-	c.send(slices.Repeat([]string{"INCRBY e 1" + strings.Repeat(" ", 4000)}, adds)...)
-	c.expect(slices.Repeat([]string{"$1048576", "xxx", ":1"}, reads)...)
-	for sum := range adds {
-		c.expect(fmt.Sprint(":", sum+1, "\r"))
-	}
+	withFixedBuffers(t, ServerOptions{MaxBufferedBytes: budget}, func(_ *testing.T, s entrance) {
+		s.automatic.Store(true)
+		c := s.connect()
+		for i := range reads {
+			s.mu.Lock()
+			s.machine.table.set(fmt.Append(nil, i), bytes.Repeat([]byte("x"), MaxValueBytes))
+			s.mu.Unlock()
+			c.send(fmt.Sprint("GET ", i), fmt.Sprint("DEL ", i))
+		}
+		c.send(slices.Repeat([]string{"INCRBY e 1" + strings.Repeat(" ", 4000)}, adds)...)
+		c.expect(slices.Repeat([]string{"$1048576", "xxx", ":1"}, reads)...)
+		for sum := range adds {
+			c.expect(fmt.Sprint(":", sum+1, "\r"))
+		}
+	})
 }
 
 // redis-py writes to every host before it reads from any, so the connection is still full when its pipeline ends.

@@ -9,8 +9,10 @@ import (
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
-// meddle gives some random commands, at random moments, and then closes the channel. Any may be refused,
-// but on a sound disk nothing may ever fail or differ.
+// meddle gives count random commands, at random moments, and goes on until two switches have got past them. Then it closes the channel.
+// Any command may be refused, but on a sound disk nothing may ever fail or differ.
+//
+// On a slow machine the commands cut nearly every switch short, so the pauses between the further ones grow.
 func meddle(r *rig, seed uint64, count int) <-chan struct{} {
 	s, rng := r.Store, rand.New(rand.NewPCG(seed, 3))
 	other := func() error {
@@ -24,10 +26,12 @@ func meddle(r *rig, seed uint64, count int) <-chan struct{} {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		for range count {
+		deadline := time.Now().Add(2 * time.Minute)
+		for given := 0; given < count || s.Status().Switches < 2; given++ {
+			stretch := time.Duration(min(1+max(0, given-count)/4, 32))
 			_ = commands[rng.IntN(len(commands))]()
-			time.Sleep(time.Duration(rng.Int64N(int64(time.Millisecond << rng.IntN(8)))))
-			if status := s.Status(); status.Err != nil {
+			time.Sleep(stretch * time.Duration(rng.Int64N(int64(time.Millisecond<<rng.IntN(8)))))
+			if status := s.Status(); status.Err != nil || status.Switches < 2 && time.Now().After(deadline) {
 				r.t.Errorf("%+v", status)
 				return
 			}
@@ -60,7 +64,7 @@ func noOrderOfCommandsLosesAWriteOrRaisesAFalseAlarm(t *testing.T, shares bool) 
 			default:
 			}
 		}
-		// The commands may have cut every switch short. Whatever state they have left, two more must go through.
+		// Whatever state the commands have left, two more must go through.
 		for range 2 {
 			_ = r.Resume() // it may not be paused
 			r.migrateUnderLoad(map[string]string{"flat": "pebble", "pebble": "flat"}[r.Status().Authority])

@@ -266,12 +266,44 @@ func TestTheEarlierOfTwoRecoveriesStopsWhenTheyMeetAndIsNotDeleted(t *testing.T)
 		c.Isolate(3)
 		check(t, c.Start(3, oldBuild))
 		wantCount(t, c.Host(1).Group(1), 12)
+		c.Kill(1)
+		check(t, c.Start(1, oldBuild))
+		wantCount(t, c.Host(1).Group(1), 12)
 		_, err := c.Host(3).Group(1).Read(within(t, 3*time.Second), nil)
 		if err == nil {
 			t.Fatal("the earlier history has answered after a restart")
 		}
 		check(t, c.Host(3).Vouch(c.Context()))
 		wantCount(t, c.Host(3).Group(1), 2)
+	})
+}
+
+// The clock need not order two recoveries that are so close, so either may be the one that stops.
+func TestOfTwoRecoveriesInOneMomentOneStopsAndNeitherIsDeleted(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		c := recoverWithoutHost1(t, oldBuild, func(*afloat.Group) {})
+		c.Isolate(1)
+		check(t, c.Start(1, oldBuild))
+		check(t, c.Host(1).Group(1).Recover(c.Context()))
+		lower, higher := afloat.HostID(1), afloat.HostID(3)
+		if statusOf(t, c.Host(1).Group(1)).Incarnation > statusOf(t, c.Host(3).Group(1)).Incarnation {
+			lower, higher = higher, lower
+		}
+		counts := map[afloat.HostID]uint64{1: 12, 3: 2}
+		c.Heal()
+		_ = c.Host(lower).Group(1).Change(c.Context(), afloat.Change{Add: ids(higher)}) // it may meet the other before it has answered
+		wantStopped(t, c, lower)
+		for _, id := range []afloat.HostID{higher, lower} {
+			c.Kill(id)
+			c.Isolate(id)
+			check(t, c.Start(id, oldBuild))
+			if id == lower {
+				check(t, c.Host(id).Vouch(c.Context()))
+			}
+			wantCount(t, c.Host(id).Group(1), counts[id])
+			c.Kill(id)
+		}
 	})
 }
 

@@ -1,0 +1,77 @@
+package kv
+
+import (
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// An entrance is where a test's clients connect: host 1's own server, or a door before the stage.
+type entrance struct {
+	*stage
+	addr  string
+	stats func() Stats
+}
+
+func (e entrance) connect() *terminal { return e.network.terminal(e.t, e.addr) }
+
+// atServerAndDoor runs a test of limits at both entrances, since stock clients meet the door's limits and not the server's.
+func atServerAndDoor(t *testing.T, o ServerOptions, test func(*testing.T, entrance)) {
+	t.Parallel()
+	t.Run("server", func(t *testing.T) {
+		t.Parallel()
+		s := newStage(t, o)
+		test(t, entrance{s, s.topology.Hosts[1], s.servers[1].Stats})
+	})
+	t.Run("door", func(t *testing.T) {
+		t.Parallel()
+		test(t, newStage(t, ServerOptions{}).doorWith(o))
+	})
+}
+
+// withFixedBuffers is like atServerAndDoor, but the entrance's sockets hold little.
+// The door is on the fake clock, or a starved processor would use up its 4 s for a command.
+func withFixedBuffers(t *testing.T, o ServerOptions, test func(*testing.T, entrance)) {
+	t.Parallel()
+	t.Run("server", func(t *testing.T) {
+		t.Parallel()
+		s := newStage(t, ServerOptions{})
+		server, addr := s.serveWithFixedBuffers(o)
+		test(t, entrance{s, addr, server.Stats})
+	})
+	t.Run("door", func(t *testing.T) {
+		onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) { test(t, s.doorWith(o)) })
+	})
+}
+
+// doorWith opens a door that has the given options towards its clients.
+func (s *stage) doorWith(o ServerOptions) entrance {
+	door, addr := openDoor(s.t, s.network, DoorOptions{
+		Hosts: ClientOptions{Addrs: []string{s.topology.Hosts[1]}}, TLS: o.TLS, Password: o.Password,
+		MaxConnections: o.MaxConnections, MaxBufferedBytes: o.MaxBufferedBytes, StallTimeout: o.StallTimeout,
+	})
+	return entrance{s, addr, door.Stats}
+}
+
+// That is what `redis-cli --pipe` sends of a text file.
+func TestInlineCommandsRunAsTheyComeThoughThereAreMoreThanAConnectionCanHold(t *testing.T) {
+	atServerAndDoor(t, ServerOptions{MaxBufferedBytes: 4 << 20}, func(_ *testing.T, s entrance) {
+		const adds = 5000
+		s.automatic.Store(true)
+		c := s.connect()
+		go func() { _, _ = io.WriteString(c, strings.Repeat("INCR b\r\n", adds)+"IN") }()
+		_ = c.expect(slices.Repeat([]string{":"}, adds)...).Close()
+	})
+}
+
+func TestAPipelineRunsThoughItsSenderClosesItsSideAtOnce(t *testing.T) {
+	atServerAndDoor(t, ServerOptions{}, func(_ *testing.T, s entrance) {
+		const adds = 2000
+		s.automatic.Store(true)
+		c := s.connect().sendSlowly([]string{strings.Repeat("*2\r\n$4\r\nINCR\r\n$1\r\nb\r\n", adds)})
+		_ = c.Conn.(*net.TCPConn).CloseWrite()
+		c.expect(slices.Repeat([]string{":"}, adds)...).expectEnd()
+	})
+}
