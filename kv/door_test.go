@@ -53,8 +53,8 @@ func (s *stage) door() (*Door, string) {
 	return openDoor(s.t, s.network, DoorOptions{Hosts: ClientOptions{Addrs: []string{s.topology.Hosts[1]}}})
 }
 
+// A pipeline of go-redis has 3 s, so this does not share the cores with other tests.
 func TestADoorServesEveryKeyToPlainAndClusterClients(t *testing.T) {
-	t.Parallel()
 	s := newService(t, ServerOptions{})
 	for name, o := range map[string]DoorOptions{
 		"beside": {Hosts: ClientOptions{Addrs: []string{s.topology.Hosts[1]}}},

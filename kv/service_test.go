@@ -188,7 +188,6 @@ func TestEveryAddCountsOnceWhileHostsStopPlannedAndUnplanned(t *testing.T) {
 }
 
 func TestGoRedisWorksUnmodified(t *testing.T) {
-	t.Parallel()
 	s := newService(t, ServerOptions{Password: "sesame"})
 	s.raise()
 	seq := 0

@@ -53,3 +53,8 @@ In their place: `TestEveryReplyThroughADoorIsRightWhileHostsDieAndFreeze`, `Test
 | `TestAPipelineWaits...` (two), `TestGoRedisRunsEachCommandOfAPipelineOnce...` | A door retries an overloaded group until the deadline: `TestADoorRetriesUnderOneRequestID...`. A host's own server refuses at once. |
 | `TestEverySlotHasAScoutKey` | `TestEveryGroupHasAScoutKey` |
 | `TestARequestIsNotColoured...` | Tags its commands, since only tagged requests are pooled. |
+
+## The harness
+
+The stage's automatic groups now answer a repeated request id with its first result, as real groups do. A door retries on a loaded machine, and the stage ran that twice.
+Tests are parallel, but for those that measure memory or freeze the process, and three with real hosts and a limit of real time. Two of those ran out of it under the race detector, at a load average of 150 to 230. No limit was changed.

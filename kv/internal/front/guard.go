@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/afloat-raft/afloat/kv/internal/command"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
@@ -112,8 +111,8 @@ func (q *queue) notePiece(n int) {
 	}
 }
 
-// guardAgainstRepeat returns the reply to a command that may have run before, or nil. It also dates the command by its pipeline.
-func (q *queue) guardAgainstRepeat(r *request) []byte {
+// mayBeRepeat reports whether a command may have run before. It also dates the command by its pipeline.
+func (q *queue) mayBeRepeat(r *request) bool {
 	g := &q.guard
 	if len(g.pieces) == 0 { // The command came together with the library's name.
 		g.pieces = append(g.pieces, piece{began: r.arrived})
@@ -122,7 +121,7 @@ func (q *queue) guardAgainstRepeat(r *request) []byte {
 	r.arrived = p.began
 	// No link is too slow for one small write. A write with a request id may come again.
 	if r.Reads() || r.ID.Seq != 0 || r.alone && p.bytes < fullPacketBytes || p.digest != 0 && repeats.none() {
-		return nil
+		return false
 	}
 	machine, _, _ := net.SplitHostPort(q.conn.socket.RemoteAddr().String())
 	digest := maphash.String(digestSeed, machine) ^ maphash.Bytes(digestSeed, r.Entry) | 1
@@ -139,11 +138,7 @@ func (q *queue) guardAgainstRepeat(r *request) []byte {
 		found = repeats.confirm(digest, e)
 		q.mu.Lock()
 	}
-	if !found {
-		return nil
-	}
-	r.Slot = command.AnySlot
-	return replyRepeated
+	return found
 }
 
 // reviewEnd is called when the client has closed the connection, or that has broken.

@@ -196,12 +196,13 @@ func (q *queue) add(r *request) {
 		r.keyed, r.Slot, r.reply = true, command.AnySlot, replyUnread
 	}
 	r.alone = q.untaken == 0 && !r.followed && !r.library.shared()
-	if r.reply == nil && r.library == goRedis {
-		r.reply = q.guardAgainstRepeat(r)
-	}
 	if r.reply == nil {
-		r.reply = q.closures.refusal(r)
-		r.keyed = r.reply == nil
+		repeated := r.library == goRedis && q.mayBeRepeat(r)
+		if r.reply = q.closures.refusal(r); r.reply != nil {
+			r.keyed = false
+		} else if repeated {
+			r.Slot, r.reply = command.AnySlot, replyRepeated
+		}
 	}
 	if q.enter(r); r.reply != nil {
 		q.settle(r, r.reply)
