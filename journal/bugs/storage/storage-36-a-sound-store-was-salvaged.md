@@ -13,5 +13,6 @@ at each of up to 64 tries in a second. Any other outcome leaves the start refuse
 **What did not show it.** One burst of EIO, EMFILE, EACCES or ENOSPC, begun at every step of a start and lasting for 1 to 60 steps or to its end, led to no salvage even before the fix.
 
 **The tests.** `TestReadsThatFailAtRandomLeadToNoSalvage` and `TestAVolumeThatComesDuringAStartIsNotSalvaged` failed on both backends, and pass. The first also passed with 300 seeds in place of 10.
+On a real host on Pebble, with every third to fifteenth read of each thread failed by `strace`, 2 of 10 starts salvaged before the fix, and none after it. A file that always gave EIO was still salvaged.
 
 **What remains.** A store that has real damage, and whose reads also fail at random, may lose sectors in its salvage that could have been read. So may the export of a sound one, which then says that it is partial.
