@@ -50,7 +50,11 @@ func (a answer) dismisses(id afloat.HostID) bool {
 // What was heard earlier is weighed with their answers, unless the same host now shows a directory.
 func (a *Agent) askAround(known *Directory, earlier ...answer) (*Directory, error) {
 	self := a.config.ID
-	answers := a.client.hearAll(a.ctx, a.witnesses(known, earlier))
+	have := []*Directory{known}
+	for _, old := range earlier {
+		have = append(have, old.dir)
+	}
+	answers := a.client.hearAll(a.ctx, a.witnesses(known, earlier), have...)
 	for _, old := range earlier {
 		if !slices.ContainsFunc(answers, func(now answer) bool { return now.by != 0 && now.by == old.by && now.dir.revision().version > 0 }) {
 			answers = append(answers, old)

@@ -1,8 +1,13 @@
 package fleet
 
 import (
+	"bytes"
+	"net"
+	"net/http"
 	"reflect"
 	"runtime"
+	"slices"
+	"sync/atomic"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -25,8 +30,11 @@ func TestAHostStartsWithoutPlacingGroups(t *testing.T) {
 	testenv.Run(t, func(t *testing.T) {
 		f := newFleet(t, 3, 50_000, 3)
 		f.file.Placement.Directory = []afloat.HostID{1, 2, 3} // which has to be validated
-		if n := allocations(func() { f.must(f.start(1, "v1")) }); n >= uint64(f.file.Groups) {
-			t.Errorf("a start made %d allocations in a fleet of %d groups", n, f.file.Groups)
+		// The later hosts ask the earlier ones, which must not place groups for them either.
+		for _, h := range f.file.Hosts {
+			if n := allocations(func() { f.must(f.start(h.ID, "v1")) }); n >= uint64(f.file.Groups) {
+				t.Errorf("the start of host %d made %d allocations in a fleet of %d groups", h.ID, n, f.file.Groups)
+			}
 		}
 		draft, err := f.newClient(ClientOptions{}).fetchDirectory(f.ctx, f.file.Hosts[0], nil)
 		if f.must(err); len(draft.Groups) != f.file.Groups {
@@ -86,4 +94,74 @@ func TestSkippingCellsSavesWorkAndChangesNoLayout(t *testing.T) {
 			t.Fatalf("the layout is %v, want %v", got, want)
 		}
 	})
+}
+
+// adminTraffic counts what passes through the admin ports of a fleet.
+type adminTraffic struct{ copies atomic.Int64 }
+
+type watchedListener struct {
+	net.Listener
+	seen *adminTraffic
+}
+
+func (l watchedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return watchedConn{conn, l.seen}, err
+}
+
+type watchedConn struct {
+	net.Conn
+	seen *adminTraffic
+}
+
+func (c watchedConn) Write(p []byte) (int, error) {
+	c.seen.copies.Add(int64(bytes.Count(p, []byte(`"own":{`))))
+	return c.Conn.Write(p)
+}
+
+// startWatched is startFleet with cells of three, whose admin ports are watched until their hosts restart.
+func startWatched(t *testing.T, hosts, groups int) (*testFleet, *adminTraffic) {
+	t.Helper()
+	f, seen := newFleet(t, hosts, groups, 3), new(adminTraffic)
+	for _, h := range f.file.Hosts {
+		l, err := testenv.Listen(h.Admin)
+		f.must(err)
+		f.options[h.ID] = Options{Cluster: f.file, Listener: watchedListener{l, seen}}
+	}
+	f.up("v1")
+	clear(f.options)
+	return f, seen
+}
+
+func TestAStartingHostIsSentTheDirectoryOnlyIfItDiffers(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f, seen := startWatched(t, 6, 4)
+		f.stop(6)
+		seen.copies.Store(0)
+		f.must(f.start(6, "v1"))
+		if n := seen.copies.Load(); n != 0 {
+			t.Errorf("a host whose copy is current was sent %d", n)
+		}
+
+		// The record grows on one bystander, with no new version. No directory host is up to pass that on.
+		dir := *f.agent(6).Directory()
+		f.stop(6)
+		f.stop(dir.Own.Hosts...)
+		dir.noteRecovery(reservations(1), 1<<60)
+		bystander, _ := dir.Host(except(dir.hostIDs(), append(slices.Clone(dir.Own.Hosts), 6)...)[0])
+		f.must(f.handRecord(f.ctx, bystander, &dir))
+		seen.copies.Store(0)
+		f.must(f.start(6, "v1"))
+		if n, got := seen.copies.Load(), f.agent(6).Directory(); n != 1 || got.Version != dir.Version || !got.hasRecordOf(&dir) {
+			t.Errorf("the host was sent %d copies, and has version %d with the record %v; want one, and %d with %v", n, got.Version, got.Recoveries, dir.Version, dir.Recoveries)
+		}
+	})
+}
+
+func TestAReplyThatNamesAnUnknownCopyIsAnError(t *testing.T) {
+	held := holding(Cluster{Hosts: hostsIn(3, 3)}.draft().next())
+	if dir, err := held.read(&http.Response{StatusCode: http.StatusNotModified}, "afloat"); err == nil {
+		t.Errorf("it is taken for %+v", dir)
+	}
 }
