@@ -20,6 +20,7 @@ import (
 // supervisor starts the last one again, and names the failed one in SupervisorFailedEnv.
 // After SupervisorAgain and status 0, it chooses a release as it did when it began.
 // After SupervisorUnfit and a failure, it revives the host on the next release of its list.
+// After SupervisorRetired and a failure, it closes the host's client port.
 // SupervisorRunningEnv has the name under which the host was started.
 const (
 	SupervisorRunningEnv = "AFLOAT_RUNNING_RELEASE"
@@ -29,6 +30,7 @@ const (
 	SupervisorNext       = "next "
 	SupervisorAgain      = "again"
 	SupervisorUnfit      = "unfit"
+	SupervisorRetired    = "retired"
 	supervisorFD         = 3
 )
 
@@ -95,7 +97,11 @@ func (s *Supervisor) Again() error {
 
 // NotStarted takes the error of [Start], and returns it. If it means that only another release can open the store, the supervisor
 // is told so. That happens when a volume or a disk returns from before the host's last change of release.
+// It is also told if the host is retired.
 func (s *Supervisor) NotStarted(err error) error {
+	if s != nil && errors.Is(err, ErrRetired) {
+		return errors.Join(err, s.say(SupervisorRetired))
+	}
 	if s != nil && (errors.Is(err, afloat.ErrUnknownBackend) || errors.Is(err, afloat.ErrStoreTooNew)) {
 		return errors.Join(err, s.say(SupervisorUnfit))
 	}

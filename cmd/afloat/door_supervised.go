@@ -92,7 +92,14 @@ type supervisedDoor struct {
 
 // prepare sees to it that a door has the port, and tells the host. The supervisor cannot tell which kind of host it
 // starts. So one that takes descriptors is told the door's name, and one that does not is moved to a port on loopback.
-func (d *supervisedDoor) prepare(ctx context.Context) (supervise.Additions, error) {
+// A retired host gets no door, since other hosts may refuse that for good, and its clients would never move.
+func (d *supervisedDoor) prepare(ctx context.Context, retired bool) (supervise.Additions, error) {
+	if retired {
+		if keeper := d.keeper.Swap(nil); keeper != nil {
+			keeper.Stop()
+		}
+		return supervise.Additions{}, nil
+	}
 	keeper := d.keeper.Load()
 	s, err := readHostArgs(d.hostArgs)
 	if err == nil && keeper != nil && keeper.Name != s.doorName() { // the host's address has changed

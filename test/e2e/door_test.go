@@ -466,3 +466,20 @@ func (s shell) withOnlyHostsCertificates(folder string) func(*fleet.Cluster) {
 		s.check(os.Rename(folder+"/client", folder+"/elsewhere"))
 	}
 }
+
+func TestASupervisorClosesTheDoorOfARetiredHost(t *testing.T) {
+	r := newRig(t, local.Options{Hosts: 4, Replicas: 3, Groups: 1})
+	r.check(errors.Join(r.Stop(r.ctx, 4), r.StopDoor(r.ctx, 4)))
+	r.install(oldProgram).start("supervise", "--release", "v1="+oldProgram, "--state", t.TempDir()+"/release", "--", "host", "--cluster", r.File(), "--id", 4)
+	r.awaitStatusText("yes: all ")
+	client := r.connect(r.ClientAddrs()[3], nil)
+	client.expect("INCR n", ":1")
+	r.operate("host remove", "--host", 4)
+	if _, err := client.in.ReadByte(); !errors.Is(err, io.EOF) {
+		t.Fatalf("the door's client got %v", err)
+	}
+	if conn, err := net.Dial("tcp", r.ClientAddrs()[3]); err == nil {
+		conn.Close()
+		t.Error("the retired host's client port is open")
+	}
+}

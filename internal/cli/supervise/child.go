@@ -21,12 +21,13 @@ const CameUp = "the host came up"
 
 // ending says how one run of a host ended.
 type ending struct {
-	cameUp bool
-	next   Release // what it asked for, if anything
-	again  bool    // it asked for a fresh start
-	unfit  bool    // it said that only another release can open the store
-	killed bool    // by somebody else's SIGKILL
-	err    error   // nil if it exited with status 0
+	cameUp  bool
+	next    Release // what it asked for, if anything
+	again   bool    // it asked for a fresh start
+	unfit   bool    // it said that only another release can open the store
+	retired bool    // it said that it is retired
+	killed  bool    // by somebody else's SIGKILL
+	err     error   // nil if it exited with status 0
 }
 
 // run starts a release and waits for it to exit. One that is on trial is killed
@@ -70,7 +71,7 @@ func (o *Options) start(ctx context.Context, r Release, failed string) (*exec.Cm
 	var more Additions
 	if o.Prepare != nil {
 		var err error
-		if more, err = o.Prepare(ctx); err != nil {
+		if more, err = o.Prepare(ctx, o.retired); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -106,6 +107,8 @@ func (o *Options) listen(pipe *os.File, r Release, end *ending) error {
 			end.again = true
 		} else if lines.Text() == fleet.SupervisorUnfit {
 			end.unfit = true
+		} else if lines.Text() == fleet.SupervisorRetired {
+			end.retired = true
 		} else if lines.Text() == fleet.SupervisorUp {
 			end.cameUp = true
 			_ = pipe.SetReadDeadline(time.Time{})

@@ -31,7 +31,8 @@ type Options struct {
 	// Args are given to whichever release runs.
 	Args []string
 	// Prepare, if set, is called before each start of the host. Its error counts as the host's failure to start.
-	Prepare func(context.Context) (Additions, error)
+	// retired says that the host has refused to start because it is retired, and has not come up since.
+	Prepare func(ctx context.Context, retired bool) (Additions, error)
 	// Start names a release to begin with, in place of the remembered one.
 	Start string
 	// StateFile remembers the release.
@@ -46,6 +47,8 @@ type Options struct {
 	// StopTimeout is how long a host has to drain before it is killed. The default is 1 minute.
 	StopTimeout time.Duration
 	Logger      *slog.Logger
+
+	retired bool // kept by Run, for Prepare
 }
 
 // Additions go behind a host's arguments, and into its environment.
@@ -69,7 +72,7 @@ func Run(ctx context.Context, o Options) error {
 	for {
 		began := time.Now()
 		end := o.run(ctx, release, fallback != Release{}, failed)
-		failed = ""
+		failed, o.retired = "", end.retired || o.retired && !end.cameUp
 		if end.cameUp && (end.err == nil || end.killed || time.Since(began) > o.UpTimeout) {
 			fallback = Release{}
 		}
