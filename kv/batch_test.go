@@ -75,6 +75,22 @@ func TestValuesThatDoNotFitABatchAreReadInTheirPlace(t *testing.T) {
 	})
 }
 
+// Compressed, they would add almost nothing to the log, which would then not be compacted, and would take minutes to replay.
+func TestABatchOfSmallCommandsIsNotCompressed(t *testing.T) {
+	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
+		s.protocol.Store(2)
+		_, c := s.batching()
+		for _, size := range []int{10, 2000} {
+			c.send(slices.Repeat([]string{"SET b " + strings.Repeat("x", size)}, 2+1000/size)...)
+			a := s.next()
+			if s.run(a); a.Command[0] != command.Batch || a.Compress != (size == 2000) {
+				t.Errorf("values of %d bytes went in an entry of kind %d, with Compress %t", size, a.Command[0], a.Compress)
+			}
+			c.expect(slices.Repeat([]string{"+OK"}, 2+1000/size)...)
+		}
+	})
+}
+
 func TestAWriteWithItsCallersIDIsNeverPutInABatch(t *testing.T) {
 	onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) {
 		_, c := s.batching()

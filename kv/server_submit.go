@@ -77,8 +77,18 @@ func (s *Server) submit(cmd *command.Command, done func(reply []byte, index uint
 	}
 	replica.Submit(afloat.Request{
 		Command: cmd.Entry, ID: cmd.ID, Level: command.Level(cmd.Entry), Frees: op == command.Del,
-		Compress: len(cmd.Entry) >= compressBytes && replica.Level().Protocol >= 2,
+		Compress: worthCompressing(cmd.Entry) && replica.Level().Protocol >= 2,
 	}, answered)
+}
+
+// worthCompressing judges a batch by the mean size of its commands. A log is compacted by its stored bytes, and small commands
+// can shrink to almost none. A host that restarts would then have to replay a hundred times as many before it could serve.
+func worthCompressing(entry []byte) bool {
+	if len(entry) < compressBytes || entry[0] != command.Batch {
+		return len(entry) >= compressBytes
+	}
+	_, args := command.Split(entry, nil)
+	return len(entry) >= compressBytes*len(args[1:])
 }
 
 // explain turns an error into a reply. Only an error that is known to mean "not
