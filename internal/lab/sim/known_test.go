@@ -17,35 +17,38 @@ func TestGroupsHealAfterMovesAmidRejoins(t *testing.T) {
 	}
 }
 
-// This is the one seed in 40,000 that showed it. A change to the engine may make it another run.
+// The single seeds below fail at f88932a2. A seed becomes another run when the engine or the bytes on disk change,
+// and all but one of these have. So they pass, which shows nothing: their bugs are open.
+
+// This is the one seed in 40,000 that showed it, and it is now another run.
 func TestTwoSilentHostsOfFiveCostOneElection(t *testing.T) {
 	if err := Run(122018172, options).Err; err != nil {
 		t.Error(err)
 	}
 }
 
-// This is the one seed in 25,000 that showed it. A change to the engine may make it another run.
+// This is the one seed in 25,000 that showed it, and it is now another run.
 func TestAStalledDiskBesideAReturningFollowerCostsOneElection(t *testing.T) {
 	if err := Run(123000093, options).Err; err != nil {
 		t.Error(err)
 	}
 }
 
-// The founder's first entries rot before another founder has any. A change to the engine may make it another run.
+// The founder's first entries rot before another founder has any. The seed is now another run.
 func TestAGroupServesThoughItsFoundersFirstEntriesRotBeforeTheyAreSent(t *testing.T) {
 	if err := Run(131098366, options).Err; err != nil {
 		t.Error(err)
 	}
 }
 
-// The leader's links are cut afresh every 0.8 timeouts, and each cut costs its own verdict. A change to the engine may make it another run.
+// The leader's links are cut afresh every 0.8 timeouts, and each cut costs its own verdict. The seed is now another run.
 func TestCutsThatKeepChangingPauseNoGroupOfFiveForTwoElectionTimeouts(t *testing.T) {
 	if err := Run(133101652, options).Err; err != nil {
 		t.Error(err)
 	}
 }
 
-// The faults are the observer's: see journal/bugs/core/core-64-the-observer-and-earlier-take-ups.md. A change to the engine may make them other runs.
+// The faults are the observer's: see journal/bugs/core/core-64-the-observer-and-earlier-take-ups.md. The first seed is now another run, and the second still fails.
 func TestTheObserverRaisesNoFalseAlarm(t *testing.T) {
 	for _, seed := range []uint64{133045776, 133054051} {
 		if err := Run(seed, options).Err; err != nil {
@@ -54,7 +57,7 @@ func TestTheObserverRaisesNoFalseAlarm(t *testing.T) {
 	}
 }
 
-// See journal/bugs/pauses/pauses-17-a-connection-to-a-vanished-machine.md. A change to the engine may make it another run.
+// See journal/bugs/pauses/pauses-17-a-connection-to-a-vanished-machine.md. The seed is now another run.
 func TestAConnectionToAVanishedSecondMachineDoesNotDelayAnElection(t *testing.T) {
 	if err := Run(133226170, options).Err; err != nil {
 		t.Error(err)

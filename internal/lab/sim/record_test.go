@@ -28,22 +28,23 @@ func TestAHostIsHeldToWhatItsStoreSavesWhileClosing(t *testing.T) {
 	})
 }
 
-// In this seed a mirror fails to open, and two more errors pass for damage before it is replaced. A change to the engine may make it another run.
+// At f88932a2, a mirror of this seed fails to open, and two more errors pass for damage before it is replaced.
+// The seed is now another run, which does not reach that case.
 func TestAMirrorThatIsKeptBesideDamageWaitsForItsOperator(t *testing.T) {
 	if err := Run(130046337, options).Err; err != nil {
 		t.Error(err)
 	}
 }
 
-// In this seed a replica stays stale from one take-up until a second is undone. A change to the engine may make it another run.
+// This seed was chosen because a replica stayed stale from one take-up until a second was undone. It is now another run, with no undo.
 func TestAnUndoGivesAReplicaItsStandingFromBeforeAnEarlierTakeUp(t *testing.T) {
 	if err := Run(131017846, options).Err; err != nil {
 		t.Error(err)
 	}
 }
 
-// In the first seed the stale replica has another log and term than the first take-up has kept. In the
-// second, the last rollback keeps nothing, and the undo rightly refuses what an earlier one has kept.
+// At f88932a2, the stale replica of the first seed has another log and term than the first take-up has kept. That seed is now
+// another run, with no undo. In the second, the last rollback keeps nothing, and the undo rightly refuses what an earlier one has kept.
 func TestAnUndoIsJudgedByAllThatEarlierTakeUpsHaveKept(t *testing.T) {
 	for _, seed := range []uint64{132096173, 132010527} {
 		if err := Run(seed, options).Err; err != nil {

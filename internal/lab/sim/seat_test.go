@@ -252,7 +252,8 @@ func TestOldDisksOfASmallerGroupDoNotOutvoteTheVotersThatItHasGained(t *testing.
 	})
 }
 
-// In this seed a leader commits its own Rejoin in the round in which it removes its replica. A change to the engine may make it another run.
+// This seed was chosen because a leader committed its own Rejoin in the round in which it removed its replica.
+// It is now another run, in which no group is dissolved.
 func TestALeaderThatIsDissolvedTakesItsTicketOnlyAfterACommit(t *testing.T) {
 	if err := Run(123014049, options).Err; err != nil {
 		t.Error(err)
