@@ -1,6 +1,6 @@
 # A second reading of the checks that changed since f88932a2
 
-By someone who wrote none of the changes. It covers issues 48, 49 and 50, up to LASTCOMMIT.
+By someone who wrote none of the changes. It covers issues 48, 49 and 50, up to e88dc056.
 
 **Most changes are right.** Several were weaker without need, and are restored. Five expected failures and four regression seeds of the simulator no longer show their cases, and are not restored.
 
