@@ -3,6 +3,7 @@ package pebble
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"math"
 	"path/filepath"
 	"slices"
@@ -24,23 +25,35 @@ type tablesOnly struct {
 	lost map[string]bool // by path
 	// needed says that the manifest names a table that is lost.
 	needed bool
-	memory disk.FS // holds emptyTable
+	empty  memoryFile
 }
 
-const emptyTable = "/empty"
+// memoryFile is a file that can only be read.
+type memoryFile []byte
+
+func (f memoryFile) ReadAt(b []byte, offset int64) (int, error) {
+	return bytes.NewReader(f).ReadAt(b, offset)
+}
+func (f memoryFile) Size() (int64, error)             { return int64(len(f)), nil }
+func (memoryFile) WriteAt([]byte, int64) (int, error) { return 0, errors.ErrUnsupported }
+func (memoryFile) Truncate(int64) error               { return errors.ErrUnsupported }
+func (memoryFile) Allocate(int64) error               { return errors.ErrUnsupported }
+func (memoryFile) Links() (int, error)                { return 1, nil }
+func (memoryFile) Sync() error                        { return nil }
+func (memoryFile) Evict() error                       { return nil }
+func (memoryFile) Close() error                       { return nil }
 
 func newTablesOnly(fsys disk.FS) (*tablesOnly, error) {
 	var table objstorage.MemObj
 	if err := sstable.NewWriter(&table, sstable.WriterOptions{TableFormat: pebble.FormatValueSeparation.MaxTableFormat()}).Close(); err != nil {
 		return nil, err
 	}
-	view := &tablesOnly{FS: fsys, lost: map[string]bool{}, memory: disk.NewSim(0)}
-	return view, disk.ReplaceFile(view.memory, emptyTable, table.Data())
+	return &tablesOnly{FS: fsys, lost: map[string]bool{}, empty: table.Data()}, nil
 }
 
 func (view *tablesOnly) Open(path string) (disk.File, error) {
 	if view.lost[path] {
-		return view.memory.Open(emptyTable)
+		return view.empty, nil
 	}
 	return view.FS.Open(path)
 }
