@@ -14,8 +14,17 @@ import (
 // their digests, as HTTP entity tags, and is sent only one that differs. A version would not do, since the record of recoveries grows
 // without one. A host of f88932a2 names no copy, and sends its own whatever it is told. See journal/design/wide-fleets.md.
 
-// tag returns the entity tag of a copy. It is a weak one, since an outline's also stands for the draft.
+// tag returns the entity tag of a copy. It is a weak one, since an outline's also stands for the draft, and since the versions
+// of a bootstrap share one while they differ only in which groups are marked as founded. There is such a version for nearly every
+// host, and no host needs it: none routes clients before the last mark, and a founder goes by the directory's quorum.
 func (d *Directory) tag() string {
+	if d.beingFounded() {
+		d = d.next()
+		d.Version = 1
+		for i := range d.Groups {
+			d.Groups[i].Founded = false
+		}
+	}
 	data, _ := json.Marshal(d) //nolint:errchkjson // plain values
 	return fmt.Sprintf(`W/"%x"`, sha256.Sum256(data))
 }

@@ -82,6 +82,9 @@ func (d *Directory) founded() bool {
 	return d.Version > 0 && !slices.ContainsFunc(d.Groups, func(p Placement) bool { return !p.Founded })
 }
 
+// beingFounded reports whether the directory is written, and some group in it has yet to have a leader. It may be called on a nil directory.
+func (d *Directory) beingFounded() bool { return d != nil && d.Version > 0 && !d.founded() }
+
 // all returns every group, the directory's last.
 func (d *Directory) all() []Placement { return append(slices.Clip(d.Groups), d.Own) }
 

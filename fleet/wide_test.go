@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"bytes"
+	"errors"
 	"net"
 	"net/http"
 	"reflect"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -80,10 +82,10 @@ func TestSkippingCellsSavesWorkAndChangesNoLayout(t *testing.T) {
 		skipping := allocations(func() { got = placeGroups(cells, groups, 5) })
 		trying := allocations(func() { want = placeTryingEveryCell(cells, groups, 5) })
 		if !reflect.DeepEqual(got, want) {
-			t.Errorf("%+v: the layouts differ", c)
+			t.Fatalf("%+v: the layouts differ", c)
 		}
 		if c.hosts == 600 && skipping > trying/20 {
-			t.Errorf("%+v: %d allocations, and %d if every cell is tried", c, skipping, trying)
+			t.Fatalf("%+v: %d allocations, and %d if every cell is tried", c, skipping, trying)
 		}
 	}
 	rapid.Check(t, func(t *rapid.T) {
@@ -97,7 +99,7 @@ func TestSkippingCellsSavesWorkAndChangesNoLayout(t *testing.T) {
 }
 
 // adminTraffic counts what passes through the admin ports of a fleet.
-type adminTraffic struct{ copies atomic.Int64 }
+type adminTraffic struct{ copies, marks atomic.Int64 }
 
 type watchedListener struct {
 	net.Listener
@@ -119,8 +121,14 @@ func (c watchedConn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-// startWatched is startFleet with cells of three, whose admin ports are watched until their hosts restart.
-func startWatched(t *testing.T, hosts, groups int) (*testFleet, *adminTraffic) {
+func (c watchedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.seen.marks.Add(int64(bytes.Count(p[:n], []byte(`"op":"founded"`))))
+	return n, err
+}
+
+// newWatched is newFleet with cells of three, whose admin ports are watched until their hosts restart.
+func newWatched(t *testing.T, hosts, groups int) (*testFleet, *adminTraffic) {
 	t.Helper()
 	f, seen := newFleet(t, hosts, groups, 3), new(adminTraffic)
 	for _, h := range f.file.Hosts {
@@ -128,15 +136,14 @@ func startWatched(t *testing.T, hosts, groups int) (*testFleet, *adminTraffic) {
 		f.must(err)
 		f.options[h.ID] = Options{Cluster: f.file, Listener: watchedListener{l, seen}}
 	}
-	f.up("v1")
-	clear(f.options)
 	return f, seen
 }
 
 func TestAStartingHostIsSentTheDirectoryOnlyIfItDiffers(t *testing.T) {
 	t.Parallel()
 	testenv.Run(t, func(t *testing.T) {
-		f, seen := startWatched(t, 6, 4)
+		f, seen := newWatched(t, 6, 4)
+		clear(f.up("v1").options)
 		f.stop(6)
 		seen.copies.Store(0)
 		f.must(f.start(6, "v1"))
@@ -163,5 +170,87 @@ func TestAReplyThatNamesAnUnknownCopyIsAnError(t *testing.T) {
 	held := holding(Cluster{Hosts: hostsIn(3, 3)}.draft().next())
 	if dir, err := held.read(&http.Response{StatusCode: http.StatusNotModified}, "afloat"); err == nil {
 		t.Errorf("it is taken for %+v", dir)
+	}
+}
+
+// beginInit writes the first directory while some hosts are away, so that the groups of their cells cannot be founded.
+func (f *testFleet) beginInit(away ...afloat.HostID) {
+	f.t.Helper()
+	f.startAll()
+	clear(f.options)
+	const id = 7
+	for _, h := range f.file.Hosts {
+		f.must(f.order(f.ctx, h.ID, "init/join", order{ClusterID: id}))
+	}
+	f.stop(away...)
+	a, first := f.agent(1), f.file.draft().next()
+	first.Kind, first.ClusterID, first.Own.Founded = "counter", id, true
+	f.must(a.create(f.ctx, first.Own, directoryKind))
+	f.must(retry(f.ctx, forever, func() error { _, err := a.propose(f.ctx, command{Op: opFound, Directory: first}); return err }))
+}
+
+// Each host needs the first version, the one that it founds its groups by, and the last. The operator's client fetches some too.
+func TestInitSendsEachHostFewCopiesAndEachMarkOnce(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		const hosts = 30
+		f, seen := newWatched(t, hosts, hosts)
+		f.up("v1")
+		if copies, marks := seen.copies.Load(), seen.marks.Load(); copies > 4*hosts || marks != hosts {
+			t.Errorf("%d hosts that lead a group each were sent %d copies, and sent %d marks", hosts, copies, marks)
+		}
+	})
+}
+
+func TestAnUnfinishedBootstrapHoldsBackMarksAndNoOtherNews(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f, seen := newWatched(t, 12, 12)
+		f.beginInit(9, 12)
+		time.Sleep(2 * longPoll)
+		const follower = 4 // it holds no replica of the directory
+		held := f.agent(follower).newest().Version
+		f.must(f.start(9, "v1"))
+		time.Sleep(2 * longPoll)
+		dir := *f.agent(1).newest()
+		if !dir.beingFounded() || dir.Own.Has(follower) || seen.marks.Load() != 9 {
+			t.Fatalf("after %d marks the directory is %+v", seen.marks.Load(), dir)
+		}
+		if now := f.agent(follower).newest().Version; now != held || held >= dir.Version {
+			t.Errorf("a follower went from version %d to %d while the directory, which is at %d, only marked groups", held, now, dir.Version)
+		}
+
+		dir.noteRecovery(reservations(1), 1<<60)
+		for _, id := range dir.Own.Hosts {
+			h, _ := dir.Host(id)
+			f.must(f.handRecord(f.ctx, h, &dir))
+		}
+		f.must(retry(f.ctx, longPoll/10, func() error {
+			if !f.agent(follower).newest().hasRecordOf(&dir) {
+				return errors.New("the record is held back")
+			}
+			return nil
+		}))
+		f.must(f.start(12, "v1"))
+		f.awaitHealth()
+	})
+}
+
+func TestOnlyMarksOfAnUnfinishedBootstrapLeaveATagAsItIs(t *testing.T) {
+	first := Cluster{Hosts: hostsIn(4, 3), Groups: 2, Replicas: 3}.draft().next()
+	for name, change := range map[string]func(*Directory){
+		"":                func(*Directory) {},
+		"the last mark":   func(d *Directory) { d.Groups[1].Founded = true },
+		"a retirement":    func(d *Directory) { d.Retired = append(d.Retired, 9) },
+		"a recovery":      func(d *Directory) { d.noteRecovery(1, 1<<60) },
+		"another history": func(d *Directory) { d.Incarnation++ },
+		"another cluster": func(d *Directory) { d.ClusterID++ },
+		"a new host":      func(d *Directory) { d.Hosts = append(d.Hosts, Host{ID: 9}) },
+	} {
+		next := first.next()
+		next.Groups[0].Founded = true
+		if change(next); (next.tag() == first.tag()) != (name == "") || !next.Groups[0].Founded {
+			t.Errorf("after a mark and %q the tag is %s, and was %s", name, next.tag(), first.tag())
+		}
 	}
 }
