@@ -1,6 +1,6 @@
 # A second reading of the checks that changed since f88932a2
 
-By someone who wrote none of the changes. It covers issues 48, 49 and 50, up to e88dc056.
+By someone who wrote none of the changes. It covers issues 48, 49 and 50, up to 441762d7.
 
 **Most changes are right.** Several were weaker without need, and are restored. Five expected failures and four regression seeds of the simulator no longer show their cases, and are not restored.
 
@@ -52,7 +52,8 @@ I tried to find the six failures again by keeping each seed's plan, and seeding 
 |---|---|
 | kv's tests of redirects, surveys, warnings and stops that waited for particular clients | Right. Their code is gone, as issue 49 asks. Order, retries and stops are tested as a client sees them. |
 | Nothing runs of a pipeline whose connection breaks | Given up by issue 49, in so many words. |
-| A slot stays closed for 1 s in place of 10 to a client that trickles; a stopping door can lose replies; the guard knows a pipeline by its first write; a pipeline that is sent again to another door can count twice | **Weaker, and accepted.** Each goes with a deleted workaround, and docs/kv.md states it. The test of a resend had also come to wait for the close; its author has undone that. |
+| A slot stays closed for 1 s in place of 10 to a client that trickles; a stopping door can lose replies; the guard knows a pipeline by its first write | **Weaker, and accepted.** Each goes with a deleted workaround, and docs/kv.md states it. |
+| A pipeline that has timed out is guarded only at the same door | **Weaker, and only partly justified.** go-redis returns to its door, since none redirects. But docs/kv.md suggests one address in front of several doors, and there a resend on a narrow link can reach another and count twice, where f88932a2 warned the other hosts. That follows from the code; I did not run it. Issue 49 says to keep the guard. The page did not state the case, and now does. The test had also come to wait for the close; its author has undone that. |
 | Expected failures that became ordinary tests | Of the 21, eleven are the same line for line. Three differ only by a wrapper, `BackupWith` or the baseline. One counts bytes for frames, and writes no less. |
 | The other six | Four of kv now go through a door, which is the fix; one of them is restored above. The lost table is judged at the store, with more demands. `...HistoryIsNotOnRecordMoves...` has a really restored directory, since issue 48 forbids its old fixture to move. All are right. |
 | A later recovery sets an earlier one aside | **Weaker, and justified.** Issue 48 orders all histories, so two cannot both serve. It takes an operator's two recoveries and an `AddVoter`, and the test reads all 52 writes back from the file. |
@@ -77,4 +78,4 @@ I read its changed code, and of its new stages only the later mends. No constant
 | `behind-doors*` excuses `ERR not run` for go-redis's long pipelines below level 3 | A check that was eased after it failed. The excuse is narrow, and no door could do better without running a command twice. But **promise 114 and issue 49 say "no error" at every level, and that is not kept.** |
 | `calm` excuses a door's `MSET` that ends in `UNKNOWN` | Also eased after a failure. It concerns only new clients, and a write that is refused anyway. The door does say `UNKNOWN` in a planned restart. |
 | `lost-sectors` rests its clients for one entry | The draft was wrong, since a sector touches every group in its batch. The demand is the same. |
-| f2897c7e takes the delay off the new large pipelines at level 3; ad5776eb starts the lost hosts earlier in `cut-off-recovery` | Neither is in the list. Both change only this round's drafts, so nothing that was checked is lost. The first blames the rig's own speed, which I did not verify. Large pipelines at level 3 are now unchecked on a slow link. |
+| f2897c7e takes the delay off the new large pipelines at level 3; ad5776eb starts the lost hosts earlier in `cut-off-recovery` | Both have since been listed. They change only this round's drafts, so nothing that was checked is lost. Large pipelines at level 3 are now unchecked on a slow link. |
