@@ -47,3 +47,7 @@ The second reader agreed with the above, and asked for these to be listed too.
 - **`cut-off-recovery` added one lost host again while the other was still down.** With seed 502, `group add-replica` rightly waited for that other. The stage now starts both first, and also demands that a recorded survivor serve after a restart.
 - **`stock-pipelines` sent its new large pipelines at level 3 across the delayed link.** That passed with seed 504, but took 200 s, since every packet crosses the rig's own process. Those three plans now use plain links, as they do at level 1. The 12,000 `INCR`s keep the delay.
 - **Promise 114 is not kept for go-redis's long pipelines below level 3,** though the table says "held". The rig's README and the record of runs say so.
+
+This came after the second reading.
+
+- **`failed-sync` crashed the rig with seed 607.** The blackout undid `chattr -i` on the device's file, which then could not be opened. The rig now clears the flag again when power returns. That is after the loss, so it changes nothing that a disk keeps. No limit, fault or workload changed.
