@@ -79,3 +79,6 @@ I read its changed code, and of its new stages only the later mends. No constant
 | `calm` excuses a door's `MSET` that ends in `UNKNOWN` | Also eased after a failure. It concerns only new clients, and a write that is refused anyway. The door does say `UNKNOWN` in a planned restart. |
 | `lost-sectors` rests its clients for one entry | The draft was wrong, since a sector touches every group in its batch. The demand is the same. |
 | f2897c7e takes the delay off the new large pipelines at level 3; ad5776eb starts the lost hosts earlier in `cut-off-recovery` | Both have since been listed. They change only this round's drafts, so nothing that was checked is lost. Large pipelines at level 3 are now unchecked on a slow link. |
+
+A later change was read by another model, which did not write it. After a power loss the rig clears the flag by which `failed-sync` makes a device refuse writes, since the loss can undo
+the stage's own clearing. That only lets the rig mount its disk again. No limit, workload or demand changes.
