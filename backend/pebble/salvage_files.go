@@ -140,7 +140,7 @@ func commitNumber(record []byte) (number uint64) {
 }
 
 // replay reads back what stage has written.
-func (c commit) replay(found *salvage.Index[[]byte]) {
+func (c commit) replay(found *salvage.Index[*backend.Entry]) {
 	for r := batchrepr.Read(c.batch); ; {
 		kind, k, value, ok, _ := r.Next() // commitNumber has met any error
 		if !ok {
@@ -157,9 +157,12 @@ func (c commit) replay(found *salvage.Index[[]byte]) {
 				found.SetState(state)
 			}
 		case isEntry && set:
-			found.Add(group, binary.BigEndian.Uint64(k[1+8:]), value)
+			run, _ := appendRun(nil, k, value, group) // one that is malformed leaves a hole
+			for i := range run {
+				found.Add(group, run[i].Index, &run[i])
+			}
 		case isEntry && bytes.Equal(value, entryKey(group, math.MaxUint64)): // any other range is what a new base has dropped
-			found.Cut(group, binary.BigEndian.Uint64(k[1+8:]))
+			found.Cut(group, indexOf(k))
 		}
 	}
 }

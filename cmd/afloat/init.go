@@ -41,7 +41,8 @@ with the same token. On a cluster that exists, it changes and accepts nothing.`,
 				return op.conclude(err, exists)
 			}
 			if !plan.Exists {
-				op.printEmptyStores(plan.Hosts)
+				fmt.Fprintln(op.out, "A new, empty cluster would be founded in these folders. If this cluster has run before, mount its volumes instead.")
+				op.printStores(plan.Hosts)
 				if *dryRun {
 					return op.conclude(nil, "token: %s", plan.Token)
 				}
@@ -59,8 +60,8 @@ with the same token. On a cluster that exists, it changes and accepts nothing.`,
 	})
 }
 
-// printEmptyStores gives one line to the hosts whose folders and mounts are alike, so that an odd one stands out among hundreds.
-func (op operator) printEmptyStores(reports []fleet.Report) {
+// printStores gives one line to the hosts whose folders and mounts are alike, so that an odd one stands out among hundreds.
+func (op operator) printStores(reports []fleet.Report) {
 	const named = 8
 	var places []fleet.StorePlace
 	hosts := map[fleet.StorePlace]hostList{}
@@ -71,7 +72,6 @@ func (op operator) printEmptyStores(reports []fleet.Report) {
 		}
 		hosts[place] = append(hosts[place], reports[i].ID)
 	}
-	fmt.Fprintln(op.out, "A new, empty cluster would be founded in these folders. If this cluster has run before, mount its volumes instead.")
 	for _, place := range places {
 		all := hosts[place]
 		first := all[:min(len(all), named)]

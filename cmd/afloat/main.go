@@ -22,7 +22,9 @@ import (
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends a command that is slow to notice the first
-	if err := rootCommand().ExecuteContext(ctx); err != nil {
+	root := rootCommand()
+	err := root.ExecuteContext(ctx)
+	if flushLog(root); err != nil {
 		os.Exit(1)
 	}
 }
@@ -53,8 +55,8 @@ binary, wire dialect and storage backend while it serves, or back again.`,
 	}
 	section("Try it", demoCommand(), localCommand())
 	section("Run a host", hostCommand(), superviseCommand(), doorCommand(), certsCommand(), storeCommand())
-	section("Operate a fleet", initCommand(), statusCommand(), consoleCommand(), rolloutCommand(), repairCommand(), rebalanceCommand(),
-		storageCommand(), groupCommand())
+	section("Operate a fleet", initCommand(), statusCommand(), consoleCommand(), rolloutCommand(), repairCommand(), rebalanceCommand(), growCommand(),
+		fleetBackupCommand(), restoreCommand(), storageCommand(), groupCommand(), replayCommand(), serveReplayCommand())
 	section("Measure", benchCommand())
 	return root
 }
