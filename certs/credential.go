@@ -42,17 +42,6 @@ func Load(dir string) (*Credential, error) {
 	return &Credential{dir: dir, id: m.id, current: m}, nil
 }
 
-// Folder returns where a party's files are. That is the folder of its name within dir, unless there is none and dir itself has a certificate.
-func Folder(dir, party string) string {
-	within := filepath.Join(dir, party)
-	if _, err := os.Stat(within); err != nil {
-		if _, err := os.Stat(filepath.Join(dir, certificateFile)); err == nil {
-			return dir
-		}
-	}
-	return within
-}
-
 // readMaterial returns previous itself if the files have not changed.
 func readMaterial(dir string, previous *material) (_ *material, err error) {
 	m := &material{files: make([][]byte, 3), roots: x509.NewCertPool()}
@@ -95,37 +84,22 @@ func (c *Credential) Reload() error {
 	return nil
 }
 
-// Expires returns when peers will begin to refuse the certificate that is in use: at its own end, or that of an authority above it.
+// Expires returns when peers will begin to refuse the certificate that is in use: at its own end, or its authority's.
 // Call Reload first, to see a renewal.
 func (c *Credential) Expires() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var authorities []*x509.Certificate
-	for block, rest := pem.Decode(bytes.Join(c.current.files[:2], []byte("\n"))); block != nil; block, rest = pem.Decode(rest) {
-		if ca, err := x509.ParseCertificate(block.Bytes); err == nil && ca.IsCA {
-			authorities = append(authorities, ca)
+	leaf := c.current.pair.Leaf
+	var issuerEnds time.Time // the latest, since an authority may be listed again with a later end
+	for block, rest := pem.Decode(c.current.files[0]); block != nil; block, rest = pem.Decode(rest) {
+		if ca, err := x509.ParseCertificate(block.Bytes); err == nil && bytes.Equal(ca.SubjectKeyId, leaf.AuthorityKeyId) && ca.NotAfter.After(issuerEnds) {
+			issuerEnds = ca.NotAfter
 		}
 	}
-	return chainEnds(c.current.pair.Leaf, authorities)
-}
-
-// chainEnds returns when the last chain from a certificate through some authorities expires. An authority may be listed again with a later end.
-func chainEnds(cert *x509.Certificate, authorities []*x509.Certificate) time.Time {
-	if cert.CheckSignatureFrom(cert) == nil { // A root ends its chain, though its former certificate has the same key.
-		return cert.NotAfter
-	}
-	var issuerEnds time.Time
-	for i, ca := range authorities {
-		if cert.CheckSignatureFrom(ca) == nil {
-			if ends := chainEnds(ca, slices.Delete(slices.Clone(authorities), i, i+1)); ends.After(issuerEnds) {
-				issuerEnds = ends
-			}
-		}
-	}
-	if !issuerEnds.IsZero() && issuerEnds.Before(cert.NotAfter) {
+	if !issuerEnds.IsZero() && issuerEnds.Before(leaf.NotAfter) {
 		return issuerEnds
 	}
-	return cert.NotAfter
+	return leaf.NotAfter
 }
 
 // Addresses returns the DNS names and IP addresses that the certificate in dir is for, or nil if it cannot be read.
@@ -170,15 +144,8 @@ func (c *Credential) ServerConfig(admit ...Role) *tls.Config {
 // OpenServerConfig is for a port whose callers may prove themselves in another
 // way, such as a password. A caller need not show a certificate, but one that is
 // shown must be good, so [Identify] can be believed.
-func (c *Credential) OpenServerConfig() *tls.Config { return c.openConfig(Host, Operator, Client) }
-
-// AdminServerConfig is like OpenServerConfig, but takes a viewer's certificate too. It is for a port that checks the role at each request.
-func (c *Credential) AdminServerConfig() *tls.Config {
-	return c.openConfig(Host, Operator, Viewer, Client)
-}
-
-func (c *Credential) openConfig(admit ...Role) *tls.Config {
-	config := c.config(tls.RequestClientCert, x509.ExtKeyUsageClientAuth, admit...)
+func (c *Credential) OpenServerConfig() *tls.Config {
+	config := c.config(tls.RequestClientCert, x509.ExtKeyUsageClientAuth, Host, Operator, Client)
 	verify := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if len(state.PeerCertificates) == 0 {

@@ -1,6 +1,9 @@
 package disk
 
-import "unsafe"
+import (
+	"slices"
+	"unsafe"
+)
 
 // PageBytes is the unit in which files are cached, and written past the cache.
 const PageBytes = 4 << 10
@@ -14,9 +17,7 @@ const directBytes = 128 << 10
 // [OS] gives a large write of such a slice straight to the disk, where it can.
 // It is no more durable for that, and reading it back is slower.
 func Aligned(buf *[]byte, size int, offset int64) []byte {
-	if cap(*buf) < size+PageBytes {
-		*buf = make([]byte, 0, size+size/4+PageBytes) // to grow it would copy what it held
-	}
+	*buf = slices.Grow((*buf)[:0], size+PageBytes)
 	skip := misalignment(*buf, offset)
 	return (*buf)[skip:skip]
 }

@@ -2,13 +2,7 @@
 
 package disk
 
-import (
-	"os"
-
-	"golang.org/x/sys/unix"
-)
-
-func syncDir(f *os.File) error { return f.Sync() }
+import "golang.org/x/sys/unix"
 
 // On macOS and the BSDs, the locks of flock and of fcntl exclude each other.
 var setRecordLock = setFlock

@@ -16,13 +16,8 @@ import (
 // move to Directory.Groups, by which clients are routed. So a group that is lost before that held no write.
 
 // AddGroups founds groups in a running fleet until it has total of them, and returns once they are in the directory. They take the next
-// numbers, and go to the cells that hold least. No group that exists is touched. They have the kind that the fleet was founded with.
+// numbers, and go to the cells that hold least. No group that exists is touched. What the new ones are for is up to the application.
 func (c *Client) AddGroups(ctx context.Context, total int, onEvent func(Event)) error {
-	return c.addGroups(ctx, "", total, onEvent, func(dir *Directory) int { return len(dir.Groups) + len(dir.Pending) })
-}
-
-// addGroups founds groups of a kind, or with "" of the fleet's first, until count would give the total.
-func (c *Client) addGroups(ctx context.Context, kind string, total int, onEvent func(Event), count func(*Directory) int) error {
 	if total < 0 || total >= int(DirectoryGroup) {
 		return fmt.Errorf("%w: a fleet has from 0 to %d groups", ErrRefused, DirectoryGroup-1)
 	}
@@ -31,21 +26,14 @@ func (c *Client) addGroups(ctx context.Context, kind string, total int, onEvent 
 		if err != nil {
 			return err
 		}
-		if kind == s.dir.Kind {
-			kind = ""
-		} else if kind != "" {
-			if err := s.checkOtherKind(kind); err != nil {
-				return err
-			}
-		}
-		planned, err := s.placeNew(min(len(s.dir.Groups)+len(s.dir.Pending)+total-count(s.dir), int(DirectoryGroup)-1))
+		planned, err := s.placeNew(total)
 		if err != nil {
 			return err
 		}
 		if err := notAccepted(s.toAcceptForFounding(slices.Concat(s.dir.Pending, planned))); err != nil {
 			return fmt.Errorf("no group was added: %w", err)
 		}
-		if err := d.amend(ctx, command{Op: opPlanGroups, Placements: planned, Kind: kind}); err != nil {
+		if err := d.amend(ctx, command{Op: opPlanGroups, Placements: planned}); err != nil {
 			return err
 		}
 		pending := d.known.Load().Pending
@@ -168,18 +156,17 @@ func (a *Agent) createPending(ctx context.Context, o order) error {
 		return fmt.Errorf("%w: the directory has no group %d that is still to be founded", ErrRefused, o.Group)
 	}
 	a.meetPeers(dir)
-	return a.create(ctx, dir.Pending[i], dir.KindOf(o.Group))
+	return a.create(ctx, dir.Pending[i], dir.Kind)
 }
 
 // planGroups takes those of some placements that continue the numbering. Others are from a command that was repeated.
-func (r *registry) planGroups(placements []Placement, kind string) error {
+func (r *registry) planGroups(placements []Placement) error {
 	next := r.Directory.next()
 	next.Pending = slices.Clone(next.Pending)
 	for _, p := range placements {
 		if int(p.Group) == len(next.Groups)+len(next.Pending)+1 {
 			p.Founded = false
 			next.Pending = append(next.Pending, p)
-			next.noteKind(p.Group, kind)
 		}
 	}
 	return r.install(next)

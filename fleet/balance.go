@@ -3,7 +3,6 @@ package fleet
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -22,11 +21,18 @@ const (
 // returnLeaders hands each group that this host leads to its preferred leader, when that is fit.
 func (a *Agent) returnLeaders() {
 	timeout := cmp.Or(a.config.ElectionTimeout, time.Second)
-	var steady map[afloat.GroupID]int
+	var (
+		dir    *Directory
+		held   []Placement
+		steady map[afloat.GroupID]int
+	)
 	for sleep(a.ctx, timeout/4) == nil {
+		if newest := a.edition.Load().dir; newest != dir {
+			dir, held = newest, newest.HeldBy(a.self.ID)
+		}
 		last, returned := steady, 0
 		steady = map[afloat.GroupID]int{}
-		for _, p := range a.edition.Load().held {
+		for _, p := range held {
 			g := a.host.Group(p.Group)
 			if p.Hosts[0] == a.self.ID || g.Leader() != a.self.ID || !a.fitToLead(g, p.Hosts[0]) {
 				continue
@@ -35,15 +41,12 @@ func (a *Agent) returnLeaders() {
 				continue
 			}
 			ctx, cancel := context.WithTimeout(a.ctx, timeout)
-			err := g.TransferUnlessSlower(ctx, p.Hosts[0])
-			if err != nil {
+			if err := g.Transfer(ctx, p.Hosts[0]); err != nil {
 				a.log.Debug("leadership could not be returned", "group", p.Group, "to", p.Hosts[0], "err", err)
 			}
 			cancel()
 			delete(steady, p.Group)
-			if !errors.Is(err, afloat.ErrInvalid) {
-				returned++
-			}
+			returned++
 		}
 	}
 }
@@ -64,9 +67,15 @@ func (a *Agent) yieldWithoutDirectory() {
 		}
 	}
 	if a.yielding.Load() {
-		_ = a.endBriefDrain(a.ctx)
+		_ = a.host.Undrain(a.ctx)
 		a.yielding.Store(false)
 	}
+}
+
+// drain is on an operator's order, so it is reported, and outlasts the coming of a directory.
+func (a *Agent) drain(ctx context.Context) error {
+	a.yielding.Store(false)
+	return a.host.Drain(ctx)
 }
 
 // fitToLead counts no entries: a leader hears what a follower has applied only a few times a

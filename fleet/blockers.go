@@ -36,7 +36,7 @@ func (s *survey) obstacles(c course, p Plan, r Rollout) (found []obstacle) {
 		note(replicaID{group: DirectoryGroup}, fmt.Errorf("the directory has no leader (%s); start its hosts, with their volumes", listed("host", s.dir.Own.Hosts)))
 	}
 	if c.action != actionBack {
-		note(replicaID{}, cmp.Or(s.mismatch(), s.difference(c.hasDivergedOnGoal)))
+		note(replicaID{}, s.mismatch())
 		for _, id := range hosts {
 			if s.reports[id] == nil {
 				note(replicaID{host: id}, fmt.Errorf("host %d is down; start it, or replace it", id))
@@ -81,7 +81,7 @@ func (s *survey) foreseeing(c course) *survey {
 	ahead.reports = map[afloat.HostID]*Report{}
 	claim := s.claim()
 	for id, r := range s.reports {
-		if ahead.reports[id] = r; claim != nil && slices.Contains(claim.Hosts, id) && !r.StaysDrained {
+		if ahead.reports[id] = r; claim != nil && slices.Contains(claim.Hosts, id) {
 			undrained := *r
 			undrained.Replicas.Draining, ahead.reports[id] = false, &undrained
 		}

@@ -109,7 +109,7 @@ func (l expiringListener) Accept() (net.Conn, error) {
 
 // dialExpiring makes a TLS connection that ends with the host's certificate.
 func dialExpiring(ctx context.Context, addr string, config *tls.Config) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
 	defer cancel()
 	raw, err := dialTCP(ctx, addr)
 	if err != nil {

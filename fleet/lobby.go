@@ -9,7 +9,7 @@ import (
 	"github.com/afloat-raft/afloat/lobby"
 )
 
-// lobbyListener bounds the admin port's connections. Each is a stranger until it has made a request as an operator, a viewer or a host.
+// lobbyListener bounds the admin port's connections. Each is a stranger until it has made a request as an operator or a host.
 type lobbyListener struct {
 	net.Listener
 	lobby *lobby.Lobby
@@ -61,7 +61,7 @@ func withGuest(ctx context.Context, conn net.Conn) context.Context {
 // receive serves any request. A stranger, such as a health probe, gets one answer, and cannot keep its connection.
 // No connection is admitted sooner than this, since a certificate is checked before its key is proved.
 func (a *Agent) receive(w http.ResponseWriter, r *http.Request) {
-	if guest, ok := r.Context().Value(guestKey{}).(*lobby.Guest); ok && a.admit(r, HostsAndViewers) == nil {
+	if guest, ok := r.Context().Value(guestKey{}).(*lobby.Guest); ok && a.admit(r, HostsToo) == nil {
 		guest.Admit()
 	} else {
 		w.Header().Set("Connection", "close")

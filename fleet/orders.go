@@ -36,28 +36,15 @@ type order struct {
 	Add     []afloat.HostID `json:"add,omitzero"`
 	Promote []afloat.HostID `json:"promote,omitzero"`
 	Remove  []afloat.HostID `json:"remove,omitzero"`
-
-	// These are for setting a replica aside, refilling it, ending a probation, and recording what was compared.
-	Reason   string          `json:"reason,omitzero"`
-	From     []afloat.HostID `json:"from,omitzero"`
-	Waived   bool            `json:"waived,omitzero"`
-	Findings Findings        `json:"findings,omitzero"`
 }
 
 type action func(context.Context, order) error
 
 func (a *Agent) mountOrders() {
 	mount := func(path string, act action) {
-		who := OperatorsOnly
-		if slices.Contains(healersOrders, path) {
-			who = HostsToo
-		}
-		a.Mount("POST /v1/"+path, who, answering(func(r *http.Request) (any, error) {
+		a.Mount("POST /v1/"+path, OperatorsOnly, answering(func(r *http.Request) (any, error) {
 			var o order
 			if err := readBody(r, maxOrderBytes, &o); err != nil {
-				return nil, err
-			}
-			if err := a.mayOrder(r, o); err != nil {
 				return nil, err
 			}
 			ctx, cancel := context.WithTimeout(r.Context(), orderTimeout)
@@ -75,8 +62,8 @@ func (a *Agent) mountOrders() {
 		mount("storage/"+path, a.alone(a.fenced(act)))
 	}
 	for path, act := range map[string]action{
-		"drain":   a.obeyDrain,
-		"undrain": a.obeyUndrain,
+		"drain":   func(ctx context.Context, _ order) error { return a.drain(ctx) },
+		"undrain": func(ctx context.Context, _ order) error { return a.host.Undrain(ctx) },
 		"vouch":   func(ctx context.Context, _ order) error { return a.host.Vouch(ctx) },
 		"restart": a.restart,
 		"init":    a.initialize,
@@ -93,11 +80,6 @@ func (a *Agent) mountOrders() {
 		"group/transfer": func(ctx context.Context, o order) error { return a.host.Group(o.Group).Transfer(ctx, o.To) },
 		"group/recover":  a.recoverGroup,
 		"group/change":   a.changeGroup,
-
-		"group/set-aside": func(ctx context.Context, o order) error { return a.host.Group(o.Group).SetStateAside(ctx, o.Reason) },
-		"group/refill":    func(ctx context.Context, o order) error { return a.host.Group(o.Group).Refill(ctx, o.From...) },
-		"probation/end":   a.endProbation,
-		"findings":        a.takeFindings,
 	} {
 		mount(path, a.fenced(act))
 	}
@@ -138,9 +120,9 @@ func (a *Agent) fenced(act action) action {
 	}
 }
 
-// head reads the directory linearizably, and lets this host's copy catch up with it. The claim lacks its driver's progress.
+// head reads the directory linearizably, and lets this host's copy catch up with it.
 func (a *Agent) head(ctx context.Context) (head, error) {
-	h, err := a.client.askDirectory(ctx, "/v1/directory/head?brief", nil)
+	h, err := a.client.headOnce(ctx)
 	if err == nil {
 		var dir *Directory
 		if dir, err = a.client.directoryAt(ctx, h.revision()); err == nil {
@@ -191,7 +173,7 @@ func (a *Agent) checkBoot(ctx context.Context, o order) error {
 }
 
 func (a *Agent) restart(ctx context.Context, o order) error {
-	if !slices.Contains(a.installed(), o.Release) {
+	if a.options.Restart == nil || !slices.Contains(a.options.Releases, o.Release) {
 		return notInstalled(a.self.ID, o.Release)
 	}
 	if err := a.checkBoot(ctx, o); err != nil {
@@ -207,7 +189,7 @@ func (a *Agent) restart(ctx context.Context, o order) error {
 		return err
 	}
 	if err := a.options.Restart(o.Release); err != nil {
-		return final(errors.Join(err, a.endBriefDrain(ctx)))
+		return final(errors.Join(err, a.host.Undrain(ctx)))
 	}
 	a.restarting.Store(&o.Release)
 	return nil

@@ -27,17 +27,16 @@ func (c *Client) PlanRebalance(ctx context.Context, r Rebalance) (Relocation, er
 	if err != nil {
 		return Relocation{}, err
 	}
-	target, loads, err := s.rebalanced(r)
+	target, err := s.rebalanced(r)
 	if err != nil {
 		return Relocation{}, err
 	}
 	plan := s.relocation(target.all(), nil)
-	plan.Accept, plan.Leaders = s.toAcceptForMoves(plan.Placements...), loads
+	plan.Accept = s.toAcceptForMoves(plan.Placements...)
 	return plan, nil
 }
 
 // Rebalance gives the fleet the shape that a new one on the same hosts would have: cells, in which replicas and leaders are even.
-// Within each cell it also spreads the leaders by their present load, if that clearly relieves the busiest host.
 // It keeps the cells, and the replicas, that it can, and leaves the application's learners as they are. Groups serve throughout. If it is cut off, run it again.
 func (c *Client) Rebalance(ctx context.Context, r Rebalance) error {
 	if plan, err := c.PlanRebalance(ctx, r); err != nil || plan.Blocked() != nil { // a refusal should not replace the claim
@@ -48,7 +47,7 @@ func (c *Client) Rebalance(ctx context.Context, r Rebalance) error {
 		if err != nil {
 			return err
 		}
-		target, loads, err := s.rebalanced(r)
+		target, err := s.rebalanced(r)
 		if err != nil {
 			return err
 		}
@@ -61,17 +60,14 @@ func (c *Client) Rebalance(ctx context.Context, r Rebalance) error {
 				return err
 			}
 		}
-		if err := d.move(ctx, target.all()); err != nil {
-			return err
-		}
-		return d.awaitSpread(ctx, loads)
+		return d.move(ctx, target.all())
 	})
 }
 
-// rebalanced returns the directory that a rebalance aims at and what that does to the leaders' loads, or why there can be none now.
-func (s *survey) rebalanced(r Rebalance) (*Directory, *LeaderLoads, error) {
+// rebalanced returns the directory that a rebalance aims at, or why there can be none now.
+func (s *survey) rebalanced(r Rebalance) (*Directory, error) {
 	if groups := s.leaderless(); len(groups) > 0 {
-		return nil, nil, fmt.Errorf("%w: no leader: %s; mend that first", ErrRefused, listed("group", groups))
+		return nil, fmt.Errorf("%w: no leader: %s; mend that first", ErrRefused, listed("group", groups))
 	}
 	var hosts []Host
 	takes := s.takers()
@@ -79,7 +75,7 @@ func (s *survey) rebalanced(r Rebalance) (*Directory, *LeaderLoads, error) {
 		if takes(h.ID) {
 			hosts = append(hosts, h)
 		} else if len(s.dir.HeldBy(h.ID)) > 0 {
-			return nil, nil, fmt.Errorf("%w: host %d is down, full, or on a release that the commit left behind; mend it, "+
+			return nil, fmt.Errorf("%w: host %d is down, full, or on a release that the commit left behind; mend it, "+
 				"or move its replicas with `afloat repair` or `afloat host remove`", ErrRefused, h.ID)
 		}
 	}
@@ -87,14 +83,14 @@ func (s *survey) rebalanced(r Rebalance) (*Directory, *LeaderLoads, error) {
 	target := s.dir.following(policy, r.Replicas)
 	switch most := mostWanted(target.all()); {
 	case r.Replicas < 0 || (r.Replicas != 0 && r.Replicas < min(3, s.dir.Replicas)):
-		return nil, nil, fmt.Errorf("%w: fewer than three replicas cannot outvote an old disk", ErrRefused)
+		return nil, fmt.Errorf("%w: fewer than three replicas cannot outvote an old disk", ErrRefused)
 	case most > len(hosts):
-		return nil, nil, fmt.Errorf("%w: %d replicas of a group need as many hosts, and %d are up; add hosts, or lower --replicas", ErrRefused, most, len(hosts))
+		return nil, fmt.Errorf("%w: %d replicas of a group need as many hosts, and %d are up; add hosts, or lower --replicas", ErrRefused, most, len(hosts))
 	case most > maxReplicas:
-		return nil, nil, fmt.Errorf("%w: a group can have at most %d replicas", ErrRefused, maxReplicas)
+		return nil, fmt.Errorf("%w: a group can have at most %d replicas", ErrRefused, maxReplicas)
 	}
 	if err := policy.Validate(mostWanted(target.Groups)); err != nil {
-		return nil, nil, final(err)
+		return nil, final(err)
 	}
 	target.rebalance(hosts)
 	learners := s.applicationLearners()
@@ -103,15 +99,12 @@ func (s *survey) rebalanced(r Rebalance) (*Directory, *LeaderLoads, error) {
 		if slices.ContainsFunc(p.Hosts, func(id afloat.HostID) bool { return learners[replicaID{id, p.Group}] }) {
 			others := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return learners[replicaID{h.ID, p.Group}] })
 			if present.Replicas = p.Replicas; len(others) < p.wanted() {
-				return nil, nil, fmt.Errorf("%w: %s has too few hosts besides those of the application's learners", ErrRefused, groupName(p.Group))
+				return nil, fmt.Errorf("%w: %s has too few hosts besides those of the application's learners", ErrRefused, groupName(p.Group))
 			}
 			*p = newLayout(others, nil).settle(present, others) // which keeps the hosts that it has
 		}
 	}
-	if policy.Leaders == LeadersConcentrated {
-		return target, nil, nil
-	}
-	return target, s.spreadLoad(target.Groups), nil
+	return target, nil
 }
 
 // following returns the next version, with another policy and, unless that is 0, another number of replicas. No group has moved yet.

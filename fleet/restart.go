@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/afloat-raft/afloat"
 )
@@ -15,7 +14,7 @@ var errNotUp = errors.New("did not come up")
 // changeRelease restarts the host on the goal's release. If that does not come
 // up or catch up, the host returns to the one that it ran, and the rollout halts.
 func (j *hostJob) changeRelease(ctx context.Context) error {
-	former, formerBuild := j.report.place(), j.report.identity()
+	former := j.report.place()
 	if j.report.runs(j.goal) && !j.course.restart.awaits(j.report) {
 		return nil
 	}
@@ -25,16 +24,9 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 	if err := j.snapshotFirst(ctx); err != nil {
 		return err
 	}
-	if err := j.setAsideBeforeGoingBack(ctx); err != nil {
-		return err
-	}
 	err := j.restartOn(ctx, j.goal)
 	if err == nil {
-		j.changedBuild, j.startedAt = j.report.identity() != formerBuild, time.Now()
 		err = j.awaitCaughtUp(ctx)
-	}
-	if before := j.spared.reports[j.id]; err == nil && j.changedBuild && before != nil {
-		err = j.awaitRefilled(ctx, sortedKeys(before.Findings.Differences))
 	}
 	otherOldBuild := j.course.action == actionBack && errors.Is(err, errOtherBuild) // which is nearer to the start than the program that it has left
 	if !errors.Is(err, errNotUp) || errors.Is(err, errRelapsed) || otherOldBuild || former.name() == j.goal.name() {

@@ -30,10 +30,10 @@ func (s *survey) sizeOf(group afloat.GroupID) size {
 // room has what a plan has promised each host so far.
 type room struct {
 	*survey
-	promised, promisedMemory map[afloat.HostID]int64
+	promised map[afloat.HostID]int64
 }
 
-func (s *survey) room() room { return room{s, map[afloat.HostID]int64{}, map[afloat.HostID]int64{}} }
+func (s *survey) room() room { return room{s, map[afloat.HostID]int64{}} }
 
 // needs returns what a new replica may come to on a host. A host's groups share the files of its log, so it writes
 // the snapshots of all before it can drop much of that. A mirror has a copy of the log, and shares the snapshots.
@@ -60,7 +60,7 @@ func (r room) copied(host afloat.HostID, group afloat.GroupID) int64 {
 
 // fits reports whether a host that answers can take one more replica, and still write that one's next snapshot.
 func (r room) fits(host afloat.HostID, group afloat.GroupID) bool {
-	return r.fitsMemory(host, group) && r.reports[host].holds(r.promised[host]+r.needs(host, group)+r.sizeOf(group).snapshot+spareBytes)
+	return r.reports[host].holds(r.promised[host] + r.needs(host, group) + r.sizeOf(group).snapshot + spareBytes)
 }
 
 // holds reports whether a host has so many bytes free. One that gives no figure, and is not full, could not measure its disk, and must not block a repair.
@@ -70,7 +70,6 @@ func (r *Report) holds(bytes int64) bool {
 
 func (r room) take(host afloat.HostID, group afloat.GroupID) {
 	r.promised[host] += r.needs(host, group)
-	r.promisedMemory[host] += r.needsMemory(host, group)
 }
 
 // checkRoom refuses a batch whose new members could not even hold what they would be sent. That is less than a repair asks

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -22,13 +21,8 @@ import (
 // After SupervisorAgain and status 0, it chooses a release as it did when it began.
 // After SupervisorUnfit and a failure, it revives the host on the next release of its list.
 // After SupervisorRetired and a failure, it closes the host's client port.
-// SupervisorRunningEnv has the name under which the host was started. SupervisorGuessedEnv is "true" if nobody
-// chose that release, and no other has come up. SupervisorInstallationEnv has an [Installation], as JSON.
-// A supervisor of f88932a2 sets none of these three.
+// SupervisorRunningEnv has the name under which the host was started.
 const (
-	SupervisorInstallationEnv = "AFLOAT_INSTALLATION"
-	SupervisorGuessedEnv      = "AFLOAT_RELEASE_GUESSED"
-
 	SupervisorRunningEnv = "AFLOAT_RUNNING_RELEASE"
 	SupervisorFailedEnv  = "AFLOAT_FAILED_RELEASE"
 	SupervisorEnv        = "AFLOAT_RELEASES"
@@ -43,9 +37,8 @@ const (
 // Supervisor is a host's line to the `afloat supervise` that started it. A nil
 // Supervisor stands for none.
 type Supervisor struct {
-	releases     []string     // as they were when this process started
-	installation Installation // zero if the supervisor has not said
-	pipe         *os.File
+	releases []string
+	pipe     *os.File
 }
 
 // Supervised returns this process's supervisor, or nil if it has none.
@@ -57,33 +50,16 @@ var supervisor = sync.OnceValue(func() *Supervisor {
 		return nil
 	}
 	syscall.CloseOnExec(supervisorFD)
-	s := &Supervisor{releases: strings.Split(names, ","), pipe: os.NewFile(supervisorFD, "supervisor")}
-	_ = json.Unmarshal([]byte(os.Getenv(SupervisorInstallationEnv)), &s.installation) // It stays zero if there is none.
-	return s
+	return &Supervisor{releases: strings.Split(names, ","), pipe: os.NewFile(supervisorFD, "supervisor")}
 })
 
-// Releases names those that were installed when this process started. A host that is given them as [Options.Releases] sees later changes too.
+// Releases names those that are installed.
 func (s *Supervisor) Releases() []string {
 	if s == nil {
 		return nil
 	}
 	return slices.Clone(s.releases)
 }
-
-// installed names the releases that the supervisor could start now.
-func (s *Supervisor) installed() []string {
-	switch in := s.installation; {
-	case s.gone():
-		return nil
-	case len(in.Listed) == 0 && in.Folder == "":
-		return s.releases
-	default:
-		return in.runnable()
-	}
-}
-
-// guessed reports whether this release runs only because it is the first of the supervisor's list.
-func (s *Supervisor) guessed() bool { return s != nil && os.Getenv(SupervisorGuessedEnv) == "true" }
 
 // Failed returns the value for [Options.Failed].
 func (s *Supervisor) Failed() string {
@@ -138,9 +114,9 @@ func (s *Supervisor) ask(release string) error {
 	case s == nil:
 		return fmt.Errorf("this host has no supervisor to start release %q: run it under `afloat supervise`, "+
 			"or give the rollout a restart command", release)
-	case !s.gone() && !slices.Contains(s.installed(), release):
+	case !slices.Contains(s.releases, release):
 		return fmt.Errorf("release %q is not installed on this host, only %s: add it to `afloat supervise`",
-			release, strings.Join(s.installed(), " and "))
+			release, strings.Join(s.releases, " and "))
 	}
 	return s.say(SupervisorNext + release)
 }

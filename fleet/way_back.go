@@ -49,7 +49,7 @@ var (
 	hostNeeded     = hindrance{WayBackNarrowed, "going back would pass over %s, which some group cannot spare now: see `afloat rollout back --dry-run`"}
 	hostCutOff     = hindrance{WayBackNarrowed, "no leader is heard on %s: a host that cannot reach the directory obeys no order to go back"}
 	hostStandsIn   = hindrance{WayBackNarrowed, "going back would pass over %s, until the stores there are accepted or their volumes mounted"}
-	notEquipped    = hindrance{WayBackNarrowed, "the supervisor lacks the old release on %s, or has died: going back needs both, or a restart command"}
+	notEquipped    = hindrance{WayBackNarrowed, "the supervisor lacks the old release on %s: going back needs it, or a restart command"}
 
 	hindrances = []hindrance{
 		noDirectory, mirrorDiffers, mirrorFails, noRoomForCopy,
@@ -134,7 +134,7 @@ func (s *survey) foretellBack(hosts map[hindrance][]afloat.HostID) {
 		away, restarted[id] = true, !r.runs(start)
 		note(r.Replicas.Total > 0 && r.Replicas.Leaderless == r.Replicas.Total, hostCutOff)
 		note(r.Directory > 0 && back.standIn(s.dir, r) != nil, hostStandsIn)
-		note(restarted[id] && (len(r.Installed) > 0 || r.Program != "" || r.Orphaned) && !slices.Contains(r.Installed, start.name()), notEquipped)
+		note(restarted[id] && len(r.Installed) > 0 && !slices.Contains(r.Installed, start.name()), notEquipped)
 	}
 	if own := s.dir.Own; away && len(own.Hosts) > 0 && s.leads[DirectoryGroup] == nil && !s.followed(own) {
 		hosts[noDirectory] = own.Hosts

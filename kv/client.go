@@ -17,16 +17,11 @@ import (
 	"time"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kit/route/dispatch"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
 )
 
-// Two fetches of the topology are at least refreshGap apart, or refreshGapPerGroup for each group if that is longer.
-// A fetch costs both ends time for each group, and throughout a rollout every client has a reason for one.
-const refreshGap, refreshGapPerGroup = 500 * time.Millisecond, time.Millisecond
-
-// retryPause follows a try to reach the hosts in which none has told the topology.
-const retryPause = 50 * time.Millisecond
+// refreshGap is the least time between two fetches of the topology.
+const refreshGap = 500 * time.Millisecond
 
 var (
 	// ErrAuth means that a server refused the password, or wanted one.
@@ -42,8 +37,6 @@ type ClientOptions struct {
 	// TLS and Password must match the servers'.
 	TLS      *tls.Config
 	Password string
-	// Passwords, if set, takes the place of Password. Each new connection tries what it returns, in order. It must not block: see package kv/password.
-	Passwords func() []string
 	// Cluster, if set, is the only cluster whose hosts the client uses. Otherwise that is the first that it reaches.
 	Cluster afloat.ClusterID
 
@@ -67,10 +60,11 @@ type ClientOptions struct {
 // It stays with the cluster that it first reached. A host of another, at whatever address, counts as down.
 type Client struct {
 	options   ClientOptions
-	calls     *dispatch.Dispatcher[Op, Reply]
+	id        uint64
 	cluster   atomic.Uint64 // the afloat.ClusterID that it was given or first heard, or 0
-	routing   atomic.Pointer[routing]
-	adopting  sync.Mutex    // held while routing is replaced
+	topology  atomic.Pointer[Topology]
+	routes    []*route // one for each of the topology's groups
+	inFlight  atomic.Int64
 	epoch     time.Time     // lets a monotonic time be kept in an atomic integer
 	indexLife time.Duration // what each route begins with
 	local     *link         // to the host in this process, if the client is that host's door's
@@ -89,7 +83,7 @@ func Dial(ctx context.Context, o ClientOptions) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.connect(ctx, c.options.Addrs); err != nil {
+	if err := c.connect(ctx); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
@@ -114,22 +108,23 @@ func newClient(life context.Context, o ClientOptions, local *Server) (*Client, e
 	if o.Dial == nil {
 		o.Dial = dialTCP
 	}
-	c := &Client{options: o, epoch: time.Now(), stale: make(chan struct{}, 1), links: map[string]*link{}}
+	c := &Client{options: o, id: rand.Uint64()>>1 + 1, epoch: time.Now(), indexLife: freshFor, stale: make(chan struct{}, 1), links: map[string]*link{}}
 	c.life, c.end = context.WithCancel(life)
-	c.calls = dispatch.New(protocol{c}, dispatch.Options{Name: "kv", Patience: o.Patience, MaxInFlight: o.MaxInFlight})
-	c.routing.Store(&routing{topology: new(Topology)})
 	c.cluster.Store(uint64(o.Cluster))
 	if local != nil {
-		c.local = c.newLink(localAddr, local)
+		c.local = &link{client: c, addr: localAddr, local: local}
 	}
 	return c, nil
 }
 
-// connect fetches the first topology from one of some hosts.
-func (c *Client) connect(ctx context.Context, addrs []string) error {
-	t, err := c.fetchTopology(ctx, addrs)
+// connect fetches the first topology.
+func (c *Client) connect(ctx context.Context) error {
+	t, err := c.fetchTopology(ctx, c.options.Addrs)
 	if err != nil {
 		return fmt.Errorf("kv: no host told the topology: %w", err)
+	}
+	for range t.Groups {
+		c.routes = append(c.routes, newRoute(c))
 	}
 	c.adopt(t)
 	c.spawn(c.followTopology)
@@ -141,27 +136,50 @@ func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 }
 
 // Topology returns the groups and hosts as the client last heard of them. It must not be changed.
-func (c *Client) Topology() *Topology { return c.routing.Load().topology }
+func (c *Client) Topology() *Topology { return c.topology.Load() }
 
 // Do runs an operation, and waits for its answer.
 func (c *Client) Do(ctx context.Context, op Op) (reply Reply, err error) {
-	if err := op.check(); err != nil {
-		return Reply{}, err
+	answered := make(chan struct{})
+	call := c.start(ctx, op, func(r Reply, e error) {
+		reply, err = r, e
+		close(answered)
+	})
+	select {
+	case <-answered:
+	case <-ctx.Done():
+		if call != nil {
+			call.giveUp(ctx.Err())
+		}
+		<-answered
 	}
-	req := op.request()
-	return c.calls.Do(ctx, &req)
+	return reply, err
 }
 
 // Submit is Do without waiting, and without a goroutine. It calls done exactly
 // once, perhaps before it returns. done must not block, but may call Submit.
 // The end of ctx is noticed within a quarter of ClientOptions.Patience.
-func (c *Client) Submit(ctx context.Context, op Op, done func(Reply, error)) {
-	if err := op.check(); err != nil {
-		done(Reply{}, err)
-		return
+func (c *Client) Submit(ctx context.Context, op Op, done func(Reply, error)) { c.start(ctx, op, done) }
+
+func (c *Client) start(ctx lifetime, op Op, done func(Reply, error)) *call {
+	err := op.invalid
+	switch inFlight := c.inFlight.Add(1); {
+	case err != nil:
+	case op.entry == nil:
+		err = fmt.Errorf("kv: the Op is empty: %w", afloat.ErrInvalid)
+	case ctx.Err() != nil:
+		err = fmt.Errorf("kv: %w: %w", ctx.Err(), afloat.ErrNotApplied)
+	case inFlight > int64(c.options.MaxInFlight):
+		err = fmt.Errorf("kv: %d requests are in flight: %w", c.options.MaxInFlight, afloat.ErrBusy)
 	}
-	req := op.request()
-	c.calls.Submit(ctx, &req, done)
+	if err != nil {
+		c.inFlight.Add(-1)
+		done(Reply{}, err)
+		return nil
+	}
+	call := &call{route: c.routes[c.Topology().IndexOf(op.slot)], ctx: ctx, op: op, done: done}
+	call.begin()
+	return call
 }
 
 // Close ends every request under way, and the connections. It must not be called from a Submit callback.
@@ -169,8 +187,8 @@ func (c *Client) Close() error {
 	c.mu.Lock()
 	c.end()
 	c.mu.Unlock()
-	for _, r := range c.routing.Load().routes {
-		r.Close()
+	for _, r := range c.routes {
+		r.watch()
 	}
 	c.running.Wait()
 	return nil
@@ -194,15 +212,16 @@ func (c *Client) linkTo(addr string) *link {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.links[addr] == nil {
-		c.links[addr] = c.newLink(addr, nil)
+		c.links[addr] = &link{client: c, addr: addr}
 	}
 	return c.links[addr]
 }
 
-func (c *Client) newLink(addr string, local *Server) *link {
-	l := &link{client: c, addr: addr, local: local}
-	l.Host = dispatch.NewHost(l)
-	return l
+func (c *Client) doubtTopology() {
+	select {
+	case c.stale <- struct{}{}:
+	default:
+	}
 }
 
 func (c *Client) followTopology() {
@@ -214,7 +233,7 @@ func (c *Client) followTopology() {
 		}
 		c.refresh(c.life)
 		select {
-		case <-time.After(max(refreshGap, time.Duration(len(c.Topology().Groups))*refreshGapPerGroup)):
+		case <-time.After(refreshGap):
 		case <-c.life.Done():
 		}
 	}
@@ -223,30 +242,20 @@ func (c *Client) followTopology() {
 // refresh fetches the topology again. If it cannot, the last one stays.
 func (c *Client) refresh(ctx context.Context) {
 	addrs := slices.AppendSeq(slices.Clone(c.options.Addrs), maps.Values(c.Topology().Hosts))
-	if t, err := c.fetchTopology(ctx, addrs); err == nil {
+	if t, err := c.fetchTopology(ctx, addrs); err == nil && len(t.Groups) == len(c.routes) {
 		c.adopt(t)
 	}
 }
 
-// adopt takes a topology, unless it has fewer groups than the last. Groups are only ever added, at the end.
 func (c *Client) adopt(t *Topology) {
-	c.adopting.Lock()
-	defer c.adopting.Unlock()
-	routes := slices.Clip(c.routing.Load().routes)
-	if len(t.Groups) < len(routes) {
-		return
-	}
+	c.topology.Store(t)
 	for i, g := range t.Groups {
-		if i == len(routes) {
-			routes = append(routes, &groupRoute{Group: c.calls.NewGroup(dispatch.GroupOptions[Op, Reply]{IndexLife: c.indexLife})})
-		}
-		var members []dispatch.Member[Op, Reply]
+		var members []member
 		for _, id := range t.leaderFirst(g) {
-			members = append(members, dispatch.Member[Op, Reply]{ID: id, Host: c.linkTo(t.Hosts[id]).Host})
+			members = append(members, member{id, c.linkTo(t.Hosts[id])})
 		}
-		routes[i].SetMembers(members)
+		c.routes[i].setMembers(members)
 	}
-	c.routing.Store(&routing{t, routes})
 }
 
 // fetchTopology asks one host after another, without giving up on the slow ones.
@@ -261,8 +270,8 @@ func (c *Client) fetchTopology(ctx context.Context, addrs []string) (*Topology, 
 	}
 	last := errSilent
 	for i, first := 0, rand.IntN(len(addrs)); ; i++ {
-		if err := c.linkTo(addrs[(first+i)%len(addrs)]).Send(&ask, afloat.RequestID{}, waiterFunc(deliver)); err != nil {
-			deliver(answer{Lost: err})
+		if err := c.linkTo(addrs[(first+i)%len(addrs)]).send(&ask, afloat.RequestID{}, waiterFunc(deliver)); err != nil {
+			deliver(answer{lost: err})
 		}
 		select {
 		case a := <-answers:
@@ -271,7 +280,7 @@ func (c *Client) fetchTopology(ctx context.Context, addrs []string) (*Topology, 
 				return t, err
 			}
 			if last = err; i >= len(addrs) {
-				time.Sleep(retryPause)
+				time.Sleep(maxBackoff)
 			}
 		case <-time.After(c.options.Patience):
 		case <-ctx.Done():
@@ -287,7 +296,7 @@ func (a *answer) topology() (*Topology, error) {
 		return nil, err
 	}
 	t := new(Topology)
-	if err := json.Unmarshal(a.Reply.Value, t); err != nil || !t.usable() {
+	if err := json.Unmarshal(a.reply.Value, t); err != nil || !t.usable() {
 		return nil, fmt.Errorf("%w: the topology cannot be read", resp.ErrProtocol)
 	}
 	return t, nil

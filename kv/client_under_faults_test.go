@@ -169,9 +169,11 @@ func TestTheClientKeepsItsWordThroughAFaultyNetwork(t *testing.T) {
 		for ; !stop.Load(); time.Sleep(rand.N(2 * time.Second)) {
 			c, key := connect(), fmt.Sprint("crowd", rand.IntN(100))
 			_, _, _ = c.Get(s.context(), key)
-			route := c.routeOf(Slot(key))
+			route := c.routes[c.Topology().IndexOf(Slot(key))]
 			_ = c.Close()
-			after := route.Index()
+			route.mu.Lock()
+			after := route.index
+			route.mu.Unlock()
 			pipe := crowd.Pipeline()
 			for i := range 4500 {
 				pipe.Do(t.Context(), "TAG", i, "ONCE", 1+rand.Uint64()>>1, 1, 0, after, "INCRBY", key, 1)

@@ -7,9 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,7 +33,6 @@ type DoorOptions struct {
 	// These are towards clients, and mean what they do in [ServerOptions].
 	TLS              *tls.Config
 	Password         string
-	Passwords        func() []string
 	Insecure         bool
 	MaxConnections   int
 	MaxBufferedBytes int
@@ -90,7 +87,7 @@ func NewDoor(o DoorOptions) (*Door, error) {
 	if err != nil {
 		return nil, err
 	}
-	client.indexLife = math.MaxInt64 // A door would otherwise pay a read for most writes to a fleet of many groups.
+	client.indexLife = untilRefused
 	d := &Door{options: o, client: client, quorum: newQuorumCheck(), connected: make(chan struct{}), hurry: make(chan struct{}, 1)}
 	limits := newLimits(o.MaxConnections, o.MaxBufferedBytes)
 	if o.Local != nil {
@@ -98,7 +95,7 @@ func NewDoor(o DoorOptions) (*Door, error) {
 	}
 	d.front = front.New(front.Options{
 		Backend: doorBackend{d}, Limits: limits, About: "afloat_door:1",
-		TLS: o.TLS, Passwords: passwordSource(o.Password, o.Passwords), Insecure: o.Insecure,
+		TLS: o.TLS, Password: o.Password, Insecure: o.Insecure,
 		StallTimeout: cmp.Or(o.StallTimeout, defaultStallTimeout), Logger: cmp.Or(o.Logger, slog.Default()),
 	})
 	d.connecting.Go(d.connect)
@@ -109,14 +106,9 @@ func NewDoor(o DoorOptions) (*Door, error) {
 func (d *Door) connect() {
 	const tryFor, pause = 250 * time.Millisecond, 2 * time.Second
 	life := d.client.life
-	for try, warned := 0, false; life.Err() == nil; try++ {
-		// Every other try is for the door's own host. Among hundreds, each other host may be behind a link that takes longer than a try to wake.
-		addrs := d.client.options.Addrs
-		if try%2 == 0 && slices.Contains(addrs, d.options.Self) {
-			addrs = []string{d.options.Self}
-		}
+	for warned := false; life.Err() == nil; {
 		ctx, cancel := context.WithTimeout(life, tryFor)
-		err := d.client.connect(ctx, addrs)
+		err := d.client.connect(ctx)
 		if cancel(); err == nil {
 			close(d.connected)
 			return
@@ -150,7 +142,7 @@ func (d *Door) Ready(ctx context.Context) error {
 		select {
 		case <-d.connected:
 		case <-ctx.Done():
-		case <-time.After(retryPause):
+		case <-time.After(maxBackoff):
 		}
 	}
 	return nil

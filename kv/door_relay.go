@@ -9,7 +9,6 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/afloat-raft/afloat"
-	"github.com/afloat-raft/afloat/kit/route/dispatch"
 	"github.com/afloat-raft/afloat/kv/internal/command"
 	"github.com/afloat-raft/afloat/kv/internal/front"
 	"github.com/afloat-raft/afloat/kv/internal/resp"
@@ -24,9 +23,8 @@ type doorBackend struct{ *Door }
 
 // relay is one flight on its way through the Client.
 type relay struct {
-	client *Client
 	flight *front.Flight
-	heard  dispatch.Answer[Reply] // the last
+	heard  answer // the last
 }
 
 // Err ends the retries at the flight's deadline.
@@ -42,33 +40,12 @@ func (d doorBackend) Start(f *front.Flight) {
 		go d.startWhenReady(f)
 		return
 	}
-	d.warmUp.Do(func() { d.client.spawn(d.readIndexes) })
-	r := &relay{client: d.client, flight: f}
+	// A read from every group gives the Client their indexes, so that not even the first write to a group must ask for one.
+	d.warmUp.Do(func() { d.client.spawn(func() { d.checkQuorum() }) })
+	r := &relay{flight: f}
 	op := opOf(f.Slot, f.Entry)
-	op.endsAtOverload = f.Tagged && f.Reads() // Its client retries by itself, and could not back off if the door hid the refusal.
-	req := op.request()
-	req.ID, req.Heard = f.ID, &r.heard
-	d.client.calls.Submit(r, &req, r.ended)
-}
-
-// readIndexes reads from every group once, so that not even the first write to a group must ask for its index.
-// Beyond the first few groups it is paced, so that it takes no larger a share of the machine in a larger fleet.
-func (d *Door) readIndexes() {
-	t, life := d.client.Topology(), d.client.life
-	for group, ranges := range t.ranges() {
-		if len(ranges) == 0 {
-			continue
-		}
-		if group >= quorumReads {
-			select {
-			case <-time.After(quorumLifePerGroup):
-			case <-life.Done():
-				return
-			}
-		}
-		ctx, cancel := context.WithTimeout(life, quorumPatience)
-		d.client.Submit(ctx, readIn(int(ranges[0].First), indexPrefix), func(Reply, error) { cancel() })
-	}
+	op.own, op.heard = f.ID, &r.heard
+	d.client.start(r, op, r.ended)
 }
 
 func (d doorBackend) startWhenReady(f *front.Flight) {
@@ -95,17 +72,12 @@ func (r *relay) ended(reply Reply, err error) {
 	default:
 		text = resp.OK
 	}
-	if f := r.flight; err == nil && f.Tagged && f.MovedTo != r.client.movedTo(f.Slot) { // Its client takes the slot for another group's.
-		f.Land(text, 0, 0)
-		return
-	}
-	r.flight.Land(text, r.heard.Index, r.heard.Leader)
+	r.flight.Land(text, r.heard.index, r.heard.leader)
 }
 
 // explain passes on a host's refusal only if no attempt can have taken effect.
 func (r *relay) explain(err error) []byte {
-	failure := (*answer)(&r.heard).failure()
-	switch word, _, _ := strings.Cut(failure, " "); {
+	switch word, _, _ := strings.Cut(r.heard.failure, " "); {
 	case errors.Is(err, afloat.ErrResultLost):
 		return replyResultLost
 	case !errors.Is(err, afloat.ErrNotApplied):
@@ -113,7 +85,7 @@ func (r *relay) explain(err error) []byte {
 	case errors.Is(err, ErrAuth):
 		return resp.Error("ERR not run: the hosts refuse the door's password")
 	case word == "ERR", word == "FEATURE", word == "DISKFULL", word == "TOOOLD":
-		return resp.Error(failure)
+		return resp.Error(r.heard.failure)
 	case word == "TRYAGAIN":
 		return front.ReplyBusy
 	}
@@ -126,7 +98,7 @@ func (d doorBackend) CanBatch(slot int) bool {
 	if !d.isConnected() {
 		return false
 	}
-	r := d.client.routeOf(slot)
+	r := d.client.routes[d.client.Topology().IndexOf(slot)]
 	if r.batches.Load() {
 		return true
 	}
@@ -135,7 +107,7 @@ func (d doorBackend) CanBatch(slot int) bool {
 		d.client.spawn(func() {
 			ctx, cancel := context.WithTimeout(d.client.life, probeBatchesEvery)
 			defer cancel()
-			near := readIn(slot, indexPrefix)
+			near := readNear(d.client.Topology(), slot, indexPrefix)
 			if _, err := d.client.Do(ctx, opOf(near.slot, command.Entry(command.Batch, command.Key(near.entry)))); err == nil {
 				r.batches.Store(true)
 			}

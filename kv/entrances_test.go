@@ -49,7 +49,7 @@ func withFixedBuffers(t *testing.T, o ServerOptions, test func(*testing.T, entra
 // doorWith opens a door that has the given options towards its clients.
 func (s *stage) doorWith(o ServerOptions) entrance {
 	door, addr := openDoor(s.t, s.network, DoorOptions{
-		Hosts: ClientOptions{Addrs: []string{s.topology.Hosts[1]}}, TLS: o.TLS, Password: o.Password, Passwords: o.Passwords,
+		Hosts: ClientOptions{Addrs: []string{s.topology.Hosts[1]}}, TLS: o.TLS, Password: o.Password,
 		MaxConnections: o.MaxConnections, MaxBufferedBytes: o.MaxBufferedBytes, StallTimeout: o.StallTimeout,
 	})
 	return entrance{s, addr, door.Stats}

@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"sync/atomic"
+	"time"
 
 	"github.com/afloat-raft/afloat"
 	"github.com/afloat-raft/afloat/kv/internal/command"
@@ -15,17 +16,18 @@ func (l *link) sendLocally(op *Op, id afloat.RequestID, w waiter) {
 	var returned atomic.Bool
 	defer returned.Store(true)
 	deliver := func(reply []byte, index uint64, leader afloat.HostID) {
-		l.Heard()
+		l.heard.Store(int64(time.Since(l.client.epoch)))
+		l.suspect.Store(false)
 		a := answerOf(reply)
-		if a.Index, a.Leader = index, leader; returned.Load() {
-			l.tell(w, a)
+		if a.index, a.leader = index, leader; returned.Load() {
+			w.answered(l, a)
 		} else {
-			go l.tell(w, a)
+			go w.answered(l, a)
 		}
 	}
 	switch {
 	case op.entry != nil:
-		l.local.submit(&command.Command{Slot: op.slot, Entry: op.entry, ID: id, MovedTo: l.client.movedTo(op.slot)}, deliver)
+		l.local.submit(&command.Command{Slot: op.slot, Entry: op.entry, ID: id}, deliver)
 	case op == &ping:
 		deliver(resp.OK, 0, 0)
 	default:
@@ -37,7 +39,7 @@ func (l *link) sendLocally(op *Op, id afloat.RequestID, w waiter) {
 func answerOf(reply []byte) (a answer) {
 	line, body, _ := bytes.Cut(reply, []byte("\r\n"))
 	if len(body) > 0 {
-		a.Reply = Reply{OK: true, Value: body[:len(body)-2]}
+		a.reply = Reply{OK: true, Value: body[:len(body)-2]}
 	} else {
 		a.readLine(line)
 	}

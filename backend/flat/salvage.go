@@ -35,11 +35,8 @@ func (in *instance) collect() (backend.Remains, error) {
 		return nil, err
 	}
 	var found salvage.Index[spot]
-	replicas, _ := in.Replicas() // That never fails.
-	for i := range replicas {
-		found.SetState(&replicas[i].State)
-	}
 	for _, g := range in.groups() {
+		found.SetState(g.state)
 		for i := range g.spots.len() {
 			found.Add(g.id, g.state.Base.Index+1+uint64(i), *g.spots.at(i))
 		}
@@ -75,7 +72,7 @@ func (in *instance) collectFrames(found *salvage.Index[spot], s *segment, offset
 			}
 			continue
 		}
-		_, err := new(decoder).readBatch(f.body, position{s.id, walk.offset}, func(c *change) error {
+		_, err := readBatch(f.body, position{s.id, walk.offset}, func(c *change) error {
 			if c.erase {
 				found.Erase(c.group)
 			}

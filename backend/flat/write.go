@@ -9,11 +9,15 @@ import (
 )
 
 const (
-	pageBytes = disk.PageBytes
+	// A frame under pageBytes grows its file by up to growthStepBytes.
+	pageBytes       = disk.PageBytes
+	growthStepBytes = 64 << 10
 	// keptBufferBytes bounds the buffer that huge batches leave behind, once a small one follows.
 	// Under overload every batch is huge, and growing a buffer for each would deepen it.
 	keptBufferBytes = 16 << 20
 )
+
+var zeros [pageBytes]byte
 
 // writer is the end of the log. Its lock is held across foreground I/O only.
 type writer struct {
@@ -28,9 +32,8 @@ type writer struct {
 	unsynced *segment
 
 	encoder
-	previewer previewer
-	pending   map[backend.GroupID]bounds // as the changes checked so far leave them
-	marker    [headerBytes]byte
+	pending map[backend.GroupID]bounds // as the changes checked so far leave them
+	marker  [headerBytes]byte
 }
 
 func (in *instance) Apply(batch backend.Batch) error {
@@ -78,12 +81,6 @@ func (in *instance) apply(batch backend.Batch) error {
 	if err != nil {
 		return err
 	}
-	w.finishFrame(next)
-	if batch.Preview != nil {
-		if err := w.previewer.preview(&w.encoder, w.active, w.offset, batch.Preview); err != nil {
-			return err
-		}
-	}
 	if err := in.writeFrame(next); err != nil {
 		return err
 	}
@@ -92,7 +89,7 @@ func (in *instance) apply(batch backend.Batch) error {
 		w.active, w.offset, w.synced = next, 0, 0
 	}
 	if cap(w.buffer) > keptBufferBytes && len(w.frame) < keptBufferBytes/16 {
-		w.buffer, w.frame, w.previewer = nil, nil, previewer{}
+		w.buffer, w.frame = nil, nil
 	}
 
 	in.mu.Lock()
@@ -114,7 +111,7 @@ func (in *instance) check(changes []change) (last bounds, err error) {
 		c := &changes[i]
 		b, seen := pending[c.group]
 		if !seen {
-			b = in.index.find(c.group).bounds()
+			b = in.index.groups[c.group].bounds()
 		}
 		if last, err = b.after(c); err != nil {
 			return last, err
@@ -158,8 +155,9 @@ func (in *instance) register(s *segment) {
 	in.segments[s.id] = s
 }
 
-// finishFrame gives the encoded frame its checksums, as the last of its segment if next is set.
-func (w *writer) finishFrame(next *segment) {
+// writeFrame writes the encoded frame, as the last of its segment if next is set.
+func (in *instance) writeFrame(next *segment) error {
+	w := &in.writer
 	var nextID uint32
 	if next != nil {
 		nextID = next.id
@@ -168,11 +166,7 @@ func (w *writer) finishFrame(next *segment) {
 		frame{w.synced, nextID, w.frame[headerBytes:]}.seal()
 	}
 	w.active.salt.putHeader(w.frame, w.offset, w.synced, nextID)
-}
 
-// writeFrame writes the finished frame, which is the last of its segment if next is set.
-func (in *instance) writeFrame(next *segment) error {
-	w := &in.writer
 	needed := int64(w.offset) + int64(len(w.frame)) + headerBytes // with the marker
 	grows := needed > w.active.size.Load()
 	padded := w.frame
@@ -184,10 +178,21 @@ func (in *instance) writeFrame(next *segment) error {
 	if err := in.writeActive(padded, int64(w.offset)); err != nil {
 		return err
 	}
-	if grows && w.unsynced == nil && next == nil {
-		end := w.active.size.Load()
-		if zeros := disk.ZerosAhead(end, len(w.frame), in.segmentBytes/8); len(zeros) > 0 {
-			return unlessFull(in.writeActive(zeros, end))
+	if grows && len(w.frame) < pageBytes && w.unsynced == nil && next == nil {
+		step := min(growthStepBytes, in.segmentBytes/8)
+		return in.zeroUpTo(needed + step - needed%step)
+	}
+	return nil
+}
+
+// zeroUpTo grows the active segment ahead of the log. A sync that grows a file
+// must also write its metadata, and takes about twice as long as one that does
+// not. It writes a page at a time, because Linux caches one large write as one
+// large page, which every later frame would dirty as a whole.
+func (in *instance) zeroUpTo(size int64) error {
+	for at := in.writer.active.size.Load(); at < size; at = in.writer.active.size.Load() {
+		if err := in.writeActive(zeros[:min(size-at, pageBytes-at%pageBytes)], at); err != nil {
+			return unlessFull(err)
 		}
 	}
 	return nil

@@ -140,7 +140,7 @@ func commitNumber(record []byte) (number uint64) {
 }
 
 // replay reads back what stage has written.
-func (c commit) replay(found *salvage.Index[*backend.Entry]) {
+func (c commit) replay(found *salvage.Index[[]byte]) {
 	for r := batchrepr.Read(c.batch); ; {
 		kind, k, value, ok, _ := r.Next() // commitNumber has met any error
 		if !ok {
@@ -157,12 +157,9 @@ func (c commit) replay(found *salvage.Index[*backend.Entry]) {
 				found.SetState(state)
 			}
 		case isEntry && set:
-			run, _ := appendRun(nil, k, value, group) // one that is malformed leaves a hole
-			for i := range run {
-				found.Add(group, run[i].Index, &run[i])
-			}
+			found.Add(group, binary.BigEndian.Uint64(k[1+8:]), value)
 		case isEntry && bytes.Equal(value, entryKey(group, math.MaxUint64)): // any other range is what a new base has dropped
-			found.Cut(group, indexOf(k))
+			found.Cut(group, binary.BigEndian.Uint64(k[1+8:]))
 		}
 	}
 }

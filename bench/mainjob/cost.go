@@ -10,8 +10,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/afloat-raft/afloat/bench/caps"
 )
 
 const (
@@ -29,13 +27,13 @@ func cost(r *rig) error {
 	return inTurn(
 		func() error { return r.up(s) }, r.offer(wideWrites), r.priced("spare"),
 		func() error {
-			if !r.caps.Active() {
+			if !r.caps.active() {
 				return fmt.Errorf("%w: the rest needs cgroups", errSkipped)
 			}
-			return r.caps.LimitCPU(scarceCores)
+			return r.caps.limitCPU(scarceCores)
 		},
 		r.priced("cpu"),
-		func() error { return errors.Join(r.caps.LimitCPU(0), r.caps.LimitDisks(r.diskMiB, scarceOperations)) },
+		func() error { return errors.Join(r.caps.limitCPU(0), r.caps.limitDisks(r.diskMiB, scarceOperations)) },
 		r.priced("iops"),
 	)
 }
@@ -75,7 +73,7 @@ func (r *rig) cpuSeconds() (total float64) {
 	for _, pid := range r.pids() {
 		threads, _ := filepath.Glob("/proc/" + pid + "/task/*/schedstat")
 		for _, thread := range threads {
-			total += caps.NumberAfter(thread, "") / 1e9
+			total += numberAfter(thread, "") / 1e9
 		}
 	}
 	return total

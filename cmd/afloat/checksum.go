@@ -36,7 +36,7 @@ serves. The command fails if they differ, or if one of them gives no checksum.`,
 			return err
 		case sums.Differ():
 			return errors.New("the replicas differ. Unless this application writes different snapshots of equal states, " +
-				"run `afloat group refill` for the one that is the odd one out")
+				"back up the host that is the odd one out, and start it again on an empty folder")
 		}
 		return errors.New("not every replica gave a checksum; mend those that did not, and run this again")
 	})

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -55,8 +54,8 @@ or with --insecure.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			defer takeDoorSignals(&s.DoorOptions)()
-			s.Door.Logger = becomeDaemon(cmd, s.logLevel)
-			if err := cmp.Or(s.resolveHosts(cmd.Context()), s.resolveClients(cmd.Context())); err != nil {
+			s.Door.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: s.logLevel}))
+			if err := cmp.Or(s.resolveHosts(), s.resolveClients()); err != nil {
 				return err
 			}
 			s.MetricsOf = doorMetrics
@@ -67,7 +66,7 @@ or with --insecure.`,
 	f.SortFlags = false
 	s.cluster.declare(cmd)
 	f.StringVar(&s.Listen, "listen", "127.0.0.1:6379", "`address` that clients dial")
-	f.StringVar(&s.passwordFile, "password-file", "", "`file` with the password that clients must give, and FILE.next with a second; both are read every second")
+	f.StringVar(&s.passwordFile, "password-file", "", "`file` with the password that clients must give")
 	f.StringVar(&s.hostPasswordFile, "host-password-file", "", "`file` with the hosts' password (default: that of --password-file)")
 	f.StringVar(&s.certFile, "tls-cert", "", "PEM `file` with the door's certificate; turns on TLS for clients")
 	f.StringVar(&s.keyFile, "tls-key", "", "PEM `file` with that certificate's key")
@@ -91,7 +90,7 @@ func takeDoorSignals(o *clientport.DoorOptions) (undo func()) {
 	return outlastSignals()
 }
 
-func (s *doorSettings) resolveHosts(ctx context.Context) error {
+func (s *doorSettings) resolveHosts() error {
 	cluster, err := s.cluster.load()
 	if err != nil {
 		return err
@@ -101,10 +100,10 @@ func (s *doorSettings) resolveHosts(ctx context.Context) error {
 		return errors.New(`the cluster file gives no host a "client" address`)
 	}
 	s.Door.Insecure = s.Door.Insecure || cluster.Insecure
-	if hosts.Passwords, err = watchPasswords(ctx, cmp.Or(s.hostPasswordFile, s.passwordFile), s.Door.Logger); err != nil || cluster.Certs == "" {
+	if hosts.Password, err = readPassword(cmp.Or(s.hostPasswordFile, s.passwordFile)); err != nil || cluster.Certs == "" {
 		return err
 	}
-	credential, err := certs.Load(certs.Folder(cluster.Certs, "client"))
+	credential, err := certs.Load(clientCerts(cluster.Certs))
 	if err != nil {
 		return fmt.Errorf("the door needs the client's certificate, which `afloat certs` makes: %w", err)
 	}
@@ -112,8 +111,8 @@ func (s *doorSettings) resolveHosts(ctx context.Context) error {
 	return nil
 }
 
-func (s *doorSettings) resolveClients(ctx context.Context) (err error) {
-	switch s.Door.Passwords, err = watchPasswords(ctx, s.passwordFile, s.Door.Logger); {
+func (s *doorSettings) resolveClients() (err error) {
+	switch s.Door.Password, err = readPassword(s.passwordFile); {
 	case err != nil:
 		return err
 	case s.Listen == "":

@@ -1,4 +1,4 @@
-//go:build !afloat_lab && !afloat_faulty
+//go:build !afloat_lab
 
 package main
 

@@ -41,8 +41,7 @@ with the same token. On a cluster that exists, it changes and accepts nothing.`,
 				return op.conclude(err, exists)
 			}
 			if !plan.Exists {
-				fmt.Fprintln(op.out, "A new, empty cluster would be founded in these folders. If this cluster has run before, mount its volumes instead.")
-				op.printStores(plan.Hosts)
+				op.printEmptyStores(plan.Hosts)
 				if *dryRun {
 					return op.conclude(nil, "token: %s", plan.Token)
 				}
@@ -60,8 +59,8 @@ with the same token. On a cluster that exists, it changes and accepts nothing.`,
 	})
 }
 
-// printStores gives one line to the hosts whose folders and mounts are alike, so that an odd one stands out among hundreds.
-func (op operator) printStores(reports []fleet.Report) {
+// printEmptyStores gives one line to the hosts whose folders and mounts are alike, so that an odd one stands out among hundreds.
+func (op operator) printEmptyStores(reports []fleet.Report) {
 	const named = 8
 	var places []fleet.StorePlace
 	hosts := map[fleet.StorePlace]hostList{}
@@ -72,6 +71,7 @@ func (op operator) printStores(reports []fleet.Report) {
 		}
 		hosts[place] = append(hosts[place], reports[i].ID)
 	}
+	fmt.Fprintln(op.out, "A new, empty cluster would be founded in these folders. If this cluster has run before, mount its volumes instead.")
 	for _, place := range places {
 		all := hosts[place]
 		first := all[:min(len(all), named)]

@@ -22,9 +22,7 @@ import (
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends a command that is slow to notice the first
-	root := rootCommand()
-	err := root.ExecuteContext(ctx)
-	if flushLog(root); err != nil {
+	if err := rootCommand().ExecuteContext(ctx); err != nil {
 		os.Exit(1)
 	}
 }
@@ -55,8 +53,8 @@ binary, wire dialect and storage backend while it serves, or back again.`,
 	}
 	section("Try it", demoCommand(), localCommand())
 	section("Run a host", hostCommand(), superviseCommand(), doorCommand(), certsCommand(), storeCommand())
-	section("Operate a fleet", initCommand(), statusCommand(), consoleCommand(), rolloutCommand(), repairCommand(), rebalanceCommand(), growCommand(),
-		fleetBackupCommand(), restoreCommand(), storageCommand(), groupCommand(), replayCommand(), serveReplayCommand())
+	section("Operate a fleet", initCommand(), statusCommand(), consoleCommand(), rolloutCommand(), repairCommand(), rebalanceCommand(),
+		storageCommand(), groupCommand())
 	section("Measure", benchCommand())
 	return root
 }

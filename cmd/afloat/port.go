@@ -1,13 +1,13 @@
 package main
 
 import (
-	"context"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
-	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +19,6 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/handoff"
 	"github.com/afloat-raft/afloat/kv"
 	kvmetrics "github.com/afloat-raft/afloat/kv/metrics"
-	"github.com/afloat-raft/afloat/kv/password"
 )
 
 // clientPort is where a host serves the Redis protocol.
@@ -30,15 +29,15 @@ type clientPort struct {
 }
 
 // newClientPort opens nothing, unless the process before this one left the port open.
-func newClientPort(ctx context.Context, s *hostSettings, mover *kv.Mover) (*clientPort, error) {
-	door, credential, err := s.doorOptions(ctx)
+func newClientPort(s *hostSettings) (*clientPort, error) {
+	door, credential, err := s.doorOptions()
 	if err != nil {
 		return nil, err
 	}
 	p := &clientPort{Port: clientport.Port{Addr: s.listenClient, Name: s.doorName(), Door: door}}
 	p.ShowsHostCertificate, p.Seeds = s.showsHostCertificate(door), clientAddrs(s.cluster)
-	o := kv.ServerOptions{Topology: p.topology.Load, Waiting: p.waiting, Mover: mover, Passwords: door.Passwords, Insecure: door.Insecure, Logger: door.Logger}
-	if o.TLS = door.TLS; credential != nil && door.Passwords == nil {
+	o := kv.ServerOptions{Topology: p.topology.Load, Waiting: p.waiting, Password: door.Password, Insecure: door.Insecure, Logger: door.Logger}
+	if o.TLS = door.TLS; credential != nil && door.Password == "" {
 		o.TLS = p.admitDoors(credential)
 	}
 	p.Door.Local = kv.NewStandby(s.config.ID, o)
@@ -117,22 +116,17 @@ func (s *hostSettings) doorName() string {
 
 // doorOptions describes the door on the host's client port, and returns the host's credential if it has one.
 // With certificates, a client needs the password if there is one, and otherwise a certificate of its own.
-func (s *hostSettings) doorOptions(ctx context.Context) (o kv.DoorOptions, credential *certs.Credential, err error) {
+func (s *hostSettings) doorOptions() (o kv.DoorOptions, credential *certs.Credential, err error) {
 	o = kv.DoorOptions{Self: s.self.Client, AtHosts: true, Insecure: s.cluster.Insecure, Logger: s.config.Logger}
-	if s.passwordFile != "" {
-		if s.passwords, err = password.Watch(ctx, s.passwordFile, o.Logger); err != nil {
-			return o, nil, err
-		}
-		o.Passwords, o.Hosts.Passwords = s.passwords.Passwords, s.passwords.Passwords
-	}
-	if s.cluster.Certs == "" {
-		return o, nil, nil
+	if o.Password, err = readPassword(s.passwordFile); err != nil || s.cluster.Certs == "" {
+		o.Hosts.Password = o.Password
+		return o, nil, err
 	}
 	if credential, err = certs.Load(fleet.HostCerts(s.cluster.Certs, s.config.ID)); err != nil {
 		return o, nil, err
 	}
-	o.Hosts.TLS, o.TLS = credential.ClientConfig(), credential.OpenServerConfig()
-	if o.Passwords == nil {
+	o.Hosts.TLS, o.Hosts.Password, o.TLS = credential.ClientConfig(), o.Password, credential.OpenServerConfig()
+	if o.Password == "" {
 		o.TLS = credential.ServerConfig(certs.Client, certs.Operator)
 		preferClientCertificate(o.Hosts.TLS, s.cluster.Certs)
 	}
@@ -161,7 +155,7 @@ func validClientCredential(dir string) *certs.Credential {
 
 // showsHostCertificate returns nil unless hosts admit a door by its certificate.
 func (s *hostSettings) showsHostCertificate(door kv.DoorOptions) func() bool {
-	if door.TLS == nil || door.Passwords != nil {
+	if door.TLS == nil || door.Password != "" {
 		return nil
 	}
 	return func() bool { return validClientCredential(s.cluster.Certs) == nil }
@@ -178,14 +172,15 @@ func clientAddrs(cluster fleet.Cluster) (addrs []string) {
 	return addrs
 }
 
-// watchPasswords follows a password file until ctx ends. It returns nil if no file is named.
-func watchPasswords(ctx context.Context, file string, log *slog.Logger) (passwords func() []string, err error) {
+// readPassword returns "" if no file is named.
+func readPassword(file string) (string, error) {
 	if file == "" {
-		return passwords, nil
+		return "", nil
 	}
-	watched, err := password.Watch(ctx, file, log)
-	if err != nil {
-		return nil, err
+	text, err := os.ReadFile(file)
+	password := strings.TrimSpace(string(text))
+	if err == nil && password == "" {
+		err = fmt.Errorf("%s is empty; put the password in it, or name no password file", file)
 	}
-	return watched.Passwords, nil
+	return password, err
 }

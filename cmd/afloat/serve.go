@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -67,14 +66,8 @@ func serve(ctx context.Context, s hostSettings) error {
 	defer stop()
 	context.AfterFunc(patience, stop)
 	go afloat.TuneCollector(ctx)
-	_ = afloat.RelaxTimers() // Where the system cannot, the host only takes more processor time.
 
-	mover := kv.NewMover(s.config.Logger.With("host", s.config.ID))
-	s.config.Kinds = []afloat.Kind{mover.Kind(serviceLevel)}
-	s.config.Events.Leader = func(group afloat.GroupID, leader afloat.HostID, _ uint64) {
-		mover.SetLeads(group, leader == s.config.ID)
-	}
-	port, err := newClientPort(ctx, &s, mover)
+	port, err := newClientPort(&s)
 	if err != nil {
 		return err
 	}
@@ -84,20 +77,15 @@ func serve(ctx context.Context, s hostSettings) error {
 		stop()
 	}
 	supervisor := fleet.Supervised()
-	agent, err := startWithAnchor(ctx, s.config, fleet.Options{
-		Cluster: s.cluster, Join: s.join, Self: s.self, Listen: s.listenAdmin, Spare: s.spare, RepairAfter: cmp.Or(s.repairAfter, -1),
-		Versions: map[string]fleet.Version{kv.KindName: kv.SlotsVersion},
+	agent, err := fleet.Start(s.config, fleet.Options{
+		Cluster: s.cluster, Join: s.join, Self: s.self, Listen: s.listenAdmin,
 		OnChange: func(dir *fleet.Directory) { port.topology.Store(topologyOf(dir)) },
 		Releases: supervisor.Releases(), Restart: supervisor.Restart(restart), Failed: supervisor.Failed(),
-		Connections: port.Connections,
 	})
 	if err != nil {
 		return supervisor.NotStarted(err)
 	}
 	s.mountViews(agent, port)
-	moving, stopMoving := context.WithCancel(patience) // Slots that this host has frozen must not wait for its drain.
-	defer stopMoving()
-	go mover.Run(moving, agent)
 	if err := port.attach(agent); err != nil {
 		return errors.Join(err, agent.Close())
 	}
@@ -127,7 +115,7 @@ func serve(ctx context.Context, s hostSettings) error {
 
 // mountViews adds to the admin port all that only looks on.
 func (s *hostSettings) mountViews(agent *fleet.Agent, port *clientPort) {
-	scrapers := fleet.HostsAndViewers
+	scrapers := fleet.HostsToo
 	if s.openMetrics {
 		scrapers = fleet.Anyone
 	}
@@ -145,15 +133,13 @@ func drain(ctx context.Context, host *afloat.Host, timeout time.Duration, log *s
 	}
 }
 
-// topologyOf gives group n the n-th range of slots. Groups that were added later have those that have moved to them.
+// topologyOf gives group n the n-th range of slots. Groups that were added later get none, since keys cannot move between groups.
 func topologyOf(dir *fleet.Directory) *kv.Topology {
 	t := &kv.Topology{Hosts: make(map[afloat.HostID]string, len(dir.Hosts))}
 	for _, h := range dir.Hosts {
 		t.Hosts[h.ID] = h.Client
 	}
-	groups := dir.GroupsOf(dir.Kind)
-	t.Added = len(groups) - len(dir.InitialGroups())
-	for _, p := range groups {
+	for _, p := range dir.InitialGroups() {
 		t.Groups = append(t.Groups, kv.Group{ID: p.Group, Members: p.Hosts, Leader: p.Hosts[0]})
 	}
 	return t

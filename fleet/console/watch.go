@@ -39,8 +39,6 @@ type sample struct {
 	CommitP50 time.Duration `json:"commit_p50_ns"`
 	CommitP99 time.Duration `json:"commit_p99_ns"`
 	SyncP99   time.Duration `json:"sync_p99_ns"`
-	// First means that there was no recent look to compare with, so nothing is known yet.
-	First bool `json:"first,omitempty"`
 }
 
 func (w *watch) see(st *fleet.Status) {
@@ -61,8 +59,8 @@ func (w *watch) see(st *fleet.Status) {
 		}
 		readings[h.ID] = reading{h.Boot, h.Latency}
 	}
-	s := sample{AtMillis: now.UnixMilli(), First: now.Sub(w.seen) > maxGap}
-	if !s.First {
+	s := sample{AtMillis: now.UnixMilli()}
+	if now.Sub(w.seen) <= maxGap {
 		s.CommitP50, s.CommitP99, s.SyncP99 = commit.Quantile(0.5), commit.Quantile(0.99), sync.Quantile(0.99)
 	}
 	oldest := now.Add(-historySpan).UnixMilli()

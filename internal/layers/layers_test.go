@@ -20,15 +20,15 @@ const module = "github.com/afloat-raft/afloat"
 var tiers = [][]string{
 	{"cmd", "examples", "test", "internal/layers"},
 	{"internal/cli", "internal/lab"},
-	{"kv", "kit", "fleet", "afloattest"},
-	{".", "replay"},
+	{"kv", "fleet", "afloattest"},
+	{"."},
 	{"internal/replica", "internal/store", "internal/transport", "certs"},
 	{"internal/machine"},
 	{"internal/raft", "internal/wire"},
-	{"internal/clock", "internal/leadership"},
-	{"internal/legacy", "internal/tombstones", "anchor", "backend", "statemachine", "status"},
+	{"internal/leadership"},
+	{"internal/legacy", "backend", "statemachine", "status"},
 	{"disk"},
-	{"internal/background", "internal/batching", "lobby", "internal/rawtcp", "internal/buildinfo", "internal/field", "internal/onebit", "internal/starvation", "internal/vmclock", "internal/memnet", "internal/testenv", "internal/ticks", "internal/timerslack"},
+	{"internal/background", "internal/batching", "lobby", "internal/rawtcp", "internal/buildinfo", "internal/field", "internal/onebit", "internal/vmclock", "internal/memnet", "internal/testenv", "internal/ticks"},
 }
 
 // tier returns a package's depth, or -1 if it has none.

@@ -3,8 +3,7 @@
 // Raft replaces a leader that is silent. But a leader can send heartbeats and get little done, and a group's own
 // timers cannot tell that from overload. So each cause is judged where it can be seen:
 //
-//   - Distance, a starved processor and a slow state machine show in what each replica would add to a write (cost.go, echo.go).
-//   - A disk or state machine that cannot keep up shows as a follower that is well ahead of its leader (lag.go).
+//   - A slow disk or state machine shows as a follower that is well ahead of its leader (lag.go).
 //   - A path that loses entries shows in the transport, and followers then distrust their leader (path.go, distrust.go).
 //   - Slow links show when they are timed with probes (speed.go).
 //   - A member that is cut off from the leader alone shows in its requests for votes (partition.go).
@@ -14,7 +13,7 @@
 // a [View] of its group on each tick, and gets one [Verdict]. A replica that is not ticked costs the policy nothing.
 //
 // Safety rests on nothing here: a wrong verdict costs an election at worst. The package has no I/O, goroutine
-// or randomness, and it allocates only when it first meets a host, compares costs or blames a path.
+// or randomness, and it allocates only when it first meets a host or blames a path.
 package leadership
 
 import (
@@ -33,20 +32,12 @@ type Policy struct {
 	// leaving means that this host wants to be rid of its leaderships. leftUntil is a while after it last did.
 	leaving   bool
 	leftUntil time.Duration
-	// backlogUntil is a while after the disk last had a backlog.
-	backlogUntil time.Duration
 	// late is the total by which the shard's rounds have begun late.
 	late time.Duration
 
 	paths   map[backend.HostID]*path
-	echoes  uint32
 	traffic traffic
-	cost    hostCost
-	// strains has when writes of any group last took much longer than their round trip.
-	strains event
-	// thisBeat and lastBeat are when the last two beats began.
-	thisBeat, lastBeat time.Duration
-	blame              blame
+	blame   blame
 }
 
 // New returns the policy of a shard on host self.
@@ -61,23 +52,18 @@ func (p *Policy) SetLeaving(leaving bool) {
 	}
 }
 
-// Leaving returns what SetLeaving last said.
-func (p *Policy) Leaving() bool { return p.leaving }
-
 // Beat runs once on each beat of the shard, before any group is judged.
 //
-// The shards of a host share its links, so they pool some counts. share adds n to a count and returns the host's total.
-// Under a peer's id it counts that peer's acknowledgements of entries, under this host's own id the bytes of traffic, and under 0 the strains.
+// The shards of a host share its links, so they pool two counts. share adds n to a count and returns the host's total.
+// Under a peer's id it counts that peer's acknowledgements of entries, and under this host's own id the bytes of traffic.
 func (p *Policy) Beat(share func(host backend.HostID, n uint64) uint64) {
 	p.traffic.update(share(p.self, p.traffic.here))
-	p.thisBeat, p.lastBeat = p.clock.Now, p.thisBeat
-	p.cost.lateness.note(p.clock, p.late-p.cost.lateBefore)
-	p.cost.lateBefore = p.late
-	p.strains.update(p.clock.Now, share(0, p.strains.here))
 	p.watchBlamed()
 	for to, path := range p.paths {
 		p.endTiming(&path.timing)
-		path.carried.update(p.clock.Now, share(to, path.carried.here))
+		if total := share(to, path.carriedHere); total != path.carried {
+			path.carriedAt, path.carriedHere, path.carried = p.clock.Now, 0, total
+		}
 	}
 }
 
@@ -94,8 +80,6 @@ type Group struct {
 // leading is the part of a Group that matters while the replica leads.
 type leading struct {
 	pace pace
-	// comparison is nil until the leader first asks for a cost.
-	comparison *comparison
 	// failingUntil is a while after a write was last given up: see tooSlowToLead.
 	failingUntil time.Duration
 	// backOffUntil is when the policy may propose a transfer again, after one has failed.
@@ -108,8 +92,7 @@ type leading struct {
 
 // Elected says that a replica has become leader, with a log that ends at index last.
 func (p *Policy) Elected(g *Group, last uint64) {
-	inherited := race{last, p.inheritedAt()}
-	g.leading = leading{pace: pace{disk: inherited, machine: inherited}}
+	g.leading = leading{pace: pace{target: reach{last, last}, targetAt: p.inheritedAt()}}
 }
 
 // Judge returns the verdict on a leader: Stay, Transfer or Resign. Call it on each of the leader's ticks.
@@ -124,9 +107,6 @@ func (p *Policy) Judge(v *View) Verdict {
 		return verdict
 	}
 	p.watchProgress(v)
-	if next := p.compareCosts(v); next != nil && verdict.Action == Stay && p.mayBeginTransfer(v) {
-		return v.transferTo(next, Slower, Terms{Contacts: AsMany, Slower: true})
-	}
 	if goal, slow := p.watchSpeed(v); slow && verdict.Action == Stay && p.mayBeginTransfer(v) {
 		v.Group.outdoneAt = 0
 		return v.transferTo(v.successor(Stalled), SlowPaths, Terms{Contacts: MoreQuick, QuickBytes: goal})
@@ -137,7 +117,7 @@ func (p *Policy) Judge(v *View) Verdict {
 // considerTransfer applies the rules that can begin a transfer on any tick, the most pressing first.
 func (p *Policy) considerTransfer(v *View) Verdict {
 	lags := p.lags(v)
-	if v.Terms.Contacts != AnyQuorum && (!v.Votes || lags || p.leaving || v.Fitness >= Damaged) {
+	if v.Terms.Contacts != AnyQuorum && (!v.Votes || lags || p.leaving || v.Fitness == Damaged) {
 		return Verdict{Action: Transfer, Reason: Urgent, To: v.Successor, Terms: Terms{QuickBytes: v.Terms.QuickBytes}}
 	}
 	if !p.mayBeginTransfer(v) {
@@ -151,7 +131,7 @@ func (p *Policy) considerTransfer(v *View) Verdict {
 			return v.transferTo(next, Lags, Terms{})
 		}
 	}
-	if p.leaving || v.Fitness >= Damaged {
+	if p.leaving || v.Fitness == Damaged {
 		return v.transferTo(v.successor(v.Fitness), Unfit, Terms{})
 	}
 	if v.RejoinOverdue {

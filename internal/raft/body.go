@@ -74,60 +74,6 @@ func (m *Message) HeartbeatReply() HeartbeatReply {
 	return HeartbeatReply{ReadRound: m.Token, Applied: m.Index, Syncing: m.Reject, Report: report}
 }
 
-// Sleep is a heartbeat that offers a follower to sleep, with a log that ends at Commit.
-type Sleep struct {
-	// Offer numbers the offers of the leader's boot. HostBoot is the leader's Host.Boot.
-	Offer, HostBoot uint64
-	Commit          uint64
-}
-
-// Pack makes m a MsgSleep.
-func (b Sleep) Pack(m *Message) {
-	m.Type, m.Needs, m.Token, m.Index, m.Commit = MsgSleep, LevelSleep, b.Offer, b.HostBoot, b.Commit
-}
-
-// Sleep unpacks a MsgSleep.
-func (m *Message) Sleep() Sleep {
-	return Sleep{Offer: m.Token, HostBoot: m.Index, Commit: m.Commit}
-}
-
-// SleepReply says that a follower has taken an offer, and sleeps. HostBoot is its Host.Boot.
-type SleepReply struct {
-	Offer, HostBoot uint64
-}
-
-// Pack makes m a MsgSleepReply.
-func (b SleepReply) Pack(m *Message) {
-	m.Type, m.Needs, m.Token, m.Index = MsgSleepReply, LevelSleep, b.Offer, b.HostBoot
-}
-
-// SleepReply unpacks a MsgSleepReply.
-func (m *Message) SleepReply() SleepReply {
-	return SleepReply{Offer: m.Token, HostBoot: m.Index}
-}
-
-// Pulse describes its sender's host to one of the receiver's shards: see contact.go.
-type Pulse struct {
-	// Reply means that it answers a pulse. Hears means that the sender has just heard the receiver.
-	Reply, Hears bool
-	HostBoot     uint64
-	Fitness      Fitness
-	Credit       int
-}
-
-// Pack makes m a MsgPulse or a MsgPulseReply.
-func (b Pulse) Pack(m *Message) {
-	if m.Type = MsgPulse; b.Reply {
-		m.Type = MsgPulseReply
-	}
-	m.Needs, m.Overdue, m.Boot, m.Fitness, m.Credit = LevelSleep, !b.Hears, b.HostBoot, b.Fitness, uint32(b.Credit)
-}
-
-// Pulse unpacks a MsgPulse or a MsgPulseReply.
-func (m *Message) Pulse() Pulse {
-	return Pulse{Reply: m.Type == MsgPulseReply, Hears: !m.Overdue, HostBoot: m.Boot, Fitness: m.Fitness, Credit: int(m.Credit)}
-}
-
 // Purpose marks a pre-vote that is not an ordinary one, whose purpose is 0. The numbers are on the wire.
 type Purpose uint64
 
@@ -396,74 +342,6 @@ func (m *Message) RecoveryProbeReply() RecoveryProbeReply {
 	return RecoveryProbeReply{Number: m.Token, Last: backend.Position{Index: m.Index, Term: m.LogTerm}, Left: m.Reject, Leader: backend.HostID(m.Commit)}
 }
 
-// Echo times the round trip to a host. It is a MsgProbe, so a build that knows no echoes answers it too, with a RecoveryProbeReply.
-type Echo struct {
-	// SentAt is by the asker's clock, in whole microseconds.
-	SentAt         time.Duration
-	AsksCost, Slow bool
-}
-
-// echoTag fills the bits of an echo's number above its time.
-const echoTag, echoTimeBits = 0xec4, 52
-
-func echoNumber(at time.Duration) uint64 { return echoTag<<echoTimeBits | uint64(at.Microseconds()) }
-
-func echoTime(number uint64) time.Duration {
-	return time.Duration(number&(1<<echoTimeBits-1)) * time.Microsecond
-}
-
-// Pack makes m a MsgProbe.
-func (b Echo) Pack(m *Message) {
-	m.Type, m.Overdue, m.Token, m.Reject = MsgProbe, true, echoNumber(b.SentAt), b.AsksCost
-	if b.Slow {
-		m.Index = 1
-	}
-}
-
-// Echo unpacks a MsgProbe.
-func (m *Message) Echo() Echo {
-	return Echo{SentAt: echoTime(m.Token), AsksCost: m.Reject, Slow: m.Index == 1}
-}
-
-// IsEcho reports whether a message is an Echo.
-func (m *Message) IsEcho() bool { return m.Type == MsgProbe && m.Overdue }
-
-// EchoReply answers an Echo. Its cost is zero unless that was asked for.
-type EchoReply struct {
-	SentAt time.Duration
-	leadership.Cost
-}
-
-// Pack makes m a MsgProbeReply.
-func (b EchoReply) Pack(m *Message) {
-	m.Type, m.Overdue, m.Token, m.Index = MsgProbeReply, true, echoNumber(b.SentAt), uint64(b.Trip)
-	m.Reject, m.LogTerm, m.Term, m.Commit, m.Credit = b.Preferred, uint64(b.Work), uint64(b.AsLeader), uint64(b.Sync), b.Slowness
-}
-
-// EchoReply unpacks a MsgProbeReply.
-func (m *Message) EchoReply() EchoReply {
-	b := EchoReply{SentAt: echoTime(m.Token)}
-	if m.IsEchoReply() {
-		b.Cost = leadership.Cost{
-			Trip: shortTime(m.Index), Preferred: m.Reject, Work: shortTime(m.LogTerm), AsLeader: shortTime(m.Term),
-			Sync: shortTime(m.Commit), Slowness: min(m.Credit, math.MaxUint16),
-		}
-	}
-	return b
-}
-
-func shortTime(nanoseconds uint64) time.Duration {
-	return time.Duration(min(nanoseconds, uint64(time.Hour)))
-}
-
-// IsEchoReply reports whether a message is an EchoReply.
-func (m *Message) IsEchoReply() bool { return m.Type == MsgProbeReply && m.Overdue }
-
-// MayAnswerEcho reports whether a message is an EchoReply, or a RecoveryProbeReply with the number of an echo.
-func (m *Message) MayAnswerEcho() bool {
-	return m.Type == MsgProbeReply && m.Token>>echoTimeBits == echoTag
-}
-
 // OtherHistory says that the sender's replica is of another incarnation than the receiver's.
 type OtherHistory struct {
 	Commit uint64
@@ -517,13 +395,9 @@ const saysStale, saysUnproven = 1, 2
 type FoundReply struct {
 	// Exists means that the group is not new to the sender.
 	Exists bool
-	// Full means that the sender can take no more groups. Supports is then zero, so that a proposer which ignores Full gives up too.
-	Full bool
 	// NextBoot is the boot that the sender's next replica of the group will have, and Accepted says whether its store is accepted.
 	NextBoot uint64
 	Accepted bool
-	// UnusedBoots is how many of the boots just below NextBoot were offered, and taken back before any replica had them.
-	UnusedBoots uint64
 	// Supports is the highest level of the kind that the sender can run, or zero if it cannot run the one that was asked for.
 	Supports backend.Level
 	Blank    BlankReplica
@@ -532,11 +406,9 @@ type FoundReply struct {
 // Pack makes m a MsgFoundReply.
 func (b FoundReply) Pack(m *Message) {
 	m.Type, m.Reject, m.Boot, m.Accepted, m.Supports = MsgFoundReply, b.Exists, b.NextBoot, b.Accepted, b.Supports
-	m.Overdue = b.Full
 	m.Token, m.Index, m.LogTerm, m.Data = b.Blank.Boot, uint64(b.Blank.Incarnation), b.Blank.FirstOpenTerm, b.Blank.Members
 	switch {
 	case b.Blank.Boot == 0:
-		m.Commit = b.UnusedBoots
 	case b.Blank.Standing == backend.Stale:
 		m.Commit = saysStale
 	case b.Blank.Standing == backend.Unproven:
@@ -555,11 +427,7 @@ func (m *Message) FoundReply() FoundReply {
 	default:
 		blank.Standing = backend.Proven
 	}
-	reply := FoundReply{Exists: m.Reject, Full: m.Overdue, NextBoot: m.Boot, Accepted: m.Accepted, Supports: m.Supports, Blank: blank}
-	if blank.Boot == 0 {
-		reply.UnusedBoots = m.Commit
-	}
-	return reply
+	return FoundReply{Exists: m.Reject, NextBoot: m.Boot, Accepted: m.Accepted, Supports: m.Supports, Blank: blank}
 }
 
 // Forward passes a write from a follower to its leader.
@@ -686,19 +554,16 @@ type Pull struct {
 	Urgent bool
 	// Inquiry means that the sender only asks whether its earlier request with this number is still waiting.
 	Inquiry bool
-	// Stored means that the sender asks for no chunk of this stream, but for a stored snapshot in its place.
-	Stored bool
 }
 
 // Pack makes m a MsgPull.
 func (b Pull) Pack(m *Message) {
 	m.Type, m.Token, m.Index, m.Commit, m.Overdue, m.Reject = MsgPull, b.Blob, b.Chunk, b.Request, b.Urgent, b.Inquiry
-	m.LogTerm = flag(b.Stored)
 }
 
 // Pull unpacks a MsgPull.
 func (m *Message) Pull() Pull {
-	return Pull{Blob: m.Token, Chunk: m.Index, Request: m.Commit, Urgent: m.Overdue, Inquiry: m.Reject, Stored: m.LogTerm != 0}
+	return Pull{Blob: m.Token, Chunk: m.Index, Request: m.Commit, Urgent: m.Overdue, Inquiry: m.Reject}
 }
 
 // Chunk answers a Pull.
@@ -710,36 +575,31 @@ type Chunk struct {
 	Gone bool
 	// NotWaiting, in a reply with neither Data nor Gone, is the number of a request that the sender does not hold.
 	NotWaiting uint64
-	// Last marks the last chunk of a stream, whose Data ends with the SHA-256 of all the bytes before that.
-	Last bool
 }
 
 // Pack makes m a MsgChunk.
 func (b Chunk) Pack(m *Message) {
 	m.Type, m.Token, m.Index, m.Data, m.Reject, m.Commit = MsgChunk, b.Blob, b.Chunk, b.Data, b.Gone, b.NotWaiting
-	m.Overdue = b.Last
 }
 
 // Chunk unpacks a MsgChunk.
 func (m *Message) Chunk() Chunk {
-	return Chunk{Blob: m.Token, Chunk: m.Index, Data: m.Data, Gone: m.Reject, NotWaiting: m.Commit, Last: m.Overdue}
+	return Chunk{Blob: m.Token, Chunk: m.Index, Data: m.Data, Gone: m.Reject, NotWaiting: m.Commit}
 }
 
 // Repair says that the sender's store is damaged, and asks for a snapshot at Index or later.
 type Repair struct {
 	Index uint64
-	// Sole means that the sender asks no other replica, so the receiver should take a snapshot even if it does not lead.
-	Sole bool
 }
 
 // Pack makes m a MsgRepair.
 func (b Repair) Pack(m *Message) {
-	m.Type, m.Index, m.Overdue = MsgRepair, b.Index, b.Sole
+	m.Type, m.Index = MsgRepair, b.Index
 }
 
 // Repair unpacks a MsgRepair.
 func (m *Message) Repair() Repair {
-	return Repair{Index: m.Index, Sole: m.Overdue}
+	return Repair{Index: m.Index}
 }
 
 // RepairReply offers a snapshot, as a SnapshotOffer does, but may come from any replica.

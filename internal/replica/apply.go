@@ -34,8 +34,6 @@ type applier struct {
 	queryable  machine.Querier
 	queries    []*queryJob // those that run so
 	overlapped []*queryJob // those that have returned, and wait for the job that ran beside them
-	// costlyReads is nil unless reads have lately had to queue, or had large results.
-	costlyReads *costlyReads
 	reopening
 }
 
@@ -50,9 +48,6 @@ type applyJob struct {
 	reads         []Read
 	answered      atomic.Bool
 	readsAnswered atomic.Int64
-	// The job leaves the rest of its reads once it is overdue, or largeBytes of their results are too many: see read_turns.go.
-	overdue    atomic.Bool
-	largeBytes int
 	// outcomes has one element for each of the winners.
 	outcomes  []machine.Outcome
 	startedAt time.Duration
@@ -60,8 +55,6 @@ type applyJob struct {
 	capture, checksum bool
 	// thin says that the snapshot leaves the state out: see thin.go.
 	thin bool
-	// cut, unless 0, is the one at which a backup wants the state.
-	cut uint64
 	// replays means that the entries were read back from the store, so that applying them is background work.
 	replays bool
 
@@ -72,7 +65,7 @@ type applyJob struct {
 // feedMachine gives the state machine its next job, if it is free and there is one.
 func (r *replica) feedMachine() {
 	r.startQueries()
-	if r.busy || r.holdsDivergedState() || r.awaitsReopening() || r.node.BlankOnDisk() {
+	if r.busy || r.awaitsReopening() || r.node.BlankOnDisk() {
 		return // a founding may yet be thrown away, so it must leave no stamp
 	}
 	kind := r.machine.Kind()
@@ -107,9 +100,8 @@ func (r *replica) feedMachine() {
 		j.reads = r.readyReads(upTo, math.MaxInt, j.reads)
 	}
 	j.checksum = atMarker && r.beginChecksum(upTo)
-	if j.capture = r.beginSnapshot(upTo); j.capture {
-		j.thin, j.cut = r.taking.header.Thin, r.cutOfCapture()
-	}
+	j.capture = r.beginSnapshot(upTo)
+	j.thin = j.capture && r.taking.header.Thin
 	if len(j.entries) > 0 || len(j.reads) > 0 || j.capture {
 		for _, p := range j.winners {
 			j.outcomes = append(j.outcomes, machine.Outcome{Result: Result{Index: p.entry.Index}})
@@ -128,7 +120,7 @@ func (r *replica) putOffApplying() bool {
 	if r.applyBy == 0 {
 		r.applyBy = r.shard.host.In(raft.PutOffTime)
 	}
-	if now < min(r.applyBy, r.usedUntil) && !r.machine.Kind().ApplyAtOnce && r.pendingBytes == 0 && len(r.tasks) == 0 && r.node.MayPutOff(r.shard.host.Limits.PutOffBytes) {
+	if now < r.applyBy && r.pendingBytes == 0 && len(r.tasks) == 0 && r.node.MayPutOff(r.shard.host.Limits.PutOffBytes) {
 		return true
 	}
 	r.applyBy = 0
@@ -175,18 +167,15 @@ func (j *applyJob) Run() {
 			if j.fault == nil {
 				p.answer(j.outcomes[i].Result, refusals[j.outcomes[i].Refusal])
 			} else {
-				p.countError(ErrStopped)
 				p.done(Result{}, unknown(j.fault))
 			}
 		}
 		j.runQueries()
 	}
-	if j.cut != 0 && j.fault == nil && !m.IsDissolved() {
-		j.captured, j.fault = m.CaptureAtCut(j.cut)
-	} else if j.capture && j.fault == nil && !m.IsDissolved() {
+	if j.capture && j.fault == nil && !m.IsDissolved() {
 		j.captured, j.fault = m.Capture(j.thin)
 	} else if j.checksum && j.fault == nil && !m.IsDissolved() {
-		j.captured, j.fault = m.CaptureChecksum()
+		j.captured, j.fault = m.CaptureState()
 	}
 }
 
@@ -209,9 +198,6 @@ func (j *applyJob) runQueries() {
 			return
 		}
 		j.replica.shard.answerRead(&j.reads[i], Result{Data: data, Index: m.Applied()}, err)
-		if j.endsTurn(&j.reads[i], len(data)) && j.fault == nil {
-			return
-		}
 	}
 }
 
@@ -222,12 +208,11 @@ func (j *applyJob) abandon(err error) {
 	}
 	if j.answered.CompareAndSwap(false, true) {
 		for _, p := range j.winners {
-			p.countError(err)
 			p.done(Result{}, unknown(err))
 		}
 	}
 	for _, q := range j.reads[j.readsAnswered.Swap(int64(len(j.reads))):] {
-		j.replica.shard.failRead(&q, err)
+		q.Done(Result{}, err)
 	}
 }
 
@@ -260,7 +245,6 @@ func (j *applyJob) Finish() {
 	r.recentBytes += int(r.logBytes - logBytes)
 	if len(j.entries) > 0 {
 		r.shard.movedAt = r.shard.host.Now
-		r.timeBatch(j)
 	}
 	if j.capture {
 		r.writeSnapshot(j.captured)
@@ -268,7 +252,6 @@ func (j *applyJob) Finish() {
 		r.hashState(j.captured)
 	}
 	fault, upTo := j.fault, r.applied+uint64(len(j.entries))
-	r.takeBackReads(j, upTo)
 	*j = applyJob{winners: emptied(j.winners), reads: emptied(j.reads), outcomes: emptied(j.outcomes)}
 	r.machineReturned(fault, upTo)
 	r.answerOverlapped()

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -22,14 +21,6 @@ func (s *Shard) noteDiskWait(since time.Duration) {
 	}
 }
 
-// backlogBytes is an amount of entries that may by itself explain a slow sync.
-const backlogBytes = 256 << 10
-
-// diskIsBackedUp reports whether much is waiting for the disk, and has been for long.
-func (s *Shard) diskIsBackedUp() bool {
-	return s.unsyncedBytes > backlogBytes && len(s.syncing) > 0 && s.host.Elapsed(raft.SlowDisk, s.syncing[0].sentAt)
-}
-
 // judgeFitness decides whether this host is a good place for a leader. One that is
 // only slow, or catching up, keeps the leaderships that it has while they make progress.
 func (s *Shard) judgeFitness() {
@@ -37,12 +28,7 @@ func (s *Shard) judgeFitness() {
 	hangs := false
 	if len(s.syncing) > 0 {
 		s.noteDiskWait(s.syncing[0].sentAt)
-		patience := raft.Patience
-		if s.diskIsBackedUp() && !s.diskBehind() { // The disk may only be overloaded, as any other would be.
-			patience = raft.QuietTime
-			h.Policy.NoteDiskBacklog()
-		}
-		hangs = h.Elapsed(patience, s.syncing[0].sentAt)
+		hangs = h.Elapsed(raft.Patience, s.syncing[0].sentAt)
 	}
 	copying := s.store.Copying()
 	switch {
@@ -52,46 +38,12 @@ func (s *Shard) judgeFitness() {
 		h.Fitness = raft.Full
 	case h.Now < s.slowUntil:
 		h.Fitness = raft.Stalled
-	case copying || s.store.Switching() || h.Now < s.replayingUntil || s.scheduler.Count(background.Restore, background.Pull, background.Refill) > 0:
+	case copying || h.Now < s.replayingUntil || s.scheduler.Count(background.Restore, background.Pull, background.Refill) > 0:
 		h.Fitness = raft.Copying
 	default:
 		h.Fitness = raft.Fit
 	}
 	h.Policy.SetLeaving(s.draining || s.space.Full || copying || hangs)
-}
-
-// answerTime is what a job is allowed for each request that it answers.
-const answerTime = 20 * time.Microsecond
-
-// timeBatch tells the policy what a job has taken for its entries. It leaves out the work that any other leader would have too.
-func (r *replica) timeBatch(j *applyJob) {
-	if len(j.reads) == 0 || r.costlyReads == nil {
-		r.node.NoteBatch(r.shard.host.Now - j.startedAt - answerTime*time.Duration(len(j.winners)+len(j.reads)))
-	}
-}
-
-// TransferUnlessSlower is Transfer, but first asks the voter what it would cost as leader.
-func TransferUnlessSlower(to backend.HostID) Task {
-	transfer, approved := Transfer(to), false
-	return Task{step: func(r *replica, started bool) (raft.Progress, error) {
-		if member, _ := r.node.Members().Find(to); !approved && r.node.Leads() && to != r.shard.host.ID && member.Role != backend.Learner {
-			switch slower, known := r.node.WouldBeSlower(to); {
-			case !known:
-				return raft.Waiting, nil
-			case slower:
-				return raft.Waiting, fmt.Errorf("host %d would be a much slower leader: %w", to, ErrInvalid)
-			}
-			approved = true
-		}
-		return transfer.step(r, started)
-	}}
-}
-
-func (r *replica) nodeOrNil() *raft.Node {
-	if r == nil {
-		return nil
-	}
-	return r.node
 }
 
 func (s *Shard) logVerdict(group backend.GroupID, v raft.Verdict) {

@@ -61,7 +61,7 @@ func (p *Proposal) fromFollower() bool { return p.forward != nil && p.forward.te
 func (r *replica) forwardToLeader(p *Proposal) (sent bool) {
 	// The group remembers only so many requests of one client, and of all clients together.
 	if limits := &r.shard.host.Limits; !machine.HasID(p.entry.Data) && len(r.open) >= max(1, min(limits.SessionRecords, limits.Records/8)) {
-		r.flow(p.class).wait()
+		r.queues = true
 		return false
 	}
 	flight, ok := r.takeOff(p)
@@ -98,13 +98,11 @@ func (r *replica) findForwarded(number uint64) (int, bool) {
 	})
 }
 
-// giveID makes this boot of the replica the proposal's client. A host's replicas may share their boot, and
-// the ids of one key's writes in two groups may come to be in one session table. So the client's id also depends on the group.
+// giveID makes this boot of the replica the proposal's client.
 func (r *replica) giveID(p *Proposal) {
 	r.open = append(r.open, true)
 	p.forward.seq = r.finishedSeq + uint64(len(r.open))
-	client := max(1, r.boot+uint64(r.group)*0x9e3779b97f4a7c15)
-	id := RequestID{Client: client, Seq: p.forward.seq, Done: r.finishedSeq + 1, After: r.node.HeardCommit() + r.machine.RequestBase()}
+	id := RequestID{Client: r.boot, Seq: p.forward.seq, Done: r.finishedSeq + 1, After: r.node.HeardCommit()}
 	p.entry.Data = machine.WithID(p.entry.Data, id)
 }
 
@@ -137,8 +135,7 @@ func (r *replica) recallForwarded() {
 
 // Lost says that messages to or from a host may have been lost.
 func (s *Shard) Lost(host backend.HostID) {
-	s.host.Lost(host)
-	for r := range s.awake() {
+	for _, r := range s.ordered {
 		if r.forwardedTo.leader == host && len(r.forwarded) > 0 {
 			r.recallForwarded()
 			s.touch(r)
@@ -208,7 +205,7 @@ func (r *replica) answerFromOwnMachine() {
 		return
 	}
 	defer r.machine.EndAwait()
-	if r.broken != nil || len(r.forwarded) == 0 || r.withholds() || r.lookedUpAt == r.applied {
+	if r.broken != nil || len(r.forwarded) == 0 || r.lookedUpAt == r.applied {
 		return
 	}
 	if !r.machine.HasDroppedResults() && !r.shard.host.Elapsed(raft.Beat, r.forwarded[0].startedAt) {

@@ -3,15 +3,38 @@
 package replica
 
 import (
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/afloat-raft/afloat/backend"
 	"github.com/afloat-raft/afloat/internal/raft"
 )
 
 // Some cases of these tests fail, and docs/known-failures.md says why.
 
+func TestALeaderWithASlowLinkOrProcessorDoesNotSetItsGroupsPace(t *testing.T) {
+	withASlowLeader(t, nil)
+}
+
+func TestAMildlySlowLeaderDoesNotSetALoneWritersPace(t *testing.T) { withAMildlySlowLeader(t, nil) }
+
 func TestOverloadOfFiveHostsCausesNoElectionAndFinishesWhatItAdmits(t *testing.T) {
 	overloadFiveHosts(t, nil)
+}
+
+func TestAnImpairedLeaderIsReplacedUnderOverloadToo(t *testing.T) { impairAnOverloadedLeader(t, nil) }
+
+// Host 1's links carry 3 MB a second, and the others could do the 10 that are offered.
+func TestALeaderWhoseSlowLinksStillCarryMegabytesDoesNotSetItsGroupsPace(t *testing.T) {
+	g := newLoaded(t, load{groups: 1, leaders: 1})
+	g.hosts[0].linkByteTime = 333 * time.Nanosecond
+	stream := func() { g.write(2, 10_000) }
+	g.pass(10*timeout, stream)
+	g.done = 0
+	if g.pass(5*timeout, stream); g.done < 4500 {
+		t.Errorf("%d of 5,000 writes were done, and host %d leads", g.done, g.node(2).Leader())
+	}
 }
 
 // Host 2 reaches both of the others, but each of its syncs takes so long that it would give its leaderships away.
@@ -23,4 +46,50 @@ func TestAHostThatIsCutOffFromItsLeaderCompletesRequestsThoughOnlyAVoterThatCann
 	if g.pass(60*timeout, w.run(g), other.run(g)); w.done == 0 {
 		t.Errorf("in 60 election timeouts no write through host 3 was done, and %d through host 1", other.done)
 	}
+}
+
+// As TestALeadershipTransferWorksUnderOverload, but the drain begins at other moments.
+func TestADrainUnderOverloadLeavesNoWriteInDoubtWheneverItBegins(t *testing.T) {
+	for later := range time.Duration(7) {
+		underTripleLoad(t, tripleLoads[2:3], func(g *strained, l load) {
+			offer := g.offer(l)
+			g.pass(5*timeout+later*timeout/7, offer)
+			g.hosts[0].shard.Drain()
+			if g.pass(12*timeout, offer); g.notRefused() > 0 {
+				g.t.Errorf("%d writes were neither done nor refused", g.notRefused())
+			}
+		})
+	}
+}
+
+// Each group has up to three writers, who try again at once. The links carry a write for each group in about three timeouts.
+func TestNoGroupStarvesUnderOverloadByLargeWrites(t *testing.T) {
+	g := newLoaded(t, load{groups: 8, leaders: 3})
+	g.byteTime = time.Microsecond
+	var writers []*writer
+	var runs []func()
+	for i := range 8 {
+		for range 1 + i%3 {
+			w := &writer{group: backend.GroupID(i + 1), through: i/3 + 1, bytes: 900 << 10}
+			writers, runs = append(writers, w), append(runs, g.every(timeout/100, w.run(g)))
+		}
+	}
+	for period := range 3 {
+		g.pass(20*timeout, runs...)
+		var done [8]int
+		for _, w := range writers {
+			done[w.group-1], w.done = done[w.group-1]+w.done, 0
+		}
+		if slices.Contains(done[:], 0) {
+			t.Errorf("in the 20 timeouts from %d on, the groups did so many writes: %v", 20*period, done)
+		}
+	}
+}
+
+func TestAJumpInLoadBelowTheCapacityIsNotRefused(t *testing.T) {
+	jumpInLoad(t, timeout/20, timeout/10, timeout/5, timeout*2/5)
+}
+
+func TestWritersWhoWaitForEachAnswerAreNotRefusedForLatencyAlone(t *testing.T) {
+	writeAndWait(t, timeout/10, timeout/5, timeout*2/5)
 }

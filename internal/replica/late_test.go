@@ -170,7 +170,6 @@ func TestRequestsForChunksBeyondTheLimitWaitTheirTurnOneForEachPeer(t *testing.T
 	c.wantListed(t, 3, "a", "b")
 	leader, slow := c.replica(1), c.delayJobs(1)
 	leader.shard.host.Limits.ServedChunks = 1
-	leader.shard.host.Limits.PullChunks = 1
 	pull := func(from backend.HostID, chunk uint64) raft.Message {
 		return raft.Message{
 			Type: raft.MsgPull, Group: 1, Incarnation: leader.node.Incarnation(), From: from, To: 1, Token: leader.node.Snapshot().Blob, Index: chunk,
@@ -287,8 +286,7 @@ func TestAnswersToADeletedReplicaDoNotServeItsSuccessor(t *testing.T) {
 func TestALeaderDropsAFollowersWriteThatItHeldInAnEarlierTerm(t *testing.T) {
 	c, machine := newRecordingTrio(t)
 	r := c.replica(1)
-	w := &r.flow(small).window
-	w.sent += 1 << 30 // so that the write is held
+	r.window.sent += 1 << 30 // so that the write is held
 	c.writeThrough(2, "pay")
 	held := r.held
 	if r.held = nil; len(held) != 1 {
@@ -297,7 +295,7 @@ func TestALeaderDropsAFollowersWriteThatItHeldInAnEarlierTerm(t *testing.T) {
 	c.hosts[1].shard.Stop() // the follower gives the write up
 	c.transfer(t, 1, 3)
 	c.transfer(t, 3, 1)
-	r.held, w.finished = held, w.sent
+	r.held, r.window.finished = held, r.window.sent
 	c.writeThrough(1, "other")
 	machine.want(t, "other")
 }

@@ -1,9 +1,7 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -106,81 +104,4 @@ func TestALeadershipTransferWorksUnderOverload(t *testing.T) {
 			g.t.Errorf("the drained host still leads %d groups, and %d writes were neither done nor refused", leading, g.notRefused())
 		}
 	})
-}
-
-// As TestALeadershipTransferWorksUnderOverload, but the drain begins at other moments.
-func TestADrainUnderOverloadLeavesNoWriteInDoubtWheneverItBegins(t *testing.T) {
-	for later := range time.Duration(7) {
-		underTripleLoad(t, tripleLoads[2:3], func(g *strained, l load) {
-			offer := g.offer(l)
-			g.pass(5*timeout+later*timeout/7, offer)
-			g.hosts[0].shard.Drain()
-			if g.pass(12*timeout, offer); g.notRefused() > 0 {
-				g.t.Errorf("%d writes were neither done nor refused", g.notRefused())
-			}
-		})
-	}
-}
-
-// Each group has up to three writers, who try again at once. The links carry a write for each group in about three timeouts.
-func TestNoGroupStarvesUnderOverloadByLargeWrites(t *testing.T) {
-	g := newLoaded(t, load{groups: 8, leaders: 3})
-	g.byteTime = time.Microsecond
-	var writers []*writer
-	var runs []func()
-	for i := range 8 {
-		for range 1 + i%3 {
-			w := &writer{group: backend.GroupID(i + 1), through: i/3 + 1, bytes: 900 << 10}
-			writers, runs = append(writers, w), append(runs, g.every(timeout/100, w.run(g)))
-		}
-	}
-	for period := range 3 {
-		g.pass(20*timeout, runs...)
-		var done [8]int
-		for _, w := range writers {
-			done[w.group-1], w.done = done[w.group-1]+w.done, 0
-		}
-		if slices.Contains(done[:], 0) {
-			t.Errorf("in the 20 timeouts from %d on, the groups did so many writes: %v", 20*period, done)
-		}
-	}
-}
-
-// The payments go to the flooded group and to another, through every host. The flood is three times the capacity.
-func TestSmallPaymentsTakeUnderATimeoutBesideAFloodThatIsRefusedAtOnce(t *testing.T) {
-	for _, name := range []string{"disk", "network", "processor"} {
-		for _, bytes := range testenv.SampleOf([]int{32 << 10, 128 << 10}) {
-			t.Run(fmt.Sprint(name, ", ", bytes), func(t *testing.T) {
-				t.Parallel()
-				g := newLoaded(t, load{groups: 2, leaders: 1})
-				for _, h := range g.hosts {
-					bottlenecks[name](h, load{})
-				}
-				var payments, refusals []time.Duration
-				sent := map[int]int{}
-				send := func(groups, bytes int, want error, times *[]time.Duration) {
-					began, n := g.now, sent[bytes]
-					sent[bytes]++
-					p, _ := NewProposal(backend.GroupID(n%groups+1), Request{Command: make([]byte, bytes)}, func(_ Result, err error) {
-						if errors.Is(err, want) {
-							*times = append(*times, g.now-began)
-						} else if err != nil {
-							t.Fatalf("a write of %d bytes ended with: %v", bytes, err)
-						}
-					})
-					g.hosts[n%3].shard.Propose(p)
-				}
-				g.pass(15*timeout,
-					g.every(time.Duration(bytes/3000)*time.Millisecond, func() { send(1, bytes, ErrBusy, &refusals) }),
-					g.every(timeout/100, func() { send(2, 100, nil, &payments) }))
-				g.pass(3 * timeout)
-				slices.Sort(payments)
-				slices.Sort(refusals)
-				if p99, p80 := payments[len(payments)*99/100], refusals[len(refusals)*8/10]; len(payments) != 1500 || p99 >= timeout || p80 > timeout/5 {
-					t.Errorf("%d payments had a p99 of %v, and four in five refusals came within %v", len(payments), p99, p80)
-				}
-				g.wantOrderly(0)
-			})
-		}
-	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -76,28 +75,24 @@ func TestWritesEndTruthfullyAndLeaveNothingBehindAfterRandomStrain(t *testing.T)
 			}
 			for _, h := range g.hosts {
 				s := h.shard
-				for way, windows := range s.routes {
-					for _, w := range windows {
+				for way, both := range s.routes {
+					for _, w := range []*sharedWindow{&both.small, &both.large} {
 						if w.inFlight() != 0 || len(w.waiting) > 0 {
-							t.Errorf("host %d, route %v: %+v", s.host.ID, way, w)
+							t.Errorf("host %d, route %v: %+v", s.host.ID, way, *w)
 						}
 					}
 				}
 				for _, r := range s.ordered {
-					if r.pendingBytes != 0 || slices.ContainsFunc(r.flows[:], isUnfinished) || r.refusedBytes != 0 || len(r.open) > 0 || r.node.Leads() && r.sendersTerm == r.term && len(r.taken) > 0 {
+					if r.pendingBytes != 0 || r.window.inFlight() != 0 || r.full || len(r.open) > 0 || r.node.Leads() && r.sendersTerm == r.term && len(r.taken) > 0 {
 						t.Errorf("host %d, group %d: %+v, %+v", s.host.ID, r.group, r.admission, r.forwarder)
 					}
 				}
-				if s.wantsRound() || len(s.contended) > 0 || s.largeBytes != 0 {
+				if s.wantsRound() || len(s.contended) > 0 {
 					t.Errorf("host %d does not come to rest", s.host.ID)
 				}
 			}
 		})
 	}
-}
-
-func isUnfinished(f *flow) bool {
-	return f != nil && (f.pendingBytes != 0 || f.window.inFlight() != 0 || f.machine.inFlight() != 0)
 }
 
 func (g *strained) relieve() {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"github.com/afloat-raft/afloat/internal/field"
 	"github.com/afloat-raft/afloat/internal/machine"
 	"github.com/afloat-raft/afloat/internal/raft"
-	"github.com/afloat-raft/afloat/status"
 )
 
 func TestReadsThatWaitAreBoundedAndGiveTheirRoomBackHoweverTheyEnd(t *testing.T) {
@@ -77,8 +75,8 @@ func TestATransferSucceedsOnlyIfTheHostThatItNamesLeads(t *testing.T) {
 func TestAChecksumIsOfItsOwnMarkerAndOfNothingAfterIt(t *testing.T) {
 	c := newListingTrio(t)
 	var first, second atomic.Uint64
-	sum := func(host int, marker *atomic.Uint64) (*status.Checksum, error) {
-		var result atomic.Pointer[status.Checksum]
+	sum := func(host int, marker *atomic.Uint64) (*StateChecksum, error) {
+		var result atomic.Pointer[StateChecksum]
 		err := c.perform(t, host, AwaitChecksum(marker.Load(), &result))
 		return result.Load(), err
 	}
@@ -88,11 +86,11 @@ func TestAChecksumIsOfItsOwnMarkerAndOfNothingAfterIt(t *testing.T) {
 	c.deaf = 0
 	leaders, leadersErr := sum(1, &first)
 	followers, followersErr := sum(3, &first)
-	if err = errors.Join(err, leadersErr, followersErr); err != nil || !reflect.DeepEqual(leaders, followers) {
+	if err = errors.Join(err, leadersErr, followersErr); err != nil || *leaders != *followers {
 		t.Fatalf("the checksums are %v and %v: %v", leaders, followers, err)
 	}
 	err = c.perform(t, 1, StartChecksum(&second))
-	if next, nextErr := sum(1, &second); err != nil || nextErr != nil || next.State == leaders.State {
+	if next, nextErr := sum(1, &second); err != nil || nextErr != nil || next.Sum == leaders.Sum {
 		t.Fatalf("after a write the checksum is %v: %v, %v", next, err, nextErr)
 	}
 	if late, err := sum(1, &first); !errors.Is(err, ErrBusy) {
@@ -119,7 +117,7 @@ func (c *trio) checksumBeside(t *testing.T, slow *tardy) error {
 	if err := c.perform(t, 1, StartChecksum(&marker)); err != nil {
 		t.Fatal(err)
 	}
-	sum := c.start(2, AwaitChecksum(marker.Load(), new(atomic.Pointer[status.Checksum])))
+	sum := c.start(2, AwaitChecksum(marker.Load(), new(atomic.Pointer[StateChecksum])))
 	c.await(t, "host 2 answers", func() bool {
 		if t := c.replica(2).taking; t != nil && (t.cancelled.Load() || t.purpose == captureToHash) {
 			for _, job := range slow.ended {
@@ -238,11 +236,11 @@ func TestAFollowersWritesEachRunOnceAndLeaveNothingBehindHoweverTheyEnd(t *testi
 			t.Fatalf("write %d has come to %+v", i, *a)
 		}
 		records, _ := leader.machine.Remembered()
-		if len(follower.open) != 0 || slices.ContainsFunc(follower.flows[:], isUnfinished) || follower.pendingBytes != 0 || records != 1 {
+		if len(follower.open) != 0 || follower.window.sent != follower.window.finished || follower.pendingBytes != 0 || records != 1 {
 			t.Fatalf("after write %d the ids %v are open, %d and %d bytes are held, and the group has %d records",
-				i, follower.open, follower.onTheirWay(), follower.pendingBytes, records)
+				i, follower.open, follower.window.sent-follower.window.finished, follower.pendingBytes, records)
 		}
-		if shared := &follower.shard.routes[1][small]; shared.inFlight() != 0 {
+		if shared := &follower.shard.routes[1].small; shared.inFlight() != 0 {
 			t.Fatalf("after write %d, %d bytes still count against the shared window", i, shared.inFlight())
 		}
 	}

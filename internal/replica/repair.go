@@ -121,7 +121,7 @@ func (r *replica) resignIfBlocked() {
 		r.resignAt = h.In(raft.Timeout)
 	case h.Now >= r.resignAt:
 		r.resignAt = 0
-		r.node.ResignUnreadable(r.damage.Index)
+		r.node.Resign()
 	}
 }
 
@@ -133,8 +133,8 @@ func (r *replica) askForSnapshot() {
 		return
 	}
 	for _, member := range r.node.Members() {
-		if may, sole := r.mayBeRepairedBy(member.Host); may && member.Host != r.shard.host.ID && (p == nil || member.Host == p.from) {
-			raft.Repair{Index: r.damage.Index, Sole: sole}.Pack(r.node.Envelope(member.Host))
+		if member.Host != r.shard.host.ID && (p == nil || member.Host == p.from) {
+			raft.Repair{Index: r.damage.Index}.Pack(r.node.Envelope(member.Host))
 		}
 	}
 }
@@ -143,10 +143,10 @@ func (r *replica) askForSnapshot() {
 func (r *replica) onRepair(m *raft.Message) {
 	current, needed := r.node.Snapshot(), m.Repair().Index
 	switch {
-	case needed > r.node.Commit() || !r.sharesSnapshots():
+	case needed > r.node.Commit():
 	case (needed > current.Index && r.thins()) || current.Thin:
 		// A full snapshot is dear, so while there is a leader that can, only the leader takes one.
-		if r.node.Leads() || r.leader == 0 || r.leader == m.From || m.Repair().Sole {
+		if r.node.Leads() || r.leader == 0 || r.leader == m.From {
 			r.peerNeeds = max(r.peerNeeds, needed)
 			r.requestSnapshot(need{full: true})
 		}

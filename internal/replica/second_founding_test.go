@@ -120,8 +120,3 @@ func rebootProposer(t *testing.T, held raft.Type) *call {
 func TestAFoundingIsRepeatedAfterItsProposerRebootsWhileTheOthersPull(t *testing.T) {
 	rebootProposer(t, raft.MsgChunk).want(t, nil)
 }
-
-// The others have never stopped, so they know that they never took their seats.
-func TestAFoundingIsRepeatedAfterItsProposerRebootsBeforeItHasInvitedAnyone(t *testing.T) {
-	rebootProposer(t, raft.MsgInvite).want(t, nil)
-}

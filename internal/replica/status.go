@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"iter"
-	"maps"
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
@@ -25,12 +23,6 @@ func (s *Shard) Status(group backend.GroupID) (Status, error) {
 	return r.status(), nil
 }
 
-// Replicas returns how many replicas the shard has.
-func (s *Shard) Replicas() int { return len(s.ordered) }
-
-// Groups yields the groups of which the shard has a replica, in any order.
-func (s *Shard) Groups() iter.Seq[backend.GroupID] { return maps.Keys(s.replicas) }
-
 // Statuses describes every replica.
 func (s *Shard) Statuses() []Status {
 	all := make([]Status, len(s.ordered))
@@ -48,26 +40,17 @@ func (s *Shard) Count(c *Counts) {
 		}
 	}
 	for _, r := range s.ordered {
-		if c.Total++; r.dormant && r.leader != 0 && !r.dirty { // It sleeps, and so has none of the troubles below.
-			c.Asleep++
-			count(&c.OnProbation, r.onProbation)
-			count(&c.Leading, r.leader == s.host.ID)
-			continue
-		}
-		awaited := r.node.AwaitsAcceptance()
-		c.AwaitsAcceptance = withHosts(c.AwaitsAcceptance, awaited)
-		count(&c.Asleep, r.node.Asleep())
+		c.Total++
 		count(&c.Leading, r.node.ServingLeader() == s.host.ID)
 		count(&c.Leaderless, r.node.ServingLeader() == 0)
 		count(&c.Unproven, r.node.Standing() == backend.Unproven)
 		count(&c.Stale, r.node.Standing() == backend.Stale)
 		count(&c.Stopped, r.stopped() != nil)
-		count(&c.OnProbation, r.onProbation)
-		count(&c.Diverged, r.diverged != nil)
 		count(&c.OtherHistory, len(r.strangerHosts()) > 0)
-		count(&c.Waiting, awaited != nil)
+		count(&c.Waiting, r.node.AwaitsAcceptance() != nil)
 		c.ApplyLag += r.node.Commit() - min(r.node.Commit(), r.applied)
 	}
+	c.AwaitsAcceptance = s.addAwaited(c.AwaitsAcceptance)
 	c.Draining = s.draining
 	if c.Elections == nil {
 		c.Elections = map[string]uint64{}
@@ -77,22 +60,23 @@ func (s *Shard) Count(c *Counts) {
 	}
 }
 
-// withHosts adds more hosts to a sorted list.
-func withHosts(hosts, more []backend.HostID) []backend.HostID {
-	for _, host := range more {
-		if at, found := slices.BinarySearch(hosts, host); !found {
-			hosts = slices.Insert(hosts, at, host)
-		}
+// addAwaited adds the hosts whose acceptance some replica waits for to a sorted list.
+func (s *Shard) addAwaited(hosts []backend.HostID) []backend.HostID {
+	for _, r := range s.ordered {
+		hosts = append(hosts, r.node.AwaitsAcceptance()...)
 	}
-	return hosts
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
 }
 
 // sayWhatIsAwaited logs what an operator must do for the replicas that wait for a seat, whenever that changes.
 func (s *Shard) sayWhatIsAwaited() {
-	if hosts := s.lap.awaited; len(hosts) > 0 && !slices.Equal(hosts, s.lastLap.awaited) {
+	hosts := s.addAwaited(nil)
+	if len(hosts) > 0 && !slices.Equal(hosts, s.awaited) {
 		s.config.Logger.Warn("replicas wait, since too many of their groups' other voters are on stores that nobody has accepted; "+
 			"if those hosts are on their real volumes, accept their stores; if not, read afloat status before you mount one", "command", raft.AcceptCommand(hosts))
 	}
+	s.awaited = hosts
 }
 
 // AwaitsOwnAcceptance reports whether some replica that counts, and has a leader, does not yet know that its seat is accepted.
@@ -106,15 +90,11 @@ func (s *Shard) HasUnacceptedSeat() bool {
 }
 
 func (r *replica) status() Status {
-	r.node.Recall()
 	st := r.node.Status()
-	st.OtherHistory, st.Rates = r.strangerHosts(), r.rates()
+	st.OtherHistory = r.strangerHosts()
 	st.SnapshotBytes, st.LogBytes = r.node.Snapshot().Size, r.logBytes-r.bytesAtSnapshot
 	if p := r.pull; p != nil {
-		st.PulledBytes = p.pulledBytes(r.shard.host.Limits.ChunkBytes)
-	}
-	if st.OnProbation = r.onProbation; r.diverged != nil {
-		st.Diverged = r.diverged.Reason
+		st.PulledBytes = min(int64(p.next)*r.shard.host.Limits.ChunkBytes, p.header.Size)
 	}
 	if err := r.stopped(); err != nil {
 		st.Stopped = err.Error()

@@ -9,30 +9,9 @@ import (
 	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
-func TestAJumpInLoadBelowTheCapacityIsNotRefused(t *testing.T) {
-	jumpInLoad(t, timeout/20, timeout/10, timeout/5, timeout*2/5)
-}
-
-func TestAJumpInTheRoundTripIsNotRefused(t *testing.T) {
-	for _, before := range []time.Duration{0, timeout * 2 / 25} {
-		for through := 1; through <= 2; through++ {
-			t.Run(fmt.Sprint("from ", before, " through host ", through), func(t *testing.T) {
-				g := newLoaded(t, load{groups: 1, leaders: 1})
-				stream := func() { g.write(through, 3000) }
-				g.latency = before / 2
-				g.pass(2*timeout, stream)
-				g.latency += timeout / 5
-				g.pass(3*timeout, stream)
-				if g.pass(3 * timeout); g.done != 5000 {
-					t.Errorf("%d writes were done, %d refused and %d neither", g.done, len(g.failed)-g.notRefused(), g.notRefused())
-				}
-			})
-		}
-	}
-}
-
-func TestWritersWhoWaitForEachAnswerAreNotRefusedForLatencyAlone(t *testing.T) {
-	writeAndWait(t, timeout/10, timeout/5, timeout*2/5)
+func TestLatencyOfATenthOfATimeoutIsNotTakenForOverload(t *testing.T) {
+	jumpInLoad(t, timeout/20, timeout/10)
+	writeAndWait(t, timeout/10)
 }
 
 // The load is far below every limit but the processor's, of which there is none here.

@@ -30,6 +30,9 @@ func TestTheOldProgramGoesBackAfterAPowerLoss(t *testing.T) {
 	r.check()
 }
 
+// loseWitness leaves a stopped store as if it had never had room for one.
+func (r *rig) loseWitness() { r.t.Helper(); r.must(r.disk.Remove(r.witnessPath())) }
+
 // withoutPower returns a rig on what a power loss leaves of a wreck, with no mark.
 func (r *rig) withoutPower(w wreck, seed int) *rig {
 	again := r.after(w)
@@ -41,7 +44,8 @@ func (r *rig) withoutPower(w wreck, seed int) *rig {
 
 func TestAfterAPowerLossAtAnyStepTheOldReleaseAloneTakesUpAnAttachedMirror(t *testing.T) {
 	t.Parallel()
-	withEachWitness(t, 3, func(t *testing.T, r *rig) {
+	bothWays(t, func(t *testing.T, shares bool) {
+		r := dualWriting(t, 3, shares)
 		r.options.AllowStale, r.options.TrustDisk = false, true
 		r.Work()
 		w := wreckAt(r, 1, 0)
@@ -76,7 +80,7 @@ func TestAfterAPowerLossAtAnyStepTheOldReleaseAloneTakesUpAnAttachedMirror(t *te
 
 // The batch is on the device, and the power fails before it has been read back.
 func TestAWrongLastBatchIsNotTakenUpAfterAPowerLoss(t *testing.T) {
-	r, mirror := notedWayBackSpied(t, nil)
+	r, mirror := wayBackSpied(t, nil)
 	r.options.AllowStale = false
 	changeEntry(6, flipByte)(mirror)
 	var w wreck
@@ -93,7 +97,7 @@ func TestAWrongLastBatchIsNotTakenUpAfterAPowerLoss(t *testing.T) {
 
 // A build that knows of no witness leaves the file alone, and acknowledges writes that the mirror lacks.
 func TestAWitnessDoesNotOutlastTheNextStart(t *testing.T) {
-	r, _ := notedWayBackSpied(t, nil)
+	r, _ := wayBackSpied(t, nil)
 	r.options.AllowStale = false
 	r.write(r.extend(1, 1, 10))
 	witness, err := disk.ReadFile(r.disk, r.witnessPath())
@@ -108,14 +112,14 @@ func TestAWitnessDoesNotOutlastTheNextStart(t *testing.T) {
 }
 
 func TestNoWriteIsAcknowledgedWithoutTheMirrorWhileTheWitnessStands(t *testing.T) {
-	r, _ := notedWayBackSpied(t, nil)
+	r, _ := wayBackSpied(t, nil)
 	r.detach()
 	r.disk.SetFault(func(op disk.Op) error { return map[disk.OpKind]error{disk.OpRemove: syscall.EIO}[op.Kind] })
 	r.wantErr(r.try(Write{Updates: []backend.Update{r.extend(1, 1, 10)}}), syscall.EIO)
 }
 
 func TestANoteThatCannotBeSyncedCostsOnlyTheWitness(t *testing.T) {
-	r, _ := notedWayBackSpied(t, nil)
+	r, _ := wayBackSpied(t, nil)
 	r.options.AllowStale = false
 	r.disk.SetFault(func(op disk.Op) error {
 		if op.Kind.Changes() && (op.Path == r.notePathOf(0) || op.Path == r.notePathOf(1)) {
@@ -138,7 +142,7 @@ func TestWithoutAWitnessTheMarkStillVouchesForTheMirrorAfterAKill(t *testing.T) 
 	r.idle()
 	r.churn(10)
 	r.crash(false)
-	r.must(r.disk.Remove(r.witnessPath()))
+	r.loseWitness()
 	r.goBackAlone()
 	r.check()
 }
@@ -158,21 +162,11 @@ func TestTheOldProgramGoesBackAfterAPowerLossFromAnotherFolder(t *testing.T) {
 
 // The operator goes by status. It is asked after each step, from when the mirror is attached until its witness stands.
 func TestTheOldProgramGoesBackAfterAPowerLossWheneverStatusSaysThatItCan(t *testing.T) {
-	t.Run("in STORE", func(t *testing.T) {
-		goBackByStatus(t, wayBackSpied, func(*rig) string { return "/data/" + stagedName })
-	})
-	t.Run("with notes", func(t *testing.T) {
-		goBackByStatus(t, notedWayBackSpied, func(r *rig) string { return r.notePathOf(0) })
-	})
-}
-
-// goBackByStatus is given the rig for one form of witness, and the first file that this form writes.
-func goBackByStatus(t *testing.T, spied func(*testing.T, func(string) error) (*rig, *hooks), firstFile func(*rig) string) {
 	for name, attach := range map[string]func(*rig){
 		"in the moment before the witness is written": (*rig).awaitAttached,
 		"with no room for the witness": func(r *rig) {
 			r.disk.SetFault(func(op disk.Op) error {
-				if op.Kind == disk.OpWrite && op.Path == firstFile(r) {
+				if op.Kind == disk.OpWrite && op.Path == r.notePathOf(0) {
 					return syscall.ENOSPC
 				}
 				return nil
@@ -181,7 +175,7 @@ func goBackByStatus(t *testing.T, spied func(*testing.T, func(string) error) (*r
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, _ := spied(t, nil)
+			r, _ := wayBackSpied(t, nil)
 			r.options.AllowStale = false
 			r.detach()
 			r.write(r.extend(1, 1, 10))

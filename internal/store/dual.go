@@ -49,44 +49,27 @@ type attachment struct {
 
 // delivery is a batch on its way to an attached mirror.
 type delivery struct {
-	to      *attachment
-	batch   backend.Batch
-	records map[backend.GroupID]extent // as recordsAfter gives them
-	done    chan error
+	to   *attachment
+	done chan error
 }
 
 // deliver starts to give a batch to the mirror. It returns nil unless one is attached, and can take it.
 func (s *Store) deliver(batch backend.Batch) *delivery {
 	s.mu.Lock()
 	d, running := s.prepareDelivery(batch), s.running
+	var records map[backend.GroupID]extent
 	if d != nil {
-		d.records = recordsAfter(batch.Updates, s.ledger.extentOf)
+		records = recordsAfter(batch.Updates, s.ledger.extentOf)
 	}
 	s.mu.Unlock()
 	switch {
 	case d == nil:
 	case running:
-		select {
-		case s.deliveries <- d:
-		default:
-			go s.carry(d)
-		}
+		go s.putDelivery(d, batch, records)
 	default:
-		s.putDelivery(d)
+		s.putDelivery(d, batch, records)
 	}
 	return d
-}
-
-// carry makes a delivery, and stays for the next. A new goroutine for each batch would have to grow its stack each time.
-func (s *Store) carry(d *delivery) {
-	for {
-		s.putDelivery(d)
-		select {
-		case d = <-s.deliveries:
-		case <-s.quit:
-			return
-		}
-	}
 }
 
 // prepareDelivery needs mu.
@@ -106,15 +89,15 @@ func (s *Store) prepareDelivery(batch backend.Batch) *delivery {
 	}
 	a.unsettled += 2
 	a.mirror.users++
-	return &delivery{to: a, batch: batch, done: make(chan error, 1)}
+	return &delivery{to: a, done: make(chan error, 1)}
 }
 
-func (s *Store) putDelivery(d *delivery) {
+func (s *Store) putDelivery(d *delivery, batch backend.Batch, records map[backend.GroupID]extent) {
 	mirror := d.to.mirror
 	defer s.giveBack(mirror)
 	mirror.writing.Lock()
 	defer mirror.writing.Unlock()
-	err := mirror.put(d.batch, d.records)
+	err := mirror.put(batch, portionsOf(batch.Updates, records))
 	if err != nil {
 		_ = s.mark.vouchFor(0, everything) // at once, since the mirror may hold a wrong batch. The writer meets any error next
 	}

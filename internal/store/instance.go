@@ -22,11 +22,10 @@ type instance struct {
 	reserve *reserve // that of its disk
 	// readsBackFromFiles says that it has no memory to answer a read-back from. Where no sum covers its entries (given.go), that read-back is their proof.
 	readsBackFromFiles bool
-	// previews says that it writes no batch that has not been compared, so its entries need neither a read-back nor sums.
-	previews bool
 	// pacing applies to the I/O that would be the log's if this were the authority.
 	pacing atomic.Int32
-	synced syncedFiles
+	// isMirror makes what it syncs leave the page cache.
+	isMirror atomic.Bool
 	// tidying is held to reclaim space or delete blobs.
 	tidying sync.Mutex
 	// undeleted are the dead blobs whose deletion has failed. They are under that lock.
@@ -37,7 +36,7 @@ type instance struct {
 	unsyncedBytes int
 	ours, theirs  []byte // for comparing entries
 	note          []byte
-	given         *given // nil until a mirror needs it, and in one that previews
+	given         *given // nil until a mirror needs it
 
 	// These are under Store.mu.
 	users   int // calls in flight that keep it from being closed
@@ -100,13 +99,13 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 		i.pace(disk.PaceAll) // a recovery may read a lot, and nobody else pays for it
 		defer i.pace(disk.PaceWrites)
 	}
-	i.synced.isMirror.Store(how == asMirror)
+	i.isMirror.Store(how == asMirror)
 	view := func(c allowance, pacing func() disk.Pacing) disk.FS {
 		fsys := s.drawingOn(i.reserve, i, func() allowance { return s.allowanceOf(i, c) })
 		if how == retrying {
 			fsys = retryingFS{fsys, s}
 		}
-		return uncachedFS{disk.Paced(fsys, s.budget, pacing), &i.synced}
+		return uncachedFS{disk.Paced(fsys, s.budget, pacing), &i.isMirror}
 	}
 	o := backend.Options{
 		Dir: dir, Instance: p.instance, Create: !p.created, ReadOnly: how == readOnly || how == retrying,
@@ -114,8 +113,6 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 		Bulk:   view(bulkAllowance, func() disk.Pacing { return disk.PaceWrites }),
 		Scarce: func() bool { return s.Space().Pressure > 0.75 },
 		Logger: s.log.With("backend", p.backend),
-
-		ProtocolFloor: func() uint16 { return s.current().protocolFloor },
 	}
 	var err error
 	// A mirror is never mended: its damage must be reported, and it can be copied afresh.
@@ -128,7 +125,7 @@ func (s *Store) openInstance(p place, how access) (*instance, []backend.Blob, er
 		return nil, nil, fmt.Errorf("open %s in %s: %w", p.backend, dir, err)
 	}
 	_, holdsEntries := i.Backend.(backend.Flusher)
-	i.readsBackFromFiles, i.previews = driver.Previews || driver.ReadsFromFiles && !holdsEntries, driver.Previews
+	i.readsBackFromFiles = driver.ReadsFromFiles && !holdsEntries
 	if driver.SharesBlobs {
 		i.sharer, _ = i.Backend.(backend.Sharer) // a wrapper may hide it
 	}

@@ -29,9 +29,6 @@ type unseenMirror struct{ instance, authority uint64 }
 func (s *Store) judgeWithMirror(found *mark) (verdict, error) {
 	r, sequence := s.current(), s.authority.Sequence()
 	v := judge(found, r, sequence)
-	if s.judgeByAnchor(r, sequence) {
-		v = behind
-	}
 	if v == reached || !r.mirror.exists() {
 		return v, nil
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/afloat-raft/afloat/backend"
-	"github.com/afloat-raft/afloat/internal/machine"
 	"github.com/afloat-raft/afloat/status"
 )
 
@@ -49,9 +48,6 @@ func Inspect(o Options) (report Report, err error) {
 			Authority: r.authority.backend, Mirror: r.mirror.backend, Target: r.target(), Mismatch: r.mismatch,
 			Sequence: s.authority.Sequence(), ProtocolFloor: r.floor("").Protocol, Floors: r.floors(),
 			DiskBytes: s.space.usedBytes, Replicas: s.opened,
-		}
-		if r.anchored() {
-			report.Anchor = s.anchorName()
 		}
 		for _, k := range r.kept {
 			s.surveyKept(k)
@@ -111,18 +107,10 @@ func (s *Store) export(p place, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if err := readable.leaveOutVoid(); err != nil {
-		return err
+	if i := slices.IndexFunc(readable.replicas, func(r backend.Replica) bool { return r.Snapshot.Thin }); i >= 0 {
+		return fmt.Errorf("group %d: %w", readable.replicas[i].Group, ErrThin)
 	}
-	var groups []backend.GroupID
-	for i := range readable.replicas {
-		groups = append(groups, readable.replicas[i].Group)
-	}
-	sources := []backend.Source{readable}
-	if inMemory, _, ok := s.readInMemory(); ok {
-		sources = append(sources, carrier(inMemory, groups))
-	}
-	switch err := backend.ExportParts(s.beginBackup(w), slices.Values(sources)); {
+	switch err := backend.Export(s.beginBackup(w), readable); {
 	case err != nil:
 		return err
 	case refusal != nil:
@@ -130,22 +118,5 @@ func (s *Store) export(p place, w io.Writer) error {
 	case len(readable.losses) > 0:
 		return fmt.Errorf("%w: %w: %s", ErrPartialBackup, backend.ErrDamaged, readable.describeLosses())
 	}
-	return nil
-}
-
-// leaveOutVoid drops the replicas whose snapshots are void, since those hold no state. It refuses any other thin snapshot.
-func (p *parts) leaveOutVoid() error {
-	var full []backend.Replica
-	for _, r := range p.replicas {
-		if !r.Snapshot.Thin {
-			full = append(full, r)
-			continue
-		}
-		if first, err := p.Chunk(extent{state: &r.State}.blob(), 0); err != nil || !machine.IsVoid(first) {
-			return errors.Join(fmt.Errorf("group %d: %w", r.Group, ErrThin), err)
-		}
-		p.losses = append(p.losses, fmt.Sprintf("group %d is left out, since its state has diverged and was set aside", r.Group))
-	}
-	p.replicas = full
 	return nil
 }

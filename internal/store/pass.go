@@ -28,8 +28,6 @@ const (
 	trickleInterval = 10 * time.Millisecond
 	trickleBytes    = 8 << 10
 	trickleFactor   = 4
-	// Beyond mostTrickleBytes a step, verification falls behind the writer, and does not take the disk from it.
-	mostTrickleBytes = 256 << 10
 )
 
 // phase is the part of a pass that is under way. A pass gives each group one
@@ -85,10 +83,7 @@ type session struct {
 	rereading, cached bool
 	// verifyAt is when a pass should next verify as well as copy.
 	verifyAt time.Duration
-	// restUntil puts off the first pass after a switch back.
-	restUntil  time.Duration
-	approach   approach
-	lastSurvey lastSurvey
+	approach approach
 	// diskBytes is the mirror's size, which is next asked for at measureAt.
 	diskBytes int64
 	measureAt time.Duration
@@ -112,11 +107,6 @@ func (m *mirror) startOver(requested bool) {
 // enter begins a phase, with the groups that have need of it. Before verifying, the mirror must be synced.
 func (m *mirror) enter(p phase) {
 	m.phase, m.todo, m.goal = p, m.todo[:0], nil
-	m.synced.ahead.Store(nil)
-	if p == resting {
-		return
-	}
-	m.lastSurvey.resting = false
 	for g, c := range m.shadows {
 		if p == copying && c.dirty() || p == verifying && c.unchecked() {
 			m.todo = append(m.todo, g)
@@ -162,7 +152,7 @@ func (m *mirror) work(pending bool) (effort, error) {
 		if m.s.makingRoom() { // the snapshots need the budget more, and will drop those entries
 			written = 0
 		}
-		progress, m.stride = trickled, min(trickleBytes, m.stride)+min(trickleFactor*written, mostTrickleBytes)
+		progress, m.stride = trickled, min(trickleBytes, m.stride)+trickleFactor*written
 	}
 	moved, err := m.advance(pending)
 	if errors.Is(err, errMoved) || m.s.awaitsRepair(err) {
@@ -187,8 +177,8 @@ func (m *mirror) work(pending bool) (effort, error) {
 	}
 	// The last rounds before a switch read only what was just written. To slow
 	// them would let more be written meanwhile, and save the disk nothing.
-	if unpaid := m.synced.ahead.Load().unpaid(m.spent); unpaid > 0 && !m.approach.close {
-		m.s.budget.Spend(unpaid)
+	if m.spent > 0 && !m.approach.close {
+		m.s.budget.Spend(m.spent)
 	}
 	return did, spoiling(err)
 }
@@ -228,10 +218,10 @@ func (m *mirror) advance(pending bool) (bool, error) {
 		}
 	case resting:
 		due := pending || m.verifyDue()
-		if (!due || !pending && m.s.options.Now() < m.restUntil) && m.attachment != nil {
+		if !due && m.attachment != nil {
 			return false, nil
 		}
-		if left := m.estimate(); left.dirty == 0 && !(due && left.unchecked > 0) && !(pending && m.maySwitch()) && !m.shouldAttach() {
+		if left := m.survey(); left.dirty == 0 && !(due && left.unchecked > 0) && !(pending && m.maySwitch()) && !m.shouldAttach() {
 			return false, nil
 		}
 	}
@@ -298,8 +288,7 @@ func (m *mirror) endCopying(pending bool) (bool, error) {
 	if err := m.leaveMemory(); err != nil {
 		return true, err
 	}
-	m.enter(verifying)
-	if m.beginReadingAhead(); m.attachment != nil { // then each record was read back as it was written
+	if m.enter(verifying); m.attachment != nil { // then each record was read back as it was written
 		return true, nil
 	}
 	return true, m.verifyRecords()
@@ -314,7 +303,7 @@ func (m *mirror) leaveMemory() error {
 	if m.cached && err == nil {
 		err = m.evict()
 	}
-	return cmp.Or(err, m.synced.evict())
+	return err
 }
 
 // evict empties the page cache of the mirror. Files that it shares stay, unless they are to be read.
@@ -392,7 +381,7 @@ func (m *mirror) write(batch backend.Batch) error {
 	}
 	m.writing.Lock()
 	defer m.writing.Unlock()
-	if err := m.put(batch, records); err != nil || m.unsyncedBytes < lazySyncBytes {
+	if err := m.put(batch, portionsOf(batch.Updates, records)); err != nil || m.unsyncedBytes < lazySyncBytes {
 		return err
 	}
 	return m.syncLazily()

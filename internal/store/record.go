@@ -24,8 +24,6 @@ const (
 	recordSumName = "STORE.sum"
 	stagedName    = "STORE.tmp"
 	recordMagic   = "AFLOATS1"
-	// anchoredMagic begins a record that has an anchorBoot. A build that knows no anchors refuses it as too new.
-	anchoredMagic = "AFLOATSA"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -52,8 +50,6 @@ type record struct {
 	// leftMarks, oldest first, say where the store stood at each start that did not
 	// find its mark. They tell a mark that the disk has outrun from one that it has missed.
 	leftMarks []mark
-	// anchorBoot is 0 unless the store has an anchor. It is then the boot that the anchor named before the last start moved it.
-	anchorBoot uint64
 
 	authority, mirror place
 	// dropping lists former mirrors whose files are not yet all deleted.
@@ -64,7 +60,7 @@ type record struct {
 	pending   bool // the mirror is to become the authority
 	paused    bool
 	wayBack   bool // the mirror has been the authority; or the evicted one had, and is to be made again
-	inStep    bool // the mirror has synced every batch that was acknowledged: see in_step.go
+	inStep    bool // the store was closed with the mirror holding everything
 	importing bool
 	mismatch  string
 	// evicted is the backend of a mirror that was dropped to make room, until there is
@@ -112,11 +108,9 @@ func (r *record) dropMirror() {
 // swapRoles makes the mirror the authority, and keeps the authority as the way back.
 func (r *record) swapRoles(checksum string) {
 	r.authority, r.mirror = r.mirror, r.authority
-	r.pending, r.wayBack, r.inStep = false, true, false
+	r.pending, r.wayBack = false, true
 	r.checksum = checksum
 }
-
-func (r *record) anchored() bool { return r.anchorBoot != 0 }
 
 func (r *record) floor(kind string) backend.Level {
 	return backend.FirstLevel.Join(backend.Level{Protocol: r.protocolFloor, App: r.appFloors[kind]})
@@ -152,11 +146,7 @@ func (r *record) flags() []*bool {
 }
 
 func (r *record) encode() []byte {
-	b := []byte(recordMagic)
-	if r.anchored() {
-		b = field.AppendUint([]byte(anchoredMagic), r.anchorBoot)
-	}
-	b = field.AppendBytes(b, r.cluster)
+	b := field.AppendBytes([]byte(recordMagic), r.cluster)
 	b = field.AppendBytes(field.AppendUint(b, r.host), r.release)
 	for _, n := range []uint64{r.id, r.clusterID, r.generation, r.sequence, r.boot, r.priorBoot} {
 		b = field.AppendUint(b, n)
@@ -207,23 +197,16 @@ func unseal(b []byte, magic string) ([]byte, error) {
 }
 
 func decodeRecord(b []byte) (*record, error) {
-	magic := recordMagic
-	if bytes.HasPrefix(b, []byte(anchoredMagic)) {
-		magic = anchoredMagic
-	}
-	body, err := unseal(b, magic)
+	body, err := unseal(b, recordMagic)
 	if err != nil {
 		return nil, err
 	}
-	in, anchorBoot := field.NewReader(body), uint64(0)
-	if magic == anchoredMagic {
-		anchorBoot = in.Uint()
-	}
+	in := field.NewReader(body)
 	r := &record{
 		cluster: string(in.Bytes()), host: backend.HostID(in.Uint()), release: string(in.Bytes()),
 		id: in.Uint(), clusterID: in.Uint(),
 		generation: in.Uint(), sequence: in.Uint(), boot: in.Uint(), priorBoot: in.Uint(),
-		leftMarks: readMarks(&in), anchorBoot: anchorBoot,
+		leftMarks: readMarks(&in),
 		authority: readPlace(&in), mirror: readPlace(&in), appFloors: map[string]uint16{},
 	}
 	for range in.Count(4) {
@@ -358,9 +341,7 @@ func (s *Store) install(next *record) error {
 	if err != nil {
 		return s.stop(fmt.Errorf("replace %s: %w", recordName, err))
 	}
-	if former := s.record.Swap(next); former.pair() != next.pair() {
-		signal(s.anchorWake) // A switch waits until the anchor has been told.
-	}
+	s.record.Store(next)
 	signal(s.mirrorWake)
 	s.noteRecordSum(next)
 	return nil

@@ -127,9 +127,6 @@ func (s *Store) checkGeneration() error {
 // keepCompanions prepares the files for this start's mark. It comes after the standings are durably
 // lowered, since it destroys the evidence for that; and before the mark, so that no new mark lacks its generation.
 func (s *Store) keepCompanions() error {
-	if err := s.recallAcceptance(); err != nil {
-		return fmt.Errorf("%w; the runtime folder must be writable", err)
-	}
 	if s.disowned {
 		if err := s.dropTallies(); err != nil {
 			return fmt.Errorf("%w; the runtime folder must be writable", err)

@@ -68,24 +68,11 @@ func (p *peer) obey(v Verdict) {
 	if v.Report != 0 {
 		p.sendSilence(v.Report)
 	}
-	if v.Suspect || v.Failing {
-		p.leaveContested()
-	}
 	if v.Suspect {
 		p.t.opts.Down(p.host)
 	}
 	if v.Failing {
 		p.t.opts.Failing(p.host)
-	}
-}
-
-func (p *peer) leaveContested() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.processes.Contested {
-		p.processes.Contested = false
-		p.closeAll(errSilent)
-		p.connect()
 	}
 }
 

@@ -36,13 +36,12 @@ type peer struct {
 	failedAddress string // the one at which a dial last failed
 	release       string
 	dialect       uint16
-	protocol      uint16 // the highest level that the peer's latest handshake supports
 	readers       int    // connections that may still deliver
 	activeAt      int64  // the tick by which any of them had last carried a message
 	wantedAt      int64  // the tick after the last KeepConnected, or 0
-	processes     Processes
-	restarted     bool // since the last beat
-	contacted     bool // it is among the transport's contacts
+	boot          uint64 // of the process that last connected
+	restarted     bool   // since the last beat
+	contacted     bool   // it is among the transport's contacts
 	closed        bool
 }
 
@@ -144,12 +143,11 @@ func (p *peer) attachLocked(c *conn) {
 		c.close(errShut)
 		return
 	}
-	if p.processes.Meet(c.hello.Boot) { // a machine that has lost power has closed none of its connections
-		p.restarted = true
+	if p.boot != c.hello.Boot { // a machine that has lost power has closed none of its connections
+		p.boot, p.restarted = c.hello.Boot, true
 		p.closeAll(errReplaced)
 	}
 	p.advertised, p.release, p.dialect = c.hello.Advertise, c.hello.Release, c.dialect
-	p.protocol = c.hello.Protocol
 	p.forgetFailures()
 	p.contact()
 	p.readers++

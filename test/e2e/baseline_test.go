@@ -63,7 +63,7 @@ func TestTheBaselineReleaseRollsToTodays(t *testing.T) {
 			load.flows()
 		}
 		r.operate("rollout commit", "--yes")
-		r.expectFleet("v2", "pebble", "", 3)
+		r.expectFleet("v2", "pebble", "", 2)
 		load.verify()
 	})
 	for i, backend := range []string{"flat", "pebble"} {

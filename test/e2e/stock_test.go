@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -63,8 +62,6 @@ type stockRig struct {
 	addr string
 	// clients are stopped by these functions. After each round, a client's first caller adds to the key "progress of NAME".
 	clients map[string]func() stockReport
-	// rotating is the password for new connections, in a test that changes it.
-	rotating atomic.Pointer[string]
 }
 
 func TestStockClientsSeeNothingOfHostsThatRollDieOrFreezeNorOfNewDoors(t *testing.T) {
@@ -238,10 +235,8 @@ func (r *stockRig) credentials() (*tls.Config, string) {
 	}
 	credential, err := certs.Load(filepath.Join(r.certs, "client"))
 	r.check(err)
-	return credential.ClientConfig(), r.password()
+	return credential.ClientConfig(), stockPassword
 }
-
-func (r *stockRig) password() string { return *cmp.Or(r.rotating.Load(), new(stockPassword)) }
 
 func (r *stockRig) expectNoProblem() {
 	r.clientsFlow()
@@ -274,7 +269,7 @@ func (r *stockRig) startScript(program, script, library, mode string, callers in
 	host, port, _ := net.SplitHostPort(r.addr)
 	name, args := library+" "+mode, []any{filepath.Join(stockScripts, script), library, mode, host, port, callers}
 	if r.certs != "" {
-		args = append(args, filepath.Join(r.certs, "client", "ca.crt"), r.password())
+		args = append(args, filepath.Join(r.certs, "client", "ca.crt"), stockPassword)
 	}
 	cmd := r.command(program, args...)
 	cmd.Stderr = r.Output()
@@ -324,14 +319,10 @@ func (r *stockRig) startDialing() {
 // newGoRedis returns a client in the mode "plain" or "cluster".
 func (r *stockRig) newGoRedis(mode string) redis.UniversalClient {
 	secure, password := r.credentials()
-	var provider func() (user, password string)
-	if r.rotating.Load() != nil {
-		provider = func() (string, string) { return "", r.password() }
-	}
 	if mode == "plain" {
-		return redis.NewClient(&redis.Options{Addr: r.addr, TLSConfig: secure, Password: password, CredentialsProvider: provider})
+		return redis.NewClient(&redis.Options{Addr: r.addr, TLSConfig: secure, Password: password})
 	}
-	return redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{r.addr}, TLSConfig: secure, Password: password, CredentialsProvider: provider})
+	return redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{r.addr}, TLSConfig: secure, Password: password})
 }
 
 func (r *stockRig) startGoRedis(mode string, callers int) {

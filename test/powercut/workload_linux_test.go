@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -30,7 +29,6 @@ const (
 	dirVariable     = "POWERCUT_DIR"
 	bugVariable     = "POWERCUT_SKIP_SYNC"
 	backendVariable = "POWERCUT_BACKEND"
-	staysVariable   = "POWERCUT_STAYS" // on its first backend, with the rollback path open
 	mountName       = "mnt"
 	lostWrite       = "an acknowledged write is lost"
 )
@@ -40,10 +38,9 @@ var drivers = []backend.Driver{flat.Driver(flat.SegmentBytes(2 << 20)), pebble.D
 // progress is shared with the test, in memory that outlives the cuts.
 type progress struct {
 	// acknowledged has each group's end, as endOf gives it.
-	acknowledged     [groups]atomic.Uint64
-	switches, writes atomic.Uint64
-	detaches         atomic.Uint64 // of the mirror, since this process began to write
-	authority        atomic.Int64  // its place in drivers
+	acknowledged [groups]atomic.Uint64
+	switches     atomic.Uint64
+	authority    atomic.Int64 // its place in drivers
 	// writing is set once a start has checked the store.
 	writing atomic.Bool
 }
@@ -77,38 +74,27 @@ type workload struct {
 }
 
 // work checks the store and moves it to the first backend. Then it writes, reads
-// and, unless it stays, migrates at random until it is killed. It exits on any fault.
-func work(dir, first string, skipSync, stays bool) {
+// and migrates at random until it is killed. It exits on any fault.
+func work(dir, first string, skipSync bool) {
 	o := store.Options{
 		Dir: filepath.Join(dir, mountName, "store"), Cluster: "c", Host: 1, Release: "r", Budget: disk.BudgetOptions{Off: true},
 		Drivers: drivers,
 	}
 	if skipSync {
-		o.FS = lazyFS{disk.OS()}
+		o.FS, o.Drivers = lazyFS{disk.OS()}, o.Drivers[:1]
 	}
-	if skipSync && !stays {
-		o.Drivers = o.Drivers[:1]
-	}
-	// A rollback path that skips syncs may be found wanting here. Its control is after a write that is lost by going back.
-	if _, err := store.VerifyOffline(o); !errors.Is(err, store.ErrNotStore) && !(skipSync && stays) {
+	if _, err := store.VerifyOffline(o); !errors.Is(err, store.ErrNotStore) {
 		check(err)
 	}
 	w := &workload{store: must(store.Open(o)), progress: mapProgress(dir)}
 	w.checkRecovered()
 	w.store.Run()
 	go w.readNewest()
-	if skipSync && stays && w.store.Status().Authority == first { // so its rollback path is made afresh
-		check(w.store.DropMirror())
-		w.moveTo(drivers[0].Name)
+	for w.migrate(first) != first {
+		time.Sleep(20 * time.Millisecond)
 	}
-	w.moveTo(first)
-	for status := w.store.Status(); stays && (!status.MirrorAttached || status.MirrorUnsynced); status = w.store.Status() {
-		check(status.Err)
-		time.Sleep(time.Millisecond)
-	}
-	detaches := w.store.Status().MirrorDetaches
 	go func() {
-		for ; !stays; time.Sleep(20 * time.Millisecond) {
+		for ; ; time.Sleep(20 * time.Millisecond) {
 			w.migrate(o.Drivers[rand.N(len(o.Drivers))].Name)
 		}
 	}()
@@ -116,14 +102,6 @@ func work(dir, first string, skipSync, stays bool) {
 	rest := rand.N[time.Duration](2) * 50 * time.Millisecond
 	for w.progress.writing.Store(true); ; time.Sleep(rest) {
 		w.write(rand.N(groups))
-		w.progress.detaches.Store(w.store.Status().MirrorDetaches - detaches)
-		w.progress.writes.Add(1)
-	}
-}
-
-func (w *workload) moveTo(name string) {
-	for w.migrate(name) != name {
-		time.Sleep(20 * time.Millisecond)
 	}
 }
 
@@ -223,7 +201,7 @@ type lazyFile struct {
 
 func (l lazyFS) Edit(path string) (disk.File, error) {
 	f, err := l.FS.Edit(path)
-	if err == nil && filepath.Ext(path) == ".log" && strings.HasPrefix(filepath.Base(filepath.Dir(path)), "flat-") {
+	if err == nil && filepath.Ext(path) == ".log" {
 		f = &lazyFile{File: f}
 	}
 	return f, err

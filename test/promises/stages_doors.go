@@ -31,14 +31,11 @@ var (
 	}}
 )
 
-// openSideDoor starts a door beside the rig, and a crowd that has no callers yet.
-func (r *run) openSideDoor() *crowd {
+// openDoors starts a door beside the rig, and stock clients at that and at the hosts' doors. Those at the hosts' can be sent away.
+func (r *run) openDoors() (leaveHosts func()) {
 	line := fmt.Sprintf("door --listen %s:%d --metrics %s --pidfile %s/door.pid", sideDoor, sidePort, sideMetrics, r.scratch())
 	if r.tls {
 		line += fmt.Sprintf(" --tls-cert %[1]s/tls.crt --tls-key %[1]s/tls.key", r.certs()+"/host-1")
-	}
-	if currentPassword() != "" {
-		line += " --password-file " + r.passwordFile()
 	}
 	log, err := os.Create(r.out + "/door.log")
 	must(err)
@@ -49,16 +46,11 @@ func (r *run) openSideDoor() *crowd {
 	if !r.becomes(returnLimit, func(fleetStatus) bool { return r.sideDoorProcess() != 0 && r.batches() >= 0 }) {
 		r.giveUp([]promise{pBehindDoors}, "`afloat door` did not start")
 	}
-	return r.newCrowd()
-}
-
-// openDoors starts stock clients at a door beside the rig, and at the hosts' doors. Those at the hosts' can be sent away.
-func (r *run) openDoors() (leaveHosts func()) {
 	var doors []string
 	for _, h := range r.hosts {
 		doors = append(doors, h.ip())
 	}
-	c := r.openSideDoor()
+	c := r.newCrowd()
 	c.enter(sidePort, sideDoor)
 	leaveHosts = c.enter(7001, doors...)
 	sleep(3)

@@ -19,10 +19,9 @@ clients, printing = {}, threading.Lock()
 
 
 def connect(order):
-    access = {**tls, "password": order["Password"] or None}
     if order["Cluster"]:
-        return RedisCluster(host=order["Host"], port=order["Port"], **access)
-    return Redis(order["Host"], order["Port"], socket_timeout=5, retry=Retry(NoBackoff(), 3), retry_on_error=[ConnectionError, TimeoutError], **access)
+        return RedisCluster(host=order["Host"], port=order["Port"], **tls)
+    return Redis(order["Host"], order["Port"], socket_timeout=5, retry=Retry(NoBackoff(), 3), retry_on_error=[ConnectionError, TimeoutError], **tls)
 
 
 def text(reply):

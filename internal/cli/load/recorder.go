@@ -29,8 +29,6 @@ type recorder struct {
 	timeout  time.Duration
 	topology func() *kv.Topology
 
-	secondHistograms bool
-
 	// mu is all that a request waits for.
 	mu      sync.Mutex
 	waiting []waitingWrites
@@ -70,10 +68,11 @@ type openSecond struct {
 }
 
 func newRecorder(o Options, topology func() *kv.Topology, now time.Time) *recorder {
+	groups := len(topology().Groups)
 	return &recorder{
-		timeout: o.Timeout, topology: topology, waiting: make([]waitingWrites, kv.Slots), touches: make([]touch, kv.Slots), // The service may grow.
+		timeout: o.Timeout, topology: topology, waiting: make([]waitingWrites, groups), touches: make([]touch, groups),
 		booked: now, report: &Report{Started: now, Generators: 1, Rate: o.Rate}, windows: map[*Phase]*windows{},
-		second: openSecond{Second: Second{At: now.Unix(), Phase: Rest}}, secondHistograms: o.SecondHistograms,
+		second: openSecond{Second: Second{At: now.Unix(), Phase: Rest}},
 	}
 }
 
@@ -207,12 +206,8 @@ func (r *recorder) add(s sample, phase *Phase) {
 		phase.Touched.Record(latency)
 		r.second.touched.Record(latency)
 	}
-	if r.secondHistograms {
-		r.second.Latencies.record(latency)
-	}
-	group := r.topology().Groups[s.group].ID
-	phase.notePause(Millis(s.pause), group)
-	r.second.notePause(Millis(s.pause), group)
+	phase.notePause(Millis(s.pause), r.topology().Groups[s.group].ID)
+	r.second.LongestPause = max(r.second.LongestPause, Millis(s.pause))
 }
 
 // advance closes the seconds that ended before now.

@@ -3,7 +3,6 @@ package supervise
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -86,9 +85,7 @@ func (o *Options) start(ctx context.Context, r Release, failed string) (*exec.Cm
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = os.Stdout, os.Stderr, []*os.File{theirs}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = o.StopTimeout
-	installation, _ := json.Marshal(o.installation()) // Strings cannot fail.
-	cmd.Env = append(cmd.Env, fleet.SupervisorRunningEnv+"="+r.Name, fleet.SupervisorInstallationEnv+"="+string(installation),
-		fmt.Sprint(fleet.SupervisorGuessedEnv, "=", o.guessed))
+	cmd.Env = append(cmd.Env, fleet.SupervisorRunningEnv+"="+r.Name)
 	if err := cmd.Start(); err != nil {
 		return nil, nil, errors.Join(err, ours.Close())
 	}

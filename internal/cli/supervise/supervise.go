@@ -1,6 +1,6 @@
 // Package supervise runs one host, and changes its release when the host asks.
 //
-// It owns the choice of release: it starts only programs that are installed, and
+// It owns the choice of release: it starts only programs that it was given, and
 // remembers the last one that came up. It assumes that the host speaks the
 // protocol of [fleet.Supervised], and that a release which cannot use a store
 // refuses it without harm. It guarantees that at most one host runs at a time,
@@ -16,23 +16,18 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/afloat-raft/afloat/fleet"
 )
 
 // Release is a program that was installed beforehand.
-type Release = fleet.Program
+type Release struct{ Name, Path string }
 
-// Options describe what to run. StateFile is required, and Releases or Folder.
+// Options describe what to run. Releases and StateFile are required.
 type Options struct {
 	// Releases may be started. The first is used if none is remembered.
 	Releases []Release
-	// Folder, if set, holds more releases. It is read whenever one is chosen: see [fleet.Installation].
-	Folder string
 	// Args are given to whichever release runs.
 	Args []string
 	// Prepare, if set, is called before each start of the host. Its error counts as the host's failure to start.
@@ -54,7 +49,6 @@ type Options struct {
 	Logger      *slog.Logger
 
 	retired bool // kept by Run, for Prepare
-	guessed bool // kept by Run: the release runs only because it is the first, and none has come up yet
 }
 
 // Additions go behind a host's arguments, and into its environment.
@@ -68,19 +62,10 @@ func Run(ctx context.Context, o Options) error {
 	o.UpTimeout = cmp.Or(o.UpTimeout, 2*time.Minute)
 	o.StopTimeout = cmp.Or(o.StopTimeout, time.Minute)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
-	if o.Folder != "" && !filepath.IsAbs(o.Folder) { // A path without a slash would be looked for on PATH.
-		here, err := os.Getwd()
-		if err != nil {
-			return err
-		}
-		o.Folder = filepath.Join(here, o.Folder)
-	}
 	release, err := o.first()
 	if err != nil {
 		return err
 	}
-	remembered, _ := Remembered(o.StateFile) // first has read it
-	o.guessed = o.Start == "" && remembered == ""
 	var fallback Release // set while release is on trial
 	var failed string    // set while release stands in for one that failed its trial
 	pause := minRevivePause
@@ -88,7 +73,6 @@ func Run(ctx context.Context, o Options) error {
 		began := time.Now()
 		end := o.run(ctx, release, fallback != Release{}, failed)
 		failed, o.retired = "", end.retired || o.retired && !end.cameUp
-		o.guessed = o.guessed && !end.cameUp && end.next == Release{}
 		if end.cameUp && (end.err == nil || end.killed || time.Since(began) > o.UpTimeout) {
 			fallback = Release{}
 		}
@@ -131,8 +115,8 @@ func Run(ctx context.Context, o Options) error {
 // revival chooses the release that follows one that has died. Only the release's own word that it cannot
 // open the store leads to one that nobody chose: a port that is taken must not upgrade a host.
 func (o *Options) revival(died Release, end ending) Release {
-	if all := o.installation().Programs(); end.unfit && len(all) > 0 {
-		return all[(slices.Index(all, died)+1)%len(all)]
+	if end.unfit {
+		return o.Releases[(slices.Index(o.Releases, died)+1)%len(o.Releases)]
 	}
 	if last, err := o.first(); err == nil && !end.cameUp {
 		return last
@@ -142,15 +126,14 @@ func (o *Options) revival(died Release, end ending) Release {
 
 // first chooses the release to begin with.
 func (o *Options) first() (Release, error) {
-	all := o.installation().Programs()
-	if len(all) == 0 {
-		return Release{}, errors.New("no release is installed: name one, or put an executable file in the folder of releases")
+	if len(o.Releases) == 0 {
+		return Release{}, errors.New("no release is installed: name at least one")
 	}
 	remembered, err := Remembered(o.StateFile)
 	if err != nil {
 		return Release{}, err
 	}
-	name := cmp.Or(o.Start, remembered, all[0].Name)
+	name := cmp.Or(o.Start, remembered, o.Releases[0].Name)
 	release, ok := o.installed(name)
 	if !ok {
 		return Release{}, fmt.Errorf("release %q is not installed, only %s: install it, or choose another", name, o.names())
@@ -158,22 +141,17 @@ func (o *Options) first() (Release, error) {
 	return release, nil
 }
 
-func (o *Options) installation() fleet.Installation {
-	return fleet.Installation{Listed: o.Releases, Folder: o.Folder}
-}
-
 func (o *Options) installed(name string) (Release, bool) {
-	all := o.installation().Programs()
-	i := slices.IndexFunc(all, func(r Release) bool { return r.Name == name })
+	i := slices.IndexFunc(o.Releases, func(r Release) bool { return r.Name == name })
 	if i < 0 {
 		return Release{}, false
 	}
-	return all[i], true
+	return o.Releases[i], true
 }
 
 func (o *Options) names() string {
 	var names []string
-	for _, r := range o.installation().Programs() {
+	for _, r := range o.Releases {
 		names = append(names, r.Name)
 	}
 	return strings.Join(names, ",")

@@ -28,7 +28,7 @@ func newStage(t *testing.T, v1, v2 string) *stage {
 		if err := os.WriteFile(filepath.Join(s.dir, name), []byte(script), 0o700); err != nil {
 			t.Fatal(err)
 		}
-		s.Releases = append(s.Releases, Release{Name: name, Path: filepath.Join(s.dir, name)})
+		s.Releases = append(s.Releases, Release{name, filepath.Join(s.dir, name)})
 	}
 	return s
 }

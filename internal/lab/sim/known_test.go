@@ -34,6 +34,13 @@ func TestAStalledDiskBesideAReturningFollowerCostsOneElection(t *testing.T) {
 	}
 }
 
+// The founder's first entries rot before another founder has any. The seed is now another run.
+func TestAGroupServesThoughItsFoundersFirstEntriesRotBeforeTheyAreSent(t *testing.T) {
+	if err := Run(131098366, options).Err; err != nil {
+		t.Error(err)
+	}
+}
+
 // The leader's links are cut afresh every 0.8 timeouts, and each cut costs its own verdict. The seed is now another run.
 func TestCutsThatKeepChangingPauseNoGroupOfFiveForTwoElectionTimeouts(t *testing.T) {
 	if err := Run(133101652, options).Err; err != nil {
@@ -41,11 +48,18 @@ func TestCutsThatKeepChangingPauseNoGroupOfFiveForTwoElectionTimeouts(t *testing
 	}
 }
 
-// The faults are the observer's: see journal/bugs/core/core-64-the-observer-and-earlier-take-ups.md. Both seeds are now other runs.
+// The faults are the observer's: see journal/bugs/core/core-64-the-observer-and-earlier-take-ups.md. The first seed is now another run, and the second still fails.
 func TestTheObserverRaisesNoFalseAlarm(t *testing.T) {
 	for _, seed := range []uint64{133045776, 133054051} {
 		if err := Run(seed, options).Err; err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+// See journal/bugs/pauses/pauses-17-a-connection-to-a-vanished-machine.md. The seed is now another run.
+func TestAConnectionToAVanishedSecondMachineDoesNotDelayAnElection(t *testing.T) {
+	if err := Run(133226170, options).Err; err != nil {
+		t.Error(err)
 	}
 }

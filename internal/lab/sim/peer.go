@@ -28,9 +28,8 @@ type peer struct {
 	id    backend.HostID
 	lanes [laneCount]lane
 	// last is the process that it last connected to.
-	last      *process
-	processes transport.Processes
-	detector  transport.Detector
+	last     *process
+	detector transport.Detector
 	// signs gathers what the detector is shown at the next beat.
 	signs transport.Signs
 }
@@ -145,7 +144,7 @@ func (s *socket) attach() {
 			other.close(unexplained)
 		}
 	}
-	if s.processes.Meet(far.boot); s.last != far {
+	if s.last != far {
 		if s.last != nil && s.last.alive() {
 			p.note("connection is replaced by one from another machine", "of host %d", far.id)
 		}
@@ -215,9 +214,6 @@ func (pe *peer) beat(pace transport.Pace, missed int) {
 	if v.Report != 0 {
 		control.speak(segment{report: true, silence: v.Report})
 	}
-	if v.Suspect || v.Failing {
-		pe.leaveContested()
-	}
 	if v.Suspect {
 		p.note("peer is suspected", "%d", pe.id)
 		p.enqueue(func() { p.shard.PeerDown(pe.id) })
@@ -230,16 +226,6 @@ func (pe *peer) beat(pace transport.Pace, missed int) {
 		control.lost, data.lost = false, false
 		p.note("loss is reported", "on the way to or from host %d", pe.id)
 		p.enqueue(func() { p.shard.Lost(pe.id) })
-	}
-}
-
-func (pe *peer) leaveContested() {
-	if pe.processes.Contested {
-		pe.processes.Contested = false
-		for _, s := range pe.sockets() {
-			s.close(unexplained)
-		}
-		pe.connect()
 	}
 }
 

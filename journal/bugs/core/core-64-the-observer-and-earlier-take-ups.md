@@ -16,6 +16,3 @@ In the second, the last rollback found its mirror complete and kept nothing. The
 **What is left.** The next sweep found two more false alarms, which are traced by reading and not mended (`TestTheObserverRaisesNoFalseAlarm`, expected to fail).
 In seed 133045776 the earlier take-up was of a disk that had just been restored, so the observer had no record of what it kept. The undo brought that old replica back as unproven, as a start on the restored disk would have.
 In 133054051 a mirror was [kept beside damage](core-52-a-mirror-kept-beside-damage.md) after it ran out of room, and the observer excuses that only after a third injected error.
-
-A third showed in an uncommitted tree, so no seed has it. A take-up was undone, and the store was rolled back again before any start. The replica that the observer held to its sync had been stale
-since the take-up, and so had promised nothing. It came back unproven, as the undo restores it. That too is traced only by reading.

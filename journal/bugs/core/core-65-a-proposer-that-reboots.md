@@ -12,10 +12,8 @@
 
 **The cost.** A refusal can come that much later.
 
-**Founders that were never invited** answered just as empty disks do. A founder now says how many of the boots that its process offered were taken back before any replica had them. If the proposer's own first snapshot has a seat for such a boot, that log never opened, since there is no first entry until every founder has its ticket.
-The number travels in a field that f88932a2 sends as 0 and ignores. `TestAFoundingIsRepeatedAfterItsProposerRebootsBeforeItHasInvitedAnyone` passes unchanged. The model of foundings does not have this rule.
-A first idea needed no field: a next boot just above the seat's shows the same process. But a replica that a recovery has set aside raises the boot too.
-
-**What is left.** If the other founders have restarted too, or a first snapshot takes longer than that wait, call again with `NeverServed`.
+**What is left.** Founders that were never invited answer just as empty disks do, and a first snapshot can take longer than that wait (`TestAFoundingIsRepeatedAfterItsProposerRebootsBeforeItHasInvitedAnyone`, expected to fail). A founder could say that it has run without a break since it offered its seat, but that changes a rule of safety and a message, and was not tried. Call again with `NeverServed`. The hidden loss that core-9 mends is the worse bug, so that fix stays.
 
 **Attack.** Another tester rebooted a real proposer in 24 foundings, and none was refused, against 3 of 27 before. By reading, nothing is deleted during the wait.
+
+The rig's own case is of that open kind: `foundings` with seed 401 is still broken.

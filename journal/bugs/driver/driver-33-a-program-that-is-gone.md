@@ -6,9 +6,8 @@
 
 **The cause.** A host reports the releases that its supervisor named when it started, and nothing looks again.
 
-**The fix.** The supervisor passes its programs' paths in the environment. For each report the host looks whether those files can be run, and whether the pipe to its supervisor still has a reader
-(`fleet/installation.go`). Under a supervisor of f88932a2 it can see only the second. The same look lets a build be installed while the supervisor runs.
+**Open.** No fix was tried. A host does not know the programs' paths, so it takes a new message from the supervisor, and a new option in package `fleet`.
 
-**The tests.** `TestStatusDoesNotCallTheWayBackOpenOnceTheOldProgramIsDeleted` and `TestStatusDoesNotCallTheWayBackOpenOnceASupervisorHasDied`.
+**The test.** `TestStatusDoesNotCallTheWayBackOpenOnceTheOldProgramIsDeleted` is expected to fail.
 
-**The cost.** A few system calls for each report.
+**The cost.** None.

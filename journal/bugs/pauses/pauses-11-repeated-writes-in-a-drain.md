@@ -13,5 +13,3 @@
 **Left.** `TestADrainUnderOverloadLeavesNoWriteInDoubtWheneverItBegins` has one unknown outcome in 2 of its 28 cases.
 
 **Attack.** Someone else only read it. It changes the order of a queue, and nothing else. The search for a place takes as long as there are such groups in line.
-
-**Later.** The test that was left passes with the shorter queues of [flows](../../design/flows.md).

@@ -8,5 +8,3 @@
 But the longest, of over 80, stayed as they were, and `TestALeadershipTransferWorksUnderOverload` had unknown outcomes. It was undone.
 
 **Test.** `TestNoGroupStarvesUnderOverloadByLargeWrites`.
-
-**Later.** Mended by [flows](../../design/flows.md).

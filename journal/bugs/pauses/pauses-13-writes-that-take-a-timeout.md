@@ -10,12 +10,3 @@
 | With that, no large write is sent while the host's own disk has over 512 KiB waiting, which shows the writes of other leaders too. | One of the three cases of disks passed, and so did the impaired leader's. Another case of that test broke, and five replicas had 35 unknown outcomes in place of 29. |
 
 Neither was run against the case of several shards, for which nothing was written.
-
-**Later.** With [flows](../../design/flows.md), three of the eight cases still fail, by a few unknown outcomes and with no election.
-
-**Later still.** Two cases fail, both with five replicas and writes of 900 KiB: disks with 5 unknown outcomes, and processors with 4 and two elections.
-
-| tried, and undone | what happened |
-|---|---|
-| A large write is refused at once if the host's own disk, at its last rate, would not work off its backlog in two thirds of the request timeout. | The case of disks passed. That with three replicas broke, with one unknown outcome and two handovers. |
-| A forwarded oversize write counts as its round's one send. | The case of processors had the same figures. |

@@ -33,8 +33,7 @@ var errInterrupted = errors.New("interrupted")
 // next as JSON, and that door may be of another build: keep the names.
 type session struct {
 	Authenticated bool
-	Password      digest `json:",omitzero"` // of the last one that it was admitted by
-	Strikes       int    // commands that left it without the password
+	Strikes       int // commands that left it without the password
 	RESP3         bool
 	InMulti       bool // between MULTI and its EXEC or DISCARD
 	Library       library
@@ -53,14 +52,6 @@ type conn struct {
 	sending atomic.Bool // it has sent a full packet since the writer's watchdog last looked
 	expired atomic.Bool // its certificate is no longer accepted
 	reading atomic.Bool // it is past its TLS handshake, and not yet closing
-
-	// admittedBy is the session's Password, for other goroutines. It is nil for a stranger.
-	admittedBy atomic.Pointer[digest]
-	// evictionDue is set once that password is withdrawn, and eviction when the connection's turn has come.
-	evictionDue atomic.Bool
-	eviction    atomic.Pointer[departure]
-
-	lastInput atomic.Int64 // arrived, in Unix nanoseconds, for other goroutines
 
 	readerEnded chan struct{}
 
@@ -97,10 +88,7 @@ func (r replay) Read(p []byte) (int, error) {
 
 func newConn(f *Front, guest *lobby.Guest, socket net.Conn, s session) *conn {
 	c := &conn{front: f, guest: guest, socket: socket, session: s, readerEnded: make(chan struct{}), arrived: time.Now()}
-	if s.Authenticated {
-		c.admittedBy.Store(new(s.Password))
-	}
-	c.Authenticated = c.Authenticated || f.Passwords == nil
+	c.Authenticated = c.Authenticated || f.Password == ""
 	c.stream = replay{rawtcp.Wrap(socket), c}
 	if f.TLS != nil {
 		c.stream = tls.Server(guest.Meter(c.stream), f.pacedTLS)
@@ -155,7 +143,7 @@ func (c *conn) readCommands() error {
 		if c.midCommand = false; c.Authenticated {
 			c.setDeadline(time.Time{})
 		}
-		if d := c.departure(); d != nil {
+		if d := c.front.departure.Load(); d != nil {
 			if gone, err := d.leave(c); gone {
 				return err
 			}
@@ -194,7 +182,6 @@ func (c *conn) Read(p []byte) (int, error) {
 	}
 	if n > 0 {
 		c.arrived = time.Now()
-		c.lastInput.Store(c.arrived.UnixNano())
 	}
 	if n >= fullPacketBytes && c.Authenticated {
 		c.sending.Store(true)
@@ -250,11 +237,7 @@ func (c *conn) reserve(bytes int) bool {
 // linger takes in what the client still sends. Closing a socket with unread
 // input resets it, which can destroy replies that are on their way.
 func (c *conn) linger() {
-	closing := c.stream
-	if c.eviction.Load() != nil { // go-redis takes TLS's closing alert for a push message, and may then fail a pipeline without a retry.
-		closing = c.socket
-	}
-	if half, ok := closing.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
+	if half, ok := c.stream.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
 		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTime))
 		_, _ = io.Copy(io.Discard, c.socket)
 	}

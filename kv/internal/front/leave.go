@@ -1,7 +1,6 @@
 package front
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -35,9 +34,6 @@ type departure struct {
 	over  atomic.Bool // the handover has ended, and the connections that are left stay
 }
 
-// departure returns nil unless the connection is to leave, alone or with all the others.
-func (c *conn) departure() *departure { return cmp.Or(c.eviction.Load(), c.front.departure.Load()) }
-
 // leave is called between two commands. It reports whether the reader must end, and with which error.
 func (d *departure) leave(c *conn) (gone bool, _ error) {
 	if d.give == nil {
@@ -69,7 +65,7 @@ func (d *departure) leave(c *conn) (gone bool, _ error) {
 
 // withholdInStop keeps the replies back while a stop reads on. A client that waits for them falls silent just where its pipeline ends.
 func (c *conn) withholdInStop() {
-	if d := c.departure(); d != nil && d.give == nil {
+	if d := c.front.departure.Load(); d != nil && d.give == nil {
 		select {
 		case <-c.readerEnded:
 		case <-time.After(readOnTime - time.Since(d.began)):

@@ -16,12 +16,9 @@ const (
 	maxKeptBytes = 2048
 )
 
-// Overloaded is the text of [ReplyBusy].
-const Overloaded = "TRYAGAIN the host is overloaded, and did not run this attempt"
-
 var (
 	// ReplyBusy refuses a command for want of memory, or because its group is overloaded.
-	ReplyBusy   = resp.Error(Overloaded)
+	ReplyBusy   = resp.Error("TRYAGAIN the host is overloaded, and did not run this attempt")
 	replyUnread = resp.Error("ERR not run: the pipeline is too large for the memory that a connection may hold")
 )
 

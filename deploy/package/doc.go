@@ -1,2 +1,0 @@
-// Package release pins the tools that release.sh runs.
-package release
