@@ -109,6 +109,7 @@ func (s *hostSettings) declare(f *pflag.FlagSet) {
 	f.IntVar(&s.config.Shards, "shards", 0, "goroutines that share the groups (default: by GOMAXPROCS)")
 	f.TextVar(&s.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	s.faults.declare(f)
+	readInDecimal(f) // a supervised door reads these flags too, outside any command
 }
 
 // setFlagsFrom reads a JSON object of flags, and sets those that the command line did not.

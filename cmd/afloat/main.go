@@ -56,7 +56,15 @@ binary, wire dialect and storage backend while it serves, or back again.`,
 	section("Operate a fleet", initCommand(), statusCommand(), consoleCommand(), rolloutCommand(), repairCommand(), rebalanceCommand(),
 		storageCommand(), groupCommand())
 	section("Measure", benchCommand())
+	eachCommand(root, func(cmd *cobra.Command) { readInDecimal(cmd.Flags()) })
 	return root
+}
+
+func eachCommand(cmd *cobra.Command, visit func(*cobra.Command)) {
+	visit(cmd)
+	for _, sub := range cmd.Commands() {
+		eachCommand(sub, visit)
+	}
 }
 
 // family makes cmd a parent that only lists its subcommands, and that fails on any other word.

@@ -19,13 +19,6 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 )
 
-func eachCommand(cmd *cobra.Command, visit func(*cobra.Command)) {
-	visit(cmd)
-	for _, sub := range cmd.Commands() {
-		eachCommand(sub, visit)
-	}
-}
-
 func TestEveryCommandHasExamplesWhoseFlagsExist(t *testing.T) {
 	eachCommand(rootCommand(), func(cmd *cobra.Command) {
 		if cmd.Short == "" || !strings.Contains(cmd.Example, cmd.CommandPath()) {

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -25,14 +26,18 @@ import (
 
 func main() {
 	file := flag.String("cluster", "cluster.json", "the cluster `file`")
-	id := flag.Uint64("id", 0, "this host's `id` in it")
+	var id uint64
+	flag.Func("id", "this host's `id` in it", func(text string) (err error) {
+		id, err = strconv.ParseUint(text, 10, 64) // flag.Uint64 would read 010 as 8
+		return err
+	})
 	dir := flag.String("data", "", "`folder` for its store and its books")
 	runtimeDir := flag.String("runtime-dir", "", "`folder` on a tmpfs that outlives the process and does not hold the store (default: /dev/shm)")
 	keepLog := flag.Int64("keep-log", 0, "`bytes` of log that each book keeps for followers (default: a share of 1 GiB)")
 	flag.Parse()
 	cluster, err := fleet.LoadCluster(*file)
 	if err == nil {
-		err = run(cluster, *dir, afloat.Config{ID: afloat.HostID(*id), RuntimeDir: *runtimeDir, KeepLogBytes: *keepLog})
+		err = run(cluster, *dir, afloat.Config{ID: afloat.HostID(id), RuntimeDir: *runtimeDir, KeepLogBytes: *keepLog})
 	}
 	if err != nil {
 		log.Fatal(err)
