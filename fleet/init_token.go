@@ -21,6 +21,8 @@ type InitPlan struct {
 	Token string
 	// Hosts are the reports of the cluster's hosts, in the order of their ids. Store says where each folder is.
 	Hosts []Report
+	// Groups is how many groups the hosts' cluster file has them found.
+	Groups int
 }
 
 // PlanInit looks at the hosts as [Client.Init] does, with the same refusals, and changes nothing.
@@ -38,7 +40,7 @@ func (c *Client) PlanInit(ctx context.Context) (plan InitPlan, err error) {
 		if _, err := s.checkEmpty(); err != nil {
 			return err
 		}
-		plan.Token = s.initToken()
+		plan.Token, plan.Groups = s.initToken(), len(s.dir.Groups)
 		for _, id := range s.dir.hostIDs() {
 			plan.Hosts = append(plan.Hosts, *s.reports[id])
 		}

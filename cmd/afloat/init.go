@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/afloat-raft/afloat/fleet"
+	"github.com/afloat-raft/afloat/kv"
 )
 
 func initCommand() *cobra.Command {
@@ -35,19 +37,21 @@ with the same token. On a cluster that exists, it changes and accepts nothing.`,
 	cmd.MarkFlagsMutuallyExclusive("token", "dry-run")
 	return operate(cmd, func(ctx context.Context, op operator) error {
 		const exists = "The cluster exists already, and nothing was changed."
-		if *dryRun || !cmd.Flags().Changed("token") && isTerminal(cmd.InOrStdin()) {
-			plan, err := op.PlanInit(ctx)
-			if err != nil || plan.Exists && *dryRun {
-				return op.conclude(err, exists)
+		plan, err := op.PlanInit(ctx)
+		if err != nil || plan.Exists && *dryRun {
+			return op.conclude(err, exists)
+		}
+		if foundsNoSlots(plan) {
+			return errors.New(`the hosts' cluster file has no "groups", and the service divides its keys among the groups that it is founded with; ` +
+				`nothing was founded. Add "groups", such as 64, to the file of every host, and restart the hosts`)
+		}
+		if !plan.Exists && (*dryRun || !cmd.Flags().Changed("token") && isTerminal(cmd.InOrStdin())) {
+			op.printEmptyStores(plan.Hosts)
+			if *dryRun {
+				return op.conclude(nil, "token: %s", plan.Token)
 			}
-			if !plan.Exists {
-				op.printEmptyStores(plan.Hosts)
-				if *dryRun {
-					return op.conclude(nil, "token: %s", plan.Token)
-				}
-				if op.confirm(ctx, "Is this cluster new, and is each of those the right volume?") != nil {
-					return errors.New("not confirmed, so nothing was founded")
-				}
+			if op.confirm(ctx, "Is this cluster new, and is each of those the right volume?") != nil {
+				return errors.New("not confirmed, so nothing was founded")
 			}
 			*token = plan.Token
 		}
@@ -56,6 +60,15 @@ with the same token. On a cluster that exists, it changes and accepts nothing.`,
 			return op.conclude(err, exists)
 		}
 		return op.conclude(err, "The cluster is founded, and every group has a leader.")
+	})
+}
+
+// foundsNoSlots reports whether a plan would found the reference service without groups, so that it could never store a key.
+// Any other application may found its groups later.
+func foundsNoSlots(plan fleet.InitPlan) bool {
+	return plan.Groups == 0 && slices.ContainsFunc(plan.Hosts, func(r fleet.Report) bool {
+		_, ok := r.Supports[kv.KindName]
+		return ok
 	})
 }
 

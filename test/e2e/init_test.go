@@ -114,3 +114,15 @@ func TestInitDoesNotFoundASecondClusterAfterEveryHostHasRebootedWithoutItsVolume
 	}
 	s.refuses("not that of these stores", newProgram, "init", "--cluster", file, "--token", token)
 }
+
+func TestTheServiceIsNotFoundedWithoutGroups(t *testing.T) {
+	s := newShell(t)
+	dir, cluster := s.handMade(1)
+	file := dir + "/cluster.json"
+	cluster.Groups = 0
+	s.check(cluster.Save(file))
+	host := s.spawn("--cluster", file, "--id", 1, "--runtime-dir", afloattest.RuntimeDir(t))
+	s.awaitLine([]string{host.log}, "msg=serving")
+	s.refuses(`has no "groups"`, newProgram, "init", "--cluster", file, "--dry-run")
+	s.refuses(`has no "groups"`, newProgram, "init", "--cluster", file, "--token", "any")
+}
