@@ -218,6 +218,8 @@ func (s *survey) spareAmongAiling(host afloat.HostID, p Placement, strict error)
 		return fmt.Errorf("%w, and %w", strict, errLastMajority)
 	case len(left) <= len(lead.Voters)/2, fit == 0 && !s.givenUp(host, p.Group):
 		return strict
+	case lead.isMajority(s.withRoom(lead.Voters)): // otherwise it takes no writes with that host either
+		return s.commitsWithout(host, lead, left)
 	}
 	return nil
 }

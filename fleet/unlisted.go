@@ -30,6 +30,16 @@ func (s *survey) unlistedGroups() map[afloat.GroupID][]afloat.HostID {
 	return holders
 }
 
+// unlistedWithLeaders returns the voters of each unlisted group that has a leader.
+func (s *survey) unlistedWithLeaders() (groups []Placement) {
+	for _, group := range sortedKeys(s.unlistedGroups()) {
+		if lead := s.leaderOf(group); lead != nil {
+			groups = append(groups, Placement{Group: group, Hosts: lead.Voters})
+		}
+	}
+	return groups
+}
+
 func (r *Replica) members() []afloat.HostID { return slices.Concat(r.Voters, r.Learners) }
 
 // mayCountOn reports whether an unlisted group without a leader may have a host among its members. It cannot if that

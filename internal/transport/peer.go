@@ -212,7 +212,8 @@ func (p *peer) status() PeerStatus {
 	defer p.mu.Unlock()
 	return PeerStatus{
 		Host: p.host, Connected: p.readers > 0, Release: p.release, Dialect: p.dialect,
-		BytesSent: p.bytesSent.Load(), BytesReceived: p.bytesReceived.Load(),
+		Unreachable: p.readers == 0 && p.lanes[controlLane].failures > 0,
+		BytesSent:   p.bytesSent.Load(), BytesReceived: p.bytesReceived.Load(),
 		MessagesSent: p.sent.Load(), MessagesReceived: p.received.Load(), MessagesDropped: p.dropped.Load(),
 	}
 }

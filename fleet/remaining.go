@@ -1,0 +1,73 @@
+package fleet
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// A leader knows only its own links, and calls a follower healthy that has all of its log. Neither shows that the voters
+// which remain when a host stops can elect a leader, and store the next write. This file judges that by the hosts' own reports.
+
+// commitsWithout returns nil if a group can take writes without a host, on the given voters, which are otherwise fit.
+func (s *survey) commitsWithout(host afloat.HostID, lead *Replica, remaining []afloat.HostID) error {
+	refuse := func(format string, args ...any) error {
+		return fmt.Errorf("host %d cannot be spared: without it, %s %s", host, groupName(lead.Group), fmt.Sprintf(format, args...))
+	}
+	able := s.withRoom(slices.Sorted(slices.Values(remaining)))
+	if full := except(remaining, able...); len(full) > 0 && !lead.isMajority(able) {
+		return refuse("needs %s, whose disk is full; free some space there", listed("host", full))
+	}
+	// Only a voter with the newest log can be elected, and that may be any of them. So each must reach a majority.
+	for _, id := range able {
+		reached := slices.DeleteFunc(slices.Clone(able), func(other afloat.HostID) bool { return s.isCut(id, other) })
+		if cut := except(able, reached...); len(cut) > 0 && !lead.isMajority(reached) {
+			return refuse("needs host %d to reach %s, which it does not; mend the route between their Raft ports", id, listed("host", cut))
+		}
+	}
+	return nil
+}
+
+// withRoom returns those of some hosts that have not reported a full disk.
+func (s *survey) withRoom(hosts []afloat.HostID) []afloat.HostID {
+	return slices.DeleteFunc(slices.Clone(hosts), func(id afloat.HostID) bool { return s.reports[id] != nil && s.reports[id].Storage.DiskFull })
+}
+
+// isCut reports whether two hosts are up, and one of them fails to connect to the other.
+func (s *survey) isCut(a, b afloat.HostID) bool {
+	one, other := s.reports[a], s.reports[b]
+	return one != nil && other != nil && (slices.Contains(one.Unreachable, b) || slices.Contains(other.Unreachable, a))
+}
+
+// link is a pair of hosts, the lower id first.
+type link [2]afloat.HostID
+
+// cutLinks returns the pairs of hosts that vote in the same group, and are cut from each other.
+func (s *survey) cutLinks() (cuts []link) {
+	for _, p := range append(s.groups(), s.unlistedWithLeaders()...) {
+		for _, a := range p.Hosts {
+			for _, b := range p.Hosts {
+				if a < b && s.isCut(a, b) {
+					cuts = append(cuts, link{a, b})
+				}
+			}
+		}
+	}
+	slices.SortFunc(cuts, func(x, y link) int { return cmp.Or(cmp.Compare(x[0], y[0]), cmp.Compare(x[1], y[1])) })
+	return slices.Compact(cuts)
+}
+
+func listedLinks(links []link) string {
+	const named = 8
+	var words []string
+	for _, l := range links[:min(len(links), named)] {
+		words = append(words, fmt.Sprintf("hosts %d and %d", l[0], l[1]))
+	}
+	if len(links) > named {
+		words = append(words, fmt.Sprintf("%d more pairs", len(links)-named))
+	}
+	return strings.Join(words, ", ")
+}
