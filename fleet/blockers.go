@@ -37,6 +37,9 @@ func (s *survey) obstacles(c course, p Plan, r Rollout) (found []obstacle) {
 	}
 	if c.action != actionBack {
 		note(replicaID{}, s.mismatch())
+		for _, id := range sortedKeys(s.reports) {
+			note(replicaID{host: id}, c.earlierCrash(s.dir.Rollout, s.reports[id]))
+		}
 		for _, id := range hosts {
 			if s.reports[id] == nil {
 				note(replicaID{host: id}, fmt.Errorf("host %d is down; start it, or replace it", id))

@@ -35,6 +35,7 @@ type Claim struct {
 	Waves int             `json:"waves,omitempty"`
 	Hosts []afloat.HostID `json:"hosts,omitempty"`
 	// Working has the hosts that are being worked on, and those with learners that a move has added and not yet placed.
+	// Once the driver has let go, the hosts whose failure halted it have [PhaseHalted].
 	Working map[afloat.HostID]Phase `json:"working,omitempty"`
 	// Commands are the restart commands, of this driver or earlier ones, that may still stop a host.
 	Commands []OpenCommand `json:"commands,omitempty"`
@@ -74,7 +75,8 @@ type driver struct {
 	eventMu sync.Mutex // puts calls of onEvent in a row
 	mu      sync.Mutex
 	claim   Claim
-	joining replicaSet // the learners that the claim records; see learners.go
+	blamed  map[afloat.HostID]Phase // the hosts whose failure halts the run; see crashes.go
+	joining replicaSet              // the learners that the claim records; see learners.go
 
 	// These say what the operator has asked for, and are set before a move begins.
 	chosen  afloat.HostID   // the host that was named to get votes, even where it holds the application's learners
@@ -224,7 +226,7 @@ func (d *driver) letGo(ctx context.Context, outcome error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), d.lease)
 	defer cancel()
 	_ = d.beat(ctx, func(c *Claim) { // if this fails, the lease runs out
-		c.Held, c.Working = false, nil
+		c.Held, c.Working = false, d.blamed
 		if outcome != nil {
 			c.Halted = outcome.Error()
 		}

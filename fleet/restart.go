@@ -25,6 +25,11 @@ func (j *hostJob) changeRelease(ctx context.Context) error {
 		return err
 	}
 	err := j.restartOn(ctx, j.goal)
+	if err == nil && (j.course.action == actionForward || j.course.action == actionRestart) {
+		if j.watch(j.report); j.report.revived() { // sooner than the driver could see its first start
+			return crashError(j.report.Failed, j.report)
+		}
+	}
 	if err == nil {
 		err = j.awaitCaughtUp(ctx)
 	}
@@ -158,6 +163,11 @@ func (j *hostJob) awaitCaughtUp(ctx context.Context) error {
 		s := j.look(ctx)
 		if r := s.reports[j.id]; r != nil && r.Boot != j.report.Boot && !r.runs(j.goal) {
 			return r.strayed(j.goal)
+		}
+		if r := s.reports[j.id]; r != nil && r.Boot != j.report.Boot {
+			if err := j.crashed(s); err != nil {
+				return err
+			}
 		}
 		if groups := s.stillToRejoin(j.id, j.held, j.spared); len(groups) < len(j.held) {
 			return s.countedOn(j.id, groups) // what the host has yet to apply may all be in the others

@@ -18,6 +18,7 @@ import (
 // SupervisorUp once it serves, and SupervisorNext followed by a name to have that
 // release started after it has ended, unless it was killed. If that release fails, the
 // supervisor starts the last one again, and names the failed one in SupervisorFailedEnv.
+// It names there too a release that has crashed later, until the host asks for a restart.
 // After SupervisorAgain and status 0, it chooses a release as it did when it began.
 // After SupervisorUnfit and a failure, it revives the host on the next release of its list.
 // After SupervisorRetired and a failure, it closes the host's client port.

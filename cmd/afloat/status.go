@@ -137,6 +137,7 @@ func hostNote(h fleet.HostStatus) string {
 	}
 	note(h.Storage.Stage != afloat.StorageIdle && h.Storage.Stage != afloat.StorageFollowing, "mirror "+progressLine(h.Storage))
 	note(h.Storage.Mirror != "" && h.Storage.Stage != afloat.StorageIdle && h.Storage.Target == "" && !h.Storage.MirrorAttached, "mirror detached")
+	note(h.Failed != "", "CRASHED on "+h.Failed)
 	note(h.Storage.DiskFull, "DISK FULL")
 	note(!h.Storage.DiskFull && h.Storage.SpacePressure > 0.5, "disk short of room")
 	note(h.Storage.Evicted != "", "mirror on "+h.Storage.Evicted+" was deleted to make room")

@@ -32,7 +32,7 @@ type ending struct {
 
 // run starts a release and waits for it to exit. One that is on trial is killed
 // if it does not come up in time; any other has nothing better to yield to.
-// failed names the release that this one is started in place of, if any.
+// failed names the release that has last failed, if any.
 func (o *Options) run(ctx context.Context, r Release, onTrial bool, failed string) ending {
 	cmd, pipe, err := o.start(ctx, r, failed)
 	if err != nil {

@@ -67,12 +67,17 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	var fallback Release // set while release is on trial
-	var failed string    // set while release stands in for one that failed its trial
+	var failed string    // the release that has failed its trial or crashed, since the host last asked for a restart
 	pause := minRevivePause
 	for {
 		began := time.Now()
 		end := o.run(ctx, release, fallback != Release{}, failed)
-		failed, o.retired = "", end.retired || o.retired && !end.cameUp
+		o.retired = end.retired || o.retired && !end.cameUp
+		if end.err == nil || !end.killed && end.next != (Release{}) {
+			failed = ""
+		} else if end.cameUp && !end.killed {
+			failed = release.Name
+		}
 		if end.cameUp && (end.err == nil || end.killed || time.Since(began) > o.UpTimeout) {
 			fallback = Release{}
 		}

@@ -149,3 +149,11 @@ func TestAHostThatWillNotDrainIsKilled(t *testing.T) {
 		t.Error("Run reported a clean stop")
 	}
 }
+
+func TestAHostThatIsRevivedIsToldOfItsCrashUntilItAsksForARestart(t *testing.T) {
+	s := newStage(t, `echo "($AFLOAT_FAILED_RELEASE)" >>told; echo up >&3; case $starts in 1) exit 2;; 2) kill -9 $$;; 3) echo next v1 >&3;; esac`, "")
+	s.Revive = true
+	if err := Run(t.Context(), s.Options); err != nil || s.read("told") != "() (v1) (v1) ()" {
+		t.Errorf("the host was told %s (%v)", s.read("told"), err)
+	}
+}

@@ -1,0 +1,176 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+)
+
+// A host that crashes on what a rollout has brought halts that rollout, at whatever time.
+//
+// While a driver runs, it watches the start that each host was left in. It cannot tell a crash from a kill for lack of memory, or from
+// a reboot, so it halts for all of them. Between two runs only a supervisor sees a crash, and the host repeats that as [Report.Failed].
+
+// crashError says that a host has started anew by itself, after the rollout had taken it to a program.
+func crashError(program string, now *Report) error {
+	return final(fmt.Errorf("host %d has crashed on %s, or was stopped by something else, and now runs %s; read its log before you run this again", now.ID, program, now.name()))
+}
+
+// probation has a report from each host that runs what the rollout has brought.
+type probation struct {
+	mu      sync.Mutex
+	reports map[afloat.HostID]*Report
+	since   map[afloat.HostID]time.Time // a survey that began earlier may show the start before
+	looked  time.Time                   // when all of them were last asked
+}
+
+// isNew reports whether a host runs what the course brings, and did not before.
+func (c course) isNew(r *Report) bool {
+	if c.action == actionRestart {
+		_, listed := c.restart.Boots[r.ID]
+		return listed && !c.restart.awaits(r)
+	}
+	if c.action != actionForward || c.ends == nil || !r.runs(c.goal) {
+		return false
+	}
+	start := c.ends.start(r.ID)
+	return !r.runs(start) || r.Storage.Authority == c.goal.Backend && start.Backend != c.goal.Backend
+}
+
+// watch puts a host on probation, unless it is already.
+func (r *roller) watch(report *Report) {
+	r.probation.mu.Lock()
+	defer r.probation.mu.Unlock()
+	if r.probation.reports[report.ID] == nil {
+		r.probation.reports[report.ID], r.probation.since[report.ID] = report, time.Now()
+	}
+}
+
+// crashed returns an error if a survey shows that a host on probation has crashed. One that has another store,
+// or that was put on another program, has slipped instead. It leaves probation, and is rolled again.
+func (r *roller) crashed(s *survey) error {
+	r.probation.mu.Lock()
+	defer r.probation.mu.Unlock()
+	for _, id := range sortedKeys(s.reports) {
+		was, now := r.probation.reports[id], s.reports[id]
+		switch {
+		case was == nil, was.Boot == now.Boot, s.began.Before(r.probation.since[id]):
+		case now.Failed == was.name(), now.StoreID == was.StoreID && now.identity() == was.identity():
+			r.blame(id)
+			return crashError(was.name(), now)
+		default:
+			delete(r.probation.reports, id)
+		}
+	}
+	return nil
+}
+
+// blame has the claim say that the run halts for a host's failure. The operator is then told, so the next run may try that host again.
+func (d *driver) blame(id afloat.HostID) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.blamed == nil {
+		d.blamed = map[afloat.HostID]Phase{}
+	}
+	d.blamed[id] = PhaseHalted
+}
+
+func (r *roller) onProbation() []afloat.HostID {
+	r.probation.mu.Lock()
+	defer r.probation.mu.Unlock()
+	r.probation.looked = time.Now()
+	return sortedKeys(r.probation.reports)
+}
+
+// awaitSurvivors returns once every host on probation has answered from the start that it was left in.
+func (r *roller) awaitSurvivors(ctx context.Context) error {
+	silent := r.onProbation()
+	return r.insist(ctx, r.patience, func() error {
+		s := r.surveyOf(ctx, silent)
+		if silent = sortedKeys(s.down); len(silent) > 0 {
+			return cmp.Or(r.crashed(s), r.paused(), fmt.Errorf("down since the rollout's change: %s; read the log there, and start or replace", listed("host", silent)))
+		}
+		return r.crashed(s)
+	})
+}
+
+// glanceAtSurvivors looks for a crash before a host's turn, since a wave may take hours.
+func (r *roller) glanceAtSurvivors(ctx context.Context) error {
+	r.probation.mu.Lock()
+	due := time.Since(r.probation.looked) >= watchGap
+	r.probation.mu.Unlock()
+	if !due {
+		return nil
+	}
+	return r.crashed(r.surveyOf(ctx, r.onProbation()))
+}
+
+// revived reports whether a host runs a program again that its supervisor has seen crash.
+func (r *Report) revived() bool { return r.Failed != "" && r.Failed == r.name() }
+
+// fellBack reports whether a host's supervisor has given up the program of a goal.
+func (r *Report) fellBack(goal Goal) bool {
+	return r != nil && r.Failed != "" && r.Failed == goal.name() && !r.revived()
+}
+
+// crashAdvice says what a host's supervisor has seen, and what to do. It is for a host whose Failed is set.
+func (r *Report) crashAdvice() string {
+	if r.revived() {
+		return fmt.Sprintf("host %d has crashed on %s, and was started on it again; read its log. If %[2]s is not at fault, run `afloat rollout restart --hosts %[1]d`", r.ID, r.Failed)
+	}
+	return fmt.Sprintf("host %d has failed on %s, and runs %s instead; read its log. To try %[2]s there again, run the rollout with `--hosts %[1]d`", r.ID, r.Failed, r.name())
+}
+
+// earlierCrash returns an error if a host has crashed on the open rollout's program before this run began.
+// A host that has fallen back may be tried again if the operator names it, or if the last run has halted for it.
+func (c course) earlierCrash(open *Ends, r *Report) error {
+	if c.action != actionForward || c.ends == nil {
+		return nil
+	}
+	goesOn := open != nil && open.To == c.goal && (open.Stage == GoingForward || open.Stage == WentForward)
+	if r.revived() && r.runs(c.goal) && !r.runs(c.ends.start(r.ID)) ||
+		r.fellBack(c.goal) && goesOn && !slices.Contains(c.only, r.ID) && !slices.Contains(c.culprits, r.ID) {
+		return errors.New(r.crashAdvice())
+	}
+	return nil
+}
+
+// culprits returns the hosts for whose failure the claim's driver has halted. c may be nil.
+func (c *Claim) culprits() []afloat.HostID {
+	if c == nil {
+		return nil
+	}
+	return slices.DeleteFunc(sortedKeys(c.Working), func(id afloat.HostID) bool { return c.Working[id] != PhaseHalted })
+}
+
+// failedFirst makes a wave of its own, ahead of the others, of each host that has failed on the goal.
+func (s *survey) failedFirst(waves [][]afloat.HostID, goal Goal) [][]afloat.HostID {
+	var first, rest [][]afloat.HostID
+	for _, wave := range waves {
+		for _, id := range wave {
+			if s.reports[id].fellBack(goal) {
+				first, wave = append(first, []afloat.HostID{id}), except(wave, id)
+			}
+		}
+		if len(wave) > 0 {
+			rest = append(rest, wave)
+		}
+	}
+	return append(first, rest...)
+}
+
+// crashNotices describes the first few hosts whose supervisors have seen a crash.
+func (s *survey) crashNotices() (notices []string) {
+	for _, id := range sortedKeys(s.reports) {
+		if r := s.reports[id]; r.Failed != "" && len(notices) < mostBlockers {
+			notices = append(notices, r.crashAdvice())
+		}
+	}
+	return notices
+}

@@ -1,0 +1,124 @@
+package fleet
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/afloat-raft/afloat"
+	"github.com/afloat-raft/afloat/internal/testenv"
+)
+
+// crash starts a host anew, as a supervisor does that has seen the release failed crash, or with "" has seen it killed.
+func (f *testFleet) crash(id afloat.HostID, release, failed string) {
+	f.stop(id)
+	if err := f.startInstead(id, release, failed); err != nil {
+		f.t.Error(err)
+	}
+}
+
+func TestAHostThatCrashesOnTheNewBuildHaltsTheRollout(t *testing.T) {
+	t.Parallel()
+	for fate, comeBack := range map[string][2]string{"falls back": {"v1", "v2"}, "is revived": {"v2", "v2"}, "is revived and not told": {"v2", ""}} {
+		for moment, at := range map[string]struct {
+			soak     time.Duration
+			phase    Phase
+			host     afloat.HostID
+			restarts int
+		}{
+			"as it catches up":    {0, PhaseCatchingUp, 1, 2},
+			"in the soak":         {5 * time.Second, PhaseSoaking, 0, 1},
+			"between two waves":   {0, PhaseDone, 1, 1},
+			"after the last wave": {0, PhaseDone, 3, 3},
+		} {
+			t.Run(fate+" "+moment, func(t *testing.T) {
+				t.Parallel()
+				testenv.Run(t, func(t *testing.T) {
+					f := startFleet(t, 3, 2, 3, "v1")
+					var once testenv.Once
+					err := f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}, Soak: at.soak, OnEvent: func(e Event) {
+						if e.Phase == at.phase && e.Host == at.host {
+							once.Do(func() { f.crash(1, comeBack[0], comeBack[1]) })
+						}
+					}})
+					if f.mustFail(err, nil, "host 1", "on v2"); f.restartCount() > at.restarts {
+						t.Errorf("%d restarts, want at most %d", f.restartCount(), at.restarts)
+					}
+					f.awaitStatus("status names the host", func(st Status) bool { return strings.Contains(st.Next, "host 1") })
+				})
+			})
+		}
+	}
+}
+
+func TestAHostThatStaysDownAfterItsTurnFailsTheRollout(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 2, 3, "v1")
+		f.mustFail(f.newClient(ClientOptions{Patience: 3 * time.Second}).Forward(f.ctx, Rollout{OnEvent: func(e Event) {
+			if e.Phase == PhaseDone && e.Host == 3 {
+				f.stop(3)
+			}
+		}}), nil, "down", "host 3")
+	})
+}
+
+func TestAHostThatCrashesAfterItsRestartHaltsARollingRestart(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 2, 3, "v1")
+		f.mustFail(f.Restart(f.ctx, Rollout{OnEvent: func(e Event) {
+			if e.Phase == PhaseDone {
+				f.crash(1, "v1", "v1")
+			}
+		}}), nil, "host 1 has crashed")
+		if n := f.restartCount(); n != 1 {
+			t.Errorf("%d restarts, want one", n)
+		}
+	})
+}
+
+func TestACrashBetweenTwoRunsBlocksTheRolloutUntilTheAdviceIsFollowed(t *testing.T) {
+	t.Parallel()
+	for release, remedy := range map[string]string{"v1": "forward", "v2": "restart"} {
+		t.Run(remedy, func(t *testing.T) {
+			t.Parallel()
+			testenv.Run(t, func(t *testing.T) {
+				f := startFleet(t, 3, 2, 3, "v1")
+				canary := Rollout{To: Goal{"v2", "flat"}, Hosts: []afloat.HostID{2}}
+				f.must(f.Forward(f.ctx, canary))
+				f.crash(2, release, "v2")
+				advice := map[string]string{"forward": "run the rollout with `--hosts 2`", "restart": "afloat rollout restart --hosts 2"}[remedy]
+				if st := f.awaitHealth(); !strings.Contains(fmt.Sprint(st.Notices), advice) || !strings.Contains(st.Next, "v2 has failed") {
+					t.Errorf("status notes %q, and advises %q", st.Notices, st.Next)
+				}
+				f.mustFail(f.newClient(ClientOptions{Patience: time.Second}).Forward(f.ctx, Rollout{}), ErrRefused, advice)
+				f.must(f.roll(f.ctx, remedy, canary))
+				f.must(f.Forward(f.ctx, Rollout{}))
+
+				f.crash(3, "v2", "v2")
+				f.awaitHealth()
+				f.mustFail(f.Commit(f.ctx, Rollout{}), ErrRefused, "host 3 has crashed on v2")
+			})
+		})
+	}
+}
+
+func TestARerunBeginsWithTheHostWhoseCrashHaltedTheLastRun(t *testing.T) {
+	t.Parallel()
+	testenv.Run(t, func(t *testing.T) {
+		f := startFleet(t, 3, 2, 3, "v1")
+		f.mustFail(f.Forward(f.ctx, Rollout{To: Goal{"v2", "flat"}, OnEvent: func(e Event) {
+			if e.Phase == PhaseDone && e.Host == 2 {
+				f.crash(1, "v1", "v2")
+			}
+		}}), nil, "host 1 has crashed on v2")
+		f.awaitHealth()
+		if plan, err := f.PlanForward(f.ctx, Rollout{}); err != nil || len(plan.Blockers) > 0 || fmt.Sprint(plan.Waves) != "[[1] [3]]" {
+			t.Fatalf("the plan is\n%s%v", plan, err)
+		}
+		f.must(f.Forward(f.ctx, Rollout{}))
+		f.expectAll("v2", "flat", "")
+	})
+}
