@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/afloat-raft/afloat/internal/testenv"
 )
 
 // greeting returns the first bytes of a TLS client.
@@ -29,6 +31,10 @@ func greeting() []byte {
 // which they fill. The operator shares the strangers' address, and gives the host as long as `afloat status` does.
 func TestAnOperatorIsAnsweredInAFloodOfTLSGreetings(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	// The flood dials real sockets, so the host must listen on them however the test is run.
+	was := testenv.RealClock
+	t.Cleanup(func() { testenv.RealClock = was })
+	testenv.RealClock = true
 	f := newFleet(t, 1, 0, 1)
 	f.secure()
 	f.up("v1")

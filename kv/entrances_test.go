@@ -2,10 +2,11 @@ package kv
 
 import (
 	"io"
-	"net"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 // An entrance is where a test's clients connect: host 1's own server, or a door before the stage.
@@ -18,28 +19,32 @@ type entrance struct {
 func (e entrance) connect() *terminal { return e.network.terminal(e.t, e.addr) }
 
 // atServerAndDoor runs a test of limits at both entrances, since stock clients meet the door's limits and not the server's.
+// It uses the fake clock, or a starved processor would use up the time limits of the test and of the entrance.
 func atServerAndDoor(t *testing.T, o ServerOptions, test func(*testing.T, entrance)) {
 	t.Parallel()
 	t.Run("server", func(t *testing.T) {
-		t.Parallel()
-		s := newStage(t, o)
-		test(t, entrance{s, s.topology.Hosts[1], s.servers[1].Stats})
+		onFakeClockFromNow(t, o, func(t *testing.T, s *stage) { test(t, entrance{s, s.topology.Hosts[1], s.servers[1].Stats}) })
 	})
 	t.Run("door", func(t *testing.T) {
-		t.Parallel()
-		test(t, newStage(t, ServerOptions{}).doorWith(o))
+		onFakeClockFromNow(t, ServerOptions{}, func(t *testing.T, s *stage) { test(t, s.doorWith(o)) })
 	})
 }
 
-// withFixedBuffers is like atServerAndDoor, but the entrance's sockets hold little.
-// The door is on the fake clock, or a starved processor would use up its 4 s for a command.
-func withFixedBuffers(t *testing.T, o ServerOptions, test func(*testing.T, entrance)) {
+// onFakeClockFromNow first sets the fake clock to the real time, so that certificates that were issued outside it are valid.
+func onFakeClockFromNow(t *testing.T, o ServerOptions, test func(*testing.T, *stage)) {
+	now := time.Now().Round(0)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(now))
+		test(t, newStageOn(t, inMemory, o))
+	})
+}
+
+// withLateAnswers is like atServerAndDoor, but the server's replica answers after Submit has returned, as a real one does.
+func withLateAnswers(t *testing.T, o ServerOptions, test func(*testing.T, entrance)) {
 	t.Parallel()
 	t.Run("server", func(t *testing.T) {
-		t.Parallel()
-		s := newStage(t, ServerOptions{})
-		server, addr := s.serveWithFixedBuffers(o)
-		test(t, entrance{s, addr, server.Stats})
+		onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) { test(t, s.serveWithLateAnswers(o)) })
 	})
 	t.Run("door", func(t *testing.T) {
 		onFakeClock(t, ServerOptions{}, func(t *testing.T, s *stage) { test(t, s.doorWith(o)) })
@@ -71,7 +76,7 @@ func TestAPipelineRunsThoughItsSenderClosesItsSideAtOnce(t *testing.T) {
 		const adds = 2000
 		s.automatic.Store(true)
 		c := s.connect().sendSlowly([]string{strings.Repeat("*2\r\n$4\r\nINCR\r\n$1\r\nb\r\n", adds)})
-		_ = c.Conn.(*net.TCPConn).CloseWrite()
+		_ = c.Conn.(interface{ CloseWrite() error }).CloseWrite()
 		c.expect(slices.Repeat([]string{":"}, adds)...).expectEnd()
 	})
 }

@@ -32,16 +32,12 @@ func TestSilentStrangersCannotLockClientsOut(t *testing.T) {
 	atServerAndDoor(t, ServerOptions{TLS: credential.OpenServerConfig(), Password: "sesame", MaxConnections: room}, func(t *testing.T, s entrance) {
 		s.automatic.Store(true)
 		for range room { // the port accepts in order, so all of these come before the client
-			stranger, err := net.Dial("tcp", s.addr)
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer stranger.Close()
+			s.connect()
 		}
 
 		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 		defer cancel()
-		c, err := Dial(ctx, ClientOptions{Addrs: []string{s.addr}, TLS: credential.ClientConfig(), Password: "sesame"})
+		c, err := Dial(ctx, ClientOptions{Addrs: []string{s.addr}, TLS: credential.ClientConfig(), Password: "sesame", Dial: s.network.dial})
 		if err != nil {
 			t.Fatalf("a client with the password cannot connect: %v", err)
 		}

@@ -80,13 +80,13 @@ func TestAPipelineThatIsWrittenWholeBeforeItIsReadRunsOnce(t *testing.T) {
 	}
 }
 
-// serveWithFixedBuffers starts a further server for the stage, whose sockets hold little.
-func (s *stage) serveWithFixedBuffers(options ServerOptions) (*Server, string) {
-	l := listen(s.t, "127.0.0.1:0")
+// serveWithLateAnswers starts a further server for the stage.
+func (s *stage) serveWithLateAnswers(options ServerOptions) entrance {
+	l := s.network.mustListen(s.t, "127.0.0.1:0")
 	options.Topology = func() *Topology { return &s.topology }
 	server := newServer(1, func(afloat.GroupID) replica { return answersLater{stageReplica{s, 1}} }, options)
-	serve(s.t, server, fixedBuffers{l})
-	return server, l.Addr().String()
+	serve(s.t, server, l)
+	return entrance{s, l.Addr().String(), server.Stats}
 }
 
 func TestAPipelineBeyondTheMemoryIsReadToItsEndAndItsTailRefused(t *testing.T) {
@@ -94,7 +94,7 @@ func TestAPipelineBeyondTheMemoryIsReadToItsEndAndItsTailRefused(t *testing.T) {
 	const budget, steps = 1 << 20, 3000
 	for _, library := range []string{"redis-py", "go-redis"} {
 		t.Run(library, func(t *testing.T) {
-			withFixedBuffers(t, ServerOptions{MaxBufferedBytes: budget}, func(t *testing.T, s entrance) {
+			withLateAnswers(t, ServerOptions{MaxBufferedBytes: budget}, func(t *testing.T, s entrance) {
 				s.automatic.Store(true)
 				c := s.connect().named(library)
 				c.send(slices.Repeat([]string{"INCR b", "ECHO " + strings.Repeat("x", 8000)}, steps)...)
@@ -121,7 +121,7 @@ func TestAPipelineBeyondTheMemoryIsReadToItsEndAndItsTailRefused(t *testing.T) {
 
 func TestReadsWhoseRepliesExceedTheMemoryKeepToTheClientsPace(t *testing.T) {
 	const budget, reads = 8 << 20, 200
-	withFixedBuffers(t, ServerOptions{MaxBufferedBytes: budget}, func(t *testing.T, s entrance) {
+	withLateAnswers(t, ServerOptions{MaxBufferedBytes: budget}, func(t *testing.T, s entrance) {
 		s.automatic.Store(true)
 		var gets []string
 		for i := range reads {
@@ -141,7 +141,7 @@ func TestReadsWhoseRepliesExceedTheMemoryKeepToTheClientsPace(t *testing.T) {
 // redis-py reads one host's replies to their end before it turns to the next host's.
 func TestAClientThatHasWrittenIsNotDroppedForBeingBusyElsewhere(t *testing.T) {
 	const stall, reads = 500 * time.Millisecond, 20
-	withFixedBuffers(t, ServerOptions{StallTimeout: stall}, func(_ *testing.T, s entrance) {
+	withLateAnswers(t, ServerOptions{StallTimeout: stall}, func(_ *testing.T, s entrance) {
 		s.automatic.Store(true)
 		s.machine.table.set([]byte(keyOne), bytes.Repeat([]byte("x"), MaxValueBytes))
 		c := s.connect().send(append([]string{"INCR a"}, slices.Repeat([]string{"GET b"}, reads)...)...)
@@ -153,7 +153,7 @@ func TestAClientThatHasWrittenIsNotDroppedForBeingBusyElsewhere(t *testing.T) {
 // Reads are put off while the client takes no replies. It reads nothing until it has sent all the commands behind them.
 func TestReadsThatWerePutOffDoNotStopTheReaderOrLoseTheirPlace(t *testing.T) {
 	const budget, reads, adds = 32 << 20, 20, 5000
-	withFixedBuffers(t, ServerOptions{MaxBufferedBytes: budget}, func(_ *testing.T, s entrance) {
+	withLateAnswers(t, ServerOptions{MaxBufferedBytes: budget}, func(_ *testing.T, s entrance) {
 		s.automatic.Store(true)
 		c := s.connect()
 		for i := range reads {
