@@ -12,38 +12,48 @@ import (
 	"github.com/afloat-raft/afloat/internal/cli/supervise"
 )
 
-// baseline is the oldest commit whose hosts may serve beside today's.
-const baseline = "f88932a2"
+const (
+	// baseline is the oldest commit whose hosts may serve beside today's.
+	baseline = "f88932a2"
+	// lastRelease is the newest commit that users run.
+	lastRelease = "93481c62"
+)
 
-// buildBaseline returns both releases of that commit. The programs are built once, by the first test that asks.
-func (s shell) buildBaseline() []supervise.Release {
+func (s shell) buildBaseline() []supervise.Release { return s.buildCommit(baseline) }
+
+// buildCommit returns both releases of an earlier commit. The programs are built once, by the first test that asks.
+func (s shell) buildCommit(commit string) []supervise.Release {
 	s.Helper()
-	dir := filepath.Join(filepath.Dir(newProgram), baseline)
+	dir := filepath.Join(filepath.Dir(newProgram), commit)
 	built := []supervise.Release{{Name: local.Old, Path: filepath.Join(dir, "afloat-v1")}, {Name: local.New, Path: filepath.Join(dir, "afloat")}}
-	buildingBaseline.Lock()
-	defer buildingBaseline.Unlock()
+	buildingCommit.Lock()
+	defer buildingCommit.Unlock()
 	if _, err := os.Stat(built[1].Path); err == nil {
 		return built
 	}
-	if s.command("git", "cat-file", "-e", baseline+"^{commit}").Run() != nil {
-		s.Skip("this copy of the source has no history with a baseline")
+	if s.command("git", "cat-file", "-e", commit+"^{commit}").Run() != nil {
+		s.Skip("this copy of the source has no history with " + commit)
 	}
 	source := s.TempDir()
 	archive := filepath.Join(source, "source.tar")
-	s.succeeds("git", "-C", "../..", "archive", "--output", archive, baseline)
+	s.succeeds("git", "-C", "../..", "archive", "--output", archive, commit)
 	s.succeeds("tar", "-C", source, "-xf", archive)
 	for i, tags := range []string{"afloat_v1", ""} {
 		s.succeeds("env", "CGO_ENABLED=0", "go", "build", "-C", source, "-buildvcs=false", "-trimpath", "-tags", tags,
-			"-ldflags", "-X github.com/afloat-raft/afloat/internal/buildinfo.stamp="+baseline[:7], "-o", built[i].Path, "./cmd/afloat")
+			"-ldflags", "-X github.com/afloat-raft/afloat/internal/buildinfo.stamp="+commit[:7], "-o", built[i].Path, "./cmd/afloat")
 	}
 	return built
 }
 
-var buildingBaseline sync.Mutex
+var buildingCommit sync.Mutex
 
 // Today's old release shares today's code, and the baseline is really old. Its supervisors stay, as they do in any rollout.
-func TestTheBaselineReleaseRollsToTodays(t *testing.T) {
-	earlier := shell{t, t.Context()}.buildBaseline() // like the other programs, before the tests run together and their time begins
+func TestTheBaselineReleaseRollsToTodays(t *testing.T) { rollToTodays(t, baseline) }
+
+func TestTheLastReleaseRollsToTodays(t *testing.T) { rollToTodays(t, lastRelease) }
+
+func rollToTodays(t *testing.T, commit string) {
+	earlier := shell{t, t.Context()}.buildCommit(commit) // like the other programs, before the tests run together and their time begins
 	args := []string{"--keep-log", "4KiB"}
 	t.Run("from its v1 to today's v2", func(t *testing.T) {
 		newShell(t).up(local.Options{Releases: []supervise.Release{earlier[0], releases[1]}, HostArgs: args}).rollAllTheWay()
@@ -81,7 +91,7 @@ func TestTheBaselineReleaseRollsToTodays(t *testing.T) {
 	})
 }
 
-// rollBetweenBuilds has supervisors of the earlier build, which list the later one as "next", and tell no host which it is.
+// rollBetweenBuilds has supervisors of the earlier build, which list the later one as "next". Those of the baseline tell no host which it is.
 func (s shell) rollBetweenBuilds(earlier supervise.Release, later, backend string) {
 	r := s.up(local.Options{Releases: []supervise.Release{earlier, {Name: "next", Path: later}}})
 	load := r.startTraffic()

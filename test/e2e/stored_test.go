@@ -18,6 +18,7 @@ import (
 	"github.com/afloat-raft/afloat/fleet"
 	"github.com/afloat-raft/afloat/internal/cli/local"
 	"github.com/afloat-raft/afloat/internal/lab/runbook"
+	"github.com/afloat-raft/afloat/kv"
 )
 
 // These tests open what the real programs of earlier commits have written. testdata/stored/make.sh made the fixtures.
@@ -158,6 +159,11 @@ func (f fixture) expectWhole(r rig) {
 			f.Errorf("the next write of session %d gave %d (%v), want %d", n, next, err, n+1)
 		}
 	}
+	if f.commit == lastRelease && f.level == 2 {
+		if sum, err := client.Get(r.ctx, "batched").Int(); err != nil || sum != 100 || st.Groups.MinAppLevel != kv.LevelBatch {
+			f.Errorf("the batches add up to %d (%v) at application level %d, want 100 at level %d", sum, err, st.Groups.MinAppLevel, kv.LevelBatch)
+		}
+	}
 	for n := 121; n <= 150; n++ {
 		if got, err := client.Get(r.ctx, fmt.Sprint("filler-", n%30)).Result(); err != nil || got != fmt.Sprintf("%0400d", n) {
 			f.Errorf("filler %d is %q (%v)", n%30, got, err)
@@ -165,7 +171,7 @@ func (f fixture) expectWhole(r rig) {
 	}
 }
 
-var earlierFormats, currentFormat = []string{"a6566c3", "65a2d14"}, []string{"ea7e7c7", "f88932a2"}
+var earlierFormats, currentFormat = []string{"a6566c3", "65a2d14"}, []string{"ea7e7c7", baseline, lastRelease}
 
 // Peers could refill a store that opened with less than it has, so each is first compared with what its own program exported.
 func TestStoresOfEarlierBuildsOpenWhole(t *testing.T) {

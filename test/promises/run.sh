@@ -1,5 +1,5 @@
 #!/bin/bash
-# Checks a build against PROMISES.md and ADDED.md. See README.md.
+# Checks a build against PROMISES.md, ADDED.md and AT-93481c62.md. See README.md.
 #
 #   [SEED=n] [AT_ONCE=stages] [CORES=each] [MEMORY=GiB] run.sh CHECKOUT OUTDIR [stage...]
 #

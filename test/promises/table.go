@@ -90,15 +90,19 @@ func table(listDir, dir string, names []string) int {
 	}
 
 	var text []byte
-	for _, name := range []string{"PROMISES.md", "ADDED.md"} {
+	for _, name := range []string{"PROMISES.md", "ADDED.md", "AT-93481c62.md"} {
 		list, err := os.ReadFile(filepath.Join(listDir, name))
 		must(err)
 		text = append(text, list...)
 	}
-	totals := map[string]int{}
+	totals, shown := map[string]int{}, map[promise]bool{}
 	fmt.Fprintln(w, "\npromise\t\tverdict\tstages")
 	for _, m := range listed.FindAllStringSubmatch(string(text), -1) {
 		p, verdict, where := promise(number(m[1])), "not exercised", ""
+		if shown[p] { // the last list restates the others
+			continue
+		}
+		shown[p] = true
 		if list := broken[p]; list != nil {
 			verdict, where = "BROKEN", strings.Join(list, ", ")
 		} else if list := held[p]; len(list) > 3 {

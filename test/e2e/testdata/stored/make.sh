@@ -86,6 +86,13 @@ committed() {
 	write 21 39
 	send OK MSET key-40 value-40
 	send 40 ONCE 40 1 0 0 INCRBY count-40 40
+	[ "$(operate status --json | jq .groups.min_app_level)" -lt 3 ] || write_batches
+}
+
+# write_batches adds up a counter in one pipeline, which a door sends as batches, the entries of level 3.
+write_batches() {
+	printf 'INCR batched\r\n%.0s' {1..100} | redis-cli -p $((port + 1)) --pipe
+	send 100 GET batched
 }
 
 placement() {
@@ -108,7 +115,7 @@ pack() {
 	rm -rf "$fleet"
 }
 
-[ $# -gt 0 ] || set -- a6566c3 65a2d14 ea7e7c7 f88932a2
+[ $# -gt 0 ] || set -- a6566c3 65a2d14 ea7e7c7 f88932a2 93481c62
 for commit in "$@"; do
 	rm -rf "$work/source" && mkdir "$work/source"
 	git -C "$here/../../../.." archive "$commit" | tar -xC "$work/source"
